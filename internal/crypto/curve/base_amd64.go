@@ -35,7 +35,7 @@ var getBaseTable = sync.OnceValue(func() *baseTable {
 	first := new(Point).ScalarBaseMult(half)
 	for i := range table.windows {
 		entry, step := *first, new(Point).Double(first)
-		for j := range len(table.windows[i][0][0]) {
+		for j := range 1 << (baseWindowBits - 1) {
 			setBaseEntry(&table.windows[i], j, &entry)
 			entry.Add(&entry, step)
 		}
@@ -52,7 +52,7 @@ func setBaseEntry(window *baseWindow, index int, point *Point) {
 	addend := [...]*field.Element{new(field.Element).Subtract(y, x), y.Add(y, x), t.Multiply(t, curve2D)}
 	for coordinate, value := range addend {
 		for i, limb := range convertElement(value.Multiply(value, z)) {
-			window[coordinate][i][index] = limb
+			window[coordinate][i].SetEntry(index, limb)
 		}
 	}
 }

@@ -1,8 +1,8 @@
 // Package curve provides edwards25519 arithmetic and SHA-512 on batches of independent inputs.
 //
 // Points and scalars are those of filippo.io/edwards25519, and every function returns what a loop
-// over that library would. On processors with AVX-512 IFMA, a vector backend computes the same
-// results on eight lanes. The purego build tag disables it.
+// over that library would. On processors with AVX-512 IFMA or AVX2, a vector backend computes the
+// same results on eight lanes. Package simd selects it.
 //
 // Functions run in time that is independent of their inputs' values, unless their name starts
 // with VarTime. They are safe for concurrent use. Slice lengths that do not match are a caller
@@ -35,37 +35,35 @@ type backend interface {
 	hash(digests [][64]byte, buffer []byte, messages []paddedMessage)
 }
 
-var activeBackend = selectBackend()
-
 // VarTimeDecode decodes each encoding as Point.SetBytes does, so it accepts non-canonical
 // encodings. If encodings[i] is not on the curve, valid[i] is false and points[i] is the identity.
 func VarTimeDecode(points []Point, valid []bool, encodings [][32]byte) {
 	requireLength("points", len(points), len(encodings))
 	requireLength("valid", len(valid), len(encodings))
-	activeBackend.varTimeDecode(points, valid, encodings)
+	selectBackend().varTimeDecode(points, valid, encodings)
 }
 
 // Encode sets encodings[i] to the canonical encoding of points[i].
 func Encode(encodings [][32]byte, points []Point) {
 	requireLength("encodings", len(encodings), len(points))
-	activeBackend.encode(encodings, points)
+	selectBackend().encode(encodings, points)
 }
 
 // Add adds addends[i] to sums[i].
 func Add(sums, addends []Point) {
 	requireLength("sums", len(sums), len(addends))
-	activeBackend.add(sums, addends)
+	selectBackend().add(sums, addends)
 }
 
 // MultiplyByCofactor multiplies each point by 8, which maps it into the prime-order subgroup.
 func MultiplyByCofactor(points []Point) {
-	activeBackend.multiplyByCofactor(points)
+	selectBackend().multiplyByCofactor(points)
 }
 
 // MultiplyBase sets products[i] to scalars[i]·B, where B is the base point.
 func MultiplyBase(products []Point, scalars []Scalar) {
 	requireLength("products", len(products), len(scalars))
-	activeBackend.multiplyBase(products, scalars)
+	selectBackend().multiplyBase(products, scalars)
 }
 
 // VarTimeCombine computes one linear combination for each result. Each has the same number of
@@ -84,7 +82,7 @@ func VarTimeCombine(results []Point, baseScalars, scalars []Scalar, points []Poi
 	if baseScalars != nil {
 		requireLength("baseScalars", len(baseScalars), len(results))
 	}
-	activeBackend.varTimeCombine(results, baseScalars, scalars, points)
+	selectBackend().varTimeCombine(results, baseScalars, scalars, points)
 }
 
 // ShortScalarBits is the length up to which a scalar costs VarTimeSum half as much.
@@ -93,7 +91,7 @@ const ShortScalarBits = 126
 // VarTimeSum sets result to Σ scalars[i]·points[i]. All terms share one chain of doublings.
 func VarTimeSum(result *Point, scalars []Scalar, points []Point) {
 	requireLength("scalars", len(scalars), len(points))
-	activeBackend.varTimeSum(result, scalars, points)
+	selectBackend().varTimeSum(result, scalars, points)
 }
 
 func requireLength(name string, actual, expected int) {

@@ -14,15 +14,10 @@ import (
 // batchSizes covers every number of filled lanes and streams, and both sides of each chunk size.
 var batchSizes = []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 24, 25, 33, 64}
 
-// runBackends runs test with the portable backend and with the one that this processor selects.
+// runBackends gives each backend the same random inputs.
 func runBackends(t *testing.T, test func(t *testing.T, random *rand.ChaCha8)) {
 	t.Helper()
-	selected := activeBackend
-	defer func() { activeBackend = selected }()
-	for name, b := range map[string]backend{"portable": portableBackend{}, "selected": selected} {
-		activeBackend = b
-		t.Run(name, func(t *testing.T) { test(t, rand.NewChaCha8([32]byte{1})) })
-	}
+	curvetest.RunBackends(t, func(t *testing.T) { test(t, rand.NewChaCha8([32]byte{1})) })
 }
 
 var torsionPoints = curvetest.ListTorsionPoints()

@@ -44,7 +44,7 @@ func (h *Hasher) Append(parts ...[]byte) {
 // Sum sets digests[i] to the digest of the batch's message i, and starts a new batch.
 func (h *Hasher) Sum(digests [][64]byte) {
 	requireLength("digests", len(digests), len(h.messages))
-	activeBackend.hash(digests, h.buffer, h.messages)
+	selectBackend().hash(digests, h.buffer, h.messages)
 	clear(h.buffer)
 	h.buffer, h.messages = h.buffer[:0], h.messages[:0]
 }

@@ -2,7 +2,10 @@
 
 package curve
 
-// The kernels are in kernels_amd64.s. Each accepts and produces limbs below 2^52, and the generator
+import "github.com/cuvane/cuvane/internal/crypto/curve/simd"
+
+// The kernels are in kernels_amd64.s, with one body for simd.IFMA and one for simd.AVX2.
+// Each accepts and produces limbs below 2^52, and the generator
 // checks that no intermediate value can overflow. A result may alias an input. Unless its name
 // starts with varTime, a kernel has no branch or address that depends on the values in its vectors
 // or digits. A count is at least 1.
@@ -24,7 +27,7 @@ type (
 	// digitVector is one signed scalar digit for each lane.
 	digitVector = [laneCount]int8
 	// baseWindow is 32 affine addends (y − x, y + x, 2d·xy), indexed by coordinate, limb and entry.
-	baseWindow = [3][limbCount][32]uint64
+	baseWindow = [3][limbCount]simd.TableRow
 )
 
 //go:noescape
@@ -76,10 +79,11 @@ func varTimeLookUpWide(addend, table *pointVector, digits *digitVector)
 //go:noescape
 func lookUpBase(addend *pointVector, table *baseWindow, digits *digitVector, lanes uint8)
 
-// transposeWide exchanges lane i of table[j] with lane j of table[i], in the first count limbs.
+// transposeWide sets lane i of result[j] to lane j of table[i], in the first count limbs. The two must
+// not overlap.
 //
 //go:noescape
-func transposeWide(table *[laneCount]pointVector, count int)
+func transposeWide(result, table *[laneCount]pointVector, count int)
 
 // lookUpLanes sets each lane of addend to lane |digit| − 1 of multiples, negated if the
 // digit is negative, or to the identity if it is zero. The multiples must be results of field kernels.

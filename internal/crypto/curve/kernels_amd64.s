@@ -5,8 +5,10 @@
 #include "textflag.h"
 
 // func addField(result *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
-// Requires: AVX, AVX512F, AVX512IFMA
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA
 TEXT ·addField(SB), $0-24
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        a+8(FP), AX
 	MOVQ        b+16(FP), CX
 	VMOVDQU64   (AX), Z0
@@ -43,6 +45,50 @@ TEXT ·addField(SB), $0-24
 	VZEROUPPER
 	RET
 
+avx2:
+	MOVQ $0x00000000, AX
+
+loop1:
+	MOVQ     a+8(FP), CX
+	MOVQ     b+16(FP), DX
+	MOVQ     result+0(FP), BX
+	VMOVDQU  (CX)(AX*8), Y0
+	VPADDQ   (DX)(AX*8), Y0, Y0
+	VMOVDQU  64(CX)(AX*8), Y1
+	VPADDQ   64(DX)(AX*8), Y1, Y1
+	VMOVDQU  128(CX)(AX*8), Y2
+	VPADDQ   128(DX)(AX*8), Y2, Y2
+	VMOVDQU  192(CX)(AX*8), Y3
+	VPADDQ   192(DX)(AX*8), Y3, Y3
+	VMOVDQU  256(CX)(AX*8), Y4
+	VPADDQ   256(DX)(AX*8), Y4, Y4
+	VPSRLQ   $0x33, Y4, Y5
+	VMOVDQU  vector0<>+0(SB), Y6
+	VPAND    Y6, Y0, Y7
+	VPMULUDQ vector1<>+0(SB), Y5, Y5
+	VPADDQ   Y5, Y7, Y5
+	VPSRLQ   $0x33, Y0, Y0
+	VPAND    Y6, Y1, Y7
+	VPADDQ   Y0, Y7, Y0
+	VPSRLQ   $0x33, Y1, Y1
+	VPAND    Y6, Y2, Y7
+	VPADDQ   Y1, Y7, Y1
+	VPSRLQ   $0x33, Y2, Y2
+	VPAND    Y6, Y3, Y7
+	VPADDQ   Y2, Y7, Y2
+	VPSRLQ   $0x33, Y3, Y3
+	VPAND    Y6, Y4, Y4
+	VPADDQ   Y3, Y4, Y3
+	VMOVDQU  Y5, (BX)(AX*8)
+	VMOVDQU  Y0, 64(BX)(AX*8)
+	VMOVDQU  Y1, 128(BX)(AX*8)
+	VMOVDQU  Y2, 192(BX)(AX*8)
+	VMOVDQU  Y3, 256(BX)(AX*8)
+	XORQ     $0x04, AX
+	JNE      loop1
+	VZEROUPPER
+	RET
+
 DATA vector0<>+0(SB)/8, $0x0007ffffffffffff
 DATA vector0<>+8(SB)/8, $0x0007ffffffffffff
 DATA vector0<>+16(SB)/8, $0x0007ffffffffffff
@@ -64,26 +110,28 @@ DATA vector1<>+56(SB)/8, $0x0000000000000013
 GLOBL vector1<>(SB), RODATA|NOPTR, $64
 
 // func subtractField(result *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
-// Requires: AVX, AVX512F, AVX512IFMA
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA
 TEXT ·subtractField(SB), $0-24
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        a+8(FP), AX
 	MOVQ        b+16(FP), CX
 	VMOVDQU64   (AX), Z0
-	VPADDQ      vector2<>+0(SB), Z0, Z0
 	VPSUBQ      (CX), Z0, Z0
 	VMOVDQU64   64(AX), Z1
-	VPADDQ      vector3<>+0(SB), Z1, Z1
 	VPSUBQ      64(CX), Z1, Z1
 	VMOVDQU64   128(AX), Z2
-	VPADDQ      vector3<>+0(SB), Z2, Z2
 	VPSUBQ      128(CX), Z2, Z2
 	VMOVDQU64   192(AX), Z3
-	VPADDQ      vector3<>+0(SB), Z3, Z3
 	VPSUBQ      192(CX), Z3, Z3
 	VMOVDQU64   256(AX), Z4
-	VPADDQ      vector3<>+0(SB), Z4, Z4
 	VPSUBQ      256(CX), Z4, Z4
 	MOVQ        result+0(FP), AX
+	VPADDQ      vector2<>+0(SB), Z0, Z0
+	VPADDQ      vector3<>+0(SB), Z1, Z1
+	VPADDQ      vector3<>+0(SB), Z2, Z2
+	VPADDQ      vector3<>+0(SB), Z3, Z3
+	VPADDQ      vector3<>+0(SB), Z4, Z4
 	VPSRLQ      $0x33, Z4, Z5
 	VPANDQ      vector0<>+0(SB), Z0, Z6
 	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
@@ -104,6 +152,56 @@ TEXT ·subtractField(SB), $0-24
 	VMOVDQU64   Z1, 128(AX)
 	VMOVDQU64   Z2, 192(AX)
 	VMOVDQU64   Z3, 256(AX)
+	VZEROUPPER
+	RET
+
+avx2:
+	MOVQ $0x00000000, AX
+
+loop1:
+	MOVQ     a+8(FP), CX
+	MOVQ     b+16(FP), DX
+	MOVQ     result+0(FP), BX
+	VMOVDQU  (CX)(AX*8), Y0
+	VPSUBQ   (DX)(AX*8), Y0, Y0
+	VMOVDQU  64(CX)(AX*8), Y1
+	VPSUBQ   64(DX)(AX*8), Y1, Y1
+	VMOVDQU  128(CX)(AX*8), Y2
+	VPSUBQ   128(DX)(AX*8), Y2, Y2
+	VMOVDQU  192(CX)(AX*8), Y3
+	VPSUBQ   192(DX)(AX*8), Y3, Y3
+	VMOVDQU  256(CX)(AX*8), Y4
+	VPSUBQ   256(DX)(AX*8), Y4, Y4
+	VPADDQ   vector2<>+0(SB), Y0, Y0
+	VMOVDQU  vector3<>+0(SB), Y5
+	VPADDQ   Y5, Y1, Y1
+	VPADDQ   Y5, Y2, Y2
+	VPADDQ   Y5, Y3, Y3
+	VPADDQ   Y5, Y4, Y4
+	VPSRLQ   $0x33, Y4, Y5
+	VMOVDQU  vector0<>+0(SB), Y6
+	VPAND    Y6, Y0, Y7
+	VPMULUDQ vector1<>+0(SB), Y5, Y5
+	VPADDQ   Y5, Y7, Y5
+	VPSRLQ   $0x33, Y0, Y0
+	VPAND    Y6, Y1, Y7
+	VPADDQ   Y0, Y7, Y0
+	VPSRLQ   $0x33, Y1, Y1
+	VPAND    Y6, Y2, Y7
+	VPADDQ   Y1, Y7, Y1
+	VPSRLQ   $0x33, Y2, Y2
+	VPAND    Y6, Y3, Y7
+	VPADDQ   Y2, Y7, Y2
+	VPSRLQ   $0x33, Y3, Y3
+	VPAND    Y6, Y4, Y4
+	VPADDQ   Y3, Y4, Y3
+	VMOVDQU  Y5, (BX)(AX*8)
+	VMOVDQU  Y0, 64(BX)(AX*8)
+	VMOVDQU  Y1, 128(BX)(AX*8)
+	VMOVDQU  Y2, 192(BX)(AX*8)
+	VMOVDQU  Y3, 256(BX)(AX*8)
+	XORQ     $0x04, AX
+	JNE      loop1
 	VZEROUPPER
 	RET
 
@@ -128,8 +226,10 @@ DATA vector3<>+56(SB)/8, $0x0017fffffffffffd
 GLOBL vector3<>(SB), RODATA|NOPTR, $64
 
 // func multiplyField(result *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·multiplyField(SB), $0-24
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·multiplyField(SB), $192-24
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        a+8(FP), AX
 	MOVQ        b+16(FP), CX
 	VMOVDQU64   (AX), Z0
@@ -261,19 +361,355 @@ TEXT ·multiplyField(SB), $0-24
 	VZEROUPPER
 	RET
 
+avx2:
+	MOVQ $0x00000000, AX
+
+loop1:
+	MOVQ         a+8(FP), CX
+	MOVQ         b+16(FP), DX
+	MOVQ         result+0(FP), BX
+	VMOVDQU      vector4<>+0(SB), Y0
+	VPOR         (CX)(AX*8), Y0, Y1
+	VSUBPD       Y0, Y1, Y1
+	VPOR         256(DX)(AX*8), Y0, Y2
+	VSUBPD       Y0, Y2, Y2
+	VMOVDQU      vector5<>+0(SB), Y3
+	VMOVDQU      Y3, Y4
+	VFMADD231PD  Y1, Y2, Y4
+	VMOVDQU      vector6<>+0(SB), Y5
+	VSUBPD       Y5, Y4, Y6
+	VFNMADD231PD Y1, Y2, Y6
+	VPOR         64(CX)(AX*8), Y0, Y7
+	VSUBPD       Y0, Y7, Y7
+	VPOR         192(DX)(AX*8), Y0, Y8
+	VSUBPD       Y0, Y8, Y8
+	VMOVDQU      Y3, Y9
+	VFMADD231PD  Y7, Y8, Y9
+	VSUBPD       Y5, Y9, Y10
+	VFNMADD231PD Y7, Y8, Y10
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y10, Y6, Y6
+	VPOR         128(CX)(AX*8), Y0, Y9
+	VSUBPD       Y0, Y9, Y9
+	VPOR         128(DX)(AX*8), Y0, Y10
+	VSUBPD       Y0, Y10, Y10
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y9, Y10, Y11
+	VSUBPD       Y5, Y11, Y12
+	VFNMADD231PD Y9, Y10, Y12
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y12, Y6, Y6
+	VPOR         192(CX)(AX*8), Y0, Y11
+	VSUBPD       Y0, Y11, Y11
+	VPOR         64(DX)(AX*8), Y0, Y12
+	VSUBPD       Y0, Y12, Y12
+	VMOVDQU      Y3, Y13
+	VFMADD231PD  Y11, Y12, Y13
+	VSUBPD       Y5, Y13, Y14
+	VFNMADD231PD Y11, Y12, Y14
+	VPADDQ       Y13, Y4, Y4
+	VPADDQ       Y14, Y6, Y6
+	VPOR         256(CX)(AX*8), Y0, Y13
+	VSUBPD       Y0, Y13, Y13
+	VPOR         (DX)(AX*8), Y0, Y14
+	VSUBPD       Y0, Y14, Y0
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y13, Y0, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y13, Y0, Y15
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y7, Y2, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y7, Y2, Y15
+	LEAQ         63(SP), CX
+	ANDQ         $-64, CX
+	VMOVDQU      Y6, (CX)
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y9, Y8, Y6
+	VMOVDQU      Y0, 32(CX)
+	VSUBPD       Y5, Y6, Y0
+	VFNMADD231PD Y9, Y8, Y0
+	VPADDQ       Y6, Y14, Y6
+	VPADDQ       Y0, Y15, Y0
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y11, Y10, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y11, Y10, Y15
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y15, Y0, Y0
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y13, Y12, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y13, Y12, Y15
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y15, Y0, Y0
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y0, Y4, Y0
+	VPADDQ       Y0, Y0, Y4
+	VPSLLQ       $0x04, Y0, Y14
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y14, Y0, Y0
+	VMOVDQU      Y3, Y4
+	VFMADD231PD  Y9, Y2, Y4
+	VSUBPD       Y5, Y4, Y14
+	VFNMADD231PD Y9, Y2, Y14
+	VMOVDQU      Y3, Y15
+	VFMADD231PD  Y11, Y8, Y15
+	VMOVDQU      Y0, 64(CX)
+	VSUBPD       Y5, Y15, Y0
+	VFNMADD231PD Y11, Y8, Y0
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y0, Y14, Y0
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y13, Y10, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y13, Y10, Y15
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y15, Y0, Y0
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y0, Y6, Y0
+	VPADDQ       Y0, Y0, Y6
+	VPSLLQ       $0x04, Y0, Y14
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y14, Y0, Y0
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y11, Y2, Y6
+	VSUBPD       Y5, Y6, Y14
+	VFNMADD231PD Y11, Y2, Y14
+	VMOVDQU      Y3, Y15
+	VFMADD231PD  Y13, Y8, Y15
+	VMOVDQU      Y0, 96(CX)
+	VSUBPD       Y5, Y15, Y0
+	VFNMADD231PD Y13, Y8, Y0
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y0, Y14, Y0
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y0, Y4, Y0
+	VPADDQ       Y0, Y0, Y4
+	VPSLLQ       $0x04, Y0, Y14
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y14, Y0, Y0
+	VMOVDQU      Y3, Y4
+	VFMADD231PD  Y13, Y2, Y4
+	VSUBPD       Y5, Y4, Y14
+	VFNMADD231PD Y13, Y2, Y14
+	VPADDQ       Y6, Y6, Y2
+	VPSUBQ       Y14, Y2, Y2
+	VPADDQ       Y2, Y2, Y6
+	VPSLLQ       $0x04, Y2, Y13
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y4, Y4, Y4
+	VPADDQ       Y4, Y4, Y6
+	VPSLLQ       $0x04, Y4, Y13
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y13, Y4, Y4
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y1, Y8, Y6
+	VSUBPD       Y5, Y6, Y13
+	VFNMADD231PD Y1, Y8, Y13
+	VMOVDQU      Y3, Y8
+	VFMADD231PD  Y7, Y10, Y8
+	VSUBPD       Y5, Y8, Y14
+	VFNMADD231PD Y7, Y10, Y14
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y14, Y13, Y8
+	VMOVDQU      Y3, Y13
+	VFMADD231PD  Y9, Y12, Y13
+	VSUBPD       Y5, Y13, Y14
+	VFNMADD231PD Y9, Y12, Y14
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      32(CX), Y13
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y13, Y11, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y11, Y13, Y15
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y15, Y8, Y8
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       (CX), Y6, Y6
+	VPADDQ       Y6, Y4, Y4
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y1, Y10, Y6
+	VSUBPD       Y5, Y6, Y11
+	VFNMADD231PD Y1, Y10, Y11
+	VMOVDQU      Y3, Y10
+	VFMADD231PD  Y7, Y12, Y10
+	VSUBPD       Y5, Y10, Y14
+	VFNMADD231PD Y7, Y12, Y14
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y14, Y11, Y10
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y9, Y13, Y11
+	VSUBPD       Y5, Y11, Y14
+	VFNMADD231PD Y9, Y13, Y14
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y14, Y10, Y9
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y1, Y12, Y6
+	VSUBPD       Y5, Y6, Y8
+	VFNMADD231PD Y1, Y12, Y8
+	VMOVDQU      Y3, Y10
+	VFMADD231PD  Y7, Y13, Y10
+	VSUBPD       Y5, Y10, Y11
+	VFNMADD231PD Y7, Y13, Y11
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y11, Y8, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y9, Y6, Y6
+	VPADDQ       Y6, Y0, Y0
+	VFMADD231PD  Y1, Y13, Y3
+	VSUBPD       Y5, Y3, Y5
+	VFNMADD231PD Y1, Y13, Y5
+	VPADDQ       Y3, Y3, Y1
+	VPSUBQ       Y7, Y1, Y1
+	VPADDQ       96(CX), Y1, Y1
+	VMOVDQU      vector7<>+0(SB), Y3
+	VPSUBQ       Y5, Y3, Y3
+	VPADDQ       64(CX), Y3, Y3
+	VPADDQ       vector8<>+0(SB), Y3, Y3
+	VPADDQ       vector9<>+0(SB), Y1, Y1
+	VPADDQ       vector10<>+0(SB), Y0, Y0
+	VPADDQ       vector11<>+0(SB), Y2, Y2
+	VPADDQ       vector12<>+0(SB), Y4, Y4
+	VPSRLQ       $0x33, Y4, Y5
+	VMOVDQU      vector0<>+0(SB), Y6
+	VPAND        Y6, Y3, Y7
+	VPMULUDQ     vector1<>+0(SB), Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y1, Y7
+	VPADDQ       Y3, Y7, Y3
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y6, Y0, Y7
+	VPADDQ       Y1, Y7, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y2, Y7
+	VPADDQ       Y0, Y7, Y0
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y6, Y4, Y4
+	VPADDQ       Y2, Y4, Y2
+	VMOVDQU      Y5, (BX)(AX*8)
+	VMOVDQU      Y3, 64(BX)(AX*8)
+	VMOVDQU      Y1, 128(BX)(AX*8)
+	VMOVDQU      Y0, 192(BX)(AX*8)
+	VMOVDQU      Y2, 256(BX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop1
+	VZEROUPPER
+	RET
+
+DATA vector4<>+0(SB)/8, $0x4330000000000000
+DATA vector4<>+8(SB)/8, $0x4330000000000000
+DATA vector4<>+16(SB)/8, $0x4330000000000000
+DATA vector4<>+24(SB)/8, $0x4330000000000000
+DATA vector4<>+32(SB)/8, $0x4330000000000000
+DATA vector4<>+40(SB)/8, $0x4330000000000000
+DATA vector4<>+48(SB)/8, $0x4330000000000000
+DATA vector4<>+56(SB)/8, $0x4330000000000000
+GLOBL vector4<>(SB), RODATA|NOPTR, $64
+
+DATA vector5<>+0(SB)/8, $0x4670000000000000
+DATA vector5<>+8(SB)/8, $0x4670000000000000
+DATA vector5<>+16(SB)/8, $0x4670000000000000
+DATA vector5<>+24(SB)/8, $0x4670000000000000
+DATA vector5<>+32(SB)/8, $0x4670000000000000
+DATA vector5<>+40(SB)/8, $0x4670000000000000
+DATA vector5<>+48(SB)/8, $0x4670000000000000
+DATA vector5<>+56(SB)/8, $0x4670000000000000
+GLOBL vector5<>(SB), RODATA|NOPTR, $64
+
+DATA vector6<>+0(SB)/8, $0x466ffffffffffffd
+DATA vector6<>+8(SB)/8, $0x466ffffffffffffd
+DATA vector6<>+16(SB)/8, $0x466ffffffffffffd
+DATA vector6<>+24(SB)/8, $0x466ffffffffffffd
+DATA vector6<>+32(SB)/8, $0x466ffffffffffffd
+DATA vector6<>+40(SB)/8, $0x466ffffffffffffd
+DATA vector6<>+48(SB)/8, $0x466ffffffffffffd
+DATA vector6<>+56(SB)/8, $0x466ffffffffffffd
+GLOBL vector6<>(SB), RODATA|NOPTR, $64
+
+DATA vector7<>+0(SB)/8, $0x4340000000000000
+DATA vector7<>+8(SB)/8, $0x4340000000000000
+DATA vector7<>+16(SB)/8, $0x4340000000000000
+DATA vector7<>+24(SB)/8, $0x4340000000000000
+DATA vector7<>+32(SB)/8, $0x4340000000000000
+DATA vector7<>+40(SB)/8, $0x4340000000000000
+DATA vector7<>+48(SB)/8, $0x4340000000000000
+DATA vector7<>+56(SB)/8, $0x4340000000000000
+GLOBL vector7<>(SB), RODATA|NOPTR, $64
+
+DATA vector8<>+0(SB)/8, $0xafe7ffffffffff8e
+DATA vector8<>+8(SB)/8, $0xafe7ffffffffff8e
+DATA vector8<>+16(SB)/8, $0xafe7ffffffffff8e
+DATA vector8<>+24(SB)/8, $0xafe7ffffffffff8e
+DATA vector8<>+32(SB)/8, $0xafe7ffffffffff8e
+DATA vector8<>+40(SB)/8, $0xafe7ffffffffff8e
+DATA vector8<>+48(SB)/8, $0xafe7ffffffffff8e
+DATA vector8<>+56(SB)/8, $0xafe7ffffffffff8e
+GLOBL vector8<>(SB), RODATA|NOPTR, $64
+
+DATA vector9<>+0(SB)/8, $0x2067ffffffffffb2
+DATA vector9<>+8(SB)/8, $0x2067ffffffffffb2
+DATA vector9<>+16(SB)/8, $0x2067ffffffffffb2
+DATA vector9<>+24(SB)/8, $0x2067ffffffffffb2
+DATA vector9<>+32(SB)/8, $0x2067ffffffffffb2
+DATA vector9<>+40(SB)/8, $0x2067ffffffffffb2
+DATA vector9<>+48(SB)/8, $0x2067ffffffffffb2
+DATA vector9<>+56(SB)/8, $0x2067ffffffffffb2
+GLOBL vector9<>(SB), RODATA|NOPTR, $64
+
+DATA vector10<>+0(SB)/8, $0x4da7ffffffffffc4
+DATA vector10<>+8(SB)/8, $0x4da7ffffffffffc4
+DATA vector10<>+16(SB)/8, $0x4da7ffffffffffc4
+DATA vector10<>+24(SB)/8, $0x4da7ffffffffffc4
+DATA vector10<>+32(SB)/8, $0x4da7ffffffffffc4
+DATA vector10<>+40(SB)/8, $0x4da7ffffffffffc4
+DATA vector10<>+48(SB)/8, $0x4da7ffffffffffc4
+DATA vector10<>+56(SB)/8, $0x4da7ffffffffffc4
+GLOBL vector10<>(SB), RODATA|NOPTR, $64
+
+DATA vector11<>+0(SB)/8, $0x7ae7ffffffffffd6
+DATA vector11<>+8(SB)/8, $0x7ae7ffffffffffd6
+DATA vector11<>+16(SB)/8, $0x7ae7ffffffffffd6
+DATA vector11<>+24(SB)/8, $0x7ae7ffffffffffd6
+DATA vector11<>+32(SB)/8, $0x7ae7ffffffffffd6
+DATA vector11<>+40(SB)/8, $0x7ae7ffffffffffd6
+DATA vector11<>+48(SB)/8, $0x7ae7ffffffffffd6
+DATA vector11<>+56(SB)/8, $0x7ae7ffffffffffd6
+GLOBL vector11<>(SB), RODATA|NOPTR, $64
+
+DATA vector12<>+0(SB)/8, $0xa827ffffffffffe8
+DATA vector12<>+8(SB)/8, $0xa827ffffffffffe8
+DATA vector12<>+16(SB)/8, $0xa827ffffffffffe8
+DATA vector12<>+24(SB)/8, $0xa827ffffffffffe8
+DATA vector12<>+32(SB)/8, $0xa827ffffffffffe8
+DATA vector12<>+40(SB)/8, $0xa827ffffffffffe8
+DATA vector12<>+48(SB)/8, $0xa827ffffffffffe8
+DATA vector12<>+56(SB)/8, $0xa827ffffffffffe8
+GLOBL vector12<>(SB), RODATA|NOPTR, $64
+
 // func squareField1(result *[5][8]uint64, a *[5][8]uint64, count int)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·squareField1(SB), $0-24
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·squareField1(SB), $384-24
+	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE       avx2
 	MOVQ      a+8(FP), AX
-	MOVQ      result+0(FP), CX
 	VMOVDQU64 (AX), Z0
 	VMOVDQU64 64(AX), Z1
 	VMOVDQU64 128(AX), Z2
 	VMOVDQU64 192(AX), Z3
 	VMOVDQU64 256(AX), Z4
-	MOVQ      count+16(FP), AX
+	MOVQ      result+0(FP), AX
+	MOVQ      count+16(FP), CX
 
-loop:
+loop1:
 	VPXORQ      Z5, Z5, Z5
 	VPMADD52HUQ Z3, Z1, Z5
 	VPMADD52HUQ Z4, Z0, Z5
@@ -380,19 +816,238 @@ loop:
 	VMOVDQU64   Z6, Z2
 	VMOVDQU64   Z7, Z3
 	VMOVDQU64   Z4, Z4
-	DECQ        AX
-	JNZ         loop
-	VMOVDQU64   Z0, (CX)
-	VMOVDQU64   Z1, 64(CX)
-	VMOVDQU64   Z2, 128(CX)
-	VMOVDQU64   Z3, 192(CX)
-	VMOVDQU64   Z4, 256(CX)
+	DECQ        CX
+	JNE         loop1
+	VMOVDQU64   Z0, (AX)
+	VMOVDQU64   Z1, 64(AX)
+	VMOVDQU64   Z2, 128(AX)
+	VMOVDQU64   Z3, 192(AX)
+	VMOVDQU64   Z4, 256(AX)
+	VZEROUPPER
+	RET
+
+avx2:
+	MOVQ a+8(FP), CX
+	MOVQ $0x00000000, AX
+
+loop2:
+	LEAQ    63(SP), DX
+	ANDQ    $-64, DX
+	VMOVDQU (CX)(AX*8), Y0
+	VMOVDQU Y0, (DX)(AX*8)
+	VMOVDQU 64(CX)(AX*8), Y0
+	VMOVDQU Y0, 64(DX)(AX*8)
+	VMOVDQU 128(CX)(AX*8), Y0
+	VMOVDQU Y0, 128(DX)(AX*8)
+	VMOVDQU 192(CX)(AX*8), Y0
+	VMOVDQU Y0, 192(DX)(AX*8)
+	VMOVDQU 256(CX)(AX*8), Y0
+	VMOVDQU Y0, 256(DX)(AX*8)
+	XORQ    $0x04, AX
+	JNE     loop2
+	MOVQ    result+0(FP), CX
+	MOVQ    count+16(FP), BX
+
+loop3:
+	MOVQ $0x00000000, AX
+
+loop4:
+	VMOVDQU      vector4<>+0(SB), Y0
+	VPOR         192(DX)(AX*8), Y0, Y1
+	VSUBPD       Y0, Y1, Y1
+	VPOR         64(DX)(AX*8), Y0, Y2
+	VSUBPD       Y0, Y2, Y2
+	VMOVDQU      vector5<>+0(SB), Y3
+	VMOVDQU      Y3, Y4
+	VFMADD231PD  Y1, Y2, Y4
+	VMOVDQU      vector6<>+0(SB), Y5
+	VSUBPD       Y5, Y4, Y6
+	VFNMADD231PD Y1, Y2, Y6
+	VPOR         256(DX)(AX*8), Y0, Y7
+	VSUBPD       Y0, Y7, Y7
+	VPOR         (DX)(AX*8), Y0, Y8
+	VSUBPD       Y0, Y8, Y8
+	VMOVDQU      Y3, Y9
+	VFMADD231PD  Y7, Y8, Y9
+	VSUBPD       Y5, Y9, Y10
+	VFNMADD231PD Y7, Y8, Y10
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y4, Y4, Y4
+	VPOR         128(DX)(AX*8), Y0, Y9
+	VSUBPD       Y0, Y9, Y0
+	VMOVDQU      Y3, Y9
+	VFMADD231PD  Y0, Y0, Y9
+	VSUBPD       Y5, Y9, Y10
+	VFNMADD231PD Y0, Y0, Y10
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y10, Y6, Y6
+	VMOVDQU      Y3, Y9
+	VFMADD231PD  Y1, Y0, Y9
+	VSUBPD       Y5, Y9, Y10
+	VFNMADD231PD Y1, Y0, Y10
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y7, Y2, Y11
+	VSUBPD       Y5, Y11, Y12
+	VFNMADD231PD Y7, Y2, Y12
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y10, Y10, Y10
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y10, Y4, Y4
+	VPADDQ       Y4, Y4, Y10
+	VPSLLQ       $0x04, Y4, Y11
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      Y3, Y10
+	VFMADD231PD  Y7, Y0, Y10
+	VSUBPD       Y5, Y10, Y11
+	VFNMADD231PD Y7, Y0, Y11
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y10, Y10, Y10
+	VMOVDQU      Y3, Y12
+	VFMADD231PD  Y1, Y1, Y12
+	VSUBPD       Y5, Y12, Y13
+	VFNMADD231PD Y1, Y1, Y13
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y13, Y11, Y11
+	VPADDQ       Y9, Y9, Y9
+	VPSUBQ       Y11, Y9, Y9
+	VPADDQ       Y9, Y9, Y11
+	VPSLLQ       $0x04, Y9, Y12
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y12, Y9, Y9
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y7, Y1, Y11
+	VSUBPD       Y5, Y11, Y12
+	VFNMADD231PD Y7, Y1, Y12
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y10, Y10, Y10
+	VPSUBQ       Y12, Y10, Y10
+	VPADDQ       Y10, Y10, Y12
+	VPSLLQ       $0x04, Y10, Y13
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y13, Y10, Y10
+	VMOVDQU      Y3, Y12
+	VFMADD231PD  Y7, Y7, Y12
+	VSUBPD       Y5, Y12, Y13
+	VFNMADD231PD Y7, Y7, Y13
+	VPADDQ       Y11, Y11, Y7
+	VPSUBQ       Y13, Y7, Y7
+	VPADDQ       Y7, Y7, Y11
+	VPSLLQ       $0x04, Y7, Y13
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       Y12, Y12, Y11
+	VPADDQ       Y11, Y11, Y12
+	VPSLLQ       $0x04, Y11, Y13
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y13, Y11, Y11
+	VMOVDQU      Y3, Y12
+	VFMADD231PD  Y0, Y2, Y12
+	VSUBPD       Y5, Y12, Y13
+	VFNMADD231PD Y0, Y2, Y13
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y1, Y8, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y1, Y8, Y15
+	VPADDQ       Y14, Y12, Y1
+	VPADDQ       Y15, Y13, Y12
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y6, Y1, Y1
+	VPADDQ       Y1, Y11, Y1
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y0, Y8, Y6
+	VSUBPD       Y5, Y6, Y11
+	VFNMADD231PD Y0, Y8, Y11
+	VPADDQ       Y11, Y11, Y0
+	VPADDQ       Y6, Y6, Y6
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y2, Y2, Y11
+	VSUBPD       Y5, Y11, Y13
+	VFNMADD231PD Y2, Y2, Y13
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y13, Y0, Y0
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y12, Y6, Y6
+	VPADDQ       Y6, Y7, Y6
+	VMOVDQU      Y3, Y7
+	VFMADD231PD  Y2, Y8, Y7
+	VSUBPD       Y5, Y7, Y11
+	VFNMADD231PD Y2, Y8, Y11
+	VPADDQ       Y11, Y11, Y2
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y7, Y7, Y7
+	VPSUBQ       Y0, Y7, Y0
+	VPADDQ       Y0, Y10, Y0
+	VFMADD231PD  Y8, Y8, Y3
+	VSUBPD       Y5, Y3, Y5
+	VFNMADD231PD Y8, Y8, Y5
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y2, Y3, Y2
+	VPADDQ       Y2, Y9, Y2
+	VMOVDQU      vector7<>+0(SB), Y3
+	VPSUBQ       Y5, Y3, Y3
+	VPADDQ       Y3, Y4, Y3
+	VPADDQ       vector8<>+0(SB), Y3, Y3
+	VPADDQ       vector9<>+0(SB), Y2, Y2
+	VPADDQ       vector10<>+0(SB), Y0, Y0
+	VPADDQ       vector11<>+0(SB), Y6, Y4
+	VPADDQ       vector12<>+0(SB), Y1, Y1
+	VPSRLQ       $0x33, Y1, Y5
+	VMOVDQU      vector0<>+0(SB), Y6
+	VPAND        Y6, Y3, Y7
+	VPMULUDQ     vector1<>+0(SB), Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y2, Y7
+	VPADDQ       Y3, Y7, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y6, Y0, Y7
+	VPADDQ       Y2, Y7, Y2
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y4, Y7
+	VPADDQ       Y0, Y7, Y0
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y6, Y1, Y1
+	VPADDQ       Y4, Y1, Y1
+	VMOVDQU      Y5, (DX)(AX*8)
+	VMOVDQU      Y3, 64(DX)(AX*8)
+	VMOVDQU      Y2, 128(DX)(AX*8)
+	VMOVDQU      Y0, 192(DX)(AX*8)
+	VMOVDQU      Y1, 256(DX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop4
+	DECQ         BX
+	JNE          loop3
+	MOVQ         $0x00000000, AX
+
+loop5:
+	VMOVDQU (DX)(AX*8), Y0
+	VMOVDQU Y0, (CX)(AX*8)
+	VMOVDQU 64(DX)(AX*8), Y0
+	VMOVDQU Y0, 64(CX)(AX*8)
+	VMOVDQU 128(DX)(AX*8), Y0
+	VMOVDQU Y0, 128(CX)(AX*8)
+	VMOVDQU 192(DX)(AX*8), Y0
+	VMOVDQU Y0, 192(CX)(AX*8)
+	VMOVDQU 256(DX)(AX*8), Y0
+	VMOVDQU Y0, 256(CX)(AX*8)
+	XORQ    $0x04, AX
+	JNE     loop5
 	VZEROUPPER
 	RET
 
 // func reduceField(result *[5][8]uint64, a *[5][8]uint64)
-// Requires: AVX, AVX512F, AVX512IFMA
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA
 TEXT ·reduceField(SB), $0-16
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        result+0(FP), AX
 	MOVQ        a+8(FP), CX
 	VMOVDQU64   (CX), Z0
@@ -447,11 +1102,76 @@ TEXT ·reduceField(SB), $0-16
 	VZEROUPPER
 	RET
 
+avx2:
+	MOVQ $0x00000000, AX
+
+loop1:
+	MOVQ     result+0(FP), CX
+	MOVQ     a+8(FP), DX
+	VMOVDQU  256(DX)(AX*8), Y0
+	VPSRLQ   $0x33, Y0, Y1
+	VMOVDQU  (DX)(AX*8), Y2
+	VMOVDQU  vector0<>+0(SB), Y3
+	VPAND    Y3, Y2, Y4
+	VMOVDQU  vector1<>+0(SB), Y5
+	VPMULUDQ Y5, Y1, Y1
+	VPADDQ   Y1, Y4, Y1
+	VPSRLQ   $0x33, Y2, Y2
+	VMOVDQU  64(DX)(AX*8), Y4
+	VPAND    Y4, Y3, Y6
+	VPADDQ   Y2, Y6, Y2
+	VPSRLQ   $0x33, Y4, Y4
+	VMOVDQU  128(DX)(AX*8), Y6
+	VPAND    Y6, Y3, Y7
+	VPADDQ   Y4, Y7, Y4
+	VPSRLQ   $0x33, Y6, Y6
+	VMOVDQU  192(DX)(AX*8), Y7
+	VPAND    Y7, Y3, Y8
+	VPADDQ   Y6, Y8, Y6
+	VPSRLQ   $0x33, Y7, Y7
+	VPAND    Y3, Y0, Y0
+	VPADDQ   Y7, Y0, Y0
+	VPADDQ   Y5, Y1, Y7
+	VPSRLQ   $0x33, Y7, Y7
+	VPADDQ   Y7, Y2, Y7
+	VPSRLQ   $0x33, Y7, Y7
+	VPADDQ   Y7, Y4, Y7
+	VPSRLQ   $0x33, Y7, Y7
+	VPADDQ   Y7, Y6, Y7
+	VPSRLQ   $0x33, Y7, Y7
+	VPADDQ   Y7, Y0, Y7
+	VPSRLQ   $0x33, Y7, Y7
+	VPMULUDQ Y5, Y7, Y5
+	VPADDQ   Y5, Y1, Y1
+	VPAND    Y3, Y1, Y5
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y1, Y2, Y1
+	VPAND    Y3, Y1, Y2
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y1, Y4, Y1
+	VPAND    Y3, Y1, Y4
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y1, Y6, Y1
+	VPAND    Y3, Y1, Y6
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y1, Y0, Y0
+	VPAND    Y3, Y0, Y0
+	VMOVDQU  Y5, (CX)(AX*8)
+	VMOVDQU  Y2, 64(CX)(AX*8)
+	VMOVDQU  Y4, 128(CX)(AX*8)
+	VMOVDQU  Y6, 192(CX)(AX*8)
+	VMOVDQU  Y0, 256(CX)(AX*8)
+	XORQ     $0x04, AX
+	JNE      loop1
+	VZEROUPPER
+	RET
+
 // func squareField2(result *[5][8]uint64, a *[5][8]uint64, count int)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·squareField2(SB), $0-24
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·squareField2(SB), $736-24
+	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE       avx2
 	MOVQ      a+8(FP), AX
-	MOVQ      result+0(FP), CX
 	VMOVDQU64 (AX), Z0
 	VMOVDQU64 64(AX), Z1
 	VMOVDQU64 128(AX), Z2
@@ -462,9 +1182,10 @@ TEXT ·squareField2(SB), $0-24
 	VMOVDQU64 448(AX), Z7
 	VMOVDQU64 512(AX), Z8
 	VMOVDQU64 576(AX), Z9
-	MOVQ      count+16(FP), AX
+	MOVQ      result+0(FP), AX
+	MOVQ      count+16(FP), CX
 
-loop:
+loop1:
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z3, Z1, Z10
 	VPMADD52HUQ Z4, Z0, Z10
@@ -637,30 +1358,442 @@ loop:
 	VMOVDQU64   Z11, Z7
 	VMOVDQU64   Z12, Z8
 	VMOVDQU64   Z9, Z9
-	DECQ        AX
-	JNZ         loop
-	VMOVDQU64   Z0, (CX)
-	VMOVDQU64   Z1, 64(CX)
-	VMOVDQU64   Z2, 128(CX)
-	VMOVDQU64   Z3, 192(CX)
-	VMOVDQU64   Z4, 256(CX)
-	VMOVDQU64   Z5, 320(CX)
-	VMOVDQU64   Z6, 384(CX)
-	VMOVDQU64   Z7, 448(CX)
-	VMOVDQU64   Z8, 512(CX)
-	VMOVDQU64   Z9, 576(CX)
+	DECQ        CX
+	JNE         loop1
+	VMOVDQU64   Z0, (AX)
+	VMOVDQU64   Z1, 64(AX)
+	VMOVDQU64   Z2, 128(AX)
+	VMOVDQU64   Z3, 192(AX)
+	VMOVDQU64   Z4, 256(AX)
+	VMOVDQU64   Z5, 320(AX)
+	VMOVDQU64   Z6, 384(AX)
+	VMOVDQU64   Z7, 448(AX)
+	VMOVDQU64   Z8, 512(AX)
+	VMOVDQU64   Z9, 576(AX)
+	VZEROUPPER
+	RET
+
+avx2:
+	MOVQ a+8(FP), CX
+	MOVQ $0x00000000, AX
+
+loop2:
+	LEAQ    63(SP), DX
+	ANDQ    $-64, DX
+	VMOVDQU (CX)(AX*8), Y0
+	VMOVDQU Y0, (DX)(AX*8)
+	VMOVDQU 64(CX)(AX*8), Y0
+	VMOVDQU Y0, 64(DX)(AX*8)
+	VMOVDQU 128(CX)(AX*8), Y0
+	VMOVDQU Y0, 128(DX)(AX*8)
+	VMOVDQU 192(CX)(AX*8), Y0
+	VMOVDQU Y0, 192(DX)(AX*8)
+	VMOVDQU 256(CX)(AX*8), Y0
+	VMOVDQU Y0, 256(DX)(AX*8)
+	VMOVDQU 320(CX)(AX*8), Y0
+	VMOVDQU Y0, 320(DX)(AX*8)
+	VMOVDQU 384(CX)(AX*8), Y0
+	VMOVDQU Y0, 384(DX)(AX*8)
+	VMOVDQU 448(CX)(AX*8), Y0
+	VMOVDQU Y0, 448(DX)(AX*8)
+	VMOVDQU 512(CX)(AX*8), Y0
+	VMOVDQU Y0, 512(DX)(AX*8)
+	VMOVDQU 576(CX)(AX*8), Y0
+	VMOVDQU Y0, 576(DX)(AX*8)
+	XORQ    $0x04, AX
+	JNE     loop2
+	MOVQ    result+0(FP), CX
+	MOVQ    count+16(FP), BX
+
+loop3:
+	MOVQ $0x00000000, AX
+
+loop4:
+	VMOVDQU      vector4<>+0(SB), Y0
+	VPOR         192(DX)(AX*8), Y0, Y1
+	VSUBPD       Y0, Y1, Y1
+	VPOR         64(DX)(AX*8), Y0, Y2
+	VSUBPD       Y0, Y2, Y2
+	VMOVDQU      vector5<>+0(SB), Y3
+	VMOVDQU      Y3, Y4
+	VFMADD231PD  Y1, Y2, Y4
+	VMOVDQU      vector6<>+0(SB), Y5
+	VSUBPD       Y5, Y4, Y6
+	VFNMADD231PD Y1, Y2, Y6
+	VPOR         256(DX)(AX*8), Y0, Y7
+	VSUBPD       Y0, Y7, Y7
+	VPOR         (DX)(AX*8), Y0, Y8
+	VSUBPD       Y0, Y8, Y8
+	VMOVDQU      Y3, Y9
+	VFMADD231PD  Y7, Y8, Y9
+	VSUBPD       Y5, Y9, Y10
+	VFNMADD231PD Y7, Y8, Y10
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y4, Y4, Y4
+	VPOR         128(DX)(AX*8), Y0, Y9
+	VSUBPD       Y0, Y9, Y9
+	VMOVDQU      Y3, Y10
+	VFMADD231PD  Y9, Y9, Y10
+	VSUBPD       Y5, Y10, Y11
+	VFNMADD231PD Y9, Y9, Y11
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      Y3, Y10
+	VFMADD231PD  Y1, Y9, Y10
+	VSUBPD       Y5, Y10, Y11
+	VFNMADD231PD Y1, Y9, Y11
+	VMOVDQU      Y3, Y12
+	VFMADD231PD  Y7, Y2, Y12
+	VSUBPD       Y5, Y12, Y13
+	VFNMADD231PD Y7, Y2, Y13
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y13, Y11, Y11
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y10, Y10, Y10
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y11, Y4, Y4
+	VPADDQ       Y4, Y4, Y11
+	VPSLLQ       $0x04, Y4, Y12
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y12, Y4, Y4
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y7, Y9, Y11
+	VSUBPD       Y5, Y11, Y12
+	VFNMADD231PD Y7, Y9, Y12
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y11, Y11, Y11
+	VMOVDQU      Y3, Y13
+	VFMADD231PD  Y1, Y1, Y13
+	VSUBPD       Y5, Y13, Y14
+	VFNMADD231PD Y1, Y1, Y14
+	VPADDQ       Y13, Y11, Y11
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y10, Y10, Y10
+	VPSUBQ       Y12, Y10, Y10
+	VPADDQ       Y10, Y10, Y12
+	VPSLLQ       $0x04, Y10, Y13
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y13, Y10, Y10
+	VMOVDQU      Y3, Y12
+	VFMADD231PD  Y7, Y1, Y12
+	VSUBPD       Y5, Y12, Y13
+	VFNMADD231PD Y7, Y1, Y13
+	VPADDQ       Y13, Y13, Y13
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y11, Y11, Y11
+	VPSUBQ       Y13, Y11, Y11
+	VPADDQ       Y11, Y11, Y13
+	VPSLLQ       $0x04, Y11, Y14
+	VPADDQ       Y13, Y11, Y11
+	VPADDQ       Y14, Y11, Y11
+	VMOVDQU      Y3, Y13
+	VFMADD231PD  Y7, Y7, Y13
+	VSUBPD       Y5, Y13, Y14
+	VFNMADD231PD Y7, Y7, Y14
+	VPADDQ       Y12, Y12, Y7
+	VPSUBQ       Y14, Y7, Y7
+	VPADDQ       Y7, Y7, Y12
+	VPSLLQ       $0x04, Y7, Y14
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       Y13, Y13, Y12
+	VPADDQ       Y12, Y12, Y13
+	VPSLLQ       $0x04, Y12, Y14
+	VPADDQ       Y13, Y12, Y12
+	VPADDQ       Y14, Y12, Y12
+	VMOVDQU      Y3, Y13
+	VFMADD231PD  Y9, Y2, Y13
+	VSUBPD       Y5, Y13, Y14
+	VFNMADD231PD Y9, Y2, Y14
+	VMOVDQU      Y3, Y15
+	VFMADD231PD  Y1, Y8, Y15
+	VSUBPD       Y5, Y15, Y0
+	VFNMADD231PD Y1, Y8, Y0
+	VPADDQ       Y15, Y13, Y1
+	VPADDQ       Y0, Y14, Y0
+	VPADDQ       Y0, Y0, Y0
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y6, Y1, Y1
+	VPADDQ       Y1, Y12, Y1
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y9, Y8, Y6
+	VSUBPD       Y5, Y6, Y12
+	VFNMADD231PD Y9, Y8, Y12
+	VPADDQ       Y12, Y12, Y9
+	VPADDQ       Y6, Y6, Y6
+	VMOVDQU      Y3, Y12
+	VFMADD231PD  Y2, Y2, Y12
+	VSUBPD       Y5, Y12, Y13
+	VFNMADD231PD Y2, Y2, Y13
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y0, Y6, Y0
+	VPADDQ       Y0, Y7, Y0
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y2, Y8, Y6
+	VSUBPD       Y5, Y6, Y7
+	VFNMADD231PD Y2, Y8, Y7
+	VPADDQ       Y7, Y7, Y2
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y9, Y6, Y6
+	VPADDQ       Y6, Y11, Y6
+	VMOVDQU      Y3, Y7
+	VFMADD231PD  Y8, Y8, Y7
+	VSUBPD       Y5, Y7, Y9
+	VFNMADD231PD Y8, Y8, Y9
+	VPADDQ       Y7, Y7, Y7
+	VPSUBQ       Y2, Y7, Y2
+	VPADDQ       Y2, Y10, Y2
+	VMOVDQU      vector7<>+0(SB), Y7
+	VPSUBQ       Y9, Y7, Y8
+	VPADDQ       Y8, Y4, Y4
+	VMOVDQU      vector8<>+0(SB), Y8
+	VPADDQ       Y8, Y4, Y4
+	VMOVDQU      vector9<>+0(SB), Y9
+	VPADDQ       Y9, Y2, Y2
+	VMOVDQU      vector10<>+0(SB), Y10
+	VPADDQ       Y10, Y6, Y6
+	VMOVDQU      vector11<>+0(SB), Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      vector12<>+0(SB), Y12
+	VPADDQ       Y12, Y1, Y1
+	VPSRLQ       $0x33, Y1, Y13
+	VMOVDQU      vector0<>+0(SB), Y14
+	VPAND        Y14, Y4, Y15
+	VPMULUDQ     vector1<>+0(SB), Y13, Y13
+	VPADDQ       Y13, Y15, Y13
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y14, Y2, Y15
+	VPADDQ       Y4, Y15, Y4
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y14, Y6, Y15
+	VPADDQ       Y2, Y15, Y2
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y14, Y0, Y15
+	VPADDQ       Y6, Y15, Y6
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y14, Y1, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      Y13, (DX)(AX*8)
+	VMOVDQU      Y4, 64(DX)(AX*8)
+	VMOVDQU      Y2, 128(DX)(AX*8)
+	VMOVDQU      Y6, 192(DX)(AX*8)
+	VMOVDQU      Y0, 256(DX)(AX*8)
+	VMOVDQU      vector4<>+0(SB), Y0
+	VPOR         512(DX)(AX*8), Y0, Y1
+	VSUBPD       Y0, Y1, Y1
+	VPOR         384(DX)(AX*8), Y0, Y2
+	VSUBPD       Y0, Y2, Y2
+	VMOVDQU      Y3, Y4
+	VFMADD231PD  Y1, Y2, Y4
+	VSUBPD       Y5, Y4, Y6
+	VFNMADD231PD Y1, Y2, Y6
+	VPOR         576(DX)(AX*8), Y0, Y13
+	VSUBPD       Y0, Y13, Y13
+	VPOR         320(DX)(AX*8), Y0, Y15
+	VSUBPD       Y0, Y15, Y15
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y13, Y15, Y14
+	VSUBPD       Y5, Y14, Y12
+	VFNMADD231PD Y13, Y15, Y12
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y4, Y4, Y4
+	VPOR         448(DX)(AX*8), Y0, Y12
+	VSUBPD       Y0, Y12, Y0
+	VMOVDQU      Y3, Y12
+	VFMADD231PD  Y0, Y0, Y12
+	VSUBPD       Y5, Y12, Y14
+	VFNMADD231PD Y0, Y0, Y14
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y14, Y6, Y6
+	VMOVDQU      Y3, Y12
+	VFMADD231PD  Y1, Y0, Y12
+	VSUBPD       Y5, Y12, Y14
+	VFNMADD231PD Y1, Y0, Y14
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y13, Y2, Y11
+	VSUBPD       Y5, Y11, Y10
+	VFNMADD231PD Y13, Y2, Y10
+	VPADDQ       Y11, Y12, Y11
+	VPADDQ       Y10, Y14, Y10
+	VPADDQ       Y10, Y10, Y10
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y10, Y4, Y4
+	VPADDQ       Y4, Y4, Y10
+	VPSLLQ       $0x04, Y4, Y12
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y12, Y4, Y4
+	VMOVDQU      Y3, Y10
+	VFMADD231PD  Y13, Y0, Y10
+	VSUBPD       Y5, Y10, Y12
+	VFNMADD231PD Y13, Y0, Y12
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y10, Y10, Y10
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y1, Y1, Y14
+	VSUBPD       Y5, Y14, Y9
+	VFNMADD231PD Y1, Y1, Y9
+	VPADDQ       Y14, Y10, Y10
+	VPADDQ       Y9, Y12, Y9
+	VPADDQ       Y11, Y11, Y11
+	VPSUBQ       Y9, Y11, Y9
+	VPADDQ       Y9, Y9, Y11
+	VPSLLQ       $0x04, Y9, Y12
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y12, Y9, Y9
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y13, Y1, Y11
+	VSUBPD       Y5, Y11, Y12
+	VFNMADD231PD Y13, Y1, Y12
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y10, Y10, Y10
+	VPSUBQ       Y12, Y10, Y10
+	VPADDQ       Y10, Y10, Y12
+	VPSLLQ       $0x04, Y10, Y14
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y14, Y10, Y10
+	VMOVDQU      Y3, Y12
+	VFMADD231PD  Y13, Y13, Y12
+	VSUBPD       Y5, Y12, Y14
+	VFNMADD231PD Y13, Y13, Y14
+	VPADDQ       Y11, Y11, Y11
+	VPSUBQ       Y14, Y11, Y11
+	VPADDQ       Y11, Y11, Y13
+	VPSLLQ       $0x04, Y11, Y14
+	VPADDQ       Y13, Y11, Y11
+	VPADDQ       Y14, Y11, Y11
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y12, Y12, Y13
+	VPSLLQ       $0x04, Y12, Y14
+	VPADDQ       Y13, Y12, Y12
+	VPADDQ       Y14, Y12, Y12
+	VMOVDQU      Y3, Y13
+	VFMADD231PD  Y0, Y2, Y13
+	VSUBPD       Y5, Y13, Y14
+	VFNMADD231PD Y0, Y2, Y14
+	VMOVDQU      Y3, Y8
+	VFMADD231PD  Y1, Y15, Y8
+	VMOVDQU      Y4, 640(DX)
+	VSUBPD       Y5, Y8, Y4
+	VFNMADD231PD Y1, Y15, Y4
+	VPADDQ       Y8, Y13, Y1
+	VPADDQ       Y4, Y14, Y4
+	VPADDQ       Y4, Y4, Y4
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y6, Y1, Y1
+	VPADDQ       Y1, Y12, Y1
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y0, Y15, Y6
+	VSUBPD       Y5, Y6, Y8
+	VFNMADD231PD Y0, Y15, Y8
+	VPADDQ       Y8, Y8, Y0
+	VPADDQ       Y6, Y6, Y6
+	VMOVDQU      Y3, Y8
+	VFMADD231PD  Y2, Y2, Y8
+	VSUBPD       Y5, Y8, Y12
+	VFNMADD231PD Y2, Y2, Y12
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y12, Y0, Y0
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y4, Y6, Y4
+	VPADDQ       Y4, Y11, Y4
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y2, Y15, Y6
+	VSUBPD       Y5, Y6, Y8
+	VFNMADD231PD Y2, Y15, Y8
+	VPADDQ       Y8, Y8, Y2
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y0, Y6, Y0
+	VPADDQ       Y0, Y10, Y0
+	VFMADD231PD  Y15, Y15, Y3
+	VSUBPD       Y5, Y3, Y5
+	VFNMADD231PD Y15, Y15, Y5
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y2, Y3, Y2
+	VPADDQ       Y2, Y9, Y2
+	VPSUBQ       Y5, Y7, Y3
+	VPADDQ       640(DX), Y3, Y3
+	VPADDQ       vector8<>+0(SB), Y3, Y3
+	VPADDQ       vector9<>+0(SB), Y2, Y2
+	VPADDQ       vector10<>+0(SB), Y0, Y0
+	VPADDQ       vector11<>+0(SB), Y4, Y4
+	VPADDQ       vector12<>+0(SB), Y1, Y1
+	VPSRLQ       $0x33, Y1, Y5
+	VMOVDQU      vector0<>+0(SB), Y6
+	VPAND        Y6, Y3, Y7
+	VPMULUDQ     vector1<>+0(SB), Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y2, Y7
+	VPADDQ       Y3, Y7, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y6, Y0, Y7
+	VPADDQ       Y2, Y7, Y2
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y4, Y7
+	VPADDQ       Y0, Y7, Y0
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y6, Y1, Y1
+	VPADDQ       Y4, Y1, Y1
+	VMOVDQU      Y5, 320(DX)(AX*8)
+	VMOVDQU      Y3, 384(DX)(AX*8)
+	VMOVDQU      Y2, 448(DX)(AX*8)
+	VMOVDQU      Y0, 512(DX)(AX*8)
+	VMOVDQU      Y1, 576(DX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop4
+	DECQ         BX
+	JNE          loop3
+	MOVQ         $0x00000000, AX
+
+loop5:
+	VMOVDQU (DX)(AX*8), Y0
+	VMOVDQU Y0, (CX)(AX*8)
+	VMOVDQU 64(DX)(AX*8), Y0
+	VMOVDQU Y0, 64(CX)(AX*8)
+	VMOVDQU 128(DX)(AX*8), Y0
+	VMOVDQU Y0, 128(CX)(AX*8)
+	VMOVDQU 192(DX)(AX*8), Y0
+	VMOVDQU Y0, 192(CX)(AX*8)
+	VMOVDQU 256(DX)(AX*8), Y0
+	VMOVDQU Y0, 256(CX)(AX*8)
+	VMOVDQU 320(DX)(AX*8), Y0
+	VMOVDQU Y0, 320(CX)(AX*8)
+	VMOVDQU 384(DX)(AX*8), Y0
+	VMOVDQU Y0, 384(CX)(AX*8)
+	VMOVDQU 448(DX)(AX*8), Y0
+	VMOVDQU Y0, 448(CX)(AX*8)
+	VMOVDQU 512(DX)(AX*8), Y0
+	VMOVDQU Y0, 512(CX)(AX*8)
+	VMOVDQU 576(DX)(AX*8), Y0
+	VMOVDQU Y0, 576(CX)(AX*8)
+	XORQ    $0x04, AX
+	JNE     loop5
 	VZEROUPPER
 	RET
 
 // func doubleWide(point *[4][5][8]uint64, count int)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·doubleWide(SB), $1664-16
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·doubleWide(SB), $2592-16
+	CMPB github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE  avx2
 	MOVQ point+0(FP), AX
 	LEAQ 63(SP), CX
 	ANDQ $-64, CX
 	MOVQ count+8(FP), DX
 
-loop:
+loop1:
 	VMOVDQU64   (AX), Z0
 	VMOVDQU64   64(AX), Z1
 	VMOVDQU64   128(AX), Z2
@@ -808,20 +1941,15 @@ loop:
 	VPADDQ      Z7, Z2, Z12
 	VPADDQ      Z8, Z3, Z13
 	VPADDQ      Z9, Z4, Z14
-	VMOVDQU64   Z10, (CX)
-	VMOVDQU64   Z11, 64(CX)
-	VMOVDQU64   Z12, 128(CX)
-	VMOVDQU64   Z13, 192(CX)
-	VMOVDQU64   Z14, 256(CX)
-	VPADDQ      vector4<>+0(SB), Z0, Z0
+	VMOVDQU64   Z10, 320(CX)
+	VMOVDQU64   Z11, 384(CX)
+	VMOVDQU64   Z12, 448(CX)
+	VMOVDQU64   Z13, 512(CX)
+	VMOVDQU64   Z14, 576(CX)
 	VPSUBQ      Z5, Z0, Z0
-	VPADDQ      vector5<>+0(SB), Z1, Z1
 	VPSUBQ      Z6, Z1, Z1
-	VPADDQ      vector5<>+0(SB), Z2, Z2
 	VPSUBQ      Z7, Z2, Z2
-	VPADDQ      vector5<>+0(SB), Z3, Z3
 	VPSUBQ      Z8, Z3, Z3
-	VPADDQ      vector5<>+0(SB), Z4, Z4
 	VPSUBQ      Z9, Z4, Z4
 	VMOVDQU64   (AX), Z5
 	VPADDQ      320(AX), Z5, Z5
@@ -985,31 +2113,11 @@ loop:
 	VPXORQ      Z16, Z16, Z16
 	VPMADD52LUQ Z10, Z10, Z16
 	VPADDQ      Z16, Z15, Z10
-	VPSRLQ      $0x33, Z4, Z15
-	VPANDQ      vector0<>+0(SB), Z0, Z16
-	VPMADD52LUQ vector1<>+0(SB), Z15, Z16
-	VPSRLQ      $0x33, Z0, Z15
-	VPANDQ      vector0<>+0(SB), Z1, Z17
-	VPADDQ      Z15, Z17, Z15
-	VPSRLQ      $0x33, Z1, Z17
-	VPANDQ      vector0<>+0(SB), Z2, Z18
-	VPADDQ      Z17, Z18, Z17
-	VPSRLQ      $0x33, Z2, Z18
-	VPANDQ      vector0<>+0(SB), Z3, Z19
-	VPADDQ      Z18, Z19, Z18
-	VPSRLQ      $0x33, Z3, Z19
-	VPANDQ      vector0<>+0(SB), Z4, Z20
-	VPADDQ      Z19, Z20, Z19
-	VMOVDQU64   Z16, 320(CX)
-	VMOVDQU64   Z15, 384(CX)
-	VMOVDQU64   Z17, 448(CX)
-	VMOVDQU64   Z18, 512(CX)
-	VMOVDQU64   Z19, 576(CX)
-	VMOVDQU64   (CX), Z15
-	VMOVDQU64   64(CX), Z16
-	VMOVDQU64   128(CX), Z17
-	VMOVDQU64   192(CX), Z18
-	VMOVDQU64   256(CX), Z19
+	VPADDQ      vector13<>+0(SB), Z0, Z15
+	VPADDQ      vector14<>+0(SB), Z1, Z16
+	VPADDQ      vector14<>+0(SB), Z2, Z17
+	VPADDQ      vector14<>+0(SB), Z3, Z18
+	VPADDQ      vector14<>+0(SB), Z4, Z19
 	VPSRLQ      $0x33, Z19, Z20
 	VPANDQ      vector0<>+0(SB), Z15, Z21
 	VPMADD52LUQ vector1<>+0(SB), Z20, Z21
@@ -1030,21 +2138,46 @@ loop:
 	VMOVDQU64   Z16, 768(CX)
 	VMOVDQU64   Z17, 832(CX)
 	VMOVDQU64   Z18, 896(CX)
-	VMOVDQU64   (CX), Z15
-	VPADDQ      vector6<>+0(SB), Z15, Z15
+	VMOVDQU64   320(CX), Z15
+	VMOVDQU64   384(CX), Z16
+	VMOVDQU64   448(CX), Z17
+	VMOVDQU64   512(CX), Z18
+	VMOVDQU64   576(CX), Z19
+	VPSRLQ      $0x33, Z19, Z20
+	VPANDQ      vector0<>+0(SB), Z15, Z21
+	VPMADD52LUQ vector1<>+0(SB), Z20, Z21
+	VPSRLQ      $0x33, Z15, Z15
+	VPANDQ      vector0<>+0(SB), Z16, Z20
+	VPADDQ      Z15, Z20, Z15
+	VPSRLQ      $0x33, Z16, Z16
+	VPANDQ      vector0<>+0(SB), Z17, Z20
+	VPADDQ      Z16, Z20, Z16
+	VPSRLQ      $0x33, Z17, Z17
+	VPANDQ      vector0<>+0(SB), Z18, Z20
+	VPADDQ      Z17, Z20, Z17
+	VPSRLQ      $0x33, Z18, Z18
+	VPANDQ      vector0<>+0(SB), Z19, Z19
+	VPADDQ      Z18, Z19, Z18
+	VMOVDQU64   Z21, (CX)
+	VMOVDQU64   Z15, 64(CX)
+	VMOVDQU64   Z16, 128(CX)
+	VMOVDQU64   Z17, 192(CX)
+	VMOVDQU64   Z18, 256(CX)
+	VMOVDQU64   320(CX), Z15
 	VPSUBQ      Z9, Z15, Z9
-	VMOVDQU64   64(CX), Z15
-	VPADDQ      vector7<>+0(SB), Z15, Z15
+	VMOVDQU64   384(CX), Z15
 	VPSUBQ      Z5, Z15, Z5
-	VMOVDQU64   128(CX), Z15
-	VPADDQ      vector7<>+0(SB), Z15, Z15
+	VMOVDQU64   448(CX), Z15
 	VPSUBQ      Z6, Z15, Z6
-	VMOVDQU64   192(CX), Z15
-	VPADDQ      vector7<>+0(SB), Z15, Z15
+	VMOVDQU64   512(CX), Z15
 	VPSUBQ      Z7, Z15, Z7
-	VMOVDQU64   256(CX), Z15
-	VPADDQ      vector7<>+0(SB), Z15, Z15
+	VMOVDQU64   576(CX), Z15
 	VPSUBQ      Z8, Z15, Z8
+	VPADDQ      vector15<>+0(SB), Z9, Z9
+	VPADDQ      vector16<>+0(SB), Z5, Z5
+	VPADDQ      vector16<>+0(SB), Z6, Z6
+	VPADDQ      vector16<>+0(SB), Z7, Z7
+	VPADDQ      vector16<>+0(SB), Z8, Z8
 	VPSRLQ      $0x33, Z8, Z15
 	VPANDQ      vector0<>+0(SB), Z9, Z16
 	VPMADD52LUQ vector1<>+0(SB), Z15, Z16
@@ -1060,11 +2193,11 @@ loop:
 	VPSRLQ      $0x33, Z7, Z7
 	VPANDQ      vector0<>+0(SB), Z8, Z8
 	VPADDQ      Z7, Z8, Z7
-	VMOVDQU64   Z16, 960(CX)
-	VMOVDQU64   Z9, 1024(CX)
-	VMOVDQU64   Z5, 1088(CX)
-	VMOVDQU64   Z6, 1152(CX)
-	VMOVDQU64   Z7, 1216(CX)
+	VMOVDQU64   Z16, 960(AX)
+	VMOVDQU64   Z9, 1024(AX)
+	VMOVDQU64   Z5, 1088(AX)
+	VMOVDQU64   Z6, 1152(AX)
+	VMOVDQU64   Z7, 1216(AX)
 	VPADDQ      Z10, Z10, Z5
 	VPADDQ      Z11, Z11, Z6
 	VPADDQ      Z12, Z12, Z7
@@ -1075,6 +2208,11 @@ loop:
 	VPADDQ      Z2, Z7, Z2
 	VPADDQ      Z3, Z8, Z3
 	VPADDQ      Z4, Z9, Z4
+	VPADDQ      vector13<>+0(SB), Z0, Z0
+	VPADDQ      vector14<>+0(SB), Z1, Z1
+	VPADDQ      vector14<>+0(SB), Z2, Z2
+	VPADDQ      vector14<>+0(SB), Z3, Z3
+	VPADDQ      vector14<>+0(SB), Z4, Z4
 	VPSRLQ      $0x33, Z4, Z5
 	VPANDQ      vector0<>+0(SB), Z0, Z6
 	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
@@ -1090,21 +2228,21 @@ loop:
 	VPSRLQ      $0x33, Z3, Z3
 	VPANDQ      vector0<>+0(SB), Z4, Z4
 	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 1280(CX)
-	VMOVDQU64   Z0, 1344(CX)
-	VMOVDQU64   Z1, 1408(CX)
-	VMOVDQU64   Z2, 1472(CX)
-	VMOVDQU64   Z3, 1536(CX)
-	VMOVDQU64   320(CX), Z0
-	VMOVDQU64   384(CX), Z1
-	VMOVDQU64   448(CX), Z2
-	VMOVDQU64   512(CX), Z3
-	VMOVDQU64   576(CX), Z4
-	VMOVDQU64   640(CX), Z5
-	VMOVDQU64   704(CX), Z6
-	VMOVDQU64   768(CX), Z7
-	VMOVDQU64   832(CX), Z8
-	VMOVDQU64   896(CX), Z9
+	VMOVDQU64   Z6, 960(CX)
+	VMOVDQU64   Z0, 1024(CX)
+	VMOVDQU64   Z1, 1088(CX)
+	VMOVDQU64   Z2, 1152(CX)
+	VMOVDQU64   Z3, 1216(CX)
+	VMOVDQU64   640(CX), Z0
+	VMOVDQU64   704(CX), Z1
+	VMOVDQU64   768(CX), Z2
+	VMOVDQU64   832(CX), Z3
+	VMOVDQU64   896(CX), Z4
+	VMOVDQU64   (CX), Z5
+	VMOVDQU64   64(CX), Z6
+	VMOVDQU64   128(CX), Z7
+	VMOVDQU64   192(CX), Z8
+	VMOVDQU64   256(CX), Z9
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z0, Z9, Z10
 	VPMADD52HUQ Z1, Z8, Z10
@@ -1220,16 +2358,16 @@ loop:
 	VMOVDQU64   Z1, 448(AX)
 	VMOVDQU64   Z2, 512(AX)
 	VMOVDQU64   Z3, 576(AX)
-	VMOVDQU64   960(CX), Z0
-	VMOVDQU64   1024(CX), Z1
-	VMOVDQU64   1088(CX), Z2
-	VMOVDQU64   1152(CX), Z3
-	VMOVDQU64   1216(CX), Z4
-	VMOVDQU64   1280(CX), Z5
-	VMOVDQU64   1344(CX), Z6
-	VMOVDQU64   1408(CX), Z7
-	VMOVDQU64   1472(CX), Z8
-	VMOVDQU64   1536(CX), Z9
+	VMOVDQU64   960(AX), Z0
+	VMOVDQU64   1024(AX), Z1
+	VMOVDQU64   1088(AX), Z2
+	VMOVDQU64   1152(AX), Z3
+	VMOVDQU64   1216(AX), Z4
+	VMOVDQU64   960(CX), Z5
+	VMOVDQU64   1024(CX), Z6
+	VMOVDQU64   1088(CX), Z7
+	VMOVDQU64   1152(CX), Z8
+	VMOVDQU64   1216(CX), Z9
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z0, Z9, Z10
 	VPMADD52HUQ Z1, Z8, Z10
@@ -1345,16 +2483,16 @@ loop:
 	VMOVDQU64   Z1, 128(AX)
 	VMOVDQU64   Z2, 192(AX)
 	VMOVDQU64   Z3, 256(AX)
-	VMOVDQU64   1280(CX), Z0
-	VMOVDQU64   1344(CX), Z1
-	VMOVDQU64   1408(CX), Z2
-	VMOVDQU64   1472(CX), Z3
-	VMOVDQU64   1536(CX), Z4
-	VMOVDQU64   320(CX), Z5
-	VMOVDQU64   384(CX), Z6
-	VMOVDQU64   448(CX), Z7
-	VMOVDQU64   512(CX), Z8
-	VMOVDQU64   576(CX), Z9
+	VMOVDQU64   960(CX), Z0
+	VMOVDQU64   1024(CX), Z1
+	VMOVDQU64   1088(CX), Z2
+	VMOVDQU64   1152(CX), Z3
+	VMOVDQU64   1216(CX), Z4
+	VMOVDQU64   640(CX), Z5
+	VMOVDQU64   704(CX), Z6
+	VMOVDQU64   768(CX), Z7
+	VMOVDQU64   832(CX), Z8
+	VMOVDQU64   896(CX), Z9
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z0, Z9, Z10
 	VPMADD52HUQ Z1, Z8, Z10
@@ -1471,17 +2609,17 @@ loop:
 	VMOVDQU64   Z2, 832(AX)
 	VMOVDQU64   Z3, 896(AX)
 	DECQ        DX
-	JNZ         loop
-	VMOVDQU64   960(CX), Z0
-	VMOVDQU64   1024(CX), Z1
-	VMOVDQU64   1088(CX), Z2
-	VMOVDQU64   1152(CX), Z3
-	VMOVDQU64   1216(CX), Z4
-	VMOVDQU64   640(CX), Z5
-	VMOVDQU64   704(CX), Z6
-	VMOVDQU64   768(CX), Z7
-	VMOVDQU64   832(CX), Z8
-	VMOVDQU64   896(CX), Z9
+	JNE         loop1
+	VMOVDQU64   960(AX), Z0
+	VMOVDQU64   1024(AX), Z1
+	VMOVDQU64   1088(AX), Z2
+	VMOVDQU64   1152(AX), Z3
+	VMOVDQU64   1216(AX), Z4
+	VMOVDQU64   (CX), Z5
+	VMOVDQU64   64(CX), Z6
+	VMOVDQU64   128(CX), Z7
+	VMOVDQU64   192(CX), Z8
+	VMOVDQU64   256(CX), Z9
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z0, Z9, Z10
 	VPMADD52HUQ Z1, Z8, Z10
@@ -1600,68 +2738,1961 @@ loop:
 	VZEROUPPER
 	RET
 
-DATA vector4<>+0(SB)/8, $0x10b7ffffffffd84b
-DATA vector4<>+8(SB)/8, $0x10b7ffffffffd84b
-DATA vector4<>+16(SB)/8, $0x10b7ffffffffd84b
-DATA vector4<>+24(SB)/8, $0x10b7ffffffffd84b
-DATA vector4<>+32(SB)/8, $0x10b7ffffffffd84b
-DATA vector4<>+40(SB)/8, $0x10b7ffffffffd84b
-DATA vector4<>+48(SB)/8, $0x10b7ffffffffd84b
-DATA vector4<>+56(SB)/8, $0x10b7ffffffffd84b
-GLOBL vector4<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ point+0(FP), CX
+	LEAQ 1407(SP), DX
+	ANDQ $-64, DX
+	MOVQ count+8(FP), BX
 
-DATA vector5<>+0(SB)/8, $0x10b7fffffffffde9
-DATA vector5<>+8(SB)/8, $0x10b7fffffffffde9
-DATA vector5<>+16(SB)/8, $0x10b7fffffffffde9
-DATA vector5<>+24(SB)/8, $0x10b7fffffffffde9
-DATA vector5<>+32(SB)/8, $0x10b7fffffffffde9
-DATA vector5<>+40(SB)/8, $0x10b7fffffffffde9
-DATA vector5<>+48(SB)/8, $0x10b7fffffffffde9
-DATA vector5<>+56(SB)/8, $0x10b7fffffffffde9
-GLOBL vector5<>(SB), RODATA|NOPTR, $64
+loop2:
+	MOVQ $0x00000000, AX
 
-DATA vector6<>+0(SB)/8, $0x07cfffffffffed72
-DATA vector6<>+8(SB)/8, $0x07cfffffffffed72
-DATA vector6<>+16(SB)/8, $0x07cfffffffffed72
-DATA vector6<>+24(SB)/8, $0x07cfffffffffed72
-DATA vector6<>+32(SB)/8, $0x07cfffffffffed72
-DATA vector6<>+40(SB)/8, $0x07cfffffffffed72
-DATA vector6<>+48(SB)/8, $0x07cfffffffffed72
-DATA vector6<>+56(SB)/8, $0x07cfffffffffed72
-GLOBL vector6<>(SB), RODATA|NOPTR, $64
+loop3:
+	VMOVDQU      vector4<>+0(SB), Y0
+	VMOVDQU      192(CX)(AX*8), Y1
+	VPOR         Y1, Y0, Y2
+	VSUBPD       Y0, Y2, Y2
+	VMOVDQU      64(CX)(AX*8), Y3
+	VPOR         Y3, Y0, Y4
+	VSUBPD       Y0, Y4, Y4
+	VMOVDQU      vector5<>+0(SB), Y5
+	VMOVDQU      Y5, Y6
+	VFMADD231PD  Y2, Y4, Y6
+	VMOVDQU      vector6<>+0(SB), Y7
+	VSUBPD       Y7, Y6, Y8
+	VFNMADD231PD Y2, Y4, Y8
+	VMOVDQU      256(CX)(AX*8), Y9
+	VPOR         Y9, Y0, Y10
+	VSUBPD       Y0, Y10, Y10
+	VMOVDQU      (CX)(AX*8), Y11
+	VPOR         Y11, Y0, Y12
+	VSUBPD       Y0, Y12, Y12
+	VMOVDQU      Y5, Y13
+	VFMADD231PD  Y10, Y12, Y13
+	VSUBPD       Y7, Y13, Y14
+	VFNMADD231PD Y10, Y12, Y14
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y14, Y8, Y8
+	VPADDQ       Y8, Y8, Y8
+	VPADDQ       Y6, Y6, Y6
+	VMOVDQU      128(CX)(AX*8), Y13
+	VPOR         Y13, Y0, Y14
+	VSUBPD       Y0, Y14, Y14
+	VMOVDQU      Y5, Y15
+	VFMADD231PD  Y14, Y14, Y15
+	VSUBPD       Y7, Y15, Y9
+	VFNMADD231PD Y14, Y14, Y9
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y5, Y9
+	VFMADD231PD  Y2, Y14, Y9
+	VSUBPD       Y7, Y9, Y15
+	VFNMADD231PD Y2, Y14, Y15
+	VMOVDQU      Y5, Y1
+	VFMADD231PD  Y10, Y4, Y1
+	VSUBPD       Y7, Y1, Y13
+	VFNMADD231PD Y10, Y4, Y13
+	VPADDQ       Y1, Y9, Y1
+	VPADDQ       Y13, Y15, Y9
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y9, Y6, Y6
+	VPADDQ       Y6, Y6, Y9
+	VPSLLQ       $0x04, Y6, Y13
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y13, Y6, Y6
+	VMOVDQU      Y5, Y9
+	VFMADD231PD  Y10, Y14, Y9
+	VSUBPD       Y7, Y9, Y13
+	VFNMADD231PD Y10, Y14, Y13
+	VPADDQ       Y13, Y13, Y13
+	VPADDQ       Y9, Y9, Y9
+	VMOVDQU      Y5, Y15
+	VFMADD231PD  Y2, Y2, Y15
+	VSUBPD       Y7, Y15, Y3
+	VFNMADD231PD Y2, Y2, Y3
+	VPADDQ       Y15, Y9, Y9
+	VPADDQ       Y3, Y13, Y3
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y3, Y1, Y1
+	VPADDQ       Y1, Y1, Y3
+	VPSLLQ       $0x04, Y1, Y13
+	VPADDQ       Y3, Y1, Y1
+	VPADDQ       Y13, Y1, Y1
+	VMOVDQU      Y5, Y3
+	VFMADD231PD  Y10, Y2, Y3
+	VSUBPD       Y7, Y3, Y13
+	VFNMADD231PD Y10, Y2, Y13
+	VPADDQ       Y13, Y13, Y13
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y9, Y9, Y9
+	VPSUBQ       Y13, Y9, Y9
+	VPADDQ       Y9, Y9, Y13
+	VPSLLQ       $0x04, Y9, Y15
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y15, Y9, Y9
+	VMOVDQU      Y5, Y13
+	VFMADD231PD  Y10, Y10, Y13
+	VSUBPD       Y7, Y13, Y15
+	VFNMADD231PD Y10, Y10, Y15
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y15, Y3, Y3
+	VPADDQ       Y3, Y3, Y10
+	VPSLLQ       $0x04, Y3, Y15
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y15, Y3, Y3
+	VPADDQ       Y13, Y13, Y10
+	VPADDQ       Y10, Y10, Y13
+	VPSLLQ       $0x04, Y10, Y15
+	VPADDQ       Y13, Y10, Y10
+	VPADDQ       Y15, Y10, Y10
+	VMOVDQU      Y5, Y13
+	VFMADD231PD  Y14, Y4, Y13
+	VSUBPD       Y7, Y13, Y15
+	VFNMADD231PD Y14, Y4, Y15
+	VMOVDQU      Y5, Y11
+	VFMADD231PD  Y2, Y12, Y11
+	VSUBPD       Y7, Y11, Y0
+	VFNMADD231PD Y2, Y12, Y0
+	VPADDQ       Y11, Y13, Y2
+	VPADDQ       Y0, Y15, Y0
+	VPADDQ       Y0, Y0, Y0
+	VPADDQ       Y2, Y2, Y2
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y8, Y2, Y2
+	VPADDQ       Y2, Y10, Y2
+	VMOVDQU      Y5, Y8
+	VFMADD231PD  Y14, Y12, Y8
+	VSUBPD       Y7, Y8, Y10
+	VFNMADD231PD Y14, Y12, Y10
+	VPADDQ       Y10, Y10, Y10
+	VPADDQ       Y8, Y8, Y8
+	VMOVDQU      Y5, Y11
+	VFMADD231PD  Y4, Y4, Y11
+	VSUBPD       Y7, Y11, Y13
+	VFNMADD231PD Y4, Y4, Y13
+	VPADDQ       Y11, Y8, Y8
+	VPADDQ       Y13, Y10, Y10
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y0, Y8, Y0
+	VPADDQ       Y0, Y3, Y0
+	VMOVDQU      Y5, Y3
+	VFMADD231PD  Y4, Y12, Y3
+	VSUBPD       Y7, Y3, Y8
+	VFNMADD231PD Y4, Y12, Y8
+	VPADDQ       Y8, Y8, Y4
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y10, Y3, Y3
+	VPADDQ       Y3, Y9, Y3
+	VMOVDQU      Y5, Y8
+	VFMADD231PD  Y12, Y12, Y8
+	VSUBPD       Y7, Y8, Y9
+	VFNMADD231PD Y12, Y12, Y9
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y4, Y8, Y4
+	VPADDQ       Y4, Y1, Y1
+	VMOVDQU      vector7<>+0(SB), Y4
+	VPSUBQ       Y9, Y4, Y8
+	VPADDQ       Y8, Y6, Y6
+	VMOVDQU      vector4<>+0(SB), Y8
+	VMOVDQU      512(CX)(AX*8), Y9
+	VPOR         Y9, Y8, Y10
+	VSUBPD       Y8, Y10, Y10
+	VMOVDQU      384(CX)(AX*8), Y11
+	VPOR         Y11, Y8, Y12
+	VSUBPD       Y8, Y12, Y12
+	VMOVDQU      Y5, Y13
+	VFMADD231PD  Y10, Y12, Y13
+	VSUBPD       Y7, Y13, Y14
+	VFNMADD231PD Y10, Y12, Y14
+	VMOVDQU      576(CX)(AX*8), Y15
+	VPOR         Y15, Y8, Y15
+	VSUBPD       Y8, Y15, Y15
+	VMOVDQU      320(CX)(AX*8), Y9
+	VPOR         Y9, Y8, Y11
+	VSUBPD       Y8, Y11, Y11
+	VMOVDQU      Y5, Y9
+	VFMADD231PD  Y15, Y11, Y9
+	VMOVDQU      Y2, 320(DX)
+	VSUBPD       Y7, Y9, Y2
+	VFNMADD231PD Y15, Y11, Y2
+	VPADDQ       Y9, Y13, Y9
+	VPADDQ       Y2, Y14, Y2
+	VPADDQ       Y2, Y2, Y2
+	VPADDQ       Y9, Y9, Y9
+	VMOVDQU      448(CX)(AX*8), Y13
+	VPOR         Y13, Y8, Y14
+	VSUBPD       Y8, Y14, Y14
+	VMOVDQU      Y5, Y8
+	VFMADD231PD  Y14, Y14, Y8
+	VSUBPD       Y7, Y8, Y13
+	VFNMADD231PD Y14, Y14, Y13
+	VPADDQ       Y8, Y9, Y8
+	VPADDQ       Y13, Y2, Y2
+	VMOVDQU      Y5, Y9
+	VFMADD231PD  Y10, Y14, Y9
+	VSUBPD       Y7, Y9, Y13
+	VFNMADD231PD Y10, Y14, Y13
+	VMOVDQU      Y0, 352(DX)
+	VMOVDQU      Y5, Y0
+	VFMADD231PD  Y15, Y12, Y0
+	VMOVDQU      Y3, 384(DX)
+	VSUBPD       Y7, Y0, Y3
+	VFNMADD231PD Y15, Y12, Y3
+	VPADDQ       Y0, Y9, Y0
+	VPADDQ       Y3, Y13, Y3
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y0, Y0, Y0
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y3, Y8, Y3
+	VPADDQ       Y3, Y3, Y8
+	VPSLLQ       $0x04, Y3, Y9
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y9, Y3, Y3
+	VMOVDQU      Y5, Y8
+	VFMADD231PD  Y15, Y14, Y8
+	VSUBPD       Y7, Y8, Y9
+	VFNMADD231PD Y15, Y14, Y9
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y8, Y8, Y8
+	VMOVDQU      Y5, Y13
+	VFMADD231PD  Y10, Y10, Y13
+	VMOVDQU      Y1, 416(DX)
+	VSUBPD       Y7, Y13, Y1
+	VFNMADD231PD Y10, Y10, Y1
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y1, Y9, Y1
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y1, Y0, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPADDQ       Y9, Y0, Y0
+	VMOVDQU      Y5, Y1
+	VFMADD231PD  Y15, Y10, Y1
+	VSUBPD       Y7, Y1, Y9
+	VFNMADD231PD Y15, Y10, Y9
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y9, Y8, Y8
+	VPADDQ       Y8, Y8, Y9
+	VPSLLQ       $0x04, Y8, Y13
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y13, Y8, Y8
+	VMOVDQU      Y5, Y9
+	VFMADD231PD  Y15, Y15, Y9
+	VSUBPD       Y7, Y9, Y13
+	VFNMADD231PD Y15, Y15, Y13
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y13, Y1, Y1
+	VPADDQ       Y1, Y1, Y13
+	VPSLLQ       $0x04, Y1, Y15
+	VPADDQ       Y13, Y1, Y1
+	VPADDQ       Y15, Y1, Y1
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y9, Y9, Y13
+	VPSLLQ       $0x04, Y9, Y15
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y15, Y9, Y9
+	VMOVDQU      Y5, Y13
+	VFMADD231PD  Y14, Y12, Y13
+	VSUBPD       Y7, Y13, Y15
+	VFNMADD231PD Y14, Y12, Y15
+	VMOVDQU      Y6, 448(DX)
+	VMOVDQU      Y5, Y6
+	VFMADD231PD  Y10, Y11, Y6
+	VMOVDQU      Y3, 480(DX)
+	VSUBPD       Y7, Y6, Y3
+	VFNMADD231PD Y10, Y11, Y3
+	VPADDQ       Y6, Y13, Y6
+	VPADDQ       Y3, Y15, Y3
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y2, Y6, Y2
+	VPADDQ       Y2, Y9, Y2
+	VMOVDQU      Y5, Y6
+	VFMADD231PD  Y14, Y11, Y6
+	VSUBPD       Y7, Y6, Y9
+	VFNMADD231PD Y14, Y11, Y9
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y6, Y6, Y6
+	VMOVDQU      Y5, Y10
+	VFMADD231PD  Y12, Y12, Y10
+	VSUBPD       Y7, Y10, Y13
+	VFNMADD231PD Y12, Y12, Y13
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y3, Y6, Y3
+	VPADDQ       Y3, Y1, Y1
+	VMOVDQU      Y5, Y3
+	VFMADD231PD  Y12, Y11, Y3
+	VSUBPD       Y7, Y3, Y6
+	VFNMADD231PD Y12, Y11, Y6
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y9, Y3, Y3
+	VPADDQ       Y3, Y8, Y3
+	VMOVDQU      Y5, Y8
+	VFMADD231PD  Y11, Y11, Y8
+	VSUBPD       Y7, Y8, Y9
+	VFNMADD231PD Y11, Y11, Y9
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y6, Y8, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPSUBQ       Y9, Y4, Y6
+	VPADDQ       480(DX), Y6, Y6
+	VMOVDQU      448(DX), Y8
+	VPADDQ       Y8, Y6, Y9
+	VMOVDQU      416(DX), Y10
+	VPADDQ       Y10, Y0, Y11
+	VMOVDQU      384(DX), Y12
+	VPADDQ       Y12, Y3, Y13
+	VMOVDQU      352(DX), Y14
+	VPADDQ       Y14, Y1, Y15
+	VMOVDQU      Y15, 480(DX)
+	VMOVDQU      320(DX), Y15
+	VMOVDQU      Y13, 512(DX)
+	VPADDQ       Y15, Y2, Y13
+	VPSUBQ       Y6, Y8, Y6
+	VPSUBQ       Y0, Y10, Y0
+	VPSUBQ       Y3, Y12, Y3
+	VPSUBQ       Y1, Y14, Y1
+	VPSUBQ       Y2, Y15, Y2
+	VMOVDQU      (CX)(AX*8), Y8
+	VPADDQ       320(CX)(AX*8), Y8, Y8
+	VMOVDQU      64(CX)(AX*8), Y10
+	VPADDQ       384(CX)(AX*8), Y10, Y10
+	VMOVDQU      128(CX)(AX*8), Y12
+	VPADDQ       448(CX)(AX*8), Y12, Y12
+	VMOVDQU      192(CX)(AX*8), Y14
+	VPADDQ       512(CX)(AX*8), Y14, Y14
+	VMOVDQU      256(CX)(AX*8), Y15
+	VPADDQ       576(CX)(AX*8), Y15, Y15
+	VMOVDQU      Y13, 320(DX)
+	VPSRLQ       $0x33, Y15, Y13
+	VMOVDQU      Y11, 352(DX)
+	VMOVDQU      vector0<>+0(SB), Y11
+	VMOVDQU      Y9, 384(DX)
+	VPAND        Y11, Y8, Y9
+	VPMULUDQ     vector1<>+0(SB), Y13, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        Y11, Y10, Y13
+	VPADDQ       Y8, Y13, Y8
+	VPSRLQ       $0x33, Y10, Y10
+	VPAND        Y11, Y12, Y13
+	VPADDQ       Y10, Y13, Y10
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        Y11, Y14, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPSRLQ       $0x33, Y14, Y13
+	VPAND        Y11, Y15, Y14
+	VPADDQ       Y13, Y14, Y13
+	VMOVDQU      vector4<>+0(SB), Y14
+	VPOR         Y14, Y12, Y12
+	VSUBPD       Y14, Y12, Y12
+	VPOR         Y14, Y8, Y8
+	VSUBPD       Y14, Y8, Y8
+	VMOVDQU      Y5, Y15
+	VFMADD231PD  Y12, Y8, Y15
+	VSUBPD       Y7, Y15, Y11
+	VFNMADD231PD Y12, Y8, Y11
+	VPOR         Y14, Y13, Y13
+	VSUBPD       Y14, Y13, Y13
+	VPOR         Y14, Y9, Y9
+	VSUBPD       Y14, Y9, Y9
+	VMOVDQU      Y2, 416(DX)
+	VMOVDQU      Y5, Y2
+	VFMADD231PD  Y13, Y9, Y2
+	VMOVDQU      Y1, 448(DX)
+	VSUBPD       Y7, Y2, Y1
+	VFNMADD231PD Y13, Y9, Y1
+	VPADDQ       Y2, Y15, Y2
+	VPADDQ       Y1, Y11, Y1
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       Y2, Y2, Y2
+	VPOR         Y14, Y10, Y10
+	VSUBPD       Y14, Y10, Y10
+	VMOVDQU      Y5, Y11
+	VFMADD231PD  Y10, Y10, Y11
+	VSUBPD       Y7, Y11, Y15
+	VFNMADD231PD Y10, Y10, Y15
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y15, Y1, Y1
+	VMOVDQU      Y5, Y11
+	VFMADD231PD  Y12, Y10, Y11
+	VSUBPD       Y7, Y11, Y15
+	VFNMADD231PD Y12, Y10, Y15
+	VMOVDQU      Y3, 544(DX)
+	VMOVDQU      Y5, Y3
+	VFMADD231PD  Y13, Y8, Y3
+	VMOVDQU      Y0, 576(DX)
+	VSUBPD       Y7, Y3, Y0
+	VFNMADD231PD Y13, Y8, Y0
+	VPADDQ       Y3, Y11, Y3
+	VPADDQ       Y0, Y15, Y0
+	VPADDQ       Y0, Y0, Y0
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y0, Y2, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y2, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y5, Y2
+	VFMADD231PD  Y13, Y10, Y2
+	VSUBPD       Y7, Y2, Y11
+	VFNMADD231PD Y13, Y10, Y11
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y2, Y2, Y2
+	VMOVDQU      Y5, Y15
+	VFMADD231PD  Y12, Y12, Y15
+	VMOVDQU      Y6, 608(DX)
+	VSUBPD       Y7, Y15, Y6
+	VFNMADD231PD Y12, Y12, Y6
+	VPADDQ       Y15, Y2, Y2
+	VPADDQ       Y6, Y11, Y6
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y6, Y3, Y3
+	VPADDQ       Y3, Y3, Y6
+	VPSLLQ       $0x04, Y3, Y11
+	VPADDQ       Y6, Y3, Y3
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      Y5, Y6
+	VFMADD231PD  Y13, Y12, Y6
+	VSUBPD       Y7, Y6, Y11
+	VFNMADD231PD Y13, Y12, Y11
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y11, Y2, Y2
+	VPADDQ       Y2, Y2, Y11
+	VPSLLQ       $0x04, Y2, Y15
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y15, Y2, Y2
+	VMOVDQU      Y5, Y11
+	VFMADD231PD  Y13, Y13, Y11
+	VSUBPD       Y7, Y11, Y15
+	VFNMADD231PD Y13, Y13, Y15
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y15, Y6, Y6
+	VPADDQ       Y6, Y6, Y13
+	VPSLLQ       $0x04, Y6, Y15
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y11, Y11, Y13
+	VPSLLQ       $0x04, Y11, Y15
+	VPADDQ       Y13, Y11, Y11
+	VPADDQ       Y15, Y11, Y11
+	VMOVDQU      Y5, Y13
+	VFMADD231PD  Y10, Y8, Y13
+	VSUBPD       Y7, Y13, Y15
+	VFNMADD231PD Y10, Y8, Y15
+	VMOVDQU      Y5, Y14
+	VFMADD231PD  Y12, Y9, Y14
+	VMOVDQU      Y0, 640(DX)
+	VSUBPD       Y7, Y14, Y0
+	VFNMADD231PD Y12, Y9, Y0
+	VPADDQ       Y14, Y13, Y12
+	VPADDQ       Y0, Y15, Y0
+	VPADDQ       Y0, Y0, Y0
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y12, Y12, Y12
+	VPSUBQ       Y1, Y12, Y1
+	VPADDQ       Y1, Y11, Y1
+	VMOVDQU      Y5, Y11
+	VFMADD231PD  Y10, Y9, Y11
+	VSUBPD       Y7, Y11, Y12
+	VFNMADD231PD Y10, Y9, Y12
+	VPADDQ       Y12, Y12, Y10
+	VPADDQ       Y11, Y11, Y11
+	VMOVDQU      Y5, Y12
+	VFMADD231PD  Y8, Y8, Y12
+	VSUBPD       Y7, Y12, Y13
+	VFNMADD231PD Y8, Y8, Y13
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y13, Y10, Y10
+	VPADDQ       Y11, Y11, Y11
+	VPSUBQ       Y0, Y11, Y0
+	VPADDQ       Y0, Y6, Y0
+	VMOVDQU      Y5, Y6
+	VFMADD231PD  Y8, Y9, Y6
+	VSUBPD       Y7, Y6, Y11
+	VFNMADD231PD Y8, Y9, Y11
+	VPADDQ       Y11, Y11, Y8
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y10, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VMOVDQU      Y5, Y6
+	VFMADD231PD  Y9, Y9, Y6
+	VSUBPD       Y7, Y6, Y10
+	VFNMADD231PD Y9, Y9, Y10
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPSUBQ       Y10, Y4, Y6
+	VPADDQ       640(DX), Y6, Y6
+	VMOVDQU      vector4<>+0(SB), Y8
+	VPOR         832(CX)(AX*8), Y8, Y9
+	VSUBPD       Y8, Y9, Y9
+	VPOR         704(CX)(AX*8), Y8, Y10
+	VSUBPD       Y8, Y10, Y10
+	VMOVDQU      Y5, Y11
+	VFMADD231PD  Y9, Y10, Y11
+	VSUBPD       Y7, Y11, Y12
+	VFNMADD231PD Y9, Y10, Y12
+	VPOR         896(CX)(AX*8), Y8, Y13
+	VSUBPD       Y8, Y13, Y13
+	VPOR         640(CX)(AX*8), Y8, Y14
+	VSUBPD       Y8, Y14, Y14
+	VMOVDQU      Y5, Y15
+	VFMADD231PD  Y13, Y14, Y15
+	VMOVDQU      Y1, 640(DX)
+	VSUBPD       Y7, Y15, Y1
+	VFNMADD231PD Y13, Y14, Y1
+	VPADDQ       Y15, Y11, Y11
+	VPADDQ       Y1, Y12, Y1
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       Y11, Y11, Y11
+	VPOR         768(CX)(AX*8), Y8, Y12
+	VSUBPD       Y8, Y12, Y12
+	VMOVDQU      Y5, Y15
+	VFMADD231PD  Y12, Y12, Y15
+	VSUBPD       Y7, Y15, Y8
+	VFNMADD231PD Y12, Y12, Y8
+	VPADDQ       Y15, Y11, Y11
+	VPADDQ       Y8, Y1, Y1
+	VMOVDQU      Y5, Y8
+	VFMADD231PD  Y9, Y12, Y8
+	VSUBPD       Y7, Y8, Y15
+	VFNMADD231PD Y9, Y12, Y15
+	VMOVDQU      Y0, 672(DX)
+	VMOVDQU      Y5, Y0
+	VFMADD231PD  Y13, Y10, Y0
+	VMOVDQU      Y2, 704(DX)
+	VSUBPD       Y7, Y0, Y2
+	VFNMADD231PD Y13, Y10, Y2
+	VPADDQ       Y0, Y8, Y0
+	VPADDQ       Y2, Y15, Y2
+	VPADDQ       Y2, Y2, Y2
+	VPADDQ       Y0, Y0, Y0
+	VPADDQ       Y11, Y11, Y8
+	VPSUBQ       Y2, Y8, Y2
+	VPADDQ       Y2, Y2, Y8
+	VPSLLQ       $0x04, Y2, Y11
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      Y5, Y8
+	VFMADD231PD  Y13, Y12, Y8
+	VSUBPD       Y7, Y8, Y11
+	VFNMADD231PD Y13, Y12, Y11
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y8, Y8, Y8
+	VMOVDQU      Y5, Y15
+	VFMADD231PD  Y9, Y9, Y15
+	VMOVDQU      Y3, 736(DX)
+	VSUBPD       Y7, Y15, Y3
+	VFNMADD231PD Y9, Y9, Y3
+	VPADDQ       Y15, Y8, Y8
+	VPADDQ       Y3, Y11, Y3
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y3, Y0, Y0
+	VPADDQ       Y0, Y0, Y3
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y3, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y5, Y3
+	VFMADD231PD  Y13, Y9, Y3
+	VSUBPD       Y7, Y3, Y11
+	VFNMADD231PD Y13, Y9, Y11
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y11, Y8, Y8
+	VPADDQ       Y8, Y8, Y11
+	VPSLLQ       $0x04, Y8, Y15
+	VPADDQ       Y11, Y8, Y8
+	VPADDQ       Y15, Y8, Y8
+	VMOVDQU      Y5, Y11
+	VFMADD231PD  Y13, Y13, Y11
+	VSUBPD       Y7, Y11, Y15
+	VFNMADD231PD Y13, Y13, Y15
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y15, Y3, Y3
+	VPADDQ       Y3, Y3, Y13
+	VPSLLQ       $0x04, Y3, Y15
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y15, Y3, Y3
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y11, Y11, Y13
+	VPSLLQ       $0x04, Y11, Y15
+	VPADDQ       Y13, Y11, Y11
+	VPADDQ       Y15, Y11, Y11
+	VMOVDQU      Y5, Y13
+	VFMADD231PD  Y12, Y10, Y13
+	VSUBPD       Y7, Y13, Y15
+	VFNMADD231PD Y12, Y10, Y15
+	VMOVDQU      Y6, 768(DX)
+	VMOVDQU      Y5, Y6
+	VFMADD231PD  Y9, Y14, Y6
+	VMOVDQU      Y2, 800(DX)
+	VSUBPD       Y7, Y6, Y2
+	VFNMADD231PD Y9, Y14, Y2
+	VPADDQ       Y6, Y13, Y6
+	VPADDQ       Y2, Y15, Y2
+	VPADDQ       Y2, Y2, Y2
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y1, Y6, Y1
+	VPADDQ       Y1, Y11, Y1
+	VMOVDQU      Y5, Y6
+	VFMADD231PD  Y12, Y14, Y6
+	VSUBPD       Y7, Y6, Y9
+	VFNMADD231PD Y12, Y14, Y9
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y6, Y6, Y6
+	VMOVDQU      Y5, Y11
+	VFMADD231PD  Y10, Y10, Y11
+	VSUBPD       Y7, Y11, Y12
+	VFNMADD231PD Y10, Y10, Y12
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y12, Y9, Y9
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y2, Y6, Y2
+	VPADDQ       Y2, Y3, Y2
+	VMOVDQU      Y5, Y3
+	VFMADD231PD  Y10, Y14, Y3
+	VSUBPD       Y7, Y3, Y6
+	VFNMADD231PD Y10, Y14, Y6
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y9, Y3, Y3
+	VPADDQ       Y3, Y8, Y3
+	VMOVDQU      Y5, Y8
+	VFMADD231PD  Y14, Y14, Y8
+	VSUBPD       Y7, Y8, Y9
+	VFNMADD231PD Y14, Y14, Y9
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y6, Y8, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPSUBQ       Y9, Y4, Y6
+	VPADDQ       800(DX), Y6, Y6
+	VMOVDQU      608(DX), Y8
+	VPADDQ       vector17<>+0(SB), Y8, Y9
+	VMOVDQU      vector18<>+0(SB), Y10
+	VMOVDQU      576(DX), Y11
+	VPADDQ       Y11, Y10, Y12
+	VMOVDQU      544(DX), Y13
+	VPADDQ       Y13, Y10, Y14
+	VMOVDQU      448(DX), Y15
+	VPADDQ       Y15, Y10, Y4
+	VMOVDQU      416(DX), Y7
+	VPADDQ       Y7, Y10, Y10
+	VPSRLQ       $0x33, Y10, Y5
+	VMOVDQU      vector0<>+0(SB), Y7
+	VPAND        Y7, Y9, Y15
+	VMOVDQU      vector1<>+0(SB), Y13
+	VPMULUDQ     Y13, Y5, Y5
+	VPADDQ       Y5, Y15, Y5
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        Y7, Y12, Y15
+	VPADDQ       Y9, Y15, Y9
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        Y7, Y14, Y15
+	VPADDQ       Y12, Y15, Y12
+	VPSRLQ       $0x33, Y14, Y14
+	VPAND        Y7, Y4, Y15
+	VPADDQ       Y14, Y15, Y14
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y7, Y10, Y10
+	VPADDQ       Y4, Y10, Y4
+	VMOVDQU      384(DX), Y10
+	VPADDQ       vector19<>+0(SB), Y10, Y15
+	VMOVDQU      Y4, 800(DX)
+	VMOVDQU      352(DX), Y4
+	VMOVDQU      Y14, 832(DX)
+	VPADDQ       vector20<>+0(SB), Y4, Y14
+	VMOVDQU      Y12, 864(DX)
+	VMOVDQU      512(DX), Y12
+	VMOVDQU      Y9, 896(DX)
+	VPADDQ       vector21<>+0(SB), Y12, Y9
+	VMOVDQU      Y5, 928(DX)
+	VMOVDQU      480(DX), Y5
+	VPADDQ       vector22<>+0(SB), Y5, Y11
+	VMOVDQU      320(DX), Y8
+	VMOVDQU      Y1, 960(DX)
+	VPADDQ       vector23<>+0(SB), Y8, Y1
+	VMOVDQU      Y2, 992(DX)
+	VPSRLQ       $0x33, Y1, Y2
+	VMOVDQU      Y3, 1024(DX)
+	VPAND        Y7, Y15, Y3
+	VPMULUDQ     Y13, Y2, Y2
+	VPADDQ       Y2, Y3, Y2
+	VPSRLQ       $0x33, Y15, Y3
+	VPAND        Y7, Y14, Y15
+	VPADDQ       Y3, Y15, Y3
+	VPSRLQ       $0x33, Y14, Y14
+	VPAND        Y7, Y9, Y15
+	VPADDQ       Y14, Y15, Y14
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        Y7, Y11, Y15
+	VPADDQ       Y9, Y15, Y9
+	VPSRLQ       $0x33, Y11, Y11
+	VPAND        Y7, Y1, Y1
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      Y2, (DX)(AX*8)
+	VMOVDQU      Y3, 64(DX)(AX*8)
+	VMOVDQU      Y14, 128(DX)(AX*8)
+	VMOVDQU      Y9, 192(DX)(AX*8)
+	VMOVDQU      Y1, 256(DX)(AX*8)
+	VPSUBQ       768(DX), Y10, Y10
+	VPSUBQ       736(DX), Y4, Y4
+	VPSUBQ       704(DX), Y12, Y11
+	VPSUBQ       672(DX), Y5, Y5
+	VPSUBQ       640(DX), Y8, Y8
+	VPADDQ       vector24<>+0(SB), Y10, Y10
+	VPADDQ       vector25<>+0(SB), Y4, Y4
+	VPADDQ       vector26<>+0(SB), Y11, Y11
+	VPADDQ       vector27<>+0(SB), Y5, Y5
+	VPADDQ       vector28<>+0(SB), Y8, Y8
+	VPSRLQ       $0x33, Y8, Y12
+	VPAND        Y7, Y10, Y15
+	VPMULUDQ     Y13, Y12, Y12
+	VPADDQ       Y12, Y15, Y12
+	VPSRLQ       $0x33, Y10, Y10
+	VPAND        Y7, Y4, Y15
+	VPADDQ       Y10, Y15, Y10
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y7, Y11, Y15
+	VPADDQ       Y4, Y15, Y4
+	VPSRLQ       $0x33, Y11, Y11
+	VPAND        Y7, Y5, Y15
+	VPADDQ       Y11, Y15, Y11
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        Y7, Y8, Y8
+	VPADDQ       Y5, Y8, Y5
+	VMOVDQU      Y12, 960(CX)(AX*8)
+	VMOVDQU      Y10, 1024(CX)(AX*8)
+	VMOVDQU      Y4, 1088(CX)(AX*8)
+	VMOVDQU      Y11, 1152(CX)(AX*8)
+	VMOVDQU      Y5, 1216(CX)(AX*8)
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y0, Y0, Y0
+	VMOVDQU      1024(DX), Y8
+	VPADDQ       Y8, Y8, Y8
+	VMOVDQU      992(DX), Y15
+	VPADDQ       Y15, Y15, Y15
+	VMOVDQU      Y5, 992(DX)
+	VMOVDQU      960(DX), Y5
+	VPADDQ       Y5, Y5, Y5
+	VPADDQ       608(DX), Y6, Y6
+	VPADDQ       576(DX), Y0, Y0
+	VPADDQ       544(DX), Y8, Y8
+	VPADDQ       448(DX), Y15, Y15
+	VPADDQ       416(DX), Y5, Y5
+	VPADDQ       vector29<>+0(SB), Y6, Y6
+	VPADDQ       vector30<>+0(SB), Y0, Y0
+	VPADDQ       vector31<>+0(SB), Y8, Y8
+	VPADDQ       vector32<>+0(SB), Y15, Y15
+	VPADDQ       vector33<>+0(SB), Y5, Y5
+	VMOVDQU      Y11, 416(DX)
+	VPSRLQ       $0x33, Y5, Y11
+	VMOVDQU      Y4, 448(DX)
+	VPAND        Y7, Y6, Y4
+	VPMULUDQ     Y13, Y11, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y7, Y0, Y11
+	VPADDQ       Y6, Y11, Y6
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y7, Y8, Y11
+	VPADDQ       Y0, Y11, Y0
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        Y7, Y15, Y11
+	VPADDQ       Y8, Y11, Y8
+	VPSRLQ       $0x33, Y15, Y11
+	VPAND        Y7, Y5, Y5
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      vector4<>+0(SB), Y11
+	VPOR         928(DX), Y11, Y15
+	VSUBPD       Y11, Y15, Y15
+	VPOR         Y11, Y1, Y1
+	VSUBPD       Y11, Y1, Y1
+	VMOVDQU      Y4, 928(DX)
+	VMOVDQU      vector5<>+0(SB), Y4
+	VMOVDQU      Y6, 544(DX)
+	VMOVDQU      Y4, Y6
+	VFMADD231PD  Y15, Y1, Y6
+	VMOVDQU      Y0, 576(DX)
+	VMOVDQU      vector6<>+0(SB), Y0
+	VMOVDQU      Y8, 608(DX)
+	VSUBPD       Y0, Y6, Y8
+	VFNMADD231PD Y15, Y1, Y8
+	VMOVDQU      Y10, 960(DX)
+	VPOR         896(DX), Y11, Y10
+	VSUBPD       Y11, Y10, Y10
+	VPOR         Y11, Y9, Y9
+	VSUBPD       Y11, Y9, Y9
+	VMOVDQU      Y5, 896(DX)
+	VMOVDQU      Y4, Y5
+	VFMADD231PD  Y10, Y9, Y5
+	VMOVDQU      Y12, 1024(DX)
+	VSUBPD       Y0, Y5, Y12
+	VFNMADD231PD Y10, Y9, Y12
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y12, Y8, Y6
+	VPOR         864(DX), Y11, Y8
+	VSUBPD       Y11, Y8, Y8
+	VPOR         Y11, Y14, Y12
+	VSUBPD       Y11, Y12, Y12
+	VMOVDQU      Y4, Y14
+	VFMADD231PD  Y8, Y12, Y14
+	VSUBPD       Y0, Y14, Y13
+	VFNMADD231PD Y8, Y12, Y13
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       Y13, Y6, Y6
+	VPOR         832(DX), Y11, Y13
+	VSUBPD       Y11, Y13, Y13
+	VPOR         Y11, Y3, Y3
+	VSUBPD       Y11, Y3, Y3
+	VMOVDQU      Y4, Y14
+	VFMADD231PD  Y13, Y3, Y14
+	VSUBPD       Y0, Y14, Y7
+	VFNMADD231PD Y13, Y3, Y7
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       Y7, Y6, Y6
+	VPOR         800(DX), Y11, Y7
+	VSUBPD       Y11, Y7, Y7
+	VPOR         Y11, Y2, Y2
+	VSUBPD       Y11, Y2, Y2
+	VMOVDQU      Y4, Y14
+	VFMADD231PD  Y7, Y2, Y14
+	VSUBPD       Y0, Y14, Y11
+	VFNMADD231PD Y7, Y2, Y11
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      Y4, Y11
+	VFMADD231PD  Y10, Y1, Y11
+	VSUBPD       Y0, Y11, Y14
+	VFNMADD231PD Y10, Y1, Y14
+	VMOVDQU      Y6, 800(DX)
+	VMOVDQU      Y4, Y6
+	VFMADD231PD  Y8, Y9, Y6
+	VMOVDQU      Y2, 832(DX)
+	VSUBPD       Y0, Y6, Y2
+	VFNMADD231PD Y8, Y9, Y2
+	VPADDQ       Y6, Y11, Y6
+	VPADDQ       Y2, Y14, Y2
+	VMOVDQU      Y4, Y11
+	VFMADD231PD  Y13, Y12, Y11
+	VSUBPD       Y0, Y11, Y14
+	VFNMADD231PD Y13, Y12, Y14
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y14, Y2, Y2
+	VMOVDQU      Y4, Y11
+	VFMADD231PD  Y7, Y3, Y11
+	VSUBPD       Y0, Y11, Y14
+	VFNMADD231PD Y7, Y3, Y14
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y2, Y5, Y2
+	VPADDQ       Y2, Y2, Y5
+	VPSLLQ       $0x04, Y2, Y11
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      Y4, Y5
+	VFMADD231PD  Y8, Y1, Y5
+	VSUBPD       Y0, Y5, Y11
+	VFNMADD231PD Y8, Y1, Y11
+	VMOVDQU      Y4, Y14
+	VFMADD231PD  Y13, Y9, Y14
+	VMOVDQU      Y2, 864(DX)
+	VSUBPD       Y0, Y14, Y2
+	VFNMADD231PD Y13, Y9, Y2
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       Y2, Y11, Y2
+	VMOVDQU      Y4, Y11
+	VFMADD231PD  Y7, Y12, Y11
+	VSUBPD       Y0, Y11, Y14
+	VFNMADD231PD Y7, Y12, Y14
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y2, Y6, Y2
+	VPADDQ       Y2, Y2, Y6
+	VPSLLQ       $0x04, Y2, Y11
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      Y4, Y6
+	VFMADD231PD  Y13, Y1, Y6
+	VSUBPD       Y0, Y6, Y11
+	VFNMADD231PD Y13, Y1, Y11
+	VMOVDQU      Y4, Y14
+	VFMADD231PD  Y7, Y9, Y14
+	VMOVDQU      Y2, 640(DX)
+	VSUBPD       Y0, Y14, Y2
+	VFNMADD231PD Y7, Y9, Y2
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y2, Y11, Y2
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y2, Y5, Y2
+	VPADDQ       Y2, Y2, Y5
+	VPSLLQ       $0x04, Y2, Y11
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      Y4, Y5
+	VFMADD231PD  Y7, Y1, Y5
+	VSUBPD       Y0, Y5, Y11
+	VFNMADD231PD Y7, Y1, Y11
+	VPADDQ       Y6, Y6, Y1
+	VPSUBQ       Y11, Y1, Y1
+	VPADDQ       Y1, Y1, Y6
+	VPSLLQ       $0x04, Y1, Y11
+	VPADDQ       Y6, Y1, Y1
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y5, Y5, Y5
+	VPADDQ       Y5, Y5, Y6
+	VPSLLQ       $0x04, Y5, Y11
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      Y4, Y6
+	VFMADD231PD  Y15, Y9, Y6
+	VSUBPD       Y0, Y6, Y11
+	VFNMADD231PD Y15, Y9, Y11
+	VMOVDQU      Y4, Y9
+	VFMADD231PD  Y10, Y12, Y9
+	VSUBPD       Y0, Y9, Y14
+	VFNMADD231PD Y10, Y12, Y14
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y14, Y11, Y9
+	VMOVDQU      Y4, Y11
+	VFMADD231PD  Y8, Y3, Y11
+	VSUBPD       Y0, Y11, Y14
+	VFNMADD231PD Y8, Y3, Y14
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      832(DX), Y11
+	VMOVDQU      Y4, Y14
+	VFMADD231PD  Y11, Y13, Y14
+	VMOVDQU      Y7, 320(DX)
+	VSUBPD       Y0, Y14, Y7
+	VFNMADD231PD Y13, Y11, Y7
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       800(DX), Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VMOVDQU      Y4, Y6
+	VFMADD231PD  Y15, Y12, Y6
+	VSUBPD       Y0, Y6, Y9
+	VFNMADD231PD Y15, Y12, Y9
+	VMOVDQU      Y4, Y12
+	VFMADD231PD  Y10, Y3, Y12
+	VSUBPD       Y0, Y12, Y14
+	VFNMADD231PD Y10, Y3, Y14
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      Y4, Y12
+	VFMADD231PD  Y8, Y11, Y12
+	VSUBPD       Y0, Y12, Y14
+	VFNMADD231PD Y8, Y11, Y14
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y7, Y6, Y6
+	VPADDQ       Y6, Y1, Y1
+	VMOVDQU      Y4, Y6
+	VFMADD231PD  Y15, Y3, Y6
+	VSUBPD       Y0, Y6, Y7
+	VFNMADD231PD Y15, Y3, Y7
+	VMOVDQU      Y4, Y3
+	VFMADD231PD  Y10, Y11, Y3
+	VSUBPD       Y0, Y3, Y12
+	VFNMADD231PD Y10, Y11, Y12
+	VPADDQ       Y3, Y6, Y3
+	VPADDQ       Y12, Y7, Y6
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y9, Y3, Y3
+	VPADDQ       Y3, Y2, Y2
+	VMOVDQU      Y4, Y3
+	VFMADD231PD  Y15, Y11, Y3
+	VSUBPD       Y0, Y3, Y7
+	VFNMADD231PD Y15, Y11, Y7
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y6, Y3, Y3
+	VPADDQ       640(DX), Y3, Y3
+	VMOVDQU      vector7<>+0(SB), Y6
+	VPSUBQ       Y7, Y6, Y7
+	VPADDQ       864(DX), Y7, Y7
+	VMOVDQU      vector8<>+0(SB), Y9
+	VPADDQ       Y9, Y7, Y7
+	VMOVDQU      vector9<>+0(SB), Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      vector10<>+0(SB), Y12
+	VPADDQ       Y12, Y2, Y2
+	VMOVDQU      vector11<>+0(SB), Y14
+	VPADDQ       Y14, Y1, Y1
+	VMOVDQU      Y15, 864(DX)
+	VMOVDQU      vector12<>+0(SB), Y15
+	VPADDQ       Y15, Y5, Y5
+	VMOVDQU      Y10, 640(DX)
+	VPSRLQ       $0x33, Y5, Y10
+	VMOVDQU      Y8, 832(DX)
+	VMOVDQU      vector0<>+0(SB), Y8
+	VMOVDQU      Y13, 800(DX)
+	VPAND        Y8, Y7, Y13
+	VPMULUDQ     vector1<>+0(SB), Y10, Y10
+	VPADDQ       Y10, Y13, Y10
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y8, Y3, Y13
+	VPADDQ       Y7, Y13, Y7
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y8, Y2, Y13
+	VPADDQ       Y3, Y13, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y8, Y1, Y13
+	VPADDQ       Y2, Y13, Y2
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y8, Y5, Y5
+	VPADDQ       Y1, Y5, Y1
+	VMOVDQU      Y10, 320(CX)(AX*8)
+	VMOVDQU      Y7, 384(CX)(AX*8)
+	VMOVDQU      Y3, 448(CX)(AX*8)
+	VMOVDQU      Y2, 512(CX)(AX*8)
+	VMOVDQU      Y1, 576(CX)(AX*8)
+	VMOVDQU      vector4<>+0(SB), Y1
+	VPOR         1024(DX), Y1, Y2
+	VSUBPD       Y1, Y2, Y2
+	VPOR         896(DX), Y1, Y3
+	VSUBPD       Y1, Y3, Y3
+	VMOVDQU      Y4, Y5
+	VFMADD231PD  Y2, Y3, Y5
+	VSUBPD       Y0, Y5, Y7
+	VFNMADD231PD Y2, Y3, Y7
+	VPOR         960(DX), Y1, Y10
+	VSUBPD       Y1, Y10, Y10
+	VPOR         608(DX), Y1, Y13
+	VSUBPD       Y1, Y13, Y13
+	VMOVDQU      Y4, Y8
+	VFMADD231PD  Y10, Y13, Y8
+	VSUBPD       Y0, Y8, Y15
+	VFNMADD231PD Y10, Y13, Y15
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y15, Y7, Y7
+	VPOR         448(DX), Y1, Y8
+	VSUBPD       Y1, Y8, Y8
+	VPOR         576(DX), Y1, Y15
+	VSUBPD       Y1, Y15, Y15
+	VMOVDQU      Y4, Y14
+	VFMADD231PD  Y8, Y15, Y14
+	VSUBPD       Y0, Y14, Y12
+	VFNMADD231PD Y8, Y15, Y12
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       Y12, Y7, Y7
+	VPOR         416(DX), Y1, Y12
+	VSUBPD       Y1, Y12, Y12
+	VPOR         544(DX), Y1, Y14
+	VSUBPD       Y1, Y14, Y14
+	VMOVDQU      Y4, Y11
+	VFMADD231PD  Y12, Y14, Y11
+	VSUBPD       Y0, Y11, Y9
+	VFNMADD231PD Y12, Y14, Y9
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y9, Y7, Y7
+	VPOR         992(DX), Y1, Y9
+	VSUBPD       Y1, Y9, Y9
+	VPOR         928(DX), Y1, Y11
+	VSUBPD       Y1, Y11, Y1
+	VMOVDQU      Y4, Y11
+	VFMADD231PD  Y9, Y1, Y11
+	VSUBPD       Y0, Y11, Y6
+	VFNMADD231PD Y9, Y1, Y6
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y6, Y7, Y6
+	VMOVDQU      Y4, Y7
+	VFMADD231PD  Y10, Y3, Y7
+	VSUBPD       Y0, Y7, Y11
+	VFNMADD231PD Y10, Y3, Y11
+	VMOVDQU      Y6, 928(DX)
+	VMOVDQU      Y4, Y6
+	VFMADD231PD  Y8, Y13, Y6
+	VMOVDQU      Y1, 992(DX)
+	VSUBPD       Y0, Y6, Y1
+	VFNMADD231PD Y8, Y13, Y1
+	VPADDQ       Y6, Y7, Y6
+	VPADDQ       Y1, Y11, Y1
+	VMOVDQU      Y4, Y7
+	VFMADD231PD  Y12, Y15, Y7
+	VSUBPD       Y0, Y7, Y11
+	VFNMADD231PD Y12, Y15, Y11
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      Y4, Y7
+	VFMADD231PD  Y9, Y14, Y7
+	VSUBPD       Y0, Y7, Y11
+	VFNMADD231PD Y9, Y14, Y11
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y1, Y5, Y1
+	VPADDQ       Y1, Y1, Y5
+	VPSLLQ       $0x04, Y1, Y7
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y7, Y1, Y1
+	VMOVDQU      Y4, Y5
+	VFMADD231PD  Y8, Y3, Y5
+	VSUBPD       Y0, Y5, Y7
+	VFNMADD231PD Y8, Y3, Y7
+	VMOVDQU      Y4, Y11
+	VFMADD231PD  Y12, Y13, Y11
+	VMOVDQU      Y1, 544(DX)
+	VSUBPD       Y0, Y11, Y1
+	VFNMADD231PD Y12, Y13, Y1
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y1, Y7, Y1
+	VMOVDQU      Y4, Y7
+	VFMADD231PD  Y9, Y15, Y7
+	VSUBPD       Y0, Y7, Y11
+	VFNMADD231PD Y9, Y15, Y11
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y1, Y6, Y1
+	VPADDQ       Y1, Y1, Y6
+	VPSLLQ       $0x04, Y1, Y7
+	VPADDQ       Y6, Y1, Y1
+	VPADDQ       Y7, Y1, Y1
+	VMOVDQU      Y4, Y6
+	VFMADD231PD  Y12, Y3, Y6
+	VSUBPD       Y0, Y6, Y7
+	VFNMADD231PD Y12, Y3, Y7
+	VMOVDQU      Y4, Y11
+	VFMADD231PD  Y9, Y13, Y11
+	VMOVDQU      Y1, 416(DX)
+	VSUBPD       Y0, Y11, Y1
+	VFNMADD231PD Y9, Y13, Y1
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y1, Y7, Y1
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y1, Y5, Y1
+	VPADDQ       Y1, Y1, Y5
+	VPSLLQ       $0x04, Y1, Y7
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y7, Y1, Y1
+	VMOVDQU      Y4, Y5
+	VFMADD231PD  Y9, Y3, Y5
+	VSUBPD       Y0, Y5, Y7
+	VFNMADD231PD Y9, Y3, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y7, Y6, Y6
+	VPADDQ       Y6, Y6, Y7
+	VPSLLQ       $0x04, Y6, Y9
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y5, Y5, Y5
+	VPADDQ       Y5, Y5, Y7
+	VPSLLQ       $0x04, Y5, Y9
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y9, Y5, Y5
+	VMOVDQU      Y4, Y7
+	VFMADD231PD  Y2, Y13, Y7
+	VSUBPD       Y0, Y7, Y9
+	VFNMADD231PD Y2, Y13, Y9
+	VMOVDQU      Y4, Y11
+	VFMADD231PD  Y10, Y15, Y11
+	VMOVDQU      Y3, 576(DX)
+	VSUBPD       Y0, Y11, Y3
+	VFNMADD231PD Y10, Y15, Y3
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       Y3, Y9, Y3
+	VMOVDQU      Y4, Y9
+	VFMADD231PD  Y8, Y14, Y9
+	VSUBPD       Y0, Y9, Y11
+	VFNMADD231PD Y8, Y14, Y11
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      992(DX), Y9
+	VMOVDQU      Y4, Y11
+	VFMADD231PD  Y9, Y12, Y11
+	VMOVDQU      Y13, 448(DX)
+	VSUBPD       Y0, Y11, Y13
+	VFNMADD231PD Y12, Y9, Y13
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y7, Y7, Y7
+	VPSUBQ       928(DX), Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VMOVDQU      Y4, Y7
+	VFMADD231PD  Y2, Y15, Y7
+	VSUBPD       Y0, Y7, Y11
+	VFNMADD231PD Y2, Y15, Y11
+	VMOVDQU      Y4, Y12
+	VFMADD231PD  Y10, Y14, Y12
+	VSUBPD       Y0, Y12, Y13
+	VFNMADD231PD Y10, Y14, Y13
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y13, Y11, Y11
+	VMOVDQU      Y4, Y12
+	VFMADD231PD  Y8, Y9, Y12
+	VSUBPD       Y0, Y12, Y13
+	VFNMADD231PD Y8, Y9, Y13
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y13, Y11, Y8
+	VPADDQ       Y7, Y7, Y7
+	VPSUBQ       Y3, Y7, Y3
+	VPADDQ       Y3, Y6, Y3
+	VMOVDQU      Y4, Y6
+	VFMADD231PD  Y2, Y14, Y6
+	VSUBPD       Y0, Y6, Y7
+	VFNMADD231PD Y2, Y14, Y7
+	VMOVDQU      Y4, Y11
+	VFMADD231PD  Y10, Y9, Y11
+	VSUBPD       Y0, Y11, Y12
+	VFNMADD231PD Y10, Y9, Y12
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y1, Y1
+	VMOVDQU      Y4, Y6
+	VFMADD231PD  Y2, Y9, Y6
+	VSUBPD       Y0, Y6, Y8
+	VFNMADD231PD Y2, Y9, Y8
+	VPADDQ       Y6, Y6, Y2
+	VPSUBQ       Y7, Y2, Y2
+	VPADDQ       416(DX), Y2, Y2
+	VMOVDQU      vector7<>+0(SB), Y6
+	VPSUBQ       Y8, Y6, Y7
+	VPADDQ       544(DX), Y7, Y7
+	VMOVDQU      vector8<>+0(SB), Y8
+	VPADDQ       Y8, Y7, Y7
+	VMOVDQU      vector9<>+0(SB), Y10
+	VPADDQ       Y10, Y2, Y2
+	VMOVDQU      vector10<>+0(SB), Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      vector11<>+0(SB), Y12
+	VPADDQ       Y12, Y3, Y3
+	VMOVDQU      vector12<>+0(SB), Y13
+	VPADDQ       Y13, Y5, Y5
+	VPSRLQ       $0x33, Y5, Y13
+	VMOVDQU      vector0<>+0(SB), Y12
+	VPAND        Y12, Y7, Y11
+	VPMULUDQ     vector1<>+0(SB), Y13, Y13
+	VPADDQ       Y13, Y11, Y11
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y12, Y2, Y13
+	VPADDQ       Y7, Y13, Y7
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y12, Y1, Y13
+	VPADDQ       Y2, Y13, Y2
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y12, Y3, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y12, Y5, Y5
+	VPADDQ       Y3, Y5, Y3
+	VMOVDQU      Y11, (CX)(AX*8)
+	VMOVDQU      Y7, 64(CX)(AX*8)
+	VMOVDQU      Y2, 128(CX)(AX*8)
+	VMOVDQU      Y1, 192(CX)(AX*8)
+	VMOVDQU      Y3, 256(CX)(AX*8)
+	VMOVDQU      320(DX), Y1
+	VMOVDQU      Y4, Y2
+	VFMADD231PD  Y1, Y9, Y2
+	VSUBPD       Y0, Y2, Y3
+	VFNMADD231PD Y9, Y1, Y3
+	VMOVDQU      800(DX), Y5
+	VMOVDQU      Y4, Y7
+	VFMADD231PD  Y5, Y14, Y7
+	VSUBPD       Y0, Y7, Y11
+	VFNMADD231PD Y14, Y5, Y11
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      832(DX), Y7
+	VMOVDQU      Y4, Y11
+	VFMADD231PD  Y7, Y15, Y11
+	VSUBPD       Y0, Y11, Y13
+	VFNMADD231PD Y15, Y7, Y13
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y13, Y3, Y3
+	VMOVDQU      640(DX), Y11
+	VMOVDQU      448(DX), Y13
+	VMOVDQU      Y4, Y12
+	VFMADD231PD  Y13, Y11, Y12
+	VSUBPD       Y0, Y12, Y10
+	VFNMADD231PD Y13, Y11, Y10
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y10, Y3, Y3
+	VMOVDQU      864(DX), Y10
+	VMOVDQU      576(DX), Y12
+	VMOVDQU      Y4, Y8
+	VFMADD231PD  Y12, Y10, Y8
+	VSUBPD       Y0, Y8, Y6
+	VFNMADD231PD Y12, Y10, Y6
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y6, Y3, Y3
+	VMOVDQU      Y4, Y6
+	VFMADD231PD  Y14, Y1, Y6
+	VSUBPD       Y0, Y6, Y8
+	VFNMADD231PD Y14, Y1, Y8
+	VMOVDQU      Y3, 544(DX)
+	VMOVDQU      Y4, Y3
+	VFMADD231PD  Y15, Y5, Y3
+	VSUBPD       Y0, Y3, Y10
+	VFNMADD231PD Y15, Y5, Y10
+	VPADDQ       Y3, Y6, Y3
+	VPADDQ       Y10, Y8, Y6
+	VMOVDQU      Y4, Y8
+	VFMADD231PD  Y13, Y7, Y8
+	VSUBPD       Y0, Y8, Y10
+	VFNMADD231PD Y13, Y7, Y10
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y10, Y6, Y6
+	VMOVDQU      Y4, Y8
+	VFMADD231PD  Y12, Y11, Y8
+	VSUBPD       Y0, Y8, Y10
+	VFNMADD231PD Y12, Y11, Y10
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y6, Y2, Y2
+	VPADDQ       Y2, Y2, Y6
+	VPSLLQ       $0x04, Y2, Y8
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y8, Y2, Y2
+	VMOVDQU      Y4, Y6
+	VFMADD231PD  Y15, Y1, Y6
+	VSUBPD       Y0, Y6, Y8
+	VFNMADD231PD Y15, Y1, Y8
+	VMOVDQU      Y4, Y10
+	VFMADD231PD  Y13, Y5, Y10
+	VMOVDQU      Y2, 416(DX)
+	VSUBPD       Y0, Y10, Y2
+	VFNMADD231PD Y13, Y5, Y2
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y2, Y8, Y2
+	VMOVDQU      Y4, Y8
+	VFMADD231PD  Y12, Y7, Y8
+	VSUBPD       Y0, Y8, Y10
+	VFNMADD231PD Y12, Y7, Y10
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y10, Y2, Y2
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y2, Y3, Y2
+	VPADDQ       Y2, Y2, Y3
+	VPSLLQ       $0x04, Y2, Y8
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       Y8, Y2, Y2
+	VMOVDQU      Y4, Y3
+	VFMADD231PD  Y13, Y1, Y3
+	VSUBPD       Y0, Y3, Y8
+	VFNMADD231PD Y13, Y1, Y8
+	VMOVDQU      Y4, Y10
+	VFMADD231PD  Y12, Y5, Y10
+	VMOVDQU      Y2, 928(DX)
+	VSUBPD       Y0, Y10, Y2
+	VFNMADD231PD Y12, Y5, Y2
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y2, Y8, Y2
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y2, Y6, Y2
+	VPADDQ       Y2, Y2, Y6
+	VPSLLQ       $0x04, Y2, Y8
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y8, Y2, Y2
+	VMOVDQU      Y4, Y6
+	VFMADD231PD  Y12, Y1, Y6
+	VSUBPD       Y0, Y6, Y8
+	VFNMADD231PD Y12, Y1, Y8
+	VPADDQ       Y3, Y3, Y1
+	VPSUBQ       Y8, Y1, Y1
+	VPADDQ       Y1, Y1, Y3
+	VPSLLQ       $0x04, Y1, Y8
+	VPADDQ       Y3, Y1, Y1
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y6, Y6, Y3
+	VPADDQ       Y3, Y3, Y6
+	VPSLLQ       $0x04, Y3, Y8
+	VPADDQ       Y6, Y3, Y3
+	VPADDQ       Y8, Y3, Y3
+	VMOVDQU      Y4, Y6
+	VFMADD231PD  Y9, Y5, Y6
+	VSUBPD       Y0, Y6, Y8
+	VFNMADD231PD Y9, Y5, Y8
+	VMOVDQU      Y4, Y5
+	VFMADD231PD  Y14, Y7, Y5
+	VSUBPD       Y0, Y5, Y10
+	VFNMADD231PD Y14, Y7, Y10
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y10, Y8, Y6
+	VMOVDQU      Y4, Y8
+	VFMADD231PD  Y15, Y11, Y8
+	VSUBPD       Y0, Y8, Y10
+	VFNMADD231PD Y15, Y11, Y10
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y10, Y6, Y6
+	VMOVDQU      864(DX), Y8
+	VMOVDQU      Y4, Y10
+	VFMADD231PD  Y8, Y13, Y10
+	VSUBPD       Y0, Y10, Y12
+	VFNMADD231PD Y13, Y8, Y12
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       544(DX), Y5, Y5
+	VPADDQ       Y5, Y3, Y3
+	VMOVDQU      Y4, Y5
+	VFMADD231PD  Y9, Y7, Y5
+	VSUBPD       Y0, Y5, Y10
+	VFNMADD231PD Y9, Y7, Y10
+	VMOVDQU      Y4, Y7
+	VFMADD231PD  Y14, Y11, Y7
+	VSUBPD       Y0, Y7, Y12
+	VFNMADD231PD Y14, Y11, Y12
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y12, Y10, Y7
+	VMOVDQU      Y4, Y10
+	VFMADD231PD  Y15, Y8, Y10
+	VSUBPD       Y0, Y10, Y12
+	VFNMADD231PD Y15, Y8, Y12
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y4, Y5
+	VFMADD231PD  Y9, Y11, Y5
+	VSUBPD       Y0, Y5, Y6
+	VFNMADD231PD Y9, Y11, Y6
+	VMOVDQU      Y4, Y10
+	VFMADD231PD  Y14, Y8, Y10
+	VSUBPD       Y0, Y10, Y11
+	VFNMADD231PD Y14, Y8, Y11
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y7, Y5, Y5
+	VPADDQ       Y5, Y2, Y2
+	VFMADD231PD  Y9, Y8, Y4
+	VSUBPD       Y0, Y4, Y0
+	VFNMADD231PD Y9, Y8, Y0
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y6, Y4, Y4
+	VPADDQ       928(DX), Y4, Y4
+	VMOVDQU      vector7<>+0(SB), Y5
+	VPSUBQ       Y0, Y5, Y0
+	VPADDQ       416(DX), Y0, Y0
+	VPADDQ       vector8<>+0(SB), Y0, Y0
+	VPADDQ       vector9<>+0(SB), Y4, Y4
+	VPADDQ       vector10<>+0(SB), Y2, Y2
+	VPADDQ       vector11<>+0(SB), Y1, Y1
+	VPADDQ       vector12<>+0(SB), Y3, Y3
+	VPSRLQ       $0x33, Y3, Y5
+	VMOVDQU      vector0<>+0(SB), Y6
+	VPAND        Y6, Y0, Y7
+	VPMULUDQ     vector1<>+0(SB), Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y4, Y7
+	VPADDQ       Y0, Y7, Y0
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y6, Y2, Y7
+	VPADDQ       Y4, Y7, Y4
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y6, Y1, Y7
+	VPADDQ       Y2, Y7, Y2
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y6, Y3, Y3
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      Y5, 640(CX)(AX*8)
+	VMOVDQU      Y0, 704(CX)(AX*8)
+	VMOVDQU      Y4, 768(CX)(AX*8)
+	VMOVDQU      Y2, 832(CX)(AX*8)
+	VMOVDQU      Y1, 896(CX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop3
+	DECQ         BX
+	JNE          loop2
+	MOVQ         $0x00000000, AX
 
-DATA vector7<>+0(SB)/8, $0x07cfffffffffff06
-DATA vector7<>+8(SB)/8, $0x07cfffffffffff06
-DATA vector7<>+16(SB)/8, $0x07cfffffffffff06
-DATA vector7<>+24(SB)/8, $0x07cfffffffffff06
-DATA vector7<>+32(SB)/8, $0x07cfffffffffff06
-DATA vector7<>+40(SB)/8, $0x07cfffffffffff06
-DATA vector7<>+48(SB)/8, $0x07cfffffffffff06
-DATA vector7<>+56(SB)/8, $0x07cfffffffffff06
-GLOBL vector7<>(SB), RODATA|NOPTR, $64
+loop4:
+	VMOVDQU      vector4<>+0(SB), Y0
+	VPOR         960(CX)(AX*8), Y0, Y1
+	VSUBPD       Y0, Y1, Y1
+	VPOR         256(DX)(AX*8), Y0, Y2
+	VSUBPD       Y0, Y2, Y2
+	VMOVDQU      vector5<>+0(SB), Y3
+	VMOVDQU      Y3, Y4
+	VFMADD231PD  Y1, Y2, Y4
+	VMOVDQU      vector6<>+0(SB), Y5
+	VSUBPD       Y5, Y4, Y6
+	VFNMADD231PD Y1, Y2, Y6
+	VPOR         1024(CX)(AX*8), Y0, Y7
+	VSUBPD       Y0, Y7, Y7
+	VPOR         192(DX)(AX*8), Y0, Y8
+	VSUBPD       Y0, Y8, Y8
+	VMOVDQU      Y3, Y9
+	VFMADD231PD  Y7, Y8, Y9
+	VSUBPD       Y5, Y9, Y10
+	VFNMADD231PD Y7, Y8, Y10
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y10, Y6, Y6
+	VPOR         1088(CX)(AX*8), Y0, Y9
+	VSUBPD       Y0, Y9, Y9
+	VPOR         128(DX)(AX*8), Y0, Y10
+	VSUBPD       Y0, Y10, Y10
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y9, Y10, Y11
+	VSUBPD       Y5, Y11, Y12
+	VFNMADD231PD Y9, Y10, Y12
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y12, Y6, Y6
+	VPOR         1152(CX)(AX*8), Y0, Y11
+	VSUBPD       Y0, Y11, Y11
+	VPOR         64(DX)(AX*8), Y0, Y12
+	VSUBPD       Y0, Y12, Y12
+	VMOVDQU      Y3, Y13
+	VFMADD231PD  Y11, Y12, Y13
+	VSUBPD       Y5, Y13, Y14
+	VFNMADD231PD Y11, Y12, Y14
+	VPADDQ       Y13, Y4, Y4
+	VPADDQ       Y14, Y6, Y6
+	VPOR         1216(CX)(AX*8), Y0, Y13
+	VSUBPD       Y0, Y13, Y13
+	VPOR         (DX)(AX*8), Y0, Y14
+	VSUBPD       Y0, Y14, Y0
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y13, Y0, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y13, Y0, Y15
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y7, Y2, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y7, Y2, Y15
+	VMOVDQU      Y6, 1056(DX)
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y9, Y8, Y6
+	VMOVDQU      Y0, 1088(DX)
+	VSUBPD       Y5, Y6, Y0
+	VFNMADD231PD Y9, Y8, Y0
+	VPADDQ       Y6, Y14, Y6
+	VPADDQ       Y0, Y15, Y0
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y11, Y10, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y11, Y10, Y15
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y15, Y0, Y0
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y13, Y12, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y13, Y12, Y15
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y15, Y0, Y0
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y0, Y4, Y0
+	VPADDQ       Y0, Y0, Y4
+	VPSLLQ       $0x04, Y0, Y14
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y14, Y0, Y0
+	VMOVDQU      Y3, Y4
+	VFMADD231PD  Y9, Y2, Y4
+	VSUBPD       Y5, Y4, Y14
+	VFNMADD231PD Y9, Y2, Y14
+	VMOVDQU      Y3, Y15
+	VFMADD231PD  Y11, Y8, Y15
+	VMOVDQU      Y0, 1120(DX)
+	VSUBPD       Y5, Y15, Y0
+	VFNMADD231PD Y11, Y8, Y0
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y0, Y14, Y0
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y13, Y10, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y13, Y10, Y15
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y15, Y0, Y0
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y0, Y6, Y0
+	VPADDQ       Y0, Y0, Y6
+	VPSLLQ       $0x04, Y0, Y14
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y14, Y0, Y0
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y11, Y2, Y6
+	VSUBPD       Y5, Y6, Y14
+	VFNMADD231PD Y11, Y2, Y14
+	VMOVDQU      Y3, Y15
+	VFMADD231PD  Y13, Y8, Y15
+	VMOVDQU      Y0, 1152(DX)
+	VSUBPD       Y5, Y15, Y0
+	VFNMADD231PD Y13, Y8, Y0
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y0, Y14, Y0
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y0, Y4, Y0
+	VPADDQ       Y0, Y0, Y4
+	VPSLLQ       $0x04, Y0, Y14
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y14, Y0, Y0
+	VMOVDQU      Y3, Y4
+	VFMADD231PD  Y13, Y2, Y4
+	VSUBPD       Y5, Y4, Y14
+	VFNMADD231PD Y13, Y2, Y14
+	VPADDQ       Y6, Y6, Y2
+	VPSUBQ       Y14, Y2, Y2
+	VPADDQ       Y2, Y2, Y6
+	VPSLLQ       $0x04, Y2, Y13
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y4, Y4, Y4
+	VPADDQ       Y4, Y4, Y6
+	VPSLLQ       $0x04, Y4, Y13
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y13, Y4, Y4
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y1, Y8, Y6
+	VSUBPD       Y5, Y6, Y13
+	VFNMADD231PD Y1, Y8, Y13
+	VMOVDQU      Y3, Y8
+	VFMADD231PD  Y7, Y10, Y8
+	VSUBPD       Y5, Y8, Y14
+	VFNMADD231PD Y7, Y10, Y14
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y14, Y13, Y8
+	VMOVDQU      Y3, Y13
+	VFMADD231PD  Y9, Y12, Y13
+	VSUBPD       Y5, Y13, Y14
+	VFNMADD231PD Y9, Y12, Y14
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      1088(DX), Y13
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y13, Y11, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y11, Y13, Y15
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y15, Y8, Y8
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       1056(DX), Y6, Y6
+	VPADDQ       Y6, Y4, Y4
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y1, Y10, Y6
+	VSUBPD       Y5, Y6, Y11
+	VFNMADD231PD Y1, Y10, Y11
+	VMOVDQU      Y3, Y10
+	VFMADD231PD  Y7, Y12, Y10
+	VSUBPD       Y5, Y10, Y14
+	VFNMADD231PD Y7, Y12, Y14
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y14, Y11, Y10
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y9, Y13, Y11
+	VSUBPD       Y5, Y11, Y14
+	VFNMADD231PD Y9, Y13, Y14
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y14, Y10, Y9
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y1, Y12, Y6
+	VSUBPD       Y5, Y6, Y8
+	VFNMADD231PD Y1, Y12, Y8
+	VMOVDQU      Y3, Y10
+	VFMADD231PD  Y7, Y13, Y10
+	VSUBPD       Y5, Y10, Y11
+	VFNMADD231PD Y7, Y13, Y11
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y11, Y8, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y9, Y6, Y6
+	VPADDQ       Y6, Y0, Y0
+	VFMADD231PD  Y1, Y13, Y3
+	VSUBPD       Y5, Y3, Y5
+	VFNMADD231PD Y1, Y13, Y5
+	VPADDQ       Y3, Y3, Y1
+	VPSUBQ       Y7, Y1, Y1
+	VPADDQ       1152(DX), Y1, Y1
+	VMOVDQU      vector7<>+0(SB), Y3
+	VPSUBQ       Y5, Y3, Y3
+	VPADDQ       1120(DX), Y3, Y3
+	VPADDQ       vector8<>+0(SB), Y3, Y3
+	VPADDQ       vector9<>+0(SB), Y1, Y1
+	VPADDQ       vector10<>+0(SB), Y0, Y0
+	VPADDQ       vector11<>+0(SB), Y2, Y2
+	VPADDQ       vector12<>+0(SB), Y4, Y4
+	VPSRLQ       $0x33, Y4, Y5
+	VMOVDQU      vector0<>+0(SB), Y6
+	VPAND        Y6, Y3, Y7
+	VPMULUDQ     vector1<>+0(SB), Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y1, Y7
+	VPADDQ       Y3, Y7, Y3
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y6, Y0, Y7
+	VPADDQ       Y1, Y7, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y2, Y7
+	VPADDQ       Y0, Y7, Y0
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y6, Y4, Y4
+	VPADDQ       Y2, Y4, Y2
+	VMOVDQU      Y5, 960(CX)(AX*8)
+	VMOVDQU      Y3, 1024(CX)(AX*8)
+	VMOVDQU      Y1, 1088(CX)(AX*8)
+	VMOVDQU      Y0, 1152(CX)(AX*8)
+	VMOVDQU      Y2, 1216(CX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop4
+	VZEROUPPER
+	RET
+
+DATA vector13<>+0(SB)/8, $0x10b7ffffffffd84b
+DATA vector13<>+8(SB)/8, $0x10b7ffffffffd84b
+DATA vector13<>+16(SB)/8, $0x10b7ffffffffd84b
+DATA vector13<>+24(SB)/8, $0x10b7ffffffffd84b
+DATA vector13<>+32(SB)/8, $0x10b7ffffffffd84b
+DATA vector13<>+40(SB)/8, $0x10b7ffffffffd84b
+DATA vector13<>+48(SB)/8, $0x10b7ffffffffd84b
+DATA vector13<>+56(SB)/8, $0x10b7ffffffffd84b
+GLOBL vector13<>(SB), RODATA|NOPTR, $64
+
+DATA vector14<>+0(SB)/8, $0x10b7fffffffffde9
+DATA vector14<>+8(SB)/8, $0x10b7fffffffffde9
+DATA vector14<>+16(SB)/8, $0x10b7fffffffffde9
+DATA vector14<>+24(SB)/8, $0x10b7fffffffffde9
+DATA vector14<>+32(SB)/8, $0x10b7fffffffffde9
+DATA vector14<>+40(SB)/8, $0x10b7fffffffffde9
+DATA vector14<>+48(SB)/8, $0x10b7fffffffffde9
+DATA vector14<>+56(SB)/8, $0x10b7fffffffffde9
+GLOBL vector14<>(SB), RODATA|NOPTR, $64
+
+DATA vector15<>+0(SB)/8, $0x07cfffffffffed72
+DATA vector15<>+8(SB)/8, $0x07cfffffffffed72
+DATA vector15<>+16(SB)/8, $0x07cfffffffffed72
+DATA vector15<>+24(SB)/8, $0x07cfffffffffed72
+DATA vector15<>+32(SB)/8, $0x07cfffffffffed72
+DATA vector15<>+40(SB)/8, $0x07cfffffffffed72
+DATA vector15<>+48(SB)/8, $0x07cfffffffffed72
+DATA vector15<>+56(SB)/8, $0x07cfffffffffed72
+GLOBL vector15<>(SB), RODATA|NOPTR, $64
+
+DATA vector16<>+0(SB)/8, $0x07cfffffffffff06
+DATA vector16<>+8(SB)/8, $0x07cfffffffffff06
+DATA vector16<>+16(SB)/8, $0x07cfffffffffff06
+DATA vector16<>+24(SB)/8, $0x07cfffffffffff06
+DATA vector16<>+32(SB)/8, $0x07cfffffffffff06
+DATA vector16<>+40(SB)/8, $0x07cfffffffffff06
+DATA vector16<>+48(SB)/8, $0x07cfffffffffff06
+DATA vector16<>+56(SB)/8, $0x07cfffffffffff06
+GLOBL vector16<>(SB), RODATA|NOPTR, $64
+
+DATA vector17<>+0(SB)/8, $0x10bfffffffffd838
+DATA vector17<>+8(SB)/8, $0x10bfffffffffd838
+DATA vector17<>+16(SB)/8, $0x10bfffffffffd838
+DATA vector17<>+24(SB)/8, $0x10bfffffffffd838
+DATA vector17<>+32(SB)/8, $0x10bfffffffffd838
+DATA vector17<>+40(SB)/8, $0x10bfffffffffd838
+DATA vector17<>+48(SB)/8, $0x10bfffffffffd838
+DATA vector17<>+56(SB)/8, $0x10bfffffffffd838
+GLOBL vector17<>(SB), RODATA|NOPTR, $64
+
+DATA vector18<>+0(SB)/8, $0x10bffffffffffde8
+DATA vector18<>+8(SB)/8, $0x10bffffffffffde8
+DATA vector18<>+16(SB)/8, $0x10bffffffffffde8
+DATA vector18<>+24(SB)/8, $0x10bffffffffffde8
+DATA vector18<>+32(SB)/8, $0x10bffffffffffde8
+DATA vector18<>+40(SB)/8, $0x10bffffffffffde8
+DATA vector18<>+48(SB)/8, $0x10bffffffffffde8
+DATA vector18<>+56(SB)/8, $0x10bffffffffffde8
+GLOBL vector18<>(SB), RODATA|NOPTR, $64
+
+DATA vector19<>+0(SB)/8, $0x5fcfffffffffff1c
+DATA vector19<>+8(SB)/8, $0x5fcfffffffffff1c
+DATA vector19<>+16(SB)/8, $0x5fcfffffffffff1c
+DATA vector19<>+24(SB)/8, $0x5fcfffffffffff1c
+DATA vector19<>+32(SB)/8, $0x5fcfffffffffff1c
+DATA vector19<>+40(SB)/8, $0x5fcfffffffffff1c
+DATA vector19<>+48(SB)/8, $0x5fcfffffffffff1c
+DATA vector19<>+56(SB)/8, $0x5fcfffffffffff1c
+GLOBL vector19<>(SB), RODATA|NOPTR, $64
+
+DATA vector20<>+0(SB)/8, $0x40cfffffffffff64
+DATA vector20<>+8(SB)/8, $0x40cfffffffffff64
+DATA vector20<>+16(SB)/8, $0x40cfffffffffff64
+DATA vector20<>+24(SB)/8, $0x40cfffffffffff64
+DATA vector20<>+32(SB)/8, $0x40cfffffffffff64
+DATA vector20<>+40(SB)/8, $0x40cfffffffffff64
+DATA vector20<>+48(SB)/8, $0x40cfffffffffff64
+DATA vector20<>+56(SB)/8, $0x40cfffffffffff64
+GLOBL vector20<>(SB), RODATA|NOPTR, $64
+
+DATA vector21<>+0(SB)/8, $0x9b4fffffffffff88
+DATA vector21<>+8(SB)/8, $0x9b4fffffffffff88
+DATA vector21<>+16(SB)/8, $0x9b4fffffffffff88
+DATA vector21<>+24(SB)/8, $0x9b4fffffffffff88
+DATA vector21<>+32(SB)/8, $0x9b4fffffffffff88
+DATA vector21<>+40(SB)/8, $0x9b4fffffffffff88
+DATA vector21<>+48(SB)/8, $0x9b4fffffffffff88
+DATA vector21<>+56(SB)/8, $0x9b4fffffffffff88
+GLOBL vector21<>(SB), RODATA|NOPTR, $64
+
+DATA vector22<>+0(SB)/8, $0xf5cfffffffffffac
+DATA vector22<>+8(SB)/8, $0xf5cfffffffffffac
+DATA vector22<>+16(SB)/8, $0xf5cfffffffffffac
+DATA vector22<>+24(SB)/8, $0xf5cfffffffffffac
+DATA vector22<>+32(SB)/8, $0xf5cfffffffffffac
+DATA vector22<>+40(SB)/8, $0xf5cfffffffffffac
+DATA vector22<>+48(SB)/8, $0xf5cfffffffffffac
+DATA vector22<>+56(SB)/8, $0xf5cfffffffffffac
+GLOBL vector22<>(SB), RODATA|NOPTR, $64
+
+DATA vector23<>+0(SB)/8, $0x504fffffffffffd0
+DATA vector23<>+8(SB)/8, $0x504fffffffffffd0
+DATA vector23<>+16(SB)/8, $0x504fffffffffffd0
+DATA vector23<>+24(SB)/8, $0x504fffffffffffd0
+DATA vector23<>+32(SB)/8, $0x504fffffffffffd0
+DATA vector23<>+40(SB)/8, $0x504fffffffffffd0
+DATA vector23<>+48(SB)/8, $0x504fffffffffffd0
+DATA vector23<>+56(SB)/8, $0x504fffffffffffd0
+GLOBL vector23<>(SB), RODATA|NOPTR, $64
+
+DATA vector24<>+0(SB)/8, $0xb7bfffffffffeced
+DATA vector24<>+8(SB)/8, $0xb7bfffffffffeced
+DATA vector24<>+16(SB)/8, $0xb7bfffffffffeced
+DATA vector24<>+24(SB)/8, $0xb7bfffffffffeced
+DATA vector24<>+32(SB)/8, $0xb7bfffffffffeced
+DATA vector24<>+40(SB)/8, $0xb7bfffffffffeced
+DATA vector24<>+48(SB)/8, $0xb7bfffffffffeced
+DATA vector24<>+56(SB)/8, $0xb7bfffffffffeced
+GLOBL vector24<>(SB), RODATA|NOPTR, $64
+
+DATA vector25<>+0(SB)/8, $0x283ffffffffffeb7
+DATA vector25<>+8(SB)/8, $0x283ffffffffffeb7
+DATA vector25<>+16(SB)/8, $0x283ffffffffffeb7
+DATA vector25<>+24(SB)/8, $0x283ffffffffffeb7
+DATA vector25<>+32(SB)/8, $0x283ffffffffffeb7
+DATA vector25<>+40(SB)/8, $0x283ffffffffffeb7
+DATA vector25<>+48(SB)/8, $0x283ffffffffffeb7
+DATA vector25<>+56(SB)/8, $0x283ffffffffffeb7
+GLOBL vector25<>(SB), RODATA|NOPTR, $64
+
+DATA vector26<>+0(SB)/8, $0x557ffffffffffec9
+DATA vector26<>+8(SB)/8, $0x557ffffffffffec9
+DATA vector26<>+16(SB)/8, $0x557ffffffffffec9
+DATA vector26<>+24(SB)/8, $0x557ffffffffffec9
+DATA vector26<>+32(SB)/8, $0x557ffffffffffec9
+DATA vector26<>+40(SB)/8, $0x557ffffffffffec9
+DATA vector26<>+48(SB)/8, $0x557ffffffffffec9
+DATA vector26<>+56(SB)/8, $0x557ffffffffffec9
+GLOBL vector26<>(SB), RODATA|NOPTR, $64
+
+DATA vector27<>+0(SB)/8, $0x82bffffffffffedb
+DATA vector27<>+8(SB)/8, $0x82bffffffffffedb
+DATA vector27<>+16(SB)/8, $0x82bffffffffffedb
+DATA vector27<>+24(SB)/8, $0x82bffffffffffedb
+DATA vector27<>+32(SB)/8, $0x82bffffffffffedb
+DATA vector27<>+40(SB)/8, $0x82bffffffffffedb
+DATA vector27<>+48(SB)/8, $0x82bffffffffffedb
+DATA vector27<>+56(SB)/8, $0x82bffffffffffedb
+GLOBL vector27<>(SB), RODATA|NOPTR, $64
+
+DATA vector28<>+0(SB)/8, $0xaffffffffffffeed
+DATA vector28<>+8(SB)/8, $0xaffffffffffffeed
+DATA vector28<>+16(SB)/8, $0xaffffffffffffeed
+DATA vector28<>+24(SB)/8, $0xaffffffffffffeed
+DATA vector28<>+32(SB)/8, $0xaffffffffffffeed
+DATA vector28<>+40(SB)/8, $0xaffffffffffffeed
+DATA vector28<>+48(SB)/8, $0xaffffffffffffeed
+DATA vector28<>+56(SB)/8, $0xaffffffffffffeed
+GLOBL vector28<>(SB), RODATA|NOPTR, $64
+
+DATA vector29<>+0(SB)/8, $0x708fffffffffd754
+DATA vector29<>+8(SB)/8, $0x708fffffffffd754
+DATA vector29<>+16(SB)/8, $0x708fffffffffd754
+DATA vector29<>+24(SB)/8, $0x708fffffffffd754
+DATA vector29<>+32(SB)/8, $0x708fffffffffd754
+DATA vector29<>+40(SB)/8, $0x708fffffffffd754
+DATA vector29<>+48(SB)/8, $0x708fffffffffd754
+DATA vector29<>+56(SB)/8, $0x708fffffffffd754
+GLOBL vector29<>(SB), RODATA|NOPTR, $64
+
+DATA vector30<>+0(SB)/8, $0x518ffffffffffd4c
+DATA vector30<>+8(SB)/8, $0x518ffffffffffd4c
+DATA vector30<>+16(SB)/8, $0x518ffffffffffd4c
+DATA vector30<>+24(SB)/8, $0x518ffffffffffd4c
+DATA vector30<>+32(SB)/8, $0x518ffffffffffd4c
+DATA vector30<>+40(SB)/8, $0x518ffffffffffd4c
+DATA vector30<>+48(SB)/8, $0x518ffffffffffd4c
+DATA vector30<>+56(SB)/8, $0x518ffffffffffd4c
+GLOBL vector30<>(SB), RODATA|NOPTR, $64
+
+DATA vector31<>+0(SB)/8, $0xac0ffffffffffd70
+DATA vector31<>+8(SB)/8, $0xac0ffffffffffd70
+DATA vector31<>+16(SB)/8, $0xac0ffffffffffd70
+DATA vector31<>+24(SB)/8, $0xac0ffffffffffd70
+DATA vector31<>+32(SB)/8, $0xac0ffffffffffd70
+DATA vector31<>+40(SB)/8, $0xac0ffffffffffd70
+DATA vector31<>+48(SB)/8, $0xac0ffffffffffd70
+DATA vector31<>+56(SB)/8, $0xac0ffffffffffd70
+GLOBL vector31<>(SB), RODATA|NOPTR, $64
+
+DATA vector32<>+0(SB)/8, $0x068ffffffffffd94
+DATA vector32<>+8(SB)/8, $0x068ffffffffffd94
+DATA vector32<>+16(SB)/8, $0x068ffffffffffd94
+DATA vector32<>+24(SB)/8, $0x068ffffffffffd94
+DATA vector32<>+32(SB)/8, $0x068ffffffffffd94
+DATA vector32<>+40(SB)/8, $0x068ffffffffffd94
+DATA vector32<>+48(SB)/8, $0x068ffffffffffd94
+DATA vector32<>+56(SB)/8, $0x068ffffffffffd94
+GLOBL vector32<>(SB), RODATA|NOPTR, $64
+
+DATA vector33<>+0(SB)/8, $0x610ffffffffffdb8
+DATA vector33<>+8(SB)/8, $0x610ffffffffffdb8
+DATA vector33<>+16(SB)/8, $0x610ffffffffffdb8
+DATA vector33<>+24(SB)/8, $0x610ffffffffffdb8
+DATA vector33<>+32(SB)/8, $0x610ffffffffffdb8
+DATA vector33<>+40(SB)/8, $0x610ffffffffffdb8
+DATA vector33<>+48(SB)/8, $0x610ffffffffffdb8
+DATA vector33<>+56(SB)/8, $0x610ffffffffffdb8
+GLOBL vector33<>(SB), RODATA|NOPTR, $64
 
 // func addWide(point *[4][5][8]uint64, addend *[4][5][8]uint64)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·addWide(SB), $1344-16
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·addWide(SB), $2016-16
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        point+0(FP), AX
 	MOVQ        addend+8(FP), CX
-	LEAQ        63(SP), DX
-	ANDQ        $-64, DX
 	VMOVDQU64   320(AX), Z0
-	VPADDQ      vector2<>+0(SB), Z0, Z0
 	VPSUBQ      (AX), Z0, Z0
 	VMOVDQU64   384(AX), Z1
-	VPADDQ      vector3<>+0(SB), Z1, Z1
 	VPSUBQ      64(AX), Z1, Z1
 	VMOVDQU64   448(AX), Z2
-	VPADDQ      vector3<>+0(SB), Z2, Z2
 	VPSUBQ      128(AX), Z2, Z2
 	VMOVDQU64   512(AX), Z3
-	VPADDQ      vector3<>+0(SB), Z3, Z3
 	VPSUBQ      192(AX), Z3, Z3
 	VMOVDQU64   576(AX), Z4
-	VPADDQ      vector3<>+0(SB), Z4, Z4
 	VPSUBQ      256(AX), Z4, Z4
+	VPADDQ      vector2<>+0(SB), Z0, Z0
+	VPADDQ      vector3<>+0(SB), Z1, Z1
+	VPADDQ      vector3<>+0(SB), Z2, Z2
+	VPADDQ      vector3<>+0(SB), Z3, Z3
+	VPADDQ      vector3<>+0(SB), Z4, Z4
 	VPSRLQ      $0x33, Z4, Z5
 	VPANDQ      vector0<>+0(SB), Z0, Z6
 	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
@@ -2007,16 +5038,16 @@ TEXT ·addWide(SB), $1344-16
 	VPXORQ      Z16, Z16, Z16
 	VPMADD52LUQ Z10, Z15, Z16
 	VPADDQ      Z16, Z20, Z10
-	VPADDQ      vector8<>+0(SB), Z9, Z15
-	VPSUBQ      Z4, Z15, Z15
-	VPADDQ      vector9<>+0(SB), Z5, Z16
-	VPSUBQ      Z0, Z16, Z16
-	VPADDQ      vector9<>+0(SB), Z6, Z17
-	VPSUBQ      Z1, Z17, Z17
-	VPADDQ      vector9<>+0(SB), Z7, Z18
-	VPSUBQ      Z2, Z18, Z18
-	VPADDQ      vector9<>+0(SB), Z8, Z19
-	VPSUBQ      Z3, Z19, Z19
+	VPSUBQ      Z4, Z9, Z15
+	VPSUBQ      Z0, Z5, Z16
+	VPSUBQ      Z1, Z6, Z17
+	VPSUBQ      Z2, Z7, Z18
+	VPSUBQ      Z3, Z8, Z19
+	VPADDQ      vector34<>+0(SB), Z15, Z15
+	VPADDQ      vector35<>+0(SB), Z16, Z16
+	VPADDQ      vector35<>+0(SB), Z17, Z17
+	VPADDQ      vector35<>+0(SB), Z18, Z18
+	VPADDQ      vector35<>+0(SB), Z19, Z19
 	VPSRLQ      $0x33, Z19, Z20
 	VPANDQ      vector0<>+0(SB), Z15, Z21
 	VPMADD52LUQ vector1<>+0(SB), Z20, Z21
@@ -2032,6 +5063,8 @@ TEXT ·addWide(SB), $1344-16
 	VPSRLQ      $0x33, Z18, Z18
 	VPANDQ      vector0<>+0(SB), Z19, Z19
 	VPADDQ      Z18, Z19, Z18
+	LEAQ        63(SP), DX
+	ANDQ        $-64, DX
 	VMOVDQU64   Z21, (DX)
 	VMOVDQU64   Z15, 64(DX)
 	VMOVDQU64   Z16, 128(DX)
@@ -2167,16 +5200,16 @@ TEXT ·addWide(SB), $1344-16
 	VPXORQ      Z6, Z6, Z6
 	VPMADD52LUQ Z0, Z5, Z6
 	VPADDQ      Z6, Z15, Z0
-	VPADDQ      vector4<>+0(SB), Z0, Z5
-	VPSUBQ      Z10, Z5, Z5
-	VPADDQ      vector5<>+0(SB), Z1, Z6
-	VPSUBQ      Z11, Z6, Z6
-	VPADDQ      vector5<>+0(SB), Z2, Z7
-	VPSUBQ      Z12, Z7, Z7
-	VPADDQ      vector5<>+0(SB), Z3, Z8
-	VPSUBQ      Z13, Z8, Z8
-	VPADDQ      vector5<>+0(SB), Z4, Z9
-	VPSUBQ      Z14, Z9, Z9
+	VPSUBQ      Z10, Z0, Z5
+	VPSUBQ      Z11, Z1, Z6
+	VPSUBQ      Z12, Z2, Z7
+	VPSUBQ      Z13, Z3, Z8
+	VPSUBQ      Z14, Z4, Z9
+	VPADDQ      vector13<>+0(SB), Z5, Z5
+	VPADDQ      vector14<>+0(SB), Z6, Z6
+	VPADDQ      vector14<>+0(SB), Z7, Z7
+	VPADDQ      vector14<>+0(SB), Z8, Z8
+	VPADDQ      vector14<>+0(SB), Z9, Z9
 	VPSRLQ      $0x33, Z9, Z15
 	VPANDQ      vector0<>+0(SB), Z5, Z16
 	VPMADD52LUQ vector1<>+0(SB), Z15, Z16
@@ -2725,48 +5758,2036 @@ TEXT ·addWide(SB), $1344-16
 	VZEROUPPER
 	RET
 
-DATA vector8<>+0(SB)/8, $0x0ac7ffffffffe665
-DATA vector8<>+8(SB)/8, $0x0ac7ffffffffe665
-DATA vector8<>+16(SB)/8, $0x0ac7ffffffffe665
-DATA vector8<>+24(SB)/8, $0x0ac7ffffffffe665
-DATA vector8<>+32(SB)/8, $0x0ac7ffffffffe665
-DATA vector8<>+40(SB)/8, $0x0ac7ffffffffe665
-DATA vector8<>+48(SB)/8, $0x0ac7ffffffffe665
-DATA vector8<>+56(SB)/8, $0x0ac7ffffffffe665
-GLOBL vector8<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ $0x00000000, AX
 
-DATA vector9<>+0(SB)/8, $0x0ac7fffffffffea7
-DATA vector9<>+8(SB)/8, $0x0ac7fffffffffea7
-DATA vector9<>+16(SB)/8, $0x0ac7fffffffffea7
-DATA vector9<>+24(SB)/8, $0x0ac7fffffffffea7
-DATA vector9<>+32(SB)/8, $0x0ac7fffffffffea7
-DATA vector9<>+40(SB)/8, $0x0ac7fffffffffea7
-DATA vector9<>+48(SB)/8, $0x0ac7fffffffffea7
-DATA vector9<>+56(SB)/8, $0x0ac7fffffffffea7
-GLOBL vector9<>(SB), RODATA|NOPTR, $64
+loop1:
+	MOVQ         point+0(FP), CX
+	MOVQ         addend+8(FP), DX
+	VMOVDQU      320(CX)(AX*8), Y0
+	VMOVDQU      (CX)(AX*8), Y1
+	VPSUBQ       Y1, Y0, Y2
+	VMOVDQU      384(CX)(AX*8), Y3
+	VMOVDQU      64(CX)(AX*8), Y4
+	VPSUBQ       Y4, Y3, Y5
+	VMOVDQU      448(CX)(AX*8), Y6
+	VMOVDQU      128(CX)(AX*8), Y7
+	VPSUBQ       Y7, Y6, Y8
+	VMOVDQU      512(CX)(AX*8), Y9
+	VMOVDQU      192(CX)(AX*8), Y10
+	VPSUBQ       Y10, Y9, Y11
+	VMOVDQU      576(CX)(AX*8), Y12
+	VMOVDQU      256(CX)(AX*8), Y13
+	VPSUBQ       Y13, Y12, Y14
+	VPADDQ       vector2<>+0(SB), Y2, Y2
+	VMOVDQU      vector3<>+0(SB), Y15
+	VPADDQ       Y15, Y5, Y5
+	VPADDQ       Y15, Y8, Y8
+	VPADDQ       Y15, Y11, Y11
+	VPADDQ       Y15, Y14, Y14
+	VPSRLQ       $0x33, Y14, Y15
+	VMOVDQU      vector0<>+0(SB), Y12
+	VPAND        Y12, Y2, Y13
+	VPMULUDQ     vector1<>+0(SB), Y15, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y12, Y5, Y15
+	VPADDQ       Y2, Y15, Y2
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        Y12, Y8, Y15
+	VPADDQ       Y5, Y15, Y5
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        Y12, Y11, Y15
+	VPADDQ       Y8, Y15, Y8
+	VPSRLQ       $0x33, Y11, Y11
+	VPAND        Y12, Y14, Y14
+	VPADDQ       Y11, Y14, Y11
+	VMOVDQU      vector4<>+0(SB), Y14
+	VPOR         Y14, Y13, Y13
+	VSUBPD       Y14, Y13, Y13
+	VPOR         256(DX)(AX*8), Y14, Y15
+	VSUBPD       Y14, Y15, Y15
+	VMOVDQU      vector5<>+0(SB), Y12
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y13, Y15, Y9
+	VMOVDQU      vector6<>+0(SB), Y10
+	VSUBPD       Y10, Y9, Y6
+	VFNMADD231PD Y13, Y15, Y6
+	VPOR         Y14, Y2, Y2
+	VSUBPD       Y14, Y2, Y2
+	VPOR         192(DX)(AX*8), Y14, Y7
+	VSUBPD       Y14, Y7, Y7
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y2, Y7, Y3
+	VSUBPD       Y10, Y3, Y4
+	VFNMADD231PD Y2, Y7, Y4
+	VPADDQ       Y3, Y9, Y3
+	VPADDQ       Y4, Y6, Y4
+	VPOR         Y14, Y5, Y5
+	VSUBPD       Y14, Y5, Y5
+	VPOR         128(DX)(AX*8), Y14, Y6
+	VSUBPD       Y14, Y6, Y6
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y5, Y6, Y9
+	VSUBPD       Y10, Y9, Y0
+	VFNMADD231PD Y5, Y6, Y0
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y0, Y4, Y0
+	VPOR         Y14, Y8, Y4
+	VSUBPD       Y14, Y4, Y4
+	VPOR         64(DX)(AX*8), Y14, Y8
+	VSUBPD       Y14, Y8, Y8
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y4, Y8, Y9
+	VSUBPD       Y10, Y9, Y1
+	VFNMADD231PD Y4, Y8, Y1
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y1, Y0, Y0
+	VPOR         Y14, Y11, Y1
+	VSUBPD       Y14, Y1, Y1
+	VPOR         (DX)(AX*8), Y14, Y9
+	VSUBPD       Y14, Y9, Y9
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y1, Y9, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y1, Y9, Y14
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y14, Y0, Y0
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y2, Y15, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y2, Y15, Y14
+	LEAQ         1407(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      Y0, (BX)
+	VMOVDQU      Y12, Y0
+	VFMADD231PD  Y5, Y7, Y0
+	VMOVDQU      Y9, 32(BX)
+	VSUBPD       Y10, Y0, Y9
+	VFNMADD231PD Y5, Y7, Y9
+	VPADDQ       Y0, Y11, Y0
+	VPADDQ       Y9, Y14, Y9
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y4, Y6, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y4, Y6, Y14
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y1, Y8, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y1, Y8, Y14
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y9, Y3, Y3
+	VPADDQ       Y3, Y3, Y9
+	VPSLLQ       $0x04, Y3, Y11
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y5, Y15, Y9
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y5, Y15, Y11
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y4, Y7, Y14
+	VMOVDQU      Y3, 64(BX)
+	VSUBPD       Y10, Y14, Y3
+	VFNMADD231PD Y4, Y7, Y3
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y3, Y11, Y3
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y1, Y6, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y1, Y6, Y14
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y14, Y3, Y3
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y3, Y0, Y0
+	VPADDQ       Y0, Y0, Y3
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y3, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y4, Y15, Y3
+	VSUBPD       Y10, Y3, Y11
+	VFNMADD231PD Y4, Y15, Y11
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y1, Y7, Y14
+	VMOVDQU      Y0, 96(BX)
+	VSUBPD       Y10, Y14, Y0
+	VFNMADD231PD Y1, Y7, Y0
+	VPADDQ       Y14, Y3, Y3
+	VPADDQ       Y0, Y11, Y0
+	VPADDQ       Y9, Y9, Y9
+	VPSUBQ       Y0, Y9, Y0
+	VPADDQ       Y0, Y0, Y9
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y1, Y15, Y9
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y1, Y15, Y11
+	VPADDQ       Y3, Y3, Y1
+	VPSUBQ       Y11, Y1, Y1
+	VPADDQ       Y1, Y1, Y3
+	VPSLLQ       $0x04, Y1, Y11
+	VPADDQ       Y3, Y1, Y1
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y9, Y9, Y3
+	VPADDQ       Y3, Y3, Y9
+	VPSLLQ       $0x04, Y3, Y11
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y13, Y7, Y9
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y13, Y7, Y11
+	VMOVDQU      Y12, Y7
+	VFMADD231PD  Y2, Y6, Y7
+	VSUBPD       Y10, Y7, Y14
+	VFNMADD231PD Y2, Y6, Y14
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y14, Y11, Y9
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y5, Y8, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y5, Y8, Y14
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      32(BX), Y11
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y11, Y4, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFNMADD231PD Y4, Y11, Y15
+	VPADDQ       Y14, Y7, Y4
+	VPADDQ       Y15, Y9, Y7
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       (BX), Y4, Y4
+	VPADDQ       Y4, Y3, Y3
+	VMOVDQU      Y12, Y4
+	VFMADD231PD  Y13, Y6, Y4
+	VSUBPD       Y10, Y4, Y9
+	VFNMADD231PD Y13, Y6, Y9
+	VMOVDQU      Y12, Y6
+	VFMADD231PD  Y2, Y8, Y6
+	VSUBPD       Y10, Y6, Y14
+	VFNMADD231PD Y2, Y8, Y14
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y14, Y9, Y6
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y5, Y11, Y9
+	VSUBPD       Y10, Y9, Y14
+	VFNMADD231PD Y5, Y11, Y14
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y14, Y6, Y5
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y7, Y4, Y4
+	VPADDQ       Y4, Y1, Y1
+	VMOVDQU      Y12, Y4
+	VFMADD231PD  Y13, Y8, Y4
+	VSUBPD       Y10, Y4, Y6
+	VFNMADD231PD Y13, Y8, Y6
+	VMOVDQU      Y12, Y7
+	VFMADD231PD  Y2, Y11, Y7
+	VSUBPD       Y10, Y7, Y8
+	VFNMADD231PD Y2, Y11, Y8
+	VPADDQ       Y7, Y4, Y2
+	VPADDQ       Y8, Y6, Y4
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y5, Y2, Y2
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y12, Y2
+	VFMADD231PD  Y13, Y11, Y2
+	VSUBPD       Y10, Y2, Y5
+	VFNMADD231PD Y13, Y11, Y5
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y4, Y2, Y2
+	VPADDQ       96(BX), Y2, Y2
+	VMOVDQU      vector7<>+0(SB), Y4
+	VPSUBQ       Y5, Y4, Y5
+	VPADDQ       64(BX), Y5, Y5
+	VMOVDQU      320(CX)(AX*8), Y6
+	VPADDQ       (CX)(AX*8), Y6, Y6
+	VMOVDQU      384(CX)(AX*8), Y7
+	VPADDQ       64(CX)(AX*8), Y7, Y7
+	VMOVDQU      448(CX)(AX*8), Y8
+	VPADDQ       128(CX)(AX*8), Y8, Y8
+	VMOVDQU      512(CX)(AX*8), Y9
+	VPADDQ       192(CX)(AX*8), Y9, Y9
+	VMOVDQU      576(CX)(AX*8), Y11
+	VPADDQ       256(CX)(AX*8), Y11, Y11
+	VPSRLQ       $0x33, Y11, Y13
+	VMOVDQU      vector0<>+0(SB), Y14
+	VPAND        Y14, Y6, Y15
+	VPMULUDQ     vector1<>+0(SB), Y13, Y13
+	VPADDQ       Y13, Y15, Y13
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y14, Y7, Y15
+	VPADDQ       Y6, Y15, Y6
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y14, Y8, Y15
+	VPADDQ       Y7, Y15, Y7
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        Y14, Y9, Y15
+	VPADDQ       Y8, Y15, Y8
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        Y14, Y11, Y11
+	VPADDQ       Y9, Y11, Y9
+	VMOVDQU      vector4<>+0(SB), Y11
+	VPOR         Y11, Y13, Y13
+	VSUBPD       Y11, Y13, Y13
+	VPOR         576(DX)(AX*8), Y11, Y15
+	VSUBPD       Y11, Y15, Y15
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y13, Y15, Y14
+	VMOVDQU      Y3, 64(BX)
+	VSUBPD       Y10, Y14, Y3
+	VFNMADD231PD Y13, Y15, Y3
+	VPOR         Y11, Y6, Y6
+	VSUBPD       Y11, Y6, Y6
+	VMOVDQU      Y1, 96(BX)
+	VPOR         512(DX)(AX*8), Y11, Y1
+	VSUBPD       Y11, Y1, Y1
+	VMOVDQU      Y0, 32(BX)
+	VMOVDQU      Y12, Y0
+	VFMADD231PD  Y6, Y1, Y0
+	VMOVDQU      Y2, (BX)
+	VSUBPD       Y10, Y0, Y2
+	VFNMADD231PD Y6, Y1, Y2
+	VPADDQ       Y0, Y14, Y0
+	VPADDQ       Y2, Y3, Y2
+	VPOR         Y11, Y7, Y3
+	VSUBPD       Y11, Y3, Y3
+	VPOR         448(DX)(AX*8), Y11, Y7
+	VSUBPD       Y11, Y7, Y7
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y3, Y7, Y14
+	VMOVDQU      Y5, 128(BX)
+	VSUBPD       Y10, Y14, Y5
+	VFNMADD231PD Y3, Y7, Y5
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y5, Y2, Y2
+	VPOR         Y11, Y8, Y5
+	VSUBPD       Y11, Y5, Y5
+	VPOR         384(DX)(AX*8), Y11, Y8
+	VSUBPD       Y11, Y8, Y8
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y5, Y8, Y14
+	VSUBPD       Y10, Y14, Y4
+	VFNMADD231PD Y5, Y8, Y4
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y4, Y2, Y2
+	VPOR         Y11, Y9, Y4
+	VSUBPD       Y11, Y4, Y4
+	VPOR         320(DX)(AX*8), Y11, Y9
+	VSUBPD       Y11, Y9, Y9
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y4, Y9, Y14
+	VSUBPD       Y10, Y14, Y11
+	VFNMADD231PD Y4, Y9, Y11
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y6, Y15, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y6, Y15, Y14
+	VMOVDQU      Y2, 160(BX)
+	VMOVDQU      Y12, Y2
+	VFMADD231PD  Y3, Y1, Y2
+	VMOVDQU      Y9, 192(BX)
+	VSUBPD       Y10, Y2, Y9
+	VFNMADD231PD Y3, Y1, Y9
+	VPADDQ       Y2, Y11, Y2
+	VPADDQ       Y9, Y14, Y9
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y5, Y7, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y5, Y7, Y14
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y4, Y8, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y4, Y8, Y14
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y9, Y0, Y0
+	VPADDQ       Y0, Y0, Y9
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y3, Y15, Y9
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y3, Y15, Y11
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y5, Y1, Y14
+	VMOVDQU      Y0, 224(BX)
+	VSUBPD       Y10, Y14, Y0
+	VFNMADD231PD Y5, Y1, Y0
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y4, Y7, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y4, Y7, Y14
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y0, Y2, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y2, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y12, Y2
+	VFMADD231PD  Y5, Y15, Y2
+	VSUBPD       Y10, Y2, Y11
+	VFNMADD231PD Y5, Y15, Y11
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y4, Y1, Y14
+	VMOVDQU      Y0, 256(BX)
+	VSUBPD       Y10, Y14, Y0
+	VFNMADD231PD Y4, Y1, Y0
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       Y0, Y11, Y0
+	VPADDQ       Y9, Y9, Y9
+	VPSUBQ       Y0, Y9, Y0
+	VPADDQ       Y0, Y0, Y9
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y4, Y15, Y9
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y4, Y15, Y11
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y11, Y2, Y2
+	VPADDQ       Y2, Y2, Y4
+	VPSLLQ       $0x04, Y2, Y11
+	VPADDQ       Y4, Y2, Y2
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y9, Y9, Y4
+	VPADDQ       Y4, Y4, Y9
+	VPSLLQ       $0x04, Y4, Y11
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y13, Y1, Y9
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y13, Y1, Y11
+	VMOVDQU      Y12, Y1
+	VFMADD231PD  Y6, Y7, Y1
+	VSUBPD       Y10, Y1, Y14
+	VFNMADD231PD Y6, Y7, Y14
+	VPADDQ       Y1, Y9, Y1
+	VPADDQ       Y14, Y11, Y9
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y3, Y8, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y3, Y8, Y14
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      192(BX), Y11
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y11, Y5, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFNMADD231PD Y5, Y11, Y15
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       Y15, Y9, Y5
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       160(BX), Y1, Y1
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      Y12, Y4
+	VFMADD231PD  Y13, Y7, Y4
+	VSUBPD       Y10, Y4, Y9
+	VFNMADD231PD Y13, Y7, Y9
+	VMOVDQU      Y12, Y7
+	VFMADD231PD  Y6, Y8, Y7
+	VSUBPD       Y10, Y7, Y14
+	VFNMADD231PD Y6, Y8, Y14
+	VPADDQ       Y7, Y4, Y4
+	VPADDQ       Y14, Y9, Y7
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y3, Y11, Y9
+	VSUBPD       Y10, Y9, Y14
+	VFNMADD231PD Y3, Y11, Y14
+	VPADDQ       Y9, Y4, Y3
+	VPADDQ       Y14, Y7, Y4
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y5, Y3, Y3
+	VPADDQ       Y3, Y2, Y2
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y13, Y8, Y3
+	VSUBPD       Y10, Y3, Y5
+	VFNMADD231PD Y13, Y8, Y5
+	VMOVDQU      Y12, Y7
+	VFMADD231PD  Y6, Y11, Y7
+	VSUBPD       Y10, Y7, Y8
+	VFNMADD231PD Y6, Y11, Y8
+	VPADDQ       Y7, Y3, Y3
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y4, Y3, Y3
+	VPADDQ       Y3, Y0, Y0
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y13, Y11, Y3
+	VSUBPD       Y10, Y3, Y4
+	VFNMADD231PD Y13, Y11, Y4
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y5, Y3, Y3
+	VPADDQ       256(BX), Y3, Y3
+	VMOVDQU      vector7<>+0(SB), Y5
+	VPSUBQ       Y4, Y5, Y4
+	VPADDQ       224(BX), Y4, Y4
+	VMOVDQU      vector4<>+0(SB), Y6
+	VPOR         960(CX)(AX*8), Y6, Y7
+	VSUBPD       Y6, Y7, Y7
+	VPOR         1216(DX)(AX*8), Y6, Y8
+	VSUBPD       Y6, Y8, Y8
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y7, Y8, Y9
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y7, Y8, Y11
+	VPOR         1024(CX)(AX*8), Y6, Y13
+	VSUBPD       Y6, Y13, Y13
+	VPOR         1152(DX)(AX*8), Y6, Y14
+	VSUBPD       Y6, Y14, Y14
+	VMOVDQU      Y12, Y15
+	VFMADD231PD  Y13, Y14, Y15
+	VMOVDQU      Y1, 224(BX)
+	VSUBPD       Y10, Y15, Y1
+	VFNMADD231PD Y13, Y14, Y1
+	VPADDQ       Y15, Y9, Y9
+	VPADDQ       Y1, Y11, Y1
+	VPOR         1088(CX)(AX*8), Y6, Y11
+	VSUBPD       Y6, Y11, Y11
+	VPOR         1088(DX)(AX*8), Y6, Y15
+	VSUBPD       Y6, Y15, Y15
+	VMOVDQU      Y2, 256(BX)
+	VMOVDQU      Y12, Y2
+	VFMADD231PD  Y11, Y15, Y2
+	VMOVDQU      Y0, 192(BX)
+	VSUBPD       Y10, Y2, Y0
+	VFNMADD231PD Y11, Y15, Y0
+	VPADDQ       Y2, Y9, Y2
+	VPADDQ       Y0, Y1, Y0
+	VPOR         1152(CX)(AX*8), Y6, Y1
+	VSUBPD       Y6, Y1, Y1
+	VPOR         1024(DX)(AX*8), Y6, Y9
+	VSUBPD       Y6, Y9, Y9
+	VMOVDQU      Y3, 160(BX)
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y1, Y9, Y3
+	VMOVDQU      Y4, 288(BX)
+	VSUBPD       Y10, Y3, Y4
+	VFNMADD231PD Y1, Y9, Y4
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       Y4, Y0, Y0
+	VPOR         1216(CX)(AX*8), Y6, Y3
+	VSUBPD       Y6, Y3, Y3
+	VPOR         960(DX)(AX*8), Y6, Y4
+	VSUBPD       Y6, Y4, Y4
+	VMOVDQU      Y12, Y6
+	VFMADD231PD  Y3, Y4, Y6
+	VSUBPD       Y10, Y6, Y5
+	VFNMADD231PD Y3, Y4, Y5
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y12, Y5
+	VFMADD231PD  Y13, Y8, Y5
+	VSUBPD       Y10, Y5, Y6
+	VFNMADD231PD Y13, Y8, Y6
+	VMOVDQU      Y0, 320(BX)
+	VMOVDQU      Y12, Y0
+	VFMADD231PD  Y11, Y14, Y0
+	VMOVDQU      Y4, 352(BX)
+	VSUBPD       Y10, Y0, Y4
+	VFNMADD231PD Y11, Y14, Y4
+	VPADDQ       Y0, Y5, Y0
+	VPADDQ       Y4, Y6, Y4
+	VMOVDQU      Y12, Y5
+	VFMADD231PD  Y1, Y15, Y5
+	VSUBPD       Y10, Y5, Y6
+	VFNMADD231PD Y1, Y15, Y6
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       Y6, Y4, Y4
+	VMOVDQU      Y12, Y5
+	VFMADD231PD  Y3, Y9, Y5
+	VSUBPD       Y10, Y5, Y6
+	VFNMADD231PD Y3, Y9, Y6
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y4, Y2, Y2
+	VPADDQ       Y2, Y2, Y4
+	VPSLLQ       $0x04, Y2, Y5
+	VPADDQ       Y4, Y2, Y2
+	VPADDQ       Y5, Y2, Y2
+	VMOVDQU      Y12, Y4
+	VFMADD231PD  Y11, Y8, Y4
+	VSUBPD       Y10, Y4, Y5
+	VFNMADD231PD Y11, Y8, Y5
+	VMOVDQU      Y12, Y6
+	VFMADD231PD  Y1, Y14, Y6
+	VMOVDQU      Y2, 384(BX)
+	VSUBPD       Y10, Y6, Y2
+	VFNMADD231PD Y1, Y14, Y2
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y2, Y5, Y2
+	VMOVDQU      Y12, Y5
+	VFMADD231PD  Y3, Y15, Y5
+	VSUBPD       Y10, Y5, Y6
+	VFNMADD231PD Y3, Y15, Y6
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y0, Y0
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y12, Y2
+	VFMADD231PD  Y1, Y8, Y2
+	VSUBPD       Y10, Y2, Y5
+	VFNMADD231PD Y1, Y8, Y5
+	VMOVDQU      Y12, Y6
+	VFMADD231PD  Y3, Y14, Y6
+	VMOVDQU      Y0, 416(BX)
+	VSUBPD       Y10, Y6, Y0
+	VFNMADD231PD Y3, Y14, Y0
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y0, Y5, Y0
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y0, Y4, Y0
+	VPADDQ       Y0, Y0, Y4
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y12, Y4
+	VFMADD231PD  Y3, Y8, Y4
+	VSUBPD       Y10, Y4, Y5
+	VFNMADD231PD Y3, Y8, Y5
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y5, Y2, Y2
+	VPADDQ       Y2, Y2, Y3
+	VPSLLQ       $0x04, Y2, Y5
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y4, Y4, Y3
+	VPADDQ       Y3, Y3, Y4
+	VPSLLQ       $0x04, Y3, Y5
+	VPADDQ       Y4, Y3, Y3
+	VPADDQ       Y5, Y3, Y3
+	VMOVDQU      Y12, Y4
+	VFMADD231PD  Y7, Y14, Y4
+	VSUBPD       Y10, Y4, Y5
+	VFNMADD231PD Y7, Y14, Y5
+	VMOVDQU      Y12, Y6
+	VFMADD231PD  Y13, Y15, Y6
+	VSUBPD       Y10, Y6, Y8
+	VFNMADD231PD Y13, Y15, Y8
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y8, Y5, Y5
+	VMOVDQU      Y12, Y6
+	VFMADD231PD  Y11, Y9, Y6
+	VSUBPD       Y10, Y6, Y8
+	VFNMADD231PD Y11, Y9, Y8
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y8, Y5, Y5
+	VMOVDQU      352(BX), Y6
+	VMOVDQU      Y12, Y8
+	VFMADD231PD  Y6, Y1, Y8
+	VSUBPD       Y10, Y8, Y14
+	VFNMADD231PD Y1, Y6, Y14
+	VPADDQ       Y8, Y4, Y1
+	VPADDQ       Y14, Y5, Y4
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       320(BX), Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y7, Y15, Y3
+	VSUBPD       Y10, Y3, Y5
+	VFNMADD231PD Y7, Y15, Y5
+	VMOVDQU      Y12, Y8
+	VFMADD231PD  Y13, Y9, Y8
+	VSUBPD       Y10, Y8, Y14
+	VFNMADD231PD Y13, Y9, Y14
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y14, Y5, Y5
+	VMOVDQU      Y12, Y8
+	VFMADD231PD  Y11, Y6, Y8
+	VSUBPD       Y10, Y8, Y14
+	VFNMADD231PD Y11, Y6, Y14
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y4, Y3, Y3
+	VPADDQ       Y3, Y2, Y2
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y7, Y9, Y3
+	VSUBPD       Y10, Y3, Y4
+	VFNMADD231PD Y7, Y9, Y4
+	VMOVDQU      Y12, Y8
+	VFMADD231PD  Y13, Y6, Y8
+	VSUBPD       Y10, Y8, Y9
+	VFNMADD231PD Y13, Y6, Y9
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y5, Y3, Y3
+	VPADDQ       Y3, Y0, Y0
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y7, Y6, Y3
+	VSUBPD       Y10, Y3, Y5
+	VFNMADD231PD Y7, Y6, Y5
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y4, Y3, Y3
+	VPADDQ       416(BX), Y3, Y3
+	VMOVDQU      vector7<>+0(SB), Y4
+	VPSUBQ       Y5, Y4, Y5
+	VPADDQ       384(BX), Y5, Y5
+	VMOVDQU      288(BX), Y6
+	VMOVDQU      128(BX), Y7
+	VPSUBQ       Y7, Y6, Y8
+	VMOVDQU      160(BX), Y9
+	VMOVDQU      (BX), Y11
+	VPSUBQ       Y11, Y9, Y13
+	VMOVDQU      192(BX), Y14
+	VMOVDQU      32(BX), Y15
+	VMOVDQU      Y1, 384(BX)
+	VPSUBQ       Y15, Y14, Y1
+	VMOVDQU      Y2, 416(BX)
+	VMOVDQU      256(BX), Y2
+	VMOVDQU      Y0, 352(BX)
+	VMOVDQU      96(BX), Y0
+	VMOVDQU      Y3, 320(BX)
+	VPSUBQ       Y0, Y2, Y3
+	VMOVDQU      Y5, 448(BX)
+	VMOVDQU      224(BX), Y5
+	VMOVDQU      64(BX), Y4
+	VPSUBQ       Y4, Y5, Y10
+	VPADDQ       vector36<>+0(SB), Y8, Y8
+	VMOVDQU      vector37<>+0(SB), Y12
+	VPADDQ       Y12, Y13, Y13
+	VPADDQ       Y12, Y1, Y1
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y12, Y10, Y10
+	VPSRLQ       $0x33, Y10, Y12
+	VMOVDQU      vector0<>+0(SB), Y4
+	VPAND        Y4, Y8, Y5
+	VPMULUDQ     vector1<>+0(SB), Y12, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        Y4, Y13, Y12
+	VPADDQ       Y8, Y12, Y8
+	VPSRLQ       $0x33, Y13, Y12
+	VPAND        Y4, Y1, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y4, Y3, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y4, Y10, Y10
+	VPADDQ       Y3, Y10, Y3
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y11, Y9, Y7
+	VPADDQ       Y15, Y14, Y9
+	VPADDQ       Y0, Y2, Y0
+	VMOVDQU      224(BX), Y2
+	VPADDQ       64(BX), Y2, Y2
+	VMOVDQU      vector19<>+0(SB), Y10
+	VPADDQ       Y10, Y6, Y6
+	VMOVDQU      vector20<>+0(SB), Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      vector21<>+0(SB), Y13
+	VPADDQ       Y13, Y9, Y9
+	VMOVDQU      vector22<>+0(SB), Y14
+	VPADDQ       Y14, Y0, Y0
+	VMOVDQU      vector23<>+0(SB), Y15
+	VPADDQ       Y15, Y2, Y2
+	VMOVDQU      Y3, 64(BX)
+	VPSRLQ       $0x33, Y2, Y3
+	VMOVDQU      Y1, 224(BX)
+	VPAND        Y4, Y6, Y1
+	VMOVDQU      Y12, 96(BX)
+	VMOVDQU      vector1<>+0(SB), Y12
+	VPMULUDQ     Y12, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VPSRLQ       $0x33, Y6, Y3
+	VPAND        Y4, Y7, Y6
+	VPADDQ       Y3, Y6, Y3
+	VPSRLQ       $0x33, Y7, Y6
+	VPAND        Y4, Y9, Y7
+	VPADDQ       Y6, Y7, Y6
+	VPSRLQ       $0x33, Y9, Y7
+	VPAND        Y4, Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y4, Y2, Y2
+	VPADDQ       Y0, Y2, Y0
+	VMOVDQU      vector4<>+0(SB), Y2
+	VPOR         640(CX)(AX*8), Y2, Y9
+	VSUBPD       Y2, Y9, Y9
+	VMOVDQU      Y1, 256(BX)
+	VPOR         896(DX)(AX*8), Y2, Y1
+	VSUBPD       Y2, Y1, Y1
+	VMOVDQU      Y3, 32(BX)
+	VMOVDQU      vector5<>+0(SB), Y3
+	VMOVDQU      Y6, 192(BX)
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y9, Y1, Y6
+	VMOVDQU      Y7, (BX)
+	VMOVDQU      vector6<>+0(SB), Y7
+	VMOVDQU      Y8, 160(BX)
+	VSUBPD       Y7, Y6, Y8
+	VFNMADD231PD Y9, Y1, Y8
+	VMOVDQU      Y0, 128(BX)
+	VPOR         704(CX)(AX*8), Y2, Y0
+	VSUBPD       Y2, Y0, Y0
+	VMOVDQU      Y5, 288(BX)
+	VPOR         832(DX)(AX*8), Y2, Y5
+	VSUBPD       Y2, Y5, Y5
+	VMOVDQU      Y3, Y15
+	VFMADD231PD  Y0, Y5, Y15
+	VSUBPD       Y7, Y15, Y14
+	VFNMADD231PD Y0, Y5, Y14
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y14, Y8, Y8
+	VPOR         768(CX)(AX*8), Y2, Y14
+	VSUBPD       Y2, Y14, Y14
+	VPOR         768(DX)(AX*8), Y2, Y15
+	VSUBPD       Y2, Y15, Y15
+	VMOVDQU      Y3, Y13
+	VFMADD231PD  Y14, Y15, Y13
+	VSUBPD       Y7, Y13, Y11
+	VFNMADD231PD Y14, Y15, Y11
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y11, Y8, Y8
+	VPOR         832(CX)(AX*8), Y2, Y11
+	VSUBPD       Y2, Y11, Y11
+	VPOR         704(DX)(AX*8), Y2, Y13
+	VSUBPD       Y2, Y13, Y13
+	VMOVDQU      Y3, Y10
+	VFMADD231PD  Y11, Y13, Y10
+	VSUBPD       Y7, Y10, Y12
+	VFNMADD231PD Y11, Y13, Y12
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y12, Y8, Y8
+	VPOR         896(CX)(AX*8), Y2, Y10
+	VSUBPD       Y2, Y10, Y10
+	VPOR         640(DX)(AX*8), Y2, Y12
+	VSUBPD       Y2, Y12, Y12
+	VMOVDQU      Y3, Y2
+	VFMADD231PD  Y10, Y12, Y2
+	VSUBPD       Y7, Y2, Y4
+	VFNMADD231PD Y10, Y12, Y4
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y4, Y8, Y4
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y0, Y1, Y6
+	VSUBPD       Y7, Y6, Y8
+	VFNMADD231PD Y0, Y1, Y8
+	VMOVDQU      Y4, 480(BX)
+	VMOVDQU      Y3, Y4
+	VFMADD231PD  Y14, Y5, Y4
+	VMOVDQU      Y12, 512(BX)
+	VSUBPD       Y7, Y4, Y12
+	VFNMADD231PD Y14, Y5, Y12
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y12, Y8, Y6
+	VMOVDQU      Y3, Y8
+	VFMADD231PD  Y11, Y15, Y8
+	VSUBPD       Y7, Y8, Y12
+	VFNMADD231PD Y11, Y15, Y12
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y12, Y6, Y6
+	VMOVDQU      Y3, Y8
+	VFMADD231PD  Y10, Y13, Y8
+	VSUBPD       Y7, Y8, Y12
+	VFNMADD231PD Y10, Y13, Y12
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y6, Y2, Y2
+	VPADDQ       Y2, Y2, Y6
+	VPSLLQ       $0x04, Y2, Y8
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y8, Y2, Y2
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y14, Y1, Y6
+	VSUBPD       Y7, Y6, Y8
+	VFNMADD231PD Y14, Y1, Y8
+	VMOVDQU      Y3, Y12
+	VFMADD231PD  Y11, Y5, Y12
+	VMOVDQU      Y2, 544(BX)
+	VSUBPD       Y7, Y12, Y2
+	VFNMADD231PD Y11, Y5, Y2
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y2, Y8, Y2
+	VMOVDQU      Y3, Y8
+	VFMADD231PD  Y10, Y15, Y8
+	VSUBPD       Y7, Y8, Y12
+	VFNMADD231PD Y10, Y15, Y12
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y2, Y4, Y2
+	VPADDQ       Y2, Y2, Y4
+	VPSLLQ       $0x04, Y2, Y8
+	VPADDQ       Y4, Y2, Y2
+	VPADDQ       Y8, Y2, Y2
+	VMOVDQU      Y3, Y4
+	VFMADD231PD  Y11, Y1, Y4
+	VSUBPD       Y7, Y4, Y8
+	VFNMADD231PD Y11, Y1, Y8
+	VMOVDQU      Y3, Y12
+	VFMADD231PD  Y10, Y5, Y12
+	VMOVDQU      Y2, 576(BX)
+	VSUBPD       Y7, Y12, Y2
+	VFNMADD231PD Y10, Y5, Y2
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y2, Y8, Y2
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y2, Y6, Y2
+	VPADDQ       Y2, Y2, Y6
+	VPSLLQ       $0x04, Y2, Y8
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y8, Y2, Y2
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y10, Y1, Y6
+	VSUBPD       Y7, Y6, Y8
+	VFNMADD231PD Y10, Y1, Y8
+	VPADDQ       Y4, Y4, Y1
+	VPSUBQ       Y8, Y1, Y1
+	VPADDQ       Y1, Y1, Y4
+	VPSLLQ       $0x04, Y1, Y8
+	VPADDQ       Y4, Y1, Y1
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y6, Y6, Y4
+	VPADDQ       Y4, Y4, Y6
+	VPSLLQ       $0x04, Y4, Y8
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y8, Y4, Y4
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y9, Y5, Y6
+	VSUBPD       Y7, Y6, Y8
+	VFNMADD231PD Y9, Y5, Y8
+	VMOVDQU      Y3, Y5
+	VFMADD231PD  Y0, Y15, Y5
+	VSUBPD       Y7, Y5, Y10
+	VFNMADD231PD Y0, Y15, Y10
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y10, Y8, Y6
+	VMOVDQU      Y3, Y8
+	VFMADD231PD  Y14, Y13, Y8
+	VSUBPD       Y7, Y8, Y10
+	VFNMADD231PD Y14, Y13, Y10
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y10, Y6, Y6
+	VMOVDQU      512(BX), Y8
+	VMOVDQU      Y3, Y10
+	VFMADD231PD  Y8, Y11, Y10
+	VSUBPD       Y7, Y10, Y12
+	VFNMADD231PD Y11, Y8, Y12
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       480(BX), Y5, Y5
+	VPADDQ       Y5, Y4, Y4
+	VMOVDQU      Y3, Y5
+	VFMADD231PD  Y9, Y15, Y5
+	VSUBPD       Y7, Y5, Y10
+	VFNMADD231PD Y9, Y15, Y10
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y0, Y13, Y11
+	VSUBPD       Y7, Y11, Y12
+	VFNMADD231PD Y0, Y13, Y12
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y12, Y10, Y10
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y14, Y8, Y11
+	VSUBPD       Y7, Y11, Y12
+	VFNMADD231PD Y14, Y8, Y12
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y3, Y5
+	VFMADD231PD  Y9, Y13, Y5
+	VSUBPD       Y7, Y5, Y6
+	VFNMADD231PD Y9, Y13, Y6
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y0, Y8, Y11
+	VSUBPD       Y7, Y11, Y12
+	VFNMADD231PD Y0, Y8, Y12
+	VPADDQ       Y11, Y5, Y0
+	VPADDQ       Y12, Y6, Y5
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y10, Y0, Y0
+	VPADDQ       Y0, Y2, Y0
+	VMOVDQU      Y3, Y2
+	VFMADD231PD  Y9, Y8, Y2
+	VSUBPD       Y7, Y2, Y6
+	VFNMADD231PD Y9, Y8, Y6
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y5, Y2, Y2
+	VPADDQ       576(BX), Y2, Y2
+	VMOVDQU      vector7<>+0(SB), Y5
+	VPSUBQ       Y6, Y5, Y6
+	VPADDQ       544(BX), Y6, Y6
+	VMOVDQU      448(BX), Y8
+	VPSUBQ       Y8, Y6, Y9
+	VMOVDQU      320(BX), Y10
+	VPSUBQ       Y10, Y2, Y11
+	VMOVDQU      352(BX), Y12
+	VPSUBQ       Y12, Y0, Y13
+	VMOVDQU      416(BX), Y14
+	VPSUBQ       Y14, Y1, Y15
+	VMOVDQU      384(BX), Y5
+	VPSUBQ       Y5, Y4, Y7
+	VPADDQ       vector17<>+0(SB), Y9, Y9
+	VMOVDQU      vector18<>+0(SB), Y3
+	VPADDQ       Y3, Y11, Y11
+	VPADDQ       Y3, Y13, Y13
+	VPADDQ       Y3, Y15, Y15
+	VPADDQ       Y3, Y7, Y3
+	VPSRLQ       $0x33, Y3, Y7
+	VMOVDQU      Y4, 544(BX)
+	VMOVDQU      vector0<>+0(SB), Y4
+	VPAND        Y4, Y9, Y5
+	VPMULUDQ     vector1<>+0(SB), Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPSRLQ       $0x33, Y9, Y7
+	VPAND        Y4, Y11, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPSRLQ       $0x33, Y11, Y9
+	VPAND        Y4, Y13, Y11
+	VPADDQ       Y9, Y11, Y9
+	VPSRLQ       $0x33, Y13, Y11
+	VPAND        Y4, Y15, Y13
+	VPADDQ       Y11, Y13, Y11
+	VPSRLQ       $0x33, Y15, Y13
+	VPAND        Y4, Y3, Y3
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y10, Y2, Y2
+	VPADDQ       Y12, Y0, Y0
+	VPADDQ       Y14, Y1, Y1
+	VMOVDQU      544(BX), Y8
+	VPADDQ       384(BX), Y8, Y8
+	VPADDQ       vector19<>+0(SB), Y6, Y6
+	VPADDQ       vector20<>+0(SB), Y2, Y2
+	VPADDQ       vector21<>+0(SB), Y0, Y0
+	VPADDQ       vector22<>+0(SB), Y1, Y1
+	VPADDQ       vector23<>+0(SB), Y8, Y8
+	VPSRLQ       $0x33, Y8, Y10
+	VPAND        Y4, Y6, Y12
+	VMOVDQU      vector1<>+0(SB), Y13
+	VPMULUDQ     Y13, Y10, Y10
+	VPADDQ       Y10, Y12, Y10
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y4, Y2, Y12
+	VPADDQ       Y6, Y12, Y6
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y4, Y0, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y4, Y1, Y12
+	VPADDQ       Y0, Y12, Y0
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y4, Y8, Y8
+	VPADDQ       Y1, Y8, Y1
+	VMOVDQU      vector4<>+0(SB), Y8
+	VPOR         288(BX), Y8, Y12
+	VSUBPD       Y8, Y12, Y12
+	VPOR         128(BX), Y8, Y14
+	VSUBPD       Y8, Y14, Y14
+	VMOVDQU      vector5<>+0(SB), Y15
+	VMOVDQU      Y1, 128(BX)
+	VMOVDQU      Y15, Y1
+	VFMADD231PD  Y12, Y14, Y1
+	VMOVDQU      Y0, 288(BX)
+	VMOVDQU      vector6<>+0(SB), Y0
+	VMOVDQU      Y2, 384(BX)
+	VSUBPD       Y0, Y1, Y2
+	VFNMADD231PD Y12, Y14, Y2
+	VMOVDQU      Y6, 544(BX)
+	VPOR         160(BX), Y8, Y6
+	VSUBPD       Y8, Y6, Y6
+	VMOVDQU      Y10, 160(BX)
+	VPOR         (BX), Y8, Y10
+	VSUBPD       Y8, Y10, Y10
+	VMOVDQU      Y5, (BX)
+	VMOVDQU      Y15, Y5
+	VFMADD231PD  Y6, Y10, Y5
+	VMOVDQU      Y7, 416(BX)
+	VSUBPD       Y0, Y5, Y7
+	VFNMADD231PD Y6, Y10, Y7
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y7, Y2, Y2
+	VPOR         96(BX), Y8, Y5
+	VSUBPD       Y8, Y5, Y5
+	VPOR         192(BX), Y8, Y7
+	VSUBPD       Y8, Y7, Y7
+	VMOVDQU      Y9, 192(BX)
+	VMOVDQU      Y15, Y9
+	VFMADD231PD  Y5, Y7, Y9
+	VMOVDQU      Y11, 96(BX)
+	VSUBPD       Y0, Y9, Y11
+	VFNMADD231PD Y5, Y7, Y11
+	VPADDQ       Y9, Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPOR         224(BX), Y8, Y9
+	VSUBPD       Y8, Y9, Y9
+	VPOR         32(BX), Y8, Y11
+	VSUBPD       Y8, Y11, Y11
+	VMOVDQU      Y3, 32(BX)
+	VMOVDQU      Y15, Y3
+	VFMADD231PD  Y9, Y11, Y3
+	VSUBPD       Y0, Y3, Y13
+	VFNMADD231PD Y9, Y11, Y13
+	VPADDQ       Y3, Y1, Y1
+	VPADDQ       Y13, Y2, Y2
+	VPOR         64(BX), Y8, Y3
+	VSUBPD       Y8, Y3, Y3
+	VPOR         256(BX), Y8, Y13
+	VSUBPD       Y8, Y13, Y13
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y3, Y13, Y8
+	VSUBPD       Y0, Y8, Y4
+	VFNMADD231PD Y3, Y13, Y4
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y4, Y2, Y2
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y6, Y14, Y4
+	VSUBPD       Y0, Y4, Y8
+	VFNMADD231PD Y6, Y14, Y8
+	VMOVDQU      Y2, 256(BX)
+	VMOVDQU      Y15, Y2
+	VFMADD231PD  Y5, Y10, Y2
+	VMOVDQU      Y13, 64(BX)
+	VSUBPD       Y0, Y2, Y13
+	VFNMADD231PD Y5, Y10, Y13
+	VPADDQ       Y2, Y4, Y2
+	VPADDQ       Y13, Y8, Y4
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y9, Y7, Y8
+	VSUBPD       Y0, Y8, Y13
+	VFNMADD231PD Y9, Y7, Y13
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y13, Y4, Y4
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y3, Y11, Y8
+	VSUBPD       Y0, Y8, Y13
+	VFNMADD231PD Y3, Y11, Y13
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y13, Y4, Y4
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y4, Y1, Y1
+	VPADDQ       Y1, Y1, Y4
+	VPSLLQ       $0x04, Y1, Y8
+	VPADDQ       Y4, Y1, Y1
+	VPADDQ       Y8, Y1, Y1
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y5, Y14, Y4
+	VSUBPD       Y0, Y4, Y8
+	VFNMADD231PD Y5, Y14, Y8
+	VMOVDQU      Y15, Y13
+	VFMADD231PD  Y9, Y10, Y13
+	VMOVDQU      Y1, 224(BX)
+	VSUBPD       Y0, Y13, Y1
+	VFNMADD231PD Y9, Y10, Y1
+	VPADDQ       Y13, Y4, Y4
+	VPADDQ       Y1, Y8, Y1
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y3, Y7, Y8
+	VSUBPD       Y0, Y8, Y13
+	VFNMADD231PD Y3, Y7, Y13
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y13, Y1, Y1
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y1, Y2, Y1
+	VPADDQ       Y1, Y1, Y2
+	VPSLLQ       $0x04, Y1, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPADDQ       Y8, Y1, Y1
+	VMOVDQU      Y15, Y2
+	VFMADD231PD  Y9, Y14, Y2
+	VSUBPD       Y0, Y2, Y8
+	VFNMADD231PD Y9, Y14, Y8
+	VMOVDQU      Y15, Y13
+	VFMADD231PD  Y3, Y10, Y13
+	VMOVDQU      Y1, 352(BX)
+	VSUBPD       Y0, Y13, Y1
+	VFNMADD231PD Y3, Y10, Y1
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y1, Y8, Y1
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y1, Y4, Y1
+	VPADDQ       Y1, Y1, Y4
+	VPSLLQ       $0x04, Y1, Y8
+	VPADDQ       Y4, Y1, Y1
+	VPADDQ       Y8, Y1, Y1
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y3, Y14, Y4
+	VSUBPD       Y0, Y4, Y8
+	VFNMADD231PD Y3, Y14, Y8
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y8, Y2, Y2
+	VPADDQ       Y2, Y2, Y8
+	VPSLLQ       $0x04, Y2, Y13
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y4, Y4, Y4
+	VPADDQ       Y4, Y4, Y8
+	VPSLLQ       $0x04, Y4, Y13
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y13, Y4, Y4
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y12, Y10, Y8
+	VSUBPD       Y0, Y8, Y13
+	VFNMADD231PD Y12, Y10, Y13
+	VMOVDQU      Y10, 320(BX)
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y6, Y7, Y10
+	VMOVDQU      Y14, 448(BX)
+	VSUBPD       Y0, Y10, Y14
+	VFNMADD231PD Y6, Y7, Y14
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y14, Y13, Y10
+	VMOVDQU      Y15, Y13
+	VFMADD231PD  Y5, Y11, Y13
+	VSUBPD       Y0, Y13, Y14
+	VFNMADD231PD Y5, Y11, Y14
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y14, Y10, Y10
+	VMOVDQU      64(BX), Y13
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y13, Y9, Y14
+	VMOVDQU      Y3, 576(BX)
+	VSUBPD       Y0, Y14, Y3
+	VFNMADD231PD Y9, Y13, Y3
+	VPADDQ       Y14, Y8, Y8
+	VPADDQ       Y3, Y10, Y3
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       256(BX), Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y12, Y7, Y8
+	VSUBPD       Y0, Y8, Y10
+	VFNMADD231PD Y12, Y7, Y10
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y6, Y11, Y14
+	VMOVDQU      Y7, 256(BX)
+	VSUBPD       Y0, Y14, Y7
+	VFNMADD231PD Y6, Y11, Y7
+	VPADDQ       Y14, Y8, Y8
+	VPADDQ       Y7, Y10, Y7
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y5, Y13, Y10
+	VSUBPD       Y0, Y10, Y14
+	VFNMADD231PD Y5, Y13, Y14
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y3, Y8, Y3
+	VPADDQ       Y3, Y2, Y2
+	VMOVDQU      Y15, Y3
+	VFMADD231PD  Y12, Y11, Y3
+	VSUBPD       Y0, Y3, Y8
+	VFNMADD231PD Y12, Y11, Y8
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y6, Y13, Y10
+	VSUBPD       Y0, Y10, Y14
+	VFNMADD231PD Y6, Y13, Y14
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y14, Y8, Y8
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y7, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VMOVDQU      Y15, Y3
+	VFMADD231PD  Y12, Y13, Y3
+	VSUBPD       Y0, Y3, Y7
+	VFNMADD231PD Y12, Y13, Y7
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y8, Y3, Y3
+	VPADDQ       352(BX), Y3, Y3
+	VMOVDQU      vector7<>+0(SB), Y8
+	VPSUBQ       Y7, Y8, Y7
+	VPADDQ       224(BX), Y7, Y7
+	VMOVDQU      vector8<>+0(SB), Y10
+	VPADDQ       Y10, Y7, Y7
+	VMOVDQU      vector9<>+0(SB), Y14
+	VPADDQ       Y14, Y3, Y3
+	VMOVDQU      vector10<>+0(SB), Y13
+	VPADDQ       Y13, Y1, Y1
+	VMOVDQU      Y11, 224(BX)
+	VMOVDQU      vector11<>+0(SB), Y11
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       vector12<>+0(SB), Y4, Y4
+	VPSRLQ       $0x33, Y4, Y11
+	VMOVDQU      vector0<>+0(SB), Y13
+	VPAND        Y13, Y7, Y14
+	VPMULUDQ     vector1<>+0(SB), Y11, Y11
+	VPADDQ       Y11, Y14, Y11
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y13, Y3, Y14
+	VPADDQ       Y7, Y14, Y7
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y13, Y1, Y14
+	VPADDQ       Y3, Y14, Y3
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y13, Y2, Y14
+	VPADDQ       Y1, Y14, Y1
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y13, Y4, Y4
+	VPADDQ       Y2, Y4, Y2
+	VMOVDQU      Y11, 960(CX)(AX*8)
+	VMOVDQU      Y7, 1024(CX)(AX*8)
+	VMOVDQU      Y3, 1088(CX)(AX*8)
+	VMOVDQU      Y1, 1152(CX)(AX*8)
+	VMOVDQU      Y2, 1216(CX)(AX*8)
+	VMOVDQU      vector4<>+0(SB), Y1
+	VPOR         32(BX), Y1, Y2
+	VSUBPD       Y1, Y2, Y2
+	VMOVDQU      Y15, Y3
+	VFMADD231PD  Y12, Y2, Y3
+	VSUBPD       Y0, Y3, Y4
+	VFNMADD231PD Y12, Y2, Y4
+	VPOR         96(BX), Y1, Y7
+	VSUBPD       Y1, Y7, Y7
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y6, Y7, Y11
+	VSUBPD       Y0, Y11, Y14
+	VFNMADD231PD Y6, Y7, Y14
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y14, Y4, Y4
+	VPOR         192(BX), Y1, Y11
+	VSUBPD       Y1, Y11, Y11
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y5, Y11, Y14
+	VSUBPD       Y0, Y14, Y13
+	VFNMADD231PD Y5, Y11, Y13
+	VPADDQ       Y14, Y3, Y3
+	VPADDQ       Y13, Y4, Y4
+	VPOR         416(BX), Y1, Y13
+	VSUBPD       Y1, Y13, Y13
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y9, Y13, Y14
+	VSUBPD       Y0, Y14, Y10
+	VFNMADD231PD Y9, Y13, Y10
+	VPADDQ       Y14, Y3, Y3
+	VPADDQ       Y10, Y4, Y4
+	VPOR         (BX), Y1, Y10
+	VSUBPD       Y1, Y10, Y10
+	VMOVDQU      576(BX), Y14
+	VMOVDQU      Y15, Y1
+	VFMADD231PD  Y14, Y10, Y1
+	VSUBPD       Y0, Y1, Y8
+	VFNMADD231PD Y14, Y10, Y8
+	VPADDQ       Y1, Y3, Y1
+	VPADDQ       Y8, Y4, Y3
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y6, Y2, Y4
+	VSUBPD       Y0, Y4, Y8
+	VFNMADD231PD Y6, Y2, Y8
+	VMOVDQU      Y3, (BX)
+	VMOVDQU      Y15, Y3
+	VFMADD231PD  Y5, Y7, Y3
+	VMOVDQU      Y10, 416(BX)
+	VSUBPD       Y0, Y3, Y10
+	VFNMADD231PD Y5, Y7, Y10
+	VPADDQ       Y3, Y4, Y3
+	VPADDQ       Y10, Y8, Y4
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y9, Y11, Y8
+	VSUBPD       Y0, Y8, Y10
+	VFNMADD231PD Y9, Y11, Y10
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y10, Y4, Y4
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y14, Y13, Y8
+	VSUBPD       Y0, Y8, Y10
+	VFNMADD231PD Y14, Y13, Y10
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y4, Y1, Y1
+	VPADDQ       Y1, Y1, Y4
+	VPSLLQ       $0x04, Y1, Y8
+	VPADDQ       Y4, Y1, Y1
+	VPADDQ       Y8, Y1, Y1
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y5, Y2, Y4
+	VSUBPD       Y0, Y4, Y8
+	VFNMADD231PD Y5, Y2, Y8
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y9, Y7, Y10
+	VMOVDQU      Y1, 192(BX)
+	VSUBPD       Y0, Y10, Y1
+	VFNMADD231PD Y9, Y7, Y1
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y1, Y8, Y1
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y14, Y11, Y8
+	VSUBPD       Y0, Y8, Y10
+	VFNMADD231PD Y14, Y11, Y10
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y1, Y3, Y1
+	VPADDQ       Y1, Y1, Y3
+	VPSLLQ       $0x04, Y1, Y8
+	VPADDQ       Y3, Y1, Y1
+	VPADDQ       Y8, Y1, Y1
+	VMOVDQU      Y15, Y3
+	VFMADD231PD  Y9, Y2, Y3
+	VSUBPD       Y0, Y3, Y8
+	VFNMADD231PD Y9, Y2, Y8
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y14, Y7, Y10
+	VMOVDQU      Y1, 96(BX)
+	VSUBPD       Y0, Y10, Y1
+	VFNMADD231PD Y14, Y7, Y1
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y1, Y8, Y1
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y1, Y4, Y1
+	VPADDQ       Y1, Y1, Y4
+	VPSLLQ       $0x04, Y1, Y8
+	VPADDQ       Y4, Y1, Y1
+	VPADDQ       Y8, Y1, Y1
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y14, Y2, Y4
+	VSUBPD       Y0, Y4, Y8
+	VFNMADD231PD Y14, Y2, Y8
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y8, Y3, Y3
+	VPADDQ       Y3, Y3, Y8
+	VPSLLQ       $0x04, Y3, Y10
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y4, Y4, Y4
+	VPADDQ       Y4, Y4, Y8
+	VPSLLQ       $0x04, Y4, Y10
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y10, Y4, Y4
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y12, Y7, Y8
+	VSUBPD       Y0, Y8, Y10
+	VFNMADD231PD Y12, Y7, Y10
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y6, Y11, Y14
+	VMOVDQU      Y2, 576(BX)
+	VSUBPD       Y0, Y14, Y2
+	VFNMADD231PD Y6, Y11, Y2
+	VPADDQ       Y14, Y8, Y8
+	VPADDQ       Y2, Y10, Y2
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y5, Y13, Y10
+	VSUBPD       Y0, Y10, Y14
+	VFNMADD231PD Y5, Y13, Y14
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y14, Y2, Y2
+	VMOVDQU      416(BX), Y10
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y10, Y9, Y14
+	VMOVDQU      Y7, 32(BX)
+	VSUBPD       Y0, Y14, Y7
+	VFNMADD231PD Y9, Y10, Y7
+	VPADDQ       Y14, Y8, Y8
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y8, Y8, Y7
+	VPSUBQ       (BX), Y7, Y7
+	VPADDQ       Y7, Y4, Y4
+	VMOVDQU      Y15, Y7
+	VFMADD231PD  Y12, Y11, Y7
+	VSUBPD       Y0, Y7, Y8
+	VFNMADD231PD Y12, Y11, Y8
+	VMOVDQU      Y15, Y9
+	VFMADD231PD  Y6, Y13, Y9
+	VSUBPD       Y0, Y9, Y14
+	VFNMADD231PD Y6, Y13, Y14
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      Y15, Y9
+	VFMADD231PD  Y5, Y10, Y9
+	VSUBPD       Y0, Y9, Y14
+	VFNMADD231PD Y5, Y10, Y14
+	VPADDQ       Y9, Y7, Y5
+	VPADDQ       Y14, Y8, Y7
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y2, Y5, Y2
+	VPADDQ       Y2, Y3, Y2
+	VMOVDQU      Y15, Y3
+	VFMADD231PD  Y12, Y13, Y3
+	VSUBPD       Y0, Y3, Y5
+	VFNMADD231PD Y12, Y13, Y5
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y6, Y10, Y8
+	VSUBPD       Y0, Y8, Y9
+	VFNMADD231PD Y6, Y10, Y9
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y7, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VMOVDQU      Y15, Y3
+	VFMADD231PD  Y12, Y10, Y3
+	VSUBPD       Y0, Y3, Y6
+	VFNMADD231PD Y12, Y10, Y6
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y5, Y3, Y3
+	VPADDQ       96(BX), Y3, Y3
+	VMOVDQU      vector7<>+0(SB), Y5
+	VPSUBQ       Y6, Y5, Y6
+	VPADDQ       192(BX), Y6, Y6
+	VMOVDQU      vector8<>+0(SB), Y7
+	VPADDQ       Y7, Y6, Y6
+	VMOVDQU      vector9<>+0(SB), Y8
+	VPADDQ       Y8, Y3, Y3
+	VMOVDQU      vector10<>+0(SB), Y9
+	VPADDQ       Y9, Y1, Y1
+	VMOVDQU      vector11<>+0(SB), Y12
+	VPADDQ       Y12, Y2, Y2
+	VMOVDQU      vector12<>+0(SB), Y14
+	VPADDQ       Y14, Y4, Y4
+	VMOVDQU      Y11, 192(BX)
+	VPSRLQ       $0x33, Y4, Y11
+	VMOVDQU      Y13, 96(BX)
+	VMOVDQU      vector0<>+0(SB), Y13
+	VPAND        Y13, Y6, Y10
+	VPMULUDQ     vector1<>+0(SB), Y11, Y11
+	VPADDQ       Y11, Y10, Y10
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y13, Y3, Y11
+	VPADDQ       Y6, Y11, Y6
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y13, Y1, Y11
+	VPADDQ       Y3, Y11, Y3
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y13, Y2, Y11
+	VPADDQ       Y1, Y11, Y1
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y13, Y4, Y4
+	VPADDQ       Y2, Y4, Y2
+	VMOVDQU      Y10, (CX)(AX*8)
+	VMOVDQU      Y6, 64(CX)(AX*8)
+	VMOVDQU      Y3, 128(CX)(AX*8)
+	VMOVDQU      Y1, 192(CX)(AX*8)
+	VMOVDQU      Y2, 256(CX)(AX*8)
+	VMOVDQU      vector4<>+0(SB), Y1
+	VPOR         160(BX), Y1, Y2
+	VSUBPD       Y1, Y2, Y2
+	VMOVDQU      448(BX), Y3
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y3, Y2, Y4
+	VSUBPD       Y0, Y4, Y6
+	VFNMADD231PD Y2, Y3, Y6
+	VPOR         544(BX), Y1, Y10
+	VSUBPD       Y1, Y10, Y10
+	VMOVDQU      320(BX), Y11
+	VMOVDQU      Y15, Y13
+	VFMADD231PD  Y11, Y10, Y13
+	VSUBPD       Y0, Y13, Y14
+	VFNMADD231PD Y10, Y11, Y14
+	VPADDQ       Y13, Y4, Y4
+	VPADDQ       Y14, Y6, Y6
+	VPOR         384(BX), Y1, Y13
+	VSUBPD       Y1, Y13, Y13
+	VMOVDQU      256(BX), Y14
+	VMOVDQU      Y15, Y12
+	VFMADD231PD  Y14, Y13, Y12
+	VSUBPD       Y0, Y12, Y9
+	VFNMADD231PD Y13, Y14, Y9
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y9, Y6, Y6
+	VPOR         288(BX), Y1, Y9
+	VSUBPD       Y1, Y9, Y9
+	VMOVDQU      224(BX), Y12
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y12, Y9, Y8
+	VSUBPD       Y0, Y8, Y7
+	VFNMADD231PD Y9, Y12, Y7
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y7, Y6, Y6
+	VPOR         128(BX), Y1, Y7
+	VSUBPD       Y1, Y7, Y1
+	VMOVDQU      64(BX), Y7
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y7, Y1, Y8
+	VSUBPD       Y0, Y8, Y5
+	VFNMADD231PD Y1, Y7, Y5
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y10, Y3, Y6
+	VSUBPD       Y0, Y6, Y8
+	VFNMADD231PD Y10, Y3, Y8
+	VMOVDQU      Y5, 128(BX)
+	VMOVDQU      Y15, Y5
+	VFMADD231PD  Y13, Y11, Y5
+	VSUBPD       Y0, Y5, Y7
+	VFNMADD231PD Y13, Y11, Y7
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y7, Y8, Y6
+	VMOVDQU      Y15, Y7
+	VFMADD231PD  Y9, Y14, Y7
+	VSUBPD       Y0, Y7, Y8
+	VFNMADD231PD Y9, Y14, Y8
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y8, Y6, Y6
+	VMOVDQU      Y15, Y7
+	VFMADD231PD  Y1, Y12, Y7
+	VSUBPD       Y0, Y7, Y8
+	VFNMADD231PD Y1, Y12, Y8
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y6, Y4, Y4
+	VPADDQ       Y4, Y4, Y6
+	VPSLLQ       $0x04, Y4, Y7
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y7, Y4, Y4
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y13, Y3, Y6
+	VSUBPD       Y0, Y6, Y7
+	VFNMADD231PD Y13, Y3, Y7
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y9, Y11, Y8
+	VMOVDQU      Y4, 288(BX)
+	VSUBPD       Y0, Y8, Y4
+	VFNMADD231PD Y9, Y11, Y4
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y4, Y7, Y4
+	VMOVDQU      Y15, Y7
+	VFMADD231PD  Y1, Y14, Y7
+	VSUBPD       Y0, Y7, Y8
+	VFNMADD231PD Y1, Y14, Y8
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y4, Y5, Y4
+	VPADDQ       Y4, Y4, Y5
+	VPSLLQ       $0x04, Y4, Y7
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       Y7, Y4, Y4
+	VMOVDQU      Y15, Y5
+	VFMADD231PD  Y9, Y3, Y5
+	VSUBPD       Y0, Y5, Y7
+	VFNMADD231PD Y9, Y3, Y7
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y1, Y11, Y8
+	VMOVDQU      Y4, 384(BX)
+	VSUBPD       Y0, Y8, Y4
+	VFNMADD231PD Y1, Y11, Y4
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y4, Y7, Y4
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y4, Y6, Y4
+	VPADDQ       Y4, Y4, Y6
+	VPSLLQ       $0x04, Y4, Y7
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y7, Y4, Y4
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y1, Y3, Y6
+	VSUBPD       Y0, Y6, Y7
+	VFNMADD231PD Y1, Y3, Y7
+	VPADDQ       Y5, Y5, Y3
+	VPSUBQ       Y7, Y3, Y3
+	VPADDQ       Y3, Y3, Y5
+	VPSLLQ       $0x04, Y3, Y7
+	VPADDQ       Y5, Y3, Y3
+	VPADDQ       Y7, Y3, Y3
+	VPADDQ       Y6, Y6, Y5
+	VPADDQ       Y5, Y5, Y6
+	VPSLLQ       $0x04, Y5, Y7
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y7, Y5, Y5
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y2, Y11, Y6
+	VSUBPD       Y0, Y6, Y7
+	VFNMADD231PD Y2, Y11, Y7
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y10, Y14, Y8
+	VSUBPD       Y0, Y8, Y11
+	VFNMADD231PD Y10, Y14, Y11
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y13, Y12, Y8
+	VSUBPD       Y0, Y8, Y11
+	VFNMADD231PD Y13, Y12, Y11
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      64(BX), Y8
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y8, Y9, Y11
+	VMOVDQU      Y1, 320(BX)
+	VSUBPD       Y0, Y11, Y1
+	VFNMADD231PD Y9, Y8, Y1
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y1, Y7, Y1
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       128(BX), Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y2, Y14, Y6
+	VSUBPD       Y0, Y6, Y7
+	VFNMADD231PD Y2, Y14, Y7
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y10, Y12, Y11
+	VSUBPD       Y0, Y11, Y14
+	VFNMADD231PD Y10, Y12, Y14
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y14, Y7, Y7
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y13, Y8, Y11
+	VSUBPD       Y0, Y11, Y14
+	VFNMADD231PD Y13, Y8, Y14
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y1, Y6, Y1
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      Y15, Y3
+	VFMADD231PD  Y2, Y12, Y3
+	VSUBPD       Y0, Y3, Y6
+	VFNMADD231PD Y2, Y12, Y6
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y10, Y8, Y11
+	VSUBPD       Y0, Y11, Y12
+	VFNMADD231PD Y10, Y8, Y12
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y7, Y3, Y3
+	VPADDQ       Y3, Y4, Y3
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y2, Y8, Y4
+	VSUBPD       Y0, Y4, Y7
+	VFNMADD231PD Y2, Y8, Y7
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y6, Y4, Y4
+	VPADDQ       384(BX), Y4, Y4
+	VMOVDQU      vector7<>+0(SB), Y6
+	VPSUBQ       Y7, Y6, Y7
+	VPADDQ       288(BX), Y7, Y7
+	VMOVDQU      vector8<>+0(SB), Y8
+	VPADDQ       Y8, Y7, Y7
+	VMOVDQU      vector9<>+0(SB), Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      vector10<>+0(SB), Y12
+	VPADDQ       Y12, Y3, Y3
+	VMOVDQU      vector11<>+0(SB), Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       vector12<>+0(SB), Y5, Y5
+	VPSRLQ       $0x33, Y5, Y14
+	VMOVDQU      vector0<>+0(SB), Y12
+	VPAND        Y12, Y7, Y11
+	VPMULUDQ     vector1<>+0(SB), Y14, Y14
+	VPADDQ       Y14, Y11, Y11
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y12, Y4, Y14
+	VPADDQ       Y7, Y14, Y7
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y12, Y3, Y14
+	VPADDQ       Y4, Y14, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y12, Y1, Y14
+	VPADDQ       Y3, Y14, Y3
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y12, Y5, Y5
+	VPADDQ       Y1, Y5, Y1
+	VMOVDQU      Y11, 320(CX)(AX*8)
+	VMOVDQU      Y7, 384(CX)(AX*8)
+	VMOVDQU      Y4, 448(CX)(AX*8)
+	VMOVDQU      Y3, 512(CX)(AX*8)
+	VMOVDQU      Y1, 576(CX)(AX*8)
+	VMOVDQU      320(BX), Y1
+	VMOVDQU      416(BX), Y3
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y3, Y1, Y4
+	VSUBPD       Y0, Y4, Y5
+	VFNMADD231PD Y3, Y1, Y5
+	VMOVDQU      96(BX), Y7
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y7, Y9, Y11
+	VSUBPD       Y0, Y11, Y14
+	VFNMADD231PD Y7, Y9, Y14
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y14, Y5, Y5
+	VMOVDQU      192(BX), Y11
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y11, Y13, Y14
+	VSUBPD       Y0, Y14, Y12
+	VFNMADD231PD Y11, Y13, Y12
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y12, Y5, Y5
+	VMOVDQU      32(BX), Y12
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y12, Y10, Y14
+	VSUBPD       Y0, Y14, Y8
+	VFNMADD231PD Y12, Y10, Y8
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y8, Y5, Y5
+	VMOVDQU      576(BX), Y8
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y8, Y2, Y14
+	VSUBPD       Y0, Y14, Y6
+	VFNMADD231PD Y8, Y2, Y6
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y6, Y5, Y5
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y7, Y1, Y6
+	VSUBPD       Y0, Y6, Y14
+	VFNMADD231PD Y7, Y1, Y14
+	VMOVDQU      Y5, 288(BX)
+	VMOVDQU      Y15, Y5
+	VFMADD231PD  Y11, Y9, Y5
+	VMOVDQU      Y2, 384(BX)
+	VSUBPD       Y0, Y5, Y2
+	VFNMADD231PD Y11, Y9, Y2
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y2, Y14, Y2
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y12, Y13, Y6
+	VSUBPD       Y0, Y6, Y14
+	VFNMADD231PD Y12, Y13, Y14
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y14, Y2, Y2
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y8, Y10, Y6
+	VSUBPD       Y0, Y6, Y14
+	VFNMADD231PD Y8, Y10, Y14
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y2, Y4, Y2
+	VPADDQ       Y2, Y2, Y4
+	VPSLLQ       $0x04, Y2, Y6
+	VPADDQ       Y4, Y2, Y2
+	VPADDQ       Y6, Y2, Y2
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y11, Y1, Y4
+	VSUBPD       Y0, Y4, Y6
+	VFNMADD231PD Y11, Y1, Y6
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y12, Y9, Y14
+	VMOVDQU      Y2, 64(BX)
+	VSUBPD       Y0, Y14, Y2
+	VFNMADD231PD Y12, Y9, Y2
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y2, Y6, Y2
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y8, Y13, Y6
+	VSUBPD       Y0, Y6, Y14
+	VFNMADD231PD Y8, Y13, Y14
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y2, Y5, Y2
+	VPADDQ       Y2, Y2, Y5
+	VPSLLQ       $0x04, Y2, Y6
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y6, Y2, Y2
+	VMOVDQU      Y15, Y5
+	VFMADD231PD  Y12, Y1, Y5
+	VSUBPD       Y0, Y5, Y6
+	VFNMADD231PD Y12, Y1, Y6
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y8, Y9, Y14
+	VMOVDQU      Y2, 224(BX)
+	VSUBPD       Y0, Y14, Y2
+	VFNMADD231PD Y8, Y9, Y2
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y2, Y4, Y2
+	VPADDQ       Y2, Y2, Y4
+	VPSLLQ       $0x04, Y2, Y6
+	VPADDQ       Y4, Y2, Y2
+	VPADDQ       Y6, Y2, Y2
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y8, Y1, Y4
+	VSUBPD       Y0, Y4, Y6
+	VFNMADD231PD Y8, Y1, Y6
+	VPADDQ       Y5, Y5, Y1
+	VPSUBQ       Y6, Y1, Y1
+	VPADDQ       Y1, Y1, Y5
+	VPSLLQ       $0x04, Y1, Y6
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y6, Y1, Y1
+	VPADDQ       Y4, Y4, Y4
+	VPADDQ       Y4, Y4, Y5
+	VPSLLQ       $0x04, Y4, Y6
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       Y6, Y4, Y4
+	VMOVDQU      Y15, Y5
+	VFMADD231PD  Y3, Y9, Y5
+	VSUBPD       Y0, Y5, Y6
+	VFNMADD231PD Y3, Y9, Y6
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y7, Y13, Y8
+	VSUBPD       Y0, Y8, Y9
+	VFNMADD231PD Y7, Y13, Y9
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y9, Y6, Y6
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y11, Y10, Y8
+	VSUBPD       Y0, Y8, Y9
+	VFNMADD231PD Y11, Y10, Y9
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y9, Y6, Y6
+	VMOVDQU      384(BX), Y8
+	VMOVDQU      Y15, Y9
+	VFMADD231PD  Y8, Y12, Y9
+	VSUBPD       Y0, Y9, Y14
+	VFNMADD231PD Y12, Y8, Y14
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       288(BX), Y5, Y5
+	VPADDQ       Y5, Y4, Y4
+	VMOVDQU      Y15, Y5
+	VFMADD231PD  Y3, Y13, Y5
+	VSUBPD       Y0, Y5, Y9
+	VFNMADD231PD Y3, Y13, Y9
+	VMOVDQU      Y15, Y12
+	VFMADD231PD  Y7, Y10, Y12
+	VSUBPD       Y0, Y12, Y13
+	VFNMADD231PD Y7, Y10, Y13
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y13, Y9, Y9
+	VMOVDQU      Y15, Y12
+	VFMADD231PD  Y11, Y8, Y12
+	VSUBPD       Y0, Y12, Y13
+	VFNMADD231PD Y11, Y8, Y13
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y15, Y5
+	VFMADD231PD  Y3, Y10, Y5
+	VSUBPD       Y0, Y5, Y6
+	VFNMADD231PD Y3, Y10, Y6
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y7, Y8, Y10
+	VSUBPD       Y0, Y10, Y11
+	VFNMADD231PD Y7, Y8, Y11
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y9, Y5, Y5
+	VPADDQ       Y5, Y2, Y2
+	VFMADD231PD  Y3, Y8, Y15
+	VSUBPD       Y0, Y15, Y0
+	VFNMADD231PD Y3, Y8, Y0
+	VPADDQ       Y15, Y15, Y3
+	VPSUBQ       Y6, Y3, Y3
+	VPADDQ       224(BX), Y3, Y3
+	VMOVDQU      vector7<>+0(SB), Y5
+	VPSUBQ       Y0, Y5, Y0
+	VPADDQ       64(BX), Y0, Y0
+	VPADDQ       vector8<>+0(SB), Y0, Y0
+	VPADDQ       vector9<>+0(SB), Y3, Y3
+	VPADDQ       vector10<>+0(SB), Y2, Y2
+	VPADDQ       vector11<>+0(SB), Y1, Y1
+	VPADDQ       vector12<>+0(SB), Y4, Y4
+	VPSRLQ       $0x33, Y4, Y5
+	VMOVDQU      vector0<>+0(SB), Y6
+	VPAND        Y6, Y0, Y7
+	VPMULUDQ     vector1<>+0(SB), Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y3, Y7
+	VPADDQ       Y0, Y7, Y0
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y2, Y7
+	VPADDQ       Y3, Y7, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y6, Y1, Y7
+	VPADDQ       Y2, Y7, Y2
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y6, Y4, Y4
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      Y5, 640(CX)(AX*8)
+	VMOVDQU      Y0, 704(CX)(AX*8)
+	VMOVDQU      Y3, 768(CX)(AX*8)
+	VMOVDQU      Y2, 832(CX)(AX*8)
+	VMOVDQU      Y1, 896(CX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop1
+	VZEROUPPER
+	RET
+
+DATA vector34<>+0(SB)/8, $0x0ac7ffffffffe665
+DATA vector34<>+8(SB)/8, $0x0ac7ffffffffe665
+DATA vector34<>+16(SB)/8, $0x0ac7ffffffffe665
+DATA vector34<>+24(SB)/8, $0x0ac7ffffffffe665
+DATA vector34<>+32(SB)/8, $0x0ac7ffffffffe665
+DATA vector34<>+40(SB)/8, $0x0ac7ffffffffe665
+DATA vector34<>+48(SB)/8, $0x0ac7ffffffffe665
+DATA vector34<>+56(SB)/8, $0x0ac7ffffffffe665
+GLOBL vector34<>(SB), RODATA|NOPTR, $64
+
+DATA vector35<>+0(SB)/8, $0x0ac7fffffffffea7
+DATA vector35<>+8(SB)/8, $0x0ac7fffffffffea7
+DATA vector35<>+16(SB)/8, $0x0ac7fffffffffea7
+DATA vector35<>+24(SB)/8, $0x0ac7fffffffffea7
+DATA vector35<>+32(SB)/8, $0x0ac7fffffffffea7
+DATA vector35<>+40(SB)/8, $0x0ac7fffffffffea7
+DATA vector35<>+48(SB)/8, $0x0ac7fffffffffea7
+DATA vector35<>+56(SB)/8, $0x0ac7fffffffffea7
+GLOBL vector35<>(SB), RODATA|NOPTR, $64
+
+DATA vector36<>+0(SB)/8, $0x0acfffffffffe652
+DATA vector36<>+8(SB)/8, $0x0acfffffffffe652
+DATA vector36<>+16(SB)/8, $0x0acfffffffffe652
+DATA vector36<>+24(SB)/8, $0x0acfffffffffe652
+DATA vector36<>+32(SB)/8, $0x0acfffffffffe652
+DATA vector36<>+40(SB)/8, $0x0acfffffffffe652
+DATA vector36<>+48(SB)/8, $0x0acfffffffffe652
+DATA vector36<>+56(SB)/8, $0x0acfffffffffe652
+GLOBL vector36<>(SB), RODATA|NOPTR, $64
+
+DATA vector37<>+0(SB)/8, $0x0acffffffffffea6
+DATA vector37<>+8(SB)/8, $0x0acffffffffffea6
+DATA vector37<>+16(SB)/8, $0x0acffffffffffea6
+DATA vector37<>+24(SB)/8, $0x0acffffffffffea6
+DATA vector37<>+32(SB)/8, $0x0acffffffffffea6
+DATA vector37<>+40(SB)/8, $0x0acffffffffffea6
+DATA vector37<>+48(SB)/8, $0x0acffffffffffea6
+DATA vector37<>+56(SB)/8, $0x0acffffffffffea6
+GLOBL vector37<>(SB), RODATA|NOPTR, $64
 
 // func addWideAffine(point *[4][5][8]uint64, addend *[4][5][8]uint64)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·addWideAffine(SB), $1344-16
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·addWideAffine(SB), $1952-16
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        point+0(FP), AX
 	MOVQ        addend+8(FP), CX
-	LEAQ        63(SP), DX
-	ANDQ        $-64, DX
 	VMOVDQU64   320(AX), Z0
-	VPADDQ      vector2<>+0(SB), Z0, Z0
 	VPSUBQ      (AX), Z0, Z0
 	VMOVDQU64   384(AX), Z1
-	VPADDQ      vector3<>+0(SB), Z1, Z1
 	VPSUBQ      64(AX), Z1, Z1
 	VMOVDQU64   448(AX), Z2
-	VPADDQ      vector3<>+0(SB), Z2, Z2
 	VPSUBQ      128(AX), Z2, Z2
 	VMOVDQU64   512(AX), Z3
-	VPADDQ      vector3<>+0(SB), Z3, Z3
 	VPSUBQ      192(AX), Z3, Z3
 	VMOVDQU64   576(AX), Z4
-	VPADDQ      vector3<>+0(SB), Z4, Z4
 	VPSUBQ      256(AX), Z4, Z4
+	VPADDQ      vector2<>+0(SB), Z0, Z0
+	VPADDQ      vector3<>+0(SB), Z1, Z1
+	VPADDQ      vector3<>+0(SB), Z2, Z2
+	VPADDQ      vector3<>+0(SB), Z3, Z3
+	VPADDQ      vector3<>+0(SB), Z4, Z4
 	VPSRLQ      $0x33, Z4, Z5
 	VPANDQ      vector0<>+0(SB), Z0, Z6
 	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
@@ -3112,16 +8133,16 @@ TEXT ·addWideAffine(SB), $1344-16
 	VPXORQ      Z16, Z16, Z16
 	VPMADD52LUQ Z10, Z15, Z16
 	VPADDQ      Z16, Z20, Z10
-	VPADDQ      vector8<>+0(SB), Z9, Z15
-	VPSUBQ      Z4, Z15, Z15
-	VPADDQ      vector9<>+0(SB), Z5, Z16
-	VPSUBQ      Z0, Z16, Z16
-	VPADDQ      vector9<>+0(SB), Z6, Z17
-	VPSUBQ      Z1, Z17, Z17
-	VPADDQ      vector9<>+0(SB), Z7, Z18
-	VPSUBQ      Z2, Z18, Z18
-	VPADDQ      vector9<>+0(SB), Z8, Z19
-	VPSUBQ      Z3, Z19, Z19
+	VPSUBQ      Z4, Z9, Z15
+	VPSUBQ      Z0, Z5, Z16
+	VPSUBQ      Z1, Z6, Z17
+	VPSUBQ      Z2, Z7, Z18
+	VPSUBQ      Z3, Z8, Z19
+	VPADDQ      vector34<>+0(SB), Z15, Z15
+	VPADDQ      vector35<>+0(SB), Z16, Z16
+	VPADDQ      vector35<>+0(SB), Z17, Z17
+	VPADDQ      vector35<>+0(SB), Z18, Z18
+	VPADDQ      vector35<>+0(SB), Z19, Z19
 	VPSRLQ      $0x33, Z19, Z20
 	VPANDQ      vector0<>+0(SB), Z15, Z21
 	VPMADD52LUQ vector1<>+0(SB), Z20, Z21
@@ -3137,11 +8158,13 @@ TEXT ·addWideAffine(SB), $1344-16
 	VPSRLQ      $0x33, Z18, Z18
 	VPANDQ      vector0<>+0(SB), Z19, Z19
 	VPADDQ      Z18, Z19, Z18
-	VMOVDQU64   Z21, (DX)
-	VMOVDQU64   Z15, 64(DX)
-	VMOVDQU64   Z16, 128(DX)
-	VMOVDQU64   Z17, 192(DX)
-	VMOVDQU64   Z18, 256(DX)
+	LEAQ        63(SP), CX
+	ANDQ        $-64, CX
+	VMOVDQU64   Z21, (CX)
+	VMOVDQU64   Z15, 64(CX)
+	VMOVDQU64   Z16, 128(CX)
+	VMOVDQU64   Z17, 192(CX)
+	VMOVDQU64   Z18, 256(CX)
 	VPADDQ      Z4, Z9, Z4
 	VPADDQ      Z0, Z5, Z0
 	VPADDQ      Z1, Z6, Z1
@@ -3162,11 +8185,11 @@ TEXT ·addWideAffine(SB), $1344-16
 	VPSRLQ      $0x33, Z2, Z2
 	VPANDQ      vector0<>+0(SB), Z3, Z3
 	VPADDQ      Z2, Z3, Z2
-	VMOVDQU64   Z6, 320(DX)
-	VMOVDQU64   Z4, 384(DX)
-	VMOVDQU64   Z0, 448(DX)
-	VMOVDQU64   Z1, 512(DX)
-	VMOVDQU64   Z2, 576(DX)
+	VMOVDQU64   Z6, 320(CX)
+	VMOVDQU64   Z4, 384(CX)
+	VMOVDQU64   Z0, 448(CX)
+	VMOVDQU64   Z1, 512(CX)
+	VMOVDQU64   Z2, 576(CX)
 	VMOVDQU64   640(AX), Z0
 	VPADDQ      640(AX), Z0, Z0
 	VMOVDQU64   704(AX), Z1
@@ -3177,16 +8200,16 @@ TEXT ·addWideAffine(SB), $1344-16
 	VPADDQ      832(AX), Z3, Z3
 	VMOVDQU64   896(AX), Z4
 	VPADDQ      896(AX), Z4, Z4
-	VPADDQ      vector4<>+0(SB), Z0, Z5
-	VPSUBQ      Z10, Z5, Z5
-	VPADDQ      vector5<>+0(SB), Z1, Z6
-	VPSUBQ      Z11, Z6, Z6
-	VPADDQ      vector5<>+0(SB), Z2, Z7
-	VPSUBQ      Z12, Z7, Z7
-	VPADDQ      vector5<>+0(SB), Z3, Z8
-	VPSUBQ      Z13, Z8, Z8
-	VPADDQ      vector5<>+0(SB), Z4, Z9
-	VPSUBQ      Z14, Z9, Z9
+	VPSUBQ      Z10, Z0, Z5
+	VPSUBQ      Z11, Z1, Z6
+	VPSUBQ      Z12, Z2, Z7
+	VPSUBQ      Z13, Z3, Z8
+	VPSUBQ      Z14, Z4, Z9
+	VPADDQ      vector13<>+0(SB), Z5, Z5
+	VPADDQ      vector14<>+0(SB), Z6, Z6
+	VPADDQ      vector14<>+0(SB), Z7, Z7
+	VPADDQ      vector14<>+0(SB), Z8, Z8
+	VPADDQ      vector14<>+0(SB), Z9, Z9
 	VPSRLQ      $0x33, Z9, Z15
 	VPANDQ      vector0<>+0(SB), Z5, Z16
 	VPMADD52LUQ vector1<>+0(SB), Z15, Z16
@@ -3202,11 +8225,11 @@ TEXT ·addWideAffine(SB), $1344-16
 	VPSRLQ      $0x33, Z8, Z8
 	VPANDQ      vector0<>+0(SB), Z9, Z9
 	VPADDQ      Z8, Z9, Z8
-	VMOVDQU64   Z16, 640(DX)
-	VMOVDQU64   Z5, 704(DX)
-	VMOVDQU64   Z6, 768(DX)
-	VMOVDQU64   Z7, 832(DX)
-	VMOVDQU64   Z8, 896(DX)
+	VMOVDQU64   Z16, 640(CX)
+	VMOVDQU64   Z5, 704(CX)
+	VMOVDQU64   Z6, 768(CX)
+	VMOVDQU64   Z7, 832(CX)
+	VMOVDQU64   Z8, 896(CX)
 	VPADDQ      Z10, Z0, Z0
 	VPADDQ      Z11, Z1, Z1
 	VPADDQ      Z12, Z2, Z2
@@ -3227,21 +8250,21 @@ TEXT ·addWideAffine(SB), $1344-16
 	VPSRLQ      $0x33, Z3, Z3
 	VPANDQ      vector0<>+0(SB), Z4, Z4
 	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 960(DX)
-	VMOVDQU64   Z0, 1024(DX)
-	VMOVDQU64   Z1, 1088(DX)
-	VMOVDQU64   Z2, 1152(DX)
-	VMOVDQU64   Z3, 1216(DX)
-	VMOVDQU64   (DX), Z0
-	VMOVDQU64   64(DX), Z1
-	VMOVDQU64   128(DX), Z2
-	VMOVDQU64   192(DX), Z3
-	VMOVDQU64   256(DX), Z4
-	VMOVDQU64   320(DX), Z5
-	VMOVDQU64   384(DX), Z6
-	VMOVDQU64   448(DX), Z7
-	VMOVDQU64   512(DX), Z8
-	VMOVDQU64   576(DX), Z9
+	VMOVDQU64   Z6, 960(CX)
+	VMOVDQU64   Z0, 1024(CX)
+	VMOVDQU64   Z1, 1088(CX)
+	VMOVDQU64   Z2, 1152(CX)
+	VMOVDQU64   Z3, 1216(CX)
+	VMOVDQU64   (CX), Z0
+	VMOVDQU64   64(CX), Z1
+	VMOVDQU64   128(CX), Z2
+	VMOVDQU64   192(CX), Z3
+	VMOVDQU64   256(CX), Z4
+	VMOVDQU64   320(CX), Z5
+	VMOVDQU64   384(CX), Z6
+	VMOVDQU64   448(CX), Z7
+	VMOVDQU64   512(CX), Z8
+	VMOVDQU64   576(CX), Z9
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z0, Z9, Z10
 	VPMADD52HUQ Z1, Z8, Z10
@@ -3357,16 +8380,16 @@ TEXT ·addWideAffine(SB), $1344-16
 	VMOVDQU64   Z1, 1088(AX)
 	VMOVDQU64   Z2, 1152(AX)
 	VMOVDQU64   Z3, 1216(AX)
-	VMOVDQU64   (DX), Z0
-	VMOVDQU64   64(DX), Z1
-	VMOVDQU64   128(DX), Z2
-	VMOVDQU64   192(DX), Z3
-	VMOVDQU64   256(DX), Z4
-	VMOVDQU64   640(DX), Z5
-	VMOVDQU64   704(DX), Z6
-	VMOVDQU64   768(DX), Z7
-	VMOVDQU64   832(DX), Z8
-	VMOVDQU64   896(DX), Z9
+	VMOVDQU64   (CX), Z0
+	VMOVDQU64   64(CX), Z1
+	VMOVDQU64   128(CX), Z2
+	VMOVDQU64   192(CX), Z3
+	VMOVDQU64   256(CX), Z4
+	VMOVDQU64   640(CX), Z5
+	VMOVDQU64   704(CX), Z6
+	VMOVDQU64   768(CX), Z7
+	VMOVDQU64   832(CX), Z8
+	VMOVDQU64   896(CX), Z9
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z0, Z9, Z10
 	VPMADD52HUQ Z1, Z8, Z10
@@ -3482,16 +8505,16 @@ TEXT ·addWideAffine(SB), $1344-16
 	VMOVDQU64   Z1, 128(AX)
 	VMOVDQU64   Z2, 192(AX)
 	VMOVDQU64   Z3, 256(AX)
-	VMOVDQU64   960(DX), Z0
-	VMOVDQU64   1024(DX), Z1
-	VMOVDQU64   1088(DX), Z2
-	VMOVDQU64   1152(DX), Z3
-	VMOVDQU64   1216(DX), Z4
-	VMOVDQU64   320(DX), Z5
-	VMOVDQU64   384(DX), Z6
-	VMOVDQU64   448(DX), Z7
-	VMOVDQU64   512(DX), Z8
-	VMOVDQU64   576(DX), Z9
+	VMOVDQU64   960(CX), Z0
+	VMOVDQU64   1024(CX), Z1
+	VMOVDQU64   1088(CX), Z2
+	VMOVDQU64   1152(CX), Z3
+	VMOVDQU64   1216(CX), Z4
+	VMOVDQU64   320(CX), Z5
+	VMOVDQU64   384(CX), Z6
+	VMOVDQU64   448(CX), Z7
+	VMOVDQU64   512(CX), Z8
+	VMOVDQU64   576(CX), Z9
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z0, Z9, Z10
 	VPMADD52HUQ Z1, Z8, Z10
@@ -3607,16 +8630,16 @@ TEXT ·addWideAffine(SB), $1344-16
 	VMOVDQU64   Z1, 448(AX)
 	VMOVDQU64   Z2, 512(AX)
 	VMOVDQU64   Z3, 576(AX)
-	VMOVDQU64   640(DX), Z0
-	VMOVDQU64   704(DX), Z1
-	VMOVDQU64   768(DX), Z2
-	VMOVDQU64   832(DX), Z3
-	VMOVDQU64   896(DX), Z4
-	VMOVDQU64   960(DX), Z5
-	VMOVDQU64   1024(DX), Z6
-	VMOVDQU64   1088(DX), Z7
-	VMOVDQU64   1152(DX), Z8
-	VMOVDQU64   1216(DX), Z9
+	VMOVDQU64   640(CX), Z0
+	VMOVDQU64   704(CX), Z1
+	VMOVDQU64   768(CX), Z2
+	VMOVDQU64   832(CX), Z3
+	VMOVDQU64   896(CX), Z4
+	VMOVDQU64   960(CX), Z5
+	VMOVDQU64   1024(CX), Z6
+	VMOVDQU64   1088(CX), Z7
+	VMOVDQU64   1152(CX), Z8
+	VMOVDQU64   1216(CX), Z9
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z0, Z9, Z10
 	VPMADD52HUQ Z1, Z8, Z10
@@ -3735,9 +8758,1832 @@ TEXT ·addWideAffine(SB), $1344-16
 	VZEROUPPER
 	RET
 
+avx2:
+	MOVQ $0x00000000, AX
+
+loop1:
+	MOVQ         point+0(FP), CX
+	MOVQ         addend+8(FP), DX
+	VMOVDQU      320(CX)(AX*8), Y0
+	VMOVDQU      (CX)(AX*8), Y1
+	VPSUBQ       Y1, Y0, Y2
+	VMOVDQU      384(CX)(AX*8), Y3
+	VMOVDQU      64(CX)(AX*8), Y4
+	VPSUBQ       Y4, Y3, Y5
+	VMOVDQU      448(CX)(AX*8), Y6
+	VMOVDQU      128(CX)(AX*8), Y7
+	VPSUBQ       Y7, Y6, Y8
+	VMOVDQU      512(CX)(AX*8), Y9
+	VMOVDQU      192(CX)(AX*8), Y10
+	VPSUBQ       Y10, Y9, Y11
+	VMOVDQU      576(CX)(AX*8), Y12
+	VMOVDQU      256(CX)(AX*8), Y13
+	VPSUBQ       Y13, Y12, Y14
+	VPADDQ       vector2<>+0(SB), Y2, Y2
+	VMOVDQU      vector3<>+0(SB), Y15
+	VPADDQ       Y15, Y5, Y5
+	VPADDQ       Y15, Y8, Y8
+	VPADDQ       Y15, Y11, Y11
+	VPADDQ       Y15, Y14, Y14
+	VPSRLQ       $0x33, Y14, Y15
+	VMOVDQU      vector0<>+0(SB), Y12
+	VPAND        Y12, Y2, Y13
+	VPMULUDQ     vector1<>+0(SB), Y15, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y12, Y5, Y15
+	VPADDQ       Y2, Y15, Y2
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        Y12, Y8, Y15
+	VPADDQ       Y5, Y15, Y5
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        Y12, Y11, Y15
+	VPADDQ       Y8, Y15, Y8
+	VPSRLQ       $0x33, Y11, Y11
+	VPAND        Y12, Y14, Y14
+	VPADDQ       Y11, Y14, Y11
+	VMOVDQU      vector4<>+0(SB), Y14
+	VPOR         Y14, Y13, Y13
+	VSUBPD       Y14, Y13, Y13
+	VPOR         256(DX)(AX*8), Y14, Y15
+	VSUBPD       Y14, Y15, Y15
+	VMOVDQU      vector5<>+0(SB), Y12
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y13, Y15, Y9
+	VMOVDQU      vector6<>+0(SB), Y10
+	VSUBPD       Y10, Y9, Y6
+	VFNMADD231PD Y13, Y15, Y6
+	VPOR         Y14, Y2, Y2
+	VSUBPD       Y14, Y2, Y2
+	VPOR         192(DX)(AX*8), Y14, Y7
+	VSUBPD       Y14, Y7, Y7
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y2, Y7, Y3
+	VSUBPD       Y10, Y3, Y4
+	VFNMADD231PD Y2, Y7, Y4
+	VPADDQ       Y3, Y9, Y3
+	VPADDQ       Y4, Y6, Y4
+	VPOR         Y14, Y5, Y5
+	VSUBPD       Y14, Y5, Y5
+	VPOR         128(DX)(AX*8), Y14, Y6
+	VSUBPD       Y14, Y6, Y6
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y5, Y6, Y9
+	VSUBPD       Y10, Y9, Y0
+	VFNMADD231PD Y5, Y6, Y0
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y0, Y4, Y0
+	VPOR         Y14, Y8, Y4
+	VSUBPD       Y14, Y4, Y4
+	VPOR         64(DX)(AX*8), Y14, Y8
+	VSUBPD       Y14, Y8, Y8
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y4, Y8, Y9
+	VSUBPD       Y10, Y9, Y1
+	VFNMADD231PD Y4, Y8, Y1
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y1, Y0, Y0
+	VPOR         Y14, Y11, Y1
+	VSUBPD       Y14, Y1, Y1
+	VPOR         (DX)(AX*8), Y14, Y9
+	VSUBPD       Y14, Y9, Y9
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y1, Y9, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y1, Y9, Y14
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y14, Y0, Y0
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y2, Y15, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y2, Y15, Y14
+	LEAQ         1407(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      Y0, (BX)
+	VMOVDQU      Y12, Y0
+	VFMADD231PD  Y5, Y7, Y0
+	VMOVDQU      Y9, 32(BX)
+	VSUBPD       Y10, Y0, Y9
+	VFNMADD231PD Y5, Y7, Y9
+	VPADDQ       Y0, Y11, Y0
+	VPADDQ       Y9, Y14, Y9
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y4, Y6, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y4, Y6, Y14
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y1, Y8, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y1, Y8, Y14
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y9, Y3, Y3
+	VPADDQ       Y3, Y3, Y9
+	VPSLLQ       $0x04, Y3, Y11
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y5, Y15, Y9
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y5, Y15, Y11
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y4, Y7, Y14
+	VMOVDQU      Y3, 64(BX)
+	VSUBPD       Y10, Y14, Y3
+	VFNMADD231PD Y4, Y7, Y3
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y3, Y11, Y3
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y1, Y6, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y1, Y6, Y14
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y14, Y3, Y3
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y3, Y0, Y0
+	VPADDQ       Y0, Y0, Y3
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y3, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y4, Y15, Y3
+	VSUBPD       Y10, Y3, Y11
+	VFNMADD231PD Y4, Y15, Y11
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y1, Y7, Y14
+	VMOVDQU      Y0, 96(BX)
+	VSUBPD       Y10, Y14, Y0
+	VFNMADD231PD Y1, Y7, Y0
+	VPADDQ       Y14, Y3, Y3
+	VPADDQ       Y0, Y11, Y0
+	VPADDQ       Y9, Y9, Y9
+	VPSUBQ       Y0, Y9, Y0
+	VPADDQ       Y0, Y0, Y9
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y1, Y15, Y9
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y1, Y15, Y11
+	VPADDQ       Y3, Y3, Y1
+	VPSUBQ       Y11, Y1, Y1
+	VPADDQ       Y1, Y1, Y3
+	VPSLLQ       $0x04, Y1, Y11
+	VPADDQ       Y3, Y1, Y1
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y9, Y9, Y3
+	VPADDQ       Y3, Y3, Y9
+	VPSLLQ       $0x04, Y3, Y11
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y13, Y7, Y9
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y13, Y7, Y11
+	VMOVDQU      Y12, Y7
+	VFMADD231PD  Y2, Y6, Y7
+	VSUBPD       Y10, Y7, Y14
+	VFNMADD231PD Y2, Y6, Y14
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y14, Y11, Y9
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y5, Y8, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y5, Y8, Y14
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      32(BX), Y11
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y11, Y4, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFNMADD231PD Y4, Y11, Y15
+	VPADDQ       Y14, Y7, Y4
+	VPADDQ       Y15, Y9, Y7
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       (BX), Y4, Y4
+	VPADDQ       Y4, Y3, Y3
+	VMOVDQU      Y12, Y4
+	VFMADD231PD  Y13, Y6, Y4
+	VSUBPD       Y10, Y4, Y9
+	VFNMADD231PD Y13, Y6, Y9
+	VMOVDQU      Y12, Y6
+	VFMADD231PD  Y2, Y8, Y6
+	VSUBPD       Y10, Y6, Y14
+	VFNMADD231PD Y2, Y8, Y14
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y14, Y9, Y6
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y5, Y11, Y9
+	VSUBPD       Y10, Y9, Y14
+	VFNMADD231PD Y5, Y11, Y14
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y14, Y6, Y5
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y7, Y4, Y4
+	VPADDQ       Y4, Y1, Y1
+	VMOVDQU      Y12, Y4
+	VFMADD231PD  Y13, Y8, Y4
+	VSUBPD       Y10, Y4, Y6
+	VFNMADD231PD Y13, Y8, Y6
+	VMOVDQU      Y12, Y7
+	VFMADD231PD  Y2, Y11, Y7
+	VSUBPD       Y10, Y7, Y8
+	VFNMADD231PD Y2, Y11, Y8
+	VPADDQ       Y7, Y4, Y2
+	VPADDQ       Y8, Y6, Y4
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y5, Y2, Y2
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y12, Y2
+	VFMADD231PD  Y13, Y11, Y2
+	VSUBPD       Y10, Y2, Y5
+	VFNMADD231PD Y13, Y11, Y5
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y4, Y2, Y2
+	VPADDQ       96(BX), Y2, Y2
+	VMOVDQU      vector7<>+0(SB), Y4
+	VPSUBQ       Y5, Y4, Y5
+	VPADDQ       64(BX), Y5, Y5
+	VMOVDQU      320(CX)(AX*8), Y6
+	VPADDQ       (CX)(AX*8), Y6, Y6
+	VMOVDQU      384(CX)(AX*8), Y7
+	VPADDQ       64(CX)(AX*8), Y7, Y7
+	VMOVDQU      448(CX)(AX*8), Y8
+	VPADDQ       128(CX)(AX*8), Y8, Y8
+	VMOVDQU      512(CX)(AX*8), Y9
+	VPADDQ       192(CX)(AX*8), Y9, Y9
+	VMOVDQU      576(CX)(AX*8), Y11
+	VPADDQ       256(CX)(AX*8), Y11, Y11
+	VPSRLQ       $0x33, Y11, Y13
+	VMOVDQU      vector0<>+0(SB), Y14
+	VPAND        Y14, Y6, Y15
+	VPMULUDQ     vector1<>+0(SB), Y13, Y13
+	VPADDQ       Y13, Y15, Y13
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y14, Y7, Y15
+	VPADDQ       Y6, Y15, Y6
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y14, Y8, Y15
+	VPADDQ       Y7, Y15, Y7
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        Y14, Y9, Y15
+	VPADDQ       Y8, Y15, Y8
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        Y14, Y11, Y11
+	VPADDQ       Y9, Y11, Y9
+	VMOVDQU      vector4<>+0(SB), Y11
+	VPOR         Y11, Y13, Y13
+	VSUBPD       Y11, Y13, Y13
+	VPOR         576(DX)(AX*8), Y11, Y15
+	VSUBPD       Y11, Y15, Y15
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y13, Y15, Y14
+	VMOVDQU      Y3, 64(BX)
+	VSUBPD       Y10, Y14, Y3
+	VFNMADD231PD Y13, Y15, Y3
+	VPOR         Y11, Y6, Y6
+	VSUBPD       Y11, Y6, Y6
+	VMOVDQU      Y1, 96(BX)
+	VPOR         512(DX)(AX*8), Y11, Y1
+	VSUBPD       Y11, Y1, Y1
+	VMOVDQU      Y0, 32(BX)
+	VMOVDQU      Y12, Y0
+	VFMADD231PD  Y6, Y1, Y0
+	VMOVDQU      Y2, (BX)
+	VSUBPD       Y10, Y0, Y2
+	VFNMADD231PD Y6, Y1, Y2
+	VPADDQ       Y0, Y14, Y0
+	VPADDQ       Y2, Y3, Y2
+	VPOR         Y11, Y7, Y3
+	VSUBPD       Y11, Y3, Y3
+	VPOR         448(DX)(AX*8), Y11, Y7
+	VSUBPD       Y11, Y7, Y7
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y3, Y7, Y14
+	VMOVDQU      Y5, 128(BX)
+	VSUBPD       Y10, Y14, Y5
+	VFNMADD231PD Y3, Y7, Y5
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y5, Y2, Y2
+	VPOR         Y11, Y8, Y5
+	VSUBPD       Y11, Y5, Y5
+	VPOR         384(DX)(AX*8), Y11, Y8
+	VSUBPD       Y11, Y8, Y8
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y5, Y8, Y14
+	VSUBPD       Y10, Y14, Y4
+	VFNMADD231PD Y5, Y8, Y4
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y4, Y2, Y2
+	VPOR         Y11, Y9, Y4
+	VSUBPD       Y11, Y4, Y4
+	VPOR         320(DX)(AX*8), Y11, Y9
+	VSUBPD       Y11, Y9, Y9
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y4, Y9, Y14
+	VSUBPD       Y10, Y14, Y11
+	VFNMADD231PD Y4, Y9, Y11
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y6, Y15, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y6, Y15, Y14
+	VMOVDQU      Y2, 160(BX)
+	VMOVDQU      Y12, Y2
+	VFMADD231PD  Y3, Y1, Y2
+	VMOVDQU      Y9, 192(BX)
+	VSUBPD       Y10, Y2, Y9
+	VFNMADD231PD Y3, Y1, Y9
+	VPADDQ       Y2, Y11, Y2
+	VPADDQ       Y9, Y14, Y9
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y5, Y7, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y5, Y7, Y14
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y4, Y8, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y4, Y8, Y14
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y9, Y0, Y0
+	VPADDQ       Y0, Y0, Y9
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y3, Y15, Y9
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y3, Y15, Y11
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y5, Y1, Y14
+	VMOVDQU      Y0, 224(BX)
+	VSUBPD       Y10, Y14, Y0
+	VFNMADD231PD Y5, Y1, Y0
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y4, Y7, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y4, Y7, Y14
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y0, Y2, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y2, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y12, Y2
+	VFMADD231PD  Y5, Y15, Y2
+	VSUBPD       Y10, Y2, Y11
+	VFNMADD231PD Y5, Y15, Y11
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y4, Y1, Y14
+	VMOVDQU      Y0, 256(BX)
+	VSUBPD       Y10, Y14, Y0
+	VFNMADD231PD Y4, Y1, Y0
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       Y0, Y11, Y0
+	VPADDQ       Y9, Y9, Y9
+	VPSUBQ       Y0, Y9, Y0
+	VPADDQ       Y0, Y0, Y9
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y4, Y15, Y9
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y4, Y15, Y11
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y11, Y2, Y2
+	VPADDQ       Y2, Y2, Y4
+	VPSLLQ       $0x04, Y2, Y11
+	VPADDQ       Y4, Y2, Y2
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y9, Y9, Y4
+	VPADDQ       Y4, Y4, Y9
+	VPSLLQ       $0x04, Y4, Y11
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y13, Y1, Y9
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y13, Y1, Y11
+	VMOVDQU      Y12, Y1
+	VFMADD231PD  Y6, Y7, Y1
+	VSUBPD       Y10, Y1, Y14
+	VFNMADD231PD Y6, Y7, Y14
+	VPADDQ       Y1, Y9, Y1
+	VPADDQ       Y14, Y11, Y9
+	VMOVDQU      Y12, Y11
+	VFMADD231PD  Y3, Y8, Y11
+	VSUBPD       Y10, Y11, Y14
+	VFNMADD231PD Y3, Y8, Y14
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      192(BX), Y11
+	VMOVDQU      Y12, Y14
+	VFMADD231PD  Y11, Y5, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFNMADD231PD Y5, Y11, Y15
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       Y15, Y9, Y5
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       160(BX), Y1, Y1
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      Y12, Y4
+	VFMADD231PD  Y13, Y7, Y4
+	VSUBPD       Y10, Y4, Y9
+	VFNMADD231PD Y13, Y7, Y9
+	VMOVDQU      Y12, Y7
+	VFMADD231PD  Y6, Y8, Y7
+	VSUBPD       Y10, Y7, Y14
+	VFNMADD231PD Y6, Y8, Y14
+	VPADDQ       Y7, Y4, Y4
+	VPADDQ       Y14, Y9, Y7
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y3, Y11, Y9
+	VSUBPD       Y10, Y9, Y14
+	VFNMADD231PD Y3, Y11, Y14
+	VPADDQ       Y9, Y4, Y3
+	VPADDQ       Y14, Y7, Y4
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y5, Y3, Y3
+	VPADDQ       Y3, Y2, Y2
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y13, Y8, Y3
+	VSUBPD       Y10, Y3, Y5
+	VFNMADD231PD Y13, Y8, Y5
+	VMOVDQU      Y12, Y7
+	VFMADD231PD  Y6, Y11, Y7
+	VSUBPD       Y10, Y7, Y8
+	VFNMADD231PD Y6, Y11, Y8
+	VPADDQ       Y7, Y3, Y3
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y4, Y3, Y3
+	VPADDQ       Y3, Y0, Y0
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y13, Y11, Y3
+	VSUBPD       Y10, Y3, Y4
+	VFNMADD231PD Y13, Y11, Y4
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y5, Y3, Y3
+	VPADDQ       256(BX), Y3, Y3
+	VMOVDQU      vector7<>+0(SB), Y5
+	VPSUBQ       Y4, Y5, Y4
+	VPADDQ       224(BX), Y4, Y4
+	VMOVDQU      vector4<>+0(SB), Y6
+	VPOR         960(CX)(AX*8), Y6, Y7
+	VSUBPD       Y6, Y7, Y7
+	VPOR         1216(DX)(AX*8), Y6, Y8
+	VSUBPD       Y6, Y8, Y8
+	VMOVDQU      Y12, Y9
+	VFMADD231PD  Y7, Y8, Y9
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y7, Y8, Y11
+	VPOR         1024(CX)(AX*8), Y6, Y13
+	VSUBPD       Y6, Y13, Y13
+	VPOR         1152(DX)(AX*8), Y6, Y14
+	VSUBPD       Y6, Y14, Y14
+	VMOVDQU      Y12, Y15
+	VFMADD231PD  Y13, Y14, Y15
+	VMOVDQU      Y1, 224(BX)
+	VSUBPD       Y10, Y15, Y1
+	VFNMADD231PD Y13, Y14, Y1
+	VPADDQ       Y15, Y9, Y9
+	VPADDQ       Y1, Y11, Y1
+	VPOR         1088(CX)(AX*8), Y6, Y11
+	VSUBPD       Y6, Y11, Y11
+	VPOR         1088(DX)(AX*8), Y6, Y15
+	VSUBPD       Y6, Y15, Y15
+	VMOVDQU      Y2, 256(BX)
+	VMOVDQU      Y12, Y2
+	VFMADD231PD  Y11, Y15, Y2
+	VMOVDQU      Y0, 192(BX)
+	VSUBPD       Y10, Y2, Y0
+	VFNMADD231PD Y11, Y15, Y0
+	VPADDQ       Y2, Y9, Y2
+	VPADDQ       Y0, Y1, Y0
+	VPOR         1152(CX)(AX*8), Y6, Y1
+	VSUBPD       Y6, Y1, Y1
+	VPOR         1024(DX)(AX*8), Y6, Y9
+	VSUBPD       Y6, Y9, Y9
+	VMOVDQU      Y3, 160(BX)
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y1, Y9, Y3
+	VMOVDQU      Y4, 288(BX)
+	VSUBPD       Y10, Y3, Y4
+	VFNMADD231PD Y1, Y9, Y4
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       Y4, Y0, Y0
+	VPOR         1216(CX)(AX*8), Y6, Y3
+	VSUBPD       Y6, Y3, Y3
+	VPOR         960(DX)(AX*8), Y6, Y4
+	VSUBPD       Y6, Y4, Y4
+	VMOVDQU      Y12, Y6
+	VFMADD231PD  Y3, Y4, Y6
+	VSUBPD       Y10, Y6, Y5
+	VFNMADD231PD Y3, Y4, Y5
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y12, Y5
+	VFMADD231PD  Y13, Y8, Y5
+	VSUBPD       Y10, Y5, Y6
+	VFNMADD231PD Y13, Y8, Y6
+	VMOVDQU      Y0, 320(BX)
+	VMOVDQU      Y12, Y0
+	VFMADD231PD  Y11, Y14, Y0
+	VMOVDQU      Y4, 352(BX)
+	VSUBPD       Y10, Y0, Y4
+	VFNMADD231PD Y11, Y14, Y4
+	VPADDQ       Y0, Y5, Y0
+	VPADDQ       Y4, Y6, Y4
+	VMOVDQU      Y12, Y5
+	VFMADD231PD  Y1, Y15, Y5
+	VSUBPD       Y10, Y5, Y6
+	VFNMADD231PD Y1, Y15, Y6
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       Y6, Y4, Y4
+	VMOVDQU      Y12, Y5
+	VFMADD231PD  Y3, Y9, Y5
+	VSUBPD       Y10, Y5, Y6
+	VFNMADD231PD Y3, Y9, Y6
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y4, Y2, Y2
+	VPADDQ       Y2, Y2, Y4
+	VPSLLQ       $0x04, Y2, Y5
+	VPADDQ       Y4, Y2, Y2
+	VPADDQ       Y5, Y2, Y2
+	VMOVDQU      Y12, Y4
+	VFMADD231PD  Y11, Y8, Y4
+	VSUBPD       Y10, Y4, Y5
+	VFNMADD231PD Y11, Y8, Y5
+	VMOVDQU      Y12, Y6
+	VFMADD231PD  Y1, Y14, Y6
+	VMOVDQU      Y2, 384(BX)
+	VSUBPD       Y10, Y6, Y2
+	VFNMADD231PD Y1, Y14, Y2
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y2, Y5, Y2
+	VMOVDQU      Y12, Y5
+	VFMADD231PD  Y3, Y15, Y5
+	VSUBPD       Y10, Y5, Y6
+	VFNMADD231PD Y3, Y15, Y6
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y0, Y0
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y12, Y2
+	VFMADD231PD  Y1, Y8, Y2
+	VSUBPD       Y10, Y2, Y5
+	VFNMADD231PD Y1, Y8, Y5
+	VMOVDQU      Y12, Y6
+	VFMADD231PD  Y3, Y14, Y6
+	VMOVDQU      Y0, 416(BX)
+	VSUBPD       Y10, Y6, Y0
+	VFNMADD231PD Y3, Y14, Y0
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y0, Y5, Y0
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y0, Y4, Y0
+	VPADDQ       Y0, Y0, Y4
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y12, Y4
+	VFMADD231PD  Y3, Y8, Y4
+	VSUBPD       Y10, Y4, Y5
+	VFNMADD231PD Y3, Y8, Y5
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y5, Y2, Y2
+	VPADDQ       Y2, Y2, Y3
+	VPSLLQ       $0x04, Y2, Y5
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y4, Y4, Y3
+	VPADDQ       Y3, Y3, Y4
+	VPSLLQ       $0x04, Y3, Y5
+	VPADDQ       Y4, Y3, Y3
+	VPADDQ       Y5, Y3, Y3
+	VMOVDQU      Y12, Y4
+	VFMADD231PD  Y7, Y14, Y4
+	VSUBPD       Y10, Y4, Y5
+	VFNMADD231PD Y7, Y14, Y5
+	VMOVDQU      Y12, Y6
+	VFMADD231PD  Y13, Y15, Y6
+	VSUBPD       Y10, Y6, Y8
+	VFNMADD231PD Y13, Y15, Y8
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y8, Y5, Y5
+	VMOVDQU      Y12, Y6
+	VFMADD231PD  Y11, Y9, Y6
+	VSUBPD       Y10, Y6, Y8
+	VFNMADD231PD Y11, Y9, Y8
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y8, Y5, Y5
+	VMOVDQU      352(BX), Y6
+	VMOVDQU      Y12, Y8
+	VFMADD231PD  Y6, Y1, Y8
+	VSUBPD       Y10, Y8, Y14
+	VFNMADD231PD Y1, Y6, Y14
+	VPADDQ       Y8, Y4, Y1
+	VPADDQ       Y14, Y5, Y4
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       320(BX), Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y7, Y15, Y3
+	VSUBPD       Y10, Y3, Y5
+	VFNMADD231PD Y7, Y15, Y5
+	VMOVDQU      Y12, Y8
+	VFMADD231PD  Y13, Y9, Y8
+	VSUBPD       Y10, Y8, Y14
+	VFNMADD231PD Y13, Y9, Y14
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y14, Y5, Y5
+	VMOVDQU      Y12, Y8
+	VFMADD231PD  Y11, Y6, Y8
+	VSUBPD       Y10, Y8, Y14
+	VFNMADD231PD Y11, Y6, Y14
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y4, Y3, Y3
+	VPADDQ       Y3, Y2, Y2
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y7, Y9, Y3
+	VSUBPD       Y10, Y3, Y4
+	VFNMADD231PD Y7, Y9, Y4
+	VMOVDQU      Y12, Y8
+	VFMADD231PD  Y13, Y6, Y8
+	VSUBPD       Y10, Y8, Y9
+	VFNMADD231PD Y13, Y6, Y9
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y5, Y3, Y3
+	VPADDQ       Y3, Y0, Y0
+	VMOVDQU      Y12, Y3
+	VFMADD231PD  Y7, Y6, Y3
+	VSUBPD       Y10, Y3, Y5
+	VFNMADD231PD Y7, Y6, Y5
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y4, Y3, Y3
+	VPADDQ       416(BX), Y3, Y3
+	VMOVDQU      vector7<>+0(SB), Y4
+	VPSUBQ       Y5, Y4, Y5
+	VPADDQ       384(BX), Y5, Y5
+	VMOVDQU      288(BX), Y6
+	VMOVDQU      128(BX), Y7
+	VPSUBQ       Y7, Y6, Y8
+	VMOVDQU      160(BX), Y9
+	VMOVDQU      (BX), Y11
+	VPSUBQ       Y11, Y9, Y13
+	VMOVDQU      192(BX), Y14
+	VMOVDQU      32(BX), Y15
+	VPSUBQ       Y15, Y14, Y4
+	VMOVDQU      256(BX), Y10
+	VMOVDQU      96(BX), Y12
+	VMOVDQU      Y1, 384(BX)
+	VPSUBQ       Y12, Y10, Y1
+	VMOVDQU      Y2, 416(BX)
+	VMOVDQU      224(BX), Y2
+	VMOVDQU      Y0, 352(BX)
+	VMOVDQU      64(BX), Y0
+	VMOVDQU      Y3, 320(BX)
+	VPSUBQ       Y0, Y2, Y3
+	VPADDQ       vector36<>+0(SB), Y8, Y8
+	VMOVDQU      Y5, 448(BX)
+	VMOVDQU      vector37<>+0(SB), Y5
+	VPADDQ       Y5, Y13, Y13
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y5, Y3, Y3
+	VPSRLQ       $0x33, Y3, Y5
+	VMOVDQU      vector0<>+0(SB), Y0
+	VPAND        Y0, Y8, Y2
+	VPMULUDQ     vector1<>+0(SB), Y5, Y5
+	VPADDQ       Y5, Y2, Y2
+	VPSRLQ       $0x33, Y8, Y5
+	VPAND        Y0, Y13, Y8
+	VPADDQ       Y5, Y8, Y5
+	VPSRLQ       $0x33, Y13, Y8
+	VPAND        Y0, Y4, Y13
+	VPADDQ       Y8, Y13, Y8
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y0, Y1, Y13
+	VPADDQ       Y4, Y13, Y4
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y0, Y3, Y3
+	VPADDQ       Y1, Y3, Y1
+	VPADDQ       Y7, Y6, Y3
+	VPADDQ       Y11, Y9, Y6
+	VPADDQ       Y15, Y14, Y7
+	VPADDQ       Y12, Y10, Y9
+	VMOVDQU      224(BX), Y10
+	VPADDQ       64(BX), Y10, Y10
+	VPADDQ       vector19<>+0(SB), Y3, Y3
+	VPADDQ       vector20<>+0(SB), Y6, Y6
+	VPADDQ       vector21<>+0(SB), Y7, Y7
+	VPADDQ       vector22<>+0(SB), Y9, Y9
+	VPADDQ       vector23<>+0(SB), Y10, Y10
+	VPSRLQ       $0x33, Y10, Y11
+	VPAND        Y0, Y3, Y12
+	VMOVDQU      vector1<>+0(SB), Y13
+	VPMULUDQ     Y13, Y11, Y11
+	VPADDQ       Y11, Y12, Y11
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y0, Y6, Y12
+	VPADDQ       Y3, Y12, Y3
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y0, Y7, Y12
+	VPADDQ       Y6, Y12, Y6
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y0, Y9, Y12
+	VPADDQ       Y7, Y12, Y7
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        Y0, Y10, Y10
+	VPADDQ       Y9, Y10, Y9
+	VMOVDQU      640(CX)(AX*8), Y10
+	VPADDQ       Y10, Y10, Y10
+	VMOVDQU      704(CX)(AX*8), Y12
+	VPADDQ       Y12, Y12, Y12
+	VMOVDQU      768(CX)(AX*8), Y14
+	VPADDQ       Y14, Y14, Y14
+	VMOVDQU      832(CX)(AX*8), Y15
+	VPADDQ       Y15, Y15, Y15
+	VMOVDQU      Y11, 64(BX)
+	VMOVDQU      896(CX)(AX*8), Y11
+	VPADDQ       Y11, Y11, Y11
+	VMOVDQU      Y1, 224(BX)
+	VMOVDQU      448(BX), Y1
+	VMOVDQU      Y3, 96(BX)
+	VPSUBQ       Y1, Y10, Y3
+	VMOVDQU      Y4, 256(BX)
+	VMOVDQU      320(BX), Y4
+	VMOVDQU      Y6, 32(BX)
+	VPSUBQ       Y4, Y12, Y6
+	VMOVDQU      Y8, 192(BX)
+	VMOVDQU      352(BX), Y8
+	VMOVDQU      Y7, (BX)
+	VPSUBQ       Y8, Y14, Y7
+	VMOVDQU      Y5, 160(BX)
+	VMOVDQU      416(BX), Y5
+	VMOVDQU      Y9, 128(BX)
+	VPSUBQ       Y5, Y15, Y9
+	VMOVDQU      Y2, 288(BX)
+	VMOVDQU      384(BX), Y2
+	VPSUBQ       Y2, Y11, Y2
+	VPADDQ       vector38<>+0(SB), Y3, Y3
+	VPADDQ       vector39<>+0(SB), Y6, Y6
+	VPADDQ       vector40<>+0(SB), Y7, Y7
+	VPADDQ       vector41<>+0(SB), Y9, Y9
+	VPADDQ       vector42<>+0(SB), Y2, Y2
+	VMOVDQU      Y11, 480(BX)
+	VPSRLQ       $0x33, Y2, Y11
+	VPAND        Y0, Y3, Y5
+	VPMULUDQ     Y13, Y11, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y0, Y6, Y11
+	VPADDQ       Y3, Y11, Y3
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y0, Y7, Y11
+	VPADDQ       Y6, Y11, Y6
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y0, Y9, Y11
+	VPADDQ       Y7, Y11, Y7
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        Y0, Y2, Y2
+	VPADDQ       Y9, Y2, Y2
+	VPADDQ       Y1, Y10, Y1
+	VPADDQ       Y4, Y12, Y4
+	VPADDQ       Y8, Y14, Y8
+	VPADDQ       416(BX), Y15, Y9
+	VMOVDQU      480(BX), Y10
+	VPADDQ       384(BX), Y10, Y10
+	VMOVDQU      vector8<>+0(SB), Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      vector9<>+0(SB), Y12
+	VPADDQ       Y12, Y4, Y4
+	VMOVDQU      vector10<>+0(SB), Y14
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      vector11<>+0(SB), Y15
+	VPADDQ       Y15, Y9, Y9
+	VMOVDQU      Y5, 384(BX)
+	VMOVDQU      vector12<>+0(SB), Y5
+	VPADDQ       Y5, Y10, Y10
+	VMOVDQU      Y3, 480(BX)
+	VPSRLQ       $0x33, Y10, Y3
+	VMOVDQU      Y6, 416(BX)
+	VPAND        Y0, Y1, Y6
+	VPMULUDQ     Y13, Y3, Y3
+	VPADDQ       Y3, Y6, Y3
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y0, Y4, Y6
+	VPADDQ       Y1, Y6, Y1
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y0, Y8, Y6
+	VPADDQ       Y4, Y6, Y4
+	VPSRLQ       $0x33, Y8, Y6
+	VPAND        Y0, Y9, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPSRLQ       $0x33, Y9, Y8
+	VPAND        Y0, Y10, Y9
+	VPADDQ       Y8, Y9, Y8
+	VMOVDQU      vector4<>+0(SB), Y9
+	VPOR         288(BX), Y9, Y10
+	VSUBPD       Y9, Y10, Y10
+	VMOVDQU      Y8, 288(BX)
+	VPOR         128(BX), Y9, Y8
+	VSUBPD       Y9, Y8, Y8
+	VMOVDQU      Y6, 128(BX)
+	VMOVDQU      vector5<>+0(SB), Y6
+	VMOVDQU      Y4, 352(BX)
+	VMOVDQU      Y6, Y4
+	VFMADD231PD  Y10, Y8, Y4
+	VMOVDQU      Y1, 320(BX)
+	VMOVDQU      vector6<>+0(SB), Y1
+	VMOVDQU      Y3, 448(BX)
+	VSUBPD       Y1, Y4, Y3
+	VFNMADD231PD Y10, Y8, Y3
+	VMOVDQU      Y7, 512(BX)
+	VPOR         160(BX), Y9, Y7
+	VSUBPD       Y9, Y7, Y7
+	VMOVDQU      Y2, 160(BX)
+	VPOR         (BX), Y9, Y2
+	VSUBPD       Y9, Y2, Y2
+	VMOVDQU      Y6, Y13
+	VFMADD231PD  Y7, Y2, Y13
+	VSUBPD       Y1, Y13, Y0
+	VFNMADD231PD Y7, Y2, Y0
+	VPADDQ       Y13, Y4, Y4
+	VPADDQ       Y0, Y3, Y0
+	VPOR         192(BX), Y9, Y3
+	VSUBPD       Y9, Y3, Y3
+	VPOR         32(BX), Y9, Y13
+	VSUBPD       Y9, Y13, Y13
+	VMOVDQU      Y6, Y5
+	VFMADD231PD  Y3, Y13, Y5
+	VSUBPD       Y1, Y5, Y15
+	VFNMADD231PD Y3, Y13, Y15
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       Y15, Y0, Y0
+	VPOR         256(BX), Y9, Y5
+	VSUBPD       Y9, Y5, Y5
+	VPOR         96(BX), Y9, Y15
+	VSUBPD       Y9, Y15, Y15
+	VMOVDQU      Y6, Y14
+	VFMADD231PD  Y5, Y15, Y14
+	VSUBPD       Y1, Y14, Y12
+	VFNMADD231PD Y5, Y15, Y12
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y12, Y0, Y0
+	VPOR         224(BX), Y9, Y12
+	VSUBPD       Y9, Y12, Y12
+	VPOR         64(BX), Y9, Y14
+	VSUBPD       Y9, Y14, Y14
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y12, Y14, Y9
+	VSUBPD       Y1, Y9, Y11
+	VFNMADD231PD Y12, Y14, Y11
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y7, Y8, Y9
+	VSUBPD       Y1, Y9, Y11
+	VFNMADD231PD Y7, Y8, Y11
+	VMOVDQU      Y0, 64(BX)
+	VMOVDQU      Y6, Y0
+	VFMADD231PD  Y3, Y2, Y0
+	VMOVDQU      Y14, 224(BX)
+	VSUBPD       Y1, Y0, Y14
+	VFNMADD231PD Y3, Y2, Y14
+	VPADDQ       Y0, Y9, Y0
+	VPADDQ       Y14, Y11, Y9
+	VMOVDQU      Y6, Y11
+	VFMADD231PD  Y5, Y13, Y11
+	VSUBPD       Y1, Y11, Y14
+	VFNMADD231PD Y5, Y13, Y14
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      Y6, Y11
+	VFMADD231PD  Y12, Y15, Y11
+	VSUBPD       Y1, Y11, Y14
+	VFNMADD231PD Y12, Y15, Y14
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y9, Y4, Y4
+	VPADDQ       Y4, Y4, Y9
+	VPSLLQ       $0x04, Y4, Y11
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y3, Y8, Y9
+	VSUBPD       Y1, Y9, Y11
+	VFNMADD231PD Y3, Y8, Y11
+	VMOVDQU      Y6, Y14
+	VFMADD231PD  Y5, Y2, Y14
+	VMOVDQU      Y4, 96(BX)
+	VSUBPD       Y1, Y14, Y4
+	VFNMADD231PD Y5, Y2, Y4
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y4, Y11, Y4
+	VMOVDQU      Y6, Y11
+	VFMADD231PD  Y12, Y13, Y11
+	VSUBPD       Y1, Y11, Y14
+	VFNMADD231PD Y12, Y13, Y14
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y4, Y0, Y0
+	VPADDQ       Y0, Y0, Y4
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y6, Y4
+	VFMADD231PD  Y5, Y8, Y4
+	VSUBPD       Y1, Y4, Y11
+	VFNMADD231PD Y5, Y8, Y11
+	VMOVDQU      Y6, Y14
+	VFMADD231PD  Y12, Y2, Y14
+	VMOVDQU      Y0, 256(BX)
+	VSUBPD       Y1, Y14, Y0
+	VFNMADD231PD Y12, Y2, Y0
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y0, Y11, Y0
+	VPADDQ       Y9, Y9, Y9
+	VPSUBQ       Y0, Y9, Y0
+	VPADDQ       Y0, Y0, Y9
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y12, Y8, Y9
+	VSUBPD       Y1, Y9, Y11
+	VFNMADD231PD Y12, Y8, Y11
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y11, Y4, Y4
+	VPADDQ       Y4, Y4, Y11
+	VPSLLQ       $0x04, Y4, Y14
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y9, Y9, Y11
+	VPSLLQ       $0x04, Y9, Y14
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      Y6, Y11
+	VFMADD231PD  Y10, Y2, Y11
+	VSUBPD       Y1, Y11, Y14
+	VFNMADD231PD Y10, Y2, Y14
+	VMOVDQU      Y2, 32(BX)
+	VMOVDQU      Y6, Y2
+	VFMADD231PD  Y7, Y13, Y2
+	VMOVDQU      Y8, 192(BX)
+	VSUBPD       Y1, Y2, Y8
+	VFNMADD231PD Y7, Y13, Y8
+	VPADDQ       Y2, Y11, Y2
+	VPADDQ       Y8, Y14, Y8
+	VMOVDQU      Y6, Y11
+	VFMADD231PD  Y3, Y15, Y11
+	VSUBPD       Y1, Y11, Y14
+	VFNMADD231PD Y3, Y15, Y14
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      224(BX), Y11
+	VMOVDQU      Y6, Y14
+	VFMADD231PD  Y11, Y5, Y14
+	VMOVDQU      Y12, (BX)
+	VSUBPD       Y1, Y14, Y12
+	VFNMADD231PD Y5, Y11, Y12
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       Y12, Y8, Y8
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       64(BX), Y2, Y2
+	VPADDQ       Y2, Y9, Y2
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y10, Y13, Y9
+	VSUBPD       Y1, Y9, Y12
+	VFNMADD231PD Y10, Y13, Y12
+	VMOVDQU      Y6, Y14
+	VFMADD231PD  Y7, Y15, Y14
+	VMOVDQU      Y13, 64(BX)
+	VSUBPD       Y1, Y14, Y13
+	VFNMADD231PD Y7, Y15, Y13
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y13, Y12, Y12
+	VMOVDQU      Y6, Y13
+	VFMADD231PD  Y3, Y11, Y13
+	VSUBPD       Y1, Y13, Y14
+	VFNMADD231PD Y3, Y11, Y14
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y9, Y9, Y9
+	VPSUBQ       Y8, Y9, Y8
+	VPADDQ       Y8, Y4, Y4
+	VMOVDQU      Y6, Y8
+	VFMADD231PD  Y10, Y15, Y8
+	VSUBPD       Y1, Y8, Y9
+	VFNMADD231PD Y10, Y15, Y9
+	VMOVDQU      Y6, Y13
+	VFMADD231PD  Y7, Y11, Y13
+	VSUBPD       Y1, Y13, Y14
+	VFNMADD231PD Y7, Y11, Y14
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y12, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VMOVDQU      Y6, Y8
+	VFMADD231PD  Y10, Y11, Y8
+	VSUBPD       Y1, Y8, Y12
+	VFNMADD231PD Y10, Y11, Y12
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y9, Y8, Y8
+	VPADDQ       256(BX), Y8, Y8
+	VMOVDQU      vector7<>+0(SB), Y9
+	VPSUBQ       Y12, Y9, Y12
+	VPADDQ       96(BX), Y12, Y12
+	VMOVDQU      vector8<>+0(SB), Y13
+	VPADDQ       Y13, Y12, Y12
+	VMOVDQU      vector9<>+0(SB), Y14
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      vector10<>+0(SB), Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y15, 96(BX)
+	VMOVDQU      vector11<>+0(SB), Y15
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       vector12<>+0(SB), Y2, Y2
+	VPSRLQ       $0x33, Y2, Y15
+	VMOVDQU      vector0<>+0(SB), Y11
+	VPAND        Y11, Y12, Y14
+	VPMULUDQ     vector1<>+0(SB), Y15, Y15
+	VPADDQ       Y15, Y14, Y14
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        Y11, Y8, Y15
+	VPADDQ       Y12, Y15, Y12
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        Y11, Y0, Y15
+	VPADDQ       Y8, Y15, Y8
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y11, Y4, Y15
+	VPADDQ       Y0, Y15, Y0
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y11, Y2, Y2
+	VPADDQ       Y4, Y2, Y2
+	VMOVDQU      Y14, 960(CX)(AX*8)
+	VMOVDQU      Y12, 1024(CX)(AX*8)
+	VMOVDQU      Y8, 1088(CX)(AX*8)
+	VMOVDQU      Y0, 1152(CX)(AX*8)
+	VMOVDQU      Y2, 1216(CX)(AX*8)
+	VMOVDQU      vector4<>+0(SB), Y0
+	VPOR         160(BX), Y0, Y2
+	VSUBPD       Y0, Y2, Y2
+	VMOVDQU      Y6, Y4
+	VFMADD231PD  Y10, Y2, Y4
+	VSUBPD       Y1, Y4, Y8
+	VFNMADD231PD Y10, Y2, Y8
+	VPOR         512(BX), Y0, Y12
+	VSUBPD       Y0, Y12, Y12
+	VMOVDQU      Y6, Y14
+	VFMADD231PD  Y7, Y12, Y14
+	VSUBPD       Y1, Y14, Y15
+	VFNMADD231PD Y7, Y12, Y15
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y15, Y8, Y8
+	VPOR         416(BX), Y0, Y14
+	VSUBPD       Y0, Y14, Y14
+	VMOVDQU      Y6, Y15
+	VFMADD231PD  Y3, Y14, Y15
+	VSUBPD       Y1, Y15, Y11
+	VFNMADD231PD Y3, Y14, Y11
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y11, Y8, Y8
+	VPOR         480(BX), Y0, Y11
+	VSUBPD       Y0, Y11, Y11
+	VMOVDQU      Y6, Y15
+	VFMADD231PD  Y5, Y11, Y15
+	VSUBPD       Y1, Y15, Y13
+	VFNMADD231PD Y5, Y11, Y13
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y13, Y8, Y8
+	VPOR         384(BX), Y0, Y13
+	VSUBPD       Y0, Y13, Y13
+	VMOVDQU      (BX), Y15
+	VMOVDQU      Y6, Y0
+	VFMADD231PD  Y15, Y13, Y0
+	VSUBPD       Y1, Y0, Y9
+	VFNMADD231PD Y15, Y13, Y9
+	VPADDQ       Y0, Y4, Y0
+	VPADDQ       Y9, Y8, Y4
+	VMOVDQU      Y6, Y8
+	VFMADD231PD  Y7, Y2, Y8
+	VSUBPD       Y1, Y8, Y9
+	VFNMADD231PD Y7, Y2, Y9
+	VMOVDQU      Y4, 384(BX)
+	VMOVDQU      Y6, Y4
+	VFMADD231PD  Y3, Y12, Y4
+	VMOVDQU      Y13, 480(BX)
+	VSUBPD       Y1, Y4, Y13
+	VFNMADD231PD Y3, Y12, Y13
+	VPADDQ       Y4, Y8, Y4
+	VPADDQ       Y13, Y9, Y8
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y5, Y14, Y9
+	VSUBPD       Y1, Y9, Y13
+	VFNMADD231PD Y5, Y14, Y13
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y13, Y8, Y8
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y15, Y11, Y9
+	VSUBPD       Y1, Y9, Y13
+	VFNMADD231PD Y15, Y11, Y13
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y8, Y0, Y0
+	VPADDQ       Y0, Y0, Y8
+	VPSLLQ       $0x04, Y0, Y9
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y9, Y0, Y0
+	VMOVDQU      Y6, Y8
+	VFMADD231PD  Y3, Y2, Y8
+	VSUBPD       Y1, Y8, Y9
+	VFNMADD231PD Y3, Y2, Y9
+	VMOVDQU      Y6, Y13
+	VFMADD231PD  Y5, Y12, Y13
+	VMOVDQU      Y0, 416(BX)
+	VSUBPD       Y1, Y13, Y0
+	VFNMADD231PD Y5, Y12, Y0
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y0, Y9, Y0
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y15, Y14, Y9
+	VSUBPD       Y1, Y9, Y13
+	VFNMADD231PD Y15, Y14, Y13
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y13, Y0, Y0
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y0, Y4, Y0
+	VPADDQ       Y0, Y0, Y4
+	VPSLLQ       $0x04, Y0, Y9
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y9, Y0, Y0
+	VMOVDQU      Y6, Y4
+	VFMADD231PD  Y5, Y2, Y4
+	VSUBPD       Y1, Y4, Y9
+	VFNMADD231PD Y5, Y2, Y9
+	VMOVDQU      Y6, Y13
+	VFMADD231PD  Y15, Y12, Y13
+	VMOVDQU      Y0, 512(BX)
+	VSUBPD       Y1, Y13, Y0
+	VFNMADD231PD Y15, Y12, Y0
+	VPADDQ       Y13, Y4, Y4
+	VPADDQ       Y0, Y9, Y0
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y0, Y8, Y0
+	VPADDQ       Y0, Y0, Y8
+	VPSLLQ       $0x04, Y0, Y9
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y9, Y0, Y0
+	VMOVDQU      Y6, Y8
+	VFMADD231PD  Y15, Y2, Y8
+	VSUBPD       Y1, Y8, Y9
+	VFNMADD231PD Y15, Y2, Y9
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y9, Y4, Y4
+	VPADDQ       Y4, Y4, Y9
+	VPSLLQ       $0x04, Y4, Y13
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y13, Y4, Y4
+	VPADDQ       Y8, Y8, Y8
+	VPADDQ       Y8, Y8, Y9
+	VPSLLQ       $0x04, Y8, Y13
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y13, Y8, Y8
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y10, Y12, Y9
+	VSUBPD       Y1, Y9, Y13
+	VFNMADD231PD Y10, Y12, Y13
+	VMOVDQU      Y6, Y15
+	VFMADD231PD  Y7, Y14, Y15
+	VMOVDQU      Y2, (BX)
+	VSUBPD       Y1, Y15, Y2
+	VFNMADD231PD Y7, Y14, Y2
+	VPADDQ       Y15, Y9, Y9
+	VPADDQ       Y2, Y13, Y2
+	VMOVDQU      Y6, Y13
+	VFMADD231PD  Y3, Y11, Y13
+	VSUBPD       Y1, Y13, Y15
+	VFNMADD231PD Y3, Y11, Y15
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y15, Y2, Y2
+	VMOVDQU      480(BX), Y13
+	VMOVDQU      Y6, Y15
+	VFMADD231PD  Y13, Y5, Y15
+	VMOVDQU      Y12, 160(BX)
+	VSUBPD       Y1, Y15, Y12
+	VFNMADD231PD Y5, Y13, Y12
+	VPADDQ       Y15, Y9, Y5
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       384(BX), Y5, Y5
+	VPADDQ       Y5, Y8, Y5
+	VMOVDQU      Y6, Y8
+	VFMADD231PD  Y10, Y14, Y8
+	VSUBPD       Y1, Y8, Y9
+	VFNMADD231PD Y10, Y14, Y9
+	VMOVDQU      Y6, Y12
+	VFMADD231PD  Y7, Y11, Y12
+	VSUBPD       Y1, Y12, Y15
+	VFNMADD231PD Y7, Y11, Y15
+	VPADDQ       Y12, Y8, Y8
+	VPADDQ       Y15, Y9, Y9
+	VMOVDQU      Y6, Y12
+	VFMADD231PD  Y3, Y13, Y12
+	VSUBPD       Y1, Y12, Y15
+	VFNMADD231PD Y3, Y13, Y15
+	VPADDQ       Y12, Y8, Y3
+	VPADDQ       Y15, Y9, Y8
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y2, Y3, Y2
+	VPADDQ       Y2, Y4, Y2
+	VMOVDQU      Y6, Y3
+	VFMADD231PD  Y10, Y11, Y3
+	VSUBPD       Y1, Y3, Y4
+	VFNMADD231PD Y10, Y11, Y4
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y7, Y13, Y9
+	VSUBPD       Y1, Y9, Y12
+	VFNMADD231PD Y7, Y13, Y12
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y8, Y3, Y3
+	VPADDQ       Y3, Y0, Y0
+	VMOVDQU      Y6, Y3
+	VFMADD231PD  Y10, Y13, Y3
+	VSUBPD       Y1, Y3, Y7
+	VFNMADD231PD Y10, Y13, Y7
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y4, Y3, Y3
+	VPADDQ       512(BX), Y3, Y3
+	VMOVDQU      vector7<>+0(SB), Y4
+	VPSUBQ       Y7, Y4, Y7
+	VPADDQ       416(BX), Y7, Y7
+	VMOVDQU      vector8<>+0(SB), Y8
+	VPADDQ       Y8, Y7, Y7
+	VMOVDQU      vector9<>+0(SB), Y9
+	VPADDQ       Y9, Y3, Y3
+	VMOVDQU      vector10<>+0(SB), Y10
+	VPADDQ       Y10, Y0, Y0
+	VMOVDQU      vector11<>+0(SB), Y12
+	VPADDQ       Y12, Y2, Y2
+	VMOVDQU      vector12<>+0(SB), Y15
+	VPADDQ       Y15, Y5, Y5
+	VMOVDQU      Y14, 416(BX)
+	VPSRLQ       $0x33, Y5, Y14
+	VMOVDQU      Y11, 512(BX)
+	VMOVDQU      vector0<>+0(SB), Y11
+	VPAND        Y11, Y7, Y13
+	VPMULUDQ     vector1<>+0(SB), Y14, Y14
+	VPADDQ       Y14, Y13, Y13
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y11, Y3, Y14
+	VPADDQ       Y7, Y14, Y7
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y11, Y0, Y14
+	VPADDQ       Y3, Y14, Y3
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y11, Y2, Y14
+	VPADDQ       Y0, Y14, Y0
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y11, Y5, Y5
+	VPADDQ       Y2, Y5, Y2
+	VMOVDQU      Y13, (CX)(AX*8)
+	VMOVDQU      Y7, 64(CX)(AX*8)
+	VMOVDQU      Y3, 128(CX)(AX*8)
+	VMOVDQU      Y0, 192(CX)(AX*8)
+	VMOVDQU      Y2, 256(CX)(AX*8)
+	VMOVDQU      vector4<>+0(SB), Y0
+	VPOR         448(BX), Y0, Y2
+	VSUBPD       Y0, Y2, Y2
+	VMOVDQU      192(BX), Y3
+	VMOVDQU      Y6, Y5
+	VFMADD231PD  Y3, Y2, Y5
+	VSUBPD       Y1, Y5, Y7
+	VFNMADD231PD Y2, Y3, Y7
+	VPOR         320(BX), Y0, Y13
+	VSUBPD       Y0, Y13, Y13
+	VMOVDQU      32(BX), Y14
+	VMOVDQU      Y6, Y11
+	VFMADD231PD  Y14, Y13, Y11
+	VSUBPD       Y1, Y11, Y15
+	VFNMADD231PD Y13, Y14, Y15
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y15, Y7, Y7
+	VPOR         352(BX), Y0, Y11
+	VSUBPD       Y0, Y11, Y11
+	VMOVDQU      64(BX), Y15
+	VMOVDQU      Y6, Y12
+	VFMADD231PD  Y15, Y11, Y12
+	VSUBPD       Y1, Y12, Y10
+	VFNMADD231PD Y11, Y15, Y10
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y10, Y7, Y7
+	VPOR         128(BX), Y0, Y10
+	VSUBPD       Y0, Y10, Y10
+	VMOVDQU      96(BX), Y12
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y12, Y10, Y9
+	VSUBPD       Y1, Y9, Y8
+	VFNMADD231PD Y10, Y12, Y8
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y8, Y7, Y7
+	VPOR         288(BX), Y0, Y8
+	VSUBPD       Y0, Y8, Y0
+	VMOVDQU      224(BX), Y8
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y8, Y0, Y9
+	VSUBPD       Y1, Y9, Y4
+	VFNMADD231PD Y0, Y8, Y4
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y4, Y7, Y4
+	VMOVDQU      Y6, Y7
+	VFMADD231PD  Y13, Y3, Y7
+	VSUBPD       Y1, Y7, Y9
+	VFNMADD231PD Y13, Y3, Y9
+	VMOVDQU      Y4, 288(BX)
+	VMOVDQU      Y6, Y4
+	VFMADD231PD  Y11, Y14, Y4
+	VSUBPD       Y1, Y4, Y8
+	VFNMADD231PD Y11, Y14, Y8
+	VPADDQ       Y4, Y7, Y4
+	VPADDQ       Y8, Y9, Y7
+	VMOVDQU      Y6, Y8
+	VFMADD231PD  Y10, Y15, Y8
+	VSUBPD       Y1, Y8, Y9
+	VFNMADD231PD Y10, Y15, Y9
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y9, Y7, Y7
+	VMOVDQU      Y6, Y8
+	VFMADD231PD  Y0, Y12, Y8
+	VSUBPD       Y1, Y8, Y9
+	VFNMADD231PD Y0, Y12, Y9
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y7, Y5, Y5
+	VPADDQ       Y5, Y5, Y7
+	VPSLLQ       $0x04, Y5, Y8
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y8, Y5, Y5
+	VMOVDQU      Y6, Y7
+	VFMADD231PD  Y11, Y3, Y7
+	VSUBPD       Y1, Y7, Y8
+	VFNMADD231PD Y11, Y3, Y8
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y10, Y14, Y9
+	VMOVDQU      Y5, 128(BX)
+	VSUBPD       Y1, Y9, Y5
+	VFNMADD231PD Y10, Y14, Y5
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y5, Y8, Y5
+	VMOVDQU      Y6, Y8
+	VFMADD231PD  Y0, Y15, Y8
+	VSUBPD       Y1, Y8, Y9
+	VFNMADD231PD Y0, Y15, Y9
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y5, Y4, Y4
+	VPADDQ       Y4, Y4, Y5
+	VPSLLQ       $0x04, Y4, Y8
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       Y8, Y4, Y4
+	VMOVDQU      Y6, Y5
+	VFMADD231PD  Y10, Y3, Y5
+	VSUBPD       Y1, Y5, Y8
+	VFNMADD231PD Y10, Y3, Y8
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y0, Y14, Y9
+	VMOVDQU      Y4, 352(BX)
+	VSUBPD       Y1, Y9, Y4
+	VFNMADD231PD Y0, Y14, Y4
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y4, Y8, Y4
+	VPADDQ       Y7, Y7, Y7
+	VPSUBQ       Y4, Y7, Y4
+	VPADDQ       Y4, Y4, Y7
+	VPSLLQ       $0x04, Y4, Y8
+	VPADDQ       Y7, Y4, Y4
+	VPADDQ       Y8, Y4, Y4
+	VMOVDQU      Y6, Y7
+	VFMADD231PD  Y0, Y3, Y7
+	VSUBPD       Y1, Y7, Y8
+	VFNMADD231PD Y0, Y3, Y8
+	VPADDQ       Y5, Y5, Y3
+	VPSUBQ       Y8, Y3, Y3
+	VPADDQ       Y3, Y3, Y5
+	VPSLLQ       $0x04, Y3, Y8
+	VPADDQ       Y5, Y3, Y3
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y7, Y7, Y5
+	VPADDQ       Y5, Y5, Y7
+	VPSLLQ       $0x04, Y5, Y8
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y8, Y5, Y5
+	VMOVDQU      Y6, Y7
+	VFMADD231PD  Y2, Y14, Y7
+	VSUBPD       Y1, Y7, Y8
+	VFNMADD231PD Y2, Y14, Y8
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y13, Y15, Y9
+	VSUBPD       Y1, Y9, Y14
+	VFNMADD231PD Y13, Y15, Y14
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y11, Y12, Y9
+	VSUBPD       Y1, Y9, Y14
+	VFNMADD231PD Y11, Y12, Y14
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      224(BX), Y9
+	VMOVDQU      Y6, Y14
+	VFMADD231PD  Y9, Y10, Y14
+	VMOVDQU      Y0, 32(BX)
+	VSUBPD       Y1, Y14, Y0
+	VFNMADD231PD Y10, Y9, Y0
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       Y0, Y8, Y0
+	VPADDQ       Y7, Y7, Y7
+	VPSUBQ       288(BX), Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VMOVDQU      Y6, Y7
+	VFMADD231PD  Y2, Y15, Y7
+	VSUBPD       Y1, Y7, Y8
+	VFNMADD231PD Y2, Y15, Y8
+	VMOVDQU      Y6, Y14
+	VFMADD231PD  Y13, Y12, Y14
+	VSUBPD       Y1, Y14, Y15
+	VFNMADD231PD Y13, Y12, Y15
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       Y15, Y8, Y8
+	VMOVDQU      Y6, Y14
+	VFMADD231PD  Y11, Y9, Y14
+	VSUBPD       Y1, Y14, Y15
+	VFNMADD231PD Y11, Y9, Y15
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       Y15, Y8, Y8
+	VPADDQ       Y7, Y7, Y7
+	VPSUBQ       Y0, Y7, Y0
+	VPADDQ       Y0, Y3, Y0
+	VMOVDQU      Y6, Y3
+	VFMADD231PD  Y2, Y12, Y3
+	VSUBPD       Y1, Y3, Y7
+	VFNMADD231PD Y2, Y12, Y7
+	VMOVDQU      Y6, Y12
+	VFMADD231PD  Y13, Y9, Y12
+	VSUBPD       Y1, Y12, Y14
+	VFNMADD231PD Y13, Y9, Y14
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y8, Y3, Y3
+	VPADDQ       Y3, Y4, Y3
+	VMOVDQU      Y6, Y4
+	VFMADD231PD  Y2, Y9, Y4
+	VSUBPD       Y1, Y4, Y8
+	VFNMADD231PD Y2, Y9, Y8
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y7, Y4, Y4
+	VPADDQ       352(BX), Y4, Y4
+	VMOVDQU      vector7<>+0(SB), Y7
+	VPSUBQ       Y8, Y7, Y8
+	VPADDQ       128(BX), Y8, Y8
+	VMOVDQU      vector8<>+0(SB), Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      vector9<>+0(SB), Y12
+	VPADDQ       Y12, Y4, Y4
+	VMOVDQU      vector10<>+0(SB), Y14
+	VPADDQ       Y14, Y3, Y3
+	VMOVDQU      vector11<>+0(SB), Y15
+	VPADDQ       Y15, Y0, Y0
+	VPADDQ       vector12<>+0(SB), Y5, Y5
+	VPSRLQ       $0x33, Y5, Y15
+	VMOVDQU      vector0<>+0(SB), Y14
+	VPAND        Y14, Y8, Y12
+	VPMULUDQ     vector1<>+0(SB), Y15, Y15
+	VPADDQ       Y15, Y12, Y12
+	VPSRLQ       $0x33, Y8, Y8
+	VPAND        Y14, Y4, Y15
+	VPADDQ       Y8, Y15, Y8
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y14, Y3, Y15
+	VPADDQ       Y4, Y15, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y14, Y0, Y15
+	VPADDQ       Y3, Y15, Y3
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y14, Y5, Y5
+	VPADDQ       Y0, Y5, Y0
+	VMOVDQU      Y12, 320(CX)(AX*8)
+	VMOVDQU      Y8, 384(CX)(AX*8)
+	VMOVDQU      Y4, 448(CX)(AX*8)
+	VMOVDQU      Y3, 512(CX)(AX*8)
+	VMOVDQU      Y0, 576(CX)(AX*8)
+	VMOVDQU      32(BX), Y0
+	VMOVDQU      480(BX), Y3
+	VMOVDQU      Y6, Y4
+	VFMADD231PD  Y3, Y0, Y4
+	VSUBPD       Y1, Y4, Y5
+	VFNMADD231PD Y3, Y0, Y5
+	VMOVDQU      512(BX), Y8
+	VMOVDQU      Y6, Y12
+	VFMADD231PD  Y8, Y10, Y12
+	VSUBPD       Y1, Y12, Y15
+	VFNMADD231PD Y8, Y10, Y15
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y15, Y5, Y5
+	VMOVDQU      416(BX), Y12
+	VMOVDQU      Y6, Y15
+	VFMADD231PD  Y12, Y11, Y15
+	VSUBPD       Y1, Y15, Y14
+	VFNMADD231PD Y12, Y11, Y14
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y14, Y5, Y5
+	VMOVDQU      160(BX), Y14
+	VMOVDQU      Y6, Y15
+	VFMADD231PD  Y14, Y13, Y15
+	VSUBPD       Y1, Y15, Y9
+	VFNMADD231PD Y14, Y13, Y9
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y9, Y5, Y5
+	VMOVDQU      (BX), Y9
+	VMOVDQU      Y6, Y15
+	VFMADD231PD  Y9, Y2, Y15
+	VSUBPD       Y1, Y15, Y7
+	VFNMADD231PD Y9, Y2, Y7
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y7, Y5, Y5
+	VMOVDQU      Y6, Y7
+	VFMADD231PD  Y8, Y0, Y7
+	VSUBPD       Y1, Y7, Y15
+	VFNMADD231PD Y8, Y0, Y15
+	VMOVDQU      Y5, 128(BX)
+	VMOVDQU      Y6, Y5
+	VFMADD231PD  Y12, Y10, Y5
+	VMOVDQU      Y2, 352(BX)
+	VSUBPD       Y1, Y5, Y2
+	VFNMADD231PD Y12, Y10, Y2
+	VPADDQ       Y5, Y7, Y5
+	VPADDQ       Y2, Y15, Y2
+	VMOVDQU      Y6, Y7
+	VFMADD231PD  Y14, Y11, Y7
+	VSUBPD       Y1, Y7, Y15
+	VFNMADD231PD Y14, Y11, Y15
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y15, Y2, Y2
+	VMOVDQU      Y6, Y7
+	VFMADD231PD  Y9, Y13, Y7
+	VSUBPD       Y1, Y7, Y15
+	VFNMADD231PD Y9, Y13, Y15
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y15, Y2, Y2
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y2, Y4, Y2
+	VPADDQ       Y2, Y2, Y4
+	VPSLLQ       $0x04, Y2, Y7
+	VPADDQ       Y4, Y2, Y2
+	VPADDQ       Y7, Y2, Y2
+	VMOVDQU      Y6, Y4
+	VFMADD231PD  Y12, Y0, Y4
+	VSUBPD       Y1, Y4, Y7
+	VFNMADD231PD Y12, Y0, Y7
+	VMOVDQU      Y6, Y15
+	VFMADD231PD  Y14, Y10, Y15
+	VMOVDQU      Y2, 224(BX)
+	VSUBPD       Y1, Y15, Y2
+	VFNMADD231PD Y14, Y10, Y2
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y2, Y7, Y2
+	VMOVDQU      Y6, Y7
+	VFMADD231PD  Y9, Y11, Y7
+	VSUBPD       Y1, Y7, Y15
+	VFNMADD231PD Y9, Y11, Y15
+	VPADDQ       Y7, Y4, Y4
+	VPADDQ       Y15, Y2, Y2
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y2, Y5, Y2
+	VPADDQ       Y2, Y2, Y5
+	VPSLLQ       $0x04, Y2, Y7
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y7, Y2, Y2
+	VMOVDQU      Y6, Y5
+	VFMADD231PD  Y14, Y0, Y5
+	VSUBPD       Y1, Y5, Y7
+	VFNMADD231PD Y14, Y0, Y7
+	VMOVDQU      Y6, Y15
+	VFMADD231PD  Y9, Y10, Y15
+	VMOVDQU      Y2, 96(BX)
+	VSUBPD       Y1, Y15, Y2
+	VFNMADD231PD Y9, Y10, Y2
+	VPADDQ       Y15, Y5, Y5
+	VPADDQ       Y2, Y7, Y2
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y2, Y4, Y2
+	VPADDQ       Y2, Y2, Y4
+	VPSLLQ       $0x04, Y2, Y7
+	VPADDQ       Y4, Y2, Y2
+	VPADDQ       Y7, Y2, Y2
+	VMOVDQU      Y6, Y4
+	VFMADD231PD  Y9, Y0, Y4
+	VSUBPD       Y1, Y4, Y7
+	VFNMADD231PD Y9, Y0, Y7
+	VPADDQ       Y5, Y5, Y0
+	VPSUBQ       Y7, Y0, Y0
+	VPADDQ       Y0, Y0, Y5
+	VPSLLQ       $0x04, Y0, Y7
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       Y7, Y0, Y0
+	VPADDQ       Y4, Y4, Y4
+	VPADDQ       Y4, Y4, Y5
+	VPSLLQ       $0x04, Y4, Y7
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       Y7, Y4, Y4
+	VMOVDQU      Y6, Y5
+	VFMADD231PD  Y3, Y10, Y5
+	VSUBPD       Y1, Y5, Y7
+	VFNMADD231PD Y3, Y10, Y7
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y8, Y11, Y9
+	VSUBPD       Y1, Y9, Y10
+	VFNMADD231PD Y8, Y11, Y10
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y10, Y7, Y7
+	VMOVDQU      Y6, Y9
+	VFMADD231PD  Y12, Y13, Y9
+	VSUBPD       Y1, Y9, Y10
+	VFNMADD231PD Y12, Y13, Y10
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y10, Y7, Y7
+	VMOVDQU      352(BX), Y9
+	VMOVDQU      Y6, Y10
+	VFMADD231PD  Y9, Y14, Y10
+	VSUBPD       Y1, Y10, Y15
+	VFNMADD231PD Y14, Y9, Y15
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y15, Y7, Y7
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       128(BX), Y5, Y5
+	VPADDQ       Y5, Y4, Y4
+	VMOVDQU      Y6, Y5
+	VFMADD231PD  Y3, Y11, Y5
+	VSUBPD       Y1, Y5, Y10
+	VFNMADD231PD Y3, Y11, Y10
+	VMOVDQU      Y6, Y11
+	VFMADD231PD  Y8, Y13, Y11
+	VSUBPD       Y1, Y11, Y14
+	VFNMADD231PD Y8, Y13, Y14
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y14, Y10, Y10
+	VMOVDQU      Y6, Y11
+	VFMADD231PD  Y12, Y9, Y11
+	VSUBPD       Y1, Y11, Y14
+	VFNMADD231PD Y12, Y9, Y14
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y14, Y10, Y10
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y7, Y5, Y5
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y6, Y5
+	VFMADD231PD  Y3, Y13, Y5
+	VSUBPD       Y1, Y5, Y7
+	VFNMADD231PD Y3, Y13, Y7
+	VMOVDQU      Y6, Y11
+	VFMADD231PD  Y8, Y9, Y11
+	VSUBPD       Y1, Y11, Y12
+	VFNMADD231PD Y8, Y9, Y12
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y10, Y5, Y5
+	VPADDQ       Y5, Y2, Y2
+	VFMADD231PD  Y3, Y9, Y6
+	VSUBPD       Y1, Y6, Y1
+	VFNMADD231PD Y3, Y9, Y1
+	VPADDQ       Y6, Y6, Y3
+	VPSUBQ       Y7, Y3, Y3
+	VPADDQ       96(BX), Y3, Y3
+	VMOVDQU      vector7<>+0(SB), Y5
+	VPSUBQ       Y1, Y5, Y1
+	VPADDQ       224(BX), Y1, Y1
+	VPADDQ       vector8<>+0(SB), Y1, Y1
+	VPADDQ       vector9<>+0(SB), Y3, Y3
+	VPADDQ       vector10<>+0(SB), Y2, Y2
+	VPADDQ       vector11<>+0(SB), Y0, Y0
+	VPADDQ       vector12<>+0(SB), Y4, Y4
+	VPSRLQ       $0x33, Y4, Y5
+	VMOVDQU      vector0<>+0(SB), Y6
+	VPAND        Y6, Y1, Y7
+	VPMULUDQ     vector1<>+0(SB), Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y6, Y3, Y7
+	VPADDQ       Y1, Y7, Y1
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y2, Y7
+	VPADDQ       Y3, Y7, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y6, Y0, Y7
+	VPADDQ       Y2, Y7, Y2
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y4, Y4
+	VPADDQ       Y0, Y4, Y0
+	VMOVDQU      Y5, 640(CX)(AX*8)
+	VMOVDQU      Y1, 704(CX)(AX*8)
+	VMOVDQU      Y3, 768(CX)(AX*8)
+	VMOVDQU      Y2, 832(CX)(AX*8)
+	VMOVDQU      Y0, 896(CX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop1
+	VZEROUPPER
+	RET
+
+DATA vector38<>+0(SB)/8, $0x60d7ffffffffd8aa
+DATA vector38<>+8(SB)/8, $0x60d7ffffffffd8aa
+DATA vector38<>+16(SB)/8, $0x60d7ffffffffd8aa
+DATA vector38<>+24(SB)/8, $0x60d7ffffffffd8aa
+DATA vector38<>+32(SB)/8, $0x60d7ffffffffd8aa
+DATA vector38<>+40(SB)/8, $0x60d7ffffffffd8aa
+DATA vector38<>+48(SB)/8, $0x60d7ffffffffd8aa
+DATA vector38<>+56(SB)/8, $0x60d7ffffffffd8aa
+GLOBL vector38<>(SB), RODATA|NOPTR, $64
+
+DATA vector39<>+0(SB)/8, $0xf057fffffffffe36
+DATA vector39<>+8(SB)/8, $0xf057fffffffffe36
+DATA vector39<>+16(SB)/8, $0xf057fffffffffe36
+DATA vector39<>+24(SB)/8, $0xf057fffffffffe36
+DATA vector39<>+32(SB)/8, $0xf057fffffffffe36
+DATA vector39<>+40(SB)/8, $0xf057fffffffffe36
+DATA vector39<>+48(SB)/8, $0xf057fffffffffe36
+DATA vector39<>+56(SB)/8, $0xf057fffffffffe36
+GLOBL vector39<>(SB), RODATA|NOPTR, $64
+
+DATA vector40<>+0(SB)/8, $0xc317fffffffffe24
+DATA vector40<>+8(SB)/8, $0xc317fffffffffe24
+DATA vector40<>+16(SB)/8, $0xc317fffffffffe24
+DATA vector40<>+24(SB)/8, $0xc317fffffffffe24
+DATA vector40<>+32(SB)/8, $0xc317fffffffffe24
+DATA vector40<>+40(SB)/8, $0xc317fffffffffe24
+DATA vector40<>+48(SB)/8, $0xc317fffffffffe24
+DATA vector40<>+56(SB)/8, $0xc317fffffffffe24
+GLOBL vector40<>(SB), RODATA|NOPTR, $64
+
+DATA vector41<>+0(SB)/8, $0x95d7fffffffffe12
+DATA vector41<>+8(SB)/8, $0x95d7fffffffffe12
+DATA vector41<>+16(SB)/8, $0x95d7fffffffffe12
+DATA vector41<>+24(SB)/8, $0x95d7fffffffffe12
+DATA vector41<>+32(SB)/8, $0x95d7fffffffffe12
+DATA vector41<>+40(SB)/8, $0x95d7fffffffffe12
+DATA vector41<>+48(SB)/8, $0x95d7fffffffffe12
+DATA vector41<>+56(SB)/8, $0x95d7fffffffffe12
+GLOBL vector41<>(SB), RODATA|NOPTR, $64
+
+DATA vector42<>+0(SB)/8, $0x6897fffffffffe00
+DATA vector42<>+8(SB)/8, $0x6897fffffffffe00
+DATA vector42<>+16(SB)/8, $0x6897fffffffffe00
+DATA vector42<>+24(SB)/8, $0x6897fffffffffe00
+DATA vector42<>+32(SB)/8, $0x6897fffffffffe00
+DATA vector42<>+40(SB)/8, $0x6897fffffffffe00
+DATA vector42<>+48(SB)/8, $0x6897fffffffffe00
+DATA vector42<>+56(SB)/8, $0x6897fffffffffe00
+GLOBL vector42<>(SB), RODATA|NOPTR, $64
+
 // func varTimeLookUpWide(addend *[4][5][8]uint64, table *[4][5][8]uint64, digits *[8]int8)
-// Requires: AVX, AVX512DQ, AVX512F, CMOV
-TEXT ·varTimeLookUpWide(SB), $0-24
+// Requires: AVX, AVX2, AVX512DQ, AVX512F, CMOV
+TEXT ·varTimeLookUpWide(SB), $384-24
+	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE       avx2
 	MOVQ      table+8(FP), AX
 	MOVQ      digits+16(FP), CX
 	MOVBQSX   (CX), DX
@@ -3752,56 +10598,56 @@ TEXT ·varTimeLookUpWide(SB), $0-24
 	CMOVQLT   DX, SI
 	IMUL3Q    $0x00000500, SI, SI
 	ADDQ      AX, SI
+	MOVL      $0x00000002, DX
+	KMOVW     DX, K1
 	MOVBQSX   2(CX), DX
 	MOVQ      DX, DI
 	NEGQ      DI
 	CMOVQLT   DX, DI
 	IMUL3Q    $0x00000500, DI, DI
 	ADDQ      AX, DI
+	MOVL      $0x00000004, DX
+	KMOVW     DX, K2
 	MOVBQSX   3(CX), DX
 	MOVQ      DX, R8
 	NEGQ      R8
 	CMOVQLT   DX, R8
 	IMUL3Q    $0x00000500, R8, R8
 	ADDQ      AX, R8
+	MOVL      $0x00000008, DX
+	KMOVW     DX, K3
 	MOVBQSX   4(CX), DX
 	MOVQ      DX, R9
 	NEGQ      R9
 	CMOVQLT   DX, R9
 	IMUL3Q    $0x00000500, R9, R9
 	ADDQ      AX, R9
+	MOVL      $0x00000010, DX
+	KMOVW     DX, K4
 	MOVBQSX   5(CX), DX
 	MOVQ      DX, R10
 	NEGQ      R10
 	CMOVQLT   DX, R10
 	IMUL3Q    $0x00000500, R10, R10
 	ADDQ      AX, R10
+	MOVL      $0x00000020, DX
+	KMOVW     DX, K5
 	MOVBQSX   6(CX), DX
 	MOVQ      DX, R11
 	NEGQ      R11
 	CMOVQLT   DX, R11
 	IMUL3Q    $0x00000500, R11, R11
 	ADDQ      AX, R11
+	MOVL      $0x00000040, DX
+	KMOVW     DX, K6
 	MOVBQSX   7(CX), DX
 	MOVQ      DX, R12
 	NEGQ      R12
 	CMOVQLT   DX, R12
 	IMUL3Q    $0x00000500, R12, R12
 	ADDQ      AX, R12
-	MOVL      $0x00000002, AX
-	KMOVB     AX, K1
-	MOVL      $0x00000004, AX
-	KMOVB     AX, K2
-	MOVL      $0x00000008, AX
-	KMOVB     AX, K3
-	MOVL      $0x00000010, AX
-	KMOVB     AX, K4
-	MOVL      $0x00000020, AX
-	KMOVB     AX, K5
-	MOVL      $0x00000040, AX
-	KMOVB     AX, K6
 	MOVL      $0x00000080, AX
-	KMOVB     AX, K7
+	KMOVW     AX, K7
 	VMOVDQU64 (BX), Z0
 	VMOVDQU64 (SI), K1, Z0
 	VMOVDQU64 (DI), K2, Z0
@@ -3962,9 +10808,9 @@ TEXT ·varTimeLookUpWide(SB), $0-24
 	VMOVDQU64 1216(R10), K5, Z19
 	VMOVDQU64 1216(R11), K6, Z19
 	VMOVDQU64 1216(R12), K7, Z19
+	MOVQ      addend+0(FP), AX
 	VPMOVSXBQ (CX), Z20
 	VPMOVQ2M  Z20, K1
-	MOVQ      addend+0(FP), AX
 	VMOVDQU64 Z10, 640(AX)
 	VMOVDQU64 Z11, 704(AX)
 	VMOVDQU64 Z12, 768(AX)
@@ -3990,15 +10836,15 @@ TEXT ·varTimeLookUpWide(SB), $0-24
 	VMOVDQU64 Z3, K1, Z2
 	VMOVDQU64 Z9, Z3
 	VMOVDQU64 Z4, K1, Z3
-	VMOVDQU64 vector10<>+0(SB), Z4
+	VMOVDQU64 vector43<>+0(SB), Z4
 	VPSUBQ    Z15, Z4, Z4
-	VMOVDQU64 vector11<>+0(SB), Z6
+	VMOVDQU64 vector44<>+0(SB), Z6
 	VPSUBQ    Z16, Z6, Z6
-	VMOVDQU64 vector11<>+0(SB), Z7
+	VMOVDQU64 vector44<>+0(SB), Z7
 	VPSUBQ    Z17, Z7, Z7
-	VMOVDQU64 vector11<>+0(SB), Z8
+	VMOVDQU64 vector44<>+0(SB), Z8
 	VPSUBQ    Z18, Z8, Z8
-	VMOVDQU64 vector11<>+0(SB), Z9
+	VMOVDQU64 vector44<>+0(SB), Z9
 	VPSUBQ    Z19, Z9, Z9
 	VMOVDQU64 Z15, Z15
 	VMOVDQU64 Z4, K1, Z15
@@ -4028,288 +10874,843 @@ TEXT ·varTimeLookUpWide(SB), $0-24
 	VZEROUPPER
 	RET
 
-DATA vector10<>+0(SB)/8, $0x000fffffffffffda
-DATA vector10<>+8(SB)/8, $0x000fffffffffffda
-DATA vector10<>+16(SB)/8, $0x000fffffffffffda
-DATA vector10<>+24(SB)/8, $0x000fffffffffffda
-DATA vector10<>+32(SB)/8, $0x000fffffffffffda
-DATA vector10<>+40(SB)/8, $0x000fffffffffffda
-DATA vector10<>+48(SB)/8, $0x000fffffffffffda
-DATA vector10<>+56(SB)/8, $0x000fffffffffffda
-GLOBL vector10<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ $0x00000000, AX
 
-DATA vector11<>+0(SB)/8, $0x000ffffffffffffe
-DATA vector11<>+8(SB)/8, $0x000ffffffffffffe
-DATA vector11<>+16(SB)/8, $0x000ffffffffffffe
-DATA vector11<>+24(SB)/8, $0x000ffffffffffffe
-DATA vector11<>+32(SB)/8, $0x000ffffffffffffe
-DATA vector11<>+40(SB)/8, $0x000ffffffffffffe
-DATA vector11<>+48(SB)/8, $0x000ffffffffffffe
-DATA vector11<>+56(SB)/8, $0x000ffffffffffffe
-GLOBL vector11<>(SB), RODATA|NOPTR, $64
+loop1:
+	MOVQ      table+8(FP), CX
+	MOVQ      digits+16(FP), DX
+	MOVBQSX   (DX)(AX*1), BX
+	MOVQ      BX, SI
+	NEGQ      SI
+	CMOVQLT   BX, SI
+	IMUL3Q    $0x00000500, SI, SI
+	ADDQ      CX, SI
+	MOVBQSX   1(DX)(AX*1), BX
+	MOVQ      BX, DI
+	NEGQ      DI
+	CMOVQLT   BX, DI
+	IMUL3Q    $0x00000500, DI, DI
+	ADDQ      CX, DI
+	MOVBQSX   2(DX)(AX*1), BX
+	MOVQ      BX, R8
+	NEGQ      R8
+	CMOVQLT   BX, R8
+	IMUL3Q    $0x00000500, R8, R8
+	ADDQ      CX, R8
+	MOVBQSX   3(DX)(AX*1), BX
+	MOVQ      BX, R9
+	NEGQ      R9
+	CMOVQLT   BX, R9
+	IMUL3Q    $0x00000500, R9, R9
+	ADDQ      CX, R9
+	MOVQ      addend+0(FP), CX
+	VMOVDQU   (SI)(AX*8), Y0
+	VPBLENDD  $0x0c, (DI)(AX*8), Y0, Y0
+	VPBLENDD  $0x30, (R8)(AX*8), Y0, Y0
+	VPBLENDD  $0xc0, (R9)(AX*8), Y0, Y0
+	VMOVDQU   64(SI)(AX*8), Y1
+	VPBLENDD  $0x0c, 64(DI)(AX*8), Y1, Y1
+	VPBLENDD  $0x30, 64(R8)(AX*8), Y1, Y1
+	VPBLENDD  $0xc0, 64(R9)(AX*8), Y1, Y1
+	VMOVDQU   128(SI)(AX*8), Y2
+	VPBLENDD  $0x0c, 128(DI)(AX*8), Y2, Y2
+	VPBLENDD  $0x30, 128(R8)(AX*8), Y2, Y2
+	VPBLENDD  $0xc0, 128(R9)(AX*8), Y2, Y2
+	VMOVDQU   192(SI)(AX*8), Y3
+	VPBLENDD  $0x0c, 192(DI)(AX*8), Y3, Y3
+	VPBLENDD  $0x30, 192(R8)(AX*8), Y3, Y3
+	VPBLENDD  $0xc0, 192(R9)(AX*8), Y3, Y3
+	VMOVDQU   256(SI)(AX*8), Y4
+	VPBLENDD  $0x0c, 256(DI)(AX*8), Y4, Y4
+	VPBLENDD  $0x30, 256(R8)(AX*8), Y4, Y4
+	VPBLENDD  $0xc0, 256(R9)(AX*8), Y4, Y4
+	VMOVDQU   320(SI)(AX*8), Y5
+	VPBLENDD  $0x0c, 320(DI)(AX*8), Y5, Y5
+	VPBLENDD  $0x30, 320(R8)(AX*8), Y5, Y5
+	VPBLENDD  $0xc0, 320(R9)(AX*8), Y5, Y5
+	VMOVDQU   384(SI)(AX*8), Y6
+	VPBLENDD  $0x0c, 384(DI)(AX*8), Y6, Y6
+	VPBLENDD  $0x30, 384(R8)(AX*8), Y6, Y6
+	VPBLENDD  $0xc0, 384(R9)(AX*8), Y6, Y6
+	VMOVDQU   448(SI)(AX*8), Y7
+	VPBLENDD  $0x0c, 448(DI)(AX*8), Y7, Y7
+	VPBLENDD  $0x30, 448(R8)(AX*8), Y7, Y7
+	VPBLENDD  $0xc0, 448(R9)(AX*8), Y7, Y7
+	VMOVDQU   512(SI)(AX*8), Y8
+	VPBLENDD  $0x0c, 512(DI)(AX*8), Y8, Y8
+	VPBLENDD  $0x30, 512(R8)(AX*8), Y8, Y8
+	VPBLENDD  $0xc0, 512(R9)(AX*8), Y8, Y8
+	VMOVDQU   576(SI)(AX*8), Y9
+	VPBLENDD  $0x0c, 576(DI)(AX*8), Y9, Y9
+	VPBLENDD  $0x30, 576(R8)(AX*8), Y9, Y9
+	VPBLENDD  $0xc0, 576(R9)(AX*8), Y9, Y9
+	VMOVDQU   640(SI)(AX*8), Y10
+	VPBLENDD  $0x0c, 640(DI)(AX*8), Y10, Y10
+	VPBLENDD  $0x30, 640(R8)(AX*8), Y10, Y10
+	VPBLENDD  $0xc0, 640(R9)(AX*8), Y10, Y10
+	VMOVDQU   704(SI)(AX*8), Y11
+	VPBLENDD  $0x0c, 704(DI)(AX*8), Y11, Y11
+	VPBLENDD  $0x30, 704(R8)(AX*8), Y11, Y11
+	VPBLENDD  $0xc0, 704(R9)(AX*8), Y11, Y11
+	VMOVDQU   768(SI)(AX*8), Y12
+	VPBLENDD  $0x0c, 768(DI)(AX*8), Y12, Y12
+	VPBLENDD  $0x30, 768(R8)(AX*8), Y12, Y12
+	VPBLENDD  $0xc0, 768(R9)(AX*8), Y12, Y12
+	VMOVDQU   832(SI)(AX*8), Y13
+	VPBLENDD  $0x0c, 832(DI)(AX*8), Y13, Y13
+	VPBLENDD  $0x30, 832(R8)(AX*8), Y13, Y13
+	VPBLENDD  $0xc0, 832(R9)(AX*8), Y13, Y13
+	VMOVDQU   896(SI)(AX*8), Y14
+	VPBLENDD  $0x0c, 896(DI)(AX*8), Y14, Y14
+	VPBLENDD  $0x30, 896(R8)(AX*8), Y14, Y14
+	VPBLENDD  $0xc0, 896(R9)(AX*8), Y14, Y14
+	VMOVDQU   960(SI)(AX*8), Y15
+	VPBLENDD  $0x0c, 960(DI)(AX*8), Y15, Y15
+	VPBLENDD  $0x30, 960(R8)(AX*8), Y15, Y15
+	VPBLENDD  $0xc0, 960(R9)(AX*8), Y15, Y15
+	LEAQ      63(SP), BX
+	ANDQ      $-64, BX
+	VMOVDQU   Y15, (BX)
+	VMOVDQU   1024(SI)(AX*8), Y15
+	VPBLENDD  $0x0c, 1024(DI)(AX*8), Y15, Y15
+	VPBLENDD  $0x30, 1024(R8)(AX*8), Y15, Y15
+	VPBLENDD  $0xc0, 1024(R9)(AX*8), Y15, Y15
+	VMOVDQU   Y15, 32(BX)
+	VMOVDQU   1088(SI)(AX*8), Y15
+	VPBLENDD  $0x0c, 1088(DI)(AX*8), Y15, Y15
+	VPBLENDD  $0x30, 1088(R8)(AX*8), Y15, Y15
+	VPBLENDD  $0xc0, 1088(R9)(AX*8), Y15, Y15
+	VMOVDQU   Y15, 64(BX)
+	VMOVDQU   1152(SI)(AX*8), Y15
+	VPBLENDD  $0x0c, 1152(DI)(AX*8), Y15, Y15
+	VPBLENDD  $0x30, 1152(R8)(AX*8), Y15, Y15
+	VPBLENDD  $0xc0, 1152(R9)(AX*8), Y15, Y15
+	VMOVDQU   Y15, 96(BX)
+	VMOVDQU   1216(SI)(AX*8), Y15
+	VPBLENDD  $0x0c, 1216(DI)(AX*8), Y15, Y15
+	VPBLENDD  $0x30, 1216(R8)(AX*8), Y15, Y15
+	VPBLENDD  $0xc0, 1216(R9)(AX*8), Y15, Y15
+	VMOVDQU   Y15, 128(BX)
+	VPMOVSXBQ (DX)(AX*1), Y15
+	VMOVDQU   Y10, 640(CX)(AX*8)
+	VMOVDQU   Y11, 704(CX)(AX*8)
+	VMOVDQU   Y12, 768(CX)(AX*8)
+	VMOVDQU   Y13, 832(CX)(AX*8)
+	VMOVDQU   Y14, 896(CX)(AX*8)
+	VBLENDVPD Y15, Y5, Y0, Y10
+	VBLENDVPD Y15, Y6, Y1, Y11
+	VBLENDVPD Y15, Y7, Y2, Y12
+	VBLENDVPD Y15, Y8, Y3, Y13
+	VBLENDVPD Y15, Y9, Y4, Y14
+	VBLENDVPD Y15, Y0, Y5, Y0
+	VBLENDVPD Y15, Y1, Y6, Y1
+	VBLENDVPD Y15, Y2, Y7, Y2
+	VBLENDVPD Y15, Y3, Y8, Y3
+	VBLENDVPD Y15, Y4, Y9, Y4
+	VMOVDQU   vector43<>+0(SB), Y5
+	VMOVDQU   (BX), Y6
+	VPSUBQ    Y6, Y5, Y5
+	VMOVDQU   vector44<>+0(SB), Y7
+	VMOVDQU   32(BX), Y8
+	VPSUBQ    Y8, Y7, Y9
+	VMOVDQU   Y4, 160(BX)
+	VMOVDQU   64(BX), Y4
+	VMOVDQU   Y3, 192(BX)
+	VPSUBQ    Y4, Y7, Y3
+	VMOVDQU   Y2, 224(BX)
+	VMOVDQU   96(BX), Y2
+	VMOVDQU   Y1, 256(BX)
+	VPSUBQ    Y2, Y7, Y1
+	VMOVDQU   Y0, 288(BX)
+	VMOVDQU   128(BX), Y0
+	VPSUBQ    Y0, Y7, Y7
+	VBLENDVPD Y15, Y5, Y6, Y5
+	VBLENDVPD Y15, Y9, Y8, Y6
+	VBLENDVPD Y15, Y3, Y4, Y3
+	VBLENDVPD Y15, Y1, Y2, Y1
+	VBLENDVPD Y15, Y7, Y0, Y0
+	VMOVDQU   Y10, (CX)(AX*8)
+	VMOVDQU   Y11, 64(CX)(AX*8)
+	VMOVDQU   Y12, 128(CX)(AX*8)
+	VMOVDQU   Y13, 192(CX)(AX*8)
+	VMOVDQU   Y14, 256(CX)(AX*8)
+	VMOVDQU   288(BX), Y2
+	VMOVDQU   Y2, 320(CX)(AX*8)
+	VMOVDQU   256(BX), Y2
+	VMOVDQU   Y2, 384(CX)(AX*8)
+	VMOVDQU   224(BX), Y2
+	VMOVDQU   Y2, 448(CX)(AX*8)
+	VMOVDQU   192(BX), Y2
+	VMOVDQU   Y2, 512(CX)(AX*8)
+	VMOVDQU   160(BX), Y2
+	VMOVDQU   Y2, 576(CX)(AX*8)
+	VMOVDQU   Y5, 960(CX)(AX*8)
+	VMOVDQU   Y6, 1024(CX)(AX*8)
+	VMOVDQU   Y3, 1088(CX)(AX*8)
+	VMOVDQU   Y1, 1152(CX)(AX*8)
+	VMOVDQU   Y0, 1216(CX)(AX*8)
+	XORQ      $0x04, AX
+	JNE       loop1
+	VZEROUPPER
+	RET
 
-// func lookUpBase(addend *[4][5][8]uint64, table *[3][5][32]uint64, digits *[8]int8, lanes uint8)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·lookUpBase(SB), $0-25
-	MOVQ      table+8(FP), AX
-	MOVQ      digits+16(FP), CX
-	VPMOVSXBQ (CX), Z0
-	VPMOVQ2M  Z0, K1
-	VPSRAQ    $0x3f, Z0, Z1
+DATA vector43<>+0(SB)/8, $0x000fffffffffffda
+DATA vector43<>+8(SB)/8, $0x000fffffffffffda
+DATA vector43<>+16(SB)/8, $0x000fffffffffffda
+DATA vector43<>+24(SB)/8, $0x000fffffffffffda
+DATA vector43<>+32(SB)/8, $0x000fffffffffffda
+DATA vector43<>+40(SB)/8, $0x000fffffffffffda
+DATA vector43<>+48(SB)/8, $0x000fffffffffffda
+DATA vector43<>+56(SB)/8, $0x000fffffffffffda
+GLOBL vector43<>(SB), RODATA|NOPTR, $64
+
+DATA vector44<>+0(SB)/8, $0x000ffffffffffffe
+DATA vector44<>+8(SB)/8, $0x000ffffffffffffe
+DATA vector44<>+16(SB)/8, $0x000ffffffffffffe
+DATA vector44<>+24(SB)/8, $0x000ffffffffffffe
+DATA vector44<>+32(SB)/8, $0x000ffffffffffffe
+DATA vector44<>+40(SB)/8, $0x000ffffffffffffe
+DATA vector44<>+48(SB)/8, $0x000ffffffffffffe
+DATA vector44<>+56(SB)/8, $0x000ffffffffffffe
+GLOBL vector44<>(SB), RODATA|NOPTR, $64
+
+// func lookUpBase(addend *[4][5][8]uint64, table *[3][5][2][32]uint32, digits *[8]int8, lanes uint8)
+// Requires: AVX, AVX2, AVX512DQ, AVX512F
+TEXT ·lookUpBase(SB), $1184-25
+	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE       avx2
+	MOVQ      digits+16(FP), AX
+	MOVQ      table+8(FP), CX
+	VPMOVSXBQ (AX), Z0
+	VPSHUFD   $0xa0, Z0, Z0
+	VPSRAD    $0x1f, Z0, Z1
 	VPXORQ    Z1, Z0, Z0
-	VPTESTMQ  vector12<>+0(SB), Z0, K2
-	VMOVDQU64 128(AX), Z1
-	VPERMT2Q  192(AX), Z0, Z1
-	VMOVDQU64 384(AX), Z2
-	VPERMT2Q  448(AX), Z0, Z2
-	VMOVDQU64 640(AX), Z3
-	VPERMT2Q  704(AX), Z0, Z3
-	VMOVDQU64 896(AX), Z4
-	VPERMT2Q  960(AX), Z0, Z4
-	VMOVDQU64 1152(AX), Z5
-	VPERMT2Q  1216(AX), Z0, Z5
-	VMOVDQU64 (AX), Z6
-	VPERMT2Q  64(AX), Z0, Z6
-	VMOVDQU64 256(AX), Z7
-	VPERMT2Q  320(AX), Z0, Z7
-	VMOVDQU64 512(AX), Z8
-	VPERMT2Q  576(AX), Z0, Z8
-	VMOVDQU64 768(AX), Z9
-	VPERMT2Q  832(AX), Z0, Z9
-	VMOVDQU64 1024(AX), Z10
-	VPERMT2Q  1088(AX), Z0, Z10
+	MOVL      $0x0000aaaa, DX
+	KMOVW     DX, K1
+	VMOVDQU64 (CX), Z1
+	VPERMT2D  64(CX), Z0, Z1
+	VMOVDQU64 128(CX), Z2
+	VPERMT2D  192(CX), Z0, Z2
+	VMOVDQU32 Z2, K1, Z1
+	VMOVDQU64 256(CX), Z2
+	VPERMT2D  320(CX), Z0, Z2
+	VMOVDQU64 384(CX), Z3
+	VPERMT2D  448(CX), Z0, Z3
+	VMOVDQU32 Z3, K1, Z2
+	VMOVDQU64 512(CX), Z3
+	VPERMT2D  576(CX), Z0, Z3
+	VMOVDQU64 640(CX), Z4
+	VPERMT2D  704(CX), Z0, Z4
+	VMOVDQU32 Z4, K1, Z3
+	VMOVDQU64 768(CX), Z4
+	VPERMT2D  832(CX), Z0, Z4
+	VMOVDQU64 896(CX), Z5
+	VPERMT2D  960(CX), Z0, Z5
+	VMOVDQU32 Z5, K1, Z4
+	VMOVDQU64 1024(CX), Z5
+	VPERMT2D  1088(CX), Z0, Z5
+	VMOVDQU64 1152(CX), Z6
+	VPERMT2D  1216(CX), Z0, Z6
+	VMOVDQU32 Z6, K1, Z5
+	VMOVDQU64 1280(CX), Z6
+	VPERMT2D  1344(CX), Z0, Z6
+	VMOVDQU64 1408(CX), Z7
+	VPERMT2D  1472(CX), Z0, Z7
+	VMOVDQU32 Z7, K1, Z6
+	VMOVDQU64 1536(CX), Z7
+	VPERMT2D  1600(CX), Z0, Z7
+	VMOVDQU64 1664(CX), Z8
+	VPERMT2D  1728(CX), Z0, Z8
+	VMOVDQU32 Z8, K1, Z7
+	VMOVDQU64 1792(CX), Z8
+	VPERMT2D  1856(CX), Z0, Z8
+	VMOVDQU64 1920(CX), Z9
+	VPERMT2D  1984(CX), Z0, Z9
+	VMOVDQU32 Z9, K1, Z8
+	VMOVDQU64 2048(CX), Z9
+	VPERMT2D  2112(CX), Z0, Z9
+	VMOVDQU64 2176(CX), Z10
+	VPERMT2D  2240(CX), Z0, Z10
+	VMOVDQU32 Z10, K1, Z9
+	VMOVDQU64 2304(CX), Z10
+	VPERMT2D  2368(CX), Z0, Z10
+	VMOVDQU64 2432(CX), Z11
+	VPERMT2D  2496(CX), Z0, Z11
+	VMOVDQU32 Z11, K1, Z10
+	VMOVDQU64 2560(CX), Z11
+	VPERMT2D  2624(CX), Z0, Z11
+	VMOVDQU64 2688(CX), Z12
+	VPERMT2D  2752(CX), Z0, Z12
+	VMOVDQU32 Z12, K1, Z11
+	VMOVDQU64 2816(CX), Z12
+	VPERMT2D  2880(CX), Z0, Z12
+	VMOVDQU64 2944(CX), Z13
+	VPERMT2D  3008(CX), Z0, Z13
+	VMOVDQU32 Z13, K1, Z12
+	VMOVDQU64 3072(CX), Z13
+	VPERMT2D  3136(CX), Z0, Z13
+	VMOVDQU64 3200(CX), Z14
+	VPERMT2D  3264(CX), Z0, Z14
+	VMOVDQU32 Z14, K1, Z13
+	VMOVDQU64 3328(CX), Z14
+	VPERMT2D  3392(CX), Z0, Z14
+	VMOVDQU64 3456(CX), Z15
+	VPERMT2D  3520(CX), Z0, Z15
+	VMOVDQU32 Z15, K1, Z14
+	VMOVDQU64 3584(CX), Z15
+	VPERMT2D  3648(CX), Z0, Z15
+	VMOVDQU64 3712(CX), Z16
+	VPERMT2D  3776(CX), Z0, Z16
+	VMOVDQU32 Z16, K1, Z15
+	VPMOVSXBQ (AX), Z0
+	VPMOVQ2M  Z0, K1
+	VMOVDQU64 Z1, Z0
+	VMOVDQU64 Z6, K1, Z0
+	VMOVDQU64 Z2, Z16
+	VMOVDQU64 Z7, K1, Z16
+	VMOVDQU64 Z3, Z17
+	VMOVDQU64 Z8, K1, Z17
+	VMOVDQU64 Z4, Z18
+	VMOVDQU64 Z9, K1, Z18
+	VMOVDQU64 Z5, Z19
+	VMOVDQU64 Z10, K1, Z19
 	VMOVDQU64 Z6, Z6
-	VMOVDQU64 Z1, K2, Z6
-	VMOVDQU64 Z7, Z1
-	VMOVDQU64 Z2, K2, Z1
-	VMOVDQU64 Z8, Z2
-	VMOVDQU64 Z3, K2, Z2
-	VMOVDQU64 Z9, Z3
-	VMOVDQU64 Z4, K2, Z3
-	VMOVDQU64 Z10, Z4
-	VMOVDQU64 Z5, K2, Z4
-	VMOVDQU64 1408(AX), Z5
-	VPERMT2Q  1472(AX), Z0, Z5
-	VMOVDQU64 1664(AX), Z7
-	VPERMT2Q  1728(AX), Z0, Z7
-	VMOVDQU64 1920(AX), Z8
-	VPERMT2Q  1984(AX), Z0, Z8
-	VMOVDQU64 2176(AX), Z9
-	VPERMT2Q  2240(AX), Z0, Z9
-	VMOVDQU64 2432(AX), Z10
-	VPERMT2Q  2496(AX), Z0, Z10
-	VMOVDQU64 1280(AX), Z11
-	VPERMT2Q  1344(AX), Z0, Z11
-	VMOVDQU64 1536(AX), Z12
-	VPERMT2Q  1600(AX), Z0, Z12
-	VMOVDQU64 1792(AX), Z13
-	VPERMT2Q  1856(AX), Z0, Z13
-	VMOVDQU64 2048(AX), Z14
-	VPERMT2Q  2112(AX), Z0, Z14
-	VMOVDQU64 2304(AX), Z15
-	VPERMT2Q  2368(AX), Z0, Z15
-	VMOVDQU64 Z11, Z11
-	VMOVDQU64 Z5, K2, Z11
-	VMOVDQU64 Z12, Z5
-	VMOVDQU64 Z7, K2, Z5
-	VMOVDQU64 Z13, Z7
-	VMOVDQU64 Z8, K2, Z7
-	VMOVDQU64 Z14, Z8
-	VMOVDQU64 Z9, K2, Z8
-	VMOVDQU64 Z15, Z9
-	VMOVDQU64 Z10, K2, Z9
-	VMOVDQU64 2688(AX), Z10
-	VPERMT2Q  2752(AX), Z0, Z10
-	VMOVDQU64 2944(AX), Z12
-	VPERMT2Q  3008(AX), Z0, Z12
-	VMOVDQU64 3200(AX), Z13
-	VPERMT2Q  3264(AX), Z0, Z13
-	VMOVDQU64 3456(AX), Z14
-	VPERMT2Q  3520(AX), Z0, Z14
-	VMOVDQU64 3712(AX), Z15
-	VPERMT2Q  3776(AX), Z0, Z15
-	VMOVDQU64 2560(AX), Z16
-	VPERMT2Q  2624(AX), Z0, Z16
-	VMOVDQU64 2816(AX), Z17
-	VPERMT2Q  2880(AX), Z0, Z17
-	VMOVDQU64 3072(AX), Z18
-	VPERMT2Q  3136(AX), Z0, Z18
-	VMOVDQU64 3328(AX), Z19
-	VPERMT2Q  3392(AX), Z0, Z19
-	VMOVDQU64 3584(AX), Z20
-	VPERMT2Q  3648(AX), Z0, Z20
-	VMOVDQU64 Z16, Z0
-	VMOVDQU64 Z10, K2, Z0
-	VMOVDQU64 Z17, Z10
-	VMOVDQU64 Z12, K2, Z10
-	VMOVDQU64 Z18, Z12
-	VMOVDQU64 Z13, K2, Z12
-	VMOVDQU64 Z19, Z13
-	VMOVDQU64 Z14, K2, Z13
-	VMOVDQU64 Z20, Z14
-	VMOVDQU64 Z15, K2, Z14
-	VMOVDQU64 Z6, Z15
-	VMOVDQU64 Z11, K1, Z15
-	VMOVDQU64 Z1, Z16
-	VMOVDQU64 Z5, K1, Z16
-	VMOVDQU64 Z2, Z17
-	VMOVDQU64 Z7, K1, Z17
-	VMOVDQU64 Z3, Z18
-	VMOVDQU64 Z8, K1, Z18
-	VMOVDQU64 Z4, Z19
-	VMOVDQU64 Z9, K1, Z19
-	VMOVDQU64 Z11, Z11
-	VMOVDQU64 Z6, K1, Z11
-	VMOVDQU64 Z5, Z5
-	VMOVDQU64 Z1, K1, Z5
+	VMOVDQU64 Z1, K1, Z6
 	VMOVDQU64 Z7, Z1
 	VMOVDQU64 Z2, K1, Z1
 	VMOVDQU64 Z8, Z2
 	VMOVDQU64 Z3, K1, Z2
 	VMOVDQU64 Z9, Z3
 	VMOVDQU64 Z4, K1, Z3
-	VMOVDQU64 vector10<>+0(SB), Z4
-	VPSUBQ    Z0, Z4, Z4
-	VMOVDQU64 vector11<>+0(SB), Z6
-	VPSUBQ    Z10, Z6, Z6
-	VMOVDQU64 vector11<>+0(SB), Z7
-	VPSUBQ    Z12, Z7, Z7
-	VMOVDQU64 vector11<>+0(SB), Z8
-	VPSUBQ    Z13, Z8, Z8
-	VMOVDQU64 vector11<>+0(SB), Z9
-	VPSUBQ    Z14, Z9, Z9
-	VMOVDQU64 Z0, Z0
-	VMOVDQU64 Z4, K1, Z0
 	VMOVDQU64 Z10, Z4
-	VMOVDQU64 Z6, K1, Z4
-	VMOVDQU64 Z12, Z6
-	VMOVDQU64 Z7, K1, Z6
+	VMOVDQU64 Z5, K1, Z4
+	VMOVDQU64 vector43<>+0(SB), Z5
+	VPSUBQ    Z11, Z5, Z5
+	VMOVDQU64 vector44<>+0(SB), Z7
+	VPSUBQ    Z12, Z7, Z7
+	VMOVDQU64 vector44<>+0(SB), Z8
+	VPSUBQ    Z13, Z8, Z8
+	VMOVDQU64 vector44<>+0(SB), Z9
+	VPSUBQ    Z14, Z9, Z9
+	VMOVDQU64 vector44<>+0(SB), Z10
+	VPSUBQ    Z15, Z10, Z10
+	VMOVDQU64 Z11, Z11
+	VMOVDQU64 Z5, K1, Z11
+	VMOVDQU64 Z12, Z5
+	VMOVDQU64 Z7, K1, Z5
 	VMOVDQU64 Z13, Z7
 	VMOVDQU64 Z8, K1, Z7
 	VMOVDQU64 Z14, Z8
 	VMOVDQU64 Z9, K1, Z8
+	VMOVDQU64 Z15, Z9
+	VMOVDQU64 Z10, K1, Z9
 	MOVQ      addend+0(FP), AX
 	MOVBLZX   lanes+24(FP), CX
-	KMOVB     CX, K1
-	VMOVDQU64 (AX), Z9
-	VMOVDQU64 Z15, K1, Z9
-	VMOVDQU64 64(AX), Z10
-	VMOVDQU64 Z16, K1, Z10
+	KMOVW     CX, K1
+	VMOVDQU64 (AX), Z10
+	VMOVDQU64 Z0, K1, Z10
+	VMOVDQU64 64(AX), Z0
+	VMOVDQU64 Z16, K1, Z0
 	VMOVDQU64 128(AX), Z12
 	VMOVDQU64 Z17, K1, Z12
 	VMOVDQU64 192(AX), Z13
 	VMOVDQU64 Z18, K1, Z13
 	VMOVDQU64 256(AX), Z14
 	VMOVDQU64 Z19, K1, Z14
-	VMOVDQU64 Z9, (AX)
-	VMOVDQU64 Z10, 64(AX)
+	VMOVDQU64 Z10, (AX)
+	VMOVDQU64 Z0, 64(AX)
 	VMOVDQU64 Z12, 128(AX)
 	VMOVDQU64 Z13, 192(AX)
 	VMOVDQU64 Z14, 256(AX)
-	VMOVDQU64 320(AX), Z9
-	VMOVDQU64 Z11, K1, Z9
-	VMOVDQU64 384(AX), Z10
-	VMOVDQU64 Z5, K1, Z10
-	VMOVDQU64 448(AX), Z5
-	VMOVDQU64 Z1, K1, Z5
-	VMOVDQU64 512(AX), Z1
+	VMOVDQU64 320(AX), Z0
+	VMOVDQU64 Z6, K1, Z0
+	VMOVDQU64 384(AX), Z6
+	VMOVDQU64 Z1, K1, Z6
+	VMOVDQU64 448(AX), Z1
 	VMOVDQU64 Z2, K1, Z1
-	VMOVDQU64 576(AX), Z2
+	VMOVDQU64 512(AX), Z2
 	VMOVDQU64 Z3, K1, Z2
-	VMOVDQU64 Z9, 320(AX)
-	VMOVDQU64 Z10, 384(AX)
-	VMOVDQU64 Z5, 448(AX)
-	VMOVDQU64 Z1, 512(AX)
-	VMOVDQU64 Z2, 576(AX)
-	VMOVDQU64 960(AX), Z1
-	VMOVDQU64 Z0, K1, Z1
-	VMOVDQU64 1024(AX), Z0
-	VMOVDQU64 Z4, K1, Z0
+	VMOVDQU64 576(AX), Z3
+	VMOVDQU64 Z4, K1, Z3
+	VMOVDQU64 Z0, 320(AX)
+	VMOVDQU64 Z6, 384(AX)
+	VMOVDQU64 Z1, 448(AX)
+	VMOVDQU64 Z2, 512(AX)
+	VMOVDQU64 Z3, 576(AX)
+	VMOVDQU64 960(AX), Z0
+	VMOVDQU64 Z11, K1, Z0
+	VMOVDQU64 1024(AX), Z1
+	VMOVDQU64 Z5, K1, Z1
 	VMOVDQU64 1088(AX), Z2
-	VMOVDQU64 Z6, K1, Z2
+	VMOVDQU64 Z7, K1, Z2
 	VMOVDQU64 1152(AX), Z3
-	VMOVDQU64 Z7, K1, Z3
+	VMOVDQU64 Z8, K1, Z3
 	VMOVDQU64 1216(AX), Z4
-	VMOVDQU64 Z8, K1, Z4
-	VMOVDQU64 Z1, 960(AX)
-	VMOVDQU64 Z0, 1024(AX)
+	VMOVDQU64 Z9, K1, Z4
+	VMOVDQU64 Z0, 960(AX)
+	VMOVDQU64 Z1, 1024(AX)
 	VMOVDQU64 Z2, 1088(AX)
 	VMOVDQU64 Z3, 1152(AX)
 	VMOVDQU64 Z4, 1216(AX)
 	VZEROUPPER
 	RET
 
-DATA vector12<>+0(SB)/8, $0x0000000000000010
-DATA vector12<>+8(SB)/8, $0x0000000000000010
-DATA vector12<>+16(SB)/8, $0x0000000000000010
-DATA vector12<>+24(SB)/8, $0x0000000000000010
-DATA vector12<>+32(SB)/8, $0x0000000000000010
-DATA vector12<>+40(SB)/8, $0x0000000000000010
-DATA vector12<>+48(SB)/8, $0x0000000000000010
-DATA vector12<>+56(SB)/8, $0x0000000000000010
-GLOBL vector12<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ       digits+16(FP), CX
+	MOVQ       table+8(FP), AX
+	LEAQ       63(SP), DX
+	ANDQ       $-64, DX
+	VPMOVSXBD  (CX), Y0
+	VPERMQ     $0xd8, Y0, Y0
+	VPSRAD     $0x1f, Y0, Y1
+	VPXOR      Y1, Y0, Y0
+	VPERMD     (AX), Y0, Y1
+	VPERMD     32(AX), Y0, Y2
+	VPSLLD     $0x1c, Y0, Y3
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     64(AX), Y0, Y2
+	VPERMD     96(AX), Y0, Y4
+	VBLENDVPS  Y3, Y4, Y2, Y2
+	VPSLLD     $0x1b, Y0, Y4
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     128(AX), Y0, Y2
+	VPERMD     160(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     192(AX), Y0, Y5
+	VPERMD     224(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, (DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 32(DX)
+	VPERMD     256(AX), Y0, Y1
+	VPERMD     288(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     320(AX), Y0, Y2
+	VPERMD     352(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     384(AX), Y0, Y2
+	VPERMD     416(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     448(AX), Y0, Y5
+	VPERMD     480(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 64(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 96(DX)
+	VPERMD     512(AX), Y0, Y1
+	VPERMD     544(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     576(AX), Y0, Y2
+	VPERMD     608(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     640(AX), Y0, Y2
+	VPERMD     672(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     704(AX), Y0, Y5
+	VPERMD     736(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 128(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 160(DX)
+	VPERMD     768(AX), Y0, Y1
+	VPERMD     800(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     832(AX), Y0, Y2
+	VPERMD     864(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     896(AX), Y0, Y2
+	VPERMD     928(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     960(AX), Y0, Y5
+	VPERMD     992(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 192(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 224(DX)
+	VPERMD     1024(AX), Y0, Y1
+	VPERMD     1056(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     1088(AX), Y0, Y2
+	VPERMD     1120(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     1152(AX), Y0, Y2
+	VPERMD     1184(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     1216(AX), Y0, Y5
+	VPERMD     1248(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 256(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 288(DX)
+	VPERMD     1280(AX), Y0, Y1
+	VPERMD     1312(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     1344(AX), Y0, Y2
+	VPERMD     1376(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     1408(AX), Y0, Y2
+	VPERMD     1440(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     1472(AX), Y0, Y5
+	VPERMD     1504(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 320(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 352(DX)
+	VPERMD     1536(AX), Y0, Y1
+	VPERMD     1568(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     1600(AX), Y0, Y2
+	VPERMD     1632(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     1664(AX), Y0, Y2
+	VPERMD     1696(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     1728(AX), Y0, Y5
+	VPERMD     1760(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 384(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 416(DX)
+	VPERMD     1792(AX), Y0, Y1
+	VPERMD     1824(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     1856(AX), Y0, Y2
+	VPERMD     1888(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     1920(AX), Y0, Y2
+	VPERMD     1952(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     1984(AX), Y0, Y5
+	VPERMD     2016(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 448(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 480(DX)
+	VPERMD     2048(AX), Y0, Y1
+	VPERMD     2080(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     2112(AX), Y0, Y2
+	VPERMD     2144(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     2176(AX), Y0, Y2
+	VPERMD     2208(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     2240(AX), Y0, Y5
+	VPERMD     2272(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 512(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 544(DX)
+	VPERMD     2304(AX), Y0, Y1
+	VPERMD     2336(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     2368(AX), Y0, Y2
+	VPERMD     2400(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     2432(AX), Y0, Y2
+	VPERMD     2464(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     2496(AX), Y0, Y5
+	VPERMD     2528(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 576(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 608(DX)
+	VPERMD     2560(AX), Y0, Y1
+	VPERMD     2592(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     2624(AX), Y0, Y2
+	VPERMD     2656(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     2688(AX), Y0, Y2
+	VPERMD     2720(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     2752(AX), Y0, Y5
+	VPERMD     2784(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 640(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 672(DX)
+	VPERMD     2816(AX), Y0, Y1
+	VPERMD     2848(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     2880(AX), Y0, Y2
+	VPERMD     2912(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     2944(AX), Y0, Y2
+	VPERMD     2976(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     3008(AX), Y0, Y5
+	VPERMD     3040(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 704(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 736(DX)
+	VPERMD     3072(AX), Y0, Y1
+	VPERMD     3104(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     3136(AX), Y0, Y2
+	VPERMD     3168(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     3200(AX), Y0, Y2
+	VPERMD     3232(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     3264(AX), Y0, Y5
+	VPERMD     3296(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 768(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 800(DX)
+	VPERMD     3328(AX), Y0, Y1
+	VPERMD     3360(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     3392(AX), Y0, Y2
+	VPERMD     3424(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     3456(AX), Y0, Y2
+	VPERMD     3488(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     3520(AX), Y0, Y5
+	VPERMD     3552(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 832(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 864(DX)
+	VPERMD     3584(AX), Y0, Y1
+	VPERMD     3616(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     3648(AX), Y0, Y2
+	VPERMD     3680(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     3712(AX), Y0, Y2
+	VPERMD     3744(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     3776(AX), Y0, Y5
+	VPERMD     3808(AX), Y0, Y0
+	VBLENDVPS  Y3, Y0, Y5, Y0
+	VBLENDVPS  Y4, Y0, Y2, Y0
+	VPUNPCKLDQ Y0, Y1, Y2
+	VMOVDQU    Y2, 896(DX)
+	VPUNPCKHDQ Y0, Y1, Y0
+	VMOVDQU    Y0, 928(DX)
+	MOVQ       $0x00000000, AX
 
-// func transposeWide(table *[8][4][5][8]uint64, count int)
-// Requires: AVX, AVX512F
-TEXT ·transposeWide(SB), $0-16
-	MOVQ table+0(FP), AX
-	MOVQ count+8(FP), CX
+loop1:
+	MOVQ         addend+0(FP), BX
+	LEAQ         vector45<>+0(SB), SI
+	VPMOVSXBQ    (CX)(AX*1), Y0
+	VMOVDQU      (DX)(AX*8), Y1
+	VMOVDQU      320(DX)(AX*8), Y2
+	VBLENDVPD    Y0, Y2, Y1, Y3
+	VMOVDQU      64(DX)(AX*8), Y4
+	VMOVDQU      384(DX)(AX*8), Y5
+	VBLENDVPD    Y0, Y5, Y4, Y6
+	VMOVDQU      128(DX)(AX*8), Y7
+	VMOVDQU      448(DX)(AX*8), Y8
+	VBLENDVPD    Y0, Y8, Y7, Y9
+	VMOVDQU      192(DX)(AX*8), Y10
+	VMOVDQU      512(DX)(AX*8), Y11
+	VBLENDVPD    Y0, Y11, Y10, Y12
+	VMOVDQU      256(DX)(AX*8), Y13
+	VMOVDQU      576(DX)(AX*8), Y14
+	VBLENDVPD    Y0, Y14, Y13, Y15
+	VBLENDVPD    Y0, Y1, Y2, Y1
+	VBLENDVPD    Y0, Y4, Y5, Y2
+	VBLENDVPD    Y0, Y7, Y8, Y4
+	VBLENDVPD    Y0, Y10, Y11, Y5
+	VBLENDVPD    Y0, Y13, Y14, Y7
+	VMOVDQU      vector43<>+0(SB), Y8
+	VMOVDQU      640(DX)(AX*8), Y10
+	VPSUBQ       Y10, Y8, Y8
+	VMOVDQU      vector44<>+0(SB), Y11
+	VMOVDQU      704(DX)(AX*8), Y13
+	VPSUBQ       Y13, Y11, Y14
+	VMOVDQU      Y7, 960(DX)
+	VMOVDQU      768(DX)(AX*8), Y7
+	VMOVDQU      Y5, 992(DX)
+	VPSUBQ       Y7, Y11, Y5
+	VMOVDQU      Y4, 1024(DX)
+	VMOVDQU      832(DX)(AX*8), Y4
+	VMOVDQU      Y2, 1056(DX)
+	VPSUBQ       Y4, Y11, Y2
+	VMOVDQU      Y1, 1088(DX)
+	VMOVDQU      896(DX)(AX*8), Y1
+	VPSUBQ       Y1, Y11, Y11
+	VBLENDVPD    Y0, Y8, Y10, Y8
+	VBLENDVPD    Y0, Y14, Y13, Y10
+	VBLENDVPD    Y0, Y5, Y7, Y5
+	VBLENDVPD    Y0, Y2, Y4, Y2
+	VBLENDVPD    Y0, Y11, Y1, Y0
+	VPBROADCASTB lanes+24(FP), Y1
+	VPSLLVQ      (SI)(AX*8), Y1, Y1
+	VMOVDQU      (BX)(AX*8), Y4
+	VBLENDVPD    Y1, Y3, Y4, Y3
+	VMOVDQU      64(BX)(AX*8), Y4
+	VBLENDVPD    Y1, Y6, Y4, Y4
+	VMOVDQU      128(BX)(AX*8), Y6
+	VBLENDVPD    Y1, Y9, Y6, Y6
+	VMOVDQU      192(BX)(AX*8), Y7
+	VBLENDVPD    Y1, Y12, Y7, Y7
+	VMOVDQU      256(BX)(AX*8), Y9
+	VBLENDVPD    Y1, Y15, Y9, Y9
+	VMOVDQU      Y3, (BX)(AX*8)
+	VMOVDQU      Y4, 64(BX)(AX*8)
+	VMOVDQU      Y6, 128(BX)(AX*8)
+	VMOVDQU      Y7, 192(BX)(AX*8)
+	VMOVDQU      Y9, 256(BX)(AX*8)
+	VMOVDQU      320(BX)(AX*8), Y3
+	VBLENDVPD    Y1, 1088(DX), Y3, Y3
+	VMOVDQU      384(BX)(AX*8), Y4
+	VBLENDVPD    Y1, 1056(DX), Y4, Y4
+	VMOVDQU      448(BX)(AX*8), Y6
+	VBLENDVPD    Y1, 1024(DX), Y6, Y6
+	VMOVDQU      512(BX)(AX*8), Y7
+	VBLENDVPD    Y1, 992(DX), Y7, Y7
+	VMOVDQU      576(BX)(AX*8), Y9
+	VBLENDVPD    Y1, 960(DX), Y9, Y9
+	VMOVDQU      Y3, 320(BX)(AX*8)
+	VMOVDQU      Y4, 384(BX)(AX*8)
+	VMOVDQU      Y6, 448(BX)(AX*8)
+	VMOVDQU      Y7, 512(BX)(AX*8)
+	VMOVDQU      Y9, 576(BX)(AX*8)
+	VMOVDQU      960(BX)(AX*8), Y3
+	VBLENDVPD    Y1, Y8, Y3, Y3
+	VMOVDQU      1024(BX)(AX*8), Y4
+	VBLENDVPD    Y1, Y10, Y4, Y4
+	VMOVDQU      1088(BX)(AX*8), Y6
+	VBLENDVPD    Y1, Y5, Y6, Y5
+	VMOVDQU      1152(BX)(AX*8), Y6
+	VBLENDVPD    Y1, Y2, Y6, Y2
+	VMOVDQU      1216(BX)(AX*8), Y6
+	VBLENDVPD    Y1, Y0, Y6, Y0
+	VMOVDQU      Y3, 960(BX)(AX*8)
+	VMOVDQU      Y4, 1024(BX)(AX*8)
+	VMOVDQU      Y5, 1088(BX)(AX*8)
+	VMOVDQU      Y2, 1152(BX)(AX*8)
+	VMOVDQU      Y0, 1216(BX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop1
+	VZEROUPPER
+	RET
 
-loop:
-	VMOVDQU64 (AX), Z0
-	VMOVDQU64 1280(AX), Z1
-	VMOVDQU64 2560(AX), Z2
-	VMOVDQU64 3840(AX), Z3
-	VMOVDQU64 5120(AX), Z4
-	VMOVDQU64 6400(AX), Z5
-	VMOVDQU64 7680(AX), Z6
-	VMOVDQU64 8960(AX), Z7
-	VMOVDQU64 vector13<>+0(SB), Z8
-	VMOVDQU64 vector14<>+0(SB), Z9
+DATA vector45<>+0(SB)/8, $0x000000000000003f
+DATA vector45<>+8(SB)/8, $0x000000000000003e
+DATA vector45<>+16(SB)/8, $0x000000000000003d
+DATA vector45<>+24(SB)/8, $0x000000000000003c
+DATA vector45<>+32(SB)/8, $0x000000000000003b
+DATA vector45<>+40(SB)/8, $0x000000000000003a
+DATA vector45<>+48(SB)/8, $0x0000000000000039
+DATA vector45<>+56(SB)/8, $0x0000000000000038
+GLOBL vector45<>(SB), RODATA|NOPTR, $64
+
+// func transposeWide(result *[8][4][5][8]uint64, table *[8][4][5][8]uint64, count int)
+// Requires: AVX, AVX2, AVX512F
+TEXT ·transposeWide(SB), $0-24
+	CMPB github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE  avx2
+	MOVQ result+0(FP), AX
+	MOVQ table+8(FP), CX
+	MOVQ count+16(FP), DX
+
+loop1:
+	VMOVDQU64 (CX), Z0
+	VMOVDQU64 1280(CX), Z1
+	VMOVDQU64 2560(CX), Z2
+	VMOVDQU64 3840(CX), Z3
+	VMOVDQU64 5120(CX), Z4
+	VMOVDQU64 6400(CX), Z5
+	VMOVDQU64 7680(CX), Z6
+	VMOVDQU64 8960(CX), Z7
+	VMOVDQU64 vector46<>+0(SB), Z8
+	VMOVDQU64 vector47<>+0(SB), Z9
 	VPERMI2Q  Z1, Z0, Z8
 	VPERMI2Q  Z1, Z0, Z9
-	VMOVDQU64 vector13<>+0(SB), Z0
-	VMOVDQU64 vector14<>+0(SB), Z1
+	VMOVDQU64 vector46<>+0(SB), Z0
+	VMOVDQU64 vector47<>+0(SB), Z1
 	VPERMI2Q  Z3, Z2, Z0
 	VPERMI2Q  Z3, Z2, Z1
-	VMOVDQU64 vector13<>+0(SB), Z2
-	VMOVDQU64 vector14<>+0(SB), Z3
+	VMOVDQU64 vector46<>+0(SB), Z2
+	VMOVDQU64 vector47<>+0(SB), Z3
 	VPERMI2Q  Z5, Z4, Z2
 	VPERMI2Q  Z5, Z4, Z3
-	VMOVDQU64 vector13<>+0(SB), Z4
-	VMOVDQU64 vector14<>+0(SB), Z5
+	VMOVDQU64 vector46<>+0(SB), Z4
+	VMOVDQU64 vector47<>+0(SB), Z5
 	VPERMI2Q  Z7, Z6, Z4
 	VPERMI2Q  Z7, Z6, Z5
-	VMOVDQU64 vector15<>+0(SB), Z6
-	VMOVDQU64 vector16<>+0(SB), Z7
+	VMOVDQU64 vector48<>+0(SB), Z6
+	VMOVDQU64 vector49<>+0(SB), Z7
 	VPERMI2Q  Z0, Z8, Z6
 	VPERMI2Q  Z0, Z8, Z7
-	VMOVDQU64 vector15<>+0(SB), Z0
-	VMOVDQU64 vector16<>+0(SB), Z8
+	VMOVDQU64 vector48<>+0(SB), Z0
+	VMOVDQU64 vector49<>+0(SB), Z8
 	VPERMI2Q  Z1, Z9, Z0
 	VPERMI2Q  Z1, Z9, Z8
-	VMOVDQU64 vector15<>+0(SB), Z1
-	VMOVDQU64 vector16<>+0(SB), Z9
+	VMOVDQU64 vector48<>+0(SB), Z1
+	VMOVDQU64 vector49<>+0(SB), Z9
 	VPERMI2Q  Z4, Z2, Z1
 	VPERMI2Q  Z4, Z2, Z9
-	VMOVDQU64 vector15<>+0(SB), Z2
-	VMOVDQU64 vector16<>+0(SB), Z4
+	VMOVDQU64 vector48<>+0(SB), Z2
+	VMOVDQU64 vector49<>+0(SB), Z4
 	VPERMI2Q  Z5, Z3, Z2
 	VPERMI2Q  Z5, Z3, Z4
-	VMOVDQU64 vector17<>+0(SB), Z3
-	VMOVDQU64 vector18<>+0(SB), Z5
+	VMOVDQU64 vector50<>+0(SB), Z3
+	VMOVDQU64 vector51<>+0(SB), Z5
 	VPERMI2Q  Z1, Z6, Z3
 	VPERMI2Q  Z1, Z6, Z5
-	VMOVDQU64 vector17<>+0(SB), Z1
-	VMOVDQU64 vector18<>+0(SB), Z6
+	VMOVDQU64 vector50<>+0(SB), Z1
+	VMOVDQU64 vector51<>+0(SB), Z6
 	VPERMI2Q  Z2, Z0, Z1
 	VPERMI2Q  Z2, Z0, Z6
-	VMOVDQU64 vector17<>+0(SB), Z0
-	VMOVDQU64 vector18<>+0(SB), Z2
+	VMOVDQU64 vector50<>+0(SB), Z0
+	VMOVDQU64 vector51<>+0(SB), Z2
 	VPERMI2Q  Z9, Z7, Z0
 	VPERMI2Q  Z9, Z7, Z2
-	VMOVDQU64 vector17<>+0(SB), Z7
-	VMOVDQU64 vector18<>+0(SB), Z9
+	VMOVDQU64 vector50<>+0(SB), Z7
+	VMOVDQU64 vector51<>+0(SB), Z9
 	VPERMI2Q  Z4, Z8, Z7
 	VPERMI2Q  Z4, Z8, Z9
 	VMOVDQU64 Z3, (AX)
@@ -4321,157 +11722,213 @@ loop:
 	VMOVDQU64 Z2, 7680(AX)
 	VMOVDQU64 Z9, 8960(AX)
 	ADDQ      $0x40, AX
-	DECQ      CX
-	JNZ       loop
+	ADDQ      $0x40, CX
+	DECQ      DX
+	JNE       loop1
 	VZEROUPPER
 	RET
 
-DATA vector13<>+0(SB)/8, $0x0000000000000000
-DATA vector13<>+8(SB)/8, $0x0000000000000008
-DATA vector13<>+16(SB)/8, $0x0000000000000002
-DATA vector13<>+24(SB)/8, $0x000000000000000a
-DATA vector13<>+32(SB)/8, $0x0000000000000004
-DATA vector13<>+40(SB)/8, $0x000000000000000c
-DATA vector13<>+48(SB)/8, $0x0000000000000006
-DATA vector13<>+56(SB)/8, $0x000000000000000e
-GLOBL vector13<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ result+0(FP), CX
+	MOVQ table+8(FP), DX
+	MOVQ count+16(FP), BX
 
-DATA vector14<>+0(SB)/8, $0x0000000000000001
-DATA vector14<>+8(SB)/8, $0x0000000000000009
-DATA vector14<>+16(SB)/8, $0x0000000000000003
-DATA vector14<>+24(SB)/8, $0x000000000000000b
-DATA vector14<>+32(SB)/8, $0x0000000000000005
-DATA vector14<>+40(SB)/8, $0x000000000000000d
-DATA vector14<>+48(SB)/8, $0x0000000000000007
-DATA vector14<>+56(SB)/8, $0x000000000000000f
-GLOBL vector14<>(SB), RODATA|NOPTR, $64
+loop2:
+	MOVQ $0x00000000, AX
 
-DATA vector15<>+0(SB)/8, $0x0000000000000000
-DATA vector15<>+8(SB)/8, $0x0000000000000001
-DATA vector15<>+16(SB)/8, $0x0000000000000008
-DATA vector15<>+24(SB)/8, $0x0000000000000009
-DATA vector15<>+32(SB)/8, $0x0000000000000004
-DATA vector15<>+40(SB)/8, $0x0000000000000005
-DATA vector15<>+48(SB)/8, $0x000000000000000c
-DATA vector15<>+56(SB)/8, $0x000000000000000d
-GLOBL vector15<>(SB), RODATA|NOPTR, $64
+loop3:
+	IMUL3Q      $0x00000500, AX, SI
+	VMOVDQU     (DX)(SI*1), Y0
+	VMOVDQU     2560(DX)(SI*1), Y1
+	VPERM2I128  $0x20, Y1, Y0, Y2
+	VMOVDQU     1280(DX)(SI*1), Y3
+	VMOVDQU     3840(DX)(SI*1), Y4
+	VPERM2I128  $0x20, Y4, Y3, Y5
+	VPUNPCKLQDQ Y5, Y2, Y6
+	VPUNPCKHQDQ Y5, Y2, Y2
+	VPERM2I128  $0x31, Y1, Y0, Y0
+	VPERM2I128  $0x31, Y4, Y3, Y1
+	VPUNPCKLQDQ Y1, Y0, Y3
+	VPUNPCKHQDQ Y1, Y0, Y0
+	VMOVDQU     32(DX)(SI*1), Y1
+	VMOVDQU     2592(DX)(SI*1), Y4
+	VPERM2I128  $0x20, Y4, Y1, Y5
+	VMOVDQU     1312(DX)(SI*1), Y7
+	VMOVDQU     3872(DX)(SI*1), Y8
+	VPERM2I128  $0x20, Y8, Y7, Y9
+	VPUNPCKLQDQ Y9, Y5, Y10
+	VPUNPCKHQDQ Y9, Y5, Y5
+	VPERM2I128  $0x31, Y4, Y1, Y1
+	VPERM2I128  $0x31, Y8, Y7, Y4
+	VPUNPCKLQDQ Y4, Y1, Y7
+	VPUNPCKHQDQ Y4, Y1, Y1
+	VMOVDQU     Y6, (CX)(AX*8)
+	VMOVDQU     Y2, 1280(CX)(AX*8)
+	VMOVDQU     Y3, 2560(CX)(AX*8)
+	VMOVDQU     Y0, 3840(CX)(AX*8)
+	VMOVDQU     Y10, 5120(CX)(AX*8)
+	VMOVDQU     Y5, 6400(CX)(AX*8)
+	VMOVDQU     Y7, 7680(CX)(AX*8)
+	VMOVDQU     Y1, 8960(CX)(AX*8)
+	XORQ        $0x04, AX
+	JNE         loop3
+	ADDQ        $0x40, CX
+	ADDQ        $0x40, DX
+	DECQ        BX
+	JNE         loop2
+	VZEROUPPER
+	RET
 
-DATA vector16<>+0(SB)/8, $0x0000000000000002
-DATA vector16<>+8(SB)/8, $0x0000000000000003
-DATA vector16<>+16(SB)/8, $0x000000000000000a
-DATA vector16<>+24(SB)/8, $0x000000000000000b
-DATA vector16<>+32(SB)/8, $0x0000000000000006
-DATA vector16<>+40(SB)/8, $0x0000000000000007
-DATA vector16<>+48(SB)/8, $0x000000000000000e
-DATA vector16<>+56(SB)/8, $0x000000000000000f
-GLOBL vector16<>(SB), RODATA|NOPTR, $64
+DATA vector46<>+0(SB)/8, $0x0000000000000000
+DATA vector46<>+8(SB)/8, $0x0000000000000008
+DATA vector46<>+16(SB)/8, $0x0000000000000002
+DATA vector46<>+24(SB)/8, $0x000000000000000a
+DATA vector46<>+32(SB)/8, $0x0000000000000004
+DATA vector46<>+40(SB)/8, $0x000000000000000c
+DATA vector46<>+48(SB)/8, $0x0000000000000006
+DATA vector46<>+56(SB)/8, $0x000000000000000e
+GLOBL vector46<>(SB), RODATA|NOPTR, $64
 
-DATA vector17<>+0(SB)/8, $0x0000000000000000
-DATA vector17<>+8(SB)/8, $0x0000000000000001
-DATA vector17<>+16(SB)/8, $0x0000000000000002
-DATA vector17<>+24(SB)/8, $0x0000000000000003
-DATA vector17<>+32(SB)/8, $0x0000000000000008
-DATA vector17<>+40(SB)/8, $0x0000000000000009
-DATA vector17<>+48(SB)/8, $0x000000000000000a
-DATA vector17<>+56(SB)/8, $0x000000000000000b
-GLOBL vector17<>(SB), RODATA|NOPTR, $64
+DATA vector47<>+0(SB)/8, $0x0000000000000001
+DATA vector47<>+8(SB)/8, $0x0000000000000009
+DATA vector47<>+16(SB)/8, $0x0000000000000003
+DATA vector47<>+24(SB)/8, $0x000000000000000b
+DATA vector47<>+32(SB)/8, $0x0000000000000005
+DATA vector47<>+40(SB)/8, $0x000000000000000d
+DATA vector47<>+48(SB)/8, $0x0000000000000007
+DATA vector47<>+56(SB)/8, $0x000000000000000f
+GLOBL vector47<>(SB), RODATA|NOPTR, $64
 
-DATA vector18<>+0(SB)/8, $0x0000000000000004
-DATA vector18<>+8(SB)/8, $0x0000000000000005
-DATA vector18<>+16(SB)/8, $0x0000000000000006
-DATA vector18<>+24(SB)/8, $0x0000000000000007
-DATA vector18<>+32(SB)/8, $0x000000000000000c
-DATA vector18<>+40(SB)/8, $0x000000000000000d
-DATA vector18<>+48(SB)/8, $0x000000000000000e
-DATA vector18<>+56(SB)/8, $0x000000000000000f
-GLOBL vector18<>(SB), RODATA|NOPTR, $64
+DATA vector48<>+0(SB)/8, $0x0000000000000000
+DATA vector48<>+8(SB)/8, $0x0000000000000001
+DATA vector48<>+16(SB)/8, $0x0000000000000008
+DATA vector48<>+24(SB)/8, $0x0000000000000009
+DATA vector48<>+32(SB)/8, $0x0000000000000004
+DATA vector48<>+40(SB)/8, $0x0000000000000005
+DATA vector48<>+48(SB)/8, $0x000000000000000c
+DATA vector48<>+56(SB)/8, $0x000000000000000d
+GLOBL vector48<>(SB), RODATA|NOPTR, $64
+
+DATA vector49<>+0(SB)/8, $0x0000000000000002
+DATA vector49<>+8(SB)/8, $0x0000000000000003
+DATA vector49<>+16(SB)/8, $0x000000000000000a
+DATA vector49<>+24(SB)/8, $0x000000000000000b
+DATA vector49<>+32(SB)/8, $0x0000000000000006
+DATA vector49<>+40(SB)/8, $0x0000000000000007
+DATA vector49<>+48(SB)/8, $0x000000000000000e
+DATA vector49<>+56(SB)/8, $0x000000000000000f
+GLOBL vector49<>(SB), RODATA|NOPTR, $64
+
+DATA vector50<>+0(SB)/8, $0x0000000000000000
+DATA vector50<>+8(SB)/8, $0x0000000000000001
+DATA vector50<>+16(SB)/8, $0x0000000000000002
+DATA vector50<>+24(SB)/8, $0x0000000000000003
+DATA vector50<>+32(SB)/8, $0x0000000000000008
+DATA vector50<>+40(SB)/8, $0x0000000000000009
+DATA vector50<>+48(SB)/8, $0x000000000000000a
+DATA vector50<>+56(SB)/8, $0x000000000000000b
+GLOBL vector50<>(SB), RODATA|NOPTR, $64
+
+DATA vector51<>+0(SB)/8, $0x0000000000000004
+DATA vector51<>+8(SB)/8, $0x0000000000000005
+DATA vector51<>+16(SB)/8, $0x0000000000000006
+DATA vector51<>+24(SB)/8, $0x0000000000000007
+DATA vector51<>+32(SB)/8, $0x000000000000000c
+DATA vector51<>+40(SB)/8, $0x000000000000000d
+DATA vector51<>+48(SB)/8, $0x000000000000000e
+DATA vector51<>+56(SB)/8, $0x000000000000000f
+GLOBL vector51<>(SB), RODATA|NOPTR, $64
 
 // func lookUpLanes(addend *[4][5][8]uint64, multiples *[4][5][8]uint64, digits *[8]int8)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·lookUpLanes(SB), $0-24
-	MOVQ      multiples+8(FP), AX
-	MOVQ      digits+16(FP), CX
-	VPMOVSXBQ (CX), Z0
+// Requires: AVX, AVX2, AVX512DQ, AVX512F
+TEXT ·lookUpLanes(SB), $416-24
+	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE       avx2
+	MOVQ      digits+16(FP), AX
+	VPMOVSXBQ (AX), Z0
+	VPSRAD    $0x1f, Z0, Z1
+	VPXORQ    Z1, Z0, Z2
+	VPSUBQ    Z1, Z2, Z1
 	VPMOVQ2M  Z0, K1
-	VPTESTMQ  Z0, Z0, K2
-	VPABSQ    Z0, Z0
-	VPSUBQ    vector19<>+0(SB), Z0, Z0
-	VMOVDQU64 vector19<>+0(SB), Z1
-	VMOVDQU64 (AX), Z2
-	VPERMQ    Z2, Z0, K2, Z1
-	VPXORQ    Z2, Z2, Z2
-	VMOVDQU64 64(AX), Z3
-	VPERMQ    Z3, Z0, K2, Z2
-	VPXORQ    Z3, Z3, Z3
-	VMOVDQU64 128(AX), Z4
-	VPERMQ    Z4, Z0, K2, Z3
-	VPXORQ    Z4, Z4, Z4
-	VMOVDQU64 192(AX), Z5
-	VPERMQ    Z5, Z0, K2, Z4
-	VPXORQ    Z5, Z5, Z5
-	VMOVDQU64 256(AX), Z6
-	VPERMQ    Z6, Z0, K2, Z5
-	VMOVDQU64 vector19<>+0(SB), Z6
-	VMOVDQU64 320(AX), Z7
-	VPERMQ    Z7, Z0, K2, Z6
-	VPXORQ    Z7, Z7, Z7
-	VMOVDQU64 384(AX), Z8
-	VPERMQ    Z8, Z0, K2, Z7
-	VPXORQ    Z8, Z8, Z8
-	VMOVDQU64 448(AX), Z9
-	VPERMQ    Z9, Z0, K2, Z8
-	VPXORQ    Z9, Z9, Z9
-	VMOVDQU64 512(AX), Z10
-	VPERMQ    Z10, Z0, K2, Z9
-	VPXORQ    Z10, Z10, Z10
-	VMOVDQU64 576(AX), Z11
-	VPERMQ    Z11, Z0, K2, Z10
-	VMOVDQU64 vector20<>+0(SB), Z11
-	VMOVDQU64 640(AX), Z12
-	VPERMQ    Z12, Z0, K2, Z11
-	VPXORQ    Z12, Z12, Z12
-	VMOVDQU64 704(AX), Z13
-	VPERMQ    Z13, Z0, K2, Z12
-	VPXORQ    Z13, Z13, Z13
-	VMOVDQU64 768(AX), Z14
-	VPERMQ    Z14, Z0, K2, Z13
-	VPXORQ    Z14, Z14, Z14
-	VMOVDQU64 832(AX), Z15
-	VPERMQ    Z15, Z0, K2, Z14
-	VPXORQ    Z15, Z15, Z15
-	VMOVDQU64 896(AX), Z16
-	VPERMQ    Z16, Z0, K2, Z15
-	VMOVDQU64 vector21<>+0(SB), Z16
-	VMOVDQU64 960(AX), Z17
-	VPERMQ    Z17, Z0, K2, Z16
-	VPXORQ    Z17, Z17, Z17
-	VMOVDQU64 1024(AX), Z18
-	VPERMQ    Z18, Z0, K2, Z17
-	VPXORQ    Z18, Z18, Z18
-	VMOVDQU64 1088(AX), Z19
-	VPERMQ    Z19, Z0, K2, Z18
-	VPXORQ    Z19, Z19, Z19
-	VMOVDQU64 1152(AX), Z20
-	VPERMQ    Z20, Z0, K2, Z19
-	VPXORQ    Z20, Z20, Z20
-	VMOVDQU64 1216(AX), Z21
-	VPERMQ    Z21, Z0, K2, Z20
+	MOVQ      multiples+8(FP), AX
+	VPCMPEQQ  vector52<>+0(SB), Z1, K2
+	VPSUBQ    vector53<>+0(SB), Z1, Z0
+	VPERMQ    (AX), Z0, Z1
+	VMOVDQU64 vector53<>+0(SB), Z2
+	VMOVDQU64 Z2, K2, Z1
+	VPERMQ    64(AX), Z0, Z2
+	VMOVDQU64 vector52<>+0(SB), Z3
+	VMOVDQU64 Z3, K2, Z2
+	VPERMQ    128(AX), Z0, Z3
+	VMOVDQU64 vector52<>+0(SB), Z4
+	VMOVDQU64 Z4, K2, Z3
+	VPERMQ    192(AX), Z0, Z4
+	VMOVDQU64 vector52<>+0(SB), Z5
+	VMOVDQU64 Z5, K2, Z4
+	VPERMQ    256(AX), Z0, Z5
+	VMOVDQU64 vector52<>+0(SB), Z6
+	VMOVDQU64 Z6, K2, Z5
+	VPERMQ    320(AX), Z0, Z6
+	VMOVDQU64 vector53<>+0(SB), Z7
+	VMOVDQU64 Z7, K2, Z6
+	VPERMQ    384(AX), Z0, Z7
+	VMOVDQU64 vector52<>+0(SB), Z8
+	VMOVDQU64 Z8, K2, Z7
+	VPERMQ    448(AX), Z0, Z8
+	VMOVDQU64 vector52<>+0(SB), Z9
+	VMOVDQU64 Z9, K2, Z8
+	VPERMQ    512(AX), Z0, Z9
+	VMOVDQU64 vector52<>+0(SB), Z10
+	VMOVDQU64 Z10, K2, Z9
+	VPERMQ    576(AX), Z0, Z10
+	VMOVDQU64 vector52<>+0(SB), Z11
+	VMOVDQU64 Z11, K2, Z10
+	VPERMQ    640(AX), Z0, Z11
+	VMOVDQU64 vector54<>+0(SB), Z12
+	VMOVDQU64 Z12, K2, Z11
+	VPERMQ    704(AX), Z0, Z12
+	VMOVDQU64 vector52<>+0(SB), Z13
+	VMOVDQU64 Z13, K2, Z12
+	VPERMQ    768(AX), Z0, Z13
+	VMOVDQU64 vector52<>+0(SB), Z14
+	VMOVDQU64 Z14, K2, Z13
+	VPERMQ    832(AX), Z0, Z14
+	VMOVDQU64 vector52<>+0(SB), Z15
+	VMOVDQU64 Z15, K2, Z14
+	VPERMQ    896(AX), Z0, Z15
+	VMOVDQU64 vector52<>+0(SB), Z16
+	VMOVDQU64 Z16, K2, Z15
+	VPERMQ    960(AX), Z0, Z16
+	VMOVDQU64 vector52<>+0(SB), Z17
+	VMOVDQU64 Z17, K2, Z16
+	VPERMQ    1024(AX), Z0, Z17
+	VMOVDQU64 vector52<>+0(SB), Z18
+	VMOVDQU64 Z18, K2, Z17
+	VPERMQ    1088(AX), Z0, Z18
+	VMOVDQU64 vector52<>+0(SB), Z19
+	VMOVDQU64 Z19, K2, Z18
+	VPERMQ    1152(AX), Z0, Z19
+	VMOVDQU64 vector52<>+0(SB), Z20
+	VMOVDQU64 Z20, K2, Z19
+	VPERMQ    1216(AX), Z0, Z0
+	VMOVDQU64 vector52<>+0(SB), Z20
+	VMOVDQU64 Z20, K2, Z0
 	MOVQ      addend+0(FP), AX
 	VMOVDQU64 Z11, 640(AX)
 	VMOVDQU64 Z12, 704(AX)
 	VMOVDQU64 Z13, 768(AX)
 	VMOVDQU64 Z14, 832(AX)
 	VMOVDQU64 Z15, 896(AX)
-	VMOVDQU64 Z1, Z0
-	VMOVDQU64 Z6, K1, Z0
-	VMOVDQU64 Z2, Z11
-	VMOVDQU64 Z7, K1, Z11
-	VMOVDQU64 Z3, Z12
-	VMOVDQU64 Z8, K1, Z12
-	VMOVDQU64 Z4, Z13
-	VMOVDQU64 Z9, K1, Z13
-	VMOVDQU64 Z5, Z14
-	VMOVDQU64 Z10, K1, Z14
+	VMOVDQU64 Z1, Z11
+	VMOVDQU64 Z6, K1, Z11
+	VMOVDQU64 Z2, Z12
+	VMOVDQU64 Z7, K1, Z12
+	VMOVDQU64 Z3, Z13
+	VMOVDQU64 Z8, K1, Z13
+	VMOVDQU64 Z4, Z14
+	VMOVDQU64 Z9, K1, Z14
+	VMOVDQU64 Z5, Z15
+	VMOVDQU64 Z10, K1, Z15
 	VMOVDQU64 Z6, Z6
 	VMOVDQU64 Z1, K1, Z6
 	VMOVDQU64 Z7, Z1
@@ -4482,77 +11939,265 @@ TEXT ·lookUpLanes(SB), $0-24
 	VMOVDQU64 Z4, K1, Z3
 	VMOVDQU64 Z10, Z4
 	VMOVDQU64 Z5, K1, Z4
-	VMOVDQU64 vector10<>+0(SB), Z5
+	VMOVDQU64 vector43<>+0(SB), Z5
 	VPSUBQ    Z16, Z5, Z5
-	VMOVDQU64 vector11<>+0(SB), Z7
+	VMOVDQU64 vector44<>+0(SB), Z7
 	VPSUBQ    Z17, Z7, Z7
-	VMOVDQU64 vector11<>+0(SB), Z8
+	VMOVDQU64 vector44<>+0(SB), Z8
 	VPSUBQ    Z18, Z8, Z8
-	VMOVDQU64 vector11<>+0(SB), Z9
+	VMOVDQU64 vector44<>+0(SB), Z9
 	VPSUBQ    Z19, Z9, Z9
-	VMOVDQU64 vector11<>+0(SB), Z10
-	VPSUBQ    Z20, Z10, Z10
-	VMOVDQU64 Z16, Z15
-	VMOVDQU64 Z5, K1, Z15
+	VMOVDQU64 vector44<>+0(SB), Z10
+	VPSUBQ    Z0, Z10, Z10
+	VMOVDQU64 Z16, Z16
+	VMOVDQU64 Z5, K1, Z16
 	VMOVDQU64 Z17, Z5
 	VMOVDQU64 Z7, K1, Z5
 	VMOVDQU64 Z18, Z7
 	VMOVDQU64 Z8, K1, Z7
 	VMOVDQU64 Z19, Z8
 	VMOVDQU64 Z9, K1, Z8
-	VMOVDQU64 Z20, Z9
-	VMOVDQU64 Z10, K1, Z9
-	VMOVDQU64 Z0, (AX)
-	VMOVDQU64 Z11, 64(AX)
-	VMOVDQU64 Z12, 128(AX)
-	VMOVDQU64 Z13, 192(AX)
-	VMOVDQU64 Z14, 256(AX)
+	VMOVDQU64 Z0, Z0
+	VMOVDQU64 Z10, K1, Z0
+	VMOVDQU64 Z11, (AX)
+	VMOVDQU64 Z12, 64(AX)
+	VMOVDQU64 Z13, 128(AX)
+	VMOVDQU64 Z14, 192(AX)
+	VMOVDQU64 Z15, 256(AX)
 	VMOVDQU64 Z6, 320(AX)
 	VMOVDQU64 Z1, 384(AX)
 	VMOVDQU64 Z2, 448(AX)
 	VMOVDQU64 Z3, 512(AX)
 	VMOVDQU64 Z4, 576(AX)
-	VMOVDQU64 Z15, 960(AX)
+	VMOVDQU64 Z16, 960(AX)
 	VMOVDQU64 Z5, 1024(AX)
 	VMOVDQU64 Z7, 1088(AX)
 	VMOVDQU64 Z8, 1152(AX)
-	VMOVDQU64 Z9, 1216(AX)
+	VMOVDQU64 Z0, 1216(AX)
 	VZEROUPPER
 	RET
 
-DATA vector19<>+0(SB)/8, $0x0000000000000001
-DATA vector19<>+8(SB)/8, $0x0000000000000001
-DATA vector19<>+16(SB)/8, $0x0000000000000001
-DATA vector19<>+24(SB)/8, $0x0000000000000001
-DATA vector19<>+32(SB)/8, $0x0000000000000001
-DATA vector19<>+40(SB)/8, $0x0000000000000001
-DATA vector19<>+48(SB)/8, $0x0000000000000001
-DATA vector19<>+56(SB)/8, $0x0000000000000001
-GLOBL vector19<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ $0x00000000, AX
 
-DATA vector20<>+0(SB)/8, $0x0000000000000002
-DATA vector20<>+8(SB)/8, $0x0000000000000002
-DATA vector20<>+16(SB)/8, $0x0000000000000002
-DATA vector20<>+24(SB)/8, $0x0000000000000002
-DATA vector20<>+32(SB)/8, $0x0000000000000002
-DATA vector20<>+40(SB)/8, $0x0000000000000002
-DATA vector20<>+48(SB)/8, $0x0000000000000002
-DATA vector20<>+56(SB)/8, $0x0000000000000002
-GLOBL vector20<>(SB), RODATA|NOPTR, $64
+loop1:
+	MOVQ      digits+16(FP), CX
+	MOVQ      multiples+8(FP), DX
+	MOVQ      addend+0(FP), BX
+	VPMOVSXBQ (CX)(AX*1), Y0
+	VPSRAD    $0x1f, Y0, Y1
+	VPXOR     Y1, Y0, Y2
+	VPSUBQ    Y1, Y2, Y1
+	VMOVDQU   vector52<>+0(SB), Y2
+	VPCMPEQQ  Y2, Y1, Y3
+	VMOVDQU   vector53<>+0(SB), Y4
+	VPSUBQ    Y4, Y1, Y1
+	VPADDQ    Y1, Y1, Y1
+	VPSHUFD   $0xa0, Y1, Y1
+	VPOR      vector55<>+0(SB), Y1, Y1
+	VPERMD    (DX), Y1, Y5
+	VPERMD    32(DX), Y1, Y6
+	VPSLLD    $0x1c, Y1, Y7
+	VBLENDVPS Y7, Y6, Y5, Y5
+	VBLENDVPD Y3, Y4, Y5, Y5
+	VPERMD    64(DX), Y1, Y6
+	VPERMD    96(DX), Y1, Y8
+	VBLENDVPS Y7, Y8, Y6, Y6
+	VBLENDVPD Y3, Y2, Y6, Y6
+	VPERMD    128(DX), Y1, Y8
+	VPERMD    160(DX), Y1, Y9
+	VBLENDVPS Y7, Y9, Y8, Y8
+	VBLENDVPD Y3, Y2, Y8, Y8
+	VPERMD    192(DX), Y1, Y9
+	VPERMD    224(DX), Y1, Y10
+	VBLENDVPS Y7, Y10, Y9, Y9
+	VBLENDVPD Y3, Y2, Y9, Y9
+	VPERMD    256(DX), Y1, Y10
+	VPERMD    288(DX), Y1, Y11
+	VBLENDVPS Y7, Y11, Y10, Y10
+	VBLENDVPD Y3, Y2, Y10, Y10
+	VPERMD    320(DX), Y1, Y11
+	VPERMD    352(DX), Y1, Y12
+	VBLENDVPS Y7, Y12, Y11, Y11
+	VBLENDVPD Y3, Y4, Y11, Y4
+	VPERMD    384(DX), Y1, Y11
+	VPERMD    416(DX), Y1, Y12
+	VBLENDVPS Y7, Y12, Y11, Y11
+	VBLENDVPD Y3, Y2, Y11, Y11
+	VPERMD    448(DX), Y1, Y12
+	VPERMD    480(DX), Y1, Y13
+	VBLENDVPS Y7, Y13, Y12, Y12
+	VBLENDVPD Y3, Y2, Y12, Y12
+	VPERMD    512(DX), Y1, Y13
+	VPERMD    544(DX), Y1, Y14
+	VBLENDVPS Y7, Y14, Y13, Y13
+	VBLENDVPD Y3, Y2, Y13, Y13
+	VPERMD    576(DX), Y1, Y14
+	VPERMD    608(DX), Y1, Y15
+	VBLENDVPS Y7, Y15, Y14, Y14
+	VBLENDVPD Y3, Y2, Y14, Y14
+	VPERMD    640(DX), Y1, Y15
+	LEAQ      63(SP), CX
+	ANDQ      $-64, CX
+	VMOVDQU   Y10, (CX)
+	VPERMD    672(DX), Y1, Y10
+	VBLENDVPS Y7, Y10, Y15, Y10
+	VBLENDVPD Y3, vector54<>+0(SB), Y10, Y10
+	VPERMD    704(DX), Y1, Y15
+	VMOVDQU   Y14, 32(CX)
+	VPERMD    736(DX), Y1, Y14
+	VBLENDVPS Y7, Y14, Y15, Y14
+	VBLENDVPD Y3, Y2, Y14, Y14
+	VPERMD    768(DX), Y1, Y15
+	VMOVDQU   Y9, 64(CX)
+	VPERMD    800(DX), Y1, Y9
+	VBLENDVPS Y7, Y9, Y15, Y9
+	VBLENDVPD Y3, Y2, Y9, Y9
+	VPERMD    832(DX), Y1, Y15
+	VMOVDQU   Y13, 96(CX)
+	VPERMD    864(DX), Y1, Y13
+	VBLENDVPS Y7, Y13, Y15, Y13
+	VBLENDVPD Y3, Y2, Y13, Y13
+	VPERMD    896(DX), Y1, Y15
+	VMOVDQU   Y8, 128(CX)
+	VPERMD    928(DX), Y1, Y8
+	VBLENDVPS Y7, Y8, Y15, Y8
+	VBLENDVPD Y3, Y2, Y8, Y8
+	VPERMD    960(DX), Y1, Y15
+	VMOVDQU   Y12, 160(CX)
+	VPERMD    992(DX), Y1, Y12
+	VBLENDVPS Y7, Y12, Y15, Y12
+	VBLENDVPD Y3, Y2, Y12, Y12
+	VPERMD    1024(DX), Y1, Y15
+	VMOVDQU   Y12, 192(CX)
+	VPERMD    1056(DX), Y1, Y12
+	VBLENDVPS Y7, Y12, Y15, Y12
+	VBLENDVPD Y3, Y2, Y12, Y12
+	VPERMD    1088(DX), Y1, Y15
+	VMOVDQU   Y12, 224(CX)
+	VPERMD    1120(DX), Y1, Y12
+	VBLENDVPS Y7, Y12, Y15, Y12
+	VBLENDVPD Y3, Y2, Y12, Y12
+	VPERMD    1152(DX), Y1, Y15
+	VMOVDQU   Y12, 256(CX)
+	VPERMD    1184(DX), Y1, Y12
+	VBLENDVPS Y7, Y12, Y15, Y12
+	VBLENDVPD Y3, Y2, Y12, Y12
+	VPERMD    1216(DX), Y1, Y15
+	VPERMD    1248(DX), Y1, Y1
+	VBLENDVPS Y7, Y1, Y15, Y1
+	VBLENDVPD Y3, Y2, Y1, Y1
+	VMOVDQU   Y10, 640(BX)(AX*8)
+	VMOVDQU   Y14, 704(BX)(AX*8)
+	VMOVDQU   Y9, 768(BX)(AX*8)
+	VMOVDQU   Y13, 832(BX)(AX*8)
+	VMOVDQU   Y8, 896(BX)(AX*8)
+	VBLENDVPD Y0, Y4, Y5, Y2
+	VBLENDVPD Y0, Y11, Y6, Y3
+	VMOVDQU   128(CX), Y7
+	VMOVDQU   160(CX), Y8
+	VBLENDVPD Y0, Y8, Y7, Y9
+	VMOVDQU   64(CX), Y10
+	VMOVDQU   96(CX), Y13
+	VBLENDVPD Y0, Y13, Y10, Y14
+	VMOVDQU   (CX), Y15
+	VMOVDQU   Y14, 288(CX)
+	VMOVDQU   32(CX), Y14
+	VMOVDQU   Y9, 320(CX)
+	VBLENDVPD Y0, Y14, Y15, Y9
+	VBLENDVPD Y0, Y5, Y4, Y4
+	VBLENDVPD Y0, Y6, Y11, Y5
+	VBLENDVPD Y0, Y7, Y8, Y6
+	VBLENDVPD Y0, Y10, Y13, Y7
+	VBLENDVPD Y0, Y15, Y14, Y8
+	VMOVDQU   vector43<>+0(SB), Y10
+	VMOVDQU   192(CX), Y11
+	VPSUBQ    Y11, Y10, Y10
+	VMOVDQU   vector44<>+0(SB), Y13
+	VMOVDQU   224(CX), Y14
+	VPSUBQ    Y14, Y13, Y15
+	VMOVDQU   Y8, (CX)
+	VMOVDQU   256(CX), Y8
+	VMOVDQU   Y7, 32(CX)
+	VPSUBQ    Y8, Y13, Y7
+	VMOVDQU   Y6, 64(CX)
+	VPSUBQ    Y12, Y13, Y6
+	VPSUBQ    Y1, Y13, Y13
+	VBLENDVPD Y0, Y10, Y11, Y10
+	VBLENDVPD Y0, Y15, Y14, Y11
+	VBLENDVPD Y0, Y7, Y8, Y7
+	VBLENDVPD Y0, Y6, Y12, Y6
+	VBLENDVPD Y0, Y13, Y1, Y0
+	VMOVDQU   Y2, (BX)(AX*8)
+	VMOVDQU   Y3, 64(BX)(AX*8)
+	VMOVDQU   320(CX), Y1
+	VMOVDQU   Y1, 128(BX)(AX*8)
+	VMOVDQU   288(CX), Y1
+	VMOVDQU   Y1, 192(BX)(AX*8)
+	VMOVDQU   Y9, 256(BX)(AX*8)
+	VMOVDQU   Y4, 320(BX)(AX*8)
+	VMOVDQU   Y5, 384(BX)(AX*8)
+	VMOVDQU   64(CX), Y1
+	VMOVDQU   Y1, 448(BX)(AX*8)
+	VMOVDQU   32(CX), Y1
+	VMOVDQU   Y1, 512(BX)(AX*8)
+	VMOVDQU   (CX), Y1
+	VMOVDQU   Y1, 576(BX)(AX*8)
+	VMOVDQU   Y10, 960(BX)(AX*8)
+	VMOVDQU   Y11, 1024(BX)(AX*8)
+	VMOVDQU   Y7, 1088(BX)(AX*8)
+	VMOVDQU   Y6, 1152(BX)(AX*8)
+	VMOVDQU   Y0, 1216(BX)(AX*8)
+	XORQ      $0x04, AX
+	JNE       loop1
+	VZEROUPPER
+	RET
 
-DATA vector21<>+0(SB)/8, $0x0000000000000000
-DATA vector21<>+8(SB)/8, $0x0000000000000000
-DATA vector21<>+16(SB)/8, $0x0000000000000000
-DATA vector21<>+24(SB)/8, $0x0000000000000000
-DATA vector21<>+32(SB)/8, $0x0000000000000000
-DATA vector21<>+40(SB)/8, $0x0000000000000000
-DATA vector21<>+48(SB)/8, $0x0000000000000000
-DATA vector21<>+56(SB)/8, $0x0000000000000000
-GLOBL vector21<>(SB), RODATA|NOPTR, $64
+DATA vector52<>+0(SB)/8, $0x0000000000000000
+DATA vector52<>+8(SB)/8, $0x0000000000000000
+DATA vector52<>+16(SB)/8, $0x0000000000000000
+DATA vector52<>+24(SB)/8, $0x0000000000000000
+DATA vector52<>+32(SB)/8, $0x0000000000000000
+DATA vector52<>+40(SB)/8, $0x0000000000000000
+DATA vector52<>+48(SB)/8, $0x0000000000000000
+DATA vector52<>+56(SB)/8, $0x0000000000000000
+GLOBL vector52<>(SB), RODATA|NOPTR, $64
+
+DATA vector53<>+0(SB)/8, $0x0000000000000001
+DATA vector53<>+8(SB)/8, $0x0000000000000001
+DATA vector53<>+16(SB)/8, $0x0000000000000001
+DATA vector53<>+24(SB)/8, $0x0000000000000001
+DATA vector53<>+32(SB)/8, $0x0000000000000001
+DATA vector53<>+40(SB)/8, $0x0000000000000001
+DATA vector53<>+48(SB)/8, $0x0000000000000001
+DATA vector53<>+56(SB)/8, $0x0000000000000001
+GLOBL vector53<>(SB), RODATA|NOPTR, $64
+
+DATA vector54<>+0(SB)/8, $0x0000000000000002
+DATA vector54<>+8(SB)/8, $0x0000000000000002
+DATA vector54<>+16(SB)/8, $0x0000000000000002
+DATA vector54<>+24(SB)/8, $0x0000000000000002
+DATA vector54<>+32(SB)/8, $0x0000000000000002
+DATA vector54<>+40(SB)/8, $0x0000000000000002
+DATA vector54<>+48(SB)/8, $0x0000000000000002
+DATA vector54<>+56(SB)/8, $0x0000000000000002
+GLOBL vector54<>(SB), RODATA|NOPTR, $64
+
+DATA vector55<>+0(SB)/8, $0x0000000100000000
+DATA vector55<>+8(SB)/8, $0x0000000100000000
+DATA vector55<>+16(SB)/8, $0x0000000100000000
+DATA vector55<>+24(SB)/8, $0x0000000100000000
+DATA vector55<>+32(SB)/8, $0x0000000100000000
+DATA vector55<>+40(SB)/8, $0x0000000100000000
+DATA vector55<>+48(SB)/8, $0x0000000100000000
+DATA vector55<>+56(SB)/8, $0x0000000100000000
+GLOBL vector55<>(SB), RODATA|NOPTR, $64
 
 // func doubleNarrow1(points *[5][8]uint64, count int)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·doubleNarrow1(SB), $0-16
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·doubleNarrow1(SB), $512-16
+	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE       avx2
 	MOVQ      points+0(FP), AX
 	VMOVDQU64 (AX), Z0
 	VMOVDQU64 64(AX), Z1
@@ -4561,21 +12206,21 @@ TEXT ·doubleNarrow1(SB), $0-16
 	VMOVDQU64 256(AX), Z4
 	MOVQ      count+8(FP), CX
 
-loop:
+loop1:
 	VPERMQ      $0x61, Z0, Z5
-	VPMULLQ     vector22<>+0(SB), Z0, Z0
+	VPMULLQ     vector56<>+0(SB), Z0, Z0
 	VPADDQ      Z0, Z5, Z0
 	VPERMQ      $0x61, Z1, Z5
-	VPMULLQ     vector22<>+0(SB), Z1, Z1
+	VPMULLQ     vector56<>+0(SB), Z1, Z1
 	VPADDQ      Z1, Z5, Z1
 	VPERMQ      $0x61, Z2, Z5
-	VPMULLQ     vector22<>+0(SB), Z2, Z2
+	VPMULLQ     vector56<>+0(SB), Z2, Z2
 	VPADDQ      Z2, Z5, Z2
 	VPERMQ      $0x61, Z3, Z5
-	VPMULLQ     vector22<>+0(SB), Z3, Z3
+	VPMULLQ     vector56<>+0(SB), Z3, Z3
 	VPADDQ      Z3, Z5, Z3
 	VPERMQ      $0x61, Z4, Z5
-	VPMULLQ     vector22<>+0(SB), Z4, Z4
+	VPMULLQ     vector56<>+0(SB), Z4, Z4
 	VPADDQ      Z4, Z5, Z4
 	VPSRLQ      $0x33, Z4, Z5
 	VPANDQ      vector0<>+0(SB), Z0, Z6
@@ -4678,39 +12323,39 @@ loop:
 	VPXORQ      Z5, Z5, Z5
 	VPMADD52LUQ Z6, Z6, Z5
 	VPADDQ      Z5, Z4, Z4
-	VPMULLQ     vector23<>+0(SB), Z4, Z5
+	VPMULLQ     vector57<>+0(SB), Z4, Z5
 	VPERMQ      $0x55, Z4, Z6
 	VPERMQ      $0xff, Z4, Z4
-	VPMULLQ     vector24<>+0(SB), Z4, Z4
-	VPADDQ      vector6<>+0(SB), Z5, Z5
+	VPMULLQ     vector58<>+0(SB), Z4, Z4
+	VPADDQ      vector15<>+0(SB), Z5, Z5
 	VPADDQ      Z6, Z5, Z5
 	VPADDQ      Z4, Z5, Z4
-	VPMULLQ     vector23<>+0(SB), Z0, Z5
+	VPMULLQ     vector57<>+0(SB), Z0, Z5
 	VPERMQ      $0x55, Z0, Z6
 	VPERMQ      $0xff, Z0, Z0
-	VPMULLQ     vector24<>+0(SB), Z0, Z0
-	VPADDQ      vector7<>+0(SB), Z5, Z5
+	VPMULLQ     vector58<>+0(SB), Z0, Z0
+	VPADDQ      vector16<>+0(SB), Z5, Z5
 	VPADDQ      Z6, Z5, Z5
 	VPADDQ      Z0, Z5, Z0
-	VPMULLQ     vector23<>+0(SB), Z1, Z5
+	VPMULLQ     vector57<>+0(SB), Z1, Z5
 	VPERMQ      $0x55, Z1, Z6
 	VPERMQ      $0xff, Z1, Z1
-	VPMULLQ     vector24<>+0(SB), Z1, Z1
-	VPADDQ      vector7<>+0(SB), Z5, Z5
+	VPMULLQ     vector58<>+0(SB), Z1, Z1
+	VPADDQ      vector16<>+0(SB), Z5, Z5
 	VPADDQ      Z6, Z5, Z5
 	VPADDQ      Z1, Z5, Z1
-	VPMULLQ     vector23<>+0(SB), Z2, Z5
+	VPMULLQ     vector57<>+0(SB), Z2, Z5
 	VPERMQ      $0x55, Z2, Z6
 	VPERMQ      $0xff, Z2, Z2
-	VPMULLQ     vector24<>+0(SB), Z2, Z2
-	VPADDQ      vector7<>+0(SB), Z5, Z5
+	VPMULLQ     vector58<>+0(SB), Z2, Z2
+	VPADDQ      vector16<>+0(SB), Z5, Z5
 	VPADDQ      Z6, Z5, Z5
 	VPADDQ      Z2, Z5, Z2
-	VPMULLQ     vector23<>+0(SB), Z3, Z5
+	VPMULLQ     vector57<>+0(SB), Z3, Z5
 	VPERMQ      $0x55, Z3, Z6
 	VPERMQ      $0xff, Z3, Z3
-	VPMULLQ     vector24<>+0(SB), Z3, Z3
-	VPADDQ      vector7<>+0(SB), Z5, Z5
+	VPMULLQ     vector58<>+0(SB), Z3, Z3
+	VPADDQ      vector16<>+0(SB), Z5, Z5
 	VPADDQ      Z6, Z5, Z5
 	VPADDQ      Z3, Z5, Z3
 	VPSRLQ      $0x33, Z3, Z5
@@ -4834,7 +12479,7 @@ loop:
 	VMOVDQU64   Z3, Z3
 	VMOVDQU64   Z5, Z4
 	DECQ        CX
-	JNZ         loop
+	JNE         loop1
 	VPSRLQ      $0x33, Z4, Z5
 	VPANDQ      vector0<>+0(SB), Z0, Z6
 	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
@@ -4858,39 +12503,644 @@ loop:
 	VZEROUPPER
 	RET
 
-DATA vector22<>+0(SB)/8, $0x0000000000000001
-DATA vector22<>+8(SB)/8, $0x0000000000000000
-DATA vector22<>+16(SB)/8, $0x0000000000000000
-DATA vector22<>+24(SB)/8, $0x0000000000000000
-DATA vector22<>+32(SB)/8, $0x0000000000000001
-DATA vector22<>+40(SB)/8, $0x0000000000000000
-DATA vector22<>+48(SB)/8, $0x0000000000000000
-DATA vector22<>+56(SB)/8, $0x0000000000000000
-GLOBL vector22<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ points+0(FP), CX
+	MOVQ $0x00000000, AX
 
-DATA vector23<>+0(SB)/8, $0xffffffffffffffff
-DATA vector23<>+8(SB)/8, $0x0000000000000000
-DATA vector23<>+16(SB)/8, $0x0000000000000002
-DATA vector23<>+24(SB)/8, $0x0000000000000000
-DATA vector23<>+32(SB)/8, $0xffffffffffffffff
-DATA vector23<>+40(SB)/8, $0x0000000000000000
-DATA vector23<>+48(SB)/8, $0x0000000000000002
-DATA vector23<>+56(SB)/8, $0x0000000000000000
-GLOBL vector23<>(SB), RODATA|NOPTR, $64
+loop2:
+	LEAQ    63(SP), DX
+	ANDQ    $-64, DX
+	VMOVDQU (CX)(AX*8), Y0
+	VMOVDQU Y0, (DX)(AX*8)
+	VMOVDQU 64(CX)(AX*8), Y0
+	VMOVDQU Y0, 64(DX)(AX*8)
+	VMOVDQU 128(CX)(AX*8), Y0
+	VMOVDQU Y0, 128(DX)(AX*8)
+	VMOVDQU 192(CX)(AX*8), Y0
+	VMOVDQU Y0, 192(DX)(AX*8)
+	VMOVDQU 256(CX)(AX*8), Y0
+	VMOVDQU Y0, 256(DX)(AX*8)
+	XORQ    $0x04, AX
+	JNE     loop2
+	MOVQ    count+8(FP), BX
 
-DATA vector24<>+0(SB)/8, $0x0000000000000001
-DATA vector24<>+8(SB)/8, $0xffffffffffffffff
-DATA vector24<>+16(SB)/8, $0xffffffffffffffff
-DATA vector24<>+24(SB)/8, $0x0000000000000001
-DATA vector24<>+32(SB)/8, $0x0000000000000001
-DATA vector24<>+40(SB)/8, $0xffffffffffffffff
-DATA vector24<>+48(SB)/8, $0xffffffffffffffff
-DATA vector24<>+56(SB)/8, $0x0000000000000001
-GLOBL vector24<>(SB), RODATA|NOPTR, $64
+loop3:
+	MOVQ $0x00000000, AX
+
+loop4:
+	VMOVDQU      (DX)(AX*8), Y0
+	VPERMQ       $0x61, Y0, Y1
+	VMOVDQU      vector59<>+0(SB), Y2
+	VPSLLVQ      Y2, Y0, Y0
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      64(DX)(AX*8), Y1
+	VPERMQ       $0x61, Y1, Y3
+	VPSLLVQ      Y2, Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      128(DX)(AX*8), Y3
+	VPERMQ       $0x61, Y3, Y4
+	VPSLLVQ      Y2, Y3, Y3
+	VPADDQ       Y3, Y4, Y3
+	VMOVDQU      192(DX)(AX*8), Y4
+	VPERMQ       $0x61, Y4, Y5
+	VPSLLVQ      Y2, Y4, Y4
+	VPADDQ       Y4, Y5, Y4
+	VMOVDQU      256(DX)(AX*8), Y5
+	VPERMQ       $0x61, Y5, Y6
+	VPSLLVQ      Y2, Y5, Y2
+	VPADDQ       Y2, Y6, Y2
+	VPSRLQ       $0x33, Y2, Y5
+	VMOVDQU      vector0<>+0(SB), Y6
+	VPAND        Y6, Y0, Y7
+	VMOVDQU      vector1<>+0(SB), Y8
+	VPMULUDQ     Y8, Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y1, Y7
+	VPADDQ       Y0, Y7, Y0
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y6, Y3, Y7
+	VPADDQ       Y1, Y7, Y1
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y4, Y7
+	VPADDQ       Y3, Y7, Y3
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y6, Y2, Y2
+	VPADDQ       Y4, Y2, Y2
+	VMOVDQU      vector4<>+0(SB), Y4
+	VPOR         Y4, Y3, Y3
+	VSUBPD       Y4, Y3, Y3
+	VPOR         Y4, Y0, Y0
+	VSUBPD       Y4, Y0, Y0
+	VMOVDQU      vector5<>+0(SB), Y7
+	VMOVDQU      Y7, Y9
+	VFMADD231PD  Y3, Y0, Y9
+	VMOVDQU      vector6<>+0(SB), Y10
+	VSUBPD       Y10, Y9, Y11
+	VFNMADD231PD Y3, Y0, Y11
+	VPOR         Y4, Y2, Y2
+	VSUBPD       Y4, Y2, Y2
+	VPOR         Y4, Y5, Y5
+	VSUBPD       Y4, Y5, Y5
+	VMOVDQU      Y7, Y12
+	VFMADD231PD  Y2, Y5, Y12
+	VSUBPD       Y10, Y12, Y13
+	VFNMADD231PD Y2, Y5, Y13
+	VPADDQ       Y12, Y9, Y9
+	VPADDQ       Y13, Y11, Y11
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y9, Y9, Y9
+	VPOR         Y4, Y1, Y1
+	VSUBPD       Y4, Y1, Y1
+	VMOVDQU      Y7, Y12
+	VFMADD231PD  Y1, Y1, Y12
+	VSUBPD       Y10, Y12, Y13
+	VFNMADD231PD Y1, Y1, Y13
+	VPADDQ       Y12, Y9, Y9
+	VPADDQ       Y13, Y11, Y11
+	VMOVDQU      Y7, Y12
+	VFMADD231PD  Y3, Y1, Y12
+	VSUBPD       Y10, Y12, Y13
+	VFNMADD231PD Y3, Y1, Y13
+	VMOVDQU      Y7, Y14
+	VFMADD231PD  Y2, Y0, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFNMADD231PD Y2, Y0, Y15
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y13, Y13, Y13
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y9, Y9, Y9
+	VPSUBQ       Y13, Y9, Y9
+	VPADDQ       Y9, Y9, Y13
+	VPSLLQ       $0x04, Y9, Y14
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      Y7, Y13
+	VFMADD231PD  Y2, Y1, Y13
+	VSUBPD       Y10, Y13, Y14
+	VFNMADD231PD Y2, Y1, Y14
+	VPADDQ       Y14, Y14, Y14
+	VPADDQ       Y13, Y13, Y13
+	VMOVDQU      Y7, Y15
+	VFMADD231PD  Y3, Y3, Y15
+	VSUBPD       Y10, Y15, Y4
+	VFNMADD231PD Y3, Y3, Y4
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y4, Y14, Y4
+	VPADDQ       Y12, Y12, Y12
+	VPSUBQ       Y4, Y12, Y4
+	VPADDQ       Y4, Y4, Y12
+	VPSLLQ       $0x04, Y4, Y14
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y14, Y4, Y4
+	VMOVDQU      Y7, Y12
+	VFMADD231PD  Y2, Y3, Y12
+	VSUBPD       Y10, Y12, Y14
+	VFNMADD231PD Y2, Y3, Y14
+	VPADDQ       Y14, Y14, Y14
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y13, Y13, Y13
+	VPSUBQ       Y14, Y13, Y13
+	VPADDQ       Y13, Y13, Y14
+	VPSLLQ       $0x04, Y13, Y15
+	VPADDQ       Y14, Y13, Y13
+	VPADDQ       Y15, Y13, Y13
+	VMOVDQU      Y7, Y14
+	VFMADD231PD  Y2, Y2, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFNMADD231PD Y2, Y2, Y15
+	VPADDQ       Y12, Y12, Y2
+	VPSUBQ       Y15, Y2, Y2
+	VPADDQ       Y2, Y2, Y12
+	VPSLLQ       $0x04, Y2, Y15
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y15, Y2, Y2
+	VPADDQ       Y14, Y14, Y12
+	VPADDQ       Y12, Y12, Y14
+	VPSLLQ       $0x04, Y12, Y15
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y15, Y12, Y12
+	VMOVDQU      Y7, Y14
+	VFMADD231PD  Y1, Y0, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFNMADD231PD Y1, Y0, Y15
+	VMOVDQU      Y7, Y8
+	VFMADD231PD  Y3, Y5, Y8
+	VSUBPD       Y10, Y8, Y6
+	VFNMADD231PD Y3, Y5, Y6
+	VPADDQ       Y8, Y14, Y3
+	VPADDQ       Y6, Y15, Y6
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y11, Y3, Y3
+	VPADDQ       Y3, Y12, Y3
+	VMOVDQU      Y7, Y8
+	VFMADD231PD  Y1, Y5, Y8
+	VSUBPD       Y10, Y8, Y11
+	VFNMADD231PD Y1, Y5, Y11
+	VPADDQ       Y11, Y11, Y1
+	VPADDQ       Y8, Y8, Y8
+	VMOVDQU      Y7, Y11
+	VFMADD231PD  Y0, Y0, Y11
+	VSUBPD       Y10, Y11, Y12
+	VFNMADD231PD Y0, Y0, Y12
+	VPADDQ       Y11, Y8, Y8
+	VPADDQ       Y12, Y1, Y1
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y6, Y8, Y6
+	VPADDQ       Y6, Y2, Y2
+	VMOVDQU      Y7, Y6
+	VFMADD231PD  Y0, Y5, Y6
+	VSUBPD       Y10, Y6, Y8
+	VFNMADD231PD Y0, Y5, Y8
+	VPADDQ       Y8, Y8, Y0
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y1, Y6, Y1
+	VPADDQ       Y1, Y13, Y1
+	VMOVDQU      Y7, Y6
+	VFMADD231PD  Y5, Y5, Y6
+	VSUBPD       Y10, Y6, Y8
+	VFNMADD231PD Y5, Y5, Y8
+	VPADDQ       Y6, Y6, Y5
+	VPSUBQ       Y0, Y5, Y0
+	VPADDQ       Y0, Y4, Y0
+	VMOVDQU      vector7<>+0(SB), Y4
+	VPSUBQ       Y8, Y4, Y5
+	VPADDQ       Y5, Y9, Y5
+	VMOVDQU      vector8<>+0(SB), Y6
+	VPADDQ       Y6, Y5, Y5
+	VMOVDQU      vector9<>+0(SB), Y8
+	VPADDQ       Y8, Y0, Y0
+	VMOVDQU      vector10<>+0(SB), Y9
+	VPADDQ       Y9, Y1, Y1
+	VMOVDQU      vector11<>+0(SB), Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      vector12<>+0(SB), Y12
+	VPADDQ       Y12, Y3, Y3
+	VMOVDQU      vector60<>+0(SB), Y13
+	VPSLLVQ      Y13, Y5, Y14
+	VMOVDQU      vector61<>+0(SB), Y15
+	VPXOR        Y15, Y14, Y14
+	VPSUBQ       Y15, Y14, Y14
+	VPERMQ       $0x55, Y5, Y12
+	VPERMQ       $0xff, Y5, Y5
+	VMOVDQU      vector63<>+0(SB), Y11
+	VPXOR        Y11, Y5, Y5
+	VPSUBQ       Y11, Y5, Y5
+	VPADDQ       vector62<>+0(SB), Y14, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPSLLVQ      Y13, Y0, Y12
+	VPXOR        Y15, Y12, Y12
+	VPSUBQ       Y15, Y12, Y12
+	VPERMQ       $0x55, Y0, Y14
+	VPERMQ       $0xff, Y0, Y0
+	VPXOR        Y11, Y0, Y0
+	VPSUBQ       Y11, Y0, Y0
+	VMOVDQU      vector64<>+0(SB), Y9
+	VPADDQ       Y9, Y12, Y12
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y0, Y12, Y0
+	VPSLLVQ      Y13, Y1, Y12
+	VPXOR        Y15, Y12, Y12
+	VPSUBQ       Y15, Y12, Y12
+	VPERMQ       $0x55, Y1, Y14
+	VPERMQ       $0xff, Y1, Y1
+	VPXOR        Y11, Y1, Y1
+	VPSUBQ       Y11, Y1, Y1
+	VPADDQ       Y9, Y12, Y12
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y1, Y12, Y1
+	VPSLLVQ      Y13, Y2, Y12
+	VPXOR        Y15, Y12, Y12
+	VPSUBQ       Y15, Y12, Y12
+	VPERMQ       $0x55, Y2, Y14
+	VPERMQ       $0xff, Y2, Y2
+	VPXOR        Y11, Y2, Y2
+	VPSUBQ       Y11, Y2, Y2
+	VPADDQ       Y9, Y12, Y12
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPSLLVQ      Y13, Y3, Y12
+	VPXOR        Y15, Y12, Y12
+	VPSUBQ       Y15, Y12, Y12
+	VPERMQ       $0x55, Y3, Y13
+	VPERMQ       $0xff, Y3, Y3
+	VPXOR        Y11, Y3, Y3
+	VPSUBQ       Y11, Y3, Y3
+	VPADDQ       Y9, Y12, Y9
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y3, Y9, Y3
+	VPSRLQ       $0x33, Y3, Y9
+	VMOVDQU      vector0<>+0(SB), Y11
+	VPAND        Y11, Y5, Y12
+	VPMULUDQ     vector1<>+0(SB), Y9, Y9
+	VPADDQ       Y9, Y12, Y9
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        Y11, Y0, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y11, Y1, Y12
+	VPADDQ       Y0, Y12, Y0
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y11, Y2, Y12
+	VPADDQ       Y1, Y12, Y1
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y11, Y3, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPERMQ       $0x1e, Y9, Y3
+	VPERMQ       $0x1e, Y5, Y11
+	VPERMQ       $0x1e, Y0, Y12
+	VPERMQ       $0x1e, Y1, Y13
+	VPERMQ       $0x1e, Y2, Y14
+	VMOVDQU      vector4<>+0(SB), Y15
+	VPOR         Y15, Y9, Y9
+	VSUBPD       Y15, Y9, Y9
+	VPOR         Y15, Y14, Y14
+	VSUBPD       Y15, Y14, Y14
+	VMOVDQU      Y7, Y8
+	VFMADD231PD  Y9, Y14, Y8
+	VSUBPD       Y10, Y8, Y6
+	VFNMADD231PD Y9, Y14, Y6
+	VPOR         Y15, Y5, Y5
+	VSUBPD       Y15, Y5, Y5
+	VPOR         Y15, Y13, Y13
+	VSUBPD       Y15, Y13, Y13
+	VMOVDQU      Y7, Y4
+	VFMADD231PD  Y5, Y13, Y4
+	VMOVDQU      Y9, 320(DX)
+	VSUBPD       Y10, Y4, Y9
+	VFNMADD231PD Y5, Y13, Y9
+	VPADDQ       Y4, Y8, Y4
+	VPADDQ       Y9, Y6, Y6
+	VPOR         Y15, Y0, Y0
+	VSUBPD       Y15, Y0, Y0
+	VPOR         Y15, Y12, Y8
+	VSUBPD       Y15, Y8, Y8
+	VMOVDQU      Y7, Y9
+	VFMADD231PD  Y0, Y8, Y9
+	VSUBPD       Y10, Y9, Y12
+	VFNMADD231PD Y0, Y8, Y12
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y12, Y6, Y6
+	VPOR         Y15, Y1, Y1
+	VSUBPD       Y15, Y1, Y1
+	VPOR         Y15, Y11, Y9
+	VSUBPD       Y15, Y9, Y9
+	VMOVDQU      Y7, Y11
+	VFMADD231PD  Y1, Y9, Y11
+	VSUBPD       Y10, Y11, Y12
+	VFNMADD231PD Y1, Y9, Y12
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y12, Y6, Y6
+	VPOR         Y15, Y2, Y2
+	VSUBPD       Y15, Y2, Y2
+	VPOR         Y15, Y3, Y3
+	VSUBPD       Y15, Y3, Y3
+	VMOVDQU      Y7, Y11
+	VFMADD231PD  Y2, Y3, Y11
+	VSUBPD       Y10, Y11, Y12
+	VFNMADD231PD Y2, Y3, Y12
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y12, Y6, Y6
+	VMOVDQU      Y7, Y11
+	VFMADD231PD  Y5, Y14, Y11
+	VSUBPD       Y10, Y11, Y12
+	VFNMADD231PD Y5, Y14, Y12
+	VMOVDQU      Y7, Y15
+	VFMADD231PD  Y0, Y13, Y15
+	VMOVDQU      Y6, 352(DX)
+	VSUBPD       Y10, Y15, Y6
+	VFNMADD231PD Y0, Y13, Y6
+	VPADDQ       Y15, Y11, Y11
+	VPADDQ       Y6, Y12, Y6
+	VMOVDQU      Y7, Y12
+	VFMADD231PD  Y1, Y8, Y12
+	VSUBPD       Y10, Y12, Y15
+	VFNMADD231PD Y1, Y8, Y15
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      Y7, Y12
+	VFMADD231PD  Y2, Y9, Y12
+	VSUBPD       Y10, Y12, Y15
+	VFNMADD231PD Y2, Y9, Y15
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y6, Y4, Y4
+	VPADDQ       Y4, Y4, Y6
+	VPSLLQ       $0x04, Y4, Y12
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y12, Y4, Y4
+	VMOVDQU      Y7, Y6
+	VFMADD231PD  Y0, Y14, Y6
+	VSUBPD       Y10, Y6, Y12
+	VFNMADD231PD Y0, Y14, Y12
+	VMOVDQU      Y7, Y15
+	VFMADD231PD  Y1, Y13, Y15
+	VMOVDQU      Y4, 384(DX)
+	VSUBPD       Y10, Y15, Y4
+	VFNMADD231PD Y1, Y13, Y4
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y4, Y12, Y4
+	VMOVDQU      Y7, Y12
+	VFMADD231PD  Y2, Y8, Y12
+	VSUBPD       Y10, Y12, Y15
+	VFNMADD231PD Y2, Y8, Y15
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y11, Y11, Y11
+	VPSUBQ       Y4, Y11, Y4
+	VPADDQ       Y4, Y4, Y11
+	VPSLLQ       $0x04, Y4, Y12
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y12, Y4, Y4
+	VMOVDQU      Y7, Y11
+	VFMADD231PD  Y1, Y14, Y11
+	VSUBPD       Y10, Y11, Y12
+	VFNMADD231PD Y1, Y14, Y12
+	VMOVDQU      Y7, Y15
+	VFMADD231PD  Y2, Y13, Y15
+	VMOVDQU      Y4, 416(DX)
+	VSUBPD       Y10, Y15, Y4
+	VFNMADD231PD Y2, Y13, Y4
+	VPADDQ       Y15, Y11, Y11
+	VPADDQ       Y4, Y12, Y4
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y4, Y6, Y4
+	VPADDQ       Y4, Y4, Y6
+	VPSLLQ       $0x04, Y4, Y12
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y12, Y4, Y4
+	VMOVDQU      Y7, Y6
+	VFMADD231PD  Y2, Y14, Y6
+	VSUBPD       Y10, Y6, Y12
+	VFNMADD231PD Y2, Y14, Y12
+	VPADDQ       Y11, Y11, Y2
+	VPSUBQ       Y12, Y2, Y2
+	VPADDQ       Y2, Y2, Y11
+	VPSLLQ       $0x04, Y2, Y12
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y6, Y6, Y11
+	VPSLLQ       $0x04, Y6, Y12
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y12, Y6, Y6
+	VMOVDQU      320(DX), Y11
+	VMOVDQU      Y7, Y12
+	VFMADD231PD  Y11, Y13, Y12
+	VSUBPD       Y10, Y12, Y14
+	VFNMADD231PD Y11, Y13, Y14
+	VMOVDQU      Y7, Y13
+	VFMADD231PD  Y5, Y8, Y13
+	VSUBPD       Y10, Y13, Y15
+	VFNMADD231PD Y5, Y8, Y15
+	VPADDQ       Y13, Y12, Y12
+	VPADDQ       Y15, Y14, Y13
+	VMOVDQU      Y7, Y14
+	VFMADD231PD  Y0, Y9, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFNMADD231PD Y0, Y9, Y15
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y15, Y13, Y13
+	VMOVDQU      Y7, Y14
+	VFMADD231PD  Y1, Y3, Y14
+	VSUBPD       Y10, Y14, Y15
+	VFNMADD231PD Y1, Y3, Y15
+	VPADDQ       Y14, Y12, Y1
+	VPADDQ       Y15, Y13, Y12
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       352(DX), Y1, Y1
+	VPADDQ       Y1, Y6, Y1
+	VMOVDQU      Y7, Y6
+	VFMADD231PD  Y11, Y8, Y6
+	VSUBPD       Y10, Y6, Y13
+	VFNMADD231PD Y11, Y8, Y13
+	VMOVDQU      Y7, Y8
+	VFMADD231PD  Y5, Y9, Y8
+	VSUBPD       Y10, Y8, Y14
+	VFNMADD231PD Y5, Y9, Y14
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y14, Y13, Y8
+	VMOVDQU      Y7, Y13
+	VFMADD231PD  Y0, Y3, Y13
+	VSUBPD       Y10, Y13, Y14
+	VFNMADD231PD Y0, Y3, Y14
+	VPADDQ       Y13, Y6, Y0
+	VPADDQ       Y14, Y8, Y6
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y12, Y0, Y0
+	VPADDQ       Y0, Y2, Y0
+	VMOVDQU      Y7, Y2
+	VFMADD231PD  Y11, Y9, Y2
+	VSUBPD       Y10, Y2, Y8
+	VFNMADD231PD Y11, Y9, Y8
+	VMOVDQU      Y7, Y9
+	VFMADD231PD  Y5, Y3, Y9
+	VSUBPD       Y10, Y9, Y12
+	VFNMADD231PD Y5, Y3, Y12
+	VPADDQ       Y9, Y2, Y2
+	VPADDQ       Y12, Y8, Y5
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y6, Y2, Y2
+	VPADDQ       Y2, Y4, Y2
+	VFMADD231PD  Y11, Y3, Y7
+	VSUBPD       Y10, Y7, Y4
+	VFNMADD231PD Y11, Y3, Y4
+	VPADDQ       Y7, Y7, Y3
+	VPSUBQ       Y5, Y3, Y3
+	VPADDQ       416(DX), Y3, Y3
+	VMOVDQU      vector7<>+0(SB), Y5
+	VPSUBQ       Y4, Y5, Y4
+	VPADDQ       384(DX), Y4, Y4
+	VPADDQ       vector8<>+0(SB), Y4, Y4
+	VMOVDQU      Y4, (DX)(AX*8)
+	VPADDQ       vector9<>+0(SB), Y3, Y3
+	VMOVDQU      Y3, 64(DX)(AX*8)
+	VPADDQ       vector10<>+0(SB), Y2, Y2
+	VMOVDQU      Y2, 128(DX)(AX*8)
+	VPADDQ       vector11<>+0(SB), Y0, Y0
+	VMOVDQU      Y0, 192(DX)(AX*8)
+	VPADDQ       vector12<>+0(SB), Y1, Y0
+	VMOVDQU      Y0, 256(DX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop4
+	DECQ         BX
+	JNE          loop3
+	MOVQ         $0x00000000, AX
+
+loop5:
+	VMOVDQU  256(DX)(AX*8), Y0
+	VPSRLQ   $0x33, Y0, Y1
+	VMOVDQU  (DX)(AX*8), Y2
+	VMOVDQU  vector0<>+0(SB), Y3
+	VPAND    Y3, Y2, Y4
+	VPMULUDQ vector1<>+0(SB), Y1, Y1
+	VPADDQ   Y1, Y4, Y1
+	VPSRLQ   $0x33, Y2, Y2
+	VMOVDQU  64(DX)(AX*8), Y4
+	VPAND    Y4, Y3, Y5
+	VPADDQ   Y2, Y5, Y2
+	VPSRLQ   $0x33, Y4, Y4
+	VMOVDQU  128(DX)(AX*8), Y5
+	VPAND    Y5, Y3, Y6
+	VPADDQ   Y4, Y6, Y4
+	VPSRLQ   $0x33, Y5, Y5
+	VMOVDQU  192(DX)(AX*8), Y6
+	VPAND    Y6, Y3, Y7
+	VPADDQ   Y5, Y7, Y5
+	VPSRLQ   $0x33, Y6, Y6
+	VPAND    Y3, Y0, Y0
+	VPADDQ   Y6, Y0, Y0
+	VMOVDQU  Y1, (CX)(AX*8)
+	VMOVDQU  Y2, 64(CX)(AX*8)
+	VMOVDQU  Y4, 128(CX)(AX*8)
+	VMOVDQU  Y5, 192(CX)(AX*8)
+	VMOVDQU  Y0, 256(CX)(AX*8)
+	XORQ     $0x04, AX
+	JNE      loop5
+	VZEROUPPER
+	RET
+
+DATA vector56<>+0(SB)/8, $0x0000000000000001
+DATA vector56<>+8(SB)/8, $0x0000000000000000
+DATA vector56<>+16(SB)/8, $0x0000000000000000
+DATA vector56<>+24(SB)/8, $0x0000000000000000
+DATA vector56<>+32(SB)/8, $0x0000000000000001
+DATA vector56<>+40(SB)/8, $0x0000000000000000
+DATA vector56<>+48(SB)/8, $0x0000000000000000
+DATA vector56<>+56(SB)/8, $0x0000000000000000
+GLOBL vector56<>(SB), RODATA|NOPTR, $64
+
+DATA vector57<>+0(SB)/8, $0xffffffffffffffff
+DATA vector57<>+8(SB)/8, $0x0000000000000000
+DATA vector57<>+16(SB)/8, $0x0000000000000002
+DATA vector57<>+24(SB)/8, $0x0000000000000000
+DATA vector57<>+32(SB)/8, $0xffffffffffffffff
+DATA vector57<>+40(SB)/8, $0x0000000000000000
+DATA vector57<>+48(SB)/8, $0x0000000000000002
+DATA vector57<>+56(SB)/8, $0x0000000000000000
+GLOBL vector57<>(SB), RODATA|NOPTR, $64
+
+DATA vector58<>+0(SB)/8, $0x0000000000000001
+DATA vector58<>+8(SB)/8, $0xffffffffffffffff
+DATA vector58<>+16(SB)/8, $0xffffffffffffffff
+DATA vector58<>+24(SB)/8, $0x0000000000000001
+DATA vector58<>+32(SB)/8, $0x0000000000000001
+DATA vector58<>+40(SB)/8, $0xffffffffffffffff
+DATA vector58<>+48(SB)/8, $0xffffffffffffffff
+DATA vector58<>+56(SB)/8, $0x0000000000000001
+GLOBL vector58<>(SB), RODATA|NOPTR, $64
+
+DATA vector59<>+0(SB)/8, $0x0000000000000000
+DATA vector59<>+8(SB)/8, $0x0000000000000040
+DATA vector59<>+16(SB)/8, $0x0000000000000040
+DATA vector59<>+24(SB)/8, $0x0000000000000040
+DATA vector59<>+32(SB)/8, $0x0000000000000000
+DATA vector59<>+40(SB)/8, $0x0000000000000040
+DATA vector59<>+48(SB)/8, $0x0000000000000040
+DATA vector59<>+56(SB)/8, $0x0000000000000040
+GLOBL vector59<>(SB), RODATA|NOPTR, $64
+
+DATA vector60<>+0(SB)/8, $0x0000000000000000
+DATA vector60<>+8(SB)/8, $0x0000000000000040
+DATA vector60<>+16(SB)/8, $0x0000000000000001
+DATA vector60<>+24(SB)/8, $0x0000000000000040
+DATA vector60<>+32(SB)/8, $0x0000000000000000
+DATA vector60<>+40(SB)/8, $0x0000000000000040
+DATA vector60<>+48(SB)/8, $0x0000000000000001
+DATA vector60<>+56(SB)/8, $0x0000000000000040
+GLOBL vector60<>(SB), RODATA|NOPTR, $64
+
+DATA vector61<>+0(SB)/8, $0xffffffffffffffff
+DATA vector61<>+8(SB)/8, $0x0000000000000000
+DATA vector61<>+16(SB)/8, $0x0000000000000000
+DATA vector61<>+24(SB)/8, $0x0000000000000000
+DATA vector61<>+32(SB)/8, $0xffffffffffffffff
+DATA vector61<>+40(SB)/8, $0x0000000000000000
+DATA vector61<>+48(SB)/8, $0x0000000000000000
+DATA vector61<>+56(SB)/8, $0x0000000000000000
+GLOBL vector61<>(SB), RODATA|NOPTR, $64
+
+DATA vector62<>+0(SB)/8, $0x07d7ffffffffed5f
+DATA vector62<>+8(SB)/8, $0x07d7ffffffffed5f
+DATA vector62<>+16(SB)/8, $0x07d7ffffffffed5f
+DATA vector62<>+24(SB)/8, $0x07d7ffffffffed5f
+DATA vector62<>+32(SB)/8, $0x07d7ffffffffed5f
+DATA vector62<>+40(SB)/8, $0x07d7ffffffffed5f
+DATA vector62<>+48(SB)/8, $0x07d7ffffffffed5f
+DATA vector62<>+56(SB)/8, $0x07d7ffffffffed5f
+GLOBL vector62<>(SB), RODATA|NOPTR, $64
+
+DATA vector63<>+0(SB)/8, $0x0000000000000000
+DATA vector63<>+8(SB)/8, $0xffffffffffffffff
+DATA vector63<>+16(SB)/8, $0xffffffffffffffff
+DATA vector63<>+24(SB)/8, $0x0000000000000000
+DATA vector63<>+32(SB)/8, $0x0000000000000000
+DATA vector63<>+40(SB)/8, $0xffffffffffffffff
+DATA vector63<>+48(SB)/8, $0xffffffffffffffff
+DATA vector63<>+56(SB)/8, $0x0000000000000000
+GLOBL vector63<>(SB), RODATA|NOPTR, $64
+
+DATA vector64<>+0(SB)/8, $0x07d7ffffffffff05
+DATA vector64<>+8(SB)/8, $0x07d7ffffffffff05
+DATA vector64<>+16(SB)/8, $0x07d7ffffffffff05
+DATA vector64<>+24(SB)/8, $0x07d7ffffffffff05
+DATA vector64<>+32(SB)/8, $0x07d7ffffffffff05
+DATA vector64<>+40(SB)/8, $0x07d7ffffffffff05
+DATA vector64<>+48(SB)/8, $0x07d7ffffffffff05
+DATA vector64<>+56(SB)/8, $0x07d7ffffffffff05
+GLOBL vector64<>(SB), RODATA|NOPTR, $64
 
 // func doubleNarrow2(points *[5][8]uint64, count int)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·doubleNarrow2(SB), $0-16
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·doubleNarrow2(SB), $992-16
+	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE       avx2
 	MOVQ      points+0(FP), AX
 	VMOVDQU64 (AX), Z0
 	VMOVDQU64 64(AX), Z1
@@ -4904,21 +13154,21 @@ TEXT ·doubleNarrow2(SB), $0-16
 	VMOVDQU64 576(AX), Z9
 	MOVQ      count+8(FP), CX
 
-loop:
+loop1:
 	VPERMQ      $0x61, Z0, Z10
-	VPMULLQ     vector22<>+0(SB), Z0, Z0
+	VPMULLQ     vector56<>+0(SB), Z0, Z0
 	VPADDQ      Z0, Z10, Z0
 	VPERMQ      $0x61, Z1, Z10
-	VPMULLQ     vector22<>+0(SB), Z1, Z1
+	VPMULLQ     vector56<>+0(SB), Z1, Z1
 	VPADDQ      Z1, Z10, Z1
 	VPERMQ      $0x61, Z2, Z10
-	VPMULLQ     vector22<>+0(SB), Z2, Z2
+	VPMULLQ     vector56<>+0(SB), Z2, Z2
 	VPADDQ      Z2, Z10, Z2
 	VPERMQ      $0x61, Z3, Z10
-	VPMULLQ     vector22<>+0(SB), Z3, Z3
+	VPMULLQ     vector56<>+0(SB), Z3, Z3
 	VPADDQ      Z3, Z10, Z3
 	VPERMQ      $0x61, Z4, Z10
-	VPMULLQ     vector22<>+0(SB), Z4, Z4
+	VPMULLQ     vector56<>+0(SB), Z4, Z4
 	VPADDQ      Z4, Z10, Z4
 	VPSRLQ      $0x33, Z4, Z10
 	VPANDQ      vector0<>+0(SB), Z0, Z11
@@ -5002,19 +13252,19 @@ loop:
 	VPMADD52LUQ Z11, Z11, Z10
 	VPADDQ      Z10, Z4, Z4
 	VPERMQ      $0x61, Z5, Z10
-	VPMULLQ     vector22<>+0(SB), Z5, Z5
+	VPMULLQ     vector56<>+0(SB), Z5, Z5
 	VPADDQ      Z5, Z10, Z5
 	VPERMQ      $0x61, Z6, Z10
-	VPMULLQ     vector22<>+0(SB), Z6, Z6
+	VPMULLQ     vector56<>+0(SB), Z6, Z6
 	VPADDQ      Z6, Z10, Z6
 	VPERMQ      $0x61, Z7, Z10
-	VPMULLQ     vector22<>+0(SB), Z7, Z7
+	VPMULLQ     vector56<>+0(SB), Z7, Z7
 	VPADDQ      Z7, Z10, Z7
 	VPERMQ      $0x61, Z8, Z10
-	VPMULLQ     vector22<>+0(SB), Z8, Z8
+	VPMULLQ     vector56<>+0(SB), Z8, Z8
 	VPADDQ      Z8, Z10, Z8
 	VPERMQ      $0x61, Z9, Z10
-	VPMULLQ     vector22<>+0(SB), Z9, Z9
+	VPMULLQ     vector56<>+0(SB), Z9, Z9
 	VPADDQ      Z9, Z10, Z9
 	VPSRLQ      $0x33, Z9, Z10
 	VPANDQ      vector0<>+0(SB), Z5, Z11
@@ -5097,39 +13347,39 @@ loop:
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z11, Z11, Z10
 	VPADDQ      Z10, Z9, Z9
-	VPMULLQ     vector23<>+0(SB), Z4, Z10
+	VPMULLQ     vector57<>+0(SB), Z4, Z10
 	VPERMQ      $0x55, Z4, Z11
 	VPERMQ      $0xff, Z4, Z4
-	VPMULLQ     vector24<>+0(SB), Z4, Z4
-	VPADDQ      vector6<>+0(SB), Z10, Z10
+	VPMULLQ     vector58<>+0(SB), Z4, Z4
+	VPADDQ      vector15<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z4, Z10, Z4
-	VPMULLQ     vector23<>+0(SB), Z0, Z10
+	VPMULLQ     vector57<>+0(SB), Z0, Z10
 	VPERMQ      $0x55, Z0, Z11
 	VPERMQ      $0xff, Z0, Z0
-	VPMULLQ     vector24<>+0(SB), Z0, Z0
-	VPADDQ      vector7<>+0(SB), Z10, Z10
+	VPMULLQ     vector58<>+0(SB), Z0, Z0
+	VPADDQ      vector16<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z0, Z10, Z0
-	VPMULLQ     vector23<>+0(SB), Z1, Z10
+	VPMULLQ     vector57<>+0(SB), Z1, Z10
 	VPERMQ      $0x55, Z1, Z11
 	VPERMQ      $0xff, Z1, Z1
-	VPMULLQ     vector24<>+0(SB), Z1, Z1
-	VPADDQ      vector7<>+0(SB), Z10, Z10
+	VPMULLQ     vector58<>+0(SB), Z1, Z1
+	VPADDQ      vector16<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z1, Z10, Z1
-	VPMULLQ     vector23<>+0(SB), Z2, Z10
+	VPMULLQ     vector57<>+0(SB), Z2, Z10
 	VPERMQ      $0x55, Z2, Z11
 	VPERMQ      $0xff, Z2, Z2
-	VPMULLQ     vector24<>+0(SB), Z2, Z2
-	VPADDQ      vector7<>+0(SB), Z10, Z10
+	VPMULLQ     vector58<>+0(SB), Z2, Z2
+	VPADDQ      vector16<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z2, Z10, Z2
-	VPMULLQ     vector23<>+0(SB), Z3, Z10
+	VPMULLQ     vector57<>+0(SB), Z3, Z10
 	VPERMQ      $0x55, Z3, Z11
 	VPERMQ      $0xff, Z3, Z3
-	VPMULLQ     vector24<>+0(SB), Z3, Z3
-	VPADDQ      vector7<>+0(SB), Z10, Z10
+	VPMULLQ     vector58<>+0(SB), Z3, Z3
+	VPADDQ      vector16<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z3, Z10, Z3
 	VPSRLQ      $0x33, Z3, Z10
@@ -5236,39 +13486,39 @@ loop:
 	VMOVDQU64   Z13, Z2
 	VMOVDQU64   Z3, Z3
 	VMOVDQU64   Z10, Z4
-	VPMULLQ     vector23<>+0(SB), Z9, Z10
+	VPMULLQ     vector57<>+0(SB), Z9, Z10
 	VPERMQ      $0x55, Z9, Z11
 	VPERMQ      $0xff, Z9, Z9
-	VPMULLQ     vector24<>+0(SB), Z9, Z9
-	VPADDQ      vector6<>+0(SB), Z10, Z10
+	VPMULLQ     vector58<>+0(SB), Z9, Z9
+	VPADDQ      vector15<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z9, Z10, Z9
-	VPMULLQ     vector23<>+0(SB), Z5, Z10
+	VPMULLQ     vector57<>+0(SB), Z5, Z10
 	VPERMQ      $0x55, Z5, Z11
 	VPERMQ      $0xff, Z5, Z5
-	VPMULLQ     vector24<>+0(SB), Z5, Z5
-	VPADDQ      vector7<>+0(SB), Z10, Z10
+	VPMULLQ     vector58<>+0(SB), Z5, Z5
+	VPADDQ      vector16<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z5, Z10, Z5
-	VPMULLQ     vector23<>+0(SB), Z6, Z10
+	VPMULLQ     vector57<>+0(SB), Z6, Z10
 	VPERMQ      $0x55, Z6, Z11
 	VPERMQ      $0xff, Z6, Z6
-	VPMULLQ     vector24<>+0(SB), Z6, Z6
-	VPADDQ      vector7<>+0(SB), Z10, Z10
+	VPMULLQ     vector58<>+0(SB), Z6, Z6
+	VPADDQ      vector16<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z6, Z10, Z6
-	VPMULLQ     vector23<>+0(SB), Z7, Z10
+	VPMULLQ     vector57<>+0(SB), Z7, Z10
 	VPERMQ      $0x55, Z7, Z11
 	VPERMQ      $0xff, Z7, Z7
-	VPMULLQ     vector24<>+0(SB), Z7, Z7
-	VPADDQ      vector7<>+0(SB), Z10, Z10
+	VPMULLQ     vector58<>+0(SB), Z7, Z7
+	VPADDQ      vector16<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z7, Z10, Z7
-	VPMULLQ     vector23<>+0(SB), Z8, Z10
+	VPMULLQ     vector57<>+0(SB), Z8, Z10
 	VPERMQ      $0x55, Z8, Z11
 	VPERMQ      $0xff, Z8, Z8
-	VPMULLQ     vector24<>+0(SB), Z8, Z8
-	VPADDQ      vector7<>+0(SB), Z10, Z10
+	VPMULLQ     vector58<>+0(SB), Z8, Z8
+	VPADDQ      vector16<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z8, Z10, Z8
 	VPSRLQ      $0x33, Z8, Z10
@@ -5376,7 +13626,7 @@ loop:
 	VMOVDQU64   Z8, Z8
 	VMOVDQU64   Z10, Z9
 	DECQ        CX
-	JNZ         loop
+	JNE         loop1
 	VPSRLQ      $0x33, Z4, Z10
 	VPANDQ      vector0<>+0(SB), Z0, Z11
 	VPMADD52LUQ vector1<>+0(SB), Z10, Z11
@@ -5420,48 +13670,1117 @@ loop:
 	VZEROUPPER
 	RET
 
+avx2:
+	MOVQ points+0(FP), CX
+	MOVQ $0x00000000, AX
+
+loop2:
+	LEAQ    63(SP), DX
+	ANDQ    $-64, DX
+	VMOVDQU (CX)(AX*8), Y0
+	VMOVDQU Y0, (DX)(AX*8)
+	VMOVDQU 64(CX)(AX*8), Y0
+	VMOVDQU Y0, 64(DX)(AX*8)
+	VMOVDQU 128(CX)(AX*8), Y0
+	VMOVDQU Y0, 128(DX)(AX*8)
+	VMOVDQU 192(CX)(AX*8), Y0
+	VMOVDQU Y0, 192(DX)(AX*8)
+	VMOVDQU 256(CX)(AX*8), Y0
+	VMOVDQU Y0, 256(DX)(AX*8)
+	VMOVDQU 320(CX)(AX*8), Y0
+	VMOVDQU Y0, 320(DX)(AX*8)
+	VMOVDQU 384(CX)(AX*8), Y0
+	VMOVDQU Y0, 384(DX)(AX*8)
+	VMOVDQU 448(CX)(AX*8), Y0
+	VMOVDQU Y0, 448(DX)(AX*8)
+	VMOVDQU 512(CX)(AX*8), Y0
+	VMOVDQU Y0, 512(DX)(AX*8)
+	VMOVDQU 576(CX)(AX*8), Y0
+	VMOVDQU Y0, 576(DX)(AX*8)
+	XORQ    $0x04, AX
+	JNE     loop2
+	MOVQ    count+8(FP), BX
+
+loop3:
+	MOVQ $0x00000000, AX
+
+loop4:
+	VMOVDQU      (DX)(AX*8), Y0
+	VPERMQ       $0x61, Y0, Y1
+	VMOVDQU      vector59<>+0(SB), Y2
+	VPSLLVQ      Y2, Y0, Y0
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      64(DX)(AX*8), Y1
+	VPERMQ       $0x61, Y1, Y3
+	VPSLLVQ      Y2, Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      128(DX)(AX*8), Y3
+	VPERMQ       $0x61, Y3, Y4
+	VPSLLVQ      Y2, Y3, Y3
+	VPADDQ       Y3, Y4, Y3
+	VMOVDQU      192(DX)(AX*8), Y4
+	VPERMQ       $0x61, Y4, Y5
+	VPSLLVQ      Y2, Y4, Y4
+	VPADDQ       Y4, Y5, Y4
+	VMOVDQU      256(DX)(AX*8), Y5
+	VPERMQ       $0x61, Y5, Y6
+	VPSLLVQ      Y2, Y5, Y5
+	VPADDQ       Y5, Y6, Y5
+	VPSRLQ       $0x33, Y5, Y6
+	VMOVDQU      vector0<>+0(SB), Y7
+	VPAND        Y7, Y0, Y8
+	VMOVDQU      vector1<>+0(SB), Y9
+	VPMULUDQ     Y9, Y6, Y6
+	VPADDQ       Y6, Y8, Y6
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y7, Y1, Y8
+	VPADDQ       Y0, Y8, Y0
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y7, Y3, Y8
+	VPADDQ       Y1, Y8, Y1
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y7, Y4, Y8
+	VPADDQ       Y3, Y8, Y3
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y7, Y5, Y5
+	VPADDQ       Y4, Y5, Y4
+	VMOVDQU      vector4<>+0(SB), Y5
+	VPOR         Y5, Y3, Y3
+	VSUBPD       Y5, Y3, Y3
+	VPOR         Y5, Y0, Y0
+	VSUBPD       Y5, Y0, Y0
+	VMOVDQU      vector5<>+0(SB), Y8
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y3, Y0, Y10
+	VMOVDQU      vector6<>+0(SB), Y11
+	VSUBPD       Y11, Y10, Y12
+	VFNMADD231PD Y3, Y0, Y12
+	VPOR         Y5, Y4, Y4
+	VSUBPD       Y5, Y4, Y4
+	VPOR         Y5, Y6, Y6
+	VSUBPD       Y5, Y6, Y6
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y4, Y6, Y13
+	VSUBPD       Y11, Y13, Y14
+	VFNMADD231PD Y4, Y6, Y14
+	VPADDQ       Y13, Y10, Y10
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y10, Y10, Y10
+	VPOR         Y5, Y1, Y1
+	VSUBPD       Y5, Y1, Y1
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y1, Y1, Y13
+	VSUBPD       Y11, Y13, Y14
+	VFNMADD231PD Y1, Y1, Y14
+	VPADDQ       Y13, Y10, Y10
+	VPADDQ       Y14, Y12, Y12
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y3, Y1, Y13
+	VSUBPD       Y11, Y13, Y14
+	VFNMADD231PD Y3, Y1, Y14
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y4, Y0, Y15
+	VSUBPD       Y11, Y15, Y5
+	VFNMADD231PD Y4, Y0, Y5
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y5, Y14, Y5
+	VPADDQ       Y5, Y5, Y5
+	VPADDQ       Y13, Y13, Y13
+	VPADDQ       Y10, Y10, Y10
+	VPSUBQ       Y5, Y10, Y5
+	VPADDQ       Y5, Y5, Y10
+	VPSLLQ       $0x04, Y5, Y14
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y14, Y5, Y5
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y4, Y1, Y10
+	VSUBPD       Y11, Y10, Y14
+	VFNMADD231PD Y4, Y1, Y14
+	VPADDQ       Y14, Y14, Y14
+	VPADDQ       Y10, Y10, Y10
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y3, Y3, Y15
+	VSUBPD       Y11, Y15, Y9
+	VFNMADD231PD Y3, Y3, Y9
+	VPADDQ       Y15, Y10, Y10
+	VPADDQ       Y9, Y14, Y9
+	VPADDQ       Y13, Y13, Y13
+	VPSUBQ       Y9, Y13, Y9
+	VPADDQ       Y9, Y9, Y13
+	VPSLLQ       $0x04, Y9, Y14
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y4, Y3, Y13
+	VSUBPD       Y11, Y13, Y14
+	VFNMADD231PD Y4, Y3, Y14
+	VPADDQ       Y14, Y14, Y14
+	VPADDQ       Y13, Y13, Y13
+	VPADDQ       Y10, Y10, Y10
+	VPSUBQ       Y14, Y10, Y10
+	VPADDQ       Y10, Y10, Y14
+	VPSLLQ       $0x04, Y10, Y15
+	VPADDQ       Y14, Y10, Y10
+	VPADDQ       Y15, Y10, Y10
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y4, Y4, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y4, Y4, Y15
+	VPADDQ       Y13, Y13, Y4
+	VPSUBQ       Y15, Y4, Y4
+	VPADDQ       Y4, Y4, Y13
+	VPSLLQ       $0x04, Y4, Y15
+	VPADDQ       Y13, Y4, Y4
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y14, Y14, Y13
+	VPADDQ       Y13, Y13, Y14
+	VPSLLQ       $0x04, Y13, Y15
+	VPADDQ       Y14, Y13, Y13
+	VPADDQ       Y15, Y13, Y13
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y1, Y0, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y1, Y0, Y15
+	VMOVDQU      Y8, Y7
+	VFMADD231PD  Y3, Y6, Y7
+	VSUBPD       Y11, Y7, Y2
+	VFNMADD231PD Y3, Y6, Y2
+	VPADDQ       Y7, Y14, Y3
+	VPADDQ       Y2, Y15, Y2
+	VPADDQ       Y2, Y2, Y2
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y12, Y3, Y3
+	VPADDQ       Y3, Y13, Y3
+	VMOVDQU      Y8, Y7
+	VFMADD231PD  Y1, Y6, Y7
+	VSUBPD       Y11, Y7, Y12
+	VFNMADD231PD Y1, Y6, Y12
+	VPADDQ       Y12, Y12, Y1
+	VPADDQ       Y7, Y7, Y7
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y0, Y0, Y12
+	VSUBPD       Y11, Y12, Y13
+	VFNMADD231PD Y0, Y0, Y13
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y13, Y1, Y1
+	VPADDQ       Y7, Y7, Y7
+	VPSUBQ       Y2, Y7, Y2
+	VPADDQ       Y2, Y4, Y2
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y0, Y6, Y4
+	VSUBPD       Y11, Y4, Y7
+	VFNMADD231PD Y0, Y6, Y7
+	VPADDQ       Y7, Y7, Y0
+	VPADDQ       Y4, Y4, Y4
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y1, Y4, Y1
+	VPADDQ       Y1, Y10, Y1
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y6, Y6, Y4
+	VSUBPD       Y11, Y4, Y7
+	VFNMADD231PD Y6, Y6, Y7
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y0, Y4, Y0
+	VPADDQ       Y0, Y9, Y0
+	VMOVDQU      vector7<>+0(SB), Y4
+	VPSUBQ       Y7, Y4, Y6
+	VPADDQ       Y6, Y5, Y5
+	VMOVDQU      320(DX)(AX*8), Y6
+	VPERMQ       $0x61, Y6, Y7
+	VMOVDQU      vector59<>+0(SB), Y9
+	VPSLLVQ      Y9, Y6, Y6
+	VPADDQ       Y6, Y7, Y6
+	VMOVDQU      384(DX)(AX*8), Y7
+	VPERMQ       $0x61, Y7, Y10
+	VPSLLVQ      Y9, Y7, Y7
+	VPADDQ       Y7, Y10, Y7
+	VMOVDQU      448(DX)(AX*8), Y10
+	VPERMQ       $0x61, Y10, Y12
+	VPSLLVQ      Y9, Y10, Y10
+	VPADDQ       Y10, Y12, Y10
+	VMOVDQU      512(DX)(AX*8), Y12
+	VPERMQ       $0x61, Y12, Y13
+	VPSLLVQ      Y9, Y12, Y12
+	VPADDQ       Y12, Y13, Y12
+	VMOVDQU      576(DX)(AX*8), Y13
+	VPERMQ       $0x61, Y13, Y14
+	VPSLLVQ      Y9, Y13, Y9
+	VPADDQ       Y9, Y14, Y9
+	VPSRLQ       $0x33, Y9, Y13
+	VMOVDQU      vector0<>+0(SB), Y14
+	VPAND        Y14, Y6, Y15
+	VPMULUDQ     vector1<>+0(SB), Y13, Y13
+	VPADDQ       Y13, Y15, Y13
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y14, Y7, Y15
+	VPADDQ       Y6, Y15, Y6
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y14, Y10, Y15
+	VPADDQ       Y7, Y15, Y7
+	VPSRLQ       $0x33, Y10, Y10
+	VPAND        Y14, Y12, Y15
+	VPADDQ       Y10, Y15, Y10
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        Y14, Y9, Y9
+	VPADDQ       Y12, Y9, Y9
+	VMOVDQU      vector4<>+0(SB), Y12
+	VPOR         Y12, Y10, Y10
+	VSUBPD       Y12, Y10, Y10
+	VPOR         Y12, Y6, Y6
+	VSUBPD       Y12, Y6, Y6
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y10, Y6, Y15
+	VSUBPD       Y11, Y15, Y14
+	VFNMADD231PD Y10, Y6, Y14
+	VPOR         Y12, Y9, Y9
+	VSUBPD       Y12, Y9, Y9
+	VPOR         Y12, Y13, Y13
+	VSUBPD       Y12, Y13, Y13
+	VMOVDQU      Y3, 640(DX)
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y9, Y13, Y3
+	VMOVDQU      Y2, 672(DX)
+	VSUBPD       Y11, Y3, Y2
+	VFNMADD231PD Y9, Y13, Y2
+	VPADDQ       Y3, Y15, Y3
+	VPADDQ       Y2, Y14, Y2
+	VPADDQ       Y2, Y2, Y2
+	VPADDQ       Y3, Y3, Y3
+	VPOR         Y12, Y7, Y7
+	VSUBPD       Y12, Y7, Y7
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y7, Y7, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y7, Y7, Y15
+	VPADDQ       Y14, Y3, Y3
+	VPADDQ       Y15, Y2, Y2
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y10, Y7, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y10, Y7, Y15
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y9, Y6, Y12
+	VMOVDQU      Y1, 704(DX)
+	VSUBPD       Y11, Y12, Y1
+	VFNMADD231PD Y9, Y6, Y1
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y1, Y15, Y1
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y1, Y3, Y1
+	VPADDQ       Y1, Y1, Y3
+	VPSLLQ       $0x04, Y1, Y14
+	VPADDQ       Y3, Y1, Y1
+	VPADDQ       Y14, Y1, Y1
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y9, Y7, Y3
+	VSUBPD       Y11, Y3, Y14
+	VFNMADD231PD Y9, Y7, Y14
+	VPADDQ       Y14, Y14, Y14
+	VPADDQ       Y3, Y3, Y3
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y10, Y10, Y15
+	VMOVDQU      Y0, 736(DX)
+	VSUBPD       Y11, Y15, Y0
+	VFNMADD231PD Y10, Y10, Y0
+	VPADDQ       Y15, Y3, Y3
+	VPADDQ       Y0, Y14, Y0
+	VPADDQ       Y12, Y12, Y12
+	VPSUBQ       Y0, Y12, Y0
+	VPADDQ       Y0, Y0, Y12
+	VPSLLQ       $0x04, Y0, Y14
+	VPADDQ       Y12, Y0, Y0
+	VPADDQ       Y14, Y0, Y0
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y9, Y10, Y12
+	VSUBPD       Y11, Y12, Y14
+	VFNMADD231PD Y9, Y10, Y14
+	VPADDQ       Y14, Y14, Y14
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y14, Y3, Y3
+	VPADDQ       Y3, Y3, Y14
+	VPSLLQ       $0x04, Y3, Y15
+	VPADDQ       Y14, Y3, Y3
+	VPADDQ       Y15, Y3, Y3
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y9, Y9, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y9, Y9, Y15
+	VPADDQ       Y12, Y12, Y9
+	VPSUBQ       Y15, Y9, Y9
+	VPADDQ       Y9, Y9, Y12
+	VPSLLQ       $0x04, Y9, Y15
+	VPADDQ       Y12, Y9, Y9
+	VPADDQ       Y15, Y9, Y9
+	VPADDQ       Y14, Y14, Y12
+	VPADDQ       Y12, Y12, Y14
+	VPSLLQ       $0x04, Y12, Y15
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y15, Y12, Y12
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y7, Y6, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y7, Y6, Y15
+	VMOVDQU      Y5, 768(DX)
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y10, Y13, Y5
+	VMOVDQU      Y1, 800(DX)
+	VSUBPD       Y11, Y5, Y1
+	VFNMADD231PD Y10, Y13, Y1
+	VPADDQ       Y5, Y14, Y5
+	VPADDQ       Y1, Y15, Y1
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       Y5, Y5, Y5
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y2, Y5, Y2
+	VPADDQ       Y2, Y12, Y2
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y7, Y13, Y5
+	VSUBPD       Y11, Y5, Y10
+	VFNMADD231PD Y7, Y13, Y10
+	VPADDQ       Y10, Y10, Y7
+	VPADDQ       Y5, Y5, Y5
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y6, Y6, Y10
+	VSUBPD       Y11, Y10, Y12
+	VFNMADD231PD Y6, Y6, Y12
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y1, Y5, Y1
+	VPADDQ       Y1, Y9, Y1
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y6, Y13, Y5
+	VSUBPD       Y11, Y5, Y9
+	VFNMADD231PD Y6, Y13, Y9
+	VPADDQ       Y9, Y9, Y6
+	VPADDQ       Y5, Y5, Y5
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y7, Y5, Y5
+	VPADDQ       Y5, Y3, Y3
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y13, Y13, Y5
+	VSUBPD       Y11, Y5, Y7
+	VFNMADD231PD Y13, Y13, Y7
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y0, Y0
+	VPSUBQ       Y7, Y4, Y5
+	VPADDQ       800(DX), Y5, Y5
+	VMOVDQU      vector8<>+0(SB), Y6
+	VPADDQ       768(DX), Y6, Y7
+	VMOVDQU      vector9<>+0(SB), Y9
+	VPADDQ       736(DX), Y9, Y10
+	VMOVDQU      vector10<>+0(SB), Y12
+	VPADDQ       704(DX), Y12, Y13
+	VMOVDQU      vector11<>+0(SB), Y14
+	VPADDQ       672(DX), Y14, Y15
+	VMOVDQU      Y2, 672(DX)
+	VMOVDQU      vector12<>+0(SB), Y2
+	VMOVDQU      Y1, 704(DX)
+	VPADDQ       640(DX), Y2, Y1
+	VMOVDQU      Y3, 640(DX)
+	VMOVDQU      vector60<>+0(SB), Y3
+	VMOVDQU      Y0, 736(DX)
+	VPSLLVQ      Y3, Y7, Y0
+	VMOVDQU      Y5, 768(DX)
+	VMOVDQU      vector61<>+0(SB), Y5
+	VPXOR        Y5, Y0, Y0
+	VPSUBQ       Y5, Y0, Y0
+	VPERMQ       $0x55, Y7, Y2
+	VPERMQ       $0xff, Y7, Y7
+	VMOVDQU      vector63<>+0(SB), Y14
+	VPXOR        Y14, Y7, Y7
+	VPSUBQ       Y14, Y7, Y7
+	VPADDQ       vector62<>+0(SB), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VPADDQ       Y7, Y0, Y0
+	VPSLLVQ      Y3, Y10, Y2
+	VPXOR        Y5, Y2, Y2
+	VPSUBQ       Y5, Y2, Y2
+	VPERMQ       $0x55, Y10, Y7
+	VPERMQ       $0xff, Y10, Y10
+	VPXOR        Y14, Y10, Y10
+	VPSUBQ       Y14, Y10, Y10
+	VMOVDQU      vector64<>+0(SB), Y12
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y10, Y2, Y2
+	VPSLLVQ      Y3, Y13, Y7
+	VPXOR        Y5, Y7, Y7
+	VPSUBQ       Y5, Y7, Y7
+	VPERMQ       $0x55, Y13, Y10
+	VPERMQ       $0xff, Y13, Y13
+	VPXOR        Y14, Y13, Y13
+	VPSUBQ       Y14, Y13, Y13
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y13, Y7, Y7
+	VPSLLVQ      Y3, Y15, Y10
+	VPXOR        Y5, Y10, Y10
+	VPSUBQ       Y5, Y10, Y10
+	VPERMQ       $0x55, Y15, Y13
+	VPERMQ       $0xff, Y15, Y15
+	VPXOR        Y14, Y15, Y15
+	VPSUBQ       Y14, Y15, Y15
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y13, Y10, Y10
+	VPADDQ       Y15, Y10, Y10
+	VPSLLVQ      Y3, Y1, Y13
+	VPXOR        Y5, Y13, Y13
+	VPSUBQ       Y5, Y13, Y13
+	VPERMQ       $0x55, Y1, Y15
+	VPERMQ       $0xff, Y1, Y1
+	VPXOR        Y14, Y1, Y1
+	VPSUBQ       Y14, Y1, Y1
+	VPADDQ       Y12, Y13, Y13
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPSRLQ       $0x33, Y1, Y13
+	VMOVDQU      vector0<>+0(SB), Y15
+	VPAND        Y15, Y0, Y12
+	VPMULUDQ     vector1<>+0(SB), Y13, Y13
+	VPADDQ       Y13, Y12, Y12
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y15, Y2, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y15, Y7, Y13
+	VPADDQ       Y2, Y13, Y2
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y15, Y10, Y13
+	VPADDQ       Y7, Y13, Y7
+	VPSRLQ       $0x33, Y10, Y10
+	VPAND        Y15, Y1, Y1
+	VPADDQ       Y10, Y1, Y1
+	VPERMQ       $0x1e, Y12, Y10
+	VPERMQ       $0x1e, Y0, Y13
+	VPERMQ       $0x1e, Y2, Y15
+	VPERMQ       $0x1e, Y7, Y14
+	VPERMQ       $0x1e, Y1, Y5
+	VMOVDQU      vector4<>+0(SB), Y3
+	VPOR         Y3, Y12, Y12
+	VSUBPD       Y3, Y12, Y12
+	VPOR         Y3, Y5, Y5
+	VSUBPD       Y3, Y5, Y5
+	VMOVDQU      Y8, Y9
+	VFMADD231PD  Y12, Y5, Y9
+	VSUBPD       Y11, Y9, Y6
+	VFNMADD231PD Y12, Y5, Y6
+	VPOR         Y3, Y0, Y0
+	VSUBPD       Y3, Y0, Y0
+	VPOR         Y3, Y14, Y14
+	VSUBPD       Y3, Y14, Y14
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y0, Y14, Y4
+	VMOVDQU      Y12, 800(DX)
+	VSUBPD       Y11, Y4, Y12
+	VFNMADD231PD Y0, Y14, Y12
+	VPADDQ       Y4, Y9, Y4
+	VPADDQ       Y12, Y6, Y6
+	VPOR         Y3, Y2, Y2
+	VSUBPD       Y3, Y2, Y2
+	VPOR         Y3, Y15, Y9
+	VSUBPD       Y3, Y9, Y9
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y2, Y9, Y12
+	VSUBPD       Y11, Y12, Y15
+	VFNMADD231PD Y2, Y9, Y15
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y15, Y6, Y6
+	VPOR         Y3, Y7, Y7
+	VSUBPD       Y3, Y7, Y7
+	VPOR         Y3, Y13, Y12
+	VSUBPD       Y3, Y12, Y12
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y7, Y12, Y13
+	VSUBPD       Y11, Y13, Y15
+	VFNMADD231PD Y7, Y12, Y15
+	VPADDQ       Y13, Y4, Y4
+	VPADDQ       Y15, Y6, Y6
+	VPOR         Y3, Y1, Y1
+	VSUBPD       Y3, Y1, Y1
+	VPOR         Y3, Y10, Y10
+	VSUBPD       Y3, Y10, Y10
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y1, Y10, Y13
+	VSUBPD       Y11, Y13, Y15
+	VFNMADD231PD Y1, Y10, Y15
+	VPADDQ       Y13, Y4, Y4
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y0, Y5, Y13
+	VSUBPD       Y11, Y13, Y15
+	VFNMADD231PD Y0, Y5, Y15
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y2, Y14, Y3
+	VMOVDQU      Y6, 832(DX)
+	VSUBPD       Y11, Y3, Y6
+	VFNMADD231PD Y2, Y14, Y6
+	VPADDQ       Y3, Y13, Y3
+	VPADDQ       Y6, Y15, Y6
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y7, Y9, Y13
+	VSUBPD       Y11, Y13, Y15
+	VFNMADD231PD Y7, Y9, Y15
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y1, Y12, Y13
+	VSUBPD       Y11, Y13, Y15
+	VFNMADD231PD Y1, Y12, Y15
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y6, Y4, Y4
+	VPADDQ       Y4, Y4, Y6
+	VPSLLQ       $0x04, Y4, Y13
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y13, Y4, Y4
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y2, Y5, Y6
+	VSUBPD       Y11, Y6, Y13
+	VFNMADD231PD Y2, Y5, Y13
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y7, Y14, Y15
+	VMOVDQU      Y4, 864(DX)
+	VSUBPD       Y11, Y15, Y4
+	VFNMADD231PD Y7, Y14, Y4
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y4, Y13, Y4
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y1, Y9, Y13
+	VSUBPD       Y11, Y13, Y15
+	VFNMADD231PD Y1, Y9, Y15
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y4, Y3, Y3
+	VPADDQ       Y3, Y3, Y4
+	VPSLLQ       $0x04, Y3, Y13
+	VPADDQ       Y4, Y3, Y3
+	VPADDQ       Y13, Y3, Y3
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y7, Y5, Y4
+	VSUBPD       Y11, Y4, Y13
+	VFNMADD231PD Y7, Y5, Y13
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y1, Y14, Y15
+	VMOVDQU      Y3, 896(DX)
+	VSUBPD       Y11, Y15, Y3
+	VFNMADD231PD Y1, Y14, Y3
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y3, Y13, Y3
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y3, Y6, Y3
+	VPADDQ       Y3, Y3, Y6
+	VPSLLQ       $0x04, Y3, Y13
+	VPADDQ       Y6, Y3, Y3
+	VPADDQ       Y13, Y3, Y3
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y1, Y5, Y6
+	VSUBPD       Y11, Y6, Y13
+	VFNMADD231PD Y1, Y5, Y13
+	VPADDQ       Y4, Y4, Y1
+	VPSUBQ       Y13, Y1, Y1
+	VPADDQ       Y1, Y1, Y4
+	VPSLLQ       $0x04, Y1, Y5
+	VPADDQ       Y4, Y1, Y1
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y6, Y6, Y4
+	VPADDQ       Y4, Y4, Y5
+	VPSLLQ       $0x04, Y4, Y6
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       Y6, Y4, Y4
+	VMOVDQU      800(DX), Y5
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y5, Y14, Y6
+	VSUBPD       Y11, Y6, Y13
+	VFNMADD231PD Y5, Y14, Y13
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y0, Y9, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y0, Y9, Y15
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y15, Y13, Y13
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y2, Y12, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y2, Y12, Y15
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y15, Y13, Y13
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y7, Y10, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y7, Y10, Y15
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y15, Y13, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       832(DX), Y6, Y6
+	VPADDQ       Y6, Y4, Y4
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y5, Y9, Y6
+	VSUBPD       Y11, Y6, Y13
+	VFNMADD231PD Y5, Y9, Y13
+	VMOVDQU      Y8, Y9
+	VFMADD231PD  Y0, Y12, Y9
+	VSUBPD       Y11, Y9, Y14
+	VFNMADD231PD Y0, Y12, Y14
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y14, Y13, Y9
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y2, Y10, Y13
+	VSUBPD       Y11, Y13, Y14
+	VFNMADD231PD Y2, Y10, Y14
+	VPADDQ       Y13, Y6, Y2
+	VPADDQ       Y14, Y9, Y6
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y7, Y2, Y2
+	VPADDQ       Y2, Y1, Y1
+	VMOVDQU      Y8, Y2
+	VFMADD231PD  Y5, Y12, Y2
+	VSUBPD       Y11, Y2, Y7
+	VFNMADD231PD Y5, Y12, Y7
+	VMOVDQU      Y8, Y9
+	VFMADD231PD  Y0, Y10, Y9
+	VSUBPD       Y11, Y9, Y12
+	VFNMADD231PD Y0, Y10, Y12
+	VPADDQ       Y9, Y2, Y0
+	VPADDQ       Y12, Y7, Y2
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y6, Y0, Y0
+	VPADDQ       Y0, Y3, Y0
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y5, Y10, Y3
+	VSUBPD       Y11, Y3, Y6
+	VFNMADD231PD Y5, Y10, Y6
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y2, Y3, Y2
+	VPADDQ       896(DX), Y2, Y2
+	VMOVDQU      vector7<>+0(SB), Y3
+	VPSUBQ       Y6, Y3, Y5
+	VPADDQ       864(DX), Y5, Y5
+	VMOVDQU      vector8<>+0(SB), Y6
+	VPADDQ       Y6, Y5, Y5
+	VMOVDQU      Y5, (DX)(AX*8)
+	VMOVDQU      vector9<>+0(SB), Y5
+	VPADDQ       Y5, Y2, Y2
+	VMOVDQU      Y2, 64(DX)(AX*8)
+	VMOVDQU      vector10<>+0(SB), Y2
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 128(DX)(AX*8)
+	VMOVDQU      vector11<>+0(SB), Y0
+	VPADDQ       Y0, Y1, Y1
+	VMOVDQU      Y1, 192(DX)(AX*8)
+	VMOVDQU      vector12<>+0(SB), Y1
+	VPADDQ       Y1, Y4, Y4
+	VMOVDQU      Y4, 256(DX)(AX*8)
+	VPADDQ       768(DX), Y6, Y4
+	VPADDQ       736(DX), Y5, Y7
+	VPADDQ       640(DX), Y2, Y9
+	VPADDQ       704(DX), Y0, Y10
+	VPADDQ       672(DX), Y1, Y12
+	VMOVDQU      vector60<>+0(SB), Y13
+	VPSLLVQ      Y13, Y4, Y14
+	VMOVDQU      vector61<>+0(SB), Y15
+	VPXOR        Y15, Y14, Y14
+	VPSUBQ       Y15, Y14, Y14
+	VPERMQ       $0x55, Y4, Y1
+	VPERMQ       $0xff, Y4, Y4
+	VMOVDQU      vector63<>+0(SB), Y0
+	VPXOR        Y0, Y4, Y4
+	VPSUBQ       Y0, Y4, Y4
+	VPADDQ       vector62<>+0(SB), Y14, Y14
+	VPADDQ       Y1, Y14, Y1
+	VPADDQ       Y4, Y1, Y1
+	VPSLLVQ      Y13, Y7, Y4
+	VPXOR        Y15, Y4, Y4
+	VPSUBQ       Y15, Y4, Y4
+	VPERMQ       $0x55, Y7, Y14
+	VPERMQ       $0xff, Y7, Y7
+	VPXOR        Y0, Y7, Y7
+	VPSUBQ       Y0, Y7, Y7
+	VMOVDQU      vector64<>+0(SB), Y2
+	VPADDQ       Y2, Y4, Y4
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y7, Y4, Y4
+	VPSLLVQ      Y13, Y9, Y7
+	VPXOR        Y15, Y7, Y7
+	VPSUBQ       Y15, Y7, Y7
+	VPERMQ       $0x55, Y9, Y14
+	VPERMQ       $0xff, Y9, Y9
+	VPXOR        Y0, Y9, Y9
+	VPSUBQ       Y0, Y9, Y9
+	VPADDQ       Y2, Y7, Y7
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       Y9, Y7, Y7
+	VPSLLVQ      Y13, Y10, Y9
+	VPXOR        Y15, Y9, Y9
+	VPSUBQ       Y15, Y9, Y9
+	VPERMQ       $0x55, Y10, Y14
+	VPERMQ       $0xff, Y10, Y10
+	VPXOR        Y0, Y10, Y10
+	VPSUBQ       Y0, Y10, Y10
+	VPADDQ       Y2, Y9, Y9
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y10, Y9, Y9
+	VPSLLVQ      Y13, Y12, Y10
+	VPXOR        Y15, Y10, Y10
+	VPSUBQ       Y15, Y10, Y10
+	VPERMQ       $0x55, Y12, Y13
+	VPERMQ       $0xff, Y12, Y12
+	VPXOR        Y0, Y12, Y12
+	VPSUBQ       Y0, Y12, Y0
+	VPADDQ       Y2, Y10, Y2
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y0, Y2, Y0
+	VPSRLQ       $0x33, Y0, Y2
+	VMOVDQU      vector0<>+0(SB), Y10
+	VPAND        Y10, Y1, Y12
+	VPMULUDQ     vector1<>+0(SB), Y2, Y2
+	VPADDQ       Y2, Y12, Y2
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y10, Y4, Y12
+	VPADDQ       Y1, Y12, Y1
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y10, Y7, Y12
+	VPADDQ       Y4, Y12, Y4
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y10, Y9, Y12
+	VPADDQ       Y7, Y12, Y7
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        Y10, Y0, Y0
+	VPADDQ       Y9, Y0, Y0
+	VPERMQ       $0x1e, Y2, Y9
+	VPERMQ       $0x1e, Y1, Y10
+	VPERMQ       $0x1e, Y4, Y12
+	VPERMQ       $0x1e, Y7, Y13
+	VPERMQ       $0x1e, Y0, Y14
+	VMOVDQU      vector4<>+0(SB), Y15
+	VPOR         Y15, Y2, Y2
+	VSUBPD       Y15, Y2, Y2
+	VPOR         Y15, Y14, Y14
+	VSUBPD       Y15, Y14, Y14
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y2, Y14, Y5
+	VSUBPD       Y11, Y5, Y6
+	VFNMADD231PD Y2, Y14, Y6
+	VPOR         Y15, Y1, Y1
+	VSUBPD       Y15, Y1, Y1
+	VPOR         Y15, Y13, Y13
+	VSUBPD       Y15, Y13, Y13
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y1, Y13, Y3
+	VMOVDQU      Y2, 672(DX)
+	VSUBPD       Y11, Y3, Y2
+	VFNMADD231PD Y1, Y13, Y2
+	VPADDQ       Y3, Y5, Y3
+	VPADDQ       Y2, Y6, Y2
+	VPOR         Y15, Y4, Y4
+	VSUBPD       Y15, Y4, Y4
+	VPOR         Y15, Y12, Y5
+	VSUBPD       Y15, Y5, Y5
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y4, Y5, Y6
+	VSUBPD       Y11, Y6, Y12
+	VFNMADD231PD Y4, Y5, Y12
+	VPADDQ       Y6, Y3, Y3
+	VPADDQ       Y12, Y2, Y2
+	VPOR         Y15, Y7, Y6
+	VSUBPD       Y15, Y6, Y6
+	VPOR         Y15, Y10, Y7
+	VSUBPD       Y15, Y7, Y7
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y6, Y7, Y10
+	VSUBPD       Y11, Y10, Y12
+	VFNMADD231PD Y6, Y7, Y12
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y12, Y2, Y2
+	VPOR         Y15, Y0, Y0
+	VSUBPD       Y15, Y0, Y0
+	VPOR         Y15, Y9, Y9
+	VSUBPD       Y15, Y9, Y9
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y0, Y9, Y10
+	VSUBPD       Y11, Y10, Y12
+	VFNMADD231PD Y0, Y9, Y12
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y12, Y2, Y2
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y1, Y14, Y10
+	VSUBPD       Y11, Y10, Y12
+	VFNMADD231PD Y1, Y14, Y12
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y4, Y13, Y15
+	VMOVDQU      Y2, 704(DX)
+	VSUBPD       Y11, Y15, Y2
+	VFNMADD231PD Y4, Y13, Y2
+	VPADDQ       Y15, Y10, Y10
+	VPADDQ       Y2, Y12, Y2
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y6, Y5, Y12
+	VSUBPD       Y11, Y12, Y15
+	VFNMADD231PD Y6, Y5, Y15
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y15, Y2, Y2
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y0, Y7, Y12
+	VSUBPD       Y11, Y12, Y15
+	VFNMADD231PD Y0, Y7, Y15
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y15, Y2, Y2
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y2, Y3, Y2
+	VPADDQ       Y2, Y2, Y3
+	VPSLLQ       $0x04, Y2, Y12
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       Y12, Y2, Y2
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y4, Y14, Y3
+	VSUBPD       Y11, Y3, Y12
+	VFNMADD231PD Y4, Y14, Y12
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y6, Y13, Y15
+	VMOVDQU      Y2, 640(DX)
+	VSUBPD       Y11, Y15, Y2
+	VFNMADD231PD Y6, Y13, Y2
+	VPADDQ       Y15, Y3, Y3
+	VPADDQ       Y2, Y12, Y2
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y0, Y5, Y12
+	VSUBPD       Y11, Y12, Y15
+	VFNMADD231PD Y0, Y5, Y15
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y15, Y2, Y2
+	VPADDQ       Y10, Y10, Y10
+	VPSUBQ       Y2, Y10, Y2
+	VPADDQ       Y2, Y2, Y10
+	VPSLLQ       $0x04, Y2, Y12
+	VPADDQ       Y10, Y2, Y2
+	VPADDQ       Y12, Y2, Y2
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y6, Y14, Y10
+	VSUBPD       Y11, Y10, Y12
+	VFNMADD231PD Y6, Y14, Y12
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y0, Y13, Y15
+	VMOVDQU      Y2, 736(DX)
+	VSUBPD       Y11, Y15, Y2
+	VFNMADD231PD Y0, Y13, Y2
+	VPADDQ       Y15, Y10, Y10
+	VPADDQ       Y2, Y12, Y2
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y2, Y3, Y2
+	VPADDQ       Y2, Y2, Y3
+	VPSLLQ       $0x04, Y2, Y12
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       Y12, Y2, Y2
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y0, Y14, Y3
+	VSUBPD       Y11, Y3, Y12
+	VFNMADD231PD Y0, Y14, Y12
+	VPADDQ       Y10, Y10, Y0
+	VPSUBQ       Y12, Y0, Y0
+	VPADDQ       Y0, Y0, Y10
+	VPSLLQ       $0x04, Y0, Y12
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y12, Y0, Y0
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y3, Y3, Y10
+	VPSLLQ       $0x04, Y3, Y12
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y12, Y3, Y3
+	VMOVDQU      672(DX), Y10
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y10, Y13, Y12
+	VSUBPD       Y11, Y12, Y14
+	VFNMADD231PD Y10, Y13, Y14
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y1, Y5, Y13
+	VSUBPD       Y11, Y13, Y15
+	VFNMADD231PD Y1, Y5, Y15
+	VPADDQ       Y13, Y12, Y12
+	VPADDQ       Y15, Y14, Y13
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y4, Y7, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y4, Y7, Y15
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y15, Y13, Y13
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y6, Y9, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y6, Y9, Y15
+	VPADDQ       Y14, Y12, Y6
+	VPADDQ       Y15, Y13, Y12
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       704(DX), Y6, Y6
+	VPADDQ       Y6, Y3, Y3
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y10, Y5, Y6
+	VSUBPD       Y11, Y6, Y13
+	VFNMADD231PD Y10, Y5, Y13
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y1, Y7, Y5
+	VSUBPD       Y11, Y5, Y14
+	VFNMADD231PD Y1, Y7, Y14
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y14, Y13, Y6
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y4, Y9, Y13
+	VSUBPD       Y11, Y13, Y14
+	VFNMADD231PD Y4, Y9, Y14
+	VPADDQ       Y13, Y5, Y4
+	VPADDQ       Y14, Y6, Y5
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y12, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y10, Y7, Y4
+	VSUBPD       Y11, Y4, Y6
+	VFNMADD231PD Y10, Y7, Y6
+	VMOVDQU      Y8, Y7
+	VFMADD231PD  Y1, Y9, Y7
+	VSUBPD       Y11, Y7, Y12
+	VFNMADD231PD Y1, Y9, Y12
+	VPADDQ       Y7, Y4, Y1
+	VPADDQ       Y12, Y6, Y4
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y5, Y1, Y1
+	VPADDQ       Y1, Y2, Y1
+	VFMADD231PD  Y10, Y9, Y8
+	VSUBPD       Y11, Y8, Y2
+	VFNMADD231PD Y10, Y9, Y2
+	VPADDQ       Y8, Y8, Y5
+	VPSUBQ       Y4, Y5, Y4
+	VPADDQ       736(DX), Y4, Y4
+	VMOVDQU      vector7<>+0(SB), Y5
+	VPSUBQ       Y2, Y5, Y2
+	VPADDQ       640(DX), Y2, Y2
+	VPADDQ       vector8<>+0(SB), Y2, Y2
+	VMOVDQU      Y2, 320(DX)(AX*8)
+	VPADDQ       vector9<>+0(SB), Y4, Y2
+	VMOVDQU      Y2, 384(DX)(AX*8)
+	VPADDQ       vector10<>+0(SB), Y1, Y1
+	VMOVDQU      Y1, 448(DX)(AX*8)
+	VPADDQ       vector11<>+0(SB), Y0, Y0
+	VMOVDQU      Y0, 512(DX)(AX*8)
+	VPADDQ       vector12<>+0(SB), Y3, Y0
+	VMOVDQU      Y0, 576(DX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop4
+	DECQ         BX
+	JNE          loop3
+	MOVQ         $0x00000000, AX
+
+loop5:
+	VMOVDQU  256(DX)(AX*8), Y0
+	VPSRLQ   $0x33, Y0, Y1
+	VMOVDQU  (DX)(AX*8), Y2
+	VMOVDQU  vector0<>+0(SB), Y3
+	VPAND    Y3, Y2, Y4
+	VMOVDQU  vector1<>+0(SB), Y5
+	VPMULUDQ Y5, Y1, Y1
+	VPADDQ   Y1, Y4, Y1
+	VPSRLQ   $0x33, Y2, Y2
+	VMOVDQU  64(DX)(AX*8), Y4
+	VPAND    Y4, Y3, Y6
+	VPADDQ   Y2, Y6, Y2
+	VPSRLQ   $0x33, Y4, Y4
+	VMOVDQU  128(DX)(AX*8), Y6
+	VPAND    Y6, Y3, Y7
+	VPADDQ   Y4, Y7, Y4
+	VPSRLQ   $0x33, Y6, Y6
+	VMOVDQU  192(DX)(AX*8), Y7
+	VPAND    Y7, Y3, Y8
+	VPADDQ   Y6, Y8, Y6
+	VPSRLQ   $0x33, Y7, Y7
+	VPAND    Y3, Y0, Y0
+	VPADDQ   Y7, Y0, Y0
+	VMOVDQU  Y1, (CX)(AX*8)
+	VMOVDQU  Y2, 64(CX)(AX*8)
+	VMOVDQU  Y4, 128(CX)(AX*8)
+	VMOVDQU  Y6, 192(CX)(AX*8)
+	VMOVDQU  Y0, 256(CX)(AX*8)
+	VMOVDQU  576(DX)(AX*8), Y0
+	VPSRLQ   $0x33, Y0, Y1
+	VMOVDQU  320(DX)(AX*8), Y2
+	VPAND    Y2, Y3, Y4
+	VPMULUDQ Y5, Y1, Y1
+	VPADDQ   Y1, Y4, Y1
+	VPSRLQ   $0x33, Y2, Y2
+	VMOVDQU  384(DX)(AX*8), Y4
+	VPAND    Y4, Y3, Y5
+	VPADDQ   Y2, Y5, Y2
+	VPSRLQ   $0x33, Y4, Y4
+	VMOVDQU  448(DX)(AX*8), Y5
+	VPAND    Y5, Y3, Y6
+	VPADDQ   Y4, Y6, Y4
+	VPSRLQ   $0x33, Y5, Y5
+	VMOVDQU  512(DX)(AX*8), Y6
+	VPAND    Y6, Y3, Y7
+	VPADDQ   Y5, Y7, Y5
+	VPSRLQ   $0x33, Y6, Y6
+	VPAND    Y3, Y0, Y0
+	VPADDQ   Y6, Y0, Y0
+	VMOVDQU  Y1, 320(CX)(AX*8)
+	VMOVDQU  Y2, 384(CX)(AX*8)
+	VMOVDQU  Y4, 448(CX)(AX*8)
+	VMOVDQU  Y5, 512(CX)(AX*8)
+	VMOVDQU  Y0, 576(CX)(AX*8)
+	XORQ     $0x04, AX
+	JNE      loop5
+	VZEROUPPER
+	RET
+
 // func addNarrow1(points *[5][8]uint64, addends *[4]*[5][8]uint64)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·addNarrow1(SB), $0-16
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·addNarrow1(SB), $192-16
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        points+0(FP), AX
 	MOVQ        addends+8(FP), CX
-	MOVL        $0x000000f0, DX
-	KMOVB       DX, K1
-	MOVQ        8(CX), DX
-	MOVQ        (CX), CX
-	VMOVDQU64   (CX), Z0
-	VMOVDQU64   (DX), K1, Z0
-	VMOVDQU64   64(CX), Z1
-	VMOVDQU64   64(DX), K1, Z1
-	VMOVDQU64   128(CX), Z2
-	VMOVDQU64   128(DX), K1, Z2
-	VMOVDQU64   192(CX), Z3
-	VMOVDQU64   192(DX), K1, Z3
-	VMOVDQU64   256(CX), Z4
-	VMOVDQU64   256(DX), K1, Z4
+	MOVQ        (CX), DX
+	MOVQ        8(CX), CX
+	MOVL        $0x000000f0, BX
+	KMOVW       BX, K1
+	VMOVDQU64   (DX), Z0
+	VMOVDQU64   (CX), K1, Z0
+	VMOVDQU64   64(DX), Z1
+	VMOVDQU64   64(CX), K1, Z1
+	VMOVDQU64   128(DX), Z2
+	VMOVDQU64   128(CX), K1, Z2
+	VMOVDQU64   192(DX), Z3
+	VMOVDQU64   192(CX), K1, Z3
+	VMOVDQU64   256(DX), Z4
+	VMOVDQU64   256(CX), K1, Z4
 	VMOVDQU64   (AX), Z5
 	VMOVDQU64   64(AX), Z6
 	VMOVDQU64   128(AX), Z7
 	VMOVDQU64   192(AX), Z8
 	VMOVDQU64   256(AX), Z9
 	VPERMQ      $0xe1, Z5, Z10
-	VPMULLQ     vector25<>+0(SB), Z5, Z5
+	VPMULLQ     vector65<>+0(SB), Z5, Z5
 	VPADDQ      vector2<>+0(SB), Z10, Z10
 	VPADDQ      Z5, Z10, Z5
 	VPERMQ      $0xe1, Z6, Z10
-	VPMULLQ     vector25<>+0(SB), Z6, Z6
+	VPMULLQ     vector65<>+0(SB), Z6, Z6
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z6, Z10, Z6
 	VPERMQ      $0xe1, Z7, Z10
-	VPMULLQ     vector25<>+0(SB), Z7, Z7
+	VPMULLQ     vector65<>+0(SB), Z7, Z7
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z7, Z10, Z7
 	VPERMQ      $0xe1, Z8, Z10
-	VPMULLQ     vector25<>+0(SB), Z8, Z8
+	VPMULLQ     vector65<>+0(SB), Z8, Z8
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z8, Z10, Z8
 	VPERMQ      $0xe1, Z9, Z10
-	VPMULLQ     vector25<>+0(SB), Z9, Z9
+	VPMULLQ     vector65<>+0(SB), Z9, Z9
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z9, Z10, Z9
 	VPSRLQ      $0x33, Z9, Z10
@@ -5576,28 +14895,28 @@ TEXT ·addNarrow1(SB), $0-16
 	VPADDQ      Z5, Z9, Z0
 	VPERMQ      $0x69, Z0, Z5
 	VPERMQ      $0x3c, Z0, Z0
-	VPMULLQ     vector26<>+0(SB), Z0, Z0
-	VPADDQ      vector8<>+0(SB), Z5, Z5
+	VPMULLQ     vector66<>+0(SB), Z0, Z0
+	VPADDQ      vector34<>+0(SB), Z5, Z5
 	VPADDQ      Z0, Z5, Z0
 	VPERMQ      $0x69, Z1, Z5
 	VPERMQ      $0x3c, Z1, Z1
-	VPMULLQ     vector26<>+0(SB), Z1, Z1
-	VPADDQ      vector9<>+0(SB), Z5, Z5
+	VPMULLQ     vector66<>+0(SB), Z1, Z1
+	VPADDQ      vector35<>+0(SB), Z5, Z5
 	VPADDQ      Z1, Z5, Z1
 	VPERMQ      $0x69, Z2, Z5
 	VPERMQ      $0x3c, Z2, Z2
-	VPMULLQ     vector26<>+0(SB), Z2, Z2
-	VPADDQ      vector9<>+0(SB), Z5, Z5
+	VPMULLQ     vector66<>+0(SB), Z2, Z2
+	VPADDQ      vector35<>+0(SB), Z5, Z5
 	VPADDQ      Z2, Z5, Z2
 	VPERMQ      $0x69, Z3, Z5
 	VPERMQ      $0x3c, Z3, Z3
-	VPMULLQ     vector26<>+0(SB), Z3, Z3
-	VPADDQ      vector9<>+0(SB), Z5, Z5
+	VPMULLQ     vector66<>+0(SB), Z3, Z3
+	VPADDQ      vector35<>+0(SB), Z5, Z5
 	VPADDQ      Z3, Z5, Z3
 	VPERMQ      $0x69, Z4, Z5
 	VPERMQ      $0x3c, Z4, Z4
-	VPMULLQ     vector26<>+0(SB), Z4, Z4
-	VPADDQ      vector9<>+0(SB), Z5, Z5
+	VPMULLQ     vector66<>+0(SB), Z4, Z4
+	VPADDQ      vector35<>+0(SB), Z5, Z5
 	VPADDQ      Z4, Z5, Z4
 	VPSRLQ      $0x33, Z4, Z5
 	VPANDQ      vector0<>+0(SB), Z0, Z6
@@ -5737,68 +15056,656 @@ TEXT ·addNarrow1(SB), $0-16
 	VZEROUPPER
 	RET
 
-DATA vector25<>+0(SB)/8, $0xffffffffffffffff
-DATA vector25<>+8(SB)/8, $0x0000000000000001
-DATA vector25<>+16(SB)/8, $0x0000000000000000
-DATA vector25<>+24(SB)/8, $0x0000000000000000
-DATA vector25<>+32(SB)/8, $0xffffffffffffffff
-DATA vector25<>+40(SB)/8, $0x0000000000000001
-DATA vector25<>+48(SB)/8, $0x0000000000000000
-DATA vector25<>+56(SB)/8, $0x0000000000000000
-GLOBL vector25<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ $0x00000000, AX
 
-DATA vector26<>+0(SB)/8, $0xffffffffffffffff
-DATA vector26<>+8(SB)/8, $0x0000000000000001
-DATA vector26<>+16(SB)/8, $0xffffffffffffffff
-DATA vector26<>+24(SB)/8, $0x0000000000000001
-DATA vector26<>+32(SB)/8, $0xffffffffffffffff
-DATA vector26<>+40(SB)/8, $0x0000000000000001
-DATA vector26<>+48(SB)/8, $0xffffffffffffffff
-DATA vector26<>+56(SB)/8, $0x0000000000000001
-GLOBL vector26<>(SB), RODATA|NOPTR, $64
+loop1:
+	MOVQ         points+0(FP), CX
+	MOVQ         addends+8(FP), DX
+	MOVQ         (DX)(AX*2), DX
+	VMOVDQU      (CX)(AX*8), Y0
+	VPERMQ       $0xe1, Y0, Y1
+	VMOVDQU      vector67<>+0(SB), Y2
+	VPSLLVQ      Y2, Y0, Y0
+	VMOVDQU      vector61<>+0(SB), Y3
+	VPXOR        Y3, Y0, Y0
+	VPSUBQ       Y3, Y0, Y0
+	VPADDQ       vector2<>+0(SB), Y1, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      64(CX)(AX*8), Y1
+	VPERMQ       $0xe1, Y1, Y4
+	VPSLLVQ      Y2, Y1, Y1
+	VPXOR        Y3, Y1, Y1
+	VPSUBQ       Y3, Y1, Y1
+	VMOVDQU      vector3<>+0(SB), Y5
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      128(CX)(AX*8), Y4
+	VPERMQ       $0xe1, Y4, Y6
+	VPSLLVQ      Y2, Y4, Y4
+	VPXOR        Y3, Y4, Y4
+	VPSUBQ       Y3, Y4, Y4
+	VPADDQ       Y5, Y6, Y6
+	VPADDQ       Y4, Y6, Y4
+	VMOVDQU      192(CX)(AX*8), Y6
+	VPERMQ       $0xe1, Y6, Y7
+	VPSLLVQ      Y2, Y6, Y6
+	VPXOR        Y3, Y6, Y6
+	VPSUBQ       Y3, Y6, Y6
+	VPADDQ       Y5, Y7, Y7
+	VPADDQ       Y6, Y7, Y6
+	VMOVDQU      256(CX)(AX*8), Y7
+	VPERMQ       $0xe1, Y7, Y8
+	VPSLLVQ      Y2, Y7, Y2
+	VPXOR        Y3, Y2, Y2
+	VPSUBQ       Y3, Y2, Y2
+	VPADDQ       Y5, Y8, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPSRLQ       $0x33, Y2, Y3
+	VMOVDQU      vector0<>+0(SB), Y5
+	VPAND        Y5, Y0, Y7
+	VMOVDQU      vector1<>+0(SB), Y8
+	VPMULUDQ     Y8, Y3, Y3
+	VPADDQ       Y3, Y7, Y3
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y5, Y1, Y7
+	VPADDQ       Y0, Y7, Y0
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y5, Y4, Y7
+	VPADDQ       Y1, Y7, Y1
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y5, Y6, Y7
+	VPADDQ       Y4, Y7, Y4
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y5, Y2, Y2
+	VPADDQ       Y6, Y2, Y2
+	VMOVDQU      vector4<>+0(SB), Y6
+	VPOR         Y6, Y3, Y3
+	VSUBPD       Y6, Y3, Y3
+	VPOR         256(DX)(AX*8), Y6, Y7
+	VSUBPD       Y6, Y7, Y7
+	VMOVDQU      vector5<>+0(SB), Y9
+	VMOVDQU      Y9, Y10
+	VFMADD231PD  Y3, Y7, Y10
+	VMOVDQU      vector6<>+0(SB), Y11
+	VSUBPD       Y11, Y10, Y12
+	VFNMADD231PD Y3, Y7, Y12
+	VPOR         Y6, Y0, Y0
+	VSUBPD       Y6, Y0, Y0
+	VPOR         192(DX)(AX*8), Y6, Y13
+	VSUBPD       Y6, Y13, Y13
+	VMOVDQU      Y9, Y14
+	VFMADD231PD  Y0, Y13, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y0, Y13, Y15
+	VPADDQ       Y14, Y10, Y10
+	VPADDQ       Y15, Y12, Y12
+	VPOR         Y6, Y1, Y1
+	VSUBPD       Y6, Y1, Y1
+	VPOR         128(DX)(AX*8), Y6, Y14
+	VSUBPD       Y6, Y14, Y14
+	VMOVDQU      Y9, Y15
+	VFMADD231PD  Y1, Y14, Y15
+	VSUBPD       Y11, Y15, Y8
+	VFNMADD231PD Y1, Y14, Y8
+	VPADDQ       Y15, Y10, Y10
+	VPADDQ       Y8, Y12, Y8
+	VPOR         Y6, Y4, Y4
+	VSUBPD       Y6, Y4, Y4
+	VPOR         64(DX)(AX*8), Y6, Y12
+	VSUBPD       Y6, Y12, Y12
+	VMOVDQU      Y9, Y15
+	VFMADD231PD  Y4, Y12, Y15
+	VSUBPD       Y11, Y15, Y5
+	VFNMADD231PD Y4, Y12, Y5
+	VPADDQ       Y15, Y10, Y10
+	VPADDQ       Y5, Y8, Y5
+	VPOR         Y6, Y2, Y2
+	VSUBPD       Y6, Y2, Y2
+	VPOR         (DX)(AX*8), Y6, Y8
+	VSUBPD       Y6, Y8, Y8
+	VMOVDQU      Y9, Y15
+	VFMADD231PD  Y2, Y8, Y15
+	VSUBPD       Y11, Y15, Y6
+	VFNMADD231PD Y2, Y8, Y6
+	VPADDQ       Y15, Y10, Y10
+	VPADDQ       Y6, Y5, Y5
+	VMOVDQU      Y9, Y6
+	VFMADD231PD  Y0, Y7, Y6
+	VSUBPD       Y11, Y6, Y15
+	VFNMADD231PD Y0, Y7, Y15
+	LEAQ         63(SP), DX
+	ANDQ         $-64, DX
+	VMOVDQU      Y5, (DX)
+	VMOVDQU      Y9, Y5
+	VFMADD231PD  Y1, Y13, Y5
+	VMOVDQU      Y8, 32(DX)
+	VSUBPD       Y11, Y5, Y8
+	VFNMADD231PD Y1, Y13, Y8
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y8, Y15, Y6
+	VMOVDQU      Y9, Y8
+	VFMADD231PD  Y4, Y14, Y8
+	VSUBPD       Y11, Y8, Y15
+	VFNMADD231PD Y4, Y14, Y15
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      Y9, Y8
+	VFMADD231PD  Y2, Y12, Y8
+	VSUBPD       Y11, Y8, Y15
+	VFNMADD231PD Y2, Y12, Y15
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y10, Y10, Y8
+	VPSUBQ       Y6, Y8, Y6
+	VPADDQ       Y6, Y6, Y8
+	VPSLLQ       $0x04, Y6, Y10
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y10, Y6, Y6
+	VMOVDQU      Y9, Y8
+	VFMADD231PD  Y1, Y7, Y8
+	VSUBPD       Y11, Y8, Y10
+	VFNMADD231PD Y1, Y7, Y10
+	VMOVDQU      Y9, Y15
+	VFMADD231PD  Y4, Y13, Y15
+	VMOVDQU      Y6, 64(DX)
+	VSUBPD       Y11, Y15, Y6
+	VFNMADD231PD Y4, Y13, Y6
+	VPADDQ       Y15, Y8, Y8
+	VPADDQ       Y6, Y10, Y6
+	VMOVDQU      Y9, Y10
+	VFMADD231PD  Y2, Y14, Y10
+	VSUBPD       Y11, Y10, Y15
+	VFNMADD231PD Y2, Y14, Y15
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y5, Y6
+	VPSLLQ       $0x04, Y5, Y10
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y10, Y5, Y5
+	VMOVDQU      Y9, Y6
+	VFMADD231PD  Y4, Y7, Y6
+	VSUBPD       Y11, Y6, Y10
+	VFNMADD231PD Y4, Y7, Y10
+	VMOVDQU      Y9, Y15
+	VFMADD231PD  Y2, Y13, Y15
+	VMOVDQU      Y5, 96(DX)
+	VSUBPD       Y11, Y15, Y5
+	VFNMADD231PD Y2, Y13, Y5
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y5, Y10, Y5
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y5, Y8, Y5
+	VPADDQ       Y5, Y5, Y8
+	VPSLLQ       $0x04, Y5, Y10
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y10, Y5, Y5
+	VMOVDQU      Y9, Y8
+	VFMADD231PD  Y2, Y7, Y8
+	VSUBPD       Y11, Y8, Y10
+	VFNMADD231PD Y2, Y7, Y10
+	VPADDQ       Y6, Y6, Y2
+	VPSUBQ       Y10, Y2, Y2
+	VPADDQ       Y2, Y2, Y6
+	VPSLLQ       $0x04, Y2, Y7
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y8, Y8, Y6
+	VPADDQ       Y6, Y6, Y7
+	VPSLLQ       $0x04, Y6, Y8
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y8, Y6, Y6
+	VMOVDQU      Y9, Y7
+	VFMADD231PD  Y3, Y13, Y7
+	VSUBPD       Y11, Y7, Y8
+	VFNMADD231PD Y3, Y13, Y8
+	VMOVDQU      Y9, Y10
+	VFMADD231PD  Y0, Y14, Y10
+	VSUBPD       Y11, Y10, Y13
+	VFNMADD231PD Y0, Y14, Y13
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y13, Y8, Y8
+	VMOVDQU      Y9, Y10
+	VFMADD231PD  Y1, Y12, Y10
+	VSUBPD       Y11, Y10, Y13
+	VFNMADD231PD Y1, Y12, Y13
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y13, Y8, Y8
+	VMOVDQU      32(DX), Y10
+	VMOVDQU      Y9, Y13
+	VFMADD231PD  Y10, Y4, Y13
+	VSUBPD       Y11, Y13, Y15
+	VFNMADD231PD Y4, Y10, Y15
+	VPADDQ       Y13, Y7, Y4
+	VPADDQ       Y15, Y8, Y7
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       (DX), Y4, Y4
+	VPADDQ       Y4, Y6, Y4
+	VMOVDQU      Y9, Y6
+	VFMADD231PD  Y3, Y14, Y6
+	VSUBPD       Y11, Y6, Y8
+	VFNMADD231PD Y3, Y14, Y8
+	VMOVDQU      Y9, Y13
+	VFMADD231PD  Y0, Y12, Y13
+	VSUBPD       Y11, Y13, Y14
+	VFNMADD231PD Y0, Y12, Y14
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      Y9, Y13
+	VFMADD231PD  Y1, Y10, Y13
+	VSUBPD       Y11, Y13, Y14
+	VFNMADD231PD Y1, Y10, Y14
+	VPADDQ       Y13, Y6, Y1
+	VPADDQ       Y14, Y8, Y6
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y7, Y1, Y1
+	VPADDQ       Y1, Y2, Y1
+	VMOVDQU      Y9, Y2
+	VFMADD231PD  Y3, Y12, Y2
+	VSUBPD       Y11, Y2, Y7
+	VFNMADD231PD Y3, Y12, Y7
+	VMOVDQU      Y9, Y8
+	VFMADD231PD  Y0, Y10, Y8
+	VSUBPD       Y11, Y8, Y12
+	VFNMADD231PD Y0, Y10, Y12
+	VPADDQ       Y8, Y2, Y0
+	VPADDQ       Y12, Y7, Y2
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y6, Y0, Y0
+	VPADDQ       Y0, Y5, Y0
+	VMOVDQU      Y9, Y5
+	VFMADD231PD  Y3, Y10, Y5
+	VSUBPD       Y11, Y5, Y6
+	VFNMADD231PD Y3, Y10, Y6
+	VPADDQ       Y5, Y5, Y3
+	VPSUBQ       Y2, Y3, Y2
+	VPADDQ       96(DX), Y2, Y2
+	VMOVDQU      vector7<>+0(SB), Y3
+	VPSUBQ       Y6, Y3, Y5
+	VPADDQ       64(DX), Y5, Y5
+	VMOVDQU      vector8<>+0(SB), Y6
+	VPADDQ       Y6, Y5, Y5
+	VMOVDQU      vector9<>+0(SB), Y7
+	VPADDQ       Y7, Y2, Y2
+	VMOVDQU      vector10<>+0(SB), Y8
+	VPADDQ       Y8, Y0, Y0
+	VMOVDQU      vector11<>+0(SB), Y10
+	VPADDQ       Y10, Y1, Y1
+	VMOVDQU      vector12<>+0(SB), Y12
+	VPADDQ       Y12, Y4, Y4
+	VPERMQ       $0x69, Y5, Y13
+	VPERMQ       $0x3c, Y5, Y5
+	VMOVDQU      vector68<>+0(SB), Y14
+	VPXOR        Y14, Y5, Y5
+	VPSUBQ       Y14, Y5, Y5
+	VPADDQ       vector36<>+0(SB), Y13, Y13
+	VPADDQ       Y5, Y13, Y5
+	VPERMQ       $0x69, Y2, Y13
+	VPERMQ       $0x3c, Y2, Y2
+	VPXOR        Y14, Y2, Y2
+	VPSUBQ       Y14, Y2, Y2
+	VMOVDQU      vector37<>+0(SB), Y15
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y2, Y13, Y2
+	VPERMQ       $0x69, Y0, Y13
+	VPERMQ       $0x3c, Y0, Y0
+	VPXOR        Y14, Y0, Y0
+	VPSUBQ       Y14, Y0, Y0
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPERMQ       $0x69, Y1, Y13
+	VPERMQ       $0x3c, Y1, Y1
+	VPXOR        Y14, Y1, Y1
+	VPSUBQ       Y14, Y1, Y1
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPERMQ       $0x69, Y4, Y13
+	VPERMQ       $0x3c, Y4, Y4
+	VPXOR        Y14, Y4, Y4
+	VPSUBQ       Y14, Y4, Y4
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y4, Y13, Y4
+	VPSRLQ       $0x33, Y4, Y13
+	VMOVDQU      vector0<>+0(SB), Y14
+	VPAND        Y14, Y5, Y15
+	VPMULUDQ     vector1<>+0(SB), Y13, Y13
+	VPADDQ       Y13, Y15, Y13
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        Y14, Y2, Y15
+	VPADDQ       Y5, Y15, Y5
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y14, Y0, Y15
+	VPADDQ       Y2, Y15, Y2
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y14, Y1, Y15
+	VPADDQ       Y0, Y15, Y0
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y14, Y4, Y4
+	VPADDQ       Y1, Y4, Y1
+	VPERMQ       $0x1e, Y13, Y4
+	VPERMQ       $0x1e, Y5, Y15
+	VPERMQ       $0x1e, Y2, Y14
+	VPERMQ       $0x1e, Y0, Y12
+	VPERMQ       $0x1e, Y1, Y10
+	VMOVDQU      vector4<>+0(SB), Y8
+	VPOR         Y8, Y13, Y13
+	VSUBPD       Y8, Y13, Y13
+	VPOR         Y8, Y10, Y10
+	VSUBPD       Y8, Y10, Y10
+	VMOVDQU      Y9, Y7
+	VFMADD231PD  Y13, Y10, Y7
+	VSUBPD       Y11, Y7, Y6
+	VFNMADD231PD Y13, Y10, Y6
+	VPOR         Y8, Y5, Y5
+	VSUBPD       Y8, Y5, Y5
+	VPOR         Y8, Y12, Y12
+	VSUBPD       Y8, Y12, Y12
+	VMOVDQU      Y9, Y3
+	VFMADD231PD  Y5, Y12, Y3
+	VMOVDQU      Y13, 64(DX)
+	VSUBPD       Y11, Y3, Y13
+	VFNMADD231PD Y5, Y12, Y13
+	VPADDQ       Y3, Y7, Y3
+	VPADDQ       Y13, Y6, Y6
+	VPOR         Y8, Y2, Y2
+	VSUBPD       Y8, Y2, Y2
+	VPOR         Y8, Y14, Y7
+	VSUBPD       Y8, Y7, Y7
+	VMOVDQU      Y9, Y13
+	VFMADD231PD  Y2, Y7, Y13
+	VSUBPD       Y11, Y13, Y14
+	VFNMADD231PD Y2, Y7, Y14
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y14, Y6, Y6
+	VPOR         Y8, Y0, Y0
+	VSUBPD       Y8, Y0, Y0
+	VPOR         Y8, Y15, Y13
+	VSUBPD       Y8, Y13, Y13
+	VMOVDQU      Y9, Y14
+	VFMADD231PD  Y0, Y13, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y0, Y13, Y15
+	VPADDQ       Y14, Y3, Y3
+	VPADDQ       Y15, Y6, Y6
+	VPOR         Y8, Y1, Y1
+	VSUBPD       Y8, Y1, Y1
+	VPOR         Y8, Y4, Y4
+	VSUBPD       Y8, Y4, Y4
+	VMOVDQU      Y9, Y8
+	VFMADD231PD  Y1, Y4, Y8
+	VSUBPD       Y11, Y8, Y14
+	VFNMADD231PD Y1, Y4, Y14
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y14, Y6, Y6
+	VMOVDQU      Y9, Y8
+	VFMADD231PD  Y5, Y10, Y8
+	VSUBPD       Y11, Y8, Y14
+	VFNMADD231PD Y5, Y10, Y14
+	VMOVDQU      Y9, Y15
+	VFMADD231PD  Y2, Y12, Y15
+	VMOVDQU      Y6, 96(DX)
+	VSUBPD       Y11, Y15, Y6
+	VFNMADD231PD Y2, Y12, Y6
+	VPADDQ       Y15, Y8, Y8
+	VPADDQ       Y6, Y14, Y6
+	VMOVDQU      Y9, Y14
+	VFMADD231PD  Y0, Y7, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y0, Y7, Y15
+	VPADDQ       Y14, Y8, Y8
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      Y9, Y14
+	VFMADD231PD  Y1, Y13, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y1, Y13, Y15
+	VPADDQ       Y14, Y8, Y8
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y6, Y3, Y3
+	VPADDQ       Y3, Y3, Y6
+	VPSLLQ       $0x04, Y3, Y14
+	VPADDQ       Y6, Y3, Y3
+	VPADDQ       Y14, Y3, Y3
+	VMOVDQU      Y9, Y6
+	VFMADD231PD  Y2, Y10, Y6
+	VSUBPD       Y11, Y6, Y14
+	VFNMADD231PD Y2, Y10, Y14
+	VMOVDQU      Y9, Y15
+	VFMADD231PD  Y0, Y12, Y15
+	VMOVDQU      Y3, 32(DX)
+	VSUBPD       Y11, Y15, Y3
+	VFNMADD231PD Y0, Y12, Y3
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y3, Y14, Y3
+	VMOVDQU      Y9, Y14
+	VFMADD231PD  Y1, Y7, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y1, Y7, Y15
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y15, Y3, Y3
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y3, Y8, Y3
+	VPADDQ       Y3, Y3, Y8
+	VPSLLQ       $0x04, Y3, Y14
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y14, Y3, Y3
+	VMOVDQU      Y9, Y8
+	VFMADD231PD  Y0, Y10, Y8
+	VSUBPD       Y11, Y8, Y14
+	VFNMADD231PD Y0, Y10, Y14
+	VMOVDQU      Y9, Y15
+	VFMADD231PD  Y1, Y12, Y15
+	VMOVDQU      Y3, (DX)
+	VSUBPD       Y11, Y15, Y3
+	VFNMADD231PD Y1, Y12, Y3
+	VPADDQ       Y15, Y8, Y8
+	VPADDQ       Y3, Y14, Y3
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y3, Y6, Y3
+	VPADDQ       Y3, Y3, Y6
+	VPSLLQ       $0x04, Y3, Y14
+	VPADDQ       Y6, Y3, Y3
+	VPADDQ       Y14, Y3, Y3
+	VMOVDQU      Y9, Y6
+	VFMADD231PD  Y1, Y10, Y6
+	VSUBPD       Y11, Y6, Y14
+	VFNMADD231PD Y1, Y10, Y14
+	VPADDQ       Y8, Y8, Y1
+	VPSUBQ       Y14, Y1, Y1
+	VPADDQ       Y1, Y1, Y8
+	VPSLLQ       $0x04, Y1, Y10
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y6, Y6, Y8
+	VPSLLQ       $0x04, Y6, Y10
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y10, Y6, Y6
+	VMOVDQU      64(DX), Y8
+	VMOVDQU      Y9, Y10
+	VFMADD231PD  Y8, Y12, Y10
+	VSUBPD       Y11, Y10, Y14
+	VFNMADD231PD Y8, Y12, Y14
+	VMOVDQU      Y9, Y12
+	VFMADD231PD  Y5, Y7, Y12
+	VSUBPD       Y11, Y12, Y15
+	VFNMADD231PD Y5, Y7, Y15
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y15, Y14, Y12
+	VMOVDQU      Y9, Y14
+	VFMADD231PD  Y2, Y13, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y2, Y13, Y15
+	VPADDQ       Y14, Y10, Y10
+	VPADDQ       Y15, Y12, Y12
+	VMOVDQU      Y9, Y14
+	VFMADD231PD  Y0, Y4, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y0, Y4, Y15
+	VPADDQ       Y14, Y10, Y0
+	VPADDQ       Y15, Y12, Y10
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       96(DX), Y0, Y0
+	VPADDQ       Y0, Y6, Y0
+	VMOVDQU      Y9, Y6
+	VFMADD231PD  Y8, Y7, Y6
+	VSUBPD       Y11, Y6, Y12
+	VFNMADD231PD Y8, Y7, Y12
+	VMOVDQU      Y9, Y7
+	VFMADD231PD  Y5, Y13, Y7
+	VSUBPD       Y11, Y7, Y14
+	VFNMADD231PD Y5, Y13, Y14
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y14, Y12, Y7
+	VMOVDQU      Y9, Y12
+	VFMADD231PD  Y2, Y4, Y12
+	VSUBPD       Y11, Y12, Y14
+	VFNMADD231PD Y2, Y4, Y14
+	VPADDQ       Y12, Y6, Y2
+	VPADDQ       Y14, Y7, Y6
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y10, Y2, Y2
+	VPADDQ       Y2, Y1, Y1
+	VMOVDQU      Y9, Y2
+	VFMADD231PD  Y8, Y13, Y2
+	VSUBPD       Y11, Y2, Y7
+	VFNMADD231PD Y8, Y13, Y7
+	VMOVDQU      Y9, Y10
+	VFMADD231PD  Y5, Y4, Y10
+	VSUBPD       Y11, Y10, Y12
+	VFNMADD231PD Y5, Y4, Y12
+	VPADDQ       Y10, Y2, Y2
+	VPADDQ       Y12, Y7, Y5
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y6, Y2, Y2
+	VPADDQ       Y2, Y3, Y2
+	VFMADD231PD  Y8, Y4, Y9
+	VSUBPD       Y11, Y9, Y3
+	VFNMADD231PD Y8, Y4, Y3
+	VPADDQ       Y9, Y9, Y4
+	VPSUBQ       Y5, Y4, Y4
+	VPADDQ       (DX), Y4, Y4
+	VMOVDQU      vector7<>+0(SB), Y5
+	VPSUBQ       Y3, Y5, Y3
+	VPADDQ       32(DX), Y3, Y3
+	VPADDQ       vector8<>+0(SB), Y3, Y3
+	VPADDQ       vector9<>+0(SB), Y4, Y4
+	VPADDQ       vector10<>+0(SB), Y2, Y2
+	VPADDQ       vector11<>+0(SB), Y1, Y1
+	VPADDQ       vector12<>+0(SB), Y0, Y0
+	VPSRLQ       $0x33, Y0, Y5
+	VMOVDQU      vector0<>+0(SB), Y6
+	VPAND        Y6, Y3, Y7
+	VPMULUDQ     vector1<>+0(SB), Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y4, Y7
+	VPADDQ       Y3, Y7, Y3
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y6, Y2, Y7
+	VPADDQ       Y4, Y7, Y4
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y6, Y1, Y7
+	VPADDQ       Y2, Y7, Y2
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y6, Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y5, (CX)(AX*8)
+	VMOVDQU      Y3, 64(CX)(AX*8)
+	VMOVDQU      Y4, 128(CX)(AX*8)
+	VMOVDQU      Y2, 192(CX)(AX*8)
+	VMOVDQU      Y0, 256(CX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop1
+	VZEROUPPER
+	RET
+
+DATA vector65<>+0(SB)/8, $0xffffffffffffffff
+DATA vector65<>+8(SB)/8, $0x0000000000000001
+DATA vector65<>+16(SB)/8, $0x0000000000000000
+DATA vector65<>+24(SB)/8, $0x0000000000000000
+DATA vector65<>+32(SB)/8, $0xffffffffffffffff
+DATA vector65<>+40(SB)/8, $0x0000000000000001
+DATA vector65<>+48(SB)/8, $0x0000000000000000
+DATA vector65<>+56(SB)/8, $0x0000000000000000
+GLOBL vector65<>(SB), RODATA|NOPTR, $64
+
+DATA vector66<>+0(SB)/8, $0xffffffffffffffff
+DATA vector66<>+8(SB)/8, $0x0000000000000001
+DATA vector66<>+16(SB)/8, $0xffffffffffffffff
+DATA vector66<>+24(SB)/8, $0x0000000000000001
+DATA vector66<>+32(SB)/8, $0xffffffffffffffff
+DATA vector66<>+40(SB)/8, $0x0000000000000001
+DATA vector66<>+48(SB)/8, $0xffffffffffffffff
+DATA vector66<>+56(SB)/8, $0x0000000000000001
+GLOBL vector66<>(SB), RODATA|NOPTR, $64
+
+DATA vector67<>+0(SB)/8, $0x0000000000000000
+DATA vector67<>+8(SB)/8, $0x0000000000000000
+DATA vector67<>+16(SB)/8, $0x0000000000000040
+DATA vector67<>+24(SB)/8, $0x0000000000000040
+DATA vector67<>+32(SB)/8, $0x0000000000000000
+DATA vector67<>+40(SB)/8, $0x0000000000000000
+DATA vector67<>+48(SB)/8, $0x0000000000000040
+DATA vector67<>+56(SB)/8, $0x0000000000000040
+GLOBL vector67<>(SB), RODATA|NOPTR, $64
+
+DATA vector68<>+0(SB)/8, $0xffffffffffffffff
+DATA vector68<>+8(SB)/8, $0x0000000000000000
+DATA vector68<>+16(SB)/8, $0xffffffffffffffff
+DATA vector68<>+24(SB)/8, $0x0000000000000000
+DATA vector68<>+32(SB)/8, $0xffffffffffffffff
+DATA vector68<>+40(SB)/8, $0x0000000000000000
+DATA vector68<>+48(SB)/8, $0xffffffffffffffff
+DATA vector68<>+56(SB)/8, $0x0000000000000000
+GLOBL vector68<>(SB), RODATA|NOPTR, $64
 
 // func addNarrow2(points *[5][8]uint64, addends *[4]*[5][8]uint64)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·addNarrow2(SB), $0-16
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·addNarrow2(SB), $352-16
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        points+0(FP), AX
 	MOVQ        addends+8(FP), CX
-	MOVL        $0x000000f0, DX
-	KMOVB       DX, K1
-	MOVQ        8(CX), DX
-	MOVQ        (CX), BX
-	VMOVDQU64   (BX), Z0
-	VMOVDQU64   (DX), K1, Z0
-	VMOVDQU64   64(BX), Z1
-	VMOVDQU64   64(DX), K1, Z1
-	VMOVDQU64   128(BX), Z2
-	VMOVDQU64   128(DX), K1, Z2
-	VMOVDQU64   192(BX), Z3
-	VMOVDQU64   192(DX), K1, Z3
-	VMOVDQU64   256(BX), Z4
-	VMOVDQU64   256(DX), K1, Z4
+	MOVQ        (CX), DX
+	MOVQ        8(CX), BX
+	MOVL        $0x000000f0, SI
+	KMOVW       SI, K1
+	VMOVDQU64   (DX), Z0
+	VMOVDQU64   (BX), K1, Z0
+	VMOVDQU64   64(DX), Z1
+	VMOVDQU64   64(BX), K1, Z1
+	VMOVDQU64   128(DX), Z2
+	VMOVDQU64   128(BX), K1, Z2
+	VMOVDQU64   192(DX), Z3
+	VMOVDQU64   192(BX), K1, Z3
+	VMOVDQU64   256(DX), Z4
+	VMOVDQU64   256(BX), K1, Z4
 	VMOVDQU64   (AX), Z5
 	VMOVDQU64   64(AX), Z6
 	VMOVDQU64   128(AX), Z7
 	VMOVDQU64   192(AX), Z8
 	VMOVDQU64   256(AX), Z9
 	VPERMQ      $0xe1, Z5, Z10
-	VPMULLQ     vector25<>+0(SB), Z5, Z5
+	VPMULLQ     vector65<>+0(SB), Z5, Z5
 	VPADDQ      vector2<>+0(SB), Z10, Z10
 	VPADDQ      Z5, Z10, Z5
 	VPERMQ      $0xe1, Z6, Z10
-	VPMULLQ     vector25<>+0(SB), Z6, Z6
+	VPMULLQ     vector65<>+0(SB), Z6, Z6
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z6, Z10, Z6
 	VPERMQ      $0xe1, Z7, Z10
-	VPMULLQ     vector25<>+0(SB), Z7, Z7
+	VPMULLQ     vector65<>+0(SB), Z7, Z7
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z7, Z10, Z7
 	VPERMQ      $0xe1, Z8, Z10
-	VPMULLQ     vector25<>+0(SB), Z8, Z8
+	VPMULLQ     vector65<>+0(SB), Z8, Z8
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z8, Z10, Z8
 	VPERMQ      $0xe1, Z9, Z10
-	VPMULLQ     vector25<>+0(SB), Z9, Z9
+	VPMULLQ     vector65<>+0(SB), Z9, Z9
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z9, Z10, Z9
 	VPSRLQ      $0x33, Z9, Z10
@@ -5895,41 +15802,43 @@ TEXT ·addNarrow2(SB), $0-16
 	VPXORQ      Z5, Z5, Z5
 	VPMADD52LUQ Z11, Z0, Z5
 	VPADDQ      Z5, Z9, Z0
-	MOVQ        24(CX), DX
-	MOVQ        16(CX), CX
-	VMOVDQU64   (CX), Z5
-	VMOVDQU64   (DX), K1, Z5
-	VMOVDQU64   64(CX), Z6
-	VMOVDQU64   64(DX), K1, Z6
-	VMOVDQU64   128(CX), Z7
-	VMOVDQU64   128(DX), K1, Z7
-	VMOVDQU64   192(CX), Z8
-	VMOVDQU64   192(DX), K1, Z8
-	VMOVDQU64   256(CX), Z9
-	VMOVDQU64   256(DX), K1, Z9
+	MOVQ        16(CX), DX
+	MOVQ        24(CX), CX
+	MOVL        $0x000000f0, BX
+	KMOVW       BX, K1
+	VMOVDQU64   (DX), Z5
+	VMOVDQU64   (CX), K1, Z5
+	VMOVDQU64   64(DX), Z6
+	VMOVDQU64   64(CX), K1, Z6
+	VMOVDQU64   128(DX), Z7
+	VMOVDQU64   128(CX), K1, Z7
+	VMOVDQU64   192(DX), Z8
+	VMOVDQU64   192(CX), K1, Z8
+	VMOVDQU64   256(DX), Z9
+	VMOVDQU64   256(CX), K1, Z9
 	VMOVDQU64   320(AX), Z10
 	VMOVDQU64   384(AX), Z11
 	VMOVDQU64   448(AX), Z12
 	VMOVDQU64   512(AX), Z13
 	VMOVDQU64   576(AX), Z14
 	VPERMQ      $0xe1, Z10, Z15
-	VPMULLQ     vector25<>+0(SB), Z10, Z10
+	VPMULLQ     vector65<>+0(SB), Z10, Z10
 	VPADDQ      vector2<>+0(SB), Z15, Z15
 	VPADDQ      Z10, Z15, Z10
 	VPERMQ      $0xe1, Z11, Z15
-	VPMULLQ     vector25<>+0(SB), Z11, Z11
+	VPMULLQ     vector65<>+0(SB), Z11, Z11
 	VPADDQ      vector3<>+0(SB), Z15, Z15
 	VPADDQ      Z11, Z15, Z11
 	VPERMQ      $0xe1, Z12, Z15
-	VPMULLQ     vector25<>+0(SB), Z12, Z12
+	VPMULLQ     vector65<>+0(SB), Z12, Z12
 	VPADDQ      vector3<>+0(SB), Z15, Z15
 	VPADDQ      Z12, Z15, Z12
 	VPERMQ      $0xe1, Z13, Z15
-	VPMULLQ     vector25<>+0(SB), Z13, Z13
+	VPMULLQ     vector65<>+0(SB), Z13, Z13
 	VPADDQ      vector3<>+0(SB), Z15, Z15
 	VPADDQ      Z13, Z15, Z13
 	VPERMQ      $0xe1, Z14, Z15
-	VPMULLQ     vector25<>+0(SB), Z14, Z14
+	VPMULLQ     vector65<>+0(SB), Z14, Z14
 	VPADDQ      vector3<>+0(SB), Z15, Z15
 	VPADDQ      Z14, Z15, Z14
 	VPSRLQ      $0x33, Z14, Z15
@@ -6028,28 +15937,28 @@ TEXT ·addNarrow2(SB), $0-16
 	VPADDQ      Z10, Z14, Z5
 	VPERMQ      $0x69, Z0, Z10
 	VPERMQ      $0x3c, Z0, Z0
-	VPMULLQ     vector26<>+0(SB), Z0, Z0
-	VPADDQ      vector8<>+0(SB), Z10, Z10
+	VPMULLQ     vector66<>+0(SB), Z0, Z0
+	VPADDQ      vector34<>+0(SB), Z10, Z10
 	VPADDQ      Z0, Z10, Z0
 	VPERMQ      $0x69, Z1, Z10
 	VPERMQ      $0x3c, Z1, Z1
-	VPMULLQ     vector26<>+0(SB), Z1, Z1
-	VPADDQ      vector9<>+0(SB), Z10, Z10
+	VPMULLQ     vector66<>+0(SB), Z1, Z1
+	VPADDQ      vector35<>+0(SB), Z10, Z10
 	VPADDQ      Z1, Z10, Z1
 	VPERMQ      $0x69, Z2, Z10
 	VPERMQ      $0x3c, Z2, Z2
-	VPMULLQ     vector26<>+0(SB), Z2, Z2
-	VPADDQ      vector9<>+0(SB), Z10, Z10
+	VPMULLQ     vector66<>+0(SB), Z2, Z2
+	VPADDQ      vector35<>+0(SB), Z10, Z10
 	VPADDQ      Z2, Z10, Z2
 	VPERMQ      $0x69, Z3, Z10
 	VPERMQ      $0x3c, Z3, Z3
-	VPMULLQ     vector26<>+0(SB), Z3, Z3
-	VPADDQ      vector9<>+0(SB), Z10, Z10
+	VPMULLQ     vector66<>+0(SB), Z3, Z3
+	VPADDQ      vector35<>+0(SB), Z10, Z10
 	VPADDQ      Z3, Z10, Z3
 	VPERMQ      $0x69, Z4, Z10
 	VPERMQ      $0x3c, Z4, Z4
-	VPMULLQ     vector26<>+0(SB), Z4, Z4
-	VPADDQ      vector9<>+0(SB), Z10, Z10
+	VPMULLQ     vector66<>+0(SB), Z4, Z4
+	VPADDQ      vector35<>+0(SB), Z10, Z10
 	VPADDQ      Z4, Z10, Z4
 	VPSRLQ      $0x33, Z4, Z10
 	VPANDQ      vector0<>+0(SB), Z0, Z11
@@ -6172,28 +16081,28 @@ TEXT ·addNarrow2(SB), $0-16
 	VMOVDQU64   Z2, 256(AX)
 	VPERMQ      $0x69, Z5, Z0
 	VPERMQ      $0x3c, Z5, Z1
-	VPMULLQ     vector26<>+0(SB), Z1, Z1
-	VPADDQ      vector8<>+0(SB), Z0, Z0
+	VPMULLQ     vector66<>+0(SB), Z1, Z1
+	VPADDQ      vector34<>+0(SB), Z0, Z0
 	VPADDQ      Z1, Z0, Z0
 	VPERMQ      $0x69, Z6, Z1
 	VPERMQ      $0x3c, Z6, Z2
-	VPMULLQ     vector26<>+0(SB), Z2, Z2
-	VPADDQ      vector9<>+0(SB), Z1, Z1
+	VPMULLQ     vector66<>+0(SB), Z2, Z2
+	VPADDQ      vector35<>+0(SB), Z1, Z1
 	VPADDQ      Z2, Z1, Z1
 	VPERMQ      $0x69, Z7, Z2
 	VPERMQ      $0x3c, Z7, Z3
-	VPMULLQ     vector26<>+0(SB), Z3, Z3
-	VPADDQ      vector9<>+0(SB), Z2, Z2
+	VPMULLQ     vector66<>+0(SB), Z3, Z3
+	VPADDQ      vector35<>+0(SB), Z2, Z2
 	VPADDQ      Z3, Z2, Z2
 	VPERMQ      $0x69, Z8, Z3
 	VPERMQ      $0x3c, Z8, Z4
-	VPMULLQ     vector26<>+0(SB), Z4, Z4
-	VPADDQ      vector9<>+0(SB), Z3, Z3
+	VPMULLQ     vector66<>+0(SB), Z4, Z4
+	VPADDQ      vector35<>+0(SB), Z3, Z3
 	VPADDQ      Z4, Z3, Z3
 	VPERMQ      $0x69, Z9, Z4
 	VPERMQ      $0x3c, Z9, Z5
-	VPMULLQ     vector26<>+0(SB), Z5, Z5
-	VPADDQ      vector9<>+0(SB), Z4, Z4
+	VPMULLQ     vector66<>+0(SB), Z5, Z5
+	VPADDQ      vector35<>+0(SB), Z4, Z4
 	VPADDQ      Z5, Z4, Z4
 	VPSRLQ      $0x33, Z4, Z5
 	VPANDQ      vector0<>+0(SB), Z0, Z6
@@ -6317,9 +16226,1140 @@ TEXT ·addNarrow2(SB), $0-16
 	VZEROUPPER
 	RET
 
+avx2:
+	MOVQ $0x00000000, AX
+
+loop1:
+	MOVQ         points+0(FP), CX
+	MOVQ         addends+8(FP), DX
+	MOVQ         (DX)(AX*2), BX
+	MOVQ         16(DX)(AX*2), DX
+	VMOVDQU      (CX)(AX*8), Y0
+	VPERMQ       $0xe1, Y0, Y1
+	VMOVDQU      vector67<>+0(SB), Y2
+	VPSLLVQ      Y2, Y0, Y0
+	VMOVDQU      vector61<>+0(SB), Y3
+	VPXOR        Y3, Y0, Y0
+	VPSUBQ       Y3, Y0, Y0
+	VMOVDQU      vector2<>+0(SB), Y4
+	VPADDQ       Y4, Y1, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      64(CX)(AX*8), Y1
+	VPERMQ       $0xe1, Y1, Y5
+	VPSLLVQ      Y2, Y1, Y1
+	VPXOR        Y3, Y1, Y1
+	VPSUBQ       Y3, Y1, Y1
+	VMOVDQU      vector3<>+0(SB), Y6
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y1, Y5, Y1
+	VMOVDQU      128(CX)(AX*8), Y5
+	VPERMQ       $0xe1, Y5, Y7
+	VPSLLVQ      Y2, Y5, Y5
+	VPXOR        Y3, Y5, Y5
+	VPSUBQ       Y3, Y5, Y5
+	VPADDQ       Y6, Y7, Y7
+	VPADDQ       Y5, Y7, Y5
+	VMOVDQU      192(CX)(AX*8), Y7
+	VPERMQ       $0xe1, Y7, Y8
+	VPSLLVQ      Y2, Y7, Y7
+	VPXOR        Y3, Y7, Y7
+	VPSUBQ       Y3, Y7, Y7
+	VPADDQ       Y6, Y8, Y8
+	VPADDQ       Y7, Y8, Y7
+	VMOVDQU      256(CX)(AX*8), Y8
+	VPERMQ       $0xe1, Y8, Y9
+	VPSLLVQ      Y2, Y8, Y8
+	VPXOR        Y3, Y8, Y8
+	VPSUBQ       Y3, Y8, Y8
+	VPADDQ       Y6, Y9, Y9
+	VPADDQ       Y8, Y9, Y8
+	VPSRLQ       $0x33, Y8, Y9
+	VMOVDQU      vector0<>+0(SB), Y10
+	VPAND        Y10, Y0, Y11
+	VMOVDQU      vector1<>+0(SB), Y12
+	VPMULUDQ     Y12, Y9, Y9
+	VPADDQ       Y9, Y11, Y9
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y10, Y1, Y11
+	VPADDQ       Y0, Y11, Y0
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y10, Y5, Y11
+	VPADDQ       Y1, Y11, Y1
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        Y10, Y7, Y11
+	VPADDQ       Y5, Y11, Y5
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y10, Y8, Y8
+	VPADDQ       Y7, Y8, Y7
+	VMOVDQU      vector4<>+0(SB), Y8
+	VPOR         Y8, Y9, Y9
+	VSUBPD       Y8, Y9, Y9
+	VPOR         256(BX)(AX*8), Y8, Y11
+	VSUBPD       Y8, Y11, Y11
+	VMOVDQU      vector5<>+0(SB), Y13
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y9, Y11, Y14
+	VMOVDQU      vector6<>+0(SB), Y15
+	VSUBPD       Y15, Y14, Y12
+	VFNMADD231PD Y9, Y11, Y12
+	VPOR         Y8, Y0, Y0
+	VSUBPD       Y8, Y0, Y0
+	VPOR         192(BX)(AX*8), Y8, Y10
+	VSUBPD       Y8, Y10, Y10
+	VMOVDQU      Y13, Y6
+	VFMADD231PD  Y0, Y10, Y6
+	VSUBPD       Y15, Y6, Y4
+	VFNMADD231PD Y0, Y10, Y4
+	VPADDQ       Y6, Y14, Y6
+	VPADDQ       Y4, Y12, Y4
+	VPOR         Y8, Y1, Y1
+	VSUBPD       Y8, Y1, Y1
+	VPOR         128(BX)(AX*8), Y8, Y12
+	VSUBPD       Y8, Y12, Y12
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y1, Y12, Y14
+	VSUBPD       Y15, Y14, Y3
+	VFNMADD231PD Y1, Y12, Y3
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y3, Y4, Y3
+	VPOR         Y8, Y5, Y4
+	VSUBPD       Y8, Y4, Y4
+	VPOR         64(BX)(AX*8), Y8, Y5
+	VSUBPD       Y8, Y5, Y5
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y4, Y5, Y14
+	VSUBPD       Y15, Y14, Y2
+	VFNMADD231PD Y4, Y5, Y2
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y2, Y3, Y2
+	VPOR         Y8, Y7, Y3
+	VSUBPD       Y8, Y3, Y3
+	VPOR         (BX)(AX*8), Y8, Y7
+	VSUBPD       Y8, Y7, Y7
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y3, Y7, Y14
+	VSUBPD       Y15, Y14, Y8
+	VFNMADD231PD Y3, Y7, Y8
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y8, Y2, Y2
+	VMOVDQU      Y13, Y8
+	VFMADD231PD  Y0, Y11, Y8
+	VSUBPD       Y15, Y8, Y14
+	VFNMADD231PD Y0, Y11, Y14
+	LEAQ         63(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      Y2, (BX)
+	VMOVDQU      Y13, Y2
+	VFMADD231PD  Y1, Y10, Y2
+	VMOVDQU      Y7, 32(BX)
+	VSUBPD       Y15, Y2, Y7
+	VFNMADD231PD Y1, Y10, Y7
+	VPADDQ       Y2, Y8, Y2
+	VPADDQ       Y7, Y14, Y7
+	VMOVDQU      Y13, Y8
+	VFMADD231PD  Y4, Y12, Y8
+	VSUBPD       Y15, Y8, Y14
+	VFNMADD231PD Y4, Y12, Y14
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y14, Y7, Y7
+	VMOVDQU      Y13, Y8
+	VFMADD231PD  Y3, Y5, Y8
+	VSUBPD       Y15, Y8, Y14
+	VFNMADD231PD Y3, Y5, Y14
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y7, Y6, Y6
+	VPADDQ       Y6, Y6, Y7
+	VPSLLQ       $0x04, Y6, Y8
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y8, Y6, Y6
+	VMOVDQU      Y13, Y7
+	VFMADD231PD  Y1, Y11, Y7
+	VSUBPD       Y15, Y7, Y8
+	VFNMADD231PD Y1, Y11, Y8
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y4, Y10, Y14
+	VMOVDQU      Y6, 64(BX)
+	VSUBPD       Y15, Y14, Y6
+	VFNMADD231PD Y4, Y10, Y6
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVDQU      Y13, Y8
+	VFMADD231PD  Y3, Y12, Y8
+	VSUBPD       Y15, Y8, Y14
+	VFNMADD231PD Y3, Y12, Y14
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y6, Y2, Y2
+	VPADDQ       Y2, Y2, Y6
+	VPSLLQ       $0x04, Y2, Y8
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y8, Y2, Y2
+	VMOVDQU      Y13, Y6
+	VFMADD231PD  Y4, Y11, Y6
+	VSUBPD       Y15, Y6, Y8
+	VFNMADD231PD Y4, Y11, Y8
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y3, Y10, Y14
+	VMOVDQU      Y2, 96(BX)
+	VSUBPD       Y15, Y14, Y2
+	VFNMADD231PD Y3, Y10, Y2
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y2, Y8, Y2
+	VPADDQ       Y7, Y7, Y7
+	VPSUBQ       Y2, Y7, Y2
+	VPADDQ       Y2, Y2, Y7
+	VPSLLQ       $0x04, Y2, Y8
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y8, Y2, Y2
+	VMOVDQU      Y13, Y7
+	VFMADD231PD  Y3, Y11, Y7
+	VSUBPD       Y15, Y7, Y8
+	VFNMADD231PD Y3, Y11, Y8
+	VPADDQ       Y6, Y6, Y3
+	VPSUBQ       Y8, Y3, Y3
+	VPADDQ       Y3, Y3, Y6
+	VPSLLQ       $0x04, Y3, Y8
+	VPADDQ       Y6, Y3, Y3
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y7, Y7, Y6
+	VPADDQ       Y6, Y6, Y7
+	VPSLLQ       $0x04, Y6, Y8
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y8, Y6, Y6
+	VMOVDQU      Y13, Y7
+	VFMADD231PD  Y9, Y10, Y7
+	VSUBPD       Y15, Y7, Y8
+	VFNMADD231PD Y9, Y10, Y8
+	VMOVDQU      Y13, Y10
+	VFMADD231PD  Y0, Y12, Y10
+	VSUBPD       Y15, Y10, Y11
+	VFNMADD231PD Y0, Y12, Y11
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      Y13, Y10
+	VFMADD231PD  Y1, Y5, Y10
+	VSUBPD       Y15, Y10, Y11
+	VFNMADD231PD Y1, Y5, Y11
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      32(BX), Y10
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y10, Y4, Y11
+	VSUBPD       Y15, Y11, Y14
+	VFNMADD231PD Y4, Y10, Y14
+	VPADDQ       Y11, Y7, Y4
+	VPADDQ       Y14, Y8, Y7
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       (BX), Y4, Y4
+	VPADDQ       Y4, Y6, Y4
+	VMOVDQU      Y13, Y6
+	VFMADD231PD  Y9, Y12, Y6
+	VSUBPD       Y15, Y6, Y8
+	VFNMADD231PD Y9, Y12, Y8
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y0, Y5, Y11
+	VSUBPD       Y15, Y11, Y12
+	VFNMADD231PD Y0, Y5, Y12
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y12, Y8, Y8
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y1, Y10, Y11
+	VSUBPD       Y15, Y11, Y12
+	VFNMADD231PD Y1, Y10, Y12
+	VPADDQ       Y11, Y6, Y1
+	VPADDQ       Y12, Y8, Y6
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y7, Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      Y13, Y3
+	VFMADD231PD  Y9, Y5, Y3
+	VSUBPD       Y15, Y3, Y7
+	VFNMADD231PD Y9, Y5, Y7
+	VMOVDQU      Y13, Y5
+	VFMADD231PD  Y0, Y10, Y5
+	VSUBPD       Y15, Y5, Y8
+	VFNMADD231PD Y0, Y10, Y8
+	VPADDQ       Y5, Y3, Y0
+	VPADDQ       Y8, Y7, Y3
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y6, Y0, Y0
+	VPADDQ       Y0, Y2, Y0
+	VMOVDQU      Y13, Y2
+	VFMADD231PD  Y9, Y10, Y2
+	VSUBPD       Y15, Y2, Y5
+	VFNMADD231PD Y9, Y10, Y5
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y3, Y2, Y2
+	VPADDQ       96(BX), Y2, Y2
+	VMOVDQU      vector7<>+0(SB), Y3
+	VPSUBQ       Y5, Y3, Y5
+	VPADDQ       64(BX), Y5, Y5
+	VMOVDQU      320(CX)(AX*8), Y6
+	VPERMQ       $0xe1, Y6, Y7
+	VMOVDQU      vector67<>+0(SB), Y8
+	VPSLLVQ      Y8, Y6, Y6
+	VMOVDQU      vector61<>+0(SB), Y9
+	VPXOR        Y9, Y6, Y6
+	VPSUBQ       Y9, Y6, Y6
+	VPADDQ       vector2<>+0(SB), Y7, Y7
+	VPADDQ       Y6, Y7, Y6
+	VMOVDQU      384(CX)(AX*8), Y7
+	VPERMQ       $0xe1, Y7, Y10
+	VPSLLVQ      Y8, Y7, Y7
+	VPXOR        Y9, Y7, Y7
+	VPSUBQ       Y9, Y7, Y7
+	VMOVDQU      vector3<>+0(SB), Y11
+	VPADDQ       Y11, Y10, Y10
+	VPADDQ       Y7, Y10, Y7
+	VMOVDQU      448(CX)(AX*8), Y10
+	VPERMQ       $0xe1, Y10, Y12
+	VPSLLVQ      Y8, Y10, Y10
+	VPXOR        Y9, Y10, Y10
+	VPSUBQ       Y9, Y10, Y10
+	VPADDQ       Y11, Y12, Y12
+	VPADDQ       Y10, Y12, Y10
+	VMOVDQU      512(CX)(AX*8), Y12
+	VPERMQ       $0xe1, Y12, Y14
+	VPSLLVQ      Y8, Y12, Y12
+	VPXOR        Y9, Y12, Y12
+	VPSUBQ       Y9, Y12, Y12
+	VPADDQ       Y11, Y14, Y14
+	VPADDQ       Y12, Y14, Y12
+	VMOVDQU      576(CX)(AX*8), Y14
+	VMOVDQU      Y4, 64(BX)
+	VPERMQ       $0xe1, Y14, Y4
+	VPSLLVQ      Y8, Y14, Y8
+	VPXOR        Y9, Y8, Y8
+	VPSUBQ       Y9, Y8, Y8
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y8, Y4, Y4
+	VPSRLQ       $0x33, Y4, Y8
+	VMOVDQU      vector0<>+0(SB), Y9
+	VPAND        Y9, Y6, Y11
+	VMOVDQU      vector1<>+0(SB), Y14
+	VPMULUDQ     Y14, Y8, Y8
+	VPADDQ       Y8, Y11, Y8
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y9, Y7, Y11
+	VPADDQ       Y6, Y11, Y6
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y9, Y10, Y11
+	VPADDQ       Y7, Y11, Y7
+	VPSRLQ       $0x33, Y10, Y10
+	VPAND        Y9, Y12, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPSRLQ       $0x33, Y12, Y11
+	VPAND        Y9, Y4, Y4
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      vector4<>+0(SB), Y11
+	VPOR         Y11, Y8, Y8
+	VSUBPD       Y11, Y8, Y8
+	VPOR         256(DX)(AX*8), Y11, Y12
+	VSUBPD       Y11, Y12, Y12
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y8, Y12, Y14
+	VSUBPD       Y15, Y14, Y9
+	VFNMADD231PD Y8, Y12, Y9
+	VPOR         Y11, Y6, Y6
+	VSUBPD       Y11, Y6, Y6
+	VMOVDQU      Y1, 96(BX)
+	VPOR         192(DX)(AX*8), Y11, Y1
+	VSUBPD       Y11, Y1, Y1
+	VMOVDQU      Y0, 32(BX)
+	VMOVDQU      Y13, Y0
+	VFMADD231PD  Y6, Y1, Y0
+	VMOVDQU      Y2, (BX)
+	VSUBPD       Y15, Y0, Y2
+	VFNMADD231PD Y6, Y1, Y2
+	VPADDQ       Y0, Y14, Y0
+	VPADDQ       Y2, Y9, Y2
+	VPOR         Y11, Y7, Y7
+	VSUBPD       Y11, Y7, Y7
+	VPOR         128(DX)(AX*8), Y11, Y9
+	VSUBPD       Y11, Y9, Y9
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y7, Y9, Y14
+	VMOVDQU      Y5, 128(BX)
+	VSUBPD       Y15, Y14, Y5
+	VFNMADD231PD Y7, Y9, Y5
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y5, Y2, Y2
+	VPOR         Y11, Y10, Y5
+	VSUBPD       Y11, Y5, Y5
+	VPOR         64(DX)(AX*8), Y11, Y10
+	VSUBPD       Y11, Y10, Y10
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y5, Y10, Y14
+	VSUBPD       Y15, Y14, Y3
+	VFNMADD231PD Y5, Y10, Y3
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y3, Y2, Y2
+	VPOR         Y11, Y4, Y3
+	VSUBPD       Y11, Y3, Y3
+	VPOR         (DX)(AX*8), Y11, Y4
+	VSUBPD       Y11, Y4, Y4
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y3, Y4, Y14
+	VSUBPD       Y15, Y14, Y11
+	VFNMADD231PD Y3, Y4, Y11
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y6, Y12, Y11
+	VSUBPD       Y15, Y11, Y14
+	VFNMADD231PD Y6, Y12, Y14
+	VMOVDQU      Y2, 160(BX)
+	VMOVDQU      Y13, Y2
+	VFMADD231PD  Y7, Y1, Y2
+	VMOVDQU      Y4, 192(BX)
+	VSUBPD       Y15, Y2, Y4
+	VFNMADD231PD Y7, Y1, Y4
+	VPADDQ       Y2, Y11, Y2
+	VPADDQ       Y4, Y14, Y4
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y5, Y9, Y11
+	VSUBPD       Y15, Y11, Y14
+	VFNMADD231PD Y5, Y9, Y14
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y14, Y4, Y4
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y3, Y10, Y11
+	VSUBPD       Y15, Y11, Y14
+	VFNMADD231PD Y3, Y10, Y14
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y4, Y0, Y0
+	VPADDQ       Y0, Y0, Y4
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y13, Y4
+	VFMADD231PD  Y7, Y12, Y4
+	VSUBPD       Y15, Y4, Y11
+	VFNMADD231PD Y7, Y12, Y11
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y5, Y1, Y14
+	VMOVDQU      Y0, 224(BX)
+	VSUBPD       Y15, Y14, Y0
+	VFNMADD231PD Y5, Y1, Y0
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y3, Y9, Y11
+	VSUBPD       Y15, Y11, Y14
+	VFNMADD231PD Y3, Y9, Y14
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y0, Y2, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y2, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y13, Y2
+	VFMADD231PD  Y5, Y12, Y2
+	VSUBPD       Y15, Y2, Y11
+	VFNMADD231PD Y5, Y12, Y11
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y3, Y1, Y14
+	VMOVDQU      Y0, 256(BX)
+	VSUBPD       Y15, Y14, Y0
+	VFNMADD231PD Y3, Y1, Y0
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       Y0, Y11, Y0
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y0, Y4, Y0
+	VPADDQ       Y0, Y0, Y4
+	VPSLLQ       $0x04, Y0, Y11
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y13, Y4
+	VFMADD231PD  Y3, Y12, Y4
+	VSUBPD       Y15, Y4, Y11
+	VFNMADD231PD Y3, Y12, Y11
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y11, Y2, Y2
+	VPADDQ       Y2, Y2, Y3
+	VPSLLQ       $0x04, Y2, Y11
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y4, Y4, Y3
+	VPADDQ       Y3, Y3, Y4
+	VPSLLQ       $0x04, Y3, Y11
+	VPADDQ       Y4, Y3, Y3
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      Y13, Y4
+	VFMADD231PD  Y8, Y1, Y4
+	VSUBPD       Y15, Y4, Y11
+	VFNMADD231PD Y8, Y1, Y11
+	VMOVDQU      Y13, Y1
+	VFMADD231PD  Y6, Y9, Y1
+	VSUBPD       Y15, Y1, Y12
+	VFNMADD231PD Y6, Y9, Y12
+	VPADDQ       Y1, Y4, Y1
+	VPADDQ       Y12, Y11, Y4
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y7, Y10, Y11
+	VSUBPD       Y15, Y11, Y12
+	VFNMADD231PD Y7, Y10, Y12
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y12, Y4, Y4
+	VMOVDQU      192(BX), Y11
+	VMOVDQU      Y13, Y12
+	VFMADD231PD  Y11, Y5, Y12
+	VSUBPD       Y15, Y12, Y14
+	VFNMADD231PD Y5, Y11, Y14
+	VPADDQ       Y12, Y1, Y1
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       160(BX), Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      Y13, Y3
+	VFMADD231PD  Y8, Y9, Y3
+	VSUBPD       Y15, Y3, Y5
+	VFNMADD231PD Y8, Y9, Y5
+	VMOVDQU      Y13, Y9
+	VFMADD231PD  Y6, Y10, Y9
+	VSUBPD       Y15, Y9, Y12
+	VFNMADD231PD Y6, Y10, Y12
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y12, Y5, Y5
+	VMOVDQU      Y13, Y9
+	VFMADD231PD  Y7, Y11, Y9
+	VSUBPD       Y15, Y9, Y12
+	VFNMADD231PD Y7, Y11, Y12
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y4, Y3, Y3
+	VPADDQ       Y3, Y2, Y2
+	VMOVDQU      Y13, Y3
+	VFMADD231PD  Y8, Y10, Y3
+	VSUBPD       Y15, Y3, Y4
+	VFNMADD231PD Y8, Y10, Y4
+	VMOVDQU      Y13, Y7
+	VFMADD231PD  Y6, Y11, Y7
+	VSUBPD       Y15, Y7, Y9
+	VFNMADD231PD Y6, Y11, Y9
+	VPADDQ       Y7, Y3, Y3
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y5, Y3, Y3
+	VPADDQ       Y3, Y0, Y0
+	VMOVDQU      Y13, Y3
+	VFMADD231PD  Y8, Y11, Y3
+	VSUBPD       Y15, Y3, Y5
+	VFNMADD231PD Y8, Y11, Y5
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y4, Y3, Y3
+	VPADDQ       256(BX), Y3, Y3
+	VMOVDQU      vector7<>+0(SB), Y4
+	VPSUBQ       Y5, Y4, Y5
+	VPADDQ       224(BX), Y5, Y5
+	VMOVDQU      vector8<>+0(SB), Y6
+	VPADDQ       128(BX), Y6, Y7
+	VMOVDQU      vector9<>+0(SB), Y8
+	VPADDQ       (BX), Y8, Y9
+	VMOVDQU      vector10<>+0(SB), Y10
+	VPADDQ       32(BX), Y10, Y11
+	VMOVDQU      vector11<>+0(SB), Y12
+	VPADDQ       96(BX), Y12, Y14
+	VMOVDQU      Y1, 96(BX)
+	VMOVDQU      vector12<>+0(SB), Y1
+	VMOVDQU      Y2, 32(BX)
+	VPADDQ       64(BX), Y1, Y2
+	VMOVDQU      Y0, 64(BX)
+	VPERMQ       $0x69, Y7, Y0
+	VPERMQ       $0x3c, Y7, Y7
+	VMOVDQU      Y3, (BX)
+	VMOVDQU      vector68<>+0(SB), Y3
+	VPXOR        Y3, Y7, Y7
+	VPSUBQ       Y3, Y7, Y7
+	VPADDQ       vector36<>+0(SB), Y0, Y0
+	VPADDQ       Y7, Y0, Y0
+	VPERMQ       $0x69, Y9, Y7
+	VPERMQ       $0x3c, Y9, Y9
+	VPXOR        Y3, Y9, Y9
+	VPSUBQ       Y3, Y9, Y9
+	VMOVDQU      Y5, 128(BX)
+	VMOVDQU      vector37<>+0(SB), Y5
+	VPADDQ       Y5, Y7, Y7
+	VPADDQ       Y9, Y7, Y7
+	VPERMQ       $0x69, Y11, Y9
+	VPERMQ       $0x3c, Y11, Y11
+	VPXOR        Y3, Y11, Y11
+	VPSUBQ       Y3, Y11, Y11
+	VPADDQ       Y5, Y9, Y9
+	VPADDQ       Y11, Y9, Y9
+	VPERMQ       $0x69, Y14, Y11
+	VPERMQ       $0x3c, Y14, Y14
+	VPXOR        Y3, Y14, Y14
+	VPSUBQ       Y3, Y14, Y14
+	VPADDQ       Y5, Y11, Y11
+	VPADDQ       Y14, Y11, Y11
+	VPERMQ       $0x69, Y2, Y14
+	VPERMQ       $0x3c, Y2, Y2
+	VPXOR        Y3, Y2, Y2
+	VPSUBQ       Y3, Y2, Y2
+	VPADDQ       Y5, Y14, Y14
+	VPADDQ       Y2, Y14, Y2
+	VPSRLQ       $0x33, Y2, Y14
+	VMOVDQU      vector0<>+0(SB), Y5
+	VPAND        Y5, Y0, Y3
+	VPMULUDQ     vector1<>+0(SB), Y14, Y14
+	VPADDQ       Y14, Y3, Y3
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y5, Y7, Y14
+	VPADDQ       Y0, Y14, Y0
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y5, Y9, Y14
+	VPADDQ       Y7, Y14, Y7
+	VPSRLQ       $0x33, Y9, Y9
+	VPAND        Y5, Y11, Y14
+	VPADDQ       Y9, Y14, Y9
+	VPSRLQ       $0x33, Y11, Y11
+	VPAND        Y5, Y2, Y2
+	VPADDQ       Y11, Y2, Y2
+	VPERMQ       $0x1e, Y3, Y11
+	VPERMQ       $0x1e, Y0, Y14
+	VPERMQ       $0x1e, Y7, Y5
+	VPERMQ       $0x1e, Y9, Y1
+	VPERMQ       $0x1e, Y2, Y12
+	VMOVDQU      vector4<>+0(SB), Y10
+	VPOR         Y10, Y3, Y3
+	VSUBPD       Y10, Y3, Y3
+	VPOR         Y10, Y12, Y12
+	VSUBPD       Y10, Y12, Y12
+	VMOVDQU      Y13, Y8
+	VFMADD231PD  Y3, Y12, Y8
+	VSUBPD       Y15, Y8, Y6
+	VFNMADD231PD Y3, Y12, Y6
+	VPOR         Y10, Y0, Y0
+	VSUBPD       Y10, Y0, Y0
+	VPOR         Y10, Y1, Y1
+	VSUBPD       Y10, Y1, Y1
+	VMOVDQU      Y13, Y4
+	VFMADD231PD  Y0, Y1, Y4
+	VMOVDQU      Y3, 224(BX)
+	VSUBPD       Y15, Y4, Y3
+	VFNMADD231PD Y0, Y1, Y3
+	VPADDQ       Y4, Y8, Y4
+	VPADDQ       Y3, Y6, Y3
+	VPOR         Y10, Y7, Y6
+	VSUBPD       Y10, Y6, Y6
+	VPOR         Y10, Y5, Y5
+	VSUBPD       Y10, Y5, Y5
+	VMOVDQU      Y13, Y7
+	VFMADD231PD  Y6, Y5, Y7
+	VSUBPD       Y15, Y7, Y8
+	VFNMADD231PD Y6, Y5, Y8
+	VPADDQ       Y7, Y4, Y4
+	VPADDQ       Y8, Y3, Y3
+	VPOR         Y10, Y9, Y7
+	VSUBPD       Y10, Y7, Y7
+	VPOR         Y10, Y14, Y8
+	VSUBPD       Y10, Y8, Y8
+	VMOVDQU      Y13, Y9
+	VFMADD231PD  Y7, Y8, Y9
+	VSUBPD       Y15, Y9, Y14
+	VFNMADD231PD Y7, Y8, Y14
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y14, Y3, Y3
+	VPOR         Y10, Y2, Y2
+	VSUBPD       Y10, Y2, Y2
+	VPOR         Y10, Y11, Y9
+	VSUBPD       Y10, Y9, Y9
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y2, Y9, Y11
+	VSUBPD       Y15, Y11, Y14
+	VFNMADD231PD Y2, Y9, Y14
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y14, Y3, Y3
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y0, Y12, Y11
+	VSUBPD       Y15, Y11, Y14
+	VFNMADD231PD Y0, Y12, Y14
+	VMOVDQU      Y13, Y10
+	VFMADD231PD  Y6, Y1, Y10
+	VMOVDQU      Y3, 256(BX)
+	VSUBPD       Y15, Y10, Y3
+	VFNMADD231PD Y6, Y1, Y3
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y3, Y14, Y3
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y7, Y5, Y11
+	VSUBPD       Y15, Y11, Y14
+	VFNMADD231PD Y7, Y5, Y14
+	VPADDQ       Y11, Y10, Y10
+	VPADDQ       Y14, Y3, Y3
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y2, Y8, Y11
+	VSUBPD       Y15, Y11, Y14
+	VFNMADD231PD Y2, Y8, Y14
+	VPADDQ       Y11, Y10, Y10
+	VPADDQ       Y14, Y3, Y3
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y3, Y4, Y3
+	VPADDQ       Y3, Y3, Y4
+	VPSLLQ       $0x04, Y3, Y11
+	VPADDQ       Y4, Y3, Y3
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      Y13, Y4
+	VFMADD231PD  Y6, Y12, Y4
+	VSUBPD       Y15, Y4, Y11
+	VFNMADD231PD Y6, Y12, Y11
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y7, Y1, Y14
+	VMOVDQU      Y3, 192(BX)
+	VSUBPD       Y15, Y14, Y3
+	VFNMADD231PD Y7, Y1, Y3
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y3, Y11, Y3
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y2, Y5, Y11
+	VSUBPD       Y15, Y11, Y14
+	VFNMADD231PD Y2, Y5, Y14
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y14, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPSUBQ       Y3, Y10, Y3
+	VPADDQ       Y3, Y3, Y10
+	VPSLLQ       $0x04, Y3, Y11
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      Y13, Y10
+	VFMADD231PD  Y7, Y12, Y10
+	VSUBPD       Y15, Y10, Y11
+	VFNMADD231PD Y7, Y12, Y11
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y2, Y1, Y14
+	VMOVDQU      Y3, 160(BX)
+	VSUBPD       Y15, Y14, Y3
+	VFNMADD231PD Y2, Y1, Y3
+	VPADDQ       Y14, Y10, Y10
+	VPADDQ       Y3, Y11, Y3
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y3, Y4, Y3
+	VPADDQ       Y3, Y3, Y4
+	VPSLLQ       $0x04, Y3, Y11
+	VPADDQ       Y4, Y3, Y3
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      Y13, Y4
+	VFMADD231PD  Y2, Y12, Y4
+	VSUBPD       Y15, Y4, Y11
+	VFNMADD231PD Y2, Y12, Y11
+	VPADDQ       Y10, Y10, Y2
+	VPSUBQ       Y11, Y2, Y2
+	VPADDQ       Y2, Y2, Y10
+	VPSLLQ       $0x04, Y2, Y11
+	VPADDQ       Y10, Y2, Y2
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y4, Y4, Y4
+	VPADDQ       Y4, Y4, Y10
+	VPSLLQ       $0x04, Y4, Y11
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      224(BX), Y10
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y10, Y1, Y11
+	VSUBPD       Y15, Y11, Y12
+	VFNMADD231PD Y10, Y1, Y12
+	VMOVDQU      Y13, Y1
+	VFMADD231PD  Y0, Y5, Y1
+	VSUBPD       Y15, Y1, Y14
+	VFNMADD231PD Y0, Y5, Y14
+	VPADDQ       Y1, Y11, Y1
+	VPADDQ       Y14, Y12, Y11
+	VMOVDQU      Y13, Y12
+	VFMADD231PD  Y6, Y8, Y12
+	VSUBPD       Y15, Y12, Y14
+	VFNMADD231PD Y6, Y8, Y14
+	VPADDQ       Y12, Y1, Y1
+	VPADDQ       Y14, Y11, Y11
+	VMOVDQU      Y13, Y12
+	VFMADD231PD  Y7, Y9, Y12
+	VSUBPD       Y15, Y12, Y14
+	VFNMADD231PD Y7, Y9, Y14
+	VPADDQ       Y12, Y1, Y1
+	VPADDQ       Y14, Y11, Y7
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       256(BX), Y1, Y1
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      Y13, Y4
+	VFMADD231PD  Y10, Y5, Y4
+	VSUBPD       Y15, Y4, Y11
+	VFNMADD231PD Y10, Y5, Y11
+	VMOVDQU      Y13, Y5
+	VFMADD231PD  Y0, Y8, Y5
+	VSUBPD       Y15, Y5, Y12
+	VFNMADD231PD Y0, Y8, Y12
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       Y12, Y11, Y5
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y6, Y9, Y11
+	VSUBPD       Y15, Y11, Y12
+	VFNMADD231PD Y6, Y9, Y12
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       Y7, Y4, Y4
+	VPADDQ       Y4, Y2, Y2
+	VMOVDQU      Y13, Y4
+	VFMADD231PD  Y10, Y8, Y4
+	VSUBPD       Y15, Y4, Y6
+	VFNMADD231PD Y10, Y8, Y6
+	VMOVDQU      Y13, Y7
+	VFMADD231PD  Y0, Y9, Y7
+	VSUBPD       Y15, Y7, Y8
+	VFNMADD231PD Y0, Y9, Y8
+	VPADDQ       Y7, Y4, Y0
+	VPADDQ       Y8, Y6, Y4
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y0, Y3, Y0
+	VMOVDQU      Y13, Y3
+	VFMADD231PD  Y10, Y9, Y3
+	VSUBPD       Y15, Y3, Y5
+	VFNMADD231PD Y10, Y9, Y5
+	VPADDQ       Y3, Y3, Y3
+	VPSUBQ       Y4, Y3, Y3
+	VPADDQ       160(BX), Y3, Y3
+	VMOVDQU      vector7<>+0(SB), Y4
+	VPSUBQ       Y5, Y4, Y5
+	VPADDQ       192(BX), Y5, Y5
+	VMOVDQU      vector8<>+0(SB), Y6
+	VPADDQ       Y6, Y5, Y5
+	VMOVDQU      vector9<>+0(SB), Y7
+	VPADDQ       Y7, Y3, Y3
+	VMOVDQU      vector10<>+0(SB), Y8
+	VPADDQ       Y8, Y0, Y0
+	VMOVDQU      vector11<>+0(SB), Y9
+	VPADDQ       Y9, Y2, Y2
+	VMOVDQU      vector12<>+0(SB), Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x33, Y1, Y11
+	VMOVDQU      vector0<>+0(SB), Y12
+	VPAND        Y12, Y5, Y14
+	VMOVDQU      vector1<>+0(SB), Y4
+	VPMULUDQ     Y4, Y11, Y11
+	VPADDQ       Y11, Y14, Y11
+	VPSRLQ       $0x33, Y5, Y5
+	VPAND        Y12, Y3, Y14
+	VPADDQ       Y5, Y14, Y5
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y12, Y0, Y14
+	VPADDQ       Y3, Y14, Y3
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y12, Y2, Y14
+	VPADDQ       Y0, Y14, Y0
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y12, Y1, Y1
+	VPADDQ       Y2, Y1, Y1
+	VMOVDQU      Y11, (CX)(AX*8)
+	VMOVDQU      Y5, 64(CX)(AX*8)
+	VMOVDQU      Y3, 128(CX)(AX*8)
+	VMOVDQU      Y0, 192(CX)(AX*8)
+	VMOVDQU      Y1, 256(CX)(AX*8)
+	VPADDQ       128(BX), Y6, Y0
+	VPADDQ       (BX), Y7, Y1
+	VPADDQ       64(BX), Y8, Y2
+	VPADDQ       32(BX), Y9, Y3
+	VPADDQ       96(BX), Y10, Y5
+	VPERMQ       $0x69, Y0, Y11
+	VPERMQ       $0x3c, Y0, Y0
+	VMOVDQU      vector68<>+0(SB), Y14
+	VPXOR        Y14, Y0, Y0
+	VPSUBQ       Y14, Y0, Y0
+	VPADDQ       vector36<>+0(SB), Y11, Y11
+	VPADDQ       Y0, Y11, Y0
+	VPERMQ       $0x69, Y1, Y11
+	VPERMQ       $0x3c, Y1, Y1
+	VPXOR        Y14, Y1, Y1
+	VPSUBQ       Y14, Y1, Y1
+	VMOVDQU      vector37<>+0(SB), Y10
+	VPADDQ       Y10, Y11, Y11
+	VPADDQ       Y1, Y11, Y1
+	VPERMQ       $0x69, Y2, Y11
+	VPERMQ       $0x3c, Y2, Y2
+	VPXOR        Y14, Y2, Y2
+	VPSUBQ       Y14, Y2, Y2
+	VPADDQ       Y10, Y11, Y11
+	VPADDQ       Y2, Y11, Y2
+	VPERMQ       $0x69, Y3, Y11
+	VPERMQ       $0x3c, Y3, Y3
+	VPXOR        Y14, Y3, Y3
+	VPSUBQ       Y14, Y3, Y3
+	VPADDQ       Y10, Y11, Y11
+	VPADDQ       Y3, Y11, Y3
+	VPERMQ       $0x69, Y5, Y11
+	VPERMQ       $0x3c, Y5, Y5
+	VPXOR        Y14, Y5, Y5
+	VPSUBQ       Y14, Y5, Y5
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y5, Y10, Y5
+	VPSRLQ       $0x33, Y5, Y10
+	VPAND        Y12, Y0, Y11
+	VPMULUDQ     Y4, Y10, Y10
+	VPADDQ       Y10, Y11, Y10
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y12, Y1, Y11
+	VPADDQ       Y0, Y11, Y0
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y12, Y2, Y11
+	VPADDQ       Y1, Y11, Y1
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y12, Y3, Y11
+	VPADDQ       Y2, Y11, Y2
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y12, Y5, Y5
+	VPADDQ       Y3, Y5, Y3
+	VPERMQ       $0x1e, Y10, Y5
+	VPERMQ       $0x1e, Y0, Y11
+	VPERMQ       $0x1e, Y1, Y14
+	VPERMQ       $0x1e, Y2, Y4
+	VPERMQ       $0x1e, Y3, Y12
+	VMOVDQU      vector4<>+0(SB), Y9
+	VPOR         Y9, Y10, Y10
+	VSUBPD       Y9, Y10, Y10
+	VPOR         Y9, Y12, Y12
+	VSUBPD       Y9, Y12, Y12
+	VMOVDQU      Y13, Y8
+	VFMADD231PD  Y10, Y12, Y8
+	VSUBPD       Y15, Y8, Y7
+	VFNMADD231PD Y10, Y12, Y7
+	VPOR         Y9, Y0, Y0
+	VSUBPD       Y9, Y0, Y0
+	VPOR         Y9, Y4, Y4
+	VSUBPD       Y9, Y4, Y4
+	VMOVDQU      Y13, Y6
+	VFMADD231PD  Y0, Y4, Y6
+	VMOVDQU      Y10, 96(BX)
+	VSUBPD       Y15, Y6, Y10
+	VFNMADD231PD Y0, Y4, Y10
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y10, Y7, Y7
+	VPOR         Y9, Y1, Y1
+	VSUBPD       Y9, Y1, Y1
+	VPOR         Y9, Y14, Y8
+	VSUBPD       Y9, Y8, Y8
+	VMOVDQU      Y13, Y10
+	VFMADD231PD  Y1, Y8, Y10
+	VSUBPD       Y15, Y10, Y14
+	VFNMADD231PD Y1, Y8, Y14
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y14, Y7, Y7
+	VPOR         Y9, Y2, Y2
+	VSUBPD       Y9, Y2, Y2
+	VPOR         Y9, Y11, Y10
+	VSUBPD       Y9, Y10, Y10
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y2, Y10, Y11
+	VSUBPD       Y15, Y11, Y14
+	VFNMADD231PD Y2, Y10, Y14
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y14, Y7, Y7
+	VPOR         Y9, Y3, Y3
+	VSUBPD       Y9, Y3, Y3
+	VPOR         Y9, Y5, Y5
+	VSUBPD       Y9, Y5, Y5
+	VMOVDQU      Y13, Y9
+	VFMADD231PD  Y3, Y5, Y9
+	VSUBPD       Y15, Y9, Y11
+	VFNMADD231PD Y3, Y5, Y11
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y13, Y9
+	VFMADD231PD  Y0, Y12, Y9
+	VSUBPD       Y15, Y9, Y11
+	VFNMADD231PD Y0, Y12, Y11
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y1, Y4, Y14
+	VMOVDQU      Y7, 32(BX)
+	VSUBPD       Y15, Y14, Y7
+	VFNMADD231PD Y1, Y4, Y7
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y7, Y11, Y7
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y2, Y8, Y11
+	VSUBPD       Y15, Y11, Y14
+	VFNMADD231PD Y2, Y8, Y14
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y14, Y7, Y7
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y3, Y10, Y11
+	VSUBPD       Y15, Y11, Y14
+	VFNMADD231PD Y3, Y10, Y14
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y7, Y6, Y6
+	VPADDQ       Y6, Y6, Y7
+	VPSLLQ       $0x04, Y6, Y11
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      Y13, Y7
+	VFMADD231PD  Y1, Y12, Y7
+	VSUBPD       Y15, Y7, Y11
+	VFNMADD231PD Y1, Y12, Y11
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y2, Y4, Y14
+	VMOVDQU      Y6, 64(BX)
+	VSUBPD       Y15, Y14, Y6
+	VFNMADD231PD Y2, Y4, Y6
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       Y6, Y11, Y6
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y3, Y8, Y11
+	VSUBPD       Y15, Y11, Y14
+	VFNMADD231PD Y3, Y8, Y14
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y9, Y9, Y9
+	VPSUBQ       Y6, Y9, Y6
+	VPADDQ       Y6, Y6, Y9
+	VPSLLQ       $0x04, Y6, Y11
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      Y13, Y9
+	VFMADD231PD  Y2, Y12, Y9
+	VSUBPD       Y15, Y9, Y11
+	VFNMADD231PD Y2, Y12, Y11
+	VMOVDQU      Y13, Y14
+	VFMADD231PD  Y3, Y4, Y14
+	VMOVDQU      Y6, (BX)
+	VSUBPD       Y15, Y14, Y6
+	VFNMADD231PD Y3, Y4, Y6
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y6, Y11, Y6
+	VPADDQ       Y7, Y7, Y7
+	VPSUBQ       Y6, Y7, Y6
+	VPADDQ       Y6, Y6, Y7
+	VPSLLQ       $0x04, Y6, Y11
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      Y13, Y7
+	VFMADD231PD  Y3, Y12, Y7
+	VSUBPD       Y15, Y7, Y11
+	VFNMADD231PD Y3, Y12, Y11
+	VPADDQ       Y9, Y9, Y3
+	VPSUBQ       Y11, Y3, Y3
+	VPADDQ       Y3, Y3, Y9
+	VPSLLQ       $0x04, Y3, Y11
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y7, Y7, Y9
+	VPSLLQ       $0x04, Y7, Y11
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      96(BX), Y9
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y9, Y4, Y11
+	VSUBPD       Y15, Y11, Y12
+	VFNMADD231PD Y9, Y4, Y12
+	VMOVDQU      Y13, Y4
+	VFMADD231PD  Y0, Y8, Y4
+	VSUBPD       Y15, Y4, Y14
+	VFNMADD231PD Y0, Y8, Y14
+	VPADDQ       Y4, Y11, Y4
+	VPADDQ       Y14, Y12, Y11
+	VMOVDQU      Y13, Y12
+	VFMADD231PD  Y1, Y10, Y12
+	VSUBPD       Y15, Y12, Y14
+	VFNMADD231PD Y1, Y10, Y14
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y14, Y11, Y11
+	VMOVDQU      Y13, Y12
+	VFMADD231PD  Y2, Y5, Y12
+	VSUBPD       Y15, Y12, Y14
+	VFNMADD231PD Y2, Y5, Y14
+	VPADDQ       Y12, Y4, Y2
+	VPADDQ       Y14, Y11, Y4
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       32(BX), Y2, Y2
+	VPADDQ       Y2, Y7, Y2
+	VMOVDQU      Y13, Y7
+	VFMADD231PD  Y9, Y8, Y7
+	VSUBPD       Y15, Y7, Y11
+	VFNMADD231PD Y9, Y8, Y11
+	VMOVDQU      Y13, Y8
+	VFMADD231PD  Y0, Y10, Y8
+	VSUBPD       Y15, Y8, Y12
+	VFNMADD231PD Y0, Y10, Y12
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y12, Y11, Y8
+	VMOVDQU      Y13, Y11
+	VFMADD231PD  Y1, Y5, Y11
+	VSUBPD       Y15, Y11, Y12
+	VFNMADD231PD Y1, Y5, Y12
+	VPADDQ       Y11, Y7, Y1
+	VPADDQ       Y12, Y8, Y7
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y4, Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      Y13, Y3
+	VFMADD231PD  Y9, Y10, Y3
+	VSUBPD       Y15, Y3, Y4
+	VFNMADD231PD Y9, Y10, Y4
+	VMOVDQU      Y13, Y8
+	VFMADD231PD  Y0, Y5, Y8
+	VSUBPD       Y15, Y8, Y10
+	VFNMADD231PD Y0, Y5, Y10
+	VPADDQ       Y8, Y3, Y0
+	VPADDQ       Y10, Y4, Y3
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y7, Y0, Y0
+	VPADDQ       Y0, Y6, Y0
+	VFMADD231PD  Y9, Y5, Y13
+	VSUBPD       Y15, Y13, Y4
+	VFNMADD231PD Y9, Y5, Y4
+	VPADDQ       Y13, Y13, Y5
+	VPSUBQ       Y3, Y5, Y3
+	VPADDQ       (BX), Y3, Y3
+	VMOVDQU      vector7<>+0(SB), Y5
+	VPSUBQ       Y4, Y5, Y4
+	VPADDQ       64(BX), Y4, Y4
+	VPADDQ       vector8<>+0(SB), Y4, Y4
+	VPADDQ       vector9<>+0(SB), Y3, Y3
+	VPADDQ       vector10<>+0(SB), Y0, Y0
+	VPADDQ       vector11<>+0(SB), Y1, Y1
+	VPADDQ       vector12<>+0(SB), Y2, Y2
+	VPSRLQ       $0x33, Y2, Y5
+	VMOVDQU      vector0<>+0(SB), Y6
+	VPAND        Y6, Y4, Y7
+	VPMULUDQ     vector1<>+0(SB), Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y6, Y3, Y7
+	VPADDQ       Y4, Y7, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y0, Y7
+	VPADDQ       Y3, Y7, Y3
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y1, Y7
+	VPADDQ       Y0, Y7, Y0
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y6, Y2, Y2
+	VPADDQ       Y1, Y2, Y1
+	VMOVDQU      Y5, 320(CX)(AX*8)
+	VMOVDQU      Y4, 384(CX)(AX*8)
+	VMOVDQU      Y3, 448(CX)(AX*8)
+	VMOVDQU      Y0, 512(CX)(AX*8)
+	VMOVDQU      Y1, 576(CX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop1
+	VZEROUPPER
+	RET
+
 // func convertNarrow(addend *[5][8]uint64, negatedAddend *[5][8]uint64, points *[5][8]uint64, factors *[5][8]uint64)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·convertNarrow(SB), $0-32
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·convertNarrow(SB), $192-32
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        points+16(FP), AX
 	VMOVDQU64   (AX), Z0
 	VMOVDQU64   64(AX), Z1
@@ -6327,23 +17367,23 @@ TEXT ·convertNarrow(SB), $0-32
 	VMOVDQU64   192(AX), Z3
 	VMOVDQU64   256(AX), Z4
 	VPERMQ      $0xe1, Z0, Z5
-	VPMULLQ     vector25<>+0(SB), Z0, Z0
+	VPMULLQ     vector65<>+0(SB), Z0, Z0
 	VPADDQ      vector2<>+0(SB), Z5, Z5
 	VPADDQ      Z0, Z5, Z0
 	VPERMQ      $0xe1, Z1, Z5
-	VPMULLQ     vector25<>+0(SB), Z1, Z1
+	VPMULLQ     vector65<>+0(SB), Z1, Z1
 	VPADDQ      vector3<>+0(SB), Z5, Z5
 	VPADDQ      Z1, Z5, Z1
 	VPERMQ      $0xe1, Z2, Z5
-	VPMULLQ     vector25<>+0(SB), Z2, Z2
+	VPMULLQ     vector65<>+0(SB), Z2, Z2
 	VPADDQ      vector3<>+0(SB), Z5, Z5
 	VPADDQ      Z2, Z5, Z2
 	VPERMQ      $0xe1, Z3, Z5
-	VPMULLQ     vector25<>+0(SB), Z3, Z3
+	VPMULLQ     vector65<>+0(SB), Z3, Z3
 	VPADDQ      vector3<>+0(SB), Z5, Z5
 	VPADDQ      Z3, Z5, Z3
 	VPERMQ      $0xe1, Z4, Z5
-	VPMULLQ     vector25<>+0(SB), Z4, Z4
+	VPMULLQ     vector65<>+0(SB), Z4, Z4
 	VPADDQ      vector3<>+0(SB), Z5, Z5
 	VPADDQ      Z4, Z5, Z4
 	VPSRLQ      $0x33, Z4, Z5
@@ -6484,20 +17524,20 @@ TEXT ·convertNarrow(SB), $0-32
 	VMOVDQU64   Z1, 192(AX)
 	VMOVDQU64   Z2, 256(AX)
 	VPERMQ      $0xe1, Z6, Z3
-	VPMULLQ     vector27<>+0(SB), Z3, Z3
-	VPADDQ      vector10<>+0(SB), Z3, Z3
+	VPMULLQ     vector69<>+0(SB), Z3, Z3
+	VPADDQ      vector43<>+0(SB), Z3, Z3
 	VPERMQ      $0xe1, Z4, Z4
-	VPMULLQ     vector27<>+0(SB), Z4, Z4
-	VPADDQ      vector11<>+0(SB), Z4, Z4
+	VPMULLQ     vector69<>+0(SB), Z4, Z4
+	VPADDQ      vector44<>+0(SB), Z4, Z4
 	VPERMQ      $0xe1, Z0, Z0
-	VPMULLQ     vector27<>+0(SB), Z0, Z0
-	VPADDQ      vector11<>+0(SB), Z0, Z0
+	VPMULLQ     vector69<>+0(SB), Z0, Z0
+	VPADDQ      vector44<>+0(SB), Z0, Z0
 	VPERMQ      $0xe1, Z1, Z1
-	VPMULLQ     vector27<>+0(SB), Z1, Z1
-	VPADDQ      vector11<>+0(SB), Z1, Z1
+	VPMULLQ     vector69<>+0(SB), Z1, Z1
+	VPADDQ      vector44<>+0(SB), Z1, Z1
 	VPERMQ      $0xe1, Z2, Z2
-	VPMULLQ     vector27<>+0(SB), Z2, Z2
-	VPADDQ      vector11<>+0(SB), Z2, Z2
+	VPMULLQ     vector69<>+0(SB), Z2, Z2
+	VPADDQ      vector44<>+0(SB), Z2, Z2
 	VPSRLQ      $0x33, Z2, Z5
 	VPANDQ      vector0<>+0(SB), Z3, Z6
 	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
@@ -6522,75 +17562,530 @@ TEXT ·convertNarrow(SB), $0-32
 	VZEROUPPER
 	RET
 
-DATA vector27<>+0(SB)/8, $0x0000000000000001
-DATA vector27<>+8(SB)/8, $0x0000000000000001
-DATA vector27<>+16(SB)/8, $0x0000000000000001
-DATA vector27<>+24(SB)/8, $0xffffffffffffffff
-DATA vector27<>+32(SB)/8, $0x0000000000000001
-DATA vector27<>+40(SB)/8, $0x0000000000000001
-DATA vector27<>+48(SB)/8, $0x0000000000000001
-DATA vector27<>+56(SB)/8, $0xffffffffffffffff
-GLOBL vector27<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ $0x00000000, AX
 
-// func extractDigits(digits *[8]int8, words *[4][8]uint64, width int, count int)
-// Requires: AVX, AVX512F
-TEXT ·extractDigits(SB), $0-32
-	MOVQ         digits+0(FP), AX
-	MOVQ         words+8(FP), CX
-	MOVQ         width+16(FP), DX
-	VPBROADCASTQ DX, Z0
-	VMOVDQU64    vector28<>+0(SB), Z1
-	VPSUBQ       Z0, Z1, Z1
-	VMOVDQU64    vector29<>+0(SB), Z2
-	VPSRLVQ      Z1, Z2, Z2
-	VMOVDQU64    vector19<>+0(SB), Z3
-	VPSLLVQ      Z0, Z3, Z3
-	VPSRLQ       $0x01, Z3, Z3
-	VMOVDQU64    (CX), Z4
-	VMOVDQU64    64(CX), Z5
-	VMOVDQU64    128(CX), Z6
-	VMOVDQU64    192(CX), Z7
-	MOVQ         count+24(FP), CX
-
-loop:
-	VPANDQ  Z2, Z4, Z8
-	VPSUBQ  Z3, Z8, Z8
-	VPMOVQB Z8, (AX)
-	ADDQ    $0x08, AX
-	VPSRLVQ Z0, Z4, Z4
-	VPSLLVQ Z1, Z5, Z8
-	VPORQ   Z8, Z4, Z4
-	VPSRLVQ Z0, Z5, Z5
-	VPSLLVQ Z1, Z6, Z8
-	VPORQ   Z8, Z5, Z5
-	VPSRLVQ Z0, Z6, Z6
-	VPSLLVQ Z1, Z7, Z8
-	VPORQ   Z8, Z6, Z6
-	VPSRLVQ Z0, Z7, Z7
-	DECQ    CX
-	JNZ     loop
+loop1:
+	MOVQ         points+16(FP), CX
+	MOVQ         factors+24(FP), DX
+	MOVQ         addend+0(FP), BX
+	MOVQ         negatedAddend+8(FP), SI
+	VMOVDQU      (CX)(AX*8), Y0
+	VPERMQ       $0xe1, Y0, Y1
+	VMOVDQU      vector67<>+0(SB), Y2
+	VPSLLVQ      Y2, Y0, Y0
+	VMOVDQU      vector61<>+0(SB), Y3
+	VPXOR        Y3, Y0, Y0
+	VPSUBQ       Y3, Y0, Y0
+	VPADDQ       vector2<>+0(SB), Y1, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      64(CX)(AX*8), Y1
+	VPERMQ       $0xe1, Y1, Y4
+	VPSLLVQ      Y2, Y1, Y1
+	VPXOR        Y3, Y1, Y1
+	VPSUBQ       Y3, Y1, Y1
+	VMOVDQU      vector3<>+0(SB), Y5
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      128(CX)(AX*8), Y4
+	VPERMQ       $0xe1, Y4, Y6
+	VPSLLVQ      Y2, Y4, Y4
+	VPXOR        Y3, Y4, Y4
+	VPSUBQ       Y3, Y4, Y4
+	VPADDQ       Y5, Y6, Y6
+	VPADDQ       Y4, Y6, Y4
+	VMOVDQU      192(CX)(AX*8), Y6
+	VPERMQ       $0xe1, Y6, Y7
+	VPSLLVQ      Y2, Y6, Y6
+	VPXOR        Y3, Y6, Y6
+	VPSUBQ       Y3, Y6, Y6
+	VPADDQ       Y5, Y7, Y7
+	VPADDQ       Y6, Y7, Y6
+	VMOVDQU      256(CX)(AX*8), Y7
+	VPERMQ       $0xe1, Y7, Y8
+	VPSLLVQ      Y2, Y7, Y2
+	VPXOR        Y3, Y2, Y2
+	VPSUBQ       Y3, Y2, Y2
+	VPADDQ       Y5, Y8, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPSRLQ       $0x33, Y2, Y3
+	VMOVDQU      vector0<>+0(SB), Y5
+	VPAND        Y5, Y0, Y7
+	VMOVDQU      vector1<>+0(SB), Y8
+	VPMULUDQ     Y8, Y3, Y3
+	VPADDQ       Y3, Y7, Y3
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y5, Y1, Y7
+	VPADDQ       Y0, Y7, Y0
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y5, Y4, Y7
+	VPADDQ       Y1, Y7, Y1
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y5, Y6, Y7
+	VPADDQ       Y4, Y7, Y4
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y5, Y2, Y2
+	VPADDQ       Y6, Y2, Y2
+	VMOVDQU      vector4<>+0(SB), Y6
+	VPOR         Y6, Y3, Y3
+	VSUBPD       Y6, Y3, Y3
+	VPOR         256(DX)(AX*8), Y6, Y7
+	VSUBPD       Y6, Y7, Y7
+	VMOVDQU      vector5<>+0(SB), Y9
+	VMOVDQU      Y9, Y10
+	VFMADD231PD  Y3, Y7, Y10
+	VMOVDQU      vector6<>+0(SB), Y11
+	VSUBPD       Y11, Y10, Y12
+	VFNMADD231PD Y3, Y7, Y12
+	VPOR         Y6, Y0, Y0
+	VSUBPD       Y6, Y0, Y0
+	VPOR         192(DX)(AX*8), Y6, Y13
+	VSUBPD       Y6, Y13, Y13
+	VMOVDQU      Y9, Y14
+	VFMADD231PD  Y0, Y13, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y0, Y13, Y15
+	VPADDQ       Y14, Y10, Y10
+	VPADDQ       Y15, Y12, Y12
+	VPOR         Y6, Y1, Y1
+	VSUBPD       Y6, Y1, Y1
+	VPOR         128(DX)(AX*8), Y6, Y14
+	VSUBPD       Y6, Y14, Y14
+	VMOVDQU      Y9, Y15
+	VFMADD231PD  Y1, Y14, Y15
+	VSUBPD       Y11, Y15, Y8
+	VFNMADD231PD Y1, Y14, Y8
+	VPADDQ       Y15, Y10, Y10
+	VPADDQ       Y8, Y12, Y8
+	VPOR         Y6, Y4, Y4
+	VSUBPD       Y6, Y4, Y4
+	VPOR         64(DX)(AX*8), Y6, Y12
+	VSUBPD       Y6, Y12, Y12
+	VMOVDQU      Y9, Y15
+	VFMADD231PD  Y4, Y12, Y15
+	VSUBPD       Y11, Y15, Y5
+	VFNMADD231PD Y4, Y12, Y5
+	VPADDQ       Y15, Y10, Y10
+	VPADDQ       Y5, Y8, Y5
+	VPOR         Y6, Y2, Y2
+	VSUBPD       Y6, Y2, Y2
+	VPOR         (DX)(AX*8), Y6, Y8
+	VSUBPD       Y6, Y8, Y6
+	VMOVDQU      Y9, Y8
+	VFMADD231PD  Y2, Y6, Y8
+	VSUBPD       Y11, Y8, Y15
+	VFNMADD231PD Y2, Y6, Y15
+	VPADDQ       Y8, Y10, Y8
+	VPADDQ       Y15, Y5, Y5
+	VMOVDQU      Y9, Y10
+	VFMADD231PD  Y0, Y7, Y10
+	VSUBPD       Y11, Y10, Y15
+	VFNMADD231PD Y0, Y7, Y15
+	LEAQ         63(SP), CX
+	ANDQ         $-64, CX
+	VMOVDQU      Y5, (CX)
+	VMOVDQU      Y9, Y5
+	VFMADD231PD  Y1, Y13, Y5
+	VMOVDQU      Y6, 32(CX)
+	VSUBPD       Y11, Y5, Y6
+	VFNMADD231PD Y1, Y13, Y6
+	VPADDQ       Y5, Y10, Y5
+	VPADDQ       Y6, Y15, Y6
+	VMOVDQU      Y9, Y10
+	VFMADD231PD  Y4, Y14, Y10
+	VSUBPD       Y11, Y10, Y15
+	VFNMADD231PD Y4, Y14, Y15
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      Y9, Y10
+	VFMADD231PD  Y2, Y12, Y10
+	VSUBPD       Y11, Y10, Y15
+	VFNMADD231PD Y2, Y12, Y15
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y6, Y8, Y6
+	VPADDQ       Y6, Y6, Y8
+	VPSLLQ       $0x04, Y6, Y10
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y10, Y6, Y6
+	VMOVDQU      Y9, Y8
+	VFMADD231PD  Y1, Y7, Y8
+	VSUBPD       Y11, Y8, Y10
+	VFNMADD231PD Y1, Y7, Y10
+	VMOVDQU      Y9, Y15
+	VFMADD231PD  Y4, Y13, Y15
+	VMOVDQU      Y6, 64(CX)
+	VSUBPD       Y11, Y15, Y6
+	VFNMADD231PD Y4, Y13, Y6
+	VPADDQ       Y15, Y8, Y8
+	VPADDQ       Y6, Y10, Y6
+	VMOVDQU      Y9, Y10
+	VFMADD231PD  Y2, Y14, Y10
+	VSUBPD       Y11, Y10, Y15
+	VFNMADD231PD Y2, Y14, Y15
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y6, Y5, Y5
+	VPADDQ       Y5, Y5, Y6
+	VPSLLQ       $0x04, Y5, Y10
+	VPADDQ       Y6, Y5, Y5
+	VPADDQ       Y10, Y5, Y5
+	VMOVDQU      Y9, Y6
+	VFMADD231PD  Y4, Y7, Y6
+	VSUBPD       Y11, Y6, Y10
+	VFNMADD231PD Y4, Y7, Y10
+	VMOVDQU      Y9, Y15
+	VFMADD231PD  Y2, Y13, Y15
+	VMOVDQU      Y5, 96(CX)
+	VSUBPD       Y11, Y15, Y5
+	VFNMADD231PD Y2, Y13, Y5
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y5, Y10, Y5
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y5, Y8, Y5
+	VPADDQ       Y5, Y5, Y8
+	VPSLLQ       $0x04, Y5, Y10
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y10, Y5, Y5
+	VMOVDQU      Y9, Y8
+	VFMADD231PD  Y2, Y7, Y8
+	VSUBPD       Y11, Y8, Y10
+	VFNMADD231PD Y2, Y7, Y10
+	VPADDQ       Y6, Y6, Y2
+	VPSUBQ       Y10, Y2, Y2
+	VPADDQ       Y2, Y2, Y6
+	VPSLLQ       $0x04, Y2, Y7
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y8, Y8, Y6
+	VPADDQ       Y6, Y6, Y7
+	VPSLLQ       $0x04, Y6, Y8
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y8, Y6, Y6
+	VMOVDQU      Y9, Y7
+	VFMADD231PD  Y3, Y13, Y7
+	VSUBPD       Y11, Y7, Y8
+	VFNMADD231PD Y3, Y13, Y8
+	VMOVDQU      Y9, Y10
+	VFMADD231PD  Y0, Y14, Y10
+	VSUBPD       Y11, Y10, Y13
+	VFNMADD231PD Y0, Y14, Y13
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y13, Y8, Y8
+	VMOVDQU      Y9, Y10
+	VFMADD231PD  Y1, Y12, Y10
+	VSUBPD       Y11, Y10, Y13
+	VFNMADD231PD Y1, Y12, Y13
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y13, Y8, Y8
+	VMOVDQU      32(CX), Y10
+	VMOVDQU      Y9, Y13
+	VFMADD231PD  Y10, Y4, Y13
+	VSUBPD       Y11, Y13, Y15
+	VFNMADD231PD Y4, Y10, Y15
+	VPADDQ       Y13, Y7, Y4
+	VPADDQ       Y15, Y8, Y7
+	VPADDQ       Y4, Y4, Y4
+	VPSUBQ       (CX), Y4, Y4
+	VPADDQ       Y4, Y6, Y4
+	VMOVDQU      Y9, Y6
+	VFMADD231PD  Y3, Y14, Y6
+	VSUBPD       Y11, Y6, Y8
+	VFNMADD231PD Y3, Y14, Y8
+	VMOVDQU      Y9, Y13
+	VFMADD231PD  Y0, Y12, Y13
+	VSUBPD       Y11, Y13, Y14
+	VFNMADD231PD Y0, Y12, Y14
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      Y9, Y13
+	VFMADD231PD  Y1, Y10, Y13
+	VSUBPD       Y11, Y13, Y14
+	VFNMADD231PD Y1, Y10, Y14
+	VPADDQ       Y13, Y6, Y1
+	VPADDQ       Y14, Y8, Y6
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y7, Y1, Y1
+	VPADDQ       Y1, Y2, Y1
+	VMOVDQU      Y9, Y2
+	VFMADD231PD  Y3, Y12, Y2
+	VSUBPD       Y11, Y2, Y7
+	VFNMADD231PD Y3, Y12, Y7
+	VMOVDQU      Y9, Y8
+	VFMADD231PD  Y0, Y10, Y8
+	VSUBPD       Y11, Y8, Y12
+	VFNMADD231PD Y0, Y10, Y12
+	VPADDQ       Y8, Y2, Y0
+	VPADDQ       Y12, Y7, Y2
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y6, Y0, Y0
+	VPADDQ       Y0, Y5, Y0
+	VFMADD231PD  Y3, Y10, Y9
+	VSUBPD       Y11, Y9, Y5
+	VFNMADD231PD Y3, Y10, Y5
+	VPADDQ       Y9, Y9, Y3
+	VPSUBQ       Y2, Y3, Y2
+	VPADDQ       96(CX), Y2, Y2
+	VMOVDQU      vector7<>+0(SB), Y3
+	VPSUBQ       Y5, Y3, Y3
+	VPADDQ       64(CX), Y3, Y3
+	VPADDQ       vector8<>+0(SB), Y3, Y3
+	VPADDQ       vector9<>+0(SB), Y2, Y2
+	VPADDQ       vector10<>+0(SB), Y0, Y0
+	VPADDQ       vector11<>+0(SB), Y1, Y1
+	VPADDQ       vector12<>+0(SB), Y4, Y4
+	VPSRLQ       $0x33, Y4, Y5
+	VMOVDQU      vector0<>+0(SB), Y6
+	VPAND        Y6, Y3, Y7
+	VMOVDQU      vector1<>+0(SB), Y8
+	VPMULUDQ     Y8, Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y2, Y7
+	VPADDQ       Y3, Y7, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y6, Y0, Y7
+	VPADDQ       Y2, Y7, Y2
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y1, Y7
+	VPADDQ       Y0, Y7, Y0
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y6, Y4, Y4
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      Y5, (BX)(AX*8)
+	VMOVDQU      Y3, 64(BX)(AX*8)
+	VMOVDQU      Y2, 128(BX)(AX*8)
+	VMOVDQU      Y0, 192(BX)(AX*8)
+	VMOVDQU      Y1, 256(BX)(AX*8)
+	VPERMQ       $0xe1, Y5, Y4
+	VMOVDQU      vector70<>+0(SB), Y5
+	VPXOR        Y5, Y4, Y4
+	VPSUBQ       Y5, Y4, Y4
+	VPADDQ       vector43<>+0(SB), Y4, Y4
+	VPERMQ       $0xe1, Y3, Y3
+	VPXOR        Y5, Y3, Y3
+	VPSUBQ       Y5, Y3, Y3
+	VMOVDQU      vector44<>+0(SB), Y7
+	VPADDQ       Y7, Y3, Y3
+	VPERMQ       $0xe1, Y2, Y2
+	VPXOR        Y5, Y2, Y2
+	VPSUBQ       Y5, Y2, Y2
+	VPADDQ       Y7, Y2, Y2
+	VPERMQ       $0xe1, Y0, Y0
+	VPXOR        Y5, Y0, Y0
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y7, Y0, Y0
+	VPERMQ       $0xe1, Y1, Y1
+	VPXOR        Y5, Y1, Y1
+	VPSUBQ       Y5, Y1, Y1
+	VPADDQ       Y7, Y1, Y1
+	VPSRLQ       $0x33, Y1, Y5
+	VPAND        Y6, Y4, Y7
+	VPMULUDQ     Y8, Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y6, Y3, Y7
+	VPADDQ       Y4, Y7, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPAND        Y6, Y2, Y7
+	VPADDQ       Y3, Y7, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPAND        Y6, Y0, Y7
+	VPADDQ       Y2, Y7, Y2
+	VPSRLQ       $0x33, Y0, Y0
+	VPAND        Y6, Y1, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      Y5, (SI)(AX*8)
+	VMOVDQU      Y4, 64(SI)(AX*8)
+	VMOVDQU      Y3, 128(SI)(AX*8)
+	VMOVDQU      Y2, 192(SI)(AX*8)
+	VMOVDQU      Y0, 256(SI)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop1
 	VZEROUPPER
 	RET
 
-DATA vector28<>+0(SB)/8, $0x0000000000000040
-DATA vector28<>+8(SB)/8, $0x0000000000000040
-DATA vector28<>+16(SB)/8, $0x0000000000000040
-DATA vector28<>+24(SB)/8, $0x0000000000000040
-DATA vector28<>+32(SB)/8, $0x0000000000000040
-DATA vector28<>+40(SB)/8, $0x0000000000000040
-DATA vector28<>+48(SB)/8, $0x0000000000000040
-DATA vector28<>+56(SB)/8, $0x0000000000000040
-GLOBL vector28<>(SB), RODATA|NOPTR, $64
+DATA vector69<>+0(SB)/8, $0x0000000000000001
+DATA vector69<>+8(SB)/8, $0x0000000000000001
+DATA vector69<>+16(SB)/8, $0x0000000000000001
+DATA vector69<>+24(SB)/8, $0xffffffffffffffff
+DATA vector69<>+32(SB)/8, $0x0000000000000001
+DATA vector69<>+40(SB)/8, $0x0000000000000001
+DATA vector69<>+48(SB)/8, $0x0000000000000001
+DATA vector69<>+56(SB)/8, $0xffffffffffffffff
+GLOBL vector69<>(SB), RODATA|NOPTR, $64
 
-DATA vector29<>+0(SB)/8, $0xffffffffffffffff
-DATA vector29<>+8(SB)/8, $0xffffffffffffffff
-DATA vector29<>+16(SB)/8, $0xffffffffffffffff
-DATA vector29<>+24(SB)/8, $0xffffffffffffffff
-DATA vector29<>+32(SB)/8, $0xffffffffffffffff
-DATA vector29<>+40(SB)/8, $0xffffffffffffffff
-DATA vector29<>+48(SB)/8, $0xffffffffffffffff
-DATA vector29<>+56(SB)/8, $0xffffffffffffffff
-GLOBL vector29<>(SB), RODATA|NOPTR, $64
+DATA vector70<>+0(SB)/8, $0x0000000000000000
+DATA vector70<>+8(SB)/8, $0x0000000000000000
+DATA vector70<>+16(SB)/8, $0x0000000000000000
+DATA vector70<>+24(SB)/8, $0xffffffffffffffff
+DATA vector70<>+32(SB)/8, $0x0000000000000000
+DATA vector70<>+40(SB)/8, $0x0000000000000000
+DATA vector70<>+48(SB)/8, $0x0000000000000000
+DATA vector70<>+56(SB)/8, $0xffffffffffffffff
+GLOBL vector70<>(SB), RODATA|NOPTR, $64
+
+// func extractDigits(digits *[8]int8, words *[4][8]uint64, width int, count int)
+// Requires: AVX, AVX2, AVX512F
+TEXT ·extractDigits(SB), $320-32
+	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE       avx2
+	MOVQ      digits+0(FP), AX
+	MOVQ      words+8(FP), CX
+	VMOVDQU64 (CX), Z0
+	VMOVDQU64 64(CX), Z1
+	VMOVDQU64 128(CX), Z2
+	VMOVDQU64 192(CX), Z3
+	MOVQ      count+24(FP), CX
+
+loop1:
+	VPBROADCASTQ width+16(FP), Z4
+	VMOVDQU64    vector71<>+0(SB), Z5
+	VPSUBQ       Z4, Z5, Z5
+	VMOVDQU64    vector72<>+0(SB), Z6
+	VPSRLVQ      Z5, Z6, Z6
+	VPANDQ       Z6, Z0, Z6
+	VMOVDQU64    vector73<>+0(SB), Z7
+	VPSRLVQ      Z5, Z7, Z7
+	VPSUBQ       Z7, Z6, Z6
+	VPMOVQB      Z6, (AX)
+	VPSRLVQ      Z4, Z0, Z0
+	VPSLLVQ      Z5, Z1, Z6
+	VPORQ        Z6, Z0, Z0
+	VMOVDQU64    Z0, Z0
+	VPSRLVQ      Z4, Z1, Z1
+	VPSLLVQ      Z5, Z2, Z6
+	VPORQ        Z6, Z1, Z1
+	VMOVDQU64    Z1, Z1
+	VPSRLVQ      Z4, Z2, Z2
+	VPSLLVQ      Z5, Z3, Z5
+	VPORQ        Z5, Z2, Z2
+	VMOVDQU64    Z2, Z2
+	VPSRLVQ      Z4, Z3, Z3
+	VMOVDQU64    Z3, Z3
+	ADDQ         $0x08, AX
+	DECQ         CX
+	JNE          loop1
+	VZEROUPPER
+	RET
+
+avx2:
+	MOVQ digits+0(FP), CX
+	MOVQ words+8(FP), DX
+	MOVQ $0x00000000, AX
+
+loop2:
+	LEAQ    63(SP), BX
+	ANDQ    $-64, BX
+	VMOVDQU (DX)(AX*8), Y0
+	VMOVDQU Y0, (BX)(AX*8)
+	VMOVDQU 64(DX)(AX*8), Y0
+	VMOVDQU Y0, 64(BX)(AX*8)
+	VMOVDQU 128(DX)(AX*8), Y0
+	VMOVDQU Y0, 128(BX)(AX*8)
+	VMOVDQU 192(DX)(AX*8), Y0
+	VMOVDQU Y0, 192(BX)(AX*8)
+	XORQ    $0x04, AX
+	JNE     loop2
+	MOVQ    count+24(FP), DX
+
+loop3:
+	MOVQ $0x00000000, AX
+
+loop4:
+	VPBROADCASTQ width+16(FP), Y0
+	VMOVDQU      vector71<>+0(SB), Y1
+	VPSUBQ       Y0, Y1, Y1
+	VMOVDQU      vector72<>+0(SB), Y2
+	VPSRLVQ      Y1, Y2, Y2
+	VPAND        (BX)(AX*8), Y2, Y2
+	VMOVDQU      vector73<>+0(SB), Y3
+	VPSRLVQ      Y1, Y3, Y3
+	VPSUBQ       Y3, Y2, Y2
+	VMOVDQU      vector74<>+0(SB), Y3
+	VPERMD       Y2, Y3, Y2
+	VPSHUFB      vector75<>+0(SB), Y2, Y2
+	VMOVD        X2, (CX)(AX*1)
+	VMOVDQU      (BX)(AX*8), Y2
+	VPSRLVQ      Y0, Y2, Y2
+	VMOVDQU      64(BX)(AX*8), Y3
+	VPSLLVQ      Y1, Y3, Y3
+	VPOR         Y3, Y2, Y2
+	VMOVDQU      Y2, (BX)(AX*8)
+	VMOVDQU      64(BX)(AX*8), Y2
+	VPSRLVQ      Y0, Y2, Y2
+	VMOVDQU      128(BX)(AX*8), Y3
+	VPSLLVQ      Y1, Y3, Y3
+	VPOR         Y3, Y2, Y2
+	VMOVDQU      Y2, 64(BX)(AX*8)
+	VMOVDQU      128(BX)(AX*8), Y2
+	VPSRLVQ      Y0, Y2, Y2
+	VMOVDQU      192(BX)(AX*8), Y3
+	VPSLLVQ      Y1, Y3, Y1
+	VPOR         Y1, Y2, Y1
+	VMOVDQU      Y1, 128(BX)(AX*8)
+	VMOVDQU      192(BX)(AX*8), Y1
+	VPSRLVQ      Y0, Y1, Y0
+	VMOVDQU      Y0, 192(BX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop4
+	ADDQ         $0x08, CX
+	DECQ         DX
+	JNE          loop3
+	VZEROUPPER
+	RET
+
+DATA vector71<>+0(SB)/8, $0x0000000000000040
+DATA vector71<>+8(SB)/8, $0x0000000000000040
+DATA vector71<>+16(SB)/8, $0x0000000000000040
+DATA vector71<>+24(SB)/8, $0x0000000000000040
+DATA vector71<>+32(SB)/8, $0x0000000000000040
+DATA vector71<>+40(SB)/8, $0x0000000000000040
+DATA vector71<>+48(SB)/8, $0x0000000000000040
+DATA vector71<>+56(SB)/8, $0x0000000000000040
+GLOBL vector71<>(SB), RODATA|NOPTR, $64
+
+DATA vector72<>+0(SB)/8, $0xffffffffffffffff
+DATA vector72<>+8(SB)/8, $0xffffffffffffffff
+DATA vector72<>+16(SB)/8, $0xffffffffffffffff
+DATA vector72<>+24(SB)/8, $0xffffffffffffffff
+DATA vector72<>+32(SB)/8, $0xffffffffffffffff
+DATA vector72<>+40(SB)/8, $0xffffffffffffffff
+DATA vector72<>+48(SB)/8, $0xffffffffffffffff
+DATA vector72<>+56(SB)/8, $0xffffffffffffffff
+GLOBL vector72<>(SB), RODATA|NOPTR, $64
+
+DATA vector73<>+0(SB)/8, $0x8000000000000000
+DATA vector73<>+8(SB)/8, $0x8000000000000000
+DATA vector73<>+16(SB)/8, $0x8000000000000000
+DATA vector73<>+24(SB)/8, $0x8000000000000000
+DATA vector73<>+32(SB)/8, $0x8000000000000000
+DATA vector73<>+40(SB)/8, $0x8000000000000000
+DATA vector73<>+48(SB)/8, $0x8000000000000000
+DATA vector73<>+56(SB)/8, $0x8000000000000000
+GLOBL vector73<>(SB), RODATA|NOPTR, $64
+
+DATA vector74<>+0(SB)/8, $0x0000000200000000
+DATA vector74<>+8(SB)/8, $0x0000000600000004
+DATA vector74<>+16(SB)/8, $0x0000000200000000
+DATA vector74<>+24(SB)/8, $0x0000000600000004
+DATA vector74<>+32(SB)/8, $0x0000000200000000
+DATA vector74<>+40(SB)/8, $0x0000000600000004
+DATA vector74<>+48(SB)/8, $0x0000000200000000
+DATA vector74<>+56(SB)/8, $0x0000000600000004
+GLOBL vector74<>(SB), RODATA|NOPTR, $64
+
+DATA vector75<>+0(SB)/8, $0x000000000c080400
+DATA vector75<>+8(SB)/8, $0x000000000c080400
+DATA vector75<>+16(SB)/8, $0x000000000c080400
+DATA vector75<>+24(SB)/8, $0x000000000c080400
+DATA vector75<>+32(SB)/8, $0x000000000c080400
+DATA vector75<>+40(SB)/8, $0x000000000c080400
+DATA vector75<>+48(SB)/8, $0x000000000c080400
+DATA vector75<>+56(SB)/8, $0x000000000c080400
+GLOBL vector75<>(SB), RODATA|NOPTR, $64
 
 DATA roundConstants<>+0(SB)/8, $0x428a2f98d728ae22
 DATA roundConstants<>+8(SB)/8, $0x7137449123ef65cd
@@ -6675,155 +18170,165 @@ DATA roundConstants<>+632(SB)/8, $0x6c44198c4a475817
 GLOBL roundConstants<>(SB), RODATA|NOPTR, $640
 
 // func compressSHA512(state *[8][8]uint64, blocks *[8]*byte, activeLanes uint8)
-// Requires: AVX, AVX512BW, AVX512DQ, AVX512F
-TEXT ·compressSHA512(SB), $0-17
+// Requires: AVX, AVX2, AVX512F
+TEXT ·compressSHA512(SB), $544-17
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        blocks+8(FP), AX
 	MOVQ        (AX), CX
 	VMOVDQU64   (CX), Z0
-	VPSHUFB     vector30<>+0(SB), Z0, Z0
-	VMOVDQU64   64(CX), Z1
-	VPSHUFB     vector30<>+0(SB), Z1, Z1
 	MOVQ        8(AX), CX
-	VMOVDQU64   (CX), Z2
-	VPSHUFB     vector30<>+0(SB), Z2, Z2
-	VMOVDQU64   64(CX), Z3
-	VPSHUFB     vector30<>+0(SB), Z3, Z3
+	VMOVDQU64   (CX), Z1
 	MOVQ        16(AX), CX
-	VMOVDQU64   (CX), Z4
-	VPSHUFB     vector30<>+0(SB), Z4, Z4
-	VMOVDQU64   64(CX), Z5
-	VPSHUFB     vector30<>+0(SB), Z5, Z5
+	VMOVDQU64   (CX), Z2
 	MOVQ        24(AX), CX
-	VMOVDQU64   (CX), Z6
-	VPSHUFB     vector30<>+0(SB), Z6, Z6
-	VMOVDQU64   64(CX), Z7
-	VPSHUFB     vector30<>+0(SB), Z7, Z7
+	VMOVDQU64   (CX), Z3
 	MOVQ        32(AX), CX
-	VMOVDQU64   (CX), Z8
-	VPSHUFB     vector30<>+0(SB), Z8, Z8
-	VMOVDQU64   64(CX), Z9
-	VPSHUFB     vector30<>+0(SB), Z9, Z9
+	VMOVDQU64   (CX), Z4
 	MOVQ        40(AX), CX
-	VMOVDQU64   (CX), Z10
-	VPSHUFB     vector30<>+0(SB), Z10, Z10
-	VMOVDQU64   64(CX), Z11
-	VPSHUFB     vector30<>+0(SB), Z11, Z11
+	VMOVDQU64   (CX), Z5
 	MOVQ        48(AX), CX
-	VMOVDQU64   (CX), Z12
-	VPSHUFB     vector30<>+0(SB), Z12, Z12
+	VMOVDQU64   (CX), Z6
+	MOVQ        56(AX), CX
+	VMOVDQU64   (CX), Z7
+	VMOVDQU64   vector46<>+0(SB), Z8
+	VMOVDQU64   vector47<>+0(SB), Z9
+	VPERMI2Q    Z1, Z0, Z8
+	VPERMI2Q    Z1, Z0, Z9
+	VMOVDQU64   vector46<>+0(SB), Z0
+	VMOVDQU64   vector47<>+0(SB), Z1
+	VPERMI2Q    Z3, Z2, Z0
+	VPERMI2Q    Z3, Z2, Z1
+	VMOVDQU64   vector46<>+0(SB), Z2
+	VMOVDQU64   vector47<>+0(SB), Z3
+	VPERMI2Q    Z5, Z4, Z2
+	VPERMI2Q    Z5, Z4, Z3
+	VMOVDQU64   vector46<>+0(SB), Z4
+	VMOVDQU64   vector47<>+0(SB), Z5
+	VPERMI2Q    Z7, Z6, Z4
+	VPERMI2Q    Z7, Z6, Z5
+	VMOVDQU64   vector48<>+0(SB), Z6
+	VMOVDQU64   vector49<>+0(SB), Z7
+	VPERMI2Q    Z0, Z8, Z6
+	VPERMI2Q    Z0, Z8, Z7
+	VMOVDQU64   vector48<>+0(SB), Z0
+	VMOVDQU64   vector49<>+0(SB), Z8
+	VPERMI2Q    Z1, Z9, Z0
+	VPERMI2Q    Z1, Z9, Z8
+	VMOVDQU64   vector48<>+0(SB), Z1
+	VMOVDQU64   vector49<>+0(SB), Z9
+	VPERMI2Q    Z4, Z2, Z1
+	VPERMI2Q    Z4, Z2, Z9
+	VMOVDQU64   vector48<>+0(SB), Z2
+	VMOVDQU64   vector49<>+0(SB), Z4
+	VPERMI2Q    Z5, Z3, Z2
+	VPERMI2Q    Z5, Z3, Z4
+	VMOVDQU64   vector50<>+0(SB), Z3
+	VMOVDQU64   vector51<>+0(SB), Z5
+	VPERMI2Q    Z1, Z6, Z3
+	VPERMI2Q    Z1, Z6, Z5
+	VMOVDQU64   vector50<>+0(SB), Z1
+	VMOVDQU64   vector51<>+0(SB), Z6
+	VPERMI2Q    Z2, Z0, Z1
+	VPERMI2Q    Z2, Z0, Z6
+	VMOVDQU64   vector50<>+0(SB), Z0
+	VMOVDQU64   vector51<>+0(SB), Z2
+	VPERMI2Q    Z9, Z7, Z0
+	VPERMI2Q    Z9, Z7, Z2
+	VMOVDQU64   vector50<>+0(SB), Z7
+	VMOVDQU64   vector51<>+0(SB), Z9
+	VPERMI2Q    Z4, Z8, Z7
+	VPERMI2Q    Z4, Z8, Z9
+	VPSHUFB     vector76<>+0(SB), Z3, Z3
+	VPSHUFB     vector76<>+0(SB), Z1, Z1
+	VPSHUFB     vector76<>+0(SB), Z0, Z0
+	VPSHUFB     vector76<>+0(SB), Z7, Z4
+	VPSHUFB     vector76<>+0(SB), Z5, Z5
+	VPSHUFB     vector76<>+0(SB), Z6, Z6
+	VPSHUFB     vector76<>+0(SB), Z2, Z2
+	VPSHUFB     vector76<>+0(SB), Z9, Z7
+	MOVQ        (AX), CX
+	VMOVDQU64   64(CX), Z8
+	MOVQ        8(AX), CX
+	VMOVDQU64   64(CX), Z9
+	MOVQ        16(AX), CX
+	VMOVDQU64   64(CX), Z10
+	MOVQ        24(AX), CX
+	VMOVDQU64   64(CX), Z11
+	MOVQ        32(AX), CX
+	VMOVDQU64   64(CX), Z12
+	MOVQ        40(AX), CX
 	VMOVDQU64   64(CX), Z13
-	VPSHUFB     vector30<>+0(SB), Z13, Z13
+	MOVQ        48(AX), CX
+	VMOVDQU64   64(CX), Z14
 	MOVQ        56(AX), AX
-	VMOVDQU64   (AX), Z14
-	VPSHUFB     vector30<>+0(SB), Z14, Z14
 	VMOVDQU64   64(AX), Z15
-	VPSHUFB     vector30<>+0(SB), Z15, Z15
-	VMOVDQU64   vector13<>+0(SB), Z16
-	VMOVDQU64   vector14<>+0(SB), Z17
-	VPERMI2Q    Z2, Z0, Z16
-	VPERMI2Q    Z2, Z0, Z17
-	VMOVDQU64   vector13<>+0(SB), Z0
-	VMOVDQU64   vector14<>+0(SB), Z2
-	VPERMI2Q    Z6, Z4, Z0
-	VPERMI2Q    Z6, Z4, Z2
-	VMOVDQU64   vector13<>+0(SB), Z4
-	VMOVDQU64   vector14<>+0(SB), Z6
-	VPERMI2Q    Z10, Z8, Z4
-	VPERMI2Q    Z10, Z8, Z6
-	VMOVDQU64   vector13<>+0(SB), Z8
-	VMOVDQU64   vector14<>+0(SB), Z10
-	VPERMI2Q    Z14, Z12, Z8
-	VPERMI2Q    Z14, Z12, Z10
-	VMOVDQU64   vector15<>+0(SB), Z12
-	VMOVDQU64   vector16<>+0(SB), Z14
-	VPERMI2Q    Z0, Z16, Z12
-	VPERMI2Q    Z0, Z16, Z14
-	VMOVDQU64   vector15<>+0(SB), Z0
-	VMOVDQU64   vector16<>+0(SB), Z16
-	VPERMI2Q    Z2, Z17, Z0
-	VPERMI2Q    Z2, Z17, Z16
-	VMOVDQU64   vector15<>+0(SB), Z2
-	VMOVDQU64   vector16<>+0(SB), Z17
-	VPERMI2Q    Z8, Z4, Z2
-	VPERMI2Q    Z8, Z4, Z17
-	VMOVDQU64   vector15<>+0(SB), Z4
-	VMOVDQU64   vector16<>+0(SB), Z8
-	VPERMI2Q    Z10, Z6, Z4
-	VPERMI2Q    Z10, Z6, Z8
-	VMOVDQU64   vector17<>+0(SB), Z6
-	VMOVDQU64   vector18<>+0(SB), Z10
-	VPERMI2Q    Z2, Z12, Z6
-	VPERMI2Q    Z2, Z12, Z10
-	VMOVDQU64   vector17<>+0(SB), Z2
-	VMOVDQU64   vector18<>+0(SB), Z12
-	VPERMI2Q    Z4, Z0, Z2
-	VPERMI2Q    Z4, Z0, Z12
-	VMOVDQU64   vector17<>+0(SB), Z0
-	VMOVDQU64   vector18<>+0(SB), Z4
-	VPERMI2Q    Z17, Z14, Z0
-	VPERMI2Q    Z17, Z14, Z4
-	VMOVDQU64   vector17<>+0(SB), Z14
-	VMOVDQU64   vector18<>+0(SB), Z17
-	VPERMI2Q    Z8, Z16, Z14
-	VPERMI2Q    Z8, Z16, Z17
-	VMOVDQU64   vector13<>+0(SB), Z8
-	VMOVDQU64   vector14<>+0(SB), Z16
-	VPERMI2Q    Z3, Z1, Z8
-	VPERMI2Q    Z3, Z1, Z16
-	VMOVDQU64   vector13<>+0(SB), Z1
-	VMOVDQU64   vector14<>+0(SB), Z3
-	VPERMI2Q    Z7, Z5, Z1
-	VPERMI2Q    Z7, Z5, Z3
-	VMOVDQU64   vector13<>+0(SB), Z5
-	VMOVDQU64   vector14<>+0(SB), Z7
-	VPERMI2Q    Z11, Z9, Z5
-	VPERMI2Q    Z11, Z9, Z7
-	VMOVDQU64   vector13<>+0(SB), Z9
-	VMOVDQU64   vector14<>+0(SB), Z11
-	VPERMI2Q    Z15, Z13, Z9
-	VPERMI2Q    Z15, Z13, Z11
-	VMOVDQU64   vector15<>+0(SB), Z13
-	VMOVDQU64   vector16<>+0(SB), Z15
-	VPERMI2Q    Z1, Z8, Z13
-	VPERMI2Q    Z1, Z8, Z15
-	VMOVDQU64   vector15<>+0(SB), Z1
-	VMOVDQU64   vector16<>+0(SB), Z8
-	VPERMI2Q    Z3, Z16, Z1
-	VPERMI2Q    Z3, Z16, Z8
-	VMOVDQU64   vector15<>+0(SB), Z3
-	VMOVDQU64   vector16<>+0(SB), Z16
-	VPERMI2Q    Z9, Z5, Z3
-	VPERMI2Q    Z9, Z5, Z16
-	VMOVDQU64   vector15<>+0(SB), Z5
-	VMOVDQU64   vector16<>+0(SB), Z9
-	VPERMI2Q    Z11, Z7, Z5
-	VPERMI2Q    Z11, Z7, Z9
-	VMOVDQU64   vector17<>+0(SB), Z7
-	VMOVDQU64   vector18<>+0(SB), Z11
-	VPERMI2Q    Z3, Z13, Z7
-	VPERMI2Q    Z3, Z13, Z11
-	VMOVDQU64   vector17<>+0(SB), Z3
-	VMOVDQU64   vector18<>+0(SB), Z13
-	VPERMI2Q    Z5, Z1, Z3
-	VPERMI2Q    Z5, Z1, Z13
-	VMOVDQU64   vector17<>+0(SB), Z1
-	VMOVDQU64   vector18<>+0(SB), Z5
-	VPERMI2Q    Z16, Z15, Z1
-	VPERMI2Q    Z16, Z15, Z5
-	VMOVDQU64   vector17<>+0(SB), Z15
-	VMOVDQU64   vector18<>+0(SB), Z16
-	VPERMI2Q    Z9, Z8, Z15
+	VMOVDQU64   vector46<>+0(SB), Z16
+	VMOVDQU64   vector47<>+0(SB), Z17
 	VPERMI2Q    Z9, Z8, Z16
+	VPERMI2Q    Z9, Z8, Z17
+	VMOVDQU64   vector46<>+0(SB), Z8
+	VMOVDQU64   vector47<>+0(SB), Z9
+	VPERMI2Q    Z11, Z10, Z8
+	VPERMI2Q    Z11, Z10, Z9
+	VMOVDQU64   vector46<>+0(SB), Z10
+	VMOVDQU64   vector47<>+0(SB), Z11
+	VPERMI2Q    Z13, Z12, Z10
+	VPERMI2Q    Z13, Z12, Z11
+	VMOVDQU64   vector46<>+0(SB), Z12
+	VMOVDQU64   vector47<>+0(SB), Z13
+	VPERMI2Q    Z15, Z14, Z12
+	VPERMI2Q    Z15, Z14, Z13
+	VMOVDQU64   vector48<>+0(SB), Z14
+	VMOVDQU64   vector49<>+0(SB), Z15
+	VPERMI2Q    Z8, Z16, Z14
+	VPERMI2Q    Z8, Z16, Z15
+	VMOVDQU64   vector48<>+0(SB), Z8
+	VMOVDQU64   vector49<>+0(SB), Z16
+	VPERMI2Q    Z9, Z17, Z8
+	VPERMI2Q    Z9, Z17, Z16
+	VMOVDQU64   vector48<>+0(SB), Z9
+	VMOVDQU64   vector49<>+0(SB), Z17
+	VPERMI2Q    Z12, Z10, Z9
+	VPERMI2Q    Z12, Z10, Z17
+	VMOVDQU64   vector48<>+0(SB), Z10
+	VMOVDQU64   vector49<>+0(SB), Z12
+	VPERMI2Q    Z13, Z11, Z10
+	VPERMI2Q    Z13, Z11, Z12
+	VMOVDQU64   vector50<>+0(SB), Z11
+	VMOVDQU64   vector51<>+0(SB), Z13
+	VPERMI2Q    Z9, Z14, Z11
+	VPERMI2Q    Z9, Z14, Z13
+	VMOVDQU64   vector50<>+0(SB), Z9
+	VMOVDQU64   vector51<>+0(SB), Z14
+	VPERMI2Q    Z10, Z8, Z9
+	VPERMI2Q    Z10, Z8, Z14
+	VMOVDQU64   vector50<>+0(SB), Z8
+	VMOVDQU64   vector51<>+0(SB), Z10
+	VPERMI2Q    Z17, Z15, Z8
+	VPERMI2Q    Z17, Z15, Z10
+	VMOVDQU64   vector50<>+0(SB), Z15
+	VMOVDQU64   vector51<>+0(SB), Z17
+	VPERMI2Q    Z12, Z16, Z15
+	VPERMI2Q    Z12, Z16, Z17
+	VPSHUFB     vector76<>+0(SB), Z11, Z11
+	VPSHUFB     vector76<>+0(SB), Z9, Z9
+	VPSHUFB     vector76<>+0(SB), Z8, Z8
+	VPSHUFB     vector76<>+0(SB), Z15, Z12
+	VPSHUFB     vector76<>+0(SB), Z13, Z13
+	VPSHUFB     vector76<>+0(SB), Z14, Z14
+	VPSHUFB     vector76<>+0(SB), Z10, Z10
+	VPSHUFB     vector76<>+0(SB), Z17, Z15
 	MOVQ        state+0(FP), AX
-	VMOVDQU64   (AX), Z8
-	VMOVDQU64   64(AX), Z9
+	VMOVDQU64   (AX), Z16
+	VMOVDQU64   64(AX), Z17
 	VMOVDQU64   128(AX), Z18
 	VMOVDQU64   192(AX), Z19
 	VMOVDQU64   256(AX), Z20
 	VMOVDQU64   320(AX), Z21
 	VMOVDQU64   384(AX), Z22
 	VMOVDQU64   448(AX), Z23
-	VPADDQ.BCST roundConstants<>+0(SB), Z6, Z24
+	VPADDQ.BCST roundConstants<>+0(SB), Z3, Z24
 	VPADDQ      Z23, Z24, Z23
 	VMOVDQU64   Z20, Z24
 	VPTERNLOGQ  $0xca, Z22, Z21, Z24
@@ -6833,16 +18338,16 @@ TEXT ·compressSHA512(SB), $0-17
 	VPRORQ      $0x29, Z20, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
 	VPADDQ      Z24, Z23, Z23
-	VPRORQ      $0x1c, Z8, Z24
-	VPRORQ      $0x22, Z8, Z25
-	VPRORQ      $0x27, Z8, Z26
+	VPRORQ      $0x1c, Z16, Z24
+	VPRORQ      $0x22, Z16, Z25
+	VPRORQ      $0x27, Z16, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z8, Z25
-	VPTERNLOGQ  $0xe8, Z18, Z9, Z25
+	VMOVDQU64   Z16, Z25
+	VPTERNLOGQ  $0xe8, Z18, Z17, Z25
 	VPADDQ      Z25, Z24, Z24
 	VPADDQ      Z24, Z23, Z24
 	VPADDQ      Z23, Z19, Z19
-	VPADDQ.BCST roundConstants<>+8(SB), Z2, Z23
+	VPADDQ.BCST roundConstants<>+8(SB), Z1, Z23
 	VPADDQ      Z22, Z23, Z22
 	VMOVDQU64   Z19, Z23
 	VPTERNLOGQ  $0xca, Z21, Z20, Z23
@@ -6857,7 +18362,7 @@ TEXT ·compressSHA512(SB), $0-17
 	VPRORQ      $0x27, Z24, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
 	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z9, Z8, Z25
+	VPTERNLOGQ  $0xe8, Z17, Z16, Z25
 	VPADDQ      Z25, Z23, Z23
 	VPADDQ      Z23, Z22, Z23
 	VPADDQ      Z22, Z18, Z18
@@ -6876,18 +18381,18 @@ TEXT ·compressSHA512(SB), $0-17
 	VPRORQ      $0x27, Z23, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
 	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z8, Z24, Z25
+	VPTERNLOGQ  $0xe8, Z16, Z24, Z25
 	VPADDQ      Z25, Z22, Z22
 	VPADDQ      Z22, Z21, Z22
-	VPADDQ      Z21, Z9, Z9
-	VPADDQ.BCST roundConstants<>+24(SB), Z14, Z21
+	VPADDQ      Z21, Z17, Z17
+	VPADDQ.BCST roundConstants<>+24(SB), Z4, Z21
 	VPADDQ      Z20, Z21, Z20
-	VMOVDQU64   Z9, Z21
+	VMOVDQU64   Z17, Z21
 	VPTERNLOGQ  $0xca, Z19, Z18, Z21
 	VPADDQ      Z21, Z20, Z20
-	VPRORQ      $0x0e, Z9, Z21
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
+	VPRORQ      $0x0e, Z17, Z21
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
 	VPADDQ      Z21, Z20, Z20
 	VPRORQ      $0x1c, Z22, Z21
@@ -6898,15 +18403,15 @@ TEXT ·compressSHA512(SB), $0-17
 	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
 	VPADDQ      Z25, Z21, Z21
 	VPADDQ      Z21, Z20, Z21
-	VPADDQ      Z20, Z8, Z8
-	VPADDQ.BCST roundConstants<>+32(SB), Z10, Z20
+	VPADDQ      Z20, Z16, Z16
+	VPADDQ.BCST roundConstants<>+32(SB), Z5, Z20
 	VPADDQ      Z19, Z20, Z19
-	VMOVDQU64   Z8, Z20
-	VPTERNLOGQ  $0xca, Z18, Z9, Z20
+	VMOVDQU64   Z16, Z20
+	VPTERNLOGQ  $0xca, Z18, Z17, Z20
 	VPADDQ      Z20, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z20
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
+	VPRORQ      $0x0e, Z16, Z20
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
 	VPADDQ      Z20, Z19, Z19
 	VPRORQ      $0x1c, Z21, Z20
@@ -6918,10 +18423,10 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z20, Z20
 	VPADDQ      Z20, Z19, Z20
 	VPADDQ      Z19, Z24, Z19
-	VPADDQ.BCST roundConstants<>+40(SB), Z12, Z24
+	VPADDQ.BCST roundConstants<>+40(SB), Z6, Z24
 	VPADDQ      Z18, Z24, Z18
 	VMOVDQU64   Z19, Z24
-	VPTERNLOGQ  $0xca, Z9, Z8, Z24
+	VPTERNLOGQ  $0xca, Z17, Z16, Z24
 	VPADDQ      Z24, Z18, Z18
 	VPRORQ      $0x0e, Z19, Z24
 	VPRORQ      $0x12, Z19, Z25
@@ -6937,16 +18442,16 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z24, Z24
 	VPADDQ      Z24, Z18, Z24
 	VPADDQ      Z18, Z23, Z18
-	VPADDQ.BCST roundConstants<>+48(SB), Z4, Z23
-	VPADDQ      Z9, Z23, Z9
+	VPADDQ.BCST roundConstants<>+48(SB), Z2, Z23
+	VPADDQ      Z17, Z23, Z17
 	VMOVDQU64   Z18, Z23
-	VPTERNLOGQ  $0xca, Z8, Z19, Z23
-	VPADDQ      Z23, Z9, Z9
+	VPTERNLOGQ  $0xca, Z16, Z19, Z23
+	VPADDQ      Z23, Z17, Z17
 	VPRORQ      $0x0e, Z18, Z23
 	VPRORQ      $0x12, Z18, Z25
 	VPRORQ      $0x29, Z18, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z9, Z9
+	VPADDQ      Z23, Z17, Z17
 	VPRORQ      $0x1c, Z24, Z23
 	VPRORQ      $0x22, Z24, Z25
 	VPRORQ      $0x27, Z24, Z26
@@ -6954,18 +18459,18 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z24, Z25
 	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
 	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z9, Z23
-	VPADDQ      Z9, Z22, Z9
-	VPADDQ.BCST roundConstants<>+56(SB), Z17, Z22
-	VPADDQ      Z8, Z22, Z8
-	VMOVDQU64   Z9, Z22
+	VPADDQ      Z23, Z17, Z23
+	VPADDQ      Z17, Z22, Z17
+	VPADDQ.BCST roundConstants<>+56(SB), Z7, Z22
+	VPADDQ      Z16, Z22, Z16
+	VMOVDQU64   Z17, Z22
 	VPTERNLOGQ  $0xca, Z19, Z18, Z22
-	VPADDQ      Z22, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z22
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
+	VPADDQ      Z22, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z22
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z8, Z8
+	VPADDQ      Z22, Z16, Z16
 	VPRORQ      $0x1c, Z23, Z22
 	VPRORQ      $0x22, Z23, Z25
 	VPRORQ      $0x27, Z23, Z26
@@ -6973,16 +18478,16 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z23, Z25
 	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
 	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z8, Z22
-	VPADDQ      Z8, Z21, Z8
-	VPADDQ.BCST roundConstants<>+64(SB), Z7, Z21
+	VPADDQ      Z22, Z16, Z22
+	VPADDQ      Z16, Z21, Z16
+	VPADDQ.BCST roundConstants<>+64(SB), Z11, Z21
 	VPADDQ      Z19, Z21, Z19
-	VMOVDQU64   Z8, Z21
-	VPTERNLOGQ  $0xca, Z18, Z9, Z21
+	VMOVDQU64   Z16, Z21
+	VPTERNLOGQ  $0xca, Z18, Z17, Z21
 	VPADDQ      Z21, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z21
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
+	VPRORQ      $0x0e, Z16, Z21
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
 	VPADDQ      Z21, Z19, Z19
 	VPRORQ      $0x1c, Z22, Z21
@@ -6994,10 +18499,10 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z21, Z21
 	VPADDQ      Z21, Z19, Z21
 	VPADDQ      Z19, Z20, Z19
-	VPADDQ.BCST roundConstants<>+72(SB), Z3, Z20
+	VPADDQ.BCST roundConstants<>+72(SB), Z9, Z20
 	VPADDQ      Z18, Z20, Z18
 	VMOVDQU64   Z19, Z20
-	VPTERNLOGQ  $0xca, Z9, Z8, Z20
+	VPTERNLOGQ  $0xca, Z17, Z16, Z20
 	VPADDQ      Z20, Z18, Z18
 	VPRORQ      $0x0e, Z19, Z20
 	VPRORQ      $0x12, Z19, Z25
@@ -7013,16 +18518,16 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z20, Z20
 	VPADDQ      Z20, Z18, Z20
 	VPADDQ      Z18, Z24, Z18
-	VPADDQ.BCST roundConstants<>+80(SB), Z1, Z24
-	VPADDQ      Z9, Z24, Z9
+	VPADDQ.BCST roundConstants<>+80(SB), Z8, Z24
+	VPADDQ      Z17, Z24, Z17
 	VMOVDQU64   Z18, Z24
-	VPTERNLOGQ  $0xca, Z8, Z19, Z24
-	VPADDQ      Z24, Z9, Z9
+	VPTERNLOGQ  $0xca, Z16, Z19, Z24
+	VPADDQ      Z24, Z17, Z17
 	VPRORQ      $0x0e, Z18, Z24
 	VPRORQ      $0x12, Z18, Z25
 	VPRORQ      $0x29, Z18, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z9, Z9
+	VPADDQ      Z24, Z17, Z17
 	VPRORQ      $0x1c, Z20, Z24
 	VPRORQ      $0x22, Z20, Z25
 	VPRORQ      $0x27, Z20, Z26
@@ -7030,18 +18535,18 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z20, Z25
 	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
 	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z9, Z24
-	VPADDQ      Z9, Z23, Z9
-	VPADDQ.BCST roundConstants<>+88(SB), Z15, Z23
-	VPADDQ      Z8, Z23, Z8
-	VMOVDQU64   Z9, Z23
+	VPADDQ      Z24, Z17, Z24
+	VPADDQ      Z17, Z23, Z17
+	VPADDQ.BCST roundConstants<>+88(SB), Z12, Z23
+	VPADDQ      Z16, Z23, Z16
+	VMOVDQU64   Z17, Z23
 	VPTERNLOGQ  $0xca, Z19, Z18, Z23
-	VPADDQ      Z23, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z23
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
+	VPADDQ      Z23, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z23
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z8, Z8
+	VPADDQ      Z23, Z16, Z16
 	VPRORQ      $0x1c, Z24, Z23
 	VPRORQ      $0x22, Z24, Z25
 	VPRORQ      $0x27, Z24, Z26
@@ -7049,16 +18554,16 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z24, Z25
 	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
 	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z8, Z23
-	VPADDQ      Z8, Z22, Z8
-	VPADDQ.BCST roundConstants<>+96(SB), Z11, Z22
+	VPADDQ      Z23, Z16, Z23
+	VPADDQ      Z16, Z22, Z16
+	VPADDQ.BCST roundConstants<>+96(SB), Z13, Z22
 	VPADDQ      Z19, Z22, Z19
-	VMOVDQU64   Z8, Z22
-	VPTERNLOGQ  $0xca, Z18, Z9, Z22
+	VMOVDQU64   Z16, Z22
+	VPTERNLOGQ  $0xca, Z18, Z17, Z22
 	VPADDQ      Z22, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z22
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
+	VPRORQ      $0x0e, Z16, Z22
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
 	VPADDQ      Z22, Z19, Z19
 	VPRORQ      $0x1c, Z23, Z22
@@ -7070,10 +18575,10 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z22, Z22
 	VPADDQ      Z22, Z19, Z22
 	VPADDQ      Z19, Z21, Z19
-	VPADDQ.BCST roundConstants<>+104(SB), Z13, Z21
+	VPADDQ.BCST roundConstants<>+104(SB), Z14, Z21
 	VPADDQ      Z18, Z21, Z18
 	VMOVDQU64   Z19, Z21
-	VPTERNLOGQ  $0xca, Z9, Z8, Z21
+	VPTERNLOGQ  $0xca, Z17, Z16, Z21
 	VPADDQ      Z21, Z18, Z18
 	VPRORQ      $0x0e, Z19, Z21
 	VPRORQ      $0x12, Z19, Z25
@@ -7089,16 +18594,16 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z21, Z21
 	VPADDQ      Z21, Z18, Z21
 	VPADDQ      Z18, Z20, Z18
-	VPADDQ.BCST roundConstants<>+112(SB), Z5, Z20
-	VPADDQ      Z9, Z20, Z9
+	VPADDQ.BCST roundConstants<>+112(SB), Z10, Z20
+	VPADDQ      Z17, Z20, Z17
 	VMOVDQU64   Z18, Z20
-	VPTERNLOGQ  $0xca, Z8, Z19, Z20
-	VPADDQ      Z20, Z9, Z9
+	VPTERNLOGQ  $0xca, Z16, Z19, Z20
+	VPADDQ      Z20, Z17, Z17
 	VPRORQ      $0x0e, Z18, Z20
 	VPRORQ      $0x12, Z18, Z25
 	VPRORQ      $0x29, Z18, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z9, Z9
+	VPADDQ      Z20, Z17, Z17
 	VPRORQ      $0x1c, Z21, Z20
 	VPRORQ      $0x22, Z21, Z25
 	VPRORQ      $0x27, Z21, Z26
@@ -7106,18 +18611,18 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z21, Z25
 	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
 	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z9, Z20
-	VPADDQ      Z9, Z24, Z9
-	VPADDQ.BCST roundConstants<>+120(SB), Z16, Z24
-	VPADDQ      Z8, Z24, Z8
-	VMOVDQU64   Z9, Z24
+	VPADDQ      Z20, Z17, Z20
+	VPADDQ      Z17, Z24, Z17
+	VPADDQ.BCST roundConstants<>+120(SB), Z15, Z24
+	VPADDQ      Z16, Z24, Z16
+	VMOVDQU64   Z17, Z24
 	VPTERNLOGQ  $0xca, Z19, Z18, Z24
-	VPADDQ      Z24, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z24
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
+	VPADDQ      Z24, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z24
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z8, Z8
+	VPADDQ      Z24, Z16, Z16
 	VPRORQ      $0x1c, Z20, Z24
 	VPRORQ      $0x22, Z20, Z25
 	VPRORQ      $0x27, Z20, Z26
@@ -7125,27 +18630,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z20, Z25
 	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
 	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z8, Z24
-	VPADDQ      Z8, Z23, Z8
-	VPRORQ      $0x01, Z2, Z23
-	VPRORQ      $0x08, Z2, Z25
-	VPSRLQ      $0x07, Z2, Z26
+	VPADDQ      Z24, Z16, Z24
+	VPADDQ      Z16, Z23, Z16
+	VPRORQ      $0x01, Z1, Z23
+	VPRORQ      $0x08, Z1, Z25
+	VPSRLQ      $0x07, Z1, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z6, Z23, Z6
-	VPADDQ      Z3, Z6, Z6
-	VPRORQ      $0x13, Z5, Z23
-	VPRORQ      $0x3d, Z5, Z25
-	VPSRLQ      $0x06, Z5, Z26
+	VPADDQ      Z3, Z23, Z3
+	VPADDQ      Z9, Z3, Z3
+	VPRORQ      $0x13, Z10, Z23
+	VPRORQ      $0x3d, Z10, Z25
+	VPSRLQ      $0x06, Z10, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z6, Z6
-	VPADDQ.BCST roundConstants<>+128(SB), Z6, Z23
+	VPADDQ      Z23, Z3, Z3
+	VPADDQ.BCST roundConstants<>+128(SB), Z3, Z23
 	VPADDQ      Z19, Z23, Z19
-	VMOVDQU64   Z8, Z23
-	VPTERNLOGQ  $0xca, Z18, Z9, Z23
+	VMOVDQU64   Z16, Z23
+	VPTERNLOGQ  $0xca, Z18, Z17, Z23
 	VPADDQ      Z23, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z23
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
+	VPRORQ      $0x0e, Z16, Z23
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
 	VPADDQ      Z23, Z19, Z19
 	VPRORQ      $0x1c, Z24, Z23
@@ -7161,17 +18666,17 @@ TEXT ·compressSHA512(SB), $0-17
 	VPRORQ      $0x08, Z0, Z25
 	VPSRLQ      $0x07, Z0, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z2, Z22, Z2
-	VPADDQ      Z1, Z2, Z2
-	VPRORQ      $0x13, Z16, Z22
-	VPRORQ      $0x3d, Z16, Z25
-	VPSRLQ      $0x06, Z16, Z26
+	VPADDQ      Z1, Z22, Z1
+	VPADDQ      Z8, Z1, Z1
+	VPRORQ      $0x13, Z15, Z22
+	VPRORQ      $0x3d, Z15, Z25
+	VPSRLQ      $0x06, Z15, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z2, Z2
-	VPADDQ.BCST roundConstants<>+136(SB), Z2, Z22
+	VPADDQ      Z22, Z1, Z1
+	VPADDQ.BCST roundConstants<>+136(SB), Z1, Z22
 	VPADDQ      Z18, Z22, Z18
 	VMOVDQU64   Z19, Z22
-	VPTERNLOGQ  $0xca, Z9, Z8, Z22
+	VPTERNLOGQ  $0xca, Z17, Z16, Z22
 	VPADDQ      Z22, Z18, Z18
 	VPRORQ      $0x0e, Z19, Z22
 	VPRORQ      $0x12, Z19, Z25
@@ -7187,27 +18692,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z22, Z22
 	VPADDQ      Z22, Z18, Z22
 	VPADDQ      Z18, Z21, Z18
-	VPRORQ      $0x01, Z14, Z21
-	VPRORQ      $0x08, Z14, Z25
-	VPSRLQ      $0x07, Z14, Z26
+	VPRORQ      $0x01, Z4, Z21
+	VPRORQ      $0x08, Z4, Z25
+	VPSRLQ      $0x07, Z4, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
 	VPADDQ      Z0, Z21, Z0
-	VPADDQ      Z15, Z0, Z0
-	VPRORQ      $0x13, Z6, Z21
-	VPRORQ      $0x3d, Z6, Z25
-	VPSRLQ      $0x06, Z6, Z26
+	VPADDQ      Z12, Z0, Z0
+	VPRORQ      $0x13, Z3, Z21
+	VPRORQ      $0x3d, Z3, Z25
+	VPSRLQ      $0x06, Z3, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
 	VPADDQ      Z21, Z0, Z0
 	VPADDQ.BCST roundConstants<>+144(SB), Z0, Z21
-	VPADDQ      Z9, Z21, Z9
+	VPADDQ      Z17, Z21, Z17
 	VMOVDQU64   Z18, Z21
-	VPTERNLOGQ  $0xca, Z8, Z19, Z21
-	VPADDQ      Z21, Z9, Z9
+	VPTERNLOGQ  $0xca, Z16, Z19, Z21
+	VPADDQ      Z21, Z17, Z17
 	VPRORQ      $0x0e, Z18, Z21
 	VPRORQ      $0x12, Z18, Z25
 	VPRORQ      $0x29, Z18, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z9, Z9
+	VPADDQ      Z21, Z17, Z17
 	VPRORQ      $0x1c, Z22, Z21
 	VPRORQ      $0x22, Z22, Z25
 	VPRORQ      $0x27, Z22, Z26
@@ -7215,29 +18720,29 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z22, Z25
 	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
 	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z9, Z21
-	VPADDQ      Z9, Z20, Z9
-	VPRORQ      $0x01, Z10, Z20
-	VPRORQ      $0x08, Z10, Z25
-	VPSRLQ      $0x07, Z10, Z26
+	VPADDQ      Z21, Z17, Z21
+	VPADDQ      Z17, Z20, Z17
+	VPRORQ      $0x01, Z5, Z20
+	VPRORQ      $0x08, Z5, Z25
+	VPSRLQ      $0x07, Z5, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z14, Z20, Z14
-	VPADDQ      Z11, Z14, Z14
-	VPRORQ      $0x13, Z2, Z20
-	VPRORQ      $0x3d, Z2, Z25
-	VPSRLQ      $0x06, Z2, Z26
+	VPADDQ      Z4, Z20, Z4
+	VPADDQ      Z13, Z4, Z4
+	VPRORQ      $0x13, Z1, Z20
+	VPRORQ      $0x3d, Z1, Z25
+	VPSRLQ      $0x06, Z1, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z14, Z14
-	VPADDQ.BCST roundConstants<>+152(SB), Z14, Z20
-	VPADDQ      Z8, Z20, Z8
-	VMOVDQU64   Z9, Z20
+	VPADDQ      Z20, Z4, Z4
+	VPADDQ.BCST roundConstants<>+152(SB), Z4, Z20
+	VPADDQ      Z16, Z20, Z16
+	VMOVDQU64   Z17, Z20
 	VPTERNLOGQ  $0xca, Z19, Z18, Z20
-	VPADDQ      Z20, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z20
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
+	VPADDQ      Z20, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z20
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z8, Z8
+	VPADDQ      Z20, Z16, Z16
 	VPRORQ      $0x1c, Z21, Z20
 	VPRORQ      $0x22, Z21, Z25
 	VPRORQ      $0x27, Z21, Z26
@@ -7245,27 +18750,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z21, Z25
 	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
 	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z8, Z20
-	VPADDQ      Z8, Z24, Z8
-	VPRORQ      $0x01, Z12, Z24
-	VPRORQ      $0x08, Z12, Z25
-	VPSRLQ      $0x07, Z12, Z26
+	VPADDQ      Z20, Z16, Z20
+	VPADDQ      Z16, Z24, Z16
+	VPRORQ      $0x01, Z6, Z24
+	VPRORQ      $0x08, Z6, Z25
+	VPSRLQ      $0x07, Z6, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z10, Z24, Z10
-	VPADDQ      Z13, Z10, Z10
+	VPADDQ      Z5, Z24, Z5
+	VPADDQ      Z14, Z5, Z5
 	VPRORQ      $0x13, Z0, Z24
 	VPRORQ      $0x3d, Z0, Z25
 	VPSRLQ      $0x06, Z0, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z10, Z10
-	VPADDQ.BCST roundConstants<>+160(SB), Z10, Z24
+	VPADDQ      Z24, Z5, Z5
+	VPADDQ.BCST roundConstants<>+160(SB), Z5, Z24
 	VPADDQ      Z19, Z24, Z19
-	VMOVDQU64   Z8, Z24
-	VPTERNLOGQ  $0xca, Z18, Z9, Z24
+	VMOVDQU64   Z16, Z24
+	VPTERNLOGQ  $0xca, Z18, Z17, Z24
 	VPADDQ      Z24, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z24
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
+	VPRORQ      $0x0e, Z16, Z24
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
 	VPADDQ      Z24, Z19, Z19
 	VPRORQ      $0x1c, Z20, Z24
@@ -7277,21 +18782,21 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z24, Z24
 	VPADDQ      Z24, Z19, Z24
 	VPADDQ      Z19, Z23, Z19
-	VPRORQ      $0x01, Z4, Z23
-	VPRORQ      $0x08, Z4, Z25
-	VPSRLQ      $0x07, Z4, Z26
+	VPRORQ      $0x01, Z2, Z23
+	VPRORQ      $0x08, Z2, Z25
+	VPSRLQ      $0x07, Z2, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z12, Z23, Z12
-	VPADDQ      Z5, Z12, Z12
-	VPRORQ      $0x13, Z14, Z23
-	VPRORQ      $0x3d, Z14, Z25
-	VPSRLQ      $0x06, Z14, Z26
+	VPADDQ      Z6, Z23, Z6
+	VPADDQ      Z10, Z6, Z6
+	VPRORQ      $0x13, Z4, Z23
+	VPRORQ      $0x3d, Z4, Z25
+	VPSRLQ      $0x06, Z4, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z12, Z12
-	VPADDQ.BCST roundConstants<>+168(SB), Z12, Z23
+	VPADDQ      Z23, Z6, Z6
+	VPADDQ.BCST roundConstants<>+168(SB), Z6, Z23
 	VPADDQ      Z18, Z23, Z18
 	VMOVDQU64   Z19, Z23
-	VPTERNLOGQ  $0xca, Z9, Z8, Z23
+	VPTERNLOGQ  $0xca, Z17, Z16, Z23
 	VPADDQ      Z23, Z18, Z18
 	VPRORQ      $0x0e, Z19, Z23
 	VPRORQ      $0x12, Z19, Z25
@@ -7307,27 +18812,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z23, Z23
 	VPADDQ      Z23, Z18, Z23
 	VPADDQ      Z18, Z22, Z18
-	VPRORQ      $0x01, Z17, Z22
-	VPRORQ      $0x08, Z17, Z25
-	VPSRLQ      $0x07, Z17, Z26
+	VPRORQ      $0x01, Z7, Z22
+	VPRORQ      $0x08, Z7, Z25
+	VPSRLQ      $0x07, Z7, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z4, Z22, Z4
-	VPADDQ      Z16, Z4, Z4
-	VPRORQ      $0x13, Z10, Z22
-	VPRORQ      $0x3d, Z10, Z25
-	VPSRLQ      $0x06, Z10, Z26
+	VPADDQ      Z2, Z22, Z2
+	VPADDQ      Z15, Z2, Z2
+	VPRORQ      $0x13, Z5, Z22
+	VPRORQ      $0x3d, Z5, Z25
+	VPSRLQ      $0x06, Z5, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z4, Z4
-	VPADDQ.BCST roundConstants<>+176(SB), Z4, Z22
-	VPADDQ      Z9, Z22, Z9
+	VPADDQ      Z22, Z2, Z2
+	VPADDQ.BCST roundConstants<>+176(SB), Z2, Z22
+	VPADDQ      Z17, Z22, Z17
 	VMOVDQU64   Z18, Z22
-	VPTERNLOGQ  $0xca, Z8, Z19, Z22
-	VPADDQ      Z22, Z9, Z9
+	VPTERNLOGQ  $0xca, Z16, Z19, Z22
+	VPADDQ      Z22, Z17, Z17
 	VPRORQ      $0x0e, Z18, Z22
 	VPRORQ      $0x12, Z18, Z25
 	VPRORQ      $0x29, Z18, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z9, Z9
+	VPADDQ      Z22, Z17, Z17
 	VPRORQ      $0x1c, Z23, Z22
 	VPRORQ      $0x22, Z23, Z25
 	VPRORQ      $0x27, Z23, Z26
@@ -7335,29 +18840,29 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z23, Z25
 	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
 	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z9, Z22
-	VPADDQ      Z9, Z21, Z9
-	VPRORQ      $0x01, Z7, Z21
-	VPRORQ      $0x08, Z7, Z25
-	VPSRLQ      $0x07, Z7, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z22, Z17, Z22
 	VPADDQ      Z17, Z21, Z17
-	VPADDQ      Z6, Z17, Z17
-	VPRORQ      $0x13, Z12, Z21
-	VPRORQ      $0x3d, Z12, Z25
-	VPSRLQ      $0x06, Z12, Z26
+	VPRORQ      $0x01, Z11, Z21
+	VPRORQ      $0x08, Z11, Z25
+	VPSRLQ      $0x07, Z11, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z17, Z17
-	VPADDQ.BCST roundConstants<>+184(SB), Z17, Z21
-	VPADDQ      Z8, Z21, Z8
-	VMOVDQU64   Z9, Z21
+	VPADDQ      Z7, Z21, Z7
+	VPADDQ      Z3, Z7, Z7
+	VPRORQ      $0x13, Z6, Z21
+	VPRORQ      $0x3d, Z6, Z25
+	VPSRLQ      $0x06, Z6, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z21, Z7, Z7
+	VPADDQ.BCST roundConstants<>+184(SB), Z7, Z21
+	VPADDQ      Z16, Z21, Z16
+	VMOVDQU64   Z17, Z21
 	VPTERNLOGQ  $0xca, Z19, Z18, Z21
-	VPADDQ      Z21, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z21
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
+	VPADDQ      Z21, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z21
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z8, Z8
+	VPADDQ      Z21, Z16, Z16
 	VPRORQ      $0x1c, Z22, Z21
 	VPRORQ      $0x22, Z22, Z25
 	VPRORQ      $0x27, Z22, Z26
@@ -7365,27 +18870,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z22, Z25
 	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
 	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z8, Z21
-	VPADDQ      Z8, Z20, Z8
-	VPRORQ      $0x01, Z3, Z20
-	VPRORQ      $0x08, Z3, Z25
-	VPSRLQ      $0x07, Z3, Z26
+	VPADDQ      Z21, Z16, Z21
+	VPADDQ      Z16, Z20, Z16
+	VPRORQ      $0x01, Z9, Z20
+	VPRORQ      $0x08, Z9, Z25
+	VPSRLQ      $0x07, Z9, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z7, Z20, Z7
-	VPADDQ      Z2, Z7, Z7
-	VPRORQ      $0x13, Z4, Z20
-	VPRORQ      $0x3d, Z4, Z25
-	VPSRLQ      $0x06, Z4, Z26
+	VPADDQ      Z11, Z20, Z11
+	VPADDQ      Z1, Z11, Z11
+	VPRORQ      $0x13, Z2, Z20
+	VPRORQ      $0x3d, Z2, Z25
+	VPSRLQ      $0x06, Z2, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z7, Z7
-	VPADDQ.BCST roundConstants<>+192(SB), Z7, Z20
+	VPADDQ      Z20, Z11, Z11
+	VPADDQ.BCST roundConstants<>+192(SB), Z11, Z20
 	VPADDQ      Z19, Z20, Z19
-	VMOVDQU64   Z8, Z20
-	VPTERNLOGQ  $0xca, Z18, Z9, Z20
+	VMOVDQU64   Z16, Z20
+	VPTERNLOGQ  $0xca, Z18, Z17, Z20
 	VPADDQ      Z20, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z20
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
+	VPRORQ      $0x0e, Z16, Z20
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
 	VPADDQ      Z20, Z19, Z19
 	VPRORQ      $0x1c, Z21, Z20
@@ -7397,21 +18902,621 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z20, Z20
 	VPADDQ      Z20, Z19, Z20
 	VPADDQ      Z19, Z24, Z19
-	VPRORQ      $0x01, Z1, Z24
-	VPRORQ      $0x08, Z1, Z25
-	VPSRLQ      $0x07, Z1, Z26
+	VPRORQ      $0x01, Z8, Z24
+	VPRORQ      $0x08, Z8, Z25
+	VPSRLQ      $0x07, Z8, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z3, Z24, Z3
-	VPADDQ      Z0, Z3, Z3
-	VPRORQ      $0x13, Z17, Z24
-	VPRORQ      $0x3d, Z17, Z25
-	VPSRLQ      $0x06, Z17, Z26
+	VPADDQ      Z9, Z24, Z9
+	VPADDQ      Z0, Z9, Z9
+	VPRORQ      $0x13, Z7, Z24
+	VPRORQ      $0x3d, Z7, Z25
+	VPSRLQ      $0x06, Z7, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z3, Z3
-	VPADDQ.BCST roundConstants<>+200(SB), Z3, Z24
+	VPADDQ      Z24, Z9, Z9
+	VPADDQ.BCST roundConstants<>+200(SB), Z9, Z24
 	VPADDQ      Z18, Z24, Z18
 	VMOVDQU64   Z19, Z24
-	VPTERNLOGQ  $0xca, Z9, Z8, Z24
+	VPTERNLOGQ  $0xca, Z17, Z16, Z24
+	VPADDQ      Z24, Z18, Z18
+	VPRORQ      $0x0e, Z19, Z24
+	VPRORQ      $0x12, Z19, Z25
+	VPRORQ      $0x29, Z19, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z18, Z18
+	VPRORQ      $0x1c, Z20, Z24
+	VPRORQ      $0x22, Z20, Z25
+	VPRORQ      $0x27, Z20, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VMOVDQU64   Z20, Z25
+	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z18, Z24
+	VPADDQ      Z18, Z23, Z18
+	VPRORQ      $0x01, Z12, Z23
+	VPRORQ      $0x08, Z12, Z25
+	VPSRLQ      $0x07, Z12, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z8, Z23, Z8
+	VPADDQ      Z4, Z8, Z8
+	VPRORQ      $0x13, Z11, Z23
+	VPRORQ      $0x3d, Z11, Z25
+	VPSRLQ      $0x06, Z11, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z23, Z8, Z8
+	VPADDQ.BCST roundConstants<>+208(SB), Z8, Z23
+	VPADDQ      Z17, Z23, Z17
+	VMOVDQU64   Z18, Z23
+	VPTERNLOGQ  $0xca, Z16, Z19, Z23
+	VPADDQ      Z23, Z17, Z17
+	VPRORQ      $0x0e, Z18, Z23
+	VPRORQ      $0x12, Z18, Z25
+	VPRORQ      $0x29, Z18, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z23, Z17, Z17
+	VPRORQ      $0x1c, Z24, Z23
+	VPRORQ      $0x22, Z24, Z25
+	VPRORQ      $0x27, Z24, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VMOVDQU64   Z24, Z25
+	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
+	VPADDQ      Z25, Z23, Z23
+	VPADDQ      Z23, Z17, Z23
+	VPADDQ      Z17, Z22, Z17
+	VPRORQ      $0x01, Z13, Z22
+	VPRORQ      $0x08, Z13, Z25
+	VPSRLQ      $0x07, Z13, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VPADDQ      Z12, Z22, Z12
+	VPADDQ      Z5, Z12, Z12
+	VPRORQ      $0x13, Z9, Z22
+	VPRORQ      $0x3d, Z9, Z25
+	VPSRLQ      $0x06, Z9, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VPADDQ      Z22, Z12, Z12
+	VPADDQ.BCST roundConstants<>+216(SB), Z12, Z22
+	VPADDQ      Z16, Z22, Z16
+	VMOVDQU64   Z17, Z22
+	VPTERNLOGQ  $0xca, Z19, Z18, Z22
+	VPADDQ      Z22, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z22
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VPADDQ      Z22, Z16, Z16
+	VPRORQ      $0x1c, Z23, Z22
+	VPRORQ      $0x22, Z23, Z25
+	VPRORQ      $0x27, Z23, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VMOVDQU64   Z23, Z25
+	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
+	VPADDQ      Z25, Z22, Z22
+	VPADDQ      Z22, Z16, Z22
+	VPADDQ      Z16, Z21, Z16
+	VPRORQ      $0x01, Z14, Z21
+	VPRORQ      $0x08, Z14, Z25
+	VPSRLQ      $0x07, Z14, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z13, Z21, Z13
+	VPADDQ      Z6, Z13, Z13
+	VPRORQ      $0x13, Z8, Z21
+	VPRORQ      $0x3d, Z8, Z25
+	VPSRLQ      $0x06, Z8, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z21, Z13, Z13
+	VPADDQ.BCST roundConstants<>+224(SB), Z13, Z21
+	VPADDQ      Z19, Z21, Z19
+	VMOVDQU64   Z16, Z21
+	VPTERNLOGQ  $0xca, Z18, Z17, Z21
+	VPADDQ      Z21, Z19, Z19
+	VPRORQ      $0x0e, Z16, Z21
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z21, Z19, Z19
+	VPRORQ      $0x1c, Z22, Z21
+	VPRORQ      $0x22, Z22, Z25
+	VPRORQ      $0x27, Z22, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VMOVDQU64   Z22, Z25
+	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
+	VPADDQ      Z25, Z21, Z21
+	VPADDQ      Z21, Z19, Z21
+	VPADDQ      Z19, Z20, Z19
+	VPRORQ      $0x01, Z10, Z20
+	VPRORQ      $0x08, Z10, Z25
+	VPSRLQ      $0x07, Z10, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VPADDQ      Z14, Z20, Z14
+	VPADDQ      Z2, Z14, Z14
+	VPRORQ      $0x13, Z12, Z20
+	VPRORQ      $0x3d, Z12, Z25
+	VPSRLQ      $0x06, Z12, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VPADDQ      Z20, Z14, Z14
+	VPADDQ.BCST roundConstants<>+232(SB), Z14, Z20
+	VPADDQ      Z18, Z20, Z18
+	VMOVDQU64   Z19, Z20
+	VPTERNLOGQ  $0xca, Z17, Z16, Z20
+	VPADDQ      Z20, Z18, Z18
+	VPRORQ      $0x0e, Z19, Z20
+	VPRORQ      $0x12, Z19, Z25
+	VPRORQ      $0x29, Z19, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VPADDQ      Z20, Z18, Z18
+	VPRORQ      $0x1c, Z21, Z20
+	VPRORQ      $0x22, Z21, Z25
+	VPRORQ      $0x27, Z21, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VMOVDQU64   Z21, Z25
+	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
+	VPADDQ      Z25, Z20, Z20
+	VPADDQ      Z20, Z18, Z20
+	VPADDQ      Z18, Z24, Z18
+	VPRORQ      $0x01, Z15, Z24
+	VPRORQ      $0x08, Z15, Z25
+	VPSRLQ      $0x07, Z15, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VPADDQ      Z10, Z24, Z10
+	VPADDQ      Z7, Z10, Z10
+	VPRORQ      $0x13, Z13, Z24
+	VPRORQ      $0x3d, Z13, Z25
+	VPSRLQ      $0x06, Z13, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z10, Z10
+	VPADDQ.BCST roundConstants<>+240(SB), Z10, Z24
+	VPADDQ      Z17, Z24, Z17
+	VMOVDQU64   Z18, Z24
+	VPTERNLOGQ  $0xca, Z16, Z19, Z24
+	VPADDQ      Z24, Z17, Z17
+	VPRORQ      $0x0e, Z18, Z24
+	VPRORQ      $0x12, Z18, Z25
+	VPRORQ      $0x29, Z18, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z17, Z17
+	VPRORQ      $0x1c, Z20, Z24
+	VPRORQ      $0x22, Z20, Z25
+	VPRORQ      $0x27, Z20, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VMOVDQU64   Z20, Z25
+	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z17, Z24
+	VPADDQ      Z17, Z23, Z17
+	VPRORQ      $0x01, Z3, Z23
+	VPRORQ      $0x08, Z3, Z25
+	VPSRLQ      $0x07, Z3, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z15, Z23, Z15
+	VPADDQ      Z11, Z15, Z15
+	VPRORQ      $0x13, Z14, Z23
+	VPRORQ      $0x3d, Z14, Z25
+	VPSRLQ      $0x06, Z14, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z23, Z15, Z15
+	VPADDQ.BCST roundConstants<>+248(SB), Z15, Z23
+	VPADDQ      Z16, Z23, Z16
+	VMOVDQU64   Z17, Z23
+	VPTERNLOGQ  $0xca, Z19, Z18, Z23
+	VPADDQ      Z23, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z23
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z23, Z16, Z16
+	VPRORQ      $0x1c, Z24, Z23
+	VPRORQ      $0x22, Z24, Z25
+	VPRORQ      $0x27, Z24, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VMOVDQU64   Z24, Z25
+	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
+	VPADDQ      Z25, Z23, Z23
+	VPADDQ      Z23, Z16, Z23
+	VPADDQ      Z16, Z22, Z16
+	VPRORQ      $0x01, Z1, Z22
+	VPRORQ      $0x08, Z1, Z25
+	VPSRLQ      $0x07, Z1, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VPADDQ      Z3, Z22, Z3
+	VPADDQ      Z9, Z3, Z3
+	VPRORQ      $0x13, Z10, Z22
+	VPRORQ      $0x3d, Z10, Z25
+	VPSRLQ      $0x06, Z10, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VPADDQ      Z22, Z3, Z3
+	VPADDQ.BCST roundConstants<>+256(SB), Z3, Z22
+	VPADDQ      Z19, Z22, Z19
+	VMOVDQU64   Z16, Z22
+	VPTERNLOGQ  $0xca, Z18, Z17, Z22
+	VPADDQ      Z22, Z19, Z19
+	VPRORQ      $0x0e, Z16, Z22
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VPADDQ      Z22, Z19, Z19
+	VPRORQ      $0x1c, Z23, Z22
+	VPRORQ      $0x22, Z23, Z25
+	VPRORQ      $0x27, Z23, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VMOVDQU64   Z23, Z25
+	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
+	VPADDQ      Z25, Z22, Z22
+	VPADDQ      Z22, Z19, Z22
+	VPADDQ      Z19, Z21, Z19
+	VPRORQ      $0x01, Z0, Z21
+	VPRORQ      $0x08, Z0, Z25
+	VPSRLQ      $0x07, Z0, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z1, Z21, Z1
+	VPADDQ      Z8, Z1, Z1
+	VPRORQ      $0x13, Z15, Z21
+	VPRORQ      $0x3d, Z15, Z25
+	VPSRLQ      $0x06, Z15, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z21, Z1, Z1
+	VPADDQ.BCST roundConstants<>+264(SB), Z1, Z21
+	VPADDQ      Z18, Z21, Z18
+	VMOVDQU64   Z19, Z21
+	VPTERNLOGQ  $0xca, Z17, Z16, Z21
+	VPADDQ      Z21, Z18, Z18
+	VPRORQ      $0x0e, Z19, Z21
+	VPRORQ      $0x12, Z19, Z25
+	VPRORQ      $0x29, Z19, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z21, Z18, Z18
+	VPRORQ      $0x1c, Z22, Z21
+	VPRORQ      $0x22, Z22, Z25
+	VPRORQ      $0x27, Z22, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VMOVDQU64   Z22, Z25
+	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
+	VPADDQ      Z25, Z21, Z21
+	VPADDQ      Z21, Z18, Z21
+	VPADDQ      Z18, Z20, Z18
+	VPRORQ      $0x01, Z4, Z20
+	VPRORQ      $0x08, Z4, Z25
+	VPSRLQ      $0x07, Z4, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VPADDQ      Z0, Z20, Z0
+	VPADDQ      Z12, Z0, Z0
+	VPRORQ      $0x13, Z3, Z20
+	VPRORQ      $0x3d, Z3, Z25
+	VPSRLQ      $0x06, Z3, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VPADDQ      Z20, Z0, Z0
+	VPADDQ.BCST roundConstants<>+272(SB), Z0, Z20
+	VPADDQ      Z17, Z20, Z17
+	VMOVDQU64   Z18, Z20
+	VPTERNLOGQ  $0xca, Z16, Z19, Z20
+	VPADDQ      Z20, Z17, Z17
+	VPRORQ      $0x0e, Z18, Z20
+	VPRORQ      $0x12, Z18, Z25
+	VPRORQ      $0x29, Z18, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VPADDQ      Z20, Z17, Z17
+	VPRORQ      $0x1c, Z21, Z20
+	VPRORQ      $0x22, Z21, Z25
+	VPRORQ      $0x27, Z21, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VMOVDQU64   Z21, Z25
+	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
+	VPADDQ      Z25, Z20, Z20
+	VPADDQ      Z20, Z17, Z20
+	VPADDQ      Z17, Z24, Z17
+	VPRORQ      $0x01, Z5, Z24
+	VPRORQ      $0x08, Z5, Z25
+	VPSRLQ      $0x07, Z5, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VPADDQ      Z4, Z24, Z4
+	VPADDQ      Z13, Z4, Z4
+	VPRORQ      $0x13, Z1, Z24
+	VPRORQ      $0x3d, Z1, Z25
+	VPSRLQ      $0x06, Z1, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z4, Z4
+	VPADDQ.BCST roundConstants<>+280(SB), Z4, Z24
+	VPADDQ      Z16, Z24, Z16
+	VMOVDQU64   Z17, Z24
+	VPTERNLOGQ  $0xca, Z19, Z18, Z24
+	VPADDQ      Z24, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z24
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z16, Z16
+	VPRORQ      $0x1c, Z20, Z24
+	VPRORQ      $0x22, Z20, Z25
+	VPRORQ      $0x27, Z20, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VMOVDQU64   Z20, Z25
+	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z16, Z24
+	VPADDQ      Z16, Z23, Z16
+	VPRORQ      $0x01, Z6, Z23
+	VPRORQ      $0x08, Z6, Z25
+	VPSRLQ      $0x07, Z6, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z5, Z23, Z5
+	VPADDQ      Z14, Z5, Z5
+	VPRORQ      $0x13, Z0, Z23
+	VPRORQ      $0x3d, Z0, Z25
+	VPSRLQ      $0x06, Z0, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z23, Z5, Z5
+	VPADDQ.BCST roundConstants<>+288(SB), Z5, Z23
+	VPADDQ      Z19, Z23, Z19
+	VMOVDQU64   Z16, Z23
+	VPTERNLOGQ  $0xca, Z18, Z17, Z23
+	VPADDQ      Z23, Z19, Z19
+	VPRORQ      $0x0e, Z16, Z23
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z23, Z19, Z19
+	VPRORQ      $0x1c, Z24, Z23
+	VPRORQ      $0x22, Z24, Z25
+	VPRORQ      $0x27, Z24, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VMOVDQU64   Z24, Z25
+	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
+	VPADDQ      Z25, Z23, Z23
+	VPADDQ      Z23, Z19, Z23
+	VPADDQ      Z19, Z22, Z19
+	VPRORQ      $0x01, Z2, Z22
+	VPRORQ      $0x08, Z2, Z25
+	VPSRLQ      $0x07, Z2, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VPADDQ      Z6, Z22, Z6
+	VPADDQ      Z10, Z6, Z6
+	VPRORQ      $0x13, Z4, Z22
+	VPRORQ      $0x3d, Z4, Z25
+	VPSRLQ      $0x06, Z4, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VPADDQ      Z22, Z6, Z6
+	VPADDQ.BCST roundConstants<>+296(SB), Z6, Z22
+	VPADDQ      Z18, Z22, Z18
+	VMOVDQU64   Z19, Z22
+	VPTERNLOGQ  $0xca, Z17, Z16, Z22
+	VPADDQ      Z22, Z18, Z18
+	VPRORQ      $0x0e, Z19, Z22
+	VPRORQ      $0x12, Z19, Z25
+	VPRORQ      $0x29, Z19, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VPADDQ      Z22, Z18, Z18
+	VPRORQ      $0x1c, Z23, Z22
+	VPRORQ      $0x22, Z23, Z25
+	VPRORQ      $0x27, Z23, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VMOVDQU64   Z23, Z25
+	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
+	VPADDQ      Z25, Z22, Z22
+	VPADDQ      Z22, Z18, Z22
+	VPADDQ      Z18, Z21, Z18
+	VPRORQ      $0x01, Z7, Z21
+	VPRORQ      $0x08, Z7, Z25
+	VPSRLQ      $0x07, Z7, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z2, Z21, Z2
+	VPADDQ      Z15, Z2, Z2
+	VPRORQ      $0x13, Z5, Z21
+	VPRORQ      $0x3d, Z5, Z25
+	VPSRLQ      $0x06, Z5, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z21, Z2, Z2
+	VPADDQ.BCST roundConstants<>+304(SB), Z2, Z21
+	VPADDQ      Z17, Z21, Z17
+	VMOVDQU64   Z18, Z21
+	VPTERNLOGQ  $0xca, Z16, Z19, Z21
+	VPADDQ      Z21, Z17, Z17
+	VPRORQ      $0x0e, Z18, Z21
+	VPRORQ      $0x12, Z18, Z25
+	VPRORQ      $0x29, Z18, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z21, Z17, Z17
+	VPRORQ      $0x1c, Z22, Z21
+	VPRORQ      $0x22, Z22, Z25
+	VPRORQ      $0x27, Z22, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VMOVDQU64   Z22, Z25
+	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
+	VPADDQ      Z25, Z21, Z21
+	VPADDQ      Z21, Z17, Z21
+	VPADDQ      Z17, Z20, Z17
+	VPRORQ      $0x01, Z11, Z20
+	VPRORQ      $0x08, Z11, Z25
+	VPSRLQ      $0x07, Z11, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VPADDQ      Z7, Z20, Z7
+	VPADDQ      Z3, Z7, Z7
+	VPRORQ      $0x13, Z6, Z20
+	VPRORQ      $0x3d, Z6, Z25
+	VPSRLQ      $0x06, Z6, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VPADDQ      Z20, Z7, Z7
+	VPADDQ.BCST roundConstants<>+312(SB), Z7, Z20
+	VPADDQ      Z16, Z20, Z16
+	VMOVDQU64   Z17, Z20
+	VPTERNLOGQ  $0xca, Z19, Z18, Z20
+	VPADDQ      Z20, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z20
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VPADDQ      Z20, Z16, Z16
+	VPRORQ      $0x1c, Z21, Z20
+	VPRORQ      $0x22, Z21, Z25
+	VPRORQ      $0x27, Z21, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VMOVDQU64   Z21, Z25
+	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
+	VPADDQ      Z25, Z20, Z20
+	VPADDQ      Z20, Z16, Z20
+	VPADDQ      Z16, Z24, Z16
+	VPRORQ      $0x01, Z9, Z24
+	VPRORQ      $0x08, Z9, Z25
+	VPSRLQ      $0x07, Z9, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VPADDQ      Z11, Z24, Z11
+	VPADDQ      Z1, Z11, Z11
+	VPRORQ      $0x13, Z2, Z24
+	VPRORQ      $0x3d, Z2, Z25
+	VPSRLQ      $0x06, Z2, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z11, Z11
+	VPADDQ.BCST roundConstants<>+320(SB), Z11, Z24
+	VPADDQ      Z19, Z24, Z19
+	VMOVDQU64   Z16, Z24
+	VPTERNLOGQ  $0xca, Z18, Z17, Z24
+	VPADDQ      Z24, Z19, Z19
+	VPRORQ      $0x0e, Z16, Z24
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z19, Z19
+	VPRORQ      $0x1c, Z20, Z24
+	VPRORQ      $0x22, Z20, Z25
+	VPRORQ      $0x27, Z20, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VMOVDQU64   Z20, Z25
+	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z19, Z24
+	VPADDQ      Z19, Z23, Z19
+	VPRORQ      $0x01, Z8, Z23
+	VPRORQ      $0x08, Z8, Z25
+	VPSRLQ      $0x07, Z8, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z9, Z23, Z9
+	VPADDQ      Z0, Z9, Z9
+	VPRORQ      $0x13, Z7, Z23
+	VPRORQ      $0x3d, Z7, Z25
+	VPSRLQ      $0x06, Z7, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z23, Z9, Z9
+	VPADDQ.BCST roundConstants<>+328(SB), Z9, Z23
+	VPADDQ      Z18, Z23, Z18
+	VMOVDQU64   Z19, Z23
+	VPTERNLOGQ  $0xca, Z17, Z16, Z23
+	VPADDQ      Z23, Z18, Z18
+	VPRORQ      $0x0e, Z19, Z23
+	VPRORQ      $0x12, Z19, Z25
+	VPRORQ      $0x29, Z19, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z23, Z18, Z18
+	VPRORQ      $0x1c, Z24, Z23
+	VPRORQ      $0x22, Z24, Z25
+	VPRORQ      $0x27, Z24, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VMOVDQU64   Z24, Z25
+	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
+	VPADDQ      Z25, Z23, Z23
+	VPADDQ      Z23, Z18, Z23
+	VPADDQ      Z18, Z22, Z18
+	VPRORQ      $0x01, Z12, Z22
+	VPRORQ      $0x08, Z12, Z25
+	VPSRLQ      $0x07, Z12, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VPADDQ      Z8, Z22, Z8
+	VPADDQ      Z4, Z8, Z8
+	VPRORQ      $0x13, Z11, Z22
+	VPRORQ      $0x3d, Z11, Z25
+	VPSRLQ      $0x06, Z11, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VPADDQ      Z22, Z8, Z8
+	VPADDQ.BCST roundConstants<>+336(SB), Z8, Z22
+	VPADDQ      Z17, Z22, Z17
+	VMOVDQU64   Z18, Z22
+	VPTERNLOGQ  $0xca, Z16, Z19, Z22
+	VPADDQ      Z22, Z17, Z17
+	VPRORQ      $0x0e, Z18, Z22
+	VPRORQ      $0x12, Z18, Z25
+	VPRORQ      $0x29, Z18, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VPADDQ      Z22, Z17, Z17
+	VPRORQ      $0x1c, Z23, Z22
+	VPRORQ      $0x22, Z23, Z25
+	VPRORQ      $0x27, Z23, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z22
+	VMOVDQU64   Z23, Z25
+	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
+	VPADDQ      Z25, Z22, Z22
+	VPADDQ      Z22, Z17, Z22
+	VPADDQ      Z17, Z21, Z17
+	VPRORQ      $0x01, Z13, Z21
+	VPRORQ      $0x08, Z13, Z25
+	VPSRLQ      $0x07, Z13, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z12, Z21, Z12
+	VPADDQ      Z5, Z12, Z12
+	VPRORQ      $0x13, Z9, Z21
+	VPRORQ      $0x3d, Z9, Z25
+	VPSRLQ      $0x06, Z9, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z21, Z12, Z12
+	VPADDQ.BCST roundConstants<>+344(SB), Z12, Z21
+	VPADDQ      Z16, Z21, Z16
+	VMOVDQU64   Z17, Z21
+	VPTERNLOGQ  $0xca, Z19, Z18, Z21
+	VPADDQ      Z21, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z21
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z21, Z16, Z16
+	VPRORQ      $0x1c, Z22, Z21
+	VPRORQ      $0x22, Z22, Z25
+	VPRORQ      $0x27, Z22, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VMOVDQU64   Z22, Z25
+	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
+	VPADDQ      Z25, Z21, Z21
+	VPADDQ      Z21, Z16, Z21
+	VPADDQ      Z16, Z20, Z16
+	VPRORQ      $0x01, Z14, Z20
+	VPRORQ      $0x08, Z14, Z25
+	VPSRLQ      $0x07, Z14, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VPADDQ      Z13, Z20, Z13
+	VPADDQ      Z6, Z13, Z13
+	VPRORQ      $0x13, Z8, Z20
+	VPRORQ      $0x3d, Z8, Z25
+	VPSRLQ      $0x06, Z8, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VPADDQ      Z20, Z13, Z13
+	VPADDQ.BCST roundConstants<>+352(SB), Z13, Z20
+	VPADDQ      Z19, Z20, Z19
+	VMOVDQU64   Z16, Z20
+	VPTERNLOGQ  $0xca, Z18, Z17, Z20
+	VPADDQ      Z20, Z19, Z19
+	VPRORQ      $0x0e, Z16, Z20
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VPADDQ      Z20, Z19, Z19
+	VPRORQ      $0x1c, Z21, Z20
+	VPRORQ      $0x22, Z21, Z25
+	VPRORQ      $0x27, Z21, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VMOVDQU64   Z21, Z25
+	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
+	VPADDQ      Z25, Z20, Z20
+	VPADDQ      Z20, Z19, Z20
+	VPADDQ      Z19, Z24, Z19
+	VPRORQ      $0x01, Z10, Z24
+	VPRORQ      $0x08, Z10, Z25
+	VPSRLQ      $0x07, Z10, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VPADDQ      Z14, Z24, Z14
+	VPADDQ      Z2, Z14, Z14
+	VPRORQ      $0x13, Z12, Z24
+	VPRORQ      $0x3d, Z12, Z25
+	VPSRLQ      $0x06, Z12, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z14, Z14
+	VPADDQ.BCST roundConstants<>+360(SB), Z14, Z24
+	VPADDQ      Z18, Z24, Z18
+	VMOVDQU64   Z19, Z24
+	VPTERNLOGQ  $0xca, Z17, Z16, Z24
 	VPADDQ      Z24, Z18, Z18
 	VPRORQ      $0x0e, Z19, Z24
 	VPRORQ      $0x12, Z19, Z25
@@ -7431,23 +19536,23 @@ TEXT ·compressSHA512(SB), $0-17
 	VPRORQ      $0x08, Z15, Z25
 	VPSRLQ      $0x07, Z15, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z1, Z23, Z1
-	VPADDQ      Z14, Z1, Z1
-	VPRORQ      $0x13, Z7, Z23
-	VPRORQ      $0x3d, Z7, Z25
-	VPSRLQ      $0x06, Z7, Z26
+	VPADDQ      Z10, Z23, Z10
+	VPADDQ      Z7, Z10, Z10
+	VPRORQ      $0x13, Z13, Z23
+	VPRORQ      $0x3d, Z13, Z25
+	VPSRLQ      $0x06, Z13, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z1, Z1
-	VPADDQ.BCST roundConstants<>+208(SB), Z1, Z23
-	VPADDQ      Z9, Z23, Z9
+	VPADDQ      Z23, Z10, Z10
+	VPADDQ.BCST roundConstants<>+368(SB), Z10, Z23
+	VPADDQ      Z17, Z23, Z17
 	VMOVDQU64   Z18, Z23
-	VPTERNLOGQ  $0xca, Z8, Z19, Z23
-	VPADDQ      Z23, Z9, Z9
+	VPTERNLOGQ  $0xca, Z16, Z19, Z23
+	VPADDQ      Z23, Z17, Z17
 	VPRORQ      $0x0e, Z18, Z23
 	VPRORQ      $0x12, Z18, Z25
 	VPRORQ      $0x29, Z18, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z9, Z9
+	VPADDQ      Z23, Z17, Z17
 	VPRORQ      $0x1c, Z24, Z23
 	VPRORQ      $0x22, Z24, Z25
 	VPRORQ      $0x27, Z24, Z26
@@ -7455,29 +19560,29 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z24, Z25
 	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
 	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z9, Z23
-	VPADDQ      Z9, Z22, Z9
-	VPRORQ      $0x01, Z11, Z22
-	VPRORQ      $0x08, Z11, Z25
-	VPSRLQ      $0x07, Z11, Z26
+	VPADDQ      Z23, Z17, Z23
+	VPADDQ      Z17, Z22, Z17
+	VPRORQ      $0x01, Z3, Z22
+	VPRORQ      $0x08, Z3, Z25
+	VPSRLQ      $0x07, Z3, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
 	VPADDQ      Z15, Z22, Z15
-	VPADDQ      Z10, Z15, Z15
-	VPRORQ      $0x13, Z3, Z22
-	VPRORQ      $0x3d, Z3, Z25
-	VPSRLQ      $0x06, Z3, Z26
+	VPADDQ      Z11, Z15, Z15
+	VPRORQ      $0x13, Z14, Z22
+	VPRORQ      $0x3d, Z14, Z25
+	VPSRLQ      $0x06, Z14, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
 	VPADDQ      Z22, Z15, Z15
-	VPADDQ.BCST roundConstants<>+216(SB), Z15, Z22
-	VPADDQ      Z8, Z22, Z8
-	VMOVDQU64   Z9, Z22
+	VPADDQ.BCST roundConstants<>+376(SB), Z15, Z22
+	VPADDQ      Z16, Z22, Z16
+	VMOVDQU64   Z17, Z22
 	VPTERNLOGQ  $0xca, Z19, Z18, Z22
-	VPADDQ      Z22, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z22
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
+	VPADDQ      Z22, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z22
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z8, Z8
+	VPADDQ      Z22, Z16, Z16
 	VPRORQ      $0x1c, Z23, Z22
 	VPRORQ      $0x22, Z23, Z25
 	VPRORQ      $0x27, Z23, Z26
@@ -7485,27 +19590,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z23, Z25
 	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
 	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z8, Z22
-	VPADDQ      Z8, Z21, Z8
-	VPRORQ      $0x01, Z13, Z21
-	VPRORQ      $0x08, Z13, Z25
-	VPSRLQ      $0x07, Z13, Z26
+	VPADDQ      Z22, Z16, Z22
+	VPADDQ      Z16, Z21, Z16
+	VPRORQ      $0x01, Z1, Z21
+	VPRORQ      $0x08, Z1, Z25
+	VPSRLQ      $0x07, Z1, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z11, Z21, Z11
-	VPADDQ      Z12, Z11, Z11
-	VPRORQ      $0x13, Z1, Z21
-	VPRORQ      $0x3d, Z1, Z25
-	VPSRLQ      $0x06, Z1, Z26
+	VPADDQ      Z3, Z21, Z3
+	VPADDQ      Z9, Z3, Z3
+	VPRORQ      $0x13, Z10, Z21
+	VPRORQ      $0x3d, Z10, Z25
+	VPSRLQ      $0x06, Z10, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z11, Z11
-	VPADDQ.BCST roundConstants<>+224(SB), Z11, Z21
+	VPADDQ      Z21, Z3, Z3
+	VPADDQ.BCST roundConstants<>+384(SB), Z3, Z21
 	VPADDQ      Z19, Z21, Z19
-	VMOVDQU64   Z8, Z21
-	VPTERNLOGQ  $0xca, Z18, Z9, Z21
+	VMOVDQU64   Z16, Z21
+	VPTERNLOGQ  $0xca, Z18, Z17, Z21
 	VPADDQ      Z21, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z21
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
+	VPRORQ      $0x0e, Z16, Z21
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
 	VPADDQ      Z21, Z19, Z19
 	VPRORQ      $0x1c, Z22, Z21
@@ -7517,21 +19622,21 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z21, Z21
 	VPADDQ      Z21, Z19, Z21
 	VPADDQ      Z19, Z20, Z19
-	VPRORQ      $0x01, Z5, Z20
-	VPRORQ      $0x08, Z5, Z25
-	VPSRLQ      $0x07, Z5, Z26
+	VPRORQ      $0x01, Z0, Z20
+	VPRORQ      $0x08, Z0, Z25
+	VPSRLQ      $0x07, Z0, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z13, Z20, Z13
-	VPADDQ      Z4, Z13, Z13
+	VPADDQ      Z1, Z20, Z1
+	VPADDQ      Z8, Z1, Z1
 	VPRORQ      $0x13, Z15, Z20
 	VPRORQ      $0x3d, Z15, Z25
 	VPSRLQ      $0x06, Z15, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z13, Z13
-	VPADDQ.BCST roundConstants<>+232(SB), Z13, Z20
+	VPADDQ      Z20, Z1, Z1
+	VPADDQ.BCST roundConstants<>+392(SB), Z1, Z20
 	VPADDQ      Z18, Z20, Z18
 	VMOVDQU64   Z19, Z20
-	VPTERNLOGQ  $0xca, Z9, Z8, Z20
+	VPTERNLOGQ  $0xca, Z17, Z16, Z20
 	VPADDQ      Z20, Z18, Z18
 	VPRORQ      $0x0e, Z19, Z20
 	VPRORQ      $0x12, Z19, Z25
@@ -7547,27 +19652,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z20, Z20
 	VPADDQ      Z20, Z18, Z20
 	VPADDQ      Z18, Z24, Z18
-	VPRORQ      $0x01, Z16, Z24
-	VPRORQ      $0x08, Z16, Z25
-	VPSRLQ      $0x07, Z16, Z26
+	VPRORQ      $0x01, Z4, Z24
+	VPRORQ      $0x08, Z4, Z25
+	VPSRLQ      $0x07, Z4, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z5, Z24, Z5
-	VPADDQ      Z17, Z5, Z5
-	VPRORQ      $0x13, Z11, Z24
-	VPRORQ      $0x3d, Z11, Z25
-	VPSRLQ      $0x06, Z11, Z26
+	VPADDQ      Z0, Z24, Z0
+	VPADDQ      Z12, Z0, Z0
+	VPRORQ      $0x13, Z3, Z24
+	VPRORQ      $0x3d, Z3, Z25
+	VPSRLQ      $0x06, Z3, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z5, Z5
-	VPADDQ.BCST roundConstants<>+240(SB), Z5, Z24
-	VPADDQ      Z9, Z24, Z9
+	VPADDQ      Z24, Z0, Z0
+	VPADDQ.BCST roundConstants<>+400(SB), Z0, Z24
+	VPADDQ      Z17, Z24, Z17
 	VMOVDQU64   Z18, Z24
-	VPTERNLOGQ  $0xca, Z8, Z19, Z24
-	VPADDQ      Z24, Z9, Z9
+	VPTERNLOGQ  $0xca, Z16, Z19, Z24
+	VPADDQ      Z24, Z17, Z17
 	VPRORQ      $0x0e, Z18, Z24
 	VPRORQ      $0x12, Z18, Z25
 	VPRORQ      $0x29, Z18, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z9, Z9
+	VPADDQ      Z24, Z17, Z17
 	VPRORQ      $0x1c, Z20, Z24
 	VPRORQ      $0x22, Z20, Z25
 	VPRORQ      $0x27, Z20, Z26
@@ -7575,29 +19680,29 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z20, Z25
 	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
 	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z9, Z24
-	VPADDQ      Z9, Z23, Z9
-	VPRORQ      $0x01, Z6, Z23
-	VPRORQ      $0x08, Z6, Z25
-	VPSRLQ      $0x07, Z6, Z26
+	VPADDQ      Z24, Z17, Z24
+	VPADDQ      Z17, Z23, Z17
+	VPRORQ      $0x01, Z5, Z23
+	VPRORQ      $0x08, Z5, Z25
+	VPSRLQ      $0x07, Z5, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z4, Z23, Z4
+	VPADDQ      Z13, Z4, Z4
+	VPRORQ      $0x13, Z1, Z23
+	VPRORQ      $0x3d, Z1, Z25
+	VPSRLQ      $0x06, Z1, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z23, Z4, Z4
+	VPADDQ.BCST roundConstants<>+408(SB), Z4, Z23
 	VPADDQ      Z16, Z23, Z16
-	VPADDQ      Z7, Z16, Z16
-	VPRORQ      $0x13, Z13, Z23
-	VPRORQ      $0x3d, Z13, Z25
-	VPSRLQ      $0x06, Z13, Z26
+	VMOVDQU64   Z17, Z23
+	VPTERNLOGQ  $0xca, Z19, Z18, Z23
+	VPADDQ      Z23, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z23
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
 	VPADDQ      Z23, Z16, Z16
-	VPADDQ.BCST roundConstants<>+248(SB), Z16, Z23
-	VPADDQ      Z8, Z23, Z8
-	VMOVDQU64   Z9, Z23
-	VPTERNLOGQ  $0xca, Z19, Z18, Z23
-	VPADDQ      Z23, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z23
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z8, Z8
 	VPRORQ      $0x1c, Z24, Z23
 	VPRORQ      $0x22, Z24, Z25
 	VPRORQ      $0x27, Z24, Z26
@@ -7605,27 +19710,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z24, Z25
 	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
 	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z8, Z23
-	VPADDQ      Z8, Z22, Z8
-	VPRORQ      $0x01, Z2, Z22
-	VPRORQ      $0x08, Z2, Z25
-	VPSRLQ      $0x07, Z2, Z26
+	VPADDQ      Z23, Z16, Z23
+	VPADDQ      Z16, Z22, Z16
+	VPRORQ      $0x01, Z6, Z22
+	VPRORQ      $0x08, Z6, Z25
+	VPSRLQ      $0x07, Z6, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z6, Z22, Z6
-	VPADDQ      Z3, Z6, Z6
-	VPRORQ      $0x13, Z5, Z22
-	VPRORQ      $0x3d, Z5, Z25
-	VPSRLQ      $0x06, Z5, Z26
+	VPADDQ      Z5, Z22, Z5
+	VPADDQ      Z14, Z5, Z5
+	VPRORQ      $0x13, Z0, Z22
+	VPRORQ      $0x3d, Z0, Z25
+	VPSRLQ      $0x06, Z0, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z6, Z6
-	VPADDQ.BCST roundConstants<>+256(SB), Z6, Z22
+	VPADDQ      Z22, Z5, Z5
+	VPADDQ.BCST roundConstants<>+416(SB), Z5, Z22
 	VPADDQ      Z19, Z22, Z19
-	VMOVDQU64   Z8, Z22
-	VPTERNLOGQ  $0xca, Z18, Z9, Z22
+	VMOVDQU64   Z16, Z22
+	VPTERNLOGQ  $0xca, Z18, Z17, Z22
 	VPADDQ      Z22, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z22
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
+	VPRORQ      $0x0e, Z16, Z22
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
 	VPADDQ      Z22, Z19, Z19
 	VPRORQ      $0x1c, Z23, Z22
@@ -7637,21 +19742,21 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z22, Z22
 	VPADDQ      Z22, Z19, Z22
 	VPADDQ      Z19, Z21, Z19
-	VPRORQ      $0x01, Z0, Z21
-	VPRORQ      $0x08, Z0, Z25
-	VPSRLQ      $0x07, Z0, Z26
+	VPRORQ      $0x01, Z2, Z21
+	VPRORQ      $0x08, Z2, Z25
+	VPSRLQ      $0x07, Z2, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z2, Z21, Z2
-	VPADDQ      Z1, Z2, Z2
-	VPRORQ      $0x13, Z16, Z21
-	VPRORQ      $0x3d, Z16, Z25
-	VPSRLQ      $0x06, Z16, Z26
+	VPADDQ      Z6, Z21, Z6
+	VPADDQ      Z10, Z6, Z6
+	VPRORQ      $0x13, Z4, Z21
+	VPRORQ      $0x3d, Z4, Z25
+	VPSRLQ      $0x06, Z4, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z2, Z2
-	VPADDQ.BCST roundConstants<>+264(SB), Z2, Z21
+	VPADDQ      Z21, Z6, Z6
+	VPADDQ.BCST roundConstants<>+424(SB), Z6, Z21
 	VPADDQ      Z18, Z21, Z18
 	VMOVDQU64   Z19, Z21
-	VPTERNLOGQ  $0xca, Z9, Z8, Z21
+	VPTERNLOGQ  $0xca, Z17, Z16, Z21
 	VPADDQ      Z21, Z18, Z18
 	VPRORQ      $0x0e, Z19, Z21
 	VPRORQ      $0x12, Z19, Z25
@@ -7667,27 +19772,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z21, Z21
 	VPADDQ      Z21, Z18, Z21
 	VPADDQ      Z18, Z20, Z18
-	VPRORQ      $0x01, Z14, Z20
-	VPRORQ      $0x08, Z14, Z25
-	VPSRLQ      $0x07, Z14, Z26
+	VPRORQ      $0x01, Z7, Z20
+	VPRORQ      $0x08, Z7, Z25
+	VPSRLQ      $0x07, Z7, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z0, Z20, Z0
-	VPADDQ      Z15, Z0, Z0
-	VPRORQ      $0x13, Z6, Z20
-	VPRORQ      $0x3d, Z6, Z25
-	VPSRLQ      $0x06, Z6, Z26
+	VPADDQ      Z2, Z20, Z2
+	VPADDQ      Z15, Z2, Z2
+	VPRORQ      $0x13, Z5, Z20
+	VPRORQ      $0x3d, Z5, Z25
+	VPSRLQ      $0x06, Z5, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z0, Z0
-	VPADDQ.BCST roundConstants<>+272(SB), Z0, Z20
-	VPADDQ      Z9, Z20, Z9
+	VPADDQ      Z20, Z2, Z2
+	VPADDQ.BCST roundConstants<>+432(SB), Z2, Z20
+	VPADDQ      Z17, Z20, Z17
 	VMOVDQU64   Z18, Z20
-	VPTERNLOGQ  $0xca, Z8, Z19, Z20
-	VPADDQ      Z20, Z9, Z9
+	VPTERNLOGQ  $0xca, Z16, Z19, Z20
+	VPADDQ      Z20, Z17, Z17
 	VPRORQ      $0x0e, Z18, Z20
 	VPRORQ      $0x12, Z18, Z25
 	VPRORQ      $0x29, Z18, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z9, Z9
+	VPADDQ      Z20, Z17, Z17
 	VPRORQ      $0x1c, Z21, Z20
 	VPRORQ      $0x22, Z21, Z25
 	VPRORQ      $0x27, Z21, Z26
@@ -7695,29 +19800,29 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z21, Z25
 	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
 	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z9, Z20
-	VPADDQ      Z9, Z24, Z9
-	VPRORQ      $0x01, Z10, Z24
-	VPRORQ      $0x08, Z10, Z25
-	VPSRLQ      $0x07, Z10, Z26
+	VPADDQ      Z20, Z17, Z20
+	VPADDQ      Z17, Z24, Z17
+	VPRORQ      $0x01, Z11, Z24
+	VPRORQ      $0x08, Z11, Z25
+	VPSRLQ      $0x07, Z11, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z14, Z24, Z14
-	VPADDQ      Z11, Z14, Z14
-	VPRORQ      $0x13, Z2, Z24
-	VPRORQ      $0x3d, Z2, Z25
-	VPSRLQ      $0x06, Z2, Z26
+	VPADDQ      Z7, Z24, Z7
+	VPADDQ      Z3, Z7, Z7
+	VPRORQ      $0x13, Z6, Z24
+	VPRORQ      $0x3d, Z6, Z25
+	VPSRLQ      $0x06, Z6, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z14, Z14
-	VPADDQ.BCST roundConstants<>+280(SB), Z14, Z24
-	VPADDQ      Z8, Z24, Z8
-	VMOVDQU64   Z9, Z24
+	VPADDQ      Z24, Z7, Z7
+	VPADDQ.BCST roundConstants<>+440(SB), Z7, Z24
+	VPADDQ      Z16, Z24, Z16
+	VMOVDQU64   Z17, Z24
 	VPTERNLOGQ  $0xca, Z19, Z18, Z24
-	VPADDQ      Z24, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z24
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
+	VPADDQ      Z24, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z24
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z8, Z8
+	VPADDQ      Z24, Z16, Z16
 	VPRORQ      $0x1c, Z20, Z24
 	VPRORQ      $0x22, Z20, Z25
 	VPRORQ      $0x27, Z20, Z26
@@ -7725,27 +19830,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z20, Z25
 	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
 	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z8, Z24
-	VPADDQ      Z8, Z23, Z8
-	VPRORQ      $0x01, Z12, Z23
-	VPRORQ      $0x08, Z12, Z25
-	VPSRLQ      $0x07, Z12, Z26
+	VPADDQ      Z24, Z16, Z24
+	VPADDQ      Z16, Z23, Z16
+	VPRORQ      $0x01, Z9, Z23
+	VPRORQ      $0x08, Z9, Z25
+	VPSRLQ      $0x07, Z9, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z10, Z23, Z10
-	VPADDQ      Z13, Z10, Z10
-	VPRORQ      $0x13, Z0, Z23
-	VPRORQ      $0x3d, Z0, Z25
-	VPSRLQ      $0x06, Z0, Z26
+	VPADDQ      Z11, Z23, Z11
+	VPADDQ      Z1, Z11, Z11
+	VPRORQ      $0x13, Z2, Z23
+	VPRORQ      $0x3d, Z2, Z25
+	VPSRLQ      $0x06, Z2, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z10, Z10
-	VPADDQ.BCST roundConstants<>+288(SB), Z10, Z23
+	VPADDQ      Z23, Z11, Z11
+	VPADDQ.BCST roundConstants<>+448(SB), Z11, Z23
 	VPADDQ      Z19, Z23, Z19
-	VMOVDQU64   Z8, Z23
-	VPTERNLOGQ  $0xca, Z18, Z9, Z23
+	VMOVDQU64   Z16, Z23
+	VPTERNLOGQ  $0xca, Z18, Z17, Z23
 	VPADDQ      Z23, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z23
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
+	VPRORQ      $0x0e, Z16, Z23
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
 	VPADDQ      Z23, Z19, Z19
 	VPRORQ      $0x1c, Z24, Z23
@@ -7757,21 +19862,21 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z23, Z23
 	VPADDQ      Z23, Z19, Z23
 	VPADDQ      Z19, Z22, Z19
-	VPRORQ      $0x01, Z4, Z22
-	VPRORQ      $0x08, Z4, Z25
-	VPSRLQ      $0x07, Z4, Z26
+	VPRORQ      $0x01, Z8, Z22
+	VPRORQ      $0x08, Z8, Z25
+	VPSRLQ      $0x07, Z8, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z12, Z22, Z12
-	VPADDQ      Z5, Z12, Z12
-	VPRORQ      $0x13, Z14, Z22
-	VPRORQ      $0x3d, Z14, Z25
-	VPSRLQ      $0x06, Z14, Z26
+	VPADDQ      Z9, Z22, Z9
+	VPADDQ      Z0, Z9, Z9
+	VPRORQ      $0x13, Z7, Z22
+	VPRORQ      $0x3d, Z7, Z25
+	VPSRLQ      $0x06, Z7, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z12, Z12
-	VPADDQ.BCST roundConstants<>+296(SB), Z12, Z22
+	VPADDQ      Z22, Z9, Z9
+	VPADDQ.BCST roundConstants<>+456(SB), Z9, Z22
 	VPADDQ      Z18, Z22, Z18
 	VMOVDQU64   Z19, Z22
-	VPTERNLOGQ  $0xca, Z9, Z8, Z22
+	VPTERNLOGQ  $0xca, Z17, Z16, Z22
 	VPADDQ      Z22, Z18, Z18
 	VPRORQ      $0x0e, Z19, Z22
 	VPRORQ      $0x12, Z19, Z25
@@ -7787,27 +19892,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z22, Z22
 	VPADDQ      Z22, Z18, Z22
 	VPADDQ      Z18, Z21, Z18
-	VPRORQ      $0x01, Z17, Z21
-	VPRORQ      $0x08, Z17, Z25
-	VPSRLQ      $0x07, Z17, Z26
+	VPRORQ      $0x01, Z12, Z21
+	VPRORQ      $0x08, Z12, Z25
+	VPSRLQ      $0x07, Z12, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z4, Z21, Z4
-	VPADDQ      Z16, Z4, Z4
-	VPRORQ      $0x13, Z10, Z21
-	VPRORQ      $0x3d, Z10, Z25
-	VPSRLQ      $0x06, Z10, Z26
+	VPADDQ      Z8, Z21, Z8
+	VPADDQ      Z4, Z8, Z8
+	VPRORQ      $0x13, Z11, Z21
+	VPRORQ      $0x3d, Z11, Z25
+	VPSRLQ      $0x06, Z11, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z4, Z4
-	VPADDQ.BCST roundConstants<>+304(SB), Z4, Z21
-	VPADDQ      Z9, Z21, Z9
+	VPADDQ      Z21, Z8, Z8
+	VPADDQ.BCST roundConstants<>+464(SB), Z8, Z21
+	VPADDQ      Z17, Z21, Z17
 	VMOVDQU64   Z18, Z21
-	VPTERNLOGQ  $0xca, Z8, Z19, Z21
-	VPADDQ      Z21, Z9, Z9
+	VPTERNLOGQ  $0xca, Z16, Z19, Z21
+	VPADDQ      Z21, Z17, Z17
 	VPRORQ      $0x0e, Z18, Z21
 	VPRORQ      $0x12, Z18, Z25
 	VPRORQ      $0x29, Z18, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z9, Z9
+	VPADDQ      Z21, Z17, Z17
 	VPRORQ      $0x1c, Z22, Z21
 	VPRORQ      $0x22, Z22, Z25
 	VPRORQ      $0x27, Z22, Z26
@@ -7815,29 +19920,29 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z22, Z25
 	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
 	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z9, Z21
-	VPADDQ      Z9, Z20, Z9
-	VPRORQ      $0x01, Z7, Z20
-	VPRORQ      $0x08, Z7, Z25
-	VPSRLQ      $0x07, Z7, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VPADDQ      Z21, Z17, Z21
 	VPADDQ      Z17, Z20, Z17
-	VPADDQ      Z6, Z17, Z17
-	VPRORQ      $0x13, Z12, Z20
-	VPRORQ      $0x3d, Z12, Z25
-	VPSRLQ      $0x06, Z12, Z26
+	VPRORQ      $0x01, Z13, Z20
+	VPRORQ      $0x08, Z13, Z25
+	VPSRLQ      $0x07, Z13, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z17, Z17
-	VPADDQ.BCST roundConstants<>+312(SB), Z17, Z20
-	VPADDQ      Z8, Z20, Z8
-	VMOVDQU64   Z9, Z20
+	VPADDQ      Z12, Z20, Z12
+	VPADDQ      Z5, Z12, Z12
+	VPRORQ      $0x13, Z9, Z20
+	VPRORQ      $0x3d, Z9, Z25
+	VPSRLQ      $0x06, Z9, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z20
+	VPADDQ      Z20, Z12, Z12
+	VPADDQ.BCST roundConstants<>+472(SB), Z12, Z20
+	VPADDQ      Z16, Z20, Z16
+	VMOVDQU64   Z17, Z20
 	VPTERNLOGQ  $0xca, Z19, Z18, Z20
-	VPADDQ      Z20, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z20
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
+	VPADDQ      Z20, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z20
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z8, Z8
+	VPADDQ      Z20, Z16, Z16
 	VPRORQ      $0x1c, Z21, Z20
 	VPRORQ      $0x22, Z21, Z25
 	VPRORQ      $0x27, Z21, Z26
@@ -7845,27 +19950,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z21, Z25
 	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
 	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z8, Z20
-	VPADDQ      Z8, Z24, Z8
-	VPRORQ      $0x01, Z3, Z24
-	VPRORQ      $0x08, Z3, Z25
-	VPSRLQ      $0x07, Z3, Z26
+	VPADDQ      Z20, Z16, Z20
+	VPADDQ      Z16, Z24, Z16
+	VPRORQ      $0x01, Z14, Z24
+	VPRORQ      $0x08, Z14, Z25
+	VPSRLQ      $0x07, Z14, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z7, Z24, Z7
-	VPADDQ      Z2, Z7, Z7
-	VPRORQ      $0x13, Z4, Z24
-	VPRORQ      $0x3d, Z4, Z25
-	VPSRLQ      $0x06, Z4, Z26
+	VPADDQ      Z13, Z24, Z13
+	VPADDQ      Z6, Z13, Z13
+	VPRORQ      $0x13, Z8, Z24
+	VPRORQ      $0x3d, Z8, Z25
+	VPSRLQ      $0x06, Z8, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z7, Z7
-	VPADDQ.BCST roundConstants<>+320(SB), Z7, Z24
+	VPADDQ      Z24, Z13, Z13
+	VPADDQ.BCST roundConstants<>+480(SB), Z13, Z24
 	VPADDQ      Z19, Z24, Z19
-	VMOVDQU64   Z8, Z24
-	VPTERNLOGQ  $0xca, Z18, Z9, Z24
+	VMOVDQU64   Z16, Z24
+	VPTERNLOGQ  $0xca, Z18, Z17, Z24
 	VPADDQ      Z24, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z24
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
+	VPRORQ      $0x0e, Z16, Z24
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
 	VPADDQ      Z24, Z19, Z19
 	VPRORQ      $0x1c, Z20, Z24
@@ -7877,21 +19982,21 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z24, Z24
 	VPADDQ      Z24, Z19, Z24
 	VPADDQ      Z19, Z23, Z19
-	VPRORQ      $0x01, Z1, Z23
-	VPRORQ      $0x08, Z1, Z25
-	VPSRLQ      $0x07, Z1, Z26
+	VPRORQ      $0x01, Z10, Z23
+	VPRORQ      $0x08, Z10, Z25
+	VPSRLQ      $0x07, Z10, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z3, Z23, Z3
-	VPADDQ      Z0, Z3, Z3
-	VPRORQ      $0x13, Z17, Z23
-	VPRORQ      $0x3d, Z17, Z25
-	VPSRLQ      $0x06, Z17, Z26
+	VPADDQ      Z14, Z23, Z14
+	VPADDQ      Z2, Z14, Z14
+	VPRORQ      $0x13, Z12, Z23
+	VPRORQ      $0x3d, Z12, Z25
+	VPSRLQ      $0x06, Z12, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z3, Z3
-	VPADDQ.BCST roundConstants<>+328(SB), Z3, Z23
+	VPADDQ      Z23, Z14, Z14
+	VPADDQ.BCST roundConstants<>+488(SB), Z14, Z23
 	VPADDQ      Z18, Z23, Z18
 	VMOVDQU64   Z19, Z23
-	VPTERNLOGQ  $0xca, Z9, Z8, Z23
+	VPTERNLOGQ  $0xca, Z17, Z16, Z23
 	VPADDQ      Z23, Z18, Z18
 	VPRORQ      $0x0e, Z19, Z23
 	VPRORQ      $0x12, Z19, Z25
@@ -7911,623 +20016,23 @@ TEXT ·compressSHA512(SB), $0-17
 	VPRORQ      $0x08, Z15, Z25
 	VPSRLQ      $0x07, Z15, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z1, Z22, Z1
-	VPADDQ      Z14, Z1, Z1
-	VPRORQ      $0x13, Z7, Z22
-	VPRORQ      $0x3d, Z7, Z25
-	VPSRLQ      $0x06, Z7, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z1, Z1
-	VPADDQ.BCST roundConstants<>+336(SB), Z1, Z22
-	VPADDQ      Z9, Z22, Z9
-	VMOVDQU64   Z18, Z22
-	VPTERNLOGQ  $0xca, Z8, Z19, Z22
-	VPADDQ      Z22, Z9, Z9
-	VPRORQ      $0x0e, Z18, Z22
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z9, Z9
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z9, Z22
-	VPADDQ      Z9, Z21, Z9
-	VPRORQ      $0x01, Z11, Z21
-	VPRORQ      $0x08, Z11, Z25
-	VPSRLQ      $0x07, Z11, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z15, Z21, Z15
-	VPADDQ      Z10, Z15, Z15
-	VPRORQ      $0x13, Z3, Z21
-	VPRORQ      $0x3d, Z3, Z25
-	VPSRLQ      $0x06, Z3, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z15, Z15
-	VPADDQ.BCST roundConstants<>+344(SB), Z15, Z21
-	VPADDQ      Z8, Z21, Z8
-	VMOVDQU64   Z9, Z21
-	VPTERNLOGQ  $0xca, Z19, Z18, Z21
-	VPADDQ      Z21, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z21
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z8, Z8
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z8, Z21
-	VPADDQ      Z8, Z20, Z8
-	VPRORQ      $0x01, Z13, Z20
-	VPRORQ      $0x08, Z13, Z25
-	VPSRLQ      $0x07, Z13, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z11, Z20, Z11
-	VPADDQ      Z12, Z11, Z11
-	VPRORQ      $0x13, Z1, Z20
-	VPRORQ      $0x3d, Z1, Z25
-	VPSRLQ      $0x06, Z1, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z11, Z11
-	VPADDQ.BCST roundConstants<>+352(SB), Z11, Z20
-	VPADDQ      Z19, Z20, Z19
-	VMOVDQU64   Z8, Z20
-	VPTERNLOGQ  $0xca, Z18, Z9, Z20
-	VPADDQ      Z20, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z20
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z19, Z19
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z19, Z20
-	VPADDQ      Z19, Z24, Z19
-	VPRORQ      $0x01, Z5, Z24
-	VPRORQ      $0x08, Z5, Z25
-	VPSRLQ      $0x07, Z5, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z13, Z24, Z13
-	VPADDQ      Z4, Z13, Z13
-	VPRORQ      $0x13, Z15, Z24
-	VPRORQ      $0x3d, Z15, Z25
-	VPSRLQ      $0x06, Z15, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z13, Z13
-	VPADDQ.BCST roundConstants<>+360(SB), Z13, Z24
-	VPADDQ      Z18, Z24, Z18
-	VMOVDQU64   Z19, Z24
-	VPTERNLOGQ  $0xca, Z9, Z8, Z24
-	VPADDQ      Z24, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z24
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z18, Z18
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z18, Z24
-	VPADDQ      Z18, Z23, Z18
-	VPRORQ      $0x01, Z16, Z23
-	VPRORQ      $0x08, Z16, Z25
-	VPSRLQ      $0x07, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z5, Z23, Z5
-	VPADDQ      Z17, Z5, Z5
-	VPRORQ      $0x13, Z11, Z23
-	VPRORQ      $0x3d, Z11, Z25
-	VPSRLQ      $0x06, Z11, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z5, Z5
-	VPADDQ.BCST roundConstants<>+368(SB), Z5, Z23
-	VPADDQ      Z9, Z23, Z9
-	VMOVDQU64   Z18, Z23
-	VPTERNLOGQ  $0xca, Z8, Z19, Z23
-	VPADDQ      Z23, Z9, Z9
-	VPRORQ      $0x0e, Z18, Z23
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z9, Z9
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z9, Z23
-	VPADDQ      Z9, Z22, Z9
-	VPRORQ      $0x01, Z6, Z22
-	VPRORQ      $0x08, Z6, Z25
-	VPSRLQ      $0x07, Z6, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z16, Z22, Z16
-	VPADDQ      Z7, Z16, Z16
+	VPADDQ      Z10, Z22, Z10
+	VPADDQ      Z7, Z10, Z10
 	VPRORQ      $0x13, Z13, Z22
 	VPRORQ      $0x3d, Z13, Z25
 	VPSRLQ      $0x06, Z13, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z16, Z16
-	VPADDQ.BCST roundConstants<>+376(SB), Z16, Z22
-	VPADDQ      Z8, Z22, Z8
-	VMOVDQU64   Z9, Z22
-	VPTERNLOGQ  $0xca, Z19, Z18, Z22
-	VPADDQ      Z22, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z22
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z8, Z8
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z8, Z22
-	VPADDQ      Z8, Z21, Z8
-	VPRORQ      $0x01, Z2, Z21
-	VPRORQ      $0x08, Z2, Z25
-	VPSRLQ      $0x07, Z2, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z6, Z21, Z6
-	VPADDQ      Z3, Z6, Z6
-	VPRORQ      $0x13, Z5, Z21
-	VPRORQ      $0x3d, Z5, Z25
-	VPSRLQ      $0x06, Z5, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z6, Z6
-	VPADDQ.BCST roundConstants<>+384(SB), Z6, Z21
-	VPADDQ      Z19, Z21, Z19
-	VMOVDQU64   Z8, Z21
-	VPTERNLOGQ  $0xca, Z18, Z9, Z21
-	VPADDQ      Z21, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z21
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z19, Z19
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z19, Z21
-	VPADDQ      Z19, Z20, Z19
-	VPRORQ      $0x01, Z0, Z20
-	VPRORQ      $0x08, Z0, Z25
-	VPSRLQ      $0x07, Z0, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z2, Z20, Z2
-	VPADDQ      Z1, Z2, Z2
-	VPRORQ      $0x13, Z16, Z20
-	VPRORQ      $0x3d, Z16, Z25
-	VPSRLQ      $0x06, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z2, Z2
-	VPADDQ.BCST roundConstants<>+392(SB), Z2, Z20
-	VPADDQ      Z18, Z20, Z18
-	VMOVDQU64   Z19, Z20
-	VPTERNLOGQ  $0xca, Z9, Z8, Z20
-	VPADDQ      Z20, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z20
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z18, Z18
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z18, Z20
-	VPADDQ      Z18, Z24, Z18
-	VPRORQ      $0x01, Z14, Z24
-	VPRORQ      $0x08, Z14, Z25
-	VPSRLQ      $0x07, Z14, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z0, Z24, Z0
-	VPADDQ      Z15, Z0, Z0
-	VPRORQ      $0x13, Z6, Z24
-	VPRORQ      $0x3d, Z6, Z25
-	VPSRLQ      $0x06, Z6, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z0, Z0
-	VPADDQ.BCST roundConstants<>+400(SB), Z0, Z24
-	VPADDQ      Z9, Z24, Z9
-	VMOVDQU64   Z18, Z24
-	VPTERNLOGQ  $0xca, Z8, Z19, Z24
-	VPADDQ      Z24, Z9, Z9
-	VPRORQ      $0x0e, Z18, Z24
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z9, Z9
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z9, Z24
-	VPADDQ      Z9, Z23, Z9
-	VPRORQ      $0x01, Z10, Z23
-	VPRORQ      $0x08, Z10, Z25
-	VPSRLQ      $0x07, Z10, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z14, Z23, Z14
-	VPADDQ      Z11, Z14, Z14
-	VPRORQ      $0x13, Z2, Z23
-	VPRORQ      $0x3d, Z2, Z25
-	VPSRLQ      $0x06, Z2, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z14, Z14
-	VPADDQ.BCST roundConstants<>+408(SB), Z14, Z23
-	VPADDQ      Z8, Z23, Z8
-	VMOVDQU64   Z9, Z23
-	VPTERNLOGQ  $0xca, Z19, Z18, Z23
-	VPADDQ      Z23, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z23
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z8, Z8
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z8, Z23
-	VPADDQ      Z8, Z22, Z8
-	VPRORQ      $0x01, Z12, Z22
-	VPRORQ      $0x08, Z12, Z25
-	VPSRLQ      $0x07, Z12, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z10, Z22, Z10
-	VPADDQ      Z13, Z10, Z10
-	VPRORQ      $0x13, Z0, Z22
-	VPRORQ      $0x3d, Z0, Z25
-	VPSRLQ      $0x06, Z0, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
 	VPADDQ      Z22, Z10, Z10
-	VPADDQ.BCST roundConstants<>+416(SB), Z10, Z22
-	VPADDQ      Z19, Z22, Z19
-	VMOVDQU64   Z8, Z22
-	VPTERNLOGQ  $0xca, Z18, Z9, Z22
-	VPADDQ      Z22, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z22
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z19, Z19
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z19, Z22
-	VPADDQ      Z19, Z21, Z19
-	VPRORQ      $0x01, Z4, Z21
-	VPRORQ      $0x08, Z4, Z25
-	VPSRLQ      $0x07, Z4, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z12, Z21, Z12
-	VPADDQ      Z5, Z12, Z12
-	VPRORQ      $0x13, Z14, Z21
-	VPRORQ      $0x3d, Z14, Z25
-	VPSRLQ      $0x06, Z14, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z12, Z12
-	VPADDQ.BCST roundConstants<>+424(SB), Z12, Z21
-	VPADDQ      Z18, Z21, Z18
-	VMOVDQU64   Z19, Z21
-	VPTERNLOGQ  $0xca, Z9, Z8, Z21
-	VPADDQ      Z21, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z21
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z18, Z18
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z18, Z21
-	VPADDQ      Z18, Z20, Z18
-	VPRORQ      $0x01, Z17, Z20
-	VPRORQ      $0x08, Z17, Z25
-	VPSRLQ      $0x07, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z4, Z20, Z4
-	VPADDQ      Z16, Z4, Z4
-	VPRORQ      $0x13, Z10, Z20
-	VPRORQ      $0x3d, Z10, Z25
-	VPSRLQ      $0x06, Z10, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z4, Z4
-	VPADDQ.BCST roundConstants<>+432(SB), Z4, Z20
-	VPADDQ      Z9, Z20, Z9
-	VMOVDQU64   Z18, Z20
-	VPTERNLOGQ  $0xca, Z8, Z19, Z20
-	VPADDQ      Z20, Z9, Z9
-	VPRORQ      $0x0e, Z18, Z20
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z9, Z9
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z9, Z20
-	VPADDQ      Z9, Z24, Z9
-	VPRORQ      $0x01, Z7, Z24
-	VPRORQ      $0x08, Z7, Z25
-	VPSRLQ      $0x07, Z7, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z17, Z24, Z17
-	VPADDQ      Z6, Z17, Z17
-	VPRORQ      $0x13, Z12, Z24
-	VPRORQ      $0x3d, Z12, Z25
-	VPSRLQ      $0x06, Z12, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z17, Z17
-	VPADDQ.BCST roundConstants<>+440(SB), Z17, Z24
-	VPADDQ      Z8, Z24, Z8
-	VMOVDQU64   Z9, Z24
-	VPTERNLOGQ  $0xca, Z19, Z18, Z24
-	VPADDQ      Z24, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z24
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z8, Z8
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z8, Z24
-	VPADDQ      Z8, Z23, Z8
-	VPRORQ      $0x01, Z3, Z23
-	VPRORQ      $0x08, Z3, Z25
-	VPSRLQ      $0x07, Z3, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z7, Z23, Z7
-	VPADDQ      Z2, Z7, Z7
-	VPRORQ      $0x13, Z4, Z23
-	VPRORQ      $0x3d, Z4, Z25
-	VPSRLQ      $0x06, Z4, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z7, Z7
-	VPADDQ.BCST roundConstants<>+448(SB), Z7, Z23
-	VPADDQ      Z19, Z23, Z19
-	VMOVDQU64   Z8, Z23
-	VPTERNLOGQ  $0xca, Z18, Z9, Z23
-	VPADDQ      Z23, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z23
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z19, Z19
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z19, Z23
-	VPADDQ      Z19, Z22, Z19
-	VPRORQ      $0x01, Z1, Z22
-	VPRORQ      $0x08, Z1, Z25
-	VPSRLQ      $0x07, Z1, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z3, Z22, Z3
-	VPADDQ      Z0, Z3, Z3
-	VPRORQ      $0x13, Z17, Z22
-	VPRORQ      $0x3d, Z17, Z25
-	VPSRLQ      $0x06, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z3, Z3
-	VPADDQ.BCST roundConstants<>+456(SB), Z3, Z22
-	VPADDQ      Z18, Z22, Z18
-	VMOVDQU64   Z19, Z22
-	VPTERNLOGQ  $0xca, Z9, Z8, Z22
-	VPADDQ      Z22, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z22
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z18, Z18
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z18, Z22
-	VPADDQ      Z18, Z21, Z18
-	VPRORQ      $0x01, Z15, Z21
-	VPRORQ      $0x08, Z15, Z25
-	VPSRLQ      $0x07, Z15, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z1, Z21, Z1
-	VPADDQ      Z14, Z1, Z1
-	VPRORQ      $0x13, Z7, Z21
-	VPRORQ      $0x3d, Z7, Z25
-	VPSRLQ      $0x06, Z7, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z1, Z1
-	VPADDQ.BCST roundConstants<>+464(SB), Z1, Z21
-	VPADDQ      Z9, Z21, Z9
-	VMOVDQU64   Z18, Z21
-	VPTERNLOGQ  $0xca, Z8, Z19, Z21
-	VPADDQ      Z21, Z9, Z9
-	VPRORQ      $0x0e, Z18, Z21
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z9, Z9
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z9, Z21
-	VPADDQ      Z9, Z20, Z9
-	VPRORQ      $0x01, Z11, Z20
-	VPRORQ      $0x08, Z11, Z25
-	VPSRLQ      $0x07, Z11, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z15, Z20, Z15
-	VPADDQ      Z10, Z15, Z15
-	VPRORQ      $0x13, Z3, Z20
-	VPRORQ      $0x3d, Z3, Z25
-	VPSRLQ      $0x06, Z3, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z15, Z15
-	VPADDQ.BCST roundConstants<>+472(SB), Z15, Z20
-	VPADDQ      Z8, Z20, Z8
-	VMOVDQU64   Z9, Z20
-	VPTERNLOGQ  $0xca, Z19, Z18, Z20
-	VPADDQ      Z20, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z20
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z8, Z8
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z8, Z20
-	VPADDQ      Z8, Z24, Z8
-	VPRORQ      $0x01, Z13, Z24
-	VPRORQ      $0x08, Z13, Z25
-	VPSRLQ      $0x07, Z13, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z11, Z24, Z11
-	VPADDQ      Z12, Z11, Z11
-	VPRORQ      $0x13, Z1, Z24
-	VPRORQ      $0x3d, Z1, Z25
-	VPSRLQ      $0x06, Z1, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z11, Z11
-	VPADDQ.BCST roundConstants<>+480(SB), Z11, Z24
-	VPADDQ      Z19, Z24, Z19
-	VMOVDQU64   Z8, Z24
-	VPTERNLOGQ  $0xca, Z18, Z9, Z24
-	VPADDQ      Z24, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z24
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z19, Z19
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z19, Z24
-	VPADDQ      Z19, Z23, Z19
-	VPRORQ      $0x01, Z5, Z23
-	VPRORQ      $0x08, Z5, Z25
-	VPSRLQ      $0x07, Z5, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z13, Z23, Z13
-	VPADDQ      Z4, Z13, Z13
-	VPRORQ      $0x13, Z15, Z23
-	VPRORQ      $0x3d, Z15, Z25
-	VPSRLQ      $0x06, Z15, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z13, Z13
-	VPADDQ.BCST roundConstants<>+488(SB), Z13, Z23
-	VPADDQ      Z18, Z23, Z18
-	VMOVDQU64   Z19, Z23
-	VPTERNLOGQ  $0xca, Z9, Z8, Z23
-	VPADDQ      Z23, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z23
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z18, Z18
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z18, Z23
-	VPADDQ      Z18, Z22, Z18
-	VPRORQ      $0x01, Z16, Z22
-	VPRORQ      $0x08, Z16, Z25
-	VPSRLQ      $0x07, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z5, Z22, Z5
-	VPADDQ      Z17, Z5, Z5
-	VPRORQ      $0x13, Z11, Z22
-	VPRORQ      $0x3d, Z11, Z25
-	VPSRLQ      $0x06, Z11, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z5, Z5
-	VPADDQ.BCST roundConstants<>+496(SB), Z5, Z22
-	VPADDQ      Z9, Z22, Z9
+	VPADDQ.BCST roundConstants<>+496(SB), Z10, Z22
+	VPADDQ      Z17, Z22, Z17
 	VMOVDQU64   Z18, Z22
-	VPTERNLOGQ  $0xca, Z8, Z19, Z22
-	VPADDQ      Z22, Z9, Z9
+	VPTERNLOGQ  $0xca, Z16, Z19, Z22
+	VPADDQ      Z22, Z17, Z17
 	VPRORQ      $0x0e, Z18, Z22
 	VPRORQ      $0x12, Z18, Z25
 	VPRORQ      $0x29, Z18, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z9, Z9
+	VPADDQ      Z22, Z17, Z17
 	VPRORQ      $0x1c, Z23, Z22
 	VPRORQ      $0x22, Z23, Z25
 	VPRORQ      $0x27, Z23, Z26
@@ -8535,29 +20040,29 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z23, Z25
 	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
 	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z9, Z22
-	VPADDQ      Z9, Z21, Z9
-	VPRORQ      $0x01, Z6, Z21
-	VPRORQ      $0x08, Z6, Z25
-	VPSRLQ      $0x07, Z6, Z26
+	VPADDQ      Z22, Z17, Z22
+	VPADDQ      Z17, Z21, Z17
+	VPRORQ      $0x01, Z3, Z21
+	VPRORQ      $0x08, Z3, Z25
+	VPSRLQ      $0x07, Z3, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z15, Z21, Z15
+	VPADDQ      Z11, Z15, Z15
+	VPRORQ      $0x13, Z14, Z21
+	VPRORQ      $0x3d, Z14, Z25
+	VPSRLQ      $0x06, Z14, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z21
+	VPADDQ      Z21, Z15, Z15
+	VPADDQ.BCST roundConstants<>+504(SB), Z15, Z21
 	VPADDQ      Z16, Z21, Z16
-	VPADDQ      Z7, Z16, Z16
-	VPRORQ      $0x13, Z13, Z21
-	VPRORQ      $0x3d, Z13, Z25
-	VPSRLQ      $0x06, Z13, Z26
+	VMOVDQU64   Z17, Z21
+	VPTERNLOGQ  $0xca, Z19, Z18, Z21
+	VPADDQ      Z21, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z21
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
 	VPADDQ      Z21, Z16, Z16
-	VPADDQ.BCST roundConstants<>+504(SB), Z16, Z21
-	VPADDQ      Z8, Z21, Z8
-	VMOVDQU64   Z9, Z21
-	VPTERNLOGQ  $0xca, Z19, Z18, Z21
-	VPADDQ      Z21, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z21
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z8, Z8
 	VPRORQ      $0x1c, Z22, Z21
 	VPRORQ      $0x22, Z22, Z25
 	VPRORQ      $0x27, Z22, Z26
@@ -8565,27 +20070,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z22, Z25
 	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
 	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z8, Z21
-	VPADDQ      Z8, Z20, Z8
-	VPRORQ      $0x01, Z2, Z20
-	VPRORQ      $0x08, Z2, Z25
-	VPSRLQ      $0x07, Z2, Z26
+	VPADDQ      Z21, Z16, Z21
+	VPADDQ      Z16, Z20, Z16
+	VPRORQ      $0x01, Z1, Z20
+	VPRORQ      $0x08, Z1, Z25
+	VPSRLQ      $0x07, Z1, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z6, Z20, Z6
-	VPADDQ      Z3, Z6, Z6
-	VPRORQ      $0x13, Z5, Z20
-	VPRORQ      $0x3d, Z5, Z25
-	VPSRLQ      $0x06, Z5, Z26
+	VPADDQ      Z3, Z20, Z3
+	VPADDQ      Z9, Z3, Z3
+	VPRORQ      $0x13, Z10, Z20
+	VPRORQ      $0x3d, Z10, Z25
+	VPSRLQ      $0x06, Z10, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z6, Z6
-	VPADDQ.BCST roundConstants<>+512(SB), Z6, Z20
+	VPADDQ      Z20, Z3, Z3
+	VPADDQ.BCST roundConstants<>+512(SB), Z3, Z20
 	VPADDQ      Z19, Z20, Z19
-	VMOVDQU64   Z8, Z20
-	VPTERNLOGQ  $0xca, Z18, Z9, Z20
+	VMOVDQU64   Z16, Z20
+	VPTERNLOGQ  $0xca, Z18, Z17, Z20
 	VPADDQ      Z20, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z20
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
+	VPRORQ      $0x0e, Z16, Z20
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
 	VPADDQ      Z20, Z19, Z19
 	VPRORQ      $0x1c, Z21, Z20
@@ -8601,17 +20106,17 @@ TEXT ·compressSHA512(SB), $0-17
 	VPRORQ      $0x08, Z0, Z25
 	VPSRLQ      $0x07, Z0, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z2, Z24, Z2
-	VPADDQ      Z1, Z2, Z2
-	VPRORQ      $0x13, Z16, Z24
-	VPRORQ      $0x3d, Z16, Z25
-	VPSRLQ      $0x06, Z16, Z26
+	VPADDQ      Z1, Z24, Z1
+	VPADDQ      Z8, Z1, Z1
+	VPRORQ      $0x13, Z15, Z24
+	VPRORQ      $0x3d, Z15, Z25
+	VPSRLQ      $0x06, Z15, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z2, Z2
-	VPADDQ.BCST roundConstants<>+520(SB), Z2, Z24
+	VPADDQ      Z24, Z1, Z1
+	VPADDQ.BCST roundConstants<>+520(SB), Z1, Z24
 	VPADDQ      Z18, Z24, Z18
 	VMOVDQU64   Z19, Z24
-	VPTERNLOGQ  $0xca, Z9, Z8, Z24
+	VPTERNLOGQ  $0xca, Z17, Z16, Z24
 	VPADDQ      Z24, Z18, Z18
 	VPRORQ      $0x0e, Z19, Z24
 	VPRORQ      $0x12, Z19, Z25
@@ -8627,27 +20132,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z24, Z24
 	VPADDQ      Z24, Z18, Z24
 	VPADDQ      Z18, Z23, Z18
-	VPRORQ      $0x01, Z14, Z23
-	VPRORQ      $0x08, Z14, Z25
-	VPSRLQ      $0x07, Z14, Z26
+	VPRORQ      $0x01, Z4, Z23
+	VPRORQ      $0x08, Z4, Z25
+	VPSRLQ      $0x07, Z4, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
 	VPADDQ      Z0, Z23, Z0
-	VPADDQ      Z15, Z0, Z0
-	VPRORQ      $0x13, Z6, Z23
-	VPRORQ      $0x3d, Z6, Z25
-	VPSRLQ      $0x06, Z6, Z26
+	VPADDQ      Z12, Z0, Z0
+	VPRORQ      $0x13, Z3, Z23
+	VPRORQ      $0x3d, Z3, Z25
+	VPSRLQ      $0x06, Z3, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
 	VPADDQ      Z23, Z0, Z0
 	VPADDQ.BCST roundConstants<>+528(SB), Z0, Z23
-	VPADDQ      Z9, Z23, Z9
+	VPADDQ      Z17, Z23, Z17
 	VMOVDQU64   Z18, Z23
-	VPTERNLOGQ  $0xca, Z8, Z19, Z23
-	VPADDQ      Z23, Z9, Z9
+	VPTERNLOGQ  $0xca, Z16, Z19, Z23
+	VPADDQ      Z23, Z17, Z17
 	VPRORQ      $0x0e, Z18, Z23
 	VPRORQ      $0x12, Z18, Z25
 	VPRORQ      $0x29, Z18, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z9, Z9
+	VPADDQ      Z23, Z17, Z17
 	VPRORQ      $0x1c, Z24, Z23
 	VPRORQ      $0x22, Z24, Z25
 	VPRORQ      $0x27, Z24, Z26
@@ -8655,29 +20160,29 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z24, Z25
 	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
 	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z9, Z23
-	VPADDQ      Z9, Z22, Z9
-	VPRORQ      $0x01, Z10, Z22
-	VPRORQ      $0x08, Z10, Z25
-	VPSRLQ      $0x07, Z10, Z26
+	VPADDQ      Z23, Z17, Z23
+	VPADDQ      Z17, Z22, Z17
+	VPRORQ      $0x01, Z5, Z22
+	VPRORQ      $0x08, Z5, Z25
+	VPSRLQ      $0x07, Z5, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z14, Z22, Z14
-	VPADDQ      Z11, Z14, Z14
-	VPRORQ      $0x13, Z2, Z22
-	VPRORQ      $0x3d, Z2, Z25
-	VPSRLQ      $0x06, Z2, Z26
+	VPADDQ      Z4, Z22, Z4
+	VPADDQ      Z13, Z4, Z4
+	VPRORQ      $0x13, Z1, Z22
+	VPRORQ      $0x3d, Z1, Z25
+	VPSRLQ      $0x06, Z1, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z14, Z14
-	VPADDQ.BCST roundConstants<>+536(SB), Z14, Z22
-	VPADDQ      Z8, Z22, Z8
-	VMOVDQU64   Z9, Z22
+	VPADDQ      Z22, Z4, Z4
+	VPADDQ.BCST roundConstants<>+536(SB), Z4, Z22
+	VPADDQ      Z16, Z22, Z16
+	VMOVDQU64   Z17, Z22
 	VPTERNLOGQ  $0xca, Z19, Z18, Z22
-	VPADDQ      Z22, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z22
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
+	VPADDQ      Z22, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z22
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z8, Z8
+	VPADDQ      Z22, Z16, Z16
 	VPRORQ      $0x1c, Z23, Z22
 	VPRORQ      $0x22, Z23, Z25
 	VPRORQ      $0x27, Z23, Z26
@@ -8685,27 +20190,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z23, Z25
 	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
 	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z8, Z22
-	VPADDQ      Z8, Z21, Z8
-	VPRORQ      $0x01, Z12, Z21
-	VPRORQ      $0x08, Z12, Z25
-	VPSRLQ      $0x07, Z12, Z26
+	VPADDQ      Z22, Z16, Z22
+	VPADDQ      Z16, Z21, Z16
+	VPRORQ      $0x01, Z6, Z21
+	VPRORQ      $0x08, Z6, Z25
+	VPSRLQ      $0x07, Z6, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z10, Z21, Z10
-	VPADDQ      Z13, Z10, Z10
+	VPADDQ      Z5, Z21, Z5
+	VPADDQ      Z14, Z5, Z5
 	VPRORQ      $0x13, Z0, Z21
 	VPRORQ      $0x3d, Z0, Z25
 	VPSRLQ      $0x06, Z0, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z10, Z10
-	VPADDQ.BCST roundConstants<>+544(SB), Z10, Z21
+	VPADDQ      Z21, Z5, Z5
+	VPADDQ.BCST roundConstants<>+544(SB), Z5, Z21
 	VPADDQ      Z19, Z21, Z19
-	VMOVDQU64   Z8, Z21
-	VPTERNLOGQ  $0xca, Z18, Z9, Z21
+	VMOVDQU64   Z16, Z21
+	VPTERNLOGQ  $0xca, Z18, Z17, Z21
 	VPADDQ      Z21, Z19, Z19
-	VPRORQ      $0x0e, Z8, Z21
-	VPRORQ      $0x12, Z8, Z25
-	VPRORQ      $0x29, Z8, Z26
+	VPRORQ      $0x0e, Z16, Z21
+	VPRORQ      $0x12, Z16, Z25
+	VPRORQ      $0x29, Z16, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z21
 	VPADDQ      Z21, Z19, Z19
 	VPRORQ      $0x1c, Z22, Z21
@@ -8717,21 +20222,21 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z21, Z21
 	VPADDQ      Z21, Z19, Z21
 	VPADDQ      Z19, Z20, Z19
-	VPRORQ      $0x01, Z4, Z20
-	VPRORQ      $0x08, Z4, Z25
-	VPSRLQ      $0x07, Z4, Z26
+	VPRORQ      $0x01, Z2, Z20
+	VPRORQ      $0x08, Z2, Z25
+	VPSRLQ      $0x07, Z2, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z12, Z20, Z12
-	VPADDQ      Z5, Z12, Z12
-	VPRORQ      $0x13, Z14, Z20
-	VPRORQ      $0x3d, Z14, Z25
-	VPSRLQ      $0x06, Z14, Z26
+	VPADDQ      Z6, Z20, Z6
+	VPADDQ      Z10, Z6, Z6
+	VPRORQ      $0x13, Z4, Z20
+	VPRORQ      $0x3d, Z4, Z25
+	VPSRLQ      $0x06, Z4, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z12, Z12
-	VPADDQ.BCST roundConstants<>+552(SB), Z12, Z20
+	VPADDQ      Z20, Z6, Z6
+	VPADDQ.BCST roundConstants<>+552(SB), Z6, Z20
 	VPADDQ      Z18, Z20, Z18
 	VMOVDQU64   Z19, Z20
-	VPTERNLOGQ  $0xca, Z9, Z8, Z20
+	VPTERNLOGQ  $0xca, Z17, Z16, Z20
 	VPADDQ      Z20, Z18, Z18
 	VPRORQ      $0x0e, Z19, Z20
 	VPRORQ      $0x12, Z19, Z25
@@ -8747,27 +20252,27 @@ TEXT ·compressSHA512(SB), $0-17
 	VPADDQ      Z25, Z20, Z20
 	VPADDQ      Z20, Z18, Z20
 	VPADDQ      Z18, Z24, Z18
-	VPRORQ      $0x01, Z17, Z24
-	VPRORQ      $0x08, Z17, Z25
-	VPSRLQ      $0x07, Z17, Z26
+	VPRORQ      $0x01, Z7, Z24
+	VPRORQ      $0x08, Z7, Z25
+	VPSRLQ      $0x07, Z7, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z4, Z24, Z4
-	VPADDQ      Z16, Z4, Z4
-	VPRORQ      $0x13, Z10, Z24
-	VPRORQ      $0x3d, Z10, Z25
-	VPSRLQ      $0x06, Z10, Z26
+	VPADDQ      Z2, Z24, Z2
+	VPADDQ      Z15, Z2, Z2
+	VPRORQ      $0x13, Z5, Z24
+	VPRORQ      $0x3d, Z5, Z25
+	VPSRLQ      $0x06, Z5, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z4, Z4
-	VPADDQ.BCST roundConstants<>+560(SB), Z4, Z24
-	VPADDQ      Z9, Z24, Z9
+	VPADDQ      Z24, Z2, Z2
+	VPADDQ.BCST roundConstants<>+560(SB), Z2, Z24
+	VPADDQ      Z17, Z24, Z17
 	VMOVDQU64   Z18, Z24
-	VPTERNLOGQ  $0xca, Z8, Z19, Z24
-	VPADDQ      Z24, Z9, Z9
+	VPTERNLOGQ  $0xca, Z16, Z19, Z24
+	VPADDQ      Z24, Z17, Z17
 	VPRORQ      $0x0e, Z18, Z24
 	VPRORQ      $0x12, Z18, Z25
 	VPRORQ      $0x29, Z18, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z9, Z9
+	VPADDQ      Z24, Z17, Z17
 	VPRORQ      $0x1c, Z20, Z24
 	VPRORQ      $0x22, Z20, Z25
 	VPRORQ      $0x27, Z20, Z26
@@ -8775,29 +20280,29 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z20, Z25
 	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
 	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z9, Z24
-	VPADDQ      Z9, Z23, Z9
-	VPRORQ      $0x01, Z7, Z23
-	VPRORQ      $0x08, Z7, Z25
-	VPSRLQ      $0x07, Z7, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z24, Z17, Z24
 	VPADDQ      Z17, Z23, Z17
-	VPADDQ      Z6, Z17, Z17
-	VPRORQ      $0x13, Z12, Z23
-	VPRORQ      $0x3d, Z12, Z25
-	VPSRLQ      $0x06, Z12, Z26
+	VPRORQ      $0x01, Z11, Z23
+	VPRORQ      $0x08, Z11, Z25
+	VPSRLQ      $0x07, Z11, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z17, Z17
-	VPADDQ.BCST roundConstants<>+568(SB), Z17, Z23
-	VPADDQ      Z8, Z23, Z8
-	VMOVDQU64   Z9, Z23
+	VPADDQ      Z7, Z23, Z7
+	VPADDQ      Z3, Z7, Z7
+	VPRORQ      $0x13, Z6, Z23
+	VPRORQ      $0x3d, Z6, Z25
+	VPSRLQ      $0x06, Z6, Z26
+	VPTERNLOGQ  $0x96, Z26, Z25, Z23
+	VPADDQ      Z23, Z7, Z7
+	VPADDQ.BCST roundConstants<>+568(SB), Z7, Z23
+	VPADDQ      Z16, Z23, Z16
+	VMOVDQU64   Z17, Z23
 	VPTERNLOGQ  $0xca, Z19, Z18, Z23
-	VPADDQ      Z23, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z23
-	VPRORQ      $0x12, Z9, Z25
-	VPRORQ      $0x29, Z9, Z26
+	VPADDQ      Z23, Z16, Z16
+	VPRORQ      $0x0e, Z17, Z23
+	VPRORQ      $0x12, Z17, Z25
+	VPRORQ      $0x29, Z17, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z8, Z8
+	VPADDQ      Z23, Z16, Z16
 	VPRORQ      $0x1c, Z24, Z23
 	VPRORQ      $0x22, Z24, Z25
 	VPRORQ      $0x27, Z24, Z26
@@ -8805,29 +20310,29 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z24, Z25
 	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
 	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z8, Z23
-	VPADDQ      Z8, Z22, Z8
-	VPRORQ      $0x01, Z3, Z22
-	VPRORQ      $0x08, Z3, Z25
-	VPSRLQ      $0x07, Z3, Z26
+	VPADDQ      Z23, Z16, Z23
+	VPADDQ      Z16, Z22, Z16
+	VPRORQ      $0x01, Z9, Z22
+	VPRORQ      $0x08, Z9, Z25
+	VPSRLQ      $0x07, Z9, Z26
 	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z7, Z22, Z7
-	VPADDQ      Z2, Z7, Z2
-	VPRORQ      $0x13, Z4, Z7
-	VPRORQ      $0x3d, Z4, Z22
-	VPSRLQ      $0x06, Z4, Z25
-	VPTERNLOGQ  $0x96, Z25, Z22, Z7
-	VPADDQ      Z7, Z2, Z2
-	VPADDQ.BCST roundConstants<>+576(SB), Z2, Z7
-	VPADDQ      Z19, Z7, Z7
-	VMOVDQU64   Z8, Z19
-	VPTERNLOGQ  $0xca, Z18, Z9, Z19
-	VPADDQ      Z19, Z7, Z7
-	VPRORQ      $0x0e, Z8, Z19
-	VPRORQ      $0x12, Z8, Z22
-	VPRORQ      $0x29, Z8, Z25
+	VPADDQ      Z11, Z22, Z11
+	VPADDQ      Z1, Z11, Z1
+	VPRORQ      $0x13, Z2, Z11
+	VPRORQ      $0x3d, Z2, Z22
+	VPSRLQ      $0x06, Z2, Z25
+	VPTERNLOGQ  $0x96, Z25, Z22, Z11
+	VPADDQ      Z11, Z1, Z1
+	VPADDQ.BCST roundConstants<>+576(SB), Z1, Z11
+	VPADDQ      Z19, Z11, Z11
+	VMOVDQU64   Z16, Z19
+	VPTERNLOGQ  $0xca, Z18, Z17, Z19
+	VPADDQ      Z19, Z11, Z11
+	VPRORQ      $0x0e, Z16, Z19
+	VPRORQ      $0x12, Z16, Z22
+	VPRORQ      $0x29, Z16, Z25
 	VPTERNLOGQ  $0x96, Z25, Z22, Z19
-	VPADDQ      Z19, Z7, Z7
+	VPADDQ      Z19, Z11, Z11
 	VPRORQ      $0x1c, Z23, Z19
 	VPRORQ      $0x22, Z23, Z22
 	VPRORQ      $0x27, Z23, Z25
@@ -8835,29 +20340,29 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z23, Z22
 	VPTERNLOGQ  $0xe8, Z20, Z24, Z22
 	VPADDQ      Z22, Z19, Z19
-	VPADDQ      Z19, Z7, Z19
-	VPADDQ      Z7, Z21, Z7
-	VPRORQ      $0x01, Z1, Z21
-	VPRORQ      $0x08, Z1, Z22
-	VPSRLQ      $0x07, Z1, Z25
+	VPADDQ      Z19, Z11, Z19
+	VPADDQ      Z11, Z21, Z11
+	VPRORQ      $0x01, Z8, Z21
+	VPRORQ      $0x08, Z8, Z22
+	VPSRLQ      $0x07, Z8, Z25
 	VPTERNLOGQ  $0x96, Z25, Z22, Z21
-	VPADDQ      Z3, Z21, Z3
-	VPADDQ      Z0, Z3, Z0
-	VPRORQ      $0x13, Z17, Z3
-	VPRORQ      $0x3d, Z17, Z21
-	VPSRLQ      $0x06, Z17, Z22
-	VPTERNLOGQ  $0x96, Z22, Z21, Z3
-	VPADDQ      Z3, Z0, Z0
-	VPADDQ.BCST roundConstants<>+584(SB), Z0, Z3
-	VPADDQ      Z18, Z3, Z3
-	VMOVDQU64   Z7, Z18
-	VPTERNLOGQ  $0xca, Z9, Z8, Z18
-	VPADDQ      Z18, Z3, Z3
-	VPRORQ      $0x0e, Z7, Z18
-	VPRORQ      $0x12, Z7, Z21
-	VPRORQ      $0x29, Z7, Z22
+	VPADDQ      Z9, Z21, Z9
+	VPADDQ      Z0, Z9, Z0
+	VPRORQ      $0x13, Z7, Z9
+	VPRORQ      $0x3d, Z7, Z21
+	VPSRLQ      $0x06, Z7, Z22
+	VPTERNLOGQ  $0x96, Z22, Z21, Z9
+	VPADDQ      Z9, Z0, Z0
+	VPADDQ.BCST roundConstants<>+584(SB), Z0, Z9
+	VPADDQ      Z18, Z9, Z9
+	VMOVDQU64   Z11, Z18
+	VPTERNLOGQ  $0xca, Z17, Z16, Z18
+	VPADDQ      Z18, Z9, Z9
+	VPRORQ      $0x0e, Z11, Z18
+	VPRORQ      $0x12, Z11, Z21
+	VPRORQ      $0x29, Z11, Z22
 	VPTERNLOGQ  $0x96, Z22, Z21, Z18
-	VPADDQ      Z18, Z3, Z3
+	VPADDQ      Z18, Z9, Z9
 	VPRORQ      $0x1c, Z19, Z18
 	VPRORQ      $0x22, Z19, Z21
 	VPRORQ      $0x27, Z19, Z22
@@ -8865,215 +20370,4785 @@ TEXT ·compressSHA512(SB), $0-17
 	VMOVDQU64   Z19, Z21
 	VPTERNLOGQ  $0xe8, Z24, Z23, Z21
 	VPADDQ      Z21, Z18, Z18
-	VPADDQ      Z18, Z3, Z18
-	VPADDQ      Z3, Z20, Z3
-	VPRORQ      $0x01, Z15, Z20
-	VPRORQ      $0x08, Z15, Z21
-	VPSRLQ      $0x07, Z15, Z22
+	VPADDQ      Z18, Z9, Z18
+	VPADDQ      Z9, Z20, Z9
+	VPRORQ      $0x01, Z12, Z20
+	VPRORQ      $0x08, Z12, Z21
+	VPSRLQ      $0x07, Z12, Z22
 	VPTERNLOGQ  $0x96, Z22, Z21, Z20
-	VPADDQ      Z1, Z20, Z1
-	VPADDQ      Z14, Z1, Z1
-	VPRORQ      $0x13, Z2, Z14
-	VPRORQ      $0x3d, Z2, Z20
-	VPSRLQ      $0x06, Z2, Z21
-	VPTERNLOGQ  $0x96, Z21, Z20, Z14
-	VPADDQ      Z14, Z1, Z1
-	VPADDQ.BCST roundConstants<>+592(SB), Z1, Z14
-	VPADDQ      Z9, Z14, Z9
-	VMOVDQU64   Z3, Z14
-	VPTERNLOGQ  $0xca, Z8, Z7, Z14
-	VPADDQ      Z14, Z9, Z9
-	VPRORQ      $0x0e, Z3, Z14
-	VPRORQ      $0x12, Z3, Z20
-	VPRORQ      $0x29, Z3, Z21
-	VPTERNLOGQ  $0x96, Z21, Z20, Z14
-	VPADDQ      Z14, Z9, Z9
-	VPRORQ      $0x1c, Z18, Z14
+	VPADDQ      Z8, Z20, Z8
+	VPADDQ      Z4, Z8, Z4
+	VPRORQ      $0x13, Z1, Z8
+	VPRORQ      $0x3d, Z1, Z20
+	VPSRLQ      $0x06, Z1, Z21
+	VPTERNLOGQ  $0x96, Z21, Z20, Z8
+	VPADDQ      Z8, Z4, Z4
+	VPADDQ.BCST roundConstants<>+592(SB), Z4, Z8
+	VPADDQ      Z17, Z8, Z8
+	VMOVDQU64   Z9, Z17
+	VPTERNLOGQ  $0xca, Z16, Z11, Z17
+	VPADDQ      Z17, Z8, Z8
+	VPRORQ      $0x0e, Z9, Z17
+	VPRORQ      $0x12, Z9, Z20
+	VPRORQ      $0x29, Z9, Z21
+	VPTERNLOGQ  $0x96, Z21, Z20, Z17
+	VPADDQ      Z17, Z8, Z8
+	VPRORQ      $0x1c, Z18, Z17
 	VPRORQ      $0x22, Z18, Z20
 	VPRORQ      $0x27, Z18, Z21
-	VPTERNLOGQ  $0x96, Z21, Z20, Z14
+	VPTERNLOGQ  $0x96, Z21, Z20, Z17
 	VMOVDQU64   Z18, Z20
 	VPTERNLOGQ  $0xe8, Z23, Z19, Z20
-	VPADDQ      Z20, Z14, Z14
-	VPADDQ      Z14, Z9, Z14
-	VPADDQ      Z9, Z24, Z9
-	VPRORQ      $0x01, Z11, Z20
-	VPRORQ      $0x08, Z11, Z21
-	VPSRLQ      $0x07, Z11, Z22
+	VPADDQ      Z20, Z17, Z17
+	VPADDQ      Z17, Z8, Z17
+	VPADDQ      Z8, Z24, Z8
+	VPRORQ      $0x01, Z13, Z20
+	VPRORQ      $0x08, Z13, Z21
+	VPSRLQ      $0x07, Z13, Z22
 	VPTERNLOGQ  $0x96, Z22, Z21, Z20
-	VPADDQ      Z15, Z20, Z15
-	VPADDQ      Z10, Z15, Z10
-	VPRORQ      $0x13, Z0, Z15
+	VPADDQ      Z12, Z20, Z12
+	VPADDQ      Z5, Z12, Z5
+	VPRORQ      $0x13, Z0, Z12
 	VPRORQ      $0x3d, Z0, Z20
 	VPSRLQ      $0x06, Z0, Z0
-	VPTERNLOGQ  $0x96, Z0, Z20, Z15
-	VPADDQ      Z15, Z10, Z0
-	VPADDQ.BCST roundConstants<>+600(SB), Z0, Z10
-	VPADDQ      Z8, Z10, Z8
-	VMOVDQU64   Z9, Z10
-	VPTERNLOGQ  $0xca, Z7, Z3, Z10
-	VPADDQ      Z10, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z10
-	VPRORQ      $0x12, Z9, Z15
-	VPRORQ      $0x29, Z9, Z20
-	VPTERNLOGQ  $0x96, Z20, Z15, Z10
-	VPADDQ      Z10, Z8, Z8
-	VPRORQ      $0x1c, Z14, Z10
-	VPRORQ      $0x22, Z14, Z15
-	VPRORQ      $0x27, Z14, Z20
-	VPTERNLOGQ  $0x96, Z20, Z15, Z10
-	VMOVDQU64   Z14, Z15
-	VPTERNLOGQ  $0xe8, Z19, Z18, Z15
-	VPADDQ      Z15, Z10, Z10
-	VPADDQ      Z10, Z8, Z10
-	VPADDQ      Z8, Z23, Z8
-	VPRORQ      $0x01, Z13, Z15
-	VPRORQ      $0x08, Z13, Z20
-	VPSRLQ      $0x07, Z13, Z21
-	VPTERNLOGQ  $0x96, Z21, Z20, Z15
-	VPADDQ      Z11, Z15, Z11
-	VPADDQ      Z12, Z11, Z11
-	VPRORQ      $0x13, Z1, Z12
-	VPRORQ      $0x3d, Z1, Z15
-	VPSRLQ      $0x06, Z1, Z1
-	VPTERNLOGQ  $0x96, Z1, Z15, Z12
-	VPADDQ      Z12, Z11, Z1
-	VPADDQ.BCST roundConstants<>+608(SB), Z1, Z11
-	VPADDQ      Z7, Z11, Z7
-	VMOVDQU64   Z8, Z11
-	VPTERNLOGQ  $0xca, Z3, Z9, Z11
-	VPADDQ      Z11, Z7, Z7
-	VPRORQ      $0x0e, Z8, Z11
-	VPRORQ      $0x12, Z8, Z12
-	VPRORQ      $0x29, Z8, Z15
-	VPTERNLOGQ  $0x96, Z15, Z12, Z11
-	VPADDQ      Z11, Z7, Z7
-	VPRORQ      $0x1c, Z10, Z11
-	VPRORQ      $0x22, Z10, Z12
-	VPRORQ      $0x27, Z10, Z15
-	VPTERNLOGQ  $0x96, Z15, Z12, Z11
-	VMOVDQU64   Z10, Z12
-	VPTERNLOGQ  $0xe8, Z18, Z14, Z12
-	VPADDQ      Z12, Z11, Z11
-	VPADDQ      Z11, Z7, Z11
-	VPADDQ      Z7, Z19, Z7
-	VPRORQ      $0x01, Z5, Z12
-	VPRORQ      $0x08, Z5, Z15
-	VPSRLQ      $0x07, Z5, Z19
-	VPTERNLOGQ  $0x96, Z19, Z15, Z12
-	VPADDQ      Z13, Z12, Z12
-	VPADDQ      Z4, Z12, Z4
-	VPRORQ      $0x13, Z0, Z12
-	VPRORQ      $0x3d, Z0, Z13
+	VPTERNLOGQ  $0x96, Z0, Z20, Z12
+	VPADDQ      Z12, Z5, Z0
+	VPADDQ.BCST roundConstants<>+600(SB), Z0, Z5
+	VPADDQ      Z16, Z5, Z5
+	VMOVDQU64   Z8, Z12
+	VPTERNLOGQ  $0xca, Z11, Z9, Z12
+	VPADDQ      Z12, Z5, Z5
+	VPRORQ      $0x0e, Z8, Z12
+	VPRORQ      $0x12, Z8, Z16
+	VPRORQ      $0x29, Z8, Z20
+	VPTERNLOGQ  $0x96, Z20, Z16, Z12
+	VPADDQ      Z12, Z5, Z5
+	VPRORQ      $0x1c, Z17, Z12
+	VPRORQ      $0x22, Z17, Z16
+	VPRORQ      $0x27, Z17, Z20
+	VPTERNLOGQ  $0x96, Z20, Z16, Z12
+	VMOVDQU64   Z17, Z16
+	VPTERNLOGQ  $0xe8, Z19, Z18, Z16
+	VPADDQ      Z16, Z12, Z12
+	VPADDQ      Z12, Z5, Z12
+	VPADDQ      Z5, Z23, Z5
+	VPRORQ      $0x01, Z14, Z16
+	VPRORQ      $0x08, Z14, Z20
+	VPSRLQ      $0x07, Z14, Z21
+	VPTERNLOGQ  $0x96, Z21, Z20, Z16
+	VPADDQ      Z13, Z16, Z13
+	VPADDQ      Z6, Z13, Z6
+	VPRORQ      $0x13, Z4, Z13
+	VPRORQ      $0x3d, Z4, Z16
+	VPSRLQ      $0x06, Z4, Z4
+	VPTERNLOGQ  $0x96, Z4, Z16, Z13
+	VPADDQ      Z13, Z6, Z4
+	VPADDQ.BCST roundConstants<>+608(SB), Z4, Z6
+	VPADDQ      Z11, Z6, Z6
+	VMOVDQU64   Z5, Z11
+	VPTERNLOGQ  $0xca, Z9, Z8, Z11
+	VPADDQ      Z11, Z6, Z6
+	VPRORQ      $0x0e, Z5, Z11
+	VPRORQ      $0x12, Z5, Z13
+	VPRORQ      $0x29, Z5, Z16
+	VPTERNLOGQ  $0x96, Z16, Z13, Z11
+	VPADDQ      Z11, Z6, Z6
+	VPRORQ      $0x1c, Z12, Z11
+	VPRORQ      $0x22, Z12, Z13
+	VPRORQ      $0x27, Z12, Z16
+	VPTERNLOGQ  $0x96, Z16, Z13, Z11
+	VMOVDQU64   Z12, Z13
+	VPTERNLOGQ  $0xe8, Z18, Z17, Z13
+	VPADDQ      Z13, Z11, Z11
+	VPADDQ      Z11, Z6, Z11
+	VPADDQ      Z6, Z19, Z6
+	VPRORQ      $0x01, Z10, Z13
+	VPRORQ      $0x08, Z10, Z16
+	VPSRLQ      $0x07, Z10, Z19
+	VPTERNLOGQ  $0x96, Z19, Z16, Z13
+	VPADDQ      Z14, Z13, Z13
+	VPADDQ      Z2, Z13, Z2
+	VPRORQ      $0x13, Z0, Z13
+	VPRORQ      $0x3d, Z0, Z14
 	VPSRLQ      $0x06, Z0, Z0
-	VPTERNLOGQ  $0x96, Z0, Z13, Z12
-	VPADDQ      Z12, Z4, Z0
-	VPADDQ.BCST roundConstants<>+616(SB), Z0, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z7, Z4
-	VPTERNLOGQ  $0xca, Z9, Z8, Z4
-	VPADDQ      Z4, Z3, Z3
-	VPRORQ      $0x0e, Z7, Z4
-	VPRORQ      $0x12, Z7, Z12
-	VPRORQ      $0x29, Z7, Z13
-	VPTERNLOGQ  $0x96, Z13, Z12, Z4
-	VPADDQ      Z4, Z3, Z3
-	VPRORQ      $0x1c, Z11, Z4
-	VPRORQ      $0x22, Z11, Z12
-	VPRORQ      $0x27, Z11, Z13
-	VPTERNLOGQ  $0x96, Z13, Z12, Z4
-	VMOVDQU64   Z11, Z12
-	VPTERNLOGQ  $0xe8, Z14, Z10, Z12
-	VPADDQ      Z12, Z4, Z4
-	VPADDQ      Z4, Z3, Z4
-	VPADDQ      Z3, Z18, Z3
-	VPRORQ      $0x01, Z16, Z12
-	VPRORQ      $0x08, Z16, Z13
-	VPSRLQ      $0x07, Z16, Z15
-	VPTERNLOGQ  $0x96, Z15, Z13, Z12
-	VPADDQ      Z5, Z12, Z5
-	VPADDQ      Z17, Z5, Z5
-	VPRORQ      $0x13, Z1, Z12
-	VPRORQ      $0x3d, Z1, Z13
-	VPSRLQ      $0x06, Z1, Z1
-	VPTERNLOGQ  $0x96, Z1, Z13, Z12
-	VPADDQ      Z12, Z5, Z1
-	VPADDQ.BCST roundConstants<>+624(SB), Z1, Z1
-	VPADDQ      Z9, Z1, Z1
-	VMOVDQU64   Z3, Z5
-	VPTERNLOGQ  $0xca, Z8, Z7, Z5
-	VPADDQ      Z5, Z1, Z1
-	VPRORQ      $0x0e, Z3, Z5
-	VPRORQ      $0x12, Z3, Z9
-	VPRORQ      $0x29, Z3, Z12
-	VPTERNLOGQ  $0x96, Z12, Z9, Z5
-	VPADDQ      Z5, Z1, Z1
-	VPRORQ      $0x1c, Z4, Z5
-	VPRORQ      $0x22, Z4, Z9
-	VPRORQ      $0x27, Z4, Z12
-	VPTERNLOGQ  $0x96, Z12, Z9, Z5
-	VMOVDQU64   Z4, Z9
-	VPTERNLOGQ  $0xe8, Z10, Z11, Z9
-	VPADDQ      Z9, Z5, Z5
-	VPADDQ      Z5, Z1, Z5
-	VPADDQ      Z1, Z14, Z1
-	VPRORQ      $0x01, Z6, Z9
-	VPRORQ      $0x08, Z6, Z12
-	VPSRLQ      $0x07, Z6, Z6
-	VPTERNLOGQ  $0x96, Z6, Z12, Z9
-	VPADDQ      Z16, Z9, Z6
-	VPADDQ      Z2, Z6, Z2
-	VPRORQ      $0x13, Z0, Z6
-	VPRORQ      $0x3d, Z0, Z9
+	VPTERNLOGQ  $0x96, Z0, Z14, Z13
+	VPADDQ      Z13, Z2, Z0
+	VPADDQ.BCST roundConstants<>+616(SB), Z0, Z2
+	VPADDQ      Z9, Z2, Z2
+	VMOVDQU64   Z6, Z9
+	VPTERNLOGQ  $0xca, Z8, Z5, Z9
+	VPADDQ      Z9, Z2, Z2
+	VPRORQ      $0x0e, Z6, Z9
+	VPRORQ      $0x12, Z6, Z13
+	VPRORQ      $0x29, Z6, Z14
+	VPTERNLOGQ  $0x96, Z14, Z13, Z9
+	VPADDQ      Z9, Z2, Z2
+	VPRORQ      $0x1c, Z11, Z9
+	VPRORQ      $0x22, Z11, Z13
+	VPRORQ      $0x27, Z11, Z14
+	VPTERNLOGQ  $0x96, Z14, Z13, Z9
+	VMOVDQU64   Z11, Z13
+	VPTERNLOGQ  $0xe8, Z17, Z12, Z13
+	VPADDQ      Z13, Z9, Z9
+	VPADDQ      Z9, Z2, Z9
+	VPADDQ      Z2, Z18, Z2
+	VPRORQ      $0x01, Z15, Z13
+	VPRORQ      $0x08, Z15, Z14
+	VPSRLQ      $0x07, Z15, Z16
+	VPTERNLOGQ  $0x96, Z16, Z14, Z13
+	VPADDQ      Z10, Z13, Z10
+	VPADDQ      Z7, Z10, Z7
+	VPRORQ      $0x13, Z4, Z10
+	VPRORQ      $0x3d, Z4, Z13
+	VPSRLQ      $0x06, Z4, Z4
+	VPTERNLOGQ  $0x96, Z4, Z13, Z10
+	VPADDQ      Z10, Z7, Z4
+	VPADDQ.BCST roundConstants<>+624(SB), Z4, Z4
+	VPADDQ      Z8, Z4, Z4
+	VMOVDQU64   Z2, Z7
+	VPTERNLOGQ  $0xca, Z5, Z6, Z7
+	VPADDQ      Z7, Z4, Z4
+	VPRORQ      $0x0e, Z2, Z7
+	VPRORQ      $0x12, Z2, Z8
+	VPRORQ      $0x29, Z2, Z10
+	VPTERNLOGQ  $0x96, Z10, Z8, Z7
+	VPADDQ      Z7, Z4, Z4
+	VPRORQ      $0x1c, Z9, Z7
+	VPRORQ      $0x22, Z9, Z8
+	VPRORQ      $0x27, Z9, Z10
+	VPTERNLOGQ  $0x96, Z10, Z8, Z7
+	VMOVDQU64   Z9, Z8
+	VPTERNLOGQ  $0xe8, Z12, Z11, Z8
+	VPADDQ      Z8, Z7, Z7
+	VPADDQ      Z7, Z4, Z7
+	VPADDQ      Z4, Z17, Z4
+	VPRORQ      $0x01, Z3, Z8
+	VPRORQ      $0x08, Z3, Z10
+	VPSRLQ      $0x07, Z3, Z3
+	VPTERNLOGQ  $0x96, Z3, Z10, Z8
+	VPADDQ      Z15, Z8, Z3
+	VPADDQ      Z1, Z3, Z1
+	VPRORQ      $0x13, Z0, Z3
+	VPRORQ      $0x3d, Z0, Z8
 	VPSRLQ      $0x06, Z0, Z0
-	VPTERNLOGQ  $0x96, Z0, Z9, Z6
-	VPADDQ      Z6, Z2, Z0
+	VPTERNLOGQ  $0x96, Z0, Z8, Z3
+	VPADDQ      Z3, Z1, Z0
 	VPADDQ.BCST roundConstants<>+632(SB), Z0, Z0
-	VPADDQ      Z8, Z0, Z0
-	VMOVDQU64   Z1, Z2
-	VPTERNLOGQ  $0xca, Z7, Z3, Z2
-	VPADDQ      Z2, Z0, Z0
-	VPRORQ      $0x0e, Z1, Z2
-	VPRORQ      $0x12, Z1, Z6
-	VPRORQ      $0x29, Z1, Z8
-	VPTERNLOGQ  $0x96, Z8, Z6, Z2
-	VPADDQ      Z2, Z0, Z0
-	VPRORQ      $0x1c, Z5, Z2
-	VPRORQ      $0x22, Z5, Z6
-	VPRORQ      $0x27, Z5, Z8
-	VPTERNLOGQ  $0x96, Z8, Z6, Z2
-	VMOVDQU64   Z5, Z6
-	VPTERNLOGQ  $0xe8, Z11, Z4, Z6
-	VPADDQ      Z6, Z2, Z2
-	VPADDQ      Z2, Z0, Z2
-	VPADDQ      Z0, Z10, Z0
+	VPADDQ      Z5, Z0, Z0
+	VMOVDQU64   Z4, Z1
+	VPTERNLOGQ  $0xca, Z6, Z2, Z1
+	VPADDQ      Z1, Z0, Z0
+	VPRORQ      $0x0e, Z4, Z1
+	VPRORQ      $0x12, Z4, Z3
+	VPRORQ      $0x29, Z4, Z5
+	VPTERNLOGQ  $0x96, Z5, Z3, Z1
+	VPADDQ      Z1, Z0, Z0
+	VPRORQ      $0x1c, Z7, Z1
+	VPRORQ      $0x22, Z7, Z3
+	VPRORQ      $0x27, Z7, Z5
+	VPTERNLOGQ  $0x96, Z5, Z3, Z1
+	VMOVDQU64   Z7, Z3
+	VPTERNLOGQ  $0xe8, Z11, Z9, Z3
+	VPADDQ      Z3, Z1, Z1
+	VPADDQ      Z1, Z0, Z1
+	VPADDQ      Z0, Z12, Z0
 	MOVBLZX     activeLanes+16(FP), CX
-	KMOVB       CX, K1
-	VPADDQ      (AX), Z2, Z2
-	VMOVDQU64   Z2, K1, (AX)
-	VPADDQ      64(AX), Z5, Z2
-	VMOVDQU64   Z2, K1, 64(AX)
-	VPADDQ      128(AX), Z4, Z2
-	VMOVDQU64   Z2, K1, 128(AX)
-	VPADDQ      192(AX), Z11, Z2
-	VMOVDQU64   Z2, K1, 192(AX)
+	KMOVW       CX, K1
+	VPADDQ      (AX), Z1, Z1
+	VMOVDQU64   (AX), Z3
+	VMOVDQU64   Z1, K1, Z3
+	VMOVDQU64   Z3, (AX)
+	VPADDQ      64(AX), Z7, Z1
+	VMOVDQU64   64(AX), Z3
+	VMOVDQU64   Z1, K1, Z3
+	VMOVDQU64   Z3, 64(AX)
+	VPADDQ      128(AX), Z9, Z1
+	VMOVDQU64   128(AX), Z3
+	VMOVDQU64   Z1, K1, Z3
+	VMOVDQU64   Z3, 128(AX)
+	VPADDQ      192(AX), Z11, Z1
+	VMOVDQU64   192(AX), Z3
+	VMOVDQU64   Z1, K1, Z3
+	VMOVDQU64   Z3, 192(AX)
 	VPADDQ      256(AX), Z0, Z0
-	VMOVDQU64   Z0, K1, 256(AX)
-	VPADDQ      320(AX), Z1, Z0
-	VMOVDQU64   Z0, K1, 320(AX)
-	VPADDQ      384(AX), Z3, Z0
-	VMOVDQU64   Z0, K1, 384(AX)
-	VPADDQ      448(AX), Z7, Z0
-	VMOVDQU64   Z0, K1, 448(AX)
+	VMOVDQU64   256(AX), Z1
+	VMOVDQU64   Z0, K1, Z1
+	VMOVDQU64   Z1, 256(AX)
+	VPADDQ      320(AX), Z4, Z0
+	VMOVDQU64   320(AX), Z1
+	VMOVDQU64   Z0, K1, Z1
+	VMOVDQU64   Z1, 320(AX)
+	VPADDQ      384(AX), Z2, Z0
+	VMOVDQU64   384(AX), Z1
+	VMOVDQU64   Z0, K1, Z1
+	VMOVDQU64   Z1, 384(AX)
+	VPADDQ      448(AX), Z6, Z0
+	VMOVDQU64   448(AX), Z1
+	VMOVDQU64   Z0, K1, Z1
+	VMOVDQU64   Z1, 448(AX)
 	VZEROUPPER
 	RET
 
-DATA vector30<>+0(SB)/8, $0x0001020304050607
-DATA vector30<>+8(SB)/8, $0x08090a0b0c0d0e0f
-DATA vector30<>+16(SB)/8, $0x0001020304050607
-DATA vector30<>+24(SB)/8, $0x08090a0b0c0d0e0f
-DATA vector30<>+32(SB)/8, $0x0001020304050607
-DATA vector30<>+40(SB)/8, $0x08090a0b0c0d0e0f
-DATA vector30<>+48(SB)/8, $0x0001020304050607
-DATA vector30<>+56(SB)/8, $0x08090a0b0c0d0e0f
-GLOBL vector30<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ $0x00000000, AX
+
+loop1:
+	MOVQ         blocks+8(FP), CX
+	MOVQ         (CX)(AX*8), DX
+	MOVQ         8(CX)(AX*8), BX
+	MOVQ         16(CX)(AX*8), SI
+	MOVQ         24(CX)(AX*8), DI
+	MOVQ         (CX)(AX*8), R8
+	MOVQ         8(CX)(AX*8), R9
+	MOVQ         16(CX)(AX*8), R10
+	MOVQ         24(CX)(AX*8), CX
+	MOVQ         state+0(FP), R11
+	LEAQ         vector45<>+0(SB), R12
+	VMOVDQU      (DX), Y0
+	VMOVDQU      (SI), Y1
+	VPERM2I128   $0x20, Y1, Y0, Y2
+	VMOVDQU      (BX), Y3
+	VMOVDQU      (DI), Y4
+	VPERM2I128   $0x20, Y4, Y3, Y5
+	VPUNPCKLQDQ  Y5, Y2, Y6
+	VPUNPCKHQDQ  Y5, Y2, Y2
+	VPERM2I128   $0x31, Y1, Y0, Y0
+	VPERM2I128   $0x31, Y4, Y3, Y1
+	VPUNPCKLQDQ  Y1, Y0, Y3
+	VPUNPCKHQDQ  Y1, Y0, Y0
+	VMOVDQU      32(DX), Y1
+	VMOVDQU      32(SI), Y4
+	VPERM2I128   $0x20, Y4, Y1, Y5
+	VMOVDQU      32(BX), Y7
+	VMOVDQU      32(DI), Y8
+	VPERM2I128   $0x20, Y8, Y7, Y9
+	VPUNPCKLQDQ  Y9, Y5, Y10
+	VPUNPCKHQDQ  Y9, Y5, Y5
+	VPERM2I128   $0x31, Y4, Y1, Y1
+	VPERM2I128   $0x31, Y8, Y7, Y4
+	VPUNPCKLQDQ  Y4, Y1, Y7
+	VPUNPCKHQDQ  Y4, Y1, Y1
+	VMOVDQU      vector76<>+0(SB), Y4
+	VPSHUFB      Y4, Y6, Y6
+	VPSHUFB      Y4, Y2, Y2
+	VPSHUFB      Y4, Y3, Y3
+	VPSHUFB      Y4, Y0, Y0
+	VPSHUFB      Y4, Y10, Y8
+	VPSHUFB      Y4, Y5, Y5
+	VPSHUFB      Y4, Y7, Y7
+	VPSHUFB      Y4, Y1, Y1
+	VMOVDQU      64(R8), Y9
+	VMOVDQU      64(R10), Y10
+	VPERM2I128   $0x20, Y10, Y9, Y11
+	VMOVDQU      64(R9), Y12
+	VMOVDQU      64(CX), Y13
+	VPERM2I128   $0x20, Y13, Y12, Y14
+	VPUNPCKLQDQ  Y14, Y11, Y15
+	VPUNPCKHQDQ  Y14, Y11, Y11
+	VPERM2I128   $0x31, Y10, Y9, Y9
+	VPERM2I128   $0x31, Y13, Y12, Y10
+	VPUNPCKLQDQ  Y10, Y9, Y12
+	VPUNPCKHQDQ  Y10, Y9, Y9
+	VMOVDQU      96(R8), Y10
+	VMOVDQU      96(R10), Y13
+	VPERM2I128   $0x20, Y13, Y10, Y14
+	LEAQ         63(SP), DX
+	ANDQ         $-64, DX
+	VMOVDQU      Y1, (DX)
+	VMOVDQU      96(R9), Y1
+	VMOVDQU      Y7, 32(DX)
+	VMOVDQU      96(CX), Y7
+	VMOVDQU      Y5, 64(DX)
+	VPERM2I128   $0x20, Y7, Y1, Y5
+	VMOVDQU      Y8, 96(DX)
+	VPUNPCKLQDQ  Y5, Y14, Y8
+	VPUNPCKHQDQ  Y5, Y14, Y5
+	VPERM2I128   $0x31, Y13, Y10, Y10
+	VPERM2I128   $0x31, Y7, Y1, Y1
+	VPUNPCKLQDQ  Y1, Y10, Y7
+	VPUNPCKHQDQ  Y1, Y10, Y1
+	VPSHUFB      Y4, Y15, Y10
+	VPSHUFB      Y4, Y11, Y11
+	VPSHUFB      Y4, Y12, Y12
+	VPSHUFB      Y4, Y9, Y9
+	VPSHUFB      Y4, Y8, Y8
+	VPSHUFB      Y4, Y5, Y5
+	VPSHUFB      Y4, Y7, Y7
+	VPSHUFB      Y4, Y1, Y1
+	VPBROADCASTQ roundConstants<>+0(SB), Y4
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       448(R11)(AX*8), Y4, Y4
+	VMOVDQU      384(R11)(AX*8), Y13
+	VMOVDQU      320(R11)(AX*8), Y14
+	VPXOR        Y14, Y13, Y15
+	VMOVDQU      Y6, 128(DX)
+	VMOVDQU      256(R11)(AX*8), Y6
+	VPAND        Y6, Y15, Y15
+	VPXOR        Y15, Y13, Y15
+	VPADDQ       Y15, Y4, Y4
+	VPSRLQ       $0x0e, Y6, Y15
+	VMOVDQU      Y1, 160(DX)
+	VPSLLQ       $0x32, Y6, Y1
+	VPOR         Y15, Y1, Y1
+	VPSRLQ       $0x12, Y6, Y15
+	VMOVDQU      Y7, 192(DX)
+	VPSLLQ       $0x2e, Y6, Y7
+	VPOR         Y15, Y7, Y7
+	VPSRLQ       $0x29, Y6, Y15
+	VMOVDQU      Y5, 224(DX)
+	VPSLLQ       $0x17, Y6, Y5
+	VPOR         Y15, Y5, Y5
+	VPXOR        Y1, Y7, Y1
+	VPXOR        Y1, Y5, Y1
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      (R11)(AX*8), Y4
+	VPSRLQ       $0x1c, Y4, Y5
+	VPSLLQ       $0x24, Y4, Y7
+	VPOR         Y5, Y7, Y5
+	VPSRLQ       $0x22, Y4, Y7
+	VPSLLQ       $0x1e, Y4, Y15
+	VPOR         Y7, Y15, Y7
+	VPSRLQ       $0x27, Y4, Y15
+	VMOVDQU      Y8, 256(DX)
+	VPSLLQ       $0x19, Y4, Y8
+	VPOR         Y15, Y8, Y8
+	VPXOR        Y5, Y7, Y5
+	VPXOR        Y5, Y8, Y5
+	VMOVDQU      64(R11)(AX*8), Y7
+	VPXOR        Y7, Y4, Y8
+	VMOVDQU      128(R11)(AX*8), Y15
+	VMOVDQU      Y9, 288(DX)
+	VPXOR        Y15, Y7, Y9
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y9, Y7, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y5, Y1, Y5
+	VPADDQ       192(R11)(AX*8), Y1, Y1
+	VPBROADCASTQ roundConstants<>+8(SB), Y9
+	VPADDQ       Y9, Y2, Y9
+	VPADDQ       Y13, Y9, Y9
+	VPXOR        Y6, Y14, Y13
+	VPAND        Y13, Y1, Y13
+	VPXOR        Y13, Y14, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPSRLQ       $0x0e, Y1, Y13
+	VMOVDQU      Y2, 320(DX)
+	VPSLLQ       $0x32, Y1, Y2
+	VPOR         Y13, Y2, Y2
+	VPSRLQ       $0x12, Y1, Y13
+	VMOVDQU      Y12, 352(DX)
+	VPSLLQ       $0x2e, Y1, Y12
+	VPOR         Y13, Y12, Y12
+	VPSRLQ       $0x29, Y1, Y13
+	VMOVDQU      Y11, 384(DX)
+	VPSLLQ       $0x17, Y1, Y11
+	VPOR         Y13, Y11, Y11
+	VPXOR        Y2, Y12, Y2
+	VPXOR        Y2, Y11, Y2
+	VPADDQ       Y2, Y9, Y2
+	VPSRLQ       $0x1c, Y5, Y9
+	VPSLLQ       $0x24, Y5, Y11
+	VPOR         Y9, Y11, Y9
+	VPSRLQ       $0x22, Y5, Y11
+	VPSLLQ       $0x1e, Y5, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x27, Y5, Y12
+	VPSLLQ       $0x19, Y5, Y13
+	VPOR         Y12, Y13, Y12
+	VPXOR        Y9, Y11, Y9
+	VPXOR        Y9, Y12, Y9
+	VPXOR        Y5, Y4, Y11
+	VPAND        Y11, Y8, Y8
+	VPXOR        Y8, Y4, Y8
+	VPADDQ       Y8, Y9, Y8
+	VPADDQ       Y8, Y2, Y8
+	VPADDQ       Y2, Y15, Y2
+	VPBROADCASTQ roundConstants<>+16(SB), Y9
+	VPADDQ       Y9, Y3, Y9
+	VPADDQ       Y14, Y9, Y9
+	VPXOR        Y1, Y6, Y12
+	VPAND        Y12, Y2, Y12
+	VPXOR        Y12, Y6, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPSRLQ       $0x0e, Y2, Y12
+	VPSLLQ       $0x32, Y2, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x12, Y2, Y13
+	VPSLLQ       $0x2e, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x29, Y2, Y14
+	VPSLLQ       $0x17, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y12, Y13, Y12
+	VPXOR        Y12, Y14, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPSRLQ       $0x1c, Y8, Y12
+	VPSLLQ       $0x24, Y8, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x22, Y8, Y13
+	VPSLLQ       $0x1e, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y8, Y14
+	VPSLLQ       $0x19, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y12, Y13, Y12
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y8, Y5, Y13
+	VPAND        Y13, Y11, Y11
+	VPXOR        Y11, Y5, Y11
+	VPADDQ       Y11, Y12, Y11
+	VPADDQ       Y11, Y9, Y11
+	VPADDQ       Y9, Y7, Y7
+	VPBROADCASTQ roundConstants<>+24(SB), Y9
+	VPADDQ       Y9, Y0, Y9
+	VPADDQ       Y6, Y9, Y6
+	VPXOR        Y2, Y1, Y9
+	VPAND        Y9, Y7, Y9
+	VPXOR        Y9, Y1, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPSRLQ       $0x0e, Y7, Y9
+	VPSLLQ       $0x32, Y7, Y12
+	VPOR         Y9, Y12, Y9
+	VPSRLQ       $0x12, Y7, Y12
+	VPSLLQ       $0x2e, Y7, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x29, Y7, Y14
+	VPSLLQ       $0x17, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y9, Y12, Y9
+	VPXOR        Y9, Y14, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPSRLQ       $0x1c, Y11, Y9
+	VPSLLQ       $0x24, Y11, Y12
+	VPOR         Y9, Y12, Y9
+	VPSRLQ       $0x22, Y11, Y12
+	VPSLLQ       $0x1e, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y11, Y14
+	VPSLLQ       $0x19, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y9, Y12, Y9
+	VPXOR        Y9, Y14, Y9
+	VPXOR        Y11, Y8, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y8, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y9, Y6, Y9
+	VPADDQ       Y6, Y4, Y6
+	VPBROADCASTQ roundConstants<>+32(SB), Y13
+	VMOVDQU      96(DX), Y14
+	VPADDQ       Y14, Y13, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y7, Y2, Y13
+	VPAND        Y13, Y6, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y6, Y13
+	VPSLLQ       $0x32, Y6, Y15
+	VPOR         Y13, Y15, Y13
+	VPSRLQ       $0x12, Y6, Y15
+	VPSLLQ       $0x2e, Y6, Y4
+	VPOR         Y15, Y4, Y4
+	VPSRLQ       $0x29, Y6, Y15
+	VPSLLQ       $0x17, Y6, Y14
+	VPOR         Y15, Y14, Y14
+	VPXOR        Y13, Y4, Y4
+	VPXOR        Y4, Y14, Y4
+	VPADDQ       Y4, Y1, Y1
+	VPSRLQ       $0x1c, Y9, Y4
+	VPSLLQ       $0x24, Y9, Y13
+	VPOR         Y4, Y13, Y4
+	VPSRLQ       $0x22, Y9, Y13
+	VPSLLQ       $0x1e, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y9, Y14
+	VPSLLQ       $0x19, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y4, Y13, Y4
+	VPXOR        Y4, Y14, Y4
+	VPXOR        Y9, Y11, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y11, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y4, Y1, Y4
+	VPADDQ       Y1, Y5, Y1
+	VPBROADCASTQ roundConstants<>+40(SB), Y5
+	VMOVDQU      64(DX), Y12
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPXOR        Y6, Y7, Y5
+	VPAND        Y5, Y1, Y5
+	VPXOR        Y5, Y7, Y5
+	VPADDQ       Y5, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y5
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y5, Y14, Y5
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VPSLLQ       $0x17, Y1, Y12
+	VPOR         Y15, Y12, Y12
+	VPXOR        Y5, Y14, Y5
+	VPXOR        Y5, Y12, Y5
+	VPADDQ       Y5, Y2, Y2
+	VPSRLQ       $0x1c, Y4, Y5
+	VPSLLQ       $0x24, Y4, Y12
+	VPOR         Y5, Y12, Y5
+	VPSRLQ       $0x22, Y4, Y12
+	VPSLLQ       $0x1e, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y4, Y14
+	VPSLLQ       $0x19, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y5, Y12, Y5
+	VPXOR        Y5, Y14, Y5
+	VPXOR        Y4, Y9, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y9, Y13
+	VPADDQ       Y13, Y5, Y5
+	VPADDQ       Y5, Y2, Y5
+	VPADDQ       Y2, Y8, Y2
+	VPBROADCASTQ roundConstants<>+48(SB), Y8
+	VMOVDQU      32(DX), Y13
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y7, Y8, Y7
+	VPXOR        Y1, Y6, Y8
+	VPAND        Y8, Y2, Y8
+	VPXOR        Y8, Y6, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPSRLQ       $0x0e, Y2, Y8
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y8, Y14, Y8
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VPSLLQ       $0x17, Y2, Y13
+	VPOR         Y15, Y13, Y13
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y8, Y13, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPSRLQ       $0x1c, Y5, Y8
+	VPSLLQ       $0x24, Y5, Y13
+	VPOR         Y8, Y13, Y8
+	VPSRLQ       $0x22, Y5, Y13
+	VPSLLQ       $0x1e, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y5, Y14
+	VPSLLQ       $0x19, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y8, Y13, Y8
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y5, Y4, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y4, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPADDQ       Y8, Y7, Y8
+	VPADDQ       Y7, Y11, Y7
+	VPBROADCASTQ roundConstants<>+56(SB), Y11
+	VMOVDQU      (DX), Y12
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y6, Y11, Y6
+	VPXOR        Y2, Y1, Y11
+	VPAND        Y11, Y7, Y11
+	VPXOR        Y11, Y1, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x0e, Y7, Y11
+	VPSLLQ       $0x32, Y7, Y14
+	VPOR         Y11, Y14, Y11
+	VPSRLQ       $0x12, Y7, Y14
+	VPSLLQ       $0x2e, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y7, Y15
+	VPSLLQ       $0x17, Y7, Y12
+	VPOR         Y15, Y12, Y12
+	VPXOR        Y11, Y14, Y11
+	VPXOR        Y11, Y12, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1c, Y8, Y11
+	VPSLLQ       $0x24, Y8, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x22, Y8, Y12
+	VPSLLQ       $0x1e, Y8, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y8, Y14
+	VPSLLQ       $0x19, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y11, Y14, Y11
+	VPXOR        Y8, Y5, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y11, Y11
+	VPADDQ       Y11, Y6, Y11
+	VPADDQ       Y6, Y9, Y6
+	VPBROADCASTQ roundConstants<>+64(SB), Y9
+	VPADDQ       Y9, Y10, Y9
+	VPADDQ       Y1, Y9, Y1
+	VPXOR        Y7, Y2, Y9
+	VPAND        Y9, Y6, Y9
+	VPXOR        Y9, Y2, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPSRLQ       $0x0e, Y6, Y9
+	VPSLLQ       $0x32, Y6, Y13
+	VPOR         Y9, Y13, Y9
+	VPSRLQ       $0x12, Y6, Y13
+	VPSLLQ       $0x2e, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x29, Y6, Y14
+	VPSLLQ       $0x17, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y9, Y13, Y9
+	VPXOR        Y9, Y14, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPSRLQ       $0x1c, Y11, Y9
+	VPSLLQ       $0x24, Y11, Y13
+	VPOR         Y9, Y13, Y9
+	VPSRLQ       $0x22, Y11, Y13
+	VPSLLQ       $0x1e, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y11, Y14
+	VPSLLQ       $0x19, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y9, Y13, Y9
+	VPXOR        Y9, Y14, Y9
+	VPXOR        Y11, Y8, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y8, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPADDQ       Y9, Y1, Y9
+	VPADDQ       Y1, Y4, Y1
+	VPBROADCASTQ roundConstants<>+72(SB), Y4
+	VMOVDQU      384(DX), Y12
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y2, Y4, Y2
+	VPXOR        Y6, Y7, Y4
+	VPAND        Y4, Y1, Y4
+	VPXOR        Y4, Y7, Y4
+	VPADDQ       Y4, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y4
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y4, Y14, Y4
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y10, 416(DX)
+	VPSLLQ       $0x17, Y1, Y10
+	VPOR         Y15, Y10, Y10
+	VPXOR        Y4, Y14, Y4
+	VPXOR        Y4, Y10, Y4
+	VPADDQ       Y4, Y2, Y2
+	VPSRLQ       $0x1c, Y9, Y4
+	VPSLLQ       $0x24, Y9, Y10
+	VPOR         Y4, Y10, Y4
+	VPSRLQ       $0x22, Y9, Y10
+	VPSLLQ       $0x1e, Y9, Y14
+	VPOR         Y10, Y14, Y10
+	VPSRLQ       $0x27, Y9, Y14
+	VPSLLQ       $0x19, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y4, Y10, Y4
+	VPXOR        Y4, Y14, Y4
+	VPXOR        Y9, Y11, Y10
+	VPAND        Y10, Y13, Y13
+	VPXOR        Y13, Y11, Y13
+	VPADDQ       Y13, Y4, Y4
+	VPADDQ       Y4, Y2, Y4
+	VPADDQ       Y2, Y5, Y2
+	VPBROADCASTQ roundConstants<>+80(SB), Y5
+	VMOVDQU      352(DX), Y13
+	VPADDQ       Y13, Y5, Y5
+	VPADDQ       Y7, Y5, Y5
+	VPXOR        Y1, Y6, Y7
+	VPAND        Y7, Y2, Y7
+	VPXOR        Y7, Y6, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPSRLQ       $0x0e, Y2, Y7
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y7, Y14, Y7
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y0, 448(DX)
+	VPSLLQ       $0x17, Y2, Y0
+	VPOR         Y15, Y0, Y0
+	VPXOR        Y7, Y14, Y7
+	VPXOR        Y7, Y0, Y0
+	VPADDQ       Y0, Y5, Y0
+	VPSRLQ       $0x1c, Y4, Y5
+	VPSLLQ       $0x24, Y4, Y7
+	VPOR         Y5, Y7, Y5
+	VPSRLQ       $0x22, Y4, Y7
+	VPSLLQ       $0x1e, Y4, Y14
+	VPOR         Y7, Y14, Y7
+	VPSRLQ       $0x27, Y4, Y14
+	VPSLLQ       $0x19, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y5, Y7, Y5
+	VPXOR        Y5, Y14, Y5
+	VPXOR        Y4, Y9, Y7
+	VPAND        Y7, Y10, Y10
+	VPXOR        Y10, Y9, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y5, Y0, Y5
+	VPADDQ       Y0, Y8, Y0
+	VPBROADCASTQ roundConstants<>+88(SB), Y8
+	VMOVDQU      288(DX), Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPXOR        Y2, Y1, Y8
+	VPAND        Y8, Y0, Y8
+	VPXOR        Y8, Y1, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSRLQ       $0x0e, Y0, Y8
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y8, Y14, Y8
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VPSLLQ       $0x17, Y0, Y10
+	VPOR         Y15, Y10, Y10
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y8, Y10, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSRLQ       $0x1c, Y5, Y8
+	VPSLLQ       $0x24, Y5, Y10
+	VPOR         Y8, Y10, Y8
+	VPSRLQ       $0x22, Y5, Y10
+	VPSLLQ       $0x1e, Y5, Y14
+	VPOR         Y10, Y14, Y10
+	VPSRLQ       $0x27, Y5, Y14
+	VPSLLQ       $0x19, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y8, Y10, Y8
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y5, Y4, Y10
+	VPAND        Y10, Y7, Y7
+	VPXOR        Y7, Y4, Y7
+	VPADDQ       Y7, Y8, Y7
+	VPADDQ       Y7, Y6, Y7
+	VPADDQ       Y6, Y11, Y6
+	VPBROADCASTQ roundConstants<>+96(SB), Y8
+	VMOVDQU      256(DX), Y11
+	VPADDQ       Y11, Y8, Y8
+	VPADDQ       Y1, Y8, Y1
+	VPXOR        Y0, Y2, Y8
+	VPAND        Y8, Y6, Y8
+	VPXOR        Y8, Y2, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPSRLQ       $0x0e, Y6, Y8
+	VPSLLQ       $0x32, Y6, Y14
+	VPOR         Y8, Y14, Y8
+	VPSRLQ       $0x12, Y6, Y14
+	VPSLLQ       $0x2e, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y6, Y15
+	VPSLLQ       $0x17, Y6, Y11
+	VPOR         Y15, Y11, Y11
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y8, Y11, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPSRLQ       $0x1c, Y7, Y8
+	VPSLLQ       $0x24, Y7, Y11
+	VPOR         Y8, Y11, Y8
+	VPSRLQ       $0x22, Y7, Y11
+	VPSLLQ       $0x1e, Y7, Y14
+	VPOR         Y11, Y14, Y11
+	VPSRLQ       $0x27, Y7, Y14
+	VPSLLQ       $0x19, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y8, Y11, Y8
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y7, Y5, Y11
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y10, Y5, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y8, Y1, Y8
+	VPADDQ       Y1, Y9, Y1
+	VPBROADCASTQ roundConstants<>+104(SB), Y9
+	VMOVDQU      224(DX), Y10
+	VPADDQ       Y10, Y9, Y9
+	VPADDQ       Y2, Y9, Y2
+	VPXOR        Y6, Y0, Y9
+	VPAND        Y9, Y1, Y9
+	VPXOR        Y9, Y0, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y9
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y9, Y14, Y9
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VPSLLQ       $0x17, Y1, Y10
+	VPOR         Y15, Y10, Y10
+	VPXOR        Y9, Y14, Y9
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x1c, Y8, Y9
+	VPSLLQ       $0x24, Y8, Y10
+	VPOR         Y9, Y10, Y9
+	VPSRLQ       $0x22, Y8, Y10
+	VPSLLQ       $0x1e, Y8, Y14
+	VPOR         Y10, Y14, Y10
+	VPSRLQ       $0x27, Y8, Y14
+	VPSLLQ       $0x19, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y9, Y14, Y9
+	VPXOR        Y8, Y7, Y10
+	VPAND        Y10, Y11, Y11
+	VPXOR        Y11, Y7, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y9, Y2, Y9
+	VPADDQ       Y2, Y4, Y2
+	VPBROADCASTQ roundConstants<>+112(SB), Y4
+	VMOVDQU      192(DX), Y11
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y0, Y4, Y0
+	VPXOR        Y1, Y6, Y4
+	VPAND        Y4, Y2, Y4
+	VPXOR        Y4, Y6, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y4
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y4, Y14, Y4
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VPSLLQ       $0x17, Y2, Y13
+	VPOR         Y15, Y13, Y13
+	VPXOR        Y4, Y14, Y4
+	VPXOR        Y4, Y13, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPSRLQ       $0x1c, Y9, Y4
+	VPSLLQ       $0x24, Y9, Y13
+	VPOR         Y4, Y13, Y4
+	VPSRLQ       $0x22, Y9, Y13
+	VPSLLQ       $0x1e, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y9, Y14
+	VPSLLQ       $0x19, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y4, Y13, Y4
+	VPXOR        Y4, Y14, Y4
+	VPXOR        Y9, Y8, Y13
+	VPAND        Y13, Y10, Y10
+	VPXOR        Y10, Y8, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y4, Y0, Y4
+	VPADDQ       Y0, Y5, Y0
+	VPBROADCASTQ roundConstants<>+120(SB), Y5
+	VMOVDQU      160(DX), Y10
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y6, Y5, Y5
+	VPXOR        Y2, Y1, Y6
+	VPAND        Y6, Y0, Y6
+	VPXOR        Y6, Y1, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y6
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y6, Y14, Y6
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VPSLLQ       $0x17, Y0, Y10
+	VPOR         Y15, Y10, Y10
+	VPXOR        Y6, Y14, Y6
+	VPXOR        Y6, Y10, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPSRLQ       $0x1c, Y4, Y6
+	VPSLLQ       $0x24, Y4, Y10
+	VPOR         Y6, Y10, Y6
+	VPSRLQ       $0x22, Y4, Y10
+	VPSLLQ       $0x1e, Y4, Y14
+	VPOR         Y10, Y14, Y10
+	VPSRLQ       $0x27, Y4, Y14
+	VPSLLQ       $0x19, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y6, Y10, Y6
+	VPXOR        Y6, Y14, Y6
+	VPXOR        Y4, Y9, Y10
+	VPAND        Y10, Y13, Y13
+	VPXOR        Y13, Y9, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y6, Y5, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVDQU      320(DX), Y7
+	VPSRLQ       $0x01, Y7, Y13
+	VPSLLQ       $0x3f, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y7, Y14
+	VPSLLQ       $0x38, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y7, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       128(DX), Y13, Y13
+	VPADDQ       Y12, Y13, Y13
+	VPSRLQ       $0x13, Y11, Y14
+	VPSLLQ       $0x2d, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y11, Y15
+	VPSLLQ       $0x03, Y11, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y11, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y13, Y12
+	VPBROADCASTQ roundConstants<>+128(SB), Y13
+	VPADDQ       Y13, Y12, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VPSLLQ       $0x17, Y5, Y11
+	VPOR         Y15, Y11, Y11
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y11, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1c, Y6, Y11
+	VPSLLQ       $0x24, Y6, Y13
+	VPOR         Y11, Y13, Y11
+	VPSRLQ       $0x22, Y6, Y13
+	VPSLLQ       $0x1e, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y6, Y14
+	VPSLLQ       $0x19, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y11, Y13, Y11
+	VPXOR        Y11, Y14, Y11
+	VPXOR        Y6, Y4, Y13
+	VPAND        Y13, Y10, Y10
+	VPXOR        Y10, Y4, Y10
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y10, Y1, Y10
+	VPADDQ       Y1, Y8, Y1
+	VPSRLQ       $0x01, Y3, Y8
+	VPSLLQ       $0x3f, Y3, Y11
+	VPOR         Y8, Y11, Y8
+	VPSRLQ       $0x08, Y3, Y11
+	VPSLLQ       $0x38, Y3, Y14
+	VPOR         Y11, Y14, Y11
+	VPSRLQ       $0x07, Y3, Y14
+	VPXOR        Y8, Y11, Y8
+	VPXOR        Y8, Y14, Y8
+	VPADDQ       Y7, Y8, Y7
+	VMOVDQU      352(DX), Y8
+	VPADDQ       Y8, Y7, Y7
+	VMOVDQU      160(DX), Y11
+	VPSRLQ       $0x13, Y11, Y14
+	VPSLLQ       $0x2d, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y11, Y15
+	VPSLLQ       $0x03, Y11, Y8
+	VPOR         Y15, Y8, Y8
+	VPSRLQ       $0x06, Y11, Y15
+	VPXOR        Y14, Y8, Y8
+	VPXOR        Y8, Y15, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPBROADCASTQ roundConstants<>+136(SB), Y8
+	VPADDQ       Y8, Y7, Y8
+	VPADDQ       Y2, Y8, Y2
+	VPXOR        Y5, Y0, Y8
+	VPAND        Y8, Y1, Y8
+	VPXOR        Y8, Y0, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y8
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y8, Y14, Y8
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VPSLLQ       $0x17, Y1, Y11
+	VPOR         Y15, Y11, Y11
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y8, Y11, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x1c, Y10, Y8
+	VPSLLQ       $0x24, Y10, Y11
+	VPOR         Y8, Y11, Y8
+	VPSRLQ       $0x22, Y10, Y11
+	VPSLLQ       $0x1e, Y10, Y14
+	VPOR         Y11, Y14, Y11
+	VPSRLQ       $0x27, Y10, Y14
+	VPSLLQ       $0x19, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y8, Y11, Y8
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y10, Y6, Y11
+	VPAND        Y11, Y13, Y13
+	VPXOR        Y13, Y6, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y8, Y2, Y8
+	VPADDQ       Y2, Y9, Y2
+	VMOVDQU      448(DX), Y9
+	VPSRLQ       $0x01, Y9, Y13
+	VPSLLQ       $0x3f, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y9, Y14
+	VPSLLQ       $0x38, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y9, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y3, Y13, Y3
+	VMOVDQU      288(DX), Y13
+	VPADDQ       Y13, Y3, Y3
+	VPSRLQ       $0x13, Y12, Y14
+	VPSLLQ       $0x2d, Y12, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y12, Y15
+	VPSLLQ       $0x03, Y12, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y12, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ roundConstants<>+144(SB), Y13
+	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y12, 320(DX)
+	VPSLLQ       $0x17, Y2, Y12
+	VPOR         Y15, Y12, Y12
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y12, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPSRLQ       $0x1c, Y8, Y12
+	VPSLLQ       $0x24, Y8, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x22, Y8, Y13
+	VPSLLQ       $0x1e, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y8, Y14
+	VPSLLQ       $0x19, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y12, Y13, Y12
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y8, Y10, Y13
+	VPAND        Y13, Y11, Y11
+	VPXOR        Y11, Y10, Y11
+	VPADDQ       Y11, Y12, Y11
+	VPADDQ       Y11, Y0, Y11
+	VPADDQ       Y0, Y4, Y0
+	VMOVDQU      96(DX), Y4
+	VPSRLQ       $0x01, Y4, Y12
+	VPSLLQ       $0x3f, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y4, Y14
+	VPSLLQ       $0x38, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y4, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y9, Y12, Y9
+	VMOVDQU      256(DX), Y12
+	VPADDQ       Y12, Y9, Y9
+	VPSRLQ       $0x13, Y7, Y14
+	VPSLLQ       $0x2d, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y7, Y15
+	VPSLLQ       $0x03, Y7, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y7, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPBROADCASTQ roundConstants<>+152(SB), Y12
+	VPADDQ       Y12, Y9, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPXOR        Y2, Y1, Y12
+	VPAND        Y12, Y0, Y12
+	VPXOR        Y12, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y12
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VMOVDQU      Y7, 448(DX)
+	VPSLLQ       $0x17, Y0, Y7
+	VPOR         Y15, Y7, Y7
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPSRLQ       $0x1c, Y11, Y7
+	VPSLLQ       $0x24, Y11, Y12
+	VPOR         Y7, Y12, Y7
+	VPSRLQ       $0x22, Y11, Y12
+	VPSLLQ       $0x1e, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y11, Y14
+	VPSLLQ       $0x19, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y7, Y12, Y7
+	VPXOR        Y7, Y14, Y7
+	VPXOR        Y11, Y8, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y8, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       Y7, Y5, Y7
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      64(DX), Y6
+	VPSRLQ       $0x01, Y6, Y13
+	VPSLLQ       $0x3f, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y6, Y14
+	VPSLLQ       $0x38, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y6, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y4, Y13, Y4
+	VMOVDQU      224(DX), Y13
+	VPADDQ       Y13, Y4, Y4
+	VPSRLQ       $0x13, Y3, Y14
+	VPSLLQ       $0x2d, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y3, Y15
+	VPSLLQ       $0x03, Y3, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y3, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y4, Y4
+	VPBROADCASTQ roundConstants<>+160(SB), Y13
+	VPADDQ       Y13, Y4, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VMOVDQU      Y3, 96(DX)
+	VPSLLQ       $0x17, Y5, Y3
+	VPOR         Y15, Y3, Y3
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VPSRLQ       $0x1c, Y7, Y3
+	VPSLLQ       $0x24, Y7, Y13
+	VPOR         Y3, Y13, Y3
+	VPSRLQ       $0x22, Y7, Y13
+	VPSLLQ       $0x1e, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y7, Y14
+	VPSLLQ       $0x19, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y3, Y13, Y3
+	VPXOR        Y3, Y14, Y3
+	VPXOR        Y7, Y11, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y11, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y3, Y1, Y3
+	VPADDQ       Y1, Y10, Y1
+	VMOVDQU      32(DX), Y10
+	VPSRLQ       $0x01, Y10, Y12
+	VPSLLQ       $0x3f, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y10, Y14
+	VPSLLQ       $0x38, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y10, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y6, Y12, Y6
+	VMOVDQU      192(DX), Y12
+	VPADDQ       Y12, Y6, Y6
+	VPSRLQ       $0x13, Y9, Y14
+	VPSLLQ       $0x2d, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y9, Y15
+	VPSLLQ       $0x03, Y9, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y9, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPBROADCASTQ roundConstants<>+168(SB), Y12
+	VPADDQ       Y12, Y6, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPXOR        Y5, Y0, Y12
+	VPAND        Y12, Y1, Y12
+	VPXOR        Y12, Y0, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y12
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y9, 64(DX)
+	VPSLLQ       $0x17, Y1, Y9
+	VPOR         Y15, Y9, Y9
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y9
+	VPSLLQ       $0x24, Y3, Y12
+	VPOR         Y9, Y12, Y9
+	VPSRLQ       $0x22, Y3, Y12
+	VPSLLQ       $0x1e, Y3, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y3, Y14
+	VPSLLQ       $0x19, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y9, Y12, Y9
+	VPXOR        Y9, Y14, Y9
+	VPXOR        Y3, Y7, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y7, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y9, Y2, Y9
+	VPADDQ       Y2, Y8, Y2
+	VMOVDQU      (DX), Y8
+	VPSRLQ       $0x01, Y8, Y13
+	VPSLLQ       $0x3f, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y8, Y14
+	VPSLLQ       $0x38, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y8, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y10, Y13, Y10
+	VMOVDQU      160(DX), Y13
+	VPADDQ       Y13, Y10, Y10
+	VPSRLQ       $0x13, Y4, Y14
+	VPSLLQ       $0x2d, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y4, Y15
+	VPSLLQ       $0x03, Y4, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y4, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPBROADCASTQ roundConstants<>+176(SB), Y13
+	VPADDQ       Y13, Y10, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y4, 32(DX)
+	VPSLLQ       $0x17, Y2, Y4
+	VPOR         Y15, Y4, Y4
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPSRLQ       $0x1c, Y9, Y4
+	VPSLLQ       $0x24, Y9, Y13
+	VPOR         Y4, Y13, Y4
+	VPSRLQ       $0x22, Y9, Y13
+	VPSLLQ       $0x1e, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y9, Y14
+	VPSLLQ       $0x19, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y4, Y13, Y4
+	VPXOR        Y4, Y14, Y4
+	VPXOR        Y9, Y3, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y3, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y4, Y0, Y4
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      416(DX), Y11
+	VPSRLQ       $0x01, Y11, Y12
+	VPSLLQ       $0x3f, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y11, Y14
+	VPSLLQ       $0x38, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y11, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y8, Y12, Y8
+	VMOVDQU      320(DX), Y12
+	VPADDQ       Y12, Y8, Y8
+	VPSRLQ       $0x13, Y6, Y14
+	VPSLLQ       $0x2d, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y6, Y15
+	VPSLLQ       $0x03, Y6, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y6, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPBROADCASTQ roundConstants<>+184(SB), Y12
+	VPADDQ       Y12, Y8, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPXOR        Y2, Y1, Y12
+	VPAND        Y12, Y0, Y12
+	VPXOR        Y12, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y12
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VMOVDQU      Y6, (DX)
+	VPSLLQ       $0x17, Y0, Y6
+	VPOR         Y15, Y6, Y6
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPSRLQ       $0x1c, Y4, Y6
+	VPSLLQ       $0x24, Y4, Y12
+	VPOR         Y6, Y12, Y6
+	VPSRLQ       $0x22, Y4, Y12
+	VPSLLQ       $0x1e, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y4, Y14
+	VPSLLQ       $0x19, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y6, Y12, Y6
+	VPXOR        Y6, Y14, Y6
+	VPXOR        Y4, Y9, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y9, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y6, Y5, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVDQU      384(DX), Y7
+	VPSRLQ       $0x01, Y7, Y13
+	VPSLLQ       $0x3f, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y7, Y14
+	VPSLLQ       $0x38, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y7, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y11, Y13, Y11
+	VMOVDQU      448(DX), Y13
+	VPADDQ       Y13, Y11, Y11
+	VPSRLQ       $0x13, Y10, Y14
+	VPSLLQ       $0x2d, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y10, Y15
+	VPSLLQ       $0x03, Y10, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y10, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y11, Y11
+	VPBROADCASTQ roundConstants<>+192(SB), Y13
+	VPADDQ       Y13, Y11, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VMOVDQU      Y10, 416(DX)
+	VPSLLQ       $0x17, Y5, Y10
+	VPOR         Y15, Y10, Y10
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x1c, Y6, Y10
+	VPSLLQ       $0x24, Y6, Y13
+	VPOR         Y10, Y13, Y10
+	VPSRLQ       $0x22, Y6, Y13
+	VPSLLQ       $0x1e, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y6, Y14
+	VPSLLQ       $0x19, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y10, Y13, Y10
+	VPXOR        Y10, Y14, Y10
+	VPXOR        Y6, Y4, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y4, Y12
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y10, Y1, Y10
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      352(DX), Y3
+	VPSRLQ       $0x01, Y3, Y12
+	VPSLLQ       $0x3f, Y3, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y3, Y14
+	VPSLLQ       $0x38, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y3, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y7, Y12, Y7
+	VMOVDQU      96(DX), Y12
+	VPADDQ       Y12, Y7, Y7
+	VPSRLQ       $0x13, Y8, Y14
+	VPSLLQ       $0x2d, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y8, Y15
+	VPSLLQ       $0x03, Y8, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y8, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPBROADCASTQ roundConstants<>+200(SB), Y12
+	VPADDQ       Y12, Y7, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPXOR        Y5, Y0, Y12
+	VPAND        Y12, Y1, Y12
+	VPXOR        Y12, Y0, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y12
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y8, 384(DX)
+	VPSLLQ       $0x17, Y1, Y8
+	VPOR         Y15, Y8, Y8
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x1c, Y10, Y8
+	VPSLLQ       $0x24, Y10, Y12
+	VPOR         Y8, Y12, Y8
+	VPSRLQ       $0x22, Y10, Y12
+	VPSLLQ       $0x1e, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y10, Y14
+	VPSLLQ       $0x19, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y8, Y12, Y8
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y10, Y6, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y6, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y8, Y2, Y8
+	VPADDQ       Y2, Y9, Y2
+	VMOVDQU      288(DX), Y9
+	VPSRLQ       $0x01, Y9, Y13
+	VPSLLQ       $0x3f, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y9, Y14
+	VPSLLQ       $0x38, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y9, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y3, Y13, Y3
+	VMOVDQU      64(DX), Y13
+	VPADDQ       Y13, Y3, Y3
+	VPSRLQ       $0x13, Y11, Y14
+	VPSLLQ       $0x2d, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y11, Y15
+	VPSLLQ       $0x03, Y11, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y11, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ roundConstants<>+208(SB), Y13
+	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y11, 352(DX)
+	VPSLLQ       $0x17, Y2, Y11
+	VPOR         Y15, Y11, Y11
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x1c, Y8, Y11
+	VPSLLQ       $0x24, Y8, Y13
+	VPOR         Y11, Y13, Y11
+	VPSRLQ       $0x22, Y8, Y13
+	VPSLLQ       $0x1e, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y8, Y14
+	VPSLLQ       $0x19, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y11, Y13, Y11
+	VPXOR        Y11, Y14, Y11
+	VPXOR        Y8, Y10, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y10, Y12
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y11, Y0, Y11
+	VPADDQ       Y0, Y4, Y0
+	VMOVDQU      256(DX), Y4
+	VPSRLQ       $0x01, Y4, Y12
+	VPSLLQ       $0x3f, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y4, Y14
+	VPSLLQ       $0x38, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y4, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y9, Y12, Y9
+	VMOVDQU      32(DX), Y12
+	VPADDQ       Y12, Y9, Y9
+	VPSRLQ       $0x13, Y7, Y14
+	VPSLLQ       $0x2d, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y7, Y15
+	VPSLLQ       $0x03, Y7, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y7, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPBROADCASTQ roundConstants<>+216(SB), Y12
+	VPADDQ       Y12, Y9, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPXOR        Y2, Y1, Y12
+	VPAND        Y12, Y0, Y12
+	VPXOR        Y12, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y12
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VMOVDQU      Y7, 288(DX)
+	VPSLLQ       $0x17, Y0, Y7
+	VPOR         Y15, Y7, Y7
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPSRLQ       $0x1c, Y11, Y7
+	VPSLLQ       $0x24, Y11, Y12
+	VPOR         Y7, Y12, Y7
+	VPSRLQ       $0x22, Y11, Y12
+	VPSLLQ       $0x1e, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y11, Y14
+	VPSLLQ       $0x19, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y7, Y12, Y7
+	VPXOR        Y7, Y14, Y7
+	VPXOR        Y11, Y8, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y8, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       Y7, Y5, Y7
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      224(DX), Y6
+	VPSRLQ       $0x01, Y6, Y13
+	VPSLLQ       $0x3f, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y6, Y14
+	VPSLLQ       $0x38, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y6, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y4, Y13, Y4
+	VMOVDQU      (DX), Y13
+	VPADDQ       Y13, Y4, Y4
+	VPSRLQ       $0x13, Y3, Y14
+	VPSLLQ       $0x2d, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y3, Y15
+	VPSLLQ       $0x03, Y3, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y3, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y4, Y4
+	VPBROADCASTQ roundConstants<>+224(SB), Y13
+	VPADDQ       Y13, Y4, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VMOVDQU      Y3, 256(DX)
+	VPSLLQ       $0x17, Y5, Y3
+	VPOR         Y15, Y3, Y3
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VPSRLQ       $0x1c, Y7, Y3
+	VPSLLQ       $0x24, Y7, Y13
+	VPOR         Y3, Y13, Y3
+	VPSRLQ       $0x22, Y7, Y13
+	VPSLLQ       $0x1e, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y7, Y14
+	VPSLLQ       $0x19, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y3, Y13, Y3
+	VPXOR        Y3, Y14, Y3
+	VPXOR        Y7, Y11, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y11, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y3, Y1, Y3
+	VPADDQ       Y1, Y10, Y1
+	VMOVDQU      192(DX), Y10
+	VPSRLQ       $0x01, Y10, Y12
+	VPSLLQ       $0x3f, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y10, Y14
+	VPSLLQ       $0x38, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y10, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y6, Y12, Y6
+	VMOVDQU      416(DX), Y12
+	VPADDQ       Y12, Y6, Y6
+	VPSRLQ       $0x13, Y9, Y14
+	VPSLLQ       $0x2d, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y9, Y15
+	VPSLLQ       $0x03, Y9, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y9, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPBROADCASTQ roundConstants<>+232(SB), Y12
+	VPADDQ       Y12, Y6, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPXOR        Y5, Y0, Y12
+	VPAND        Y12, Y1, Y12
+	VPXOR        Y12, Y0, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y12
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y9, 224(DX)
+	VPSLLQ       $0x17, Y1, Y9
+	VPOR         Y15, Y9, Y9
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y9
+	VPSLLQ       $0x24, Y3, Y12
+	VPOR         Y9, Y12, Y9
+	VPSRLQ       $0x22, Y3, Y12
+	VPSLLQ       $0x1e, Y3, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y3, Y14
+	VPSLLQ       $0x19, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y9, Y12, Y9
+	VPXOR        Y9, Y14, Y9
+	VPXOR        Y3, Y7, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y7, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y9, Y2, Y9
+	VPADDQ       Y2, Y8, Y2
+	VMOVDQU      160(DX), Y8
+	VPSRLQ       $0x01, Y8, Y13
+	VPSLLQ       $0x3f, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y8, Y14
+	VPSLLQ       $0x38, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y8, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y10, Y13, Y10
+	VMOVDQU      384(DX), Y13
+	VPADDQ       Y13, Y10, Y10
+	VPSRLQ       $0x13, Y4, Y14
+	VPSLLQ       $0x2d, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y4, Y15
+	VPSLLQ       $0x03, Y4, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y4, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPBROADCASTQ roundConstants<>+240(SB), Y13
+	VPADDQ       Y13, Y10, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y4, 192(DX)
+	VPSLLQ       $0x17, Y2, Y4
+	VPOR         Y15, Y4, Y4
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPSRLQ       $0x1c, Y9, Y4
+	VPSLLQ       $0x24, Y9, Y13
+	VPOR         Y4, Y13, Y4
+	VPSRLQ       $0x22, Y9, Y13
+	VPSLLQ       $0x1e, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y9, Y14
+	VPSLLQ       $0x19, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y4, Y13, Y4
+	VPXOR        Y4, Y14, Y4
+	VPXOR        Y9, Y3, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y3, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y4, Y0, Y4
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      320(DX), Y11
+	VPSRLQ       $0x01, Y11, Y12
+	VPSLLQ       $0x3f, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y11, Y14
+	VPSLLQ       $0x38, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y11, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y8, Y12, Y8
+	VMOVDQU      352(DX), Y12
+	VPADDQ       Y12, Y8, Y8
+	VPSRLQ       $0x13, Y6, Y14
+	VPSLLQ       $0x2d, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y6, Y15
+	VPSLLQ       $0x03, Y6, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y6, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPBROADCASTQ roundConstants<>+248(SB), Y12
+	VPADDQ       Y12, Y8, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPXOR        Y2, Y1, Y12
+	VPAND        Y12, Y0, Y12
+	VPXOR        Y12, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y12
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VMOVDQU      Y6, 160(DX)
+	VPSLLQ       $0x17, Y0, Y6
+	VPOR         Y15, Y6, Y6
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPSRLQ       $0x1c, Y4, Y6
+	VPSLLQ       $0x24, Y4, Y12
+	VPOR         Y6, Y12, Y6
+	VPSRLQ       $0x22, Y4, Y12
+	VPSLLQ       $0x1e, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y4, Y14
+	VPSLLQ       $0x19, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y6, Y12, Y6
+	VPXOR        Y6, Y14, Y6
+	VPXOR        Y4, Y9, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y9, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y6, Y5, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVDQU      448(DX), Y7
+	VPSRLQ       $0x01, Y7, Y13
+	VPSLLQ       $0x3f, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y7, Y14
+	VPSLLQ       $0x38, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y7, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y11, Y13, Y11
+	VMOVDQU      288(DX), Y13
+	VPADDQ       Y13, Y11, Y11
+	VPSRLQ       $0x13, Y10, Y14
+	VPSLLQ       $0x2d, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y10, Y15
+	VPSLLQ       $0x03, Y10, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y10, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y11, Y11
+	VPBROADCASTQ roundConstants<>+256(SB), Y13
+	VPADDQ       Y13, Y11, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VMOVDQU      Y10, 320(DX)
+	VPSLLQ       $0x17, Y5, Y10
+	VPOR         Y15, Y10, Y10
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x1c, Y6, Y10
+	VPSLLQ       $0x24, Y6, Y13
+	VPOR         Y10, Y13, Y10
+	VPSRLQ       $0x22, Y6, Y13
+	VPSLLQ       $0x1e, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y6, Y14
+	VPSLLQ       $0x19, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y10, Y13, Y10
+	VPXOR        Y10, Y14, Y10
+	VPXOR        Y6, Y4, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y4, Y12
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y10, Y1, Y10
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      96(DX), Y3
+	VPSRLQ       $0x01, Y3, Y12
+	VPSLLQ       $0x3f, Y3, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y3, Y14
+	VPSLLQ       $0x38, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y3, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y7, Y12, Y7
+	VMOVDQU      256(DX), Y12
+	VPADDQ       Y12, Y7, Y7
+	VPSRLQ       $0x13, Y8, Y14
+	VPSLLQ       $0x2d, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y8, Y15
+	VPSLLQ       $0x03, Y8, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y8, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPBROADCASTQ roundConstants<>+264(SB), Y12
+	VPADDQ       Y12, Y7, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPXOR        Y5, Y0, Y12
+	VPAND        Y12, Y1, Y12
+	VPXOR        Y12, Y0, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y12
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y8, 448(DX)
+	VPSLLQ       $0x17, Y1, Y8
+	VPOR         Y15, Y8, Y8
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x1c, Y10, Y8
+	VPSLLQ       $0x24, Y10, Y12
+	VPOR         Y8, Y12, Y8
+	VPSRLQ       $0x22, Y10, Y12
+	VPSLLQ       $0x1e, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y10, Y14
+	VPSLLQ       $0x19, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y8, Y12, Y8
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y10, Y6, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y6, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y8, Y2, Y8
+	VPADDQ       Y2, Y9, Y2
+	VMOVDQU      64(DX), Y9
+	VPSRLQ       $0x01, Y9, Y13
+	VPSLLQ       $0x3f, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y9, Y14
+	VPSLLQ       $0x38, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y9, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y3, Y13, Y3
+	VMOVDQU      224(DX), Y13
+	VPADDQ       Y13, Y3, Y3
+	VPSRLQ       $0x13, Y11, Y14
+	VPSLLQ       $0x2d, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y11, Y15
+	VPSLLQ       $0x03, Y11, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y11, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ roundConstants<>+272(SB), Y13
+	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y11, 96(DX)
+	VPSLLQ       $0x17, Y2, Y11
+	VPOR         Y15, Y11, Y11
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x1c, Y8, Y11
+	VPSLLQ       $0x24, Y8, Y13
+	VPOR         Y11, Y13, Y11
+	VPSRLQ       $0x22, Y8, Y13
+	VPSLLQ       $0x1e, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y8, Y14
+	VPSLLQ       $0x19, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y11, Y13, Y11
+	VPXOR        Y11, Y14, Y11
+	VPXOR        Y8, Y10, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y10, Y12
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y11, Y0, Y11
+	VPADDQ       Y0, Y4, Y0
+	VMOVDQU      32(DX), Y4
+	VPSRLQ       $0x01, Y4, Y12
+	VPSLLQ       $0x3f, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y4, Y14
+	VPSLLQ       $0x38, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y4, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y9, Y12, Y9
+	VMOVDQU      192(DX), Y12
+	VPADDQ       Y12, Y9, Y9
+	VPSRLQ       $0x13, Y7, Y14
+	VPSLLQ       $0x2d, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y7, Y15
+	VPSLLQ       $0x03, Y7, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y7, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPBROADCASTQ roundConstants<>+280(SB), Y12
+	VPADDQ       Y12, Y9, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPXOR        Y2, Y1, Y12
+	VPAND        Y12, Y0, Y12
+	VPXOR        Y12, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y12
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VMOVDQU      Y7, 64(DX)
+	VPSLLQ       $0x17, Y0, Y7
+	VPOR         Y15, Y7, Y7
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPSRLQ       $0x1c, Y11, Y7
+	VPSLLQ       $0x24, Y11, Y12
+	VPOR         Y7, Y12, Y7
+	VPSRLQ       $0x22, Y11, Y12
+	VPSLLQ       $0x1e, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y11, Y14
+	VPSLLQ       $0x19, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y7, Y12, Y7
+	VPXOR        Y7, Y14, Y7
+	VPXOR        Y11, Y8, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y8, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       Y7, Y5, Y7
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      (DX), Y6
+	VPSRLQ       $0x01, Y6, Y13
+	VPSLLQ       $0x3f, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y6, Y14
+	VPSLLQ       $0x38, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y6, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y4, Y13, Y4
+	VMOVDQU      160(DX), Y13
+	VPADDQ       Y13, Y4, Y4
+	VPSRLQ       $0x13, Y3, Y14
+	VPSLLQ       $0x2d, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y3, Y15
+	VPSLLQ       $0x03, Y3, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y3, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y4, Y4
+	VPBROADCASTQ roundConstants<>+288(SB), Y13
+	VPADDQ       Y13, Y4, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VMOVDQU      Y3, 32(DX)
+	VPSLLQ       $0x17, Y5, Y3
+	VPOR         Y15, Y3, Y3
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VPSRLQ       $0x1c, Y7, Y3
+	VPSLLQ       $0x24, Y7, Y13
+	VPOR         Y3, Y13, Y3
+	VPSRLQ       $0x22, Y7, Y13
+	VPSLLQ       $0x1e, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y7, Y14
+	VPSLLQ       $0x19, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y3, Y13, Y3
+	VPXOR        Y3, Y14, Y3
+	VPXOR        Y7, Y11, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y11, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y3, Y1, Y3
+	VPADDQ       Y1, Y10, Y1
+	VMOVDQU      416(DX), Y10
+	VPSRLQ       $0x01, Y10, Y12
+	VPSLLQ       $0x3f, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y10, Y14
+	VPSLLQ       $0x38, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y10, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y6, Y12, Y6
+	VMOVDQU      320(DX), Y12
+	VPADDQ       Y12, Y6, Y6
+	VPSRLQ       $0x13, Y9, Y14
+	VPSLLQ       $0x2d, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y9, Y15
+	VPSLLQ       $0x03, Y9, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y9, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPBROADCASTQ roundConstants<>+296(SB), Y12
+	VPADDQ       Y12, Y6, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPXOR        Y5, Y0, Y12
+	VPAND        Y12, Y1, Y12
+	VPXOR        Y12, Y0, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y12
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y9, (DX)
+	VPSLLQ       $0x17, Y1, Y9
+	VPOR         Y15, Y9, Y9
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y9
+	VPSLLQ       $0x24, Y3, Y12
+	VPOR         Y9, Y12, Y9
+	VPSRLQ       $0x22, Y3, Y12
+	VPSLLQ       $0x1e, Y3, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y3, Y14
+	VPSLLQ       $0x19, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y9, Y12, Y9
+	VPXOR        Y9, Y14, Y9
+	VPXOR        Y3, Y7, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y7, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y9, Y2, Y9
+	VPADDQ       Y2, Y8, Y2
+	VMOVDQU      384(DX), Y8
+	VPSRLQ       $0x01, Y8, Y13
+	VPSLLQ       $0x3f, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y8, Y14
+	VPSLLQ       $0x38, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y8, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y10, Y13, Y10
+	VMOVDQU      448(DX), Y13
+	VPADDQ       Y13, Y10, Y10
+	VPSRLQ       $0x13, Y4, Y14
+	VPSLLQ       $0x2d, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y4, Y15
+	VPSLLQ       $0x03, Y4, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y4, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPBROADCASTQ roundConstants<>+304(SB), Y13
+	VPADDQ       Y13, Y10, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y4, 416(DX)
+	VPSLLQ       $0x17, Y2, Y4
+	VPOR         Y15, Y4, Y4
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPSRLQ       $0x1c, Y9, Y4
+	VPSLLQ       $0x24, Y9, Y13
+	VPOR         Y4, Y13, Y4
+	VPSRLQ       $0x22, Y9, Y13
+	VPSLLQ       $0x1e, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y9, Y14
+	VPSLLQ       $0x19, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y4, Y13, Y4
+	VPXOR        Y4, Y14, Y4
+	VPXOR        Y9, Y3, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y3, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y4, Y0, Y4
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      352(DX), Y11
+	VPSRLQ       $0x01, Y11, Y12
+	VPSLLQ       $0x3f, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y11, Y14
+	VPSLLQ       $0x38, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y11, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y8, Y12, Y8
+	VMOVDQU      96(DX), Y12
+	VPADDQ       Y12, Y8, Y8
+	VPSRLQ       $0x13, Y6, Y14
+	VPSLLQ       $0x2d, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y6, Y15
+	VPSLLQ       $0x03, Y6, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y6, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPBROADCASTQ roundConstants<>+312(SB), Y12
+	VPADDQ       Y12, Y8, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPXOR        Y2, Y1, Y12
+	VPAND        Y12, Y0, Y12
+	VPXOR        Y12, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y12
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VMOVDQU      Y6, 384(DX)
+	VPSLLQ       $0x17, Y0, Y6
+	VPOR         Y15, Y6, Y6
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPSRLQ       $0x1c, Y4, Y6
+	VPSLLQ       $0x24, Y4, Y12
+	VPOR         Y6, Y12, Y6
+	VPSRLQ       $0x22, Y4, Y12
+	VPSLLQ       $0x1e, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y4, Y14
+	VPSLLQ       $0x19, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y6, Y12, Y6
+	VPXOR        Y6, Y14, Y6
+	VPXOR        Y4, Y9, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y9, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y6, Y5, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVDQU      288(DX), Y7
+	VPSRLQ       $0x01, Y7, Y13
+	VPSLLQ       $0x3f, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y7, Y14
+	VPSLLQ       $0x38, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y7, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y11, Y13, Y11
+	VMOVDQU      64(DX), Y13
+	VPADDQ       Y13, Y11, Y11
+	VPSRLQ       $0x13, Y10, Y14
+	VPSLLQ       $0x2d, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y10, Y15
+	VPSLLQ       $0x03, Y10, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y10, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y11, Y11
+	VPBROADCASTQ roundConstants<>+320(SB), Y13
+	VPADDQ       Y13, Y11, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VMOVDQU      Y10, 352(DX)
+	VPSLLQ       $0x17, Y5, Y10
+	VPOR         Y15, Y10, Y10
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x1c, Y6, Y10
+	VPSLLQ       $0x24, Y6, Y13
+	VPOR         Y10, Y13, Y10
+	VPSRLQ       $0x22, Y6, Y13
+	VPSLLQ       $0x1e, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y6, Y14
+	VPSLLQ       $0x19, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y10, Y13, Y10
+	VPXOR        Y10, Y14, Y10
+	VPXOR        Y6, Y4, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y4, Y12
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y10, Y1, Y10
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      256(DX), Y3
+	VPSRLQ       $0x01, Y3, Y12
+	VPSLLQ       $0x3f, Y3, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y3, Y14
+	VPSLLQ       $0x38, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y3, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y7, Y12, Y7
+	VMOVDQU      32(DX), Y12
+	VPADDQ       Y12, Y7, Y7
+	VPSRLQ       $0x13, Y8, Y14
+	VPSLLQ       $0x2d, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y8, Y15
+	VPSLLQ       $0x03, Y8, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y8, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPBROADCASTQ roundConstants<>+328(SB), Y12
+	VPADDQ       Y12, Y7, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPXOR        Y5, Y0, Y12
+	VPAND        Y12, Y1, Y12
+	VPXOR        Y12, Y0, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y12
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y8, 288(DX)
+	VPSLLQ       $0x17, Y1, Y8
+	VPOR         Y15, Y8, Y8
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x1c, Y10, Y8
+	VPSLLQ       $0x24, Y10, Y12
+	VPOR         Y8, Y12, Y8
+	VPSRLQ       $0x22, Y10, Y12
+	VPSLLQ       $0x1e, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y10, Y14
+	VPSLLQ       $0x19, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y8, Y12, Y8
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y10, Y6, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y6, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y8, Y2, Y8
+	VPADDQ       Y2, Y9, Y2
+	VMOVDQU      224(DX), Y9
+	VPSRLQ       $0x01, Y9, Y13
+	VPSLLQ       $0x3f, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y9, Y14
+	VPSLLQ       $0x38, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y9, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y3, Y13, Y3
+	VMOVDQU      (DX), Y13
+	VPADDQ       Y13, Y3, Y3
+	VPSRLQ       $0x13, Y11, Y14
+	VPSLLQ       $0x2d, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y11, Y15
+	VPSLLQ       $0x03, Y11, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y11, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ roundConstants<>+336(SB), Y13
+	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y11, 256(DX)
+	VPSLLQ       $0x17, Y2, Y11
+	VPOR         Y15, Y11, Y11
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x1c, Y8, Y11
+	VPSLLQ       $0x24, Y8, Y13
+	VPOR         Y11, Y13, Y11
+	VPSRLQ       $0x22, Y8, Y13
+	VPSLLQ       $0x1e, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y8, Y14
+	VPSLLQ       $0x19, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y11, Y13, Y11
+	VPXOR        Y11, Y14, Y11
+	VPXOR        Y8, Y10, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y10, Y12
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y11, Y0, Y11
+	VPADDQ       Y0, Y4, Y0
+	VMOVDQU      192(DX), Y4
+	VPSRLQ       $0x01, Y4, Y12
+	VPSLLQ       $0x3f, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y4, Y14
+	VPSLLQ       $0x38, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y4, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y9, Y12, Y9
+	VMOVDQU      416(DX), Y12
+	VPADDQ       Y12, Y9, Y9
+	VPSRLQ       $0x13, Y7, Y14
+	VPSLLQ       $0x2d, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y7, Y15
+	VPSLLQ       $0x03, Y7, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y7, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPBROADCASTQ roundConstants<>+344(SB), Y12
+	VPADDQ       Y12, Y9, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPXOR        Y2, Y1, Y12
+	VPAND        Y12, Y0, Y12
+	VPXOR        Y12, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y12
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VMOVDQU      Y7, 224(DX)
+	VPSLLQ       $0x17, Y0, Y7
+	VPOR         Y15, Y7, Y7
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPSRLQ       $0x1c, Y11, Y7
+	VPSLLQ       $0x24, Y11, Y12
+	VPOR         Y7, Y12, Y7
+	VPSRLQ       $0x22, Y11, Y12
+	VPSLLQ       $0x1e, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y11, Y14
+	VPSLLQ       $0x19, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y7, Y12, Y7
+	VPXOR        Y7, Y14, Y7
+	VPXOR        Y11, Y8, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y8, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       Y7, Y5, Y7
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      160(DX), Y6
+	VPSRLQ       $0x01, Y6, Y13
+	VPSLLQ       $0x3f, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y6, Y14
+	VPSLLQ       $0x38, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y6, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y4, Y13, Y4
+	VMOVDQU      384(DX), Y13
+	VPADDQ       Y13, Y4, Y4
+	VPSRLQ       $0x13, Y3, Y14
+	VPSLLQ       $0x2d, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y3, Y15
+	VPSLLQ       $0x03, Y3, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y3, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y4, Y4
+	VPBROADCASTQ roundConstants<>+352(SB), Y13
+	VPADDQ       Y13, Y4, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VMOVDQU      Y3, 192(DX)
+	VPSLLQ       $0x17, Y5, Y3
+	VPOR         Y15, Y3, Y3
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VPSRLQ       $0x1c, Y7, Y3
+	VPSLLQ       $0x24, Y7, Y13
+	VPOR         Y3, Y13, Y3
+	VPSRLQ       $0x22, Y7, Y13
+	VPSLLQ       $0x1e, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y7, Y14
+	VPSLLQ       $0x19, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y3, Y13, Y3
+	VPXOR        Y3, Y14, Y3
+	VPXOR        Y7, Y11, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y11, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y3, Y1, Y3
+	VPADDQ       Y1, Y10, Y1
+	VMOVDQU      320(DX), Y10
+	VPSRLQ       $0x01, Y10, Y12
+	VPSLLQ       $0x3f, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y10, Y14
+	VPSLLQ       $0x38, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y10, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y6, Y12, Y6
+	VMOVDQU      352(DX), Y12
+	VPADDQ       Y12, Y6, Y6
+	VPSRLQ       $0x13, Y9, Y14
+	VPSLLQ       $0x2d, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y9, Y15
+	VPSLLQ       $0x03, Y9, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y9, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPBROADCASTQ roundConstants<>+360(SB), Y12
+	VPADDQ       Y12, Y6, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPXOR        Y5, Y0, Y12
+	VPAND        Y12, Y1, Y12
+	VPXOR        Y12, Y0, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y12
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y9, 160(DX)
+	VPSLLQ       $0x17, Y1, Y9
+	VPOR         Y15, Y9, Y9
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y9
+	VPSLLQ       $0x24, Y3, Y12
+	VPOR         Y9, Y12, Y9
+	VPSRLQ       $0x22, Y3, Y12
+	VPSLLQ       $0x1e, Y3, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y3, Y14
+	VPSLLQ       $0x19, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y9, Y12, Y9
+	VPXOR        Y9, Y14, Y9
+	VPXOR        Y3, Y7, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y7, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y9, Y2, Y9
+	VPADDQ       Y2, Y8, Y2
+	VMOVDQU      448(DX), Y8
+	VPSRLQ       $0x01, Y8, Y13
+	VPSLLQ       $0x3f, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y8, Y14
+	VPSLLQ       $0x38, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y8, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y10, Y13, Y10
+	VMOVDQU      288(DX), Y13
+	VPADDQ       Y13, Y10, Y10
+	VPSRLQ       $0x13, Y4, Y14
+	VPSLLQ       $0x2d, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y4, Y15
+	VPSLLQ       $0x03, Y4, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y4, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPBROADCASTQ roundConstants<>+368(SB), Y13
+	VPADDQ       Y13, Y10, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y4, 320(DX)
+	VPSLLQ       $0x17, Y2, Y4
+	VPOR         Y15, Y4, Y4
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPSRLQ       $0x1c, Y9, Y4
+	VPSLLQ       $0x24, Y9, Y13
+	VPOR         Y4, Y13, Y4
+	VPSRLQ       $0x22, Y9, Y13
+	VPSLLQ       $0x1e, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y9, Y14
+	VPSLLQ       $0x19, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y4, Y13, Y4
+	VPXOR        Y4, Y14, Y4
+	VPXOR        Y9, Y3, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y3, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y4, Y0, Y4
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      96(DX), Y11
+	VPSRLQ       $0x01, Y11, Y12
+	VPSLLQ       $0x3f, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y11, Y14
+	VPSLLQ       $0x38, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y11, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y8, Y12, Y8
+	VMOVDQU      256(DX), Y12
+	VPADDQ       Y12, Y8, Y8
+	VPSRLQ       $0x13, Y6, Y14
+	VPSLLQ       $0x2d, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y6, Y15
+	VPSLLQ       $0x03, Y6, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y6, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPBROADCASTQ roundConstants<>+376(SB), Y12
+	VPADDQ       Y12, Y8, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPXOR        Y2, Y1, Y12
+	VPAND        Y12, Y0, Y12
+	VPXOR        Y12, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y12
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VMOVDQU      Y6, 448(DX)
+	VPSLLQ       $0x17, Y0, Y6
+	VPOR         Y15, Y6, Y6
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPSRLQ       $0x1c, Y4, Y6
+	VPSLLQ       $0x24, Y4, Y12
+	VPOR         Y6, Y12, Y6
+	VPSRLQ       $0x22, Y4, Y12
+	VPSLLQ       $0x1e, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y4, Y14
+	VPSLLQ       $0x19, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y6, Y12, Y6
+	VPXOR        Y6, Y14, Y6
+	VPXOR        Y4, Y9, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y9, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y6, Y5, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVDQU      64(DX), Y7
+	VPSRLQ       $0x01, Y7, Y13
+	VPSLLQ       $0x3f, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y7, Y14
+	VPSLLQ       $0x38, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y7, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y11, Y13, Y11
+	VMOVDQU      224(DX), Y13
+	VPADDQ       Y13, Y11, Y11
+	VPSRLQ       $0x13, Y10, Y14
+	VPSLLQ       $0x2d, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y10, Y15
+	VPSLLQ       $0x03, Y10, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y10, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y11, Y11
+	VPBROADCASTQ roundConstants<>+384(SB), Y13
+	VPADDQ       Y13, Y11, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VMOVDQU      Y10, 96(DX)
+	VPSLLQ       $0x17, Y5, Y10
+	VPOR         Y15, Y10, Y10
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x1c, Y6, Y10
+	VPSLLQ       $0x24, Y6, Y13
+	VPOR         Y10, Y13, Y10
+	VPSRLQ       $0x22, Y6, Y13
+	VPSLLQ       $0x1e, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y6, Y14
+	VPSLLQ       $0x19, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y10, Y13, Y10
+	VPXOR        Y10, Y14, Y10
+	VPXOR        Y6, Y4, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y4, Y12
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y10, Y1, Y10
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      32(DX), Y3
+	VPSRLQ       $0x01, Y3, Y12
+	VPSLLQ       $0x3f, Y3, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y3, Y14
+	VPSLLQ       $0x38, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y3, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y7, Y12, Y7
+	VMOVDQU      192(DX), Y12
+	VPADDQ       Y12, Y7, Y7
+	VPSRLQ       $0x13, Y8, Y14
+	VPSLLQ       $0x2d, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y8, Y15
+	VPSLLQ       $0x03, Y8, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y8, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPBROADCASTQ roundConstants<>+392(SB), Y12
+	VPADDQ       Y12, Y7, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPXOR        Y5, Y0, Y12
+	VPAND        Y12, Y1, Y12
+	VPXOR        Y12, Y0, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y12
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y8, 64(DX)
+	VPSLLQ       $0x17, Y1, Y8
+	VPOR         Y15, Y8, Y8
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x1c, Y10, Y8
+	VPSLLQ       $0x24, Y10, Y12
+	VPOR         Y8, Y12, Y8
+	VPSRLQ       $0x22, Y10, Y12
+	VPSLLQ       $0x1e, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y10, Y14
+	VPSLLQ       $0x19, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y8, Y12, Y8
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y10, Y6, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y6, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y8, Y2, Y8
+	VPADDQ       Y2, Y9, Y2
+	VMOVDQU      (DX), Y9
+	VPSRLQ       $0x01, Y9, Y13
+	VPSLLQ       $0x3f, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y9, Y14
+	VPSLLQ       $0x38, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y9, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y3, Y13, Y3
+	VMOVDQU      160(DX), Y13
+	VPADDQ       Y13, Y3, Y3
+	VPSRLQ       $0x13, Y11, Y14
+	VPSLLQ       $0x2d, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y11, Y15
+	VPSLLQ       $0x03, Y11, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y11, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ roundConstants<>+400(SB), Y13
+	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y11, 32(DX)
+	VPSLLQ       $0x17, Y2, Y11
+	VPOR         Y15, Y11, Y11
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x1c, Y8, Y11
+	VPSLLQ       $0x24, Y8, Y13
+	VPOR         Y11, Y13, Y11
+	VPSRLQ       $0x22, Y8, Y13
+	VPSLLQ       $0x1e, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y8, Y14
+	VPSLLQ       $0x19, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y11, Y13, Y11
+	VPXOR        Y11, Y14, Y11
+	VPXOR        Y8, Y10, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y10, Y12
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y11, Y0, Y11
+	VPADDQ       Y0, Y4, Y0
+	VMOVDQU      416(DX), Y4
+	VPSRLQ       $0x01, Y4, Y12
+	VPSLLQ       $0x3f, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y4, Y14
+	VPSLLQ       $0x38, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y4, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y9, Y12, Y9
+	VMOVDQU      320(DX), Y12
+	VPADDQ       Y12, Y9, Y9
+	VPSRLQ       $0x13, Y7, Y14
+	VPSLLQ       $0x2d, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y7, Y15
+	VPSLLQ       $0x03, Y7, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y7, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPBROADCASTQ roundConstants<>+408(SB), Y12
+	VPADDQ       Y12, Y9, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPXOR        Y2, Y1, Y12
+	VPAND        Y12, Y0, Y12
+	VPXOR        Y12, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y12
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VMOVDQU      Y7, (DX)
+	VPSLLQ       $0x17, Y0, Y7
+	VPOR         Y15, Y7, Y7
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPSRLQ       $0x1c, Y11, Y7
+	VPSLLQ       $0x24, Y11, Y12
+	VPOR         Y7, Y12, Y7
+	VPSRLQ       $0x22, Y11, Y12
+	VPSLLQ       $0x1e, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y11, Y14
+	VPSLLQ       $0x19, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y7, Y12, Y7
+	VPXOR        Y7, Y14, Y7
+	VPXOR        Y11, Y8, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y8, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       Y7, Y5, Y7
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      384(DX), Y6
+	VPSRLQ       $0x01, Y6, Y13
+	VPSLLQ       $0x3f, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y6, Y14
+	VPSLLQ       $0x38, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y6, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y4, Y13, Y4
+	VMOVDQU      448(DX), Y13
+	VPADDQ       Y13, Y4, Y4
+	VPSRLQ       $0x13, Y3, Y14
+	VPSLLQ       $0x2d, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y3, Y15
+	VPSLLQ       $0x03, Y3, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y3, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y4, Y4
+	VPBROADCASTQ roundConstants<>+416(SB), Y13
+	VPADDQ       Y13, Y4, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VMOVDQU      Y3, 416(DX)
+	VPSLLQ       $0x17, Y5, Y3
+	VPOR         Y15, Y3, Y3
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VPSRLQ       $0x1c, Y7, Y3
+	VPSLLQ       $0x24, Y7, Y13
+	VPOR         Y3, Y13, Y3
+	VPSRLQ       $0x22, Y7, Y13
+	VPSLLQ       $0x1e, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y7, Y14
+	VPSLLQ       $0x19, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y3, Y13, Y3
+	VPXOR        Y3, Y14, Y3
+	VPXOR        Y7, Y11, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y11, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y3, Y1, Y3
+	VPADDQ       Y1, Y10, Y1
+	VMOVDQU      352(DX), Y10
+	VPSRLQ       $0x01, Y10, Y12
+	VPSLLQ       $0x3f, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y10, Y14
+	VPSLLQ       $0x38, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y10, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y6, Y12, Y6
+	VMOVDQU      96(DX), Y12
+	VPADDQ       Y12, Y6, Y6
+	VPSRLQ       $0x13, Y9, Y14
+	VPSLLQ       $0x2d, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y9, Y15
+	VPSLLQ       $0x03, Y9, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y9, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPBROADCASTQ roundConstants<>+424(SB), Y12
+	VPADDQ       Y12, Y6, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPXOR        Y5, Y0, Y12
+	VPAND        Y12, Y1, Y12
+	VPXOR        Y12, Y0, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y12
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y9, 384(DX)
+	VPSLLQ       $0x17, Y1, Y9
+	VPOR         Y15, Y9, Y9
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y9
+	VPSLLQ       $0x24, Y3, Y12
+	VPOR         Y9, Y12, Y9
+	VPSRLQ       $0x22, Y3, Y12
+	VPSLLQ       $0x1e, Y3, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y3, Y14
+	VPSLLQ       $0x19, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y9, Y12, Y9
+	VPXOR        Y9, Y14, Y9
+	VPXOR        Y3, Y7, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y7, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y9, Y2, Y9
+	VPADDQ       Y2, Y8, Y2
+	VMOVDQU      288(DX), Y8
+	VPSRLQ       $0x01, Y8, Y13
+	VPSLLQ       $0x3f, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y8, Y14
+	VPSLLQ       $0x38, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y8, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y10, Y13, Y10
+	VMOVDQU      64(DX), Y13
+	VPADDQ       Y13, Y10, Y10
+	VPSRLQ       $0x13, Y4, Y14
+	VPSLLQ       $0x2d, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y4, Y15
+	VPSLLQ       $0x03, Y4, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y4, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPBROADCASTQ roundConstants<>+432(SB), Y13
+	VPADDQ       Y13, Y10, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y4, 352(DX)
+	VPSLLQ       $0x17, Y2, Y4
+	VPOR         Y15, Y4, Y4
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPSRLQ       $0x1c, Y9, Y4
+	VPSLLQ       $0x24, Y9, Y13
+	VPOR         Y4, Y13, Y4
+	VPSRLQ       $0x22, Y9, Y13
+	VPSLLQ       $0x1e, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y9, Y14
+	VPSLLQ       $0x19, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y4, Y13, Y4
+	VPXOR        Y4, Y14, Y4
+	VPXOR        Y9, Y3, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y3, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y4, Y0, Y4
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      256(DX), Y11
+	VPSRLQ       $0x01, Y11, Y12
+	VPSLLQ       $0x3f, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y11, Y14
+	VPSLLQ       $0x38, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y11, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y8, Y12, Y8
+	VMOVDQU      32(DX), Y12
+	VPADDQ       Y12, Y8, Y8
+	VPSRLQ       $0x13, Y6, Y14
+	VPSLLQ       $0x2d, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y6, Y15
+	VPSLLQ       $0x03, Y6, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y6, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPBROADCASTQ roundConstants<>+440(SB), Y12
+	VPADDQ       Y12, Y8, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPXOR        Y2, Y1, Y12
+	VPAND        Y12, Y0, Y12
+	VPXOR        Y12, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y12
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VMOVDQU      Y6, 288(DX)
+	VPSLLQ       $0x17, Y0, Y6
+	VPOR         Y15, Y6, Y6
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPSRLQ       $0x1c, Y4, Y6
+	VPSLLQ       $0x24, Y4, Y12
+	VPOR         Y6, Y12, Y6
+	VPSRLQ       $0x22, Y4, Y12
+	VPSLLQ       $0x1e, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y4, Y14
+	VPSLLQ       $0x19, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y6, Y12, Y6
+	VPXOR        Y6, Y14, Y6
+	VPXOR        Y4, Y9, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y9, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y6, Y5, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVDQU      224(DX), Y7
+	VPSRLQ       $0x01, Y7, Y13
+	VPSLLQ       $0x3f, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y7, Y14
+	VPSLLQ       $0x38, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y7, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y11, Y13, Y11
+	VMOVDQU      (DX), Y13
+	VPADDQ       Y13, Y11, Y11
+	VPSRLQ       $0x13, Y10, Y14
+	VPSLLQ       $0x2d, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y10, Y15
+	VPSLLQ       $0x03, Y10, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y10, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y11, Y11
+	VPBROADCASTQ roundConstants<>+448(SB), Y13
+	VPADDQ       Y13, Y11, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VMOVDQU      Y10, 256(DX)
+	VPSLLQ       $0x17, Y5, Y10
+	VPOR         Y15, Y10, Y10
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x1c, Y6, Y10
+	VPSLLQ       $0x24, Y6, Y13
+	VPOR         Y10, Y13, Y10
+	VPSRLQ       $0x22, Y6, Y13
+	VPSLLQ       $0x1e, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y6, Y14
+	VPSLLQ       $0x19, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y10, Y13, Y10
+	VPXOR        Y10, Y14, Y10
+	VPXOR        Y6, Y4, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y4, Y12
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y10, Y1, Y10
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      192(DX), Y3
+	VPSRLQ       $0x01, Y3, Y12
+	VPSLLQ       $0x3f, Y3, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y3, Y14
+	VPSLLQ       $0x38, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y3, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y7, Y12, Y7
+	VMOVDQU      416(DX), Y12
+	VPADDQ       Y12, Y7, Y7
+	VPSRLQ       $0x13, Y8, Y14
+	VPSLLQ       $0x2d, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y8, Y15
+	VPSLLQ       $0x03, Y8, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y8, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPBROADCASTQ roundConstants<>+456(SB), Y12
+	VPADDQ       Y12, Y7, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPXOR        Y5, Y0, Y12
+	VPAND        Y12, Y1, Y12
+	VPXOR        Y12, Y0, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y12
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y8, 224(DX)
+	VPSLLQ       $0x17, Y1, Y8
+	VPOR         Y15, Y8, Y8
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x1c, Y10, Y8
+	VPSLLQ       $0x24, Y10, Y12
+	VPOR         Y8, Y12, Y8
+	VPSRLQ       $0x22, Y10, Y12
+	VPSLLQ       $0x1e, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y10, Y14
+	VPSLLQ       $0x19, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y8, Y12, Y8
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y10, Y6, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y6, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y8, Y2, Y8
+	VPADDQ       Y2, Y9, Y2
+	VMOVDQU      160(DX), Y9
+	VPSRLQ       $0x01, Y9, Y13
+	VPSLLQ       $0x3f, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y9, Y14
+	VPSLLQ       $0x38, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y9, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y3, Y13, Y3
+	VMOVDQU      384(DX), Y13
+	VPADDQ       Y13, Y3, Y3
+	VPSRLQ       $0x13, Y11, Y14
+	VPSLLQ       $0x2d, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y11, Y15
+	VPSLLQ       $0x03, Y11, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y11, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ roundConstants<>+464(SB), Y13
+	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y11, 192(DX)
+	VPSLLQ       $0x17, Y2, Y11
+	VPOR         Y15, Y11, Y11
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x1c, Y8, Y11
+	VPSLLQ       $0x24, Y8, Y13
+	VPOR         Y11, Y13, Y11
+	VPSRLQ       $0x22, Y8, Y13
+	VPSLLQ       $0x1e, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y8, Y14
+	VPSLLQ       $0x19, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y11, Y13, Y11
+	VPXOR        Y11, Y14, Y11
+	VPXOR        Y8, Y10, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y10, Y12
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y11, Y0, Y11
+	VPADDQ       Y0, Y4, Y0
+	VMOVDQU      320(DX), Y4
+	VPSRLQ       $0x01, Y4, Y12
+	VPSLLQ       $0x3f, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y4, Y14
+	VPSLLQ       $0x38, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y4, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y9, Y12, Y9
+	VMOVDQU      352(DX), Y12
+	VPADDQ       Y12, Y9, Y9
+	VPSRLQ       $0x13, Y7, Y14
+	VPSLLQ       $0x2d, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y7, Y15
+	VPSLLQ       $0x03, Y7, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y7, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPBROADCASTQ roundConstants<>+472(SB), Y12
+	VPADDQ       Y12, Y9, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPXOR        Y2, Y1, Y12
+	VPAND        Y12, Y0, Y12
+	VPXOR        Y12, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y12
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VMOVDQU      Y7, 160(DX)
+	VPSLLQ       $0x17, Y0, Y7
+	VPOR         Y15, Y7, Y7
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPSRLQ       $0x1c, Y11, Y7
+	VPSLLQ       $0x24, Y11, Y12
+	VPOR         Y7, Y12, Y7
+	VPSRLQ       $0x22, Y11, Y12
+	VPSLLQ       $0x1e, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y11, Y14
+	VPSLLQ       $0x19, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y7, Y12, Y7
+	VPXOR        Y7, Y14, Y7
+	VPXOR        Y11, Y8, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y8, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       Y7, Y5, Y7
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      448(DX), Y6
+	VPSRLQ       $0x01, Y6, Y13
+	VPSLLQ       $0x3f, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y6, Y14
+	VPSLLQ       $0x38, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y6, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y4, Y13, Y4
+	VMOVDQU      288(DX), Y13
+	VPADDQ       Y13, Y4, Y4
+	VPSRLQ       $0x13, Y3, Y14
+	VPSLLQ       $0x2d, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y3, Y15
+	VPSLLQ       $0x03, Y3, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y3, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y4, Y4
+	VPBROADCASTQ roundConstants<>+480(SB), Y13
+	VPADDQ       Y13, Y4, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VMOVDQU      Y3, 320(DX)
+	VPSLLQ       $0x17, Y5, Y3
+	VPOR         Y15, Y3, Y3
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VPSRLQ       $0x1c, Y7, Y3
+	VPSLLQ       $0x24, Y7, Y13
+	VPOR         Y3, Y13, Y3
+	VPSRLQ       $0x22, Y7, Y13
+	VPSLLQ       $0x1e, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y7, Y14
+	VPSLLQ       $0x19, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y3, Y13, Y3
+	VPXOR        Y3, Y14, Y3
+	VPXOR        Y7, Y11, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y11, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y3, Y1, Y3
+	VPADDQ       Y1, Y10, Y1
+	VMOVDQU      96(DX), Y10
+	VPSRLQ       $0x01, Y10, Y12
+	VPSLLQ       $0x3f, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y10, Y14
+	VPSLLQ       $0x38, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y10, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y6, Y12, Y6
+	VMOVDQU      256(DX), Y12
+	VPADDQ       Y12, Y6, Y6
+	VPSRLQ       $0x13, Y9, Y14
+	VPSLLQ       $0x2d, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y9, Y15
+	VPSLLQ       $0x03, Y9, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y9, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPBROADCASTQ roundConstants<>+488(SB), Y12
+	VPADDQ       Y12, Y6, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPXOR        Y5, Y0, Y12
+	VPAND        Y12, Y1, Y12
+	VPXOR        Y12, Y0, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y12
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y9, 448(DX)
+	VPSLLQ       $0x17, Y1, Y9
+	VPOR         Y15, Y9, Y9
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y9
+	VPSLLQ       $0x24, Y3, Y12
+	VPOR         Y9, Y12, Y9
+	VPSRLQ       $0x22, Y3, Y12
+	VPSLLQ       $0x1e, Y3, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y3, Y14
+	VPSLLQ       $0x19, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y9, Y12, Y9
+	VPXOR        Y9, Y14, Y9
+	VPXOR        Y3, Y7, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y7, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y9, Y2, Y9
+	VPADDQ       Y2, Y8, Y2
+	VMOVDQU      64(DX), Y8
+	VPSRLQ       $0x01, Y8, Y13
+	VPSLLQ       $0x3f, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y8, Y14
+	VPSLLQ       $0x38, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y8, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y10, Y13, Y10
+	VMOVDQU      224(DX), Y13
+	VPADDQ       Y13, Y10, Y10
+	VPSRLQ       $0x13, Y4, Y14
+	VPSLLQ       $0x2d, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y4, Y15
+	VPSLLQ       $0x03, Y4, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y4, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPBROADCASTQ roundConstants<>+496(SB), Y13
+	VPADDQ       Y13, Y10, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y4, 96(DX)
+	VPSLLQ       $0x17, Y2, Y4
+	VPOR         Y15, Y4, Y4
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPSRLQ       $0x1c, Y9, Y4
+	VPSLLQ       $0x24, Y9, Y13
+	VPOR         Y4, Y13, Y4
+	VPSRLQ       $0x22, Y9, Y13
+	VPSLLQ       $0x1e, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y9, Y14
+	VPSLLQ       $0x19, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y4, Y13, Y4
+	VPXOR        Y4, Y14, Y4
+	VPXOR        Y9, Y3, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y3, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y4, Y0, Y4
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      32(DX), Y11
+	VPSRLQ       $0x01, Y11, Y12
+	VPSLLQ       $0x3f, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y11, Y14
+	VPSLLQ       $0x38, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y11, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y8, Y12, Y8
+	VMOVDQU      192(DX), Y12
+	VPADDQ       Y12, Y8, Y8
+	VPSRLQ       $0x13, Y6, Y14
+	VPSLLQ       $0x2d, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y6, Y15
+	VPSLLQ       $0x03, Y6, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y6, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPBROADCASTQ roundConstants<>+504(SB), Y12
+	VPADDQ       Y12, Y8, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPXOR        Y2, Y1, Y12
+	VPAND        Y12, Y0, Y12
+	VPXOR        Y12, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y12
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VMOVDQU      Y6, 64(DX)
+	VPSLLQ       $0x17, Y0, Y6
+	VPOR         Y15, Y6, Y6
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPSRLQ       $0x1c, Y4, Y6
+	VPSLLQ       $0x24, Y4, Y12
+	VPOR         Y6, Y12, Y6
+	VPSRLQ       $0x22, Y4, Y12
+	VPSLLQ       $0x1e, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y4, Y14
+	VPSLLQ       $0x19, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y6, Y12, Y6
+	VPXOR        Y6, Y14, Y6
+	VPXOR        Y4, Y9, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y9, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y6, Y5, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVDQU      (DX), Y7
+	VPSRLQ       $0x01, Y7, Y13
+	VPSLLQ       $0x3f, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y7, Y14
+	VPSLLQ       $0x38, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y7, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y11, Y13, Y11
+	VMOVDQU      160(DX), Y13
+	VPADDQ       Y13, Y11, Y11
+	VPSRLQ       $0x13, Y10, Y14
+	VPSLLQ       $0x2d, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y10, Y15
+	VPSLLQ       $0x03, Y10, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y10, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y11, Y11
+	VPBROADCASTQ roundConstants<>+512(SB), Y13
+	VPADDQ       Y13, Y11, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VMOVDQU      Y10, 32(DX)
+	VPSLLQ       $0x17, Y5, Y10
+	VPOR         Y15, Y10, Y10
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x1c, Y6, Y10
+	VPSLLQ       $0x24, Y6, Y13
+	VPOR         Y10, Y13, Y10
+	VPSRLQ       $0x22, Y6, Y13
+	VPSLLQ       $0x1e, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y6, Y14
+	VPSLLQ       $0x19, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y10, Y13, Y10
+	VPXOR        Y10, Y14, Y10
+	VPXOR        Y6, Y4, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y4, Y12
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y10, Y1, Y10
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      416(DX), Y3
+	VPSRLQ       $0x01, Y3, Y12
+	VPSLLQ       $0x3f, Y3, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y3, Y14
+	VPSLLQ       $0x38, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y3, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y7, Y12, Y7
+	VMOVDQU      320(DX), Y12
+	VPADDQ       Y12, Y7, Y7
+	VPSRLQ       $0x13, Y8, Y14
+	VPSLLQ       $0x2d, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y8, Y15
+	VPSLLQ       $0x03, Y8, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y8, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPBROADCASTQ roundConstants<>+520(SB), Y12
+	VPADDQ       Y12, Y7, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPXOR        Y5, Y0, Y12
+	VPAND        Y12, Y1, Y12
+	VPXOR        Y12, Y0, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y12
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y8, (DX)
+	VPSLLQ       $0x17, Y1, Y8
+	VPOR         Y15, Y8, Y8
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x1c, Y10, Y8
+	VPSLLQ       $0x24, Y10, Y12
+	VPOR         Y8, Y12, Y8
+	VPSRLQ       $0x22, Y10, Y12
+	VPSLLQ       $0x1e, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y10, Y14
+	VPSLLQ       $0x19, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y8, Y12, Y8
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y10, Y6, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y6, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y8, Y2, Y8
+	VPADDQ       Y2, Y9, Y2
+	VMOVDQU      384(DX), Y9
+	VPSRLQ       $0x01, Y9, Y13
+	VPSLLQ       $0x3f, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y9, Y14
+	VPSLLQ       $0x38, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y9, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y3, Y13, Y3
+	VMOVDQU      448(DX), Y13
+	VPADDQ       Y13, Y3, Y3
+	VPSRLQ       $0x13, Y11, Y14
+	VPSLLQ       $0x2d, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y11, Y15
+	VPSLLQ       $0x03, Y11, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y11, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ roundConstants<>+528(SB), Y13
+	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y11, 416(DX)
+	VPSLLQ       $0x17, Y2, Y11
+	VPOR         Y15, Y11, Y11
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x1c, Y8, Y11
+	VPSLLQ       $0x24, Y8, Y13
+	VPOR         Y11, Y13, Y11
+	VPSRLQ       $0x22, Y8, Y13
+	VPSLLQ       $0x1e, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y8, Y14
+	VPSLLQ       $0x19, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y11, Y13, Y11
+	VPXOR        Y11, Y14, Y11
+	VPXOR        Y8, Y10, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y10, Y12
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y11, Y0, Y11
+	VPADDQ       Y0, Y4, Y0
+	VMOVDQU      352(DX), Y4
+	VPSRLQ       $0x01, Y4, Y12
+	VPSLLQ       $0x3f, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y4, Y14
+	VPSLLQ       $0x38, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y4, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y9, Y12, Y9
+	VMOVDQU      96(DX), Y12
+	VPADDQ       Y12, Y9, Y9
+	VPSRLQ       $0x13, Y7, Y14
+	VPSLLQ       $0x2d, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y7, Y15
+	VPSLLQ       $0x03, Y7, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y7, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPBROADCASTQ roundConstants<>+536(SB), Y12
+	VPADDQ       Y12, Y9, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPXOR        Y2, Y1, Y12
+	VPAND        Y12, Y0, Y12
+	VPXOR        Y12, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y12
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VMOVDQU      Y7, 384(DX)
+	VPSLLQ       $0x17, Y0, Y7
+	VPOR         Y15, Y7, Y7
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPSRLQ       $0x1c, Y11, Y7
+	VPSLLQ       $0x24, Y11, Y12
+	VPOR         Y7, Y12, Y7
+	VPSRLQ       $0x22, Y11, Y12
+	VPSLLQ       $0x1e, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y11, Y14
+	VPSLLQ       $0x19, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y7, Y12, Y7
+	VPXOR        Y7, Y14, Y7
+	VPXOR        Y11, Y8, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y8, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       Y7, Y5, Y7
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      288(DX), Y6
+	VPSRLQ       $0x01, Y6, Y13
+	VPSLLQ       $0x3f, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y6, Y14
+	VPSLLQ       $0x38, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y6, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y4, Y13, Y4
+	VMOVDQU      64(DX), Y13
+	VPADDQ       Y13, Y4, Y4
+	VPSRLQ       $0x13, Y3, Y14
+	VPSLLQ       $0x2d, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y3, Y15
+	VPSLLQ       $0x03, Y3, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y3, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y4, Y4
+	VPBROADCASTQ roundConstants<>+544(SB), Y13
+	VPADDQ       Y13, Y4, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VMOVDQU      Y3, 352(DX)
+	VPSLLQ       $0x17, Y5, Y3
+	VPOR         Y15, Y3, Y3
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VPSRLQ       $0x1c, Y7, Y3
+	VPSLLQ       $0x24, Y7, Y13
+	VPOR         Y3, Y13, Y3
+	VPSRLQ       $0x22, Y7, Y13
+	VPSLLQ       $0x1e, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y7, Y14
+	VPSLLQ       $0x19, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y3, Y13, Y3
+	VPXOR        Y3, Y14, Y3
+	VPXOR        Y7, Y11, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y11, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y3, Y1, Y3
+	VPADDQ       Y1, Y10, Y1
+	VMOVDQU      256(DX), Y10
+	VPSRLQ       $0x01, Y10, Y12
+	VPSLLQ       $0x3f, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y10, Y14
+	VPSLLQ       $0x38, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y10, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y6, Y12, Y6
+	VMOVDQU      32(DX), Y12
+	VPADDQ       Y12, Y6, Y6
+	VPSRLQ       $0x13, Y9, Y14
+	VPSLLQ       $0x2d, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y9, Y15
+	VPSLLQ       $0x03, Y9, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y9, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPBROADCASTQ roundConstants<>+552(SB), Y12
+	VPADDQ       Y12, Y6, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPXOR        Y5, Y0, Y12
+	VPAND        Y12, Y1, Y12
+	VPXOR        Y12, Y0, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y12
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y9, 288(DX)
+	VPSLLQ       $0x17, Y1, Y9
+	VPOR         Y15, Y9, Y9
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y9
+	VPSLLQ       $0x24, Y3, Y12
+	VPOR         Y9, Y12, Y9
+	VPSRLQ       $0x22, Y3, Y12
+	VPSLLQ       $0x1e, Y3, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y3, Y14
+	VPSLLQ       $0x19, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y9, Y12, Y9
+	VPXOR        Y9, Y14, Y9
+	VPXOR        Y3, Y7, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y7, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y9, Y2, Y9
+	VPADDQ       Y2, Y8, Y2
+	VMOVDQU      224(DX), Y8
+	VPSRLQ       $0x01, Y8, Y13
+	VPSLLQ       $0x3f, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y8, Y14
+	VPSLLQ       $0x38, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y8, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y10, Y13, Y10
+	VMOVDQU      (DX), Y13
+	VPADDQ       Y13, Y10, Y10
+	VPSRLQ       $0x13, Y4, Y14
+	VPSLLQ       $0x2d, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y4, Y15
+	VPSLLQ       $0x03, Y4, Y13
+	VPOR         Y15, Y13, Y13
+	VPSRLQ       $0x06, Y4, Y15
+	VPXOR        Y14, Y13, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPBROADCASTQ roundConstants<>+560(SB), Y13
+	VPADDQ       Y13, Y10, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y4, 256(DX)
+	VPSLLQ       $0x17, Y2, Y4
+	VPOR         Y15, Y4, Y4
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPSRLQ       $0x1c, Y9, Y4
+	VPSLLQ       $0x24, Y9, Y13
+	VPOR         Y4, Y13, Y4
+	VPSRLQ       $0x22, Y9, Y13
+	VPSLLQ       $0x1e, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y9, Y14
+	VPSLLQ       $0x19, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y4, Y13, Y4
+	VPXOR        Y4, Y14, Y4
+	VPXOR        Y9, Y3, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y3, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y4, Y0, Y4
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      192(DX), Y11
+	VPSRLQ       $0x01, Y11, Y12
+	VPSLLQ       $0x3f, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y11, Y14
+	VPSLLQ       $0x38, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y11, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y8, Y12, Y8
+	VMOVDQU      416(DX), Y12
+	VPADDQ       Y12, Y8, Y8
+	VPSRLQ       $0x13, Y6, Y14
+	VPSLLQ       $0x2d, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x3d, Y6, Y15
+	VPSLLQ       $0x03, Y6, Y12
+	VPOR         Y15, Y12, Y12
+	VPSRLQ       $0x06, Y6, Y15
+	VPXOR        Y14, Y12, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPBROADCASTQ roundConstants<>+568(SB), Y12
+	VPADDQ       Y12, Y8, Y12
+	VPADDQ       Y5, Y12, Y5
+	VPXOR        Y2, Y1, Y12
+	VPAND        Y12, Y0, Y12
+	VPXOR        Y12, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y12
+	VPSLLQ       $0x32, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y0, Y14
+	VPSLLQ       $0x2e, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VMOVDQU      Y6, 224(DX)
+	VPSLLQ       $0x17, Y0, Y6
+	VPOR         Y15, Y6, Y6
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPSRLQ       $0x1c, Y4, Y6
+	VPSLLQ       $0x24, Y4, Y12
+	VPOR         Y6, Y12, Y6
+	VPSRLQ       $0x22, Y4, Y12
+	VPSLLQ       $0x1e, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y4, Y14
+	VPSLLQ       $0x19, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y6, Y12, Y6
+	VPXOR        Y6, Y14, Y6
+	VPXOR        Y4, Y9, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y9, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y6, Y5, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVDQU      160(DX), Y7
+	VPSRLQ       $0x01, Y7, Y13
+	VPSLLQ       $0x3f, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y7, Y14
+	VPSLLQ       $0x38, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y7, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y11, Y13, Y11
+	VPADDQ       384(DX), Y11, Y11
+	VPSRLQ       $0x13, Y10, Y13
+	VPSLLQ       $0x2d, Y10, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x3d, Y10, Y14
+	VPSLLQ       $0x03, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x06, Y10, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y11, Y11
+	VPBROADCASTQ roundConstants<>+576(SB), Y13
+	VPADDQ       Y13, Y11, Y13
+	VPADDQ       Y1, Y13, Y1
+	VPXOR        Y0, Y2, Y13
+	VPAND        Y13, Y5, Y13
+	VPXOR        Y13, Y2, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y5, Y14
+	VPSLLQ       $0x2e, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VMOVDQU      Y10, 384(DX)
+	VPSLLQ       $0x17, Y5, Y10
+	VPOR         Y15, Y10, Y10
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x1c, Y6, Y10
+	VPSLLQ       $0x24, Y6, Y13
+	VPOR         Y10, Y13, Y10
+	VPSRLQ       $0x22, Y6, Y13
+	VPSLLQ       $0x1e, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y6, Y14
+	VPSLLQ       $0x19, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y10, Y13, Y10
+	VPXOR        Y10, Y14, Y10
+	VPXOR        Y6, Y4, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y4, Y12
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y10, Y1, Y10
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      320(DX), Y3
+	VPSRLQ       $0x01, Y3, Y12
+	VPSLLQ       $0x3f, Y3, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y3, Y14
+	VPSLLQ       $0x38, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y3, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y7, Y12, Y7
+	VPADDQ       352(DX), Y7, Y7
+	VPSRLQ       $0x13, Y8, Y12
+	VPSLLQ       $0x2d, Y8, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x3d, Y8, Y14
+	VPSLLQ       $0x03, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x06, Y8, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPBROADCASTQ roundConstants<>+584(SB), Y12
+	VPADDQ       Y12, Y7, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPXOR        Y5, Y0, Y12
+	VPAND        Y12, Y1, Y12
+	VPXOR        Y12, Y0, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y12
+	VPSLLQ       $0x32, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x12, Y1, Y14
+	VPSLLQ       $0x2e, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VMOVDQU      Y8, 352(DX)
+	VPSLLQ       $0x17, Y1, Y8
+	VPOR         Y15, Y8, Y8
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x1c, Y10, Y8
+	VPSLLQ       $0x24, Y10, Y12
+	VPOR         Y8, Y12, Y8
+	VPSRLQ       $0x22, Y10, Y12
+	VPSLLQ       $0x1e, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y10, Y14
+	VPSLLQ       $0x19, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y8, Y12, Y8
+	VPXOR        Y8, Y14, Y8
+	VPXOR        Y10, Y6, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y6, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y8, Y2, Y8
+	VPADDQ       Y2, Y9, Y2
+	VMOVDQU      448(DX), Y9
+	VPSRLQ       $0x01, Y9, Y13
+	VPSLLQ       $0x3f, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y9, Y14
+	VPSLLQ       $0x38, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y9, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y3, Y13, Y3
+	VPADDQ       288(DX), Y3, Y3
+	VPSRLQ       $0x13, Y11, Y13
+	VPSLLQ       $0x2d, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x3d, Y11, Y14
+	VPSLLQ       $0x03, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x06, Y11, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ roundConstants<>+592(SB), Y13
+	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y0, Y13, Y0
+	VPXOR        Y1, Y5, Y13
+	VPAND        Y13, Y2, Y13
+	VPXOR        Y13, Y5, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x12, Y2, Y14
+	VPSLLQ       $0x2e, Y2, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VMOVDQU      Y11, 288(DX)
+	VPSLLQ       $0x17, Y2, Y11
+	VPOR         Y15, Y11, Y11
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x1c, Y8, Y11
+	VPSLLQ       $0x24, Y8, Y13
+	VPOR         Y11, Y13, Y11
+	VPSRLQ       $0x22, Y8, Y13
+	VPSLLQ       $0x1e, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y8, Y14
+	VPSLLQ       $0x19, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y11, Y13, Y11
+	VPXOR        Y11, Y14, Y11
+	VPXOR        Y8, Y10, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y10, Y12
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y11, Y0, Y11
+	VPADDQ       Y0, Y4, Y0
+	VMOVDQU      96(DX), Y4
+	VPSRLQ       $0x01, Y4, Y12
+	VPSLLQ       $0x3f, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y4, Y14
+	VPSLLQ       $0x38, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y4, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y9, Y12, Y9
+	VPADDQ       256(DX), Y9, Y9
+	VPSRLQ       $0x13, Y7, Y12
+	VPSLLQ       $0x2d, Y7, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x3d, Y7, Y14
+	VPSLLQ       $0x03, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x06, Y7, Y7
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y7, Y7
+	VPADDQ       Y7, Y9, Y7
+	VPBROADCASTQ roundConstants<>+600(SB), Y9
+	VPADDQ       Y9, Y7, Y9
+	VPADDQ       Y5, Y9, Y5
+	VPXOR        Y2, Y1, Y9
+	VPAND        Y9, Y0, Y9
+	VPXOR        Y9, Y1, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y9
+	VPSLLQ       $0x32, Y0, Y12
+	VPOR         Y9, Y12, Y9
+	VPSRLQ       $0x12, Y0, Y12
+	VPSLLQ       $0x2e, Y0, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x29, Y0, Y14
+	VPSLLQ       $0x17, Y0, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y9, Y12, Y9
+	VPXOR        Y9, Y14, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPSRLQ       $0x1c, Y11, Y9
+	VPSLLQ       $0x24, Y11, Y12
+	VPOR         Y9, Y12, Y9
+	VPSRLQ       $0x22, Y11, Y12
+	VPSLLQ       $0x1e, Y11, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y11, Y14
+	VPSLLQ       $0x19, Y11, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y9, Y12, Y9
+	VPXOR        Y9, Y14, Y9
+	VPXOR        Y11, Y8, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y8, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y9, Y5, Y9
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      64(DX), Y6
+	VPSRLQ       $0x01, Y6, Y13
+	VPSLLQ       $0x3f, Y6, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y6, Y14
+	VPSLLQ       $0x38, Y6, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y6, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y4, Y13, Y4
+	VPADDQ       224(DX), Y4, Y4
+	VPSRLQ       $0x13, Y3, Y13
+	VPSLLQ       $0x2d, Y3, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x3d, Y3, Y14
+	VPSLLQ       $0x03, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x06, Y3, Y3
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y3, Y3
+	VPADDQ       Y3, Y4, Y3
+	VPBROADCASTQ roundConstants<>+608(SB), Y4
+	VPADDQ       Y4, Y3, Y4
+	VPADDQ       Y1, Y4, Y1
+	VPXOR        Y0, Y2, Y4
+	VPAND        Y4, Y5, Y4
+	VPXOR        Y4, Y2, Y4
+	VPADDQ       Y4, Y1, Y1
+	VPSRLQ       $0x0e, Y5, Y4
+	VPSLLQ       $0x32, Y5, Y13
+	VPOR         Y4, Y13, Y4
+	VPSRLQ       $0x12, Y5, Y13
+	VPSLLQ       $0x2e, Y5, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x29, Y5, Y14
+	VPSLLQ       $0x17, Y5, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y4, Y13, Y4
+	VPXOR        Y4, Y14, Y4
+	VPADDQ       Y4, Y1, Y1
+	VPSRLQ       $0x1c, Y9, Y4
+	VPSLLQ       $0x24, Y9, Y13
+	VPOR         Y4, Y13, Y4
+	VPSRLQ       $0x22, Y9, Y13
+	VPSLLQ       $0x1e, Y9, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x27, Y9, Y14
+	VPSLLQ       $0x19, Y9, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y4, Y13, Y4
+	VPXOR        Y4, Y14, Y4
+	VPXOR        Y9, Y11, Y13
+	VPAND        Y13, Y12, Y12
+	VPXOR        Y12, Y11, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y4, Y1, Y4
+	VPADDQ       Y1, Y10, Y1
+	VMOVDQU      32(DX), Y10
+	VPSRLQ       $0x01, Y10, Y12
+	VPSLLQ       $0x3f, Y10, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x08, Y10, Y14
+	VPSLLQ       $0x38, Y10, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y10, Y15
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y15, Y12
+	VPADDQ       Y6, Y12, Y6
+	VPADDQ       384(DX), Y6, Y6
+	VPSRLQ       $0x13, Y7, Y12
+	VPSLLQ       $0x2d, Y7, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x3d, Y7, Y14
+	VPSLLQ       $0x03, Y7, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x06, Y7, Y7
+	VPXOR        Y12, Y14, Y12
+	VPXOR        Y12, Y7, Y7
+	VPADDQ       Y7, Y6, Y6
+	VPBROADCASTQ roundConstants<>+616(SB), Y7
+	VPADDQ       Y7, Y6, Y7
+	VPADDQ       Y2, Y7, Y2
+	VPXOR        Y5, Y0, Y7
+	VPAND        Y7, Y1, Y7
+	VPXOR        Y7, Y0, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPSRLQ       $0x0e, Y1, Y7
+	VPSLLQ       $0x32, Y1, Y12
+	VPOR         Y7, Y12, Y7
+	VPSRLQ       $0x12, Y1, Y12
+	VPSLLQ       $0x2e, Y1, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x29, Y1, Y14
+	VPSLLQ       $0x17, Y1, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y7, Y12, Y7
+	VPXOR        Y7, Y14, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPSRLQ       $0x1c, Y4, Y7
+	VPSLLQ       $0x24, Y4, Y12
+	VPOR         Y7, Y12, Y7
+	VPSRLQ       $0x22, Y4, Y12
+	VPSLLQ       $0x1e, Y4, Y14
+	VPOR         Y12, Y14, Y12
+	VPSRLQ       $0x27, Y4, Y14
+	VPSLLQ       $0x19, Y4, Y15
+	VPOR         Y14, Y15, Y14
+	VPXOR        Y7, Y12, Y7
+	VPXOR        Y7, Y14, Y7
+	VPXOR        Y4, Y9, Y12
+	VPAND        Y12, Y13, Y13
+	VPXOR        Y13, Y9, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       Y7, Y2, Y7
+	VPADDQ       Y2, Y8, Y2
+	VMOVDQU      (DX), Y8
+	VPSRLQ       $0x01, Y8, Y13
+	VPSLLQ       $0x3f, Y8, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x08, Y8, Y14
+	VPSLLQ       $0x38, Y8, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x07, Y8, Y15
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y15, Y13
+	VPADDQ       Y10, Y13, Y10
+	VPADDQ       352(DX), Y10, Y10
+	VPSRLQ       $0x13, Y3, Y13
+	VPSLLQ       $0x2d, Y3, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x3d, Y3, Y14
+	VPSLLQ       $0x03, Y3, Y15
+	VPOR         Y14, Y15, Y14
+	VPSRLQ       $0x06, Y3, Y3
+	VPXOR        Y13, Y14, Y13
+	VPXOR        Y13, Y3, Y3
+	VPADDQ       Y3, Y10, Y3
+	VPBROADCASTQ roundConstants<>+624(SB), Y10
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y0, Y3, Y0
+	VPXOR        Y1, Y5, Y3
+	VPAND        Y3, Y2, Y3
+	VPXOR        Y3, Y5, Y3
+	VPADDQ       Y3, Y0, Y0
+	VPSRLQ       $0x0e, Y2, Y3
+	VPSLLQ       $0x32, Y2, Y10
+	VPOR         Y3, Y10, Y3
+	VPSRLQ       $0x12, Y2, Y10
+	VPSLLQ       $0x2e, Y2, Y13
+	VPOR         Y10, Y13, Y10
+	VPSRLQ       $0x29, Y2, Y13
+	VPSLLQ       $0x17, Y2, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y3, Y10, Y3
+	VPXOR        Y3, Y13, Y3
+	VPADDQ       Y3, Y0, Y0
+	VPSRLQ       $0x1c, Y7, Y3
+	VPSLLQ       $0x24, Y7, Y10
+	VPOR         Y3, Y10, Y3
+	VPSRLQ       $0x22, Y7, Y10
+	VPSLLQ       $0x1e, Y7, Y13
+	VPOR         Y10, Y13, Y10
+	VPSRLQ       $0x27, Y7, Y13
+	VPSLLQ       $0x19, Y7, Y14
+	VPOR         Y13, Y14, Y13
+	VPXOR        Y3, Y10, Y3
+	VPXOR        Y3, Y13, Y3
+	VPXOR        Y7, Y4, Y10
+	VPAND        Y10, Y12, Y12
+	VPXOR        Y12, Y4, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y3, Y0, Y3
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      416(DX), Y11
+	VPSRLQ       $0x01, Y11, Y12
+	VPSLLQ       $0x3f, Y11, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x08, Y11, Y13
+	VPSLLQ       $0x38, Y11, Y14
+	VPOR         Y13, Y14, Y13
+	VPSRLQ       $0x07, Y11, Y11
+	VPXOR        Y12, Y13, Y12
+	VPXOR        Y12, Y11, Y11
+	VPADDQ       Y8, Y11, Y8
+	VPADDQ       288(DX), Y8, Y8
+	VPSRLQ       $0x13, Y6, Y11
+	VPSLLQ       $0x2d, Y6, Y12
+	VPOR         Y11, Y12, Y11
+	VPSRLQ       $0x3d, Y6, Y12
+	VPSLLQ       $0x03, Y6, Y13
+	VPOR         Y12, Y13, Y12
+	VPSRLQ       $0x06, Y6, Y6
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y11, Y6, Y6
+	VPADDQ       Y6, Y8, Y6
+	VPBROADCASTQ roundConstants<>+632(SB), Y8
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPXOR        Y2, Y1, Y6
+	VPAND        Y6, Y0, Y6
+	VPXOR        Y6, Y1, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPSRLQ       $0x0e, Y0, Y6
+	VPSLLQ       $0x32, Y0, Y8
+	VPOR         Y6, Y8, Y6
+	VPSRLQ       $0x12, Y0, Y8
+	VPSLLQ       $0x2e, Y0, Y11
+	VPOR         Y8, Y11, Y8
+	VPSRLQ       $0x29, Y0, Y11
+	VPSLLQ       $0x17, Y0, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y6, Y8, Y6
+	VPXOR        Y6, Y11, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPSRLQ       $0x1c, Y3, Y6
+	VPSLLQ       $0x24, Y3, Y8
+	VPOR         Y6, Y8, Y6
+	VPSRLQ       $0x22, Y3, Y8
+	VPSLLQ       $0x1e, Y3, Y11
+	VPOR         Y8, Y11, Y8
+	VPSRLQ       $0x27, Y3, Y11
+	VPSLLQ       $0x19, Y3, Y12
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y6, Y8, Y6
+	VPXOR        Y6, Y11, Y6
+	VPXOR        Y3, Y7, Y8
+	VPAND        Y8, Y10, Y8
+	VPXOR        Y8, Y7, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y5, Y6
+	VPADDQ       Y5, Y9, Y5
+	VPBROADCASTB activeLanes+16(FP), Y8
+	VPSLLVQ      (R12)(AX*8), Y8, Y8
+	VMOVDQU      (R11)(AX*8), Y9
+	VPADDQ       Y9, Y6, Y6
+	VBLENDVPD    Y8, Y6, Y9, Y6
+	VMOVDQU      Y6, (R11)(AX*8)
+	VMOVDQU      64(R11)(AX*8), Y6
+	VPADDQ       Y6, Y3, Y3
+	VBLENDVPD    Y8, Y3, Y6, Y3
+	VMOVDQU      Y3, 64(R11)(AX*8)
+	VMOVDQU      128(R11)(AX*8), Y3
+	VPADDQ       Y3, Y7, Y6
+	VBLENDVPD    Y8, Y6, Y3, Y3
+	VMOVDQU      Y3, 128(R11)(AX*8)
+	VMOVDQU      192(R11)(AX*8), Y3
+	VPADDQ       Y3, Y4, Y4
+	VBLENDVPD    Y8, Y4, Y3, Y3
+	VMOVDQU      Y3, 192(R11)(AX*8)
+	VMOVDQU      256(R11)(AX*8), Y3
+	VPADDQ       Y3, Y5, Y4
+	VBLENDVPD    Y8, Y4, Y3, Y3
+	VMOVDQU      Y3, 256(R11)(AX*8)
+	VMOVDQU      320(R11)(AX*8), Y3
+	VPADDQ       Y3, Y0, Y0
+	VBLENDVPD    Y8, Y0, Y3, Y0
+	VMOVDQU      Y0, 320(R11)(AX*8)
+	VMOVDQU      384(R11)(AX*8), Y0
+	VPADDQ       Y0, Y2, Y2
+	VBLENDVPD    Y8, Y2, Y0, Y0
+	VMOVDQU      Y0, 384(R11)(AX*8)
+	VMOVDQU      448(R11)(AX*8), Y0
+	VPADDQ       Y0, Y1, Y1
+	VBLENDVPD    Y8, Y1, Y0, Y0
+	VMOVDQU      Y0, 448(R11)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop1
+	VZEROUPPER
+	RET
+
+DATA vector76<>+0(SB)/8, $0x0001020304050607
+DATA vector76<>+8(SB)/8, $0x08090a0b0c0d0e0f
+DATA vector76<>+16(SB)/8, $0x0001020304050607
+DATA vector76<>+24(SB)/8, $0x08090a0b0c0d0e0f
+DATA vector76<>+32(SB)/8, $0x0001020304050607
+DATA vector76<>+40(SB)/8, $0x08090a0b0c0d0e0f
+DATA vector76<>+48(SB)/8, $0x0001020304050607
+DATA vector76<>+56(SB)/8, $0x08090a0b0c0d0e0f
+GLOBL vector76<>(SB), RODATA|NOPTR, $64

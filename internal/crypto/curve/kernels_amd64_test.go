@@ -9,18 +9,13 @@ import (
 	"unsafe"
 
 	"filippo.io/edwards25519/field"
+
+	"github.com/cuvane/cuvane/internal/crypto/curve/curvetest"
 )
 
 const maxLimb = 1<<52 - 1
 
 var prime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
-
-func requireVectorBackend(tb testing.TB) {
-	tb.Helper()
-	if selectBackend() != (vectorBackend{}) {
-		tb.Skip("the processor lacks AVX-512 IFMA")
-	}
-}
 
 func convertLane(v *fieldVector, lane int) *big.Int {
 	value := new(big.Int)
@@ -64,34 +59,35 @@ func subtractIntegers(a, b *big.Int) *big.Int { return new(big.Int).Sub(a, b) }
 func multiplyIntegers(a, b *big.Int) *big.Int { return new(big.Int).Mul(a, b) }
 
 func TestFieldKernelsAtLimbBounds(t *testing.T) {
-	requireVectorBackend(t)
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 2000 {
-		inputs := [2]fieldVector{generateExtremeVector(random), generateExtremeVector(random)}
-		var sum, difference, product, square, reduced fieldVector
-		var fourthPowers [2]fieldVector
-		addField(&sum, &inputs[0], &inputs[1])
-		subtractField(&difference, &inputs[0], &inputs[1])
-		multiplyField(&product, &inputs[0], &inputs[1])
-		squareField1(&square, &inputs[0], 1)
-		squareField2(&fourthPowers[0], &inputs[0], 2)
-		reduceField(&reduced, &inputs[0])
-		for lane := range laneCount {
-			a, b := convertLane(&inputs[0], lane), convertLane(&inputs[1], lane)
-			checkLane(t, "addField", &sum, lane, addIntegers(a, b))
-			checkLane(t, "subtractField", &difference, lane, subtractIntegers(a, b))
-			checkLane(t, "multiplyField", &product, lane, multiplyIntegers(a, b))
-			checkLane(t, "squareField1", &square, lane, multiplyIntegers(a, a))
-			checkLane(t, "squareField2", &fourthPowers[0], lane, new(big.Int).Exp(a, big.NewInt(4), nil))
-			checkLane(t, "squareField2", &fourthPowers[1], lane, new(big.Int).Exp(b, big.NewInt(4), nil))
-			var encoding [32]byte
-			var actual limbs
-			encodeLane(&encoding, &reduced, lane)
-			if getLane(&actual, &reduced, lane); actual != decodeLimbs(&encoding) || convertLane(&reduced, lane).Cmp(a.Mod(a, prime)) != 0 {
-				t.Fatalf("reduceField returned limbs %x, expected the canonical form of %x", actual, a)
+	curvetest.RunVectorBackends(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 1))
+		for range 2000 {
+			inputs := [2]fieldVector{generateExtremeVector(random), generateExtremeVector(random)}
+			var sum, difference, product, square, reduced fieldVector
+			var fourthPowers [2]fieldVector
+			addField(&sum, &inputs[0], &inputs[1])
+			subtractField(&difference, &inputs[0], &inputs[1])
+			multiplyField(&product, &inputs[0], &inputs[1])
+			squareField1(&square, &inputs[0], 1)
+			squareField2(&fourthPowers[0], &inputs[0], 2)
+			reduceField(&reduced, &inputs[0])
+			for lane := range laneCount {
+				a, b := convertLane(&inputs[0], lane), convertLane(&inputs[1], lane)
+				checkLane(t, "addField", &sum, lane, addIntegers(a, b))
+				checkLane(t, "subtractField", &difference, lane, subtractIntegers(a, b))
+				checkLane(t, "multiplyField", &product, lane, multiplyIntegers(a, b))
+				checkLane(t, "squareField1", &square, lane, multiplyIntegers(a, a))
+				checkLane(t, "squareField2", &fourthPowers[0], lane, new(big.Int).Exp(a, big.NewInt(4), nil))
+				checkLane(t, "squareField2", &fourthPowers[1], lane, new(big.Int).Exp(b, big.NewInt(4), nil))
+				var encoding [32]byte
+				var actual limbs
+				encodeLane(&encoding, &reduced, lane)
+				if getLane(&actual, &reduced, lane); actual != decodeLimbs(&encoding) || convertLane(&reduced, lane).Cmp(a.Mod(a, prime)) != 0 {
+					t.Fatalf("reduceField returned limbs %x, expected the canonical form of %x", actual, a)
+				}
 			}
 		}
-	}
+	})
 }
 
 // The point formulas are polynomials, so they can be checked on coordinates that are not on the
@@ -122,53 +118,55 @@ func generateExtremePoints(random *rand.Rand) (v pointVector) {
 }
 
 func TestWideKernelsAtLimbBounds(t *testing.T) {
-	requireVectorBackend(t)
-	random := rand.New(rand.NewPCG(2, 2))
-	for range 300 {
-		points, addends := generateExtremePoints(random), generateExtremePoints(random)
-		doubled, quadrupled, sum, affineSum := points, points, points, points
-		doubleWide(&doubled, 1)
-		doubleWide(&quadrupled, 2)
-		addWide(&sum, &addends)
-		addWideAffine(&affineSum, &addends)
-		for lane := range laneCount {
-			var p, q integerPoint
-			for i := range p {
-				p[i], q[i] = convertLane(&points[i], lane), convertLane(&addends[i], lane)
-			}
-			for i := range p {
-				checkLane(t, "doubleWide once", &doubled[i], lane, doubleIntegerPoint(p)[i])
-				checkLane(t, "doubleWide twice", &quadrupled[i], lane, doubleIntegerPoint(doubleIntegerPoint(p))[i])
-				checkLane(t, "addWide", &sum[i], lane, addIntegerPoint(p, q)[i])
-				checkLane(t, "addWideAffine", &affineSum[i], lane, addIntegerPoint(p, integerPoint{q[0], q[1], big.NewInt(2), q[3]})[i])
+	curvetest.RunVectorBackends(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(2, 2))
+		for range 300 {
+			points, addends := generateExtremePoints(random), generateExtremePoints(random)
+			doubled, quadrupled, sum, affineSum := points, points, points, points
+			doubleWide(&doubled, 1)
+			doubleWide(&quadrupled, 2)
+			addWide(&sum, &addends)
+			addWideAffine(&affineSum, &addends)
+			for lane := range laneCount {
+				var p, q integerPoint
+				for i := range p {
+					p[i], q[i] = convertLane(&points[i], lane), convertLane(&addends[i], lane)
+				}
+				for i := range p {
+					checkLane(t, "doubleWide once", &doubled[i], lane, doubleIntegerPoint(p)[i])
+					checkLane(t, "doubleWide twice", &quadrupled[i], lane, doubleIntegerPoint(doubleIntegerPoint(p))[i])
+					checkLane(t, "addWide", &sum[i], lane, addIntegerPoint(p, q)[i])
+					checkLane(t, "addWideAffine", &affineSum[i], lane, addIntegerPoint(p, integerPoint{q[0], q[1], big.NewInt(2), q[3]})[i])
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestNarrowKernelsAtLimbBounds(t *testing.T) {
-	requireVectorBackend(t)
-	random := rand.New(rand.NewPCG(3, 3))
-	for iteration := range 1000 {
-		streamCount, double, add := 1, doubleNarrow1, addNarrow1
-		if iteration%2 == 1 {
-			streamCount, double, add = 2, doubleNarrow2, addNarrow2
-		}
-		points, addends := generateExtremePoints(random), generateExtremePoints(random)
-		quadrupled, sum := points, points
-		double(&quadrupled[0], 2)
-		add(&sum[0], &[4]*fieldVector{&addends[0], &addends[1], &addends[2], &addends[3]})
-		for slot := range 2 * streamCount {
-			var p, q integerPoint
-			for i := range p {
-				p[i], q[i] = convertLane(&points[slot/2], slot%2*4+i), convertLane(&addends[slot], slot%2*4+i)
+	curvetest.RunVectorBackends(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(3, 3))
+		for iteration := range 1000 {
+			streamCount, double, add := 1, doubleNarrow1, addNarrow1
+			if iteration%2 == 1 {
+				streamCount, double, add = 2, doubleNarrow2, addNarrow2
 			}
-			for i := range p {
-				checkLane(t, "doubleNarrow", &quadrupled[slot/2], slot%2*4+i, doubleIntegerPoint(doubleIntegerPoint(p))[i])
-				checkLane(t, "addNarrow", &sum[slot/2], slot%2*4+i, addIntegerPoint(p, q)[i])
+			points, addends := generateExtremePoints(random), generateExtremePoints(random)
+			quadrupled, sum := points, points
+			double(&quadrupled[0], 2)
+			add(&sum[0], &[4]*fieldVector{&addends[0], &addends[1], &addends[2], &addends[3]})
+			for slot := range 2 * streamCount {
+				var p, q integerPoint
+				for i := range p {
+					p[i], q[i] = convertLane(&points[slot/2], slot%2*4+i), convertLane(&addends[slot], slot%2*4+i)
+				}
+				for i := range p {
+					checkLane(t, "doubleNarrow", &quadrupled[slot/2], slot%2*4+i, doubleIntegerPoint(doubleIntegerPoint(p))[i])
+					checkLane(t, "addNarrow", &sum[slot/2], slot%2*4+i, addIntegerPoint(p, q)[i])
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestPointLayout(t *testing.T) {
@@ -194,7 +192,7 @@ func TestVectorsAreAligned(t *testing.T) {
 }
 
 func BenchmarkKernels(b *testing.B) {
-	requireVectorBackend(b)
+	curvetest.RequireVectorBackend(b)
 	w := acquireWorkspace()
 	defer w.release()
 	point, addend, digits := &w.wide.sum, &w.wide.addend, &digitVector{1, -2, 3, -4, 5, -6, 7, -8}

@@ -21,8 +21,8 @@ func (vectorBackend) varTimeSum(result *Point, scalars []Scalar, points []Point)
 	}
 	for start := 0; start < len(points); start += laneCount {
 		w.wide.buildTable(0, getChunk(points, start, laneCount), 1)
-		multiples := (*[laneCount]pointVector)(w.wide.tables[0][1:])
-		transposeWide(multiples, len(multiples[0])*limbCount)
+		multiples := (*[laneCount]pointVector)(w.wide.tables[1][:])
+		transposeWide(multiples, (*[laneCount]pointVector)(w.wide.tables[0][1:]), len(multiples[0])*limbCount)
 		for i := range getChunk(scalars, start, laneCount) {
 			w.addTerm(&scalars[start+i], &multiples[i])
 		}

@@ -5,22 +5,17 @@ package curve
 import (
 	"sync"
 
-	"golang.org/x/sys/cpu"
+	"github.com/cuvane/cuvane/internal/crypto/curve/simd"
 )
 
-// HasVectorInstructions reports whether the processor has all instructions that the generator emits.
-func HasVectorInstructions() bool {
-	return cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW
-}
-
 func selectBackend() backend {
-	if HasVectorInstructions() {
-		return vectorBackend{}
+	if simd.Active == simd.Portable {
+		return portableBackend{}
 	}
-	return portableBackend{}
+	return vectorBackend{}
 }
 
-// vectorBackend computes eight lanes at once with AVX-512 IFMA. Lanes that a batch does not fill
+// vectorBackend computes eight lanes in each call of a kernel. Lanes that a batch does not fill
 // are computed too, and their results are ignored.
 type vectorBackend struct{}
 

@@ -5,11 +5,8 @@ package curve
 import (
 	"crypto/sha512"
 	"math/rand/v2"
-	"os"
-	"regexp"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,22 +18,23 @@ import (
 // The library subtracts by adding 2p, so a limb above that of 2p would underflow, although it is
 // below 2^52. Decoding x = 0 with the sign bit set returns exactly 2p.
 func TestResultsAreValidSubtrahendsOfTheLibrary(t *testing.T) {
-	requireVectorBackend(t)
-	random, encodings := rand.NewChaCha8([32]byte{2}), curvetest.ListEdgeEncodings()
-	decoded := make([]Point, len(encodings))
-	VarTimeDecode(decoded, make([]bool, len(encodings)), encodings)
-	sums, cofactored, products, combinations := slices.Clone(decoded), slices.Clone(decoded), slices.Clone(decoded), slices.Clone(decoded[:12])
-	Add(sums, decoded)
-	MultiplyByCofactor(cofactored)
-	MultiplyBase(products, generateScalars(random, len(products)))
-	VarTimeCombine(combinations, nil, generateScalars(random, 12), decoded[:12])
-	for index, point := range slices.Concat(decoded, sums, cofactored, products, combinations) {
-		for _, coordinate := range viewLimbs(&point) {
-			if coordinate[0] > 2*(limbMask-18) || slices.Max(coordinate[1:]) > 2*limbMask {
-				t.Fatalf("result %d has limbs %x, expected none above those of 2p", index, coordinate)
+	curvetest.RunVectorBackends(t, func(t *testing.T) {
+		random, encodings := rand.NewChaCha8([32]byte{2}), curvetest.ListEdgeEncodings()
+		decoded := make([]Point, len(encodings))
+		VarTimeDecode(decoded, make([]bool, len(encodings)), encodings)
+		sums, cofactored, products, combinations := slices.Clone(decoded), slices.Clone(decoded), slices.Clone(decoded), slices.Clone(decoded[:12])
+		Add(sums, decoded)
+		MultiplyByCofactor(cofactored)
+		MultiplyBase(products, generateScalars(random, len(products)))
+		VarTimeCombine(combinations, nil, generateScalars(random, 12), decoded[:12])
+		for index, point := range slices.Concat(decoded, sums, cofactored, products, combinations) {
+			for _, coordinate := range viewLimbs(&point) {
+				if coordinate[0] > 2*(limbMask-18) || slices.Max(coordinate[1:]) > 2*limbMask {
+					t.Fatalf("result %d has limbs %x, expected none above those of 2p", index, coordinate)
+				}
 			}
 		}
-	}
+	})
 }
 
 // computeEveryOperation returns encodings that depend on each operation, for a batch of size items.
@@ -81,39 +79,41 @@ func usePoisonedWorkspaces(t *testing.T, value byte) (listWorkspaces func() []*w
 
 // The lanes that a batch does not fill hold what earlier calls left.
 func TestUnusedLanesDoNotAffectResults(t *testing.T) {
-	requireVectorBackend(t)
-	for size := 1; size <= 2*laneCount+1; size++ {
-		expected := computeEveryOperation(portableBackend{}, 0, size)
-		for _, value := range []byte{0, 0xff} {
-			usePoisonedWorkspaces(t, value)
-			if actual := computeEveryOperation(vectorBackend{}, 0, size); !slices.Equal(actual, expected) {
-				t.Errorf("size %d with a workspace of %#x: results are %x, expected %x", size, value, actual, expected)
+	curvetest.RunVectorBackends(t, func(t *testing.T) {
+		for size := 1; size <= 2*laneCount+1; size++ {
+			expected := computeEveryOperation(portableBackend{}, 0, size)
+			for _, value := range []byte{0, 0xff} {
+				usePoisonedWorkspaces(t, value)
+				if actual := computeEveryOperation(vectorBackend{}, 0, size); !slices.Equal(actual, expected) {
+					t.Errorf("size %d with a workspace of %#x: results are %x, expected %x", size, value, actual, expected)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestSecretsLeaveNoTraceInWorkspaces(t *testing.T) {
-	requireVectorBackend(t)
-	random, listWorkspaces := rand.NewChaCha8([32]byte{3}), usePoisonedWorkspaces(t, 0)
-	for size := 1; size <= laneCount+1; size++ {
-		var hasher Hasher
-		for range size {
-			hasher.Append(curvetest.GenerateBytes(random, sha512.BlockSize))
-		}
-		scalars := make([]Scalar, size)
-		hasher.SumScalars(scalars)
-		MultiplyBase(make([]Point, size), scalars)
-		for _, w := range listWorkspaces() {
-			memory := unsafe.Slice((*byte)(unsafe.Pointer(w)), unsafe.Sizeof(*w))
-			if offset := slices.IndexFunc(memory, func(value byte) bool { return value != 0 }); offset >= 0 {
-				t.Fatalf("size %d: the workspace has a nonzero byte at offset %d", size, offset)
+	curvetest.RunVectorBackends(t, func(t *testing.T) {
+		random, listWorkspaces := rand.NewChaCha8([32]byte{3}), usePoisonedWorkspaces(t, 0)
+		for size := 1; size <= laneCount+1; size++ {
+			var hasher Hasher
+			for range size {
+				hasher.Append(curvetest.GenerateBytes(random, sha512.BlockSize))
+			}
+			scalars := make([]Scalar, size)
+			hasher.SumScalars(scalars)
+			MultiplyBase(make([]Point, size), scalars)
+			for _, w := range listWorkspaces() {
+				memory := unsafe.Slice((*byte)(unsafe.Pointer(w)), unsafe.Sizeof(*w))
+				if offset := slices.IndexFunc(memory, func(value byte) bool { return value != 0 }); offset >= 0 {
+					t.Fatalf("size %d: the workspace has a nonzero byte at offset %d", size, offset)
+				}
+			}
+			if slices.Max(hasher.buffer[:cap(hasher.buffer)]) != 0 || slices.ContainsFunc(hasher.digests, func(digest [64]byte) bool { return digest != [64]byte{} }) {
+				t.Fatalf("size %d: the hasher keeps a message or a digest", size)
 			}
 		}
-		if slices.Max(hasher.buffer[:cap(hasher.buffer)]) != 0 || slices.ContainsFunc(hasher.digests, func(digest [64]byte) bool { return digest != [64]byte{} }) {
-			t.Fatalf("size %d: the hasher keeps a message or a digest", size)
-		}
-	}
+	})
 }
 
 // runAtStackDepth calls run below depth frames, so the stack grows at another call each time.
@@ -129,78 +129,28 @@ func runAtStackDepth(depth int, run func()) {
 
 // Each collection sends preemption signals, scans and shrinks stacks, and empties the pool.
 func TestResultsSurviveCollectionsAndStackGrowth(t *testing.T) {
-	requireVectorBackend(t)
-	var isFinished atomic.Bool
-	var collector, workers sync.WaitGroup
-	collector.Go(func() {
-		for !isFinished.Load() {
-			runtime.GC()
-		}
-	})
-	for size := 1; size <= laneCount; size++ {
-		expected := computeEveryOperation(portableBackend{}, 1, size)
-		for depth := range 40 {
-			workers.Go(func() {
-				runAtStackDepth(depth, func() {
-					if actual := computeEveryOperation(vectorBackend{}, 1, size); !slices.Equal(actual, expected) {
-						t.Errorf("size %d at depth %d: results are %x, expected %x", size, depth, actual, expected)
-					}
-				})
-			})
-		}
-		workers.Wait()
-	}
-	isFinished.Store(true)
-	collector.Wait()
-}
-
-// The instructions of the kernels, by the feature that they need on 512-bit registers. A new one
-// needs its feature in selectBackend, and a latency that does not depend on its operands.
-var knownInstructions = strings.Fields(strings.Join([]string{
-	/* x86-64 */ "ADDQ ANDQ DECQ JNZ LEAQ MOVBLZX MOVL MOVQ RET",
-	/* AVX */ "VZEROUPPER",
-	/* AVX512F */ "VMOVDQU64 VPABSQ VPADDQ VPADDQ.BCST VPANDQ VPBROADCASTQ VPERMI2Q VPERMQ VPERMT2Q VPMOVQB VPMOVSXBQ VPORQ",
-	/* AVX512F */ "VPCMPEQQ VPRORQ VPSLLQ VPSLLVQ VPSRAQ VPSRLQ VPSRLVQ VPSUBQ VPTERNLOGQ VPTESTMQ VPXORQ",
-	/* AVX512DQ */ "KMOVB VPMOVQ2M VPMULLQ",
-	/* AVX512BW */ "VPSHUFB",
-	/* AVX512IFMA */ "VPMADD52HUQ VPMADD52LUQ",
-}, " "))
-
-// A value in a vector can decide a branch or an address only through a general-purpose register, or
-// as the mask of a memory access.
-func TestKernelsKeepValuesInVectorRegisters(t *testing.T) {
-	for _, path := range []string{"kernels_amd64.s", "../secp/kernels_amd64.s"} {
-		t.Run(path, func(t *testing.T) { checkAssembly(t, path) })
-	}
-}
-
-func checkAssembly(t *testing.T, path string) {
-	source, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	vectorToScalar := regexp.MustCompile(`\b[XYZK]\d+, ([A-D]X|[SD]I|BP|R\d+)$`)
-	scalarLoad, maskedAccess := regexp.MustCompile(`^MOV\w* .*\(([A-D]X|[SD]I|BP|R\d+)\)`), regexp.MustCompile(`\).*\bK\d|\bK\d.*\(`)
-	// These kernels load pointers from an array, and take their masks from constants or arguments.
-	hasPublicLoads := []string{"addNarrow1", "addNarrow2", "compressSHA512"}
-	kernels := strings.Split(string(source), "\nTEXT ·")[1:]
-	if !slices.ContainsFunc(kernels, func(kernel string) bool { return strings.HasPrefix(kernel, "lookUpBase(") }) {
-		t.Fatal("kernels_amd64.s lacks lookUpBase")
-	}
-	for _, kernel := range kernels {
-		name, _, _ := strings.Cut(kernel, "(")
-		for _, match := range regexp.MustCompile(`(?m)^\t((\S+).*)$`).FindAllStringSubmatch(kernel, -1) {
-			line, instruction := match[1], match[2]
-			switch {
-			case name == "varTimeLookUpWide" && !strings.ContainsAny(instruction[:1], "VK"):
-			case !slices.Contains(knownInstructions, instruction):
-				t.Errorf("%s has the unknown instruction %q", name, line)
-			case vectorToScalar.MatchString(line):
-				t.Errorf("%s moves a value out of the vector registers: %q", name, line)
-			case name == "varTimeLookUpWide" || slices.Contains(hasPublicLoads, name):
-			case scalarLoad.MatchString(line) || maskedAccess.MatchString(line) && instruction != "VPTESTMQ" && instruction != "VPCMPEQQ":
-				t.Errorf("%s has a scalar or masked memory access: %q", name, line)
+	curvetest.RunVectorBackends(t, func(t *testing.T) {
+		var isFinished atomic.Bool
+		var collector, workers sync.WaitGroup
+		collector.Go(func() {
+			for !isFinished.Load() {
+				runtime.GC()
 			}
+		})
+		for size := 1; size <= laneCount; size++ {
+			expected := computeEveryOperation(portableBackend{}, 1, size)
+			for depth := range 40 {
+				workers.Go(func() {
+					runAtStackDepth(depth, func() {
+						if actual := computeEveryOperation(vectorBackend{}, 1, size); !slices.Equal(actual, expected) {
+							t.Errorf("size %d at depth %d: results are %x, expected %x", size, depth, actual, expected)
+						}
+					})
+				})
+			}
+			workers.Wait()
 		}
-	}
+		isFinished.Store(true)
+		collector.Wait()
+	})
 }

@@ -29,12 +29,12 @@ var getBaseTable = sync.OnceValue(func() *baseTable {
 	first := new(secp256k1.Point).ScalarBaseMult(exportScalar(half))
 	for i := range table.windows {
 		entry, step := secp256k1.NewPointFrom(first), new(secp256k1.Point).Double(first)
-		for j := range len(table.windows[i][0][0]) {
+		for j := range 1 << (baseWindowBits - 1) {
 			var v pointVector
 			loadPoint(&v, 0, new(importPoint(entry)))
 			for coordinate := range table.windows[i] {
 				for limb := range limbCount {
-					table.windows[i][coordinate][limb][j] = v[coordinate][limb][0]
+					table.windows[i][coordinate][limb].SetEntry(j, v[coordinate][limb][0])
 				}
 			}
 			entry.Add(entry, step)

@@ -2,7 +2,10 @@
 
 package secp
 
-// The kernels are in kernels_amd64.s. Each accepts and produces limbs below 2^52, and the generator
+import "github.com/cuvane/cuvane/internal/crypto/curve/simd"
+
+// The kernels are in kernels_amd64.s, with one body for simd.IFMA and one for simd.AVX2.
+// Each accepts and produces limbs below 2^52, and the generator
 // checks that no intermediate value can overflow. The result of a field kernel may alias an input. No
 // kernel has a branch or address that depends on the values in its vectors or digits. A count is at least 1.
 
@@ -23,7 +26,7 @@ type (
 	// digitVector is one signed scalar digit for each lane.
 	digitVector = [laneCount]int8
 	// baseWindow is 32 affine points, indexed by coordinate, limb and entry.
-	baseWindow = [2][limbCount][32]uint64
+	baseWindow = [2][limbCount]simd.TableRow
 	// multipleTable holds the multiples of eight points by 1, 2, 3 and so on.
 	multipleTable = [1 << (windowBits - 1)]pointVector
 )

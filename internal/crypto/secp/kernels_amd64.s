@@ -5,8 +5,10 @@
 #include "textflag.h"
 
 // func addField(result *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
-// Requires: AVX, AVX512F, AVX512IFMA
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA
 TEXT ·addField(SB), $0-24
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        a+8(FP), AX
 	MOVQ        b+16(FP), CX
 	VMOVDQU64   (AX), Z0
@@ -24,23 +26,69 @@ TEXT ·addField(SB), $0-24
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, (AX)
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, (AX)
 	VMOVDQU64   Z1, 64(AX)
 	VMOVDQU64   Z2, 128(AX)
 	VMOVDQU64   Z3, 192(AX)
-	VMOVDQU64   Z0, 256(AX)
+	VMOVDQU64   Z4, 256(AX)
+	VZEROUPPER
+	RET
+
+avx2:
+	MOVQ $0x00000000, AX
+
+loop1:
+	MOVQ     a+8(FP), CX
+	MOVQ     b+16(FP), DX
+	MOVQ     result+0(FP), BX
+	VMOVDQU  (CX)(AX*8), Y0
+	VPADDQ   (DX)(AX*8), Y0, Y0
+	VMOVDQU  64(CX)(AX*8), Y1
+	VPADDQ   64(DX)(AX*8), Y1, Y1
+	VMOVDQU  128(CX)(AX*8), Y2
+	VPADDQ   128(DX)(AX*8), Y2, Y2
+	VMOVDQU  192(CX)(AX*8), Y3
+	VPADDQ   192(DX)(AX*8), Y3, Y3
+	VMOVDQU  256(CX)(AX*8), Y4
+	VPADDQ   256(DX)(AX*8), Y4, Y4
+	VPSRLQ   $0x30, Y4, Y5
+	VPMULUDQ vector0<>+0(SB), Y5, Y6
+	VPSLLQ   $0x20, Y5, Y5
+	VPADDQ   Y5, Y6, Y5
+	VPADDQ   Y5, Y0, Y0
+	VPAND    vector1<>+0(SB), Y4, Y4
+	VPSRLQ   $0x34, Y0, Y5
+	VPADDQ   Y5, Y1, Y1
+	VMOVDQU  vector2<>+0(SB), Y5
+	VPAND    Y5, Y0, Y0
+	VPSRLQ   $0x34, Y1, Y6
+	VPADDQ   Y6, Y2, Y2
+	VPAND    Y5, Y1, Y1
+	VPSRLQ   $0x34, Y2, Y6
+	VPADDQ   Y6, Y3, Y3
+	VPAND    Y5, Y2, Y2
+	VPSRLQ   $0x34, Y3, Y6
+	VPADDQ   Y6, Y4, Y4
+	VPAND    Y5, Y3, Y3
+	VMOVDQU  Y0, (BX)(AX*8)
+	VMOVDQU  Y1, 64(BX)(AX*8)
+	VMOVDQU  Y2, 128(BX)(AX*8)
+	VMOVDQU  Y3, 192(BX)(AX*8)
+	VMOVDQU  Y4, 256(BX)(AX*8)
+	XORQ     $0x04, AX
+	JNE      loop1
 	VZEROUPPER
 	RET
 
@@ -75,73 +123,129 @@ DATA vector2<>+56(SB)/8, $0x000fffffffffffff
 GLOBL vector2<>(SB), RODATA|NOPTR, $64
 
 // func subtractField(result *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
-// Requires: AVX, AVX512F, AVX512IFMA
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA
 TEXT ·subtractField(SB), $0-24
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        a+8(FP), AX
 	MOVQ        b+16(FP), CX
 	VMOVDQU64   (AX), Z0
-	VPADDQ      vector3<>+0(SB), Z0, Z0
 	VPSUBQ      (CX), Z0, Z0
 	VMOVDQU64   64(AX), Z1
-	VPADDQ      vector4<>+0(SB), Z1, Z1
 	VPSUBQ      64(CX), Z1, Z1
 	VMOVDQU64   128(AX), Z2
-	VPADDQ      vector4<>+0(SB), Z2, Z2
 	VPSUBQ      128(CX), Z2, Z2
 	VMOVDQU64   192(AX), Z3
-	VPADDQ      vector4<>+0(SB), Z3, Z3
 	VPSUBQ      192(CX), Z3, Z3
 	VMOVDQU64   256(AX), Z4
-	VPADDQ      vector4<>+0(SB), Z4, Z4
 	VPSUBQ      256(CX), Z4, Z4
 	MOVQ        result+0(FP), AX
+	VPADDQ      vector3<>+0(SB), Z4, Z4
 	VMOVDQU64   Z0, Z0
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, (AX)
+	VPADDQ      vector4<>+0(SB), Z0, Z0
+	VPADDQ      vector3<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPADDQ      vector3<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPADDQ      vector3<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, (AX)
 	VMOVDQU64   Z1, 64(AX)
 	VMOVDQU64   Z2, 128(AX)
 	VMOVDQU64   Z3, 192(AX)
-	VMOVDQU64   Z0, 256(AX)
+	VMOVDQU64   Z4, 256(AX)
 	VZEROUPPER
 	RET
 
-DATA vector3<>+0(SB)/8, $0x001fffdfffff85e0
-DATA vector3<>+8(SB)/8, $0x001fffdfffff85e0
-DATA vector3<>+16(SB)/8, $0x001fffdfffff85e0
-DATA vector3<>+24(SB)/8, $0x001fffdfffff85e0
-DATA vector3<>+32(SB)/8, $0x001fffdfffff85e0
-DATA vector3<>+40(SB)/8, $0x001fffdfffff85e0
-DATA vector3<>+48(SB)/8, $0x001fffdfffff85e0
-DATA vector3<>+56(SB)/8, $0x001fffdfffff85e0
+avx2:
+	MOVQ $0x00000000, AX
+
+loop1:
+	MOVQ     a+8(FP), CX
+	MOVQ     b+16(FP), DX
+	MOVQ     result+0(FP), BX
+	VMOVDQU  (CX)(AX*8), Y0
+	VPSUBQ   (DX)(AX*8), Y0, Y0
+	VMOVDQU  64(CX)(AX*8), Y1
+	VPSUBQ   64(DX)(AX*8), Y1, Y1
+	VMOVDQU  128(CX)(AX*8), Y2
+	VPSUBQ   128(DX)(AX*8), Y2, Y2
+	VMOVDQU  192(CX)(AX*8), Y3
+	VPSUBQ   192(DX)(AX*8), Y3, Y3
+	VMOVDQU  256(CX)(AX*8), Y4
+	VPSUBQ   256(DX)(AX*8), Y4, Y4
+	VMOVDQU  vector3<>+0(SB), Y5
+	VPADDQ   Y5, Y4, Y4
+	VPSRLQ   $0x30, Y4, Y6
+	VPMULUDQ vector0<>+0(SB), Y6, Y7
+	VPSLLQ   $0x20, Y6, Y6
+	VPADDQ   Y6, Y7, Y6
+	VPADDQ   Y6, Y0, Y0
+	VPAND    vector1<>+0(SB), Y4, Y4
+	VPADDQ   vector4<>+0(SB), Y0, Y0
+	VPADDQ   Y5, Y1, Y1
+	VPSRLQ   $0x34, Y0, Y6
+	VPADDQ   Y6, Y1, Y1
+	VMOVDQU  vector2<>+0(SB), Y6
+	VPAND    Y6, Y0, Y0
+	VPADDQ   Y5, Y2, Y2
+	VPSRLQ   $0x34, Y1, Y7
+	VPADDQ   Y7, Y2, Y2
+	VPAND    Y6, Y1, Y1
+	VPADDQ   Y5, Y3, Y3
+	VPSRLQ   $0x34, Y2, Y5
+	VPADDQ   Y5, Y3, Y3
+	VPAND    Y6, Y2, Y2
+	VPSRLQ   $0x34, Y3, Y5
+	VPADDQ   Y5, Y4, Y4
+	VPAND    Y6, Y3, Y3
+	VMOVDQU  Y0, (BX)(AX*8)
+	VMOVDQU  Y1, 64(BX)(AX*8)
+	VMOVDQU  Y2, 128(BX)(AX*8)
+	VMOVDQU  Y3, 192(BX)(AX*8)
+	VMOVDQU  Y4, 256(BX)(AX*8)
+	XORQ     $0x04, AX
+	JNE      loop1
+	VZEROUPPER
+	RET
+
+DATA vector3<>+0(SB)/8, $0x001ffffffffffffe
+DATA vector3<>+8(SB)/8, $0x001ffffffffffffe
+DATA vector3<>+16(SB)/8, $0x001ffffffffffffe
+DATA vector3<>+24(SB)/8, $0x001ffffffffffffe
+DATA vector3<>+32(SB)/8, $0x001ffffffffffffe
+DATA vector3<>+40(SB)/8, $0x001ffffffffffffe
+DATA vector3<>+48(SB)/8, $0x001ffffffffffffe
+DATA vector3<>+56(SB)/8, $0x001ffffffffffffe
 GLOBL vector3<>(SB), RODATA|NOPTR, $64
 
-DATA vector4<>+0(SB)/8, $0x001ffffffffffffe
-DATA vector4<>+8(SB)/8, $0x001ffffffffffffe
-DATA vector4<>+16(SB)/8, $0x001ffffffffffffe
-DATA vector4<>+24(SB)/8, $0x001ffffffffffffe
-DATA vector4<>+32(SB)/8, $0x001ffffffffffffe
-DATA vector4<>+40(SB)/8, $0x001ffffffffffffe
-DATA vector4<>+48(SB)/8, $0x001ffffffffffffe
-DATA vector4<>+56(SB)/8, $0x001ffffffffffffe
+DATA vector4<>+0(SB)/8, $0x001fffdfffff85e0
+DATA vector4<>+8(SB)/8, $0x001fffdfffff85e0
+DATA vector4<>+16(SB)/8, $0x001fffdfffff85e0
+DATA vector4<>+24(SB)/8, $0x001fffdfffff85e0
+DATA vector4<>+32(SB)/8, $0x001fffdfffff85e0
+DATA vector4<>+40(SB)/8, $0x001fffdfffff85e0
+DATA vector4<>+48(SB)/8, $0x001fffdfffff85e0
+DATA vector4<>+56(SB)/8, $0x001fffdfffff85e0
 GLOBL vector4<>(SB), RODATA|NOPTR, $64
 
 // func multiplyField(result *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
-// Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·multiplyField(SB), $0-24
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·multiplyField(SB), $448-24
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        a+8(FP), AX
 	MOVQ        b+16(FP), CX
 	VMOVDQU64   (AX), Z0
@@ -158,76 +262,76 @@ TEXT ·multiplyField(SB), $0-24
 	VPMADD52HUQ Z4, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z0, Z8, Z11
-	VPMADD52LUQ Z0, Z9, Z11
 	VPMADD52HUQ Z1, Z7, Z11
-	VPMADD52LUQ Z1, Z8, Z11
 	VPMADD52HUQ Z2, Z6, Z11
-	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52HUQ Z3, Z5, Z11
+	VPMADD52LUQ Z0, Z9, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52LUQ Z3, Z6, Z11
 	VPMADD52LUQ Z4, Z5, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z0, Z9, Z12
 	VPMADD52HUQ Z1, Z8, Z12
-	VPMADD52LUQ Z1, Z9, Z12
 	VPMADD52HUQ Z2, Z7, Z12
-	VPMADD52LUQ Z2, Z8, Z12
 	VPMADD52HUQ Z3, Z6, Z12
-	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52HUQ Z4, Z5, Z12
+	VPMADD52LUQ Z1, Z9, Z12
+	VPMADD52LUQ Z2, Z8, Z12
+	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52LUQ Z4, Z6, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z0, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52HUQ Z0, Z5, Z13
 	VPMADD52LUQ Z0, Z6, Z13
 	VPMADD52LUQ Z1, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z1, Z9, Z14
 	VPMADD52HUQ Z2, Z8, Z14
-	VPMADD52LUQ Z2, Z9, Z14
 	VPMADD52HUQ Z3, Z7, Z14
-	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52HUQ Z4, Z6, Z14
+	VPMADD52LUQ Z2, Z9, Z14
+	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52LUQ Z4, Z7, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z0, Z6, Z14
-	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52HUQ Z1, Z5, Z14
+	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52LUQ Z1, Z6, Z14
 	VPMADD52LUQ Z2, Z5, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z2, Z9, Z15
 	VPMADD52HUQ Z3, Z8, Z15
-	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52HUQ Z4, Z7, Z15
+	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52LUQ Z4, Z8, Z15
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z15, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z0, Z7, Z15
-	VPMADD52LUQ Z0, Z8, Z15
 	VPMADD52HUQ Z1, Z6, Z15
-	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52HUQ Z2, Z5, Z15
+	VPMADD52LUQ Z0, Z8, Z15
+	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52LUQ Z2, Z6, Z15
 	VPMADD52LUQ Z3, Z5, Z15
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z15
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z12, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z12, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z11
 	VPSRLQ      $0x34, Z0, Z0
@@ -237,23 +341,316 @@ TEXT ·multiplyField(SB), $0-24
 	VPSRLQ      $0x30, Z11, Z1
 	VPMADD52LUQ vector0<>+0(SB), Z1, Z0
 	VPANDQ      vector1<>+0(SB), Z11, Z1
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z13, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z14, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z4
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z15, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VMOVDQU64   Z2, (AX)
-	VMOVDQU64   Z3, 64(AX)
-	VMOVDQU64   Z4, 128(AX)
-	VMOVDQU64   Z5, 192(AX)
-	VMOVDQU64   Z0, 256(AX)
+	VPSRLQ      $0x34, Z0, Z2
+	VPADDQ      Z2, Z13, Z2
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z2, Z3
+	VPADDQ      Z3, Z14, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z4
+	VPADDQ      Z4, Z15, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z4, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z4, Z4
+	VMOVDQU64   Z0, (AX)
+	VMOVDQU64   Z2, 64(AX)
+	VMOVDQU64   Z3, 128(AX)
+	VMOVDQU64   Z4, 192(AX)
+	VMOVDQU64   Z1, 256(AX)
+	VZEROUPPER
+	RET
+
+avx2:
+	MOVQ $0x00000000, AX
+
+loop1:
+	MOVQ         a+8(FP), CX
+	MOVQ         b+16(FP), DX
+	MOVQ         result+0(FP), BX
+	VMOVDQU      vector6<>+0(SB), Y0
+	VPOR         256(CX)(AX*8), Y0, Y1
+	VSUBPD       Y0, Y1, Y1
+	VPOR         256(DX)(AX*8), Y0, Y2
+	VSUBPD       Y0, Y2, Y2
+	VMOVDQU      vector7<>+0(SB), Y3
+	VMOVDQU      Y3, Y4
+	VFMADD231PD  Y1, Y2, Y4
+	VMOVDQU      vector8<>+0(SB), Y5
+	VSUBPD       Y5, Y4, Y6
+	VFNMADD231PD Y1, Y2, Y6
+	VPOR         (CX)(AX*8), Y0, Y7
+	VSUBPD       Y0, Y7, Y7
+	VPOR         192(DX)(AX*8), Y0, Y8
+	VSUBPD       Y0, Y8, Y8
+	VMOVDQU      Y3, Y9
+	VFMADD231PD  Y7, Y8, Y9
+	VSUBPD       Y5, Y9, Y10
+	VFNMADD231PD Y7, Y8, Y10
+	VPOR         64(CX)(AX*8), Y0, Y11
+	VSUBPD       Y0, Y11, Y11
+	VPOR         128(DX)(AX*8), Y0, Y12
+	VSUBPD       Y0, Y12, Y12
+	VMOVDQU      Y3, Y13
+	VFMADD231PD  Y11, Y12, Y13
+	VSUBPD       Y5, Y13, Y14
+	VFNMADD231PD Y11, Y12, Y14
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y14, Y10, Y10
+	VPOR         128(CX)(AX*8), Y0, Y13
+	VSUBPD       Y0, Y13, Y13
+	VPOR         64(DX)(AX*8), Y0, Y14
+	VSUBPD       Y0, Y14, Y14
+	VMOVDQU      Y3, Y15
+	VFMADD231PD  Y13, Y14, Y15
+	LEAQ         63(SP), SI
+	ANDQ         $-64, SI
+	VMOVDQU      Y6, (SI)
+	VSUBPD       Y5, Y15, Y6
+	VFNMADD231PD Y13, Y14, Y6
+	VPADDQ       Y15, Y9, Y9
+	VPADDQ       Y6, Y10, Y6
+	VPOR         192(CX)(AX*8), Y0, Y10
+	VSUBPD       Y0, Y10, Y10
+	VPOR         (DX)(AX*8), Y0, Y15
+	VSUBPD       Y0, Y15, Y0
+	VMOVDQU      Y3, Y15
+	VFMADD231PD  Y10, Y0, Y15
+	VMOVDQU      Y4, 32(SI)
+	VSUBPD       Y5, Y15, Y4
+	VFNMADD231PD Y10, Y0, Y4
+	VPADDQ       Y15, Y9, Y9
+	VPADDQ       Y4, Y6, Y4
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y7, Y2, Y6
+	VSUBPD       Y5, Y6, Y15
+	VFNMADD231PD Y7, Y2, Y15
+	VMOVDQU      Y4, 64(SI)
+	VMOVDQU      Y3, Y4
+	VFMADD231PD  Y11, Y8, Y4
+	VMOVDQU      Y7, 96(SI)
+	VSUBPD       Y5, Y4, Y7
+	VFNMADD231PD Y11, Y8, Y7
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y7, Y15, Y6
+	VMOVDQU      Y3, Y7
+	VFMADD231PD  Y13, Y12, Y7
+	VSUBPD       Y5, Y7, Y15
+	VFNMADD231PD Y13, Y12, Y15
+	VPADDQ       Y7, Y4, Y4
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      Y3, Y7
+	VFMADD231PD  Y10, Y14, Y7
+	VSUBPD       Y5, Y7, Y15
+	VFNMADD231PD Y10, Y14, Y15
+	VPADDQ       Y7, Y4, Y4
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      Y3, Y7
+	VFMADD231PD  Y1, Y0, Y7
+	VSUBPD       Y5, Y7, Y15
+	VFNMADD231PD Y1, Y0, Y15
+	VPADDQ       Y7, Y4, Y4
+	VPADDQ       Y15, Y6, Y6
+	VPSUBQ       Y6, Y9, Y6
+	VMOVDQU      Y3, Y7
+	VFMADD231PD  Y11, Y2, Y7
+	VSUBPD       Y5, Y7, Y9
+	VFNMADD231PD Y11, Y2, Y9
+	VMOVDQU      Y3, Y15
+	VFMADD231PD  Y13, Y8, Y15
+	VMOVDQU      Y2, 128(SI)
+	VSUBPD       Y5, Y15, Y2
+	VFNMADD231PD Y13, Y8, Y2
+	VPADDQ       Y15, Y7, Y7
+	VPADDQ       Y2, Y9, Y2
+	VMOVDQU      Y3, Y9
+	VFMADD231PD  Y10, Y12, Y9
+	VSUBPD       Y5, Y9, Y15
+	VFNMADD231PD Y10, Y12, Y15
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y15, Y2, Y2
+	VMOVDQU      Y3, Y9
+	VFMADD231PD  Y1, Y14, Y9
+	VSUBPD       Y5, Y9, Y15
+	VFNMADD231PD Y1, Y14, Y15
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y15, Y2, Y2
+	VPSUBQ       Y2, Y4, Y2
+	VMOVDQU      32(SI), Y4
+	VPADDQ       vector9<>+0(SB), Y4, Y4
+	VMOVDQU      vector10<>+0(SB), Y9
+	VPMULUDQ     Y9, Y4, Y15
+	VMOVDQU      Y7, 32(SI)
+	VPSRLQ       $0x20, Y4, Y7
+	VMOVDQU      Y1, 160(SI)
+	VMOVDQU      vector11<>+0(SB), Y1
+	VPMULUDQ     Y1, Y7, Y7
+	VPADDQ       Y7, Y4, Y4
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      vector12<>+0(SB), Y7
+	VPAND        Y7, Y4, Y15
+	VPSLLQ       $0x24, Y15, Y15
+	VPADDQ       Y15, Y6, Y6
+	VPSRLQ       $0x10, Y4, Y4
+	VPADDQ       Y4, Y2, Y2
+	VMOVDQU      96(SI), Y4
+	VMOVDQU      Y3, Y15
+	VFMADD231PD  Y4, Y0, Y15
+	VMOVDQU      Y6, 192(SI)
+	VSUBPD       Y5, Y15, Y6
+	VFNMADD231PD Y4, Y0, Y6
+	VMOVDQU      Y12, 224(SI)
+	VMOVDQU      vector13<>+0(SB), Y12
+	VPSUBQ       Y6, Y12, Y6
+	VMOVDQU      Y3, Y12
+	VFMADD231PD  Y4, Y14, Y12
+	VMOVDQU      Y8, 256(SI)
+	VSUBPD       Y5, Y12, Y8
+	VFNMADD231PD Y4, Y14, Y8
+	VMOVDQU      Y14, 288(SI)
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y11, Y0, Y14
+	VSUBPD       Y5, Y14, Y4
+	VFNMADD231PD Y11, Y0, Y4
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y4, Y8, Y4
+	VPSUBQ       Y4, Y15, Y4
+	VPADDQ       vector14<>+0(SB), Y2, Y2
+	VPMULUDQ     Y9, Y2, Y8
+	VPSRLQ       $0x20, Y2, Y14
+	VPMULUDQ     Y1, Y14, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       Y8, Y6, Y6
+	VPAND        Y7, Y2, Y8
+	VPSLLQ       $0x24, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y4, Y2
+	VMOVDQU      128(SI), Y4
+	VMOVDQU      Y3, Y8
+	VFMADD231PD  Y4, Y13, Y8
+	VSUBPD       Y5, Y8, Y14
+	VFNMADD231PD Y13, Y4, Y14
+	VMOVDQU      256(SI), Y15
+	VMOVDQU      Y6, 320(SI)
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y15, Y10, Y6
+	VSUBPD       Y5, Y6, Y4
+	VFNMADD231PD Y10, Y15, Y4
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y4, Y14, Y4
+	VMOVDQU      224(SI), Y8
+	VMOVDQU      160(SI), Y14
+	VMOVDQU      Y3, Y15
+	VFMADD231PD  Y14, Y8, Y15
+	VMOVDQU      Y10, 352(SI)
+	VSUBPD       Y5, Y15, Y10
+	VFNMADD231PD Y14, Y8, Y10
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y10, Y4, Y4
+	VMOVDQU      32(SI), Y10
+	VPSUBQ       Y4, Y10, Y4
+	VMOVDQU      96(SI), Y10
+	VMOVDQU      Y3, Y15
+	VFMADD231PD  Y10, Y8, Y15
+	VMOVDQU      Y6, 32(SI)
+	VSUBPD       Y5, Y15, Y6
+	VFNMADD231PD Y10, Y8, Y6
+	VMOVDQU      288(SI), Y8
+	VMOVDQU      Y3, Y10
+	VFMADD231PD  Y8, Y11, Y10
+	VSUBPD       Y5, Y10, Y14
+	VFNMADD231PD Y11, Y8, Y14
+	VPADDQ       Y10, Y15, Y8
+	VPADDQ       Y14, Y6, Y6
+	VMOVDQU      Y3, Y10
+	VFMADD231PD  Y13, Y0, Y10
+	VSUBPD       Y5, Y10, Y11
+	VFNMADD231PD Y13, Y0, Y11
+	VPADDQ       Y10, Y8, Y0
+	VPADDQ       Y11, Y6, Y6
+	VPSUBQ       Y6, Y12, Y6
+	VPADDQ       vector15<>+0(SB), Y4, Y4
+	VPMULUDQ     Y9, Y4, Y8
+	VPSRLQ       $0x20, Y4, Y10
+	VPMULUDQ     Y1, Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y8, Y2, Y2
+	VPAND        Y7, Y4, Y8
+	VPSLLQ       $0x24, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x10, Y4, Y4
+	VPADDQ       Y4, Y6, Y4
+	VMOVDQU      128(SI), Y6
+	VMOVDQU      352(SI), Y8
+	VMOVDQU      Y3, Y10
+	VFMADD231PD  Y8, Y6, Y10
+	VSUBPD       Y5, Y10, Y11
+	VFNMADD231PD Y8, Y6, Y11
+	VMOVDQU      256(SI), Y6
+	VMOVDQU      160(SI), Y8
+	VFMADD231PD  Y8, Y6, Y3
+	VSUBPD       Y5, Y3, Y5
+	VFNMADD231PD Y8, Y6, Y5
+	VPADDQ       Y3, Y10, Y3
+	VPADDQ       Y5, Y11, Y5
+	VMOVDQU      32(SI), Y6
+	VPSUBQ       Y5, Y6, Y5
+	VPSUBQ       64(SI), Y0, Y0
+	VPADDQ       vector16<>+0(SB), Y5, Y5
+	VPMULUDQ     Y9, Y5, Y6
+	VPSRLQ       $0x20, Y5, Y8
+	VPMULUDQ     Y1, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y6, Y4, Y4
+	VPAND        Y7, Y5, Y6
+	VPSLLQ       $0x24, Y6, Y6
+	VPADDQ       Y6, Y4, Y4
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y0, Y0
+	VPSUBQ       (SI), Y3, Y3
+	VPADDQ       vector17<>+0(SB), Y3, Y3
+	VPMULUDQ     Y9, Y3, Y5
+	VPSRLQ       $0x20, Y3, Y6
+	VPMULUDQ     Y1, Y6, Y1
+	VPADDQ       Y1, Y3, Y1
+	VPADDQ       Y5, Y0, Y0
+	VPAND        Y7, Y1, Y3
+	VPSLLQ       $0x24, Y3, Y3
+	VPADDQ       Y3, Y0, Y0
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       192(SI), Y1, Y1
+	VPADDQ       vector18<>+0(SB), Y1, Y1
+	VPSRLQ       $0x30, Y1, Y3
+	VPMULUDQ     vector0<>+0(SB), Y3, Y5
+	VPSLLQ       $0x20, Y3, Y3
+	VPADDQ       Y3, Y5, Y3
+	VPADDQ       320(SI), Y3, Y3
+	VPAND        vector1<>+0(SB), Y1, Y1
+	VPADDQ       vector19<>+0(SB), Y3, Y3
+	VPADDQ       vector20<>+0(SB), Y2, Y2
+	VPSRLQ       $0x34, Y3, Y5
+	VPADDQ       Y5, Y2, Y2
+	VMOVDQU      vector2<>+0(SB), Y5
+	VPAND        Y5, Y3, Y3
+	VPADDQ       vector21<>+0(SB), Y4, Y4
+	VPSRLQ       $0x34, Y2, Y6
+	VPADDQ       Y6, Y4, Y4
+	VPAND        Y5, Y2, Y2
+	VPADDQ       vector22<>+0(SB), Y0, Y0
+	VPSRLQ       $0x34, Y4, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPAND        Y5, Y4, Y4
+	VPSRLQ       $0x34, Y0, Y6
+	VPADDQ       Y6, Y1, Y1
+	VPAND        Y5, Y0, Y0
+	VMOVDQU      Y3, (BX)(AX*8)
+	VMOVDQU      Y2, 64(BX)(AX*8)
+	VMOVDQU      Y4, 128(BX)(AX*8)
+	VMOVDQU      Y0, 192(BX)(AX*8)
+	VMOVDQU      Y1, 256(BX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop1
 	VZEROUPPER
 	RET
 
@@ -267,19 +664,191 @@ DATA vector5<>+48(SB)/8, $0x0000001000003d10
 DATA vector5<>+56(SB)/8, $0x0000001000003d10
 GLOBL vector5<>(SB), RODATA|NOPTR, $64
 
+DATA vector6<>+0(SB)/8, $0x4330000000000000
+DATA vector6<>+8(SB)/8, $0x4330000000000000
+DATA vector6<>+16(SB)/8, $0x4330000000000000
+DATA vector6<>+24(SB)/8, $0x4330000000000000
+DATA vector6<>+32(SB)/8, $0x4330000000000000
+DATA vector6<>+40(SB)/8, $0x4330000000000000
+DATA vector6<>+48(SB)/8, $0x4330000000000000
+DATA vector6<>+56(SB)/8, $0x4330000000000000
+GLOBL vector6<>(SB), RODATA|NOPTR, $64
+
+DATA vector7<>+0(SB)/8, $0x4670000000000000
+DATA vector7<>+8(SB)/8, $0x4670000000000000
+DATA vector7<>+16(SB)/8, $0x4670000000000000
+DATA vector7<>+24(SB)/8, $0x4670000000000000
+DATA vector7<>+32(SB)/8, $0x4670000000000000
+DATA vector7<>+40(SB)/8, $0x4670000000000000
+DATA vector7<>+48(SB)/8, $0x4670000000000000
+DATA vector7<>+56(SB)/8, $0x4670000000000000
+GLOBL vector7<>(SB), RODATA|NOPTR, $64
+
+DATA vector8<>+0(SB)/8, $0x466ffffffffffffd
+DATA vector8<>+8(SB)/8, $0x466ffffffffffffd
+DATA vector8<>+16(SB)/8, $0x466ffffffffffffd
+DATA vector8<>+24(SB)/8, $0x466ffffffffffffd
+DATA vector8<>+32(SB)/8, $0x466ffffffffffffd
+DATA vector8<>+40(SB)/8, $0x466ffffffffffffd
+DATA vector8<>+48(SB)/8, $0x466ffffffffffffd
+DATA vector8<>+56(SB)/8, $0x466ffffffffffffd
+GLOBL vector8<>(SB), RODATA|NOPTR, $64
+
+DATA vector9<>+0(SB)/8, $0xb990000000000000
+DATA vector9<>+8(SB)/8, $0xb990000000000000
+DATA vector9<>+16(SB)/8, $0xb990000000000000
+DATA vector9<>+24(SB)/8, $0xb990000000000000
+DATA vector9<>+32(SB)/8, $0xb990000000000000
+DATA vector9<>+40(SB)/8, $0xb990000000000000
+DATA vector9<>+48(SB)/8, $0xb990000000000000
+DATA vector9<>+56(SB)/8, $0xb990000000000000
+GLOBL vector9<>(SB), RODATA|NOPTR, $64
+
+DATA vector10<>+0(SB)/8, $0x0000000000003d10
+DATA vector10<>+8(SB)/8, $0x0000000000003d10
+DATA vector10<>+16(SB)/8, $0x0000000000003d10
+DATA vector10<>+24(SB)/8, $0x0000000000003d10
+DATA vector10<>+32(SB)/8, $0x0000000000003d10
+DATA vector10<>+40(SB)/8, $0x0000000000003d10
+DATA vector10<>+48(SB)/8, $0x0000000000003d10
+DATA vector10<>+56(SB)/8, $0x0000000000003d10
+GLOBL vector10<>(SB), RODATA|NOPTR, $64
+
+DATA vector11<>+0(SB)/8, $0x00000000000003d1
+DATA vector11<>+8(SB)/8, $0x00000000000003d1
+DATA vector11<>+16(SB)/8, $0x00000000000003d1
+DATA vector11<>+24(SB)/8, $0x00000000000003d1
+DATA vector11<>+32(SB)/8, $0x00000000000003d1
+DATA vector11<>+40(SB)/8, $0x00000000000003d1
+DATA vector11<>+48(SB)/8, $0x00000000000003d1
+DATA vector11<>+56(SB)/8, $0x00000000000003d1
+GLOBL vector11<>(SB), RODATA|NOPTR, $64
+
+DATA vector12<>+0(SB)/8, $0x000000000000ffff
+DATA vector12<>+8(SB)/8, $0x000000000000ffff
+DATA vector12<>+16(SB)/8, $0x000000000000ffff
+DATA vector12<>+24(SB)/8, $0x000000000000ffff
+DATA vector12<>+32(SB)/8, $0x000000000000ffff
+DATA vector12<>+40(SB)/8, $0x000000000000ffff
+DATA vector12<>+48(SB)/8, $0x000000000000ffff
+DATA vector12<>+56(SB)/8, $0x000000000000ffff
+GLOBL vector12<>(SB), RODATA|NOPTR, $64
+
+DATA vector13<>+0(SB)/8, $0x4340000000000000
+DATA vector13<>+8(SB)/8, $0x4340000000000000
+DATA vector13<>+16(SB)/8, $0x4340000000000000
+DATA vector13<>+24(SB)/8, $0x4340000000000000
+DATA vector13<>+32(SB)/8, $0x4340000000000000
+DATA vector13<>+40(SB)/8, $0x4340000000000000
+DATA vector13<>+48(SB)/8, $0x4340000000000000
+DATA vector13<>+56(SB)/8, $0x4340000000000000
+GLOBL vector13<>(SB), RODATA|NOPTR, $64
+
+DATA vector14<>+0(SB)/8, $0xacd0000000000000
+DATA vector14<>+8(SB)/8, $0xacd0000000000000
+DATA vector14<>+16(SB)/8, $0xacd0000000000000
+DATA vector14<>+24(SB)/8, $0xacd0000000000000
+DATA vector14<>+32(SB)/8, $0xacd0000000000000
+DATA vector14<>+40(SB)/8, $0xacd0000000000000
+DATA vector14<>+48(SB)/8, $0xacd0000000000000
+DATA vector14<>+56(SB)/8, $0xacd0000000000000
+GLOBL vector14<>(SB), RODATA|NOPTR, $64
+
+DATA vector15<>+0(SB)/8, $0xb000000000000000
+DATA vector15<>+8(SB)/8, $0xb000000000000000
+DATA vector15<>+16(SB)/8, $0xb000000000000000
+DATA vector15<>+24(SB)/8, $0xb000000000000000
+DATA vector15<>+32(SB)/8, $0xb000000000000000
+DATA vector15<>+40(SB)/8, $0xb000000000000000
+DATA vector15<>+48(SB)/8, $0xb000000000000000
+DATA vector15<>+56(SB)/8, $0xb000000000000000
+GLOBL vector15<>(SB), RODATA|NOPTR, $64
+
+DATA vector16<>+0(SB)/8, $0xb330000000000000
+DATA vector16<>+8(SB)/8, $0xb330000000000000
+DATA vector16<>+16(SB)/8, $0xb330000000000000
+DATA vector16<>+24(SB)/8, $0xb330000000000000
+DATA vector16<>+32(SB)/8, $0xb330000000000000
+DATA vector16<>+40(SB)/8, $0xb330000000000000
+DATA vector16<>+48(SB)/8, $0xb330000000000000
+DATA vector16<>+56(SB)/8, $0xb330000000000000
+GLOBL vector16<>(SB), RODATA|NOPTR, $64
+
+DATA vector17<>+0(SB)/8, $0xb660000000000000
+DATA vector17<>+8(SB)/8, $0xb660000000000000
+DATA vector17<>+16(SB)/8, $0xb660000000000000
+DATA vector17<>+24(SB)/8, $0xb660000000000000
+DATA vector17<>+32(SB)/8, $0xb660000000000000
+DATA vector17<>+40(SB)/8, $0xb660000000000000
+DATA vector17<>+48(SB)/8, $0xb660000000000000
+DATA vector17<>+56(SB)/8, $0xb660000000000000
+GLOBL vector17<>(SB), RODATA|NOPTR, $64
+
+DATA vector18<>+0(SB)/8, $0x3687fff7ffffe175
+DATA vector18<>+8(SB)/8, $0x3687fff7ffffe175
+DATA vector18<>+16(SB)/8, $0x3687fff7ffffe175
+DATA vector18<>+24(SB)/8, $0x3687fff7ffffe175
+DATA vector18<>+32(SB)/8, $0x3687fff7ffffe175
+DATA vector18<>+40(SB)/8, $0x3687fff7ffffe175
+DATA vector18<>+48(SB)/8, $0x3687fff7ffffe175
+DATA vector18<>+56(SB)/8, $0x3687fff7ffffe175
+GLOBL vector18<>(SB), RODATA|NOPTR, $64
+
+DATA vector19<>+0(SB)/8, $0x0007ffcfffff48d0
+DATA vector19<>+8(SB)/8, $0x0007ffcfffff48d0
+DATA vector19<>+16(SB)/8, $0x0007ffcfffff48d0
+DATA vector19<>+24(SB)/8, $0x0007ffcfffff48d0
+DATA vector19<>+32(SB)/8, $0x0007ffcfffff48d0
+DATA vector19<>+40(SB)/8, $0x0007ffcfffff48d0
+DATA vector19<>+48(SB)/8, $0x0007ffcfffff48d0
+DATA vector19<>+56(SB)/8, $0x0007ffcfffff48d0
+GLOBL vector19<>(SB), RODATA|NOPTR, $64
+
+DATA vector20<>+0(SB)/8, $0x401fffdfffff85df
+DATA vector20<>+8(SB)/8, $0x401fffdfffff85df
+DATA vector20<>+16(SB)/8, $0x401fffdfffff85df
+DATA vector20<>+24(SB)/8, $0x401fffdfffff85df
+DATA vector20<>+32(SB)/8, $0x401fffdfffff85df
+DATA vector20<>+40(SB)/8, $0x401fffdfffff85df
+DATA vector20<>+48(SB)/8, $0x401fffdfffff85df
+DATA vector20<>+56(SB)/8, $0x401fffdfffff85df
+GLOBL vector20<>(SB), RODATA|NOPTR, $64
+
+DATA vector21<>+0(SB)/8, $0x3ce7ffe7ffffa466
+DATA vector21<>+8(SB)/8, $0x3ce7ffe7ffffa466
+DATA vector21<>+16(SB)/8, $0x3ce7ffe7ffffa466
+DATA vector21<>+24(SB)/8, $0x3ce7ffe7ffffa466
+DATA vector21<>+32(SB)/8, $0x3ce7ffe7ffffa466
+DATA vector21<>+40(SB)/8, $0x3ce7ffe7ffffa466
+DATA vector21<>+48(SB)/8, $0x3ce7ffe7ffffa466
+DATA vector21<>+56(SB)/8, $0x3ce7ffe7ffffa466
+GLOBL vector21<>(SB), RODATA|NOPTR, $64
+
+DATA vector22<>+0(SB)/8, $0x39bfffefffffc2ee
+DATA vector22<>+8(SB)/8, $0x39bfffefffffc2ee
+DATA vector22<>+16(SB)/8, $0x39bfffefffffc2ee
+DATA vector22<>+24(SB)/8, $0x39bfffefffffc2ee
+DATA vector22<>+32(SB)/8, $0x39bfffefffffc2ee
+DATA vector22<>+40(SB)/8, $0x39bfffefffffc2ee
+DATA vector22<>+48(SB)/8, $0x39bfffefffffc2ee
+DATA vector22<>+56(SB)/8, $0x39bfffefffffc2ee
+GLOBL vector22<>(SB), RODATA|NOPTR, $64
+
 // func squareField1(result *[5][8]uint64, a *[5][8]uint64, count int)
-// Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·squareField1(SB), $0-24
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·squareField1(SB), $512-24
+	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE       avx2
 	MOVQ      a+8(FP), AX
-	MOVQ      result+0(FP), CX
 	VMOVDQU64 (AX), Z0
 	VMOVDQU64 64(AX), Z1
 	VMOVDQU64 128(AX), Z2
 	VMOVDQU64 192(AX), Z3
 	VMOVDQU64 256(AX), Z4
-	MOVQ      count+16(FP), AX
+	MOVQ      result+0(FP), AX
+	MOVQ      count+16(FP), CX
 
-loop:
+loop1:
 	VPXORQ      Z5, Z5, Z5
 	VPMADD52HUQ Z4, Z4, Z5
 	VPXORQ      Z6, Z6, Z6
@@ -291,27 +860,28 @@ loop:
 	VPXORQ      Z7, Z7, Z7
 	VPMADD52LUQ Z2, Z2, Z7
 	VPADDQ      Z6, Z7, Z6
-	VPMADD52LUQ vector5<>+0(SB), Z5, Z6
 	VPXORQ      Z7, Z7, Z7
 	VPMADD52HUQ Z3, Z1, Z7
-	VPMADD52LUQ Z3, Z2, Z7
 	VPMADD52HUQ Z4, Z0, Z7
+	VPMADD52LUQ Z3, Z2, Z7
 	VPMADD52LUQ Z4, Z1, Z7
 	VPADDQ      Z7, Z7, Z7
 	VPXORQ      Z8, Z8, Z8
 	VPMADD52HUQ Z2, Z2, Z8
 	VPADDQ      Z7, Z8, Z7
+	VPMADD52LUQ vector5<>+0(SB), Z5, Z6
 	VPMADD52HUQ vector5<>+0(SB), Z5, Z7
 	VPXORQ      Z5, Z5, Z5
 	VPMADD52LUQ Z0, Z0, Z5
-	VPMADD52LUQ vector5<>+0(SB), Z7, Z5
 	VPXORQ      Z8, Z8, Z8
 	VPMADD52LUQ Z1, Z0, Z8
 	VPADDQ      Z8, Z8, Z8
 	VPXORQ      Z9, Z9, Z9
 	VPMADD52HUQ Z0, Z0, Z9
 	VPADDQ      Z8, Z9, Z8
+	VPMADD52LUQ vector5<>+0(SB), Z7, Z5
 	VPMADD52HUQ vector5<>+0(SB), Z7, Z8
+	VPSRLQ      $0x34, Z7, Z7
 	VPXORQ      Z9, Z9, Z9
 	VPMADD52HUQ Z3, Z2, Z9
 	VPMADD52HUQ Z4, Z1, Z9
@@ -320,9 +890,7 @@ loop:
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z3, Z3, Z10
 	VPADDQ      Z9, Z10, Z9
-	VPSRLQ      $0x34, Z7, Z7
 	VPADDQ      Z7, Z9, Z7
-	VPMADD52LUQ vector5<>+0(SB), Z7, Z8
 	VPXORQ      Z9, Z9, Z9
 	VPMADD52HUQ Z1, Z0, Z9
 	VPMADD52LUQ Z2, Z0, Z9
@@ -330,7 +898,9 @@ loop:
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z1, Z1, Z10
 	VPADDQ      Z9, Z10, Z9
+	VPMADD52LUQ vector5<>+0(SB), Z7, Z8
 	VPMADD52HUQ vector5<>+0(SB), Z7, Z9
+	VPSRLQ      $0x34, Z7, Z7
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z4, Z2, Z10
 	VPMADD52LUQ Z4, Z3, Z10
@@ -338,9 +908,7 @@ loop:
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z3, Z3, Z11
 	VPADDQ      Z10, Z11, Z10
-	VPSRLQ      $0x34, Z7, Z7
 	VPADDQ      Z7, Z10, Z7
-	VPMADD52LUQ vector5<>+0(SB), Z7, Z9
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z2, Z0, Z10
 	VPMADD52LUQ Z2, Z1, Z10
@@ -349,15 +917,16 @@ loop:
 	VPXORQ      Z2, Z2, Z2
 	VPMADD52HUQ Z1, Z1, Z2
 	VPADDQ      Z0, Z2, Z0
+	VPMADD52LUQ vector5<>+0(SB), Z7, Z9
 	VPMADD52HUQ vector5<>+0(SB), Z7, Z0
-	VPXORQ      Z1, Z1, Z1
-	VPMADD52HUQ Z4, Z3, Z1
-	VPADDQ      Z1, Z1, Z1
+	VPSRLQ      $0x34, Z7, Z1
 	VPXORQ      Z2, Z2, Z2
-	VPMADD52LUQ Z4, Z4, Z2
+	VPMADD52HUQ Z4, Z3, Z2
+	VPADDQ      Z2, Z2, Z2
+	VPXORQ      Z3, Z3, Z3
+	VPMADD52LUQ Z4, Z4, Z3
+	VPADDQ      Z2, Z3, Z2
 	VPADDQ      Z1, Z2, Z1
-	VPSRLQ      $0x34, Z7, Z2
-	VPADDQ      Z2, Z1, Z1
 	VPMADD52LUQ vector5<>+0(SB), Z1, Z0
 	VPMADD52HUQ vector5<>+0(SB), Z1, Z6
 	VPSRLQ      $0x34, Z1, Z1
@@ -366,36 +935,286 @@ loop:
 	VPSRLQ      $0x30, Z6, Z2
 	VPMADD52LUQ vector0<>+0(SB), Z2, Z1
 	VPANDQ      vector1<>+0(SB), Z6, Z2
-	VPANDQ      vector2<>+0(SB), Z1, Z3
-	VPSRLQ      $0x34, Z1, Z1
-	VPADDQ      Z1, Z8, Z1
-	VPANDQ      vector2<>+0(SB), Z1, Z4
-	VPSRLQ      $0x34, Z1, Z1
-	VPADDQ      Z1, Z9, Z1
-	VPANDQ      vector2<>+0(SB), Z1, Z5
-	VPSRLQ      $0x34, Z1, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z1, Z3
+	VPADDQ      Z3, Z8, Z3
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z3, Z4
+	VPADDQ      Z4, Z9, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z4, Z5
+	VPADDQ      Z5, Z0, Z0
+	VPANDQ      vector2<>+0(SB), Z4, Z4
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z2, Z5
 	VPANDQ      vector2<>+0(SB), Z0, Z6
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z7
-	VMOVDQU64   Z3, Z0
-	VMOVDQU64   Z4, Z1
-	VMOVDQU64   Z5, Z2
+	VMOVDQU64   Z1, Z0
+	VMOVDQU64   Z3, Z1
+	VMOVDQU64   Z4, Z2
 	VMOVDQU64   Z6, Z3
-	VMOVDQU64   Z7, Z4
-	DECQ        AX
-	JNZ         loop
-	VMOVDQU64   Z0, (CX)
-	VMOVDQU64   Z1, 64(CX)
-	VMOVDQU64   Z2, 128(CX)
-	VMOVDQU64   Z3, 192(CX)
-	VMOVDQU64   Z4, 256(CX)
+	VMOVDQU64   Z5, Z4
+	DECQ        CX
+	JNE         loop1
+	VMOVDQU64   Z0, (AX)
+	VMOVDQU64   Z1, 64(AX)
+	VMOVDQU64   Z2, 128(AX)
+	VMOVDQU64   Z3, 192(AX)
+	VMOVDQU64   Z4, 256(AX)
+	VZEROUPPER
+	RET
+
+avx2:
+	MOVQ a+8(FP), CX
+	MOVQ $0x00000000, AX
+
+loop2:
+	LEAQ    63(SP), DX
+	ANDQ    $-64, DX
+	VMOVDQU (CX)(AX*8), Y0
+	VMOVDQU Y0, (DX)(AX*8)
+	VMOVDQU 64(CX)(AX*8), Y0
+	VMOVDQU Y0, 64(DX)(AX*8)
+	VMOVDQU 128(CX)(AX*8), Y0
+	VMOVDQU Y0, 128(DX)(AX*8)
+	VMOVDQU 192(CX)(AX*8), Y0
+	VMOVDQU Y0, 192(DX)(AX*8)
+	VMOVDQU 256(CX)(AX*8), Y0
+	VMOVDQU Y0, 256(DX)(AX*8)
+	XORQ    $0x04, AX
+	JNE     loop2
+	MOVQ    result+0(FP), CX
+	MOVQ    count+16(FP), BX
+
+loop3:
+	MOVQ $0x00000000, AX
+
+loop4:
+	VMOVDQU      vector6<>+0(SB), Y0
+	VPOR         256(DX)(AX*8), Y0, Y1
+	VSUBPD       Y0, Y1, Y1
+	VMOVDQU      vector7<>+0(SB), Y2
+	VMOVDQU      Y2, Y3
+	VFMADD231PD  Y1, Y1, Y3
+	VMOVDQU      vector8<>+0(SB), Y4
+	VSUBPD       Y4, Y3, Y5
+	VFNMADD231PD Y1, Y1, Y5
+	VPOR         128(DX)(AX*8), Y0, Y6
+	VSUBPD       Y0, Y6, Y6
+	VPOR         64(DX)(AX*8), Y0, Y7
+	VSUBPD       Y0, Y7, Y7
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y6, Y7, Y8
+	VSUBPD       Y4, Y8, Y9
+	VFNMADD231PD Y6, Y7, Y9
+	VPOR         192(DX)(AX*8), Y0, Y10
+	VSUBPD       Y0, Y10, Y10
+	VPOR         (DX)(AX*8), Y0, Y11
+	VSUBPD       Y0, Y11, Y0
+	VMOVDQU      Y2, Y11
+	VFMADD231PD  Y10, Y0, Y11
+	VSUBPD       Y4, Y11, Y12
+	VFNMADD231PD Y10, Y0, Y12
+	VPADDQ       Y11, Y8, Y8
+	VPADDQ       Y12, Y9, Y9
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y8, Y8, Y8
+	VMOVDQU      Y2, Y11
+	VFMADD231PD  Y10, Y7, Y11
+	VSUBPD       Y4, Y11, Y12
+	VFNMADD231PD Y10, Y7, Y12
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y1, Y0, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFNMADD231PD Y1, Y0, Y14
+	VPADDQ       Y13, Y11, Y11
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y12, Y12, Y12
+	VPADDQ       Y11, Y11, Y11
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y6, Y6, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFNMADD231PD Y6, Y6, Y14
+	VPADDQ       Y13, Y11, Y11
+	VPADDQ       Y14, Y12, Y12
+	VPSUBQ       Y12, Y8, Y8
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y10, Y6, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFNMADD231PD Y10, Y6, Y13
+	VMOVDQU      Y2, Y14
+	VFMADD231PD  Y1, Y7, Y14
+	VSUBPD       Y4, Y14, Y15
+	VFNMADD231PD Y1, Y7, Y15
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y13, Y13, Y13
+	VPADDQ       Y12, Y12, Y12
+	VPSUBQ       Y13, Y11, Y11
+	VPADDQ       vector9<>+0(SB), Y3, Y3
+	VMOVDQU      vector10<>+0(SB), Y13
+	VPMULUDQ     Y13, Y3, Y14
+	VPSRLQ       $0x20, Y3, Y15
+	VMOVDQU      Y5, 320(DX)
+	VMOVDQU      vector11<>+0(SB), Y5
+	VPMULUDQ     Y5, Y15, Y15
+	VPADDQ       Y15, Y3, Y3
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      vector12<>+0(SB), Y14
+	VPAND        Y14, Y3, Y15
+	VPSLLQ       $0x24, Y15, Y15
+	VPADDQ       Y15, Y8, Y8
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       Y3, Y11, Y3
+	VMOVDQU      Y2, Y11
+	VFMADD231PD  Y0, Y0, Y11
+	VSUBPD       Y4, Y11, Y15
+	VFNMADD231PD Y0, Y0, Y15
+	VMOVDQU      Y8, 352(DX)
+	VMOVDQU      vector13<>+0(SB), Y8
+	VPSUBQ       Y15, Y8, Y8
+	VMOVDQU      Y2, Y15
+	VFMADD231PD  Y7, Y0, Y15
+	VMOVDQU      Y9, 384(DX)
+	VSUBPD       Y4, Y15, Y9
+	VFNMADD231PD Y7, Y0, Y9
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y15, Y15, Y15
+	VPSUBQ       Y9, Y11, Y9
+	VPADDQ       vector14<>+0(SB), Y3, Y3
+	VPMULUDQ     Y13, Y3, Y11
+	VPSRLQ       $0x20, Y3, Y13
+	VPMULUDQ     Y5, Y13, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y11, Y8, Y8
+	VPAND        Y14, Y3, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       Y3, Y9, Y3
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y1, Y6, Y9
+	VSUBPD       Y4, Y9, Y11
+	VFNMADD231PD Y1, Y6, Y11
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y9, Y9, Y9
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y10, Y10, Y13
+	VMOVDQU      Y8, 416(DX)
+	VSUBPD       Y4, Y13, Y8
+	VFNMADD231PD Y10, Y10, Y8
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y8, Y11, Y8
+	VPSUBQ       Y8, Y12, Y8
+	VMOVDQU      Y2, Y11
+	VFMADD231PD  Y6, Y0, Y11
+	VSUBPD       Y4, Y11, Y12
+	VFNMADD231PD Y6, Y0, Y12
+	VPADDQ       Y12, Y12, Y0
+	VPADDQ       Y11, Y11, Y6
+	VMOVDQU      Y2, Y11
+	VFMADD231PD  Y7, Y7, Y11
+	VSUBPD       Y4, Y11, Y12
+	VFNMADD231PD Y7, Y7, Y12
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y12, Y0, Y0
+	VPSUBQ       Y0, Y15, Y0
+	VPADDQ       vector15<>+0(SB), Y8, Y7
+	VMOVDQU      vector10<>+0(SB), Y8
+	VPMULUDQ     Y8, Y7, Y11
+	VPSRLQ       $0x20, Y7, Y12
+	VPMULUDQ     Y5, Y12, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y11, Y3, Y3
+	VPAND        Y14, Y7, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x10, Y7, Y7
+	VPADDQ       Y7, Y0, Y0
+	VFMADD231PD  Y1, Y10, Y2
+	VSUBPD       Y4, Y2, Y4
+	VFNMADD231PD Y1, Y10, Y4
+	VPADDQ       Y4, Y4, Y1
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y1, Y9, Y1
+	VPSUBQ       384(DX), Y6, Y4
+	VPADDQ       vector16<>+0(SB), Y1, Y1
+	VPMULUDQ     Y8, Y1, Y6
+	VPSRLQ       $0x20, Y1, Y7
+	VPMULUDQ     Y5, Y7, Y7
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       Y6, Y0, Y0
+	VPAND        Y14, Y1, Y6
+	VPSLLQ       $0x24, Y6, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y4, Y1
+	VPSUBQ       320(DX), Y2, Y2
+	VPADDQ       vector17<>+0(SB), Y2, Y2
+	VPMULUDQ     Y8, Y2, Y4
+	VPSRLQ       $0x20, Y2, Y6
+	VPMULUDQ     Y5, Y6, Y5
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y4, Y1, Y1
+	VPAND        Y14, Y2, Y4
+	VPSLLQ       $0x24, Y4, Y4
+	VPADDQ       Y4, Y1, Y1
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       352(DX), Y2, Y2
+	VPADDQ       vector18<>+0(SB), Y2, Y2
+	VPSRLQ       $0x30, Y2, Y4
+	VPMULUDQ     vector0<>+0(SB), Y4, Y5
+	VPSLLQ       $0x20, Y4, Y4
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       416(DX), Y4, Y4
+	VPAND        vector1<>+0(SB), Y2, Y2
+	VPADDQ       vector19<>+0(SB), Y4, Y4
+	VPADDQ       vector20<>+0(SB), Y3, Y3
+	VPSRLQ       $0x34, Y4, Y5
+	VPADDQ       Y5, Y3, Y3
+	VMOVDQU      vector2<>+0(SB), Y5
+	VPAND        Y5, Y4, Y4
+	VPADDQ       vector21<>+0(SB), Y0, Y0
+	VPSRLQ       $0x34, Y3, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPAND        Y5, Y3, Y3
+	VPADDQ       vector22<>+0(SB), Y1, Y1
+	VPSRLQ       $0x34, Y0, Y6
+	VPADDQ       Y6, Y1, Y1
+	VPAND        Y5, Y0, Y0
+	VPSRLQ       $0x34, Y1, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPAND        Y5, Y1, Y1
+	VMOVDQU      Y4, (DX)(AX*8)
+	VMOVDQU      Y3, 64(DX)(AX*8)
+	VMOVDQU      Y0, 128(DX)(AX*8)
+	VMOVDQU      Y1, 192(DX)(AX*8)
+	VMOVDQU      Y2, 256(DX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop4
+	DECQ         BX
+	JNE          loop3
+	MOVQ         $0x00000000, AX
+
+loop5:
+	VMOVDQU (DX)(AX*8), Y0
+	VMOVDQU Y0, (CX)(AX*8)
+	VMOVDQU 64(DX)(AX*8), Y0
+	VMOVDQU Y0, 64(CX)(AX*8)
+	VMOVDQU 128(DX)(AX*8), Y0
+	VMOVDQU Y0, 128(CX)(AX*8)
+	VMOVDQU 192(DX)(AX*8), Y0
+	VMOVDQU Y0, 192(CX)(AX*8)
+	VMOVDQU 256(DX)(AX*8), Y0
+	VMOVDQU Y0, 256(CX)(AX*8)
+	XORQ    $0x04, AX
+	JNE     loop5
 	VZEROUPPER
 	RET
 
 // func reduceField(result *[5][8]uint64, a *[5][8]uint64)
-// Requires: AVX, AVX512F, AVX512IFMA
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA
 TEXT ·reduceField(SB), $0-16
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        result+0(FP), AX
 	MOVQ        a+8(FP), CX
 	VMOVDQU64   256(CX), Z0
@@ -403,62 +1222,127 @@ TEXT ·reduceField(SB), $0-16
 	VPSRLQ      $0x30, Z0, Z2
 	VPMADD52LUQ vector0<>+0(SB), Z2, Z1
 	VPANDQ      vector1<>+0(SB), Z0, Z0
-	VPANDQ      vector2<>+0(SB), Z1, Z2
-	VPSRLQ      $0x34, Z1, Z1
+	VPSRLQ      $0x34, Z1, Z2
 	VMOVDQU64   64(CX), Z3
-	VPADDQ      Z1, Z3, Z1
-	VPANDQ      vector2<>+0(SB), Z1, Z3
-	VPSRLQ      $0x34, Z1, Z1
-	VMOVDQU64   128(CX), Z4
-	VPADDQ      Z1, Z4, Z1
-	VPANDQ      vector2<>+0(SB), Z1, Z4
-	VPSRLQ      $0x34, Z1, Z1
-	VMOVDQU64   192(CX), Z5
-	VPADDQ      Z1, Z5, Z1
-	VPANDQ      vector2<>+0(SB), Z1, Z5
-	VPSRLQ      $0x34, Z1, Z1
-	VPADDQ      Z1, Z0, Z0
-	VPADDQ      vector0<>+0(SB), Z2, Z1
-	VPSRLQ      $0x34, Z1, Z1
-	VPADDQ      Z1, Z3, Z1
-	VPSRLQ      $0x34, Z1, Z1
-	VPADDQ      Z1, Z4, Z1
-	VPSRLQ      $0x34, Z1, Z1
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x34, Z1, Z1
-	VPADDQ      Z1, Z0, Z1
-	VPSRLQ      $0x30, Z1, Z1
-	VPMADD52LUQ vector0<>+0(SB), Z1, Z2
-	VPANDQ      vector2<>+0(SB), Z2, Z1
-	VPSRLQ      $0x34, Z2, Z2
 	VPADDQ      Z2, Z3, Z2
-	VPANDQ      vector2<>+0(SB), Z2, Z3
-	VPSRLQ      $0x34, Z2, Z2
-	VPADDQ      Z2, Z4, Z2
-	VPANDQ      vector2<>+0(SB), Z2, Z4
-	VPSRLQ      $0x34, Z2, Z2
-	VPADDQ      Z2, Z5, Z2
-	VPANDQ      vector2<>+0(SB), Z2, Z5
-	VPSRLQ      $0x34, Z2, Z2
-	VPADDQ      Z2, Z0, Z0
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z3
+	VMOVDQU64   128(CX), Z4
+	VPADDQ      Z3, Z4, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z4
+	VMOVDQU64   192(CX), Z5
+	VPADDQ      Z4, Z5, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z4, Z5
+	VPADDQ      Z5, Z0, Z0
+	VPANDQ      vector2<>+0(SB), Z4, Z4
+	VPADDQ      vector0<>+0(SB), Z1, Z5
+	VPSRLQ      $0x34, Z5, Z5
+	VPADDQ      Z5, Z2, Z5
+	VPSRLQ      $0x34, Z5, Z5
+	VPADDQ      Z5, Z3, Z5
+	VPSRLQ      $0x34, Z5, Z5
+	VPADDQ      Z5, Z4, Z5
+	VPSRLQ      $0x34, Z5, Z5
+	VPADDQ      Z5, Z0, Z5
+	VPSRLQ      $0x30, Z5, Z5
+	VPMADD52LUQ vector0<>+0(SB), Z5, Z1
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z4, Z5
+	VPADDQ      Z5, Z0, Z0
+	VPANDQ      vector2<>+0(SB), Z4, Z4
 	VPANDQ      vector1<>+0(SB), Z0, Z0
 	VMOVDQU64   Z1, (AX)
-	VMOVDQU64   Z3, 64(AX)
-	VMOVDQU64   Z4, 128(AX)
-	VMOVDQU64   Z5, 192(AX)
+	VMOVDQU64   Z2, 64(AX)
+	VMOVDQU64   Z3, 128(AX)
+	VMOVDQU64   Z4, 192(AX)
 	VMOVDQU64   Z0, 256(AX)
 	VZEROUPPER
 	RET
 
-// func doublePoints(point *[3][5][8]uint64, count int)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·doublePoints(SB), $1984-16
-	MOVQ point+0(FP), AX
-	LEAQ 63(SP), CX
-	ANDQ $-64, CX
-	MOVQ count+8(FP), DX
+avx2:
+	MOVQ $0x00000000, AX
 
-loop:
+loop1:
+	MOVQ     result+0(FP), CX
+	MOVQ     a+8(FP), DX
+	VMOVDQU  256(DX)(AX*8), Y0
+	VPSRLQ   $0x30, Y0, Y1
+	VMOVDQU  vector0<>+0(SB), Y2
+	VPMULUDQ Y2, Y1, Y3
+	VPSLLQ   $0x20, Y1, Y1
+	VPADDQ   Y1, Y3, Y1
+	VPADDQ   (DX)(AX*8), Y1, Y1
+	VMOVDQU  vector1<>+0(SB), Y3
+	VPAND    Y3, Y0, Y0
+	VPSRLQ   $0x34, Y1, Y4
+	VPADDQ   64(DX)(AX*8), Y4, Y4
+	VMOVDQU  vector2<>+0(SB), Y5
+	VPAND    Y5, Y1, Y1
+	VPSRLQ   $0x34, Y4, Y6
+	VPADDQ   128(DX)(AX*8), Y6, Y6
+	VPAND    Y5, Y4, Y4
+	VPSRLQ   $0x34, Y6, Y7
+	VPADDQ   192(DX)(AX*8), Y7, Y7
+	VPAND    Y5, Y6, Y6
+	VPSRLQ   $0x34, Y7, Y8
+	VPADDQ   Y8, Y0, Y0
+	VPAND    Y5, Y7, Y7
+	VPADDQ   Y2, Y1, Y8
+	VPSRLQ   $0x34, Y8, Y8
+	VPADDQ   Y8, Y4, Y8
+	VPSRLQ   $0x34, Y8, Y8
+	VPADDQ   Y8, Y6, Y8
+	VPSRLQ   $0x34, Y8, Y8
+	VPADDQ   Y8, Y7, Y8
+	VPSRLQ   $0x34, Y8, Y8
+	VPADDQ   Y8, Y0, Y8
+	VPSRLQ   $0x30, Y8, Y8
+	VPMULUDQ Y2, Y8, Y2
+	VPSLLQ   $0x20, Y8, Y8
+	VPADDQ   Y8, Y2, Y2
+	VPADDQ   Y2, Y1, Y1
+	VPSRLQ   $0x34, Y1, Y2
+	VPADDQ   Y2, Y4, Y2
+	VPAND    Y5, Y1, Y1
+	VPSRLQ   $0x34, Y2, Y4
+	VPADDQ   Y4, Y6, Y4
+	VPAND    Y5, Y2, Y2
+	VPSRLQ   $0x34, Y4, Y6
+	VPADDQ   Y6, Y7, Y6
+	VPAND    Y5, Y4, Y4
+	VPSRLQ   $0x34, Y6, Y7
+	VPADDQ   Y7, Y0, Y0
+	VPAND    Y5, Y6, Y5
+	VPAND    Y3, Y0, Y0
+	VMOVDQU  Y1, (CX)(AX*8)
+	VMOVDQU  Y2, 64(CX)(AX*8)
+	VMOVDQU  Y4, 128(CX)(AX*8)
+	VMOVDQU  Y5, 192(CX)(AX*8)
+	VMOVDQU  Y0, 256(CX)(AX*8)
+	XORQ     $0x04, AX
+	JNE      loop1
+	VZEROUPPER
+	RET
+
+// func doublePoints(point *[3][5][8]uint64, count int)
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·doublePoints(SB), $3072-16
+	CMPB github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE  avx2
+	MOVQ point+0(FP), AX
+	MOVQ count+8(FP), CX
+
+loop1:
 	VMOVDQU64   640(AX), Z0
 	VMOVDQU64   704(AX), Z1
 	VMOVDQU64   768(AX), Z2
@@ -473,59 +1357,59 @@ loop:
 	VPMADD52LUQ Z4, Z0, Z6
 	VPADDQ      Z6, Z6, Z6
 	VPMADD52LUQ Z2, Z2, Z6
-	VPMADD52LUQ vector5<>+0(SB), Z5, Z6
 	VPXORQ      Z7, Z7, Z7
 	VPMADD52HUQ Z3, Z1, Z7
-	VPMADD52LUQ Z3, Z2, Z7
 	VPMADD52HUQ Z4, Z0, Z7
+	VPMADD52LUQ Z3, Z2, Z7
 	VPMADD52LUQ Z4, Z1, Z7
 	VPADDQ      Z7, Z7, Z7
 	VPMADD52HUQ Z2, Z2, Z7
+	VPMADD52LUQ vector5<>+0(SB), Z5, Z6
 	VPMADD52HUQ vector5<>+0(SB), Z5, Z7
 	VPXORQ      Z5, Z5, Z5
 	VPMADD52LUQ Z0, Z0, Z5
-	VPMADD52LUQ vector5<>+0(SB), Z7, Z5
 	VPXORQ      Z8, Z8, Z8
 	VPMADD52LUQ Z1, Z0, Z8
 	VPADDQ      Z8, Z8, Z8
 	VPMADD52HUQ Z0, Z0, Z8
+	VPMADD52LUQ vector5<>+0(SB), Z7, Z5
 	VPMADD52HUQ vector5<>+0(SB), Z7, Z8
+	VPSRLQ      $0x34, Z7, Z7
 	VPXORQ      Z9, Z9, Z9
 	VPMADD52HUQ Z3, Z2, Z9
 	VPMADD52HUQ Z4, Z1, Z9
 	VPMADD52LUQ Z4, Z2, Z9
 	VPADDQ      Z9, Z9, Z9
 	VPMADD52LUQ Z3, Z3, Z9
-	VPSRLQ      $0x34, Z7, Z7
 	VPADDQ      Z7, Z9, Z7
-	VPMADD52LUQ vector5<>+0(SB), Z7, Z8
 	VPXORQ      Z9, Z9, Z9
 	VPMADD52HUQ Z1, Z0, Z9
 	VPMADD52LUQ Z2, Z0, Z9
 	VPADDQ      Z9, Z9, Z9
 	VPMADD52LUQ Z1, Z1, Z9
+	VPMADD52LUQ vector5<>+0(SB), Z7, Z8
 	VPMADD52HUQ vector5<>+0(SB), Z7, Z9
+	VPSRLQ      $0x34, Z7, Z7
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z4, Z2, Z10
 	VPMADD52LUQ Z4, Z3, Z10
 	VPADDQ      Z10, Z10, Z10
 	VPMADD52HUQ Z3, Z3, Z10
-	VPSRLQ      $0x34, Z7, Z7
 	VPADDQ      Z7, Z10, Z7
-	VPMADD52LUQ vector5<>+0(SB), Z7, Z9
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z2, Z0, Z10
 	VPMADD52LUQ Z2, Z1, Z10
 	VPMADD52LUQ Z3, Z0, Z10
 	VPADDQ      Z10, Z10, Z0
 	VPMADD52HUQ Z1, Z1, Z0
+	VPMADD52LUQ vector5<>+0(SB), Z7, Z9
 	VPMADD52HUQ vector5<>+0(SB), Z7, Z0
-	VPXORQ      Z1, Z1, Z1
-	VPMADD52HUQ Z4, Z3, Z1
-	VPADDQ      Z1, Z1, Z1
-	VPMADD52LUQ Z4, Z4, Z1
-	VPSRLQ      $0x34, Z7, Z2
-	VPADDQ      Z2, Z1, Z1
+	VPSRLQ      $0x34, Z7, Z1
+	VPXORQ      Z2, Z2, Z2
+	VPMADD52HUQ Z4, Z3, Z2
+	VPADDQ      Z2, Z2, Z2
+	VPMADD52LUQ Z4, Z4, Z2
+	VPADDQ      Z1, Z2, Z1
 	VPMADD52LUQ vector5<>+0(SB), Z1, Z0
 	VPMADD52HUQ vector5<>+0(SB), Z1, Z6
 	VPSRLQ      $0x34, Z1, Z1
@@ -544,89 +1428,91 @@ loop:
 	VPMADD52LUQ Z7, Z1, Z11
 	VPADDQ      Z11, Z11, Z11
 	VPMADD52LUQ Z3, Z3, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z4, Z2, Z12
-	VPMADD52LUQ Z4, Z3, Z12
 	VPMADD52HUQ Z7, Z1, Z12
+	VPMADD52LUQ Z4, Z3, Z12
 	VPMADD52LUQ Z7, Z2, Z12
 	VPADDQ      Z12, Z12, Z12
 	VPMADD52HUQ Z3, Z3, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z1, Z1, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52LUQ Z2, Z1, Z13
 	VPADDQ      Z13, Z13, Z13
 	VPMADD52HUQ Z1, Z1, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z4, Z3, Z14
 	VPMADD52HUQ Z7, Z2, Z14
 	VPMADD52LUQ Z7, Z3, Z14
 	VPADDQ      Z14, Z14, Z14
 	VPMADD52LUQ Z4, Z4, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z2, Z1, Z14
 	VPMADD52LUQ Z3, Z1, Z14
 	VPADDQ      Z14, Z14, Z14
 	VPMADD52LUQ Z2, Z2, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z7, Z3, Z15
 	VPMADD52LUQ Z7, Z4, Z15
 	VPADDQ      Z15, Z15, Z15
 	VPMADD52HUQ Z4, Z4, Z15
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z15, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z3, Z1, Z15
 	VPMADD52LUQ Z3, Z2, Z15
 	VPMADD52LUQ Z4, Z1, Z15
 	VPADDQ      Z15, Z15, Z1
 	VPMADD52HUQ Z2, Z2, Z1
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z1
-	VPXORQ      Z2, Z2, Z2
-	VPMADD52HUQ Z7, Z4, Z2
-	VPADDQ      Z2, Z2, Z2
-	VPMADD52LUQ Z7, Z7, Z2
-	VPSRLQ      $0x34, Z12, Z3
-	VPADDQ      Z3, Z2, Z2
+	VPSRLQ      $0x34, Z12, Z2
+	VPXORQ      Z3, Z3, Z3
+	VPMADD52HUQ Z7, Z4, Z3
+	VPADDQ      Z3, Z3, Z3
+	VPMADD52LUQ Z7, Z7, Z3
+	VPADDQ      Z2, Z3, Z2
 	VPMADD52LUQ vector5<>+0(SB), Z2, Z1
 	VPMADD52HUQ vector5<>+0(SB), Z2, Z11
 	VPSRLQ      $0x34, Z2, Z2
 	VPMADD52LUQ vector5<>+0(SB), Z2, Z11
-	VPMULLQ     vector6<>+0(SB), Z5, Z2
-	VPMULLQ     vector6<>+0(SB), Z8, Z3
-	VPMULLQ     vector6<>+0(SB), Z9, Z4
-	VPMULLQ     vector6<>+0(SB), Z0, Z0
-	VPMULLQ     vector6<>+0(SB), Z6, Z5
+	VPMULLQ     vector23<>+0(SB), Z5, Z2
+	VPMULLQ     vector23<>+0(SB), Z8, Z3
+	VPMULLQ     vector23<>+0(SB), Z9, Z4
+	VPMULLQ     vector23<>+0(SB), Z0, Z0
+	VPMULLQ     vector23<>+0(SB), Z6, Z5
 	VMOVDQU64   Z2, Z2
 	VPSRLQ      $0x30, Z5, Z6
 	VPMADD52LUQ vector0<>+0(SB), Z6, Z2
 	VPANDQ      vector1<>+0(SB), Z5, Z5
-	VPANDQ      vector2<>+0(SB), Z2, Z6
-	VPSRLQ      $0x34, Z2, Z2
-	VPADDQ      Z2, Z3, Z2
-	VPANDQ      vector2<>+0(SB), Z2, Z3
-	VPSRLQ      $0x34, Z2, Z2
-	VPADDQ      Z2, Z4, Z2
-	VPANDQ      vector2<>+0(SB), Z2, Z4
-	VPSRLQ      $0x34, Z2, Z2
-	VPADDQ      Z2, Z0, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z5, Z0
-	VMOVDQU64   Z6, (CX)
-	VMOVDQU64   Z3, 64(CX)
-	VMOVDQU64   Z4, 128(CX)
-	VMOVDQU64   Z2, 192(CX)
-	VMOVDQU64   Z0, 256(CX)
+	VPSRLQ      $0x34, Z2, Z6
+	VPADDQ      Z6, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z6
+	VPADDQ      Z6, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z4, Z6
+	VPADDQ      Z6, Z0, Z0
+	VPANDQ      vector2<>+0(SB), Z4, Z4
+	VPSRLQ      $0x34, Z0, Z6
+	VPADDQ      Z6, Z5, Z5
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	LEAQ        63(SP), DX
+	ANDQ        $-64, DX
+	VMOVDQU64   Z2, (DX)
+	VMOVDQU64   Z3, 64(DX)
+	VMOVDQU64   Z4, 128(DX)
+	VMOVDQU64   Z0, 192(DX)
+	VMOVDQU64   Z5, 256(DX)
 	VMOVDQU64   320(AX), Z0
 	VMOVDQU64   384(AX), Z2
 	VMOVDQU64   448(AX), Z3
@@ -641,76 +1527,76 @@ loop:
 	VPMADD52HUQ Z5, Z12, Z15
 	VPXORQ      Z16, Z16, Z16
 	VPMADD52HUQ Z0, Z9, Z16
-	VPMADD52LUQ Z0, Z12, Z16
 	VPMADD52HUQ Z2, Z8, Z16
-	VPMADD52LUQ Z2, Z9, Z16
 	VPMADD52HUQ Z3, Z7, Z16
-	VPMADD52LUQ Z3, Z8, Z16
 	VPMADD52HUQ Z4, Z6, Z16
+	VPMADD52LUQ Z0, Z12, Z16
+	VPMADD52LUQ Z2, Z9, Z16
+	VPMADD52LUQ Z3, Z8, Z16
 	VPMADD52LUQ Z4, Z7, Z16
 	VPMADD52LUQ Z5, Z6, Z16
-	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z0, Z12, Z17
 	VPMADD52HUQ Z2, Z9, Z17
-	VPMADD52LUQ Z2, Z12, Z17
 	VPMADD52HUQ Z3, Z8, Z17
-	VPMADD52LUQ Z3, Z9, Z17
 	VPMADD52HUQ Z4, Z7, Z17
-	VPMADD52LUQ Z4, Z8, Z17
 	VPMADD52HUQ Z5, Z6, Z17
+	VPMADD52LUQ Z2, Z12, Z17
+	VPMADD52LUQ Z3, Z9, Z17
+	VPMADD52LUQ Z4, Z8, Z17
 	VPMADD52LUQ Z5, Z7, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPMADD52HUQ vector5<>+0(SB), Z15, Z17
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52LUQ Z0, Z6, Z15
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPXORQ      Z18, Z18, Z18
 	VPMADD52HUQ Z0, Z6, Z18
 	VPMADD52LUQ Z0, Z7, Z18
 	VPMADD52LUQ Z2, Z6, Z18
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z18
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z2, Z12, Z19
 	VPMADD52HUQ Z3, Z9, Z19
-	VPMADD52LUQ Z3, Z12, Z19
 	VPMADD52HUQ Z4, Z8, Z19
-	VPMADD52LUQ Z4, Z9, Z19
 	VPMADD52HUQ Z5, Z7, Z19
+	VPMADD52LUQ Z3, Z12, Z19
+	VPMADD52LUQ Z4, Z9, Z19
 	VPMADD52LUQ Z5, Z8, Z19
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z19, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z0, Z7, Z19
-	VPMADD52LUQ Z0, Z8, Z19
 	VPMADD52HUQ Z2, Z6, Z19
+	VPMADD52LUQ Z0, Z8, Z19
 	VPMADD52LUQ Z2, Z7, Z19
 	VPMADD52LUQ Z3, Z6, Z19
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z19
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z3, Z12, Z20
 	VPMADD52HUQ Z4, Z9, Z20
-	VPMADD52LUQ Z4, Z12, Z20
 	VPMADD52HUQ Z5, Z8, Z20
+	VPMADD52LUQ Z4, Z12, Z20
 	VPMADD52LUQ Z5, Z9, Z20
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z20, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z0, Z8, Z20
-	VPMADD52LUQ Z0, Z9, Z20
 	VPMADD52HUQ Z2, Z7, Z20
-	VPMADD52LUQ Z2, Z8, Z20
 	VPMADD52HUQ Z3, Z6, Z20
+	VPMADD52LUQ Z0, Z9, Z20
+	VPMADD52LUQ Z2, Z8, Z20
 	VPMADD52LUQ Z3, Z7, Z20
 	VPMADD52LUQ Z4, Z6, Z20
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z20
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z4, Z12, Z0
-	VPMADD52HUQ Z5, Z9, Z0
-	VPMADD52LUQ Z5, Z12, Z0
-	VPSRLQ      $0x34, Z17, Z2
-	VPADDQ      Z2, Z0, Z0
+	VPSRLQ      $0x34, Z17, Z0
+	VPXORQ      Z2, Z2, Z2
+	VPMADD52HUQ Z4, Z12, Z2
+	VPMADD52HUQ Z5, Z9, Z2
+	VPMADD52LUQ Z5, Z12, Z2
+	VPADDQ      Z0, Z2, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z20
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z16
 	VPSRLQ      $0x34, Z0, Z0
@@ -719,23 +1605,23 @@ loop:
 	VPSRLQ      $0x30, Z11, Z2
 	VPMADD52LUQ vector0<>+0(SB), Z2, Z0
 	VPANDQ      vector1<>+0(SB), Z11, Z2
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z13, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z4
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z14, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VMOVDQU64   Z3, 320(CX)
-	VMOVDQU64   Z4, 384(CX)
-	VMOVDQU64   Z5, 448(CX)
-	VMOVDQU64   Z1, 512(CX)
-	VMOVDQU64   Z0, 576(CX)
+	VPSRLQ      $0x34, Z0, Z3
+	VPADDQ      Z3, Z13, Z3
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z3, Z4
+	VPADDQ      Z4, Z14, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z4, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z4, Z4
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VMOVDQU64   Z0, 320(DX)
+	VMOVDQU64   Z3, 384(DX)
+	VMOVDQU64   Z4, 448(DX)
+	VMOVDQU64   Z1, 512(DX)
+	VMOVDQU64   Z2, 576(DX)
 	VMOVDQU64   (AX), Z0
 	VMOVDQU64   64(AX), Z1
 	VMOVDQU64   128(AX), Z2
@@ -750,76 +1636,76 @@ loop:
 	VPMADD52HUQ Z4, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z0, Z8, Z11
-	VPMADD52LUQ Z0, Z9, Z11
 	VPMADD52HUQ Z1, Z7, Z11
-	VPMADD52LUQ Z1, Z8, Z11
 	VPMADD52HUQ Z2, Z6, Z11
-	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52HUQ Z3, Z5, Z11
+	VPMADD52LUQ Z0, Z9, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52LUQ Z3, Z6, Z11
 	VPMADD52LUQ Z4, Z5, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z0, Z9, Z12
 	VPMADD52HUQ Z1, Z8, Z12
-	VPMADD52LUQ Z1, Z9, Z12
 	VPMADD52HUQ Z2, Z7, Z12
-	VPMADD52LUQ Z2, Z8, Z12
 	VPMADD52HUQ Z3, Z6, Z12
-	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52HUQ Z4, Z5, Z12
+	VPMADD52LUQ Z1, Z9, Z12
+	VPMADD52LUQ Z2, Z8, Z12
+	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52LUQ Z4, Z6, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z0, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52HUQ Z0, Z5, Z13
 	VPMADD52LUQ Z0, Z6, Z13
 	VPMADD52LUQ Z1, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z1, Z9, Z14
 	VPMADD52HUQ Z2, Z8, Z14
-	VPMADD52LUQ Z2, Z9, Z14
 	VPMADD52HUQ Z3, Z7, Z14
-	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52HUQ Z4, Z6, Z14
+	VPMADD52LUQ Z2, Z9, Z14
+	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52LUQ Z4, Z7, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z0, Z6, Z14
-	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52HUQ Z1, Z5, Z14
+	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52LUQ Z1, Z6, Z14
 	VPMADD52LUQ Z2, Z5, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z2, Z9, Z17
 	VPMADD52HUQ Z3, Z8, Z17
-	VPMADD52LUQ Z3, Z9, Z17
 	VPMADD52HUQ Z4, Z7, Z17
+	VPMADD52LUQ Z3, Z9, Z17
 	VPMADD52LUQ Z4, Z8, Z17
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z17, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z0, Z7, Z17
-	VPMADD52LUQ Z0, Z8, Z17
 	VPMADD52HUQ Z1, Z6, Z17
-	VPMADD52LUQ Z1, Z7, Z17
 	VPMADD52HUQ Z2, Z5, Z17
+	VPMADD52LUQ Z0, Z8, Z17
+	VPMADD52LUQ Z1, Z7, Z17
 	VPMADD52LUQ Z2, Z6, Z17
 	VPMADD52LUQ Z3, Z5, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z17
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z12, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z12, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z17
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z11
 	VPSRLQ      $0x34, Z0, Z0
@@ -833,110 +1719,110 @@ loop:
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 640(CX)
-	VMOVDQU64   Z1, 704(CX)
-	VMOVDQU64   Z2, 768(CX)
-	VMOVDQU64   Z3, 832(CX)
-	VMOVDQU64   Z0, 896(CX)
-	VMOVDQU64   (CX), Z0
-	VPADDQ      (CX), Z0, Z0
-	VPADDQ      (CX), Z0, Z0
-	VMOVDQU64   64(CX), Z1
-	VPADDQ      64(CX), Z1, Z1
-	VPADDQ      64(CX), Z1, Z1
-	VMOVDQU64   128(CX), Z2
-	VPADDQ      128(CX), Z2, Z2
-	VPADDQ      128(CX), Z2, Z2
-	VMOVDQU64   192(CX), Z3
-	VPADDQ      192(CX), Z3, Z3
-	VPADDQ      192(CX), Z3, Z3
-	VMOVDQU64   256(CX), Z4
-	VPADDQ      256(CX), Z4, Z4
-	VPADDQ      256(CX), Z4, Z4
-	VMOVDQU64   320(CX), Z5
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 640(DX)
+	VMOVDQU64   Z1, 704(DX)
+	VMOVDQU64   Z2, 768(DX)
+	VMOVDQU64   Z3, 832(DX)
+	VMOVDQU64   Z4, 896(DX)
+	VMOVDQU64   (DX), Z0
+	VPADDQ      (DX), Z0, Z0
+	VPADDQ      (DX), Z0, Z0
+	VMOVDQU64   64(DX), Z1
+	VPADDQ      64(DX), Z1, Z1
+	VPADDQ      64(DX), Z1, Z1
+	VMOVDQU64   128(DX), Z2
+	VPADDQ      128(DX), Z2, Z2
+	VPADDQ      128(DX), Z2, Z2
+	VMOVDQU64   192(DX), Z3
+	VPADDQ      192(DX), Z3, Z3
+	VPADDQ      192(DX), Z3, Z3
+	VMOVDQU64   256(DX), Z4
+	VPADDQ      256(DX), Z4, Z4
+	VPADDQ      256(DX), Z4, Z4
+	VMOVDQU64   320(DX), Z5
 	VPADDQ      Z0, Z5, Z5
-	VMOVDQU64   384(CX), Z6
+	VMOVDQU64   384(DX), Z6
 	VPADDQ      Z1, Z6, Z6
-	VMOVDQU64   448(CX), Z7
+	VMOVDQU64   448(DX), Z7
 	VPADDQ      Z2, Z7, Z7
-	VMOVDQU64   512(CX), Z8
+	VMOVDQU64   512(DX), Z8
 	VPADDQ      Z3, Z8, Z8
-	VMOVDQU64   576(CX), Z9
+	VMOVDQU64   576(DX), Z9
 	VPADDQ      Z4, Z9, Z9
 	VMOVDQU64   Z5, Z5
 	VPSRLQ      $0x30, Z9, Z12
 	VPMADD52LUQ vector0<>+0(SB), Z12, Z5
 	VPANDQ      vector1<>+0(SB), Z9, Z9
-	VPANDQ      vector2<>+0(SB), Z5, Z12
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z6, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z6
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z7, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z7
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z8, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z8
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z9, Z5
-	VMOVDQU64   Z12, 960(CX)
-	VMOVDQU64   Z6, 1024(CX)
-	VMOVDQU64   Z7, 1088(CX)
-	VMOVDQU64   Z8, 1152(CX)
-	VMOVDQU64   Z5, 1216(CX)
-	VMOVDQU64   320(CX), Z5
-	VPADDQ      vector7<>+0(SB), Z5, Z5
+	VPSRLQ      $0x34, Z5, Z12
+	VPADDQ      Z12, Z6, Z6
+	VPANDQ      vector2<>+0(SB), Z5, Z5
+	VPSRLQ      $0x34, Z6, Z12
+	VPADDQ      Z12, Z7, Z7
+	VPANDQ      vector2<>+0(SB), Z6, Z6
+	VPSRLQ      $0x34, Z7, Z12
+	VPADDQ      Z12, Z8, Z8
+	VPANDQ      vector2<>+0(SB), Z7, Z7
+	VPSRLQ      $0x34, Z8, Z12
+	VPADDQ      Z12, Z9, Z9
+	VPANDQ      vector2<>+0(SB), Z8, Z8
+	VMOVDQU64   Z5, 960(DX)
+	VMOVDQU64   Z6, 1024(DX)
+	VMOVDQU64   Z7, 1088(DX)
+	VMOVDQU64   Z8, 1152(DX)
+	VMOVDQU64   Z9, 1216(DX)
+	VMOVDQU64   320(DX), Z5
 	VPSUBQ      Z0, Z5, Z0
-	VMOVDQU64   384(CX), Z5
-	VPADDQ      vector8<>+0(SB), Z5, Z5
+	VMOVDQU64   384(DX), Z5
 	VPSUBQ      Z1, Z5, Z1
-	VMOVDQU64   448(CX), Z5
-	VPADDQ      vector8<>+0(SB), Z5, Z5
+	VMOVDQU64   448(DX), Z5
 	VPSUBQ      Z2, Z5, Z2
-	VMOVDQU64   512(CX), Z5
-	VPADDQ      vector8<>+0(SB), Z5, Z5
+	VMOVDQU64   512(DX), Z5
 	VPSUBQ      Z3, Z5, Z3
-	VMOVDQU64   576(CX), Z5
-	VPADDQ      vector8<>+0(SB), Z5, Z5
+	VMOVDQU64   576(DX), Z5
 	VPSUBQ      Z4, Z5, Z4
+	VPADDQ      vector24<>+0(SB), Z4, Z4
 	VMOVDQU64   Z0, Z0
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 1280(CX)
-	VMOVDQU64   Z1, 1344(CX)
-	VMOVDQU64   Z2, 1408(CX)
-	VMOVDQU64   Z3, 1472(CX)
-	VMOVDQU64   Z0, 1536(CX)
-	VMOVDQU64   (CX), Z0
-	VMOVDQU64   64(CX), Z1
-	VMOVDQU64   128(CX), Z2
-	VMOVDQU64   192(CX), Z3
-	VMOVDQU64   256(CX), Z4
+	VPADDQ      vector25<>+0(SB), Z0, Z0
+	VPADDQ      vector24<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPADDQ      vector24<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPADDQ      vector24<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 1280(DX)
+	VMOVDQU64   Z1, 1344(DX)
+	VMOVDQU64   Z2, 1408(DX)
+	VMOVDQU64   Z3, 1472(DX)
+	VMOVDQU64   Z4, 1536(DX)
+	VMOVDQU64   (DX), Z0
+	VMOVDQU64   64(DX), Z1
+	VMOVDQU64   128(DX), Z2
+	VMOVDQU64   192(DX), Z3
+	VMOVDQU64   256(DX), Z4
 	VPXORQ      Z5, Z5, Z5
 	VPMADD52HUQ Z4, Z4, Z5
 	VPXORQ      Z6, Z6, Z6
@@ -946,68 +1832,68 @@ loop:
 	VPMADD52LUQ Z4, Z0, Z6
 	VPADDQ      Z6, Z6, Z6
 	VPMADD52LUQ Z2, Z2, Z6
-	VPMADD52LUQ vector5<>+0(SB), Z5, Z6
 	VPXORQ      Z7, Z7, Z7
 	VPMADD52HUQ Z3, Z1, Z7
-	VPMADD52LUQ Z3, Z2, Z7
 	VPMADD52HUQ Z4, Z0, Z7
+	VPMADD52LUQ Z3, Z2, Z7
 	VPMADD52LUQ Z4, Z1, Z7
 	VPADDQ      Z7, Z7, Z7
 	VPMADD52HUQ Z2, Z2, Z7
+	VPMADD52LUQ vector5<>+0(SB), Z5, Z6
 	VPMADD52HUQ vector5<>+0(SB), Z5, Z7
 	VPXORQ      Z5, Z5, Z5
 	VPMADD52LUQ Z0, Z0, Z5
-	VPMADD52LUQ vector5<>+0(SB), Z7, Z5
 	VPXORQ      Z8, Z8, Z8
 	VPMADD52LUQ Z1, Z0, Z8
 	VPADDQ      Z8, Z8, Z8
 	VPMADD52HUQ Z0, Z0, Z8
+	VPMADD52LUQ vector5<>+0(SB), Z7, Z5
 	VPMADD52HUQ vector5<>+0(SB), Z7, Z8
+	VPSRLQ      $0x34, Z7, Z7
 	VPXORQ      Z9, Z9, Z9
 	VPMADD52HUQ Z3, Z2, Z9
 	VPMADD52HUQ Z4, Z1, Z9
 	VPMADD52LUQ Z4, Z2, Z9
 	VPADDQ      Z9, Z9, Z9
 	VPMADD52LUQ Z3, Z3, Z9
-	VPSRLQ      $0x34, Z7, Z7
 	VPADDQ      Z7, Z9, Z7
-	VPMADD52LUQ vector5<>+0(SB), Z7, Z8
 	VPXORQ      Z9, Z9, Z9
 	VPMADD52HUQ Z1, Z0, Z9
 	VPMADD52LUQ Z2, Z0, Z9
 	VPADDQ      Z9, Z9, Z9
 	VPMADD52LUQ Z1, Z1, Z9
+	VPMADD52LUQ vector5<>+0(SB), Z7, Z8
 	VPMADD52HUQ vector5<>+0(SB), Z7, Z9
+	VPSRLQ      $0x34, Z7, Z7
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z4, Z2, Z12
 	VPMADD52LUQ Z4, Z3, Z12
 	VPADDQ      Z12, Z12, Z12
 	VPMADD52HUQ Z3, Z3, Z12
-	VPSRLQ      $0x34, Z7, Z7
 	VPADDQ      Z7, Z12, Z7
-	VPMADD52LUQ vector5<>+0(SB), Z7, Z9
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z2, Z0, Z12
 	VPMADD52LUQ Z2, Z1, Z12
 	VPMADD52LUQ Z3, Z0, Z12
 	VPADDQ      Z12, Z12, Z0
 	VPMADD52HUQ Z1, Z1, Z0
+	VPMADD52LUQ vector5<>+0(SB), Z7, Z9
 	VPMADD52HUQ vector5<>+0(SB), Z7, Z0
-	VPXORQ      Z1, Z1, Z1
-	VPMADD52HUQ Z4, Z3, Z1
-	VPADDQ      Z1, Z1, Z1
-	VPMADD52LUQ Z4, Z4, Z1
-	VPSRLQ      $0x34, Z7, Z2
-	VPADDQ      Z2, Z1, Z1
+	VPSRLQ      $0x34, Z7, Z1
+	VPXORQ      Z2, Z2, Z2
+	VPMADD52HUQ Z4, Z3, Z2
+	VPADDQ      Z2, Z2, Z2
+	VPMADD52LUQ Z4, Z4, Z2
+	VPADDQ      Z1, Z2, Z1
 	VPMADD52LUQ vector5<>+0(SB), Z1, Z0
 	VPMADD52HUQ vector5<>+0(SB), Z1, Z6
 	VPSRLQ      $0x34, Z1, Z1
 	VPMADD52LUQ vector5<>+0(SB), Z1, Z6
-	VPMULLQ     vector9<>+0(SB), Z5, Z1
-	VPMULLQ     vector9<>+0(SB), Z8, Z2
-	VPMULLQ     vector9<>+0(SB), Z9, Z3
-	VPMULLQ     vector9<>+0(SB), Z0, Z0
-	VPMULLQ     vector9<>+0(SB), Z6, Z4
+	VPMULLQ     vector26<>+0(SB), Z5, Z1
+	VPMULLQ     vector26<>+0(SB), Z8, Z2
+	VPMULLQ     vector26<>+0(SB), Z9, Z3
+	VPMULLQ     vector26<>+0(SB), Z0, Z0
+	VPMULLQ     vector26<>+0(SB), Z6, Z4
 	VPADDQ      Z10, Z10, Z5
 	VPADDQ      Z13, Z13, Z6
 	VPADDQ      Z14, Z14, Z7
@@ -1017,116 +1903,116 @@ loop:
 	VPSRLQ      $0x30, Z9, Z10
 	VPMADD52LUQ vector0<>+0(SB), Z10, Z5
 	VPANDQ      vector1<>+0(SB), Z9, Z9
-	VPANDQ      vector2<>+0(SB), Z5, Z10
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z6, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z6
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z7, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z7
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z8, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z8
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z9, Z5
-	VMOVDQU64   Z10, 1600(CX)
-	VMOVDQU64   Z6, 1664(CX)
-	VMOVDQU64   Z7, 1728(CX)
-	VMOVDQU64   Z8, 1792(CX)
-	VMOVDQU64   Z5, 1856(CX)
-	VMOVDQU64   320(CX), Z5
-	VMOVDQU64   384(CX), Z6
-	VMOVDQU64   448(CX), Z7
-	VMOVDQU64   512(CX), Z8
-	VMOVDQU64   576(CX), Z9
-	VMOVDQU64   640(CX), Z10
-	VMOVDQU64   704(CX), Z11
-	VMOVDQU64   768(CX), Z12
-	VMOVDQU64   832(CX), Z13
-	VMOVDQU64   896(CX), Z14
+	VPSRLQ      $0x34, Z5, Z10
+	VPADDQ      Z10, Z6, Z6
+	VPANDQ      vector2<>+0(SB), Z5, Z5
+	VPSRLQ      $0x34, Z6, Z10
+	VPADDQ      Z10, Z7, Z7
+	VPANDQ      vector2<>+0(SB), Z6, Z6
+	VPSRLQ      $0x34, Z7, Z10
+	VPADDQ      Z10, Z8, Z8
+	VPANDQ      vector2<>+0(SB), Z7, Z7
+	VPSRLQ      $0x34, Z8, Z10
+	VPADDQ      Z10, Z9, Z9
+	VPANDQ      vector2<>+0(SB), Z8, Z8
+	VMOVDQU64   Z5, 1600(DX)
+	VMOVDQU64   Z6, 1664(DX)
+	VMOVDQU64   Z7, 1728(DX)
+	VMOVDQU64   Z8, 1792(DX)
+	VMOVDQU64   Z9, 1856(DX)
+	VMOVDQU64   320(DX), Z5
+	VMOVDQU64   384(DX), Z6
+	VMOVDQU64   448(DX), Z7
+	VMOVDQU64   512(DX), Z8
+	VMOVDQU64   576(DX), Z9
+	VMOVDQU64   640(DX), Z10
+	VMOVDQU64   704(DX), Z11
+	VMOVDQU64   768(DX), Z12
+	VMOVDQU64   832(DX), Z13
+	VMOVDQU64   896(DX), Z14
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z9, Z14, Z15
 	VPXORQ      Z16, Z16, Z16
 	VPMADD52HUQ Z5, Z13, Z16
-	VPMADD52LUQ Z5, Z14, Z16
 	VPMADD52HUQ Z6, Z12, Z16
-	VPMADD52LUQ Z6, Z13, Z16
 	VPMADD52HUQ Z7, Z11, Z16
-	VPMADD52LUQ Z7, Z12, Z16
 	VPMADD52HUQ Z8, Z10, Z16
+	VPMADD52LUQ Z5, Z14, Z16
+	VPMADD52LUQ Z6, Z13, Z16
+	VPMADD52LUQ Z7, Z12, Z16
 	VPMADD52LUQ Z8, Z11, Z16
 	VPMADD52LUQ Z9, Z10, Z16
-	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z5, Z14, Z17
 	VPMADD52HUQ Z6, Z13, Z17
-	VPMADD52LUQ Z6, Z14, Z17
 	VPMADD52HUQ Z7, Z12, Z17
-	VPMADD52LUQ Z7, Z13, Z17
 	VPMADD52HUQ Z8, Z11, Z17
-	VPMADD52LUQ Z8, Z12, Z17
 	VPMADD52HUQ Z9, Z10, Z17
+	VPMADD52LUQ Z6, Z14, Z17
+	VPMADD52LUQ Z7, Z13, Z17
+	VPMADD52LUQ Z8, Z12, Z17
 	VPMADD52LUQ Z9, Z11, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPMADD52HUQ vector5<>+0(SB), Z15, Z17
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52LUQ Z5, Z10, Z15
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPXORQ      Z18, Z18, Z18
 	VPMADD52HUQ Z5, Z10, Z18
 	VPMADD52LUQ Z5, Z11, Z18
 	VPMADD52LUQ Z6, Z10, Z18
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z18
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z6, Z14, Z19
 	VPMADD52HUQ Z7, Z13, Z19
-	VPMADD52LUQ Z7, Z14, Z19
 	VPMADD52HUQ Z8, Z12, Z19
-	VPMADD52LUQ Z8, Z13, Z19
 	VPMADD52HUQ Z9, Z11, Z19
+	VPMADD52LUQ Z7, Z14, Z19
+	VPMADD52LUQ Z8, Z13, Z19
 	VPMADD52LUQ Z9, Z12, Z19
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z19, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z5, Z11, Z19
-	VPMADD52LUQ Z5, Z12, Z19
 	VPMADD52HUQ Z6, Z10, Z19
+	VPMADD52LUQ Z5, Z12, Z19
 	VPMADD52LUQ Z6, Z11, Z19
 	VPMADD52LUQ Z7, Z10, Z19
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z19
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z7, Z14, Z20
 	VPMADD52HUQ Z8, Z13, Z20
-	VPMADD52LUQ Z8, Z14, Z20
 	VPMADD52HUQ Z9, Z12, Z20
+	VPMADD52LUQ Z8, Z14, Z20
 	VPMADD52LUQ Z9, Z13, Z20
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z20, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z5, Z12, Z20
-	VPMADD52LUQ Z5, Z13, Z20
 	VPMADD52HUQ Z6, Z11, Z20
-	VPMADD52LUQ Z6, Z12, Z20
 	VPMADD52HUQ Z7, Z10, Z20
+	VPMADD52LUQ Z5, Z13, Z20
+	VPMADD52LUQ Z6, Z12, Z20
 	VPMADD52LUQ Z7, Z11, Z20
 	VPMADD52LUQ Z8, Z10, Z20
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z20
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52HUQ Z8, Z14, Z5
-	VPMADD52HUQ Z9, Z13, Z5
-	VPMADD52LUQ Z9, Z14, Z5
-	VPSRLQ      $0x34, Z17, Z6
-	VPADDQ      Z6, Z5, Z5
+	VPSRLQ      $0x34, Z17, Z5
+	VPXORQ      Z6, Z6, Z6
+	VPMADD52HUQ Z8, Z14, Z6
+	VPMADD52HUQ Z9, Z13, Z6
+	VPMADD52LUQ Z9, Z14, Z6
+	VPADDQ      Z5, Z6, Z5
 	VPMADD52LUQ vector5<>+0(SB), Z5, Z20
 	VPMADD52HUQ vector5<>+0(SB), Z5, Z16
 	VPSRLQ      $0x34, Z5, Z5
 	VPMADD52LUQ vector5<>+0(SB), Z5, Z16
-	VMOVDQU64   960(CX), Z5
-	VMOVDQU64   1024(CX), Z6
-	VMOVDQU64   1088(CX), Z7
-	VMOVDQU64   1152(CX), Z8
-	VMOVDQU64   1216(CX), Z9
+	VMOVDQU64   960(DX), Z5
+	VMOVDQU64   1024(DX), Z6
+	VMOVDQU64   1088(DX), Z7
+	VMOVDQU64   1152(DX), Z8
+	VMOVDQU64   1216(DX), Z9
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z9, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
@@ -1136,199 +2022,199 @@ loop:
 	VPMADD52LUQ Z9, Z5, Z11
 	VPADDQ      Z11, Z11, Z11
 	VPMADD52LUQ Z7, Z7, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z8, Z6, Z12
-	VPMADD52LUQ Z8, Z7, Z12
 	VPMADD52HUQ Z9, Z5, Z12
+	VPMADD52LUQ Z8, Z7, Z12
 	VPMADD52LUQ Z9, Z6, Z12
 	VPADDQ      Z12, Z12, Z12
 	VPMADD52HUQ Z7, Z7, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z5, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52LUQ Z6, Z5, Z13
 	VPADDQ      Z13, Z13, Z13
 	VPMADD52HUQ Z5, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z8, Z7, Z14
 	VPMADD52HUQ Z9, Z6, Z14
 	VPMADD52LUQ Z9, Z7, Z14
 	VPADDQ      Z14, Z14, Z14
 	VPMADD52LUQ Z8, Z8, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z6, Z5, Z14
 	VPMADD52LUQ Z7, Z5, Z14
 	VPADDQ      Z14, Z14, Z14
 	VPMADD52LUQ Z6, Z6, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z9, Z7, Z17
 	VPMADD52LUQ Z9, Z8, Z17
 	VPADDQ      Z17, Z17, Z17
 	VPMADD52HUQ Z8, Z8, Z17
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z17, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z7, Z5, Z17
 	VPMADD52LUQ Z7, Z6, Z17
 	VPMADD52LUQ Z8, Z5, Z17
 	VPADDQ      Z17, Z17, Z5
 	VPMADD52HUQ Z6, Z6, Z5
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z5
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52HUQ Z9, Z8, Z6
-	VPADDQ      Z6, Z6, Z6
-	VPMADD52LUQ Z9, Z9, Z6
-	VPSRLQ      $0x34, Z12, Z7
-	VPADDQ      Z7, Z6, Z6
+	VPSRLQ      $0x34, Z12, Z6
+	VPXORQ      Z7, Z7, Z7
+	VPMADD52HUQ Z9, Z8, Z7
+	VPADDQ      Z7, Z7, Z7
+	VPMADD52LUQ Z9, Z9, Z7
+	VPADDQ      Z6, Z7, Z6
 	VPMADD52LUQ vector5<>+0(SB), Z6, Z5
 	VPMADD52HUQ vector5<>+0(SB), Z6, Z11
 	VPSRLQ      $0x34, Z6, Z6
 	VPMADD52LUQ vector5<>+0(SB), Z6, Z11
-	VPADDQ      vector10<>+0(SB), Z10, Z6
-	VPSUBQ      Z1, Z6, Z1
-	VPADDQ      vector11<>+0(SB), Z13, Z6
-	VPSUBQ      Z2, Z6, Z2
-	VPADDQ      vector11<>+0(SB), Z14, Z6
-	VPSUBQ      Z3, Z6, Z3
-	VPADDQ      vector11<>+0(SB), Z5, Z5
+	VPSUBQ      Z1, Z10, Z1
+	VPSUBQ      Z2, Z13, Z2
+	VPSUBQ      Z3, Z14, Z3
 	VPSUBQ      Z0, Z5, Z0
-	VPADDQ      vector11<>+0(SB), Z11, Z5
-	VPSUBQ      Z4, Z5, Z4
+	VPSUBQ      Z4, Z11, Z4
 	VMOVDQU64   Z15, Z5
 	VPSRLQ      $0x30, Z16, Z6
 	VPMADD52LUQ vector0<>+0(SB), Z6, Z5
 	VPANDQ      vector1<>+0(SB), Z16, Z6
-	VPANDQ      vector2<>+0(SB), Z5, Z7
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z18, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z8
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z19, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z9
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z20, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z10
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z6, Z5
-	VMOVDQU64   Z7, 640(AX)
-	VMOVDQU64   Z8, 704(AX)
-	VMOVDQU64   Z9, 768(AX)
-	VMOVDQU64   Z10, 832(AX)
-	VMOVDQU64   Z5, 896(AX)
+	VPSRLQ      $0x34, Z5, Z7
+	VPADDQ      Z7, Z18, Z7
+	VPANDQ      vector2<>+0(SB), Z5, Z5
+	VPSRLQ      $0x34, Z7, Z8
+	VPADDQ      Z8, Z19, Z8
+	VPANDQ      vector2<>+0(SB), Z7, Z7
+	VPSRLQ      $0x34, Z8, Z9
+	VPADDQ      Z9, Z20, Z9
+	VPANDQ      vector2<>+0(SB), Z8, Z8
+	VPSRLQ      $0x34, Z9, Z10
+	VPADDQ      Z10, Z6, Z6
+	VPANDQ      vector2<>+0(SB), Z9, Z9
+	VMOVDQU64   Z5, 640(AX)
+	VMOVDQU64   Z7, 704(AX)
+	VMOVDQU64   Z8, 768(AX)
+	VMOVDQU64   Z9, 832(AX)
+	VMOVDQU64   Z6, 896(AX)
+	VPADDQ      vector27<>+0(SB), Z4, Z4
 	VMOVDQU64   Z1, Z1
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z1
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z1, Z5
-	VPSRLQ      $0x34, Z1, Z1
-	VPADDQ      Z1, Z2, Z1
-	VPANDQ      vector2<>+0(SB), Z1, Z2
-	VPSRLQ      $0x34, Z1, Z1
-	VPADDQ      Z1, Z3, Z1
-	VPANDQ      vector2<>+0(SB), Z1, Z3
-	VPSRLQ      $0x34, Z1, Z1
-	VPADDQ      Z1, Z0, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 320(AX)
+	VPADDQ      vector28<>+0(SB), Z1, Z1
+	VPADDQ      vector27<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPADDQ      vector27<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPADDQ      vector27<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z0, Z0
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VMOVDQU64   Z1, 320(AX)
 	VMOVDQU64   Z2, 384(AX)
 	VMOVDQU64   Z3, 448(AX)
-	VMOVDQU64   Z1, 512(AX)
-	VMOVDQU64   Z0, 576(AX)
-	VMOVDQU64   1600(CX), Z0
-	VMOVDQU64   1664(CX), Z1
-	VMOVDQU64   1728(CX), Z2
-	VMOVDQU64   1792(CX), Z3
-	VMOVDQU64   1856(CX), Z4
-	VMOVDQU64   1280(CX), Z5
-	VMOVDQU64   1344(CX), Z6
-	VMOVDQU64   1408(CX), Z7
-	VMOVDQU64   1472(CX), Z8
-	VMOVDQU64   1536(CX), Z9
+	VMOVDQU64   Z0, 512(AX)
+	VMOVDQU64   Z4, 576(AX)
+	VMOVDQU64   1600(DX), Z0
+	VMOVDQU64   1664(DX), Z1
+	VMOVDQU64   1728(DX), Z2
+	VMOVDQU64   1792(DX), Z3
+	VMOVDQU64   1856(DX), Z4
+	VMOVDQU64   1280(DX), Z5
+	VMOVDQU64   1344(DX), Z6
+	VMOVDQU64   1408(DX), Z7
+	VMOVDQU64   1472(DX), Z8
+	VMOVDQU64   1536(DX), Z9
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52HUQ Z4, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z0, Z8, Z11
-	VPMADD52LUQ Z0, Z9, Z11
 	VPMADD52HUQ Z1, Z7, Z11
-	VPMADD52LUQ Z1, Z8, Z11
 	VPMADD52HUQ Z2, Z6, Z11
-	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52HUQ Z3, Z5, Z11
+	VPMADD52LUQ Z0, Z9, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52LUQ Z3, Z6, Z11
 	VPMADD52LUQ Z4, Z5, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z0, Z9, Z12
 	VPMADD52HUQ Z1, Z8, Z12
-	VPMADD52LUQ Z1, Z9, Z12
 	VPMADD52HUQ Z2, Z7, Z12
-	VPMADD52LUQ Z2, Z8, Z12
 	VPMADD52HUQ Z3, Z6, Z12
-	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52HUQ Z4, Z5, Z12
+	VPMADD52LUQ Z1, Z9, Z12
+	VPMADD52LUQ Z2, Z8, Z12
+	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52LUQ Z4, Z6, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z0, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52HUQ Z0, Z5, Z13
 	VPMADD52LUQ Z0, Z6, Z13
 	VPMADD52LUQ Z1, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z1, Z9, Z14
 	VPMADD52HUQ Z2, Z8, Z14
-	VPMADD52LUQ Z2, Z9, Z14
 	VPMADD52HUQ Z3, Z7, Z14
-	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52HUQ Z4, Z6, Z14
+	VPMADD52LUQ Z2, Z9, Z14
+	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52LUQ Z4, Z7, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z0, Z6, Z14
-	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52HUQ Z1, Z5, Z14
+	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52LUQ Z1, Z6, Z14
 	VPMADD52LUQ Z2, Z5, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z2, Z9, Z15
 	VPMADD52HUQ Z3, Z8, Z15
-	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52HUQ Z4, Z7, Z15
+	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52LUQ Z4, Z8, Z15
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z15, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z0, Z7, Z15
-	VPMADD52LUQ Z0, Z8, Z15
 	VPMADD52HUQ Z1, Z6, Z15
-	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52HUQ Z2, Z5, Z15
+	VPMADD52LUQ Z0, Z8, Z15
+	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52LUQ Z2, Z6, Z15
 	VPMADD52LUQ Z3, Z5, Z15
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z15
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z12, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z12, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z11
 	VPSRLQ      $0x34, Z0, Z0
@@ -1337,95 +2223,2391 @@ loop:
 	VPSRLQ      $0x30, Z11, Z1
 	VPMADD52LUQ vector0<>+0(SB), Z1, Z0
 	VPANDQ      vector1<>+0(SB), Z11, Z1
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z13, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z14, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z4
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z15, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VMOVDQU64   Z2, (AX)
-	VMOVDQU64   Z3, 64(AX)
-	VMOVDQU64   Z4, 128(AX)
-	VMOVDQU64   Z5, 192(AX)
-	VMOVDQU64   Z0, 256(AX)
-	DECQ        DX
-	JNZ         loop
+	VPSRLQ      $0x34, Z0, Z2
+	VPADDQ      Z2, Z13, Z2
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z2, Z3
+	VPADDQ      Z3, Z14, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z4
+	VPADDQ      Z4, Z15, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z4, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z4, Z4
+	VMOVDQU64   Z0, (AX)
+	VMOVDQU64   Z2, 64(AX)
+	VMOVDQU64   Z3, 128(AX)
+	VMOVDQU64   Z4, 192(AX)
+	VMOVDQU64   Z1, 256(AX)
+	DECQ        CX
+	JNE         loop1
 	VZEROUPPER
 	RET
 
-DATA vector6<>+0(SB)/8, $0x0000000000000015
-DATA vector6<>+8(SB)/8, $0x0000000000000015
-DATA vector6<>+16(SB)/8, $0x0000000000000015
-DATA vector6<>+24(SB)/8, $0x0000000000000015
-DATA vector6<>+32(SB)/8, $0x0000000000000015
-DATA vector6<>+40(SB)/8, $0x0000000000000015
-DATA vector6<>+48(SB)/8, $0x0000000000000015
-DATA vector6<>+56(SB)/8, $0x0000000000000015
-GLOBL vector6<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ point+0(FP), CX
+	MOVQ count+8(FP), DX
 
-DATA vector7<>+0(SB)/8, $0x003fffbfffff0bc0
-DATA vector7<>+8(SB)/8, $0x003fffbfffff0bc0
-DATA vector7<>+16(SB)/8, $0x003fffbfffff0bc0
-DATA vector7<>+24(SB)/8, $0x003fffbfffff0bc0
-DATA vector7<>+32(SB)/8, $0x003fffbfffff0bc0
-DATA vector7<>+40(SB)/8, $0x003fffbfffff0bc0
-DATA vector7<>+48(SB)/8, $0x003fffbfffff0bc0
-DATA vector7<>+56(SB)/8, $0x003fffbfffff0bc0
-GLOBL vector7<>(SB), RODATA|NOPTR, $64
+loop2:
+	MOVQ $0x00000000, AX
 
-DATA vector8<>+0(SB)/8, $0x003ffffffffffffc
-DATA vector8<>+8(SB)/8, $0x003ffffffffffffc
-DATA vector8<>+16(SB)/8, $0x003ffffffffffffc
-DATA vector8<>+24(SB)/8, $0x003ffffffffffffc
-DATA vector8<>+32(SB)/8, $0x003ffffffffffffc
-DATA vector8<>+40(SB)/8, $0x003ffffffffffffc
-DATA vector8<>+48(SB)/8, $0x003ffffffffffffc
-DATA vector8<>+56(SB)/8, $0x003ffffffffffffc
-GLOBL vector8<>(SB), RODATA|NOPTR, $64
+loop3:
+	VMOVDQU      vector6<>+0(SB), Y0
+	VPOR         896(CX)(AX*8), Y0, Y1
+	VSUBPD       Y0, Y1, Y1
+	VMOVDQU      vector7<>+0(SB), Y2
+	VMOVDQU      Y2, Y3
+	VFMADD231PD  Y1, Y1, Y3
+	VMOVDQU      vector8<>+0(SB), Y4
+	VSUBPD       Y4, Y3, Y5
+	VFNMADD231PD Y1, Y1, Y5
+	VPOR         768(CX)(AX*8), Y0, Y6
+	VSUBPD       Y0, Y6, Y6
+	VPOR         704(CX)(AX*8), Y0, Y7
+	VSUBPD       Y0, Y7, Y7
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y6, Y7, Y8
+	VSUBPD       Y4, Y8, Y9
+	VFNMADD231PD Y6, Y7, Y9
+	VPOR         832(CX)(AX*8), Y0, Y10
+	VSUBPD       Y0, Y10, Y10
+	VPOR         640(CX)(AX*8), Y0, Y11
+	VSUBPD       Y0, Y11, Y11
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y10, Y11, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFNMADD231PD Y10, Y11, Y13
+	VPADDQ       Y12, Y8, Y8
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y8, Y8, Y8
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y10, Y7, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFNMADD231PD Y10, Y7, Y13
+	VMOVDQU      Y2, Y14
+	VFMADD231PD  Y1, Y11, Y14
+	VSUBPD       Y4, Y14, Y15
+	VFNMADD231PD Y1, Y11, Y15
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y13, Y13, Y13
+	VPADDQ       Y12, Y12, Y12
+	VMOVDQU      Y2, Y14
+	VFMADD231PD  Y6, Y6, Y14
+	VSUBPD       Y4, Y14, Y15
+	VFNMADD231PD Y6, Y6, Y15
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y15, Y13, Y13
+	VPSUBQ       Y13, Y8, Y8
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y10, Y6, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFNMADD231PD Y10, Y6, Y14
+	VMOVDQU      Y2, Y15
+	VFMADD231PD  Y1, Y7, Y15
+	VSUBPD       Y4, Y15, Y0
+	VFNMADD231PD Y1, Y7, Y0
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y0, Y14, Y0
+	VPADDQ       Y0, Y0, Y0
+	VPADDQ       Y13, Y13, Y13
+	VPSUBQ       Y0, Y12, Y0
+	VMOVDQU      vector9<>+0(SB), Y12
+	VPADDQ       Y12, Y3, Y3
+	VMOVDQU      vector10<>+0(SB), Y14
+	VPMULUDQ     Y14, Y3, Y15
+	VPSRLQ       $0x20, Y3, Y12
+	LEAQ         2047(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      Y5, (BX)
+	VMOVDQU      vector11<>+0(SB), Y5
+	VPMULUDQ     Y5, Y12, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y15, Y8, Y8
+	VMOVDQU      vector12<>+0(SB), Y12
+	VPAND        Y12, Y3, Y15
+	VPSLLQ       $0x24, Y15, Y15
+	VPADDQ       Y15, Y8, Y8
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       Y3, Y0, Y0
+	VMOVDQU      Y2, Y3
+	VFMADD231PD  Y11, Y11, Y3
+	VSUBPD       Y4, Y3, Y15
+	VFNMADD231PD Y11, Y11, Y15
+	VMOVDQU      Y8, 32(BX)
+	VMOVDQU      vector13<>+0(SB), Y8
+	VPSUBQ       Y15, Y8, Y15
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y7, Y11, Y8
+	VMOVDQU      Y9, 64(BX)
+	VSUBPD       Y4, Y8, Y9
+	VFNMADD231PD Y7, Y11, Y9
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y9, Y3, Y3
+	VMOVDQU      vector14<>+0(SB), Y9
+	VPADDQ       Y9, Y0, Y0
+	VPMULUDQ     Y14, Y0, Y9
+	VPSRLQ       $0x20, Y0, Y14
+	VPMULUDQ     Y5, Y14, Y14
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y9, Y15, Y9
+	VPAND        Y12, Y0, Y14
+	VPSLLQ       $0x24, Y14, Y14
+	VPADDQ       Y14, Y9, Y9
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y3, Y0
+	VMOVDQU      Y2, Y3
+	VFMADD231PD  Y1, Y6, Y3
+	VSUBPD       Y4, Y3, Y14
+	VFNMADD231PD Y1, Y6, Y14
+	VPADDQ       Y14, Y14, Y14
+	VPADDQ       Y3, Y3, Y3
+	VMOVDQU      Y2, Y15
+	VFMADD231PD  Y10, Y10, Y15
+	VMOVDQU      Y9, 96(BX)
+	VSUBPD       Y4, Y15, Y9
+	VFNMADD231PD Y10, Y10, Y9
+	VPADDQ       Y15, Y3, Y3
+	VPADDQ       Y9, Y14, Y9
+	VPSUBQ       Y9, Y13, Y9
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y6, Y11, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFNMADD231PD Y6, Y11, Y14
+	VPADDQ       Y14, Y14, Y14
+	VPADDQ       Y13, Y13, Y13
+	VMOVDQU      Y2, Y15
+	VFMADD231PD  Y7, Y7, Y15
+	VMOVDQU      Y11, 128(BX)
+	VSUBPD       Y4, Y15, Y11
+	VFNMADD231PD Y7, Y7, Y11
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y11, Y14, Y11
+	VPSUBQ       Y11, Y8, Y8
+	VMOVDQU      vector15<>+0(SB), Y11
+	VPADDQ       Y11, Y9, Y9
+	VMOVDQU      vector10<>+0(SB), Y14
+	VPMULUDQ     Y14, Y9, Y15
+	VMOVDQU      Y7, 160(BX)
+	VPSRLQ       $0x20, Y9, Y7
+	VPMULUDQ     Y5, Y7, Y7
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y15, Y0, Y0
+	VPAND        Y12, Y7, Y9
+	VPSLLQ       $0x24, Y9, Y9
+	VPADDQ       Y9, Y0, Y0
+	VPSRLQ       $0x10, Y7, Y7
+	VPADDQ       Y7, Y8, Y7
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y1, Y10, Y8
+	VSUBPD       Y4, Y8, Y9
+	VFNMADD231PD Y1, Y10, Y9
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y9, Y3, Y3
+	VPSUBQ       64(BX), Y13, Y9
+	VMOVDQU      vector16<>+0(SB), Y13
+	VPADDQ       Y13, Y3, Y3
+	VPMULUDQ     Y14, Y3, Y15
+	VMOVDQU      Y6, 64(BX)
+	VPSRLQ       $0x20, Y3, Y6
+	VPMULUDQ     Y5, Y6, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPADDQ       Y15, Y7, Y6
+	VPAND        Y12, Y3, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y6, Y6
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       Y3, Y9, Y3
+	VPSUBQ       (BX), Y8, Y7
+	VMOVDQU      vector17<>+0(SB), Y8
+	VPADDQ       Y8, Y7, Y7
+	VPMULUDQ     Y14, Y7, Y9
+	VPSRLQ       $0x20, Y7, Y15
+	VPMULUDQ     Y5, Y15, Y15
+	VPADDQ       Y15, Y7, Y7
+	VPADDQ       Y9, Y3, Y3
+	VPAND        Y12, Y7, Y9
+	VPSLLQ       $0x24, Y9, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPSRLQ       $0x10, Y7, Y7
+	VPADDQ       32(BX), Y7, Y7
+	VMOVDQU      vector6<>+0(SB), Y9
+	VPOR         576(CX)(AX*8), Y9, Y15
+	VSUBPD       Y9, Y15, Y15
+	VMOVDQU      Y10, 32(BX)
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y15, Y15, Y10
+	VMOVDQU      Y1, (BX)
+	VSUBPD       Y4, Y10, Y1
+	VFNMADD231PD Y15, Y15, Y1
+	VMOVDQU      Y7, 192(BX)
+	VPOR         448(CX)(AX*8), Y9, Y7
+	VSUBPD       Y9, Y7, Y7
+	VMOVDQU      Y3, 224(BX)
+	VPOR         384(CX)(AX*8), Y9, Y3
+	VSUBPD       Y9, Y3, Y3
+	VMOVDQU      Y6, 256(BX)
+	VMOVDQU      Y2, Y6
+	VFMADD231PD  Y7, Y3, Y6
+	VMOVDQU      Y0, 288(BX)
+	VSUBPD       Y4, Y6, Y0
+	VFNMADD231PD Y7, Y3, Y0
+	VPOR         512(CX)(AX*8), Y9, Y8
+	VSUBPD       Y9, Y8, Y8
+	VMOVDQU      Y1, 320(BX)
+	VPOR         320(CX)(AX*8), Y9, Y1
+	VSUBPD       Y9, Y1, Y1
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y8, Y1, Y9
+	VSUBPD       Y4, Y9, Y13
+	VFNMADD231PD Y8, Y1, Y13
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y13, Y0, Y0
+	VPADDQ       Y0, Y0, Y0
+	VPADDQ       Y6, Y6, Y6
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y8, Y3, Y9
+	VSUBPD       Y4, Y9, Y13
+	VFNMADD231PD Y8, Y3, Y13
+	VMOVDQU      Y0, 352(BX)
+	VMOVDQU      Y2, Y0
+	VFMADD231PD  Y15, Y1, Y0
+	VSUBPD       Y4, Y0, Y11
+	VFNMADD231PD Y15, Y1, Y11
+	VPADDQ       Y0, Y9, Y0
+	VPADDQ       Y11, Y13, Y9
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y0, Y0, Y0
+	VMOVDQU      Y2, Y11
+	VFMADD231PD  Y7, Y7, Y11
+	VSUBPD       Y4, Y11, Y13
+	VFNMADD231PD Y7, Y7, Y13
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y13, Y9, Y9
+	VPSUBQ       Y9, Y6, Y6
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y8, Y7, Y9
+	VSUBPD       Y4, Y9, Y11
+	VFNMADD231PD Y8, Y7, Y11
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y15, Y3, Y13
+	VMOVDQU      Y8, 384(BX)
+	VSUBPD       Y4, Y13, Y8
+	VFNMADD231PD Y15, Y3, Y8
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y8, Y11, Y8
+	VPADDQ       Y8, Y8, Y8
+	VPADDQ       Y9, Y9, Y9
+	VPSUBQ       Y8, Y0, Y0
+	VMOVDQU      vector9<>+0(SB), Y8
+	VPADDQ       Y8, Y10, Y10
+	VPMULUDQ     Y14, Y10, Y11
+	VPSRLQ       $0x20, Y10, Y13
+	VPMULUDQ     Y5, Y13, Y13
+	VPADDQ       Y13, Y10, Y10
+	VPADDQ       Y11, Y6, Y6
+	VPAND        Y12, Y10, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x10, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y1, Y1, Y10
+	VSUBPD       Y4, Y10, Y11
+	VFNMADD231PD Y1, Y1, Y11
+	VMOVDQU      vector13<>+0(SB), Y13
+	VPSUBQ       Y11, Y13, Y11
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y3, Y1, Y13
+	VSUBPD       Y4, Y13, Y8
+	VFNMADD231PD Y3, Y1, Y8
+	VPADDQ       Y8, Y8, Y8
+	VPADDQ       Y13, Y13, Y13
+	VPSUBQ       Y8, Y10, Y8
+	VMOVDQU      vector14<>+0(SB), Y10
+	VPADDQ       Y10, Y0, Y0
+	VPMULUDQ     Y14, Y0, Y10
+	VMOVDQU      Y6, 416(BX)
+	VPSRLQ       $0x20, Y0, Y6
+	VPMULUDQ     Y5, Y6, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y10, Y11, Y6
+	VPAND        Y12, Y0, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y8, Y0
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y15, Y7, Y8
+	VSUBPD       Y4, Y8, Y10
+	VFNMADD231PD Y15, Y7, Y10
+	VPADDQ       Y10, Y10, Y10
+	VPADDQ       Y8, Y8, Y8
+	VMOVDQU      384(BX), Y11
+	VMOVDQU      Y6, 448(BX)
+	VMOVDQU      Y2, Y6
+	VFMADD231PD  Y11, Y11, Y6
+	VMOVDQU      Y15, 480(BX)
+	VSUBPD       Y4, Y6, Y15
+	VFNMADD231PD Y11, Y11, Y15
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y15, Y10, Y8
+	VPSUBQ       Y8, Y9, Y8
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y7, Y1, Y9
+	VSUBPD       Y4, Y9, Y10
+	VFNMADD231PD Y7, Y1, Y10
+	VPADDQ       Y10, Y10, Y10
+	VPADDQ       Y9, Y9, Y9
+	VMOVDQU      Y2, Y15
+	VFMADD231PD  Y3, Y3, Y15
+	VMOVDQU      Y7, 512(BX)
+	VSUBPD       Y4, Y15, Y7
+	VFNMADD231PD Y3, Y3, Y7
+	VPADDQ       Y15, Y9, Y9
+	VPADDQ       Y7, Y10, Y7
+	VPSUBQ       Y7, Y13, Y7
+	VMOVDQU      vector15<>+0(SB), Y10
+	VPADDQ       Y10, Y8, Y8
+	VPMULUDQ     Y14, Y8, Y13
+	VPSRLQ       $0x20, Y8, Y15
+	VPMULUDQ     Y5, Y15, Y15
+	VPADDQ       Y15, Y8, Y8
+	VPADDQ       Y13, Y0, Y0
+	VPAND        Y12, Y8, Y13
+	VPSLLQ       $0x24, Y13, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x10, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VMOVDQU      480(BX), Y8
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y8, Y11, Y13
+	VSUBPD       Y4, Y13, Y15
+	VFNMADD231PD Y8, Y11, Y15
+	VPADDQ       Y15, Y15, Y15
+	VPADDQ       Y13, Y13, Y13
+	VPSUBQ       Y15, Y6, Y6
+	VPSUBQ       352(BX), Y9, Y9
+	VMOVDQU      vector16<>+0(SB), Y15
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      Y0, 352(BX)
+	VPMULUDQ     Y14, Y6, Y0
+	VPSRLQ       $0x20, Y6, Y15
+	VPMULUDQ     Y5, Y15, Y15
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y0, Y7, Y0
+	VPAND        Y12, Y6, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y0, Y0
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y9, Y6
+	VPSUBQ       320(BX), Y13, Y7
+	VMOVDQU      vector17<>+0(SB), Y9
+	VPADDQ       Y9, Y7, Y7
+	VPMULUDQ     Y14, Y7, Y13
+	VPSRLQ       $0x20, Y7, Y15
+	VPMULUDQ     Y5, Y15, Y15
+	VPADDQ       Y15, Y7, Y7
+	VPADDQ       Y13, Y6, Y6
+	VPAND        Y12, Y7, Y13
+	VPSLLQ       $0x24, Y13, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPSRLQ       $0x10, Y7, Y7
+	VPADDQ       416(BX), Y7, Y7
+	VMOVDQU      96(BX), Y13
+	VPSLLQ       $0x02, Y13, Y15
+	VMOVDQU      Y6, 416(BX)
+	VPSLLQ       $0x04, Y13, Y6
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y6, Y13, Y6
+	VMOVDQU      288(BX), Y13
+	VPSLLQ       $0x02, Y13, Y15
+	VMOVDQU      Y0, 96(BX)
+	VPSLLQ       $0x04, Y13, Y0
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y0, Y13, Y0
+	VMOVDQU      256(BX), Y13
+	VPSLLQ       $0x02, Y13, Y15
+	VMOVDQU      Y7, 288(BX)
+	VPSLLQ       $0x04, Y13, Y7
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y7, Y13, Y7
+	VMOVDQU      224(BX), Y13
+	VPSLLQ       $0x02, Y13, Y15
+	VPSLLQ       $0x04, Y13, Y9
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y9, Y13, Y9
+	VMOVDQU      192(BX), Y13
+	VPSLLQ       $0x02, Y13, Y15
+	VPSLLQ       $0x04, Y13, Y10
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y10, Y13, Y10
+	VPADDQ       vector29<>+0(SB), Y10, Y10
+	VPSRLQ       $0x30, Y10, Y13
+	VMOVDQU      vector0<>+0(SB), Y15
+	VPMULUDQ     Y15, Y13, Y15
+	VPSLLQ       $0x20, Y13, Y13
+	VPADDQ       Y13, Y15, Y13
+	VPADDQ       Y13, Y6, Y6
+	VMOVDQU      vector1<>+0(SB), Y13
+	VPAND        Y13, Y10, Y10
+	VPADDQ       vector30<>+0(SB), Y6, Y6
+	VPADDQ       vector31<>+0(SB), Y0, Y0
+	VPSRLQ       $0x34, Y6, Y15
+	VPADDQ       Y15, Y0, Y0
+	VMOVDQU      vector2<>+0(SB), Y15
+	VPAND        Y15, Y6, Y6
+	VPADDQ       vector32<>+0(SB), Y7, Y7
+	VMOVDQU      Y6, 192(BX)
+	VPSRLQ       $0x34, Y0, Y6
+	VPADDQ       Y6, Y7, Y6
+	VPAND        Y15, Y0, Y0
+	VPADDQ       vector33<>+0(SB), Y9, Y7
+	VPSRLQ       $0x34, Y6, Y9
+	VPADDQ       Y9, Y7, Y7
+	VPAND        Y15, Y6, Y6
+	VPSRLQ       $0x34, Y7, Y9
+	VPADDQ       Y9, Y10, Y9
+	VPAND        Y15, Y7, Y7
+	VMOVDQU      (BX), Y10
+	VMOVDQU      Y9, 224(BX)
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y10, Y8, Y9
+	VMOVDQU      Y7, 256(BX)
+	VSUBPD       Y4, Y9, Y7
+	VFNMADD231PD Y8, Y10, Y7
+	VMOVDQU      Y6, 320(BX)
+	VMOVDQU      32(BX), Y6
+	VMOVDQU      Y0, 544(BX)
+	VMOVDQU      Y2, Y0
+	VFMADD231PD  Y6, Y1, Y0
+	VSUBPD       Y4, Y0, Y15
+	VFNMADD231PD Y1, Y6, Y15
+	VMOVDQU      64(BX), Y13
+	VMOVDQU      Y7, 576(BX)
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y13, Y3, Y7
+	VSUBPD       Y4, Y7, Y12
+	VFNMADD231PD Y3, Y13, Y12
+	VPADDQ       Y7, Y0, Y0
+	VPADDQ       Y12, Y15, Y7
+	VMOVDQU      160(BX), Y12
+	VMOVDQU      512(BX), Y15
+	VMOVDQU      Y2, Y5
+	VFMADD231PD  Y15, Y12, Y5
+	VSUBPD       Y4, Y5, Y14
+	VFNMADD231PD Y15, Y12, Y14
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       Y14, Y7, Y5
+	VMOVDQU      128(BX), Y7
+	VMOVDQU      Y2, Y14
+	VFMADD231PD  Y7, Y11, Y14
+	VMOVDQU      Y9, 608(BX)
+	VSUBPD       Y4, Y14, Y9
+	VFNMADD231PD Y11, Y7, Y9
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y9, Y5, Y5
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y1, Y10, Y9
+	VSUBPD       Y4, Y9, Y14
+	VFNMADD231PD Y1, Y10, Y14
+	VMOVDQU      Y5, 640(BX)
+	VMOVDQU      Y2, Y5
+	VFMADD231PD  Y3, Y6, Y5
+	VMOVDQU      Y1, 672(BX)
+	VSUBPD       Y4, Y5, Y1
+	VFNMADD231PD Y3, Y6, Y1
+	VPADDQ       Y5, Y9, Y5
+	VPADDQ       Y1, Y14, Y1
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y15, Y13, Y9
+	VSUBPD       Y4, Y9, Y14
+	VFNMADD231PD Y15, Y13, Y14
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y14, Y1, Y1
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y11, Y12, Y9
+	VSUBPD       Y4, Y9, Y14
+	VFNMADD231PD Y11, Y12, Y14
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y14, Y1, Y1
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y8, Y7, Y9
+	VSUBPD       Y4, Y9, Y14
+	VFNMADD231PD Y8, Y7, Y14
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y14, Y1, Y1
+	VPSUBQ       Y1, Y0, Y0
+	VMOVDQU      Y2, Y1
+	VFMADD231PD  Y3, Y10, Y1
+	VSUBPD       Y4, Y1, Y9
+	VFNMADD231PD Y3, Y10, Y9
+	VMOVDQU      Y2, Y14
+	VFMADD231PD  Y15, Y6, Y14
+	VSUBPD       Y4, Y14, Y10
+	VFNMADD231PD Y15, Y6, Y10
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       Y10, Y9, Y9
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y11, Y13, Y10
+	VSUBPD       Y4, Y10, Y14
+	VFNMADD231PD Y11, Y13, Y14
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y8, Y12, Y10
+	VSUBPD       Y4, Y10, Y14
+	VFNMADD231PD Y8, Y12, Y14
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y14, Y9, Y9
+	VPSUBQ       Y9, Y5, Y5
+	VMOVDQU      vector9<>+0(SB), Y9
+	VPADDQ       608(BX), Y9, Y10
+	VMOVDQU      vector10<>+0(SB), Y14
+	VPMULUDQ     Y14, Y10, Y9
+	VMOVDQU      Y1, 608(BX)
+	VPSRLQ       $0x20, Y10, Y1
+	VMOVDQU      vector11<>+0(SB), Y8
+	VPMULUDQ     Y8, Y1, Y1
+	VPADDQ       Y1, Y10, Y1
+	VPADDQ       Y9, Y0, Y0
+	VMOVDQU      vector12<>+0(SB), Y9
+	VPAND        Y9, Y1, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y5, Y1
+	VMOVDQU      672(BX), Y5
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y5, Y7, Y10
+	VMOVDQU      Y0, 704(BX)
+	VSUBPD       Y4, Y10, Y0
+	VFNMADD231PD Y5, Y7, Y0
+	VMOVDQU      vector13<>+0(SB), Y13
+	VPSUBQ       Y0, Y13, Y0
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y5, Y12, Y13
+	VSUBPD       Y4, Y13, Y6
+	VFNMADD231PD Y5, Y12, Y6
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y3, Y7, Y12
+	VSUBPD       Y4, Y12, Y5
+	VFNMADD231PD Y3, Y7, Y5
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y5, Y6, Y5
+	VPSUBQ       Y5, Y10, Y5
+	VMOVDQU      vector14<>+0(SB), Y6
+	VPADDQ       Y6, Y1, Y1
+	VPMULUDQ     Y14, Y1, Y10
+	VPSRLQ       $0x20, Y1, Y13
+	VPMULUDQ     Y8, Y13, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPADDQ       Y10, Y0, Y0
+	VPAND        Y9, Y1, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y5, Y1
+	VMOVDQU      (BX), Y5
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y5, Y15, Y10
+	VSUBPD       Y4, Y10, Y13
+	VFNMADD231PD Y15, Y5, Y13
+	VMOVDQU      Y0, 736(BX)
+	VMOVDQU      32(BX), Y0
+	VMOVDQU      Y2, Y6
+	VFMADD231PD  Y0, Y11, Y6
+	VSUBPD       Y4, Y6, Y5
+	VFNMADD231PD Y11, Y0, Y5
+	VPADDQ       Y6, Y10, Y6
+	VPADDQ       Y5, Y13, Y5
+	VMOVDQU      64(BX), Y10
+	VMOVDQU      480(BX), Y13
+	VMOVDQU      Y2, Y0
+	VFMADD231PD  Y13, Y10, Y0
+	VSUBPD       Y4, Y0, Y11
+	VFNMADD231PD Y13, Y10, Y11
+	VPADDQ       Y0, Y6, Y0
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      608(BX), Y6
+	VPSUBQ       Y5, Y6, Y5
+	VMOVDQU      672(BX), Y6
+	VMOVDQU      Y2, Y11
+	VFMADD231PD  Y6, Y10, Y11
+	VMOVDQU      Y0, 608(BX)
+	VSUBPD       Y4, Y11, Y0
+	VFNMADD231PD Y6, Y10, Y0
+	VMOVDQU      160(BX), Y10
+	VMOVDQU      Y2, Y6
+	VFMADD231PD  Y10, Y3, Y6
+	VSUBPD       Y4, Y6, Y13
+	VFNMADD231PD Y3, Y10, Y13
+	VPADDQ       Y6, Y11, Y6
+	VPADDQ       Y13, Y0, Y0
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y15, Y7, Y10
+	VSUBPD       Y4, Y10, Y11
+	VFNMADD231PD Y15, Y7, Y11
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y11, Y0, Y0
+	VPSUBQ       Y0, Y12, Y0
+	VMOVDQU      vector15<>+0(SB), Y7
+	VPADDQ       Y7, Y5, Y5
+	VPMULUDQ     Y14, Y5, Y10
+	VPSRLQ       $0x20, Y5, Y11
+	VPMULUDQ     Y8, Y11, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y1, Y1
+	VPAND        Y9, Y5, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      (BX), Y5
+	VMOVDQU      384(BX), Y10
+	VMOVDQU      Y2, Y11
+	VFMADD231PD  Y10, Y5, Y11
+	VSUBPD       Y4, Y11, Y12
+	VFNMADD231PD Y10, Y5, Y12
+	VMOVDQU      32(BX), Y5
+	VMOVDQU      480(BX), Y13
+	VMOVDQU      Y1, (BX)
+	VMOVDQU      Y2, Y1
+	VFMADD231PD  Y13, Y5, Y1
+	VSUBPD       Y4, Y1, Y7
+	VFNMADD231PD Y13, Y5, Y7
+	VPADDQ       Y1, Y11, Y1
+	VPADDQ       Y7, Y12, Y5
+	VMOVDQU      608(BX), Y7
+	VPSUBQ       Y5, Y7, Y5
+	VPSUBQ       640(BX), Y6, Y6
+	VMOVDQU      vector16<>+0(SB), Y7
+	VPADDQ       Y7, Y5, Y5
+	VPMULUDQ     Y14, Y5, Y11
+	VPSRLQ       $0x20, Y5, Y12
+	VPMULUDQ     Y8, Y12, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y11, Y0, Y0
+	VPAND        Y9, Y5, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y6, Y5
+	VPSUBQ       576(BX), Y1, Y1
+	VMOVDQU      vector17<>+0(SB), Y6
+	VPADDQ       Y6, Y1, Y1
+	VPMULUDQ     Y14, Y1, Y11
+	VPSRLQ       $0x20, Y1, Y12
+	VPMULUDQ     Y8, Y12, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPADDQ       Y11, Y5, Y5
+	VPAND        Y9, Y1, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       704(BX), Y1, Y1
+	VMOVDQU      vector18<>+0(SB), Y11
+	VPADDQ       288(BX), Y11, Y12
+	VPSRLQ       $0x30, Y12, Y11
+	VMOVDQU      Y1, 288(BX)
+	VPMULUDQ     vector0<>+0(SB), Y11, Y1
+	VPSLLQ       $0x20, Y11, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       448(BX), Y1, Y1
+	VMOVDQU      vector1<>+0(SB), Y11
+	VPAND        Y11, Y12, Y12
+	VPADDQ       vector19<>+0(SB), Y1, Y1
+	VMOVDQU      vector20<>+0(SB), Y11
+	VPADDQ       352(BX), Y11, Y11
+	VMOVDQU      Y5, 352(BX)
+	VPSRLQ       $0x34, Y1, Y5
+	VPADDQ       Y5, Y11, Y5
+	VMOVDQU      vector2<>+0(SB), Y11
+	VPAND        Y11, Y1, Y1
+	VMOVDQU      Y1, 448(BX)
+	VMOVDQU      vector21<>+0(SB), Y1
+	VPADDQ       96(BX), Y1, Y1
+	VMOVDQU      Y0, 96(BX)
+	VPSRLQ       $0x34, Y5, Y0
+	VPADDQ       Y0, Y1, Y0
+	VPAND        Y11, Y5, Y1
+	VMOVDQU      vector22<>+0(SB), Y5
+	VPADDQ       416(BX), Y5, Y5
+	VMOVDQU      Y1, 416(BX)
+	VPSRLQ       $0x34, Y0, Y1
+	VPADDQ       Y1, Y5, Y1
+	VPAND        Y11, Y0, Y0
+	VPSRLQ       $0x34, Y1, Y5
+	VPADDQ       Y5, Y12, Y5
+	VPAND        Y11, Y1, Y1
+	VMOVDQU      vector6<>+0(SB), Y12
+	VMOVDQU      Y5, 704(BX)
+	VPOR         256(CX)(AX*8), Y12, Y5
+	VSUBPD       Y12, Y5, Y5
+	VMOVDQU      Y1, 576(BX)
+	VMOVDQU      Y2, Y1
+	VFMADD231PD  Y5, Y13, Y1
+	VMOVDQU      Y0, 640(BX)
+	VSUBPD       Y4, Y1, Y0
+	VFNMADD231PD Y5, Y13, Y0
+	VPOR         (CX)(AX*8), Y12, Y11
+	VSUBPD       Y12, Y11, Y11
+	VMOVDQU      Y2, Y6
+	VFMADD231PD  Y11, Y10, Y6
+	VMOVDQU      Y0, 608(BX)
+	VSUBPD       Y4, Y6, Y0
+	VFNMADD231PD Y11, Y10, Y0
+	VPOR         64(CX)(AX*8), Y12, Y7
+	VSUBPD       Y12, Y7, Y7
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y7, Y15, Y9
+	VSUBPD       Y4, Y9, Y8
+	VFNMADD231PD Y7, Y15, Y8
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y8, Y0, Y0
+	VPOR         128(CX)(AX*8), Y12, Y8
+	VSUBPD       Y12, Y8, Y8
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y8, Y3, Y9
+	VSUBPD       Y4, Y9, Y14
+	VFNMADD231PD Y8, Y3, Y14
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y14, Y0, Y0
+	VPOR         192(CX)(AX*8), Y12, Y9
+	VSUBPD       Y12, Y9, Y9
+	VMOVDQU      672(BX), Y14
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y14, Y9, Y12
+	VMOVDQU      Y1, 32(BX)
+	VSUBPD       Y4, Y12, Y1
+	VFNMADD231PD Y9, Y14, Y1
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y2, Y1
+	VFMADD231PD  Y11, Y13, Y1
+	VSUBPD       Y4, Y1, Y12
+	VFNMADD231PD Y11, Y13, Y12
+	VMOVDQU      Y0, 128(BX)
+	VMOVDQU      Y2, Y0
+	VFMADD231PD  Y7, Y10, Y0
+	VMOVDQU      Y11, 160(BX)
+	VSUBPD       Y4, Y0, Y11
+	VFNMADD231PD Y7, Y10, Y11
+	VPADDQ       Y0, Y1, Y0
+	VPADDQ       Y11, Y12, Y1
+	VMOVDQU      Y2, Y11
+	VFMADD231PD  Y8, Y15, Y11
+	VSUBPD       Y4, Y11, Y12
+	VFNMADD231PD Y8, Y15, Y12
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y12, Y1, Y1
+	VMOVDQU      Y2, Y11
+	VFMADD231PD  Y9, Y3, Y11
+	VSUBPD       Y4, Y11, Y12
+	VFNMADD231PD Y9, Y3, Y12
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y12, Y1, Y1
+	VMOVDQU      Y2, Y11
+	VFMADD231PD  Y5, Y14, Y11
+	VSUBPD       Y4, Y11, Y12
+	VFNMADD231PD Y5, Y14, Y12
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y12, Y1, Y1
+	VPSUBQ       Y1, Y6, Y1
+	VMOVDQU      Y2, Y6
+	VFMADD231PD  Y7, Y13, Y6
+	VSUBPD       Y4, Y6, Y11
+	VFNMADD231PD Y7, Y13, Y11
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y8, Y10, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFNMADD231PD Y8, Y10, Y13
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y13, Y11, Y11
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y9, Y15, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFNMADD231PD Y9, Y15, Y13
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y13, Y11, Y11
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y5, Y3, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFNMADD231PD Y5, Y3, Y13
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y13, Y11, Y11
+	VPSUBQ       Y11, Y0, Y0
+	VMOVDQU      vector9<>+0(SB), Y11
+	VPADDQ       32(BX), Y11, Y12
+	VMOVDQU      vector10<>+0(SB), Y13
+	VPMULUDQ     Y13, Y12, Y11
+	VMOVDQU      Y6, 32(BX)
+	VPSRLQ       $0x20, Y12, Y6
+	VMOVDQU      Y5, 64(BX)
+	VMOVDQU      vector11<>+0(SB), Y5
+	VPMULUDQ     Y5, Y6, Y6
+	VPADDQ       Y6, Y12, Y6
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      vector12<>+0(SB), Y11
+	VPAND        Y11, Y6, Y12
+	VPSLLQ       $0x24, Y12, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y0, Y0
+	VMOVDQU      160(BX), Y6
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y6, Y14, Y12
+	VMOVDQU      Y1, 768(BX)
+	VSUBPD       Y4, Y12, Y1
+	VFNMADD231PD Y6, Y14, Y1
+	VMOVDQU      vector13<>+0(SB), Y15
+	VPSUBQ       Y1, Y15, Y1
+	VMOVDQU      Y2, Y15
+	VFMADD231PD  Y6, Y3, Y15
+	VMOVDQU      Y9, 800(BX)
+	VSUBPD       Y4, Y15, Y9
+	VFNMADD231PD Y6, Y3, Y9
+	VMOVDQU      Y3, 832(BX)
+	VMOVDQU      Y2, Y3
+	VFMADD231PD  Y7, Y14, Y3
+	VSUBPD       Y4, Y3, Y6
+	VFNMADD231PD Y7, Y14, Y6
+	VPADDQ       Y3, Y15, Y3
+	VPADDQ       Y6, Y9, Y6
+	VPSUBQ       Y6, Y12, Y6
+	VMOVDQU      vector14<>+0(SB), Y9
+	VPADDQ       Y9, Y0, Y0
+	VPMULUDQ     Y13, Y0, Y12
+	VPSRLQ       $0x20, Y0, Y15
+	VPMULUDQ     Y5, Y15, Y15
+	VPADDQ       Y15, Y0, Y0
+	VPADDQ       Y12, Y1, Y1
+	VPAND        Y11, Y0, Y12
+	VPSLLQ       $0x24, Y12, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y6, Y0
+	VMOVDQU      480(BX), Y6
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y6, Y8, Y12
+	VSUBPD       Y4, Y12, Y15
+	VFNMADD231PD Y8, Y6, Y15
+	VMOVDQU      Y1, 864(BX)
+	VMOVDQU      800(BX), Y1
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y1, Y10, Y9
+	VSUBPD       Y4, Y9, Y6
+	VFNMADD231PD Y1, Y10, Y6
+	VPADDQ       Y9, Y12, Y9
+	VPADDQ       Y6, Y15, Y6
+	VMOVDQU      512(BX), Y12
+	VMOVDQU      64(BX), Y15
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y15, Y12, Y10
+	VSUBPD       Y4, Y10, Y1
+	VFNMADD231PD Y15, Y12, Y1
+	VPADDQ       Y10, Y9, Y9
+	VPADDQ       Y1, Y6, Y1
+	VMOVDQU      32(BX), Y6
+	VPSUBQ       Y1, Y6, Y1
+	VMOVDQU      160(BX), Y6
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y6, Y12, Y10
+	VMOVDQU      Y9, 32(BX)
+	VSUBPD       Y4, Y10, Y9
+	VFNMADD231PD Y6, Y12, Y9
+	VMOVDQU      832(BX), Y6
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y6, Y7, Y12
+	VSUBPD       Y4, Y12, Y15
+	VFNMADD231PD Y7, Y6, Y15
+	VPADDQ       Y12, Y10, Y6
+	VPADDQ       Y15, Y9, Y7
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y8, Y14, Y9
+	VSUBPD       Y4, Y9, Y10
+	VFNMADD231PD Y8, Y14, Y10
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y10, Y7, Y7
+	VPSUBQ       Y7, Y3, Y3
+	VMOVDQU      vector15<>+0(SB), Y7
+	VPADDQ       Y7, Y1, Y1
+	VPMULUDQ     Y13, Y1, Y8
+	VPSRLQ       $0x20, Y1, Y9
+	VPMULUDQ     Y5, Y9, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPADDQ       Y8, Y0, Y0
+	VPAND        Y11, Y1, Y8
+	VPSLLQ       $0x24, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      480(BX), Y3
+	VMOVDQU      800(BX), Y8
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y8, Y3, Y9
+	VSUBPD       Y4, Y9, Y10
+	VFNMADD231PD Y8, Y3, Y10
+	VMOVDQU      384(BX), Y3
+	VMOVDQU      64(BX), Y8
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y8, Y3, Y12
+	VSUBPD       Y4, Y12, Y14
+	VFNMADD231PD Y8, Y3, Y14
+	VPADDQ       Y12, Y9, Y3
+	VPADDQ       Y14, Y10, Y8
+	VMOVDQU      32(BX), Y9
+	VPSUBQ       Y8, Y9, Y8
+	VPSUBQ       128(BX), Y6, Y6
+	VMOVDQU      vector16<>+0(SB), Y9
+	VPADDQ       Y9, Y8, Y8
+	VPMULUDQ     Y13, Y8, Y10
+	VPSRLQ       $0x20, Y8, Y12
+	VPMULUDQ     Y5, Y12, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPADDQ       Y10, Y1, Y1
+	VPAND        Y11, Y8, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x10, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSUBQ       608(BX), Y3, Y3
+	VMOVDQU      vector17<>+0(SB), Y8
+	VPADDQ       Y8, Y3, Y3
+	VPMULUDQ     Y13, Y3, Y10
+	VPSRLQ       $0x20, Y3, Y12
+	VPMULUDQ     Y5, Y12, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y10, Y6, Y6
+	VPAND        Y11, Y3, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       768(BX), Y3, Y3
+	VMOVDQU      736(BX), Y10
+	VPSLLQ       $0x03, Y10, Y10
+	VMOVDQU      (BX), Y12
+	VPSLLQ       $0x03, Y12, Y12
+	VMOVDQU      96(BX), Y14
+	VPSLLQ       $0x03, Y14, Y14
+	VMOVDQU      352(BX), Y15
+	VPSLLQ       $0x03, Y15, Y15
+	VMOVDQU      Y3, 352(BX)
+	VMOVDQU      288(BX), Y3
+	VPSLLQ       $0x03, Y3, Y3
+	VPADDQ       vector34<>+0(SB), Y3, Y3
+	VMOVDQU      Y6, 288(BX)
+	VPSRLQ       $0x30, Y3, Y6
+	VMOVDQU      Y1, 96(BX)
+	VMOVDQU      vector0<>+0(SB), Y1
+	VMOVDQU      Y0, (BX)
+	VPMULUDQ     Y1, Y6, Y0
+	VPSLLQ       $0x20, Y6, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y0, Y10, Y0
+	VMOVDQU      vector1<>+0(SB), Y6
+	VPAND        Y6, Y3, Y3
+	VPADDQ       vector35<>+0(SB), Y0, Y0
+	VPADDQ       vector36<>+0(SB), Y12, Y10
+	VPSRLQ       $0x34, Y0, Y12
+	VPADDQ       Y12, Y10, Y10
+	VMOVDQU      vector2<>+0(SB), Y12
+	VPAND        Y12, Y0, Y0
+	VPADDQ       vector37<>+0(SB), Y14, Y14
+	VMOVDQU      Y0, 736(BX)
+	VPSRLQ       $0x34, Y10, Y0
+	VPADDQ       Y0, Y14, Y0
+	VPAND        Y12, Y10, Y10
+	VPADDQ       vector38<>+0(SB), Y15, Y14
+	VPSRLQ       $0x34, Y0, Y15
+	VPADDQ       Y15, Y14, Y14
+	VPAND        Y12, Y0, Y0
+	VPSRLQ       $0x34, Y14, Y15
+	VPADDQ       Y15, Y3, Y3
+	VPAND        Y12, Y14, Y14
+	VMOVDQU      192(BX), Y15
+	VMOVDQU      Y10, 768(BX)
+	VPADDQ       Y15, Y15, Y10
+	VPADDQ       Y15, Y10, Y10
+	VMOVDQU      Y0, 608(BX)
+	VMOVDQU      544(BX), Y0
+	VMOVDQU      Y14, 128(BX)
+	VPADDQ       Y0, Y0, Y14
+	VPADDQ       Y0, Y14, Y14
+	VMOVDQU      Y3, 32(BX)
+	VMOVDQU      320(BX), Y3
+	VPADDQ       Y3, Y3, Y8
+	VPADDQ       Y3, Y8, Y8
+	VMOVDQU      256(BX), Y9
+	VPADDQ       Y9, Y9, Y7
+	VPADDQ       Y9, Y7, Y7
+	VMOVDQU      224(BX), Y11
+	VPADDQ       Y11, Y11, Y5
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      448(BX), Y13
+	VPADDQ       Y13, Y10, Y15
+	VMOVDQU      416(BX), Y9
+	VPADDQ       Y9, Y14, Y0
+	VMOVDQU      640(BX), Y3
+	VPADDQ       Y3, Y8, Y4
+	VMOVDQU      576(BX), Y2
+	VPADDQ       Y2, Y7, Y11
+	VMOVDQU      Y5, 64(BX)
+	VPADDQ       704(BX), Y5, Y5
+	VPSRLQ       $0x30, Y5, Y2
+	VPMULUDQ     Y1, Y2, Y1
+	VPSLLQ       $0x20, Y2, Y2
+	VPADDQ       Y2, Y1, Y1
+	VPADDQ       Y1, Y15, Y1
+	VPAND        Y6, Y5, Y2
+	VPSRLQ       $0x34, Y1, Y5
+	VPADDQ       Y5, Y0, Y0
+	VPAND        Y12, Y1, Y1
+	VPSRLQ       $0x34, Y0, Y5
+	VPADDQ       Y5, Y4, Y4
+	VPAND        Y12, Y0, Y0
+	VPSRLQ       $0x34, Y4, Y5
+	VPADDQ       Y5, Y11, Y5
+	VPAND        Y12, Y4, Y4
+	VPSRLQ       $0x34, Y5, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPAND        Y12, Y5, Y5
+	VPSUBQ       Y10, Y13, Y10
+	VPSUBQ       Y14, Y9, Y11
+	VPSUBQ       Y8, Y3, Y8
+	VMOVDQU      576(BX), Y14
+	VPSUBQ       Y7, Y14, Y7
+	VMOVDQU      704(BX), Y15
+	VMOVDQU      Y1, 384(BX)
+	VPSUBQ       64(BX), Y15, Y1
+	VMOVDQU      Y5, 64(BX)
+	VMOVDQU      vector24<>+0(SB), Y5
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y0, 800(BX)
+	VPSRLQ       $0x30, Y1, Y0
+	VMOVDQU      Y4, 480(BX)
+	VMOVDQU      vector0<>+0(SB), Y4
+	VMOVDQU      Y2, 672(BX)
+	VPMULUDQ     Y4, Y0, Y2
+	VPSLLQ       $0x20, Y0, Y0
+	VPADDQ       Y0, Y2, Y0
+	VPADDQ       Y0, Y10, Y0
+	VPAND        Y6, Y1, Y1
+	VPADDQ       vector25<>+0(SB), Y0, Y0
+	VPADDQ       Y5, Y11, Y2
+	VPSRLQ       $0x34, Y0, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPAND        Y12, Y0, Y0
+	VPADDQ       Y5, Y8, Y8
+	VPSRLQ       $0x34, Y2, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPAND        Y12, Y2, Y2
+	VPADDQ       Y5, Y7, Y5
+	VPSRLQ       $0x34, Y8, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPAND        Y12, Y8, Y7
+	VPSRLQ       $0x34, Y5, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPAND        Y12, Y5, Y5
+	VMOVDQU      vector6<>+0(SB), Y8
+	VPOR         224(BX), Y8, Y10
+	VSUBPD       Y8, Y10, Y10
+	VMOVDQU      vector7<>+0(SB), Y11
+	VMOVDQU      Y0, 224(BX)
+	VMOVDQU      Y11, Y0
+	VFMADD231PD  Y10, Y10, Y0
+	VMOVDQU      Y2, 832(BX)
+	VMOVDQU      vector8<>+0(SB), Y2
+	VMOVDQU      Y7, 160(BX)
+	VSUBPD       Y2, Y0, Y7
+	VFNMADD231PD Y10, Y10, Y7
+	VMOVDQU      Y5, 512(BX)
+	VPOR         320(BX), Y8, Y5
+	VSUBPD       Y8, Y5, Y5
+	VMOVDQU      Y1, 320(BX)
+	VPOR         544(BX), Y8, Y1
+	VSUBPD       Y8, Y1, Y1
+	VMOVDQU      Y11, Y14
+	VFMADD231PD  Y5, Y1, Y14
+	VSUBPD       Y2, Y14, Y3
+	VFNMADD231PD Y5, Y1, Y3
+	VPOR         256(BX), Y8, Y9
+	VSUBPD       Y8, Y9, Y9
+	VPOR         192(BX), Y8, Y13
+	VSUBPD       Y8, Y13, Y13
+	VMOVDQU      Y11, Y8
+	VFMADD231PD  Y9, Y13, Y8
+	VSUBPD       Y2, Y8, Y15
+	VFNMADD231PD Y9, Y13, Y15
+	VPADDQ       Y8, Y14, Y8
+	VPADDQ       Y15, Y3, Y3
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y8, Y8, Y8
+	VMOVDQU      Y11, Y14
+	VFMADD231PD  Y9, Y1, Y14
+	VSUBPD       Y2, Y14, Y15
+	VFNMADD231PD Y9, Y1, Y15
+	VMOVDQU      Y11, Y12
+	VFMADD231PD  Y10, Y13, Y12
+	VSUBPD       Y2, Y12, Y6
+	VFNMADD231PD Y10, Y13, Y6
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y6, Y15, Y6
+	VPADDQ       Y6, Y6, Y6
+	VPADDQ       Y12, Y12, Y12
+	VMOVDQU      Y11, Y14
+	VFMADD231PD  Y5, Y5, Y14
+	VSUBPD       Y2, Y14, Y15
+	VFNMADD231PD Y5, Y5, Y15
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y15, Y6, Y6
+	VPSUBQ       Y6, Y8, Y6
+	VMOVDQU      Y11, Y8
+	VFMADD231PD  Y9, Y5, Y8
+	VSUBPD       Y2, Y8, Y14
+	VFNMADD231PD Y9, Y5, Y14
+	VMOVDQU      Y11, Y15
+	VFMADD231PD  Y10, Y1, Y15
+	VSUBPD       Y2, Y15, Y4
+	VFNMADD231PD Y10, Y1, Y4
+	VPADDQ       Y15, Y8, Y8
+	VPADDQ       Y4, Y14, Y4
+	VPADDQ       Y4, Y4, Y4
+	VPADDQ       Y8, Y8, Y8
+	VPSUBQ       Y4, Y12, Y4
+	VMOVDQU      vector9<>+0(SB), Y12
+	VPADDQ       Y12, Y0, Y0
+	VMOVDQU      vector10<>+0(SB), Y14
+	VPMULUDQ     Y14, Y0, Y15
+	VPSRLQ       $0x20, Y0, Y12
+	VMOVDQU      Y7, 192(BX)
+	VMOVDQU      vector11<>+0(SB), Y7
+	VPMULUDQ     Y7, Y12, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      vector12<>+0(SB), Y12
+	VPAND        Y12, Y0, Y15
+	VPSLLQ       $0x24, Y15, Y15
+	VPADDQ       Y15, Y6, Y6
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y4, Y0
+	VMOVDQU      Y11, Y4
+	VFMADD231PD  Y13, Y13, Y4
+	VSUBPD       Y2, Y4, Y15
+	VFNMADD231PD Y13, Y13, Y15
+	VMOVDQU      Y6, 256(BX)
+	VMOVDQU      vector13<>+0(SB), Y6
+	VPSUBQ       Y15, Y6, Y15
+	VMOVDQU      Y11, Y6
+	VFMADD231PD  Y1, Y13, Y6
+	VMOVDQU      Y3, 544(BX)
+	VSUBPD       Y2, Y6, Y3
+	VFNMADD231PD Y1, Y13, Y3
+	VPADDQ       Y3, Y3, Y3
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y3, Y4, Y3
+	VMOVDQU      vector14<>+0(SB), Y4
+	VPADDQ       Y4, Y0, Y0
+	VPMULUDQ     Y14, Y0, Y4
+	VPSRLQ       $0x20, Y0, Y14
+	VPMULUDQ     Y7, Y14, Y14
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y4, Y15, Y4
+	VPAND        Y12, Y0, Y14
+	VPSLLQ       $0x24, Y14, Y14
+	VPADDQ       Y14, Y4, Y4
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y3, Y0
+	VMOVDQU      Y11, Y3
+	VFMADD231PD  Y10, Y5, Y3
+	VSUBPD       Y2, Y3, Y14
+	VFNMADD231PD Y10, Y5, Y14
+	VPADDQ       Y14, Y14, Y14
+	VPADDQ       Y3, Y3, Y3
+	VMOVDQU      Y11, Y15
+	VFMADD231PD  Y9, Y9, Y15
+	VMOVDQU      Y4, 896(BX)
+	VSUBPD       Y2, Y15, Y4
+	VFNMADD231PD Y9, Y9, Y4
+	VPADDQ       Y15, Y3, Y3
+	VPADDQ       Y4, Y14, Y4
+	VPSUBQ       Y4, Y8, Y4
+	VMOVDQU      Y11, Y8
+	VFMADD231PD  Y5, Y13, Y8
+	VSUBPD       Y2, Y8, Y14
+	VFNMADD231PD Y5, Y13, Y14
+	VPADDQ       Y14, Y14, Y5
+	VPADDQ       Y8, Y8, Y8
+	VMOVDQU      Y11, Y13
+	VFMADD231PD  Y1, Y1, Y13
+	VSUBPD       Y2, Y13, Y14
+	VFNMADD231PD Y1, Y1, Y14
+	VPADDQ       Y13, Y8, Y1
+	VPADDQ       Y14, Y5, Y5
+	VPSUBQ       Y5, Y6, Y5
+	VMOVDQU      vector15<>+0(SB), Y6
+	VPADDQ       Y6, Y4, Y4
+	VMOVDQU      vector10<>+0(SB), Y8
+	VPMULUDQ     Y8, Y4, Y13
+	VPSRLQ       $0x20, Y4, Y14
+	VPMULUDQ     Y7, Y14, Y14
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y13, Y0, Y0
+	VPAND        Y12, Y4, Y13
+	VPSLLQ       $0x24, Y13, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x10, Y4, Y4
+	VPADDQ       Y4, Y5, Y4
+	VMOVDQU      Y11, Y5
+	VFMADD231PD  Y10, Y9, Y5
+	VSUBPD       Y2, Y5, Y13
+	VFNMADD231PD Y10, Y9, Y13
+	VPADDQ       Y13, Y13, Y9
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y9, Y3, Y3
+	VPSUBQ       544(BX), Y1, Y1
+	VMOVDQU      vector16<>+0(SB), Y9
+	VPADDQ       Y9, Y3, Y3
+	VPMULUDQ     Y8, Y3, Y10
+	VPSRLQ       $0x20, Y3, Y13
+	VPMULUDQ     Y7, Y13, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y10, Y4, Y4
+	VPAND        Y12, Y3, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VPSUBQ       192(BX), Y5, Y3
+	VMOVDQU      vector17<>+0(SB), Y5
+	VPADDQ       Y5, Y3, Y3
+	VPMULUDQ     Y8, Y3, Y10
+	VPSRLQ       $0x20, Y3, Y13
+	VPMULUDQ     Y7, Y13, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y10, Y1, Y1
+	VPAND        Y12, Y3, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       256(BX), Y3, Y3
+	VMOVDQU      896(BX), Y10
+	VPSLLQ       $0x02, Y10, Y13
+	VPSLLQ       $0x03, Y10, Y10
+	VPADDQ       Y10, Y13, Y10
+	VPSLLQ       $0x02, Y0, Y13
+	VPSLLQ       $0x03, Y0, Y0
+	VPADDQ       Y0, Y13, Y0
+	VPSLLQ       $0x02, Y4, Y13
+	VPSLLQ       $0x03, Y4, Y4
+	VPADDQ       Y4, Y13, Y4
+	VPSLLQ       $0x02, Y1, Y13
+	VPSLLQ       $0x03, Y1, Y1
+	VPADDQ       Y1, Y13, Y1
+	VPSLLQ       $0x02, Y3, Y13
+	VPSLLQ       $0x03, Y3, Y3
+	VPADDQ       Y3, Y13, Y3
+	VMOVDQU      864(BX), Y13
+	VPADDQ       Y13, Y13, Y13
+	VMOVDQU      (BX), Y14
+	VPADDQ       Y14, Y14, Y14
+	VMOVDQU      96(BX), Y15
+	VPADDQ       Y15, Y15, Y15
+	VMOVDQU      Y3, 96(BX)
+	VMOVDQU      288(BX), Y3
+	VPADDQ       Y3, Y3, Y3
+	VMOVDQU      Y1, 288(BX)
+	VMOVDQU      352(BX), Y1
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       vector39<>+0(SB), Y1, Y1
+	VMOVDQU      Y4, 352(BX)
+	VPSRLQ       $0x30, Y1, Y4
+	VMOVDQU      Y0, (BX)
+	VPMULUDQ     vector0<>+0(SB), Y4, Y0
+	VPSLLQ       $0x20, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y0, Y13, Y0
+	VMOVDQU      vector1<>+0(SB), Y4
+	VPAND        Y4, Y1, Y1
+	VPADDQ       vector40<>+0(SB), Y0, Y0
+	VPADDQ       vector41<>+0(SB), Y14, Y13
+	VPSRLQ       $0x34, Y0, Y14
+	VPADDQ       Y14, Y13, Y13
+	VMOVDQU      vector2<>+0(SB), Y14
+	VPAND        Y14, Y0, Y0
+	VPADDQ       vector42<>+0(SB), Y15, Y15
+	VMOVDQU      Y0, 864(BX)
+	VPSRLQ       $0x34, Y13, Y0
+	VPADDQ       Y0, Y15, Y0
+	VPAND        Y14, Y13, Y13
+	VPADDQ       vector43<>+0(SB), Y3, Y3
+	VPSRLQ       $0x34, Y0, Y15
+	VPADDQ       Y15, Y3, Y3
+	VPAND        Y14, Y0, Y0
+	VPSRLQ       $0x34, Y3, Y15
+	VPADDQ       Y15, Y1, Y1
+	VPAND        Y14, Y3, Y3
+	VMOVDQU      vector6<>+0(SB), Y15
+	VMOVDQU      Y3, 896(BX)
+	VPOR         704(BX), Y15, Y3
+	VSUBPD       Y15, Y3, Y3
+	VMOVDQU      Y0, 704(BX)
+	VPOR         32(BX), Y15, Y0
+	VSUBPD       Y15, Y0, Y0
+	VMOVDQU      Y13, 32(BX)
+	VMOVDQU      Y11, Y13
+	VFMADD231PD  Y3, Y0, Y13
+	VMOVDQU      Y1, 256(BX)
+	VSUBPD       Y2, Y13, Y1
+	VFNMADD231PD Y3, Y0, Y1
+	VPOR         448(BX), Y15, Y14
+	VSUBPD       Y15, Y14, Y14
+	VPOR         128(BX), Y15, Y4
+	VSUBPD       Y15, Y4, Y4
+	VMOVDQU      Y10, 128(BX)
+	VMOVDQU      Y11, Y10
+	VFMADD231PD  Y14, Y4, Y10
+	VSUBPD       Y2, Y10, Y5
+	VFNMADD231PD Y14, Y4, Y5
+	VMOVDQU      Y1, 448(BX)
+	VPOR         416(BX), Y15, Y1
+	VSUBPD       Y15, Y1, Y1
+	VPOR         608(BX), Y15, Y9
+	VSUBPD       Y15, Y9, Y9
+	VMOVDQU      Y11, Y6
+	VFMADD231PD  Y1, Y9, Y6
+	VSUBPD       Y2, Y6, Y12
+	VFNMADD231PD Y1, Y9, Y12
+	VPADDQ       Y6, Y10, Y6
+	VPADDQ       Y12, Y5, Y5
+	VPOR         640(BX), Y15, Y10
+	VSUBPD       Y15, Y10, Y10
+	VPOR         768(BX), Y15, Y12
+	VSUBPD       Y15, Y12, Y12
+	VMOVDQU      Y11, Y7
+	VFMADD231PD  Y10, Y12, Y7
+	VSUBPD       Y2, Y7, Y8
+	VFNMADD231PD Y10, Y12, Y8
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y8, Y5, Y5
+	VPOR         576(BX), Y15, Y7
+	VSUBPD       Y15, Y7, Y7
+	VPOR         736(BX), Y15, Y8
+	VSUBPD       Y15, Y8, Y8
+	VMOVDQU      Y11, Y15
+	VFMADD231PD  Y7, Y8, Y15
+	VMOVDQU      Y13, 736(BX)
+	VSUBPD       Y2, Y15, Y13
+	VFNMADD231PD Y7, Y8, Y13
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y13, Y5, Y5
+	VMOVDQU      Y11, Y13
+	VFMADD231PD  Y14, Y0, Y13
+	VSUBPD       Y2, Y13, Y15
+	VFNMADD231PD Y14, Y0, Y15
+	VMOVDQU      Y5, 576(BX)
+	VMOVDQU      Y11, Y5
+	VFMADD231PD  Y1, Y4, Y5
+	VMOVDQU      Y14, 768(BX)
+	VSUBPD       Y2, Y5, Y14
+	VFNMADD231PD Y1, Y4, Y14
+	VPADDQ       Y5, Y13, Y5
+	VPADDQ       Y14, Y15, Y13
+	VMOVDQU      Y11, Y14
+	VFMADD231PD  Y10, Y9, Y14
+	VSUBPD       Y2, Y14, Y15
+	VFNMADD231PD Y10, Y9, Y15
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       Y15, Y13, Y13
+	VMOVDQU      Y11, Y14
+	VFMADD231PD  Y7, Y12, Y14
+	VSUBPD       Y2, Y14, Y15
+	VFNMADD231PD Y7, Y12, Y15
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       Y15, Y13, Y13
+	VMOVDQU      Y11, Y14
+	VFMADD231PD  Y3, Y8, Y14
+	VSUBPD       Y2, Y14, Y15
+	VFNMADD231PD Y3, Y8, Y15
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       Y15, Y13, Y13
+	VPSUBQ       Y13, Y6, Y6
+	VMOVDQU      Y11, Y13
+	VFMADD231PD  Y1, Y0, Y13
+	VSUBPD       Y2, Y13, Y14
+	VFNMADD231PD Y1, Y0, Y14
+	VMOVDQU      Y11, Y15
+	VFMADD231PD  Y10, Y4, Y15
+	VMOVDQU      Y0, 640(BX)
+	VSUBPD       Y2, Y15, Y0
+	VFNMADD231PD Y10, Y4, Y0
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y0, Y14, Y0
+	VMOVDQU      Y11, Y14
+	VFMADD231PD  Y7, Y9, Y14
+	VSUBPD       Y2, Y14, Y15
+	VFNMADD231PD Y7, Y9, Y15
+	VPADDQ       Y14, Y13, Y13
+	VPADDQ       Y15, Y0, Y0
+	VMOVDQU      Y11, Y14
+	VFMADD231PD  Y3, Y12, Y14
+	VSUBPD       Y2, Y14, Y15
+	VFNMADD231PD Y3, Y12, Y15
+	VPADDQ       Y14, Y13, Y13
+	VPADDQ       Y15, Y0, Y0
+	VPSUBQ       Y0, Y5, Y0
+	VMOVDQU      vector9<>+0(SB), Y5
+	VPADDQ       736(BX), Y5, Y14
+	VMOVDQU      vector10<>+0(SB), Y15
+	VPMULUDQ     Y15, Y14, Y5
+	VMOVDQU      Y13, 736(BX)
+	VPSRLQ       $0x20, Y14, Y13
+	VMOVDQU      Y3, 608(BX)
+	VMOVDQU      vector11<>+0(SB), Y3
+	VPMULUDQ     Y3, Y13, Y13
+	VPADDQ       Y13, Y14, Y13
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      vector12<>+0(SB), Y6
+	VPAND        Y6, Y13, Y14
+	VPSLLQ       $0x24, Y14, Y14
+	VPADDQ       Y14, Y5, Y5
+	VPSRLQ       $0x10, Y13, Y13
+	VPADDQ       Y13, Y0, Y0
+	VMOVDQU      768(BX), Y13
+	VMOVDQU      Y11, Y14
+	VFMADD231PD  Y13, Y8, Y14
+	VMOVDQU      Y5, 416(BX)
+	VSUBPD       Y2, Y14, Y5
+	VFNMADD231PD Y13, Y8, Y5
+	VMOVDQU      Y9, 192(BX)
+	VMOVDQU      vector13<>+0(SB), Y9
+	VPSUBQ       Y5, Y9, Y5
+	VMOVDQU      Y11, Y9
+	VFMADD231PD  Y13, Y12, Y9
+	VMOVDQU      Y4, 544(BX)
+	VSUBPD       Y2, Y9, Y4
+	VFNMADD231PD Y13, Y12, Y4
+	VMOVDQU      Y12, 928(BX)
+	VMOVDQU      Y11, Y12
+	VFMADD231PD  Y1, Y8, Y12
+	VSUBPD       Y2, Y12, Y13
+	VFNMADD231PD Y1, Y8, Y13
+	VPADDQ       Y12, Y9, Y9
+	VPADDQ       Y13, Y4, Y4
+	VPSUBQ       Y4, Y14, Y4
+	VMOVDQU      vector14<>+0(SB), Y12
+	VPADDQ       Y12, Y0, Y0
+	VPMULUDQ     Y15, Y0, Y13
+	VPSRLQ       $0x20, Y0, Y14
+	VPMULUDQ     Y3, Y14, Y14
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y13, Y5, Y5
+	VPAND        Y6, Y0, Y13
+	VPSLLQ       $0x24, Y13, Y13
+	VPADDQ       Y13, Y5, Y5
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y4, Y0
+	VMOVDQU      640(BX), Y4
+	VMOVDQU      Y11, Y13
+	VFMADD231PD  Y4, Y10, Y13
+	VSUBPD       Y2, Y13, Y14
+	VFNMADD231PD Y10, Y4, Y14
+	VMOVDQU      Y5, 960(BX)
+	VMOVDQU      544(BX), Y5
+	VMOVDQU      Y11, Y12
+	VFMADD231PD  Y5, Y7, Y12
+	VSUBPD       Y2, Y12, Y4
+	VFNMADD231PD Y7, Y5, Y4
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y4, Y14, Y4
+	VMOVDQU      192(BX), Y13
+	VMOVDQU      608(BX), Y14
+	VMOVDQU      Y11, Y5
+	VFMADD231PD  Y14, Y13, Y5
+	VMOVDQU      Y7, 992(BX)
+	VSUBPD       Y2, Y5, Y7
+	VFNMADD231PD Y14, Y13, Y7
+	VPADDQ       Y5, Y12, Y5
+	VPADDQ       Y7, Y4, Y4
+	VMOVDQU      736(BX), Y7
+	VPSUBQ       Y4, Y7, Y4
+	VMOVDQU      768(BX), Y7
+	VMOVDQU      Y11, Y12
+	VFMADD231PD  Y7, Y13, Y12
+	VMOVDQU      Y5, 736(BX)
+	VSUBPD       Y2, Y12, Y5
+	VFNMADD231PD Y7, Y13, Y5
+	VMOVDQU      928(BX), Y7
+	VMOVDQU      Y11, Y13
+	VFMADD231PD  Y7, Y1, Y13
+	VSUBPD       Y2, Y13, Y14
+	VFNMADD231PD Y1, Y7, Y14
+	VPADDQ       Y13, Y12, Y1
+	VPADDQ       Y14, Y5, Y5
+	VMOVDQU      Y11, Y7
+	VFMADD231PD  Y10, Y8, Y7
+	VSUBPD       Y2, Y7, Y12
+	VFNMADD231PD Y10, Y8, Y12
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       Y12, Y5, Y5
+	VPSUBQ       Y5, Y9, Y5
+	VMOVDQU      vector15<>+0(SB), Y7
+	VPADDQ       Y7, Y4, Y4
+	VPMULUDQ     Y15, Y4, Y8
+	VPSRLQ       $0x20, Y4, Y9
+	VPMULUDQ     Y3, Y9, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y8, Y0, Y0
+	VPAND        Y6, Y4, Y8
+	VPSLLQ       $0x24, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x10, Y4, Y4
+	VPADDQ       Y4, Y5, Y4
+	VMOVDQU      640(BX), Y5
+	VMOVDQU      992(BX), Y8
+	VMOVDQU      Y11, Y9
+	VFMADD231PD  Y8, Y5, Y9
+	VSUBPD       Y2, Y9, Y10
+	VFNMADD231PD Y8, Y5, Y10
+	VMOVDQU      544(BX), Y5
+	VMOVDQU      608(BX), Y8
+	VMOVDQU      Y11, Y12
+	VFMADD231PD  Y8, Y5, Y12
+	VSUBPD       Y2, Y12, Y13
+	VFNMADD231PD Y8, Y5, Y13
+	VPADDQ       Y12, Y9, Y5
+	VPADDQ       Y13, Y10, Y8
+	VMOVDQU      736(BX), Y9
+	VPSUBQ       Y8, Y9, Y8
+	VPSUBQ       576(BX), Y1, Y1
+	VMOVDQU      vector16<>+0(SB), Y9
+	VPADDQ       Y9, Y8, Y8
+	VPMULUDQ     Y15, Y8, Y10
+	VPSRLQ       $0x20, Y8, Y12
+	VPMULUDQ     Y3, Y12, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPADDQ       Y10, Y4, Y4
+	VPAND        Y6, Y8, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPSRLQ       $0x10, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPSUBQ       448(BX), Y5, Y5
+	VMOVDQU      vector17<>+0(SB), Y8
+	VPADDQ       Y8, Y5, Y5
+	VPMULUDQ     Y15, Y5, Y10
+	VPSRLQ       $0x20, Y5, Y12
+	VPMULUDQ     Y3, Y12, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y10, Y1, Y1
+	VPAND        Y6, Y5, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       416(BX), Y5, Y5
+	VMOVDQU      vector6<>+0(SB), Y10
+	VPOR         672(BX), Y10, Y12
+	VSUBPD       Y10, Y12, Y12
+	VMOVDQU      Y11, Y13
+	VFMADD231PD  Y12, Y12, Y13
+	VSUBPD       Y2, Y13, Y14
+	VFNMADD231PD Y12, Y12, Y14
+	VMOVDQU      Y1, 672(BX)
+	VPOR         480(BX), Y10, Y1
+	VSUBPD       Y10, Y1, Y1
+	VMOVDQU      Y4, 480(BX)
+	VPOR         800(BX), Y10, Y4
+	VSUBPD       Y10, Y4, Y4
+	VMOVDQU      Y0, 800(BX)
+	VMOVDQU      Y11, Y0
+	VFMADD231PD  Y1, Y4, Y0
+	VMOVDQU      Y5, 416(BX)
+	VSUBPD       Y2, Y0, Y5
+	VFNMADD231PD Y1, Y4, Y5
+	VPOR         64(BX), Y10, Y8
+	VSUBPD       Y10, Y8, Y8
+	VMOVDQU      Y14, 64(BX)
+	VPOR         384(BX), Y10, Y14
+	VSUBPD       Y10, Y14, Y14
+	VMOVDQU      Y11, Y10
+	VFMADD231PD  Y8, Y14, Y10
+	VSUBPD       Y2, Y10, Y9
+	VFNMADD231PD Y8, Y14, Y9
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y5, Y5, Y5
+	VPADDQ       Y0, Y0, Y0
+	VMOVDQU      Y11, Y9
+	VFMADD231PD  Y8, Y4, Y9
+	VSUBPD       Y2, Y9, Y10
+	VFNMADD231PD Y8, Y4, Y10
+	VMOVDQU      Y5, 384(BX)
+	VMOVDQU      Y11, Y5
+	VFMADD231PD  Y12, Y14, Y5
+	VSUBPD       Y2, Y5, Y7
+	VFNMADD231PD Y12, Y14, Y7
+	VPADDQ       Y5, Y9, Y5
+	VPADDQ       Y7, Y10, Y7
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y5, Y5, Y5
+	VMOVDQU      Y11, Y9
+	VFMADD231PD  Y1, Y1, Y9
+	VSUBPD       Y2, Y9, Y10
+	VFNMADD231PD Y1, Y1, Y10
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y10, Y7, Y7
+	VPSUBQ       Y7, Y0, Y0
+	VMOVDQU      Y11, Y7
+	VFMADD231PD  Y8, Y1, Y7
+	VSUBPD       Y2, Y7, Y9
+	VFNMADD231PD Y8, Y1, Y9
+	VMOVDQU      Y11, Y10
+	VFMADD231PD  Y12, Y4, Y10
+	VMOVDQU      Y8, 448(BX)
+	VSUBPD       Y2, Y10, Y8
+	VFNMADD231PD Y12, Y4, Y8
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y8, Y9, Y8
+	VPADDQ       Y8, Y8, Y8
+	VPADDQ       Y7, Y7, Y7
+	VPSUBQ       Y8, Y5, Y5
+	VMOVDQU      vector9<>+0(SB), Y8
+	VPADDQ       Y8, Y13, Y9
+	VPMULUDQ     Y15, Y9, Y10
+	VPSRLQ       $0x20, Y9, Y13
+	VPMULUDQ     Y3, Y13, Y13
+	VPADDQ       Y13, Y9, Y9
+	VPADDQ       Y10, Y0, Y0
+	VPAND        Y6, Y9, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x10, Y9, Y9
+	VPADDQ       Y9, Y5, Y5
+	VMOVDQU      Y11, Y9
+	VFMADD231PD  Y14, Y14, Y9
+	VSUBPD       Y2, Y9, Y10
+	VFNMADD231PD Y14, Y14, Y10
+	VMOVDQU      vector13<>+0(SB), Y13
+	VPSUBQ       Y10, Y13, Y10
+	VMOVDQU      Y11, Y13
+	VFMADD231PD  Y4, Y14, Y13
+	VSUBPD       Y2, Y13, Y8
+	VFNMADD231PD Y4, Y14, Y8
+	VPADDQ       Y8, Y8, Y8
+	VPADDQ       Y13, Y13, Y13
+	VPSUBQ       Y8, Y9, Y8
+	VMOVDQU      vector14<>+0(SB), Y9
+	VPADDQ       Y9, Y5, Y5
+	VPMULUDQ     Y15, Y5, Y9
+	VMOVDQU      Y0, 576(BX)
+	VPSRLQ       $0x20, Y5, Y0
+	VPMULUDQ     Y3, Y0, Y0
+	VPADDQ       Y0, Y5, Y0
+	VPADDQ       Y9, Y10, Y5
+	VPAND        Y6, Y0, Y9
+	VPSLLQ       $0x24, Y9, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y8, Y0
+	VMOVDQU      Y11, Y8
+	VFMADD231PD  Y12, Y1, Y8
+	VSUBPD       Y2, Y8, Y9
+	VFNMADD231PD Y12, Y1, Y9
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       Y8, Y8, Y8
+	VMOVDQU      448(BX), Y10
+	VMOVDQU      Y5, 736(BX)
+	VMOVDQU      Y11, Y5
+	VFMADD231PD  Y10, Y10, Y5
+	VMOVDQU      Y12, 608(BX)
+	VSUBPD       Y2, Y5, Y12
+	VFNMADD231PD Y10, Y10, Y12
+	VPADDQ       Y5, Y8, Y5
+	VPADDQ       Y12, Y9, Y8
+	VPSUBQ       Y8, Y7, Y7
+	VMOVDQU      Y11, Y8
+	VFMADD231PD  Y1, Y14, Y8
+	VSUBPD       Y2, Y8, Y9
+	VFNMADD231PD Y1, Y14, Y9
+	VPADDQ       Y9, Y9, Y1
+	VPADDQ       Y8, Y8, Y8
+	VMOVDQU      Y11, Y9
+	VFMADD231PD  Y4, Y4, Y9
+	VSUBPD       Y2, Y9, Y12
+	VFNMADD231PD Y4, Y4, Y12
+	VPADDQ       Y9, Y8, Y4
+	VPADDQ       Y12, Y1, Y1
+	VPSUBQ       Y1, Y13, Y1
+	VMOVDQU      vector15<>+0(SB), Y8
+	VPADDQ       Y8, Y7, Y7
+	VPMULUDQ     Y15, Y7, Y9
+	VPSRLQ       $0x20, Y7, Y12
+	VPMULUDQ     Y3, Y12, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y9, Y0, Y0
+	VPAND        Y6, Y7, Y9
+	VPSLLQ       $0x24, Y9, Y9
+	VPADDQ       Y9, Y0, Y0
+	VPSRLQ       $0x10, Y7, Y7
+	VPADDQ       Y7, Y1, Y1
+	VMOVDQU      608(BX), Y7
+	VMOVDQU      Y11, Y9
+	VFMADD231PD  Y7, Y10, Y9
+	VSUBPD       Y2, Y9, Y12
+	VFNMADD231PD Y7, Y10, Y12
+	VPADDQ       Y12, Y12, Y7
+	VPADDQ       Y9, Y9, Y9
+	VPSUBQ       Y7, Y5, Y5
+	VPSUBQ       384(BX), Y4, Y4
+	VMOVDQU      vector16<>+0(SB), Y7
+	VPADDQ       Y7, Y5, Y5
+	VPMULUDQ     Y15, Y5, Y10
+	VPSRLQ       $0x20, Y5, Y12
+	VPMULUDQ     Y3, Y12, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y10, Y1, Y1
+	VPAND        Y6, Y5, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y4, Y4
+	VPSUBQ       64(BX), Y9, Y5
+	VMOVDQU      vector17<>+0(SB), Y9
+	VPADDQ       Y9, Y5, Y5
+	VPMULUDQ     Y15, Y5, Y10
+	VPSRLQ       $0x20, Y5, Y12
+	VPMULUDQ     Y3, Y12, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y10, Y4, Y4
+	VPAND        Y6, Y5, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       576(BX), Y5, Y5
+	VMOVDQU      736(BX), Y10
+	VPSUBQ       128(BX), Y10, Y10
+	VPSUBQ       (BX), Y0, Y0
+	VPSUBQ       352(BX), Y1, Y1
+	VPSUBQ       288(BX), Y4, Y4
+	VPSUBQ       96(BX), Y5, Y5
+	VMOVDQU      vector18<>+0(SB), Y12
+	VPADDQ       416(BX), Y12, Y13
+	VPSRLQ       $0x30, Y13, Y14
+	VMOVDQU      vector0<>+0(SB), Y12
+	VPMULUDQ     Y12, Y14, Y9
+	VPSLLQ       $0x20, Y14, Y14
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       960(BX), Y9, Y9
+	VMOVDQU      vector1<>+0(SB), Y14
+	VPAND        Y14, Y13, Y13
+	VPADDQ       vector19<>+0(SB), Y9, Y9
+	VMOVDQU      vector20<>+0(SB), Y7
+	VPADDQ       800(BX), Y7, Y7
+	VPSRLQ       $0x34, Y9, Y8
+	VPADDQ       Y8, Y7, Y7
+	VMOVDQU      vector2<>+0(SB), Y8
+	VPAND        Y8, Y9, Y9
+	VMOVDQU      vector21<>+0(SB), Y6
+	VPADDQ       480(BX), Y6, Y6
+	VPSRLQ       $0x34, Y7, Y3
+	VPADDQ       Y3, Y6, Y3
+	VPAND        Y8, Y7, Y6
+	VMOVDQU      vector22<>+0(SB), Y7
+	VPADDQ       672(BX), Y7, Y7
+	VPSRLQ       $0x34, Y3, Y15
+	VPADDQ       Y15, Y7, Y7
+	VPAND        Y8, Y3, Y3
+	VPSRLQ       $0x34, Y7, Y15
+	VPADDQ       Y15, Y13, Y13
+	VPAND        Y8, Y7, Y7
+	VMOVDQU      Y9, 640(CX)(AX*8)
+	VMOVDQU      Y6, 704(CX)(AX*8)
+	VMOVDQU      Y3, 768(CX)(AX*8)
+	VMOVDQU      Y7, 832(CX)(AX*8)
+	VMOVDQU      Y13, 896(CX)(AX*8)
+	VPADDQ       vector44<>+0(SB), Y5, Y3
+	VPSRLQ       $0x30, Y3, Y5
+	VPMULUDQ     Y12, Y5, Y6
+	VPSLLQ       $0x20, Y5, Y5
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y5, Y10, Y5
+	VPAND        Y14, Y3, Y3
+	VPADDQ       vector45<>+0(SB), Y5, Y5
+	VPADDQ       vector46<>+0(SB), Y0, Y0
+	VPSRLQ       $0x34, Y5, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPAND        Y8, Y5, Y5
+	VPADDQ       vector47<>+0(SB), Y1, Y1
+	VPSRLQ       $0x34, Y0, Y6
+	VPADDQ       Y6, Y1, Y1
+	VPAND        Y8, Y0, Y0
+	VPADDQ       vector48<>+0(SB), Y4, Y4
+	VPSRLQ       $0x34, Y1, Y6
+	VPADDQ       Y6, Y4, Y4
+	VPAND        Y8, Y1, Y1
+	VPSRLQ       $0x34, Y4, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPAND        Y8, Y4, Y4
+	VMOVDQU      Y5, 320(CX)(AX*8)
+	VMOVDQU      Y0, 384(CX)(AX*8)
+	VMOVDQU      Y1, 448(CX)(AX*8)
+	VMOVDQU      Y4, 512(CX)(AX*8)
+	VMOVDQU      Y3, 576(CX)(AX*8)
+	VMOVDQU      vector6<>+0(SB), Y0
+	VPOR         256(BX), Y0, Y1
+	VSUBPD       Y0, Y1, Y1
+	VPOR         320(BX), Y0, Y3
+	VSUBPD       Y0, Y3, Y3
+	VMOVDQU      Y11, Y4
+	VFMADD231PD  Y1, Y3, Y4
+	VSUBPD       Y2, Y4, Y5
+	VFNMADD231PD Y1, Y3, Y5
+	VPOR         864(BX), Y0, Y6
+	VSUBPD       Y0, Y6, Y6
+	VPOR         512(BX), Y0, Y7
+	VSUBPD       Y0, Y7, Y7
+	VMOVDQU      Y11, Y9
+	VFMADD231PD  Y6, Y7, Y9
+	VSUBPD       Y2, Y9, Y10
+	VFNMADD231PD Y6, Y7, Y10
+	VPOR         32(BX), Y0, Y13
+	VSUBPD       Y0, Y13, Y13
+	VPOR         160(BX), Y0, Y15
+	VSUBPD       Y0, Y15, Y15
+	VMOVDQU      Y11, Y8
+	VFMADD231PD  Y13, Y15, Y8
+	VSUBPD       Y2, Y8, Y14
+	VFNMADD231PD Y13, Y15, Y14
+	VPADDQ       Y8, Y9, Y8
+	VPADDQ       Y14, Y10, Y9
+	VPOR         704(BX), Y0, Y10
+	VSUBPD       Y0, Y10, Y10
+	VPOR         832(BX), Y0, Y14
+	VSUBPD       Y0, Y14, Y14
+	VMOVDQU      Y11, Y12
+	VFMADD231PD  Y10, Y14, Y12
+	VMOVDQU      Y5, 832(BX)
+	VSUBPD       Y2, Y12, Y5
+	VFNMADD231PD Y10, Y14, Y5
+	VPADDQ       Y12, Y8, Y8
+	VPADDQ       Y5, Y9, Y5
+	VPOR         896(BX), Y0, Y9
+	VSUBPD       Y0, Y9, Y9
+	VPOR         224(BX), Y0, Y12
+	VSUBPD       Y0, Y12, Y0
+	VMOVDQU      Y11, Y12
+	VFMADD231PD  Y9, Y0, Y12
+	VMOVDQU      Y4, 224(BX)
+	VSUBPD       Y2, Y12, Y4
+	VFNMADD231PD Y9, Y0, Y4
+	VPADDQ       Y12, Y8, Y8
+	VPADDQ       Y4, Y5, Y4
+	VMOVDQU      Y11, Y5
+	VFMADD231PD  Y6, Y3, Y5
+	VSUBPD       Y2, Y5, Y12
+	VFNMADD231PD Y6, Y3, Y12
+	VMOVDQU      Y4, 896(BX)
+	VMOVDQU      Y11, Y4
+	VFMADD231PD  Y13, Y7, Y4
+	VMOVDQU      Y6, 704(BX)
+	VSUBPD       Y2, Y4, Y6
+	VFNMADD231PD Y13, Y7, Y6
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       Y6, Y12, Y5
+	VMOVDQU      Y11, Y6
+	VFMADD231PD  Y10, Y15, Y6
+	VSUBPD       Y2, Y6, Y12
+	VFNMADD231PD Y10, Y15, Y12
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y12, Y5, Y5
+	VMOVDQU      Y11, Y6
+	VFMADD231PD  Y9, Y14, Y6
+	VSUBPD       Y2, Y6, Y12
+	VFNMADD231PD Y9, Y14, Y12
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y12, Y5, Y5
+	VMOVDQU      Y11, Y6
+	VFMADD231PD  Y1, Y0, Y6
+	VSUBPD       Y2, Y6, Y12
+	VFNMADD231PD Y1, Y0, Y12
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y12, Y5, Y5
+	VPSUBQ       Y5, Y8, Y5
+	VMOVDQU      Y11, Y6
+	VFMADD231PD  Y13, Y3, Y6
+	VSUBPD       Y2, Y6, Y8
+	VFNMADD231PD Y13, Y3, Y8
+	VMOVDQU      Y11, Y12
+	VFMADD231PD  Y10, Y7, Y12
+	VMOVDQU      Y3, 160(BX)
+	VSUBPD       Y2, Y12, Y3
+	VFNMADD231PD Y10, Y7, Y3
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y3, Y8, Y3
+	VMOVDQU      Y11, Y8
+	VFMADD231PD  Y9, Y15, Y8
+	VSUBPD       Y2, Y8, Y12
+	VFNMADD231PD Y9, Y15, Y12
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y12, Y3, Y3
+	VMOVDQU      Y11, Y8
+	VFMADD231PD  Y1, Y14, Y8
+	VSUBPD       Y2, Y8, Y12
+	VFNMADD231PD Y1, Y14, Y12
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y12, Y3, Y3
+	VPSUBQ       Y3, Y4, Y3
+	VMOVDQU      224(BX), Y4
+	VPADDQ       vector9<>+0(SB), Y4, Y4
+	VMOVDQU      vector10<>+0(SB), Y8
+	VPMULUDQ     Y8, Y4, Y12
+	VMOVDQU      Y6, 224(BX)
+	VPSRLQ       $0x20, Y4, Y6
+	VMOVDQU      Y1, 32(BX)
+	VMOVDQU      vector11<>+0(SB), Y1
+	VPMULUDQ     Y1, Y6, Y6
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y12, Y5, Y5
+	VMOVDQU      vector12<>+0(SB), Y6
+	VPAND        Y6, Y4, Y12
+	VPSLLQ       $0x24, Y12, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x10, Y4, Y4
+	VPADDQ       Y4, Y3, Y3
+	VMOVDQU      704(BX), Y4
+	VMOVDQU      Y11, Y12
+	VFMADD231PD  Y4, Y0, Y12
+	VMOVDQU      Y5, 512(BX)
+	VSUBPD       Y2, Y12, Y5
+	VFNMADD231PD Y4, Y0, Y5
+	VMOVDQU      Y15, 864(BX)
+	VMOVDQU      vector13<>+0(SB), Y15
+	VPSUBQ       Y5, Y15, Y5
+	VMOVDQU      Y11, Y15
+	VFMADD231PD  Y4, Y14, Y15
+	VMOVDQU      Y7, 320(BX)
+	VSUBPD       Y2, Y15, Y7
+	VFNMADD231PD Y4, Y14, Y7
+	VMOVDQU      Y14, 256(BX)
+	VMOVDQU      Y11, Y14
+	VFMADD231PD  Y13, Y0, Y14
+	VSUBPD       Y2, Y14, Y4
+	VFNMADD231PD Y13, Y0, Y4
+	VPADDQ       Y14, Y15, Y14
+	VPADDQ       Y4, Y7, Y4
+	VPSUBQ       Y4, Y12, Y4
+	VPADDQ       vector14<>+0(SB), Y3, Y3
+	VPMULUDQ     Y8, Y3, Y7
+	VPSRLQ       $0x20, Y3, Y12
+	VPMULUDQ     Y1, Y12, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPADDQ       Y7, Y5, Y5
+	VPAND        Y6, Y3, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       Y3, Y4, Y3
+	VMOVDQU      160(BX), Y4
+	VMOVDQU      Y11, Y7
+	VFMADD231PD  Y4, Y10, Y7
+	VSUBPD       Y2, Y7, Y12
+	VFNMADD231PD Y10, Y4, Y12
+	VMOVDQU      320(BX), Y15
+	VMOVDQU      Y5, 672(BX)
+	VMOVDQU      Y11, Y5
+	VFMADD231PD  Y15, Y9, Y5
+	VSUBPD       Y2, Y5, Y4
+	VFNMADD231PD Y9, Y15, Y4
+	VPADDQ       Y5, Y7, Y5
+	VPADDQ       Y4, Y12, Y4
+	VMOVDQU      864(BX), Y7
+	VMOVDQU      32(BX), Y12
+	VMOVDQU      Y11, Y15
+	VFMADD231PD  Y12, Y7, Y15
+	VMOVDQU      Y9, 480(BX)
+	VSUBPD       Y2, Y15, Y9
+	VFNMADD231PD Y12, Y7, Y9
+	VPADDQ       Y15, Y5, Y5
+	VPADDQ       Y9, Y4, Y4
+	VMOVDQU      224(BX), Y9
+	VPSUBQ       Y4, Y9, Y4
+	VMOVDQU      704(BX), Y9
+	VMOVDQU      Y11, Y15
+	VFMADD231PD  Y9, Y7, Y15
+	VMOVDQU      Y5, 224(BX)
+	VSUBPD       Y2, Y15, Y5
+	VFNMADD231PD Y9, Y7, Y5
+	VMOVDQU      256(BX), Y7
+	VMOVDQU      Y11, Y9
+	VFMADD231PD  Y7, Y13, Y9
+	VSUBPD       Y2, Y9, Y12
+	VFNMADD231PD Y13, Y7, Y12
+	VPADDQ       Y9, Y15, Y7
+	VPADDQ       Y12, Y5, Y5
+	VMOVDQU      Y11, Y9
+	VFMADD231PD  Y10, Y0, Y9
+	VSUBPD       Y2, Y9, Y12
+	VFNMADD231PD Y10, Y0, Y12
+	VPADDQ       Y9, Y7, Y0
+	VPADDQ       Y12, Y5, Y5
+	VPSUBQ       Y5, Y14, Y5
+	VPADDQ       vector15<>+0(SB), Y4, Y4
+	VPMULUDQ     Y8, Y4, Y7
+	VPSRLQ       $0x20, Y4, Y9
+	VPMULUDQ     Y1, Y9, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y7, Y3, Y3
+	VPAND        Y6, Y4, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPSRLQ       $0x10, Y4, Y4
+	VPADDQ       Y4, Y5, Y4
+	VMOVDQU      160(BX), Y5
+	VMOVDQU      480(BX), Y7
+	VMOVDQU      Y11, Y9
+	VFMADD231PD  Y7, Y5, Y9
+	VSUBPD       Y2, Y9, Y10
+	VFNMADD231PD Y7, Y5, Y10
+	VMOVDQU      320(BX), Y5
+	VMOVDQU      32(BX), Y7
+	VFMADD231PD  Y7, Y5, Y11
+	VSUBPD       Y2, Y11, Y2
+	VFNMADD231PD Y7, Y5, Y2
+	VPADDQ       Y11, Y9, Y5
+	VPADDQ       Y2, Y10, Y2
+	VMOVDQU      224(BX), Y7
+	VPSUBQ       Y2, Y7, Y2
+	VPSUBQ       896(BX), Y0, Y0
+	VPADDQ       vector16<>+0(SB), Y2, Y2
+	VPMULUDQ     Y8, Y2, Y7
+	VPSRLQ       $0x20, Y2, Y9
+	VPMULUDQ     Y1, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPADDQ       Y7, Y4, Y4
+	VPAND        Y6, Y2, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y4, Y4
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       832(BX), Y5, Y2
+	VPADDQ       vector17<>+0(SB), Y2, Y2
+	VPMULUDQ     Y8, Y2, Y5
+	VPSRLQ       $0x20, Y2, Y7
+	VPMULUDQ     Y1, Y7, Y1
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       Y5, Y0, Y0
+	VPAND        Y6, Y1, Y2
+	VPSLLQ       $0x24, Y2, Y2
+	VPADDQ       Y2, Y0, Y0
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       512(BX), Y1, Y1
+	VPADDQ       vector18<>+0(SB), Y1, Y1
+	VPSRLQ       $0x30, Y1, Y2
+	VPMULUDQ     vector0<>+0(SB), Y2, Y5
+	VPSLLQ       $0x20, Y2, Y2
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       672(BX), Y2, Y2
+	VPAND        vector1<>+0(SB), Y1, Y1
+	VPADDQ       vector19<>+0(SB), Y2, Y2
+	VPADDQ       vector20<>+0(SB), Y3, Y3
+	VPSRLQ       $0x34, Y2, Y5
+	VPADDQ       Y5, Y3, Y3
+	VMOVDQU      vector2<>+0(SB), Y5
+	VPAND        Y5, Y2, Y2
+	VPADDQ       vector21<>+0(SB), Y4, Y4
+	VPSRLQ       $0x34, Y3, Y6
+	VPADDQ       Y6, Y4, Y4
+	VPAND        Y5, Y3, Y3
+	VPADDQ       vector22<>+0(SB), Y0, Y0
+	VPSRLQ       $0x34, Y4, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPAND        Y5, Y4, Y4
+	VPSRLQ       $0x34, Y0, Y6
+	VPADDQ       Y6, Y1, Y1
+	VPAND        Y5, Y0, Y0
+	VMOVDQU      Y2, (CX)(AX*8)
+	VMOVDQU      Y3, 64(CX)(AX*8)
+	VMOVDQU      Y4, 128(CX)(AX*8)
+	VMOVDQU      Y0, 192(CX)(AX*8)
+	VMOVDQU      Y1, 256(CX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop3
+	DECQ         DX
+	JNE          loop2
+	VZEROUPPER
+	RET
 
-DATA vector9<>+0(SB)/8, $0x000000000000000c
-DATA vector9<>+8(SB)/8, $0x000000000000000c
-DATA vector9<>+16(SB)/8, $0x000000000000000c
-DATA vector9<>+24(SB)/8, $0x000000000000000c
-DATA vector9<>+32(SB)/8, $0x000000000000000c
-DATA vector9<>+40(SB)/8, $0x000000000000000c
-DATA vector9<>+48(SB)/8, $0x000000000000000c
-DATA vector9<>+56(SB)/8, $0x000000000000000c
-GLOBL vector9<>(SB), RODATA|NOPTR, $64
+DATA vector23<>+0(SB)/8, $0x0000000000000015
+DATA vector23<>+8(SB)/8, $0x0000000000000015
+DATA vector23<>+16(SB)/8, $0x0000000000000015
+DATA vector23<>+24(SB)/8, $0x0000000000000015
+DATA vector23<>+32(SB)/8, $0x0000000000000015
+DATA vector23<>+40(SB)/8, $0x0000000000000015
+DATA vector23<>+48(SB)/8, $0x0000000000000015
+DATA vector23<>+56(SB)/8, $0x0000000000000015
+GLOBL vector23<>(SB), RODATA|NOPTR, $64
 
-DATA vector10<>+0(SB)/8, $0x084ff7afffe046b0
-DATA vector10<>+8(SB)/8, $0x084ff7afffe046b0
-DATA vector10<>+16(SB)/8, $0x084ff7afffe046b0
-DATA vector10<>+24(SB)/8, $0x084ff7afffe046b0
-DATA vector10<>+32(SB)/8, $0x084ff7afffe046b0
-DATA vector10<>+40(SB)/8, $0x084ff7afffe046b0
-DATA vector10<>+48(SB)/8, $0x084ff7afffe046b0
-DATA vector10<>+56(SB)/8, $0x084ff7afffe046b0
-GLOBL vector10<>(SB), RODATA|NOPTR, $64
+DATA vector24<>+0(SB)/8, $0x003ffffffffffffc
+DATA vector24<>+8(SB)/8, $0x003ffffffffffffc
+DATA vector24<>+16(SB)/8, $0x003ffffffffffffc
+DATA vector24<>+24(SB)/8, $0x003ffffffffffffc
+DATA vector24<>+32(SB)/8, $0x003ffffffffffffc
+DATA vector24<>+40(SB)/8, $0x003ffffffffffffc
+DATA vector24<>+48(SB)/8, $0x003ffffffffffffc
+DATA vector24<>+56(SB)/8, $0x003ffffffffffffc
+GLOBL vector24<>(SB), RODATA|NOPTR, $64
 
-DATA vector11<>+0(SB)/8, $0x084fffffffffff7b
-DATA vector11<>+8(SB)/8, $0x084fffffffffff7b
-DATA vector11<>+16(SB)/8, $0x084fffffffffff7b
-DATA vector11<>+24(SB)/8, $0x084fffffffffff7b
-DATA vector11<>+32(SB)/8, $0x084fffffffffff7b
-DATA vector11<>+40(SB)/8, $0x084fffffffffff7b
-DATA vector11<>+48(SB)/8, $0x084fffffffffff7b
-DATA vector11<>+56(SB)/8, $0x084fffffffffff7b
-GLOBL vector11<>(SB), RODATA|NOPTR, $64
+DATA vector25<>+0(SB)/8, $0x003fffbfffff0bc0
+DATA vector25<>+8(SB)/8, $0x003fffbfffff0bc0
+DATA vector25<>+16(SB)/8, $0x003fffbfffff0bc0
+DATA vector25<>+24(SB)/8, $0x003fffbfffff0bc0
+DATA vector25<>+32(SB)/8, $0x003fffbfffff0bc0
+DATA vector25<>+40(SB)/8, $0x003fffbfffff0bc0
+DATA vector25<>+48(SB)/8, $0x003fffbfffff0bc0
+DATA vector25<>+56(SB)/8, $0x003fffbfffff0bc0
+GLOBL vector25<>(SB), RODATA|NOPTR, $64
+
+DATA vector26<>+0(SB)/8, $0x000000000000000c
+DATA vector26<>+8(SB)/8, $0x000000000000000c
+DATA vector26<>+16(SB)/8, $0x000000000000000c
+DATA vector26<>+24(SB)/8, $0x000000000000000c
+DATA vector26<>+32(SB)/8, $0x000000000000000c
+DATA vector26<>+40(SB)/8, $0x000000000000000c
+DATA vector26<>+48(SB)/8, $0x000000000000000c
+DATA vector26<>+56(SB)/8, $0x000000000000000c
+GLOBL vector26<>(SB), RODATA|NOPTR, $64
+
+DATA vector27<>+0(SB)/8, $0x078fffffffffff87
+DATA vector27<>+8(SB)/8, $0x078fffffffffff87
+DATA vector27<>+16(SB)/8, $0x078fffffffffff87
+DATA vector27<>+24(SB)/8, $0x078fffffffffff87
+DATA vector27<>+32(SB)/8, $0x078fffffffffff87
+DATA vector27<>+40(SB)/8, $0x078fffffffffff87
+DATA vector27<>+48(SB)/8, $0x078fffffffffff87
+DATA vector27<>+56(SB)/8, $0x078fffffffffff87
+GLOBL vector27<>(SB), RODATA|NOPTR, $64
+
+DATA vector28<>+0(SB)/8, $0x078ff86fffe32370
+DATA vector28<>+8(SB)/8, $0x078ff86fffe32370
+DATA vector28<>+16(SB)/8, $0x078ff86fffe32370
+DATA vector28<>+24(SB)/8, $0x078ff86fffe32370
+DATA vector28<>+32(SB)/8, $0x078ff86fffe32370
+DATA vector28<>+40(SB)/8, $0x078ff86fffe32370
+DATA vector28<>+48(SB)/8, $0x078ff86fffe32370
+DATA vector28<>+56(SB)/8, $0x078ff86fffe32370
+GLOBL vector28<>(SB), RODATA|NOPTR, $64
+
+DATA vector29<>+0(SB)/8, $0x7927ff57fffd7e99
+DATA vector29<>+8(SB)/8, $0x7927ff57fffd7e99
+DATA vector29<>+16(SB)/8, $0x7927ff57fffd7e99
+DATA vector29<>+24(SB)/8, $0x7927ff57fffd7e99
+DATA vector29<>+32(SB)/8, $0x7927ff57fffd7e99
+DATA vector29<>+40(SB)/8, $0x7927ff57fffd7e99
+DATA vector29<>+48(SB)/8, $0x7927ff57fffd7e99
+DATA vector29<>+56(SB)/8, $0x7927ff57fffd7e99
+GLOBL vector29<>(SB), RODATA|NOPTR, $64
+
+DATA vector30<>+0(SB)/8, $0x00a7fc0ffff0f910
+DATA vector30<>+8(SB)/8, $0x00a7fc0ffff0f910
+DATA vector30<>+16(SB)/8, $0x00a7fc0ffff0f910
+DATA vector30<>+24(SB)/8, $0x00a7fc0ffff0f910
+DATA vector30<>+32(SB)/8, $0x00a7fc0ffff0f910
+DATA vector30<>+40(SB)/8, $0x00a7fc0ffff0f910
+DATA vector30<>+48(SB)/8, $0x00a7fc0ffff0f910
+DATA vector30<>+56(SB)/8, $0x00a7fc0ffff0f910
+GLOBL vector30<>(SB), RODATA|NOPTR, $64
+
+DATA vector31<>+0(SB)/8, $0x429ffd5ffff5fb4b
+DATA vector31<>+8(SB)/8, $0x429ffd5ffff5fb4b
+DATA vector31<>+16(SB)/8, $0x429ffd5ffff5fb4b
+DATA vector31<>+24(SB)/8, $0x429ffd5ffff5fb4b
+DATA vector31<>+32(SB)/8, $0x429ffd5ffff5fb4b
+DATA vector31<>+40(SB)/8, $0x429ffd5ffff5fb4b
+DATA vector31<>+48(SB)/8, $0x429ffd5ffff5fb4b
+DATA vector31<>+56(SB)/8, $0x429ffd5ffff5fb4b
+GLOBL vector31<>(SB), RODATA|NOPTR, $64
+
+DATA vector32<>+0(SB)/8, $0xff07fe07fff87c5e
+DATA vector32<>+8(SB)/8, $0xff07fe07fff87c5e
+DATA vector32<>+16(SB)/8, $0xff07fe07fff87c5e
+DATA vector32<>+24(SB)/8, $0xff07fe07fff87c5e
+DATA vector32<>+32(SB)/8, $0xff07fe07fff87c5e
+DATA vector32<>+40(SB)/8, $0xff07fe07fff87c5e
+DATA vector32<>+48(SB)/8, $0xff07fe07fff87c5e
+DATA vector32<>+56(SB)/8, $0xff07fe07fff87c5e
+GLOBL vector32<>(SB), RODATA|NOPTR, $64
+
+DATA vector33<>+0(SB)/8, $0xbcbffeaffffafd86
+DATA vector33<>+8(SB)/8, $0xbcbffeaffffafd86
+DATA vector33<>+16(SB)/8, $0xbcbffeaffffafd86
+DATA vector33<>+24(SB)/8, $0xbcbffeaffffafd86
+DATA vector33<>+32(SB)/8, $0xbcbffeaffffafd86
+DATA vector33<>+40(SB)/8, $0xbcbffeaffffafd86
+DATA vector33<>+48(SB)/8, $0xbcbffeaffffafd86
+DATA vector33<>+56(SB)/8, $0xbcbffeaffffafd86
+GLOBL vector33<>(SB), RODATA|NOPTR, $64
+
+DATA vector34<>+0(SB)/8, $0xb43fffbfffff0ba8
+DATA vector34<>+8(SB)/8, $0xb43fffbfffff0ba8
+DATA vector34<>+16(SB)/8, $0xb43fffbfffff0ba8
+DATA vector34<>+24(SB)/8, $0xb43fffbfffff0ba8
+DATA vector34<>+32(SB)/8, $0xb43fffbfffff0ba8
+DATA vector34<>+40(SB)/8, $0xb43fffbfffff0ba8
+DATA vector34<>+48(SB)/8, $0xb43fffbfffff0ba8
+DATA vector34<>+56(SB)/8, $0xb43fffbfffff0ba8
+GLOBL vector34<>(SB), RODATA|NOPTR, $64
+
+DATA vector35<>+0(SB)/8, $0x003ffe7ffffa4680
+DATA vector35<>+8(SB)/8, $0x003ffe7ffffa4680
+DATA vector35<>+16(SB)/8, $0x003ffe7ffffa4680
+DATA vector35<>+24(SB)/8, $0x003ffe7ffffa4680
+DATA vector35<>+32(SB)/8, $0x003ffe7ffffa4680
+DATA vector35<>+40(SB)/8, $0x003ffe7ffffa4680
+DATA vector35<>+48(SB)/8, $0x003ffe7ffffa4680
+DATA vector35<>+56(SB)/8, $0x003ffe7ffffa4680
+GLOBL vector35<>(SB), RODATA|NOPTR, $64
+
+DATA vector36<>+0(SB)/8, $0x00fffefffffc2ef8
+DATA vector36<>+8(SB)/8, $0x00fffefffffc2ef8
+DATA vector36<>+16(SB)/8, $0x00fffefffffc2ef8
+DATA vector36<>+24(SB)/8, $0x00fffefffffc2ef8
+DATA vector36<>+32(SB)/8, $0x00fffefffffc2ef8
+DATA vector36<>+40(SB)/8, $0x00fffefffffc2ef8
+DATA vector36<>+48(SB)/8, $0x00fffefffffc2ef8
+DATA vector36<>+56(SB)/8, $0x00fffefffffc2ef8
+GLOBL vector36<>(SB), RODATA|NOPTR, $64
+
+DATA vector37<>+0(SB)/8, $0xe73fff3ffffd2330
+DATA vector37<>+8(SB)/8, $0xe73fff3ffffd2330
+DATA vector37<>+16(SB)/8, $0xe73fff3ffffd2330
+DATA vector37<>+24(SB)/8, $0xe73fff3ffffd2330
+DATA vector37<>+32(SB)/8, $0xe73fff3ffffd2330
+DATA vector37<>+40(SB)/8, $0xe73fff3ffffd2330
+DATA vector37<>+48(SB)/8, $0xe73fff3ffffd2330
+DATA vector37<>+56(SB)/8, $0xe73fff3ffffd2330
+GLOBL vector37<>(SB), RODATA|NOPTR, $64
+
+DATA vector38<>+0(SB)/8, $0xcdffff7ffffe1770
+DATA vector38<>+8(SB)/8, $0xcdffff7ffffe1770
+DATA vector38<>+16(SB)/8, $0xcdffff7ffffe1770
+DATA vector38<>+24(SB)/8, $0xcdffff7ffffe1770
+DATA vector38<>+32(SB)/8, $0xcdffff7ffffe1770
+DATA vector38<>+40(SB)/8, $0xcdffff7ffffe1770
+DATA vector38<>+48(SB)/8, $0xcdffff7ffffe1770
+DATA vector38<>+56(SB)/8, $0xcdffff7ffffe1770
+GLOBL vector38<>(SB), RODATA|NOPTR, $64
+
+DATA vector39<>+0(SB)/8, $0x6d0fffefffffc2ea
+DATA vector39<>+8(SB)/8, $0x6d0fffefffffc2ea
+DATA vector39<>+16(SB)/8, $0x6d0fffefffffc2ea
+DATA vector39<>+24(SB)/8, $0x6d0fffefffffc2ea
+DATA vector39<>+32(SB)/8, $0x6d0fffefffffc2ea
+DATA vector39<>+40(SB)/8, $0x6d0fffefffffc2ea
+DATA vector39<>+48(SB)/8, $0x6d0fffefffffc2ea
+DATA vector39<>+56(SB)/8, $0x6d0fffefffffc2ea
+GLOBL vector39<>(SB), RODATA|NOPTR, $64
+
+DATA vector40<>+0(SB)/8, $0x000fff9ffffe91a0
+DATA vector40<>+8(SB)/8, $0x000fff9ffffe91a0
+DATA vector40<>+16(SB)/8, $0x000fff9ffffe91a0
+DATA vector40<>+24(SB)/8, $0x000fff9ffffe91a0
+DATA vector40<>+32(SB)/8, $0x000fff9ffffe91a0
+DATA vector40<>+40(SB)/8, $0x000fff9ffffe91a0
+DATA vector40<>+48(SB)/8, $0x000fff9ffffe91a0
+DATA vector40<>+56(SB)/8, $0x000fff9ffffe91a0
+GLOBL vector40<>(SB), RODATA|NOPTR, $64
+
+DATA vector41<>+0(SB)/8, $0x803fffbfffff0bbe
+DATA vector41<>+8(SB)/8, $0x803fffbfffff0bbe
+DATA vector41<>+16(SB)/8, $0x803fffbfffff0bbe
+DATA vector41<>+24(SB)/8, $0x803fffbfffff0bbe
+DATA vector41<>+32(SB)/8, $0x803fffbfffff0bbe
+DATA vector41<>+40(SB)/8, $0x803fffbfffff0bbe
+DATA vector41<>+48(SB)/8, $0x803fffbfffff0bbe
+DATA vector41<>+56(SB)/8, $0x803fffbfffff0bbe
+GLOBL vector41<>(SB), RODATA|NOPTR, $64
+
+DATA vector42<>+0(SB)/8, $0x79cfffcfffff48cc
+DATA vector42<>+8(SB)/8, $0x79cfffcfffff48cc
+DATA vector42<>+16(SB)/8, $0x79cfffcfffff48cc
+DATA vector42<>+24(SB)/8, $0x79cfffcfffff48cc
+DATA vector42<>+32(SB)/8, $0x79cfffcfffff48cc
+DATA vector42<>+40(SB)/8, $0x79cfffcfffff48cc
+DATA vector42<>+48(SB)/8, $0x79cfffcfffff48cc
+DATA vector42<>+56(SB)/8, $0x79cfffcfffff48cc
+GLOBL vector42<>(SB), RODATA|NOPTR, $64
+
+DATA vector43<>+0(SB)/8, $0x737fffdfffff85dc
+DATA vector43<>+8(SB)/8, $0x737fffdfffff85dc
+DATA vector43<>+16(SB)/8, $0x737fffdfffff85dc
+DATA vector43<>+24(SB)/8, $0x737fffdfffff85dc
+DATA vector43<>+32(SB)/8, $0x737fffdfffff85dc
+DATA vector43<>+40(SB)/8, $0x737fffdfffff85dc
+DATA vector43<>+48(SB)/8, $0x737fffdfffff85dc
+DATA vector43<>+56(SB)/8, $0x737fffdfffff85dc
+GLOBL vector43<>(SB), RODATA|NOPTR, $64
+
+DATA vector44<>+0(SB)/8, $0xb018005800014f7a
+DATA vector44<>+8(SB)/8, $0xb018005800014f7a
+DATA vector44<>+16(SB)/8, $0xb018005800014f7a
+DATA vector44<>+24(SB)/8, $0xb018005800014f7a
+DATA vector44<>+32(SB)/8, $0xb018005800014f7a
+DATA vector44<>+40(SB)/8, $0xb018005800014f7a
+DATA vector44<>+48(SB)/8, $0xb018005800014f7a
+DATA vector44<>+56(SB)/8, $0xb018005800014f7a
+GLOBL vector44<>(SB), RODATA|NOPTR, $64
+
+DATA vector45<>+0(SB)/8, $0x0797fa1fffe99420
+DATA vector45<>+8(SB)/8, $0x0797fa1fffe99420
+DATA vector45<>+16(SB)/8, $0x0797fa1fffe99420
+DATA vector45<>+24(SB)/8, $0x0797fa1fffe99420
+DATA vector45<>+32(SB)/8, $0x0797fa1fffe99420
+DATA vector45<>+40(SB)/8, $0x0797fa1fffe99420
+DATA vector45<>+48(SB)/8, $0x0797fa1fffe99420
+DATA vector45<>+56(SB)/8, $0x0797fa1fffe99420
+GLOBL vector45<>(SB), RODATA|NOPTR, $64
+
+DATA vector46<>+0(SB)/8, $0x4690016000053eec
+DATA vector46<>+8(SB)/8, $0x4690016000053eec
+DATA vector46<>+16(SB)/8, $0x4690016000053eec
+DATA vector46<>+24(SB)/8, $0x4690016000053eec
+DATA vector46<>+32(SB)/8, $0x4690016000053eec
+DATA vector46<>+40(SB)/8, $0x4690016000053eec
+DATA vector46<>+48(SB)/8, $0x4690016000053eec
+DATA vector46<>+56(SB)/8, $0x4690016000053eec
+GLOBL vector46<>(SB), RODATA|NOPTR, $64
+
+DATA vector47<>+0(SB)/8, $0x69f801080003ef1f
+DATA vector47<>+8(SB)/8, $0x69f801080003ef1f
+DATA vector47<>+16(SB)/8, $0x69f801080003ef1f
+DATA vector47<>+24(SB)/8, $0x69f801080003ef1f
+DATA vector47<>+32(SB)/8, $0x69f801080003ef1f
+DATA vector47<>+40(SB)/8, $0x69f801080003ef1f
+DATA vector47<>+48(SB)/8, $0x69f801080003ef1f
+DATA vector47<>+56(SB)/8, $0x69f801080003ef1f
+GLOBL vector47<>(SB), RODATA|NOPTR, $64
+
+DATA vector48<>+0(SB)/8, $0x8cb000b000029f47
+DATA vector48<>+8(SB)/8, $0x8cb000b000029f47
+DATA vector48<>+16(SB)/8, $0x8cb000b000029f47
+DATA vector48<>+24(SB)/8, $0x8cb000b000029f47
+DATA vector48<>+32(SB)/8, $0x8cb000b000029f47
+DATA vector48<>+40(SB)/8, $0x8cb000b000029f47
+DATA vector48<>+48(SB)/8, $0x8cb000b000029f47
+DATA vector48<>+56(SB)/8, $0x8cb000b000029f47
+GLOBL vector48<>(SB), RODATA|NOPTR, $64
 
 // func addPoints(point *[3][5][8]uint64, addend *[3][5][8]uint64)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·addPoints(SB), $4864-16
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·addPoints(SB), $6592-16
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        point+0(FP), AX
 	MOVQ        addend+8(FP), CX
-	LEAQ        63(SP), DX
-	ANDQ        $-64, DX
 	VMOVDQU64   (AX), Z0
 	VPADDQ      320(AX), Z0, Z0
 	VMOVDQU64   64(AX), Z1
@@ -1440,23 +4622,25 @@ TEXT ·addPoints(SB), $4864-16
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, (DX)
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	LEAQ        63(SP), DX
+	ANDQ        $-64, DX
+	VMOVDQU64   Z0, (DX)
 	VMOVDQU64   Z1, 64(DX)
 	VMOVDQU64   Z2, 128(DX)
 	VMOVDQU64   Z3, 192(DX)
-	VMOVDQU64   Z0, 256(DX)
+	VMOVDQU64   Z4, 256(DX)
 	VMOVDQU64   (CX), Z0
 	VPADDQ      320(CX), Z0, Z0
 	VMOVDQU64   64(CX), Z1
@@ -1471,23 +4655,23 @@ TEXT ·addPoints(SB), $4864-16
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 320(DX)
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 320(DX)
 	VMOVDQU64   Z1, 384(DX)
 	VMOVDQU64   Z2, 448(DX)
 	VMOVDQU64   Z3, 512(DX)
-	VMOVDQU64   Z0, 576(DX)
+	VMOVDQU64   Z4, 576(DX)
 	VMOVDQU64   (AX), Z0
 	VMOVDQU64   64(AX), Z1
 	VMOVDQU64   128(AX), Z2
@@ -1502,76 +4686,76 @@ TEXT ·addPoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z0, Z8, Z11
-	VPMADD52LUQ Z0, Z9, Z11
 	VPMADD52HUQ Z1, Z7, Z11
-	VPMADD52LUQ Z1, Z8, Z11
 	VPMADD52HUQ Z2, Z6, Z11
-	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52HUQ Z3, Z5, Z11
+	VPMADD52LUQ Z0, Z9, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52LUQ Z3, Z6, Z11
 	VPMADD52LUQ Z4, Z5, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z0, Z9, Z12
 	VPMADD52HUQ Z1, Z8, Z12
-	VPMADD52LUQ Z1, Z9, Z12
 	VPMADD52HUQ Z2, Z7, Z12
-	VPMADD52LUQ Z2, Z8, Z12
 	VPMADD52HUQ Z3, Z6, Z12
-	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52HUQ Z4, Z5, Z12
+	VPMADD52LUQ Z1, Z9, Z12
+	VPMADD52LUQ Z2, Z8, Z12
+	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52LUQ Z4, Z6, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z0, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52HUQ Z0, Z5, Z13
 	VPMADD52LUQ Z0, Z6, Z13
 	VPMADD52LUQ Z1, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z1, Z9, Z14
 	VPMADD52HUQ Z2, Z8, Z14
-	VPMADD52LUQ Z2, Z9, Z14
 	VPMADD52HUQ Z3, Z7, Z14
-	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52HUQ Z4, Z6, Z14
+	VPMADD52LUQ Z2, Z9, Z14
+	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52LUQ Z4, Z7, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z0, Z6, Z14
-	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52HUQ Z1, Z5, Z14
+	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52LUQ Z1, Z6, Z14
 	VPMADD52LUQ Z2, Z5, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z2, Z9, Z15
 	VPMADD52HUQ Z3, Z8, Z15
-	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52HUQ Z4, Z7, Z15
+	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52LUQ Z4, Z8, Z15
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z15, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z0, Z7, Z15
-	VPMADD52LUQ Z0, Z8, Z15
 	VPMADD52HUQ Z1, Z6, Z15
-	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52HUQ Z2, Z5, Z15
+	VPMADD52LUQ Z0, Z8, Z15
+	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52LUQ Z2, Z6, Z15
 	VPMADD52LUQ Z3, Z5, Z15
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z15
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z12, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z12, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z11
 	VPSRLQ      $0x34, Z0, Z0
@@ -1595,23 +4779,23 @@ TEXT ·addPoints(SB), $4864-16
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 960(DX)
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 960(DX)
 	VMOVDQU64   Z1, 1024(DX)
 	VMOVDQU64   Z2, 1088(DX)
 	VMOVDQU64   Z3, 1152(DX)
-	VMOVDQU64   Z0, 1216(DX)
+	VMOVDQU64   Z4, 1216(DX)
 	VMOVDQU64   (CX), Z0
 	VPADDQ      640(CX), Z0, Z0
 	VMOVDQU64   64(CX), Z1
@@ -1626,23 +4810,23 @@ TEXT ·addPoints(SB), $4864-16
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 1280(DX)
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 1280(DX)
 	VMOVDQU64   Z1, 1344(DX)
 	VMOVDQU64   Z2, 1408(DX)
 	VMOVDQU64   Z3, 1472(DX)
-	VMOVDQU64   Z0, 1536(DX)
+	VMOVDQU64   Z4, 1536(DX)
 	VMOVDQU64   320(AX), Z0
 	VMOVDQU64   384(AX), Z1
 	VMOVDQU64   448(AX), Z2
@@ -1657,76 +4841,76 @@ TEXT ·addPoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z0, Z8, Z11
-	VPMADD52LUQ Z0, Z9, Z11
 	VPMADD52HUQ Z1, Z7, Z11
-	VPMADD52LUQ Z1, Z8, Z11
 	VPMADD52HUQ Z2, Z6, Z11
-	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52HUQ Z3, Z5, Z11
+	VPMADD52LUQ Z0, Z9, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52LUQ Z3, Z6, Z11
 	VPMADD52LUQ Z4, Z5, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z0, Z9, Z12
 	VPMADD52HUQ Z1, Z8, Z12
-	VPMADD52LUQ Z1, Z9, Z12
 	VPMADD52HUQ Z2, Z7, Z12
-	VPMADD52LUQ Z2, Z8, Z12
 	VPMADD52HUQ Z3, Z6, Z12
-	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52HUQ Z4, Z5, Z12
+	VPMADD52LUQ Z1, Z9, Z12
+	VPMADD52LUQ Z2, Z8, Z12
+	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52LUQ Z4, Z6, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z0, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52HUQ Z0, Z5, Z13
 	VPMADD52LUQ Z0, Z6, Z13
 	VPMADD52LUQ Z1, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z1, Z9, Z14
 	VPMADD52HUQ Z2, Z8, Z14
-	VPMADD52LUQ Z2, Z9, Z14
 	VPMADD52HUQ Z3, Z7, Z14
-	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52HUQ Z4, Z6, Z14
+	VPMADD52LUQ Z2, Z9, Z14
+	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52LUQ Z4, Z7, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z0, Z6, Z14
-	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52HUQ Z1, Z5, Z14
+	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52LUQ Z1, Z6, Z14
 	VPMADD52LUQ Z2, Z5, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z2, Z9, Z15
 	VPMADD52HUQ Z3, Z8, Z15
-	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52HUQ Z4, Z7, Z15
+	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52LUQ Z4, Z8, Z15
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z15, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z0, Z7, Z15
-	VPMADD52LUQ Z0, Z8, Z15
 	VPMADD52HUQ Z1, Z6, Z15
-	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52HUQ Z2, Z5, Z15
+	VPMADD52LUQ Z0, Z8, Z15
+	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52LUQ Z2, Z6, Z15
 	VPMADD52LUQ Z3, Z5, Z15
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z15
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z12, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z12, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z11
 	VPSRLQ      $0x34, Z0, Z0
@@ -1750,23 +4934,23 @@ TEXT ·addPoints(SB), $4864-16
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 1920(DX)
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 1920(DX)
 	VMOVDQU64   Z1, 1984(DX)
 	VMOVDQU64   Z2, 2048(DX)
 	VMOVDQU64   Z3, 2112(DX)
-	VMOVDQU64   Z0, 2176(DX)
+	VMOVDQU64   Z4, 2176(DX)
 	VMOVDQU64   320(CX), Z0
 	VPADDQ      640(CX), Z0, Z0
 	VMOVDQU64   384(CX), Z1
@@ -1781,23 +4965,23 @@ TEXT ·addPoints(SB), $4864-16
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 2240(DX)
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 2240(DX)
 	VMOVDQU64   Z1, 2304(DX)
 	VMOVDQU64   Z2, 2368(DX)
 	VMOVDQU64   Z3, 2432(DX)
-	VMOVDQU64   Z0, 2496(DX)
+	VMOVDQU64   Z4, 2496(DX)
 	VMOVDQU64   640(AX), Z0
 	VMOVDQU64   704(AX), Z1
 	VMOVDQU64   768(AX), Z2
@@ -1812,76 +4996,76 @@ TEXT ·addPoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z0, Z8, Z11
-	VPMADD52LUQ Z0, Z9, Z11
 	VPMADD52HUQ Z1, Z7, Z11
-	VPMADD52LUQ Z1, Z8, Z11
 	VPMADD52HUQ Z2, Z6, Z11
-	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52HUQ Z3, Z5, Z11
+	VPMADD52LUQ Z0, Z9, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52LUQ Z3, Z6, Z11
 	VPMADD52LUQ Z4, Z5, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z0, Z9, Z12
 	VPMADD52HUQ Z1, Z8, Z12
-	VPMADD52LUQ Z1, Z9, Z12
 	VPMADD52HUQ Z2, Z7, Z12
-	VPMADD52LUQ Z2, Z8, Z12
 	VPMADD52HUQ Z3, Z6, Z12
-	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52HUQ Z4, Z5, Z12
+	VPMADD52LUQ Z1, Z9, Z12
+	VPMADD52LUQ Z2, Z8, Z12
+	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52LUQ Z4, Z6, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z0, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52HUQ Z0, Z5, Z13
 	VPMADD52LUQ Z0, Z6, Z13
 	VPMADD52LUQ Z1, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z1, Z9, Z14
 	VPMADD52HUQ Z2, Z8, Z14
-	VPMADD52LUQ Z2, Z9, Z14
 	VPMADD52HUQ Z3, Z7, Z14
-	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52HUQ Z4, Z6, Z14
+	VPMADD52LUQ Z2, Z9, Z14
+	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52LUQ Z4, Z7, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z0, Z6, Z14
-	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52HUQ Z1, Z5, Z14
+	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52LUQ Z1, Z6, Z14
 	VPMADD52LUQ Z2, Z5, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z2, Z9, Z15
 	VPMADD52HUQ Z3, Z8, Z15
-	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52HUQ Z4, Z7, Z15
+	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52LUQ Z4, Z8, Z15
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z15, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z0, Z7, Z15
-	VPMADD52LUQ Z0, Z8, Z15
 	VPMADD52HUQ Z1, Z6, Z15
-	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52HUQ Z2, Z5, Z15
+	VPMADD52LUQ Z0, Z8, Z15
+	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52LUQ Z2, Z6, Z15
 	VPMADD52LUQ Z3, Z5, Z15
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z15
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z12, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z12, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z11
 	VPSRLQ      $0x34, Z0, Z0
@@ -1905,76 +5089,76 @@ TEXT ·addPoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z0, Z8, Z11
-	VPMADD52LUQ Z0, Z9, Z11
 	VPMADD52HUQ Z1, Z7, Z11
-	VPMADD52LUQ Z1, Z8, Z11
 	VPMADD52HUQ Z2, Z6, Z11
-	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52HUQ Z3, Z5, Z11
+	VPMADD52LUQ Z0, Z9, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52LUQ Z3, Z6, Z11
 	VPMADD52LUQ Z4, Z5, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z0, Z9, Z12
 	VPMADD52HUQ Z1, Z8, Z12
-	VPMADD52LUQ Z1, Z9, Z12
 	VPMADD52HUQ Z2, Z7, Z12
-	VPMADD52LUQ Z2, Z8, Z12
 	VPMADD52HUQ Z3, Z6, Z12
-	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52HUQ Z4, Z5, Z12
+	VPMADD52LUQ Z1, Z9, Z12
+	VPMADD52LUQ Z2, Z8, Z12
+	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52LUQ Z4, Z6, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z0, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52HUQ Z0, Z5, Z13
 	VPMADD52LUQ Z0, Z6, Z13
 	VPMADD52LUQ Z1, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z1, Z9, Z14
 	VPMADD52HUQ Z2, Z8, Z14
-	VPMADD52LUQ Z2, Z9, Z14
 	VPMADD52HUQ Z3, Z7, Z14
-	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52HUQ Z4, Z6, Z14
+	VPMADD52LUQ Z2, Z9, Z14
+	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52LUQ Z4, Z7, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z0, Z6, Z14
-	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52HUQ Z1, Z5, Z14
+	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52LUQ Z1, Z6, Z14
 	VPMADD52LUQ Z2, Z5, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z2, Z9, Z15
 	VPMADD52HUQ Z3, Z8, Z15
-	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52HUQ Z4, Z7, Z15
+	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52LUQ Z4, Z8, Z15
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z15, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z0, Z7, Z15
-	VPMADD52LUQ Z0, Z8, Z15
 	VPMADD52HUQ Z1, Z6, Z15
-	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52HUQ Z2, Z5, Z15
+	VPMADD52LUQ Z0, Z8, Z15
+	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52LUQ Z2, Z6, Z15
 	VPMADD52LUQ Z3, Z5, Z15
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z15
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z12, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z12, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z11
 	VPSRLQ      $0x34, Z0, Z0
@@ -1989,16 +5173,11 @@ TEXT ·addPoints(SB), $4864-16
 	VPADDQ      2752(DX), Z3, Z3
 	VMOVDQU64   896(DX), Z4
 	VPADDQ      2816(DX), Z4, Z4
-	VPADDQ      vector12<>+0(SB), Z10, Z5
-	VPSUBQ      Z0, Z5, Z0
-	VPADDQ      vector13<>+0(SB), Z13, Z5
-	VPSUBQ      Z1, Z5, Z1
-	VPADDQ      vector13<>+0(SB), Z14, Z5
-	VPSUBQ      Z2, Z5, Z2
-	VPADDQ      vector13<>+0(SB), Z15, Z5
-	VPSUBQ      Z3, Z5, Z3
-	VPADDQ      vector13<>+0(SB), Z11, Z5
-	VPSUBQ      Z4, Z5, Z4
+	VPSUBQ      Z0, Z10, Z0
+	VPSUBQ      Z1, Z13, Z1
+	VPSUBQ      Z2, Z14, Z2
+	VPSUBQ      Z3, Z15, Z3
+	VPSUBQ      Z4, Z11, Z4
 	VMOVDQU64   1920(DX), Z5
 	VMOVDQU64   1984(DX), Z6
 	VMOVDQU64   2048(DX), Z7
@@ -2013,76 +5192,76 @@ TEXT ·addPoints(SB), $4864-16
 	VPMADD52HUQ Z9, Z14, Z15
 	VPXORQ      Z16, Z16, Z16
 	VPMADD52HUQ Z5, Z13, Z16
-	VPMADD52LUQ Z5, Z14, Z16
 	VPMADD52HUQ Z6, Z12, Z16
-	VPMADD52LUQ Z6, Z13, Z16
 	VPMADD52HUQ Z7, Z11, Z16
-	VPMADD52LUQ Z7, Z12, Z16
 	VPMADD52HUQ Z8, Z10, Z16
+	VPMADD52LUQ Z5, Z14, Z16
+	VPMADD52LUQ Z6, Z13, Z16
+	VPMADD52LUQ Z7, Z12, Z16
 	VPMADD52LUQ Z8, Z11, Z16
 	VPMADD52LUQ Z9, Z10, Z16
-	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z5, Z14, Z17
 	VPMADD52HUQ Z6, Z13, Z17
-	VPMADD52LUQ Z6, Z14, Z17
 	VPMADD52HUQ Z7, Z12, Z17
-	VPMADD52LUQ Z7, Z13, Z17
 	VPMADD52HUQ Z8, Z11, Z17
-	VPMADD52LUQ Z8, Z12, Z17
 	VPMADD52HUQ Z9, Z10, Z17
+	VPMADD52LUQ Z6, Z14, Z17
+	VPMADD52LUQ Z7, Z13, Z17
+	VPMADD52LUQ Z8, Z12, Z17
 	VPMADD52LUQ Z9, Z11, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPMADD52HUQ vector5<>+0(SB), Z15, Z17
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52LUQ Z5, Z10, Z15
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPXORQ      Z18, Z18, Z18
 	VPMADD52HUQ Z5, Z10, Z18
 	VPMADD52LUQ Z5, Z11, Z18
 	VPMADD52LUQ Z6, Z10, Z18
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z18
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z6, Z14, Z19
 	VPMADD52HUQ Z7, Z13, Z19
-	VPMADD52LUQ Z7, Z14, Z19
 	VPMADD52HUQ Z8, Z12, Z19
-	VPMADD52LUQ Z8, Z13, Z19
 	VPMADD52HUQ Z9, Z11, Z19
+	VPMADD52LUQ Z7, Z14, Z19
+	VPMADD52LUQ Z8, Z13, Z19
 	VPMADD52LUQ Z9, Z12, Z19
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z19, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z5, Z11, Z19
-	VPMADD52LUQ Z5, Z12, Z19
 	VPMADD52HUQ Z6, Z10, Z19
+	VPMADD52LUQ Z5, Z12, Z19
 	VPMADD52LUQ Z6, Z11, Z19
 	VPMADD52LUQ Z7, Z10, Z19
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z19
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z7, Z14, Z20
 	VPMADD52HUQ Z8, Z13, Z20
-	VPMADD52LUQ Z8, Z14, Z20
 	VPMADD52HUQ Z9, Z12, Z20
+	VPMADD52LUQ Z8, Z14, Z20
 	VPMADD52LUQ Z9, Z13, Z20
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z20, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z5, Z12, Z20
-	VPMADD52LUQ Z5, Z13, Z20
 	VPMADD52HUQ Z6, Z11, Z20
-	VPMADD52LUQ Z6, Z12, Z20
 	VPMADD52HUQ Z7, Z10, Z20
+	VPMADD52LUQ Z5, Z13, Z20
+	VPMADD52LUQ Z6, Z12, Z20
 	VPMADD52LUQ Z7, Z11, Z20
 	VPMADD52LUQ Z8, Z10, Z20
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z20
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52HUQ Z8, Z14, Z5
-	VPMADD52HUQ Z9, Z13, Z5
-	VPMADD52LUQ Z9, Z14, Z5
-	VPSRLQ      $0x34, Z17, Z6
-	VPADDQ      Z6, Z5, Z5
+	VPSRLQ      $0x34, Z17, Z5
+	VPXORQ      Z6, Z6, Z6
+	VPMADD52HUQ Z8, Z14, Z6
+	VPMADD52HUQ Z9, Z13, Z6
+	VPMADD52LUQ Z9, Z14, Z6
+	VPADDQ      Z5, Z6, Z5
 	VPMADD52LUQ vector5<>+0(SB), Z5, Z20
 	VPMADD52HUQ vector5<>+0(SB), Z5, Z16
 	VPSRLQ      $0x34, Z5, Z5
@@ -2097,42 +5276,42 @@ TEXT ·addPoints(SB), $4864-16
 	VPADDQ      2752(DX), Z8, Z8
 	VMOVDQU64   1856(DX), Z9
 	VPADDQ      2816(DX), Z9, Z9
-	VPADDQ      vector12<>+0(SB), Z15, Z10
-	VPSUBQ      Z5, Z10, Z5
-	VPADDQ      vector13<>+0(SB), Z18, Z10
-	VPSUBQ      Z6, Z10, Z6
-	VPADDQ      vector13<>+0(SB), Z19, Z10
-	VPSUBQ      Z7, Z10, Z7
-	VPADDQ      vector13<>+0(SB), Z20, Z10
-	VPSUBQ      Z8, Z10, Z8
-	VPADDQ      vector13<>+0(SB), Z16, Z10
-	VPSUBQ      Z9, Z10, Z9
-	VPMULLQ     vector6<>+0(SB), Z0, Z0
-	VPMULLQ     vector6<>+0(SB), Z1, Z1
-	VPMULLQ     vector6<>+0(SB), Z2, Z2
-	VPMULLQ     vector6<>+0(SB), Z3, Z3
-	VPMULLQ     vector6<>+0(SB), Z4, Z4
+	VPSUBQ      Z5, Z15, Z5
+	VPSUBQ      Z6, Z18, Z6
+	VPSUBQ      Z7, Z19, Z7
+	VPSUBQ      Z8, Z20, Z8
+	VPSUBQ      Z9, Z16, Z9
+	VPMULLQ     vector23<>+0(SB), Z0, Z0
+	VPMULLQ     vector23<>+0(SB), Z1, Z1
+	VPMULLQ     vector23<>+0(SB), Z2, Z2
+	VPMULLQ     vector23<>+0(SB), Z3, Z3
+	VPMULLQ     vector23<>+0(SB), Z4, Z4
+	VPADDQ      vector49<>+0(SB), Z4, Z4
 	VMOVDQU64   Z0, Z0
 	VPSRLQ      $0x30, Z4, Z10
 	VPMADD52LUQ vector0<>+0(SB), Z10, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z10
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z10, 2880(DX)
+	VPADDQ      vector50<>+0(SB), Z0, Z0
+	VPADDQ      vector49<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z0, Z10
+	VPADDQ      Z10, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPADDQ      vector49<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z1, Z10
+	VPADDQ      Z10, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPADDQ      vector49<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z2, Z10
+	VPADDQ      Z10, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z10
+	VPADDQ      Z10, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 2880(DX)
 	VMOVDQU64   Z1, 2944(DX)
 	VMOVDQU64   Z2, 3008(DX)
 	VMOVDQU64   Z3, 3072(DX)
-	VMOVDQU64   Z0, 3136(DX)
+	VMOVDQU64   Z4, 3136(DX)
 	VMOVDQU64   640(DX), Z0
 	VPADDQ      640(DX), Z0, Z0
 	VPADDQ      640(DX), Z0, Z0
@@ -2152,23 +5331,23 @@ TEXT ·addPoints(SB), $4864-16
 	VPSRLQ      $0x30, Z4, Z10
 	VPMADD52LUQ vector0<>+0(SB), Z10, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z10
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z10, 3200(DX)
+	VPSRLQ      $0x34, Z0, Z10
+	VPADDQ      Z10, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z10
+	VPADDQ      Z10, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z10
+	VPADDQ      Z10, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z10
+	VPADDQ      Z10, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 3200(DX)
 	VMOVDQU64   Z1, 3264(DX)
 	VMOVDQU64   Z2, 3328(DX)
 	VMOVDQU64   Z3, 3392(DX)
-	VMOVDQU64   Z0, 3456(DX)
+	VMOVDQU64   Z4, 3456(DX)
 	VMOVDQU64   (DX), Z0
 	VMOVDQU64   64(DX), Z1
 	VMOVDQU64   128(DX), Z2
@@ -2183,76 +5362,76 @@ TEXT ·addPoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z14, Z15
 	VPXORQ      Z16, Z16, Z16
 	VPMADD52HUQ Z0, Z13, Z16
-	VPMADD52LUQ Z0, Z14, Z16
 	VPMADD52HUQ Z1, Z12, Z16
-	VPMADD52LUQ Z1, Z13, Z16
 	VPMADD52HUQ Z2, Z11, Z16
-	VPMADD52LUQ Z2, Z12, Z16
 	VPMADD52HUQ Z3, Z10, Z16
+	VPMADD52LUQ Z0, Z14, Z16
+	VPMADD52LUQ Z1, Z13, Z16
+	VPMADD52LUQ Z2, Z12, Z16
 	VPMADD52LUQ Z3, Z11, Z16
 	VPMADD52LUQ Z4, Z10, Z16
-	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z0, Z14, Z17
 	VPMADD52HUQ Z1, Z13, Z17
-	VPMADD52LUQ Z1, Z14, Z17
 	VPMADD52HUQ Z2, Z12, Z17
-	VPMADD52LUQ Z2, Z13, Z17
 	VPMADD52HUQ Z3, Z11, Z17
-	VPMADD52LUQ Z3, Z12, Z17
 	VPMADD52HUQ Z4, Z10, Z17
+	VPMADD52LUQ Z1, Z14, Z17
+	VPMADD52LUQ Z2, Z13, Z17
+	VPMADD52LUQ Z3, Z12, Z17
 	VPMADD52LUQ Z4, Z11, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPMADD52HUQ vector5<>+0(SB), Z15, Z17
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52LUQ Z0, Z10, Z15
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPXORQ      Z18, Z18, Z18
 	VPMADD52HUQ Z0, Z10, Z18
 	VPMADD52LUQ Z0, Z11, Z18
 	VPMADD52LUQ Z1, Z10, Z18
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z18
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z1, Z14, Z19
 	VPMADD52HUQ Z2, Z13, Z19
-	VPMADD52LUQ Z2, Z14, Z19
 	VPMADD52HUQ Z3, Z12, Z19
-	VPMADD52LUQ Z3, Z13, Z19
 	VPMADD52HUQ Z4, Z11, Z19
+	VPMADD52LUQ Z2, Z14, Z19
+	VPMADD52LUQ Z3, Z13, Z19
 	VPMADD52LUQ Z4, Z12, Z19
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z19, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z0, Z11, Z19
-	VPMADD52LUQ Z0, Z12, Z19
 	VPMADD52HUQ Z1, Z10, Z19
+	VPMADD52LUQ Z0, Z12, Z19
 	VPMADD52LUQ Z1, Z11, Z19
 	VPMADD52LUQ Z2, Z10, Z19
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z19
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z2, Z14, Z20
 	VPMADD52HUQ Z3, Z13, Z20
-	VPMADD52LUQ Z3, Z14, Z20
 	VPMADD52HUQ Z4, Z12, Z20
+	VPMADD52LUQ Z3, Z14, Z20
 	VPMADD52LUQ Z4, Z13, Z20
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z20, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z0, Z12, Z20
-	VPMADD52LUQ Z0, Z13, Z20
 	VPMADD52HUQ Z1, Z11, Z20
-	VPMADD52LUQ Z1, Z12, Z20
 	VPMADD52HUQ Z2, Z10, Z20
+	VPMADD52LUQ Z0, Z13, Z20
+	VPMADD52LUQ Z1, Z12, Z20
 	VPMADD52LUQ Z2, Z11, Z20
 	VPMADD52LUQ Z3, Z10, Z20
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z20
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z14, Z0
-	VPMADD52HUQ Z4, Z13, Z0
-	VPMADD52LUQ Z4, Z14, Z0
-	VPSRLQ      $0x34, Z17, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z17, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z14, Z1
+	VPMADD52HUQ Z4, Z13, Z1
+	VPMADD52LUQ Z4, Z14, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z20
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z16
 	VPSRLQ      $0x34, Z0, Z0
@@ -2267,37 +5446,37 @@ TEXT ·addPoints(SB), $4864-16
 	VPADDQ      1792(DX), Z3, Z3
 	VMOVDQU64   896(DX), Z4
 	VPADDQ      1856(DX), Z4, Z4
-	VPADDQ      vector12<>+0(SB), Z15, Z10
-	VPSUBQ      Z0, Z10, Z0
-	VPADDQ      vector13<>+0(SB), Z18, Z10
-	VPSUBQ      Z1, Z10, Z1
-	VPADDQ      vector13<>+0(SB), Z19, Z10
-	VPSUBQ      Z2, Z10, Z2
-	VPADDQ      vector13<>+0(SB), Z20, Z10
-	VPSUBQ      Z3, Z10, Z3
-	VPADDQ      vector13<>+0(SB), Z16, Z10
-	VPSUBQ      Z4, Z10, Z4
+	VPSUBQ      Z0, Z15, Z0
+	VPSUBQ      Z1, Z18, Z1
+	VPSUBQ      Z2, Z19, Z2
+	VPSUBQ      Z3, Z20, Z3
+	VPSUBQ      Z4, Z16, Z4
+	VPADDQ      vector51<>+0(SB), Z9, Z9
 	VMOVDQU64   Z5, Z5
 	VPSRLQ      $0x30, Z9, Z10
 	VPMADD52LUQ vector0<>+0(SB), Z10, Z5
 	VPANDQ      vector1<>+0(SB), Z9, Z9
-	VPANDQ      vector2<>+0(SB), Z5, Z10
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z6, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z6
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z7, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z7
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z8, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z8
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z9, Z5
-	VMOVDQU64   Z10, 3520(DX)
+	VPADDQ      vector52<>+0(SB), Z5, Z5
+	VPADDQ      vector51<>+0(SB), Z6, Z6
+	VPSRLQ      $0x34, Z5, Z10
+	VPADDQ      Z10, Z6, Z6
+	VPANDQ      vector2<>+0(SB), Z5, Z5
+	VPADDQ      vector51<>+0(SB), Z7, Z7
+	VPSRLQ      $0x34, Z6, Z10
+	VPADDQ      Z10, Z7, Z7
+	VPANDQ      vector2<>+0(SB), Z6, Z6
+	VPADDQ      vector51<>+0(SB), Z8, Z8
+	VPSRLQ      $0x34, Z7, Z10
+	VPADDQ      Z10, Z8, Z8
+	VPANDQ      vector2<>+0(SB), Z7, Z7
+	VPSRLQ      $0x34, Z8, Z10
+	VPADDQ      Z10, Z9, Z9
+	VPANDQ      vector2<>+0(SB), Z8, Z8
+	VMOVDQU64   Z5, 3520(DX)
 	VMOVDQU64   Z6, 3584(DX)
 	VMOVDQU64   Z7, 3648(DX)
 	VMOVDQU64   Z8, 3712(DX)
-	VMOVDQU64   Z5, 3776(DX)
+	VMOVDQU64   Z9, 3776(DX)
 	VMOVDQU64   3200(DX), Z5
 	VMOVDQU64   3264(DX), Z6
 	VMOVDQU64   3328(DX), Z7
@@ -2312,111 +5491,116 @@ TEXT ·addPoints(SB), $4864-16
 	VPMADD52HUQ Z9, Z14, Z15
 	VPXORQ      Z16, Z16, Z16
 	VPMADD52HUQ Z5, Z13, Z16
-	VPMADD52LUQ Z5, Z14, Z16
 	VPMADD52HUQ Z6, Z12, Z16
-	VPMADD52LUQ Z6, Z13, Z16
 	VPMADD52HUQ Z7, Z11, Z16
-	VPMADD52LUQ Z7, Z12, Z16
 	VPMADD52HUQ Z8, Z10, Z16
+	VPMADD52LUQ Z5, Z14, Z16
+	VPMADD52LUQ Z6, Z13, Z16
+	VPMADD52LUQ Z7, Z12, Z16
 	VPMADD52LUQ Z8, Z11, Z16
 	VPMADD52LUQ Z9, Z10, Z16
-	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z5, Z14, Z17
 	VPMADD52HUQ Z6, Z13, Z17
-	VPMADD52LUQ Z6, Z14, Z17
 	VPMADD52HUQ Z7, Z12, Z17
-	VPMADD52LUQ Z7, Z13, Z17
 	VPMADD52HUQ Z8, Z11, Z17
-	VPMADD52LUQ Z8, Z12, Z17
 	VPMADD52HUQ Z9, Z10, Z17
+	VPMADD52LUQ Z6, Z14, Z17
+	VPMADD52LUQ Z7, Z13, Z17
+	VPMADD52LUQ Z8, Z12, Z17
 	VPMADD52LUQ Z9, Z11, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPMADD52HUQ vector5<>+0(SB), Z15, Z17
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52LUQ Z5, Z10, Z15
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPXORQ      Z18, Z18, Z18
 	VPMADD52HUQ Z5, Z10, Z18
 	VPMADD52LUQ Z5, Z11, Z18
 	VPMADD52LUQ Z6, Z10, Z18
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z18
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z6, Z14, Z19
 	VPMADD52HUQ Z7, Z13, Z19
-	VPMADD52LUQ Z7, Z14, Z19
 	VPMADD52HUQ Z8, Z12, Z19
-	VPMADD52LUQ Z8, Z13, Z19
 	VPMADD52HUQ Z9, Z11, Z19
+	VPMADD52LUQ Z7, Z14, Z19
+	VPMADD52LUQ Z8, Z13, Z19
 	VPMADD52LUQ Z9, Z12, Z19
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z19, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z5, Z11, Z19
-	VPMADD52LUQ Z5, Z12, Z19
 	VPMADD52HUQ Z6, Z10, Z19
+	VPMADD52LUQ Z5, Z12, Z19
 	VPMADD52LUQ Z6, Z11, Z19
 	VPMADD52LUQ Z7, Z10, Z19
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z19
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z7, Z14, Z20
 	VPMADD52HUQ Z8, Z13, Z20
-	VPMADD52LUQ Z8, Z14, Z20
 	VPMADD52HUQ Z9, Z12, Z20
+	VPMADD52LUQ Z8, Z14, Z20
 	VPMADD52LUQ Z9, Z13, Z20
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z20, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z5, Z12, Z20
-	VPMADD52LUQ Z5, Z13, Z20
 	VPMADD52HUQ Z6, Z11, Z20
-	VPMADD52LUQ Z6, Z12, Z20
 	VPMADD52HUQ Z7, Z10, Z20
+	VPMADD52LUQ Z5, Z13, Z20
+	VPMADD52LUQ Z6, Z12, Z20
 	VPMADD52LUQ Z7, Z11, Z20
 	VPMADD52LUQ Z8, Z10, Z20
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z20
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52HUQ Z8, Z14, Z5
-	VPMADD52HUQ Z9, Z13, Z5
-	VPMADD52LUQ Z9, Z14, Z5
-	VPSRLQ      $0x34, Z17, Z6
-	VPADDQ      Z6, Z5, Z5
+	VPSRLQ      $0x34, Z17, Z5
+	VPXORQ      Z6, Z6, Z6
+	VPMADD52HUQ Z8, Z14, Z6
+	VPMADD52HUQ Z9, Z13, Z6
+	VPMADD52LUQ Z9, Z14, Z6
+	VPADDQ      Z5, Z6, Z5
 	VPMADD52LUQ vector5<>+0(SB), Z5, Z20
 	VPMADD52HUQ vector5<>+0(SB), Z5, Z16
 	VPSRLQ      $0x34, Z5, Z5
 	VPMADD52LUQ vector5<>+0(SB), Z5, Z16
+	VPADDQ      vector51<>+0(SB), Z4, Z4
 	VMOVDQU64   Z0, Z0
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 3840(DX)
+	VPADDQ      vector52<>+0(SB), Z0, Z0
+	VPADDQ      vector51<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPADDQ      vector51<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPADDQ      vector51<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 3840(DX)
 	VMOVDQU64   Z1, 3904(DX)
 	VMOVDQU64   Z2, 3968(DX)
 	VMOVDQU64   Z3, 4032(DX)
-	VMOVDQU64   Z0, 4096(DX)
+	VMOVDQU64   Z4, 4096(DX)
 	VMOVDQU64   2560(DX), Z0
-	VPMULLQ     vector6<>+0(SB), Z0, Z0
+	VPMULLQ     vector23<>+0(SB), Z0, Z0
 	VMOVDQU64   2624(DX), Z1
-	VPMULLQ     vector6<>+0(SB), Z1, Z1
+	VPMULLQ     vector23<>+0(SB), Z1, Z1
 	VMOVDQU64   2688(DX), Z2
-	VPMULLQ     vector6<>+0(SB), Z2, Z2
+	VPMULLQ     vector23<>+0(SB), Z2, Z2
 	VMOVDQU64   2752(DX), Z3
-	VPMULLQ     vector6<>+0(SB), Z3, Z3
+	VPMULLQ     vector23<>+0(SB), Z3, Z3
 	VMOVDQU64   2816(DX), Z4
-	VPMULLQ     vector6<>+0(SB), Z4, Z4
+	VPMULLQ     vector23<>+0(SB), Z4, Z4
 	VMOVDQU64   1600(DX), Z5
 	VPADDQ      Z0, Z5, Z5
 	VMOVDQU64   1664(DX), Z6
@@ -2431,59 +5615,59 @@ TEXT ·addPoints(SB), $4864-16
 	VPSRLQ      $0x30, Z9, Z10
 	VPMADD52LUQ vector0<>+0(SB), Z10, Z5
 	VPANDQ      vector1<>+0(SB), Z9, Z9
-	VPANDQ      vector2<>+0(SB), Z5, Z10
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z6, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z6
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z7, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z7
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z8, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z8
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z9, Z5
-	VMOVDQU64   Z10, 4160(DX)
+	VPSRLQ      $0x34, Z5, Z10
+	VPADDQ      Z10, Z6, Z6
+	VPANDQ      vector2<>+0(SB), Z5, Z5
+	VPSRLQ      $0x34, Z6, Z10
+	VPADDQ      Z10, Z7, Z7
+	VPANDQ      vector2<>+0(SB), Z6, Z6
+	VPSRLQ      $0x34, Z7, Z10
+	VPADDQ      Z10, Z8, Z8
+	VPANDQ      vector2<>+0(SB), Z7, Z7
+	VPSRLQ      $0x34, Z8, Z10
+	VPADDQ      Z10, Z9, Z9
+	VPANDQ      vector2<>+0(SB), Z8, Z8
+	VMOVDQU64   Z5, 4160(DX)
 	VMOVDQU64   Z6, 4224(DX)
 	VMOVDQU64   Z7, 4288(DX)
 	VMOVDQU64   Z8, 4352(DX)
-	VMOVDQU64   Z5, 4416(DX)
+	VMOVDQU64   Z9, 4416(DX)
 	VMOVDQU64   1600(DX), Z5
-	VPADDQ      vector14<>+0(SB), Z5, Z5
 	VPSUBQ      Z0, Z5, Z0
 	VMOVDQU64   1664(DX), Z5
-	VPADDQ      vector15<>+0(SB), Z5, Z5
 	VPSUBQ      Z1, Z5, Z1
 	VMOVDQU64   1728(DX), Z5
-	VPADDQ      vector15<>+0(SB), Z5, Z5
 	VPSUBQ      Z2, Z5, Z2
 	VMOVDQU64   1792(DX), Z5
-	VPADDQ      vector15<>+0(SB), Z5, Z5
 	VPSUBQ      Z3, Z5, Z3
 	VMOVDQU64   1856(DX), Z5
-	VPADDQ      vector15<>+0(SB), Z5, Z5
 	VPSUBQ      Z4, Z5, Z4
+	VPADDQ      vector53<>+0(SB), Z4, Z4
 	VMOVDQU64   Z0, Z0
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 4480(DX)
+	VPADDQ      vector54<>+0(SB), Z0, Z0
+	VPADDQ      vector53<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPADDQ      vector53<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPADDQ      vector53<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 4480(DX)
 	VMOVDQU64   Z1, 4544(DX)
 	VMOVDQU64   Z2, 4608(DX)
 	VMOVDQU64   Z3, 4672(DX)
-	VMOVDQU64   Z0, 4736(DX)
+	VMOVDQU64   Z4, 4736(DX)
 	VMOVDQU64   3520(DX), Z0
 	VMOVDQU64   3584(DX), Z1
 	VMOVDQU64   3648(DX), Z2
@@ -2498,76 +5682,76 @@ TEXT ·addPoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z0, Z8, Z11
-	VPMADD52LUQ Z0, Z9, Z11
 	VPMADD52HUQ Z1, Z7, Z11
-	VPMADD52LUQ Z1, Z8, Z11
 	VPMADD52HUQ Z2, Z6, Z11
-	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52HUQ Z3, Z5, Z11
+	VPMADD52LUQ Z0, Z9, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52LUQ Z3, Z6, Z11
 	VPMADD52LUQ Z4, Z5, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z0, Z9, Z12
 	VPMADD52HUQ Z1, Z8, Z12
-	VPMADD52LUQ Z1, Z9, Z12
 	VPMADD52HUQ Z2, Z7, Z12
-	VPMADD52LUQ Z2, Z8, Z12
 	VPMADD52HUQ Z3, Z6, Z12
-	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52HUQ Z4, Z5, Z12
+	VPMADD52LUQ Z1, Z9, Z12
+	VPMADD52LUQ Z2, Z8, Z12
+	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52LUQ Z4, Z6, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z0, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52HUQ Z0, Z5, Z13
 	VPMADD52LUQ Z0, Z6, Z13
 	VPMADD52LUQ Z1, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z1, Z9, Z14
 	VPMADD52HUQ Z2, Z8, Z14
-	VPMADD52LUQ Z2, Z9, Z14
 	VPMADD52HUQ Z3, Z7, Z14
-	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52HUQ Z4, Z6, Z14
+	VPMADD52LUQ Z2, Z9, Z14
+	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52LUQ Z4, Z7, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z0, Z6, Z14
-	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52HUQ Z1, Z5, Z14
+	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52LUQ Z1, Z6, Z14
 	VPMADD52LUQ Z2, Z5, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z2, Z9, Z17
 	VPMADD52HUQ Z3, Z8, Z17
-	VPMADD52LUQ Z3, Z9, Z17
 	VPMADD52HUQ Z4, Z7, Z17
+	VPMADD52LUQ Z3, Z9, Z17
 	VPMADD52LUQ Z4, Z8, Z17
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z17, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z0, Z7, Z17
-	VPMADD52LUQ Z0, Z8, Z17
 	VPMADD52HUQ Z1, Z6, Z17
-	VPMADD52LUQ Z1, Z7, Z17
 	VPMADD52HUQ Z2, Z5, Z17
+	VPMADD52LUQ Z0, Z8, Z17
+	VPMADD52LUQ Z1, Z7, Z17
 	VPMADD52LUQ Z2, Z6, Z17
 	VPMADD52LUQ Z3, Z5, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z17
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z12, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z12, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z17
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z11
 	VPSRLQ      $0x34, Z0, Z0
@@ -2586,90 +5770,85 @@ TEXT ·addPoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z9, Z12
 	VPXORQ      Z21, Z21, Z21
 	VPMADD52HUQ Z0, Z8, Z21
-	VPMADD52LUQ Z0, Z9, Z21
 	VPMADD52HUQ Z1, Z7, Z21
-	VPMADD52LUQ Z1, Z8, Z21
 	VPMADD52HUQ Z2, Z6, Z21
-	VPMADD52LUQ Z2, Z7, Z21
 	VPMADD52HUQ Z3, Z5, Z21
+	VPMADD52LUQ Z0, Z9, Z21
+	VPMADD52LUQ Z1, Z8, Z21
+	VPMADD52LUQ Z2, Z7, Z21
 	VPMADD52LUQ Z3, Z6, Z21
 	VPMADD52LUQ Z4, Z5, Z21
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z21
 	VPXORQ      Z22, Z22, Z22
 	VPMADD52HUQ Z0, Z9, Z22
 	VPMADD52HUQ Z1, Z8, Z22
-	VPMADD52LUQ Z1, Z9, Z22
 	VPMADD52HUQ Z2, Z7, Z22
-	VPMADD52LUQ Z2, Z8, Z22
 	VPMADD52HUQ Z3, Z6, Z22
-	VPMADD52LUQ Z3, Z7, Z22
 	VPMADD52HUQ Z4, Z5, Z22
+	VPMADD52LUQ Z1, Z9, Z22
+	VPMADD52LUQ Z2, Z8, Z22
+	VPMADD52LUQ Z3, Z7, Z22
 	VPMADD52LUQ Z4, Z6, Z22
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z21
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z22
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52LUQ Z0, Z5, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z22, Z12
 	VPXORQ      Z23, Z23, Z23
 	VPMADD52HUQ Z0, Z5, Z23
 	VPMADD52LUQ Z0, Z6, Z23
 	VPMADD52LUQ Z1, Z5, Z23
+	VPMADD52LUQ vector5<>+0(SB), Z22, Z12
 	VPMADD52HUQ vector5<>+0(SB), Z22, Z23
+	VPSRLQ      $0x34, Z22, Z22
 	VPXORQ      Z24, Z24, Z24
 	VPMADD52HUQ Z1, Z9, Z24
 	VPMADD52HUQ Z2, Z8, Z24
-	VPMADD52LUQ Z2, Z9, Z24
 	VPMADD52HUQ Z3, Z7, Z24
-	VPMADD52LUQ Z3, Z8, Z24
 	VPMADD52HUQ Z4, Z6, Z24
+	VPMADD52LUQ Z2, Z9, Z24
+	VPMADD52LUQ Z3, Z8, Z24
 	VPMADD52LUQ Z4, Z7, Z24
-	VPSRLQ      $0x34, Z22, Z22
 	VPADDQ      Z22, Z24, Z22
-	VPMADD52LUQ vector5<>+0(SB), Z22, Z23
 	VPXORQ      Z24, Z24, Z24
 	VPMADD52HUQ Z0, Z6, Z24
-	VPMADD52LUQ Z0, Z7, Z24
 	VPMADD52HUQ Z1, Z5, Z24
+	VPMADD52LUQ Z0, Z7, Z24
 	VPMADD52LUQ Z1, Z6, Z24
 	VPMADD52LUQ Z2, Z5, Z24
+	VPMADD52LUQ vector5<>+0(SB), Z22, Z23
 	VPMADD52HUQ vector5<>+0(SB), Z22, Z24
+	VPSRLQ      $0x34, Z22, Z22
 	VPXORQ      Z25, Z25, Z25
 	VPMADD52HUQ Z2, Z9, Z25
 	VPMADD52HUQ Z3, Z8, Z25
-	VPMADD52LUQ Z3, Z9, Z25
 	VPMADD52HUQ Z4, Z7, Z25
+	VPMADD52LUQ Z3, Z9, Z25
 	VPMADD52LUQ Z4, Z8, Z25
-	VPSRLQ      $0x34, Z22, Z22
 	VPADDQ      Z22, Z25, Z22
-	VPMADD52LUQ vector5<>+0(SB), Z22, Z24
 	VPXORQ      Z25, Z25, Z25
 	VPMADD52HUQ Z0, Z7, Z25
-	VPMADD52LUQ Z0, Z8, Z25
 	VPMADD52HUQ Z1, Z6, Z25
-	VPMADD52LUQ Z1, Z7, Z25
 	VPMADD52HUQ Z2, Z5, Z25
+	VPMADD52LUQ Z0, Z8, Z25
+	VPMADD52LUQ Z1, Z7, Z25
 	VPMADD52LUQ Z2, Z6, Z25
 	VPMADD52LUQ Z3, Z5, Z25
+	VPMADD52LUQ vector5<>+0(SB), Z22, Z24
 	VPMADD52HUQ vector5<>+0(SB), Z22, Z25
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z22, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z22, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z25
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z21
 	VPSRLQ      $0x34, Z0, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z21
-	VPADDQ      vector16<>+0(SB), Z12, Z0
-	VPSUBQ      Z10, Z0, Z0
-	VPADDQ      vector17<>+0(SB), Z23, Z1
-	VPSUBQ      Z13, Z1, Z1
-	VPADDQ      vector17<>+0(SB), Z24, Z2
-	VPSUBQ      Z14, Z2, Z2
-	VPADDQ      vector17<>+0(SB), Z25, Z3
-	VPSUBQ      Z17, Z3, Z3
-	VPADDQ      vector17<>+0(SB), Z21, Z4
-	VPSUBQ      Z11, Z4, Z4
+	VPSUBQ      Z10, Z12, Z0
+	VPSUBQ      Z13, Z23, Z1
+	VPSUBQ      Z14, Z24, Z2
+	VPSUBQ      Z17, Z25, Z3
+	VPSUBQ      Z11, Z21, Z4
 	VMOVDQU64   4160(DX), Z5
 	VMOVDQU64   4224(DX), Z6
 	VMOVDQU64   4288(DX), Z7
@@ -2684,76 +5863,76 @@ TEXT ·addPoints(SB), $4864-16
 	VPMADD52HUQ Z9, Z14, Z17
 	VPXORQ      Z21, Z21, Z21
 	VPMADD52HUQ Z5, Z13, Z21
-	VPMADD52LUQ Z5, Z14, Z21
 	VPMADD52HUQ Z6, Z12, Z21
-	VPMADD52LUQ Z6, Z13, Z21
 	VPMADD52HUQ Z7, Z11, Z21
-	VPMADD52LUQ Z7, Z12, Z21
 	VPMADD52HUQ Z8, Z10, Z21
+	VPMADD52LUQ Z5, Z14, Z21
+	VPMADD52LUQ Z6, Z13, Z21
+	VPMADD52LUQ Z7, Z12, Z21
 	VPMADD52LUQ Z8, Z11, Z21
 	VPMADD52LUQ Z9, Z10, Z21
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z21
 	VPXORQ      Z22, Z22, Z22
 	VPMADD52HUQ Z5, Z14, Z22
 	VPMADD52HUQ Z6, Z13, Z22
-	VPMADD52LUQ Z6, Z14, Z22
 	VPMADD52HUQ Z7, Z12, Z22
-	VPMADD52LUQ Z7, Z13, Z22
 	VPMADD52HUQ Z8, Z11, Z22
-	VPMADD52LUQ Z8, Z12, Z22
 	VPMADD52HUQ Z9, Z10, Z22
+	VPMADD52LUQ Z6, Z14, Z22
+	VPMADD52LUQ Z7, Z13, Z22
+	VPMADD52LUQ Z8, Z12, Z22
 	VPMADD52LUQ Z9, Z11, Z22
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z21
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z22
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52LUQ Z5, Z10, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z22, Z17
 	VPXORQ      Z23, Z23, Z23
 	VPMADD52HUQ Z5, Z10, Z23
 	VPMADD52LUQ Z5, Z11, Z23
 	VPMADD52LUQ Z6, Z10, Z23
+	VPMADD52LUQ vector5<>+0(SB), Z22, Z17
 	VPMADD52HUQ vector5<>+0(SB), Z22, Z23
+	VPSRLQ      $0x34, Z22, Z22
 	VPXORQ      Z24, Z24, Z24
 	VPMADD52HUQ Z6, Z14, Z24
 	VPMADD52HUQ Z7, Z13, Z24
-	VPMADD52LUQ Z7, Z14, Z24
 	VPMADD52HUQ Z8, Z12, Z24
-	VPMADD52LUQ Z8, Z13, Z24
 	VPMADD52HUQ Z9, Z11, Z24
+	VPMADD52LUQ Z7, Z14, Z24
+	VPMADD52LUQ Z8, Z13, Z24
 	VPMADD52LUQ Z9, Z12, Z24
-	VPSRLQ      $0x34, Z22, Z22
 	VPADDQ      Z22, Z24, Z22
-	VPMADD52LUQ vector5<>+0(SB), Z22, Z23
 	VPXORQ      Z24, Z24, Z24
 	VPMADD52HUQ Z5, Z11, Z24
-	VPMADD52LUQ Z5, Z12, Z24
 	VPMADD52HUQ Z6, Z10, Z24
+	VPMADD52LUQ Z5, Z12, Z24
 	VPMADD52LUQ Z6, Z11, Z24
 	VPMADD52LUQ Z7, Z10, Z24
+	VPMADD52LUQ vector5<>+0(SB), Z22, Z23
 	VPMADD52HUQ vector5<>+0(SB), Z22, Z24
+	VPSRLQ      $0x34, Z22, Z22
 	VPXORQ      Z25, Z25, Z25
 	VPMADD52HUQ Z7, Z14, Z25
 	VPMADD52HUQ Z8, Z13, Z25
-	VPMADD52LUQ Z8, Z14, Z25
 	VPMADD52HUQ Z9, Z12, Z25
+	VPMADD52LUQ Z8, Z14, Z25
 	VPMADD52LUQ Z9, Z13, Z25
-	VPSRLQ      $0x34, Z22, Z22
 	VPADDQ      Z22, Z25, Z22
-	VPMADD52LUQ vector5<>+0(SB), Z22, Z24
 	VPXORQ      Z25, Z25, Z25
 	VPMADD52HUQ Z5, Z12, Z25
-	VPMADD52LUQ Z5, Z13, Z25
 	VPMADD52HUQ Z6, Z11, Z25
-	VPMADD52LUQ Z6, Z12, Z25
 	VPMADD52HUQ Z7, Z10, Z25
+	VPMADD52LUQ Z5, Z13, Z25
+	VPMADD52LUQ Z6, Z12, Z25
 	VPMADD52LUQ Z7, Z11, Z25
 	VPMADD52LUQ Z8, Z10, Z25
+	VPMADD52LUQ vector5<>+0(SB), Z22, Z24
 	VPMADD52HUQ vector5<>+0(SB), Z22, Z25
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52HUQ Z8, Z14, Z5
-	VPMADD52HUQ Z9, Z13, Z5
-	VPMADD52LUQ Z9, Z14, Z5
-	VPSRLQ      $0x34, Z22, Z6
-	VPADDQ      Z6, Z5, Z5
+	VPSRLQ      $0x34, Z22, Z5
+	VPXORQ      Z6, Z6, Z6
+	VPMADD52HUQ Z8, Z14, Z6
+	VPMADD52HUQ Z9, Z13, Z6
+	VPMADD52LUQ Z9, Z14, Z6
+	VPADDQ      Z5, Z6, Z5
 	VPMADD52LUQ vector5<>+0(SB), Z5, Z25
 	VPMADD52HUQ vector5<>+0(SB), Z5, Z21
 	VPSRLQ      $0x34, Z5, Z5
@@ -2763,27 +5942,32 @@ TEXT ·addPoints(SB), $4864-16
 	VPADDQ      Z19, Z24, Z7
 	VPADDQ      Z20, Z25, Z8
 	VPADDQ      Z16, Z21, Z9
+	VPADDQ      vector55<>+0(SB), Z4, Z4
 	VMOVDQU64   Z0, Z0
 	VPSRLQ      $0x30, Z4, Z10
 	VPMADD52LUQ vector0<>+0(SB), Z10, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z10
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z10, (AX)
+	VPADDQ      vector56<>+0(SB), Z0, Z0
+	VPADDQ      vector55<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z0, Z10
+	VPADDQ      Z10, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPADDQ      vector55<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z1, Z10
+	VPADDQ      Z10, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPADDQ      vector55<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z2, Z10
+	VPADDQ      Z10, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z10
+	VPADDQ      Z10, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, (AX)
 	VMOVDQU64   Z1, 64(AX)
 	VMOVDQU64   Z2, 128(AX)
 	VMOVDQU64   Z3, 192(AX)
-	VMOVDQU64   Z0, 256(AX)
+	VMOVDQU64   Z4, 256(AX)
 	VMOVDQU64   3520(DX), Z0
 	VMOVDQU64   3584(DX), Z1
 	VMOVDQU64   3648(DX), Z2
@@ -2798,76 +5982,76 @@ TEXT ·addPoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z14, Z15
 	VPXORQ      Z16, Z16, Z16
 	VPMADD52HUQ Z0, Z13, Z16
-	VPMADD52LUQ Z0, Z14, Z16
 	VPMADD52HUQ Z1, Z12, Z16
-	VPMADD52LUQ Z1, Z13, Z16
 	VPMADD52HUQ Z2, Z11, Z16
-	VPMADD52LUQ Z2, Z12, Z16
 	VPMADD52HUQ Z3, Z10, Z16
+	VPMADD52LUQ Z0, Z14, Z16
+	VPMADD52LUQ Z1, Z13, Z16
+	VPMADD52LUQ Z2, Z12, Z16
 	VPMADD52LUQ Z3, Z11, Z16
 	VPMADD52LUQ Z4, Z10, Z16
-	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z0, Z14, Z17
 	VPMADD52HUQ Z1, Z13, Z17
-	VPMADD52LUQ Z1, Z14, Z17
 	VPMADD52HUQ Z2, Z12, Z17
-	VPMADD52LUQ Z2, Z13, Z17
 	VPMADD52HUQ Z3, Z11, Z17
-	VPMADD52LUQ Z3, Z12, Z17
 	VPMADD52HUQ Z4, Z10, Z17
+	VPMADD52LUQ Z1, Z14, Z17
+	VPMADD52LUQ Z2, Z13, Z17
+	VPMADD52LUQ Z3, Z12, Z17
 	VPMADD52LUQ Z4, Z11, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPMADD52HUQ vector5<>+0(SB), Z15, Z17
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52LUQ Z0, Z10, Z15
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPXORQ      Z18, Z18, Z18
 	VPMADD52HUQ Z0, Z10, Z18
 	VPMADD52LUQ Z0, Z11, Z18
 	VPMADD52LUQ Z1, Z10, Z18
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z18
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z1, Z14, Z19
 	VPMADD52HUQ Z2, Z13, Z19
-	VPMADD52LUQ Z2, Z14, Z19
 	VPMADD52HUQ Z3, Z12, Z19
-	VPMADD52LUQ Z3, Z13, Z19
 	VPMADD52HUQ Z4, Z11, Z19
+	VPMADD52LUQ Z2, Z14, Z19
+	VPMADD52LUQ Z3, Z13, Z19
 	VPMADD52LUQ Z4, Z12, Z19
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z19, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z0, Z11, Z19
-	VPMADD52LUQ Z0, Z12, Z19
 	VPMADD52HUQ Z1, Z10, Z19
+	VPMADD52LUQ Z0, Z12, Z19
 	VPMADD52LUQ Z1, Z11, Z19
 	VPMADD52LUQ Z2, Z10, Z19
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z19
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z2, Z14, Z20
 	VPMADD52HUQ Z3, Z13, Z20
-	VPMADD52LUQ Z3, Z14, Z20
 	VPMADD52HUQ Z4, Z12, Z20
+	VPMADD52LUQ Z3, Z14, Z20
 	VPMADD52LUQ Z4, Z13, Z20
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z20, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z0, Z12, Z20
-	VPMADD52LUQ Z0, Z13, Z20
 	VPMADD52HUQ Z1, Z11, Z20
-	VPMADD52LUQ Z1, Z12, Z20
 	VPMADD52HUQ Z2, Z10, Z20
+	VPMADD52LUQ Z0, Z13, Z20
+	VPMADD52LUQ Z1, Z12, Z20
 	VPMADD52LUQ Z2, Z11, Z20
 	VPMADD52LUQ Z3, Z10, Z20
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z20
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z14, Z0
-	VPMADD52HUQ Z4, Z13, Z0
-	VPMADD52LUQ Z4, Z14, Z0
-	VPSRLQ      $0x34, Z17, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z17, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z14, Z1
+	VPMADD52HUQ Z4, Z13, Z1
+	VPMADD52LUQ Z4, Z14, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z20
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z16
 	VPSRLQ      $0x34, Z0, Z0
@@ -2876,23 +6060,23 @@ TEXT ·addPoints(SB), $4864-16
 	VPSRLQ      $0x30, Z9, Z1
 	VPMADD52LUQ vector0<>+0(SB), Z1, Z0
 	VPANDQ      vector1<>+0(SB), Z9, Z1
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z6, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z7, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z4
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z8, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VMOVDQU64   Z2, 320(AX)
-	VMOVDQU64   Z3, 384(AX)
-	VMOVDQU64   Z4, 448(AX)
-	VMOVDQU64   Z5, 512(AX)
-	VMOVDQU64   Z0, 576(AX)
+	VPSRLQ      $0x34, Z0, Z2
+	VPADDQ      Z2, Z6, Z2
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z2, Z3
+	VPADDQ      Z3, Z7, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z4
+	VPADDQ      Z4, Z8, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z4, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z4, Z4
+	VMOVDQU64   Z0, 320(AX)
+	VMOVDQU64   Z2, 384(AX)
+	VMOVDQU64   Z3, 448(AX)
+	VMOVDQU64   Z4, 512(AX)
+	VMOVDQU64   Z1, 576(AX)
 	VMOVDQU64   3200(DX), Z0
 	VMOVDQU64   3264(DX), Z1
 	VMOVDQU64   3328(DX), Z2
@@ -2907,76 +6091,76 @@ TEXT ·addPoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z0, Z8, Z11
-	VPMADD52LUQ Z0, Z9, Z11
 	VPMADD52HUQ Z1, Z7, Z11
-	VPMADD52LUQ Z1, Z8, Z11
 	VPMADD52HUQ Z2, Z6, Z11
-	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52HUQ Z3, Z5, Z11
+	VPMADD52LUQ Z0, Z9, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52LUQ Z3, Z6, Z11
 	VPMADD52LUQ Z4, Z5, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z0, Z9, Z12
 	VPMADD52HUQ Z1, Z8, Z12
-	VPMADD52LUQ Z1, Z9, Z12
 	VPMADD52HUQ Z2, Z7, Z12
-	VPMADD52LUQ Z2, Z8, Z12
 	VPMADD52HUQ Z3, Z6, Z12
-	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52HUQ Z4, Z5, Z12
+	VPMADD52LUQ Z1, Z9, Z12
+	VPMADD52LUQ Z2, Z8, Z12
+	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52LUQ Z4, Z6, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z0, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52HUQ Z0, Z5, Z13
 	VPMADD52LUQ Z0, Z6, Z13
 	VPMADD52LUQ Z1, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z1, Z9, Z14
 	VPMADD52HUQ Z2, Z8, Z14
-	VPMADD52LUQ Z2, Z9, Z14
 	VPMADD52HUQ Z3, Z7, Z14
-	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52HUQ Z4, Z6, Z14
+	VPMADD52LUQ Z2, Z9, Z14
+	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52LUQ Z4, Z7, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z0, Z6, Z14
-	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52HUQ Z1, Z5, Z14
+	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52LUQ Z1, Z6, Z14
 	VPMADD52LUQ Z2, Z5, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z2, Z9, Z17
 	VPMADD52HUQ Z3, Z8, Z17
-	VPMADD52LUQ Z3, Z9, Z17
 	VPMADD52HUQ Z4, Z7, Z17
+	VPMADD52LUQ Z3, Z9, Z17
 	VPMADD52LUQ Z4, Z8, Z17
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z17, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z0, Z7, Z17
-	VPMADD52LUQ Z0, Z8, Z17
 	VPMADD52HUQ Z1, Z6, Z17
-	VPMADD52LUQ Z1, Z7, Z17
 	VPMADD52HUQ Z2, Z5, Z17
+	VPMADD52LUQ Z0, Z8, Z17
+	VPMADD52LUQ Z1, Z7, Z17
 	VPMADD52LUQ Z2, Z6, Z17
 	VPMADD52LUQ Z3, Z5, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z17
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z12, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z12, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z17
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z11
 	VPSRLQ      $0x34, Z0, Z0
@@ -2990,93 +6174,4064 @@ TEXT ·addPoints(SB), $4864-16
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 640(AX)
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 640(AX)
 	VMOVDQU64   Z1, 704(AX)
 	VMOVDQU64   Z2, 768(AX)
 	VMOVDQU64   Z3, 832(AX)
-	VMOVDQU64   Z0, 896(AX)
+	VMOVDQU64   Z4, 896(AX)
 	VZEROUPPER
 	RET
 
-DATA vector12<>+0(SB)/8, $0x016ffe8ffffa8390
-DATA vector12<>+8(SB)/8, $0x016ffe8ffffa8390
-DATA vector12<>+16(SB)/8, $0x016ffe8ffffa8390
-DATA vector12<>+24(SB)/8, $0x016ffe8ffffa8390
-DATA vector12<>+32(SB)/8, $0x016ffe8ffffa8390
-DATA vector12<>+40(SB)/8, $0x016ffe8ffffa8390
-DATA vector12<>+48(SB)/8, $0x016ffe8ffffa8390
-DATA vector12<>+56(SB)/8, $0x016ffe8ffffa8390
-GLOBL vector12<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ $0x00000000, AX
 
-DATA vector13<>+0(SB)/8, $0x016fffffffffffe9
-DATA vector13<>+8(SB)/8, $0x016fffffffffffe9
-DATA vector13<>+16(SB)/8, $0x016fffffffffffe9
-DATA vector13<>+24(SB)/8, $0x016fffffffffffe9
-DATA vector13<>+32(SB)/8, $0x016fffffffffffe9
-DATA vector13<>+40(SB)/8, $0x016fffffffffffe9
-DATA vector13<>+48(SB)/8, $0x016fffffffffffe9
-DATA vector13<>+56(SB)/8, $0x016fffffffffffe9
-GLOBL vector13<>(SB), RODATA|NOPTR, $64
+loop1:
+	MOVQ         point+0(FP), CX
+	MOVQ         addend+8(FP), DX
+	VMOVDQU      (CX)(AX*8), Y0
+	VMOVDQU      320(CX)(AX*8), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVDQU      64(CX)(AX*8), Y3
+	VMOVDQU      384(CX)(AX*8), Y4
+	VPADDQ       Y4, Y3, Y5
+	VMOVDQU      128(CX)(AX*8), Y6
+	VMOVDQU      448(CX)(AX*8), Y7
+	VPADDQ       Y7, Y6, Y8
+	VMOVDQU      192(CX)(AX*8), Y9
+	VMOVDQU      512(CX)(AX*8), Y10
+	VPADDQ       Y10, Y9, Y11
+	VMOVDQU      256(CX)(AX*8), Y12
+	VMOVDQU      576(CX)(AX*8), Y13
+	VPADDQ       Y13, Y12, Y14
+	VPSRLQ       $0x30, Y14, Y15
+	VMOVDQU      vector0<>+0(SB), Y10
+	VPMULUDQ     Y10, Y15, Y7
+	VPSLLQ       $0x20, Y15, Y15
+	VPADDQ       Y15, Y7, Y7
+	VPADDQ       Y7, Y2, Y2
+	VMOVDQU      vector1<>+0(SB), Y7
+	VPAND        Y7, Y14, Y14
+	VPSRLQ       $0x34, Y2, Y15
+	VPADDQ       Y15, Y5, Y5
+	VMOVDQU      vector2<>+0(SB), Y15
+	VPAND        Y15, Y2, Y2
+	LEAQ         4927(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      Y2, (BX)
+	VPSRLQ       $0x34, Y5, Y2
+	VPADDQ       Y2, Y8, Y2
+	VPAND        Y15, Y5, Y5
+	VPSRLQ       $0x34, Y2, Y8
+	VPADDQ       Y8, Y11, Y8
+	VPAND        Y15, Y2, Y2
+	VPSRLQ       $0x34, Y8, Y11
+	VPADDQ       Y11, Y14, Y11
+	VPAND        Y15, Y8, Y8
+	VMOVDQU      (DX)(AX*8), Y14
+	VMOVDQU      Y8, 32(BX)
+	VMOVDQU      320(DX)(AX*8), Y8
+	VMOVDQU      Y2, 64(BX)
+	VPADDQ       Y8, Y14, Y2
+	VMOVDQU      Y5, 96(BX)
+	VMOVDQU      64(DX)(AX*8), Y5
+	VMOVDQU      Y11, 128(BX)
+	VMOVDQU      384(DX)(AX*8), Y11
+	VPADDQ       Y11, Y5, Y8
+	VMOVDQU      128(DX)(AX*8), Y11
+	VPADDQ       448(DX)(AX*8), Y11, Y4
+	VMOVDQU      192(DX)(AX*8), Y1
+	VPADDQ       512(DX)(AX*8), Y1, Y13
+	VMOVDQU      256(DX)(AX*8), Y14
+	VPADDQ       576(DX)(AX*8), Y14, Y9
+	VPSRLQ       $0x30, Y9, Y5
+	VPMULUDQ     Y10, Y5, Y10
+	VPSLLQ       $0x20, Y5, Y5
+	VPADDQ       Y5, Y10, Y5
+	VPADDQ       Y5, Y2, Y2
+	VPAND        Y7, Y9, Y5
+	VPSRLQ       $0x34, Y2, Y9
+	VPADDQ       Y9, Y8, Y8
+	VPAND        Y15, Y2, Y2
+	VPSRLQ       $0x34, Y8, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPAND        Y15, Y8, Y8
+	VPSRLQ       $0x34, Y4, Y9
+	VPADDQ       Y9, Y13, Y9
+	VPAND        Y15, Y4, Y4
+	VPSRLQ       $0x34, Y9, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPAND        Y15, Y9, Y9
+	VMOVDQU      vector6<>+0(SB), Y10
+	VPOR         Y10, Y12, Y13
+	VSUBPD       Y10, Y13, Y13
+	VMOVDQU      Y2, 160(BX)
+	VPOR         Y10, Y14, Y2
+	VSUBPD       Y10, Y2, Y2
+	VMOVDQU      Y8, 192(BX)
+	VMOVDQU      vector7<>+0(SB), Y8
+	VMOVDQU      Y4, 224(BX)
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y13, Y2, Y4
+	VMOVDQU      Y9, 256(BX)
+	VMOVDQU      vector8<>+0(SB), Y9
+	VMOVDQU      Y5, 288(BX)
+	VSUBPD       Y9, Y4, Y5
+	VFNMADD231PD Y13, Y2, Y5
+	VPOR         Y10, Y0, Y14
+	VSUBPD       Y10, Y14, Y14
+	VPOR         Y10, Y1, Y1
+	VSUBPD       Y10, Y1, Y1
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y14, Y1, Y15
+	VSUBPD       Y9, Y15, Y7
+	VFNMADD231PD Y14, Y1, Y7
+	VPOR         Y10, Y3, Y12
+	VSUBPD       Y10, Y12, Y12
+	VPOR         Y10, Y11, Y11
+	VSUBPD       Y10, Y11, Y11
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y12, Y11, Y3
+	VSUBPD       Y9, Y3, Y0
+	VFNMADD231PD Y12, Y11, Y0
+	VPADDQ       Y3, Y15, Y3
+	VPADDQ       Y0, Y7, Y0
+	VPOR         Y10, Y6, Y7
+	VSUBPD       Y10, Y7, Y7
+	VMOVDQU      64(DX)(AX*8), Y15
+	VPOR         Y15, Y10, Y15
+	VSUBPD       Y10, Y15, Y15
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y7, Y15, Y6
+	VMOVDQU      Y5, 320(BX)
+	VSUBPD       Y9, Y6, Y5
+	VFNMADD231PD Y7, Y15, Y5
+	VPADDQ       Y6, Y3, Y3
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      192(CX)(AX*8), Y5
+	VPOR         Y5, Y10, Y6
+	VSUBPD       Y10, Y6, Y6
+	VPOR         (DX)(AX*8), Y10, Y5
+	VSUBPD       Y10, Y5, Y5
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y6, Y5, Y10
+	VMOVDQU      Y4, 352(BX)
+	VSUBPD       Y9, Y10, Y4
+	VFNMADD231PD Y6, Y5, Y4
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y4, Y0, Y0
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y14, Y2, Y4
+	VSUBPD       Y9, Y4, Y10
+	VFNMADD231PD Y14, Y2, Y10
+	VMOVDQU      Y0, 384(BX)
+	VMOVDQU      Y8, Y0
+	VFMADD231PD  Y12, Y1, Y0
+	VMOVDQU      Y14, 416(BX)
+	VSUBPD       Y9, Y0, Y14
+	VFNMADD231PD Y12, Y1, Y14
+	VPADDQ       Y0, Y4, Y0
+	VPADDQ       Y14, Y10, Y4
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y7, Y11, Y10
+	VSUBPD       Y9, Y10, Y14
+	VFNMADD231PD Y7, Y11, Y14
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y14, Y4, Y4
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y6, Y15, Y10
+	VSUBPD       Y9, Y10, Y14
+	VFNMADD231PD Y6, Y15, Y14
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y14, Y4, Y4
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y13, Y5, Y10
+	VSUBPD       Y9, Y10, Y14
+	VFNMADD231PD Y13, Y5, Y14
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y14, Y4, Y4
+	VPSUBQ       Y4, Y3, Y3
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y12, Y2, Y4
+	VSUBPD       Y9, Y4, Y10
+	VFNMADD231PD Y12, Y2, Y10
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y7, Y1, Y14
+	VMOVDQU      Y2, 448(BX)
+	VSUBPD       Y9, Y14, Y2
+	VFNMADD231PD Y7, Y1, Y2
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y2, Y10, Y2
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y6, Y11, Y10
+	VSUBPD       Y9, Y10, Y14
+	VFNMADD231PD Y6, Y11, Y14
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y14, Y2, Y2
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y13, Y15, Y10
+	VSUBPD       Y9, Y10, Y14
+	VFNMADD231PD Y13, Y15, Y14
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y14, Y2, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VMOVDQU      vector9<>+0(SB), Y2
+	VPADDQ       352(BX), Y2, Y10
+	VMOVDQU      vector10<>+0(SB), Y14
+	VPMULUDQ     Y14, Y10, Y2
+	VMOVDQU      Y4, 352(BX)
+	VPSRLQ       $0x20, Y10, Y4
+	VMOVDQU      Y11, 480(BX)
+	VMOVDQU      vector11<>+0(SB), Y11
+	VPMULUDQ     Y11, Y4, Y4
+	VPADDQ       Y4, Y10, Y4
+	VPADDQ       Y2, Y3, Y2
+	VMOVDQU      vector12<>+0(SB), Y3
+	VPAND        Y3, Y4, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VMOVDQU      416(BX), Y4
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y4, Y5, Y10
+	VMOVDQU      Y2, 512(BX)
+	VSUBPD       Y9, Y10, Y2
+	VFNMADD231PD Y4, Y5, Y2
+	VMOVDQU      Y13, 544(BX)
+	VMOVDQU      vector13<>+0(SB), Y13
+	VPSUBQ       Y2, Y13, Y2
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y4, Y15, Y13
+	VMOVDQU      Y1, 576(BX)
+	VSUBPD       Y9, Y13, Y1
+	VFNMADD231PD Y4, Y15, Y1
+	VMOVDQU      Y15, 608(BX)
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y12, Y5, Y15
+	VSUBPD       Y9, Y15, Y4
+	VFNMADD231PD Y12, Y5, Y4
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y4, Y1, Y1
+	VPSUBQ       Y1, Y10, Y1
+	VMOVDQU      vector14<>+0(SB), Y4
+	VPADDQ       Y4, Y0, Y0
+	VPMULUDQ     Y14, Y0, Y10
+	VPSRLQ       $0x20, Y0, Y15
+	VPMULUDQ     Y11, Y15, Y15
+	VPADDQ       Y15, Y0, Y0
+	VPADDQ       Y10, Y2, Y2
+	VPAND        Y3, Y0, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      448(BX), Y1
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y1, Y7, Y10
+	VSUBPD       Y9, Y10, Y15
+	VFNMADD231PD Y7, Y1, Y15
+	VMOVDQU      Y2, 640(BX)
+	VMOVDQU      576(BX), Y2
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y2, Y6, Y4
+	VSUBPD       Y9, Y4, Y1
+	VFNMADD231PD Y6, Y2, Y1
+	VPADDQ       Y4, Y10, Y4
+	VPADDQ       Y1, Y15, Y1
+	VMOVDQU      480(BX), Y10
+	VMOVDQU      544(BX), Y15
+	VMOVDQU      Y8, Y2
+	VFMADD231PD  Y15, Y10, Y2
+	VMOVDQU      Y6, 672(BX)
+	VSUBPD       Y9, Y2, Y6
+	VFNMADD231PD Y15, Y10, Y6
+	VPADDQ       Y2, Y4, Y2
+	VPADDQ       Y6, Y1, Y1
+	VMOVDQU      352(BX), Y4
+	VPSUBQ       Y1, Y4, Y1
+	VMOVDQU      416(BX), Y4
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y4, Y10, Y6
+	VMOVDQU      Y2, 352(BX)
+	VSUBPD       Y9, Y6, Y2
+	VFNMADD231PD Y4, Y10, Y2
+	VMOVDQU      608(BX), Y4
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y4, Y12, Y10
+	VSUBPD       Y9, Y10, Y15
+	VFNMADD231PD Y12, Y4, Y15
+	VPADDQ       Y10, Y6, Y4
+	VPADDQ       Y15, Y2, Y2
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y7, Y5, Y6
+	VSUBPD       Y9, Y6, Y10
+	VFNMADD231PD Y7, Y5, Y10
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y10, Y2, Y2
+	VPSUBQ       Y2, Y13, Y2
+	VMOVDQU      vector15<>+0(SB), Y5
+	VPADDQ       Y5, Y1, Y1
+	VPMULUDQ     Y14, Y1, Y6
+	VPSRLQ       $0x20, Y1, Y7
+	VPMULUDQ     Y11, Y7, Y7
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       Y6, Y0, Y0
+	VPAND        Y3, Y1, Y6
+	VPSLLQ       $0x24, Y6, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y2, Y1
+	VMOVDQU      448(BX), Y2
+	VMOVDQU      672(BX), Y6
+	VMOVDQU      Y8, Y7
+	VFMADD231PD  Y6, Y2, Y7
+	VSUBPD       Y9, Y7, Y10
+	VFNMADD231PD Y6, Y2, Y10
+	VMOVDQU      576(BX), Y2
+	VMOVDQU      544(BX), Y6
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y6, Y2, Y12
+	VSUBPD       Y9, Y12, Y13
+	VFNMADD231PD Y6, Y2, Y13
+	VPADDQ       Y12, Y7, Y2
+	VPADDQ       Y13, Y10, Y6
+	VMOVDQU      352(BX), Y7
+	VPSUBQ       Y6, Y7, Y6
+	VPSUBQ       384(BX), Y4, Y4
+	VMOVDQU      vector16<>+0(SB), Y7
+	VPADDQ       Y7, Y6, Y6
+	VPMULUDQ     Y14, Y6, Y10
+	VPSRLQ       $0x20, Y6, Y12
+	VPMULUDQ     Y11, Y12, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y10, Y1, Y1
+	VPAND        Y3, Y6, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y4, Y4
+	VPSUBQ       320(BX), Y2, Y2
+	VMOVDQU      vector17<>+0(SB), Y6
+	VPADDQ       Y6, Y2, Y2
+	VPMULUDQ     Y14, Y2, Y10
+	VPSRLQ       $0x20, Y2, Y12
+	VPMULUDQ     Y11, Y12, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y10, Y4, Y4
+	VPAND        Y3, Y2, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       512(BX), Y2, Y2
+	VMOVDQU      640(CX)(AX*8), Y10
+	VPADDQ       (CX)(AX*8), Y10, Y12
+	VMOVDQU      704(CX)(AX*8), Y13
+	VPADDQ       64(CX)(AX*8), Y13, Y15
+	VMOVDQU      Y2, 512(BX)
+	VMOVDQU      768(CX)(AX*8), Y2
+	VMOVDQU      Y4, 320(BX)
+	VPADDQ       128(CX)(AX*8), Y2, Y4
+	VMOVDQU      Y1, 384(BX)
+	VMOVDQU      832(CX)(AX*8), Y1
+	VMOVDQU      Y0, 352(BX)
+	VPADDQ       192(CX)(AX*8), Y1, Y0
+	VMOVDQU      896(CX)(AX*8), Y1
+	VPADDQ       256(CX)(AX*8), Y1, Y1
+	VPSRLQ       $0x30, Y1, Y2
+	VMOVDQU      vector0<>+0(SB), Y13
+	VPMULUDQ     Y13, Y2, Y10
+	VPSLLQ       $0x20, Y2, Y2
+	VPADDQ       Y2, Y10, Y2
+	VPADDQ       Y2, Y12, Y2
+	VMOVDQU      vector1<>+0(SB), Y10
+	VPAND        Y10, Y1, Y1
+	VPSRLQ       $0x34, Y2, Y12
+	VPADDQ       Y12, Y15, Y12
+	VMOVDQU      vector2<>+0(SB), Y15
+	VPAND        Y15, Y2, Y2
+	VMOVDQU      Y2, 544(BX)
+	VPSRLQ       $0x34, Y12, Y2
+	VPADDQ       Y2, Y4, Y2
+	VPAND        Y15, Y12, Y4
+	VPSRLQ       $0x34, Y2, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPAND        Y15, Y2, Y2
+	VPSRLQ       $0x34, Y0, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPAND        Y15, Y0, Y0
+	VMOVDQU      640(DX)(AX*8), Y12
+	VMOVDQU      Y0, 576(BX)
+	VPADDQ       (DX)(AX*8), Y12, Y0
+	VMOVDQU      Y2, 672(BX)
+	VMOVDQU      704(DX)(AX*8), Y2
+	VMOVDQU      Y4, 448(BX)
+	VPADDQ       64(DX)(AX*8), Y2, Y4
+	VMOVDQU      Y1, 608(BX)
+	VMOVDQU      768(DX)(AX*8), Y1
+	VPADDQ       128(DX)(AX*8), Y1, Y1
+	VMOVDQU      832(DX)(AX*8), Y2
+	VPADDQ       192(DX)(AX*8), Y2, Y2
+	VMOVDQU      896(DX)(AX*8), Y12
+	VPADDQ       256(DX)(AX*8), Y12, Y12
+	VPSRLQ       $0x30, Y12, Y6
+	VPMULUDQ     Y13, Y6, Y13
+	VPSLLQ       $0x20, Y6, Y6
+	VPADDQ       Y6, Y13, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPAND        Y10, Y12, Y6
+	VPSRLQ       $0x34, Y0, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPAND        Y15, Y0, Y0
+	VPSRLQ       $0x34, Y4, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPAND        Y15, Y4, Y4
+	VPSRLQ       $0x34, Y1, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPAND        Y15, Y1, Y1
+	VPSRLQ       $0x34, Y2, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPAND        Y15, Y2, Y2
+	VMOVDQU      vector6<>+0(SB), Y12
+	VMOVDQU      576(CX)(AX*8), Y13
+	VMOVDQU      Y0, 416(BX)
+	VPOR         Y13, Y12, Y0
+	VSUBPD       Y12, Y0, Y0
+	VMOVDQU      Y4, 480(BX)
+	VMOVDQU      576(DX)(AX*8), Y4
+	VMOVDQU      Y1, 704(BX)
+	VPOR         Y4, Y12, Y1
+	VSUBPD       Y12, Y1, Y1
+	VMOVDQU      Y2, 736(BX)
+	VMOVDQU      Y8, Y2
+	VFMADD231PD  Y0, Y1, Y2
+	VMOVDQU      Y6, 768(BX)
+	VSUBPD       Y9, Y2, Y6
+	VFNMADD231PD Y0, Y1, Y6
+	VMOVDQU      320(CX)(AX*8), Y4
+	VPOR         Y4, Y12, Y15
+	VSUBPD       Y12, Y15, Y15
+	VPOR         512(DX)(AX*8), Y12, Y10
+	VSUBPD       Y12, Y10, Y10
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y15, Y10, Y13
+	VSUBPD       Y9, Y13, Y4
+	VFNMADD231PD Y15, Y10, Y4
+	VMOVDQU      Y6, 800(BX)
+	VPOR         384(CX)(AX*8), Y12, Y6
+	VSUBPD       Y12, Y6, Y6
+	VPOR         448(DX)(AX*8), Y12, Y7
+	VSUBPD       Y12, Y7, Y7
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y6, Y7, Y5
+	VSUBPD       Y9, Y5, Y3
+	VFNMADD231PD Y6, Y7, Y3
+	VPADDQ       Y5, Y13, Y5
+	VPADDQ       Y3, Y4, Y3
+	VMOVDQU      448(CX)(AX*8), Y4
+	VPOR         Y4, Y12, Y13
+	VSUBPD       Y12, Y13, Y13
+	VPOR         384(DX)(AX*8), Y12, Y4
+	VSUBPD       Y12, Y4, Y4
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y13, Y4, Y11
+	VSUBPD       Y9, Y11, Y14
+	VFNMADD231PD Y13, Y4, Y14
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y14, Y3, Y3
+	VMOVDQU      512(CX)(AX*8), Y11
+	VPOR         Y11, Y12, Y14
+	VSUBPD       Y12, Y14, Y14
+	VPOR         320(DX)(AX*8), Y12, Y11
+	VSUBPD       Y12, Y11, Y11
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y14, Y11, Y12
+	VMOVDQU      Y2, 832(BX)
+	VSUBPD       Y9, Y12, Y2
+	VFNMADD231PD Y14, Y11, Y2
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y2, Y3, Y2
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y15, Y1, Y3
+	VSUBPD       Y9, Y3, Y12
+	VFNMADD231PD Y15, Y1, Y12
+	VMOVDQU      Y2, 864(BX)
+	VMOVDQU      Y8, Y2
+	VFMADD231PD  Y6, Y10, Y2
+	VMOVDQU      Y15, 896(BX)
+	VSUBPD       Y9, Y2, Y15
+	VFNMADD231PD Y6, Y10, Y15
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       Y15, Y12, Y3
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y13, Y7, Y12
+	VSUBPD       Y9, Y12, Y15
+	VFNMADD231PD Y13, Y7, Y15
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y15, Y3, Y3
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y14, Y4, Y12
+	VSUBPD       Y9, Y12, Y15
+	VFNMADD231PD Y14, Y4, Y15
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y15, Y3, Y3
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y0, Y11, Y12
+	VSUBPD       Y9, Y12, Y15
+	VFNMADD231PD Y0, Y11, Y15
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y15, Y3, Y3
+	VPSUBQ       Y3, Y5, Y3
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y6, Y1, Y5
+	VSUBPD       Y9, Y5, Y12
+	VFNMADD231PD Y6, Y1, Y12
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y13, Y10, Y15
+	VMOVDQU      Y1, 928(BX)
+	VSUBPD       Y9, Y15, Y1
+	VFNMADD231PD Y13, Y10, Y1
+	VPADDQ       Y15, Y5, Y5
+	VPADDQ       Y1, Y12, Y1
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y14, Y7, Y12
+	VSUBPD       Y9, Y12, Y15
+	VFNMADD231PD Y14, Y7, Y15
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y15, Y1, Y1
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y0, Y4, Y12
+	VSUBPD       Y9, Y12, Y15
+	VFNMADD231PD Y0, Y4, Y15
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y15, Y1, Y1
+	VPSUBQ       Y1, Y2, Y1
+	VMOVDQU      vector9<>+0(SB), Y2
+	VPADDQ       832(BX), Y2, Y12
+	VMOVDQU      vector10<>+0(SB), Y15
+	VPMULUDQ     Y15, Y12, Y2
+	VMOVDQU      Y5, 832(BX)
+	VPSRLQ       $0x20, Y12, Y5
+	VMOVDQU      Y0, 960(BX)
+	VMOVDQU      vector11<>+0(SB), Y0
+	VPMULUDQ     Y0, Y5, Y5
+	VPADDQ       Y5, Y12, Y5
+	VPADDQ       Y2, Y3, Y2
+	VMOVDQU      vector12<>+0(SB), Y3
+	VPAND        Y3, Y5, Y12
+	VPSLLQ       $0x24, Y12, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      896(BX), Y5
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y5, Y11, Y12
+	VMOVDQU      Y2, 992(BX)
+	VSUBPD       Y9, Y12, Y2
+	VFNMADD231PD Y5, Y11, Y2
+	VMOVDQU      Y7, 1024(BX)
+	VMOVDQU      vector13<>+0(SB), Y7
+	VPSUBQ       Y2, Y7, Y2
+	VMOVDQU      Y8, Y7
+	VFMADD231PD  Y5, Y4, Y7
+	VMOVDQU      Y10, 1056(BX)
+	VSUBPD       Y9, Y7, Y10
+	VFNMADD231PD Y5, Y4, Y10
+	VMOVDQU      Y4, 1088(BX)
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y6, Y11, Y4
+	VSUBPD       Y9, Y4, Y5
+	VFNMADD231PD Y6, Y11, Y5
+	VPADDQ       Y4, Y7, Y4
+	VPADDQ       Y5, Y10, Y5
+	VPSUBQ       Y5, Y12, Y5
+	VMOVDQU      vector14<>+0(SB), Y7
+	VPADDQ       Y7, Y1, Y1
+	VPMULUDQ     Y15, Y1, Y10
+	VPSRLQ       $0x20, Y1, Y12
+	VPMULUDQ     Y0, Y12, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPADDQ       Y10, Y2, Y2
+	VPAND        Y3, Y1, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y5, Y1
+	VMOVDQU      928(BX), Y5
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y5, Y13, Y10
+	VSUBPD       Y9, Y10, Y12
+	VFNMADD231PD Y13, Y5, Y12
+	VMOVDQU      Y2, 1120(BX)
+	VMOVDQU      1056(BX), Y2
+	VMOVDQU      Y8, Y7
+	VFMADD231PD  Y2, Y14, Y7
+	VSUBPD       Y9, Y7, Y5
+	VFNMADD231PD Y14, Y2, Y5
+	VPADDQ       Y7, Y10, Y7
+	VPADDQ       Y5, Y12, Y5
+	VMOVDQU      1024(BX), Y10
+	VMOVDQU      960(BX), Y12
+	VMOVDQU      Y8, Y2
+	VFMADD231PD  Y12, Y10, Y2
+	VMOVDQU      Y14, 1152(BX)
+	VSUBPD       Y9, Y2, Y14
+	VFNMADD231PD Y12, Y10, Y14
+	VPADDQ       Y2, Y7, Y2
+	VPADDQ       Y14, Y5, Y5
+	VMOVDQU      832(BX), Y7
+	VPSUBQ       Y5, Y7, Y5
+	VMOVDQU      896(BX), Y7
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y7, Y10, Y14
+	VMOVDQU      Y2, 832(BX)
+	VSUBPD       Y9, Y14, Y2
+	VFNMADD231PD Y7, Y10, Y2
+	VMOVDQU      1088(BX), Y7
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y7, Y6, Y10
+	VSUBPD       Y9, Y10, Y12
+	VFNMADD231PD Y6, Y7, Y12
+	VPADDQ       Y10, Y14, Y6
+	VPADDQ       Y12, Y2, Y2
+	VMOVDQU      Y8, Y7
+	VFMADD231PD  Y13, Y11, Y7
+	VSUBPD       Y9, Y7, Y10
+	VFNMADD231PD Y13, Y11, Y10
+	VPADDQ       Y7, Y6, Y6
+	VPADDQ       Y10, Y2, Y2
+	VPSUBQ       Y2, Y4, Y2
+	VMOVDQU      vector15<>+0(SB), Y4
+	VPADDQ       Y4, Y5, Y5
+	VPMULUDQ     Y15, Y5, Y7
+	VPSRLQ       $0x20, Y5, Y10
+	VPMULUDQ     Y0, Y10, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y7, Y1, Y1
+	VPAND        Y3, Y5, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y1, Y1
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y2, Y2
+	VMOVDQU      928(BX), Y5
+	VMOVDQU      1152(BX), Y7
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y7, Y5, Y10
+	VSUBPD       Y9, Y10, Y11
+	VFNMADD231PD Y7, Y5, Y11
+	VMOVDQU      1056(BX), Y5
+	VMOVDQU      960(BX), Y7
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y7, Y5, Y12
+	VSUBPD       Y9, Y12, Y13
+	VFNMADD231PD Y7, Y5, Y13
+	VPADDQ       Y12, Y10, Y5
+	VPADDQ       Y13, Y11, Y7
+	VMOVDQU      832(BX), Y10
+	VPSUBQ       Y7, Y10, Y7
+	VPSUBQ       864(BX), Y6, Y6
+	VMOVDQU      vector16<>+0(SB), Y10
+	VPADDQ       Y10, Y7, Y7
+	VPMULUDQ     Y15, Y7, Y11
+	VPSRLQ       $0x20, Y7, Y12
+	VPMULUDQ     Y0, Y12, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y11, Y2, Y2
+	VPAND        Y3, Y7, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x10, Y7, Y7
+	VPADDQ       Y7, Y6, Y6
+	VPSUBQ       800(BX), Y5, Y5
+	VMOVDQU      vector17<>+0(SB), Y7
+	VPADDQ       Y7, Y5, Y5
+	VPMULUDQ     Y15, Y5, Y11
+	VPSRLQ       $0x20, Y5, Y12
+	VPMULUDQ     Y0, Y12, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPAND        Y3, Y5, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       992(BX), Y5, Y5
+	VMOVDQU      640(CX)(AX*8), Y11
+	VPADDQ       320(CX)(AX*8), Y11, Y12
+	VMOVDQU      704(CX)(AX*8), Y13
+	VPADDQ       384(CX)(AX*8), Y13, Y14
+	VMOVDQU      Y5, 992(BX)
+	VMOVDQU      768(CX)(AX*8), Y5
+	VMOVDQU      Y6, 800(BX)
+	VPADDQ       448(CX)(AX*8), Y5, Y6
+	VMOVDQU      Y2, 864(BX)
+	VMOVDQU      832(CX)(AX*8), Y2
+	VMOVDQU      Y1, 832(BX)
+	VPADDQ       512(CX)(AX*8), Y2, Y1
+	VMOVDQU      896(CX)(AX*8), Y7
+	VPADDQ       576(CX)(AX*8), Y7, Y10
+	VPSRLQ       $0x30, Y10, Y4
+	VMOVDQU      vector0<>+0(SB), Y3
+	VPMULUDQ     Y3, Y4, Y0
+	VPSLLQ       $0x20, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y0, Y12, Y0
+	VMOVDQU      vector1<>+0(SB), Y4
+	VPAND        Y4, Y10, Y10
+	VPSRLQ       $0x34, Y0, Y12
+	VPADDQ       Y12, Y14, Y12
+	VMOVDQU      vector2<>+0(SB), Y14
+	VPAND        Y14, Y0, Y0
+	VMOVDQU      Y0, 960(BX)
+	VPSRLQ       $0x34, Y12, Y0
+	VPADDQ       Y0, Y6, Y0
+	VPAND        Y14, Y12, Y6
+	VPSRLQ       $0x34, Y0, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPAND        Y14, Y0, Y0
+	VPSRLQ       $0x34, Y1, Y12
+	VPADDQ       Y12, Y10, Y10
+	VPAND        Y14, Y1, Y1
+	VMOVDQU      640(DX)(AX*8), Y12
+	VMOVDQU      Y1, 1056(BX)
+	VPADDQ       320(DX)(AX*8), Y12, Y1
+	VMOVDQU      Y0, 1152(BX)
+	VMOVDQU      704(DX)(AX*8), Y0
+	VMOVDQU      Y6, 928(BX)
+	VPADDQ       384(DX)(AX*8), Y0, Y6
+	VMOVDQU      Y10, 1088(BX)
+	VMOVDQU      768(DX)(AX*8), Y10
+	VPADDQ       448(DX)(AX*8), Y10, Y15
+	VMOVDQU      832(DX)(AX*8), Y12
+	VPADDQ       512(DX)(AX*8), Y12, Y2
+	VMOVDQU      896(DX)(AX*8), Y0
+	VPADDQ       576(DX)(AX*8), Y0, Y5
+	VPSRLQ       $0x30, Y5, Y10
+	VPMULUDQ     Y3, Y10, Y3
+	VPSLLQ       $0x20, Y10, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VPAND        Y4, Y5, Y3
+	VPSRLQ       $0x34, Y1, Y5
+	VPADDQ       Y5, Y6, Y5
+	VPAND        Y14, Y1, Y1
+	VPSRLQ       $0x34, Y5, Y6
+	VPADDQ       Y6, Y15, Y6
+	VPAND        Y14, Y5, Y5
+	VPSRLQ       $0x34, Y6, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPAND        Y14, Y6, Y6
+	VPSRLQ       $0x34, Y2, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPAND        Y14, Y2, Y2
+	VMOVDQU      vector6<>+0(SB), Y10
+	VPOR         Y10, Y7, Y7
+	VSUBPD       Y10, Y7, Y7
+	VPOR         Y10, Y0, Y0
+	VSUBPD       Y10, Y0, Y0
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y7, Y0, Y15
+	VSUBPD       Y9, Y15, Y14
+	VFNMADD231PD Y7, Y0, Y14
+	VPOR         Y10, Y11, Y11
+	VSUBPD       Y10, Y11, Y11
+	VPOR         Y10, Y12, Y12
+	VSUBPD       Y10, Y12, Y12
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y11, Y12, Y4
+	VMOVDQU      Y1, 896(BX)
+	VSUBPD       Y9, Y4, Y1
+	VFNMADD231PD Y11, Y12, Y1
+	VPOR         Y10, Y13, Y13
+	VSUBPD       Y10, Y13, Y13
+	VMOVDQU      Y5, 1024(BX)
+	VPOR         768(DX)(AX*8), Y10, Y5
+	VSUBPD       Y10, Y5, Y5
+	VMOVDQU      Y6, 1184(BX)
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y13, Y5, Y6
+	VMOVDQU      Y2, 1216(BX)
+	VSUBPD       Y9, Y6, Y2
+	VFNMADD231PD Y13, Y5, Y2
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y2, Y1, Y1
+	VPOR         768(CX)(AX*8), Y10, Y2
+	VSUBPD       Y10, Y2, Y2
+	VPOR         704(DX)(AX*8), Y10, Y6
+	VSUBPD       Y10, Y6, Y6
+	VMOVDQU      Y3, 1248(BX)
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y2, Y6, Y3
+	VMOVDQU      Y14, 1280(BX)
+	VSUBPD       Y9, Y3, Y14
+	VFNMADD231PD Y2, Y6, Y14
+	VPADDQ       Y3, Y4, Y3
+	VPADDQ       Y14, Y1, Y1
+	VPOR         832(CX)(AX*8), Y10, Y4
+	VSUBPD       Y10, Y4, Y4
+	VPOR         640(DX)(AX*8), Y10, Y14
+	VSUBPD       Y10, Y14, Y14
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y4, Y14, Y10
+	VMOVDQU      Y15, 1312(BX)
+	VSUBPD       Y9, Y10, Y15
+	VFNMADD231PD Y4, Y14, Y15
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y15, Y1, Y1
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y11, Y0, Y10
+	VSUBPD       Y9, Y10, Y15
+	VFNMADD231PD Y11, Y0, Y15
+	VMOVDQU      Y1, 1344(BX)
+	VMOVDQU      Y8, Y1
+	VFMADD231PD  Y13, Y12, Y1
+	VMOVDQU      Y11, 1376(BX)
+	VSUBPD       Y9, Y1, Y11
+	VFNMADD231PD Y13, Y12, Y11
+	VPADDQ       Y1, Y10, Y1
+	VPADDQ       Y11, Y15, Y10
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y2, Y5, Y11
+	VSUBPD       Y9, Y11, Y15
+	VFNMADD231PD Y2, Y5, Y15
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y15, Y10, Y10
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y4, Y6, Y11
+	VSUBPD       Y9, Y11, Y15
+	VFNMADD231PD Y4, Y6, Y15
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y15, Y10, Y10
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y7, Y14, Y11
+	VSUBPD       Y9, Y11, Y15
+	VFNMADD231PD Y7, Y14, Y15
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y15, Y10, Y10
+	VPSUBQ       Y10, Y3, Y3
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y13, Y0, Y10
+	VSUBPD       Y9, Y10, Y11
+	VFNMADD231PD Y13, Y0, Y11
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y2, Y12, Y15
+	VMOVDQU      Y0, 1408(BX)
+	VSUBPD       Y9, Y15, Y0
+	VFNMADD231PD Y2, Y12, Y0
+	VPADDQ       Y15, Y10, Y10
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y4, Y5, Y11
+	VSUBPD       Y9, Y11, Y15
+	VFNMADD231PD Y4, Y5, Y15
+	VPADDQ       Y11, Y10, Y10
+	VPADDQ       Y15, Y0, Y0
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y7, Y6, Y11
+	VSUBPD       Y9, Y11, Y15
+	VFNMADD231PD Y7, Y6, Y15
+	VPADDQ       Y11, Y10, Y10
+	VPADDQ       Y15, Y0, Y0
+	VPSUBQ       Y0, Y1, Y0
+	VMOVDQU      vector9<>+0(SB), Y1
+	VPADDQ       1312(BX), Y1, Y11
+	VMOVDQU      vector10<>+0(SB), Y15
+	VPMULUDQ     Y15, Y11, Y1
+	VMOVDQU      Y10, 1312(BX)
+	VPSRLQ       $0x20, Y11, Y10
+	VMOVDQU      Y5, 1440(BX)
+	VMOVDQU      vector11<>+0(SB), Y5
+	VPMULUDQ     Y5, Y10, Y10
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      vector12<>+0(SB), Y3
+	VPAND        Y3, Y10, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x10, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VMOVDQU      1376(BX), Y10
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y10, Y14, Y11
+	VMOVDQU      Y1, 1472(BX)
+	VSUBPD       Y9, Y11, Y1
+	VFNMADD231PD Y10, Y14, Y1
+	VMOVDQU      Y7, 1504(BX)
+	VMOVDQU      vector13<>+0(SB), Y7
+	VPSUBQ       Y1, Y7, Y1
+	VMOVDQU      Y8, Y7
+	VFMADD231PD  Y10, Y6, Y7
+	VMOVDQU      Y4, 1536(BX)
+	VSUBPD       Y9, Y7, Y4
+	VFNMADD231PD Y10, Y6, Y4
+	VMOVDQU      Y6, 1568(BX)
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y13, Y14, Y6
+	VSUBPD       Y9, Y6, Y10
+	VFNMADD231PD Y13, Y14, Y10
+	VPADDQ       Y6, Y7, Y6
+	VPADDQ       Y10, Y4, Y4
+	VPSUBQ       Y4, Y11, Y4
+	VMOVDQU      vector14<>+0(SB), Y7
+	VPADDQ       Y7, Y0, Y0
+	VPMULUDQ     Y15, Y0, Y10
+	VPSRLQ       $0x20, Y0, Y11
+	VPMULUDQ     Y5, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y10, Y1, Y1
+	VPAND        Y3, Y0, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y4, Y0
+	VMOVDQU      1408(BX), Y4
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y4, Y2, Y10
+	VSUBPD       Y9, Y10, Y11
+	VFNMADD231PD Y2, Y4, Y11
+	VMOVDQU      Y1, 1600(BX)
+	VMOVDQU      1536(BX), Y1
+	VMOVDQU      Y8, Y7
+	VFMADD231PD  Y1, Y12, Y7
+	VSUBPD       Y9, Y7, Y4
+	VFNMADD231PD Y1, Y12, Y4
+	VPADDQ       Y7, Y10, Y7
+	VPADDQ       Y4, Y11, Y4
+	VMOVDQU      1440(BX), Y10
+	VMOVDQU      1504(BX), Y11
+	VMOVDQU      Y12, 1632(BX)
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y11, Y10, Y12
+	VSUBPD       Y9, Y12, Y1
+	VFNMADD231PD Y11, Y10, Y1
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      1312(BX), Y4
+	VPSUBQ       Y1, Y4, Y1
+	VMOVDQU      1376(BX), Y4
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y4, Y10, Y12
+	VMOVDQU      Y7, 1312(BX)
+	VSUBPD       Y9, Y12, Y7
+	VFNMADD231PD Y4, Y10, Y7
+	VMOVDQU      1568(BX), Y4
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y4, Y13, Y10
+	VSUBPD       Y9, Y10, Y11
+	VFNMADD231PD Y13, Y4, Y11
+	VPADDQ       Y10, Y12, Y4
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y2, Y14, Y10
+	VSUBPD       Y9, Y10, Y11
+	VFNMADD231PD Y2, Y14, Y11
+	VPADDQ       Y10, Y4, Y2
+	VPADDQ       Y11, Y7, Y4
+	VPSUBQ       Y4, Y6, Y4
+	VMOVDQU      vector15<>+0(SB), Y6
+	VPADDQ       Y6, Y1, Y1
+	VPMULUDQ     Y15, Y1, Y7
+	VPSRLQ       $0x20, Y1, Y10
+	VPMULUDQ     Y5, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y7, Y0, Y0
+	VPAND        Y3, Y1, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y0, Y0
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      1408(BX), Y4
+	VMOVDQU      1536(BX), Y7
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y7, Y4, Y10
+	VSUBPD       Y9, Y10, Y11
+	VFNMADD231PD Y7, Y4, Y11
+	VMOVDQU      1632(BX), Y4
+	VMOVDQU      1504(BX), Y7
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y7, Y4, Y12
+	VSUBPD       Y9, Y12, Y13
+	VFNMADD231PD Y7, Y4, Y13
+	VPADDQ       Y12, Y10, Y4
+	VPADDQ       Y13, Y11, Y7
+	VMOVDQU      1312(BX), Y10
+	VPSUBQ       Y7, Y10, Y7
+	VPSUBQ       1344(BX), Y2, Y2
+	VMOVDQU      vector16<>+0(SB), Y10
+	VPADDQ       Y10, Y7, Y7
+	VPMULUDQ     Y15, Y7, Y11
+	VPSRLQ       $0x20, Y7, Y12
+	VPMULUDQ     Y5, Y12, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y11, Y1, Y1
+	VPAND        Y3, Y7, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x10, Y7, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPSUBQ       1280(BX), Y4, Y4
+	VMOVDQU      vector17<>+0(SB), Y7
+	VPADDQ       Y7, Y4, Y4
+	VPMULUDQ     Y15, Y4, Y11
+	VPSRLQ       $0x20, Y4, Y12
+	VPMULUDQ     Y5, Y12, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPADDQ       Y11, Y2, Y2
+	VPAND        Y3, Y4, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x10, Y4, Y4
+	VPADDQ       1472(BX), Y4, Y4
+	VMOVDQU      vector6<>+0(SB), Y11
+	VPOR         608(BX), Y11, Y12
+	VSUBPD       Y11, Y12, Y12
+	VPOR         768(BX), Y11, Y13
+	VSUBPD       Y11, Y13, Y13
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y12, Y13, Y14
+	VMOVDQU      Y4, 768(BX)
+	VSUBPD       Y9, Y14, Y4
+	VFNMADD231PD Y12, Y13, Y4
+	VMOVDQU      Y2, 608(BX)
+	VPOR         544(BX), Y11, Y2
+	VSUBPD       Y11, Y2, Y2
+	VMOVDQU      Y1, 544(BX)
+	VPOR         736(BX), Y11, Y1
+	VSUBPD       Y11, Y1, Y1
+	VMOVDQU      Y0, 736(BX)
+	VMOVDQU      Y8, Y0
+	VFMADD231PD  Y2, Y1, Y0
+	VSUBPD       Y9, Y0, Y7
+	VFNMADD231PD Y2, Y1, Y7
+	VMOVDQU      Y4, 1472(BX)
+	VPOR         448(BX), Y11, Y4
+	VSUBPD       Y11, Y4, Y4
+	VPOR         704(BX), Y11, Y10
+	VSUBPD       Y11, Y10, Y10
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y4, Y10, Y6
+	VSUBPD       Y9, Y6, Y3
+	VFNMADD231PD Y4, Y10, Y3
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y3, Y7, Y3
+	VPOR         672(BX), Y11, Y6
+	VSUBPD       Y11, Y6, Y6
+	VPOR         480(BX), Y11, Y7
+	VSUBPD       Y11, Y7, Y7
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y6, Y7, Y5
+	VSUBPD       Y9, Y5, Y15
+	VFNMADD231PD Y6, Y7, Y15
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       Y15, Y3, Y3
+	VPOR         576(BX), Y11, Y5
+	VSUBPD       Y11, Y5, Y5
+	VPOR         416(BX), Y11, Y15
+	VSUBPD       Y11, Y15, Y15
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y5, Y15, Y11
+	VMOVDQU      Y14, 416(BX)
+	VSUBPD       Y9, Y11, Y14
+	VFNMADD231PD Y5, Y15, Y14
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y14, Y3, Y3
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y2, Y13, Y11
+	VSUBPD       Y9, Y11, Y14
+	VFNMADD231PD Y2, Y13, Y14
+	VMOVDQU      Y3, 576(BX)
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y4, Y1, Y3
+	VMOVDQU      Y2, 480(BX)
+	VSUBPD       Y9, Y3, Y2
+	VFNMADD231PD Y4, Y1, Y2
+	VPADDQ       Y3, Y11, Y3
+	VPADDQ       Y2, Y14, Y2
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y6, Y10, Y11
+	VSUBPD       Y9, Y11, Y14
+	VFNMADD231PD Y6, Y10, Y14
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y14, Y2, Y2
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y5, Y7, Y11
+	VSUBPD       Y9, Y11, Y14
+	VFNMADD231PD Y5, Y7, Y14
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y14, Y2, Y2
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y12, Y15, Y11
+	VSUBPD       Y9, Y11, Y14
+	VFNMADD231PD Y12, Y15, Y14
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y14, Y2, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VMOVDQU      Y8, Y2
+	VFMADD231PD  Y4, Y13, Y2
+	VSUBPD       Y9, Y2, Y11
+	VFNMADD231PD Y4, Y13, Y11
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y6, Y1, Y14
+	VMOVDQU      Y13, 672(BX)
+	VSUBPD       Y9, Y14, Y13
+	VFNMADD231PD Y6, Y1, Y13
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       Y13, Y11, Y11
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y5, Y10, Y13
+	VSUBPD       Y9, Y13, Y14
+	VFNMADD231PD Y5, Y10, Y14
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y14, Y11, Y11
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y12, Y7, Y13
+	VSUBPD       Y9, Y13, Y14
+	VFNMADD231PD Y12, Y7, Y14
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y14, Y11, Y11
+	VPSUBQ       Y11, Y3, Y3
+	VMOVDQU      vector9<>+0(SB), Y11
+	VPADDQ       416(BX), Y11, Y13
+	VMOVDQU      vector10<>+0(SB), Y14
+	VPMULUDQ     Y14, Y13, Y11
+	VMOVDQU      Y2, 416(BX)
+	VPSRLQ       $0x20, Y13, Y2
+	VMOVDQU      Y10, 704(BX)
+	VMOVDQU      vector11<>+0(SB), Y10
+	VPMULUDQ     Y10, Y2, Y2
+	VPADDQ       Y2, Y13, Y2
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      vector12<>+0(SB), Y11
+	VPAND        Y11, Y2, Y13
+	VPSLLQ       $0x24, Y13, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y3, Y2
+	VMOVDQU      480(BX), Y3
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y3, Y15, Y13
+	VMOVDQU      Y0, 448(BX)
+	VSUBPD       Y9, Y13, Y0
+	VFNMADD231PD Y3, Y15, Y0
+	VMOVDQU      Y12, 1280(BX)
+	VMOVDQU      vector13<>+0(SB), Y12
+	VPSUBQ       Y0, Y12, Y0
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y3, Y7, Y12
+	VMOVDQU      Y1, 1344(BX)
+	VSUBPD       Y9, Y12, Y1
+	VFNMADD231PD Y3, Y7, Y1
+	VMOVDQU      Y7, 1312(BX)
+	VMOVDQU      Y8, Y7
+	VFMADD231PD  Y4, Y15, Y7
+	VSUBPD       Y9, Y7, Y3
+	VFNMADD231PD Y4, Y15, Y3
+	VPADDQ       Y7, Y12, Y7
+	VPADDQ       Y3, Y1, Y1
+	VPSUBQ       Y1, Y13, Y1
+	VMOVDQU      vector14<>+0(SB), Y3
+	VPADDQ       Y3, Y2, Y2
+	VPMULUDQ     Y14, Y2, Y12
+	VPSRLQ       $0x20, Y2, Y13
+	VPMULUDQ     Y10, Y13, Y13
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y12, Y0, Y0
+	VPAND        Y11, Y2, Y12
+	VPSLLQ       $0x24, Y12, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y1, Y1
+	VMOVDQU      672(BX), Y2
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y2, Y6, Y12
+	VSUBPD       Y9, Y12, Y13
+	VFNMADD231PD Y6, Y2, Y13
+	VMOVDQU      1344(BX), Y3
+	VMOVDQU      Y0, 1504(BX)
+	VMOVDQU      Y8, Y0
+	VFMADD231PD  Y3, Y5, Y0
+	VSUBPD       Y9, Y0, Y2
+	VFNMADD231PD Y5, Y3, Y2
+	VPADDQ       Y0, Y12, Y0
+	VPADDQ       Y2, Y13, Y2
+	VMOVDQU      704(BX), Y12
+	VMOVDQU      1280(BX), Y13
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y13, Y12, Y3
+	VMOVDQU      Y5, 1632(BX)
+	VSUBPD       Y9, Y3, Y5
+	VFNMADD231PD Y13, Y12, Y5
+	VPADDQ       Y3, Y0, Y0
+	VPADDQ       Y5, Y2, Y2
+	VMOVDQU      416(BX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVDQU      480(BX), Y3
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y3, Y12, Y5
+	VMOVDQU      Y0, 416(BX)
+	VSUBPD       Y9, Y5, Y0
+	VFNMADD231PD Y3, Y12, Y0
+	VMOVDQU      1312(BX), Y3
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y3, Y4, Y12
+	VSUBPD       Y9, Y12, Y13
+	VFNMADD231PD Y4, Y3, Y13
+	VPADDQ       Y12, Y5, Y3
+	VPADDQ       Y13, Y0, Y0
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y6, Y15, Y4
+	VSUBPD       Y9, Y4, Y5
+	VFNMADD231PD Y6, Y15, Y5
+	VPADDQ       Y4, Y3, Y3
+	VPADDQ       Y5, Y0, Y0
+	VPSUBQ       Y0, Y7, Y0
+	VMOVDQU      vector15<>+0(SB), Y4
+	VPADDQ       Y4, Y2, Y2
+	VPMULUDQ     Y14, Y2, Y5
+	VPSRLQ       $0x20, Y2, Y6
+	VPMULUDQ     Y10, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y5, Y1, Y1
+	VPAND        Y11, Y2, Y5
+	VPSLLQ       $0x24, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      672(BX), Y2
+	VMOVDQU      1632(BX), Y5
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y5, Y2, Y6
+	VSUBPD       Y9, Y6, Y7
+	VFNMADD231PD Y5, Y2, Y7
+	VMOVDQU      1344(BX), Y2
+	VMOVDQU      1280(BX), Y5
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y5, Y2, Y12
+	VSUBPD       Y9, Y12, Y13
+	VFNMADD231PD Y5, Y2, Y13
+	VPADDQ       Y12, Y6, Y2
+	VPADDQ       Y13, Y7, Y5
+	VMOVDQU      416(BX), Y6
+	VPSUBQ       Y5, Y6, Y5
+	VPSUBQ       576(BX), Y3, Y3
+	VMOVDQU      vector16<>+0(SB), Y6
+	VPADDQ       Y6, Y5, Y5
+	VPMULUDQ     Y14, Y5, Y7
+	VPSRLQ       $0x20, Y5, Y12
+	VPMULUDQ     Y10, Y12, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y7, Y0, Y0
+	VPAND        Y11, Y5, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y0, Y0
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y3, Y3
+	VPSUBQ       1472(BX), Y2, Y2
+	VMOVDQU      vector17<>+0(SB), Y5
+	VPADDQ       Y5, Y2, Y2
+	VPMULUDQ     Y14, Y2, Y7
+	VPSRLQ       $0x20, Y2, Y12
+	VPMULUDQ     Y10, Y12, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y7, Y3, Y3
+	VPAND        Y11, Y2, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       448(BX), Y2, Y2
+	VMOVDQU      1600(BX), Y7
+	VMOVDQU      640(BX), Y12
+	VPADDQ       Y12, Y7, Y13
+	VMOVDQU      736(BX), Y15
+	VPADDQ       352(BX), Y15, Y12
+	VMOVDQU      544(BX), Y15
+	VPADDQ       384(BX), Y15, Y15
+	VMOVDQU      608(BX), Y7
+	VPADDQ       320(BX), Y7, Y7
+	VMOVDQU      768(BX), Y5
+	VPADDQ       512(BX), Y5, Y5
+	VMOVDQU      1504(BX), Y6
+	VPSUBQ       Y13, Y6, Y6
+	VPSUBQ       Y12, Y1, Y1
+	VPSUBQ       Y15, Y0, Y0
+	VPSUBQ       Y7, Y3, Y3
+	VPSUBQ       Y5, Y2, Y2
+	VMOVDQU      vector6<>+0(SB), Y5
+	VPOR         1088(BX), Y5, Y7
+	VSUBPD       Y5, Y7, Y7
+	VPOR         1248(BX), Y5, Y12
+	VSUBPD       Y5, Y12, Y12
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y7, Y12, Y13
+	VSUBPD       Y9, Y13, Y15
+	VFNMADD231PD Y7, Y12, Y15
+	VMOVDQU      Y2, 1248(BX)
+	VPOR         960(BX), Y5, Y2
+	VSUBPD       Y5, Y2, Y2
+	VMOVDQU      Y3, 960(BX)
+	VPOR         1216(BX), Y5, Y3
+	VSUBPD       Y5, Y3, Y3
+	VMOVDQU      Y0, 1216(BX)
+	VMOVDQU      Y8, Y0
+	VFMADD231PD  Y2, Y3, Y0
+	VMOVDQU      Y1, 1088(BX)
+	VSUBPD       Y9, Y0, Y1
+	VFNMADD231PD Y2, Y3, Y1
+	VMOVDQU      Y6, 1504(BX)
+	VPOR         928(BX), Y5, Y6
+	VSUBPD       Y5, Y6, Y6
+	VMOVDQU      Y15, 928(BX)
+	VPOR         1184(BX), Y5, Y15
+	VSUBPD       Y5, Y15, Y15
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y6, Y15, Y4
+	VSUBPD       Y9, Y4, Y11
+	VFNMADD231PD Y6, Y15, Y11
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPOR         1152(BX), Y5, Y4
+	VSUBPD       Y5, Y4, Y4
+	VPOR         1024(BX), Y5, Y11
+	VSUBPD       Y5, Y11, Y11
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y4, Y11, Y10
+	VSUBPD       Y9, Y10, Y14
+	VFNMADD231PD Y4, Y11, Y14
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y14, Y1, Y1
+	VPOR         1056(BX), Y5, Y10
+	VSUBPD       Y5, Y10, Y10
+	VPOR         896(BX), Y5, Y14
+	VSUBPD       Y5, Y14, Y14
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y10, Y14, Y5
+	VMOVDQU      Y13, 896(BX)
+	VSUBPD       Y9, Y5, Y13
+	VFNMADD231PD Y10, Y14, Y13
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       Y13, Y1, Y1
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y2, Y12, Y5
+	VSUBPD       Y9, Y5, Y13
+	VFNMADD231PD Y2, Y12, Y13
+	VMOVDQU      Y1, 1056(BX)
+	VMOVDQU      Y8, Y1
+	VFMADD231PD  Y6, Y3, Y1
+	VMOVDQU      Y2, 1024(BX)
+	VSUBPD       Y9, Y1, Y2
+	VFNMADD231PD Y6, Y3, Y2
+	VPADDQ       Y1, Y5, Y1
+	VPADDQ       Y2, Y13, Y2
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y4, Y15, Y5
+	VSUBPD       Y9, Y5, Y13
+	VFNMADD231PD Y4, Y15, Y13
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y13, Y2, Y2
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y10, Y11, Y5
+	VSUBPD       Y9, Y5, Y13
+	VFNMADD231PD Y10, Y11, Y13
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y13, Y2, Y2
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y7, Y14, Y5
+	VSUBPD       Y9, Y5, Y13
+	VFNMADD231PD Y7, Y14, Y13
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y13, Y2, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VMOVDQU      Y8, Y2
+	VFMADD231PD  Y6, Y12, Y2
+	VSUBPD       Y9, Y2, Y5
+	VFNMADD231PD Y6, Y12, Y5
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y4, Y3, Y13
+	VMOVDQU      Y12, 1152(BX)
+	VSUBPD       Y9, Y13, Y12
+	VFNMADD231PD Y4, Y3, Y12
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y12, Y5, Y5
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y10, Y15, Y12
+	VSUBPD       Y9, Y12, Y13
+	VFNMADD231PD Y10, Y15, Y13
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y13, Y5, Y5
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y7, Y11, Y12
+	VSUBPD       Y9, Y12, Y13
+	VFNMADD231PD Y7, Y11, Y13
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y13, Y5, Y5
+	VPSUBQ       Y5, Y1, Y1
+	VMOVDQU      vector9<>+0(SB), Y5
+	VPADDQ       896(BX), Y5, Y12
+	VMOVDQU      vector10<>+0(SB), Y13
+	VPMULUDQ     Y13, Y12, Y5
+	VMOVDQU      Y2, 896(BX)
+	VPSRLQ       $0x20, Y12, Y2
+	VMOVDQU      Y7, 1184(BX)
+	VMOVDQU      vector11<>+0(SB), Y7
+	VPMULUDQ     Y7, Y2, Y2
+	VPADDQ       Y2, Y12, Y2
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      vector12<>+0(SB), Y5
+	VPAND        Y5, Y2, Y12
+	VPSLLQ       $0x24, Y12, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y1, Y1
+	VMOVDQU      1024(BX), Y2
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y2, Y14, Y12
+	VMOVDQU      Y0, 448(BX)
+	VSUBPD       Y9, Y12, Y0
+	VFNMADD231PD Y2, Y14, Y0
+	VMOVDQU      Y15, 1472(BX)
+	VMOVDQU      vector13<>+0(SB), Y15
+	VPSUBQ       Y0, Y15, Y0
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y2, Y11, Y15
+	VMOVDQU      Y3, 576(BX)
+	VSUBPD       Y9, Y15, Y3
+	VFNMADD231PD Y2, Y11, Y3
+	VMOVDQU      Y11, 416(BX)
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y6, Y14, Y11
+	VSUBPD       Y9, Y11, Y2
+	VFNMADD231PD Y6, Y14, Y2
+	VPADDQ       Y11, Y15, Y11
+	VPADDQ       Y2, Y3, Y2
+	VPSUBQ       Y2, Y12, Y2
+	VMOVDQU      vector14<>+0(SB), Y3
+	VPADDQ       Y3, Y1, Y1
+	VPMULUDQ     Y13, Y1, Y12
+	VPSRLQ       $0x20, Y1, Y15
+	VPMULUDQ     Y7, Y15, Y15
+	VPADDQ       Y15, Y1, Y1
+	VPADDQ       Y12, Y0, Y0
+	VPAND        Y5, Y1, Y12
+	VPSLLQ       $0x24, Y12, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y2, Y1
+	VMOVDQU      1152(BX), Y2
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y2, Y4, Y12
+	VSUBPD       Y9, Y12, Y15
+	VFNMADD231PD Y4, Y2, Y15
+	VMOVDQU      576(BX), Y3
+	VMOVDQU      Y0, 1280(BX)
+	VMOVDQU      Y8, Y0
+	VFMADD231PD  Y3, Y10, Y0
+	VSUBPD       Y9, Y0, Y2
+	VFNMADD231PD Y10, Y3, Y2
+	VPADDQ       Y0, Y12, Y0
+	VPADDQ       Y2, Y15, Y2
+	VMOVDQU      1472(BX), Y12
+	VMOVDQU      1184(BX), Y15
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y15, Y12, Y3
+	VMOVDQU      Y10, 1344(BX)
+	VSUBPD       Y9, Y3, Y10
+	VFNMADD231PD Y15, Y12, Y10
+	VPADDQ       Y3, Y0, Y0
+	VPADDQ       Y10, Y2, Y2
+	VMOVDQU      896(BX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVDQU      1024(BX), Y3
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y3, Y12, Y10
+	VMOVDQU      Y0, 896(BX)
+	VSUBPD       Y9, Y10, Y0
+	VFNMADD231PD Y3, Y12, Y0
+	VMOVDQU      416(BX), Y3
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y3, Y6, Y12
+	VSUBPD       Y9, Y12, Y15
+	VFNMADD231PD Y6, Y3, Y15
+	VPADDQ       Y12, Y10, Y3
+	VPADDQ       Y15, Y0, Y0
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y4, Y14, Y6
+	VSUBPD       Y9, Y6, Y10
+	VFNMADD231PD Y4, Y14, Y10
+	VPADDQ       Y6, Y3, Y3
+	VPADDQ       Y10, Y0, Y0
+	VPSUBQ       Y0, Y11, Y0
+	VMOVDQU      vector15<>+0(SB), Y4
+	VPADDQ       Y4, Y2, Y2
+	VPMULUDQ     Y13, Y2, Y6
+	VPSRLQ       $0x20, Y2, Y10
+	VPMULUDQ     Y7, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPADDQ       Y6, Y1, Y1
+	VPAND        Y5, Y2, Y6
+	VPSLLQ       $0x24, Y6, Y6
+	VPADDQ       Y6, Y1, Y1
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      1152(BX), Y2
+	VMOVDQU      1344(BX), Y6
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y6, Y2, Y10
+	VSUBPD       Y9, Y10, Y11
+	VFNMADD231PD Y6, Y2, Y11
+	VMOVDQU      576(BX), Y2
+	VMOVDQU      1184(BX), Y6
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y6, Y2, Y12
+	VSUBPD       Y9, Y12, Y14
+	VFNMADD231PD Y6, Y2, Y14
+	VPADDQ       Y12, Y10, Y2
+	VPADDQ       Y14, Y11, Y6
+	VMOVDQU      896(BX), Y10
+	VPSUBQ       Y6, Y10, Y6
+	VPSUBQ       1056(BX), Y3, Y3
+	VMOVDQU      vector16<>+0(SB), Y10
+	VPADDQ       Y10, Y6, Y6
+	VPMULUDQ     Y13, Y6, Y11
+	VPSRLQ       $0x20, Y6, Y12
+	VPMULUDQ     Y7, Y12, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y11, Y0, Y0
+	VPAND        Y5, Y6, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPSUBQ       928(BX), Y2, Y2
+	VMOVDQU      vector17<>+0(SB), Y6
+	VPADDQ       Y6, Y2, Y2
+	VPMULUDQ     Y13, Y2, Y11
+	VPSRLQ       $0x20, Y2, Y12
+	VPMULUDQ     Y7, Y12, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPAND        Y5, Y2, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       448(BX), Y2, Y2
+	VMOVDQU      1120(BX), Y11
+	VMOVDQU      1600(BX), Y12
+	VPADDQ       Y12, Y11, Y14
+	VMOVDQU      832(BX), Y15
+	VPADDQ       736(BX), Y15, Y12
+	VMOVDQU      864(BX), Y15
+	VPADDQ       544(BX), Y15, Y15
+	VMOVDQU      800(BX), Y11
+	VPADDQ       608(BX), Y11, Y11
+	VMOVDQU      992(BX), Y6
+	VPADDQ       768(BX), Y6, Y6
+	VMOVDQU      1280(BX), Y10
+	VPSUBQ       Y14, Y10, Y10
+	VPSUBQ       Y12, Y1, Y1
+	VPSUBQ       Y15, Y0, Y0
+	VPSUBQ       Y11, Y3, Y3
+	VPSUBQ       Y6, Y2, Y2
+	VMOVDQU      1504(BX), Y6
+	VPSLLQ       $0x02, Y6, Y11
+	VPSLLQ       $0x04, Y6, Y12
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y12, Y6, Y6
+	VMOVDQU      1088(BX), Y11
+	VPSLLQ       $0x02, Y11, Y12
+	VPSLLQ       $0x04, Y11, Y14
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y14, Y11, Y11
+	VMOVDQU      1216(BX), Y12
+	VPSLLQ       $0x02, Y12, Y14
+	VPSLLQ       $0x04, Y12, Y15
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y15, Y12, Y12
+	VMOVDQU      960(BX), Y14
+	VPSLLQ       $0x02, Y14, Y15
+	VMOVDQU      Y3, 1216(BX)
+	VPSLLQ       $0x04, Y14, Y3
+	VPADDQ       Y15, Y14, Y14
+	VPADDQ       Y3, Y14, Y3
+	VMOVDQU      1248(BX), Y14
+	VPSLLQ       $0x02, Y14, Y15
+	VMOVDQU      Y0, 960(BX)
+	VPSLLQ       $0x04, Y14, Y0
+	VPADDQ       Y15, Y14, Y14
+	VPADDQ       Y0, Y14, Y0
+	VPADDQ       vector57<>+0(SB), Y0, Y0
+	VPSRLQ       $0x30, Y0, Y14
+	VMOVDQU      vector0<>+0(SB), Y15
+	VMOVDQU      Y1, 1248(BX)
+	VPMULUDQ     Y15, Y14, Y1
+	VPSLLQ       $0x20, Y14, Y14
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       Y1, Y6, Y1
+	VMOVDQU      vector1<>+0(SB), Y6
+	VPAND        Y6, Y0, Y0
+	VPADDQ       vector58<>+0(SB), Y1, Y1
+	VPADDQ       vector59<>+0(SB), Y11, Y11
+	VPSRLQ       $0x34, Y1, Y14
+	VPADDQ       Y14, Y11, Y11
+	VMOVDQU      vector2<>+0(SB), Y14
+	VPAND        Y14, Y1, Y1
+	VPADDQ       vector60<>+0(SB), Y12, Y12
+	VMOVDQU      Y1, 1088(BX)
+	VPSRLQ       $0x34, Y11, Y1
+	VPADDQ       Y1, Y12, Y1
+	VPAND        Y14, Y11, Y11
+	VPADDQ       vector61<>+0(SB), Y3, Y3
+	VPSRLQ       $0x34, Y1, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPAND        Y14, Y1, Y1
+	VPSRLQ       $0x34, Y3, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPAND        Y14, Y3, Y3
+	VMOVDQU      640(BX), Y12
+	VMOVDQU      Y11, 1504(BX)
+	VPADDQ       Y12, Y12, Y11
+	VPADDQ       Y12, Y11, Y11
+	VMOVDQU      Y1, 1280(BX)
+	VMOVDQU      352(BX), Y1
+	VMOVDQU      Y3, 448(BX)
+	VPADDQ       Y1, Y1, Y3
+	VPADDQ       Y1, Y3, Y3
+	VMOVDQU      Y0, 928(BX)
+	VMOVDQU      384(BX), Y0
+	VMOVDQU      Y10, 1056(BX)
+	VPADDQ       Y0, Y0, Y10
+	VPADDQ       Y0, Y10, Y10
+	VMOVDQU      Y2, 896(BX)
+	VMOVDQU      320(BX), Y2
+	VPADDQ       Y2, Y2, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      512(BX), Y2
+	VPADDQ       Y2, Y2, Y1
+	VPADDQ       Y2, Y1, Y1
+	VPADDQ       vector62<>+0(SB), Y1, Y1
+	VPSRLQ       $0x30, Y1, Y2
+	VPMULUDQ     Y15, Y2, Y15
+	VPSLLQ       $0x20, Y2, Y2
+	VPADDQ       Y2, Y15, Y2
+	VPADDQ       Y2, Y11, Y2
+	VPAND        Y6, Y1, Y1
+	VPADDQ       vector63<>+0(SB), Y2, Y2
+	VPADDQ       vector64<>+0(SB), Y3, Y3
+	VPSRLQ       $0x34, Y2, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPAND        Y14, Y2, Y2
+	VPADDQ       vector65<>+0(SB), Y10, Y10
+	VPSRLQ       $0x34, Y3, Y11
+	VPADDQ       Y11, Y10, Y10
+	VPAND        Y14, Y3, Y3
+	VPADDQ       vector66<>+0(SB), Y0, Y0
+	VPSRLQ       $0x34, Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPAND        Y14, Y10, Y10
+	VPSRLQ       $0x34, Y0, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPAND        Y14, Y0, Y0
+	VMOVDQU      vector6<>+0(SB), Y11
+	VPOR         128(BX), Y11, Y15
+	VSUBPD       Y11, Y15, Y15
+	VMOVDQU      Y0, 128(BX)
+	VPOR         288(BX), Y11, Y0
+	VSUBPD       Y11, Y0, Y0
+	VMOVDQU      Y10, 288(BX)
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y15, Y0, Y10
+	VMOVDQU      Y3, 1184(BX)
+	VSUBPD       Y9, Y10, Y3
+	VFNMADD231PD Y15, Y0, Y3
+	VMOVDQU      Y2, 576(BX)
+	VPOR         (BX), Y11, Y2
+	VSUBPD       Y11, Y2, Y2
+	VMOVDQU      Y1, (BX)
+	VPOR         256(BX), Y11, Y1
+	VSUBPD       Y11, Y1, Y1
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y2, Y1, Y14
+	VSUBPD       Y9, Y14, Y6
+	VFNMADD231PD Y2, Y1, Y6
+	VPOR         96(BX), Y11, Y12
+	VSUBPD       Y11, Y12, Y12
+	VMOVDQU      Y3, 96(BX)
+	VPOR         224(BX), Y11, Y3
+	VSUBPD       Y11, Y3, Y3
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y12, Y3, Y4
+	VSUBPD       Y9, Y4, Y5
+	VFNMADD231PD Y12, Y3, Y5
+	VPADDQ       Y4, Y14, Y4
+	VPADDQ       Y5, Y6, Y5
+	VPOR         64(BX), Y11, Y6
+	VSUBPD       Y11, Y6, Y6
+	VPOR         192(BX), Y11, Y14
+	VSUBPD       Y11, Y14, Y14
+	VMOVDQU      Y8, Y7
+	VFMADD231PD  Y6, Y14, Y7
+	VSUBPD       Y9, Y7, Y13
+	VFNMADD231PD Y6, Y14, Y13
+	VPADDQ       Y7, Y4, Y4
+	VPADDQ       Y13, Y5, Y5
+	VPOR         32(BX), Y11, Y7
+	VSUBPD       Y11, Y7, Y7
+	VPOR         160(BX), Y11, Y13
+	VSUBPD       Y11, Y13, Y13
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y7, Y13, Y11
+	VMOVDQU      Y10, 160(BX)
+	VSUBPD       Y9, Y11, Y10
+	VFNMADD231PD Y7, Y13, Y10
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y10, Y5, Y5
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y2, Y0, Y10
+	VSUBPD       Y9, Y10, Y11
+	VFNMADD231PD Y2, Y0, Y11
+	VMOVDQU      Y5, 32(BX)
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y12, Y1, Y5
+	VMOVDQU      Y2, 192(BX)
+	VSUBPD       Y9, Y5, Y2
+	VFNMADD231PD Y12, Y1, Y2
+	VPADDQ       Y5, Y10, Y5
+	VPADDQ       Y2, Y11, Y2
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y6, Y3, Y10
+	VSUBPD       Y9, Y10, Y11
+	VFNMADD231PD Y6, Y3, Y11
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y7, Y14, Y10
+	VSUBPD       Y9, Y10, Y11
+	VFNMADD231PD Y7, Y14, Y11
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y15, Y13, Y10
+	VSUBPD       Y9, Y10, Y11
+	VFNMADD231PD Y15, Y13, Y11
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y11, Y2, Y2
+	VPSUBQ       Y2, Y4, Y2
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y12, Y0, Y4
+	VSUBPD       Y9, Y4, Y10
+	VFNMADD231PD Y12, Y0, Y10
+	VMOVDQU      Y8, Y11
+	VFMADD231PD  Y6, Y1, Y11
+	VMOVDQU      Y0, 64(BX)
+	VSUBPD       Y9, Y11, Y0
+	VFNMADD231PD Y6, Y1, Y0
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y0, Y10, Y0
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y7, Y3, Y10
+	VSUBPD       Y9, Y10, Y11
+	VFNMADD231PD Y7, Y3, Y11
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y15, Y14, Y10
+	VSUBPD       Y9, Y10, Y11
+	VFNMADD231PD Y15, Y14, Y11
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y11, Y0, Y0
+	VPSUBQ       Y0, Y5, Y0
+	VMOVDQU      vector9<>+0(SB), Y5
+	VPADDQ       160(BX), Y5, Y10
+	VMOVDQU      vector10<>+0(SB), Y11
+	VPMULUDQ     Y11, Y10, Y5
+	VMOVDQU      Y4, 160(BX)
+	VPSRLQ       $0x20, Y10, Y4
+	VMOVDQU      Y3, 224(BX)
+	VMOVDQU      vector11<>+0(SB), Y3
+	VPMULUDQ     Y3, Y4, Y4
+	VPADDQ       Y4, Y10, Y4
+	VPADDQ       Y5, Y2, Y2
+	VMOVDQU      vector12<>+0(SB), Y5
+	VPAND        Y5, Y4, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VMOVDQU      192(BX), Y4
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y4, Y13, Y10
+	VMOVDQU      Y2, 256(BX)
+	VSUBPD       Y9, Y10, Y2
+	VFNMADD231PD Y4, Y13, Y2
+	VMOVDQU      Y15, 1344(BX)
+	VMOVDQU      vector13<>+0(SB), Y15
+	VPSUBQ       Y2, Y15, Y2
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y4, Y14, Y15
+	VMOVDQU      Y1, 1152(BX)
+	VSUBPD       Y9, Y15, Y1
+	VFNMADD231PD Y4, Y14, Y1
+	VMOVDQU      Y14, 416(BX)
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y12, Y13, Y14
+	VSUBPD       Y9, Y14, Y4
+	VFNMADD231PD Y12, Y13, Y4
+	VPADDQ       Y14, Y15, Y14
+	VPADDQ       Y4, Y1, Y1
+	VPSUBQ       Y1, Y10, Y1
+	VMOVDQU      vector14<>+0(SB), Y4
+	VPADDQ       Y4, Y0, Y0
+	VPMULUDQ     Y11, Y0, Y10
+	VPSRLQ       $0x20, Y0, Y15
+	VPMULUDQ     Y3, Y15, Y15
+	VPADDQ       Y15, Y0, Y0
+	VPADDQ       Y10, Y2, Y2
+	VPAND        Y5, Y0, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      64(BX), Y1
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y1, Y6, Y10
+	VSUBPD       Y9, Y10, Y15
+	VFNMADD231PD Y6, Y1, Y15
+	VMOVDQU      1152(BX), Y4
+	VMOVDQU      Y2, 1024(BX)
+	VMOVDQU      Y8, Y2
+	VFMADD231PD  Y4, Y7, Y2
+	VSUBPD       Y9, Y2, Y1
+	VFNMADD231PD Y7, Y4, Y1
+	VPADDQ       Y2, Y10, Y2
+	VPADDQ       Y1, Y15, Y1
+	VMOVDQU      224(BX), Y10
+	VMOVDQU      1344(BX), Y15
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y15, Y10, Y4
+	VMOVDQU      Y7, 1472(BX)
+	VSUBPD       Y9, Y4, Y7
+	VFNMADD231PD Y15, Y10, Y7
+	VPADDQ       Y4, Y2, Y2
+	VPADDQ       Y7, Y1, Y1
+	VMOVDQU      160(BX), Y4
+	VPSUBQ       Y1, Y4, Y1
+	VMOVDQU      192(BX), Y4
+	VMOVDQU      Y8, Y7
+	VFMADD231PD  Y4, Y10, Y7
+	VMOVDQU      Y2, 160(BX)
+	VSUBPD       Y9, Y7, Y2
+	VFNMADD231PD Y4, Y10, Y2
+	VMOVDQU      416(BX), Y4
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y4, Y12, Y10
+	VSUBPD       Y9, Y10, Y15
+	VFNMADD231PD Y12, Y4, Y15
+	VPADDQ       Y10, Y7, Y4
+	VPADDQ       Y15, Y2, Y2
+	VMOVDQU      Y8, Y7
+	VFMADD231PD  Y6, Y13, Y7
+	VSUBPD       Y9, Y7, Y10
+	VFNMADD231PD Y6, Y13, Y10
+	VPADDQ       Y7, Y4, Y4
+	VPADDQ       Y10, Y2, Y2
+	VPSUBQ       Y2, Y14, Y2
+	VMOVDQU      vector15<>+0(SB), Y6
+	VPADDQ       Y6, Y1, Y1
+	VPMULUDQ     Y11, Y1, Y7
+	VPSRLQ       $0x20, Y1, Y10
+	VPMULUDQ     Y3, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y7, Y0, Y0
+	VPAND        Y5, Y1, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y0, Y0
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y2, Y1
+	VMOVDQU      64(BX), Y2
+	VMOVDQU      1472(BX), Y7
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y7, Y2, Y10
+	VSUBPD       Y9, Y10, Y12
+	VFNMADD231PD Y7, Y2, Y12
+	VMOVDQU      1152(BX), Y2
+	VMOVDQU      1344(BX), Y7
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y7, Y2, Y13
+	VSUBPD       Y9, Y13, Y14
+	VFNMADD231PD Y7, Y2, Y14
+	VPADDQ       Y13, Y10, Y2
+	VPADDQ       Y14, Y12, Y7
+	VMOVDQU      160(BX), Y10
+	VPSUBQ       Y7, Y10, Y7
+	VPSUBQ       32(BX), Y4, Y4
+	VMOVDQU      vector16<>+0(SB), Y10
+	VPADDQ       Y10, Y7, Y7
+	VPMULUDQ     Y11, Y7, Y12
+	VPSRLQ       $0x20, Y7, Y13
+	VPMULUDQ     Y3, Y13, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       Y12, Y1, Y1
+	VPAND        Y5, Y7, Y12
+	VPSLLQ       $0x24, Y12, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPSRLQ       $0x10, Y7, Y7
+	VPADDQ       Y7, Y4, Y4
+	VPSUBQ       96(BX), Y2, Y2
+	VMOVDQU      vector17<>+0(SB), Y7
+	VPADDQ       Y7, Y2, Y2
+	VPMULUDQ     Y11, Y2, Y12
+	VPSRLQ       $0x20, Y2, Y13
+	VPMULUDQ     Y3, Y13, Y13
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y12, Y4, Y4
+	VPAND        Y5, Y2, Y12
+	VPSLLQ       $0x24, Y12, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       256(BX), Y2, Y2
+	VMOVDQU      1120(BX), Y12
+	VPADDQ       640(BX), Y12, Y13
+	VMOVDQU      832(BX), Y14
+	VPADDQ       352(BX), Y14, Y15
+	VMOVDQU      864(BX), Y14
+	VPADDQ       384(BX), Y14, Y14
+	VMOVDQU      800(BX), Y12
+	VPADDQ       320(BX), Y12, Y12
+	VMOVDQU      992(BX), Y7
+	VPADDQ       512(BX), Y7, Y7
+	VMOVDQU      1024(BX), Y10
+	VPSUBQ       Y13, Y10, Y10
+	VPSUBQ       Y15, Y0, Y0
+	VPSUBQ       Y14, Y1, Y1
+	VPSUBQ       Y12, Y4, Y4
+	VPSUBQ       Y7, Y2, Y2
+	VMOVDQU      vector67<>+0(SB), Y7
+	VPADDQ       896(BX), Y7, Y12
+	VPSRLQ       $0x30, Y12, Y13
+	VMOVDQU      vector0<>+0(SB), Y14
+	VPMULUDQ     Y14, Y13, Y15
+	VPSLLQ       $0x20, Y13, Y13
+	VPADDQ       Y13, Y15, Y13
+	VPADDQ       1056(BX), Y13, Y13
+	VMOVDQU      vector1<>+0(SB), Y15
+	VPAND        Y15, Y12, Y12
+	VMOVDQU      Y4, 1056(BX)
+	VMOVDQU      vector68<>+0(SB), Y4
+	VPADDQ       Y4, Y13, Y13
+	VMOVDQU      Y1, 896(BX)
+	VMOVDQU      vector69<>+0(SB), Y1
+	VMOVDQU      Y0, 1024(BX)
+	VPADDQ       1248(BX), Y1, Y0
+	VPSRLQ       $0x34, Y13, Y1
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      vector2<>+0(SB), Y1
+	VPAND        Y1, Y13, Y13
+	VMOVDQU      Y13, 1248(BX)
+	VMOVDQU      vector70<>+0(SB), Y13
+	VPADDQ       960(BX), Y13, Y13
+	VPSRLQ       $0x34, Y0, Y4
+	VPADDQ       Y4, Y13, Y4
+	VPAND        Y1, Y0, Y0
+	VMOVDQU      vector71<>+0(SB), Y13
+	VMOVDQU      Y0, 960(BX)
+	VPADDQ       1216(BX), Y13, Y0
+	VPSRLQ       $0x34, Y4, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPAND        Y1, Y4, Y4
+	VPSRLQ       $0x34, Y0, Y13
+	VPADDQ       Y13, Y12, Y12
+	VPAND        Y1, Y0, Y0
+	VMOVDQU      vector6<>+0(SB), Y13
+	VMOVDQU      Y0, 1216(BX)
+	VPOR         (BX), Y13, Y0
+	VSUBPD       Y13, Y0, Y0
+	VMOVDQU      Y4, (BX)
+	VPOR         928(BX), Y13, Y4
+	VSUBPD       Y13, Y4, Y4
+	VMOVDQU      Y12, 928(BX)
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y0, Y4, Y12
+	VSUBPD       Y9, Y12, Y1
+	VFNMADD231PD Y0, Y4, Y1
+	VPOR         576(BX), Y13, Y15
+	VSUBPD       Y13, Y15, Y15
+	VMOVDQU      Y10, 576(BX)
+	VPOR         448(BX), Y13, Y10
+	VSUBPD       Y13, Y10, Y10
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y15, Y10, Y14
+	VMOVDQU      Y2, 448(BX)
+	VSUBPD       Y9, Y14, Y2
+	VFNMADD231PD Y15, Y10, Y2
+	VPOR         1184(BX), Y13, Y7
+	VSUBPD       Y13, Y7, Y7
+	VMOVDQU      Y1, 1184(BX)
+	VPOR         1280(BX), Y13, Y1
+	VSUBPD       Y13, Y1, Y1
+	VMOVDQU      Y8, Y6
+	VFMADD231PD  Y7, Y1, Y6
+	VSUBPD       Y9, Y6, Y5
+	VFNMADD231PD Y7, Y1, Y5
+	VPADDQ       Y6, Y14, Y6
+	VPADDQ       Y5, Y2, Y2
+	VPOR         288(BX), Y13, Y5
+	VSUBPD       Y13, Y5, Y5
+	VPOR         1504(BX), Y13, Y14
+	VSUBPD       Y13, Y14, Y14
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y5, Y14, Y3
+	VSUBPD       Y9, Y3, Y11
+	VFNMADD231PD Y5, Y14, Y11
+	VPADDQ       Y3, Y6, Y3
+	VPADDQ       Y11, Y2, Y2
+	VPOR         128(BX), Y13, Y6
+	VSUBPD       Y13, Y6, Y6
+	VPOR         1088(BX), Y13, Y11
+	VSUBPD       Y13, Y11, Y11
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y6, Y11, Y13
+	VMOVDQU      Y12, 1088(BX)
+	VSUBPD       Y9, Y13, Y12
+	VFNMADD231PD Y6, Y11, Y12
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y12, Y2, Y2
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y15, Y4, Y12
+	VSUBPD       Y9, Y12, Y13
+	VFNMADD231PD Y15, Y4, Y13
+	VMOVDQU      Y2, 128(BX)
+	VMOVDQU      Y8, Y2
+	VFMADD231PD  Y7, Y10, Y2
+	VMOVDQU      Y15, 1504(BX)
+	VSUBPD       Y9, Y2, Y15
+	VFNMADD231PD Y7, Y10, Y15
+	VPADDQ       Y2, Y12, Y2
+	VPADDQ       Y15, Y13, Y12
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y5, Y1, Y13
+	VSUBPD       Y9, Y13, Y15
+	VFNMADD231PD Y5, Y1, Y15
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y15, Y12, Y12
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y6, Y14, Y13
+	VSUBPD       Y9, Y13, Y15
+	VFNMADD231PD Y6, Y14, Y15
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y15, Y12, Y12
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y0, Y11, Y13
+	VSUBPD       Y9, Y13, Y15
+	VFNMADD231PD Y0, Y11, Y15
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y15, Y12, Y12
+	VPSUBQ       Y12, Y3, Y3
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y7, Y4, Y12
+	VSUBPD       Y9, Y12, Y13
+	VFNMADD231PD Y7, Y4, Y13
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y5, Y10, Y15
+	VMOVDQU      Y4, 288(BX)
+	VSUBPD       Y9, Y15, Y4
+	VFNMADD231PD Y5, Y10, Y4
+	VPADDQ       Y15, Y12, Y12
+	VPADDQ       Y4, Y13, Y4
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y6, Y1, Y13
+	VSUBPD       Y9, Y13, Y15
+	VFNMADD231PD Y6, Y1, Y15
+	VPADDQ       Y13, Y12, Y12
+	VPADDQ       Y15, Y4, Y4
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y0, Y14, Y13
+	VSUBPD       Y9, Y13, Y15
+	VFNMADD231PD Y0, Y14, Y15
+	VPADDQ       Y13, Y12, Y12
+	VPADDQ       Y15, Y4, Y4
+	VPSUBQ       Y4, Y2, Y2
+	VMOVDQU      vector9<>+0(SB), Y4
+	VPADDQ       1088(BX), Y4, Y13
+	VMOVDQU      vector10<>+0(SB), Y15
+	VPMULUDQ     Y15, Y13, Y4
+	VMOVDQU      Y12, 1088(BX)
+	VPSRLQ       $0x20, Y13, Y12
+	VMOVDQU      Y0, 1280(BX)
+	VMOVDQU      vector11<>+0(SB), Y0
+	VPMULUDQ     Y0, Y12, Y12
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y4, Y3, Y3
+	VMOVDQU      vector12<>+0(SB), Y4
+	VPAND        Y4, Y12, Y13
+	VPSLLQ       $0x24, Y13, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPSRLQ       $0x10, Y12, Y12
+	VPADDQ       Y12, Y2, Y2
+	VMOVDQU      1504(BX), Y12
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y12, Y11, Y13
+	VMOVDQU      Y3, 512(BX)
+	VSUBPD       Y9, Y13, Y3
+	VFNMADD231PD Y12, Y11, Y3
+	VMOVDQU      Y1, 320(BX)
+	VMOVDQU      vector13<>+0(SB), Y1
+	VPSUBQ       Y3, Y1, Y3
+	VMOVDQU      Y8, Y1
+	VFMADD231PD  Y12, Y14, Y1
+	VMOVDQU      Y6, 384(BX)
+	VSUBPD       Y9, Y1, Y6
+	VFNMADD231PD Y12, Y14, Y6
+	VMOVDQU      Y14, 352(BX)
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y7, Y11, Y14
+	VSUBPD       Y9, Y14, Y12
+	VFNMADD231PD Y7, Y11, Y12
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       Y12, Y6, Y6
+	VPSUBQ       Y6, Y13, Y6
+	VMOVDQU      vector14<>+0(SB), Y12
+	VPADDQ       Y12, Y2, Y2
+	VPMULUDQ     Y15, Y2, Y13
+	VPSRLQ       $0x20, Y2, Y14
+	VPMULUDQ     Y0, Y14, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       Y13, Y3, Y3
+	VPAND        Y4, Y2, Y13
+	VPSLLQ       $0x24, Y13, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y6, Y2
+	VMOVDQU      288(BX), Y6
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y6, Y5, Y13
+	VSUBPD       Y9, Y13, Y14
+	VFNMADD231PD Y5, Y6, Y14
+	VMOVDQU      Y3, 640(BX)
+	VMOVDQU      384(BX), Y3
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y3, Y10, Y12
+	VSUBPD       Y9, Y12, Y6
+	VFNMADD231PD Y3, Y10, Y6
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y6, Y14, Y6
+	VMOVDQU      320(BX), Y13
+	VMOVDQU      1280(BX), Y14
+	VMOVDQU      Y10, 256(BX)
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y14, Y13, Y10
+	VSUBPD       Y9, Y10, Y3
+	VFNMADD231PD Y14, Y13, Y3
+	VPADDQ       Y10, Y12, Y10
+	VPADDQ       Y3, Y6, Y3
+	VMOVDQU      1088(BX), Y6
+	VPSUBQ       Y3, Y6, Y3
+	VMOVDQU      1504(BX), Y6
+	VMOVDQU      Y8, Y12
+	VFMADD231PD  Y6, Y13, Y12
+	VMOVDQU      Y10, 1088(BX)
+	VSUBPD       Y9, Y12, Y10
+	VFNMADD231PD Y6, Y13, Y10
+	VMOVDQU      352(BX), Y6
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y6, Y7, Y13
+	VSUBPD       Y9, Y13, Y14
+	VFNMADD231PD Y7, Y6, Y14
+	VPADDQ       Y13, Y12, Y12
+	VPADDQ       Y14, Y10, Y10
+	VMOVDQU      Y8, Y13
+	VFMADD231PD  Y5, Y11, Y13
+	VSUBPD       Y9, Y13, Y14
+	VFNMADD231PD Y5, Y11, Y14
+	VPADDQ       Y13, Y12, Y12
+	VPADDQ       Y14, Y10, Y10
+	VPSUBQ       Y10, Y1, Y1
+	VMOVDQU      vector15<>+0(SB), Y10
+	VPADDQ       Y10, Y3, Y3
+	VPMULUDQ     Y15, Y3, Y13
+	VPSRLQ       $0x20, Y3, Y14
+	VPMULUDQ     Y0, Y14, Y14
+	VPADDQ       Y14, Y3, Y3
+	VPADDQ       Y13, Y2, Y2
+	VPAND        Y4, Y3, Y13
+	VPSLLQ       $0x24, Y13, Y13
+	VPADDQ       Y13, Y2, Y2
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VMOVDQU      288(BX), Y3
+	VMOVDQU      384(BX), Y13
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y13, Y3, Y14
+	VMOVDQU      Y5, 96(BX)
+	VSUBPD       Y9, Y14, Y5
+	VFNMADD231PD Y13, Y3, Y5
+	VMOVDQU      256(BX), Y13
+	VMOVDQU      Y7, 32(BX)
+	VMOVDQU      1280(BX), Y7
+	VMOVDQU      Y2, 160(BX)
+	VMOVDQU      Y8, Y2
+	VFMADD231PD  Y7, Y13, Y2
+	VSUBPD       Y9, Y2, Y10
+	VFNMADD231PD Y7, Y13, Y10
+	VPADDQ       Y2, Y14, Y2
+	VPADDQ       Y10, Y5, Y5
+	VMOVDQU      1088(BX), Y10
+	VPSUBQ       Y5, Y10, Y5
+	VPSUBQ       128(BX), Y12, Y10
+	VMOVDQU      vector16<>+0(SB), Y12
+	VPADDQ       Y12, Y5, Y5
+	VPMULUDQ     Y15, Y5, Y14
+	VPSRLQ       $0x20, Y5, Y7
+	VPMULUDQ     Y0, Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y14, Y1, Y1
+	VPAND        Y4, Y5, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y1, Y1
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y10, Y5
+	VPSUBQ       1184(BX), Y2, Y2
+	VMOVDQU      vector17<>+0(SB), Y7
+	VPADDQ       Y7, Y2, Y2
+	VPMULUDQ     Y15, Y2, Y10
+	VPSRLQ       $0x20, Y2, Y14
+	VPMULUDQ     Y0, Y14, Y14
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       Y10, Y5, Y5
+	VPAND        Y4, Y2, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       512(BX), Y2, Y2
+	VMOVDQU      448(BX), Y10
+	VPADDQ       vector67<>+0(SB), Y10, Y10
+	VPSRLQ       $0x30, Y10, Y14
+	VMOVDQU      Y2, 448(BX)
+	VMOVDQU      vector0<>+0(SB), Y2
+	VMOVDQU      Y5, 512(BX)
+	VPMULUDQ     Y2, Y14, Y5
+	VPSLLQ       $0x20, Y14, Y14
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       576(BX), Y5, Y5
+	VMOVDQU      vector1<>+0(SB), Y14
+	VPAND        Y14, Y10, Y10
+	VPADDQ       vector68<>+0(SB), Y5, Y5
+	VMOVDQU      Y1, 576(BX)
+	VMOVDQU      1024(BX), Y1
+	VPADDQ       vector69<>+0(SB), Y1, Y1
+	VPSRLQ       $0x34, Y5, Y7
+	VPADDQ       Y7, Y1, Y1
+	VMOVDQU      vector2<>+0(SB), Y7
+	VPAND        Y7, Y5, Y5
+	VMOVDQU      Y5, 1024(BX)
+	VMOVDQU      896(BX), Y5
+	VPADDQ       vector70<>+0(SB), Y5, Y5
+	VPSRLQ       $0x34, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPAND        Y7, Y1, Y1
+	VMOVDQU      1056(BX), Y12
+	VPADDQ       vector71<>+0(SB), Y12, Y12
+	VMOVDQU      Y1, 1056(BX)
+	VPSRLQ       $0x34, Y5, Y1
+	VPADDQ       Y1, Y12, Y1
+	VPAND        Y7, Y5, Y5
+	VPSRLQ       $0x34, Y1, Y12
+	VPADDQ       Y12, Y10, Y10
+	VPAND        Y7, Y1, Y1
+	VMOVDQU      1600(BX), Y12
+	VMOVDQU      Y1, 896(BX)
+	VPSLLQ       $0x02, Y12, Y1
+	VMOVDQU      Y5, 1184(BX)
+	VPSLLQ       $0x04, Y12, Y5
+	VPADDQ       Y1, Y12, Y1
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      736(BX), Y5
+	VPSLLQ       $0x02, Y5, Y12
+	VMOVDQU      Y10, 1600(BX)
+	VPSLLQ       $0x04, Y5, Y10
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y10, Y5, Y5
+	VMOVDQU      544(BX), Y10
+	VPSLLQ       $0x02, Y10, Y12
+	VPSLLQ       $0x04, Y10, Y4
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y4, Y10, Y4
+	VMOVDQU      608(BX), Y10
+	VPSLLQ       $0x02, Y10, Y12
+	VPSLLQ       $0x04, Y10, Y0
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y0, Y10, Y0
+	VMOVDQU      768(BX), Y10
+	VPSLLQ       $0x02, Y10, Y12
+	VPSLLQ       $0x04, Y10, Y15
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y15, Y10, Y10
+	VMOVDQU      1120(BX), Y12
+	VPADDQ       Y12, Y1, Y15
+	VMOVDQU      Y11, 768(BX)
+	VMOVDQU      832(BX), Y11
+	VPADDQ       Y11, Y5, Y6
+	VMOVDQU      864(BX), Y13
+	VPADDQ       Y13, Y4, Y9
+	VMOVDQU      800(BX), Y3
+	VPADDQ       Y3, Y0, Y8
+	VMOVDQU      Y10, 608(BX)
+	VPADDQ       992(BX), Y10, Y10
+	VPADDQ       vector72<>+0(SB), Y10, Y10
+	VMOVDQU      Y0, 544(BX)
+	VPSRLQ       $0x30, Y10, Y0
+	VPMULUDQ     Y2, Y0, Y2
+	VPSLLQ       $0x20, Y0, Y0
+	VPADDQ       Y0, Y2, Y0
+	VPADDQ       Y0, Y15, Y0
+	VPAND        Y14, Y10, Y2
+	VPADDQ       vector73<>+0(SB), Y0, Y0
+	VPADDQ       vector74<>+0(SB), Y6, Y6
+	VPSRLQ       $0x34, Y0, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPAND        Y7, Y0, Y0
+	VPADDQ       vector75<>+0(SB), Y9, Y9
+	VPSRLQ       $0x34, Y6, Y10
+	VPADDQ       Y10, Y9, Y9
+	VPAND        Y7, Y6, Y6
+	VPADDQ       vector76<>+0(SB), Y8, Y8
+	VPSRLQ       $0x34, Y9, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPAND        Y7, Y9, Y9
+	VPSRLQ       $0x34, Y8, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPAND        Y7, Y8, Y8
+	VPSUBQ       Y1, Y12, Y1
+	VPSUBQ       Y5, Y11, Y5
+	VPSUBQ       Y4, Y13, Y4
+	VPSUBQ       544(BX), Y3, Y3
+	VMOVDQU      992(BX), Y10
+	VPSUBQ       608(BX), Y10, Y10
+	VPADDQ       vector77<>+0(SB), Y10, Y10
+	VPSRLQ       $0x30, Y10, Y11
+	VMOVDQU      vector0<>+0(SB), Y12
+	VPMULUDQ     Y12, Y11, Y13
+	VPSLLQ       $0x20, Y11, Y11
+	VPADDQ       Y11, Y13, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPAND        Y14, Y10, Y10
+	VPADDQ       vector78<>+0(SB), Y1, Y1
+	VPADDQ       vector79<>+0(SB), Y5, Y5
+	VPSRLQ       $0x34, Y1, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPAND        Y7, Y1, Y1
+	VPADDQ       vector80<>+0(SB), Y4, Y4
+	VPSRLQ       $0x34, Y5, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPAND        Y7, Y5, Y5
+	VPADDQ       vector81<>+0(SB), Y3, Y3
+	VPSRLQ       $0x34, Y4, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPAND        Y7, Y4, Y4
+	VPSRLQ       $0x34, Y3, Y11
+	VPADDQ       Y11, Y10, Y10
+	VPAND        Y7, Y3, Y3
+	VMOVDQU      vector6<>+0(SB), Y11
+	VPOR         928(BX), Y11, Y13
+	VSUBPD       Y11, Y13, Y13
+	VMOVDQU      vector7<>+0(SB), Y15
+	VMOVDQU      288(BX), Y7
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y7, Y13, Y14
+	VMOVDQU      vector8<>+0(SB), Y12
+	VMOVDQU      Y8, 928(BX)
+	VSUBPD       Y12, Y14, Y8
+	VFNMADD231PD Y13, Y7, Y8
+	VMOVDQU      Y9, 608(BX)
+	VPOR         1248(BX), Y11, Y9
+	VSUBPD       Y11, Y9, Y9
+	VMOVDQU      Y6, 1248(BX)
+	VMOVDQU      256(BX), Y6
+	VMOVDQU      Y0, 992(BX)
+	VMOVDQU      Y15, Y0
+	VFMADD231PD  Y6, Y9, Y0
+	VMOVDQU      Y2, 544(BX)
+	VSUBPD       Y12, Y0, Y2
+	VFNMADD231PD Y9, Y6, Y2
+	VMOVDQU      Y1, 800(BX)
+	VPOR         960(BX), Y11, Y1
+	VSUBPD       Y11, Y1, Y1
+	VMOVDQU      Y5, 960(BX)
+	VMOVDQU      320(BX), Y5
+	VMOVDQU      Y4, 864(BX)
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y5, Y1, Y4
+	VMOVDQU      Y3, 832(BX)
+	VSUBPD       Y12, Y4, Y3
+	VFNMADD231PD Y1, Y5, Y3
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y3, Y2, Y2
+	VPOR         (BX), Y11, Y3
+	VSUBPD       Y11, Y3, Y3
+	VMOVDQU      352(BX), Y4
+	VMOVDQU      Y10, (BX)
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y4, Y3, Y10
+	VMOVDQU      Y8, 1120(BX)
+	VSUBPD       Y12, Y10, Y8
+	VFNMADD231PD Y3, Y4, Y8
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y8, Y2, Y2
+	VPOR         1216(BX), Y11, Y8
+	VSUBPD       Y11, Y8, Y8
+	VMOVDQU      768(BX), Y10
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y10, Y8, Y11
+	VMOVDQU      Y14, 1216(BX)
+	VSUBPD       Y12, Y11, Y14
+	VFNMADD231PD Y8, Y10, Y14
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y14, Y2, Y2
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y9, Y7, Y11
+	VSUBPD       Y12, Y11, Y14
+	VFNMADD231PD Y9, Y7, Y14
+	VMOVDQU      Y2, 736(BX)
+	VMOVDQU      Y15, Y2
+	VFMADD231PD  Y1, Y6, Y2
+	VMOVDQU      Y9, 128(BX)
+	VSUBPD       Y12, Y2, Y9
+	VFNMADD231PD Y1, Y6, Y9
+	VPADDQ       Y2, Y11, Y2
+	VPADDQ       Y9, Y14, Y9
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y3, Y5, Y11
+	VSUBPD       Y12, Y11, Y14
+	VFNMADD231PD Y3, Y5, Y14
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y8, Y4, Y11
+	VSUBPD       Y12, Y11, Y14
+	VFNMADD231PD Y8, Y4, Y14
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y13, Y10, Y11
+	VSUBPD       Y12, Y11, Y14
+	VFNMADD231PD Y13, Y10, Y14
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y14, Y9, Y9
+	VPSUBQ       Y9, Y0, Y0
+	VMOVDQU      Y15, Y9
+	VFMADD231PD  Y1, Y7, Y9
+	VSUBPD       Y12, Y9, Y11
+	VFNMADD231PD Y1, Y7, Y11
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y3, Y6, Y14
+	VSUBPD       Y12, Y14, Y7
+	VFNMADD231PD Y3, Y6, Y7
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y7, Y11, Y7
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y8, Y5, Y11
+	VSUBPD       Y12, Y11, Y14
+	VFNMADD231PD Y8, Y5, Y14
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y14, Y7, Y7
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y13, Y4, Y11
+	VSUBPD       Y12, Y11, Y14
+	VFNMADD231PD Y13, Y4, Y14
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y14, Y7, Y7
+	VPSUBQ       Y7, Y2, Y2
+	VMOVDQU      vector9<>+0(SB), Y7
+	VPADDQ       1216(BX), Y7, Y11
+	VMOVDQU      vector10<>+0(SB), Y14
+	VPMULUDQ     Y14, Y11, Y7
+	VMOVDQU      Y9, 1216(BX)
+	VPSRLQ       $0x20, Y11, Y9
+	VMOVDQU      vector11<>+0(SB), Y5
+	VPMULUDQ     Y5, Y9, Y9
+	VPADDQ       Y9, Y11, Y9
+	VPADDQ       Y7, Y0, Y0
+	VMOVDQU      vector12<>+0(SB), Y7
+	VPAND        Y7, Y9, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x10, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VMOVDQU      128(BX), Y9
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y9, Y10, Y11
+	VMOVDQU      Y0, 1088(BX)
+	VSUBPD       Y12, Y11, Y0
+	VFNMADD231PD Y9, Y10, Y0
+	VMOVDQU      Y13, 1344(BX)
+	VMOVDQU      vector13<>+0(SB), Y13
+	VPSUBQ       Y0, Y13, Y0
+	VMOVDQU      Y15, Y13
+	VFMADD231PD  Y9, Y4, Y13
+	VSUBPD       Y12, Y13, Y6
+	VFNMADD231PD Y9, Y4, Y6
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y1, Y10, Y4
+	VSUBPD       Y12, Y4, Y9
+	VFNMADD231PD Y1, Y10, Y9
+	VPADDQ       Y4, Y13, Y4
+	VPADDQ       Y9, Y6, Y6
+	VPSUBQ       Y6, Y11, Y6
+	VMOVDQU      vector14<>+0(SB), Y9
+	VPADDQ       Y9, Y2, Y2
+	VPMULUDQ     Y14, Y2, Y11
+	VPSRLQ       $0x20, Y2, Y13
+	VPMULUDQ     Y5, Y13, Y13
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y11, Y0, Y0
+	VPAND        Y7, Y2, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y6, Y2
+	VMOVDQU      288(BX), Y6
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y6, Y3, Y11
+	VSUBPD       Y12, Y11, Y13
+	VFNMADD231PD Y3, Y6, Y13
+	VMOVDQU      Y0, 1152(BX)
+	VMOVDQU      256(BX), Y0
+	VMOVDQU      Y15, Y9
+	VFMADD231PD  Y0, Y8, Y9
+	VSUBPD       Y12, Y9, Y6
+	VFNMADD231PD Y8, Y0, Y6
+	VPADDQ       Y9, Y11, Y9
+	VPADDQ       Y6, Y13, Y6
+	VMOVDQU      320(BX), Y11
+	VMOVDQU      1344(BX), Y13
+	VMOVDQU      Y15, Y0
+	VFMADD231PD  Y13, Y11, Y0
+	VMOVDQU      Y8, 1472(BX)
+	VSUBPD       Y12, Y0, Y8
+	VFNMADD231PD Y13, Y11, Y8
+	VPADDQ       Y0, Y9, Y0
+	VPADDQ       Y8, Y6, Y6
+	VMOVDQU      1216(BX), Y8
+	VPSUBQ       Y6, Y8, Y6
+	VMOVDQU      128(BX), Y8
+	VMOVDQU      Y15, Y9
+	VFMADD231PD  Y8, Y11, Y9
+	VMOVDQU      Y0, 1216(BX)
+	VSUBPD       Y12, Y9, Y0
+	VFNMADD231PD Y8, Y11, Y0
+	VMOVDQU      352(BX), Y11
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y11, Y1, Y8
+	VSUBPD       Y12, Y8, Y13
+	VFNMADD231PD Y1, Y11, Y13
+	VPADDQ       Y8, Y9, Y8
+	VPADDQ       Y13, Y0, Y0
+	VMOVDQU      Y15, Y9
+	VFMADD231PD  Y3, Y10, Y9
+	VSUBPD       Y12, Y9, Y11
+	VFNMADD231PD Y3, Y10, Y11
+	VPADDQ       Y9, Y8, Y8
+	VPADDQ       Y11, Y0, Y0
+	VPSUBQ       Y0, Y4, Y0
+	VMOVDQU      vector15<>+0(SB), Y4
+	VPADDQ       Y4, Y6, Y6
+	VPMULUDQ     Y14, Y6, Y9
+	VPSRLQ       $0x20, Y6, Y10
+	VPMULUDQ     Y5, Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y9, Y2, Y2
+	VPAND        Y7, Y6, Y9
+	VPSLLQ       $0x24, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y0, Y0
+	VMOVDQU      288(BX), Y6
+	VMOVDQU      1472(BX), Y9
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y9, Y6, Y10
+	VSUBPD       Y12, Y10, Y11
+	VFNMADD231PD Y9, Y6, Y11
+	VMOVDQU      256(BX), Y6
+	VMOVDQU      1344(BX), Y13
+	VMOVDQU      Y15, Y9
+	VFMADD231PD  Y13, Y6, Y9
+	VMOVDQU      Y3, 288(BX)
+	VSUBPD       Y12, Y9, Y3
+	VFNMADD231PD Y13, Y6, Y3
+	VPADDQ       Y9, Y10, Y6
+	VPADDQ       Y3, Y11, Y3
+	VMOVDQU      1216(BX), Y9
+	VPSUBQ       Y3, Y9, Y3
+	VPSUBQ       736(BX), Y8, Y8
+	VMOVDQU      vector16<>+0(SB), Y9
+	VPADDQ       Y9, Y3, Y3
+	VPMULUDQ     Y14, Y3, Y10
+	VPSRLQ       $0x20, Y3, Y11
+	VPMULUDQ     Y5, Y11, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y0, Y0
+	VPAND        Y7, Y3, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       Y3, Y8, Y3
+	VPSUBQ       1120(BX), Y6, Y6
+	VMOVDQU      vector17<>+0(SB), Y8
+	VPADDQ       Y8, Y6, Y6
+	VPMULUDQ     Y14, Y6, Y10
+	VPSRLQ       $0x20, Y6, Y11
+	VPMULUDQ     Y5, Y11, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y10, Y3, Y3
+	VPAND        Y7, Y6, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       1088(BX), Y6, Y6
+	VMOVDQU      vector6<>+0(SB), Y10
+	VPOR         1600(BX), Y10, Y11
+	VSUBPD       Y10, Y11, Y11
+	VMOVDQU      Y1, 1600(BX)
+	VPOR         (BX), Y10, Y1
+	VSUBPD       Y10, Y1, Y1
+	VMOVDQU      Y15, Y13
+	VFMADD231PD  Y11, Y1, Y13
+	VMOVDQU      Y6, (BX)
+	VSUBPD       Y12, Y13, Y6
+	VFNMADD231PD Y11, Y1, Y6
+	VMOVDQU      Y3, 1088(BX)
+	VPOR         1024(BX), Y10, Y3
+	VSUBPD       Y10, Y3, Y3
+	VMOVDQU      Y0, 1024(BX)
+	VPOR         832(BX), Y10, Y0
+	VSUBPD       Y10, Y0, Y0
+	VMOVDQU      Y2, 832(BX)
+	VMOVDQU      Y15, Y2
+	VFMADD231PD  Y3, Y0, Y2
+	VSUBPD       Y12, Y2, Y8
+	VFNMADD231PD Y3, Y0, Y8
+	VMOVDQU      Y6, 1120(BX)
+	VPOR         1056(BX), Y10, Y6
+	VSUBPD       Y10, Y6, Y6
+	VPOR         864(BX), Y10, Y9
+	VSUBPD       Y10, Y9, Y9
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y6, Y9, Y4
+	VSUBPD       Y12, Y4, Y7
+	VFNMADD231PD Y6, Y9, Y7
+	VPADDQ       Y4, Y2, Y2
+	VPADDQ       Y7, Y8, Y4
+	VPOR         1184(BX), Y10, Y7
+	VSUBPD       Y10, Y7, Y7
+	VPOR         960(BX), Y10, Y8
+	VSUBPD       Y10, Y8, Y8
+	VMOVDQU      Y15, Y5
+	VFMADD231PD  Y7, Y8, Y5
+	VSUBPD       Y12, Y5, Y14
+	VFNMADD231PD Y7, Y8, Y14
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y14, Y4, Y4
+	VPOR         896(BX), Y10, Y5
+	VSUBPD       Y10, Y5, Y5
+	VPOR         800(BX), Y10, Y14
+	VSUBPD       Y10, Y14, Y14
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y5, Y14, Y10
+	VMOVDQU      Y13, 800(BX)
+	VSUBPD       Y12, Y10, Y13
+	VFNMADD231PD Y5, Y14, Y13
+	VPADDQ       Y10, Y2, Y2
+	VPADDQ       Y13, Y4, Y4
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y3, Y1, Y10
+	VSUBPD       Y12, Y10, Y13
+	VFNMADD231PD Y3, Y1, Y13
+	VMOVDQU      Y4, 896(BX)
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y6, Y0, Y4
+	VMOVDQU      Y3, 960(BX)
+	VSUBPD       Y12, Y4, Y3
+	VFNMADD231PD Y6, Y0, Y3
+	VPADDQ       Y4, Y10, Y4
+	VPADDQ       Y3, Y13, Y3
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y7, Y9, Y10
+	VSUBPD       Y12, Y10, Y13
+	VFNMADD231PD Y7, Y9, Y13
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y13, Y3, Y3
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y5, Y8, Y10
+	VSUBPD       Y12, Y10, Y13
+	VFNMADD231PD Y5, Y8, Y13
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y13, Y3, Y3
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y11, Y14, Y10
+	VSUBPD       Y12, Y10, Y13
+	VFNMADD231PD Y11, Y14, Y13
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y13, Y3, Y3
+	VPSUBQ       Y3, Y2, Y2
+	VMOVDQU      Y15, Y3
+	VFMADD231PD  Y6, Y1, Y3
+	VSUBPD       Y12, Y3, Y10
+	VFNMADD231PD Y6, Y1, Y10
+	VMOVDQU      Y15, Y13
+	VFMADD231PD  Y7, Y0, Y13
+	VMOVDQU      Y1, 1184(BX)
+	VSUBPD       Y12, Y13, Y1
+	VFNMADD231PD Y7, Y0, Y1
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y1, Y10, Y1
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y5, Y9, Y10
+	VSUBPD       Y12, Y10, Y13
+	VFNMADD231PD Y5, Y9, Y13
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y13, Y1, Y1
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y11, Y8, Y10
+	VSUBPD       Y12, Y10, Y13
+	VFNMADD231PD Y11, Y8, Y13
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y13, Y1, Y1
+	VPSUBQ       Y1, Y4, Y1
+	VMOVDQU      vector9<>+0(SB), Y4
+	VPADDQ       800(BX), Y4, Y10
+	VMOVDQU      vector10<>+0(SB), Y13
+	VPMULUDQ     Y13, Y10, Y4
+	VMOVDQU      Y3, 800(BX)
+	VPSRLQ       $0x20, Y10, Y3
+	VMOVDQU      Y9, 864(BX)
+	VMOVDQU      vector11<>+0(SB), Y9
+	VPMULUDQ     Y9, Y3, Y3
+	VPADDQ       Y3, Y10, Y3
+	VPADDQ       Y4, Y2, Y2
+	VMOVDQU      vector12<>+0(SB), Y4
+	VPAND        Y4, Y3, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VMOVDQU      960(BX), Y3
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y3, Y14, Y10
+	VMOVDQU      Y2, 1056(BX)
+	VSUBPD       Y12, Y10, Y2
+	VFNMADD231PD Y3, Y14, Y2
+	VMOVDQU      Y11, 736(BX)
+	VMOVDQU      vector13<>+0(SB), Y11
+	VPSUBQ       Y2, Y11, Y2
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y3, Y8, Y11
+	VMOVDQU      Y0, 1216(BX)
+	VSUBPD       Y12, Y11, Y0
+	VFNMADD231PD Y3, Y8, Y0
+	VMOVDQU      Y8, 256(BX)
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y6, Y14, Y8
+	VSUBPD       Y12, Y8, Y3
+	VFNMADD231PD Y6, Y14, Y3
+	VPADDQ       Y8, Y11, Y8
+	VPADDQ       Y3, Y0, Y0
+	VPSUBQ       Y0, Y10, Y0
+	VMOVDQU      vector14<>+0(SB), Y3
+	VPADDQ       Y3, Y1, Y1
+	VPMULUDQ     Y13, Y1, Y10
+	VPSRLQ       $0x20, Y1, Y11
+	VPMULUDQ     Y9, Y11, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y2, Y2
+	VPAND        Y4, Y1, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      1184(BX), Y1
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y1, Y7, Y10
+	VSUBPD       Y12, Y10, Y11
+	VFNMADD231PD Y7, Y1, Y11
+	VMOVDQU      1216(BX), Y3
+	VMOVDQU      Y2, 768(BX)
+	VMOVDQU      Y15, Y2
+	VFMADD231PD  Y3, Y5, Y2
+	VSUBPD       Y12, Y2, Y1
+	VFNMADD231PD Y5, Y3, Y1
+	VPADDQ       Y2, Y10, Y2
+	VPADDQ       Y1, Y11, Y1
+	VMOVDQU      864(BX), Y10
+	VMOVDQU      736(BX), Y11
+	VMOVDQU      Y15, Y3
+	VFMADD231PD  Y11, Y10, Y3
+	VMOVDQU      Y5, 352(BX)
+	VSUBPD       Y12, Y3, Y5
+	VFNMADD231PD Y11, Y10, Y5
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      800(BX), Y3
+	VPSUBQ       Y1, Y3, Y1
+	VMOVDQU      960(BX), Y3
+	VMOVDQU      Y15, Y5
+	VFMADD231PD  Y3, Y10, Y5
+	VMOVDQU      Y2, 800(BX)
+	VSUBPD       Y12, Y5, Y2
+	VFNMADD231PD Y3, Y10, Y2
+	VMOVDQU      256(BX), Y3
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y3, Y6, Y10
+	VSUBPD       Y12, Y10, Y11
+	VFNMADD231PD Y6, Y3, Y11
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y7, Y14, Y10
+	VSUBPD       Y12, Y10, Y11
+	VFNMADD231PD Y7, Y14, Y11
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y11, Y2, Y2
+	VPSUBQ       Y2, Y8, Y2
+	VMOVDQU      vector15<>+0(SB), Y8
+	VPADDQ       Y8, Y1, Y1
+	VPMULUDQ     Y13, Y1, Y10
+	VPSRLQ       $0x20, Y1, Y11
+	VPMULUDQ     Y9, Y11, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y0, Y0
+	VPAND        Y4, Y1, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y2, Y1
+	VMOVDQU      1184(BX), Y2
+	VMOVDQU      352(BX), Y10
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y10, Y2, Y11
+	VMOVDQU      Y6, 320(BX)
+	VSUBPD       Y12, Y11, Y6
+	VFNMADD231PD Y10, Y2, Y6
+	VMOVDQU      Y7, 64(BX)
+	VMOVDQU      1216(BX), Y7
+	VMOVDQU      736(BX), Y10
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y10, Y7, Y8
+	VMOVDQU      Y14, 416(BX)
+	VSUBPD       Y12, Y8, Y14
+	VFNMADD231PD Y10, Y7, Y14
+	VPADDQ       Y8, Y11, Y8
+	VPADDQ       Y14, Y6, Y6
+	VMOVDQU      800(BX), Y11
+	VPSUBQ       Y6, Y11, Y6
+	VPSUBQ       896(BX), Y5, Y5
+	VMOVDQU      vector16<>+0(SB), Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     Y13, Y6, Y14
+	VPSRLQ       $0x20, Y6, Y10
+	VPMULUDQ     Y9, Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y14, Y1, Y1
+	VPAND        Y4, Y6, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y5, Y5
+	VPSUBQ       1120(BX), Y8, Y6
+	VMOVDQU      vector17<>+0(SB), Y8
+	VPADDQ       Y8, Y6, Y6
+	VPMULUDQ     Y13, Y6, Y10
+	VPSRLQ       $0x20, Y6, Y14
+	VPMULUDQ     Y9, Y14, Y14
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y10, Y5, Y5
+	VPAND        Y4, Y6, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       1056(BX), Y6, Y6
+	VMOVDQU      768(BX), Y10
+	VPSUBQ       1152(BX), Y10, Y10
+	VPSUBQ       832(BX), Y0, Y0
+	VPSUBQ       1024(BX), Y1, Y1
+	VPSUBQ       1088(BX), Y5, Y5
+	VPSUBQ       (BX), Y6, Y6
+	VMOVDQU      vector6<>+0(SB), Y14
+	VMOVDQU      Y5, (BX)
+	VPOR         544(BX), Y14, Y5
+	VSUBPD       Y14, Y5, Y5
+	VMOVDQU      Y1, 544(BX)
+	VMOVDQU      Y15, Y1
+	VFMADD231PD  Y5, Y2, Y1
+	VMOVDQU      Y0, 1088(BX)
+	VSUBPD       Y12, Y1, Y0
+	VFNMADD231PD Y5, Y2, Y0
+	VMOVDQU      Y10, 1024(BX)
+	VPOR         992(BX), Y14, Y10
+	VSUBPD       Y14, Y10, Y10
+	VMOVDQU      Y6, 992(BX)
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y10, Y7, Y6
+	VSUBPD       Y12, Y6, Y8
+	VFNMADD231PD Y10, Y7, Y8
+	VMOVDQU      Y0, 832(BX)
+	VPOR         1248(BX), Y14, Y0
+	VSUBPD       Y14, Y0, Y0
+	VMOVDQU      864(BX), Y11
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y11, Y0, Y4
+	VSUBPD       Y12, Y4, Y9
+	VFNMADD231PD Y0, Y11, Y9
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y9, Y8, Y6
+	VPOR         608(BX), Y14, Y8
+	VSUBPD       Y14, Y8, Y8
+	VMOVDQU      Y15, Y9
+	VFMADD231PD  Y8, Y3, Y9
+	VSUBPD       Y12, Y9, Y13
+	VFNMADD231PD Y8, Y3, Y13
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y13, Y6, Y6
+	VPOR         928(BX), Y14, Y9
+	VSUBPD       Y14, Y9, Y9
+	VMOVDQU      416(BX), Y13
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y13, Y9, Y14
+	VMOVDQU      Y1, 928(BX)
+	VSUBPD       Y12, Y14, Y1
+	VFNMADD231PD Y9, Y13, Y1
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y1, Y6, Y1
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y10, Y2, Y6
+	VSUBPD       Y12, Y6, Y14
+	VFNMADD231PD Y10, Y2, Y14
+	VMOVDQU      Y1, 608(BX)
+	VMOVDQU      Y15, Y1
+	VFMADD231PD  Y0, Y7, Y1
+	VMOVDQU      Y10, 1248(BX)
+	VSUBPD       Y12, Y1, Y10
+	VFNMADD231PD Y0, Y7, Y10
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       Y10, Y14, Y6
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y8, Y11, Y10
+	VSUBPD       Y12, Y10, Y14
+	VFNMADD231PD Y8, Y11, Y14
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y14, Y6, Y6
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y9, Y3, Y10
+	VSUBPD       Y12, Y10, Y14
+	VFNMADD231PD Y9, Y3, Y14
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y14, Y6, Y6
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y5, Y13, Y10
+	VSUBPD       Y12, Y10, Y14
+	VFNMADD231PD Y5, Y13, Y14
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y14, Y6, Y6
+	VPSUBQ       Y6, Y4, Y4
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y0, Y2, Y6
+	VSUBPD       Y12, Y6, Y10
+	VFNMADD231PD Y0, Y2, Y10
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y8, Y7, Y14
+	VSUBPD       Y12, Y14, Y2
+	VFNMADD231PD Y8, Y7, Y2
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y2, Y10, Y2
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y9, Y11, Y10
+	VSUBPD       Y12, Y10, Y14
+	VFNMADD231PD Y9, Y11, Y14
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y14, Y2, Y2
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y5, Y3, Y10
+	VSUBPD       Y12, Y10, Y14
+	VFNMADD231PD Y5, Y3, Y14
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y14, Y2, Y2
+	VPSUBQ       Y2, Y1, Y1
+	VMOVDQU      vector9<>+0(SB), Y2
+	VPADDQ       928(BX), Y2, Y10
+	VMOVDQU      vector10<>+0(SB), Y14
+	VPMULUDQ     Y14, Y10, Y2
+	VMOVDQU      Y6, 928(BX)
+	VPSRLQ       $0x20, Y10, Y6
+	VMOVDQU      Y5, 1152(BX)
+	VMOVDQU      vector11<>+0(SB), Y5
+	VPMULUDQ     Y5, Y6, Y6
+	VPADDQ       Y6, Y10, Y6
+	VPADDQ       Y2, Y4, Y2
+	VMOVDQU      vector12<>+0(SB), Y4
+	VPAND        Y4, Y6, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y1, Y1
+	VMOVDQU      1248(BX), Y6
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y6, Y13, Y10
+	VMOVDQU      Y2, 768(BX)
+	VSUBPD       Y12, Y10, Y2
+	VFNMADD231PD Y6, Y13, Y2
+	VMOVDQU      vector13<>+0(SB), Y11
+	VPSUBQ       Y2, Y11, Y2
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y6, Y3, Y11
+	VSUBPD       Y12, Y11, Y7
+	VFNMADD231PD Y6, Y3, Y7
+	VMOVDQU      Y15, Y3
+	VFMADD231PD  Y0, Y13, Y3
+	VSUBPD       Y12, Y3, Y6
+	VFNMADD231PD Y0, Y13, Y6
+	VPADDQ       Y3, Y11, Y3
+	VPADDQ       Y6, Y7, Y6
+	VPSUBQ       Y6, Y10, Y6
+	VMOVDQU      vector14<>+0(SB), Y7
+	VPADDQ       Y7, Y1, Y1
+	VPMULUDQ     Y14, Y1, Y10
+	VPSRLQ       $0x20, Y1, Y11
+	VPMULUDQ     Y5, Y11, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y2, Y2
+	VPAND        Y4, Y1, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y6, Y1
+	VMOVDQU      1184(BX), Y6
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y6, Y8, Y10
+	VSUBPD       Y12, Y10, Y11
+	VFNMADD231PD Y8, Y6, Y11
+	VMOVDQU      1216(BX), Y7
+	VMOVDQU      Y2, 1056(BX)
+	VMOVDQU      Y15, Y2
+	VFMADD231PD  Y7, Y9, Y2
+	VSUBPD       Y12, Y2, Y6
+	VFNMADD231PD Y9, Y7, Y6
+	VPADDQ       Y2, Y10, Y2
+	VPADDQ       Y6, Y11, Y6
+	VMOVDQU      864(BX), Y10
+	VMOVDQU      1152(BX), Y11
+	VMOVDQU      Y15, Y7
+	VFMADD231PD  Y11, Y10, Y7
+	VMOVDQU      Y9, 1120(BX)
+	VSUBPD       Y12, Y7, Y9
+	VFNMADD231PD Y11, Y10, Y9
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y9, Y6, Y6
+	VMOVDQU      928(BX), Y7
+	VPSUBQ       Y6, Y7, Y6
+	VMOVDQU      1248(BX), Y7
+	VMOVDQU      Y15, Y9
+	VFMADD231PD  Y7, Y10, Y9
+	VMOVDQU      Y2, 928(BX)
+	VSUBPD       Y12, Y9, Y2
+	VFNMADD231PD Y7, Y10, Y2
+	VMOVDQU      256(BX), Y10
+	VMOVDQU      Y15, Y7
+	VFMADD231PD  Y10, Y0, Y7
+	VSUBPD       Y12, Y7, Y11
+	VFNMADD231PD Y0, Y10, Y11
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      Y15, Y9
+	VFMADD231PD  Y8, Y13, Y9
+	VSUBPD       Y12, Y9, Y10
+	VFNMADD231PD Y8, Y13, Y10
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y10, Y2, Y2
+	VPSUBQ       Y2, Y3, Y2
+	VMOVDQU      vector15<>+0(SB), Y3
+	VPADDQ       Y3, Y6, Y6
+	VPMULUDQ     Y14, Y6, Y9
+	VPSRLQ       $0x20, Y6, Y10
+	VPMULUDQ     Y5, Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y9, Y1, Y1
+	VPAND        Y4, Y6, Y9
+	VPSLLQ       $0x24, Y9, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VMOVDQU      1184(BX), Y6
+	VMOVDQU      1120(BX), Y9
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y9, Y6, Y10
+	VSUBPD       Y12, Y10, Y11
+	VFNMADD231PD Y9, Y6, Y11
+	VMOVDQU      1216(BX), Y6
+	VMOVDQU      1152(BX), Y13
+	VMOVDQU      Y15, Y3
+	VFMADD231PD  Y13, Y6, Y3
+	VMOVDQU      Y0, 1184(BX)
+	VSUBPD       Y12, Y3, Y0
+	VFNMADD231PD Y13, Y6, Y0
+	VPADDQ       Y3, Y10, Y3
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      928(BX), Y6
+	VPSUBQ       Y0, Y6, Y0
+	VPSUBQ       608(BX), Y7, Y6
+	VMOVDQU      vector16<>+0(SB), Y7
+	VPADDQ       Y7, Y0, Y0
+	VPMULUDQ     Y14, Y0, Y10
+	VPSRLQ       $0x20, Y0, Y11
+	VPMULUDQ     Y5, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y10, Y2, Y2
+	VPAND        Y4, Y0, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y6, Y0
+	VPSUBQ       832(BX), Y3, Y3
+	VMOVDQU      vector17<>+0(SB), Y6
+	VPADDQ       Y6, Y3, Y3
+	VPMULUDQ     Y14, Y3, Y10
+	VPSRLQ       $0x20, Y3, Y11
+	VPMULUDQ     Y5, Y11, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y0, Y0
+	VPAND        Y4, Y3, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       768(BX), Y3, Y3
+	VMOVDQU      1056(BX), Y10
+	VPADDQ       640(BX), Y10, Y10
+	VPADDQ       160(BX), Y1, Y1
+	VPADDQ       576(BX), Y2, Y2
+	VPADDQ       512(BX), Y0, Y0
+	VPADDQ       448(BX), Y3, Y3
+	VMOVDQU      vector55<>+0(SB), Y11
+	VMOVDQU      Y0, 448(BX)
+	VPADDQ       992(BX), Y11, Y0
+	VMOVDQU      Y2, 992(BX)
+	VPSRLQ       $0x30, Y0, Y2
+	VMOVDQU      Y1, 512(BX)
+	VMOVDQU      vector0<>+0(SB), Y1
+	VMOVDQU      Y10, 576(BX)
+	VPMULUDQ     Y1, Y2, Y10
+	VPSLLQ       $0x20, Y2, Y2
+	VPADDQ       Y2, Y10, Y2
+	VPADDQ       1024(BX), Y2, Y2
+	VMOVDQU      vector1<>+0(SB), Y10
+	VPAND        Y10, Y0, Y0
+	VPADDQ       vector56<>+0(SB), Y2, Y2
+	VPADDQ       1088(BX), Y11, Y10
+	VPSRLQ       $0x34, Y2, Y1
+	VPADDQ       Y1, Y10, Y1
+	VMOVDQU      vector2<>+0(SB), Y10
+	VPAND        Y10, Y2, Y2
+	VMOVDQU      Y3, 1088(BX)
+	VPADDQ       544(BX), Y11, Y3
+	VPSRLQ       $0x34, Y1, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPAND        Y10, Y1, Y1
+	VPADDQ       (BX), Y11, Y6
+	VPSRLQ       $0x34, Y3, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPAND        Y10, Y3, Y3
+	VPSRLQ       $0x34, Y6, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPAND        Y10, Y6, Y6
+	VMOVDQU      Y2, (CX)(AX*8)
+	VMOVDQU      Y1, 64(CX)(AX*8)
+	VMOVDQU      Y3, 128(CX)(AX*8)
+	VMOVDQU      Y6, 192(CX)(AX*8)
+	VMOVDQU      Y0, 256(CX)(AX*8)
+	VMOVDQU      1344(BX), Y0
+	VMOVDQU      Y15, Y1
+	VFMADD231PD  Y0, Y13, Y1
+	VSUBPD       Y12, Y1, Y2
+	VFNMADD231PD Y0, Y13, Y2
+	VMOVDQU      128(BX), Y3
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y3, Y9, Y6
+	VSUBPD       Y12, Y6, Y11
+	VFNMADD231PD Y3, Y9, Y11
+	VMOVDQU      1600(BX), Y10
+	VMOVDQU      Y2, (BX)
+	VMOVDQU      Y15, Y2
+	VFMADD231PD  Y10, Y8, Y2
+	VSUBPD       Y12, Y2, Y7
+	VFNMADD231PD Y10, Y8, Y7
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y7, Y11, Y6
+	VMOVDQU      1184(BX), Y7
+	VMOVDQU      288(BX), Y11
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y11, Y7, Y4
+	VSUBPD       Y12, Y4, Y5
+	VFNMADD231PD Y11, Y7, Y5
+	VPADDQ       Y4, Y2, Y2
+	VPADDQ       Y5, Y6, Y4
+	VMOVDQU      1248(BX), Y5
+	VMOVDQU      1472(BX), Y6
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y6, Y5, Y14
+	VMOVDQU      Y1, 544(BX)
+	VSUBPD       Y12, Y14, Y1
+	VFNMADD231PD Y6, Y5, Y1
+	VPADDQ       Y14, Y2, Y2
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y3, Y13, Y4
+	VSUBPD       Y12, Y4, Y14
+	VFNMADD231PD Y3, Y13, Y14
+	VMOVDQU      Y1, 1024(BX)
+	VMOVDQU      Y15, Y1
+	VFMADD231PD  Y10, Y9, Y1
+	VSUBPD       Y12, Y1, Y3
+	VFNMADD231PD Y10, Y9, Y3
+	VPADDQ       Y1, Y4, Y1
+	VPADDQ       Y3, Y14, Y3
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y11, Y8, Y4
+	VSUBPD       Y12, Y4, Y14
+	VFNMADD231PD Y11, Y8, Y14
+	VPADDQ       Y4, Y1, Y1
+	VPADDQ       Y14, Y3, Y3
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y6, Y7, Y4
+	VSUBPD       Y12, Y4, Y14
+	VFNMADD231PD Y6, Y7, Y14
+	VPADDQ       Y4, Y1, Y1
+	VPADDQ       Y14, Y3, Y3
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y0, Y5, Y4
+	VSUBPD       Y12, Y4, Y14
+	VFNMADD231PD Y0, Y5, Y14
+	VPADDQ       Y4, Y1, Y1
+	VPADDQ       Y14, Y3, Y3
+	VPSUBQ       Y3, Y2, Y2
+	VMOVDQU      Y15, Y3
+	VFMADD231PD  Y10, Y13, Y3
+	VSUBPD       Y12, Y3, Y4
+	VFNMADD231PD Y10, Y13, Y4
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y11, Y9, Y14
+	VSUBPD       Y12, Y14, Y13
+	VFNMADD231PD Y11, Y9, Y13
+	VPADDQ       Y14, Y3, Y3
+	VPADDQ       Y13, Y4, Y4
+	VMOVDQU      Y15, Y13
+	VFMADD231PD  Y6, Y8, Y13
+	VSUBPD       Y12, Y13, Y14
+	VFNMADD231PD Y6, Y8, Y14
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y14, Y4, Y4
+	VMOVDQU      Y15, Y13
+	VFMADD231PD  Y0, Y7, Y13
+	VSUBPD       Y12, Y13, Y14
+	VFNMADD231PD Y0, Y7, Y14
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y14, Y4, Y4
+	VPSUBQ       Y4, Y1, Y1
+	VMOVDQU      vector9<>+0(SB), Y4
+	VPADDQ       544(BX), Y4, Y13
+	VMOVDQU      vector10<>+0(SB), Y14
+	VPMULUDQ     Y14, Y13, Y4
+	VMOVDQU      Y3, 544(BX)
+	VPSRLQ       $0x20, Y13, Y3
+	VMOVDQU      vector11<>+0(SB), Y0
+	VPMULUDQ     Y0, Y3, Y3
+	VPADDQ       Y3, Y13, Y3
+	VPADDQ       Y4, Y2, Y2
+	VMOVDQU      vector12<>+0(SB), Y4
+	VPAND        Y4, Y3, Y13
+	VPSLLQ       $0x24, Y13, Y13
+	VPADDQ       Y13, Y2, Y2
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VMOVDQU      128(BX), Y3
+	VMOVDQU      Y15, Y13
+	VFMADD231PD  Y3, Y5, Y13
+	VMOVDQU      Y2, 160(BX)
+	VSUBPD       Y12, Y13, Y2
+	VFNMADD231PD Y3, Y5, Y2
+	VMOVDQU      Y8, 640(BX)
+	VMOVDQU      vector13<>+0(SB), Y8
+	VPSUBQ       Y2, Y8, Y2
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y3, Y7, Y8
+	VSUBPD       Y12, Y8, Y6
+	VFNMADD231PD Y3, Y7, Y6
+	VMOVDQU      Y15, Y7
+	VFMADD231PD  Y10, Y5, Y7
+	VSUBPD       Y12, Y7, Y3
+	VFNMADD231PD Y10, Y5, Y3
+	VPADDQ       Y7, Y8, Y7
+	VPADDQ       Y3, Y6, Y3
+	VPSUBQ       Y3, Y13, Y3
+	VMOVDQU      vector14<>+0(SB), Y6
+	VPADDQ       Y6, Y1, Y1
+	VPMULUDQ     Y14, Y1, Y8
+	VPSRLQ       $0x20, Y1, Y13
+	VPMULUDQ     Y0, Y13, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPADDQ       Y8, Y2, Y2
+	VPAND        Y4, Y1, Y8
+	VPSLLQ       $0x24, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      1152(BX), Y3
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y3, Y11, Y8
+	VSUBPD       Y12, Y8, Y13
+	VFNMADD231PD Y11, Y3, Y13
+	VMOVDQU      Y2, 1056(BX)
+	VMOVDQU      1472(BX), Y2
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y2, Y9, Y6
+	VSUBPD       Y12, Y6, Y3
+	VFNMADD231PD Y2, Y9, Y3
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y3, Y13, Y3
+	VMOVDQU      640(BX), Y8
+	VMOVDQU      1344(BX), Y13
+	VMOVDQU      Y15, Y9
+	VFMADD231PD  Y13, Y8, Y9
+	VSUBPD       Y12, Y9, Y2
+	VFNMADD231PD Y13, Y8, Y2
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y2, Y3, Y2
+	VMOVDQU      544(BX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVDQU      128(BX), Y3
+	VMOVDQU      Y15, Y9
+	VFMADD231PD  Y3, Y8, Y9
+	VMOVDQU      Y6, 544(BX)
+	VSUBPD       Y12, Y9, Y6
+	VFNMADD231PD Y3, Y8, Y6
+	VMOVDQU      1184(BX), Y3
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y3, Y10, Y8
+	VSUBPD       Y12, Y8, Y13
+	VFNMADD231PD Y10, Y3, Y13
+	VPADDQ       Y8, Y9, Y3
+	VPADDQ       Y13, Y6, Y6
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y11, Y5, Y8
+	VSUBPD       Y12, Y8, Y9
+	VFNMADD231PD Y11, Y5, Y9
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y9, Y6, Y5
+	VPSUBQ       Y5, Y7, Y5
+	VMOVDQU      vector15<>+0(SB), Y6
+	VPADDQ       Y6, Y2, Y2
+	VPMULUDQ     Y14, Y2, Y7
+	VPSRLQ       $0x20, Y2, Y8
+	VPMULUDQ     Y0, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y7, Y1, Y1
+	VPAND        Y4, Y2, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y1, Y1
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y5, Y2
+	VMOVDQU      1152(BX), Y5
+	VMOVDQU      1472(BX), Y7
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y7, Y5, Y8
+	VSUBPD       Y12, Y8, Y9
+	VFNMADD231PD Y7, Y5, Y9
+	VMOVDQU      1120(BX), Y5
+	VMOVDQU      1344(BX), Y7
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y7, Y5, Y10
+	VSUBPD       Y12, Y10, Y11
+	VFNMADD231PD Y7, Y5, Y11
+	VPADDQ       Y10, Y8, Y5
+	VPADDQ       Y11, Y9, Y7
+	VMOVDQU      544(BX), Y8
+	VPSUBQ       Y7, Y8, Y7
+	VPSUBQ       1024(BX), Y3, Y3
+	VMOVDQU      vector16<>+0(SB), Y8
+	VPADDQ       Y8, Y7, Y7
+	VPMULUDQ     Y14, Y7, Y9
+	VPSRLQ       $0x20, Y7, Y10
+	VPMULUDQ     Y0, Y10, Y10
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y9, Y2, Y2
+	VPAND        Y4, Y7, Y9
+	VPSLLQ       $0x24, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x10, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPSUBQ       (BX), Y5, Y5
+	VMOVDQU      vector17<>+0(SB), Y7
+	VPADDQ       Y7, Y5, Y5
+	VPMULUDQ     Y14, Y5, Y9
+	VPSRLQ       $0x20, Y5, Y10
+	VPMULUDQ     Y0, Y10, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y9, Y3, Y3
+	VPAND        Y4, Y5, Y9
+	VPSLLQ       $0x24, Y9, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       160(BX), Y5, Y5
+	VMOVDQU      vector39<>+0(SB), Y9
+	VPADDQ       1088(BX), Y9, Y10
+	VPSRLQ       $0x30, Y10, Y11
+	VMOVDQU      vector0<>+0(SB), Y13
+	VPMULUDQ     Y13, Y11, Y13
+	VPSLLQ       $0x20, Y11, Y11
+	VPADDQ       Y11, Y13, Y11
+	VPADDQ       576(BX), Y11, Y11
+	VMOVDQU      vector1<>+0(SB), Y13
+	VPAND        Y13, Y10, Y10
+	VPADDQ       vector40<>+0(SB), Y11, Y11
+	VMOVDQU      vector41<>+0(SB), Y13
+	VPADDQ       512(BX), Y13, Y13
+	VPSRLQ       $0x34, Y11, Y9
+	VPADDQ       Y9, Y13, Y9
+	VMOVDQU      vector2<>+0(SB), Y13
+	VPAND        Y13, Y11, Y11
+	VMOVDQU      Y5, 512(BX)
+	VMOVDQU      vector42<>+0(SB), Y5
+	VPADDQ       992(BX), Y5, Y5
+	VMOVDQU      Y3, 992(BX)
+	VPSRLQ       $0x34, Y9, Y3
+	VPADDQ       Y3, Y5, Y3
+	VPAND        Y13, Y9, Y5
+	VMOVDQU      vector43<>+0(SB), Y9
+	VPADDQ       448(BX), Y9, Y9
+	VMOVDQU      Y2, 448(BX)
+	VPSRLQ       $0x34, Y3, Y2
+	VPADDQ       Y2, Y9, Y2
+	VPAND        Y13, Y3, Y3
+	VPSRLQ       $0x34, Y2, Y9
+	VPADDQ       Y9, Y10, Y9
+	VPAND        Y13, Y2, Y2
+	VMOVDQU      Y11, 320(CX)(AX*8)
+	VMOVDQU      Y5, 384(CX)(AX*8)
+	VMOVDQU      Y3, 448(CX)(AX*8)
+	VMOVDQU      Y2, 512(CX)(AX*8)
+	VMOVDQU      Y9, 576(CX)(AX*8)
+	VMOVDQU      736(BX), Y2
+	VMOVDQU      1280(BX), Y3
+	VMOVDQU      Y15, Y5
+	VFMADD231PD  Y3, Y2, Y5
+	VSUBPD       Y12, Y5, Y9
+	VFNMADD231PD Y3, Y2, Y9
+	VMOVDQU      352(BX), Y10
+	VMOVDQU      1504(BX), Y11
+	VMOVDQU      Y15, Y13
+	VFMADD231PD  Y11, Y10, Y13
+	VMOVDQU      Y1, 576(BX)
+	VSUBPD       Y12, Y13, Y1
+	VFNMADD231PD Y11, Y10, Y1
+	VMOVDQU      64(BX), Y7
+	VMOVDQU      Y9, 1088(BX)
+	VMOVDQU      32(BX), Y9
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y9, Y7, Y8
+	VSUBPD       Y12, Y8, Y6
+	VFNMADD231PD Y9, Y7, Y6
+	VPADDQ       Y8, Y13, Y8
+	VPADDQ       Y6, Y1, Y1
+	VMOVDQU      320(BX), Y6
+	VMOVDQU      96(BX), Y13
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y13, Y6, Y4
+	VSUBPD       Y12, Y4, Y0
+	VFNMADD231PD Y13, Y6, Y0
+	VPADDQ       Y4, Y8, Y4
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      960(BX), Y1
+	VMOVDQU      384(BX), Y8
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y8, Y1, Y14
+	VMOVDQU      Y5, 160(BX)
+	VSUBPD       Y12, Y14, Y5
+	VFNMADD231PD Y8, Y1, Y5
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y15, Y5
+	VFMADD231PD  Y11, Y2, Y5
+	VSUBPD       Y12, Y5, Y14
+	VFNMADD231PD Y11, Y2, Y14
+	VMOVDQU      Y0, (BX)
+	VMOVDQU      Y15, Y0
+	VFMADD231PD  Y9, Y10, Y0
+	VSUBPD       Y12, Y0, Y11
+	VFNMADD231PD Y9, Y10, Y11
+	VPADDQ       Y0, Y5, Y0
+	VPADDQ       Y11, Y14, Y5
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y13, Y7, Y11
+	VSUBPD       Y12, Y11, Y14
+	VFNMADD231PD Y13, Y7, Y14
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y14, Y5, Y5
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y8, Y6, Y11
+	VSUBPD       Y12, Y11, Y14
+	VFNMADD231PD Y8, Y6, Y14
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y14, Y5, Y5
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y3, Y1, Y11
+	VSUBPD       Y12, Y11, Y14
+	VFNMADD231PD Y3, Y1, Y14
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y14, Y5, Y5
+	VPSUBQ       Y5, Y4, Y4
+	VMOVDQU      Y15, Y5
+	VFMADD231PD  Y9, Y2, Y5
+	VSUBPD       Y12, Y5, Y11
+	VFNMADD231PD Y9, Y2, Y11
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y13, Y10, Y14
+	VSUBPD       Y12, Y14, Y2
+	VFNMADD231PD Y13, Y10, Y2
+	VPADDQ       Y14, Y5, Y5
+	VPADDQ       Y2, Y11, Y2
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y8, Y7, Y11
+	VSUBPD       Y12, Y11, Y14
+	VFNMADD231PD Y8, Y7, Y14
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y14, Y2, Y2
+	VMOVDQU      Y15, Y11
+	VFMADD231PD  Y3, Y6, Y11
+	VSUBPD       Y12, Y11, Y14
+	VFNMADD231PD Y3, Y6, Y14
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y14, Y2, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VMOVDQU      160(BX), Y2
+	VPADDQ       vector9<>+0(SB), Y2, Y2
+	VMOVDQU      vector10<>+0(SB), Y11
+	VPMULUDQ     Y11, Y2, Y14
+	VMOVDQU      Y5, 160(BX)
+	VPSRLQ       $0x20, Y2, Y5
+	VMOVDQU      vector11<>+0(SB), Y3
+	VPMULUDQ     Y3, Y5, Y5
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y14, Y4, Y4
+	VMOVDQU      vector12<>+0(SB), Y5
+	VPAND        Y5, Y2, Y14
+	VPSLLQ       $0x24, Y14, Y14
+	VPADDQ       Y14, Y4, Y4
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      1504(BX), Y2
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y2, Y1, Y14
+	VMOVDQU      Y4, 1024(BX)
+	VSUBPD       Y12, Y14, Y4
+	VFNMADD231PD Y2, Y1, Y4
+	VMOVDQU      vector13<>+0(SB), Y7
+	VPSUBQ       Y4, Y7, Y4
+	VMOVDQU      Y15, Y7
+	VFMADD231PD  Y2, Y6, Y7
+	VSUBPD       Y12, Y7, Y8
+	VFNMADD231PD Y2, Y6, Y8
+	VMOVDQU      Y15, Y6
+	VFMADD231PD  Y9, Y1, Y6
+	VSUBPD       Y12, Y6, Y2
+	VFNMADD231PD Y9, Y1, Y2
+	VPADDQ       Y6, Y7, Y6
+	VPADDQ       Y2, Y8, Y2
+	VPSUBQ       Y2, Y14, Y2
+	VPADDQ       vector14<>+0(SB), Y0, Y0
+	VPMULUDQ     Y11, Y0, Y7
+	VPSRLQ       $0x20, Y0, Y8
+	VPMULUDQ     Y3, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y7, Y4, Y4
+	VPAND        Y5, Y0, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y4, Y4
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y2, Y0
+	VMOVDQU      736(BX), Y2
+	VMOVDQU      Y15, Y7
+	VFMADD231PD  Y2, Y13, Y7
+	VSUBPD       Y12, Y7, Y8
+	VFNMADD231PD Y13, Y2, Y8
+	VMOVDQU      384(BX), Y14
+	VMOVDQU      Y4, 544(BX)
+	VMOVDQU      Y15, Y4
+	VFMADD231PD  Y14, Y10, Y4
+	VSUBPD       Y12, Y4, Y2
+	VFNMADD231PD Y14, Y10, Y2
+	VPADDQ       Y4, Y7, Y4
+	VPADDQ       Y2, Y8, Y2
+	VMOVDQU      64(BX), Y7
+	VMOVDQU      1280(BX), Y8
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y8, Y7, Y10
+	VSUBPD       Y12, Y10, Y14
+	VFNMADD231PD Y8, Y7, Y14
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y14, Y2, Y2
+	VMOVDQU      160(BX), Y10
+	VPSUBQ       Y2, Y10, Y2
+	VMOVDQU      1504(BX), Y10
+	VMOVDQU      Y15, Y14
+	VFMADD231PD  Y10, Y7, Y14
+	VMOVDQU      Y4, 160(BX)
+	VSUBPD       Y12, Y14, Y4
+	VFNMADD231PD Y10, Y7, Y4
+	VMOVDQU      320(BX), Y7
+	VMOVDQU      Y15, Y10
+	VFMADD231PD  Y7, Y9, Y10
+	VSUBPD       Y12, Y10, Y8
+	VFNMADD231PD Y9, Y7, Y8
+	VPADDQ       Y10, Y14, Y7
+	VPADDQ       Y8, Y4, Y4
+	VMOVDQU      Y15, Y8
+	VFMADD231PD  Y13, Y1, Y8
+	VSUBPD       Y12, Y8, Y9
+	VFNMADD231PD Y13, Y1, Y9
+	VPADDQ       Y8, Y7, Y1
+	VPADDQ       Y9, Y4, Y4
+	VPSUBQ       Y4, Y6, Y4
+	VPADDQ       vector15<>+0(SB), Y2, Y2
+	VPMULUDQ     Y11, Y2, Y6
+	VPSRLQ       $0x20, Y2, Y7
+	VPMULUDQ     Y3, Y7, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y6, Y0, Y0
+	VPAND        Y5, Y2, Y6
+	VPSLLQ       $0x24, Y6, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y4, Y2
+	VMOVDQU      736(BX), Y4
+	VMOVDQU      384(BX), Y6
+	VMOVDQU      Y15, Y7
+	VFMADD231PD  Y6, Y4, Y7
+	VSUBPD       Y12, Y7, Y8
+	VFNMADD231PD Y6, Y4, Y8
+	VMOVDQU      352(BX), Y4
+	VMOVDQU      1280(BX), Y6
+	VFMADD231PD  Y6, Y4, Y15
+	VSUBPD       Y12, Y15, Y9
+	VFNMADD231PD Y6, Y4, Y9
+	VPADDQ       Y15, Y7, Y4
+	VPADDQ       Y9, Y8, Y6
+	VMOVDQU      160(BX), Y7
+	VPSUBQ       Y6, Y7, Y6
+	VPSUBQ       (BX), Y1, Y1
+	VPADDQ       vector16<>+0(SB), Y6, Y6
+	VPMULUDQ     Y11, Y6, Y7
+	VPSRLQ       $0x20, Y6, Y8
+	VPMULUDQ     Y3, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y7, Y2, Y2
+	VPAND        Y5, Y6, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y1, Y1
+	VPSUBQ       1088(BX), Y4, Y4
+	VPADDQ       vector17<>+0(SB), Y4, Y4
+	VPMULUDQ     Y11, Y4, Y6
+	VPSRLQ       $0x20, Y4, Y7
+	VPMULUDQ     Y3, Y7, Y3
+	VPADDQ       Y3, Y4, Y3
+	VPADDQ       Y6, Y1, Y1
+	VPAND        Y5, Y3, Y4
+	VPSLLQ       $0x24, Y4, Y4
+	VPADDQ       Y4, Y1, Y1
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       1024(BX), Y3, Y3
+	VMOVDQU      544(BX), Y4
+	VPADDQ       1056(BX), Y4, Y4
+	VPADDQ       576(BX), Y0, Y0
+	VPADDQ       448(BX), Y2, Y2
+	VPADDQ       992(BX), Y1, Y1
+	VPADDQ       512(BX), Y3, Y3
+	VPADDQ       vector39<>+0(SB), Y3, Y3
+	VPSRLQ       $0x30, Y3, Y5
+	VPMULUDQ     vector0<>+0(SB), Y5, Y6
+	VPSLLQ       $0x20, Y5, Y5
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y5, Y4, Y4
+	VPAND        vector1<>+0(SB), Y3, Y3
+	VPADDQ       vector40<>+0(SB), Y4, Y4
+	VPADDQ       vector41<>+0(SB), Y0, Y0
+	VPSRLQ       $0x34, Y4, Y5
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      vector2<>+0(SB), Y5
+	VPAND        Y5, Y4, Y4
+	VPADDQ       vector42<>+0(SB), Y2, Y2
+	VPSRLQ       $0x34, Y0, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPAND        Y5, Y0, Y0
+	VPADDQ       vector43<>+0(SB), Y1, Y1
+	VPSRLQ       $0x34, Y2, Y6
+	VPADDQ       Y6, Y1, Y1
+	VPAND        Y5, Y2, Y2
+	VPSRLQ       $0x34, Y1, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPAND        Y5, Y1, Y1
+	VMOVDQU      Y4, 640(CX)(AX*8)
+	VMOVDQU      Y0, 704(CX)(AX*8)
+	VMOVDQU      Y2, 768(CX)(AX*8)
+	VMOVDQU      Y1, 832(CX)(AX*8)
+	VMOVDQU      Y3, 896(CX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop1
+	VZEROUPPER
+	RET
 
-DATA vector14<>+0(SB)/8, $0x0e7ff17fffc8a980
-DATA vector14<>+8(SB)/8, $0x0e7ff17fffc8a980
-DATA vector14<>+16(SB)/8, $0x0e7ff17fffc8a980
-DATA vector14<>+24(SB)/8, $0x0e7ff17fffc8a980
-DATA vector14<>+32(SB)/8, $0x0e7ff17fffc8a980
-DATA vector14<>+40(SB)/8, $0x0e7ff17fffc8a980
-DATA vector14<>+48(SB)/8, $0x0e7ff17fffc8a980
-DATA vector14<>+56(SB)/8, $0x0e7ff17fffc8a980
-GLOBL vector14<>(SB), RODATA|NOPTR, $64
+DATA vector49<>+0(SB)/8, $0x1b8ffffffffffe47
+DATA vector49<>+8(SB)/8, $0x1b8ffffffffffe47
+DATA vector49<>+16(SB)/8, $0x1b8ffffffffffe47
+DATA vector49<>+24(SB)/8, $0x1b8ffffffffffe47
+DATA vector49<>+32(SB)/8, $0x1b8ffffffffffe47
+DATA vector49<>+40(SB)/8, $0x1b8ffffffffffe47
+DATA vector49<>+48(SB)/8, $0x1b8ffffffffffe47
+DATA vector49<>+56(SB)/8, $0x1b8ffffffffffe47
+GLOBL vector49<>(SB), RODATA|NOPTR, $64
 
-DATA vector15<>+0(SB)/8, $0x0e7fffffffffff18
-DATA vector15<>+8(SB)/8, $0x0e7fffffffffff18
-DATA vector15<>+16(SB)/8, $0x0e7fffffffffff18
-DATA vector15<>+24(SB)/8, $0x0e7fffffffffff18
-DATA vector15<>+32(SB)/8, $0x0e7fffffffffff18
-DATA vector15<>+40(SB)/8, $0x0e7fffffffffff18
-DATA vector15<>+48(SB)/8, $0x0e7fffffffffff18
-DATA vector15<>+56(SB)/8, $0x0e7fffffffffff18
-GLOBL vector15<>(SB), RODATA|NOPTR, $64
+DATA vector50<>+0(SB)/8, $0x1b8fe46fff96cf70
+DATA vector50<>+8(SB)/8, $0x1b8fe46fff96cf70
+DATA vector50<>+16(SB)/8, $0x1b8fe46fff96cf70
+DATA vector50<>+24(SB)/8, $0x1b8fe46fff96cf70
+DATA vector50<>+32(SB)/8, $0x1b8fe46fff96cf70
+DATA vector50<>+40(SB)/8, $0x1b8fe46fff96cf70
+DATA vector50<>+48(SB)/8, $0x1b8fe46fff96cf70
+DATA vector50<>+56(SB)/8, $0x1b8fe46fff96cf70
+GLOBL vector50<>(SB), RODATA|NOPTR, $64
 
-DATA vector16<>+0(SB)/8, $0x00bfff3ffffd2340
-DATA vector16<>+8(SB)/8, $0x00bfff3ffffd2340
-DATA vector16<>+16(SB)/8, $0x00bfff3ffffd2340
-DATA vector16<>+24(SB)/8, $0x00bfff3ffffd2340
-DATA vector16<>+32(SB)/8, $0x00bfff3ffffd2340
-DATA vector16<>+40(SB)/8, $0x00bfff3ffffd2340
-DATA vector16<>+48(SB)/8, $0x00bfff3ffffd2340
-DATA vector16<>+56(SB)/8, $0x00bfff3ffffd2340
-GLOBL vector16<>(SB), RODATA|NOPTR, $64
+DATA vector51<>+0(SB)/8, $0x014fffffffffffeb
+DATA vector51<>+8(SB)/8, $0x014fffffffffffeb
+DATA vector51<>+16(SB)/8, $0x014fffffffffffeb
+DATA vector51<>+24(SB)/8, $0x014fffffffffffeb
+DATA vector51<>+32(SB)/8, $0x014fffffffffffeb
+DATA vector51<>+40(SB)/8, $0x014fffffffffffeb
+DATA vector51<>+48(SB)/8, $0x014fffffffffffeb
+DATA vector51<>+56(SB)/8, $0x014fffffffffffeb
+GLOBL vector51<>(SB), RODATA|NOPTR, $64
 
-DATA vector17<>+0(SB)/8, $0x00bffffffffffff4
-DATA vector17<>+8(SB)/8, $0x00bffffffffffff4
-DATA vector17<>+16(SB)/8, $0x00bffffffffffff4
-DATA vector17<>+24(SB)/8, $0x00bffffffffffff4
-DATA vector17<>+32(SB)/8, $0x00bffffffffffff4
-DATA vector17<>+40(SB)/8, $0x00bffffffffffff4
-DATA vector17<>+48(SB)/8, $0x00bffffffffffff4
-DATA vector17<>+56(SB)/8, $0x00bffffffffffff4
-GLOBL vector17<>(SB), RODATA|NOPTR, $64
+DATA vector52<>+0(SB)/8, $0x014ffeaffffafdb0
+DATA vector52<>+8(SB)/8, $0x014ffeaffffafdb0
+DATA vector52<>+16(SB)/8, $0x014ffeaffffafdb0
+DATA vector52<>+24(SB)/8, $0x014ffeaffffafdb0
+DATA vector52<>+32(SB)/8, $0x014ffeaffffafdb0
+DATA vector52<>+40(SB)/8, $0x014ffeaffffafdb0
+DATA vector52<>+48(SB)/8, $0x014ffeaffffafdb0
+DATA vector52<>+56(SB)/8, $0x014ffeaffffafdb0
+GLOBL vector52<>(SB), RODATA|NOPTR, $64
+
+DATA vector53<>+0(SB)/8, $0x0d2fffffffffff2d
+DATA vector53<>+8(SB)/8, $0x0d2fffffffffff2d
+DATA vector53<>+16(SB)/8, $0x0d2fffffffffff2d
+DATA vector53<>+24(SB)/8, $0x0d2fffffffffff2d
+DATA vector53<>+32(SB)/8, $0x0d2fffffffffff2d
+DATA vector53<>+40(SB)/8, $0x0d2fffffffffff2d
+DATA vector53<>+48(SB)/8, $0x0d2fffffffffff2d
+DATA vector53<>+56(SB)/8, $0x0d2fffffffffff2d
+GLOBL vector53<>(SB), RODATA|NOPTR, $64
+
+DATA vector54<>+0(SB)/8, $0x0d2ff2cfffcdabd0
+DATA vector54<>+8(SB)/8, $0x0d2ff2cfffcdabd0
+DATA vector54<>+16(SB)/8, $0x0d2ff2cfffcdabd0
+DATA vector54<>+24(SB)/8, $0x0d2ff2cfffcdabd0
+DATA vector54<>+32(SB)/8, $0x0d2ff2cfffcdabd0
+DATA vector54<>+40(SB)/8, $0x0d2ff2cfffcdabd0
+DATA vector54<>+48(SB)/8, $0x0d2ff2cfffcdabd0
+DATA vector54<>+56(SB)/8, $0x0d2ff2cfffcdabd0
+GLOBL vector54<>(SB), RODATA|NOPTR, $64
+
+DATA vector55<>+0(SB)/8, $0x00affffffffffff5
+DATA vector55<>+8(SB)/8, $0x00affffffffffff5
+DATA vector55<>+16(SB)/8, $0x00affffffffffff5
+DATA vector55<>+24(SB)/8, $0x00affffffffffff5
+DATA vector55<>+32(SB)/8, $0x00affffffffffff5
+DATA vector55<>+40(SB)/8, $0x00affffffffffff5
+DATA vector55<>+48(SB)/8, $0x00affffffffffff5
+DATA vector55<>+56(SB)/8, $0x00affffffffffff5
+GLOBL vector55<>(SB), RODATA|NOPTR, $64
+
+DATA vector56<>+0(SB)/8, $0x00afff4ffffd6050
+DATA vector56<>+8(SB)/8, $0x00afff4ffffd6050
+DATA vector56<>+16(SB)/8, $0x00afff4ffffd6050
+DATA vector56<>+24(SB)/8, $0x00afff4ffffd6050
+DATA vector56<>+32(SB)/8, $0x00afff4ffffd6050
+DATA vector56<>+40(SB)/8, $0x00afff4ffffd6050
+DATA vector56<>+48(SB)/8, $0x00afff4ffffd6050
+DATA vector56<>+56(SB)/8, $0x00afff4ffffd6050
+GLOBL vector56<>(SB), RODATA|NOPTR, $64
+
+DATA vector57<>+0(SB)/8, $0xa3b800a800027f99
+DATA vector57<>+8(SB)/8, $0xa3b800a800027f99
+DATA vector57<>+16(SB)/8, $0xa3b800a800027f99
+DATA vector57<>+24(SB)/8, $0xa3b800a800027f99
+DATA vector57<>+32(SB)/8, $0xa3b800a800027f99
+DATA vector57<>+40(SB)/8, $0xa3b800a800027f99
+DATA vector57<>+48(SB)/8, $0xa3b800a800027f99
+DATA vector57<>+56(SB)/8, $0xa3b800a800027f99
+GLOBL vector57<>(SB), RODATA|NOPTR, $64
+
+DATA vector58<>+0(SB)/8, $0x1c37e70fffa0d410
+DATA vector58<>+8(SB)/8, $0x1c37e70fffa0d410
+DATA vector58<>+16(SB)/8, $0x1c37e70fffa0d410
+DATA vector58<>+24(SB)/8, $0x1c37e70fffa0d410
+DATA vector58<>+32(SB)/8, $0x1c37e70fffa0d410
+DATA vector58<>+40(SB)/8, $0x1c37e70fffa0d410
+DATA vector58<>+48(SB)/8, $0x1c37e70fffa0d410
+DATA vector58<>+56(SB)/8, $0x1c37e70fffa0d410
+GLOBL vector58<>(SB), RODATA|NOPTR, $64
+
+DATA vector59<>+0(SB)/8, $0xda4002a0000a02e7
+DATA vector59<>+8(SB)/8, $0xda4002a0000a02e7
+DATA vector59<>+16(SB)/8, $0xda4002a0000a02e7
+DATA vector59<>+24(SB)/8, $0xda4002a0000a02e7
+DATA vector59<>+32(SB)/8, $0xda4002a0000a02e7
+DATA vector59<>+40(SB)/8, $0xda4002a0000a02e7
+DATA vector59<>+48(SB)/8, $0xda4002a0000a02e7
+DATA vector59<>+56(SB)/8, $0xda4002a0000a02e7
+GLOBL vector59<>(SB), RODATA|NOPTR, $64
+
+DATA vector60<>+0(SB)/8, $0x1dd801f8000781d4
+DATA vector60<>+8(SB)/8, $0x1dd801f8000781d4
+DATA vector60<>+16(SB)/8, $0x1dd801f8000781d4
+DATA vector60<>+24(SB)/8, $0x1dd801f8000781d4
+DATA vector60<>+32(SB)/8, $0x1dd801f8000781d4
+DATA vector60<>+40(SB)/8, $0x1dd801f8000781d4
+DATA vector60<>+48(SB)/8, $0x1dd801f8000781d4
+DATA vector60<>+56(SB)/8, $0x1dd801f8000781d4
+GLOBL vector60<>(SB), RODATA|NOPTR, $64
+
+DATA vector61<>+0(SB)/8, $0x60200150000500ac
+DATA vector61<>+8(SB)/8, $0x60200150000500ac
+DATA vector61<>+16(SB)/8, $0x60200150000500ac
+DATA vector61<>+24(SB)/8, $0x60200150000500ac
+DATA vector61<>+32(SB)/8, $0x60200150000500ac
+DATA vector61<>+40(SB)/8, $0x60200150000500ac
+DATA vector61<>+48(SB)/8, $0x60200150000500ac
+DATA vector61<>+56(SB)/8, $0x60200150000500ac
+GLOBL vector61<>(SB), RODATA|NOPTR, $64
+
+DATA vector62<>+0(SB)/8, $0xa397ffe7ffffa45f
+DATA vector62<>+8(SB)/8, $0xa397ffe7ffffa45f
+DATA vector62<>+16(SB)/8, $0xa397ffe7ffffa45f
+DATA vector62<>+24(SB)/8, $0xa397ffe7ffffa45f
+DATA vector62<>+32(SB)/8, $0xa397ffe7ffffa45f
+DATA vector62<>+40(SB)/8, $0xa397ffe7ffffa45f
+DATA vector62<>+48(SB)/8, $0xa397ffe7ffffa45f
+DATA vector62<>+56(SB)/8, $0xa397ffe7ffffa45f
+GLOBL vector62<>(SB), RODATA|NOPTR, $64
+
+DATA vector63<>+0(SB)/8, $0x0017ff6ffffdda70
+DATA vector63<>+8(SB)/8, $0x0017ff6ffffdda70
+DATA vector63<>+16(SB)/8, $0x0017ff6ffffdda70
+DATA vector63<>+24(SB)/8, $0x0017ff6ffffdda70
+DATA vector63<>+32(SB)/8, $0x0017ff6ffffdda70
+DATA vector63<>+40(SB)/8, $0x0017ff6ffffdda70
+DATA vector63<>+48(SB)/8, $0x0017ff6ffffdda70
+DATA vector63<>+56(SB)/8, $0x0017ff6ffffdda70
+GLOBL vector63<>(SB), RODATA|NOPTR, $64
+
+DATA vector64<>+0(SB)/8, $0xc05fff9ffffe919d
+DATA vector64<>+8(SB)/8, $0xc05fff9ffffe919d
+DATA vector64<>+16(SB)/8, $0xc05fff9ffffe919d
+DATA vector64<>+24(SB)/8, $0xc05fff9ffffe919d
+DATA vector64<>+32(SB)/8, $0xc05fff9ffffe919d
+DATA vector64<>+40(SB)/8, $0xc05fff9ffffe919d
+DATA vector64<>+48(SB)/8, $0xc05fff9ffffe919d
+DATA vector64<>+56(SB)/8, $0xc05fff9ffffe919d
+GLOBL vector64<>(SB), RODATA|NOPTR, $64
+
+DATA vector65<>+0(SB)/8, $0xb6b7ffb7fffeed32
+DATA vector65<>+8(SB)/8, $0xb6b7ffb7fffeed32
+DATA vector65<>+16(SB)/8, $0xb6b7ffb7fffeed32
+DATA vector65<>+24(SB)/8, $0xb6b7ffb7fffeed32
+DATA vector65<>+32(SB)/8, $0xb6b7ffb7fffeed32
+DATA vector65<>+40(SB)/8, $0xb6b7ffb7fffeed32
+DATA vector65<>+48(SB)/8, $0xb6b7ffb7fffeed32
+DATA vector65<>+56(SB)/8, $0xb6b7ffb7fffeed32
+GLOBL vector65<>(SB), RODATA|NOPTR, $64
+
+DATA vector66<>+0(SB)/8, $0xad3fffcfffff48ca
+DATA vector66<>+8(SB)/8, $0xad3fffcfffff48ca
+DATA vector66<>+16(SB)/8, $0xad3fffcfffff48ca
+DATA vector66<>+24(SB)/8, $0xad3fffcfffff48ca
+DATA vector66<>+32(SB)/8, $0xad3fffcfffff48ca
+DATA vector66<>+40(SB)/8, $0xad3fffcfffff48ca
+DATA vector66<>+48(SB)/8, $0xad3fffcfffff48ca
+DATA vector66<>+56(SB)/8, $0xad3fffcfffff48ca
+GLOBL vector66<>(SB), RODATA|NOPTR, $64
+
+DATA vector67<>+0(SB)/8, $0xcad8000800001e75
+DATA vector67<>+8(SB)/8, $0xcad8000800001e75
+DATA vector67<>+16(SB)/8, $0xcad8000800001e75
+DATA vector67<>+24(SB)/8, $0xcad8000800001e75
+DATA vector67<>+32(SB)/8, $0xcad8000800001e75
+DATA vector67<>+40(SB)/8, $0xcad8000800001e75
+DATA vector67<>+48(SB)/8, $0xcad8000800001e75
+DATA vector67<>+56(SB)/8, $0xcad8000800001e75
+GLOBL vector67<>(SB), RODATA|NOPTR, $64
+
+DATA vector68<>+0(SB)/8, $0x0157fecffffb77d0
+DATA vector68<>+8(SB)/8, $0x0157fecffffb77d0
+DATA vector68<>+16(SB)/8, $0x0157fecffffb77d0
+DATA vector68<>+24(SB)/8, $0x0157fecffffb77d0
+DATA vector68<>+32(SB)/8, $0x0157fecffffb77d0
+DATA vector68<>+40(SB)/8, $0x0157fecffffb77d0
+DATA vector68<>+48(SB)/8, $0x0157fecffffb77d0
+DATA vector68<>+56(SB)/8, $0x0157fecffffb77d0
+GLOBL vector68<>(SB), RODATA|NOPTR, $64
+
+DATA vector69<>+0(SB)/8, $0xc140002000007a0b
+DATA vector69<>+8(SB)/8, $0xc140002000007a0b
+DATA vector69<>+16(SB)/8, $0xc140002000007a0b
+DATA vector69<>+24(SB)/8, $0xc140002000007a0b
+DATA vector69<>+32(SB)/8, $0xc140002000007a0b
+DATA vector69<>+40(SB)/8, $0xc140002000007a0b
+DATA vector69<>+48(SB)/8, $0xc140002000007a0b
+DATA vector69<>+56(SB)/8, $0xc140002000007a0b
+GLOBL vector69<>(SB), RODATA|NOPTR, $64
+
+DATA vector70<>+0(SB)/8, $0xc478001800005b84
+DATA vector70<>+8(SB)/8, $0xc478001800005b84
+DATA vector70<>+16(SB)/8, $0xc478001800005b84
+DATA vector70<>+24(SB)/8, $0xc478001800005b84
+DATA vector70<>+32(SB)/8, $0xc478001800005b84
+DATA vector70<>+40(SB)/8, $0xc478001800005b84
+DATA vector70<>+48(SB)/8, $0xc478001800005b84
+DATA vector70<>+56(SB)/8, $0xc478001800005b84
+GLOBL vector70<>(SB), RODATA|NOPTR, $64
+
+DATA vector71<>+0(SB)/8, $0xc7a0001000003cfc
+DATA vector71<>+8(SB)/8, $0xc7a0001000003cfc
+DATA vector71<>+16(SB)/8, $0xc7a0001000003cfc
+DATA vector71<>+24(SB)/8, $0xc7a0001000003cfc
+DATA vector71<>+32(SB)/8, $0xc7a0001000003cfc
+DATA vector71<>+40(SB)/8, $0xc7a0001000003cfc
+DATA vector71<>+48(SB)/8, $0xc7a0001000003cfc
+DATA vector71<>+56(SB)/8, $0xc7a0001000003cfc
+GLOBL vector71<>(SB), RODATA|NOPTR, $64
+
+DATA vector72<>+0(SB)/8, $0xafafff4ffffd600e
+DATA vector72<>+8(SB)/8, $0xafafff4ffffd600e
+DATA vector72<>+16(SB)/8, $0xafafff4ffffd600e
+DATA vector72<>+24(SB)/8, $0xafafff4ffffd600e
+DATA vector72<>+32(SB)/8, $0xafafff4ffffd600e
+DATA vector72<>+40(SB)/8, $0xafafff4ffffd600e
+DATA vector72<>+48(SB)/8, $0xafafff4ffffd600e
+DATA vector72<>+56(SB)/8, $0xafafff4ffffd600e
+GLOBL vector72<>(SB), RODATA|NOPTR, $64
+
+DATA vector73<>+0(SB)/8, $0x00affbdffff041e0
+DATA vector73<>+8(SB)/8, $0x00affbdffff041e0
+DATA vector73<>+16(SB)/8, $0x00affbdffff041e0
+DATA vector73<>+24(SB)/8, $0x00affbdffff041e0
+DATA vector73<>+32(SB)/8, $0x00affbdffff041e0
+DATA vector73<>+40(SB)/8, $0x00affbdffff041e0
+DATA vector73<>+48(SB)/8, $0x00affbdffff041e0
+DATA vector73<>+56(SB)/8, $0x00affbdffff041e0
+GLOBL vector73<>(SB), RODATA|NOPTR, $64
+
+DATA vector74<>+0(SB)/8, $0x82bffd3ffff5812a
+DATA vector74<>+8(SB)/8, $0x82bffd3ffff5812a
+DATA vector74<>+16(SB)/8, $0x82bffd3ffff5812a
+DATA vector74<>+24(SB)/8, $0x82bffd3ffff5812a
+DATA vector74<>+32(SB)/8, $0x82bffd3ffff5812a
+DATA vector74<>+40(SB)/8, $0x82bffd3ffff5812a
+DATA vector74<>+48(SB)/8, $0x82bffd3ffff5812a
+DATA vector74<>+56(SB)/8, $0x82bffd3ffff5812a
+GLOBL vector74<>(SB), RODATA|NOPTR, $64
+
+DATA vector75<>+0(SB)/8, $0x3beffdeffff820c4
+DATA vector75<>+8(SB)/8, $0x3beffdeffff820c4
+DATA vector75<>+16(SB)/8, $0x3beffdeffff820c4
+DATA vector75<>+24(SB)/8, $0x3beffdeffff820c4
+DATA vector75<>+32(SB)/8, $0x3beffdeffff820c4
+DATA vector75<>+40(SB)/8, $0x3beffdeffff820c4
+DATA vector75<>+48(SB)/8, $0x3beffdeffff820c4
+DATA vector75<>+56(SB)/8, $0x3beffdeffff820c4
+GLOBL vector75<>(SB), RODATA|NOPTR, $64
+
+DATA vector76<>+0(SB)/8, $0xf67ffe9ffffac074
+DATA vector76<>+8(SB)/8, $0xf67ffe9ffffac074
+DATA vector76<>+16(SB)/8, $0xf67ffe9ffffac074
+DATA vector76<>+24(SB)/8, $0xf67ffe9ffffac074
+DATA vector76<>+32(SB)/8, $0xf67ffe9ffffac074
+DATA vector76<>+40(SB)/8, $0xf67ffe9ffffac074
+DATA vector76<>+48(SB)/8, $0xf67ffe9ffffac074
+DATA vector76<>+56(SB)/8, $0xf67ffe9ffffac074
+GLOBL vector76<>(SB), RODATA|NOPTR, $64
+
+DATA vector77<>+0(SB)/8, $0xcb3000a0000261ff
+DATA vector77<>+8(SB)/8, $0xcb3000a0000261ff
+DATA vector77<>+16(SB)/8, $0xcb3000a0000261ff
+DATA vector77<>+24(SB)/8, $0xcb3000a0000261ff
+DATA vector77<>+32(SB)/8, $0xcb3000a0000261ff
+DATA vector77<>+40(SB)/8, $0xcb3000a0000261ff
+DATA vector77<>+48(SB)/8, $0xcb3000a0000261ff
+DATA vector77<>+56(SB)/8, $0xcb3000a0000261ff
+GLOBL vector77<>(SB), RODATA|NOPTR, $64
+
+DATA vector78<>+0(SB)/8, $0x0d2ff5efffd998f0
+DATA vector78<>+8(SB)/8, $0x0d2ff5efffd998f0
+DATA vector78<>+16(SB)/8, $0x0d2ff5efffd998f0
+DATA vector78<>+24(SB)/8, $0x0d2ff5efffd998f0
+DATA vector78<>+32(SB)/8, $0x0d2ff5efffd998f0
+DATA vector78<>+40(SB)/8, $0x0d2ff5efffd998f0
+DATA vector78<>+48(SB)/8, $0x0d2ff5efffd998f0
+DATA vector78<>+56(SB)/8, $0x0d2ff5efffd998f0
+GLOBL vector78<>(SB), RODATA|NOPTR, $64
+
+DATA vector79<>+0(SB)/8, $0x0b500280000989b7
+DATA vector79<>+8(SB)/8, $0x0b500280000989b7
+DATA vector79<>+16(SB)/8, $0x0b500280000989b7
+DATA vector79<>+24(SB)/8, $0x0b500280000989b7
+DATA vector79<>+32(SB)/8, $0x0b500280000989b7
+DATA vector79<>+40(SB)/8, $0x0b500280000989b7
+DATA vector79<>+48(SB)/8, $0x0b500280000989b7
+DATA vector79<>+56(SB)/8, $0x0b500280000989b7
+GLOBL vector79<>(SB), RODATA|NOPTR, $64
+
+DATA vector80<>+0(SB)/8, $0x4bb001e00007272b
+DATA vector80<>+8(SB)/8, $0x4bb001e00007272b
+DATA vector80<>+16(SB)/8, $0x4bb001e00007272b
+DATA vector80<>+24(SB)/8, $0x4bb001e00007272b
+DATA vector80<>+32(SB)/8, $0x4bb001e00007272b
+DATA vector80<>+40(SB)/8, $0x4bb001e00007272b
+DATA vector80<>+48(SB)/8, $0x4bb001e00007272b
+DATA vector80<>+56(SB)/8, $0x4bb001e00007272b
+GLOBL vector80<>(SB), RODATA|NOPTR, $64
+
+DATA vector81<>+0(SB)/8, $0x8ad001400004c48b
+DATA vector81<>+8(SB)/8, $0x8ad001400004c48b
+DATA vector81<>+16(SB)/8, $0x8ad001400004c48b
+DATA vector81<>+24(SB)/8, $0x8ad001400004c48b
+DATA vector81<>+32(SB)/8, $0x8ad001400004c48b
+DATA vector81<>+40(SB)/8, $0x8ad001400004c48b
+DATA vector81<>+48(SB)/8, $0x8ad001400004c48b
+DATA vector81<>+56(SB)/8, $0x8ad001400004c48b
+GLOBL vector81<>(SB), RODATA|NOPTR, $64
 
 // func addAffinePoints(point *[3][5][8]uint64, addend *[3][5][8]uint64)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·addAffinePoints(SB), $4864-16
+// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+TEXT ·addAffinePoints(SB), $4608-16
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
 	MOVQ        point+0(FP), AX
 	MOVQ        addend+8(FP), CX
-	LEAQ        63(SP), DX
-	ANDQ        $-64, DX
 	VMOVDQU64   (AX), Z0
 	VPADDQ      320(AX), Z0, Z0
 	VMOVDQU64   64(AX), Z1
@@ -3091,23 +10246,25 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, (DX)
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	LEAQ        63(SP), DX
+	ANDQ        $-64, DX
+	VMOVDQU64   Z0, (DX)
 	VMOVDQU64   Z1, 64(DX)
 	VMOVDQU64   Z2, 128(DX)
 	VMOVDQU64   Z3, 192(DX)
-	VMOVDQU64   Z0, 256(DX)
+	VMOVDQU64   Z4, 256(DX)
 	VMOVDQU64   (CX), Z0
 	VPADDQ      320(CX), Z0, Z0
 	VMOVDQU64   64(CX), Z1
@@ -3122,23 +10279,23 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 320(DX)
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 320(DX)
 	VMOVDQU64   Z1, 384(DX)
 	VMOVDQU64   Z2, 448(DX)
 	VMOVDQU64   Z3, 512(DX)
-	VMOVDQU64   Z0, 576(DX)
+	VMOVDQU64   Z4, 576(DX)
 	VMOVDQU64   (AX), Z0
 	VMOVDQU64   64(AX), Z1
 	VMOVDQU64   128(AX), Z2
@@ -3153,76 +10310,76 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z0, Z8, Z11
-	VPMADD52LUQ Z0, Z9, Z11
 	VPMADD52HUQ Z1, Z7, Z11
-	VPMADD52LUQ Z1, Z8, Z11
 	VPMADD52HUQ Z2, Z6, Z11
-	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52HUQ Z3, Z5, Z11
+	VPMADD52LUQ Z0, Z9, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52LUQ Z3, Z6, Z11
 	VPMADD52LUQ Z4, Z5, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z0, Z9, Z12
 	VPMADD52HUQ Z1, Z8, Z12
-	VPMADD52LUQ Z1, Z9, Z12
 	VPMADD52HUQ Z2, Z7, Z12
-	VPMADD52LUQ Z2, Z8, Z12
 	VPMADD52HUQ Z3, Z6, Z12
-	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52HUQ Z4, Z5, Z12
+	VPMADD52LUQ Z1, Z9, Z12
+	VPMADD52LUQ Z2, Z8, Z12
+	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52LUQ Z4, Z6, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z0, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52HUQ Z0, Z5, Z13
 	VPMADD52LUQ Z0, Z6, Z13
 	VPMADD52LUQ Z1, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z1, Z9, Z14
 	VPMADD52HUQ Z2, Z8, Z14
-	VPMADD52LUQ Z2, Z9, Z14
 	VPMADD52HUQ Z3, Z7, Z14
-	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52HUQ Z4, Z6, Z14
+	VPMADD52LUQ Z2, Z9, Z14
+	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52LUQ Z4, Z7, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z0, Z6, Z14
-	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52HUQ Z1, Z5, Z14
+	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52LUQ Z1, Z6, Z14
 	VPMADD52LUQ Z2, Z5, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z2, Z9, Z15
 	VPMADD52HUQ Z3, Z8, Z15
-	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52HUQ Z4, Z7, Z15
+	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52LUQ Z4, Z8, Z15
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z15, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z0, Z7, Z15
-	VPMADD52LUQ Z0, Z8, Z15
 	VPMADD52HUQ Z1, Z6, Z15
-	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52HUQ Z2, Z5, Z15
+	VPMADD52LUQ Z0, Z8, Z15
+	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52LUQ Z2, Z6, Z15
 	VPMADD52LUQ Z3, Z5, Z15
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z15
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z12, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z12, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z11
 	VPSRLQ      $0x34, Z0, Z0
@@ -3246,76 +10403,76 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z0, Z8, Z11
-	VPMADD52LUQ Z0, Z9, Z11
 	VPMADD52HUQ Z1, Z7, Z11
-	VPMADD52LUQ Z1, Z8, Z11
 	VPMADD52HUQ Z2, Z6, Z11
-	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52HUQ Z3, Z5, Z11
+	VPMADD52LUQ Z0, Z9, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52LUQ Z3, Z6, Z11
 	VPMADD52LUQ Z4, Z5, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z0, Z9, Z12
 	VPMADD52HUQ Z1, Z8, Z12
-	VPMADD52LUQ Z1, Z9, Z12
 	VPMADD52HUQ Z2, Z7, Z12
-	VPMADD52LUQ Z2, Z8, Z12
 	VPMADD52HUQ Z3, Z6, Z12
-	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52HUQ Z4, Z5, Z12
+	VPMADD52LUQ Z1, Z9, Z12
+	VPMADD52LUQ Z2, Z8, Z12
+	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52LUQ Z4, Z6, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z0, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52HUQ Z0, Z5, Z13
 	VPMADD52LUQ Z0, Z6, Z13
 	VPMADD52LUQ Z1, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z1, Z9, Z14
 	VPMADD52HUQ Z2, Z8, Z14
-	VPMADD52LUQ Z2, Z9, Z14
 	VPMADD52HUQ Z3, Z7, Z14
-	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52HUQ Z4, Z6, Z14
+	VPMADD52LUQ Z2, Z9, Z14
+	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52LUQ Z4, Z7, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z0, Z6, Z14
-	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52HUQ Z1, Z5, Z14
+	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52LUQ Z1, Z6, Z14
 	VPMADD52LUQ Z2, Z5, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z2, Z9, Z15
 	VPMADD52HUQ Z3, Z8, Z15
-	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52HUQ Z4, Z7, Z15
+	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52LUQ Z4, Z8, Z15
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z15, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z0, Z7, Z15
-	VPMADD52LUQ Z0, Z8, Z15
 	VPMADD52HUQ Z1, Z6, Z15
-	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52HUQ Z2, Z5, Z15
+	VPMADD52LUQ Z0, Z8, Z15
+	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52LUQ Z2, Z6, Z15
 	VPMADD52LUQ Z3, Z5, Z15
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z15
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z12, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z12, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z11
 	VPSRLQ      $0x34, Z0, Z0
@@ -3339,76 +10496,76 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z0, Z8, Z11
-	VPMADD52LUQ Z0, Z9, Z11
 	VPMADD52HUQ Z1, Z7, Z11
-	VPMADD52LUQ Z1, Z8, Z11
 	VPMADD52HUQ Z2, Z6, Z11
-	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52HUQ Z3, Z5, Z11
+	VPMADD52LUQ Z0, Z9, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52LUQ Z3, Z6, Z11
 	VPMADD52LUQ Z4, Z5, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z0, Z9, Z12
 	VPMADD52HUQ Z1, Z8, Z12
-	VPMADD52LUQ Z1, Z9, Z12
 	VPMADD52HUQ Z2, Z7, Z12
-	VPMADD52LUQ Z2, Z8, Z12
 	VPMADD52HUQ Z3, Z6, Z12
-	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52HUQ Z4, Z5, Z12
+	VPMADD52LUQ Z1, Z9, Z12
+	VPMADD52LUQ Z2, Z8, Z12
+	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52LUQ Z4, Z6, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z0, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52HUQ Z0, Z5, Z13
 	VPMADD52LUQ Z0, Z6, Z13
 	VPMADD52LUQ Z1, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z1, Z9, Z14
 	VPMADD52HUQ Z2, Z8, Z14
-	VPMADD52LUQ Z2, Z9, Z14
 	VPMADD52HUQ Z3, Z7, Z14
-	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52HUQ Z4, Z6, Z14
+	VPMADD52LUQ Z2, Z9, Z14
+	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52LUQ Z4, Z7, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z0, Z6, Z14
-	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52HUQ Z1, Z5, Z14
+	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52LUQ Z1, Z6, Z14
 	VPMADD52LUQ Z2, Z5, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z2, Z9, Z15
 	VPMADD52HUQ Z3, Z8, Z15
-	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52HUQ Z4, Z7, Z15
+	VPMADD52LUQ Z3, Z9, Z15
 	VPMADD52LUQ Z4, Z8, Z15
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z15, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52HUQ Z0, Z7, Z15
-	VPMADD52LUQ Z0, Z8, Z15
 	VPMADD52HUQ Z1, Z6, Z15
-	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52HUQ Z2, Z5, Z15
+	VPMADD52LUQ Z0, Z8, Z15
+	VPMADD52LUQ Z1, Z7, Z15
 	VPMADD52LUQ Z2, Z6, Z15
 	VPMADD52LUQ Z3, Z5, Z15
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z15
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z12, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z12, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z11
 	VPSRLQ      $0x34, Z0, Z0
@@ -3432,76 +10589,76 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPMADD52HUQ Z9, Z14, Z15
 	VPXORQ      Z16, Z16, Z16
 	VPMADD52HUQ Z5, Z13, Z16
-	VPMADD52LUQ Z5, Z14, Z16
 	VPMADD52HUQ Z6, Z12, Z16
-	VPMADD52LUQ Z6, Z13, Z16
 	VPMADD52HUQ Z7, Z11, Z16
-	VPMADD52LUQ Z7, Z12, Z16
 	VPMADD52HUQ Z8, Z10, Z16
+	VPMADD52LUQ Z5, Z14, Z16
+	VPMADD52LUQ Z6, Z13, Z16
+	VPMADD52LUQ Z7, Z12, Z16
 	VPMADD52LUQ Z8, Z11, Z16
 	VPMADD52LUQ Z9, Z10, Z16
-	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z5, Z14, Z17
 	VPMADD52HUQ Z6, Z13, Z17
-	VPMADD52LUQ Z6, Z14, Z17
 	VPMADD52HUQ Z7, Z12, Z17
-	VPMADD52LUQ Z7, Z13, Z17
 	VPMADD52HUQ Z8, Z11, Z17
-	VPMADD52LUQ Z8, Z12, Z17
 	VPMADD52HUQ Z9, Z10, Z17
+	VPMADD52LUQ Z6, Z14, Z17
+	VPMADD52LUQ Z7, Z13, Z17
+	VPMADD52LUQ Z8, Z12, Z17
 	VPMADD52LUQ Z9, Z11, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPMADD52HUQ vector5<>+0(SB), Z15, Z17
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52LUQ Z5, Z10, Z15
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPXORQ      Z18, Z18, Z18
 	VPMADD52HUQ Z5, Z10, Z18
 	VPMADD52LUQ Z5, Z11, Z18
 	VPMADD52LUQ Z6, Z10, Z18
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z18
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z6, Z14, Z19
 	VPMADD52HUQ Z7, Z13, Z19
-	VPMADD52LUQ Z7, Z14, Z19
 	VPMADD52HUQ Z8, Z12, Z19
-	VPMADD52LUQ Z8, Z13, Z19
 	VPMADD52HUQ Z9, Z11, Z19
+	VPMADD52LUQ Z7, Z14, Z19
+	VPMADD52LUQ Z8, Z13, Z19
 	VPMADD52LUQ Z9, Z12, Z19
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z19, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z5, Z11, Z19
-	VPMADD52LUQ Z5, Z12, Z19
 	VPMADD52HUQ Z6, Z10, Z19
+	VPMADD52LUQ Z5, Z12, Z19
 	VPMADD52LUQ Z6, Z11, Z19
 	VPMADD52LUQ Z7, Z10, Z19
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z19
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z7, Z14, Z20
 	VPMADD52HUQ Z8, Z13, Z20
-	VPMADD52LUQ Z8, Z14, Z20
 	VPMADD52HUQ Z9, Z12, Z20
+	VPMADD52LUQ Z8, Z14, Z20
 	VPMADD52LUQ Z9, Z13, Z20
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z20, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z5, Z12, Z20
-	VPMADD52LUQ Z5, Z13, Z20
 	VPMADD52HUQ Z6, Z11, Z20
-	VPMADD52LUQ Z6, Z12, Z20
 	VPMADD52HUQ Z7, Z10, Z20
+	VPMADD52LUQ Z5, Z13, Z20
+	VPMADD52LUQ Z6, Z12, Z20
 	VPMADD52LUQ Z7, Z11, Z20
 	VPMADD52LUQ Z8, Z10, Z20
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z20
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52HUQ Z8, Z14, Z5
-	VPMADD52HUQ Z9, Z13, Z5
-	VPMADD52LUQ Z9, Z14, Z5
-	VPSRLQ      $0x34, Z17, Z6
-	VPADDQ      Z6, Z5, Z5
+	VPSRLQ      $0x34, Z17, Z5
+	VPXORQ      Z6, Z6, Z6
+	VPMADD52HUQ Z8, Z14, Z6
+	VPMADD52HUQ Z9, Z13, Z6
+	VPMADD52LUQ Z9, Z14, Z6
+	VPADDQ      Z5, Z6, Z5
 	VPMADD52LUQ vector5<>+0(SB), Z5, Z20
 	VPMADD52HUQ vector5<>+0(SB), Z5, Z16
 	VPSRLQ      $0x34, Z5, Z5
@@ -3511,32 +10668,32 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPADDQ      448(AX), Z19, Z7
 	VPADDQ      512(AX), Z20, Z8
 	VPADDQ      576(AX), Z16, Z9
-	VPMULLQ     vector6<>+0(SB), Z0, Z0
-	VPMULLQ     vector6<>+0(SB), Z1, Z1
-	VPMULLQ     vector6<>+0(SB), Z2, Z2
-	VPMULLQ     vector6<>+0(SB), Z3, Z3
-	VPMULLQ     vector6<>+0(SB), Z4, Z4
+	VPMULLQ     vector23<>+0(SB), Z0, Z0
+	VPMULLQ     vector23<>+0(SB), Z1, Z1
+	VPMULLQ     vector23<>+0(SB), Z2, Z2
+	VPMULLQ     vector23<>+0(SB), Z3, Z3
+	VPMULLQ     vector23<>+0(SB), Z4, Z4
 	VMOVDQU64   Z0, Z0
 	VPSRLQ      $0x30, Z4, Z10
 	VPMADD52LUQ vector0<>+0(SB), Z10, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z10
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z10, 1280(DX)
+	VPSRLQ      $0x34, Z0, Z10
+	VPADDQ      Z10, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z10
+	VPADDQ      Z10, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z10
+	VPADDQ      Z10, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z10
+	VPADDQ      Z10, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 1280(DX)
 	VMOVDQU64   Z1, 1344(DX)
 	VMOVDQU64   Z2, 1408(DX)
 	VMOVDQU64   Z3, 1472(DX)
-	VMOVDQU64   Z0, 1536(DX)
+	VMOVDQU64   Z4, 1536(DX)
 	VMOVDQU64   640(DX), Z0
 	VPADDQ      640(DX), Z0, Z0
 	VPADDQ      640(DX), Z0, Z0
@@ -3556,23 +10713,23 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPSRLQ      $0x30, Z4, Z10
 	VPMADD52LUQ vector0<>+0(SB), Z10, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z10
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z10, 1600(DX)
+	VPSRLQ      $0x34, Z0, Z10
+	VPADDQ      Z10, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z10
+	VPADDQ      Z10, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z10
+	VPADDQ      Z10, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z10
+	VPADDQ      Z10, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 1600(DX)
 	VMOVDQU64   Z1, 1664(DX)
 	VMOVDQU64   Z2, 1728(DX)
 	VMOVDQU64   Z3, 1792(DX)
-	VMOVDQU64   Z0, 1856(DX)
+	VMOVDQU64   Z4, 1856(DX)
 	VMOVDQU64   (DX), Z0
 	VMOVDQU64   64(DX), Z1
 	VMOVDQU64   128(DX), Z2
@@ -3587,76 +10744,76 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z14, Z15
 	VPXORQ      Z16, Z16, Z16
 	VPMADD52HUQ Z0, Z13, Z16
-	VPMADD52LUQ Z0, Z14, Z16
 	VPMADD52HUQ Z1, Z12, Z16
-	VPMADD52LUQ Z1, Z13, Z16
 	VPMADD52HUQ Z2, Z11, Z16
-	VPMADD52LUQ Z2, Z12, Z16
 	VPMADD52HUQ Z3, Z10, Z16
+	VPMADD52LUQ Z0, Z14, Z16
+	VPMADD52LUQ Z1, Z13, Z16
+	VPMADD52LUQ Z2, Z12, Z16
 	VPMADD52LUQ Z3, Z11, Z16
 	VPMADD52LUQ Z4, Z10, Z16
-	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z0, Z14, Z17
 	VPMADD52HUQ Z1, Z13, Z17
-	VPMADD52LUQ Z1, Z14, Z17
 	VPMADD52HUQ Z2, Z12, Z17
-	VPMADD52LUQ Z2, Z13, Z17
 	VPMADD52HUQ Z3, Z11, Z17
-	VPMADD52LUQ Z3, Z12, Z17
 	VPMADD52HUQ Z4, Z10, Z17
+	VPMADD52LUQ Z1, Z14, Z17
+	VPMADD52LUQ Z2, Z13, Z17
+	VPMADD52LUQ Z3, Z12, Z17
 	VPMADD52LUQ Z4, Z11, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPMADD52HUQ vector5<>+0(SB), Z15, Z17
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52LUQ Z0, Z10, Z15
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPXORQ      Z18, Z18, Z18
 	VPMADD52HUQ Z0, Z10, Z18
 	VPMADD52LUQ Z0, Z11, Z18
 	VPMADD52LUQ Z1, Z10, Z18
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z18
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z1, Z14, Z19
 	VPMADD52HUQ Z2, Z13, Z19
-	VPMADD52LUQ Z2, Z14, Z19
 	VPMADD52HUQ Z3, Z12, Z19
-	VPMADD52LUQ Z3, Z13, Z19
 	VPMADD52HUQ Z4, Z11, Z19
+	VPMADD52LUQ Z2, Z14, Z19
+	VPMADD52LUQ Z3, Z13, Z19
 	VPMADD52LUQ Z4, Z12, Z19
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z19, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z0, Z11, Z19
-	VPMADD52LUQ Z0, Z12, Z19
 	VPMADD52HUQ Z1, Z10, Z19
+	VPMADD52LUQ Z0, Z12, Z19
 	VPMADD52LUQ Z1, Z11, Z19
 	VPMADD52LUQ Z2, Z10, Z19
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z19
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z2, Z14, Z20
 	VPMADD52HUQ Z3, Z13, Z20
-	VPMADD52LUQ Z3, Z14, Z20
 	VPMADD52HUQ Z4, Z12, Z20
+	VPMADD52LUQ Z3, Z14, Z20
 	VPMADD52LUQ Z4, Z13, Z20
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z20, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z0, Z12, Z20
-	VPMADD52LUQ Z0, Z13, Z20
 	VPMADD52HUQ Z1, Z11, Z20
-	VPMADD52LUQ Z1, Z12, Z20
 	VPMADD52HUQ Z2, Z10, Z20
+	VPMADD52LUQ Z0, Z13, Z20
+	VPMADD52LUQ Z1, Z12, Z20
 	VPMADD52LUQ Z2, Z11, Z20
 	VPMADD52LUQ Z3, Z10, Z20
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z20
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z14, Z0
-	VPMADD52HUQ Z4, Z13, Z0
-	VPMADD52LUQ Z4, Z14, Z0
-	VPSRLQ      $0x34, Z17, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z17, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z14, Z1
+	VPMADD52HUQ Z4, Z13, Z1
+	VPMADD52LUQ Z4, Z14, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z20
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z16
 	VPSRLQ      $0x34, Z0, Z0
@@ -3671,37 +10828,32 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPADDQ      1152(DX), Z3, Z3
 	VMOVDQU64   896(DX), Z4
 	VPADDQ      1216(DX), Z4, Z4
-	VPADDQ      vector12<>+0(SB), Z15, Z10
-	VPSUBQ      Z0, Z10, Z0
-	VPADDQ      vector13<>+0(SB), Z18, Z10
-	VPSUBQ      Z1, Z10, Z1
-	VPADDQ      vector13<>+0(SB), Z19, Z10
-	VPSUBQ      Z2, Z10, Z2
-	VPADDQ      vector13<>+0(SB), Z20, Z10
-	VPSUBQ      Z3, Z10, Z3
-	VPADDQ      vector13<>+0(SB), Z16, Z10
-	VPSUBQ      Z4, Z10, Z4
+	VPSUBQ      Z0, Z15, Z0
+	VPSUBQ      Z1, Z18, Z1
+	VPSUBQ      Z2, Z19, Z2
+	VPSUBQ      Z3, Z20, Z3
+	VPSUBQ      Z4, Z16, Z4
 	VMOVDQU64   Z5, Z5
 	VPSRLQ      $0x30, Z9, Z10
 	VPMADD52LUQ vector0<>+0(SB), Z10, Z5
 	VPANDQ      vector1<>+0(SB), Z9, Z9
-	VPANDQ      vector2<>+0(SB), Z5, Z10
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z6, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z6
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z7, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z7
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z8, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z8
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z9, Z5
-	VMOVDQU64   Z10, 1920(DX)
+	VPSRLQ      $0x34, Z5, Z10
+	VPADDQ      Z10, Z6, Z6
+	VPANDQ      vector2<>+0(SB), Z5, Z5
+	VPSRLQ      $0x34, Z6, Z10
+	VPADDQ      Z10, Z7, Z7
+	VPANDQ      vector2<>+0(SB), Z6, Z6
+	VPSRLQ      $0x34, Z7, Z10
+	VPADDQ      Z10, Z8, Z8
+	VPANDQ      vector2<>+0(SB), Z7, Z7
+	VPSRLQ      $0x34, Z8, Z10
+	VPADDQ      Z10, Z9, Z9
+	VPANDQ      vector2<>+0(SB), Z8, Z8
+	VMOVDQU64   Z5, 1920(DX)
 	VMOVDQU64   Z6, 1984(DX)
 	VMOVDQU64   Z7, 2048(DX)
 	VMOVDQU64   Z8, 2112(DX)
-	VMOVDQU64   Z5, 2176(DX)
+	VMOVDQU64   Z9, 2176(DX)
 	VMOVDQU64   1600(DX), Z5
 	VMOVDQU64   1664(DX), Z6
 	VMOVDQU64   1728(DX), Z7
@@ -3716,111 +10868,116 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPMADD52HUQ Z9, Z14, Z15
 	VPXORQ      Z16, Z16, Z16
 	VPMADD52HUQ Z5, Z13, Z16
-	VPMADD52LUQ Z5, Z14, Z16
 	VPMADD52HUQ Z6, Z12, Z16
-	VPMADD52LUQ Z6, Z13, Z16
 	VPMADD52HUQ Z7, Z11, Z16
-	VPMADD52LUQ Z7, Z12, Z16
 	VPMADD52HUQ Z8, Z10, Z16
+	VPMADD52LUQ Z5, Z14, Z16
+	VPMADD52LUQ Z6, Z13, Z16
+	VPMADD52LUQ Z7, Z12, Z16
 	VPMADD52LUQ Z8, Z11, Z16
 	VPMADD52LUQ Z9, Z10, Z16
-	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z5, Z14, Z17
 	VPMADD52HUQ Z6, Z13, Z17
-	VPMADD52LUQ Z6, Z14, Z17
 	VPMADD52HUQ Z7, Z12, Z17
-	VPMADD52LUQ Z7, Z13, Z17
 	VPMADD52HUQ Z8, Z11, Z17
-	VPMADD52LUQ Z8, Z12, Z17
 	VPMADD52HUQ Z9, Z10, Z17
+	VPMADD52LUQ Z6, Z14, Z17
+	VPMADD52LUQ Z7, Z13, Z17
+	VPMADD52LUQ Z8, Z12, Z17
 	VPMADD52LUQ Z9, Z11, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPMADD52HUQ vector5<>+0(SB), Z15, Z17
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52LUQ Z5, Z10, Z15
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPXORQ      Z18, Z18, Z18
 	VPMADD52HUQ Z5, Z10, Z18
 	VPMADD52LUQ Z5, Z11, Z18
 	VPMADD52LUQ Z6, Z10, Z18
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z18
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z6, Z14, Z19
 	VPMADD52HUQ Z7, Z13, Z19
-	VPMADD52LUQ Z7, Z14, Z19
 	VPMADD52HUQ Z8, Z12, Z19
-	VPMADD52LUQ Z8, Z13, Z19
 	VPMADD52HUQ Z9, Z11, Z19
+	VPMADD52LUQ Z7, Z14, Z19
+	VPMADD52LUQ Z8, Z13, Z19
 	VPMADD52LUQ Z9, Z12, Z19
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z19, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z5, Z11, Z19
-	VPMADD52LUQ Z5, Z12, Z19
 	VPMADD52HUQ Z6, Z10, Z19
+	VPMADD52LUQ Z5, Z12, Z19
 	VPMADD52LUQ Z6, Z11, Z19
 	VPMADD52LUQ Z7, Z10, Z19
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z19
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z7, Z14, Z20
 	VPMADD52HUQ Z8, Z13, Z20
-	VPMADD52LUQ Z8, Z14, Z20
 	VPMADD52HUQ Z9, Z12, Z20
+	VPMADD52LUQ Z8, Z14, Z20
 	VPMADD52LUQ Z9, Z13, Z20
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z20, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z5, Z12, Z20
-	VPMADD52LUQ Z5, Z13, Z20
 	VPMADD52HUQ Z6, Z11, Z20
-	VPMADD52LUQ Z6, Z12, Z20
 	VPMADD52HUQ Z7, Z10, Z20
+	VPMADD52LUQ Z5, Z13, Z20
+	VPMADD52LUQ Z6, Z12, Z20
 	VPMADD52LUQ Z7, Z11, Z20
 	VPMADD52LUQ Z8, Z10, Z20
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z20
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52HUQ Z8, Z14, Z5
-	VPMADD52HUQ Z9, Z13, Z5
-	VPMADD52LUQ Z9, Z14, Z5
-	VPSRLQ      $0x34, Z17, Z6
-	VPADDQ      Z6, Z5, Z5
+	VPSRLQ      $0x34, Z17, Z5
+	VPXORQ      Z6, Z6, Z6
+	VPMADD52HUQ Z8, Z14, Z6
+	VPMADD52HUQ Z9, Z13, Z6
+	VPMADD52LUQ Z9, Z14, Z6
+	VPADDQ      Z5, Z6, Z5
 	VPMADD52LUQ vector5<>+0(SB), Z5, Z20
 	VPMADD52HUQ vector5<>+0(SB), Z5, Z16
 	VPSRLQ      $0x34, Z5, Z5
 	VPMADD52LUQ vector5<>+0(SB), Z5, Z16
+	VPADDQ      vector51<>+0(SB), Z4, Z4
 	VMOVDQU64   Z0, Z0
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 2240(DX)
+	VPADDQ      vector52<>+0(SB), Z0, Z0
+	VPADDQ      vector51<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPADDQ      vector51<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPADDQ      vector51<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 2240(DX)
 	VMOVDQU64   Z1, 2304(DX)
 	VMOVDQU64   Z2, 2368(DX)
 	VMOVDQU64   Z3, 2432(DX)
-	VMOVDQU64   Z0, 2496(DX)
+	VMOVDQU64   Z4, 2496(DX)
 	VMOVDQU64   640(AX), Z0
-	VPMULLQ     vector6<>+0(SB), Z0, Z0
+	VPMULLQ     vector23<>+0(SB), Z0, Z0
 	VMOVDQU64   704(AX), Z1
-	VPMULLQ     vector6<>+0(SB), Z1, Z1
+	VPMULLQ     vector23<>+0(SB), Z1, Z1
 	VMOVDQU64   768(AX), Z2
-	VPMULLQ     vector6<>+0(SB), Z2, Z2
+	VPMULLQ     vector23<>+0(SB), Z2, Z2
 	VMOVDQU64   832(AX), Z3
-	VPMULLQ     vector6<>+0(SB), Z3, Z3
+	VPMULLQ     vector23<>+0(SB), Z3, Z3
 	VMOVDQU64   896(AX), Z4
-	VPMULLQ     vector6<>+0(SB), Z4, Z4
+	VPMULLQ     vector23<>+0(SB), Z4, Z4
 	VMOVDQU64   960(DX), Z5
 	VPADDQ      Z0, Z5, Z5
 	VMOVDQU64   1024(DX), Z6
@@ -3835,59 +10992,59 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPSRLQ      $0x30, Z9, Z10
 	VPMADD52LUQ vector0<>+0(SB), Z10, Z5
 	VPANDQ      vector1<>+0(SB), Z9, Z9
-	VPANDQ      vector2<>+0(SB), Z5, Z10
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z6, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z6
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z7, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z7
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z8, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z8
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z9, Z5
-	VMOVDQU64   Z10, 2560(DX)
+	VPSRLQ      $0x34, Z5, Z10
+	VPADDQ      Z10, Z6, Z6
+	VPANDQ      vector2<>+0(SB), Z5, Z5
+	VPSRLQ      $0x34, Z6, Z10
+	VPADDQ      Z10, Z7, Z7
+	VPANDQ      vector2<>+0(SB), Z6, Z6
+	VPSRLQ      $0x34, Z7, Z10
+	VPADDQ      Z10, Z8, Z8
+	VPANDQ      vector2<>+0(SB), Z7, Z7
+	VPSRLQ      $0x34, Z8, Z10
+	VPADDQ      Z10, Z9, Z9
+	VPANDQ      vector2<>+0(SB), Z8, Z8
+	VMOVDQU64   Z5, 2560(DX)
 	VMOVDQU64   Z6, 2624(DX)
 	VMOVDQU64   Z7, 2688(DX)
 	VMOVDQU64   Z8, 2752(DX)
-	VMOVDQU64   Z5, 2816(DX)
+	VMOVDQU64   Z9, 2816(DX)
 	VMOVDQU64   960(DX), Z5
-	VPADDQ      vector18<>+0(SB), Z5, Z5
 	VPSUBQ      Z0, Z5, Z0
 	VMOVDQU64   1024(DX), Z5
-	VPADDQ      vector19<>+0(SB), Z5, Z5
 	VPSUBQ      Z1, Z5, Z1
 	VMOVDQU64   1088(DX), Z5
-	VPADDQ      vector19<>+0(SB), Z5, Z5
 	VPSUBQ      Z2, Z5, Z2
 	VMOVDQU64   1152(DX), Z5
-	VPADDQ      vector19<>+0(SB), Z5, Z5
 	VPSUBQ      Z3, Z5, Z3
 	VMOVDQU64   1216(DX), Z5
-	VPADDQ      vector19<>+0(SB), Z5, Z5
 	VPSUBQ      Z4, Z5, Z4
+	VPADDQ      vector82<>+0(SB), Z4, Z4
 	VMOVDQU64   Z0, Z0
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 2880(DX)
+	VPADDQ      vector83<>+0(SB), Z0, Z0
+	VPADDQ      vector82<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPADDQ      vector82<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPADDQ      vector82<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 2880(DX)
 	VMOVDQU64   Z1, 2944(DX)
 	VMOVDQU64   Z2, 3008(DX)
 	VMOVDQU64   Z3, 3072(DX)
-	VMOVDQU64   Z0, 3136(DX)
+	VMOVDQU64   Z4, 3136(DX)
 	VMOVDQU64   1920(DX), Z0
 	VMOVDQU64   1984(DX), Z1
 	VMOVDQU64   2048(DX), Z2
@@ -3902,76 +11059,76 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z0, Z8, Z11
-	VPMADD52LUQ Z0, Z9, Z11
 	VPMADD52HUQ Z1, Z7, Z11
-	VPMADD52LUQ Z1, Z8, Z11
 	VPMADD52HUQ Z2, Z6, Z11
-	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52HUQ Z3, Z5, Z11
+	VPMADD52LUQ Z0, Z9, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52LUQ Z3, Z6, Z11
 	VPMADD52LUQ Z4, Z5, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z0, Z9, Z12
 	VPMADD52HUQ Z1, Z8, Z12
-	VPMADD52LUQ Z1, Z9, Z12
 	VPMADD52HUQ Z2, Z7, Z12
-	VPMADD52LUQ Z2, Z8, Z12
 	VPMADD52HUQ Z3, Z6, Z12
-	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52HUQ Z4, Z5, Z12
+	VPMADD52LUQ Z1, Z9, Z12
+	VPMADD52LUQ Z2, Z8, Z12
+	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52LUQ Z4, Z6, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z0, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52HUQ Z0, Z5, Z13
 	VPMADD52LUQ Z0, Z6, Z13
 	VPMADD52LUQ Z1, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z1, Z9, Z14
 	VPMADD52HUQ Z2, Z8, Z14
-	VPMADD52LUQ Z2, Z9, Z14
 	VPMADD52HUQ Z3, Z7, Z14
-	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52HUQ Z4, Z6, Z14
+	VPMADD52LUQ Z2, Z9, Z14
+	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52LUQ Z4, Z7, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z0, Z6, Z14
-	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52HUQ Z1, Z5, Z14
+	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52LUQ Z1, Z6, Z14
 	VPMADD52LUQ Z2, Z5, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z2, Z9, Z17
 	VPMADD52HUQ Z3, Z8, Z17
-	VPMADD52LUQ Z3, Z9, Z17
 	VPMADD52HUQ Z4, Z7, Z17
+	VPMADD52LUQ Z3, Z9, Z17
 	VPMADD52LUQ Z4, Z8, Z17
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z17, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z0, Z7, Z17
-	VPMADD52LUQ Z0, Z8, Z17
 	VPMADD52HUQ Z1, Z6, Z17
-	VPMADD52LUQ Z1, Z7, Z17
 	VPMADD52HUQ Z2, Z5, Z17
+	VPMADD52LUQ Z0, Z8, Z17
+	VPMADD52LUQ Z1, Z7, Z17
 	VPMADD52LUQ Z2, Z6, Z17
 	VPMADD52LUQ Z3, Z5, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z17
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z12, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z12, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z17
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z11
 	VPSRLQ      $0x34, Z0, Z0
@@ -3990,90 +11147,85 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z9, Z12
 	VPXORQ      Z21, Z21, Z21
 	VPMADD52HUQ Z0, Z8, Z21
-	VPMADD52LUQ Z0, Z9, Z21
 	VPMADD52HUQ Z1, Z7, Z21
-	VPMADD52LUQ Z1, Z8, Z21
 	VPMADD52HUQ Z2, Z6, Z21
-	VPMADD52LUQ Z2, Z7, Z21
 	VPMADD52HUQ Z3, Z5, Z21
+	VPMADD52LUQ Z0, Z9, Z21
+	VPMADD52LUQ Z1, Z8, Z21
+	VPMADD52LUQ Z2, Z7, Z21
 	VPMADD52LUQ Z3, Z6, Z21
 	VPMADD52LUQ Z4, Z5, Z21
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z21
 	VPXORQ      Z22, Z22, Z22
 	VPMADD52HUQ Z0, Z9, Z22
 	VPMADD52HUQ Z1, Z8, Z22
-	VPMADD52LUQ Z1, Z9, Z22
 	VPMADD52HUQ Z2, Z7, Z22
-	VPMADD52LUQ Z2, Z8, Z22
 	VPMADD52HUQ Z3, Z6, Z22
-	VPMADD52LUQ Z3, Z7, Z22
 	VPMADD52HUQ Z4, Z5, Z22
+	VPMADD52LUQ Z1, Z9, Z22
+	VPMADD52LUQ Z2, Z8, Z22
+	VPMADD52LUQ Z3, Z7, Z22
 	VPMADD52LUQ Z4, Z6, Z22
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z21
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z22
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52LUQ Z0, Z5, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z22, Z12
 	VPXORQ      Z23, Z23, Z23
 	VPMADD52HUQ Z0, Z5, Z23
 	VPMADD52LUQ Z0, Z6, Z23
 	VPMADD52LUQ Z1, Z5, Z23
+	VPMADD52LUQ vector5<>+0(SB), Z22, Z12
 	VPMADD52HUQ vector5<>+0(SB), Z22, Z23
+	VPSRLQ      $0x34, Z22, Z22
 	VPXORQ      Z24, Z24, Z24
 	VPMADD52HUQ Z1, Z9, Z24
 	VPMADD52HUQ Z2, Z8, Z24
-	VPMADD52LUQ Z2, Z9, Z24
 	VPMADD52HUQ Z3, Z7, Z24
-	VPMADD52LUQ Z3, Z8, Z24
 	VPMADD52HUQ Z4, Z6, Z24
+	VPMADD52LUQ Z2, Z9, Z24
+	VPMADD52LUQ Z3, Z8, Z24
 	VPMADD52LUQ Z4, Z7, Z24
-	VPSRLQ      $0x34, Z22, Z22
 	VPADDQ      Z22, Z24, Z22
-	VPMADD52LUQ vector5<>+0(SB), Z22, Z23
 	VPXORQ      Z24, Z24, Z24
 	VPMADD52HUQ Z0, Z6, Z24
-	VPMADD52LUQ Z0, Z7, Z24
 	VPMADD52HUQ Z1, Z5, Z24
+	VPMADD52LUQ Z0, Z7, Z24
 	VPMADD52LUQ Z1, Z6, Z24
 	VPMADD52LUQ Z2, Z5, Z24
+	VPMADD52LUQ vector5<>+0(SB), Z22, Z23
 	VPMADD52HUQ vector5<>+0(SB), Z22, Z24
+	VPSRLQ      $0x34, Z22, Z22
 	VPXORQ      Z25, Z25, Z25
 	VPMADD52HUQ Z2, Z9, Z25
 	VPMADD52HUQ Z3, Z8, Z25
-	VPMADD52LUQ Z3, Z9, Z25
 	VPMADD52HUQ Z4, Z7, Z25
+	VPMADD52LUQ Z3, Z9, Z25
 	VPMADD52LUQ Z4, Z8, Z25
-	VPSRLQ      $0x34, Z22, Z22
 	VPADDQ      Z22, Z25, Z22
-	VPMADD52LUQ vector5<>+0(SB), Z22, Z24
 	VPXORQ      Z25, Z25, Z25
 	VPMADD52HUQ Z0, Z7, Z25
-	VPMADD52LUQ Z0, Z8, Z25
 	VPMADD52HUQ Z1, Z6, Z25
-	VPMADD52LUQ Z1, Z7, Z25
 	VPMADD52HUQ Z2, Z5, Z25
+	VPMADD52LUQ Z0, Z8, Z25
+	VPMADD52LUQ Z1, Z7, Z25
 	VPMADD52LUQ Z2, Z6, Z25
 	VPMADD52LUQ Z3, Z5, Z25
+	VPMADD52LUQ vector5<>+0(SB), Z22, Z24
 	VPMADD52HUQ vector5<>+0(SB), Z22, Z25
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z22, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z22, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z25
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z21
 	VPSRLQ      $0x34, Z0, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z21
-	VPADDQ      vector16<>+0(SB), Z12, Z0
-	VPSUBQ      Z10, Z0, Z0
-	VPADDQ      vector17<>+0(SB), Z23, Z1
-	VPSUBQ      Z13, Z1, Z1
-	VPADDQ      vector17<>+0(SB), Z24, Z2
-	VPSUBQ      Z14, Z2, Z2
-	VPADDQ      vector17<>+0(SB), Z25, Z3
-	VPSUBQ      Z17, Z3, Z3
-	VPADDQ      vector17<>+0(SB), Z21, Z4
-	VPSUBQ      Z11, Z4, Z4
+	VPSUBQ      Z10, Z12, Z0
+	VPSUBQ      Z13, Z23, Z1
+	VPSUBQ      Z14, Z24, Z2
+	VPSUBQ      Z17, Z25, Z3
+	VPSUBQ      Z11, Z21, Z4
 	VMOVDQU64   2560(DX), Z5
 	VMOVDQU64   2624(DX), Z6
 	VMOVDQU64   2688(DX), Z7
@@ -4088,76 +11240,76 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPMADD52HUQ Z9, Z14, Z17
 	VPXORQ      Z21, Z21, Z21
 	VPMADD52HUQ Z5, Z13, Z21
-	VPMADD52LUQ Z5, Z14, Z21
 	VPMADD52HUQ Z6, Z12, Z21
-	VPMADD52LUQ Z6, Z13, Z21
 	VPMADD52HUQ Z7, Z11, Z21
-	VPMADD52LUQ Z7, Z12, Z21
 	VPMADD52HUQ Z8, Z10, Z21
+	VPMADD52LUQ Z5, Z14, Z21
+	VPMADD52LUQ Z6, Z13, Z21
+	VPMADD52LUQ Z7, Z12, Z21
 	VPMADD52LUQ Z8, Z11, Z21
 	VPMADD52LUQ Z9, Z10, Z21
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z21
 	VPXORQ      Z22, Z22, Z22
 	VPMADD52HUQ Z5, Z14, Z22
 	VPMADD52HUQ Z6, Z13, Z22
-	VPMADD52LUQ Z6, Z14, Z22
 	VPMADD52HUQ Z7, Z12, Z22
-	VPMADD52LUQ Z7, Z13, Z22
 	VPMADD52HUQ Z8, Z11, Z22
-	VPMADD52LUQ Z8, Z12, Z22
 	VPMADD52HUQ Z9, Z10, Z22
+	VPMADD52LUQ Z6, Z14, Z22
+	VPMADD52LUQ Z7, Z13, Z22
+	VPMADD52LUQ Z8, Z12, Z22
 	VPMADD52LUQ Z9, Z11, Z22
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z21
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z22
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52LUQ Z5, Z10, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z22, Z17
 	VPXORQ      Z23, Z23, Z23
 	VPMADD52HUQ Z5, Z10, Z23
 	VPMADD52LUQ Z5, Z11, Z23
 	VPMADD52LUQ Z6, Z10, Z23
+	VPMADD52LUQ vector5<>+0(SB), Z22, Z17
 	VPMADD52HUQ vector5<>+0(SB), Z22, Z23
+	VPSRLQ      $0x34, Z22, Z22
 	VPXORQ      Z24, Z24, Z24
 	VPMADD52HUQ Z6, Z14, Z24
 	VPMADD52HUQ Z7, Z13, Z24
-	VPMADD52LUQ Z7, Z14, Z24
 	VPMADD52HUQ Z8, Z12, Z24
-	VPMADD52LUQ Z8, Z13, Z24
 	VPMADD52HUQ Z9, Z11, Z24
+	VPMADD52LUQ Z7, Z14, Z24
+	VPMADD52LUQ Z8, Z13, Z24
 	VPMADD52LUQ Z9, Z12, Z24
-	VPSRLQ      $0x34, Z22, Z22
 	VPADDQ      Z22, Z24, Z22
-	VPMADD52LUQ vector5<>+0(SB), Z22, Z23
 	VPXORQ      Z24, Z24, Z24
 	VPMADD52HUQ Z5, Z11, Z24
-	VPMADD52LUQ Z5, Z12, Z24
 	VPMADD52HUQ Z6, Z10, Z24
+	VPMADD52LUQ Z5, Z12, Z24
 	VPMADD52LUQ Z6, Z11, Z24
 	VPMADD52LUQ Z7, Z10, Z24
+	VPMADD52LUQ vector5<>+0(SB), Z22, Z23
 	VPMADD52HUQ vector5<>+0(SB), Z22, Z24
+	VPSRLQ      $0x34, Z22, Z22
 	VPXORQ      Z25, Z25, Z25
 	VPMADD52HUQ Z7, Z14, Z25
 	VPMADD52HUQ Z8, Z13, Z25
-	VPMADD52LUQ Z8, Z14, Z25
 	VPMADD52HUQ Z9, Z12, Z25
+	VPMADD52LUQ Z8, Z14, Z25
 	VPMADD52LUQ Z9, Z13, Z25
-	VPSRLQ      $0x34, Z22, Z22
 	VPADDQ      Z22, Z25, Z22
-	VPMADD52LUQ vector5<>+0(SB), Z22, Z24
 	VPXORQ      Z25, Z25, Z25
 	VPMADD52HUQ Z5, Z12, Z25
-	VPMADD52LUQ Z5, Z13, Z25
 	VPMADD52HUQ Z6, Z11, Z25
-	VPMADD52LUQ Z6, Z12, Z25
 	VPMADD52HUQ Z7, Z10, Z25
+	VPMADD52LUQ Z5, Z13, Z25
+	VPMADD52LUQ Z6, Z12, Z25
 	VPMADD52LUQ Z7, Z11, Z25
 	VPMADD52LUQ Z8, Z10, Z25
+	VPMADD52LUQ vector5<>+0(SB), Z22, Z24
 	VPMADD52HUQ vector5<>+0(SB), Z22, Z25
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52HUQ Z8, Z14, Z5
-	VPMADD52HUQ Z9, Z13, Z5
-	VPMADD52LUQ Z9, Z14, Z5
-	VPSRLQ      $0x34, Z22, Z6
-	VPADDQ      Z6, Z5, Z5
+	VPSRLQ      $0x34, Z22, Z5
+	VPXORQ      Z6, Z6, Z6
+	VPMADD52HUQ Z8, Z14, Z6
+	VPMADD52HUQ Z9, Z13, Z6
+	VPMADD52LUQ Z9, Z14, Z6
+	VPADDQ      Z5, Z6, Z5
 	VPMADD52LUQ vector5<>+0(SB), Z5, Z25
 	VPMADD52HUQ vector5<>+0(SB), Z5, Z21
 	VPSRLQ      $0x34, Z5, Z5
@@ -4167,27 +11319,32 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPADDQ      Z19, Z24, Z7
 	VPADDQ      Z20, Z25, Z8
 	VPADDQ      Z16, Z21, Z9
+	VPADDQ      vector55<>+0(SB), Z4, Z4
 	VMOVDQU64   Z0, Z0
 	VPSRLQ      $0x30, Z4, Z10
 	VPMADD52LUQ vector0<>+0(SB), Z10, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z10
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z10, (AX)
+	VPADDQ      vector56<>+0(SB), Z0, Z0
+	VPADDQ      vector55<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z0, Z10
+	VPADDQ      Z10, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPADDQ      vector55<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z1, Z10
+	VPADDQ      Z10, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPADDQ      vector55<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z2, Z10
+	VPADDQ      Z10, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z10
+	VPADDQ      Z10, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, (AX)
 	VMOVDQU64   Z1, 64(AX)
 	VMOVDQU64   Z2, 128(AX)
 	VMOVDQU64   Z3, 192(AX)
-	VMOVDQU64   Z0, 256(AX)
+	VMOVDQU64   Z4, 256(AX)
 	VMOVDQU64   1920(DX), Z0
 	VMOVDQU64   1984(DX), Z1
 	VMOVDQU64   2048(DX), Z2
@@ -4202,76 +11359,76 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z14, Z15
 	VPXORQ      Z16, Z16, Z16
 	VPMADD52HUQ Z0, Z13, Z16
-	VPMADD52LUQ Z0, Z14, Z16
 	VPMADD52HUQ Z1, Z12, Z16
-	VPMADD52LUQ Z1, Z13, Z16
 	VPMADD52HUQ Z2, Z11, Z16
-	VPMADD52LUQ Z2, Z12, Z16
 	VPMADD52HUQ Z3, Z10, Z16
+	VPMADD52LUQ Z0, Z14, Z16
+	VPMADD52LUQ Z1, Z13, Z16
+	VPMADD52LUQ Z2, Z12, Z16
 	VPMADD52LUQ Z3, Z11, Z16
 	VPMADD52LUQ Z4, Z10, Z16
-	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z0, Z14, Z17
 	VPMADD52HUQ Z1, Z13, Z17
-	VPMADD52LUQ Z1, Z14, Z17
 	VPMADD52HUQ Z2, Z12, Z17
-	VPMADD52LUQ Z2, Z13, Z17
 	VPMADD52HUQ Z3, Z11, Z17
-	VPMADD52LUQ Z3, Z12, Z17
 	VPMADD52HUQ Z4, Z10, Z17
+	VPMADD52LUQ Z1, Z14, Z17
+	VPMADD52LUQ Z2, Z13, Z17
+	VPMADD52LUQ Z3, Z12, Z17
 	VPMADD52LUQ Z4, Z11, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z15, Z16
 	VPMADD52HUQ vector5<>+0(SB), Z15, Z17
 	VPXORQ      Z15, Z15, Z15
 	VPMADD52LUQ Z0, Z10, Z15
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPXORQ      Z18, Z18, Z18
 	VPMADD52HUQ Z0, Z10, Z18
 	VPMADD52LUQ Z0, Z11, Z18
 	VPMADD52LUQ Z1, Z10, Z18
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z15
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z18
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z1, Z14, Z19
 	VPMADD52HUQ Z2, Z13, Z19
-	VPMADD52LUQ Z2, Z14, Z19
 	VPMADD52HUQ Z3, Z12, Z19
-	VPMADD52LUQ Z3, Z13, Z19
 	VPMADD52HUQ Z4, Z11, Z19
+	VPMADD52LUQ Z2, Z14, Z19
+	VPMADD52LUQ Z3, Z13, Z19
 	VPMADD52LUQ Z4, Z12, Z19
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z19, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPXORQ      Z19, Z19, Z19
 	VPMADD52HUQ Z0, Z11, Z19
-	VPMADD52LUQ Z0, Z12, Z19
 	VPMADD52HUQ Z1, Z10, Z19
+	VPMADD52LUQ Z0, Z12, Z19
 	VPMADD52LUQ Z1, Z11, Z19
 	VPMADD52LUQ Z2, Z10, Z19
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z18
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z19
+	VPSRLQ      $0x34, Z17, Z17
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z2, Z14, Z20
 	VPMADD52HUQ Z3, Z13, Z20
-	VPMADD52LUQ Z3, Z14, Z20
 	VPMADD52HUQ Z4, Z12, Z20
+	VPMADD52LUQ Z3, Z14, Z20
 	VPMADD52LUQ Z4, Z13, Z20
-	VPSRLQ      $0x34, Z17, Z17
 	VPADDQ      Z17, Z20, Z17
-	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPXORQ      Z20, Z20, Z20
 	VPMADD52HUQ Z0, Z12, Z20
-	VPMADD52LUQ Z0, Z13, Z20
 	VPMADD52HUQ Z1, Z11, Z20
-	VPMADD52LUQ Z1, Z12, Z20
 	VPMADD52HUQ Z2, Z10, Z20
+	VPMADD52LUQ Z0, Z13, Z20
+	VPMADD52LUQ Z1, Z12, Z20
 	VPMADD52LUQ Z2, Z11, Z20
 	VPMADD52LUQ Z3, Z10, Z20
+	VPMADD52LUQ vector5<>+0(SB), Z17, Z19
 	VPMADD52HUQ vector5<>+0(SB), Z17, Z20
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z14, Z0
-	VPMADD52HUQ Z4, Z13, Z0
-	VPMADD52LUQ Z4, Z14, Z0
-	VPSRLQ      $0x34, Z17, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z17, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z14, Z1
+	VPMADD52HUQ Z4, Z13, Z1
+	VPMADD52LUQ Z4, Z14, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z20
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z16
 	VPSRLQ      $0x34, Z0, Z0
@@ -4280,23 +11437,23 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPSRLQ      $0x30, Z9, Z1
 	VPMADD52LUQ vector0<>+0(SB), Z1, Z0
 	VPANDQ      vector1<>+0(SB), Z9, Z1
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z6, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z7, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z4
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z8, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VMOVDQU64   Z2, 320(AX)
-	VMOVDQU64   Z3, 384(AX)
-	VMOVDQU64   Z4, 448(AX)
-	VMOVDQU64   Z5, 512(AX)
-	VMOVDQU64   Z0, 576(AX)
+	VPSRLQ      $0x34, Z0, Z2
+	VPADDQ      Z2, Z6, Z2
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z2, Z3
+	VPADDQ      Z3, Z7, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z4
+	VPADDQ      Z4, Z8, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VPSRLQ      $0x34, Z4, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z4, Z4
+	VMOVDQU64   Z0, 320(AX)
+	VMOVDQU64   Z2, 384(AX)
+	VMOVDQU64   Z3, 448(AX)
+	VMOVDQU64   Z4, 512(AX)
+	VMOVDQU64   Z1, 576(AX)
 	VMOVDQU64   1600(DX), Z0
 	VMOVDQU64   1664(DX), Z1
 	VMOVDQU64   1728(DX), Z2
@@ -4311,76 +11468,76 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPMADD52HUQ Z4, Z9, Z10
 	VPXORQ      Z11, Z11, Z11
 	VPMADD52HUQ Z0, Z8, Z11
-	VPMADD52LUQ Z0, Z9, Z11
 	VPMADD52HUQ Z1, Z7, Z11
-	VPMADD52LUQ Z1, Z8, Z11
 	VPMADD52HUQ Z2, Z6, Z11
-	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52HUQ Z3, Z5, Z11
+	VPMADD52LUQ Z0, Z9, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VPMADD52LUQ Z2, Z7, Z11
 	VPMADD52LUQ Z3, Z6, Z11
 	VPMADD52LUQ Z4, Z5, Z11
-	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPXORQ      Z12, Z12, Z12
 	VPMADD52HUQ Z0, Z9, Z12
 	VPMADD52HUQ Z1, Z8, Z12
-	VPMADD52LUQ Z1, Z9, Z12
 	VPMADD52HUQ Z2, Z7, Z12
-	VPMADD52LUQ Z2, Z8, Z12
 	VPMADD52HUQ Z3, Z6, Z12
-	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52HUQ Z4, Z5, Z12
+	VPMADD52LUQ Z1, Z9, Z12
+	VPMADD52LUQ Z2, Z8, Z12
+	VPMADD52LUQ Z3, Z7, Z12
 	VPMADD52LUQ Z4, Z6, Z12
+	VPMADD52LUQ vector5<>+0(SB), Z10, Z11
 	VPMADD52HUQ vector5<>+0(SB), Z10, Z12
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z0, Z5, Z10
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPXORQ      Z13, Z13, Z13
 	VPMADD52HUQ Z0, Z5, Z13
 	VPMADD52LUQ Z0, Z6, Z13
 	VPMADD52LUQ Z1, Z5, Z13
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z10
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z13
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z1, Z9, Z14
 	VPMADD52HUQ Z2, Z8, Z14
-	VPMADD52LUQ Z2, Z9, Z14
 	VPMADD52HUQ Z3, Z7, Z14
-	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52HUQ Z4, Z6, Z14
+	VPMADD52LUQ Z2, Z9, Z14
+	VPMADD52LUQ Z3, Z8, Z14
 	VPMADD52LUQ Z4, Z7, Z14
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z14, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPXORQ      Z14, Z14, Z14
 	VPMADD52HUQ Z0, Z6, Z14
-	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52HUQ Z1, Z5, Z14
+	VPMADD52LUQ Z0, Z7, Z14
 	VPMADD52LUQ Z1, Z6, Z14
 	VPMADD52LUQ Z2, Z5, Z14
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z13
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z14
+	VPSRLQ      $0x34, Z12, Z12
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z2, Z9, Z17
 	VPMADD52HUQ Z3, Z8, Z17
-	VPMADD52LUQ Z3, Z9, Z17
 	VPMADD52HUQ Z4, Z7, Z17
+	VPMADD52LUQ Z3, Z9, Z17
 	VPMADD52LUQ Z4, Z8, Z17
-	VPSRLQ      $0x34, Z12, Z12
 	VPADDQ      Z12, Z17, Z12
-	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPXORQ      Z17, Z17, Z17
 	VPMADD52HUQ Z0, Z7, Z17
-	VPMADD52LUQ Z0, Z8, Z17
 	VPMADD52HUQ Z1, Z6, Z17
-	VPMADD52LUQ Z1, Z7, Z17
 	VPMADD52HUQ Z2, Z5, Z17
+	VPMADD52LUQ Z0, Z8, Z17
+	VPMADD52LUQ Z1, Z7, Z17
 	VPMADD52LUQ Z2, Z6, Z17
 	VPMADD52LUQ Z3, Z5, Z17
+	VPMADD52LUQ vector5<>+0(SB), Z12, Z14
 	VPMADD52HUQ vector5<>+0(SB), Z12, Z17
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z3, Z9, Z0
-	VPMADD52HUQ Z4, Z8, Z0
-	VPMADD52LUQ Z4, Z9, Z0
-	VPSRLQ      $0x34, Z12, Z1
-	VPADDQ      Z1, Z0, Z0
+	VPSRLQ      $0x34, Z12, Z0
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z3, Z9, Z1
+	VPMADD52HUQ Z4, Z8, Z1
+	VPMADD52LUQ Z4, Z9, Z1
+	VPADDQ      Z0, Z1, Z0
 	VPMADD52LUQ vector5<>+0(SB), Z0, Z17
 	VPMADD52HUQ vector5<>+0(SB), Z0, Z11
 	VPSRLQ      $0x34, Z0, Z0
@@ -4394,947 +11551,5000 @@ TEXT ·addAffinePoints(SB), $4864-16
 	VPSRLQ      $0x30, Z4, Z5
 	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
 	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z5, 640(AX)
+	VPSRLQ      $0x34, Z0, Z5
+	VPADDQ      Z5, Z1, Z1
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z1, Z5
+	VPADDQ      Z5, Z2, Z2
+	VPANDQ      vector2<>+0(SB), Z1, Z1
+	VPSRLQ      $0x34, Z2, Z5
+	VPADDQ      Z5, Z3, Z3
+	VPANDQ      vector2<>+0(SB), Z2, Z2
+	VPSRLQ      $0x34, Z3, Z5
+	VPADDQ      Z5, Z4, Z4
+	VPANDQ      vector2<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 640(AX)
 	VMOVDQU64   Z1, 704(AX)
 	VMOVDQU64   Z2, 768(AX)
 	VMOVDQU64   Z3, 832(AX)
-	VMOVDQU64   Z0, 896(AX)
+	VMOVDQU64   Z4, 896(AX)
 	VZEROUPPER
 	RET
 
-DATA vector18<>+0(SB)/8, $0x015ffe9ffffac0a0
-DATA vector18<>+8(SB)/8, $0x015ffe9ffffac0a0
-DATA vector18<>+16(SB)/8, $0x015ffe9ffffac0a0
-DATA vector18<>+24(SB)/8, $0x015ffe9ffffac0a0
-DATA vector18<>+32(SB)/8, $0x015ffe9ffffac0a0
-DATA vector18<>+40(SB)/8, $0x015ffe9ffffac0a0
-DATA vector18<>+48(SB)/8, $0x015ffe9ffffac0a0
-DATA vector18<>+56(SB)/8, $0x015ffe9ffffac0a0
-GLOBL vector18<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ $0x00000000, AX
 
-DATA vector19<>+0(SB)/8, $0x015fffffffffffea
-DATA vector19<>+8(SB)/8, $0x015fffffffffffea
-DATA vector19<>+16(SB)/8, $0x015fffffffffffea
-DATA vector19<>+24(SB)/8, $0x015fffffffffffea
-DATA vector19<>+32(SB)/8, $0x015fffffffffffea
-DATA vector19<>+40(SB)/8, $0x015fffffffffffea
-DATA vector19<>+48(SB)/8, $0x015fffffffffffea
-DATA vector19<>+56(SB)/8, $0x015fffffffffffea
-GLOBL vector19<>(SB), RODATA|NOPTR, $64
+loop1:
+	MOVQ         point+0(FP), CX
+	MOVQ         addend+8(FP), DX
+	VMOVDQU      (CX)(AX*8), Y0
+	VMOVDQU      320(CX)(AX*8), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVDQU      64(CX)(AX*8), Y3
+	VMOVDQU      384(CX)(AX*8), Y4
+	VPADDQ       Y4, Y3, Y5
+	VMOVDQU      128(CX)(AX*8), Y6
+	VMOVDQU      448(CX)(AX*8), Y7
+	VPADDQ       Y7, Y6, Y8
+	VMOVDQU      192(CX)(AX*8), Y9
+	VMOVDQU      512(CX)(AX*8), Y10
+	VPADDQ       Y10, Y9, Y11
+	VMOVDQU      256(CX)(AX*8), Y12
+	VMOVDQU      576(CX)(AX*8), Y13
+	VPADDQ       Y13, Y12, Y14
+	VPSRLQ       $0x30, Y14, Y15
+	VMOVDQU      vector0<>+0(SB), Y10
+	VPMULUDQ     Y10, Y15, Y7
+	VPSLLQ       $0x20, Y15, Y15
+	VPADDQ       Y15, Y7, Y7
+	VPADDQ       Y7, Y2, Y2
+	VMOVDQU      vector1<>+0(SB), Y7
+	VPAND        Y7, Y14, Y14
+	VPSRLQ       $0x34, Y2, Y15
+	VPADDQ       Y15, Y5, Y5
+	VMOVDQU      vector2<>+0(SB), Y15
+	VPAND        Y15, Y2, Y2
+	LEAQ         3327(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      Y2, (BX)
+	VPSRLQ       $0x34, Y5, Y2
+	VPADDQ       Y2, Y8, Y2
+	VPAND        Y15, Y5, Y5
+	VPSRLQ       $0x34, Y2, Y8
+	VPADDQ       Y8, Y11, Y8
+	VPAND        Y15, Y2, Y2
+	VPSRLQ       $0x34, Y8, Y11
+	VPADDQ       Y11, Y14, Y11
+	VPAND        Y15, Y8, Y8
+	VMOVDQU      (DX)(AX*8), Y14
+	VMOVDQU      Y8, 32(BX)
+	VMOVDQU      320(DX)(AX*8), Y8
+	VMOVDQU      Y2, 64(BX)
+	VPADDQ       Y8, Y14, Y2
+	VMOVDQU      Y5, 96(BX)
+	VMOVDQU      64(DX)(AX*8), Y5
+	VMOVDQU      Y11, 128(BX)
+	VMOVDQU      384(DX)(AX*8), Y11
+	VPADDQ       Y11, Y5, Y8
+	VMOVDQU      128(DX)(AX*8), Y11
+	VPADDQ       448(DX)(AX*8), Y11, Y4
+	VMOVDQU      192(DX)(AX*8), Y1
+	VPADDQ       512(DX)(AX*8), Y1, Y13
+	VMOVDQU      256(DX)(AX*8), Y14
+	VPADDQ       576(DX)(AX*8), Y14, Y9
+	VPSRLQ       $0x30, Y9, Y5
+	VPMULUDQ     Y10, Y5, Y10
+	VPSLLQ       $0x20, Y5, Y5
+	VPADDQ       Y5, Y10, Y5
+	VPADDQ       Y5, Y2, Y2
+	VPAND        Y7, Y9, Y5
+	VPSRLQ       $0x34, Y2, Y9
+	VPADDQ       Y9, Y8, Y8
+	VPAND        Y15, Y2, Y2
+	VPSRLQ       $0x34, Y8, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPAND        Y15, Y8, Y8
+	VPSRLQ       $0x34, Y4, Y9
+	VPADDQ       Y9, Y13, Y9
+	VPAND        Y15, Y4, Y4
+	VPSRLQ       $0x34, Y9, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPAND        Y15, Y9, Y9
+	VMOVDQU      vector6<>+0(SB), Y10
+	VPOR         Y10, Y12, Y13
+	VSUBPD       Y10, Y13, Y13
+	VPOR         Y10, Y14, Y14
+	VSUBPD       Y10, Y14, Y14
+	VMOVDQU      Y2, 160(BX)
+	VMOVDQU      vector7<>+0(SB), Y2
+	VMOVDQU      Y8, 192(BX)
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y13, Y14, Y8
+	VMOVDQU      Y4, 224(BX)
+	VMOVDQU      vector8<>+0(SB), Y4
+	VMOVDQU      Y9, 256(BX)
+	VSUBPD       Y4, Y8, Y9
+	VFNMADD231PD Y13, Y14, Y9
+	VMOVDQU      Y5, 288(BX)
+	VPOR         Y10, Y0, Y5
+	VSUBPD       Y10, Y5, Y5
+	VPOR         Y10, Y1, Y1
+	VSUBPD       Y10, Y1, Y1
+	VMOVDQU      Y2, Y15
+	VFMADD231PD  Y5, Y1, Y15
+	VSUBPD       Y4, Y15, Y7
+	VFNMADD231PD Y5, Y1, Y7
+	VPOR         Y10, Y3, Y12
+	VSUBPD       Y10, Y12, Y12
+	VPOR         Y10, Y11, Y11
+	VSUBPD       Y10, Y11, Y11
+	VMOVDQU      Y2, Y3
+	VFMADD231PD  Y12, Y11, Y3
+	VSUBPD       Y4, Y3, Y0
+	VFNMADD231PD Y12, Y11, Y0
+	VPADDQ       Y3, Y15, Y3
+	VPADDQ       Y0, Y7, Y0
+	VPOR         Y10, Y6, Y7
+	VSUBPD       Y10, Y7, Y7
+	VPOR         64(DX)(AX*8), Y10, Y15
+	VSUBPD       Y10, Y15, Y15
+	VMOVDQU      Y2, Y6
+	VFMADD231PD  Y7, Y15, Y6
+	VMOVDQU      Y9, 320(BX)
+	VSUBPD       Y4, Y6, Y9
+	VFNMADD231PD Y7, Y15, Y9
+	VPADDQ       Y6, Y3, Y3
+	VPADDQ       Y9, Y0, Y0
+	VMOVDQU      192(CX)(AX*8), Y6
+	VPOR         Y6, Y10, Y9
+	VSUBPD       Y10, Y9, Y9
+	VPOR         (DX)(AX*8), Y10, Y6
+	VSUBPD       Y10, Y6, Y6
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y9, Y6, Y10
+	VMOVDQU      Y8, 352(BX)
+	VSUBPD       Y4, Y10, Y8
+	VFNMADD231PD Y9, Y6, Y8
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y8, Y0, Y0
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y5, Y14, Y8
+	VSUBPD       Y4, Y8, Y10
+	VFNMADD231PD Y5, Y14, Y10
+	VMOVDQU      Y0, 384(BX)
+	VMOVDQU      Y2, Y0
+	VFMADD231PD  Y12, Y1, Y0
+	VMOVDQU      Y5, 416(BX)
+	VSUBPD       Y4, Y0, Y5
+	VFNMADD231PD Y12, Y1, Y5
+	VPADDQ       Y0, Y8, Y0
+	VPADDQ       Y5, Y10, Y5
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y7, Y11, Y8
+	VSUBPD       Y4, Y8, Y10
+	VFNMADD231PD Y7, Y11, Y10
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y10, Y5, Y5
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y9, Y15, Y8
+	VSUBPD       Y4, Y8, Y10
+	VFNMADD231PD Y9, Y15, Y10
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y10, Y5, Y5
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y13, Y6, Y8
+	VSUBPD       Y4, Y8, Y10
+	VFNMADD231PD Y13, Y6, Y10
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y10, Y5, Y5
+	VPSUBQ       Y5, Y3, Y3
+	VMOVDQU      Y2, Y5
+	VFMADD231PD  Y12, Y14, Y5
+	VSUBPD       Y4, Y5, Y8
+	VFNMADD231PD Y12, Y14, Y8
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y7, Y1, Y10
+	VMOVDQU      Y14, 448(BX)
+	VSUBPD       Y4, Y10, Y14
+	VFNMADD231PD Y7, Y1, Y14
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y9, Y11, Y10
+	VSUBPD       Y4, Y10, Y14
+	VFNMADD231PD Y9, Y11, Y14
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y13, Y15, Y10
+	VSUBPD       Y4, Y10, Y14
+	VFNMADD231PD Y13, Y15, Y14
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y14, Y8, Y8
+	VPSUBQ       Y8, Y0, Y0
+	VMOVDQU      vector9<>+0(SB), Y8
+	VPADDQ       352(BX), Y8, Y10
+	VMOVDQU      vector10<>+0(SB), Y14
+	VPMULUDQ     Y14, Y10, Y8
+	VMOVDQU      Y5, 352(BX)
+	VPSRLQ       $0x20, Y10, Y5
+	VMOVDQU      Y11, 480(BX)
+	VMOVDQU      vector11<>+0(SB), Y11
+	VPMULUDQ     Y11, Y5, Y5
+	VPADDQ       Y5, Y10, Y5
+	VPADDQ       Y8, Y3, Y3
+	VMOVDQU      vector12<>+0(SB), Y8
+	VPAND        Y8, Y5, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      416(BX), Y5
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y5, Y6, Y10
+	VMOVDQU      Y3, 512(BX)
+	VSUBPD       Y4, Y10, Y3
+	VFNMADD231PD Y5, Y6, Y3
+	VMOVDQU      Y13, 544(BX)
+	VMOVDQU      vector13<>+0(SB), Y13
+	VPSUBQ       Y3, Y13, Y3
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y5, Y15, Y13
+	VMOVDQU      Y1, 576(BX)
+	VSUBPD       Y4, Y13, Y1
+	VFNMADD231PD Y5, Y15, Y1
+	VMOVDQU      Y15, 608(BX)
+	VMOVDQU      Y2, Y15
+	VFMADD231PD  Y12, Y6, Y15
+	VSUBPD       Y4, Y15, Y5
+	VFNMADD231PD Y12, Y6, Y5
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y5, Y1, Y1
+	VPSUBQ       Y1, Y10, Y1
+	VMOVDQU      vector14<>+0(SB), Y5
+	VPADDQ       Y5, Y0, Y0
+	VPMULUDQ     Y14, Y0, Y10
+	VPSRLQ       $0x20, Y0, Y15
+	VPMULUDQ     Y11, Y15, Y15
+	VPADDQ       Y15, Y0, Y0
+	VPADDQ       Y10, Y3, Y3
+	VPAND        Y8, Y0, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      448(BX), Y1
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y1, Y7, Y10
+	VSUBPD       Y4, Y10, Y15
+	VFNMADD231PD Y7, Y1, Y15
+	VMOVDQU      Y3, 640(BX)
+	VMOVDQU      576(BX), Y3
+	VMOVDQU      Y2, Y5
+	VFMADD231PD  Y3, Y9, Y5
+	VSUBPD       Y4, Y5, Y1
+	VFNMADD231PD Y9, Y3, Y1
+	VPADDQ       Y5, Y10, Y5
+	VPADDQ       Y1, Y15, Y1
+	VMOVDQU      480(BX), Y10
+	VMOVDQU      544(BX), Y15
+	VMOVDQU      Y2, Y3
+	VFMADD231PD  Y15, Y10, Y3
+	VMOVDQU      Y9, 672(BX)
+	VSUBPD       Y4, Y3, Y9
+	VFNMADD231PD Y15, Y10, Y9
+	VPADDQ       Y3, Y5, Y3
+	VPADDQ       Y9, Y1, Y1
+	VMOVDQU      352(BX), Y5
+	VPSUBQ       Y1, Y5, Y1
+	VMOVDQU      416(BX), Y5
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y5, Y10, Y9
+	VMOVDQU      Y3, 352(BX)
+	VSUBPD       Y4, Y9, Y3
+	VFNMADD231PD Y5, Y10, Y3
+	VMOVDQU      608(BX), Y5
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y5, Y12, Y10
+	VSUBPD       Y4, Y10, Y15
+	VFNMADD231PD Y12, Y5, Y15
+	VPADDQ       Y10, Y9, Y9
+	VPADDQ       Y15, Y3, Y3
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y7, Y6, Y10
+	VSUBPD       Y4, Y10, Y12
+	VFNMADD231PD Y7, Y6, Y12
+	VPADDQ       Y10, Y9, Y7
+	VPADDQ       Y12, Y3, Y3
+	VPSUBQ       Y3, Y13, Y3
+	VMOVDQU      vector15<>+0(SB), Y9
+	VPADDQ       Y9, Y1, Y1
+	VPMULUDQ     Y14, Y1, Y10
+	VPSRLQ       $0x20, Y1, Y12
+	VPMULUDQ     Y11, Y12, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPADDQ       Y10, Y0, Y0
+	VPAND        Y8, Y1, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      448(BX), Y3
+	VMOVDQU      672(BX), Y10
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y10, Y3, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFNMADD231PD Y10, Y3, Y13
+	VMOVDQU      576(BX), Y10
+	VMOVDQU      544(BX), Y15
+	VMOVDQU      Y0, 672(BX)
+	VMOVDQU      Y2, Y0
+	VFMADD231PD  Y15, Y10, Y0
+	VMOVDQU      Y6, 416(BX)
+	VSUBPD       Y4, Y0, Y6
+	VFNMADD231PD Y15, Y10, Y6
+	VPADDQ       Y0, Y12, Y0
+	VPADDQ       Y6, Y13, Y6
+	VMOVDQU      352(BX), Y12
+	VPSUBQ       Y6, Y12, Y6
+	VPSUBQ       384(BX), Y7, Y7
+	VMOVDQU      vector16<>+0(SB), Y12
+	VPADDQ       Y12, Y6, Y6
+	VPMULUDQ     Y14, Y6, Y13
+	VPSRLQ       $0x20, Y6, Y15
+	VPMULUDQ     Y11, Y15, Y15
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y13, Y1, Y1
+	VPAND        Y8, Y6, Y13
+	VPSLLQ       $0x24, Y13, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y7, Y6
+	VPSUBQ       320(BX), Y0, Y0
+	VMOVDQU      vector17<>+0(SB), Y7
+	VPADDQ       Y7, Y0, Y0
+	VPMULUDQ     Y14, Y0, Y13
+	VPSRLQ       $0x20, Y0, Y15
+	VPMULUDQ     Y11, Y15, Y15
+	VPADDQ       Y15, Y0, Y0
+	VPADDQ       Y13, Y6, Y6
+	VPAND        Y8, Y0, Y13
+	VPSLLQ       $0x24, Y13, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       512(BX), Y0, Y0
+	VMOVDQU      vector6<>+0(SB), Y13
+	VMOVDQU      576(CX)(AX*8), Y15
+	VMOVDQU      Y0, 512(BX)
+	VPOR         Y15, Y13, Y0
+	VSUBPD       Y13, Y0, Y0
+	VMOVDQU      Y6, 320(BX)
+	VPOR         576(DX)(AX*8), Y13, Y6
+	VSUBPD       Y13, Y6, Y6
+	VMOVDQU      Y1, 384(BX)
+	VMOVDQU      Y2, Y1
+	VFMADD231PD  Y0, Y6, Y1
+	VSUBPD       Y4, Y1, Y15
+	VFNMADD231PD Y0, Y6, Y15
+	VPOR         320(CX)(AX*8), Y13, Y5
+	VSUBPD       Y13, Y5, Y5
+	VPOR         512(DX)(AX*8), Y13, Y10
+	VSUBPD       Y13, Y10, Y10
+	VMOVDQU      Y2, Y3
+	VFMADD231PD  Y5, Y10, Y3
+	VSUBPD       Y4, Y3, Y7
+	VFNMADD231PD Y5, Y10, Y7
+	VMOVDQU      Y15, 352(BX)
+	VPOR         384(CX)(AX*8), Y13, Y15
+	VSUBPD       Y13, Y15, Y15
+	VPOR         448(DX)(AX*8), Y13, Y12
+	VSUBPD       Y13, Y12, Y12
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y15, Y12, Y9
+	VSUBPD       Y4, Y9, Y8
+	VFNMADD231PD Y15, Y12, Y8
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y8, Y7, Y7
+	VMOVDQU      448(CX)(AX*8), Y8
+	VPOR         Y8, Y13, Y9
+	VSUBPD       Y13, Y9, Y9
+	VPOR         384(DX)(AX*8), Y13, Y8
+	VSUBPD       Y13, Y8, Y8
+	VMOVDQU      Y2, Y11
+	VFMADD231PD  Y9, Y8, Y11
+	VSUBPD       Y4, Y11, Y14
+	VFNMADD231PD Y9, Y8, Y14
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y14, Y7, Y7
+	VMOVDQU      512(CX)(AX*8), Y11
+	VPOR         Y11, Y13, Y14
+	VSUBPD       Y13, Y14, Y14
+	VPOR         320(DX)(AX*8), Y13, Y11
+	VSUBPD       Y13, Y11, Y11
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y14, Y11, Y13
+	VMOVDQU      Y1, 544(BX)
+	VSUBPD       Y4, Y13, Y1
+	VFNMADD231PD Y14, Y11, Y1
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y1, Y7, Y1
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y5, Y6, Y7
+	VSUBPD       Y4, Y7, Y13
+	VFNMADD231PD Y5, Y6, Y13
+	VMOVDQU      Y1, 704(BX)
+	VMOVDQU      Y2, Y1
+	VFMADD231PD  Y15, Y10, Y1
+	VMOVDQU      Y5, 736(BX)
+	VSUBPD       Y4, Y1, Y5
+	VFNMADD231PD Y15, Y10, Y5
+	VPADDQ       Y1, Y7, Y1
+	VPADDQ       Y5, Y13, Y5
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y9, Y12, Y7
+	VSUBPD       Y4, Y7, Y13
+	VFNMADD231PD Y9, Y12, Y13
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       Y13, Y5, Y5
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y14, Y8, Y7
+	VSUBPD       Y4, Y7, Y13
+	VFNMADD231PD Y14, Y8, Y13
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       Y13, Y5, Y5
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y0, Y11, Y7
+	VSUBPD       Y4, Y7, Y13
+	VFNMADD231PD Y0, Y11, Y13
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       Y13, Y5, Y5
+	VPSUBQ       Y5, Y3, Y3
+	VMOVDQU      Y2, Y5
+	VFMADD231PD  Y15, Y6, Y5
+	VSUBPD       Y4, Y5, Y7
+	VFNMADD231PD Y15, Y6, Y7
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y9, Y10, Y13
+	VMOVDQU      Y6, 768(BX)
+	VSUBPD       Y4, Y13, Y6
+	VFNMADD231PD Y9, Y10, Y6
+	VPADDQ       Y13, Y5, Y5
+	VPADDQ       Y6, Y7, Y6
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y14, Y12, Y7
+	VSUBPD       Y4, Y7, Y13
+	VFNMADD231PD Y14, Y12, Y13
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y13, Y6, Y6
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y0, Y8, Y7
+	VSUBPD       Y4, Y7, Y13
+	VFNMADD231PD Y0, Y8, Y13
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y13, Y6, Y6
+	VPSUBQ       Y6, Y1, Y1
+	VMOVDQU      vector9<>+0(SB), Y6
+	VPADDQ       544(BX), Y6, Y7
+	VMOVDQU      vector10<>+0(SB), Y13
+	VPMULUDQ     Y13, Y7, Y6
+	VMOVDQU      Y5, 544(BX)
+	VPSRLQ       $0x20, Y7, Y5
+	VMOVDQU      Y0, 800(BX)
+	VMOVDQU      vector11<>+0(SB), Y0
+	VPMULUDQ     Y0, Y5, Y5
+	VPADDQ       Y5, Y7, Y5
+	VPADDQ       Y6, Y3, Y3
+	VMOVDQU      vector12<>+0(SB), Y6
+	VPAND        Y6, Y5, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      736(BX), Y5
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y5, Y11, Y7
+	VMOVDQU      Y3, 832(BX)
+	VSUBPD       Y4, Y7, Y3
+	VFNMADD231PD Y5, Y11, Y3
+	VMOVDQU      Y12, 864(BX)
+	VMOVDQU      vector13<>+0(SB), Y12
+	VPSUBQ       Y3, Y12, Y3
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y5, Y8, Y12
+	VMOVDQU      Y10, 896(BX)
+	VSUBPD       Y4, Y12, Y10
+	VFNMADD231PD Y5, Y8, Y10
+	VMOVDQU      Y8, 928(BX)
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y15, Y11, Y8
+	VSUBPD       Y4, Y8, Y5
+	VFNMADD231PD Y15, Y11, Y5
+	VPADDQ       Y8, Y12, Y8
+	VPADDQ       Y5, Y10, Y5
+	VPSUBQ       Y5, Y7, Y5
+	VMOVDQU      vector14<>+0(SB), Y7
+	VPADDQ       Y7, Y1, Y1
+	VPMULUDQ     Y13, Y1, Y10
+	VPSRLQ       $0x20, Y1, Y12
+	VPMULUDQ     Y0, Y12, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPADDQ       Y10, Y3, Y3
+	VPAND        Y6, Y1, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y5, Y1
+	VMOVDQU      768(BX), Y5
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y5, Y9, Y10
+	VSUBPD       Y4, Y10, Y12
+	VFNMADD231PD Y9, Y5, Y12
+	VMOVDQU      Y3, 960(BX)
+	VMOVDQU      896(BX), Y3
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y3, Y14, Y7
+	VSUBPD       Y4, Y7, Y5
+	VFNMADD231PD Y14, Y3, Y5
+	VPADDQ       Y7, Y10, Y7
+	VPADDQ       Y5, Y12, Y5
+	VMOVDQU      864(BX), Y10
+	VMOVDQU      800(BX), Y12
+	VMOVDQU      Y2, Y3
+	VFMADD231PD  Y12, Y10, Y3
+	VMOVDQU      Y14, 992(BX)
+	VSUBPD       Y4, Y3, Y14
+	VFNMADD231PD Y12, Y10, Y14
+	VPADDQ       Y3, Y7, Y3
+	VPADDQ       Y14, Y5, Y5
+	VMOVDQU      544(BX), Y7
+	VPSUBQ       Y5, Y7, Y5
+	VMOVDQU      736(BX), Y7
+	VMOVDQU      Y2, Y14
+	VFMADD231PD  Y7, Y10, Y14
+	VMOVDQU      Y3, 544(BX)
+	VSUBPD       Y4, Y14, Y3
+	VFNMADD231PD Y7, Y10, Y3
+	VMOVDQU      928(BX), Y7
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y7, Y15, Y10
+	VSUBPD       Y4, Y10, Y12
+	VFNMADD231PD Y15, Y7, Y12
+	VPADDQ       Y10, Y14, Y10
+	VPADDQ       Y12, Y3, Y3
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y9, Y11, Y12
+	VSUBPD       Y4, Y12, Y14
+	VFNMADD231PD Y9, Y11, Y14
+	VPADDQ       Y12, Y10, Y9
+	VPADDQ       Y14, Y3, Y3
+	VPSUBQ       Y3, Y8, Y3
+	VMOVDQU      vector15<>+0(SB), Y8
+	VPADDQ       Y8, Y5, Y5
+	VPMULUDQ     Y13, Y5, Y10
+	VPSRLQ       $0x20, Y5, Y12
+	VPMULUDQ     Y0, Y12, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y10, Y1, Y1
+	VPAND        Y6, Y5, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y3, Y3
+	VMOVDQU      768(BX), Y5
+	VMOVDQU      992(BX), Y10
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y10, Y5, Y12
+	VSUBPD       Y4, Y12, Y14
+	VFNMADD231PD Y10, Y5, Y14
+	VMOVDQU      896(BX), Y10
+	VMOVDQU      800(BX), Y15
+	VMOVDQU      Y1, 992(BX)
+	VMOVDQU      Y2, Y1
+	VFMADD231PD  Y15, Y10, Y1
+	VMOVDQU      Y11, 736(BX)
+	VSUBPD       Y4, Y1, Y11
+	VFNMADD231PD Y15, Y10, Y11
+	VPADDQ       Y1, Y12, Y1
+	VPADDQ       Y11, Y14, Y11
+	VMOVDQU      544(BX), Y12
+	VPSUBQ       Y11, Y12, Y11
+	VPSUBQ       704(BX), Y9, Y9
+	VMOVDQU      vector16<>+0(SB), Y12
+	VPADDQ       Y12, Y11, Y11
+	VPMULUDQ     Y13, Y11, Y14
+	VPSRLQ       $0x20, Y11, Y15
+	VPMULUDQ     Y0, Y15, Y15
+	VPADDQ       Y15, Y11, Y11
+	VPADDQ       Y14, Y3, Y3
+	VPAND        Y6, Y11, Y14
+	VPSLLQ       $0x24, Y14, Y14
+	VPADDQ       Y14, Y3, Y3
+	VPSRLQ       $0x10, Y11, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPSUBQ       352(BX), Y1, Y1
+	VMOVDQU      vector17<>+0(SB), Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     Y13, Y1, Y14
+	VPSRLQ       $0x20, Y1, Y15
+	VPMULUDQ     Y0, Y15, Y15
+	VPADDQ       Y15, Y1, Y1
+	VPADDQ       Y14, Y9, Y9
+	VPAND        Y6, Y1, Y14
+	VPSLLQ       $0x24, Y14, Y14
+	VPADDQ       Y14, Y9, Y9
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       832(BX), Y1, Y1
+	VMOVDQU      vector6<>+0(SB), Y14
+	VMOVDQU      896(CX)(AX*8), Y15
+	VPOR         Y15, Y14, Y15
+	VSUBPD       Y14, Y15, Y15
+	VMOVDQU      Y1, 832(BX)
+	VMOVDQU      448(BX), Y1
+	VMOVDQU      Y9, 352(BX)
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y1, Y15, Y9
+	VMOVDQU      Y3, 704(BX)
+	VSUBPD       Y4, Y9, Y3
+	VFNMADD231PD Y15, Y1, Y3
+	VPOR         640(CX)(AX*8), Y14, Y7
+	VSUBPD       Y14, Y7, Y7
+	VMOVDQU      576(BX), Y10
+	VMOVDQU      Y2, Y5
+	VFMADD231PD  Y10, Y7, Y5
+	VSUBPD       Y4, Y5, Y11
+	VFNMADD231PD Y7, Y10, Y11
+	VMOVDQU      Y3, 544(BX)
+	VPOR         704(CX)(AX*8), Y14, Y3
+	VSUBPD       Y14, Y3, Y3
+	VMOVDQU      480(BX), Y12
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y12, Y3, Y8
+	VSUBPD       Y4, Y8, Y6
+	VFNMADD231PD Y3, Y12, Y6
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y6, Y11, Y6
+	VMOVDQU      768(CX)(AX*8), Y8
+	VPOR         Y8, Y14, Y11
+	VSUBPD       Y14, Y11, Y11
+	VMOVDQU      608(BX), Y8
+	VMOVDQU      Y2, Y0
+	VFMADD231PD  Y8, Y11, Y0
+	VSUBPD       Y4, Y0, Y13
+	VFNMADD231PD Y11, Y8, Y13
+	VPADDQ       Y0, Y5, Y0
+	VPADDQ       Y13, Y6, Y5
+	VMOVDQU      832(CX)(AX*8), Y6
+	VPOR         Y6, Y14, Y13
+	VSUBPD       Y14, Y13, Y13
+	VMOVDQU      416(BX), Y6
+	VMOVDQU      Y2, Y14
+	VFMADD231PD  Y6, Y13, Y14
+	VMOVDQU      Y9, 800(BX)
+	VSUBPD       Y4, Y14, Y9
+	VFNMADD231PD Y13, Y6, Y9
+	VPADDQ       Y14, Y0, Y0
+	VPADDQ       Y9, Y5, Y5
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y7, Y1, Y9
+	VSUBPD       Y4, Y9, Y14
+	VFNMADD231PD Y7, Y1, Y14
+	VMOVDQU      Y5, 1024(BX)
+	VMOVDQU      Y2, Y5
+	VFMADD231PD  Y3, Y10, Y5
+	VMOVDQU      Y7, 1056(BX)
+	VSUBPD       Y4, Y5, Y7
+	VFNMADD231PD Y3, Y10, Y7
+	VPADDQ       Y5, Y9, Y5
+	VPADDQ       Y7, Y14, Y7
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y11, Y12, Y9
+	VSUBPD       Y4, Y9, Y14
+	VFNMADD231PD Y11, Y12, Y14
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y14, Y7, Y7
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y13, Y8, Y9
+	VSUBPD       Y4, Y9, Y14
+	VFNMADD231PD Y13, Y8, Y14
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y14, Y7, Y7
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y15, Y6, Y9
+	VSUBPD       Y4, Y9, Y14
+	VFNMADD231PD Y15, Y6, Y14
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y14, Y7, Y7
+	VPSUBQ       Y7, Y0, Y0
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y3, Y1, Y7
+	VSUBPD       Y4, Y7, Y9
+	VFNMADD231PD Y3, Y1, Y9
+	VMOVDQU      Y2, Y14
+	VFMADD231PD  Y11, Y10, Y14
+	VSUBPD       Y4, Y14, Y1
+	VFNMADD231PD Y11, Y10, Y1
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       Y1, Y9, Y1
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y13, Y12, Y9
+	VSUBPD       Y4, Y9, Y14
+	VFNMADD231PD Y13, Y12, Y14
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y14, Y1, Y1
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y15, Y8, Y9
+	VSUBPD       Y4, Y9, Y14
+	VFNMADD231PD Y15, Y8, Y14
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y14, Y1, Y1
+	VPSUBQ       Y1, Y5, Y1
+	VMOVDQU      vector9<>+0(SB), Y5
+	VPADDQ       800(BX), Y5, Y9
+	VMOVDQU      vector10<>+0(SB), Y14
+	VPMULUDQ     Y14, Y9, Y5
+	VMOVDQU      Y7, 800(BX)
+	VPSRLQ       $0x20, Y9, Y7
+	VMOVDQU      vector11<>+0(SB), Y12
+	VPMULUDQ     Y12, Y7, Y7
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      vector12<>+0(SB), Y5
+	VPAND        Y5, Y7, Y9
+	VPSLLQ       $0x24, Y9, Y9
+	VPADDQ       Y9, Y0, Y0
+	VPSRLQ       $0x10, Y7, Y7
+	VPADDQ       Y7, Y1, Y1
+	VMOVDQU      1056(BX), Y7
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y7, Y6, Y9
+	VMOVDQU      Y0, 1088(BX)
+	VSUBPD       Y4, Y9, Y0
+	VFNMADD231PD Y7, Y6, Y0
+	VMOVDQU      Y15, 1120(BX)
+	VMOVDQU      vector13<>+0(SB), Y15
+	VPSUBQ       Y0, Y15, Y0
+	VMOVDQU      Y2, Y15
+	VFMADD231PD  Y7, Y8, Y15
+	VSUBPD       Y4, Y15, Y10
+	VFNMADD231PD Y7, Y8, Y10
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y3, Y6, Y8
+	VSUBPD       Y4, Y8, Y7
+	VFNMADD231PD Y3, Y6, Y7
+	VPADDQ       Y8, Y15, Y8
+	VPADDQ       Y7, Y10, Y7
+	VPSUBQ       Y7, Y9, Y7
+	VMOVDQU      vector14<>+0(SB), Y9
+	VPADDQ       Y9, Y1, Y1
+	VPMULUDQ     Y14, Y1, Y10
+	VPSRLQ       $0x20, Y1, Y15
+	VPMULUDQ     Y12, Y15, Y15
+	VPADDQ       Y15, Y1, Y1
+	VPADDQ       Y10, Y0, Y0
+	VPAND        Y5, Y1, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y7, Y1
+	VMOVDQU      448(BX), Y7
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y7, Y11, Y10
+	VSUBPD       Y4, Y10, Y15
+	VFNMADD231PD Y11, Y7, Y15
+	VMOVDQU      576(BX), Y9
+	VMOVDQU      Y0, 1152(BX)
+	VMOVDQU      Y2, Y0
+	VFMADD231PD  Y9, Y13, Y0
+	VSUBPD       Y4, Y0, Y7
+	VFNMADD231PD Y13, Y9, Y7
+	VPADDQ       Y0, Y10, Y0
+	VPADDQ       Y7, Y15, Y7
+	VMOVDQU      480(BX), Y10
+	VMOVDQU      1120(BX), Y15
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y15, Y10, Y9
+	VMOVDQU      Y13, 1184(BX)
+	VSUBPD       Y4, Y9, Y13
+	VFNMADD231PD Y15, Y10, Y13
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       Y13, Y7, Y7
+	VMOVDQU      800(BX), Y9
+	VPSUBQ       Y7, Y9, Y7
+	VMOVDQU      1056(BX), Y9
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y9, Y10, Y13
+	VMOVDQU      Y0, 800(BX)
+	VSUBPD       Y4, Y13, Y0
+	VFNMADD231PD Y9, Y10, Y0
+	VMOVDQU      608(BX), Y10
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y10, Y3, Y9
+	VSUBPD       Y4, Y9, Y15
+	VFNMADD231PD Y3, Y10, Y15
+	VPADDQ       Y9, Y13, Y9
+	VPADDQ       Y15, Y0, Y0
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y11, Y6, Y10
+	VSUBPD       Y4, Y10, Y13
+	VFNMADD231PD Y11, Y6, Y13
+	VPADDQ       Y10, Y9, Y6
+	VPADDQ       Y13, Y0, Y0
+	VPSUBQ       Y0, Y8, Y0
+	VMOVDQU      vector15<>+0(SB), Y8
+	VPADDQ       Y8, Y7, Y7
+	VPMULUDQ     Y14, Y7, Y9
+	VPSRLQ       $0x20, Y7, Y10
+	VPMULUDQ     Y12, Y10, Y10
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y9, Y1, Y1
+	VPAND        Y5, Y7, Y9
+	VPSLLQ       $0x24, Y9, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPSRLQ       $0x10, Y7, Y7
+	VPADDQ       Y7, Y0, Y0
+	VMOVDQU      448(BX), Y7
+	VMOVDQU      1184(BX), Y9
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y9, Y7, Y10
+	VSUBPD       Y4, Y10, Y13
+	VFNMADD231PD Y9, Y7, Y13
+	VMOVDQU      576(BX), Y7
+	VMOVDQU      1120(BX), Y15
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y15, Y7, Y8
+	VSUBPD       Y4, Y8, Y9
+	VFNMADD231PD Y15, Y7, Y9
+	VPADDQ       Y8, Y10, Y7
+	VPADDQ       Y9, Y13, Y8
+	VMOVDQU      800(BX), Y9
+	VPSUBQ       Y8, Y9, Y8
+	VPSUBQ       1024(BX), Y6, Y6
+	VMOVDQU      vector16<>+0(SB), Y9
+	VPADDQ       Y9, Y8, Y8
+	VPMULUDQ     Y14, Y8, Y10
+	VPSRLQ       $0x20, Y8, Y13
+	VPMULUDQ     Y12, Y13, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y10, Y0, Y0
+	VPAND        Y5, Y8, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x10, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSUBQ       544(BX), Y7, Y7
+	VMOVDQU      vector17<>+0(SB), Y8
+	VPADDQ       Y8, Y7, Y7
+	VPMULUDQ     Y14, Y7, Y10
+	VPSRLQ       $0x20, Y7, Y13
+	VPMULUDQ     Y12, Y13, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       Y10, Y6, Y6
+	VPAND        Y5, Y7, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPSRLQ       $0x10, Y7, Y7
+	VPADDQ       1088(BX), Y7, Y7
+	VMOVDQU      1152(BX), Y10
+	VPADDQ       (CX)(AX*8), Y10, Y10
+	VPADDQ       64(CX)(AX*8), Y1, Y1
+	VPADDQ       128(CX)(AX*8), Y0, Y0
+	VPADDQ       192(CX)(AX*8), Y6, Y6
+	VPADDQ       256(CX)(AX*8), Y7, Y7
+	VMOVDQU      768(BX), Y13
+	VMOVDQU      Y7, 1152(BX)
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y13, Y15, Y7
+	VMOVDQU      Y6, 1088(BX)
+	VSUBPD       Y4, Y7, Y6
+	VFNMADD231PD Y15, Y13, Y6
+	VMOVDQU      Y0, 544(BX)
+	VMOVDQU      896(BX), Y0
+	VMOVDQU      Y1, 1024(BX)
+	VMOVDQU      1056(BX), Y1
+	VMOVDQU      Y10, 800(BX)
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y1, Y0, Y10
+	VSUBPD       Y4, Y10, Y8
+	VFNMADD231PD Y1, Y0, Y8
+	VMOVDQU      Y6, 576(BX)
+	VMOVDQU      864(BX), Y6
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y6, Y3, Y9
+	VSUBPD       Y4, Y9, Y5
+	VFNMADD231PD Y3, Y6, Y5
+	VPADDQ       Y9, Y10, Y9
+	VPADDQ       Y5, Y8, Y5
+	VMOVDQU      928(BX), Y8
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y8, Y11, Y10
+	VSUBPD       Y4, Y10, Y12
+	VFNMADD231PD Y11, Y8, Y12
+	VPADDQ       Y10, Y9, Y9
+	VPADDQ       Y12, Y5, Y5
+	VMOVDQU      736(BX), Y10
+	VMOVDQU      1184(BX), Y12
+	VMOVDQU      Y2, Y14
+	VFMADD231PD  Y12, Y10, Y14
+	VMOVDQU      Y7, 448(BX)
+	VSUBPD       Y4, Y14, Y7
+	VFNMADD231PD Y12, Y10, Y7
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y7, Y5, Y5
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y1, Y13, Y7
+	VSUBPD       Y4, Y7, Y14
+	VFNMADD231PD Y1, Y13, Y14
+	VMOVDQU      Y5, 416(BX)
+	VMOVDQU      Y2, Y5
+	VFMADD231PD  Y3, Y0, Y5
+	VSUBPD       Y4, Y5, Y1
+	VFNMADD231PD Y3, Y0, Y1
+	VPADDQ       Y5, Y7, Y5
+	VPADDQ       Y1, Y14, Y1
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y11, Y6, Y7
+	VSUBPD       Y4, Y7, Y14
+	VFNMADD231PD Y11, Y6, Y14
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y14, Y1, Y1
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y12, Y8, Y7
+	VSUBPD       Y4, Y7, Y14
+	VFNMADD231PD Y12, Y8, Y14
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y14, Y1, Y1
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y15, Y10, Y7
+	VSUBPD       Y4, Y7, Y14
+	VFNMADD231PD Y15, Y10, Y14
+	VPADDQ       Y7, Y5, Y5
+	VPADDQ       Y14, Y1, Y1
+	VPSUBQ       Y1, Y9, Y1
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y3, Y13, Y7
+	VSUBPD       Y4, Y7, Y9
+	VFNMADD231PD Y3, Y13, Y9
+	VMOVDQU      Y2, Y14
+	VFMADD231PD  Y11, Y0, Y14
+	VSUBPD       Y4, Y14, Y13
+	VFNMADD231PD Y11, Y0, Y13
+	VPADDQ       Y14, Y7, Y7
+	VPADDQ       Y13, Y9, Y9
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y12, Y6, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFNMADD231PD Y12, Y6, Y14
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       Y14, Y9, Y9
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y15, Y8, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFNMADD231PD Y15, Y8, Y14
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       Y14, Y9, Y9
+	VPSUBQ       Y9, Y5, Y5
+	VMOVDQU      vector9<>+0(SB), Y9
+	VPADDQ       448(BX), Y9, Y13
+	VMOVDQU      vector10<>+0(SB), Y14
+	VPMULUDQ     Y14, Y13, Y9
+	VMOVDQU      Y7, 448(BX)
+	VPSRLQ       $0x20, Y13, Y7
+	VMOVDQU      vector11<>+0(SB), Y6
+	VPMULUDQ     Y6, Y7, Y7
+	VPADDQ       Y7, Y13, Y7
+	VPADDQ       Y9, Y1, Y1
+	VMOVDQU      vector12<>+0(SB), Y9
+	VPAND        Y9, Y7, Y13
+	VPSLLQ       $0x24, Y13, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x10, Y7, Y7
+	VPADDQ       Y7, Y5, Y5
+	VMOVDQU      1056(BX), Y7
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y7, Y10, Y13
+	VMOVDQU      Y1, 608(BX)
+	VSUBPD       Y4, Y13, Y1
+	VFNMADD231PD Y7, Y10, Y1
+	VMOVDQU      vector13<>+0(SB), Y15
+	VPSUBQ       Y1, Y15, Y1
+	VMOVDQU      Y2, Y15
+	VFMADD231PD  Y7, Y8, Y15
+	VSUBPD       Y4, Y15, Y0
+	VFNMADD231PD Y7, Y8, Y0
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y3, Y10, Y8
+	VSUBPD       Y4, Y8, Y7
+	VFNMADD231PD Y3, Y10, Y7
+	VPADDQ       Y8, Y15, Y8
+	VPADDQ       Y7, Y0, Y0
+	VPSUBQ       Y0, Y13, Y0
+	VMOVDQU      vector14<>+0(SB), Y7
+	VPADDQ       Y7, Y5, Y5
+	VPMULUDQ     Y14, Y5, Y13
+	VPSRLQ       $0x20, Y5, Y15
+	VPMULUDQ     Y6, Y15, Y15
+	VPADDQ       Y15, Y5, Y5
+	VPADDQ       Y13, Y1, Y1
+	VPAND        Y9, Y5, Y13
+	VPSLLQ       $0x24, Y13, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      768(BX), Y5
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y5, Y11, Y13
+	VSUBPD       Y4, Y13, Y15
+	VFNMADD231PD Y11, Y5, Y15
+	VMOVDQU      896(BX), Y7
+	VMOVDQU      Y1, 480(BX)
+	VMOVDQU      Y2, Y1
+	VFMADD231PD  Y7, Y12, Y1
+	VSUBPD       Y4, Y1, Y5
+	VFNMADD231PD Y12, Y7, Y5
+	VPADDQ       Y1, Y13, Y1
+	VPADDQ       Y5, Y15, Y5
+	VMOVDQU      864(BX), Y13
+	VMOVDQU      1120(BX), Y15
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y15, Y13, Y7
+	VSUBPD       Y4, Y7, Y12
+	VFNMADD231PD Y15, Y13, Y12
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       Y12, Y5, Y5
+	VMOVDQU      448(BX), Y7
+	VPSUBQ       Y5, Y7, Y5
+	VMOVDQU      1056(BX), Y7
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y7, Y13, Y12
+	VMOVDQU      Y1, 448(BX)
+	VSUBPD       Y4, Y12, Y1
+	VFNMADD231PD Y7, Y13, Y1
+	VMOVDQU      928(BX), Y7
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y7, Y3, Y13
+	VSUBPD       Y4, Y13, Y15
+	VFNMADD231PD Y3, Y7, Y15
+	VPADDQ       Y13, Y12, Y3
+	VPADDQ       Y15, Y1, Y1
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y11, Y10, Y7
+	VSUBPD       Y4, Y7, Y12
+	VFNMADD231PD Y11, Y10, Y12
+	VPADDQ       Y7, Y3, Y3
+	VPADDQ       Y12, Y1, Y1
+	VPSUBQ       Y1, Y8, Y1
+	VMOVDQU      vector15<>+0(SB), Y7
+	VPADDQ       Y7, Y5, Y5
+	VPMULUDQ     Y14, Y5, Y8
+	VPSRLQ       $0x20, Y5, Y10
+	VPMULUDQ     Y6, Y10, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y8, Y0, Y0
+	VPAND        Y9, Y5, Y8
+	VPSLLQ       $0x24, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      768(BX), Y5
+	VMOVDQU      1184(BX), Y8
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y8, Y5, Y10
+	VSUBPD       Y4, Y10, Y11
+	VFNMADD231PD Y8, Y5, Y11
+	VMOVDQU      896(BX), Y5
+	VMOVDQU      1120(BX), Y8
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y8, Y5, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFNMADD231PD Y8, Y5, Y13
+	VPADDQ       Y12, Y10, Y5
+	VPADDQ       Y13, Y11, Y8
+	VMOVDQU      448(BX), Y10
+	VPSUBQ       Y8, Y10, Y8
+	VPSUBQ       416(BX), Y3, Y3
+	VMOVDQU      vector16<>+0(SB), Y10
+	VPADDQ       Y10, Y8, Y8
+	VPMULUDQ     Y14, Y8, Y11
+	VPSRLQ       $0x20, Y8, Y12
+	VPMULUDQ     Y6, Y12, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPADDQ       Y11, Y1, Y1
+	VPAND        Y9, Y8, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x10, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPSUBQ       576(BX), Y5, Y5
+	VMOVDQU      vector17<>+0(SB), Y8
+	VPADDQ       Y8, Y5, Y5
+	VPMULUDQ     Y14, Y5, Y11
+	VPSRLQ       $0x20, Y5, Y12
+	VPMULUDQ     Y6, Y12, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y11, Y3, Y3
+	VPAND        Y9, Y5, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       608(BX), Y5, Y5
+	VMOVDQU      480(BX), Y11
+	VPADDQ       320(CX)(AX*8), Y11, Y11
+	VPADDQ       384(CX)(AX*8), Y0, Y0
+	VPADDQ       448(CX)(AX*8), Y1, Y1
+	VPADDQ       512(CX)(AX*8), Y3, Y3
+	VPADDQ       576(CX)(AX*8), Y5, Y5
+	VMOVDQU      800(BX), Y12
+	VPSLLQ       $0x02, Y12, Y13
+	VPSLLQ       $0x04, Y12, Y15
+	VPADDQ       Y13, Y12, Y12
+	VPADDQ       Y15, Y12, Y12
+	VMOVDQU      1024(BX), Y13
+	VPSLLQ       $0x02, Y13, Y15
+	VMOVDQU      Y3, 800(BX)
+	VPSLLQ       $0x04, Y13, Y3
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y3, Y13, Y3
+	VMOVDQU      544(BX), Y13
+	VPSLLQ       $0x02, Y13, Y15
+	VMOVDQU      Y1, 1024(BX)
+	VPSLLQ       $0x04, Y13, Y1
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y1, Y13, Y1
+	VMOVDQU      1088(BX), Y13
+	VPSLLQ       $0x02, Y13, Y15
+	VMOVDQU      Y0, 544(BX)
+	VPSLLQ       $0x04, Y13, Y0
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y0, Y13, Y0
+	VMOVDQU      1152(BX), Y13
+	VPSLLQ       $0x02, Y13, Y15
+	VMOVDQU      Y11, 1088(BX)
+	VPSLLQ       $0x04, Y13, Y11
+	VPADDQ       Y15, Y13, Y13
+	VPADDQ       Y11, Y13, Y11
+	VPADDQ       vector29<>+0(SB), Y11, Y11
+	VPSRLQ       $0x30, Y11, Y13
+	VMOVDQU      vector0<>+0(SB), Y15
+	VMOVDQU      Y5, 1152(BX)
+	VPMULUDQ     Y15, Y13, Y5
+	VPSLLQ       $0x20, Y13, Y13
+	VPADDQ       Y13, Y5, Y5
+	VPADDQ       Y5, Y12, Y5
+	VMOVDQU      vector1<>+0(SB), Y12
+	VPAND        Y12, Y11, Y11
+	VPADDQ       vector30<>+0(SB), Y5, Y5
+	VPADDQ       vector31<>+0(SB), Y3, Y3
+	VPSRLQ       $0x34, Y5, Y13
+	VPADDQ       Y13, Y3, Y3
+	VMOVDQU      vector2<>+0(SB), Y13
+	VPAND        Y13, Y5, Y5
+	VPADDQ       vector32<>+0(SB), Y1, Y1
+	VMOVDQU      Y5, 480(BX)
+	VPSRLQ       $0x34, Y3, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPAND        Y13, Y3, Y3
+	VPADDQ       vector33<>+0(SB), Y0, Y0
+	VPSRLQ       $0x34, Y1, Y5
+	VPADDQ       Y5, Y0, Y0
+	VPAND        Y13, Y1, Y1
+	VPSRLQ       $0x34, Y0, Y5
+	VPADDQ       Y5, Y11, Y5
+	VPAND        Y13, Y0, Y0
+	VMOVDQU      640(BX), Y11
+	VMOVDQU      Y3, 608(BX)
+	VPADDQ       Y11, Y11, Y3
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      Y1, 576(BX)
+	VMOVDQU      672(BX), Y1
+	VMOVDQU      Y0, 416(BX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y5, 448(BX)
+	VMOVDQU      384(BX), Y5
+	VPADDQ       Y5, Y5, Y1
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      320(BX), Y5
+	VPADDQ       Y5, Y5, Y11
+	VPADDQ       Y5, Y11, Y11
+	VMOVDQU      512(BX), Y5
+	VPADDQ       Y5, Y5, Y8
+	VPADDQ       Y5, Y8, Y8
+	VPADDQ       vector62<>+0(SB), Y8, Y8
+	VPSRLQ       $0x30, Y8, Y5
+	VPMULUDQ     Y15, Y5, Y15
+	VPSLLQ       $0x20, Y5, Y5
+	VPADDQ       Y5, Y15, Y5
+	VPADDQ       Y5, Y3, Y3
+	VPAND        Y12, Y8, Y5
+	VPADDQ       vector63<>+0(SB), Y3, Y3
+	VPADDQ       vector64<>+0(SB), Y0, Y0
+	VPSRLQ       $0x34, Y3, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPAND        Y13, Y3, Y3
+	VPADDQ       vector65<>+0(SB), Y1, Y1
+	VPSRLQ       $0x34, Y0, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPAND        Y13, Y0, Y0
+	VPADDQ       vector66<>+0(SB), Y11, Y8
+	VPSRLQ       $0x34, Y1, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPAND        Y13, Y1, Y1
+	VPSRLQ       $0x34, Y8, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPAND        Y13, Y8, Y8
+	VMOVDQU      vector6<>+0(SB), Y11
+	VPOR         128(BX), Y11, Y15
+	VSUBPD       Y11, Y15, Y15
+	VMOVDQU      Y8, 128(BX)
+	VPOR         288(BX), Y11, Y8
+	VSUBPD       Y11, Y8, Y8
+	VMOVDQU      Y1, 288(BX)
+	VMOVDQU      Y2, Y1
+	VFMADD231PD  Y15, Y8, Y1
+	VMOVDQU      Y0, 1120(BX)
+	VSUBPD       Y4, Y1, Y0
+	VFNMADD231PD Y15, Y8, Y0
+	VMOVDQU      Y3, 896(BX)
+	VPOR         (BX), Y11, Y3
+	VSUBPD       Y11, Y3, Y3
+	VMOVDQU      Y5, (BX)
+	VPOR         256(BX), Y11, Y5
+	VSUBPD       Y11, Y5, Y5
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y3, Y5, Y13
+	VSUBPD       Y4, Y13, Y12
+	VFNMADD231PD Y3, Y5, Y12
+	VMOVDQU      Y0, 256(BX)
+	VPOR         96(BX), Y11, Y0
+	VSUBPD       Y11, Y0, Y0
+	VPOR         224(BX), Y11, Y10
+	VSUBPD       Y11, Y10, Y10
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y0, Y10, Y7
+	VSUBPD       Y4, Y7, Y9
+	VFNMADD231PD Y0, Y10, Y9
+	VPADDQ       Y7, Y13, Y7
+	VPADDQ       Y9, Y12, Y9
+	VPOR         64(BX), Y11, Y12
+	VSUBPD       Y11, Y12, Y12
+	VPOR         192(BX), Y11, Y13
+	VSUBPD       Y11, Y13, Y13
+	VMOVDQU      Y2, Y6
+	VFMADD231PD  Y12, Y13, Y6
+	VSUBPD       Y4, Y6, Y14
+	VFNMADD231PD Y12, Y13, Y14
+	VPADDQ       Y6, Y7, Y6
+	VPADDQ       Y14, Y9, Y7
+	VPOR         32(BX), Y11, Y9
+	VSUBPD       Y11, Y9, Y9
+	VPOR         160(BX), Y11, Y14
+	VSUBPD       Y11, Y14, Y14
+	VMOVDQU      Y2, Y11
+	VFMADD231PD  Y9, Y14, Y11
+	VMOVDQU      Y1, 160(BX)
+	VSUBPD       Y4, Y11, Y1
+	VFNMADD231PD Y9, Y14, Y1
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y1, Y7, Y1
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y3, Y8, Y7
+	VSUBPD       Y4, Y7, Y11
+	VFNMADD231PD Y3, Y8, Y11
+	VMOVDQU      Y1, 32(BX)
+	VMOVDQU      Y2, Y1
+	VFMADD231PD  Y0, Y5, Y1
+	VMOVDQU      Y3, 192(BX)
+	VSUBPD       Y4, Y1, Y3
+	VFNMADD231PD Y0, Y5, Y3
+	VPADDQ       Y1, Y7, Y1
+	VPADDQ       Y3, Y11, Y3
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y12, Y10, Y7
+	VSUBPD       Y4, Y7, Y11
+	VFNMADD231PD Y12, Y10, Y11
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y9, Y13, Y7
+	VSUBPD       Y4, Y7, Y11
+	VFNMADD231PD Y9, Y13, Y11
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y15, Y14, Y7
+	VSUBPD       Y4, Y7, Y11
+	VFNMADD231PD Y15, Y14, Y11
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       Y11, Y3, Y3
+	VPSUBQ       Y3, Y6, Y3
+	VMOVDQU      Y2, Y6
+	VFMADD231PD  Y0, Y8, Y6
+	VSUBPD       Y4, Y6, Y7
+	VFNMADD231PD Y0, Y8, Y7
+	VMOVDQU      Y2, Y11
+	VFMADD231PD  Y12, Y5, Y11
+	VMOVDQU      Y8, 64(BX)
+	VSUBPD       Y4, Y11, Y8
+	VFNMADD231PD Y12, Y5, Y8
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y8, Y7, Y7
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y9, Y10, Y8
+	VSUBPD       Y4, Y8, Y11
+	VFNMADD231PD Y9, Y10, Y11
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y15, Y13, Y8
+	VSUBPD       Y4, Y8, Y11
+	VFNMADD231PD Y15, Y13, Y11
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSUBQ       Y7, Y1, Y1
+	VMOVDQU      vector9<>+0(SB), Y7
+	VPADDQ       160(BX), Y7, Y8
+	VMOVDQU      vector10<>+0(SB), Y11
+	VPMULUDQ     Y11, Y8, Y7
+	VMOVDQU      Y6, 160(BX)
+	VPSRLQ       $0x20, Y8, Y6
+	VMOVDQU      Y10, 224(BX)
+	VMOVDQU      vector11<>+0(SB), Y10
+	VPMULUDQ     Y10, Y6, Y6
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y7, Y3, Y3
+	VMOVDQU      vector12<>+0(SB), Y7
+	VPAND        Y7, Y6, Y8
+	VPSLLQ       $0x24, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y1, Y1
+	VMOVDQU      192(BX), Y6
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y6, Y14, Y8
+	VMOVDQU      Y3, 96(BX)
+	VSUBPD       Y4, Y8, Y3
+	VFNMADD231PD Y6, Y14, Y3
+	VMOVDQU      Y15, 1184(BX)
+	VMOVDQU      vector13<>+0(SB), Y15
+	VPSUBQ       Y3, Y15, Y3
+	VMOVDQU      Y2, Y15
+	VFMADD231PD  Y6, Y13, Y15
+	VMOVDQU      Y5, 768(BX)
+	VSUBPD       Y4, Y15, Y5
+	VFNMADD231PD Y6, Y13, Y5
+	VMOVDQU      Y13, 736(BX)
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y0, Y14, Y13
+	VSUBPD       Y4, Y13, Y6
+	VFNMADD231PD Y0, Y14, Y6
+	VPADDQ       Y13, Y15, Y13
+	VPADDQ       Y6, Y5, Y5
+	VPSUBQ       Y5, Y8, Y5
+	VMOVDQU      vector14<>+0(SB), Y6
+	VPADDQ       Y6, Y1, Y1
+	VPMULUDQ     Y11, Y1, Y8
+	VPSRLQ       $0x20, Y1, Y15
+	VPMULUDQ     Y10, Y15, Y15
+	VPADDQ       Y15, Y1, Y1
+	VPADDQ       Y8, Y3, Y3
+	VPAND        Y7, Y1, Y8
+	VPSLLQ       $0x24, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y5, Y1
+	VMOVDQU      64(BX), Y5
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y5, Y12, Y8
+	VSUBPD       Y4, Y8, Y15
+	VFNMADD231PD Y12, Y5, Y15
+	VMOVDQU      768(BX), Y6
+	VMOVDQU      Y3, 928(BX)
+	VMOVDQU      Y2, Y3
+	VFMADD231PD  Y6, Y9, Y3
+	VSUBPD       Y4, Y3, Y5
+	VFNMADD231PD Y9, Y6, Y5
+	VPADDQ       Y3, Y8, Y3
+	VPADDQ       Y5, Y15, Y5
+	VMOVDQU      224(BX), Y8
+	VMOVDQU      1184(BX), Y15
+	VMOVDQU      Y2, Y6
+	VFMADD231PD  Y15, Y8, Y6
+	VMOVDQU      Y9, 1056(BX)
+	VSUBPD       Y4, Y6, Y9
+	VFNMADD231PD Y15, Y8, Y9
+	VPADDQ       Y6, Y3, Y3
+	VPADDQ       Y9, Y5, Y5
+	VMOVDQU      160(BX), Y6
+	VPSUBQ       Y5, Y6, Y5
+	VMOVDQU      192(BX), Y6
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y6, Y8, Y9
+	VMOVDQU      Y3, 160(BX)
+	VSUBPD       Y4, Y9, Y3
+	VFNMADD231PD Y6, Y8, Y3
+	VMOVDQU      736(BX), Y6
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y6, Y0, Y8
+	VSUBPD       Y4, Y8, Y15
+	VFNMADD231PD Y0, Y6, Y15
+	VPADDQ       Y8, Y9, Y0
+	VPADDQ       Y15, Y3, Y3
+	VMOVDQU      Y2, Y6
+	VFMADD231PD  Y12, Y14, Y6
+	VSUBPD       Y4, Y6, Y8
+	VFNMADD231PD Y12, Y14, Y8
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y8, Y3, Y3
+	VPSUBQ       Y3, Y13, Y3
+	VMOVDQU      vector15<>+0(SB), Y6
+	VPADDQ       Y6, Y5, Y5
+	VPMULUDQ     Y11, Y5, Y8
+	VPSRLQ       $0x20, Y5, Y9
+	VPMULUDQ     Y10, Y9, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y8, Y1, Y1
+	VPAND        Y7, Y5, Y8
+	VPSLLQ       $0x24, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y3, Y3
+	VMOVDQU      64(BX), Y5
+	VMOVDQU      1056(BX), Y8
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y8, Y5, Y9
+	VSUBPD       Y4, Y9, Y12
+	VFNMADD231PD Y8, Y5, Y12
+	VMOVDQU      768(BX), Y5
+	VMOVDQU      1184(BX), Y8
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y8, Y5, Y13
+	VSUBPD       Y4, Y13, Y14
+	VFNMADD231PD Y8, Y5, Y14
+	VPADDQ       Y13, Y9, Y5
+	VPADDQ       Y14, Y12, Y8
+	VMOVDQU      160(BX), Y9
+	VPSUBQ       Y8, Y9, Y8
+	VPSUBQ       32(BX), Y0, Y0
+	VMOVDQU      vector16<>+0(SB), Y9
+	VPADDQ       Y9, Y8, Y8
+	VPMULUDQ     Y11, Y8, Y12
+	VPSRLQ       $0x20, Y8, Y13
+	VPMULUDQ     Y10, Y13, Y13
+	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y12, Y3, Y3
+	VPAND        Y7, Y8, Y12
+	VPSLLQ       $0x24, Y12, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPSRLQ       $0x10, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSUBQ       256(BX), Y5, Y5
+	VMOVDQU      vector17<>+0(SB), Y8
+	VPADDQ       Y8, Y5, Y5
+	VPMULUDQ     Y11, Y5, Y12
+	VPSRLQ       $0x20, Y5, Y13
+	VPMULUDQ     Y10, Y13, Y13
+	VPADDQ       Y13, Y5, Y5
+	VPADDQ       Y12, Y0, Y0
+	VPAND        Y7, Y5, Y12
+	VPSLLQ       $0x24, Y12, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       96(BX), Y5, Y5
+	VMOVDQU      960(BX), Y12
+	VPADDQ       640(BX), Y12, Y13
+	VMOVDQU      992(BX), Y14
+	VPADDQ       672(BX), Y14, Y15
+	VMOVDQU      704(BX), Y14
+	VPADDQ       384(BX), Y14, Y14
+	VMOVDQU      352(BX), Y12
+	VPADDQ       320(BX), Y12, Y12
+	VMOVDQU      832(BX), Y8
+	VPADDQ       512(BX), Y8, Y8
+	VMOVDQU      928(BX), Y9
+	VPSUBQ       Y13, Y9, Y9
+	VPSUBQ       Y15, Y1, Y1
+	VPSUBQ       Y14, Y3, Y3
+	VPSUBQ       Y12, Y0, Y0
+	VPSUBQ       Y8, Y5, Y5
+	VMOVDQU      vector18<>+0(SB), Y8
+	VPADDQ       1152(BX), Y8, Y12
+	VPSRLQ       $0x30, Y12, Y13
+	VMOVDQU      vector0<>+0(SB), Y14
+	VPMULUDQ     Y14, Y13, Y15
+	VPSLLQ       $0x20, Y13, Y13
+	VPADDQ       Y13, Y15, Y13
+	VPADDQ       1088(BX), Y13, Y13
+	VMOVDQU      vector1<>+0(SB), Y15
+	VPAND        Y15, Y12, Y12
+	VPADDQ       vector19<>+0(SB), Y13, Y13
+	VMOVDQU      vector20<>+0(SB), Y8
+	VPADDQ       544(BX), Y8, Y8
+	VMOVDQU      Y0, 544(BX)
+	VPSRLQ       $0x34, Y13, Y0
+	VPADDQ       Y0, Y8, Y0
+	VMOVDQU      vector2<>+0(SB), Y8
+	VPAND        Y8, Y13, Y13
+	VMOVDQU      Y13, 1088(BX)
+	VMOVDQU      vector21<>+0(SB), Y13
+	VPADDQ       1024(BX), Y13, Y13
+	VMOVDQU      Y3, 1024(BX)
+	VPSRLQ       $0x34, Y0, Y3
+	VPADDQ       Y3, Y13, Y3
+	VPAND        Y8, Y0, Y0
+	VMOVDQU      vector22<>+0(SB), Y13
+	VMOVDQU      Y0, 1152(BX)
+	VPADDQ       800(BX), Y13, Y0
+	VPSRLQ       $0x34, Y3, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPAND        Y8, Y3, Y3
+	VPSRLQ       $0x34, Y0, Y13
+	VPADDQ       Y13, Y12, Y12
+	VPAND        Y8, Y0, Y0
+	VMOVDQU      vector6<>+0(SB), Y13
+	VMOVDQU      Y0, 800(BX)
+	VPOR         (BX), Y13, Y0
+	VSUBPD       Y13, Y0, Y0
+	VMOVDQU      Y3, (BX)
+	VPOR         448(BX), Y13, Y3
+	VSUBPD       Y13, Y3, Y3
+	VMOVDQU      Y12, 448(BX)
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y0, Y3, Y12
+	VSUBPD       Y4, Y12, Y8
+	VFNMADD231PD Y0, Y3, Y8
+	VMOVDQU      Y1, 928(BX)
+	VPOR         896(BX), Y13, Y1
+	VSUBPD       Y13, Y1, Y1
+	VPOR         416(BX), Y13, Y15
+	VSUBPD       Y13, Y15, Y15
+	VMOVDQU      Y9, 416(BX)
+	VMOVDQU      Y2, Y9
+	VFMADD231PD  Y1, Y15, Y9
+	VSUBPD       Y4, Y9, Y14
+	VFNMADD231PD Y1, Y15, Y14
+	VMOVDQU      Y5, 896(BX)
+	VPOR         1120(BX), Y13, Y5
+	VSUBPD       Y13, Y5, Y5
+	VMOVDQU      Y8, 1120(BX)
+	VPOR         576(BX), Y13, Y8
+	VSUBPD       Y13, Y8, Y8
+	VMOVDQU      Y2, Y6
+	VFMADD231PD  Y5, Y8, Y6
+	VSUBPD       Y4, Y6, Y7
+	VFNMADD231PD Y5, Y8, Y7
+	VPADDQ       Y6, Y9, Y6
+	VPADDQ       Y7, Y14, Y7
+	VPOR         288(BX), Y13, Y9
+	VSUBPD       Y13, Y9, Y9
+	VPOR         608(BX), Y13, Y14
+	VSUBPD       Y13, Y14, Y14
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y9, Y14, Y10
+	VSUBPD       Y4, Y10, Y11
+	VFNMADD231PD Y9, Y14, Y11
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPOR         128(BX), Y13, Y10
+	VSUBPD       Y13, Y10, Y10
+	VPOR         480(BX), Y13, Y11
+	VSUBPD       Y13, Y11, Y11
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y10, Y11, Y13
+	VMOVDQU      Y12, 480(BX)
+	VSUBPD       Y4, Y13, Y12
+	VFNMADD231PD Y10, Y11, Y12
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y12, Y7, Y7
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y1, Y3, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFNMADD231PD Y1, Y3, Y13
+	VMOVDQU      Y7, 128(BX)
+	VMOVDQU      Y2, Y7
+	VFMADD231PD  Y5, Y15, Y7
+	VMOVDQU      Y1, 608(BX)
+	VSUBPD       Y4, Y7, Y1
+	VFNMADD231PD Y5, Y15, Y1
+	VPADDQ       Y7, Y12, Y7
+	VPADDQ       Y1, Y13, Y1
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y9, Y8, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFNMADD231PD Y9, Y8, Y13
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y13, Y1, Y1
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y10, Y14, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFNMADD231PD Y10, Y14, Y13
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y13, Y1, Y1
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y0, Y11, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFNMADD231PD Y0, Y11, Y13
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y13, Y1, Y1
+	VPSUBQ       Y1, Y6, Y1
+	VMOVDQU      Y2, Y6
+	VFMADD231PD  Y5, Y3, Y6
+	VSUBPD       Y4, Y6, Y12
+	VFNMADD231PD Y5, Y3, Y12
+	VMOVDQU      Y2, Y13
+	VFMADD231PD  Y9, Y15, Y13
+	VMOVDQU      Y3, 288(BX)
+	VSUBPD       Y4, Y13, Y3
+	VFNMADD231PD Y9, Y15, Y3
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y3, Y12, Y3
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y10, Y8, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFNMADD231PD Y10, Y8, Y13
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y13, Y3, Y3
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y0, Y14, Y12
+	VSUBPD       Y4, Y12, Y13
+	VFNMADD231PD Y0, Y14, Y13
+	VPADDQ       Y12, Y6, Y6
+	VPADDQ       Y13, Y3, Y3
+	VPSUBQ       Y3, Y7, Y3
+	VMOVDQU      vector9<>+0(SB), Y7
+	VPADDQ       480(BX), Y7, Y12
+	VMOVDQU      vector10<>+0(SB), Y13
+	VPMULUDQ     Y13, Y12, Y7
+	VMOVDQU      Y6, 480(BX)
+	VPSRLQ       $0x20, Y12, Y6
+	VMOVDQU      Y0, 576(BX)
+	VMOVDQU      vector11<>+0(SB), Y0
+	VPMULUDQ     Y0, Y6, Y6
+	VPADDQ       Y6, Y12, Y6
+	VPADDQ       Y7, Y1, Y1
+	VMOVDQU      vector12<>+0(SB), Y7
+	VPAND        Y7, Y6, Y12
+	VPSLLQ       $0x24, Y12, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y3, Y3
+	VMOVDQU      608(BX), Y6
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y6, Y11, Y12
+	VMOVDQU      Y1, 512(BX)
+	VSUBPD       Y4, Y12, Y1
+	VFNMADD231PD Y6, Y11, Y1
+	VMOVDQU      Y8, 320(BX)
+	VMOVDQU      vector13<>+0(SB), Y8
+	VPSUBQ       Y1, Y8, Y1
+	VMOVDQU      Y2, Y8
+	VFMADD231PD  Y6, Y14, Y8
+	VMOVDQU      Y10, 384(BX)
+	VSUBPD       Y4, Y8, Y10
+	VFNMADD231PD Y6, Y14, Y10
+	VMOVDQU      Y14, 672(BX)
+	VMOVDQU      Y2, Y14
+	VFMADD231PD  Y5, Y11, Y14
+	VSUBPD       Y4, Y14, Y6
+	VFNMADD231PD Y5, Y11, Y6
+	VPADDQ       Y14, Y8, Y8
+	VPADDQ       Y6, Y10, Y6
+	VPSUBQ       Y6, Y12, Y6
+	VMOVDQU      vector14<>+0(SB), Y10
+	VPADDQ       Y10, Y3, Y3
+	VPMULUDQ     Y13, Y3, Y12
+	VPSRLQ       $0x20, Y3, Y14
+	VPMULUDQ     Y0, Y14, Y14
+	VPADDQ       Y14, Y3, Y3
+	VPADDQ       Y12, Y1, Y1
+	VPAND        Y7, Y3, Y12
+	VPSLLQ       $0x24, Y12, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       Y3, Y6, Y3
+	VMOVDQU      288(BX), Y6
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y6, Y9, Y12
+	VSUBPD       Y4, Y12, Y14
+	VFNMADD231PD Y9, Y6, Y14
+	VMOVDQU      Y1, 640(BX)
+	VMOVDQU      384(BX), Y1
+	VMOVDQU      Y2, Y10
+	VFMADD231PD  Y1, Y15, Y10
+	VSUBPD       Y4, Y10, Y6
+	VFNMADD231PD Y1, Y15, Y6
+	VPADDQ       Y10, Y12, Y10
+	VPADDQ       Y6, Y14, Y6
+	VMOVDQU      320(BX), Y12
+	VMOVDQU      576(BX), Y14
+	VMOVDQU      Y15, 96(BX)
+	VMOVDQU      Y2, Y15
+	VFMADD231PD  Y14, Y12, Y15
+	VSUBPD       Y4, Y15, Y1
+	VFNMADD231PD Y14, Y12, Y1
+	VPADDQ       Y15, Y10, Y10
+	VPADDQ       Y1, Y6, Y1
+	VMOVDQU      480(BX), Y6
+	VPSUBQ       Y1, Y6, Y1
+	VMOVDQU      608(BX), Y6
+	VMOVDQU      Y2, Y15
+	VFMADD231PD  Y6, Y12, Y15
+	VMOVDQU      Y10, 480(BX)
+	VSUBPD       Y4, Y15, Y10
+	VFNMADD231PD Y6, Y12, Y10
+	VMOVDQU      672(BX), Y6
+	VMOVDQU      Y2, Y12
+	VFMADD231PD  Y6, Y5, Y12
+	VSUBPD       Y4, Y12, Y14
+	VFNMADD231PD Y5, Y6, Y14
+	VPADDQ       Y12, Y15, Y12
+	VPADDQ       Y14, Y10, Y10
+	VMOVDQU      Y2, Y14
+	VFMADD231PD  Y9, Y11, Y14
+	VSUBPD       Y4, Y14, Y15
+	VFNMADD231PD Y9, Y11, Y15
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y15, Y10, Y10
+	VPSUBQ       Y10, Y8, Y8
+	VMOVDQU      vector15<>+0(SB), Y10
+	VPADDQ       Y10, Y1, Y1
+	VPMULUDQ     Y13, Y1, Y14
+	VPSRLQ       $0x20, Y1, Y15
+	VPMULUDQ     Y0, Y15, Y15
+	VPADDQ       Y15, Y1, Y1
+	VPADDQ       Y14, Y3, Y3
+	VPAND        Y7, Y1, Y14
+	VPSLLQ       $0x24, Y14, Y14
+	VPADDQ       Y14, Y3, Y3
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y8, Y1
+	VMOVDQU      288(BX), Y8
+	VMOVDQU      384(BX), Y14
+	VMOVDQU      Y2, Y15
+	VFMADD231PD  Y14, Y8, Y15
+	VMOVDQU      Y9, 256(BX)
+	VSUBPD       Y4, Y15, Y9
+	VFNMADD231PD Y14, Y8, Y9
+	VMOVDQU      96(BX), Y14
+	VMOVDQU      Y5, 32(BX)
+	VMOVDQU      576(BX), Y5
+	VMOVDQU      Y3, 160(BX)
+	VMOVDQU      Y2, Y3
+	VFMADD231PD  Y5, Y14, Y3
+	VSUBPD       Y4, Y3, Y10
+	VFNMADD231PD Y5, Y14, Y10
+	VPADDQ       Y3, Y15, Y3
+	VPADDQ       Y10, Y9, Y9
+	VMOVDQU      480(BX), Y10
+	VPSUBQ       Y9, Y10, Y9
+	VPSUBQ       128(BX), Y12, Y10
+	VMOVDQU      vector16<>+0(SB), Y12
+	VPADDQ       Y12, Y9, Y9
+	VPMULUDQ     Y13, Y9, Y15
+	VPSRLQ       $0x20, Y9, Y5
+	VPMULUDQ     Y0, Y5, Y5
+	VPADDQ       Y5, Y9, Y5
+	VPADDQ       Y15, Y1, Y1
+	VPAND        Y7, Y5, Y9
+	VPSLLQ       $0x24, Y9, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       Y5, Y10, Y5
+	VPSUBQ       1120(BX), Y3, Y3
+	VMOVDQU      vector17<>+0(SB), Y9
+	VPADDQ       Y9, Y3, Y3
+	VPMULUDQ     Y13, Y3, Y10
+	VPSRLQ       $0x20, Y3, Y15
+	VPMULUDQ     Y0, Y15, Y15
+	VPADDQ       Y15, Y3, Y3
+	VPADDQ       Y10, Y5, Y5
+	VPAND        Y7, Y3, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       512(BX), Y3, Y3
+	VMOVDQU      896(BX), Y10
+	VPADDQ       vector67<>+0(SB), Y10, Y10
+	VPSRLQ       $0x30, Y10, Y15
+	VMOVDQU      Y3, 896(BX)
+	VMOVDQU      vector0<>+0(SB), Y3
+	VMOVDQU      Y5, 512(BX)
+	VPMULUDQ     Y3, Y15, Y5
+	VPSLLQ       $0x20, Y15, Y15
+	VPADDQ       Y15, Y5, Y5
+	VPADDQ       416(BX), Y5, Y5
+	VMOVDQU      vector1<>+0(SB), Y15
+	VPAND        Y15, Y10, Y10
+	VPADDQ       vector68<>+0(SB), Y5, Y5
+	VMOVDQU      Y1, 416(BX)
+	VMOVDQU      928(BX), Y1
+	VPADDQ       vector69<>+0(SB), Y1, Y1
+	VPSRLQ       $0x34, Y5, Y9
+	VPADDQ       Y9, Y1, Y1
+	VMOVDQU      vector2<>+0(SB), Y9
+	VPAND        Y9, Y5, Y5
+	VMOVDQU      Y5, 928(BX)
+	VMOVDQU      1024(BX), Y5
+	VPADDQ       vector70<>+0(SB), Y5, Y5
+	VPSRLQ       $0x34, Y1, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPAND        Y9, Y1, Y1
+	VMOVDQU      544(BX), Y12
+	VPADDQ       vector71<>+0(SB), Y12, Y12
+	VMOVDQU      Y1, 544(BX)
+	VPSRLQ       $0x34, Y5, Y1
+	VPADDQ       Y1, Y12, Y1
+	VPAND        Y9, Y5, Y5
+	VPSRLQ       $0x34, Y1, Y12
+	VPADDQ       Y12, Y10, Y10
+	VPAND        Y9, Y1, Y1
+	VMOVDQU      640(CX)(AX*8), Y12
+	VMOVDQU      Y1, 1024(BX)
+	VPSLLQ       $0x02, Y12, Y1
+	VMOVDQU      Y5, 1120(BX)
+	VPSLLQ       $0x04, Y12, Y5
+	VPADDQ       Y1, Y12, Y1
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      704(CX)(AX*8), Y5
+	VPSLLQ       $0x02, Y5, Y12
+	VMOVDQU      Y10, 128(BX)
+	VPSLLQ       $0x04, Y5, Y10
+	VPADDQ       Y12, Y5, Y5
+	VPADDQ       Y10, Y5, Y5
+	VMOVDQU      768(CX)(AX*8), Y10
+	VPSLLQ       $0x02, Y10, Y12
+	VPSLLQ       $0x04, Y10, Y7
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y7, Y10, Y7
+	VMOVDQU      832(CX)(AX*8), Y10
+	VPSLLQ       $0x02, Y10, Y12
+	VPSLLQ       $0x04, Y10, Y0
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y0, Y10, Y0
+	VMOVDQU      896(CX)(AX*8), Y10
+	VPSLLQ       $0x02, Y10, Y12
+	VPSLLQ       $0x04, Y10, Y13
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y13, Y10, Y10
+	VMOVDQU      960(BX), Y12
+	VPADDQ       Y12, Y1, Y13
+	VMOVDQU      Y11, 480(BX)
+	VMOVDQU      992(BX), Y11
+	VPADDQ       Y11, Y5, Y6
+	VMOVDQU      704(BX), Y14
+	VPADDQ       Y14, Y7, Y4
+	VMOVDQU      352(BX), Y2
+	VPADDQ       Y2, Y0, Y8
+	VMOVDQU      Y10, 1184(BX)
+	VPADDQ       832(BX), Y10, Y10
+	VPADDQ       vector18<>+0(SB), Y10, Y10
+	VMOVDQU      Y0, 768(BX)
+	VPSRLQ       $0x30, Y10, Y0
+	VPMULUDQ     Y3, Y0, Y3
+	VPSLLQ       $0x20, Y0, Y0
+	VPADDQ       Y0, Y3, Y0
+	VPADDQ       Y0, Y13, Y0
+	VPAND        Y15, Y10, Y3
+	VPADDQ       vector19<>+0(SB), Y0, Y0
+	VPADDQ       vector20<>+0(SB), Y6, Y6
+	VPSRLQ       $0x34, Y0, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPAND        Y9, Y0, Y0
+	VPADDQ       vector21<>+0(SB), Y4, Y4
+	VPSRLQ       $0x34, Y6, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPAND        Y9, Y6, Y6
+	VPADDQ       vector22<>+0(SB), Y8, Y8
+	VPSRLQ       $0x34, Y4, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPAND        Y9, Y4, Y4
+	VPSRLQ       $0x34, Y8, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPAND        Y9, Y8, Y8
+	VPSUBQ       Y1, Y12, Y1
+	VPSUBQ       Y5, Y11, Y5
+	VPSUBQ       Y7, Y14, Y7
+	VPSUBQ       768(BX), Y2, Y2
+	VMOVDQU      832(BX), Y10
+	VPSUBQ       1184(BX), Y10, Y10
+	VPADDQ       vector84<>+0(SB), Y10, Y10
+	VPSRLQ       $0x30, Y10, Y11
+	VMOVDQU      vector0<>+0(SB), Y12
+	VPMULUDQ     Y12, Y11, Y13
+	VPSLLQ       $0x20, Y11, Y11
+	VPADDQ       Y11, Y13, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPAND        Y15, Y10, Y10
+	VPADDQ       vector85<>+0(SB), Y1, Y1
+	VPADDQ       vector86<>+0(SB), Y5, Y5
+	VPSRLQ       $0x34, Y1, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPAND        Y9, Y1, Y1
+	VPADDQ       vector87<>+0(SB), Y7, Y7
+	VPSRLQ       $0x34, Y5, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPAND        Y9, Y5, Y5
+	VPADDQ       vector88<>+0(SB), Y2, Y2
+	VPSRLQ       $0x34, Y7, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPAND        Y9, Y7, Y7
+	VPSRLQ       $0x34, Y2, Y11
+	VPADDQ       Y11, Y10, Y10
+	VPAND        Y9, Y2, Y2
+	VMOVDQU      vector6<>+0(SB), Y11
+	VPOR         448(BX), Y11, Y13
+	VSUBPD       Y11, Y13, Y13
+	VMOVDQU      vector7<>+0(SB), Y14
+	VMOVDQU      288(BX), Y9
+	VMOVDQU      Y14, Y15
+	VFMADD231PD  Y9, Y13, Y15
+	VMOVDQU      vector8<>+0(SB), Y12
+	VMOVDQU      Y8, 448(BX)
+	VSUBPD       Y12, Y15, Y8
+	VFNMADD231PD Y13, Y9, Y8
+	VMOVDQU      Y4, 1184(BX)
+	VPOR         1088(BX), Y11, Y4
+	VSUBPD       Y11, Y4, Y4
+	VMOVDQU      Y6, 1088(BX)
+	VMOVDQU      96(BX), Y6
+	VMOVDQU      Y0, 832(BX)
+	VMOVDQU      Y14, Y0
+	VFMADD231PD  Y6, Y4, Y0
+	VMOVDQU      Y3, 768(BX)
+	VSUBPD       Y12, Y0, Y3
+	VFNMADD231PD Y4, Y6, Y3
+	VMOVDQU      Y1, 352(BX)
+	VPOR         1152(BX), Y11, Y1
+	VSUBPD       Y11, Y1, Y1
+	VMOVDQU      Y5, 1152(BX)
+	VMOVDQU      320(BX), Y5
+	VMOVDQU      Y7, 704(BX)
+	VMOVDQU      Y14, Y7
+	VFMADD231PD  Y5, Y1, Y7
+	VMOVDQU      Y2, 992(BX)
+	VSUBPD       Y12, Y7, Y2
+	VFNMADD231PD Y1, Y5, Y2
+	VPADDQ       Y7, Y0, Y0
+	VPADDQ       Y2, Y3, Y2
+	VPOR         (BX), Y11, Y3
+	VSUBPD       Y11, Y3, Y3
+	VMOVDQU      672(BX), Y7
+	VMOVDQU      Y10, (BX)
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y7, Y3, Y10
+	VMOVDQU      Y8, 960(BX)
+	VSUBPD       Y12, Y10, Y8
+	VFNMADD231PD Y3, Y7, Y8
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y8, Y2, Y2
+	VPOR         800(BX), Y11, Y8
+	VSUBPD       Y11, Y8, Y8
+	VMOVDQU      480(BX), Y10
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y10, Y8, Y11
+	VMOVDQU      Y15, 800(BX)
+	VSUBPD       Y12, Y11, Y15
+	VFNMADD231PD Y8, Y10, Y15
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y15, Y2, Y2
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y4, Y9, Y11
+	VSUBPD       Y12, Y11, Y15
+	VFNMADD231PD Y4, Y9, Y15
+	VMOVDQU      Y2, 1056(BX)
+	VMOVDQU      Y14, Y2
+	VFMADD231PD  Y1, Y6, Y2
+	VMOVDQU      Y4, 64(BX)
+	VSUBPD       Y12, Y2, Y4
+	VFNMADD231PD Y1, Y6, Y4
+	VPADDQ       Y2, Y11, Y2
+	VPADDQ       Y4, Y15, Y4
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y3, Y5, Y11
+	VSUBPD       Y12, Y11, Y15
+	VFNMADD231PD Y3, Y5, Y15
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y15, Y4, Y4
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y8, Y7, Y11
+	VSUBPD       Y12, Y11, Y15
+	VFNMADD231PD Y8, Y7, Y15
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y15, Y4, Y4
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y13, Y10, Y11
+	VSUBPD       Y12, Y11, Y15
+	VFNMADD231PD Y13, Y10, Y15
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y15, Y4, Y4
+	VPSUBQ       Y4, Y0, Y0
+	VMOVDQU      Y14, Y4
+	VFMADD231PD  Y1, Y9, Y4
+	VSUBPD       Y12, Y4, Y11
+	VFNMADD231PD Y1, Y9, Y11
+	VMOVDQU      Y14, Y15
+	VFMADD231PD  Y3, Y6, Y15
+	VSUBPD       Y12, Y15, Y9
+	VFNMADD231PD Y3, Y6, Y9
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y9, Y11, Y9
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y8, Y5, Y11
+	VSUBPD       Y12, Y11, Y15
+	VFNMADD231PD Y8, Y5, Y15
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y15, Y9, Y9
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y13, Y7, Y11
+	VSUBPD       Y12, Y11, Y15
+	VFNMADD231PD Y13, Y7, Y15
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y15, Y9, Y9
+	VPSUBQ       Y9, Y2, Y2
+	VMOVDQU      vector9<>+0(SB), Y9
+	VPADDQ       800(BX), Y9, Y11
+	VMOVDQU      vector10<>+0(SB), Y15
+	VPMULUDQ     Y15, Y11, Y9
+	VMOVDQU      Y4, 800(BX)
+	VPSRLQ       $0x20, Y11, Y4
+	VMOVDQU      vector11<>+0(SB), Y5
+	VPMULUDQ     Y5, Y4, Y4
+	VPADDQ       Y4, Y11, Y4
+	VPADDQ       Y9, Y0, Y0
+	VMOVDQU      vector12<>+0(SB), Y9
+	VPAND        Y9, Y4, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x10, Y4, Y4
+	VPADDQ       Y4, Y2, Y2
+	VMOVDQU      64(BX), Y4
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y4, Y10, Y11
+	VMOVDQU      Y0, 736(BX)
+	VSUBPD       Y12, Y11, Y0
+	VFNMADD231PD Y4, Y10, Y0
+	VMOVDQU      Y13, 192(BX)
+	VMOVDQU      vector13<>+0(SB), Y13
+	VPSUBQ       Y0, Y13, Y0
+	VMOVDQU      Y14, Y13
+	VFMADD231PD  Y4, Y7, Y13
+	VSUBPD       Y12, Y13, Y6
+	VFNMADD231PD Y4, Y7, Y6
+	VMOVDQU      Y14, Y7
+	VFMADD231PD  Y1, Y10, Y7
+	VSUBPD       Y12, Y7, Y4
+	VFNMADD231PD Y1, Y10, Y4
+	VPADDQ       Y7, Y13, Y7
+	VPADDQ       Y4, Y6, Y4
+	VPSUBQ       Y4, Y11, Y4
+	VMOVDQU      vector14<>+0(SB), Y6
+	VPADDQ       Y6, Y2, Y2
+	VPMULUDQ     Y15, Y2, Y11
+	VPSRLQ       $0x20, Y2, Y13
+	VPMULUDQ     Y5, Y13, Y13
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y11, Y0, Y0
+	VPAND        Y9, Y2, Y11
+	VPSLLQ       $0x24, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y4, Y2
+	VMOVDQU      288(BX), Y4
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y4, Y3, Y11
+	VSUBPD       Y12, Y11, Y13
+	VFNMADD231PD Y3, Y4, Y13
+	VMOVDQU      Y0, 224(BX)
+	VMOVDQU      96(BX), Y0
+	VMOVDQU      Y14, Y6
+	VFMADD231PD  Y0, Y8, Y6
+	VSUBPD       Y12, Y6, Y4
+	VFNMADD231PD Y8, Y0, Y4
+	VPADDQ       Y6, Y11, Y6
+	VPADDQ       Y4, Y13, Y4
+	VMOVDQU      320(BX), Y11
+	VMOVDQU      192(BX), Y13
+	VMOVDQU      Y14, Y0
+	VFMADD231PD  Y13, Y11, Y0
+	VMOVDQU      Y8, 864(BX)
+	VSUBPD       Y12, Y0, Y8
+	VFNMADD231PD Y13, Y11, Y8
+	VPADDQ       Y0, Y6, Y0
+	VPADDQ       Y8, Y4, Y4
+	VMOVDQU      800(BX), Y6
+	VPSUBQ       Y4, Y6, Y4
+	VMOVDQU      64(BX), Y6
+	VMOVDQU      Y14, Y8
+	VFMADD231PD  Y6, Y11, Y8
+	VMOVDQU      Y0, 800(BX)
+	VSUBPD       Y12, Y8, Y0
+	VFNMADD231PD Y6, Y11, Y0
+	VMOVDQU      672(BX), Y11
+	VMOVDQU      Y14, Y6
+	VFMADD231PD  Y11, Y1, Y6
+	VSUBPD       Y12, Y6, Y13
+	VFNMADD231PD Y1, Y11, Y13
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y13, Y0, Y0
+	VMOVDQU      Y14, Y8
+	VFMADD231PD  Y3, Y10, Y8
+	VSUBPD       Y12, Y8, Y11
+	VFNMADD231PD Y3, Y10, Y11
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y11, Y0, Y0
+	VPSUBQ       Y0, Y7, Y0
+	VMOVDQU      vector15<>+0(SB), Y7
+	VPADDQ       Y7, Y4, Y4
+	VPMULUDQ     Y15, Y4, Y8
+	VPSRLQ       $0x20, Y4, Y10
+	VPMULUDQ     Y5, Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y8, Y2, Y2
+	VPAND        Y9, Y4, Y8
+	VPSLLQ       $0x24, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x10, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VMOVDQU      288(BX), Y4
+	VMOVDQU      864(BX), Y8
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y8, Y4, Y10
+	VSUBPD       Y12, Y10, Y11
+	VFNMADD231PD Y8, Y4, Y11
+	VMOVDQU      96(BX), Y4
+	VMOVDQU      192(BX), Y13
+	VMOVDQU      Y14, Y8
+	VFMADD231PD  Y13, Y4, Y8
+	VMOVDQU      Y3, 288(BX)
+	VSUBPD       Y12, Y8, Y3
+	VFNMADD231PD Y13, Y4, Y3
+	VPADDQ       Y8, Y10, Y4
+	VPADDQ       Y3, Y11, Y3
+	VMOVDQU      800(BX), Y8
+	VPSUBQ       Y3, Y8, Y3
+	VPSUBQ       1056(BX), Y6, Y6
+	VMOVDQU      vector16<>+0(SB), Y8
+	VPADDQ       Y8, Y3, Y3
+	VPMULUDQ     Y15, Y3, Y10
+	VPSRLQ       $0x20, Y3, Y11
+	VPMULUDQ     Y5, Y11, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y0, Y0
+	VPAND        Y9, Y3, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       Y3, Y6, Y3
+	VPSUBQ       960(BX), Y4, Y4
+	VMOVDQU      vector17<>+0(SB), Y6
+	VPADDQ       Y6, Y4, Y4
+	VPMULUDQ     Y15, Y4, Y10
+	VPSRLQ       $0x20, Y4, Y11
+	VPMULUDQ     Y5, Y11, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y10, Y3, Y3
+	VPAND        Y9, Y4, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPSRLQ       $0x10, Y4, Y4
+	VPADDQ       736(BX), Y4, Y4
+	VMOVDQU      vector6<>+0(SB), Y10
+	VPOR         128(BX), Y10, Y11
+	VSUBPD       Y10, Y11, Y11
+	VMOVDQU      Y1, 128(BX)
+	VPOR         (BX), Y10, Y1
+	VSUBPD       Y10, Y1, Y1
+	VMOVDQU      Y14, Y13
+	VFMADD231PD  Y11, Y1, Y13
+	VMOVDQU      Y4, (BX)
+	VSUBPD       Y12, Y13, Y4
+	VFNMADD231PD Y11, Y1, Y4
+	VMOVDQU      Y3, 736(BX)
+	VPOR         928(BX), Y10, Y3
+	VSUBPD       Y10, Y3, Y3
+	VMOVDQU      Y0, 928(BX)
+	VPOR         992(BX), Y10, Y0
+	VSUBPD       Y10, Y0, Y0
+	VMOVDQU      Y2, 992(BX)
+	VMOVDQU      Y14, Y2
+	VFMADD231PD  Y3, Y0, Y2
+	VSUBPD       Y12, Y2, Y6
+	VFNMADD231PD Y3, Y0, Y6
+	VMOVDQU      Y4, 960(BX)
+	VPOR         544(BX), Y10, Y4
+	VSUBPD       Y10, Y4, Y4
+	VPOR         704(BX), Y10, Y8
+	VSUBPD       Y10, Y8, Y8
+	VMOVDQU      Y14, Y7
+	VFMADD231PD  Y4, Y8, Y7
+	VSUBPD       Y12, Y7, Y9
+	VFNMADD231PD Y4, Y8, Y9
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y9, Y6, Y6
+	VPOR         1120(BX), Y10, Y7
+	VSUBPD       Y10, Y7, Y7
+	VPOR         1152(BX), Y10, Y9
+	VSUBPD       Y10, Y9, Y9
+	VMOVDQU      Y14, Y5
+	VFMADD231PD  Y7, Y9, Y5
+	VSUBPD       Y12, Y5, Y15
+	VFNMADD231PD Y7, Y9, Y15
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y15, Y6, Y5
+	VPOR         1024(BX), Y10, Y6
+	VSUBPD       Y10, Y6, Y6
+	VPOR         352(BX), Y10, Y15
+	VSUBPD       Y10, Y15, Y15
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y6, Y15, Y10
+	VMOVDQU      Y13, 352(BX)
+	VSUBPD       Y12, Y10, Y13
+	VFNMADD231PD Y6, Y15, Y13
+	VPADDQ       Y10, Y2, Y2
+	VPADDQ       Y13, Y5, Y5
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y3, Y1, Y10
+	VSUBPD       Y12, Y10, Y13
+	VFNMADD231PD Y3, Y1, Y13
+	VMOVDQU      Y5, 1024(BX)
+	VMOVDQU      Y14, Y5
+	VFMADD231PD  Y4, Y0, Y5
+	VMOVDQU      Y3, 1152(BX)
+	VSUBPD       Y12, Y5, Y3
+	VFNMADD231PD Y4, Y0, Y3
+	VPADDQ       Y5, Y10, Y5
+	VPADDQ       Y3, Y13, Y3
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y7, Y8, Y10
+	VSUBPD       Y12, Y10, Y13
+	VFNMADD231PD Y7, Y8, Y13
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y13, Y3, Y3
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y6, Y9, Y10
+	VSUBPD       Y12, Y10, Y13
+	VFNMADD231PD Y6, Y9, Y13
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y13, Y3, Y3
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y11, Y15, Y10
+	VSUBPD       Y12, Y10, Y13
+	VFNMADD231PD Y11, Y15, Y13
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y13, Y3, Y3
+	VPSUBQ       Y3, Y2, Y2
+	VMOVDQU      Y14, Y3
+	VFMADD231PD  Y4, Y1, Y3
+	VSUBPD       Y12, Y3, Y10
+	VFNMADD231PD Y4, Y1, Y10
+	VMOVDQU      Y14, Y13
+	VFMADD231PD  Y7, Y0, Y13
+	VMOVDQU      Y1, 1120(BX)
+	VSUBPD       Y12, Y13, Y1
+	VFNMADD231PD Y7, Y0, Y1
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y1, Y10, Y1
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y6, Y8, Y10
+	VSUBPD       Y12, Y10, Y13
+	VFNMADD231PD Y6, Y8, Y13
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y13, Y1, Y1
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y11, Y9, Y10
+	VSUBPD       Y12, Y10, Y13
+	VFNMADD231PD Y11, Y9, Y13
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y13, Y1, Y1
+	VPSUBQ       Y1, Y5, Y1
+	VMOVDQU      vector9<>+0(SB), Y5
+	VPADDQ       352(BX), Y5, Y10
+	VMOVDQU      vector10<>+0(SB), Y13
+	VPMULUDQ     Y13, Y10, Y5
+	VMOVDQU      Y3, 352(BX)
+	VPSRLQ       $0x20, Y10, Y3
+	VMOVDQU      Y8, 704(BX)
+	VMOVDQU      vector11<>+0(SB), Y8
+	VPMULUDQ     Y8, Y3, Y3
+	VPADDQ       Y3, Y10, Y3
+	VPADDQ       Y5, Y2, Y2
+	VMOVDQU      vector12<>+0(SB), Y5
+	VPAND        Y5, Y3, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VMOVDQU      1152(BX), Y3
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y3, Y15, Y10
+	VMOVDQU      Y2, 544(BX)
+	VSUBPD       Y12, Y10, Y2
+	VFNMADD231PD Y3, Y15, Y2
+	VMOVDQU      Y11, 1056(BX)
+	VMOVDQU      vector13<>+0(SB), Y11
+	VPSUBQ       Y2, Y11, Y2
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y3, Y9, Y11
+	VMOVDQU      Y0, 800(BX)
+	VSUBPD       Y12, Y11, Y0
+	VFNMADD231PD Y3, Y9, Y0
+	VMOVDQU      Y9, 96(BX)
+	VMOVDQU      Y14, Y9
+	VFMADD231PD  Y4, Y15, Y9
+	VSUBPD       Y12, Y9, Y3
+	VFNMADD231PD Y4, Y15, Y3
+	VPADDQ       Y9, Y11, Y9
+	VPADDQ       Y3, Y0, Y0
+	VPSUBQ       Y0, Y10, Y0
+	VMOVDQU      vector14<>+0(SB), Y3
+	VPADDQ       Y3, Y1, Y1
+	VPMULUDQ     Y13, Y1, Y10
+	VPSRLQ       $0x20, Y1, Y11
+	VPMULUDQ     Y8, Y11, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y2, Y2
+	VPAND        Y5, Y1, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      1120(BX), Y1
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y1, Y7, Y10
+	VSUBPD       Y12, Y10, Y11
+	VFNMADD231PD Y7, Y1, Y11
+	VMOVDQU      800(BX), Y3
+	VMOVDQU      Y2, 480(BX)
+	VMOVDQU      Y14, Y2
+	VFMADD231PD  Y3, Y6, Y2
+	VSUBPD       Y12, Y2, Y1
+	VFNMADD231PD Y6, Y3, Y1
+	VPADDQ       Y2, Y10, Y2
+	VPADDQ       Y1, Y11, Y1
+	VMOVDQU      704(BX), Y10
+	VMOVDQU      1056(BX), Y11
+	VMOVDQU      Y14, Y3
+	VFMADD231PD  Y11, Y10, Y3
+	VMOVDQU      Y6, 672(BX)
+	VSUBPD       Y12, Y3, Y6
+	VFNMADD231PD Y11, Y10, Y6
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       Y6, Y1, Y1
+	VMOVDQU      352(BX), Y3
+	VPSUBQ       Y1, Y3, Y1
+	VMOVDQU      1152(BX), Y3
+	VMOVDQU      Y14, Y6
+	VFMADD231PD  Y3, Y10, Y6
+	VMOVDQU      Y2, 352(BX)
+	VSUBPD       Y12, Y6, Y2
+	VFNMADD231PD Y3, Y10, Y2
+	VMOVDQU      96(BX), Y3
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y3, Y4, Y10
+	VSUBPD       Y12, Y10, Y11
+	VFNMADD231PD Y4, Y3, Y11
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y7, Y15, Y10
+	VSUBPD       Y12, Y10, Y11
+	VFNMADD231PD Y7, Y15, Y11
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y11, Y2, Y2
+	VPSUBQ       Y2, Y9, Y2
+	VMOVDQU      vector15<>+0(SB), Y9
+	VPADDQ       Y9, Y1, Y1
+	VPMULUDQ     Y13, Y1, Y10
+	VPSRLQ       $0x20, Y1, Y11
+	VPMULUDQ     Y8, Y11, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y0, Y0
+	VPAND        Y5, Y1, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y2, Y1
+	VMOVDQU      1120(BX), Y2
+	VMOVDQU      672(BX), Y10
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y10, Y2, Y11
+	VMOVDQU      Y4, 320(BX)
+	VSUBPD       Y12, Y11, Y4
+	VFNMADD231PD Y10, Y2, Y4
+	VMOVDQU      Y7, 1216(BX)
+	VMOVDQU      800(BX), Y7
+	VMOVDQU      1056(BX), Y10
+	VMOVDQU      Y14, Y9
+	VFMADD231PD  Y10, Y7, Y9
+	VMOVDQU      Y15, 1248(BX)
+	VSUBPD       Y12, Y9, Y15
+	VFNMADD231PD Y10, Y7, Y15
+	VPADDQ       Y9, Y11, Y9
+	VPADDQ       Y15, Y4, Y4
+	VMOVDQU      352(BX), Y11
+	VPSUBQ       Y4, Y11, Y4
+	VPSUBQ       1024(BX), Y6, Y6
+	VMOVDQU      vector16<>+0(SB), Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     Y13, Y4, Y15
+	VPSRLQ       $0x20, Y4, Y10
+	VPMULUDQ     Y8, Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y15, Y1, Y1
+	VPAND        Y5, Y4, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x10, Y4, Y4
+	VPADDQ       Y4, Y6, Y4
+	VPSUBQ       960(BX), Y9, Y6
+	VMOVDQU      vector17<>+0(SB), Y9
+	VPADDQ       Y9, Y6, Y6
+	VPMULUDQ     Y13, Y6, Y10
+	VPSRLQ       $0x20, Y6, Y15
+	VPMULUDQ     Y8, Y15, Y15
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y10, Y4, Y4
+	VPAND        Y5, Y6, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       544(BX), Y6, Y6
+	VMOVDQU      480(BX), Y10
+	VPSUBQ       224(BX), Y10, Y10
+	VPSUBQ       992(BX), Y0, Y0
+	VPSUBQ       928(BX), Y1, Y1
+	VPSUBQ       736(BX), Y4, Y4
+	VPSUBQ       (BX), Y6, Y6
+	VMOVDQU      vector6<>+0(SB), Y15
+	VMOVDQU      Y4, (BX)
+	VPOR         768(BX), Y15, Y4
+	VSUBPD       Y15, Y4, Y4
+	VMOVDQU      Y1, 768(BX)
+	VMOVDQU      Y14, Y1
+	VFMADD231PD  Y4, Y2, Y1
+	VMOVDQU      Y0, 736(BX)
+	VSUBPD       Y12, Y1, Y0
+	VFNMADD231PD Y4, Y2, Y0
+	VMOVDQU      Y10, 928(BX)
+	VPOR         832(BX), Y15, Y10
+	VSUBPD       Y15, Y10, Y10
+	VMOVDQU      Y6, 832(BX)
+	VMOVDQU      Y14, Y6
+	VFMADD231PD  Y10, Y7, Y6
+	VSUBPD       Y12, Y6, Y9
+	VFNMADD231PD Y10, Y7, Y9
+	VMOVDQU      Y0, 992(BX)
+	VPOR         1088(BX), Y15, Y0
+	VSUBPD       Y15, Y0, Y0
+	VMOVDQU      704(BX), Y11
+	VMOVDQU      Y14, Y5
+	VFMADD231PD  Y11, Y0, Y5
+	VSUBPD       Y12, Y5, Y8
+	VFNMADD231PD Y0, Y11, Y8
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y8, Y9, Y6
+	VPOR         1184(BX), Y15, Y8
+	VSUBPD       Y15, Y8, Y8
+	VMOVDQU      Y14, Y9
+	VFMADD231PD  Y8, Y3, Y9
+	VSUBPD       Y12, Y9, Y13
+	VFNMADD231PD Y8, Y3, Y13
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y13, Y6, Y6
+	VPOR         448(BX), Y15, Y9
+	VSUBPD       Y15, Y9, Y9
+	VMOVDQU      1248(BX), Y13
+	VMOVDQU      Y14, Y15
+	VFMADD231PD  Y13, Y9, Y15
+	VMOVDQU      Y1, 448(BX)
+	VSUBPD       Y12, Y15, Y1
+	VFNMADD231PD Y9, Y13, Y1
+	VPADDQ       Y15, Y5, Y5
+	VPADDQ       Y1, Y6, Y1
+	VMOVDQU      Y14, Y6
+	VFMADD231PD  Y10, Y2, Y6
+	VSUBPD       Y12, Y6, Y15
+	VFNMADD231PD Y10, Y2, Y15
+	VMOVDQU      Y1, 1184(BX)
+	VMOVDQU      Y14, Y1
+	VFMADD231PD  Y0, Y7, Y1
+	VMOVDQU      Y10, 1088(BX)
+	VSUBPD       Y12, Y1, Y10
+	VFNMADD231PD Y0, Y7, Y10
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       Y10, Y15, Y6
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y8, Y11, Y10
+	VSUBPD       Y12, Y10, Y15
+	VFNMADD231PD Y8, Y11, Y15
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y9, Y3, Y10
+	VSUBPD       Y12, Y10, Y15
+	VFNMADD231PD Y9, Y3, Y15
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y4, Y13, Y10
+	VSUBPD       Y12, Y10, Y15
+	VFNMADD231PD Y4, Y13, Y15
+	VPADDQ       Y10, Y1, Y1
+	VPADDQ       Y15, Y6, Y6
+	VPSUBQ       Y6, Y5, Y5
+	VMOVDQU      Y14, Y6
+	VFMADD231PD  Y0, Y2, Y6
+	VSUBPD       Y12, Y6, Y10
+	VFNMADD231PD Y0, Y2, Y10
+	VMOVDQU      Y14, Y15
+	VFMADD231PD  Y8, Y7, Y15
+	VSUBPD       Y12, Y15, Y2
+	VFNMADD231PD Y8, Y7, Y2
+	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y2, Y10, Y2
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y9, Y11, Y10
+	VSUBPD       Y12, Y10, Y15
+	VFNMADD231PD Y9, Y11, Y15
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y15, Y2, Y2
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y4, Y3, Y10
+	VSUBPD       Y12, Y10, Y15
+	VFNMADD231PD Y4, Y3, Y15
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y15, Y2, Y2
+	VPSUBQ       Y2, Y1, Y1
+	VMOVDQU      vector9<>+0(SB), Y2
+	VPADDQ       448(BX), Y2, Y10
+	VMOVDQU      vector10<>+0(SB), Y15
+	VPMULUDQ     Y15, Y10, Y2
+	VMOVDQU      Y6, 448(BX)
+	VPSRLQ       $0x20, Y10, Y6
+	VMOVDQU      Y4, 224(BX)
+	VMOVDQU      vector11<>+0(SB), Y4
+	VPMULUDQ     Y4, Y6, Y6
+	VPADDQ       Y6, Y10, Y6
+	VPADDQ       Y2, Y5, Y2
+	VMOVDQU      vector12<>+0(SB), Y5
+	VPAND        Y5, Y6, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y1, Y1
+	VMOVDQU      1088(BX), Y6
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y6, Y13, Y10
+	VMOVDQU      Y2, 480(BX)
+	VSUBPD       Y12, Y10, Y2
+	VFNMADD231PD Y6, Y13, Y2
+	VMOVDQU      vector13<>+0(SB), Y11
+	VPSUBQ       Y2, Y11, Y2
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y6, Y3, Y11
+	VSUBPD       Y12, Y11, Y7
+	VFNMADD231PD Y6, Y3, Y7
+	VMOVDQU      Y14, Y3
+	VFMADD231PD  Y0, Y13, Y3
+	VSUBPD       Y12, Y3, Y6
+	VFNMADD231PD Y0, Y13, Y6
+	VPADDQ       Y3, Y11, Y3
+	VPADDQ       Y6, Y7, Y6
+	VPSUBQ       Y6, Y10, Y6
+	VMOVDQU      vector14<>+0(SB), Y7
+	VPADDQ       Y7, Y1, Y1
+	VPMULUDQ     Y15, Y1, Y10
+	VPSRLQ       $0x20, Y1, Y11
+	VPMULUDQ     Y4, Y11, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y2, Y2
+	VPAND        Y5, Y1, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y6, Y1
+	VMOVDQU      1120(BX), Y6
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y6, Y8, Y10
+	VSUBPD       Y12, Y10, Y11
+	VFNMADD231PD Y8, Y6, Y11
+	VMOVDQU      800(BX), Y7
+	VMOVDQU      Y2, 544(BX)
+	VMOVDQU      Y14, Y2
+	VFMADD231PD  Y7, Y9, Y2
+	VSUBPD       Y12, Y2, Y6
+	VFNMADD231PD Y9, Y7, Y6
+	VPADDQ       Y2, Y10, Y2
+	VPADDQ       Y6, Y11, Y6
+	VMOVDQU      704(BX), Y10
+	VMOVDQU      224(BX), Y11
+	VMOVDQU      Y14, Y7
+	VFMADD231PD  Y11, Y10, Y7
+	VMOVDQU      Y9, 960(BX)
+	VSUBPD       Y12, Y7, Y9
+	VFNMADD231PD Y11, Y10, Y9
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y9, Y6, Y6
+	VMOVDQU      448(BX), Y7
+	VPSUBQ       Y6, Y7, Y6
+	VMOVDQU      1088(BX), Y7
+	VMOVDQU      Y14, Y9
+	VFMADD231PD  Y7, Y10, Y9
+	VMOVDQU      Y2, 448(BX)
+	VSUBPD       Y12, Y9, Y2
+	VFNMADD231PD Y7, Y10, Y2
+	VMOVDQU      96(BX), Y10
+	VMOVDQU      Y14, Y7
+	VFMADD231PD  Y10, Y0, Y7
+	VSUBPD       Y12, Y7, Y11
+	VFNMADD231PD Y0, Y10, Y11
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      Y14, Y9
+	VFMADD231PD  Y8, Y13, Y9
+	VSUBPD       Y12, Y9, Y10
+	VFNMADD231PD Y8, Y13, Y10
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y10, Y2, Y2
+	VPSUBQ       Y2, Y3, Y2
+	VMOVDQU      vector15<>+0(SB), Y3
+	VPADDQ       Y3, Y6, Y6
+	VPMULUDQ     Y15, Y6, Y9
+	VPSRLQ       $0x20, Y6, Y10
+	VPMULUDQ     Y4, Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y9, Y1, Y1
+	VPAND        Y5, Y6, Y9
+	VPSLLQ       $0x24, Y9, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VMOVDQU      1120(BX), Y6
+	VMOVDQU      960(BX), Y9
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y9, Y6, Y10
+	VSUBPD       Y12, Y10, Y11
+	VFNMADD231PD Y9, Y6, Y11
+	VMOVDQU      800(BX), Y6
+	VMOVDQU      224(BX), Y13
+	VMOVDQU      Y14, Y3
+	VFMADD231PD  Y13, Y6, Y3
+	VMOVDQU      Y0, 1120(BX)
+	VSUBPD       Y12, Y3, Y0
+	VFNMADD231PD Y13, Y6, Y0
+	VPADDQ       Y3, Y10, Y3
+	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      448(BX), Y6
+	VPSUBQ       Y0, Y6, Y0
+	VPSUBQ       1184(BX), Y7, Y6
+	VMOVDQU      vector16<>+0(SB), Y7
+	VPADDQ       Y7, Y0, Y0
+	VPMULUDQ     Y15, Y0, Y10
+	VPSRLQ       $0x20, Y0, Y11
+	VPMULUDQ     Y4, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y10, Y2, Y2
+	VPAND        Y5, Y0, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y6, Y0
+	VPSUBQ       992(BX), Y3, Y3
+	VMOVDQU      vector17<>+0(SB), Y6
+	VPADDQ       Y6, Y3, Y3
+	VPMULUDQ     Y15, Y3, Y10
+	VPSRLQ       $0x20, Y3, Y11
+	VPMULUDQ     Y4, Y11, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y0, Y0
+	VPAND        Y5, Y3, Y10
+	VPSLLQ       $0x24, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       480(BX), Y3, Y3
+	VMOVDQU      544(BX), Y10
+	VPADDQ       640(BX), Y10, Y10
+	VPADDQ       160(BX), Y1, Y1
+	VPADDQ       416(BX), Y2, Y2
+	VPADDQ       512(BX), Y0, Y0
+	VPADDQ       896(BX), Y3, Y3
+	VMOVDQU      vector55<>+0(SB), Y11
+	VMOVDQU      Y0, 896(BX)
+	VPADDQ       832(BX), Y11, Y0
+	VMOVDQU      Y2, 832(BX)
+	VPSRLQ       $0x30, Y0, Y2
+	VMOVDQU      Y1, 512(BX)
+	VMOVDQU      vector0<>+0(SB), Y1
+	VMOVDQU      Y10, 416(BX)
+	VPMULUDQ     Y1, Y2, Y10
+	VPSLLQ       $0x20, Y2, Y2
+	VPADDQ       Y2, Y10, Y2
+	VPADDQ       928(BX), Y2, Y2
+	VMOVDQU      vector1<>+0(SB), Y10
+	VPAND        Y10, Y0, Y0
+	VPADDQ       vector56<>+0(SB), Y2, Y2
+	VPADDQ       736(BX), Y11, Y10
+	VPSRLQ       $0x34, Y2, Y1
+	VPADDQ       Y1, Y10, Y1
+	VMOVDQU      vector2<>+0(SB), Y10
+	VPAND        Y10, Y2, Y2
+	VMOVDQU      Y3, 736(BX)
+	VPADDQ       768(BX), Y11, Y3
+	VPSRLQ       $0x34, Y1, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPAND        Y10, Y1, Y1
+	VPADDQ       (BX), Y11, Y6
+	VPSRLQ       $0x34, Y3, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPAND        Y10, Y3, Y3
+	VPSRLQ       $0x34, Y6, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPAND        Y10, Y6, Y6
+	VMOVDQU      Y2, (CX)(AX*8)
+	VMOVDQU      Y1, 64(CX)(AX*8)
+	VMOVDQU      Y3, 128(CX)(AX*8)
+	VMOVDQU      Y6, 192(CX)(AX*8)
+	VMOVDQU      Y0, 256(CX)(AX*8)
+	VMOVDQU      192(BX), Y0
+	VMOVDQU      Y14, Y1
+	VFMADD231PD  Y0, Y13, Y1
+	VSUBPD       Y12, Y1, Y2
+	VFNMADD231PD Y0, Y13, Y2
+	VMOVDQU      64(BX), Y3
+	VMOVDQU      Y14, Y6
+	VFMADD231PD  Y3, Y9, Y6
+	VSUBPD       Y12, Y6, Y11
+	VFNMADD231PD Y3, Y9, Y11
+	VMOVDQU      128(BX), Y10
+	VMOVDQU      Y2, (BX)
+	VMOVDQU      Y14, Y2
+	VFMADD231PD  Y10, Y8, Y2
+	VSUBPD       Y12, Y2, Y7
+	VFNMADD231PD Y10, Y8, Y7
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y7, Y11, Y6
+	VMOVDQU      1120(BX), Y7
+	VMOVDQU      288(BX), Y11
+	VMOVDQU      Y14, Y5
+	VFMADD231PD  Y11, Y7, Y5
+	VSUBPD       Y12, Y5, Y4
+	VFNMADD231PD Y11, Y7, Y4
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y4, Y6, Y4
+	VMOVDQU      1088(BX), Y5
+	VMOVDQU      864(BX), Y6
+	VMOVDQU      Y14, Y15
+	VFMADD231PD  Y6, Y5, Y15
+	VMOVDQU      Y1, 768(BX)
+	VSUBPD       Y12, Y15, Y1
+	VFNMADD231PD Y6, Y5, Y1
+	VPADDQ       Y15, Y2, Y2
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      Y14, Y4
+	VFMADD231PD  Y3, Y13, Y4
+	VSUBPD       Y12, Y4, Y15
+	VFNMADD231PD Y3, Y13, Y15
+	VMOVDQU      Y1, 928(BX)
+	VMOVDQU      Y14, Y1
+	VFMADD231PD  Y10, Y9, Y1
+	VSUBPD       Y12, Y1, Y3
+	VFNMADD231PD Y10, Y9, Y3
+	VPADDQ       Y1, Y4, Y1
+	VPADDQ       Y3, Y15, Y3
+	VMOVDQU      Y14, Y4
+	VFMADD231PD  Y11, Y8, Y4
+	VSUBPD       Y12, Y4, Y15
+	VFNMADD231PD Y11, Y8, Y15
+	VPADDQ       Y4, Y1, Y1
+	VPADDQ       Y15, Y3, Y3
+	VMOVDQU      Y14, Y4
+	VFMADD231PD  Y6, Y7, Y4
+	VSUBPD       Y12, Y4, Y15
+	VFNMADD231PD Y6, Y7, Y15
+	VPADDQ       Y4, Y1, Y1
+	VPADDQ       Y15, Y3, Y3
+	VMOVDQU      Y14, Y4
+	VFMADD231PD  Y0, Y5, Y4
+	VSUBPD       Y12, Y4, Y15
+	VFNMADD231PD Y0, Y5, Y15
+	VPADDQ       Y4, Y1, Y1
+	VPADDQ       Y15, Y3, Y3
+	VPSUBQ       Y3, Y2, Y2
+	VMOVDQU      Y14, Y3
+	VFMADD231PD  Y10, Y13, Y3
+	VSUBPD       Y12, Y3, Y4
+	VFNMADD231PD Y10, Y13, Y4
+	VMOVDQU      Y14, Y15
+	VFMADD231PD  Y11, Y9, Y15
+	VSUBPD       Y12, Y15, Y13
+	VFNMADD231PD Y11, Y9, Y13
+	VPADDQ       Y15, Y3, Y3
+	VPADDQ       Y13, Y4, Y4
+	VMOVDQU      Y14, Y13
+	VFMADD231PD  Y6, Y8, Y13
+	VSUBPD       Y12, Y13, Y15
+	VFNMADD231PD Y6, Y8, Y15
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y15, Y4, Y4
+	VMOVDQU      Y14, Y13
+	VFMADD231PD  Y0, Y7, Y13
+	VSUBPD       Y12, Y13, Y15
+	VFNMADD231PD Y0, Y7, Y15
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y15, Y4, Y4
+	VPSUBQ       Y4, Y1, Y1
+	VMOVDQU      vector9<>+0(SB), Y4
+	VPADDQ       768(BX), Y4, Y13
+	VMOVDQU      vector10<>+0(SB), Y15
+	VPMULUDQ     Y15, Y13, Y4
+	VMOVDQU      Y3, 768(BX)
+	VPSRLQ       $0x20, Y13, Y3
+	VMOVDQU      vector11<>+0(SB), Y0
+	VPMULUDQ     Y0, Y3, Y3
+	VPADDQ       Y3, Y13, Y3
+	VPADDQ       Y4, Y2, Y2
+	VMOVDQU      vector12<>+0(SB), Y4
+	VPAND        Y4, Y3, Y13
+	VPSLLQ       $0x24, Y13, Y13
+	VPADDQ       Y13, Y2, Y2
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       Y3, Y1, Y1
+	VMOVDQU      64(BX), Y3
+	VMOVDQU      Y14, Y13
+	VFMADD231PD  Y3, Y5, Y13
+	VMOVDQU      Y2, 160(BX)
+	VSUBPD       Y12, Y13, Y2
+	VFNMADD231PD Y3, Y5, Y2
+	VMOVDQU      Y8, 640(BX)
+	VMOVDQU      vector13<>+0(SB), Y8
+	VPSUBQ       Y2, Y8, Y2
+	VMOVDQU      Y14, Y8
+	VFMADD231PD  Y3, Y7, Y8
+	VSUBPD       Y12, Y8, Y6
+	VFNMADD231PD Y3, Y7, Y6
+	VMOVDQU      Y14, Y7
+	VFMADD231PD  Y10, Y5, Y7
+	VSUBPD       Y12, Y7, Y3
+	VFNMADD231PD Y10, Y5, Y3
+	VPADDQ       Y7, Y8, Y7
+	VPADDQ       Y3, Y6, Y3
+	VPSUBQ       Y3, Y13, Y3
+	VMOVDQU      vector14<>+0(SB), Y6
+	VPADDQ       Y6, Y1, Y1
+	VPMULUDQ     Y15, Y1, Y8
+	VPSRLQ       $0x20, Y1, Y13
+	VPMULUDQ     Y0, Y13, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPADDQ       Y8, Y2, Y2
+	VPAND        Y4, Y1, Y8
+	VPSLLQ       $0x24, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x10, Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VMOVDQU      224(BX), Y3
+	VMOVDQU      Y14, Y8
+	VFMADD231PD  Y3, Y11, Y8
+	VSUBPD       Y12, Y8, Y13
+	VFNMADD231PD Y11, Y3, Y13
+	VMOVDQU      Y2, 544(BX)
+	VMOVDQU      864(BX), Y2
+	VMOVDQU      Y14, Y6
+	VFMADD231PD  Y2, Y9, Y6
+	VSUBPD       Y12, Y6, Y3
+	VFNMADD231PD Y2, Y9, Y3
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y3, Y13, Y3
+	VMOVDQU      640(BX), Y8
+	VMOVDQU      192(BX), Y13
+	VMOVDQU      Y14, Y9
+	VFMADD231PD  Y13, Y8, Y9
+	VSUBPD       Y12, Y9, Y2
+	VFNMADD231PD Y13, Y8, Y2
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y2, Y3, Y2
+	VMOVDQU      768(BX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVDQU      64(BX), Y3
+	VMOVDQU      Y14, Y9
+	VFMADD231PD  Y3, Y8, Y9
+	VMOVDQU      Y6, 768(BX)
+	VSUBPD       Y12, Y9, Y6
+	VFNMADD231PD Y3, Y8, Y6
+	VMOVDQU      1120(BX), Y3
+	VMOVDQU      Y14, Y8
+	VFMADD231PD  Y3, Y10, Y8
+	VSUBPD       Y12, Y8, Y13
+	VFNMADD231PD Y10, Y3, Y13
+	VPADDQ       Y8, Y9, Y3
+	VPADDQ       Y13, Y6, Y6
+	VMOVDQU      Y14, Y8
+	VFMADD231PD  Y11, Y5, Y8
+	VSUBPD       Y12, Y8, Y9
+	VFNMADD231PD Y11, Y5, Y9
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y9, Y6, Y5
+	VPSUBQ       Y5, Y7, Y5
+	VMOVDQU      vector15<>+0(SB), Y6
+	VPADDQ       Y6, Y2, Y2
+	VPMULUDQ     Y15, Y2, Y7
+	VPSRLQ       $0x20, Y2, Y8
+	VPMULUDQ     Y0, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y7, Y1, Y1
+	VPAND        Y4, Y2, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y1, Y1
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y5, Y2
+	VMOVDQU      224(BX), Y5
+	VMOVDQU      864(BX), Y7
+	VMOVDQU      Y14, Y8
+	VFMADD231PD  Y7, Y5, Y8
+	VSUBPD       Y12, Y8, Y9
+	VFNMADD231PD Y7, Y5, Y9
+	VMOVDQU      960(BX), Y5
+	VMOVDQU      192(BX), Y7
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y7, Y5, Y10
+	VSUBPD       Y12, Y10, Y11
+	VFNMADD231PD Y7, Y5, Y11
+	VPADDQ       Y10, Y8, Y5
+	VPADDQ       Y11, Y9, Y7
+	VMOVDQU      768(BX), Y8
+	VPSUBQ       Y7, Y8, Y7
+	VPSUBQ       928(BX), Y3, Y3
+	VMOVDQU      vector16<>+0(SB), Y8
+	VPADDQ       Y8, Y7, Y7
+	VPMULUDQ     Y15, Y7, Y9
+	VPSRLQ       $0x20, Y7, Y10
+	VPMULUDQ     Y0, Y10, Y10
+	VPADDQ       Y10, Y7, Y7
+	VPADDQ       Y9, Y2, Y2
+	VPAND        Y4, Y7, Y9
+	VPSLLQ       $0x24, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x10, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPSUBQ       (BX), Y5, Y5
+	VMOVDQU      vector17<>+0(SB), Y7
+	VPADDQ       Y7, Y5, Y5
+	VPMULUDQ     Y15, Y5, Y9
+	VPSRLQ       $0x20, Y5, Y10
+	VPMULUDQ     Y0, Y10, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPADDQ       Y9, Y3, Y3
+	VPAND        Y4, Y5, Y9
+	VPSLLQ       $0x24, Y9, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPSRLQ       $0x10, Y5, Y5
+	VPADDQ       160(BX), Y5, Y5
+	VMOVDQU      vector39<>+0(SB), Y9
+	VPADDQ       736(BX), Y9, Y10
+	VPSRLQ       $0x30, Y10, Y11
+	VMOVDQU      vector0<>+0(SB), Y13
+	VPMULUDQ     Y13, Y11, Y13
+	VPSLLQ       $0x20, Y11, Y11
+	VPADDQ       Y11, Y13, Y11
+	VPADDQ       416(BX), Y11, Y11
+	VMOVDQU      vector1<>+0(SB), Y13
+	VPAND        Y13, Y10, Y10
+	VPADDQ       vector40<>+0(SB), Y11, Y11
+	VMOVDQU      vector41<>+0(SB), Y13
+	VPADDQ       512(BX), Y13, Y13
+	VPSRLQ       $0x34, Y11, Y9
+	VPADDQ       Y9, Y13, Y9
+	VMOVDQU      vector2<>+0(SB), Y13
+	VPAND        Y13, Y11, Y11
+	VMOVDQU      Y5, 512(BX)
+	VMOVDQU      vector42<>+0(SB), Y5
+	VPADDQ       832(BX), Y5, Y5
+	VMOVDQU      Y3, 832(BX)
+	VPSRLQ       $0x34, Y9, Y3
+	VPADDQ       Y3, Y5, Y3
+	VPAND        Y13, Y9, Y5
+	VMOVDQU      vector43<>+0(SB), Y9
+	VPADDQ       896(BX), Y9, Y9
+	VMOVDQU      Y2, 896(BX)
+	VPSRLQ       $0x34, Y3, Y2
+	VPADDQ       Y2, Y9, Y2
+	VPAND        Y13, Y3, Y3
+	VPSRLQ       $0x34, Y2, Y9
+	VPADDQ       Y9, Y10, Y9
+	VPAND        Y13, Y2, Y2
+	VMOVDQU      Y11, 320(CX)(AX*8)
+	VMOVDQU      Y5, 384(CX)(AX*8)
+	VMOVDQU      Y3, 448(CX)(AX*8)
+	VMOVDQU      Y2, 512(CX)(AX*8)
+	VMOVDQU      Y9, 576(CX)(AX*8)
+	VMOVDQU      1056(BX), Y2
+	VMOVDQU      576(BX), Y3
+	VMOVDQU      Y14, Y5
+	VFMADD231PD  Y3, Y2, Y5
+	VSUBPD       Y12, Y5, Y9
+	VFNMADD231PD Y3, Y2, Y9
+	VMOVDQU      672(BX), Y10
+	VMOVDQU      608(BX), Y11
+	VMOVDQU      Y14, Y13
+	VFMADD231PD  Y11, Y10, Y13
+	VMOVDQU      Y1, 416(BX)
+	VSUBPD       Y12, Y13, Y1
+	VFNMADD231PD Y11, Y10, Y1
+	VMOVDQU      1216(BX), Y7
+	VMOVDQU      Y9, 736(BX)
+	VMOVDQU      32(BX), Y9
+	VMOVDQU      Y14, Y8
+	VFMADD231PD  Y9, Y7, Y8
+	VSUBPD       Y12, Y8, Y6
+	VFNMADD231PD Y9, Y7, Y6
+	VPADDQ       Y8, Y13, Y8
+	VPADDQ       Y6, Y1, Y1
+	VMOVDQU      320(BX), Y6
+	VMOVDQU      256(BX), Y13
+	VMOVDQU      Y14, Y4
+	VFMADD231PD  Y13, Y6, Y4
+	VSUBPD       Y12, Y4, Y0
+	VFNMADD231PD Y13, Y6, Y0
+	VPADDQ       Y4, Y8, Y4
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      1152(BX), Y1
+	VMOVDQU      384(BX), Y8
+	VMOVDQU      Y14, Y15
+	VFMADD231PD  Y8, Y1, Y15
+	VMOVDQU      Y5, 160(BX)
+	VSUBPD       Y12, Y15, Y5
+	VFNMADD231PD Y8, Y1, Y5
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y14, Y5
+	VFMADD231PD  Y11, Y2, Y5
+	VSUBPD       Y12, Y5, Y15
+	VFNMADD231PD Y11, Y2, Y15
+	VMOVDQU      Y0, (BX)
+	VMOVDQU      Y14, Y0
+	VFMADD231PD  Y9, Y10, Y0
+	VSUBPD       Y12, Y0, Y11
+	VFNMADD231PD Y9, Y10, Y11
+	VPADDQ       Y0, Y5, Y0
+	VPADDQ       Y11, Y15, Y5
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y13, Y7, Y11
+	VSUBPD       Y12, Y11, Y15
+	VFNMADD231PD Y13, Y7, Y15
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y15, Y5, Y5
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y8, Y6, Y11
+	VSUBPD       Y12, Y11, Y15
+	VFNMADD231PD Y8, Y6, Y15
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y15, Y5, Y5
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y3, Y1, Y11
+	VSUBPD       Y12, Y11, Y15
+	VFNMADD231PD Y3, Y1, Y15
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y15, Y5, Y5
+	VPSUBQ       Y5, Y4, Y4
+	VMOVDQU      Y14, Y5
+	VFMADD231PD  Y9, Y2, Y5
+	VSUBPD       Y12, Y5, Y11
+	VFNMADD231PD Y9, Y2, Y11
+	VMOVDQU      Y14, Y15
+	VFMADD231PD  Y13, Y10, Y15
+	VSUBPD       Y12, Y15, Y2
+	VFNMADD231PD Y13, Y10, Y2
+	VPADDQ       Y15, Y5, Y5
+	VPADDQ       Y2, Y11, Y2
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y8, Y7, Y11
+	VSUBPD       Y12, Y11, Y15
+	VFNMADD231PD Y8, Y7, Y15
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y15, Y2, Y2
+	VMOVDQU      Y14, Y11
+	VFMADD231PD  Y3, Y6, Y11
+	VSUBPD       Y12, Y11, Y15
+	VFNMADD231PD Y3, Y6, Y15
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y15, Y2, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VMOVDQU      160(BX), Y2
+	VPADDQ       vector9<>+0(SB), Y2, Y2
+	VMOVDQU      vector10<>+0(SB), Y11
+	VPMULUDQ     Y11, Y2, Y15
+	VMOVDQU      Y5, 160(BX)
+	VPSRLQ       $0x20, Y2, Y5
+	VMOVDQU      vector11<>+0(SB), Y3
+	VPMULUDQ     Y3, Y5, Y5
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y15, Y4, Y4
+	VMOVDQU      vector12<>+0(SB), Y5
+	VPAND        Y5, Y2, Y15
+	VPSLLQ       $0x24, Y15, Y15
+	VPADDQ       Y15, Y4, Y4
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      608(BX), Y2
+	VMOVDQU      Y14, Y15
+	VFMADD231PD  Y2, Y1, Y15
+	VMOVDQU      Y4, 928(BX)
+	VSUBPD       Y12, Y15, Y4
+	VFNMADD231PD Y2, Y1, Y4
+	VMOVDQU      vector13<>+0(SB), Y7
+	VPSUBQ       Y4, Y7, Y4
+	VMOVDQU      Y14, Y7
+	VFMADD231PD  Y2, Y6, Y7
+	VSUBPD       Y12, Y7, Y8
+	VFNMADD231PD Y2, Y6, Y8
+	VMOVDQU      Y14, Y6
+	VFMADD231PD  Y9, Y1, Y6
+	VSUBPD       Y12, Y6, Y2
+	VFNMADD231PD Y9, Y1, Y2
+	VPADDQ       Y6, Y7, Y6
+	VPADDQ       Y2, Y8, Y2
+	VPSUBQ       Y2, Y15, Y2
+	VPADDQ       vector14<>+0(SB), Y0, Y0
+	VPMULUDQ     Y11, Y0, Y7
+	VPSRLQ       $0x20, Y0, Y8
+	VPMULUDQ     Y3, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y7, Y4, Y4
+	VPAND        Y5, Y0, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y4, Y4
+	VPSRLQ       $0x10, Y0, Y0
+	VPADDQ       Y0, Y2, Y0
+	VMOVDQU      1056(BX), Y2
+	VMOVDQU      Y14, Y7
+	VFMADD231PD  Y2, Y13, Y7
+	VSUBPD       Y12, Y7, Y8
+	VFNMADD231PD Y13, Y2, Y8
+	VMOVDQU      384(BX), Y15
+	VMOVDQU      Y4, 768(BX)
+	VMOVDQU      Y14, Y4
+	VFMADD231PD  Y15, Y10, Y4
+	VSUBPD       Y12, Y4, Y2
+	VFNMADD231PD Y15, Y10, Y2
+	VPADDQ       Y4, Y7, Y4
+	VPADDQ       Y2, Y8, Y2
+	VMOVDQU      1216(BX), Y7
+	VMOVDQU      576(BX), Y8
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y8, Y7, Y10
+	VSUBPD       Y12, Y10, Y15
+	VFNMADD231PD Y8, Y7, Y15
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y15, Y2, Y2
+	VMOVDQU      160(BX), Y10
+	VPSUBQ       Y2, Y10, Y2
+	VMOVDQU      608(BX), Y10
+	VMOVDQU      Y14, Y15
+	VFMADD231PD  Y10, Y7, Y15
+	VMOVDQU      Y4, 160(BX)
+	VSUBPD       Y12, Y15, Y4
+	VFNMADD231PD Y10, Y7, Y4
+	VMOVDQU      320(BX), Y7
+	VMOVDQU      Y14, Y10
+	VFMADD231PD  Y7, Y9, Y10
+	VSUBPD       Y12, Y10, Y8
+	VFNMADD231PD Y9, Y7, Y8
+	VPADDQ       Y10, Y15, Y7
+	VPADDQ       Y8, Y4, Y4
+	VMOVDQU      Y14, Y8
+	VFMADD231PD  Y13, Y1, Y8
+	VSUBPD       Y12, Y8, Y9
+	VFNMADD231PD Y13, Y1, Y9
+	VPADDQ       Y8, Y7, Y1
+	VPADDQ       Y9, Y4, Y4
+	VPSUBQ       Y4, Y6, Y4
+	VPADDQ       vector15<>+0(SB), Y2, Y2
+	VPMULUDQ     Y11, Y2, Y6
+	VPSRLQ       $0x20, Y2, Y7
+	VPMULUDQ     Y3, Y7, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPADDQ       Y6, Y0, Y0
+	VPAND        Y5, Y2, Y6
+	VPSLLQ       $0x24, Y6, Y6
+	VPADDQ       Y6, Y0, Y0
+	VPSRLQ       $0x10, Y2, Y2
+	VPADDQ       Y2, Y4, Y2
+	VMOVDQU      1056(BX), Y4
+	VMOVDQU      384(BX), Y6
+	VMOVDQU      Y14, Y7
+	VFMADD231PD  Y6, Y4, Y7
+	VSUBPD       Y12, Y7, Y8
+	VFNMADD231PD Y6, Y4, Y8
+	VMOVDQU      672(BX), Y4
+	VMOVDQU      576(BX), Y6
+	VFMADD231PD  Y6, Y4, Y14
+	VSUBPD       Y12, Y14, Y9
+	VFNMADD231PD Y6, Y4, Y9
+	VPADDQ       Y14, Y7, Y4
+	VPADDQ       Y9, Y8, Y6
+	VMOVDQU      160(BX), Y7
+	VPSUBQ       Y6, Y7, Y6
+	VPSUBQ       (BX), Y1, Y1
+	VPADDQ       vector16<>+0(SB), Y6, Y6
+	VPMULUDQ     Y11, Y6, Y7
+	VPSRLQ       $0x20, Y6, Y8
+	VPMULUDQ     Y3, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y7, Y2, Y2
+	VPAND        Y5, Y6, Y7
+	VPSLLQ       $0x24, Y7, Y7
+	VPADDQ       Y7, Y2, Y2
+	VPSRLQ       $0x10, Y6, Y6
+	VPADDQ       Y6, Y1, Y1
+	VPSUBQ       736(BX), Y4, Y4
+	VPADDQ       vector17<>+0(SB), Y4, Y4
+	VPMULUDQ     Y11, Y4, Y6
+	VPSRLQ       $0x20, Y4, Y7
+	VPMULUDQ     Y3, Y7, Y3
+	VPADDQ       Y3, Y4, Y3
+	VPADDQ       Y6, Y1, Y1
+	VPAND        Y5, Y3, Y4
+	VPSLLQ       $0x24, Y4, Y4
+	VPADDQ       Y4, Y1, Y1
+	VPSRLQ       $0x10, Y3, Y3
+	VPADDQ       928(BX), Y3, Y3
+	VMOVDQU      768(BX), Y4
+	VPADDQ       544(BX), Y4, Y4
+	VPADDQ       416(BX), Y0, Y0
+	VPADDQ       896(BX), Y2, Y2
+	VPADDQ       832(BX), Y1, Y1
+	VPADDQ       512(BX), Y3, Y3
+	VPADDQ       vector39<>+0(SB), Y3, Y3
+	VPSRLQ       $0x30, Y3, Y5
+	VPMULUDQ     vector0<>+0(SB), Y5, Y6
+	VPSLLQ       $0x20, Y5, Y5
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y5, Y4, Y4
+	VPAND        vector1<>+0(SB), Y3, Y3
+	VPADDQ       vector40<>+0(SB), Y4, Y4
+	VPADDQ       vector41<>+0(SB), Y0, Y0
+	VPSRLQ       $0x34, Y4, Y5
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      vector2<>+0(SB), Y5
+	VPAND        Y5, Y4, Y4
+	VPADDQ       vector42<>+0(SB), Y2, Y2
+	VPSRLQ       $0x34, Y0, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPAND        Y5, Y0, Y0
+	VPADDQ       vector43<>+0(SB), Y1, Y1
+	VPSRLQ       $0x34, Y2, Y6
+	VPADDQ       Y6, Y1, Y1
+	VPAND        Y5, Y2, Y2
+	VPSRLQ       $0x34, Y1, Y6
+	VPADDQ       Y6, Y3, Y3
+	VPAND        Y5, Y1, Y1
+	VMOVDQU      Y4, 640(CX)(AX*8)
+	VMOVDQU      Y0, 704(CX)(AX*8)
+	VMOVDQU      Y2, 768(CX)(AX*8)
+	VMOVDQU      Y1, 832(CX)(AX*8)
+	VMOVDQU      Y3, 896(CX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop1
+	VZEROUPPER
+	RET
 
-// func lookUpBase(addend *[3][5][8]uint64, table *[2][5][32]uint64, digits *[8]int8)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·lookUpBase(SB), $0-24
-	MOVQ        table+8(FP), AX
-	MOVQ        digits+16(FP), CX
-	VPMOVSXBQ   (CX), Z0
-	VPMOVQ2M    Z0, K1
-	VPSRAQ      $0x3f, Z0, Z1
+DATA vector82<>+0(SB)/8, $0x015fffffffffffea
+DATA vector82<>+8(SB)/8, $0x015fffffffffffea
+DATA vector82<>+16(SB)/8, $0x015fffffffffffea
+DATA vector82<>+24(SB)/8, $0x015fffffffffffea
+DATA vector82<>+32(SB)/8, $0x015fffffffffffea
+DATA vector82<>+40(SB)/8, $0x015fffffffffffea
+DATA vector82<>+48(SB)/8, $0x015fffffffffffea
+DATA vector82<>+56(SB)/8, $0x015fffffffffffea
+GLOBL vector82<>(SB), RODATA|NOPTR, $64
+
+DATA vector83<>+0(SB)/8, $0x015ffe9ffffac0a0
+DATA vector83<>+8(SB)/8, $0x015ffe9ffffac0a0
+DATA vector83<>+16(SB)/8, $0x015ffe9ffffac0a0
+DATA vector83<>+24(SB)/8, $0x015ffe9ffffac0a0
+DATA vector83<>+32(SB)/8, $0x015ffe9ffffac0a0
+DATA vector83<>+40(SB)/8, $0x015ffe9ffffac0a0
+DATA vector83<>+48(SB)/8, $0x015ffe9ffffac0a0
+DATA vector83<>+56(SB)/8, $0x015ffe9ffffac0a0
+GLOBL vector83<>(SB), RODATA|NOPTR, $64
+
+DATA vector84<>+0(SB)/8, $0x37e7fff7ffffe15f
+DATA vector84<>+8(SB)/8, $0x37e7fff7ffffe15f
+DATA vector84<>+16(SB)/8, $0x37e7fff7ffffe15f
+DATA vector84<>+24(SB)/8, $0x37e7fff7ffffe15f
+DATA vector84<>+32(SB)/8, $0x37e7fff7ffffe15f
+DATA vector84<>+40(SB)/8, $0x37e7fff7ffffe15f
+DATA vector84<>+48(SB)/8, $0x37e7fff7ffffe15f
+DATA vector84<>+56(SB)/8, $0x37e7fff7ffffe15f
+GLOBL vector84<>(SB), RODATA|NOPTR, $64
+
+DATA vector85<>+0(SB)/8, $0x0167fe6ffffa0970
+DATA vector85<>+8(SB)/8, $0x0167fe6ffffa0970
+DATA vector85<>+16(SB)/8, $0x0167fe6ffffa0970
+DATA vector85<>+24(SB)/8, $0x0167fe6ffffa0970
+DATA vector85<>+32(SB)/8, $0x0167fe6ffffa0970
+DATA vector85<>+40(SB)/8, $0x0167fe6ffffa0970
+DATA vector85<>+48(SB)/8, $0x0167fe6ffffa0970
+DATA vector85<>+56(SB)/8, $0x0167fe6ffffa0970
+GLOBL vector85<>(SB), RODATA|NOPTR, $64
+
+DATA vector86<>+0(SB)/8, $0x417fffdfffff85c9
+DATA vector86<>+8(SB)/8, $0x417fffdfffff85c9
+DATA vector86<>+16(SB)/8, $0x417fffdfffff85c9
+DATA vector86<>+24(SB)/8, $0x417fffdfffff85c9
+DATA vector86<>+32(SB)/8, $0x417fffdfffff85c9
+DATA vector86<>+40(SB)/8, $0x417fffdfffff85c9
+DATA vector86<>+48(SB)/8, $0x417fffdfffff85c9
+DATA vector86<>+56(SB)/8, $0x417fffdfffff85c9
+GLOBL vector86<>(SB), RODATA|NOPTR, $64
+
+DATA vector87<>+0(SB)/8, $0x3e47ffe7ffffa450
+DATA vector87<>+8(SB)/8, $0x3e47ffe7ffffa450
+DATA vector87<>+16(SB)/8, $0x3e47ffe7ffffa450
+DATA vector87<>+24(SB)/8, $0x3e47ffe7ffffa450
+DATA vector87<>+32(SB)/8, $0x3e47ffe7ffffa450
+DATA vector87<>+40(SB)/8, $0x3e47ffe7ffffa450
+DATA vector87<>+48(SB)/8, $0x3e47ffe7ffffa450
+DATA vector87<>+56(SB)/8, $0x3e47ffe7ffffa450
+GLOBL vector87<>(SB), RODATA|NOPTR, $64
+
+DATA vector88<>+0(SB)/8, $0x3b1fffefffffc2d8
+DATA vector88<>+8(SB)/8, $0x3b1fffefffffc2d8
+DATA vector88<>+16(SB)/8, $0x3b1fffefffffc2d8
+DATA vector88<>+24(SB)/8, $0x3b1fffefffffc2d8
+DATA vector88<>+32(SB)/8, $0x3b1fffefffffc2d8
+DATA vector88<>+40(SB)/8, $0x3b1fffefffffc2d8
+DATA vector88<>+48(SB)/8, $0x3b1fffefffffc2d8
+DATA vector88<>+56(SB)/8, $0x3b1fffefffffc2d8
+GLOBL vector88<>(SB), RODATA|NOPTR, $64
+
+// func lookUpBase(addend *[3][5][8]uint64, table *[2][5][2][32]uint32, digits *[8]int8)
+// Requires: AVX, AVX2, AVX512DQ, AVX512F, AVX512IFMA
+TEXT ·lookUpBase(SB), $704-24
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
+	MOVQ        digits+16(FP), AX
+	MOVQ        table+8(FP), CX
+	VPMOVSXBQ   (AX), Z0
+	VPSHUFD     $0xa0, Z0, Z0
+	VPSRAD      $0x1f, Z0, Z1
 	VPXORQ      Z1, Z0, Z0
-	VPTESTMQ    vector20<>+0(SB), Z0, K2
-	MOVQ        addend+0(FP), CX
-	VMOVDQU64   1408(AX), Z1
-	VPERMT2Q    1472(AX), Z0, Z1
-	VMOVDQU64   1664(AX), Z2
-	VPERMT2Q    1728(AX), Z0, Z2
-	VMOVDQU64   1920(AX), Z3
-	VPERMT2Q    1984(AX), Z0, Z3
-	VMOVDQU64   2176(AX), Z4
-	VPERMT2Q    2240(AX), Z0, Z4
-	VMOVDQU64   2432(AX), Z5
-	VPERMT2Q    2496(AX), Z0, Z5
-	VMOVDQU64   1280(AX), Z6
-	VPERMT2Q    1344(AX), Z0, Z6
-	VMOVDQU64   1536(AX), Z7
-	VPERMT2Q    1600(AX), Z0, Z7
-	VMOVDQU64   1792(AX), Z8
-	VPERMT2Q    1856(AX), Z0, Z8
-	VMOVDQU64   2048(AX), Z9
-	VPERMT2Q    2112(AX), Z0, Z9
-	VMOVDQU64   2304(AX), Z10
-	VPERMT2Q    2368(AX), Z0, Z10
-	VMOVDQU64   Z6, Z6
-	VMOVDQU64   Z1, K2, Z6
-	VMOVDQU64   Z7, Z1
-	VMOVDQU64   Z2, K2, Z1
-	VMOVDQU64   Z8, Z2
-	VMOVDQU64   Z3, K2, Z2
-	VMOVDQU64   Z9, Z3
-	VMOVDQU64   Z4, K2, Z3
-	VMOVDQU64   Z10, Z4
-	VMOVDQU64   Z5, K2, Z4
-	VMOVDQU64   vector3<>+0(SB), Z5
-	VPSUBQ      Z6, Z5, Z5
-	VMOVDQU64   vector4<>+0(SB), Z7
-	VPSUBQ      Z1, Z7, Z7
-	VMOVDQU64   vector4<>+0(SB), Z8
-	VPSUBQ      Z2, Z8, Z8
-	VMOVDQU64   vector4<>+0(SB), Z9
-	VPSUBQ      Z3, Z9, Z9
-	VMOVDQU64   vector4<>+0(SB), Z10
-	VPSUBQ      Z4, Z10, Z10
-	VMOVDQU64   Z5, Z5
-	VPSRLQ      $0x30, Z10, Z11
-	VPMADD52LUQ vector0<>+0(SB), Z11, Z5
-	VPANDQ      vector1<>+0(SB), Z10, Z10
-	VPANDQ      vector2<>+0(SB), Z5, Z11
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z7, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z7
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z8, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z8
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z9, Z5
-	VPANDQ      vector2<>+0(SB), Z5, Z9
-	VPSRLQ      $0x34, Z5, Z5
-	VPADDQ      Z5, Z10, Z5
-	VMOVDQU64   Z6, Z6
-	VMOVDQU64   Z11, K1, Z6
-	VMOVDQU64   Z1, Z1
-	VMOVDQU64   Z7, K1, Z1
-	VMOVDQU64   Z2, Z2
-	VMOVDQU64   Z8, K1, Z2
-	VMOVDQU64   Z3, Z3
-	VMOVDQU64   Z9, K1, Z3
-	VMOVDQU64   Z4, Z4
-	VMOVDQU64   Z5, K1, Z4
-	VMOVDQU64   Z6, 320(CX)
-	VMOVDQU64   Z1, 384(CX)
-	VMOVDQU64   Z2, 448(CX)
-	VMOVDQU64   Z3, 512(CX)
-	VMOVDQU64   Z4, 576(CX)
-	VMOVDQU64   128(AX), Z1
-	VPERMT2Q    192(AX), Z0, Z1
-	VMOVDQU64   384(AX), Z2
-	VPERMT2Q    448(AX), Z0, Z2
-	VMOVDQU64   640(AX), Z3
-	VPERMT2Q    704(AX), Z0, Z3
-	VMOVDQU64   896(AX), Z4
-	VPERMT2Q    960(AX), Z0, Z4
-	VMOVDQU64   1152(AX), Z5
-	VPERMT2Q    1216(AX), Z0, Z5
-	VMOVDQU64   (AX), Z6
-	VPERMT2Q    64(AX), Z0, Z6
-	VMOVDQU64   256(AX), Z7
-	VPERMT2Q    320(AX), Z0, Z7
-	VMOVDQU64   512(AX), Z8
-	VPERMT2Q    576(AX), Z0, Z8
-	VMOVDQU64   768(AX), Z9
-	VPERMT2Q    832(AX), Z0, Z9
-	VMOVDQU64   1024(AX), Z10
-	VPERMT2Q    1088(AX), Z0, Z10
-	VMOVDQU64   Z6, Z0
-	VMOVDQU64   Z1, K2, Z0
-	VMOVDQU64   Z7, Z1
-	VMOVDQU64   Z2, K2, Z1
-	VMOVDQU64   Z8, Z2
-	VMOVDQU64   Z3, K2, Z2
-	VMOVDQU64   Z9, Z3
-	VMOVDQU64   Z4, K2, Z3
-	VMOVDQU64   Z10, Z4
-	VMOVDQU64   Z5, K2, Z4
-	VMOVDQU64   Z0, (CX)
-	VMOVDQU64   Z1, 64(CX)
-	VMOVDQU64   Z2, 128(CX)
-	VMOVDQU64   Z3, 192(CX)
-	VMOVDQU64   Z4, 256(CX)
-	VZEROUPPER
-	RET
-
-DATA vector20<>+0(SB)/8, $0x0000000000000010
-DATA vector20<>+8(SB)/8, $0x0000000000000010
-DATA vector20<>+16(SB)/8, $0x0000000000000010
-DATA vector20<>+24(SB)/8, $0x0000000000000010
-DATA vector20<>+32(SB)/8, $0x0000000000000010
-DATA vector20<>+40(SB)/8, $0x0000000000000010
-DATA vector20<>+48(SB)/8, $0x0000000000000010
-DATA vector20<>+56(SB)/8, $0x0000000000000010
-GLOBL vector20<>(SB), RODATA|NOPTR, $64
-
-// func lookUpMultiple(addend *[3][5][8]uint64, table *[16][3][5][8]uint64, digits *[8]int8)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·lookUpMultiple(SB), $0-24
-	MOVQ        table+8(FP), AX
-	MOVQ        digits+16(FP), CX
-	VPMOVSXBQ   (CX), Z0
+	MOVL        $0x0000aaaa, DX
+	KMOVW       DX, K1
+	VMOVDQU64   (CX), Z1
+	VPERMT2D    64(CX), Z0, Z1
+	VMOVDQU64   128(CX), Z2
+	VPERMT2D    192(CX), Z0, Z2
+	VMOVDQU32   Z2, K1, Z1
+	VMOVDQU64   256(CX), Z2
+	VPERMT2D    320(CX), Z0, Z2
+	VMOVDQU64   384(CX), Z3
+	VPERMT2D    448(CX), Z0, Z3
+	VMOVDQU32   Z3, K1, Z2
+	VMOVDQU64   512(CX), Z3
+	VPERMT2D    576(CX), Z0, Z3
+	VMOVDQU64   640(CX), Z4
+	VPERMT2D    704(CX), Z0, Z4
+	VMOVDQU32   Z4, K1, Z3
+	VMOVDQU64   768(CX), Z4
+	VPERMT2D    832(CX), Z0, Z4
+	VMOVDQU64   896(CX), Z5
+	VPERMT2D    960(CX), Z0, Z5
+	VMOVDQU32   Z5, K1, Z4
+	VMOVDQU64   1024(CX), Z5
+	VPERMT2D    1088(CX), Z0, Z5
+	VMOVDQU64   1152(CX), Z6
+	VPERMT2D    1216(CX), Z0, Z6
+	VMOVDQU32   Z6, K1, Z5
+	VMOVDQU64   1280(CX), Z6
+	VPERMT2D    1344(CX), Z0, Z6
+	VMOVDQU64   1408(CX), Z7
+	VPERMT2D    1472(CX), Z0, Z7
+	VMOVDQU32   Z7, K1, Z6
+	VMOVDQU64   1536(CX), Z7
+	VPERMT2D    1600(CX), Z0, Z7
+	VMOVDQU64   1664(CX), Z8
+	VPERMT2D    1728(CX), Z0, Z8
+	VMOVDQU32   Z8, K1, Z7
+	VMOVDQU64   1792(CX), Z8
+	VPERMT2D    1856(CX), Z0, Z8
+	VMOVDQU64   1920(CX), Z9
+	VPERMT2D    1984(CX), Z0, Z9
+	VMOVDQU32   Z9, K1, Z8
+	VMOVDQU64   2048(CX), Z9
+	VPERMT2D    2112(CX), Z0, Z9
+	VMOVDQU64   2176(CX), Z10
+	VPERMT2D    2240(CX), Z0, Z10
+	VMOVDQU32   Z10, K1, Z9
+	VMOVDQU64   2304(CX), Z10
+	VPERMT2D    2368(CX), Z0, Z10
+	VMOVDQU64   2432(CX), Z11
+	VPERMT2D    2496(CX), Z0, Z11
+	VMOVDQU32   Z11, K1, Z10
+	VPMOVSXBQ   (AX), Z0
 	VPMOVQ2M    Z0, K1
-	VPABSQ      Z0, Z0
-	VPXORQ      Z1, Z1, Z1
-	VPXORQ      Z2, Z2, Z2
-	VPXORQ      Z3, Z3, Z3
-	VPXORQ      Z4, Z4, Z4
-	VPXORQ      Z5, Z5, Z5
-	VPXORQ      Z6, Z6, Z6
-	VPXORQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPXORQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VMOVDQU64   vector21<>+0(SB), Z6
-	VPCMPEQQ    vector21<>+0(SB), Z0, K2
-	VMOVDQU64   (AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   64(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   128(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   192(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   256(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   320(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   384(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   448(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   512(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   576(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   640(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   704(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   768(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   832(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   896(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector22<>+0(SB), Z0, K2
-	VMOVDQU64   960(AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   1024(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   1088(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   1152(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   1216(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   1280(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   1344(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   1408(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   1472(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   1536(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   1600(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   1664(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   1728(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   1792(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   1856(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector23<>+0(SB), Z0, K2
-	VMOVDQU64   1920(AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   1984(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   2048(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   2112(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   2176(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   2240(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   2304(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   2368(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   2432(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   2496(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   2560(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   2624(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   2688(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   2752(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   2816(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector24<>+0(SB), Z0, K2
-	VMOVDQU64   2880(AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   2944(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   3008(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   3072(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   3136(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   3200(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   3264(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   3328(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   3392(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   3456(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   3520(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   3584(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   3648(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   3712(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   3776(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector25<>+0(SB), Z0, K2
-	VMOVDQU64   3840(AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   3904(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   3968(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   4032(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   4096(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   4160(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   4224(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   4288(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   4352(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   4416(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   4480(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   4544(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   4608(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   4672(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   4736(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector26<>+0(SB), Z0, K2
-	VMOVDQU64   4800(AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   4864(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   4928(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   4992(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   5056(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   5120(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   5184(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   5248(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   5312(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   5376(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   5440(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   5504(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   5568(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   5632(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   5696(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector27<>+0(SB), Z0, K2
-	VMOVDQU64   5760(AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   5824(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   5888(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   5952(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   6016(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   6080(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   6144(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   6208(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   6272(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   6336(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   6400(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   6464(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   6528(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   6592(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   6656(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector28<>+0(SB), Z0, K2
-	VMOVDQU64   6720(AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   6784(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   6848(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   6912(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   6976(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   7040(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   7104(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   7168(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   7232(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   7296(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   7360(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   7424(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   7488(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   7552(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   7616(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector29<>+0(SB), Z0, K2
-	VMOVDQU64   7680(AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   7744(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   7808(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   7872(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   7936(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   8000(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   8064(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   8128(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   8192(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   8256(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   8320(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   8384(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   8448(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   8512(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   8576(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector30<>+0(SB), Z0, K2
-	VMOVDQU64   8640(AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   8704(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   8768(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   8832(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   8896(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   8960(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   9024(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   9088(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   9152(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   9216(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   9280(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   9344(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   9408(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   9472(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   9536(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector31<>+0(SB), Z0, K2
-	VMOVDQU64   9600(AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   9664(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   9728(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   9792(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   9856(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   9920(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   9984(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   10048(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   10112(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   10176(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   10240(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   10304(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   10368(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   10432(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   10496(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector9<>+0(SB), Z0, K2
-	VMOVDQU64   10560(AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   10624(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   10688(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   10752(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   10816(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   10880(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   10944(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   11008(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   11072(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   11136(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   11200(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   11264(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   11328(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   11392(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   11456(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector32<>+0(SB), Z0, K2
-	VMOVDQU64   11520(AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   11584(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   11648(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   11712(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   11776(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   11840(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   11904(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   11968(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   12032(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   12096(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   12160(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   12224(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   12288(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   12352(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   12416(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector33<>+0(SB), Z0, K2
-	VMOVDQU64   12480(AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   12544(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   12608(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   12672(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   12736(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   12800(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   12864(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   12928(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   12992(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   13056(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   13120(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   13184(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   13248(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   13312(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   13376(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector34<>+0(SB), Z0, K2
-	VMOVDQU64   13440(AX), Z16
-	VMOVDQU64   Z16, K2, Z1
-	VMOVDQU64   13504(AX), Z16
-	VMOVDQU64   Z16, K2, Z2
-	VMOVDQU64   13568(AX), Z16
-	VMOVDQU64   Z16, K2, Z3
-	VMOVDQU64   13632(AX), Z16
-	VMOVDQU64   Z16, K2, Z4
-	VMOVDQU64   13696(AX), Z16
-	VMOVDQU64   Z16, K2, Z5
-	VMOVDQU64   13760(AX), Z16
-	VMOVDQU64   Z16, K2, Z6
-	VMOVDQU64   13824(AX), Z16
-	VMOVDQU64   Z16, K2, Z7
-	VMOVDQU64   13888(AX), Z16
-	VMOVDQU64   Z16, K2, Z8
-	VMOVDQU64   13952(AX), Z16
-	VMOVDQU64   Z16, K2, Z9
-	VMOVDQU64   14016(AX), Z16
-	VMOVDQU64   Z16, K2, Z10
-	VMOVDQU64   14080(AX), Z16
-	VMOVDQU64   Z16, K2, Z11
-	VMOVDQU64   14144(AX), Z16
-	VMOVDQU64   Z16, K2, Z12
-	VMOVDQU64   14208(AX), Z16
-	VMOVDQU64   Z16, K2, Z13
-	VMOVDQU64   14272(AX), Z16
-	VMOVDQU64   Z16, K2, Z14
-	VMOVDQU64   14336(AX), Z16
-	VMOVDQU64   Z16, K2, Z15
-	VPCMPEQQ    vector20<>+0(SB), Z0, K2
-	VMOVDQU64   14400(AX), Z0
-	VMOVDQU64   Z0, K2, Z1
-	VMOVDQU64   14464(AX), Z0
-	VMOVDQU64   Z0, K2, Z2
-	VMOVDQU64   14528(AX), Z0
-	VMOVDQU64   Z0, K2, Z3
-	VMOVDQU64   14592(AX), Z0
-	VMOVDQU64   Z0, K2, Z4
-	VMOVDQU64   14656(AX), Z0
-	VMOVDQU64   Z0, K2, Z5
-	VMOVDQU64   14720(AX), Z0
-	VMOVDQU64   Z0, K2, Z6
-	VMOVDQU64   14784(AX), Z0
-	VMOVDQU64   Z0, K2, Z7
-	VMOVDQU64   14848(AX), Z0
-	VMOVDQU64   Z0, K2, Z8
-	VMOVDQU64   14912(AX), Z0
-	VMOVDQU64   Z0, K2, Z9
-	VMOVDQU64   14976(AX), Z0
-	VMOVDQU64   Z0, K2, Z10
-	VMOVDQU64   15040(AX), Z0
-	VMOVDQU64   Z0, K2, Z11
-	VMOVDQU64   15104(AX), Z0
-	VMOVDQU64   Z0, K2, Z12
-	VMOVDQU64   15168(AX), Z0
-	VMOVDQU64   Z0, K2, Z13
-	VMOVDQU64   15232(AX), Z0
-	VMOVDQU64   Z0, K2, Z14
-	VMOVDQU64   15296(AX), Z0
-	VMOVDQU64   Z0, K2, Z15
 	MOVQ        addend+0(FP), AX
+	VMOVDQU64   vector4<>+0(SB), Z0
+	VPSUBQ      Z6, Z0, Z0
+	VMOVDQU64   vector3<>+0(SB), Z11
+	VPSUBQ      Z7, Z11, Z11
+	VMOVDQU64   vector3<>+0(SB), Z12
+	VPSUBQ      Z8, Z12, Z12
+	VMOVDQU64   vector3<>+0(SB), Z13
+	VPSUBQ      Z9, Z13, Z13
+	VMOVDQU64   vector3<>+0(SB), Z14
+	VPSUBQ      Z10, Z14, Z14
+	VMOVDQU64   Z0, Z0
+	VPSRLQ      $0x30, Z14, Z15
+	VPMADD52LUQ vector0<>+0(SB), Z15, Z0
+	VPANDQ      vector1<>+0(SB), Z14, Z14
+	VPSRLQ      $0x34, Z0, Z15
+	VPADDQ      Z15, Z11, Z11
+	VPANDQ      vector2<>+0(SB), Z0, Z0
+	VPSRLQ      $0x34, Z11, Z15
+	VPADDQ      Z15, Z12, Z12
+	VPANDQ      vector2<>+0(SB), Z11, Z11
+	VPSRLQ      $0x34, Z12, Z15
+	VPADDQ      Z15, Z13, Z13
+	VPANDQ      vector2<>+0(SB), Z12, Z12
+	VPSRLQ      $0x34, Z13, Z15
+	VPADDQ      Z15, Z14, Z14
+	VPANDQ      vector2<>+0(SB), Z13, Z13
+	VMOVDQU64   Z6, Z6
+	VMOVDQU64   Z0, K1, Z6
+	VMOVDQU64   Z7, Z0
+	VMOVDQU64   Z11, K1, Z0
+	VMOVDQU64   Z8, Z7
+	VMOVDQU64   Z12, K1, Z7
+	VMOVDQU64   Z9, Z8
+	VMOVDQU64   Z13, K1, Z8
+	VMOVDQU64   Z10, Z9
+	VMOVDQU64   Z14, K1, Z9
+	VMOVDQU64   Z6, 320(AX)
+	VMOVDQU64   Z0, 384(AX)
+	VMOVDQU64   Z7, 448(AX)
+	VMOVDQU64   Z8, 512(AX)
+	VMOVDQU64   Z9, 576(AX)
 	VMOVDQU64   Z1, (AX)
 	VMOVDQU64   Z2, 64(AX)
 	VMOVDQU64   Z3, 128(AX)
 	VMOVDQU64   Z4, 192(AX)
 	VMOVDQU64   Z5, 256(AX)
-	VMOVDQU64   Z11, 640(AX)
-	VMOVDQU64   Z12, 704(AX)
-	VMOVDQU64   Z13, 768(AX)
-	VMOVDQU64   Z14, 832(AX)
-	VMOVDQU64   Z15, 896(AX)
-	VMOVDQU64   vector3<>+0(SB), Z0
-	VPSUBQ      Z6, Z0, Z0
-	VMOVDQU64   vector4<>+0(SB), Z1
-	VPSUBQ      Z7, Z1, Z1
-	VMOVDQU64   vector4<>+0(SB), Z2
-	VPSUBQ      Z8, Z2, Z2
-	VMOVDQU64   vector4<>+0(SB), Z3
-	VPSUBQ      Z9, Z3, Z3
-	VMOVDQU64   vector4<>+0(SB), Z4
-	VPSUBQ      Z10, Z4, Z4
-	VMOVDQU64   Z0, Z0
-	VPSRLQ      $0x30, Z4, Z5
-	VPMADD52LUQ vector0<>+0(SB), Z5, Z0
-	VPANDQ      vector1<>+0(SB), Z4, Z4
-	VPANDQ      vector2<>+0(SB), Z0, Z5
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z1
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z2
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector2<>+0(SB), Z0, Z3
-	VPSRLQ      $0x34, Z0, Z0
-	VPADDQ      Z0, Z4, Z0
-	VMOVDQU64   Z6, Z4
-	VMOVDQU64   Z5, K1, Z4
-	VMOVDQU64   Z7, Z5
-	VMOVDQU64   Z1, K1, Z5
-	VMOVDQU64   Z8, Z1
-	VMOVDQU64   Z2, K1, Z1
-	VMOVDQU64   Z9, Z2
-	VMOVDQU64   Z3, K1, Z2
-	VMOVDQU64   Z10, Z3
-	VMOVDQU64   Z0, K1, Z3
-	VMOVDQU64   Z4, 320(AX)
-	VMOVDQU64   Z5, 384(AX)
-	VMOVDQU64   Z1, 448(AX)
-	VMOVDQU64   Z2, 512(AX)
-	VMOVDQU64   Z3, 576(AX)
 	VZEROUPPER
 	RET
 
-DATA vector21<>+0(SB)/8, $0x0000000000000001
-DATA vector21<>+8(SB)/8, $0x0000000000000001
-DATA vector21<>+16(SB)/8, $0x0000000000000001
-DATA vector21<>+24(SB)/8, $0x0000000000000001
-DATA vector21<>+32(SB)/8, $0x0000000000000001
-DATA vector21<>+40(SB)/8, $0x0000000000000001
-DATA vector21<>+48(SB)/8, $0x0000000000000001
-DATA vector21<>+56(SB)/8, $0x0000000000000001
-GLOBL vector21<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ       digits+16(FP), CX
+	MOVQ       table+8(FP), AX
+	LEAQ       63(SP), DX
+	ANDQ       $-64, DX
+	VPMOVSXBD  (CX), Y0
+	VPERMQ     $0xd8, Y0, Y0
+	VPSRAD     $0x1f, Y0, Y1
+	VPXOR      Y1, Y0, Y0
+	VPERMD     (AX), Y0, Y1
+	VPERMD     32(AX), Y0, Y2
+	VPSLLD     $0x1c, Y0, Y3
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     64(AX), Y0, Y2
+	VPERMD     96(AX), Y0, Y4
+	VBLENDVPS  Y3, Y4, Y2, Y2
+	VPSLLD     $0x1b, Y0, Y4
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     128(AX), Y0, Y2
+	VPERMD     160(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     192(AX), Y0, Y5
+	VPERMD     224(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, (DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 32(DX)
+	VPERMD     256(AX), Y0, Y1
+	VPERMD     288(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     320(AX), Y0, Y2
+	VPERMD     352(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     384(AX), Y0, Y2
+	VPERMD     416(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     448(AX), Y0, Y5
+	VPERMD     480(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 64(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 96(DX)
+	VPERMD     512(AX), Y0, Y1
+	VPERMD     544(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     576(AX), Y0, Y2
+	VPERMD     608(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     640(AX), Y0, Y2
+	VPERMD     672(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     704(AX), Y0, Y5
+	VPERMD     736(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 128(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 160(DX)
+	VPERMD     768(AX), Y0, Y1
+	VPERMD     800(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     832(AX), Y0, Y2
+	VPERMD     864(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     896(AX), Y0, Y2
+	VPERMD     928(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     960(AX), Y0, Y5
+	VPERMD     992(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 192(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 224(DX)
+	VPERMD     1024(AX), Y0, Y1
+	VPERMD     1056(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     1088(AX), Y0, Y2
+	VPERMD     1120(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     1152(AX), Y0, Y2
+	VPERMD     1184(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     1216(AX), Y0, Y5
+	VPERMD     1248(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 256(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 288(DX)
+	VPERMD     1280(AX), Y0, Y1
+	VPERMD     1312(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     1344(AX), Y0, Y2
+	VPERMD     1376(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     1408(AX), Y0, Y2
+	VPERMD     1440(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     1472(AX), Y0, Y5
+	VPERMD     1504(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 320(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 352(DX)
+	VPERMD     1536(AX), Y0, Y1
+	VPERMD     1568(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     1600(AX), Y0, Y2
+	VPERMD     1632(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     1664(AX), Y0, Y2
+	VPERMD     1696(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     1728(AX), Y0, Y5
+	VPERMD     1760(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 384(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 416(DX)
+	VPERMD     1792(AX), Y0, Y1
+	VPERMD     1824(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     1856(AX), Y0, Y2
+	VPERMD     1888(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     1920(AX), Y0, Y2
+	VPERMD     1952(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     1984(AX), Y0, Y5
+	VPERMD     2016(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 448(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 480(DX)
+	VPERMD     2048(AX), Y0, Y1
+	VPERMD     2080(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     2112(AX), Y0, Y2
+	VPERMD     2144(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     2176(AX), Y0, Y2
+	VPERMD     2208(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     2240(AX), Y0, Y5
+	VPERMD     2272(AX), Y0, Y6
+	VBLENDVPS  Y3, Y6, Y5, Y5
+	VBLENDVPS  Y4, Y5, Y2, Y2
+	VPUNPCKLDQ Y2, Y1, Y5
+	VMOVDQU    Y5, 512(DX)
+	VPUNPCKHDQ Y2, Y1, Y1
+	VMOVDQU    Y1, 544(DX)
+	VPERMD     2304(AX), Y0, Y1
+	VPERMD     2336(AX), Y0, Y2
+	VBLENDVPS  Y3, Y2, Y1, Y1
+	VPERMD     2368(AX), Y0, Y2
+	VPERMD     2400(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VBLENDVPS  Y4, Y2, Y1, Y1
+	VPERMD     2432(AX), Y0, Y2
+	VPERMD     2464(AX), Y0, Y5
+	VBLENDVPS  Y3, Y5, Y2, Y2
+	VPERMD     2496(AX), Y0, Y5
+	VPERMD     2528(AX), Y0, Y0
+	VBLENDVPS  Y3, Y0, Y5, Y0
+	VBLENDVPS  Y4, Y0, Y2, Y0
+	VPUNPCKLDQ Y0, Y1, Y2
+	VMOVDQU    Y2, 576(DX)
+	VPUNPCKHDQ Y0, Y1, Y0
+	VMOVDQU    Y0, 608(DX)
+	MOVQ       $0x00000000, AX
 
-DATA vector22<>+0(SB)/8, $0x0000000000000002
-DATA vector22<>+8(SB)/8, $0x0000000000000002
-DATA vector22<>+16(SB)/8, $0x0000000000000002
-DATA vector22<>+24(SB)/8, $0x0000000000000002
-DATA vector22<>+32(SB)/8, $0x0000000000000002
-DATA vector22<>+40(SB)/8, $0x0000000000000002
-DATA vector22<>+48(SB)/8, $0x0000000000000002
-DATA vector22<>+56(SB)/8, $0x0000000000000002
-GLOBL vector22<>(SB), RODATA|NOPTR, $64
+loop1:
+	MOVQ      addend+0(FP), BX
+	VPMOVSXBQ (CX)(AX*1), Y0
+	VMOVDQU   vector4<>+0(SB), Y1
+	VMOVDQU   320(DX)(AX*8), Y2
+	VPSUBQ    Y2, Y1, Y1
+	VMOVDQU   vector3<>+0(SB), Y3
+	VMOVDQU   384(DX)(AX*8), Y4
+	VPSUBQ    Y4, Y3, Y5
+	VMOVDQU   448(DX)(AX*8), Y6
+	VPSUBQ    Y6, Y3, Y7
+	VMOVDQU   512(DX)(AX*8), Y8
+	VPSUBQ    Y8, Y3, Y9
+	VMOVDQU   576(DX)(AX*8), Y10
+	VPSUBQ    Y10, Y3, Y3
+	VPSRLQ    $0x30, Y3, Y11
+	VPMULUDQ  vector0<>+0(SB), Y11, Y12
+	VPSLLQ    $0x20, Y11, Y11
+	VPADDQ    Y11, Y12, Y11
+	VPADDQ    Y11, Y1, Y1
+	VPAND     vector1<>+0(SB), Y3, Y3
+	VPSRLQ    $0x34, Y1, Y11
+	VPADDQ    Y11, Y5, Y5
+	VMOVDQU   vector2<>+0(SB), Y11
+	VPAND     Y11, Y1, Y1
+	VPSRLQ    $0x34, Y5, Y12
+	VPADDQ    Y12, Y7, Y7
+	VPAND     Y11, Y5, Y5
+	VPSRLQ    $0x34, Y7, Y12
+	VPADDQ    Y12, Y9, Y9
+	VPAND     Y11, Y7, Y7
+	VPSRLQ    $0x34, Y9, Y12
+	VPADDQ    Y12, Y3, Y3
+	VPAND     Y11, Y9, Y9
+	VBLENDVPD Y0, Y1, Y2, Y1
+	VBLENDVPD Y0, Y5, Y4, Y2
+	VBLENDVPD Y0, Y7, Y6, Y4
+	VBLENDVPD Y0, Y9, Y8, Y5
+	VBLENDVPD Y0, Y3, Y10, Y0
+	VMOVDQU   Y1, 320(BX)(AX*8)
+	VMOVDQU   Y2, 384(BX)(AX*8)
+	VMOVDQU   Y4, 448(BX)(AX*8)
+	VMOVDQU   Y5, 512(BX)(AX*8)
+	VMOVDQU   Y0, 576(BX)(AX*8)
+	VMOVDQU   (DX)(AX*8), Y0
+	VMOVDQU   Y0, (BX)(AX*8)
+	VMOVDQU   64(DX)(AX*8), Y0
+	VMOVDQU   Y0, 64(BX)(AX*8)
+	VMOVDQU   128(DX)(AX*8), Y0
+	VMOVDQU   Y0, 128(BX)(AX*8)
+	VMOVDQU   192(DX)(AX*8), Y0
+	VMOVDQU   Y0, 192(BX)(AX*8)
+	VMOVDQU   256(DX)(AX*8), Y0
+	VMOVDQU   Y0, 256(BX)(AX*8)
+	XORQ      $0x04, AX
+	JNE       loop1
+	VZEROUPPER
+	RET
 
-DATA vector23<>+0(SB)/8, $0x0000000000000003
-DATA vector23<>+8(SB)/8, $0x0000000000000003
-DATA vector23<>+16(SB)/8, $0x0000000000000003
-DATA vector23<>+24(SB)/8, $0x0000000000000003
-DATA vector23<>+32(SB)/8, $0x0000000000000003
-DATA vector23<>+40(SB)/8, $0x0000000000000003
-DATA vector23<>+48(SB)/8, $0x0000000000000003
-DATA vector23<>+56(SB)/8, $0x0000000000000003
-GLOBL vector23<>(SB), RODATA|NOPTR, $64
+// func lookUpMultiple(addend *[3][5][8]uint64, table *[16][3][5][8]uint64, digits *[8]int8)
+// Requires: AVX, AVX2, AVX512DQ, AVX512F, AVX512IFMA
+TEXT ·lookUpMultiple(SB), $512-24
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
+	MOVQ        digits+16(FP), AX
+	VPMOVSXBQ   (AX), Z0
+	VPSRAD      $0x1f, Z0, Z1
+	VPXORQ      Z1, Z0, Z2
+	VPSUBQ      Z1, Z2, Z1
+	VPMOVQ2M    Z0, K1
+	MOVQ        table+8(FP), AX
+	MOVQ        addend+0(FP), CX
+	VPCMPEQQ    vector89<>+0(SB), Z1, K2
+	VMOVDQU64   vector89<>+0(SB), Z0
+	VMOVDQU64   320(AX), Z2
+	VMOVDQU64   Z2, K2, Z0
+	VMOVDQU64   vector90<>+0(SB), Z2
+	VMOVDQU64   384(AX), Z3
+	VMOVDQU64   Z3, K2, Z2
+	VMOVDQU64   vector90<>+0(SB), Z3
+	VMOVDQU64   448(AX), Z4
+	VMOVDQU64   Z4, K2, Z3
+	VMOVDQU64   vector90<>+0(SB), Z4
+	VMOVDQU64   512(AX), Z5
+	VMOVDQU64   Z5, K2, Z4
+	VMOVDQU64   vector90<>+0(SB), Z5
+	VMOVDQU64   576(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector91<>+0(SB), Z1, K2
+	VMOVDQU64   1280(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   1344(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   1408(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   1472(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   1536(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector92<>+0(SB), Z1, K2
+	VMOVDQU64   2240(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   2304(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   2368(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   2432(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   2496(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector93<>+0(SB), Z1, K2
+	VMOVDQU64   3200(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   3264(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   3328(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   3392(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   3456(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector94<>+0(SB), Z1, K2
+	VMOVDQU64   4160(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   4224(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   4288(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   4352(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   4416(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector95<>+0(SB), Z1, K2
+	VMOVDQU64   5120(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   5184(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   5248(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   5312(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   5376(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector96<>+0(SB), Z1, K2
+	VMOVDQU64   6080(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   6144(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   6208(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   6272(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   6336(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector97<>+0(SB), Z1, K2
+	VMOVDQU64   7040(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   7104(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   7168(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   7232(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   7296(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector98<>+0(SB), Z1, K2
+	VMOVDQU64   8000(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   8064(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   8128(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   8192(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   8256(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector99<>+0(SB), Z1, K2
+	VMOVDQU64   8960(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   9024(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   9088(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   9152(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   9216(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector100<>+0(SB), Z1, K2
+	VMOVDQU64   9920(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   9984(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   10048(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   10112(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   10176(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector26<>+0(SB), Z1, K2
+	VMOVDQU64   10880(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   10944(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   11008(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   11072(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   11136(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector101<>+0(SB), Z1, K2
+	VMOVDQU64   11840(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   11904(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   11968(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   12032(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   12096(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector102<>+0(SB), Z1, K2
+	VMOVDQU64   12800(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   12864(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   12928(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   12992(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   13056(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector103<>+0(SB), Z1, K2
+	VMOVDQU64   13760(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   13824(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   13888(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   13952(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   14016(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VPCMPEQQ    vector104<>+0(SB), Z1, K2
+	VMOVDQU64   14720(AX), Z6
+	VMOVDQU64   Z6, K2, Z0
+	VMOVDQU64   14784(AX), Z6
+	VMOVDQU64   Z6, K2, Z2
+	VMOVDQU64   14848(AX), Z6
+	VMOVDQU64   Z6, K2, Z3
+	VMOVDQU64   14912(AX), Z6
+	VMOVDQU64   Z6, K2, Z4
+	VMOVDQU64   14976(AX), Z6
+	VMOVDQU64   Z6, K2, Z5
+	VMOVDQU64   vector4<>+0(SB), Z6
+	VPSUBQ      Z0, Z6, Z6
+	VMOVDQU64   vector3<>+0(SB), Z7
+	VPSUBQ      Z2, Z7, Z7
+	VMOVDQU64   vector3<>+0(SB), Z8
+	VPSUBQ      Z3, Z8, Z8
+	VMOVDQU64   vector3<>+0(SB), Z9
+	VPSUBQ      Z4, Z9, Z9
+	VMOVDQU64   vector3<>+0(SB), Z10
+	VPSUBQ      Z5, Z10, Z10
+	VMOVDQU64   Z6, Z6
+	VPSRLQ      $0x30, Z10, Z11
+	VPMADD52LUQ vector0<>+0(SB), Z11, Z6
+	VPANDQ      vector1<>+0(SB), Z10, Z10
+	VPSRLQ      $0x34, Z6, Z11
+	VPADDQ      Z11, Z7, Z7
+	VPANDQ      vector2<>+0(SB), Z6, Z6
+	VPSRLQ      $0x34, Z7, Z11
+	VPADDQ      Z11, Z8, Z8
+	VPANDQ      vector2<>+0(SB), Z7, Z7
+	VPSRLQ      $0x34, Z8, Z11
+	VPADDQ      Z11, Z9, Z9
+	VPANDQ      vector2<>+0(SB), Z8, Z8
+	VPSRLQ      $0x34, Z9, Z11
+	VPADDQ      Z11, Z10, Z10
+	VPANDQ      vector2<>+0(SB), Z9, Z9
+	VMOVDQU64   Z0, Z0
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   Z2, Z2
+	VMOVDQU64   Z7, K1, Z2
+	VMOVDQU64   Z3, Z3
+	VMOVDQU64   Z8, K1, Z3
+	VMOVDQU64   Z4, Z4
+	VMOVDQU64   Z9, K1, Z4
+	VMOVDQU64   Z5, Z5
+	VMOVDQU64   Z10, K1, Z5
+	VMOVDQU64   Z0, 320(CX)
+	VMOVDQU64   Z2, 384(CX)
+	VMOVDQU64   Z3, 448(CX)
+	VMOVDQU64   Z4, 512(CX)
+	VMOVDQU64   Z5, 576(CX)
+	VPCMPEQQ    vector89<>+0(SB), Z1, K1
+	VMOVDQU64   vector90<>+0(SB), Z0
+	VMOVDQU64   (AX), Z2
+	VMOVDQU64   Z2, K1, Z0
+	VMOVDQU64   vector90<>+0(SB), Z2
+	VMOVDQU64   64(AX), Z3
+	VMOVDQU64   Z3, K1, Z2
+	VMOVDQU64   vector90<>+0(SB), Z3
+	VMOVDQU64   128(AX), Z4
+	VMOVDQU64   Z4, K1, Z3
+	VMOVDQU64   vector90<>+0(SB), Z4
+	VMOVDQU64   192(AX), Z5
+	VMOVDQU64   Z5, K1, Z4
+	VMOVDQU64   vector90<>+0(SB), Z5
+	VMOVDQU64   256(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector91<>+0(SB), Z1, K1
+	VMOVDQU64   960(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   1024(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   1088(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   1152(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   1216(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector92<>+0(SB), Z1, K1
+	VMOVDQU64   1920(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   1984(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   2048(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   2112(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   2176(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector93<>+0(SB), Z1, K1
+	VMOVDQU64   2880(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   2944(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   3008(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   3072(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   3136(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector94<>+0(SB), Z1, K1
+	VMOVDQU64   3840(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   3904(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   3968(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   4032(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   4096(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector95<>+0(SB), Z1, K1
+	VMOVDQU64   4800(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   4864(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   4928(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   4992(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   5056(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector96<>+0(SB), Z1, K1
+	VMOVDQU64   5760(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   5824(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   5888(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   5952(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   6016(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector97<>+0(SB), Z1, K1
+	VMOVDQU64   6720(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   6784(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   6848(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   6912(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   6976(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector98<>+0(SB), Z1, K1
+	VMOVDQU64   7680(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   7744(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   7808(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   7872(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   7936(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector99<>+0(SB), Z1, K1
+	VMOVDQU64   8640(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   8704(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   8768(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   8832(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   8896(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector100<>+0(SB), Z1, K1
+	VMOVDQU64   9600(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   9664(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   9728(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   9792(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   9856(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector26<>+0(SB), Z1, K1
+	VMOVDQU64   10560(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   10624(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   10688(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   10752(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   10816(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector101<>+0(SB), Z1, K1
+	VMOVDQU64   11520(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   11584(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   11648(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   11712(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   11776(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector102<>+0(SB), Z1, K1
+	VMOVDQU64   12480(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   12544(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   12608(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   12672(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   12736(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector103<>+0(SB), Z1, K1
+	VMOVDQU64   13440(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   13504(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   13568(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   13632(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   13696(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector104<>+0(SB), Z1, K1
+	VMOVDQU64   14400(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   14464(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   14528(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   14592(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   14656(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VMOVDQU64   Z0, (CX)
+	VMOVDQU64   Z2, 64(CX)
+	VMOVDQU64   Z3, 128(CX)
+	VMOVDQU64   Z4, 192(CX)
+	VMOVDQU64   Z5, 256(CX)
+	VPCMPEQQ    vector89<>+0(SB), Z1, K1
+	VMOVDQU64   vector90<>+0(SB), Z0
+	VMOVDQU64   640(AX), Z2
+	VMOVDQU64   Z2, K1, Z0
+	VMOVDQU64   vector90<>+0(SB), Z2
+	VMOVDQU64   704(AX), Z3
+	VMOVDQU64   Z3, K1, Z2
+	VMOVDQU64   vector90<>+0(SB), Z3
+	VMOVDQU64   768(AX), Z4
+	VMOVDQU64   Z4, K1, Z3
+	VMOVDQU64   vector90<>+0(SB), Z4
+	VMOVDQU64   832(AX), Z5
+	VMOVDQU64   Z5, K1, Z4
+	VMOVDQU64   vector90<>+0(SB), Z5
+	VMOVDQU64   896(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector91<>+0(SB), Z1, K1
+	VMOVDQU64   1600(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   1664(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   1728(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   1792(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   1856(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector92<>+0(SB), Z1, K1
+	VMOVDQU64   2560(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   2624(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   2688(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   2752(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   2816(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector93<>+0(SB), Z1, K1
+	VMOVDQU64   3520(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   3584(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   3648(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   3712(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   3776(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector94<>+0(SB), Z1, K1
+	VMOVDQU64   4480(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   4544(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   4608(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   4672(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   4736(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector95<>+0(SB), Z1, K1
+	VMOVDQU64   5440(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   5504(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   5568(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   5632(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   5696(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector96<>+0(SB), Z1, K1
+	VMOVDQU64   6400(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   6464(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   6528(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   6592(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   6656(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector97<>+0(SB), Z1, K1
+	VMOVDQU64   7360(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   7424(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   7488(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   7552(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   7616(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector98<>+0(SB), Z1, K1
+	VMOVDQU64   8320(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   8384(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   8448(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   8512(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   8576(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector99<>+0(SB), Z1, K1
+	VMOVDQU64   9280(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   9344(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   9408(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   9472(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   9536(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector100<>+0(SB), Z1, K1
+	VMOVDQU64   10240(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   10304(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   10368(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   10432(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   10496(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector26<>+0(SB), Z1, K1
+	VMOVDQU64   11200(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   11264(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   11328(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   11392(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   11456(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector101<>+0(SB), Z1, K1
+	VMOVDQU64   12160(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   12224(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   12288(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   12352(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   12416(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector102<>+0(SB), Z1, K1
+	VMOVDQU64   13120(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   13184(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   13248(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   13312(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   13376(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector103<>+0(SB), Z1, K1
+	VMOVDQU64   14080(AX), Z6
+	VMOVDQU64   Z6, K1, Z0
+	VMOVDQU64   14144(AX), Z6
+	VMOVDQU64   Z6, K1, Z2
+	VMOVDQU64   14208(AX), Z6
+	VMOVDQU64   Z6, K1, Z3
+	VMOVDQU64   14272(AX), Z6
+	VMOVDQU64   Z6, K1, Z4
+	VMOVDQU64   14336(AX), Z6
+	VMOVDQU64   Z6, K1, Z5
+	VPCMPEQQ    vector104<>+0(SB), Z1, K1
+	VMOVDQU64   15040(AX), Z1
+	VMOVDQU64   Z1, K1, Z0
+	VMOVDQU64   15104(AX), Z1
+	VMOVDQU64   Z1, K1, Z2
+	VMOVDQU64   15168(AX), Z1
+	VMOVDQU64   Z1, K1, Z3
+	VMOVDQU64   15232(AX), Z1
+	VMOVDQU64   Z1, K1, Z4
+	VMOVDQU64   15296(AX), Z1
+	VMOVDQU64   Z1, K1, Z5
+	VMOVDQU64   Z0, 640(CX)
+	VMOVDQU64   Z2, 704(CX)
+	VMOVDQU64   Z3, 768(CX)
+	VMOVDQU64   Z4, 832(CX)
+	VMOVDQU64   Z5, 896(CX)
+	VZEROUPPER
+	RET
 
-DATA vector24<>+0(SB)/8, $0x0000000000000004
-DATA vector24<>+8(SB)/8, $0x0000000000000004
-DATA vector24<>+16(SB)/8, $0x0000000000000004
-DATA vector24<>+24(SB)/8, $0x0000000000000004
-DATA vector24<>+32(SB)/8, $0x0000000000000004
-DATA vector24<>+40(SB)/8, $0x0000000000000004
-DATA vector24<>+48(SB)/8, $0x0000000000000004
-DATA vector24<>+56(SB)/8, $0x0000000000000004
-GLOBL vector24<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ $0x00000000, AX
 
-DATA vector25<>+0(SB)/8, $0x0000000000000005
-DATA vector25<>+8(SB)/8, $0x0000000000000005
-DATA vector25<>+16(SB)/8, $0x0000000000000005
-DATA vector25<>+24(SB)/8, $0x0000000000000005
-DATA vector25<>+32(SB)/8, $0x0000000000000005
-DATA vector25<>+40(SB)/8, $0x0000000000000005
-DATA vector25<>+48(SB)/8, $0x0000000000000005
-DATA vector25<>+56(SB)/8, $0x0000000000000005
-GLOBL vector25<>(SB), RODATA|NOPTR, $64
+loop1:
+	MOVQ      digits+16(FP), CX
+	MOVQ      table+8(FP), DX
+	MOVQ      addend+0(FP), BX
+	VPMOVSXBQ (CX)(AX*1), Y0
+	VPSRAD    $0x1f, Y0, Y1
+	VPXOR     Y1, Y0, Y2
+	VPSUBQ    Y1, Y2, Y1
+	VMOVDQU   vector89<>+0(SB), Y2
+	VPCMPEQQ  Y2, Y1, Y3
+	VBLENDVPD Y3, 320(DX)(AX*8), Y2, Y2
+	VMOVDQU   vector90<>+0(SB), Y4
+	VBLENDVPD Y3, 384(DX)(AX*8), Y4, Y5
+	VBLENDVPD Y3, 448(DX)(AX*8), Y4, Y6
+	VBLENDVPD Y3, 512(DX)(AX*8), Y4, Y7
+	VBLENDVPD Y3, 576(DX)(AX*8), Y4, Y8
+	VPCMPEQQ  vector91<>+0(SB), Y1, Y9
+	VBLENDVPD Y9, 1280(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y9, 1344(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y9, 1408(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y9, 1472(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y9, 1536(DX)(AX*8), Y8, Y8
+	VPCMPEQQ  vector92<>+0(SB), Y1, Y10
+	VBLENDVPD Y10, 2240(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y10, 2304(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y10, 2368(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y10, 2432(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y10, 2496(DX)(AX*8), Y8, Y8
+	VPCMPEQQ  vector93<>+0(SB), Y1, Y11
+	VBLENDVPD Y11, 3200(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y11, 3264(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y11, 3328(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y11, 3392(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y11, 3456(DX)(AX*8), Y8, Y8
+	VPCMPEQQ  vector94<>+0(SB), Y1, Y12
+	VBLENDVPD Y12, 4160(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y12, 4224(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y12, 4288(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y12, 4352(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y12, 4416(DX)(AX*8), Y8, Y8
+	VPCMPEQQ  vector95<>+0(SB), Y1, Y13
+	VBLENDVPD Y13, 5120(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y13, 5184(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y13, 5248(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y13, 5312(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y13, 5376(DX)(AX*8), Y8, Y8
+	VPCMPEQQ  vector96<>+0(SB), Y1, Y14
+	VBLENDVPD Y14, 6080(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y14, 6144(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y14, 6208(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y14, 6272(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y14, 6336(DX)(AX*8), Y8, Y8
+	VPCMPEQQ  vector97<>+0(SB), Y1, Y15
+	VBLENDVPD Y15, 7040(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 7104(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 7168(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y15, 7232(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y15, 7296(DX)(AX*8), Y8, Y8
+	LEAQ      63(SP), CX
+	ANDQ      $-64, CX
+	VMOVDQU   Y15, (CX)
+	VPCMPEQQ  vector98<>+0(SB), Y1, Y15
+	VBLENDVPD Y15, 8000(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 8064(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 8128(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y15, 8192(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y15, 8256(DX)(AX*8), Y8, Y8
+	VMOVDQU   Y15, 32(CX)
+	VPCMPEQQ  vector99<>+0(SB), Y1, Y15
+	VBLENDVPD Y15, 8960(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 9024(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 9088(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y15, 9152(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y15, 9216(DX)(AX*8), Y8, Y8
+	VMOVDQU   Y15, 64(CX)
+	VPCMPEQQ  vector100<>+0(SB), Y1, Y15
+	VBLENDVPD Y15, 9920(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 9984(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 10048(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y15, 10112(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y15, 10176(DX)(AX*8), Y8, Y8
+	VMOVDQU   Y15, 96(CX)
+	VPCMPEQQ  vector26<>+0(SB), Y1, Y15
+	VBLENDVPD Y15, 10880(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 10944(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 11008(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y15, 11072(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y15, 11136(DX)(AX*8), Y8, Y8
+	VMOVDQU   Y15, 128(CX)
+	VPCMPEQQ  vector101<>+0(SB), Y1, Y15
+	VBLENDVPD Y15, 11840(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 11904(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 11968(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y15, 12032(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y15, 12096(DX)(AX*8), Y8, Y8
+	VMOVDQU   Y15, 160(CX)
+	VPCMPEQQ  vector102<>+0(SB), Y1, Y15
+	VBLENDVPD Y15, 12800(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 12864(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 12928(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y15, 12992(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y15, 13056(DX)(AX*8), Y8, Y8
+	VMOVDQU   Y15, 192(CX)
+	VPCMPEQQ  vector103<>+0(SB), Y1, Y15
+	VBLENDVPD Y15, 13760(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 13824(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 13888(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y15, 13952(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y15, 14016(DX)(AX*8), Y8, Y8
+	VPCMPEQQ  vector104<>+0(SB), Y1, Y1
+	VBLENDVPD Y1, 14720(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y1, 14784(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y1, 14848(DX)(AX*8), Y6, Y6
+	VBLENDVPD Y1, 14912(DX)(AX*8), Y7, Y7
+	VBLENDVPD Y1, 14976(DX)(AX*8), Y8, Y8
+	VMOVDQU   Y1, 224(CX)
+	VMOVDQU   vector4<>+0(SB), Y1
+	VPSUBQ    Y2, Y1, Y1
+	VMOVDQU   Y15, 256(CX)
+	VMOVDQU   vector3<>+0(SB), Y15
+	VMOVDQU   Y14, 288(CX)
+	VPSUBQ    Y5, Y15, Y14
+	VMOVDQU   Y13, 320(CX)
+	VPSUBQ    Y6, Y15, Y13
+	VMOVDQU   Y12, 352(CX)
+	VPSUBQ    Y7, Y15, Y12
+	VPSUBQ    Y8, Y15, Y15
+	VMOVDQU   Y11, 384(CX)
+	VPSRLQ    $0x30, Y15, Y11
+	VMOVDQU   Y10, 416(CX)
+	VPMULUDQ  vector0<>+0(SB), Y11, Y10
+	VPSLLQ    $0x20, Y11, Y11
+	VPADDQ    Y11, Y10, Y10
+	VPADDQ    Y10, Y1, Y1
+	VPAND     vector1<>+0(SB), Y15, Y10
+	VPSRLQ    $0x34, Y1, Y11
+	VPADDQ    Y11, Y14, Y11
+	VMOVDQU   vector2<>+0(SB), Y14
+	VPAND     Y14, Y1, Y1
+	VPSRLQ    $0x34, Y11, Y15
+	VPADDQ    Y15, Y13, Y13
+	VPAND     Y14, Y11, Y11
+	VPSRLQ    $0x34, Y13, Y15
+	VPADDQ    Y15, Y12, Y12
+	VPAND     Y14, Y13, Y13
+	VPSRLQ    $0x34, Y12, Y15
+	VPADDQ    Y15, Y10, Y10
+	VPAND     Y14, Y12, Y12
+	VBLENDVPD Y0, Y1, Y2, Y1
+	VBLENDVPD Y0, Y11, Y5, Y2
+	VBLENDVPD Y0, Y13, Y6, Y5
+	VBLENDVPD Y0, Y12, Y7, Y6
+	VBLENDVPD Y0, Y10, Y8, Y0
+	VMOVDQU   Y1, 320(BX)(AX*8)
+	VMOVDQU   Y2, 384(BX)(AX*8)
+	VMOVDQU   Y5, 448(BX)(AX*8)
+	VMOVDQU   Y6, 512(BX)(AX*8)
+	VMOVDQU   Y0, 576(BX)(AX*8)
+	VBLENDVPD Y3, (DX)(AX*8), Y4, Y0
+	VBLENDVPD Y3, 64(DX)(AX*8), Y4, Y1
+	VBLENDVPD Y3, 128(DX)(AX*8), Y4, Y2
+	VBLENDVPD Y3, 192(DX)(AX*8), Y4, Y5
+	VBLENDVPD Y3, 256(DX)(AX*8), Y4, Y6
+	VBLENDVPD Y9, 960(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y9, 1024(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y9, 1088(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y9, 1152(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y9, 1216(DX)(AX*8), Y6, Y6
+	VMOVDQU   416(CX), Y7
+	VBLENDVPD Y7, 1920(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y7, 1984(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y7, 2048(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y7, 2112(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y7, 2176(DX)(AX*8), Y6, Y6
+	VMOVDQU   384(CX), Y8
+	VBLENDVPD Y8, 2880(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y8, 2944(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y8, 3008(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y8, 3072(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y8, 3136(DX)(AX*8), Y6, Y6
+	VMOVDQU   352(CX), Y10
+	VBLENDVPD Y10, 3840(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y10, 3904(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y10, 3968(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y10, 4032(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y10, 4096(DX)(AX*8), Y6, Y6
+	VMOVDQU   320(CX), Y11
+	VBLENDVPD Y11, 4800(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y11, 4864(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y11, 4928(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y11, 4992(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y11, 5056(DX)(AX*8), Y6, Y6
+	VMOVDQU   288(CX), Y12
+	VBLENDVPD Y12, 5760(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y12, 5824(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y12, 5888(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y12, 5952(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y12, 6016(DX)(AX*8), Y6, Y6
+	VMOVDQU   (CX), Y13
+	VBLENDVPD Y13, 6720(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y13, 6784(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y13, 6848(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y13, 6912(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y13, 6976(DX)(AX*8), Y6, Y6
+	VMOVDQU   32(CX), Y14
+	VBLENDVPD Y14, 7680(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y14, 7744(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y14, 7808(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y14, 7872(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y14, 7936(DX)(AX*8), Y6, Y6
+	VMOVDQU   64(CX), Y15
+	VBLENDVPD Y15, 8640(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y15, 8704(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y15, 8768(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 8832(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 8896(DX)(AX*8), Y6, Y6
+	VMOVDQU   96(CX), Y15
+	VBLENDVPD Y15, 9600(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y15, 9664(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y15, 9728(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 9792(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 9856(DX)(AX*8), Y6, Y6
+	VMOVDQU   128(CX), Y15
+	VBLENDVPD Y15, 10560(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y15, 10624(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y15, 10688(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 10752(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 10816(DX)(AX*8), Y6, Y6
+	VMOVDQU   160(CX), Y15
+	VBLENDVPD Y15, 11520(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y15, 11584(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y15, 11648(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 11712(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 11776(DX)(AX*8), Y6, Y6
+	VMOVDQU   192(CX), Y15
+	VBLENDVPD Y15, 12480(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y15, 12544(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y15, 12608(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 12672(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 12736(DX)(AX*8), Y6, Y6
+	VMOVDQU   256(CX), Y15
+	VBLENDVPD Y15, 13440(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y15, 13504(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y15, 13568(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 13632(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 13696(DX)(AX*8), Y6, Y6
+	VMOVDQU   224(CX), Y15
+	VBLENDVPD Y15, 14400(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y15, 14464(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y15, 14528(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 14592(DX)(AX*8), Y5, Y5
+	VBLENDVPD Y15, 14656(DX)(AX*8), Y6, Y6
+	VMOVDQU   Y0, (BX)(AX*8)
+	VMOVDQU   Y1, 64(BX)(AX*8)
+	VMOVDQU   Y2, 128(BX)(AX*8)
+	VMOVDQU   Y5, 192(BX)(AX*8)
+	VMOVDQU   Y6, 256(BX)(AX*8)
+	VBLENDVPD Y3, 640(DX)(AX*8), Y4, Y0
+	VBLENDVPD Y3, 704(DX)(AX*8), Y4, Y1
+	VBLENDVPD Y3, 768(DX)(AX*8), Y4, Y2
+	VBLENDVPD Y3, 832(DX)(AX*8), Y4, Y5
+	VBLENDVPD Y3, 896(DX)(AX*8), Y4, Y3
+	VBLENDVPD Y9, 1600(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y9, 1664(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y9, 1728(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y9, 1792(DX)(AX*8), Y5, Y4
+	VBLENDVPD Y9, 1856(DX)(AX*8), Y3, Y3
+	VBLENDVPD Y7, 2560(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y7, 2624(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y7, 2688(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y7, 2752(DX)(AX*8), Y4, Y4
+	VBLENDVPD Y7, 2816(DX)(AX*8), Y3, Y3
+	VBLENDVPD Y8, 3520(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y8, 3584(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y8, 3648(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y8, 3712(DX)(AX*8), Y4, Y4
+	VBLENDVPD Y8, 3776(DX)(AX*8), Y3, Y3
+	VBLENDVPD Y10, 4480(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y10, 4544(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y10, 4608(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y10, 4672(DX)(AX*8), Y4, Y4
+	VBLENDVPD Y10, 4736(DX)(AX*8), Y3, Y3
+	VBLENDVPD Y11, 5440(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y11, 5504(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y11, 5568(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y11, 5632(DX)(AX*8), Y4, Y4
+	VBLENDVPD Y11, 5696(DX)(AX*8), Y3, Y3
+	VBLENDVPD Y12, 6400(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y12, 6464(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y12, 6528(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y12, 6592(DX)(AX*8), Y4, Y4
+	VBLENDVPD Y12, 6656(DX)(AX*8), Y3, Y3
+	VBLENDVPD Y13, 7360(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y13, 7424(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y13, 7488(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y13, 7552(DX)(AX*8), Y4, Y4
+	VBLENDVPD Y13, 7616(DX)(AX*8), Y3, Y3
+	VBLENDVPD Y14, 8320(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y14, 8384(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y14, 8448(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y14, 8512(DX)(AX*8), Y4, Y4
+	VBLENDVPD Y14, 8576(DX)(AX*8), Y3, Y3
+	VMOVDQU   64(CX), Y5
+	VBLENDVPD Y5, 9280(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y5, 9344(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y5, 9408(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y5, 9472(DX)(AX*8), Y4, Y4
+	VBLENDVPD Y5, 9536(DX)(AX*8), Y3, Y3
+	VMOVDQU   96(CX), Y5
+	VBLENDVPD Y5, 10240(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y5, 10304(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y5, 10368(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y5, 10432(DX)(AX*8), Y4, Y4
+	VBLENDVPD Y5, 10496(DX)(AX*8), Y3, Y3
+	VMOVDQU   128(CX), Y5
+	VBLENDVPD Y5, 11200(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y5, 11264(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y5, 11328(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y5, 11392(DX)(AX*8), Y4, Y4
+	VBLENDVPD Y5, 11456(DX)(AX*8), Y3, Y3
+	VMOVDQU   160(CX), Y5
+	VBLENDVPD Y5, 12160(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y5, 12224(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y5, 12288(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y5, 12352(DX)(AX*8), Y4, Y4
+	VBLENDVPD Y5, 12416(DX)(AX*8), Y3, Y3
+	VMOVDQU   192(CX), Y5
+	VBLENDVPD Y5, 13120(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y5, 13184(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y5, 13248(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y5, 13312(DX)(AX*8), Y4, Y4
+	VBLENDVPD Y5, 13376(DX)(AX*8), Y3, Y3
+	VMOVDQU   256(CX), Y5
+	VBLENDVPD Y5, 14080(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y5, 14144(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y5, 14208(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y5, 14272(DX)(AX*8), Y4, Y4
+	VBLENDVPD Y5, 14336(DX)(AX*8), Y3, Y3
+	VBLENDVPD Y15, 15040(DX)(AX*8), Y0, Y0
+	VBLENDVPD Y15, 15104(DX)(AX*8), Y1, Y1
+	VBLENDVPD Y15, 15168(DX)(AX*8), Y2, Y2
+	VBLENDVPD Y15, 15232(DX)(AX*8), Y4, Y4
+	VBLENDVPD Y15, 15296(DX)(AX*8), Y3, Y3
+	VMOVDQU   Y0, 640(BX)(AX*8)
+	VMOVDQU   Y1, 704(BX)(AX*8)
+	VMOVDQU   Y2, 768(BX)(AX*8)
+	VMOVDQU   Y4, 832(BX)(AX*8)
+	VMOVDQU   Y3, 896(BX)(AX*8)
+	XORQ      $0x04, AX
+	JNE       loop1
+	VZEROUPPER
+	RET
 
-DATA vector26<>+0(SB)/8, $0x0000000000000006
-DATA vector26<>+8(SB)/8, $0x0000000000000006
-DATA vector26<>+16(SB)/8, $0x0000000000000006
-DATA vector26<>+24(SB)/8, $0x0000000000000006
-DATA vector26<>+32(SB)/8, $0x0000000000000006
-DATA vector26<>+40(SB)/8, $0x0000000000000006
-DATA vector26<>+48(SB)/8, $0x0000000000000006
-DATA vector26<>+56(SB)/8, $0x0000000000000006
-GLOBL vector26<>(SB), RODATA|NOPTR, $64
+DATA vector89<>+0(SB)/8, $0x0000000000000001
+DATA vector89<>+8(SB)/8, $0x0000000000000001
+DATA vector89<>+16(SB)/8, $0x0000000000000001
+DATA vector89<>+24(SB)/8, $0x0000000000000001
+DATA vector89<>+32(SB)/8, $0x0000000000000001
+DATA vector89<>+40(SB)/8, $0x0000000000000001
+DATA vector89<>+48(SB)/8, $0x0000000000000001
+DATA vector89<>+56(SB)/8, $0x0000000000000001
+GLOBL vector89<>(SB), RODATA|NOPTR, $64
 
-DATA vector27<>+0(SB)/8, $0x0000000000000007
-DATA vector27<>+8(SB)/8, $0x0000000000000007
-DATA vector27<>+16(SB)/8, $0x0000000000000007
-DATA vector27<>+24(SB)/8, $0x0000000000000007
-DATA vector27<>+32(SB)/8, $0x0000000000000007
-DATA vector27<>+40(SB)/8, $0x0000000000000007
-DATA vector27<>+48(SB)/8, $0x0000000000000007
-DATA vector27<>+56(SB)/8, $0x0000000000000007
-GLOBL vector27<>(SB), RODATA|NOPTR, $64
+DATA vector90<>+0(SB)/8, $0x0000000000000000
+DATA vector90<>+8(SB)/8, $0x0000000000000000
+DATA vector90<>+16(SB)/8, $0x0000000000000000
+DATA vector90<>+24(SB)/8, $0x0000000000000000
+DATA vector90<>+32(SB)/8, $0x0000000000000000
+DATA vector90<>+40(SB)/8, $0x0000000000000000
+DATA vector90<>+48(SB)/8, $0x0000000000000000
+DATA vector90<>+56(SB)/8, $0x0000000000000000
+GLOBL vector90<>(SB), RODATA|NOPTR, $64
 
-DATA vector28<>+0(SB)/8, $0x0000000000000008
-DATA vector28<>+8(SB)/8, $0x0000000000000008
-DATA vector28<>+16(SB)/8, $0x0000000000000008
-DATA vector28<>+24(SB)/8, $0x0000000000000008
-DATA vector28<>+32(SB)/8, $0x0000000000000008
-DATA vector28<>+40(SB)/8, $0x0000000000000008
-DATA vector28<>+48(SB)/8, $0x0000000000000008
-DATA vector28<>+56(SB)/8, $0x0000000000000008
-GLOBL vector28<>(SB), RODATA|NOPTR, $64
+DATA vector91<>+0(SB)/8, $0x0000000000000002
+DATA vector91<>+8(SB)/8, $0x0000000000000002
+DATA vector91<>+16(SB)/8, $0x0000000000000002
+DATA vector91<>+24(SB)/8, $0x0000000000000002
+DATA vector91<>+32(SB)/8, $0x0000000000000002
+DATA vector91<>+40(SB)/8, $0x0000000000000002
+DATA vector91<>+48(SB)/8, $0x0000000000000002
+DATA vector91<>+56(SB)/8, $0x0000000000000002
+GLOBL vector91<>(SB), RODATA|NOPTR, $64
 
-DATA vector29<>+0(SB)/8, $0x0000000000000009
-DATA vector29<>+8(SB)/8, $0x0000000000000009
-DATA vector29<>+16(SB)/8, $0x0000000000000009
-DATA vector29<>+24(SB)/8, $0x0000000000000009
-DATA vector29<>+32(SB)/8, $0x0000000000000009
-DATA vector29<>+40(SB)/8, $0x0000000000000009
-DATA vector29<>+48(SB)/8, $0x0000000000000009
-DATA vector29<>+56(SB)/8, $0x0000000000000009
-GLOBL vector29<>(SB), RODATA|NOPTR, $64
+DATA vector92<>+0(SB)/8, $0x0000000000000003
+DATA vector92<>+8(SB)/8, $0x0000000000000003
+DATA vector92<>+16(SB)/8, $0x0000000000000003
+DATA vector92<>+24(SB)/8, $0x0000000000000003
+DATA vector92<>+32(SB)/8, $0x0000000000000003
+DATA vector92<>+40(SB)/8, $0x0000000000000003
+DATA vector92<>+48(SB)/8, $0x0000000000000003
+DATA vector92<>+56(SB)/8, $0x0000000000000003
+GLOBL vector92<>(SB), RODATA|NOPTR, $64
 
-DATA vector30<>+0(SB)/8, $0x000000000000000a
-DATA vector30<>+8(SB)/8, $0x000000000000000a
-DATA vector30<>+16(SB)/8, $0x000000000000000a
-DATA vector30<>+24(SB)/8, $0x000000000000000a
-DATA vector30<>+32(SB)/8, $0x000000000000000a
-DATA vector30<>+40(SB)/8, $0x000000000000000a
-DATA vector30<>+48(SB)/8, $0x000000000000000a
-DATA vector30<>+56(SB)/8, $0x000000000000000a
-GLOBL vector30<>(SB), RODATA|NOPTR, $64
+DATA vector93<>+0(SB)/8, $0x0000000000000004
+DATA vector93<>+8(SB)/8, $0x0000000000000004
+DATA vector93<>+16(SB)/8, $0x0000000000000004
+DATA vector93<>+24(SB)/8, $0x0000000000000004
+DATA vector93<>+32(SB)/8, $0x0000000000000004
+DATA vector93<>+40(SB)/8, $0x0000000000000004
+DATA vector93<>+48(SB)/8, $0x0000000000000004
+DATA vector93<>+56(SB)/8, $0x0000000000000004
+GLOBL vector93<>(SB), RODATA|NOPTR, $64
 
-DATA vector31<>+0(SB)/8, $0x000000000000000b
-DATA vector31<>+8(SB)/8, $0x000000000000000b
-DATA vector31<>+16(SB)/8, $0x000000000000000b
-DATA vector31<>+24(SB)/8, $0x000000000000000b
-DATA vector31<>+32(SB)/8, $0x000000000000000b
-DATA vector31<>+40(SB)/8, $0x000000000000000b
-DATA vector31<>+48(SB)/8, $0x000000000000000b
-DATA vector31<>+56(SB)/8, $0x000000000000000b
-GLOBL vector31<>(SB), RODATA|NOPTR, $64
+DATA vector94<>+0(SB)/8, $0x0000000000000005
+DATA vector94<>+8(SB)/8, $0x0000000000000005
+DATA vector94<>+16(SB)/8, $0x0000000000000005
+DATA vector94<>+24(SB)/8, $0x0000000000000005
+DATA vector94<>+32(SB)/8, $0x0000000000000005
+DATA vector94<>+40(SB)/8, $0x0000000000000005
+DATA vector94<>+48(SB)/8, $0x0000000000000005
+DATA vector94<>+56(SB)/8, $0x0000000000000005
+GLOBL vector94<>(SB), RODATA|NOPTR, $64
 
-DATA vector32<>+0(SB)/8, $0x000000000000000d
-DATA vector32<>+8(SB)/8, $0x000000000000000d
-DATA vector32<>+16(SB)/8, $0x000000000000000d
-DATA vector32<>+24(SB)/8, $0x000000000000000d
-DATA vector32<>+32(SB)/8, $0x000000000000000d
-DATA vector32<>+40(SB)/8, $0x000000000000000d
-DATA vector32<>+48(SB)/8, $0x000000000000000d
-DATA vector32<>+56(SB)/8, $0x000000000000000d
-GLOBL vector32<>(SB), RODATA|NOPTR, $64
+DATA vector95<>+0(SB)/8, $0x0000000000000006
+DATA vector95<>+8(SB)/8, $0x0000000000000006
+DATA vector95<>+16(SB)/8, $0x0000000000000006
+DATA vector95<>+24(SB)/8, $0x0000000000000006
+DATA vector95<>+32(SB)/8, $0x0000000000000006
+DATA vector95<>+40(SB)/8, $0x0000000000000006
+DATA vector95<>+48(SB)/8, $0x0000000000000006
+DATA vector95<>+56(SB)/8, $0x0000000000000006
+GLOBL vector95<>(SB), RODATA|NOPTR, $64
 
-DATA vector33<>+0(SB)/8, $0x000000000000000e
-DATA vector33<>+8(SB)/8, $0x000000000000000e
-DATA vector33<>+16(SB)/8, $0x000000000000000e
-DATA vector33<>+24(SB)/8, $0x000000000000000e
-DATA vector33<>+32(SB)/8, $0x000000000000000e
-DATA vector33<>+40(SB)/8, $0x000000000000000e
-DATA vector33<>+48(SB)/8, $0x000000000000000e
-DATA vector33<>+56(SB)/8, $0x000000000000000e
-GLOBL vector33<>(SB), RODATA|NOPTR, $64
+DATA vector96<>+0(SB)/8, $0x0000000000000007
+DATA vector96<>+8(SB)/8, $0x0000000000000007
+DATA vector96<>+16(SB)/8, $0x0000000000000007
+DATA vector96<>+24(SB)/8, $0x0000000000000007
+DATA vector96<>+32(SB)/8, $0x0000000000000007
+DATA vector96<>+40(SB)/8, $0x0000000000000007
+DATA vector96<>+48(SB)/8, $0x0000000000000007
+DATA vector96<>+56(SB)/8, $0x0000000000000007
+GLOBL vector96<>(SB), RODATA|NOPTR, $64
 
-DATA vector34<>+0(SB)/8, $0x000000000000000f
-DATA vector34<>+8(SB)/8, $0x000000000000000f
-DATA vector34<>+16(SB)/8, $0x000000000000000f
-DATA vector34<>+24(SB)/8, $0x000000000000000f
-DATA vector34<>+32(SB)/8, $0x000000000000000f
-DATA vector34<>+40(SB)/8, $0x000000000000000f
-DATA vector34<>+48(SB)/8, $0x000000000000000f
-DATA vector34<>+56(SB)/8, $0x000000000000000f
-GLOBL vector34<>(SB), RODATA|NOPTR, $64
+DATA vector97<>+0(SB)/8, $0x0000000000000008
+DATA vector97<>+8(SB)/8, $0x0000000000000008
+DATA vector97<>+16(SB)/8, $0x0000000000000008
+DATA vector97<>+24(SB)/8, $0x0000000000000008
+DATA vector97<>+32(SB)/8, $0x0000000000000008
+DATA vector97<>+40(SB)/8, $0x0000000000000008
+DATA vector97<>+48(SB)/8, $0x0000000000000008
+DATA vector97<>+56(SB)/8, $0x0000000000000008
+GLOBL vector97<>(SB), RODATA|NOPTR, $64
+
+DATA vector98<>+0(SB)/8, $0x0000000000000009
+DATA vector98<>+8(SB)/8, $0x0000000000000009
+DATA vector98<>+16(SB)/8, $0x0000000000000009
+DATA vector98<>+24(SB)/8, $0x0000000000000009
+DATA vector98<>+32(SB)/8, $0x0000000000000009
+DATA vector98<>+40(SB)/8, $0x0000000000000009
+DATA vector98<>+48(SB)/8, $0x0000000000000009
+DATA vector98<>+56(SB)/8, $0x0000000000000009
+GLOBL vector98<>(SB), RODATA|NOPTR, $64
+
+DATA vector99<>+0(SB)/8, $0x000000000000000a
+DATA vector99<>+8(SB)/8, $0x000000000000000a
+DATA vector99<>+16(SB)/8, $0x000000000000000a
+DATA vector99<>+24(SB)/8, $0x000000000000000a
+DATA vector99<>+32(SB)/8, $0x000000000000000a
+DATA vector99<>+40(SB)/8, $0x000000000000000a
+DATA vector99<>+48(SB)/8, $0x000000000000000a
+DATA vector99<>+56(SB)/8, $0x000000000000000a
+GLOBL vector99<>(SB), RODATA|NOPTR, $64
+
+DATA vector100<>+0(SB)/8, $0x000000000000000b
+DATA vector100<>+8(SB)/8, $0x000000000000000b
+DATA vector100<>+16(SB)/8, $0x000000000000000b
+DATA vector100<>+24(SB)/8, $0x000000000000000b
+DATA vector100<>+32(SB)/8, $0x000000000000000b
+DATA vector100<>+40(SB)/8, $0x000000000000000b
+DATA vector100<>+48(SB)/8, $0x000000000000000b
+DATA vector100<>+56(SB)/8, $0x000000000000000b
+GLOBL vector100<>(SB), RODATA|NOPTR, $64
+
+DATA vector101<>+0(SB)/8, $0x000000000000000d
+DATA vector101<>+8(SB)/8, $0x000000000000000d
+DATA vector101<>+16(SB)/8, $0x000000000000000d
+DATA vector101<>+24(SB)/8, $0x000000000000000d
+DATA vector101<>+32(SB)/8, $0x000000000000000d
+DATA vector101<>+40(SB)/8, $0x000000000000000d
+DATA vector101<>+48(SB)/8, $0x000000000000000d
+DATA vector101<>+56(SB)/8, $0x000000000000000d
+GLOBL vector101<>(SB), RODATA|NOPTR, $64
+
+DATA vector102<>+0(SB)/8, $0x000000000000000e
+DATA vector102<>+8(SB)/8, $0x000000000000000e
+DATA vector102<>+16(SB)/8, $0x000000000000000e
+DATA vector102<>+24(SB)/8, $0x000000000000000e
+DATA vector102<>+32(SB)/8, $0x000000000000000e
+DATA vector102<>+40(SB)/8, $0x000000000000000e
+DATA vector102<>+48(SB)/8, $0x000000000000000e
+DATA vector102<>+56(SB)/8, $0x000000000000000e
+GLOBL vector102<>(SB), RODATA|NOPTR, $64
+
+DATA vector103<>+0(SB)/8, $0x000000000000000f
+DATA vector103<>+8(SB)/8, $0x000000000000000f
+DATA vector103<>+16(SB)/8, $0x000000000000000f
+DATA vector103<>+24(SB)/8, $0x000000000000000f
+DATA vector103<>+32(SB)/8, $0x000000000000000f
+DATA vector103<>+40(SB)/8, $0x000000000000000f
+DATA vector103<>+48(SB)/8, $0x000000000000000f
+DATA vector103<>+56(SB)/8, $0x000000000000000f
+GLOBL vector103<>(SB), RODATA|NOPTR, $64
+
+DATA vector104<>+0(SB)/8, $0x0000000000000010
+DATA vector104<>+8(SB)/8, $0x0000000000000010
+DATA vector104<>+16(SB)/8, $0x0000000000000010
+DATA vector104<>+24(SB)/8, $0x0000000000000010
+DATA vector104<>+32(SB)/8, $0x0000000000000010
+DATA vector104<>+40(SB)/8, $0x0000000000000010
+DATA vector104<>+48(SB)/8, $0x0000000000000010
+DATA vector104<>+56(SB)/8, $0x0000000000000010
+GLOBL vector104<>(SB), RODATA|NOPTR, $64
 
 // func extractDigits(digits *[8]int8, words *[4][8]uint64, width int, count int)
-// Requires: AVX, AVX512F
-TEXT ·extractDigits(SB), $0-32
-	MOVQ         digits+0(FP), AX
-	MOVQ         words+8(FP), CX
-	MOVQ         width+16(FP), DX
-	VPBROADCASTQ DX, Z0
-	VMOVDQU64    vector35<>+0(SB), Z1
-	VPSUBQ       Z0, Z1, Z1
-	VMOVDQU64    vector36<>+0(SB), Z2
-	VPSRLVQ      Z1, Z2, Z2
-	VMOVDQU64    vector21<>+0(SB), Z3
-	VPSLLVQ      Z0, Z3, Z3
-	VPSRLQ       $0x01, Z3, Z3
-	VMOVDQU64    (CX), Z4
-	VMOVDQU64    64(CX), Z5
-	VMOVDQU64    128(CX), Z6
-	VMOVDQU64    192(CX), Z7
-	MOVQ         count+24(FP), CX
+// Requires: AVX, AVX2, AVX512F
+TEXT ·extractDigits(SB), $320-32
+	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE       avx2
+	MOVQ      digits+0(FP), AX
+	MOVQ      words+8(FP), CX
+	VMOVDQU64 (CX), Z0
+	VMOVDQU64 64(CX), Z1
+	VMOVDQU64 128(CX), Z2
+	VMOVDQU64 192(CX), Z3
+	MOVQ      count+24(FP), CX
 
-loop:
-	VPANDQ  Z2, Z4, Z8
-	VPSUBQ  Z3, Z8, Z8
-	VPMOVQB Z8, (AX)
-	ADDQ    $0x08, AX
-	VPSRLVQ Z0, Z4, Z4
-	VPSLLVQ Z1, Z5, Z8
-	VPORQ   Z8, Z4, Z4
-	VPSRLVQ Z0, Z5, Z5
-	VPSLLVQ Z1, Z6, Z8
-	VPORQ   Z8, Z5, Z5
-	VPSRLVQ Z0, Z6, Z6
-	VPSLLVQ Z1, Z7, Z8
-	VPORQ   Z8, Z6, Z6
-	VPSRLVQ Z0, Z7, Z7
-	DECQ    CX
-	JNZ     loop
+loop1:
+	VPBROADCASTQ width+16(FP), Z4
+	VMOVDQU64    vector105<>+0(SB), Z5
+	VPSUBQ       Z4, Z5, Z5
+	VMOVDQU64    vector106<>+0(SB), Z6
+	VPSRLVQ      Z5, Z6, Z6
+	VPANDQ       Z6, Z0, Z6
+	VMOVDQU64    vector107<>+0(SB), Z7
+	VPSRLVQ      Z5, Z7, Z7
+	VPSUBQ       Z7, Z6, Z6
+	VPMOVQB      Z6, (AX)
+	VPSRLVQ      Z4, Z0, Z0
+	VPSLLVQ      Z5, Z1, Z6
+	VPORQ        Z6, Z0, Z0
+	VMOVDQU64    Z0, Z0
+	VPSRLVQ      Z4, Z1, Z1
+	VPSLLVQ      Z5, Z2, Z6
+	VPORQ        Z6, Z1, Z1
+	VMOVDQU64    Z1, Z1
+	VPSRLVQ      Z4, Z2, Z2
+	VPSLLVQ      Z5, Z3, Z5
+	VPORQ        Z5, Z2, Z2
+	VMOVDQU64    Z2, Z2
+	VPSRLVQ      Z4, Z3, Z3
+	VMOVDQU64    Z3, Z3
+	ADDQ         $0x08, AX
+	DECQ         CX
+	JNE          loop1
 	VZEROUPPER
 	RET
 
-DATA vector35<>+0(SB)/8, $0x0000000000000040
-DATA vector35<>+8(SB)/8, $0x0000000000000040
-DATA vector35<>+16(SB)/8, $0x0000000000000040
-DATA vector35<>+24(SB)/8, $0x0000000000000040
-DATA vector35<>+32(SB)/8, $0x0000000000000040
-DATA vector35<>+40(SB)/8, $0x0000000000000040
-DATA vector35<>+48(SB)/8, $0x0000000000000040
-DATA vector35<>+56(SB)/8, $0x0000000000000040
-GLOBL vector35<>(SB), RODATA|NOPTR, $64
+avx2:
+	MOVQ digits+0(FP), CX
+	MOVQ words+8(FP), DX
+	MOVQ $0x00000000, AX
 
-DATA vector36<>+0(SB)/8, $0xffffffffffffffff
-DATA vector36<>+8(SB)/8, $0xffffffffffffffff
-DATA vector36<>+16(SB)/8, $0xffffffffffffffff
-DATA vector36<>+24(SB)/8, $0xffffffffffffffff
-DATA vector36<>+32(SB)/8, $0xffffffffffffffff
-DATA vector36<>+40(SB)/8, $0xffffffffffffffff
-DATA vector36<>+48(SB)/8, $0xffffffffffffffff
-DATA vector36<>+56(SB)/8, $0xffffffffffffffff
-GLOBL vector36<>(SB), RODATA|NOPTR, $64
+loop2:
+	LEAQ    63(SP), BX
+	ANDQ    $-64, BX
+	VMOVDQU (DX)(AX*8), Y0
+	VMOVDQU Y0, (BX)(AX*8)
+	VMOVDQU 64(DX)(AX*8), Y0
+	VMOVDQU Y0, 64(BX)(AX*8)
+	VMOVDQU 128(DX)(AX*8), Y0
+	VMOVDQU Y0, 128(BX)(AX*8)
+	VMOVDQU 192(DX)(AX*8), Y0
+	VMOVDQU Y0, 192(BX)(AX*8)
+	XORQ    $0x04, AX
+	JNE     loop2
+	MOVQ    count+24(FP), DX
+
+loop3:
+	MOVQ $0x00000000, AX
+
+loop4:
+	VPBROADCASTQ width+16(FP), Y0
+	VMOVDQU      vector105<>+0(SB), Y1
+	VPSUBQ       Y0, Y1, Y1
+	VMOVDQU      vector106<>+0(SB), Y2
+	VPSRLVQ      Y1, Y2, Y2
+	VPAND        (BX)(AX*8), Y2, Y2
+	VMOVDQU      vector107<>+0(SB), Y3
+	VPSRLVQ      Y1, Y3, Y3
+	VPSUBQ       Y3, Y2, Y2
+	VMOVDQU      vector108<>+0(SB), Y3
+	VPERMD       Y2, Y3, Y2
+	VPSHUFB      vector109<>+0(SB), Y2, Y2
+	VMOVD        X2, (CX)(AX*1)
+	VMOVDQU      (BX)(AX*8), Y2
+	VPSRLVQ      Y0, Y2, Y2
+	VMOVDQU      64(BX)(AX*8), Y3
+	VPSLLVQ      Y1, Y3, Y3
+	VPOR         Y3, Y2, Y2
+	VMOVDQU      Y2, (BX)(AX*8)
+	VMOVDQU      64(BX)(AX*8), Y2
+	VPSRLVQ      Y0, Y2, Y2
+	VMOVDQU      128(BX)(AX*8), Y3
+	VPSLLVQ      Y1, Y3, Y3
+	VPOR         Y3, Y2, Y2
+	VMOVDQU      Y2, 64(BX)(AX*8)
+	VMOVDQU      128(BX)(AX*8), Y2
+	VPSRLVQ      Y0, Y2, Y2
+	VMOVDQU      192(BX)(AX*8), Y3
+	VPSLLVQ      Y1, Y3, Y1
+	VPOR         Y1, Y2, Y1
+	VMOVDQU      Y1, 128(BX)(AX*8)
+	VMOVDQU      192(BX)(AX*8), Y1
+	VPSRLVQ      Y0, Y1, Y0
+	VMOVDQU      Y0, 192(BX)(AX*8)
+	XORQ         $0x04, AX
+	JNE          loop4
+	ADDQ         $0x08, CX
+	DECQ         DX
+	JNE          loop3
+	VZEROUPPER
+	RET
+
+DATA vector105<>+0(SB)/8, $0x0000000000000040
+DATA vector105<>+8(SB)/8, $0x0000000000000040
+DATA vector105<>+16(SB)/8, $0x0000000000000040
+DATA vector105<>+24(SB)/8, $0x0000000000000040
+DATA vector105<>+32(SB)/8, $0x0000000000000040
+DATA vector105<>+40(SB)/8, $0x0000000000000040
+DATA vector105<>+48(SB)/8, $0x0000000000000040
+DATA vector105<>+56(SB)/8, $0x0000000000000040
+GLOBL vector105<>(SB), RODATA|NOPTR, $64
+
+DATA vector106<>+0(SB)/8, $0xffffffffffffffff
+DATA vector106<>+8(SB)/8, $0xffffffffffffffff
+DATA vector106<>+16(SB)/8, $0xffffffffffffffff
+DATA vector106<>+24(SB)/8, $0xffffffffffffffff
+DATA vector106<>+32(SB)/8, $0xffffffffffffffff
+DATA vector106<>+40(SB)/8, $0xffffffffffffffff
+DATA vector106<>+48(SB)/8, $0xffffffffffffffff
+DATA vector106<>+56(SB)/8, $0xffffffffffffffff
+GLOBL vector106<>(SB), RODATA|NOPTR, $64
+
+DATA vector107<>+0(SB)/8, $0x8000000000000000
+DATA vector107<>+8(SB)/8, $0x8000000000000000
+DATA vector107<>+16(SB)/8, $0x8000000000000000
+DATA vector107<>+24(SB)/8, $0x8000000000000000
+DATA vector107<>+32(SB)/8, $0x8000000000000000
+DATA vector107<>+40(SB)/8, $0x8000000000000000
+DATA vector107<>+48(SB)/8, $0x8000000000000000
+DATA vector107<>+56(SB)/8, $0x8000000000000000
+GLOBL vector107<>(SB), RODATA|NOPTR, $64
+
+DATA vector108<>+0(SB)/8, $0x0000000200000000
+DATA vector108<>+8(SB)/8, $0x0000000600000004
+DATA vector108<>+16(SB)/8, $0x0000000200000000
+DATA vector108<>+24(SB)/8, $0x0000000600000004
+DATA vector108<>+32(SB)/8, $0x0000000200000000
+DATA vector108<>+40(SB)/8, $0x0000000600000004
+DATA vector108<>+48(SB)/8, $0x0000000200000000
+DATA vector108<>+56(SB)/8, $0x0000000600000004
+GLOBL vector108<>(SB), RODATA|NOPTR, $64
+
+DATA vector109<>+0(SB)/8, $0x000000000c080400
+DATA vector109<>+8(SB)/8, $0x000000000c080400
+DATA vector109<>+16(SB)/8, $0x000000000c080400
+DATA vector109<>+24(SB)/8, $0x000000000c080400
+DATA vector109<>+32(SB)/8, $0x000000000c080400
+DATA vector109<>+40(SB)/8, $0x000000000c080400
+DATA vector109<>+48(SB)/8, $0x000000000c080400
+DATA vector109<>+56(SB)/8, $0x000000000c080400
+GLOBL vector109<>(SB), RODATA|NOPTR, $64

@@ -7,14 +7,9 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"testing"
-)
 
-func requireVectorBackend(t *testing.T) {
-	t.Helper()
-	if activeBackend != (vectorBackend{}) {
-		t.Skip("the processor lacks AVX-512 IFMA")
-	}
-}
+	"github.com/cuvane/cuvane/internal/crypto/curve/curvetest"
+)
 
 // listLaneValues returns the integer in one lane of each vector, and checks the bound of its limbs.
 func listLaneValues(t *testing.T, lane int, vectors ...fieldVector) (values []*big.Int) {
@@ -91,39 +86,40 @@ func doubleIntegerPoint(p []*big.Int) []*big.Int {
 
 // The point formulas are polynomials, so they can be checked on coordinates that are not on the curve.
 func TestKernelsAtLimbBounds(t *testing.T) {
-	requireVectorBackend(t)
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 1000 {
-		points, addends := generateExtremePoints(random), generateExtremePoints(random)
-		var fields [5]fieldVector
-		addField(&fields[0], &points[0], &points[1])
-		subtractField(&fields[1], &points[0], &points[1])
-		multiplyField(&fields[2], &points[0], &points[1])
-		squareField1(&fields[3], &points[0], 2)
-		reduceField(&fields[4], &points[0])
-		doubled, sum, affineSum := points, points, points
-		doublePoints(&doubled, 2)
-		addPoints(&sum, &addends)
-		addAffinePoints(&affineSum, &addends)
-		for lane := range laneCount {
-			p, q := listLaneValues(t, lane, points[:]...), listLaneValues(t, lane, addends[:]...)
-			assertCongruent := func(name string, actual []fieldVector, expected ...*big.Int) {
-				for i, value := range listLaneValues(t, lane, actual...) {
-					if computeSum(value).Cmp(computeSum(expected[i])) != 0 {
-						t.Fatalf("%s of %x and %x: result %d is %x, expected %x modulo p", name, p, q, i, value, expected[i])
+	curvetest.RunVectorBackends(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 1))
+		for range 1000 {
+			points, addends := generateExtremePoints(random), generateExtremePoints(random)
+			var fields [5]fieldVector
+			addField(&fields[0], &points[0], &points[1])
+			subtractField(&fields[1], &points[0], &points[1])
+			multiplyField(&fields[2], &points[0], &points[1])
+			squareField1(&fields[3], &points[0], 2)
+			reduceField(&fields[4], &points[0])
+			doubled, sum, affineSum := points, points, points
+			doublePoints(&doubled, 2)
+			addPoints(&sum, &addends)
+			addAffinePoints(&affineSum, &addends)
+			for lane := range laneCount {
+				p, q := listLaneValues(t, lane, points[:]...), listLaneValues(t, lane, addends[:]...)
+				assertCongruent := func(name string, actual []fieldVector, expected ...*big.Int) {
+					for i, value := range listLaneValues(t, lane, actual...) {
+						if computeSum(value).Cmp(computeSum(expected[i])) != 0 {
+							t.Fatalf("%s of %x and %x: result %d is %x, expected %x modulo p", name, p, q, i, value, expected[i])
+						}
 					}
 				}
-			}
-			assertCongruent("field arithmetic", fields[:4], computeSum(p[0], p[1]), new(big.Int).Sub(p[0], p[1]),
-				computeProduct(1, p[0], p[1]), computeProduct(1, p[0], p[0], p[0], p[0]))
-			assertCongruent("doublePoints", doubled[:], doubleIntegerPoint(doubleIntegerPoint(p))...)
-			assertCongruent("addPoints", sum[:], addIntegerPoints(p, q)...)
-			assertCongruent("addAffinePoints", affineSum[:], addIntegerPoints(p, []*big.Int{q[0], q[1], big.NewInt(1)})...)
-			if reduced := listLaneValues(t, lane, fields[4])[0]; reduced.Cmp(computeSum(p[0])) != 0 {
-				t.Fatalf("reduceField of %x is %x, expected %x", p[0], reduced, computeSum(p[0]))
+				assertCongruent("field arithmetic", fields[:4], computeSum(p[0], p[1]), new(big.Int).Sub(p[0], p[1]),
+					computeProduct(1, p[0], p[1]), computeProduct(1, p[0], p[0], p[0], p[0]))
+				assertCongruent("doublePoints", doubled[:], doubleIntegerPoint(doubleIntegerPoint(p))...)
+				assertCongruent("addPoints", sum[:], addIntegerPoints(p, q)...)
+				assertCongruent("addAffinePoints", affineSum[:], addIntegerPoints(p, []*big.Int{q[0], q[1], big.NewInt(1)})...)
+				if reduced := listLaneValues(t, lane, fields[4])[0]; reduced.Cmp(computeSum(p[0])) != 0 {
+					t.Fatalf("reduceField of %x is %x, expected %x", p[0], reduced, computeSum(p[0]))
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestSplitScalarGivesHalvesOf128Bits(t *testing.T) {
@@ -142,22 +138,23 @@ func TestSplitScalarGivesHalvesOf128Bits(t *testing.T) {
 }
 
 func TestScalarsLeaveNoTraceInWorkspaces(t *testing.T) {
-	requireVectorBackend(t)
-	w, original := new(workspace), workspaces.New
-	workspaces.New = func() any { return w }
-	t.Cleanup(func() { workspaces.New = original })
-	scalars := listScalars(rand.NewChaCha8([32]byte{6}))[:2*laneCount+1]
-	point := multiplyReference(scalarField.ConvertInteger(5))
-	for name, run := range map[string]func(){
-		"MultiplyBase":    func() { MultiplyBase(make([]Point, len(scalars)), scalars) },
-		"VerifyEquations": func() { VerifyEquations(make([]bool, 1), []Equation{{scalars[0], scalars[1], point, point}}) },
-	} {
-		runtime.GC()
-		runtime.GC()              // A pool drops its items in the second collection.
-		w.addend = identityVector // This remains if the call takes another workspace.
-		run()
-		if *w != (workspace{multiples: w.multiples}) { // The multiples of a public point are public.
-			t.Errorf("%s leaves values in its workspace", name)
+	curvetest.RunVectorBackends(t, func(t *testing.T) {
+		w, original := new(workspace), workspaces.New
+		workspaces.New = func() any { return w }
+		t.Cleanup(func() { workspaces.New = original })
+		scalars := listScalars(rand.NewChaCha8([32]byte{6}))[:2*laneCount+1]
+		point := multiplyReference(scalarField.ConvertInteger(5))
+		for name, run := range map[string]func(){
+			"MultiplyBase":    func() { MultiplyBase(make([]Point, len(scalars)), scalars) },
+			"VerifyEquations": func() { VerifyEquations(make([]bool, 1), []Equation{{scalars[0], scalars[1], point, point}}) },
+		} {
+			runtime.GC()
+			runtime.GC()              // A pool drops its items in the second collection.
+			w.addend = identityVector // This remains if the call takes another workspace.
+			run()
+			if *w != (workspace{multiples: w.multiples}) { // The multiples of a public point are public.
+				t.Errorf("%s leaves values in its workspace", name)
+			}
 		}
-	}
+	})
 }

@@ -1,8 +1,8 @@
 // Package secp provides secp256k1 arithmetic on batches of independent inputs.
 //
 // Every function returns what a loop over gitlab.com/yawning/secp256k1-voi would. On processors with
-// AVX-512 IFMA, a vector backend computes the same results on eight lanes. The purego build tag
-// disables it.
+// AVX-512 IFMA or AVX2, a vector backend computes the same results on eight lanes. Package simd
+// selects it.
 //
 // Scalars may be secret: no branch or memory address depends on them. Points in arguments and
 // results are public. Functions are safe for concurrent use. Slice lengths that do not match are a
@@ -76,18 +76,16 @@ type backend interface {
 	verifyEquations(isValid []bool, equations []Equation)
 }
 
-var activeBackend = selectBackend()
-
 // Decompress decodes each encoding. points[i] is the identity exactly if encodings[i] is invalid.
 func Decompress(points []Point, encodings []Compressed) {
 	requireLength("points", len(points), len(encodings))
-	activeBackend.decompress(points, encodings)
+	selectBackend().decompress(points, encodings)
 }
 
 // MultiplyBase sets products[i] to scalars[i]·G.
 func MultiplyBase(products []Point, scalars []Scalar) {
 	requireLength("products", len(products), len(scalars))
-	activeBackend.multiplyBase(products, scalars)
+	selectBackend().multiplyBase(products, scalars)
 }
 
 // Sum sets sums[i] to the sum of terms[i·n:(i+1)·n], where n = len(terms)/len(sums) is at least 1.
@@ -96,14 +94,14 @@ func Sum(sums, terms []Point) {
 		return
 	}
 	requireLength("terms", len(terms), max(1, len(terms)/len(sums))*len(sums))
-	activeBackend.sum(sums, terms)
+	selectBackend().sum(sums, terms)
 }
 
 // VerifyEquations sets isValid[i] to whether equations[i] holds. Each is checked exactly and by itself,
 // so a verdict reveals nothing about the scalars of another equation.
 func VerifyEquations(isValid []bool, equations []Equation) {
 	requireLength("isValid", len(isValid), len(equations))
-	activeBackend.verifyEquations(isValid, equations)
+	selectBackend().verifyEquations(isValid, equations)
 }
 
 func requireLength(name string, actual, expected int) {

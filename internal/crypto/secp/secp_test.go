@@ -9,6 +9,7 @@ import (
 
 	decred "github.com/decred/dcrd/dcrec/secp256k1/v4"
 
+	"github.com/cuvane/cuvane/internal/crypto/curve/curvetest"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
@@ -53,15 +54,13 @@ func multiplyReference(scalar Scalar) (p Point) {
 // runInBatches covers the indexes below count with each backend, in batches of growing size. The last
 // batch exceeds the number of points that share an inversion.
 func runInBatches(t *testing.T, count int, run func(t *testing.T, b backend, start, end int)) {
-	for _, b := range slices.Compact([]backend{portableBackend{}, activeBackend}) {
-		t.Run(fmt.Sprintf("%T", b), func(t *testing.T) {
-			start := 0
-			for size := 1; size <= 18; start, size = start+size, size+1 {
-				run(t, b, start, start+size)
-			}
-			run(t, b, start, count)
-		})
-	}
+	curvetest.RunBackends(t, func(t *testing.T) {
+		start := 0
+		for size := 1; size <= 18; start, size = start+size, size+1 {
+			run(t, selectBackend(), start, start+size)
+		}
+		run(t, selectBackend(), start, count)
+	})
 }
 
 func assertEqual[T comparable](t *testing.T, actual, expected []T) {

@@ -6,17 +6,17 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cuvane/cuvane/internal/crypto/curve"
+	"github.com/cuvane/cuvane/internal/crypto/curve/simd"
 )
 
 func selectBackend() backend {
-	if curve.HasVectorInstructions() {
-		return vectorBackend{}
+	if simd.Active == simd.Portable {
+		return portableBackend{}
 	}
-	return portableBackend{}
+	return vectorBackend{}
 }
 
-// vectorBackend computes eight lanes at once with AVX-512 IFMA. Lanes that a batch does not fill
+// vectorBackend computes eight lanes in each call of a kernel. Lanes that a batch does not fill
 // are computed too, and their results are ignored.
 type vectorBackend struct{}
 

@@ -1,10 +1,5 @@
 package main
 
-import (
-	"github.com/mmcloughlin/avo/build"
-	"github.com/mmcloughlin/avo/operand"
-)
-
 // edwardsField is the field of edwards25519, with p = 2^255 − 19, in radix 2^51.
 type edwardsField struct{}
 
@@ -14,17 +9,11 @@ func (edwardsField) getLimbBits() int { return edwardsLimbBits }
 
 func (edwardsField) getFoldFactor() uint64 { return 19 }
 
-func (edwardsField) fold(p *product, s schedule) element {
-	var bound uint64
-	for i := range limbCount {
-		bound = max(bound, addBounds(p[i].bound, multiplyBounds(19, p[i+limbCount].bound)))
-	}
+func (edwardsField) fold(p *product) element {
 	// The upper columns go first, because their dependency chains are longer by the multiplication.
-	result := newElement(bound, func(i int) operand.Op {
-		return emitBinary(build.VPMULLQ, defineVector(19), p[i+limbCount].emitSum(s))
-	})
+	result := newElement(func(i int) limb { return p.emitColumn(i + limbCount).scale(19) })
 	for i := limbCount - 1; i >= 0; i-- {
-		result.limbs[i] = sumVectors(result.limbs[i], p[i].emitSum(s))
+		result[i] = result[i].add(p.emitColumn(i))
 	}
 	return result
 }
@@ -35,28 +24,27 @@ const maxCarriedLimb = 1<<edwardsLimbBits - 1 + 19<<(64-edwardsLimbBits)
 // carry moves the excess of all limbs up by one limb at once.
 func (edwardsField) carry(a element) element {
 	a = a.load()
-	return newElement(maxCarriedLimb, func(i int) operand.Op {
-		excess, limb := extractCarry(a.limbs[(i+limbCount-1)%limbCount]), maskLimb(a.limbs[i])
+	return newElement(func(i int) limb {
+		excess, rest := a[(i+limbCount-1)%limbCount].shiftRight(edwardsLimbBits), a[i].truncate(edwardsLimbBits)
 		if i > 0 {
-			return sumVectors(limb, excess)
+			return rest.add(excess)
 		}
-		build.VPMADD52LUQ(defineVector(19), excess, limb)
-		return limb
+		return target.multiplyAdd(rest, excess, 19)
 	})
 }
 
 func (edwardsField) reduce(a element) element {
 	a = carry(a)
 	// a is below 2p, and a ≥ p exactly if a + 19 carries out of bit 255.
-	var quotient operand.Op = defineVector(19)
-	for _, limb := range a.limbs {
-		quotient = extractCarry(sumVectors(limb, quotient))
+	quotient := a[0].addConstant(19).shiftRight(edwardsLimbBits)
+	for _, next := range a[1:] {
+		quotient = next.add(quotient).shiftRight(edwardsLimbBits)
 	}
-	build.VPMADD52LUQ(defineVector(19), quotient, a.limbs[0])
-	return newElement(getLimbMask(), func(i int) operand.Op {
+	a[0] = target.multiplyAdd(a[0], quotient, 19)
+	return newElement(func(i int) limb {
 		if i > 0 {
-			a.limbs[i] = sumVectors(a.limbs[i], extractCarry(a.limbs[i-1]))
+			a[i] = a[i].add(a[i-1].shiftRight(edwardsLimbBits))
 		}
-		return maskLimb(a.limbs[i])
+		return a[i].truncate(edwardsLimbBits)
 	})
 }

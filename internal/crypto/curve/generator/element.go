@@ -1,16 +1,14 @@
 package main
 
 import (
-	"fmt"
-	"math/bits"
-	"slices"
+	"math/big"
 
-	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 )
 
 const (
-	// factorBits is the number of bits of each factor that an IFMA instruction reads.
+	// factorBits is the number of bits of each factor that an IFMA instruction reads, and the length
+	// of the fraction of a float64.
 	factorBits = 52
 	// maxFactorLimb is also the bound of every element in memory between kernels, and the bound of
 	// filippo.io/edwards25519.
@@ -24,7 +22,7 @@ type primeField interface {
 	// getFoldFactor returns the weight of a sixth limb, modulo p.
 	getFoldFactor() uint64
 	// fold sums the columns of a product and folds the upper five into the lower five.
-	fold(p *product, s schedule) element
+	fold(p *product) element
 	// carry makes a a valid factor.
 	carry(a element) element
 	// reduce returns the canonical representative of a.
@@ -38,88 +36,73 @@ func getLimbMask() uint64 { return 1<<activeField.getLimbBits() - 1 }
 
 func carry(a element) element { return activeField.carry(a) }
 
-// element is eight integers modulo the prime of activeField, one in each lane. Its limbs are
-// registers or memory. Every operation derives the bound of its result, and generation fails if a
-// limb could overflow, so the emitted code is free of overflow for all inputs.
-type element struct {
-	limbs [limbCount]operand.Op
-	bound uint64 // no limb is greater
-}
-
-func addBounds(a, b uint64) uint64 {
-	sum, overflow := bits.Add64(a, b, 0)
-	if overflow != 0 {
-		panic(fmt.Sprintf("limb bound %#x + %#x overflows", a, b))
-	}
-	return sum
-}
-
-func multiplyBounds(a, b uint64) uint64 {
-	overflow, product := bits.Mul64(a, b)
-	if overflow != 0 {
-		panic(fmt.Sprintf("limb bound %#x * %#x overflows", a, b))
-	}
-	return product
-}
-
-func (a element) requireBound(limit uint64) {
-	if a.bound > limit {
-		panic(fmt.Sprintf("limb bound %#x exceeds %#x", a.bound, limit))
-	}
-}
+// element is an integer modulo the prime of activeField in each lane.
+type element [limbCount]limb
 
 // newElement calls emitLimb for each limb index in ascending order.
-func newElement(bound uint64, emitLimb func(i int) operand.Op) element {
-	result := element{bound: bound}
-	for i := range result.limbs {
-		result.limbs[i] = emitLimb(i)
+func newElement(emitLimb func(i int) limb) (result element) {
+	for i := range result {
+		result[i] = emitLimb(i)
 	}
 	return result
 }
 
+// newBoundedElement is like newElement, for vectors that the caller knows to be at most bound.
+func newBoundedElement(bound uint64, emitVector func(i int) vector) element {
+	return newElement(func(i int) limb { return limb{vector: emitVector(i), bound: bound} })
+}
+
+// newElementVariable returns an element that keeps its value between the iterations of a loop.
+func newElementVariable(bound uint64) element {
+	return newBoundedElement(bound, func(int) vector { return target.newVariable() })
+}
+
 // addressElement returns the element with the given index in the array at base. It emits nothing.
 func addressElement(base operand.Mem, index int) element {
-	return newElement(maxFactorLimb, func(i int) operand.Op { return base.Offset(index*elementSize + i*vectorSize) })
+	return newBoundedElement(maxFactorLimb, func(i int) vector { return addressVector(base, index*limbCount+i) })
 }
 
-func (a element) load() element {
-	return newElement(a.bound, func(i int) operand.Op { return toRegister(a.limbs[i]) })
+func (a element) getBound() (bound uint64) {
+	for i := range a {
+		bound = max(bound, a[i].bound)
+	}
+	return bound
 }
 
-// assign copies source to the registers or memory of a, and checks that it is within a's bound.
+// moveVectors applies a function that only copies or permutes lanes.
+func (a element) moveVectors(move func(vector) vector) element {
+	return newElement(func(i int) limb { return limb{move(a[i].vector), a[i].offset, a[i].bound} })
+}
+
+func (a element) applyOffsets() element {
+	return newElement(func(i int) limb { return a[i].applyOffset() })
+}
+
+// load prepares a for instructions that read each limb several times.
+func (a element) load() element { return a.applyOffsets().moveVectors(target.preload) }
+
+// spill frees the registers of a.
+func spill(a element) element { return a.moveVectors(target.spill) }
+
+// spillFrom assigns source to the memory of a, and returns it as spill would.
+func (a element) spillFrom(source element) element {
+	source = source.applyOffsets()
+	a.assign(source)
+	return newElement(func(i int) limb {
+		return limb{vector: target.reload(source[i].vector, a[i].vector), bound: source[i].bound}
+	})
+}
+
+// assign copies source to the variables or memory of a, and checks that it is within a's bounds.
 func (a element) assign(source element) {
-	source.requireBound(a.bound)
-	for i, limb := range source.limbs {
-		build.VMOVDQU64(toRegister(limb), a.limbs[i])
+	for i := range source {
+		requireBound(source[i].bound, a[i].bound)
+		target.store(source[i].applyOffset().vector, a[i].vector)
 	}
-}
-
-// spillArea is aligned stack memory for elements that do not fit in registers.
-type spillArea struct {
-	base           operand.Mem
-	used, capacity int
-}
-
-func newSpillArea(capacity int) *spillArea {
-	base := build.GP64()
-	build.LEAQ(build.AllocLocal(capacity*elementSize+vectorSize).Offset(vectorSize-1), base)
-	build.ANDQ(operand.I8(-vectorSize), base)
-	return &spillArea{base: operand.Mem{Base: base}, capacity: capacity}
-}
-
-func (s *spillArea) spill(a element) element {
-	if s.used == s.capacity {
-		panic(fmt.Sprintf("spill area of %d elements is full", s.capacity))
-	}
-	slot := addressElement(s.base, s.used)
-	s.used++
-	slot.bound = a.bound
-	slot.assign(a)
-	return slot
 }
 
 func add(a, b element) element {
-	return newElement(addBounds(a.bound, b.bound), func(i int) operand.Op { return sumVectors(a.limbs[i], b.limbs[i]) })
+	return newElement(func(i int) limb { return a[i].add(b[i]) })
 }
 
 // computeBias returns the limbs of a multiple of p that has no limb below minimum. Adding
@@ -131,47 +114,34 @@ func computeBias(minimum uint64) [limbCount]uint64 {
 	return [limbCount]uint64{factor * lowLimb, highLimb, highLimb, highLimb, highLimb}
 }
 
-func negate(a element) element {
-	bias := computeBias(a.bound)
-	return newElement(bias[limbCount-1], func(i int) operand.Op {
-		return emitBinary(build.VPSUBQ, a.limbs[i], defineVector(bias[i]))
-	})
+func subtract(a, b element) element {
+	bias := computeBias(b.getBound())
+	return newElement(func(i int) limb { return a[i].subtract(b[i], bias[i]) })
 }
 
-func subtract(a, b element) element {
-	bias := computeBias(b.bound)
-	return newElement(addBounds(a.bound, bias[limbCount-1]), func(i int) operand.Op {
-		return emitBinary(build.VPSUBQ, b.limbs[i], sumVectors(a.limbs[i], defineVector(bias[i])))
+func negate(a element) element { return subtract(element{}, a) }
+
+// subtractConstant emits nothing, because it changes only the offsets.
+func subtractConstant(a element, value *big.Int) element {
+	limbBits := uint(activeField.getLimbBits())
+	modulus := new(big.Int).Lsh(big.NewInt(1), limbCount*limbBits)
+	modulus.Sub(modulus, new(big.Int).SetUint64(activeField.getFoldFactor())) // a multiple of p
+	negation, mask := new(big.Int).Mod(new(big.Int).Neg(value), modulus), new(big.Int).SetUint64(getLimbMask())
+	return newElement(func(i int) limb {
+		shifted := new(big.Int).Rsh(negation, uint(i)*limbBits)
+		return a[i].addConstant(shifted.And(shifted, mask).Uint64())
 	})
 }
 
 // scale multiplies a by a small constant without carrying.
 func scale(a element, factor uint64) element {
-	return newElement(multiplyBounds(a.bound, factor), func(i int) operand.Op {
-		switch {
-		case factor <= 3:
-			return sumVectors(a.limbs[i], slices.Repeat(a.limbs[i:i+1], int(factor)-1)...)
-		case bits.OnesCount64(factor) == 1:
-			return emitBinary(build.VPSLLQ, operand.U8(bits.TrailingZeros64(factor)), a.limbs[i])
-		default:
-			return emitBinary(build.VPMULLQ, defineVector(factor), a.limbs[i])
-		}
-	})
+	return newElement(func(i int) limb { return a[i].scale(factor) })
 }
 
 // blend takes the lanes that are set in mask from ifSet, and the others from ifClear.
-func blend(mask operand.Op, ifSet, ifClear element) element {
-	return newElement(max(ifSet.bound, ifClear.bound), func(i int) operand.Op {
-		result := copyVector(ifClear.limbs[i])
-		build.VMOVDQU64(ifSet.limbs[i], mask, result)
-		return result
+func blend(mask laneMask, ifSet, ifClear element) element {
+	return newElement(func(i int) limb {
+		merged := target.merge(mask, ifSet[i].applyOffset().vector, target.clone(ifClear[i].applyOffset().vector))
+		return limb{vector: merged, bound: max(ifSet[i].bound, ifClear[i].bound)}
 	})
-}
-
-func extractCarry(limb operand.Op) operand.Op {
-	return emitBinary(build.VPSRLQ, operand.U8(activeField.getLimbBits()), limb)
-}
-
-func maskLimb(limb operand.Op) operand.Op {
-	return emitBinary(build.VPANDQ, defineVector(getLimbMask()), limb)
 }

@@ -1,41 +1,61 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/mmcloughlin/avo/operand"
+)
 
 func generateFieldKernels() {
 	generateBinaryKernel("addField", add)
 	generateBinaryKernel("subtractField", subtract)
 	generateBinaryKernel("multiplyField", forLatency.multiply)
 	generateSquareKernel(1, forLatency)
+	generateLoopFreeKernel("reduceField", "result, a "+elementType, func() {
+		addressElement(loadPointer("result"), 0).assign(activeField.reduce(addressElement(loadPointer("a"), 0)))
+	})
+}
 
-	beginFunction("reduceField", "result, a "+elementType)
-	addressElement(loadPointer("result"), 0).assign(activeField.reduce(addressElement(loadPointer("a"), 0)))
-	endFunction()
+// generateLoopFreeKernel emits a kernel that runs body once for all lanes.
+func generateLoopFreeKernel(name, parameters string, body func()) {
+	generateKernel(name, parameters, func() { target.forAllLanes(body) })
 }
 
 func generateBinaryKernel(name string, operation func(a, b element) element) {
-	beginFunction(name, "result, a, b "+elementType)
-	result := operation(addressElement(loadPointer("a"), 0), addressElement(loadPointer("b"), 0))
-	addressElement(loadPointer("result"), 0).assign(carry(result))
-	endFunction()
+	generateLoopFreeKernel(name, "result, a, b "+elementType, func() {
+		result := operation(addressElement(loadPointer("a"), 0), addressElement(loadPointer("b"), 0))
+		addressElement(loadPointer("result"), 0).assign(carry(result))
+	})
+}
+
+// loadStreams copies the first count elements at source to variables whose limbs may reach bound.
+func loadStreams(source operand.Mem, count int, bound uint64) []element {
+	streams := make([]element, count)
+	target.forAllLanes(func() {
+		for i := range streams {
+			streams[i] = newElementVariable(bound)
+			streams[i].assign(addressElement(source, i))
+		}
+	})
+	return streams
 }
 
 // generateSquareKernel interleaves streamCount independent chains of squarings, because one chain
 // alone is bound by latency.
 func generateSquareKernel(streamCount int, s schedule) {
-	beginFunction(fmt.Sprint("squareField", streamCount), "result, a "+elementType+", count int")
-	source, destination := loadPointer("a"), loadPointer("result")
-	streams := make([]element, streamCount)
-	for i := range streams {
-		streams[i] = addressElement(source, i).load()
-	}
-	repeat(func() {
-		for _, stream := range streams {
-			stream.assign(carry(s.square(stream)))
-		}
+	generateKernel(fmt.Sprint("squareField", streamCount), "result, a "+elementType+", count int", func() {
+		streams, destination := loadStreams(loadPointer("a"), streamCount, maxFactorLimb), loadPointer("result")
+		repeatForAllLanes(func() {
+			for _, stream := range streams {
+				stream.assign(carry(s.square(stream)))
+			}
+		})
+		target.forAllLanes(func() {
+			for i, stream := range streams {
+				addressElement(destination, i).assign(stream)
+			}
+		})
 	})
-	for i, stream := range streams {
-		addressElement(destination, i).assign(stream)
-	}
-	endFunction()
 }
+
+func repeatForAllLanes(body func()) { repeat(func() { target.forAllLanes(body) }) }

@@ -1,100 +1,74 @@
 package main
 
-import (
-	"github.com/mmcloughlin/avo/build"
-	"github.com/mmcloughlin/avo/operand"
-)
-
 // koblitzField is the field of secp256k1, with p = 2^256 − koblitzOffset, in radix 2^52.
 type koblitzField struct{}
 
 const (
 	koblitzOffset = 1<<32 + 977
+	topLimb       = limbCount - 1
 	// topLimbBits is the number of bits of the last limb that are below 2^256.
-	topLimbBits = 256 - (limbCount-1)*factorBits
+	topLimbBits = 256 - topLimb*factorBits
 )
 
 func (koblitzField) getLimbBits() int { return factorBits }
 
 func (koblitzField) getFoldFactor() uint64 { return koblitzOffset << (factorBits - topLimbBits) }
 
-// fold multiplies by the fold factor with IFMA, which reads 52 bits of a column. So each upper column
-// first passes its excess to the next. The last column has no excess and goes first, because half of its
-// product belongs to an upper column.
-func (f koblitzField) fold(p *product, s schedule) element {
-	const last = len(p) - 1
-	var sums [len(p)]operand.Op
-	var bound uint64
-	for i := range p {
-		bound = max(bound, p[i].bound)
-	}
-	element{bound: p[last].bound}.requireBound(maxFactorLimb)
-	// A column is summed at its first use, which keeps few of them in registers.
-	getSum := func(i int) operand.Op {
-		if sums[i] == nil {
-			sums[i] = p[i].emitSum(s)
+// fold multiplies each upper column by the fold factor. The bits that the multiplication does not read
+// pass to the next column. The last column has none and goes first, because half of its product
+// belongs to an upper column.
+func (f koblitzField) fold(p *product) element {
+	const last = columnCount - 1
+	var sums [columnCount]limb
+	getSum := func(i int) *limb {
+		if sums[i] == (limb{}) {
+			sums[i] = p.emitColumn(i)
 		}
-		return sums[i]
+		return &sums[i]
 	}
-	factor := defineVector(f.getFoldFactor())
+	var rest limb
 	foldColumn := func(i int) {
-		build.VPMADD52LUQ(factor, getSum(i), getSum(i-limbCount))
-		build.VPMADD52HUQ(factor, getSum(i), getSum(i-limbCount+1))
+		column := getSum(i).add(rest)
+		rest = target.multiplyAddWide(getSum(i-limbCount), getSum(i-limbCount+1), column, f.getFoldFactor())
 	}
 	foldColumn(last)
+	requireBound(rest.bound, 0)
 	for i := limbCount; i < last; i++ {
-		if i > limbCount {
-			sums[i] = sumVectors(getSum(i), extractCarry(sums[i-1]))
-		}
 		foldColumn(i)
 	}
-	// This excess is below 2^12, so its product has no high half.
-	build.VPMADD52LUQ(factor, extractCarry(sums[last-1]), sums[limbCount-1])
-	return newElement(addBounds(bound, 2*maxFactorLimb), getSum)
+	sums[topLimb] = target.multiplyAdd(sums[topLimb], rest, f.getFoldFactor())
+	return element(sums[:limbCount])
 }
 
 // carry propagates from limb to limb, because the radix leaves no spare bit in a factor. The result is
 // below 2p: its last limb is at most 2^48 + 2^12.
 func (koblitzField) carry(a element) element {
-	// The bits from 256 upwards are below 2^16, so their product with the offset has no high half.
-	addBounds(a.bound, maxFactorLimb)
-	top := toRegister(a.limbs[limbCount-1])
-	a.limbs[0] = copyVector(a.limbs[0])
-	build.VPMADD52LUQ(defineVector(koblitzOffset), extractOverflow(top), a.limbs[0])
-	a.limbs[limbCount-1] = maskTopLimb(top)
+	top := a[topLimb].applyOffset()
+	top.vector, a[0].vector = target.preload(top.vector), target.clone(a[0].vector)
+	a[0] = target.multiplyAdd(a[0], top.shiftRight(topLimbBits), koblitzOffset)
+	a[topLimb] = top.truncate(topLimbBits)
 	return propagateCarries(a)
 }
 
 func (koblitzField) reduce(a element) element {
 	a = carry(a)
 	// a ≥ p exactly if a + koblitzOffset carries out of bit 256.
-	var excess operand.Op = defineVector(koblitzOffset)
-	for _, limb := range a.limbs[:limbCount-1] {
-		excess = extractCarry(sumVectors(limb, excess))
+	sum := a[0].addConstant(koblitzOffset)
+	for _, next := range a[1:] {
+		sum = next.add(sum.shiftRight(factorBits))
 	}
-	build.VPMADD52LUQ(defineVector(koblitzOffset), extractOverflow(sumVectors(a.limbs[limbCount-1], excess)), a.limbs[0])
+	a[0] = target.multiplyAdd(a[0], sum.shiftRight(topLimbBits), koblitzOffset)
 	a = propagateCarries(a)
-	a.limbs[limbCount-1] = maskTopLimb(a.limbs[limbCount-1])
+	a[topLimb] = a[topLimb].truncate(topLimbBits)
 	return a
 }
 
-// propagateCarries requires a last limb below 2^49, which then absorbs the last carry.
+// propagateCarries leaves the last carry in the last limb.
 func propagateCarries(a element) element {
-	return newElement(maxFactorLimb, func(i int) operand.Op {
-		if i > 0 {
-			a.limbs[i] = sumVectors(a.limbs[i], extractCarry(a.limbs[i-1]))
-		}
-		if i == limbCount-1 {
-			return a.limbs[i]
-		}
-		return maskLimb(a.limbs[i])
-	})
-}
-
-func extractOverflow(topLimb operand.Op) operand.Op {
-	return emitBinary(build.VPSRLQ, operand.U8(topLimbBits), topLimb)
-}
-
-func maskTopLimb(topLimb operand.Op) operand.Op {
-	return emitBinary(build.VPANDQ, defineVector(1<<topLimbBits-1), topLimb)
+	for i := range topLimb {
+		sum := a[i].applyOffset()
+		a[i+1] = a[i+1].applyOffset().add(sum.shiftRight(factorBits))
+		a[i] = sum.truncate(factorBits)
+	}
+	return a
 }

@@ -1,7 +1,8 @@
-// Command generator writes the AVX-512 assembly of packages curve and secp. Run it with go generate there.
+// Command generator writes the assembly of packages curve and secp. Run it with go generate there.
 //
 // It is a separate module so that avo is not a dependency of the product. The functions are
-// declared and documented in each package's kernels_amd64.go.
+// declared and documented in each package's kernels_amd64.go. Each is described once, and emitted
+// for two instruction sets: AVX-512 IFMA, and AVX2 with FMA.
 package main
 
 import (
@@ -10,7 +11,7 @@ import (
 
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
-	"github.com/mmcloughlin/avo/x86"
+	"github.com/mmcloughlin/avo/reg"
 )
 
 const (
@@ -22,6 +23,10 @@ const (
 
 	elementType = "*[5][8]uint64"
 	pointType   = "*[4][5][8]uint64"
+
+	// The assembler's name of simd.Active, and the value of simd.IFMA.
+	activeBackendSymbol = "github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active"
+	ifmaBackend         = 2
 )
 
 func main() {
@@ -45,40 +50,80 @@ func main() {
 	build.Generate()
 }
 
-// beginFunction starts an assembly function with the given Go parameter list.
-func beginFunction(name, parameters string) {
+// generateKernel emits an assembly function with the given Go parameter list. It calls emitBody once
+// for each instruction set, and the function branches to the body that simd.Active selects.
+func generateKernel(name, parameters string, emitBody func()) {
+	emitVariant := func(set instructionSet) {
+		target, frame = set, stackFrame{}
+		emitBody()
+		build.VZEROUPPER()
+		build.RET()
+	}
 	build.TEXT(name, 0, "func("+parameters+")")
-}
-
-func endFunction() {
-	build.VZEROUPPER()
-	build.RET()
+	build.CMPB(operand.NewDataAddr(operand.Symbol{Name: activeBackendSymbol}, 0), operand.U8(ifmaBackend))
+	build.JNE(operand.LabelRef("avx2"))
+	loopCount = 0
+	emitVariant(ifma{})
+	build.Label("avx2")
+	emitVariant(&avx2{firstLane: build.GP64()})
 }
 
 func loadPointer(parameter string) operand.Mem {
 	return operand.Mem{Base: build.Load(build.Param(parameter), build.GP64())}
 }
 
-func loadMask(parameter string) operand.Op {
-	mask := build.K()
-	build.KMOVB(build.Load(build.Param(parameter), build.GP32()), mask)
-	return mask
+func addressParameter(name string) operand.Mem {
+	location, err := build.Param(name).Resolve()
+	if err != nil {
+		panic(err)
+	}
+	return location.Addr
 }
 
-func newMask(lanes uint8) operand.Op {
-	value, mask := build.GP32(), build.K()
-	build.MOVL(operand.U32(lanes), value)
-	build.KMOVB(value, mask)
-	return mask
+// loadIndirect returns the memory that the pointer at address refers to.
+func loadIndirect(address operand.Mem) operand.Mem {
+	pointer := build.GP64()
+	build.MOVQ(address, pointer)
+	return operand.Mem{Base: pointer}
+}
+
+// loopCount is the number of loops in the current function.
+var loopCount int
+
+func beginLoop() operand.LabelRef {
+	loopCount++
+	name := fmt.Sprint("loop", loopCount)
+	build.Label(name)
+	return operand.LabelRef(name)
 }
 
 // repeat emits a loop that runs body as often as the parameter count says, which is at least once.
 func repeat(body func()) {
 	count := build.Load(build.Param("count"), build.GP64())
-	build.Label("loop")
+	start := beginLoop()
 	body()
 	build.DECQ(count)
-	build.JNZ(operand.LabelRef("loop"))
+	build.JNE(start)
+}
+
+// stackFrame is the aligned stack memory of one body of a function.
+type stackFrame struct {
+	base reg.Register
+	size int
+}
+
+var frame stackFrame
+
+// allocate extends the frame by size bytes. avo places consecutive locals next to each other.
+func (f *stackFrame) allocate(size int) operand.Mem {
+	if f.base == nil {
+		f.base = build.GP64()
+		build.LEAQ(build.AllocLocal(vectorSize).Offset(vectorSize-1), f.base)
+		build.ANDQ(operand.I8(-vectorSize), f.base)
+	}
+	build.AllocLocal(size)
+	f.size += size
+	return operand.Mem{Base: f.base, Disp: f.size - size}
 }
 
 var constants = map[[laneCount]uint64]operand.Mem{}
@@ -101,43 +146,4 @@ func defineData(name string, words []uint64) operand.Mem {
 		build.DATA(8*i, operand.U64(word))
 	}
 	return data
-}
-
-// emitBinary emits an instruction with two sources, in Go's operand order, into a new register.
-func emitBinary(instruction func(...operand.Op), second, first operand.Op) operand.Op {
-	result := build.ZMM()
-	instruction(second, toRegister(first), result)
-	return result
-}
-
-func toRegister(source operand.Op) operand.Op {
-	if operand.IsRegister(source) {
-		return source
-	}
-	return copyVector(source)
-}
-
-func copyVector(source operand.Op) operand.Op {
-	result := build.ZMM()
-	build.VMOVDQU64(source, result)
-	return result
-}
-
-func newZeroVector() operand.Op {
-	result := build.ZMM()
-	instruction, err := x86.VPXORQ(result, result, result)
-	if err != nil {
-		panic(err)
-	}
-	instruction.CancellingInputs = true // otherwise avo keeps result live from the function's entry
-	build.Instruction(instruction)
-	return result
-}
-
-// sumVectors adds one or more vectors from left to right.
-func sumVectors(sum operand.Op, addends ...operand.Op) operand.Op {
-	for _, addend := range addends {
-		sum = emitBinary(build.VPADDQ, addend, sum)
-	}
-	return sum
 }

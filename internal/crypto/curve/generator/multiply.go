@@ -1,40 +1,57 @@
 package main
 
 import (
+	"math/big"
 	"math/bits"
-
-	"github.com/mmcloughlin/avo/build"
-	"github.com/mmcloughlin/avo/operand"
 )
 
-// halfProduct is the low or the high 52 bits of the product of two limbs.
-type halfProduct struct {
-	instruction func(...operand.Op)
-	left, right operand.Op
+const columnCount = 2 * limbCount
+
+// product is an unreduced sum of products, plus the constant excess.
+type product struct {
+	// emitColumn emits one of the columnCount limbs. Calling it late keeps few of them in registers.
+	emitColumn func(index int) limb
+	// excess is complete once all columns have been emitted.
+	excess big.Int
 }
 
-// column holds the half products of one limb of a 10-limb product. Those at index s have weight 2^s.
-type column struct {
-	halves [3][]halfProduct
-	bound  uint64
+// factorPair holds the two factors of a product. It is a square if they are the same.
+type factorPair [2]element
+
+// limbProduct is left·right·2^shift.
+type limbProduct struct {
+	left, right limb
+	shift       int
 }
 
-type product [2 * limbCount]column
-
-// addTerm adds a[i]·b[j]·2^shift. The high half starts at bit 52, so in radix 2^51 it counts twice.
-func (p *product) addTerm(a, b element, i, j, shift int) {
-	a.requireBound(maxFactorLimb)
-	b.requireBound(maxFactorLimb)
-	highWord, _ := bits.Mul64(a.bound<<6, b.bound<<6)
-	low, high := &p[i+j], &p[i+j+1]
-	low.halves[shift] = append(low.halves[shift], halfProduct{build.VPMADD52LUQ, a.limbs[i], b.limbs[j]})
-	low.bound += maxFactorLimb << shift
-	shift += factorBits - activeField.getLimbBits()
-	high.halves[shift] = append(high.halves[shift], halfProduct{build.VPMADD52HUQ, a.limbs[i], b.limbs[j]})
-	high.bound += highWord << shift
+// listLimbProducts returns the products of the limbs whose indexes add up to indexSum. A square has
+// 15 in all, and another product 25.
+func listLimbProducts(pairs []factorPair, indexSum int) (products []limbProduct) {
+	for _, pair := range pairs {
+		for i := max(0, indexSum-limbCount+1); i <= min(indexSum, limbCount-1); i++ {
+			switch j := indexSum - i; {
+			case pair[0] != pair[1] || i == j:
+				products = append(products, limbProduct{pair[0][i], pair[1][j], 0})
+			case i > j:
+				products = append(products, limbProduct{pair[0][i], pair[1][j], 1})
+			}
+		}
+	}
+	return products
 }
 
-// schedule selects how a column is summed.
+// computeHighBound returns the bound of left·right/2^52, rounded down.
+func (p limbProduct) computeHighBound() uint64 {
+	requireBound(max(p.left.bound, p.right.bound), maxFactorLimb)
+	high, _ := bits.Mul64(p.left.bound<<(64-factorBits), p.right.bound)
+	return high
+}
+
+// getHighShift returns the logarithm of the weight of a product's high half in the next column. That
+// half starts at bit 52, so in radix 2^51 it counts twice.
+func getHighShift() int { return factorBits - activeField.getLimbBits() }
+
+// schedule selects how IFMA instructions sum a column.
 type schedule int
 
 const (
@@ -44,51 +61,18 @@ const (
 	forLatency
 )
 
-func (c *column) emitSum(s schedule) operand.Op {
-	var sum operand.Op
-	for shift := len(c.halves) - 1; shift >= 0; shift-- {
-		if sum != nil {
-			sum = sumVectors(sum, sum)
+// sumProducts folds once for all pairs. It does not carry, so that a sum of its results needs only one carry.
+func (s schedule) sumProducts(pairs ...factorPair) element {
+	for i, pair := range pairs {
+		left := pair[0].load()
+		if pairs[i] = (factorPair{left, left}); pair[0] != pair[1] {
+			pairs[i][1] = pair[1].load()
 		}
-		if len(c.halves[shift]) == 0 {
-			continue
-		}
-		accumulator := sum
-		if sum == nil || s == forLatency {
-			accumulator = newZeroVector()
-		}
-		for _, half := range c.halves[shift] {
-			half.instruction(half.left, half.right, accumulator)
-		}
-		if sum != nil && s == forLatency {
-			accumulator = sumVectors(accumulator, sum)
-		}
-		sum = accumulator
 	}
-	return sum
+	p := target.expandProducts(pairs, s)
+	return subtractConstant(activeField.fold(p), &p.excess)
 }
 
-// multiply returns a·b without carrying, so that sums of products need only one carry.
-func (s schedule) multiply(a, b element) element {
-	a, b = a.load(), b.load()
-	var p product
-	for i := range limbCount {
-		for j := range limbCount {
-			p.addTerm(a, b, i, j, 0)
-		}
-	}
-	return activeField.fold(&p, s)
-}
+func (s schedule) multiply(a, b element) element { return s.sumProducts(factorPair{a, b}) }
 
-// square is like multiply with 15 limb products in place of 25.
-func (s schedule) square(a element) element {
-	a = a.load()
-	var p product
-	for i := range limbCount {
-		p.addTerm(a, a, i, i, 0)
-		for j := range i {
-			p.addTerm(a, a, i, j, 1)
-		}
-	}
-	return activeField.fold(&p, s)
-}
+func (s schedule) square(a element) element { return s.multiply(a, a) }

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 
-	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 )
 
@@ -31,18 +30,18 @@ var (
 	unscaled   = [4]int64{1, 1, 1, 1}
 )
 
-func permuteLimb(limb operand.Op, sources [4]uint8) operand.Op {
+func permuteLanes(a vector, sources [4]uint8) vector {
 	if sources == unpermuted {
-		return limb
+		return a
 	}
-	return emitBinary(build.VPERMQ, operand.U8(sources[0]|sources[1]<<2|sources[2]<<4|sources[3]<<6), limb)
+	return target.emit("VPERMQ", operand.U8(sources[0]|sources[1]<<2|sources[2]<<4|sources[3]<<6), a)
 }
 
-func scaleLimb(limb operand.Op, c [4]int64) operand.Op {
-	if c == unscaled {
-		return limb
+func (t laneTerm) apply(a vector) vector {
+	if a = permuteLanes(a, t.sources); t.coefficients == unscaled {
+		return a
 	}
-	return emitBinary(build.VPMULLQ, defineVector(uint64(c[0]), uint64(c[1]), uint64(c[2]), uint64(c[3])), limb)
+	return target.scaleLanes(a, t.coefficients)
 }
 
 // combineLanes returns the carried sum of terms. List first the terms that take the fewest cycles.
@@ -54,14 +53,14 @@ func combineLanes(a element, terms ...laneTerm) element {
 			positive += uint64(max(term.coefficients[lane], 0))
 			negative += uint64(max(-term.coefficients[lane], 0))
 		}
-		positiveBound = max(positiveBound, multiplyBounds(positive, a.bound))
-		negativeBound = max(negativeBound, multiplyBounds(negative, a.bound))
+		positiveBound = max(positiveBound, multiplyBounds(positive, a.getBound()))
+		negativeBound = max(negativeBound, multiplyBounds(negative, a.getBound()))
 	}
 	a, bias := a.load(), computeBias(negativeBound)
-	return carry(newElement(addBounds(positiveBound, bias[limbCount-1]), func(i int) operand.Op {
-		var values []operand.Op
+	return carry(newBoundedElement(addBounds(positiveBound, bias[limbCount-1]), func(i int) vector {
+		var values []vector
 		for index, term := range terms {
-			values = append(values, scaleLimb(permuteLimb(a.limbs[i], term.sources), term.coefficients))
+			values = append(values, term.apply(a[i].vector))
 			if index == 0 && negativeBound > 0 {
 				values = append(values, defineVector(bias[i]))
 			}
@@ -72,7 +71,7 @@ func combineLanes(a element, terms ...laneTerm) element {
 
 // multiplyEFGH maps (E, G, F, H) to the point (E·F, G·H, F·G, H·E).
 func multiplyEFGH(s schedule, a element) element {
-	return s.multiply(a, newElement(a.bound, func(i int) operand.Op { return permuteLimb(a.limbs[i], [4]uint8{2, 3, 1, 0}) }))
+	return s.multiply(a, a.moveVectors(func(v vector) vector { return permuteLanes(v, [4]uint8{2, 3, 1, 0}) }))
 }
 
 // computeDifferenceAndSum maps (X, Y, Z, T) to (Y − X, Y + X, Z, T).
@@ -84,57 +83,52 @@ func computeDifferenceAndSum(p element) element {
 const maxProductLimb = 1 << 60
 
 func generateNarrowDouble(streamCount int, s schedule) {
-	beginFunction(fmt.Sprint("doubleNarrow", streamCount), "points "+elementType+", count int")
-	points := loadPointer("points")
-	streams, squares := make([]element, streamCount), make([]element, streamCount)
-	for i := range streams {
-		streams[i] = addressElement(points, i).load()
-		streams[i].bound = maxProductLimb
-	}
-	repeat(func() {
-		for i, p := range streams { // ((X + Y)², X², Z², Y²)
-			squares[i] = s.square(combineLanes(p,
-				laneTerm{[4]uint8{1, 0, 2, 1}, unscaled}, laneTerm{unpermuted, [4]int64{1, 0, 0, 0}}))
-		}
-		for i, p := range streams { // E = H − (X + Y)², G = X² − Y², F = G + 2Z², H = X² + Y²
-			p.assign(multiplyEFGH(s, combineLanes(squares[i],
-				laneTerm{unpermuted, [4]int64{-1, 0, 2, 0}},
-				laneTerm{[4]uint8{1, 1, 1, 1}, unscaled},
-				laneTerm{[4]uint8{3, 3, 3, 3}, [4]int64{1, -1, -1, 1}})))
-		}
+	generateKernel(fmt.Sprint("doubleNarrow", streamCount), "points "+elementType+", count int", func() {
+		points := loadPointer("points")
+		streams, squares := loadStreams(points, streamCount, maxProductLimb), make([]element, streamCount)
+		repeatForAllLanes(func() {
+			for i, p := range streams { // ((X + Y)², X², Z², Y²)
+				squares[i] = s.square(combineLanes(p,
+					laneTerm{[4]uint8{1, 0, 2, 1}, unscaled}, laneTerm{unpermuted, [4]int64{1, 0, 0, 0}}))
+			}
+			for i, p := range streams { // E = H − (X + Y)², G = X² − Y², F = G + 2Z², H = X² + Y²
+				p.assign(multiplyEFGH(s, combineLanes(squares[i],
+					laneTerm{unpermuted, [4]int64{-1, 0, 2, 0}},
+					laneTerm{[4]uint8{1, 1, 1, 1}, unscaled},
+					laneTerm{[4]uint8{3, 3, 3, 3}, [4]int64{1, -1, -1, 1}})))
+			}
+		})
+		target.forAllLanes(func() {
+			for i, p := range streams {
+				addressElement(points, i).assign(carry(p))
+			}
+		})
 	})
-	for i, p := range streams {
-		addressElement(points, i).assign(carry(p))
-	}
-	endFunction()
 }
 
 func generateNarrowAdd(streamCount int, s schedule) {
-	beginFunction(fmt.Sprint("addNarrow", streamCount), "points "+elementType+", addends *[4]"+elementType)
-	points, addends, upperHalf := loadPointer("points"), loadPointer("addends"), newMask(0xf0)
-	loadAddend := func(slot int) element {
-		pointer := build.GP64()
-		build.MOVQ(addends.Offset(8*slot), pointer)
-		return addressElement(operand.Mem{Base: pointer}, 0)
-	}
-	products := make([]element, streamCount)
-	for i := range products { // (A, B, D, C)
-		addend := blend(upperHalf, loadAddend(2*i+1), loadAddend(2*i))
-		products[i] = s.multiply(computeDifferenceAndSum(addressElement(points, i)), addend)
-	}
-	for i, product := range products { // E = B − A, G = D + C, F = D − C, H = B + A
-		addressElement(points, i).assign(carry(multiplyEFGH(s, combineLanes(product,
-			laneTerm{[4]uint8{1, 2, 2, 1}, unscaled}, laneTerm{[4]uint8{0, 3, 3, 0}, [4]int64{-1, 1, -1, 1}}))))
-	}
-	endFunction()
+	generateLoopFreeKernel(fmt.Sprint("addNarrow", streamCount), "points "+elementType+", addends *[4]"+elementType, func() {
+		const stride = 2 // one pointer for four lanes
+		points, addends := loadPointer("points"), target.addressLanes(loadPointer("addends"), stride)
+		products := make([]element, streamCount)
+		for i := range products { // (A, B, D, C)
+			gather := target.newGatherer(4, func(lane int) operand.Mem { return loadIndirect(addends.Offset((i*laneCount + lane) * stride)) })
+			addend := newBoundedElement(maxFactorLimb, func(j int) vector { return gather(j * vectorSize) })
+			products[i] = s.multiply(computeDifferenceAndSum(addressElement(points, i)), addend)
+		}
+		for i, product := range products { // E = B − A, G = D + C, F = D − C, H = B + A
+			addressElement(points, i).assign(carry(multiplyEFGH(s, combineLanes(product,
+				laneTerm{[4]uint8{1, 2, 2, 1}, unscaled}, laneTerm{[4]uint8{0, 3, 3, 0}, [4]int64{-1, 1, -1, 1}}))))
+		}
+	})
 }
 
 func generateNarrowConversion() {
-	beginFunction("convertNarrow", "addend, negatedAddend, points, factors "+elementType)
-	addend := carry(forLatency.multiply(
-		computeDifferenceAndSum(addressElement(loadPointer("points"), 0)), addressElement(loadPointer("factors"), 0)))
-	addressElement(loadPointer("addend"), 0).assign(addend)
-	negated := combineLanes(addend, laneTerm{[4]uint8{1, 0, 2, 3}, [4]int64{1, 1, 1, -1}})
-	addressElement(loadPointer("negatedAddend"), 0).assign(negated)
-	endFunction()
+	generateLoopFreeKernel("convertNarrow", "addend, negatedAddend, points, factors "+elementType, func() {
+		addend := carry(forLatency.multiply(
+			computeDifferenceAndSum(addressElement(loadPointer("points"), 0)), addressElement(loadPointer("factors"), 0)))
+		addressElement(loadPointer("addend"), 0).assign(addend)
+		negated := combineLanes(addend, laneTerm{[4]uint8{1, 0, 2, 3}, [4]int64{1, 1, 1, -1}})
+		addressElement(loadPointer("negatedAddend"), 0).assign(negated)
+	})
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 
-	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 )
 
@@ -37,26 +36,29 @@ func addressProjectivePoint(base operand.Mem) projectivePoint {
 //
 //	X' = 2XY·(Y² − 3B),  Y' = (Y² + 3B)² − 12B²,  Z' = 8Y²·YZ
 func generateProjectiveDouble() {
-	beginFunction("doublePoints", "point "+projectiveType+", count int")
-	p, stack, s := addressProjectivePoint(loadPointer("point")), newSpillArea(6), forThroughput
-	repeat(func() {
-		zz, yy := s.square(p.z), s.square(p.y)
-		b := stack.spill(carry(scale(zz, threeB)))
-		yz := s.multiply(p.y, p.z)
-		yy = stack.spill(carry(yy))
-		xy := s.multiply(p.x, p.y)
-		yz = stack.spill(carry(scale(yz, 8)))
-		tripleB := scale(b, 3)
-		sum, difference := stack.spill(carry(add(yy, tripleB))), stack.spill(carry(subtract(yy, tripleB)))
-		bb := scale(s.square(b), 12)
-		xy = stack.spill(carry(scale(xy, 2)))
-		z := s.multiply(yy, yz)
-		y := subtract(s.square(sum), bb)
-		p.z.assign(carry(z))
-		p.y.assign(carry(y))
-		assignProduct(p.x, xy, difference)
+	generateKernel("doublePoints", "point "+projectiveType+", count int", func() {
+		p := addressProjectivePoint(loadPointer("point"))
+		repeatForAllLanes(func() { doubleProjectivePoint(p) })
 	})
-	endFunction()
+}
+
+func doubleProjectivePoint(p projectivePoint) {
+	const s = forThroughput
+	zz, yy := s.square(p.z), s.square(p.y)
+	b := spill(carry(scale(zz, threeB)))
+	yz := s.multiply(p.y, p.z)
+	yy = spill(carry(yy))
+	xy := s.multiply(p.x, p.y)
+	yz = spill(carry(scale(yz, 8)))
+	tripleB := scale(b, 3)
+	sum, difference := spill(carry(add(yy, tripleB))), spill(carry(subtract(yy, tripleB)))
+	bb := scale(s.square(b), 12)
+	xy = spill(carry(scale(xy, 2)))
+	z := s.multiply(yy, yz)
+	y := subtract(s.square(sum), bb)
+	p.z.assign(carry(z))
+	p.y.assign(carry(y))
+	assignProduct(p.x, xy, difference)
 }
 
 // generateProjectiveAdd computes, with xx = X₁X₂, xy = X₁Y₂ + X₂Y₁ and so on:
@@ -65,22 +67,26 @@ func generateProjectiveDouble() {
 //	Y' = (yy + 3b·zz)·(yy − 3b·zz) + 3xx·3b·xz
 //	Z' = yz·(yy + 3b·zz) + 3xx·xy
 func generateProjectiveAdd(name string, isAffine bool) {
-	beginFunction(name, "point, addend "+projectiveType)
-	p, q := addressProjectivePoint(loadPointer("point")), addressProjectivePoint(loadPointer("addend"))
-	stack, s := newSpillArea(15), forThroughput
+	generateLoopFreeKernel(name, "point, addend "+projectiveType, func() {
+		addProjectivePoints(addressProjectivePoint(loadPointer("point")), addressProjectivePoint(loadPointer("addend")), isAffine)
+	})
+}
+
+func addProjectivePoints(p, q projectivePoint, isAffine bool) {
+	const s = forThroughput
 	// Each carry is emitted well before its result is needed, so that its chain overlaps with a product.
-	prepareFactor := func(a element) element { return stack.spill(carry(a)) }
+	prepareFactor := func(a element) element { return spill(carry(a)) }
 	xPlusY1, xPlusY2 := prepareFactor(add(p.x, p.y)), prepareFactor(add(q.x, q.y))
-	xx := stack.spill(s.multiply(p.x, q.x))
+	xx := spill(s.multiply(p.x, q.x))
 	var yy, zz, xz, yz element
 	if isAffine {
-		yy, zz = stack.spill(s.multiply(p.y, q.y)), p.z
+		yy, zz = spill(s.multiply(p.y, q.y)), p.z
 		xz, yz = add(s.multiply(p.z, q.x), p.x), add(s.multiply(p.z, q.y), p.y)
 	} else {
 		xPlusZ1, xPlusZ2 := prepareFactor(add(p.x, p.z)), prepareFactor(add(q.x, q.z))
-		yy = stack.spill(s.multiply(p.y, q.y))
+		yy = spill(s.multiply(p.y, q.y))
 		yPlusZ1, yPlusZ2 := prepareFactor(add(p.y, p.z)), prepareFactor(add(q.y, q.z))
-		zz = stack.spill(s.multiply(p.z, q.z))
+		zz = spill(s.multiply(p.z, q.z))
 		xz = subtract(s.multiply(xPlusZ1, xPlusZ2), add(xx, zz))
 		yz = subtract(s.multiply(yPlusZ1, yPlusZ2), add(yy, zz))
 	}
@@ -99,48 +105,42 @@ func generateProjectiveAdd(name string, isAffine bool) {
 	z := s.multiply(yz, sum)
 	p.y.assign(carry(y))
 	p.z.assign(carry(add(s.multiply(tripleXX, xy), z)))
-	endFunction()
 }
 
 // negateLanes returns a valid factor that is −a in the lanes of isNegative, and a in the others.
-func negateLanes(a element, isNegative operand.Op) element {
+func negateLanes(a element, isNegative laneMask) element {
 	return blend(isNegative, carry(negate(a)), a)
 }
 
 func generateProjectiveBaseLookup() {
-	beginFunction("lookUpBase", "addend "+projectiveType+", table *[2][5][32]uint64, digits *[8]int8")
-	selectElement, isNegative := newBaseSelector(maxFactorLimb)
-	q := addressProjectivePoint(loadPointer("addend"))
-	q.y.assign(negateLanes(selectElement(1), isNegative))
-	q.x.assign(selectElement(0))
-	endFunction()
+	generateKernel("lookUpBase", "addend "+projectiveType+", table *[2][5]"+tableRowType+", digits *[8]int8", func() {
+		selectBaseEntries(2, maxFactorLimb, func(coordinates []element, isNegative laneMask) {
+			q := addressProjectivePoint(loadPointer("addend"))
+			q.y.assign(negateLanes(coordinates[1], isNegative))
+			q.x.assign(coordinates[0])
+		})
+	})
 }
 
 // generateMultipleLookup loads every entry in full and merges it between registers, so neither
 // addresses nor timing depend on the digits.
 func generateMultipleLookup() {
-	beginFunction("lookUpMultiple", fmt.Sprintf("addend %s, table *[%d][3][5][8]uint64, digits *[8]int8", projectiveType, multipleCount))
-	table, digits, isNegative := loadPointer("table"), build.ZMM(), build.K()
-	build.VPMOVSXBQ(loadPointer("digits"), digits)
-	build.VPMOVQ2M(digits, isNegative)
-	build.VPABSQ(digits, digits)
-	var selected [3]element
-	for coordinate := range selected {
-		selected[coordinate] = newElement(maxFactorLimb, func(int) operand.Op { return newZeroVector() })
-	}
-	build.VMOVDQU64(defineVector(1), selected[1].limbs[0])
-	for entry := range multipleCount {
-		isSelected := build.K()
-		build.VPCMPEQQ(defineVector(uint64(entry+1)), digits, isSelected)
-		for coordinate := range selected {
-			for i, limb := range addressElement(table, entry*len(selected)+coordinate).limbs {
-				build.VMOVDQU64(copyVector(limb), isSelected, selected[coordinate].limbs[i])
+	parameters := fmt.Sprintf("addend %s, table *[%d][3][5][8]uint64, digits *[8]int8", projectiveType, multipleCount)
+	generateLoopFreeKernel("lookUpMultiple", parameters, func() {
+		magnitudes, isNegative := loadDigits()
+		table, q := loadPointer("table"), addressProjectivePoint(loadPointer("addend"))
+		selectElement := func(coordinate int, identity uint64) element {
+			selected := newBoundedElement(maxFactorLimb, func(i int) vector { return defineVector([limbCount]uint64{identity}[i]) })
+			for entry := range multipleCount {
+				isSelected := target.compareEqual(magnitudes, uint64(entry+1))
+				for i, candidate := range addressElement(table, 3*entry+coordinate) {
+					selected[i].vector = target.merge(isSelected, candidate.vector, selected[i].vector)
+				}
 			}
+			return selected
 		}
-	}
-	q := addressProjectivePoint(loadPointer("addend"))
-	q.x.assign(selected[0])
-	q.z.assign(selected[2])
-	q.y.assign(negateLanes(selected[1], isNegative))
-	endFunction()
+		q.y.assign(negateLanes(selectElement(1, 1), isNegative))
+		q.x.assign(selectElement(0, 0))
+		q.z.assign(selectElement(2, 0))
+	})
 }
