@@ -29,6 +29,7 @@ func printResult(output io.Writer, r *bench.Result, asJSON bool) error {
 	fmt.Fprintf(table, "latency\t%s\n", formatPercentiles(r.LatencyMS))
 	fmt.Fprintf(table, "policy edits\t%d; %s\n", r.Edits, formatPercentiles(r.EditLatencyMS))
 	fmt.Fprintf(table, "node CPU\t%s µs per signed payment; ed25519.Verify takes %g µs\n", formatOptional(r.NodeCPUMicrosPerSigned), r.Ed25519VerifyMicros)
+	fmt.Fprintf(table, "arithmetic\t%s backend on this machine\n", r.ArithmeticBackend)
 	fmt.Fprintf(table, "largest node\t%s bytes of disk per signed payment, %s MiB of memory\n", formatOptional(r.DiskBytesPerSigned), formatOptional(r.MaxRSSMiB))
 	fmt.Fprintf(table, "generator\t%s µs of CPU per request, %d hedges, %d failed attempts; lag %s\n",
 		formatOptional(r.Generator.CPUMicrosPerOffered), r.Generator.HedgeCount, r.Generator.FailureCount, formatPercentiles(r.Generator.LagMS))

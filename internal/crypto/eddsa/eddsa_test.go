@@ -7,27 +7,31 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/cuvane/cuvane/internal/crypto/curve/curvetest"
 )
 
 func TestSignBatchMatchesStandardLibrary(t *testing.T) {
-	source := rand.NewChaCha8([32]byte{1})
-	drawBytes := func(size uint64) []byte {
-		data := make([]byte, size)
-		_, _ = source.Read(data)
-		return data
-	}
-	for count := range 35 {
-		key, messages := ed25519.NewKeyFromSeed(drawBytes(ed25519.SeedSize)), make([][]byte, count)
-		for i := range messages {
-			messages[i] = drawBytes(source.Uint64() % 300)
+	curvetest.RunBackends(t, func(t *testing.T) {
+		source := rand.NewChaCha8([32]byte{1})
+		drawBytes := func(size uint64) []byte {
+			data := make([]byte, size)
+			_, _ = source.Read(data)
+			return data
 		}
-		signatures := SignBatch(key, messages)
-		for i, message := range messages {
-			if expected := ed25519.Sign(key, message); !bytes.Equal(signatures[i][:], expected) {
-				t.Errorf("signature %d of %d is %x, expected %x", i, count, signatures[i], expected)
+		for count := range 35 {
+			key, messages := ed25519.NewKeyFromSeed(drawBytes(ed25519.SeedSize)), make([][]byte, count)
+			for i := range messages {
+				messages[i] = drawBytes(source.Uint64() % 300)
+			}
+			signatures := SignBatch(key, messages)
+			for i, message := range messages {
+				if expected := ed25519.Sign(key, message); !bytes.Equal(signatures[i][:], expected) {
+					t.Errorf("signature %d of %d is %x, expected %x", i, count, signatures[i], expected)
+				}
 			}
 		}
-	}
+	})
 }
 
 func BenchmarkSign(b *testing.B) {

@@ -79,21 +79,23 @@ func checkSignature(t *testing.T, tasks []Task) {
 }
 
 func TestEveryQuorumSignsAtEveryBatchSize(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{1})
-	for _, batchSize := range []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 16, 17, 63, 64, 65, 90} {
-		var tasks []Task
-		for signers := range cluster.AllOperators + 1 {
-			for i := 0; i <= batchSize/30 && signers.IsQuorum(); i++ {
-				tasks = append(tasks, generateTasks(t, random, signers, int(random.Uint64()%1300))...)
+	curvetest.RunBackends(t, func(t *testing.T) {
+		random := rand.NewChaCha8([32]byte{1})
+		for _, batchSize := range []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 16, 17, 63, 64, 65, 90} {
+			var tasks []Task
+			for signers := range cluster.AllOperators + 1 {
+				for i := 0; i <= batchSize/30 && signers.IsQuorum(); i++ {
+					tasks = append(tasks, generateTasks(t, random, signers, int(random.Uint64()%1300))...)
+				}
+			}
+			for batch := range slices.Chunk(tasks, batchSize) {
+				Sign(batch)
+			}
+			for signatureTasks := range slices.Chunk(tasks, cluster.Threshold) {
+				checkSignature(t, signatureTasks)
 			}
 		}
-		for batch := range slices.Chunk(tasks, batchSize) {
-			Sign(batch)
-		}
-		for signatureTasks := range slices.Chunk(tasks, cluster.Threshold) {
-			checkSignature(t, signatureTasks)
-		}
-	}
+	})
 }
 
 func TestVerifySignaturesRejectsSmallOrderR(t *testing.T) {

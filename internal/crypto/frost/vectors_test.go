@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/crypto/curve"
+	"github.com/cuvane/cuvane/internal/crypto/curve/curvetest"
 )
 
 type hexBytes []byte
@@ -96,25 +97,27 @@ func runRoundOne(t *testing.T, v *vector) []session {
 }
 
 func TestVectors(t *testing.T) {
-	for _, name := range []string{
-		"rfc9591-frost-ed25519-sha512.json", "zf-ed25519-vectors.json", "zf-ed25519-vectors-big-identifier.json",
-	} {
-		t.Run(name, func(t *testing.T) {
-			v := loadVector(t, name)
-			sessions := runRoundOne(t, v)
-			new(workspace).sign(sessions)
-			var response curve.Scalar
-			for i, s := range sessions {
-				checkBytes(t, "binding factor", s.bindingFactor.Bytes(), v.RoundOne.Outputs[i].BindingFactor)
-				checkBytes(t, "share", s.share[:], v.RoundTwo.Outputs[i].Share)
-				checkBytes(t, "R", s.groupCommitment[:], v.Final.Sig[:32])
-				response.Add(&response, decodeScalar(t, s.share[:]))
-				s.nonce = Nonce{}
-				if err := new(workspace).verifyShare(s, computePublicKey(&s.keyShare)); err != nil {
-					t.Errorf("verifyShare of signer index %d: %v", i, err)
+	curvetest.RunBackends(t, func(t *testing.T) {
+		for _, name := range []string{
+			"rfc9591-frost-ed25519-sha512.json", "zf-ed25519-vectors.json", "zf-ed25519-vectors-big-identifier.json",
+		} {
+			t.Run(name, func(t *testing.T) {
+				v := loadVector(t, name)
+				sessions := runRoundOne(t, v)
+				new(workspace).sign(sessions)
+				var response curve.Scalar
+				for i, s := range sessions {
+					checkBytes(t, "binding factor", s.bindingFactor.Bytes(), v.RoundOne.Outputs[i].BindingFactor)
+					checkBytes(t, "share", s.share[:], v.RoundTwo.Outputs[i].Share)
+					checkBytes(t, "R", s.groupCommitment[:], v.Final.Sig[:32])
+					response.Add(&response, decodeScalar(t, s.share[:]))
+					s.nonce = Nonce{}
+					if err := new(workspace).verifyShare(s, computePublicKey(&s.keyShare)); err != nil {
+						t.Errorf("verifyShare of signer index %d: %v", i, err)
+					}
 				}
-			}
-			checkBytes(t, "s", response.Bytes(), v.Final.Sig[32:])
-		})
-	}
+				checkBytes(t, "s", response.Bytes(), v.Final.Sig[32:])
+			})
+		}
+	})
 }

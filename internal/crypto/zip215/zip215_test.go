@@ -90,63 +90,69 @@ func checkVerdicts(t *testing.T, items []Item) {
 }
 
 func TestVerdictsMatchReferences(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{1})
-	items := generateEdgeItems(random)
-	rand.New(random).Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
-	verdictPairs := map[[2]bool]bool{}
-	for _, item := range items {
-		verdictPairs[[2]bool{verifyReference(item), ed25519.Verify(item.PublicKey[:], item.Message, item.Signature[:])}] = true
-	}
-	if len(verdictPairs) != 4 {
-		t.Fatalf("the items cover the verdict pairs %v, expected all four", verdictPairs)
-	}
-	checkVerdicts(t, items)
-	for size := 0; size <= len(items); size++ {
-		checkVerdicts(t, items[:size])
-		items = items[size:]
-	}
+	curvetest.RunBackends(t, func(t *testing.T) {
+		random := rand.NewChaCha8([32]byte{1})
+		items := generateEdgeItems(random)
+		rand.New(random).Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+		verdictPairs := map[[2]bool]bool{}
+		for _, item := range items {
+			verdictPairs[[2]bool{verifyReference(item), ed25519.Verify(item.PublicKey[:], item.Message, item.Signature[:])}] = true
+		}
+		if len(verdictPairs) != 4 {
+			t.Fatalf("the items cover the verdict pairs %v, expected all four", verdictPairs)
+		}
+		checkVerdicts(t, items)
+		for size := 0; size <= len(items); size++ {
+			checkVerdicts(t, items[:size])
+			items = items[size:]
+		}
+	})
 }
 
 // The fallback would hide a weighted sum that fails for valid items, so this test calls it directly.
 func TestWeightedSumMatchesEquations(t *testing.T) {
-	random, w := rand.NewChaCha8([32]byte{6}), new(workspace)
-	var passing, failing []Item // by the weighted sum, which ignores malformed items
-	for _, item := range generateEdgeItems(random) {
-		isWellFormed := []bool{false}
-		if w.decode([]Item{item}, isWellFormed); isWellFormed[0] && !verifyReference(item) {
-			failing = append(failing, item)
-		} else {
-			passing = append(passing, item)
+	curvetest.RunBackends(t, func(t *testing.T) {
+		random, w := rand.NewChaCha8([32]byte{6}), new(workspace)
+		var passing, failing []Item // by the weighted sum, which ignores malformed items
+		for _, item := range generateEdgeItems(random) {
+			isWellFormed := []bool{false}
+			if w.decode([]Item{item}, isWellFormed); isWellFormed[0] && !verifyReference(item) {
+				failing = append(failing, item)
+			} else {
+				passing = append(passing, item)
+			}
 		}
-	}
-	for size := 2; size <= maxChunkSize; size++ {
-		rand.New(random).Shuffle(len(passing), func(i, j int) { passing[i], passing[j] = passing[j], passing[i] })
-		items, isWellFormed := slices.Clone(passing[:size]), make([]bool, size)
-		if w.decode(items, isWellFormed); !w.checkWeightedSum(items, isWellFormed) {
-			t.Fatalf("the weighted sum of %d items fails, expected it to hold", size)
+		for size := 2; size <= maxChunkSize; size++ {
+			rand.New(random).Shuffle(len(passing), func(i, j int) { passing[i], passing[j] = passing[j], passing[i] })
+			items, isWellFormed := slices.Clone(passing[:size]), make([]bool, size)
+			if w.decode(items, isWellFormed); !w.checkWeightedSum(items, isWellFormed) {
+				t.Fatalf("the weighted sum of %d items fails, expected it to hold", size)
+			}
+			checkVerdicts(t, items)
+			items[random.Uint64()%uint64(size)] = failing[size%len(failing)]
+			if w.decode(items, isWellFormed); w.checkWeightedSum(items, isWellFormed) {
+				t.Fatalf("the weighted sum of %d items holds, although one equation does not", size)
+			}
 		}
-		checkVerdicts(t, items)
-		items[random.Uint64()%uint64(size)] = failing[size%len(failing)]
-		if w.decode(items, isWellFormed); w.checkWeightedSum(items, isWellFormed) {
-			t.Fatalf("the weighted sum of %d items holds, although one equation does not", size)
-		}
-	}
+	})
 }
 
 // The errors in s cancel under the weights of the unchanged items, and under equal weights.
 func TestRejectsErrorsThatCancel(t *testing.T) {
-	random, w := rand.NewChaCha8([32]byte{7}), new(workspace)
-	items, weights := []Item{generateValidItem(random, 10), generateValidItem(random, 10)}, make([]curve.Scalar, 2)
-	w.decode(items, make([]bool, 2))
-	w.deriveWeights(weights, items)
-	for _, offsets := range [][2]*curve.Scalar{{&weights[1], &weights[0]}, {&weights[0], &weights[0]}} {
-		edited, valid := slices.Clone(items), make([]bool, 2)
-		copy(edited[0].Signature[32:], new(curve.Scalar).Add(&w.responses[0], offsets[0]).Bytes())
-		copy(edited[1].Signature[32:], new(curve.Scalar).Subtract(&w.responses[1], offsets[1]).Bytes())
-		if VerifyBatch(edited, valid); valid[0] || valid[1] {
-			t.Errorf("verdicts are %v, expected [false false]", valid)
+	curvetest.RunBackends(t, func(t *testing.T) {
+		random, w := rand.NewChaCha8([32]byte{7}), new(workspace)
+		items, weights := []Item{generateValidItem(random, 10), generateValidItem(random, 10)}, make([]curve.Scalar, 2)
+		w.decode(items, make([]bool, 2))
+		w.deriveWeights(weights, items)
+		for _, offsets := range [][2]*curve.Scalar{{&weights[1], &weights[0]}, {&weights[0], &weights[0]}} {
+			edited, valid := slices.Clone(items), make([]bool, 2)
+			copy(edited[0].Signature[32:], new(curve.Scalar).Add(&w.responses[0], offsets[0]).Bytes())
+			copy(edited[1].Signature[32:], new(curve.Scalar).Subtract(&w.responses[1], offsets[1]).Bytes())
+			if VerifyBatch(edited, valid); valid[0] || valid[1] {
+				t.Errorf("verdicts are %v, expected [false false]", valid)
+			}
 		}
-	}
+	})
 }
 
 func TestRejectsUnreducedResponse(t *testing.T) {

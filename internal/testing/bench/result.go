@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/crypto/curve/simd"
 	"github.com/cuvane/cuvane/internal/node/usage"
 	"github.com/cuvane/cuvane/internal/testing/bench/faults"
 	"github.com/cuvane/cuvane/internal/testing/bench/loadclient"
@@ -31,6 +32,7 @@ type Result struct {
 
 	NodeCPUMicrosPerSigned *float64 `json:"node_cpu_us_per_signed"`
 	Ed25519VerifyMicros    float64  `json:"ed25519_verify_us"`
+	ArithmeticBackend      string   `json:"arithmetic_backend"`
 	DiskBytesPerSigned     *float64 `json:"disk_bytes_per_signed"`
 	MaxRSSMiB              *float64 `json:"max_rss_mib"`
 	NodeCPUSeconds         *float64 `json:"node_cpu_seconds"`
@@ -77,6 +79,7 @@ func (r *run) buildResult(verdict history.Result) Result {
 		Figures:             samples.Summarize(traffic.AllTraffic),
 		WronglyRefused:      verdict.WronglyRefused,
 		Ed25519VerifyMicros: round(m.verifyDuration.Seconds() / microsecond),
+		ArithmeticBackend:   simd.Active.String(),
 		MaxRSSMiB:           divide(m.nodes.MaxRSSBytes, mebibyte),
 		NodeCPUSeconds:      divide(m.nodes.CPUSeconds, 1),
 		DiskGrowthBytes:     m.diskGrowth,
