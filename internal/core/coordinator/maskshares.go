@@ -67,6 +67,9 @@ func (c *Coordinator) requestMissingShares(b *block) {
 		}
 		last = p
 	}
+	if last == nil { // All have just been found unopenable.
+		return
+	}
 	for i, voter := range c.status.Voters {
 		for _, request := range [...]*peerproto.OpenRequest{&unsigned[i], &signed[i]} {
 			if len(request.Payments) > 0 {
