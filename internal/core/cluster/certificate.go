@@ -28,16 +28,21 @@ func SignAttestation(successor *Manifest, previousIdentity ed25519.PrivateKey) [
 	return [64]byte(ed25519.Sign(previousIdentity, makeAttestationStatement(successor)))
 }
 
+// VerifyAttestation reports whether signature is the result of SignAttestation with operator's key in predecessor.
+func VerifyAttestation(predecessor, successor *Manifest, operator Operator, signature [64]byte) bool {
+	return zip215.Verify(predecessor.Operators[operator-1].IdentityKey, makeAttestationStatement(successor), signature)
+}
+
 func (c *Certificate) verifyAttestations(predecessor *Manifest) error {
 	successor := c.Proposal.Manifest
-	statement, continuing := makeAttestationStatement(successor), successor.SelectSlots(SlotRotated, SlotCarried)
+	continuing := successor.SelectSlots(SlotRotated, SlotCarried)
 	for operator := range c.Attesters.All() {
 		//guard:reject K2 TestChainVectors
 		if !continuing.Contains(operator) {
 			return fmt.Errorf("operator %d is %s, and cannot attest", operator, successor.Slots[operator-1])
 		}
 		//guard:reject K2 TestChainVectors
-		if !zip215.Verify(predecessor.Operators[operator-1].IdentityKey, statement, c.Attestations[operator-1]) {
+		if !VerifyAttestation(predecessor, successor, operator, c.Attestations[operator-1]) {
 			return fmt.Errorf("the attestation of operator %d is not a signature of this manifest by its key of epoch %d", operator, predecessor.Epoch)
 		}
 	}

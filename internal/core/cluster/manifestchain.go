@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
@@ -105,6 +106,48 @@ func (c *ManifestChain) GetContinuingOperators(epoch api.KeyEpoch) OperatorSet {
 		continuing &= c.links[later].continuing
 	}
 	return continuing
+}
+
+// HasDeparted reports whether the operator that held a slot in epoch no longer holds it in the newest one.
+func (c *ManifestChain) HasDeparted(operator Operator, epoch api.KeyEpoch) bool {
+	return !c.GetContinuingOperators(epoch).Contains(operator)
+}
+
+// GetDepartedOperator returns the slot whose holder the newest manifest has removed, or zero.
+func (c *ManifestChain) GetDepartedOperator() Operator {
+	if epoch := c.GetNewest().Epoch; epoch > 0 {
+		for operator := range (AllOperators &^ c.links[epoch].continuing &^ c.links[epoch-1].manifest.SelectSlots(SlotVacant)).All() {
+			return operator
+		}
+	}
+	return 0
+}
+
+// GetJoiningEpoch returns the epoch in which a slot's holder in epoch took it. c must have epoch.
+func (c *ManifestChain) GetJoiningEpoch(operator Operator, epoch api.KeyEpoch) api.KeyEpoch {
+	for c.links[epoch].continuing.Contains(operator) {
+		epoch--
+	}
+	return epoch
+}
+
+// All yields the manifests from the first to the newest.
+func (c *ManifestChain) All() iter.Seq[*Manifest] {
+	return func(yield func(*Manifest) bool) {
+		for _, link := range c.links {
+			if !yield(link.manifest) {
+				return
+			}
+		}
+	}
+}
+
+// GetCertificate returns the encoded certificate of epoch, which must be 1 to the newest. The caller must not modify it.
+func (c *ManifestChain) GetCertificate(epoch api.KeyEpoch) []byte { return c.links[epoch].certificate }
+
+// Truncate returns the part of c up to epoch.
+func (c *ManifestChain) Truncate(epoch api.KeyEpoch) *ManifestChain {
+	return &ManifestChain{c.links[:min(epoch, c.GetNewest().Epoch)+1]}
 }
 
 // ContainsManifest reports whether the manifest of any epoch has the given hash.

@@ -17,12 +17,41 @@ var ErrStaleEpoch = errors.New("stale key epoch")
 // domain string of its own. After the first epoch the manifest's hash precedes it. Otherwise the signature of
 // a carried key would count in two epochs, and that of a rotated key under two competing manifests (K3).
 func (m *Manifest) BindStatement(statement []byte) []byte {
+	return new(m.ComputeStatementKeys()).Bind(statement)
+}
+
+// StatementKeys is the part of a manifest that verifies its operators' statements.
+type StatementKeys struct {
+	Epoch api.KeyEpoch
+	// ManifestHash is zero in epoch 0.
+	ManifestHash api.Hash
+	IdentityKeys [OperatorCount][32]byte
+}
+
+// ComputeStatementKeys returns those of m.
+func (m *Manifest) ComputeStatementKeys() StatementKeys {
+	keys := StatementKeys{Epoch: m.Epoch}
 	if m.Epoch > 0 {
-		hash := m.ComputeHash()
+		keys.ManifestHash = m.ComputeHash()
+	}
+	for i := range m.Operators {
+		keys.IdentityKeys[i] = m.Operators[i].IdentityKey
+	}
+	return keys
+}
+
+// Bind is [Manifest.BindStatement].
+func (k *StatementKeys) Bind(statement []byte) []byte {
+	if k.Epoch > 0 {
 		//guard:effect K3 TestSignatureCountsUnderOneManifest
-		statement = slices.Concat([]byte("cuvane-epoch-v1\n"), hash[:], statement)
+		statement = slices.Concat([]byte("cuvane-epoch-v1\n"), k.ManifestHash[:], statement)
 	}
 	return statement
+}
+
+// Verify is [Manifest.VerifyStatement].
+func (k *StatementKeys) Verify(operator Operator, statement []byte, signature [64]byte) bool {
+	return operator.IsValid() && zip215.Verify(k.IdentityKeys[operator-1], k.Bind(statement), signature)
 }
 
 // SignStatement signs statement in m's epoch.
@@ -33,7 +62,7 @@ func (m *Manifest) SignStatement(identity ed25519.PrivateKey, statement []byte) 
 // VerifyStatement reports whether signature is the operator's signature of statement in m's epoch.
 // [ManifestChain.GetManifest] gives the manifest for a stored signature.
 func (m *Manifest) VerifyStatement(operator Operator, statement []byte, signature [64]byte) bool {
-	return operator.IsValid() && zip215.Verify(m.Operators[operator-1].IdentityKey, m.BindStatement(statement), signature)
+	return new(m.ComputeStatementKeys()).Verify(operator, statement, signature)
 }
 
 // FindSigners returns the operators that have a valid signature on statement among

@@ -5,6 +5,7 @@ package peers
 import (
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
@@ -28,4 +29,6 @@ type Network interface {
 type Link struct {
 	Peer         cluster.NodeID
 	ConnectionID uint64
+	// KeyEpoch is the one whose key the peer has proved. A connection becomes another Link with each later proof.
+	KeyEpoch api.KeyEpoch
 }
