@@ -56,6 +56,21 @@ paths:
           description: The report that `cuvane status` shows.
           content: {application/json: {schema: {$ref: "#/components/schemas/NodeStatus"}}}
 
+  /v1/payments/stream:
+    post:
+      operationId: streamPayments
+      tags: [payments]
+      summary: Send many signed payments on one HTTP/2 stream
+      description: Full duplex. Each item carries its own signature. docs/api.md defines the frames.
+      security: []
+      requestBody:
+        content: {application/vnd.cuvane.stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: A frame for each item, in any order, and keep-alive frames.
+          content: {application/vnd.cuvane.stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/businesses:
     get:
       operationId: listBusinesses

@@ -93,8 +93,6 @@ type Node struct {
 	set       *shard.Set
 	server    *server.Server
 	transport *transport.Transport
-	// baseRoundTrip is the result of backend.GetQuorumRoundTrip, in nanoseconds.
-	baseRoundTrip atomic.Int64
 	// hasTransport is closed once transport is set.
 	hasTransport chan struct{}
 	// reportedConnections holds each operator's latest connection that has carried a malformed message.
@@ -202,6 +200,7 @@ func (n *Node) buildCore(options Options) error {
 	n.server = server.New(server.Config{
 		Manifest: n.manifest, Self: n.id, Backend: backend{n}, Peers: forwardingNetwork{n}, Logger: n.logger,
 	})
+	n.scheduler.cutBlock, n.scheduler.routeCalls = n.set.Intake.CutBlock, n.server.HandleLeaderChange
 	n.tasks, n.baseIndexes = n.listTasks(), make([]atomic.Uint64, n.manifest.ShardCount)
 	return n.readDrainMarker()
 }

@@ -22,6 +22,8 @@ type scheduler struct {
 	flush func()
 	// fail stops the node.
 	fail func(error)
+	// These must be set before start.
+	cutBlock, routeCalls func()
 
 	workers       *workerPool
 	foreground    []*foregroundQueue
@@ -77,6 +79,18 @@ func (s *scheduler) ScheduleShard(scheduled *shard.Shard) {
 		s.scheduleFlush()
 	})
 }
+
+// ScheduleBlock implements shard.Driver.
+func (s *scheduler) ScheduleBlock(interval time.Duration) {
+	if interval == 0 {
+		s.workers.push(s.cutBlock)
+	} else {
+		time.AfterFunc(interval-time.Duration(time.Now().UnixNano())%interval, func() { s.workers.push(s.cutBlock) })
+	}
+}
+
+// HandleLeaderChange implements shard.Driver.
+func (s *scheduler) HandleLeaderChange() { s.routeCalls() }
 
 // ScheduleWork implements shard.Driver.
 func (s *scheduler) ScheduleWork() {

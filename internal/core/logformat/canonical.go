@@ -22,9 +22,9 @@ const (
 
 var strictBase64 = base64.StdEncoding.Strict()
 
-// CutCanonicalPayee returns the payee's text, which is not empty and not unescaped, if body starts like a
+// cutCanonicalPayee returns the payee's text, which is not empty and not unescaped, if body starts like a
 // canonical payment. It checks nothing else.
-func CutCanonicalPayee(body []byte) (payee []byte, found bool) {
+func cutCanonicalPayee(body []byte) (payee []byte, found bool) {
 	payee, _, found = cutValue(body, beforePayee)
 	return payee, found
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"iter"
 	"log/slog"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
@@ -52,6 +53,10 @@ type Driver interface {
 	ScheduleShard(shard *Shard)
 	// ScheduleWork says that one of the Queues has stopped being empty.
 	ScheduleWork()
+	// ScheduleBlock is intake.Config.ScheduleBlock. The multiples are those of the wall clock, so that the nodes' blocks coincide.
+	ScheduleBlock(interval time.Duration)
+	// HandleLeaderChange follows each change of Set.LocateLeader, or of the node's isolation.
+	HandleLeaderChange()
 }
 
 // Tuning holds the sizes that the simulation shrinks to reach their limits. All nodes use the same.

@@ -33,8 +33,6 @@ type latencyMeter struct {
 	input, write, pendingWrite meanMeter
 	// inputDelay is the moving average of input over about a second.
 	inputDelay atomic.Int64
-	// diskLatency is the result of Set.GetDiskLatency.
-	diskLatency atomic.Int64
 	// Only Set.Tick uses these.
 	latency, writeDuration time.Duration
 	weight                 uint16
@@ -50,27 +48,11 @@ func (m *latencyMeter) takeWriteLatency() time.Duration {
 // GetInputDelay returns the recent mean time from an input to a shard until it has been processed.
 func (s *Set) GetInputDelay() time.Duration { return time.Duration(s.meter.inputDelay.Load()) }
 
-// GetDiskLatency returns the time that log writes keep taking because of the disk.
-func (s *Set) GetDiskLatency() time.Duration { return time.Duration(s.meter.diskLatency.Load()) }
-
-// updateDiskLatency follows writeDuration down at once. It follows it up slowly, so that a stall does not count,
-// and only while meanInput is much shorter, so that a lack of CPU does not.
-func (m *latencyMeter) updateDiskLatency(meanInput time.Duration) {
-	const maxDiskLatency, riseIntervalCount, minWriteToInputRatio = time.Second, 16, 4
-	current, latest := time.Duration(m.diskLatency.Load()), min(m.writeDuration, maxDiskLatency)
-	if latest < current {
-		m.diskLatency.Store(int64(latest))
-	} else if latest > minWriteToInputRatio*meanInput {
-		m.diskLatency.Add(int64(latest-current) / riseIntervalCount)
-	}
-}
-
 // updateLatency runs once in each peers.StatusInterval.
 func (s *Set) updateLatency(now time.Duration) {
 	meter, view := &s.meter, s.Peers.GetView()
 	meanInput, meanWrite := meter.input.takeMean(), meter.takeWriteLatency()
 	meter.inputDelay.Add(int64(min(meanInput, peers.StatusInterval)-s.GetInputDelay()) / 10)
-	meter.updateDiskLatency(meanInput)
 	meter.latency = 0
 	if roundTrip, isKnown := view.ComputeMeanQuorumRoundTrip(s.config.Self); isKnown {
 		meter.latency = roundTrip + meanInput + meanWrite + time.Duration(s.config.Network.MeasureLossRate()*float64(lossCost))

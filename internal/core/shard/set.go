@@ -18,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/latency"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
@@ -39,8 +40,7 @@ const TickInterval = replica.TickInterval
 var _ = [1]int{}[TickInterval-dkls.TickInterval]
 
 const (
-	maxQueuedSubmissions = 1 << 16
-	maxQueuedTasks       = 1 << 14
+	maxQueuedTasks = 1 << 14
 	// Without stock, three nodes sign about 1,000 payments a second, so with this limit each takes about 0.4 s.
 	unstockedPaymentLimit = 128
 )
@@ -57,6 +57,7 @@ type Queues struct {
 // calls to Tick must not overlap.
 type Set struct {
 	Queues       Queues
+	Intake       *intake.Intake
 	Peers        *peers.Table
 	Pool         *coordinator.Pool
 	Coordinators *coordinator.Service
@@ -73,7 +74,6 @@ type Set struct {
 	receipts    *receipt.Service
 	shards      []*Shard
 	cacheBudget *state.CacheBudget
-	submissions *work.Queue[unverifiedRequest]
 	background  *work.Queue[func()]
 	throttle    throttle
 	// forwardedChecks feeds background.
@@ -89,6 +89,7 @@ type Set struct {
 	isStatusStale atomic.Bool
 	// Only Tick uses these.
 	nextStatus       time.Duration
+	routes           routes
 	leaderPlacement  *placement.Leaders
 	replicaPlacement *placement.Replicas
 }
@@ -115,11 +116,11 @@ func NewSet(config Config) *Set {
 	s.receipts = receipt.NewService(receipt.ServiceConfig{
 		Self: config.Self, Manifest: config.Manifest, Identity: config.getKeyFile().Identity, Network: s.network, Notify: notify,
 	})
-	s.submissions = work.NewQueue(maxQueuedSubmissions, notify, s.verifySubmissions)
+	s.Intake = s.newIntake()
 	s.throttle.background, s.forwardedChecks = s.background, keygen.NewCheckQueues(s.background)
 	s.Queues = Queues{
 		Foreground: []work.Runner{
-			s.submissions, s.signer.Rounds, s.signer.MaskShares, s.signer.NonceRequests, s.Coordinators.Openings, s.Coordinators.RetryLookups,
+			s.Intake.Verifications, s.signer.Rounds, s.signer.MaskShares, s.signer.NonceRequests, s.Coordinators.Openings, s.Coordinators.RetryLookups,
 			s.signer.ECDSASteps, s.signer.ECDSASupply, s.receipts.Signings, s.receipts.Verifications,
 		},
 		Background: s.background,
@@ -178,6 +179,8 @@ func (s *Set) Tick() {
 		s.broadcastStatus()
 	}
 	s.Peers.Tick()
+	s.reportRoutes()
+	s.Intake.Tick(s.GetInputDelay())
 	s.Pool.Tick(now)
 	s.signer.Tick(s.listCosigners)
 	s.throttle.tick(s.GetInputDelay())

@@ -243,6 +243,7 @@ func (s *Shard) Run() error {
 	status.IsDamaged = s.isDamaged
 	if s.leader.Swap(uint32(status.Leader)) != uint32(status.Leader) {
 		s.set.isStatusStale.Store(true)
+		s.set.config.Driver.HandleLeaderChange()
 	}
 
 	now := s.set.config.Clock.GetMonotonicTime()

@@ -1,49 +1,49 @@
 package shard
 
 import (
-	"errors"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
 
-	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
+	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
-// ErrBadSignature means that a request's key did not sign it.
-var ErrBadSignature = errors.New("the request's signature is invalid")
-
-// unverifiedRequest is a request for shard that waits for the verification of its signature.
-type unverifiedRequest struct {
-	shard *Shard
-	*coordinator.SubmittedRequest
+func (s *Set) newIntake() *intake.Intake {
+	seed := sha256.Sum256(slices.Concat([]byte("cuvane-intake-seed\n"), s.config.Secrets.Identity))
+	return intake.New(intake.Config{
+		Seed: binary.BigEndian.Uint64(seed[:]), GetMonotonicTime: s.config.Clock.GetMonotonicTime, GetPaymentLimit: s.GetPaymentLimit,
+		ScheduleBlock: s.config.Driver.ScheduleBlock, Notify: s.config.Driver.ScheduleWork,
+		VerifyRequests: func(requests []*logformat.Request) []bool { return logformat.VerifyRequests(s.clusterID, requests) },
+		SubmitBlock:    func(id cluster.Shard, block []*coordinator.SubmittedRequest) { s.shards[id].submitBlock(block) },
+	})
 }
 
-// Submit runs a client's command on this node's coordinator of shard. It calls done exactly once,
-// from any goroutine, with an outcome, ErrBadSignature or coordinator.ErrNotLeader.
-func (s *Set) Submit(shard cluster.Shard, request *logformat.Request, done func(ledger.Outcome, error)) {
-	arrival := &coordinator.SubmittedRequest{Request: request, Receiver: coordinator.ReceiverFunc(done), StageStartedAt: s.config.Clock.GetMonotonicTime()}
-	if !s.submissions.Push(unverifiedRequest{s.shards[shard], arrival}) {
-		done(ledger.Outcome{Problem: api.NewProblem(api.ProblemOverloaded, "%d requests are waiting for verification", maxQueuedSubmissions)}, nil)
+// Submit is Intake.Submit for a caller without a connection. It calls done exactly once.
+func (s *Set) Submit(id cluster.Shard, request *logformat.Request, done func(ledger.Outcome, error)) {
+	if err := s.Intake.Submit(intake.Command{Request: request, Shard: id, Timeout: 2 * time.Second, Receiver: coordinator.ReceiverFunc(done)}); err != nil {
+		done(ledger.Outcome{}, err)
 	}
 }
 
-// SubmitVerified is Submit for a request whose signature this node has verified for its signing text.
-func (s *Set) SubmitVerified(shard cluster.Shard, request *logformat.Request, done func(ledger.Outcome, error)) {
-	s.shards[shard].submitBlock([]*coordinator.SubmittedRequest{{Request: request, Receiver: coordinator.ReceiverFunc(done), StageStartedAt: s.config.Clock.GetMonotonicTime()}})
+// routes is what Set.Tick has last reported to Driver.HandleLeaderChange.
+type routes struct {
+	leaders    []cluster.NodeID
+	isIsolated bool
 }
 
-func (s *Set) verifySubmissions(submissions []unverifiedRequest) {
-	requests := make([]*logformat.Request, len(submissions))
-	for i, submission := range submissions {
-		requests[i] = submission.Request
+// reportRoutes finds the changes that only the peers' statuses show.
+func (s *Set) reportRoutes() {
+	current := routes{make([]cluster.NodeID, len(s.shards)), s.Peers.GetView().IsIsolated}
+	for id := range current.leaders {
+		current.leaders[id] = s.LocateLeader(cluster.Shard(id))
 	}
-	for i, isValid := range logformat.VerifyRequests(s.clusterID, requests) {
-		//guard:require I1 sim.TestLeaderAppendsNoForgedRequest
-		if submission := submissions[i]; isValid {
-			submission.shard.submitBlock([]*coordinator.SubmittedRequest{submission.SubmittedRequest})
-		} else {
-			submission.Receiver.HandleResult(ledger.Outcome{}, ErrBadSignature)
-		}
+	if current.isIsolated != s.routes.isIsolated || !slices.Equal(current.leaders, s.routes.leaders) {
+		s.routes = current
+		s.config.Driver.HandleLeaderChange()
 	}
 }

@@ -128,17 +128,10 @@ func IsAuthenticated(accepted net.Conn) bool {
 	return isLimited && c.isAuthenticated.Load()
 }
 
-// SetSender stores the result of [GetSender]. It ignores a connection that did not come from [Listen].
-func SetSender(accepted net.Conn, sender uint64) {
+// GetID returns a random number that identifies a connection of a Listener, and zero for any other.
+func GetID(accepted net.Conn) uint32 {
 	if c, isLimited := accepted.(*connection); isLimited {
-		c.sender.Store(sender)
-	}
-}
-
-// GetSender returns the identifier of the caller that last authenticated on accepted, or zero.
-func GetSender(accepted net.Conn) uint64 {
-	if c, isLimited := accepted.(*connection); isLimited {
-		return c.sender.Load()
+		return c.id
 	}
 	return 0
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -90,7 +91,7 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		accepted := &connection{Conn: inner, listener: l, acceptedAt: time.Now()}
+		accepted := &connection{Conn: inner, listener: l, id: rand.Uint32(), acceptedAt: time.Now()}
 		excess := l.addConnection(accepted)
 		if excess != nil {
 			l.warnings.warn("the listener is full and closes idle or unauthenticated connections", "max_connections", l.maxConnections)
@@ -113,7 +114,7 @@ type connection struct {
 	group            *group
 	groupElement     *list.Element
 	isAuthenticated  atomic.Bool
-	sender           atomic.Uint64
+	id               uint32
 	isIdle           atomic.Bool
 	hasHandshakeSlot atomic.Bool
 	// hasCostHandshake says that the server has computed a handshake for the connection, or is about to.

@@ -24,7 +24,7 @@ const (
 )
 
 const (
-	// maxOutputSize is the amount of unwritten output at which handlers and the reader wait.
+	// maxOutputSize is the amount of unwritten output at which responses wait.
 	maxOutputSize = 16 << 10
 	// lingerTime lets a client read the last frames. Closing a socket with unread input would discard them.
 	lingerTime = 250 * time.Millisecond
@@ -32,7 +32,7 @@ const (
 	checksPerTimeout = 4
 )
 
-// A connection has one goroutine that reads. Each handler appends its own frames to output.
+// A connection has one goroutine that reads. Another writes while there is output.
 type connection struct {
 	server *Server
 	socket net.Conn
@@ -51,8 +51,11 @@ type connection struct {
 
 	streams      map[uint32]*Stream
 	lastStreamID uint32
-	// waiting holds the streams whose handlers wait for room in output or in a window, oldest first.
-	waiting []*Stream
+	// sending holds the streams with an unsent part of their response. Unless canSend is set, each waits for a window.
+	sending []*Stream
+	canSend bool
+	// unsentSize is the size of those parts in duplex calls.
+	unsentSize int64
 	// callCount includes the handlers of streams that were reset, so resets cannot evade MaxCalls.
 	callCount int
 	idleSince time.Time
@@ -113,6 +116,7 @@ func (c *connection) drainLocked(code http2.ErrCode) {
 	if !c.isDraining {
 		c.isDraining = true
 		_ = c.framer.WriteGoAway(c.lastStreamID, code, nil)
+		c.drainDuplexCallsLocked(0)
 	}
 }
 
@@ -148,6 +152,7 @@ func (c *connection) checkTimeouts() {
 			c.resetStreamLocked(id, http2.ErrCodeCancel)
 		}
 	}
+	c.drainDuplexCallsLocked(config.IdleTimeout)
 	if c.callCount == 0 && time.Since(c.idleSince) > config.IdleTimeout {
 		c.drainLocked(http2.ErrCodeNo)
 	}
@@ -157,7 +162,7 @@ func (c *connection) checkTimeouts() {
 func (c *connection) resetStreamLocked(id uint32, code http2.ErrCode) {
 	_ = c.framer.WriteRSTStream(id, code)
 	if stream := c.streams[id]; stream != nil {
-		stream.closeLocked()
+		stream.abortLocked()
 	}
 }
 
@@ -169,62 +174,8 @@ func (c *connection) finishCallLocked() {
 	}
 }
 
-// flushAndUnlock writes output, unless another goroutine is going to.
-func (c *connection) flushAndUnlock() {
-	if c.acquireOutputLocked() {
-		c.writeOutputLocked()
-	}
-	c.mutex.Unlock()
-}
-
-// acquireOutputLocked reports whether the caller must call writeOutputLocked. If a draining connection has
-// nothing left to do, it makes the reader end.
-func (c *connection) acquireOutputLocked() bool {
-	switch {
-	case !c.writingSince.IsZero():
-	case c.isClosed:
-		c.output.Reset()
-		c.changed.Broadcast()
-	case c.output.Len() > 0:
-		c.writingSince = time.Now()
-		return true
-	case c.isDraining && c.callCount == 0:
-		c.isClosed = true
-		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTime))
-	case c.callCount == 0:
-		c.reportIdleLocked(true)
-	}
-	return false
-}
-
 func (c *connection) reportIdleLocked(isIdle bool) {
 	if setIdle := c.server.config.SetIdle; setIdle != nil {
 		setIdle(c.socket, isIdle)
-	}
-}
-
-// writeOutputLocked releases the mutex while it writes. It leaves what collects meanwhile to a new
-// goroutine, so that a busy connection cannot hold on to the caller.
-func (c *connection) writeOutputLocked() {
-	c.output, c.writing = c.writing, c.output
-	c.changed.Broadcast()
-	c.wakeNextStreamLocked()
-	c.mutex.Unlock()
-	if _, err := c.socket.Write(c.writing.Bytes()); err != nil {
-		_ = c.socket.Close()
-	}
-	c.mutex.Lock()
-	c.writing.Reset()
-	c.writingSince = time.Time{}
-	c.flushInBackgroundLocked()
-}
-
-func (c *connection) flushInBackgroundLocked() {
-	if c.acquireOutputLocked() {
-		go func() {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.writeOutputLocked()
-		}()
 	}
 }

@@ -37,13 +37,11 @@ func (c *connection) readFrames() error {
 			c.resetStreamLocked(violation.StreamID, violation.Code)
 			err = nil
 		}
-		// Handlers add at most a frame beyond maxOutputSize. The rest are replies to a client that does not read.
+		// Responses add at most a frame beyond maxOutputSize. The rest are replies to a client that does not read.
 		for c.output.Len() > 4*maxOutputSize && !c.writingSince.IsZero() {
 			c.changed.Wait()
 		}
-		c.flushInBackgroundLocked() // A client may itself not read until its write has ended.
-		c.awaitPendingWriteLocked()
-		c.mutex.Unlock()
+		c.flushAndUnlock()
 		if err != nil {
 			return err
 		}
@@ -72,13 +70,13 @@ func (c *connection) handleFrameLocked(frame http2.Frame) error {
 		}
 	case *http2.RSTStreamFrame:
 		if stream != nil {
-			stream.closeLocked()
+			stream.abortLocked()
 		}
 	case *http2.WindowUpdateFrame:
 		return c.extendWindowLocked(frame, stream)
 	case *http2.SettingsFrame:
 		if !frame.IsAck() {
-			defer c.wakeNextStreamLocked()
+			c.canSend = len(c.sending) > 0
 			return errors.Join(frame.ForeachSetting(c.applySettingLocked), c.framer.WriteSettingsAck())
 		}
 	case *http2.PingFrame:
@@ -92,7 +90,7 @@ func (c *connection) handleFrameLocked(frame http2.Frame) error {
 }
 
 func (c *connection) extendWindowLocked(frame *http2.WindowUpdateFrame, stream *Stream) error {
-	defer c.wakeNextStreamLocked()
+	c.canSend = len(c.sending) > 0
 	if frame.StreamID == 0 {
 		if c.sendWindow += int64(frame.Increment); c.sendWindow > maxWindowSize {
 			return http2.ConnectionError(http2.ErrCodeFlowControl)
@@ -155,6 +153,15 @@ func (c *connection) openStreamLocked(frame *http2.MetaHeadersFrame) error {
 	if !frame.StreamEnded() && strings.EqualFold(stream.GetHeader("expect"), "100-continue") {
 		stream.writeHeadersLocked(http.StatusContinue, nil, false)
 	}
+	if open := c.server.config.Open; open != nil && stream.Method == http.MethodPost {
+		c.mutex.Unlock()
+		open(stream)
+		if c.mutex.Lock(); stream.isClosed {
+			return nil
+		} else if c.isDraining {
+			c.drainDuplexCallsLocked(0)
+		}
+	}
 	return stream.receiveLocked(nil, frame.StreamEnded())
 }
 
@@ -168,8 +175,12 @@ func (s *Stream) receiveLocked(data []byte, isLast bool) error {
 	if s.ContentLength >= 0 && (s.receivedSize > s.ContentLength || isLast && s.receivedSize < s.ContentLength) {
 		return s.newError(http2.ErrCodeProtocol)
 	}
-	if s.isReceived = isLast; isLast && !s.isResponding {
+	if s.isReceived = isLast; isLast && !s.isSending {
 		s.transferringSince = time.Time{}
+	}
+	if s.duplex != nil {
+		s.receiveDuplexLocked(data, isLast)
+		return nil
 	}
 	if s.pipe != nil {
 		s.connection.mutex.Unlock()
@@ -183,18 +194,19 @@ func (s *Stream) receiveLocked(data []byte, isLast bool) error {
 		return nil
 	}
 	s.buffer = append(s.buffer, data...)
-	switch {
-	case isLast && s.tryRejectLocked():
-		return nil
-	case isLast:
-		s.Body = bytes.NewReader(s.buffer)
-	case len(s.buffer) > maxBufferedBodySize:
-		var rest io.Reader
-		rest, s.pipe = io.Pipe()
-		s.Body = io.MultiReader(bytes.NewReader(s.buffer), rest)
-	default:
+	if !isLast && len(s.buffer) <= maxBufferedBodySize {
 		return nil
 	}
-	s.connection.server.handlers.Go(s.runHandler)
+	server := s.connection.server
+	var rest io.Reader = http.NoBody
+	if s.isHandled = true; !isLast {
+		rest, s.pipe = io.Pipe()
+	}
+	s.connection.mutex.Unlock()
+	defer s.connection.mutex.Lock()
+	if !isLast || server.config.Start == nil || !server.config.Start(s, s.buffer) {
+		s.Body = io.MultiReader(bytes.NewReader(s.buffer), rest)
+		server.handlers.Go(func() { server.config.Handler(s) })
+	}
 	return nil
 }

@@ -1,4 +1,4 @@
-// Package http2server serves HTTP/2 (RFC 9113) to handlers that answer with one complete response.
+// Package http2server serves HTTP/2 (RFC 9113).
 //
 // golang.org/x/net parses, validates and encodes the frames and headers. This package adds the streams
 // and their flow control. The server in net/http passes each frame between three goroutines and writes a
@@ -17,14 +17,16 @@ import (
 // MaxStreamsPerConnection is the number of concurrent calls that a client may make on one connection.
 const MaxStreamsPerConnection = 1024
 
-// Config configures a Server. All fields but Reject and SetIdle are required.
+// Config configures a Server. All fields but Start, Open and SetIdle are required.
 type Config struct {
 	// Handler must call Respond once. It must not wait for anything else before it has read all of
 	// the body that it needs, because the connection delivers no other request meanwhile.
 	Handler func(*Stream)
-	// Reject sees a complete request with a small body before Handler, on the connection's reader, so it must not block.
-	// A result other than nil replaces the call of Handler. It costs no goroutine, and shares a write with its neighbors.
-	Reject func(stream *Stream, body []byte) *Rejection
+	// Start sees a complete request with a small body, which it may retain. If it returns true, it replaces Handler, and must
+	// have Stream.Send called once. It runs on the connection's reader, so it must not block.
+	Start func(stream *Stream, body []byte) bool
+	// Open sees the headers of each POST on that reader. If it calls Stream.StartDuplex, it replaces both.
+	Open func(*Stream)
 	// SetIdle is told whether a connection has written the responses to all its calls. It must not block.
 	SetIdle       func(socket net.Conn, isIdle bool)
 	MaxHeaderSize uint32
@@ -39,9 +41,9 @@ type Config struct {
 
 // Server holds what connections share.
 type Server struct {
-	config                     Config
-	handlers                   *workergroup.Group
-	callCount, connectionCount atomic.Int64
+	config                                 Config
+	handlers                               *workergroup.Group
+	callCount, connectionCount, unsentSize atomic.Int64
 }
 
 // New returns a server.

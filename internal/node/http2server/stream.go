@@ -1,11 +1,11 @@
 package http2server
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -19,7 +19,7 @@ type Stream struct {
 	Method, Target string
 	// ContentLength is negative if it is unknown.
 	ContentLength int
-	// Body is nil until the handler starts.
+	// Body is nil until Config.Handler starts.
 	Body io.Reader
 	// IsHeaderTruncated says that the headers exceeded Config.MaxHeaderSize.
 	IsHeaderTruncated bool
@@ -37,12 +37,23 @@ type Stream struct {
 	// windowChange is the send window less the initial one, which the client may change at any time.
 	windowChange int64
 	// transferringSince is zero while the stream does not wait for the client.
-	transferringSince                  time.Time
-	isReceived, isResponding, isClosed bool
+	transferringSince    time.Time
+	isReceived, isClosed bool
+	// isHandled is set from the start of the handler until it calls Send.
+	isHandled bool
+	// closed is set while Respond waits.
+	closed *sync.Cond
 
-	// The handler waits on wakeup, and in connection.waiting, until it may send a frame with awaitedSize bytes.
-	wakeup      sync.Cond
-	awaitedSize int64
+	// status is zero unless the response's headers wait to be sent.
+	status          int
+	responseHeaders []Header
+	unsent          bytes.Buffer
+	// isSending says that the stream is in connection.sending, and isComplete that unsent ends its response.
+	isSending, isComplete bool
+
+	// duplex is set by StartDuplex, and receivedAt is when it last got a part of the body.
+	duplex     Duplex
+	receivedAt time.Time
 }
 
 // Header is one header of a response.
@@ -58,114 +69,61 @@ func (s *Stream) GetHeader(name string) string {
 	return ""
 }
 
-// Respond sends the response, whose headers must fit into one frame of 16 KiB. It returns once it has copied
-// the last part of body, or the stream has failed.
-func (s *Stream) Respond(status int, headers []Header, body []byte) {
+// Send starts to send the response, whose headers must fit into one frame of 16 KiB. It does not block, and retains
+// its arguments.
+func (s *Stream) Send(status int, headers []Header, body []byte) {
 	if s.Method == http.MethodHead {
 		body = nil
 	}
-	c := s.connection
-	c.mutex.Lock()
-	defer c.flushAndUnlock()
-	defer c.wakeNextStreamLocked()
-	s.isResponding, s.transferringSince = true, time.Now()
-	s.closePipeLocked()
-	if !s.awaitCapacityLocked(0) {
+	s.connection.mutex.Lock()
+	defer s.connection.flushAndUnlock()
+	if s.isHandled = false; s.isClosed {
+		s.connection.finishCallLocked()
 		return
 	}
-	s.writeHeadersLocked(status, headers, len(body) == 0)
-	for len(body) > 0 {
-		if !s.awaitCapacityLocked(1) {
-			return
-		}
-		size := min(int64(len(body)), s.getWindowLocked(), maxFrameSize)
-		s.writeDataLocked(body[:size], int(size) == len(body))
-		body = body[size:]
-	}
-	if !s.isReceived {
-		// The client need not send the rest. curl waits for this reset, but drops a response that arrives with it.
-		id := s.id
-		time.AfterFunc(lingerTime, func() {
-			c.mutex.Lock()
-			defer c.flushAndUnlock()
-			c.resetStreamLocked(id, http2.ErrCodeNo)
-		})
-	}
-	s.closeLocked()
+	s.status, s.responseHeaders, s.unsent, s.isComplete = status, headers, *bytes.NewBuffer(body), true
+	s.closePipeLocked()
+	s.scheduleLocked()
 }
 
-func (s *Stream) writeHeadersLocked(status int, headers []Header, isLast bool) {
-	c := s.connection
-	c.headerBlock.Reset()
-	_ = c.headerEncoder.WriteField(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(status)})
-	for _, header := range headers {
-		_ = c.headerEncoder.WriteField(hpack.HeaderField{Name: strings.ToLower(header.Name), Value: header.Value})
-	}
-	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: c.headerBlock.Bytes(), EndHeaders: true, EndStream: isLast})
-}
-
-func (s *Stream) writeDataLocked(data []byte, isLast bool) {
-	_ = s.connection.framer.WriteData(s.id, isLast, data)
-	s.connection.sendWindow -= int64(len(data))
-	s.windowChange -= int64(len(data))
-}
-
-func (s *Stream) getWindowLocked() int64 {
-	return max(0, min(s.connection.sendWindow, s.connection.initialStreamWindow+s.windowChange))
-}
-
-// awaitCapacityLocked waits until the stream may add a frame with dataSize bytes to the output. It returns
-// false if the stream is closed.
-func (s *Stream) awaitCapacityLocked(dataSize int64) bool {
-	s.awaitedSize = dataSize
-	for c := s.connection; !s.isClosed && !s.hasCapacityLocked(); {
-		if c.output.Len() > 0 && c.writingSince.IsZero() {
-			c.flushAndUnlock()
-			c.mutex.Lock()
-		} else {
-			c.wakeNextStreamLocked()
-			c.waiting, s.wakeup.L = append(c.waiting, s), &c.mutex
-			s.wakeup.Wait()
-		}
-	}
-	return !s.isClosed
-}
-
-func (s *Stream) hasCapacityLocked() bool {
-	return s.connection.output.Len() < maxOutputSize && s.getWindowLocked() >= s.awaitedSize
-}
-
-// wakeNextStreamLocked wakes the first waiting stream that can continue, which wakes the next when it ends or
-// waits again. Waking all of them would let a client spend hundreds of microseconds of CPU with each frame.
-func (c *connection) wakeNextStreamLocked() {
-	c.wakeStreamLocked(slices.IndexFunc(c.waiting, (*Stream).hasCapacityLocked))
-}
-
-// wakeStreamLocked wakes c.waiting[index], unless index is negative.
-func (c *connection) wakeStreamLocked(index int) {
-	if index >= 0 {
-		c.waiting[index].wakeup.Signal()
-		c.waiting = slices.Delete(c.waiting, index, index+1)
+// Respond is Send, but returns only once the last part of body is copied, or the stream has failed.
+func (s *Stream) Respond(status int, headers []Header, body []byte) {
+	s.Send(status, headers, body)
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	for s.closed = sync.NewCond(&s.connection.mutex); !s.isClosed; {
+		s.closed.Wait()
 	}
 }
 
-func (s *Stream) runHandler() {
-	c := s.connection
-	c.server.config.Handler(s)
-	c.mutex.Lock()
-	defer c.flushAndUnlock()
-	c.finishCallLocked()
+// scheduleLocked lets the connection's writer send what the stream has.
+func (s *Stream) scheduleLocked() {
+	if c := s.connection; !s.isSending && !s.isClosed {
+		s.isSending, s.transferringSince, c.sending, c.canSend = true, time.Now(), append(c.sending, s), true
+	}
 }
 
 // closeLocked must be called only once.
 func (s *Stream) closeLocked() {
-	s.isClosed = true
-	delete(s.connection.streams, s.id)
-	s.closePipeLocked()
-	s.connection.wakeStreamLocked(slices.Index(s.connection.waiting, s))
-	if s.Body == nil {
-		s.connection.finishCallLocked()
+	c, unsentSize := s.connection, s.unsent.Len()
+	if s.isClosed, s.unsent = true, (bytes.Buffer{}); s.duplex != nil {
+		s.recordSentLocked(unsentSize)
 	}
+	delete(c.streams, s.id)
+	if s.closePipeLocked(); s.closed != nil {
+		s.closed.Signal()
+	}
+	if !s.isHandled {
+		c.finishCallLocked()
+	}
+}
+
+// abortLocked closes a stream whose response may be unsent.
+func (s *Stream) abortLocked() {
+	if c := s.connection; s.isSending {
+		c.sending = slices.DeleteFunc(c.sending, func(other *Stream) bool { return other == s })
+	}
+	s.closeLocked()
 }
 
 func (s *Stream) closePipeLocked() {

@@ -9,19 +9,24 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 )
 
-func TestCallIsShedAfterItsMaximumDelay(t *testing.T) {
+func TestShedPaymentGets429(t *testing.T) {
 	for entryIndex, name := range []string{"leader", "follower"} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, entryIndex)
-			release := f.Nodes[0].Server.FillWindow()
+			f.WrapSubmit(func(servertest.SubmitFunc) servertest.SubmitFunc {
+				return func(context.Context, *logformat.Request) (ledger.Outcome, error) {
+					return ledger.Outcome{}, intake.ErrOverloaded
+				}
+			})
 			f.pay(429, "order", api.Dollar, "overloaded")
-			release()
+			f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc { return submit })
 			f.pay(200, "order", api.Dollar)
 
 			metrics := f.entry.Server.GetMetrics()
@@ -33,32 +38,17 @@ func TestCallIsShedAfterItsMaximumDelay(t *testing.T) {
 	}
 }
 
-func TestClearingPaymentsEnlargeTheWindowUpToABound(t *testing.T) {
-	f := newFixture(t, 0)
-	idleWindow := f.entry.Server.GetCallWindow()
-	for count, expected := range map[int64][2]int{
-		0:       {idleWindow, idleWindow / 750},
-		10:      {idleWindow + 10*300, idleWindow/750 + 10},
-		1 << 20: {5 * idleWindow, 5 * idleWindow / 750},
-	} {
-		f.entry.ClearingCount.Store(count)
-		if actual := [2]int{f.entry.Server.GetCallWindow(), f.entry.Server.GetBasePaymentLimit()}; actual != expected {
-			t.Errorf("with %d clearing payments on each chain the window and the Base limit are %v, expected %v", count, actual, expected)
-		}
-	}
-}
-
 // A call that waited in the full queue would get a 429.
-func TestForgedCallsDoNotEnterTheQueue(t *testing.T) {
+func TestForgedReadIsRejected(t *testing.T) {
 	f := newFixture(t, 0)
-	defer f.entry.Server.FillWindow()()
+	defer f.entry.Server.FillReads()()
 	var group sync.WaitGroup
 	for i := range 20 {
 		key, expectedStatus := roleless, 401
 		if i%2 == 0 {
 			key, expectedStatus = agent, 429
 		}
-		request := f.newRequest(key, "PUT", walletPath+"/payments/order", f.newPayment("order", api.Dollar))
+		request := f.newRequest(key, "GET", walletPath, nil)
 		request.Header.Set(api.HeaderKey, listPublicKeys(agent)[0].String())
 		group.Go(func() { f.expectAnswer(expectedStatus, request) })
 	}
@@ -79,19 +69,6 @@ func stallPayment(f *fixture, requestID string) *atomic.Int64 {
 		}
 	})
 	return count
-}
-
-func TestEmptyStockLimitsOnlyBasePayments(t *testing.T) {
-	f := newFixture(t, 0)
-	f.entry.IsStockEmpty.Store(true)
-	if actual, expected := f.entry.Server.GetBasePaymentLimit(), f.entry.GetPaymentLimit(api.ChainBase); actual != expected {
-		t.Errorf("the window holds %d Base payments, expected %d", actual, expected)
-	}
-	defer f.entry.Server.FillBasePayments()()
-	payment := f.newPayment("base", api.Dollar)
-	payment.Intent.Payee = api.Address{Chain: api.ChainBase, Bytes: [32]byte{1}}
-	f.expect(429, agent, "PUT", walletPath+"/payments/base", payment)
-	f.pay(200, "solana", api.Dollar)
 }
 
 func TestLeaderThatAnswersOtherCallsGetsOneCopy(t *testing.T) {

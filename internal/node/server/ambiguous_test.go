@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server"
@@ -29,7 +30,7 @@ func TestCallThatTookEffectGetsNoRejection(t *testing.T) {
 					}
 					f.expect(200, secondAdmin, "POST", walletPath+"/freeze", nil, `"version":3`)
 					f.SetLeader(f.Nodes[4])
-					return ledger.Outcome{}, server.ErrNotLeader
+					return ledger.Outcome{}, coordinator.ErrNotLeader
 				}
 			})
 			f.expect(503, admin, "PUT", walletPath+"/policy", newWalletPolicy(2), "the outcome is unknown")
@@ -112,7 +113,7 @@ func TestCallThatTookEffectGetsNoQuotaExceeded(t *testing.T) {
 			}
 			must(submit(ctx, request))
 			f.SetLeader(f.Nodes[4])
-			return ledger.Outcome{}, server.ErrNotLeader
+			return ledger.Outcome{}, coordinator.ErrNotLeader
 		}
 	})
 	f.expect(503, agent, "PUT", walletPath+"/payments/order", f.newPayment("order", api.Dollar), "the outcome is unknown")

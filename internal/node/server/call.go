@@ -1,16 +1,16 @@
 package server
 
 import (
-	"sync"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/intake"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
-	"github.com/cuvane/cuvane/internal/node/admission"
 )
 
-// call is a signed request on its way to the leader or on the leader. One goroutine owns it.
+// call is a signed request on its way to the leader or on the leader.
 type call struct {
 	method, target string
 	key            api.Key
@@ -19,9 +19,11 @@ type call struct {
 	body           []byte
 	// isVerified says that this node has found the signature valid.
 	isVerified bool
-	// sender identifies the business and the wallet of the latest accepted call on the client's connection, if any.
-	// A forwarding node reports it, so it must affect only the shares of the backlog.
-	sender admission.Sender
+	// payment is the parsed form of a call of paymentRoute.
+	payment *logformat.Request
+	source  intake.Source
+	// owner is charged for the call's memory: its connection, or the peer that has forwarded it.
+	owner uint64
 	// requiresReceipt is the value of api.HeaderRequireReceipt, which the signature does not cover.
 	requiresReceipt bool
 	// clientDeadline is the value of api.HeaderDeadline, or zero. Unlike deadline, it counts the time in a paused node's socket.
@@ -38,35 +40,22 @@ type call struct {
 	deadline time.Time
 	// hold is how long the leader may wait for the answer to a long poll to change.
 	hold time.Duration
-	// ticket is the call's admission on the leader.
-	ticket admission.Ticket
-	// retryAfter is how long the caller should wait, if the leader has shed the call.
-	retryAfter time.Duration
-	// memoryTickets account for a large body and a large response.
-	memoryTickets []admission.Ticket
-
-	// The buffers keep their capacity for the next call. body may alias bodyBuffer, and the response's
-	// body may alias responseBuffer.
-	bodyBuffer, responseBuffer, messageBuffer []byte
+	// ticket is a read's admission on the leader.
+	ticket ticket
+	// memoryReleases account for a large body and a large response.
+	memoryReleases []func()
 }
 
-var callPool = sync.Pool{New: func() any { return new(call) }}
+func (c *call) parseRequest() (*logformat.Request, error) {
+	return logformat.ParseRequest(c.method, c.target, c.key, c.timestamp, c.signature, c.body)
+}
 
-func acquireCall() *call { return callPool.Get().(*call) }
-
-// release invalidates c and its response.
-func (c *call) release() {
-	for i := range c.memoryTickets {
-		c.memoryTickets[i].Release()
+// parsePayment sets c.payment if c is one. That is cheap, so it precedes the verification of the signature.
+func (c *call) parsePayment() (err error) {
+	if c.routeIndex == paymentRoute {
+		c.payment, err = c.parseRequest()
 	}
-	keepSmall := func(buffer []byte) []byte {
-		if cap(buffer) > api.MaxPaymentBodySize {
-			return nil
-		}
-		return buffer[:0]
-	}
-	*c = call{bodyBuffer: keepSmall(c.bodyBuffer), responseBuffer: keepSmall(c.responseBuffer), messageBuffer: keepSmall(c.messageBuffer)}
-	callPool.Put(c)
+	return err
 }
 
 func (c *call) getRoute() *route { return &routes[c.routeIndex] }
@@ -119,7 +108,7 @@ func (s *Server) isAuthentic(c *call) bool {
 // rejectUnverified answers with err only if the signature is valid, because 401 precedes 400.
 func (s *Server) rejectUnverified(c *call, err error) response {
 	if !s.isAuthentic(c) {
-		return s.newErrorResponse(c, ErrBadSignature)
+		return s.newErrorResponse(c, intake.ErrBadSignature)
 	}
 	return s.newErrorResponse(c, err)
 }

@@ -1,30 +1,10 @@
 package server
 
 import (
-	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/logformat"
 )
-
-// The costs of calls are microseconds of CPU time, summed over the five replicas. They are estimates for
-// a current server: on a machine half as fast, an overload has twice the latency.
-const (
-	callCost        = 300
-	basePaymentCost = 750
-	// bytesPerCostUnit gives the cost of parsing, replicating and storing a body.
-	bytesPerCostUnit = 8
-	// freeBodySize is the size up to which callCost includes the body.
-	freeBodySize = 1 << 10
-)
-
-// estimateBodyCost returns what a call's body adds to its cost. queues.edits accounts for a large body.
-func estimateBodyCost(c *call) int {
-	return max(min(len(c.body), api.MaxPaymentBodySize)-freeBodySize, 0) / bytesPerCostUnit
-}
 
 const (
 	// pageBytesPerSecond is the rate at which one business may receive large responses.
@@ -69,18 +49,4 @@ func isLargeResult(result any) bool {
 		}
 	}
 	return addressCount*encodedAddressSize > api.MaxPaymentBodySize
-}
-
-// hasBasePayee looks at the first character of a payment's payee, which is never a zero on Solana.
-// It decodes only a body that does not start as the SDKs write it.
-func hasBasePayee(body []byte) bool {
-	if payee, isCanonical := logformat.CutCanonicalPayee(body); isCanonical && payee[0] != '\\' {
-		return payee[0] == '0'
-	}
-	var payment struct {
-		Intent struct {
-			Payee string `json:"payee"`
-		} `json:"intent"`
-	}
-	return json.Unmarshal(body, &payment) == nil && strings.HasPrefix(payment.Intent.Payee, "0")
 }

@@ -68,7 +68,9 @@ func (s *Server) queryOperators(query *ruleQuery, deadline time.Time) (answering
 		}
 	}
 	addAnswer(s.config.Self, s.answerRuleQuery(query))
-	f := s.forwards.open()
+	answers := make(responseChannel, cluster.OperatorCount)
+	f := &forward{responder: answers}
+	s.forwards.open(f)
 	defer s.forwards.close(f)
 	asked, message := answering, appendRuleQuery(nil, f.id, query)
 	for _, node := range s.listNodes() {
@@ -76,10 +78,13 @@ func (s *Server) queryOperators(query *ruleQuery, deadline time.Time) (answering
 			asked = asked.With(node.ID.Operator())
 		}
 	}
-	end := time.Now().Add(min(minRuleQueryTimeout+3*s.config.Backend.GetQuorumRoundTrip(), time.Until(deadline)/2))
-	for asked&^answering != 0 && time.Now().Before(end) {
-		if answer, hasAnswer := f.awaitReply(time.Until(end)); hasAnswer {
+	timeout := time.After(min(minRuleQueryTimeout+3*s.config.Backend.GetQuorumRoundTrip(), time.Until(deadline)/2))
+	for asked&^answering != 0 {
+		select {
+		case answer := <-answers:
 			addAnswer(answer.via, &answer)
+		case <-timeout:
+			return answering, denying
 		}
 	}
 	return answering, denying

@@ -2,20 +2,13 @@ package server
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
 const (
-	// routeInterval is how often a waiting call looks for a new leader or a dropped link, and
-	// holdRouteInterval how often a held long poll does.
-	routeInterval     = 20 * time.Millisecond
-	holdRouteInterval = 100 * time.Millisecond
-	// Beyond pollingCallsPerCore waiting calls, the interval grows with their number, up to
-	// maxRouteInterval. Otherwise their polls and copies would take the CPU that an election needs.
-	pollingCallsPerCore = 256
-	maxRouteInterval    = 400 * time.Millisecond
 	// relayInterval is how long a call goes without a path to the leader before it asks another peer.
 	relayInterval = 150 * time.Millisecond
 	// silenceTimeout is how long a call waits for a peer before it also asks another. A link that has
@@ -25,36 +18,52 @@ const (
 	resendTimePerByte = 20 * time.Nanosecond
 )
 
+// A responder takes the answer to a call, from any goroutine. It must not block.
+type responder interface{ respond(answer response) }
+
+// responseChannel is the responder of a goroutine that waits. It drops the answers that exceed its capacity.
+type responseChannel chan response
+
+func (r responseChannel) respond(answer response) {
+	select {
+	case r <- answer:
+	default:
+	}
+}
+
 // dispatch runs a call on its shard's leader, wherever that is or moves to, or answers 503.
 func (s *Server) dispatch(c *call) response {
-	start := time.Now()
-	c.deadline = start.Add(c.getTimeout())
-	copyCount := 0
-	if s.config.Backend.LocateLeader(c.shard) == s.config.Self {
+	now, search := time.Now(), new(leaderSearch)
+	c.deadline = now.Add(c.getTimeout())
+	if c.routeIndex != paymentRoute && s.config.Backend.LocateLeader(c.shard) == s.config.Self {
 		if answer := s.executeAsLeader(c); answer.status != statusNotLeader {
 			return answer
 		}
-		copyCount++
+		search.copyCount++
 	}
-	search := leaderSearch{
-		server: s, call: c, forward: s.forwards.open(), relayOffset: rand.IntN(1 << 16),
-		giveUpAt: start.Add(callTimeout), relayAt: start.Add(relayInterval), copyCount: copyCount,
-	}
-	defer s.forwards.close(search.forward)
-	s.forwards.searchCount.Add(1)
-	defer s.forwards.searchCount.Add(-1)
-	return search.run()
+	return search.run(s, c, now)
 }
 
-// leaderSearch sends copies of one call until one is answered. A signed call takes effect at most
-// once, so an answer to any of the copies ends the search.
+// leaderSearch sends copies of one call until one is answered. A signed call takes effect at most once, so an answer to
+// any of the copies ends the search. It has no goroutine: replies, changes of leaders or links, and the forwardTable's
+// timer drive it.
 type leaderSearch struct {
-	server  *Server
-	call    *call
-	forward *forward
-	// direct is the link to the leader that holds a copy now. Its peer is 0 if there is none.
+	// fixedPeer, if set, gets the only copy. The answer is statusNotLeader as soon as its link drops, the leader changes or
+	// the call's deadline passes.
+	fixedPeer cluster.NodeID
+	mayRelay  bool
+
+	server    *Server
+	call      *call
+	responder responder
+	forward   forward
+
+	// mutex guards the fields below.
+	mutex      sync.Mutex
+	isFinished bool
+	// direct is the link to the leader that holds a copy now, which may be this node. Its peer is 0 if there is none.
 	direct link
-	// lastLeader is the node that got the latest direct copy.
+	// lastLeader is the leader at the time of the latest direct copy.
 	lastLeader cluster.NodeID
 	// resendAt and relayAt are the earliest times for the next direct copy and the next relayed one.
 	resendAt, relayAt time.Time
@@ -64,105 +73,169 @@ type leaderSearch struct {
 	hasRelayed  bool
 	// refusalCount is how often lastLeader has said that it is not the leader.
 	refusalCount int
-	// copyCount is the number of copies that a leader may have started.
+	// copyCount is the number of unanswered copies that a leader may have started.
 	copyCount int
+	// rejection holds for only one copy, so the call gets it only if each copy does.
+	rejection *response
 }
 
-// selectAnswer returns the answer to the call, given that to one of its copies. The call gets a rejection
-// of a single copy only if each copy does.
-func (l *leaderSearch) selectAnswer(answer response) response {
-	for ; l.copyCount > 1 && answer.rejectsOneCopy(); l.copyCount-- {
-		other, _ := l.forward.awaitReply(min(callTimeout, time.Until(l.call.deadline)))
-		if other.status != statusNotLeader {
-			answer = other
-		} else if !other.isUndelivered {
-			return unavailableResponse
+// run is start for a goroutine that waits, and may then change c.
+func (l *leaderSearch) run(s *Server, c *call, now time.Time) response {
+	answers := make(responseChannel, 1)
+	l.start(s, new(*c), answers, now)
+	return <-answers
+}
+
+// start makes the search call r once. c must not change any more.
+func (l *leaderSearch) start(s *Server, c *call, r responder, now time.Time) {
+	if !s.memory.reserveCall(c) {
+		r.respond(overloadedResponse)
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.server, l.call, l.responder, l.forward.responder, l.forward.search = s, c, r, l, l
+	l.giveUpAt, l.relayAt, l.relayOffset = now.Add(callTimeout), now.Add(relayInterval), rand.IntN(1<<16)
+	s.forwards.open(&l.forward)
+	if l.fixedPeer != 0 {
+		l.lastLeader, l.direct = s.config.Backend.LocateLeader(c.shard), s.forwards.getLink(l.fixedPeer)
+		if !l.sendCopy(l.fixedPeer, l.mayRelay) {
+			l.finish(undeliveredResponse)
 		}
 	}
-	return answer
+	l.advance(now)
 }
 
-func (l *leaderSearch) run() response {
-	s, c := l.server, l.call
-	for {
-		now, leader := time.Now(), s.config.Backend.LocateLeader(c.shard)
-		if l.direct.peer != 0 && (l.direct.peer != leader || !s.forwards.isUp(l.direct)) {
-			l.direct, l.resendAt = link{}, time.Time{}
+func (l *leaderSearch) finish(answer response) {
+	l.isFinished = true
+	l.server.forwards.close(&l.forward)
+	l.server.memory.releaseCall(l.call)
+	l.responder.respond(answer)
+}
+
+// respond takes the answer to one copy.
+func (l *leaderSearch) respond(answer response) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case l.isFinished:
+		return
+	case answer.status != statusNotLeader:
+		l.handleAnswer(answer)
+		return
+	case answer.isUndelivered:
+		if l.copyCount--; l.rejection != nil && l.copyCount <= 0 {
+			l.finish(*l.rejection)
 		}
-		isReceiving := s.forwards.isReceiving(l.forward, c.deadline)
-		if !isReceiving && (!now.Before(c.deadline) || l.direct.peer == 0 && !now.Before(l.giveUpAt)) {
-			return unavailableResponse
-		}
-		if s.config.Backend.IsIsolated() {
-			return isolatedResponse
-		}
-		switch {
-		case isReceiving: // The reply to another copy would slow this one.
-		case leader != s.config.Self:
-			if leader != 0 && l.direct.peer == 0 && !s.hasRoomOnLink(leader, c.body) {
-				return overloadedResponse
-			}
-			l.sendCopies(leader, now)
-		default:
-			l.copyCount++
-			if answer := s.executeAsLeader(c); answer.status != statusNotLeader {
-				return l.selectAnswer(answer)
-			}
-		}
-		interval := s.forwards.getRouteInterval()
-		if !isReceiving {
-			interval = min(interval, c.deadline.Sub(now))
-		}
-		answer, hasReply := l.forward.awaitReply(interval)
-		if !hasReply {
-			continue
-		}
-		if answer.status != statusNotLeader {
-			return l.selectAnswer(answer)
-		}
-		if answer.isUndelivered {
-			l.copyCount--
-		}
-		if answer.via == l.direct.peer {
-			l.direct = link{}
-			l.refusalCount++
-		}
-		if next := time.Now().Add(relayInterval); l.direct.peer == 0 && next.Before(l.relayAt) {
-			l.relayAt = next
-		}
+	case l.rejection != nil:
+		l.finish(unavailableResponse)
+	}
+	if answer.via == l.direct.peer {
+		l.direct = link{}
+		l.refusalCount++
+	}
+	if l.fixedPeer != 0 {
+		l.finish(answer)
+	}
+	now := time.Now()
+	if next := now.Add(relayInterval); l.direct.peer == 0 && next.Before(l.relayAt) {
+		l.relayAt = next
+	}
+	l.advance(now)
+}
+
+func (l *leaderSearch) handleAnswer(answer response) {
+	if l.copyCount--; l.copyCount > 0 && answer.rejectsOneCopy() {
+		l.rejection, l.direct, l.giveUpAt = new(answer), link{}, time.Now().Add(callTimeout)
+		l.forward.wakeAt.Store(0)
+	} else {
+		l.finish(answer)
 	}
 }
 
-func (l *leaderSearch) sendCopies(leader cluster.NodeID, now time.Time) {
+func (l *leaderSearch) handleEvent() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.advance(time.Now())
+}
+
+// advance sends the copies that are due, or ends a search that has failed.
+func (l *leaderSearch) advance(now time.Time) {
+	if l.isFinished {
+		return
+	}
 	s, c := l.server, l.call
-	transferTime, resendTime := c.getTransferTime(), time.Duration(len(c.body))*resendTimePerByte
-	if leader != 0 && l.direct.peer == 0 && (leader != l.lastLeader || !now.Before(l.resendAt)) {
-		if direct, isSent := s.sendCall(c, l.forward, leader, false); isSent {
-			l.copyCount++
-			if leader != l.lastLeader { // Otherwise a node that keeps saying "not the leader" would prevent relays.
-				l.lastLeader, l.refusalCount, l.relayAt = leader, 0, now.Add(silenceTimeout+transferTime+c.getRoute().timeout)
-			}
-			l.direct, l.resendAt = direct, now.Add(min(routeInterval*time.Duration(1+l.refusalCount), relayInterval)+resendTime)
-		} else if !l.hasRelayed {
+	leader := s.config.Backend.LocateLeader(c.shard)
+	if l.direct.peer != 0 && (leader != l.lastLeader || !s.forwards.isUp(l.direct)) {
+		l.direct, l.resendAt = link{}, time.Time{}
+	}
+	isReceiving := s.forwards.isReceiving(&l.forward, c.deadline)
+	hasExpired := !isReceiving && (!now.Before(c.deadline) || l.direct.peer == 0 && !now.Before(l.giveUpAt))
+	switch {
+	case l.fixedPeer != 0:
+		if hasExpired || l.direct.peer == 0 {
+			l.finish(response{status: statusNotLeader})
+		}
+	case hasExpired:
+		l.finish(unavailableResponse)
+	case s.config.Backend.IsIsolated():
+		l.finish(isolatedResponse)
+	case !isReceiving && l.rejection == nil: // The reply to another copy would slow the one that is arriving.
+		if leader != 0 && l.direct.peer == 0 && (leader != l.lastLeader || !now.Before(l.resendAt)) {
+			l.sendToLeader(leader, now)
+		}
+		if !l.isFinished && leader != s.config.Self && !now.Before(l.relayAt) {
+			l.relay(leader, now)
+		}
+	}
+	wakeAt := c.deadline
+	if l.direct.peer == 0 {
+		wakeAt = now
+	} else if l.fixedPeer == 0 && leader != s.config.Self && l.relayAt.Before(wakeAt) {
+		wakeAt = l.relayAt
+	}
+	l.forward.wakeAt.Store(int64(wakeAt.Sub(s.forwards.createdAt)))
+}
+
+func (l *leaderSearch) sendToLeader(leader cluster.NodeID, now time.Time) {
+	s, c, direct := l.server, l.call, l.server.forwards.getLink(leader)
+	switch {
+	case leader == s.config.Self:
+		l.copyCount++
+		if rejection := s.startAsLeader(c, l); rejection != nil {
+			l.handleAnswer(s.markAsOwn(*rejection))
+			return
+		}
+	case !s.hasRoomOnLink(leader, c.body):
+		l.finish(overloadedResponse)
+		return
+	case !l.sendCopy(leader, false):
+		if !l.hasRelayed {
 			l.relayAt = now
 		}
+		return
 	}
+	if leader != l.lastLeader { // Otherwise a node that keeps saying "not the leader" would prevent relays.
+		l.lastLeader, l.refusalCount, l.relayAt = leader, 0, now.Add(silenceTimeout+c.getTransferTime()+c.getRoute().timeout)
+	}
+	resendTime := min(timerInterval*time.Duration(1+l.refusalCount), relayInterval) + time.Duration(len(c.body))*resendTimePerByte
+	l.direct, l.resendAt = direct, now.Add(resendTime)
+}
+
+// relay sends a copy through another peer.
+func (l *leaderSearch) relay(leader cluster.NodeID, now time.Time) {
+	s, c := l.server, l.call
 	// A leader that answers other calls has this one in its queue, and a copy would only add to its load.
-	if now.Before(l.relayAt) || l.direct.peer != 0 && l.refusalCount == 0 && !s.forwards.isSilent(l.direct.peer) {
+	if l.direct.peer != 0 && l.refusalCount == 0 && !s.forwards.isSilent(l.direct.peer) ||
+		leader == 0 && s.forwards.leaderlessRelayCount.Add(1) > maxLeaderlessRelays {
 		return
 	}
 	l.hasRelayed, l.relayAt = true, now.Add(relayInterval)
 	nodes := s.listNodes()
 	for range nodes {
 		l.relayOffset++
-		peer := nodes[l.relayOffset%len(nodes)].ID
-		if peer == leader || peer == s.config.Self {
-			continue
-		}
-		if _, isSent := s.sendCall(c, l.forward, peer, true); isSent {
-			l.copyCount++
-			l.relayAt = now.Add(silenceTimeout + transferTime)
-			if leader != 0 && c.hasLargeBody() {
+		if peer := nodes[l.relayOffset%len(nodes)].ID; peer != leader && peer != s.config.Self && l.sendCopy(peer, true) {
+			if l.relayAt = now.Add(silenceTimeout + c.getTransferTime()); leader != 0 && c.hasLargeBody() {
 				l.giveUpAt = c.deadline
 			}
 			return
@@ -170,34 +243,14 @@ func (l *leaderSearch) sendCopies(leader cluster.NodeID, now time.Time) {
 	}
 }
 
-// forwardOnce sends one copy of a call to peer. It reports statusNotLeader as soon as the link drops,
-// the leader changes or the call's deadline passes.
-func (s *Server) forwardOnce(c *call, peer cluster.NodeID, mayRelay bool) response {
-	pending := s.forwards.open()
-	defer s.forwards.close(pending)
-	interval := holdRouteInterval
-	if c.hold == 0 {
-		interval = s.forwards.getRouteInterval()
-	}
-	leader := s.config.Backend.LocateLeader(c.shard)
-	path, isSent := s.sendCall(c, pending, peer, mayRelay)
-	for isSent && s.forwards.isUp(path) && s.config.Backend.LocateLeader(c.shard) == leader &&
-		(time.Now().Before(c.deadline) || s.forwards.isReceiving(pending, c.deadline)) {
-		if answer, hasReply := pending.awaitReply(interval); hasReply {
-			return answer
-		}
-		if c.hold > 0 && s.stopping.Err() != nil {
-			break
-		}
-	}
-	return response{status: statusNotLeader, isUndelivered: !isSent}
-}
-
-func (s *Server) sendCall(c *call, pending *forward, peer cluster.NodeID, mayRelay bool) (link, bool) {
-	path := s.forwards.getLink(peer)
+func (l *leaderSearch) sendCopy(peer cluster.NodeID, mayRelay bool) (isSent bool) {
+	s, c := l.server, l.call
 	if !s.hasRoomOnLink(peer, c.body) {
-		return path, false
+		return false
 	}
-	c.messageBuffer = appendCall(c.messageBuffer[:0], pending.id, mayRelay, time.Until(c.deadline), c)
-	return path, s.config.Peers.Send(peer, c.messageBuffer)
+	buffer := make([]byte, 0, messageOverhead+len(c.target)+len(c.body))
+	if isSent = s.config.Peers.Send(peer, appendCall(buffer, l.forward.id, mayRelay, time.Until(c.deadline), c)); isSent {
+		l.copyCount++
+	}
+	return isSent
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server"
@@ -44,7 +45,7 @@ func TestForwardingSurvivesFaults(t *testing.T) {
 					outcome, err := submit(ctx, request)
 					if !hasSteppedDown.Swap(true) {
 						f.SetLeader(f.Nodes[4])
-						return ledger.Outcome{}, server.ErrNotLeader
+						return ledger.Outcome{}, coordinator.ErrNotLeader
 					}
 					return outcome, err
 				}

@@ -1,10 +1,13 @@
 package server
 
 import (
-	"errors"
+	"context"
 	"net/http"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/coordinator"
+	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
@@ -13,23 +16,66 @@ import (
 // would take effect, and its retry would wait for its own penalty.
 const minChangeTime = callTimeout / 3
 
-// executeAsLeader admits and runs a call for a shard that this node leads.
+// startAsLeader starts a call for a shard that this node leads, and has r called later. It does not block or change c.
+// A rejection replaces that call of r.
+func (s *Server) startAsLeader(c *call, r responder) (rejection *response) {
+	if c.routeIndex != paymentRoute {
+		go func() { r.respond(s.executeAsLeader(new(*c))) }()
+	} else if err := s.submitCommand(c, c.payment, &leaderPayment{s, c, r}); err != nil {
+		return new(s.newErrorResponse(c, err))
+	}
+	return nil
+}
+
+// executeAsLeader runs a call that is not a payment, for a shard that this node leads.
 func (s *Server) executeAsLeader(c *call) response {
-	if err := s.admit(c); errors.Is(err, errOverloaded) {
-		return s.newShedResponse(c.retryAfter)
-	} else if err != nil {
-		return s.markAsOwn(s.newErrorResponse(c, err))
+	switch {
+	//guard:reject I1 TestForgedReadIsRejected
+	case !s.isAuthentic(c):
+		return s.markAsOwn(s.newErrorResponse(c, intake.ErrBadSignature))
+	case c.getRoute().prepareRead != nil:
+		return s.markAsOwn(s.admitRead(c))
 	}
-	defer c.ticket.Release()
-	if c.getRoute().prepareRead != nil {
-		return s.markAsOwn(s.read(c))
+	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
+	defer cancel()
+	return s.markAsOwn(s.submit(ctx, c))
+}
+
+// submitCommand passes request to the backend, which must start it before both of c's deadlines.
+func (s *Server) submitCommand(c *call, request *logformat.Request, receiver coordinator.Receiver) error {
+	timeout := time.Until(c.deadline)
+	if c.clientDeadline != 0 {
+		now, _ := s.config.Backend.GetClusterTime()
+		if now >= c.clientDeadline {
+			return intake.ErrTimeout
+		}
+		timeout = time.Duration(min(timeout.Milliseconds(), c.clientDeadline-now)) * time.Millisecond
 	}
-	return s.markAsOwn(s.submit(c))
+	return s.config.Backend.Submit(intake.Command{Request: request, Shard: c.shard, Source: c.source, Timeout: timeout, Receiver: receiver})
+}
+
+// runCommand is submitCommand for a goroutine that waits.
+func (s *Server) runCommand(ctx context.Context, c *call, request *logformat.Request) (ledger.Outcome, error) {
+	var outcome ledger.Outcome
+	results := make(chan error, 1)
+	err := s.submitCommand(c, request, coordinator.ReceiverFunc(func(result ledger.Outcome, err error) {
+		outcome = result
+		results <- err
+	}))
+	if err != nil {
+		return ledger.Outcome{}, err
+	}
+	select {
+	case err := <-results:
+		return outcome, err
+	case <-ctx.Done():
+		return ledger.Outcome{}, ctx.Err()
+	}
 }
 
 // isCompleted reports whether the ledger has accepted the caller's key and has answered the call.
-func (r *response) isCompleted() bool {
-	return r.status == http.StatusOK || r.status == http.StatusAccepted || r.status == http.StatusUnprocessableEntity
+func isCompleted(status int) bool {
+	return status == http.StatusOK || status == http.StatusAccepted || status == http.StatusUnprocessableEntity
 }
 
 // markAsOwn names this node as the origin of an answer.
@@ -38,33 +84,24 @@ func (s *Server) markAsOwn(answer response) response {
 	return answer
 }
 
-// parseCommand checks the signature and the role first, wherever the parsing could cost more than they do.
-// A payment is cheap to parse, and the backend verifies its signature in a batch.
-func (s *Server) parseCommand(c *call) (*logformat.Request, error) {
-	if c.routeIndex != paymentRoute && !s.isAuthentic(c) {
-		return nil, ErrBadSignature
-	}
+// parseCommand checks the role first, wherever the parsing could cost more than that.
+func (s *Server) parseCommand(ctx context.Context, c *call) (*logformat.Request, error) {
 	if c.hasLargeBody() {
-		caller, business := c.key, c.business
-		checkRole := func(l *ledger.Ledger, _ int64) (bool, error) {
-			return l.CheckChangeSender(caller, business) == nil, nil
-		}
-		hasRole, err := readLedger(s.deadlines.getContext(c.deadline), s, c, checkRole, func(bool) {})
+		hasRole, err := s.isChangeSender(ctx, c, true)
 		if err != nil {
 			return nil, err
 		}
 		if !hasRole { // The ledger gives the answer, as it does to a small body.
 			return logformat.NewUnparsedRequest(s.clusterID, c.method, c.target, c.key, c.timestamp, c.signature, c.body)
 		}
-		c.ticket.Release()
 		penalty := computeEditPenalty(len(c.body))
-		ticket, isAdmitted := s.editOrder.Admit(s.queues.edits, newAdmissionRequest(c, 1), penalty, c.getPacingDeadline())
+		ticket, isAdmitted := s.editOrder.acquire(&s.semaphores.edits, s.newWaiter(c, 1), penalty, c.getPacingDeadline())
 		if !isAdmitted {
 			return nil, api.NewProblem(api.ProblemOverloaded, "business %q has sent a large change, and its next one waits for up to %v: retry later", c.business, maxEditPenalty)
 		}
-		defer ticket.ReleaseWithPenalty(penalty)
+		defer ticket.releaseWithPenalty(penalty)
 	}
-	return logformat.ParseRequest(c.method, c.target, c.key, c.timestamp, c.signature, c.body)
+	return c.parseRequest()
 }
 
 // checkClientDeadline returns a problem if the caller has abandoned c. Its transaction may have expired since, and
@@ -82,23 +119,20 @@ func (s *Server) checkClientDeadline(c *call) *api.Problem {
 	return problem
 }
 
-func (s *Server) submit(c *call) response {
+func (s *Server) submit(ctx context.Context, c *call) response {
 	if problem := s.checkClientDeadline(c); problem != nil {
 		return newProblemResponse(problem)
 	}
-	request, err := s.parseCommand(c)
+	request, err := s.parseCommand(ctx, c)
 	if err != nil {
-		return s.rejectUnverified(c, err)
+		return s.newErrorResponse(c, err)
 	}
-	if !request.IsCanonical() {
-		c.bodyBuffer = nil // The request retains the body.
-	}
-	outcome, err := s.submitPaced(c, request)
+	outcome, err := s.submitPaced(ctx, c, request)
 	if err != nil {
 		return s.newErrorResponse(c, err)
 	}
 	describe := func() response { return s.describeOutcome(c, &outcome) }
-	// A small request, such as a freeze, can draw a large policy, for which queues.edits has not charged.
+	// A small request, such as a freeze, can draw a large policy, for which semaphores.edits has not charged.
 	// So can a repeated creation of any size.
 	if !c.hasLargeBody() && (isLargeResult(outcome.BusinessPolicy) || isLargeResult(outcome.WalletPolicy)) || isLargeResult(outcome.Wallets) {
 		return s.attachReceipt(c, &outcome, s.buildLargeResponse(c, describe))
@@ -151,8 +185,7 @@ func (s *Server) describeSubmittedPayment(c *call, payment api.Payment) response
 	payment.Transaction = nil
 	switch payment.Status {
 	case api.StatusSigned:
-		if body, ok := appendSignedPayment(c.responseBuffer[:0], &payment); ok {
-			c.responseBuffer = body
+		if body, ok := appendSignedPayment(make([]byte, 0, 640), &payment); ok {
 			return response{status: http.StatusOK, body: body}
 		}
 		return s.newJSONResponse(http.StatusOK, payment)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/node/admission"
+	"github.com/cuvane/cuvane/internal/core/intake"
 )
 
 // The names that the external tests need.
@@ -14,7 +14,7 @@ var AppendSignedPayment = appendSignedPayment
 // IsRaceBuild says that the race detector is on.
 var IsRaceBuild bool
 
-const MemoryShare = memoryWindow / admission.TenantsPerWindow
+const MemoryShare = memoryWindow / businessesPerWindow
 
 // ListRoutes returns each route as its method and path.
 func ListRoutes() (names []string) {
@@ -24,27 +24,33 @@ func ListRoutes() (names []string) {
 	return names
 }
 
-// FillWindow makes every new call wait until release is called.
-func (s *Server) FillWindow() (release func()) { return fillQueue(s.queues.calls) }
+// FillReads makes every new read of one object wait until release is called.
+func (s *Server) FillReads() (release func()) { return s.semaphores.reads.fill() }
 
-func (s *Server) FillBasePayments() (release func()) { return fillQueue(s.queues.basePayments) }
-
-func (s *Server) GetBasePaymentLimit() int {
-	return s.queues.basePayments.GetStatus().Window / basePaymentCost
+func (s *semaphore) fill() (release func()) {
+	held, _ := s.acquire(&waiter{Path: intake.Path{1: 1}, Cost: 1 << 40}, time.Now().Add(time.Minute))
+	return held.release
 }
 
-func fillQueue(queue *admission.Queue) (release func()) {
-	ticket, _ := queue.Admit(admission.Request{Tenant: 1, Cost: 1 << 40}, time.Now().Add(time.Minute))
-	return ticket.Release
+func (s *semaphore) getCosts() (costs struct{ waiting, running int }) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	costs.waiting, costs.running = s.queue.GetCosts()
+	return costs
 }
 
-func (s *Server) GetLargeBodyBytes() int { return s.memory.anonymousBodies.GetStatus().RunningCost }
+func (b *budget[Owner]) getUsedSize() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.usedSize
+}
 
-func (s *Server) GetUnreadResponseBytes() int { return s.memory.responses.GetStatus().RunningCost }
+func (s *Server) GetLargeBodyBytes() int { return s.memory.anonymousBodies.getUsedSize() }
 
-func (s *Server) GetCallWindow() int { return s.queues.calls.GetStatus().Window }
+func (s *Server) GetUnreadResponseBytes() int { return s.memory.responses.getUsedSize() }
 
-func (s *Server) CountHeldPolls() int { return s.queues.heldPolls.GetStatus().RunningCost }
+// CountHeldPolls includes the running reads of events.
+func (s *Server) CountHeldPolls() int { return s.semaphores.polls.getCosts().running }
 
 // ListSeedMessages returns a reply, and a forwarded call for each route.
 func ListSeedMessages() [][]byte {
@@ -56,17 +62,15 @@ func ListSeedMessages() [][]byte {
 	return messages
 }
 
-func (s *Server) CountWaitingCalls() int { return s.queues.calls.GetStatus().WaitingCost / callCost }
+func (s *Server) FillPages() (release func()) { return s.semaphores.pages.fill() }
 
-func (s *Server) FillPages() (release func()) { return fillQueue(s.queues.pages) }
+func (s *Server) FillEdits() (release func()) { return s.semaphores.edits.fill() }
 
-func (s *Server) FillEdits() (release func()) { return fillQueue(s.queues.edits) }
+func (s *Server) CountWaitingPages() int { return s.semaphores.pages.getCosts().waiting }
 
-func (s *Server) CountWaitingPages() int { return s.queues.pages.GetStatus().WaitingCost }
+func (s *Server) FillLists() (release func()) { return s.semaphores.lists.fill() }
 
-func (s *Server) FillLists() (release func()) { return fillQueue(s.queues.lists) }
-
-const KeyBatchShare = maxRunningKeyBatches / admission.TenantsPerWindow
+const KeyBatchShare = keyBatchShare
 
 // WatchPayment starts the watch of a poll by key. isWoken reports whether its wait ends before the timeout.
 func (s *Server) WatchPayment(key api.Key, business, wallet, requestID string) (isWoken func() bool) {
@@ -78,10 +82,8 @@ func (s *Server) WatchPayment(key api.Key, business, wallet, requestID string) (
 	}
 }
 
-const RoleLifetime = roleLifetime
-
 const RotationShare = rotationShare
 
-func (s *Server) FillRotations() (release func()) { return fillQueue(s.queues.rotations) }
+func (s *Server) FillRotations() (release func()) { return s.semaphores.rotations.fill() }
 
-func (s *Server) GetWaitingRotationCost() int { return s.queues.rotations.GetStatus().WaitingCost }
+func (s *Server) GetWaitingRotationCost() int { return s.semaphores.rotations.getCosts().waiting }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,10 +11,16 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/intake"
 )
 
-// maxPeerCalls bounds the forwarded calls that this node executes, and those that it relays.
-const maxPeerCalls = 1 << 16
+const (
+	// timerInterval is the resolution of the timeouts of all calls that wait for a leader.
+	timerInterval = 20 * time.Millisecond
+	// maxLeaderlessRelays bounds the copies that are relayed in one timerInterval although no leader is known. More would
+	// take the CPU and the links that an election needs.
+	maxLeaderlessRelays = 128
+)
 
 // maxLinkBacklog is the number of queued bytes from which a link takes no large message. Small messages
 // wait behind those bytes, and the transport closes a link whose queue overflows.
@@ -28,22 +35,23 @@ type forwardTable struct {
 	fragmentBytes map[cluster.NodeID]int
 
 	// These have one element for each valid cluster.NodeID. A reply time is a duration since createdAt.
-	replyTimes       [(cluster.OperatorCount + 1) << 8]atomic.Int64
-	disconnectCounts [(cluster.OperatorCount + 1) << 8]atomic.Uint32
-	createdAt        time.Time
-	// searchCount and relayCount are the calls that look for a leader and that this node relays.
-	searchCount, relayCount atomic.Int64
-	// executionCount is the number of other nodes' calls that this node runs as their leader.
-	executionCount   atomic.Int64
-	pollingCallCount int64
-	pool             sync.Pool
+	replyTimes           [(cluster.OperatorCount + 1) << 8]atomic.Int64
+	disconnectCounts     [(cluster.OperatorCount + 1) << 8]atomic.Uint32
+	createdAt            time.Time
+	leaderlessRelayCount atomic.Int64
+
+	// timer calls handleTimer while a call waits. mutex guards the flags.
+	timer                       *time.Timer
+	isTimerSet, hasRouteChanged bool
 }
 
 // forward receives the replies to all copies of one call.
 type forward struct {
-	id      uint64
-	replies chan response
-	timer   *time.Timer
+	id        uint64
+	responder responder
+	// search, if set, is woken when a route changes, and from wakeAt on, which is a duration since the table's createdAt.
+	search *leaderSearch
+	wakeAt atomic.Int64
 	// partialReplies is guarded by the table's mutex.
 	partialReplies map[cluster.NodeID]partialReply
 	// fragmentDeadline is silenceTimeout after the latest fragment, as a duration since the table's createdAt, or zero.
@@ -56,58 +64,77 @@ type link struct {
 	disconnectCount uint32
 }
 
-func newForward() any {
-	const maxQueuedReplies = 4
-	return &forward{replies: make(chan response, maxQueuedReplies), timer: time.NewTimer(0), partialReplies: make(map[cluster.NodeID]partialReply)}
-}
-
 // initialize starts the IDs at random, so a reply to the node's previous process matches no call.
-func (t *forwardTable) initialize(coreCount int) {
-	t.pollingCallCount, t.createdAt = int64(coreCount*pollingCallsPerCore), time.Now()
-	t.nextID, t.waiting = rand.Uint64(), make(map[uint64]*forward)
-	t.fragmentBytes, t.pool.New = make(map[cluster.NodeID]int), newForward
+func (t *forwardTable) initialize() {
+	t.nextID, t.waiting, t.fragmentBytes = rand.Uint64(), make(map[uint64]*forward), make(map[cluster.NodeID]int)
+	t.createdAt, t.timer = time.Now(), time.AfterFunc(time.Hour, t.handleTimer)
+	t.timer.Stop()
 }
 
-func (t *forwardTable) open() *forward {
-	f := t.pool.Get().(*forward)
+func (t *forwardTable) open(f *forward) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.nextID++
-	f.id, t.waiting[t.nextID] = t.nextID, f
-	return f
+	if f.id, t.waiting[t.nextID] = t.nextID, f; !t.isTimerSet {
+		t.isTimerSet = true
+		t.timer.Reset(timerInterval)
+	}
 }
 
 func (t *forwardTable) close(f *forward) {
 	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	delete(t.waiting, f.id)
 	for peer := range f.partialReplies {
 		t.removePartialReply(f, peer)
 	}
-	t.mutex.Unlock()
-	f.timer.Stop()
-	f.fragmentDeadline.Store(0)
-	for len(f.replies) > 0 {
-		<-f.replies
-	}
-	t.pool.Put(f)
 }
 
-// deliver holds the mutex while it sends, so no reply can reach a forward that is reused.
 func (t *forwardTable) deliver(id uint64, answer response) {
 	t.replyTimes[answer.via].Store(int64(time.Since(t.createdAt)))
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if f := t.waiting[id]; f != nil {
-		select {
-		case f.replies <- answer:
-		default:
-		}
+	f := t.waiting[id]
+	if t.mutex.Unlock(); f != nil {
+		f.responder.respond(answer)
 	}
 }
 
-func (t *forwardTable) getRouteInterval() time.Duration {
-	callCount := max(t.searchCount.Load()+t.relayCount.Load(), t.pollingCallCount)
-	return min(routeInterval*time.Duration(callCount)/time.Duration(t.pollingCallCount), maxRouteInterval)
+// handleTimer wakes the searches that are due, oldest first.
+func (t *forwardTable) handleTimer() {
+	var due []*forward
+	t.leaderlessRelayCount.Store(0)
+	t.mutex.Lock()
+	now := int64(time.Since(t.createdAt))
+	for _, f := range t.waiting {
+		if f.search != nil && (t.hasRouteChanged || now >= f.wakeAt.Load()) {
+			due = append(due, f)
+		}
+	}
+	t.hasRouteChanged = false
+	t.mutex.Unlock()
+	slices.SortFunc(due, func(a, b *forward) int { return cmp.Compare(a.id, b.id) })
+	for _, f := range due {
+		f.search.handleEvent()
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isTimerSet = len(t.waiting) > 0; !t.isTimerSet {
+		t.waiting = make(map[uint64]*forward) // A map does not shrink, and each pass visits all its slots.
+	} else if t.hasRouteChanged {
+		t.timer.Reset(0)
+	} else {
+		t.timer.Reset(timerInterval)
+	}
+}
+
+// HandleLeaderChange routes the waiting calls again. It must follow each change of Backend.LocateLeader or IsIsolated.
+func (s *Server) HandleLeaderChange() {
+	t := &s.forwards
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.hasRouteChanged = true; t.timer.Stop() {
+		t.timer.Reset(0)
+	}
 }
 
 func (t *forwardTable) getLink(peer cluster.NodeID) link {
@@ -125,18 +152,11 @@ func (s *Server) hasRoomOnLink(peer cluster.NodeID, body []byte) bool {
 	return len(body) <= api.MaxPaymentBodySize || s.config.Peers.CountQueuedBytes(peer) < maxLinkBacklog
 }
 
-func (f *forward) awaitReply(timeout time.Duration) (response, bool) {
-	f.timer.Reset(timeout)
-	select {
-	case answer := <-f.replies:
-		return answer, true
-	case <-f.timer.C:
-		return response{}, false
-	}
-}
-
 // HandlePeerDisconnect makes the calls that wait for peer look for another path.
-func (s *Server) HandlePeerDisconnect(peer cluster.NodeID) { s.forwards.disconnectCounts[peer].Add(1) }
+func (s *Server) HandlePeerDisconnect(peer cluster.NodeID) {
+	s.forwards.disconnectCounts[peer].Add(1)
+	s.HandleLeaderChange()
+}
 
 // HandlePeerMessage takes a forwarded call, a ruleQuery or a reply. It does not block, it retains message,
 // and it drops a malformed message.
@@ -166,54 +186,61 @@ func (s *Server) HandlePeerMessage(from cluster.NodeID, message []byte) {
 		}
 		return
 	}
-	c := acquireCall()
+	c := &call{source: intake.Source{Node: from}, owner: intake.Source{Node: from}.GetID()}
 	mayRelay := readCall(&decoder, c)
-	if decoder.Finish() != nil || c.resolve(s.config.Manifest) != nil || c.routeIndex == unknownRoute || c.getRoute().serve != nil || len(c.body) > c.getRoute().maxBodySize {
-		c.release()
+	if decoder.Finish() != nil || c.resolve(s.config.Manifest) != nil || c.routeIndex == unknownRoute || c.getRoute().serve != nil || len(c.body) > c.getRoute().maxBodySize ||
+		c.parsePayment() != nil {
 		return
 	}
 	s.startPeerCall(from, id, c, mayRelay)
 }
 
-// startPeerCall starts a goroutine only for a call that is within a limit.
+// peerCall is another node's call, which this node executes or relays.
+type peerCall struct {
+	server     *Server
+	call       *call
+	id         uint64
+	isExecuted bool
+}
+
 func (s *Server) startPeerCall(from cluster.NodeID, id uint64, c *call, mayRelay bool) {
-	leader := s.config.Backend.LocateLeader(c.shard)
-	isLeader := leader == s.config.Self
+	p, leader := &peerCall{server: s, call: c, id: id}, s.config.Backend.LocateLeader(c.shard)
 	switch {
-	case !isLeader && (!mayRelay || leader == 0 || leader == from):
-		s.reply(from, id, c, undeliveredResponse)
-	case isLeader && (s.forwards.executionCount.Load() >= maxPeerCalls || s.tryShed(c)):
-		s.reply(from, id, c, s.newShedResponse(c.retryAfter))
-	case isLeader && !s.peerCalls.tryEnter():
-		s.reply(from, id, c, undeliveredResponse)
-	case isLeader:
-		s.forwards.executionCount.Add(1)
-		go func() {
-			defer s.peerCalls.leave()
-			defer s.forwards.executionCount.Add(-1)
-			s.reply(from, id, c, s.runWithinBacklog(c, s.executeAsLeader))
-		}()
-	case s.forwards.relayCount.Load() >= maxPeerCalls:
-		s.reply(from, id, c, undeliveredResponse)
+	case leader != s.config.Self && mayRelay && leader != 0 && leader != from:
+		(&leaderSearch{fixedPeer: leader}).start(s, c, p, time.Now())
+	case leader != s.config.Self || !s.peerCalls.tryEnter():
+		p.respond(undeliveredResponse)
+	case !s.memory.reserveCall(c):
+		s.peerCalls.leave()
+		p.respond(s.markAsOwn(overloadedResponse))
 	default:
-		s.forwards.relayCount.Add(1)
-		go func() {
-			defer s.forwards.relayCount.Add(-1)
-			s.reply(from, id, c, s.forwardOnce(c, leader, false))
-		}()
+		p.isExecuted = true
+		if rejection := s.startAsLeader(c, p); rejection != nil {
+			p.respond(s.markAsOwn(*rejection))
+		}
 	}
 }
 
-// reply releases c. A lost reply needs no handling, because the sender routes its call again.
-func (s *Server) reply(to cluster.NodeID, id uint64, c *call, answer response) {
-	defer c.release()
+// respond needs no handling of a lost reply, because the sender routes its call again.
+func (p *peerCall) respond(answer response) {
+	s, to := p.server, p.call.source.Node
 	if !s.hasRoomOnLink(to, answer.body) {
 		answer = s.markAsOwn(overloadedResponse)
 	}
-	c.messageBuffer = appendReply(c.messageBuffer[:0], id, &answer)
-	if len(c.messageBuffer) > fragmentSize {
-		s.sendFragments(to, id, c.messageBuffer, c.deadline.Add(maxTransferTime))
-		return
+	if message := appendReply(make([]byte, 0, messageOverhead+len(answer.body)), p.id, &answer); len(message) > fragmentSize {
+		go func() {
+			defer p.finish()
+			s.sendFragments(to, p.id, message, p.call.deadline.Add(maxTransferTime))
+		}()
+	} else {
+		defer p.finish()
+		s.config.Peers.Send(to, message)
 	}
-	s.config.Peers.Send(to, c.messageBuffer)
+}
+
+func (p *peerCall) finish() {
+	if p.isExecuted {
+		p.server.memory.releaseCall(p.call)
+		p.server.peerCalls.leave()
+	}
 }

@@ -8,13 +8,15 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
-	"github.com/cuvane/cuvane/internal/node/admission"
 )
 
 // A message between servers is a version, a kind, the ID that the sender gave the call, and the
 // fields of a call, a reply, a fragment or a ruleQuery. Durations are relative, because the nodes' clocks differ.
 const (
 	messageVersion = 3
+
+	// messageOverhead is about the size of a call or a reply without its target and body.
+	messageOverhead = 160
 
 	messageCall      = 1
 	messageReply     = 2
@@ -47,7 +49,7 @@ func readDuration(d *codec.Decoder, limit time.Duration) time.Duration {
 // it on, once.
 func appendCall(message []byte, id uint64, mayRelay bool, timeout time.Duration, c *call) []byte {
 	message = codec.AppendBool(appendMessageHeader(message, messageCall, id), mayRelay)
-	message = binary.AppendUvarint(codec.AppendBool(message, c.requiresReceipt), uint64(c.sender))
+	message = binary.AppendUvarint(codec.AppendBool(message, c.requiresReceipt), uint64(c.source.Connection))
 	message = binary.AppendVarint(appendDuration(appendDuration(message, timeout), c.hold), c.clientDeadline)
 	message = codec.AppendBytes(codec.AppendBytes(message, c.method), c.target)
 	message = append(append(message, c.key[:]...), c.signature[:]...)
@@ -55,7 +57,7 @@ func appendCall(message []byte, id uint64, mayRelay bool, timeout time.Duration,
 }
 
 func readCall(d *codec.Decoder, c *call) (mayRelay bool) {
-	mayRelay, c.requiresReceipt, c.sender = d.ReadBool(), d.ReadBool(), admission.Sender(d.ReadUvarint())
+	mayRelay, c.requiresReceipt, c.source.Connection = d.ReadBool(), d.ReadBool(), uint32(d.ReadUvarint())
 	c.deadline = time.Now().Add(readDuration(d, max(keyGenerationTimeout, max(maxHold, maxTransferTime)+callTimeout)))
 	c.hold, c.clientDeadline = readDuration(d, maxHold), d.ReadVarint()
 	c.method, c.target = d.ReadString(), d.ReadString()

@@ -75,6 +75,9 @@ func (t *forwardTable) addFragment(peer cluster.NodeID, id uint64, part fragment
 		return partial.chunks
 	}
 	if len(part.data) == fragmentSize && t.fragmentBytes[peer]+partial.size <= memoryWindow {
+		if f.partialReplies == nil {
+			f.partialReplies = make(map[cluster.NodeID]partialReply)
+		}
 		f.partialReplies[peer] = partial
 		t.fragmentBytes[peer] += partial.size
 	}

@@ -2,10 +2,16 @@ package server
 
 import "testing"
 
+func openForward(table *forwardTable) *forward {
+	f := new(forward)
+	table.open(f)
+	return f
+}
+
 func TestFragmentsOfTwoRepliesAreNotMixed(t *testing.T) {
 	var table forwardTable
-	table.initialize(1)
-	f, data := table.open(), make([]byte, fragmentSize)
+	table.initialize()
+	f, data := openForward(&table), make([]byte, fragmentSize)
 	table.addFragment(1, f.id, fragment{transferID: 1, data: data})
 	table.addFragment(1, f.id, fragment{transferID: 2, data: data})
 	for _, test := range []struct {
@@ -20,8 +26,8 @@ func TestFragmentsOfTwoRepliesAreNotMixed(t *testing.T) {
 
 func TestPartialRepliesOfAPeerAreBounded(t *testing.T) {
 	var table forwardTable
-	table.initialize(1)
-	calls, data := []*forward{table.open(), table.open()}, make([]byte, fragmentSize)
+	table.initialize()
+	calls, data := []*forward{openForward(&table), openForward(&table)}, make([]byte, fragmentSize)
 	for offset := uint64(0); offset < memoryWindow; offset += fragmentSize {
 		for _, f := range calls {
 			if table.addFragment(1, f.id, fragment{offset: offset, data: data}); table.fragmentBytes[1] > memoryWindow {

@@ -92,7 +92,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 func (s *Server) serveHTTP(exchange *fasthttp.RequestCtx) {
-	c := acquireCall()
+	c := new(call)
 	header := &exchange.Request.Header
 	request := httpRequest{
 		method: string(header.Method()), target: string(header.RequestURI()),

@@ -23,10 +23,6 @@ type Metrics struct {
 	Responses []ResponseCount
 	// PaymentLatency covers the payment requests that were answered with 200.
 	PaymentLatency latency.Snapshot
-	// The next three are the running work, the window and the waiting work of admission, in the shards
-	// that the node leads. Their unit is the cost of one Solana payment.
-	PaymentsInFlight, PaymentLimit, PaymentsWaiting int
-	IsOverloaded                                    bool
 }
 
 // ResponseCount is a counter with its labels.
@@ -59,11 +55,5 @@ func (s *Server) GetMetrics() Metrics {
 		}
 	}
 	snapshot.PaymentLatency = s.metrics.paymentLatency.GetSnapshot()
-	calls, base := s.queues.calls.GetStatus(), s.queues.basePayments.GetStatus()
-	runningCost := calls.RunningCost + base.RunningCost
-	snapshot.PaymentsInFlight, snapshot.PaymentsWaiting = runningCost/callCost, (calls.WaitingCost+base.WaitingCost)/callCost
-	// The limit is the running work at which the first of the two windows is full.
-	snapshot.PaymentLimit = (runningCost + min(calls.Window-calls.RunningCost, base.Window-base.RunningCost)) / callCost
-	snapshot.IsOverloaded = calls.IsShedding || base.IsShedding
 	return snapshot
 }

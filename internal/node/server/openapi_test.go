@@ -64,6 +64,7 @@ func TestEveryRoute(t *testing.T) {
 			f.exerciseAdministration()
 			f.exerciseAudit()
 			f.exerciseWithdrawal()
+			f.openStream(f.newHTTP2Transport(), f.entry.URL)
 			f.expect(200, nil, "GET", "/healthz", nil)
 			f.expect(200, nil, "GET", "/readyz", nil)
 			f.expect(200, nil, "GET", "/v1/status", nil, f.entry.ID.String())

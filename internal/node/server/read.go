@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/query"
 )
@@ -35,9 +36,6 @@ type reader struct {
 }
 
 func (s *Server) read(c *call) response {
-	if !s.isAuthentic(c) {
-		return s.newErrorResponse(c, ErrBadSignature)
-	}
 	parameters := parseQuery(c.target)
 	r, err := c.getRoute().prepareRead(c, parameters)
 	if err = cmp.Or(err, parameters.finish()); err != nil {
@@ -94,17 +92,17 @@ func (s *Server) describeResult(c *call, r *reader, result any) response {
 	return answer
 }
 
-// buildLargeResponse calls build in the business's turn of queues.pages.
+// buildLargeResponse calls build in the business's turn of semaphores.pages.
 func (s *Server) buildLargeResponse(c *call, build func() response) response {
 	if c.hold == 0 {
-		c.ticket.Release() // Otherwise a business's waiting reads would delay its payments.
+		c.ticket.release() // Otherwise a business's waiting reads of large answers would delay its others.
 	}
-	ticket, isAdmitted := s.queues.pages.Admit(newAdmissionRequest(c, 1), c.deadline)
+	ticket, isAdmitted := s.semaphores.pages.acquire(s.newWaiter(c, 1), c.deadline)
 	if !isAdmitted {
-		return newProblemResponse(api.NewProblem(api.ProblemOverloaded, "business %q has too many reads in progress: retry later", c.business))
+		return newProblemResponse(newPacingProblem(c, "reads"))
 	}
 	answer := build()
-	ticket.ReleaseWithPenalty(computePagePenalty(len(answer.body)))
+	ticket.releaseWithPenalty(computePagePenalty(len(answer.body)))
 	return answer
 }
 
@@ -140,16 +138,16 @@ func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
 	}
 	needsBarrier := !c.readsOwnReplica
 	if c.getRoute().isFeed { // c.ticket pays only for the waiting, and each event of the business causes another read.
-		// The barrier comes first, or else a business's polls would complete only one share of queues.lists in each round trip.
+		// The barrier comes first, or else a business's polls would complete only one share of semaphores.lists in each round trip.
 		if _, err := readLedger(ctx, s, c, checkRole, func(any) {}); err != nil {
 			return s.newErrorResponse(c, err)
 		}
 		needsBarrier = false
-		ticket, isAdmitted := s.queues.lists.Admit(newAdmissionRequest(c, 1), c.deadline)
+		ticket, isAdmitted := s.semaphores.lists.acquire(s.newWaiter(c, 1), c.deadline)
 		if !isAdmitted {
 			return overloadedResponse
 		}
-		defer ticket.Release()
+		defer ticket.release()
 	}
 	if !s.snapshots.tryEnter() {
 		return unavailableResponse
@@ -205,21 +203,21 @@ func readLedgerState[T any](ctx context.Context, s *Server, c *call, needsBarrie
 	if !needsBarrier {
 		read = s.config.Backend.ReadReplica
 	} else if !hasClockQuorum {
-		return result, ErrNotLeader // The day of a budget is unknown, and this leader will hand over.
+		return result, coordinator.ErrNotLeader // The day of a budget is unknown, and this leader will hand over.
 	}
 	err := read(ctx, c.shard, func(l *ledger.Ledger) {
 		if result, getErr = get(l, now); l.GetError() != nil { // The result may lack what could not be read. The replica restarts.
 			if getErr == nil {
 				discard(result)
 			}
-			getErr = ErrNotLeader
+			getErr = coordinator.ErrNotLeader
 		}
 		if isSettled.Swap(true) && getErr == nil {
 			discard(result)
 		}
 	})
 	if !isSettled.Swap(true) {
-		return *new(T), cmp.Or(err, ErrNotLeader)
+		return *new(T), cmp.Or(err, coordinator.ErrNotLeader)
 	}
 	return result, getErr
 }

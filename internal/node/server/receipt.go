@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -11,24 +12,22 @@ import (
 // maxReceiptSize bounds the JSON of a receipt. One with the longest path has about 1,100 bytes.
 const maxReceiptSize = 2048
 
-// attachReceipt adds the receipt that the answer for a refusal, a stored transaction or an admin acknowledgement needs.
-// Without one the verdict may be from a fork of the log, so the caller gets a 503 instead.
-func (s *Server) attachReceipt(c *call, outcome *ledger.Outcome, answer response) response {
-	var verdict receipt.VerdictLeaf
+// findVerdict returns what the receipt must prove for a refusal, a stored transaction or an admin acknowledgement.
+func findVerdict(c *call, outcome *ledger.Outcome, status int) (_ receipt.VerdictLeaf, isRequired bool) {
 	switch {
 	case outcome.Payment != nil && outcome.Payment.Status == api.StatusRefused && !outcome.Payment.IsBeforeRecovery:
-		verdict = receipt.NewRefusalLeaf(c.business, outcome.Payment)
+		return receipt.NewRefusalLeaf(c.business, outcome.Payment), true
 	case outcome.Payment != nil && outcome.Payment.Status == api.StatusSigned && (c.method == http.MethodGet || c.requiresReceipt):
-		verdict = receipt.NewSealLeaf(c.business, outcome.Payment)
-	case answer.status == http.StatusOK && outcome.IsAcknowledgement():
-		verdict = receipt.NewAcknowledgementLeaf(c.key, c.signature)
-	default:
-		return answer
+		return receipt.NewSealLeaf(c.business, outcome.Payment), true
+	case status == http.StatusOK && outcome.IsAcknowledgement():
+		return receipt.NewAcknowledgementLeaf(c.key, c.signature), true
 	}
-	if c.routeIndex == paymentRoute { // The wait can last for fork.Timeout without any work, and runWithinBacklog bounds these calls.
-		c.ticket.Release()
-	}
-	collected, err := s.config.Backend.CollectReceipt(s.deadlines.getContext(c.deadline), c.shard, verdict)
+	return receipt.VerdictLeaf{}, false
+}
+
+// addReceipt takes the result of Backend.CollectReceipt. Without a receipt the verdict may be from a fork of the log, so
+// the caller gets a 503 instead.
+func addReceipt(answer response, collected *api.Receipt, err error) response {
 	if err == nil {
 		answer.receipt, err = api.Encode(collected)
 	}
@@ -36,6 +35,22 @@ func (s *Server) attachReceipt(c *call, outcome *ledger.Outcome, answer response
 		return unavailableResponse
 	}
 	return answer
+}
+
+// attachReceipt waits for the receipt that answer needs, if any.
+func (s *Server) attachReceipt(c *call, outcome *ledger.Outcome, answer response) response {
+	verdict, isRequired := findVerdict(c, outcome, answer.status)
+	if !isRequired {
+		return answer
+	}
+	answers := make(responseChannel, 1)
+	s.config.Backend.CollectReceipt(c.shard, verdict, func(collected *api.Receipt, err error) { answers.respond(addReceipt(answer, collected, err)) })
+	select {
+	case answer := <-answers:
+		return answer
+	case <-time.After(time.Until(c.deadline)):
+		return unavailableResponse
+	}
 }
 
 // isValidReceiptHeader reports whether a peer's receipt can be written into an HTTP header as it is.

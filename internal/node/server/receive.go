@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"encoding/hex"
 	"errors"
 	"io"
@@ -9,10 +10,10 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
-	"github.com/cuvane/cuvane/internal/node/admission"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
 )
 
@@ -35,18 +36,29 @@ type httpRequest struct {
 func (s *Server) handle(c *call, request *httpRequest) response {
 	start := time.Now()
 	answer := s.memory.reserveResponse(c, s.answerRequest(c, request))
-	if c.business != "" && answer.isCompleted() {
-		authenticateConnection(request.connection, c)
-	} else if c.routeIndex == paymentRoute {
-		countDenial(request.connection, c, &answer)
-	}
-	s.metrics.record(c.routeIndex, answer.status, time.Since(start))
+	s.recordAnswer(c, request.connection, answer.status, start)
 	return answer
 }
 
+func (s *Server) setSource(c *call, connection net.Conn) {
+	c.source = intake.Source{Node: s.config.Self, Connection: connlimit.GetID(connection)}
+	c.owner = c.source.GetID()
+}
+
+func (s *Server) recordAnswer(c *call, connection net.Conn, status int, start time.Time) {
+	if c.business != "" && isCompleted(status) {
+		connlimit.MarkAuthenticated(connection)
+	}
+	duration := time.Since(start)
+	if c.routeIndex == paymentRoute && isCompleted(status) {
+		s.progressDeadline.Store(int64(start.Sub(s.forwards.createdAt) + duration + progressTimeout))
+	}
+	s.metrics.record(c.routeIndex, status, duration)
+}
+
 func (s *Server) answerRequest(c *call, request *httpRequest) response {
-	c.method, c.target, c.requiresReceipt = request.method, request.target, request.requiresReceipt
-	c.sender = admission.Sender(connlimit.GetSender(request.connection))
+	c.method, c.target = request.method, request.target
+	s.setSource(c, request.connection)
 	idErr := c.resolve(s.config.Manifest)
 	if c.routeIndex == unknownRoute {
 		return newProblemResponse(api.NewProblem(api.ProblemNotFound, "%.16q on path %.200q is not a call of this API", c.method, c.target))
@@ -54,35 +66,37 @@ func (s *Server) answerRequest(c *call, request *httpRequest) response {
 	if serve := c.getRoute().serve; serve != nil {
 		return serve(s)
 	}
-	if problem := s.parseCredentials(c, request); problem != nil {
+	if problem := s.parseHeaders(c, request); problem != nil {
 		return newProblemResponse(problem)
 	}
-	var deadlineErr error
-	if len(request.deadline) > 0 {
-		c.clientDeadline, deadlineErr = strconv.ParseInt(string(request.deadline), 10, 64)
-	}
-	switch problem := s.readBody(c, request); {
-	case problem != nil:
+	if problem := s.readBody(c, request); problem != nil {
 		return newProblemResponse(problem)
-	case deadlineErr != nil: // A 400 would promise that no copy takes effect, and the header is not signed.
-		return newProblemResponse(api.NewProblem(api.ProblemIncompleteRequest,
-			"header %s %.40q must be Unix time in milliseconds", api.HeaderDeadline, string(request.deadline)))
-	case idErr != nil:
-		return s.rejectUnverified(c, newInvalidRequest(idErr))
-	case len(c.target) > logformat.MaxTargetSize:
-		return s.rejectUnverified(c, api.NewProblem(api.ProblemInvalidRequest,
-			"path and query have %d bytes, and the maximum is %d", len(c.target), logformat.MaxTargetSize))
-	case c.hasLargeBody() && !s.isAuthentic(c): // It would delay other calls on the link to the leader.
-		return s.newErrorResponse(c, ErrBadSignature)
+	}
+	switch err := s.validateCall(c, idErr); {
+	case err != nil:
+		return s.rejectUnverified(c, err)
 	case c.getRoute().isLocal:
 		return s.readOwnReplica(c)
 	case c.getRoute().prepareRead != nil:
 		return s.poll(c)
 	}
-	return s.runWithinBacklog(c, s.dispatch)
+	return s.dispatch(c)
 }
 
-func (s *Server) parseCredentials(c *call, request *httpRequest) *api.Problem {
+// validateCall returns why a complete call is not passed to its leader. idErr is the result of call.resolve.
+func (s *Server) validateCall(c *call, idErr error) error {
+	switch {
+	case idErr != nil:
+		return newInvalidRequest(idErr)
+	case len(c.target) > logformat.MaxTargetSize:
+		return api.NewProblem(api.ProblemInvalidRequest, "path and query have %d bytes, and the maximum is %d", len(c.target), logformat.MaxTargetSize)
+	case c.hasLargeBody() && !s.isAuthentic(c): // It would delay other calls on the link to the leader.
+		return intake.ErrBadSignature
+	}
+	return c.parsePayment()
+}
+
+func (s *Server) parseHeaders(c *call, request *httpRequest) *api.Problem {
 	if problem := decodeHexHeader(api.HeaderKey, c.key[:], request.key); problem != nil {
 		return problem
 	}
@@ -94,6 +108,16 @@ func (s *Server) parseCredentials(c *call, request *httpRequest) *api.Problem {
 		return api.NewProblem(api.ProblemUnauthenticated,
 			"header %s %.40q must be Unix time in milliseconds", api.HeaderTimestamp, string(request.timestamp))
 	}
+	if c.requiresReceipt = request.requiresReceipt; len(request.deadline) > 0 {
+		// A 400 would promise that no copy takes effect, and the header is not signed.
+		if c.clientDeadline, err = strconv.ParseInt(string(request.deadline), 10, 64); err != nil {
+			return api.NewProblem(api.ProblemIncompleteRequest, "header %s %.40q must be Unix time in milliseconds", api.HeaderDeadline, string(request.deadline))
+		}
+	}
+	return s.checkTimestamp(c)
+}
+
+func (s *Server) checkTimestamp(c *call) *api.Problem {
 	now, hasClockQuorum := s.config.Backend.GetClusterTime()
 	if maxSkew := api.MaxClockSkew.Milliseconds(); c.timestamp < now-maxSkew || c.timestamp > now+maxSkew {
 		if !hasClockQuorum {
@@ -119,15 +143,19 @@ func decodeHexHeader(name string, destination, value []byte) *api.Problem {
 		"header %s %.140q must be %d hex digits", name, string(value), hex.EncodedLen(len(destination)))
 }
 
+func newBodySizeProblem(size, maxSize int) *api.Problem {
+	return api.NewProblem(api.ProblemTooLarge, "body has %d bytes, and the maximum is %d", size, maxSize)
+}
+
 // readBody sets c.body. The buffer grows as bytes arrive, not as the header announces them, and its
 // growth beyond a payment's size is charged to the memoryBudgets.
 func (s *Server) readBody(c *call, request *httpRequest) *api.Problem {
 	const initialSize = 1024
 	maxSize := c.getRoute().maxBodySize
 	if request.contentLength > maxSize {
-		return api.NewProblem(api.ProblemTooLarge, "body has %d bytes, and the maximum is %d", request.contentLength, maxSize)
+		return newBodySizeProblem(request.contentLength, maxSize)
 	}
-	body := c.bodyBuffer
+	var body []byte
 	for len(body) != request.contentLength {
 		if len(body) == cap(body) {
 			size := min(max(2*cap(body), initialSize), maxSize+1)
@@ -148,7 +176,7 @@ func (s *Server) readBody(c *call, request *httpRequest) *api.Problem {
 			return api.NewProblem(api.ProblemIncompleteRequest, "body is incomplete after %d bytes", len(body))
 		}
 	}
-	c.body, c.bodyBuffer = body, body
+	c.body = body
 	return nil
 }
 
@@ -161,7 +189,7 @@ func (s *Server) reserveBody(c *call, request *httpRequest, size int) bool {
 	if connlimit.IsAuthenticated(request.connection) || !s.isSignedByChangeSender(c, request.bodyHash) {
 		return false
 	}
-	authenticateConnection(request.connection, c)
+	connlimit.MarkAuthenticated(request.connection)
 	return s.memory.reserveBody(c, request.connection, size)
 }
 
@@ -173,7 +201,9 @@ func (s *Server) isSignedByChangeSender(c *call, bodyHashHeader []byte) bool {
 		!zip215.Verify(c.key, api.AppendSigningTextWithHash(nil, s.clusterID, c.method, c.target, c.timestamp, bodyHash), c.signature) {
 		return false
 	}
-	isSender, _ := s.isChangeSender(c, time.Now().Add(callTimeout)) // After an error, the client gets 429 and retries.
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	isSender, _ := s.isChangeSender(ctx, c, false) // After an error, the client gets 429 and retries.
 	return isSender
 }
 
@@ -194,7 +224,7 @@ func (s *Server) poll(c *call) response {
 		if answer.via == s.config.Self {
 			held = s.executeAsLeader(c)
 		} else {
-			held = s.forwardOnce(c, answer.via, answer.via != answer.leader)
+			held = (&leaderSearch{fixedPeer: answer.via, mayRelay: answer.via != answer.leader}).run(s, c, time.Now())
 		}
 		isAnswer := held.status != statusNotLeader && held.status != statusUnavailable
 		if isAnswer && held.wait <= time.Since(start) {

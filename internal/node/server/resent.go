@@ -1,6 +1,8 @@
 package server
 
 import (
+	"context"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -20,7 +22,9 @@ func (s *Server) describeProblem(c *call, problem *api.Problem) response {
 	}
 	marked := *problem // Concurrent copies share problem.
 	lookUp := func(l *ledger.Ledger, _ int64) (bool, error) { return l.HasExecuted(request) }
-	if marked.IsExecuted, err = readLedgerState(s.deadlines.getContext(c.deadline), s, c, false, lookUp, func(bool) {}); err != nil {
+	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
+	defer cancel()
+	if marked.IsExecuted, err = readLedgerState(ctx, s, c, false, lookUp, func(bool) {}); err != nil {
 		return s.newErrorResponse(c, err)
 	}
 	if marked.IsExecuted {

@@ -15,6 +15,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/coordinator"
+	"github.com/cuvane/cuvane/internal/core/intake"
 )
 
 const (
@@ -40,7 +42,7 @@ type response struct {
 
 // The responses of a node under stress are encoded once.
 var (
-	overloadedResponse  = newProblemResponse(errOverloaded)
+	overloadedResponse  = newProblemResponse(api.NewProblem(api.ProblemOverloaded, "the shard's leader is overloaded: retry with the same request ID"))
 	unavailableResponse = newProblemResponse(api.NewProblem(api.ProblemUnavailable,
 		"no quorum of operators answered in time, and the outcome is unknown: retry with the same request ID"))
 	undeliveredResponse = response{status: statusNotLeader, isUndelivered: true}
@@ -64,17 +66,23 @@ func (s *Server) visitHeaders(r *response, set func(name, value string)) {
 		return
 	}
 	set("Content-Type", "application/problem+json")
-	switch r.status {
-	case http.StatusUnauthorized:
+	if r.status == http.StatusUnauthorized {
 		set("WWW-Authenticate", "Cuvane")
-	case http.StatusTooManyRequests, statusUnavailable:
-		set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(r.retryAfter.Seconds())))))
+	} else if seconds := r.getRetryAfterSeconds(); seconds > 0 {
+		set("Retry-After", strconv.Itoa(seconds))
 	}
+}
+
+func (r *response) getRetryAfterSeconds() int {
+	if r.status != http.StatusTooManyRequests && r.status != statusUnavailable {
+		return 0
+	}
+	return max(1, int(math.Ceil(r.retryAfter.Seconds())))
 }
 
 // rejectsOneCopy reports whether the response is a rejection that does not hold for the other copies of its request.
 func (r *response) rejectsOneCopy() bool {
-	if r.isCompleted() || r.status >= http.StatusInternalServerError {
+	if isCompleted(r.status) || r.status >= http.StatusInternalServerError {
 		return false
 	}
 	var problem api.Problem
@@ -105,11 +113,17 @@ func (s *Server) newErrorResponse(c *call, err error) response {
 		return newProblemResponse(problem)
 	}
 	switch {
-	case errors.Is(err, ErrNotLeader):
+	case errors.Is(err, coordinator.ErrNotLeader):
 		return response{status: statusNotLeader}
-	case errors.Is(err, ErrBadSignature):
+	case errors.Is(err, intake.ErrBadSignature):
 		return newProblemResponse(api.NewProblem(api.ProblemUnauthenticated,
 			"header %s is not the signature by key %s of %s %.200q for cluster %s", api.HeaderSignature, c.key, c.method, c.target, s.clusterID))
+	case errors.Is(err, intake.ErrOverloaded):
+		return overloadedResponse
+	case errors.Is(err, intake.ErrTimeout):
+		if problem := s.checkClientDeadline(c); problem != nil {
+			return newProblemResponse(problem)
+		}
 	case !errors.Is(err, context.DeadlineExceeded):
 		s.config.Logger.Warn("call failed", "method", c.method, "route", c.getRoute().path, "shard", c.shard, "error", err)
 	}

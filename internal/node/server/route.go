@@ -34,11 +34,12 @@ type route struct {
 	prepareRead func(*call, *queryParser) (reader, error)
 }
 
-// paymentRoute is the index in routes of the call whose cost and latency matter most.
-const paymentRoute = 0
+// paymentRoute is the index in routes of the call whose cost and latency matter most, and streamRoute that of its multiplexed form.
+const paymentRoute, streamRoute = 0, 1
 
 var routes = [...]route{
 	paymentRoute: {method: "PUT", path: paymentPath, maxBodySize: api.MaxPaymentBodySize},
+	streamRoute:  {method: "POST", path: api.PaymentStreamPath, serve: (*Server).rejectStream},
 
 	{method: "POST", path: paymentPath + "/approvals", maxBodySize: api.MaxPaymentBodySize},
 	{method: "DELETE", path: paymentPath, maxBodySize: api.MaxPaymentBodySize},

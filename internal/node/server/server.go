@@ -1,61 +1,43 @@
 // Package server serves the HTTP API.
 //
 // The node that receives a call checks its size and timestamp, and forwards the signed bytes to the
-// leader of the business's shard. The leader admits or sheds the call, verifies its signature, and
-// runs it on the [Backend].
+// leader of the business's shard. The leader runs the call on the [Backend], where package intake verifies
+// and admits each command.
 package server
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"runtime"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/receipt"
-	"github.com/cuvane/cuvane/internal/node/admission"
 	"github.com/cuvane/cuvane/internal/node/http2server"
 	"github.com/cuvane/cuvane/internal/node/transport"
 )
 
-// The errors of a Backend that the server acts on. Any other error becomes a 503.
-var (
-	// ErrBadSignature reports that a request's signature does not verify.
-	ErrBadSignature = errors.New("bad request signature")
-	// ErrNotLeader reports that this node does not lead the shard, or stopped leading it during the
-	// call. The outcome is unknown, and the server routes the call again.
-	ErrNotLeader = errors.New("not the shard's leader")
-)
-
-// Backend is the node behind the server. Its methods are safe for concurrent use.
+// Backend is the node behind the server. Its methods are safe for concurrent use. After
+// coordinator.ErrNotLeader the server routes a call again, and an unknown error becomes a 503.
 type Backend interface {
 	// GetClusterTime returns the median of the operators' clocks in Unix milliseconds. Without a quorum
 	// of clocks it returns the node's own, on which no final answer may rest.
 	GetClusterTime() (now int64, hasQuorum bool)
-	// LocateLeader returns the shard's leader, or 0 if it is unknown. Waiting calls poll it.
+	// LocateLeader returns the shard's leader, or 0 if it is unknown.
 	LocateLeader(cluster.Shard) cluster.NodeID
 	// IsIsolated reports whether the node reaches no quorum, neither directly nor through a peer.
 	IsIsolated() bool
-	// GetQuorumRoundTrip returns the time in which this node can hear from two other operators, without queueing.
+	// GetQuorumRoundTrip returns the time in which this node can hear from two other operators.
 	GetQuorumRoundTrip() time.Duration
-	// GetDiskLatency returns the time in which this node makes a log write durable, without stalls or waits for a CPU.
-	GetDiskLatency() time.Duration
-	// CountClearingPayments returns the number of admitted payments on a chain that only wait for slow operators.
-	CountClearingPayments(api.Chain) int
-	// GetPaymentLimit returns how many payments on chain may run at once, or math.MaxInt if only the
-	// CPUs limit them.
-	GetPaymentLimit(chain api.Chain) int
-	// Submit verifies the request's signature, unless isVerified, and runs it on the local leader. It returns when the
-	// outcome has neither Open nor AwaitsKeys set, or at ctx's end. The same request may be submitted
+	// Submit is intake.Intake.Submit. The outcome has neither Open nor AwaitsKeys set. The same request may be submitted
 	// several times, also concurrently.
-	Submit(ctx context.Context, shard cluster.Shard, request *logformat.Request, isVerified bool) (ledger.Outcome, error)
-	// CollectReceipt returns the operators' signatures on a verdict that Submit or Read has given.
-	CollectReceipt(ctx context.Context, shard cluster.Shard, verdict receipt.VerdictLeaf) (*api.Receipt, error)
+	Submit(intake.Command) error
+	// CollectReceipt passes done the operators' signatures on a verdict that Submit or Read has given. It does not block.
+	CollectReceipt(shard cluster.Shard, verdict receipt.VerdictLeaf, done func(*api.Receipt, error))
 	// Read calls read on the shard's goroutine after a linearizable barrier, and returns nil after
 	// read has returned. read is quick. If ctx ends first, read may still run later.
 	Read(ctx context.Context, shard cluster.Shard, read func(*ledger.Ledger)) error
@@ -102,16 +84,16 @@ type Server struct {
 	clusterID api.Hash
 	http      httpServer
 	http2     *http2server.Server
-	// http2Overloads holds the answers to shed calls, by their Retry-After in seconds.
-	http2Overloads [admission.MaxRetryDelay/time.Second + 1]http2server.Rejection
 
-	queues queues
-	// editOrder is in front of queues.edits.
-	editOrder admission.ShedOrder
-	verifier  batchVerifier
-	memory    memoryBudgets
+	semaphores semaphores
+	// editOrder is in front of semaphores.edits.
+	editOrder shedOrder
+	// readers holds the keys whose latest read in a business has succeeded.
+	readers intake.RoleCache
+	memory  memoryBudgets
+	// progressDeadline is progressTimeout after the latest completed payment, as a duration since forwards.createdAt.
+	progressDeadline atomic.Int64
 
-	deadlines deadlineContexts
 	forwards  forwardTable
 	directory atomic.Pointer[directory]
 	metrics   metrics
@@ -125,12 +107,12 @@ type Server struct {
 
 // New returns a server that handles peer messages at once, and HTTP after Serve.
 func New(config Config) *Server {
-	s := &Server{config: config, clusterID: api.Hash(config.Manifest.ComputeClusterID()), memory: newMemoryBudgets()}
+	s := &Server{config: config, clusterID: api.Hash(config.Manifest.ComputeClusterID())}
 	s.stopping, s.stop = context.WithCancel(context.Background())
-	coreCount := runtime.GOMAXPROCS(0)
-	s.queues.initialize(config.Backend, coreCount)
+	s.readers.Seed = rand.Uint64()
+	s.semaphores.initialize()
 	s.metrics.responseCounts = make([][maxStatus + 1]atomic.Uint64, unknownRoute+1)
-	s.forwards.initialize(coreCount)
+	s.forwards.initialize()
 	s.initializeHTTP()
 	s.initializeHTTP2()
 	return s

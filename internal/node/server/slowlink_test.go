@@ -46,15 +46,16 @@ func TestForwardingOverASlowLink(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				entry, leader := newOneCoreServer(), newOneCoreServer()
+				entry, leader := new(Server), new(Server)
 				calls, replies := make(queuedPeers, 1000), make(queuedPeers, 1000)
 				entry.config.Self, entry.config.Backend, entry.config.Peers, leader.config.Peers = entryNode, followerBackend{}, calls, replies
-				entry.forwards.initialize(1)
+				entry.forwards.initialize()
 				go func() {
 					decoder := codec.NewDecoder(<-calls)
 					_, id := readMessageHeader(&decoder)
 					time.Sleep(time.Duration(test.bodySize) * timePerByte)
-					leader.reply(entryNode, id, acquireCall(), response{status: http.StatusOK, body: make([]byte, test.replySize)})
+					reply := appendReply(nil, id, &response{status: http.StatusOK, body: make([]byte, test.replySize)})
+					leader.sendFragments(entryNode, id, reply, time.Time{})
 					close(replies)
 					size := 0
 					for message := range replies {

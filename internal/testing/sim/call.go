@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/shard"
@@ -93,6 +94,9 @@ func (c *call) startAttempt() {
 			switch {
 			case leader.isStopped:
 			case errors.Is(err, coordinator.ErrNotLeader), errors.Is(err, disk.ErrCorrupt), outcome.Problem != nil && outcome.Problem.Code == api.ProblemUnavailable:
+				retryAfter(retryDelay)
+			case errors.Is(err, intake.ErrOverloaded), errors.Is(err, intake.ErrTimeout):
+				w.coverage["call that did not start"]++
 				retryAfter(retryDelay)
 			case err != nil:
 				w.fail("node %v answered a valid call with: %v", leader.id, err)

@@ -9,11 +9,11 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
@@ -36,7 +36,7 @@ func TestLeaderAppendsNoForgedRequest(t *testing.T) {
 		forged := s.signPayment(s.newValidPayment())
 		forged.Signature[40] ^= 1
 		answer := s.submitTo(s.nodes[0], forged)
-		s.require(errors.Is(answer.err, shard.ErrBadSignature), "the answer is %+v, expected ErrBadSignature", answer)
+		s.require(errors.Is(answer.err, intake.ErrBadSignature), "the answer is %+v, expected ErrBadSignature", answer)
 		s.require(len(s.monitor.references[0].evaluations) == 0, "the forged payment was reserved")
 	})
 }

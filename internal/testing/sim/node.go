@@ -228,6 +228,18 @@ func (p *process) ScheduleShard(scheduled *shard.Shard) {
 	})
 }
 
+// ScheduleBlock implements shard.Driver.
+func (p *process) ScheduleBlock(interval time.Duration) {
+	delay := p.world.drawDuration(p.world.schedulingDelay)
+	if interval > 0 {
+		delay += interval - (p.world.now+p.clockOffset).Abs()%interval
+	}
+	p.schedule(delay, p.set.Intake.CutBlock)
+}
+
+// HandleLeaderChange implements shard.Driver. A simulated client routes its own calls.
+func (p *process) HandleLeaderChange() {}
+
 // ScheduleWork implements shard.Driver. Batches have random sizes and finish in random order.
 func (p *process) ScheduleWork() {
 	if p.isWorkScheduled {

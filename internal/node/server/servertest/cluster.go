@@ -12,7 +12,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"log/slog"
-	"math"
 	"net"
 	"slices"
 	"sync"
@@ -23,6 +22,8 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/cluster/clustertest"
+	"github.com/cuvane/cuvane/internal/core/coordinator"
+	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
@@ -43,7 +44,7 @@ const (
 	LinkSilent
 )
 
-// SubmitFunc is the signature of Backend.Submit without the shard.
+// SubmitFunc is a blocking form of Backend.Submit.
 type SubmitFunc func(context.Context, *logformat.Request) (ledger.Outcome, error)
 
 // Cluster is five nodes with one shard. Its methods are safe for concurrent use.
@@ -67,22 +68,20 @@ type Node struct {
 	QueuedBytes atomic.Int64
 	// OwnReplica, if set, replaces the shared ledger in ReadReplica.
 	OwnReplica atomic.Pointer[ledger.Ledger]
-	// IsStockEmpty limits the node to one Base payment at a time.
-	IsStockEmpty atomic.Bool
-	// ClearingCount is the result of CountClearingPayments on each chain.
-	ClearingCount atomic.Int64
 	// FixedClusterTime, unless zero, is the result of GetClusterTime, in Unix milliseconds.
 	FixedClusterTime atomic.Int64
-	// VerifiedSubmitCount counts the calls of Submit with isVerified, and ReplicaReadCount those of ReadReplica.
-	VerifiedSubmitCount, ReplicaReadCount atomic.Int64
-	clockError                            atomic.Pointer[time.Duration]
-	ID                                    cluster.NodeID
-	URL                                   string
-	Server                                *server.Server
+	// ReplicaReadCount counts the calls of ReadReplica.
+	ReplicaReadCount atomic.Int64
+	clockError       atomic.Pointer[time.Duration]
+	ID               cluster.NodeID
+	URL              string
+	Server           *server.Server
 
 	cluster    *Cluster
 	leader     atomic.Uint32
 	isIsolated atomic.Bool
+	// latestDelivery is closed once all messages from this node have been delivered, in order.
+	latestDelivery atomic.Pointer[chan struct{}]
 }
 
 // Start returns a running cluster that its first node leads. It stops when the test ends.
@@ -159,6 +158,7 @@ func (c *Cluster) SetLeader(leader *Node, observers ...*Node) {
 		default:
 			node.leader.Store(uint32(leader.ID))
 		}
+		node.Server.HandleLeaderChange()
 	}
 	c.shard.wakeWatchers()
 }
@@ -222,40 +222,32 @@ func (n *Node) LocateLeader(cluster.Shard) cluster.NodeID { return cluster.NodeI
 func (n *Node) IsIsolated() bool { return n.isIsolated.Load() }
 
 // MarkIsolated makes the node believe that it reaches no quorum.
-func (n *Node) MarkIsolated() { n.isIsolated.Store(true) }
+func (n *Node) MarkIsolated() {
+	n.isIsolated.Store(true)
+	n.Server.HandleLeaderChange()
+}
 
 // GetQuorumRoundTrip implements server.Backend.
 func (n *Node) GetQuorumRoundTrip() time.Duration { return 0 }
 
-// GetDiskLatency implements server.Backend.
-func (n *Node) GetDiskLatency() time.Duration { return 0 }
-
-// CountClearingPayments implements server.Backend.
-func (n *Node) CountClearingPayments(api.Chain) int { return int(n.ClearingCount.Load()) }
-
-// GetPaymentLimit implements server.Backend.
-func (n *Node) GetPaymentLimit(api.Chain) int {
-	if n.IsStockEmpty.Load() {
-		return 1
-	}
-	return math.MaxInt
-}
-
 // Submit implements server.Backend.
-func (n *Node) Submit(ctx context.Context, shard cluster.Shard, request *logformat.Request, isVerified bool) (ledger.Outcome, error) {
-	if n.LocateLeader(shard) != n.ID {
-		return ledger.Outcome{}, server.ErrNotLeader
-	}
-	if isVerified {
-		n.VerifiedSubmitCount.Add(1)
-	}
-	return (*n.cluster.submit.Load())(ctx, request)
+func (n *Node) Submit(command intake.Command) error {
+	go func() {
+		if n.LocateLeader(command.Shard) != n.ID {
+			command.Receiver.HandleResult(ledger.Outcome{}, coordinator.ErrNotLeader)
+			return
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), command.Timeout)
+		defer cancel()
+		command.Receiver.HandleResult((*n.cluster.submit.Load())(ctx, command.Request))
+	}()
+	return nil
 }
 
 // Read implements server.Backend.
 func (n *Node) Read(_ context.Context, shard cluster.Shard, read func(*ledger.Ledger)) error {
 	if n.LocateLeader(shard) != n.ID {
-		return server.ErrNotLeader
+		return coordinator.ErrNotLeader
 	}
 	n.cluster.shard.read(read)
 	return nil
@@ -304,7 +296,15 @@ func (n *Node) GetStatus() *api.NodeStatus {
 func (n *Node) Send(peer cluster.NodeID, message []byte) bool {
 	state, _ := n.cluster.links.Load([2]cluster.NodeID{n.ID, peer})
 	if state == nil || state == LinkUp {
-		n.cluster.Nodes[peer.Operator()-1].Server.HandlePeerMessage(n.ID, slices.Clone(message))
+		message, delivered := slices.Clone(message), make(chan struct{})
+		previous := n.latestDelivery.Swap(&delivered)
+		go func() {
+			defer close(delivered)
+			if previous != nil {
+				<-*previous
+			}
+			n.cluster.Nodes[peer.Operator()-1].Server.HandlePeerMessage(n.ID, message)
+		}()
 	}
 	return state != LinkDown
 }

@@ -1,8 +1,6 @@
 package servertest
 
 import (
-	"context"
-
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/receipt"
@@ -12,7 +10,11 @@ import (
 func (c *Cluster) WithholdReceipts() { c.shard.withholdsReceipts.Store(true) }
 
 // CollectReceipt implements server.Backend. The tree has one leaf.
-func (n *Node) CollectReceipt(_ context.Context, id cluster.Shard, verdict receipt.VerdictLeaf) (*api.Receipt, error) {
+func (n *Node) CollectReceipt(id cluster.Shard, verdict receipt.VerdictLeaf, done func(*api.Receipt, error)) {
+	done(n.signReceipt(id, verdict))
+}
+
+func (n *Node) signReceipt(id cluster.Shard, verdict receipt.VerdictLeaf) (*api.Receipt, error) {
 	s := n.cluster.shard
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

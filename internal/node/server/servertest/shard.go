@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -21,7 +22,6 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
-	"github.com/cuvane/cuvane/internal/node/server"
 )
 
 // signers deal every key and sign every payment.
@@ -67,7 +67,7 @@ func (s *shard) openLedger() {
 
 func (s *shard) submit(_ context.Context, request *logformat.Request) (ledger.Outcome, error) {
 	if !zip215.Verify(request.Key, request.AppendSigningText(nil, s.clusterID), request.Signature) {
-		return ledger.Outcome{}, server.ErrBadSignature
+		return ledger.Outcome{}, intake.ErrBadSignature
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -1,0 +1,145 @@
+package intake
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/coordinator"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+)
+
+const (
+	// maxBlockSize bounds what one slow signer delays, and what one hedge repeats.
+	maxBlockSize = 2048
+	// batchSize is the number of signatures from which a larger batch is no cheaper for each.
+	batchSize        = 64
+	maxBlockInterval = 8 * time.Millisecond
+)
+
+// pacer derives the interval between blocks from the utilization of the pipeline.
+type pacer struct {
+	// utilization is the moving average of the number of running payments.
+	utilization float64
+}
+
+func (p *pacer) update(runningCount int) {
+	p.utilization += (min(float64(runningCount), 8) - p.utilization) / 32
+}
+
+// getInterval returns zero while payments rarely overlap, since waiting would then join none. Each interval divides the
+// longer ones, so that the blocks of all nodes coincide.
+func (p *pacer) getInterval() time.Duration {
+	switch {
+	case p.utilization <= 1:
+		return 0
+	case p.utilization <= 1.5:
+		return maxBlockInterval / 2
+	}
+	return maxBlockInterval
+}
+
+// unlockAndSchedule ends a change, and asks for a block if one could have a command.
+func (in *Intake) unlockAndSchedule() {
+	count, _ := in.unverified.GetCosts()
+	for i := 0; i < len(in.classes) && in.hasChanged && count == 0; i++ {
+		count, _ = in.classes[i].queue.GetCosts()
+	}
+	isDue, interval := count > 0 && !in.isBlockPending, in.pacer.getInterval()
+	in.isBlockPending = in.isBlockPending || isDue
+	in.mutex.Unlock()
+	if isDue {
+		in.config.ScheduleBlock(interval)
+	}
+}
+
+// CutBlock verifies the commands that have arrived, and then submits all that the windows allow.
+func (in *Intake) CutBlock() {
+	in.mutex.Lock()
+	count, _ := in.unverified.GetCosts()
+	arrivals := make([]*submission, min(count, maxBlockSize))
+	for i := range arrivals {
+		item := in.unverified.Take(math.MaxInt, Shares{1, 1, 1})
+		in.unverified.Release(item)
+		arrivals[i] = item.Value
+	}
+	in.mutex.Unlock()
+
+	batchCount := max(1, (len(arrivals)+batchSize-1)/batchSize)
+	var verifiedCount atomic.Int64
+	verify := func(batchIndex int) {
+		in.verifyBatch(arrivals[batchIndex*len(arrivals)/batchCount : (batchIndex+1)*len(arrivals)/batchCount])
+		if verifiedCount.Add(1) == int64(batchCount) {
+			in.submitBlock(arrivals)
+		}
+	}
+	for batchIndex := 1; batchIndex < batchCount; batchIndex++ {
+		in.Verifications.Push(func() { verify(batchIndex) })
+	}
+	verify(0)
+}
+
+func (in *Intake) verifyBatch(batch []*submission) {
+	requests := make([]*logformat.Request, len(batch))
+	for i, s := range batch {
+		requests[i] = s.Request
+	}
+	for i, isValid := range in.config.VerifyRequests(requests) {
+		if batch[i].isAuthentic = isValid; !isValid {
+			batch[i].receiver.HandleResult(ledger.Outcome{}, ErrBadSignature)
+		}
+	}
+}
+
+func (in *Intake) submitBlock(arrivals []*submission) {
+	block, expired := in.takeBlock(arrivals)
+	slices.SortStableFunc(block, func(a, b *submission) int { return cmp.Compare(a.shard, b.shard) })
+	requests := make([]*coordinator.SubmittedRequest, 0, len(block))
+	for i, s := range block {
+		if requests = append(requests, &s.SubmittedRequest); i+1 == len(block) || block[i+1].shard != s.shard {
+			in.config.SubmitBlock(s.shard, slices.Clip(requests))
+			requests = requests[len(requests):]
+		}
+	}
+	for _, s := range expired {
+		s.receiver.HandleResult(ledger.Outcome{}, ErrTimeout)
+	}
+	in.mutex.Lock()
+	in.isBlockPending = false
+	in.unlockAndSchedule()
+}
+
+func (in *Intake) takeBlock(arrivals []*submission) (block, expired []*submission) {
+	now := in.config.GetMonotonicTime()
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	for _, s := range arrivals {
+		//guard:require I1 sim.TestLeaderAppendsNoForgedRequest
+		if s.isAuthentic {
+			s.item.Path, s.item.Order = s.path, s.Request.Timestamp
+			s.class.queue.Push(&s.item, s.class.serviceTime)
+		}
+	}
+	block = arrivals[:0]
+	for i := range in.classes {
+		c := &in.classes[i]
+		size, shares := c.getWindowSize(), c.window.getShares()
+		for len(block) < maxBlockSize {
+			item := c.queue.Take(size, shares)
+			if item == nil {
+				break
+			}
+			if item.Value.startedAt = now; now < item.Value.deadline {
+				block = append(block, item.Value)
+			} else {
+				c.queue.Release(item)
+				expired = append(expired, item.Value)
+			}
+		}
+	}
+	in.hasChanged = len(block) == maxBlockSize
+	return block, expired
+}

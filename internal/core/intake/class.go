@@ -1,0 +1,89 @@
+package intake
+
+import (
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+)
+
+const (
+	// controlWindow is the capacity that is reserved for the commands that are not payments.
+	controlWindow = 1536
+	// maxWaitingCount bounds each class, and the calls that await verification.
+	maxWaitingCount = 1 << 17
+	// answerTimeout is the time within which a call should have its result, whether or not it has waited.
+	answerTimeout = 1600 * time.Millisecond
+	// A backlog that lasts beyond maxBurstDuration is an overload. A longer wait than standingDelay then serves no more calls.
+	maxBurstDuration = 2 * time.Second
+	standingDelay    = 200 * time.Millisecond
+)
+
+// A class holds the commands that compete for one window.
+type class struct {
+	// chain is zero in the class of the commands that are not payments.
+	chain  api.Chain
+	queue  Queue[*submission]
+	window window
+	// limit is the latest result of Config.GetPaymentLimit.
+	limit            int
+	lastCompletionAt time.Duration
+	// serviceTime is the clock of queue. It stops while no call completes, so that a stall is not taken for an overload.
+	serviceTime time.Duration
+}
+
+func (in *Intake) findClass(request *logformat.Request) *class {
+	for i := range in.classes {
+		if request.Kind == logformat.PutPayment && in.classes[i].chain == request.Intent.Payee.Chain {
+			return &in.classes[i]
+		}
+	}
+	return &in.classes[0]
+}
+
+func (c *class) getWindowSize() int { return min(c.window.size, c.limit) }
+
+func (c *class) recordCompletion(now, latency time.Duration) {
+	c.window.recordCompletion(now, latency)
+	c.serviceTime += min(now-c.lastCompletionAt, standingDelay/2)
+	c.lastCompletionAt = now
+}
+
+// getMaxWait returns the wait after which a call would probably not finish in time.
+func (c *class) getMaxWait() time.Duration {
+	return max(answerTimeout-2*c.window.latency, standingDelay)
+}
+
+// shouldShed reports whether a new call with path would wait for too long.
+func (c *class) shouldShed(path Path) bool {
+	waitingCount, _ := c.queue.GetCosts()
+	if waitingCount == 0 || waitingCount >= maxWaitingCount {
+		return waitingCount > 0
+	}
+	tenant, tenantCount, totalCount := c.queue.countAhead(path)
+	now := c.serviceTime
+	if tenantCount > 0 && now-c.queue.root.backlogStart > maxBurstDuration && now-tenant.backlogStart > standingDelay {
+		duration := now - tenant.backlogStart
+		allowedCount := tenant.startedCost * int(standingDelay) / int(duration)
+		if duration > maxBurstDuration { // The rate follows a change of the tenant's share.
+			tenant.backlogStart, tenant.startedCost = now-duration/2, tenant.startedCost/2
+		}
+		if tenantCount > allowedCount {
+			return true
+		}
+	}
+	// While the latency is below its target, the window will grow by their ratio.
+	latency := c.window.latency.Seconds()
+	return float64(totalCount)*latency*latency > float64(c.getWindowSize())*c.getMaxWait().Seconds()*max(latency, c.window.targetLatency.Seconds())
+}
+
+// removeLate removes the calls that cannot finish in time. While no call completes, the cause is not overload, so
+// each waits until its deadline.
+func (c *class) removeLate(now time.Duration) []*Item[*submission] {
+	maxWait, isCompleting := c.getMaxWait(), now-c.lastCompletionAt < maxLatency
+	late := c.queue.ListWaiting(func(s *submission) bool { return now >= s.deadline || isCompleting && now-s.StageStartedAt > maxWait })
+	for _, item := range late {
+		c.queue.Remove(item)
+	}
+	return late
+}

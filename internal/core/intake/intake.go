@@ -1,0 +1,216 @@
+// Package intake is a node's flow control: one bounded fair queue in front of all the shards that it leads.
+//
+// A command first counts against its connection. Once its signature is verified, it counts against its shard, its business
+// and its wallet, which take turns, and a wallet's commands start in the order of their signed timestamps. Each chain has a
+// window of running payments whose size follows their completions, and all other commands have a window of their own. A
+// command that could not finish in time is shed on arrival.
+//
+// Commands leave the queue in blocks. A block spans the shards, so that its entries share one sync and one write to each peer.
+package intake
+
+import (
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/coordinator"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/work"
+)
+
+// The reasons for which a command does not start.
+var (
+	ErrBadSignature = errors.New("the request's signature is invalid")
+	ErrOverloaded   = errors.New("the request would not finish in time")
+	ErrTimeout      = errors.New("the request did not start within its timeout")
+)
+
+// Source identifies a client's connection, and the node that accepted it. That node chooses Connection.
+type Source struct {
+	Node       cluster.NodeID
+	Connection uint32
+}
+
+// GetID returns a number that differs for each source.
+func (s Source) GetID() uint64 { return uint64(s.Node)<<32 | uint64(s.Connection) }
+
+// Command is a client's request whose signature may be invalid.
+type Command struct {
+	Request *logformat.Request
+	Shard   cluster.Shard
+	Source  Source
+	// Timeout is the time after which the command must not start.
+	Timeout time.Duration
+	// Receiver gets an outcome, coordinator.ErrNotLeader or an error of this package.
+	Receiver coordinator.Receiver
+}
+
+// submission is a Command that an Intake has accepted.
+type submission struct {
+	coordinator.SubmittedRequest
+	item                Item[*submission]
+	intake              *Intake
+	class               *class
+	receiver            coordinator.Receiver
+	shard               cluster.Shard
+	caller              Caller
+	path                Path
+	deadline, startedAt time.Duration
+	isAuthentic         bool
+}
+
+// Config holds all that an Intake uses. Its functions are called from any goroutine, and must not block.
+type Config struct {
+	// Seed is RoleCache.Seed.
+	Seed             uint64
+	GetMonotonicTime func() time.Duration
+	VerifyRequests   func([]*logformat.Request) []bool
+	// GetPaymentLimit returns an upper bound for a chain's window.
+	GetPaymentLimit func(api.Chain) int
+	// ScheduleBlock asks for one call of Intake.CutBlock, at the next multiple of interval or at once if that is zero.
+	ScheduleBlock func(interval time.Duration)
+	// SubmitBlock takes one shard's part of a block.
+	SubmitBlock func(cluster.Shard, []*coordinator.SubmittedRequest)
+	// Notify is called when Intake.Verifications stops being empty.
+	Notify func()
+}
+
+// Intake is the queue of one node. Its methods are safe for concurrent use.
+type Intake struct {
+	// Verifications holds the batches of the block that is being verified.
+	Verifications *work.Queue[func()]
+
+	config Config
+	roles  RoleCache
+
+	mutex      sync.Mutex
+	unverified Queue[*submission]
+	classes    [3]class
+	pacer      pacer
+	// isBlockPending is set from Config.ScheduleBlock until that block has been submitted.
+	isBlockPending bool
+	// hasChanged says that a waiting command may be able to start.
+	hasChanged      bool
+	overloadedUntil time.Duration
+}
+
+// New returns an empty Intake.
+func New(config Config) *Intake {
+	return &Intake{
+		config: config, roles: RoleCache{Seed: config.Seed}, Verifications: work.NewTaskQueue(maxBlockSize/batchSize, config.Notify),
+		classes: [...]class{
+			{window: window{size: controlWindow, queueingFraction: 1}, limit: math.MaxInt},
+			{chain: api.ChainSolana, window: newWindow(256, 100*time.Millisecond), limit: math.MaxInt},
+			// A Base payment has more steps, each of which waits for the same CPUs.
+			{chain: api.ChainBase, window: newWindow(64, 150*time.Millisecond), limit: math.MaxInt},
+		},
+	}
+}
+
+// Submit queues a command, or returns ErrOverloaded and never calls its Receiver.
+func (in *Intake) Submit(command Command) error {
+	request, now := command.Request, in.config.GetMonotonicTime()
+	caller, class := in.roles.HashCaller(request.Key, request.Business, request.Wallet), in.findClass(request)
+	// The kind separates a freeze from the other commands of its sender.
+	path := Path{uint64(command.Shard), caller.Business, caller.Wallet}
+	if !in.roles.Contains(caller) {
+		path = Path{^uint64(command.Shard), command.Source.GetID(), caller.Business + uint64(request.Kind)}
+	} else if class.chain == 0 {
+		path[2] = in.roles.HashCaller(request.Key, "", "").Role + uint64(request.Kind)
+	}
+	sourcePath := Path{uint64(command.Source.Node), uint64(command.Source.Connection), uint64(request.Kind)}
+
+	in.mutex.Lock()
+	defer in.unlockAndSchedule()
+	//guard:reject I7 TestWaitingCommandsAreBounded
+	if class.shouldShed(path) || in.exceedsVerificationShare(sourcePath) {
+		in.overloadedUntil = now + answerTimeout
+		return ErrOverloaded
+	}
+	s := &submission{intake: in, class: class, receiver: command.Receiver, shard: command.Shard, caller: caller, path: path, deadline: now + command.Timeout}
+	s.Request, s.Receiver, s.StageStartedAt = request, s, now
+	s.item = Item[*submission]{Value: s, Path: sourcePath, Cost: 1}
+	in.unverified.Push(&s.item, now)
+	return nil
+}
+
+func (in *Intake) exceedsVerificationShare(path Path) bool {
+	count, _ := in.unverified.GetCosts()
+	if count < maxWaitingCount/2 {
+		return false
+	}
+	_, _, aheadCount := in.unverified.countAhead(path)
+	return aheadCount >= maxWaitingCount-count
+}
+
+// HandleResult implements coordinator.Receiver.
+func (s *submission) HandleResult(outcome ledger.Outcome, err error) {
+	in := s.intake
+	now := in.config.GetMonotonicTime()
+	in.mutex.Lock()
+	s.class.queue.Release(&s.item)
+	if in.hasChanged = true; err == nil {
+		s.class.recordCompletion(now, now-s.startedAt)
+	}
+	in.unlockAndSchedule()
+	if err == nil {
+		in.roles.Update(s.caller, outcome.Problem == nil)
+	}
+	s.receiver.HandleResult(outcome, err)
+}
+
+// Tick resizes the windows and ends the commands that have waited for too long. inputDelay is the mean time in which a
+// shard processes an input.
+func (in *Intake) Tick(inputDelay time.Duration) {
+	now := in.config.GetMonotonicTime()
+	var late []*Item[*submission]
+	var paymentCount int
+	in.mutex.Lock()
+	for i := range in.classes {
+		c := &in.classes[i]
+		if c.chain != 0 {
+			c.window.update(now, inputDelay)
+			waitingCount, runningCount := c.queue.GetCosts()
+			c.limit, c.window.hasDrained = in.config.GetPaymentLimit(c.chain), c.window.hasDrained || waitingCount == 0
+			paymentCount += runningCount
+		}
+		late = append(late, c.removeLate(now)...)
+	}
+	in.pacer.update(paymentCount)
+	in.hasChanged = true
+	in.unlockAndSchedule()
+	for _, item := range late {
+		if s := item.Value; now >= s.deadline {
+			s.receiver.HandleResult(ledger.Outcome{}, ErrTimeout)
+		} else {
+			s.receiver.HandleResult(ledger.Outcome{}, ErrOverloaded)
+		}
+	}
+}
+
+// Status describes the payments of an Intake.
+type Status struct {
+	WaitingCount, RunningCount int
+	// Limit is the sum of the chains' windows.
+	Limit int
+	// IsOverloaded says that a command was shed recently.
+	IsOverloaded  bool
+	BlockInterval time.Duration
+}
+
+// GetStatus returns the current load.
+func (in *Intake) GetStatus() Status {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	status := Status{IsOverloaded: in.config.GetMonotonicTime() < in.overloadedUntil, BlockInterval: in.pacer.getInterval()}
+	for i := range in.classes[1:] {
+		c := &in.classes[1+i]
+		waitingCount, runningCount := c.queue.GetCosts()
+		status.WaitingCount, status.RunningCount, status.Limit = status.WaitingCount+waitingCount, status.RunningCount+runningCount, status.Limit+c.getWindowSize()
+	}
+	return status
+}

@@ -1,0 +1,167 @@
+package intake
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/coordinator"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+)
+
+const (
+	modelStep, modelTick, modelTimeout = time.Millisecond, 20 * time.Millisecond, 1800 * time.Millisecond
+	modelShardCount                    = 6
+)
+
+var rolelessKey, forgedSignature = api.Key{1}, [64]byte{1}
+
+// model runs an Intake in simulated time, in front of one first-in, first-out CPU and a network.
+type model struct {
+	*Intake
+	random *rand.Rand
+	now    time.Duration
+	events map[time.Duration][]func()
+
+	// capacity is in Solana payments a second. A Base payment costs 2.5 times as much.
+	capacity              int
+	networkDelay          time.Duration
+	busyUntil, stallUntil time.Duration
+	// isShardStuck makes shard 0 complete nothing.
+	isShardStuck bool
+	baseLimit    int
+	blocks       [][]*coordinator.SubmittedRequest
+}
+
+func newModel(capacity int, networkDelay time.Duration) *model {
+	m := &model{random: rand.New(rand.NewPCG(1, 2)), events: map[time.Duration][]func(){}, capacity: capacity, networkDelay: networkDelay, baseLimit: math.MaxInt}
+	m.Intake = New(Config{
+		GetMonotonicTime: func() time.Duration { return m.now }, SubmitBlock: m.runBlock,
+		GetPaymentLimit: func(chain api.Chain) int {
+			return map[api.Chain]int{api.ChainSolana: math.MaxInt, api.ChainBase: m.baseLimit}[chain]
+		},
+		VerifyRequests: func(requests []*logformat.Request) (isValid []bool) {
+			for _, request := range requests {
+				isValid = append(isValid, request.Signature != forgedSignature)
+			}
+			return isValid
+		},
+		ScheduleBlock: func(interval time.Duration) { m.schedule(interval-m.now%max(interval, 1), m.CutBlock) },
+		Notify: func() {
+			m.schedule(0, func() {
+				for process, count := m.Verifications.Take(1); count > 0; process, count = m.Verifications.Take(1) {
+					process()
+				}
+			})
+		},
+	})
+	return m
+}
+
+func (m *model) schedule(delay time.Duration, event func()) {
+	at := (m.now + delay).Truncate(modelStep)
+	m.events[at] = append(m.events[at], event)
+}
+
+func (m *model) runFor(duration time.Duration) {
+	for end := m.now + duration; m.now < end; m.now += modelStep {
+		if m.now%modelTick == 0 {
+			const stepsPerPayment = 20
+			m.Tick(max(m.busyUntil-max(m.now, m.stallUntil), 4*time.Millisecond) / stepsPerPayment)
+		}
+		for i := 0; i < len(m.events[m.now]); i++ {
+			m.events[m.now][i]()
+		}
+		delete(m.events, m.now)
+	}
+}
+
+func (m *model) runBlock(shard cluster.Shard, block []*coordinator.SubmittedRequest) {
+	if m.blocks = append(m.blocks, block); shard == 0 && m.isShardStuck {
+		return
+	}
+	for _, s := range block {
+		cost, outcome := time.Second/time.Duration(m.capacity), ledger.Outcome{}
+		if s.Request.Intent.Payee.Chain == api.ChainBase {
+			cost = cost * 5 / 2
+		}
+		if s.Request.Key == rolelessKey {
+			outcome.Problem = api.NewProblem(api.ProblemForbidden, "no role")
+		}
+		m.busyUntil = max(m.busyUntil, m.stallUntil, m.now) + cost
+		m.schedule(m.busyUntil-m.now+m.networkDelay, func() { s.Receiver.HandleResult(outcome, nil) })
+	}
+}
+
+// results describes the commands of one call of send.
+type results struct {
+	latencies                              []time.Duration
+	shedCount, lateShedCount, timeoutCount int
+}
+
+func (r *results) countFailures() int { return r.shedCount + r.lateShedCount + r.timeoutCount }
+
+func (r *results) getPercentile(percent int) time.Duration {
+	if len(r.latencies) == 0 {
+		return math.MaxInt64
+	}
+	return slices.Sorted(slices.Values(r.latencies))[(len(r.latencies)-1)*percent/100]
+}
+
+func (r *results) String() string {
+	return fmt.Sprintf("%d completed (p50 %v, max %v), %d shed on arrival, %d later, %d timed out",
+		len(r.latencies), r.getPercentile(50), r.getPercentile(100), r.shedCount, r.lateShedCount, r.timeoutCount)
+}
+
+// send schedules count commands at random times within duration.
+func (m *model) send(count int, duration time.Duration, draw func() Command) *results {
+	r := new(results)
+	for range count {
+		m.schedule(time.Duration(m.random.Int64N(int64(duration))), func() {
+			command, start := draw(), m.now
+			command.Timeout, command.Receiver = modelTimeout, coordinator.ReceiverFunc(func(_ ledger.Outcome, err error) {
+				if errors.Is(err, ErrOverloaded) {
+					r.lateShedCount++
+				} else if m.now-start >= modelTimeout {
+					r.timeoutCount++
+				} else {
+					r.latencies = append(r.latencies, m.now-start)
+				}
+			})
+			if m.Submit(command) != nil {
+				r.shedCount++
+			}
+		})
+	}
+	return r
+}
+
+// runLoad sends skewed payments at percent of the capacity for seconds.
+func (m *model) runLoad(percent, seconds int) *results {
+	defer m.runFor(time.Duration(seconds) * time.Second)
+	return m.send(m.capacity*percent*seconds/100, time.Duration(seconds)*time.Second, m.drawPayment)
+}
+
+func newPayment(business, wallet int) Command {
+	return Command{Shard: cluster.Shard(business % modelShardCount), Request: &logformat.Request{
+		Kind: logformat.PutPayment, Business: fmt.Sprint(business), Wallet: fmt.Sprint(wallet), Intent: api.Intent{Payee: api.Address{Chain: api.ChainSolana}},
+	}}
+}
+
+// drawPayment gives businesses 1 to 200 a Zipf distribution.
+func (m *model) drawPayment() Command {
+	business := int(math.Pow(200, m.random.Float64()))
+	return newPayment(business, m.random.IntN(1+200/business))
+}
+
+func (m *model) drawBasePayment() Command {
+	command := m.drawPayment()
+	command.Request.Intent.Payee.Chain = api.ChainBase
+	return command
+}

@@ -1,0 +1,91 @@
+package intake
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// minWindow is added to every measured window. That makes leaders which share a bottleneck converge to equal parts of it.
+	minWindow = 32
+	// idleQueueingDelay replaces window.queueingDelay while the node's CPUs are not what delays its payments.
+	idleQueueingDelay = 500 * time.Millisecond
+	// maxLatency bounds the latency that a window aims for.
+	maxLatency = time.Second
+	// The CPUs are what delays payments unless these take maxInputDelayRatio times as long as an input to a shard.
+	maxInputDelayRatio = 100
+)
+
+// A sample describes the payments that completed during about one latency.
+type sample struct {
+	rate    float64
+	latency time.Duration
+	// isSaturated says that rate shows the capacity, and not the demand.
+	isSaturated bool
+}
+
+// window is the number of one chain's payments that may run. By Little's law it is the measured rate of completions
+// times the latency that it aims for. journal/flow-control.md has the alternatives.
+type window struct {
+	size int
+	// queueingDelay is the latency beyond baseLatency that keeps every stage of the pipeline busy.
+	queueingDelay time.Duration
+	// baseLatency is the latency that the network and the disks cause.
+	baseLatency time.Duration
+	// latency is the lower of the two latest samples, so that one stall changes nothing.
+	latency       time.Duration
+	targetLatency time.Duration
+	// queueingFraction is the part of size that is not needed to cover baseLatency.
+	queueingFraction float64
+
+	previous                                   sample
+	sampleStart, firstCompletionAt, latencySum time.Duration
+	completionCount                            int
+	// hasDrained says that, at some time since sampleStart, no payment waited.
+	hasDrained bool
+}
+
+func newWindow(initialSize int, queueingDelay time.Duration) window {
+	return window{size: initialSize, queueingDelay: queueingDelay, queueingFraction: 1}
+}
+
+func (w *window) recordCompletion(now, latency time.Duration) {
+	if w.completionCount++; w.completionCount == 1 {
+		w.firstCompletionAt = now
+	}
+	w.latencySum += latency
+}
+
+// update may enlarge the window at any time, and shrink it at the end of a sample. inputDelay is the mean time in which a
+// shard processes an input.
+func (w *window) update(now, inputDelay time.Duration) {
+	if w.completionCount == 0 {
+		return
+	}
+	elapsed, current := now-w.sampleStart, sample{latency: max(1, w.latencySum/time.Duration(w.completionCount))}
+	current.rate = float64(w.completionCount) / max(elapsed, current.latency).Seconds()
+	w.latency = min(current.latency, cmp.Or(w.previous.latency, current.latency))
+	isBusy, queueingDelay := inputDelay*maxInputDelayRatio > w.latency, w.queueingDelay
+	if !isBusy {
+		queueingDelay = idleQueueingDelay
+	}
+	w.baseLatency = cmp.Or(w.baseLatency, w.latency)
+	w.targetLatency = min(w.baseLatency*3/2+queueingDelay, maxLatency)
+	w.queueingFraction = queueingDelay.Seconds() / w.targetLatency.Seconds()
+	size := minWindow + int(max(current.rate, w.previous.rate)*w.targetLatency.Seconds())
+	if w.size = max(size, w.size); elapsed < current.latency || now-w.firstCompletionAt < min(current.latency, w.targetLatency) {
+		return // One sample takes all the payments that a stall has delayed.
+	}
+	if current.isSaturated = !w.hasDrained || current.latency > w.targetLatency; current.isSaturated && w.previous.isSaturated {
+		w.size = max(size, w.size/2)
+	}
+	if !isBusy || w.latency < w.baseLatency {
+		w.baseLatency += (w.latency - w.baseLatency) / 8
+	}
+	w.previous, w.sampleStart, w.latencySum, w.completionCount, w.hasDrained = current, now, 0, 0, false
+}
+
+// getShares leaves a third of the queueing delay to other shards and businesses, and two thirds to other wallets.
+func (w *window) getShares() Shares {
+	return Shares{2 / w.queueingFraction, 2 / w.queueingFraction, 0.5 / w.queueingFraction}
+}

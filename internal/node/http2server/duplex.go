@@ -1,0 +1,77 @@
+package http2server
+
+import (
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+const (
+	// maxUnsentSize bounds what all duplex calls have written and their clients have not read, beyond maxOutputSize for
+	// each connection. One connection may hold a sixteenth of its free part.
+	maxUnsentSize = 256 << 20
+	unsentShare   = 16
+)
+
+// A Duplex answers a call while its request arrives.
+type Duplex interface {
+	// Receive takes each part of the request's body on the connection's reader. It must not block or retain data.
+	Receive(data []byte, isLast bool)
+	// Drain asks it to call Stream.End soon, because the server stops or the call is idle.
+	Drain()
+}
+
+// StartDuplex sends the response's headers, and passes the request's body to duplex. Only Config.Open may call it.
+func (s *Stream) StartDuplex(duplex Duplex, status int, headers []Header) {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	s.duplex, s.status, s.responseHeaders = duplex, status, headers
+	s.scheduleLocked()
+}
+
+// Append adds a copy of data to the response of a duplex call, without blocking. It resets the stream if the client
+// has left too much unread.
+func (s *Stream) Append(data []byte) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.flushAndUnlock()
+	switch {
+	case s.isClosed || s.isComplete || len(data) == 0:
+	//guard:reject I7 TestDuplexClientThatDoesNotReadIsReset
+	case c.unsentSize > max(maxOutputSize, (maxUnsentSize-c.server.unsentSize.Load())/unsentShare):
+		c.resetStreamLocked(s.id, http2.ErrCodeEnhanceYourCalm)
+	default:
+		s.unsent.Write(data)
+		c.unsentSize += int64(len(data))
+		c.server.unsentSize.Add(int64(len(data)))
+		s.scheduleLocked()
+	}
+}
+
+// End completes the response of a duplex call.
+func (s *Stream) End() {
+	s.connection.mutex.Lock()
+	defer s.connection.flushAndUnlock()
+	s.isComplete = true
+	s.scheduleLocked()
+}
+
+// receiveDuplexLocked releases the mutex while the Duplex runs.
+func (s *Stream) receiveDuplexLocked(data []byte, isLast bool) {
+	if s.receivedAt = time.Now(); s.receivedSize > maxWindowSize/2 && s.ContentLength < 0 {
+		_ = s.connection.framer.WriteWindowUpdate(s.id, uint32(s.receivedSize))
+		s.receivedSize = 0
+	}
+	s.connection.flushAndUnlock()
+	defer s.connection.mutex.Lock()
+	s.duplex.Receive(data, isLast)
+}
+
+// drainDuplexCallsLocked drains the duplex calls that have received nothing for idleTimeout.
+func (c *connection) drainDuplexCallsLocked(idleTimeout time.Duration) {
+	for _, stream := range c.streams {
+		if stream.duplex != nil && time.Since(stream.receivedAt) >= idleTimeout {
+			c.server.handlers.Go(stream.duplex.Drain)
+		}
+	}
+}
