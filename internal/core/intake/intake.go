@@ -104,7 +104,7 @@ func New(config Config) *Intake {
 		config: config, roles: RoleCache{Seed: config.Seed}, Verifications: work.NewTaskQueue(maxBlockSize/batchSize, config.Notify),
 		classes: [...]class{
 			{window: window{size: controlWindow, queueingFraction: 1}, limit: math.MaxInt},
-			{chain: api.ChainSolana, window: newWindow(256, 100*time.Millisecond), limit: math.MaxInt},
+			{chain: api.ChainSolana, window: newWindow(128, 100*time.Millisecond), limit: math.MaxInt},
 			// A Base payment has more steps, each of which waits for the same CPUs.
 			{chain: api.ChainBase, window: newWindow(64, 150*time.Millisecond), limit: math.MaxInt},
 		},

@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
+	"io"
 	"slices"
 	"time"
 
@@ -14,7 +14,8 @@ import (
 )
 
 func (s *Set) newIntake() *intake.Intake {
-	seed := sha256.Sum256(slices.Concat([]byte("cuvane-intake-seed\n"), s.config.Secrets.Identity))
+	var seed [8]byte
+	_, _ = io.ReadFull(s.config.Random, seed[:]) // After an error no replica opens either.
 	return intake.New(intake.Config{
 		Seed: binary.BigEndian.Uint64(seed[:]), GetMonotonicTime: s.config.Clock.GetMonotonicTime, GetPaymentLimit: s.GetPaymentLimit,
 		ScheduleBlock: s.config.Driver.ScheduleBlock, Notify: s.config.Driver.ScheduleWork,
