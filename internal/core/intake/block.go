@@ -16,7 +16,9 @@ const (
 	// maxBlockSize bounds what one slow signer delays, and what one hedge repeats.
 	maxBlockSize = 2048
 	// batchSize is the number of signatures from which a larger batch is no cheaper for each.
-	batchSize        = 64
+	batchSize = 64
+	// maxFreeCopies bounds what a sender can make a coordinator hold for each running payment.
+	maxFreeCopies    = 64
 	maxBlockInterval = 8 * time.Millisecond
 )
 
@@ -116,14 +118,18 @@ func (in *Intake) takeBlock(arrivals []*submission) (block, expired []*submissio
 	now := in.config.GetMonotonicTime()
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
+	block = arrivals[:0]
 	for _, s := range arrivals {
-		//guard:require I1 sim.TestLeaderAppendsNoForgedRequest
-		if s.isAuthentic {
+		switch {
+		//guard:reject I1 sim.TestLeaderAppendsNoForgedRequest
+		case !s.isAuthentic:
+		case now < s.deadline && in.joinRunningPayment(s):
+			block = append(block, s)
+		default:
 			s.item.Path, s.item.Order = s.path, s.Request.Timestamp
 			s.class.queue.Push(&s.item, s.class.serviceTime)
 		}
 	}
-	block = arrivals[:0]
 	for i := range in.classes {
 		c := &in.classes[i]
 		size, shares := c.getWindowSize(), c.window.getShares()
@@ -132,14 +138,27 @@ func (in *Intake) takeBlock(arrivals []*submission) (block, expired []*submissio
 			if item == nil {
 				break
 			}
-			if item.Value.startedAt = now; now < item.Value.deadline {
-				block = append(block, item.Value)
-			} else {
-				c.queue.Release(item)
-				expired = append(expired, item.Value)
+			s := item.Value
+			if c.start(s, now); now >= s.deadline {
+				c.release(s)
+				expired = append(expired, s)
+			} else if block = append(block, s); in.joinRunningPayment(s) {
+				c.release(s)
+			} else if c.chain != 0 {
+				in.copyCounts[s.paymentHash]++
 			}
 		}
 	}
 	in.hasChanged = len(block) == maxBlockSize
 	return block, expired
+}
+
+// joinRunningPayment reports whether s only waits for an earlier copy. It then needs no window, and its latency means nothing.
+func (in *Intake) joinRunningPayment(s *submission) bool {
+	count := in.copyCounts[s.paymentHash]
+	if s.class.chain == 0 || count == 0 || count >= maxFreeCopies {
+		return false
+	}
+	in.copyCounts[s.paymentHash], s.Receiver = count+1, s.receiver
+	return true
 }

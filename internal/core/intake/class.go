@@ -17,6 +17,7 @@ const (
 	// A backlog that lasts beyond maxBurstDuration is an overload. A longer wait than standingDelay then serves no more calls.
 	maxBurstDuration = 2 * time.Second
 	standingDelay    = 200 * time.Millisecond
+	overloadTimeout  = 500 * time.Millisecond
 )
 
 // A class holds the commands that compete for one window.
@@ -25,6 +26,10 @@ type class struct {
 	chain  api.Chain
 	queue  Queue[*submission]
 	window window
+	// started holds the commands from the oldest one that holds a part of the window on.
+	started []*submission
+	// overloadedUntil outlasts a shed call, because shedding itself ends a backlog.
+	overloadedUntil time.Duration
 	// limit is the latest result of Config.GetPaymentLimit.
 	limit            int
 	lastCompletionAt time.Duration
@@ -55,26 +60,48 @@ func (c *class) getMaxWait() time.Duration {
 }
 
 // shouldShed reports whether a new call with path would wait for too long.
-func (c *class) shouldShed(path Path) bool {
+func (c *class) shouldShed(path Path, now time.Duration) bool {
 	waitingCount, _ := c.queue.GetCosts()
 	if waitingCount == 0 || waitingCount >= maxWaitingCount {
 		return waitingCount > 0
 	}
 	tenant, tenantCount, totalCount := c.queue.countAhead(path)
-	now := c.serviceTime
-	if tenantCount > 0 && now-c.queue.root.backlogStart > maxBurstDuration && now-tenant.backlogStart > standingDelay {
-		duration := now - tenant.backlogStart
-		allowedCount := tenant.startedCost * int(standingDelay) / int(duration)
-		if duration > maxBurstDuration { // The rate follows a change of the tenant's share.
-			tenant.backlogStart, tenant.startedCost = now-duration/2, tenant.startedCost/2
-		}
-		if tenantCount > allowedCount {
-			return true
-		}
+	isOverloaded := now < c.overloadedUntil || c.serviceTime-c.queue.root.backlogStart > maxBurstDuration
+	if isOverloaded && tenantCount > 0 && c.exceedsStandingDelay(tenant, tenantCount) {
+		return true
 	}
 	// While the latency is below its target, the window will grow by their ratio.
 	latency := c.window.latency.Seconds()
 	return float64(totalCount)*latency*latency > float64(c.getWindowSize())*c.getMaxWait().Seconds()*max(latency, c.window.targetLatency.Seconds())
+}
+
+// exceedsStandingDelay reports whether count calls of tenant take that long at the rate that its backlog has been served.
+func (c *class) exceedsStandingDelay(tenant *flow[*submission], count int) bool {
+	duration := c.serviceTime - tenant.backlogStart
+	if duration > maxBurstDuration { // The rate follows a change of the tenant's share.
+		duration, tenant.backlogStart, tenant.startedCost = duration/2, c.serviceTime-duration/2, tenant.startedCost/2
+	}
+	return duration > standingDelay && time.Duration(count)*duration > time.Duration(tenant.startedCost)*standingDelay
+}
+
+// start records that s has been taken from the queue.
+func (c *class) start(s *submission, now time.Duration) {
+	s.startedAt, s.holdsWindow, c.started = now, true, append(c.started, s)
+}
+
+func (c *class) release(s *submission) {
+	if s.holdsWindow {
+		s.holdsWindow = false
+		c.queue.Release(&s.item)
+	}
+}
+
+// releaseAbandoned frees the window of the commands that are stuck, so that they do not block their wallets.
+func (c *class) releaseAbandoned(now time.Duration) {
+	for len(c.started) > 0 && (!c.started[0].holdsWindow || now-c.started[0].startedAt > answerTimeout) {
+		c.release(c.started[0])
+		c.started[0], c.started = nil, c.started[1:]
+	}
 }
 
 // removeLate removes the calls that cannot finish in time. While no call completes, the cause is not overload, so

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
@@ -60,7 +62,9 @@ type submission struct {
 	caller              Caller
 	path                Path
 	deadline, startedAt time.Duration
-	isAuthentic         bool
+	// paymentHash identifies the key and the request ID of a payment.
+	paymentHash              uint64
+	isAuthentic, holdsWindow bool
 }
 
 // Config holds all that an Intake uses. Its functions are called from any goroutine, and must not block.
@@ -94,14 +98,16 @@ type Intake struct {
 	// isBlockPending is set from Config.ScheduleBlock until that block has been submitted.
 	isBlockPending bool
 	// hasChanged says that a waiting command may be able to start.
-	hasChanged      bool
-	overloadedUntil time.Duration
+	hasChanged bool
+	// copyCounts has a key for each running payment: its submission.paymentHash.
+	copyCounts map[uint64]int
 }
 
 // New returns an empty Intake.
 func New(config Config) *Intake {
 	return &Intake{
-		config: config, roles: RoleCache{Seed: config.Seed}, Verifications: work.NewTaskQueue(maxBlockSize/batchSize, config.Notify),
+		config: config, copyCounts: make(map[uint64]int),
+		roles: RoleCache{Seed: config.Seed}, Verifications: work.NewTaskQueue(maxBlockSize/batchSize, config.Notify),
 		classes: [...]class{
 			{window: window{size: controlWindow, queueingFraction: 1}, limit: math.MaxInt},
 			{chain: api.ChainSolana, window: newWindow(128, 100*time.Millisecond), limit: math.MaxInt},
@@ -127,12 +133,13 @@ func (in *Intake) Submit(command Command) error {
 	in.mutex.Lock()
 	defer in.unlockAndSchedule()
 	//guard:reject I7 TestWaitingCommandsAreBounded
-	if class.shouldShed(path) || in.exceedsVerificationShare(sourcePath) {
-		in.overloadedUntil = now + answerTimeout
+	if class.shouldShed(path, now) || in.exceedsVerificationShare(sourcePath) {
+		class.overloadedUntil = now + overloadTimeout
 		return ErrOverloaded
 	}
 	s := &submission{intake: in, class: class, receiver: command.Receiver, shard: command.Shard, caller: caller, path: path, deadline: now + command.Timeout}
 	s.Request, s.Receiver, s.StageStartedAt = request, s, now
+	s.paymentHash = caller.Role ^ xxhash.Sum64String(request.RequestID)
 	s.item = Item[*submission]{Value: s, Path: sourcePath, Cost: 1}
 	in.unverified.Push(&s.item, now)
 	return nil
@@ -152,7 +159,9 @@ func (s *submission) HandleResult(outcome ledger.Outcome, err error) {
 	in := s.intake
 	now := in.config.GetMonotonicTime()
 	in.mutex.Lock()
-	s.class.queue.Release(&s.item)
+	if s.class.release(s); s.class.chain != 0 {
+		delete(in.copyCounts, s.paymentHash)
+	}
 	if in.hasChanged = true; err == nil {
 		s.class.recordCompletion(now, now-s.startedAt)
 	}
@@ -178,6 +187,7 @@ func (in *Intake) Tick(inputDelay time.Duration) {
 			c.limit, c.window.hasDrained = in.config.GetPaymentLimit(c.chain), c.window.hasDrained || waitingCount == 0
 			paymentCount += runningCount
 		}
+		c.releaseAbandoned(now)
 		late = append(late, c.removeLate(now)...)
 	}
 	in.pacer.update(paymentCount)
@@ -197,7 +207,7 @@ type Status struct {
 	WaitingCount, RunningCount int
 	// Limit is the sum of the chains' windows.
 	Limit int
-	// IsOverloaded says that a command was shed recently.
+	// IsOverloaded says that a payment was shed recently.
 	IsOverloaded  bool
 	BlockInterval time.Duration
 }
@@ -206,9 +216,10 @@ type Status struct {
 func (in *Intake) GetStatus() Status {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
-	status := Status{IsOverloaded: in.config.GetMonotonicTime() < in.overloadedUntil, BlockInterval: in.pacer.getInterval()}
+	status := Status{BlockInterval: in.pacer.getInterval()}
 	for i := range in.classes[1:] {
 		c := &in.classes[1+i]
+		status.IsOverloaded = status.IsOverloaded || in.config.GetMonotonicTime() < c.overloadedUntil
 		waitingCount, runningCount := c.queue.GetCosts()
 		status.WaitingCount, status.RunningCount, status.Limit = status.WaitingCount+waitingCount, status.RunningCount+runningCount, status.Limit+c.getWindowSize()
 	}

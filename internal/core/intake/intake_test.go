@@ -217,3 +217,21 @@ func TestBlockIntervalFollowsUtilization(t *testing.T) {
 	m.runFor(2 * time.Second)
 	expectServed(t, "an idle node", idle, localDelay)
 }
+
+func TestStuckPaymentsAndTheirCopiesDoNotBlockTheirWallet(t *testing.T) {
+	m := newModel(2600, time.Hour)
+	m.send(200, time.Second, func() Command {
+		command := newPayment(1, 1)
+		command.Request.RequestID = fmt.Sprint(m.random.IntN(5))
+		return command
+	})
+	if m.runFor(time.Second); m.GetStatus().RunningCount != 5 {
+		t.Errorf("status is %+v, expected 5 running payments", m.GetStatus())
+	}
+	m.send(100, modelStep, func() Command { return newPayment(1, 1) })
+	m.runFor(2 * modelTimeout)
+	m.networkDelay = localDelay
+	later := m.send(100, time.Second, func() Command { return newPayment(1, 1) })
+	m.runFor(2 * time.Second)
+	expectServed(t, "later payments", later, 50*time.Millisecond)
+}

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -125,6 +126,7 @@ func (m *model) send(count int, duration time.Duration, draw func() Command) *re
 	for range count {
 		m.schedule(time.Duration(m.random.Int64N(int64(duration))), func() {
 			command, start := draw(), m.now
+			command.Request.RequestID = cmp.Or(command.Request.RequestID, fmt.Sprint(m.random.Uint64()))
 			command.Timeout, command.Receiver = modelTimeout, coordinator.ReceiverFunc(func(_ ledger.Outcome, err error) {
 				if errors.Is(err, ErrOverloaded) {
 					r.lateShedCount++

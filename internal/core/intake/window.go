@@ -27,7 +27,7 @@ type sample struct {
 // window is the number of one chain's payments that may run. By Little's law it is the measured rate of completions
 // times the latency that it aims for. journal/flow-control.md has the alternatives.
 type window struct {
-	size int
+	size, initialSize int
 	// queueingDelay is the latency beyond baseLatency that keeps every stage of the pipeline busy.
 	queueingDelay time.Duration
 	// baseLatency is the latency that the network and the disks cause.
@@ -46,7 +46,7 @@ type window struct {
 }
 
 func newWindow(initialSize int, queueingDelay time.Duration) window {
-	return window{size: initialSize, queueingDelay: queueingDelay, queueingFraction: 1}
+	return window{size: initialSize, initialSize: initialSize, queueingDelay: queueingDelay, queueingFraction: 1}
 }
 
 func (w *window) recordCompletion(now, latency time.Duration) {
@@ -65,22 +65,23 @@ func (w *window) update(now, inputDelay time.Duration) {
 	elapsed, current := now-w.sampleStart, sample{latency: max(1, w.latencySum/time.Duration(w.completionCount))}
 	current.rate = float64(w.completionCount) / max(elapsed, current.latency).Seconds()
 	w.latency = min(current.latency, cmp.Or(w.previous.latency, current.latency))
-	isBusy, queueingDelay := inputDelay*maxInputDelayRatio > w.latency, w.queueingDelay
+	isBusy, queueingDelay, size := inputDelay*maxInputDelayRatio > w.latency, w.queueingDelay, minWindow
 	if !isBusy {
-		queueingDelay = idleQueueingDelay
+		queueingDelay, size = idleQueueingDelay, w.initialSize
 	}
 	w.baseLatency = cmp.Or(w.baseLatency, w.latency)
 	w.targetLatency = min(w.baseLatency*3/2+queueingDelay, maxLatency)
 	w.queueingFraction = queueingDelay.Seconds() / w.targetLatency.Seconds()
-	size := minWindow + int(max(current.rate, w.previous.rate)*w.targetLatency.Seconds())
+	size += int(max(current.rate, w.previous.rate) * w.targetLatency.Seconds())
 	if w.size = max(size, w.size); elapsed < current.latency || now-w.firstCompletionAt < min(current.latency, w.targetLatency) {
 		return // One sample takes all the payments that a stall has delayed.
 	}
+	weight := min(elapsed.Seconds()/w.targetLatency.Seconds(), 1) / 2
 	if current.isSaturated = !w.hasDrained || current.latency > w.targetLatency; current.isSaturated && w.previous.isSaturated {
-		w.size = max(size, w.size/2)
+		w.size = max(size, int(float64(w.size)*(1-weight)))
 	}
 	if !isBusy || w.latency < w.baseLatency {
-		w.baseLatency += (w.latency - w.baseLatency) / 8
+		w.baseLatency += time.Duration(float64(w.latency-w.baseLatency) * weight / 2)
 	}
 	w.previous, w.sampleStart, w.latencySum, w.completionCount, w.hasDrained = current, now, 0, 0, false
 }
