@@ -108,6 +108,9 @@ func (c *class) releaseAbandoned(now time.Duration) {
 // each waits until its deadline.
 func (c *class) removeLate(now time.Duration) []*Item[*submission] {
 	maxWait, isCompleting := c.getMaxWait(), now-c.lastCompletionAt < maxLatency
+	if now < c.overloadedUntil {
+		maxWait = min(maxWait, 3*standingDelay)
+	}
 	late := c.queue.ListWaiting(func(s *submission) bool { return now >= s.deadline || isCompleting && now-s.StageStartedAt > maxWait })
 	for _, item := range late {
 		c.queue.Remove(item)

@@ -145,7 +145,7 @@ func (s *Server) describeOutcome(c *call, outcome *ledger.Outcome) response {
 	case outcome.Problem != nil:
 		return s.describeProblem(c, outcome.Problem)
 	case outcome.Payment != nil && (c.routeIndex == paymentRoute || c.getRoute().path == withdrawalTransactionPath):
-		return s.describeSubmittedPayment(c, *s.verifyPayment(c, outcome))
+		return s.describeSubmittedPayment(*s.verifyPayment(c, outcome))
 	case outcome.Payment != nil:
 		return s.newJSONResponse(http.StatusOK, s.verifyPayment(c, outcome))
 	case outcome.Pending != nil:
@@ -181,7 +181,7 @@ func (s *Server) verifyPayment(c *call, outcome *ledger.Outcome) *api.Payment {
 }
 
 // describeSubmittedPayment omits the transaction, which the caller has just sent.
-func (s *Server) describeSubmittedPayment(c *call, payment api.Payment) response {
+func (s *Server) describeSubmittedPayment(payment api.Payment) response {
 	payment.Transaction = nil
 	switch payment.Status {
 	case api.StatusSigned:
