@@ -15,7 +15,7 @@ const (
 	// softMemoryLimit keeps a node with a million wallets under 4 GiB, besides its stock for Base payments.
 	// GOMEMLIMIT overrides it.
 	softMemoryLimit = 3 << 30
-	// regionSize is the part of the heap that gets huge pages and is populated ahead.
+	// regionSize is the part of the heap that gets huge pages.
 	regionSize = 4 << 30
 
 	// A node allocates a few kilobytes for each payment, and each garbage collection slows it for about
@@ -26,8 +26,9 @@ const (
 	heapShrinkTime = 10 * time.Minute
 
 	heapTuningInterval = 250 * time.Millisecond
-	// maxPopulationStep bounds the memory that one tuning step adds.
-	maxPopulationStep = 128 << 20
+	// conversionTime is how long one tuning step converts pages. A new huge page can take 8 ms in a virtual machine, so the
+	// heap grows into small ones. Otherwise the onset of a load would lose a third of the CPUs (journal/heap.md).
+	conversionTime = 5 * time.Millisecond
 	// fragmentationFactor is the address space that the heap takes for each byte of its objects.
 	fragmentationFactor = 1.125
 )
@@ -35,23 +36,22 @@ const (
 // prepareHeap reserves the heap's address space, once for all nodes of a process.
 var prepareHeap = sync.OnceValue(func() *hugepage.Region { return hugepage.ReserveRegion(regionSize) })
 
-// A heapPlan lets the heap grow only into memory that has been populated in the background. The first
-// use of a huge page can stop a thread for 8 ms in a virtual machine (journal/heap.md). Sizes are in bytes.
+// A heapPlan sizes the heap from the rate of allocations. Sizes are in bytes.
 type heapPlan struct {
 	// recentSize was allocated in about the last collectionInterval, and peakSize is its decaying maximum.
 	recentSize, peakSize float64
-	populatedSize        float64
+	// hugeSize is the part of the heap that should have huge pages.
+	hugeSize float64
 }
 
-// update takes the size that was allocated in the last heapTuningInterval, and returns the value of GOGC
-// to set once populatedSize is populated. liveSize includes stockSize, which has no pointers, and so gives
-// no reason to collect less often.
+// update takes the size that was allocated in the last heapTuningInterval, and returns the value of GOGC.
+// liveSize includes stockSize, which has no pointers, and so gives no reason to collect less often.
 func (p *heapPlan) update(liveSize, stockSize, allocatedSize, memoryLimit float64) (gcPercent int) {
 	const minLiveSize = 32 << 20
 	p.recentSize += allocatedSize - p.recentSize*float64(heapTuningInterval)/float64(collectionInterval)
 	p.peakSize = max(min(p.recentSize, maxHeapGrowth), p.peakSize-p.peakSize*float64(heapTuningInterval)/float64(heapShrinkTime))
-	p.populatedSize = min((liveSize+max(liveSize-stockSize, p.peakSize))*fragmentationFactor, p.populatedSize+maxPopulationStep, memoryLimit/fragmentationFactor)
-	growth := max(p.populatedSize/fragmentationFactor-liveSize, liveSize-stockSize, minHeapGrowth)
+	p.hugeSize = min((liveSize+max(liveSize-stockSize, p.peakSize))*fragmentationFactor, memoryLimit/fragmentationFactor)
+	growth := max(p.hugeSize/fragmentationFactor-liveSize, liveSize-stockSize, minHeapGrowth)
 	return int(100 * growth / max(liveSize, minLiveSize))
 }
 
@@ -61,8 +61,9 @@ func (n *Node) newHeapTuner() func(context.Context) error {
 	metrics.Read(samples)
 	var plan heapPlan
 	var currentPercent int
+	var convertedSize int64
 	return func(context.Context) error {
-		previousTotal, previousSize := samples[1].Value.Uint64(), plan.populatedSize
+		previousTotal := samples[1].Value.Uint64()
 		metrics.Read(samples)
 		var stockSize int64
 		if stock := n.set.GetStockStatus(); stock != nil {
@@ -77,7 +78,9 @@ func (n *Node) newHeapTuner() func(context.Context) error {
 			return nil
 		}
 		percent := plan.update(float64(samples[0].Value.Uint64()), float64(stockSize), float64(samples[1].Value.Uint64()-previousTotal), float64(limit))
-		region.Populate(int64(previousSize), int64(plan.populatedSize))
+		for start := time.Now(); convertedSize < min(int64(plan.hugeSize), regionSize) && time.Since(start) < conversionTime; {
+			convertedSize = region.Convert(convertedSize)
+		}
 		if max(percent-currentPercent, currentPercent-percent) > currentPercent/16 {
 			debug.SetGCPercent(percent)
 			currentPercent = percent

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestHeapGrowsOnlyIntoPopulatedMemory(t *testing.T) {
+func TestHeapFollowsTheRateOfAllocations(t *testing.T) {
 	const mebibyte = 1 << 20
 	var plan heapPlan
 	for _, phase := range []struct {
@@ -13,7 +13,7 @@ func TestHeapGrowsOnlyIntoPopulatedMemory(t *testing.T) {
 		duration                    time.Duration
 		live, stock, allocationRate float64 // in MiB and MiB/s
 		minPercent, maxPercent      int
-		minPopulated, maxPopulated  float64
+		minHugeSize, maxHugeSize    float64
 	}{
 		{"before the first collection", time.Second, 0, 0, 0, 800, 800, 0, 0},
 		{"idle", time.Minute, 8, 0, 0, 800, 800, 0, 32},
@@ -29,9 +29,9 @@ func TestHeapGrowsOnlyIntoPopulatedMemory(t *testing.T) {
 		for range phase.duration / heapTuningInterval {
 			percent = plan.update(phase.live*mebibyte, phase.stock*mebibyte, phase.allocationRate*mebibyte*heapTuningInterval.Seconds(), softMemoryLimit)
 		}
-		if populated := plan.populatedSize / mebibyte; percent < phase.minPercent || percent > phase.maxPercent ||
-			populated < phase.minPopulated || populated > phase.maxPopulated {
-			t.Errorf("%+v: percent is %d, and %.0f MiB are populated", phase, percent, populated)
+		if hugeSize := plan.hugeSize / mebibyte; percent < phase.minPercent || percent > phase.maxPercent ||
+			hugeSize < phase.minHugeSize || hugeSize > phase.maxHugeSize {
+			t.Errorf("%+v: percent is %d, and %.0f MiB get huge pages", phase, percent, hugeSize)
 		}
 	}
 }

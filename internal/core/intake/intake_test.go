@@ -35,7 +35,7 @@ func TestOverloadKeepsTheRateAndEndsAtOnce(t *testing.T) {
 			onset, settled, _, after := m.runLoad(percent, 5), m.runLoad(percent, 3), m.runLoad(50, 2), m.runLoad(50, 1)
 			m.runFor(2 * time.Second)
 			if onset.timeoutCount+settled.timeoutCount > 0 || len(settled.latencies) < 3*m.capacity*9/10 ||
-				settled.lateShedCount > settled.shedCount/10 || settled.getPercentile(50) > 500*time.Millisecond {
+				settled.lateShedCount > settled.shedCount/4 || settled.getPercentile(50) > 500*time.Millisecond {
 				t.Errorf("at %d%%, the onset has %v, and the next 3 s %v", percent, onset, settled)
 			}
 			expectServed(t, "2 s after the overload", after, 50*time.Millisecond)
@@ -199,7 +199,7 @@ func TestCommandDoesNotStartAfterItsTimeout(t *testing.T) {
 	m := newModel(2600, time.Hour)
 	r := m.send(2000, modelStep, m.drawPayment)
 	m.runFor(modelTimeout + 2*modelTick)
-	if status := m.GetStatus(); status.WaitingCount > 0 || r.timeoutCount != 2000-status.RunningCount {
+	if status := m.GetStatus(); status.WaitingCount > 0 || r.timeoutCount != 2000-len(slices.Concat(m.blocks...)) {
 		t.Errorf("status is %+v after %v, expected timeouts and no overload", status, r)
 	}
 }

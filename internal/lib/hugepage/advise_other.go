@@ -4,4 +4,4 @@ package hugepage
 
 func advise([]byte) {}
 
-func populate(_, _ uintptr) {}
+func convert(_, _ uintptr) {}

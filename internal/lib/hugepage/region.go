@@ -19,12 +19,11 @@ type Region struct {
 	pieceAddresses []uintptr
 }
 
-// ReserveRegion extends the heap's address space by size bytes that get huge pages. They take no memory
-// until they are used.
+// ReserveRegion extends the heap's address space by size bytes. They take no memory until they are used.
 func ReserveRegion(size int64) *Region {
 	region, pieces := new(Region), make([][]byte, size/pieceSize)
 	for i := range pieces {
-		pieces[i] = Allocate(pieceSize)
+		pieces[i] = make([]byte, pieceSize)
 		region.pieceAddresses = append(region.pieceAddresses, uintptr(unsafe.Pointer(&pieces[i][0])))
 	}
 	slices.Sort(region.pieceAddresses)
@@ -33,11 +32,9 @@ func ReserveRegion(size int64) *Region {
 	return region
 }
 
-// Populate makes the kernel take the page faults for the offsets in [start, end) now. It changes no byte,
-// and ignores offsets beyond the region.
-func (r *Region) Populate(start, end int64) {
-	// Each call holds a lock that the process's mmap calls need, so it covers one huge page.
-	for offset := start &^ (hugePageSize - 1); offset < min(end, int64(len(r.pieceAddresses))*pieceSize); offset += hugePageSize {
-		populate(r.pieceAddresses[offset/pieceSize]+uintptr(offset%pieceSize), hugePageSize)
-	}
+// Convert gives the huge page at offset memory of its own, and returns the next offset. It changes no byte.
+// offset must be zero or an earlier result, and within the region.
+func (r *Region) Convert(offset int64) (nextOffset int64) {
+	convert(r.pieceAddresses[offset/pieceSize]+uintptr(offset%pieceSize), hugePageSize)
+	return offset + hugePageSize
 }
