@@ -67,8 +67,6 @@ type Coordinator struct {
 
 	// highestPayment is the highest ID tracked so far. The voters send plain mask shares up to plainSharesThrough.
 	highestPayment, plainSharesThrough logformat.PaymentID
-	// clearingCounts is the result of countClearingPayments at the latest tick.
-	clearingCounts [scheme.Count]int64
 
 	// lastID is the ID of the latest round or barrier.
 	lastID            uint64
@@ -105,7 +103,6 @@ func (s *Service) Start(now time.Duration, config Config) *Coordinator {
 
 // Stop ends all rounds, and fails every waiting call with ErrNotLeader. The coordinator must not be used afterwards.
 func (c *Coordinator) Stop() {
-	c.setClearingCounts([scheme.Count]int64{})
 	for _, submission := range c.intake.waiting {
 		submission.finish(ledger.Outcome{}, ErrNotLeader)
 	}
@@ -120,7 +117,6 @@ func (c *Coordinator) SetTime(now time.Duration) { c.now = now }
 
 // Tick drops the work that has ended or expired.
 func (c *Coordinator) Tick() {
-	c.setClearingCounts(c.countClearingPayments())
 	c.blocks = slices.DeleteFunc(c.blocks, (*block).isFinished)
 	c.expireSubmissions()
 	c.expireDealers()

@@ -47,8 +47,6 @@ type Service struct {
 	protocols    [scheme.Count]protocol
 	hedgeBudgets [scheme.Count]hedgeBudget
 	suspects     suspectTracker
-	// clearingCounts is the sum of Coordinator.clearingCounts over the running coordinators.
-	clearingCounts [scheme.Count]atomic.Int64
 }
 
 // NewService returns a node's Service.

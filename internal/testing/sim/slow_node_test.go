@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
@@ -93,30 +92,6 @@ func TestDegradedOperatorsNeitherLeadNorSign(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestLeaderCountsThePaymentsThatWaitForClearing(t *testing.T) {
-	runScript(t, func(s *scenario) {
-		s.wallet = s.addWallet(1000 * paymentAmount)
-		countClearing := func() int {
-			service := s.nodes[0].process.set.Coordinators
-			return service.CountClearingPayments(api.ChainSolana) + service.CountClearingPayments(api.ChainBase)
-		}
-		for _, n := range s.nodes[3:] {
-			s.impairLinks(n, impairment{delay: 400 * time.Millisecond})
-		}
-		s.measureLongestWait(3 * time.Second)
-		s.runFor(100 * time.Millisecond)
-		s.require(countClearing() == 0, "%d payments are clearing after all were answered", countClearing())
-		for range 5 {
-			s.putPayment(s.newValidPayment(), func() {})
-		}
-		s.runFor(200 * time.Millisecond)
-		s.require(countClearing() == 5, "%d payments are clearing, expected 5", countClearing())
-		s.nodes[0].process.set.BeginShutdown()
-		s.waitForCalls(2 * history.MaxWait)
-		s.require(countClearing() == 0, "%d payments are clearing at a node that no longer leads", countClearing())
-	})
 }
 
 func TestPowerLossAndReturnOfALeader(t *testing.T) {
