@@ -87,6 +87,8 @@ func runOnBothChains(t *testing.T, script func(w *world, leader *node, followers
 func TestEachStepOfABlockTakesOneMessage(t *testing.T) {
 	runOnBothChains(t, func(w *world, leader *node, followers []*node) {
 		const count = peerproto.MaxBlockSize + 6
+		w.signBlock(leader, 3*count, func(int) history.Request { return history.Request{Payee: w.wallets[0].payees[0], Amount: 1} }) // This enlarges the intake's window.
+		w.runFor(time.Second)
 		sizeCounts := map[int]int{}
 		for _, n := range followers {
 			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
