@@ -11,11 +11,12 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peers"
 )
 
-// The ban file lists operator numbers after a version line. It lies beside the key file, because a
+// The ban file lists operator numbers after a version line, each with "@" and its key epoch unless that is 0. It lies beside the key file, because a
 // ban protects the key shares and must outlive a lost data directory. If the key file's directory is
 // read-only, it lies beside the anchor file.
 const (
@@ -31,10 +32,10 @@ func loadBans(keyFile, anchorFile string, fail func(error)) (*peers.Bans, error)
 	if err := errors.Join(err, fallbackError); err != nil {
 		return nil, err
 	}
-	return peers.NewBans(stored|storedInFallback, func(operators cluster.OperatorSet) {
+	return peers.NewBans(append(stored, storedInFallback...), func(bans []peers.Ban) {
 		content := []byte(banFileHeader + "\n")
-		for operator := range operators.All() {
-			content = fmt.Appendln(content, operator)
+		for _, ban := range bans {
+			content = fmt.Appendln(content, strings.TrimSuffix(fmt.Sprintf("%d@%d", ban.Operator, ban.Epoch), "@0"))
 		}
 		if err := WriteSideFile(keyFile, anchorFile, banFileSuffix, content); err != nil {
 			fail(fmt.Errorf("store ban file: %w", err))
@@ -54,36 +55,42 @@ func WriteSideFile(keyFile, anchorFile, suffix string, content []byte) error {
 	return nil
 }
 
-// AddBans adds operators to the ban file of a stopped node.
-func AddBans(keyFile, anchorFile string, operators cluster.OperatorSet) (saveErr error) {
+// AddBans adds operators of the newest of manifests to the ban file of a stopped node.
+func AddBans(keyFile, anchorFile string, manifests *cluster.ManifestChain, operators cluster.OperatorSet) (saveErr error) {
 	bans, err := loadBans(keyFile, anchorFile, func(err error) { saveErr = err })
 	if err != nil {
 		return err
 	}
-	bans.AddAll(operators)
+	bans.SetManifests(manifests)
+	bans.AddAll(operators, manifests.GetNewest().Epoch)
 	return saveErr
 }
 
-// readBanFile returns the empty set if the file does not exist.
-func readBanFile(path string) (operators cluster.OperatorSet, _ error) {
+// readBanFile returns no ban if the file does not exist.
+func readBanFile(path string) (bans []peers.Ban, _ error) {
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return nil, nil
 	} else if err != nil {
-		return 0, err
+		return nil, err
 	}
 	fields := strings.Fields(string(content))
 	if len(fields) == 0 || fields[0] != banFileHeader {
-		return 0, fmt.Errorf("ban file %s must start with %q", path, banFileHeader)
+		return nil, fmt.Errorf("ban file %s must start with %q", path, banFileHeader)
 	}
 	for _, field := range fields[1:] {
-		number, err := strconv.ParseUint(field, 10, 8)
+		numberText, epochText, hasEpoch := strings.Cut(field, "@")
+		number, err := strconv.ParseUint(numberText, 10, 8)
 		if err != nil || !cluster.Operator(number).IsValid() {
-			return 0, fmt.Errorf("ban file %s: %q is not an operator from 1 to %d", path, field, cluster.OperatorCount)
+			return nil, fmt.Errorf("ban file %s: %q is not an operator from 1 to %d", path, field, cluster.OperatorCount)
 		}
-		operators = operators.With(cluster.Operator(number))
+		epoch, err := strconv.ParseUint(epochText, 10, 32)
+		if hasEpoch && err != nil {
+			return nil, fmt.Errorf("ban file %s: %q has no key epoch after its @", path, field)
+		}
+		bans = append(bans, peers.Ban{Operator: cluster.Operator(number), Epoch: api.KeyEpoch(epoch)})
 	}
-	return operators, nil
+	return bans, nil
 }
 
 func writeFileDurably(path string, content []byte) error {

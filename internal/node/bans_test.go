@@ -1,12 +1,14 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/cluster/clustertest"
 )
 
 func TestBansSurviveARestart(t *testing.T) {
@@ -17,7 +19,7 @@ func TestBansSurviveARestart(t *testing.T) {
 		if err != nil || bans.Get() != expected {
 			t.Fatalf("loadBans gave %v with error %v, expected operators %05b", bans, err, expected)
 		}
-		bans.Add(operator)
+		bans.Add(operator, 0)
 		expected = expected.With(operator)
 	}
 }
@@ -29,6 +31,7 @@ func TestDamagedBanFileIsAnError(t *testing.T) {
 		"cuvane-bans-v2\n1\n":     "must start with",
 		"cuvane-bans-v1\n0\n":     `"0" is not an operator`,
 		"cuvane-bans-v1\n1\n6\n":  `"6" is not an operator`,
+		"cuvane-bans-v1\n1@x\n":   `"1@x" has no key epoch`,
 		"cuvane-bans-v1\n257\n":   `"257" is not an operator`,
 		"cuvane-bans-v1\nthree\n": `"three" is not an operator`,
 	} {
@@ -48,7 +51,7 @@ func TestUnstoredBanHoldsAndFailsTheNode(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if bans.Add(3); failure == nil || !bans.Get().Contains(3) {
+	if bans.Add(3, 0); failure == nil || !bans.Get().Contains(3) {
 		t.Errorf("operators %05b are banned with failure %v, expected operator 3 and a failure", bans.Get(), failure)
 	}
 }
@@ -60,8 +63,20 @@ func TestBanSurvivesARestartWithAnUnwritableKeyDirectory(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	bans.Add(3)
+	bans.Add(3, 0)
 	if bans, err = loadBans(keyFile, anchorFile, nil); err != nil || !bans.Get().Contains(3) {
 		t.Errorf("loadBans gave %v with error %v, expected operator 3", bans, err)
+	}
+}
+
+func TestBanOfANewcomerSurvivesARestart(t *testing.T) {
+	keyFile, manifests := filepath.Join(t.TempDir(), "operator.key"), clustertest.NewFirstEpoch().DraftSuccessor("rrrrn").BuildChain()
+	err := AddBans(keyFile, keyFile+".anchor", manifests, cluster.NewOperatorSet(5))
+	bans, loadErr := loadBans(keyFile, keyFile+".anchor", nil)
+	if err = errors.Join(err, loadErr); err != nil {
+		t.Fatal(err)
+	}
+	if bans.SetManifests(manifests); !bans.Get().Contains(5) {
+		t.Error("the ban counts against the newcomer's predecessor")
 	}
 }

@@ -112,7 +112,7 @@ func (s *Service) diagnose(job *opening, member *openingMember) {
 	agreeing &= result.signedHolders
 	result.faulty, result.suspects = result.suspects&agreeing, result.suspects&^agreeing
 	for operator := range result.faulty.All() {
-		s.config.Bans.Add(operator)
+		s.config.Bans.Add(operator, member.seal.Keys.Seeds.Epoch)
 		s.config.Alarms.Raise(alarm.FaultySigner, job.coordinator.config.Shard, fmt.Sprintf("operator %d sent an invalid signature share", operator))
 	}
 }

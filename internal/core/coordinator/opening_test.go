@@ -22,7 +22,7 @@ func (zeroScheme) isShareInvalid(_ *openingMember, _ int, share group.Scalar) bo
 
 // diagnoseBadSeal diagnoses a seal of operators 1 to 3 with all five mask shares, after edit.
 func diagnoseBadSeal(edit func(*openingMember)) (member *openingMember, banned cluster.OperatorSet) {
-	bans := peers.NewBans(0, func(cluster.OperatorSet) {})
+	bans := peers.NewBans(nil, func([]peers.Ban) {})
 	service := NewService(ServiceConfig{Bans: bans, Alarms: alarm.NewList(slog.New(slog.DiscardHandler))})
 	service.protocols[scheme.FROST] = zeroScheme{}
 	member = &openingMember{

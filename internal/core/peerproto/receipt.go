@@ -71,19 +71,21 @@ func (m *ReceiptRequest) measureKeys() (size int) {
 type ReceiptReply struct {
 	Root  api.Hash
 	Level api.ReceiptLevel
-	// Signature is the operator's on api.AppendReceiptStatement.
+	Epoch api.KeyEpoch
+	// Signature is the operator's, in Epoch, on api.AppendReceiptStatement or, for addresses, on api.AppendWalletsStatement.
 	Signature [64]byte
 }
 
 func (*ReceiptReply) getKind() messageKind { return kindReceiptReply }
 
 func (m *ReceiptReply) appendTo(data []byte) []byte {
-	return append(appendLevel(append(data, m.Root[:]...), m.Level), m.Signature[:]...)
+	data = binary.AppendUvarint(appendLevel(append(data, m.Root[:]...), m.Level), uint64(m.Epoch)+1)
+	return append(data, m.Signature[:]...)
 }
 
 func (m *ReceiptReply) readFrom(decoder *codec.Decoder) {
 	decoder.ReadFixed(m.Root[:])
-	m.Level = readLevel(decoder)
+	m.Level, m.Epoch = readLevel(decoder), decoder.ReadKeyEpoch()-1
 	decoder.ReadFixed(m.Signature[:])
 }
 

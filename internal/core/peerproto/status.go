@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
 )
@@ -31,6 +32,8 @@ type NodeStatus struct {
 	IsDraining bool
 	// Banned holds the operators that the sender has banned. Only its operator's other nodes adopt them.
 	Banned cluster.OperatorSet
+	// BanEpoch is the key epoch whose operators Banned names.
+	BanEpoch api.KeyEpoch
 	// Unstocked lists the nodes for which the sender's stock of ECDSA correlations is exhausted.
 	Unstocked []cluster.NodeID
 	// Shards is ordered by shard.
@@ -67,6 +70,7 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 	data = binary.AppendUvarint(data, uint64(m.Weight))
 	data = appendNodes(appendNodes(data, m.Responsive), m.Unstocked)
 	data = append(codec.AppendBool(codec.AppendBool(data, m.IsStopping), m.IsDraining), byte(m.Banned))
+	data = binary.AppendUvarint(data, uint64(m.BanEpoch)+1)
 	data = binary.AppendUvarint(data, uint64(len(m.Shards)))
 	for _, shard := range m.Shards {
 		for _, value := range [...]uint64{uint64(shard.Shard), shard.Term, uint64(shard.Leader), shard.Load, shard.Applied, shard.BaseIndex, shard.WalletCount} {
@@ -88,6 +92,7 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 	m.Responsive, m.Unstocked = readNodes(decoder), readNodes(decoder)
 	m.IsStopping, m.IsDraining = decoder.ReadBool(), decoder.ReadBool()
 	m.Banned = cluster.OperatorSet(decoder.ReadUint8())
+	m.BanEpoch = decoder.ReadKeyEpoch() - 1
 	count := decoder.ReadCount(minShardStatusSize)
 	if count > cluster.MaxShardCount {
 		decoder.Fail("too many shards")

@@ -54,7 +54,7 @@ func (s *Set) HandleMessage(link peers.Link, shard cluster.Shard, message peerpr
 		s.Peers.HandleStatus(link.Peer, message)
 		if own := s.config.Self.Operator(); link.Peer.Operator() == own {
 			// A node that has banned its own signer says nothing about the operator's other nodes.
-			s.config.Bans.AddAll(message.Banned.Without(own))
+			s.config.Bans.AddAll(message.Banned.Without(own), message.BanEpoch)
 		}
 	case *peerproto.NonceRequest:
 		s.signer.HandleNonceRequest(link, message)

@@ -194,8 +194,9 @@ func (s *Set) Tick() {
 func (s *Set) broadcastStatus() {
 	own := peerproto.NodeStatus{
 		Latency: s.meter.latency, Weight: s.meter.weight,
-		IsStopping: s.isStopping.Load(), IsDraining: s.isDraining.Load(), Banned: s.config.Bans.Get(),
+		IsStopping: s.isStopping.Load(), IsDraining: s.isDraining.Load(),
 	}
+	own.Banned, own.BanEpoch = s.config.Bans.GetWithEpoch()
 	if stock := s.GetStockStatus(); stock != nil {
 		own.Unstocked = stock.Exhausted
 	}

@@ -27,7 +27,7 @@ func newStalledSigner() (*Signer, *abstentionCounter) {
 	abstentions := new(abstentionCounter)
 	return New(Config{
 		Self: cluster.NewNodeID(1, 1), KeyFiles: secrets.NewStore(1), NonceKey: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)),
-		Network: abstentions, Bans: peers.NewBans(0, nil), Notify: func() {}, Random: rand.Reader,
+		Network: abstentions, Bans: peers.NewBans(nil, nil), Notify: func() {}, Random: rand.Reader,
 	}), abstentions
 }
 

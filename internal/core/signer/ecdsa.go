@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keygen"
@@ -95,6 +96,25 @@ func (p *ecdsaProtocol) finishInput() {
 	}
 }
 
+// DiscardPrecomputation drops the ECDSA stock and channels, and lets the signer use the shares of epoch. Whoever has stolen an
+// earlier correlation or nonce could compute the share that it is used with (K5). The caller first disconnects every link,
+// which erases the nonces.
+func (s *Signer) DiscardPrecomputation(epoch api.KeyEpoch) {
+	p := s.ecdsa
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.finishInput(); p.engine != nil {
+		for operator := range cluster.AllOperators.All() {
+			p.engine.Ban(operator) // This erases the stock, and ends the sessions.
+		}
+		p.handleOutput()
+		p.banned = 0
+		p.createEngine()
+		p.handleOutput()
+	}
+	s.epoch.Store(uint32(epoch))
+}
+
 // HandleBulkConnect takes a new bulk connection.
 func (s *Signer) HandleBulkConnect(link peers.Link) {
 	p := s.ecdsa
@@ -161,20 +181,25 @@ func (p *ecdsaProtocol) sign(rounds []*Round) {
 	}
 }
 
-func (p *ecdsaProtocol) completeJob(job *dkls.Job) {
-	p.useEngine(func(engine *dkls.Engine) { engine.CompleteJob(job) })
+func (p *ecdsaProtocol) completeJob(owner *dkls.Engine, job *dkls.Job) {
+	p.useEngine(func(engine *dkls.Engine) {
+		if engine == owner {
+			engine.CompleteJob(job)
+		}
+	})
 }
 
-// queueJob runs a slow job on a background worker if there is room, and completes it on another.
+// queueJob runs a slow job on a background worker if there is room, and completes it on another. The caller holds mutex.
 func (p *ecdsaProtocol) queueJob(job *dkls.Job) {
+	owner := p.engine
 	isQueued := job.IsSlow && p.slowJobs.AddCheck(job.Owner, func() {
 		job.Run()
-		p.jobs.Push(job.Owner, func() { p.completeJob(job) })
+		p.jobs.Push(job.Owner, func() { p.completeJob(owner, job) })
 	})
 	if !isQueued {
 		p.jobs.Push(job.Owner, func() {
 			job.Run()
-			p.completeJob(job)
+			p.completeJob(owner, job)
 		})
 	}
 }
@@ -216,7 +241,7 @@ func deriveSessionID(coordinator cluster.NodeID, shard cluster.Shard, index, rou
 func (p *ecdsaProtocol) handleOutput() {
 	config, output := &p.signer.config, p.engine.TakeOutput()
 	for _, fault := range output.Faults {
-		config.Bans.Add(fault.Peer.Operator())
+		config.Bans.Add(fault.Peer.Operator(), p.signer.getEpoch())
 		config.Alarms.Raise(alarm.FaultySigner, 0, fmt.Sprintf("operator %d is banned: %v", fault.Peer.Operator(), fault))
 	}
 	for _, err := range output.FailedChecks {

@@ -120,8 +120,9 @@ func (s ecdsaSteps) Take(limit int) (process func(), count int) {
 	if s.readyCount.Store(0); job == nil {
 		return func() {}, 1
 	}
+	owner := s.engine
 	return func() {
 		job.Run()
-		s.completeJob(job)
+		s.completeJob(owner, job)
 	}, count
 }

@@ -122,7 +122,7 @@ func (s *ShardSigner) decideRound(round *Round) error {
 	if len(round.approved) > 0 { // Only then has the ledger allowed the seeds' name.
 		round.seeds = s.signer.Keyring.FindSeeds(s.ledger, request.Seeds)
 	}
-	if round.seeds == nil || !s.signer.Rounds.Push(round.Link.Peer.Operator(), round) {
+	if round.seeds == nil || request.Seeds.Epoch > s.signer.getEpoch() || !s.signer.Rounds.Push(round.Link.Peer.Operator(), round) {
 		s.signer.sendReply(round)
 	}
 	return nil

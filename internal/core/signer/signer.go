@@ -83,6 +83,8 @@ type Signer struct {
 	// ShareCount counts the signature shares sent.
 	ShareCount atomic.Uint64
 
+	// epoch is the key epoch in which the nonces and the ECDSA stock are made.
+	epoch     atomic.Uint32
 	config    Config
 	nonces    *nonceStore
 	ecdsa     *ecdsaProtocol
@@ -101,6 +103,8 @@ func New(config Config) *Signer {
 	signer.NonceRequests = work.NewFairQueue(maxQueuedNonceRequests, config.Notify, signer.nonces.generate)
 	return signer
 }
+
+func (s *Signer) getEpoch() api.KeyEpoch { return api.KeyEpoch(s.epoch.Load()) }
 
 // PrepareSigning starts the precomputation that signing with keys of the given group needs.
 func (s *Signer) PrepareSigning(id group.ID) {

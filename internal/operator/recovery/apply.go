@@ -53,7 +53,11 @@ func (p *Participant) Apply(approvals []*SignedPlan, copyDirectory string) (resu
 	for _, operator := range approvals[0].Banned {
 		banned = banned.With(cluster.Operator(operator))
 	}
-	return result, errors.Join(node.AddBans(p.settings.KeyFile, p.settings.AnchorFile, banned), p.storeApprovals(appliedInfix, approvals[0]))
+	manifests, err := p.settings.LoadManifestChain(p.manifest)
+	if err != nil {
+		return result, err
+	}
+	return result, errors.Join(node.AddBans(p.settings.KeyFile, p.settings.AnchorFile, manifests, banned), p.storeApprovals(appliedInfix, approvals[0]))
 }
 
 // ApplyToStore is Apply for opened stores, and stores neither bans nor an approval. copied may be nil.

@@ -25,8 +25,10 @@ type node struct {
 	process     *process
 	clockOffset time.Duration
 	// passDelay is added to the wait before each pass of a shard.
-	passDelay  time.Duration
-	bans       cluster.OperatorSet
+	passDelay time.Duration
+	bans      cluster.OperatorSet
+	// banEpochs holds the key epoch of each element of bans.
+	banEpochs  [cluster.OperatorCount]api.KeyEpoch
 	isDraining bool
 	// appliedRecoveryTimes stands for the applied approvals beside the key file. If it is nil, the node stores none.
 	appliedRecoveryTimes map[cluster.Shard]uint64
@@ -91,12 +93,24 @@ func (n *node) start() {
 	p.chains = w.newChains()
 	p.set = shard.NewSet(shard.Config{
 		Self: n.id, Manifest: w.credentials.manifest, KeyFiles: secrets.NewStore(n.id.Operator(), w.credentials.secrets[n.id.Operator()-1]), Rules: n,
-		Chains: p.chains, Bans: peers.NewBans(n.bans, func(bans cluster.OperatorSet) { n.bans = bans }), Tuning: w.tuning,
+		Chains: p.chains, Bans: n.loadBans(), Tuning: w.tuning,
 		Clock: p, Network: p, Storage: n.storage, Driver: p, Random: w.source, Logger: w.logger.With("node", n.id),
 		AppliedRecoveryTimes: n.appliedRecoveryTimes,
 	})
 	p.set.SetDraining(n.isDraining)
 	p.program = p.set
+}
+
+func (n *node) loadBans() *peers.Bans {
+	var stored []peers.Ban
+	for operator := range n.bans.All() {
+		stored = append(stored, peers.Ban{Operator: operator, Epoch: n.banEpochs[operator-1]})
+	}
+	return peers.NewBans(stored, func(bans []peers.Ban) {
+		for _, ban := range bans {
+			n.bans, n.banEpochs[ban.Operator-1] = n.bans.With(ban.Operator), ban.Epoch
+		}
+	})
 }
 
 // startProcess returns a process whose program the caller must set.
