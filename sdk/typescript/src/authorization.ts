@@ -6,18 +6,10 @@ import { base64, hex } from "@scure/base";
 
 import { parseBaseAddress, type Hex } from "./address.js";
 import { parseAmount } from "./amount.js";
+import type { TokenDomain, TransferBuilder } from "./builder.js";
 import { AlreadySignedError } from "./errors.js";
 import type { SignedPayment } from "./types.js";
 import { checkInteger } from "./validation.js";
-import type { TransactionBuilder } from "./wallet.js";
-
-/** The EIP-712 domain of a token contract. */
-export interface TokenDomain {
-  name: string;
-  version: string;
-  chainId: number;
-  verifyingContract: Hex;
-}
 
 /** The arguments of `transferWithAuthorization`. Integers are decimal strings. */
 export interface Authorization {
@@ -49,7 +41,7 @@ const RECOVERY_ID_OFFSET = 27;
  * `validitySeconds` have passed: by default 600, or less if the wallet's policy requires it. The nonce derives
  * from the request ID.
  */
-export function createAuthorizationBuilder(validitySeconds?: number): TransactionBuilder {
+export function createAuthorizationBuilder(validitySeconds?: number): TransferBuilder {
   const seconds = checkInteger("validitySeconds", validitySeconds ?? DEFAULT_VALIDITY_SECONDS, 1, 2 ** 32 - 1);
   return ({ wallet, requestId, intent, clusterTime = Date.now(), maxValiditySeconds = Infinity }) => {
     const maxSeconds = validitySeconds === undefined ? maxValiditySeconds : Infinity;

@@ -4,16 +4,17 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { stringify } from "lossless-json";
 
 import { runWithChildSignal } from "./abort.js";
-import { ClusterClock } from "./clock.js";
+import type { ClusterClock } from "./clock.js";
 import { NodeDiscovery } from "./discovery.js";
 import { formatValue, PendingChangeError } from "./errors.js";
-import { executeCall, type Session } from "./execution.js";
+import { createSession, executeCall, type Session } from "./execution.js";
 import { getPublicKey } from "./key.js";
 import type { Manifest } from "./manifest.js";
+import type { HttpRequest } from "./message.js";
 import { hashAcknowledgementLeaf, hashRefusalLeaf, hashSealLeaf, verifyReceipt } from "./receipt.js";
 import { convertRefusalBeforeRecovery } from "./recovery.js";
-import { Router } from "./router.js";
-import { decodeResponse, Transport, type HttpRequest } from "./transport.js";
+import { NO_SHARD } from "./retry/call.js";
+import { decodeResponse, Transport } from "./transport.js";
 import type { Change, Payment, PublicKey } from "./types.js";
 import { checkId, checkInteger } from "./validation.js";
 
@@ -24,8 +25,6 @@ const MAX_WAIT_MS = 60_000;
 /** No two clocks that the cluster accepts differ by more, whatever a node says. */
 const MAX_CLOCK_DIFFERENCE_MS = 600_000;
 const REPOLL_DELAY_MS = 50;
-/** Routes a call without a business, so that its answers replace no shard's leader. */
-const NO_SHARD = -1;
 const MAX_BODY_SIZE = 8 << 20;
 /** The wait of the SDK's own long polls. */
 export const POLL_WAIT_MS = 10_000;
@@ -41,7 +40,7 @@ export interface Config {
   key: KeyObject;
   /** PEM certificates that verify the nodes; Node's default roots if absent. */
   ca?: string | Buffer;
-  /** How long a call waits for one node before it also asks another; 400 by default. */
+  /** How long a node that holds a call may be silent before the call also goes to another; 400 by default. */
   hedgeDelayMs?: number;
   /** Bounds one call with all its retries; 30,000 by default. A long poll adds its wait. */
   timeoutMs?: number;
@@ -97,13 +96,9 @@ export class Connection {
   static async open(config: Config, { signal }: CallOptions): Promise<Connection> {
     const clusterId = normalizeHash("clusterId", config.clusterId);
     const pinnedHash = normalizeHash("manifestHash", config.manifestHash ?? clusterId);
-    const session: Session = {
-      router: new Router(config.urls),
-      hedgeDelayMs: checkInteger("hedgeDelayMs", config.hedgeDelayMs ?? DEFAULT_HEDGE_DELAY_MS, 1, MAX_TIMEOUT_MS),
-      timeoutMs: checkInteger("timeoutMs", config.timeoutMs ?? DEFAULT_TIMEOUT_MS, 1, MAX_TIMEOUT_MS),
-      transport: new Transport(config.ca),
-      clock: new ClusterClock(),
-    };
+    const hedgeDelayMs = checkInteger("hedgeDelayMs", config.hedgeDelayMs ?? DEFAULT_HEDGE_DELAY_MS, 1, MAX_TIMEOUT_MS);
+    const timeoutMs = checkInteger("timeoutMs", config.timeoutMs ?? DEFAULT_TIMEOUT_MS, 1, MAX_TIMEOUT_MS);
+    const session = createSession(config.urls, new Transport(config.ca), hedgeDelayMs, timeoutMs);
     const discovery = new NodeDiscovery(session, config.urls, clusterId, pinnedHash);
     const connection = new Connection(session, discovery, await discovery.refreshCluster(signal), config.key);
     void discovery.discoverOperators();
@@ -183,6 +178,7 @@ export class Connection {
       isMutation,
       resolvesConflict: options.resolvesConflict,
       needsDeadline: options.transaction !== undefined,
+      isMultiplexed: options.transaction !== undefined && options.collection === undefined,
       signal: options.signal,
       route: { shard, signRequest: (request) => this.#signRequest(request, options) },
       accept: this.discovery.followEpochs((response, { "Cuvane-Signature": signature = "" }) => {

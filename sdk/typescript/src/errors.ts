@@ -193,9 +193,35 @@ export async function withUnknownOutcome<T>(operation: Promise<T>, context = "")
   }
 }
 
+export type RelayErrorCode =
+  | ProblemCode
+  | "insufficient_funds"
+  | "payee_account_missing"
+  | "transfer_blocked"
+  | "gas_budget_exceeded"
+  | "gas_unavailable";
+
+/** A relay cannot deliver the payment now, so this call had nothing signed. Remove the cause, and retry with the same ID. */
+export class RelayError extends Error {
+  override readonly name = "RelayError";
+
+  /** `code` is `unavailable` if the relay did not answer. */
+  constructor(
+    readonly code: RelayErrorCode,
+    readonly detail: string,
+  ) {
+    super(`relay: ${code}: ${detail}`);
+  }
+}
+
+/** Reports whether a relay has named a cause that a retry alone does not remove. */
+export function isRelayRejection(error: unknown): boolean {
+  return error instanceof RelayError && error.code !== "unavailable" && error.code !== "overloaded";
+}
+
 /** Returns the error of a call whose earlier step may have taken effect. `context` precedes its message. */
 export function wrapErrorAfterEffect(error: unknown, context = ""): unknown {
-  // An InvalidTransactionError also asks for the same ID, and a retry without a correction would never end.
+  // Invalid bytes and a failed preflight also ask for the same ID, and a retry without a correction would never end.
   const resultTypes = [
     OutcomeUnknownError,
     InvalidTransactionError,
@@ -204,7 +230,9 @@ export function wrapErrorAfterEffect(error: unknown, context = ""): unknown {
     AlreadySignedError,
     UnusablePaymentError,
   ];
-  return resultTypes.some((type) => error instanceof type) || isProblem(error, "reconciliation_required")
+  return resultTypes.some((type) => error instanceof type) ||
+    isRelayRejection(error) ||
+    isProblem(error, "reconciliation_required")
     ? error
     : new OutcomeUnknownError(error, context + getErrorMessage(error), isProblem(error, "forbidden"));
 }

@@ -11,6 +11,8 @@ export const ADDRESS_TIMEOUT_MS = Math.max(750, getDefaultAutoSelectFamilyAttemp
 const HANDSHAKE_TIMEOUT_MS = 3000;
 /** Is below the server's, so the client does not send on a connection that is closing. */
 export const IDLE_TIMEOUT_MS = 90_000;
+/** Ends a connection that has delivered nothing at all since a call was sent. */
+export const SILENCE_TIMEOUT_MS = 2500;
 /** Node's defaults would slow large responses, and fail calls beside a large request. */
 const WINDOW_SIZE = 16 << 20;
 const MAX_SESSION_MEMORY_MB = 1024;
@@ -134,13 +136,7 @@ export class Http2Connection {
     const stream = this.session.request(headers, { endStream: false, signal });
     this.#streamCount++;
     this.#lastStreamId = stream.id ?? this.#lastStreamId;
-    this.#usedAt = performance.now();
-    if (this.#usedAt + silenceTimeoutMs < this.#inputDeadline) {
-      this.#inputDeadline = this.#usedAt + silenceTimeoutMs;
-      clearTimeout(this.#silenceTimer);
-      const fail = (): void => this.destroy(`the connection was silent for ${silenceTimeoutMs} ms`);
-      this.#silenceTimer = setTimeout(fail, silenceTimeoutMs).unref();
-    }
+    this.expectInput(silenceTimeoutMs);
     let isAnswered = false;
     stream.once("response", () => {
       isAnswered = true;
@@ -153,6 +149,17 @@ export class Http2Connection {
         this.session.ping((error) => error ?? this.recordInput());
       }
     });
+  }
+
+  /** Fails all calls unless `recordInput` is called within `silenceTimeoutMs`. */
+  expectInput(silenceTimeoutMs: number): void {
+    this.#usedAt = performance.now();
+    if (this.#usedAt + silenceTimeoutMs < this.#inputDeadline) {
+      this.#inputDeadline = this.#usedAt + silenceTimeoutMs;
+      clearTimeout(this.#silenceTimer);
+      const fail = (): void => this.destroy(`the connection was silent for ${silenceTimeoutMs} ms`);
+      this.#silenceTimer = setTimeout(fail, silenceTimeoutMs).unref();
+    }
   }
 
   /** Destroys the socket, because the session would wait for a silent peer to accept its last frame. */

@@ -1,10 +1,6 @@
 export { formatAmount, parseAmount } from "./amount.js";
-export {
-  createAuthorizationBuilder,
-  getSignedAuthorization,
-  type Authorization,
-  type TokenDomain,
-} from "./authorization.js";
+export { createAuthorizationBuilder, getSignedAuthorization, type Authorization } from "./authorization.js";
+export type { TokenDomain } from "./builder.js";
 export { connect, type Client, type PaymentFilter } from "./client.js";
 export type { CallOptions, Config, WaitOptions } from "./connection.js";
 export {
@@ -18,14 +14,16 @@ export {
   ProblemError,
   QuotaError,
   RefusedError,
+  RelayError,
   TimeoutError,
   UnusablePaymentError,
+  type RelayErrorCode,
 } from "./errors.js";
 export { generateKey, getPublicKey, loadKey, parseKey, saveKey } from "./key.js";
 export type { List, PageOptions } from "./list.js";
 export { ManifestConflictError } from "./manifestchain.js";
 export type { Purchase, Transfer } from "./purchase.js";
-export { Relay, RelayError, type RelayErrorCode, type RelayOptions } from "./relay.js";
+export { Relay, type RelayOptions } from "./relay.js";
 export { UnsettledError, type SettledPayment } from "./send.js";
 export { verifySignature } from "./signature.js";
 export type * from "./types.js";

@@ -1,15 +1,15 @@
-import { sha256 } from "@noble/hashes/sha2";
+import { hash } from "node:crypto";
+
 import { base64, hex } from "@scure/base";
 
 import { parseAddress, parseBaseAddress } from "./address.js";
-import type { TokenDomain } from "./authorization.js";
+import type { SolanaNetwork, TokenDomain } from "./builder.js";
+import { BoundedCache } from "./cache.js";
 import { formatValue } from "./errors.js";
 import { OPERATORS, THRESHOLD } from "./lineage.js";
 import type { ManifestChain } from "./manifestchain.js";
 import type { AddressProof, WalletDetails } from "./types.js";
 import { verifyZip215 } from "./zip215.js";
-
-export type SolanaNetwork = "mainnet" | "devnet";
 
 /** The newest manifest of a pinned cluster. It is the root of all that the SDK verifies. */
 export class Manifest {
@@ -30,7 +30,7 @@ export class Manifest {
   }
 
   locateShard(business: string): number {
-    return Number(Buffer.from(sha256(business)).readBigUInt64BE() % BigInt(this.chain.newest.shard_count));
+    return Number(hash("sha256", business, "buffer").readBigUInt64BE() % BigInt(this.chain.newest.shard_count));
   }
 
   /**
@@ -40,20 +40,21 @@ export class Manifest {
    */
   confirmAddresses(business: string, wallets: WalletDetails[]): void {
     const unconfirmedByRoot = new Map<string, number[]>(); // Wallets that were created together share a root.
+    const parents = new BoundedCache<string>(Infinity);
     for (const wallet of wallets) {
       const subject = `address ${formatValue(wallet.address)} of wallet ${formatValue(wallet.id)}`;
       if (parseAddress(wallet.address).chain !== wallet.chain) {
         throw new Error(`${subject} is not on chain ${formatValue(wallet.chain)}`);
       }
       this.chain.checkNewestEpoch(wallet.address_proof.epoch);
-      const root = computeRoot(business, wallet);
-      const unconfirmed =
-        unconfirmedByRoot.get(hex.encode(root)) ?? this.#listUnconfirmedOperators(root, wallet.address_proof);
+      const leaf = hash("sha256", `\x00${business}\n${wallet.id}\n${wallet.chain}\n${wallet.address}`);
+      const root = computeMerkleRoot(leaf, wallet.address_proof.path, parents);
+      const unconfirmed = unconfirmedByRoot.get(root) ?? this.#listUnconfirmedOperators(root, wallet.address_proof);
       const operatorCount = OPERATORS.length - unconfirmed.length;
       if (operatorCount < THRESHOLD) {
         throw new Error(`${subject} has valid signatures of ${operatorCount} operators, expected ${THRESHOLD}`);
       }
-      unconfirmedByRoot.set(hex.encode(root), unconfirmed);
+      unconfirmedByRoot.set(root, unconfirmed);
       if (unconfirmed.length > 0) {
         wallet.unconfirmed_operators = [...unconfirmed];
       } else {
@@ -62,8 +63,8 @@ export class Manifest {
     }
   }
 
-  #listUnconfirmedOperators(root: Uint8Array, proof: AddressProof): number[] {
-    const statement = Buffer.concat([Buffer.from("cuvane-wallets-v1\n"), hex.decode(this.clusterId), root]);
+  #listUnconfirmedOperators(root: string, proof: AddressProof): number[] {
+    const statement = Buffer.concat([Buffer.from("cuvane-wallets-v1\n"), hex.decode(this.clusterId), hex.decode(root)]);
     return this.#listMissingSigners(statement, proof.signatures);
   }
 
@@ -89,17 +90,14 @@ export class Manifest {
   }
 }
 
-function computeRoot(business: string, wallet: WalletDetails): Uint8Array {
-  const leaf = sha256(`\x00${business}\n${wallet.id}\n${wallet.chain}\n${wallet.address}`);
-  return computeMerkleRoot(leaf, wallet.address_proof.path);
-}
-
-/** Returns the root that the sibling hashes in `path` lead to from `leaf`. */
-export function computeMerkleRoot(leaf: Uint8Array, path: string[]): Uint8Array {
-  let hash = leaf;
-  for (const sibling of path) {
-    const pair = [hash, hex.decode(sibling)].sort((a, b) => Buffer.compare(a, b));
-    hash = sha256(Buffer.concat([Uint8Array.of(1), ...pair]));
-  }
-  return hash;
+/**
+ * Returns the root that the sibling hashes in `path` lead to from `leaf`. All hashes are in hex. `parents` saves
+ * the hashes that several paths share.
+ */
+export function computeMerkleRoot(leaf: string, path: string[], parents = new BoundedCache<string>(Infinity)): string {
+  return path.reduce((child, text) => {
+    const sibling = text.toLowerCase();
+    const pair = child < sibling ? child + sibling : sibling + child;
+    return parents.getOrCompute(pair, () => hash("sha256", Buffer.from(hex.decode(`01${pair}`))));
+  }, leaf);
 }

@@ -46,7 +46,7 @@ export function verifyReceipt(
       Buffer.from("cuvane-receipt-v1\n"),
       hex.decode(manifest.clusterId),
       Uint8Array.of(shard >> 8, shard & 0xff),
-      computeMerkleRoot(hashLeaf(), path),
+      hex.decode(computeMerkleRoot(hex.encode(hashLeaf()), path)),
       Buffer.from(level),
     ]);
     const operatorCount = manifest.countSigners(statement, signatures);

@@ -3,34 +3,12 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { runWithChildSignal, runWithSignals } from "./abort.js";
-import { getErrorMessage } from "./errors.js";
-import type { ProblemCode } from "./types.js";
+import { getErrorMessage, isRelayRejection, RelayError } from "./errors.js";
 
 /** Exceeds the 10 s for which a relay holds a request. */
 const ATTEMPT_TIMEOUT_MS = 20_000;
 const MIN_RETRY_DELAY_MS = 100;
 const MAX_RETRY_DELAY_MS = 1000;
-
-export type RelayErrorCode =
-  | ProblemCode
-  | "insufficient_funds"
-  | "payee_account_missing"
-  | "transfer_blocked"
-  | "gas_budget_exceeded"
-  | "gas_unavailable";
-
-/** A relay cannot deliver the payment now, so this call had nothing signed. Remove the cause, and retry with the same ID. */
-export class RelayError extends Error {
-  override readonly name = "RelayError";
-
-  /** `code` is `unavailable` if the relay did not answer. */
-  constructor(
-    readonly code: RelayErrorCode,
-    readonly detail: string,
-  ) {
-    super(`relay: ${code}: ${detail}`);
-  }
-}
 
 export interface RelayOptions {
   /** Lets a Solana payment create the payee's missing USDC account. The wallet pays the rent, within `max_fee_lamports`. */
@@ -63,7 +41,7 @@ export async function postToRelay<T>(url: string, body: object, timeoutMs: numbe
       signal?.throwIfAborted();
       const cause = error instanceof Error ? (error.cause ?? error) : error;
       const failure = error instanceof RelayError ? error : new RelayError("unavailable", getErrorMessage(cause));
-      if (!["unavailable", "overloaded"].includes(failure.code) || performance.now() > deadline) {
+      if (isRelayRejection(failure) || performance.now() > deadline) {
         throw failure;
       }
     } finally {

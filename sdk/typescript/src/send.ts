@@ -1,19 +1,21 @@
 // Takes a wallet's payments through a relay to their settlement.
 
 import { createAuthorizationBuilder } from "./authorization.js";
-import type { Client } from "./client.js";
+import type { TransferRequest, WalletIdentity } from "./builder.js";
+import type { CallOptions } from "./connection.js";
 import {
   FailedError,
   getErrorMessage,
   isProblem,
   OutcomeUnknownError,
   RefusedError,
+  RelayError,
   wrapErrorAfterEffect,
 } from "./errors.js";
-import { postToRelay, RelayError, type Relay } from "./relay.js";
-import type { TransferOptions } from "./solana.js";
-import type { AddressProof, SignedPayment } from "./types.js";
-import type { BuildRequest, Wallet } from "./wallet.js";
+import type { List } from "./list.js";
+import { postToRelay, type Relay } from "./relay.js";
+import type { TransferOptions } from "./solanatransfer.js";
+import type { AddressProof, Payment, SignedPayment, WalletDetails } from "./types.js";
 
 /** A payment that a finalized block has executed. */
 export interface SettledPayment {
@@ -49,15 +51,23 @@ export class UnsettledError extends Error {
   }
 }
 
+/** The methods of `Client` that a sender calls. */
+export interface SenderClient {
+  getWallet: (business: string, wallet: string, options: CallOptions) => Promise<WalletDetails>;
+  listPayments: (business: string, filter: { wallet: string; requestId: string; status: "signed" }) => List<Payment>;
+}
+
 export class PaymentSender {
   constructor(
-    private readonly client: Client,
-    private readonly wallet: Wallet,
+    private readonly client: SenderClient,
+    private readonly wallet: WalletIdentity & {
+      getPayment: (requestId: string, options: CallOptions) => Promise<Payment>;
+    },
     private proof: AddressProof,
     private readonly timeoutMs: number,
   ) {}
 
-  async buildTransaction(request: BuildRequest, relay: Relay, signal?: AbortSignal): Promise<Uint8Array> {
+  async buildTransaction(request: TransferRequest, relay: Relay, signal?: AbortSignal): Promise<Uint8Array> {
     const intent = { ...request.intent, description: undefined };
     const body = { request_id: request.requestId, intent, create_payee_account: relay.createPayeeAccount };
     let plan: SolanaPlan;
@@ -69,7 +79,7 @@ export class PaymentSender {
     if (this.wallet.chain === "base") {
       return createAuthorizationBuilder()(request);
     }
-    const { createTransferBuilder } = await import("./solana.js"); // Its dependencies are optional.
+    const { createTransferBuilder } = await import("./solanatransfer.js"); // Its dependencies are optional.
     return createTransferBuilder({
       getBlockhash: () => plan.blockhash,
       feePayer: plan.fee_payer,

@@ -1,35 +1,16 @@
 // USDC on Solana, with @solana/kit.
 
 import { base64 } from "@scure/base";
+import { TOKEN_PROGRAM_ADDRESS, TRANSFER_CHECKED_DISCRIMINATOR, TRANSFER_DISCRIMINATOR } from "@solana-program/token";
 import {
-  findAssociatedTokenPda,
-  getCreateAssociatedTokenIdempotentInstruction,
-  getTransferCheckedInstruction,
-  getTransferInstruction,
-  TOKEN_PROGRAM_ADDRESS,
-  TRANSFER_CHECKED_DISCRIMINATOR,
-  TRANSFER_DISCRIMINATOR,
-} from "@solana-program/token";
-import {
-  AccountRole,
   address,
-  appendTransactionMessageInstructions,
   assertIsTransactionWithinSizeLimit,
-  compileTransaction,
-  createNoopSigner,
-  createTransactionMessage,
   decompileTransactionMessage,
   getCompiledTransactionMessageDecoder,
   getTransactionLifetimeConstraintFromCompiledTransactionMessage,
-  getU32Encoder,
   getU64Decoder,
-  getU64Encoder,
-  pipe,
-  setTransactionMessageFeePayer,
-  setTransactionMessageLifetimeUsingBlockhash,
   signatureBytes,
   type Address,
-  type Blockhash,
   type Instruction,
   type ReadonlyUint8Array,
   type Transaction,
@@ -40,28 +21,17 @@ import {
 } from "@solana/kit";
 
 import { runWithSignals } from "./abort.js";
-import { formatAmount, parseAmount, USDC_DECIMALS } from "./amount.js";
+import { formatAmount, parseAmount } from "./amount.js";
+import type { SolanaNetwork } from "./builder.js";
 import { withUnknownOutcome } from "./errors.js";
-import type { SolanaNetwork } from "./manifest.js";
 import { checkPurchase, signPurchase, type Purchase, type Transfer } from "./purchase.js";
-import { deriveReference, MEMO_PROGRAM } from "./solanaterms.js";
+import { findTokenAccount, USDC_MINTS } from "./solanatransfer.js";
 import type { SignedPayment } from "./types.js";
-import type { TransactionBuilder, Wallet } from "./wallet.js";
+import type { Wallet } from "./wallet.js";
 
 export type { SolanaNetwork };
+export { createTransferBuilder, USDC_MINT, USDC_MINTS, type TransferOptions } from "./solanatransfer.js";
 
-/** The mint of USDC on mainnet. */
-export const USDC_MINT: Address = address("EPjFWdd5AufqSSqeM2qN1xzybapC8G4wEGGkZwyTDt1v");
-/** A wallet pays only with the mint of its `solanaNetwork`. */
-export const USDC_MINTS: Readonly<Record<SolanaNetwork, Address>> = {
-  mainnet: USDC_MINT,
-  devnet: address("4zMMC9srt5Ri5X14GAgXhaHii3GnPAEERYPJgZJDncDU"),
-};
-const SYSTEM_PROGRAM = address("11111111111111111111111111111111");
-const COMPUTE_BUDGET_PROGRAM = address("ComputeBudget111111111111111111111111111111");
-const COMPUTE_LIMIT_TAG = 2;
-const COMPUTE_PRICE_TAG = 3;
-const SYSTEM_TRANSFER_TAG = [2, 0, 0, 0];
 /** Maps the tag of each transfer instruction to the index of its destination account. */
 const DESTINATION_INDEXES = new Map<number | undefined, number>([
   [TRANSFER_DISCRIMINATOR, 1],
@@ -69,95 +39,6 @@ const DESTINATION_INDEXES = new Map<number | undefined, number>([
 ]);
 
 export type SignedTransaction = Transaction & TransactionWithinSizeLimit & TransactionWithLifetime;
-
-export interface TransferOptions {
-  /** Returns a recent blockhash. */
-  getBlockhash: () => Blockhash | Promise<Blockhash>;
-  /** Pays the fee and any rent, and must also sign; the wallet if absent. */
-  feePayer?: Address;
-  /** Creates the payee's USDC account unless it exists. Its rent counts toward `max_fee_lamports`. */
-  createPayeeAccount?: boolean;
-  /** Makes the wallet fund that account instead of `feePayer`. */
-  walletPaysRent?: boolean;
-  computeUnitLimit?: number;
-  /** The priority fee, in micro-lamports for each compute unit. */
-  computeUnitPrice?: bigint;
-  /**
-   * Replaces the request ID as the memo of a token transfer, or omits the memo if it is empty. The transfer then lists
-   * one more read-only account, which derives from the request ID and keeps the bytes of two payments distinct.
-   */
-  memo?: string;
-}
-
-/**
- * Returns the builder of transfers for `Wallet.pay` and `withdraw`. The request ID is the memo, so two payments
- * of one amount under one blockhash have different bytes.
- */
-export function createTransferBuilder({
-  getBlockhash,
-  feePayer,
-  createPayeeAccount,
-  walletPaysRent,
-  computeUnitLimit,
-  computeUnitPrice,
-  memo,
-}: TransferOptions): TransactionBuilder {
-  return async ({ wallet, requestId, intent, otherAsset }) => {
-    const authority = createNoopSigner(address(wallet.address));
-    const payer = feePayer === undefined || feePayer === authority.address ? authority : createNoopSigner(feePayer);
-    const payee = address(intent.payee);
-    const { token, units: amount } = otherAsset ?? {
-      token: USDC_MINTS[wallet.solanaNetwork],
-      units: parseAmount(intent.amount),
-    };
-    const instructions = getComputeBudgetInstructions(computeUnitLimit, computeUnitPrice);
-    if (token === undefined) {
-      instructions.push(getSolTransferInstruction(authority.address, payee, amount));
-    } else {
-      const mint = address(token);
-      const [source, destination] = await Promise.all([
-        findTokenAccount(authority.address, mint),
-        findTokenAccount(payee, mint),
-      ]);
-      if (createPayeeAccount) {
-        instructions.push(
-          getCreateAssociatedTokenIdempotentInstruction({
-            payer: walletPaysRent ? authority : payer,
-            ata: destination,
-            owner: payee,
-            mint,
-          }),
-        );
-      }
-      // TransferChecked needs the mint's decimals, which are known only for USDC.
-      const transfer = { source, destination, authority, amount };
-      const instruction = otherAsset
-        ? getTransferInstruction(transfer)
-        : getTransferCheckedInstruction({ ...transfer, mint, decimals: USDC_DECIMALS });
-      const references = memo === undefined ? [] : [deriveReference({ wallet, requestId })];
-      instructions.push({ ...instruction, accounts: [...instruction.accounts, ...references] });
-    }
-    if (memo !== "") {
-      instructions.push({ programAddress: MEMO_PROGRAM, data: Buffer.from(memo ?? requestId) });
-    }
-    const lifetime = { blockhash: await getBlockhash(), lastValidBlockHeight: 0n }; // The height is not part of the bytes.
-    const message = pipe(
-      createTransactionMessage({ version: 0 }),
-      (draft) => setTransactionMessageFeePayer(payer.address, draft),
-      (draft) => setTransactionMessageLifetimeUsingBlockhash(lifetime, draft),
-      (draft) => appendTransactionMessageInstructions(instructions, draft),
-    );
-    return Uint8Array.from(compileTransaction(message).messageBytes);
-  };
-}
-
-function getComputeBudgetInstructions(unitLimit?: number, unitPrice?: bigint): Instruction[] {
-  const settings = [
-    ...(unitLimit ? [Uint8Array.of(COMPUTE_LIMIT_TAG, ...getU32Encoder().encode(unitLimit))] : []),
-    ...(unitPrice ? [Uint8Array.of(COMPUTE_PRICE_TAG, ...getU64Encoder().encode(unitPrice))] : []),
-  ];
-  return settings.map((data) => ({ programAddress: COMPUTE_BUDGET_PROGRAM, data }));
-}
 
 /**
  * Returns an @solana/kit signer for one purchase. The first transaction that it is given is signed.
@@ -216,22 +97,6 @@ export async function getSignedTransaction(wallet: Wallet, payment: SignedPaymen
 /** Returns the associated token account that holds an owner's USDC. */
 export async function findUsdcAccount(owner: string, network: SolanaNetwork = "mainnet"): Promise<Address> {
   return findTokenAccount(address(owner), USDC_MINTS[network]);
-}
-
-async function findTokenAccount(owner: Address, mint: Address): Promise<Address> {
-  const [account] = await findAssociatedTokenPda({ owner, mint, tokenProgram: TOKEN_PROGRAM_ADDRESS });
-  return account;
-}
-
-function getSolTransferInstruction(source: Address, destination: Address, lamports: bigint): Instruction {
-  return {
-    programAddress: SYSTEM_PROGRAM,
-    accounts: [
-      { address: source, role: AccountRole.WRITABLE_SIGNER },
-      { address: destination, role: AccountRole.WRITABLE },
-    ],
-    data: Uint8Array.of(...SYSTEM_TRANSFER_TAG, ...getU64Encoder().encode(lamports)),
-  };
 }
 
 /** The cluster never evaluates the bytes of a retry, so their payee and amount are compared here. */

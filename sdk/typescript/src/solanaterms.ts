@@ -17,9 +17,9 @@ import {
   type Rpc,
 } from "@solana/kit";
 
+import type { TransferRequest } from "./builder.js";
 import { formatValue } from "./errors.js";
 import type { SignedPayment } from "./types.js";
-import type { BuildRequest } from "./wallet.js";
 
 export const MEMO_PROGRAM = address("MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr");
 
@@ -30,7 +30,7 @@ type Term = [field: string, value: string];
  * Without a memo of their own, two payments under one blockhash could have the same bytes. This
  * additional account of the transfer, which the Token program ignores, makes them distinct.
  */
-export function deriveReference({ wallet, requestId }: Pick<BuildRequest, "wallet" | "requestId">): AccountMeta {
+export function deriveReference({ wallet, requestId }: Pick<TransferRequest, "wallet" | "requestId">): AccountMeta {
   const hash = createHash("sha256").update(`cuvane-reference-v1\n${wallet.address}\n${requestId}`).digest();
   return { address: getAddressDecoder().decode(hash), role: AccountRole.READONLY };
 }

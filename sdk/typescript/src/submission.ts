@@ -2,6 +2,7 @@
 
 import { runUntilAborted, runWithSignals } from "./abort.js";
 import { findExpiryTime } from "./authorization.js";
+import type { TransferRequest } from "./builder.js";
 import type { Connection } from "./connection.js";
 import {
   InvalidTransactionError,
@@ -11,7 +12,6 @@ import {
   wrapErrorAfterEffect,
 } from "./errors.js";
 import type { Payment } from "./types.js";
-import type { BuildRequest, TransactionBuilder } from "./wallet.js";
 
 /**
  * Bounds the submissions of one call that end without a result.
@@ -46,14 +46,14 @@ interface OutdatedTransaction {
 }
 
 /** Builds and submits the bytes of one call, and builds them again if the cluster needs fresh ones. */
-export class TransactionSubmitter {
+export class TransactionSubmitter<Request extends TransferRequest> {
   #latestTimestamp?: number;
 
   /** `limitSeconds`, unless zero, shortens the default validity of an authorization. Each rejection updates it. */
   constructor(
     private readonly connection: Connection,
-    private readonly request: BuildRequest,
-    private readonly build: TransactionBuilder,
+    private readonly request: Request,
+    private readonly build: (request: Request) => Uint8Array | Promise<Uint8Array>,
     private readonly send: (submission: Submission) => Promise<Payment>,
     public limitSeconds: number,
   ) {}

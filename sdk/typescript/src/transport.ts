@@ -7,13 +7,12 @@ import { isSafeNumber, parse } from "lossless-json";
 
 import { runWithChildSignal } from "./abort.js";
 import { formatValue, getErrorMessage, ProblemError, QuotaError } from "./errors.js";
-import { ADDRESS_TIMEOUT_MS, Http2Pool, IDLE_TIMEOUT_MS } from "./http2.js";
+import { ADDRESS_TIMEOUT_MS, Http2Pool, IDLE_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./http2.js";
+import type { HttpRequest, HttpResponse } from "./message.js";
+import { Multiplexer } from "./multiplexer.js";
+import { ATTEMPT_TIMEOUT_MS } from "./retry/call.js";
 import type { Problem } from "./types.js";
 
-/** Leaves a margin over the 2 s within which a node answers or says 503. */
-export const ATTEMPT_TIMEOUT_MS = 5000;
-/** Ends a connection that has delivered nothing at all since a call was sent. */
-const SILENCE_TIMEOUT_MS = 2500;
 const MAX_SMALL_BODY_SIZE = 16 << 10;
 /**
  * A sender cannot see how much of its body has left the buffers on the way. So an upload has the time that it needs
@@ -27,29 +26,6 @@ const MAX_HTTP1_CONNECTIONS = 1024;
 /** Leaves an eighth of those to other calls. */
 const MAX_HTTP1_POLL_COUNT = 896;
 const MAX_RESPONSE_SIZE = 256 << 20;
-
-/** One request, independent of the node that receives it. */
-export interface HttpRequest {
-  method: "GET" | "PUT" | "POST" | "DELETE";
-  /** The path and query. */
-  target: string;
-  body: string;
-  /** How long a healthy node may take beyond the usual, as in a long poll. */
-  holdMs: number;
-  /** Replaces MAX_RESPONSE_SIZE. */
-  maxResponseSize?: number;
-  /** Also ends an attempt that is still connecting, which would otherwise send its request later. */
-  signal?: AbortSignal;
-}
-
-export interface HttpResponse {
-  status: number;
-  body: string;
-  leaderUrl?: string;
-  /** The value of the header Cuvane-Receipt. */
-  receipt?: string;
-  retryAfterMs: number;
-}
 
 /** Is called for each PROGRESS_SIZE bytes of a response, with the total. An error that it throws ends the attempt. */
 export type ProgressListener = (size: number) => void;
@@ -71,9 +47,12 @@ class ConnectError extends Error {}
 export class Transport {
   readonly #secureContext: SecureContext;
   readonly #pools = new Map<string, Http2Pool>();
+  readonly #multiplexers = new Map<string, Multiplexer>();
   readonly #agent: Agent;
   /** Describes the latest request. */
   usesHttp1 = false;
+  /** Is called whenever a payment stream shows that its node completes payments. */
+  onActivity?: (nodeUrl: string) => void;
   #pollCount = 0;
 
   constructor(ca: string | Buffer | undefined) {
@@ -94,10 +73,31 @@ export class Transport {
     headers: Record<string, string>,
     onProgress?: ProgressListener,
   ): Promise<HttpResponse> {
-    return runWithChildSignal(
-      (signal) => this.#sendAttempt(nodeUrl, { ...request, signal }, headers, onProgress),
-      request.signal,
+    const mayMultiplex = request.isMultiplexed && !hasLargeBody(request) && !request.signal?.aborted;
+    const multiplexer = mayMultiplex ? this.#getMultiplexer(nodeUrl) : undefined;
+    return (
+      multiplexer?.trySend(request, headers) ??
+      runWithChildSignal(
+        (signal) => this.#sendAttempt(nodeUrl, { ...request, signal }, headers, onProgress),
+        request.signal,
+      )
     );
+  }
+
+  #getMultiplexer(nodeUrl: string): Multiplexer {
+    const multiplexer =
+      this.#multiplexers.get(nodeUrl) ??
+      new Multiplexer(this.#getPool(nodeUrl, false), () => this.onActivity?.(nodeUrl));
+    this.#multiplexers.set(nodeUrl, multiplexer);
+    return multiplexer;
+  }
+
+  /** Large bodies have their own connections, so that no small call queues behind an upload. */
+  #getPool(nodeUrl: string, isUpload: boolean): Http2Pool {
+    const key = `${nodeUrl} ${isUpload}`;
+    const pool = this.#pools.get(key) ?? new Http2Pool(nodeUrl, this.#secureContext);
+    this.#pools.set(key, pool);
+    return pool;
   }
 
   async #sendAttempt(
@@ -107,10 +107,7 @@ export class Transport {
     onProgress?: ProgressListener,
   ): Promise<HttpResponse> {
     const { method, target, signal } = request;
-    // Large bodies have their own connections, so that no small call queues behind an upload.
-    const poolKey = `${nodeUrl} ${hasLargeBody(request)}`;
-    const pool = this.#pools.get(poolKey) ?? new Http2Pool(nodeUrl, this.#secureContext);
-    this.#pools.set(poolKey, pool);
+    const pool = this.#getPool(nodeUrl, hasLargeBody(request));
     for (const deadline = performance.now() + ATTEMPT_TIMEOUT_MS; pool.isSupported; signal?.throwIfAborted()) {
       const connection = pool.findConnection();
       if (connection !== undefined) {
@@ -240,10 +237,12 @@ export function isConnectError(error: unknown): boolean {
   return error instanceof ConnectError || syscall === "connect" || syscall === "getaddrinfo";
 }
 
-/** JSON.parse would round a `max_fee_wei` above 2^53, and a policy edit would then store that value. */
+/** JSON.parse is faster, but would round a `max_fee_wei` above 2^53, and a policy edit would then store that value. */
 function parseObject(text: string): object | undefined {
   try {
-    const value = parse(text, null, (digits) => (isSafeNumber(digits) ? Number(digits) : BigInt(digits)));
+    const value: unknown = /[:,[]\s*-?[0-9]{16}/.test(text)
+      ? parse(text, null, (digits) => (isSafeNumber(digits) ? Number(digits) : BigInt(digits)))
+      : JSON.parse(text);
     return typeof value === "object" && value !== null ? value : undefined;
   } catch {
     return undefined;

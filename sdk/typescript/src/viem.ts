@@ -29,8 +29,8 @@ import {
   hashBaseTransaction,
   isEip1559Transaction,
   type Authorization,
-  type TokenDomain,
 } from "./authorization.js";
+import type { TokenDomain } from "./builder.js";
 import { AlreadySignedError, formatValue } from "./errors.js";
 import { checkPurchase, signPurchase, type Purchase, type Transfer } from "./purchase.js";
 import type { SignedPayment } from "./types.js";

@@ -5,8 +5,8 @@ import { base64 } from "@scure/base";
 import { runWithChildSignal } from "./abort.js";
 import { parseAddress } from "./address.js";
 import { formatAmount, parseAmount } from "./amount.js";
-import { deriveNonce, type TokenDomain } from "./authorization.js";
-import type { Client } from "./client.js";
+import { deriveNonce } from "./authorization.js";
+import type { SolanaNetwork, TokenDomain, TransferRequest } from "./builder.js";
 import {
   POLL_WAIT_MS,
   type CallOptions,
@@ -24,9 +24,8 @@ import {
   withUnknownOutcome,
   wrapErrorAfterEffect,
 } from "./errors.js";
-import type { SolanaNetwork } from "./manifest.js";
 import type { Relay } from "./relay.js";
-import { PaymentSender, type SettledPayment } from "./send.js";
+import { PaymentSender, type SenderClient, type SettledPayment } from "./send.js";
 import { verifySignature } from "./signature.js";
 import { MAX_SUBMISSION_COUNT, RESUBMIT_DELAY_MS, TransactionSubmitter, type Submission } from "./submission.js";
 import type {
@@ -44,22 +43,29 @@ import { ValidityHint } from "./validity.js";
 
 const OPEN_STATUSES = ["pending_approval", "approved", "signing"];
 
-export interface BuildRequest {
+export interface BuildRequest extends TransferRequest {
   wallet: Wallet;
-  requestId: string;
-  intent: Intent;
-  /** Says that the fee and validity limits of the wallet's policy do not apply. */
-  isWithdrawal?: boolean;
-  /** Replaces the intent's USDC in a withdrawal of another asset. Without `token`, that is the native coin. */
-  otherAsset?: { token?: string; units: bigint };
-  /** The SDK's estimate of the cluster's time, in Unix milliseconds. */
-  clusterTime?: number;
-  /** The longest validity of an authorization that the cluster is expected to accept. */
-  maxValiditySeconds?: number;
 }
 
 /** Makes the bytes that carry out an intent: different ones for each request ID, and fresh ones on each call. */
 export type TransactionBuilder = (request: BuildRequest) => Uint8Array | Promise<Uint8Array>;
+
+/** The methods of `Client` that a wallet calls. */
+interface WalletClient extends SenderClient {
+  authorizeWithdrawal: (
+    business: string,
+    wallet: string,
+    requestId: string,
+    withdrawal: Withdrawal,
+    options?: CallOptions,
+  ) => Promise<void>;
+  checkPayment: (
+    business: string,
+    wallet: string,
+    payment: { intent: Intent; transaction?: Uint8Array },
+    options?: CallOptions,
+  ) => Promise<CheckResult>;
+}
 
 /**
  * An agent's or an admin's handle on a wallet whose address three operators confirmed. Every signature that it
@@ -73,14 +79,14 @@ export class Wallet {
   readonly baseToken: TokenDomain;
   /** The network of the cluster's Solana wallets, from the pinned manifest. */
   readonly solanaNetwork: SolanaNetwork;
-  readonly #client: Client;
+  readonly #client: WalletClient;
   readonly #connection: Connection;
   readonly #validityHint: ValidityHint;
   readonly #sender: PaymentSender;
 
   /** Use `Client.openWallet`. */
   constructor(
-    client: Client,
+    client: WalletClient,
     connection: Connection,
     readonly business: string,
     details: WalletDetails,

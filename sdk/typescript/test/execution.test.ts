@@ -4,10 +4,9 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate as yieldToEventLoop } from "node:timers/promises";
 
-import { ClusterClock } from "../src/clock.js";
-import { executeCall, type Call, type Session } from "../src/execution.js";
-import { Router } from "../src/router.js";
-import { decodeResponse, Transport, type HttpResponse } from "../src/transport.js";
+import { createSession, executeCall, type Call } from "../src/execution.js";
+import type { HttpResponse } from "../src/message.js";
+import { decodeResponse, Transport } from "../src/transport.js";
 import type { Problem } from "../src/types.js";
 
 const URLS = [1, 2, 3, 4, 5].map((operator) => `https://node${operator}.invalid`);
@@ -24,14 +23,8 @@ function createSimulation(context: TestContext, send: Transport["send"], usesHtt
   let now = 1;
   context.mock.timers.enable({ apis: ["setTimeout"] });
   context.mock.method(performance, "now", () => now);
-  const session: Session = {
-    transport: Object.assign(new Transport(undefined), { send, usesHttp1 }),
-    clock: new ClusterClock(),
-    router: new Router(URLS),
-    hedgeDelayMs: 400,
-    timeoutMs: 5000,
-  };
-  session.router.recordLeader(0, URLS[0] ?? "");
+  const session = createSession(URLS, Object.assign(new Transport(undefined), { send, usesHttp1 }), 400, 5000);
+  session.executor.scheduler.nodes.leaders.set(0, URLS[0] ?? "");
   return {
     startCall: (overrides) => {
       const [result, startedAt]: [{ durationMs?: number }, number] = [{}, now];
@@ -92,7 +85,7 @@ test("waiting calls are answered after an outage that outlasts their timeout", a
   assert.equal(calls.slice(-300).filter(({ durationMs }) => durationMs === undefined).length, 0);
 });
 
-test("payments set no timers while their hedges wait for the budget", async (context) => {
+test("payments set no timers while their hedges are suspended", async (context) => {
   const callCount = 1000;
   const { startCall, advanceClock } = createSimulation(context, () => respondAfter(4000));
   const calls = Array.from({ length: callCount }, () => startCall());
@@ -200,13 +193,7 @@ test("only reads and payments are signed again during an outage", async (context
 function executeWithProblems(problems: Omit<Problem, "detail">[], overrides?: Partial<Call<object>>): Promise<object> {
   const responses = problems.map((problem) => ({ ...OK, status: problem.status, body: JSON.stringify(problem) }));
   const send: Transport["send"] = () => Promise.resolve(responses.shift() ?? OK);
-  const session = {
-    transport: Object.assign(new Transport(undefined), { send }),
-    clock: new ClusterClock(),
-    router: new Router(URLS),
-    hedgeDelayMs: 60_000,
-    timeoutMs: 60_000,
-  };
+  const session = createSession(URLS, Object.assign(new Transport(undefined), { send }), 60_000, 60_000);
   const route = { shard: 0, signRequest: () => ({ "Cuvane-Timestamp": "1000000" }) };
   const call = { method: "PUT", target: "/", body: "", holdMs: 0, isMutation: true, route } as const;
   return executeCall(session, { ...call, accept: decodeResponse, ...overrides });

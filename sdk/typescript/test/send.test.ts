@@ -4,7 +4,7 @@ import { test } from "node:test";
 
 import { connect, createAuthorizationBuilder, Relay } from "cuvane";
 
-import { createFixture, PAYEES, startCluster } from "./support/cluster.js";
+import { createFixture, decideNextPayment, PAYEES, startCluster } from "./support/cluster.js";
 import { startProxies, type Reply } from "./support/proxy.js";
 import { startServer } from "./support/server.js";
 
@@ -34,4 +34,22 @@ test("deliver reports expired only for a payment without another signature", asy
     proxies.intercept = ({ path, forward }) => (path?.includes("/payments?") ? forward().then(alterList) : forward());
     await assert.rejects(wallet.deliver(payment, new Relay(`http://${host}`)), { name });
   }
+});
+
+test("a preflight that fails after the approval throws RelayError", async (context) => {
+  const fixture = await createFixture(cluster, "base");
+  let hasFunds = true;
+  const host = await startServer(context, createServer(), (_request, response) => {
+    response.writeHead(hasFunds ? 200 : 422).end(hasFunds ? "{}" : '{"code":"insufficient_funds","detail":"injected"}');
+    return Promise.resolve();
+  });
+  const sending = fixture.wallet.send(
+    "order",
+    { asset: "USDC", payee: PAYEES.base, amount: "200" },
+    new Relay(`http://${host}`),
+  );
+  await Promise.all([
+    assert.rejects(sending, { name: "RelayError", code: "insufficient_funds" }),
+    decideNextPayment(fixture, "approve", () => (hasFunds = false)),
+  ]);
 });

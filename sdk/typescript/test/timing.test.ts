@@ -6,30 +6,16 @@ import { test } from "node:test";
 import { createAuthorizationBuilder, findExpiryTime } from "../src/authorization.js";
 import { ClusterClock } from "../src/clock.js";
 import { NodeDiscovery } from "../src/discovery.js";
-import { executeCall, type Session } from "../src/execution.js";
+import { createSession, type Session } from "../src/execution.js";
 import { List } from "../src/list.js";
-import { Router } from "../src/router.js";
-import { decodeResponse, Transport } from "../src/transport.js";
+import { Transport } from "../src/transport.js";
 import type { BuildRequest } from "../src/wallet.js";
 
 /** Returns a session whose only node appends each request's target to `targets` and never answers. */
-function createHungSession(targets: string[] = []): Session {
+function createHungSession(targets: string[]): Session {
   const send: Transport["send"] = (_url, { target }) => new Promise(() => targets.push(target));
-  return {
-    transport: Object.assign(new Transport(undefined), { send }),
-    clock: new ClusterClock(),
-    router: new Router(["https://node.invalid"]),
-    hedgeDelayMs: 3_600_000,
-    timeoutMs: 1,
-  };
+  return createSession(["https://node.invalid"], Object.assign(new Transport(undefined), { send }), 3_600_000, 1);
 }
-
-test("a node that holds a call at its timeout is avoided", async () => {
-  const session = createHungSession();
-  const call = { method: "GET", target: "/", body: "", holdMs: 0, isMutation: false } as const;
-  await assert.rejects(executeCall(session, { ...call, accept: decodeResponse }), { name: "TimeoutError" });
-  assert(session.router.chooseNode(undefined, new Set())?.avoidUntil);
-});
 
 test("a list of nodes is read again once it is a minute old", (context) => {
   let now = 0;

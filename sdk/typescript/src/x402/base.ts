@@ -5,8 +5,8 @@ import {
   DEFAULT_VALIDITY_SECONDS,
   findAuthorizationExpiry,
   getSignedAuthorization,
-  type TokenDomain,
 } from "../authorization.js";
+import type { TokenDomain } from "../builder.js";
 import { formatValue } from "../errors.js";
 import { checkPurchase } from "../purchase.js";
 import type { Terms } from "../seller.js";

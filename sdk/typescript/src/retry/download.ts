@@ -1,5 +1,3 @@
-import type { ClusterNode } from "./router.js";
-
 /** Lets a call pass two nodes that hang or are slow. */
 export const MAX_CONCURRENT_ATTEMPTS = 3;
 /** How long a large transfer may delay its own data, or a probe, before the call is hedged. */
@@ -23,14 +21,13 @@ interface Download {
  * or the node's, or whether the bytes are padding, so a slow download is hedged like any attempt.
  */
 export class DownloadSet {
-  readonly #downloads = new Map<ClusterNode, Download>();
+  readonly #downloads = new Map<string, Download>();
   /** The nodes that have begun a large response. */
-  readonly #sources = new Set<ClusterNode>();
+  readonly #sources = new Set<string>();
   #comparedAt = 0;
 
   /** Notes that `size` bytes have arrived from `source`. It returns false if the attempt must end. */
-  recordProgress(source: ClusterNode, size: number): boolean {
-    const now = performance.now();
+  recordProgress(source: string, size: number, now: number): boolean {
     const current = this.#downloads.get(source) ?? { size, comparedSize: size, progressAt: now };
     current.size = size;
     current.progressAt = now;
@@ -40,7 +37,7 @@ export class DownloadSet {
       this.#startInterval(now);
     } else if (now - this.#comparedAt >= COMPARISON_INTERVAL_MS) {
       // A stalled download uses no bandwidth, and may still resume.
-      const active = [...this.#downloads.values()].filter(isActive);
+      const active = [...this.#downloads.values()].filter((download) => isActive(download, now));
       active.sort((first, second) => projectSize(second) - projectSize(first));
       active.slice(1).forEach((slower) => (slower.isCanceled = true));
       this.#startInterval(now);
@@ -48,17 +45,17 @@ export class DownloadSet {
     return !current.isCanceled;
   }
 
-  hasBegun(source: ClusterNode): boolean {
+  hasBegun(source: string): boolean {
     return this.#downloads.has(source);
   }
 
   /** Reports whether the response keeps arriving, and so many nodes have begun one that a healthy node is among them. */
-  isSelected(source: ClusterNode): boolean {
+  isSelected(source: string, now: number): boolean {
     const download = this.#downloads.get(source);
-    return download !== undefined && isActive(download) && this.#sources.size >= MAX_CONCURRENT_ATTEMPTS;
+    return download !== undefined && isActive(download, now) && this.#sources.size >= MAX_CONCURRENT_ATTEMPTS;
   }
 
-  recordEnd(source: ClusterNode): void {
+  recordEnd(source: string): void {
     this.#downloads.delete(source);
   }
 
@@ -68,8 +65,8 @@ export class DownloadSet {
   }
 }
 
-function isActive({ isCanceled, progressAt }: Download): boolean {
-  return !isCanceled && performance.now() - progressAt < STALL_TIMEOUT_MS;
+function isActive({ isCanceled, progressAt }: Download, now: number): boolean {
+  return !isCanceled && now - progressAt < STALL_TIMEOUT_MS;
 }
 
 function projectSize({ size, comparedSize }: Download): number {
