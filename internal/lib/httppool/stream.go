@@ -157,7 +157,7 @@ func (s *stream) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
+	context.AfterFunc(ctx, func() { _ = response.Body.Close() }) // While Read blocks, net/http does not watch ctx.
 	if contentType := response.Header.Get("Content-Type"); response.StatusCode != http.StatusOK || contentType != api.StreamContentType {
 		return fmt.Errorf("the response has status %d and content type %.80q", response.StatusCode, contentType)
 	}

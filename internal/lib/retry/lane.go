@@ -20,9 +20,10 @@ type lane struct {
 	// inFlightCount is the number of calls with a running attempt.
 	inFlightCount, maxInFlight int
 	// ready calls wait until inFlightCount falls, and suspended ones for an answer to another call, or for resumeAt.
-	ready, suspended     callQueue
-	unansweredRetryCount int
-	resumeAt             Time
+	ready, suspended callQueue
+	resumeAt         Time
+	// These count the retries since the last answer. Those after StatusUnavailable must not delay a failover.
+	failoverCount, unavailableCount int
 }
 
 // callQueue is a heap whose first call is the oldest.
@@ -92,24 +93,24 @@ func (s *Scheduler) startReadyCalls(l *lane) {
 		s.startAttempt(heap.Pop(&l.ready).(*Call))
 	}
 	if l.inFlightCount == 0 && len(l.suspended) == 0 {
-		l.unansweredRetryCount = 0
+		l.failoverCount, l.unavailableCount = 0, 0
 	}
 }
 
-// retryCall makes the next attempt of a call whose attempts have failed or stalled.
-func (s *Scheduler) retryCall(call *Call) {
+// retryCall makes the next attempt of a call whose attempts have failed or stalled. retryCount is one of its lane's.
+func (s *Scheduler) retryCall(call *Call, retryCount *int) {
 	isRoundComplete := call.countTriedNodes() == len(s.nodes)
-	switch l := call.lane; {
+	switch {
 	case call.Class == ClassPublic && !isRoundComplete:
 		s.startOrEnqueue(call)
 	case call.Class == ClassPublic:
 		if len(call.running) == 0 {
 			s.endCall(call, OutcomeExhausted)
 		}
-	case isRoundComplete || l.unansweredRetryCount >= s.config.RetriesPerAnswer:
+	case isRoundComplete || *retryCount >= s.config.RetriesPerAnswer:
 		s.suspendCall(call, retryInterval)
 	default:
-		l.unansweredRetryCount++
+		*retryCount++
 		s.startOrEnqueue(call)
 	}
 }
@@ -124,25 +125,30 @@ func (s *Scheduler) suspendCall(call *Call, delay time.Duration) {
 
 // resumeOldestCalls follows an answer, which shows that the shard works and has room for another call.
 func (s *Scheduler) resumeOldestCalls(l *lane) {
-	for l.unansweredRetryCount = 0; l.unansweredRetryCount < s.config.RetriesPerAnswer && len(l.suspended) > 0; {
+	for l.failoverCount, l.unavailableCount = 0, 0; l.failoverCount < s.config.RetriesPerAnswer && len(l.suspended) > 0; {
 		oldest, cost := l.suspended[0], 1
 		if oldest.isShed { // Two for each answer find spare capacity quickly, and cause at most one 429.
 			cost = s.config.RetriesPerAnswer / 2
 		}
-		l.unansweredRetryCount += cost
+		l.failoverCount += cost
 		s.resumeCall(oldest)
 	}
 }
 
-// resumeDueCall takes the suspended calls in turn, so that one that always fails cannot starve the others.
+// resumeDueCall selects the due call with the fewest attempts, so that one that always fails cannot starve the others.
+// Of those it takes the newest, because the oldest may time out before its answer can resume the others.
 func (s *Scheduler) resumeDueCall(l *lane) {
-	if l.resumeAt = Never; len(l.suspended) == 0 {
-		return
+	var selected *Call
+	l.resumeAt = Never
+	for _, call := range l.suspended {
+		l.resumeAt = min(l.resumeAt, call.retryAt)
+		if call.retryAt <= s.now && (selected == nil || cmp.Or(call.attemptCount-selected.attemptCount, compareAges(selected, call)) < 0) {
+			selected = call
+		}
 	}
-	due := slices.MinFunc(l.suspended, func(a, b *Call) int { return cmp.Or(cmp.Compare(a.retryAt, b.retryAt), compareAges(a, b)) })
-	if l.resumeAt = due.retryAt; due.retryAt <= s.now {
+	if selected != nil {
 		l.resumeAt = s.now + retryInterval
-		s.resumeCall(due)
+		s.resumeCall(selected)
 	}
 }
 

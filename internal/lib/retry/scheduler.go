@@ -134,8 +134,11 @@ func (s *Scheduler) continueCall(call *Call, result Result) {
 		s.checkCall(call)
 	case result.Status == StatusOverloaded:
 		s.suspendCall(call, result.RetryAfter)
-	case call.queue == nil && s.checkStall(call):
-		s.retryCall(call)
+	case call.queue != nil || !s.checkStall(call):
+	case result.Status == StatusUnavailable:
+		s.retryCall(call, &call.lane.unavailableCount)
+	default:
+		s.retryCall(call, &call.lane.failoverCount)
 	}
 }
 
@@ -178,7 +181,7 @@ func (s *Scheduler) checkCall(call *Call) {
 	default:
 		s.avoidRunningNodes(call)
 		if s.setCheckTime(call, s.now+s.getCheckInterval()); len(call.running) < min(MaxConcurrentAttempts, len(s.nodes)) {
-			s.retryCall(call)
+			s.retryCall(call, &call.lane.failoverCount)
 		}
 	}
 }
