@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -33,6 +34,9 @@ const (
 type link struct {
 	slots        chan struct{}
 	refusedUntil atomic.Int64 // A time.Duration before which no call tries the node, because it refused a connection.
+
+	mutex       sync.Mutex
+	multiplexed *multiplexedCall // Guarded by mutex.
 }
 
 func newLinks(nodeCount, slotCount int) []link {
@@ -132,7 +136,7 @@ func (c *client) orderNodes(business string) []int {
 
 // runAttempt completes result, and releases the slot that the caller acquired.
 func (c *client) runAttempt(source *call, result *attempt) {
-	err := c.exchangeHTTP(source, result)
+	err := c.exchangeMessages(source, result)
 	result.End = c.getTime()
 	if err != nil {
 		result.Error = err.Error()
@@ -143,11 +147,29 @@ func (c *client) runAttempt(source *call, result *attempt) {
 	<-c.links[result.Node].slots
 }
 
-func (c *client) exchangeHTTP(source *call, result *attempt) error {
-	method, path := source.getRoute()
-	request, err := http.NewRequest(method, c.Nodes[result.Node].URL+path, bytes.NewReader(source.Body))
+func (c *client) exchangeMessages(source *call, result *attempt) (err error) {
+	var answer reply
+	if c.Multiplexed && source.Kind == putPayment {
+		answer, err = c.getMultiplexedCall(result.Node).exchangeItem(source)
+	} else {
+		answer, err = c.makeSingleCall(source, result.Node)
+	}
 	if err != nil {
 		return err
+	}
+	result.Status, result.Receipt, result.RetryAfter = answer.status, answer.receipt, answer.retryAfter
+	if !json.Valid(answer.body) {
+		return fmt.Errorf("the body %q is not JSON", answer.body)
+	}
+	result.Body = answer.body
+	return nil
+}
+
+func (c *client) makeSingleCall(source *call, nodeIndex int) (reply, error) {
+	method, path := source.getRoute()
+	request, err := http.NewRequest(method, c.Nodes[nodeIndex].URL+path, bytes.NewReader(source.Body))
+	if err != nil {
+		return reply{}, err
 	}
 	request.Header = http.Header{
 		"Content-Type": {"application/json"}, "Cuvane-Key": {source.Key},
@@ -163,18 +185,10 @@ func (c *client) exchangeHTTP(source *call, result *attempt) error {
 	}
 	response, err := httpClient.Do(request)
 	if err != nil {
-		return errors.Unwrap(err) // The wrapper only repeats the URL.
+		return reply{}, errors.Unwrap(err) // The wrapper only repeats the URL.
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
-	}
-	result.Status, result.Receipt = response.StatusCode, response.Header.Get("Cuvane-Receipt")
-	result.RetryAfter, _ = strconv.Atoi(response.Header.Get("Retry-After"))
-	if !json.Valid(body) {
-		return fmt.Errorf("the body %q is not JSON", body)
-	}
-	result.Body = body
-	return nil
+	retryAfter, _ := strconv.Atoi(response.Header.Get("Retry-After"))
+	return reply{response.StatusCode, retryAfter, response.Header.Get("Cuvane-Receipt"), body}, err
 }

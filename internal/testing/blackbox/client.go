@@ -74,7 +74,7 @@ func newClient(clusterFile string, run header, output io.Writer) (*client, error
 
 		startingCalls: make(chan struct{}, maxStartingCalls),
 	}
-	c.transport.ForceAttemptHTTP2 = run.HTTP2
+	c.transport.ForceAttemptHTTP2 = run.HTTP2 || run.Multiplexed
 	var info clusterInfo
 	if err := c.getPublic(&http.Client{Transport: c.transport, Timeout: attemptTimeout}, 0, "/v1/cluster", &info); err != nil {
 		return nil, err

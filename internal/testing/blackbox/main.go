@@ -25,13 +25,13 @@ func main() {
 func newRecordCommand() *cobra.Command {
 	var seed uint64
 	var setupTime, clockOffset time.Duration
-	var useHTTP2 bool
+	var useHTTP2, useStream bool
 	command := &cobra.Command{
 		Use:   "record DEV_JSON SCHEDULE RECORD",
 		Short: "Send a schedule's traffic to a cluster, and write each call to the new file RECORD",
 		Args:  cobra.ExactArgs(3),
 		RunE: func(_ *cobra.Command, args []string) error {
-			run := header{Seed: seed, Start: time.Now().Add(clockOffset + setupTime), HTTP2: useHTTP2, clockOffset: clockOffset}
+			run := header{Seed: seed, Start: time.Now().Add(clockOffset + setupTime), HTTP2: useHTTP2, Multiplexed: useStream, clockOffset: clockOffset}
 			var err error
 			if run.Schedule, run.Plan, err = loadSchedule(args[1]); err != nil {
 				return err
@@ -47,6 +47,7 @@ func newRecordCommand() *cobra.Command {
 	command.Flags().DurationVar(&setupTime, "setup-time", 15*time.Second, "the time until second 0 of the schedule, in which the wallets are created")
 	command.Flags().DurationVar(&clockOffset, "clock-offset", 0, "how far the recorder's clock is ahead of the machine's")
 	command.Flags().BoolVar(&useHTTP2, "http2", false, "send the calls over HTTP/2; the plan's connections_per_node then limits the streams")
+	command.Flags().BoolVar(&useStream, "stream", false, "send payments on the multiplexed stream, and other calls over HTTP/2")
 	return command
 }
 

@@ -33,15 +33,16 @@ type recordLine struct {
 }
 
 type header struct {
-	Version   int       `json:"version"`
-	Seed      uint64    `json:"seed"`
-	Start     time.Time `json:"start"` // Second 0 of the schedule.
-	Schedule  schedule  `json:"schedule"`
-	Plan      plan      `json:"plan"`
-	HTTP2     bool      `json:"http2,omitempty"`
-	ClusterID string    `json:"cluster_id"`
-	Manifest  manifest  `json:"manifest"`
-	Nodes     []node    `json:"nodes"`
+	Version     int       `json:"version"`
+	Seed        uint64    `json:"seed"`
+	Start       time.Time `json:"start"` // Second 0 of the schedule.
+	Schedule    schedule  `json:"schedule"`
+	Plan        plan      `json:"plan"`
+	HTTP2       bool      `json:"http2,omitempty"`
+	Multiplexed bool      `json:"multiplexed,omitempty"`
+	ClusterID   string    `json:"cluster_id"`
+	Manifest    manifest  `json:"manifest"`
+	Nodes       []node    `json:"nodes"`
 
 	clockOffset time.Duration // How far the recorder's clock, and so Start, is ahead of the machine's.
 }

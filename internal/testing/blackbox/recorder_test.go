@@ -91,7 +91,7 @@ func TestClientRecordsARedirectWithoutFollowingIt(t *testing.T) {
 	defer server.Close()
 	c := &client{transport: &http.Transport{}, header: header{Nodes: []node{{1, server.URL}}}}
 	var result attempt
-	err := c.exchangeHTTP(&call{Kind: getBusiness, Business: "acme"}, &result)
+	err := c.exchangeMessages(&call{Kind: getBusiness, Business: "acme"}, &result)
 	if result.Status != http.StatusTemporaryRedirect {
 		t.Errorf("got status %d and error %v, expected 307", result.Status, err)
 	}
@@ -119,12 +119,13 @@ func TestDevelopmentClusterKeepsItsPromises(t *testing.T) {
 		}
 	}
 
-	t.Run("payments only", func(t *testing.T) { checkShortRun(t, clusterFile, 2, true) })
-	t.Run("all operations", func(t *testing.T) { checkShortRun(t, clusterFile, 1, false) })
+	t.Run("payments only", func(t *testing.T) { checkShortRun(t, clusterFile, header{Seed: 2}, true) })
+	t.Run("all operations", func(t *testing.T) { checkShortRun(t, clusterFile, header{Seed: 1}, false) })
+	t.Run("multiplexed", func(t *testing.T) { checkShortRun(t, clusterFile, header{Seed: 3, Multiplexed: true}, false) })
 }
 
-func checkShortRun(t *testing.T, clusterFile string, seed uint64, isPaymentsOnly bool) {
-	run := header{Seed: seed, Start: time.Now().Add(time.Second)}
+func checkShortRun(t *testing.T, clusterFile string, run header, isPaymentsOnly bool) {
+	run.Start = time.Now().Add(time.Second)
 	var err error
 	if run.Schedule, run.Plan, err = loadSchedule("testdata/schedule.json"); err != nil {
 		t.Fatal(err)
@@ -143,7 +144,7 @@ func checkShortRun(t *testing.T, clusterFile string, seed uint64, isPaymentsOnly
 		if !isPaymentsOnly && !slices.ContainsFunc(recorded.calls, func(c *call) bool {
 			return strings.Contains(c.Business, "last_cent") && bytes.Contains(c.Body, []byte(`"chain":"`+chain))
 		}) {
-			t.Errorf("seed %d starts no last_cent on %s", seed, chain)
+			t.Errorf("seed %d starts no last_cent on %s", run.Seed, chain)
 		}
 	}
 	violations := must(checkRecord(recorded, nil)).Violations

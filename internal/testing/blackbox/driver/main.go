@@ -22,7 +22,7 @@ type options struct {
 	seed                                                uint64
 	shardCount                                          int
 	setupTime                                           time.Duration
-	usesHTTP2, skipsBackground                          bool
+	usesHTTP2, usesStream, skipsBackground              bool
 	logger                                              *slog.Logger
 }
 
@@ -50,6 +50,7 @@ func main() {
 	flags.IntVar(&o.shardCount, "shards", cluster.DefaultShardCount, "the cluster's shard count")
 	flags.DurationVar(&o.setupTime, "setup-time", time.Minute, "the time until second 0 of the schedule, in which the wallets are created")
 	flags.BoolVar(&o.usesHTTP2, "http2", false, "let the recorders use HTTP/2")
+	flags.BoolVar(&o.usesStream, "stream", false, "let the recorders multiplex payments")
 	flags.BoolVar(&o.skipsBackground, "no-background", false, "leave out the schedule's background workloads")
 	flags.StringVar(&o.workloadDirectory, "workloads", "workloads", "the `DIRECTORY` of the background workloads")
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

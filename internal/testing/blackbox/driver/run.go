@@ -76,7 +76,7 @@ func (r *run) startClients(ctx context.Context, scheduleFile string) (wait func(
 	for index := range r.schedule.RecorderCount {
 		clients[fmt.Sprintf("record-%d", index+1)] = []string{
 			"blackbox", "record", clusterFile, scheduleFile, r.getRecordPath(index), fmt.Sprint("--seed=", r.seed+uint64(index)),
-			fmt.Sprint("--setup-time=", time.Until(r.start)), fmt.Sprint("--http2=", r.usesHTTP2),
+			fmt.Sprint("--setup-time=", time.Until(r.start)), fmt.Sprint("--http2=", r.usesHTTP2), fmt.Sprint("--stream=", r.usesStream),
 		}
 	}
 	for name, paymentRate := range r.schedule.Background {
