@@ -156,6 +156,9 @@ func (c *Client) exchangeMessages(ctx context.Context, request requestCopy, resu
 // so a newer cluster can add fields.
 func (r *response) decode(value any) error {
 	if r.status == http.StatusOK || r.status == http.StatusAccepted || r.status == http.StatusUnprocessableEntity {
+		if payment, isPayment := value.(*api.Payment); isPayment {
+			return api.DecodePayment(r.body, payment)
+		}
 		return json.Unmarshal(r.body, value)
 	}
 	problem := new(api.Problem)

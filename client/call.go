@@ -61,14 +61,15 @@ type call struct {
 // The first ID is the business's.
 func (c *Client) newCall(method, pattern string, ids ...string) *call {
 	request := &call{method: method, shard: c.manifest.LocateShard(ids[0]), ids: ids, isMutation: method != http.MethodGet}
-	segments := strings.Split(pattern, "/")
-	for i, segment := range segments {
-		if strings.HasPrefix(segment, "{") {
-			request.err = errors.Join(request.err, api.CheckID(strings.Trim(segment, "{}"), ids[0]))
-			segments[i], ids = ids[0], ids[1:]
+	target := append(make([]byte, 0, 256), "/v1/businesses"...)
+	for segment := range strings.SplitSeq(pattern, "/") {
+		if name, isID := strings.CutPrefix(segment, "{"); isID {
+			request.err = errors.Join(request.err, api.CheckID(strings.TrimSuffix(name, "}"), ids[0]))
+			segment, ids = ids[0], ids[1:]
 		}
+		target = append(append(target, '/'), segment...)
 	}
-	request.target = "/v1/businesses/" + strings.Join(segments, "/")
+	request.target = string(target)
 	if c.sign == nil {
 		request.err = errNoKey
 	}

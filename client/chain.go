@@ -1,10 +1,9 @@
 package client
 
 import (
-	"crypto/ed25519"
-
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
+	"github.com/cuvane/cuvane/internal/crypto/eddsa"
 )
 
 // A signatureVerifier reports whether the chain would accept signature for transaction from address.
@@ -17,5 +16,5 @@ var signatureVerifiers = map[api.Chain]signatureVerifier{
 }
 
 func verifySolanaSignature(address api.Address, message, signature []byte) bool {
-	return ed25519.Verify(address.Bytes[:], message, signature)
+	return eddsa.Verify(address.Bytes, message, signature)
 }

@@ -30,6 +30,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/eddsa"
 	"github.com/cuvane/cuvane/internal/lib/retry"
 )
 
@@ -130,7 +131,7 @@ func (c *Client) WithKey(key PrivateKey) *Client {
 	if len(key) != ed25519.PrivateKeySize {
 		return &Client{session: c.session}
 	}
-	sign := func(text []byte) [64]byte { return [64]byte(ed25519.Sign(ed25519.PrivateKey(key), text)) }
+	sign := func(text []byte) [64]byte { return eddsa.SignBatch(ed25519.PrivateKey(key), [][]byte{text})[0] }
 	return &Client{session: c.session, publicKey: key.Public(), sign: sign}
 }
 

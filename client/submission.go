@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -185,7 +186,7 @@ func (w *Wallet) newSubmissionCall(s *submission) *call {
 	}
 	request := w.client.newCall(http.MethodPut, path, w.business, w.id, s.requestID).withBody(body, api.MaxPaymentBodySize)
 	if s.validUntil != 0 {
-		request.target += fmt.Sprintf("?%s=%d", api.ValidUntilParameter, s.validUntil)
+		request.target += "?" + api.ValidUntilParameter + "=" + strconv.FormatInt(s.validUntil, 10)
 		request.resolvesConflict = true
 	}
 	request.latestTimestamp, request.transaction, request.isMultiplexed = s.latestTimestamp, s.Transaction, s.withdrawal == nil

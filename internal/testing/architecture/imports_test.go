@@ -33,7 +33,7 @@ var layers = []layer{
 	{"core/cluster", []string{"api", "crypto/zip215"}},
 	{"crypto", []string{"api", "lib", "core/cluster"}},
 	{"core", []string{"api", "lib", "crypto"}},
-	{"client", []string{"api", "lib/httppool", "lib/retry", "crypto/zip215", "core/cluster", "core/chain", "core/policy"}},
+	{"client", []string{"api", "lib/httppool", "lib/retry", "crypto/eddsa", "crypto/zip215", "core/cluster", "core/chain", "core/policy"}},
 	{"examples", []string{"api", "client"}},
 	{"node", []string{"api", "lib", "crypto", "core"}},
 	{"operator", []string{"api", "crypto", "core", "client", "node"}},

@@ -116,6 +116,8 @@ func (a *attempt) observe() {
 func (a *attempt) Evaluate() retry.Result {
 	a.observe()
 	switch status := a.response.Status; {
+	case a.ctx.Err() != nil:
+		return retry.Result{Status: retry.StatusRejected}
 	case a.err != nil:
 		a.lastError = a.err
 		a.client.failureCount.Add(1)

@@ -64,6 +64,7 @@ func (r Response) ParseProblem() *api.Problem {
 
 // execution is the state of one call.
 type execution struct {
+	ctx       context.Context
 	client    *Client
 	sender    *sender
 	call      Call
@@ -80,25 +81,30 @@ type execution struct {
 // Do sends call until a node answers with a status below 500. After a 429 it waits only for
 // attempts on nodes that still answer other calls. After an error, the call's outcome is unknown.
 func (c *Client) Do(ctx context.Context, call Call) (Response, error) {
-	e := &execution{client: c, sender: c.senders[call.Sender%c.config.ClientCount], call: call, startedAt: time.Now()}
+	e := &execution{ctx: ctx, client: c, sender: c.senders[call.Sender%c.config.ClientCount], call: call, startedAt: time.Now()}
 	if call.IsIsolated {
 		e.sender = c.senders[c.config.ClientCount]
 	}
 	var text [512]byte
 	e.timestamp = e.startedAt.Add(c.config.ClockOffset).UnixMilli()
 	e.signature = call.Key.Sign(api.AppendSigningText(text[:0], c.config.ClusterID, call.Method, call.Target, e.timestamp, call.Body))
-	outcome := e.sender.executor.Execute(ctx, e.describeRequest(), e)
+	waitContext := ctx
+	if call.IsPayment { // Thousands of calls would contend for the lock of ctx.Done, so Evaluate checks ctx instead.
+		waitContext = context.Background()
+	}
+	outcome := e.sender.executor.Execute(waitContext, e.describeRequest(), e)
 	if e.finished != nil {
 		close(e.finished)
 	}
 	for a := e.latest; a != nil; a = a.previous {
 		a.abandon()
 	}
+	if err := ctx.Err(); err != nil {
+		return Response{}, err
+	}
 	switch outcome {
 	case retry.OutcomeAnswered, retry.OutcomeRejected, retry.OutcomeShed:
 		return e.result, nil
-	case retry.OutcomeCanceled:
-		return Response{}, ctx.Err()
 	case retry.OutcomeQueueFull:
 		return Response{}, fmt.Errorf("%s %s: %w", call.Method, call.Target, retry.ErrQueueFull)
 	default:

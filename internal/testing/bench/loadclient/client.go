@@ -118,7 +118,7 @@ func (c *Client) loadCluster(nodeIndex int) error {
 		return fmt.Errorf("%s has cluster_id %s, expected %s", c.config.Nodes[nodeIndex].URL, id, c.config.ClusterID)
 	}
 	c.manifest = manifest
-	for shard := range int(manifest.ShardCount) {
+	for shard := range manifest.ShardCount {
 		leader := nodeIndex
 		if shard < len(description.Leaders) && uint(description.Leaders[shard]) < uint(len(description.Nodes)) {
 			if index, isKnown := c.nodeIndexes[description.Nodes[description.Leaders[shard]].URL]; isKnown {

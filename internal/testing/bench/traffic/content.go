@@ -3,9 +3,9 @@ package traffic
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -22,6 +22,8 @@ import (
 type chainAdapter func(transfer chain.Transfer, requestID string, seed int64, sent history.Time) ([]byte, error)
 
 var chainAdapters = map[api.Chain]chainAdapter{api.ChainSolana: buildSolanaTransfer, api.ChainBase: buildBaseTransfer}
+
+var solanaChain = solana.NewForNetwork(solana.BuildOptions{}.Network)
 
 func buildSolanaTransfer(transfer chain.Transfer, requestID string, seed int64, sent history.Time) ([]byte, error) {
 	const slotDuration = 400 * time.Millisecond
@@ -76,6 +78,18 @@ func (g *Generator) deriveAddresses(purpose domain, owner, count int) []api.Addr
 	return addresses
 }
 
+// deriveTokenAccounts saves each payment of a Solana wallet the derivation of its accounts.
+func (w *wallet) deriveTokenAccounts() {
+	const maxPayeeCount = 16 // Each payment searches them.
+	if w.address.Chain != api.ChainSolana {
+		return
+	}
+	w.account, w.payeeAccounts = solanaChain.DeriveAccount(w.address), make([]chain.Account, min(len(w.firstPolicy.Payees), maxPayeeCount))
+	for i := range w.payeeAccounts {
+		w.payeeAccounts[i] = solanaChain.DeriveAccount(w.firstPolicy.Payees[i])
+	}
+}
+
 // deriveUnlistedPayee returns an address that no policy of the wallet allows.
 func (g *Generator) deriveUnlistedPayee(wallet history.WalletID) api.Address {
 	return g.deriveAddress(domainUnlistedPayee, g.Population.Wallets[wallet].Number, 0)
@@ -97,23 +111,17 @@ func (g *Generator) DescribePayment(id history.PaymentID) (requestID string, tra
 
 func (g *Generator) buildTransaction(id history.PaymentID, request history.Request, builtAt history.Time) (requestID string, transaction []byte) {
 	requestID = formatRequestID(cmp.Or(request.ConflictsWith, id))
-	transfer := chain.Transfer{Wallet: g.wallets[request.Wallet].address, Payee: request.Payee, Amount: request.Amount}
+	w := &g.wallets[request.Wallet]
+	transfer := chain.Transfer{Wallet: w.address, Source: w.account, Payee: request.Payee, Amount: request.Amount}
 	if request.Defect != "" {
 		transfer.Payee = g.deriveUnlistedPayee(request.Wallet)
+	}
+	if index := slices.Index(w.firstPolicy.Payees[:len(w.payeeAccounts)], transfer.Payee); index >= 0 {
+		transfer.Destination = w.payeeAccounts[index]
 	}
 	transaction, err := g.chain(transfer, requestID, g.workload.Seed, builtAt)
 	if err != nil {
 		g.reportError(err)
 	}
 	return requestID, transaction
-}
-
-// encodePaymentBody returns what api.Encode returns for an api.PaymentRequest, without reflection.
-func encodePaymentBody(request history.Request, transaction []byte) []byte {
-	const overhead = 160
-	body := make([]byte, 0, overhead+base64.StdEncoding.EncodedLen(len(transaction)))
-	body = append(append(body, `{"intent":{"asset":"USDC","payee":"`...), request.Payee.String()...)
-	body, _ = request.Amount.AppendText(append(body, `","amount":"`...))
-	body = base64.StdEncoding.AppendEncode(append(body, `"},"transaction":"`...), transaction)
-	return append(body, `"}`...)
 }

@@ -19,6 +19,9 @@ import (
 // drawn, so that they also race with payments in flight.
 const recentCount = 32
 
+// minDispatchInterval bounds the wake-ups of a dispatcher. The delay counts as latency.
+const minDispatchInterval = time.Millisecond
+
 // dispatcher turns arrivals into goroutines. It waits only while as many payments are in flight as the
 // client can have connections. Further goroutines would merely queue, and their stacks and timers
 // would take the CPU that the backlog needs. Latency still runs from the schedule.
@@ -64,15 +67,19 @@ func (d *dispatcher) run(ctx context.Context) error {
 	g, start := d.Generator, d.start
 	defer d.payments.Wait()
 	defer d.startDue()
+	var elapsed time.Duration
 	for arrival := range g.Population.Schedule() {
 		if isHot := g.Population.Wallets[arrival.Wallet].HotNumber != 0; isHot != d.isHot {
 			continue
 		}
-		if len(d.due) >= maxDueCount || time.Since(start) < arrival.Offset || len(d.inFlight) == cap(d.inFlight) {
+		if len(d.due) >= maxDueCount || elapsed < arrival.Offset || len(d.inFlight) == cap(d.inFlight) {
 			d.startDue()
 		}
-		if err := faults.SleepUntil(ctx, start.Add(arrival.Offset)); err != nil {
-			return err
+		if elapsed < arrival.Offset || ctx.Err() != nil {
+			if err := faults.SleepUntil(ctx, start.Add(max(arrival.Offset, elapsed+minDispatchInterval))); err != nil {
+				return err
+			}
+			elapsed = time.Since(start)
 		}
 		g.wallets[arrival.Wallet].isUsed = true
 		if arrival.Kind == workload.KindEdit {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/testing/bench/faults"
 	"github.com/cuvane/cuvane/internal/testing/bench/loadclient"
@@ -89,6 +90,9 @@ type wallet struct {
 	sdkWallet   *client.Wallet
 	isUsed      bool
 	finalSigned api.Amount
+	// These are the token accounts of a Solana wallet and of its first payees.
+	account       chain.Account
+	payeeAccounts []chain.Account
 }
 
 // New returns a generator, or an error if it cannot build payments for the workload's chain.

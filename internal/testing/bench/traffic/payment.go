@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/testing/bench/faults"
 	"github.com/cuvane/cuvane/internal/testing/bench/loadclient"
@@ -77,9 +75,8 @@ func (t *paymentTask) approve(ctx context.Context) {
 	request := t.History.GetRequest(t.id)
 	call := t.newReadCall(t.id, http.MethodPost, "/approvals")
 	call.Key = &t.wallets[request.Wallet].business.approver
-	intent := api.Intent{Asset: api.AssetUSDC, Payee: request.Payee, Amount: request.Amount}
 	var err error
-	if call.Body, err = api.Encode(api.DecisionRequest{Decision: api.DecisionApprove, Intent: intent}); err != nil {
+	if call.Body, err = api.Encode(api.DecisionRequest{Decision: api.DecisionApprove, Intent: buildIntent(request)}); err != nil {
 		t.reportError(err)
 		return
 	}
@@ -126,6 +123,10 @@ func carriesPayment(status int) bool {
 	return status == http.StatusOK || status == http.StatusAccepted || status == http.StatusUnprocessableEntity
 }
 
+func buildIntent(request history.Request) api.Intent {
+	return api.Intent{Asset: api.AssetUSDC, Payee: request.Payee, Amount: request.Amount}
+}
+
 // newPutCall returns the agent's PUT of a payment. Each of its responses goes into the history.
 func (g *Generator) newPutCall(id history.PaymentID) loadclient.Call {
 	request := g.History.GetRequest(id)
@@ -138,10 +139,11 @@ func (g *Generator) newPutCall(id history.PaymentID) loadclient.Call {
 		milliseconds := int64(builtAt.Add(transactionLifetime)) / int64(time.Millisecond)
 		query, validUntil = "?"+api.ValidUntilParameter+"="+strconv.FormatInt(milliseconds, 10), history.ConvertMilliseconds(milliseconds)
 	}
+	body, _ := api.Encode(api.PaymentRequest{Intent: buildIntent(request), Transaction: transaction}) // Only invalid UTF-8 is an error.
 	return loadclient.Call{
 		Method:    http.MethodPut,
 		Target:    w.path + "/payments/" + requestID + query,
-		Body:      encodePaymentBody(request, transaction),
+		Body:      body,
 		Key:       &w.agent,
 		Shard:     w.business.shard,
 		Sender:    w.business.index,
@@ -189,7 +191,7 @@ var putStatuses = map[api.Status]int{
 
 func (g *Generator) parseAnswer(response loadclient.Response, w *wallet, requestID string) history.Answer {
 	answer := history.Answer{Sent: g.ConvertTime(response.Sent), Received: g.ConvertTime(response.Received)}
-	if payment := new(api.Payment); carriesPayment(response.Status) && json.Unmarshal(response.Body, payment) == nil &&
+	if payment := new(api.Payment); carriesPayment(response.Status) && api.DecodePayment(response.Body, payment) == nil &&
 		payment.RequestID == requestID && payment.Wallet == w.name {
 		answer.Payment = payment
 	} else {

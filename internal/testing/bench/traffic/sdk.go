@@ -26,9 +26,8 @@ func (g *Generator) openSDKWallets(ctx context.Context) error {
 func (t *paymentTask) submitWithSDK(ctx context.Context) int {
 	request := t.History.GetRequest(t.id)
 	requestID, transaction := t.DescribePayment(t.id)
-	intent := api.Intent{Asset: api.AssetUSDC, Payee: request.Payee, Amount: request.Amount}
 	sent := t.getTime()
-	payment, err := t.wallets[request.Wallet].sdkWallet.SubmitPayment(ctx, requestID, api.PaymentRequest{Intent: intent, Transaction: transaction})
+	payment, err := t.wallets[request.Wallet].sdkWallet.SubmitPayment(ctx, requestID, api.PaymentRequest{Intent: buildIntent(request), Transaction: transaction})
 	answer := history.Answer{Sent: sent, Received: t.getTime(), Payment: payment}
 	t.History.RecordWait(t.id, answer.Sent, answer.Received)
 	var refused *client.RefusedError

@@ -129,6 +129,7 @@ func (g *Generator) createWallets(ctx context.Context, start, end int) error {
 			return fmt.Errorf("POST %s: wallets[%d] of the response is not wallet %q on %s", call.Target, i, w.name, g.workload.Chain)
 		}
 		w.address = response.Wallets[i].Address
+		w.deriveTokenAccounts()
 	}
 	return nil
 }

@@ -1,15 +1,12 @@
 package traffic
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
-
-	"pgregory.net/rapid"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -19,22 +16,6 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/workload"
 )
-
-func TestPaymentBodyIsCanonical(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		request := history.Request{
-			Payee:  api.Address{Chain: api.ChainSolana, Bytes: rapid.Make[[32]byte]().Draw(t, "payee")},
-			Amount: api.Amount(rapid.Uint64Min(1).Draw(t, "amount")),
-		}
-		transaction := rapid.SliceOfN(rapid.Byte(), 1, 400).Draw(t, "transaction")
-		expected, err := api.Encode(api.PaymentRequest{
-			Intent: api.Intent{Asset: api.AssetUSDC, Payee: request.Payee, Amount: request.Amount}, Transaction: transaction,
-		})
-		if body := encodePaymentBody(request, transaction); err != nil || !bytes.Equal(body, expected) {
-			t.Fatalf("body = %s, expected %s (error %v)", body, expected, err)
-		}
-	})
-}
 
 func TestRequestIDsAreValidAndDistinct(t *testing.T) {
 	isSeen := map[string]bool{}
