@@ -144,7 +144,8 @@ func (s *shard) sign(payment *ledger.Payment) {
 	if s.corruptsRecords.Load() {
 		signature[len(seal.R)]++
 	}
-	s.apply(logformat.AppendRecordBlock(logformat.AppendSealBlock(nil, logformat.SealBlock{seal}), logformat.RecordBlock{logformat.NewRecord(&seal, signature)}))
+	// Corrupt records need an entry version that has no blocks.
+	s.apply(logformat.AppendRecord(logformat.AppendSeal(nil, seal), logformat.NewRecord(&seal, signature)))
 }
 
 func (s *shard) read(read func(*ledger.Ledger)) {
