@@ -77,6 +77,11 @@ func getNameInSeal(batch *KeyBatch) logformat.KeyBatchID {
 // LocateKey returns where the batch that keys names has evaluation's key. isUsable is false unless the wallet retains that
 // batch, the shard retains the seed batch, and both are final and of the named epoch (K4). A retired epoch has no key batch left.
 func (l *Ledger) LocateKey(evaluation *Evaluation, keys logformat.SigningKeys) (key state.KeyRef, isUsable bool) {
+	if l.store.Manifest.Epoch == 0 { // Every wallet has only the batch that generated its key, so none needs loading.
+		//guard:require K4 TestSealWithUnknownKeysHasNoEffect
+		isUsable = keys == logformat.SigningKeys{}
+		return evaluation.Key, isUsable
+	}
 	for batch, offset := range l.store.IterateRetainedBatches(l.store.LoadKeyBatch(evaluation.Key.Batch)) {
 		//guard:reject K4 TestSealNamesARetainedKeyBatchAndSeedBatchOfOneEpoch
 		if getNameInSeal(batch) != keys.KeyBatch || batch.KeyEpoch != keys.Seeds.Epoch || !batch.IsFinal() {
