@@ -11,8 +11,8 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/secp"
 )
 
-// stepBatch gathers the curve arithmetic of several signings into single calls of package secp. Every
-// signing's checks stay exact and separate.
+// stepBatch gathers the curve arithmetic of several signings into single calls of package secp. A signing
+// fails only by its own exact checks.
 type stepBatch struct {
 	random        generator
 	scalars       []group.FieldElement

@@ -12,6 +12,20 @@ var windowOffset = repeatDigit(1<<(windowBits-1), windowBits, windowCount)
 
 // multiplyPoints multiplies lane i of points by scalars[i]. The two halves of a scalar share the doublings.
 func (w *workspace) multiplyPoints(points *pointVector, scalars []Scalar) {
+	w.recodeHalves(scalars)
+	computeMultiples(&w.multiples, points)
+	lookUpMultiple(points, &w.multiples, &w.digits[0][windowCount-1])
+	for window := windowCount - 1; window >= 0; window-- {
+		if window < windowCount-1 {
+			doublePoints(points, windowBits)
+			w.addMultiple(points, 0, window)
+		}
+		w.addMultiple(points, 1, window)
+	}
+}
+
+// recodeHalves sets w.digits to the digits of the two halves of up to eight scalars.
+func (w *workspace) recodeHalves(scalars []Scalar) {
 	var halves [2][laneCount]Scalar
 	for lane, scalar := range scalars {
 		halves[0][lane], halves[1][lane] = splitScalar(scalar)
@@ -19,18 +33,15 @@ func (w *workspace) multiplyPoints(points *pointVector, scalars []Scalar) {
 	for i := range halves {
 		recodeScalars(w.digits[i][:windowCount], halves[i][:len(scalars)], windowOffset, windowBits)
 	}
-	computeMultiples(&w.multiples, points)
-	lookUpMultiple(points, &w.multiples, &w.digits[0][windowCount-1])
-	for window := windowCount - 1; window >= 0; window-- {
-		if window < windowCount-1 {
-			lookUpMultiple(&w.addend, &w.multiples, &w.digits[0][window])
-			doublePoints(points, windowBits)
-			addPoints(points, &w.addend)
-		}
-		lookUpMultiple(&w.addend, &w.multiples, &w.digits[1][window])
+}
+
+// addMultiple adds the entries of w.multiples that one window of a half selects. Half 1 has the weight λ.
+func (w *workspace) addMultiple(sum *pointVector, half, window int) {
+	lookUpMultiple(&w.addend, &w.multiples, &w.digits[half][window])
+	if half == 1 {
 		multiplyField(&w.addend[0], &w.addend[0], &betaVector)
-		addPoints(points, &w.addend)
 	}
+	addPoints(sum, &w.addend)
 }
 
 func computeMultiples(table *multipleTable, points *pointVector) {

@@ -40,6 +40,17 @@ func (portableBackend) verifyEquations(isValid []bool, equations []Equation) {
 	}
 }
 
+func (portableBackend) isSumIdentity(long, short combination) bool {
+	var scalars []*secp256k1.Scalar
+	var points []*secp256k1.Point
+	for _, terms := range []combination{long, short} {
+		for i, point := range terms.points {
+			scalars, points = append(scalars, exportScalar(terms.scalars[i])), append(points, exportPoint(point))
+		}
+	}
+	return new(secp256k1.Point).MultiScalarMult(scalars, points).IsIdentity() == 1
+}
+
 func exportScalar(scalar Scalar) *secp256k1.Scalar {
 	encoding := [32]byte(scalar.Encode())
 	result, _ := secp256k1.NewScalarFromBytes(&encoding) // The second result only reports a reduction.

@@ -62,18 +62,14 @@ func (p *Point) getCoordinate(index int) *[coordinateSize]byte {
 	return (*[coordinateSize]byte)(p.coordinates[index*coordinateSize:])
 }
 
-// Equation is the claim Scalar·Point + BaseScalar·G = Expected, where G is the generator.
-type Equation struct {
-	Scalar, BaseScalar Scalar
-	Point, Expected    Point
-}
-
 // backend implements the exported functions of the same names, which validate the slice lengths.
 type backend interface {
 	decompress(points []Point, encodings []Compressed)
 	multiplyBase(products []Point, scalars []Scalar)
 	sum(sums, terms []Point)
 	verifyEquations(isValid []bool, equations []Equation)
+	// isSumIdentity reports whether long + short is the identity. The scalars of short have magnitudes below 2^128.
+	isSumIdentity(long, short combination) bool
 }
 
 // Decompress decodes each encoding. points[i] is the identity exactly if encodings[i] is invalid.
@@ -95,13 +91,6 @@ func Sum(sums, terms []Point) {
 	}
 	requireLength("terms", len(terms), max(1, len(terms)/len(sums))*len(sums))
 	selectBackend().sum(sums, terms)
-}
-
-// VerifyEquations sets isValid[i] to whether equations[i] holds. Each is checked exactly and by itself,
-// so a verdict reveals nothing about the scalars of another equation.
-func VerifyEquations(isValid []bool, equations []Equation) {
-	requireLength("isValid", len(isValid), len(equations))
-	selectBackend().verifyEquations(isValid, equations)
 }
 
 func requireLength(name string, actual, expected int) {

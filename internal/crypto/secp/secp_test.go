@@ -128,7 +128,62 @@ func TestVerifyEquationsAcceptsExactlyTheTrueOnes(t *testing.T) {
 		isValid := make([]bool, end-start)
 		b.verifyEquations(isValid, equations[start:end])
 		assertEqual(t, isValid, expected[start:end])
+		clear(isValid)
+		VerifyEquations(isValid, equations[start:end])
+		assertEqual(t, isValid, expected[start:end])
+
+		var trueEquations []Equation
+		for i := start; i < end; i++ {
+			if expected[i] {
+				trueEquations = append(trueEquations, equations[i])
+			}
+		}
+		for chunk := range slices.Chunk(trueEquations, maxChunkSize) {
+			if !checkWeightedSum(chunk) {
+				t.Fatalf("the weighted sum of %d true equations between %d and %d is not the identity", len(chunk), start, end)
+			}
+		}
 	})
+}
+
+// generateEquation returns an equation whose right side is too large by deviation·G.
+func generateEquation(random *rand.ChaCha8, deviation Scalar) Equation {
+	scalar, logarithm, baseScalar := generateScalar(random), generateScalar(random), generateScalar(random)
+	return Equation{scalar, baseScalar, multiplyReference(logarithm), multiplyReference(scalar.Multiply(logarithm).Add(baseScalar).Add(deviation))}
+}
+
+// Each index holds a false equation once alone, and once with a neighbor that cancels it in an unweighted sum.
+func TestWeightedSumRejectsFalseEquationAtEveryIndex(t *testing.T) {
+	const count = minWeightedCount + 2
+	random := rand.NewChaCha8([32]byte{7})
+	var trueEquations []Equation
+	for range count {
+		trueEquations = append(trueEquations, generateEquation(random, scalarField.Zero()))
+	}
+	curvetest.RunBackends(t, func(t *testing.T) {
+		for first := range count {
+			equations, expected, isValid := slices.Clone(trueEquations), slices.Repeat([]bool{true}, count), make([]bool, count)
+			for i, deviation := range []int{1, -1} {
+				index := (first + i) % count
+				equations[index], expected[index] = generateEquation(random, scalarField.ConvertInteger(deviation)), false
+				VerifyEquations(isValid, equations)
+				assertEqual(t, isValid, expected)
+			}
+		}
+	})
+}
+
+func TestWeightsDependOnEveryValue(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{8})
+	e, other := generateEquation(random, scalarField.Zero()), generateEquation(random, scalarField.Zero())
+	for i, edited := range []Equation{
+		{other.Scalar, e.BaseScalar, e.Point, e.Expected}, {e.Scalar, other.BaseScalar, e.Point, e.Expected},
+		{e.Scalar, e.BaseScalar, other.Point, e.Expected}, {e.Scalar, e.BaseScalar, e.Point, other.Expected},
+	} {
+		if s := new(weightedSum); s.hashEquations([]Equation{other, e}) == s.hashEquations([]Equation{other, edited}) {
+			t.Errorf("the seed of the weights does not depend on field %d of an equation", i)
+		}
+	}
 }
 
 func TestDecompressMatchesReference(t *testing.T) {
@@ -172,13 +227,13 @@ func TestDecodeRejectsIdentityAndPointsOffTheCurve(t *testing.T) {
 
 func BenchmarkBatches(b *testing.B) {
 	random := rand.NewChaCha8([32]byte{})
-	for _, size := range []int{1, 8, 64} {
+	for _, size := range []int{1, 8, 16, 24, 64, 256} {
 		scalars, points, encodings := make([]Scalar, size), make([]Point, size), make([]Compressed, size)
 		equations, isValid := make([]Equation, size), make([]bool, size)
 		for i := range size {
 			scalars[i] = generateScalar(random)
 			points[i] = multiplyReference(scalars[i])
-			encodings[i], equations[i] = points[i].Compress(), Equation{scalars[i], scalars[i], points[i], points[i]}
+			encodings[i], equations[i] = points[i].Compress(), generateEquation(random, scalarField.Zero())
 		}
 		terms := slices.Repeat(points, 3)
 		measure := func(name string, run func()) {

@@ -26,11 +26,12 @@ const maxInversionBatch = 16
 // workspace holds all the vectors of one call. A heap object of this size starts on a page boundary, so
 // none of them crosses a cache line.
 type workspace struct {
-	addend    pointVector
-	multiples multipleTable
-	results   [maxInversionBatch]pointVector
-	prefixes  [maxInversionBatch + 1]fieldVector // prefixes[i] is the product of the Z of results[:i]
-	power     powerState
+	addend     pointVector
+	multiples  multipleTable
+	results    [maxInversionBatch]pointVector
+	prefixes   [maxInversionBatch + 1]fieldVector // prefixes[i] is the product of the Z of results[:i]
+	power      powerState
+	windowSums [windowCount]pointVector
 
 	digits [2][baseWindowCount]digitVector
 }
