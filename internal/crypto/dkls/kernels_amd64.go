@@ -6,10 +6,12 @@ import (
 	"encoding/binary"
 
 	"golang.org/x/sys/cpu"
+
+	"github.com/cuvane/cuvane/internal/crypto/curve/simd"
 )
 
 func selectBackend() backend {
-	if cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512VAES && cpu.X86.HasAES {
+	if simd.Active == simd.IFMA && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512VAES && cpu.X86.HasAES {
 		return kernelBackend{}
 	}
 	return portableBackend{}

@@ -20,7 +20,7 @@ var ErrNonCanonicalScalar = errors.New("scalar is not below the group order")
 type FieldElement struct {
 	group   ID
 	edwards edwards25519.Scalar
-	koblitz secp256k1.Scalar
+	koblitz modq.Element
 }
 
 // Format implements fmt.Formatter and prints a placeholder for every verb.
@@ -32,16 +32,18 @@ func (g ID) Zero() FieldElement { return FieldElement{group: g} }
 // DecodeScalar decodes a canonical encoding.
 func (g ID) DecodeScalar(encoding Scalar) (x FieldElement, err error) {
 	x.group = g
+	var isCanonical bool
 	switch g {
 	case Ed25519:
 		_, err = x.edwards.SetCanonicalBytes(encoding[:])
+		isCanonical = err == nil
 	case Secp256k1:
-		_, err = x.koblitz.SetCanonicalBytes((*[ScalarSize]byte)(&encoding))
+		x.koblitz, isCanonical = modq.Decode(encoding[:])
 	default:
 		return x, g.Validate()
 	}
-	if err != nil {
-		return x, ErrNonCanonicalScalar
+	if !isCanonical {
+		return g.Zero(), ErrNonCanonicalScalar
 	}
 	return x, nil
 }
@@ -54,7 +56,7 @@ func (g ID) MapToScalar(uniform [32]byte) (x FieldElement) {
 		uniform[31] &= 0x0f
 		_, _ = x.edwards.SetCanonicalBytes(uniform[:]) // Every value below 2^252 is canonical.
 	} else {
-		x.koblitz.SetBytes(&uniform)
+		x.koblitz = modq.Load(uniform[:])
 	}
 	return x
 }
@@ -66,9 +68,7 @@ func (g ID) CombineUniform(weights []int8, uniform [][32]byte) FieldElement {
 		curve.SumSmallMultiples(&sum.edwards, weights, uniform)
 		return sum
 	}
-	var encoding [32]byte
-	modq.SumSmallMultiples(weights, uniform).Store(encoding[:])
-	return g.MapToScalar(encoding)
+	return FieldElement{group: g, koblitz: modq.SumSmallMultiples(weights, uniform)}
 }
 
 // MapToShortScalar returns the scalar below 2^128 with the given 16 bytes. A variable-time
@@ -107,11 +107,18 @@ func (g ID) ConvertInteger(value int) FieldElement {
 }
 
 // Encode returns the canonical encoding of x.
-func (x FieldElement) Encode() Scalar {
+func (x FieldElement) Encode() (encoding Scalar) {
 	if x.group == Ed25519 {
 		return Scalar(x.edwards.Bytes())
 	}
-	return Scalar(x.koblitz.Bytes())
+	x.koblitz.Store(encoding[:])
+	return encoding
+}
+
+// ExportSecp256k1 returns x, a scalar of Secp256k1, in the curve library's type.
+func (x FieldElement) ExportSecp256k1() *secp256k1.Scalar {
+	scalar, _ := secp256k1.NewScalarFromBytes(new([ScalarSize]byte(x.Encode()))) // The second result only reports a reduction.
+	return scalar
 }
 
 // Add returns x + y.
@@ -119,7 +126,7 @@ func (x FieldElement) Add(y FieldElement) FieldElement {
 	if x.group == Ed25519 {
 		x.edwards.Add(&x.edwards, &y.edwards)
 	} else {
-		x.koblitz.Add(&x.koblitz, &y.koblitz)
+		x.koblitz = x.koblitz.Add(y.koblitz)
 	}
 	return x
 }
@@ -129,7 +136,7 @@ func (x FieldElement) Subtract(y FieldElement) FieldElement {
 	if x.group == Ed25519 {
 		x.edwards.Subtract(&x.edwards, &y.edwards)
 	} else {
-		x.koblitz.Subtract(&x.koblitz, &y.koblitz)
+		x.koblitz = x.koblitz.Subtract(y.koblitz)
 	}
 	return x
 }
@@ -139,7 +146,7 @@ func (x FieldElement) Multiply(y FieldElement) FieldElement {
 	if x.group == Ed25519 {
 		x.edwards.Multiply(&x.edwards, &y.edwards)
 	} else {
-		x.koblitz.Multiply(&x.koblitz, &y.koblitz)
+		x.koblitz = x.koblitz.MultiplyAdd(y.koblitz, modq.Element{})
 	}
 	return x
 }
@@ -149,7 +156,7 @@ func (x FieldElement) Invert() FieldElement {
 	if x.group == Ed25519 {
 		x.edwards.Invert(&x.edwards)
 	} else {
-		x.koblitz.Invert(&x.koblitz)
+		x.koblitz = modq.Load(secp256k1.NewScalar().Invert(x.ExportSecp256k1()).Bytes())
 	}
 	return x
 }
@@ -159,5 +166,5 @@ func (x FieldElement) Equal(y FieldElement) bool {
 	if x.group == Ed25519 {
 		return x.edwards.Equal(&y.edwards) == 1
 	}
-	return x.koblitz.Equal(&y.koblitz) == 1
+	return x.koblitz.Equal(y.koblitz)
 }

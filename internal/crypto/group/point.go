@@ -48,7 +48,7 @@ func (x FieldElement) MultiplyGenerator() (p Point) {
 	if x.group == Ed25519 {
 		p.edwards.ScalarBaseMult(&x.edwards)
 	} else {
-		p.koblitz.ScalarBaseMult(&x.koblitz)
+		p.koblitz.ScalarBaseMult(x.ExportSecp256k1())
 	}
 	return p
 }
@@ -130,7 +130,7 @@ func (p Point) Multiply(x FieldElement) Point {
 	if p.group == Ed25519 {
 		p.edwards.ScalarMult(&x.edwards, &p.edwards)
 	} else {
-		p.koblitz.ScalarMult(&x.koblitz, &p.koblitz)
+		p.koblitz.ScalarMult(x.ExportSecp256k1(), &p.koblitz)
 	}
 	return p
 }
@@ -172,7 +172,7 @@ func (g ID) VarTimeMultiScalarMultiply(scalars []FieldElement, points []Point) P
 			collectFields(points, func(p *Point) edwards25519.Point { return p.edwards }))
 	} else {
 		sum.koblitz.MultiScalarMultVartime(
-			collectFields(scalars, func(x *FieldElement) *secp256k1.Scalar { return &x.koblitz }),
+			collectFields(scalars, (*FieldElement).ExportSecp256k1),
 			collectFields(points, func(p *Point) *secp256k1.Point { return &p.koblitz }))
 	}
 	return sum

@@ -1,12 +1,14 @@
-// Package modq computes with vectors of integers modulo q, the order of secp256k1, in constant time.
+// Package modq computes with integers modulo q, the order of secp256k1, and with vectors of them, in
+// constant time.
 //
-// The suppliers of ECDSA correlations handle thousands of scalars that they use once or twice. The curve
+// The ECDSA signers and suppliers handle thousands of scalars that they use once or twice. The curve
 // library converts each to and from Montgomery form and reduces each product; this package does neither.
 package modq
 
 import (
 	"encoding/binary"
 	"math/bits"
+	"unsafe"
 )
 
 // Element is an integer below q, in little-endian limbs.
@@ -33,6 +35,15 @@ func loadInteger(data []byte) Element {
 
 // Load reads 32 big-endian bytes modulo q. Uniform bytes give a bias below 2^-127.
 func Load(data []byte) Element { return loadInteger(data).reduceOnce(0) }
+
+// Decode is like Load, and also reports whether the value in data is below q.
+func Decode(data []byte) (x Element, isCanonical bool) {
+	x = Load(data)
+	return x, x.Equal(loadInteger(data))
+}
+
+// Equal reports whether x and y are the same.
+func (x Element) Equal(y Element) bool { return (x.l0^y.l0)|(x.l1^y.l1)|(x.l2^y.l2)|(x.l3^y.l3) == 0 }
 
 // ConvertInteger returns value as an Element.
 func ConvertInteger(value uint64) Element { return Element{l0: value} }
@@ -86,7 +97,11 @@ func (x Element) Subtract(y Element) Element {
 }
 
 // MultiplyAdd returns x·y + z.
-func (x Element) MultiplyAdd(y, z Element) Element {
+func (x Element) MultiplyAdd(y, z Element) (result Element) {
+	if hasKernel {
+		multiplyAddElement(unsafe.Pointer(&result), unsafe.Pointer(&x), unsafe.Pointer(&y), unsafe.Pointer(&z))
+		return result
+	}
 	sum := accumulator{low: z}
 	sum.addProduct(x, y)
 	return sum.reduce()

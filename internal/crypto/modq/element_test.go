@@ -3,6 +3,7 @@ package modq
 import (
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	decred "github.com/decred/dcrd/dcrec/secp256k1/v4"
@@ -43,6 +44,7 @@ func TestElementArithmeticMatchesBigIntegers(t *testing.T) {
 		assertCongruent(t, "load", x, bigX)
 		assertCongruent(t, "add", x.Add(y), new(big.Int).Add(bigX, bigY))
 		assertCongruent(t, "subtract", x.Subtract(y), new(big.Int).Sub(bigX, bigY))
+		assertCongruent(t, "multiplyAdd", x.MultiplyAdd(y, x), new(big.Int).Add(new(big.Int).Mul(bigX, bigY), bigX))
 		wide := new(big.Int).Lsh(bigY, 256)
 		assertCongruent(t, "reduce", (&accumulator{low: rawX, high: y}).reduce(), wide.Add(wide, bigX))
 		sum.addProduct(x, y)
@@ -65,5 +67,26 @@ func TestReduceHandlesFinalCarry(t *testing.T) {
 	sum := accumulator{loadInteger(low.FillBytes(make([]byte, 32))), loadInteger(high.FillBytes(make([]byte, 32)))}
 	if actual := convertToBig(sum.reduce()); actual.Cmp(target.Mod(target, groupOrder)) != 0 {
 		t.Errorf("got %x, expected %x", actual, target)
+	}
+
+	// x·(2^256 − 1) + z has the same halves. Smaller values of z pass the carry and the multiple 2q.
+	maxInteger := new(big.Int).Sub(radix, big.NewInt(1))
+	for _, factor := range []int64{0, 1, 2} {
+		for _, offset := range []int64{-2, -1, 0, 1} {
+			wide := new(big.Int).Add(new(big.Int).Mul(high, radix), low)
+			wide.Sub(wide, new(big.Int).Mul(complement, big.NewInt(factor))).Sub(wide, big.NewInt(offset))
+			quotient, remainder := new(big.Int).DivMod(wide, maxInteger, new(big.Int))
+			var result Vector
+			var operands [3]Vector
+			for i, value := range []*big.Int{quotient, maxInteger, remainder} {
+				operands[i].Fill(loadInteger(value.FillBytes(make([]byte, ElementSize))))
+			}
+			forEachImplementation(t, func(t *testing.T) {
+				result.SetMultiplyAdd(&operands[0], &operands[1], &operands[2])
+				stored := slices.Clone(result[:ElementSize])
+				slices.Reverse(stored)
+				assertCongruent(t, "SetMultiplyAdd", loadInteger(stored), wide)
+			})
+		}
 	}
 }

@@ -2,6 +2,10 @@
 
 package modq
 
-var hasKernel = false
+import "unsafe"
+
+var hasKernel, hasVectorKernel = false, false
+
+func multiplyAddElement(_, _, _, _ unsafe.Pointer) { panic("modq: this build has no kernel") }
 
 func multiplyAddElements(_, _, _, _ *byte, _ int) { panic("modq: this build has no kernel") }

@@ -1,6 +1,9 @@
 package modq
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"unsafe"
+)
 
 const (
 	// VectorLength is the number of elements in a Vector.
@@ -54,11 +57,22 @@ func (v *Vector) Fill(x Element) {
 // SetMultiplyAdd sets v[j] = x[j]·y[j] + z[j].
 func (v *Vector) SetMultiplyAdd(x, y, z *Vector) {
 	if hasKernel {
-		multiplyAddElements(&v[0], &x[0], &y[0], &z[0], VectorLength)
+		multiplyAddWithKernel(v[:], x[:], y[:], z[:])
 		return
 	}
 	for j := range VectorLength {
 		v.SetElement(j, x.GetElement(j).MultiplyAdd(y.GetElement(j), z.GetElement(j)))
+	}
+}
+
+// multiplyAddWithKernel is SetMultiplyAdd for the elements of result, a multiple of 8.
+func multiplyAddWithKernel(result, x, y, z []byte) {
+	if hasVectorKernel {
+		multiplyAddElements(&result[0], &x[0], &y[0], &z[0], len(result)/ElementSize)
+		return
+	}
+	for i := 0; i < len(result); i += ElementSize {
+		multiplyAddElement(unsafe.Pointer(&result[i]), unsafe.Pointer(&x[i]), unsafe.Pointer(&y[i]), unsafe.Pointer(&z[i]))
 	}
 }
 
@@ -132,7 +146,7 @@ func ComputeInnerProduct(x, y *Vector) (sum Element) {
 	}
 	var partialSums Vector
 	for offset := 0; offset < VectorSize; offset += chunkLength * ElementSize {
-		multiplyAddElements(&partialSums[0], &x[offset], &y[offset], &partialSums[0], chunkLength)
+		multiplyAddWithKernel(partialSums[:chunkLength*ElementSize], x[offset:], y[offset:], partialSums[:])
 	}
 	for j := range chunkLength {
 		sum = sum.Add(partialSums.GetElement(j))

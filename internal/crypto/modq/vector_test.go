@@ -9,9 +9,10 @@ import (
 )
 
 func forEachImplementation(t *testing.T, test func(*testing.T)) {
-	// The last value is the original one.
-	for _, hasKernel = range slices.Compact([]bool{false, hasKernel}) {
-		t.Run(fmt.Sprint("kernel=", hasKernel), test)
+	defer func(scalar, vector bool) { hasKernel, hasVectorKernel = scalar, vector }(hasKernel, hasVectorKernel)
+	for _, kernels := range slices.Compact([][2]bool{{false, false}, {hasKernel, false}, {hasKernel, hasVectorKernel}}) {
+		hasKernel, hasVectorKernel = kernels[0], kernels[1]
+		t.Run(fmt.Sprintf("kernel=%t,vector=%t", hasKernel, hasVectorKernel), test)
 	}
 }
 

@@ -26,7 +26,7 @@ type baseTable struct {
 var getBaseTable = sync.OnceValue(func() *baseTable {
 	half := group.Secp256k1.ConvertInteger(2).Invert()
 	table := &baseTable{offset: repeatDigit(1<<baseWindowBits-1, baseWindowBits, baseWindowCount).Multiply(half)}
-	first := new(secp256k1.Point).ScalarBaseMult(exportScalar(half))
+	first := new(secp256k1.Point).ScalarBaseMult(half.ExportSecp256k1())
 	for i := range table.windows {
 		entry, step := secp256k1.NewPointFrom(first), new(secp256k1.Point).Double(first)
 		for j := range 1 << (baseWindowBits - 1) {

@@ -80,8 +80,7 @@ func (w *workspace) storeResults(points []Point) {
 	clear(w.prefixes[:len(results)+1])
 }
 
-// bVector holds the constant of the curve y² = x³ + 7.
-var bVector = broadcast([32]byte{31: 7})
+var bVector = broadcast([32]byte{31: curveB})
 
 func (vectorBackend) decompress(points []Point, encodings []Compressed) {
 	w := acquireWorkspace()

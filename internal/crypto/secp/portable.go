@@ -16,7 +16,7 @@ func (portableBackend) decompress(points []Point, encodings []Compressed) {
 
 func (portableBackend) multiplyBase(products []Point, scalars []Scalar) {
 	for i := range scalars {
-		products[i] = importPoint(new(secp256k1.Point).ScalarBaseMult(exportScalar(scalars[i])))
+		products[i] = importPoint(new(secp256k1.Point).ScalarBaseMult(scalars[i].ExportSecp256k1()))
 	}
 }
 
@@ -34,8 +34,8 @@ func (portableBackend) sum(sums, terms []Point) {
 func (portableBackend) verifyEquations(isValid []bool, equations []Equation) {
 	for i := range equations {
 		e := &equations[i]
-		sum := new(secp256k1.Point).ScalarMult(exportScalar(e.Scalar), exportPoint(e.Point))
-		sum.Add(sum, new(secp256k1.Point).ScalarBaseMult(exportScalar(e.BaseScalar)))
+		sum := new(secp256k1.Point).ScalarMult(e.Scalar.ExportSecp256k1(), exportPoint(e.Point))
+		sum.Add(sum, new(secp256k1.Point).ScalarBaseMult(e.BaseScalar.ExportSecp256k1()))
 		isValid[i] = sum.Equal(exportPoint(e.Expected)) == 1
 	}
 }
@@ -45,16 +45,10 @@ func (portableBackend) isSumIdentity(long, short combination) bool {
 	var points []*secp256k1.Point
 	for _, terms := range []combination{long, short} {
 		for i, point := range terms.points {
-			scalars, points = append(scalars, exportScalar(terms.scalars[i])), append(points, exportPoint(point))
+			scalars, points = append(scalars, terms.scalars[i].ExportSecp256k1()), append(points, exportPoint(point))
 		}
 	}
 	return new(secp256k1.Point).MultiScalarMult(scalars, points).IsIdentity() == 1
-}
-
-func exportScalar(scalar Scalar) *secp256k1.Scalar {
-	encoding := [32]byte(scalar.Encode())
-	result, _ := secp256k1.NewScalarFromBytes(&encoding) // The second result only reports a reduction.
-	return result
 }
 
 func exportPoint(p Point) *secp256k1.Point {

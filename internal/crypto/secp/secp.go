@@ -12,10 +12,14 @@ package secp
 import (
 	"fmt"
 
+	"github.com/holiman/uint256"
+
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
 const (
+	// curveB is the constant of the curve y² = x³ + 7.
+	curveB         = 7
 	coordinateSize = 32
 	// evenPrefix starts a compressed encoding with an even y. An odd y sets its lowest bit.
 	evenPrefix = 2
@@ -34,10 +38,22 @@ type Point struct {
 	coordinates group.Commitment
 }
 
+var (
+	fieldModulus    = uint256.Int{1<<64 - 1<<32 - 977, 1<<64 - 1, 1<<64 - 1, 1<<64 - 1}
+	fieldReciprocal = uint256.Reciprocal(&fieldModulus)
+)
+
 // Decode returns the point that encoding stands for, which is never the identity.
 func Decode(encoding *group.Commitment) (Point, error) {
-	if _, err := group.Secp256k1.DecodeCommitment(encoding); err != nil {
-		return Point{}, err
+	var x, y, left, right uint256.Int
+	x.SetBytes32(encoding[:coordinateSize])
+	y.SetBytes32(encoding[coordinateSize:])
+	left.MulModWithReciprocal(&y, &y, &fieldModulus, &fieldReciprocal)
+	right.MulModWithReciprocal(&x, &x, &fieldModulus, &fieldReciprocal)
+	right.MulModWithReciprocal(&right, &x, &fieldModulus, &fieldReciprocal).AddMod(&right, uint256.NewInt(curveB), &fieldModulus)
+	//guard:reject I2 TestDecodeMatchesReference
+	if !x.Lt(&fieldModulus) || !y.Lt(&fieldModulus) || left != right {
+		return Point{}, group.ErrInvalidCommitment
 	}
 	return Point{*encoding}, nil
 }

@@ -225,6 +225,30 @@ func TestDecodeRejectsIdentityAndPointsOffTheCurve(t *testing.T) {
 	}
 }
 
+// A small coordinate has a second, non-canonical encoding, which is greater by p.
+func TestDecodeMatchesReference(t *testing.T) {
+	cubeRootExponent := new(big.Int).Div(new(big.Int).Add(fieldPrime, big.NewInt(2)), big.NewInt(9))
+	validCount := 0
+	for small := range int64(30) {
+		x, y := new(big.Int).Exp(big.NewInt(small*small-curveB), cubeRootExponent, fieldPrime), new(big.Int)
+		y.ModSqrt(big.NewInt(small*small*small+curveB), fieldPrime)
+		for _, value := range []*big.Int{big.NewInt(small), new(big.Int).Add(fieldPrime, big.NewInt(small))} {
+			for _, point := range [][2][32]byte{{encodeInteger(value), encodeInteger(y)}, {encodeInteger(x), encodeInteger(value)}} {
+				encoding := slices.Concat([]byte{decred.PubKeyFormatUncompressed}, point[0][:], point[1][:])
+				_, expected := decred.ParsePubKey(encoding)
+				if _, err := Decode((*group.Commitment)(encoding[1:])); (err == nil) != (expected == nil) {
+					t.Errorf("%x has error %v, but the reference returns %v", encoding, err, expected)
+				} else if err == nil {
+					validCount++
+				}
+			}
+		}
+	}
+	if validCount == 0 {
+		t.Error("no encoding was valid")
+	}
+}
+
 func BenchmarkBatches(b *testing.B) {
 	random := rand.NewChaCha8([32]byte{})
 	for _, size := range []int{1, 8, 16, 24, 64, 256} {
@@ -248,6 +272,11 @@ func BenchmarkBatches(b *testing.B) {
 		measure("MultiplyBase", func() { MultiplyBase(points, scalars) })
 		measure("VerifyEquations", func() { VerifyEquations(isValid, equations) })
 		measure("Sum", func() { Sum(points, terms) })
+		measure("Decode", func() {
+			for i := range points {
+				_, _ = Decode(&points[i].coordinates)
+			}
+		})
 		measure("Decompress", func() { Decompress(points, encodings) })
 	}
 }
