@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/lib/prefetch"
 )
 
@@ -18,14 +17,10 @@ func prefetchSubmissions(submissions []*SubmittedRequest) {
 
 // prefetchRequests prepares the ledger and the intake for the first ledger.PrefetchWindow of submissions.
 func (c *Coordinator) prefetchRequests(submissions []*SubmittedRequest) {
-	requests := make([]*logformat.Request, 0, ledger.PrefetchWindow)
-	for _, submission := range submissions[:min(len(submissions), ledger.PrefetchWindow)] {
-		request := submission.Request
-		prefetch.String(request.Business)
-		prefetch.String(request.RequestID)
-		prefetch.Slice(request.Transaction)
-		c.intake.proposed.Prefetch(hashSignature(&request.Signature))
-		requests = append(requests, request)
+	submissions = submissions[:min(len(submissions), ledger.PrefetchWindow)]
+	for step := range ledger.PrefetchStepCount {
+		for _, submission := range submissions {
+			submission.prepared.Prefetch(step)
+		}
 	}
-	c.config.Ledger.PrefetchRequests(requests)
 }

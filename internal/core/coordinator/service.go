@@ -38,8 +38,8 @@ type Service struct {
 	StageLatencies [StageCount]latency.Histogram
 	// Openings holds the seals that have enough mask shares to be opened and verified.
 	Openings *work.FairQueue[*opening]
-	// RetryLookups holds the submissions that probably repeat a final payment on the disk.
-	RetryLookups *work.Queue[retryLookup]
+	// DiskReads holds the submissions whose prechecks need the disk.
+	DiskReads *work.Queue[diskRead]
 	// Counters count payments since the node started.
 	Counters struct{ Rounds, Hedges, Abstentions, Signatures atomic.Uint64 }
 
@@ -53,6 +53,6 @@ type Service struct {
 func NewService(config ServiceConfig) *Service {
 	service := &Service{config: config, protocols: [...]protocol{scheme.FROST: frostScheme{config.Pool}, scheme.ECDSA: ecdsaScheme{}}}
 	service.Openings = work.NewBlockQueue(math.MaxInt, config.Notify, func(job *opening) int { return len(job.members) }, service.openSeals)
-	service.RetryLookups = work.NewQueue(maxQueuedRetries, config.Notify, lookUpRetries)
+	service.DiskReads = work.NewQueue(maxQueuedDiskReads, config.Notify, runDiskReads)
 	return service
 }

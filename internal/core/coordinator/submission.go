@@ -47,8 +47,8 @@ type SubmittedRequest struct {
 	deadline   time.Duration
 	// hasPassedBarrier says that a read barrier has passed since the request arrived.
 	hasPassedBarrier bool
-	// hasTriedLookup says that startRetryLookup has seen the request.
-	hasTriedLookup bool
+	// hasReadDisk says that startDiskRead has found something to read.
+	hasReadDisk bool
 	// hasCreatedWallets says that the request is a creation that has taken effect.
 	hasCreatedWallets bool
 	// rejection is the answer that waits for the log to remember the request as rejected.
@@ -60,6 +60,13 @@ type SubmittedRequest struct {
 	// signatureHash and nextProposed belong to proposalTable.
 	signatureHash hashtable.Hash
 	nextProposed  *SubmittedRequest
+	prepared      ledger.PreparedRequest
+}
+
+// GetPrepared returns the argument for ledger.Preparer.PrepareRequest, which should precede Coordinator.Submit.
+func (s *SubmittedRequest) GetPrepared() *ledger.PreparedRequest {
+	s.prepared.Request = s.Request
+	return &s.prepared
 }
 
 func (s *SubmittedRequest) finish(outcome ledger.Outcome, err error) {
@@ -146,10 +153,10 @@ func (c *Coordinator) precheckSubmissions() error {
 			c.deliver(submission, c.config.Ledger.RejectFutureRequest(submission.Request, clusterTime))
 			continue
 		}
-		if c.startRetryLookup(submission) {
+		if c.startDiskRead(submission, clusterTime) {
 			continue
 		}
-		outcome, isDone, err := c.config.Ledger.Precheck(submission.Request, clusterTime)
+		outcome, isDone, err := c.config.Ledger.PrecheckPrepared(submission.GetPrepared(), clusterTime)
 		switch {
 		case err != nil:
 			return err
@@ -199,7 +206,7 @@ func (c *Coordinator) proposeRequest(submission *SubmittedRequest) {
 		c.gates.countUnsealed(request, 1)
 		c.proposer.payments = append(c.proposer.payments, request)
 	}
-	c.proposer.add(c.config.Ledger.AppendRequest(c.proposer.commands, request))
+	c.proposer.add(c.config.Ledger.AppendPrepared(c.proposer.commands, submission.GetPrepared()))
 }
 
 // AwaitsRequest reports whether a caller waits for the outcome of the command with this signature.

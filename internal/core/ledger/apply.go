@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
@@ -28,44 +26,35 @@ const (
 )
 
 // applyCommands executes the commands of entry, up to the first malformed one.
-func (l *Ledger) applyCommands(entry []byte) {
-	commands, err := l.decoder.DecodeCommands(entry)
-	for window := range slices.Chunk(commands, PrefetchWindow) {
-		l.prefetcher.prefetchCommands(window)
-		l.applyWindow(window)
+func (l *Ledger) applyCommands(entry *PreparedEntry) {
+	if !entry.isDecoded {
+		entry.decode()
 	}
-	if err != nil {
-		l.verdicts = append(l.verdicts, verdictMalformed)
-	}
-	l.decoder.Reset()
-}
-
-// applyWindow executes at most PrefetchWindow commands, and verifies their records together.
-func (l *Ledger) applyWindow(window []logformat.Command) {
-	signatures := l.windowSignatures[:len(window)]
-	defer clear(signatures)
-	for i, command := range window {
-		record, isRecord := command.(*logformat.Record)
-		if !isRecord {
+	for i, command := range entry.commands {
+		if i%PrefetchWindow == 0 {
+			l.prefetchCommands(entry.commands[i:])
+		}
+		if record, isRecord := command.(*preparedRecord); isRecord {
+			l.applyRecord(record.Record, l.hasRule(rule.VerifiedRecords) && l.isValidRecord(entry.commands[i:]))
+		} else {
 			l.applyCommand(command)
-			continue
 		}
-		if l.hasRule(rule.VerifiedRecords) && signatures[i].Wallet == nil && record.Signature != nil && l.findSealedPayment(record.Payment) != nil {
-			l.verifyRecords(window[i:], signatures[i:])
-		}
-		l.applyRecord(record, signatures[i].IsValid)
+		l.prepared = nil
+	}
+	if entry.isMalformed {
+		l.verdicts = append(l.verdicts, verdictMalformed)
 	}
 }
 
 func (l *Ledger) applyCommand(command logformat.Command) {
 	switch command := command.(type) {
-	case *logformat.CompactPayment:
+	case *preparedPayment:
 		l.applyCompactPayment(command)
 	case *logformat.Seal:
 		l.applySeal(command)
 	case *logformat.Failure:
 		l.applyFailure(command)
-	case *logformat.SignedCall:
+	case *preparedCall:
 		l.applySignedCall(command)
 	case *logformat.Abort:
 		l.applyAbort(command)

@@ -23,7 +23,15 @@ type OpenedSeal struct {
 var assemblers = [scheme.Count]func([]*OpenedSeal){scheme.FROST: assembleEd25519Signatures, scheme.ECDSA: assembleECDSASignatures}
 
 // AssembleSignatures sets the Signature of each of candidates that gives a valid one in the scheme id.
-func AssembleSignatures(id scheme.ID, candidates []*OpenedSeal) { assemblers[id](candidates) }
+// Its record then needs no verification on this node.
+func AssembleSignatures(id scheme.ID, candidates []*OpenedSeal) {
+	assemblers[id](candidates)
+	for _, candidate := range candidates {
+		if candidate.Signature != nil {
+			candidate.Evaluation.ValidSignature.Store(new(string(candidate.Signature)))
+		}
+	}
+}
 
 func assembleEd25519Signatures(candidates []*OpenedSeal) {
 	const pointSize = 32

@@ -61,14 +61,15 @@ func (l *Ledger) storeChange(b *state.Business, c *record.Change) {
 			l.reportRemovedKeys(b.ID, "", b.Policy.Approvers, change.BusinessPolicy.Approvers)
 			l.reportRemovedKeys(b.ID, "", b.Policy.Readers, change.BusinessPolicy.Readers)
 		}
-		b.Policy, b.Senders = policy.NewBusiness(change.BusinessPolicy), change.SentBy
+		b.SetPolicy(policy.NewBusiness(change.BusinessPolicy))
+		b.Senders = change.SentBy
 		l.store.SetShared(l.store.MakeBusinessKey(state.PrefixBusinessPolicy, b.Number), c.Content)
 		l.store.Businesses.Put(b, len(c.Content))
 	case api.ChangeWalletPolicy:
 		w := l.store.LoadWallet(b, c.Wallet)
 		countDependencies(&b.AdminState, w.Policy, -1)
 		previousAgents := w.Policy.Agents
-		w.Policy = policy.NewWallet(l.store.DescribeChange(c, l.meta.Head.Time).WalletPolicy)
+		w.SetPolicy(policy.NewWallet(l.store.DescribeChange(c, l.meta.Head.Time).WalletPolicy))
 		l.reportRemovedKeys(b.ID, c.Wallet, previousAgents, l.listUnexpiredAgents(w))
 		countDependencies(&b.AdminState, w.Policy, 1)
 		links.InWallet, w.LastChange = w.LastChange, sequence

@@ -23,3 +23,12 @@ func (l *Ledger) recoverDefect(err *error) {
 		panic(cause)
 	}
 }
+
+// ignoreDefect, when deferred, ends a preparation after a runtime error. The ledger repeats the work, and so reports it.
+func ignoreDefect() {
+	switch cause := recover().(type) {
+	case nil, runtime.Error:
+	default:
+		panic(cause)
+	}
+}

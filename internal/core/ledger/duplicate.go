@@ -6,6 +6,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
@@ -18,23 +19,34 @@ import (
 //
 // The first way halves the keys that a payment stores and looks up (journal/hashed-keys.md).
 
+// A duplicateSearch says which keys can lead to another payment with a payload.
+type duplicateSearch struct{ hasOwnMemo, hasForeignMemo, usesPayloadKey bool }
+
+func planDuplicateSearch(accepted *chain.Accepted, requestID string, hasNoPayloadKeys bool, version logformat.EntryVersion) duplicateSearch {
+	hasMemo := version.Has(rule.MemoIndex) && len(accepted.Memo) > 0
+	hasOwnMemo := hasMemo && string(accepted.Memo) == requestID
+	search := duplicateSearch{hasOwnMemo: hasOwnMemo, hasForeignMemo: hasMemo && !hasOwnMemo}
+	//guard:reject I3 TestDuplicateIsFoundWhateverItsMemo only=hasNoPayloadKeys
+	if !hasOwnMemo || !hasNoPayloadKeys {
+		search.usesPayloadKey = true
+	}
+	return search
+}
+
 // findDuplicate returns the open or sealed payment that has the accepted payload, or nil. PayloadKey is
 // the key that c needs, or zero if its memo serves.
 func (l *Ledger) findDuplicate(c *candidate, accepted *chain.Accepted) (duplicate *Payment, payloadKey state.IndexKey) {
 	w := c.wallet
-	hasMemo := l.hasRule(rule.MemoIndex) && len(accepted.Memo) > 0
-	hasOwnMemo := hasMemo && string(accepted.Memo) == c.requestID
-	//guard:reject I3 TestDuplicateIsFoundWhateverItsMemo only=HasNoPayloadKeys
-	if !hasOwnMemo || !w.HasNoPayloadKeys {
+	search := planDuplicateSearch(accepted, c.requestID, w.HasNoPayloadKeys, l.meta.Version)
+	if search.usesPayloadKey {
 		payloadKey = state.MakeWalletIndexKey(state.PrefixPayload, w.WalletKey, accepted.Payload)
-		l.prefetcher.prefetchKey(payloadKey)
 		duplicate = l.findPayment(c.business, w, payloadKey)
 	}
-	if hasOwnMemo {
+	if search.hasOwnMemo {
 		return duplicate, state.IndexKey{}
 	}
 	//guard:reject I3 TestDuplicateIsFoundWhateverItsMemo
-	if hasMemo && duplicate == nil {
+	if search.hasForeignMemo && duplicate == nil {
 		duplicate = l.findDuplicateByMemo(c, accepted)
 	}
 	return duplicate, payloadKey
@@ -53,9 +65,9 @@ func (l *Ledger) findDuplicateByMemo(c *candidate, accepted *chain.Accepted) *Pa
 
 // recordPayloadKey records that a payment of w has a payload key.
 func recordPayloadKey(s *state.Store, w *state.Wallet) {
-	if w.HasNoPayloadKeys {
-		w.HasNoPayloadKeys = false
+	if changed := w.WalletRecord; changed.HasNoPayloadKeys {
+		changed.HasNoPayloadKeys = false
 		//guard:effect I3 TestDuplicateIsFoundWhateverItsMemo
-		s.SaveWalletRecord(w.WalletKey, w.WalletRecord)
+		s.SaveWalletRecord(w.WalletKey, changed)
 	}
 }

@@ -93,18 +93,33 @@ func (l *Ledger) evaluate(c candidate, now int64) (v verdict) {
 }
 
 func (l *Ledger) checkTransaction(c candidate, now int64) verdict {
-	w, limits := c.wallet, c.wallet.Policy.GetChainLimits(now)
-	limits.AllowsUnexecutable = !l.hasRule(rule.ExecutableTransactions)
-	return l.checkTransfer(c, w.MakeTransfer(c.intent), limits)
+	limits := getChainLimits(c.wallet.Policy, now, l.meta.Version)
+	if check := l.prepared.findCheck(&c, limits); check != nil {
+		return l.checkAccepted(c, limits, check.accepted, check.reasonCode)
+	}
+	return l.checkTransfer(c, c.wallet.MakeTransfer(c.intent), limits)
 }
 
 // checkTransfer accepts c's transaction if it makes transfer within limits, and no other payment has it.
 func (l *Ledger) checkTransfer(c candidate, transfer chain.Transfer, limits chain.Limits) verdict {
-	w := c.wallet
-	accepted, reason := w.Chain.Check(c.transaction, transfer, limits)
-	//guard:reject I1 TestRefusalsAreFinal
+	accepted, reasonCode := checkChain(c.wallet.Chain, c.transaction, transfer, limits)
+	return l.checkAccepted(c, limits, accepted, reasonCode)
+}
+
+// checkChain is chain.Chain.Check with only the code of the reason, which is empty if there is none.
+func checkChain(walletChain chain.Chain, transaction []byte, transfer chain.Transfer, limits chain.Limits) (chain.Accepted, api.ReasonCode) {
+	accepted, reason := walletChain.Check(transaction, transfer, limits)
 	if reason != nil {
-		return verdict{refusal: &policy.Refusal{Code: reason.Code, ChainLimits: limits}}
+		return accepted, reason.Code
+	}
+	return accepted, ""
+}
+
+// checkAccepted is checkTransfer, given the results of checkChain.
+func (l *Ledger) checkAccepted(c candidate, limits chain.Limits, accepted chain.Accepted, reasonCode api.ReasonCode) verdict {
+	//guard:reject I1 TestRefusalsAreFinal
+	if reasonCode != "" {
+		return verdict{refusal: &policy.Refusal{Code: reasonCode, ChainLimits: limits}}
 	}
 	duplicate, key := l.findDuplicate(&c, &accepted)
 	//guard:reject I3 TestRefusalsAreFinal
@@ -137,6 +152,11 @@ func (l *Ledger) hasAwaitingQuota(b *state.Business, w *state.Wallet) bool {
 
 func (l *Ledger) hasSigningQuota() bool {
 	return l.index.byID.Len()-l.awaitingCount < MaxSigningPerShard
+}
+
+// hasAllQuotas reports whether checkQuotas accepts every verdict.
+func (l *Ledger) hasAllQuotas(b *state.Business, w *state.Wallet, now int64) bool {
+	return l.hasRefusalQuota(w, now) && l.hasAwaitingQuota(b, w) && l.hasSigningQuota()
 }
 
 // checkQuotas returns a problem if the ledger may not record a new payment that has verdict v.
@@ -197,7 +217,11 @@ func (l *Ledger) applyVerdict(p *Payment, request *logformat.Request, v *verdict
 	}
 	//guard:effect I3 TestBytesAreNotSealedFromValidUntil
 	p.ValidUntil = selectEarlier(p.ValidUntil, l.getValidUntil(request))
-	l.store.SetEvaluation(p, request, v.payload)
+	if l.prepared.hasDigest(p, request) {
+		p.SetEvaluation(request, v.payload, l.prepared.check.digest)
+	} else {
+		l.store.SetEvaluation(p, request, v.payload)
+	}
 	if p.RecountApprovals(v.approvalsRequired) {
 		r.Status, r.ExpiresAt = api.StatusSigning, now+SigningTimeout
 		l.enterPhase(p, record.PhaseSigning)
@@ -265,10 +289,10 @@ func (l *Ledger) finishPayment(p *Payment) {
 	l.markWalletDirty(w)
 	l.deleteOpenRecord(p)
 	if p.RequestKey != (state.IndexKey{}) { // The key of a superseded refusal is stored already.
-		l.index.addFinal(p.RequestKey, sequence)
+		l.store.AddFinalKey(p.RequestKey, sequence)
 	}
 	if p.Record.Status != api.StatusRefused && p.PayloadKey != (state.IndexKey{}) {
-		l.index.addFinal(p.PayloadKey, sequence)
+		l.store.AddFinalKey(p.PayloadKey, sequence)
 	}
 	l.appendEvent(b, record.Event{Payment: &p.Record, Links: links})
 	if p.ID != 0 {

@@ -144,12 +144,12 @@ type fixture struct {
 
 func openLedger(diskState disk.State, observer Observer, cacheSize int) *Ledger {
 	l := must(Open(Config{Manifest: testManifest, State: diskState, Chains: testChains, Observer: observer, CacheBudget: state.NewCacheBudget(cmp.Or(cacheSize, 1<<20) * state.CacheUnitSize)}))
-	l.verifySignatures = verifyFakeSignatures
+	l.preparer.verifySignatures = verifyFakeSignatures
 	return l
 }
 
 // verifyFakeSignatures accepts the signatures of newRecord. The simulation tests real ones.
-func verifyFakeSignatures(signatures []state.RecordedSignature) {
+func verifyFakeSignatures(signatures []*state.RecordedSignature) {
 	for i, recorded := range signatures {
 		signatures[i].IsValid = len(recorded.Signature) == 64 && bytes.Equal(recorded.Signature[:32], recorded.Signature[32:])
 	}
@@ -164,6 +164,7 @@ func newEmptyFixture(t testing.TB, seed uint64) *fixture {
 		}
 		if f.mirror != nil {
 			f.check(checkDerivedState(f.mirror))
+			f.checkStalePreparation(f.random)
 		}
 	})
 	return f

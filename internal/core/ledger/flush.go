@@ -25,15 +25,13 @@ func (l *Ledger) Flush() error {
 			l.flushPayment(batch, p)
 		}
 	}
-	l.flushFinalKeys(batch)
 	l.flushWallets(batch)
 	for _, b := range l.dirtyBusinesses {
 		l.flushBusiness(batch, b)
 	}
 	l.flushHeadHistory()
-	l.store.DrainWrites(batch)
 	batch.Set(l.store.MakeKey(state.PrefixMetadata), l.meta.Append(l.buffer[:0]))
-	if err := batch.Commit(); err != nil {
+	if err := l.store.CommitWrites(batch); err != nil {
 		l.store.Fail(fmt.Errorf("flush at index %d: %w", l.meta.Head.Index, err))
 		return l.store.Err
 	}
@@ -74,7 +72,7 @@ func (l *Ledger) GetDirtyCount() int {
 	if l.meta.Head.Index == l.flushedIndex {
 		return 0
 	}
-	return 1 + l.store.WriteCost + l.index.unflushed.Len() + len(l.dirtyPayments) + len(l.dirtyWallets) + len(l.dirtyBusinesses)
+	return 1 + l.store.WriteCost + len(l.dirtyPayments) + len(l.dirtyWallets) + len(l.dirtyBusinesses)
 }
 
 func (l *Ledger) markBusinessDirty(b *state.Business) {

@@ -55,7 +55,7 @@ type Ledger struct {
 	state    disk.State
 	observer Observer
 	history  headHistory
-	parsed   parsedCalls
+	preparer *Preparer
 
 	index         paymentIndex
 	deadlines     deadlineHeap
@@ -84,12 +84,12 @@ type Ledger struct {
 	// compactBuffer is separate from buffer, because an Observer may call AppendRequest while Apply uses
 	// buffer.
 	compactBuffer []byte
-	decoder       logformat.CommandDecoder
-	prefetcher    prefetcher
-
-	// verifySignatures is store.VerifyRecordedSignatures, except in tests whose wallets have no usable keys.
-	verifySignatures func([]state.RecordedSignature)
-	windowSignatures [PrefetchWindow]state.RecordedSignature
+	// prepared is the request that is being applied or checked, or nil.
+	prepared *PreparedRequest
+	// proposedLookups holds those of the latest requests that AppendPrepared took. They are immutable once
+	// hasSharedLookups is set.
+	proposedLookups  []state.KeyLookup
+	hasSharedLookups bool
 	hasForgedRecord  bool
 }
 
@@ -101,8 +101,9 @@ func Open(config Config) (*Ledger, error) {
 		observer: config.Observer,
 		hasher:   sha256.New(),
 	}
-	l.verifySignatures = l.store.VerifyRecordedSignatures
-	l.prefetcher = prefetcher{store: &l.store, index: &l.index, state: config.State}
+	l.preparer = &Preparer{
+		loader: l.store.Loader, index: &l.index, clusterID: l.store.ClusterID, shard: config.Shard, verifySignatures: state.VerifyRecordedSignatures,
+	}
 	l.meta.Version, l.meta.Head.Hash = logformat.EntryVersion1, sha256.Sum256(l.store.AppendShardLabel(nil, "cuvane-log-v1\n"))
 	l.store.Decode(l.store.MakeKey(state.PrefixMetadata), l.meta.Read)
 	l.stampLag, l.unstampedCount = int64(l.store.LoadNumber(l.store.MakeKey(state.PrefixStampLag))), l.store.LoadNumber(l.store.MakeKey(state.PrefixUnstampedCount))
@@ -123,8 +124,17 @@ func Open(config Config) (*Ledger, error) {
 // are those of the disk and codec.ErrUnknownVersion.
 //
 // Apply verifies the signatures of all commands except payments, which their signers verify.
-func (l *Ledger) Apply(index uint64, entry []byte) (err error) {
+func (l *Ledger) Apply(index uint64, entry []byte) error {
+	prepared := l.NewEntry(index, entry)
+	PrepareParts(prepared.Decode())
+	return l.ApplyPrepared(prepared)
+}
+
+// ApplyPrepared is the serial part of Apply. prepared must come from l.NewEntry, and must not be used afterwards.
+func (l *Ledger) ApplyPrepared(prepared *PreparedEntry) (err error) {
 	defer l.recoverDefect(&err)
+	defer prepared.recycle()
+	index, entry := prepared.point.index, prepared.data
 	//guard:reject I8 TestAppliedIndexIsNeverAppliedAgain only=index
 	if l.store.Err != nil || index <= l.meta.Head.Index {
 		return l.store.Err
@@ -133,6 +143,7 @@ func (l *Ledger) Apply(index uint64, entry []byte) (err error) {
 		return fmt.Errorf("ledger: apply index %d: %w", index, err)
 	}
 	l.TrimCaches()
+	l.dropSharedLookups()
 	l.meta.Head.Index, l.verdicts, l.isApplying, l.hasForgedRecord = index, l.verdicts[:0], true, false
 	stamp, hasStamp := logformat.ReadStamp(entry)
 	l.updateUnstampedCount(hasStamp)
@@ -150,7 +161,7 @@ func (l *Ledger) Apply(index uint64, entry []byte) (err error) {
 			l.expireOverduePayments()
 		}
 		l.expireRejections()
-		l.applyCommands(entry)
+		l.applyCommands(prepared)
 	}
 	l.isApplying = false
 

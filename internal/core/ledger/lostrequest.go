@@ -106,7 +106,7 @@ func (l *Ledger) consumeRequestID(r *lostRequest, amount api.Amount, fields code
 	l.appendEvent(b, record.Event{Payment: &lost, Links: record.EventLinks{InBusiness: b.LastUnsigned}})
 	b.LastUnsigned = b.EventCount
 	//guard:effect I3 TestDroppedSealOfAMissingWalletCountsAndStaysConsumed
-	l.index.addFinal(r.requestKey, b.EventCount)
+	l.store.AddFinalKey(r.requestKey, b.EventCount)
 }
 
 // endRivalPayment ends r's open payment, because another log has signed its request ID.

@@ -60,7 +60,7 @@ type Outcome struct {
 	// only after that has been applied.
 	IsProvisional bool
 	Payment       *api.Payment
-	// Verifier is set if the signature of Payment comes from the log.
+	// Verifier is set if the signature of Payment comes from an entry that Apply did not verify.
 	Verifier *state.RecordVerifier
 	// Open is set for a PUT of a payment that is signing or sealed.
 	Open           *Payment
@@ -90,9 +90,9 @@ type (
 	Topic = state.Topic
 )
 
-func describeOutcome(p *Payment) Outcome {
+func (l *Ledger) describeOutcome(p *Payment) Outcome {
 	outcome := Outcome{Payment: p.Describe()}
-	if p.Record.Status == api.StatusSigned {
+	if p.Record.Status == api.StatusSigned && p.EventSequence <= l.store.FindLastUnverifiedEvent(p.Business, l.meta.Version) {
 		outcome.Verifier = &state.RecordVerifier{Chain: p.Wallet.Chain, Address: p.Wallet.Address}
 	}
 	return outcome

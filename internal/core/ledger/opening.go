@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -29,21 +28,6 @@ func (l *Ledger) findSealedPayment(id logformat.PaymentID) *Payment {
 	return p
 }
 
-// verifyRecords verifies, in one batch, the records among commands whose payments are sealed. It stores each
-// result at the same index of signatures.
-func (l *Ledger) verifyRecords(commands []logformat.Command, signatures []state.RecordedSignature) {
-	for i, command := range commands {
-		record, isRecord := command.(*logformat.Record)
-		if !isRecord || record.Signature == nil {
-			continue
-		}
-		if p := l.findSealedPayment(record.Payment); p != nil {
-			signatures[i] = state.RecordedSignature{Wallet: p.Wallet, Payload: p.Evaluation.Payload, Signature: slices.Concat(getOmittedR(p, record), record.Signature)}
-		}
-	}
-	l.verifySignatures(signatures)
-}
-
 func getOmittedR(p *Payment, record *logformat.Record) []byte {
 	if record.OmitsR {
 		return p.Seal.R
@@ -51,7 +35,7 @@ func getOmittedR(p *Payment, record *logformat.Record) []byte {
 	return nil
 }
 
-// applyRecord takes the result of verifyRecords in IsValid.
+// applyRecord takes the result of isValidRecord.
 func (l *Ledger) applyRecord(record *logformat.Record, isValid bool) {
 	switch p := l.findSealedPayment(record.Payment); {
 	case p == nil || len(record.Signature) > maxSignatureSize:
@@ -134,6 +118,7 @@ func (l *Ledger) HasForgedRecord() bool { return l.hasForgedRecord }
 func (l *Ledger) markUnverifiedEvents() {
 	for number := range l.meta.BusinessCount {
 		if b := l.store.LoadBusinessByNumber(number + 1); b != nil {
+			b.LastUnverifiedEvent = b.EventCount
 			l.store.Set(l.store.MakeBusinessKey(state.PrefixLastUnverified, b.Number), codec.AppendUvarints(nil, b.EventCount))
 		}
 	}

@@ -31,12 +31,11 @@ type resolvedRequest struct {
 // resolvedRequest to evaluate. It changes no state, except that with mayExpire it first expires the payment if
 // that is overdue.
 func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire bool) (s resolvedRequest, a answer, done bool) {
-	b := l.store.LoadBusiness(request.Business)
-	w := l.store.LoadWallet(b, request.Wallet)
+	b, w := l.loadWallet(request)
 	if w == nil {
 		return s, answer{problem: l.store.ExplainMissingWallet(request.Key, b, request.Business, request.Wallet)}, true
 	}
-	s = resolvedRequest{business: b, wallet: w, requestKey: l.prefetcher.makeRequestKey(w, request)}
+	s = resolvedRequest{business: b, wallet: w, requestKey: l.makeRequestKey(w, request)}
 	p := l.findPayment(b, w, s.requestKey)
 	// A revoked agent may still retry its own payment, so that it can learn the outcome.
 	isOwn := p != nil && p.IsOwnedBy(request.Key)
@@ -122,7 +121,7 @@ func (l *Ledger) precheckPayment(request *logformat.Request) (answer, bool) {
 			return answer{problem: problem}, true // It is not permanent, because log time may stay behind now.
 		}
 	}
-	if s.approved != nil || l.hasRefusalQuota(s.wallet, now) && l.hasAwaitingQuota(s.business, s.wallet) && l.hasSigningQuota() {
+	if s.approved != nil || l.hasAllQuotas(s.business, s.wallet, now) {
 		return answer{}, false
 	}
 	v := l.evaluate(s.makeCandidate(request), now)

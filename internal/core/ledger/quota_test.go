@@ -132,13 +132,13 @@ func BenchmarkMaximalChange(b *testing.B) {
 				f.now += time.Hour.Milliseconds()
 				request := sign(f, version)
 				entry := logformat.EncodeEntry(f.now, logformat.AppendRequest(nil, request))
-				f.NewPreparation(entry)()
+				prepared := prepareEntry(f.Ledger, int(f.meta.Head.Index+1), entry)
 				start := time.Now()
 				if outcome, isDone, err := f.Precheck(request, f.now); isDone || err != nil {
 					b.Fatalf("Precheck = %+v, %v", outcome.Problem, err)
 				}
 				checkedAt := time.Now()
-				f.check(f.Apply(f.meta.Head.Index+1, entry))
+				f.check(f.ApplyPrepared(prepared))
 				precheckTime, applyTime = precheckTime+checkedAt.Sub(start), applyTime+time.Since(checkedAt)
 			}
 			b.ReportMetric(precheckTime.Seconds()*1000/float64(b.N), "precheck-ms")

@@ -71,7 +71,7 @@ func (l *Ledger) GetPaymentOutcome(caller api.Key, businessID, walletID, request
 	if err := l.store.CheckRead(problem); err != nil {
 		return Outcome{}, err
 	}
-	return describeOutcome(p), nil
+	return l.describeOutcome(p), nil
 }
 
 // DryRun is the policy's verdict on a payment, before the operators' deny rules.

@@ -15,12 +15,40 @@ func (l *Ledger) LookUpVerdict(key *peerproto.VerdictKey) (leaf api.Hash, found 
 		return key.Acknowledgement, l.hasAcknowledgement(key.Acknowledgement), l.store.Err
 	}
 	l.TrimCaches()
-	b := l.store.LoadBusiness(key.Business)
-	w := l.store.LoadWallet(b, key.Wallet)
+	return l.findVerdict(&logformat.Request{Business: key.Business, Wallet: key.Wallet, RequestID: key.RequestID})
+}
+
+// HasVerdictInMemory reports whether key names an admin request, or a payment that LookUpVerdict finds without a read of the disk.
+func (l *Ledger) HasVerdictInMemory(key *peerproto.VerdictKey) bool {
+	b, isCached := l.store.Businesses.Get(key.Business)
+	if !isCached {
+		return key.Business == ""
+	}
+	// Such a payment keeps its wallet in the cache.
+	requestKey := state.MakeWalletIndexKey(state.PrefixRequestID, state.WalletKey{BusinessNumber: b.Number, ID: key.Wallet}, key.RequestID)
+	return l.store.Loader.GetGeneration().FindFinalSequence(requestKey) != 0 || l.index.getByKey(requestKey) != nil
+}
+
+// PrepareVerdict reads what Ledger.LookUpPreparedVerdict needs for the payment that key names.
+func (p *Preparer) PrepareVerdict(key *peerproto.VerdictKey) *PreparedRequest {
+	r := &PreparedRequest{Request: &logformat.Request{Business: key.Business, Wallet: key.Wallet, RequestID: key.RequestID}}
+	p.PrepareRequest(r)
+	p.loadFinalRecords(r)
+	return r
+}
+
+// LookUpPreparedVerdict is LookUpVerdict for a result of Preparer.PrepareVerdict.
+func (l *Ledger) LookUpPreparedVerdict(prepared *PreparedRequest) (leaf api.Hash, found bool, err error) {
+	defer l.startCheck(prepared, 0)()
+	return l.findVerdict(prepared.Request)
+}
+
+func (l *Ledger) findVerdict(request *logformat.Request) (leaf api.Hash, found bool, err error) {
+	b, w := l.loadWallet(request)
 	if w == nil {
 		return leaf, false, l.store.Err
 	}
-	p := l.findPayment(b, w, state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, key.RequestID))
+	p := l.findPayment(b, w, l.makeRequestKey(w, request))
 	if l.store.Err != nil || p == nil {
 		return leaf, false, l.store.Err
 	}

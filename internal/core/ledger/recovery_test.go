@@ -105,7 +105,7 @@ func TestRefusalBeforeARecoveryIsNoProof(t *testing.T) {
 		for _, event := range events {
 			views = append(views, event.Payment)
 		}
-		retried, _ := f.FindStoredRetry(f.signPayment(agent1, requestID, requestID, 1_000_000)).ReadOutcome()
+		retried := f.precheckLikeLeader(f.signPayment(agent1, requestID, requestID, 1_000_000))
 		matchCount := 0
 		for _, view := range append(views, retried.Payment) {
 			if view != nil && view.RequestID == requestID && view.Status == api.StatusRefused && view.IsBeforeRecovery == expected {

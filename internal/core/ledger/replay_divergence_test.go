@@ -55,7 +55,7 @@ func TestUncommittedRefusalsEndWithAnUnknownOutcome(t *testing.T) {
 		} {
 			expectEqual(t, fmt.Sprintf("payments for %+v", filter), len(must(f.openLister(admin1.key).ListPayments(filter, "", 10)).Items), expectedCount)
 		}
-		outcome, _ := f.FindStoredRetry(f.signPayment(agent1, "frozen", "memo", 7)).ReadOutcome()
+		outcome := f.precheckLikeLeader(f.signPayment(agent1, "frozen", "memo", 7))
 		f.expectUnknownOutcome(outcome)
 		events, _ := f.readEventsAfter(0)
 		for _, event := range events {
@@ -132,7 +132,7 @@ func TestRefusalsAreSupersededInBoundedSteps(t *testing.T) {
 		for _, event := range must(f.openLister(admin1.key).ListEvents(0, 100)).Items {
 			expectEqual(t, "the event is a refusal", event.Payment != nil && event.Payment.Status == api.StatusRefused, false)
 		}
-		outcome, _ := f.FindStoredRetry(f.signPayment(agent1, "oldest", "memo", 7)).ReadOutcome()
+		outcome := f.precheckLikeLeader(f.signPayment(agent1, "oldest", "memo", 7))
 		f.expectUnknownOutcome(outcome)
 	}
 	unfreezeBusiness := func() Outcome { return f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false }) }

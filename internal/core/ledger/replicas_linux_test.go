@@ -42,7 +42,7 @@ func BenchmarkReplicas(b *testing.B) {
 		for shard := range cluster.Shard(shardCount) {
 			_, state, err := store.OpenShard(shard)
 			l := must(Open(Config{Manifest: testManifest, State: must(state, err), Chains: testChains, Observer: NoObserver{}, CacheBudget: budget}))
-			l.verifySignatures = verifyFakeSignatures
+			l.preparer.verifySignatures = verifyFakeSignatures
 			for i, entry := range f.entries[:setupEntryCount] {
 				must(0, l.Apply(uint64(i+1), entry))
 			}

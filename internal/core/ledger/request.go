@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
 // An answer is the internal result of a request, which every replica computes. Only the node whose caller
@@ -39,7 +37,7 @@ func (l *Ledger) makeOutcome(request *logformat.Request, a answer) Outcome {
 	case (request.Kind == logformat.PutPayment || request.Kind == logformat.SignWithdrawal) && (a.payment.Phase == record.PhaseSigning || a.payment.Phase == record.PhaseSealed):
 		return Outcome{Open: a.payment}
 	}
-	return describeOutcome(a.payment)
+	return l.describeOutcome(a.payment)
 }
 
 func (l *Ledger) reportAnswer(request *logformat.Request, a answer) {
@@ -67,7 +65,13 @@ func (l *Ledger) reportAnswer(request *logformat.Request, a answer) {
 // clusterTime is what the leader would stamp, or zero if it has no such time. Log time cannot replace it,
 // because log time stands still in an idle shard.
 func (l *Ledger) Precheck(request *logformat.Request, clusterTime int64) (outcome Outcome, done bool, err error) {
-	defer l.useClusterTime(clusterTime)()
+	return l.PrecheckPrepared(&PreparedRequest{Request: request}, clusterTime)
+}
+
+// PrecheckPrepared is Precheck without the work that prepared holds.
+func (l *Ledger) PrecheckPrepared(prepared *PreparedRequest, clusterTime int64) (outcome Outcome, done bool, err error) {
+	defer l.startCheck(prepared, clusterTime)()
+	request := prepared.Request
 	if outcome, done, err = l.predictOutcome(request); done && l.lacksAcknowledgement(request, &outcome) {
 		problem := l.checkChangeQuota(request, state.ChangeCheck{Business: l.store.LoadBusiness(request.Business), IsInEffect: true})
 		return Outcome{Problem: problem}, problem != nil, l.store.Err
@@ -87,7 +91,7 @@ func (l *Ledger) Precheck(request *logformat.Request, clusterTime int64) (outcom
 // RejectFutureRequest returns the answer to a request for which IsFromFuture holds at clusterTime. Log time
 // cannot tell that, because it stands still in an idle shard.
 func (l *Ledger) RejectFutureRequest(request *logformat.Request, clusterTime int64) Outcome {
-	defer l.useClusterTime(clusterTime)()
+	defer l.startCheck(&PreparedRequest{Request: request}, clusterTime)()
 	return l.predictRejection(request, checkTimestamp(request, clusterTime))
 }
 
@@ -135,6 +139,22 @@ func (l *Ledger) AppendRequest(commands []byte, request *logformat.Request) []by
 	return logformat.AppendRequest(commands, request)
 }
 
+// AppendPrepared is AppendRequest without the work that prepared holds. The next entries reuse its lookup.
+func (l *Ledger) AppendPrepared(commands []byte, prepared *PreparedRequest) []byte {
+	if prepared.preparer != l.preparer || prepared.command == nil {
+		return l.AppendRequest(commands, prepared.Request)
+	}
+	l.dropSharedLookups()
+	l.proposedLookups = append(l.proposedLookups, prepared.lookups[0])
+	return append(commands, prepared.command...)
+}
+
+func (l *Ledger) dropSharedLookups() {
+	if l.hasSharedLookups {
+		l.proposedLookups, l.hasSharedLookups = nil, false
+	}
+}
+
 // IsFromFuture reports whether the timestamp of request is not valid yet, but will be.
 func IsFromFuture(request *logformat.Request, now int64) bool {
 	return request.Timestamp > now+api.MaxClockSkew.Milliseconds()
@@ -159,10 +179,11 @@ func NewTimestampProblem(timestamp, now int64) *api.Problem {
 	return problem
 }
 
-// useClusterTime lets the checks of a request see clusterTime until reset is called, which must precede Apply.
-func (l *Ledger) useClusterTime(clusterTime int64) (reset func()) {
+// startCheck lets the checks of a request see prepared and clusterTime until reset is called, which must precede Apply.
+func (l *Ledger) startCheck(prepared *PreparedRequest, clusterTime int64) (reset func()) {
+	l.use(prepared)
 	l.clusterTime = clusterTime
-	return func() { l.clusterTime = 0 }
+	return func() { l.prepared, l.clusterTime = nil, 0 }
 }
 
 // getRequestTime returns a lower bound of the current time. In Apply that is log time. In Precheck, log time
@@ -180,19 +201,17 @@ func (l *Ledger) mayHaveExpired(w *state.Wallet, request *logformat.Request) boo
 		!w.Policy.IsAgent(request.Key, request.Timestamp+api.MaxClockSkew.Milliseconds())
 }
 
-func (l *Ledger) applySignedCall(call *logformat.SignedCall) {
-	switch call.Kind {
-	case logformat.PutPayment, logformat.DecidePayment, logformat.CancelPayment, logformat.SignWithdrawal:
-		// A request's bytes may be kept for days, so they are copied. A slice of the entry would keep all of it
-		// in memory.
-		call.Body = bytes.Clone(call.Body)
+func (l *Ledger) applySignedCall(call *preparedCall) {
+	if call.version != l.meta.Version {
+		l.preparer.parseCall(call, l.meta.Version)
 	}
-	request, err := l.parsed.parse(call, l.meta.Version)
-	if err != nil || !request.Kind.IsKnownAt(l.meta.Version) || l.usesLaterSyntax(request) {
+	request := call.Request
+	if request == nil || !request.Kind.IsKnownAt(l.meta.Version) || l.usesLaterSyntax(request) {
 		l.verdicts = append(l.verdicts, verdictMalformed)
 		return
 	}
-	a := l.applyRequest(request)
+	l.use(&call.PreparedRequest)
+	a := l.applyRequest(call)
 	l.recordAcknowledgement(request, a)
 	l.reportAnswer(request, a)
 }
@@ -210,16 +229,16 @@ func setsFeeCap(request *logformat.Request) bool {
 		slices.ContainsFunc(request.Wallets, func(w api.NewWallet) bool { return policy.SetsFeeCap(&w.Policy) })
 }
 
-func (l *Ledger) applyRequest(request *logformat.Request) answer {
+func (l *Ledger) applyRequest(call *preparedCall) answer {
+	request := call.Request
 	if problem := checkTimestamp(request, l.meta.Head.Time); problem != nil {
 		return answer{problem: problem}
 	}
 	if request.Kind == logformat.PutPayment {
 		return l.applyPayment(request, nil)
 	}
-	signingText := request.AppendSigningText(nil, l.store.ClusterID)
 	//guard:reject I1 TestApplyAuthenticatesRequests
-	if !zip215.Verify(request.Key, signingText, request.Signature) {
+	if !call.isAuthentic {
 		return answer{problem: api.NewProblem(api.ProblemUnauthenticated,
 			"%s is not a valid signature by key %s", api.HeaderSignature, request.Key)}
 	}
@@ -233,23 +252,22 @@ func (l *Ledger) applyRequest(request *logformat.Request) answer {
 		}
 		return a
 	}
-	return l.applyChange(request, makeExecutionKey(signingText, request.Key))
+	return l.applyChange(request, call.executionKey)
 }
 
-func (l *Ledger) applyCompactPayment(command *logformat.CompactPayment) {
-	request, compactTransaction := &command.Request, command.Transaction
-	command.Transaction = nil // The request may be kept for days, and must not keep the whole entry in memory.
-	if w := l.store.LoadWallet(l.store.LoadBusiness(request.Business), request.Wallet); w != nil && w.IsReady() {
-		transaction, err := w.Chain.Expand(compactTransaction, w.MakeTransfer(&request.Intent), request.RequestID)
-		//guard:reject I9 TestOversizedCompactPaymentIsMalformed
-		if request.Transaction = transaction; err != nil || !request.IsParsable() {
-			l.verdicts = append(l.verdicts, verdictMalformed)
-			return
-		}
+func (l *Ledger) applyCompactPayment(command *preparedPayment) {
+	request := command.Request
+	l.use(&command.PreparedRequest)
+	if _, w := l.loadWallet(request); w != nil && w.Address != command.address { // A wallet gets its address only once.
+		command.expand(w.Chain, w.MakeTransfer(&request.Intent))
+	}
+	if command.isMalformed {
+		l.verdicts = append(l.verdicts, verdictMalformed)
+		return
 	}
 	if problem := checkTimestamp(request, l.meta.Head.Time); problem != nil {
 		l.reportAnswer(request, answer{problem: problem})
 		return
 	}
-	l.reportAnswer(request, l.applyPayment(request, compactTransaction))
+	l.reportAnswer(request, l.applyPayment(request, command.compactTransaction))
 }

@@ -24,6 +24,9 @@ const maxExpiriesPerEntry = 1000
 // other function adds a payment to them, so they always agree.
 func (l *Ledger) attachPayment(p *Payment, phase record.Phase) {
 	p.Phase = phase
+	if phase == record.PhaseSealed {
+		p.SealedEvaluation.Store(p.Evaluation)
+	}
 	if !p.IsIndexed {
 		l.index.addOpen(p)
 		p.IsIndexed = true

@@ -152,7 +152,7 @@ func (l *Ledger) evaluateWithdrawal(s *resolvedRequest, request *logformat.Reque
 // refused, and changes nothing. A withdrawal that is signing or final is not evaluated again: it keeps that verdict.
 func (l *Ledger) CheckWithdrawalTransaction(request *logformat.Request, now int64) (*DryRun, error) {
 	now = l.startRead(now)
-	defer l.useClusterTime(now)()
+	defer l.startCheck(&PreparedRequest{Request: request}, now)()
 	s, a := l.resolveWithdrawal(request)
 	if err := l.store.CheckRead(a.problem); err != nil {
 		return nil, err

@@ -134,6 +134,11 @@ func (s *Spending) NeedsPayeeTotal(policy *Wallet, payee *api.Address, now int64
 		len(s.payeeTotals) == payeeTableSize && findPayee(s.payeeTotals, payee) < 0
 }
 
+// MayNeedPayeeTotal reports whether w caps each payee, and allows more of them than a Spending holds.
+func (w *Wallet) MayNeedPayeeTotal() bool {
+	return w.PayeeDailyCap != nil && (len(w.Payees) > payeeTableSize || len(w.PayeeLists) > 0)
+}
+
 // Prefetch starts to load what Charge changes.
 func (s *Spending) Prefetch() {
 	prefetch.Slice(s.payeeTotals)

@@ -53,8 +53,12 @@ func (n *testNode) HasFastQuorum() bool               { return true }
 func (n *testNode) GetQuorumRoundTrip() time.Duration { return 0 }
 func (n *testNode) Post(event func())                 { n.events = append(n.events, event) }
 
-func (n *testNode) LookUpVerdict(key *peerproto.VerdictKey) (api.Hash, bool, error) {
-	return key.Acknowledgement, true, nil
+func (n *testNode) LookUpVerdicts(keys []peerproto.VerdictKey, done func([]api.Hash)) {
+	var leaves []api.Hash
+	for _, key := range keys {
+		leaves = append(leaves, key.Acknowledgement)
+	}
+	done(leaves)
 }
 
 func (n *testNode) ScheduleRelease(_ cluster.Operator, _ api.ReceiptLevel, release func()) {
@@ -87,7 +91,7 @@ func (f *fixture) runFor(duration time.Duration) {
 		f.collector.Tick(f.now)
 		f.collector.Process(f.now)
 		for _, n := range f.nodes {
-			_ = n.witness.Process(f.now)
+			n.witness.Process(f.now)
 			for _, queue := range []work.Runner{n.service.Signings, n.service.Verifications} {
 				if process, count := queue.Take(queue.Len()); count > 0 {
 					process()

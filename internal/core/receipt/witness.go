@@ -19,8 +19,9 @@ const (
 // Replica is a node's replica of one shard, as its Witness sees it.
 type Replica interface {
 	GetAppliedIndex() uint64
-	// LookUpVerdict returns the leaf of a verdict in the replica's own ledger. An error is the disk's.
-	LookUpVerdict(*peerproto.VerdictKey) (leaf api.Hash, found bool, err error)
+	// LookUpVerdicts calls done on the event loop, now or later, with the verdicts' leaves in the replica's own ledger.
+	// It passes nil unless it finds all of them.
+	LookUpVerdicts(keys []peerproto.VerdictKey, done func(leaves []api.Hash))
 	// ScheduleRelease calls release on the event loop once the replica may confirm, at level, what it has
 	// just looked up. It may never call release.
 	ScheduleRelease(requester cluster.Operator, level api.ReceiptLevel, release func())
@@ -38,7 +39,7 @@ type Witness struct {
 	shard   cluster.Shard
 	replica Replica
 	waiting []waitingRequest
-	// keyCounts holds the number of keys in each operator's waiting requests.
+	// keyCounts holds the number of keys in each operator's unanswered requests.
 	keyCounts [cluster.OperatorCount]int
 }
 
@@ -55,32 +56,28 @@ func (w *Witness) HandleRequest(now time.Duration, from cluster.NodeID, request 
 	}
 }
 
-// Process answers the requests whose index the replica has applied. It returns only an error of the disk.
-func (w *Witness) Process(now time.Duration) (err error) {
+// Process answers the requests whose index the replica has applied.
+func (w *Witness) Process(now time.Duration) {
 	w.waiting = slices.DeleteFunc(w.waiting, func(request waitingRequest) bool {
-		if err == nil && request.Index <= w.replica.GetAppliedIndex() {
-			err = w.answerRequest(request.from, request.ReceiptRequest)
-		} else if now < request.deadline {
+		switch {
+		case request.Index <= w.replica.GetAppliedIndex():
+			// Only the keys come from the sender. Every leaf comes from this replica's ledger (I1).
+			w.replica.LookUpVerdicts(request.Keys, func(leaves []api.Hash) { w.finishRequest(request, leaves) })
+		case now < request.deadline:
 			return false
+		default:
+			w.finishRequest(request, nil)
 		}
-		w.keyCounts[request.from.Operator()-1] -= len(request.Keys)
 		return true
 	})
-	return err
 }
 
-// answerRequest takes only the keys from the sender. Every leaf comes from this replica's ledger (I1).
-func (w *Witness) answerRequest(from cluster.NodeID, request *peerproto.ReceiptRequest) error {
-	leaves := make([]api.Hash, len(request.Keys))
-	for i := range request.Keys {
-		leaf, found, err := w.replica.LookUpVerdict(&request.Keys[i])
-		//guard:reject I1 only=found sim.TestLeaderCannotFakeFreezeAcknowledgement
-		if err != nil || !found {
-			return err
-		}
-		leaves[i] = leaf
+// finishRequest signs the root of leaves, if there are any.
+func (w *Witness) finishRequest(request waitingRequest, leaves []api.Hash) {
+	requester := request.from.Operator()
+	if w.keyCounts[requester-1] -= len(request.Keys); leaves == nil {
+		return
 	}
-	job := signing{to: from, shard: w.shard, reply: &peerproto.ReceiptReply{Root: merkle.NewTree(leaves).GetRoot(), Level: request.Level}}
-	w.replica.ScheduleRelease(from.Operator(), request.Level, func() { w.service.Signings.Push(from.Operator(), job) })
-	return nil
+	job := signing{to: request.from, shard: w.shard, reply: &peerproto.ReceiptReply{Root: merkle.NewTree(leaves).GetRoot(), Level: request.Level}}
+	w.replica.ScheduleRelease(requester, request.Level, func() { w.service.Signings.Push(requester, job) })
 }

@@ -57,24 +57,32 @@ func (r *Replica) readUnapplied(last uint64) []*raftpb.Entry {
 }
 
 func (r *Replica) applyEntries(entries []*raftpb.Entry) (isComplete bool) {
-	for _, entry := range entries {
+	for i, entry := range entries {
 		if entry.GetIndex() > r.applied && !r.applyEntry(entry) {
+			for _, later := range entries[i+1:] {
+				r.host.Prepare(later.GetIndex(), getHostData(later))
+			}
 			return false
 		}
 	}
 	return true
 }
 
-// applyEntry returns false if the entry must wait for a write, or if the host has failed.
+func getHostData(entry *raftpb.Entry) []byte {
+	return GetPayload(disk.Entry{Type: uint8(entry.GetType()), Data: entry.Data})
+}
+
+// applyEntry returns false if the entry must wait for its preparation or for a write, or if the host has failed.
 func (r *Replica) applyEntry(entry *raftpb.Entry) bool {
-	var data []byte
+	data := getHostData(entry)
+	if !r.host.Prepare(entry.GetIndex(), data) {
+		return false
+	}
 	if entry.GetType() != raftpb.EntryNormal {
 		if !r.applyMembershipEntry(entry) {
 			return false
 		}
 		r.isChangePending = false
-	} else if len(entry.Data) != 0 {
-		data = entry.Data
 	}
 	r.applied, r.appliedTerm = entry.GetIndex(), entry.GetTerm()
 	if err := r.host.Apply(r.applied, data); err != nil {

@@ -43,6 +43,7 @@ func (h *benchmarkHost) ListReplicaNodes() []cluster.NodeID { return nil }
 
 func (h *benchmarkHost) GetRoundTrip(cluster.NodeID) time.Duration { return 0 }
 func (h *benchmarkHost) CheckEntry([]byte) bool                    { return true }
+func (h *benchmarkHost) Prepare(uint64, []byte) bool               { return true }
 func (h *benchmarkHost) Apply(uint64, []byte) error                { return nil }
 func (h *benchmarkHost) HandleReadIndex(_, _ uint64)               {}
 

@@ -213,6 +213,8 @@ func (n *testNode) GetRoundTrip(cluster.NodeID) time.Duration { return 2 * n.clu
 
 func (n *testNode) CheckEntry([]byte) bool { return !n.refusesEntries }
 
+func (n *testNode) Prepare(uint64, []byte) bool { return true }
+
 func (n *testNode) Apply(index uint64, data []byte) error {
 	c := n.cluster
 	if n.applied++; index != n.applied {

@@ -37,6 +37,9 @@ type Host interface {
 	GetRoundTrip(node cluster.NodeID) time.Duration
 	// CheckEntry inspects an entry from the leader. False drops the append that carries it.
 	CheckEntry(data []byte) bool
+	// Prepare announces a call of Apply, and reports whether that may follow at once. If not, the host calls Advance
+	// once it may. Prepare can be called many times for one entry.
+	Prepare(index uint64, data []byte) (isReady bool)
 	// Apply receives every committed, locally durable index in order. Data is nil for Raft's own
 	// and membership entries. The host may keep data, but must not modify it.
 	Apply(index uint64, data []byte) error

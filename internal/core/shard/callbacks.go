@@ -54,16 +54,11 @@ func (h host) Persist(write disk.LogWrite) {
 	}
 	h.writeTimes = append(h.writeTimes, h.getIdleTime())
 	h.log.Append(write, h.handleAppended)
-	// The shard would otherwise parse a large change itself, after it has waited for the commit.
-	for _, entry := range write.Entries {
-		if len(entry.Data) >= ledger.MinPreparedSize && h.status.IsCaughtUp {
-			h.set.background.Push(h.ledger.NewPreparation(entry.Data))
-		}
-	}
+	h.prepareAppended(write.Entries)
 }
 
-func (h host) Apply(index uint64, entry []byte) error {
-	if err := h.ledger.Apply(index, entry); err != nil {
+func (h host) Apply(index uint64, _ []byte) error {
+	if err := h.ledger.ApplyPrepared(h.preparations.remove(index).entry); err != nil {
 		return err
 	}
 	if h.ledger.HasForgedRecord() {

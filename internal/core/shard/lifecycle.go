@@ -331,6 +331,7 @@ func (s *Shard) stopMember() {
 	s.member.stopCoordinator()
 	s.member.collector.Stop()
 	s.member.ledger.Close()
+	s.preparer.Store(nil)
 	s.member = nil
 }
 

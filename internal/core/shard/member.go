@@ -54,6 +54,7 @@ type member struct {
 	keygen      *keygen.Participant
 	checkpoints *checkpoint.Source
 	maskShareState
+	preparations entryPreparations
 	// nextCheckpoint is the earliest time to propose another checkpoint.
 	nextCheckpoint time.Duration
 	// nextObjectionRetry is when to repeat the known objections to the leader.
@@ -112,7 +113,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 			m.ledger.Close()
 		}
 	}()
-	m.flushedIndex = m.ledger.GetHead().Index
+	m.flushedIndex, m.preparations.byIndex = m.ledger.GetHead().Index, make(map[uint64]*entryPreparation)
 	if m.replica, err = shard.newReplica(now, m.log, m.flushedIndex, host{m}); err != nil {
 		return nil, err
 	}
@@ -138,6 +139,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 		ListPeerNodes: host{m}.ListPeerNodes, ForwardedChecks: set.forwardedChecks,
 		GetResponsiveOperators: m.getResponsiveHolders,
 	})
+	shard.preparer.Store(m.ledger.GetPreparer())
 	return m, err
 }
 
@@ -192,7 +194,7 @@ func (m *member) run(input *inbox) (hasMore bool, err error) {
 	if isTrusted {
 		m.recordError(m.keygen.Process(m.now, m.status.Leader))
 	}
-	m.recordError(m.witness.Process(m.now))
+	m.witness.Process(m.now)
 	m.collector.Process(m.now)
 	if m.coordinator == nil {
 		rejectSubmissions(input.submissions)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/receipt"
 )
@@ -26,8 +27,45 @@ type receiptHost struct{ *member }
 
 func (h receiptHost) GetAppliedIndex() uint64 { return h.ledger.GetHead().Index }
 
-func (h receiptHost) LookUpVerdict(key *peerproto.VerdictKey) (api.Hash, bool, error) {
-	return h.ledger.LookUpVerdict(key)
+// LookUpVerdicts has workers read the verdicts that are only on the disk.
+func (h receiptHost) LookUpVerdicts(keys []peerproto.VerdictKey, done func(leaves []api.Hash)) {
+	var storedIndexes []int
+	for i := range keys {
+		if !h.ledger.HasVerdictInMemory(&keys[i]) {
+			storedIndexes = append(storedIndexes, i)
+		}
+	}
+	preparer, prepared := h.ledger.GetPreparer(), make([]*ledger.PreparedRequest, len(keys))
+	finish := func() {
+		if !h.isStopped {
+			done(h.findLeaves(keys, prepared))
+		}
+	}
+	if len(storedIndexes) == 0 {
+		finish()
+		return
+	}
+	prepare := func(i int) { prepared[storedIndexes[i]] = preparer.PrepareVerdict(&keys[storedIndexes[i]]) }
+	h.set.preparations.runForEach(len(storedIndexes), prepare, func() { h.shard.post(finish) })
+}
+
+// findLeaves takes nil or a preparation for each of keys.
+func (h receiptHost) findLeaves(keys []peerproto.VerdictKey, prepared []*ledger.PreparedRequest) []api.Hash {
+	leaves := make([]api.Hash, len(keys))
+	for i := range keys {
+		var found bool
+		var err error
+		if prepared[i] != nil {
+			leaves[i], found, err = h.ledger.LookUpPreparedVerdict(prepared[i])
+		} else {
+			leaves[i], found, err = h.ledger.LookUpVerdict(&keys[i])
+		}
+		//guard:reject I1 only=found sim.TestLeaderCannotFakeFreezeAcknowledgement
+		if h.recordError(err); err != nil || !found {
+			return nil
+		}
+	}
+	return leaves
 }
 
 // ScheduleRelease clears the index of this replica's own head, not the one in the request. The sender could

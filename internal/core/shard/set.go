@@ -67,15 +67,16 @@ type Set struct {
 	// DamageCount counts the times that a replica's disk was found damaged.
 	DamageCount atomic.Uint64
 
-	config      Config
-	clusterID   cluster.ID
-	network     peers.Network
-	signer      *signer.Signer
-	receipts    *receipt.Service
-	shards      []*Shard
-	cacheBudget *state.CacheBudget
-	background  *work.Queue[func()]
-	throttle    throttle
+	config       Config
+	clusterID    cluster.ID
+	network      peers.Network
+	signer       *signer.Signer
+	receipts     *receipt.Service
+	shards       []*Shard
+	cacheBudget  *state.CacheBudget
+	background   *work.Queue[func()]
+	throttle     throttle
+	preparations preparationQueue
 	// forwardedChecks feeds background.
 	forwardedChecks *keygen.CheckQueues
 	resharingPacer  keygen.Pacer
@@ -117,10 +118,11 @@ func NewSet(config Config) *Set {
 		Self: config.Self, Manifest: config.Manifest, Identity: config.getKeyFile().Identity, Network: s.network, Notify: notify,
 	})
 	s.Intake = s.newIntake()
+	s.preparations = newPreparationQueue(notify)
 	s.throttle.background, s.forwardedChecks = s.background, keygen.NewCheckQueues(s.background)
 	s.Queues = Queues{
 		Foreground: []work.Runner{
-			s.Intake.Verifications, s.signer.Rounds, s.signer.MaskShares, s.signer.NonceRequests, s.Coordinators.Openings, s.Coordinators.RetryLookups,
+			s.Intake.Verifications, s.signer.Rounds, s.signer.MaskShares, s.signer.NonceRequests, s.Coordinators.Openings, s.Coordinators.DiskReads, s.preparations,
 			s.signer.ECDSASteps, s.signer.ECDSASupply, s.receipts.Signings, s.receipts.Verifications,
 		},
 		Background: s.background,

@@ -95,9 +95,11 @@ func (i *inbox) reset() {
 
 // Shard is one shard's event loop on one node. Any goroutine may add input; only Run processes it.
 type Shard struct {
-	set       *Set
-	id        cluster.Shard
-	leader    atomic.Uint32
+	set    *Set
+	id     cluster.Shard
+	leader atomic.Uint32
+	// preparer is that of member, or nil.
+	preparer  atomic.Pointer[ledger.Preparer]
 	watchers  watchers
 	freshness freshness
 	service   serviceState
@@ -145,13 +147,6 @@ func (s *Shard) deliver(link peers.Link, message peerproto.Message) {
 func (s *Shard) deliverDisconnect(link peers.Link) {
 	s.mutex.Lock()
 	s.inbox.messages = append(s.inbox.messages, envelope{link: link})
-	s.unlockAndSchedule()
-}
-
-// submitBlock passes this shard's part of a block to one Run. It does not retain the slice.
-func (s *Shard) submitBlock(submissions []*coordinator.SubmittedRequest) {
-	s.mutex.Lock()
-	s.inbox.submissions = append(s.inbox.submissions, submissions...)
 	s.unlockAndSchedule()
 }
 

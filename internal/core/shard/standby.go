@@ -54,6 +54,8 @@ func (s *standby) Persist(write disk.LogWrite) {
 	})
 }
 
+func (*standby) Prepare(uint64, []byte) bool { return true }
+
 func (*standby) Apply(uint64, []byte) error { return nil }
 
 func (*standby) HandleReadIndex(_, _ uint64) {}

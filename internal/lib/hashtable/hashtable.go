@@ -96,16 +96,22 @@ func (t *Table[V]) Peek(hash Hash) V { return t.Get(hash, func(V) bool { return 
 
 // Insert adds a value whose key the table does not hold.
 func (t *Table[V]) Insert(hash Hash, value V) {
-	if t.count++; 2*t.count > len(t.slots) {
+	t.Grow(1)
+	t.count++
+	t.fillEmptySlot(slot[V]{hash, value})
+}
+
+// Grow makes room for count more values.
+func (t *Table[V]) Grow(count int) {
+	if minLength := 2 * (t.count + count); minLength > len(t.slots) {
 		previous := t.slots
-		t.slots = make([]slot[V], max(minSlotCount, 2*len(previous)))
+		t.slots = make([]slot[V], max(minSlotCount, 1<<bits.Len(uint(minLength-1))))
 		for _, s := range previous {
 			if s.hash != 0 {
 				t.fillEmptySlot(s)
 			}
 		}
 	}
-	t.fillEmptySlot(slot[V]{hash, value})
 }
 
 func (t *Table[V]) fillEmptySlot(s slot[V]) {

@@ -36,9 +36,7 @@ func (s *scenario) forgeState(stored disk.State, edit func(*stateForger)) {
 	}
 	f.Set(f.MakeBusinessIDKey(f.business.ID), f.business.AppendCounters(nil))
 	f.Set(f.MakeWalletKey(state.PrefixWalletCounters, f.wallet.WalletKey), f.wallet.AppendCounters(nil))
-	batch := stored.NewBatch()
-	f.DrainWrites(batch)
-	mustSucceed(errors.Join(f.Err, batch.Commit()))
+	mustSucceed(errors.Join(f.Err, f.CommitWrites(stored.NewBatch())))
 }
 
 func (f *stateForger) deleteKeys(prefix byte) {

@@ -65,6 +65,7 @@ func (r *rogue) ListReplicaNodes() []cluster.NodeID { return nil }
 
 func (r *rogue) GetRoundTrip(cluster.NodeID) time.Duration { return 0 }
 func (r *rogue) CheckEntry([]byte) bool                    { return true }
+func (r *rogue) Prepare(uint64, []byte) bool               { return true }
 func (r *rogue) Apply(uint64, []byte) error                { return nil }
 func (r *rogue) HandleReadIndex(_, _ uint64)               {}
 

@@ -26,6 +26,12 @@ type payeeAccount struct {
 
 // MakeTransfer returns the transfer that intent describes.
 func (w *Wallet) MakeTransfer(intent *api.Intent) chain.Transfer {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.makeTransfer(intent)
+}
+
+func (w *Wallet) makeTransfer(intent *api.Intent) chain.Transfer {
 	transfer := chain.Transfer{Wallet: w.Address, Payee: intent.Payee, Amount: intent.Amount}
 	if w.IsReady() && intent.Payee.Chain == w.Address.Chain {
 		if w.Accounts.own == (chain.Account{}) {

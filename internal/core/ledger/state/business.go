@@ -3,6 +3,8 @@ package state
 import (
 	"maps"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
@@ -15,8 +17,13 @@ import (
 type Business struct {
 	ID     string
 	Number uint32
+	// mutex is held by SetPolicy and GetPolicy.
+	mutex  sync.Mutex
 	Policy *policy.Business
 	AdminState
+	// LastUnverifiedEvent is the value under PrefixLastUnverified, or zero.
+	LastUnverifiedEvent uint64
+	cacheEntry
 
 	EventCount uint64
 	EventHead  api.Hash
@@ -61,21 +68,35 @@ func (b *Business) getCacheKey() string { return b.ID }
 
 func (b *Business) isPinned() bool { return b.IsDirty || b.OpenCount > 0 }
 
+// SetPolicy replaces the policy of a cached business.
+func (b *Business) SetPolicy(next *policy.Business) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.Policy = next
+}
+
+// GetPolicy is safe for concurrent use.
+func (b *Business) GetPolicy() *policy.Business {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.Policy
+}
+
 // LoadBusiness returns nil if the business does not exist.
 func (s *Store) LoadBusiness(id string) *Business {
-	if b, found := s.Businesses.Get(id); found {
-		return b
-	}
+	return s.Businesses.getOrRead(id, func() (*Business, int) { return s.readBusiness(strings.Clone(id)) })
+}
+
+func (s *Store) readBusiness(id string) (_ *Business, policySize int) {
 	b := NewBusiness(id, 0)
-	var policySize int
 	readPolicy := func(d *codec.Decoder) { policySize, b.Policy = d.Len(), policy.NewBusiness(policy.ReadBusiness(d)) }
 	if !s.Decode(s.MakeBusinessIDKey(id), b.readCounters) ||
 		!s.DecodeRequired(s.MakeBusinessKey(PrefixBusinessPolicy, b.Number), readPolicy) ||
 		!s.DecodeRequired(s.MakeBusinessKey(prefixAdminState, b.Number), b.readAdminState) {
-		return nil
+		return nil, 0
 	}
-	s.Businesses.Put(b, policySize)
-	return b
+	b.LastUnverifiedEvent = s.LoadNumber(s.MakeBusinessKey(PrefixLastUnverified, b.Number))
+	return b, policySize
 }
 
 // LoadBusinessByNumber returns nil only after an error.

@@ -64,5 +64,5 @@ func (s *Store) FindLastUnverifiedEvent(b *Business, version logformat.EntryVers
 	if !version.Has(rule.VerifiedRecords) {
 		return b.EventCount
 	}
-	return s.LoadNumber(s.MakeBusinessKey(PrefixLastUnverified, b.Number))
+	return b.LastUnverifiedEvent
 }

@@ -15,11 +15,19 @@ import (
 // KeyBatch is the state of the key generation for wallets that were created together.
 type KeyBatch = keybatch.State
 
-type cachedKeyBatch struct{ *KeyBatch }
+type cachedKeyBatch struct {
+	*KeyBatch
+	cacheEntry
+}
 
-func (k cachedKeyBatch) getCacheKey() logformat.KeyBatchID { return k.ID }
+func newCachedKeyBatch(k *KeyBatch) (_ *cachedKeyBatch, size int) {
+	const sizePerWallet = 256
+	return &cachedKeyBatch{KeyBatch: k}, k.Batch.KeyCount * sizePerWallet
+}
 
-func (cachedKeyBatch) isPinned() bool { return false }
+func (k *cachedKeyBatch) getCacheKey() logformat.KeyBatchID { return k.ID }
+
+func (*cachedKeyBatch) isPinned() bool { return false }
 
 // MakeDKGBatch returns the parameters of k's key generation under context.
 func (s *Store) MakeDKGBatch(k *KeyBatch, context [32]byte) dkg.Batch {
@@ -54,27 +62,27 @@ func (s *Store) LoadKeyBatch(id logformat.KeyBatchID) *KeyBatch {
 }
 
 func (s *Store) loadStoredKeyBatch(id logformat.KeyBatchID) *KeyBatch {
-	if k, found := s.KeyBatches.Get(id); found {
+	if k := s.KeyBatches.getOrRead(id, func() (*cachedKeyBatch, int) { return s.readKeyBatch(id) }); k != nil {
 		return k.KeyBatch
 	}
+	return nil
+}
+
+func (s *Store) readKeyBatch(id logformat.KeyBatchID) (_ *cachedKeyBatch, size int) {
 	k := &KeyBatch{ID: id}
 	if !s.DecodeRequired(s.MakeBatchKey(PrefixKeyBatch, id), k.Read) {
-		return nil
+		return nil, 0
 	}
 	if s.Chains[k.Chain] == nil && k.Batch.Purpose != dkg.PurposeSeeds {
 		s.Fail(fmt.Errorf("key batch %d is on chain %s, which is not configured", id, k.Chain))
-		return nil
+		return nil, 0
 	}
 	k.Batch = s.MakeDKGBatch(k, k.Batch.Context)
-	s.CacheKeyBatch(k)
-	return k
+	return newCachedKeyBatch(k)
 }
 
 // CacheKeyBatch adds or replaces the cached form of k.
-func (s *Store) CacheKeyBatch(k *KeyBatch) {
-	const sizePerWallet = 256
-	s.KeyBatches.Put(cachedKeyBatch{k}, k.Batch.KeyCount*sizePerWallet)
-}
+func (s *Store) CacheKeyBatch(k *KeyBatch) { s.KeyBatches.Put(newCachedKeyBatch(k)) }
 
 // LoadDealings returns the dealings of k with their Data.
 func (s *Store) LoadDealings(k *KeyBatch) []dkg.Dealing {

@@ -54,15 +54,20 @@ func (s *Store) makeCertificateKey(epoch api.KeyEpoch) []byte {
 
 // SwitchManifest puts the newest of manifests in force, and stores its certificate.
 func (s *Store) SwitchManifest(manifests *cluster.ManifestChain, certificate []byte) {
-	s.Manifests, s.Manifest = manifests, manifests.GetNewest()
+	s.setManifests(manifests)
 	s.Set(s.makeCertificateKey(s.Manifest.Epoch), certificate)
+}
+
+func (s *Store) setManifests(manifests *cluster.ManifestChain) {
+	s.Manifests, s.Manifest = manifests, manifests.GetNewest()
+	s.shareEnvironment()
 }
 
 // LoadManifests extends s.Manifest, which must be the first, by the stored certificates, and puts the newest in force.
 func (s *Store) LoadManifests() {
 	manifests, err := cluster.NewManifestChain(s.Manifest)
 	for err == nil {
-		s.Manifests, s.Manifest = manifests, manifests.GetNewest()
+		s.setManifests(manifests)
 		certificate, found := s.Get(s.makeCertificateKey(s.Manifest.Epoch + 1))
 		if !found {
 			return

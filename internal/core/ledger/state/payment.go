@@ -3,11 +3,11 @@ package state
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -27,6 +27,8 @@ type Evaluation struct {
 	// Payload is what the wallet's key signs.
 	Payload []byte
 	Key     KeyRef
+	// ValidSignature caches a signature of Payload that this node has verified. It is the only field that changes.
+	ValidSignature atomic.Pointer[string]
 }
 
 // Payment is a payment in memory. It changes as the Ledger applies entries, so only the Ledger's
@@ -63,6 +65,10 @@ type Payment struct {
 	IsStored, IsIndexed bool
 	// IsBeforeRecovery is that of api.Payment.
 	IsBeforeRecovery bool
+	// EventSequence is set in a final payment that was loaded by one of its keys.
+	EventSequence uint64
+	// SealedEvaluation is Evaluation from PhaseSealed on. Any goroutine may load it.
+	SealedEvaluation atomic.Pointer[Evaluation]
 
 	// The fields below make a payment one allocation. They back the first Evaluation, Seal and the results
 	// of CopyBytes. Each is written only once, so other goroutines may read what points to it.
@@ -179,19 +185,25 @@ func (p *Payment) describeWithStatus(status api.Status, signature []byte) *api.P
 
 // SetEvaluation derives p.Evaluation from p's record.
 func (s *Store) SetEvaluation(p *Payment, request *logformat.Request, payload []byte) {
-	r, w := &p.Record, p.Wallet
+	r := &p.Record
 	approval := logformat.SigningStatement{
 		ClusterID: s.ClusterID, Shard: s.Shard, Business: p.Business.ID, Wallet: r.Wallet, RequestID: r.RequestID,
 		Intent: r.Intent, Transaction: p.Transaction, PolicyVersion: r.PolicyVersion,
 		Index: r.EvaluationIndex, Time: r.EvaluatedAt,
 	}
+	p.SetEvaluation(request, payload, approval.ComputeDigest())
+}
+
+// SetEvaluation is Store.SetEvaluation for a caller that has the digest.
+func (p *Payment) SetEvaluation(request *logformat.Request, payload []byte, digest [32]byte) {
+	r, w := &p.Record, p.Wallet
 	if p.Evaluation == nil {
 		p.Evaluation = &p.firstEvaluation
 	} else {
 		p.Evaluation = new(Evaluation)
 	}
 	*p.Evaluation = Evaluation{
-		Index: r.EvaluationIndex, Time: r.EvaluatedAt, Digest: approval.ComputeDigest(), Request: request,
+		Index: r.EvaluationIndex, Time: r.EvaluatedAt, Digest: digest, Request: request,
 		Intent: r.Intent, Chain: w.ChainID, Address: w.Address, Payload: payload, Key: w.Key,
 	}
 }
@@ -211,38 +223,6 @@ func (s *Store) RestorePayment(b *Business, w *Wallet, decoded *record.Payment) 
 	if p.Transaction = transaction; decoded.Signers != 0 {
 		s.SetEvaluation(p, nil, nil)
 	}
-	return p
-}
-
-// LoadFinalSequence returns the sequence of the event that a flushed key leads to, or zero.
-func (s *Store) LoadFinalSequence(key IndexKey) (sequence uint64) {
-	stored := s.CopyIndexKey(key)
-	value, found := s.GetFlushed(stored)
-	if !found || !s.DecodeValue(stored, value, func(d *codec.Decoder) { sequence = d.ReadUvarint() }) {
-		return 0
-	}
-	return sequence
-}
-
-// LoadFinalPayment returns the payment in the event that key leads to. It returns nil only after an error.
-func (s *Store) LoadFinalPayment(b *Business, w *Wallet, key IndexKey, sequence uint64) *Payment {
-	event, _ := s.LoadEvent(b, sequence)
-	// This read precedes FindSupersedingEvent, because a StoredRetry has no snapshot and a step may be flushed between them.
-	isPending := s.IsPendingRefusal(b, sequence, event)
-	//guard:reject I3 ledger.TestUncommittedRefusalsEndWithAnUnknownOutcome
-	if successor := s.FindSupersedingEvent(b, sequence, event); successor != 0 {
-		event, _ = s.LoadEvent(b, successor)
-	}
-	if event == nil || event.Payment == nil {
-		s.Fail(fmt.Errorf("key %x does not lead to a payment", key))
-		return nil
-	}
-	//guard:reject I3 ledger.TestRefusalsAreSupersededInBoundedSteps
-	if isPending {
-		event.Payment.Status, event.Payment.Refusal = api.StatusFailed, &policy.Refusal{Code: api.ReasonOutcomeUnknown}
-	}
-	p := s.RestorePayment(b, w, event.Payment)
-	p.IsBeforeRecovery = event.IsRefusal() && b.IsBeforeRecovery(sequence)
 	return p
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
-	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // ErrMissingKey reports a state that lacks a key which another one refers to.
@@ -44,29 +43,32 @@ type Store struct {
 	Reader disk.Reader
 	Err    error
 
-	writes    map[string][]byte // a nil value deletes the key
-	WriteCost int
-	KeyBuffer []byte
+	// generation buffers the writes. It is nil in a store that only reads, as are Loader and caches.
+	generation *Generation
+	WriteCost  int
+	KeyBuffer  []byte
 	// EventArena holds the unflushed events, which bypass writes to avoid its allocations.
 	EventArena []byte
 
-	Businesses cache[string, *Business]
-	Wallets    cache[WalletKey, *Wallet]
-	KeyBatches cache[logformat.KeyBatchID, cachedKeyBatch]
+	Loader *Loader
+	*caches
 }
 
 // NewStore returns a store with empty caches.
 func NewStore(reader disk.Reader, environment Environment, budget *CacheBudget) Store {
-	return Store{
-		Environment: environment,
-		Reader:      reader,
-		writes:      make(map[string][]byte),
-		KeyBuffer:   make([]byte, 0, 2*api.MaxIDLength),
-		Businesses:  cache[string, *Business]{budget: budget},
-		Wallets:     cache[WalletKey, *Wallet]{budget: budget},
-		KeyBatches:  cache[logformat.KeyBatchID, cachedKeyBatch]{budget: budget},
+	shared := new(caches)
+	shared.Businesses.budget, shared.Wallets.budget, shared.KeyBatches.budget = budget, budget, budget
+	s := Store{
+		Environment: environment, Reader: reader, generation: &Generation{writes: make(map[string][]byte)},
+		KeyBuffer: make([]byte, 0, 2*api.MaxIDLength), Loader: &Loader{reader: reader, caches: shared}, caches: shared,
 	}
+	s.Loader.generation.Store(s.generation)
+	s.shareEnvironment()
+	return s
 }
+
+// shareEnvironment must follow each change of s.Environment.
+func (s *Store) shareEnvironment() { s.Loader.environment.Store(new(s.Environment)) }
 
 // Fail sets s.Err, unless an earlier error exists.
 func (s *Store) Fail(err error) {
@@ -77,8 +79,14 @@ func (s *Store) Fail(err error) {
 
 // Get returns a value that must not be modified.
 func (s *Store) Get(key []byte) ([]byte, bool) {
-	if value, isBuffered := s.writes[string(key)]; isBuffered {
+	if s.generation == nil {
+		return s.GetFlushed(key)
+	}
+	if value, isBuffered := s.generation.writes[string(key)]; isBuffered {
 		return value, value != nil
+	}
+	if p := s.values.findPreload(string(key)); p != nil {
+		return p.value.data, p.value.isFound
 	}
 	return s.GetFlushed(key)
 }
@@ -142,27 +150,49 @@ func (s *Store) Set(key, value []byte) { s.SetShared(key, append([]byte{}, value
 
 // SetShared is set without a copy of value, which must be neither nil nor modified afterwards.
 func (s *Store) SetShared(key, value []byte) {
-	s.writes[string(key)] = value
+	s.generation.writes[string(key)] = value
 	s.WriteCost += 1 + len(value)>>10
 }
 
 // Delete buffers the deletion of key.
 func (s *Store) Delete(key []byte) {
-	s.writes[string(key)] = nil
+	s.generation.writes[string(key)] = nil
 	s.WriteCost++
 }
 
-// DrainWrites moves the buffered writes to batch. The keys are distinct, so their order is immaterial.
-func (s *Store) DrainWrites(batch disk.Batch) {
-	for text, value := range s.writes {
+// AddFinalKey buffers a write of the request key or the payload key of a final payment.
+func (s *Store) AddFinalKey(key IndexKey, sequence uint64) {
+	s.generation.finalKeys.Insert(key.Hash(), finalKey{key, sequence})
+	s.WriteCost++
+}
+
+// CommitWrites adds the buffered writes to batch, commits it, and starts the next generation. The keys are distinct, so
+// their order is immaterial.
+func (s *Store) CommitWrites(batch disk.Batch) error {
+	flushed, sequence := s.generation, make([]byte, 0, binary.MaxVarintLen64)
+	for final := range flushed.finalKeys.All() {
+		batch.Set(s.CopyIndexKey(final.key), binary.AppendUvarint(sequence, final.sequence))
+	}
+	for text, value := range flushed.writes {
 		if key := append(s.KeyBuffer[:0], text...); value == nil {
 			batch.Delete(key)
 		} else {
 			batch.SetShared(key, value)
 		}
+		flushed.writes[text] = nil
 	}
-	clear(s.writes)
-	s.WriteCost = 0
+	if err := batch.Commit(); err != nil {
+		return err
+	}
+	flushed.next = &Generation{number: flushed.number + 1, writes: make(map[string][]byte)}
+	flushed.next.finalKeys.Grow(flushed.finalKeys.Len())
+	s.generation, s.WriteCost = flushed.next, 0
+	s.Loader.generation.Store(s.generation)
+	s.Businesses.expirePreloads(s.generation)
+	s.Wallets.expirePreloads(s.generation)
+	s.KeyBatches.expirePreloads(s.generation)
+	s.values.expirePreloads(s.generation)
+	return nil
 }
 
 // LoadNumber returns the varint under key, or zero if there is none.

@@ -19,7 +19,7 @@ func (s *Store) LoadPendingRefusals(business uint32) (pending PendingRefusals, f
 
 // IsPendingRefusal reports whether the event at sequence is one of b's PendingRefusals. event may be nil.
 func (s *Store) IsPendingRefusal(b *Business, sequence uint64, event *record.Event) bool {
-	if !event.IsRefusal() {
+	if !event.IsRefusal() || !s.mayReferTo(s.MakeBusinessKey(PrefixPendingRefusals, b.Number), b, sequence) {
 		return false
 	}
 	pending, _ := s.LoadPendingRefusals(b.Number)
@@ -36,8 +36,13 @@ func (s *Store) CheckNoPendingRefusals(b *Business) *api.Problem {
 
 // FindSupersedingEvent returns the sequence of the event that supersedes the one at sequence, or zero. event may be nil.
 func (s *Store) FindSupersedingEvent(b *Business, sequence uint64, event *record.Event) (successor uint64) {
-	if event.IsRefusal() {
-		s.Decode(s.MakeSerialKey(PrefixSuperseded, b.Number, sequence), func(d *codec.Decoder) { successor = d.ReadUvarint() })
+	if key := s.MakeSerialKey(PrefixSuperseded, b.Number, sequence); event.IsRefusal() && s.mayReferTo(key, b, sequence) {
+		s.Decode(key, func(d *codec.Decoder) { successor = d.ReadUvarint() })
 	}
 	return successor
+}
+
+// mayReferTo reports whether the value of key can concern the event at sequence. No flushed value concerns an unflushed event.
+func (s *Store) mayReferTo(key []byte, b *Business, sequence uint64) bool {
+	return len(b.UnflushedEvents) == 0 || sequence <= b.GetFlushedEventCount() || s.generation.hasWritten(string(key))
 }

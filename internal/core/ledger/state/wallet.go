@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
@@ -42,6 +43,8 @@ type Wallet struct {
 	WalletRecord
 	Policy   *policy.Wallet
 	Accounts accountCache
+	// mutex guards Accounts. It is also held to change WalletRecord's fields that a WalletView copies, and Policy.
+	mutex sync.Mutex
 
 	Spending policy.Spending
 	// fees sums the fees and rent of the payments sealed under entry version 2 or later.
@@ -56,6 +59,7 @@ type Wallet struct {
 	Reservations             policy.Reservations
 	OpenCount, AwaitingCount int
 	IsDirty                  bool
+	cacheEntry
 }
 
 func (w *Wallet) getCacheKey() WalletKey { return w.WalletKey }
@@ -75,23 +79,49 @@ func (s *Store) LoadWallet(b *Business, id string) *Wallet {
 	if b == nil {
 		return nil
 	}
-	if w, found := s.Wallets.Get(WalletKey{b.Number, id}); found {
-		return w
-	}
-	key := WalletKey{b.Number, strings.Clone(id)} // id may be part of a longer string
-	record, found := s.LoadWalletRecord(key)
+	return s.Wallets.getOrRead(WalletKey{b.Number, id}, func() (*Wallet, int) {
+		return s.readWallet(WalletKey{b.Number, strings.Clone(id)}) // id may be part of a longer string
+	})
+}
+
+func (s *Store) readWallet(key WalletKey) (_ *Wallet, policySize int) {
+	record, found := s.readWalletRecord(key)
 	if !found {
-		return nil
+		return nil, 0
 	}
 	w := &Wallet{WalletKey: key, WalletRecord: record}
-	var policySize int
 	readPolicy := func(d *codec.Decoder) { policySize, w.Policy = d.Len(), policy.NewWallet(policy.ReadWallet(d)) }
 	s.Decode(s.MakeWalletKey(PrefixWalletCounters, key), w.readCounters)
 	if !s.DecodeRequired(s.MakeWalletKey(PrefixWalletPolicy, key), readPolicy) {
-		return nil
+		return nil, 0
 	}
-	s.Wallets.Put(w, policySize)
-	return w
+	return w, policySize
+}
+
+// SetPolicy replaces the policy of a cached wallet.
+func (w *Wallet) SetPolicy(next *policy.Wallet) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.Policy = next
+}
+
+// A WalletView is a copy of the fields of a wallet that the preparation of a payment needs.
+type WalletView struct {
+	Transfer         chain.Transfer
+	Chain            chain.Chain
+	Policy           *policy.Wallet
+	KeyBatch         logformat.KeyBatchID
+	HasNoPayloadKeys bool
+}
+
+// IsReady reports whether the wallet had its address.
+func (v *WalletView) IsReady() bool { return v.Transfer.Wallet.Chain != 0 }
+
+// GetView is safe for concurrent use.
+func (w *Wallet) GetView(intent *api.Intent) WalletView {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return WalletView{w.makeTransfer(intent), w.Chain, w.Policy, w.Key.Batch, w.HasNoPayloadKeys}
 }
 
 // LoadWalletRecord loads a wallet's record without its policy, which may be large.
@@ -99,6 +129,10 @@ func (s *Store) LoadWalletRecord(key WalletKey) (r WalletRecord, found bool) {
 	if w, isCached := s.Wallets.Get(key); isCached {
 		return w.WalletRecord, true
 	}
+	return s.readWalletRecord(key)
+}
+
+func (s *Store) readWalletRecord(key WalletKey) (r WalletRecord, found bool) {
 	found = s.Decode(s.MakeWalletKey(PrefixWallet, key), func(d *codec.Decoder) {
 		r.ChainID, r.Address = api.Chain(d.ReadUint8()), d.ReadAddress()
 		r.Key, r.LastChange = KeyRef{Batch: logformat.KeyBatchID(d.ReadUvarint()), Index: int(d.ReadUvarint())}, d.ReadUvarint()
@@ -118,7 +152,9 @@ func (s *Store) LoadWalletRecord(key WalletKey) (r WalletRecord, found bool) {
 // SaveWalletRecord also updates the cached wallet, if there is one.
 func (s *Store) SaveWalletRecord(key WalletKey, r WalletRecord) {
 	if w, found := s.Wallets.Get(key); found {
+		w.mutex.Lock()
 		w.WalletRecord = r
+		w.mutex.Unlock()
 	}
 	var buffer [128]byte
 	data := codec.AppendAddress(append(buffer[:0], byte(r.ChainID)), r.Address)
@@ -164,9 +200,13 @@ func (w *Wallet) ComputeFeeBudget(b *Business, now int64) api.FeeBudget {
 
 // LoadPayeeTotal returns the total that the ledger keeps for a payee that policy.Spending has no room for.
 func (s *Store) LoadPayeeTotal(w *Wallet, payee api.Address) (total policy.DayTotal[api.Amount], key IndexKey) {
-	key = MakeWalletIndexKey(prefixPayeeTotal, w.WalletKey, payee.Bytes[:])
+	key = makePayeeTotalKey(w, payee)
 	s.Decode(s.CopyIndexKey(key), total.Read)
 	return total, key
+}
+
+func makePayeeTotalKey(w *Wallet, payee api.Address) IndexKey {
+	return MakeWalletIndexKey(prefixPayeeTotal, w.WalletKey, payee.Bytes[:])
 }
 
 // DescribeWallet returns w as the API shows it at now.

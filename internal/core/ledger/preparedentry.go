@@ -1,0 +1,190 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
+	"github.com/cuvane/cuvane/internal/crypto/zip215"
+)
+
+// maxPartSize is the number of commands, without seals, that fill the batches of signature verification.
+const maxPartSize = 64
+
+// A PreparedEntry is a log entry on its way to Ledger.ApplyPrepared. Before then, any goroutine may call Decode, and
+// several may pass its parts to PrepareParts. ApplyPrepared does whatever they have not.
+type PreparedEntry struct {
+	preparer *Preparer
+	data     []byte
+	point    evaluationPoint
+	// proposedLookups are those that this node made before it proposed the entry.
+	proposedLookups []state.KeyLookup
+
+	isDecoded, isMalformed bool
+	decoder                logformat.CommandDecoder
+	// commands has a *preparedPayment, a *preparedRecord or a *preparedCall in place of each such command.
+	commands []logformat.Command
+	payments []preparedPayment
+	records  []preparedRecord
+}
+
+var entryPool = sync.Pool{New: func() any { return new(PreparedEntry) }}
+
+// A Part is a run of an entry's commands.
+type Part struct {
+	entry    *PreparedEntry
+	commands []logformat.Command
+	// Size is the number of commands that need work.
+	Size int
+}
+
+type preparedPayment struct {
+	PreparedRequest
+	compactTransaction []byte
+	// address is that of the wallet for which the transaction was expanded, or zero.
+	address     api.Address
+	isMalformed bool
+}
+
+type preparedRecord struct {
+	*logformat.Record
+	// evaluation is the one for which signature.IsValid is known, or nil.
+	evaluation *Evaluation
+	signature  state.RecordedSignature
+}
+
+type preparedCall struct {
+	call *logformat.SignedCall
+	// version is the one under which call was parsed, or zero. Request is nil if that failed.
+	version logformat.EntryVersion
+	PreparedRequest
+	// isAuthentic and executionKey are not set for a PutPayment, which its signers verify.
+	isAuthentic  bool
+	executionKey state.IndexKey
+}
+
+// NewEntry starts the preparation of the entry at index. data is nil for one of Raft's own, and must not change.
+func (l *Ledger) NewEntry(index uint64, data []byte) *PreparedEntry {
+	e := entryPool.Get().(*PreparedEntry)
+	stamp, _ := logformat.ReadStamp(data)
+	e.preparer, e.data = l.preparer, data
+	e.point = evaluationPoint{index, max(l.meta.Head.Time, stamp), max(l.meta.Version, logformat.ReadEntryVersion(data))}
+	e.proposedLookups, l.hasSharedLookups = l.proposedLookups, true
+	return e
+}
+
+func (e *PreparedEntry) recycle() {
+	e.decoder.Reset()
+	*e = PreparedEntry{decoder: e.decoder, payments: truncate(e.payments), records: truncate(e.records)}
+	entryPool.Put(e)
+}
+
+// Decode decodes the entry's commands, and splits them into parts.
+func (e *PreparedEntry) Decode() []Part {
+	defer ignoreDefect()
+	return e.decode()
+}
+
+func (e *PreparedEntry) decode() (parts []Part) {
+	commands, err := e.decoder.DecodeCommands(e.data)
+	start, size := 0, 0
+	for i, command := range commands {
+		switch command := command.(type) {
+		case *logformat.CompactPayment:
+			e.payments = append(e.payments, preparedPayment{PreparedRequest: PreparedRequest{Request: &command.Request}, compactTransaction: command.Transaction})
+			// The request may be kept for days, and must not keep the whole entry in memory.
+			commands[i], command.Transaction = &e.payments[len(e.payments)-1], nil
+		case *logformat.Record:
+			e.records = append(e.records, preparedRecord{Record: command})
+			commands[i] = &e.records[len(e.records)-1]
+		case *logformat.SignedCall:
+			commands[i] = &preparedCall{call: command}
+		default:
+			continue
+		}
+		if size++; size == maxPartSize {
+			parts, start, size = append(parts, Part{e, commands[start : i+1], size}), i+1, 0
+		}
+	}
+	if size > 0 {
+		parts = append(parts, Part{e, commands[start:], size})
+	}
+	e.commands, e.isMalformed, e.isDecoded = commands, err != nil, true
+	return parts
+}
+
+// PrepareParts takes parts of any entries and ledgers, and verifies all their records together.
+func PrepareParts(parts []Part) {
+	defer ignoreDefect()
+	var records recordBatch
+	for _, part := range parts {
+		e, proposed := part.entry, part.entry.proposedLookups
+		for _, command := range part.commands {
+			switch command := command.(type) {
+			case *preparedPayment:
+				proposed = e.prepareRequest(&command.PreparedRequest, command, proposed)
+			case *preparedRecord:
+				if e.point.version.Has(rule.VerifiedRecords) {
+					records.add(command, e.preparer.index.peekByID(command.Payment), e.preparer.loader.FindKeyBatch)
+				}
+			case *preparedCall:
+				if e.preparer.parseCall(command, e.point.version); command.Request != nil {
+					proposed = e.prepareRequest(&command.PreparedRequest, nil, proposed)
+				}
+			}
+		}
+	}
+	if len(parts) > 0 {
+		records.verify(parts[0].entry.preparer)
+	}
+}
+
+// prepareRequest takes the payment that holds r, or nil. It returns the part of proposed that follows r's lookup.
+func (e *PreparedEntry) prepareRequest(r *PreparedRequest, payment *preparedPayment, proposed []state.KeyLookup) []state.KeyLookup {
+	p, request := e.preparer, r.Request
+	if p.findWallet(r); r.wallet == nil || request.RequestID == "" {
+		return proposed
+	}
+	lookup := r.addLookup(state.MakeWalletIndexKey(state.PrefixRequestID, r.wallet.WalletKey, request.RequestID))
+	if index := slices.IndexFunc(proposed, func(other state.KeyLookup) bool { return other.Key == lookup.Key }); index >= 0 {
+		*lookup, proposed = proposed[index], proposed[index+1:]
+	} else {
+		p.loader.LookUpKey(lookup)
+	}
+	if view := r.wallet.GetView(&request.Intent); request.Kind == logformat.PutPayment && view.IsReady() {
+		if payment != nil {
+			payment.expand(view.Chain, view.Transfer)
+		}
+		p.prepareEvaluation(r, &view, e.point)
+	}
+	p.loadFinalRecords(r)
+	return proposed
+}
+
+func (p *preparedPayment) expand(walletChain chain.Chain, transfer chain.Transfer) {
+	var err error
+	p.Request.Transaction, err = walletChain.Expand(p.compactTransaction, transfer, p.Request.RequestID)
+	//guard:reject I9 TestOversizedCompactPaymentIsMalformed
+	p.isMalformed = err != nil || !p.Request.IsParsable()
+	p.address = transfer.Wallet
+}
+
+func (p *Preparer) parseCall(c *preparedCall, version logformat.EntryVersion) {
+	switch c.call.Kind {
+	case logformat.PutPayment, logformat.DecidePayment, logformat.CancelPayment, logformat.SignWithdrawal:
+		// A request's bytes may be kept for days, so they are copied. A slice of the entry would keep all of it
+		// in memory.
+		c.call.Body = bytes.Clone(c.call.Body)
+	}
+	request, _ := c.call.ParseAt(version) // It is nil after an error.
+	if c.PreparedRequest = (PreparedRequest{Request: request}); request != nil && request.Kind != logformat.PutPayment {
+		signingText := request.AppendSigningText(nil, p.clusterID)
+		c.isAuthentic, c.executionKey = zip215.Verify(request.Key, signingText, request.Signature), makeExecutionKey(signingText, request.Key)
+	}
+	c.version = version
+}

@@ -1,0 +1,239 @@
+package ledger
+
+import (
+	"bytes"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
+	"github.com/cuvane/cuvane/internal/core/policy"
+)
+
+// A Preparer does the work of one Ledger that need not be serial: it reads the disk, decodes, hashes and verifies. It is
+// safe for concurrent use.
+//
+// Each result is stored with its inputs, and the Ledger uses it only if those are the ones that it would have used
+// itself. Otherwise the Ledger repeats the work. So no verdict depends on when, or whether, a preparation ran.
+type Preparer struct {
+	loader    *state.Loader
+	index     *paymentIndex
+	clusterID cluster.ID
+	shard     cluster.Shard
+	// verifySignatures is state.VerifyRecordedSignatures, except in tests whose wallets have no usable keys.
+	verifySignatures func([]*state.RecordedSignature)
+}
+
+// GetPreparer returns the Preparer of l.
+func (l *Ledger) GetPreparer() *Preparer { return l.preparer }
+
+// A PreparedRequest is a request with what a Preparer has found out about it. One that has only its Request is valid
+// too. Only one goroutine at a time may use it.
+type PreparedRequest struct {
+	Request *logformat.Request
+
+	preparer *Preparer
+	business *state.Business
+	wallet   *state.Wallet
+	// lookups starts with the request key. The others are those of findDuplicate.
+	lookups     [3]state.KeyLookup
+	lookupCount int
+	// command is the result of Ledger.AppendRequest.
+	command []byte
+	check   transactionCheck
+}
+
+// A transactionCheck holds the results of checking a transaction that makes the intent of a request.
+type transactionCheck struct {
+	isComplete bool
+	// The inputs. The digest also depends on index and policyVersion.
+	address       api.Address
+	transaction   []byte
+	limits        chain.Limits
+	index         uint64
+	policyVersion api.PolicyVersion
+
+	accepted chain.Accepted
+	// reasonCode is empty if the transaction was accepted.
+	reasonCode api.ReasonCode
+	digest     [32]byte
+}
+
+// An evaluationPoint predicts where in the log a request is evaluated.
+type evaluationPoint struct {
+	index   uint64
+	time    int64
+	version logformat.EntryVersion
+}
+
+func getChainLimits(wallet *policy.Wallet, now int64, version logformat.EntryVersion) chain.Limits {
+	limits := wallet.GetChainLimits(now)
+	limits.AllowsUnexecutable = !version.Has(rule.ExecutableTransactions)
+	return limits
+}
+
+// PrepareRequest prepares Ledger.Precheck and Ledger.AppendRequest.
+func (p *Preparer) PrepareRequest(r *PreparedRequest) {
+	defer ignoreDefect()
+	if p.findWallet(r); r.wallet == nil || r.Request.RequestID == "" {
+		return
+	}
+	request := r.Request
+	p.loader.LookUpKey(r.addLookup(state.MakeWalletIndexKey(state.PrefixRequestID, r.wallet.WalletKey, request.RequestID)))
+	if request.Kind != logformat.PutPayment || !request.IsCanonical() {
+		return
+	}
+	p.preloadDataLoss(r.business, r.business.GetPolicy())
+	if view := r.wallet.GetView(&request.Intent); view.IsReady() {
+		const compactSize, commandSize = 48, 272 // Both fit the transactions that the SDKs build.
+		buffer := make([]byte, compactSize+commandSize)
+		compact := view.Chain.Compact(buffer[:0:compactSize], request.Transaction, view.Transfer, request.RequestID)
+		r.command = logformat.AppendCompactPayment(buffer[compactSize:compactSize], request, compact)
+	}
+}
+
+func (p *Preparer) findWallet(r *PreparedRequest) {
+	*r = PreparedRequest{Request: r.Request, preparer: p, business: p.loader.FindBusiness(r.Request.Business)}
+	if r.Request.Wallet != "" {
+		r.wallet = p.loader.FindWallet(r.business, r.Request.Wallet)
+	}
+}
+
+// preloadDataLoss prepares Ledger.mayHaveLostPayments.
+func (p *Preparer) preloadDataLoss(b *state.Business, businessPolicy *policy.Business) {
+	if businessPolicy.Frozen {
+		p.loader.PreloadBusinessValue(state.PrefixDataLoss, b)
+	}
+}
+
+func (r *PreparedRequest) addLookup(key state.IndexKey) *state.KeyLookup {
+	r.lookups[r.lookupCount] = state.KeyLookup{Key: key}
+	r.lookupCount++
+	return &r.lookups[r.lookupCount-1]
+}
+
+// findLookup returns nil if r is nil or has no lookup of key.
+func (r *PreparedRequest) findLookup(key state.IndexKey) *state.KeyLookup {
+	for i := 0; r != nil && i < r.lookupCount; i++ {
+		if r.lookups[i].Key == key {
+			return &r.lookups[i]
+		}
+	}
+	return nil
+}
+
+// prepareEvaluation prepares Ledger.evaluate for a PutPayment whose only lookup is that of its request key.
+func (p *Preparer) prepareEvaluation(r *PreparedRequest, view *state.WalletView, point evaluationPoint) {
+	request, w, businessPolicy, c := r.Request, r.wallet, r.business.GetPolicy(), &r.check
+	p.preloadDataLoss(r.business, businessPolicy)
+	*c = transactionCheck{
+		address: view.Transfer.Wallet, transaction: request.Transaction, limits: getChainLimits(view.Policy, point.time, point.version),
+		index: point.index, policyVersion: api.PolicyVersion{Business: businessPolicy.Version, Wallet: view.Policy.Version},
+	}
+	if c.accepted, c.reasonCode = checkChain(view.Chain, c.transaction, view.Transfer, c.limits); c.reasonCode != "" {
+		c.isComplete = true
+		return
+	}
+	statement := logformat.SigningStatement{
+		ClusterID: p.clusterID, Shard: p.shard, Business: request.Business, Wallet: request.Wallet, RequestID: request.RequestID,
+		Intent: request.Intent, Transaction: c.transaction, PolicyVersion: c.policyVersion, Index: c.index, Time: c.limits.Now,
+	}
+	c.digest, c.isComplete = statement.ComputeDigest(), true
+
+	search := planDuplicateSearch(&c.accepted, request.RequestID, view.HasNoPayloadKeys, point.version)
+	if search.usesPayloadKey {
+		p.loader.LookUpKey(r.addLookup(state.MakeWalletIndexKey(state.PrefixPayload, w.WalletKey, c.accepted.Payload)))
+	}
+	if search.hasForeignMemo {
+		p.loader.LookUpKey(r.addLookup(state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, c.accepted.Memo)))
+	}
+	if view.Policy.MayNeedPayeeTotal() {
+		p.loader.PreloadPayeeTotal(w, request.Intent.Payee)
+	}
+	p.loader.FindKeyBatch(view.KeyBatch) // The signer and the coordinator need it next.
+}
+
+func (p *Preparer) loadFinalRecords(r *PreparedRequest) {
+	for i := range r.lookupCount {
+		p.loader.LoadFinalRecord(r.business, &r.lookups[i])
+	}
+}
+
+// use makes the results of r available to l until l.prepared is reset.
+func (l *Ledger) use(r *PreparedRequest) {
+	//guard:reject I9 TestPreparationOfAnotherLedgerIsIgnored
+	if r.preparer != l.preparer {
+		*r = PreparedRequest{Request: r.Request, preparer: l.preparer}
+	}
+	l.prepared = r
+}
+
+// loadWallet returns the business and the wallet of request. Either is nil if it does not exist.
+func (l *Ledger) loadWallet(request *logformat.Request) (*state.Business, *state.Wallet) {
+	r := l.prepared
+	isPrepared := r != nil && r.Request == request
+	if isPrepared && r.wallet != nil && r.business.TryUse() && r.wallet.TryUse() {
+		return r.business, r.wallet
+	}
+	b := l.store.LoadBusiness(request.Business)
+	w := l.store.LoadWallet(b, request.Wallet)
+	if isPrepared {
+		r.business, r.wallet = b, w
+	}
+	return b, w
+}
+
+// findCheck returns nil unless r has the result of checking c under limits. r may be nil.
+func (r *PreparedRequest) findCheck(c *candidate, limits chain.Limits) *transactionCheck {
+	if r == nil || !r.check.isComplete {
+		return nil
+	}
+	//guard:reject I9 TestStalePreparationGivesTheSameHeads only=limits
+	if r.check.limits != limits || r.check.address != c.wallet.Address || *c.intent != r.Request.Intent || !bytes.Equal(c.transaction, r.check.transaction) {
+		return nil
+	}
+	return &r.check
+}
+
+// hasDigest reports whether r.check.digest is that of evaluating p for request, as p.Record describes. r may be nil.
+func (r *PreparedRequest) hasDigest(p *Payment, request *logformat.Request) bool {
+	if r == nil || r.Request != request || !r.check.isComplete || r.check.reasonCode != "" {
+		return false
+	}
+	c := &r.check
+	//guard:require I5 TestStalePreparationGivesTheSameHeads only=olicyVersion
+	return c.policyVersion == p.Record.PolicyVersion && c.index == p.Record.EvaluationIndex && c.limits.Now == p.Record.EvaluatedAt &&
+		bytes.Equal(c.transaction, p.Transaction)
+}
+
+// NewDiskRead returns nil if Precheck or LookUpVerdict needs no read of the disk for r. Otherwise it returns a function
+// that makes those reads. Any goroutine may call that, and has the use of r meanwhile. clusterTime is as in Precheck.
+func (l *Ledger) NewDiskRead(r *PreparedRequest, clusterTime int64) func() {
+	defer l.startCheck(r, clusterTime)()
+	p, request := l.preparer, r.Request
+	if request.RequestID == "" {
+		return nil
+	}
+	b, w := l.loadWallet(request)
+	if w == nil {
+		return nil
+	}
+	if r.lookupCount == 0 {
+		r.addLookup(state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, request.RequestID))
+	}
+	lookup, point := &r.lookups[0], evaluationPoint{time: l.getRequestTime(request), version: l.meta.Version}
+	switch l.store.UpdateLookup(lookup); {
+	case lookup.NeedsFinalRecord(b):
+		return func() { p.loadFinalRecords(r) }
+	case lookup.Sequence == 0 && request.Kind == logformat.PutPayment && checkPayable(w, &request.Intent) == nil && !l.hasAllQuotas(b, w, point.time):
+		return func() {
+			view := w.GetView(&request.Intent)
+			r.lookupCount = 1
+			p.prepareEvaluation(r, &view, point)
+			p.loadFinalRecords(r)
+		}
+	}
+	return nil
+}

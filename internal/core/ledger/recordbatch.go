@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+)
+
+// A recordBatch verifies the signatures of records together. Any goroutine may use one.
+type recordBatch struct {
+	records     []*preparedRecord
+	evaluations []*Evaluation
+}
+
+// add does nothing unless record has a signature and p, which may be nil, is sealed.
+func (b *recordBatch) add(record *preparedRecord, p *Payment, findKeyBatch func(logformat.KeyBatchID) *KeyBatch) {
+	if p == nil || record.Signature == nil {
+		return
+	}
+	evaluation := p.SealedEvaluation.Load()
+	if evaluation == nil || evaluation == record.evaluation {
+		return
+	}
+	signature := slices.Concat(getOmittedR(p, record.Record), record.Signature)
+	//guard:require I3 TestRecordNeedsTheSignatureThatThisNodeVerified only=signature
+	if known := evaluation.ValidSignature.Load(); known != nil && *known == string(signature) {
+		record.evaluation, record.signature.IsValid = evaluation, true
+	} else if key := state.SelectPublicKey(&evaluation.Address, evaluation.Key, findKeyBatch); key != nil {
+		record.signature = state.RecordedSignature{Chain: evaluation.Chain, PublicKey: key, Payload: evaluation.Payload, Signature: signature}
+		b.records, b.evaluations = append(b.records, record), append(b.evaluations, evaluation)
+	}
+}
+
+func (b *recordBatch) verify(preparer *Preparer) {
+	signatures := make([]*state.RecordedSignature, len(b.records))
+	for i, record := range b.records {
+		signatures[i] = &record.signature
+	}
+	preparer.verifySignatures(signatures)
+	for i, record := range b.records {
+		record.evaluation = b.evaluations[i]
+	}
+}
+
+// isValidRecord reports whether commands[0], a record, has a valid signature for a sealed payment. If that is not known yet,
+// it verifies the other records of commands too. A replica that is behind prepares a record before it applies the seal.
+func (l *Ledger) isValidRecord(commands []logformat.Command) bool {
+	first := commands[0].(*preparedRecord)
+	p := l.findSealedPayment(first.Payment)
+	if p == nil || first.Signature == nil {
+		return false
+	}
+	if first.evaluation != p.Evaluation {
+		var batch recordBatch
+		for _, command := range commands[:min(len(commands), maxPartSize)] {
+			if record, isRecord := command.(*preparedRecord); isRecord {
+				batch.add(record, l.findSealedPayment(record.Payment), l.store.LoadKeyBatch)
+			}
+		}
+		batch.verify(l.preparer)
+	}
+	return first.evaluation == p.Evaluation && first.signature.IsValid
+}

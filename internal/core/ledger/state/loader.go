@@ -1,0 +1,127 @@
+package state
+
+import (
+	"strings"
+	"sync/atomic"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+)
+
+// A Loader reads what a Store will need, so that the Store's goroutine does not wait for the disk. It is safe for
+// concurrent use. The Store checks each result against its later writes. After a failed read the Store repeats the
+// read, so only it reports errors.
+//
+// Of a Business or a Wallet that a Loader returns, other goroutines may use only the ID, the number and the methods that
+// say so.
+type Loader struct {
+	environment atomic.Pointer[Environment]
+	reader      disk.Reader
+	generation  atomic.Pointer[Generation]
+	*caches
+}
+
+// GetGeneration returns the generation in which a read starts now.
+func (l *Loader) GetGeneration() *Generation { return l.generation.Load() }
+
+// newStore returns a store without caches and writes.
+func (l *Loader) newStore(reader disk.Reader) *Store {
+	return &Store{Environment: *l.environment.Load(), Reader: reader, KeyBuffer: make([]byte, 0, disk.HashedKeySize)}
+}
+
+// FindBusiness returns nil unless the cache or the disk has the business.
+func (l *Loader) FindBusiness(id string) *Business {
+	if b, isCached := l.Businesses.peek(id); isCached {
+		return b
+	}
+	id = strings.Clone(id)
+	return l.Businesses.load(l, id, func(s *Store) (*Business, int) { return s.readBusiness(id) })
+}
+
+// FindWallet returns nil unless the cache or the disk has the wallet. b may be nil.
+func (l *Loader) FindWallet(b *Business, id string) *Wallet {
+	if b == nil {
+		return nil
+	}
+	if w, isCached := l.Wallets.peek(WalletKey{b.Number, id}); isCached {
+		return w
+	}
+	key := WalletKey{b.Number, strings.Clone(id)}
+	return l.Wallets.load(l, key, func(s *Store) (*Wallet, int) { return s.readWallet(key) })
+}
+
+// FindKeyBatch returns nil unless the cache or the disk has the batch.
+func (l *Loader) FindKeyBatch(id logformat.KeyBatchID) *KeyBatch {
+	k, isCached := l.KeyBatches.peek(id)
+	if !isCached {
+		k = l.KeyBatches.load(l, id, func(s *Store) (*cachedKeyBatch, int) { return s.readKeyBatch(id) })
+	}
+	if k == nil {
+		return nil
+	}
+	return k.KeyBatch
+}
+
+// PreloadPayeeTotal prepares Store.LoadPayeeTotal.
+func (l *Loader) PreloadPayeeTotal(w *Wallet, payee api.Address) {
+	key := makePayeeTotalKey(w, payee)
+	l.preloadValue(key[:])
+}
+
+// PreloadBusinessValue prepares Store.Get of Store.MakeBusinessKey(prefix, b.Number).
+func (l *Loader) PreloadBusinessValue(prefix byte, b *Business) {
+	l.preloadValue(new(Store).MakeBusinessKey(prefix, b.Number))
+}
+
+type storedValue struct {
+	data    []byte
+	isFound bool
+}
+
+func (l *Loader) preloadValue(key []byte) {
+	l.values.mutex.Lock()
+	p := l.values.startPreload(l, string(key))
+	l.values.mutex.Unlock()
+	p.await(l, func(s *Store) (value storedValue, size int) {
+		value.data, value.isFound = s.GetFlushed(key)
+		return value, len(value.data)
+	})
+}
+
+// A KeyLookup is what the disk had under a request key or a payload key.
+type KeyLookup struct {
+	Key IndexKey
+	// Sequence is that of the final payment's event, or zero.
+	Sequence uint64
+	// Generation is nil if the read failed.
+	Generation *Generation
+	// final is set by Loader.LoadFinalRecord.
+	final *preloadedRecord
+}
+
+type preloadedRecord struct {
+	*record.Payment
+	reads readSet
+}
+
+// LookUpKey sets the other fields of lookup from its Key.
+func (l *Loader) LookUpKey(lookup *KeyLookup) {
+	generation := l.GetGeneration()
+	if sequence, err := readFinalSequence(l.reader, lookup.Key[:]); err == nil {
+		lookup.Sequence, lookup.Generation = sequence, generation
+	}
+}
+
+// LoadFinalRecord reads the event of b that lookup leads to, if any. It must have been flushed.
+func (l *Loader) LoadFinalRecord(b *Business, lookup *KeyLookup) {
+	if lookup.Sequence == 0 {
+		return
+	}
+	final := &preloadedRecord{reads: readSet{Reader: l.reader, generation: l.GetGeneration()}}
+	store := l.newStore(&final.reads)
+	if final.Payment = store.loadFinalRecord(&Business{Number: b.Number}, lookup); store.Err == nil {
+		lookup.final = final
+	}
+}

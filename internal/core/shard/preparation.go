@@ -1,0 +1,169 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cuvane/cuvane/internal/core/coordinator"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/core/work"
+)
+
+const (
+	// maxQueuedPreparations bounds the sizes of a node's jobs. Without room for a job, the event loop does its work.
+	maxQueuedPreparations = 1 << 20
+	// maxPreparedBytes bounds the entries of a replica that are prepared before they are committed.
+	maxPreparedBytes = 4 << 20
+	// paymentBytes is about what a payment adds to the log.
+	paymentBytes = 256
+	// maxLookupsPerJob lets several workers wait for the disk on behalf of one block.
+	maxLookupsPerJob = 64
+)
+
+// A preparationJob is work of a ledger.Preparer.
+type preparationJob struct {
+	// size is the number of requests or commands.
+	size int
+	// run returns the parts that remain to be prepared together with those of other jobs.
+	run   func() []ledger.Part
+	group *jobGroup
+}
+
+// A jobGroup calls finish, on any goroutine, after its last job.
+type jobGroup struct {
+	remainingCount atomic.Int32
+	finish         func()
+}
+
+func (g *jobGroup) finishJob() {
+	if g.remainingCount.Add(-1) == 0 {
+		g.finish()
+	}
+}
+
+// preparationQueue holds the jobs of all shards, so that their records fill the batches of verification.
+type preparationQueue struct {
+	*work.FairQueue[preparationJob]
+}
+
+func newPreparationQueue(notify func()) preparationQueue {
+	return preparationQueue{work.NewBlockQueue(maxQueuedPreparations, notify, func(job preparationJob) int { return job.size }, runPreparations)}
+}
+
+func runPreparations(jobs []preparationJob) {
+	var parts []ledger.Part
+	for _, job := range jobs {
+		parts = append(parts, job.run()...)
+	}
+	ledger.PrepareParts(parts)
+	for _, job := range jobs {
+		job.group.finishJob()
+	}
+}
+
+func (q preparationQueue) addJob(group *jobGroup, size int, run func() []ledger.Part) {
+	if group.remainingCount.Add(1); !q.Push(0, preparationJob{size, run, group}) {
+		group.finishJob()
+	}
+}
+
+// runForEach has workers call prepare for each index below count, and then finish.
+func (q preparationQueue) runForEach(count int, prepare func(index int), finish func()) {
+	group := &jobGroup{finish: finish}
+	group.remainingCount.Store(1)
+	for start := 0; start < count; start += maxLookupsPerJob {
+		size := min(maxLookupsPerJob, count-start)
+		q.addJob(group, size, func() []ledger.Part {
+			for i := range size {
+				prepare(start + i)
+			}
+			return nil
+		})
+	}
+	group.finishJob()
+}
+
+// submitBlock prepares this shard's part of a block, and then passes it to one Run. It does not retain the slice.
+func (s *Shard) submitBlock(block []*coordinator.SubmittedRequest) {
+	submissions := slices.Clone(block)
+	deliver := func() {
+		s.mutex.Lock()
+		s.inbox.submissions = append(s.inbox.submissions, submissions...)
+		s.unlockAndSchedule()
+	}
+	if preparer := s.preparer.Load(); preparer != nil {
+		s.set.preparations.runForEach(len(submissions), func(i int) { preparer.PrepareRequest(submissions[i].GetPrepared()) }, deliver)
+	} else {
+		deliver()
+	}
+}
+
+// An entryPreparation is an entry between the start of its preparation and its application.
+type entryPreparation struct {
+	entry *ledger.PreparedEntry
+	data  []byte
+	jobs  jobGroup
+	// isAwaited says that the replica would apply the entry if it were prepared.
+	isAwaited atomic.Bool
+}
+
+// entryPreparations holds a replica's entryPreparations by index.
+type entryPreparations struct {
+	byIndex   map[uint64]*entryPreparation
+	byteCount int
+}
+
+func (p *entryPreparations) remove(index uint64) *entryPreparation {
+	removed := p.byIndex[index]
+	if removed != nil {
+		p.byteCount -= paymentBytes + len(removed.data)
+		delete(p.byIndex, index)
+	}
+	return removed
+}
+
+// startPreparation returns the preparation of an entry, which it starts unless that has happened.
+func (m *member) startPreparation(index uint64, data []byte) *entryPreparation {
+	//guard:require I9 sim.TestRandomFaults only=Equal
+	if p := m.preparations.byIndex[index]; p != nil && bytes.Equal(p.data, data) {
+		return p
+	}
+	m.preparations.remove(index)
+	p, queue := &entryPreparation{entry: m.ledger.NewEntry(index, data), data: data}, m.set.preparations
+	m.preparations.byIndex[index], m.preparations.byteCount = p, m.preparations.byteCount+paymentBytes+len(data)
+	if data == nil {
+		return p
+	}
+	p.jobs.finish = func() {
+		if p.isAwaited.Load() {
+			m.shard.post(func() {})
+		}
+	}
+	queue.addJob(&p.jobs, 1+len(data)/paymentBytes, func() []ledger.Part {
+		parts := p.entry.Decode()
+		for i := 1; i < len(parts); i++ {
+			queue.addJob(&p.jobs, parts[i].Size, func() []ledger.Part { return parts[i : i+1] })
+		}
+		return parts[:min(1, len(parts))]
+	})
+	return p
+}
+
+// prepareAppended starts to prepare entries while they are synced and replicated, unless the replica is far behind.
+func (m *member) prepareAppended(entries []disk.Entry) {
+	for _, entry := range entries {
+		isNext := entry.Index == m.ledger.GetHead().Index+1 || m.preparations.byIndex[entry.Index-1] != nil
+		if isNext && m.preparations.byteCount < maxPreparedBytes {
+			m.startPreparation(entry.Index, replica.GetPayload(entry))
+		}
+	}
+}
+
+func (h host) Prepare(index uint64, data []byte) (isReady bool) {
+	p := h.startPreparation(index, data)
+	p.isAwaited.Store(true)
+	return p.jobs.remainingCount.Load() == 0
+}
