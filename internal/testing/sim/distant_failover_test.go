@@ -26,14 +26,18 @@ func TestSilentLeaderDelaysNoPaymentBeyondTheLimitAtLongRoundTrips(t *testing.T)
 // The leader fails just before it would propose the seal.
 func TestSilentLeaderDelaysNoBasePaymentBeyondTheLimitAtLongRoundTrips(t *testing.T) {
 	t.Parallel()
-	runScenario(t, 1, func(w *world) {
-		w.startBaseCluster(api.ChainBase)
-		w.slowDown(210*time.Millisecond, time.Millisecond)
-		w.runFor(10 * time.Second)
-		w.schedule(550*time.Millisecond, w.findLeader(0).cutPower)
-		knownbug.ExpectFailure(t, w.checkPaymentIsSigned(w.wallets[0]))
-		w.waitForCalls(time.Second)
-	})
+	var delay error
+	for seed := uint64(1); seed <= 8 && delay == nil; seed++ { // The election's timeouts are random.
+		runScenario(t, seed, func(w *world) {
+			w.startBaseCluster(api.ChainBase)
+			w.slowDown(210*time.Millisecond, time.Millisecond)
+			w.runFor(10 * time.Second)
+			w.schedule(550*time.Millisecond, w.findLeader(0).cutPower)
+			delay = w.checkPaymentIsSigned(w.wallets[0])
+			w.waitForCalls(time.Second)
+		})
+	}
+	knownbug.ExpectFailure(t, delay)
 }
 
 // A busy follower finds the leader's last heartbeat and the end of its connection in one pass.
