@@ -125,6 +125,18 @@ func TestConcurrentPreparationGivesTheSameHeads(t *testing.T) {
 	expectEqual(t, "head", l.GetHead(), s.GetHead())
 }
 
+func TestEditAfterAPreparationChangesTheLimits(t *testing.T) {
+	f := newFixture(t)
+	lagging, _ := f.openColdCopy()
+	f.editWallet(func(p *api.WalletPolicy) { p.MaxFeeLamports = new(uint64(1)) })
+	f.expect(f.reserve("a", 1), "fee_limit_exceeded")
+	last := len(f.entries)
+	prepared := prepareEntry(lagging, last, f.entries[last-1])
+	f.check(lagging.Apply(uint64(last-1), f.entries[last-2]))
+	f.check(lagging.ApplyPrepared(prepared))
+	expectEqual(t, "head", lagging.GetHead(), f.GetHead())
+}
+
 func TestPreparedPaymentsNeedNoReadOfTheDisk(t *testing.T) {
 	f := newFixture(t)
 	f.editWallet(func(p *api.WalletPolicy) {

@@ -190,7 +190,7 @@ func (r *PreparedRequest) findCheck(c *candidate, limits chain.Limits) *transact
 	if r == nil || !r.check.isComplete {
 		return nil
 	}
-	//guard:reject I9 TestStalePreparationGivesTheSameHeads only=limits
+	//guard:reject I5 TestEditAfterAPreparationChangesTheLimits only=limits
 	if r.check.limits != limits || r.check.address != c.wallet.Address || *c.intent != r.Request.Intent || !bytes.Equal(c.transaction, r.check.transaction) {
 		return nil
 	}
