@@ -65,10 +65,10 @@ func (f *fixture) precheckLikeLeader(request *logformat.Request) Outcome {
 	return must(outcome, err)
 }
 
-// checkStalePreparation replays the entries of f on a replica with the smallest cache, which flushes at random. Each part
+// checkStalePreparation replays the entries of f on a replica with a tiny cache, which flushes at random. Each part
 // of an entry is prepared at a random earlier index, or never.
 func (f *fixture) checkStalePreparation(random *rand.Rand) {
-	l := openLedger(memorydisk.New().State(), NoObserver{}, 1)
+	l := openLedger(memorydisk.New().State(), NoObserver{}, 1+random.IntN(3))
 	maxLead, flushInterval := pick(random, 2, 8, 64), pick(random, 1, 2, 8)
 	var entries []*PreparedEntry
 	var parts []Part
@@ -108,7 +108,7 @@ func TestConcurrentPreparationGivesTheSameHeads(t *testing.T) {
 	const lead = 8
 	s := newSimulation(t, 1)
 	s.run(400)
-	l := openLedger(memorydisk.New().State(), NoObserver{}, 1)
+	l := openLedger(memorydisk.New().State(), NoObserver{}, 2)
 	entries, workers := make([]*PreparedEntry, len(s.entries)), make([]sync.WaitGroup, len(s.entries))
 	for i := range len(entries) + lead {
 		if i < len(entries) {

@@ -152,7 +152,7 @@ func (p *Preparer) prepareEvaluation(r *PreparedRequest, view *state.WalletView,
 	if view.Policy.MayNeedPayeeTotal() {
 		p.loader.PreloadPayeeTotal(w, request.Intent.Payee)
 	}
-	p.loader.FindKeyBatch(view.KeyBatch) // The signer and the coordinator need it next.
+	p.loader.PreloadRetainedBatches(view.KeyBatch) // The round needs them next.
 }
 
 func (p *Preparer) loadFinalRecords(r *PreparedRequest) {

@@ -84,7 +84,10 @@ func (b *Business) GetPolicy() *policy.Business {
 
 // LoadBusiness returns nil if the business does not exist.
 func (s *Store) LoadBusiness(id string) *Business {
-	return s.Businesses.getOrRead(id, func() (*Business, int) { return s.readBusiness(strings.Clone(id)) })
+	if b, found := s.Businesses.Get(id); found {
+		return b
+	}
+	return s.Businesses.fill(id, func() (*Business, int) { return s.readBusiness(strings.Clone(id)) })
 }
 
 func (s *Store) readBusiness(id string) (_ *Business, policySize int) {

@@ -1,26 +1,60 @@
 package state
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
 )
 
-// CacheUnitSize is the number of bytes of one unit of cost, which is about one small wallet.
+// CacheUnitSize is the number of bytes of a small wallet or business.
 const CacheUnitSize = 2048
+
+// A cacheClass is a kind of cached values.
+type cacheClass uint8
+
+const (
+	classWallets cacheClass = iota
+	classPackedWallets
+	// classShared has the businesses and the key batches, each of which serves many wallets.
+	classShared
+	classCount
+)
+
+// reservedEighths is the part of the budget up to which a class is never evicted.
+var reservedEighths = [classCount]int64{classWallets: 1, classPackedWallets: 5, classShared: 2}
 
 // CacheBudget bounds the cached businesses, wallets and key batches of several ledgers together, so
 // that a shard with many busy wallets can use the memory that others leave. It affects only speed, and
 // is safe for concurrent use.
 type CacheBudget struct {
 	capacity int64
-	cost     atomic.Int64
+	costs    [classCount]atomic.Int64
 }
 
 // NewCacheBudget returns a budget of about size bytes.
 func NewCacheBudget(size int) *CacheBudget {
-	return &CacheBudget{capacity: int64(size / CacheUnitSize)}
+	return &CacheBudget{capacity: int64(size)}
+}
+
+// getExcessFraction returns the part of its values that each cache of a class should evict.
+func (b *CacheBudget) getExcessFraction(class cacheClass) float64 {
+	excess := -b.capacity
+	for i := range b.costs {
+		excess += b.costs[i].Load()
+	}
+	if class == classPackedWallets { // Wallets are packed before any is dropped.
+		excess -= b.getUnreservedCost(classWallets)
+	}
+	if excess = min(excess, b.getUnreservedCost(class)); excess <= 0 {
+		return 0
+	}
+	return float64(excess) / float64(max(b.costs[class].Load(), excess))
+}
+
+func (b *CacheBudget) getUnreservedCost(class cacheClass) int64 {
+	return max(b.costs[class].Load()-b.capacity*reservedEighths[class]/8, 0)
 }
 
 // caches holds what a Store shares with its Loader.
@@ -28,7 +62,20 @@ type caches struct {
 	Businesses cache[string, *Business]
 	Wallets    cache[WalletKey, *Wallet]
 	KeyBatches cache[logformat.KeyBatchID, *cachedKeyBatch]
-	values     preloadTable[string, storedValue]
+	// packedWallets holds no wallet that Wallets has.
+	packedWallets cache[WalletKey, *packedWallet]
+	values        preloadTable[string, storedValue]
+}
+
+func newCaches(budget *CacheBudget) *caches {
+	c := &caches{
+		Businesses:    cache[string, *Business]{budget: budget, class: classShared, minCost: CacheUnitSize},
+		Wallets:       cache[WalletKey, *Wallet]{budget: budget, class: classWallets, minCost: CacheUnitSize},
+		KeyBatches:    cache[logformat.KeyBatchID, *cachedKeyBatch]{budget: budget, class: classShared, minCost: CacheUnitSize},
+		packedWallets: cache[WalletKey, *packedWallet]{budget: budget, class: classPackedWallets},
+	}
+	c.Wallets.handleEviction = c.packWallet
+	return c
 }
 
 type cacheable[K comparable] interface {
@@ -42,7 +89,9 @@ type cacheable[K comparable] interface {
 // cacheEntry is embedded in a cacheable value.
 type cacheEntry struct {
 	// cost is zero unless the value is in a cache.
-	cost    int32
+	cost int32
+	// index is the position in cache.values.
+	index   int32
 	wasUsed bool
 }
 
@@ -55,7 +104,7 @@ func (e *cacheEntry) TryUse() bool {
 	return e.cost > 0
 }
 
-// A cache evicts by the second-chance algorithm, and only when Trim is called. It never evicts a
+// A cache evicts by the clock algorithm, and only when Trim is called. It never evicts a
 // pinned value.
 //
 // Its owner's goroutine holds the mutex to change entries. Others may call only peek and load. A key has no preload
@@ -63,9 +112,15 @@ func (e *cacheEntry) TryUse() bool {
 type cache[K comparable, V cacheable[K]] struct {
 	preloadTable[K, V]
 	entries hashtable.Table[V]
-	queue   []K
-	cost    int
-	budget  *CacheBudget
+	// values holds the same as entries. Trim visits values[nextIndex] next.
+	values    []V
+	nextIndex int
+	// A cost is a number of bytes. minCost is that of a small value.
+	cost, minCost int
+	budget        *CacheBudget
+	class         cacheClass
+	// handleEviction, unless it is nil, receives each value that Trim evicts.
+	handleEviction func(V)
 	// excessCost is the cost that Trim has yet to evict. It is negative after a large eviction.
 	excessCost float64
 }
@@ -73,7 +128,7 @@ type cache[K comparable, V cacheable[K]] struct {
 func (c *cache[K, V]) setCost(value V, cost int) {
 	entry := value.getCacheEntry()
 	c.cost += cost - int(entry.cost)
-	c.budget.cost.Add(int64(cost - int(entry.cost)))
+	c.budget.costs[c.class].Add(int64(cost - int(entry.cost)))
 	entry.cost = int32(cost)
 }
 
@@ -96,12 +151,8 @@ func (c *cache[K, V]) Get(key K) (value V, found bool) {
 	return value, found
 }
 
-// getOrRead returns the cached value, or else caches the preloaded one or that of read. A zero value does not exist.
-func (c *cache[K, V]) getOrRead(key K, read func() (value V, size int)) V {
-	value, found := c.Get(key)
-	if found {
-		return value
-	}
+// fill caches the preloaded value of an absent key, or else that of read. A zero value does not exist.
+func (c *cache[K, V]) fill(key K, read func() (value V, size int)) (value V) {
 	var size int
 	if p := c.findPreload(key); p != nil {
 		value, size = p.value, p.size
@@ -120,42 +171,64 @@ func (c *cache[K, V]) Put(value V, size int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if previous := c.entries.Find(hashtable.HashKey(key), c.matchKey(key)); previous != nil {
+		index := (*previous).getCacheEntry().index
 		c.setCost(*previous, 0)
-		*previous = value
+		*previous, c.values[index], value.getCacheEntry().index = value, value, index
 	} else {
 		c.entries.Insert(hashtable.HashKey(key), value)
-		c.queue = append(c.queue, key)
+		value.getCacheEntry().index, c.values = int32(len(c.values)), append(c.values, value)
 		//guard:effect I9 ledger.TestStalePreparationGivesTheSameHeads
 		delete(c.preloads, key)
 	}
-	c.setCost(value, 1+size/CacheUnitSize)
+	c.setCost(value, max(size, c.minCost))
 }
 
 // Trim evicts this cache's share of the budget's excess. Its work is proportional to that share, even if
 // all values are pinned.
 func (c *cache[K, V]) Trim() {
-	const stepsPerUnit = 4
-	total := c.budget.cost.Load()
-	if total <= c.budget.capacity {
+	const stepsPerValue = 4
+	fraction := c.budget.getExcessFraction(c.class)
+	if fraction == 0 || c.cost == 0 {
 		return
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.excessCost += float64(c.cost) * float64(total-c.budget.capacity) / float64(total)
-	for remainingSteps := min(stepsPerUnit*int(c.excessCost), 2*len(c.queue)); remainingSteps > 0 && c.excessCost >= 1 && len(c.queue) > 0; remainingSteps-- {
-		key := c.queue[0]
-		c.queue = c.queue[1:]
-		value, _ := c.find(key)
+	c.excessCost += float64(c.cost) * fraction
+	meanCost := float64(c.cost) / float64(len(c.values))
+	for remainingSteps := min(stepsPerValue*int(c.excessCost/meanCost), 2*len(c.values)); remainingSteps > 0 && c.excessCost >= meanCost && len(c.values) > 0; remainingSteps-- {
+		c.nextIndex %= len(c.values)
+		value := c.values[c.nextIndex]
+		c.nextIndex++
 		if entry := value.getCacheEntry(); entry.wasUsed || value.isPinned() {
-			entry.wasUsed, c.queue = false, append(c.queue, key)
-		} else {
-			c.excessCost -= float64(entry.cost)
-			c.setCost(value, 0)
-			c.entries.Remove(hashtable.HashKey(key), c.matchKey(key))
+			entry.wasUsed = false
+			continue
+		}
+		c.excessCost -= float64(value.getCacheEntry().cost)
+		if c.evict(value); c.handleEviction != nil {
+			c.handleEviction(value)
 		}
 	}
-	c.excessCost = min(c.excessCost, 1)
+	c.excessCost = min(c.excessCost, meanCost)
 }
+
+// evict requires c.mutex.
+func (c *cache[K, V]) evict(value V) {
+	c.setCost(value, 0)
+	c.entries.Remove(hashtable.HashKey(value.getCacheKey()), func(other V) bool { return other == value })
+	index, lastIndex := value.getCacheEntry().index, len(c.values)-1
+	c.values[index] = c.values[lastIndex]
+	c.values[index].getCacheEntry().index = index
+	c.values = slices.Delete(c.values, lastIndex, lastIndex+1)
+}
+
+func (c *cache[K, V]) remove(key K) {
+	if value, found := c.find(key); found {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.evict(value)
+	}
+}
+
+// release returns the cache's cost to the budget.
+func (c *cache[K, V]) release() { c.budget.costs[c.class].Add(-int64(c.cost)) }
 
 // peek is Get for any goroutine. It does not count as a use.
 func (c *cache[K, V]) peek(key K) (value V, found bool) {

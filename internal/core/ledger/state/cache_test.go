@@ -7,7 +7,8 @@ import (
 func TestBusyCacheTakesTheBudgetOfAnIdleOne(t *testing.T) {
 	const capacity, workingSetSize = 1000, 800
 	budget := NewCacheBudget(capacity * CacheUnitSize)
-	idle, busy := cache[WalletKey, *Wallet]{budget: budget}, cache[WalletKey, *Wallet]{budget: budget}
+	idle, busy := &newCaches(budget).Wallets, &newCaches(budget).Wallets
+	idle.handleEviction, busy.handleEviction = nil, nil
 	for number := range uint32(capacity) {
 		idle.Put(&Wallet{WalletKey: WalletKey{BusinessNumber: number}, IsDirty: number == 0}, 0)
 	}
@@ -21,7 +22,7 @@ func TestBusyCacheTakesTheBudgetOfAnIdleOne(t *testing.T) {
 			}
 			busy.Trim()
 			idle.Trim()
-			if cost := budget.cost.Load(); cost > capacity*101/100 || cost != int64(idle.entries.Len()+busy.entries.Len()) {
+			if cost := budget.costs[classWallets].Load() / CacheUnitSize; cost > capacity*101/100 || cost != int64(idle.entries.Len()+busy.entries.Len()) {
 				t.Fatalf("the budget counts %d for %d and %d values, expected about %d at most", cost, idle.entries.Len(), busy.entries.Len(), capacity)
 			}
 		}

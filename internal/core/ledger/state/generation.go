@@ -53,8 +53,10 @@ type readSet struct {
 	keys       []string
 }
 
+func (r *readSet) addKey(key []byte) { r.keys = append(r.keys, string(key)) }
+
 func (r *readSet) Get(key []byte) ([]byte, bool, error) {
-	r.keys = append(r.keys, string(key))
+	r.addKey(key)
 	return r.Reader.Get(key)
 }
 

@@ -62,10 +62,19 @@ func (s *Store) LoadKeyBatch(id logformat.KeyBatchID) *KeyBatch {
 }
 
 func (s *Store) loadStoredKeyBatch(id logformat.KeyBatchID) *KeyBatch {
-	if k := s.KeyBatches.getOrRead(id, func() (*cachedKeyBatch, int) { return s.readKeyBatch(id) }); k != nil {
-		return k.KeyBatch
+	k, found := s.KeyBatches.Get(id)
+	if !found {
+		k = s.KeyBatches.fill(id, func() (*cachedKeyBatch, int) { return s.readKeyBatch(id) })
 	}
-	return nil
+	return k.getKeyBatch()
+}
+
+// getKeyBatch returns nil if k is nil.
+func (k *cachedKeyBatch) getKeyBatch() *KeyBatch {
+	if k == nil {
+		return nil
+	}
+	return k.KeyBatch
 }
 
 func (s *Store) readKeyBatch(id logformat.KeyBatchID) (_ *cachedKeyBatch, size int) {

@@ -28,7 +28,7 @@ func (l *Loader) GetGeneration() *Generation { return l.generation.Load() }
 
 // newStore returns a store without caches and writes.
 func (l *Loader) newStore(reader disk.Reader) *Store {
-	return &Store{Environment: *l.environment.Load(), Reader: reader, KeyBuffer: make([]byte, 0, disk.HashedKeySize)}
+	return &Store{Environment: *l.environment.Load(), Reader: reader, KeyBuffer: make([]byte, 0, api.MaxIDLength)}
 }
 
 // FindBusiness returns nil unless the cache or the disk has the business.
@@ -49,7 +49,16 @@ func (l *Loader) FindWallet(b *Business, id string) *Wallet {
 		return w
 	}
 	key := WalletKey{b.Number, strings.Clone(id)}
-	return l.Wallets.load(l, key, func(s *Store) (*Wallet, int) { return s.readWallet(key) })
+	return l.Wallets.load(l, key, func(s *Store) (*Wallet, int) {
+		packed, isPacked := l.packedWallets.peek(key)
+		if !isPacked {
+			return s.readWallet(key)
+		}
+		// Only its record can change while a wallet is packed.
+		//guard:effect I9 TestChangedRecordInvalidatesAnUnpackedWallet
+		s.Reader.(*readSet).addKey(s.MakeWalletKey(PrefixWallet, key))
+		return s.unpackWallet(packed)
+	})
 }
 
 // FindKeyBatch returns nil unless the cache or the disk has the batch.
@@ -58,10 +67,16 @@ func (l *Loader) FindKeyBatch(id logformat.KeyBatchID) *KeyBatch {
 	if !isCached {
 		k = l.KeyBatches.load(l, id, func(s *Store) (*cachedKeyBatch, int) { return s.readKeyBatch(id) })
 	}
-	if k == nil {
-		return nil
+	return k.getKeyBatch()
+}
+
+// PreloadRetainedBatches prepares Store.IterateRetainedBatches for the batch with the given ID.
+func (l *Loader) PreloadRetainedBatches(id logformat.KeyBatchID) {
+	if origin := l.FindKeyBatch(id); origin != nil {
+		for _, resharing := range origin.Resharings {
+			l.FindKeyBatch(resharing.Batch)
+		}
 	}
-	return k.KeyBatch
 }
 
 // PreloadPayeeTotal prepares Store.LoadPayeeTotal.

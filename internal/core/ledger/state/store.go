@@ -56,8 +56,7 @@ type Store struct {
 
 // NewStore returns a store with empty caches.
 func NewStore(reader disk.Reader, environment Environment, budget *CacheBudget) Store {
-	shared := new(caches)
-	shared.Businesses.budget, shared.Wallets.budget, shared.KeyBatches.budget = budget, budget, budget
+	shared := newCaches(budget)
 	s := Store{
 		Environment: environment, Reader: reader, generation: &Generation{writes: make(map[string][]byte)},
 		KeyBuffer: make([]byte, 0, 2*api.MaxIDLength), Loader: &Loader{reader: reader, caches: shared}, caches: shared,
@@ -211,12 +210,16 @@ func (s *Store) LoadMetadata() (m record.Metadata) {
 func (s *Store) TrimCaches() {
 	s.Businesses.Trim()
 	s.Wallets.Trim()
+	s.packedWallets.Trim()
 	s.KeyBatches.Trim()
 }
 
 // ReleaseCaches returns the caches' cost to the budget. The store must not be used afterwards.
 func (s *Store) ReleaseCaches() {
-	s.Wallets.budget.cost.Add(-int64(s.Businesses.cost + s.Wallets.cost + s.KeyBatches.cost))
+	s.Businesses.release()
+	s.Wallets.release()
+	s.packedWallets.release()
+	s.KeyBatches.release()
 }
 
 // CheckRead returns the error of a read. A disk error wins, because it makes objects look missing.

@@ -79,7 +79,15 @@ func (s *Store) LoadWallet(b *Business, id string) *Wallet {
 	if b == nil {
 		return nil
 	}
-	return s.Wallets.getOrRead(WalletKey{b.Number, id}, func() (*Wallet, int) {
+	key := WalletKey{b.Number, id}
+	if w, found := s.Wallets.Get(key); found {
+		return w
+	}
+	defer s.packedWallets.remove(key)
+	return s.Wallets.fill(key, func() (*Wallet, int) {
+		if packed, isPacked := s.packedWallets.find(key); isPacked {
+			return s.unpackWallet(packed)
+		}
 		return s.readWallet(WalletKey{b.Number, strings.Clone(id)}) // id may be part of a longer string
 	})
 }
@@ -133,20 +141,22 @@ func (s *Store) LoadWalletRecord(key WalletKey) (r WalletRecord, found bool) {
 }
 
 func (s *Store) readWalletRecord(key WalletKey) (r WalletRecord, found bool) {
-	found = s.Decode(s.MakeWalletKey(PrefixWallet, key), func(d *codec.Decoder) {
-		r.ChainID, r.Address = api.Chain(d.ReadUint8()), d.ReadAddress()
-		r.Key, r.LastChange = KeyRef{Batch: logformat.KeyBatchID(d.ReadUvarint()), Index: int(d.ReadUvarint())}, d.ReadUvarint()
-		d.ReadFixed(r.FirstPolicyHash[:])
-		r.IsClosed = d.Len() > 0 && d.ReadBool()
-		r.HasNoPayloadKeys = d.Len() > 0 && d.ReadBool()
-		r.AddressMayHaveChanged = d.Len() > 0 && d.ReadBool()
-		r.Fields = d.ReadFields(record.TagLimit)
-	})
+	found = s.Decode(s.MakeWalletKey(PrefixWallet, key), r.read)
 	if r.Chain = s.Chains[r.ChainID]; found && r.Chain == nil {
 		s.Fail(fmt.Errorf("wallet %q is on chain %s, which is not configured", key.ID, r.ChainID))
 		return r, false
 	}
 	return r, found
+}
+
+func (r *WalletRecord) read(d *codec.Decoder) {
+	r.ChainID, r.Address = api.Chain(d.ReadUint8()), d.ReadAddress()
+	r.Key, r.LastChange = KeyRef{Batch: logformat.KeyBatchID(d.ReadUvarint()), Index: int(d.ReadUvarint())}, d.ReadUvarint()
+	d.ReadFixed(r.FirstPolicyHash[:])
+	r.IsClosed = d.Len() > 0 && d.ReadBool()
+	r.HasNoPayloadKeys = d.Len() > 0 && d.ReadBool()
+	r.AddressMayHaveChanged = d.Len() > 0 && d.ReadBool()
+	r.Fields = d.ReadFields(record.TagLimit)
 }
 
 // SaveWalletRecord also updates the cached wallet, if there is one.
@@ -156,8 +166,13 @@ func (s *Store) SaveWalletRecord(key WalletKey, r WalletRecord) {
 		w.WalletRecord = r
 		w.mutex.Unlock()
 	}
-	var buffer [128]byte
-	data := codec.AppendAddress(append(buffer[:0], byte(r.ChainID)), r.Address)
+	//guard:effect I9 TestChangedRecordInvalidatesAnUnpackedWallet
+	s.packedWallets.remove(key)
+	s.Set(s.MakeWalletKey(PrefixWallet, key), r.append(make([]byte, 0, 128)))
+}
+
+func (r *WalletRecord) append(data []byte) []byte {
+	data = codec.AppendAddress(append(data, byte(r.ChainID)), r.Address)
 	data = codec.AppendUvarints(data, uint64(r.Key.Batch), uint64(r.Key.Index), r.LastChange)
 	if data = append(data, r.FirstPolicyHash[:]...); r.IsClosed || r.HasNoPayloadKeys || r.AddressMayHaveChanged || r.Fields != "" {
 		data = codec.AppendBool(codec.AppendBool(data, r.IsClosed), r.HasNoPayloadKeys)
@@ -165,7 +180,7 @@ func (s *Store) SaveWalletRecord(key WalletKey, r WalletRecord) {
 	if r.AddressMayHaveChanged || r.Fields != "" {
 		data = append(codec.AppendBool(data, r.AddressMayHaveChanged), r.Fields...)
 	}
-	s.Set(s.MakeWalletKey(PrefixWallet, key), data)
+	return data
 }
 
 // AppendCounters appends the value under PrefixWalletCounters.

@@ -1,0 +1,72 @@
+package state
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/chain/solana"
+	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/policy"
+)
+
+func newStoreWithCache(size int) *Store {
+	return new(NewStore(memorydisk.New().State(), Environment{Chains: map[api.Chain]chain.Chain{api.ChainSolana: solana.New()}}, NewCacheBudget(size)))
+}
+
+// newUsedWallet returns a wallet of business 1 that has paid two of its eight payees.
+func newUsedWallet(s *Store, number int) *Wallet {
+	document := &api.WalletPolicy{Version: 3, Agents: []api.Key{{1}}, DailyCap: api.Amount(number)}
+	for i := range byte(8) {
+		document.Payees = append(document.Payees, api.Address{Chain: api.ChainSolana, Bytes: [32]byte{i, byte(number)}})
+	}
+	w := &Wallet{WalletKey: WalletKey{1, fmt.Sprint(number)}, Policy: policy.NewWallet(document), LastPayment: 7, WalletRecord: WalletRecord{
+		ChainID: api.ChainSolana, Chain: s.Chains[api.ChainSolana], Key: KeyRef{Batch: 2, Index: 5}, Address: api.Address{Chain: api.ChainSolana},
+	}}
+	for _, payee := range []int{6, 1} {
+		intent := &api.Intent{Payee: document.Payees[payee], Amount: 5}
+		w.MakeTransfer(intent)
+		w.Spending.Charge(w.Policy, intent, 1<<40)
+	}
+	return w
+}
+
+func TestCachePacksWalletsBeforeItDropsAny(t *testing.T) {
+	const capacity, walletCount = 500, 1100
+	s, b := newStoreWithCache(capacity*CacheUnitSize), &Business{Number: 1}
+	for number := range walletCount {
+		s.Wallets.Put(newUsedWallet(s, number), 0)
+		s.TrimCaches()
+	}
+	for number := range walletCount { // The disk has none of them.
+		expected := newUsedWallet(s, number)
+		if number%2 == 0 {
+			s.Loader.FindWallet(b, expected.ID)
+		}
+		actual := s.LoadWallet(b, expected.ID)
+		if actual != nil {
+			expected.cacheEntry = actual.cacheEntry
+		}
+		if !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("wallet %d is %+v, expected %+v", number, actual, expected)
+		}
+		if s.TrimCaches(); s.Wallets.cost+s.packedWallets.cost > capacity*CacheUnitSize*105/100 {
+			t.Fatalf("the caches hold %d bytes, expected about %d at most", s.Wallets.cost+s.packedWallets.cost, capacity*CacheUnitSize)
+		}
+	}
+}
+
+func TestChangedRecordInvalidatesAnUnpackedWallet(t *testing.T) {
+	s, b := newStoreWithCache(1<<20), &Business{Number: 1}
+	w := newUsedWallet(s, 1)
+	s.Set(s.MakeWalletKey(PrefixWalletPolicy, w.WalletKey), policy.AppendWallet(nil, &w.Policy.WalletPolicy))
+	s.packWallet(w)
+	s.Loader.FindWallet(b, w.ID)
+	w.IsClosed = true
+	s.SaveWalletRecord(w.WalletKey, w.WalletRecord)
+	if !s.LoadWallet(b, w.ID).IsClosed {
+		t.Error("LoadWallet returned the record from before SaveWalletRecord")
+	}
+}
