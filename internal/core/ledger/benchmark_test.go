@@ -14,7 +14,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger/query"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
-	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/node/storage"
@@ -79,26 +78,11 @@ func newLoadedFixture(b *testing.B, walletCount, paymentCount, paymentsPerEntry 
 	return f, setupEntryCount
 }
 
-// discardingState stores nothing, which leaves the ledger's own CPU time.
-type discardingState struct{ disk.State }
-
-func (s discardingState) Get(key []byte) ([]byte, bool, error) {
-	if key[0] == state.PrefixRequestID || key[0] == state.PrefixPayload {
-		return nil, false, nil
-	}
-	return s.State.Get(key)
-}
-
-func (s discardingState) NewBatch() disk.Batch { return s }
-func (discardingState) Set(_, _ []byte)        {}
-func (discardingState) SetShared(_, _ []byte)  {}
-func (discardingState) Delete([]byte)          {}
-func (discardingState) Commit() error          { return nil }
-
-// BenchmarkPayments measures what a follower spends on a payment's three commands and its flush.
+// BenchmarkPayments measures what a follower spends on a payment's three commands and its flush, for one large business.
+// Another goroutine prepares each entry, as on a node.
 func BenchmarkPayments(b *testing.B) {
-	const paymentCount = 200_000
-	f, setupEntryCount := newLoadedFixture(b, 1000, paymentCount, paymentsPerEntry)
+	const walletCount, paymentCount, blockSize, flushDirtyCount = 20_000, 400_000, 400, 8192
+	f, setupEntryCount := newLoadedFixture(b, walletCount, paymentCount, blockSize)
 	var logSize, stateSize int
 	for _, entry := range f.entries[setupEntryCount:] {
 		logSize += len(entry)
@@ -108,31 +92,39 @@ func BenchmarkPayments(b *testing.B) {
 		stateSize += len(key) + len(value)
 		return true
 	}))
-	for _, stateName := range []string{"none", "pebble"} {
-		b.Run("state="+stateName, func(b *testing.B) {
-			var elapsed time.Duration
-			for b.Loop() {
-				l := openLedger(openPebble(b), &recorder{}, 0)
-				var start time.Time
-				for i, entry := range f.entries {
-					if i == setupEntryCount {
-						if f.check(l.Flush()); stateName == "none" {
-							l.state, l.store.Reader = discardingState{l.state}, discardingState{l.state}
-						}
-						start = time.Now()
-					}
-					if must(0, l.Apply(uint64(i+1), entry)); i%entriesPerFlush == 0 {
-						must(0, l.Flush())
-					}
-				}
-				elapsed += time.Since(start)
-				expectEqual(b, "head", l.GetHead(), f.GetHead())
+	entries, durations := make(chan *PreparedEntry), make(chan time.Duration)
+	defer close(entries)
+	go func() {
+		runtime.LockOSThread()
+		for entry := range entries {
+			start := time.Now()
+			PrepareParts(entry.Decode())
+			durations <- time.Since(start)
+		}
+	}()
+	var prepareTime, serialTime time.Duration
+	for b.Loop() {
+		l := openLedger(openPebble(b), &recorder{}, 0)
+		for i, entry := range f.entries[:setupEntryCount] {
+			must(0, l.Apply(uint64(i+1), entry))
+		}
+		must(0, l.Flush())
+		for _, entry := range f.entries[setupEntryCount:] {
+			prepared := l.NewEntry(l.GetHead().Index+1, entry)
+			entries <- prepared
+			prepareTime += <-durations
+			start := time.Now()
+			if must(0, l.ApplyPrepared(prepared)); l.GetDirtyCount() >= flushDirtyCount {
+				must(0, l.Flush())
 			}
-			b.ReportMetric(float64(elapsed.Nanoseconds())/float64(b.N*paymentCount), "ns/payment")
-			b.ReportMetric(float64(logSize)/paymentCount, "log-B/payment")
-			b.ReportMetric(float64(stateSize)/paymentCount, "state-B/payment")
-		})
+			serialTime += time.Since(start)
+		}
+		expectEqual(b, "head", l.GetHead(), f.GetHead())
 	}
+	b.ReportMetric(float64(prepareTime)/float64(b.N*paymentCount), "prepare-ns/payment")
+	b.ReportMetric(float64(serialTime)/float64(b.N*paymentCount), "serial-ns/payment")
+	b.ReportMetric(float64(logSize)/paymentCount, "log-B/payment")
+	b.ReportMetric(float64(stateSize)/paymentCount, "state-B/payment")
 }
 
 // BenchmarkLargeEntries measures how long one admin request holds a replica.
