@@ -17,10 +17,8 @@ func prefetchSubmissions(submissions []*SubmittedRequest) {
 
 // prefetchRequests prepares the ledger and the intake for the first ledger.PrefetchWindow of submissions.
 func (c *Coordinator) prefetchRequests(submissions []*SubmittedRequest) {
-	submissions = submissions[:min(len(submissions), ledger.PrefetchWindow)]
-	for step := range ledger.PrefetchStepCount {
-		for _, submission := range submissions {
-			submission.prepared.Prefetch(step)
-		}
+	for _, submission := range submissions[:min(len(submissions), ledger.PrefetchWindow)] {
+		c.intake.proposed.Prefetch(hashSignature(&submission.Request.Signature))
+		c.config.Ledger.PrefetchRequest(&submission.prepared)
 	}
 }

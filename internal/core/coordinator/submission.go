@@ -63,7 +63,7 @@ type SubmittedRequest struct {
 	prepared      ledger.PreparedRequest
 }
 
-// GetPrepared returns the argument for ledger.Preparer.PrepareRequest, which should precede Coordinator.Submit.
+// GetPrepared returns the argument for ledger.Preparer.PrepareRequests, which should precede Coordinator.Submit.
 func (s *SubmittedRequest) GetPrepared() *ledger.PreparedRequest {
 	s.prepared.Request = s.Request
 	return &s.prepared

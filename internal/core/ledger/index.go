@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"sync"
-
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
@@ -10,33 +8,19 @@ import (
 
 // paymentIndex finds the open payments.
 type paymentIndex struct {
+	byID paymentTable
 	// byKey holds them under their request keys and any payload keys.
-	byID, byKey hashtable.Table[*Payment]
-	// mutex is held to change byID, and by peekByID.
-	mutex sync.Mutex
+	byKey hashtable.Table[*Payment]
 }
 
-func hashPaymentID(id logformat.PaymentID) hashtable.Hash { return hashtable.HashWords(uint64(id), 0) }
-
-func (x *paymentIndex) getByID(id logformat.PaymentID) *Payment {
-	return x.byID.Get(hashPaymentID(id), func(p *Payment) bool { return p.ID == id })
-}
-
-// peekByID is getByID for any goroutine.
-func (x *paymentIndex) peekByID(id logformat.PaymentID) *Payment {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	return x.getByID(id)
-}
+func (x *paymentIndex) getByID(id logformat.PaymentID) *Payment { return x.byID.get(id) }
 
 func (x *paymentIndex) getByKey(key state.IndexKey) *Payment {
 	return x.byKey.Get(key.Hash(), func(p *Payment) bool { return p.RequestKey == key || p.PayloadKey == key })
 }
 
 func (x *paymentIndex) addOpen(p *Payment) {
-	x.mutex.Lock()
-	x.byID.Insert(hashPaymentID(p.ID), p)
-	x.mutex.Unlock()
+	x.byID.insert(p)
 	x.byKey.Insert(p.RequestKey.Hash(), p)
 	if !p.HasOwnMemo {
 		x.byKey.Insert(p.PayloadKey.Hash(), p)
@@ -45,9 +29,7 @@ func (x *paymentIndex) addOpen(p *Payment) {
 
 func (x *paymentIndex) removeOpen(p *Payment) {
 	isSame := func(other *Payment) bool { return other == p }
-	x.mutex.Lock()
-	x.byID.Remove(hashPaymentID(p.ID), isSame)
-	x.mutex.Unlock()
+	x.byID.remove(p)
 	x.byKey.Remove(p.RequestKey.Hash(), isSame)
 	if !p.HasOwnMemo {
 		x.byKey.Remove(p.PayloadKey.Hash(), isSame)

@@ -100,9 +100,10 @@ func Open(config Config) (*Ledger, error) {
 		state:    config.State,
 		observer: config.Observer,
 		hasher:   sha256.New(),
+		index:    paymentIndex{byID: paymentTable{pages: make(map[logformat.PaymentID]*paymentPage)}},
 	}
 	l.preparer = &Preparer{
-		loader: l.store.Loader, index: &l.index, clusterID: l.store.ClusterID, shard: config.Shard, verifySignatures: state.VerifyRecordedSignatures,
+		loader: l.store.Loader, openPayments: &l.index.byID, clusterID: l.store.ClusterID, shard: config.Shard, verifySignatures: state.VerifyRecordedSignatures,
 	}
 	l.meta.Version, l.meta.Head.Hash = logformat.EntryVersion1, sha256.Sum256(l.store.AppendShardLabel(nil, "cuvane-log-v1\n"))
 	l.store.Decode(l.store.MakeKey(state.PrefixMetadata), l.meta.Read)

@@ -1,69 +1,99 @@
 package ledger
 
 import (
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/lib/prefetch"
 )
 
-// PrefetchWindow is the number of commands whose state fits a core's cache with room to spare.
-const PrefetchWindow = 32
+// Other cores have written much of what the serial step reads. The functions of this file follow one pointer at a time for
+// a window of commands, so that the cache misses overlap (journal/prepare-and-apply.md). They change no state.
 
-// PrefetchStepCount is the length of the longest chain of pointers that a command follows. Other cores have written
-// much of what they lead to. Taking each step for a whole window before the next makes the cache misses overlap
-// (journal/prepare-and-apply.md). The steps change no state.
-const PrefetchStepCount = 3
+// PrefetchWindow is the number of commands in a window.
+const PrefetchWindow = state.PrefetchWindow
 
-// Prefetch takes one step for r. It must run on the ledger's goroutine.
-func (r *PreparedRequest) Prefetch(step int) {
-	switch w := r.wallet; {
-	case w == nil:
-	case step == 0:
-		prefetch.Value(w)
-		prefetch.Slice(r.command)
-	case step == 1:
-		prefetch.Value(w.Policy)
-		w.Reservations.Prefetch()
-	default:
-		w.Policy.Prefetch()
+// PrefetchRequest starts to load what r points to.
+func (l *Ledger) PrefetchRequest(r *PreparedRequest) {
+	prefetch.Value(r.wallet)
+	prefetch.Value(r.walletPolicy)
+	prefetch.Slice(r.command)
+	prefetch.Slice(r.check.accepted.Memo)
+	for i := range r.lookupCount {
+		l.prefetchKey(r.lookups[i].Key)
 	}
 }
 
-func prefetchPayment(p *Payment, step int) {
-	switch {
-	case p == nil:
-	case step == 0:
-		prefetch.Value(p.Wallet)
-		prefetch.String(p.Record.RequestID)
-		prefetch.String(p.Record.Wallet)
-	case step == 1 && p.Seal == nil:
-		p.Wallet.Reservations.Prefetch()
-		p.Wallet.Spending.Prefetch()
-	}
+func (l *Ledger) prefetchKey(key state.IndexKey) {
+	l.index.byKey.Prefetch(key.Hash())
+	l.store.PrefetchFinalKey(key)
 }
 
-// prefetchCommands takes all steps for the first PrefetchWindow of commands.
+// prefetchCommands takes the first PrefetchWindow of commands.
 func (l *Ledger) prefetchCommands(commands []logformat.Command) {
-	commands = commands[:min(len(commands), PrefetchWindow)]
-	var payments [PrefetchWindow]*Payment
-	for i, command := range commands {
+	reserved, sealed, recorded := make([]*preparedPayment, 0, PrefetchWindow), make([]*Payment, 0, PrefetchWindow), make([]*Payment, 0, PrefetchWindow)
+	addPayment := func(payments []*Payment, id logformat.PaymentID) []*Payment {
+		if p := l.index.getByID(id); p != nil {
+			prefetch.Value(p)
+			return append(payments, p)
+		}
+		return payments
+	}
+	for _, command := range commands[:min(len(commands), PrefetchWindow)] {
 		switch command := command.(type) {
 		case *preparedPayment:
 			prefetch.Value(command)
-			prefetch.Value(command.Request)
+			reserved = append(reserved, command)
 		case *logformat.Seal:
-			payments[i] = l.index.byID.Peek(hashPaymentID(command.Payment))
+			sealed = addPayment(sealed, command.Payment)
 		case *preparedRecord:
-			payments[i] = l.index.byID.Peek(hashPaymentID(command.Payment))
-		}
-		prefetch.Value(payments[i])
-	}
-	for step := range PrefetchStepCount {
-		for i, command := range commands {
-			if request, isRequest := command.(*preparedPayment); isRequest {
-				request.Prefetch(step)
-			} else {
-				prefetchPayment(payments[i], step)
-			}
+			recorded = addPayment(recorded, command.Payment)
 		}
 	}
+	l.prefetchReservations(reserved)
+	prefetchSeals(sealed)
+	for _, p := range recorded {
+		prefetch.Value(p.Wallet)
+		prefetch.String(p.Record.Wallet)
+		prefetch.String(p.Record.RequestID)
+		if l.prefetchKey(p.RequestKey); !p.HasOwnMemo {
+			l.prefetchKey(p.PayloadKey)
+		}
+	}
+}
+
+func (l *Ledger) prefetchReservations(commands []*preparedPayment) {
+	for _, command := range commands {
+		l.PrefetchRequest(&command.PreparedRequest)
+		prefetch.Value(command.Request)
+		prefetch.Slice(command.compactTransaction)
+	}
+	for _, command := range commands {
+		if w := command.wallet; w != nil {
+			prefetch.String(command.Request.RequestID)
+			w.Policy.Prefetch()
+			w.Reservations.Prefetch()
+		}
+	}
+}
+
+func prefetchSeals(payments []*Payment) {
+	for _, p := range payments {
+		prefetch.Value(p.Wallet)
+	}
+	for _, p := range payments {
+		p.Wallet.Reservations.Prefetch()
+		p.Wallet.Spending.Prefetch()
+		prefetch.Value(&p.Wallet.Policy.WalletPolicy)
+	}
+}
+
+// prefetchWallets takes the first PrefetchWindow of commands.
+func (p *Preparer) prefetchWallets(commands []logformat.Command) {
+	requests := make([]*logformat.Request, 0, PrefetchWindow)
+	for _, command := range commands[:min(len(commands), PrefetchWindow)] {
+		if payment, isPayment := command.(*preparedPayment); isPayment {
+			requests = append(requests, payment.Request)
+		}
+	}
+	p.loader.PrefetchWallets(requests)
 }

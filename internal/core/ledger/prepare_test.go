@@ -57,7 +57,7 @@ func prepareEntry(l *Ledger, index int, entry []byte) *PreparedEntry {
 // precheckLikeLeader takes request through the stages of a coordinator.
 func (f *fixture) precheckLikeLeader(request *logformat.Request) Outcome {
 	prepared := &PreparedRequest{Request: request}
-	f.preparer.PrepareRequest(prepared)
+	f.preparer.PrepareRequests(prepared)
 	if read := f.NewDiskRead(prepared, f.now); read != nil {
 		read()
 	}
@@ -186,7 +186,7 @@ func TestPreparedPrechecksAndVerdictsNeedNoReadOfTheDisk(t *testing.T) {
 	} {
 		cold, gated := f.openColdCopy()
 		prepared := &PreparedRequest{Request: request}
-		cold.preparer.PrepareRequest(prepared)
+		cold.preparer.PrepareRequests(prepared)
 		var read func()
 		if gated.runWithoutReads(func() { read = cold.NewDiskRead(prepared, f.now) }); read != nil {
 			read()
@@ -247,7 +247,7 @@ func TestPreparationOfAnotherLedgerIsIgnored(t *testing.T) {
 	f := newFixture(t)
 	replaced, _ := f.openColdCopy()
 	prepared := &PreparedRequest{Request: f.signPayment(agent1, "a", "a", 100)}
-	replaced.preparer.PrepareRequest(prepared)
+	replaced.preparer.PrepareRequests(prepared)
 	f.finish(f.reserve("a", 100))
 	outcome, _, err := f.PrecheckPrepared(prepared, f.now)
 	f.expect(must(outcome, err), "signed")
@@ -264,7 +264,7 @@ func TestLeaderLooksUpARequestIDOnce(t *testing.T) {
 		return false
 	}
 	prepared := &PreparedRequest{Request: f.signPayment(agent1, "a", "a", 100)}
-	leader.preparer.PrepareRequest(prepared)
+	leader.preparer.PrepareRequests(prepared)
 	_, isDone, err := leader.PrecheckPrepared(prepared, f.now)
 	expectEqual(t, "isDone", must(isDone, err), false)
 	f.check(leader.Apply(leader.GetHead().Index+1, logformat.EncodeEntry(f.now, leader.AppendPrepared(nil, prepared))))

@@ -124,13 +124,16 @@ func PrepareParts(parts []Part) {
 	var records recordBatch
 	for _, part := range parts {
 		e, proposed := part.entry, part.entry.proposedLookups
-		for _, command := range part.commands {
+		for i, command := range part.commands {
+			if i%PrefetchWindow == 0 {
+				e.preparer.prefetchWallets(part.commands[i:])
+			}
 			switch command := command.(type) {
 			case *preparedPayment:
 				proposed = e.prepareRequest(&command.PreparedRequest, command, proposed)
 			case *preparedRecord:
 				if e.point.version.Has(rule.VerifiedRecords) {
-					records.add(command, e.preparer.index.peekByID(command.Payment), e.preparer.loader.FindKeyBatch)
+					records.add(command, e.preparer.openPayments.peek(command.Payment), e.preparer.loader.FindKeyBatch)
 				}
 			case *preparedCall:
 				if e.preparer.parseCall(command, e.point.version); command.Request != nil {

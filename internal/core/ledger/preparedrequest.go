@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
@@ -18,10 +19,10 @@ import (
 // Each result is stored with its inputs, and the Ledger uses it only if those are the ones that it would have used
 // itself. Otherwise the Ledger repeats the work. So no verdict depends on when, or whether, a preparation ran.
 type Preparer struct {
-	loader    *state.Loader
-	index     *paymentIndex
-	clusterID cluster.ID
-	shard     cluster.Shard
+	loader       *state.Loader
+	openPayments *paymentTable
+	clusterID    cluster.ID
+	shard        cluster.Shard
 	// verifySignatures is state.VerifyRecordedSignatures, except in tests whose wallets have no usable keys.
 	verifySignatures func([]*state.RecordedSignature)
 }
@@ -37,6 +38,8 @@ type PreparedRequest struct {
 	preparer *Preparer
 	business *state.Business
 	wallet   *state.Wallet
+	// walletPolicy is only prefetched.
+	walletPolicy *policy.Wallet
 	// lookups starts with the request key. The others are those of findDuplicate.
 	lookups     [3]state.KeyLookup
 	lookupCount int
@@ -74,9 +77,22 @@ func getChainLimits(wallet *policy.Wallet, now int64, version logformat.EntryVer
 	return limits
 }
 
-// PrepareRequest prepares Ledger.Precheck and Ledger.AppendRequest.
-func (p *Preparer) PrepareRequest(r *PreparedRequest) {
+// PrepareRequests prepares Ledger.PrecheckPrepared and Ledger.AppendPrepared.
+func (p *Preparer) PrepareRequests(prepared ...*PreparedRequest) {
 	defer ignoreDefect()
+	for window := range slices.Chunk(prepared, PrefetchWindow) {
+		requests := make([]*logformat.Request, 0, PrefetchWindow)
+		for _, r := range window {
+			requests = append(requests, r.Request)
+		}
+		p.loader.PrefetchWallets(requests)
+		for _, r := range window {
+			p.prepareRequest(r)
+		}
+	}
+}
+
+func (p *Preparer) prepareRequest(r *PreparedRequest) {
 	if p.findWallet(r); r.wallet == nil || r.Request.RequestID == "" {
 		return
 	}
@@ -87,6 +103,7 @@ func (p *Preparer) PrepareRequest(r *PreparedRequest) {
 	}
 	p.preloadDataLoss(r.business, r.business.GetPolicy())
 	if view := r.wallet.GetView(&request.Intent); view.IsReady() {
+		r.walletPolicy = view.Policy
 		const compactSize, commandSize = 48, 272 // Both fit the transactions that the SDKs build.
 		buffer := make([]byte, compactSize+commandSize)
 		compact := view.Chain.Compact(buffer[:0:compactSize], request.Transaction, view.Transfer, request.RequestID)
@@ -127,6 +144,7 @@ func (r *PreparedRequest) findLookup(key state.IndexKey) *state.KeyLookup {
 // prepareEvaluation prepares Ledger.evaluate for a PutPayment whose only lookup is that of its request key.
 func (p *Preparer) prepareEvaluation(r *PreparedRequest, view *state.WalletView, point evaluationPoint) {
 	request, w, businessPolicy, c := r.Request, r.wallet, r.business.GetPolicy(), &r.check
+	r.walletPolicy = view.Policy
 	p.preloadDataLoss(r.business, businessPolicy)
 	*c = transactionCheck{
 		address: view.Transfer.Wallet, transaction: request.Transaction, limits: getChainLimits(view.Policy, point.time, point.version),

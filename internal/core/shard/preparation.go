@@ -70,16 +70,13 @@ func (q preparationQueue) addJob(group *jobGroup, size int, run func() []ledger.
 	}
 }
 
-// runForEach has workers call prepare for each index below count, and then finish.
-func (q preparationQueue) runForEach(count int, prepare func(index int), finish func()) {
+// runInChunks has workers pass all items to prepare, and then calls finish.
+func runInChunks[T any](queue preparationQueue, items []T, prepare func(...T), finish func()) {
 	group := &jobGroup{finish: finish}
 	group.remainingCount.Store(1)
-	for start := 0; start < count; start += maxLookupsPerJob {
-		size := min(maxLookupsPerJob, count-start)
-		q.addJob(group, size, func() []ledger.Part {
-			for i := range size {
-				prepare(start + i)
-			}
+	for chunk := range slices.Chunk(items, maxLookupsPerJob) {
+		queue.addJob(group, len(chunk), func() []ledger.Part {
+			prepare(chunk...)
 			return nil
 		})
 	}
@@ -94,11 +91,16 @@ func (s *Shard) submitBlock(block []*coordinator.SubmittedRequest) {
 		s.inbox.submissions = append(s.inbox.submissions, submissions...)
 		s.unlockAndSchedule()
 	}
-	if preparer := s.preparer.Load(); preparer != nil {
-		s.set.preparations.runForEach(len(submissions), func(i int) { preparer.PrepareRequest(submissions[i].GetPrepared()) }, deliver)
-	} else {
+	preparer := s.preparer.Load()
+	if preparer == nil {
 		deliver()
+		return
 	}
+	prepared := make([]*ledger.PreparedRequest, len(submissions))
+	for i, submission := range submissions {
+		prepared[i] = submission.GetPrepared()
+	}
+	runInChunks(s.set.preparations, prepared, preparer.PrepareRequests, deliver)
 }
 
 // An entryPreparation is an entry between the start of its preparation and its application.

@@ -45,8 +45,12 @@ func (h receiptHost) LookUpVerdicts(keys []peerproto.VerdictKey, done func(leave
 		finish()
 		return
 	}
-	prepare := func(i int) { prepared[storedIndexes[i]] = preparer.PrepareVerdict(&keys[storedIndexes[i]]) }
-	h.set.preparations.runForEach(len(storedIndexes), prepare, func() { h.shard.post(finish) })
+	prepare := func(indexes ...int) {
+		for _, i := range indexes {
+			prepared[i] = preparer.PrepareVerdict(&keys[i])
+		}
+	}
+	runInChunks(h.set.preparations, storedIndexes, prepare, func() { h.shard.post(finish) })
 }
 
 // findLeaves takes nil or a preparation for each of keys.

@@ -17,15 +17,17 @@ type KeyBatch = keybatch.State
 
 type cachedKeyBatch struct {
 	*KeyBatch
+	// id repeats the ID, so that a lookup reads no batch.
+	id logformat.KeyBatchID
 	cacheEntry
 }
 
 func newCachedKeyBatch(k *KeyBatch) (_ *cachedKeyBatch, size int) {
 	const sizePerWallet = 256
-	return &cachedKeyBatch{KeyBatch: k}, k.Batch.KeyCount * sizePerWallet
+	return &cachedKeyBatch{KeyBatch: k, id: k.ID}, k.Batch.KeyCount * sizePerWallet
 }
 
-func (k *cachedKeyBatch) getCacheKey() logformat.KeyBatchID { return k.ID }
+func (k *cachedKeyBatch) getCacheKey() logformat.KeyBatchID { return k.id }
 
 func (*cachedKeyBatch) isPinned() bool { return false }
 
