@@ -3,7 +3,9 @@ package api
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
+	"strconv"
 )
 
 // HeaderReceipt holds a [Receipt] as JSON. It is set on the 200 of every admin change, on every
@@ -50,11 +52,23 @@ type Receipt struct {
 // reason's message, which two releases may word differently.
 func HashRefusalLeaf(business string, payment *Payment) Hash {
 	intent, reason := &payment.Intent, payment.Reason
-	return sha256.Sum256(fmt.Appendf(make([]byte, 0, 512), "\x00refusal\n%s\n%s\n%s\n%s\n%s\n%s\n%x\n%d\n%d\n%s\n%s\n%s\n%d",
-		business, payment.Wallet, payment.RequestID,
-		intent.Asset, intent.Payee, intent.Amount, sha256.Sum256([]byte(intent.Description)),
-		payment.PolicyVersion.Business, payment.PolicyVersion.Wallet,
-		reason.Code, formatOptionalAmount(reason.Limit), formatOptionalAmount(reason.Remaining), reason.Objector))
+	text := append(make([]byte, 0, 512), "\x00refusal\n"...)
+	for _, line := range [...]string{business, payment.Wallet, payment.RequestID, string(intent.Asset)} {
+		text = append(append(text, line...), '\n')
+	}
+	text, _ = intent.Payee.AppendText(text) // An address and an amount always have a text form.
+	text, _ = intent.Amount.AppendText(append(text, '\n'))
+	descriptionHash := sha256.Sum256([]byte(intent.Description))
+	text = hex.AppendEncode(append(text, '\n'), descriptionHash[:])
+	text = strconv.AppendUint(append(text, '\n'), payment.PolicyVersion.Business, 10)
+	text = strconv.AppendUint(append(text, '\n'), payment.PolicyVersion.Wallet, 10)
+	text = append(append(text, '\n'), reason.Code...)
+	for _, amount := range [...]*Amount{reason.Limit, reason.Remaining} {
+		if text = append(text, '\n'); amount != nil {
+			text, _ = amount.AppendText(text)
+		}
+	}
+	return sha256.Sum256(strconv.AppendInt(append(text, '\n'), int64(reason.Objector), 10))
 }
 
 // HashSealLeaf returns the Merkle leaf of a sealed payment. It binds the transaction to the request ID and
@@ -68,13 +82,6 @@ func HashSealLeaf(business string, payment *Payment) Hash {
 		business, payment.Wallet, payment.RequestID,
 		intent.Asset, intent.Payee, intent.Amount, sha256.Sum256([]byte(intent.Description)),
 		units, sha256.Sum256(payment.Transaction)))
-}
-
-func formatOptionalAmount(amount *Amount) string {
-	if amount == nil {
-		return ""
-	}
-	return amount.String()
 }
 
 // HashAcknowledgementLeaf returns the Merkle leaf of an admin request that has taken effect. The

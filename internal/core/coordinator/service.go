@@ -40,6 +40,8 @@ type Service struct {
 	Openings *work.FairQueue[*opening]
 	// DiskReads holds the submissions whose prechecks need the disk.
 	DiskReads *work.Queue[diskRead]
+	// Answers has no bound of its own, because the intake bounds the unanswered submissions.
+	Answers *work.Queue[answer]
 	// Counters count payments since the node started.
 	Counters struct{ Rounds, Hedges, Abstentions, Signatures atomic.Uint64 }
 
@@ -54,5 +56,6 @@ func NewService(config ServiceConfig) *Service {
 	service := &Service{config: config, protocols: [...]protocol{scheme.FROST: frostScheme{config.Pool}, scheme.ECDSA: ecdsaScheme{}}}
 	service.Openings = work.NewBlockQueue(math.MaxInt, config.Notify, func(job *opening) int { return len(job.members) }, service.openSeals)
 	service.DiskReads = work.NewQueue(maxQueuedDiskReads, config.Notify, runDiskReads)
+	service.Answers = work.NewQueue(math.MaxInt, config.Notify, sendAnswers)
 	return service
 }

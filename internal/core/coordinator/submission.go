@@ -250,6 +250,8 @@ func (c *Coordinator) deliver(submission *SubmittedRequest, outcome ledger.Outco
 		// The decision or cancellation arrived too late. A client may already hold the signature although the
 		// log has not recorded it, so the answer waits for that record.
 		c.recheckAfterBarrier(submission)
+	case outcome.Payment != nil:
+		c.queueAnswer(submission, outcome)
 	default:
 		submission.finish(outcome, nil)
 	}

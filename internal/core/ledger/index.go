@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
@@ -49,12 +51,23 @@ func (l *Ledger) findPayment(b *state.Business, w *state.Wallet, key state.Index
 	if p := l.index.getByKey(key); p != nil {
 		return p
 	}
+	stored, sequence := l.findFinalRecord(b, key)
+	if stored == nil {
+		return nil
+	}
+	p := l.store.RestorePayment(b, w, stored)
+	p.EventSequence, p.IsBeforeRecovery = sequence, stored.Status == api.StatusRefused && b.IsBeforeRecovery(sequence)
+	return p
+}
+
+// findFinalRecord returns the final payment of b that has a request or payload key, or nil, and its event's sequence.
+func (l *Ledger) findFinalRecord(b *state.Business, key state.IndexKey) (_ *record.Payment, sequence uint64) {
 	lookup := l.prepared.findLookup(key)
 	if lookup == nil {
 		lookup = &state.KeyLookup{Key: key}
 	}
 	if l.store.UpdateLookup(lookup); lookup.Sequence == 0 {
-		return nil
+		return nil, 0
 	}
-	return l.store.LoadFinalPayment(b, w, lookup)
+	return l.store.LoadFinalRecord(b, lookup), lookup.Sequence
 }

@@ -111,6 +111,10 @@ func Open(config Config) (*Ledger, error) {
 	l.flushedIndex = l.meta.Head.Index
 	l.store.LoadManifests()
 	l.epoch = l.store.LoadEpochProgress()
+	if len(l.meta.Losses) > 0 {
+		//guard:effect I3 TestUncommittedRefusalsEndWithAnUnknownOutcome
+		l.store.MarkDataLoss()
+	}
 	l.loadHeadHistory()
 	l.loadOpenPayments()
 	l.loadRejections()

@@ -243,7 +243,7 @@ func (l *Ledger) NewDiskRead(r *PreparedRequest, clusterTime int64) func() {
 	}
 	lookup, point := &r.lookups[0], evaluationPoint{time: l.getRequestTime(request), version: l.meta.Version}
 	switch l.store.UpdateLookup(lookup); {
-	case lookup.NeedsFinalRecord(b):
+	case l.store.NeedsFinalRecord(b, lookup):
 		return func() { p.loadFinalRecords(r) }
 	case lookup.Sequence == 0 && request.Kind == logformat.PutPayment && checkPayable(w, &request.Intent) == nil && !l.hasAllQuotas(b, w, point.time):
 		return func() {

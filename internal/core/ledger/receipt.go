@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
@@ -48,23 +49,33 @@ func (l *Ledger) findVerdict(request *logformat.Request) (leaf api.Hash, found b
 	if w == nil {
 		return leaf, false, l.store.Err
 	}
-	p := l.findPayment(b, w, l.makeRequestKey(w, request))
-	if l.store.Err != nil || p == nil {
+	key := l.makeRequestKey(w, request)
+	p := l.index.getByKey(key)
+	if p == nil {
+		stored, sequence := l.findFinalRecord(b, key)
+		switch {
+		case stored == nil:
+			return leaf, false, l.store.Err
+		//guard:require I1 TestOnlyRefusedOrSealedPaymentHasVerdict only=Status
+		case stored.Signers == 0 && stored.Status == api.StatusRefused:
+			//guard:require I3 TestRefusalBeforeARecoveryIsNoProof
+			found = !b.IsBeforeRecovery(sequence)
+			return hashRefusalLeaf(b, stored), found, l.store.Err
+		}
+		p = l.store.RestorePayment(b, w, stored)
+	}
+	//guard:reject I1 TestOnlyRefusedOrSealedPaymentHasVerdict only=Signers
+	if l.store.Err != nil || p.Record.Signers == 0 {
 		return leaf, false, l.store.Err
 	}
-	//guard:require I1 TestOnlyRefusedOrSealedPaymentHasVerdict
-	if p.Record.Signers != 0 {
-		return api.HashSealLeaf(b.ID, p.Describe()), true, nil
-	}
-	//guard:reject I1 TestOnlyRefusedOrSealedPaymentHasVerdict
-	if p.Record.Status != api.StatusRefused {
-		return leaf, false, nil
-	}
-	//guard:reject I3 TestRefusalBeforeARecoveryIsNoProof
-	if p.IsBeforeRecovery {
-		return leaf, false, nil
-	}
-	return api.HashRefusalLeaf(b.ID, p.Describe()), true, nil
+	return api.HashSealLeaf(b.ID, p.Describe()), true, nil
+}
+
+// hashRefusalLeaf needs neither the transaction nor the message of a refusal, which take longer than the rest.
+func hashRefusalLeaf(b *state.Business, r *record.Payment) api.Hash {
+	return api.HashRefusalLeaf(b.ID, &api.Payment{
+		Wallet: r.Wallet, RequestID: r.RequestID, Intent: r.Intent, PolicyVersion: r.PolicyVersion, Reason: r.Refusal.DescribeWithoutMessage(),
+	})
 }
 
 // IsAcknowledgement reports whether the outcome says that an admin request has taken effect.

@@ -70,6 +70,8 @@ func (l *Ledger) scheduleSupersession(b *state.Business, startTime uint64) {
 }
 
 func (l *Ledger) savePendingRefusals(b *state.Business, pending state.PendingRefusals) {
+	//guard:effect I3 TestUncommittedRefusalsEndWithAnUnknownOutcome
+	l.store.MarkDataLoss()
 	l.store.Set(l.store.MakeBusinessKey(state.PrefixPendingRefusals, b.Number), codec.AppendUvarints(nil, pending.StartTime, pending.LastSequence))
 }
 

@@ -88,19 +88,25 @@ func (r *Refusal) Describe(walletChain chain.Chain, transaction []byte, transfer
 			return reason
 		}
 	}
-	reason := &api.Reason{Code: r.Code}
-	limit, remaining := api.Amount(r.Limit), api.Amount(r.Remaining)
+	reason := r.DescribeWithoutMessage()
 	switch capName, isCap := capNames[r.Code]; {
 	case isCap:
-		reason.Limit, reason.Remaining = &limit, &remaining
-		reason.Message = fmt.Sprintf("amount %s exceeds the %s left of %s of %s", transfer.Amount, remaining, capName, limit)
+		reason.Message = fmt.Sprintf("amount %s exceeds the %s left of %s of %s", transfer.Amount, reason.Remaining, capName, reason.Limit)
 	case r.Code == api.ReasonPerPaymentLimitExceeded:
-		reason.Limit, reason.Remaining = &limit, &remaining
-		reason.Message = fmt.Sprintf("amount %s exceeds the per_payment_limit of %s", transfer.Amount, limit)
-	case r.Code == api.ReasonSignerDisagreement:
-		reason.Objector, reason.Message = int(r.Limit), r.formatMessage(transfer)
+		reason.Message = fmt.Sprintf("amount %s exceeds the per_payment_limit of %s", transfer.Amount, reason.Limit)
 	default:
 		reason.Message = r.formatMessage(transfer)
+	}
+	return reason
+}
+
+// DescribeWithoutMessage returns the fields of Describe that a receipt covers.
+func (r *Refusal) DescribeWithoutMessage() *api.Reason {
+	reason := &api.Reason{Code: r.Code}
+	if _, isCap := capNames[r.Code]; isCap || r.Code == api.ReasonPerPaymentLimitExceeded {
+		reason.Limit, reason.Remaining = new(api.Amount(r.Limit)), new(api.Amount(r.Remaining))
+	} else if r.Code == api.ReasonSignerDisagreement {
+		reason.Objector = int(r.Limit)
 	}
 	return reason
 }

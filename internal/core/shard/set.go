@@ -123,7 +123,7 @@ func NewSet(config Config) *Set {
 	s.Queues = Queues{
 		Foreground: []work.Runner{
 			s.Intake.Verifications, s.signer.Rounds, s.signer.MaskShares, s.signer.NonceRequests, s.Coordinators.Openings, s.Coordinators.DiskReads, s.preparations,
-			s.signer.ECDSASteps, s.signer.ECDSASupply, s.receipts.Signings, s.receipts.Verifications,
+			s.Coordinators.Answers, s.signer.ECDSASteps, s.signer.ECDSASupply, s.receipts.Signings, s.receipts.Verifications,
 		},
 		Background: s.background,
 	}

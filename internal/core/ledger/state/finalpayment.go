@@ -45,28 +45,31 @@ func (s *Store) UpdateLookup(lookup *KeyLookup) {
 	lookup.Generation = s.generation
 }
 
-// NeedsFinalRecord reports whether LoadFinalPayment would read the disk.
-func (k *KeyLookup) NeedsFinalRecord(b *Business) bool {
-	return k.Sequence != 0 && k.Sequence <= b.GetFlushedEventCount() && !k.hasCurrentRecord()
+// NeedsFinalRecord reports whether LoadFinalRecord would read the disk.
+func (s *Store) NeedsFinalRecord(b *Business, lookup *KeyLookup) bool {
+	return lookup.Sequence != 0 && lookup.Sequence <= b.GetFlushedEventCount() && !s.isCurrentRecord(lookup.final)
 }
 
-func (k *KeyLookup) hasCurrentRecord() bool { return k.final != nil && k.final.reads.isCurrent() }
+// MarkDataLoss says that the shard has lost data. Only then can a refusal be superseded.
+func (s *Store) MarkDataLoss() { s.Loader.hasLostData.Store(true) }
 
-// LoadFinalPayment returns the payment in the event that lookup leads to. It returns nil only after an error.
-func (s *Store) LoadFinalPayment(b *Business, w *Wallet, lookup *KeyLookup) *Payment {
-	var stored *record.Payment
-	if lookup.hasCurrentRecord() {
-		stored = lookup.final.Payment
-	} else if stored = s.loadFinalRecord(b, lookup); stored == nil {
-		return nil
+func (s *Store) isCurrentRecord(final *preloadedRecord) bool {
+	return final != nil && final.hasLostData == s.Loader.hasLostData.Load() && final.reads.isCurrent()
+}
+
+// LoadFinalRecord returns the payment in the event that lookup leads to. It returns nil only after an error.
+func (s *Store) LoadFinalRecord(b *Business, lookup *KeyLookup) *record.Payment {
+	if s.isCurrentRecord(lookup.final) {
+		return lookup.final.Payment
 	}
-	p := s.RestorePayment(b, w, stored)
-	p.EventSequence, p.IsBeforeRecovery = lookup.Sequence, stored.Status == api.StatusRefused && b.IsBeforeRecovery(lookup.Sequence)
-	return p
+	return s.readFinalRecord(b, lookup, s.Loader.hasLostData.Load())
 }
 
-func (s *Store) loadFinalRecord(b *Business, lookup *KeyLookup) *record.Payment {
+func (s *Store) readFinalRecord(b *Business, lookup *KeyLookup, hasLostData bool) *record.Payment {
 	event, _ := s.LoadEvent(b, lookup.Sequence)
+	if event.IsRefusal() && !hasLostData {
+		return event.Payment
+	}
 	isPending := s.IsPendingRefusal(b, lookup.Sequence, event)
 	//guard:reject I3 ledger.TestUncommittedRefusalsEndWithAnUnknownOutcome
 	if successor := s.FindSupersedingEvent(b, lookup.Sequence, event); successor != 0 {

@@ -20,6 +20,7 @@ type Loader struct {
 	environment atomic.Pointer[Environment]
 	reader      disk.Reader
 	generation  atomic.Pointer[Generation]
+	hasLostData atomic.Bool
 	*caches
 }
 
@@ -118,7 +119,8 @@ type KeyLookup struct {
 
 type preloadedRecord struct {
 	*record.Payment
-	reads readSet
+	reads       readSet
+	hasLostData bool
 }
 
 // LookUpKey sets the other fields of lookup from its Key.
@@ -134,9 +136,9 @@ func (l *Loader) LoadFinalRecord(b *Business, lookup *KeyLookup) {
 	if lookup.Sequence == 0 {
 		return
 	}
-	final := &preloadedRecord{reads: readSet{Reader: l.reader, generation: l.GetGeneration()}}
+	final := &preloadedRecord{reads: readSet{Reader: l.reader, generation: l.GetGeneration()}, hasLostData: l.hasLostData.Load()}
 	store := l.newStore(&final.reads)
-	if final.Payment = store.loadFinalRecord(&Business{Number: b.Number}, lookup); store.Err == nil {
+	if final.Payment = store.readFinalRecord(&Business{Number: b.Number}, lookup, final.hasLostData); store.Err == nil {
 		lookup.final = final
 	}
 }
