@@ -150,9 +150,10 @@ func (l *Ledger) hasAwaitingQuota(b *state.Business, w *state.Wallet) bool {
 	return w.AwaitingCount < MaxAwaitingPerWallet && b.AwaitingCount < MaxAwaitingPerBusiness && hasRoomInShard
 }
 
-func (l *Ledger) hasSigningQuota() bool {
-	return l.index.byID.Len()-l.awaitingCount < MaxSigningPerShard
-}
+// CountSigningPayments returns the number of payments that are signing or sealed.
+func (l *Ledger) CountSigningPayments() int { return l.index.byID.Len() - l.awaitingCount }
+
+func (l *Ledger) hasSigningQuota() bool { return l.CountSigningPayments() < MaxSigningPerShard }
 
 // hasAllQuotas reports whether checkQuotas accepts every verdict.
 func (l *Ledger) hasAllQuotas(b *state.Business, w *state.Wallet, now int64) bool {

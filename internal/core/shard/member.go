@@ -26,6 +26,10 @@ const (
 	// The log holds everything since, so the interval trades restart time for fewer writes.
 	flushDirtyCount = 8192
 	flushInterval   = 4 * time.Second
+	// A flush also writes each payment that is being signed, which the next one deletes. So that this stays a small part of
+	// the work at any rate and latency, each of up to maxFlushDelayCount such payments allows changesPerSigning more changes.
+	changesPerSigning  = 16
+	maxFlushDelayCount = 2048
 	// loadInterval is the period at which a leader updates the moving average of its request rate.
 	loadInterval = 250 * time.Millisecond
 	// clockTimeout is how long a leader stays one while its clock is not known to be correct.
@@ -319,7 +323,8 @@ func (m *member) stopCoordinator() {
 }
 
 func (m *member) flushLedger() {
-	if m.status.Applied > m.flushedIndex && (m.now >= m.nextFlush || m.ledger.GetDirtyCount() >= flushDirtyCount) {
+	maxDirtyCount := flushDirtyCount + changesPerSigning*min(m.ledger.CountSigningPayments(), maxFlushDelayCount)
+	if m.status.Applied > m.flushedIndex && (m.now >= m.nextFlush || m.ledger.GetDirtyCount() >= maxDirtyCount) {
 		m.recordError(m.ledger.Flush())
 		// The jitter keeps the shards from flushing all at once.
 		m.flushedIndex, m.nextFlush = m.status.Applied, m.now+flushInterval/2+time.Duration(m.random.Int64N(int64(flushInterval)))
