@@ -43,10 +43,19 @@ func (l *Ledger) findLostDuplicate(c *candidate, accepted *chain.Accepted) strin
 	if c.business.Fields.GetUint(record.TagHasLostTransactions) == 0 {
 		return ""
 	}
+	c.business.NeedsLostKeys.Store(true)
 	w := c.wallet.WalletKey
 	requestID, found := l.store.Get(l.store.CopyIndexKey(makeLostPayloadKey(w, sha256.Sum256(accepted.Payload))))
 	if reference := slices.Concat(accepted.Memo, accepted.Nonce); !found && len(reference) > 0 {
 		requestID, _ = l.store.Get(l.store.CopyIndexKey(makeLostReferenceKey(w, reference)))
 	}
 	return string(requestID)
+}
+
+// preloadLostKeys prepares Ledger.findLostDuplicate.
+func (p *Preparer) preloadLostKeys(b *state.Business, w state.WalletKey, accepted *chain.Accepted) {
+	if b.NeedsLostKeys.Load() {
+		p.loader.PreloadIndexValue(makeLostPayloadKey(w, sha256.Sum256(accepted.Payload)))
+		p.loader.PreloadIndexValue(makeLostReferenceKey(w, slices.Concat(accepted.Memo, accepted.Nonce)))
+	}
 }

@@ -167,6 +167,7 @@ func (p *Preparer) prepareEvaluation(r *PreparedRequest, view *state.WalletView,
 	if search.hasForeignMemo {
 		p.loader.LookUpKey(r.addLookup(state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, c.accepted.Memo)))
 	}
+	p.preloadLostKeys(r.business, w.WalletKey, &c.accepted)
 	if view.Policy.MayNeedPayeeTotal() {
 		p.loader.PreloadPayeeTotal(w, request.Intent.Payee)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
@@ -23,6 +24,8 @@ type Business struct {
 	AdminState
 	// LastUnverifiedEvent is the value under PrefixLastUnverified, or zero.
 	LastUnverifiedEvent uint64
+	// NeedsLostKeys tells other goroutines that Fields has record.TagHasLostTransactions. It affects only speed.
+	NeedsLostKeys atomic.Bool
 	cacheEntry
 
 	EventCount uint64
@@ -99,6 +102,7 @@ func (s *Store) readBusiness(id string) (_ *Business, policySize int) {
 		return nil, 0
 	}
 	b.LastUnverifiedEvent = s.LoadNumber(s.MakeBusinessKey(PrefixLastUnverified, b.Number))
+	b.NeedsLostKeys.Store(b.Fields.GetUint(record.TagHasLostTransactions) != 0)
 	return b, policySize
 }
 

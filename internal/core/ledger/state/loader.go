@@ -82,9 +82,11 @@ func (l *Loader) PreloadRetainedBatches(id logformat.KeyBatchID) {
 
 // PreloadPayeeTotal prepares Store.LoadPayeeTotal.
 func (l *Loader) PreloadPayeeTotal(w *Wallet, payee api.Address) {
-	key := makePayeeTotalKey(w, payee)
-	l.preloadValue(key[:])
+	l.PreloadIndexValue(makePayeeTotalKey(w, payee))
 }
+
+// PreloadIndexValue prepares Store.Get of key.
+func (l *Loader) PreloadIndexValue(key IndexKey) { l.preloadValue(key[:]) }
 
 // PreloadBusinessValue prepares Store.Get of Store.MakeBusinessKey(prefix, b.Number).
 func (l *Loader) PreloadBusinessValue(prefix byte, b *Business) {
