@@ -20,7 +20,7 @@ func (n *node) corruptDealings(victims cluster.OperatorSet) {
 			return []*packet{sent}
 		}
 		batch, sender := w.monitor.references[id].batches[proposal.Batch], n.process
-		if batch == nil { // No honest replica has applied the batch's entry yet.
+		if batch == nil || w.monitor.references[id].ledger.GetHead().Index < n.getStatus(id).Applied { // No honest replica has begun this dealing attempt yet.
 			sender.schedule(w.syncLatency, func() {
 				for _, corrupted := range corruptPacket(sent) {
 					w.network.send(sender, corrupted)
