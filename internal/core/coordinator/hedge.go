@@ -72,10 +72,12 @@ func (b *hedgeBudget) computeCost(r *round, areSignersHealthy, hasStock bool, no
 
 // isRoundLost reports whether r is stuck rather than slow. A round is stuck if a message between two of its
 // signers was lost, which the coordinator cannot see. It infers the loss when a much later round has finished,
-// because a lack of CPU would have delayed that round too. The exception is a slow link between r's signers,
-// which shows in that they are still finishing earlier rounds.
+// because a lack of CPU would have delayed that round too. A burst may have no much later round, so after queueTimeout
+// any later one suffices. The exception is a slow link between r's signers, which shows in that they are still
+// finishing earlier rounds.
 func (b *hedgeBudget) isRoundLost(r *round, now time.Duration) bool {
-	return time.Duration(b.finishedStart.Load())-r.startedAt >= lossMargin && !b.areSignersBehind(r, now)
+	lead := time.Duration(b.finishedStart.Load()) - r.startedAt
+	return (lead >= lossMargin || lead > 0 && now-r.startedAt > queueTimeout) && !b.areSignersBehind(r, now)
 }
 
 // isRoundQueued reports whether r may still be waiting at its signers.
