@@ -141,6 +141,19 @@ func TestInventedEpochMovesCallToAnotherNode(t *testing.T) {
 	expectEpoch(t, f.admin, f.nodes.GetFirstEpoch())
 }
 
+func TestWalletThatIsNotResharedHasAProofOfTheNewestEpoch(t *testing.T) {
+	f := newFixture(t)
+	f.nodes.SetEpoch(f.nodes.GetFirstEpoch().DraftSuccessor("rrrcn"))
+	wallet := must(f.admin.GetWallet(t.Context(), "acme", "travel"))
+	wallets := append(must(f.admin.CreateWallets(t.Context(), "acme", []api.NewWallet{{ID: "new", Chain: wallet.Chain, Policy: wallet.Policy}})), *wallet)
+	for listed, err := range f.admin.ListWallets("acme", "").All(t.Context()) {
+		wallets = append(wallets, must(listed, err))
+	}
+	if len(wallets) < 4 || slices.ContainsFunc(wallets, func(w api.Wallet) bool { return w.Proof.Epoch != 1 }) {
+		t.Errorf("the wallets are %+v, expected at least 4, with proofs of epoch 1", wallets)
+	}
+}
+
 func TestAddressProofNeedsQuorumOfNewestEpoch(t *testing.T) {
 	f := newFixture(t)
 	first, authentic := f.nodes.GetFirstEpoch(), *must(f.admin.GetWallet(t.Context(), "acme", "travel"))

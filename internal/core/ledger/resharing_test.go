@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/dkg/dkgtest"
 	"github.com/cuvane/cuvane/internal/crypto/group"
@@ -443,4 +445,25 @@ func TestRetiredSealFailsOnlyWithTheSharesOfAllContinuingOperators(t *testing.T)
 	f.completeBatch(f.startResharing(1, 1, 2, 2), 1, 2, 3, 4, 5)
 	sendFailure(0b10111, "signing")
 	sendFailure(0b01111, "bad_share")
+}
+
+func TestFirstOperatorWithoutAShareSignsNoAddress(t *testing.T) {
+	f := newEpochFixture(t)
+	f.createWallets(newWalletPolicy(), "three-holders")
+	f.call(admin1, "POST", "/wallets", newCreation(newWalletPolicy(), "unfinished"))
+	for id, expected := range map[string]cluster.OperatorSet{"w": cluster.AllOperators, "three-holders": 0b10111, "unfinished": 0, "missing": 0} {
+		for signer := range cluster.AllOperators.All() {
+			_, found := f.LookUpAddress(&peerproto.VerdictKey{Business: "acme", Wallet: id}, signer)
+			expectEqual(t, fmt.Sprint("operator ", signer, " signs the address of ", id), found, expected.Contains(signer))
+		}
+	}
+}
+
+func TestWalletsWithoutThreeContinuingHoldersAreListed(t *testing.T) {
+	f := newEpochFixture(t)
+	f.createWallets(newWalletPolicy(), "three-holders")
+	for departing, expected := range map[cluster.Operator][]*KeyBatch{3: {f.FindKeySummary(3)}, 4: nil} {
+		origins, next, err := f.ListEndangeredBatches(cluster.AllOperators.Without(departing), 0)
+		expectEqual(t, "origins, next batch and error", []any{origins, next, err}, []any{expected, logformat.KeyBatchID(0), nil})
+	}
 }

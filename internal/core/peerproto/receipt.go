@@ -12,11 +12,14 @@ const MaxReceiptKeys = 256
 
 // VerdictKey names a verdict that a replica can look up in its ledger.
 type VerdictKey struct {
-	// Business, Wallet and RequestID name a refused payment.
+	// Business, Wallet and RequestID name a payment. Without RequestID they name the wallet's address.
 	Business, Wallet, RequestID string
 	// Acknowledgement is set if Business is empty. It is the api.HashAcknowledgementLeaf of an admin request.
 	Acknowledgement api.Hash
 }
+
+// IsAddress reports whether k names a wallet's address.
+func (k *VerdictKey) IsAddress() bool { return k.Business != "" && k.RequestID == "" }
 
 // ReceiptRequest asks a replica to sign the Merkle root of the verdicts that its own ledger has for Keys.
 type ReceiptRequest struct {

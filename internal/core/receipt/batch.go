@@ -44,6 +44,8 @@ type batch struct {
 	attemptCount                  int
 	startedAt, retryAt, expiresAt time.Duration
 
+	// epoch is the key epoch of the signatures in the tallies.
+	epoch                api.KeyEpoch
 	applied, cleared     tally
 	isVerifying, isEnded bool
 }

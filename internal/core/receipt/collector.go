@@ -1,13 +1,16 @@
 package receipt
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/crypto/merkle"
 )
 
@@ -74,8 +77,14 @@ func (c *Collector) AddVerdict(verdict VerdictLeaf, done func(*api.Receipt, erro
 
 // Process requests signatures for the verdicts since the last call.
 func (c *Collector) Process(now time.Duration) {
-	for waiters := range slices.Chunk(c.unbatched, peerproto.MaxReceiptKeys) {
-		c.startBatch(now, waiters)
+	slices.SortStableFunc(c.unbatched, func(a, b *waiter) int {
+		return cmp.Or(strings.Compare(a.group.business, b.group.business), a.group.abstainer-b.group.abstainer)
+	})
+	for start, end := 0, 1; start < len(c.unbatched); end++ {
+		if end == len(c.unbatched) || end-start == peerproto.MaxReceiptKeys || c.unbatched[end].group != c.unbatched[start].group {
+			c.startBatch(now, c.unbatched[start:end:end])
+			start = end
+		}
 	}
 	c.unbatched = nil
 }
@@ -122,7 +131,7 @@ func (c *Collector) sendRequests(now time.Duration, b *batch, level api.ReceiptL
 // replies at api.LevelApplied still count.
 func (c *Collector) Tick(now time.Duration) {
 	c.batches = slices.DeleteFunc(c.batches, func(b *batch) bool {
-		switch {
+		switch c.followKeyEpoch(b); {
 		case b.isEnded:
 		case now >= b.expiresAt:
 			c.endBatch(b, nil)
@@ -134,10 +143,25 @@ func (c *Collector) Tick(now time.Duration) {
 	})
 }
 
+// followKeyEpoch drops b's signatures once the node has moved to a later key epoch. It returns nil while a worker still has them.
+func (c *Collector) followKeyEpoch(b *batch) *secrets.Credentials {
+	credentials := c.service.config.GetCredentials()
+	if epoch := credentials.Manifest.Epoch; epoch != b.epoch {
+		if b.isVerifying {
+			return nil
+		}
+		b.epoch = epoch
+		//guard:effect K3 TestCollectionContinuesInTheNextKeyEpoch
+		b.applied, b.cleared = tally{}, tally{}
+	}
+	return credentials
+}
+
 // HandleReply takes a witness's signature. Only an operator's first one at each level counts.
 func (c *Collector) HandleReply(now time.Duration, from cluster.NodeID, reply *peerproto.ReceiptReply) {
 	b, operator := c.byRoot[reply.Root], from.Operator()
-	if b == nil || b.getTally(reply.Level).received.Contains(operator) {
+	//guard:reject K3 TestCollectionContinuesInTheNextKeyEpoch only=reply.Epoch
+	if b == nil || c.followKeyEpoch(b) == nil || reply.Epoch != b.epoch || b.getTally(reply.Level).received.Contains(operator) {
 		return
 	}
 	t := b.getTally(reply.Level)
@@ -154,18 +178,19 @@ func (c *Collector) HandleReply(now time.Duration, from cluster.NodeID, reply *p
 // verifyQuorum has a worker verify just enough signatures for a receipt, once there are that many. If
 // they are valid, the worker answers the waiters itself, which saves them a pass of the event loop.
 func (c *Collector) verifyQuorum(b *batch, level api.ReceiptLevel) {
-	t := b.getTally(level)
+	t, credentials := b.getTally(level), c.followKeyEpoch(b)
 	signers, hasQuorum := t.chooseSigners(level.GetQuorum())
 	if b.isVerifying || !hasQuorum {
 		return
 	}
 	job := &verification{
-		statement: c.service.makeStatement(c.shard, b.root, level), operators: signers &^ t.valid, signatures: t.signatures,
+		manifest: credentials.Manifest, statement: makeStatement(credentials, c.shard, b.root, level, b.keys[0].IsAddress()),
+		operators: signers &^ t.valid, signatures: t.signatures,
 	}
 	waiters := b.waiters
 	job.finish = func(invalid cluster.OperatorSet) {
 		if invalid == 0 {
-			signed := &api.Receipt{Epoch: c.service.config.Manifest.Epoch, Level: level, Signatures: job.signatures.selectSignatures(signers)}
+			signed := &api.Receipt{Epoch: job.manifest.Epoch, Level: level, Signatures: job.signatures.selectSignatures(signers)}
 			finishWaiters(waiters, signed)
 			c.host.Post(func() { c.endBatch(b, signed) })
 			return

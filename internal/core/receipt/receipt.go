@@ -5,7 +5,7 @@
 // verdicts' keys to all replicas, in batches. Each replica's [Witness] looks them up in its own ledger
 // and has their Merkle root signed. The node's one [Service] signs and verifies for all shards, outside
 // their event loops. A client checks the result with [cluster.ManifestChain.VerifyReceipt]. No receipt is
-// stored: a retry gets a new one.
+// stored: a retry gets a new one. The same exchange proves the address of a wallet that is not reshared yet.
 package receipt
 
 import (
@@ -18,6 +18,24 @@ import (
 type VerdictLeaf struct {
 	Key  peerproto.VerdictKey
 	Leaf api.Hash
+	// group is zero except for an address.
+	group addressGroup
+}
+
+// addressGroup is equal for the addresses that can share a root. Their proofs show each other's leaves, and one operator
+// signs none of them (ledger.LookUpAddress).
+type addressGroup struct {
+	business  string
+	abstainer int
+}
+
+// NewAddressLeaf returns the VerdictLeaf of a wallet's address. Its receipt has the contents of an api.AddressProof.
+func NewAddressLeaf(business string, wallet *api.Wallet) VerdictLeaf {
+	group := addressGroup{business: business}
+	if len(wallet.UnconfirmedOperators) > 0 {
+		group.abstainer = wallet.UnconfirmedOperators[0]
+	}
+	return VerdictLeaf{peerproto.VerdictKey{Business: business, Wallet: wallet.ID}, api.HashWalletLeaf(business, wallet.ID, wallet.Address), group}
 }
 
 // NewRefusalLeaf returns the VerdictLeaf of a business's refused payment.

@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/cluster/clustertest"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/work"
 )
 
@@ -22,6 +24,7 @@ type testNode struct {
 	service      *Service
 	witness      *Witness
 	appliedIndex uint64
+	credentials  *secrets.Credentials
 	// isBlocked withholds every release. isDishonest corrupts every signature.
 	isBlocked, isDishonest bool
 }
@@ -41,7 +44,8 @@ func newFixtureInEpoch(epoch *clustertest.Epoch) *fixture {
 	f := &fixture{manifests: epoch.BuildChain()}
 	for operator := range cluster.AllOperators.All() {
 		n := &testNode{fixture: f, id: cluster.NewNodeID(operator, 1)}
-		n.service = NewService(ServiceConfig{Self: n.id, Manifest: epoch.Manifest, Identity: epoch.Identities[operator-1], Network: n, Notify: func() {}})
+		n.activateEpoch(epoch)
+		n.service = NewService(ServiceConfig{Self: n.id, GetCredentials: func() *secrets.Credentials { return n.credentials }, Network: n, Notify: func() {}})
 		n.witness, f.nodes = n.service.NewWitness(testShard, n), append(f.nodes, n)
 	}
 	f.collector = f.nodes[0].service.NewCollector(testShard, f.nodes[0])
@@ -59,6 +63,21 @@ func (n *testNode) LookUpVerdicts(keys []peerproto.VerdictKey, done func([]api.H
 		leaves = append(leaves, key.Acknowledgement)
 	}
 	done(leaves)
+}
+
+// LookUpAddresses gives every wallet the zero address, and has operator i refuse the wallet whose ID is i.
+func (n *testNode) LookUpAddresses(keys []peerproto.VerdictKey) (leaves []api.Hash) {
+	for _, key := range keys {
+		if key.Wallet == fmt.Sprint(n.id.Operator()) {
+			return nil
+		}
+		leaves = append(leaves, api.HashWalletLeaf(key.Business, key.Wallet, api.Address{}))
+	}
+	return leaves
+}
+
+func (n *testNode) activateEpoch(epoch *clustertest.Epoch) {
+	n.credentials = &secrets.Credentials{Manifests: epoch.BuildChain(), Manifest: epoch.Manifest, Identity: epoch.Identities[n.id.Operator()-1]}
 }
 
 func (n *testNode) ScheduleRelease(_ cluster.Operator, _ api.ReceiptLevel, release func()) {
@@ -254,5 +273,37 @@ func TestVerifyRejectsAlteredReceipts(t *testing.T) {
 		if alter(&a); a.manifests.VerifyReceipt(a.shard, a.leaf, &a.Receipt) == nil {
 			t.Errorf("%s: Verify accepted the receipt", name)
 		}
+	}
+}
+
+func TestCollectionContinuesInTheNextKeyEpoch(t *testing.T) {
+	f, next := newFixture(), clustertest.NewFirstEpoch().DraftSuccessor("rrrrr")
+	f.nodes[2].isBlocked, f.nodes[3].isBlocked, f.nodes[4].isBlocked = true, true, true
+	r := f.addVerdict(1)
+	for _, n := range f.nodes[:3] {
+		f.runFor(3 * minRetryTimeout)
+		n.activateEpoch(next)
+	}
+	f.nodes[2].isBlocked, f.manifests = false, next.BuildChain()
+	f.runFor(maxRetryTimeout)
+	f.expectReceipt(t, r, api.LevelCleared)
+}
+
+func TestAddressesGetProofsWhicheverOperatorsLackTheirShares(t *testing.T) {
+	f, proofCount := newFixtureInEpoch(clustertest.NewFirstEpoch().DraftSuccessor("rrrrr")), 0
+	for i := range 2 * cluster.OperatorCount {
+		abstainer := 1 + i%cluster.OperatorCount
+		address := NewAddressLeaf(fmt.Sprint("business", i%2), &api.Wallet{ID: fmt.Sprint(abstainer), UnconfirmedOperators: []int{abstainer}})
+		f.collector.AddVerdict(address, func(signed *api.Receipt, _ error) {
+			statement := api.AppendWalletsStatement(nil, api.Hash(f.manifests.GetClusterID()), address.Leaf)
+			if f.manifests.GetNewest().FindSigners(statement, signed.Signatures).Len() >= cluster.Threshold {
+				proofCount++
+			}
+		})
+	}
+	r := f.addVerdict(1)
+	f.runFor(minRetryTimeout)
+	if f.expectReceipt(t, r, api.LevelApplied); proofCount != 2*cluster.OperatorCount {
+		t.Errorf("%d addresses have a proof of their own, expected all", proofCount)
 	}
 }

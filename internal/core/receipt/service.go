@@ -1,12 +1,11 @@
 package receipt
 
 import (
-	"crypto/ed25519"
-
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/eddsa"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
@@ -16,9 +15,9 @@ const maxQueuedJobs = 1 << 14
 
 // ServiceConfig holds all that a Service uses.
 type ServiceConfig struct {
-	Self     cluster.NodeID
-	Manifest *cluster.Manifest
-	Identity ed25519.PrivateKey
+	Self cluster.NodeID
+	// GetCredentials returns the manifest under which the node signs now, with its key. It is safe for concurrent use.
+	GetCredentials func() *secrets.Credentials
 	// Network also delivers the node's messages to itself.
 	Network peers.Network
 	// Notify is called when a queue stops being empty.
@@ -33,43 +32,48 @@ type Service struct {
 	// Verifications holds the signatures that would complete a receipt if they are valid.
 	Verifications *work.Queue[*verification]
 
-	config    ServiceConfig
-	clusterID cluster.ID
+	config ServiceConfig
 }
 
 // NewService returns a node's Service.
 func NewService(config ServiceConfig) *Service {
-	s := &Service{config: config, clusterID: config.Manifest.ComputeClusterID()}
+	s := &Service{config: config}
 	s.Signings = work.NewFairQueue(maxQueuedJobs, config.Notify, s.signRoots)
 	s.Verifications = work.NewQueue(maxQueuedJobs, config.Notify, s.verifySignatures)
 	return s
 }
 
-func (s *Service) makeStatement(shard cluster.Shard, root api.Hash, level api.ReceiptLevel) []byte {
-	return s.config.Manifest.BindStatement(api.AppendReceiptStatement(make([]byte, 0, 96), api.Hash(s.clusterID), uint16(shard), root, level))
+func makeStatement(credentials *secrets.Credentials, shard cluster.Shard, root api.Hash, level api.ReceiptLevel, isAddress bool) []byte {
+	statement, clusterID := make([]byte, 0, 96), api.Hash(credentials.Manifests.GetClusterID())
+	if isAddress {
+		return credentials.Manifest.BindStatement(api.AppendWalletsStatement(statement, clusterID, root))
+	}
+	return credentials.Manifest.BindStatement(api.AppendReceiptStatement(statement, clusterID, uint16(shard), root, level))
 }
 
 // signing is a reply that lacks only its signature.
 type signing struct {
-	to    cluster.NodeID
-	shard cluster.Shard
-	reply *peerproto.ReceiptReply
+	to        cluster.NodeID
+	shard     cluster.Shard
+	reply     *peerproto.ReceiptReply
+	isAddress bool
 }
 
 func (s *Service) signRoots(jobs []signing) {
-	statements := make([][]byte, len(jobs))
+	statements, credentials := make([][]byte, len(jobs)), s.config.GetCredentials()
 	for i, job := range jobs {
-		statements[i] = s.makeStatement(job.shard, job.reply.Root, job.reply.Level)
+		statements[i] = makeStatement(credentials, job.shard, job.reply.Root, job.reply.Level, job.isAddress)
 	}
-	for i, signature := range eddsa.SignBatch(s.config.Identity, statements) {
+	for i, signature := range eddsa.SignBatch(credentials.Identity, statements) {
 		job := &jobs[i]
-		job.reply.Signature = signature
+		job.reply.Epoch, job.reply.Signature = credentials.Manifest.Epoch, signature
 		s.config.Network.Send(job.to, job.shard, job.reply)
 	}
 }
 
 // verification checks the signatures of some operators on one statement.
 type verification struct {
+	manifest   *cluster.Manifest
 	statement  []byte
 	operators  cluster.OperatorSet
 	signatures signatureSet
@@ -93,7 +97,7 @@ func (s *Service) verifySignatures(jobs []*verification) {
 	for _, job := range jobs {
 		for operator := range job.operators.All() {
 			items = append(items, zip215.Item{
-				PublicKey: s.config.Manifest.Operators[operator-1].IdentityKey, Message: job.statement, Signature: job.signatures[operator-1],
+				PublicKey: job.manifest.Operators[operator-1].IdentityKey, Message: job.statement, Signature: job.signatures[operator-1],
 			})
 		}
 	}

@@ -22,6 +22,8 @@ type Replica interface {
 	// LookUpVerdicts calls done on the event loop, now or later, with the verdicts' leaves in the replica's own ledger.
 	// It passes nil unless it finds all of them.
 	LookUpVerdicts(keys []peerproto.VerdictKey, done func(leaves []api.Hash))
+	// LookUpAddresses returns the results of ledger.LookUpAddress for this operator, or nil unless it finds all.
+	LookUpAddresses(keys []peerproto.VerdictKey) []api.Hash
 	// ScheduleRelease calls release on the event loop once the replica may confirm, at level, what it has
 	// just looked up. It may never call release.
 	ScheduleRelease(requester cluster.Operator, level api.ReceiptLevel, release func())
@@ -60,6 +62,8 @@ func (w *Witness) HandleRequest(now time.Duration, from cluster.NodeID, request 
 func (w *Witness) Process(now time.Duration) {
 	w.waiting = slices.DeleteFunc(w.waiting, func(request waitingRequest) bool {
 		switch {
+		case request.Index <= w.replica.GetAppliedIndex() && request.Keys[0].IsAddress():
+			w.finishRequest(request, w.replica.LookUpAddresses(request.Keys))
 		case request.Index <= w.replica.GetAppliedIndex():
 			// Only the keys come from the sender. Every leaf comes from this replica's ledger (I1).
 			w.replica.LookUpVerdicts(request.Keys, func(leaves []api.Hash) { w.finishRequest(request, leaves) })
@@ -78,6 +82,7 @@ func (w *Witness) finishRequest(request waitingRequest, leaves []api.Hash) {
 	if w.keyCounts[requester-1] -= len(request.Keys); leaves == nil {
 		return
 	}
-	job := signing{to: request.from, shard: w.shard, reply: &peerproto.ReceiptReply{Root: merkle.NewTree(leaves).GetRoot(), Level: request.Level}}
+	reply := &peerproto.ReceiptReply{Root: merkle.NewTree(leaves).GetRoot(), Level: request.Level}
+	job := signing{to: request.from, shard: w.shard, reply: reply, isAddress: request.Keys[0].IsAddress()}
 	w.replica.ScheduleRelease(requester, request.Level, func() { w.service.Signings.Push(requester, job) })
 }

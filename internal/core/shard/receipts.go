@@ -72,6 +72,17 @@ func (h receiptHost) findLeaves(keys []peerproto.VerdictKey, prepared []*ledger.
 	return leaves
 }
 
+func (h receiptHost) LookUpAddresses(keys []peerproto.VerdictKey) (leaves []api.Hash) {
+	for i := range keys {
+		leaf, found := h.ledger.LookUpAddress(&keys[i], h.set.config.Self.Operator())
+		if !found {
+			return nil
+		}
+		leaves = append(leaves, leaf)
+	}
+	return leaves
+}
+
 // ScheduleRelease clears the index of this replica's own head, not the one in the request. The sender could
 // name an index from before the verdicts, and clearing that would prove nothing about them.
 func (h receiptHost) ScheduleRelease(requester cluster.Operator, level api.ReceiptLevel, release func()) {

@@ -28,6 +28,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/receipt"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/scheme"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/signer"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
@@ -114,8 +115,10 @@ func NewSet(config Config) *Set {
 		Peers: s.Peers, Network: s.network, Pool: s.Pool, Bans: config.Bans, Alarms: s.Alarms, Notify: notify,
 		FindAwaitedSigners: s.signer.FindAwaitedSigners,
 	})
+	manifests, _ := cluster.NewManifestChain(config.Manifest) // fails only for a later manifest
+	credentials := config.KeyFiles.SelectCredentials(manifests)
 	s.receipts = receipt.NewService(receipt.ServiceConfig{
-		Self: config.Self, Manifest: config.Manifest, Identity: config.getKeyFile().Identity, Network: s.network, Notify: notify,
+		Self: config.Self, GetCredentials: func() *secrets.Credentials { return credentials }, Network: s.network, Notify: notify,
 	})
 	s.Intake = s.newIntake()
 	s.preparations = newPreparationQueue(notify)

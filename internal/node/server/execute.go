@@ -163,7 +163,9 @@ func (s *Server) describeOutcome(c *call, outcome *ledger.Outcome) response {
 	case outcome.Reconciliation != nil:
 		return s.newJSONResponse(http.StatusOK, outcome.Reconciliation)
 	case outcome.Wallets != nil && !outcome.AwaitsKeys:
-		return s.newJSONResponse(http.StatusOK, api.CreateWalletsResponse{Wallets: outcome.Wallets})
+		if wallets, isComplete := s.renewAddressProofs(c, outcome.Wallets); isComplete {
+			return s.newJSONResponse(http.StatusOK, api.CreateWalletsResponse{Wallets: wallets})
+		}
 	}
 	return unavailableResponse
 }

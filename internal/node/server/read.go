@@ -85,6 +85,10 @@ func (s *Server) describeResult(c *call, r *reader, result any) response {
 	if r.attested != nil {
 		result = s.config.Backend.SignAuditHead(c.business, *r.attested)
 	}
+	result, isComplete := s.renewProofsInResult(c, result)
+	if !isComplete {
+		return unavailableResponse
+	}
 	answer := s.newJSONResponse(http.StatusOK, result)
 	if r.wait > 0 && r.shouldWait(result) {
 		answer.wait = r.wait

@@ -19,9 +19,13 @@ func (n *Node) signReceipt(id cluster.Shard, verdict receipt.VerdictLeaf) (*api.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	leaf, found, err := s.ledger.LookUpVerdict(&verdict.Key)
+	epoch, statement := n.Epoch.Load(), api.AppendReceiptStatement(nil, n.cluster.ID, uint16(id), leaf, api.LevelCleared)
+	if verdict.Key.IsAddress() {
+		leaf, found = s.ledger.LookUpAddress(&verdict.Key, 1)
+		statement = api.AppendWalletsStatement(nil, n.cluster.ID, leaf)
+	}
 	if mustSucceed(err); !found || leaf != verdict.Leaf || s.withholdsReceipts.Load() {
 		return nil, receipt.ErrUnavailable
 	}
-	epoch, statement := n.Epoch.Load(), api.AppendReceiptStatement(nil, n.cluster.ID, uint16(id), leaf, api.LevelCleared)
 	return &api.Receipt{Epoch: epoch.Manifest.Epoch, Level: api.LevelCleared, Signatures: epoch.SignStatement(statement, signers.ListNumbers()...)}, nil
 }
