@@ -72,10 +72,13 @@ func (b backend) IsDenied(business, wallet string, intent *api.Intent) bool {
 
 func (b backend) GetStatus() *api.NodeStatus { return b.node.getStatus() }
 
-func (b backend) ListSuccessors() [][]byte { return b.node.manifests.Encode().Successors }
+func (b backend) ListSuccessors() [][]byte {
+	return b.node.set.GetCredentials().Manifests.Encode().Successors
+}
 
 func (b backend) SignAuditHead(business string, head api.AuditHead) api.OperatorSignature {
 	statement := api.AppendAuditStatement(nil, api.Hash(b.node.clusterID), business, head)
-	signature := b.node.manifest.SignStatement(b.node.keys.Identity, statement)
+	signer := b.node.set.GetCredentials()
+	signature := signer.Manifest.SignStatement(signer.Identity, statement)
 	return api.OperatorSignature{Operator: int(b.node.id.Operator()), Signature: signature[:]}
 }

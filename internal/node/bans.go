@@ -5,15 +5,13 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/node/config"
 )
 
 // The ban file lists operator numbers after a version line, each with "@" and its key epoch unless that is 0. It lies beside the key file, because a
@@ -94,17 +92,5 @@ func readBanFile(path string) (bans []peers.Ban, _ error) {
 }
 
 func writeFileDurably(path string, content []byte) error {
-	if err := renameio.WriteFile(path, content, 0o600); err != nil {
-		return err
-	}
-	return syncParentDirectory(path)
-}
-
-// syncParentDirectory keeps a power loss from undoing the creation or removal of path.
-func syncParentDirectory(path string) error {
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return config.WriteFileDurably(path, content, 0o600)
 }

@@ -47,10 +47,11 @@ func openConfiguredStore(settings *config.Node, manifest *cluster.Manifest, opti
 // VouchForDisk records the operator's statement that a stopped node's data was not restored from a
 // backup or an image. The anchor ties it to the current boot, so it cannot cover a later restore.
 func VouchForDisk(settings *config.Node, logger *slog.Logger) (err error) {
-	manifest, _, err := settings.LoadCredentials()
+	keyring, err := settings.LoadKeyring()
 	if err != nil {
 		return err
 	}
+	manifest := keyring.Credentials.Manifests.GetFirst()
 	store, err := openConfiguredStore(settings, manifest, storage.Options{Mode: storage.OpenExisting, Logger: logger})
 	if err != nil {
 		return err

@@ -25,7 +25,7 @@ func StartDrain(settings *config.Node) error {
 // CancelDrain lets the node take replicas again.
 func CancelDrain(settings *config.Node) error {
 	path := locateDrainMarker(settings)
-	if err := cmp.Or(os.Remove(path), syncParentDirectory(path)); !errors.Is(err, fs.ErrNotExist) {
+	if err := cmp.Or(os.Remove(path), config.SyncParentDirectory(path)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

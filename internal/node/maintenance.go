@@ -33,6 +33,7 @@ func (n *Node) listTasks() []*task {
 		{name: "heap", interval: heapTuningInterval, run: n.newHeapTuner()},
 		{name: "drain_marker", interval: drainPollInterval, run: func(context.Context) error { return n.readDrainMarker() }},
 		{name: "certificate", interval: certificatePollInterval, run: n.runCertificateTask},
+		{name: "key_files", interval: keyFilePollInterval, run: n.loadNewKeyFiles, getStall: reportNoStall},
 		{name: "leaving_replicas", interval: archiveCheckInterval, run: n.retirements.getFailure},
 		n.scrubber.newTask("scrub", n.scrubber.verifyShards),
 		n.scrubber.newTask("scrub_archives", n.scrubber.verifyArchives), // It is apart, because archive_dir may hang.

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/node/transport"
 )
 
@@ -35,6 +36,16 @@ func (n coreNetwork) Send(to cluster.NodeID, shard cluster.Shard, message peerpr
 
 func (n coreNetwork) MeasureLossRate() float64 { return n.node.transport.MeasureLossRate() }
 
+func (n coreNetwork) SendToDeparted(shard cluster.Shard, message peerproto.Message) {
+	n.node.transport.SendToDeparted(peerproto.AppendMessage(nil, shard, message))
+}
+
+func (n coreNetwork) SetCredentials(credentials *secrets.Credentials) {
+	if err := n.node.transport.SetCredentials(credentials); err != nil {
+		n.node.fail(err)
+	}
+}
+
 // forwardingNetwork is the transport as the HTTP server sees it.
 type forwardingNetwork struct{ node *Node }
 
@@ -54,8 +65,15 @@ func (n forwardingNetwork) ListNodes() []transport.NodeInfo { return n.node.tran
 type linkHandler struct{ node *Node }
 
 func convertLink(link transport.Link) peers.Link {
-	return peers.Link{Peer: link.Peer, ConnectionID: link.ConnectionID}
+	return peers.Link{Peer: link.Peer, ConnectionID: link.ConnectionID, KeyEpoch: link.KeyEpoch}
 }
+
+func (h linkHandler) Activate(manifests *cluster.ManifestChain) {
+	<-h.node.hasTransport
+	h.node.set.Activate(manifests)
+}
+
+func (h linkHandler) NeedsDeparted() bool { return h.node.set.NeedsDeparted() }
 
 func (h linkHandler) HandleConnect(link transport.Link) {
 	<-h.node.hasTransport // a link's first event; the handlers below may send

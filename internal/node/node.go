@@ -22,12 +22,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/shard"
-	"github.com/cuvane/cuvane/internal/crypto/mask"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
-	"github.com/cuvane/cuvane/internal/node/keyfile"
 	"github.com/cuvane/cuvane/internal/node/server"
 	"github.com/cuvane/cuvane/internal/node/storage"
 	"github.com/cuvane/cuvane/internal/node/transport"
@@ -61,9 +58,8 @@ type Node struct {
 	id          cluster.NodeID
 	settings    *config.Node
 	manifest    *cluster.Manifest
-	manifests   *cluster.ManifestChain
 	clusterID   cluster.ID
-	keys        *keyfile.Keys
+	keyring     *config.Keyring
 	logger      *slog.Logger
 	descriptors connlimit.Budget
 	// failure ends with the first error that the node cannot continue after, which is passed to fail.
@@ -119,25 +115,15 @@ func Run(ctx context.Context, settings *config.Node, options Options) error {
 
 func (n *Node) run(ctx context.Context, options Options) (err error) {
 	settings := n.settings
-	if n.manifest, n.keys, err = settings.LoadCredentials(); err != nil {
+	if err := n.loadKeyring(); err != nil {
 		return err
 	}
-	if n.manifests, err = settings.LoadManifestChain(n.manifest); err != nil {
-		return err
-	}
-	if len(n.keys.Seeds) == 0 {
-		return fmt.Errorf("key_file = %q has no mask seeds: for a new cluster, run `cuvane operator init` first; "+
-			"if the cluster exists, restore a copy of the key file from after that command", settings.KeyFile)
-	}
-	n.id, n.clusterID = cluster.NewNodeID(n.keys.Operator, settings.NodeNumber), n.manifest.ComputeClusterID()
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(settings.LogLevel)); err != nil {
 		return fmt.Errorf("log_level = %q: %w", settings.LogLevel, err)
 	}
 	n.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", n.id.String())
-	if epoch := n.manifests.GetNewest().Epoch; epoch > 0 {
-		n.logger.Warn("chain.json has a later key epoch than the one in which this node signs: clients will reject its receipts and address proofs", "epoch", epoch)
-	}
+	n.logKeyFileProblems(n.keyring.Problems)
 
 	if n.descriptors, err = connlimit.ReadBudget(); err != nil {
 		return err
@@ -165,9 +151,8 @@ func (n *Node) run(ctx context.Context, options Options) (err error) {
 	return n.serve(ctx)
 }
 
-func (n *Node) buildCore(options Options) error {
-	seeds, err := mask.NewSeeds(n.keys.Operator, n.keys.Seeds)
-	if err != nil {
+func (n *Node) buildCore(options Options) (err error) {
+	if err := ClaimDataDirectory(n.settings, n.store, n.keyring.Credentials); err != nil {
 		return err
 	}
 	if n.denyRules, err = n.settings.Deny.Compile(); err != nil {
@@ -190,10 +175,10 @@ func (n *Node) buildCore(options Options) error {
 	n.scrubber = newScrubber(n.store, n.settings, n.logger)
 	n.scheduler = newScheduler(n.flushOutput, n.fail)
 	n.set = shard.NewSet(shard.Config{
-		Self: n.id, Manifest: n.manifest, Rules: n.denyRules, Bans: n.bans, Tuning: tuning, AppliedRecoveryTimes: recoveryTimes,
-		KeyFiles: secrets.NewStore(n.keys.Operator, secrets.KeyFile{Identity: n.keys.Identity, DecryptionKey: n.keys.DecryptionKey, Seeds: seeds}),
-		Chains:   NewChains(n.manifest),
-		Clock:    n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},
+		Self: n.id, Rules: n.denyRules, Bans: n.bans, Tuning: tuning, AppliedRecoveryTimes: recoveryTimes,
+		KeyFiles: n.keyring.Store, Manifests: n.keyring.Credentials.Manifests, SaveManifests: n.saveManifests,
+		Chains: NewChains(n.manifest),
+		Clock:  n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},
 		Driver: n.scheduler, Random: rand.Reader, Logger: n.logger,
 	})
 	n.scheduler.setQueues(n.set.Queues)
@@ -216,7 +201,7 @@ func (n *Node) startTransport() error {
 		return fmt.Errorf("peer_listen = %q: %w", n.settings.PeerListen, err)
 	}
 	n.transport, err = transport.Start(transport.Config{
-		Manifest: n.manifest, Identity: n.keys.Identity, Protocol: peerProtocol, Listener: listener,
+		Credentials: n.set.GetCredentials(), Epochs: linkHandler{n}, Protocol: peerProtocol, Listener: listener,
 		Self:  transport.NodeInfo{ID: n.id, PeerAddress: n.settings.PeerAddress, APIURL: n.settings.APIURL},
 		Peers: n.settings.GetPeerAddresses(), Handler: linkHandler{n}, Logger: n.logger,
 	})

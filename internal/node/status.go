@@ -100,8 +100,11 @@ func (n *Node) buildStatus() *api.NodeStatus {
 // checkReady returns nil if the node can sign, and otherwise the reason why it cannot.
 func (n *Node) checkReady() error { return n.explainUnreadiness(n.set.CheckReady()) }
 
-// explainUnreadiness adds the cause that only the transport knows to reason, which may be nil.
+// explainUnreadiness adds the causes that the core does not know to reason, which may be nil.
 func (n *Node) explainUnreadiness(reason error) error {
+	if err := n.checkCredentials(); err != nil {
+		return err
+	}
 	if reason != nil && slices.Contains(n.listDuplicateNodes(), n.id) {
 		return fmt.Errorf("%w: %w", reason, transport.ErrDuplicateNode)
 	}

@@ -38,10 +38,11 @@ type verifyReport struct {
 // VerifyData checks every checksum of a running or stopped node's logs, states and archives, at full speed.
 // It returns a description of each damaged part.
 func VerifyData(ctx context.Context, settings *config.Node, logger *slog.Logger) (findings []string, err error) {
-	manifest, _, err := settings.LoadCredentials()
+	keyring, err := settings.LoadKeyring()
 	if err != nil {
 		return nil, err
 	}
+	manifest := keyring.Credentials.Manifests.GetFirst()
 	// Such a node would never answer the request, and opening its store would upgrade that for good.
 	if storage.NeedsUpgrade(settings.DataDir) {
 		return nil, fmt.Errorf("data_dir = %q has the format of an earlier release: upgrade the node and start it, then run verify again", settings.DataDir)

@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
 	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/node/keyfile"
 )
 
 func TestProfilePinsNewestManifest(t *testing.T) {
@@ -24,19 +25,11 @@ func TestProfilePinsNewestManifest(t *testing.T) {
 	defer func() { cluster.Close() }()
 	description := cluster.Description()
 	first := &clustertest.Epoch{PlatformKey: []byte(must(client.LoadKey(description.PlatformKeyFile)))}
-	var chainFiles []string
+	var nodes []*config.Node
 	for i, node := range description.Nodes {
-		settings := must(config.Load(node.ConfigFile))
-		manifest, keys, err := settings.LoadCredentials()
+		nodes = append(nodes, must(config.Load(node.ConfigFile)))
+		manifest, keys, err := nodes[i].LoadCredentials()
 		first.Manifest, first.Identities[i] = manifest, must(keys, err).Identity
-		chainFiles = append(chainFiles, filepath.Join(filepath.Dir(settings.KeyFile), "chain.json"))
-	}
-	restartWithChain := func(epoch *clustertest.Epoch) {
-		cluster.Close()
-		for _, path := range chainFiles {
-			must(0, os.WriteFile(path, must(api.Encode(epoch.EncodeChain())), 0o600))
-		}
-		cluster = must(devcluster.Start(t.Context(), options))
 	}
 	runCommand := newCommandRunner(t, binary)
 	expectNoPin := func() {
@@ -50,14 +43,22 @@ func TestProfilePinsNewestManifest(t *testing.T) {
 	runCommand(0, "business create acme --admin admin")
 	expectNoPin()
 
-	second, competitor := first.DraftSuccessor("rrrcn"), first.DraftSuccessor("rrrcc")
-	restartWithChain(second)
+	second, competitor := first.DraftSuccessor("rrrrr"), first.DraftSuccessor("rrrcc")
+	cluster.Close()
+	for i, settings := range nodes {
+		_, keys, err := settings.LoadCredentials()
+		rotated := &keyfile.Keys{Operator: must(keys, err).Operator, Identity: second.Identities[i], DecryptionKey: [32]byte(second.Identities[i].Seed())}
+		second.Manifest.Operators[i] = rotated.DerivePublicKeys("rotated")
+		must(0, keyfile.Create(settings.KeyFile+".2", "", rotated))
+	}
+	must(0, nodes[0].SaveManifestChain(second.BuildChain()))
+	cluster = must(devcluster.Start(t.Context(), options))
 	runCommand(0, "wallet list")
 	expectMatch(t, runCommand(0, "profile list --json"), fmt.Sprintf(`"manifest_hash":"%s"`, second.Manifest.ComputeHash()))
 
-	restartWithChain(competitor)
-	expectMatch(t, runCommand(9, "wallet list"), "lacks the pinned manifest.*--manifest-hash")
 	runCommand(0, "profile set dev --manifest-hash", competitor.Manifest.ComputeHash().String())
+	expectMatch(t, runCommand(9, "wallet list"), "lacks the pinned manifest.*--manifest-hash")
+	runCommand(0, "profile set dev --manifest-hash", second.Manifest.ComputeHash().String())
 	runCommand(0, "wallet list")
 	runCommand(0, "profile set dev --manifest-hash", "")
 	expectNoPin()

@@ -36,10 +36,12 @@ const (
 	PaymentFailed Kind = "payment_failed"
 	// ReplicaRebuilt means that a replica's data was set aside and is being copied again.
 	ReplicaRebuilt Kind = "replica_rebuilt"
+	// ManifestConflict means that the node has seen a certificate of another successor than the one that it has activated.
+	ManifestConflict Kind = "manifest_conflict"
 )
 
 // Kinds lists every Kind.
-var Kinds = []Kind{HeadConflict, ReplicaHalted, ReplicaFailed, ForgedRequest, ForgedRecord, BadKeyShare, FaultySigner, BadCorrelations, PaymentFailed, ReplicaRebuilt}
+var Kinds = []Kind{HeadConflict, ReplicaHalted, ReplicaFailed, ForgedRequest, ForgedRecord, BadKeyShare, FaultySigner, BadCorrelations, PaymentFailed, ReplicaRebuilt, ManifestConflict}
 
 // Alarm is the latest occurrence of one kind of alarm in one shard.
 type Alarm struct {

@@ -20,13 +20,15 @@ import (
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 )
 
 // Environment is what sources and fetchers use.
 type Environment struct {
-	Manifest  *cluster.Manifest
-	ClusterID cluster.ID
-	Shard     cluster.Shard
+	// GetCredentials gives the keys of offers, which are those of the newest key epoch.
+	GetCredentials func() *secrets.Credentials
+	ClusterID      cluster.ID
+	Shard          cluster.Shard
 	// ChunkSize is the number of stream bytes in one message or one hashing task.
 	ChunkSize int
 	Network   peers.Network

@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/work"
 )
 
@@ -104,9 +105,12 @@ func makeOfferWithoutLog(index uint64) peerproto.CheckpointOffer {
 func newTransfer(chunkSize int, states ...disk.State) *transfer {
 	x := &transfer{sources: map[cluster.NodeID]*Source{}, background: work.NewTaskQueue(math.MaxInt, func() {})}
 	manifest := new(cluster.Manifest)
-	newEnvironment := func(node cluster.NodeID) Environment {
+	newEnvironment := func(node cluster.NodeID, identity ed25519.PrivateKey) Environment {
+		manifests, _ := cluster.NewManifestChain(manifest) // It accepts any manifest of epoch 0.
+		credentials := &secrets.Credentials{Manifests: manifests, Manifest: manifest, Identity: identity}
 		return Environment{
-			Manifest: manifest, ChunkSize: chunkSize, Network: endpoint{x, node}, Logger: slog.New(slog.DiscardHandler),
+			GetCredentials: func() *secrets.Credentials { return credentials },
+			ChunkSize:      chunkSize, Network: endpoint{x, node}, Logger: slog.New(slog.DiscardHandler),
 			StartTask: func(task func()) { x.background.Push(task) },
 			Post:      func(call func()) { x.background.Push(call) },
 		}
@@ -114,10 +118,10 @@ func newTransfer(chunkSize int, states ...disk.State) *transfer {
 	for index, state := range states {
 		node, identity := cluster.NewNodeID(cluster.Operator(index+1), 1), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(index)}, ed25519.SeedSize))
 		manifest.Operators[index].IdentityKey = [32]byte(identity.Public().(ed25519.PublicKey))
-		x.nodes, x.sources[node] = append(x.nodes, node), NewSource(newEnvironment(node), identity)
+		x.nodes, x.sources[node] = append(x.nodes, node), NewSource(newEnvironment(node, identity))
 		x.sources[node].Add(0, nil, state, makeOfferWithoutLog(checkpointIndex))
 	}
-	x.fetcher = NewFetcher(0, newEnvironment(cluster.NewNodeID(5, 1)), checkpointIndex-1, 0, &x.installed)
+	x.fetcher = NewFetcher(0, newEnvironment(cluster.NewNodeID(5, 1), nil), checkpointIndex-1, 0, &x.installed)
 	return x
 }
 

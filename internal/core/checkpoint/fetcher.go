@@ -94,11 +94,12 @@ func (f *Fetcher) HandleOffer(now time.Duration, from cluster.NodeID, offer *pee
 	if f.receiver != nil || offer.Index <= f.after {
 		return
 	}
-	statement := offer.AppendStatement(nil, f.environment.ClusterID, f.environment.Shard)
+	manifest, statement := f.environment.GetCredentials().Manifests.GetNewest(), offer.AppendStatement(nil, f.environment.ClusterID, f.environment.Shard)
 	//guard:reject I1 TestOfferNeedsThreeOperatorsSignatures
-	if offer.IsSigned && !f.environment.Manifest.VerifyStatement(from.Operator(), statement, offer.Signature) {
+	if offer.IsSigned && !manifest.VerifyStatement(from.Operator(), statement, offer.Signature) {
 		return
 	}
+	statement = manifest.BindStatement(statement) // Offers of two key epochs thus differ (K3).
 	f.offers[from.Operator()-1] = receivedOffer{from: from, offer: offer, statement: statement, receivedAt: now}
 	var signers []cluster.NodeID
 	workerCount, signedCount := 0, 0

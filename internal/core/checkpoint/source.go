@@ -2,7 +2,6 @@ package checkpoint
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"hash"
@@ -12,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 )
 
 const (
@@ -25,9 +25,11 @@ const (
 
 // snapshot is one checkpoint of this replica.
 type snapshot struct {
-	state    disk.Snapshot
-	content  content
-	offer    peerproto.CheckpointOffer
+	state   disk.Snapshot
+	content content
+	offer   peerproto.CheckpointOffer
+	// signer has made offer.Signature.
+	signer   *secrets.Credentials
 	deadline time.Duration
 	// logDeadline is the time until which the entries are kept from archiving. No request extends it.
 	logDeadline time.Duration
@@ -49,7 +51,6 @@ type snapshot struct {
 // Source makes, signs and serves one replica's checkpoints.
 type Source struct {
 	environment Environment
-	identity    ed25519.PrivateKey
 	snapshots   []*snapshot
 	// unreadableIndex is the index of the latest checkpoint whose state could not be read.
 	unreadableIndex uint64
@@ -57,8 +58,8 @@ type Source struct {
 }
 
 // NewSource returns a Source that has no checkpoint.
-func NewSource(environment Environment, identity ed25519.PrivateKey) *Source {
-	return &Source{environment: environment, identity: identity}
+func NewSource(environment Environment) *Source {
+	return &Source{environment: environment}
 }
 
 // Add starts a checkpoint of state, which must reflect exactly the entries up to offer.Index. It also takes
@@ -153,11 +154,18 @@ func (s *Source) continueHashing(hashed *snapshot) {
 			default:
 				hashed.offer.MaxFieldSize = uint64(hashed.hashReader.maxFieldSize)
 				hashed.hash.Sum(hashed.offer.Digest[:0])
-				statement := hashed.offer.AppendStatement(nil, s.environment.ClusterID, s.environment.Shard)
-				hashed.offer.Signature, hashed.offer.IsSigned = [64]byte(ed25519.Sign(s.identity, statement)), true
+				hashed.offer.IsSigned = true
 			}
 		})
 	})
+}
+
+// signOffer signs a hashed snapshot once in each key epoch.
+func (s *Source) signOffer(signed *snapshot) {
+	if signer := s.environment.GetCredentials(); signed.offer.IsSigned && signed.signer != signer {
+		statement := signed.offer.AppendStatement(nil, s.environment.ClusterID, s.environment.Shard)
+		signed.signer, signed.offer.Signature = signer, signer.Manifest.SignStatement(signer.Identity, statement)
+	}
 }
 
 // HandleRequest offers the oldest checkpoint that suits the request, and reports whether there is one. One with an
@@ -166,6 +174,7 @@ func (s *Source) HandleRequest(now time.Duration, from cluster.NodeID, request *
 	for _, offered := range s.snapshots {
 		if offered.offer.Index > request.After && offered.deadline != 0 {
 			offered.deadline = now + leaseDuration
+			s.signOffer(offered)
 			offer := offered.offer
 			s.environment.Network.Send(from, s.environment.Shard, &offer)
 			return true

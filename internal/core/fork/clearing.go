@@ -43,12 +43,13 @@ func (r *Releaser) advanceClearing() {
 			added := sentCertificate{index: index, firstQuery: r.lastQuery + 1, deadline: r.tickCount + TimeoutTicks + 1}
 			r.sentCertificates = append(r.sentCertificates, added)
 			r.queried |= r.listUnanswered(added)
+			r.isDepartedQueried = true
 		}
 	}
 	for len(r.sentCertificates) > 0 {
 		oldest := r.sentCertificates[0]
 		//guard:reject I10 sim.TestEquivocatingLeaderOpensOneLog
-		if r.tickCount < oldest.deadline && r.listUnanswered(oldest)&^r.config.Host.GetSilentOperators() != 0 {
+		if r.tickCount < oldest.deadline && r.awaitsAnswer(oldest) {
 			return
 		}
 		r.clearedIndex, r.sentCertificates = oldest.index, r.sentCertificates[1:]
@@ -58,17 +59,26 @@ func (r *Releaser) advanceClearing() {
 // listUnanswered returns the operators that may be on another log at the sentCertificate's index, and have not answered it.
 func (r *Releaser) listUnanswered(pending sentCertificate) (operators cluster.OperatorSet) {
 	for operator := range cluster.AllOperators.Without(r.config.Self).All() {
-		agreed := r.byOperator[operator-1].getAgreedHead(r.recoveryID)
-		if (agreed == nil || agreed.Index < pending.index) && r.answers[operator-1] < pending.firstQuery {
+		if r.isUnanswered(int(operator-1), pending) {
 			operators = operators.With(operator)
 		}
 	}
 	return operators
 }
 
+func (r *Releaser) isUnanswered(senderIndex int, pending sentCertificate) bool {
+	agreed := r.byOperator[senderIndex].getAgreedHead(r.recoveryID)
+	return (agreed == nil || agreed.Index < pending.index) && r.answers[senderIndex] < pending.firstQuery
+}
+
+// awaitsAnswer never takes the departed operator for silent, because the node accepts no status from it.
+func (r *Releaser) awaitsAnswer(pending sentCertificate) bool {
+	return r.listUnanswered(pending)&^r.config.Host.GetSilentOperators() != 0 || r.includesDeparted && r.isUnanswered(departedIndex, pending)
+}
+
 // listAgreedHeads returns each other operator's latest head on the log, highest first.
 func (r *Releaser) listAgreedHeads() (heads []*trackedHead) {
-	for i := range r.byOperator {
+	for i := range cluster.OperatorCount {
 		if agreed := r.byOperator[i].getAgreedHead(r.recoveryID); agreed != nil {
 			heads = append(heads, agreed)
 		}
@@ -80,11 +90,15 @@ func (r *Releaser) listAgreedHeads() (heads []*trackedHead) {
 // renewCertificate replaces the certificate if the known heads give one for a higher index.
 func (r *Releaser) renewCertificate() {
 	certifiedIndex := r.certificate.GetLowestHead().Index
-	if r.own.Index <= certifiedIndex {
+	if r.own.Index <= certifiedIndex || r.own.KeyEpoch != r.credentials.Manifest.Epoch {
 		return
 	}
 	renewed := append(make(peerproto.Certificate, 0, cluster.Threshold), r.own.SignedHead)
 	for _, agreed := range r.listAgreedHeads() {
+		//guard:reject K3 TestForkAfterTheCertificatesEntryOpensOneLog
+		if agreed.KeyEpoch != r.own.KeyEpoch {
+			continue
+		}
 		//guard:require I10 only=verifyHead TestClearingNeedsThreeVerifiedHeadsOnTheLog
 		if agreed.Index > certifiedIndex && r.verifyHead(agreed) {
 			if renewed = append(renewed, agreed.SignedHead); len(renewed) == cluster.Threshold {

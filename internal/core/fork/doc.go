@@ -25,6 +25,10 @@
 //     nothing is due until every operator has sent its heads or Timeout has passed. A new voter takes
 //     over the head, the certificate and the block of its operator's previous one. If that is gone, it
 //     waits until three other operators' heads are on its log.
+//  5. Key epochs. A node signs heads with the key of the newest epoch that it has activated, and a certificate holds heads
+//     of one epoch. Applying the entry with an epoch's certificate activates it. From the activation to the log's switch,
+//     heads of both epochs count as dissent, by slot, and a departed operator is queried and waited for beside its
+//     successor. Neither of those two releases anything meanwhile. The switch drops the old heads, whose keys may leak.
 //
 // # Safety
 //
@@ -44,6 +48,17 @@
 //
 // The index that rule 2 clears is that of the item's seal or verdict, or any later one. A head at or above it
 // is past the fork if the item is on only one of the logs, and the item may become due at any later time.
+//
+// Across a switch, let P be the entry of Y with the epoch's certificate. The switch needs three continuing operators'
+// attestations of P, which are items of the cleared level.
+//
+// If X lacks P, then every item of X, and each of the first three attestations, is released by an old holder that counts all
+// old holders' heads. The argument above applies to them, under the condition on the old holders' links: either X opens nothing,
+// or Y never switches and opens nothing. A replica that has switched still answers, and its link first carries the certificate.
+//
+// If X has P, an honest operator's heads past the fork are all of the new epoch, so the switch drops none of them, and
+// the departed operator has released nothing there. The argument applies to the new holders. It would fail if heads changed
+// their key only at the switch, because the attestations of P are valid on both logs.
 //
 // Without those links nothing that signs with three of five can be safe: two honest operators cannot
 // tell whether the other two are down, or are signing with the dishonest one.

@@ -56,7 +56,7 @@ func (o *operatorHeads) getAgreedHead(recoveryID peerproto.RecoveryID) *trackedH
 
 // evidence holds the other operators' heads.
 type evidence struct {
-	byOperator [cluster.OperatorCount]operatorHeads
+	byOperator [departedIndex + 1]operatorHeads
 	// unmatched holds the heads in byOperator that were not on the log at the last review. Items share the
 	// slice, so it is replaced and never modified.
 	unmatched []*trackedHead
@@ -65,7 +65,7 @@ type evidence struct {
 }
 
 func isLater(head, other *peerproto.SignedHead) bool {
-	return cmp.Or(head.GetRecoveryID().Compare(other.GetRecoveryID()), cmp.Compare(head.Index, other.Index)) > 0
+	return cmp.Or(head.GetRecoveryID().Compare(other.GetRecoveryID()), cmp.Compare(head.Index, other.Index), cmp.Compare(head.KeyEpoch, other.KeyEpoch)) > 0
 }
 
 func (r *Releaser) compareHead(head *peerproto.SignedHead) relation {
@@ -99,17 +99,18 @@ func (r *Releaser) updateRelation(h *trackedHead) relation {
 
 func (r *Releaser) verifyHead(h *trackedHead) bool {
 	scope := &r.config.Scope
-	//guard:reject K3 TestHeadCountsOnlyInTheEpochThatItNames
-	if h.KeyEpoch != scope.Manifest.Epoch {
-		return false
-	}
-	h.isVerified = h.isVerified || scope.Manifest.VerifyStatement(h.Operator, h.AppendStatement(nil, scope.Cluster, scope.Shard), h.Signature)
+	manifest, err := r.credentials.Manifests.GetManifest(h.KeyEpoch)
+	h.isVerified = h.isVerified || err == nil && manifest.VerifyStatement(h.Operator, h.AppendStatement(nil, scope.Cluster, scope.Shard), h.Signature)
 	return h.isVerified
 }
 
-// acceptHead returns nil for a head of an earlier recovery or with an invalid signature. A head that is on the log
+// acceptHead returns nil for a head of an earlier recovery or key epoch, or with an invalid signature. A head that is on the log
 // cannot delay or block a release, so its signature is verified only if a certificate needs it.
 func (r *Releaser) acceptHead(head peerproto.SignedHead) *trackedHead {
+	//guard:reject K3 TestSwitchDropsHeadsOfThePreviousEpoch
+	if head.KeyEpoch < r.oldestEpoch {
+		return nil
+	}
 	if index := slices.IndexFunc(r.unmatched, func(h *trackedHead) bool { return h.SignedHead == head }); index >= 0 {
 		return r.unmatched[index]
 	}
@@ -121,9 +122,8 @@ func (r *Releaser) acceptHead(head peerproto.SignedHead) *trackedHead {
 	return h
 }
 
-// recordHeads keeps the head and the certificate that operator has sent.
-func (r *Releaser) recordHeads(operator cluster.Operator, message *peerproto.Heads) {
-	o := &r.byOperator[operator-1]
+// recordHeads keeps the head and the certificate that o's operator has sent.
+func (r *Releaser) recordHeads(o *operatorHeads, message *peerproto.Heads) {
 	// Such a head blocks nothing. It raises an alarm, because a sender that has missed two recoveries cannot see the conflict.
 	if head := &message.Head; head.GetRecoveryID().Compare(r.recoveryID) < 0 && !o.hasDroppedLog &&
 		r.compareHead(head) == relationConflict && r.verifyHead(&trackedHead{SignedHead: *head}) {

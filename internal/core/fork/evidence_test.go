@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/peers"
 )
 
 // unreadableLog fails at its first read of a stored hash, as a ledger does after a disk error.
@@ -51,7 +52,7 @@ func TestHeadOfAMissedRecoveryIsAConflict(t *testing.T) {
 		for _, operator := range []cluster.Operator{2, 3} {
 			head := peerproto.SignedHead{Operator: operator, RecoveryIndex: test.peerRecoveryIndex, Index: 100}
 			head.Signature = [64]byte(ed25519.Sign(deriveIdentity(operator), head.AppendStatement(nil, c.scope.Cluster, 0)))
-			n.HandleHeads(cluster.NewNodeID(operator, 1), &peerproto.Heads{Head: head})
+			n.HandleHeads(peers.Link{Peer: cluster.NewNodeID(operator, 1)}, &peerproto.Heads{Head: head})
 		}
 		if n.IsBlocked() != test.expectsBlock {
 			t.Errorf("%+v: IsBlocked = %t", test, n.IsBlocked())

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/peers"
 )
 
 // exchange is the state of sending and answering heads.
@@ -22,7 +23,7 @@ type exchange struct {
 	queried   cluster.OperatorSet
 	lastQuery uint64
 	// answers holds the latest query that each operator has answered.
-	answers [cluster.OperatorCount]uint64
+	answers [departedIndex + 1]uint64
 	// unanswered holds each node's latest query, until the replica has signed a head that can answer it.
 	unanswered []query
 
@@ -35,7 +36,7 @@ type exchange struct {
 // query is a peer's request for this replica's head. index is the applied index when the query arrived, and the
 // answer must carry a head at or above it.
 type query struct {
-	from          cluster.NodeID
+	from          peers.Link
 	number, index uint64
 }
 
@@ -43,37 +44,51 @@ type query struct {
 func (r *Releaser) restartExchange() {
 	r.own.Operator, r.own.RecoveryIndex, r.own.RecoveryTime = r.config.Self, r.recoveryID.Index, r.recoveryID.Time
 	r.hasStarted, r.heard, r.startDeadline = false, cluster.NewOperatorSet(r.config.Self), r.tickCount+TimeoutTicks+1
-	r.isAnnouncementDue, r.queried = true, cluster.AllOperators
+	r.isAnnouncementDue, r.queried, r.isDepartedQueried, r.hasHeardDeparted = true, cluster.AllOperators, true, false
+}
+
+func (r *Releaser) hasHeardAll() bool {
+	return r.heard == cluster.AllOperators && (r.hasHeardDeparted || !r.includesDeparted)
 }
 
 // HandleConnect exchanges heads with an operator that may have missed some.
 func (r *Releaser) HandleConnect(operator cluster.Operator) {
-	r.isAnnouncementDue, r.queried = true, r.queried.With(operator)
+	r.isAnnouncementDue, r.queried, r.isDepartedQueried = true, r.queried.With(operator), true
 }
 
 // HandleHeads takes a message from an authenticated peer.
-func (r *Releaser) HandleHeads(from cluster.NodeID, message *peerproto.Heads) {
-	operator := from.Operator()
+func (r *Releaser) HandleHeads(from peers.Link, message *peerproto.Heads) {
+	operator := from.Peer.Operator()
 	//guard:reject I10 TestClearingNeedsThreeVerifiedHeadsOnTheLog
 	if message.Head.Operator != operator {
+		return
+	}
+	r.followKeyEpoch()
+	senderIndex, isCounted := r.locateSender(from, message)
+	if !isCounted {
 		return
 	}
 	if operator == r.config.Self {
 		r.handleHandover(message)
 		return
 	}
-	r.recordHeads(operator, message)
-	r.heard = r.heard.With(operator)
+	if r.recordHeads(&r.byOperator[senderIndex], message); senderIndex == departedIndex {
+		r.hasHeardDeparted = true
+	} else {
+		r.heard = r.heard.With(operator)
+	}
 	//guard:require I10 TestClearingWaitsForTheOtherTwo
 	if message.Answer <= r.lastQuery {
-		r.answers[operator-1] = max(r.answers[operator-1], message.Answer)
+		r.answers[senderIndex] = max(r.answers[senderIndex], message.Answer)
 	}
 	if message.NeedsHeads {
 		r.requestedIndex = max(r.requestedIndex, message.Head.Index)
 	}
 	if message.Query != 0 {
 		index, _ := r.config.Log.GetComparableHead()
-		r.unanswered = slices.DeleteFunc(r.unanswered, func(earlier query) bool { return earlier.from == from })
+		r.unanswered = slices.DeleteFunc(r.unanswered, func(earlier query) bool {
+			return earlier.from.Peer == from.Peer && earlier.from.KeyEpoch == from.KeyEpoch
+		})
 		r.unanswered = append(r.unanswered, query{from, message.Query, index})
 	}
 }
@@ -93,6 +108,7 @@ func (r *Releaser) tickExchange() {
 	if isOverdue || r.role != roleAdmitted {
 		r.queried = cluster.AllOperators
 	}
+	r.isDepartedQueried = r.isDepartedQueried || isOverdue || !r.hasStarted
 }
 
 // signHead signs the applied head if this replica or a peer needs a later one than the last.
@@ -102,11 +118,12 @@ func (r *Releaser) signHead() {
 		return
 	}
 	// A head that is not on the log is that of the operator's previous replica, and must not be retracted.
-	if index, hash := r.config.Log.GetComparableHead(); index > r.own.Index && r.own.relation == relationOnLog {
+	index, hash := r.config.Log.GetComparableHead()
+	if manifest := r.credentials.Manifest; (index > r.own.Index || index > 0 && r.own.KeyEpoch < manifest.Epoch) && r.own.relation == relationOnLog {
 		r.own.Index, r.own.Hash, r.nextSignTick = index, hash, r.tickCount+1
 		scope := &r.config.Scope
-		r.own.KeyEpoch = scope.Manifest.Epoch
-		r.own.Signature = scope.Manifest.SignStatement(r.config.Identity, r.own.AppendStatement(nil, scope.Cluster, scope.Shard))
+		r.own.KeyEpoch = manifest.Epoch
+		r.own.Signature = manifest.SignStatement(r.credentials.Identity, r.own.AppendStatement(nil, scope.Cluster, scope.Shard))
 		r.isBroadcastDue = isAwaited
 	}
 	r.isBroadcastDue, r.isAnnouncementDue = r.isBroadcastDue || r.isAnnouncementDue, false
@@ -121,7 +138,8 @@ func (r *Releaser) sendHeads() {
 	if r.needsCertificate() && r.announcedIndex < r.own.Index && r.awaitedIndex <= r.own.Index {
 		r.isBroadcastDue = true
 	}
-	if !r.isBroadcastDue && r.queried == 0 && len(r.unanswered) == 0 {
+	r.isDepartedQueried = r.isDepartedQueried && r.includesDeparted
+	if !r.hasDueQueries() && len(r.unanswered) == 0 {
 		return
 	}
 	if r.representsOperator() {
@@ -131,15 +149,24 @@ func (r *Releaser) sendHeads() {
 		r.sendHandover()
 		r.unanswered = nil
 	}
-	r.isBroadcastDue, r.queried = false, 0
+	r.isBroadcastDue, r.queried, r.isDepartedQueried = false, 0, false
+}
+
+func (r *Releaser) hasDueQueries() bool {
+	return r.isBroadcastDue || r.queried != 0 || r.isDepartedQueried
 }
 
 func (r *Releaser) sendQueries() {
-	if !r.isBroadcastDue && r.queried == 0 {
+	if !r.hasDueQueries() {
 		return
 	}
 	if r.lastQuery++; r.isBroadcastDue && r.needsCertificate() {
 		r.announcedIndex = r.own.Index
+	}
+	if r.isDepartedQueried {
+		message := r.newMessage()
+		message.Query = r.lastQuery
+		r.config.Host.SendToDeparted(message)
 	}
 	for _, node := range r.config.Host.ListPeerNodes() {
 		if isQueried := r.queried.Contains(node.Operator()); node.Operator() != r.config.Self && (isQueried || r.isBroadcastDue) {
@@ -160,7 +187,11 @@ func (r *Releaser) sendAnswers() {
 		}
 		message := r.newMessage()
 		message.Answer = received.number
-		r.config.Network.Send(received.from, r.config.Scope.Shard, message)
+		if from := received.from; r.credentials.Manifests.HasDeparted(from.Peer.Operator(), from.KeyEpoch) {
+			r.config.Host.SendToDeparted(message)
+		} else {
+			r.config.Network.Send(from.Peer, r.config.Scope.Shard, message)
+		}
 		return true
 	})
 }

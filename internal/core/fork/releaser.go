@@ -2,13 +2,14 @@ package fork
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 )
 
 // Timeouts are counted in ticks, which do not elapse while the process is paused.
@@ -35,6 +36,9 @@ type Log interface {
 	GetComparableHead() (index uint64, hash [32]byte)
 	// HasHead reports whether GetComparableHead returned these values after some entry of this log.
 	HasHead(index uint64, hash [32]byte) bool
+	// GetManifests returns the chain in force. GetCertifiedManifests adds a successor whose certificate has been applied.
+	GetManifests() *cluster.ManifestChain
+	GetCertifiedManifests() *cluster.ManifestChain
 }
 
 // Host is the environment of a Releaser. Its methods must not call the Releaser.
@@ -45,6 +49,9 @@ type Host interface {
 	HasSiblingReplica() bool
 	// GetSilentOperators returns the operators that this node has not heard for TimeoutTicks.
 	GetSilentOperators() cluster.OperatorSet
+	GetCredentials() *secrets.Credentials
+	// SendToDeparted sends message to every node of the operator that the newest manifest has removed.
+	SendToDeparted(message *peerproto.Heads)
 }
 
 // Store keeps a Releaser's state across restarts. A *replica.Replica is one.
@@ -58,14 +65,13 @@ type Store interface {
 
 // Config holds all that a Releaser uses.
 type Config struct {
-	Scope    replica.Scope
-	Self     cluster.Operator
-	Identity ed25519.PrivateKey
-	Log      Log
-	Host     Host
-	Store    Store
-	Network  peers.Network
-	Alarms   *alarm.List
+	Scope   replica.Scope
+	Self    cluster.Operator
+	Log     Log
+	Host    Host
+	Store   Store
+	Network peers.Network
+	Alarms  *alarm.List
 	// QueryOrigin is random, so that an answer to a query from before the start matches none of this Releaser's.
 	QueryOrigin uint32
 }
@@ -85,6 +91,7 @@ type Releaser struct {
 	clearing
 	exchange
 	succession
+	epochState
 
 	// hasStarted says that the wait after the start has ended.
 	hasStarted bool
@@ -119,6 +126,7 @@ func NewReleaser(config Config, status *replica.Status) (*Releaser, error) {
 	}
 	r.lastQuery = uint64(config.QueryOrigin) << 24
 	r.restartExchange()
+	r.followKeyEpoch()
 	if r.followReplica(status); r.isBlocked {
 		config.Alarms.Raise(alarm.ReplicaHalted, config.Scope.Shard, "the replica was blocked by a fork before this start")
 	}
@@ -132,6 +140,9 @@ func (r *Releaser) IsBlocked() bool { return r.isBlocked }
 func (r *Releaser) canRelease(commit uint64) bool {
 	//guard:reject I10 sim.TestCrashForgetsNoEntryOfAReleasedShareOrReceipt
 	if commit > r.config.Store.GetDurableCommit() {
+		return false
+	}
+	if r.followKeyEpoch(); !r.hasAuthority {
 		return false
 	}
 	//guard:require I10 TestRestartRecoversOwnAndPeersCertificates TestEmptyReplicaNeedsThreeOperatorsOnItsLog TestBlockLastsUntilARecovery TestItemWaitsForTheHeadsKnownWhenItBecameDue
@@ -186,6 +197,7 @@ func (r *Releaser) Tick() {
 // Advance acts on the input since the last call, and on the entries that the replica has applied.
 func (r *Releaser) Advance(status *replica.Status) {
 	r.followReplica(status)
+	r.followKeyEpoch()
 	r.reviewEvidence()
 	// A head from the middle of the replay would deny entries that the replica has applied.
 	//guard:reject I10 TestReplicaIsSilentDuringItsReplay
@@ -195,7 +207,7 @@ func (r *Releaser) Advance(status *replica.Status) {
 	if !r.hasStarted {
 		index, _ := r.config.Log.GetComparableHead()
 		//guard:require I10 TestLogWithoutHashesReleasesNothing TestRestartRecoversOwnAndPeersCertificates
-		r.hasStarted = index > 0 && (r.heard == cluster.AllOperators || r.tickCount >= r.startDeadline)
+		r.hasStarted = index > 0 && (r.hasHeardAll() || r.tickCount >= r.startDeadline)
 	}
 	r.advanceSuccession(status)
 	r.signHead()
@@ -205,6 +217,9 @@ func (r *Releaser) Advance(status *replica.Status) {
 }
 
 func (r *Releaser) releaseItems() {
+	if !r.hasAuthority {
+		return
+	}
 	//guard:reject I10 TestRestartRecoversOwnAndPeersCertificates TestEmptyReplicaNeedsThreeOperatorsOnItsLog TestBlockLastsUntilARecovery
 	if !r.hasStarted || !r.IsAdmitted() || r.isBlocked {
 		return

@@ -5,18 +5,25 @@ import (
 	"crypto/sha256"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/cluster/clustertest"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 )
 
 // testCluster delivers messages only when a test says so. Operator i's first node is nodes[i].
 type testCluster struct {
 	*testing.T
-	scope    replica.Scope
+	scope replica.Scope
+	first *clustertest.Epoch
+	// chains holds those of the first key epoch and of its successor.
+	chains   [2]*cluster.ManifestChain
 	nodes    map[int]*testNode
 	all      []*testNode
 	inFlight []testMessage
@@ -30,27 +37,29 @@ type testMessage struct {
 }
 
 // testNode is a Releaser with its whole environment. Each letter of log is an applied entry.
+// The entry P has the certificate of the second key epoch, and S is the switch.
 type testNode struct {
 	*Releaser
-	cluster *testCluster
-	id      cluster.NodeID
-	log     string
-	status  replica.Status
-	silent  cluster.OperatorSet
+	cluster   *testCluster
+	id        cluster.NodeID
+	log       string
+	status    replica.Status
+	silent    cluster.OperatorSet
+	activated *secrets.Credentials
 
 	saved, durable            []byte
 	isDiskStalled, hasSibling bool
 }
 
 func deriveIdentity(operator cluster.Operator) ed25519.PrivateKey {
-	return ed25519.NewKeyFromSeed(append(make([]byte, ed25519.SeedSize-1), byte(operator)))
+	return clustertest.NewFirstEpoch().Identities[operator-1]
 }
 
 // newTestCluster returns five started nodes with the log "a".
 func newTestCluster(t *testing.T) *testCluster {
-	c := &testCluster{T: t, scope: replica.Scope{Manifest: new(cluster.Manifest)}, nodes: map[int]*testNode{}}
+	c := &testCluster{T: t, first: clustertest.NewFirstEpoch(), nodes: map[int]*testNode{}}
+	c.chains[0] = c.first.BuildChain()
 	for operator := range cluster.AllOperators.All() {
-		c.scope.Manifest.Operators[operator-1].IdentityKey = [32]byte(deriveIdentity(operator).Public().(ed25519.PublicKey))
 		c.nodes[int(operator)] = c.addNode(cluster.NewNodeID(operator, 1), replica.Status{IsVoter: true})
 	}
 	c.runTicks(1)
@@ -59,6 +68,7 @@ func newTestCluster(t *testing.T) *testCluster {
 
 func (c *testCluster) addNode(id cluster.NodeID, status replica.Status) *testNode {
 	n := &testNode{cluster: c, id: id, log: "a", status: status}
+	n.activated = &secrets.Credentials{Manifests: c.chains[0], Manifest: c.chains[0].GetFirst(), Identity: c.first.Identities[id.Operator()-1]}
 	c.all = append(c.all, n)
 	n.restart()
 	return n
@@ -68,7 +78,7 @@ func (n *testNode) restart() {
 	var err error
 	n.saved, n.status.Commit = n.durable, uint64(len(n.log))
 	n.Releaser, err = NewReleaser(Config{
-		Scope: n.cluster.scope, Self: n.id.Operator(), Identity: deriveIdentity(n.id.Operator()), Log: n, Host: n, Store: n, Network: n,
+		Scope: n.cluster.scope, Self: n.id.Operator(), Log: n, Host: n, Store: n, Network: n,
 		Alarms: alarm.NewList(slog.New(slog.DiscardHandler)),
 	}, &n.status)
 	if err != nil {
@@ -102,11 +112,30 @@ func (n *testNode) ListPeerNodes() (ids []cluster.NodeID) {
 }
 
 func (n *testNode) Send(to cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
+	n.sendTo(message.(*peerproto.Heads), func(other *testNode) bool { return other.id == to && !n.isDeparted(other) })
+}
+
+func (n *testNode) SendToDeparted(message *peerproto.Heads) { n.sendTo(message, n.isDeparted) }
+
+func (n *testNode) isDeparted(other *testNode) bool {
+	return n.activated.Manifests.HasDeparted(other.id.Operator(), other.activated.Manifest.Epoch)
+}
+
+func (n *testNode) sendTo(message *peerproto.Heads, isRecipient func(*testNode) bool) {
 	c := n.cluster
-	recipient := c.all[slices.IndexFunc(c.all, func(other *testNode) bool { return other.id == to })]
-	if c.isLost == nil || !c.isLost(n, recipient) {
-		c.inFlight = append(c.inFlight, testMessage{n, recipient, message.(*peerproto.Heads)})
+	for _, other := range c.all {
+		if isRecipient(other) && (c.isLost == nil || !c.isLost(n, other)) {
+			c.inFlight = append(c.inFlight, testMessage{n, other, message})
+		}
 	}
+}
+
+func (n *testNode) GetCredentials() *secrets.Credentials { return n.activated }
+func (n *testNode) GetManifests() *cluster.ManifestChain {
+	return n.cluster.chains[strings.Count(n.log, "S")]
+}
+func (n *testNode) GetCertifiedManifests() *cluster.ManifestChain {
+	return n.cluster.chains[strings.Count(n.log, "P")]
 }
 
 func (n *testNode) advance() {
@@ -122,7 +151,7 @@ func (c *testCluster) deliverMessages() {
 		messages := c.inFlight
 		c.inFlight = nil
 		for _, message := range messages {
-			message.to.HandleHeads(message.from.id, message.Heads)
+			message.to.HandleHeads(peers.Link{Peer: message.from.id, KeyEpoch: message.from.activated.Manifest.Epoch}, message.Heads)
 		}
 		for _, n := range c.all {
 			n.advance()
@@ -158,7 +187,7 @@ func (c *testCluster) signHead(operator cluster.Operator, log string) peerproto.
 
 // receiveHead gives n the head of log from operator.
 func (n *testNode) receiveHead(operator cluster.Operator, log string, certificate ...peerproto.SignedHead) {
-	n.HandleHeads(cluster.NewNodeID(operator, 1), &peerproto.Heads{Head: n.cluster.signHead(operator, log), Certificate: certificate})
+	n.HandleHeads(peers.Link{Peer: cluster.NewNodeID(operator, 1)}, &peerproto.Heads{Head: n.cluster.signHead(operator, log), Certificate: certificate})
 }
 
 // addApplied and addCleared add an item, and return whether it has been released.
@@ -186,11 +215,11 @@ func TestClearingNeedsThreeVerifiedHeadsOnTheLog(t *testing.T) {
 	n := c.nodes[1]
 	forged := c.signHead(4, "ax")
 	forged.Signature[0]++
-	n.HandleHeads(c.nodes[4].id, &peerproto.Heads{Head: forged})
+	n.HandleHeads(peers.Link{Peer: c.nodes[4].id}, &peerproto.Heads{Head: forged})
 	isReleased := n.addCleared()
 	c.runTicks(2 * TimeoutTicks)
 	c.require(!*isReleased, "two heads, a forged one and one of another log cleared the index")
-	n.HandleHeads(c.nodes[5].id, &peerproto.Heads{Head: c.signHead(2, "ax")})
+	n.HandleHeads(peers.Link{Peer: c.nodes[5].id}, &peerproto.Heads{Head: c.signHead(2, "ax")})
 	c.deliverMessages()
 	c.require(!*isReleased, "one operator's head counted for another that relayed it")
 	c.nodes[3].log = "ax"
@@ -210,7 +239,7 @@ func TestClearingWaitsForTheOtherTwo(t *testing.T) {
 		isReleased, tickCount := n.addCleared(), 0
 		for c.deliverMessages(); !*isReleased && tickCount <= expectedTicks; tickCount++ {
 			// Neither an answer to a query of an earlier start nor an unasked head counts.
-			n.HandleHeads(c.nodes[5].id, &peerproto.Heads{Head: c.signHead(5, "a"), Answer: 1 << 60})
+			n.HandleHeads(peers.Link{Peer: c.nodes[5].id}, &peerproto.Heads{Head: c.signHead(5, "a"), Answer: 1 << 60})
 			c.runTicks(1)
 		}
 		if tickCount != expectedTicks {
@@ -347,7 +376,7 @@ func TestReplicaIsSilentDuringItsReplay(t *testing.T) {
 	n.log = "ax"
 	n.restart()
 	n.log = "a"
-	n.HandleHeads(c.nodes[2].id, &peerproto.Heads{Head: c.signHead(2, "a"), Query: 1})
+	n.HandleHeads(peers.Link{Peer: c.nodes[2].id}, &peerproto.Heads{Head: c.signHead(2, "a"), Query: 1})
 	n.advance()
 	c.require(len(c.inFlight) == 0, "the replica sent a head below one that it had applied")
 }

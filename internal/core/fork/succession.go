@@ -39,6 +39,9 @@ func (r *Releaser) IsHandingOver() bool { return r.role == roleRetired }
 // representsOperator reports whether the replica sends heads to other operators. An answer from one that
 // knows less than its sibling would hide what the sibling has released.
 func (r *Releaser) representsOperator() bool {
+	if r.role == roleJoining && r.credentials.HasDeparted() { // It no longer hears of its siblings.
+		return false
+	}
 	//guard:require I10 TestOneReplicaOfAnOperatorActsAtATime
 	return r.role != roleRetired && (r.role != roleJoining || !r.config.Host.HasSiblingReplica())
 }

@@ -1,6 +1,10 @@
 package ledger
 
 import (
+	"bytes"
+	"cmp"
+	"fmt"
+
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
@@ -11,47 +15,82 @@ func (l *Ledger) GetManifest() *cluster.Manifest { return l.store.Manifest }
 // GetManifests returns the chain that ends with the result of GetManifest.
 func (l *Ledger) GetManifests() *cluster.ManifestChain { return l.store.Manifests }
 
+// selection is the decoded state.EpochProgress.Proposal.
+type selection struct {
+	proposal  *cluster.Proposal
+	statement logformat.SwitchStatement
+	// manifests ends with the successor. It is nil until the log has the certificate.
+	manifests *cluster.ManifestChain
+}
+
+// loadSelection returns the zero value if the log has selected no successor.
+func (l *Ledger) loadSelection() *selection {
+	if index := l.epoch.ProposalIndex; index == 0 {
+		l.selection = selection{}
+	} else if index != l.selection.statement.Index {
+		proposal, manifests, err := l.decodeProposal(l.epoch.Proposal)
+		if l.selection = (selection{}); err != nil {
+			l.store.Fail(err)
+		} else {
+			l.selection = selection{proposal, logformat.SwitchStatement{Shard: l.store.Shard, SuccessorHash: proposal.Manifest.ComputeHash(), Index: index}, manifests}
+		}
+	}
+	return &l.selection
+}
+
+// GetCertifiedManifests returns the result of GetManifests, with the selected successor if the log has its certificate.
+func (l *Ledger) GetCertifiedManifests() *cluster.ManifestChain {
+	return cmp.Or(l.loadSelection().manifests, l.store.Manifests)
+}
+
 // GetSelectedSuccessor returns the proposal that the log has selected and not yet switched to, with the statement that
 // continuing operators attest. The proposal is nil if there is none, and until the entry that selects it has been applied.
 func (l *Ledger) GetSelectedSuccessor() (*cluster.Proposal, logformat.SwitchStatement) {
-	if l.epoch.Proposal == nil {
-		return nil, logformat.SwitchStatement{}
+	selected := l.loadSelection()
+	if selected.proposal != nil && selected.statement.HeadHash == [storedHashSize]byte{} {
+		hash := l.GetStoredHash(selected.statement.Index)
+		if hash == nil || l.store.Err != nil {
+			return nil, logformat.SwitchStatement{}
+		}
+		selected.statement.HeadHash = [storedHashSize]byte(hash)
 	}
-	proposal, err := cluster.ParseProposal(l.epoch.Proposal)
-	if err != nil {
-		l.store.Fail(err)
-	}
-	hash := l.GetStoredHash(l.epoch.ProposalIndex)
-	if hash == nil || l.store.Err != nil {
-		return nil, logformat.SwitchStatement{}
-	}
-	return proposal, logformat.SwitchStatement{
-		Shard: l.store.Shard, SuccessorHash: proposal.Manifest.ComputeHash(), Index: l.epoch.ProposalIndex, HeadHash: [storedHashSize]byte(hash),
-	}
+	return selected.proposal, selected.statement
 }
 
-// VerifyProposal returns the proposal in the Data of a logformat.ProposeEpoch, if it may follow the manifest in force at
-// the Unix time now, in milliseconds. Shard 0 takes a certificate too, because it may be restored from before its selection.
-func (l *Ledger) VerifyProposal(data []byte, now int64) (*cluster.Proposal, error) {
-	//guard:require K2 TestOnlyShardZeroSelectsWithoutACertificate
+// decodeProposal verifies a certificate, and returns the chain with it. It returns neither for a bare proposal.
+func (l *Ledger) decodeProposal(data []byte) (*cluster.Proposal, *cluster.ManifestChain, error) {
+	//guard:require K2 TestOnlyShardZeroSelectsWithoutACertificate only=Shard
 	if proposal, err := cluster.ParseProposal(data); err == nil && l.store.Shard == 0 {
-		return proposal, l.store.Manifests.VerifyProposal(proposal, now)
+		return proposal, nil, nil
 	}
 	certificate, err := cluster.ParseCertificate(data)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	_, err = l.store.Manifests.Extend(data)
-	return &certificate.Proposal, err
+	manifests, err := l.store.Manifests.Extend(data)
+	return &certificate.Proposal, manifests, err
+}
+
+// CheckProposal returns an error unless a logformat.ProposeEpoch with data has an effect at the Unix time now, in milliseconds.
+// A certificate supersedes a bare proposal, also of another manifest: shard 0 may be restored from before the certified selection.
+func (l *Ledger) CheckProposal(data []byte, now int64) error {
+	selected := l.loadSelection()
+	proposal, manifests, err := l.decodeProposal(data)
+	switch {
+	case err != nil:
+		return err
+	//guard:reject K2 TestFirstValidProposalSelectsTheSuccessor
+	case selected.manifests != nil || selected.proposal != nil && manifests == nil:
+		return fmt.Errorf("manifest %s is already selected", selected.statement.SuccessorHash)
+	case manifests == nil:
+		return l.store.Manifests.VerifyProposal(proposal, now)
+	}
+	return nil
 }
 
 func (l *Ledger) applyProposeEpoch(command *logformat.ProposeEpoch) {
-	//guard:reject K2 TestFirstValidProposalSelectsTheSuccessor
-	if l.epoch.Proposal != nil {
-		return
-	}
-	if proposal, err := l.VerifyProposal(command.Data, l.meta.Head.Time); err == nil {
-		l.epoch.Proposal, l.epoch.ProposalIndex = proposal.Encode(), l.meta.Head.Index
+	if l.epoch.ProposalIndex != l.meta.Head.Index && l.CheckProposal(command.Data, l.meta.Head.Time) == nil {
+		l.epoch.Proposal, l.epoch.ProposalIndex = bytes.Clone(command.Data), l.meta.Head.Index
 		l.saveEpochProgress()
 	}
 }
@@ -59,6 +98,11 @@ func (l *Ledger) applyProposeEpoch(command *logformat.ProposeEpoch) {
 func (l *Ledger) applySwitchEpoch(command *logformat.SwitchEpoch) {
 	//guard:reject K2 TestSwitchNeedsThreeContinuingAttestationsOfTheSelection only=statement
 	if proposal, statement := l.GetSelectedSuccessor(); proposal == nil || command.Statement != statement {
+		return
+	}
+	// Package fork needs the attested entry to be one that activates the epoch.
+	//guard:reject K7 TestSwitchNeedsTheCertificateInTheAttestedEntry
+	if l.selection.manifests == nil {
 		return
 	}
 	if manifests, err := command.Verify(l.store.Manifests, l.store.Shard); err == nil {

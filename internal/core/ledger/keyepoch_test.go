@@ -56,7 +56,7 @@ func newSwitch(e *clustertest.Epoch, statement logformat.SwitchStatement, attest
 
 func (f *fixture) switchTo(e *clustertest.Epoch) {
 	f.t.Helper()
-	f.apply(encodeProposal(e, f.now))
+	f.apply(encodeCertifiedProposal(e))
 	_, statement := f.GetSelectedSuccessor()
 	f.apply(logformat.AppendSwitchEpoch(nil, newSwitch(e, statement, 1, 2, 3)))
 	expectEqual(f.t, "manifest in force", f.GetManifest(), e.Manifest)
@@ -77,11 +77,27 @@ func TestFirstValidProposalSelectsTheSuccessor(t *testing.T) {
 	}
 	f.apply(slices.Concat(encodeProposal(selected, f.now), encodeProposal(draftSuccessor(first, "rrrrr"), f.now)))
 	index := f.GetHead().Index
-	f.apply(slices.Concat(encodeCertifiedProposal(draftSuccessor(first, "rrrrc")), encodeProposal(selected, f.now)))
+	f.apply(slices.Concat(encodeProposal(draftSuccessor(first, "rrrrc"), f.now), encodeProposal(selected, f.now)))
 	proposal, statement := f.mirror.GetSelectedSuccessor()
 	expectEqual(t, "selected manifest", proposal.Manifest, selected.Manifest)
 	expectEqual(t, "index of the selection", statement.Index, index)
 	expectEqual(t, "manifest in force", f.GetManifest(), testManifest)
+
+	certified := draftSuccessor(first, "rrrrc")
+	for _, command := range [][]byte{encodeCertifiedProposal(certified), encodeCertifiedProposal(selected), encodeCertifiedProposal(certified), encodeProposal(selected, f.now)} {
+		f.apply(command)
+		proposal, statement = f.GetSelectedSuccessor()
+		expectEqual(t, "selected manifest after a certificate", proposal.Manifest, certified.Manifest)
+		expectEqual(t, "index of the first certificate", statement.Index, index+2)
+	}
+}
+
+func TestSwitchNeedsTheCertificateInTheAttestedEntry(t *testing.T) {
+	f, successor := newFixture(t), draftSuccessor(newFirstEpoch(), "rrrrr")
+	f.apply(encodeProposal(successor, f.now))
+	_, statement := f.GetSelectedSuccessor()
+	f.apply(logformat.AppendSwitchEpoch(nil, newSwitch(successor, statement, 1, 2, 3)))
+	expectEqual(t, "key epoch", f.GetManifest().Epoch, 0)
 }
 
 func TestOnlyShardZeroSelectsWithoutACertificate(t *testing.T) {

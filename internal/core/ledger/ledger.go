@@ -56,6 +56,8 @@ type Ledger struct {
 	observer Observer
 	history  headHistory
 	preparer *Preparer
+	// selection caches the result of loadSelection.
+	selection selection
 
 	index         paymentIndex
 	deadlines     deadlineHeap

@@ -10,7 +10,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
-// ProposeEpoch selects the successor of the manifest in force. Only the first valid one has an effect (K2).
+// ProposeEpoch selects the successor of the manifest in force. Only the first certificate has an effect,
+// and the first valid proposal before it (K2).
 type ProposeEpoch struct {
 	// Data is an encoded cluster.Certificate. In shard 0 it may be an encoded cluster.Proposal instead.
 	Data []byte

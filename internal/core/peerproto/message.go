@@ -48,6 +48,8 @@ const (
 	kindForwardedDealing
 	kindDealingComplaint
 	kindObjection
+	kindEpochProposal
+	kindEpochAttestations
 )
 
 func newMessage(kind messageKind) Message {
@@ -94,6 +96,10 @@ func newMessage(kind messageKind) Message {
 		return new(ChunkRequest)
 	case kindECDSA:
 		return new(ECDSAMessage)
+	case kindEpochProposal:
+		return new(EpochProposal)
+	case kindEpochAttestations:
+		return new(EpochAttestations)
 	case kindChunk:
 		return new(Chunk)
 	}

@@ -38,6 +38,8 @@ func listSampleMessages() []Message {
 			{Verdict: VerdictObject, Digest: [32]byte{3}, Objection: "objection", Signature: &[64]byte{4}},
 			{Verdict: VerdictAbstain},
 		}},
+		&EpochProposal{Data: []byte{1}},
+		&EpochAttestations{Statement: logformat.SwitchStatement{Shard: 1, Index: 2}, Attesters: 1, Signatures: [5][64]byte{{3}}},
 		&Objection{Index: 1, Abort: logformat.Abort{Payment: 2, Digest: [32]byte{3}, Objector: 4, Message: "objection", Signature: [64]byte{5}}},
 		&CancelRequest{Index: 2, Round: 3},
 		&OpenRequest{Payments: []logformat.PaymentID{300, 1}, NeedsSignatures: true},
@@ -98,7 +100,7 @@ func TestBlocksHaveOneToMaxBlockSizeMembers(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "dfb13cfdfcdd3807"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "043a4b85413110da"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

@@ -23,6 +23,8 @@ func MeasurePayload(message Message) int {
 		return len(message.Members) * memberSize
 	case *ReceiptRequest:
 		return message.measureKeys()
+	case *EpochProposal:
+		return len(message.Data)
 	case *KeyProposal:
 		return len(message.Data)
 	case *ForwardedDealing:

@@ -25,7 +25,7 @@ type Network interface {
 }
 
 // Link is one connection to a peer. ConnectionID distinguishes it from every other connection that this
-// process has had. A node's link to itself has connection ID zero.
+// process has had. A node's link to itself has its KeyEpoch as ConnectionID.
 type Link struct {
 	Peer         cluster.NodeID
 	ConnectionID uint64

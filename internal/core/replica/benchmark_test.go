@@ -95,7 +95,7 @@ func newBenchmarkGroup(b *testing.B) *benchmarkGroup {
 		host := &benchmarkHost{group: g, id: id}
 		var err error
 		host.replica, err = New(Config{
-			Self: id, Manifest: getTestKeys().manifest, Identity: getTestKeys().identities[i], Log: log.Log(),
+			Self: id, Manifest: getTestKeys().manifest, FindIdentity: makeIdentityFinder(getTestKeys().identities[i]), Log: log.Log(),
 			Trust: disk.TrustProven, Random: bytes.NewReader(getTestKeys().identities[i]), Host: host,
 		}, 0)
 		if err != nil {

@@ -25,11 +25,13 @@ const (
 	// changeLeaveJoint completes the replacement. It has no body.
 	changeLeaveJoint
 	// changeRecover makes one replica the only voter. Its body is a RecoveryPlan's source, the
-	// operators' signatures and, unless it is zero, the plan's time.
+	// operators' signatures and, unless it is zero, the plan's time. After the first key epoch, all certificates follow.
 	changeRecover
 	// changeExpand gives the only voter after a recovery at least three others. Its body is a sequence of
 	// bodies of changeEnterJoint.
 	changeExpand
+	// changeKeyEpoch puts a later manifest in force. Its body is all certificates up to that one.
+	changeKeyEpoch
 )
 
 // promotionBytes is the size of the body of a changeEnterJoint.
@@ -57,12 +59,17 @@ func decodeChange(data []byte) (kind changeKind, body []byte, err error) {
 
 // Scope identifies the shard that a signed membership change belongs to.
 type Scope struct {
-	Cluster  cluster.ID
-	Shard    cluster.Shard
+	Cluster cluster.ID
+	Shard   cluster.Shard
+	// Manifest is the cluster's first.
 	Manifest *cluster.Manifest
+	// Successors holds the certificates up to the manifest whose keys sign a recovery. Only BuildRecoveryWrite reads it.
+	Successors [][]byte
 }
 
-func (r *Replica) getScope() Scope { return Scope{r.config.Cluster, r.config.Shard, r.config.Manifest} }
+func (r *Replica) getScope() Scope {
+	return Scope{Cluster: r.config.Cluster, Shard: r.config.Shard, Manifest: r.config.Manifest}
+}
 
 func (s Scope) buildStatement(domain string, words ...uint64) []byte {
 	statement := append([]byte(domain), s.Cluster[:]...)
@@ -100,6 +107,8 @@ func (m *membership) applyChange(scope Scope, at position, data []byte) (members
 		err = next.applyRecovery(scope, body)
 	case changeExpand:
 		err = next.applyExpansion(scope, body)
+	case changeKeyEpoch:
+		err = next.applyKeyEpoch(scope, body)
 	default:
 		err = fmt.Errorf("change has unknown kind %d", kind)
 	}
@@ -128,7 +137,7 @@ func (m *membership) enterJoint(scope Scope, body []byte) error {
 	if !id.isValid() || m.hasVoter(id) || m.isJoint() || m.voters.count() == 0 {
 		return fmt.Errorf("replica %v cannot be promoted in the current configuration", id)
 	}
-	if !scope.Manifest.VerifyStatement(id.Node().Operator(), m.buildPromotion(scope, id), [ed25519.SignatureSize]byte(body[8:])) {
+	if !m.getKeys(scope).Verify(id.Node().Operator(), m.buildPromotion(scope, id), [ed25519.SignatureSize]byte(body[8:])) {
 		return fmt.Errorf("promotion of replica %v lacks its operator's signature for generation %d", id, m.generations[id.getSlot()])
 	}
 	m.incoming = id
@@ -141,7 +150,7 @@ func (m *membership) leaveJoint() error {
 	}
 	m.voters = m.getNextVoters()
 	m.generations[m.incoming.getSlot()] = m.changedAt.index
-	m.incoming = 0
+	m.departed, m.incoming = m.departed.Without(m.incoming.Node().Operator()), 0
 	return nil
 }
 

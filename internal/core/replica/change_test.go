@@ -25,7 +25,7 @@ func signPromotion(m membership, scope Scope, id ID, signer cluster.Operator) []
 }
 
 func TestPromotionNeedsOwnOperatorsCurrentSignature(t *testing.T) {
-	scope := Scope{cluster.ID{1}, 7, getTestKeys().manifest}
+	scope := Scope{Cluster: cluster.ID{1}, Shard: 7, Manifest: getTestKeys().manifest}
 	current := getGenesisMembership(t)
 	apply := func(change []byte) error {
 		next, err := current.applyChange(scope, position{2, current.changedAt.index + 1}, change)
@@ -37,8 +37,8 @@ func TestPromotionNeedsOwnOperatorsCurrentSignature(t *testing.T) {
 	first, second, leave := newID(0x202, 5), newID(0x201, 6), encodeChange(changeLeaveJoint, nil)
 	for name, change := range map[string][]byte{
 		"another operator's signature": signPromotion(current, scope, first, 1),
-		"another shard's signature":    signPromotion(current, Scope{scope.Cluster, 8, scope.Manifest}, first, 2),
-		"another cluster's signature":  signPromotion(current, Scope{cluster.ID{2}, 7, scope.Manifest}, first, 2),
+		"another shard's signature":    signPromotion(current, Scope{Cluster: scope.Cluster, Shard: 8, Manifest: scope.Manifest}, first, 2),
+		"another cluster's signature":  signPromotion(current, Scope{Cluster: cluster.ID{2}, Shard: 7, Manifest: scope.Manifest}, first, 2),
 		"promotion of a voter":         signPromotion(current, scope, current.voters[1], 2),
 		"second genesis":               Bootstrap(genesisNodes, genesisNodes[0]).Entries[0].Data,
 		"leave without enter":          leave,

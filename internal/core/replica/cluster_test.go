@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
@@ -92,7 +93,7 @@ type testCluster struct {
 
 func newTestCluster(t testing.TB, seed uint64, shard cluster.Shard) *testCluster {
 	c := &testCluster{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), scope: Scope{cluster.ID{1}, shard, getTestKeys().manifest},
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), scope: Scope{Cluster: cluster.ID{1}, Shard: shard, Manifest: getTestKeys().manifest},
 		latency: time.Millisecond, syncLatency: time.Millisecond,
 		isCut: map[link]bool{}, lastArrival: map[link]time.Duration{}, leaders: map[uint64]ID{},
 	}
@@ -257,4 +258,8 @@ func (c *testCluster) transmit(route link, data []byte) {
 			}
 		})
 	})
+}
+
+func makeIdentityFinder(identity ed25519.PrivateKey) func(api.KeyEpoch) ed25519.PrivateKey {
+	return func(api.KeyEpoch) ed25519.PrivateKey { return identity }
 }

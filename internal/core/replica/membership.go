@@ -15,6 +15,8 @@ const (
 	formatVersion = 1
 	// formatVersionWithTime replaces it in a membership that has a recoveryTime, which is its last word.
 	formatVersionWithTime = 2
+	// formatVersionWithEpoch replaces both after the first key epoch. The recoveryTime, which may be zero, precedes the epochMembership.
+	formatVersionWithEpoch = 3
 )
 
 // voterSet has one slot for each operator, so no operator can hold two votes. A slot is empty only
@@ -59,6 +61,7 @@ type membership struct {
 	generations [cluster.OperatorCount]uint64
 	// incoming, if not zero, is replacing its operator's voter, and the configuration is joint.
 	incoming ID
+	epochMembership
 }
 
 func (m *membership) isJoint() bool { return m.incoming != 0 }
@@ -93,8 +96,12 @@ const membershipBytes = 1 + 8*(4+2*cluster.OperatorCount)
 
 // getMembershipSize returns the size of the encoded membership with which data starts.
 func getMembershipSize(data []byte) int {
-	if len(data) > 0 && data[0] == formatVersionWithTime {
+	switch {
+	case len(data) == 0:
+	case data[0] == formatVersionWithTime:
 		return membershipBytes + 8
+	case data[0] == formatVersionWithEpoch:
+		return membershipBytes + 8 + epochMembershipBytes
 	}
 	return membershipBytes
 }
@@ -104,7 +111,10 @@ func (m *membership) encode() []byte {
 	for slot, voter := range m.voters {
 		buffer = appendWords(buffer, uint64(voter), m.generations[slot])
 	}
-	if m.recoveryTime != 0 {
+	if m.keys.Epoch != 0 {
+		buffer[0] = formatVersionWithEpoch
+		buffer = m.appendTo(appendWords(buffer, m.recoveryTime))
+	} else if m.recoveryTime != 0 {
 		buffer[0] = formatVersionWithTime
 		buffer = appendWords(buffer, m.recoveryTime)
 	}
@@ -112,8 +122,8 @@ func (m *membership) encode() []byte {
 }
 
 func decodeMembership(data []byte) (membership, error) {
-	if len(data) != getMembershipSize(data) || data[0] != formatVersion && data[0] != formatVersionWithTime {
-		return membership{}, fmt.Errorf("membership of %d bytes is not in format version %d or %d", len(data), formatVersion, formatVersionWithTime)
+	if len(data) != getMembershipSize(data) || data[0] < formatVersion || data[0] > formatVersionWithEpoch {
+		return membership{}, fmt.Errorf("membership of %d bytes is not in format version %d to %d", len(data), formatVersion, formatVersionWithEpoch)
 	}
 	words := data[1:]
 	m := membership{
@@ -125,6 +135,13 @@ func decodeMembership(data []byte) (membership, error) {
 		if m.recoveryTime = getWord(data[membershipBytes:], 0); m.recoveryTime == 0 {
 			return membership{}, fmt.Errorf("membership of format version %d has recovery time 0", formatVersionWithTime)
 		}
+	}
+	if data[0] == formatVersionWithEpoch {
+		decoded, err := decodeEpochMembership(data[membershipBytes+8:])
+		if err != nil {
+			return membership{}, err
+		}
+		m.recoveryTime, m.epochMembership = getWord(data[membershipBytes:], 0), decoded
 	}
 	for slot := range m.voters {
 		voter := ID(getWord(words, 4+2*slot))

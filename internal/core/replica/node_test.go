@@ -59,7 +59,7 @@ func (n *testNode) start(trust disk.Trust) {
 	seed := appendWords(nil, c.random.Uint64(), 0, 0, 0)
 	r, err := New(Config{
 		Cluster: c.scope.Cluster, Shard: c.scope.Shard, Self: n.id, Manifest: c.scope.Manifest,
-		Identity: getTestKeys().identities[n.id.Operator()-1], Log: archivedLog{n.disk.Log(), n.baseIndex},
+		FindIdentity: makeIdentityFinder(getTestKeys().identities[n.id.Operator()-1]), Log: archivedLog{n.disk.Log(), n.baseIndex},
 		Trust: trust, Applied: n.applied, Random: bytes.NewReader(seed), Host: n,
 	}, c.now)
 	n.checkError(err)

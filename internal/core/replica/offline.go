@@ -174,7 +174,7 @@ func PlanRecovery(survivors []Survivor, minTime uint64) (RecoveryPlan, error) {
 	return RecoveryPlan{Source: source.ID, Index: source.LastIndex + 1, Term: term + recoveryTermStep, Time: min(minTime, maxCounter)}, nil
 }
 
-// BuildStatement returns the bytes that each approving operator signs with its identity key.
+// BuildStatement returns the bytes that each approving operator signs with SignStatement of the newest manifest.
 func (p RecoveryPlan) BuildStatement(scope Scope) []byte {
 	if p.Time != 0 {
 		return scope.buildStatement("cuvane/replica/recover/v2\x00", uint64(p.Source), p.Index, p.Term, p.Time)
@@ -197,7 +197,7 @@ func BuildRecoveryWrite(scope Scope, self cluster.NodeID, log disk.Log, plan Rec
 		body = append(body, signature[:]...)
 	}
 	if plan.Time != 0 {
-		body = appendWords(body, plan.Time)
+		body = appendCertificates(appendWords(body, plan.Time), scope.Successors)
 	}
 	change := encodeChange(changeRecover, body)
 	recovered, err := stored.membership.applyChange(scope, position{plan.Term, plan.Index}, change)
@@ -253,8 +253,8 @@ func BuildRejoinBase(log disk.Log, applied, term uint64) (disk.LogState, error) 
 // without applying the entries before it.
 func (m *membership) applyRecovery(scope Scope, body []byte) error {
 	const size = 8 + cluster.OperatorCount*ed25519.SignatureSize
-	if len(body) != size && len(body) != size+8 {
-		return fmt.Errorf("recovery has %d bytes, expected %d or %d", len(body), size, size+8)
+	if len(body) != size && len(body) < size+8 {
+		return fmt.Errorf("recovery has %d bytes, expected %d or at least %d", len(body), size, size+8)
 	}
 	plan := RecoveryPlan{Source: ID(getWord(body, 0)), Index: m.changedAt.index, Term: m.changedAt.term}
 	if len(body) > size {
@@ -263,10 +263,14 @@ func (m *membership) applyRecovery(scope Scope, body []byte) error {
 	if !plan.Source.isValid() {
 		return fmt.Errorf("recovery has invalid source %v", plan.Source)
 	}
-	statement, signerCount := plan.BuildStatement(scope), 0
+	manifests, err := m.verifyCertificates(scope, body[min(len(body), size+8):])
+	if err != nil {
+		return err
+	}
+	keys, statement, signerCount := manifests.GetNewest().ComputeStatementKeys(), plan.BuildStatement(scope), 0
 	for operator := range cluster.AllOperators.All() {
 		signature := body[8+int(operator-1)*ed25519.SignatureSize:]
-		if scope.Manifest.VerifyStatement(operator, statement, [ed25519.SignatureSize]byte(signature)) {
+		if keys.Verify(operator, statement, [ed25519.SignatureSize]byte(signature)) {
 			signerCount++
 		}
 	}
@@ -274,6 +278,9 @@ func (m *membership) applyRecovery(scope Scope, body []byte) error {
 		return fmt.Errorf("recovery has %d valid operator signatures, expected at least %d", signerCount, cluster.Threshold)
 	}
 	*m = membership{changedAt: m.changedAt, recoveryIndex: plan.Index, recoveryTime: plan.Time}
+	if keys.Epoch > 0 {
+		m.keys = keys
+	}
 	m.voters[plan.Source.getSlot()] = plan.Source
 	for slot := range m.generations {
 		m.generations[slot] = plan.Index

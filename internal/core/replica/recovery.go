@@ -82,6 +82,14 @@ import (
 // of RequireRecoveryTime counts as restored, and so does each of its reporters that lacks it. Nor does it catch up with a
 // log that lacks it, so it neither signs nor becomes a voter there.
 //
+// # A replaced operator
+//
+// A newcomer knows nothing of what its predecessor voted for or acknowledged, so it never takes that replica's ID: it
+// refuses that data, and after changeKeyEpoch no message of that ID is accepted. The change itself alters no quorum. The
+// departed voter stays in the configuration like one that is down, and so does that of a vacant slot. The newcomer is a
+// learner, whose report counts as little as any other's, until joint consensus replaces that voter. The arguments above thus
+// hold unchanged, with the departed operator as one that has lost its disk.
+//
 // # Limits
 //
 // The argument assumes true reports; package fork deals with dishonest operators. Two simultaneous rollbacks
@@ -177,9 +185,16 @@ func (r *Replica) pollPeers() {
 		r.send(&poll, false)
 	}
 	if r.hasCaughtUp && isJoining && r.leader != 0 && !r.membership.isJoint() && !r.isPromotionDeferred() {
+		r.requestPromotion()
+	}
+}
+
+func (r *Replica) requestPromotion() {
+	scope, current := r.getScope(), &r.membership
+	if identity := r.config.FindIdentity(current.keys.Epoch); identity != nil {
 		r.send(&message{
-			kind: kindPromote, to: r.leader, index: r.membership.generations[r.id.getSlot()],
-			payload: ed25519.Sign(r.config.Identity, r.membership.buildPromotion(r.getScope(), r.id)),
+			kind: kindPromote, to: r.leader, index: current.generations[r.id.getSlot()],
+			payload: ed25519.Sign(identity, current.getKeys(scope).Bind(current.buildPromotion(scope, r.id))),
 		}, false)
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
@@ -51,13 +52,14 @@ type Host interface {
 
 // Config holds the parameters of New.
 type Config struct {
-	Cluster  cluster.ID
-	Shard    cluster.Shard
-	Self     cluster.NodeID
+	Cluster cluster.ID
+	Shard   cluster.Shard
+	Self    cluster.NodeID
+	// Manifest is the cluster's first.
 	Manifest *cluster.Manifest
-	// Identity is the operator's key. It signs the change that makes this replica a voter.
-	Identity ed25519.PrivateKey
-	Log      disk.Log
+	// FindIdentity returns the operator's key in a key epoch, or nil. It signs the change that makes this replica a voter.
+	FindIdentity func(api.KeyEpoch) ed25519.PrivateKey
+	Log          disk.Log
 	// Trust is what the anchor proves about Log. Data that is known to be corrupt or behind the
 	// anchor must have been set aside already.
 	Trust disk.Trust
@@ -113,6 +115,10 @@ type Status struct {
 	BaseIndex uint64
 	// Voters holds the node of operator i at index i-1, or zero if it has no voter.
 	Voters [cluster.OperatorCount]cluster.NodeID
+	// KeyEpoch is the one whose keys sign promotions.
+	KeyEpoch api.KeyEpoch
+	// DepartedVoters holds the slots that still have the voter of a departed operator. Voters omits those.
+	DepartedVoters cluster.OperatorSet
 }
 
 var (
@@ -172,8 +178,8 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	if !config.Self.IsValid() {
 		return nil, fmt.Errorf("node ID %v in Config.Self is invalid", config.Self)
 	}
-	if len(config.Identity) != ed25519.PrivateKeySize {
-		return nil, fmt.Errorf("key in Config.Identity has %d bytes, expected %d", len(config.Identity), ed25519.PrivateKeySize)
+	if config.FindIdentity == nil {
+		return nil, errors.New("function Config.FindIdentity is nil")
 	}
 	var seed [32]byte
 	if _, err := io.ReadFull(config.Random, seed[:]); err != nil {
@@ -347,8 +353,11 @@ func (r *Replica) GetStatus() Status {
 	status.IsReplicatingLargeEntry = r.applied < r.largeEntryIndex && r.tickCount < r.largeEntryDeadline
 	status.IsRestored, status.IsRecoveryUnknown = r.isRestored(), r.membership.isRecoveryUnknown()
 	status.IsAwaitingReports = (r.config.Trust == disk.TrustUnproven || status.IsRestored) && r.getVoteMode() == voteWithheld
+	status.KeyEpoch, status.DepartedVoters = r.membership.keys.Epoch, r.membership.departed
 	for i, voter := range r.membership.voters {
-		status.Voters[i] = voter.Node()
+		if !status.DepartedVoters.Contains(cluster.Operator(i + 1)) {
+			status.Voters[i] = voter.Node()
+		}
 	}
 	return status
 }

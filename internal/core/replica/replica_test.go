@@ -119,7 +119,7 @@ func TestMemoryRestartAndAdvanceAreBounded(t *testing.T) {
 	}
 	n.crash(true)
 	log := &countingLog{Log: n.disk.Log()}
-	config := Config{Self: n.id, Identity: getTestKeys().identities[0], Log: log, Applied: 5, Random: bytes.NewReader(make([]byte, 32)), Host: n}
+	config := Config{Self: n.id, FindIdentity: makeIdentityFinder(getTestKeys().identities[0]), Log: log, Applied: 5, Random: bytes.NewReader(make([]byte, 32)), Host: n}
 	n.applied = config.Applied
 	r, err := New(config, c.now)
 	if err != nil || log.entryCount > 2 {
@@ -141,7 +141,7 @@ func TestNewRefusesInconsistentConfig(t *testing.T) {
 	for name, edit := range map[string]func(*Config){
 		"another node's log":   func(c *Config) { c.Self++ },
 		"applied past the log": func(c *Config) { c.Applied = 1000 },
-		"short key":            func(c *Config) { c.Identity = c.Identity[:32] },
+		"no key":               func(c *Config) { c.FindIdentity = nil },
 		"no randomness":        func(c *Config) { c.Random = bytes.NewReader(nil) },
 	} {
 		config := n.replica.config

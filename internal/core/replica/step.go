@@ -56,6 +56,9 @@ func (r *Replica) Step(now time.Duration, from cluster.NodeID, encoded []byte) e
 		return err
 	}
 	switch {
+	//guard:reject K7 TestDepartedVoterIsIgnored
+	case r.membership.hasDepartedVoter(m.from):
+		return fmt.Errorf("replica %v belongs to a departed operator", m.from)
 	case m.kind == kindAppend && m.hasFlag(flagBackfill) && r.failure == nil:
 		return r.handleBackfillAnswer(&m)
 	case !r.isActive():

@@ -54,7 +54,8 @@ func (c *Credentials) IsCurrent() bool { return c.Manifest == c.Manifests.GetNew
 
 // HasDeparted reports whether a later manifest has replaced the operator or vacated its slot.
 func (c *Credentials) HasDeparted() bool {
-	return c.Manifests.HasDeparted(c.store.operator, c.Manifest.Epoch)
+	operator, _ := c.Manifest.FindOperator([32]byte(c.Identity.Public().(ed25519.PublicKey)))
+	return c.Manifests.HasDeparted(operator, c.Manifest.Epoch)
 }
 
 // FindIdentity returns the operator's own key in epoch, or nil. It never returns that of a predecessor's file.

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/signer"
@@ -44,6 +45,11 @@ type Network interface {
 	// MeasureLossRate returns the fraction of this node's recent packets that were lost. Set.Tick calls it
 	// once in each peers.StatusInterval.
 	MeasureLossRate() float64
+	// SetCredentials sends each peer the new certificates and a proof of the new key, ahead of all later messages. Send no
+	// longer reaches a departed operator then. It must not call the Set.
+	SetCredentials(*secrets.Credentials)
+	// SendToDeparted is Send to every node of the operator that the newest manifest has removed.
+	SendToDeparted(cluster.Shard, peerproto.Message)
 }
 
 // Driver runs a Set. Its methods may be called from any goroutine and must not block.
@@ -75,13 +81,16 @@ type Tuning struct {
 
 // Config holds all that a Set uses.
 type Config struct {
-	Self     cluster.NodeID
-	Manifest *cluster.Manifest
-	KeyFiles *secrets.Store
-	Rules    signer.Rules
-	Chains   map[api.Chain]chain.Chain
-	Bans     *peers.Bans
-	Tuning   Tuning
+	Self cluster.NodeID
+	// Manifests is the chain that SaveManifests last stored. One of its manifests must list one of KeyFiles.
+	Manifests *cluster.ManifestChain
+	// SaveManifests makes its argument durable, outside the replicas' disks.
+	SaveManifests func(*cluster.ManifestChain) error
+	KeyFiles      *secrets.Store
+	Rules         signer.Rules
+	Chains        map[api.Chain]chain.Chain
+	Bans          *peers.Bans
+	Tuning        Tuning
 	// AppliedRecoveryTimes holds, for each shard, the time of the latest recovery that the node has stored as applied.
 	AppliedRecoveryTimes map[cluster.Shard]uint64
 
@@ -93,5 +102,3 @@ type Config struct {
 	Random io.Reader
 	Logger *slog.Logger
 }
-
-func (c *Config) getKeyFile() *secrets.KeyFile { return c.KeyFiles.FindKeyFile(c.Manifest) }

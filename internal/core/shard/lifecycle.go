@@ -83,7 +83,7 @@ func (i checkedInstallation) Set(key, value []byte) error {
 
 func (s *Shard) getCheckpointEnvironment() checkpoint.Environment {
 	return checkpoint.Environment{
-		Manifest: s.set.config.Manifest, ClusterID: s.set.clusterID, Shard: s.id, ChunkSize: s.set.config.Tuning.ChunkSize,
+		GetCredentials: s.set.GetCredentials, ClusterID: s.set.clusterID, Shard: s.id, ChunkSize: s.set.config.Tuning.ChunkSize,
 		Network: s.set.network, Logger: s.set.config.Logger, StartTask: s.set.throttle.addTask, Post: s.post,
 	}
 }

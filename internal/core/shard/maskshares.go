@@ -47,8 +47,8 @@ func (m *member) deliverEarlyShares() {
 func (m *member) openReleaser() (err error) {
 	config, status := &m.set.config, m.replica.GetStatus()
 	m.releaser, err = fork.NewReleaser(fork.Config{
-		Scope: replica.Scope{Cluster: m.set.clusterID, Shard: m.shard.id, Manifest: config.Manifest},
-		Self:  config.Self.Operator(), Identity: config.getKeyFile().Identity, Log: m.ledger, Host: host{m}, Store: m.replica,
+		Scope: replica.Scope{Cluster: m.set.clusterID, Shard: m.shard.id},
+		Self:  config.Self.Operator(), Log: m.ledger, Host: host{m}, Store: m.replica,
 		Network: m.set.network, Alarms: m.set.Alarms, QueryOrigin: m.random.Uint32(),
 	}, &status)
 	return err
@@ -56,6 +56,7 @@ func (m *member) openReleaser() (err error) {
 
 // advanceReleaser reports whether the releaser has left something for the replica to store.
 func (m *member) advanceReleaser() (hasMore bool) {
+	m.activateLoggedCertificate()
 	m.releaser.Advance(&m.status.Status)
 	m.status.IsHalted, m.status.IsAwaitingAdmission = m.releaser.IsBlocked(), !m.releaser.IsAdmitted()
 	return m.replica.HasUnsavedMetadata()

@@ -2,16 +2,19 @@ package shard
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/checkpoint"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/keyepoch"
 	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -57,6 +60,9 @@ type member struct {
 	collector   *receipt.Collector
 	keygen      *keygen.Participant
 	checkpoints *checkpoint.Source
+	switcher    *keyepoch.Switcher
+	// certified is the last chain of the ledger that the node has activated.
+	certified *cluster.ManifestChain
 	maskShareState
 	preparations entryPreparations
 	// nextCheckpoint is the earliest time to propose another checkpoint.
@@ -107,7 +113,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 		return nil, err
 	}
 	m.ledger, err = ledger.Open(ledger.Config{
-		Manifest: config.Manifest, Shard: shard.id, State: m.state, Chains: config.Chains, Observer: observer{m}, CacheBudget: set.cacheBudget,
+		Manifest: config.Manifests.GetFirst(), Shard: shard.id, State: m.state, Chains: config.Chains, Observer: observer{m}, CacheBudget: set.cacheBudget,
 	})
 	if err != nil {
 		return nil, err
@@ -133,7 +139,8 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 			shard.post(func() { m.recordError(err) })
 		}
 	}
-	m.checkpoints = checkpoint.NewSource(shard.getCheckpointEnvironment(), config.getKeyFile().Identity)
+	m.checkpoints = checkpoint.NewSource(shard.getCheckpointEnvironment())
+	m.switcher = keyepoch.NewSwitcher(keyepoch.Config{Ledger: m.ledger, KeyFiles: config.KeyFiles, Clock: config.Clock, Host: host{m}})
 	m.witness, m.collector = set.receipts.NewWitness(shard.id, receiptHost{m}), set.receipts.NewCollector(shard.id, receiptHost{m})
 	m.shardSigner = set.signer.NewShardSigner(shard.id, m.ledger)
 	m.keygen, err = keygen.NewParticipant(keygen.Config{
@@ -150,8 +157,9 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 func (s *Shard) newReplica(now time.Duration, log disk.Log, appliedIndex uint64, replicaHost replica.Host) (*replica.Replica, error) {
 	config := &s.set.config
 	opened, err := replica.New(replica.Config{
-		Cluster: s.set.clusterID, Shard: s.id, Self: config.Self, Manifest: config.Manifest, Identity: config.getKeyFile().Identity,
-		Log: log, Trust: s.getTrust(), Applied: appliedIndex, Random: config.Random, Logger: config.Logger.With("shard", s.id), Host: replicaHost,
+		Cluster: s.set.clusterID, Shard: s.id, Self: config.Self, Manifest: config.Manifests.GetFirst(),
+		FindIdentity: func(epoch api.KeyEpoch) ed25519.PrivateKey { return s.set.GetCredentials().FindIdentity(epoch) },
+		Log:          log, Trust: s.getTrust(), Applied: appliedIndex, Random: config.Random, Logger: config.Logger.With("shard", s.id), Host: replicaHost,
 	}, now)
 	if err != nil {
 		return nil, err
@@ -196,6 +204,7 @@ func (m *member) run(input *inbox) (hasMore bool, err error) {
 	m.broadcastNewObjections()
 	m.repeatObjections()
 	if isTrusted {
+		m.processSwitch()
 		m.recordError(m.keygen.Process(m.now, m.status.Leader))
 	}
 	m.witness.Process(m.now)

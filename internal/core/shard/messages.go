@@ -12,6 +12,9 @@ func (m *member) handleMessage(link peers.Link, message peerproto.Message) {
 	case nil:
 		m.handleDisconnect(link.Peer)
 	case *peerproto.ReplicaMessage:
+		if m.switcher.IsRejected(m.now, link.Peer) {
+			return
+		}
 		if err := m.replica.Step(m.now, link.Peer, message.Data); err != nil {
 			m.logger.Debug("dropped a replica message", "peer", link.Peer, "error", err)
 		}
@@ -25,7 +28,11 @@ func (m *member) handleMessage(link peers.Link, message peerproto.Message) {
 	case *peerproto.MaskShares:
 		m.handleMaskShares(link.Peer.Operator(), message)
 	case *peerproto.Heads:
-		m.releaser.HandleHeads(link.Peer, message)
+		m.releaser.HandleHeads(link, message)
+	case *peerproto.EpochProposal:
+		m.switcher.AddProposal(m.now, message.Data)
+	case *peerproto.EpochAttestations:
+		m.switcher.HandleAttestations(message)
 	case *peerproto.ReceiptRequest:
 		m.witness.HandleRequest(m.now, link.Peer, message)
 	case *peerproto.ReceiptReply:

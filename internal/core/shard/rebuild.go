@@ -106,7 +106,7 @@ func (s *Shard) advanceRebuildFetch(now time.Duration) {
 func (s *Shard) openDetachedLedger(state disk.State) (*ledger.Ledger, error) {
 	config := &s.set.config
 	return ledger.Open(ledger.Config{
-		Manifest: config.Manifest, Shard: s.id, State: state, Chains: config.Chains, Observer: ledger.NoObserver{}, CacheBudget: s.set.cacheBudget,
+		Manifest: config.Manifests.GetFirst(), Shard: s.id, State: state, Chains: config.Chains, Observer: ledger.NoObserver{}, CacheBudget: s.set.cacheBudget,
 	})
 }
 

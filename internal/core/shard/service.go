@@ -68,7 +68,7 @@ func (s *Set) checkVoterCount(id cluster.Shard) error {
 	if reported == nil || status.IsHalted {
 		return nil
 	}
-	voterCount := 0
+	voterCount := status.DepartedVoters.Len()
 	for _, number := range reported.VoterNumbers {
 		if number != 0 {
 			voterCount++

@@ -69,6 +69,8 @@ type Set struct {
 	DamageCount atomic.Uint64
 
 	config       Config
+	credentials  atomic.Pointer[secrets.Credentials]
+	links        linkTable
 	clusterID    cluster.ID
 	network      peers.Network
 	signer       *signer.Signer
@@ -98,15 +100,16 @@ type Set struct {
 
 // NewSet returns a node's shards. Each opens its stored replica in its first Run.
 func NewSet(config Config) *Set {
-	s := &Set{config: config, clusterID: config.Manifest.ComputeClusterID(), Alarms: alarm.NewList(config.Logger)}
+	s := &Set{config: config, clusterID: config.Manifests.GetFirst().ComputeClusterID(), Alarms: alarm.NewList(config.Logger)}
+	s.credentials.Store(config.KeyFiles.SelectCredentials(config.Manifests))
 	s.cacheBudget = state.NewCacheBudget(config.Tuning.CacheSize)
 	s.network = loopbackNetwork{s}
 	notify := config.Driver.ScheduleWork
-	s.Peers = peers.NewTable(config.Self, config.Manifest.ShardCount, config.Clock, s.network)
+	s.Peers = peers.NewTable(config.Self, config.Manifests.GetFirst().ShardCount, config.Clock, s.network)
 	s.Pool = coordinator.NewPool(config.Tuning.NoncePoolSize, config.Clock, s.network)
 	s.background = work.NewTaskQueue(maxQueuedTasks, notify)
 	s.signer = signer.New(signer.Config{
-		Self: config.Self, ClusterID: s.clusterID, NonceKey: config.getKeyFile().Identity, KeyFiles: config.KeyFiles, Rules: config.Rules, Clock: config.Clock,
+		Self: config.Self, ClusterID: s.clusterID, NonceKey: s.GetCredentials().Identity, KeyFiles: config.KeyFiles, Rules: config.Rules, Clock: config.Clock,
 		Network: s.network, Random: config.Random, Alarms: s.Alarms, Bans: config.Bans,
 		NoncePoolSize: config.Tuning.NoncePoolSize, MaxStockBytes: config.Tuning.MaxStockBytes, Background: s.background, Notify: notify,
 	})
@@ -115,10 +118,8 @@ func NewSet(config Config) *Set {
 		Peers: s.Peers, Network: s.network, Pool: s.Pool, Bans: config.Bans, Alarms: s.Alarms, Notify: notify,
 		FindAwaitedSigners: s.signer.FindAwaitedSigners,
 	})
-	manifests, _ := cluster.NewManifestChain(config.Manifest) // fails only for a later manifest
-	credentials := config.KeyFiles.SelectCredentials(manifests)
 	s.receipts = receipt.NewService(receipt.ServiceConfig{
-		Self: config.Self, GetCredentials: func() *secrets.Credentials { return credentials }, Network: s.network, Notify: notify,
+		Self: config.Self, GetCredentials: s.GetCredentials, Network: s.network, Notify: notify,
 	})
 	s.Intake = s.newIntake()
 	s.preparations = newPreparationQueue(notify)
@@ -130,7 +131,7 @@ func NewSet(config Config) *Set {
 		},
 		Background: s.background,
 	}
-	for id := range cluster.Shard(config.Manifest.ShardCount) {
+	for id := range cluster.Shard(config.Manifests.GetFirst().ShardCount) {
 		s.shards = append(s.shards, &Shard{set: s, id: id})
 	}
 	for _, id := range config.Storage.ListShards() {
@@ -140,7 +141,8 @@ func NewSet(config Config) *Set {
 	}
 	s.leaderPlacement, s.replicaPlacement = placement.NewLeaders(config.Self), placement.NewReplicas(config.Self, len(s.shards))
 	s.meter.weight = placement.MaxWeight
-	s.HandleConnect(peers.Link{Peer: config.Self})
+	s.resetSigning(config.Manifests)
+	s.connect(s.getLoopbackLink())
 	return s
 }
 

@@ -43,6 +43,8 @@ type Status struct {
 	WalletCount uint64
 	// LogTime is the ledger's time in Unix milliseconds.
 	LogTime int64
+	// LedgerEpoch is the key epoch in force in the ledger.
+	LedgerEpoch api.KeyEpoch
 }
 
 // IsTrusted reports whether the replica may sign, open and answer.
@@ -231,6 +233,7 @@ func (s *Shard) Run() error {
 	status := Status{Status: replica.Status{IsRemoved: s.isRetiring, Applied: s.stoppedIndex}, IsHosted: s.isAssigned}
 	if s.member != nil {
 		status = s.member.status
+		status.LedgerEpoch = s.member.ledger.GetManifest().Epoch
 		status.WalletCount, status.LogTime = s.member.ledger.GetWalletCount(), s.member.ledger.GetHead().Time
 	} else if s.standby != nil {
 		status = s.standby.getStatus()

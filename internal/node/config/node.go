@@ -153,20 +153,41 @@ func LoadManifest(path string) (*cluster.Manifest, error) {
 // LoadCredentials reads the manifest and the key file and checks that they belong together.
 // The keys have no Seeds until `cuvane operator init` has completed.
 func (n *Node) LoadCredentials() (*cluster.Manifest, *keyfile.Keys, error) {
+	manifest, keys, err := n.loadManifestAndKeyFile()
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := keys.CheckManifest(manifest); err != nil {
+		return nil, nil, n.describeMismatch(err)
+	}
+	return manifest, keys, nil
+}
+
+func (n *Node) describeMismatch(cause error) error {
+	return fmt.Errorf("key_file = %q does not match manifest_file = %q: %w", n.KeyFile, n.ManifestFile, cause)
+}
+
+// ReadPassphrase returns that of the node's key files.
+func (n *Node) ReadPassphrase() (string, error) {
+	passphrase, err := keyfile.ReadPassphrase(n.PassphraseFile, n.PassphraseCommand)
+	if err != nil {
+		return "", fmt.Errorf("passphrase_file or passphrase_command: %w", err)
+	}
+	return passphrase, nil
+}
+
+func (n *Node) loadManifestAndKeyFile() (*cluster.Manifest, *keyfile.Keys, error) {
 	manifest, err := LoadManifest(n.ManifestFile)
 	if err != nil {
 		return nil, nil, fmt.Errorf("manifest_file: %w", err)
 	}
-	passphrase, err := keyfile.ReadPassphrase(n.PassphraseFile, n.PassphraseCommand)
+	passphrase, err := n.ReadPassphrase()
 	if err != nil {
-		return nil, nil, fmt.Errorf("passphrase_file or passphrase_command: %w", err)
+		return nil, nil, err
 	}
 	keys, err := keyfile.Load(n.KeyFile, passphrase)
 	if err != nil {
 		return nil, nil, fmt.Errorf("key_file: %w", err)
-	}
-	if err := keys.CheckManifest(manifest); err != nil {
-		return nil, nil, fmt.Errorf("key_file = %q does not match manifest_file = %q: %w", n.KeyFile, n.ManifestFile, err)
 	}
 	return manifest, keys, nil
 }

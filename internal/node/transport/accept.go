@@ -43,10 +43,10 @@ func (t *Transport) serveConnection(c connection, request hello) error {
 	defer c.socket.Close()
 	peer := request.From.Node
 	switch {
-	case request.Purpose == purposeLink && isDialer(peer, t.config.Self.ID):
+	case request.Purpose == purposeLink && (isDialer(peer, t.config.Self.ID) || c.epoch.isDepartedKey(peer.Operator(), c.peerEpoch)):
 		t.runLink(c, peer, request.Lane)
 	case request.Purpose == purposeIntroduction:
-		t.getPeer(peer).wakeDialers()
+		t.startDialing(peer).wakeDialers()
 	default:
 		return fmt.Errorf("node %s may not open a connection for %.20q", peer, request.Purpose)
 	}

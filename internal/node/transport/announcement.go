@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,7 +11,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 )
 
 const (
@@ -23,18 +24,19 @@ const (
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
 
 // announcement is an operator's signed statement of where one of its nodes is. Of two
-// announcements for a node, the one with the higher Sequence holds.
+// announcements for a node, the one with the higher KeyEpoch holds, and then the one with the higher Sequence.
 type announcement struct {
 	Node        cluster.NodeID `json:"node"`
+	KeyEpoch    api.KeyEpoch   `json:"key_epoch"`
 	Sequence    uint64         `json:"sequence"`
 	PeerAddress string         `json:"peer_address"`
 	APIURL      string         `json:"api_url"`
 	Signature   [64]byte       `json:"signature"`
 }
 
-func signAnnouncement(clusterID cluster.ID, identity ed25519.PrivateKey, node NodeInfo, sequence uint64) announcement {
-	message := announcement{Node: node.ID, Sequence: sequence, PeerAddress: node.PeerAddress, APIURL: node.APIURL}
-	message.Signature = [64]byte(ed25519.Sign(identity, message.encodeStatement(clusterID)))
+func signAnnouncement(clusterID cluster.ID, signer *secrets.Credentials, node NodeInfo, sequence uint64) announcement {
+	message := announcement{Node: node.ID, KeyEpoch: signer.Manifest.Epoch, Sequence: sequence, PeerAddress: node.PeerAddress, APIURL: node.APIURL}
+	message.Signature = signer.Manifest.SignStatement(signer.Identity, message.encodeStatement(clusterID))
 	return message
 }
 
@@ -54,7 +56,7 @@ func (a announcement) verify(manifest *cluster.Manifest, clusterID cluster.ID) e
 	if err := a.getNodeInfo().validate(); err != nil {
 		return fmt.Errorf("invalid announcement: %w", err)
 	}
-	if !manifest.VerifyStatement(a.Node.Operator(), a.encodeStatement(clusterID), a.Signature) {
+	if a.KeyEpoch != manifest.Epoch || !manifest.VerifyStatement(a.Node.Operator(), a.encodeStatement(clusterID), a.Signature) {
 		return fmt.Errorf("announcement of node %s has an invalid signature", a.Node)
 	}
 	return nil

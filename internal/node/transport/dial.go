@@ -15,7 +15,7 @@ var errUnknownAddress = errors.New("no address is configured or announced")
 
 // peer holds the connections to one other node.
 type peer struct {
-	// dialing starts the peer's goroutines, which run until the Transport closes.
+	// dialing starts the peer's goroutines, which run until the Transport closes or its operator departs.
 	dialing  sync.Once
 	lanes    [laneCount]laneState
 	instance instanceLock
@@ -51,40 +51,40 @@ func signal(channel chan<- struct{}) {
 // learnNode records an announcement and connects to the node if it is new or has moved.
 func (t *Transport) learnNode(message announcement) error {
 	isNew, err := t.directory.record(message)
-	if err != nil {
-		return err
-	}
-	t.startDialing(message.Node)
 	if isNew {
-		t.getPeer(message.Node).wakeDialers()
+		t.startDialing(message.Node).wakeDialers()
 	}
-	return nil
+	return err
 }
 
-func (t *Transport) startDialing(id cluster.NodeID) {
+func (t *Transport) startDialing(id cluster.NodeID) *peer {
 	state := t.getPeer(id)
 	state.dialing.Do(func() {
 		for lane := range Lane(laneCount) {
 			state.lanes[lane].wake = make(chan struct{}, 1)
 			if isDialer(t.config.Self.ID, id) {
-				t.waitGroup.Go(func() { t.maintainLink(id, lane) })
+				t.waitGroup.Go(func() { t.maintainLink(state, id, lane) })
 			}
 		}
 		if isDialer(id, t.config.Self.ID) {
-			t.waitGroup.Go(func() { t.introduceSelf(id) })
+			t.waitGroup.Go(func() { t.introduceSelf(state, id) })
 		}
 	})
+	return state
 }
 
 // maintainLink keeps one lane to a peer connected.
-func (t *Transport) maintainLink(peer cluster.NodeID, lane Lane) {
+func (t *Transport) maintainLink(state *peer, peer cluster.NodeID, lane Lane) {
 	for {
-		tcp := t.connectPersistently(peer, lane)
+		tcp := t.connectPersistently(state, peer, lane)
 		if tcp == nil {
 			return
 		}
 		// The pause bounds the rate of handshakes with a peer that drops each connection.
 		pause := time.After(fastDialInterval)
+		if !t.epoch.Load().IsCurrent() {
+			pause = time.After(introductionInterval)
+		}
 		if c, err := t.greetPeer(t.ctx, tcp, peer, hello{Purpose: purposeLink, Lane: lane}); err == nil {
 			t.runLink(c, peer, lane)
 		}
@@ -96,10 +96,10 @@ func (t *Transport) maintainLink(peer cluster.NodeID, lane Lane) {
 	}
 }
 
-// connectPersistently returns a TCP connection to the peer, or nil once the Transport closes.
+// connectPersistently returns a TCP connection to the peer, or nil once the Transport closes or the peer departs.
 // Attempts overlap: the kernel repeats a lost SYN only after a second, which would be the time that
 // a healed partition goes unnoticed.
-func (t *Transport) connectPersistently(peer cluster.NodeID, lane Lane) net.Conn {
+func (t *Transport) connectPersistently(state *peer, peer cluster.NodeID, lane Lane) net.Conn {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	connections := make(chan net.Conn)
@@ -114,7 +114,7 @@ func (t *Transport) connectPersistently(peer cluster.NodeID, lane Lane) net.Conn
 			tcp.Close()
 		}
 	}
-	for start := time.Now(); ; {
+	for start := time.Now(); t.getPeer(peer) == state; {
 		t.waitGroup.Go(attempt)
 		interval := fastDialInterval
 		if time.Since(start) > fastDialDuration {
@@ -124,17 +124,25 @@ func (t *Transport) connectPersistently(peer cluster.NodeID, lane Lane) net.Conn
 		case tcp := <-connections:
 			return tcp
 		case <-time.After(interval):
-		case <-t.getPeer(peer).lanes[lane].wake:
+		case <-state.lanes[lane].wake:
 		case <-ctx.Done():
 			return nil
 		}
 	}
+	return nil
 }
 
-// introduceSelf tells a peer that should have dialed this node, but has not, where to find it.
-func (t *Transport) introduceSelf(peer cluster.NodeID) {
-	for {
-		if t.getPeer(peer).lanes[LaneConsensus].current.Load() == nil {
+// introduceSelf tells a peer that should have dialed this node, but has not, where to find it. Nobody
+// dials a departed operator, which opens its one link itself.
+func (t *Transport) introduceSelf(state *peer, peer cluster.NodeID) {
+	for t.getPeer(peer) == state {
+		switch {
+		case state.lanes[LaneConsensus].current.Load() != nil:
+		case t.epoch.Load().HasDeparted():
+			if c, err := t.dialOnce(t.ctx, peer, hello{Purpose: purposeLink, Lane: LaneConsensus}); err == nil {
+				t.runLink(c, peer, LaneConsensus)
+			}
+		default:
 			if c, err := t.dialOnce(t.ctx, peer, hello{Purpose: purposeIntroduction}); err == nil {
 				c.socket.Close()
 			}
@@ -164,6 +172,7 @@ func (t *Transport) connect(ctx context.Context, peer cluster.NodeID) (net.Conn,
 	dialer := net.Dialer{Timeout: connectTimeout}
 	tcp, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil && ctx.Err() == nil {
+		t.directory.recordFailure(peer)
 		t.problems.report(peer, "peer is unreachable", err)
 	}
 	return tcp, err

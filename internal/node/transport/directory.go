@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 )
 
 // directory holds the latest announcement of each node.
@@ -20,8 +21,11 @@ type directory struct {
 	// version rises whenever an announcement changes.
 	version atomic.Uint64
 
-	mutex   sync.Mutex // Guards entries.
-	entries map[cluster.NodeID]directoryEntry
+	mutex       sync.Mutex // Guards the fields below.
+	credentials *secrets.Credentials
+	// failedAt holds the time of the last failure at each configured address.
+	failedAt map[cluster.NodeID]time.Time
+	entries  map[cluster.NodeID]directoryEntry
 }
 
 type directoryEntry struct {
@@ -30,15 +34,29 @@ type directoryEntry struct {
 }
 
 func newDirectory(config Config) *directory {
-	d := &directory{config: config, clusterID: config.Manifest.ComputeClusterID(), entries: make(map[cluster.NodeID]directoryEntry)}
+	d := &directory{
+		config: config, clusterID: config.Credentials.Manifests.GetClusterID(),
+		entries: make(map[cluster.NodeID]directoryEntry), failedAt: make(map[cluster.NodeID]time.Time),
+	}
+	d.setCredentials(config.Credentials)
+	return d
+}
+
+// setCredentials keeps the addresses of the continuing operators until they announce them again.
+func (d *directory) setCredentials(credentials *secrets.Credentials) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.credentials = credentials
+	maps.DeleteFunc(d.entries, func(id cluster.NodeID, entry directoryEntry) bool {
+		return credentials.Manifests.HasDeparted(id.Operator(), entry.KeyEpoch)
+	})
 	// The clock orders the announcements of successive processes without any stored state.
 	d.announceSelf(uint64(time.Now().UnixMilli()))
-	return d
 }
 
 // announceSelf replaces this node's announcement. The caller holds mutex.
 func (d *directory) announceSelf(sequence uint64) {
-	d.entries[d.config.Self.ID] = directoryEntry{announcement: signAnnouncement(d.clusterID, d.config.Identity, d.config.Self, sequence)}
+	d.entries[d.config.Self.ID] = directoryEntry{announcement: signAnnouncement(d.clusterID, d.credentials, d.config.Self, sequence)}
 	d.version.Add(1)
 }
 
@@ -48,13 +66,17 @@ func (d *directory) getOwnAnnouncement() announcement {
 	return d.entries[d.config.Self.ID].announcement
 }
 
-// record verifies an announcement and reports whether it changed another node's entry.
+// record verifies an announcement and reports whether it changed another node's entry. It ignores one of another key epoch.
 func (d *directory) record(message announcement) (isNew bool, err error) {
 	d.mutex.Lock()
 	known, isKnown := d.entries[message.Node]
+	manifest := d.credentials.Manifests.GetNewest()
 	d.mutex.Unlock()
+	if message.KeyEpoch != manifest.Epoch {
+		return false, nil
+	}
 	if !isKnown || message != known.announcement {
-		if err := message.verify(d.config.Manifest, d.clusterID); err != nil {
+		if err := message.verify(manifest, d.clusterID); err != nil {
 			return false, err
 		}
 	}
@@ -63,13 +85,15 @@ func (d *directory) record(message announcement) (isNew bool, err error) {
 	defer d.mutex.Unlock()
 	known, isKnown = d.entries[message.Node]
 	switch {
+	case manifest != d.credentials.Manifests.GetNewest():
+		return false, nil
 	case message.Node == d.config.Self.ID:
 		// An earlier process announced another address while its clock was ahead.
 		if message.Sequence >= known.Sequence && message.getNodeInfo() != d.config.Self {
 			d.announceSelf(message.Sequence + 1)
 		}
 		return false, nil
-	case !isKnown || message.Sequence > known.Sequence:
+	case !isKnown || message.KeyEpoch > known.KeyEpoch || message.Sequence > known.Sequence:
 		known.announcement, isNew = message, true
 		d.version.Add(1)
 	}
@@ -78,12 +102,15 @@ func (d *directory) record(message announcement) (isNew bool, err error) {
 	return isNew, nil
 }
 
-// appendAnnouncement appends a frame with the announcement of a node that has an entry.
+// appendAnnouncement appends a frame with the announcement of a node, if it has an entry.
 func (d *directory) appendAnnouncement(frames []byte, id cluster.NodeID) []byte {
 	d.mutex.Lock()
-	message := d.entries[id].announcement
+	entry, isKnown := d.entries[id]
 	d.mutex.Unlock()
-	payload, err := json.Marshal(message)
+	if !isKnown {
+		return frames
+	}
+	payload, err := json.Marshal(entry.announcement)
 	if err != nil {
 		panic(err) // The addresses of a verified announcement are ASCII.
 	}
@@ -95,6 +122,15 @@ func (d *directory) getAddress(id cluster.NodeID) string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.describeNode(id).PeerAddress
+}
+
+// recordFailure lets the announced address replace a configured one that may be that of the operator's predecessor.
+func (d *directory) recordFailure(id cluster.NodeID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.credentials.Manifests.HasDeparted(id.Operator(), 0) && time.Since(d.failedAt[id]) > fallbackDuration {
+		d.failedAt[id] = time.Now()
+	}
 }
 
 func (d *directory) listNodes() []NodeInfo {
@@ -119,6 +155,8 @@ func (d *directory) describeNode(id cluster.NodeID) NodeInfo {
 		return d.config.Self
 	case configuredAddress == "" && time.Since(entry.reportedAt) > announcementLifetime:
 		return NodeInfo{ID: id}
+	case entry.PeerAddress != "" && time.Since(d.failedAt[id]) <= fallbackDuration:
+		configuredAddress = ""
 	}
 	return NodeInfo{ID: id, PeerAddress: cmp.Or(configuredAddress, entry.PeerAddress), APIURL: entry.APIURL}
 }

@@ -13,13 +13,13 @@ import (
 
 func newTestDirectory(peers map[cluster.NodeID]string) *directory {
 	self := NodeInfo{ID: acceptorID, PeerAddress: "self.example:1", APIURL: "https://self.example"}
-	return newDirectory(Config{Manifest: testManifest, Identity: testKeys[0].Identity, Self: self, Peers: peers})
+	return newDirectory(Config{Credentials: newCredentials(testKeys[0].Identity), Self: self, Peers: peers})
 }
 
 func recordAddress(t *testing.T, d *directory, id cluster.NodeID, address string, sequence uint64) {
 	t.Helper()
 	node := NodeInfo{ID: id, PeerAddress: address, APIURL: "https://peer.example"}
-	if _, err := d.record(signAnnouncement(d.clusterID, testKeys[id.Operator()-1].Identity, node, sequence)); err != nil {
+	if _, err := d.record(signAnnouncement(d.clusterID, newCredentials(testKeys[id.Operator()-1].Identity), node, sequence)); err != nil {
 		t.Fatal(err)
 	}
 }

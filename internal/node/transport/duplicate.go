@@ -71,7 +71,7 @@ func (l *instanceLock) hasDuplicate() bool {
 
 // isDuplicate reports whether another process has links under the node ID of message's sender.
 func (t *Transport) isDuplicate(message hello) bool {
-	state := t.getPeer(message.From.Node)
+	state := t.epoch.Load().getPeer(message.From.Node, message.From.KeyEpoch)
 	return state != nil && state.instance.isHeldByOther(message.Instance)
 }
 

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"io"
 	"log/slog"
 	"net"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/cluster/clustertest"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/node/keyfile/keyfiletest"
 )
 
@@ -28,11 +31,21 @@ var (
 type testNode struct {
 	*Transport
 	tb testing.TB
+	// identities holds the node's keys of later epochs.
+	identities                 sync.Map
+	needsDeparted, hasConflict atomic.Bool
+
+	activation sync.Mutex
 
 	mutex sync.Mutex
 	// openLinks maps a Link with a zero ConnectionID to the connection ID of the open connection.
 	openLinks map[Link]uint64
 	messages  map[Link][][]byte
+}
+
+func newCredentials(identity ed25519.PrivateKey) *secrets.Credentials {
+	manifests := (&clustertest.Epoch{Manifest: testManifest}).BuildChain()
+	return &secrets.Credentials{Manifests: manifests, Manifest: manifests.GetFirst(), Identity: identity}
 }
 
 func listen(tb testing.TB, address string) net.Listener {
@@ -51,14 +64,14 @@ func startNode(tb testing.TB, id cluster.NodeID, edit func(*Config), peers ...*t
 	node := &testNode{tb: tb, openLinks: make(map[Link]uint64), messages: make(map[Link][][]byte)}
 	listener := listen(tb, "127.0.0.1:0")
 	config := Config{
-		Manifest: testManifest,
-		Identity: testKeys[id.Operator()-1].Identity,
-		Self:     NodeInfo{ID: id, PeerAddress: listener.Addr().String(), APIURL: "https://node" + id.String() + ".example"},
-		Protocol: "test/1",
-		Listener: listener,
-		Peers:    make(map[cluster.NodeID]string),
-		Handler:  node,
-		Logger:   slog.New(slog.DiscardHandler),
+		Credentials: newCredentials(testKeys[id.Operator()-1].Identity),
+		Epochs:      node,
+		Self:        NodeInfo{ID: id, PeerAddress: listener.Addr().String(), APIURL: "https://node" + id.String() + ".example"},
+		Protocol:    "test/1",
+		Listener:    listener,
+		Peers:       make(map[cluster.NodeID]string),
+		Handler:     node,
+		Logger:      slog.New(slog.DiscardHandler),
 	}
 	for _, peer := range peers {
 		config.Peers[peer.config.Self.ID] = peer.config.Self.PeerAddress
@@ -67,6 +80,8 @@ func startNode(tb testing.TB, id cluster.NodeID, edit func(*Config), peers ...*t
 		edit(&config)
 	}
 	var err error
+	node.activation.Lock()
+	defer node.activation.Unlock()
 	if node.Transport, err = Start(config); err != nil {
 		tb.Fatal(err)
 	}
@@ -77,7 +92,7 @@ func startNode(tb testing.TB, id cluster.NodeID, edit func(*Config), peers ...*t
 func (n *testNode) HandleConnect(link Link) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	key := Link{Peer: link.Peer, Lane: link.Lane}
+	key := Link{Peer: link.Peer, Lane: link.Lane, KeyEpoch: link.KeyEpoch}
 	if connectionID := n.openLinks[key]; connectionID != 0 {
 		n.tb.Errorf("%+v connected while connection ID %d was open", link, connectionID)
 	}
@@ -100,7 +115,7 @@ func (n *testNode) HandleMessages(link Link, messages [][]byte) {
 }
 
 func (n *testNode) checkOpen(link Link) Link {
-	key := Link{Peer: link.Peer, Lane: link.Lane}
+	key := Link{Peer: link.Peer, Lane: link.Lane, KeyEpoch: link.KeyEpoch}
 	if connectionID := n.openLinks[key]; connectionID != link.ConnectionID {
 		n.tb.Errorf("event of %+v while connection ID %d is open", link, connectionID)
 	}

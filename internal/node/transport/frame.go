@@ -20,9 +20,15 @@ const (
 	frameKeepalive
 	// frameAnnouncement holds one announcement in JSON.
 	frameAnnouncement
+	// frameCertificate holds an encoded cluster.Certificate.
+	frameCertificate
+	// frameProof holds a key epoch, and a signature of the connection by the sender's key there.
+	frameProof
 
 	frameHeaderSize = 5
 	maxControlSize  = 4 << 10
+	// maxCertificateSize allows for cluster.MaxPlatformKeys and the longest names.
+	maxCertificateSize = 12 << 10
 )
 
 type frameHeader [frameHeaderSize]byte
@@ -37,6 +43,8 @@ func (h *frameHeader) read(reader io.Reader) (int, error) {
 	size, maxSize := binary.BigEndian.Uint32(h[1:]), uint32(maxControlSize)
 	if h.getKind() == frameMessages {
 		maxSize = MaxMessageSize + binary.MaxVarintLen32
+	} else if h.getKind() == frameCertificate {
+		maxSize = maxCertificateSize
 	}
 	if size > maxSize {
 		return 0, fmt.Errorf("frame of kind %d has %d bytes: expected at most %d", h.getKind(), size, maxSize)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/rawsocket"
 )
@@ -39,6 +40,11 @@ type hello struct {
 	Purpose   purpose        `json:"purpose"`
 	Lane      Lane           `json:"lane"`
 	Instance  instanceID     `json:"instance"`
+	// NewestEpoch and ManifestHash name the newest manifest that the sender has activated. From.KeyEpoch is that of its key.
+	NewestEpoch  api.KeyEpoch `json:"newest_epoch"`
+	ManifestHash api.Hash     `json:"manifest_hash"`
+	// IsRefusedAsObsolete says, in a reply, that the dialer's key has no right to that lane any more.
+	IsRefusedAsObsolete bool `json:"refused_as_obsolete,omitzero"`
 	// IsRefusedAsDuplicate says, in a reply, that another process is connected with the dialer's node ID.
 	IsRefusedAsDuplicate bool `json:"refused_as_duplicate,omitzero"`
 }
@@ -47,33 +53,34 @@ type hello struct {
 type connection struct {
 	tls    *tls.Conn
 	socket *socket
-	// peerInstance is set by the handshake.
+	// epoch is this node's at the start of the handshake, which sets the other fields.
+	epoch        *epochState
+	peerEpoch    api.KeyEpoch
 	peerInstance instanceID
 }
 
 // newTLSConfig returns the configuration for both roles. A certificate only carries the identity
 // key: the manifest pins that key, so names, issuers and validity periods are irrelevant.
-func newTLSConfig(config Config) (*tls.Config, error) {
+func newTLSConfig(identity ed25519.PrivateKey, messageProtocol string) (*tls.Config, error) {
 	template := &x509.Certificate{}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, config.Identity.Public(), config.Identity)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, identity.Public(), identity)
 	if err != nil {
 		return nil, err
 	}
-	protocol := protocolPrefix + config.Protocol
+	protocol := protocolPrefix + messageProtocol
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: config.Identity}},
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: identity}},
 		NextProtos:                  []string{protocol},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-		InsecureSkipVerify:          true, // VerifyConnection replaces the check against a CA.
+		InsecureSkipVerify:          true, // acceptHello checks the key, which may be of a key epoch that this node has yet to learn.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if state.NegotiatedProtocol != protocol {
 				return fmt.Errorf("peer's protocol is %q: expected %q", state.NegotiatedProtocol, protocol)
 			}
-			_, err := identifyOperator(config.Manifest, state)
-			return err
+			return nil
 		},
 	}, nil
 }
@@ -94,8 +101,8 @@ func identifyOperator(manifest *cluster.Manifest, state tls.ConnectionState) (cl
 func (t *Transport) runHandshake(
 	ctx context.Context, tcp net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, exchange func(connection) error,
 ) (connection, error) {
-	c := connection{socket: &socket{Conn: rawsocket.Wrap(tcp), handshakeBudget: maxHandshakeSize}}
-	c.tls = wrap(c.socket, t.tls)
+	c := connection{socket: &socket{Conn: rawsocket.Wrap(tcp), handshakeBudget: maxHandshakeSize}, epoch: t.epoch.Load()}
+	c.tls = wrap(c.socket, c.epoch.tls)
 	stopClosing := context.AfterFunc(ctx, func() { tcp.Close() })
 	err := tcp.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err == nil {
@@ -128,12 +135,16 @@ func (t *Transport) greetPeer(ctx context.Context, tcp net.Conn, peer cluster.No
 		if reply.From.Node != peer || reply.Purpose != request.Purpose || reply.Lane != request.Lane {
 			return fmt.Errorf("node %s answered for %.20q on lane %d: expected node %s", reply.From.Node, reply.Purpose, reply.Lane, peer)
 		}
-		return t.acceptHello(c, reply)
+		if err := t.acceptHello(c, reply); err != nil || reply.From.KeyEpoch == c.epoch.getNewestEpoch() {
+			return err
+		}
+		return fmt.Errorf("node %s: %w", peer, errObsoleteKey)
 	})
 	if err != nil && ctx.Err() == nil {
+		t.directory.recordFailure(peer)
 		t.problems.report(peer, "peer handshake failed", err, "address", tcp.RemoteAddr().String())
 	}
-	c.peerInstance = reply.Instance
+	c.peerInstance, c.peerEpoch = reply.Instance, reply.From.KeyEpoch
 	return c, err
 }
 
@@ -145,18 +156,22 @@ func (t *Transport) answerPeer(tcp net.Conn) (c connection, request hello, err e
 		}
 		// The reply precedes the checks, so that both operators' logs can name a mismatch.
 		reply := hello{Purpose: request.Purpose, Lane: request.Lane, IsRefusedAsDuplicate: t.isDuplicate(request)}
+		reply.IsRefusedAsObsolete = !t.acceptsKey(c.epoch, request.From.Node.Operator(), request.From.KeyEpoch, request.Lane)
 		if err := t.writeHello(c, request.From.Node, reply); err != nil {
 			return err
 		}
-		return t.acceptHello(c, request)
+		if err := t.acceptHello(c, request); err != nil || c.epoch.IsCurrent() {
+			return err
+		}
+		return fmt.Errorf("this node accepts no connection: %w", errObsoleteKey)
 	})
-	c.peerInstance = request.Instance
+	c.peerInstance, c.peerEpoch = request.Instance, request.From.KeyEpoch
 	return c, request, err
 }
 
 func (t *Transport) writeHello(c connection, to cluster.NodeID, message hello) error {
 	message.ClusterID, message.From, message.To = t.clusterID, t.directory.getOwnAnnouncement(), to
-	message.Instance = t.instance
+	message.Instance, message.NewestEpoch, message.ManifestHash = t.instance, c.epoch.getNewestEpoch(), c.epoch.Manifests.GetNewestHash()
 	payload, err := json.Marshal(message)
 	if err != nil {
 		return err
@@ -165,17 +180,23 @@ func (t *Transport) writeHello(c connection, to cluster.NodeID, message hello) e
 	return err
 }
 
-func readHello(reader io.Reader) (hello, error) {
+func readFrame(reader io.Reader, kind frameKind) ([]byte, error) {
 	var header frameHeader
 	size, err := header.read(reader)
 	if err != nil {
-		return hello{}, err
+		return nil, err
 	}
-	if header.getKind() != frameHello {
-		return hello{}, fmt.Errorf("first frame has kind %d: expected a hello", header.getKind())
+	if header.getKind() != kind {
+		return nil, fmt.Errorf("a frame of the handshake has kind %d: expected %d", header.getKind(), kind)
 	}
 	payload := make([]byte, size)
-	if _, err := io.ReadFull(reader, payload); err != nil {
+	_, err = io.ReadFull(reader, payload)
+	return payload, err
+}
+
+func readHello(reader io.Reader) (hello, error) {
+	payload, err := readFrame(reader, frameHello)
+	if err != nil {
 		return hello{}, err
 	}
 	var message hello
@@ -187,7 +208,14 @@ func readHello(reader io.Reader) (hello, error) {
 
 // acceptHello checks the peer's hello and records its announcement.
 func (t *Transport) acceptHello(c connection, message hello) error {
-	operator, err := identifyOperator(t.config.Manifest, c.tls.ConnectionState())
+	if err := t.compareChains(c, message); err != nil {
+		return err
+	}
+	manifest, err := c.epoch.Manifests.GetManifest(message.From.KeyEpoch)
+	if err != nil {
+		return err
+	}
+	operator, err := identifyOperator(manifest, c.tls.ConnectionState())
 	switch self, from := t.config.Self.ID, message.From.Node; {
 	case err != nil:
 		return err
@@ -201,6 +229,13 @@ func (t *Transport) acceptHello(c connection, message hello) error {
 		return fmt.Errorf("node %s dialed node %s, but this is node %s", from, message.To, self)
 	case message.Lane >= laneCount:
 		return fmt.Errorf("node %s requested lane %d: expected 0 to %d", from, message.Lane, laneCount-1)
+	//guard:reject K3 TestObsoleteKeysCannotConnect
+	case !t.acceptsKey(c.epoch, operator, manifest.Epoch, message.Lane):
+		return fmt.Errorf("node %s: %w", from, errObsoleteKey)
+	case message.IsRefusedAsObsolete:
+		return fmt.Errorf("node %s refuses this node: %w", from, errObsoleteKey)
+	case !isValidNodeID(from):
+		return checkNodeID(from)
 	case t.isDuplicate(message):
 		t.getPeer(from).instance.recordRefusal()
 		return fmt.Errorf("node %s: %w", from, ErrDuplicateNode)

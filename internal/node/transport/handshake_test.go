@@ -27,10 +27,10 @@ func newTestClient() testClient {
 	self := NodeInfo{ID: dialerID, PeerAddress: "127.0.0.1:1", APIURL: "https://client.example"}
 	identity := testKeys[dialerID.Operator()-1].Identity
 	return testClient{
-		config: Config{Manifest: testManifest, Identity: identity, Protocol: "test/1"},
+		config: Config{Credentials: newCredentials(identity), Protocol: "test/1"},
 		hello: hello{
-			ClusterID: testManifest.ComputeClusterID(), From: signAnnouncement(testManifest.ComputeClusterID(), identity, self, 1),
-			To: acceptorID, Purpose: purposeLink, Lane: LaneBulk,
+			ClusterID: testManifest.ComputeClusterID(), From: signAnnouncement(testManifest.ComputeClusterID(), newCredentials(identity), self, 1),
+			To: acceptorID, Purpose: purposeLink, Lane: LaneBulk, ManifestHash: testManifest.ComputeHash(),
 		},
 	}
 }
@@ -39,7 +39,7 @@ func newTestClient() testClient {
 func (c testClient) connect(t *testing.T) (client *tls.Conn, server net.Conn) {
 	t.Helper()
 	listener := listen(t, "127.0.0.1:0")
-	tlsConfig, configError := newTLSConfig(c.config)
+	tlsConfig, configError := newTLSConfig(c.config.Credentials.Identity, c.config.Protocol)
 	payload, encodeError := json.Marshal(c.hello)
 	tcp, dialError := net.Dial("tcp", listener.Addr().String())
 	if err := errors.Join(configError, encodeError, dialError); err != nil {
@@ -61,17 +61,17 @@ func TestHandshakeRejectsMismatches(t *testing.T) {
 	node := startNode(t, acceptorID, nil)
 	_, otherKeys := keyfiletest.NewCluster(2)
 	for expected, edit := range map[string]func(*testClient){
-		"no identity key":      func(c *testClient) { c.config.Identity = otherKeys[1].Identity },
+		"no identity key":      func(c *testClient) { c.config.Credentials.Identity = otherKeys[1].Identity },
 		"application protocol": func(c *testClient) { c.config.Protocol = "test/2" },
 		"has the manifest":     func(c *testClient) { c.hello.ClusterID[0] ^= 1 },
-		"claims to be node":    func(c *testClient) { c.config.Identity = testKeys[2].Identity },
+		"claims to be node":    func(c *testClient) { c.config.Credentials.Identity = testKeys[2].Identity },
 		"dialed node 1.2":      func(c *testClient) { c.hello.To++ },
 		"requested lane 3":     func(c *testClient) { c.hello.Lane = laneCount },
 		"invalid signature":    func(c *testClient) { c.hello.From.Node++ },
 		"node ID 2.200":        func(c *testClient) { c.hello.From.Node = cluster.NewNodeID(2, 200) },
 		"expected at most":     func(c *testClient) { c.hello.From.APIURL = strings.Repeat("a", maxControlSize) },
 		"has this node's ID": func(c *testClient) {
-			c.config.Identity, c.hello.From.Node = testKeys[0].Identity, acceptorID
+			c.config.Credentials.Identity, c.hello.From.Node = testKeys[0].Identity, acceptorID
 		},
 	} {
 		client := newTestClient()

@@ -23,7 +23,7 @@ const (
 	socketBufferSize = 128 << 10
 
 	// Until its hello is accepted, a connection may send maxHandshakeSize bytes in all.
-	maxHandshakeSize     = 16 << 10
+	maxHandshakeSize     = 16<<10 + maxCertificateSize
 	maxHandshakes        = 2048
 	maxHandshakesPerHost = 256
 )
@@ -42,6 +42,8 @@ const (
 	fastDialDuration     = 5 * time.Minute
 	slowDialInterval     = time.Second
 	introductionInterval = 500 * time.Millisecond
+	// fallbackDuration is how long a newcomer is dialed at its announced address after the configured one has failed.
+	fallbackDuration = 5 * time.Second
 
 	// A node reports its neighbors after each change and at least every gossipInterval.
 	gossipInterval       = 5 * time.Second

@@ -18,6 +18,7 @@ import (
 var (
 	errReplaced        = errors.New("the peer opened a new connection")
 	errClosing         = errors.New("this node is shutting down")
+	errActivated       = errors.New("this node activated a key epoch during the handshake")
 	errQueueFull       = errors.New("the send queue is full")
 	errMessageTooLarge = fmt.Errorf("a message exceeds %d bytes", MaxMessageSize)
 	errMemoryExhausted = fmt.Errorf("the links to this operator hold more than %d bytes", maxOperatorMemory)
@@ -51,7 +52,8 @@ type link struct {
 // runLink serves a connection until it ends. It replaces the lane's previous link, which the peer
 // has evidently given up.
 func (t *Transport) runLink(c connection, peer cluster.NodeID, lane Lane) {
-	instance := &t.getPeer(peer).instance
+	peerState := c.epoch.getPeer(peer, c.peerEpoch)
+	instance := &peerState.instance
 	if !instance.acquire(c.peerInstance) { // Another process has completed its handshake in the meantime.
 		c.socket.Close()
 		return
@@ -63,17 +65,22 @@ func (t *Transport) runLink(c connection, peer cluster.NodeID, lane Lane) {
 	defer close(l.finished)
 	defer context.AfterFunc(t.ctx, func() { time.AfterFunc(drainTimeout, func() { l.cancel(errClosing) }) })()
 
-	state := &t.getPeer(peer).lanes[lane]
+	state := &peerState.lanes[lane]
 	if previous := state.latest.Swap(l); previous != nil {
 		previous.cancel(errReplaced)
 		<-previous.finished
 	}
 	c.socket.enableBuffering()
-	l.id = Link{Peer: peer, Lane: lane, ConnectionID: lastConnectionID.Add(1)}
+	l.id = Link{Peer: peer, Lane: lane, ConnectionID: lastConnectionID.Add(1), KeyEpoch: c.peerEpoch}
 	var writer sync.WaitGroup
 	writer.Go(func() { t.writeFrames(l) })
 
-	t.updateLinks(func(links []*link) []*link { return append(links, l) })
+	t.updateLinks(func(links []*link) []*link {
+		if t.epoch.Load() != c.epoch {
+			l.cancel(errActivated)
+		}
+		return append(links, l)
+	})
 	state.current.Store(l)
 	if lane == LaneConsensus {
 		t.config.Logger.Info("peer connected", "peer", peer.String())
@@ -118,6 +125,14 @@ func (l *link) enqueue(message []byte) bool {
 	l.queue.data = growBuffer(l.queue.data, len(message))
 	l.queue.appendMessage(message)
 	return true
+}
+
+// enqueueFrame queues a control frame behind the queued messages, and has it sent at once.
+func (l *link) enqueueFrame(kind frameKind, payload []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queue = frameBuffer{data: appendFrame(l.queue.data, kind, payload)}
+	l.wakeWriter()
 }
 
 // reserveQueueSpace accounts for a message that takes the queue to queueSize bytes. The caller holds mutex.
@@ -207,6 +222,9 @@ func (t *Transport) readFrames(l *link) error {
 	var header frameHeader
 	for {
 		size, err := header.read(l.tls)
+		if err == nil {
+			err = t.checkLinkKey(l)
+		}
 		if err != nil {
 			return err
 		}
@@ -240,6 +258,10 @@ func (t *Transport) readPayload(l *link, kind frameKind, size int) error {
 		return err
 	case frameKeepalive:
 		return nil
+	case frameCertificate:
+		return t.handleCertificate(payload)
+	case frameProof:
+		return t.handleProof(l, payload)
 	case frameAnnouncement:
 		var message announcement
 		if err := json.Unmarshal(payload, &message); err != nil {

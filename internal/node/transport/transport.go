@@ -6,12 +6,14 @@
 //
 // A node needs the address of only one other node. It learns the rest from announcements that
 // their operators signed, and introduces itself to the nodes that have to dial it.
+//
+// A handshake needs keys of the newest manifest. Open links move to a later one in place, and an operator that it
+// has removed keeps only LaneConsensus, for as long as the node needs that.
 package transport
 
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,7 +22,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 )
 
 // Lane selects one of the connections to a peer, so that bulk data never delays a heartbeat.
@@ -43,13 +47,23 @@ type Link struct {
 	Lane Lane
 	// ConnectionID is unique among the connections of this process, and rises with each new one.
 	ConnectionID uint64
+	// KeyEpoch is the one whose key the peer has proved.
+	KeyEpoch api.KeyEpoch
+}
+
+// Epochs is the node's state of key epochs.
+type Epochs interface {
+	// Activate takes a chain that a peer has shown. If it extends the node's, it calls SetCredentials before it returns.
+	Activate(*cluster.ManifestChain)
+	// NeedsDeparted reports whether the operator that the newest manifest has removed may still have links.
+	NeedsDeparted() bool
 }
 
 // Handler receives a link's events on that link's reader goroutine: connect, then messages in
 // order, then disconnect. Different links call it concurrently. While a call blocks, the link
 // reads nothing, and the peer's send queue grows.
 type Handler interface {
-	// HandleConnect is called once Send reaches the link.
+	// HandleConnect is called once Send reaches the link, and again, with a new ConnectionID, when the peer proves a later KeyEpoch.
 	HandleConnect(Link)
 	// HandleDisconnect is called once Send no longer reaches the link.
 	HandleDisconnect(Link)
@@ -67,9 +81,9 @@ type NodeInfo struct {
 
 // Config configures a Transport.
 type Config struct {
-	Manifest *cluster.Manifest
-	// Identity is the private key of Self.ID's operator.
-	Identity ed25519.PrivateKey
+	// Credentials are those of Self.ID's operator at the start.
+	Credentials *secrets.Credentials
+	Epochs      Epochs
 	// Self is what this node announces.
 	Self NodeInfo
 	// Protocol names the format of the messages and its version, such as "node/1". Nodes connect
@@ -90,7 +104,7 @@ type Transport struct {
 	config    Config
 	clusterID cluster.ID
 	instance  instanceID
-	tls       *tls.Config
+	epoch     atomic.Pointer[epochState]
 	directory *directory
 	problems  problemLog
 
@@ -103,7 +117,8 @@ type Transport struct {
 	// memoryQuotas bounds what all nodes of one operator together can make this node hold.
 	memoryQuotas [cluster.OperatorCount]quota
 	// links is a copy-on-write list of the open links, so that Flush takes no lock.
-	links      atomic.Pointer[[]*link]
+	links atomic.Pointer[[]*link]
+	// linksMutex also guards changes of epoch.
 	linksMutex sync.Mutex
 }
 
@@ -112,11 +127,12 @@ func Start(config Config) (*Transport, error) {
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("transport: %w", err)
 	}
-	tlsConfig, err := newTLSConfig(config)
+	epoch, err := newEpochState(nil, config.Credentials, config.Protocol)
 	if err != nil {
 		return nil, fmt.Errorf("transport: %w", err)
 	}
-	t := &Transport{config: config, clusterID: config.Manifest.ComputeClusterID(), instance: instanceID(rand.Uint64()), tls: tlsConfig}
+	t := &Transport{config: config, clusterID: epoch.Manifests.GetClusterID(), instance: instanceID(rand.Uint64())}
+	t.epoch.Store(epoch)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.problems.logger = config.Logger
 	t.directory = newDirectory(config)
@@ -135,8 +151,8 @@ func (c *Config) validate() error {
 	if err := c.Self.validate(); err != nil {
 		return err
 	}
-	identityKey := [32]byte(c.Identity.Public().(ed25519.PublicKey))
-	if operator := c.Self.ID.Operator(); c.Manifest.Operators[operator-1].IdentityKey != identityKey {
+	identityKey := [32]byte(c.Credentials.Identity.Public().(ed25519.PublicKey))
+	if operator := c.Self.ID.Operator(); c.Credentials.Manifest.Operators[operator-1].IdentityKey != identityKey {
 		return fmt.Errorf("identity key %x is not that of operator %d in the manifest", identityKey, operator)
 	}
 	for id, address := range c.Peers {
@@ -187,17 +203,17 @@ func (t *Transport) ListNodes() []NodeInfo { return t.directory.listNodes() }
 // Close sends what is queued, waits up to 500 ms for the peers to read it, and closes all links.
 // No handler runs after it returns.
 func (t *Transport) Close() {
+	t.linksMutex.Lock() // SetCredentials then starts no goroutine.
 	t.cancel()
+	t.linksMutex.Unlock()
 	t.config.Listener.Close()
 	t.waitGroup.Wait()
 }
 
-// getPeer returns nil if id is out of range.
+// getPeer returns a node of the newest manifest's operators, or nil if id is out of range.
 func (t *Transport) getPeer(id cluster.NodeID) *peer {
-	if !isValidNodeID(id) {
-		return nil
-	}
-	return &t.peers[id.Operator()-1][id.Number()-1]
+	e := t.epoch.Load()
+	return e.getPeer(id, e.getNewestEpoch())
 }
 
 func (t *Transport) getMemoryQuota(id cluster.NodeID) *quota { return &t.memoryQuotas[id.Operator()-1] }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
 	"github.com/cuvane/cuvane/internal/node/transport"
@@ -53,15 +54,19 @@ func (e *exchange) run(ctx context.Context, node *config.Node, manifest *cluster
 	defer listener.Close()
 	e.events, e.finished = make(chan event), make(chan struct{})
 	keys := e.agreement.keys
+	manifests, err := cluster.NewManifestChain(manifest)
+	if err != nil {
+		return err
+	}
 	peers, err := transport.Start(transport.Config{
-		Manifest: manifest,
-		Identity: keys.Identity,
-		Self:     transport.NodeInfo{ID: cluster.NewNodeID(keys.Operator, 1), PeerAddress: node.PeerAddress, APIURL: node.APIURL},
-		Protocol: protocol,
-		Listener: listener,
-		Peers:    node.GetPeerAddresses(),
-		Handler:  e,
-		Logger:   e.logger,
+		Credentials: &secrets.Credentials{Manifests: manifests, Manifest: manifest, Identity: keys.Identity},
+		Epochs:      firstEpochOnly{},
+		Self:        transport.NodeInfo{ID: cluster.NewNodeID(keys.Operator, 1), PeerAddress: node.PeerAddress, APIURL: node.APIURL},
+		Protocol:    protocol,
+		Listener:    listener,
+		Peers:       node.GetPeerAddresses(),
+		Handler:     e,
+		Logger:      e.logger,
 	})
 	if err != nil {
 		return err
@@ -147,3 +152,9 @@ func (e *exchange) HandleMessages(link transport.Link, messages [][]byte) {
 	case <-e.finished:
 	}
 }
+
+// firstEpochOnly implements transport.Epochs for a cluster that does not exist yet.
+type firstEpochOnly struct{}
+
+func (firstEpochOnly) Activate(*cluster.ManifestChain) {}
+func (firstEpochOnly) NeedsDeparted() bool             { return false }

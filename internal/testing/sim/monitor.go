@@ -177,7 +177,7 @@ func (m *monitor) checkEntry(applier cluster.NodeID, committed *reference, entry
 		return
 	}
 	holders := m.damaged
-	for _, n := range w.nodes {
+	for _, n := range w.listMachines() {
 		if n.isDishonest {
 			holders = holders.With(n.id.Operator())
 		} else if stored := n.storage.disks[committed.shard]; stored != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 )
 
 const (
@@ -26,6 +27,8 @@ type packet struct {
 	// progress: it arrives once and in order, or the connection closes.
 	needsStream bool
 	data        []byte
+	// credentials, if set, replaces data. It stands for the certificates and the proof of a key.
+	credentials *secrets.Credentials
 }
 
 // route is one direction between two nodes.
@@ -47,6 +50,7 @@ type impairment struct {
 // link is one process's end of a connection.
 type link struct {
 	peers.Link
+	bulk  peers.Link
 	owner *process
 	other *link
 	// isClosed says that owner has been told of the disconnection.
@@ -91,12 +95,16 @@ func (n *network) heal() { clear(n.impairments) }
 
 func (n *network) maintainLinks() {
 	w := n.world
-	for i, a := range w.nodes {
-		for _, b := range w.nodes[:i] {
+	machines := w.listMachines()
+	for i, a := range machines {
+		for _, b := range machines[:i] {
 			isReachable := a.process != nil && b.process != nil && a.id != b.id &&
 				!n.impairments[route{a, b}].isCut && !n.impairments[route{b, a}].isCut
 			isOpenAtA, isOpenAtB := n.reviewLink(a, b, isReachable), n.reviewLink(b, a, isReachable)
-			if isReachable && !isOpenAtA && !isOpenAtB {
+			if !isReachable || isOpenAtA || isOpenAtB {
+				continue
+			}
+			if isAcceptedByA, isAcceptedByB := a.process.runHandshake(b.process), b.process.runHandshake(a.process); isAcceptedByA && isAcceptedByB {
 				first, second := a.process.openLink(b), b.process.openLink(a)
 				first.other, second.other = second, first
 			}
@@ -111,7 +119,8 @@ func (n *network) reviewLink(from, to *node, isReachable bool) (isOpen bool) {
 		return false
 	}
 	l := from.process.links[to]
-	if isReachable && l.other.owner == to.process && !l.other.isClosed {
+	isAccepted := n.world.now < from.process.proofDeadline || from.process.acceptsKey(l.Link)
+	if isReachable && l.other.owner == to.process && !l.other.isClosed && isAccepted {
 		l.aliveAt = n.world.now
 	} else if isReachable || n.world.now-l.aliveAt >= deadLinkTimeout {
 		l.close()
@@ -121,18 +130,19 @@ func (n *network) reviewLink(from, to *node, isReachable bool) (isOpen bool) {
 
 // openLink first closes a link to another node of the same ID, because the transport keeps one for each ID.
 func (p *process) openLink(to *node) *link {
-	for _, other := range p.world.nodes {
-		if replaced := p.links[other]; replaced != nil && other.id == to.id {
+	p.lastConnectionID++
+	opened := peers.Link{Peer: to.id, ConnectionID: p.lastConnectionID, KeyEpoch: to.process.credentials.Manifest.Epoch}
+	l := &link{Link: opened, bulk: opened, owner: p, aliveAt: p.world.now}
+	for _, other := range p.world.listMachines() {
+		if replaced := p.links[other]; replaced != nil && other.id == to.id && replaced.isToDeparted() == l.isToDeparted() {
 			replaced.close()
 		}
 	}
-	p.lastConnectionID++
-	l := &link{Link: peers.Link{Peer: to.id, ConnectionID: p.lastConnectionID}, owner: p, aliveAt: p.world.now}
 	p.links[to] = l
 	p.schedule(0, func() {
 		p.program.HandleConnect(l.Link)
 		if p.set != nil && p.world.hasBaseWallets {
-			p.set.HandleBulkConnect(l.Link)
+			p.set.HandleBulkConnect(l.bulk)
 		}
 	})
 	return l
@@ -145,7 +155,7 @@ func (l *link) close() {
 		l.owner.schedule(0, func() {
 			l.owner.program.HandleDisconnect(l.Link)
 			if l.owner.set != nil && l.owner.world.hasBaseWallets {
-				l.owner.set.HandleBulkDisconnect(l.Link)
+				l.owner.set.HandleBulkDisconnect(l.bulk)
 			}
 		})
 	}
@@ -153,7 +163,7 @@ func (l *link) close() {
 
 // closeLinks closes p's connections, and tells the peers that it can reach.
 func (n *network) closeLinks(p *process) {
-	for _, to := range n.world.nodes {
+	for _, to := range n.world.listMachines() {
 		if l := p.links[to]; l != nil {
 			l.close()
 			if !n.impairments[route{p.node, to}].isCut {
@@ -164,25 +174,26 @@ func (n *network) closeLinks(p *process) {
 }
 
 func (n *network) send(from *process, sent *packet) {
-	w := n.world
-	for _, to := range w.nodes {
-		l := from.links[to]
-		if to.id != sent.to || l == nil {
-			continue
+	for _, to := range n.world.listMachines() {
+		if l := from.links[to]; to.id == sent.to && l != nil && !l.isToDeparted() {
+			n.sendOnLink(l, sent)
 		}
-		faults := n.impairments[route{from.node, to}]
-		if sent.needsStream {
-			if faults = (impairment{isCut: faults.isCut, delay: faults.delay}); faults.isCut {
-				l.close()
-			}
+	}
+}
+
+func (n *network) sendOnLink(l *link, sent *packet) {
+	w, faults := n.world, n.impairments[route{l.owner.node, l.other.owner.node}]
+	if sent.needsStream {
+		if faults = (impairment{isCut: faults.isCut, delay: faults.delay}); faults.isCut {
+			l.close()
 		}
-		if faults.isCut || faults.lossPercent > 0 && w.drawPercent(faults.lossPercent) {
-			continue
-		}
+	}
+	if faults.isCut || faults.lossPercent > 0 && w.drawPercent(faults.lossPercent) {
+		return
+	}
+	n.transmit(l, sent, faults)
+	if faults.duplicatePercent > 0 && w.drawPercent(faults.duplicatePercent) {
 		n.transmit(l, sent, faults)
-		if faults.duplicatePercent > 0 && w.drawPercent(faults.duplicatePercent) {
-			n.transmit(l, sent, faults)
-		}
 	}
 }
 
@@ -207,6 +218,10 @@ func (n *network) transmit(l *link, sent *packet, faults impairment) {
 
 func (n *network) deliver(receiver *link, received *packet) {
 	w, sender := n.world, receiver.other.owner.node
+	if received.credentials != nil {
+		receiver.handleCredentials(received)
+		return
+	}
 	var record [16]byte
 	binary.LittleEndian.PutUint64(record[:], uint64(w.now))
 	binary.LittleEndian.PutUint64(record[8:], uint64(sender.id)<<48|uint64(received.to)<<32|uint64(len(received.data)))
@@ -220,5 +235,5 @@ func (n *network) deliver(receiver *link, received *packet) {
 		return
 	}
 	w.monitor.noteDelivery(sender.id, received.to, id, message)
-	receiver.owner.program.HandleMessage(receiver.Link, id, message)
+	receiver.owner.program.HandleMessage(*receiver.getLane(received.isBulk), id, message)
 }

@@ -21,6 +21,9 @@ type node struct {
 	world   *world
 	id      cluster.NodeID
 	storage *storage
+	// keyFiles and manifests stand for the files beside the key file.
+	keyFiles  *secrets.Store
+	manifests *cluster.ManifestChain
 	// process is nil while the node is down.
 	process     *process
 	clockOffset time.Duration
@@ -44,6 +47,7 @@ type node struct {
 func (w *world) addNode(id cluster.NodeID) *node {
 	n := &node{world: w, id: id}
 	n.storage = newStorage(n)
+	n.keyFiles, n.manifests = secrets.NewStore(id.Operator(), w.credentials.secrets[id.Operator()-1]), must(cluster.NewManifestChain(w.credentials.manifest))
 	w.nodes = append(w.nodes, n)
 	return n
 }
@@ -66,6 +70,9 @@ type process struct {
 	startedAt        time.Duration
 	links            map[*node]*link
 	lastConnectionID uint64
+	credentials      *secrets.Credentials
+	// proofDeadline is the end of proofTimeout.
+	proofDeadline time.Duration
 
 	isStopped, hasFailed, isStopping, isWorkScheduled bool
 	// lastPassAt is when a shard last ran. If hasFailed is set, the disk failed in that pass.
@@ -92,7 +99,7 @@ func (n *node) start() {
 	w, p := n.world, n.startProcess()
 	p.chains = w.newChains()
 	p.set = shard.NewSet(shard.Config{
-		Self: n.id, Manifest: w.credentials.manifest, KeyFiles: secrets.NewStore(n.id.Operator(), w.credentials.secrets[n.id.Operator()-1]), Rules: n,
+		Self: n.id, Manifests: n.manifests, SaveManifests: p.saveManifests, KeyFiles: n.keyFiles, Rules: n,
 		Chains: p.chains, Bans: n.loadBans(), Tuning: w.tuning,
 		Clock: p, Network: p, Storage: n.storage, Driver: p, Random: w.source, Logger: w.logger.With("node", n.id),
 		AppliedRecoveryTimes: n.appliedRecoveryTimes,
@@ -113,11 +120,19 @@ func (n *node) loadBans() *peers.Bans {
 	})
 }
 
+func (p *process) saveManifests(manifests *cluster.ManifestChain) error {
+	if !p.isStopped {
+		p.manifests = manifests
+	}
+	return nil
+}
+
 // startProcess returns a process whose program the caller must set.
 func (n *node) startProcess() *process {
 	w := n.world
 	w.logger.Info("starting", "node", n.id, "trust", n.storage.trust)
 	p := &process{node: n, startedAt: w.now, links: map[*node]*link{}, appliedIndexes: make([]uint64, w.shardCount)}
+	p.credentials = n.keyFiles.SelectCredentials(n.manifests)
 	n.process, n.storage.trustAtStart = p, n.storage.trust
 	if n.storage.trust == disk.TrustNone {
 		n.storage.trust = disk.TrustProven // an empty store has no earlier version

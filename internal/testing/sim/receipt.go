@@ -30,7 +30,7 @@ func (w *world) submitWithReceipt(set *shard.Set, request *logformat.Request, do
 				done(ledger.Outcome{Problem: api.NewProblem(api.ProblemUnavailable, "%v", err)}, nil)
 				return
 			}
-			if err := c.verifyReceipt(id, verdict.Leaf, collected); err != nil {
+			if err := w.verifyReceipt(id, verdict.Leaf, collected); err != nil {
 				w.fail("the receipt of %+v is invalid: %v", verdict.Key, err)
 			}
 			w.coverage["receipt "+string(collected.Level)]++
@@ -39,6 +39,7 @@ func (w *world) submitWithReceipt(set *shard.Set, request *logformat.Request, do
 	})
 }
 
-func (c *credentials) verifyReceipt(id cluster.Shard, leaf api.Hash, collected *api.Receipt) error {
-	return must(cluster.NewManifestChain(c.manifest)).VerifyReceipt(id, leaf, collected)
+// verifyReceipt takes any epoch that a node has activated. An SDK would repeat a call whose receipt is not of the newest.
+func (w *world) verifyReceipt(id cluster.Shard, leaf api.Hash, collected *api.Receipt) error {
+	return w.findNewestChain().Truncate(collected.Epoch).VerifyReceipt(id, leaf, collected)
 }

@@ -39,7 +39,7 @@ func (s *scenario) canProveAtLevel(claim receipt.VerdictLeaf, level api.ReceiptL
 		n.process.set.HandleMessage(peers.Link{Peer: s.nodes[0].id}, 0, &peerproto.ReceiptRequest{Level: level, Keys: []peerproto.VerdictKey{claim.Key}})
 	}
 	s.runFor(time.Second)
-	return c.verifyReceipt(0, claim.Leaf, forged) == nil
+	return s.verifyReceipt(0, claim.Leaf, forged) == nil
 }
 
 func (s *scenario) canProve(claim receipt.VerdictLeaf) bool {

@@ -77,8 +77,10 @@ func getCommands(entry disk.Entry) []byte {
 }
 
 // isMembershipStable reports whether every joint configuration has been left. After the first entry,
-// membership changes come in pairs.
-func (r *reference) isMembershipStable() bool { return r.changeCount%2 == 1 }
+// membership changes come in pairs, but for one in each key epoch.
+func (r *reference) isMembershipStable() bool {
+	return (r.changeCount+int(r.ledger.GetManifest().Epoch))%2 == 1
+}
 
 // findLastMatch returns the index up to which log holds the committed entries.
 func (r *reference) findLastMatch(log disk.Log) uint64 {

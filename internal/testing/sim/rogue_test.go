@@ -45,7 +45,7 @@ func (s *scenario) startRogue(dishonest []*node) *rogue {
 	}
 	r.process.program, r.log = r, syncingLog{n.storage.disks[0].Log(), n.storage}
 	r.replica = must(replica.New(replica.Config{
-		Cluster: c.clusterID, Self: n.id, Manifest: c.manifest, Identity: c.secrets[n.id.Operator()-1].Identity,
+		Cluster: c.clusterID, Self: n.id, Manifest: c.manifest, FindIdentity: n.keyFiles.SelectCredentials(n.manifests).FindIdentity,
 		Log: r.log, Trust: disk.TrustProven, Random: s.source, Host: r,
 	}, r.process.GetMonotonicTime()))
 	s.forceLeader(s.nodes, func() bool { return r.replica.GetStatus().IsLeader })

@@ -46,11 +46,13 @@ type world struct {
 	random *rand.Rand
 	logger *slog.Logger
 
-	now           time.Duration
-	events        eventQueue
-	eventCount    uint64
-	credentials   *credentials
-	nodes         []*node
+	now         time.Duration
+	events      eventQueue
+	eventCount  uint64
+	credentials *credentials
+	nodes       []*node
+	// departedNodes holds those of removed operators. Only the network and the monitor know them.
+	departedNodes []*node
 	network       *network
 	monitor       *monitor
 	history       *history.History

@@ -12,7 +12,7 @@ import (
 
 // EpochProgress is a shard's progress through the key epoch in force, and toward the next.
 type EpochProgress struct {
-	// Proposal is the encoded cluster.Proposal of the selected successor, or nil. ProposalIndex is the log index of its selection.
+	// Proposal is the Data of the latest logformat.ProposeEpoch with an effect since the switch, or nil. ProposalIndex is its log index.
 	Proposal      []byte
 	ProposalIndex uint64
 	// OldestEpoch is the earliest key epoch that is not retired.

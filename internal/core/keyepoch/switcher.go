@@ -1,0 +1,166 @@
+// Package keyepoch moves one shard to the next key epoch.
+//
+// Shard 0 first selects a proposal. Its continuing operators attest that, and three attestations make the
+// certificate, which every node activates. Then each shard's leader appends the certificate, three continuing
+// operators attest that entry, and the leader appends their attestations as the switch. A membership change follows.
+//
+// Attestations are items of package fork's cleared level, so three exist on one log at most (K2, K7). A Switcher
+// stores nothing: it derives each step from the ledger and the node's chain, and repeats it until it has an effect.
+package keyepoch
+
+import (
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/core/secrets"
+)
+
+const (
+	// retryInterval is the period at which a step is repeated.
+	retryInterval = 200 * time.Millisecond
+	// proposalLifetime is how long a replica tries to have a proposal selected.
+	proposalLifetime = 15 * time.Second
+	// omissionTimeout is how long a leader may omit a step. It doubles each time that a follower fails to replace the leader.
+	omissionTimeout = 2 * time.Second
+	// rejectionDuration is how long the followers then ignore that leader, so that they elect another.
+	rejectionDuration = time.Second
+)
+
+// Host is the replica of a Switcher.
+type Host interface {
+	GetCredentials() *secrets.Credentials
+	// Activate makes manifests the node's chain, if it extends that.
+	Activate(manifests *cluster.ManifestChain)
+	// Broadcast sends message to the shard's other replicas.
+	Broadcast(message peerproto.Message)
+	// ReleaseWhenCleared calls release once index is cleared. It may never call it.
+	ReleaseWhenCleared(index uint64, release func())
+	// ProposeCommands and ProposeKeyEpoch do nothing unless the replica leads.
+	ProposeCommands(commands []byte)
+	ProposeKeyEpoch(manifests *cluster.ManifestChain)
+}
+
+// Config holds all that a Switcher uses.
+type Config struct {
+	Ledger   *ledger.Ledger
+	KeyFiles *secrets.Store
+	Clock    peers.Clock
+	Host     Host
+}
+
+// step identifies what the leader must append. The zero value means nothing.
+type step struct {
+	kind    stepKind
+	inForce *cluster.ManifestChain
+}
+
+type stepKind uint8
+
+const (
+	stepSelect stepKind = iota + 1
+	stepCertificate
+	stepSwitch
+	stepMembership
+)
+
+// Switcher is one replica's part in the switch. It runs on the shard's event loop.
+type Switcher struct {
+	config Config
+	attestations
+
+	// proposal is valid, and waits for its selection until proposalDeadline.
+	proposal         []byte
+	proposalDeadline time.Duration
+
+	dueStep   step
+	nextRetry time.Duration
+
+	// leader must carry out dueStep by leaderDeadline.
+	leader                        cluster.NodeID
+	leaderTimeout, leaderDeadline time.Duration
+	rejectedLeader                cluster.NodeID
+	rejectedUntil                 time.Duration
+}
+
+// NewSwitcher returns the Switcher of a replica.
+func NewSwitcher(config Config) *Switcher { return &Switcher{config: config} }
+
+// AddProposal has shard 0 select an encoded cluster.Proposal, unless another one is first.
+func (s *Switcher) AddProposal(now time.Duration, data []byte) {
+	if s.proposal != nil || s.selected != nil {
+		return
+	}
+	if s.config.Ledger.CheckProposal(data, s.config.Clock.GetWallTime()) == nil {
+		s.proposal, s.proposalDeadline, s.nextRetry = data, now+proposalLifetime, now
+	}
+}
+
+// IsRejected reports whether the replica must ignore the Raft messages of node, because it has omitted a step as the leader.
+func (s *Switcher) IsRejected(now time.Duration, node cluster.NodeID) bool {
+	return node == s.rejectedLeader && now < s.rejectedUntil
+}
+
+// Process acts on the entries that a trusted replica has applied. It returns the leader if it has just rejected that.
+func (s *Switcher) Process(now time.Duration, status *replica.Status) (rejected cluster.NodeID) {
+	if s.followSelection() {
+		s.proposal, s.nextRetry = nil, now
+	} else if now >= s.proposalDeadline {
+		s.proposal = nil
+	}
+	if due := s.findDueStep(status); due != s.dueStep || status.Leader != s.leader && status.Leader != 0 {
+		s.dueStep, s.leader, s.nextRetry, s.rejectedUntil = due, status.Leader, now, 0
+		s.leaderTimeout, s.leaderDeadline = omissionTimeout, now+omissionTimeout
+	}
+	if now >= s.nextRetry {
+		s.nextRetry = now + retryInterval
+		s.attest()
+		s.proposeDueStep()
+	}
+	if s.dueStep.kind == 0 || status.IsLeader || status.Leader == 0 || now < s.leaderDeadline {
+		return 0
+	}
+	s.leaderTimeout *= 2
+	s.leaderDeadline, s.rejectedLeader, s.rejectedUntil = now+s.leaderTimeout, s.leader, now+rejectionDuration
+	return s.leader
+}
+
+func (s *Switcher) findDueStep(status *replica.Status) step {
+	inForce, activated := s.config.Ledger.GetManifests(), s.config.Host.GetCredentials().Manifests
+	switch epoch := inForce.GetNewest().Epoch; {
+	case status.KeyEpoch < epoch:
+		return step{stepMembership, inForce}
+	case s.isCertified():
+		if s.collected.Attesters.Len() >= cluster.Threshold {
+			return step{stepSwitch, inForce}
+		}
+	case activated.GetNewest().Epoch > epoch && activated.ContainsManifest(inForce.GetNewestHash()):
+		return step{stepCertificate, inForce}
+	case s.proposal != nil:
+		return step{stepSelect, inForce}
+	}
+	return step{}
+}
+
+func (s *Switcher) proposeDueStep() {
+	host, inForce := s.config.Host, s.dueStep.inForce
+	switch s.dueStep.kind {
+	case stepSelect:
+		host.Broadcast(&peerproto.EpochProposal{Data: s.proposal})
+		host.ProposeCommands(logformat.AppendProposeEpoch(nil, logformat.ProposeEpoch{Data: s.proposal}))
+	case stepCertificate:
+		certificate := host.GetCredentials().Manifests.GetCertificate(inForce.GetNewest().Epoch + 1)
+		host.ProposeCommands(logformat.AppendProposeEpoch(nil, logformat.ProposeEpoch{Data: certificate}))
+	case stepSwitch:
+		host.ProposeCommands(logformat.AppendSwitchEpoch(nil, &logformat.SwitchEpoch{
+			Certificate: s.config.Ledger.GetCertifiedManifests().GetCertificate(inForce.GetNewest().Epoch + 1),
+			Statement:   s.collected.Statement, Attesters: s.collected.Attesters, Signatures: s.collected.Signatures,
+		}))
+	case stepMembership:
+		host.ProposeKeyEpoch(inForce)
+	}
+}

@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"github.com/cuvane/cuvane/internal/core/alarm"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/secrets"
+)
+
+// GetCredentials returns the chain of manifests that the node has activated, with its identity there.
+func (s *Set) GetCredentials() *secrets.Credentials { return s.credentials.Load() }
+
+// Activate makes manifests the node's chain if it extends that, and takes up a key file that was missing. It returns
+// once the chain is durable.
+func (s *Set) Activate(manifests *cluster.ManifestChain) {
+	s.links.mutex.Lock()
+	defer s.links.mutex.Unlock()
+	previous := s.GetCredentials()
+	_, conflict := previous.Manifests.Merge(manifests)
+	//guard:reject K2 sim.TestNodeActivatesOneSuccessor
+	if conflict != nil {
+		s.Alarms.Raise(alarm.ManifestConflict, 0, conflict.Error())
+		return
+	}
+	isNewEpoch := manifests.GetNewest().Epoch > previous.Manifests.GetNewest().Epoch
+	if !isNewEpoch {
+		manifests = previous.Manifests
+	}
+	//guard:reject K2 sim.TestNodeActivatesOneSuccessor only=SaveManifests
+	if isNewEpoch && s.config.SaveManifests(manifests) != nil {
+		return
+	}
+	next := previous.Extend(manifests)
+	if !isNewEpoch && next.Manifest == previous.Manifest {
+		return
+	}
+	if isNewEpoch {
+		s.demoteLinks(manifests)
+		s.resetSigning(manifests)
+	}
+	// The certificate thus precedes, on each link, every statement that needs it.
+	s.config.Network.SetCredentials(next)
+	s.credentials.Store(next)
+	if isNewEpoch {
+		s.connect(s.getLoopbackLink())
+	}
+	s.config.Logger.Info("activated a key epoch", "epoch", manifests.GetNewest().Epoch, "manifest", manifests.GetNewestHash(),
+		"has_key_file", next.IsCurrent(), "has_departed", next.HasDeparted())
+}
+
+// resetSigning needs the signer to have no link.
+func (s *Set) resetSigning(manifests *cluster.ManifestChain) {
+	s.config.Bans.SetManifests(manifests)
+	s.signer.DiscardPrecomputation(manifests.GetNewest().Epoch)
+}
+
+func (s *Set) getLoopbackLink() peers.Link {
+	epoch := s.GetCredentials().Manifests.GetNewest().Epoch
+	return peers.Link{Peer: s.config.Self, ConnectionID: uint64(epoch), KeyEpoch: epoch}
+}
+
+// NeedsDeparted reports whether a replica of this node has yet to switch, and so exchanges heads with a departed operator.
+func (s *Set) NeedsDeparted() bool {
+	for _, shard := range s.shards {
+		if status := shard.GetStatus(); status.IsHosted && !status.IsRemoved && status.LedgerEpoch < s.GetCredentials().Manifests.GetNewest().Epoch {
+			return true
+		}
+	}
+	return false
+}
+
+// ProposeEpoch passes an encoded cluster.Proposal to the replicas of shard 0. The caller repeats it until a successor is selected.
+func (s *Set) ProposeEpoch(proposal []byte) {
+	for _, node := range s.Peers.GetView().ListReplicaNodes(0) {
+		s.network.Send(node, 0, &peerproto.EpochProposal{Data: proposal})
+	}
+}

@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/secrets"
+)
+
+// activateLoggedCertificate must precede the releaser's next pass, which signs a head that covers the certificate's entry.
+func (m *member) activateLoggedCertificate() {
+	if certified := m.ledger.GetCertifiedManifests(); certified != m.certified {
+		m.certified = certified
+		m.set.Activate(certified)
+	}
+}
+
+func (m *member) processSwitch() {
+	if rejected := m.switcher.Process(m.now, &m.status.Status); rejected != 0 {
+		m.logger.Warn("replacing a leader that omits a step toward the next key epoch", "leader", rejected)
+		m.replica.HandleDisconnect(rejected)
+	}
+}
+
+func (h host) GetCredentials() *secrets.Credentials { return h.set.GetCredentials() }
+
+func (h host) SendToDeparted(message *peerproto.Heads) {
+	h.set.config.Network.SendToDeparted(h.shard.id, message)
+}
+
+// Activate is deferred, because the caller may be the releaser.
+func (h host) Activate(manifests *cluster.ManifestChain) {
+	h.shard.post(func() { h.set.Activate(manifests) })
+}
+
+func (h host) Broadcast(message peerproto.Message) {
+	for _, node := range h.ListPeerNodes() {
+		h.set.network.Send(node, h.shard.id, message)
+	}
+}
+
+func (h host) ReleaseWhenCleared(index uint64, release func()) {
+	h.releaseWhenCleared(h.set.config.Self.Operator(), index, release)
+}
+
+func (h host) ProposeCommands(commands []byte) {
+	if h.coordinator != nil {
+		h.coordinator.ProposeCommands(commands)
+	}
+}
+
+func (h host) ProposeKeyEpoch(manifests *cluster.ManifestChain) { h.replica.ProposeKeyEpoch(manifests) }

@@ -1,0 +1,119 @@
+package config
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/secrets"
+	"github.com/cuvane/cuvane/internal/crypto/mask"
+	"github.com/cuvane/cuvane/internal/node/keyfile"
+)
+
+// passphraseRetryInterval is the pause after a failure to obtain the passphrase for a new key file.
+const passphraseRetryInterval = 10 * time.Second
+
+var numberSuffix = regexp.MustCompile(`\.[0-9]+$`)
+
+// Keyring holds key_file and the files beside it whose names differ only in a final number, such as operator.key.2.
+type Keyring struct {
+	Store *secrets.Store
+	// Credentials are those of the stored chain, as of LoadKeyring.
+	Credentials *secrets.Credentials
+	// Problems holds an error for each file that LoadKeyring has skipped.
+	Problems []error
+
+	node      *Node
+	clusterID cluster.ID
+	// tried describes each file at the time of the last attempt to load it.
+	tried   map[string]fs.FileInfo
+	retryAt time.Time
+}
+
+// LoadKeyring reads the manifest, its stored successors and the key files. Some manifest must list one of those.
+func (n *Node) LoadKeyring() (*Keyring, error) {
+	first, keys, err := n.loadManifestAndKeyFile()
+	if err != nil {
+		return nil, err
+	}
+	manifests, err := n.LoadManifestChain(first)
+	if err != nil {
+		return nil, err
+	}
+	k := &Keyring{Store: secrets.NewStore(keys.Operator), node: n, clusterID: manifests.GetClusterID(), tried: map[string]fs.FileInfo{}}
+	if err = k.addKeys(keys); err == nil {
+		_, k.Problems = k.LoadNewFiles()
+		if k.Credentials = k.Store.SelectCredentials(manifests); k.Credentials == nil {
+			err = fmt.Errorf("%w; the key file of a later key epoch than %d needs that epoch's %s beside it",
+				keys.CheckManifest(manifests.GetNewest()), manifests.GetNewest().Epoch, ChainFileName)
+		}
+	}
+	if err != nil {
+		return nil, n.describeMismatch(err)
+	}
+	return k, nil
+}
+
+func (k *Keyring) addKeys(keys *keyfile.Keys) (err error) {
+	if keys.Operator != k.Store.GetOperator() {
+		return fmt.Errorf("the keys are those of operator %d: expected operator %d", keys.Operator, k.Store.GetOperator())
+	}
+	if keys.ClusterID != (cluster.ID{}) && keys.ClusterID != k.clusterID {
+		return fmt.Errorf("the keys belong to cluster %s, but the manifest's ID is %s", keys.ClusterID, k.clusterID)
+	}
+	file := secrets.KeyFile{Identity: keys.Identity, DecryptionKey: keys.DecryptionKey}
+	if len(keys.Seeds) > 0 {
+		file.Seeds, err = mask.NewSeeds(keys.Operator, keys.Seeds)
+	}
+	// A copy from before `operator init` has the same keys and no seeds.
+	if err == nil && (file.Seeds != nil || k.Store.FindByEncryptionKey(keys.DerivePublicKeys("").EncryptionKey) == nil) {
+		k.Store.AddKeyFile(file)
+	}
+	return err
+}
+
+// LoadNewFiles loads the files that have appeared or changed since the last call. Calls must not overlap.
+func (k *Keyring) LoadNewFiles() (loadedPaths []string, problems []error) {
+	directory, name := filepath.Split(k.node.KeyFile)
+	entries, _ := os.ReadDir(directory) // A node in its first key epoch needs no permission for that.
+	for _, entry := range entries {
+		if entry.Name() == name || numberSuffix.ReplaceAllString(entry.Name(), "") != numberSuffix.ReplaceAllString(name, "") {
+			continue
+		}
+		path := filepath.Join(directory, entry.Name())
+		info, err := os.Stat(path)
+		if err != nil || isUnchanged(k.tried[path], info) || time.Now().Before(k.retryAt) {
+			continue
+		}
+		if err := k.loadFile(path, info); err != nil {
+			problems = append(problems, fmt.Errorf("load %s: %w", path, err))
+		} else {
+			loadedPaths = append(loadedPaths, path)
+		}
+	}
+	return loadedPaths, problems
+}
+
+func isUnchanged(previous, current fs.FileInfo) bool {
+	return previous != nil && os.SameFile(previous, current) && previous.ModTime().Equal(current.ModTime()) &&
+		previous.Size() == current.Size() && previous.Mode() == current.Mode()
+}
+
+// loadFile does not decrypt an unchanged file twice, because that takes a second and 256 MiB.
+func (k *Keyring) loadFile(path string, info fs.FileInfo) error {
+	passphrase, err := k.node.ReadPassphrase()
+	if err != nil {
+		k.retryAt = time.Now().Add(passphraseRetryInterval)
+		return err
+	}
+	k.tried[path] = info
+	keys, err := keyfile.Load(path, passphrase)
+	if err != nil {
+		return err
+	}
+	return k.addKeys(keys)
+}
