@@ -34,7 +34,8 @@ type StoredApproval struct {
 		Shard cluster.Shard `json:"shard"`
 		Time  uint64        `json:"time"`
 	} `json:"plans"`
-	Signature []byte `json:"signature"`
+	Successors [][]byte `json:"successors"`
+	Signature  []byte   `json:"signature"`
 }
 
 // loadAppliedRecoveryTimes returns shard.Config.AppliedRecoveryTimes. It skips the approvals of other clusters.
@@ -69,6 +70,7 @@ func loadAppliedRecoveryTimes(settings *config.Node, manifest *cluster.Manifest,
 }
 
 // ReadStoredApproval fails if the file is damaged. isOwn is false for the file of another cluster, which it cannot verify.
+// manifest is the first one: the file has the certificates of its own key epoch.
 func ReadStoredApproval(path string, manifest *cluster.Manifest) (approval StoredApproval, isOwn bool, _ error) {
 	data, err := config.ReadTextFileWithLimit(path, MaxRecoveryFileSize)
 	var compact bytes.Buffer
@@ -81,8 +83,9 @@ func ReadStoredApproval(path string, manifest *cluster.Manifest) (approval Store
 	// With the own ID in the statement, a valid signature distinguishes a damaged cluster_id from that of another cluster.
 	ownID := api.Hash(manifest.ComputeClusterID())
 	statement := ExtractApprovalStatement(strings.Replace(compact.String(), approval.ClusterID.String(), ownID.String(), 1), approval.Signature)
-	isValid := len(approval.Signature) == ed25519.SignatureSize &&
-		manifest.VerifyStatement(approval.Operator, statement, [ed25519.SignatureSize]byte(approval.Signature))
+	manifests, err := cluster.EncodedChain{Manifest: manifest.Encode(), Successors: approval.Successors}.Verify(cluster.ID(ownID))
+	isValid := err == nil && len(approval.Signature) == ed25519.SignatureSize &&
+		manifests.GetNewest().VerifyStatement(approval.Operator, statement, [ed25519.SignatureSize]byte(approval.Signature))
 	isOwn = approval.ClusterID == ownID
 	//guard:reject I8 TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster
 	if isOwn != isValid {

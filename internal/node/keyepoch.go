@@ -90,5 +90,10 @@ func ClaimDataDirectory(settings *config.Node, store *storage.Store, credentials
 		return fmt.Errorf("data_dir = %q has the replicas of the operator that joined in key epoch %.20s, but key_file is of the one that joined in epoch %s: "+
 			"use an empty data_dir and a new anchor_file", settings.DataDir, stored, own)
 	}
-	return config.WriteFileDurably(path, []byte(own+"\n"), 0o600)
+	return StoreJoiningEpoch(settings, credentials)
+}
+
+// StoreJoiningEpoch marks data_dir as that of the holder of credentials.
+func StoreJoiningEpoch(settings *config.Node, credentials *secrets.Credentials) error {
+	return config.WriteFileDurably(filepath.Join(settings.DataDir, joiningEpochFile), fmt.Appendln(nil, credentials.GetJoiningEpoch()), 0o600)
 }

@@ -15,9 +15,11 @@ func (c *Coordinator) followKeyEpoch() {
 	c.epoch = epoch
 	for _, p := range slices.Collect(c.listPayments(phaseProposed, phaseSealed, phaseOpening, phaseRecording)) {
 		if p.stall != nil {
+			//guard:effect K3 sim.TestFailureOutlivesASwitch
 			p.stall = &openingStall{diagnosisAt: c.now + diagnosisDelay}
 		}
 		if p.phase == phaseProposed || p.phase == phaseRecording && p.result == nil {
+			//guard:effect K3 sim.TestObjectionOutlivesASwitch
 			c.HandlePayment(p.open)
 		}
 	}

@@ -64,6 +64,8 @@ func (l *Ledger) applyCommand(command logformat.Command) {
 		l.applyProposeEpoch(command)
 	case *logformat.SwitchEpoch:
 		l.applySwitchEpoch(command)
+	case *logformat.RecoverEpochs:
+		l.applyRecoverEpochs(command)
 	case *logformat.DealSeeds:
 		l.applyDealSeeds(command)
 	case *logformat.Reshare:

@@ -110,6 +110,25 @@ func (l *Ledger) applySwitchEpoch(command *logformat.SwitchEpoch) {
 	}
 }
 
+func (l *Ledger) applyRecoverEpochs(command *logformat.RecoverEpochs) {
+	missing := command.Successors[min(int(l.store.Manifest.Epoch), len(command.Successors)):]
+	chains := []*cluster.ManifestChain{l.store.Manifests}
+	for i, certificate := range missing {
+		extended, err := chains[i].Extend(certificate)
+		if err != nil {
+			return
+		}
+		chains = append(chains, extended)
+	}
+	//guard:reject K7 TestRecoverySwitchNeedsThreeSignaturesOfTheNewestEpoch
+	if !l.isSignedForThisEntry(chains[len(missing)].GetNewest(), command.Index, command.MakeStatement(l.store.Shard), &command.Signatures) {
+		return
+	}
+	for i, certificate := range missing {
+		l.switchEpoch(chains[i+1], certificate)
+	}
+}
+
 // switchEpoch puts in force the successor that certificate has added to manifests. Its work does not grow with the state.
 func (l *Ledger) switchEpoch(manifests *cluster.ManifestChain, certificate []byte) {
 	for operator := range (cluster.AllOperators &^ manifests.GetContinuingOperators(l.store.Manifest.Epoch)).All() {

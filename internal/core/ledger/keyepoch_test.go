@@ -164,3 +164,25 @@ func TestManifestInForceFollowsTheLog(t *testing.T) {
 	f.check(f.Flush())
 	expectEqual(t, "stored chain", openLedger(f.state, NoObserver{}, 0).GetManifests(), third.BuildChain())
 }
+
+func TestRecoverySwitchNeedsThreeSignaturesOfTheNewestEpoch(t *testing.T) {
+	f, second := newFixture(t), draftSuccessor(newFirstEpoch(), "rrrcn")
+	third := draftSuccessor(second, "rrrrr")
+	sendCommand := func(signing *clustertest.Epoch, signerCount int, indexOffset uint64, expected api.KeyEpoch) {
+		t.Helper()
+		command := &logformat.RecoverEpochs{Index: f.GetHead().Index + indexOffset, Successors: third.EncodeChain().Successors}
+		for i, identity := range signing.Identities[:signerCount] {
+			command.Signatures[i] = signing.Manifest.SignStatement(identity, command.MakeStatement(0))
+		}
+		f.apply(logformat.AppendRecoverEpochs(nil, command))
+		expectEqual(t, "key epoch", f.mirror.GetManifest().Epoch, expected)
+	}
+	f.apply(encodeProposal(draftSuccessor(newFirstEpoch(), "rrrrr"), f.now))
+	sendCommand(third, 2, 1, 0)
+	sendCommand(second, 3, 1, 0)
+	sendCommand(third, 3, 2, 0)
+	sendCommand(third, 3, 1, 2)
+	proposal, _ := f.GetSelectedSuccessor()
+	expectEqual(t, "selection", proposal, nil)
+	expectEqual(t, "origins to reshare", f.GetEpochStatus().PendingOriginCount, 1)
+}

@@ -108,10 +108,10 @@ func (l *Ledger) endDoubtfulPayment(p *Payment) {
 }
 
 // isSignedForThisEntry reports whether index is that of the entry being applied, and cluster.Threshold operators signed statement.
-func (l *Ledger) isSignedForThisEntry(index uint64, statement []byte, signatures *[cluster.OperatorCount][64]byte) bool {
+func (l *Ledger) isSignedForThisEntry(manifest *cluster.Manifest, index uint64, statement []byte, signatures *[cluster.OperatorCount][64]byte) bool {
 	signerCount := 0
 	for operator := range cluster.AllOperators.All() {
-		if l.store.Manifest.VerifyStatement(operator, statement, signatures[operator-1]) {
+		if manifest.VerifyStatement(operator, statement, signatures[operator-1]) {
 			signerCount++
 		}
 	}
@@ -120,7 +120,7 @@ func (l *Ledger) isSignedForThisEntry(index uint64, statement []byte, signatures
 }
 
 func (l *Ledger) applyRecovery(recovery *logformat.Recovery) {
-	if !l.isSignedForThisEntry(recovery.Index, recovery.AppendStatement(nil, l.store.ClusterID, l.store.Shard), &recovery.Signatures) {
+	if !l.isSignedForThisEntry(l.store.Manifest, recovery.Index, recovery.AppendStatement(nil, l.store.ClusterID, l.store.Shard), &recovery.Signatures) {
 		return
 	}
 	if !recovery.IsContinuation {

@@ -28,7 +28,7 @@ const (
 )
 
 func (l *Ledger) applyDivergence(divergence *logformat.Divergence) {
-	if !l.isSignedForThisEntry(divergence.Index, divergence.AppendStatement(nil, l.store.ClusterID, l.store.Shard), &divergence.Signatures) {
+	if !l.isSignedForThisEntry(l.store.Manifest, divergence.Index, divergence.AppendStatement(nil, l.store.ClusterID, l.store.Shard), &divergence.Signatures) {
 		return
 	}
 	if divergence.LossTime == 0 || l.meta.SequenceOffset == 0 {

@@ -47,5 +47,7 @@ func (l *Ledger) acceptRecoveryNonce(signed logformat.FreezeAll, statement []byt
 
 // ChooseFreezeNonce returns the nonce for operator's logformat.FreezeAll or logformat.Renumbering in a recovery at the time now.
 func (l *Ledger) ChooseFreezeNonce(operator cluster.Operator, now time.Time) uint64 {
-	return max(uint64(max(now.UnixMicro(), minSequenceOffset)), l.meta.FreezeNonces[operator-1]+1)
+	// The last operand is for a newcomer, if the same entry switches the epoch and lowers a nonce that has no successor.
+	previous := l.meta.FreezeNonces[operator-1]
+	return max(uint64(max(now.UnixMicro(), minSequenceOffset)), previous+1, min(previous, maxNonceTime)+1)
 }

@@ -59,7 +59,7 @@ const (
 	tagSwitchEpoch
 	tagDealSeeds
 	tagReshare
-	tagClearedMaskShare
+	tagRecoverEpochs
 	tagPasskeyRequest
 	tagRecovery
 )
@@ -199,7 +199,7 @@ func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Com
 		if version.Has(rule.CheckpointLogs) {
 			return &Checkpoint{HasLog: true, BaseIndex: d.ReadUvarint()}
 		}
-	case tagProposeEpoch, tagSwitchEpoch, tagDealSeeds, tagReshare:
+	case tagProposeEpoch, tagSwitchEpoch, tagDealSeeds, tagReshare, tagRecoverEpochs:
 		if version.Has(rule.KeyEpochs) {
 			return readKeyEpochCommand(d, tag)
 		}

@@ -40,6 +40,8 @@ func encodeCommands(commands []Command) (encoded []byte) {
 			encoded = AppendDealSeeds(encoded, *c)
 		case *Reshare:
 			encoded = AppendReshare(encoded, c)
+		case *RecoverEpochs:
+			encoded = AppendRecoverEpochs(encoded, c)
 		case *Checkpoint:
 			encoded = AppendCheckpoint(encoded, *c)
 		}
@@ -71,6 +73,7 @@ func FuzzDecodeCommands(f *testing.F) {
 		AppendCheckpoint(AppendFreezeAll(nil, FreezeAll{Operator: 1, Nonce: 1 << 40}), Checkpoint{}),
 		AppendSwitchEpoch(AppendProposeEpoch(nil, ProposeEpoch{[]byte{1}}), &SwitchEpoch{Certificate: []byte{2}, Statement: SwitchStatement{Shard: 300, Index: 4}, Attesters: 7}),
 		AppendReshare(AppendDealSeeds(nil, DealSeeds{7}), &Reshare{7, []ResharingSource{{1, 300}, {2, 2}}}),
+		AppendRecoverEpochs(nil, &RecoverEpochs{Index: 300, Successors: [][]byte{{1}, {2, 3}}}),
 		AppendCheckpoint(nil, Checkpoint{HasLog: true, BaseIndex: 300}),
 	} {
 		if _, err := new(CommandDecoder).DecodeCommands(EncodeEntry(0, commands)); err != nil {

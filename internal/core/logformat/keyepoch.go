@@ -155,6 +155,45 @@ func readReshare(d *codec.Decoder) *Reshare {
 	return command
 }
 
+// RecoverEpochs starts the entry of a recovery, and switches the shard to the newest of Successors without attestations.
+type RecoverEpochs struct {
+	// Index is that of the only entry in which the command is valid.
+	Index uint64
+	// Successors holds the certificates of all epochs after the first.
+	Successors [][]byte
+	// Signatures is as in Recovery, under the newest manifest.
+	Signatures [cluster.OperatorCount][64]byte
+}
+
+// MakeStatement returns the bytes that each of r.Signatures signs. The manifest's hash covers the cluster and Successors.
+func (r *RecoverEpochs) MakeStatement(shard cluster.Shard) []byte {
+	return codec.AppendUvarints([]byte("cuvane-recovery-epochs-v1\n"), uint64(shard), r.Index)
+}
+
+// AppendRecoverEpochs appends the command for r.
+func AppendRecoverEpochs(commands []byte, r *RecoverEpochs) []byte {
+	commands = codec.AppendUvarints(append(commands, tagRecoverEpochs), r.Index, uint64(len(r.Successors)))
+	for _, certificate := range r.Successors {
+		commands = codec.AppendBytes(commands, certificate)
+	}
+	for i := range r.Signatures {
+		commands = append(commands, r.Signatures[i][:]...)
+	}
+	return commands
+}
+
+func readRecoverEpochs(d *codec.Decoder) *RecoverEpochs {
+	r := &RecoverEpochs{Index: d.ReadUvarint()}
+	// A certificate has more than one signature.
+	for range d.ReadCount(ed25519.SignatureSize) {
+		r.Successors = append(r.Successors, d.ReadBytes())
+	}
+	for i := range r.Signatures {
+		d.ReadFixed(r.Signatures[i][:])
+	}
+	return r
+}
+
 // readKeyEpochCommand reads the fields of a command of rule.KeyEpochs.
 func readKeyEpochCommand(d *codec.Decoder, tag uint8) Command {
 	switch tag {
@@ -162,6 +201,8 @@ func readKeyEpochCommand(d *codec.Decoder, tag uint8) Command {
 		return &ProposeEpoch{Data: d.ReadBytes()}
 	case tagSwitchEpoch:
 		return readSwitchEpoch(d)
+	case tagRecoverEpochs:
+		return readRecoverEpochs(d)
 	case tagDealSeeds:
 		return &DealSeeds{Dealers: cluster.OperatorSet(d.ReadUint8())}
 	default:

@@ -124,6 +124,7 @@ func (s *ShardSigner) renewObjections() {
 		if stale.Objector != s.signer.config.Self.Operator() {
 			message = fmt.Sprintf("operator %d: %s", stale.Objector, message)
 		}
+		//guard:effect K3 sim.TestObjectionOutlivesASwitch
 		s.objections.add(&peerproto.Objection{Index: stale.Index, Abort: s.signer.signObjection(manifest, stale.Payment, stale.Digest, message)})
 	}
 }

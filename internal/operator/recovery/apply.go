@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,11 +52,11 @@ func (p *Participant) Apply(approvals []*SignedPlan, copyDirectory string) (resu
 	for _, operator := range approvals[0].Banned {
 		banned = banned.With(cluster.Operator(operator))
 	}
-	manifests, err := p.settings.LoadManifestChain(p.manifest)
-	if err != nil {
-		return result, err
+	manifests := p.credentials.Manifests
+	if manifests.GetNewest().Epoch > 0 {
+		err = p.settings.SaveManifestChain(manifests)
 	}
-	return result, errors.Join(node.AddBans(p.settings.KeyFile, p.settings.AnchorFile, manifests, banned), p.storeApprovals(appliedInfix, approvals[0]))
+	return result, errors.Join(err, node.AddBans(p.settings.KeyFile, p.settings.AnchorFile, manifests, banned), p.storeApprovals(appliedInfix, approvals[0]))
 }
 
 // ApplyToStore is Apply for opened stores, and stores neither bans nor an approval. copied may be nil.
@@ -203,15 +202,18 @@ func (p *Participant) buildEntries(store Store, plan *approvedPlan) ([]disk.Entr
 	if err != nil {
 		return nil, err
 	}
-	freeze := logformat.FreezeAll{Operator: p.keys.Operator, Nonce: applied.ChooseFreezeNonce(p.keys.Operator, p.now())}
+	freeze := logformat.FreezeAll{Operator: p.node.Operator(), Nonce: applied.ChooseFreezeNonce(p.node.Operator(), p.now())}
 	var commands []byte
+	if plan.epochCommand.Successors != nil {
+		commands = logformat.AppendRecoverEpochs(nil, plan.epochCommand)
+	}
 	if plan.MayLosePayments() {
-		copy(freeze.Signature[:], ed25519.Sign(p.keys.Identity, freeze.AppendStatement(nil, p.clusterID, plan.Shard)))
-		commands = logformat.AppendRecovery(logformat.AppendFreezeAll(nil, freeze), plan.commands[0])
+		copy(freeze.Signature[:], p.signStatement(freeze.AppendStatement(nil, p.clusterID, plan.Shard)))
+		commands = logformat.AppendRecovery(logformat.AppendFreezeAll(commands, freeze), plan.commands[0])
 	} else {
 		renumbering := logformat.Renumbering(freeze)
-		copy(renumbering.Signature[:], ed25519.Sign(p.keys.Identity, renumbering.AppendStatement(nil, p.clusterID, plan.Shard)))
-		commands = logformat.AppendRenumbering(nil, renumbering)
+		copy(renumbering.Signature[:], p.signStatement(renumbering.AppendStatement(nil, p.clusterID, plan.Shard)))
+		commands = logformat.AppendRenumbering(commands, renumbering)
 	}
 	entries := []disk.Entry{{Index: plan.Index + 1, Term: plan.Term, Data: logformat.EncodeEntry(0, commands)}}
 	for _, command := range plan.commands[1:] {

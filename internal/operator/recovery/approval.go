@@ -25,8 +25,10 @@ type SignedPlan struct {
 	Operator   cluster.Operator `json:"operator"`
 	Plans      []Plan           `json:"plans"`
 	Signatures [][]byte         `json:"signatures"`
-	// CommandSignatures holds the concatenated signatures on the logformat.Recovery commands of each plan.
+	// CommandSignatures holds the concatenated signatures on the results of listCommandStatements for each plan.
 	CommandSignatures [][]byte `json:"command_signatures"`
+	// Successors holds the certificates up to the key epoch of all signatures.
+	Successors [][]byte `json:"successors,omitempty"`
 	// LostShards lists the shards of which no report has a log. They cannot be recovered.
 	LostShards []cluster.Shard `json:"lost_shards,omitempty"`
 	// LaggingNodes lists the nodes with a replica that is incomplete, or ends before its source's log begins. They need a copy too.
@@ -116,6 +118,18 @@ func (p Plan) buildCommands() []*logformat.Recovery {
 	return commands
 }
 
+// listCommandStatements returns those of plan's logformat.Recovery commands and then, after the first key epoch, that of its
+// logformat.RecoverEpochs.
+func (p *Participant) listCommandStatements(plan Plan) (statements [][]byte) {
+	for _, command := range plan.buildCommands() {
+		statements = append(statements, command.AppendStatement(nil, p.clusterID, plan.Shard))
+	}
+	if command := p.buildEpochCommand(plan); command.Successors != nil {
+		statements = append(statements, command.MakeStatement(plan.Shard))
+	}
+	return statements
+}
+
 // Approve signs a plan for each shard in which reports show a fork, or fewer than three voters that
 // can continue it. The same reports, in any order, give the same plans. It does not use the data directory.
 // banned holds the operators that are taken as dishonest, whose reports must be left out. previous holds approvals of
@@ -133,12 +147,12 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 	if index := slices.IndexFunc(reports, func(r *Report) bool { return banned.Contains(r.Operator) }); index >= 0 {
 		return nil, fmt.Errorf("operator %d is to be banned: leave out the report of node %s", reports[index].Operator, reports[index].getNodeID())
 	}
-	approval := &SignedPlan{header: p.newHeader(approvalFormat), Operator: p.keys.Operator, Banned: banned.ListNumbers()}
+	approval := &SignedPlan{header: p.newHeader(approvalFormat), Operator: p.node.Operator(), Banned: banned.ListNumbers(), Successors: p.listSuccessors()}
 	var reportTime uint64
 	previousPlans := append(listPreviousPlans(previous), listReportedPlans(sortReports(reports))...)
 	slices.SortStableFunc(previousPlans, func(a, b PreviousPlan) int { return cmp.Compare(a.Time, b.Time) })
 	for _, report := range reports {
-		if err := p.checkRanges(report); err != nil {
+		if err := cmp.Or(p.checkNewestEpoch(report.Successors), p.checkRanges(report)); err != nil {
 			return nil, fmt.Errorf("report of node %s: %w", report.getNodeID(), err)
 		}
 		reportTime = max(reportTime, report.Time)
@@ -155,20 +169,23 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 		if !isForked && !plan.HasMissedRecovery && countVoters(logs[shard], findSourceLog(logs[shard], plan)) >= cluster.Threshold {
 			continue
 		}
+		if err := p.checkSourceOpens(findSourceLog(logs[shard], plan), reports); err != nil {
+			return nil, err
+		}
 		approval.Plans = append(approval.Plans, plan)
 		for _, log := range logs[shard] {
 			if name := log.getNode().String(); plan.needsCopy(log) && !slices.Contains(approval.LaggingNodes, name) {
 				approval.LaggingNodes = append(approval.LaggingNodes, name)
 			}
 		}
-		approval.Signatures = append(approval.Signatures, ed25519.Sign(p.keys.Identity, plan.convert().BuildStatement(p.getScope(shard))))
+		approval.Signatures = append(approval.Signatures, p.signStatement(plan.convert().BuildStatement(p.getScope(shard))))
 		var signatures []byte
-		for _, command := range plan.buildCommands() {
-			signatures = append(signatures, ed25519.Sign(p.keys.Identity, command.AppendStatement(nil, p.clusterID, shard))...)
+		for _, statement := range p.listCommandStatements(plan) {
+			signatures = append(signatures, p.signStatement(statement)...)
 		}
 		approval.CommandSignatures = append(approval.CommandSignatures, signatures)
 	}
-	approval.Signature = ed25519.Sign(p.keys.Identity, approval.buildStatement())
+	approval.Signature = p.signStatement(approval.buildStatement())
 	switch age := p.now().Sub(time.UnixMilli(int64(reportTime))); {
 	case len(approval.Plans) > 0 && age > maxNewestReportAge:
 		return nil, fmt.Errorf("the newest report is %s old by this machine's clock, expected at most %s: check the clocks, "+
@@ -333,8 +350,9 @@ func countVoters(logs []Log, newest *Log) int {
 // A approvedPlan has the valid signatures of at least three operators.
 type approvedPlan struct {
 	Plan
-	signatures replica.RecoverySignatures
-	commands   []*logformat.Recovery
+	signatures   replica.RecoverySignatures
+	commands     []*logformat.Recovery
+	epochCommand *logformat.RecoverEpochs
 }
 
 // combineApprovals checks that three operators signed the same plans.
@@ -345,22 +363,24 @@ func (p *Participant) combineApprovals(approvals []*SignedPlan) (map[cluster.Sha
 		if err := p.checkApproval(approval); err != nil {
 			return nil, fmt.Errorf("approval of operator %d: %w", approval.Operator, err)
 		}
-		if !reflect.DeepEqual(approval.Plans, approvals[0].Plans) || !slices.Equal(approval.Banned, approvals[0].Banned) {
+		if !reflect.DeepEqual(approval.Plans, approvals[0].Plans) || !slices.Equal(approval.Banned, approvals[0].Banned) ||
+			len(approval.Successors) != len(approvals[0].Successors) {
 			return nil, fmt.Errorf("operators %d and %d signed different plans: both must use the same reports, bans and previous approvals", approvals[0].Operator, approval.Operator)
 		}
 		operators = operators.With(approval.Operator)
 		for i, plan := range approval.Plans {
-			plans[plan.Shard] = cmp.Or(plans[plan.Shard], &approvedPlan{Plan: plan, commands: plan.buildCommands()})
+			plans[plan.Shard] = cmp.Or(plans[plan.Shard], &approvedPlan{Plan: plan, commands: plan.buildCommands(), epochCommand: p.buildEpochCommand(plan)})
 			copy(plans[plan.Shard].signatures[approval.Operator-1][:], approval.Signatures[i])
 			for j, command := range plans[plan.Shard].commands {
 				copy(command.Signatures[approval.Operator-1][:], approval.CommandSignatures[i][j*ed25519.SignatureSize:])
 			}
+			copy(plans[plan.Shard].epochCommand.Signatures[approval.Operator-1][:], approval.CommandSignatures[i][len(plans[plan.Shard].commands)*ed25519.SignatureSize:])
 		}
 	}
 	if operators.Len() < cluster.Threshold {
 		return nil, fmt.Errorf("approvals are from %d operators, expected at least %d", operators.Len(), cluster.Threshold)
 	}
-	return plans, nil
+	return plans, p.checkOwnKey()
 }
 
 // checkApprovalFile suffices for the approval of an earlier recovery, which may have releasedApprovalFormat.
@@ -368,7 +388,11 @@ func (p *Participant) checkApprovalFile(approval *SignedPlan) error {
 	if err := p.checkHeader(approval.header, approvalFormat); err != nil && approval.header != p.newHeader(releasedApprovalFormat) {
 		return err
 	}
-	if !approval.Operator.IsValid() || len(approval.Plans) == 0 || !p.verifySignature(approval.Operator, approval.buildStatement(), approval.Signature) {
+	manifest, err := p.adoptChain(approval.Successors)
+	if err != nil {
+		return err
+	}
+	if !approval.Operator.IsValid() || len(approval.Plans) == 0 || !verifySignature(manifest, approval.Operator, approval.buildStatement(), approval.Signature) {
 		return errors.New("the signature on the file is invalid")
 	}
 	return nil
@@ -385,8 +409,14 @@ func (p *Participant) checkApproval(approval *SignedPlan) error {
 		return fmt.Errorf("it has %d plans and %d signatures: expected an operator from 1 to %d, and two signatures for each plan",
 			len(approval.Plans), len(approval.Signatures)+len(approval.CommandSignatures), cluster.OperatorCount)
 	}
+	if _, err := p.adoptChain(approval.Successors); err != nil {
+		return err
+	}
+	if err := p.checkNewestEpoch(approval.Successors); err != nil {
+		return err
+	}
 	for i, plan := range approval.Plans {
-		if !p.verifySignature(approval.Operator, plan.convert().BuildStatement(p.getScope(plan.Shard)), approval.Signatures[i]) ||
+		if !verifySignature(p.getNewestManifest(), approval.Operator, plan.convert().BuildStatement(p.getScope(plan.Shard)), approval.Signatures[i]) ||
 			!p.verifyCommandSignatures(approval.Operator, plan, approval.CommandSignatures[i]) {
 			return fmt.Errorf("the signature on the plan of shard %d is invalid", plan.Shard)
 		}
@@ -395,11 +425,11 @@ func (p *Participant) checkApproval(approval *SignedPlan) error {
 }
 
 func (p *Participant) verifyCommandSignatures(operator cluster.Operator, plan Plan, signatures []byte) bool {
-	return slices.EqualFunc(plan.buildCommands(), slices.Collect(slices.Chunk(signatures, ed25519.SignatureSize)), func(command *logformat.Recovery, signature []byte) bool {
-		return p.verifySignature(operator, command.AppendStatement(nil, p.clusterID, plan.Shard), signature)
+	return slices.EqualFunc(p.listCommandStatements(plan), slices.Collect(slices.Chunk(signatures, ed25519.SignatureSize)), func(statement, signature []byte) bool {
+		return verifySignature(p.getNewestManifest(), operator, statement, signature)
 	})
 }
 
-func (p *Participant) verifySignature(operator cluster.Operator, statement, signature []byte) bool {
-	return len(signature) == ed25519.SignatureSize && p.manifest.VerifyStatement(operator, statement, [ed25519.SignatureSize]byte(signature))
+func verifySignature(manifest *cluster.Manifest, operator cluster.Operator, statement, signature []byte) bool {
+	return len(signature) == ed25519.SignatureSize && manifest.VerifyStatement(operator, statement, [ed25519.SignatureSize]byte(signature))
 }

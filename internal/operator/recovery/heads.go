@@ -111,13 +111,18 @@ func (a *appliedLog) compareHead(head Head) ComparedHead {
 	return ComparedHead{Head: head, IsOnLog: own.Index != 0 && bytes.Equal(own.Hash, head.Hash) && hasSameTerm, IsIncomparable: own.Index == 0}
 }
 
-// readStamp returns the stamp of the stored entry at index, or zero if it has none.
-func (a *appliedLog) readStamp(index uint64) uint64 {
+// readPayload returns the ledger's part of the stored entry at index, or nil.
+func (a *appliedLog) readPayload(index uint64) []byte {
 	entries, err := a.log.Entries(index, index+1, replica.MaxEntryBytes)
 	if a.err = cmp.Or(a.err, err); err != nil {
-		return 0
+		return nil
 	}
-	stamp, _ := logformat.ReadStamp(replica.GetPayload(entries[0]))
+	return replica.GetPayload(entries[0])
+}
+
+// readStamp returns the stamp of the stored entry at index, or zero if it has none.
+func (a *appliedLog) readStamp(index uint64) uint64 {
+	stamp, _ := logformat.ReadStamp(a.readPayload(index))
 	return uint64(stamp)
 }
 
@@ -194,7 +199,7 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 	described.IsBlocked, described.Signed = isBlocked, applied.readHead(signedIndex)
 	last := applied.GetHead().Index
 	described.CommitIndex, described.CommitTime, described.OpenSeals = last, uint64(applied.GetHead().Time), applied.ListOpenSeals()
-	described.LastTime = described.CommitTime
+	described.LastTime, described.OldestKeyEpoch, described.KeyEpoch = described.CommitTime, applied.GetEpochStatus().OldestEpoch, applied.GetManifest().Epoch
 	for index := last + 1; index <= applied.stored.LastIndex; index++ {
 		described.LastTime = max(described.LastTime, applied.readStamp(index))
 	}
@@ -219,5 +224,6 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 		described.ForkTime = applied.findForkTime(commonIndex)
 		err = applied.inspectForkSeals(described, commonIndex, maxSealCount)
 	}
+	err = cmp.Or(err, p.adoptLoggedChain(applied))
 	return cmp.Or(err, applied.err, applied.GetError())
 }

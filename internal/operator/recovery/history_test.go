@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math"
@@ -175,7 +174,7 @@ func TestForkPlanFreezesAfterAMissedRecovery(t *testing.T) {
 }
 
 func signReport(p *Participant, report *Report) *Report {
-	report.Signature = ed25519.Sign(p.keys.Identity, report.buildStatement())
+	report.Signature = p.signStatement(report.buildStatement())
 	return report
 }
 

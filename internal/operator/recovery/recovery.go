@@ -30,9 +30,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/node"
 	"github.com/cuvane/cuvane/internal/node/config"
-	"github.com/cuvane/cuvane/internal/node/keyfile"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
@@ -51,9 +51,11 @@ type header struct {
 
 // Participant is one node's part in a recovery.
 type Participant struct {
-	settings    *config.Node
+	settings *config.Node
+	// manifest is the first one.
 	manifest    *cluster.Manifest
-	keys        *keyfile.Keys
+	keyFiles    *secrets.Store
+	credentials *secrets.Credentials
 	clusterID   cluster.ID
 	node        cluster.NodeID
 	logger      *slog.Logger
@@ -86,20 +88,23 @@ type emptyStore struct{ Store }
 func (emptyStore) Trust() disk.Trust           { return disk.TrustNone }
 func (emptyStore) ListShards() []cluster.Shard { return nil }
 
-// NewParticipant loads the node's manifest and key file.
+// NewParticipant loads the node's manifests and key files.
 func NewParticipant(settings *config.Node, logger *slog.Logger, verifyState StateVerifier) (*Participant, error) {
-	manifest, keys, err := settings.LoadCredentials()
+	keyring, err := settings.LoadKeyring()
 	if err != nil {
 		return nil, err
 	}
-	return NewParticipantWithKeys(settings, manifest, keys, logger, time.Now, verifyState), nil
+	return NewParticipantWithKeys(settings, keyring.Credentials.Manifests, keyring.Store, logger, time.Now, verifyState), nil
 }
 
-// NewParticipantWithKeys is NewParticipant with the credentials and the wall clock as parameters.
+// NewParticipantWithKeys is NewParticipant with the credentials and the wall clock as parameters. One of manifests must list one of keyFiles.
 func NewParticipantWithKeys(
-	settings *config.Node, manifest *cluster.Manifest, keys *keyfile.Keys, logger *slog.Logger, now func() time.Time, verifyState StateVerifier,
+	settings *config.Node, manifests *cluster.ManifestChain, keyFiles *secrets.Store, logger *slog.Logger, now func() time.Time, verifyState StateVerifier,
 ) *Participant {
-	return &Participant{settings, manifest, keys, manifest.ComputeClusterID(), cluster.NewNodeID(keys.Operator, settings.NodeNumber), logger, now, verifyState}
+	return &Participant{
+		settings: settings, manifest: manifests.GetFirst(), keyFiles: keyFiles, credentials: keyFiles.SelectCredentials(manifests), clusterID: manifests.GetClusterID(),
+		node: cluster.NewNodeID(keyFiles.GetOperator(), settings.NodeNumber), logger: logger, now: now, verifyState: verifyState,
+	}
 }
 
 func (p *Participant) newHeader(format string) header { return header{format, api.Hash(p.clusterID)} }
@@ -112,7 +117,7 @@ func (p *Participant) checkHeader(actual header, format string) error {
 }
 
 func (p *Participant) getScope(shard cluster.Shard) replica.Scope {
-	return replica.Scope{Cluster: p.clusterID, Shard: shard, Manifest: p.manifest}
+	return replica.Scope{Cluster: p.clusterID, Shard: shard, Manifest: p.manifest, Successors: p.listSuccessors()}
 }
 
 // useStore fails if the node is running, because that holds the data directory's lock.
@@ -129,7 +134,13 @@ func (p *Participant) useStoreAt(dataDirectory, anchorFile string, mode storage.
 	} else if err != nil {
 		return err
 	}
-	return errors.Join(use(diskStore{store}), store.Close())
+	if dataDirectory == p.settings.DataDir {
+		err = p.claimDataDirectory(store)
+	}
+	if err == nil {
+		err = use(diskStore{store})
+	}
+	return errors.Join(err, store.Close())
 }
 
 // buildStatement returns the signed bytes of a file whose signature is nil. They start with its format.

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"crypto/ed25519"
 	"encoding/json"
 	"log/slog"
 	"path/filepath"
@@ -13,6 +12,8 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/secrets"
+	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
 	"github.com/cuvane/cuvane/internal/node/keyfile/keyfiletest"
 )
@@ -20,12 +21,11 @@ import (
 func newParticipants() (participants []*Participant) {
 	manifest, keys := keyfiletest.NewCluster(1)
 	manifest.ShardCount = 3
+	manifests, _ := cluster.NewManifestChain(manifest)
 	for _, own := range keys {
-		participants = append(participants, &Participant{
-			manifest: manifest, keys: own, clusterID: manifest.ComputeClusterID(), node: cluster.NewNodeID(own.Operator, 1),
-			logger: slog.New(slog.DiscardHandler), now: time.Now,
-			verifyState: func(*cluster.Manifest, cluster.Shard, disk.Reader) error { return nil },
-		})
+		keyFiles := secrets.NewStore(own.Operator, secrets.KeyFile{Identity: own.Identity, DecryptionKey: own.DecryptionKey})
+		participants = append(participants, NewParticipantWithKeys(&config.Node{NodeNumber: 1}, manifests, keyFiles, slog.New(slog.DiscardHandler), time.Now,
+			func(*cluster.Manifest, cluster.Shard, disk.Reader) error { return nil }))
 	}
 	return participants
 }
@@ -40,7 +40,7 @@ func newReport(p *Participant, lastIndexes ...uint64) *Report {
 			report.Logs = append(report.Logs, Log{Shard: cluster.Shard(shard), Replica: replicaID, IsMember: true, Term: 2, LastIndex: lastIndex, LastTerm: 2, Voters: voters})
 		}
 	}
-	report.Signature = ed25519.Sign(p.keys.Identity, report.buildStatement())
+	report.Signature = p.signStatement(report.buildStatement())
 	return report
 }
 
@@ -77,7 +77,7 @@ func TestPlanTimeFollowsReportsAndEarlierRecoveries(t *testing.T) {
 	newTimedReport := func(reportTime, recoveryTime uint64) *Report {
 		report := newReport(p, 9)
 		report.Time, report.Logs[0].RecoveryTime = reportTime, recoveryTime
-		report.Signature = ed25519.Sign(p.keys.Identity, report.buildStatement())
+		report.Signature = p.signStatement(report.buildStatement())
 		return report
 	}
 	for recoveryTime, expected := range map[uint64]uint64{now - hour: now, now + 1000: now + 1001} {
@@ -140,7 +140,8 @@ func FuzzFiles(f *testing.F) {
 func TestWriteFileDoesNotReplaceAKeyFile(t *testing.T) {
 	p, directory := newParticipants()[0], t.TempDir()
 	keyPath := filepath.Join(directory, "operator.key")
-	if err := keyfile.Create(keyPath, "", p.keys); err != nil {
+	_, keys := keyfiletest.NewCluster(1)
+	if err := keyfile.Create(keyPath, "", keys[0]); err != nil {
 		t.Fatal(err)
 	}
 	if err := WriteFile(keyPath, newReport(p, 1)); err == nil || !strings.Contains(err.Error(), "already exists") {

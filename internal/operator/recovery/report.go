@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math"
@@ -39,7 +38,11 @@ type Report struct {
 	Logs       []Log `json:"logs"`
 	// AppliedPlans holds the plans of the earlier recoveries that the node has stored as applied.
 	AppliedPlans []PreviousPlan `json:"applied_plans,omitempty"`
-	Signature    []byte         `json:"signature"`
+	// Successors holds the certificates up to the key epoch of Signature.
+	Successors [][]byte `json:"successors,omitempty"`
+	// MissingKeyEpochs lists the epochs for which the node has no key file.
+	MissingKeyEpochs []api.KeyEpoch `json:"missing_key_epochs,omitempty"`
+	Signature        []byte         `json:"signature"`
 	// AllowsOutOfRange says that the approver accepts the report's terms and times, however high.
 	AllowsOutOfRange bool `json:"-"`
 }
@@ -65,6 +68,9 @@ type Log struct {
 	CommitTime uint64 `json:"commit_time,omitempty"`
 	// LastTime is the log time after the entry at LastIndex.
 	LastTime uint64 `json:"last_time,omitempty"`
+	// OldestKeyEpoch and KeyEpoch bound the epochs of the shares at CommitIndex.
+	OldestKeyEpoch api.KeyEpoch `json:"oldest_key_epoch,omitempty"`
+	KeyEpoch       api.KeyEpoch `json:"key_epoch,omitempty"`
 	// Voters is the result of replica.ListStableVoters.
 	Voters []string `json:"voters,omitempty"`
 
@@ -151,7 +157,11 @@ func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*S
 			report.Logs = append(report.Logs, described)
 		}
 	}
-	report.Signature = ed25519.Sign(p.keys.Identity, report.buildStatement())
+	if err := p.checkOwnKey(); err != nil { // A log may have shown a later epoch.
+		return nil, err
+	}
+	report.Successors, report.MissingKeyEpochs = p.listSuccessors(), p.listMissingKeyEpochs()
+	report.Signature = p.signStatement(report.buildStatement())
 	return report, nil
 }
 
@@ -192,7 +202,7 @@ func sortReports(reports []*Report) []*Report {
 	return slices.SortedFunc(slices.Values(reports), func(a, b *Report) int { return cmp.Compare(a.getNodeID(), b.getNodeID()) })
 }
 
-// groupLogs checks reports, and returns each shard's logs in the order of their nodes.
+// groupLogs checks reports, adopts their key epochs, and returns each shard's logs in the order of their nodes.
 func (p *Participant) groupLogs(reports []*Report) (map[cluster.Shard][]Log, error) {
 	reports = sortReports(reports)
 	logs := make(map[cluster.Shard][]Log)
@@ -208,14 +218,21 @@ func (p *Participant) groupLogs(reports []*Report) (map[cluster.Shard][]Log, err
 			logs[log.Shard] = append(logs[log.Shard], log)
 		}
 	}
-	return logs, nil
+	return logs, p.checkOwnKey()
 }
 
 func (p *Participant) checkReport(report *Report) error {
 	if err := p.checkHeader(report.header, reportFormat); err != nil {
 		return err
 	}
-	if !report.getNodeID().IsValid() || !p.verifySignature(report.Operator, report.buildStatement(), report.Signature) {
+	manifest, err := p.adoptChain(report.Successors)
+	if err != nil {
+		return err
+	}
+	if len(report.MissingKeyEpochs) > len(report.Successors) {
+		return fmt.Errorf("it lacks %d key files, expected at most %d", len(report.MissingKeyEpochs), len(report.Successors))
+	}
+	if !report.getNodeID().IsValid() || !verifySignature(manifest, report.Operator, report.buildStatement(), report.Signature) {
 		return fmt.Errorf("signature is not one by operator %d", report.Operator)
 	}
 	// A later recovery that does not know this one must still get a later time.

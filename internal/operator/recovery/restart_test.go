@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"crypto/ed25519"
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/replica"
@@ -52,7 +51,7 @@ func TestUnadmittedVoterCountsOnlyWithThreeOthers(t *testing.T) {
 	p := newParticipants()
 	joining := newReport(p[0], 9, 9, 9)
 	joining.Logs[1].NeedsAdmission = true
-	joining.Signature = ed25519.Sign(p[0].keys.Identity, joining.buildStatement())
+	joining.Signature = p[0].signStatement(joining.buildStatement())
 	reports := []*Report{joining, newReport(p[1], 9, 9, 9), newReport(p[2], 9, 9, 9), newReport(p[3], 9, 9, 9)}
 	if plans := approve(t, p[0], reports[:3]...).Plans; len(plans) != 1 || plans[0].Shard != 1 {
 		t.Errorf("three voters: plans = %+v, expected one for shard 1", plans)

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
@@ -150,7 +149,7 @@ func TestLargePlanPutsEverySealIntoSignedEntries(t *testing.T) {
 			t.Fatalf("entry %d has %d bytes and error %v, expected at most %d", entry.Index, len(entry.Data), err, replica.MaxEntryBytes)
 		}
 		command := commands[len(commands)-1].(*logformat.Recovery)
-		if command.Index != entry.Index || !p[0].verifySignature(3, command.AppendStatement(nil, p[0].clusterID, 0), command.Signatures[2][:]) {
+		if command.Index != entry.Index || !verifySignature(p[0].manifest, 3, command.AppendStatement(nil, p[0].clusterID, 0), command.Signatures[2][:]) {
 			t.Errorf("entry %d lacks a signed command for its index", entry.Index)
 		}
 		seals = append(seals, command.DroppedSeals...)
@@ -174,7 +173,7 @@ func TestApprovalOfAnEarlierReleaseCountsOnlyAsHistory(t *testing.T) {
 	p := newParticipantsWithDirectories(t)
 	statement := fmt.Sprintf(`{"format":%q,"cluster_id":"%s","operator":1,"plans":[{"shard":0,"term":7,"time":5,"loss_time":3,"refusal_time":4}],"signature":null}`,
 		releasedApprovalFormat, api.Hash(p[0].clusterID))
-	text := strings.Replace(statement, "null", `"`+base64.StdEncoding.EncodeToString(ed25519.Sign(p[0].keys.Identity, []byte(statement)))+`"`, 1)
+	text := strings.Replace(statement, "null", `"`+base64.StdEncoding.EncodeToString(p[0].signStatement([]byte(statement)))+`"`, 1)
 	var released, edited SignedPlan
 	if json.Unmarshal([]byte(text), &released) != nil || json.Unmarshal([]byte(strings.Replace(text, `"refusal_time":4`, `"refusal_time":9`, 1)), &edited) != nil {
 		t.Fatalf("%s is not JSON", text)

@@ -15,7 +15,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/node/config"
-	"github.com/cuvane/cuvane/internal/node/keyfile"
 	"github.com/cuvane/cuvane/internal/operator/recovery"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
@@ -51,9 +50,8 @@ func (n *node) newParticipant() *recovery.Participant { return n.newParticipantA
 
 // newParticipantAt returns a participant that writes its lists of dropped payments to dataDirectory.
 func (n *node) newParticipantAt(dataDirectory string) *recovery.Participant {
-	w, operator := n.world, n.id.Operator()
-	keys := &keyfile.Keys{Operator: operator, Identity: w.credentials.secrets[operator-1].Identity}
-	return recovery.NewParticipantWithKeys(&config.Node{NodeNumber: n.id.Number(), DataDir: dataDirectory}, w.credentials.manifest, keys, w.logger,
+	w := n.world
+	return recovery.NewParticipantWithKeys(&config.Node{NodeNumber: n.id.Number(), DataDir: dataDirectory}, n.manifests, n.keyFiles, w.logger,
 		func() time.Time { return w.startTime.Add(w.now) }, audit.VerifyState)
 }
 

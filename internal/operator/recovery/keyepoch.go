@@ -1,0 +1,128 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/node"
+	"github.com/cuvane/cuvane/internal/node/storage"
+)
+
+// Each file carries the certificates of its key epoch. A participant adopts the longest chain that it reads, so a recovery
+// takes place in the newest epoch that any participant knows, and switches each planned shard to that.
+
+func (p *Participant) listSuccessors() [][]byte { return p.credentials.Manifests.Encode().Successors }
+
+func (p *Participant) getNewestManifest() *cluster.Manifest {
+	return p.credentials.Manifests.GetNewest()
+}
+
+// adoptChain verifies the certificates of a file, and returns the manifest under which that is signed.
+func (p *Participant) adoptChain(successors [][]byte) (*cluster.Manifest, error) {
+	offered, err := cluster.EncodedChain{Manifest: p.manifest.Encode(), Successors: successors}.Verify(p.clusterID)
+	if err != nil {
+		return nil, err
+	}
+	merged, err := p.credentials.Manifests.Merge(offered)
+	if err != nil {
+		return nil, err
+	}
+	p.credentials = p.credentials.Extend(merged)
+	return offered.GetNewest(), nil
+}
+
+// adoptLoggedChain adopts each epoch to which a replica's log switches, also after its commit index. The ledger would ignore
+// a freeze that is signed in an earlier one.
+func (p *Participant) adoptLoggedChain(applied *appliedLog) error {
+	manifests := applied.GetManifests()
+	for index := applied.GetHead().Index + 1; index <= applied.stored.LastIndex; index++ {
+		commands, _ := new(logformat.CommandDecoder).DecodeCommands(applied.readPayload(index)) // The ledger too stops at a malformed one.
+		for _, command := range commands {
+			var certificates [][]byte
+			switch command := command.(type) {
+			case *logformat.SwitchEpoch:
+				certificates = [][]byte{command.Certificate}
+			case *logformat.RecoverEpochs:
+				certificates = command.Successors
+			}
+			for _, certificate := range certificates {
+				if extended, err := manifests.Extend(certificate); err == nil {
+					//guard:effect K3 sim.TestRecoveryLearnsTheEpochFromTheLog
+					manifests = extended
+				}
+			}
+		}
+	}
+	_, err := p.adoptChain(manifests.Encode().Successors)
+	return err
+}
+
+// checkOwnKey returns an error unless signStatement signs in the newest epoch.
+func (p *Participant) checkOwnKey() error {
+	switch epoch := p.getNewestManifest().Epoch; {
+	case p.credentials.HasDeparted():
+		return fmt.Errorf("this operator has no slot in key epoch %d: another operator can use a copy of its data_dir", epoch)
+	case !p.credentials.IsCurrent():
+		return fmt.Errorf("the key file of key epoch %d is not beside key_file", epoch)
+	}
+	return nil
+}
+
+func (p *Participant) signStatement(statement []byte) []byte {
+	return new(p.credentials.Manifest.SignStatement(p.credentials.Identity, statement))[:]
+}
+
+// checkNewestEpoch rejects a file of an earlier epoch, whose keys may have leaked.
+func (p *Participant) checkNewestEpoch(successors [][]byte) error {
+	//guard:reject K3 sim.TestRecoveryTakesPlaceInTheNewestKnownEpoch
+	if epoch := p.getNewestManifest().Epoch; len(successors) < int(epoch) {
+		return fmt.Errorf("it is of key epoch %d, expected %d: run inspect on that node again, with the other nodes' reports", len(successors), epoch)
+	}
+	return nil
+}
+
+// listMissingKeyEpochs returns the epochs for whose shares the node has no key file.
+func (p *Participant) listMissingKeyEpochs() (epochs []api.KeyEpoch) {
+	for manifest := range p.credentials.Manifests.All() {
+		if p.keyFiles.FindKeyFile(manifest) == nil {
+			epochs = append(epochs, manifest.Epoch)
+		}
+	}
+	return epochs
+}
+
+// checkSourceOpens returns an error if the reports show that no three operators can open some shares of source.
+func (p *Participant) checkSourceOpens(source *Log, reports []*Report) error {
+	for epoch := source.OldestKeyEpoch; epoch <= min(source.KeyEpoch, p.getNewestManifest().Epoch); epoch++ {
+		var reporting, holding cluster.OperatorSet
+		for _, report := range reports {
+			if reporting = reporting.With(report.Operator); !slices.Contains(report.MissingKeyEpochs, epoch) {
+				holding = holding.With(report.Operator)
+			}
+		}
+		//guard:reject K6 sim.TestRecoveryRefusesABackupWhoseKeyFilesAreErased
+		if lacking := reporting &^ holding; lacking.Len() > cluster.OperatorCount-cluster.Threshold {
+			return fmt.Errorf("the newest log of shard %d has shares of key epoch %d, and operators %v lack that epoch's key file: supply those files, or a later backup",
+				source.Shard, epoch, lacking.ListNumbers())
+		}
+	}
+	return nil
+}
+
+// buildEpochCommand returns, without signatures, the command that precedes the others of plan.
+func (p *Participant) buildEpochCommand(plan Plan) *logformat.RecoverEpochs {
+	return &logformat.RecoverEpochs{Index: plan.Index + 1, Successors: p.listSuccessors()}
+}
+
+// claimDataDirectory keeps a newcomer from continuing its predecessor's replicas. Those of another slot get new IDs anyway.
+func (p *Participant) claimDataDirectory(store *storage.Store) error {
+	for _, shard := range store.ListShards() {
+		if _, stored, _, err := openReplica(diskStore{store}, shard); err != nil || stored.ID.Node().Operator() == p.node.Operator() {
+			return node.ClaimDataDirectory(p.settings, store, p.credentials)
+		}
+	}
+	return node.StoreJoiningEpoch(p.settings, p.credentials)
+}

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/alarm"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/testing/history"
+)
+
+// schedulePayments sends a payment every 4 ms for 400 ms, so that some are at each step when a switch is applied.
+func (w *world) schedulePayments(paying *wallet, toleratedReason api.ReasonCode) (payments []*payment) {
+	for i := range 100 {
+		p := w.newPayment(paying, history.Request{Payee: paying.payees[0], Amount: 1, ToleratedReason: toleratedReason})
+		payments = append(payments, p)
+		w.schedule(time.Duration(4*i)*time.Millisecond, func() { w.putPayment(p, nil) })
+	}
+	return payments
+}
+
+func (w *world) requireStatuses(payments []*payment, expected ...api.Status) {
+	w.runFor(history.MaxWait)
+	for _, p := range payments {
+		if p.answer == nil || !slices.Contains(expected, p.answer.Status) {
+			w.fail("payment %s has the answer %+v, expected a status in %v", p.requestID, p.answer, expected)
+		}
+	}
+}
+
+func TestPaymentsAreSignedThroughoutARefresh(t *testing.T) {
+	t.Parallel()
+	for _, id := range []api.Chain{api.ChainSolana, api.ChainBase} {
+		t.Run(id.String(), func(t *testing.T) {
+			runScenario(t, 1, func(w *world) {
+				_, followers := w.startBaseCluster(id)
+				payments := w.schedulePayments(w.wallets[0], "")
+				w.startEpoch("rrrrr")
+				w.requireStatuses(payments, api.StatusSigned)
+				w.waitForRetirement()
+				followers[0].kill()
+				followers[1].kill()
+				w.signPayments(1)
+			})
+		})
+	}
+}
+
+func TestObjectionOutlivesASwitch(t *testing.T) {
+	t.Run("lost", func(t *testing.T) {
+		runWithDenyRule(t, func(s *objectionScenario) {
+			s.waitForObjection(func(*packet) bool { return false })
+			s.leader.rewrite = dropMessages[*peerproto.SignRequest]
+			s.startEpoch("rrrrr")
+			s.objector.rewrite = nil
+			s.requireStatuses([]*payment{s.payment}, api.StatusRefused)
+		})
+	})
+	t.Run("proposed", func(t *testing.T) {
+		runWithDenyRule(t, func(s *objectionScenario) {
+			payments := s.schedulePayments(s.wallet, "")
+			s.payment = payments[0]
+			s.runFor(50 * time.Millisecond)
+			s.startEpoch("rrrrr")
+			s.requireStatuses(payments, api.StatusRefused)
+		})
+	})
+}
+
+func TestFailureOutlivesASwitch(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		leader, followers := w.startBaseCluster(api.ChainBase)
+		for _, n := range followers { // Every seal is bad, and on Base nobody can be banned for that.
+			n.isDishonest, n.rewrite = true, rewriteMemberReplies(func(reply *peerproto.MemberReply) { reply.Masked[16] ^= 1 << n.id.Operator() })
+		}
+		payments := w.schedulePayments(w.wallets[0], api.ReasonBadShare)
+		w.runFor(200 * time.Millisecond)
+		w.startEpoch("rrrrr")
+		w.requireStatuses(payments, api.StatusFailed)
+		if (&scenario{world: w}).hasAlarm(alarm.ForgedRecord, leader) {
+			w.fail("a failure from before the switch raised an alarm")
+		}
+	})
+}
+
+func TestSealOfARetiredEpochOpensOrFails(t *testing.T) {
+	for expected, dishonestCount := range map[api.Status]int{api.StatusSigned: 1, api.StatusFailed: 2} {
+		t.Run(string(expected), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				for _, n := range s.nodes {
+					n.rewrite = dropMessages[*peerproto.MaskShares]
+				}
+				p := s.newPayment(s.wallet, history.Request{Payee: s.wallet.payees[0], Amount: 1, ToleratedReason: api.ReasonBadShare})
+				s.putPayment(p, nil)
+				s.waitUntil(time.Second, "the payment is sealed", func() bool { return len(s.monitor.references[0].seals) == 1 })
+				s.startEpoch("rrrrn")
+				s.waitForRetirement()
+				for _, n := range s.nodes {
+					n.rewrite = nil
+				}
+				for _, n := range s.nodes[1:][:dishonestCount] {
+					n.isDishonest, n.rewrite = true, rewriteMembers(func(*peerproto.MemberReply) {}, func(share *peerproto.MaskShare) {
+						committed, operator := s.monitor.references[0], n.id.Operator()
+						manifest := committed.ledger.GetManifest()
+						share.Share[operator] ^= 1
+						identity := s.credentials.keyFiles[operator-1].FindKeyFile(manifest).Identity
+						share.Signature = new(logformat.SignMaskShare(manifest, identity, committed.seals[share.Payment], share.Share))
+					})
+				}
+				s.requireStatuses([]*payment{p}, expected)
+			})
+		})
+	}
+}
