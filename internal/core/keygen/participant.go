@@ -18,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
@@ -53,6 +54,8 @@ type Config struct {
 	Keyring *Keyring
 	Ledger  Ledger
 	Network peers.Network
+	// GetCredentials returns those of the node, which may be ahead of Ledger.
+	GetCredentials func() *secrets.Credentials
 	// GetResponsiveOperators returns the operators of those ListPeerNodes that this node itself hears from.
 	GetResponsiveOperators func() cluster.OperatorSet
 	// ListPeerNodes returns the other nodes that may hold a replica of the shard.

@@ -115,7 +115,7 @@ func (f *fixture) runUpgradedOperators(duration time.Duration) {
 	background := work.NewTaskQueue(cluster.OperatorCount, func() {})
 	for operator := range cluster.AllOperators.All() {
 		f.participants = append(f.participants, must(NewParticipant(Config{
-			Self: operator, Keyring: newTestKeyring(operator),
+			Self: operator, Keyring: newTestKeyring(operator), GetCredentials: func() *secrets.Credentials { return &secrets.Credentials{Manifest: f.environment.Manifest} },
 			Ledger: f, Network: f, GetResponsiveOperators: func() cluster.OperatorSet { return cluster.AllOperators },
 			Alarms: alarm.NewList(slog.New(slog.DiscardHandler)), Background: background, Post: func(call func()) { call() }, PrepareSigning: func(group.ID) {},
 		})))

@@ -80,16 +80,20 @@ func (p *Participant) forwardDealings(id logformat.KeyBatchID, recipients cluste
 }
 
 // HandleForwardedDealing answers with a complaint if the dealing gives this operator wrong shares. It
-// does not use the ledger, so a replica that lags or is halted answers too. Nothing in message needs to
+// needs no entry of the log, so a replica that lags or is halted answers too. Nothing in message needs to
 // be authentic, because a complaint reveals only what the author of that very dealing knows.
 func (p *Participant) HandleForwardedDealing(from cluster.NodeID, message *peerproto.ForwardedDealing) {
-	c, queuedCount := p.getSender(), &p.forwardedCounts[from.Operator()-1]
-	if c.file == nil {
-		return
+	c, queuedCount, senders := &p.config, &p.forwardedCounts[from.Operator()-1], []sender{p.getSender()}
+	// The leader may withhold the switch too. A dealing is valid under at most one manifest.
+	if newest := c.GetCredentials().Manifest; newest.Epoch != p.getManifest().Epoch {
+		//guard:effect I2 TestReplicaThatHasNotSwitchedComplainsInTheNewestEpoch
+		senders = append(senders, sender{c, newest, c.Keyring.files.FindKeyFile(newest)})
 	}
 	checkDealing := func() {
-		if complaint := c.makeComplaint(message); complaint != nil {
-			c.Network.Send(from, c.Shard, complaint)
+		for _, self := range senders {
+			if complaint := self.makeComplaint(message); complaint != nil {
+				c.Network.Send(from, c.Shard, complaint)
+			}
 		}
 		c.Post(func() { *queuedCount-- })
 	}
@@ -102,8 +106,8 @@ func (p *Participant) HandleForwardedDealing(from cluster.NodeID, message *peerp
 // makeComplaint returns nil if the dealing is invalid, or its shares are correct.
 func (c sender) makeComplaint(message *peerproto.ForwardedDealing) *peerproto.DealingComplaint {
 	batch := keybatch.State{ID: message.Batch, Batch: dkg.NewBatch(c.manifest, message.Group, message.Context, int(message.KeyCount))}
-	//guard:reject I2 TestAlteredDealingGetsNoComplaint
-	if dkg.VerifyDealing(batch.Batch, message.Dealer, message.Data) != nil {
+	//guard:reject I2 TestAlteredDealingGetsNoComplaint only=VerifyDealing
+	if c.file == nil || dkg.VerifyDealing(batch.Batch, message.Dealer, message.Data) != nil {
 		return nil
 	}
 	data, err := c.encodeComplaint(batch.Batch, dkg.Dealing{Dealer: message.Dealer, Data: message.Data})

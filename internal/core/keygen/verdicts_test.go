@@ -7,7 +7,11 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/work"
+	"github.com/cuvane/cuvane/internal/crypto/dkg"
+	"github.com/cuvane/cuvane/internal/crypto/dkg/dkgtest"
+	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
 // newVerdictFixture returns a batch that operators 1 to 3 have accepted, and its first dealing.
@@ -86,6 +90,22 @@ func TestFloodOfForwardedDealingsDoesNotDelayAnotherOperator(t *testing.T) {
 	}
 	if expected := shardCount*maxForwardedDealings + 1; earlierCount > maxActiveChecks || totalCount != expected {
 		t.Errorf("%d of %d checks ran before the complaint, expected at most %d of %d", earlierCount, totalCount, maxActiveChecks, expected)
+	}
+}
+
+func TestReplicaThatHasNotSwitchedComplainsInTheNewestEpoch(t *testing.T) {
+	s := newTestShard(t, 1)
+	s.running = cluster.AllOperators.Without(5)
+	s.startEpoch("rrrrr")
+	lagging, replies := s.replicas[4], new(replyCounter)
+	config := &lagging.participant.config
+	config.Network, config.ForwardedChecks = replies, NewCheckQueues(config.Background)
+	config.GetCredentials = func() *secrets.Credentials { return lagging.files.SelectCredentials(s.epoch.BuildChain()) }
+	data := must(dkgtest.DealBadShares(s.random, dkg.NewBatch(s.epoch.Manifest, group.Ed25519, [32]byte{}, 1), 1, cluster.NewOperatorSet(5)))
+	lagging.participant.HandleForwardedDealing(cluster.NewNodeID(2, 1), &peerproto.ForwardedDealing{Batch: 1, Group: group.Ed25519, KeyCount: 1, Dealer: 1, Data: data})
+	process, _ := config.Background.Take(1)
+	if process(); replies.count != 1 {
+		t.Errorf("operator 5 sent %d complaints, expected 1", replies.count)
 	}
 }
 

@@ -144,7 +144,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 	m.witness, m.collector = set.receipts.NewWitness(shard.id, receiptHost{m}), set.receipts.NewCollector(shard.id, receiptHost{m})
 	m.shardSigner = set.signer.NewShardSigner(shard.id, m.ledger)
 	m.keygen, err = keygen.NewParticipant(keygen.Config{
-		Self: config.Self.Operator(), Shard: shard.id, ReleaseWhenApplied: m.releaseWhenApplied,
+		Self: config.Self.Operator(), Shard: shard.id, ReleaseWhenApplied: m.releaseWhenApplied, GetCredentials: set.GetCredentials,
 		Keyring: set.signer.Keyring, Ledger: m.ledger, Network: set.network, Random: config.Random, Alarms: set.Alarms,
 		Background: set.background, Post: shard.post, PrepareSigning: set.signer.PrepareSigning,
 		ListPeerNodes: host{m}.ListPeerNodes, ForwardedChecks: set.forwardedChecks,

@@ -104,15 +104,20 @@ func (s *Signer) DiscardPrecomputation(epoch api.KeyEpoch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.finishInput(); p.engine != nil {
-		for operator := range cluster.AllOperators.All() {
-			p.engine.Ban(operator) // This erases the stock, and ends the sessions.
-		}
-		p.handleOutput()
-		p.banned = 0
-		p.createEngine()
-		p.handleOutput()
+		//guard:effect K5 sim.TestStockEndsWithItsKeyEpoch
+		p.replaceEngine()
 	}
 	s.epoch.Store(uint32(epoch))
+}
+
+func (p *ecdsaProtocol) replaceEngine() {
+	for operator := range cluster.AllOperators.All() {
+		p.engine.Ban(operator) // This erases the stock, and ends the sessions.
+	}
+	p.handleOutput()
+	p.banned = 0
+	p.createEngine()
+	p.handleOutput()
 }
 
 // HandleBulkConnect takes a new bulk connection.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
@@ -115,4 +116,34 @@ func TestSealOfARetiredEpochOpensOrFails(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Four operators cannot make stock, so any that remains is from before the epoch.
+func TestStockEndsWithItsKeyEpoch(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		leader, followers := w.startBaseCluster(api.ChainBase)
+		w.waitUntil(setupTimeout, "the leader has stock", func() bool { return leader.process.set.GetStockStatus().Bytes > 0 })
+		followers[3].kill()
+		w.startEpoch("rrrrr")
+		if w.runFor(time.Second); leader.process.set.GetStockStatus().Bytes > 0 {
+			w.fail("the leader keeps stock of the first epoch")
+		}
+		w.signPayments(1)
+	})
+}
+
+func TestNewcomerSignsInTheSlotOfABannedOperator(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		for _, n := range s.nodes[:4] {
+			n.kill()
+			n.bans = cluster.NewOperatorSet(5)
+			s.healAll()
+		}
+		s.startEpoch("rrrrn")
+		s.waitForRetirement()
+		s.nodes[2].kill()
+		s.nodes[3].kill()
+		s.pay(s.newValidPayment(), api.StatusSigned)
+	})
 }
