@@ -111,7 +111,7 @@ func (request *call) describe(timeout time.Duration) retry.Request {
 	case request.retry != nil:
 		description.Class = retry.ClassPoll
 	case request.isMultiplexed:
-		description.Class = retry.ClassPayment
+		description.Class, description.Wallet = retry.ClassPayment, [2]string(request.ids)
 	case request.hasLargeBody():
 		description.Class = retry.ClassUpload
 	case request.isMutation:

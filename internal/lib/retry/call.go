@@ -35,6 +35,8 @@ const (
 type Request struct {
 	Shard int
 	Class Class
+	// Wallet has the business and wallet ID of a payment, or is zero.
+	Wallet [2]string
 	// Timeout bounds the whole call, including its time in the queue.
 	Timeout time.Duration
 	// Allowance is how long a healthy node's response may take to begin, beyond the usual.

@@ -13,6 +13,8 @@ const (
 	maxInFlight = 4096
 	// maxQueued holds 20 s of an outage at 3,000 payments a second to one shard.
 	maxQueued = 65536
+	// maxCallsPerWallet is enough for 300 payments a second at a latency of 1.7 s.
+	maxCallsPerWallet = 512
 	// retriesPerAnswer resumes a thousand calls within two round trips.
 	retriesPerAnswer = 32
 	// minTickInterval bounds the time that ticks take, because each visits all calls.
@@ -68,7 +70,10 @@ type Executor struct {
 // NewExecutor returns an executor without nodes. probeNode makes a request that needs no work.
 func NewExecutor(hedgeDelay time.Duration, probeNode func(node int) error) *Executor {
 	e := &Executor{origin: time.Now().Add(-time.Hour), probeNode: probeNode, tickAt: Never}
-	config := Config{HedgeDelay: hedgeDelay, MaxInFlight: maxInFlight, MaxQueued: maxQueued, RetriesPerAnswer: retriesPerAnswer, DrawIndex: rand.IntN}
+	config := Config{
+		HedgeDelay: hedgeDelay, MaxInFlight: maxInFlight, MaxQueued: maxQueued, MaxCallsPerWallet: maxCallsPerWallet,
+		RetriesPerAnswer: retriesPerAnswer, DrawIndex: rand.IntN,
+	}
 	e.scheduler, e.timer = NewScheduler(config, executorOutput{e}), time.AfterFunc(Never, e.tick)
 	e.timer.Stop()
 	return e

@@ -13,6 +13,8 @@ const retryInterval = 100 * time.Millisecond
 type laneKey struct {
 	shard int
 	class Class
+	// isExcess selects the calls beyond Config.MaxCallsPerWallet.
+	isExcess bool
 }
 
 // A lane holds the calls of one class to one shard, because a shard can be without a quorum while the others work.

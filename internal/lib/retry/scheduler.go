@@ -30,6 +30,8 @@ type Config struct {
 	HedgeDelay time.Duration
 	// MaxInFlight and MaxQueued apply to each lane.
 	MaxInFlight, MaxQueued int
+	// MaxCallsPerWallet keeps a runaway agent from filling its lane. Further calls get another one.
+	MaxCallsPerWallet int
 	// RetriesPerAnswer is the number of retries and hedges that a lane starts at once after each answer. It is even.
 	RetriesPerAnswer int
 	// DrawIndex returns a random number from 0 to count-1.
@@ -57,15 +59,18 @@ type Scheduler struct {
 	// probeLatency is that of the latest answered probe. It is the estimate for a node that has answered none.
 	probeLatency time.Duration
 
-	calls        []*Call
-	lastSequence uint64
-	lanes        []*lane
-	lanesByKey   map[laneKey]*lane
+	calls            []*Call
+	lastSequence     uint64
+	lanes            []*lane
+	lanesByKey       map[laneKey]*lane
+	walletCallCounts map[[2]string]int
 }
 
 // NewScheduler returns a scheduler without nodes.
 func NewScheduler(config Config, output Output) *Scheduler {
-	return &Scheduler{config: config, output: output, wakeAt: Never, leaders: map[int]int{}, lanesByKey: map[laneKey]*lane{}}
+	return &Scheduler{
+		config: config, output: output, wakeAt: Never, leaders: map[int]int{}, lanesByKey: map[laneKey]*lane{}, walletCallCounts: map[[2]string]int{},
+	}
 }
 
 // GetWakeTime returns when Tick is next needed.
@@ -75,8 +80,11 @@ func (s *Scheduler) GetWakeTime() Time { return s.wakeAt }
 func (s *Scheduler) Submit(call *Call, now Time) {
 	s.now = now
 	s.lastSequence++
-	call.sequence, call.index, call.lane = s.lastSequence, len(s.calls), s.getLane(laneKey{call.Shard, call.Class})
-	call.deadline = now + call.Timeout
+	if call.Wallet != [2]string{} {
+		s.walletCallCounts[call.Wallet]++
+	}
+	call.lane = s.getLane(laneKey{call.Shard, call.Class, s.walletCallCounts[call.Wallet] > s.config.MaxCallsPerWallet})
+	call.sequence, call.index, call.deadline = s.lastSequence, len(s.calls), now+call.Timeout
 	s.calls, s.wakeAt = append(s.calls, call), min(s.wakeAt, call.deadline)
 	s.startOrEnqueue(call)
 }
@@ -221,6 +229,11 @@ func (s *Scheduler) reportRejection(call *Call) {
 func (s *Scheduler) endCall(call *Call, outcome Outcome) {
 	if call.leaveQueue(); len(call.running) > 0 {
 		call.lane.inFlightCount--
+	}
+	if s.walletCallCounts[call.Wallet] > 1 {
+		s.walletCallCounts[call.Wallet]--
+	} else {
+		delete(s.walletCallCounts, call.Wallet)
 	}
 	last := len(s.calls) - 1
 	s.calls[last].index, s.calls[call.index] = call.index, s.calls[last]

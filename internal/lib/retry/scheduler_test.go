@@ -16,7 +16,7 @@ import (
 const origin = time.Hour
 
 // A vector runs on five nodes, of which node 0 leads shard 0. The hedge delay is 400 ms, an answer permits four
-// retries, and each random draw is 0.
+// retries, a wallet's second call is excess, and each random draw is 0.
 type vector struct {
 	Name        string `json:"name"`
 	NodeCount   int    `json:"node_count"`
@@ -33,6 +33,7 @@ type step struct {
 	Expected []string      `json:"expected"`
 
 	Shard           int           `json:"shard"`
+	Wallet          string        `json:"wallet"`
 	Class           Class         `json:"class"`
 	Timeout         time.Duration `json:"timeout_ms"`
 	Allowance       time.Duration `json:"allowance_ms"`
@@ -59,7 +60,7 @@ func newVectorRunner(v vector) *vectorRunner {
 	r := &vectorRunner{callsByName: map[string]*Call{}, names: map[*Call]string{}}
 	r.Scheduler = NewScheduler(Config{
 		HedgeDelay: 400 * time.Millisecond, MaxInFlight: cmp.Or(v.MaxInFlight, 100), MaxQueued: cmp.Or(v.MaxQueued, 100),
-		RetriesPerAnswer: 4, DrawIndex: func(int) int { return 0 },
+		MaxCallsPerWallet: 1, RetriesPerAnswer: 4, DrawIndex: func(int) int { return 0 },
 	}, r)
 	for range cmp.Or(v.NodeCount, 5) {
 		r.AddNode()
@@ -98,7 +99,7 @@ func (r *vectorRunner) runStep(s step) []string {
 		switch call := r.callsByName[name]; s.Action {
 		case "submit":
 			call = &Call{Request: Request{
-				Shard: s.Shard, Class: cmp.Or(s.Class, ClassPayment), Timeout: cmp.Or(s.Timeout, 30*time.Second),
+				Shard: s.Shard, Wallet: [2]string{s.Wallet}, Class: cmp.Or(s.Class, ClassPayment), Timeout: cmp.Or(s.Timeout, 30*time.Second),
 				Allowance: s.Allowance, RandomCopyCount: s.RandomCopyCount, EndsWhenShed: s.EndsWhenShed,
 			}}
 			r.callsByName[name], r.names[call] = call, name
@@ -142,6 +143,7 @@ func drawStep(t *rapid.T, r *vectorRunner) step {
 	if len(r.calls) == 0 || rapid.IntRange(0, 3).Draw(t, "kind") == 0 {
 		return step{
 			Action: "submit", Calls: []string{fmt.Sprint(len(r.names))}, Timeout: 5 * time.Second,
+			Wallet:          rapid.SampledFrom([]string{"", "travel"}).Draw(t, "wallet"),
 			Class:           rapid.SampledFrom([]Class{ClassPayment, ClassPoll, ClassPublic}).Draw(t, "class"),
 			Allowance:       time.Duration(rapid.IntRange(0, 1).Draw(t, "allowance")) * time.Second,
 			RandomCopyCount: rapid.IntRange(0, 2).Draw(t, "copies"), EndsWhenShed: rapid.Bool().Draw(t, "endsWhenShed"),
@@ -187,7 +189,7 @@ func TestLimitsHoldAndEveryCallEnds(t *testing.T) {
 			runner.runStep(next)
 			checkLanes(t, runner.Scheduler)
 		}
-		if runner.runStep(step{At: now + 6*time.Second}); len(runner.calls) > 0 || runner.GetWakeTime() != Never {
+		if runner.runStep(step{At: now + 6*time.Second}); len(runner.calls)+len(runner.walletCallCounts) > 0 || runner.GetWakeTime() != Never {
 			t.Fatalf("%d calls remain after their timeout, and the wake time is %s", len(runner.calls), runner.GetWakeTime())
 		}
 	})

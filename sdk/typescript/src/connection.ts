@@ -180,7 +180,11 @@ export class Connection {
       needsDeadline: options.transaction !== undefined,
       isMultiplexed: options.transaction !== undefined && options.collection === undefined,
       signal: options.signal,
-      route: { shard, signRequest: (request) => this.#signRequest(request, options) },
+      route: {
+        shard,
+        wallet: resource.slice(0, 2).join("/"),
+        signRequest: (request) => this.#signRequest(request, options),
+      },
       accept: this.discovery.followEpochs((response, { "Cuvane-Signature": signature = "" }) => {
         const answer = decodeResponse(response);
         if (response.status === 202 && !isPayment) {

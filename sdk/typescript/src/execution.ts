@@ -47,7 +47,7 @@ export function createSession(
 
 export interface Call<T> extends HttpRequest {
   /** Is absent from a public call, which is unsigned and which each node gets at most once. */
-  route?: { shard: number; signRequest: (request: HttpRequest) => Record<string, string> };
+  route?: { shard: number; wallet?: string; signRequest: (request: HttpRequest) => Record<string, string> };
   /** Marks a call whose outcome is unknown if no answer arrives. */
   isMutation: boolean;
   /** Marks a call whose caller learns the outcome of a `request_id_conflict` by reading the payment. */
@@ -113,6 +113,7 @@ class Execution<T> implements CallOutput {
     const request = {
       shard: call.route?.shard ?? NO_SHARD,
       class: classifyCall(call),
+      wallet: call.isMultiplexed ? call.route?.wallet : undefined,
       timeoutMs: session.timeoutMs + call.holdMs,
       allowanceMs: getAllowanceMs(call),
       needsOwnConnection: call.retryTarget !== undefined && session.transport.usesHttp1,

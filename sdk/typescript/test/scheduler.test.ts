@@ -15,6 +15,7 @@ interface Step {
   calls?: string[];
   expected: string[];
   shard?: number;
+  wallet?: string;
   class?: CallClass;
   timeout_ms?: number;
   allowance_ms?: number;
@@ -46,6 +47,7 @@ class VectorRunner {
       hedgeDelayMs: 400,
       maxInFlight: max_in_flight,
       maxQueued: max_queued,
+      maxCallsPerWallet: 1,
       retriesPerAnswer: 4,
       drawIndex: () => 0,
       startProbe: (node) => this.#record(`probe ${node}`),
@@ -80,7 +82,7 @@ class VectorRunner {
         startAttempt: (target) => this.#record(`attempt ${name} ${target}`),
         endCall: (outcome) => this.#record(`end ${name} ${outcome}`),
       };
-      const request = { shard, class: step.class ?? "payment", timeoutMs, allowanceMs };
+      const request = { shard, wallet: step.wallet, class: step.class ?? "payment", timeoutMs, allowanceMs };
       this.#calls.set(name, scheduler.submit(request, output, this.#now));
     } else if (step.action === "finish") {
       const { status, leader = 0, may_have_applied: mayHaveApplied = false, retry_after_ms: retryAfterMs } = step;

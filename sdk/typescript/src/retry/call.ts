@@ -16,6 +16,8 @@ export type CallClass = "payment" | "read" | "change" | "upload" | "poll" | "pub
 export interface CallRequest {
   shard: number;
   class: CallClass;
+  /** Identifies the wallet of a payment. */
+  wallet?: string;
   /** Bounds the whole call, including its time in the queue. */
   timeoutMs: number;
   /** How long a healthy node's response may take to begin, beyond the usual. */

@@ -3,7 +3,7 @@ import { randomInt } from "node:crypto";
 import { Scheduler } from "./scheduler.js";
 
 /** The limits of each lane. They equal those of the Go SDK. */
-export const LANE_LIMITS = { maxInFlight: 4096, maxQueued: 65_536, retriesPerAnswer: 32 };
+export const LANE_LIMITS = { maxInFlight: 4096, maxQueued: 65_536, maxCallsPerWallet: 512, retriesPerAnswer: 32 };
 /** Bounds the time that ticks take, because each visits all calls. */
 const MIN_TICK_INTERVAL_MS = 10;
 

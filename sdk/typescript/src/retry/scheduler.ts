@@ -13,6 +13,8 @@ const REJECTION_TIMEOUT_MS = 1000;
 export interface SchedulerConfig extends NodeSetConfig {
   maxInFlight: number;
   maxQueued: number;
+  /** Keeps a runaway agent from filling its lane. Further calls get another one. */
+  maxCallsPerWallet: number;
   /** The number of retries and hedges that a lane starts at once after each answer. */
   retriesPerAnswer: number;
 }
@@ -28,6 +30,7 @@ export class Scheduler {
   readonly #calls = new Set<CallState>();
   #lastSequence = 0;
   readonly #lanes = new Map<string, Lane>();
+  readonly #walletCallCounts = new Map<string, number>();
 
   constructor(private readonly config: SchedulerConfig) {
     this.nodes = new NodeSet(config);
@@ -39,7 +42,8 @@ export class Scheduler {
 
   submit(request: CallRequest, output: CallOutput, now: number): CallState {
     this.#now = now;
-    const call = new CallState(request, output, this.#getLane(request), ++this.#lastSequence, now + request.timeoutMs);
+    const lane = this.#getLane(request, this.#addWalletCalls(request, 1) > this.config.maxCallsPerWallet);
+    const call = new CallState(request, output, lane, ++this.#lastSequence, now + request.timeoutMs);
     this.#calls.add(call);
     this.#wakeBy(call.deadline);
     this.#startOrEnqueue(call);
@@ -122,8 +126,22 @@ export class Scheduler {
     }
   }
 
-  #getLane(request: CallRequest): Lane {
-    const key = `${request.shard} ${request.class}`;
+  /** Returns the wallet's new number of calls. */
+  #addWalletCalls({ wallet }: CallRequest, difference: number): number {
+    if (wallet === undefined) {
+      return 0;
+    }
+    const count = (this.#walletCallCounts.get(wallet) ?? 0) + difference;
+    if (count > 0) {
+      this.#walletCallCounts.set(wallet, count);
+    } else {
+      this.#walletCallCounts.delete(wallet);
+    }
+    return count;
+  }
+
+  #getLane(request: CallRequest, isExcess: boolean): Lane {
+    const key = `${request.shard} ${request.class} ${isExcess ? "excess" : ""}`;
     let lane = this.#lanes.get(key);
     if (lane === undefined) {
       // A waiting poll is no work for a node.
@@ -298,6 +316,7 @@ export class Scheduler {
     call.leaveQueue();
     call.lane.inFlightCount -= Number(call.running.size > 0);
     this.#calls.delete(call);
+    this.#addWalletCalls(call.request, -1);
     call.output.endCall(outcome);
   }
 }
