@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"sync"
 
+	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
 
 	"github.com/cuvane/cuvane/internal/lib/prefetch"
@@ -32,13 +33,9 @@ var getBaseTable = sync.OnceValue(func() *baseTable {
 	power, _ := new(Scalar).SetUniformBytes((&[64]byte{32: 1 << (baseWindowBits*baseWindowCount - 256)})[:])
 	table.offset.Multiply(power.Subtract(power, one), half)
 
-	first := new(Point).ScalarBaseMult(half)
+	first := new(Point).ScalarMult(half, edwards25519.NewGeneratorPoint()) // ScalarBaseMult would build its own table.
 	for i := range table.windows {
-		entry, step := *first, new(Point).Double(first)
-		for j := range 1 << (baseWindowBits - 1) {
-			setBaseEntry(&table.windows[i], j, &entry)
-			entry.Add(&entry, step)
-		}
+		fillBaseWindow(&table.windows[i], first)
 		for range baseWindowBits {
 			first.Double(first)
 		}
@@ -46,12 +43,29 @@ var getBaseTable = sync.OnceValue(func() *baseTable {
 	return table
 })
 
-func setBaseEntry(window *baseWindow, index int, point *Point) {
-	x, y, z, t := point.ExtendedCoordinates()
-	z.Invert(z)
+// fillBaseWindow stores the odd multiples of first. They share one inversion, because a process's first signature waits for the table.
+func fillBaseWindow(window *baseWindow, first *Point) {
+	var entries [1 << (baseWindowBits - 1)]Point
+	var earlierProducts [len(entries)]field.Element
+	next, step, product := *first, new(Point).Double(first), new(field.Element).One()
+	for i := range entries {
+		entries[i], earlierProducts[i] = next, *product
+		_, _, z, _ := next.ExtendedCoordinates()
+		product.Multiply(product, z)
+		next.Add(&next, step)
+	}
+	for i, inverse := len(entries)-1, product.Invert(product); i >= 0; i-- {
+		setBaseEntry(window, i, &entries[i], new(field.Element).Multiply(inverse, &earlierProducts[i]))
+		_, _, z, _ := entries[i].ExtendedCoordinates()
+		inverse.Multiply(inverse, z)
+	}
+}
+
+func setBaseEntry(window *baseWindow, index int, point *Point, zInverse *field.Element) {
+	x, y, _, t := point.ExtendedCoordinates()
 	addend := [...]*field.Element{new(field.Element).Subtract(y, x), y.Add(y, x), t.Multiply(t, curve2D)}
 	for coordinate, value := range addend {
-		for i, limb := range convertElement(value.Multiply(value, z)) {
+		for i, limb := range convertElement(value.Multiply(value, zInverse)) {
 			window[coordinate][i].SetEntry(index, limb)
 		}
 	}
