@@ -158,3 +158,25 @@ func TestScalarsLeaveNoTraceInWorkspaces(t *testing.T) {
 		}
 	})
 }
+
+func BenchmarkKernels(b *testing.B) {
+	curvetest.RequireVectorBackend(b)
+	w := acquireWorkspace()
+	defer w.release()
+	point, digits := &w.results[0], &digitVector{1, -2, 3, -4, 5, -6, 7, -8}
+	for name, run := range map[string]func(){
+		"multiplyField":   func() { multiplyField(&point[0], &point[1], &point[2]) },
+		"squareField1x50": func() { squareField1(&point[0], &point[0], 50) },
+		"doublePointsx5":  func() { doublePoints(point, 5) },
+		"addPoints":       func() { addPoints(point, &w.addend) },
+		"addAffinePoints": func() { addAffinePoints(point, &w.addend) },
+		"lookUpBase":      func() { lookUpBase(&w.addend, &getBaseTable().windows[0], digits) },
+		"lookUpMultiple":  func() { lookUpMultiple(&w.addend, &w.multiples, digits) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for run(); b.Loop(); {
+				run()
+			}
+		})
+	}
+}

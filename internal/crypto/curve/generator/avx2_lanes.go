@@ -48,10 +48,12 @@ func (t *avx2) selectWords(table operand.Mem, indexes vector, indexBits int) vec
 	return t.emit("VBLENDVPS", t.emit("VPSLLD", operand.U8(32-indexBits), indexes), upper, lower)
 }
 
-func (t *avx2) newLaneSelector(indexes vector) func(row operand.Mem) vector {
+func (t *avx2) newLaneSelector(indexes vector, mask laneMask) func(row operand.Mem, fallback uint64) vector {
 	doubled := t.emit("VPSHUFD", operand.U8(duplicateEvenWords), shiftVectorLeft(indexes, 1))
 	wordIndexes := t.emit("VPORQ", defineVector(1<<32), doubled)
-	return func(row operand.Mem) vector { return t.selectWords(row, wordIndexes, 4) }
+	return func(row operand.Mem, fallback uint64) vector {
+		return t.merge(mask, t.selectWords(row, wordIndexes, 4), defineVector(fallback))
+	}
 }
 
 // newTableSelector selects the 32-bit halves for all eight lanes at once, which takes half as many

@@ -10,59 +10,76 @@ import (
 // 52-bit integers before it rounds. Two of them yield both halves (Emmart, Zheng and Weems, "Faster
 // Modular Exponentiation Using Double Precision Floating Point Arithmetic on the GPU"):
 //
-//	high = a·b + 2^104                    rounded to 2^104 + h·2^52
-//	low  = (high − 2^104 + 3·2^51) − a·b  exactly 2^52 + l, with 0 ≤ l ≤ 2^52
+//	high = a·b + 2^52·u                    rounded to (2^52 + h)·u, if a·b is below 2^52·u
+//	low  = (high − 2^52·u + 3·2^51) − a·b  exactly 3·2^51 − u/2 + l, with 0 ≤ l ≤ u
 //
-// Then a·b = h·2^52 + 2^51 − l, and as integers the bits of high and low are h and l plus constants.
-// This requires rounding to nearest, which Go's ABI guarantees. Every value is an integer below 2^105, so
-// none is subnormal, infinite or NaN, the only operands on which these instructions' timing depends.
-const (
-	lowOrigin  = 1 << factorBits
-	highOrigin = lowOrigin * lowOrigin
-)
+// The unit u is 2^51 or 2^52. Then a·b = h·u + u/2 − l, and as integers the bits of high and low are h
+// and l plus constants. This requires rounding to nearest, which Go's ABI guarantees. Every value is an
+// integer below 2^105, so none is subnormal, infinite or NaN, the only operands on which the timing
+// of these instructions depends.
+
+// integerOrigin is the least float64 whose last bit has the weight 1.
+const integerOrigin = 1 << factorBits
 
 func defineFloat(value float64) vector { return defineVector(math.Float64bits(value)) }
 
 // convertToFloat requires a limb without an offset.
 func (t *avx2) convertToFloat(a limb) vector {
-	return t.emit("VSUBPD", defineFloat(lowOrigin), t.emit("VPORQ", defineFloat(lowOrigin), a.vector))
+	return t.emit("VSUBPD", defineFloat(integerOrigin), t.emit("VPORQ", defineFloat(integerOrigin), a.vector))
 }
 
-// multiplyLimbs returns l and h. It ignores p.shift.
-func (t *avx2) multiplyLimbs(p limbProduct) (low, high limb) {
-	a, b := t.convertToFloat(p.left), t.convertToFloat(p.right)
-	high = limb{t.emit("VFMADD231PD", a, b, defineFloat(highOrigin)), -math.Float64bits(highOrigin), p.computeHighBound() + 1}
-	rounded := t.emit("VSUBPD", defineFloat(highOrigin-3*lowOrigin/2), high.vector)
-	return limb{t.emit("VFNMADD231PD", a, b, rounded), -math.Float64bits(lowOrigin), lowOrigin}, high
+// multiplyLimbs returns l and h for u = 2^unitBits. It ignores p.shift.
+func (t *avx2) multiplyLimbs(p limbProduct, unitBits int) (low, high limb) {
+	const lowCenter = 3 * integerOrigin / 2
+	unit, highBound := math.Ldexp(1, unitBits), p.computeHighBound(unitBits)
+	requireBound(highBound, maxRoundedHigh)
+	a, b, highOrigin := t.convertToFloat(p.left), t.convertToFloat(p.right), integerOrigin*unit
+	high = limb{t.emit("VFMADD231PD", a, b, defineFloat(highOrigin)), -math.Float64bits(highOrigin), highBound}
+	rounded := t.emit("VSUBPD", defineFloat(highOrigin-lowCenter), high.vector)
+	return limb{t.emit("VFNMADD231PD", a, b, rounded), -math.Float64bits(lowCenter - unit/2), 1 << unitBits}, high
 }
 
-// sumLimbProducts returns the sums of l·2^shift and of h·2^shift.
-func (t *avx2) sumLimbProducts(products []limbProduct) (lowSum, highSum limb) {
-	for shift := 1; shift >= 0; shift-- {
-		lowSum, highSum = lowSum.scale(2), highSum.scale(2)
-		for _, p := range products {
-			if p.shift == shift {
-				low, high := t.multiplyLimbs(p)
-				highSum, lowSum = highSum.add(high), lowSum.add(low)
-			}
+// maxRoundedHigh is the greatest h for which a float64 holds h·2^52 + 3·2^51 exactly.
+const maxRoundedHigh = integerOrigin - 2
+
+// sumLimbProducts returns the sums of l and of h over the products with the given shift.
+func (t *avx2) sumLimbProducts(products []limbProduct, shift, unitBits int) (lowSum, highSum limb) {
+	for _, p := range products {
+		if p.shift == shift {
+			low, high := t.multiplyLimbs(p, unitBits)
+			highSum, lowSum = highSum.add(high), lowSum.add(low)
 		}
 	}
 	return lowSum, highSum
 }
 
-// expandProducts adds 2^52 − l for each limb product, which is 2^51 too much. Two neighboring columns
-// request the same products, and the block records them once.
-func (t *avx2) expandProducts(pairs []factorPair, _ schedule) *product {
-	p := new(product)
-	p.emitColumn = func(index int) limb {
-		_, high := t.sumLimbProducts(listLimbProducts(pairs, index-1))
-		low, _ := t.sumLimbProducts(listLimbProducts(pairs, index))
-		excess := new(big.Int).SetUint64(low.bound / 2)
-		p.excess.Add(&p.excess, excess.Lsh(excess, uint(index*activeField.getLimbBits())))
-		if high = high.scale(1 << getHighShift()); low == (limb{}) {
-			return high
+// selectUnitBits splits products at the radix if they are small enough, so that no high half needs doubling.
+func selectUnitBits(pairs []factorPair) int {
+	for indexSum := range columnCount {
+		for _, p := range listLimbProducts(pairs, indexSum) {
+			if p.computeHighBound(activeField.getLimbBits()) >= maxRoundedHigh {
+				return factorBits
+			}
 		}
-		return high.subtract(low, low.bound)
+	}
+	return activeField.getLimbBits()
+}
+
+// expandProducts sums a column by Horner's rule. It adds u − l for each limb product, which is u/2 too
+// much. Two neighboring columns request the same products, and the block records them once.
+func (t *avx2) expandProducts(pairs []factorPair, _ schedule) *product {
+	p, unitBits := new(product), selectUnitBits(pairs)
+	p.emitColumn = func(index int) (sum limb) {
+		for shift := maxHalfShift; shift >= 0; shift-- {
+			_, high := t.sumLimbProducts(listLimbProducts(pairs, index-1), shift-getHighShift(unitBits), unitBits)
+			sum = sum.scale(2).add(high)
+			if low, _ := t.sumLimbProducts(listLimbProducts(pairs, index), shift, unitBits); low != (limb{}) {
+				sum = sum.subtract(low, low.bound)
+				excess := new(big.Int).SetUint64(low.bound / 2)
+				p.excess.Add(&p.excess, excess.Lsh(excess, uint(index*activeField.getLimbBits()+shift)))
+			}
+		}
+		return sum
 	}
 	return p
 }

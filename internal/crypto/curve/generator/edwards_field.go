@@ -21,6 +21,8 @@ func (edwardsField) fold(p *product) element {
 // maxCarriedLimb bounds the limbs of a result of carry.
 const maxCarriedLimb = 1<<edwardsLimbBits - 1 + 19<<(64-edwardsLimbBits)
 
+func (edwardsField) getCarriedBound() uint64 { return maxCarriedLimb }
+
 // carry moves the excess of all limbs up by one limb at once.
 func (edwardsField) carry(a element) element {
 	a = a.load()

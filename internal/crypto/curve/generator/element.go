@@ -25,6 +25,8 @@ type primeField interface {
 	fold(p *product) element
 	// carry makes a a valid factor.
 	carry(a element) element
+	// getCarriedBound returns the bound of the limbs of a result of carry.
+	getCarriedBound() uint64
 	// reduce returns the canonical representative of a.
 	reduce(a element) element
 }

@@ -33,8 +33,12 @@ func loadStreams(source operand.Mem, count int, bound uint64) []element {
 	streams := make([]element, count)
 	target.forAllLanes(func() {
 		for i := range streams {
+			initial := addressElement(source, i)
+			if initial.getBound() > bound {
+				initial = carry(initial)
+			}
 			streams[i] = newElementVariable(bound)
-			streams[i].assign(addressElement(source, i))
+			streams[i].assign(initial)
 		}
 	})
 	return streams
@@ -44,7 +48,7 @@ func loadStreams(source operand.Mem, count int, bound uint64) []element {
 // alone is bound by latency.
 func generateSquareKernel(streamCount int, s schedule) {
 	generateKernel(fmt.Sprint("squareField", streamCount), "result, a "+elementType+", count int", func() {
-		streams, destination := loadStreams(loadPointer("a"), streamCount, maxFactorLimb), loadPointer("result")
+		streams, destination := loadStreams(loadPointer("a"), streamCount, activeField.getCarriedBound()), loadPointer("result")
 		repeatForAllLanes(func() {
 			for _, stream := range streams {
 				stream.assign(carry(s.square(stream)))

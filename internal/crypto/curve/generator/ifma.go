@@ -96,10 +96,10 @@ type halfProduct struct {
 
 func (ifma) expandProducts(pairs []factorPair, s schedule) *product {
 	return &product{emitColumn: func(index int) (sum limb) {
-		var halves [3][]halfProduct // Those at index i have weight 2^i.
+		var halves [maxHalfShift + 1][]halfProduct // Those at index i have weight 2^i.
 		for _, p := range listLimbProducts(pairs, index-1) {
-			shift := p.shift + getHighShift()
-			halves[shift] = append(halves[shift], halfProduct{p, build.VPMADD52HUQ, p.computeHighBound()})
+			shift := p.shift + getHighShift(factorBits)
+			halves[shift] = append(halves[shift], halfProduct{p, build.VPMADD52HUQ, p.computeHighBound(factorBits)})
 		}
 		for _, p := range listLimbProducts(pairs, index) {
 			halves[p.shift] = append(halves[p.shift], halfProduct{p, build.VPMADD52LUQ, maxFactorLimb})

@@ -53,8 +53,12 @@ func (t ifma) newGatherer(groupSize int, locate func(lane int) operand.Mem) func
 	}
 }
 
-func (t ifma) newLaneSelector(indexes vector) func(row operand.Mem) vector {
-	return func(row operand.Mem) vector { return t.emit("VPERMQ", row, indexes) }
+func (t ifma) newLaneSelector(indexes vector, mask laneMask) func(row operand.Mem, fallback uint64) vector {
+	return func(row operand.Mem, fallback uint64) vector {
+		result := t.emit("VPBROADCASTQ", defineVector(fallback))
+		build.VPERMQ(t.preload(row), indexes, mask, result)
+		return result
+	}
 }
 
 // newTableSelector permutes the 32 lower halves and the 32 upper halves, which take two registers each.

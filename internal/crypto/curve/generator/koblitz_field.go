@@ -40,6 +40,8 @@ func (f koblitzField) fold(p *product) element {
 	return element(sums[:limbCount])
 }
 
+func (koblitzField) getCarriedBound() uint64 { return maxFactorLimb }
+
 // carry propagates from limb to limb, because the radix leaves no spare bit in a factor. The result is
 // below 2p: its last limb is at most 2^48 + 2^12.
 func (koblitzField) carry(a element) element {

@@ -40,16 +40,20 @@ func listLimbProducts(pairs []factorPair, indexSum int) (products []limbProduct)
 	return products
 }
 
-// computeHighBound returns the bound of left·right/2^52, rounded down.
-func (p limbProduct) computeHighBound() uint64 {
+// computeHighBound returns the bound of left·right/2^unitBits, rounded down or to nearest.
+func (p limbProduct) computeHighBound(unitBits int) uint64 {
 	requireBound(max(p.left.bound, p.right.bound), maxFactorLimb)
-	high, _ := bits.Mul64(p.left.bound<<(64-factorBits), p.right.bound)
-	return high
+	high, low := bits.Mul64(p.left.bound, p.right.bound)
+	low, overflow := bits.Add64(low, 1<<(unitBits-1), 0)
+	return (high+overflow)<<(64-unitBits) | low>>unitBits
 }
 
-// getHighShift returns the logarithm of the weight of a product's high half in the next column. That
-// half starts at bit 52, so in radix 2^51 it counts twice.
-func getHighShift() int { return factorBits - activeField.getLimbBits() }
+// getHighShift returns the logarithm of the weight in the next column of a high half that starts at
+// bit unitBits. One that starts at bit 52 counts twice in radix 2^51.
+func getHighShift(unitBits int) int { return unitBits - activeField.getLimbBits() }
+
+// maxHalfShift is the greatest sum of a limbProduct's shift and getHighShift.
+const maxHalfShift = 2
 
 // schedule selects how IFMA instructions sum a column.
 type schedule int

@@ -69,8 +69,9 @@ type laneSelection interface {
 	// newGatherer returns a function that takes each group of groupSize lanes from the same lanes of
 	// another vector in memory, at offset from the result of locate for the group's first lane.
 	newGatherer(groupSize int, locate func(lane int) operand.Mem) func(offset int) vector
-	// newLaneSelector returns a function that sets lane i to lane indexes[i] mod 8 of row.
-	newLaneSelector(indexes vector) func(row operand.Mem) vector
+	// newLaneSelector returns a function that sets each lane i of mask to lane indexes[i] of row, and the
+	// other lanes to fallback.
+	newLaneSelector(indexes vector, mask laneMask) func(row operand.Mem, fallback uint64) vector
 	// newTableSelector returns a function that sets each lane to an entry of table[row], a simd.TableRow.
 	// The entry's index is the lane's digit, or its complement if that is negative. All entries are read.
 	// Call newTableSelector before forAllLanes, and its result inside.

@@ -151,12 +151,11 @@ func generateTableTransposition() {
 func generateLaneLookup() {
 	generateLoopFreeKernel("lookUpLanes", "addend, multiples "+pointType+", digits *[8]int8", func() {
 		magnitudes, isNegative := loadDigits()
-		multiples, isZero := loadPointer("multiples"), target.compareEqual(magnitudes, 0)
-		selectLanes := target.newLaneSelector(target.emit("VPSUBQ", defineVector(1), magnitudes))
+		multiples, isNonzero := loadPointer("multiples"), target.testSigns(target.emit("VPSUBQ", magnitudes, defineVector(0)))
+		selectLanes := target.newLaneSelector(target.emit("VPSUBQ", defineVector(1), magnitudes), isNonzero)
 		selectElement := func(index int, identity uint64) element {
 			return newBoundedElement(maxCarriedLimb, func(i int) vector {
-				selected := selectLanes(multiples.Offset(index*elementSize + i*vectorSize))
-				return target.merge(isZero, defineVector([limbCount]uint64{identity}[i]), selected)
+				return selectLanes(multiples.Offset(index*elementSize+i*vectorSize), [limbCount]uint64{identity}[i])
 			})
 		}
 		entry := wideAddend{selectElement(0, 1), selectElement(1, 1), selectElement(2, 2), selectElement(3, 0)}
