@@ -17,6 +17,8 @@ const (
 type avx2 struct {
 	*basicBlock
 	firstLane reg.Register // 0 or 4
+	// areFactorsFloats is set in the loop of prepareProducts, which converts its factors beforehand.
+	areFactorsFloats bool
 }
 
 // emitBlock emits body once.

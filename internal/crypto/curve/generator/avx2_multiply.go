@@ -25,6 +25,9 @@ func defineFloat(value float64) vector { return defineVector(math.Float64bits(va
 
 // convertToFloat requires a limb without an offset.
 func (t *avx2) convertToFloat(a limb) vector {
+	if t.areFactorsFloats {
+		return a.vector
+	}
 	return t.emit("VSUBPD", defineFloat(integerOrigin), t.emit("VPORQ", defineFloat(integerOrigin), a.vector))
 }
 

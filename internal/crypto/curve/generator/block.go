@@ -24,6 +24,8 @@ type instruction struct {
 	sources     []operand.Op
 	result      *value
 	destination operand.Op
+	// emitCode, if set, replaces the other fields. Its code may overwrite all vector registers.
+	emitCode func()
 }
 
 // expression identifies the result of an instruction.

@@ -115,6 +115,10 @@ func (ifma) expandProducts(pairs []factorPair, s schedule) *product {
 	}}
 }
 
+func (ifma) prepareProducts(s schedule, sums [][]factorPair) func(index int) element {
+	return func(index int) element { return s.sumProducts(sums[index]...) }
+}
+
 // accumulateHalves adds halves to sum, which it overwrites.
 func accumulateHalves(sum limb, halves []halfProduct) limb {
 	for _, half := range halves {

@@ -98,8 +98,9 @@ func beginLoop() operand.LabelRef {
 }
 
 // repeat emits a loop that runs body as often as the parameter count says, which is at least once.
-func repeat(body func()) {
-	count := build.Load(build.Param("count"), build.GP64())
+func repeat(body func()) { repeatCount(build.Load(build.Param("count"), build.GP64()), body) }
+
+func repeatCount(count reg.Register, body func()) {
 	start := beginLoop()
 	body()
 	build.DECQ(count)

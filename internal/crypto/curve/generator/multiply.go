@@ -3,6 +3,7 @@ package main
 import (
 	"math/big"
 	"math/bits"
+	"slices"
 )
 
 const columnCount = 2 * limbCount
@@ -80,3 +81,8 @@ func (s schedule) sumProducts(pairs ...factorPair) element {
 func (s schedule) multiply(a, b element) element { return s.sumProducts(factorPair{a, b}) }
 
 func (s schedule) square(a element) element { return s.multiply(a, a) }
+
+// prepareEach is target.prepareProducts for the sums of pairCount consecutive pairs.
+func (s schedule) prepareEach(pairCount int, pairs []factorPair) func(index int) element {
+	return target.prepareProducts(s, slices.Collect(slices.Chunk(pairs, pairCount)))
+}

@@ -77,30 +77,32 @@ func addProjectivePoints(p, q projectivePoint, isAffine bool) {
 	// Each carry is emitted well before its result is needed, so that its chain overlaps with a product.
 	prepareFactor := func(a element) element { return spill(carry(a)) }
 	xPlusY1, xPlusY2 := prepareFactor(add(p.x, p.y)), prepareFactor(add(q.x, q.y))
-	xx := spill(s.multiply(p.x, q.x))
-	var yy, zz, xz, yz element
+	pairs := []factorPair{{p.x, q.x}, {p.y, q.y}, {xPlusY1, xPlusY2}}
 	if isAffine {
-		yy, zz = spill(s.multiply(p.y, q.y)), p.z
-		xz, yz = add(s.multiply(p.z, q.x), p.x), add(s.multiply(p.z, q.y), p.y)
+		pairs = append(pairs, factorPair{p.z, q.x}, factorPair{p.z, q.y})
 	} else {
-		xPlusZ1, xPlusZ2 := prepareFactor(add(p.x, p.z)), prepareFactor(add(q.x, q.z))
-		yy = spill(s.multiply(p.y, q.y))
-		yPlusZ1, yPlusZ2 := prepareFactor(add(p.y, p.z)), prepareFactor(add(q.y, q.z))
-		zz = spill(s.multiply(p.z, q.z))
-		xz = subtract(s.multiply(xPlusZ1, xPlusZ2), add(xx, zz))
-		yz = subtract(s.multiply(yPlusZ1, yPlusZ2), add(yy, zz))
+		pairs = append(pairs, factorPair{prepareFactor(add(p.x, p.z)), prepareFactor(add(q.x, q.z))},
+			factorPair{prepareFactor(add(p.y, p.z)), prepareFactor(add(q.y, q.z))}, factorPair{p.z, q.z})
+	}
+	getProduct := s.prepareEach(1, pairs)
+	xx, yy, zz := spill(getProduct(0)), spill(getProduct(1)), p.z
+	var xz, yz element
+	if isAffine {
+		xz, yz = add(getProduct(3), p.x), add(getProduct(4), p.y)
+	} else {
+		zz = spill(getProduct(5))
+		xz, yz = subtract(getProduct(3), add(xx, zz)), subtract(getProduct(4), add(yy, zz))
 	}
 	xz = scale(xz, threeB)
 	xz, negatedXZ := prepareFactor(xz), prepareFactor(negate(xz))
 	tripleXX := prepareFactor(scale(xx, 3))
 	zz = scale(zz, threeB)
 	sum, difference := prepareFactor(add(yy, zz)), prepareFactor(subtract(yy, zz))
-	xy := subtract(s.multiply(xPlusY1, xPlusY2), add(xx, yy))
+	xy := subtract(getProduct(2), add(xx, yy))
 	yz = prepareFactor(yz)
 	xy = prepareFactor(xy)
-	p.y.assign(carry(s.sumProducts(factorPair{tripleXX, xz}, factorPair{sum, difference})))
-	p.x.assign(carry(s.sumProducts(factorPair{yz, negatedXZ}, factorPair{xy, difference})))
-	p.z.assign(carry(s.sumProducts(factorPair{yz, sum}, factorPair{tripleXX, xy})))
+	getSum := s.prepareEach(2, []factorPair{{tripleXX, xz}, {sum, difference}, {yz, negatedXZ}, {xy, difference}, {yz, sum}, {tripleXX, xy}})
+	assignProducts(getSum, p.y, p.x, p.z)
 }
 
 // negateLanes returns a valid factor that is −a in the lanes of isNegative, and a in the others.

@@ -38,7 +38,14 @@ func allocateRegisters(instructions []instruction) {
 	}
 	a := allocator{owners: map[operand.Op]*value{}}
 	for index := range instructions {
-		a.emit(&instructions[index])
+		if instructions[index].emitCode == nil {
+			a.emit(&instructions[index])
+			continue
+		}
+		for _, register := range avx2Registers {
+			a.evict(register)
+		}
+		instructions[index].emitCode()
 	}
 }
 
@@ -58,17 +65,23 @@ func (a *allocator) findVictim(pinned []*value) operand.Op {
 
 func (a *allocator) takeRegister(pinned []*value) operand.Op {
 	register := a.findVictim(pinned)
-	if evicted := a.owners[register]; evicted != nil {
-		if evicted.address == nil {
-			if len(a.freeSlots) == 0 {
-				a.freeSlots = append(a.freeSlots, frame.allocate(avx2RegisterSize))
-			}
-			evicted.address, evicted.hasSlot, a.freeSlots = a.freeSlots[0], true, a.freeSlots[1:]
-			emitMove(register, evicted.address)
-		}
-		evicted.register, a.owners[register] = nil, nil
-	}
+	a.evict(register)
 	return register
+}
+
+func (a *allocator) evict(register operand.Op) {
+	v := a.owners[register]
+	if v == nil {
+		return
+	}
+	if v.address == nil {
+		if len(a.freeSlots) == 0 {
+			a.freeSlots = append(a.freeSlots, frame.allocate(avx2RegisterSize))
+		}
+		v.address, v.hasSlot, a.freeSlots = a.freeSlots[0], true, a.freeSlots[1:]
+		emitMove(register, v.address)
+	}
+	v.register, a.owners[register] = nil, nil
 }
 
 func emitMove(source, destination operand.Op) {

@@ -54,6 +54,9 @@ type limbArithmetic interface {
 	multiplyAddWide(low, high *limb, a limb, factor uint64) (rest limb)
 	// expandProducts returns the columns of the sum of the products of pairs.
 	expandProducts(pairs []factorPair, s schedule) *product
+	// prepareProducts returns a function that gives s.sumProducts(sums[index]...), once for each index.
+	// The factors must not change until then.
+	prepareProducts(s schedule, sums [][]factorPair) func(index int) element
 	// addBroadcast adds the 64-bit word at address to each lane.
 	addBroadcast(a vector, address operand.Mem) vector
 }

@@ -36,23 +36,28 @@ func assignProduct(destination, a, b element) {
 	destination.assign(carry(forLatency.multiply(a, b)))
 }
 
+func assignProducts(getProduct func(index int) element, destinations ...element) {
+	for index, destination := range destinations {
+		destination.assign(carry(getProduct(index)))
+	}
+}
+
 // generateWideDouble negates all of E, F, G and H, which leaves their products unchanged. Doubling
 // does not read T, so only the last iteration's is computed, and until then T holds E.
 func generateWideDouble() {
 	generateKernel("doubleWide", "point "+pointType+", count int", func() {
 		p, lastH := addressWidePoint(loadPointer("point")), addressElement(frame.allocate(elementSize), 0)
 		repeatForAllLanes(func() {
-			a, b := forThroughput.square(p.x), forThroughput.square(p.y)
+			xPlusY := spill(carry(add(p.x, p.y)))
+			getSquare := forThroughput.prepareEach(1, []factorPair{{p.x, p.x}, {p.y, p.y}, {xPlusY, xPlusY}, {p.z, p.z}})
+			a, b := getSquare(0), getSquare(1)
 			sum, difference := spill(add(a, b)), subtract(a, b)
-			sumSquared := forThroughput.square(carry(add(p.x, p.y)))
-			zz := forThroughput.square(p.z)
+			sumSquared, zz := getSquare(2), getSquare(3)
 			g := spill(carry(difference))
 			h := lastH.spillFrom(carry(sum))
 			e := p.t.spillFrom(carry(subtract(sum, sumSquared)))
 			f := spill(carry(add(add(zz, zz), difference)))
-			assignProduct(p.y, g, h)
-			assignProduct(p.x, e, f)
-			assignProduct(p.z, f, g)
+			assignProducts(forLatency.prepareEach(1, []factorPair{{g, h}, {e, f}, {f, g}}), p.y, p.x, p.z)
 		})
 		target.forAllLanes(func() { assignProduct(p.t, p.t, lastH) })
 	})
@@ -65,21 +70,22 @@ func generateWideAdd(name string, isAffine bool) {
 }
 
 func addWidePoints(p widePoint, q wideAddend, isAffine bool) {
-	a := forLatency.multiply(carry(subtract(p.y, p.x)), q.yMinusX)
-	b := forLatency.multiply(carry(add(p.y, p.x)), q.yPlusX)
-	c := forLatency.multiply(p.t, q.t2d)
+	pairs := []factorPair{{p.t, q.t2d}, {spill(carry(subtract(p.y, p.x))), q.yMinusX}, {spill(carry(add(p.y, p.x))), q.yPlusX}}
+	if !isAffine {
+		pairs = append(pairs, factorPair{p.z, q.z2})
+	}
+	getProduct := forLatency.prepareEach(1, pairs)
+	c := getProduct(0)
+	a, b := getProduct(1), getProduct(2)
 	e, h := spill(carry(subtract(b, a))), spill(carry(add(b, a)))
 	var d element
 	if isAffine {
 		d = add(p.z, p.z)
 	} else {
-		d = forLatency.multiply(p.z, q.z2)
+		d = getProduct(3)
 	}
 	f, g := spill(carry(subtract(d, c))), spill(carry(add(d, c)))
-	assignProduct(p.t, e, h)
-	assignProduct(p.x, e, f)
-	assignProduct(p.y, g, h)
-	assignProduct(p.z, f, g)
+	assignProducts(forLatency.prepareEach(1, []factorPair{{e, h}, {e, f}, {g, h}, {f, g}}), p.t, p.x, p.y, p.z)
 }
 
 // applySigns negates a table entry in the lanes of isNegative. Table entries are results of carry
