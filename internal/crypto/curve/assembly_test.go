@@ -18,12 +18,12 @@ var (
 		/* AVX2 or AVX512BW */ "VPSHUFB",
 	}
 	ifmaInstructions = listInstructions(
-		/* AVX512F */ "KMOVW VMOVDQU32 VMOVDQU64 VPADDQ.BCST VPANDQ VPERMI2Q VPERMT2D VPMOVQB VPORQ VPRORQ VPTERNLOGQ VPXORQ",
+		/* AVX512F */ "KMOVW VMOVDQU64 VPANDQ VPBLENDMD VPBLENDMQ VPERMI2Q VPERMT2D VPMOVQB VPORQ VPRORQ VPTERNLOGQ VPXORQ",
 		/* AVX512DQ */ "VPMOVQ2M VPMULLQ",
 		/* AVX512IFMA */ "VPMADD52HUQ VPMADD52LUQ",
 	)
 	avx2Instructions = listInstructions(
-		/* AVX */ "VADDPD VBLENDVPD VBLENDVPS VMOVD VMOVDQU VSUBPD",
+		/* AVX */ "VBLENDVPD VBLENDVPS VMOVD VMOVDQU VSUBPD",
 		/* AVX2 */ "VPAND VPBLENDD VPBROADCASTB VPERM2I128 VPERMD VPMOVSXBD VPMULUDQ VPOR VPSLLD VPXOR",
 		/* AVX2 */ "VPUNPCKHDQ VPUNPCKHQDQ VPUNPCKLDQ VPUNPCKLQDQ",
 		/* FMA */ "VFMADD231PD VFNMADD231PD",
@@ -84,7 +84,7 @@ func checkBody(t *testing.T, name, body string, knownInstructions []string) {
 		case vectorToScalar.MatchString(line):
 			t.Errorf("%s moves a value out of the vector registers: %q", name, line)
 		case isVariableTime || hasPublicLoads:
-		case scalarLoad.MatchString(line) || maskedAccess.MatchString(line) && instruction != "VPCMPEQQ":
+		case scalarLoad.MatchString(line) || maskedAccess.MatchString(line):
 			t.Errorf("%s has a scalar or masked memory access: %q", name, line)
 		}
 	}

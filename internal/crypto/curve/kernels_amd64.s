@@ -5,12 +5,13 @@
 #include "textflag.h"
 
 // func addField(result *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
-// Requires: AVX, AVX2, AVX512F, AVX512IFMA
+// Requires: AVX, AVX2, AVX512F
 TEXT ·addField(SB), $0-24
 	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE         avx2
 	MOVQ        a+8(FP), AX
 	MOVQ        b+16(FP), CX
+	MOVQ        result+0(FP), DX
 	VMOVDQU64   (AX), Z0
 	VPADDQ      (CX), Z0, Z0
 	VMOVDQU64   64(AX), Z1
@@ -21,27 +22,27 @@ TEXT ·addField(SB), $0-24
 	VPADDQ      192(CX), Z3, Z3
 	VMOVDQU64   256(AX), Z4
 	VPADDQ      256(CX), Z4, Z4
-	MOVQ        result+0(FP), AX
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
+	VMOVDQU64   vector0<>+0(SB), Z5
+	VPANDQ      Z5, Z0, Z6
 	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
+	VPANDQ      Z5, Z1, Z7
 	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
+	VPSRLQ      $0x33, Z4, Z8
+	VPANDQ      Z5, Z2, Z9
 	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
+	VPANDQ      Z5, Z3, Z10
+	VPADDQ      Z0, Z7, Z0
 	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
+	VPANDQ      Z5, Z4, Z4
+	VPMADD52LUQ vector1<>+0(SB), Z8, Z6
+	VPADDQ      Z1, Z9, Z1
+	VPADDQ      Z2, Z10, Z2
 	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, (AX)
-	VMOVDQU64   Z0, 64(AX)
-	VMOVDQU64   Z1, 128(AX)
-	VMOVDQU64   Z2, 192(AX)
-	VMOVDQU64   Z3, 256(AX)
+	VMOVDQU64   Z6, (DX)
+	VMOVDQU64   Z0, 64(DX)
+	VMOVDQU64   Z1, 128(DX)
+	VMOVDQU64   Z2, 192(DX)
+	VMOVDQU64   Z3, 256(DX)
 	VZEROUPPER
 	RET
 
@@ -110,12 +111,13 @@ DATA vector1<>+56(SB)/8, $0x0000000000000013
 GLOBL vector1<>(SB), RODATA|NOPTR, $64
 
 // func subtractField(result *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
-// Requires: AVX, AVX2, AVX512F, AVX512IFMA
+// Requires: AVX, AVX2, AVX512F
 TEXT ·subtractField(SB), $0-24
 	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE         avx2
 	MOVQ        a+8(FP), AX
 	MOVQ        b+16(FP), CX
+	MOVQ        result+0(FP), DX
 	VMOVDQU64   (AX), Z0
 	VPSUBQ      (CX), Z0, Z0
 	VMOVDQU64   64(AX), Z1
@@ -126,32 +128,33 @@ TEXT ·subtractField(SB), $0-24
 	VPSUBQ      192(CX), Z3, Z3
 	VMOVDQU64   256(AX), Z4
 	VPSUBQ      256(CX), Z4, Z4
-	MOVQ        result+0(FP), AX
-	VPADDQ      vector2<>+0(SB), Z0, Z0
-	VPADDQ      vector3<>+0(SB), Z1, Z1
-	VPADDQ      vector3<>+0(SB), Z2, Z2
-	VPADDQ      vector3<>+0(SB), Z3, Z3
-	VPADDQ      vector3<>+0(SB), Z4, Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
+	VPADDQ      vector3<>+0(SB), Z0, Z0
+	VMOVDQU64   vector2<>+0(SB), Z5
+	VPADDQ      Z5, Z1, Z1
+	VPADDQ      Z5, Z2, Z2
+	VPADDQ      Z5, Z3, Z3
+	VPADDQ      Z5, Z4, Z4
+	VMOVDQU64   vector0<>+0(SB), Z5
+	VPANDQ      Z5, Z0, Z6
 	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
+	VPANDQ      Z5, Z1, Z7
 	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
+	VPSRLQ      $0x33, Z4, Z8
+	VPANDQ      Z5, Z2, Z9
 	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
+	VPANDQ      Z5, Z3, Z10
+	VPADDQ      Z0, Z7, Z0
 	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
+	VPANDQ      Z5, Z4, Z4
+	VPMADD52LUQ vector1<>+0(SB), Z8, Z6
+	VPADDQ      Z1, Z9, Z1
+	VPADDQ      Z2, Z10, Z2
 	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, (AX)
-	VMOVDQU64   Z0, 64(AX)
-	VMOVDQU64   Z1, 128(AX)
-	VMOVDQU64   Z2, 192(AX)
-	VMOVDQU64   Z3, 256(AX)
+	VMOVDQU64   Z6, (DX)
+	VMOVDQU64   Z0, 64(DX)
+	VMOVDQU64   Z1, 128(DX)
+	VMOVDQU64   Z2, 192(DX)
+	VMOVDQU64   Z3, 256(DX)
 	VZEROUPPER
 	RET
 
@@ -172,30 +175,30 @@ loop1:
 	VPSUBQ   192(DX)(AX*8), Y3, Y3
 	VMOVDQU  256(CX)(AX*8), Y4
 	VPSUBQ   256(DX)(AX*8), Y4, Y4
-	VPADDQ   vector2<>+0(SB), Y0, Y0
-	VMOVDQU  vector3<>+0(SB), Y5
-	VPADDQ   Y5, Y1, Y1
-	VPADDQ   Y5, Y2, Y2
-	VPADDQ   Y5, Y3, Y3
+	VMOVDQU  vector2<>+0(SB), Y5
 	VPADDQ   Y5, Y4, Y4
-	VPSRLQ   $0x33, Y4, Y5
-	VMOVDQU  vector0<>+0(SB), Y6
-	VPAND    Y6, Y0, Y7
-	VPMULUDQ vector1<>+0(SB), Y5, Y5
-	VPADDQ   Y5, Y7, Y5
+	VPSRLQ   $0x33, Y4, Y6
+	VPADDQ   vector3<>+0(SB), Y0, Y0
+	VMOVDQU  vector0<>+0(SB), Y7
+	VPAND    Y7, Y0, Y8
+	VPMULUDQ vector1<>+0(SB), Y6, Y6
+	VPADDQ   Y6, Y8, Y6
 	VPSRLQ   $0x33, Y0, Y0
-	VPAND    Y6, Y1, Y7
-	VPADDQ   Y0, Y7, Y0
+	VPADDQ   Y5, Y1, Y1
+	VPAND    Y7, Y1, Y8
+	VPADDQ   Y0, Y8, Y0
 	VPSRLQ   $0x33, Y1, Y1
-	VPAND    Y6, Y2, Y7
-	VPADDQ   Y1, Y7, Y1
+	VPADDQ   Y5, Y2, Y2
+	VPAND    Y7, Y2, Y8
+	VPADDQ   Y1, Y8, Y1
 	VPSRLQ   $0x33, Y2, Y2
-	VPAND    Y6, Y3, Y7
-	VPADDQ   Y2, Y7, Y2
+	VPADDQ   Y5, Y3, Y3
+	VPAND    Y7, Y3, Y5
+	VPADDQ   Y2, Y5, Y2
 	VPSRLQ   $0x33, Y3, Y3
-	VPAND    Y6, Y4, Y4
+	VPAND    Y7, Y4, Y4
 	VPADDQ   Y3, Y4, Y3
-	VMOVDQU  Y5, (BX)(AX*8)
+	VMOVDQU  Y6, (BX)(AX*8)
 	VMOVDQU  Y0, 64(BX)(AX*8)
 	VMOVDQU  Y1, 128(BX)(AX*8)
 	VMOVDQU  Y2, 192(BX)(AX*8)
@@ -205,159 +208,145 @@ loop1:
 	VZEROUPPER
 	RET
 
-DATA vector2<>+0(SB)/8, $0x0017ffffffffffc7
-DATA vector2<>+8(SB)/8, $0x0017ffffffffffc7
-DATA vector2<>+16(SB)/8, $0x0017ffffffffffc7
-DATA vector2<>+24(SB)/8, $0x0017ffffffffffc7
-DATA vector2<>+32(SB)/8, $0x0017ffffffffffc7
-DATA vector2<>+40(SB)/8, $0x0017ffffffffffc7
-DATA vector2<>+48(SB)/8, $0x0017ffffffffffc7
-DATA vector2<>+56(SB)/8, $0x0017ffffffffffc7
+DATA vector2<>+0(SB)/8, $0x0017fffffffffffd
+DATA vector2<>+8(SB)/8, $0x0017fffffffffffd
+DATA vector2<>+16(SB)/8, $0x0017fffffffffffd
+DATA vector2<>+24(SB)/8, $0x0017fffffffffffd
+DATA vector2<>+32(SB)/8, $0x0017fffffffffffd
+DATA vector2<>+40(SB)/8, $0x0017fffffffffffd
+DATA vector2<>+48(SB)/8, $0x0017fffffffffffd
+DATA vector2<>+56(SB)/8, $0x0017fffffffffffd
 GLOBL vector2<>(SB), RODATA|NOPTR, $64
 
-DATA vector3<>+0(SB)/8, $0x0017fffffffffffd
-DATA vector3<>+8(SB)/8, $0x0017fffffffffffd
-DATA vector3<>+16(SB)/8, $0x0017fffffffffffd
-DATA vector3<>+24(SB)/8, $0x0017fffffffffffd
-DATA vector3<>+32(SB)/8, $0x0017fffffffffffd
-DATA vector3<>+40(SB)/8, $0x0017fffffffffffd
-DATA vector3<>+48(SB)/8, $0x0017fffffffffffd
-DATA vector3<>+56(SB)/8, $0x0017fffffffffffd
+DATA vector3<>+0(SB)/8, $0x0017ffffffffffc7
+DATA vector3<>+8(SB)/8, $0x0017ffffffffffc7
+DATA vector3<>+16(SB)/8, $0x0017ffffffffffc7
+DATA vector3<>+24(SB)/8, $0x0017ffffffffffc7
+DATA vector3<>+32(SB)/8, $0x0017ffffffffffc7
+DATA vector3<>+40(SB)/8, $0x0017ffffffffffc7
+DATA vector3<>+48(SB)/8, $0x0017ffffffffffc7
+DATA vector3<>+56(SB)/8, $0x0017ffffffffffc7
 GLOBL vector3<>(SB), RODATA|NOPTR, $64
 
 // func multiplyField(result *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
-// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+// Requires: AVX, AVX2, AVX512F
 TEXT ·multiplyField(SB), $192-24
 	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE         avx2
 	MOVQ        a+8(FP), AX
 	MOVQ        b+16(FP), CX
-	VMOVDQU64   (AX), Z0
-	VMOVDQU64   64(AX), Z1
-	VMOVDQU64   128(AX), Z2
-	VMOVDQU64   192(AX), Z3
-	VMOVDQU64   256(AX), Z4
-	VMOVDQU64   (CX), Z5
-	VMOVDQU64   64(CX), Z6
-	VMOVDQU64   128(CX), Z7
-	VMOVDQU64   192(CX), Z8
-	VMOVDQU64   256(CX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
+	MOVQ        result+0(FP), DX
+	VMOVDQU64   vector4<>+0(SB), Z0
+	VMOVDQU64   256(CX), Z1
+	VMOVDQU64   (AX), Z2
+	VMOVDQU64   Z0, Z3
+	VPMADD52HUQ Z2, Z1, Z3
+	VMOVDQU64   64(AX), Z4
+	VMOVDQU64   Z0, Z5
+	VPMADD52HUQ Z4, Z1, Z5
+	VMOVDQU64   128(AX), Z6
+	VMOVDQU64   Z0, Z7
+	VPMADD52HUQ Z6, Z1, Z7
+	VMOVDQU64   192(AX), Z8
+	VMOVDQU64   Z0, Z9
+	VPMADD52HUQ Z8, Z1, Z9
+	VMOVDQU64   256(AX), Z10
+	VMOVDQU64   Z0, Z11
+	VPMADD52HUQ Z10, Z1, Z11
+	VMOVDQU64   192(CX), Z12
+	VMOVDQU64   Z0, Z13
+	VPMADD52HUQ Z12, Z2, Z13
+	VMOVDQU64   128(CX), Z14
+	VMOVDQU64   Z0, Z15
+	VPMADD52HUQ Z14, Z2, Z15
+	VMOVDQU64   64(CX), Z16
+	VMOVDQU64   Z0, Z17
+	VPMADD52HUQ Z16, Z2, Z17
+	VPMADD52HUQ Z4, Z12, Z3
+	VPMADD52HUQ Z6, Z12, Z5
+	VPMADD52HUQ Z8, Z12, Z7
+	VPMADD52HUQ Z10, Z12, Z9
 	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
+	VPMADD52HUQ Z4, Z14, Z13
+	VMOVDQU64   (CX), Z18
+	VMOVDQU64   Z0, Z19
+	VPMADD52HUQ Z18, Z2, Z19
+	VPMADD52HUQ Z4, Z16, Z15
+	VPMADD52HUQ Z4, Z18, Z17
+	VPMADD52HUQ Z6, Z14, Z3
+	VPMADD52HUQ Z8, Z14, Z5
+	VPMADD52HUQ Z10, Z14, Z7
 	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
+	VMOVDQU64   vector1<>+0(SB), Z20
+	VPMULLQ     Z20, Z11, Z11
+	VPMADD52HUQ Z6, Z16, Z13
+	VPADDQ      Z19, Z19, Z19
+	VPMADD52LUQ Z2, Z18, Z0
+	VPMADD52LUQ Z10, Z1, Z9
+	VPMADD52HUQ Z6, Z18, Z15
+	VPADDQ      Z17, Z17, Z17
+	VPMADD52HUQ Z8, Z16, Z3
+	VPMADD52HUQ Z10, Z16, Z5
 	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	MOVQ        result+0(FP), AX
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
+	VPMADD52LUQ Z2, Z14, Z17
+	VPMADD52LUQ Z2, Z16, Z19
+	VPMADD52HUQ Z8, Z18, Z13
+	VPMADD52LUQ Z8, Z1, Z7
+	VPMULLQ     Z20, Z9, Z9
+	VPADDQ      Z15, Z15, Z15
+	VPMADD52HUQ Z10, Z18, Z3
+	VPADDQ      Z5, Z5, Z5
+	VPMADD52LUQ Z2, Z12, Z15
+	VPMADD52LUQ Z4, Z16, Z17
+	VPMADD52LUQ Z6, Z1, Z5
+	VPADDQ      Z13, Z13, Z13
+	VPMADD52LUQ Z4, Z18, Z19
+	VPMADD52LUQ Z10, Z12, Z7
+	VPADDQ      Z3, Z3, Z3
+	VPMADD52LUQ Z2, Z1, Z13
+	VPMADD52LUQ Z4, Z14, Z15
+	VPMADD52LUQ Z6, Z18, Z17
+	VPMADD52LUQ Z4, Z1, Z3
+	VPMADD52LUQ Z8, Z12, Z5
+	VPMULLQ     Z20, Z7, Z1
+	VPMADD52LUQ Z4, Z12, Z13
+	VPMADD52LUQ Z6, Z16, Z15
+	VPMADD52LUQ Z6, Z12, Z3
+	VPMADD52LUQ Z10, Z14, Z5
+	VPADDQ      Z17, Z1, Z1
+	VPMADD52LUQ Z6, Z14, Z13
+	VPMADD52LUQ Z8, Z18, Z15
+	VMOVDQU64   vector0<>+0(SB), Z2
+	VPANDQ      Z2, Z1, Z4
 	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, (AX)
-	VMOVDQU64   Z0, 64(AX)
-	VMOVDQU64   Z1, 128(AX)
-	VMOVDQU64   Z2, 192(AX)
-	VMOVDQU64   Z3, 256(AX)
+	VPMADD52LUQ Z8, Z14, Z3
+	VPMULLQ     Z20, Z5, Z5
+	VPMADD52LUQ Z8, Z16, Z13
+	VPADDQ      Z15, Z9, Z6
+	VPMADD52LUQ Z10, Z16, Z3
+	VPADDQ      Z19, Z5, Z5
+	VPANDQ      Z2, Z6, Z7
+	VPSRLQ      $0x33, Z6, Z6
+	VPMADD52LUQ Z10, Z18, Z13
+	VPANDQ      Z2, Z5, Z8
+	VPSRLQ      $0x33, Z5, Z5
+	VPADDQ      Z1, Z7, Z1
+	VPMULLQ     Z20, Z3, Z3
+	VPADDQ      Z5, Z4, Z4
+	VPADDQ      Z13, Z11, Z5
+	VPADDQ      Z0, Z3, Z0
+	VPSRLQ      $0x33, Z5, Z3
+	VPANDQ      Z2, Z5, Z5
+	VPANDQ      Z2, Z0, Z2
+	VPSRLQ      $0x33, Z0, Z0
+	VPADDQ      Z6, Z5, Z5
+	VPMADD52LUQ Z20, Z3, Z2
+	VPADDQ      Z0, Z8, Z0
+	VMOVDQU64   Z2, (DX)
+	VMOVDQU64   Z0, 64(DX)
+	VMOVDQU64   Z4, 128(DX)
+	VMOVDQU64   Z1, 192(DX)
+	VMOVDQU64   Z5, 256(DX)
 	VZEROUPPER
 	RET
 
@@ -368,15 +357,15 @@ loop1:
 	MOVQ         a+8(FP), CX
 	MOVQ         b+16(FP), DX
 	MOVQ         result+0(FP), BX
-	VMOVDQU      vector4<>+0(SB), Y0
+	VMOVDQU      vector5<>+0(SB), Y0
 	VPOR         (CX)(AX*8), Y0, Y1
 	VSUBPD       Y0, Y1, Y1
 	VPOR         256(DX)(AX*8), Y0, Y2
 	VSUBPD       Y0, Y2, Y2
-	VMOVDQU      vector5<>+0(SB), Y3
+	VMOVDQU      vector6<>+0(SB), Y3
 	VMOVDQU      Y3, Y4
 	VFMADD231PD  Y1, Y2, Y4
-	VMOVDQU      vector6<>+0(SB), Y5
+	VMOVDQU      vector7<>+0(SB), Y5
 	VSUBPD       Y5, Y4, Y6
 	VFNMADD231PD Y1, Y2, Y6
 	VPOR         64(CX)(AX*8), Y0, Y7
@@ -570,26 +559,26 @@ loop1:
 	VPADDQ       Y3, Y3, Y1
 	VPSUBQ       Y7, Y1, Y1
 	VPADDQ       96(CX), Y1, Y1
-	VMOVDQU      vector7<>+0(SB), Y3
+	VMOVDQU      vector8<>+0(SB), Y3
 	VPSUBQ       Y5, Y3, Y3
 	VPADDQ       64(CX), Y3, Y3
-	VPADDQ       vector8<>+0(SB), Y3, Y3
-	VPADDQ       vector9<>+0(SB), Y1, Y1
-	VPADDQ       vector10<>+0(SB), Y0, Y0
-	VPADDQ       vector11<>+0(SB), Y2, Y2
-	VPADDQ       vector12<>+0(SB), Y4, Y4
+	VPADDQ       vector9<>+0(SB), Y4, Y4
 	VPSRLQ       $0x33, Y4, Y5
+	VPADDQ       vector10<>+0(SB), Y3, Y3
 	VMOVDQU      vector0<>+0(SB), Y6
 	VPAND        Y6, Y3, Y7
 	VPMULUDQ     vector1<>+0(SB), Y5, Y5
 	VPADDQ       Y5, Y7, Y5
 	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       vector11<>+0(SB), Y1, Y1
 	VPAND        Y6, Y1, Y7
 	VPADDQ       Y3, Y7, Y3
 	VPSRLQ       $0x33, Y1, Y1
+	VPADDQ       vector12<>+0(SB), Y0, Y0
 	VPAND        Y6, Y0, Y7
 	VPADDQ       Y1, Y7, Y1
 	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       vector13<>+0(SB), Y2, Y2
 	VPAND        Y6, Y2, Y7
 	VPADDQ       Y0, Y7, Y0
 	VPSRLQ       $0x33, Y2, Y2
@@ -605,244 +594,267 @@ loop1:
 	VZEROUPPER
 	RET
 
-DATA vector4<>+0(SB)/8, $0x4330000000000000
-DATA vector4<>+8(SB)/8, $0x4330000000000000
-DATA vector4<>+16(SB)/8, $0x4330000000000000
-DATA vector4<>+24(SB)/8, $0x4330000000000000
-DATA vector4<>+32(SB)/8, $0x4330000000000000
-DATA vector4<>+40(SB)/8, $0x4330000000000000
-DATA vector4<>+48(SB)/8, $0x4330000000000000
-DATA vector4<>+56(SB)/8, $0x4330000000000000
+DATA vector4<>+0(SB)/8, $0x0000000000000000
+DATA vector4<>+8(SB)/8, $0x0000000000000000
+DATA vector4<>+16(SB)/8, $0x0000000000000000
+DATA vector4<>+24(SB)/8, $0x0000000000000000
+DATA vector4<>+32(SB)/8, $0x0000000000000000
+DATA vector4<>+40(SB)/8, $0x0000000000000000
+DATA vector4<>+48(SB)/8, $0x0000000000000000
+DATA vector4<>+56(SB)/8, $0x0000000000000000
 GLOBL vector4<>(SB), RODATA|NOPTR, $64
 
-DATA vector5<>+0(SB)/8, $0x4670000000000000
-DATA vector5<>+8(SB)/8, $0x4670000000000000
-DATA vector5<>+16(SB)/8, $0x4670000000000000
-DATA vector5<>+24(SB)/8, $0x4670000000000000
-DATA vector5<>+32(SB)/8, $0x4670000000000000
-DATA vector5<>+40(SB)/8, $0x4670000000000000
-DATA vector5<>+48(SB)/8, $0x4670000000000000
-DATA vector5<>+56(SB)/8, $0x4670000000000000
+DATA vector5<>+0(SB)/8, $0x4330000000000000
+DATA vector5<>+8(SB)/8, $0x4330000000000000
+DATA vector5<>+16(SB)/8, $0x4330000000000000
+DATA vector5<>+24(SB)/8, $0x4330000000000000
+DATA vector5<>+32(SB)/8, $0x4330000000000000
+DATA vector5<>+40(SB)/8, $0x4330000000000000
+DATA vector5<>+48(SB)/8, $0x4330000000000000
+DATA vector5<>+56(SB)/8, $0x4330000000000000
 GLOBL vector5<>(SB), RODATA|NOPTR, $64
 
-DATA vector6<>+0(SB)/8, $0x466ffffffffffffd
-DATA vector6<>+8(SB)/8, $0x466ffffffffffffd
-DATA vector6<>+16(SB)/8, $0x466ffffffffffffd
-DATA vector6<>+24(SB)/8, $0x466ffffffffffffd
-DATA vector6<>+32(SB)/8, $0x466ffffffffffffd
-DATA vector6<>+40(SB)/8, $0x466ffffffffffffd
-DATA vector6<>+48(SB)/8, $0x466ffffffffffffd
-DATA vector6<>+56(SB)/8, $0x466ffffffffffffd
+DATA vector6<>+0(SB)/8, $0x4670000000000000
+DATA vector6<>+8(SB)/8, $0x4670000000000000
+DATA vector6<>+16(SB)/8, $0x4670000000000000
+DATA vector6<>+24(SB)/8, $0x4670000000000000
+DATA vector6<>+32(SB)/8, $0x4670000000000000
+DATA vector6<>+40(SB)/8, $0x4670000000000000
+DATA vector6<>+48(SB)/8, $0x4670000000000000
+DATA vector6<>+56(SB)/8, $0x4670000000000000
 GLOBL vector6<>(SB), RODATA|NOPTR, $64
 
-DATA vector7<>+0(SB)/8, $0x4340000000000000
-DATA vector7<>+8(SB)/8, $0x4340000000000000
-DATA vector7<>+16(SB)/8, $0x4340000000000000
-DATA vector7<>+24(SB)/8, $0x4340000000000000
-DATA vector7<>+32(SB)/8, $0x4340000000000000
-DATA vector7<>+40(SB)/8, $0x4340000000000000
-DATA vector7<>+48(SB)/8, $0x4340000000000000
-DATA vector7<>+56(SB)/8, $0x4340000000000000
+DATA vector7<>+0(SB)/8, $0x466ffffffffffffd
+DATA vector7<>+8(SB)/8, $0x466ffffffffffffd
+DATA vector7<>+16(SB)/8, $0x466ffffffffffffd
+DATA vector7<>+24(SB)/8, $0x466ffffffffffffd
+DATA vector7<>+32(SB)/8, $0x466ffffffffffffd
+DATA vector7<>+40(SB)/8, $0x466ffffffffffffd
+DATA vector7<>+48(SB)/8, $0x466ffffffffffffd
+DATA vector7<>+56(SB)/8, $0x466ffffffffffffd
 GLOBL vector7<>(SB), RODATA|NOPTR, $64
 
-DATA vector8<>+0(SB)/8, $0xafe7ffffffffff8e
-DATA vector8<>+8(SB)/8, $0xafe7ffffffffff8e
-DATA vector8<>+16(SB)/8, $0xafe7ffffffffff8e
-DATA vector8<>+24(SB)/8, $0xafe7ffffffffff8e
-DATA vector8<>+32(SB)/8, $0xafe7ffffffffff8e
-DATA vector8<>+40(SB)/8, $0xafe7ffffffffff8e
-DATA vector8<>+48(SB)/8, $0xafe7ffffffffff8e
-DATA vector8<>+56(SB)/8, $0xafe7ffffffffff8e
+DATA vector8<>+0(SB)/8, $0x4340000000000000
+DATA vector8<>+8(SB)/8, $0x4340000000000000
+DATA vector8<>+16(SB)/8, $0x4340000000000000
+DATA vector8<>+24(SB)/8, $0x4340000000000000
+DATA vector8<>+32(SB)/8, $0x4340000000000000
+DATA vector8<>+40(SB)/8, $0x4340000000000000
+DATA vector8<>+48(SB)/8, $0x4340000000000000
+DATA vector8<>+56(SB)/8, $0x4340000000000000
 GLOBL vector8<>(SB), RODATA|NOPTR, $64
 
-DATA vector9<>+0(SB)/8, $0x2067ffffffffffb2
-DATA vector9<>+8(SB)/8, $0x2067ffffffffffb2
-DATA vector9<>+16(SB)/8, $0x2067ffffffffffb2
-DATA vector9<>+24(SB)/8, $0x2067ffffffffffb2
-DATA vector9<>+32(SB)/8, $0x2067ffffffffffb2
-DATA vector9<>+40(SB)/8, $0x2067ffffffffffb2
-DATA vector9<>+48(SB)/8, $0x2067ffffffffffb2
-DATA vector9<>+56(SB)/8, $0x2067ffffffffffb2
+DATA vector9<>+0(SB)/8, $0xa827ffffffffffe8
+DATA vector9<>+8(SB)/8, $0xa827ffffffffffe8
+DATA vector9<>+16(SB)/8, $0xa827ffffffffffe8
+DATA vector9<>+24(SB)/8, $0xa827ffffffffffe8
+DATA vector9<>+32(SB)/8, $0xa827ffffffffffe8
+DATA vector9<>+40(SB)/8, $0xa827ffffffffffe8
+DATA vector9<>+48(SB)/8, $0xa827ffffffffffe8
+DATA vector9<>+56(SB)/8, $0xa827ffffffffffe8
 GLOBL vector9<>(SB), RODATA|NOPTR, $64
 
-DATA vector10<>+0(SB)/8, $0x4da7ffffffffffc4
-DATA vector10<>+8(SB)/8, $0x4da7ffffffffffc4
-DATA vector10<>+16(SB)/8, $0x4da7ffffffffffc4
-DATA vector10<>+24(SB)/8, $0x4da7ffffffffffc4
-DATA vector10<>+32(SB)/8, $0x4da7ffffffffffc4
-DATA vector10<>+40(SB)/8, $0x4da7ffffffffffc4
-DATA vector10<>+48(SB)/8, $0x4da7ffffffffffc4
-DATA vector10<>+56(SB)/8, $0x4da7ffffffffffc4
+DATA vector10<>+0(SB)/8, $0xafe7ffffffffff8e
+DATA vector10<>+8(SB)/8, $0xafe7ffffffffff8e
+DATA vector10<>+16(SB)/8, $0xafe7ffffffffff8e
+DATA vector10<>+24(SB)/8, $0xafe7ffffffffff8e
+DATA vector10<>+32(SB)/8, $0xafe7ffffffffff8e
+DATA vector10<>+40(SB)/8, $0xafe7ffffffffff8e
+DATA vector10<>+48(SB)/8, $0xafe7ffffffffff8e
+DATA vector10<>+56(SB)/8, $0xafe7ffffffffff8e
 GLOBL vector10<>(SB), RODATA|NOPTR, $64
 
-DATA vector11<>+0(SB)/8, $0x7ae7ffffffffffd6
-DATA vector11<>+8(SB)/8, $0x7ae7ffffffffffd6
-DATA vector11<>+16(SB)/8, $0x7ae7ffffffffffd6
-DATA vector11<>+24(SB)/8, $0x7ae7ffffffffffd6
-DATA vector11<>+32(SB)/8, $0x7ae7ffffffffffd6
-DATA vector11<>+40(SB)/8, $0x7ae7ffffffffffd6
-DATA vector11<>+48(SB)/8, $0x7ae7ffffffffffd6
-DATA vector11<>+56(SB)/8, $0x7ae7ffffffffffd6
+DATA vector11<>+0(SB)/8, $0x2067ffffffffffb2
+DATA vector11<>+8(SB)/8, $0x2067ffffffffffb2
+DATA vector11<>+16(SB)/8, $0x2067ffffffffffb2
+DATA vector11<>+24(SB)/8, $0x2067ffffffffffb2
+DATA vector11<>+32(SB)/8, $0x2067ffffffffffb2
+DATA vector11<>+40(SB)/8, $0x2067ffffffffffb2
+DATA vector11<>+48(SB)/8, $0x2067ffffffffffb2
+DATA vector11<>+56(SB)/8, $0x2067ffffffffffb2
 GLOBL vector11<>(SB), RODATA|NOPTR, $64
 
-DATA vector12<>+0(SB)/8, $0xa827ffffffffffe8
-DATA vector12<>+8(SB)/8, $0xa827ffffffffffe8
-DATA vector12<>+16(SB)/8, $0xa827ffffffffffe8
-DATA vector12<>+24(SB)/8, $0xa827ffffffffffe8
-DATA vector12<>+32(SB)/8, $0xa827ffffffffffe8
-DATA vector12<>+40(SB)/8, $0xa827ffffffffffe8
-DATA vector12<>+48(SB)/8, $0xa827ffffffffffe8
-DATA vector12<>+56(SB)/8, $0xa827ffffffffffe8
+DATA vector12<>+0(SB)/8, $0x4da7ffffffffffc4
+DATA vector12<>+8(SB)/8, $0x4da7ffffffffffc4
+DATA vector12<>+16(SB)/8, $0x4da7ffffffffffc4
+DATA vector12<>+24(SB)/8, $0x4da7ffffffffffc4
+DATA vector12<>+32(SB)/8, $0x4da7ffffffffffc4
+DATA vector12<>+40(SB)/8, $0x4da7ffffffffffc4
+DATA vector12<>+48(SB)/8, $0x4da7ffffffffffc4
+DATA vector12<>+56(SB)/8, $0x4da7ffffffffffc4
 GLOBL vector12<>(SB), RODATA|NOPTR, $64
 
+DATA vector13<>+0(SB)/8, $0x7ae7ffffffffffd6
+DATA vector13<>+8(SB)/8, $0x7ae7ffffffffffd6
+DATA vector13<>+16(SB)/8, $0x7ae7ffffffffffd6
+DATA vector13<>+24(SB)/8, $0x7ae7ffffffffffd6
+DATA vector13<>+32(SB)/8, $0x7ae7ffffffffffd6
+DATA vector13<>+40(SB)/8, $0x7ae7ffffffffffd6
+DATA vector13<>+48(SB)/8, $0x7ae7ffffffffffd6
+DATA vector13<>+56(SB)/8, $0x7ae7ffffffffffd6
+GLOBL vector13<>(SB), RODATA|NOPTR, $64
+
 // func squareField1(result *[5][8]uint64, a *[5][8]uint64, count int)
-// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+// Requires: AVX, AVX2, AVX512F
 TEXT ·squareField1(SB), $416-24
 	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE         avx2
 	MOVQ        a+8(FP), AX
-	VMOVDQU64   (AX), Z0
-	VMOVDQU64   64(AX), Z1
-	VMOVDQU64   128(AX), Z2
-	VMOVDQU64   192(AX), Z3
-	VMOVDQU64   256(AX), Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, Z4
-	VMOVDQU64   Z0, Z0
-	VMOVDQU64   Z1, Z1
-	VMOVDQU64   Z2, Z2
-	VMOVDQU64   Z3, Z3
+	VMOVDQU64   256(AX), Z5
+	VPSRLQ      $0x33, Z5, Z6
+	VMOVDQU64   (AX), Z7
+	VMOVDQU64   vector0<>+0(SB), Z8
+	VPANDQ      Z8, Z7, Z9
+	VPSRLQ      $0x33, Z7, Z7
+	VMOVDQU64   64(AX), Z10
+	VPANDQ      Z10, Z8, Z11
+	VPSRLQ      $0x33, Z10, Z10
+	VMOVDQU64   128(AX), Z12
+	VPANDQ      Z12, Z8, Z13
+	VPSRLQ      $0x33, Z12, Z12
+	VMOVDQU64   192(AX), Z14
+	VPANDQ      Z14, Z8, Z15
+	VPMADD52LUQ vector1<>+0(SB), Z6, Z9
+	VPADDQ      Z7, Z11, Z6
+	VPSRLQ      $0x33, Z14, Z7
+	VPANDQ      Z8, Z5, Z5
+	VPADDQ      Z10, Z13, Z8
+	VPADDQ      Z12, Z15, Z10
+	VPADDQ      Z7, Z5, Z5
+	VMOVDQU64   Z9, Z0
+	VMOVDQU64   Z6, Z1
+	VMOVDQU64   Z8, Z2
+	VMOVDQU64   Z10, Z3
+	VMOVDQU64   Z5, Z4
 	MOVQ        result+0(FP), AX
 	MOVQ        count+16(FP), CX
 
 loop1:
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52HUQ Z2, Z0, Z5
-	VPMADD52HUQ Z3, Z4, Z5
-	VPADDQ      Z5, Z5, Z5
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52HUQ Z1, Z1, Z6
-	VPMADD52LUQ Z2, Z1, Z6
-	VPMADD52LUQ Z3, Z0, Z6
-	VPADDQ      Z5, Z6, Z5
-	VPADDQ      Z5, Z5, Z5
-	VPMULLQ     vector1<>+0(SB), Z5, Z5
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52HUQ Z2, Z1, Z6
-	VPMADD52HUQ Z3, Z0, Z6
-	VPADDQ      Z6, Z6, Z6
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52LUQ Z3, Z1, Z7
-	VPADDQ      Z6, Z7, Z6
-	VPADDQ      Z6, Z6, Z6
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52LUQ Z2, Z2, Z7
-	VPADDQ      Z6, Z7, Z6
-	VPMULLQ     vector1<>+0(SB), Z6, Z6
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z3, Z1, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z2, Z2, Z8
-	VPMADD52LUQ Z3, Z2, Z8
-	VPADDQ      Z7, Z8, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPMULLQ     vector1<>+0(SB), Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z3, Z2, Z8
+	VMOVDQU64   vector4<>+0(SB), Z5
+	VMOVDQU64   Z3, Z6
+	VMOVDQU64   Z1, Z7
+	VMOVDQU64   Z5, Z8
+	VPMADD52HUQ Z7, Z6, Z8
+	VMOVDQU64   Z2, Z9
+	VMOVDQU64   Z5, Z10
+	VPMADD52HUQ Z9, Z9, Z10
+	VMOVDQU64   Z5, Z11
+	VPMADD52HUQ Z6, Z9, Z11
+	VMOVDQU64   Z4, Z12
+	VMOVDQU64   Z5, Z13
+	VPMADD52LUQ Z12, Z9, Z13
+	VMOVDQU64   Z5, Z14
+	VPMADD52LUQ Z6, Z6, Z14
+	VMOVDQU64   Z5, Z15
+	VPMADD52HUQ Z12, Z9, Z15
+	VMOVDQU64   Z5, Z16
+	VPMADD52HUQ Z6, Z6, Z16
+	VMOVDQU64   Z5, Z17
+	VPMADD52HUQ Z12, Z6, Z17
+	VMOVDQU64   Z0, Z18
+	VPMADD52HUQ Z18, Z12, Z8
+	VPMADD52LUQ Z6, Z9, Z10
+	VPMADD52HUQ Z12, Z7, Z11
+	VMOVDQU64   Z5, Z19
+	VPMADD52LUQ Z12, Z12, Z19
+	VPADDQ      Z15, Z15, Z15
+	VMOVDQU64   Z5, Z20
+	VPMADD52HUQ Z12, Z12, Z20
+	VMOVDQU64   Z5, Z21
+	VPMADD52HUQ Z9, Z7, Z21
+	VPMADD52LUQ Z12, Z6, Z16
+	VPADDQ      Z17, Z17, Z17
+	VMOVDQU64   Z5, Z22
+	VPMADD52LUQ Z6, Z7, Z22
 	VPADDQ      Z8, Z8, Z8
+	VPMADD52LUQ Z12, Z7, Z10
+	VMOVDQU64   Z5, Z23
+	VPMADD52LUQ Z9, Z9, Z23
+	VPADDQ      Z11, Z11, Z11
+	VPADDQ      Z17, Z17, Z17
+	VMOVDQU64   Z5, Z24
+	VPMADD52HUQ Z9, Z18, Z24
+	VMOVDQU64   Z5, Z25
+	VPMADD52HUQ Z7, Z7, Z25
+	VPADDQ      Z20, Z20, Z20
+	VPMADD52HUQ Z6, Z18, Z21
+	VMOVDQU64   Z5, Z26
+	VPMADD52HUQ Z7, Z18, Z26
+	VPADDQ      Z11, Z13, Z11
+	VPADDQ      Z15, Z16, Z13
+	VPADDQ      Z17, Z19, Z15
+	VPMADD52LUQ Z12, Z18, Z22
+	VPADDQ      Z8, Z10, Z8
+	VMOVDQU64   vector1<>+0(SB), Z10
+	VPMULLQ     Z10, Z20, Z12
+	VMOVDQU64   Z5, Z16
+	VPMADD52LUQ Z9, Z18, Z16
+	VPADDQ      Z11, Z11, Z11
+	VPADDQ      Z13, Z13, Z13
+	VPMULLQ     Z10, Z15, Z15
+	VPADDQ      Z24, Z24, Z17
 	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z3, Z3, Z9
-	VPADDQ      Z8, Z9, Z8
-	VPMULLQ     vector1<>+0(SB), Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z3, Z3, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPMULLQ     vector1<>+0(SB), Z9, Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z1, Z0, Z10
-	VPMADD52HUQ Z2, Z4, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z2, Z0, Z11
-	VPMADD52LUQ Z3, Z4, Z11
-	VPADDQ      Z10, Z11, Z3
-	VPADDQ      Z3, Z3, Z3
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52LUQ Z1, Z1, Z10
-	VPADDQ      Z3, Z10, Z3
-	VPADDQ      Z3, Z9, Z3
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z1, Z4, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z0, Z10
-	VPMADD52LUQ Z1, Z0, Z10
-	VPMADD52LUQ Z2, Z4, Z10
-	VPADDQ      Z9, Z10, Z2
-	VPADDQ      Z2, Z2, Z2
-	VPADDQ      Z2, Z8, Z2
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z4, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z1, Z4, Z9
-	VPADDQ      Z8, Z9, Z1
-	VPADDQ      Z1, Z1, Z1
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z0, Z8
-	VPADDQ      Z1, Z8, Z1
-	VPADDQ      Z1, Z7, Z1
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z4, Z4, Z7
-	VPMADD52LUQ Z0, Z4, Z7
-	VPADDQ      Z7, Z7, Z0
-	VPADDQ      Z0, Z6, Z0
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z4, Z4, Z6
-	VPADDQ      Z6, Z5, Z5
-	VPSRLQ      $0x33, Z3, Z6
-	VPANDQ      vector0<>+0(SB), Z5, Z4
-	VPMADD52LUQ vector1<>+0(SB), Z6, Z4
+	VPADDQ      Z21, Z21, Z19
+	VPMADD52LUQ Z9, Z7, Z25
+	VPADDQ      Z26, Z26, Z9
+	VPADDQ      Z11, Z14, Z11
+	VPMULLQ     Z10, Z13, Z13
+	VMOVDQU64   Z5, Z14
+	VPMADD52LUQ Z7, Z7, Z14
+	VPMULLQ     Z10, Z8, Z8
+	VPADDQ      Z19, Z22, Z19
+	VPADDQ      Z9, Z16, Z9
+	VMOVDQU64   Z5, Z16
+	VPMADD52HUQ Z18, Z18, Z16
+	VPMULLQ     Z10, Z11, Z11
+	VPMADD52LUQ Z18, Z18, Z5
+	VPADDQ      Z19, Z19, Z19
+	VPMADD52LUQ Z6, Z18, Z25
+	VPADDQ      Z9, Z9, Z6
+	VPADDQ      Z19, Z23, Z9
+	VPADDQ      Z6, Z14, Z6
+	VPMADD52LUQ Z7, Z18, Z16
+	VPADDQ      Z5, Z8, Z5
+	VPADDQ      Z9, Z12, Z7
+	VPADDQ      Z17, Z25, Z8
+	VPADDQ      Z6, Z13, Z6
+	VMOVDQU64   vector0<>+0(SB), Z9
+	VPANDQ      Z9, Z5, Z12
 	VPSRLQ      $0x33, Z5, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPADDQ      Z5, Z6, Z5
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z6
-	VPADDQ      Z0, Z6, Z6
-	VPSRLQ      $0x33, Z1, Z0
-	VPANDQ      vector0<>+0(SB), Z2, Z1
-	VPADDQ      Z0, Z1, Z7
-	VPSRLQ      $0x33, Z2, Z0
-	VPANDQ      vector0<>+0(SB), Z3, Z1
-	VPADDQ      Z0, Z1, Z3
-	VMOVDQU64   Z4, Z4
-	VMOVDQU64   Z5, Z0
-	VMOVDQU64   Z6, Z1
-	VMOVDQU64   Z7, Z2
-	VMOVDQU64   Z3, Z3
+	VPADDQ      Z8, Z8, Z8
+	VPADDQ      Z16, Z16, Z13
+	VPSRLQ      $0x33, Z7, Z14
+	VPANDQ      Z9, Z6, Z16
+	VPSRLQ      $0x33, Z6, Z6
+	VPANDQ      Z9, Z7, Z7
+	VPADDQ      Z8, Z15, Z8
+	VPADDQ      Z13, Z11, Z11
+	VPMADD52LUQ Z10, Z14, Z12
+	VPANDQ      Z9, Z11, Z10
+	VPSRLQ      $0x33, Z11, Z11
+	VPANDQ      Z9, Z8, Z9
+	VPSRLQ      $0x33, Z8, Z8
+	VPADDQ      Z5, Z10, Z5
+	VPADDQ      Z11, Z16, Z10
+	VPADDQ      Z6, Z9, Z6
+	VPADDQ      Z8, Z7, Z7
+	VMOVDQU64   Z12, Z0
+	VMOVDQU64   Z5, Z1
+	VMOVDQU64   Z10, Z2
+	VMOVDQU64   Z6, Z3
+	VMOVDQU64   Z7, Z4
 	DECQ        CX
 	JNE         loop1
-	VMOVDQU64   Z4, (AX)
-	VMOVDQU64   Z0, 64(AX)
-	VMOVDQU64   Z1, 128(AX)
-	VMOVDQU64   Z2, 192(AX)
-	VMOVDQU64   Z3, 256(AX)
+	VMOVDQU64   Z0, Z5
+	VMOVDQU64   Z5, (AX)
+	VMOVDQU64   Z1, Z5
+	VMOVDQU64   Z5, 64(AX)
+	VMOVDQU64   Z2, Z5
+	VMOVDQU64   Z5, 128(AX)
+	VMOVDQU64   Z3, Z5
+	VMOVDQU64   Z5, 192(AX)
+	VMOVDQU64   Z4, Z5
+	VMOVDQU64   Z5, 256(AX)
 	VZEROUPPER
 	RET
 
@@ -889,15 +901,15 @@ loop3:
 	MOVQ $0x00000000, AX
 
 loop4:
-	VMOVDQU      vector4<>+0(SB), Y0
+	VMOVDQU      vector5<>+0(SB), Y0
 	VPOR         192(DX)(AX*8), Y0, Y1
 	VSUBPD       Y0, Y1, Y1
 	VPOR         64(DX)(AX*8), Y0, Y2
 	VSUBPD       Y0, Y2, Y2
-	VMOVDQU      vector13<>+0(SB), Y3
+	VMOVDQU      vector14<>+0(SB), Y3
 	VMOVDQU      Y3, Y4
 	VFMADD231PD  Y1, Y2, Y4
-	VMOVDQU      vector14<>+0(SB), Y5
+	VMOVDQU      vector15<>+0(SB), Y5
 	VSUBPD       Y5, Y4, Y6
 	VFNMADD231PD Y1, Y2, Y6
 	VPOR         256(DX)(AX*8), Y0, Y7
@@ -1008,7 +1020,7 @@ loop4:
 	VPADDQ       Y2, Y2, Y2
 	VPSUBQ       Y6, Y2, Y2
 	VPADDQ       Y2, Y10, Y2
-	VMOVDQU      vector15<>+0(SB), Y4
+	VMOVDQU      vector16<>+0(SB), Y4
 	VPSUBQ       Y7, Y4, Y6
 	VFMADD231PD  Y8, Y8, Y3
 	VSUBPD       Y5, Y3, Y5
@@ -1018,23 +1030,23 @@ loop4:
 	VPADDQ       Y3, Y9, Y3
 	VPSUBQ       Y5, Y4, Y4
 	VPADDQ       320(DX), Y4, Y4
-	VPADDQ       vector16<>+0(SB), Y4, Y4
-	VPADDQ       vector17<>+0(SB), Y3, Y3
-	VPADDQ       vector18<>+0(SB), Y2, Y2
-	VPADDQ       vector19<>+0(SB), Y0, Y0
-	VPADDQ       vector20<>+0(SB), Y1, Y1
+	VPADDQ       vector17<>+0(SB), Y1, Y1
 	VPSRLQ       $0x33, Y1, Y5
+	VPADDQ       vector18<>+0(SB), Y4, Y4
 	VMOVDQU      vector0<>+0(SB), Y6
 	VPAND        Y6, Y4, Y7
 	VPMULUDQ     vector1<>+0(SB), Y5, Y5
 	VPADDQ       Y5, Y7, Y5
 	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       vector19<>+0(SB), Y3, Y3
 	VPAND        Y6, Y3, Y7
 	VPADDQ       Y4, Y7, Y4
 	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       vector20<>+0(SB), Y2, Y2
 	VPAND        Y6, Y2, Y7
 	VPADDQ       Y3, Y7, Y3
 	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       vector21<>+0(SB), Y0, Y0
 	VPAND        Y6, Y0, Y7
 	VPADDQ       Y2, Y7, Y2
 	VPSRLQ       $0x33, Y0, Y0
@@ -1067,453 +1079,360 @@ loop5:
 	VZEROUPPER
 	RET
 
-DATA vector13<>+0(SB)/8, $0x4660000000000000
-DATA vector13<>+8(SB)/8, $0x4660000000000000
-DATA vector13<>+16(SB)/8, $0x4660000000000000
-DATA vector13<>+24(SB)/8, $0x4660000000000000
-DATA vector13<>+32(SB)/8, $0x4660000000000000
-DATA vector13<>+40(SB)/8, $0x4660000000000000
-DATA vector13<>+48(SB)/8, $0x4660000000000000
-DATA vector13<>+56(SB)/8, $0x4660000000000000
-GLOBL vector13<>(SB), RODATA|NOPTR, $64
-
-DATA vector14<>+0(SB)/8, $0x465ffffffffffffa
-DATA vector14<>+8(SB)/8, $0x465ffffffffffffa
-DATA vector14<>+16(SB)/8, $0x465ffffffffffffa
-DATA vector14<>+24(SB)/8, $0x465ffffffffffffa
-DATA vector14<>+32(SB)/8, $0x465ffffffffffffa
-DATA vector14<>+40(SB)/8, $0x465ffffffffffffa
-DATA vector14<>+48(SB)/8, $0x465ffffffffffffa
-DATA vector14<>+56(SB)/8, $0x465ffffffffffffa
+DATA vector14<>+0(SB)/8, $0x4660000000000000
+DATA vector14<>+8(SB)/8, $0x4660000000000000
+DATA vector14<>+16(SB)/8, $0x4660000000000000
+DATA vector14<>+24(SB)/8, $0x4660000000000000
+DATA vector14<>+32(SB)/8, $0x4660000000000000
+DATA vector14<>+40(SB)/8, $0x4660000000000000
+DATA vector14<>+48(SB)/8, $0x4660000000000000
+DATA vector14<>+56(SB)/8, $0x4660000000000000
 GLOBL vector14<>(SB), RODATA|NOPTR, $64
 
-DATA vector15<>+0(SB)/8, $0x433c000000000000
-DATA vector15<>+8(SB)/8, $0x433c000000000000
-DATA vector15<>+16(SB)/8, $0x433c000000000000
-DATA vector15<>+24(SB)/8, $0x433c000000000000
-DATA vector15<>+32(SB)/8, $0x433c000000000000
-DATA vector15<>+40(SB)/8, $0x433c000000000000
-DATA vector15<>+48(SB)/8, $0x433c000000000000
-DATA vector15<>+56(SB)/8, $0x433c000000000000
+DATA vector15<>+0(SB)/8, $0x465ffffffffffffa
+DATA vector15<>+8(SB)/8, $0x465ffffffffffffa
+DATA vector15<>+16(SB)/8, $0x465ffffffffffffa
+DATA vector15<>+24(SB)/8, $0x465ffffffffffffa
+DATA vector15<>+32(SB)/8, $0x465ffffffffffffa
+DATA vector15<>+40(SB)/8, $0x465ffffffffffffa
+DATA vector15<>+48(SB)/8, $0x465ffffffffffffa
+DATA vector15<>+56(SB)/8, $0x465ffffffffffffa
 GLOBL vector15<>(SB), RODATA|NOPTR, $64
 
-DATA vector16<>+0(SB)/8, $0xd833ffffffffffc7
-DATA vector16<>+8(SB)/8, $0xd833ffffffffffc7
-DATA vector16<>+16(SB)/8, $0xd833ffffffffffc7
-DATA vector16<>+24(SB)/8, $0xd833ffffffffffc7
-DATA vector16<>+32(SB)/8, $0xd833ffffffffffc7
-DATA vector16<>+40(SB)/8, $0xd833ffffffffffc7
-DATA vector16<>+48(SB)/8, $0xd833ffffffffffc7
-DATA vector16<>+56(SB)/8, $0xd833ffffffffffc7
+DATA vector16<>+0(SB)/8, $0x433c000000000000
+DATA vector16<>+8(SB)/8, $0x433c000000000000
+DATA vector16<>+16(SB)/8, $0x433c000000000000
+DATA vector16<>+24(SB)/8, $0x433c000000000000
+DATA vector16<>+32(SB)/8, $0x433c000000000000
+DATA vector16<>+40(SB)/8, $0x433c000000000000
+DATA vector16<>+48(SB)/8, $0x433c000000000000
+DATA vector16<>+56(SB)/8, $0x433c000000000000
 GLOBL vector16<>(SB), RODATA|NOPTR, $64
 
-DATA vector17<>+0(SB)/8, $0xcd7fffffffffffd9
-DATA vector17<>+8(SB)/8, $0xcd7fffffffffffd9
-DATA vector17<>+16(SB)/8, $0xcd7fffffffffffd9
-DATA vector17<>+24(SB)/8, $0xcd7fffffffffffd9
-DATA vector17<>+32(SB)/8, $0xcd7fffffffffffd9
-DATA vector17<>+40(SB)/8, $0xcd7fffffffffffd9
-DATA vector17<>+48(SB)/8, $0xcd7fffffffffffd9
-DATA vector17<>+56(SB)/8, $0xcd7fffffffffffd9
+DATA vector17<>+0(SB)/8, $0xfd8ffffffffffff4
+DATA vector17<>+8(SB)/8, $0xfd8ffffffffffff4
+DATA vector17<>+16(SB)/8, $0xfd8ffffffffffff4
+DATA vector17<>+24(SB)/8, $0xfd8ffffffffffff4
+DATA vector17<>+32(SB)/8, $0xfd8ffffffffffff4
+DATA vector17<>+40(SB)/8, $0xfd8ffffffffffff4
+DATA vector17<>+48(SB)/8, $0xfd8ffffffffffff4
+DATA vector17<>+56(SB)/8, $0xfd8ffffffffffff4
 GLOBL vector17<>(SB), RODATA|NOPTR, $64
 
-DATA vector18<>+0(SB)/8, $0x8c7fffffffffffe2
-DATA vector18<>+8(SB)/8, $0x8c7fffffffffffe2
-DATA vector18<>+16(SB)/8, $0x8c7fffffffffffe2
-DATA vector18<>+24(SB)/8, $0x8c7fffffffffffe2
-DATA vector18<>+32(SB)/8, $0x8c7fffffffffffe2
-DATA vector18<>+40(SB)/8, $0x8c7fffffffffffe2
-DATA vector18<>+48(SB)/8, $0x8c7fffffffffffe2
-DATA vector18<>+56(SB)/8, $0x8c7fffffffffffe2
+DATA vector18<>+0(SB)/8, $0xd833ffffffffffc7
+DATA vector18<>+8(SB)/8, $0xd833ffffffffffc7
+DATA vector18<>+16(SB)/8, $0xd833ffffffffffc7
+DATA vector18<>+24(SB)/8, $0xd833ffffffffffc7
+DATA vector18<>+32(SB)/8, $0xd833ffffffffffc7
+DATA vector18<>+40(SB)/8, $0xd833ffffffffffc7
+DATA vector18<>+48(SB)/8, $0xd833ffffffffffc7
+DATA vector18<>+56(SB)/8, $0xd833ffffffffffc7
 GLOBL vector18<>(SB), RODATA|NOPTR, $64
 
-DATA vector19<>+0(SB)/8, $0xc507ffffffffffeb
-DATA vector19<>+8(SB)/8, $0xc507ffffffffffeb
-DATA vector19<>+16(SB)/8, $0xc507ffffffffffeb
-DATA vector19<>+24(SB)/8, $0xc507ffffffffffeb
-DATA vector19<>+32(SB)/8, $0xc507ffffffffffeb
-DATA vector19<>+40(SB)/8, $0xc507ffffffffffeb
-DATA vector19<>+48(SB)/8, $0xc507ffffffffffeb
-DATA vector19<>+56(SB)/8, $0xc507ffffffffffeb
+DATA vector19<>+0(SB)/8, $0xcd7fffffffffffd9
+DATA vector19<>+8(SB)/8, $0xcd7fffffffffffd9
+DATA vector19<>+16(SB)/8, $0xcd7fffffffffffd9
+DATA vector19<>+24(SB)/8, $0xcd7fffffffffffd9
+DATA vector19<>+32(SB)/8, $0xcd7fffffffffffd9
+DATA vector19<>+40(SB)/8, $0xcd7fffffffffffd9
+DATA vector19<>+48(SB)/8, $0xcd7fffffffffffd9
+DATA vector19<>+56(SB)/8, $0xcd7fffffffffffd9
 GLOBL vector19<>(SB), RODATA|NOPTR, $64
 
-DATA vector20<>+0(SB)/8, $0xfd8ffffffffffff4
-DATA vector20<>+8(SB)/8, $0xfd8ffffffffffff4
-DATA vector20<>+16(SB)/8, $0xfd8ffffffffffff4
-DATA vector20<>+24(SB)/8, $0xfd8ffffffffffff4
-DATA vector20<>+32(SB)/8, $0xfd8ffffffffffff4
-DATA vector20<>+40(SB)/8, $0xfd8ffffffffffff4
-DATA vector20<>+48(SB)/8, $0xfd8ffffffffffff4
-DATA vector20<>+56(SB)/8, $0xfd8ffffffffffff4
+DATA vector20<>+0(SB)/8, $0x8c7fffffffffffe2
+DATA vector20<>+8(SB)/8, $0x8c7fffffffffffe2
+DATA vector20<>+16(SB)/8, $0x8c7fffffffffffe2
+DATA vector20<>+24(SB)/8, $0x8c7fffffffffffe2
+DATA vector20<>+32(SB)/8, $0x8c7fffffffffffe2
+DATA vector20<>+40(SB)/8, $0x8c7fffffffffffe2
+DATA vector20<>+48(SB)/8, $0x8c7fffffffffffe2
+DATA vector20<>+56(SB)/8, $0x8c7fffffffffffe2
 GLOBL vector20<>(SB), RODATA|NOPTR, $64
 
-// func reduceField(result *[5][8]uint64, a *[5][8]uint64)
-// Requires: AVX, AVX2, AVX512F, AVX512IFMA
-TEXT ·reduceField(SB), $0-16
-	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
-	JNE         avx2
-	MOVQ        result+0(FP), AX
-	MOVQ        a+8(FP), CX
-	VMOVDQU64   (CX), Z0
-	VMOVDQU64   64(CX), Z1
-	VMOVDQU64   128(CX), Z2
-	VMOVDQU64   192(CX), Z3
-	VMOVDQU64   256(CX), Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VPADDQ      vector1<>+0(SB), Z6, Z4
-	VPSRLQ      $0x33, Z4, Z4
-	VPADDQ      Z4, Z0, Z4
-	VPSRLQ      $0x33, Z4, Z4
-	VPADDQ      Z4, Z1, Z4
-	VPSRLQ      $0x33, Z4, Z4
-	VPADDQ      Z4, Z2, Z4
-	VPSRLQ      $0x33, Z4, Z4
-	VPADDQ      Z4, Z3, Z4
-	VPSRLQ      $0x33, Z4, Z4
-	VPMADD52LUQ vector1<>+0(SB), Z4, Z6
-	VPANDQ      vector0<>+0(SB), Z6, Z4
-	VPSRLQ      $0x33, Z6, Z5
-	VPADDQ      Z5, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z0, Z5
-	VPSRLQ      $0x33, Z0, Z0
-	VPADDQ      Z0, Z1, Z0
-	VPANDQ      vector0<>+0(SB), Z0, Z1
-	VPSRLQ      $0x33, Z0, Z0
-	VPADDQ      Z0, Z2, Z0
-	VPANDQ      vector0<>+0(SB), Z0, Z2
-	VPSRLQ      $0x33, Z0, Z0
-	VPADDQ      Z0, Z3, Z0
-	VPANDQ      vector0<>+0(SB), Z0, Z0
-	VMOVDQU64   Z4, (AX)
-	VMOVDQU64   Z5, 64(AX)
-	VMOVDQU64   Z1, 128(AX)
-	VMOVDQU64   Z2, 192(AX)
-	VMOVDQU64   Z0, 256(AX)
-	VZEROUPPER
-	RET
-
-avx2:
-	MOVQ $0x00000000, AX
-
-loop1:
-	MOVQ     result+0(FP), CX
-	MOVQ     a+8(FP), DX
-	VMOVDQU  256(DX)(AX*8), Y0
-	VPSRLQ   $0x33, Y0, Y1
-	VMOVDQU  (DX)(AX*8), Y2
-	VMOVDQU  vector0<>+0(SB), Y3
-	VPAND    Y3, Y2, Y4
-	VMOVDQU  vector1<>+0(SB), Y5
-	VPMULUDQ Y5, Y1, Y1
-	VPADDQ   Y1, Y4, Y1
-	VPSRLQ   $0x33, Y2, Y2
-	VMOVDQU  64(DX)(AX*8), Y4
-	VPAND    Y4, Y3, Y6
-	VPADDQ   Y2, Y6, Y2
-	VPSRLQ   $0x33, Y4, Y4
-	VMOVDQU  128(DX)(AX*8), Y6
-	VPAND    Y6, Y3, Y7
-	VPADDQ   Y4, Y7, Y4
-	VPSRLQ   $0x33, Y6, Y6
-	VMOVDQU  192(DX)(AX*8), Y7
-	VPAND    Y7, Y3, Y8
-	VPADDQ   Y6, Y8, Y6
-	VPSRLQ   $0x33, Y7, Y7
-	VPAND    Y3, Y0, Y0
-	VPADDQ   Y7, Y0, Y0
-	VPADDQ   Y5, Y1, Y7
-	VPSRLQ   $0x33, Y7, Y7
-	VPADDQ   Y7, Y2, Y7
-	VPSRLQ   $0x33, Y7, Y7
-	VPADDQ   Y7, Y4, Y7
-	VPSRLQ   $0x33, Y7, Y7
-	VPADDQ   Y7, Y6, Y7
-	VPSRLQ   $0x33, Y7, Y7
-	VPADDQ   Y7, Y0, Y7
-	VPSRLQ   $0x33, Y7, Y7
-	VPMULUDQ Y5, Y7, Y5
-	VPADDQ   Y5, Y1, Y1
-	VPAND    Y3, Y1, Y5
-	VPSRLQ   $0x33, Y1, Y1
-	VPADDQ   Y1, Y2, Y1
-	VPAND    Y3, Y1, Y2
-	VPSRLQ   $0x33, Y1, Y1
-	VPADDQ   Y1, Y4, Y1
-	VPAND    Y3, Y1, Y4
-	VPSRLQ   $0x33, Y1, Y1
-	VPADDQ   Y1, Y6, Y1
-	VPAND    Y3, Y1, Y6
-	VPSRLQ   $0x33, Y1, Y1
-	VPADDQ   Y1, Y0, Y0
-	VPAND    Y3, Y0, Y0
-	VMOVDQU  Y5, (CX)(AX*8)
-	VMOVDQU  Y2, 64(CX)(AX*8)
-	VMOVDQU  Y4, 128(CX)(AX*8)
-	VMOVDQU  Y6, 192(CX)(AX*8)
-	VMOVDQU  Y0, 256(CX)(AX*8)
-	XORQ     $0x04, AX
-	JNE      loop1
-	VZEROUPPER
-	RET
+DATA vector21<>+0(SB)/8, $0xc507ffffffffffeb
+DATA vector21<>+8(SB)/8, $0xc507ffffffffffeb
+DATA vector21<>+16(SB)/8, $0xc507ffffffffffeb
+DATA vector21<>+24(SB)/8, $0xc507ffffffffffeb
+DATA vector21<>+32(SB)/8, $0xc507ffffffffffeb
+DATA vector21<>+40(SB)/8, $0xc507ffffffffffeb
+DATA vector21<>+48(SB)/8, $0xc507ffffffffffeb
+DATA vector21<>+56(SB)/8, $0xc507ffffffffffeb
+GLOBL vector21<>(SB), RODATA|NOPTR, $64
 
 // func squareField2(result *[5][8]uint64, a *[5][8]uint64, count int)
-// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
-TEXT ·squareField2(SB), $768-24
+// Requires: AVX, AVX2, AVX512F
+TEXT ·squareField2(SB), $1120-24
 	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE         avx2
 	MOVQ        a+8(FP), AX
-	VMOVDQU64   (AX), Z0
-	VMOVDQU64   64(AX), Z1
-	VMOVDQU64   128(AX), Z2
-	VMOVDQU64   192(AX), Z3
-	VMOVDQU64   256(AX), Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, Z4
-	VMOVDQU64   Z0, Z0
-	VMOVDQU64   Z1, Z1
-	VMOVDQU64   Z2, Z2
-	VMOVDQU64   Z3, Z3
-	VMOVDQU64   320(AX), Z5
-	VMOVDQU64   384(AX), Z6
-	VMOVDQU64   448(AX), Z7
-	VMOVDQU64   512(AX), Z8
-	VMOVDQU64   576(AX), Z9
-	VPSRLQ      $0x33, Z9, Z10
-	VPANDQ      vector0<>+0(SB), Z5, Z11
-	VPMADD52LUQ vector1<>+0(SB), Z10, Z11
-	VPSRLQ      $0x33, Z5, Z5
-	VPANDQ      vector0<>+0(SB), Z6, Z10
-	VPADDQ      Z5, Z10, Z5
-	VPSRLQ      $0x33, Z6, Z6
-	VPANDQ      vector0<>+0(SB), Z7, Z10
-	VPADDQ      Z6, Z10, Z6
-	VPSRLQ      $0x33, Z7, Z7
-	VPANDQ      vector0<>+0(SB), Z8, Z10
-	VPADDQ      Z7, Z10, Z7
-	VPSRLQ      $0x33, Z8, Z8
-	VPANDQ      vector0<>+0(SB), Z9, Z9
-	VPADDQ      Z8, Z9, Z8
-	VMOVDQU64   Z11, Z9
-	VMOVDQU64   Z5, Z5
-	VMOVDQU64   Z6, Z6
-	VMOVDQU64   Z7, Z7
-	VMOVDQU64   Z8, Z8
+	VMOVDQU64   256(AX), Z10
+	VPSRLQ      $0x33, Z10, Z11
+	VMOVDQU64   (AX), Z12
+	VMOVDQU64   vector0<>+0(SB), Z13
+	VPANDQ      Z13, Z12, Z14
+	VPSRLQ      $0x33, Z12, Z12
+	VMOVDQU64   64(AX), Z15
+	VPANDQ      Z15, Z13, Z16
+	VPSRLQ      $0x33, Z15, Z15
+	VMOVDQU64   128(AX), Z17
+	VPANDQ      Z17, Z13, Z18
+	VPSRLQ      $0x33, Z17, Z17
+	VMOVDQU64   192(AX), Z19
+	VPANDQ      Z19, Z13, Z20
+	VMOVDQU64   vector1<>+0(SB), Z21
+	VPMADD52LUQ Z21, Z11, Z14
+	VPADDQ      Z12, Z16, Z11
+	VPSRLQ      $0x33, Z19, Z12
+	VPANDQ      Z13, Z10, Z10
+	VPADDQ      Z15, Z18, Z15
+	VPADDQ      Z17, Z20, Z16
+	VPADDQ      Z12, Z10, Z10
+	VMOVDQU64   Z14, Z0
+	VMOVDQU64   Z11, Z1
+	VMOVDQU64   Z15, Z2
+	VMOVDQU64   Z16, Z3
+	VMOVDQU64   Z10, Z4
+	VMOVDQU64   576(AX), Z10
+	VPSRLQ      $0x33, Z10, Z11
+	VMOVDQU64   320(AX), Z12
+	VPANDQ      Z12, Z13, Z14
+	VPSRLQ      $0x33, Z12, Z12
+	VMOVDQU64   384(AX), Z15
+	VPANDQ      Z15, Z13, Z16
+	VPSRLQ      $0x33, Z15, Z15
+	VMOVDQU64   448(AX), Z17
+	VPANDQ      Z17, Z13, Z18
+	VPSRLQ      $0x33, Z17, Z17
+	VPMADD52LUQ Z21, Z11, Z14
+	VMOVDQU64   512(AX), Z11
+	VPANDQ      Z11, Z13, Z19
+	VPSRLQ      $0x33, Z11, Z11
+	VPANDQ      Z13, Z10, Z10
+	VPADDQ      Z12, Z16, Z12
+	VPADDQ      Z15, Z18, Z13
+	VPADDQ      Z17, Z19, Z15
+	VPADDQ      Z11, Z10, Z10
+	VMOVDQU64   Z14, Z5
+	VMOVDQU64   Z12, Z6
+	VMOVDQU64   Z13, Z7
+	VMOVDQU64   Z15, Z8
+	VMOVDQU64   Z10, Z9
 	MOVQ        result+0(FP), AX
 	MOVQ        count+16(FP), CX
 
 loop1:
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z2, Z0, Z10
-	VPMADD52HUQ Z3, Z4, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMADD52HUQ Z1, Z1, Z10
-	VPMADD52LUQ Z2, Z1, Z10
-	VPMADD52LUQ Z3, Z0, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z2, Z1, Z11
-	VPMADD52HUQ Z3, Z0, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPMADD52LUQ Z3, Z1, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPMADD52LUQ Z2, Z2, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z3, Z1, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z2, Z12
-	VPMADD52LUQ Z3, Z2, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z2, Z13
+	VMOVDQU64   vector4<>+0(SB), Z10
+	VMOVDQU64   Z3, Z11
+	VMOVDQU64   Z1, Z12
+	VMOVDQU64   Z10, Z13
+	VPMADD52HUQ Z12, Z11, Z13
+	VMOVDQU64   Z2, Z14
+	VMOVDQU64   Z10, Z15
+	VPMADD52HUQ Z14, Z11, Z15
+	VMOVDQU64   Z4, Z16
+	VMOVDQU64   Z10, Z17
+	VPMADD52HUQ Z16, Z14, Z17
+	VMOVDQU64   Z10, Z18
+	VPMADD52HUQ Z16, Z11, Z18
+	VMOVDQU64   Z10, Z19
+	VPMADD52HUQ Z16, Z16, Z19
+	VMOVDQU64   Z10, Z20
+	VPMADD52HUQ Z14, Z12, Z20
+	VMOVDQU64   Z0, Z21
+	VMOVDQU64   Z10, Z22
+	VPMADD52HUQ Z21, Z14, Z22
+	VMOVDQU64   Z10, Z23
+	VPMADD52HUQ Z12, Z21, Z23
+	VPMADD52HUQ Z16, Z21, Z13
+	VPMADD52HUQ Z16, Z12, Z15
+	VPADDQ      Z17, Z17, Z17
+	VPADDQ      Z18, Z18, Z18
+	VMOVDQU64   Z10, Z24
+	VPMADD52HUQ Z21, Z21, Z24
+	VMOVDQU64   Z10, Z25
+	VPMADD52LUQ Z21, Z21, Z25
+	VPADDQ      Z19, Z19, Z19
+	VPMADD52HUQ Z11, Z21, Z20
+	VMOVDQU64   Z8, Z26
+	VMOVDQU64   Z6, Z27
+	VMOVDQU64   Z10, Z28
+	VPMADD52HUQ Z27, Z26, Z28
+	VPMADD52HUQ Z11, Z11, Z17
+	VPADDQ      Z18, Z18, Z18
+	VPADDQ      Z22, Z22, Z22
+	VPADDQ      Z23, Z23, Z23
 	VPADDQ      Z13, Z13, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z3, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z3, Z3, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z1, Z0, Z15
-	VPMADD52HUQ Z2, Z4, Z15
 	VPADDQ      Z15, Z15, Z15
-	VPMADD52LUQ Z2, Z0, Z15
-	VPMADD52LUQ Z3, Z4, Z15
-	VPADDQ      Z15, Z15, Z3
-	VPMADD52LUQ Z1, Z1, Z3
-	VPADDQ      Z3, Z14, Z3
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z1, Z4, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMADD52HUQ Z0, Z0, Z14
-	VPMADD52LUQ Z1, Z0, Z14
-	VPMADD52LUQ Z2, Z4, Z14
-	VPADDQ      Z14, Z14, Z2
-	VPADDQ      Z2, Z13, Z2
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z0, Z4, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z1, Z4, Z13
-	VPADDQ      Z13, Z13, Z1
-	VPMADD52LUQ Z0, Z0, Z1
-	VPADDQ      Z1, Z12, Z1
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z4, Z4, Z12
-	VPMADD52LUQ Z0, Z4, Z12
-	VPADDQ      Z12, Z12, Z0
-	VPADDQ      Z0, Z11, Z0
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z4, Z4, Z11
-	VPADDQ      Z11, Z10, Z10
-	VPSRLQ      $0x33, Z3, Z11
-	VPANDQ      vector0<>+0(SB), Z10, Z4
-	VPMADD52LUQ vector1<>+0(SB), Z11, Z4
-	VPSRLQ      $0x33, Z10, Z10
-	VPANDQ      vector0<>+0(SB), Z0, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z11
-	VPADDQ      Z0, Z11, Z11
-	VPSRLQ      $0x33, Z1, Z0
-	VPANDQ      vector0<>+0(SB), Z2, Z1
-	VPADDQ      Z0, Z1, Z12
-	VPSRLQ      $0x33, Z2, Z0
-	VPANDQ      vector0<>+0(SB), Z3, Z1
-	VPADDQ      Z0, Z1, Z3
-	VMOVDQU64   Z4, Z4
-	VMOVDQU64   Z10, Z0
-	VMOVDQU64   Z11, Z1
-	VMOVDQU64   Z12, Z2
-	VMOVDQU64   Z3, Z3
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z7, Z5, Z10
-	VPMADD52HUQ Z8, Z9, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMADD52HUQ Z6, Z6, Z10
-	VPMADD52LUQ Z7, Z6, Z10
-	VPMADD52LUQ Z8, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z7, Z6, Z11
-	VPMADD52HUQ Z8, Z5, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPMADD52LUQ Z8, Z6, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPMADD52LUQ Z7, Z7, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z8, Z6, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPMADD52HUQ Z7, Z7, Z12
-	VPMADD52LUQ Z8, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z8, Z7, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z8, Z8, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z8, Z8, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z6, Z5, Z15
-	VPMADD52HUQ Z7, Z9, Z15
+	VMOVDQU64   vector1<>+0(SB), Z29
+	VPMULLQ     Z29, Z19, Z19
+	VMOVDQU64   Z7, Z30
+	VMOVDQU64   Z10, Z31
+	VPMADD52HUQ Z30, Z26, Z31
+	VPMADD52LUQ Z16, Z16, Z18
+	VPMADD52HUQ Z12, Z12, Z22
+	VPMADD52HUQ Z14, Z14, Z13
+	VPMADD52LUQ Z16, Z14, Z15
+	VPADDQ      Z20, Z20, Z20
+	VPMADD52LUQ Z16, Z11, Z17
+	VPMADD52LUQ Z14, Z21, Z23
+	VPMADD52LUQ Z11, Z12, Z20
+	VPMADD52LUQ Z12, Z21, Z24
+	VPMULLQ     Z29, Z18, Z18
+	VPMADD52LUQ Z14, Z12, Z22
+	VPMADD52LUQ Z11, Z14, Z13
 	VPADDQ      Z15, Z15, Z15
-	VPMADD52LUQ Z7, Z5, Z15
-	VPMADD52LUQ Z8, Z9, Z15
-	VPADDQ      Z15, Z15, Z8
-	VPMADD52LUQ Z6, Z6, Z8
-	VPADDQ      Z8, Z14, Z8
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z6, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMADD52HUQ Z5, Z5, Z14
-	VPMADD52LUQ Z6, Z5, Z14
-	VPMADD52LUQ Z7, Z9, Z14
-	VPADDQ      Z14, Z14, Z7
-	VPADDQ      Z7, Z13, Z7
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z5, Z9, Z13
+	LEAQ        63(SP), DX
+	ANDQ        $-64, DX
+	VMOVDQU64   Z25, (DX)
+	VMOVDQU64   Z9, Z25
+	VMOVDQU64   Z19, 64(DX)
+	VMOVDQU64   Z5, Z19
+	VPMADD52HUQ Z19, Z25, Z28
+	VPADDQ      Z17, Z17, Z17
+	VPADDQ      Z23, Z23, Z23
+	VPMADD52HUQ Z25, Z27, Z31
+	VMOVDQU64   Z10, Z19
+	VPMADD52HUQ Z25, Z30, Z19
+	VPMADD52LUQ Z11, Z11, Z15
+	VPMADD52LUQ Z16, Z21, Z20
+	VPADDQ      Z24, Z24, Z24
+	VPMULLQ     Z29, Z17, Z17
+	VPMADD52LUQ Z11, Z21, Z22
+	VPMADD52LUQ Z16, Z12, Z13
+	VPMADD52LUQ Z12, Z12, Z23
+	VPADDQ      Z28, Z28, Z11
+	VPADDQ      Z31, Z31, Z12
+	VPADDQ      Z19, Z19, Z16
+	VMOVDQU64   Z10, Z19
+	VPMADD52HUQ Z25, Z26, Z19
+	VMOVDQU64   Z10, Z21
+	VPMADD52HUQ Z25, Z25, Z21
+	VPMULLQ     Z29, Z15, Z15
+	VPADDQ      Z20, Z20, Z20
+	VPMADD52HUQ Z30, Z30, Z11
+	VPADDQ      Z22, Z22, Z22
+	VPMADD52LUQ Z25, Z30, Z12
+	VPMADD52HUQ Z26, Z26, Z16
 	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z6, Z9, Z13
-	VPADDQ      Z13, Z13, Z6
-	VPMADD52LUQ Z5, Z5, Z6
-	VPADDQ      Z6, Z12, Z6
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z9, Z9, Z12
-	VPMADD52LUQ Z5, Z9, Z12
-	VPADDQ      Z12, Z12, Z5
-	VPADDQ      Z5, Z11, Z5
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z9, Z9, Z11
-	VPADDQ      Z11, Z10, Z10
-	VPSRLQ      $0x33, Z8, Z11
-	VPANDQ      vector0<>+0(SB), Z10, Z9
-	VPMADD52LUQ vector1<>+0(SB), Z11, Z9
-	VPSRLQ      $0x33, Z10, Z10
-	VPANDQ      vector0<>+0(SB), Z5, Z11
+	VPMADD52LUQ Z14, Z14, Z20
+	VPADDQ      Z23, Z17, Z14
+	VMOVDQU64   Z10, Z17
+	VPMADD52HUQ Z30, Z27, Z17
+	VPADDQ      Z22, Z18, Z18
+	VPADDQ      Z19, Z19, Z19
+	VPADDQ      Z21, Z21, Z21
+	VMOVDQU64   Z5, Z22
+	VMOVDQU64   Z10, Z23
+	VPMADD52HUQ Z22, Z30, Z23
+	VPMULLQ     Z29, Z13, Z13
+	VPADDQ      Z24, Z15, Z15
+	VMOVDQU64   vector0<>+0(SB), Z24
+	VPANDQ      Z24, Z14, Z28
+	VPSRLQ      $0x33, Z14, Z14
+	VPANDQ      Z24, Z18, Z31
+	VPSRLQ      $0x33, Z18, Z18
+	VPMADD52LUQ Z26, Z30, Z11
+	VPADDQ      Z12, Z12, Z12
+	VPADDQ      64(DX), Z20, Z20
+	VPANDQ      Z24, Z15, Z30
+	VPSRLQ      $0x33, Z15, Z15
+	VPMADD52LUQ Z25, Z26, Z16
+	VPADDQ      Z14, Z31, Z14
+	VPMADD52LUQ Z26, Z26, Z12
+	VPADDQ      Z19, Z19, Z19
+	VPMULLQ     Z29, Z21, Z21
+	VPADDQ      (DX), Z13, Z13
+	VPSRLQ      $0x33, Z20, Z31
+	VPADDQ      Z15, Z28, Z15
+	VPANDQ      Z24, Z20, Z20
+	VPMADD52LUQ Z25, Z27, Z11
+	VPMADD52LUQ Z25, Z25, Z19
+	VPADDQ      Z23, Z23, Z23
+	VPANDQ      Z24, Z13, Z28
+	VPSRLQ      $0x33, Z13, Z13
+	VPADDQ      Z18, Z20, Z18
+	VPADDQ      Z16, Z16, Z16
+	VPMULLQ     Z29, Z12, Z12
+	VPMADD52HUQ Z26, Z22, Z17
+	VPMADD52LUQ Z29, Z31, Z28
+	VPADDQ      Z13, Z30, Z13
+	VPMULLQ     Z29, Z16, Z16
+	VPADDQ      Z11, Z11, Z11
+	VPMULLQ     Z29, Z19, Z19
+	VPMADD52HUQ Z27, Z27, Z23
+	VMOVDQU64   Z10, Z20
+	VPMADD52HUQ Z27, Z22, Z20
+	VMOVDQU64   Z10, Z30
+	VPMADD52HUQ Z22, Z22, Z30
+	VPMULLQ     Z29, Z11, Z11
+	VPADDQ      Z17, Z17, Z17
+	VPMADD52LUQ Z22, Z22, Z10
+	VPMADD52LUQ Z26, Z27, Z17
+	VMOVDQU64   Z7, Z31
+	VPMADD52LUQ Z31, Z27, Z23
+	VPADDQ      Z20, Z20, Z20
+	VPMADD52LUQ Z27, Z22, Z30
 	VPADDQ      Z10, Z11, Z10
-	VPSRLQ      $0x33, Z5, Z5
-	VPANDQ      vector0<>+0(SB), Z6, Z11
-	VPADDQ      Z5, Z11, Z11
-	VPSRLQ      $0x33, Z6, Z5
-	VPANDQ      vector0<>+0(SB), Z7, Z6
-	VPADDQ      Z5, Z6, Z12
-	VPSRLQ      $0x33, Z7, Z5
-	VPANDQ      vector0<>+0(SB), Z8, Z6
-	VPADDQ      Z5, Z6, Z8
-	VMOVDQU64   Z9, Z9
-	VMOVDQU64   Z10, Z5
-	VMOVDQU64   Z11, Z6
+	VPMADD52LUQ Z31, Z22, Z20
+	VPMADD52LUQ Z25, Z22, Z17
+	VPMADD52LUQ Z26, Z22, Z23
+	VPANDQ      Z24, Z10, Z11
+	VPSRLQ      $0x33, Z10, Z10
+	VPADDQ      Z30, Z30, Z22
+	VPADDQ      Z20, Z20, Z20
+	VPADDQ      Z22, Z12, Z12
+	VPADDQ      Z17, Z17, Z17
+	VPADDQ      Z23, Z23, Z22
+	VPMADD52LUQ Z27, Z27, Z20
+	VPANDQ      Z24, Z12, Z23
+	VPSRLQ      $0x33, Z12, Z12
+	VPMADD52LUQ Z31, Z31, Z17
+	VPADDQ      Z22, Z19, Z19
+	VMOVDQU64   Z28, Z0
+	VMOVDQU64   Z13, Z1
+	VPADDQ      Z10, Z23, Z10
+	VMOVDQU64   Z15, Z2
+	VMOVDQU64   Z14, Z3
+	VMOVDQU64   Z18, Z4
+	VPANDQ      Z24, Z19, Z13
+	VPSRLQ      $0x33, Z19, Z14
+	VPADDQ      Z20, Z16, Z15
+	VPADDQ      Z17, Z21, Z16
+	VPANDQ      Z24, Z15, Z17
+	VPSRLQ      $0x33, Z15, Z15
+	VPSRLQ      $0x33, Z16, Z18
+	VPANDQ      Z24, Z16, Z16
+	VPADDQ      Z12, Z17, Z12
+	VPADDQ      Z15, Z13, Z13
+	VPMADD52LUQ Z29, Z18, Z11
+	VPADDQ      Z14, Z16, Z14
+	VMOVDQU64   Z11, Z5
+	VMOVDQU64   Z10, Z6
 	VMOVDQU64   Z12, Z7
-	VMOVDQU64   Z8, Z8
+	VMOVDQU64   Z13, Z8
+	VMOVDQU64   Z14, Z9
 	DECQ        CX
 	JNE         loop1
-	VMOVDQU64   Z4, (AX)
-	VMOVDQU64   Z0, 64(AX)
-	VMOVDQU64   Z1, 128(AX)
-	VMOVDQU64   Z2, 192(AX)
-	VMOVDQU64   Z3, 256(AX)
-	VMOVDQU64   Z9, 320(AX)
-	VMOVDQU64   Z5, 384(AX)
-	VMOVDQU64   Z6, 448(AX)
-	VMOVDQU64   Z7, 512(AX)
-	VMOVDQU64   Z8, 576(AX)
+	VMOVDQU64   Z0, Z10
+	VMOVDQU64   Z10, (AX)
+	VMOVDQU64   Z1, Z10
+	VMOVDQU64   Z10, 64(AX)
+	VMOVDQU64   Z2, Z10
+	VMOVDQU64   Z10, 128(AX)
+	VMOVDQU64   Z3, Z10
+	VMOVDQU64   Z10, 192(AX)
+	VMOVDQU64   Z4, Z10
+	VMOVDQU64   Z10, 256(AX)
+	VMOVDQU64   Z5, Z10
+	VMOVDQU64   Z10, 320(AX)
+	VMOVDQU64   Z6, Z10
+	VMOVDQU64   Z10, 384(AX)
+	VMOVDQU64   Z7, Z10
+	VMOVDQU64   Z10, 448(AX)
+	VMOVDQU64   Z8, Z10
+	VMOVDQU64   Z10, 512(AX)
+	VMOVDQU64   Z9, Z10
+	VMOVDQU64   Z10, 576(AX)
 	VZEROUPPER
 	RET
 
@@ -1522,7 +1441,7 @@ avx2:
 	MOVQ $0x00000000, AX
 
 loop2:
-	LEAQ     63(SP), DX
+	LEAQ     255(SP), DX
 	ANDQ     $-64, DX
 	VMOVDQU  256(CX)(AX*8), Y0
 	VPSRLQ   $0x33, Y0, Y1
@@ -1587,15 +1506,15 @@ loop3:
 	MOVQ $0x00000000, AX
 
 loop4:
-	VMOVDQU      vector4<>+0(SB), Y0
+	VMOVDQU      vector5<>+0(SB), Y0
 	VPOR         192(DX)(AX*8), Y0, Y1
 	VSUBPD       Y0, Y1, Y1
 	VPOR         64(DX)(AX*8), Y0, Y2
 	VSUBPD       Y0, Y2, Y2
-	VMOVDQU      vector13<>+0(SB), Y3
+	VMOVDQU      vector14<>+0(SB), Y3
 	VMOVDQU      Y3, Y4
 	VFMADD231PD  Y1, Y2, Y4
-	VMOVDQU      vector14<>+0(SB), Y5
+	VMOVDQU      vector15<>+0(SB), Y5
 	VSUBPD       Y5, Y4, Y6
 	VFNMADD231PD Y1, Y2, Y6
 	VPOR         256(DX)(AX*8), Y0, Y7
@@ -1706,7 +1625,7 @@ loop4:
 	VPADDQ       Y2, Y2, Y2
 	VPSUBQ       Y9, Y2, Y2
 	VPADDQ       Y2, Y11, Y2
-	VMOVDQU      vector15<>+0(SB), Y4
+	VMOVDQU      vector16<>+0(SB), Y4
 	VPSUBQ       Y7, Y4, Y6
 	VMOVDQU      Y3, Y7
 	VFMADD231PD  Y8, Y8, Y7
@@ -1717,192 +1636,203 @@ loop4:
 	VPADDQ       Y6, Y10, Y6
 	VPSUBQ       Y9, Y4, Y7
 	VPADDQ       640(DX), Y7, Y7
-	VMOVDQU      vector16<>+0(SB), Y8
-	VPADDQ       Y8, Y7, Y7
-	VMOVDQU      vector17<>+0(SB), Y9
-	VPADDQ       Y9, Y6, Y6
+	VMOVDQU      vector17<>+0(SB), Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x33, Y0, Y9
 	VMOVDQU      vector18<>+0(SB), Y10
-	VPADDQ       Y10, Y2, Y2
-	VMOVDQU      vector19<>+0(SB), Y11
-	VPADDQ       Y11, Y1, Y1
-	VMOVDQU      vector20<>+0(SB), Y12
-	VPADDQ       Y12, Y0, Y0
-	VPSRLQ       $0x33, Y0, Y13
-	VMOVDQU      vector0<>+0(SB), Y14
-	VPAND        Y14, Y7, Y15
-	VPMULUDQ     vector1<>+0(SB), Y13, Y13
-	VPADDQ       Y13, Y15, Y13
+	VPADDQ       Y10, Y7, Y7
+	VMOVDQU      vector0<>+0(SB), Y11
+	VPAND        Y11, Y7, Y12
+	VMOVDQU      vector1<>+0(SB), Y13
+	VPMULUDQ     Y13, Y9, Y9
+	VPADDQ       Y9, Y12, Y9
 	VPSRLQ       $0x33, Y7, Y7
-	VPAND        Y14, Y6, Y15
-	VPADDQ       Y7, Y15, Y7
+	VMOVDQU      vector19<>+0(SB), Y12
+	VPADDQ       Y12, Y6, Y6
+	VPAND        Y11, Y6, Y14
+	VPADDQ       Y7, Y14, Y7
 	VPSRLQ       $0x33, Y6, Y6
-	VPAND        Y14, Y2, Y15
+	VMOVDQU      vector20<>+0(SB), Y14
+	VPADDQ       Y14, Y2, Y2
+	VPAND        Y11, Y2, Y15
 	VPADDQ       Y6, Y15, Y6
 	VPSRLQ       $0x33, Y2, Y2
-	VPAND        Y14, Y1, Y15
-	VPADDQ       Y2, Y15, Y2
+	VMOVDQU      vector21<>+0(SB), Y15
+	VPADDQ       Y15, Y1, Y1
+	VMOVDQU      Y6, 640(DX)
+	VPAND        Y11, Y1, Y6
+	VPADDQ       Y2, Y6, Y2
 	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y14, Y0, Y0
+	VPAND        Y11, Y0, Y0
 	VPADDQ       Y1, Y0, Y0
-	VMOVDQU      Y13, (DX)(AX*8)
-	VMOVDQU      Y7, 64(DX)(AX*8)
-	VMOVDQU      Y6, 128(DX)(AX*8)
-	VMOVDQU      Y2, 192(DX)(AX*8)
-	VMOVDQU      Y0, 256(DX)(AX*8)
-	VMOVDQU      vector4<>+0(SB), Y0
-	VPOR         512(DX)(AX*8), Y0, Y1
-	VSUBPD       Y0, Y1, Y1
-	VPOR         384(DX)(AX*8), Y0, Y2
-	VSUBPD       Y0, Y2, Y2
-	VMOVDQU      Y3, Y6
-	VFMADD231PD  Y1, Y2, Y6
-	VSUBPD       Y5, Y6, Y7
-	VFNMADD231PD Y1, Y2, Y7
-	VPOR         576(DX)(AX*8), Y0, Y13
-	VSUBPD       Y0, Y13, Y13
-	VPOR         320(DX)(AX*8), Y0, Y15
-	VSUBPD       Y0, Y15, Y15
+	VMOVDQU      vector5<>+0(SB), Y1
+	VPOR         512(DX)(AX*8), Y1, Y6
+	VSUBPD       Y1, Y6, Y6
+	VMOVDQU      Y0, 672(DX)
+	VPOR         384(DX)(AX*8), Y1, Y0
+	VSUBPD       Y1, Y0, Y0
+	VMOVDQU      Y2, 704(DX)
+	VMOVDQU      Y3, Y2
+	VFMADD231PD  Y6, Y0, Y2
+	VMOVDQU      Y7, 736(DX)
+	VSUBPD       Y5, Y2, Y7
+	VFNMADD231PD Y6, Y0, Y7
+	VMOVDQU      Y9, 768(DX)
+	VPOR         576(DX)(AX*8), Y1, Y9
+	VSUBPD       Y1, Y9, Y9
+	VPOR         320(DX)(AX*8), Y1, Y15
+	VSUBPD       Y1, Y15, Y15
 	VMOVDQU      Y3, Y14
-	VFMADD231PD  Y13, Y15, Y14
+	VFMADD231PD  Y9, Y15, Y14
 	VSUBPD       Y5, Y14, Y12
-	VFNMADD231PD Y13, Y15, Y12
-	VPADDQ       Y14, Y6, Y6
+	VFNMADD231PD Y9, Y15, Y12
+	VPADDQ       Y14, Y2, Y2
 	VPADDQ       Y12, Y7, Y7
-	VPOR         448(DX)(AX*8), Y0, Y12
-	VSUBPD       Y0, Y12, Y0
+	VPOR         448(DX)(AX*8), Y1, Y12
+	VSUBPD       Y1, Y12, Y1
+	VMOVDQU      Y3, Y12
+	VFMADD231PD  Y6, Y1, Y12
+	VSUBPD       Y5, Y12, Y14
+	VFNMADD231PD Y6, Y1, Y14
+	VMOVDQU      Y3, Y13
+	VFMADD231PD  Y9, Y0, Y13
+	VSUBPD       Y5, Y13, Y11
+	VFNMADD231PD Y9, Y0, Y11
+	VPADDQ       Y13, Y12, Y12
+	VPADDQ       Y11, Y14, Y11
+	VPSUBQ       Y11, Y2, Y2
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y1, Y1, Y11
+	VSUBPD       Y5, Y11, Y13
+	VFNMADD231PD Y1, Y1, Y13
+	VPADDQ       Y2, Y2, Y2
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y2, Y2, Y11
+	VPSLLQ       $0x04, Y2, Y14
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y14, Y2, Y2
+	VMOVDQU      Y3, Y11
+	VFMADD231PD  Y9, Y1, Y11
+	VSUBPD       Y5, Y11, Y14
+	VFNMADD231PD Y9, Y1, Y14
+	VPSUBQ       Y14, Y12, Y12
+	VPADDQ       Y12, Y12, Y12
+	VMOVDQU      Y3, Y14
+	VFMADD231PD  Y6, Y6, Y14
+	VSUBPD       Y5, Y14, Y10
+	VFNMADD231PD Y6, Y6, Y10
+	VPSUBQ       Y10, Y12, Y10
+	VPADDQ       Y10, Y10, Y12
+	VPSLLQ       $0x04, Y10, Y8
+	VPADDQ       Y12, Y10, Y10
+	VPADDQ       Y8, Y10, Y8
+	VMOVDQU      Y3, Y10
+	VFMADD231PD  Y9, Y6, Y10
+	VSUBPD       Y5, Y10, Y12
+	VFNMADD231PD Y9, Y6, Y12
+	VPSUBQ       Y12, Y11, Y11
+	VPADDQ       Y11, Y11, Y11
+	VPADDQ       Y14, Y11, Y11
+	VPADDQ       Y11, Y11, Y12
+	VPSLLQ       $0x04, Y11, Y14
+	VPADDQ       Y12, Y11, Y11
+	VPADDQ       Y14, Y11, Y11
+	VPADDQ       Y10, Y10, Y10
+	VMOVDQU      Y3, Y12
+	VFMADD231PD  Y9, Y9, Y12
+	VSUBPD       Y5, Y12, Y14
+	VFNMADD231PD Y9, Y9, Y14
+	VPSUBQ       Y14, Y10, Y9
+	VPADDQ       Y9, Y9, Y10
+	VPSLLQ       $0x04, Y9, Y14
+	VPADDQ       Y10, Y9, Y9
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y12, Y12, Y10
+	VPSLLQ       $0x04, Y12, Y14
+	VPADDQ       Y10, Y12, Y10
+	VPADDQ       Y14, Y10, Y10
 	VMOVDQU      Y3, Y12
 	VFMADD231PD  Y1, Y0, Y12
 	VSUBPD       Y5, Y12, Y14
 	VFNMADD231PD Y1, Y0, Y14
-	VMOVDQU      Y3, Y11
-	VFMADD231PD  Y13, Y2, Y11
-	VSUBPD       Y5, Y11, Y10
-	VFNMADD231PD Y13, Y2, Y10
-	VPADDQ       Y11, Y12, Y11
-	VPADDQ       Y10, Y14, Y10
-	VPSUBQ       Y10, Y6, Y6
-	VMOVDQU      Y3, Y10
-	VFMADD231PD  Y0, Y0, Y10
-	VSUBPD       Y5, Y10, Y12
-	VFNMADD231PD Y0, Y0, Y12
-	VPADDQ       Y6, Y6, Y6
-	VPADDQ       Y10, Y6, Y6
-	VPADDQ       Y6, Y6, Y10
-	VPSLLQ       $0x04, Y6, Y14
-	VPADDQ       Y10, Y6, Y6
-	VPADDQ       Y14, Y6, Y6
-	VMOVDQU      Y3, Y10
-	VFMADD231PD  Y13, Y0, Y10
-	VSUBPD       Y5, Y10, Y14
-	VFNMADD231PD Y13, Y0, Y14
-	VPSUBQ       Y14, Y11, Y11
-	VPADDQ       Y11, Y11, Y11
-	VMOVDQU      Y3, Y14
-	VFMADD231PD  Y1, Y1, Y14
-	VSUBPD       Y5, Y14, Y9
-	VFNMADD231PD Y1, Y1, Y9
-	VPSUBQ       Y9, Y11, Y9
-	VPADDQ       Y9, Y9, Y11
-	VPSLLQ       $0x04, Y9, Y8
-	VPADDQ       Y11, Y9, Y9
-	VPADDQ       Y8, Y9, Y8
-	VMOVDQU      Y3, Y9
-	VFMADD231PD  Y13, Y1, Y9
-	VSUBPD       Y5, Y9, Y11
-	VFNMADD231PD Y13, Y1, Y11
-	VPSUBQ       Y11, Y10, Y10
-	VPADDQ       Y10, Y10, Y10
-	VPADDQ       Y14, Y10, Y10
-	VPADDQ       Y10, Y10, Y11
-	VPSLLQ       $0x04, Y10, Y14
-	VPADDQ       Y11, Y10, Y10
-	VPADDQ       Y14, Y10, Y10
-	VPADDQ       Y9, Y9, Y9
-	VMOVDQU      Y3, Y11
-	VFMADD231PD  Y13, Y13, Y11
-	VSUBPD       Y5, Y11, Y14
-	VFNMADD231PD Y13, Y13, Y14
-	VPSUBQ       Y14, Y9, Y9
-	VPADDQ       Y9, Y9, Y13
-	VPSLLQ       $0x04, Y9, Y14
-	VPADDQ       Y13, Y9, Y9
-	VPADDQ       Y14, Y9, Y9
-	VPADDQ       Y11, Y11, Y13
-	VPSLLQ       $0x04, Y11, Y14
-	VPADDQ       Y13, Y11, Y11
-	VPADDQ       Y14, Y11, Y11
-	VMOVDQU      Y3, Y13
-	VFMADD231PD  Y0, Y2, Y13
-	VSUBPD       Y5, Y13, Y14
-	VFNMADD231PD Y0, Y2, Y14
-	VMOVDQU      Y6, 640(DX)
-	VMOVDQU      Y3, Y6
-	VFMADD231PD  Y1, Y15, Y6
-	VMOVDQU      Y8, 672(DX)
-	VSUBPD       Y5, Y6, Y8
-	VFNMADD231PD Y1, Y15, Y8
-	VPADDQ       Y6, Y13, Y1
+	VMOVDQU      Y2, 800(DX)
+	VMOVDQU      Y3, Y2
+	VFMADD231PD  Y6, Y15, Y2
+	VMOVDQU      Y8, 832(DX)
+	VSUBPD       Y5, Y2, Y8
+	VFNMADD231PD Y6, Y15, Y8
+	VPADDQ       Y2, Y12, Y2
 	VPADDQ       Y8, Y14, Y6
-	VPSUBQ       Y7, Y1, Y1
-	VPADDQ       Y1, Y1, Y1
-	VPSUBQ       Y12, Y1, Y1
-	VPADDQ       Y1, Y11, Y1
-	VMOVDQU      Y3, Y7
-	VFMADD231PD  Y0, Y15, Y7
-	VSUBPD       Y5, Y7, Y8
-	VFNMADD231PD Y0, Y15, Y8
-	VPSUBQ       Y6, Y7, Y0
-	VMOVDQU      Y3, Y6
-	VFMADD231PD  Y2, Y2, Y6
-	VSUBPD       Y5, Y6, Y7
-	VFNMADD231PD Y2, Y2, Y7
-	VPADDQ       Y0, Y0, Y0
-	VPADDQ       Y6, Y0, Y0
-	VPADDQ       Y0, Y9, Y0
-	VMOVDQU      Y3, Y6
-	VFMADD231PD  Y2, Y15, Y6
-	VSUBPD       Y5, Y6, Y9
-	VFNMADD231PD Y2, Y15, Y9
-	VPSUBQ       Y8, Y6, Y2
-	VPADDQ       Y2, Y2, Y2
 	VPSUBQ       Y7, Y2, Y2
+	VPADDQ       Y2, Y2, Y2
+	VPSUBQ       Y13, Y2, Y2
 	VPADDQ       Y2, Y10, Y2
+	VMOVDQU      Y3, Y7
+	VFMADD231PD  Y1, Y15, Y7
+	VSUBPD       Y5, Y7, Y8
+	VFNMADD231PD Y1, Y15, Y8
+	VPSUBQ       Y6, Y7, Y1
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y0, Y0, Y6
+	VSUBPD       Y5, Y6, Y7
+	VFNMADD231PD Y0, Y0, Y7
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       Y6, Y1, Y1
+	VPADDQ       Y1, Y9, Y1
+	VMOVDQU      Y3, Y6
+	VFMADD231PD  Y0, Y15, Y6
+	VSUBPD       Y5, Y6, Y9
+	VFNMADD231PD Y0, Y15, Y9
+	VPSUBQ       Y8, Y6, Y0
+	VPADDQ       Y0, Y0, Y0
+	VPSUBQ       Y7, Y0, Y0
+	VPADDQ       Y0, Y11, Y0
 	VPSUBQ       Y9, Y4, Y6
 	VFMADD231PD  Y15, Y15, Y3
 	VSUBPD       Y5, Y3, Y5
 	VFNMADD231PD Y15, Y15, Y5
 	VPADDQ       Y6, Y6, Y6
 	VPADDQ       Y3, Y6, Y3
-	VPADDQ       672(DX), Y3, Y3
+	VPADDQ       832(DX), Y3, Y3
 	VPSUBQ       Y5, Y4, Y4
-	VPADDQ       640(DX), Y4, Y4
-	VPADDQ       vector16<>+0(SB), Y4, Y4
-	VPADDQ       vector17<>+0(SB), Y3, Y3
-	VPADDQ       vector18<>+0(SB), Y2, Y2
-	VPADDQ       vector19<>+0(SB), Y0, Y0
-	VPADDQ       vector20<>+0(SB), Y1, Y1
-	VPSRLQ       $0x33, Y1, Y5
+	VPADDQ       800(DX), Y4, Y4
+	VPADDQ       vector17<>+0(SB), Y2, Y2
+	VPSRLQ       $0x33, Y2, Y5
+	VPADDQ       vector18<>+0(SB), Y4, Y4
 	VMOVDQU      vector0<>+0(SB), Y6
 	VPAND        Y6, Y4, Y7
 	VPMULUDQ     vector1<>+0(SB), Y5, Y5
 	VPADDQ       Y5, Y7, Y5
 	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       vector19<>+0(SB), Y3, Y3
 	VPAND        Y6, Y3, Y7
 	VPADDQ       Y4, Y7, Y4
 	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y6, Y2, Y7
-	VPADDQ       Y3, Y7, Y3
-	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       vector20<>+0(SB), Y0, Y0
 	VPAND        Y6, Y0, Y7
-	VPADDQ       Y2, Y7, Y2
+	VPADDQ       Y3, Y7, Y3
 	VPSRLQ       $0x33, Y0, Y0
-	VPAND        Y6, Y1, Y1
-	VPADDQ       Y0, Y1, Y0
+	VPADDQ       vector21<>+0(SB), Y1, Y1
+	VPAND        Y6, Y1, Y7
+	VPADDQ       Y0, Y7, Y0
+	VPSRLQ       $0x33, Y1, Y1
+	VPAND        Y6, Y2, Y2
+	VPADDQ       Y1, Y2, Y1
+	VMOVDQU      768(DX), Y2
+	VMOVDQU      Y2, (DX)(AX*8)
+	VMOVDQU      736(DX), Y2
+	VMOVDQU      Y2, 64(DX)(AX*8)
+	VMOVDQU      640(DX), Y2
+	VMOVDQU      Y2, 128(DX)(AX*8)
+	VMOVDQU      704(DX), Y2
+	VMOVDQU      Y2, 192(DX)(AX*8)
+	VMOVDQU      672(DX), Y2
+	VMOVDQU      Y2, 256(DX)(AX*8)
 	VMOVDQU      Y5, 320(DX)(AX*8)
 	VMOVDQU      Y4, 384(DX)(AX*8)
 	VMOVDQU      Y3, 448(DX)(AX*8)
-	VMOVDQU      Y2, 512(DX)(AX*8)
-	VMOVDQU      Y0, 576(DX)(AX*8)
+	VMOVDQU      Y0, 512(DX)(AX*8)
+	VMOVDQU      Y1, 576(DX)(AX*8)
 	XORQ         $0x04, AX
 	JNE          loop4
 	DECQ         BX
@@ -1935,9 +1865,134 @@ loop5:
 	VZEROUPPER
 	RET
 
+// func reduceField(result *[5][8]uint64, a *[5][8]uint64)
+// Requires: AVX, AVX2, AVX512F
+TEXT ·reduceField(SB), $0-16
+	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE         avx2
+	MOVQ        result+0(FP), AX
+	MOVQ        a+8(FP), CX
+	VMOVDQU64   256(CX), Z0
+	VPSRLQ      $0x33, Z0, Z1
+	VMOVDQU64   (CX), Z2
+	VMOVDQU64   vector0<>+0(SB), Z3
+	VPANDQ      Z3, Z2, Z4
+	VPSRLQ      $0x33, Z2, Z2
+	VMOVDQU64   64(CX), Z5
+	VPANDQ      Z5, Z3, Z6
+	VPSRLQ      $0x33, Z5, Z5
+	VMOVDQU64   128(CX), Z7
+	VPANDQ      Z7, Z3, Z8
+	VPSRLQ      $0x33, Z7, Z7
+	VMOVDQU64   192(CX), Z9
+	VPANDQ      Z9, Z3, Z10
+	VMOVDQU64   vector1<>+0(SB), Z11
+	VPMADD52LUQ Z11, Z1, Z4
+	VPADDQ      Z2, Z6, Z1
+	VPSRLQ      $0x33, Z9, Z2
+	VPANDQ      Z3, Z0, Z0
+	VPADDQ      Z5, Z8, Z5
+	VPADDQ      Z7, Z10, Z6
+	VPADDQ      Z2, Z0, Z0
+	VPADDQ      Z11, Z4, Z2
+	VPSRLQ      $0x33, Z2, Z2
+	VPADDQ      Z2, Z1, Z2
+	VPSRLQ      $0x33, Z2, Z2
+	VPADDQ      Z2, Z5, Z2
+	VPSRLQ      $0x33, Z2, Z2
+	VPADDQ      Z2, Z6, Z2
+	VPSRLQ      $0x33, Z2, Z2
+	VPADDQ      Z2, Z0, Z2
+	VPSRLQ      $0x33, Z2, Z2
+	VPMADD52LUQ Z11, Z2, Z4
+	VPANDQ      Z3, Z4, Z2
+	VPSRLQ      $0x33, Z4, Z4
+	VPADDQ      Z4, Z1, Z1
+	VMOVDQU64   Z2, (AX)
+	VPANDQ      Z3, Z1, Z2
+	VPSRLQ      $0x33, Z1, Z1
+	VPADDQ      Z1, Z5, Z1
+	VMOVDQU64   Z2, 64(AX)
+	VPANDQ      Z3, Z1, Z2
+	VPSRLQ      $0x33, Z1, Z1
+	VPADDQ      Z1, Z6, Z1
+	VMOVDQU64   Z2, 128(AX)
+	VPANDQ      Z3, Z1, Z2
+	VPSRLQ      $0x33, Z1, Z1
+	VPADDQ      Z1, Z0, Z0
+	VMOVDQU64   Z2, 192(AX)
+	VPANDQ      Z3, Z0, Z0
+	VMOVDQU64   Z0, 256(AX)
+	VZEROUPPER
+	RET
+
+avx2:
+	MOVQ $0x00000000, AX
+
+loop1:
+	MOVQ     result+0(FP), CX
+	MOVQ     a+8(FP), DX
+	VMOVDQU  256(DX)(AX*8), Y0
+	VPSRLQ   $0x33, Y0, Y1
+	VMOVDQU  (DX)(AX*8), Y2
+	VMOVDQU  vector0<>+0(SB), Y3
+	VPAND    Y3, Y2, Y4
+	VMOVDQU  vector1<>+0(SB), Y5
+	VPMULUDQ Y5, Y1, Y1
+	VPADDQ   Y1, Y4, Y1
+	VPSRLQ   $0x33, Y2, Y2
+	VMOVDQU  64(DX)(AX*8), Y4
+	VPAND    Y4, Y3, Y6
+	VPADDQ   Y2, Y6, Y2
+	VPSRLQ   $0x33, Y4, Y4
+	VMOVDQU  128(DX)(AX*8), Y6
+	VPAND    Y6, Y3, Y7
+	VPADDQ   Y4, Y7, Y4
+	VPSRLQ   $0x33, Y6, Y6
+	VMOVDQU  192(DX)(AX*8), Y7
+	VPAND    Y7, Y3, Y8
+	VPADDQ   Y6, Y8, Y6
+	VPSRLQ   $0x33, Y7, Y7
+	VPAND    Y3, Y0, Y0
+	VPADDQ   Y7, Y0, Y0
+	VPADDQ   Y5, Y1, Y7
+	VPSRLQ   $0x33, Y7, Y7
+	VPADDQ   Y7, Y2, Y7
+	VPSRLQ   $0x33, Y7, Y7
+	VPADDQ   Y7, Y4, Y7
+	VPSRLQ   $0x33, Y7, Y7
+	VPADDQ   Y7, Y6, Y7
+	VPSRLQ   $0x33, Y7, Y7
+	VPADDQ   Y7, Y0, Y7
+	VPSRLQ   $0x33, Y7, Y7
+	VPMULUDQ Y5, Y7, Y5
+	VPADDQ   Y5, Y1, Y1
+	VPAND    Y3, Y1, Y5
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y1, Y2, Y1
+	VPAND    Y3, Y1, Y2
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y1, Y4, Y1
+	VPAND    Y3, Y1, Y4
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y1, Y6, Y1
+	VPAND    Y3, Y1, Y6
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y1, Y0, Y0
+	VPAND    Y3, Y0, Y0
+	VMOVDQU  Y5, (CX)(AX*8)
+	VMOVDQU  Y2, 64(CX)(AX*8)
+	VMOVDQU  Y4, 128(CX)(AX*8)
+	VMOVDQU  Y6, 192(CX)(AX*8)
+	VMOVDQU  Y0, 256(CX)(AX*8)
+	XORQ     $0x04, AX
+	JNE      loop1
+	VZEROUPPER
+	RET
+
 // func doubleWide(point *[4][5][8]uint64, count int)
-// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
-TEXT ·doubleWide(SB), $5376-16
+// Requires: AVX, AVX2, AVX512F
+TEXT ·doubleWide(SB), $5184-16
 	CMPB github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE  avx2
 	MOVQ point+0(FP), AX
@@ -1947,962 +2002,886 @@ TEXT ·doubleWide(SB), $5376-16
 
 loop1:
 	VMOVDQU64   (AX), Z0
-	VPADDQ      320(AX), Z0, Z0
-	VMOVDQU64   64(AX), Z1
-	VPADDQ      384(AX), Z1, Z1
-	VMOVDQU64   128(AX), Z2
-	VPADDQ      448(AX), Z2, Z2
-	VMOVDQU64   192(AX), Z3
-	VPADDQ      512(AX), Z3, Z3
-	VMOVDQU64   256(AX), Z4
-	VPADDQ      576(AX), Z4, Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 320(CX)
-	VMOVDQU64   Z0, 384(CX)
-	VMOVDQU64   Z1, 448(CX)
-	VMOVDQU64   Z2, 512(CX)
-	VMOVDQU64   Z3, 576(CX)
-	VMOVDQU64   (AX), Z0
-	VMOVDQU64   64(AX), Z1
-	VMOVDQU64   128(AX), Z2
-	VMOVDQU64   192(AX), Z3
-	VMOVDQU64   256(AX), Z4
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52HUQ Z3, Z1, Z5
-	VPMADD52HUQ Z4, Z0, Z5
-	VPADDQ      Z5, Z5, Z5
-	VPMADD52HUQ Z2, Z2, Z5
-	VPMADD52LUQ Z3, Z2, Z5
-	VPMADD52LUQ Z4, Z1, Z5
-	VPADDQ      Z5, Z5, Z5
-	VPMULLQ     vector1<>+0(SB), Z5, Z5
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52HUQ Z3, Z2, Z6
-	VPMADD52HUQ Z4, Z1, Z6
-	VPADDQ      Z6, Z6, Z6
-	VPMADD52LUQ Z4, Z2, Z6
-	VPADDQ      Z6, Z6, Z6
-	VPMADD52LUQ Z3, Z3, Z6
-	VPMULLQ     vector1<>+0(SB), Z6, Z6
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z4, Z2, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPMADD52HUQ Z3, Z3, Z7
-	VPMADD52LUQ Z4, Z3, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPMULLQ     vector1<>+0(SB), Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z4, Z3, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPMADD52LUQ Z4, Z4, Z8
-	VPMULLQ     vector1<>+0(SB), Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z4, Z4, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPMULLQ     vector1<>+0(SB), Z9, Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z2, Z1, Z10
-	VPMADD52HUQ Z3, Z0, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMADD52LUQ Z3, Z1, Z10
-	VPMADD52LUQ Z4, Z0, Z10
-	VPADDQ      Z10, Z10, Z4
-	VPMADD52LUQ Z2, Z2, Z4
-	VPADDQ      Z4, Z9, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z2, Z0, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPMADD52HUQ Z1, Z1, Z9
-	VPMADD52LUQ Z2, Z1, Z9
-	VPMADD52LUQ Z3, Z0, Z9
-	VPADDQ      Z9, Z9, Z3
-	VPADDQ      Z3, Z8, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z1, Z0, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPMADD52LUQ Z2, Z0, Z8
-	VPADDQ      Z8, Z8, Z2
-	VPMADD52LUQ Z1, Z1, Z2
-	VPADDQ      Z2, Z7, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z0, Z7
-	VPMADD52LUQ Z1, Z0, Z7
-	VPADDQ      Z7, Z7, Z1
-	VPADDQ      Z1, Z6, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z0, Z6
-	VPADDQ      Z6, Z5, Z0
-	VMOVDQU64   320(AX), Z5
-	VMOVDQU64   384(AX), Z6
+	VMOVDQU64   320(AX), Z1
+	VPADDQ      Z1, Z0, Z2
+	VMOVDQU64   64(AX), Z3
+	VMOVDQU64   384(AX), Z4
+	VPADDQ      Z4, Z3, Z5
+	VMOVDQU64   128(AX), Z6
 	VMOVDQU64   448(AX), Z7
-	VMOVDQU64   512(AX), Z8
-	VMOVDQU64   576(AX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z8, Z6, Z10
-	VPMADD52HUQ Z9, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMADD52HUQ Z7, Z7, Z10
-	VPMADD52LUQ Z8, Z7, Z10
-	VPMADD52LUQ Z9, Z6, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z8, Z7, Z11
-	VPMADD52HUQ Z9, Z6, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPMADD52LUQ Z9, Z7, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPMADD52LUQ Z8, Z8, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z9, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPMADD52HUQ Z8, Z8, Z12
-	VPMADD52LUQ Z9, Z8, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z9, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z9, Z9, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z9, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z7, Z6, Z15
-	VPMADD52HUQ Z8, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPMADD52LUQ Z8, Z6, Z15
-	VPMADD52LUQ Z9, Z5, Z15
-	VPADDQ      Z15, Z15, Z9
-	VPMADD52LUQ Z7, Z7, Z9
-	VPADDQ      Z9, Z14, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z7, Z5, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMADD52HUQ Z6, Z6, Z14
-	VPMADD52LUQ Z7, Z6, Z14
-	VPMADD52LUQ Z8, Z5, Z14
-	VPADDQ      Z14, Z14, Z8
-	VPADDQ      Z8, Z13, Z8
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z6, Z5, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z7, Z5, Z13
-	VPADDQ      Z13, Z13, Z7
-	VPMADD52LUQ Z6, Z6, Z7
-	VPADDQ      Z7, Z12, Z7
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z5, Z5, Z12
-	VPMADD52LUQ Z6, Z5, Z12
-	VPADDQ      Z12, Z12, Z6
-	VPADDQ      Z6, Z11, Z6
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z5, Z5, Z11
-	VPADDQ      Z11, Z10, Z5
-	VPADDQ      Z5, Z0, Z10
-	VPADDQ      Z6, Z1, Z11
-	VPADDQ      Z7, Z2, Z12
-	VPADDQ      Z8, Z3, Z13
-	VPADDQ      Z9, Z4, Z14
-	VMOVDQU64   Z10, 640(CX)
-	VMOVDQU64   Z11, 704(CX)
-	VMOVDQU64   Z12, 768(CX)
-	VMOVDQU64   Z13, 832(CX)
-	VMOVDQU64   Z14, 896(CX)
-	VPSUBQ      Z5, Z0, Z0
-	VPSUBQ      Z6, Z1, Z1
-	VPSUBQ      Z7, Z2, Z2
-	VPSUBQ      Z8, Z3, Z3
-	VPSUBQ      Z9, Z4, Z4
-	VMOVDQU64   320(CX), Z5
-	VMOVDQU64   384(CX), Z6
-	VMOVDQU64   448(CX), Z7
-	VMOVDQU64   512(CX), Z8
-	VMOVDQU64   576(CX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z8, Z6, Z10
-	VPMADD52HUQ Z9, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMADD52HUQ Z7, Z7, Z10
-	VPMADD52LUQ Z8, Z7, Z10
-	VPMADD52LUQ Z9, Z6, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z8, Z7, Z11
-	VPMADD52HUQ Z9, Z6, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPMADD52LUQ Z9, Z7, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPMADD52LUQ Z8, Z8, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z9, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPMADD52HUQ Z8, Z8, Z12
-	VPMADD52LUQ Z9, Z8, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z9, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z9, Z9, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z9, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z7, Z6, Z15
-	VPMADD52HUQ Z8, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPMADD52LUQ Z8, Z6, Z15
-	VPMADD52LUQ Z9, Z5, Z15
-	VPADDQ      Z15, Z15, Z9
-	VPMADD52LUQ Z7, Z7, Z9
-	VPADDQ      Z9, Z14, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z7, Z5, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMADD52HUQ Z6, Z6, Z14
-	VPMADD52LUQ Z7, Z6, Z14
-	VPMADD52LUQ Z8, Z5, Z14
-	VPADDQ      Z14, Z14, Z8
-	VPADDQ      Z8, Z13, Z8
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z6, Z5, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z7, Z5, Z13
-	VPADDQ      Z13, Z13, Z7
-	VPMADD52LUQ Z6, Z6, Z7
-	VPADDQ      Z7, Z12, Z7
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z5, Z5, Z12
-	VPMADD52LUQ Z6, Z5, Z12
-	VPADDQ      Z12, Z12, Z6
-	VPADDQ      Z6, Z11, Z6
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z5, Z5, Z11
-	VPADDQ      Z11, Z10, Z5
-	VMOVDQU64   640(AX), Z10
-	VMOVDQU64   704(AX), Z11
-	VMOVDQU64   768(AX), Z12
-	VMOVDQU64   832(AX), Z13
-	VMOVDQU64   896(AX), Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z13, Z11, Z15
-	VPMADD52HUQ Z14, Z10, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPMADD52HUQ Z12, Z12, Z15
-	VPMADD52LUQ Z13, Z12, Z15
-	VPMADD52LUQ Z14, Z11, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPMULLQ     vector1<>+0(SB), Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52HUQ Z13, Z12, Z16
-	VPMADD52HUQ Z14, Z11, Z16
-	VPADDQ      Z16, Z16, Z16
-	VPMADD52LUQ Z14, Z12, Z16
-	VPADDQ      Z16, Z16, Z16
-	VPMADD52LUQ Z13, Z13, Z16
-	VPMULLQ     vector1<>+0(SB), Z16, Z16
-	VPXORQ      Z17, Z17, Z17
-	VPMADD52HUQ Z14, Z12, Z17
-	VPADDQ      Z17, Z17, Z17
-	VPMADD52HUQ Z13, Z13, Z17
-	VPMADD52LUQ Z14, Z13, Z17
-	VPADDQ      Z17, Z17, Z17
-	VPMULLQ     vector1<>+0(SB), Z17, Z17
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52HUQ Z14, Z13, Z18
-	VPADDQ      Z18, Z18, Z18
-	VPADDQ      Z18, Z18, Z18
-	VPMADD52LUQ Z14, Z14, Z18
-	VPMULLQ     vector1<>+0(SB), Z18, Z18
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52HUQ Z14, Z14, Z19
-	VPADDQ      Z19, Z19, Z19
-	VPMULLQ     vector1<>+0(SB), Z19, Z19
-	VPXORQ      Z20, Z20, Z20
-	VPMADD52HUQ Z12, Z11, Z20
-	VPMADD52HUQ Z13, Z10, Z20
-	VPADDQ      Z20, Z20, Z20
-	VPMADD52LUQ Z13, Z11, Z20
-	VPMADD52LUQ Z14, Z10, Z20
-	VPADDQ      Z20, Z20, Z14
-	VPMADD52LUQ Z12, Z12, Z14
-	VPADDQ      Z14, Z19, Z14
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52HUQ Z12, Z10, Z19
-	VPADDQ      Z19, Z19, Z19
-	VPMADD52HUQ Z11, Z11, Z19
-	VPMADD52LUQ Z12, Z11, Z19
-	VPMADD52LUQ Z13, Z10, Z19
-	VPADDQ      Z19, Z19, Z13
-	VPADDQ      Z13, Z18, Z13
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52HUQ Z11, Z10, Z18
-	VPADDQ      Z18, Z18, Z18
-	VPMADD52LUQ Z12, Z10, Z18
-	VPADDQ      Z18, Z18, Z12
-	VPMADD52LUQ Z11, Z11, Z12
-	VPADDQ      Z12, Z17, Z12
-	VPXORQ      Z17, Z17, Z17
-	VPMADD52HUQ Z10, Z10, Z17
-	VPMADD52LUQ Z11, Z10, Z17
-	VPADDQ      Z17, Z17, Z11
-	VPADDQ      Z11, Z16, Z11
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z10, Z10, Z16
-	VPADDQ      Z16, Z15, Z10
-	VPADDQ      vector21<>+0(SB), Z0, Z15
-	VPADDQ      vector22<>+0(SB), Z1, Z16
-	VPADDQ      vector22<>+0(SB), Z2, Z17
-	VPADDQ      vector22<>+0(SB), Z3, Z18
-	VPADDQ      vector22<>+0(SB), Z4, Z19
-	VPSRLQ      $0x33, Z19, Z20
-	VPANDQ      vector0<>+0(SB), Z15, Z21
-	VPMADD52LUQ vector1<>+0(SB), Z20, Z21
-	VPSRLQ      $0x33, Z15, Z15
-	VPANDQ      vector0<>+0(SB), Z16, Z20
-	VPADDQ      Z15, Z20, Z15
-	VPSRLQ      $0x33, Z16, Z16
-	VPANDQ      vector0<>+0(SB), Z17, Z20
-	VPADDQ      Z16, Z20, Z16
-	VPSRLQ      $0x33, Z17, Z17
-	VPANDQ      vector0<>+0(SB), Z18, Z20
-	VPADDQ      Z17, Z20, Z17
-	VPSRLQ      $0x33, Z18, Z18
-	VPANDQ      vector0<>+0(SB), Z19, Z19
-	VPADDQ      Z18, Z19, Z18
-	VMOVDQU64   Z21, 960(CX)
-	VMOVDQU64   Z15, 1024(CX)
-	VMOVDQU64   Z16, 1088(CX)
-	VMOVDQU64   Z17, 1152(CX)
-	VMOVDQU64   Z18, 1216(CX)
-	VMOVDQU64   640(CX), Z15
-	VMOVDQU64   704(CX), Z16
-	VMOVDQU64   768(CX), Z17
-	VMOVDQU64   832(CX), Z18
-	VMOVDQU64   896(CX), Z19
-	VPSRLQ      $0x33, Z19, Z20
-	VPANDQ      vector0<>+0(SB), Z15, Z21
-	VPMADD52LUQ vector1<>+0(SB), Z20, Z21
-	VPSRLQ      $0x33, Z15, Z15
-	VPANDQ      vector0<>+0(SB), Z16, Z20
-	VPADDQ      Z15, Z20, Z15
-	VPSRLQ      $0x33, Z16, Z16
-	VPANDQ      vector0<>+0(SB), Z17, Z20
-	VPADDQ      Z16, Z20, Z16
-	VPSRLQ      $0x33, Z17, Z17
-	VPANDQ      vector0<>+0(SB), Z18, Z20
-	VPADDQ      Z17, Z20, Z17
-	VPSRLQ      $0x33, Z18, Z18
-	VPANDQ      vector0<>+0(SB), Z19, Z19
-	VPADDQ      Z18, Z19, Z18
-	VMOVDQU64   Z21, (CX)
-	VMOVDQU64   Z15, 64(CX)
-	VMOVDQU64   Z16, 128(CX)
-	VMOVDQU64   Z17, 192(CX)
-	VMOVDQU64   Z18, 256(CX)
-	VMOVDQU64   640(CX), Z15
-	VPSUBQ      Z5, Z15, Z5
-	VMOVDQU64   704(CX), Z15
-	VPSUBQ      Z6, Z15, Z6
-	VMOVDQU64   768(CX), Z15
-	VPSUBQ      Z7, Z15, Z7
-	VMOVDQU64   832(CX), Z15
-	VPSUBQ      Z8, Z15, Z8
-	VMOVDQU64   896(CX), Z15
-	VPSUBQ      Z9, Z15, Z9
-	VPADDQ      vector23<>+0(SB), Z5, Z5
-	VPADDQ      vector24<>+0(SB), Z6, Z6
-	VPADDQ      vector24<>+0(SB), Z7, Z7
-	VPADDQ      vector24<>+0(SB), Z8, Z8
-	VPADDQ      vector24<>+0(SB), Z9, Z9
-	VPSRLQ      $0x33, Z9, Z15
-	VPANDQ      vector0<>+0(SB), Z5, Z16
-	VPMADD52LUQ vector1<>+0(SB), Z15, Z16
+	VPADDQ      Z7, Z6, Z8
+	VMOVDQU64   192(AX), Z9
+	VMOVDQU64   512(AX), Z10
+	VPADDQ      Z10, Z9, Z11
+	VMOVDQU64   256(AX), Z12
+	VMOVDQU64   576(AX), Z13
+	VPADDQ      Z13, Z12, Z14
+	VMOVDQU64   vector4<>+0(SB), Z15
+	VMOVDQU64   Z15, Z16
+	VPMADD52HUQ Z9, Z3, Z16
+	VMOVDQU64   Z15, Z17
+	VPMADD52HUQ Z9, Z6, Z17
+	VMOVDQU64   vector0<>+0(SB), Z18
+	VPANDQ      Z18, Z2, Z19
+	VPSRLQ      $0x33, Z2, Z2
+	VPANDQ      Z18, Z5, Z20
 	VPSRLQ      $0x33, Z5, Z5
-	VPANDQ      vector0<>+0(SB), Z6, Z15
-	VPADDQ      Z5, Z15, Z5
-	VPSRLQ      $0x33, Z6, Z6
-	VPANDQ      vector0<>+0(SB), Z7, Z15
-	VPADDQ      Z6, Z15, Z6
-	VPSRLQ      $0x33, Z7, Z7
-	VPANDQ      vector0<>+0(SB), Z8, Z15
-	VPADDQ      Z7, Z15, Z7
+	VPSRLQ      $0x33, Z14, Z21
+	VPANDQ      Z18, Z8, Z22
 	VPSRLQ      $0x33, Z8, Z8
-	VPANDQ      vector0<>+0(SB), Z9, Z9
-	VPADDQ      Z8, Z9, Z8
-	VMOVDQU64   Z16, 960(AX)
-	VMOVDQU64   Z5, 1024(AX)
-	VMOVDQU64   Z6, 1088(AX)
-	VMOVDQU64   Z7, 1152(AX)
-	VMOVDQU64   Z8, 1216(AX)
-	VPADDQ      Z10, Z10, Z5
-	VPADDQ      Z11, Z11, Z6
-	VPADDQ      Z12, Z12, Z7
-	VPADDQ      Z13, Z13, Z8
-	VPADDQ      Z14, Z14, Z9
-	VPADDQ      Z0, Z5, Z0
-	VPADDQ      Z1, Z6, Z1
+	VPANDQ      Z18, Z11, Z23
+	VPADDQ      Z2, Z20, Z2
+	VPSRLQ      $0x33, Z11, Z11
+	VPANDQ      Z18, Z14, Z14
+	VMOVDQU64   Z15, Z20
+	VPMADD52HUQ Z12, Z6, Z20
+	VMOVDQU64   vector1<>+0(SB), Z24
+	VPMADD52LUQ Z24, Z21, Z19
+	VPADDQ      Z5, Z22, Z5
+	VPADDQ      Z8, Z23, Z8
+	VPMADD52HUQ Z12, Z0, Z16
+	VPADDQ      Z11, Z14, Z11
+	VPMADD52HUQ Z12, Z3, Z17
+	VMOVDQU64   Z15, Z14
+	VPMADD52HUQ Z12, Z9, Z14
+	VMOVDQU64   Z15, Z21
+	VPMADD52HUQ Z12, Z12, Z21
+	VMOVDQU64   Z15, Z22
+	VPMADD52HUQ Z6, Z3, Z22
+	VPADDQ      Z20, Z20, Z20
+	VMOVDQU64   Z15, Z23
+	VPMADD52HUQ Z6, Z0, Z23
+	VMOVDQU64   Z15, Z25
+	VPMADD52HUQ Z3, Z0, Z25
+	VPADDQ      Z16, Z16, Z16
+	VMOVDQU64   Z15, Z26
+	VPMADD52HUQ Z0, Z0, Z26
+	VMOVDQU64   Z15, Z27
+	VPMADD52LUQ Z0, Z0, Z27
+	VPADDQ      Z17, Z17, Z17
+	VPMADD52HUQ Z9, Z9, Z20
+	VPADDQ      Z14, Z14, Z14
+	VMOVDQU64   Z15, Z28
+	VPMADD52HUQ Z10, Z4, Z28
+	VPMADD52HUQ Z6, Z6, Z16
+	VPADDQ      Z21, Z21, Z21
+	VPMADD52HUQ Z9, Z0, Z22
+	VPMADD52LUQ Z12, Z6, Z17
+	VPADDQ      Z14, Z14, Z14
+	VPADDQ      Z23, Z23, Z23
+	VPADDQ      Z25, Z25, Z25
+	VPMULLQ     Z24, Z21, Z21
+	VPMADD52LUQ Z3, Z0, Z26
+	VPMADD52LUQ Z12, Z9, Z20
+	VPMADD52LUQ Z12, Z12, Z14
+	VPMADD52LUQ Z9, Z6, Z16
+	VPADDQ      Z22, Z22, Z22
+	VPMADD52HUQ Z3, Z3, Z23
+	VPADDQ      Z17, Z17, Z17
+	VPMADD52LUQ Z6, Z0, Z25
+	VPMADD52HUQ Z13, Z1, Z28
+	VPMADD52LUQ Z9, Z3, Z22
+	VPADDQ      Z26, Z26, Z26
+	VMOVDQU64   Z15, Z29
+	VPMADD52HUQ Z10, Z7, Z29
+	VPMADD52LUQ Z9, Z9, Z17
+	VPADDQ      Z20, Z20, Z20
+	VPMULLQ     Z24, Z14, Z14
+	VPMADD52LUQ Z12, Z3, Z16
+	VPMADD52LUQ Z6, Z3, Z23
+	VPMULLQ     Z24, Z20, Z20
+	VPADDQ      Z25, Z25, Z25
+	VPADDQ      Z28, Z28, Z28
+	VMOVDQU64   Z15, Z30
+	VPMADD52HUQ Z13, Z7, Z30
+	VPMADD52LUQ Z12, Z0, Z22
+	VPMADD52HUQ Z13, Z4, Z29
+	VPMULLQ     Z24, Z17, Z12
+	VPMADD52LUQ Z3, Z3, Z25
+	VPADDQ      Z16, Z16, Z3
+	VPMADD52LUQ Z9, Z0, Z23
+	VPMADD52HUQ Z7, Z7, Z28
+	VPADDQ      Z30, Z30, Z0
+	VMOVDQU64   Z15, Z9
+	VPMADD52HUQ Z13, Z10, Z9
+	VMOVDQU64   Z15, Z16
+	VPMADD52HUQ Z13, Z13, Z16
+	VPMULLQ     Z24, Z3, Z3
+	VPADDQ      Z22, Z22, Z17
+	VPADDQ      Z29, Z29, Z22
+	VMOVDQU64   Z15, Z29
+	VPMADD52HUQ Z7, Z4, Z29
+	VPADDQ      Z25, Z20, Z20
+	VPADDQ      Z26, Z12, Z12
+	VPMADD52HUQ Z10, Z10, Z0
+	VMOVDQU64   Z15, Z25
+	VPMADD52HUQ Z7, Z1, Z25
+	VPMADD52LUQ Z6, Z6, Z17
+	VPADDQ      Z23, Z23, Z6
+	VPMADD52LUQ Z10, Z7, Z28
+	VPMADD52LUQ Z13, Z7, Z22
+	VPADDQ      Z9, Z9, Z9
+	VPADDQ      Z16, Z16, Z16
+	VMOVDQU64   Z15, Z23
+	VPMADD52HUQ Z4, Z1, Z23
+	VPADDQ      Z6, Z14, Z6
+	VPADDQ      Z27, Z3, Z3
+	VPMADD52HUQ Z10, Z1, Z29
+	VMOVDQU64   Z15, Z14
+	VPMADD52HUQ Z1, Z1, Z14
+	VPMADD52LUQ Z13, Z10, Z0
+	VPADDQ      Z9, Z9, Z9
+	VPMULLQ     Z24, Z16, Z16
+	VPADDQ      Z25, Z25, Z25
+	VPADDQ      Z17, Z21, Z17
+	VPMADD52LUQ Z13, Z4, Z28
+	VMOVDQU64   Z15, Z21
+	VPMADD52LUQ Z1, Z1, Z21
+	VPADDQ      Z22, Z22, Z22
+	VPMADD52LUQ Z13, Z13, Z9
+	VPMADD52HUQ Z4, Z4, Z25
+	VPADDQ      Z23, Z23, Z23
+	VPADDQ      Z29, Z29, Z26
+	VPMADD52LUQ Z4, Z1, Z14
+	VMOVDQU64   Z15, Z27
+	VPMADD52HUQ Z8, Z2, Z27
+	VPMADD52LUQ Z10, Z10, Z22
+	VPADDQ      Z0, Z0, Z0
+	VPMADD52LUQ Z7, Z1, Z23
+	VPADDQ      Z28, Z28, Z28
+	VPMADD52LUQ Z10, Z4, Z26
+	VMOVDQU64   Z15, Z29
+	VPMADD52HUQ Z8, Z5, Z29
+	VPMULLQ     Z24, Z0, Z0
+	VPMULLQ     Z24, Z9, Z9
+	VPMULLQ     Z24, Z28, Z28
+	VPMADD52LUQ Z7, Z4, Z25
+	VPADDQ      Z14, Z14, Z14
+	VPMULLQ     Z24, Z22, Z22
+	VPADDQ      Z23, Z23, Z23
+	VPMADD52HUQ Z11, Z19, Z27
+	VPMADD52LUQ Z13, Z1, Z26
+	VPMADD52HUQ Z11, Z2, Z29
+	VPMADD52LUQ Z4, Z4, Z23
+	VMOVDQU64   Z15, Z4
+	VPMADD52HUQ Z11, Z5, Z4
+	VPMADD52LUQ Z10, Z1, Z25
+	VPADDQ      Z21, Z28, Z1
+	VMOVDQU64   Z15, Z10
+	VPMADD52HUQ Z11, Z8, Z10
+	VPADDQ      Z14, Z22, Z13
+	VPADDQ      Z27, Z27, Z14
+	VMOVDQU64   Z15, Z21
+	VPMADD52HUQ Z11, Z11, Z21
+	VMOVDQU64   Z15, Z22
+	VPMADD52HUQ Z5, Z2, Z22
+	VPADDQ      Z26, Z26, Z26
+	VPADDQ      Z1, Z3, Z27
+	VPSUBQ      Z1, Z3, Z1
+	VPADDQ      Z29, Z29, Z3
+	VPADDQ      Z23, Z0, Z0
+	VPADDQ      Z13, Z12, Z23
+	VPSUBQ      Z13, Z12, Z12
+	VPMADD52HUQ Z5, Z5, Z14
+	VPMADD52LUQ Z7, Z7, Z26
+	VPADDQ      Z25, Z25, Z7
+	VPMADD52LUQ Z11, Z5, Z3
+	VPADDQ      Z4, Z4, Z4
+	VPADDQ      Z0, Z20, Z13
+	VPSUBQ      Z0, Z20, Z0
+	VPADDQ      Z10, Z10, Z10
+	VPADDQ      Z21, Z21, Z20
+	VPADDQ      Z7, Z9, Z7
+	VPMADD52HUQ Z8, Z8, Z4
+	VPMADD52HUQ Z8, Z19, Z22
+	VMOVDQU64   vector23<>+0(SB), Z9
+	VPADDQ      Z9, Z1, Z21
+	VPMADD52LUQ Z8, Z5, Z14
+	VPADDQ      Z10, Z10, Z10
+	VPMULLQ     Z24, Z20, Z20
+	VMOVDQU64   vector22<>+0(SB), Z25
+	VPADDQ      Z25, Z12, Z28
+	VPADDQ      Z26, Z16, Z16
+	VPADDQ      Z7, Z6, Z26
+	VPSUBQ      Z7, Z6, Z6
+	VPADDQ      Z3, Z3, Z3
+	VPMADD52LUQ Z11, Z11, Z10
+	VMOVDQU64   Z15, Z7
+	VPMADD52HUQ Z5, Z19, Z7
+	VPANDQ      Z18, Z21, Z29
+	VPSRLQ      $0x33, Z21, Z21
+	VPADDQ      Z16, Z17, Z30
+	VPSUBQ      Z16, Z17, Z16
+	VPMADD52LUQ Z8, Z8, Z3
+	VPMADD52LUQ Z11, Z8, Z4
+	VPMADD52LUQ Z11, Z2, Z14
+	VPADDQ      Z22, Z22, Z17
+	VMOVDQU64   Z15, Z22
+	VPMADD52HUQ Z2, Z19, Z22
+	VPANDQ      Z18, Z28, Z31
+	VMOVDQU64   Z15, Z9
+	VPMADD52HUQ Z19, Z19, Z9
+	VMOVDQU64   Z12, 320(CX)
+	VMOVDQU64   Z15, Z12
+	VPMADD52LUQ Z19, Z19, Z12
+	VMOVDQU64   Z16, 384(CX)
+	VPADDQ      Z25, Z16, Z16
+	VPSRLQ      $0x33, Z28, Z28
+	VPMULLQ     Z24, Z10, Z10
+	VPMADD52LUQ Z8, Z2, Z17
+	VPADDQ      Z7, Z7, Z7
+	VPADDQ      Z21, Z31, Z21
+	VPMULLQ     Z24, Z3, Z3
+	VPADDQ      Z4, Z4, Z4
+	VMOVDQU64   832(AX), Z31
+	VMOVDQU64   Z21, 448(CX)
+	VMOVDQU64   704(AX), Z21
+	VMOVDQU64   Z1, 512(CX)
+	VMOVDQU64   Z15, Z1
+	VPMADD52HUQ Z21, Z31, Z1
+	VMOVDQU64   Z29, 576(CX)
+	VPSRLQ      $0x33, Z16, Z29
+	VPADDQ      Z14, Z14, Z14
+	VPMADD52HUQ Z2, Z2, Z7
+	VPADDQ      Z22, Z22, Z22
+	VMOVDQU64   Z29, 640(CX)
+	VMOVDQU64   768(AX), Z29
+	VMOVDQU64   Z26, 704(CX)
+	VMOVDQU64   Z15, Z26
+	VPMADD52HUQ Z29, Z31, Z26
+	VPMULLQ     Z24, Z4, Z4
+	VPMADD52LUQ Z2, Z19, Z9
+	VMOVDQU64   Z0, 768(CX)
+	VPADDQ      Z25, Z0, Z0
+	VPADDQ      Z25, Z6, Z25
+	VPMULLQ     Z24, Z14, Z14
+	VPMADD52LUQ Z11, Z19, Z17
+	VPANDQ      Z18, Z16, Z11
+	VPSRLQ      $0x33, Z30, Z16
+	VPMADD52LUQ Z5, Z19, Z22
+	VMOVDQU64   Z6, 832(CX)
+	VMOVDQU64   896(AX), Z6
+	VMOVDQU64   Z30, 896(CX)
+	VMOVDQU64   640(AX), Z30
+	VPMADD52HUQ Z30, Z6, Z1
+	VMOVDQU64   Z16, 960(CX)
+	VPANDQ      Z18, Z0, Z16
+	VPSRLQ      $0x33, Z0, Z0
+	VPMADD52LUQ Z5, Z2, Z7
+	VPMADD52HUQ Z6, Z21, Z26
+	VMOVDQU64   Z13, 1024(CX)
+	VPANDQ      Z18, Z25, Z13
+	VPSRLQ      $0x33, Z25, Z25
+	VPADDQ      Z9, Z9, Z9
+	VMOVDQU64   Z23, 1088(CX)
+	VMOVDQU64   Z15, Z23
+	VPMADD52HUQ Z6, Z29, Z23
+	VMOVDQU64   Z10, 1152(CX)
+	VMOVDQU64   Z15, Z10
+	VPMADD52HUQ Z6, Z31, Z10
+	VPADDQ      Z28, Z16, Z16
+	VPADDQ      Z17, Z17, Z17
+	VPADDQ      Z12, Z14, Z12
+	VMOVDQU64   Z15, Z14
+	VPMADD52HUQ Z6, Z6, Z14
+	VMOVDQU64   Z15, Z28
+	VPMADD52HUQ Z29, Z21, Z28
+	VPADDQ      Z22, Z22, Z22
+	VPADDQ      Z9, Z3, Z3
+	VPADDQ      Z1, Z1, Z1
+	VMOVDQU64   Z15, Z9
+	VPMADD52HUQ Z29, Z30, Z9
+	VPMADD52LUQ Z5, Z5, Z17
+	VPMADD52LUQ Z8, Z19, Z7
+	VPADDQ      Z26, Z26, Z5
+	VPADDQ      Z0, Z13, Z0
+	VPMADD52LUQ Z2, Z2, Z22
+	VPMADD52HUQ Z29, Z29, Z1
+	VPADDQ      Z23, Z23, Z2
+	VPADDQ      Z10, Z10, Z8
+	VPMADD52LUQ Z6, Z29, Z5
+	VPADDQ      Z14, Z14, Z10
+	VPMADD52HUQ Z31, Z30, Z28
+	VPADDQ      Z25, Z11, Z11
+	VPMADD52HUQ Z31, Z31, Z2
+	VPADDQ      Z8, Z8, Z8
+	VPADDQ      Z9, Z9, Z9
+	VMOVDQU64   Z15, Z13
+	VPMADD52HUQ Z21, Z30, Z13
+	VPADDQ      Z17, Z20, Z14
+	VPADDQ      Z7, Z7, Z7
+	VPMULLQ     Z24, Z10, Z10
+	VMOVDQU64   Z15, Z17
+	VPMADD52HUQ Z30, Z30, Z17
+	VPADDQ      Z22, Z4, Z4
+	VPMADD52LUQ Z31, Z29, Z1
+	VPMADD52LUQ Z6, Z6, Z8
+	VPANDQ      Z18, Z27, Z19
+	VPADDQ      1152(CX), Z7, Z7
+	VPADDQ      Z5, Z5, Z5
+	VPADDQ      Z28, Z28, Z20
+	VPMADD52HUQ Z21, Z21, Z9
+	VPMADD52LUQ Z6, Z31, Z2
+	VPADDQ      Z13, Z13, Z13
+	VMOVDQU64   Z15, Z22
+	VPMADD52LUQ Z30, Z30, Z22
+	VPSRLQ      $0x33, Z27, Z23
+	VPMADD52LUQ Z31, Z31, Z5
+	VPMADD52LUQ Z31, Z21, Z20
+	VMOVDQU64   1088(CX), Z25
+	VPANDQ      Z25, Z18, Z26
+	VPSRLQ      $0x33, Z25, Z28
+	VPMADD52LUQ Z6, Z21, Z1
+	VPMULLQ     Z24, Z8, Z8
+	VMOVDQU64   Z11, 1152(CX)
+	VMOVDQU64   1024(CX), Z11
+	VMOVDQU64   Z0, 1216(CX)
+	VPANDQ      Z11, Z18, Z0
+	VMOVDQU64   Z16, 1280(CX)
+	VPSRLQ      $0x33, Z11, Z16
+	VPMADD52LUQ Z29, Z21, Z9
+	VPMADD52LUQ Z29, Z30, Z13
+	VPADDQ      Z23, Z26, Z23
+	VMOVDQU64   704(CX), Z26
+	VMOVDQU64   Z23, 1344(CX)
+	VPANDQ      Z26, Z18, Z23
+	VPADDQ      Z2, Z2, Z2
+	VPMADD52LUQ Z21, Z30, Z17
+	VMOVDQU64   576(CX), Z15
+	VPMADD52LUQ 640(CX), Z24, Z15
+	VPADDQ      Z28, Z0, Z0
+	VPMULLQ     Z24, Z5, Z5
+	VPMADD52LUQ Z6, Z30, Z20
+	VPADDQ      Z16, Z23, Z6
+	VPSRLQ      $0x33, Z26, Z16
+	VPADDQ      Z1, Z1, Z1
+	VPMULLQ     Z24, Z2, Z2
+	VPMADD52LUQ 960(CX), Z24, Z19
+	VMOVDQU64   896(CX), Z23
+	VPANDQ      Z23, Z18, Z28
+	VPMADD52LUQ Z31, Z30, Z9
+	VPADDQ      Z13, Z13, Z13
+	VPSUBQ      Z12, Z27, Z12
+	VPSUBQ      Z3, Z25, Z3
+	VPMULLQ     Z24, Z1, Z1
+	VPADDQ      Z17, Z17, Z17
+	VPADDQ      Z16, Z28, Z16
+	VPSUBQ      Z4, Z11, Z4
+	VPADDQ      Z20, Z20, Z11
+	VPMADD52LUQ Z21, Z21, Z13
+	VPSUBQ      Z7, Z26, Z7
+	VPSUBQ      Z14, Z23, Z14
+	VPADDQ      Z17, Z5, Z5
+	VPADDQ      vector25<>+0(SB), Z12, Z12
+	VMOVDQU64   vector24<>+0(SB), Z17
+	VPADDQ      Z17, Z3, Z3
+	VPADDQ      Z17, Z4, Z4
+	VPMADD52LUQ Z29, Z29, Z11
+	VPADDQ      Z9, Z9, Z9
+	VPADDQ      Z17, Z14, Z14
+	VPADDQ      Z17, Z7, Z7
+	VPADDQ      Z22, Z1, Z1
+	VPANDQ      Z18, Z12, Z17
+	VPSRLQ      $0x33, Z12, Z12
+	VPANDQ      Z18, Z3, Z20
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z13, Z2, Z2
+	VPSRLQ      $0x33, Z14, Z9
+	VPSRLQ      $0x33, Z3, Z3
+	VPADDQ      Z12, Z20, Z12
+	VPANDQ      Z18, Z4, Z13
+	VPSRLQ      $0x33, Z4, Z4
+	VPANDQ      Z18, Z7, Z20
+	VPADDQ      Z11, Z10, Z10
+	VPMADD52LUQ Z24, Z9, Z17
+	VPSRLQ      $0x33, Z7, Z7
+	VPANDQ      Z18, Z14, Z9
+	VPADDQ      Z3, Z13, Z3
+	VPADDQ      Z4, Z20, Z4
+	VPADDQ      Z1, Z1, Z1
+	VPADDQ      Z5, Z5, Z5
+	VPADDQ      Z7, Z9, Z7
+	VPADDQ      Z2, Z2, Z2
+	VPADDQ      Z8, Z8, Z8
+	VPADDQ      Z10, Z10, Z9
+	VPADDQ      512(CX), Z1, Z1
+	VPADDQ      320(CX), Z5, Z5
+	VMOVDQU64   vector4<>+0(SB), Z10
+	VMOVDQU64   Z10, Z11
+	VPMADD52HUQ Z15, Z16, Z11
+	VMOVDQU64   448(CX), Z13
+	VMOVDQU64   Z10, Z14
+	VPMADD52HUQ Z13, Z16, Z14
+	VPADDQ      768(CX), Z2, Z2
+	VPADDQ      832(CX), Z8, Z8
+	VPADDQ      384(CX), Z9, Z9
+	VMOVDQU64   1280(CX), Z20
+	VMOVDQU64   Z10, Z21
+	VPMADD52HUQ Z20, Z16, Z21
+	VPADDQ      vector23<>+0(SB), Z1, Z1
+	VMOVDQU64   vector22<>+0(SB), Z22
+	VPADDQ      Z22, Z5, Z5
+	VMOVDQU64   1216(CX), Z23
+	VMOVDQU64   Z10, Z25
+	VPMADD52HUQ Z23, Z16, Z25
+	VMOVDQU64   1152(CX), Z26
+	VMOVDQU64   Z10, Z27
+	VPMADD52HUQ Z26, Z16, Z27
+	VPADDQ      Z22, Z9, Z9
+	VPADDQ      Z22, Z2, Z2
+	VPADDQ      Z22, Z8, Z8
+	VMOVDQU64   Z10, Z22
+	VPMADD52HUQ Z15, Z6, Z22
+	VPANDQ      Z18, Z1, Z28
+	VPSRLQ      $0x33, Z1, Z1
+	VPANDQ      Z18, Z5, Z29
+	VPSRLQ      $0x33, Z5, Z5
+	VPSRLQ      $0x33, Z9, Z30
+	VPANDQ      Z18, Z2, Z31
+	VPSRLQ      $0x33, Z2, Z2
+	VMOVDQU64   Z7, 384(CX)
+	VPANDQ      Z18, Z8, Z7
+	VPADDQ      Z1, Z29, Z1
+	VPSRLQ      $0x33, Z8, Z8
+	VPANDQ      Z18, Z9, Z9
+	VPMADD52HUQ Z13, Z6, Z11
+	VPMADD52LUQ Z24, Z30, Z28
+	VPADDQ      Z5, Z31, Z5
 	VPADDQ      Z2, Z7, Z2
-	VPADDQ      Z3, Z8, Z3
-	VPADDQ      Z4, Z9, Z4
-	VPADDQ      vector21<>+0(SB), Z0, Z0
-	VPADDQ      vector22<>+0(SB), Z1, Z1
-	VPADDQ      vector22<>+0(SB), Z2, Z2
-	VPADDQ      vector22<>+0(SB), Z3, Z3
-	VPADDQ      vector22<>+0(SB), Z4, Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 1280(CX)
-	VMOVDQU64   Z0, 1344(CX)
-	VMOVDQU64   Z1, 1408(CX)
-	VMOVDQU64   Z2, 1472(CX)
-	VMOVDQU64   Z3, 1536(CX)
-	VMOVDQU64   960(CX), Z0
-	VMOVDQU64   1024(CX), Z1
-	VMOVDQU64   1088(CX), Z2
-	VMOVDQU64   1152(CX), Z3
-	VMOVDQU64   1216(CX), Z4
-	VMOVDQU64   (CX), Z5
-	VMOVDQU64   64(CX), Z6
-	VMOVDQU64   128(CX), Z7
-	VMOVDQU64   192(CX), Z8
-	VMOVDQU64   256(CX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
+	VPMADD52HUQ Z20, Z6, Z14
+	VPADDQ      Z8, Z9, Z7
+	VPMADD52HUQ Z23, Z6, Z21
+	VPMADD52HUQ Z26, Z6, Z25
+	VPADDQ      Z27, Z27, Z8
+	VPMADD52HUQ Z13, Z0, Z22
+	VMOVDQU64   Z10, Z9
+	VPMADD52HUQ Z15, Z0, Z9
+	VPMADD52HUQ Z20, Z0, Z11
+	VPMULLQ     Z24, Z8, Z8
+	VPMADD52HUQ Z23, Z0, Z14
+	VMOVDQU64   1344(CX), Z27
+	VMOVDQU64   Z10, Z29
+	VPMADD52HUQ Z27, Z15, Z29
+	VPMADD52HUQ Z26, Z0, Z21
+	VPADDQ      Z25, Z25, Z25
+	VMOVDQU64   Z10, Z30
+	VPMADD52HUQ Z15, Z19, Z30
+	VPMADD52HUQ Z20, Z27, Z22
+	VPMADD52HUQ Z13, Z27, Z9
+	VPMADD52HUQ Z23, Z27, Z11
+	VPMADD52LUQ Z26, Z16, Z25
+	VPMADD52HUQ Z26, Z27, Z14
+	VPMADD52HUQ Z13, Z19, Z29
+	VPADDQ      Z21, Z21, Z21
+	VPADDQ      Z30, Z30, Z30
+	VMOVDQU64   Z10, Z31
+	VPMADD52LUQ Z15, Z19, Z31
+	VMOVDQU64   Z31, 832(CX)
+	VMOVDQU64   Z10, Z31
+	VPMADD52HUQ Z17, Z7, Z31
+	VPMADD52HUQ Z23, Z19, Z22
+	VPMADD52HUQ Z20, Z19, Z9
+	VPMADD52HUQ Z26, Z19, Z11
+	VPMADD52LUQ Z23, Z16, Z21
 	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
+	VPMULLQ     Z24, Z25, Z25
+	VPADDQ      Z29, Z29, Z29
+	VPMADD52LUQ Z15, Z27, Z30
+	VPMADD52HUQ Z12, Z2, Z31
+	VMOVDQU64   Z8, 768(CX)
+	VMOVDQU64   Z10, Z8
+	VPMADD52HUQ Z12, Z7, Z8
+	VPMADD52LUQ Z20, Z16, Z14
+	VPADDQ      Z22, Z22, Z22
 	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 320(AX)
-	VMOVDQU64   Z0, 384(AX)
-	VMOVDQU64   Z1, 448(AX)
-	VMOVDQU64   Z2, 512(AX)
-	VMOVDQU64   Z3, 576(AX)
-	VMOVDQU64   960(AX), Z0
-	VMOVDQU64   1024(AX), Z1
-	VMOVDQU64   1088(AX), Z2
-	VMOVDQU64   1152(AX), Z3
-	VMOVDQU64   1216(AX), Z4
-	VMOVDQU64   1280(CX), Z5
-	VMOVDQU64   1344(CX), Z6
-	VMOVDQU64   1408(CX), Z7
-	VMOVDQU64   1472(CX), Z8
-	VMOVDQU64   1536(CX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
+	VPMADD52LUQ Z15, Z0, Z29
 	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
+	VPMADD52LUQ Z26, Z6, Z21
+	VMOVDQU64   Z12, 320(CX)
+	VMOVDQU64   Z10, Z12
+	VPMADD52HUQ Z3, Z7, Z12
+	VPMADD52LUQ Z15, Z16, Z22
+	VPMADD52LUQ Z15, Z6, Z9
+	VPMADD52LUQ Z13, Z16, Z11
+	VPMADD52LUQ Z13, Z19, Z30
+	VPMADD52LUQ Z23, Z6, Z14
+	VPMADD52LUQ Z13, Z27, Z29
+	VPMULLQ     Z24, Z21, Z21
+	VPMADD52HUQ Z3, Z5, Z31
+	VPMADD52LUQ Z13, Z6, Z22
+	VPMADD52LUQ Z13, Z0, Z9
+	VPMADD52LUQ Z20, Z6, Z11
+	VPMADD52HUQ Z3, Z2, Z8
+	VPMADD52LUQ Z26, Z0, Z14
+	VPMADD52LUQ Z20, Z19, Z29
+	VPMADD52HUQ Z4, Z1, Z31
+	VPMADD52HUQ Z4, Z2, Z12
+	VPMADD52LUQ Z20, Z0, Z22
+	VPMADD52LUQ Z20, Z27, Z9
+	VPMADD52LUQ Z23, Z0, Z11
+	VPMADD52HUQ Z4, Z5, Z8
+	VPMULLQ     Z24, Z14, Z14
+	VPADDQ      Z29, Z21, Z21
+	VMOVDQU64   Z10, Z29
+	VPMADD52HUQ Z4, Z7, Z29
+	VMOVDQU64   Z16, 512(CX)
+	VMOVDQU64   384(CX), Z16
+	VPMADD52HUQ Z16, Z28, Z31
+	VPMADD52HUQ Z16, Z5, Z12
+	VPMADD52LUQ Z23, Z27, Z22
+	VPMADD52LUQ Z23, Z19, Z9
+	VMOVDQU64   Z6, 896(CX)
+	VPANDQ      Z18, Z21, Z6
+	VPSRLQ      $0x33, Z21, Z21
+	VPMADD52LUQ Z26, Z27, Z11
+	VPMADD52HUQ Z16, Z1, Z8
+	VPADDQ      Z30, Z14, Z14
+	VPMADD52HUQ Z16, Z2, Z29
+	VMOVDQU64   Z10, Z30
+	VPMADD52HUQ Z16, Z7, Z30
+	VPADDQ      Z31, Z31, Z31
 	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
+	VMOVDQU64   Z0, 704(CX)
+	VMOVDQU64   Z10, Z0
+	VPMADD52HUQ Z17, Z2, Z0
+	VMOVDQU64   Z10, Z27
+	VPMADD52HUQ Z17, Z5, Z27
+	VPMADD52LUQ Z26, Z19, Z22
+	VPADDQ      Z9, Z25, Z9
+	VPANDQ      Z18, Z14, Z25
+	VPSRLQ      $0x33, Z14, Z14
+	VPMULLQ     Z24, Z11, Z11
+	VMOVDQU64   Z19, 1024(CX)
+	VMOVDQU64   320(CX), Z19
+	VPMADD52LUQ Z19, Z7, Z31
 	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, (AX)
-	VMOVDQU64   Z0, 64(AX)
-	VMOVDQU64   Z1, 128(AX)
-	VMOVDQU64   Z2, 192(AX)
-	VMOVDQU64   Z3, 256(AX)
-	VMOVDQU64   1280(CX), Z0
-	VMOVDQU64   1344(CX), Z1
-	VMOVDQU64   1408(CX), Z2
-	VMOVDQU64   1472(CX), Z3
-	VMOVDQU64   1536(CX), Z4
-	VMOVDQU64   960(CX), Z5
-	VMOVDQU64   1024(CX), Z6
-	VMOVDQU64   1088(CX), Z7
-	VMOVDQU64   1152(CX), Z8
-	VMOVDQU64   1216(CX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
+	VPADDQ      Z14, Z6, Z6
+	VPANDQ      Z18, Z9, Z14
+	VPSRLQ      $0x33, Z9, Z9
+	VPMADD52LUQ Z4, Z7, Z12
+	VPMADD52LUQ Z3, Z7, Z8
+	VPADDQ      Z29, Z29, Z29
+	VPADDQ      Z30, Z30, Z30
+	VPMADD52HUQ Z19, Z5, Z0
+	VPADDQ      768(CX), Z22, Z22
+	VPADDQ      Z21, Z14, Z14
+	VPMADD52HUQ Z19, Z1, Z27
+	VMOVDQU64   Z10, Z21
+	VPMADD52HUQ Z17, Z1, Z21
+	VPADDQ      832(CX), Z11, Z11
+	VPMADD52LUQ Z3, Z2, Z31
+	VPMADD52LUQ Z16, Z7, Z29
+	VMOVDQU64   Z15, 832(CX)
+	VPSRLQ      $0x33, Z22, Z15
+	VPANDQ      Z18, Z22, Z22
+	VPMADD52LUQ Z16, Z2, Z12
+	VPMULLQ     Z24, Z30, Z30
+	VMOVDQU64   Z30, 768(CX)
+	VPANDQ      Z18, Z11, Z30
+	VPSRLQ      $0x33, Z11, Z11
+	VPMADD52LUQ Z4, Z2, Z8
+	VPMADD52HUQ Z3, Z1, Z0
+	VPADDQ      Z9, Z22, Z9
+	VPMADD52HUQ Z3, Z28, Z27
+	VPMADD52HUQ Z19, Z28, Z21
+	VPMADD52LUQ Z24, Z15, Z30
+	VPADDQ      Z11, Z25, Z11
+	VPMADD52LUQ Z4, Z5, Z31
+	VPMULLQ     Z24, Z12, Z12
+	VPMULLQ     Z24, Z29, Z15
+	VPMADD52LUQ Z16, Z5, Z8
+	VPMADD52HUQ Z4, Z28, Z0
+	VPADDQ      Z27, Z27, Z22
+	VPADDQ      Z21, Z21, Z21
+	VMOVDQU64   Z10, Z25
+	VPMADD52HUQ Z17, Z28, Z25
+	VMOVDQU64   Z10, Z27
+	VPMADD52LUQ Z17, Z28, Z27
+	VMOVDQU64   Z30, 320(AX)
+	VMOVDQU64   Z11, 384(AX)
+	VMOVDQU64   Z6, 448(AX)
+	VMOVDQU64   Z14, 512(AX)
+	VMOVDQU64   Z9, 576(AX)
+	VPMADD52LUQ Z16, Z1, Z31
+	VPMADD52LUQ Z17, Z2, Z22
+	VPMULLQ     Z24, Z8, Z6
+	VPADDQ      Z0, Z0, Z0
+	VPMADD52LUQ Z17, Z5, Z21
+	VPADDQ      Z25, Z25, Z8
+	VMOVDQU64   Z10, Z9
+	VPMADD52HUQ Z28, Z26, Z9
+	VMOVDQU64   Z10, Z11
+	VPMADD52HUQ Z1, Z26, Z11
+	VPMADD52LUQ Z17, Z7, Z0
+	VMOVDQU64   Z10, Z14
+	VPMADD52HUQ Z5, Z26, Z14
+	VPMULLQ     Z24, Z31, Z25
+	VPMADD52LUQ Z19, Z5, Z22
+	VPMADD52LUQ Z19, Z1, Z21
+	VPMADD52LUQ Z17, Z1, Z8
+	VPMADD52HUQ Z1, Z23, Z9
+	VPMADD52HUQ Z5, Z23, Z11
+	VPMADD52LUQ Z19, Z2, Z0
+	VPMADD52HUQ Z2, Z23, Z14
+	VPMADD52LUQ Z3, Z1, Z22
+	VPADDQ      Z27, Z25, Z25
+	VMOVDQU64   Z10, Z27
+	VPMADD52HUQ Z2, Z26, Z27
+	VPMADD52LUQ Z3, Z28, Z21
+	VPMADD52LUQ Z19, Z28, Z8
+	VPANDQ      Z18, Z25, Z29
+	VPSRLQ      $0x33, Z25, Z25
+	VPMADD52HUQ Z5, Z20, Z9
+	VPMADD52HUQ Z2, Z20, Z11
+	VPMADD52LUQ Z3, Z5, Z0
+	VPMADD52HUQ Z7, Z20, Z14
+	VPMADD52LUQ Z4, Z28, Z22
+	VPMADD52HUQ Z7, Z23, Z27
+	VPADDQ      Z21, Z12, Z12
+	VPADDQ      Z8, Z6, Z6
+	VMOVDQU64   Z10, Z8
+	VPMADD52HUQ Z7, Z26, Z8
+	VMOVDQU64   Z10, Z21
+	VPMADD52HUQ Z28, Z23, Z21
+	VPMADD52HUQ Z2, Z13, Z9
+	VPMADD52HUQ Z7, Z13, Z11
+	VPMADD52LUQ Z4, Z1, Z0
+	VPANDQ      Z18, Z6, Z30
+	VPSRLQ      $0x33, Z6, Z6
+	VPANDQ      Z18, Z12, Z31
+	VPADDQ      Z22, Z15, Z15
+	VPSRLQ      $0x33, Z12, Z12
+	VPADDQ      Z14, Z14, Z14
+	VPADDQ      Z27, Z27, Z22
+	VPADDQ      Z25, Z30, Z25
+	VPADDQ      Z6, Z31, Z6
+	VPADDQ      Z8, Z8, Z8
+	VPMADD52HUQ Z1, Z20, Z21
+	VPANDQ      Z18, Z15, Z27
+	VPSRLQ      $0x33, Z15, Z15
+	VMOVDQU64   832(CX), Z30
+	VPMADD52HUQ Z30, Z7, Z9
 	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
+	VPMADD52LUQ Z16, Z28, Z0
+	VPMADD52LUQ Z2, Z26, Z14
+	VPADDQ      Z12, Z27, Z12
+	VPMADD52LUQ Z5, Z26, Z11
+	VPMADD52LUQ Z7, Z26, Z22
+	VPMULLQ     Z24, Z8, Z8
+	VPMADD52HUQ Z5, Z13, Z21
 	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
+	VMOVDQU64   Z10, Z27
+	VPMADD52HUQ Z28, Z20, Z27
+	VMOVDQU64   Z10, Z31
+	VPMADD52HUQ Z28, Z13, Z31
+	VPADDQ      768(CX), Z0, Z0
+	VPMADD52LUQ Z7, Z23, Z14
+	VMOVDQU64   Z10, Z16
+	VPMADD52HUQ Z28, Z30, Z16
+	VPMADD52LUQ Z1, Z26, Z9
+	VPMADD52LUQ Z2, Z23, Z11
+	VMOVDQU64   Z4, 768(CX)
+	VPSRLQ      $0x33, Z0, Z4
+	VPANDQ      Z18, Z0, Z0
+	VPMULLQ     Z24, Z22, Z22
+	VPMADD52HUQ Z2, Z30, Z21
+	VPMADD52HUQ Z1, Z13, Z27
+	VPMADD52HUQ Z1, Z30, Z31
+	VPMADD52LUQ Z24, Z4, Z29
+	VPADDQ      Z15, Z0, Z0
+	VPMULLQ     Z24, Z14, Z4
+	VPADDQ      Z16, Z16, Z14
+	VPMADD52LUQ Z5, Z23, Z9
+	VPMADD52LUQ Z7, Z20, Z11
+	VPADDQ      Z21, Z21, Z15
+	VPMADD52LUQ Z28, Z13, Z14
+	VPMADD52LUQ Z28, Z30, Z10
+	VPMADD52HUQ Z5, Z30, Z27
+	VPADDQ      Z31, Z31, Z16
+	VMOVDQU64   Z29, (AX)
+	VMOVDQU64   Z25, 64(AX)
+	VMOVDQU64   Z6, 128(AX)
+	VMOVDQU64   Z12, 192(AX)
+	VMOVDQU64   Z0, 256(AX)
+	VPMADD52LUQ Z2, Z20, Z9
+	VPMULLQ     Z24, Z11, Z0
+	VPMADD52LUQ Z28, Z26, Z15
+	VPMADD52LUQ Z28, Z20, Z16
+	VPADDQ      Z27, Z27, Z6
+	VPMADD52LUQ Z1, Z30, Z14
+	VPMADD52LUQ Z7, Z13, Z9
+	VPMADD52LUQ Z28, Z23, Z6
+	VPMADD52LUQ Z1, Z23, Z15
+	VPMADD52LUQ Z1, Z13, Z16
+	VPADDQ      Z14, Z0, Z0
+	VPMULLQ     Z24, Z9, Z9
+	VPMADD52LUQ Z1, Z20, Z6
+	VPANDQ      Z18, Z0, Z1
 	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
+	VPMADD52LUQ Z5, Z20, Z15
+	VPMADD52LUQ Z5, Z30, Z16
+	VPMADD52LUQ Z5, Z13, Z6
+	VPADDQ      Z10, Z9, Z5
+	VPMADD52LUQ Z2, Z13, Z15
+	VPADDQ      Z16, Z4, Z4
+	VPANDQ      Z18, Z5, Z9
+	VPSRLQ      $0x33, Z5, Z5
+	VPANDQ      Z18, Z4, Z10
+	VPSRLQ      $0x33, Z4, Z4
+	VPMADD52LUQ Z2, Z30, Z6
+	VPADDQ      Z5, Z1, Z1
+	VPMADD52LUQ Z7, Z30, Z15
+	VPADDQ      Z0, Z10, Z0
+	VPADDQ      Z6, Z22, Z2
+	VPADDQ      Z15, Z8, Z5
+	VPANDQ      Z18, Z2, Z6
 	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
+	VPSRLQ      $0x33, Z5, Z7
+	VPANDQ      Z18, Z5, Z5
+	VPADDQ      Z4, Z6, Z4
+	VPMADD52LUQ Z24, Z7, Z9
 	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 640(AX)
-	VMOVDQU64   Z0, 704(AX)
-	VMOVDQU64   Z1, 768(AX)
-	VMOVDQU64   Z2, 832(AX)
-	VMOVDQU64   Z3, 896(AX)
+	VMOVDQU64   Z9, 640(AX)
+	VMOVDQU64   Z1, 704(AX)
+	VMOVDQU64   Z0, 768(AX)
+	VMOVDQU64   Z4, 832(AX)
+	VMOVDQU64   Z2, 896(AX)
+	VMOVDQU64   Z17, 960(AX)
+	VMOVDQU64   Z19, 1024(AX)
+	VMOVDQU64   Z3, 1088(AX)
+	VMOVDQU64   768(CX), Z0
+	VMOVDQU64   Z0, 1152(AX)
+	VMOVDQU64   384(CX), Z0
+	VMOVDQU64   Z0, 1216(AX)
+	VMOVDQU64   1024(CX), Z0
+	VMOVDQU64   Z0, (CX)
+	VMOVDQU64   1344(CX), Z0
+	VMOVDQU64   Z0, 64(CX)
+	VMOVDQU64   704(CX), Z0
+	VMOVDQU64   Z0, 128(CX)
+	VMOVDQU64   896(CX), Z0
+	VMOVDQU64   Z0, 192(CX)
+	VMOVDQU64   512(CX), Z0
+	VMOVDQU64   Z0, 256(CX)
 	DECQ        DX
 	JNE         loop1
-	VMOVDQU64   960(AX), Z0
-	VMOVDQU64   1024(AX), Z1
-	VMOVDQU64   1088(AX), Z2
-	VMOVDQU64   1152(AX), Z3
-	VMOVDQU64   1216(AX), Z4
-	VMOVDQU64   (CX), Z5
-	VMOVDQU64   64(CX), Z6
-	VMOVDQU64   128(CX), Z7
-	VMOVDQU64   192(CX), Z8
-	VMOVDQU64   256(CX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
+	VMOVDQU64   vector4<>+0(SB), Z0
+	VMOVDQU64   256(CX), Z1
+	VMOVDQU64   960(AX), Z2
+	VMOVDQU64   Z0, Z3
+	VPMADD52HUQ Z2, Z1, Z3
+	VMOVDQU64   1024(AX), Z4
+	VMOVDQU64   Z0, Z5
+	VPMADD52HUQ Z4, Z1, Z5
+	VMOVDQU64   1088(AX), Z6
+	VMOVDQU64   Z0, Z7
+	VPMADD52HUQ Z6, Z1, Z7
+	VMOVDQU64   1152(AX), Z8
+	VMOVDQU64   Z0, Z9
+	VPMADD52HUQ Z8, Z1, Z9
+	VMOVDQU64   1216(AX), Z10
+	VMOVDQU64   Z0, Z11
+	VPMADD52HUQ Z10, Z1, Z11
+	VMOVDQU64   192(CX), Z12
+	VMOVDQU64   Z0, Z13
+	VPMADD52HUQ Z12, Z2, Z13
+	VMOVDQU64   128(CX), Z14
+	VMOVDQU64   Z0, Z15
+	VPMADD52HUQ Z14, Z2, Z15
+	VMOVDQU64   64(CX), Z16
+	VMOVDQU64   Z0, Z17
+	VPMADD52HUQ Z16, Z2, Z17
+	VPMADD52HUQ Z4, Z12, Z3
+	VPMADD52HUQ Z6, Z12, Z5
+	VPMADD52HUQ Z8, Z12, Z7
+	VPMADD52HUQ Z10, Z12, Z9
 	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
+	VPMADD52HUQ Z4, Z14, Z13
+	VMOVDQU64   (CX), Z18
+	VMOVDQU64   Z0, Z19
+	VPMADD52HUQ Z18, Z2, Z19
+	VPMADD52HUQ Z4, Z16, Z15
+	VPMADD52HUQ Z4, Z18, Z17
+	VPMADD52HUQ Z6, Z14, Z3
+	VPMADD52HUQ Z8, Z14, Z5
+	VPMADD52HUQ Z10, Z14, Z7
 	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
+	VMOVDQU64   vector1<>+0(SB), Z20
+	VPMULLQ     Z20, Z11, Z11
+	VPMADD52HUQ Z6, Z16, Z13
+	VPADDQ      Z19, Z19, Z19
+	VPMADD52LUQ Z2, Z18, Z0
+	VPMADD52LUQ Z10, Z1, Z9
+	VPMADD52HUQ Z6, Z18, Z15
+	VPADDQ      Z17, Z17, Z17
+	VPMADD52HUQ Z8, Z16, Z3
+	VPMADD52HUQ Z10, Z16, Z5
 	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
+	VPMADD52LUQ Z2, Z14, Z17
+	VPMADD52LUQ Z2, Z16, Z19
+	VPMADD52HUQ Z8, Z18, Z13
+	VPMADD52LUQ Z8, Z1, Z7
+	VPMULLQ     Z20, Z9, Z9
+	VPADDQ      Z15, Z15, Z15
+	VPMADD52HUQ Z10, Z18, Z3
+	VPADDQ      Z5, Z5, Z5
+	VPMADD52LUQ Z2, Z12, Z15
+	VPMADD52LUQ Z4, Z16, Z17
+	VPMADD52LUQ Z6, Z1, Z5
+	VPADDQ      Z13, Z13, Z13
+	VPMADD52LUQ Z4, Z18, Z19
+	VPMADD52LUQ Z10, Z12, Z7
+	VPADDQ      Z3, Z3, Z3
+	VPMADD52LUQ Z2, Z1, Z13
+	VPMADD52LUQ Z4, Z14, Z15
+	VPMADD52LUQ Z6, Z18, Z17
+	VPMADD52LUQ Z4, Z1, Z3
+	VPMADD52LUQ Z8, Z12, Z5
+	VPMULLQ     Z20, Z7, Z1
+	VPMADD52LUQ Z4, Z12, Z13
+	VPMADD52LUQ Z6, Z16, Z15
+	VPMADD52LUQ Z6, Z12, Z3
+	VPMADD52LUQ Z10, Z14, Z5
+	VPADDQ      Z17, Z1, Z1
+	VPMADD52LUQ Z6, Z14, Z13
+	VPMADD52LUQ Z8, Z18, Z15
+	VMOVDQU64   vector0<>+0(SB), Z2
+	VPANDQ      Z2, Z1, Z4
 	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 960(AX)
+	VPMADD52LUQ Z8, Z14, Z3
+	VPMULLQ     Z20, Z5, Z5
+	VPMADD52LUQ Z8, Z16, Z13
+	VPADDQ      Z15, Z9, Z6
+	VPMADD52LUQ Z10, Z16, Z3
+	VPADDQ      Z19, Z5, Z5
+	VPANDQ      Z2, Z6, Z7
+	VPSRLQ      $0x33, Z6, Z6
+	VPMADD52LUQ Z10, Z18, Z13
+	VPANDQ      Z2, Z5, Z8
+	VPSRLQ      $0x33, Z5, Z5
+	VPADDQ      Z1, Z7, Z1
+	VPMULLQ     Z20, Z3, Z3
+	VPADDQ      Z5, Z4, Z4
+	VPADDQ      Z13, Z11, Z5
+	VPADDQ      Z0, Z3, Z0
+	VPSRLQ      $0x33, Z5, Z3
+	VPANDQ      Z2, Z5, Z5
+	VPANDQ      Z2, Z0, Z2
+	VPSRLQ      $0x33, Z0, Z0
+	VPADDQ      Z6, Z5, Z5
+	VPMADD52LUQ Z20, Z3, Z2
+	VPADDQ      Z0, Z8, Z0
+	VMOVDQU64   Z2, 960(AX)
 	VMOVDQU64   Z0, 1024(AX)
-	VMOVDQU64   Z1, 1088(AX)
-	VMOVDQU64   Z2, 1152(AX)
-	VMOVDQU64   Z3, 1216(AX)
+	VMOVDQU64   Z4, 1088(AX)
+	VMOVDQU64   Z1, 1152(AX)
+	VMOVDQU64   Z5, 1216(AX)
 	VZEROUPPER
 	RET
 
 avx2:
 	MOVQ point+0(FP), CX
-	LEAQ 1727(SP), DX
+	LEAQ 1535(SP), DX
 	ANDQ $-64, DX
 	MOVQ count+8(FP), BX
 
@@ -2938,7 +2917,7 @@ loop3:
 	VPSRLQ   $0x33, Y4, Y4
 	VPAND    Y7, Y5, Y5
 	VPADDQ   Y4, Y5, Y4
-	VMOVDQU  vector4<>+0(SB), Y5
+	VMOVDQU  vector5<>+0(SB), Y5
 	VPOR     Y5, Y0, Y0
 	VSUBPD   Y5, Y0, Y0
 	VMOVDQU  Y0, 480(DX)
@@ -3003,12 +2982,12 @@ loop3:
 	MOVQ     $0x00000004, DI
 
 loop4:
-	VMOVDQU      vector5<>+0(SB), Y0
+	VMOVDQU      vector6<>+0(SB), Y0
 	VMOVDQU      192(SI), Y1
 	VMOVDQU      256(SI), Y2
 	VMOVDQU      Y0, Y3
 	VFMADD231PD  Y2, Y1, Y3
-	VMOVDQU      vector6<>+0(SB), Y4
+	VMOVDQU      vector7<>+0(SB), Y4
 	VSUBPD       Y4, Y3, Y5
 	VFNMADD231PD Y2, Y1, Y5
 	VMOVDQU      160(SI), Y6
@@ -3130,7 +3109,7 @@ loop4:
 	VPSUBQ       Y7, Y0, Y0
 	VPADDQ       Y0, Y0, Y0
 	VPADDQ       Y0, Y9, Y0
-	VMOVDQU      vector7<>+0(SB), Y5
+	VMOVDQU      vector8<>+0(SB), Y5
 	VPSUBQ       Y4, Y5, Y4
 	VPADDQ       3040(DX), Y4, Y4
 	VMOVDQU      Y4, (SI)
@@ -3161,95 +3140,85 @@ loop4:
 	VPSUBQ       Y7, Y6, Y3
 	VPSUBQ       Y10, Y9, Y4
 	VPSUBQ       Y13, Y12, Y6
-	VPADDQ       vector25<>+0(SB), Y0, Y7
-	VMOVDQU      vector26<>+0(SB), Y9
-	VPADDQ       Y9, Y1, Y10
-	VPADDQ       Y9, Y3, Y12
-	VPADDQ       Y9, Y4, Y13
-	VPADDQ       Y9, Y6, Y9
-	VPSRLQ       $0x33, Y9, Y15
+	VMOVDQU      vector26<>+0(SB), Y7
+	VPADDQ       Y7, Y6, Y9
+	VPSRLQ       $0x33, Y9, Y10
+	VPADDQ       vector27<>+0(SB), Y0, Y12
+	VMOVDQU      vector0<>+0(SB), Y13
+	VPAND        Y13, Y12, Y15
 	VMOVDQU      Y6, 3072(DX)
-	VMOVDQU      vector0<>+0(SB), Y6
-	VMOVDQU      Y4, 3104(DX)
-	VPAND        Y6, Y7, Y4
-	VMOVDQU      Y3, 3136(DX)
-	VMOVDQU      vector1<>+0(SB), Y3
-	VPMULUDQ     Y3, Y15, Y15
-	VPADDQ       Y15, Y4, Y4
-	VPSRLQ       $0x33, Y7, Y7
-	VPAND        Y6, Y10, Y15
-	VPADDQ       Y7, Y15, Y7
-	VPSRLQ       $0x33, Y10, Y10
-	VPAND        Y6, Y12, Y15
+	VMOVDQU      vector1<>+0(SB), Y6
+	VPMULUDQ     Y6, Y10, Y10
 	VPADDQ       Y10, Y15, Y10
 	VPSRLQ       $0x33, Y12, Y12
-	VPAND        Y6, Y13, Y15
-	VPADDQ       Y12, Y15, Y12
-	VPSRLQ       $0x33, Y13, Y13
-	VPAND        Y6, Y9, Y9
-	VPADDQ       Y13, Y9, Y9
-	VPADDQ       vector27<>+0(SB), Y2, Y13
-	VPADDQ       vector28<>+0(SB), Y5, Y15
-	VMOVDQU      Y9, 3168(DX)
-	VPADDQ       vector29<>+0(SB), Y8, Y9
-	VMOVDQU      Y12, 3200(DX)
-	VPADDQ       vector30<>+0(SB), Y11, Y12
-	VMOVDQU      Y10, 3232(DX)
-	VPADDQ       vector31<>+0(SB), Y14, Y10
-	VMOVDQU      Y7, 3264(DX)
-	VPSRLQ       $0x33, Y10, Y7
-	VMOVDQU      Y4, 3296(DX)
-	VPAND        Y6, Y13, Y4
-	VPMULUDQ     Y3, Y7, Y7
-	VPADDQ       Y7, Y4, Y4
-	VPSRLQ       $0x33, Y13, Y7
-	VPAND        Y6, Y15, Y13
-	VPADDQ       Y7, Y13, Y7
-	VPSRLQ       $0x33, Y15, Y13
-	VPAND        Y6, Y9, Y15
-	VPADDQ       Y13, Y15, Y13
-	VPSRLQ       $0x33, Y9, Y9
-	VPAND        Y6, Y12, Y15
-	VPADDQ       Y9, Y15, Y9
-	VPSRLQ       $0x33, Y12, Y12
-	VPAND        Y6, Y10, Y10
+	VPADDQ       Y7, Y1, Y15
+	VMOVDQU      Y10, 3104(DX)
+	VPAND        Y13, Y15, Y10
 	VPADDQ       Y12, Y10, Y10
-	VMOVDQU      Y4, (DX)(AX*8)
-	VMOVDQU      Y7, 64(DX)(AX*8)
-	VMOVDQU      Y13, 128(DX)(AX*8)
-	VMOVDQU      Y9, 192(DX)(AX*8)
-	VMOVDQU      Y10, 256(DX)(AX*8)
+	VPSRLQ       $0x33, Y15, Y12
+	VPADDQ       Y7, Y3, Y15
+	VMOVDQU      Y10, 3136(DX)
+	VPAND        Y13, Y15, Y10
+	VPADDQ       Y12, Y10, Y10
+	VPSRLQ       $0x33, Y15, Y12
+	VPADDQ       Y7, Y4, Y7
+	VPAND        Y13, Y7, Y15
+	VPADDQ       Y12, Y15, Y12
+	VPSRLQ       $0x33, Y7, Y7
+	VPAND        Y13, Y9, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       vector28<>+0(SB), Y14, Y9
+	VPSRLQ       $0x33, Y9, Y15
+	VMOVDQU      Y7, 3168(DX)
+	VPADDQ       vector29<>+0(SB), Y2, Y7
+	VMOVDQU      Y12, 3200(DX)
+	VPAND        Y13, Y7, Y12
+	VPMULUDQ     Y6, Y15, Y15
+	VPADDQ       Y15, Y12, Y12
+	VPSRLQ       $0x33, Y7, Y7
+	VPADDQ       vector30<>+0(SB), Y5, Y15
+	VMOVDQU      Y12, 3232(DX)
+	VPAND        Y13, Y15, Y12
+	VPADDQ       Y7, Y12, Y7
+	VPSRLQ       $0x33, Y15, Y12
+	VPADDQ       vector31<>+0(SB), Y8, Y15
+	VMOVDQU      Y7, 3264(DX)
+	VPAND        Y13, Y15, Y7
+	VPADDQ       Y12, Y7, Y7
+	VPSRLQ       $0x33, Y15, Y12
+	VPADDQ       vector32<>+0(SB), Y11, Y15
+	VMOVDQU      Y7, 3296(DX)
+	VPAND        Y13, Y15, Y7
+	VPADDQ       Y12, Y7, Y7
+	VPSRLQ       $0x33, Y15, Y12
+	VPAND        Y13, Y9, Y9
+	VPADDQ       Y12, Y9, Y9
 	VPSUBQ       960(DX), Y2, Y2
 	VPSUBQ       992(DX), Y5, Y5
 	VPSUBQ       1024(DX), Y8, Y8
 	VPSUBQ       1056(DX), Y11, Y11
 	VPSUBQ       1088(DX), Y14, Y12
-	VPADDQ       vector32<>+0(SB), Y2, Y2
-	VPADDQ       vector33<>+0(SB), Y5, Y5
-	VPADDQ       vector34<>+0(SB), Y8, Y8
-	VPADDQ       vector35<>+0(SB), Y11, Y11
-	VPADDQ       vector36<>+0(SB), Y12, Y12
+	VPADDQ       vector33<>+0(SB), Y12, Y12
 	VPSRLQ       $0x33, Y12, Y14
-	VPAND        Y6, Y2, Y15
-	VPMULUDQ     Y3, Y14, Y14
+	VPADDQ       vector34<>+0(SB), Y2, Y2
+	VPAND        Y13, Y2, Y15
+	VPMULUDQ     Y6, Y14, Y14
 	VPADDQ       Y14, Y15, Y14
 	VPSRLQ       $0x33, Y2, Y2
-	VPAND        Y6, Y5, Y15
+	VPADDQ       vector35<>+0(SB), Y5, Y5
+	VPAND        Y13, Y5, Y15
 	VPADDQ       Y2, Y15, Y2
 	VPSRLQ       $0x33, Y5, Y5
-	VPAND        Y6, Y8, Y15
+	VPADDQ       vector36<>+0(SB), Y8, Y8
+	VPAND        Y13, Y8, Y15
 	VPADDQ       Y5, Y15, Y5
 	VPSRLQ       $0x33, Y8, Y8
-	VPAND        Y6, Y11, Y15
+	VPADDQ       vector37<>+0(SB), Y11, Y11
+	VPAND        Y13, Y11, Y15
 	VPADDQ       Y8, Y15, Y8
 	VPSRLQ       $0x33, Y11, Y11
-	VPAND        Y6, Y12, Y12
+	VPAND        Y13, Y12, Y12
 	VPADDQ       Y11, Y12, Y11
-	VMOVDQU      Y14, 960(CX)(AX*8)
-	VMOVDQU      Y2, 1024(CX)(AX*8)
-	VMOVDQU      Y5, 1088(CX)(AX*8)
-	VMOVDQU      Y8, 1152(CX)(AX*8)
-	VMOVDQU      Y11, 1216(CX)(AX*8)
 	VMOVDQU      1280(DX), Y12
 	VPADDQ       Y12, Y12, Y12
 	VMOVDQU      1312(DX), Y15
@@ -3265,115 +3234,120 @@ loop4:
 	VPADDQ       Y5, Y5, Y5
 	VPADDQ       Y0, Y12, Y0
 	VPADDQ       Y1, Y15, Y1
-	VPADDQ       3136(DX), Y11, Y11
-	VPADDQ       3104(DX), Y8, Y8
+	VPADDQ       Y3, Y11, Y3
+	VPADDQ       Y4, Y8, Y4
 	VPADDQ       3072(DX), Y5, Y5
-	VPADDQ       vector37<>+0(SB), Y0, Y0
-	VPADDQ       vector38<>+0(SB), Y1, Y1
-	VPADDQ       vector39<>+0(SB), Y11, Y11
-	VPADDQ       vector40<>+0(SB), Y8, Y8
-	VPADDQ       vector41<>+0(SB), Y5, Y5
-	VPSRLQ       $0x33, Y5, Y12
-	VPAND        Y6, Y0, Y15
-	VPMULUDQ     Y3, Y12, Y12
-	VPADDQ       Y12, Y15, Y12
+	VPADDQ       vector38<>+0(SB), Y5, Y5
+	VPSRLQ       $0x33, Y5, Y8
+	VPADDQ       vector39<>+0(SB), Y0, Y0
+	VPAND        Y13, Y0, Y11
+	VPMULUDQ     Y6, Y8, Y8
+	VPADDQ       Y8, Y11, Y8
 	VPSRLQ       $0x33, Y0, Y0
-	VPAND        Y6, Y1, Y15
-	VPADDQ       Y0, Y15, Y0
+	VPADDQ       vector40<>+0(SB), Y1, Y1
+	VPAND        Y13, Y1, Y11
+	VPADDQ       Y0, Y11, Y0
 	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y6, Y11, Y15
-	VPADDQ       Y1, Y15, Y1
-	VPSRLQ       $0x33, Y11, Y11
-	VPAND        Y6, Y8, Y15
-	VPADDQ       Y11, Y15, Y11
-	VPSRLQ       $0x33, Y8, Y8
-	VPAND        Y6, Y5, Y5
-	VPADDQ       Y8, Y5, Y5
-	VMOVDQU      vector4<>+0(SB), Y8
-	VPOR         3296(DX), Y8, Y15
-	VSUBPD       Y8, Y15, Y15
-	VMOVDQU      Y15, 1760(DX)
-	VPOR         3264(DX), Y8, Y3
-	VSUBPD       Y8, Y3, Y3
-	VMOVDQU      Y3, 1792(DX)
-	VPOR         3232(DX), Y8, Y6
-	VSUBPD       Y8, Y6, Y6
-	VMOVDQU      Y6, 1824(DX)
-	VMOVDQU      Y6, 3232(DX)
-	VPOR         3200(DX), Y8, Y6
-	VSUBPD       Y8, Y6, Y6
-	VMOVDQU      Y6, 1856(DX)
-	VMOVDQU      Y6, 3200(DX)
-	VPOR         3168(DX), Y8, Y6
-	VSUBPD       Y8, Y6, Y6
+	VPADDQ       vector41<>+0(SB), Y3, Y3
+	VPAND        Y13, Y3, Y11
+	VPADDQ       Y1, Y11, Y1
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       vector42<>+0(SB), Y4, Y4
+	VPAND        Y13, Y4, Y11
+	VPADDQ       Y3, Y11, Y3
+	VPSRLQ       $0x33, Y4, Y4
+	VPAND        Y13, Y5, Y5
+	VPADDQ       Y4, Y5, Y4
+	VMOVDQU      vector5<>+0(SB), Y5
+	VPOR         3104(DX), Y5, Y11
+	VSUBPD       Y5, Y11, Y11
+	VMOVDQU      Y11, 1760(DX)
+	VPOR         3136(DX), Y5, Y12
+	VSUBPD       Y5, Y12, Y12
+	VMOVDQU      Y12, 1792(DX)
+	VPOR         Y5, Y10, Y10
+	VSUBPD       Y5, Y10, Y10
+	VMOVDQU      Y10, 1824(DX)
+	VPOR         3200(DX), Y5, Y15
+	VSUBPD       Y5, Y15, Y15
+	VMOVDQU      Y15, 1856(DX)
+	VPOR         3168(DX), Y5, Y6
+	VSUBPD       Y5, Y6, Y6
 	VMOVDQU      Y6, 1888(DX)
-	VPOR         Y8, Y4, Y4
-	VSUBPD       Y8, Y4, Y4
-	VMOVDQU      Y4, 1920(DX)
-	VPOR         Y8, Y7, Y4
-	VSUBPD       Y8, Y4, Y4
-	VMOVDQU      Y4, 1952(DX)
-	VPOR         Y8, Y13, Y4
-	VSUBPD       Y8, Y4, Y4
-	VMOVDQU      Y4, 1984(DX)
-	VPOR         Y8, Y9, Y4
-	VSUBPD       Y8, Y4, Y4
-	VMOVDQU      Y4, 2016(DX)
-	VPOR         Y8, Y10, Y4
-	VSUBPD       Y8, Y4, Y4
-	VMOVDQU      Y4, 2048(DX)
-	VPOR         Y8, Y14, Y4
-	VSUBPD       Y8, Y4, Y4
-	VMOVDQU      Y4, 2240(DX)
-	VPOR         Y8, Y2, Y2
-	VSUBPD       Y8, Y2, Y2
-	VMOVDQU      Y2, 2272(DX)
-	VPOR         3392(DX), Y8, Y2
-	VSUBPD       Y8, Y2, Y2
-	VMOVDQU      Y2, 2304(DX)
-	VPOR         3360(DX), Y8, Y2
-	VSUBPD       Y8, Y2, Y2
-	VMOVDQU      Y2, 2336(DX)
-	VPOR         3328(DX), Y8, Y2
-	VSUBPD       Y8, Y2, Y2
-	VMOVDQU      Y2, 2368(DX)
-	VPOR         Y8, Y12, Y2
-	VSUBPD       Y8, Y2, Y2
-	VMOVDQU      Y2, 2400(DX)
-	VPOR         Y8, Y0, Y0
-	VSUBPD       Y8, Y0, Y0
+	VPOR         3232(DX), Y5, Y13
+	VSUBPD       Y5, Y13, Y13
+	VMOVDQU      Y13, 1920(DX)
+	VMOVDQU      3264(DX), Y13
+	VPOR         Y13, Y5, Y13
+	VSUBPD       Y5, Y13, Y13
+	VMOVDQU      Y13, 1952(DX)
+	VMOVDQU      3296(DX), Y13
+	VPOR         Y13, Y5, Y13
+	VSUBPD       Y5, Y13, Y13
+	VMOVDQU      Y13, 1984(DX)
+	VPOR         Y5, Y7, Y13
+	VSUBPD       Y5, Y13, Y13
+	VMOVDQU      Y13, 2016(DX)
+	VPOR         Y5, Y9, Y13
+	VSUBPD       Y5, Y13, Y13
+	VMOVDQU      Y13, 2048(DX)
+	VPOR         Y5, Y14, Y13
+	VSUBPD       Y5, Y13, Y13
+	VMOVDQU      Y13, 2240(DX)
+	VPOR         Y5, Y2, Y13
+	VSUBPD       Y5, Y13, Y13
+	VMOVDQU      Y13, 2272(DX)
+	VMOVDQU      3392(DX), Y13
+	VMOVDQU      Y9, 3168(DX)
+	VPOR         Y13, Y5, Y9
+	VSUBPD       Y5, Y9, Y9
+	VMOVDQU      Y9, 2304(DX)
+	VMOVDQU      3360(DX), Y9
+	VMOVDQU      Y7, 3200(DX)
+	VPOR         Y9, Y5, Y7
+	VSUBPD       Y5, Y7, Y7
+	VMOVDQU      Y7, 2336(DX)
+	VMOVDQU      3328(DX), Y7
+	VPOR         Y7, Y5, Y7
+	VSUBPD       Y5, Y7, Y7
+	VMOVDQU      Y7, 2368(DX)
+	VPOR         Y5, Y8, Y7
+	VSUBPD       Y5, Y7, Y7
+	VMOVDQU      Y7, 2400(DX)
+	VPOR         Y5, Y0, Y0
+	VSUBPD       Y5, Y0, Y0
 	VMOVDQU      Y0, 2432(DX)
-	VPOR         Y8, Y1, Y1
-	VSUBPD       Y8, Y1, Y1
+	VPOR         Y5, Y1, Y1
+	VSUBPD       Y5, Y1, Y1
 	VMOVDQU      Y1, 2464(DX)
-	VPOR         Y8, Y11, Y4
-	VSUBPD       Y8, Y4, Y4
-	VMOVDQU      Y4, 2496(DX)
-	VPOR         Y8, Y5, Y5
-	VSUBPD       Y8, Y5, Y5
-	VMOVDQU      Y5, 2528(DX)
-	VMOVDQU      Y2, 2720(DX)
+	VPOR         Y5, Y3, Y3
+	VSUBPD       Y5, Y3, Y3
+	VMOVDQU      Y3, 2496(DX)
+	VPOR         Y5, Y4, Y4
+	VSUBPD       Y5, Y4, Y4
+	VMOVDQU      Y4, 2528(DX)
+	VMOVDQU      Y7, 2720(DX)
 	VMOVDQU      Y0, 2752(DX)
 	VMOVDQU      Y1, 2784(DX)
-	VMOVDQU      Y4, 2816(DX)
-	VMOVDQU      Y5, 2848(DX)
-	VMOVDQU      Y15, 2880(DX)
-	VMOVDQU      Y3, 2912(DX)
-	VMOVDQU      3232(DX), Y0
-	VMOVDQU      Y0, 2944(DX)
-	VMOVDQU      3200(DX), Y0
-	VMOVDQU      Y0, 2976(DX)
+	VMOVDQU      Y3, 2816(DX)
+	VMOVDQU      Y4, 2848(DX)
+	VMOVDQU      Y11, 2880(DX)
+	VMOVDQU      Y12, 2912(DX)
+	VMOVDQU      Y10, 2944(DX)
+	VMOVDQU      Y15, 2976(DX)
 	VMOVDQU      Y6, 3008(DX)
+	VMOVDQU      Y2, 3136(DX)
+	VMOVDQU      Y14, 3104(DX)
 	LEAQ         1600(DX), SI
 	MOVQ         $0x00000003, DI
 
 loop5:
-	VMOVDQU      vector13<>+0(SB), Y0
+	VMOVDQU      vector14<>+0(SB), Y0
 	VMOVDQU      448(SI), Y1
 	VMOVDQU      160(SI), Y2
 	VMOVDQU      Y0, Y3
 	VFMADD231PD  Y2, Y1, Y3
-	VMOVDQU      vector14<>+0(SB), Y4
+	VMOVDQU      vector15<>+0(SB), Y4
 	VSUBPD       Y4, Y3, Y5
 	VFNMADD231PD Y2, Y1, Y5
 	VMOVDQU      416(SI), Y6
@@ -3547,7 +3521,7 @@ loop5:
 	VFNMADD231PD Y2, Y13, Y4
 	VPSUBQ       Y7, Y0, Y0
 	VPADDQ       3488(DX), Y0, Y0
-	VMOVDQU      vector15<>+0(SB), Y2
+	VMOVDQU      vector16<>+0(SB), Y2
 	VPSUBQ       Y4, Y2, Y2
 	VPADDQ       3456(DX), Y2, Y2
 	VMOVDQU      Y2, (SI)
@@ -3558,91 +3532,111 @@ loop5:
 	ADDQ         $0x000001e0, SI
 	DECQ         DI
 	JNE          loop5
-	VMOVDQU      vector16<>+0(SB), Y0
-	VPADDQ       1600(DX), Y0, Y1
-	VMOVDQU      vector42<>+0(SB), Y2
-	VPADDQ       1632(DX), Y2, Y3
-	VMOVDQU      vector18<>+0(SB), Y4
-	VPADDQ       1664(DX), Y4, Y5
-	VMOVDQU      vector19<>+0(SB), Y6
-	VPADDQ       1696(DX), Y6, Y7
-	VMOVDQU      vector20<>+0(SB), Y8
-	VPADDQ       1728(DX), Y8, Y9
-	VPSRLQ       $0x33, Y9, Y10
-	VMOVDQU      vector0<>+0(SB), Y11
-	VPAND        Y11, Y1, Y12
-	VMOVDQU      vector1<>+0(SB), Y13
-	VPMULUDQ     Y13, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y11, Y3, Y12
-	VPADDQ       Y1, Y12, Y1
-	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y11, Y5, Y12
-	VPADDQ       Y3, Y12, Y3
-	VPSRLQ       $0x33, Y5, Y5
-	VPAND        Y11, Y7, Y12
-	VPADDQ       Y5, Y12, Y5
-	VPSRLQ       $0x33, Y7, Y7
-	VPAND        Y11, Y9, Y9
-	VPADDQ       Y7, Y9, Y7
-	VMOVDQU      Y10, 320(CX)(AX*8)
-	VMOVDQU      Y1, 384(CX)(AX*8)
-	VMOVDQU      Y3, 448(CX)(AX*8)
-	VMOVDQU      Y5, 512(CX)(AX*8)
-	VMOVDQU      Y7, 576(CX)(AX*8)
-	VPADDQ       2080(DX), Y0, Y1
-	VPADDQ       2112(DX), Y2, Y3
-	VPADDQ       2144(DX), Y4, Y5
-	VPADDQ       2176(DX), Y6, Y7
-	VPADDQ       2208(DX), Y8, Y9
-	VPSRLQ       $0x33, Y9, Y10
-	VPAND        Y11, Y1, Y12
-	VPMULUDQ     Y13, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y11, Y3, Y12
-	VPADDQ       Y1, Y12, Y1
-	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y11, Y5, Y12
-	VPADDQ       Y3, Y12, Y3
-	VPSRLQ       $0x33, Y5, Y5
-	VPAND        Y11, Y7, Y12
-	VPADDQ       Y5, Y12, Y5
-	VPSRLQ       $0x33, Y7, Y7
-	VPAND        Y11, Y9, Y9
-	VPADDQ       Y7, Y9, Y7
-	VMOVDQU      Y10, (CX)(AX*8)
-	VMOVDQU      Y1, 64(CX)(AX*8)
-	VMOVDQU      Y3, 128(CX)(AX*8)
-	VMOVDQU      Y5, 192(CX)(AX*8)
-	VMOVDQU      Y7, 256(CX)(AX*8)
-	VPADDQ       2560(DX), Y0, Y0
-	VPADDQ       2592(DX), Y2, Y1
-	VPADDQ       2624(DX), Y4, Y2
-	VPADDQ       2656(DX), Y6, Y3
-	VPADDQ       2688(DX), Y8, Y4
-	VPSRLQ       $0x33, Y4, Y5
-	VPAND        Y11, Y0, Y6
-	VPMULUDQ     Y13, Y5, Y5
-	VPADDQ       Y5, Y6, Y5
-	VPSRLQ       $0x33, Y0, Y0
-	VPAND        Y11, Y1, Y6
-	VPADDQ       Y0, Y6, Y0
-	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y11, Y2, Y6
-	VPADDQ       Y1, Y6, Y1
-	VPSRLQ       $0x33, Y2, Y2
-	VPAND        Y11, Y3, Y6
+	VMOVDQU      vector17<>+0(SB), Y0
+	VPADDQ       1728(DX), Y0, Y1
+	VPSRLQ       $0x33, Y1, Y2
+	VMOVDQU      vector18<>+0(SB), Y3
+	VPADDQ       1600(DX), Y3, Y4
+	VMOVDQU      vector0<>+0(SB), Y5
+	VPAND        Y5, Y4, Y6
+	VMOVDQU      vector1<>+0(SB), Y7
+	VPMULUDQ     Y7, Y2, Y2
 	VPADDQ       Y2, Y6, Y2
+	VPSRLQ       $0x33, Y4, Y4
+	VMOVDQU      vector43<>+0(SB), Y6
+	VPADDQ       1632(DX), Y6, Y8
+	VPAND        Y5, Y8, Y9
+	VPADDQ       Y4, Y9, Y4
+	VPSRLQ       $0x33, Y8, Y8
+	VMOVDQU      vector20<>+0(SB), Y9
+	VPADDQ       1664(DX), Y9, Y10
+	VPAND        Y5, Y10, Y11
+	VPADDQ       Y8, Y11, Y8
+	VPSRLQ       $0x33, Y10, Y10
+	VMOVDQU      vector21<>+0(SB), Y11
+	VPADDQ       1696(DX), Y11, Y12
+	VPAND        Y5, Y12, Y13
+	VPADDQ       Y10, Y13, Y10
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        Y5, Y1, Y1
+	VPADDQ       Y12, Y1, Y1
+	VMOVDQU      Y2, 320(CX)(AX*8)
+	VMOVDQU      Y4, 384(CX)(AX*8)
+	VMOVDQU      Y8, 448(CX)(AX*8)
+	VMOVDQU      Y10, 512(CX)(AX*8)
+	VMOVDQU      Y1, 576(CX)(AX*8)
+	VPADDQ       2208(DX), Y0, Y1
+	VPSRLQ       $0x33, Y1, Y2
+	VPADDQ       2080(DX), Y3, Y4
+	VPAND        Y5, Y4, Y8
+	VPMULUDQ     Y7, Y2, Y2
+	VPADDQ       Y2, Y8, Y2
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       2112(DX), Y6, Y8
+	VPAND        Y5, Y8, Y10
+	VPADDQ       Y4, Y10, Y4
+	VPSRLQ       $0x33, Y8, Y8
+	VPADDQ       2144(DX), Y9, Y10
+	VPAND        Y5, Y10, Y12
+	VPADDQ       Y8, Y12, Y8
+	VPSRLQ       $0x33, Y10, Y10
+	VPADDQ       2176(DX), Y11, Y12
+	VPAND        Y5, Y12, Y13
+	VPADDQ       Y10, Y13, Y10
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        Y5, Y1, Y1
+	VPADDQ       Y12, Y1, Y1
+	VMOVDQU      Y2, (CX)(AX*8)
+	VMOVDQU      Y4, 64(CX)(AX*8)
+	VMOVDQU      Y8, 128(CX)(AX*8)
+	VMOVDQU      Y10, 192(CX)(AX*8)
+	VMOVDQU      Y1, 256(CX)(AX*8)
+	VPADDQ       2688(DX), Y0, Y0
+	VPSRLQ       $0x33, Y0, Y1
+	VPADDQ       2560(DX), Y3, Y2
+	VPAND        Y5, Y2, Y3
+	VPMULUDQ     Y7, Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       2592(DX), Y6, Y3
+	VPAND        Y5, Y3, Y4
+	VPADDQ       Y2, Y4, Y2
 	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y11, Y4, Y4
-	VPADDQ       Y3, Y4, Y3
-	VMOVDQU      Y5, 640(CX)(AX*8)
-	VMOVDQU      Y0, 704(CX)(AX*8)
-	VMOVDQU      Y1, 768(CX)(AX*8)
-	VMOVDQU      Y2, 832(CX)(AX*8)
-	VMOVDQU      Y3, 896(CX)(AX*8)
+	VPADDQ       2624(DX), Y9, Y4
+	VPAND        Y5, Y4, Y6
+	VPADDQ       Y3, Y6, Y3
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       2656(DX), Y11, Y6
+	VPAND        Y5, Y6, Y7
+	VPADDQ       Y4, Y7, Y4
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y5, Y0, Y0
+	VPADDQ       Y6, Y0, Y0
+	VMOVDQU      Y1, 640(CX)(AX*8)
+	VMOVDQU      Y2, 704(CX)(AX*8)
+	VMOVDQU      Y3, 768(CX)(AX*8)
+	VMOVDQU      Y4, 832(CX)(AX*8)
+	VMOVDQU      Y0, 896(CX)(AX*8)
+	VMOVDQU      3104(DX), Y0
+	VMOVDQU      Y0, 960(CX)(AX*8)
+	VMOVDQU      3136(DX), Y0
+	VMOVDQU      Y0, 1024(CX)(AX*8)
+	VMOVDQU      3392(DX), Y0
+	VMOVDQU      Y0, 1088(CX)(AX*8)
+	VMOVDQU      3360(DX), Y0
+	VMOVDQU      Y0, 1152(CX)(AX*8)
+	VMOVDQU      3328(DX), Y0
+	VMOVDQU      Y0, 1216(CX)(AX*8)
+	VMOVDQU      3232(DX), Y0
+	VMOVDQU      Y0, (DX)(AX*8)
+	VMOVDQU      3264(DX), Y0
+	VMOVDQU      Y0, 64(DX)(AX*8)
+	VMOVDQU      3296(DX), Y0
+	VMOVDQU      Y0, 128(DX)(AX*8)
+	VMOVDQU      3200(DX), Y0
+	VMOVDQU      Y0, 192(DX)(AX*8)
+	VMOVDQU      3168(DX), Y0
+	VMOVDQU      Y0, 256(DX)(AX*8)
 	XORQ         $0x04, AX
 	JNE          loop3
 	DECQ         BX
@@ -3650,15 +3644,15 @@ loop5:
 	MOVQ         $0x00000000, AX
 
 loop6:
-	VMOVDQU      vector4<>+0(SB), Y0
+	VMOVDQU      vector5<>+0(SB), Y0
 	VPOR         960(CX)(AX*8), Y0, Y1
 	VSUBPD       Y0, Y1, Y1
 	VPOR         256(DX)(AX*8), Y0, Y2
 	VSUBPD       Y0, Y2, Y2
-	VMOVDQU      vector5<>+0(SB), Y3
+	VMOVDQU      vector6<>+0(SB), Y3
 	VMOVDQU      Y3, Y4
 	VFMADD231PD  Y1, Y2, Y4
-	VMOVDQU      vector6<>+0(SB), Y5
+	VMOVDQU      vector7<>+0(SB), Y5
 	VSUBPD       Y5, Y4, Y6
 	VFNMADD231PD Y1, Y2, Y6
 	VPOR         1024(CX)(AX*8), Y0, Y7
@@ -3850,26 +3844,26 @@ loop6:
 	VPADDQ       Y3, Y3, Y1
 	VPSUBQ       Y7, Y1, Y1
 	VPADDQ       3616(DX), Y1, Y1
-	VMOVDQU      vector7<>+0(SB), Y3
+	VMOVDQU      vector8<>+0(SB), Y3
 	VPSUBQ       Y5, Y3, Y3
 	VPADDQ       3584(DX), Y3, Y3
-	VPADDQ       vector8<>+0(SB), Y3, Y3
-	VPADDQ       vector9<>+0(SB), Y1, Y1
-	VPADDQ       vector10<>+0(SB), Y0, Y0
-	VPADDQ       vector11<>+0(SB), Y2, Y2
-	VPADDQ       vector12<>+0(SB), Y4, Y4
+	VPADDQ       vector9<>+0(SB), Y4, Y4
 	VPSRLQ       $0x33, Y4, Y5
+	VPADDQ       vector10<>+0(SB), Y3, Y3
 	VMOVDQU      vector0<>+0(SB), Y6
 	VPAND        Y6, Y3, Y7
 	VPMULUDQ     vector1<>+0(SB), Y5, Y5
 	VPADDQ       Y5, Y7, Y5
 	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       vector11<>+0(SB), Y1, Y1
 	VPAND        Y6, Y1, Y7
 	VPADDQ       Y3, Y7, Y3
 	VPSRLQ       $0x33, Y1, Y1
+	VPADDQ       vector12<>+0(SB), Y0, Y0
 	VPAND        Y6, Y0, Y7
 	VPADDQ       Y1, Y7, Y1
 	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       vector13<>+0(SB), Y2, Y2
 	VPAND        Y6, Y2, Y7
 	VPADDQ       Y0, Y7, Y0
 	VPSRLQ       $0x33, Y2, Y2
@@ -3885,16 +3879,6 @@ loop6:
 	VZEROUPPER
 	RET
 
-DATA vector21<>+0(SB)/8, $0x10b7ffffffffd84b
-DATA vector21<>+8(SB)/8, $0x10b7ffffffffd84b
-DATA vector21<>+16(SB)/8, $0x10b7ffffffffd84b
-DATA vector21<>+24(SB)/8, $0x10b7ffffffffd84b
-DATA vector21<>+32(SB)/8, $0x10b7ffffffffd84b
-DATA vector21<>+40(SB)/8, $0x10b7ffffffffd84b
-DATA vector21<>+48(SB)/8, $0x10b7ffffffffd84b
-DATA vector21<>+56(SB)/8, $0x10b7ffffffffd84b
-GLOBL vector21<>(SB), RODATA|NOPTR, $64
-
 DATA vector22<>+0(SB)/8, $0x10b7fffffffffde9
 DATA vector22<>+8(SB)/8, $0x10b7fffffffffde9
 DATA vector22<>+16(SB)/8, $0x10b7fffffffffde9
@@ -3905,14 +3889,14 @@ DATA vector22<>+48(SB)/8, $0x10b7fffffffffde9
 DATA vector22<>+56(SB)/8, $0x10b7fffffffffde9
 GLOBL vector22<>(SB), RODATA|NOPTR, $64
 
-DATA vector23<>+0(SB)/8, $0x07cfffffffffed72
-DATA vector23<>+8(SB)/8, $0x07cfffffffffed72
-DATA vector23<>+16(SB)/8, $0x07cfffffffffed72
-DATA vector23<>+24(SB)/8, $0x07cfffffffffed72
-DATA vector23<>+32(SB)/8, $0x07cfffffffffed72
-DATA vector23<>+40(SB)/8, $0x07cfffffffffed72
-DATA vector23<>+48(SB)/8, $0x07cfffffffffed72
-DATA vector23<>+56(SB)/8, $0x07cfffffffffed72
+DATA vector23<>+0(SB)/8, $0x10b7ffffffffd84b
+DATA vector23<>+8(SB)/8, $0x10b7ffffffffd84b
+DATA vector23<>+16(SB)/8, $0x10b7ffffffffd84b
+DATA vector23<>+24(SB)/8, $0x10b7ffffffffd84b
+DATA vector23<>+32(SB)/8, $0x10b7ffffffffd84b
+DATA vector23<>+40(SB)/8, $0x10b7ffffffffd84b
+DATA vector23<>+48(SB)/8, $0x10b7ffffffffd84b
+DATA vector23<>+56(SB)/8, $0x10b7ffffffffd84b
 GLOBL vector23<>(SB), RODATA|NOPTR, $64
 
 DATA vector24<>+0(SB)/8, $0x07cfffffffffff06
@@ -3925,14 +3909,14 @@ DATA vector24<>+48(SB)/8, $0x07cfffffffffff06
 DATA vector24<>+56(SB)/8, $0x07cfffffffffff06
 GLOBL vector24<>(SB), RODATA|NOPTR, $64
 
-DATA vector25<>+0(SB)/8, $0x10bfffffffffd838
-DATA vector25<>+8(SB)/8, $0x10bfffffffffd838
-DATA vector25<>+16(SB)/8, $0x10bfffffffffd838
-DATA vector25<>+24(SB)/8, $0x10bfffffffffd838
-DATA vector25<>+32(SB)/8, $0x10bfffffffffd838
-DATA vector25<>+40(SB)/8, $0x10bfffffffffd838
-DATA vector25<>+48(SB)/8, $0x10bfffffffffd838
-DATA vector25<>+56(SB)/8, $0x10bfffffffffd838
+DATA vector25<>+0(SB)/8, $0x07cfffffffffed72
+DATA vector25<>+8(SB)/8, $0x07cfffffffffed72
+DATA vector25<>+16(SB)/8, $0x07cfffffffffed72
+DATA vector25<>+24(SB)/8, $0x07cfffffffffed72
+DATA vector25<>+32(SB)/8, $0x07cfffffffffed72
+DATA vector25<>+40(SB)/8, $0x07cfffffffffed72
+DATA vector25<>+48(SB)/8, $0x07cfffffffffed72
+DATA vector25<>+56(SB)/8, $0x07cfffffffffed72
 GLOBL vector25<>(SB), RODATA|NOPTR, $64
 
 DATA vector26<>+0(SB)/8, $0x10bffffffffffde8
@@ -3945,1270 +3929,1129 @@ DATA vector26<>+48(SB)/8, $0x10bffffffffffde8
 DATA vector26<>+56(SB)/8, $0x10bffffffffffde8
 GLOBL vector26<>(SB), RODATA|NOPTR, $64
 
-DATA vector27<>+0(SB)/8, $0x5fcfffffffffff1c
-DATA vector27<>+8(SB)/8, $0x5fcfffffffffff1c
-DATA vector27<>+16(SB)/8, $0x5fcfffffffffff1c
-DATA vector27<>+24(SB)/8, $0x5fcfffffffffff1c
-DATA vector27<>+32(SB)/8, $0x5fcfffffffffff1c
-DATA vector27<>+40(SB)/8, $0x5fcfffffffffff1c
-DATA vector27<>+48(SB)/8, $0x5fcfffffffffff1c
-DATA vector27<>+56(SB)/8, $0x5fcfffffffffff1c
+DATA vector27<>+0(SB)/8, $0x10bfffffffffd838
+DATA vector27<>+8(SB)/8, $0x10bfffffffffd838
+DATA vector27<>+16(SB)/8, $0x10bfffffffffd838
+DATA vector27<>+24(SB)/8, $0x10bfffffffffd838
+DATA vector27<>+32(SB)/8, $0x10bfffffffffd838
+DATA vector27<>+40(SB)/8, $0x10bfffffffffd838
+DATA vector27<>+48(SB)/8, $0x10bfffffffffd838
+DATA vector27<>+56(SB)/8, $0x10bfffffffffd838
 GLOBL vector27<>(SB), RODATA|NOPTR, $64
 
-DATA vector28<>+0(SB)/8, $0x40cfffffffffff64
-DATA vector28<>+8(SB)/8, $0x40cfffffffffff64
-DATA vector28<>+16(SB)/8, $0x40cfffffffffff64
-DATA vector28<>+24(SB)/8, $0x40cfffffffffff64
-DATA vector28<>+32(SB)/8, $0x40cfffffffffff64
-DATA vector28<>+40(SB)/8, $0x40cfffffffffff64
-DATA vector28<>+48(SB)/8, $0x40cfffffffffff64
-DATA vector28<>+56(SB)/8, $0x40cfffffffffff64
+DATA vector28<>+0(SB)/8, $0x504fffffffffffd0
+DATA vector28<>+8(SB)/8, $0x504fffffffffffd0
+DATA vector28<>+16(SB)/8, $0x504fffffffffffd0
+DATA vector28<>+24(SB)/8, $0x504fffffffffffd0
+DATA vector28<>+32(SB)/8, $0x504fffffffffffd0
+DATA vector28<>+40(SB)/8, $0x504fffffffffffd0
+DATA vector28<>+48(SB)/8, $0x504fffffffffffd0
+DATA vector28<>+56(SB)/8, $0x504fffffffffffd0
 GLOBL vector28<>(SB), RODATA|NOPTR, $64
 
-DATA vector29<>+0(SB)/8, $0x9b4fffffffffff88
-DATA vector29<>+8(SB)/8, $0x9b4fffffffffff88
-DATA vector29<>+16(SB)/8, $0x9b4fffffffffff88
-DATA vector29<>+24(SB)/8, $0x9b4fffffffffff88
-DATA vector29<>+32(SB)/8, $0x9b4fffffffffff88
-DATA vector29<>+40(SB)/8, $0x9b4fffffffffff88
-DATA vector29<>+48(SB)/8, $0x9b4fffffffffff88
-DATA vector29<>+56(SB)/8, $0x9b4fffffffffff88
+DATA vector29<>+0(SB)/8, $0x5fcfffffffffff1c
+DATA vector29<>+8(SB)/8, $0x5fcfffffffffff1c
+DATA vector29<>+16(SB)/8, $0x5fcfffffffffff1c
+DATA vector29<>+24(SB)/8, $0x5fcfffffffffff1c
+DATA vector29<>+32(SB)/8, $0x5fcfffffffffff1c
+DATA vector29<>+40(SB)/8, $0x5fcfffffffffff1c
+DATA vector29<>+48(SB)/8, $0x5fcfffffffffff1c
+DATA vector29<>+56(SB)/8, $0x5fcfffffffffff1c
 GLOBL vector29<>(SB), RODATA|NOPTR, $64
 
-DATA vector30<>+0(SB)/8, $0xf5cfffffffffffac
-DATA vector30<>+8(SB)/8, $0xf5cfffffffffffac
-DATA vector30<>+16(SB)/8, $0xf5cfffffffffffac
-DATA vector30<>+24(SB)/8, $0xf5cfffffffffffac
-DATA vector30<>+32(SB)/8, $0xf5cfffffffffffac
-DATA vector30<>+40(SB)/8, $0xf5cfffffffffffac
-DATA vector30<>+48(SB)/8, $0xf5cfffffffffffac
-DATA vector30<>+56(SB)/8, $0xf5cfffffffffffac
+DATA vector30<>+0(SB)/8, $0x40cfffffffffff64
+DATA vector30<>+8(SB)/8, $0x40cfffffffffff64
+DATA vector30<>+16(SB)/8, $0x40cfffffffffff64
+DATA vector30<>+24(SB)/8, $0x40cfffffffffff64
+DATA vector30<>+32(SB)/8, $0x40cfffffffffff64
+DATA vector30<>+40(SB)/8, $0x40cfffffffffff64
+DATA vector30<>+48(SB)/8, $0x40cfffffffffff64
+DATA vector30<>+56(SB)/8, $0x40cfffffffffff64
 GLOBL vector30<>(SB), RODATA|NOPTR, $64
 
-DATA vector31<>+0(SB)/8, $0x504fffffffffffd0
-DATA vector31<>+8(SB)/8, $0x504fffffffffffd0
-DATA vector31<>+16(SB)/8, $0x504fffffffffffd0
-DATA vector31<>+24(SB)/8, $0x504fffffffffffd0
-DATA vector31<>+32(SB)/8, $0x504fffffffffffd0
-DATA vector31<>+40(SB)/8, $0x504fffffffffffd0
-DATA vector31<>+48(SB)/8, $0x504fffffffffffd0
-DATA vector31<>+56(SB)/8, $0x504fffffffffffd0
+DATA vector31<>+0(SB)/8, $0x9b4fffffffffff88
+DATA vector31<>+8(SB)/8, $0x9b4fffffffffff88
+DATA vector31<>+16(SB)/8, $0x9b4fffffffffff88
+DATA vector31<>+24(SB)/8, $0x9b4fffffffffff88
+DATA vector31<>+32(SB)/8, $0x9b4fffffffffff88
+DATA vector31<>+40(SB)/8, $0x9b4fffffffffff88
+DATA vector31<>+48(SB)/8, $0x9b4fffffffffff88
+DATA vector31<>+56(SB)/8, $0x9b4fffffffffff88
 GLOBL vector31<>(SB), RODATA|NOPTR, $64
 
-DATA vector32<>+0(SB)/8, $0xc0a7ffffffffd7c6
-DATA vector32<>+8(SB)/8, $0xc0a7ffffffffd7c6
-DATA vector32<>+16(SB)/8, $0xc0a7ffffffffd7c6
-DATA vector32<>+24(SB)/8, $0xc0a7ffffffffd7c6
-DATA vector32<>+32(SB)/8, $0xc0a7ffffffffd7c6
-DATA vector32<>+40(SB)/8, $0xc0a7ffffffffd7c6
-DATA vector32<>+48(SB)/8, $0xc0a7ffffffffd7c6
-DATA vector32<>+56(SB)/8, $0xc0a7ffffffffd7c6
+DATA vector32<>+0(SB)/8, $0xf5cfffffffffffac
+DATA vector32<>+8(SB)/8, $0xf5cfffffffffffac
+DATA vector32<>+16(SB)/8, $0xf5cfffffffffffac
+DATA vector32<>+24(SB)/8, $0xf5cfffffffffffac
+DATA vector32<>+32(SB)/8, $0xf5cfffffffffffac
+DATA vector32<>+40(SB)/8, $0xf5cfffffffffffac
+DATA vector32<>+48(SB)/8, $0xf5cfffffffffffac
+DATA vector32<>+56(SB)/8, $0xf5cfffffffffffac
 GLOBL vector32<>(SB), RODATA|NOPTR, $64
 
-DATA vector33<>+0(SB)/8, $0x3127fffffffffd9a
-DATA vector33<>+8(SB)/8, $0x3127fffffffffd9a
-DATA vector33<>+16(SB)/8, $0x3127fffffffffd9a
-DATA vector33<>+24(SB)/8, $0x3127fffffffffd9a
-DATA vector33<>+32(SB)/8, $0x3127fffffffffd9a
-DATA vector33<>+40(SB)/8, $0x3127fffffffffd9a
-DATA vector33<>+48(SB)/8, $0x3127fffffffffd9a
-DATA vector33<>+56(SB)/8, $0x3127fffffffffd9a
+DATA vector33<>+0(SB)/8, $0xb8e7fffffffffdd0
+DATA vector33<>+8(SB)/8, $0xb8e7fffffffffdd0
+DATA vector33<>+16(SB)/8, $0xb8e7fffffffffdd0
+DATA vector33<>+24(SB)/8, $0xb8e7fffffffffdd0
+DATA vector33<>+32(SB)/8, $0xb8e7fffffffffdd0
+DATA vector33<>+40(SB)/8, $0xb8e7fffffffffdd0
+DATA vector33<>+48(SB)/8, $0xb8e7fffffffffdd0
+DATA vector33<>+56(SB)/8, $0xb8e7fffffffffdd0
 GLOBL vector33<>(SB), RODATA|NOPTR, $64
 
-DATA vector34<>+0(SB)/8, $0x5e67fffffffffdac
-DATA vector34<>+8(SB)/8, $0x5e67fffffffffdac
-DATA vector34<>+16(SB)/8, $0x5e67fffffffffdac
-DATA vector34<>+24(SB)/8, $0x5e67fffffffffdac
-DATA vector34<>+32(SB)/8, $0x5e67fffffffffdac
-DATA vector34<>+40(SB)/8, $0x5e67fffffffffdac
-DATA vector34<>+48(SB)/8, $0x5e67fffffffffdac
-DATA vector34<>+56(SB)/8, $0x5e67fffffffffdac
+DATA vector34<>+0(SB)/8, $0xc0a7ffffffffd7c6
+DATA vector34<>+8(SB)/8, $0xc0a7ffffffffd7c6
+DATA vector34<>+16(SB)/8, $0xc0a7ffffffffd7c6
+DATA vector34<>+24(SB)/8, $0xc0a7ffffffffd7c6
+DATA vector34<>+32(SB)/8, $0xc0a7ffffffffd7c6
+DATA vector34<>+40(SB)/8, $0xc0a7ffffffffd7c6
+DATA vector34<>+48(SB)/8, $0xc0a7ffffffffd7c6
+DATA vector34<>+56(SB)/8, $0xc0a7ffffffffd7c6
 GLOBL vector34<>(SB), RODATA|NOPTR, $64
 
-DATA vector35<>+0(SB)/8, $0x8ba7fffffffffdbe
-DATA vector35<>+8(SB)/8, $0x8ba7fffffffffdbe
-DATA vector35<>+16(SB)/8, $0x8ba7fffffffffdbe
-DATA vector35<>+24(SB)/8, $0x8ba7fffffffffdbe
-DATA vector35<>+32(SB)/8, $0x8ba7fffffffffdbe
-DATA vector35<>+40(SB)/8, $0x8ba7fffffffffdbe
-DATA vector35<>+48(SB)/8, $0x8ba7fffffffffdbe
-DATA vector35<>+56(SB)/8, $0x8ba7fffffffffdbe
+DATA vector35<>+0(SB)/8, $0x3127fffffffffd9a
+DATA vector35<>+8(SB)/8, $0x3127fffffffffd9a
+DATA vector35<>+16(SB)/8, $0x3127fffffffffd9a
+DATA vector35<>+24(SB)/8, $0x3127fffffffffd9a
+DATA vector35<>+32(SB)/8, $0x3127fffffffffd9a
+DATA vector35<>+40(SB)/8, $0x3127fffffffffd9a
+DATA vector35<>+48(SB)/8, $0x3127fffffffffd9a
+DATA vector35<>+56(SB)/8, $0x3127fffffffffd9a
 GLOBL vector35<>(SB), RODATA|NOPTR, $64
 
-DATA vector36<>+0(SB)/8, $0xb8e7fffffffffdd0
-DATA vector36<>+8(SB)/8, $0xb8e7fffffffffdd0
-DATA vector36<>+16(SB)/8, $0xb8e7fffffffffdd0
-DATA vector36<>+24(SB)/8, $0xb8e7fffffffffdd0
-DATA vector36<>+32(SB)/8, $0xb8e7fffffffffdd0
-DATA vector36<>+40(SB)/8, $0xb8e7fffffffffdd0
-DATA vector36<>+48(SB)/8, $0xb8e7fffffffffdd0
-DATA vector36<>+56(SB)/8, $0xb8e7fffffffffdd0
+DATA vector36<>+0(SB)/8, $0x5e67fffffffffdac
+DATA vector36<>+8(SB)/8, $0x5e67fffffffffdac
+DATA vector36<>+16(SB)/8, $0x5e67fffffffffdac
+DATA vector36<>+24(SB)/8, $0x5e67fffffffffdac
+DATA vector36<>+32(SB)/8, $0x5e67fffffffffdac
+DATA vector36<>+40(SB)/8, $0x5e67fffffffffdac
+DATA vector36<>+48(SB)/8, $0x5e67fffffffffdac
+DATA vector36<>+56(SB)/8, $0x5e67fffffffffdac
 GLOBL vector36<>(SB), RODATA|NOPTR, $64
 
-DATA vector37<>+0(SB)/8, $0x708fffffffffd754
-DATA vector37<>+8(SB)/8, $0x708fffffffffd754
-DATA vector37<>+16(SB)/8, $0x708fffffffffd754
-DATA vector37<>+24(SB)/8, $0x708fffffffffd754
-DATA vector37<>+32(SB)/8, $0x708fffffffffd754
-DATA vector37<>+40(SB)/8, $0x708fffffffffd754
-DATA vector37<>+48(SB)/8, $0x708fffffffffd754
-DATA vector37<>+56(SB)/8, $0x708fffffffffd754
+DATA vector37<>+0(SB)/8, $0x8ba7fffffffffdbe
+DATA vector37<>+8(SB)/8, $0x8ba7fffffffffdbe
+DATA vector37<>+16(SB)/8, $0x8ba7fffffffffdbe
+DATA vector37<>+24(SB)/8, $0x8ba7fffffffffdbe
+DATA vector37<>+32(SB)/8, $0x8ba7fffffffffdbe
+DATA vector37<>+40(SB)/8, $0x8ba7fffffffffdbe
+DATA vector37<>+48(SB)/8, $0x8ba7fffffffffdbe
+DATA vector37<>+56(SB)/8, $0x8ba7fffffffffdbe
 GLOBL vector37<>(SB), RODATA|NOPTR, $64
 
-DATA vector38<>+0(SB)/8, $0x518ffffffffffd4c
-DATA vector38<>+8(SB)/8, $0x518ffffffffffd4c
-DATA vector38<>+16(SB)/8, $0x518ffffffffffd4c
-DATA vector38<>+24(SB)/8, $0x518ffffffffffd4c
-DATA vector38<>+32(SB)/8, $0x518ffffffffffd4c
-DATA vector38<>+40(SB)/8, $0x518ffffffffffd4c
-DATA vector38<>+48(SB)/8, $0x518ffffffffffd4c
-DATA vector38<>+56(SB)/8, $0x518ffffffffffd4c
+DATA vector38<>+0(SB)/8, $0x610ffffffffffdb8
+DATA vector38<>+8(SB)/8, $0x610ffffffffffdb8
+DATA vector38<>+16(SB)/8, $0x610ffffffffffdb8
+DATA vector38<>+24(SB)/8, $0x610ffffffffffdb8
+DATA vector38<>+32(SB)/8, $0x610ffffffffffdb8
+DATA vector38<>+40(SB)/8, $0x610ffffffffffdb8
+DATA vector38<>+48(SB)/8, $0x610ffffffffffdb8
+DATA vector38<>+56(SB)/8, $0x610ffffffffffdb8
 GLOBL vector38<>(SB), RODATA|NOPTR, $64
 
-DATA vector39<>+0(SB)/8, $0xac0ffffffffffd70
-DATA vector39<>+8(SB)/8, $0xac0ffffffffffd70
-DATA vector39<>+16(SB)/8, $0xac0ffffffffffd70
-DATA vector39<>+24(SB)/8, $0xac0ffffffffffd70
-DATA vector39<>+32(SB)/8, $0xac0ffffffffffd70
-DATA vector39<>+40(SB)/8, $0xac0ffffffffffd70
-DATA vector39<>+48(SB)/8, $0xac0ffffffffffd70
-DATA vector39<>+56(SB)/8, $0xac0ffffffffffd70
+DATA vector39<>+0(SB)/8, $0x708fffffffffd754
+DATA vector39<>+8(SB)/8, $0x708fffffffffd754
+DATA vector39<>+16(SB)/8, $0x708fffffffffd754
+DATA vector39<>+24(SB)/8, $0x708fffffffffd754
+DATA vector39<>+32(SB)/8, $0x708fffffffffd754
+DATA vector39<>+40(SB)/8, $0x708fffffffffd754
+DATA vector39<>+48(SB)/8, $0x708fffffffffd754
+DATA vector39<>+56(SB)/8, $0x708fffffffffd754
 GLOBL vector39<>(SB), RODATA|NOPTR, $64
 
-DATA vector40<>+0(SB)/8, $0x068ffffffffffd94
-DATA vector40<>+8(SB)/8, $0x068ffffffffffd94
-DATA vector40<>+16(SB)/8, $0x068ffffffffffd94
-DATA vector40<>+24(SB)/8, $0x068ffffffffffd94
-DATA vector40<>+32(SB)/8, $0x068ffffffffffd94
-DATA vector40<>+40(SB)/8, $0x068ffffffffffd94
-DATA vector40<>+48(SB)/8, $0x068ffffffffffd94
-DATA vector40<>+56(SB)/8, $0x068ffffffffffd94
+DATA vector40<>+0(SB)/8, $0x518ffffffffffd4c
+DATA vector40<>+8(SB)/8, $0x518ffffffffffd4c
+DATA vector40<>+16(SB)/8, $0x518ffffffffffd4c
+DATA vector40<>+24(SB)/8, $0x518ffffffffffd4c
+DATA vector40<>+32(SB)/8, $0x518ffffffffffd4c
+DATA vector40<>+40(SB)/8, $0x518ffffffffffd4c
+DATA vector40<>+48(SB)/8, $0x518ffffffffffd4c
+DATA vector40<>+56(SB)/8, $0x518ffffffffffd4c
 GLOBL vector40<>(SB), RODATA|NOPTR, $64
 
-DATA vector41<>+0(SB)/8, $0x610ffffffffffdb8
-DATA vector41<>+8(SB)/8, $0x610ffffffffffdb8
-DATA vector41<>+16(SB)/8, $0x610ffffffffffdb8
-DATA vector41<>+24(SB)/8, $0x610ffffffffffdb8
-DATA vector41<>+32(SB)/8, $0x610ffffffffffdb8
-DATA vector41<>+40(SB)/8, $0x610ffffffffffdb8
-DATA vector41<>+48(SB)/8, $0x610ffffffffffdb8
-DATA vector41<>+56(SB)/8, $0x610ffffffffffdb8
+DATA vector41<>+0(SB)/8, $0xac0ffffffffffd70
+DATA vector41<>+8(SB)/8, $0xac0ffffffffffd70
+DATA vector41<>+16(SB)/8, $0xac0ffffffffffd70
+DATA vector41<>+24(SB)/8, $0xac0ffffffffffd70
+DATA vector41<>+32(SB)/8, $0xac0ffffffffffd70
+DATA vector41<>+40(SB)/8, $0xac0ffffffffffd70
+DATA vector41<>+48(SB)/8, $0xac0ffffffffffd70
+DATA vector41<>+56(SB)/8, $0xac0ffffffffffd70
 GLOBL vector41<>(SB), RODATA|NOPTR, $64
 
-DATA vector42<>+0(SB)/8, $0x53f7ffffffffffd9
-DATA vector42<>+8(SB)/8, $0x53f7ffffffffffd9
-DATA vector42<>+16(SB)/8, $0x53f7ffffffffffd9
-DATA vector42<>+24(SB)/8, $0x53f7ffffffffffd9
-DATA vector42<>+32(SB)/8, $0x53f7ffffffffffd9
-DATA vector42<>+40(SB)/8, $0x53f7ffffffffffd9
-DATA vector42<>+48(SB)/8, $0x53f7ffffffffffd9
-DATA vector42<>+56(SB)/8, $0x53f7ffffffffffd9
+DATA vector42<>+0(SB)/8, $0x068ffffffffffd94
+DATA vector42<>+8(SB)/8, $0x068ffffffffffd94
+DATA vector42<>+16(SB)/8, $0x068ffffffffffd94
+DATA vector42<>+24(SB)/8, $0x068ffffffffffd94
+DATA vector42<>+32(SB)/8, $0x068ffffffffffd94
+DATA vector42<>+40(SB)/8, $0x068ffffffffffd94
+DATA vector42<>+48(SB)/8, $0x068ffffffffffd94
+DATA vector42<>+56(SB)/8, $0x068ffffffffffd94
 GLOBL vector42<>(SB), RODATA|NOPTR, $64
 
+DATA vector43<>+0(SB)/8, $0x53f7ffffffffffd9
+DATA vector43<>+8(SB)/8, $0x53f7ffffffffffd9
+DATA vector43<>+16(SB)/8, $0x53f7ffffffffffd9
+DATA vector43<>+24(SB)/8, $0x53f7ffffffffffd9
+DATA vector43<>+32(SB)/8, $0x53f7ffffffffffd9
+DATA vector43<>+40(SB)/8, $0x53f7ffffffffffd9
+DATA vector43<>+48(SB)/8, $0x53f7ffffffffffd9
+DATA vector43<>+56(SB)/8, $0x53f7ffffffffffd9
+GLOBL vector43<>(SB), RODATA|NOPTR, $64
+
 // func addWide(point *[4][5][8]uint64, addend *[4][5][8]uint64)
-// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
-TEXT ·addWide(SB), $6400-16
+// Requires: AVX, AVX2, AVX512F
+TEXT ·addWide(SB), $5184-16
 	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE         avx2
 	MOVQ        point+0(FP), AX
 	MOVQ        addend+8(FP), CX
 	VMOVDQU64   320(AX), Z0
-	VPSUBQ      (AX), Z0, Z0
-	VMOVDQU64   384(AX), Z1
-	VPSUBQ      64(AX), Z1, Z1
-	VMOVDQU64   448(AX), Z2
-	VPSUBQ      128(AX), Z2, Z2
-	VMOVDQU64   512(AX), Z3
-	VPSUBQ      192(AX), Z3, Z3
-	VMOVDQU64   576(AX), Z4
-	VPSUBQ      256(AX), Z4, Z4
-	VPADDQ      vector2<>+0(SB), Z0, Z0
-	VPADDQ      vector3<>+0(SB), Z1, Z1
+	VMOVDQU64   (AX), Z1
+	VPSUBQ      Z1, Z0, Z2
+	VMOVDQU64   384(AX), Z3
+	VMOVDQU64   64(AX), Z4
+	VPSUBQ      Z4, Z3, Z5
+	VMOVDQU64   448(AX), Z6
+	VMOVDQU64   128(AX), Z7
+	VPSUBQ      Z7, Z6, Z8
+	VMOVDQU64   512(AX), Z9
+	VMOVDQU64   192(AX), Z10
+	VPSUBQ      Z10, Z9, Z11
+	VMOVDQU64   576(AX), Z12
+	VMOVDQU64   256(AX), Z13
+	VPSUBQ      Z13, Z12, Z14
+	VPADDQ      Z1, Z0, Z0
+	VPADDQ      Z4, Z3, Z1
+	VPADDQ      Z7, Z6, Z3
 	VPADDQ      vector3<>+0(SB), Z2, Z2
-	VPADDQ      vector3<>+0(SB), Z3, Z3
-	VPADDQ      vector3<>+0(SB), Z4, Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
+	VMOVDQU64   vector2<>+0(SB), Z4
+	VPADDQ      Z4, Z5, Z5
+	VPADDQ      Z4, Z8, Z6
+	VPADDQ      Z4, Z11, Z7
+	VPADDQ      Z4, Z14, Z4
+	VPADDQ      Z10, Z9, Z8
+	VPADDQ      Z13, Z12, Z9
+	VMOVDQU64   vector0<>+0(SB), Z10
+	VPANDQ      Z10, Z0, Z11
+	VPANDQ      Z10, Z2, Z12
 	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
+	VPANDQ      Z10, Z5, Z13
+	VPSRLQ      $0x33, Z5, Z5
+	VPSRLQ      $0x33, Z4, Z14
+	VPANDQ      Z10, Z6, Z15
+	VPSRLQ      $0x33, Z6, Z6
+	VPANDQ      Z10, Z7, Z16
+	VPADDQ      Z2, Z13, Z2
+	VPSRLQ      $0x33, Z7, Z7
+	VPANDQ      Z10, Z4, Z4
+	VPSRLQ      $0x33, Z9, Z13
+	VMOVDQU64   vector1<>+0(SB), Z17
+	VPMADD52LUQ Z17, Z14, Z12
+	VPADDQ      Z5, Z15, Z5
+	VPADDQ      Z6, Z16, Z6
+	VPSRLQ      $0x33, Z0, Z0
+	VPADDQ      Z7, Z4, Z4
+	VPMADD52LUQ Z17, Z13, Z11
+	VPANDQ      Z10, Z1, Z7
+	VPSRLQ      $0x33, Z1, Z1
+	VPANDQ      Z10, Z3, Z13
 	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
+	VPANDQ      Z10, Z8, Z14
+	VPSRLQ      $0x33, Z8, Z8
+	VPADDQ      Z0, Z7, Z0
+	VPANDQ      Z10, Z9, Z7
+	VMOVDQU64   vector4<>+0(SB), Z9
+	VMOVDQU64   1216(CX), Z15
+	VMOVDQU64   960(AX), Z16
+	VMOVDQU64   Z9, Z18
+	VPMADD52HUQ Z16, Z15, Z18
+	VMOVDQU64   1024(AX), Z19
+	VMOVDQU64   Z9, Z20
+	VPMADD52HUQ Z19, Z15, Z20
+	VPADDQ      Z1, Z13, Z1
+	VPADDQ      Z3, Z14, Z3
+	VMOVDQU64   1088(AX), Z13
+	VMOVDQU64   Z9, Z14
+	VPMADD52HUQ Z13, Z15, Z14
+	VMOVDQU64   1152(AX), Z21
+	VMOVDQU64   Z9, Z22
+	VPMADD52HUQ Z21, Z15, Z22
+	VPADDQ      Z8, Z7, Z7
+	VMOVDQU64   1216(AX), Z8
+	VMOVDQU64   Z9, Z23
+	VPMADD52HUQ Z8, Z15, Z23
+	VMOVDQU64   1152(CX), Z24
+	VMOVDQU64   Z9, Z25
+	VPMADD52HUQ Z24, Z16, Z25
+	VMOVDQU64   1088(CX), Z26
+	VMOVDQU64   Z9, Z27
+	VPMADD52HUQ Z26, Z16, Z27
+	VMOVDQU64   1024(CX), Z28
+	VMOVDQU64   Z9, Z29
+	VPMADD52HUQ Z28, Z16, Z29
+	VPMADD52HUQ Z19, Z24, Z18
+	VPMADD52HUQ Z13, Z24, Z20
+	VPMADD52HUQ Z21, Z24, Z14
+	VPMADD52HUQ Z8, Z24, Z22
+	VPADDQ      Z23, Z23, Z23
+	VPMADD52HUQ Z19, Z26, Z25
+	VMOVDQU64   960(CX), Z30
+	VMOVDQU64   Z9, Z31
+	VPMADD52HUQ Z30, Z16, Z31
+	VPMADD52HUQ Z19, Z28, Z27
+	VPMADD52HUQ Z19, Z30, Z29
+	VPMADD52HUQ Z13, Z26, Z18
+	VPMADD52HUQ Z21, Z26, Z20
+	VPMADD52HUQ Z8, Z26, Z14
+	VPADDQ      Z22, Z22, Z22
+	VPMULLQ     Z17, Z23, Z23
+	VPMADD52HUQ Z13, Z28, Z25
+	VPADDQ      Z31, Z31, Z31
+	VMOVDQU64   Z9, Z10
+	VPMADD52LUQ Z16, Z30, Z10
+	VPMADD52LUQ Z8, Z15, Z22
+	VPMADD52HUQ Z13, Z30, Z27
+	VPADDQ      Z29, Z29, Z29
+	VPMADD52HUQ Z21, Z28, Z18
+	VPMADD52HUQ Z8, Z28, Z20
+	VPADDQ      Z14, Z14, Z14
+	VPMADD52LUQ Z16, Z26, Z29
+	VPMADD52LUQ Z16, Z28, Z31
+	VPMADD52HUQ Z21, Z30, Z25
 	LEAQ        63(SP), DX
 	ANDQ        $-64, DX
-	VMOVDQU64   Z6, (DX)
-	VMOVDQU64   Z0, 64(DX)
+	VMOVDQU64   Z7, (DX)
+	VMOVDQU64   256(CX), Z7
+	VMOVDQU64   Z3, 64(DX)
+	VMOVDQU64   Z9, Z3
+	VPMADD52HUQ Z7, Z12, Z3
+	VPMADD52LUQ Z21, Z15, Z14
+	VPMULLQ     Z17, Z22, Z22
+	VPADDQ      Z27, Z27, Z27
+	VPMADD52HUQ Z8, Z30, Z18
+	VPADDQ      Z20, Z20, Z20
 	VMOVDQU64   Z1, 128(DX)
-	VMOVDQU64   Z2, 192(DX)
-	VMOVDQU64   Z3, 256(DX)
-	VMOVDQU64   320(AX), Z0
-	VPADDQ      (AX), Z0, Z0
-	VMOVDQU64   384(AX), Z1
-	VPADDQ      64(AX), Z1, Z1
-	VMOVDQU64   448(AX), Z2
-	VPADDQ      128(AX), Z2, Z2
-	VMOVDQU64   512(AX), Z3
-	VPADDQ      192(AX), Z3, Z3
-	VMOVDQU64   576(AX), Z4
-	VPADDQ      256(AX), Z4, Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 320(DX)
-	VMOVDQU64   Z0, 384(DX)
-	VMOVDQU64   Z1, 448(DX)
-	VMOVDQU64   Z2, 512(DX)
-	VMOVDQU64   Z3, 576(DX)
-	VMOVDQU64   960(AX), Z0
-	VMOVDQU64   1024(AX), Z1
-	VMOVDQU64   1088(AX), Z2
-	VMOVDQU64   1152(AX), Z3
-	VMOVDQU64   1216(AX), Z4
-	VMOVDQU64   960(CX), Z5
-	VMOVDQU64   1024(CX), Z6
-	VMOVDQU64   1088(CX), Z7
-	VMOVDQU64   1152(CX), Z8
-	VMOVDQU64   1216(CX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	VMOVDQU64   (DX), Z5
-	VMOVDQU64   64(DX), Z6
-	VMOVDQU64   128(DX), Z7
-	VMOVDQU64   192(DX), Z8
-	VMOVDQU64   256(DX), Z9
-	VMOVDQU64   (CX), Z10
-	VMOVDQU64   64(CX), Z11
-	VMOVDQU64   128(CX), Z12
-	VMOVDQU64   192(CX), Z13
-	VMOVDQU64   256(CX), Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z5, Z14, Z15
-	VPMADD52HUQ Z6, Z13, Z15
-	VPMADD52HUQ Z7, Z12, Z15
-	VPMADD52HUQ Z8, Z11, Z15
-	VPMADD52HUQ Z9, Z10, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z6, Z14, Z16
-	VPMADD52LUQ Z7, Z13, Z16
-	VPMADD52LUQ Z8, Z12, Z16
-	VPMADD52LUQ Z9, Z11, Z16
-	VPADDQ      Z15, Z16, Z15
-	VPMULLQ     vector1<>+0(SB), Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52HUQ Z6, Z14, Z16
-	VPMADD52HUQ Z7, Z13, Z16
-	VPMADD52HUQ Z8, Z12, Z16
-	VPMADD52HUQ Z9, Z11, Z16
-	VPADDQ      Z16, Z16, Z16
-	VPXORQ      Z17, Z17, Z17
-	VPMADD52LUQ Z7, Z14, Z17
-	VPMADD52LUQ Z8, Z13, Z17
-	VPMADD52LUQ Z9, Z12, Z17
-	VPADDQ      Z16, Z17, Z16
-	VPMULLQ     vector1<>+0(SB), Z16, Z16
-	VPXORQ      Z17, Z17, Z17
-	VPMADD52HUQ Z7, Z14, Z17
-	VPMADD52HUQ Z8, Z13, Z17
-	VPMADD52HUQ Z9, Z12, Z17
-	VPADDQ      Z17, Z17, Z17
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52LUQ Z8, Z14, Z18
-	VPMADD52LUQ Z9, Z13, Z18
-	VPADDQ      Z17, Z18, Z17
-	VPMULLQ     vector1<>+0(SB), Z17, Z17
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52HUQ Z8, Z14, Z18
-	VPMADD52HUQ Z9, Z13, Z18
-	VPADDQ      Z18, Z18, Z18
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52LUQ Z9, Z14, Z19
-	VPADDQ      Z18, Z19, Z18
-	VPMULLQ     vector1<>+0(SB), Z18, Z18
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52HUQ Z9, Z14, Z19
-	VPADDQ      Z19, Z19, Z19
-	VPMULLQ     vector1<>+0(SB), Z19, Z19
-	VPXORQ      Z20, Z20, Z20
-	VPMADD52HUQ Z5, Z13, Z20
-	VPMADD52HUQ Z6, Z12, Z20
-	VPMADD52HUQ Z7, Z11, Z20
-	VPMADD52HUQ Z8, Z10, Z20
-	VPADDQ      Z20, Z20, Z20
-	VPXORQ      Z21, Z21, Z21
-	VPMADD52LUQ Z5, Z14, Z21
-	VPMADD52LUQ Z6, Z13, Z21
-	VPMADD52LUQ Z7, Z12, Z21
-	VPMADD52LUQ Z8, Z11, Z21
-	VPMADD52LUQ Z9, Z10, Z21
-	VPADDQ      Z20, Z21, Z9
-	VPADDQ      Z9, Z19, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z5, Z12, Z14
-	VPMADD52HUQ Z6, Z11, Z14
-	VPMADD52HUQ Z7, Z10, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52LUQ Z5, Z13, Z19
-	VPMADD52LUQ Z6, Z12, Z19
-	VPMADD52LUQ Z7, Z11, Z19
-	VPMADD52LUQ Z8, Z10, Z19
-	VPADDQ      Z14, Z19, Z8
-	VPADDQ      Z8, Z18, Z8
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z5, Z11, Z13
-	VPMADD52HUQ Z6, Z10, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z5, Z12, Z14
-	VPMADD52LUQ Z6, Z11, Z14
-	VPMADD52LUQ Z7, Z10, Z14
-	VPADDQ      Z13, Z14, Z7
-	VPADDQ      Z7, Z17, Z7
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z5, Z10, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z5, Z11, Z13
-	VPMADD52LUQ Z6, Z10, Z13
-	VPADDQ      Z12, Z13, Z6
-	VPADDQ      Z6, Z16, Z6
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z5, Z10, Z11
-	VPADDQ      Z11, Z15, Z5
-	VMOVDQU64   320(DX), Z10
-	VMOVDQU64   384(DX), Z11
-	VMOVDQU64   448(DX), Z12
-	VMOVDQU64   512(DX), Z13
-	VMOVDQU64   576(DX), Z14
-	VMOVDQU64   320(CX), Z15
-	VMOVDQU64   384(CX), Z16
-	VMOVDQU64   448(CX), Z17
-	VMOVDQU64   512(CX), Z18
-	VMOVDQU64   576(CX), Z19
-	VPXORQ      Z20, Z20, Z20
-	VPMADD52HUQ Z10, Z19, Z20
-	VPMADD52HUQ Z11, Z18, Z20
-	VPMADD52HUQ Z12, Z17, Z20
-	VPMADD52HUQ Z13, Z16, Z20
-	VPMADD52HUQ Z14, Z15, Z20
-	VPADDQ      Z20, Z20, Z20
-	VPXORQ      Z21, Z21, Z21
-	VPMADD52LUQ Z11, Z19, Z21
-	VPMADD52LUQ Z12, Z18, Z21
-	VPMADD52LUQ Z13, Z17, Z21
-	VPMADD52LUQ Z14, Z16, Z21
-	VPADDQ      Z20, Z21, Z20
-	VPMULLQ     vector1<>+0(SB), Z20, Z20
-	VPXORQ      Z21, Z21, Z21
-	VPMADD52HUQ Z11, Z19, Z21
-	VPMADD52HUQ Z12, Z18, Z21
-	VPMADD52HUQ Z13, Z17, Z21
-	VPMADD52HUQ Z14, Z16, Z21
-	VPADDQ      Z21, Z21, Z21
-	VPXORQ      Z22, Z22, Z22
-	VPMADD52LUQ Z12, Z19, Z22
-	VPMADD52LUQ Z13, Z18, Z22
-	VPMADD52LUQ Z14, Z17, Z22
-	VPADDQ      Z21, Z22, Z21
-	VPMULLQ     vector1<>+0(SB), Z21, Z21
-	VPXORQ      Z22, Z22, Z22
-	VPMADD52HUQ Z12, Z19, Z22
-	VPMADD52HUQ Z13, Z18, Z22
-	VPMADD52HUQ Z14, Z17, Z22
-	VPADDQ      Z22, Z22, Z22
-	VPXORQ      Z23, Z23, Z23
-	VPMADD52LUQ Z13, Z19, Z23
-	VPMADD52LUQ Z14, Z18, Z23
-	VPADDQ      Z22, Z23, Z22
-	VPMULLQ     vector1<>+0(SB), Z22, Z22
-	VPXORQ      Z23, Z23, Z23
-	VPMADD52HUQ Z13, Z19, Z23
-	VPMADD52HUQ Z14, Z18, Z23
-	VPADDQ      Z23, Z23, Z23
-	VPXORQ      Z24, Z24, Z24
-	VPMADD52LUQ Z14, Z19, Z24
-	VPADDQ      Z23, Z24, Z23
-	VPMULLQ     vector1<>+0(SB), Z23, Z23
-	VPXORQ      Z24, Z24, Z24
-	VPMADD52HUQ Z14, Z19, Z24
-	VPADDQ      Z24, Z24, Z24
-	VPMULLQ     vector1<>+0(SB), Z24, Z24
-	VPXORQ      Z25, Z25, Z25
-	VPMADD52HUQ Z10, Z18, Z25
-	VPMADD52HUQ Z11, Z17, Z25
-	VPMADD52HUQ Z12, Z16, Z25
-	VPMADD52HUQ Z13, Z15, Z25
+	VMOVDQU64   Z9, Z1
+	VPMADD52HUQ Z2, Z7, Z1
+	VPMADD52LUQ Z16, Z24, Z27
+	VPMADD52LUQ Z19, Z28, Z29
+	VPMADD52LUQ Z13, Z15, Z20
 	VPADDQ      Z25, Z25, Z25
-	VPXORQ      Z26, Z26, Z26
-	VPMADD52LUQ Z10, Z19, Z26
-	VPMADD52LUQ Z11, Z18, Z26
-	VPMADD52LUQ Z12, Z17, Z26
-	VPMADD52LUQ Z13, Z16, Z26
-	VPMADD52LUQ Z14, Z15, Z26
-	VPADDQ      Z25, Z26, Z14
-	VPADDQ      Z14, Z24, Z14
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52HUQ Z10, Z17, Z19
-	VPMADD52HUQ Z11, Z16, Z19
-	VPMADD52HUQ Z12, Z15, Z19
-	VPADDQ      Z19, Z19, Z19
-	VPXORQ      Z24, Z24, Z24
-	VPMADD52LUQ Z10, Z18, Z24
-	VPMADD52LUQ Z11, Z17, Z24
-	VPMADD52LUQ Z12, Z16, Z24
-	VPMADD52LUQ Z13, Z15, Z24
-	VPADDQ      Z19, Z24, Z13
-	VPADDQ      Z13, Z23, Z13
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52HUQ Z10, Z16, Z18
-	VPMADD52HUQ Z11, Z15, Z18
+	VPMADD52LUQ Z19, Z30, Z31
+	VPMADD52LUQ Z8, Z24, Z14
+	VMOVDQU64   Z0, 192(DX)
+	VMOVDQU64   192(CX), Z0
+	VPMADD52HUQ Z0, Z2, Z3
 	VPADDQ      Z18, Z18, Z18
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52LUQ Z10, Z17, Z19
-	VPMADD52LUQ Z11, Z16, Z19
-	VPMADD52LUQ Z12, Z15, Z19
-	VPADDQ      Z18, Z19, Z12
-	VPADDQ      Z12, Z22, Z12
-	VPXORQ      Z17, Z17, Z17
-	VPMADD52HUQ Z10, Z15, Z17
-	VPADDQ      Z17, Z17, Z17
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52LUQ Z10, Z16, Z18
-	VPMADD52LUQ Z11, Z15, Z18
-	VPADDQ      Z17, Z18, Z11
-	VPADDQ      Z11, Z21, Z11
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z10, Z15, Z16
-	VPADDQ      Z16, Z20, Z10
-	VPSUBQ      Z5, Z10, Z15
-	VPSUBQ      Z6, Z11, Z16
-	VPSUBQ      Z7, Z12, Z17
-	VPSUBQ      Z8, Z13, Z18
-	VPSUBQ      Z9, Z14, Z19
-	VPADDQ      vector43<>+0(SB), Z15, Z15
-	VPADDQ      vector44<>+0(SB), Z16, Z16
-	VPADDQ      vector44<>+0(SB), Z17, Z17
-	VPADDQ      vector44<>+0(SB), Z18, Z18
-	VPADDQ      vector44<>+0(SB), Z19, Z19
-	VPSRLQ      $0x33, Z19, Z20
-	VPANDQ      vector0<>+0(SB), Z15, Z21
-	VPMADD52LUQ vector1<>+0(SB), Z20, Z21
-	VPSRLQ      $0x33, Z15, Z15
-	VPANDQ      vector0<>+0(SB), Z16, Z20
-	VPADDQ      Z15, Z20, Z15
-	VPSRLQ      $0x33, Z16, Z16
-	VPANDQ      vector0<>+0(SB), Z17, Z20
-	VPADDQ      Z16, Z20, Z16
-	VPSRLQ      $0x33, Z17, Z17
-	VPANDQ      vector0<>+0(SB), Z18, Z20
-	VPADDQ      Z17, Z20, Z17
-	VPSRLQ      $0x33, Z18, Z18
-	VPANDQ      vector0<>+0(SB), Z19, Z19
-	VPADDQ      Z18, Z19, Z18
-	VMOVDQU64   Z21, 640(DX)
-	VMOVDQU64   Z15, 704(DX)
-	VMOVDQU64   Z16, 768(DX)
-	VMOVDQU64   Z17, 832(DX)
-	VMOVDQU64   Z18, 896(DX)
-	VPADDQ      Z5, Z10, Z5
-	VPADDQ      Z6, Z11, Z6
-	VPADDQ      Z7, Z12, Z7
-	VPADDQ      Z8, Z13, Z8
-	VPADDQ      Z9, Z14, Z9
-	VPSRLQ      $0x33, Z9, Z10
-	VPANDQ      vector0<>+0(SB), Z5, Z11
-	VPMADD52LUQ vector1<>+0(SB), Z10, Z11
-	VPSRLQ      $0x33, Z5, Z5
-	VPANDQ      vector0<>+0(SB), Z6, Z10
-	VPADDQ      Z5, Z10, Z5
-	VPSRLQ      $0x33, Z6, Z6
-	VPANDQ      vector0<>+0(SB), Z7, Z10
-	VPADDQ      Z6, Z10, Z6
-	VPSRLQ      $0x33, Z7, Z7
-	VPANDQ      vector0<>+0(SB), Z8, Z10
-	VPADDQ      Z7, Z10, Z7
-	VPSRLQ      $0x33, Z8, Z8
-	VPANDQ      vector0<>+0(SB), Z9, Z9
-	VPADDQ      Z8, Z9, Z8
-	VMOVDQU64   Z11, 960(DX)
-	VMOVDQU64   Z5, 1024(DX)
-	VMOVDQU64   Z6, 1088(DX)
-	VMOVDQU64   Z7, 1152(DX)
-	VMOVDQU64   Z8, 1216(DX)
-	VMOVDQU64   640(AX), Z5
-	VMOVDQU64   704(AX), Z6
-	VMOVDQU64   768(AX), Z7
-	VMOVDQU64   832(AX), Z8
-	VMOVDQU64   896(AX), Z9
-	VMOVDQU64   640(CX), Z10
-	VMOVDQU64   704(CX), Z11
-	VMOVDQU64   768(CX), Z12
-	VMOVDQU64   832(CX), Z13
-	VMOVDQU64   896(CX), Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z5, Z14, Z15
-	VPMADD52HUQ Z6, Z13, Z15
-	VPMADD52HUQ Z7, Z12, Z15
-	VPMADD52HUQ Z8, Z11, Z15
-	VPMADD52HUQ Z9, Z10, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z6, Z14, Z16
-	VPMADD52LUQ Z7, Z13, Z16
-	VPMADD52LUQ Z8, Z12, Z16
-	VPMADD52LUQ Z9, Z11, Z16
-	VPADDQ      Z15, Z16, Z15
-	VPMULLQ     vector1<>+0(SB), Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52HUQ Z6, Z14, Z16
-	VPMADD52HUQ Z7, Z13, Z16
-	VPMADD52HUQ Z8, Z12, Z16
-	VPMADD52HUQ Z9, Z11, Z16
+	VPMADD52LUQ Z16, Z15, Z25
+	VPMADD52HUQ Z5, Z0, Z1
+	VPMADD52LUQ Z19, Z26, Z27
+	VPMADD52LUQ Z13, Z30, Z29
+	VPMADD52LUQ Z19, Z15, Z18
+	VPMADD52LUQ Z21, Z24, Z20
+	VPMULLQ     Z17, Z14, Z14
+	VMOVDQU64   128(CX), Z15
+	VPMADD52HUQ Z15, Z5, Z3
+	VPMADD52LUQ Z19, Z24, Z25
+	VPMADD52HUQ Z6, Z15, Z1
+	VPMADD52LUQ Z13, Z28, Z27
+	VMOVDQU64   Z9, Z16
+	VPMADD52HUQ Z5, Z7, Z16
+	VPMADD52LUQ Z13, Z24, Z18
+	VPMADD52LUQ Z8, Z26, Z20
+	VPADDQ      Z29, Z14, Z14
+	VMOVDQU64   64(CX), Z19
+	VPMADD52HUQ Z19, Z6, Z3
+	VMOVDQU64   Z9, Z24
+	VPMADD52HUQ Z6, Z7, Z24
+	VPMADD52LUQ Z13, Z26, Z25
+	VPMADD52HUQ Z4, Z19, Z1
+	VPMADD52LUQ Z21, Z30, Z27
+	VPMADD52HUQ Z6, Z0, Z16
+	VPMADD52LUQ Z21, Z26, Z18
+	VPMULLQ     Z17, Z20, Z13
+	VMOVDQU64   (CX), Z20
+	VPMADD52HUQ Z20, Z4, Z3
+	VPMADD52HUQ Z4, Z0, Z24
+	VPMADD52LUQ Z21, Z28, Z25
+	VPADDQ      Z1, Z1, Z1
+	VMOVDQU64   Z9, Z21
+	VPMADD52HUQ Z4, Z7, Z21
+	VPADDQ      Z27, Z22, Z22
+	VPMADD52HUQ Z4, Z15, Z16
+	VMOVDQU64   Z9, Z26
+	VPMADD52HUQ Z12, Z0, Z26
+	VPMADD52LUQ Z8, Z28, Z18
+	VPADDQ      Z31, Z13, Z13
+	VPMADD52LUQ Z5, Z7, Z1
+	VPADDQ      Z3, Z3, Z3
+	VPADDQ      Z24, Z24, Z24
+	VMOVDQU64   Z9, Z27
+	VPMADD52HUQ Z12, Z15, Z27
+	VMOVDQU64   Z9, Z28
+	VPMADD52HUQ Z12, Z19, Z28
+	VPMADD52LUQ Z8, Z30, Z25
+	VPADDQ      Z21, Z21, Z8
+	VMOVDQU64   Z9, Z21
+	VPMADD52HUQ Z12, Z20, Z21
+	VPMADD52LUQ Z2, Z7, Z3
 	VPADDQ      Z16, Z16, Z16
-	VPXORQ      Z17, Z17, Z17
-	VPMADD52LUQ Z7, Z14, Z17
-	VPMADD52LUQ Z8, Z13, Z17
-	VPMADD52LUQ Z9, Z12, Z17
-	VPADDQ      Z16, Z17, Z16
-	VPMULLQ     vector1<>+0(SB), Z16, Z16
-	VPXORQ      Z17, Z17, Z17
-	VPMADD52HUQ Z7, Z14, Z17
-	VPMADD52HUQ Z8, Z13, Z17
-	VPMADD52HUQ Z9, Z12, Z17
-	VPADDQ      Z17, Z17, Z17
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52LUQ Z8, Z14, Z18
-	VPMADD52LUQ Z9, Z13, Z18
-	VPADDQ      Z17, Z18, Z17
-	VPMULLQ     vector1<>+0(SB), Z17, Z17
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52HUQ Z8, Z14, Z18
-	VPMADD52HUQ Z9, Z13, Z18
+	VPMADD52LUQ Z4, Z7, Z24
+	VPMULLQ     Z17, Z18, Z18
+	VPMADD52LUQ Z6, Z0, Z1
+	VPMADD52LUQ Z6, Z7, Z16
+	VPMULLQ     Z17, Z8, Z8
+	VPADDQ      Z25, Z23, Z23
+	VPMADD52HUQ Z2, Z15, Z26
+	VPMADD52HUQ Z2, Z19, Z27
+	VPADDQ      Z21, Z21, Z21
+	VPMADD52LUQ Z5, Z0, Z3
+	VPMULLQ     Z17, Z24, Z24
+	VPADDQ      Z10, Z18, Z10
+	VPMADD52LUQ Z4, Z15, Z1
+	VPMADD52HUQ Z2, Z20, Z28
+	VPMADD52LUQ Z4, Z0, Z16
+	VPMADD52LUQ Z12, Z19, Z21
+	VPMADD52HUQ Z5, Z19, Z26
+	VPMADD52HUQ Z5, Z20, Z27
+	VPMADD52LUQ Z6, Z15, Z3
+	VMOVDQU64   Z9, Z18
+	VPMADD52LUQ Z12, Z20, Z18
+	VPMULLQ     Z17, Z1, Z1
+	VPADDQ      Z28, Z28, Z25
+	VMOVDQU64   576(CX), Z28
+	VMOVDQU64   Z9, Z29
+	VPMADD52HUQ Z28, Z11, Z29
+	VPMULLQ     Z17, Z16, Z16
+	VPMADD52LUQ Z2, Z20, Z21
+	VPMADD52HUQ Z6, Z20, Z26
+	VPADDQ      Z27, Z27, Z27
+	VPMADD52LUQ Z12, Z15, Z25
+	VPMADD52LUQ Z4, Z19, Z3
+	VMOVDQU64   192(DX), Z30
+	VMOVDQU64   Z9, Z31
+	VPMADD52HUQ Z30, Z28, Z31
+	VPMADD52LUQ Z12, Z0, Z27
+	VMOVDQU64   Z23, 256(DX)
+	VMOVDQU64   512(CX), Z23
+	VPMADD52HUQ Z23, Z30, Z29
+	VPADDQ      Z21, Z1, Z1
+	VMOVDQU64   128(DX), Z21
+	VMOVDQU64   Z22, 320(DX)
+	VMOVDQU64   Z9, Z22
+	VPMADD52HUQ Z21, Z28, Z22
+	VMOVDQU64   Z14, 384(DX)
+	VMOVDQU64   64(DX), Z14
+	VMOVDQU64   Z13, 448(DX)
+	VMOVDQU64   Z9, Z13
+	VPMADD52HUQ Z14, Z28, Z13
+	VPADDQ      Z26, Z26, Z26
+	VPMADD52LUQ Z2, Z19, Z25
+	VMOVDQU64   Z10, 512(DX)
+	VMOVDQU64   (DX), Z10
+	VMOVDQU64   Z1, 576(DX)
+	VMOVDQU64   Z9, Z1
+	VPMADD52HUQ Z10, Z28, Z1
+	VPMULLQ     Z17, Z3, Z3
+	VPMADD52HUQ Z21, Z23, Z31
+	VPMADD52LUQ Z12, Z7, Z26
+	VPMADD52LUQ Z2, Z15, Z27
+	VMOVDQU64   448(CX), Z7
+	VPMADD52HUQ Z7, Z21, Z29
+	VPMADD52HUQ Z14, Z23, Z22
+	VPMADD52LUQ Z5, Z20, Z25
+	VPMADD52HUQ Z10, Z23, Z13
+	VPADDQ      Z1, Z1, Z1
+	VPADDQ      Z18, Z3, Z3
+	VPMADD52HUQ Z14, Z7, Z31
+	VMOVDQU64   Z9, Z12
+	VPMADD52HUQ Z11, Z23, Z12
+	VPMADD52LUQ Z2, Z0, Z26
+	VPMADD52LUQ Z5, Z19, Z27
+	VMOVDQU64   384(CX), Z0
+	VPMADD52HUQ Z0, Z14, Z29
+	VPMADD52HUQ Z10, Z7, Z22
+	VPADDQ      Z25, Z16, Z2
+	VPADDQ      Z13, Z13, Z13
+	VPMULLQ     Z17, Z1, Z1
+	VMOVDQU64   Z9, Z16
+	VPMADD52HUQ Z11, Z7, Z16
+	VPMADD52HUQ Z10, Z0, Z31
+	VPMADD52HUQ Z30, Z7, Z12
+	VPMADD52LUQ Z5, Z15, Z26
+	VPMADD52LUQ Z6, Z20, Z27
+	VMOVDQU64   320(CX), Z5
+	VPMADD52HUQ Z5, Z10, Z29
+	VPADDQ      Z22, Z22, Z15
+	VPMADD52LUQ Z10, Z28, Z13
+	VPMADD52HUQ Z30, Z0, Z16
+	VMOVDQU64   Z9, Z18
+	VPMADD52HUQ Z11, Z0, Z18
+	VPADDQ      Z31, Z31, Z22
+	VPMADD52LUQ Z14, Z28, Z15
+	VPMADD52HUQ Z21, Z0, Z12
+	VPMADD52LUQ Z6, Z19, Z26
+	VPADDQ      Z27, Z24, Z6
+	VMOVDQU64   Z9, Z19
+	VPMADD52HUQ Z11, Z5, Z19
+	VPADDQ      Z29, Z29, Z24
+	VPMADD52LUQ Z21, Z28, Z22
+	VPMULLQ     Z17, Z13, Z13
+	VPMADD52HUQ Z21, Z5, Z16
+	VPMADD52HUQ Z30, Z5, Z18
+	VPMADD52LUQ Z30, Z28, Z24
+	VPMADD52LUQ Z10, Z23, Z15
+	VPMADD52LUQ Z4, Z20, Z26
+	VPMADD52HUQ Z14, Z5, Z12
+	VPADDQ      Z19, Z19, Z4
+	VPMADD52LUQ Z14, Z23, Z22
+	VMOVDQU64   Z9, Z19
+	VPMADD52LUQ Z11, Z5, Z19
+	VPADDQ      Z16, Z16, Z16
 	VPADDQ      Z18, Z18, Z18
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52LUQ Z9, Z14, Z19
-	VPADDQ      Z18, Z19, Z18
-	VPMULLQ     vector1<>+0(SB), Z18, Z18
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52HUQ Z9, Z14, Z19
-	VPADDQ      Z19, Z19, Z19
-	VPMULLQ     vector1<>+0(SB), Z19, Z19
-	VPXORQ      Z20, Z20, Z20
-	VPMADD52HUQ Z5, Z13, Z20
-	VPMADD52HUQ Z6, Z12, Z20
-	VPMADD52HUQ Z7, Z11, Z20
-	VPMADD52HUQ Z8, Z10, Z20
-	VPADDQ      Z20, Z20, Z20
-	VPXORQ      Z21, Z21, Z21
-	VPMADD52LUQ Z5, Z14, Z21
-	VPMADD52LUQ Z6, Z13, Z21
-	VPMADD52LUQ Z7, Z12, Z21
-	VPMADD52LUQ Z8, Z11, Z21
-	VPMADD52LUQ Z9, Z10, Z21
-	VPADDQ      Z20, Z21, Z9
-	VPADDQ      Z9, Z19, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z5, Z12, Z14
-	VPMADD52HUQ Z6, Z11, Z14
-	VPMADD52HUQ Z7, Z10, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52LUQ Z5, Z13, Z19
-	VPMADD52LUQ Z6, Z12, Z19
-	VPMADD52LUQ Z7, Z11, Z19
-	VPMADD52LUQ Z8, Z10, Z19
-	VPADDQ      Z14, Z19, Z8
-	VPADDQ      Z8, Z18, Z8
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z5, Z11, Z13
-	VPMADD52HUQ Z6, Z10, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z5, Z12, Z14
-	VPMADD52LUQ Z6, Z11, Z14
-	VPMADD52LUQ Z7, Z10, Z14
-	VPADDQ      Z13, Z14, Z7
-	VPADDQ      Z7, Z17, Z7
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z5, Z10, Z12
+	VPMADD52LUQ Z11, Z0, Z4
+	VMOVDQU64   896(CX), Z20
+	VMOVDQU64   640(AX), Z25
+	VMOVDQU64   Z9, Z27
+	VPMADD52HUQ Z25, Z20, Z27
+	VPMADD52LUQ Z21, Z23, Z24
+	VPMULLQ     Z17, Z15, Z15
+	VPADDQ      Z26, Z8, Z8
 	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z5, Z11, Z13
-	VPMADD52LUQ Z6, Z10, Z13
-	VPADDQ      Z12, Z13, Z6
-	VPADDQ      Z6, Z16, Z6
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z5, Z10, Z11
-	VPADDQ      Z11, Z15, Z5
-	VPSUBQ      Z0, Z5, Z10
-	VPSUBQ      Z1, Z6, Z11
-	VPSUBQ      Z2, Z7, Z12
-	VPSUBQ      Z3, Z8, Z13
-	VPSUBQ      Z4, Z9, Z14
-	VPADDQ      vector21<>+0(SB), Z10, Z10
-	VPADDQ      vector22<>+0(SB), Z11, Z11
-	VPADDQ      vector22<>+0(SB), Z12, Z12
-	VPADDQ      vector22<>+0(SB), Z13, Z13
-	VPADDQ      vector22<>+0(SB), Z14, Z14
-	VPSRLQ      $0x33, Z14, Z15
-	VPANDQ      vector0<>+0(SB), Z10, Z16
-	VPMADD52LUQ vector1<>+0(SB), Z15, Z16
-	VPSRLQ      $0x33, Z10, Z10
-	VPANDQ      vector0<>+0(SB), Z11, Z15
-	VPADDQ      Z10, Z15, Z10
-	VPSRLQ      $0x33, Z11, Z11
-	VPANDQ      vector0<>+0(SB), Z12, Z15
-	VPADDQ      Z11, Z15, Z11
+	VPMADD52LUQ Z11, Z23, Z16
+	VPMADD52LUQ Z11, Z7, Z18
+	VPMADD52LUQ Z10, Z7, Z22
+	VMOVDQU64   704(AX), Z26
+	VMOVDQU64   Z9, Z29
+	VPMADD52HUQ Z26, Z20, Z29
+	VPMADD52LUQ Z11, Z28, Z12
+	VPMADD52LUQ Z30, Z5, Z4
+	VPMADD52LUQ Z14, Z7, Z24
+	VMOVDQU64   832(CX), Z11
+	VPMADD52HUQ Z11, Z26, Z27
+	VPMADD52LUQ Z30, Z7, Z16
+	VPMADD52LUQ Z30, Z0, Z18
+	VPMULLQ     Z17, Z22, Z22
+	VMOVDQU64   768(AX), Z28
+	VPMADD52HUQ Z28, Z11, Z29
+	VPMADD52LUQ Z30, Z23, Z12
+	VMOVDQU64   Z9, Z23
+	VPMADD52HUQ Z28, Z20, Z23
+	VPMADD52LUQ Z10, Z0, Z24
+	VMOVDQU64   768(CX), Z30
+	VPMADD52HUQ Z30, Z28, Z27
+	VPMADD52LUQ Z21, Z0, Z16
+	VPMADD52LUQ Z21, Z5, Z18
+	VPADDQ      Z4, Z22, Z4
+	VMOVDQU64   832(AX), Z22
+	VPMADD52HUQ Z22, Z30, Z29
+	VMOVDQU64   Z9, Z31
+	VPMADD52HUQ Z22, Z20, Z31
+	VPMADD52LUQ Z21, Z7, Z12
+	VPMADD52HUQ Z22, Z11, Z23
+	VPMULLQ     Z17, Z24, Z7
+	VMOVDQU64   576(DX), Z21
+	VPSUBQ      Z21, Z4, Z24
+	VPADDQ      Z21, Z4, Z4
+	VMOVDQU64   704(CX), Z21
+	VPMADD52HUQ Z21, Z22, Z27
+	VPMADD52LUQ Z14, Z5, Z16
+	VPADDQ      Z18, Z15, Z15
+	VMOVDQU64   896(AX), Z18
+	VMOVDQU64   Z9, Z17
+	VPMADD52HUQ Z18, Z20, Z17
+	VMOVDQU64   vector44<>+0(SB), Z22
+	VPADDQ      Z22, Z24, Z24
+	VMOVDQU64   vector0<>+0(SB), Z9
+	VPANDQ      Z9, Z4, Z25
+	VPSRLQ      $0x33, Z4, Z4
+	VPMADD52HUQ Z18, Z21, Z29
+	VPMADD52LUQ Z14, Z0, Z12
+	VPSUBQ      Z2, Z15, Z0
+	VPADDQ      Z2, Z15, Z2
+	VPMADD52HUQ Z18, Z30, Z23
+	VPADDQ      Z19, Z7, Z7
+	VPANDQ      Z9, Z24, Z14
+	VPSRLQ      $0x33, Z24, Z15
+	VMOVDQU64   640(CX), Z19
+	VPMADD52HUQ Z19, Z18, Z27
+	VPADDQ      Z16, Z13, Z13
+	VPADDQ      Z22, Z0, Z0
+	VPANDQ      Z9, Z2, Z16
+	VPSRLQ      $0x33, Z2, Z2
+	VPSUBQ      Z3, Z7, Z24
+	VPADDQ      Z3, Z7, Z3
+	VPADDQ      Z29, Z29, Z7
+	VPMADD52HUQ Z18, Z11, Z31
+	VPMADD52LUQ Z10, Z5, Z12
+	VPSUBQ      Z6, Z13, Z5
+	VPANDQ      Z9, Z0, Z10
+	VPSRLQ      $0x33, Z0, Z0
+	VPADDQ      vector45<>+0(SB), Z24, Z24
+	VPADDQ      Z6, Z13, Z6
+	VPANDQ      Z9, Z3, Z13
+	VPSRLQ      $0x33, Z3, Z3
+	VPADDQ      Z15, Z10, Z10
+	VPADDQ      Z22, Z5, Z5
+	VPADDQ      Z4, Z16, Z4
+	VPADDQ      Z27, Z27, Z15
+	VPANDQ      Z9, Z24, Z16
+	VPSRLQ      $0x33, Z24, Z24
+	VPADDQ      Z3, Z25, Z3
+	VPANDQ      Z9, Z6, Z25
+	VPADDQ      Z12, Z1, Z1
+	VPANDQ      Z9, Z5, Z12
+	VPSRLQ      $0x33, Z5, Z5
+	VPSRLQ      $0x33, Z6, Z6
+	VPADDQ      Z24, Z14, Z14
+	VPADDQ      Z2, Z25, Z2
+	VPMADD52LUQ Z26, Z20, Z15
+	VPMADD52LUQ Z28, Z20, Z7
+	VPSUBQ      Z8, Z1, Z24
+	VPADDQ      Z0, Z12, Z0
+	VPADDQ      Z8, Z1, Z1
+	VPADDQ      Z23, Z23, Z8
+	VPADDQ      Z31, Z31, Z12
+	VPADDQ      Z17, Z17, Z17
+	VMOVDQU64   vector4<>+0(SB), Z23
+	VMOVDQU64   640(AX), Z25
+	VMOVDQU64   Z23, Z27
+	VPMADD52HUQ Z25, Z11, Z27
+	VMOVDQU64   Z23, Z29
+	VPMADD52HUQ Z25, Z30, Z29
+	VPADDQ      Z22, Z24, Z22
+	VPSRLQ      $0x33, Z1, Z24
+	VPANDQ      Z9, Z1, Z1
+	VMOVDQU64   832(AX), Z31
+	VPMADD52LUQ Z31, Z20, Z8
+	VPMADD52LUQ Z28, Z11, Z15
+	VPMADD52LUQ Z31, Z11, Z7
+	VMOVDQU64   Z3, (DX)
+	VPSRLQ      $0x33, Z22, Z3
+	VPANDQ      Z9, Z22, Z22
+	VMOVDQU64   Z4, 64(DX)
+	VMOVDQU64   vector1<>+0(SB), Z4
+	VPMADD52LUQ Z4, Z24, Z13
+	VPADDQ      Z6, Z1, Z1
+	VPMADD52LUQ Z18, Z20, Z12
+	VPMULLQ     Z4, Z17, Z6
+	VPMADD52LUQ Z4, Z3, Z16
+	VPADDQ      Z5, Z22, Z3
+	VPMADD52LUQ Z18, Z11, Z8
+	VPMADD52LUQ Z31, Z30, Z15
+	VPMADD52LUQ Z18, Z30, Z7
+	VPMADD52HUQ Z26, Z30, Z27
+	VPMADD52HUQ Z26, Z21, Z29
+	VPMULLQ     Z4, Z12, Z5
+	VMOVDQU64   Z23, Z12
+	VPMADD52HUQ Z25, Z21, Z12
+	VPMULLQ     Z4, Z8, Z8
+	VMOVDQU64   Z23, Z17
+	VPMADD52HUQ Z25, Z19, Z17
+	VPMADD52LUQ Z18, Z21, Z15
+	VPMULLQ     Z4, Z7, Z7
+	VPMADD52HUQ Z28, Z21, Z27
+	VPMADD52HUQ Z28, Z19, Z29
+	VPMADD52HUQ Z26, Z19, Z12
+	VMOVDQU64   Z23, Z22
+	VPMADD52LUQ Z25, Z19, Z22
+	VPADDQ      Z17, Z17, Z17
+	VMOVDQU64   Z23, Z24
+	VPMADD52HUQ Z16, Z1, Z24
+	VMOVDQU64   Z6, 576(DX)
+	VMOVDQU64   Z23, Z6
+	VPMADD52HUQ Z14, Z1, Z6
+	VPMULLQ     Z4, Z15, Z15
+	VMOVDQU64   Z23, Z18
+	VPMADD52HUQ Z10, Z1, Z18
+	VPMADD52HUQ Z31, Z19, Z27
+	VPADDQ      Z29, Z29, Z29
+	VPMADD52LUQ Z25, Z21, Z17
+	VPADDQ      Z12, Z12, Z12
+	VMOVDQU64   Z5, 128(DX)
+	VMOVDQU64   Z23, Z5
+	VPMADD52HUQ Z0, Z1, Z5
+	VMOVDQU64   Z16, 192(DX)
+	VMOVDQU64   Z23, Z16
+	VPMADD52HUQ Z3, Z1, Z16
+	VPMADD52LUQ Z25, Z11, Z29
+	VPMADD52HUQ Z14, Z2, Z24
+	VPMADD52LUQ Z25, Z30, Z12
+	VPADDQ      Z22, Z15, Z15
+	VPMADD52HUQ Z10, Z2, Z6
+	VPADDQ      Z27, Z27, Z22
+	VPMADD52LUQ Z26, Z19, Z17
+	VPMADD52HUQ Z0, Z2, Z18
+	VMOVDQU64   512(DX), Z27
+	VMOVDQU64   Z14, 640(DX)
+	VPSUBQ      Z27, Z15, Z14
+	VPADDQ      Z27, Z15, Z15
+	VPMADD52HUQ Z3, Z2, Z5
+	VPADDQ      Z16, Z16, Z16
+	VPMADD52LUQ Z25, Z20, Z22
+	VPMADD52LUQ Z26, Z30, Z29
+	VPMADD52LUQ Z26, Z21, Z12
+	VPADDQ      vector23<>+0(SB), Z14, Z14
+	VPANDQ      Z9, Z15, Z20
+	VPSRLQ      $0x33, Z15, Z15
+	VPADDQ      Z17, Z7, Z7
+	VMOVDQU64   64(DX), Z17
+	VPMADD52HUQ Z17, Z10, Z24
+	VPMADD52HUQ Z0, Z17, Z6
+	VPANDQ      Z9, Z14, Z25
+	VPSRLQ      $0x33, Z14, Z14
+	VPMADD52HUQ Z3, Z17, Z18
+	VPADDQ      Z5, Z5, Z5
+	VPMADD52LUQ Z26, Z11, Z22
+	VPMADD52LUQ Z28, Z21, Z29
+	VMOVDQU64   448(DX), Z11
+	VPSUBQ      Z11, Z7, Z26
+	VPADDQ      Z11, Z7, Z7
+	VPMADD52LUQ Z28, Z19, Z12
+	VPMADD52LUQ Z3, Z1, Z5
+	VMOVDQU64   vector22<>+0(SB), Z11
+	VPADDQ      Z11, Z26, Z26
+	VPANDQ      Z9, Z7, Z27
+	VPSRLQ      $0x33, Z7, Z7
+	VMOVDQU64   Z25, 448(DX)
+	VMOVDQU64   (DX), Z25
+	VPMADD52HUQ Z25, Z0, Z24
+	VPMADD52HUQ Z3, Z25, Z6
+	VPADDQ      Z18, Z18, Z18
+	VPMULLQ     Z4, Z16, Z16
+	VPMADD52LUQ Z28, Z30, Z22
+	VPMADD52LUQ Z31, Z19, Z29
+	VPANDQ      Z9, Z26, Z28
+	VPSRLQ      $0x33, Z26, Z26
+	VPADDQ      Z12, Z8, Z8
+	VPADDQ      Z15, Z27, Z12
+	VPMADD52LUQ Z0, Z1, Z18
+	VPMULLQ     Z4, Z5, Z5
+	VPADDQ      Z14, Z28, Z14
+	VPMADD52HUQ Z3, Z13, Z24
+	VMOVDQU64   192(DX), Z15
+	VMOVDQU64   Z23, Z27
+	VPMADD52HUQ Z15, Z2, Z27
+	VMOVDQU64   384(DX), Z28
+	VPSUBQ      Z28, Z8, Z30
+	VPADDQ      Z28, Z8, Z8
+	VPADDQ      Z6, Z6, Z6
+	VMOVDQU64   Z23, Z28
+	VPMADD52HUQ Z15, Z17, Z28
+	VPMADD52LUQ Z31, Z21, Z22
+	VPADDQ      128(DX), Z29, Z21
+	VMOVDQU64   Z23, Z29
+	VPMADD52HUQ Z15, Z25, Z29
+	VPADDQ      Z11, Z30, Z30
+	VPANDQ      Z9, Z8, Z31
+	VPSRLQ      $0x33, Z8, Z8
+	VPMADD52LUQ Z10, Z1, Z6
+	VMOVDQU64   Z12, 128(DX)
+	VMOVDQU64   320(DX), Z12
+	VMOVDQU64   Z16, 384(DX)
+	VPSUBQ      Z12, Z21, Z16
+	VPADDQ      Z12, Z21, Z12
+	VPADDQ      Z24, Z24, Z21
+	VPMADD52LUQ Z3, Z2, Z18
+	VPANDQ      Z9, Z30, Z24
+	VPSRLQ      $0x33, Z30, Z30
+	VPADDQ      Z7, Z31, Z7
+	VMOVDQU64   640(DX), Z31
+	VPMADD52HUQ Z31, Z17, Z27
+	VPMADD52LUQ 896(AX), Z19, Z22
+	VPADDQ      Z11, Z16, Z16
+	VPANDQ      Z9, Z12, Z19
 	VPSRLQ      $0x33, Z12, Z12
-	VPANDQ      vector0<>+0(SB), Z13, Z15
-	VPADDQ      Z12, Z15, Z12
-	VPSRLQ      $0x33, Z13, Z13
-	VPANDQ      vector0<>+0(SB), Z14, Z14
-	VPADDQ      Z13, Z14, Z13
-	VMOVDQU64   Z16, 1280(DX)
-	VMOVDQU64   Z10, 1344(DX)
-	VMOVDQU64   Z11, 1408(DX)
-	VMOVDQU64   Z12, 1472(DX)
-	VMOVDQU64   Z13, 1536(DX)
-	VPADDQ      Z0, Z5, Z0
-	VPADDQ      Z1, Z6, Z1
-	VPADDQ      Z2, Z7, Z2
-	VPADDQ      Z3, Z8, Z3
-	VPADDQ      Z4, Z9, Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 1600(DX)
-	VMOVDQU64   Z0, 1664(DX)
-	VMOVDQU64   Z1, 1728(DX)
-	VMOVDQU64   Z2, 1792(DX)
-	VMOVDQU64   Z3, 1856(DX)
-	VMOVDQU64   640(DX), Z0
-	VMOVDQU64   704(DX), Z1
-	VMOVDQU64   768(DX), Z2
-	VMOVDQU64   832(DX), Z3
-	VMOVDQU64   896(DX), Z4
-	VMOVDQU64   960(DX), Z5
-	VMOVDQU64   1024(DX), Z6
-	VMOVDQU64   1088(DX), Z7
-	VMOVDQU64   1152(DX), Z8
-	VMOVDQU64   1216(DX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
+	VPADDQ      Z26, Z24, Z24
+	VPMADD52LUQ Z31, Z1, Z21
+	VPMADD52LUQ Z0, Z2, Z6
+	VPANDQ      Z9, Z16, Z26
+	VPSRLQ      $0x33, Z16, Z16
+	VPADDQ      Z8, Z19, Z8
+	VPMULLQ     Z4, Z18, Z18
+	VPMADD52HUQ Z10, Z25, Z27
+	VPMADD52HUQ Z31, Z25, Z28
+	VPADDQ      576(DX), Z22, Z19
+	VPADDQ      Z30, Z26, Z22
+	VPMADD52HUQ Z31, Z13, Z29
+	VMOVDQU64   Z23, Z26
+	VPMADD52HUQ Z15, Z13, Z26
+	VPMADD52LUQ Z10, Z2, Z21
+	VPMADD52LUQ Z3, Z17, Z6
+	VMOVDQU64   256(DX), Z30
+	VMOVDQU64   Z8, 576(DX)
+	VPSUBQ      Z30, Z19, Z8
+	VPADDQ      Z30, Z19, Z19
+	VMOVDQU64   Z23, Z30
+	VPMADD52LUQ Z15, Z13, Z30
+	VMOVDQU64   Z7, 256(DX)
+	VMOVDQU64   Z23, Z7
+	VPMADD52HUQ Z15, Z22, Z7
+	VPMADD52HUQ Z0, Z13, Z27
+	VPMADD52HUQ Z10, Z13, Z28
+	VPADDQ      Z11, Z8, Z8
+	VPSRLQ      $0x33, Z19, Z11
+	VPANDQ      Z9, Z19, Z19
+	VPADDQ      Z29, Z29, Z29
+	VPMADD52LUQ Z0, Z17, Z21
+	VPMULLQ     Z4, Z6, Z6
+	VPADDQ      Z26, Z26, Z26
+	VMOVDQU64   Z5, 320(DX)
+	VPSRLQ      $0x33, Z8, Z5
+	VPANDQ      Z9, Z8, Z8
+	VPMADD52LUQ Z4, Z11, Z20
+	VPADDQ      Z12, Z19, Z11
+	VPADDQ      Z27, Z27, Z12
+	VPADDQ      Z28, Z28, Z19
+	VPMADD52LUQ Z15, Z17, Z29
+	VPMADD52LUQ Z15, Z25, Z26
+	VMOVDQU64   448(DX), Z27
+	VPMADD52LUQ Z4, Z5, Z27
+	VPADDQ      Z16, Z8, Z5
+	VPMADD52HUQ Z31, Z24, Z7
+	VPMADD52LUQ Z3, Z25, Z21
+	VPMADD52LUQ Z15, Z1, Z12
+	VPMADD52LUQ Z15, Z2, Z19
+	VMOVDQU64   Z23, Z8
+	VPMADD52HUQ Z15, Z5, Z8
+	VPMADD52LUQ Z31, Z25, Z29
+	VPMADD52LUQ Z31, Z13, Z26
+	VMOVDQU64   Z23, Z16
+	VPMADD52HUQ Z31, Z5, Z16
+	VMOVDQU64   Z23, Z28
+	VPMADD52HUQ Z10, Z5, Z28
+	VPMULLQ     Z4, Z21, Z21
+	VPMADD52LUQ Z31, Z2, Z12
+	VPMADD52LUQ Z31, Z17, Z19
+	VPMADD52HUQ Z31, Z22, Z8
+	VPMADD52LUQ Z10, Z13, Z29
+	VPADDQ      Z26, Z6, Z6
+	VMOVDQU64   Z23, Z26
+	VPMADD52HUQ Z0, Z5, Z26
+	VPMADD52HUQ Z10, Z22, Z16
+	VPMADD52HUQ Z0, Z22, Z28
+	VPMADD52LUQ Z10, Z17, Z12
+	VPADDQ      Z30, Z21, Z21
+	VPANDQ      Z9, Z6, Z30
+	VPSRLQ      $0x33, Z6, Z6
+	VPMADD52LUQ Z10, Z25, Z19
+	VPMADD52HUQ Z10, Z24, Z8
+	VPADDQ      Z29, Z18, Z18
+	VPANDQ      Z9, Z21, Z29
+	VPSRLQ      $0x33, Z21, Z21
+	VPMADD52HUQ Z3, Z22, Z26
+	VPMADD52HUQ Z0, Z24, Z16
+	VPMADD52HUQ Z3, Z24, Z28
+	VPMADD52LUQ Z0, Z25, Z12
+	VPADDQ      Z21, Z30, Z21
+	VPANDQ      Z9, Z18, Z30
+	VPSRLQ      $0x33, Z18, Z18
+	VPMADD52LUQ Z0, Z13, Z19
+	VPMADD52HUQ Z0, Z14, Z8
+	VPADDQ      Z6, Z30, Z6
+	VPADDQ      Z26, Z26, Z26
+	VMOVDQU64   Z23, Z30
+	VPMADD52HUQ Z3, Z5, Z30
+	VPMADD52HUQ Z10, Z14, Z7
+	VPMADD52HUQ Z3, Z14, Z16
+	VPADDQ      Z28, Z28, Z28
+	VMOVDQU64   Z11, 448(DX)
+	VMOVDQU64   Z23, Z11
+	VPMADD52HUQ Z15, Z24, Z11
+	VPMADD52LUQ Z3, Z13, Z12
+	VPMADD52LUQ Z3, Z5, Z26
+	VPADDQ      320(DX), Z19, Z19
+	VPMADD52HUQ Z3, Z27, Z8
+	VPMADD52LUQ Z0, Z5, Z28
+	VPADDQ      Z30, Z30, Z30
+	VPMADD52HUQ Z0, Z27, Z7
+	VMOVDQU64   Z13, 320(DX)
+	VMOVDQU64   Z23, Z13
+	VPMADD52HUQ Z15, Z14, Z13
+	VPANDQ      Z9, Z19, Z25
+	VPSRLQ      $0x33, Z19, Z19
+	VPADDQ      Z16, Z16, Z16
+	VPMADD52HUQ Z31, Z14, Z11
+	VPADDQ      384(DX), Z12, Z12
+	VPMULLQ     Z4, Z26, Z26
+	VPMULLQ     Z4, Z30, Z30
+	VPADDQ      Z18, Z25, Z18
 	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
+	VPMADD52LUQ Z10, Z5, Z16
+	VPMADD52LUQ Z3, Z22, Z28
+	VPSRLQ      $0x33, Z12, Z25
+	VPANDQ      Z9, Z12, Z12
 	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 960(AX)
-	VMOVDQU64   Z0, 1024(AX)
-	VMOVDQU64   Z1, 1088(AX)
-	VMOVDQU64   Z2, 1152(AX)
-	VMOVDQU64   Z3, 1216(AX)
-	VMOVDQU64   640(DX), Z0
-	VMOVDQU64   704(DX), Z1
-	VMOVDQU64   768(DX), Z2
-	VMOVDQU64   832(DX), Z3
-	VMOVDQU64   896(DX), Z4
-	VMOVDQU64   1280(DX), Z5
-	VMOVDQU64   1344(DX), Z6
-	VMOVDQU64   1408(DX), Z7
-	VMOVDQU64   1472(DX), Z8
-	VMOVDQU64   1536(DX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
+	VPMADD52HUQ Z31, Z27, Z13
+	VPMADD52LUQ Z31, Z5, Z8
+	VPMADD52HUQ Z10, Z27, Z11
+	VPMADD52LUQ Z4, Z25, Z29
+	VPADDQ      Z19, Z12, Z12
+	VPMADD52LUQ Z15, Z5, Z7
+	VPMADD52LUQ Z0, Z22, Z16
+	VPMULLQ     Z4, Z28, Z19
 	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, (AX)
-	VMOVDQU64   Z0, 64(AX)
-	VMOVDQU64   Z1, 128(AX)
-	VMOVDQU64   Z2, 192(AX)
-	VMOVDQU64   Z3, 256(AX)
-	VMOVDQU64   1600(DX), Z0
-	VMOVDQU64   1664(DX), Z1
-	VMOVDQU64   1728(DX), Z2
-	VMOVDQU64   1792(DX), Z3
-	VMOVDQU64   1856(DX), Z4
-	VMOVDQU64   960(DX), Z5
-	VMOVDQU64   1024(DX), Z6
-	VMOVDQU64   1088(DX), Z7
-	VMOVDQU64   1152(DX), Z8
-	VMOVDQU64   1216(DX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
+	VMOVDQU64   Z23, Z25
+	VPMADD52HUQ Z15, Z27, Z25
+	VMOVDQU64   Z23, Z28
+	VPMADD52LUQ Z15, Z27, Z28
+	VPMADD52LUQ Z10, Z22, Z8
 	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
+	VMOVDQU64   Z5, 384(DX)
+	VMOVDQU64   Z23, Z5
+	VPMADD52HUQ Z20, Z1, Z5
+	VMOVDQU64   Z29, 960(AX)
+	VMOVDQU64   Z21, 1024(AX)
+	VMOVDQU64   Z6, 1088(AX)
+	VMOVDQU64   Z18, 1152(AX)
+	VMOVDQU64   Z12, 1216(AX)
+	VPMADD52LUQ Z3, Z24, Z16
+	VPMADD52LUQ Z31, Z22, Z7
+	VPMADD52LUQ Z15, Z22, Z11
+	VPMADD52LUQ Z15, Z24, Z13
+	VPADDQ      Z25, Z25, Z6
+	VPMADD52LUQ Z0, Z24, Z8
+	VMOVDQU64   128(DX), Z12
+	VPMADD52HUQ Z12, Z2, Z5
+	VPMADD52LUQ Z15, Z14, Z6
+	VMOVDQU64   Z23, Z15
+	VPMADD52HUQ Z12, Z1, Z15
+	VPMULLQ     Z4, Z16, Z16
+	VPMADD52LUQ Z10, Z24, Z7
+	VPMADD52LUQ Z31, Z24, Z11
+	VPMADD52LUQ Z31, Z14, Z13
+	VPMADD52LUQ Z3, Z14, Z8
+	VMOVDQU64   256(DX), Z18
+	VPMADD52HUQ Z18, Z17, Z5
+	VPMADD52LUQ Z31, Z27, Z6
+	VPMADD52HUQ Z18, Z2, Z15
+	VPMADD52LUQ Z0, Z14, Z7
+	VMOVDQU64   Z23, Z21
+	VPMADD52HUQ Z18, Z1, Z21
+	VPMADD52LUQ Z10, Z14, Z11
+	VPMADD52LUQ Z10, Z27, Z13
+	VPMULLQ     Z4, Z8, Z8
+	VMOVDQU64   576(DX), Z10
+	VMOVDQU64   (DX), Z25
+	VPMADD52HUQ Z25, Z10, Z5
+	VPADDQ      Z6, Z16, Z6
+	VPMADD52HUQ Z10, Z17, Z15
+	VMOVDQU64   Z23, Z16
+	VPMADD52HUQ Z10, Z1, Z16
+	VPMADD52LUQ Z3, Z27, Z7
+	VPMADD52HUQ Z10, Z2, Z21
+	VPMADD52LUQ Z0, Z27, Z11
+	VPADDQ      Z13, Z19, Z0
+	VPANDQ      Z9, Z6, Z3
+	VPSRLQ      $0x33, Z6, Z6
+	VPADDQ      Z28, Z8, Z8
+	VMOVDQU64   448(DX), Z13
+	VMOVDQU64   320(DX), Z19
+	VPMADD52HUQ Z19, Z13, Z5
+	VMOVDQU64   Z23, Z28
+	VPMADD52HUQ Z13, Z1, Z28
+	VPANDQ      Z9, Z0, Z29
 	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
+	VPMADD52HUQ Z13, Z25, Z15
+	VPMADD52HUQ Z13, Z2, Z16
+	VPADDQ      Z7, Z30, Z7
+	VPANDQ      Z9, Z8, Z30
+	VPSRLQ      $0x33, Z8, Z8
+	VPMADD52HUQ Z13, Z17, Z21
+	VPADDQ      Z11, Z26, Z11
+	VPADDQ      Z6, Z29, Z6
+	VMOVDQU64   Z23, Z26
+	VPMADD52HUQ Z20, Z2, Z26
+	VMOVDQU64   Z23, Z29
+	VPMADD52HUQ Z20, Z17, Z29
+	VPSRLQ      $0x33, Z7, Z31
+	VPADDQ      Z8, Z3, Z3
+	VPANDQ      Z9, Z7, Z7
+	VPADDQ      Z5, Z5, Z5
+	VPANDQ      Z9, Z11, Z8
+	VPSRLQ      $0x33, Z11, Z11
+	VPADDQ      Z15, Z15, Z15
+	VPADDQ      Z16, Z16, Z16
+	VPMADD52LUQ Z4, Z31, Z30
+	VPMADD52LUQ Z12, Z1, Z5
+	VPADDQ      Z21, Z21, Z21
+	VPADDQ      Z28, Z28, Z28
+	VPADDQ      Z0, Z8, Z0
+	VPADDQ      Z11, Z7, Z7
+	VPMADD52LUQ Z18, Z1, Z15
+	VPMADD52LUQ Z13, Z1, Z16
+	VPMADD52LUQ Z10, Z1, Z21
+	VPMULLQ     Z4, Z28, Z8
+	VPMADD52HUQ Z12, Z17, Z26
+	VPMADD52HUQ Z12, Z25, Z29
+	VMOVDQU64   Z30, (AX)
+	VMOVDQU64   Z3, 64(AX)
+	VMOVDQU64   Z6, 128(AX)
+	VMOVDQU64   Z0, 192(AX)
+	VMOVDQU64   Z7, 256(AX)
+	VPMADD52LUQ Z18, Z2, Z5
+	VPMADD52LUQ Z10, Z2, Z15
+	VPMADD52LUQ Z13, Z2, Z21
+	VPMULLQ     Z4, Z16, Z0
+	VPMADD52HUQ Z18, Z25, Z26
+	VPMADD52HUQ Z18, Z19, Z29
+	VMOVDQU64   Z23, Z3
+	VPMADD52HUQ Z20, Z25, Z3
+	VMOVDQU64   Z23, Z6
+	VPMADD52HUQ Z20, Z19, Z6
+	VPMADD52LUQ Z10, Z17, Z5
+	VPMADD52LUQ Z13, Z17, Z15
+	VPMULLQ     Z4, Z21, Z7
+	VMOVDQU64   Z23, Z11
+	VPMADD52LUQ Z20, Z19, Z11
+	VPMADD52HUQ Z10, Z19, Z26
+	VPADDQ      Z29, Z29, Z16
+	VMOVDQU64   Z23, Z21
+	VPMADD52HUQ Z27, Z13, Z21
+	VPMADD52HUQ Z12, Z19, Z3
+	VPADDQ      Z6, Z6, Z6
+	VMOVDQU64   Z23, Z28
+	VPMADD52HUQ Z14, Z13, Z28
+	VPMADD52LUQ Z13, Z25, Z5
+	VPMULLQ     Z4, Z15, Z15
+	VPMADD52LUQ Z20, Z2, Z16
+	VPMADD52LUQ Z20, Z25, Z6
+	VPADDQ      Z26, Z26, Z26
+	VPMADD52HUQ Z14, Z10, Z21
+	VMOVDQU64   Z23, Z29
+	VPMADD52HUQ Z24, Z13, Z29
+	VPADDQ      Z3, Z3, Z3
+	VPMADD52HUQ Z24, Z10, Z28
+	VMOVDQU64   Z23, Z30
+	VPMADD52HUQ Z22, Z13, Z30
+	VPMULLQ     Z4, Z5, Z5
+	VPMADD52LUQ Z20, Z1, Z26
+	VPMADD52LUQ Z12, Z17, Z16
+	VPMADD52LUQ Z20, Z17, Z3
+	VPMADD52LUQ Z12, Z19, Z6
+	VPMADD52HUQ Z24, Z18, Z21
+	VPMADD52HUQ Z22, Z18, Z28
+	VPMADD52HUQ Z22, Z10, Z29
+	VPMADD52LUQ Z12, Z2, Z26
+	VPADDQ      Z11, Z5, Z1
+	VMOVDQU64   384(DX), Z2
+	VPMADD52HUQ Z2, Z10, Z30
+	VPMADD52LUQ Z18, Z25, Z16
+	VPMADD52LUQ Z12, Z25, Z3
+	VPADDQ      Z6, Z15, Z5
+	VPANDQ      Z9, Z1, Z6
 	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
+	VPMADD52HUQ Z22, Z12, Z21
+	VPMADD52HUQ Z2, Z12, Z28
+	VPMADD52HUQ Z2, Z18, Z29
+	VPMADD52LUQ Z18, Z17, Z26
+	VPANDQ      Z9, Z5, Z11
+	VPSRLQ      $0x33, Z5, Z5
+	VPADDQ      Z30, Z30, Z15
+	VPMADD52LUQ Z10, Z19, Z16
+	VPMADD52LUQ Z18, Z19, Z3
+	VPADDQ      Z1, Z11, Z1
+	VPMADD52HUQ Z2, Z20, Z21
+	VPMADD52LUQ Z2, Z13, Z15
+	VPADDQ      Z28, Z28, Z11
+	VPADDQ      Z29, Z29, Z17
+	VMOVDQU64   Z23, Z28
+	VPMADD52HUQ Z2, Z13, Z28
+	VMOVDQU64   Z23, Z29
+	VPMADD52HUQ Z27, Z10, Z29
+	VPMADD52LUQ Z10, Z25, Z26
+	VMOVDQU64   Z23, Z25
+	VPMADD52HUQ Z27, Z18, Z25
+	VPADDQ      Z16, Z0, Z0
+	VPADDQ      Z3, Z7, Z3
+	VPMADD52LUQ Z24, Z13, Z11
+	VPMADD52LUQ Z22, Z13, Z17
+	VPADDQ      Z21, Z21, Z7
+	VPMULLQ     Z4, Z15, Z15
+	VMOVDQU64   Z23, Z16
+	VPMADD52HUQ Z27, Z12, Z16
+	VPANDQ      Z9, Z3, Z21
 	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
+	VPANDQ      Z9, Z0, Z30
+	VPSRLQ      $0x33, Z0, Z0
+	VPMADD52LUQ Z13, Z19, Z26
+	VPMADD52LUQ Z14, Z13, Z7
+	VPADDQ      Z28, Z28, Z19
+	VPADDQ      Z5, Z21, Z5
+	VPADDQ      Z3, Z30, Z3
+	VPMADD52LUQ Z22, Z10, Z11
+	VPMADD52LUQ Z2, Z10, Z17
+	VPMULLQ     Z4, Z19, Z19
+	VPMADD52HUQ Z14, Z18, Z29
+	VPMADD52HUQ Z14, Z12, Z25
+	VPMADD52HUQ Z14, Z20, Z16
+	VPADDQ      Z26, Z8, Z8
+	VPMADD52LUQ Z24, Z10, Z7
+	VMOVDQU64   Z23, Z21
+	VPMADD52HUQ Z27, Z20, Z21
+	VPMADD52LUQ Z2, Z18, Z11
+	VPMULLQ     Z4, Z17, Z17
+	VPSRLQ      $0x33, Z8, Z26
+	VPANDQ      Z9, Z8, Z8
+	VPMADD52HUQ Z24, Z12, Z29
+	VPMADD52LUQ Z27, Z20, Z23
+	VPMADD52HUQ Z24, Z20, Z25
+	VPADDQ      Z16, Z16, Z16
+	VPMADD52LUQ Z4, Z26, Z6
+	VPADDQ      Z0, Z8, Z0
+	VPMADD52LUQ Z22, Z18, Z7
+	VPADDQ      Z21, Z21, Z8
+	VPMULLQ     Z4, Z11, Z11
+	VPMADD52LUQ Z27, Z18, Z16
+	VPMADD52HUQ Z22, Z20, Z29
+	VPMADD52LUQ Z27, Z12, Z8
+	VPADDQ      Z25, Z25, Z21
 	VMOVDQU64   Z6, 320(AX)
-	VMOVDQU64   Z0, 384(AX)
-	VMOVDQU64   Z1, 448(AX)
-	VMOVDQU64   Z2, 512(AX)
-	VMOVDQU64   Z3, 576(AX)
-	VMOVDQU64   1280(DX), Z0
-	VMOVDQU64   1344(DX), Z1
-	VMOVDQU64   1408(DX), Z2
-	VMOVDQU64   1472(DX), Z3
-	VMOVDQU64   1536(DX), Z4
-	VMOVDQU64   1600(DX), Z5
-	VMOVDQU64   1664(DX), Z6
-	VMOVDQU64   1728(DX), Z7
-	VMOVDQU64   1792(DX), Z8
-	VMOVDQU64   1856(DX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
+	VMOVDQU64   Z1, 384(AX)
+	VMOVDQU64   Z5, 448(AX)
+	VMOVDQU64   Z3, 512(AX)
+	VMOVDQU64   Z0, 576(AX)
+	VPMADD52LUQ Z2, Z12, Z7
+	VPMADD52LUQ Z27, Z10, Z21
+	VPADDQ      Z29, Z29, Z0
+	VPMADD52LUQ Z14, Z12, Z16
+	VPMADD52LUQ Z14, Z20, Z8
+	VPMADD52LUQ Z27, Z13, Z0
+	VPMULLQ     Z4, Z7, Z1
+	VPMADD52LUQ Z14, Z18, Z21
+	VPMADD52LUQ Z24, Z20, Z16
+	VPADDQ      Z8, Z11, Z3
+	VPMADD52LUQ Z14, Z10, Z0
+	VPANDQ      Z9, Z3, Z5
 	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 640(AX)
-	VMOVDQU64   Z0, 704(AX)
-	VMOVDQU64   Z1, 768(AX)
+	VPMADD52LUQ Z24, Z12, Z21
+	VPADDQ      Z23, Z1, Z1
+	VPADDQ      Z16, Z17, Z6
+	VPANDQ      Z9, Z1, Z7
+	VPSRLQ      $0x33, Z1, Z1
+	VPMADD52LUQ Z24, Z18, Z0
+	VPANDQ      Z9, Z6, Z8
+	VPSRLQ      $0x33, Z6, Z6
+	VPMADD52LUQ Z22, Z20, Z21
+	VPADDQ      Z1, Z5, Z1
+	VPADDQ      Z3, Z8, Z3
+	VPMADD52LUQ Z22, Z12, Z0
+	VPADDQ      Z21, Z15, Z5
+	VPANDQ      Z9, Z5, Z8
+	VPSRLQ      $0x33, Z5, Z5
+	VPMADD52LUQ Z2, Z20, Z0
+	VPADDQ      Z6, Z8, Z2
+	VPADDQ      Z0, Z19, Z0
+	VPSRLQ      $0x33, Z0, Z6
+	VPANDQ      Z9, Z0, Z0
+	VPMADD52LUQ Z4, Z6, Z7
+	VPADDQ      Z5, Z0, Z0
+	VMOVDQU64   Z7, 640(AX)
+	VMOVDQU64   Z1, 704(AX)
+	VMOVDQU64   Z3, 768(AX)
 	VMOVDQU64   Z2, 832(AX)
-	VMOVDQU64   Z3, 896(AX)
+	VMOVDQU64   Z0, 896(AX)
 	VZEROUPPER
 	RET
 
@@ -5218,7 +5061,7 @@ avx2:
 loop1:
 	MOVQ     point+0(FP), CX
 	MOVQ     addend+8(FP), DX
-	LEAQ     2047(SP), BX
+	LEAQ     831(SP), BX
 	ANDQ     $-64, BX
 	VMOVDQU  320(CX)(AX*8), Y0
 	VMOVDQU  (CX)(AX*8), Y1
@@ -5235,84 +5078,84 @@ loop1:
 	VMOVDQU  576(CX)(AX*8), Y12
 	VMOVDQU  256(CX)(AX*8), Y13
 	VPSUBQ   Y13, Y12, Y14
-	VPADDQ   vector2<>+0(SB), Y2, Y2
-	VMOVDQU  vector3<>+0(SB), Y15
-	VPADDQ   Y15, Y5, Y5
-	VPADDQ   Y15, Y8, Y8
-	VPADDQ   Y15, Y11, Y11
+	VMOVDQU  vector2<>+0(SB), Y15
 	VPADDQ   Y15, Y14, Y14
-	VPSRLQ   $0x33, Y14, Y15
-	VMOVDQU  vector0<>+0(SB), Y12
-	VPAND    Y12, Y2, Y13
-	VPMULUDQ vector1<>+0(SB), Y15, Y15
-	VPADDQ   Y15, Y13, Y13
+	VPSRLQ   $0x33, Y14, Y12
+	VPADDQ   vector3<>+0(SB), Y2, Y2
+	VMOVDQU  vector0<>+0(SB), Y13
+	VPAND    Y13, Y2, Y9
+	VPMULUDQ vector1<>+0(SB), Y12, Y12
+	VPADDQ   Y12, Y9, Y9
 	VPSRLQ   $0x33, Y2, Y2
-	VPAND    Y12, Y5, Y15
-	VPADDQ   Y2, Y15, Y2
+	VPADDQ   Y15, Y5, Y5
+	VPAND    Y13, Y5, Y12
+	VPADDQ   Y2, Y12, Y2
 	VPSRLQ   $0x33, Y5, Y5
-	VPAND    Y12, Y8, Y15
-	VPADDQ   Y5, Y15, Y5
+	VPADDQ   Y15, Y8, Y8
+	VPAND    Y13, Y8, Y12
+	VPADDQ   Y5, Y12, Y5
 	VPSRLQ   $0x33, Y8, Y8
-	VPAND    Y12, Y11, Y15
-	VPADDQ   Y8, Y15, Y8
+	VPADDQ   Y15, Y11, Y11
+	VPAND    Y13, Y11, Y12
+	VPADDQ   Y8, Y12, Y8
 	VPSRLQ   $0x33, Y11, Y11
-	VPAND    Y12, Y14, Y14
-	VPADDQ   Y11, Y14, Y11
+	VPAND    Y13, Y14, Y12
+	VPADDQ   Y11, Y12, Y11
 	VPADDQ   Y1, Y0, Y0
 	VPADDQ   Y4, Y3, Y1
 	VPADDQ   Y7, Y6, Y3
-	VPADDQ   Y10, Y9, Y4
+	VPADDQ   512(CX)(AX*8), Y10, Y4
 	VMOVDQU  576(CX)(AX*8), Y6
 	VPADDQ   256(CX)(AX*8), Y6, Y6
 	VPSRLQ   $0x33, Y6, Y7
-	VPAND    Y12, Y0, Y9
-	VMOVDQU  vector1<>+0(SB), Y10
-	VPMULUDQ Y10, Y7, Y7
-	VPADDQ   Y7, Y9, Y7
+	VPAND    Y13, Y0, Y10
+	VMOVDQU  vector1<>+0(SB), Y12
+	VPMULUDQ Y12, Y7, Y7
+	VPADDQ   Y7, Y10, Y7
 	VPSRLQ   $0x33, Y0, Y0
-	VPAND    Y12, Y1, Y9
-	VPADDQ   Y0, Y9, Y0
+	VPAND    Y13, Y1, Y10
+	VPADDQ   Y0, Y10, Y0
 	VPSRLQ   $0x33, Y1, Y1
-	VPAND    Y12, Y3, Y9
-	VPADDQ   Y1, Y9, Y1
+	VPAND    Y13, Y3, Y10
+	VPADDQ   Y1, Y10, Y1
 	VPSRLQ   $0x33, Y3, Y3
-	VPAND    Y12, Y4, Y9
-	VPADDQ   Y3, Y9, Y3
+	VPAND    Y13, Y4, Y10
+	VPADDQ   Y3, Y10, Y3
 	VPSRLQ   $0x33, Y4, Y4
-	VPAND    Y12, Y6, Y6
+	VPAND    Y13, Y6, Y6
 	VPADDQ   Y4, Y6, Y4
-	VMOVDQU  vector4<>+0(SB), Y6
-	VPOR     960(CX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 160(BX)
-	VPOR     1024(CX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 192(BX)
-	VPOR     1088(CX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 224(BX)
-	VPOR     1152(CX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 256(BX)
-	VPOR     1216(CX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 288(BX)
-	VPOR     960(DX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 320(BX)
-	VPOR     1024(DX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 352(BX)
-	VPOR     1088(DX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 384(BX)
-	VPOR     1152(DX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 416(BX)
-	VPOR     1216(DX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 448(BX)
-	VPOR     Y6, Y13, Y9
+	VMOVDQU  vector5<>+0(SB), Y6
+	VPOR     960(CX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 160(BX)
+	VPOR     1024(CX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 192(BX)
+	VPOR     1088(CX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 224(BX)
+	VPOR     1152(CX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 256(BX)
+	VPOR     1216(CX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 288(BX)
+	VPOR     960(DX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 320(BX)
+	VPOR     1024(DX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 352(BX)
+	VPOR     1088(DX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 384(BX)
+	VPOR     1152(DX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 416(BX)
+	VPOR     1216(DX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 448(BX)
+	VPOR     Y6, Y9, Y9
 	VSUBPD   Y6, Y9, Y9
 	VMOVDQU  Y9, 640(BX)
 	VPOR     Y6, Y2, Y2
@@ -5406,12 +5249,12 @@ loop1:
 	MOVQ     $0x00000004, SI
 
 loop2:
-	VMOVDQU      vector5<>+0(SB), Y0
+	VMOVDQU      vector6<>+0(SB), Y0
 	VMOVDQU      448(DX), Y1
 	VMOVDQU      160(DX), Y2
 	VMOVDQU      Y0, Y3
 	VFMADD231PD  Y2, Y1, Y3
-	VMOVDQU      vector6<>+0(SB), Y4
+	VMOVDQU      vector7<>+0(SB), Y4
 	VSUBPD       Y4, Y3, Y5
 	VFNMADD231PD Y2, Y1, Y5
 	VMOVDQU      416(DX), Y6
@@ -5594,7 +5437,7 @@ loop2:
 	VPADDQ       Y0, Y0, Y0
 	VPSUBQ       Y7, Y0, Y0
 	VPADDQ       3904(BX), Y0, Y0
-	VMOVDQU      vector7<>+0(SB), Y2
+	VMOVDQU      vector8<>+0(SB), Y2
 	VPSUBQ       Y4, Y2, Y2
 	VPADDQ       3872(BX), Y2, Y2
 	VMOVDQU      Y2, (DX)
@@ -5620,237 +5463,235 @@ loop2:
 	VMOVDQU      1088(BX), Y12
 	VMOVDQU      608(BX), Y13
 	VPSUBQ       Y13, Y12, Y14
-	VMOVDQU      vector25<>+0(SB), Y15
-	VPADDQ       Y15, Y2, Y2
 	VMOVDQU      vector26<>+0(SB), Y15
-	VPADDQ       Y15, Y5, Y5
-	VPADDQ       Y15, Y8, Y8
-	VPADDQ       Y15, Y11, Y11
 	VPADDQ       Y15, Y14, Y14
-	VPSRLQ       $0x33, Y14, Y15
-	VMOVDQU      vector0<>+0(SB), Y12
-	VPAND        Y12, Y2, Y13
-	VPMULUDQ     vector1<>+0(SB), Y15, Y15
-	VPADDQ       Y15, Y13, Y13
+	VPSRLQ       $0x33, Y14, Y12
+	VPADDQ       vector27<>+0(SB), Y2, Y2
+	VMOVDQU      vector0<>+0(SB), Y13
+	VPAND        Y13, Y2, Y9
+	VPMULUDQ     vector1<>+0(SB), Y12, Y12
+	VPADDQ       Y12, Y9, Y9
 	VPSRLQ       $0x33, Y2, Y2
-	VPAND        Y12, Y5, Y15
-	VPADDQ       Y2, Y15, Y2
+	VPADDQ       Y15, Y5, Y5
+	VPAND        Y13, Y5, Y12
+	VPADDQ       Y2, Y12, Y2
 	VPSRLQ       $0x33, Y5, Y5
-	VPAND        Y12, Y8, Y15
-	VPADDQ       Y5, Y15, Y5
+	VPADDQ       Y15, Y8, Y8
+	VPAND        Y13, Y8, Y12
+	VPADDQ       Y5, Y12, Y5
 	VPSRLQ       $0x33, Y8, Y8
-	VPAND        Y12, Y11, Y15
-	VPADDQ       Y8, Y15, Y8
+	VPADDQ       Y15, Y11, Y11
+	VPAND        Y13, Y11, Y12
+	VPADDQ       Y8, Y12, Y8
 	VPSRLQ       $0x33, Y11, Y11
-	VPAND        Y12, Y14, Y14
-	VPADDQ       Y11, Y14, Y11
+	VPAND        Y13, Y14, Y12
+	VPADDQ       Y11, Y12, Y11
 	VPADDQ       Y1, Y0, Y0
 	VPADDQ       Y4, Y3, Y1
 	VPADDQ       Y7, Y6, Y3
-	VPADDQ       Y10, Y9, Y4
+	VPADDQ       1056(BX), Y10, Y4
 	VMOVDQU      1088(BX), Y6
 	VPADDQ       608(BX), Y6, Y6
-	VMOVDQU      vector27<>+0(SB), Y7
-	VPADDQ       Y7, Y0, Y0
-	VMOVDQU      vector28<>+0(SB), Y9
-	VPADDQ       Y9, Y1, Y1
-	VMOVDQU      vector29<>+0(SB), Y10
-	VPADDQ       Y10, Y3, Y3
-	VMOVDQU      vector30<>+0(SB), Y14
-	VPADDQ       Y14, Y4, Y4
-	VMOVDQU      vector31<>+0(SB), Y15
-	VPADDQ       Y15, Y6, Y6
+	VMOVDQU      vector28<>+0(SB), Y7
+	VPADDQ       Y7, Y6, Y6
+	VPSRLQ       $0x33, Y6, Y10
+	VMOVDQU      vector29<>+0(SB), Y12
+	VPADDQ       Y12, Y0, Y0
+	VPAND        Y13, Y0, Y14
 	VMOVDQU      Y11, 3936(BX)
-	VPSRLQ       $0x33, Y6, Y11
-	VMOVDQU      Y8, 3968(BX)
-	VPAND        Y12, Y0, Y8
-	VMOVDQU      Y5, 4000(BX)
-	VMOVDQU      vector1<>+0(SB), Y5
-	VPMULUDQ     Y5, Y11, Y11
-	VPADDQ       Y11, Y8, Y8
+	VMOVDQU      vector1<>+0(SB), Y11
+	VPMULUDQ     Y11, Y10, Y10
+	VPADDQ       Y10, Y14, Y10
 	VPSRLQ       $0x33, Y0, Y0
-	VPAND        Y12, Y1, Y11
-	VPADDQ       Y0, Y11, Y0
+	VMOVDQU      vector30<>+0(SB), Y14
+	VPADDQ       Y14, Y1, Y1
+	VMOVDQU      Y10, 3968(BX)
+	VPAND        Y13, Y1, Y10
+	VPADDQ       Y0, Y10, Y0
 	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y12, Y3, Y11
-	VPADDQ       Y1, Y11, Y1
-	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y12, Y4, Y11
-	VPADDQ       Y3, Y11, Y3
-	VPSRLQ       $0x33, Y4, Y4
-	VPAND        Y12, Y6, Y6
-	VPADDQ       Y4, Y6, Y4
-	VMOVDQU      1440(BX), Y6
-	VMOVDQU      (BX), Y11
-	VMOVDQU      Y4, 4032(BX)
-	VPSUBQ       Y11, Y6, Y4
-	VMOVDQU      Y3, 4064(BX)
-	VMOVDQU      1472(BX), Y3
-	VMOVDQU      Y1, 4096(BX)
-	VMOVDQU      32(BX), Y1
-	VMOVDQU      Y0, 4128(BX)
-	VPSUBQ       Y1, Y3, Y0
-	VMOVDQU      Y8, 4160(BX)
-	VMOVDQU      1504(BX), Y8
+	VMOVDQU      vector31<>+0(SB), Y10
+	VPADDQ       Y10, Y3, Y3
+	VMOVDQU      Y0, 4000(BX)
+	VPAND        Y13, Y3, Y0
+	VPADDQ       Y1, Y0, Y0
+	VPSRLQ       $0x33, Y3, Y1
+	VMOVDQU      vector32<>+0(SB), Y3
+	VPADDQ       Y3, Y4, Y4
+	VMOVDQU      Y0, 4032(BX)
+	VPAND        Y13, Y4, Y0
+	VPADDQ       Y1, Y0, Y0
+	VPSRLQ       $0x33, Y4, Y1
+	VPAND        Y13, Y6, Y4
+	VPADDQ       Y1, Y4, Y1
+	VMOVDQU      1440(BX), Y4
+	VMOVDQU      (BX), Y6
+	VMOVDQU      Y1, 4064(BX)
+	VPSUBQ       Y6, Y4, Y1
+	VMOVDQU      Y0, 4096(BX)
+	VMOVDQU      1472(BX), Y0
+	VMOVDQU      Y8, 4128(BX)
+	VMOVDQU      32(BX), Y8
+	VMOVDQU      Y5, 4160(BX)
+	VPSUBQ       Y8, Y0, Y5
 	VMOVDQU      Y2, 4192(BX)
-	VMOVDQU      64(BX), Y2
-	VMOVDQU      Y13, 4224(BX)
-	VPSUBQ       Y2, Y8, Y13
-	VMOVDQU      1536(BX), Y15
+	VMOVDQU      1504(BX), Y2
+	VMOVDQU      Y9, 4224(BX)
+	VMOVDQU      64(BX), Y9
+	VPSUBQ       Y9, Y2, Y3
+	VMOVDQU      1536(BX), Y10
 	VMOVDQU      96(BX), Y14
-	VPSUBQ       Y14, Y15, Y10
-	VMOVDQU      1568(BX), Y9
-	VMOVDQU      128(BX), Y7
-	VPSUBQ       Y7, Y9, Y7
-	VPADDQ       vector25<>+0(SB), Y4, Y4
-	VMOVDQU      vector26<>+0(SB), Y9
-	VPADDQ       Y9, Y0, Y0
-	VPADDQ       Y9, Y13, Y13
-	VPADDQ       Y9, Y10, Y10
-	VPADDQ       Y9, Y7, Y7
-	VPSRLQ       $0x33, Y7, Y9
-	VPAND        Y12, Y4, Y14
-	VPMULUDQ     Y5, Y9, Y9
-	VPADDQ       Y9, Y14, Y9
-	VPSRLQ       $0x33, Y4, Y4
-	VPAND        Y12, Y0, Y14
-	VPADDQ       Y4, Y14, Y4
-	VPSRLQ       $0x33, Y0, Y0
-	VPAND        Y12, Y13, Y14
-	VPADDQ       Y0, Y14, Y0
-	VPSRLQ       $0x33, Y13, Y13
-	VPAND        Y12, Y10, Y14
-	VPADDQ       Y13, Y14, Y13
-	VPSRLQ       $0x33, Y10, Y10
-	VPAND        Y12, Y7, Y7
-	VPADDQ       Y10, Y7, Y7
-	VPADDQ       Y11, Y6, Y6
-	VPADDQ       Y1, Y3, Y1
-	VPADDQ       Y2, Y8, Y2
-	VPADDQ       96(BX), Y15, Y3
+	VPSUBQ       Y14, Y10, Y12
+	VMOVDQU      1568(BX), Y7
+	VPSUBQ       128(BX), Y7, Y7
+	VPADDQ       Y15, Y7, Y7
+	VPSRLQ       $0x33, Y7, Y10
+	VPADDQ       vector27<>+0(SB), Y1, Y1
+	VPAND        Y13, Y1, Y14
+	VPMULUDQ     Y11, Y10, Y10
+	VPADDQ       Y10, Y14, Y10
+	VPSRLQ       $0x33, Y1, Y1
+	VPADDQ       Y15, Y5, Y5
+	VPAND        Y13, Y5, Y14
+	VPADDQ       Y1, Y14, Y1
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y15, Y3, Y3
+	VPAND        Y13, Y3, Y14
+	VPADDQ       Y5, Y14, Y5
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y15, Y12, Y12
+	VPAND        Y13, Y12, Y14
+	VPADDQ       Y3, Y14, Y3
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        Y13, Y7, Y7
+	VPADDQ       Y12, Y7, Y7
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y9, Y2, Y2
+	VMOVDQU      1536(BX), Y6
+	VPADDQ       96(BX), Y6, Y6
 	VMOVDQU      1568(BX), Y8
 	VPADDQ       128(BX), Y8, Y8
-	VPADDQ       vector27<>+0(SB), Y6, Y6
-	VPADDQ       vector28<>+0(SB), Y1, Y1
-	VPADDQ       vector29<>+0(SB), Y2, Y2
-	VPADDQ       vector30<>+0(SB), Y3, Y3
-	VPADDQ       vector31<>+0(SB), Y8, Y8
-	VPSRLQ       $0x33, Y8, Y10
-	VPAND        Y12, Y6, Y11
-	VPMULUDQ     Y5, Y10, Y10
-	VPADDQ       Y10, Y11, Y10
-	VPSRLQ       $0x33, Y6, Y6
-	VPAND        Y12, Y1, Y11
-	VPADDQ       Y6, Y11, Y6
-	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y12, Y2, Y11
-	VPADDQ       Y1, Y11, Y1
+	VPADDQ       vector28<>+0(SB), Y8, Y8
+	VPSRLQ       $0x33, Y8, Y9
+	VPADDQ       vector29<>+0(SB), Y4, Y4
+	VPAND        Y13, Y4, Y12
+	VPMULUDQ     Y11, Y9, Y9
+	VPADDQ       Y9, Y12, Y9
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       vector30<>+0(SB), Y0, Y0
+	VPAND        Y13, Y0, Y12
+	VPADDQ       Y4, Y12, Y4
+	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       vector31<>+0(SB), Y2, Y2
+	VPAND        Y13, Y2, Y12
+	VPADDQ       Y0, Y12, Y0
 	VPSRLQ       $0x33, Y2, Y2
-	VPAND        Y12, Y3, Y11
-	VPADDQ       Y2, Y11, Y2
-	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y12, Y8, Y8
-	VPADDQ       Y3, Y8, Y3
-	VMOVDQU      vector4<>+0(SB), Y8
-	VPOR         4224(BX), Y8, Y11
-	VSUBPD       Y8, Y11, Y11
-	VMOVDQU      Y11, 2080(BX)
+	VPADDQ       vector32<>+0(SB), Y6, Y6
+	VPAND        Y13, Y6, Y12
+	VPADDQ       Y2, Y12, Y2
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y13, Y8, Y8
+	VPADDQ       Y6, Y8, Y6
+	VMOVDQU      vector5<>+0(SB), Y8
+	VPOR         4224(BX), Y8, Y12
+	VSUBPD       Y8, Y12, Y12
+	VMOVDQU      Y12, 2080(BX)
 	VPOR         4192(BX), Y8, Y14
 	VSUBPD       Y8, Y14, Y14
 	VMOVDQU      Y14, 2112(BX)
-	VPOR         4000(BX), Y8, Y15
+	VPOR         4160(BX), Y8, Y15
 	VSUBPD       Y8, Y15, Y15
 	VMOVDQU      Y15, 2144(BX)
-	VPOR         3968(BX), Y8, Y5
-	VSUBPD       Y8, Y5, Y5
-	VMOVDQU      Y5, 2176(BX)
-	VPOR         3936(BX), Y8, Y12
-	VSUBPD       Y8, Y12, Y12
-	VMOVDQU      Y12, 2208(BX)
-	VMOVDQU      Y3, 3936(BX)
-	VPOR         4160(BX), Y8, Y3
-	VSUBPD       Y8, Y3, Y3
-	VMOVDQU      Y3, 2240(BX)
-	VMOVDQU      Y3, 4160(BX)
-	VPOR         4128(BX), Y8, Y3
-	VSUBPD       Y8, Y3, Y3
-	VMOVDQU      Y3, 2272(BX)
-	VMOVDQU      Y3, 4128(BX)
-	VPOR         4096(BX), Y8, Y3
-	VSUBPD       Y8, Y3, Y3
-	VMOVDQU      Y3, 2304(BX)
-	VMOVDQU      Y3, 4096(BX)
-	VPOR         4064(BX), Y8, Y3
-	VSUBPD       Y8, Y3, Y3
-	VMOVDQU      Y3, 2336(BX)
-	VMOVDQU      Y3, 4064(BX)
-	VPOR         4032(BX), Y8, Y3
-	VSUBPD       Y8, Y3, Y3
-	VMOVDQU      Y3, 2368(BX)
-	VMOVDQU      Y11, 2560(BX)
+	VPOR         4128(BX), Y8, Y11
+	VSUBPD       Y8, Y11, Y11
+	VMOVDQU      Y11, 2176(BX)
+	VPOR         3936(BX), Y8, Y13
+	VSUBPD       Y8, Y13, Y13
+	VMOVDQU      Y13, 2208(BX)
+	VMOVDQU      Y6, 3936(BX)
+	VPOR         3968(BX), Y8, Y6
+	VSUBPD       Y8, Y6, Y6
+	VMOVDQU      Y6, 2240(BX)
+	VMOVDQU      Y6, 3968(BX)
+	VPOR         4000(BX), Y8, Y6
+	VSUBPD       Y8, Y6, Y6
+	VMOVDQU      Y6, 2272(BX)
+	VMOVDQU      Y6, 4000(BX)
+	VPOR         4032(BX), Y8, Y6
+	VSUBPD       Y8, Y6, Y6
+	VMOVDQU      Y6, 2304(BX)
+	VMOVDQU      Y6, 4032(BX)
+	VPOR         4096(BX), Y8, Y6
+	VSUBPD       Y8, Y6, Y6
+	VMOVDQU      Y6, 2336(BX)
+	VMOVDQU      Y6, 4096(BX)
+	VPOR         4064(BX), Y8, Y6
+	VSUBPD       Y8, Y6, Y6
+	VMOVDQU      Y6, 2368(BX)
+	VMOVDQU      Y12, 2560(BX)
 	VMOVDQU      Y14, 2592(BX)
 	VMOVDQU      Y15, 2624(BX)
-	VMOVDQU      Y5, 2656(BX)
-	VMOVDQU      Y12, 2688(BX)
-	VPOR         Y8, Y9, Y5
+	VMOVDQU      Y11, 2656(BX)
+	VMOVDQU      Y13, 2688(BX)
+	VPOR         Y8, Y10, Y10
+	VSUBPD       Y8, Y10, Y10
+	VMOVDQU      Y10, 2720(BX)
+	VPOR         Y8, Y1, Y1
+	VSUBPD       Y8, Y1, Y1
+	VMOVDQU      Y1, 2752(BX)
+	VPOR         Y8, Y5, Y5
 	VSUBPD       Y8, Y5, Y5
-	VMOVDQU      Y5, 2720(BX)
-	VPOR         Y8, Y4, Y4
-	VSUBPD       Y8, Y4, Y4
-	VMOVDQU      Y4, 2752(BX)
-	VPOR         Y8, Y0, Y0
-	VSUBPD       Y8, Y0, Y0
-	VMOVDQU      Y0, 2784(BX)
-	VPOR         Y8, Y13, Y9
-	VSUBPD       Y8, Y9, Y9
-	VMOVDQU      Y9, 2816(BX)
+	VMOVDQU      Y5, 2784(BX)
+	VPOR         Y8, Y3, Y3
+	VSUBPD       Y8, Y3, Y3
+	VMOVDQU      Y3, 2816(BX)
 	VPOR         Y8, Y7, Y7
 	VSUBPD       Y8, Y7, Y7
 	VMOVDQU      Y7, 2848(BX)
-	VPOR         Y8, Y10, Y10
-	VSUBPD       Y8, Y10, Y10
-	VMOVDQU      Y10, 3040(BX)
-	VPOR         Y8, Y6, Y6
-	VSUBPD       Y8, Y6, Y6
-	VMOVDQU      Y6, 3072(BX)
-	VPOR         Y8, Y1, Y1
-	VSUBPD       Y8, Y1, Y1
-	VMOVDQU      Y1, 3104(BX)
+	VPOR         Y8, Y9, Y9
+	VSUBPD       Y8, Y9, Y9
+	VMOVDQU      Y9, 3040(BX)
+	VPOR         Y8, Y4, Y4
+	VSUBPD       Y8, Y4, Y4
+	VMOVDQU      Y4, 3072(BX)
+	VPOR         Y8, Y0, Y0
+	VSUBPD       Y8, Y0, Y0
+	VMOVDQU      Y0, 3104(BX)
 	VPOR         Y8, Y2, Y2
 	VSUBPD       Y8, Y2, Y2
 	VMOVDQU      Y2, 3136(BX)
 	VPOR         3936(BX), Y8, Y11
 	VSUBPD       Y8, Y11, Y8
 	VMOVDQU      Y8, 3168(BX)
-	VMOVDQU      4160(BX), Y11
+	VMOVDQU      3968(BX), Y11
 	VMOVDQU      Y11, 3200(BX)
-	VMOVDQU      4128(BX), Y11
+	VMOVDQU      4000(BX), Y11
 	VMOVDQU      Y11, 3232(BX)
-	VMOVDQU      4096(BX), Y11
+	VMOVDQU      4032(BX), Y11
 	VMOVDQU      Y11, 3264(BX)
-	VMOVDQU      4064(BX), Y11
+	VMOVDQU      4096(BX), Y11
 	VMOVDQU      Y11, 3296(BX)
-	VMOVDQU      Y3, 3328(BX)
-	VMOVDQU      Y5, 3520(BX)
-	VMOVDQU      Y4, 3552(BX)
-	VMOVDQU      Y0, 3584(BX)
-	VMOVDQU      Y9, 3616(BX)
+	VMOVDQU      Y6, 3328(BX)
+	VMOVDQU      Y10, 3520(BX)
+	VMOVDQU      Y1, 3552(BX)
+	VMOVDQU      Y5, 3584(BX)
+	VMOVDQU      Y3, 3616(BX)
 	VMOVDQU      Y7, 3648(BX)
-	VMOVDQU      Y10, 3680(BX)
-	VMOVDQU      Y6, 3712(BX)
-	VMOVDQU      Y1, 3744(BX)
+	VMOVDQU      Y9, 3680(BX)
+	VMOVDQU      Y4, 3712(BX)
+	VMOVDQU      Y0, 3744(BX)
 	VMOVDQU      Y2, 3776(BX)
 	VMOVDQU      Y8, 3808(BX)
 	LEAQ         1920(BX), DX
 	MOVQ         $0x00000004, SI
 
 loop3:
-	VMOVDQU      vector13<>+0(SB), Y0
+	VMOVDQU      vector14<>+0(SB), Y0
 	VMOVDQU      448(DX), Y1
 	VMOVDQU      160(DX), Y2
 	VMOVDQU      Y0, Y3
 	VFMADD231PD  Y2, Y1, Y3
-	VMOVDQU      vector14<>+0(SB), Y4
+	VMOVDQU      vector15<>+0(SB), Y4
 	VSUBPD       Y4, Y3, Y5
 	VFNMADD231PD Y2, Y1, Y5
 	VMOVDQU      416(DX), Y6
@@ -6024,7 +5865,7 @@ loop3:
 	VFNMADD231PD Y2, Y13, Y4
 	VPSUBQ       Y7, Y0, Y0
 	VPADDQ       4320(BX), Y0, Y0
-	VMOVDQU      vector15<>+0(SB), Y2
+	VMOVDQU      vector16<>+0(SB), Y2
 	VPSUBQ       Y4, Y2, Y2
 	VPADDQ       4288(BX), Y2, Y2
 	VMOVDQU      Y2, (DX)
@@ -6035,131 +5876,121 @@ loop3:
 	ADDQ         $0x000001e0, DX
 	DECQ         SI
 	JNE          loop3
-	VMOVDQU      vector16<>+0(SB), Y0
-	VPADDQ       1920(BX), Y0, Y1
-	VMOVDQU      vector42<>+0(SB), Y2
-	VPADDQ       1952(BX), Y2, Y3
-	VMOVDQU      vector18<>+0(SB), Y4
-	VPADDQ       1984(BX), Y4, Y5
-	VMOVDQU      vector19<>+0(SB), Y6
-	VPADDQ       2016(BX), Y6, Y7
-	VMOVDQU      vector20<>+0(SB), Y8
-	VPADDQ       2048(BX), Y8, Y9
-	VPSRLQ       $0x33, Y9, Y10
-	VMOVDQU      vector0<>+0(SB), Y11
-	VPAND        Y11, Y1, Y12
-	VMOVDQU      vector1<>+0(SB), Y13
-	VPMULUDQ     Y13, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y11, Y3, Y12
-	VPADDQ       Y1, Y12, Y1
-	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y11, Y5, Y12
-	VPADDQ       Y3, Y12, Y3
-	VPSRLQ       $0x33, Y5, Y5
-	VPAND        Y11, Y7, Y12
-	VPADDQ       Y5, Y12, Y5
-	VPSRLQ       $0x33, Y7, Y7
-	VPAND        Y11, Y9, Y9
-	VPADDQ       Y7, Y9, Y7
-	VMOVDQU      Y10, 960(CX)(AX*8)
-	VMOVDQU      Y1, 1024(CX)(AX*8)
-	VMOVDQU      Y3, 1088(CX)(AX*8)
-	VMOVDQU      Y5, 1152(CX)(AX*8)
-	VMOVDQU      Y7, 1216(CX)(AX*8)
-	VPADDQ       2400(BX), Y0, Y1
-	VPADDQ       2432(BX), Y2, Y3
-	VPADDQ       2464(BX), Y4, Y5
-	VPADDQ       2496(BX), Y6, Y7
-	VPADDQ       2528(BX), Y8, Y9
-	VPSRLQ       $0x33, Y9, Y10
-	VPAND        Y11, Y1, Y12
-	VPMULUDQ     Y13, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y11, Y3, Y12
-	VPADDQ       Y1, Y12, Y1
-	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y11, Y5, Y12
-	VPADDQ       Y3, Y12, Y3
-	VPSRLQ       $0x33, Y5, Y5
-	VPAND        Y11, Y7, Y12
-	VPADDQ       Y5, Y12, Y5
-	VPSRLQ       $0x33, Y7, Y7
-	VPAND        Y11, Y9, Y9
-	VPADDQ       Y7, Y9, Y7
-	VMOVDQU      Y10, (CX)(AX*8)
-	VMOVDQU      Y1, 64(CX)(AX*8)
-	VMOVDQU      Y3, 128(CX)(AX*8)
-	VMOVDQU      Y5, 192(CX)(AX*8)
-	VMOVDQU      Y7, 256(CX)(AX*8)
-	VPADDQ       2880(BX), Y0, Y1
-	VPADDQ       2912(BX), Y2, Y3
-	VPADDQ       2944(BX), Y4, Y5
-	VPADDQ       2976(BX), Y6, Y7
-	VPADDQ       3008(BX), Y8, Y9
-	VPSRLQ       $0x33, Y9, Y10
-	VPAND        Y11, Y1, Y12
-	VPMULUDQ     Y13, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y11, Y3, Y12
-	VPADDQ       Y1, Y12, Y1
-	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y11, Y5, Y12
-	VPADDQ       Y3, Y12, Y3
-	VPSRLQ       $0x33, Y5, Y5
-	VPAND        Y11, Y7, Y12
-	VPADDQ       Y5, Y12, Y5
-	VPSRLQ       $0x33, Y7, Y7
-	VPAND        Y11, Y9, Y9
-	VPADDQ       Y7, Y9, Y7
-	VMOVDQU      Y10, 320(CX)(AX*8)
-	VMOVDQU      Y1, 384(CX)(AX*8)
-	VMOVDQU      Y3, 448(CX)(AX*8)
-	VMOVDQU      Y5, 512(CX)(AX*8)
-	VMOVDQU      Y7, 576(CX)(AX*8)
-	VPADDQ       3360(BX), Y0, Y0
-	VPADDQ       3392(BX), Y2, Y1
-	VPADDQ       3424(BX), Y4, Y2
-	VPADDQ       3456(BX), Y6, Y3
-	VPADDQ       3488(BX), Y8, Y4
-	VPSRLQ       $0x33, Y4, Y5
-	VPAND        Y11, Y0, Y6
-	VPMULUDQ     Y13, Y5, Y5
-	VPADDQ       Y5, Y6, Y5
-	VPSRLQ       $0x33, Y0, Y0
-	VPAND        Y11, Y1, Y6
-	VPADDQ       Y0, Y6, Y0
-	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y11, Y2, Y6
-	VPADDQ       Y1, Y6, Y1
-	VPSRLQ       $0x33, Y2, Y2
-	VPAND        Y11, Y3, Y6
+	VMOVDQU      vector17<>+0(SB), Y0
+	VPADDQ       2048(BX), Y0, Y1
+	VPSRLQ       $0x33, Y1, Y2
+	VMOVDQU      vector18<>+0(SB), Y3
+	VPADDQ       1920(BX), Y3, Y4
+	VMOVDQU      vector0<>+0(SB), Y5
+	VPAND        Y5, Y4, Y6
+	VMOVDQU      vector1<>+0(SB), Y7
+	VPMULUDQ     Y7, Y2, Y2
 	VPADDQ       Y2, Y6, Y2
+	VPSRLQ       $0x33, Y4, Y4
+	VMOVDQU      vector43<>+0(SB), Y6
+	VPADDQ       1952(BX), Y6, Y8
+	VPAND        Y5, Y8, Y9
+	VPADDQ       Y4, Y9, Y4
+	VPSRLQ       $0x33, Y8, Y8
+	VMOVDQU      vector20<>+0(SB), Y9
+	VPADDQ       1984(BX), Y9, Y10
+	VPAND        Y5, Y10, Y11
+	VPADDQ       Y8, Y11, Y8
+	VPSRLQ       $0x33, Y10, Y10
+	VMOVDQU      vector21<>+0(SB), Y11
+	VPADDQ       2016(BX), Y11, Y12
+	VPAND        Y5, Y12, Y13
+	VPADDQ       Y10, Y13, Y10
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        Y5, Y1, Y1
+	VPADDQ       Y12, Y1, Y1
+	VMOVDQU      Y2, 960(CX)(AX*8)
+	VMOVDQU      Y4, 1024(CX)(AX*8)
+	VMOVDQU      Y8, 1088(CX)(AX*8)
+	VMOVDQU      Y10, 1152(CX)(AX*8)
+	VMOVDQU      Y1, 1216(CX)(AX*8)
+	VPADDQ       2528(BX), Y0, Y1
+	VPSRLQ       $0x33, Y1, Y2
+	VPADDQ       2400(BX), Y3, Y4
+	VPAND        Y5, Y4, Y8
+	VPMULUDQ     Y7, Y2, Y2
+	VPADDQ       Y2, Y8, Y2
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       2432(BX), Y6, Y8
+	VPAND        Y5, Y8, Y10
+	VPADDQ       Y4, Y10, Y4
+	VPSRLQ       $0x33, Y8, Y8
+	VPADDQ       2464(BX), Y9, Y10
+	VPAND        Y5, Y10, Y12
+	VPADDQ       Y8, Y12, Y8
+	VPSRLQ       $0x33, Y10, Y10
+	VPADDQ       2496(BX), Y11, Y12
+	VPAND        Y5, Y12, Y13
+	VPADDQ       Y10, Y13, Y10
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        Y5, Y1, Y1
+	VPADDQ       Y12, Y1, Y1
+	VMOVDQU      Y2, (CX)(AX*8)
+	VMOVDQU      Y4, 64(CX)(AX*8)
+	VMOVDQU      Y8, 128(CX)(AX*8)
+	VMOVDQU      Y10, 192(CX)(AX*8)
+	VMOVDQU      Y1, 256(CX)(AX*8)
+	VPADDQ       3008(BX), Y0, Y1
+	VPSRLQ       $0x33, Y1, Y2
+	VPADDQ       2880(BX), Y3, Y4
+	VPAND        Y5, Y4, Y8
+	VPMULUDQ     Y7, Y2, Y2
+	VPADDQ       Y2, Y8, Y2
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       2912(BX), Y6, Y8
+	VPAND        Y5, Y8, Y10
+	VPADDQ       Y4, Y10, Y4
+	VPSRLQ       $0x33, Y8, Y8
+	VPADDQ       2944(BX), Y9, Y10
+	VPAND        Y5, Y10, Y12
+	VPADDQ       Y8, Y12, Y8
+	VPSRLQ       $0x33, Y10, Y10
+	VPADDQ       2976(BX), Y11, Y12
+	VPAND        Y5, Y12, Y13
+	VPADDQ       Y10, Y13, Y10
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        Y5, Y1, Y1
+	VPADDQ       Y12, Y1, Y1
+	VMOVDQU      Y2, 320(CX)(AX*8)
+	VMOVDQU      Y4, 384(CX)(AX*8)
+	VMOVDQU      Y8, 448(CX)(AX*8)
+	VMOVDQU      Y10, 512(CX)(AX*8)
+	VMOVDQU      Y1, 576(CX)(AX*8)
+	VPADDQ       3488(BX), Y0, Y0
+	VPSRLQ       $0x33, Y0, Y1
+	VPADDQ       3360(BX), Y3, Y2
+	VPAND        Y5, Y2, Y3
+	VPMULUDQ     Y7, Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       3392(BX), Y6, Y3
+	VPAND        Y5, Y3, Y4
+	VPADDQ       Y2, Y4, Y2
 	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y11, Y4, Y4
-	VPADDQ       Y3, Y4, Y3
-	VMOVDQU      Y5, 640(CX)(AX*8)
-	VMOVDQU      Y0, 704(CX)(AX*8)
-	VMOVDQU      Y1, 768(CX)(AX*8)
-	VMOVDQU      Y2, 832(CX)(AX*8)
-	VMOVDQU      Y3, 896(CX)(AX*8)
+	VPADDQ       3424(BX), Y9, Y4
+	VPAND        Y5, Y4, Y6
+	VPADDQ       Y3, Y6, Y3
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       3456(BX), Y11, Y6
+	VPAND        Y5, Y6, Y7
+	VPADDQ       Y4, Y7, Y4
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y5, Y0, Y0
+	VPADDQ       Y6, Y0, Y0
+	VMOVDQU      Y1, 640(CX)(AX*8)
+	VMOVDQU      Y2, 704(CX)(AX*8)
+	VMOVDQU      Y3, 768(CX)(AX*8)
+	VMOVDQU      Y4, 832(CX)(AX*8)
+	VMOVDQU      Y0, 896(CX)(AX*8)
 	XORQ         $0x04, AX
 	JNE          loop1
 	VZEROUPPER
 	RET
-
-DATA vector43<>+0(SB)/8, $0x0ac7ffffffffe665
-DATA vector43<>+8(SB)/8, $0x0ac7ffffffffe665
-DATA vector43<>+16(SB)/8, $0x0ac7ffffffffe665
-DATA vector43<>+24(SB)/8, $0x0ac7ffffffffe665
-DATA vector43<>+32(SB)/8, $0x0ac7ffffffffe665
-DATA vector43<>+40(SB)/8, $0x0ac7ffffffffe665
-DATA vector43<>+48(SB)/8, $0x0ac7ffffffffe665
-DATA vector43<>+56(SB)/8, $0x0ac7ffffffffe665
-GLOBL vector43<>(SB), RODATA|NOPTR, $64
 
 DATA vector44<>+0(SB)/8, $0x0ac7fffffffffea7
 DATA vector44<>+8(SB)/8, $0x0ac7fffffffffea7
@@ -6171,1015 +6002,915 @@ DATA vector44<>+48(SB)/8, $0x0ac7fffffffffea7
 DATA vector44<>+56(SB)/8, $0x0ac7fffffffffea7
 GLOBL vector44<>(SB), RODATA|NOPTR, $64
 
+DATA vector45<>+0(SB)/8, $0x0ac7ffffffffe665
+DATA vector45<>+8(SB)/8, $0x0ac7ffffffffe665
+DATA vector45<>+16(SB)/8, $0x0ac7ffffffffe665
+DATA vector45<>+24(SB)/8, $0x0ac7ffffffffe665
+DATA vector45<>+32(SB)/8, $0x0ac7ffffffffe665
+DATA vector45<>+40(SB)/8, $0x0ac7ffffffffe665
+DATA vector45<>+48(SB)/8, $0x0ac7ffffffffe665
+DATA vector45<>+56(SB)/8, $0x0ac7ffffffffe665
+GLOBL vector45<>(SB), RODATA|NOPTR, $64
+
 // func addWideAffine(point *[4][5][8]uint64, addend *[4][5][8]uint64)
-// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
-TEXT ·addWideAffine(SB), $5952-16
+// Requires: AVX, AVX2, AVX512F
+TEXT ·addWideAffine(SB), $5504-16
 	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE         avx2
 	MOVQ        point+0(FP), AX
 	MOVQ        addend+8(FP), CX
 	VMOVDQU64   320(AX), Z0
-	VPSUBQ      (AX), Z0, Z0
-	VMOVDQU64   384(AX), Z1
-	VPSUBQ      64(AX), Z1, Z1
-	VMOVDQU64   448(AX), Z2
-	VPSUBQ      128(AX), Z2, Z2
-	VMOVDQU64   512(AX), Z3
-	VPSUBQ      192(AX), Z3, Z3
-	VMOVDQU64   576(AX), Z4
-	VPSUBQ      256(AX), Z4, Z4
-	VPADDQ      vector2<>+0(SB), Z0, Z0
-	VPADDQ      vector3<>+0(SB), Z1, Z1
+	VMOVDQU64   (AX), Z1
+	VPSUBQ      Z1, Z0, Z2
+	VMOVDQU64   384(AX), Z3
+	VMOVDQU64   64(AX), Z4
+	VPSUBQ      Z4, Z3, Z5
+	VMOVDQU64   448(AX), Z6
+	VMOVDQU64   128(AX), Z7
+	VPSUBQ      Z7, Z6, Z8
+	VMOVDQU64   512(AX), Z9
+	VMOVDQU64   192(AX), Z10
+	VPSUBQ      Z10, Z9, Z11
+	VMOVDQU64   576(AX), Z12
+	VMOVDQU64   256(AX), Z13
+	VPSUBQ      Z13, Z12, Z14
+	VPADDQ      Z1, Z0, Z0
+	VPADDQ      Z4, Z3, Z1
+	VPADDQ      Z7, Z6, Z3
 	VPADDQ      vector3<>+0(SB), Z2, Z2
-	VPADDQ      vector3<>+0(SB), Z3, Z3
-	VPADDQ      vector3<>+0(SB), Z4, Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
+	VMOVDQU64   vector2<>+0(SB), Z4
+	VPADDQ      Z4, Z5, Z5
+	VPADDQ      Z4, Z8, Z6
+	VPADDQ      Z4, Z11, Z7
+	VPADDQ      Z4, Z14, Z4
+	VPADDQ      Z10, Z9, Z8
+	VPADDQ      Z13, Z12, Z9
+	VMOVDQU64   vector0<>+0(SB), Z10
+	VPANDQ      Z10, Z0, Z11
+	VPANDQ      Z10, Z2, Z12
 	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
+	VPANDQ      Z10, Z5, Z13
+	VPSRLQ      $0x33, Z5, Z5
+	VPSRLQ      $0x33, Z4, Z14
+	VPANDQ      Z10, Z6, Z15
+	VPSRLQ      $0x33, Z6, Z6
+	VPANDQ      Z10, Z7, Z16
+	VPADDQ      Z2, Z13, Z2
+	VPSRLQ      $0x33, Z7, Z7
+	VPANDQ      Z10, Z4, Z4
+	VPSRLQ      $0x33, Z9, Z13
+	VMOVDQU64   vector1<>+0(SB), Z17
+	VPMADD52LUQ Z17, Z14, Z12
+	VPADDQ      Z5, Z15, Z5
+	VPADDQ      Z6, Z16, Z6
+	VPSRLQ      $0x33, Z0, Z0
+	VPADDQ      Z7, Z4, Z4
+	VPMADD52LUQ Z17, Z13, Z11
+	VPANDQ      Z10, Z1, Z7
+	VPSRLQ      $0x33, Z1, Z1
+	VPANDQ      Z10, Z3, Z13
 	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
+	VPANDQ      Z10, Z8, Z14
+	VPSRLQ      $0x33, Z8, Z8
+	VPADDQ      Z0, Z7, Z0
+	VPANDQ      Z10, Z9, Z7
+	VMOVDQU64   vector4<>+0(SB), Z9
+	VMOVDQU64   1216(CX), Z15
+	VMOVDQU64   960(AX), Z16
+	VMOVDQU64   Z9, Z18
+	VPMADD52HUQ Z16, Z15, Z18
+	VMOVDQU64   1024(AX), Z19
+	VMOVDQU64   Z9, Z20
+	VPMADD52HUQ Z19, Z15, Z20
+	VPADDQ      Z1, Z13, Z1
+	VPADDQ      Z3, Z14, Z3
+	VMOVDQU64   1088(AX), Z13
+	VMOVDQU64   Z9, Z14
+	VPMADD52HUQ Z13, Z15, Z14
+	VMOVDQU64   1152(AX), Z21
+	VMOVDQU64   Z9, Z22
+	VPMADD52HUQ Z21, Z15, Z22
+	VPADDQ      Z8, Z7, Z7
+	VMOVDQU64   1216(AX), Z8
+	VMOVDQU64   Z9, Z23
+	VPMADD52HUQ Z8, Z15, Z23
+	VMOVDQU64   1152(CX), Z24
+	VMOVDQU64   Z9, Z25
+	VPMADD52HUQ Z24, Z16, Z25
+	VMOVDQU64   1088(CX), Z26
+	VMOVDQU64   Z9, Z27
+	VPMADD52HUQ Z26, Z16, Z27
+	VMOVDQU64   1024(CX), Z28
+	VMOVDQU64   Z9, Z29
+	VPMADD52HUQ Z28, Z16, Z29
+	VPMADD52HUQ Z19, Z24, Z18
+	VPMADD52HUQ Z13, Z24, Z20
+	VPMADD52HUQ Z21, Z24, Z14
+	VPMADD52HUQ Z8, Z24, Z22
+	VPADDQ      Z23, Z23, Z23
+	VPMADD52HUQ Z19, Z26, Z25
+	VMOVDQU64   960(CX), Z30
+	VMOVDQU64   Z9, Z31
+	VPMADD52HUQ Z30, Z16, Z31
+	VPMADD52HUQ Z19, Z28, Z27
+	VPMADD52HUQ Z19, Z30, Z29
+	VPMADD52HUQ Z13, Z26, Z18
+	VPMADD52HUQ Z21, Z26, Z20
+	VPMADD52HUQ Z8, Z26, Z14
+	VPADDQ      Z22, Z22, Z22
+	VPMULLQ     Z17, Z23, Z23
+	VPMADD52HUQ Z13, Z28, Z25
+	VPADDQ      Z31, Z31, Z31
+	VMOVDQU64   Z9, Z10
+	VPMADD52LUQ Z16, Z30, Z10
+	VPMADD52LUQ Z8, Z15, Z22
+	VPMADD52HUQ Z13, Z30, Z27
+	VPADDQ      Z29, Z29, Z29
+	VPMADD52HUQ Z21, Z28, Z18
+	VPMADD52HUQ Z8, Z28, Z20
+	VPADDQ      Z14, Z14, Z14
+	VPMADD52LUQ Z16, Z26, Z29
+	VPMADD52LUQ Z16, Z28, Z31
+	VPMADD52HUQ Z21, Z30, Z25
 	LEAQ        63(SP), DX
 	ANDQ        $-64, DX
-	VMOVDQU64   Z6, (DX)
-	VMOVDQU64   Z0, 64(DX)
+	VMOVDQU64   Z7, (DX)
+	VMOVDQU64   256(CX), Z7
+	VMOVDQU64   Z3, 64(DX)
+	VMOVDQU64   Z9, Z3
+	VPMADD52HUQ Z7, Z12, Z3
+	VPMADD52LUQ Z21, Z15, Z14
+	VPMULLQ     Z17, Z22, Z22
+	VPADDQ      Z27, Z27, Z27
+	VPMADD52HUQ Z8, Z30, Z18
+	VPADDQ      Z20, Z20, Z20
 	VMOVDQU64   Z1, 128(DX)
-	VMOVDQU64   Z2, 192(DX)
-	VMOVDQU64   Z3, 256(DX)
-	VMOVDQU64   320(AX), Z0
-	VPADDQ      (AX), Z0, Z0
-	VMOVDQU64   384(AX), Z1
-	VPADDQ      64(AX), Z1, Z1
-	VMOVDQU64   448(AX), Z2
-	VPADDQ      128(AX), Z2, Z2
-	VMOVDQU64   512(AX), Z3
-	VPADDQ      192(AX), Z3, Z3
-	VMOVDQU64   576(AX), Z4
-	VPADDQ      256(AX), Z4, Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 320(DX)
-	VMOVDQU64   Z0, 384(DX)
-	VMOVDQU64   Z1, 448(DX)
-	VMOVDQU64   Z2, 512(DX)
-	VMOVDQU64   Z3, 576(DX)
-	VMOVDQU64   960(AX), Z0
-	VMOVDQU64   1024(AX), Z1
-	VMOVDQU64   1088(AX), Z2
-	VMOVDQU64   1152(AX), Z3
-	VMOVDQU64   1216(AX), Z4
-	VMOVDQU64   960(CX), Z5
-	VMOVDQU64   1024(CX), Z6
-	VMOVDQU64   1088(CX), Z7
-	VMOVDQU64   1152(CX), Z8
-	VMOVDQU64   1216(CX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	VMOVDQU64   (DX), Z5
-	VMOVDQU64   64(DX), Z6
-	VMOVDQU64   128(DX), Z7
-	VMOVDQU64   192(DX), Z8
-	VMOVDQU64   256(DX), Z9
-	VMOVDQU64   (CX), Z10
-	VMOVDQU64   64(CX), Z11
-	VMOVDQU64   128(CX), Z12
-	VMOVDQU64   192(CX), Z13
-	VMOVDQU64   256(CX), Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z5, Z14, Z15
-	VPMADD52HUQ Z6, Z13, Z15
-	VPMADD52HUQ Z7, Z12, Z15
-	VPMADD52HUQ Z8, Z11, Z15
-	VPMADD52HUQ Z9, Z10, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z6, Z14, Z16
-	VPMADD52LUQ Z7, Z13, Z16
-	VPMADD52LUQ Z8, Z12, Z16
-	VPMADD52LUQ Z9, Z11, Z16
-	VPADDQ      Z15, Z16, Z15
-	VPMULLQ     vector1<>+0(SB), Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52HUQ Z6, Z14, Z16
-	VPMADD52HUQ Z7, Z13, Z16
-	VPMADD52HUQ Z8, Z12, Z16
-	VPMADD52HUQ Z9, Z11, Z16
-	VPADDQ      Z16, Z16, Z16
-	VPXORQ      Z17, Z17, Z17
-	VPMADD52LUQ Z7, Z14, Z17
-	VPMADD52LUQ Z8, Z13, Z17
-	VPMADD52LUQ Z9, Z12, Z17
-	VPADDQ      Z16, Z17, Z16
-	VPMULLQ     vector1<>+0(SB), Z16, Z16
-	VPXORQ      Z17, Z17, Z17
-	VPMADD52HUQ Z7, Z14, Z17
-	VPMADD52HUQ Z8, Z13, Z17
-	VPMADD52HUQ Z9, Z12, Z17
-	VPADDQ      Z17, Z17, Z17
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52LUQ Z8, Z14, Z18
-	VPMADD52LUQ Z9, Z13, Z18
-	VPADDQ      Z17, Z18, Z17
-	VPMULLQ     vector1<>+0(SB), Z17, Z17
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52HUQ Z8, Z14, Z18
-	VPMADD52HUQ Z9, Z13, Z18
-	VPADDQ      Z18, Z18, Z18
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52LUQ Z9, Z14, Z19
-	VPADDQ      Z18, Z19, Z18
-	VPMULLQ     vector1<>+0(SB), Z18, Z18
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52HUQ Z9, Z14, Z19
-	VPADDQ      Z19, Z19, Z19
-	VPMULLQ     vector1<>+0(SB), Z19, Z19
-	VPXORQ      Z20, Z20, Z20
-	VPMADD52HUQ Z5, Z13, Z20
-	VPMADD52HUQ Z6, Z12, Z20
-	VPMADD52HUQ Z7, Z11, Z20
-	VPMADD52HUQ Z8, Z10, Z20
-	VPADDQ      Z20, Z20, Z20
-	VPXORQ      Z21, Z21, Z21
-	VPMADD52LUQ Z5, Z14, Z21
-	VPMADD52LUQ Z6, Z13, Z21
-	VPMADD52LUQ Z7, Z12, Z21
-	VPMADD52LUQ Z8, Z11, Z21
-	VPMADD52LUQ Z9, Z10, Z21
-	VPADDQ      Z20, Z21, Z9
-	VPADDQ      Z9, Z19, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z5, Z12, Z14
-	VPMADD52HUQ Z6, Z11, Z14
-	VPMADD52HUQ Z7, Z10, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52LUQ Z5, Z13, Z19
-	VPMADD52LUQ Z6, Z12, Z19
-	VPMADD52LUQ Z7, Z11, Z19
-	VPMADD52LUQ Z8, Z10, Z19
-	VPADDQ      Z14, Z19, Z8
-	VPADDQ      Z8, Z18, Z8
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z5, Z11, Z13
-	VPMADD52HUQ Z6, Z10, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z5, Z12, Z14
-	VPMADD52LUQ Z6, Z11, Z14
-	VPMADD52LUQ Z7, Z10, Z14
-	VPADDQ      Z13, Z14, Z7
-	VPADDQ      Z7, Z17, Z7
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z5, Z10, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z5, Z11, Z13
-	VPMADD52LUQ Z6, Z10, Z13
-	VPADDQ      Z12, Z13, Z6
-	VPADDQ      Z6, Z16, Z6
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z5, Z10, Z11
-	VPADDQ      Z11, Z15, Z5
-	VMOVDQU64   320(DX), Z10
-	VMOVDQU64   384(DX), Z11
-	VMOVDQU64   448(DX), Z12
-	VMOVDQU64   512(DX), Z13
-	VMOVDQU64   576(DX), Z14
-	VMOVDQU64   320(CX), Z15
-	VMOVDQU64   384(CX), Z16
-	VMOVDQU64   448(CX), Z17
-	VMOVDQU64   512(CX), Z18
-	VMOVDQU64   576(CX), Z19
-	VPXORQ      Z20, Z20, Z20
-	VPMADD52HUQ Z10, Z19, Z20
-	VPMADD52HUQ Z11, Z18, Z20
-	VPMADD52HUQ Z12, Z17, Z20
-	VPMADD52HUQ Z13, Z16, Z20
-	VPMADD52HUQ Z14, Z15, Z20
-	VPADDQ      Z20, Z20, Z20
-	VPXORQ      Z21, Z21, Z21
-	VPMADD52LUQ Z11, Z19, Z21
-	VPMADD52LUQ Z12, Z18, Z21
-	VPMADD52LUQ Z13, Z17, Z21
-	VPMADD52LUQ Z14, Z16, Z21
-	VPADDQ      Z20, Z21, Z20
-	VPMULLQ     vector1<>+0(SB), Z20, Z20
-	VPXORQ      Z21, Z21, Z21
-	VPMADD52HUQ Z11, Z19, Z21
-	VPMADD52HUQ Z12, Z18, Z21
-	VPMADD52HUQ Z13, Z17, Z21
-	VPMADD52HUQ Z14, Z16, Z21
-	VPADDQ      Z21, Z21, Z21
-	VPXORQ      Z22, Z22, Z22
-	VPMADD52LUQ Z12, Z19, Z22
-	VPMADD52LUQ Z13, Z18, Z22
-	VPMADD52LUQ Z14, Z17, Z22
-	VPADDQ      Z21, Z22, Z21
-	VPMULLQ     vector1<>+0(SB), Z21, Z21
-	VPXORQ      Z22, Z22, Z22
-	VPMADD52HUQ Z12, Z19, Z22
-	VPMADD52HUQ Z13, Z18, Z22
-	VPMADD52HUQ Z14, Z17, Z22
-	VPADDQ      Z22, Z22, Z22
-	VPXORQ      Z23, Z23, Z23
-	VPMADD52LUQ Z13, Z19, Z23
-	VPMADD52LUQ Z14, Z18, Z23
-	VPADDQ      Z22, Z23, Z22
-	VPMULLQ     vector1<>+0(SB), Z22, Z22
-	VPXORQ      Z23, Z23, Z23
-	VPMADD52HUQ Z13, Z19, Z23
-	VPMADD52HUQ Z14, Z18, Z23
-	VPADDQ      Z23, Z23, Z23
-	VPXORQ      Z24, Z24, Z24
-	VPMADD52LUQ Z14, Z19, Z24
-	VPADDQ      Z23, Z24, Z23
-	VPMULLQ     vector1<>+0(SB), Z23, Z23
-	VPXORQ      Z24, Z24, Z24
-	VPMADD52HUQ Z14, Z19, Z24
-	VPADDQ      Z24, Z24, Z24
-	VPMULLQ     vector1<>+0(SB), Z24, Z24
-	VPXORQ      Z25, Z25, Z25
-	VPMADD52HUQ Z10, Z18, Z25
-	VPMADD52HUQ Z11, Z17, Z25
-	VPMADD52HUQ Z12, Z16, Z25
-	VPMADD52HUQ Z13, Z15, Z25
+	VMOVDQU64   Z9, Z1
+	VPMADD52HUQ Z2, Z7, Z1
+	VPMADD52LUQ Z16, Z24, Z27
+	VPMADD52LUQ Z19, Z28, Z29
+	VPMADD52LUQ Z13, Z15, Z20
 	VPADDQ      Z25, Z25, Z25
-	VPXORQ      Z26, Z26, Z26
-	VPMADD52LUQ Z10, Z19, Z26
-	VPMADD52LUQ Z11, Z18, Z26
-	VPMADD52LUQ Z12, Z17, Z26
-	VPMADD52LUQ Z13, Z16, Z26
-	VPMADD52LUQ Z14, Z15, Z26
-	VPADDQ      Z25, Z26, Z14
-	VPADDQ      Z14, Z24, Z14
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52HUQ Z10, Z17, Z19
-	VPMADD52HUQ Z11, Z16, Z19
-	VPMADD52HUQ Z12, Z15, Z19
-	VPADDQ      Z19, Z19, Z19
-	VPXORQ      Z24, Z24, Z24
-	VPMADD52LUQ Z10, Z18, Z24
-	VPMADD52LUQ Z11, Z17, Z24
-	VPMADD52LUQ Z12, Z16, Z24
-	VPMADD52LUQ Z13, Z15, Z24
-	VPADDQ      Z19, Z24, Z13
-	VPADDQ      Z13, Z23, Z13
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52HUQ Z10, Z16, Z18
-	VPMADD52HUQ Z11, Z15, Z18
+	VPMADD52LUQ Z19, Z30, Z31
+	VPMADD52LUQ Z8, Z24, Z14
+	VMOVDQU64   Z0, 192(DX)
+	VMOVDQU64   192(CX), Z0
+	VPMADD52HUQ Z0, Z2, Z3
 	VPADDQ      Z18, Z18, Z18
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52LUQ Z10, Z17, Z19
-	VPMADD52LUQ Z11, Z16, Z19
-	VPMADD52LUQ Z12, Z15, Z19
-	VPADDQ      Z18, Z19, Z12
-	VPADDQ      Z12, Z22, Z12
-	VPXORQ      Z17, Z17, Z17
-	VPMADD52HUQ Z10, Z15, Z17
+	VPMADD52LUQ Z16, Z15, Z25
+	VPMADD52HUQ Z5, Z0, Z1
+	VPMADD52LUQ Z19, Z26, Z27
+	VPMADD52LUQ Z13, Z30, Z29
+	VPMADD52LUQ Z19, Z15, Z18
+	VPMADD52LUQ Z21, Z24, Z20
+	VPMULLQ     Z17, Z14, Z14
+	VMOVDQU64   128(CX), Z15
+	VPMADD52HUQ Z15, Z5, Z3
+	VPMADD52LUQ Z19, Z24, Z25
+	VPMADD52HUQ Z6, Z15, Z1
+	VPMADD52LUQ Z13, Z28, Z27
+	VMOVDQU64   Z9, Z16
+	VPMADD52HUQ Z5, Z7, Z16
+	VPMADD52LUQ Z13, Z24, Z18
+	VPMADD52LUQ Z8, Z26, Z20
+	VPADDQ      Z29, Z14, Z14
+	VMOVDQU64   64(CX), Z19
+	VPMADD52HUQ Z19, Z6, Z3
+	VMOVDQU64   Z9, Z24
+	VPMADD52HUQ Z6, Z7, Z24
+	VPMADD52LUQ Z13, Z26, Z25
+	VPMADD52HUQ Z4, Z19, Z1
+	VPMADD52LUQ Z21, Z30, Z27
+	VPMADD52HUQ Z6, Z0, Z16
+	VPMADD52LUQ Z21, Z26, Z18
+	VPMULLQ     Z17, Z20, Z13
+	VMOVDQU64   (CX), Z20
+	VPMADD52HUQ Z20, Z4, Z3
+	VPMADD52HUQ Z4, Z0, Z24
+	VPMADD52LUQ Z21, Z28, Z25
+	VPADDQ      Z1, Z1, Z1
+	VMOVDQU64   Z9, Z21
+	VPMADD52HUQ Z4, Z7, Z21
+	VPADDQ      Z27, Z22, Z22
+	VPMADD52HUQ Z4, Z15, Z16
+	VMOVDQU64   Z9, Z26
+	VPMADD52HUQ Z12, Z0, Z26
+	VPMADD52LUQ Z8, Z28, Z18
+	VPADDQ      Z31, Z13, Z13
+	VPMADD52LUQ Z5, Z7, Z1
+	VPADDQ      Z3, Z3, Z3
+	VPADDQ      Z24, Z24, Z24
+	VMOVDQU64   Z9, Z27
+	VPMADD52HUQ Z12, Z15, Z27
+	VMOVDQU64   Z9, Z28
+	VPMADD52HUQ Z12, Z19, Z28
+	VPMADD52LUQ Z8, Z30, Z25
+	VPADDQ      Z21, Z21, Z8
+	VMOVDQU64   Z9, Z21
+	VPMADD52HUQ Z12, Z20, Z21
+	VPMADD52LUQ Z2, Z7, Z3
+	VPADDQ      Z16, Z16, Z16
+	VPMADD52LUQ Z4, Z7, Z24
+	VPMULLQ     Z17, Z18, Z18
+	VPMADD52LUQ Z6, Z0, Z1
+	VPMADD52LUQ Z6, Z7, Z16
+	VPMULLQ     Z17, Z8, Z8
+	VPADDQ      Z25, Z23, Z23
+	VPMADD52HUQ Z2, Z15, Z26
+	VPMADD52HUQ Z2, Z19, Z27
+	VPADDQ      Z21, Z21, Z21
+	VPMADD52LUQ Z5, Z0, Z3
+	VPMULLQ     Z17, Z24, Z24
+	VPADDQ      Z10, Z18, Z10
+	VPMADD52LUQ Z4, Z15, Z1
+	VPMADD52HUQ Z2, Z20, Z28
+	VPMADD52LUQ Z4, Z0, Z16
+	VPMADD52LUQ Z12, Z19, Z21
+	VPMADD52HUQ Z5, Z19, Z26
+	VPMADD52HUQ Z5, Z20, Z27
+	VPMADD52LUQ Z6, Z15, Z3
+	VMOVDQU64   Z9, Z18
+	VPMADD52LUQ Z12, Z20, Z18
+	VPMULLQ     Z17, Z1, Z1
+	VPADDQ      Z28, Z28, Z25
+	VMOVDQU64   576(CX), Z28
+	VMOVDQU64   Z9, Z29
+	VPMADD52HUQ Z28, Z11, Z29
+	VPMULLQ     Z17, Z16, Z16
+	VPMADD52LUQ Z2, Z20, Z21
+	VPMADD52HUQ Z6, Z20, Z26
+	VPADDQ      Z27, Z27, Z27
+	VPMADD52LUQ Z12, Z15, Z25
+	VPMADD52LUQ Z4, Z19, Z3
+	VMOVDQU64   192(DX), Z30
+	VMOVDQU64   Z9, Z31
+	VPMADD52HUQ Z30, Z28, Z31
+	VPMADD52LUQ Z12, Z0, Z27
+	VMOVDQU64   Z8, 256(DX)
+	VMOVDQU64   512(CX), Z8
+	VPMADD52HUQ Z8, Z30, Z29
+	VPADDQ      Z21, Z1, Z1
+	VMOVDQU64   128(DX), Z21
+	VMOVDQU64   Z1, 320(DX)
+	VMOVDQU64   Z9, Z1
+	VPMADD52HUQ Z21, Z28, Z1
+	VMOVDQU64   Z4, 384(DX)
+	VMOVDQU64   64(DX), Z4
+	VMOVDQU64   Z24, 448(DX)
+	VMOVDQU64   Z9, Z24
+	VPMADD52HUQ Z4, Z28, Z24
+	VMOVDQU64   Z6, 512(DX)
+	VMOVDQU64   640(AX), Z6
+	VPADDQ      Z6, Z6, Z6
+	VPADDQ      Z26, Z26, Z26
+	VPMADD52LUQ Z2, Z19, Z25
+	VMOVDQU64   (DX), Z30
+	VMOVDQU64   Z16, 576(DX)
+	VMOVDQU64   Z9, Z16
+	VPMADD52HUQ Z30, Z28, Z16
+	VMOVDQU64   704(AX), Z28
+	VPADDQ      Z28, Z28, Z28
+	VPMULLQ     Z17, Z3, Z3
+	VPMADD52HUQ Z21, Z8, Z31
+	VMOVDQU64   768(AX), Z17
 	VPADDQ      Z17, Z17, Z17
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52LUQ Z10, Z16, Z18
-	VPMADD52LUQ Z11, Z15, Z18
-	VPADDQ      Z17, Z18, Z11
-	VPADDQ      Z11, Z21, Z11
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z10, Z15, Z16
-	VPADDQ      Z16, Z20, Z10
-	VPSUBQ      Z5, Z10, Z15
-	VPSUBQ      Z6, Z11, Z16
-	VPSUBQ      Z7, Z12, Z17
-	VPSUBQ      Z8, Z13, Z18
-	VPSUBQ      Z9, Z14, Z19
-	VPADDQ      vector43<>+0(SB), Z15, Z15
-	VPADDQ      vector44<>+0(SB), Z16, Z16
-	VPADDQ      vector44<>+0(SB), Z17, Z17
-	VPADDQ      vector44<>+0(SB), Z18, Z18
-	VPADDQ      vector44<>+0(SB), Z19, Z19
-	VPSRLQ      $0x33, Z19, Z20
-	VPANDQ      vector0<>+0(SB), Z15, Z21
-	VPMADD52LUQ vector1<>+0(SB), Z20, Z21
-	VPSRLQ      $0x33, Z15, Z15
-	VPANDQ      vector0<>+0(SB), Z16, Z20
-	VPADDQ      Z15, Z20, Z15
-	VPSRLQ      $0x33, Z16, Z16
-	VPANDQ      vector0<>+0(SB), Z17, Z20
-	VPADDQ      Z16, Z20, Z16
-	VPSRLQ      $0x33, Z17, Z17
-	VPANDQ      vector0<>+0(SB), Z18, Z20
-	VPADDQ      Z17, Z20, Z17
-	VPSRLQ      $0x33, Z18, Z18
-	VPANDQ      vector0<>+0(SB), Z19, Z19
-	VPADDQ      Z18, Z19, Z18
-	VMOVDQU64   Z21, 640(DX)
-	VMOVDQU64   Z15, 704(DX)
-	VMOVDQU64   Z16, 768(DX)
-	VMOVDQU64   Z17, 832(DX)
-	VMOVDQU64   Z18, 896(DX)
-	VPADDQ      Z5, Z10, Z5
-	VPADDQ      Z6, Z11, Z6
-	VPADDQ      Z7, Z12, Z7
-	VPADDQ      Z8, Z13, Z8
-	VPADDQ      Z9, Z14, Z9
-	VPSRLQ      $0x33, Z9, Z10
-	VPANDQ      vector0<>+0(SB), Z5, Z11
-	VPMADD52LUQ vector1<>+0(SB), Z10, Z11
-	VPSRLQ      $0x33, Z5, Z5
-	VPANDQ      vector0<>+0(SB), Z6, Z10
-	VPADDQ      Z5, Z10, Z5
-	VPSRLQ      $0x33, Z6, Z6
-	VPANDQ      vector0<>+0(SB), Z7, Z10
-	VPADDQ      Z6, Z10, Z6
-	VPSRLQ      $0x33, Z7, Z7
-	VPANDQ      vector0<>+0(SB), Z8, Z10
-	VPADDQ      Z7, Z10, Z7
-	VPSRLQ      $0x33, Z8, Z8
-	VPANDQ      vector0<>+0(SB), Z9, Z9
-	VPADDQ      Z8, Z9, Z8
-	VMOVDQU64   Z11, 960(DX)
-	VMOVDQU64   Z5, 1024(DX)
-	VMOVDQU64   Z6, 1088(DX)
-	VMOVDQU64   Z7, 1152(DX)
-	VMOVDQU64   Z8, 1216(DX)
-	VMOVDQU64   640(AX), Z5
-	VPADDQ      640(AX), Z5, Z5
-	VMOVDQU64   704(AX), Z6
-	VPADDQ      704(AX), Z6, Z6
-	VMOVDQU64   768(AX), Z7
-	VPADDQ      768(AX), Z7, Z7
-	VMOVDQU64   832(AX), Z8
-	VPADDQ      832(AX), Z8, Z8
-	VMOVDQU64   896(AX), Z9
-	VPADDQ      896(AX), Z9, Z9
-	VPSUBQ      Z0, Z5, Z10
-	VPSUBQ      Z1, Z6, Z11
-	VPSUBQ      Z2, Z7, Z12
-	VPSUBQ      Z3, Z8, Z13
-	VPSUBQ      Z4, Z9, Z14
-	VPADDQ      vector21<>+0(SB), Z10, Z10
-	VPADDQ      vector22<>+0(SB), Z11, Z11
-	VPADDQ      vector22<>+0(SB), Z12, Z12
-	VPADDQ      vector22<>+0(SB), Z13, Z13
-	VPADDQ      vector22<>+0(SB), Z14, Z14
-	VPSRLQ      $0x33, Z14, Z15
-	VPANDQ      vector0<>+0(SB), Z10, Z16
-	VPMADD52LUQ vector1<>+0(SB), Z15, Z16
-	VPSRLQ      $0x33, Z10, Z10
-	VPANDQ      vector0<>+0(SB), Z11, Z15
-	VPADDQ      Z10, Z15, Z10
-	VPSRLQ      $0x33, Z11, Z11
-	VPANDQ      vector0<>+0(SB), Z12, Z15
-	VPADDQ      Z11, Z15, Z11
-	VPSRLQ      $0x33, Z12, Z12
-	VPANDQ      vector0<>+0(SB), Z13, Z15
-	VPADDQ      Z12, Z15, Z12
+	VMOVDQU64   832(AX), Z19
+	VPADDQ      Z19, Z19, Z19
+	VPMADD52LUQ Z12, Z7, Z26
+	VPMADD52LUQ Z2, Z15, Z27
+	VMOVDQU64   896(AX), Z7
+	VPADDQ      Z7, Z7, Z7
+	VPSUBQ      Z10, Z6, Z12
+	VMOVDQU64   Z6, 640(DX)
+	VMOVDQU64   448(CX), Z6
+	VPMADD52HUQ Z6, Z21, Z29
+	VPMADD52HUQ Z4, Z8, Z1
+	VMOVDQU64   Z13, 704(DX)
+	VPSUBQ      Z13, Z28, Z13
+	VMOVDQU64   Z14, 768(DX)
+	VPSUBQ      Z14, Z17, Z14
+	VPMADD52LUQ Z5, Z20, Z25
+	VPMADD52HUQ Z30, Z8, Z24
+	VPADDQ      Z16, Z16, Z16
+	VMOVDQU64   Z19, 832(DX)
+	VPSUBQ      Z22, Z19, Z19
+	VPADDQ      Z18, Z3, Z3
+	VPMADD52HUQ Z4, Z6, Z31
+	VMOVDQU64   Z9, Z18
+	VPMADD52HUQ Z11, Z8, Z18
+	VMOVDQU64   Z3, 896(DX)
+	VPSUBQ      Z23, Z7, Z3
+	VPMADD52LUQ Z2, Z0, Z26
+	VMOVDQU64   64(CX), Z0
+	VPMADD52LUQ Z0, Z5, Z27
+	VPADDQ      vector23<>+0(SB), Z12, Z2
+	VMOVDQU64   vector22<>+0(SB), Z12
+	VPADDQ      Z12, Z13, Z13
+	VMOVDQU64   Z7, 960(DX)
+	VMOVDQU64   384(CX), Z7
+	VPMADD52HUQ Z7, Z4, Z29
+	VPMADD52HUQ Z30, Z6, Z1
+	VPADDQ      Z12, Z3, Z3
+	VPADDQ      Z12, Z14, Z14
+	VPADDQ      576(DX), Z25, Z25
+	VPADDQ      Z24, Z24, Z24
+	VMOVDQU64   Z25, 576(DX)
+	VMOVDQU64   vector1<>+0(SB), Z25
+	VPMULLQ     Z25, Z16, Z16
+	VMOVDQU64   Z16, 1024(DX)
+	VMOVDQU64   Z9, Z16
+	VPMADD52HUQ Z11, Z6, Z16
+	VPMADD52HUQ Z30, Z7, Z31
+	VMOVDQU64   Z23, 1088(DX)
+	VMOVDQU64   192(DX), Z23
+	VPMADD52HUQ Z23, Z6, Z18
+	VPSRLQ      $0x33, Z3, Z6
+	VMOVDQU64   Z22, 1152(DX)
+	VMOVDQU64   vector0<>+0(SB), Z22
+	VMOVDQU64   Z17, 1216(DX)
+	VPANDQ      Z22, Z2, Z17
+	VPMADD52LUQ Z5, Z15, Z26
+	VMOVDQU64   512(DX), Z5
+	VPMADD52LUQ Z5, Z20, Z27
+	VPSRLQ      $0x33, Z2, Z2
+	VPANDQ      Z22, Z13, Z15
+	VMOVDQU64   Z6, 1280(DX)
+	VMOVDQU64   320(CX), Z6
+	VPMADD52HUQ Z6, Z30, Z29
+	VPADDQ      Z1, Z1, Z1
+	VMOVDQU64   Z17, 1344(DX)
+	VMOVDQU64   576(CX), Z17
+	VPMADD52LUQ Z17, Z30, Z24
 	VPSRLQ      $0x33, Z13, Z13
-	VPANDQ      vector0<>+0(SB), Z14, Z14
-	VPADDQ      Z13, Z14, Z13
+	VPMADD52HUQ Z23, Z7, Z16
+	VMOVDQU64   Z28, 1408(DX)
+	VMOVDQU64   Z9, Z28
+	VPMADD52HUQ Z11, Z7, Z28
+	VPADDQ      Z2, Z15, Z2
+	VPANDQ      Z22, Z14, Z15
+	VPADDQ      Z31, Z31, Z31
+	VPMADD52LUQ Z4, Z17, Z1
+	VPMADD52HUQ Z21, Z7, Z18
+	VPSRLQ      $0x33, Z14, Z14
+	VPMADD52LUQ Z5, Z0, Z26
+	VPADDQ      448(DX), Z27, Z0
+	VMOVDQU64   Z9, Z5
+	VPMADD52HUQ Z11, Z6, Z5
+	VPADDQ      Z13, Z15, Z13
+	VPADDQ      Z29, Z29, Z15
+	VPMADD52LUQ Z21, Z17, Z31
+	VPMULLQ     Z25, Z24, Z24
+	VPADDQ      Z12, Z19, Z12
+	VPMADD52HUQ Z21, Z6, Z16
+	VPMADD52HUQ Z23, Z6, Z28
+	VPANDQ      Z22, Z3, Z3
+	VPADDQ      640(DX), Z10, Z10
+	VPMADD52LUQ Z23, Z17, Z15
+	VPMADD52LUQ Z30, Z8, Z1
+	VPANDQ      Z22, Z12, Z19
+	VPSRLQ      $0x33, Z12, Z12
+	VPMADD52LUQ 384(DX), Z20, Z26
+	VPMADD52HUQ Z4, Z6, Z18
+	VPADDQ      Z5, Z5, Z5
+	VMOVDQU64   1408(DX), Z20
+	VPADDQ      704(DX), Z20, Z20
+	VPMADD52LUQ Z4, Z8, Z31
+	VMOVDQU64   Z9, Z27
+	VPMADD52LUQ Z11, Z6, Z27
+	VPADDQ      Z14, Z19, Z14
+	VPADDQ      Z12, Z3, Z3
+	VPADDQ      Z16, Z16, Z12
+	VPADDQ      Z28, Z28, Z16
+	VPMADD52LUQ Z11, Z7, Z5
+	VMOVDQU64   1344(DX), Z19
+	VPMADD52LUQ 1280(DX), Z25, Z19
+	VPMADD52LUQ Z21, Z8, Z15
+	VPMULLQ     Z25, Z1, Z1
+	VMOVDQU64   1216(DX), Z28
+	VPADDQ      768(DX), Z28, Z28
+	VMOVDQU64   832(DX), Z29
+	VPADDQ      1152(DX), Z29, Z29
+	VPADDQ      256(DX), Z26, Z26
+	VPADDQ      Z18, Z18, Z18
+	VPMADD52LUQ Z11, Z8, Z12
+	VMOVDQU64   Z19, 256(DX)
+	VMOVDQU64   448(CX), Z19
+	VPMADD52LUQ Z19, Z11, Z16
+	VPMADD52LUQ Z30, Z19, Z31
+	VMOVDQU64   Z2, 1152(DX)
+	VMOVDQU64   960(DX), Z2
+	VPADDQ      1088(DX), Z2, Z2
+	VMOVDQU64   Z13, 1088(DX)
+	VPANDQ      Z22, Z10, Z13
+	VPSRLQ      $0x33, Z10, Z10
+	VPMADD52LUQ Z11, Z17, Z18
+	VPMADD52LUQ Z23, Z6, Z5
+	VPANDQ      Z22, Z20, Z11
+	VPSRLQ      $0x33, Z20, Z17
+	VPMADD52LUQ Z4, Z19, Z15
+	VPSRLQ      $0x33, Z2, Z20
+	VMOVDQU64   Z14, 960(DX)
+	VPANDQ      Z22, Z28, Z14
+	VPSRLQ      $0x33, Z28, Z28
+	VPMADD52LUQ Z23, Z19, Z12
+	VPMADD52LUQ Z23, Z7, Z16
+	VPADDQ      Z10, Z11, Z10
+	VPANDQ      Z22, Z29, Z11
+	VPMULLQ     Z25, Z31, Z31
+	VPMADD52LUQ Z25, Z20, Z13
+	VPADDQ      Z17, Z14, Z14
+	VPSRLQ      $0x33, Z29, Z17
+	VPMADD52LUQ Z23, Z8, Z18
+	VPADDQ      Z28, Z11, Z8
+	VPANDQ      Z22, Z2, Z2
+	VPMADD52LUQ Z30, Z7, Z15
+	VPMADD52LUQ Z21, Z7, Z12
+	VPMADD52LUQ Z21, Z6, Z16
+	VPADDQ      Z17, Z2, Z2
+	VPADDQ      Z5, Z31, Z5
+	VPMADD52LUQ Z21, Z19, Z18
+	VPMULLQ     Z25, Z15, Z11
+	VMOVDQU64   320(DX), Z15
+	VPSUBQ      Z15, Z5, Z17
+	VPADDQ      Z15, Z5, Z5
+	VPMADD52LUQ Z4, Z6, Z12
+	VPADDQ      Z16, Z1, Z1
+	VMOVDQU64   vector44<>+0(SB), Z15
+	VPADDQ      Z15, Z17, Z16
+	VPANDQ      Z22, Z5, Z17
+	VPSRLQ      $0x33, Z5, Z5
+	VPMADD52LUQ Z4, Z7, Z18
+	VMOVDQU64   576(DX), Z4
+	VPSUBQ      Z4, Z1, Z7
+	VPADDQ      Z4, Z1, Z1
+	VPADDQ      Z27, Z11, Z4
+	VPANDQ      Z22, Z16, Z11
+	VPSRLQ      $0x33, Z16, Z16
+	VPADDQ      Z12, Z24, Z12
+	VPADDQ      Z15, Z7, Z7
+	VPANDQ      Z22, Z1, Z19
+	VPSRLQ      $0x33, Z1, Z1
+	VMOVDQU64   896(DX), Z20
+	VPSUBQ      Z20, Z4, Z21
+	VPADDQ      Z20, Z4, Z4
+	VPMADD52LUQ Z30, Z6, Z18
+	VPSUBQ      Z0, Z12, Z6
+	VPANDQ      Z22, Z7, Z20
+	VPSRLQ      $0x33, Z7, Z7
+	VPADDQ      vector45<>+0(SB), Z21, Z21
+	VPADDQ      Z0, Z12, Z0
+	VPANDQ      Z22, Z4, Z12
+	VPSRLQ      $0x33, Z4, Z4
+	VPADDQ      Z16, Z20, Z16
+	VPADDQ      Z15, Z6, Z6
+	VPADDQ      Z5, Z19, Z5
+	VPANDQ      Z22, Z21, Z19
+	VPSRLQ      $0x33, Z21, Z20
+	VPADDQ      Z4, Z17, Z4
+	VPANDQ      Z22, Z0, Z17
+	VPADDQ      1024(DX), Z18, Z18
+	VPANDQ      Z22, Z6, Z21
+	VPSRLQ      $0x33, Z6, Z6
+	VPSRLQ      $0x33, Z0, Z0
+	VPADDQ      Z20, Z11, Z11
+	VPADDQ      Z1, Z17, Z1
+	VMOVDQU64   Z9, Z17
+	VPMADD52HUQ Z16, Z3, Z17
+	VPSUBQ      Z26, Z18, Z20
+	VPADDQ      Z7, Z21, Z7
+	VPADDQ      Z26, Z18, Z18
+	VMOVDQU64   Z9, Z21
+	VPMADD52HUQ Z11, Z3, Z21
+	VPADDQ      Z15, Z20, Z15
+	VPSRLQ      $0x33, Z18, Z20
+	VPANDQ      Z22, Z18, Z18
+	VMOVDQU64   Z9, Z23
+	VPMADD52HUQ Z7, Z3, Z23
+	VMOVDQU64   960(DX), Z24
+	VPMADD52HUQ Z24, Z7, Z17
+	VPSRLQ      $0x33, Z15, Z26
+	VPANDQ      Z22, Z15, Z15
+	VPMADD52LUQ Z25, Z20, Z12
+	VPADDQ      Z0, Z18, Z0
+	VPMADD52HUQ Z16, Z24, Z21
+	VPMADD52LUQ Z25, Z26, Z19
+	VPADDQ      Z6, Z15, Z6
+	VMOVDQU64   Z9, Z15
+	VPMADD52HUQ Z11, Z0, Z15
+	VMOVDQU64   Z9, Z18
+	VPMADD52HUQ Z16, Z0, Z18
+	VMOVDQU64   Z9, Z20
+	VPMADD52HUQ Z7, Z0, Z20
+	VMOVDQU64   Z9, Z26
+	VPMADD52HUQ Z6, Z0, Z26
+	VMOVDQU64   1088(DX), Z27
+	VPMADD52HUQ Z27, Z6, Z17
+	VPMADD52HUQ Z7, Z27, Z21
+	VPMADD52HUQ Z6, Z24, Z23
+	VMOVDQU64   Z9, Z28
+	VPMADD52HUQ Z19, Z0, Z28
+	VPMADD52HUQ Z16, Z1, Z15
+	VPMADD52HUQ Z7, Z1, Z18
+	VPMADD52HUQ Z6, Z1, Z20
+	VPADDQ      Z26, Z26, Z26
+	VMOVDQU64   Z9, Z29
+	VPMADD52HUQ Z19, Z1, Z29
+	VMOVDQU64   Z9, Z30
+	VPMADD52HUQ Z19, Z5, Z30
+	VPADDQ      Z17, Z17, Z17
+	VMOVDQU64   Z9, Z31
+	VPMADD52HUQ Z19, Z4, Z31
+	VMOVDQU64   Z2, 1024(DX)
+	VMOVDQU64   Z9, Z2
+	VPMADD52HUQ Z19, Z12, Z2
+	VPADDQ      Z23, Z23, Z23
+	VPMADD52HUQ Z11, Z1, Z28
+	VPMADD52HUQ Z7, Z5, Z15
+	VPMADD52HUQ Z6, Z5, Z18
+	VPADDQ      Z20, Z20, Z20
+	VPMULLQ     Z25, Z26, Z26
+	VPMADD52HUQ Z11, Z5, Z29
+	VPMADD52HUQ Z11, Z4, Z30
+	VPMADD52LUQ Z6, Z0, Z20
+	VPMADD52HUQ Z11, Z12, Z31
+	VPADDQ      Z2, Z2, Z2
+	VPMADD52HUQ Z16, Z5, Z28
+	VPMADD52HUQ Z6, Z4, Z15
+	VPADDQ      Z18, Z18, Z18
+	VPMADD52LUQ Z19, Z4, Z2
+	VMOVDQU64   Z8, (DX)
+	VMOVDQU64   Z9, Z8
+	VPMADD52LUQ Z19, Z12, Z8
+	VPMADD52HUQ Z16, Z4, Z29
+	VPMADD52HUQ Z16, Z12, Z30
+	VPMADD52LUQ Z7, Z0, Z18
+	VPMULLQ     Z25, Z20, Z20
+	VPADDQ      Z31, Z31, Z31
+	VPMADD52HUQ Z7, Z4, Z28
+	VPADDQ      Z15, Z15, Z15
+	VMOVDQU64   Z14, 896(DX)
+	VMOVDQU64   Z9, Z14
+	VPMADD52HUQ Z19, Z3, Z14
+	VPMADD52LUQ Z19, Z5, Z31
+	VPMADD52LUQ Z11, Z12, Z2
+	VPMADD52LUQ Z16, Z0, Z15
+	VPMADD52HUQ Z7, Z12, Z29
+	VPADDQ      Z30, Z30, Z30
+	VPMADD52LUQ Z6, Z1, Z18
+	VMOVDQU64   Z10, 576(DX)
+	VMOVDQU64   1152(DX), Z10
+	VPMADD52HUQ Z10, Z6, Z21
+	VPMADD52HUQ Z6, Z12, Z28
+	VPMADD52LUQ Z19, Z1, Z30
+	VPMADD52LUQ Z11, Z4, Z31
+	VPMADD52HUQ Z11, Z24, Z14
+	VPMADD52LUQ Z7, Z1, Z15
+	VPADDQ      Z29, Z29, Z29
+	VPMADD52LUQ Z7, Z3, Z17
+	VPMULLQ     Z25, Z18, Z18
+	VPADDQ      Z21, Z21, Z21
+	VPMADD52LUQ Z6, Z3, Z23
+	VPADDQ      Z28, Z28, Z28
+	VPMADD52LUQ Z19, Z0, Z29
+	VPMADD52LUQ Z11, Z5, Z30
+	VPMADD52LUQ Z16, Z12, Z31
+	VPMADD52HUQ Z16, Z27, Z14
+	VPMADD52LUQ Z11, Z0, Z28
+	VPMADD52LUQ Z6, Z5, Z15
+	VPMADD52LUQ Z16, Z3, Z21
+	VPMADD52LUQ Z6, Z24, Z17
+	VPMADD52LUQ Z11, Z1, Z29
+	VPMADD52LUQ Z16, Z4, Z30
+	VPADDQ      Z31, Z18, Z18
+	VPMADD52HUQ Z7, Z10, Z14
+	VPMULLQ     Z25, Z23, Z23
+	VPMADD52LUQ Z16, Z1, Z28
+	VPMULLQ     Z25, Z15, Z15
+	VPANDQ      Z22, Z18, Z31
+	VPSRLQ      $0x33, Z18, Z18
+	VPMADD52LUQ Z7, Z24, Z21
+	VPMULLQ     Z25, Z17, Z17
+	VPMADD52LUQ Z16, Z5, Z29
+	VPMADD52LUQ Z7, Z12, Z30
+	VMOVDQU64   Z23, 64(DX)
+	VMOVDQU64   256(DX), Z23
+	VPMADD52HUQ Z23, Z6, Z14
+	VMOVDQU64   Z17, 320(DX)
+	VMOVDQU64   Z9, Z17
+	VPMADD52HUQ Z6, Z3, Z17
+	VPMADD52LUQ Z7, Z5, Z28
+	VPADDQ      Z2, Z15, Z2
+	VMOVDQU64   Z9, Z15
+	VPMADD52HUQ Z19, Z24, Z15
+	VPMADD52LUQ Z6, Z27, Z21
+	VMOVDQU64   Z5, 128(DX)
+	VMOVDQU64   Z9, Z5
+	VPMADD52HUQ Z19, Z27, Z5
+	VPMADD52LUQ Z7, Z4, Z29
+	VPADDQ      Z30, Z20, Z20
+	VPANDQ      Z22, Z2, Z30
+	VPSRLQ      $0x33, Z2, Z2
+	VPADDQ      Z14, Z14, Z14
+	VPADDQ      Z17, Z17, Z17
+	VMOVDQU64   Z30, 192(DX)
+	VMOVDQU64   Z9, Z30
+	VPMADD52HUQ Z19, Z10, Z30
+	VMOVDQU64   Z1, 832(DX)
+	VMOVDQU64   Z9, Z1
+	VPMADD52HUQ Z19, Z23, Z1
+	VPMADD52LUQ Z6, Z4, Z28
+	VPADDQ      Z2, Z31, Z2
+	VPANDQ      Z22, Z20, Z31
+	VPSRLQ      $0x33, Z20, Z20
+	VPMADD52LUQ Z11, Z3, Z14
+	VPMULLQ     Z25, Z21, Z21
+	VPMADD52LUQ Z6, Z12, Z29
+	VPADDQ      Z18, Z31, Z18
+	VPMULLQ     Z25, Z17, Z17
+	VPMADD52HUQ Z11, Z27, Z15
+	VPMADD52HUQ Z11, Z10, Z5
+	VPADDQ      Z1, Z1, Z1
+	VPMULLQ     Z25, Z28, Z28
+	VPMADD52HUQ Z11, Z23, Z30
+	VPMADD52LUQ Z16, Z24, Z14
+	VPMADD52LUQ Z19, Z10, Z1
+	VPADDQ      Z29, Z26, Z26
+	VMOVDQU64   Z9, Z29
+	VPMADD52LUQ Z19, Z23, Z29
+	VMOVDQU64   Z9, Z31
+	VPMADD52HUQ Z13, Z0, Z31
+	VPMADD52HUQ Z16, Z10, Z15
+	VPMADD52HUQ Z16, Z23, Z5
+	VPADDQ      Z8, Z28, Z8
+	VPSRLQ      $0x33, Z26, Z28
+	VPANDQ      Z22, Z26, Z26
+	VPADDQ      Z30, Z30, Z30
+	VPMADD52LUQ Z7, Z27, Z14
+	VPMADD52LUQ Z11, Z23, Z1
+	VMOVDQU64   Z17, 768(DX)
+	VPANDQ      Z22, Z8, Z17
+	VPSRLQ      $0x33, Z8, Z8
+	VPADDQ      Z20, Z26, Z20
+	VPMADD52LUQ Z19, Z27, Z30
+	VPMADD52HUQ Z7, Z23, Z15
+	VPADDQ      Z5, Z5, Z5
+	VMOVDQU64   576(DX), Z26
+	VMOVDQU64   Z7, 1216(DX)
+	VMOVDQU64   832(DX), Z7
+	VPMADD52HUQ Z7, Z26, Z31
+	VPMADD52LUQ Z25, Z28, Z17
+	VPADDQ      192(DX), Z8, Z8
+	VMOVDQU64   Z9, Z28
+	VPMADD52HUQ Z26, Z0, Z28
+	VPMADD52LUQ Z6, Z10, Z14
+	VPMADD52LUQ Z19, Z24, Z5
+	VPADDQ      Z1, Z21, Z1
+	VPMADD52LUQ Z11, Z10, Z30
+	VMOVDQU64   896(DX), Z21
+	VMOVDQU64   Z6, 192(DX)
+	VMOVDQU64   Z9, Z6
+	VPMADD52HUQ Z21, Z0, Z6
+	VPADDQ      Z15, Z15, Z15
+	VPANDQ      Z22, Z1, Z26
+	VPSRLQ      $0x33, Z1, Z1
+	VMOVDQU64   Z1, 1280(DX)
+	VMOVDQU64   128(DX), Z1
+	VPMADD52HUQ Z1, Z21, Z31
+	VMOVDQU64   Z17, 960(AX)
+	VMOVDQU64   Z8, 1024(AX)
+	VMOVDQU64   Z2, 1088(AX)
+	VMOVDQU64   Z18, 1152(AX)
+	VMOVDQU64   Z20, 1216(AX)
+	VPMULLQ     Z25, Z14, Z2
+	VPMADD52LUQ Z19, Z3, Z15
+	VPMADD52LUQ Z11, Z27, Z5
+	VPMADD52LUQ Z16, Z23, Z30
+	VMOVDQU64   (DX), Z8
+	VPMADD52HUQ Z8, Z4, Z31
+	VPMADD52HUQ Z21, Z7, Z28
+	VPMADD52HUQ Z8, Z7, Z6
+	VMOVDQU64   Z9, Z14
+	VPMADD52HUQ Z8, Z0, Z14
+	VPMADD52LUQ Z11, Z24, Z15
+	VPADDQ      Z29, Z2, Z2
+	VMOVDQU64   1024(DX), Z11
+	VMOVDQU64   Z9, Z17
+	VPMADD52HUQ Z11, Z0, Z17
+	VPMADD52LUQ Z16, Z10, Z5
+	VPADDQ      320(DX), Z30, Z18
+	VMOVDQU64   Z9, Z19
+	VPMADD52HUQ Z13, Z7, Z19
+	VPANDQ      Z22, Z2, Z20
+	VPSRLQ      $0x33, Z2, Z2
+	VPMADD52HUQ Z11, Z12, Z31
+	VPMADD52HUQ Z8, Z1, Z28
+	VPANDQ      Z22, Z18, Z29
+	VPSRLQ      $0x33, Z18, Z18
+	VPMADD52HUQ Z11, Z1, Z6
+	VPMADD52HUQ Z11, Z7, Z14
+	VPMADD52LUQ Z16, Z27, Z15
+	VPADDQ      Z2, Z26, Z2
+	VPADDQ      Z17, Z17, Z16
+	VMOVDQU64   Z9, Z17
+	VPMADD52HUQ Z13, Z1, Z17
+	VMOVDQU64   1216(DX), Z26
+	VPMADD52LUQ Z26, Z23, Z5
+	VPADDQ      1280(DX), Z29, Z29
+	VMOVDQU64   576(DX), Z30
+	VPMADD52HUQ Z30, Z1, Z19
+	VPADDQ      Z31, Z31, Z31
+	VPMADD52HUQ Z11, Z4, Z28
+	VPMULLQ     Z25, Z16, Z16
+	VPADDQ      Z6, Z6, Z6
+	VPADDQ      Z14, Z14, Z14
 	VMOVDQU64   Z16, 1280(DX)
-	VMOVDQU64   Z10, 1344(DX)
-	VMOVDQU64   Z11, 1408(DX)
-	VMOVDQU64   Z12, 1472(DX)
-	VMOVDQU64   Z13, 1536(DX)
-	VPADDQ      Z0, Z5, Z0
-	VPADDQ      Z1, Z6, Z1
-	VPADDQ      Z2, Z7, Z2
-	VPADDQ      Z3, Z8, Z3
-	VPADDQ      Z4, Z9, Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
+	VMOVDQU64   Z9, Z16
+	VPMADD52HUQ Z13, Z4, Z16
+	VMOVDQU64   Z3, 320(DX)
+	VMOVDQU64   Z9, Z3
+	VPMADD52HUQ Z13, Z12, Z3
+	VPMADD52LUQ Z26, Z10, Z15
+	VPMADD52LUQ Z30, Z0, Z31
+	VPADDQ      64(DX), Z5, Z5
+	VPMADD52LUQ Z8, Z0, Z6
+	VPMADD52LUQ Z11, Z0, Z14
+	VPADDQ      Z28, Z28, Z26
+	VPMADD52HUQ Z21, Z4, Z19
+	VPMADD52HUQ Z30, Z4, Z17
+	VPANDQ      Z22, Z5, Z28
+	VPSRLQ      $0x33, Z5, Z5
+	VPMADD52HUQ Z30, Z12, Z16
+	VPADDQ      Z3, Z3, Z3
+	VPMADD52LUQ 192(DX), Z23, Z15
+	VPMADD52LUQ Z21, Z7, Z31
+	VPADDQ      Z18, Z28, Z18
+	VPMADD52LUQ Z21, Z0, Z26
+	VPMADD52LUQ Z11, Z7, Z6
+	VPMULLQ     Z25, Z14, Z14
+	VPMADD52HUQ Z8, Z12, Z19
+	VPMADD52HUQ Z21, Z12, Z17
+	VPADDQ      Z16, Z16, Z16
+	VPMADD52LUQ Z13, Z4, Z3
+	VPADDQ      768(DX), Z15, Z15
+	VPMADD52LUQ Z8, Z1, Z31
+	VMOVDQU64   Z9, Z28
+	VPMADD52LUQ Z13, Z12, Z28
+	VPMADD52LUQ Z8, Z7, Z26
+	VPMULLQ     Z25, Z6, Z6
+	VMOVDQU64   Z14, 768(DX)
+	VPSRLQ      $0x33, Z15, Z14
+	VPANDQ      Z22, Z15, Z15
+	VPADDQ      Z19, Z19, Z19
+	VPMADD52LUQ Z13, Z1, Z16
+	VPADDQ      Z17, Z17, Z17
+	VPMADD52LUQ Z30, Z12, Z3
+	VMOVDQU64   Z9, Z22
+	VPMADD52HUQ Z23, Z11, Z22
+	VPMADD52LUQ Z25, Z14, Z20
+	VPADDQ      Z5, Z15, Z5
+	VPMADD52LUQ Z11, Z4, Z31
+	VPMADD52LUQ Z11, Z1, Z26
+	VPMADD52LUQ Z13, Z0, Z19
+	VPMADD52LUQ Z13, Z7, Z17
+	VPMADD52LUQ Z30, Z4, Z16
+	VPMADD52HUQ Z10, Z8, Z22
+	VMOVDQU64   Z9, Z0
+	VPMADD52HUQ Z10, Z11, Z0
+	VMOVDQU64   Z20, (AX)
+	VMOVDQU64   Z2, 64(AX)
+	VMOVDQU64   Z29, 128(AX)
+	VMOVDQU64   Z18, 192(AX)
+	VMOVDQU64   Z5, 256(AX)
+	VPMULLQ     Z25, Z31, Z2
+	VPMULLQ     Z25, Z26, Z5
+	VPMADD52LUQ Z30, Z7, Z19
+	VPMADD52LUQ Z30, Z1, Z17
+	VPMADD52LUQ Z21, Z12, Z16
+	VPMADD52HUQ Z27, Z21, Z22
+	VPMADD52HUQ Z27, Z8, Z0
+	VMOVDQU64   Z9, Z7
+	VPMADD52HUQ Z27, Z11, Z7
+	VPADDQ      Z3, Z5, Z3
+	VPADDQ      Z28, Z2, Z2
+	VMOVDQU64   Z9, Z5
+	VPMADD52HUQ Z24, Z11, Z5
+	VMOVDQU64   320(DX), Z14
+	VMOVDQU64   Z9, Z15
+	VPMADD52HUQ Z14, Z11, Z15
+	VPMADD52LUQ Z21, Z1, Z19
+	VPMADD52LUQ Z21, Z4, Z17
+	VPADDQ      Z16, Z6, Z1
+	VMOVDQU64   vector0<>+0(SB), Z6
+	VPANDQ      Z6, Z2, Z16
 	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
+	VPANDQ      Z6, Z3, Z18
 	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 1600(DX)
-	VMOVDQU64   Z0, 1664(DX)
-	VMOVDQU64   Z1, 1728(DX)
-	VMOVDQU64   Z2, 1792(DX)
-	VMOVDQU64   Z3, 1856(DX)
-	VMOVDQU64   640(DX), Z0
-	VMOVDQU64   704(DX), Z1
-	VMOVDQU64   768(DX), Z2
-	VMOVDQU64   832(DX), Z3
-	VMOVDQU64   896(DX), Z4
-	VMOVDQU64   960(DX), Z5
-	VMOVDQU64   1024(DX), Z6
-	VMOVDQU64   1088(DX), Z7
-	VMOVDQU64   1152(DX), Z8
-	VMOVDQU64   1216(DX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
+	VPMADD52HUQ Z24, Z30, Z22
+	VPMADD52HUQ Z24, Z21, Z0
+	VPADDQ      Z2, Z18, Z2
+	VPANDQ      Z6, Z1, Z18
+	VPSRLQ      $0x33, Z1, Z1
+	VPMADD52HUQ Z24, Z8, Z7
+	VPMADD52LUQ Z8, Z4, Z19
+	VPMADD52LUQ Z8, Z12, Z17
+	VPADDQ      Z15, Z15, Z4
+	VPADDQ      Z3, Z18, Z3
+	VPMADD52HUQ Z14, Z8, Z5
+	VMOVDQU64   Z9, Z15
+	VPMADD52HUQ Z23, Z8, Z15
+	VPMADD52HUQ Z14, Z13, Z22
+	VPMADD52HUQ Z14, Z30, Z0
+	VPMADD52HUQ Z14, Z21, Z7
+	VPMULLQ     Z25, Z4, Z4
+	VPMADD52LUQ Z11, Z12, Z19
+	VPADDQ      768(DX), Z17, Z12
+	VMOVDQU64   Z9, Z17
+	VPMADD52HUQ Z23, Z21, Z17
+	VPADDQ      Z5, Z5, Z5
+	VPMADD52HUQ Z10, Z21, Z15
+	VMOVDQU64   Z9, Z18
+	VPMADD52HUQ Z23, Z30, Z18
+	VPANDQ      Z6, Z12, Z20
+	VPSRLQ      $0x33, Z12, Z12
+	VPADDQ      Z22, Z22, Z22
+	VPADDQ      Z0, Z0, Z0
 	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
+	VPMADD52LUQ Z14, Z11, Z5
+	VMOVDQU64   Z9, Z26
+	VPMADD52HUQ Z23, Z13, Z26
+	VPADDQ      1280(DX), Z19, Z19
+	VPADDQ      Z1, Z20, Z1
+	VPMADD52LUQ Z10, Z11, Z22
+	VPMADD52LUQ Z27, Z11, Z0
+	VPMADD52LUQ Z24, Z11, Z7
+	VPMADD52HUQ Z27, Z30, Z15
+	VPSRLQ      $0x33, Z19, Z20
+	VPANDQ      Z6, Z19, Z19
+	VPMADD52HUQ Z10, Z30, Z17
+	VPMADD52HUQ Z10, Z13, Z18
+	VPMULLQ     Z25, Z5, Z5
+	VPADDQ      Z26, Z26, Z26
+	VPMADD52LUQ Z23, Z13, Z9
+	VPMADD52LUQ Z25, Z20, Z16
+	VPADDQ      Z12, Z19, Z12
+	VPMADD52LUQ Z27, Z8, Z22
+	VPMADD52LUQ Z24, Z8, Z0
+	VPMADD52LUQ Z14, Z8, Z7
+	VPMADD52HUQ Z24, Z13, Z15
+	VPMADD52HUQ Z27, Z13, Z17
+	VPADDQ      Z18, Z18, Z18
+	VPMADD52LUQ Z23, Z30, Z26
+	VMOVDQU64   Z16, 320(AX)
+	VMOVDQU64   Z2, 384(AX)
+	VMOVDQU64   Z3, 448(AX)
+	VMOVDQU64   Z1, 512(AX)
+	VMOVDQU64   Z12, 576(AX)
+	VPMADD52LUQ Z24, Z21, Z22
+	VPMADD52LUQ Z14, Z21, Z0
+	VPMULLQ     Z25, Z7, Z1
+	VPADDQ      Z15, Z15, Z2
+	VPADDQ      Z17, Z17, Z3
+	VPMADD52LUQ Z23, Z21, Z18
+	VPMADD52LUQ Z10, Z13, Z26
+	VPMADD52LUQ Z23, Z11, Z2
+	VPMADD52LUQ Z23, Z8, Z3
+	VPMADD52LUQ Z14, Z30, Z22
+	VPMULLQ     Z25, Z0, Z0
+	VPMADD52LUQ Z10, Z30, Z18
+	VPMADD52LUQ Z10, Z8, Z2
+	VPMADD52LUQ Z10, Z21, Z3
+	VPMULLQ     Z25, Z22, Z7
+	VPADDQ      Z26, Z0, Z0
+	VPMADD52LUQ Z27, Z13, Z18
+	VPANDQ      Z6, Z0, Z8
 	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
+	VPMADD52LUQ Z27, Z21, Z2
+	VPMADD52LUQ Z27, Z30, Z3
+	VPADDQ      Z9, Z7, Z7
+	VPADDQ      Z18, Z1, Z1
+	VPANDQ      Z6, Z7, Z9
+	VPSRLQ      $0x33, Z7, Z7
+	VPMADD52LUQ Z24, Z30, Z2
+	VPMADD52LUQ Z24, Z13, Z3
+	VPANDQ      Z6, Z1, Z10
 	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
+	VPADDQ      Z7, Z8, Z7
+	VPADDQ      Z0, Z10, Z0
+	VPMADD52LUQ Z14, Z13, Z2
+	VPADDQ      Z3, Z5, Z3
+	VPANDQ      Z6, Z3, Z5
 	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 960(AX)
-	VMOVDQU64   Z0, 1024(AX)
-	VMOVDQU64   Z1, 1088(AX)
-	VMOVDQU64   Z2, 1152(AX)
-	VMOVDQU64   Z3, 1216(AX)
-	VMOVDQU64   640(DX), Z0
-	VMOVDQU64   704(DX), Z1
-	VMOVDQU64   768(DX), Z2
-	VMOVDQU64   832(DX), Z3
-	VMOVDQU64   896(DX), Z4
-	VMOVDQU64   1280(DX), Z5
-	VMOVDQU64   1344(DX), Z6
-	VMOVDQU64   1408(DX), Z7
-	VMOVDQU64   1472(DX), Z8
-	VMOVDQU64   1536(DX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
+	VPADDQ      Z2, Z4, Z2
 	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, (AX)
-	VMOVDQU64   Z0, 64(AX)
-	VMOVDQU64   Z1, 128(AX)
-	VMOVDQU64   Z2, 192(AX)
-	VMOVDQU64   Z3, 256(AX)
-	VMOVDQU64   1600(DX), Z0
-	VMOVDQU64   1664(DX), Z1
-	VMOVDQU64   1728(DX), Z2
-	VMOVDQU64   1792(DX), Z3
-	VMOVDQU64   1856(DX), Z4
-	VMOVDQU64   960(DX), Z5
-	VMOVDQU64   1024(DX), Z6
-	VMOVDQU64   1088(DX), Z7
-	VMOVDQU64   1152(DX), Z8
-	VMOVDQU64   1216(DX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 320(AX)
-	VMOVDQU64   Z0, 384(AX)
-	VMOVDQU64   Z1, 448(AX)
-	VMOVDQU64   Z2, 512(AX)
-	VMOVDQU64   Z3, 576(AX)
-	VMOVDQU64   1280(DX), Z0
-	VMOVDQU64   1344(DX), Z1
-	VMOVDQU64   1408(DX), Z2
-	VMOVDQU64   1472(DX), Z3
-	VMOVDQU64   1536(DX), Z4
-	VMOVDQU64   1600(DX), Z5
-	VMOVDQU64   1664(DX), Z6
-	VMOVDQU64   1728(DX), Z7
-	VMOVDQU64   1792(DX), Z8
-	VMOVDQU64   1856(DX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z9, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z2, Z7, Z10
-	VPMADD52HUQ Z3, Z6, Z10
-	VPMADD52HUQ Z4, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMADD52LUQ Z4, Z6, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z1, Z9, Z11
-	VPMADD52HUQ Z2, Z8, Z11
-	VPMADD52HUQ Z3, Z7, Z11
-	VPMADD52HUQ Z4, Z6, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z9, Z12
-	VPMADD52HUQ Z3, Z8, Z12
-	VPMADD52HUQ Z4, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMADD52LUQ Z4, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z9, Z13
-	VPMADD52HUQ Z4, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z4, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z0, Z8, Z15
-	VPMADD52HUQ Z1, Z7, Z15
-	VPMADD52HUQ Z2, Z6, Z15
-	VPMADD52HUQ Z3, Z5, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z0, Z9, Z16
-	VPMADD52LUQ Z1, Z8, Z16
-	VPMADD52LUQ Z2, Z7, Z16
-	VPMADD52LUQ Z3, Z6, Z16
-	VPMADD52LUQ Z4, Z5, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z0, Z7, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPMADD52HUQ Z2, Z5, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z0, Z8, Z14
-	VPMADD52LUQ Z1, Z7, Z14
-	VPMADD52LUQ Z2, Z6, Z14
-	VPMADD52LUQ Z3, Z5, Z14
-	VPADDQ      Z9, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPMADD52HUQ Z1, Z5, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPMADD52LUQ Z2, Z5, Z9
-	VPADDQ      Z8, Z9, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z0, Z5, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z6, Z8
-	VPMADD52LUQ Z1, Z5, Z8
-	VPADDQ      Z7, Z8, Z1
-	VPADDQ      Z1, Z11, Z1
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52LUQ Z0, Z5, Z6
-	VPADDQ      Z6, Z10, Z0
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, 640(AX)
-	VMOVDQU64   Z0, 704(AX)
-	VMOVDQU64   Z1, 768(AX)
-	VMOVDQU64   Z2, 832(AX)
-	VMOVDQU64   Z3, 896(AX)
+	VPSRLQ      $0x33, Z2, Z4
+	VPANDQ      Z6, Z2, Z2
+	VPMADD52LUQ Z25, Z4, Z9
+	VPADDQ      Z3, Z2, Z2
+	VMOVDQU64   Z9, 640(AX)
+	VMOVDQU64   Z7, 704(AX)
+	VMOVDQU64   Z0, 768(AX)
+	VMOVDQU64   Z1, 832(AX)
+	VMOVDQU64   Z2, 896(AX)
 	VZEROUPPER
 	RET
 
@@ -7189,7 +6920,7 @@ avx2:
 loop1:
 	MOVQ     point+0(FP), CX
 	MOVQ     addend+8(FP), DX
-	LEAQ     2047(SP), BX
+	LEAQ     1599(SP), BX
 	ANDQ     $-64, BX
 	VMOVDQU  320(CX)(AX*8), Y0
 	VMOVDQU  (CX)(AX*8), Y1
@@ -7206,84 +6937,84 @@ loop1:
 	VMOVDQU  576(CX)(AX*8), Y12
 	VMOVDQU  256(CX)(AX*8), Y13
 	VPSUBQ   Y13, Y12, Y14
-	VPADDQ   vector2<>+0(SB), Y2, Y2
-	VMOVDQU  vector3<>+0(SB), Y15
-	VPADDQ   Y15, Y5, Y5
-	VPADDQ   Y15, Y8, Y8
-	VPADDQ   Y15, Y11, Y11
+	VMOVDQU  vector2<>+0(SB), Y15
 	VPADDQ   Y15, Y14, Y14
-	VPSRLQ   $0x33, Y14, Y15
-	VMOVDQU  vector0<>+0(SB), Y12
-	VPAND    Y12, Y2, Y13
-	VPMULUDQ vector1<>+0(SB), Y15, Y15
-	VPADDQ   Y15, Y13, Y13
+	VPSRLQ   $0x33, Y14, Y12
+	VPADDQ   vector3<>+0(SB), Y2, Y2
+	VMOVDQU  vector0<>+0(SB), Y13
+	VPAND    Y13, Y2, Y9
+	VPMULUDQ vector1<>+0(SB), Y12, Y12
+	VPADDQ   Y12, Y9, Y9
 	VPSRLQ   $0x33, Y2, Y2
-	VPAND    Y12, Y5, Y15
-	VPADDQ   Y2, Y15, Y2
+	VPADDQ   Y15, Y5, Y5
+	VPAND    Y13, Y5, Y12
+	VPADDQ   Y2, Y12, Y2
 	VPSRLQ   $0x33, Y5, Y5
-	VPAND    Y12, Y8, Y15
-	VPADDQ   Y5, Y15, Y5
+	VPADDQ   Y15, Y8, Y8
+	VPAND    Y13, Y8, Y12
+	VPADDQ   Y5, Y12, Y5
 	VPSRLQ   $0x33, Y8, Y8
-	VPAND    Y12, Y11, Y15
-	VPADDQ   Y8, Y15, Y8
+	VPADDQ   Y15, Y11, Y11
+	VPAND    Y13, Y11, Y12
+	VPADDQ   Y8, Y12, Y8
 	VPSRLQ   $0x33, Y11, Y11
-	VPAND    Y12, Y14, Y14
-	VPADDQ   Y11, Y14, Y11
+	VPAND    Y13, Y14, Y12
+	VPADDQ   Y11, Y12, Y11
 	VPADDQ   Y1, Y0, Y0
 	VPADDQ   Y4, Y3, Y1
 	VPADDQ   Y7, Y6, Y3
-	VPADDQ   Y10, Y9, Y4
+	VPADDQ   512(CX)(AX*8), Y10, Y4
 	VMOVDQU  576(CX)(AX*8), Y6
 	VPADDQ   256(CX)(AX*8), Y6, Y6
 	VPSRLQ   $0x33, Y6, Y7
-	VPAND    Y12, Y0, Y9
-	VMOVDQU  vector1<>+0(SB), Y10
-	VPMULUDQ Y10, Y7, Y7
-	VPADDQ   Y7, Y9, Y7
+	VPAND    Y13, Y0, Y10
+	VMOVDQU  vector1<>+0(SB), Y12
+	VPMULUDQ Y12, Y7, Y7
+	VPADDQ   Y7, Y10, Y7
 	VPSRLQ   $0x33, Y0, Y0
-	VPAND    Y12, Y1, Y9
-	VPADDQ   Y0, Y9, Y0
+	VPAND    Y13, Y1, Y10
+	VPADDQ   Y0, Y10, Y0
 	VPSRLQ   $0x33, Y1, Y1
-	VPAND    Y12, Y3, Y9
-	VPADDQ   Y1, Y9, Y1
+	VPAND    Y13, Y3, Y10
+	VPADDQ   Y1, Y10, Y1
 	VPSRLQ   $0x33, Y3, Y3
-	VPAND    Y12, Y4, Y9
-	VPADDQ   Y3, Y9, Y3
+	VPAND    Y13, Y4, Y10
+	VPADDQ   Y3, Y10, Y3
 	VPSRLQ   $0x33, Y4, Y4
-	VPAND    Y12, Y6, Y6
+	VPAND    Y13, Y6, Y6
 	VPADDQ   Y4, Y6, Y4
-	VMOVDQU  vector4<>+0(SB), Y6
-	VPOR     960(CX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 160(BX)
-	VPOR     1024(CX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 192(BX)
-	VPOR     1088(CX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 224(BX)
-	VPOR     1152(CX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 256(BX)
-	VPOR     1216(CX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 288(BX)
-	VPOR     960(DX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 320(BX)
-	VPOR     1024(DX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 352(BX)
-	VPOR     1088(DX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 384(BX)
-	VPOR     1152(DX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 416(BX)
-	VPOR     1216(DX)(AX*8), Y6, Y9
-	VSUBPD   Y6, Y9, Y9
-	VMOVDQU  Y9, 448(BX)
-	VPOR     Y6, Y13, Y9
+	VMOVDQU  vector5<>+0(SB), Y6
+	VPOR     960(CX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 160(BX)
+	VPOR     1024(CX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 192(BX)
+	VPOR     1088(CX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 224(BX)
+	VPOR     1152(CX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 256(BX)
+	VPOR     1216(CX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 288(BX)
+	VPOR     960(DX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 320(BX)
+	VPOR     1024(DX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 352(BX)
+	VPOR     1088(DX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 384(BX)
+	VPOR     1152(DX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 416(BX)
+	VPOR     1216(DX)(AX*8), Y6, Y10
+	VSUBPD   Y6, Y10, Y10
+	VMOVDQU  Y10, 448(BX)
+	VPOR     Y6, Y9, Y9
 	VSUBPD   Y6, Y9, Y9
 	VMOVDQU  Y9, 640(BX)
 	VPOR     Y6, Y2, Y2
@@ -7347,12 +7078,12 @@ loop1:
 	MOVQ     $0x00000003, SI
 
 loop2:
-	VMOVDQU      vector5<>+0(SB), Y0
+	VMOVDQU      vector6<>+0(SB), Y0
 	VMOVDQU      448(DX), Y1
 	VMOVDQU      160(DX), Y2
 	VMOVDQU      Y0, Y3
 	VFMADD231PD  Y2, Y1, Y3
-	VMOVDQU      vector6<>+0(SB), Y4
+	VMOVDQU      vector7<>+0(SB), Y4
 	VSUBPD       Y4, Y3, Y5
 	VFNMADD231PD Y2, Y1, Y5
 	VMOVDQU      416(DX), Y6
@@ -7535,7 +7266,7 @@ loop2:
 	VPADDQ       Y0, Y0, Y0
 	VPSUBQ       Y7, Y0, Y0
 	VPADDQ       3424(BX), Y0, Y0
-	VMOVDQU      vector7<>+0(SB), Y2
+	VMOVDQU      vector8<>+0(SB), Y2
 	VPSUBQ       Y4, Y2, Y2
 	VPADDQ       3392(BX), Y2, Y2
 	VMOVDQU      Y2, (DX)
@@ -7561,61 +7292,61 @@ loop2:
 	VMOVDQU      1088(BX), Y12
 	VMOVDQU      608(BX), Y13
 	VPSUBQ       Y13, Y12, Y14
-	VPADDQ       vector25<>+0(SB), Y2, Y2
 	VMOVDQU      vector26<>+0(SB), Y15
-	VPADDQ       Y15, Y5, Y5
-	VPADDQ       Y15, Y8, Y8
-	VPADDQ       Y15, Y11, Y11
 	VPADDQ       Y15, Y14, Y14
-	VPSRLQ       $0x33, Y14, Y15
-	VMOVDQU      vector0<>+0(SB), Y12
-	VPAND        Y12, Y2, Y13
-	VPMULUDQ     vector1<>+0(SB), Y15, Y15
-	VPADDQ       Y15, Y13, Y13
+	VPSRLQ       $0x33, Y14, Y12
+	VPADDQ       vector27<>+0(SB), Y2, Y2
+	VMOVDQU      vector0<>+0(SB), Y13
+	VPAND        Y13, Y2, Y9
+	VPMULUDQ     vector1<>+0(SB), Y12, Y12
+	VPADDQ       Y12, Y9, Y9
 	VPSRLQ       $0x33, Y2, Y2
-	VPAND        Y12, Y5, Y15
-	VPADDQ       Y2, Y15, Y2
+	VPADDQ       Y15, Y5, Y5
+	VPAND        Y13, Y5, Y12
+	VPADDQ       Y2, Y12, Y2
 	VPSRLQ       $0x33, Y5, Y5
-	VPAND        Y12, Y8, Y15
-	VPADDQ       Y5, Y15, Y5
+	VPADDQ       Y15, Y8, Y8
+	VPAND        Y13, Y8, Y12
+	VPADDQ       Y5, Y12, Y5
 	VPSRLQ       $0x33, Y8, Y8
-	VPAND        Y12, Y11, Y15
-	VPADDQ       Y8, Y15, Y8
+	VPADDQ       Y15, Y11, Y11
+	VPAND        Y13, Y11, Y12
+	VPADDQ       Y8, Y12, Y8
 	VPSRLQ       $0x33, Y11, Y11
-	VPAND        Y12, Y14, Y14
-	VPADDQ       Y11, Y14, Y11
+	VPAND        Y13, Y14, Y12
+	VPADDQ       Y11, Y12, Y11
 	VPADDQ       Y1, Y0, Y0
 	VPADDQ       Y4, Y3, Y1
 	VPADDQ       Y7, Y6, Y3
-	VPADDQ       Y10, Y9, Y4
+	VPADDQ       1056(BX), Y10, Y4
 	VMOVDQU      1088(BX), Y6
 	VPADDQ       608(BX), Y6, Y6
-	VPADDQ       vector27<>+0(SB), Y0, Y0
-	VPADDQ       vector28<>+0(SB), Y1, Y1
-	VPADDQ       vector29<>+0(SB), Y3, Y3
-	VPADDQ       vector30<>+0(SB), Y4, Y4
-	VPADDQ       vector31<>+0(SB), Y6, Y6
+	VPADDQ       vector28<>+0(SB), Y6, Y6
 	VPSRLQ       $0x33, Y6, Y7
-	VPAND        Y12, Y0, Y9
-	VMOVDQU      vector1<>+0(SB), Y10
-	VPMULUDQ     Y10, Y7, Y7
-	VPADDQ       Y7, Y9, Y7
+	VPADDQ       vector29<>+0(SB), Y0, Y0
+	VPAND        Y13, Y0, Y10
+	VMOVDQU      vector1<>+0(SB), Y12
+	VPMULUDQ     Y12, Y7, Y7
+	VPADDQ       Y7, Y10, Y7
 	VPSRLQ       $0x33, Y0, Y0
-	VPAND        Y12, Y1, Y9
-	VPADDQ       Y0, Y9, Y0
+	VPADDQ       vector30<>+0(SB), Y1, Y1
+	VPAND        Y13, Y1, Y10
+	VPADDQ       Y0, Y10, Y0
 	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y12, Y3, Y9
-	VPADDQ       Y1, Y9, Y1
+	VPADDQ       vector31<>+0(SB), Y3, Y3
+	VPAND        Y13, Y3, Y10
+	VPADDQ       Y1, Y10, Y1
 	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y12, Y4, Y9
-	VPADDQ       Y3, Y9, Y3
+	VPADDQ       vector32<>+0(SB), Y4, Y4
+	VPAND        Y13, Y4, Y10
+	VPADDQ       Y3, Y10, Y3
 	VPSRLQ       $0x33, Y4, Y4
-	VPAND        Y12, Y6, Y6
+	VPAND        Y13, Y6, Y6
 	VPADDQ       Y4, Y6, Y4
 	VMOVDQU      640(CX)(AX*8), Y6
 	VPADDQ       Y6, Y6, Y6
-	VMOVDQU      704(CX)(AX*8), Y9
-	VPADDQ       Y9, Y9, Y9
+	VMOVDQU      704(CX)(AX*8), Y10
+	VPADDQ       Y10, Y10, Y10
 	VMOVDQU      768(CX)(AX*8), Y14
 	VPADDQ       Y14, Y14, Y14
 	VMOVDQU      832(CX)(AX*8), Y15
@@ -7630,7 +7361,7 @@ loop2:
 	VMOVDQU      Y0, 3552(BX)
 	VMOVDQU      32(BX), Y0
 	VMOVDQU      Y7, 3584(BX)
-	VPSUBQ       Y0, Y9, Y7
+	VPSUBQ       Y0, Y10, Y7
 	VMOVDQU      Y11, 3616(BX)
 	VMOVDQU      64(BX), Y11
 	VMOVDQU      Y8, 3648(BX)
@@ -7639,74 +7370,74 @@ loop2:
 	VMOVDQU      96(BX), Y5
 	VMOVDQU      Y2, 3712(BX)
 	VPSUBQ       Y5, Y15, Y2
-	VMOVDQU      Y13, 3744(BX)
-	VMOVDQU      128(BX), Y13
+	VMOVDQU      Y9, 3744(BX)
+	VMOVDQU      128(BX), Y9
 	VMOVDQU      Y4, 3776(BX)
-	VPSUBQ       Y13, Y4, Y4
-	VPADDQ       vector45<>+0(SB), Y1, Y1
-	VPADDQ       vector46<>+0(SB), Y7, Y7
-	VPADDQ       vector47<>+0(SB), Y8, Y8
-	VPADDQ       vector48<>+0(SB), Y2, Y2
-	VPADDQ       vector49<>+0(SB), Y4, Y4
-	VPSRLQ       $0x33, Y4, Y13
-	VPAND        Y12, Y1, Y5
-	VPMULUDQ     Y10, Y13, Y13
-	VPADDQ       Y13, Y5, Y5
+	VPSUBQ       Y9, Y4, Y4
+	VPADDQ       vector46<>+0(SB), Y4, Y4
+	VPSRLQ       $0x33, Y4, Y9
+	VPADDQ       vector47<>+0(SB), Y1, Y1
+	VPAND        Y13, Y1, Y5
+	VPMULUDQ     Y12, Y9, Y9
+	VPADDQ       Y9, Y5, Y5
 	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y12, Y7, Y13
-	VPADDQ       Y1, Y13, Y1
+	VPADDQ       vector48<>+0(SB), Y7, Y7
+	VPAND        Y13, Y7, Y9
+	VPADDQ       Y1, Y9, Y1
 	VPSRLQ       $0x33, Y7, Y7
-	VPAND        Y12, Y8, Y13
-	VPADDQ       Y7, Y13, Y7
+	VPADDQ       vector49<>+0(SB), Y8, Y8
+	VPAND        Y13, Y8, Y9
+	VPADDQ       Y7, Y9, Y7
 	VPSRLQ       $0x33, Y8, Y8
-	VPAND        Y12, Y2, Y13
-	VPADDQ       Y8, Y13, Y8
+	VPADDQ       vector50<>+0(SB), Y2, Y2
+	VPAND        Y13, Y2, Y9
+	VPADDQ       Y8, Y9, Y8
 	VPSRLQ       $0x33, Y2, Y2
-	VPAND        Y12, Y4, Y4
+	VPAND        Y13, Y4, Y4
 	VPADDQ       Y2, Y4, Y2
 	VPADDQ       Y3, Y6, Y3
-	VPADDQ       Y0, Y9, Y0
+	VPADDQ       Y0, Y10, Y0
 	VPADDQ       Y11, Y14, Y4
 	VPADDQ       96(BX), Y15, Y6
 	VMOVDQU      3776(BX), Y9
 	VPADDQ       128(BX), Y9, Y9
-	VPADDQ       vector8<>+0(SB), Y3, Y3
-	VPADDQ       vector9<>+0(SB), Y0, Y0
-	VPADDQ       vector10<>+0(SB), Y4, Y4
-	VPADDQ       vector11<>+0(SB), Y6, Y6
-	VPADDQ       vector12<>+0(SB), Y9, Y9
-	VPSRLQ       $0x33, Y9, Y11
-	VPAND        Y12, Y3, Y13
-	VPMULUDQ     Y10, Y11, Y11
-	VPADDQ       Y11, Y13, Y11
+	VPADDQ       vector9<>+0(SB), Y9, Y9
+	VPSRLQ       $0x33, Y9, Y10
+	VPADDQ       vector10<>+0(SB), Y3, Y3
+	VPAND        Y13, Y3, Y11
+	VPMULUDQ     Y12, Y10, Y10
+	VPADDQ       Y10, Y11, Y10
 	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y12, Y0, Y13
-	VPADDQ       Y3, Y13, Y3
+	VPADDQ       vector11<>+0(SB), Y0, Y0
+	VPAND        Y13, Y0, Y11
+	VPADDQ       Y3, Y11, Y3
 	VPSRLQ       $0x33, Y0, Y0
-	VPAND        Y12, Y4, Y13
-	VPADDQ       Y0, Y13, Y0
+	VPADDQ       vector12<>+0(SB), Y4, Y4
+	VPAND        Y13, Y4, Y11
+	VPADDQ       Y0, Y11, Y0
 	VPSRLQ       $0x33, Y4, Y4
-	VPAND        Y12, Y6, Y13
-	VPADDQ       Y4, Y13, Y4
+	VPADDQ       vector13<>+0(SB), Y6, Y6
+	VPAND        Y13, Y6, Y11
+	VPADDQ       Y4, Y11, Y4
 	VPSRLQ       $0x33, Y6, Y6
-	VPAND        Y12, Y9, Y9
+	VPAND        Y13, Y9, Y9
 	VPADDQ       Y6, Y9, Y6
-	VMOVDQU      vector4<>+0(SB), Y9
-	VPOR         3744(BX), Y9, Y13
-	VSUBPD       Y9, Y13, Y13
-	VMOVDQU      Y13, 1600(BX)
+	VMOVDQU      vector5<>+0(SB), Y9
+	VPOR         3744(BX), Y9, Y11
+	VSUBPD       Y9, Y11, Y11
+	VMOVDQU      Y11, 1600(BX)
 	VPOR         3712(BX), Y9, Y14
 	VSUBPD       Y9, Y14, Y14
 	VMOVDQU      Y14, 1632(BX)
 	VPOR         3680(BX), Y9, Y15
 	VSUBPD       Y9, Y15, Y15
 	VMOVDQU      Y15, 1664(BX)
-	VPOR         3648(BX), Y9, Y10
-	VSUBPD       Y9, Y10, Y10
-	VMOVDQU      Y10, 1696(BX)
-	VPOR         3616(BX), Y9, Y12
+	VPOR         3648(BX), Y9, Y12
 	VSUBPD       Y9, Y12, Y12
-	VMOVDQU      Y12, 1728(BX)
+	VMOVDQU      Y12, 1696(BX)
+	VPOR         3616(BX), Y9, Y13
+	VSUBPD       Y9, Y13, Y13
+	VMOVDQU      Y13, 1728(BX)
 	VMOVDQU      Y6, 3616(BX)
 	VPOR         3584(BX), Y9, Y6
 	VSUBPD       Y9, Y6, Y6
@@ -7727,11 +7458,11 @@ loop2:
 	VPOR         3456(BX), Y9, Y6
 	VSUBPD       Y9, Y6, Y6
 	VMOVDQU      Y6, 1888(BX)
-	VMOVDQU      Y13, 2080(BX)
+	VMOVDQU      Y11, 2080(BX)
 	VMOVDQU      Y14, 2112(BX)
 	VMOVDQU      Y15, 2144(BX)
-	VMOVDQU      Y10, 2176(BX)
-	VMOVDQU      Y12, 2208(BX)
+	VMOVDQU      Y12, 2176(BX)
+	VMOVDQU      Y13, 2208(BX)
 	VPOR         Y9, Y5, Y5
 	VSUBPD       Y9, Y5, Y5
 	VMOVDQU      Y5, 2240(BX)
@@ -7747,7 +7478,7 @@ loop2:
 	VPOR         Y9, Y2, Y2
 	VSUBPD       Y9, Y2, Y2
 	VMOVDQU      Y2, 2368(BX)
-	VPOR         Y9, Y11, Y10
+	VPOR         Y9, Y10, Y10
 	VSUBPD       Y9, Y10, Y10
 	VMOVDQU      Y10, 2560(BX)
 	VPOR         Y9, Y3, Y3
@@ -7785,12 +7516,12 @@ loop2:
 	MOVQ         $0x00000004, SI
 
 loop3:
-	VMOVDQU      vector13<>+0(SB), Y0
+	VMOVDQU      vector14<>+0(SB), Y0
 	VMOVDQU      448(DX), Y1
 	VMOVDQU      160(DX), Y2
 	VMOVDQU      Y0, Y3
 	VFMADD231PD  Y2, Y1, Y3
-	VMOVDQU      vector14<>+0(SB), Y4
+	VMOVDQU      vector15<>+0(SB), Y4
 	VSUBPD       Y4, Y3, Y5
 	VFNMADD231PD Y2, Y1, Y5
 	VMOVDQU      416(DX), Y6
@@ -7964,7 +7695,7 @@ loop3:
 	VFNMADD231PD Y2, Y13, Y4
 	VPSUBQ       Y7, Y0, Y0
 	VPADDQ       3872(BX), Y0, Y0
-	VMOVDQU      vector15<>+0(SB), Y2
+	VMOVDQU      vector16<>+0(SB), Y2
 	VPSUBQ       Y4, Y2, Y2
 	VPADDQ       3840(BX), Y2, Y2
 	VMOVDQU      Y2, (DX)
@@ -7975,174 +7706,174 @@ loop3:
 	ADDQ         $0x000001e0, DX
 	DECQ         SI
 	JNE          loop3
-	VMOVDQU      vector16<>+0(SB), Y0
-	VPADDQ       1440(BX), Y0, Y1
-	VMOVDQU      vector42<>+0(SB), Y2
-	VPADDQ       1472(BX), Y2, Y3
-	VMOVDQU      vector18<>+0(SB), Y4
-	VPADDQ       1504(BX), Y4, Y5
-	VMOVDQU      vector19<>+0(SB), Y6
-	VPADDQ       1536(BX), Y6, Y7
-	VMOVDQU      vector20<>+0(SB), Y8
-	VPADDQ       1568(BX), Y8, Y9
-	VPSRLQ       $0x33, Y9, Y10
-	VMOVDQU      vector0<>+0(SB), Y11
-	VPAND        Y11, Y1, Y12
-	VMOVDQU      vector1<>+0(SB), Y13
-	VPMULUDQ     Y13, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y11, Y3, Y12
-	VPADDQ       Y1, Y12, Y1
-	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y11, Y5, Y12
-	VPADDQ       Y3, Y12, Y3
-	VPSRLQ       $0x33, Y5, Y5
-	VPAND        Y11, Y7, Y12
-	VPADDQ       Y5, Y12, Y5
-	VPSRLQ       $0x33, Y7, Y7
-	VPAND        Y11, Y9, Y9
-	VPADDQ       Y7, Y9, Y7
-	VMOVDQU      Y10, 960(CX)(AX*8)
-	VMOVDQU      Y1, 1024(CX)(AX*8)
-	VMOVDQU      Y3, 1088(CX)(AX*8)
-	VMOVDQU      Y5, 1152(CX)(AX*8)
-	VMOVDQU      Y7, 1216(CX)(AX*8)
-	VPADDQ       1920(BX), Y0, Y1
-	VPADDQ       1952(BX), Y2, Y3
-	VPADDQ       1984(BX), Y4, Y5
-	VPADDQ       2016(BX), Y6, Y7
-	VPADDQ       2048(BX), Y8, Y9
-	VPSRLQ       $0x33, Y9, Y10
-	VPAND        Y11, Y1, Y12
-	VPMULUDQ     Y13, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y11, Y3, Y12
-	VPADDQ       Y1, Y12, Y1
-	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y11, Y5, Y12
-	VPADDQ       Y3, Y12, Y3
-	VPSRLQ       $0x33, Y5, Y5
-	VPAND        Y11, Y7, Y12
-	VPADDQ       Y5, Y12, Y5
-	VPSRLQ       $0x33, Y7, Y7
-	VPAND        Y11, Y9, Y9
-	VPADDQ       Y7, Y9, Y7
-	VMOVDQU      Y10, (CX)(AX*8)
-	VMOVDQU      Y1, 64(CX)(AX*8)
-	VMOVDQU      Y3, 128(CX)(AX*8)
-	VMOVDQU      Y5, 192(CX)(AX*8)
-	VMOVDQU      Y7, 256(CX)(AX*8)
-	VPADDQ       2400(BX), Y0, Y1
-	VPADDQ       2432(BX), Y2, Y3
-	VPADDQ       2464(BX), Y4, Y5
-	VPADDQ       2496(BX), Y6, Y7
-	VPADDQ       2528(BX), Y8, Y9
-	VPSRLQ       $0x33, Y9, Y10
-	VPAND        Y11, Y1, Y12
-	VPMULUDQ     Y13, Y10, Y10
-	VPADDQ       Y10, Y12, Y10
-	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y11, Y3, Y12
-	VPADDQ       Y1, Y12, Y1
-	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y11, Y5, Y12
-	VPADDQ       Y3, Y12, Y3
-	VPSRLQ       $0x33, Y5, Y5
-	VPAND        Y11, Y7, Y12
-	VPADDQ       Y5, Y12, Y5
-	VPSRLQ       $0x33, Y7, Y7
-	VPAND        Y11, Y9, Y9
-	VPADDQ       Y7, Y9, Y7
-	VMOVDQU      Y10, 320(CX)(AX*8)
-	VMOVDQU      Y1, 384(CX)(AX*8)
-	VMOVDQU      Y3, 448(CX)(AX*8)
-	VMOVDQU      Y5, 512(CX)(AX*8)
-	VMOVDQU      Y7, 576(CX)(AX*8)
-	VPADDQ       2880(BX), Y0, Y0
-	VPADDQ       2912(BX), Y2, Y1
-	VPADDQ       2944(BX), Y4, Y2
-	VPADDQ       2976(BX), Y6, Y3
-	VPADDQ       3008(BX), Y8, Y4
-	VPSRLQ       $0x33, Y4, Y5
-	VPAND        Y11, Y0, Y6
-	VPMULUDQ     Y13, Y5, Y5
-	VPADDQ       Y5, Y6, Y5
-	VPSRLQ       $0x33, Y0, Y0
-	VPAND        Y11, Y1, Y6
-	VPADDQ       Y0, Y6, Y0
-	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y11, Y2, Y6
-	VPADDQ       Y1, Y6, Y1
-	VPSRLQ       $0x33, Y2, Y2
-	VPAND        Y11, Y3, Y6
+	VMOVDQU      vector17<>+0(SB), Y0
+	VPADDQ       1568(BX), Y0, Y1
+	VPSRLQ       $0x33, Y1, Y2
+	VMOVDQU      vector18<>+0(SB), Y3
+	VPADDQ       1440(BX), Y3, Y4
+	VMOVDQU      vector0<>+0(SB), Y5
+	VPAND        Y5, Y4, Y6
+	VMOVDQU      vector1<>+0(SB), Y7
+	VPMULUDQ     Y7, Y2, Y2
 	VPADDQ       Y2, Y6, Y2
+	VPSRLQ       $0x33, Y4, Y4
+	VMOVDQU      vector43<>+0(SB), Y6
+	VPADDQ       1472(BX), Y6, Y8
+	VPAND        Y5, Y8, Y9
+	VPADDQ       Y4, Y9, Y4
+	VPSRLQ       $0x33, Y8, Y8
+	VMOVDQU      vector20<>+0(SB), Y9
+	VPADDQ       1504(BX), Y9, Y10
+	VPAND        Y5, Y10, Y11
+	VPADDQ       Y8, Y11, Y8
+	VPSRLQ       $0x33, Y10, Y10
+	VMOVDQU      vector21<>+0(SB), Y11
+	VPADDQ       1536(BX), Y11, Y12
+	VPAND        Y5, Y12, Y13
+	VPADDQ       Y10, Y13, Y10
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        Y5, Y1, Y1
+	VPADDQ       Y12, Y1, Y1
+	VMOVDQU      Y2, 960(CX)(AX*8)
+	VMOVDQU      Y4, 1024(CX)(AX*8)
+	VMOVDQU      Y8, 1088(CX)(AX*8)
+	VMOVDQU      Y10, 1152(CX)(AX*8)
+	VMOVDQU      Y1, 1216(CX)(AX*8)
+	VPADDQ       2048(BX), Y0, Y1
+	VPSRLQ       $0x33, Y1, Y2
+	VPADDQ       1920(BX), Y3, Y4
+	VPAND        Y5, Y4, Y8
+	VPMULUDQ     Y7, Y2, Y2
+	VPADDQ       Y2, Y8, Y2
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       1952(BX), Y6, Y8
+	VPAND        Y5, Y8, Y10
+	VPADDQ       Y4, Y10, Y4
+	VPSRLQ       $0x33, Y8, Y8
+	VPADDQ       1984(BX), Y9, Y10
+	VPAND        Y5, Y10, Y12
+	VPADDQ       Y8, Y12, Y8
+	VPSRLQ       $0x33, Y10, Y10
+	VPADDQ       2016(BX), Y11, Y12
+	VPAND        Y5, Y12, Y13
+	VPADDQ       Y10, Y13, Y10
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        Y5, Y1, Y1
+	VPADDQ       Y12, Y1, Y1
+	VMOVDQU      Y2, (CX)(AX*8)
+	VMOVDQU      Y4, 64(CX)(AX*8)
+	VMOVDQU      Y8, 128(CX)(AX*8)
+	VMOVDQU      Y10, 192(CX)(AX*8)
+	VMOVDQU      Y1, 256(CX)(AX*8)
+	VPADDQ       2528(BX), Y0, Y1
+	VPSRLQ       $0x33, Y1, Y2
+	VPADDQ       2400(BX), Y3, Y4
+	VPAND        Y5, Y4, Y8
+	VPMULUDQ     Y7, Y2, Y2
+	VPADDQ       Y2, Y8, Y2
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       2432(BX), Y6, Y8
+	VPAND        Y5, Y8, Y10
+	VPADDQ       Y4, Y10, Y4
+	VPSRLQ       $0x33, Y8, Y8
+	VPADDQ       2464(BX), Y9, Y10
+	VPAND        Y5, Y10, Y12
+	VPADDQ       Y8, Y12, Y8
+	VPSRLQ       $0x33, Y10, Y10
+	VPADDQ       2496(BX), Y11, Y12
+	VPAND        Y5, Y12, Y13
+	VPADDQ       Y10, Y13, Y10
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        Y5, Y1, Y1
+	VPADDQ       Y12, Y1, Y1
+	VMOVDQU      Y2, 320(CX)(AX*8)
+	VMOVDQU      Y4, 384(CX)(AX*8)
+	VMOVDQU      Y8, 448(CX)(AX*8)
+	VMOVDQU      Y10, 512(CX)(AX*8)
+	VMOVDQU      Y1, 576(CX)(AX*8)
+	VPADDQ       3008(BX), Y0, Y0
+	VPSRLQ       $0x33, Y0, Y1
+	VPADDQ       2880(BX), Y3, Y2
+	VPAND        Y5, Y2, Y3
+	VPMULUDQ     Y7, Y1, Y1
+	VPADDQ       Y1, Y3, Y1
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       2912(BX), Y6, Y3
+	VPAND        Y5, Y3, Y4
+	VPADDQ       Y2, Y4, Y2
 	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y11, Y4, Y4
-	VPADDQ       Y3, Y4, Y3
-	VMOVDQU      Y5, 640(CX)(AX*8)
-	VMOVDQU      Y0, 704(CX)(AX*8)
-	VMOVDQU      Y1, 768(CX)(AX*8)
-	VMOVDQU      Y2, 832(CX)(AX*8)
-	VMOVDQU      Y3, 896(CX)(AX*8)
+	VPADDQ       2944(BX), Y9, Y4
+	VPAND        Y5, Y4, Y6
+	VPADDQ       Y3, Y6, Y3
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       2976(BX), Y11, Y6
+	VPAND        Y5, Y6, Y7
+	VPADDQ       Y4, Y7, Y4
+	VPSRLQ       $0x33, Y6, Y6
+	VPAND        Y5, Y0, Y0
+	VPADDQ       Y6, Y0, Y0
+	VMOVDQU      Y1, 640(CX)(AX*8)
+	VMOVDQU      Y2, 704(CX)(AX*8)
+	VMOVDQU      Y3, 768(CX)(AX*8)
+	VMOVDQU      Y4, 832(CX)(AX*8)
+	VMOVDQU      Y0, 896(CX)(AX*8)
 	XORQ         $0x04, AX
 	JNE          loop1
 	VZEROUPPER
 	RET
 
-DATA vector45<>+0(SB)/8, $0x60d7ffffffffd8aa
-DATA vector45<>+8(SB)/8, $0x60d7ffffffffd8aa
-DATA vector45<>+16(SB)/8, $0x60d7ffffffffd8aa
-DATA vector45<>+24(SB)/8, $0x60d7ffffffffd8aa
-DATA vector45<>+32(SB)/8, $0x60d7ffffffffd8aa
-DATA vector45<>+40(SB)/8, $0x60d7ffffffffd8aa
-DATA vector45<>+48(SB)/8, $0x60d7ffffffffd8aa
-DATA vector45<>+56(SB)/8, $0x60d7ffffffffd8aa
-GLOBL vector45<>(SB), RODATA|NOPTR, $64
-
-DATA vector46<>+0(SB)/8, $0xf057fffffffffe36
-DATA vector46<>+8(SB)/8, $0xf057fffffffffe36
-DATA vector46<>+16(SB)/8, $0xf057fffffffffe36
-DATA vector46<>+24(SB)/8, $0xf057fffffffffe36
-DATA vector46<>+32(SB)/8, $0xf057fffffffffe36
-DATA vector46<>+40(SB)/8, $0xf057fffffffffe36
-DATA vector46<>+48(SB)/8, $0xf057fffffffffe36
-DATA vector46<>+56(SB)/8, $0xf057fffffffffe36
+DATA vector46<>+0(SB)/8, $0x6897fffffffffe00
+DATA vector46<>+8(SB)/8, $0x6897fffffffffe00
+DATA vector46<>+16(SB)/8, $0x6897fffffffffe00
+DATA vector46<>+24(SB)/8, $0x6897fffffffffe00
+DATA vector46<>+32(SB)/8, $0x6897fffffffffe00
+DATA vector46<>+40(SB)/8, $0x6897fffffffffe00
+DATA vector46<>+48(SB)/8, $0x6897fffffffffe00
+DATA vector46<>+56(SB)/8, $0x6897fffffffffe00
 GLOBL vector46<>(SB), RODATA|NOPTR, $64
 
-DATA vector47<>+0(SB)/8, $0xc317fffffffffe24
-DATA vector47<>+8(SB)/8, $0xc317fffffffffe24
-DATA vector47<>+16(SB)/8, $0xc317fffffffffe24
-DATA vector47<>+24(SB)/8, $0xc317fffffffffe24
-DATA vector47<>+32(SB)/8, $0xc317fffffffffe24
-DATA vector47<>+40(SB)/8, $0xc317fffffffffe24
-DATA vector47<>+48(SB)/8, $0xc317fffffffffe24
-DATA vector47<>+56(SB)/8, $0xc317fffffffffe24
+DATA vector47<>+0(SB)/8, $0x60d7ffffffffd8aa
+DATA vector47<>+8(SB)/8, $0x60d7ffffffffd8aa
+DATA vector47<>+16(SB)/8, $0x60d7ffffffffd8aa
+DATA vector47<>+24(SB)/8, $0x60d7ffffffffd8aa
+DATA vector47<>+32(SB)/8, $0x60d7ffffffffd8aa
+DATA vector47<>+40(SB)/8, $0x60d7ffffffffd8aa
+DATA vector47<>+48(SB)/8, $0x60d7ffffffffd8aa
+DATA vector47<>+56(SB)/8, $0x60d7ffffffffd8aa
 GLOBL vector47<>(SB), RODATA|NOPTR, $64
 
-DATA vector48<>+0(SB)/8, $0x95d7fffffffffe12
-DATA vector48<>+8(SB)/8, $0x95d7fffffffffe12
-DATA vector48<>+16(SB)/8, $0x95d7fffffffffe12
-DATA vector48<>+24(SB)/8, $0x95d7fffffffffe12
-DATA vector48<>+32(SB)/8, $0x95d7fffffffffe12
-DATA vector48<>+40(SB)/8, $0x95d7fffffffffe12
-DATA vector48<>+48(SB)/8, $0x95d7fffffffffe12
-DATA vector48<>+56(SB)/8, $0x95d7fffffffffe12
+DATA vector48<>+0(SB)/8, $0xf057fffffffffe36
+DATA vector48<>+8(SB)/8, $0xf057fffffffffe36
+DATA vector48<>+16(SB)/8, $0xf057fffffffffe36
+DATA vector48<>+24(SB)/8, $0xf057fffffffffe36
+DATA vector48<>+32(SB)/8, $0xf057fffffffffe36
+DATA vector48<>+40(SB)/8, $0xf057fffffffffe36
+DATA vector48<>+48(SB)/8, $0xf057fffffffffe36
+DATA vector48<>+56(SB)/8, $0xf057fffffffffe36
 GLOBL vector48<>(SB), RODATA|NOPTR, $64
 
-DATA vector49<>+0(SB)/8, $0x6897fffffffffe00
-DATA vector49<>+8(SB)/8, $0x6897fffffffffe00
-DATA vector49<>+16(SB)/8, $0x6897fffffffffe00
-DATA vector49<>+24(SB)/8, $0x6897fffffffffe00
-DATA vector49<>+32(SB)/8, $0x6897fffffffffe00
-DATA vector49<>+40(SB)/8, $0x6897fffffffffe00
-DATA vector49<>+48(SB)/8, $0x6897fffffffffe00
-DATA vector49<>+56(SB)/8, $0x6897fffffffffe00
+DATA vector49<>+0(SB)/8, $0xc317fffffffffe24
+DATA vector49<>+8(SB)/8, $0xc317fffffffffe24
+DATA vector49<>+16(SB)/8, $0xc317fffffffffe24
+DATA vector49<>+24(SB)/8, $0xc317fffffffffe24
+DATA vector49<>+32(SB)/8, $0xc317fffffffffe24
+DATA vector49<>+40(SB)/8, $0xc317fffffffffe24
+DATA vector49<>+48(SB)/8, $0xc317fffffffffe24
+DATA vector49<>+56(SB)/8, $0xc317fffffffffe24
 GLOBL vector49<>(SB), RODATA|NOPTR, $64
 
+DATA vector50<>+0(SB)/8, $0x95d7fffffffffe12
+DATA vector50<>+8(SB)/8, $0x95d7fffffffffe12
+DATA vector50<>+16(SB)/8, $0x95d7fffffffffe12
+DATA vector50<>+24(SB)/8, $0x95d7fffffffffe12
+DATA vector50<>+32(SB)/8, $0x95d7fffffffffe12
+DATA vector50<>+40(SB)/8, $0x95d7fffffffffe12
+DATA vector50<>+48(SB)/8, $0x95d7fffffffffe12
+DATA vector50<>+56(SB)/8, $0x95d7fffffffffe12
+GLOBL vector50<>(SB), RODATA|NOPTR, $64
+
 // func varTimeLookUpWide(addend *[4][5][8]uint64, table *[4][5][8]uint64, digits *[8]int8)
-// Requires: AVX, AVX2, AVX512DQ, AVX512F, CMOV
+// Requires: AVX, AVX2, AVX512F, CMOV
 TEXT ·varTimeLookUpWide(SB), $384-24
 	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE       avx2
@@ -8210,229 +7941,211 @@ TEXT ·varTimeLookUpWide(SB), $384-24
 	ADDQ      AX, R12
 	MOVL      $0x00000080, AX
 	KMOVW     AX, K7
+	MOVQ      addend+0(FP), AX
 	VMOVDQU64 (BX), Z0
 	VMOVDQU64 (SI), K1, Z0
-	VMOVDQU64 (DI), K2, Z0
-	VMOVDQU64 (R8), K3, Z0
-	VMOVDQU64 (R9), K4, Z0
-	VMOVDQU64 (R10), K5, Z0
-	VMOVDQU64 (R11), K6, Z0
-	VMOVDQU64 (R12), K7, Z0
 	VMOVDQU64 64(BX), Z1
 	VMOVDQU64 64(SI), K1, Z1
-	VMOVDQU64 64(DI), K2, Z1
-	VMOVDQU64 64(R8), K3, Z1
-	VMOVDQU64 64(R9), K4, Z1
-	VMOVDQU64 64(R10), K5, Z1
-	VMOVDQU64 64(R11), K6, Z1
-	VMOVDQU64 64(R12), K7, Z1
 	VMOVDQU64 128(BX), Z2
 	VMOVDQU64 128(SI), K1, Z2
-	VMOVDQU64 128(DI), K2, Z2
-	VMOVDQU64 128(R8), K3, Z2
-	VMOVDQU64 128(R9), K4, Z2
-	VMOVDQU64 128(R10), K5, Z2
-	VMOVDQU64 128(R11), K6, Z2
-	VMOVDQU64 128(R12), K7, Z2
 	VMOVDQU64 192(BX), Z3
 	VMOVDQU64 192(SI), K1, Z3
-	VMOVDQU64 192(DI), K2, Z3
-	VMOVDQU64 192(R8), K3, Z3
-	VMOVDQU64 192(R9), K4, Z3
-	VMOVDQU64 192(R10), K5, Z3
-	VMOVDQU64 192(R11), K6, Z3
-	VMOVDQU64 192(R12), K7, Z3
 	VMOVDQU64 256(BX), Z4
 	VMOVDQU64 256(SI), K1, Z4
-	VMOVDQU64 256(DI), K2, Z4
-	VMOVDQU64 256(R8), K3, Z4
-	VMOVDQU64 256(R9), K4, Z4
-	VMOVDQU64 256(R10), K5, Z4
-	VMOVDQU64 256(R11), K6, Z4
-	VMOVDQU64 256(R12), K7, Z4
 	VMOVDQU64 320(BX), Z5
 	VMOVDQU64 320(SI), K1, Z5
-	VMOVDQU64 320(DI), K2, Z5
-	VMOVDQU64 320(R8), K3, Z5
-	VMOVDQU64 320(R9), K4, Z5
-	VMOVDQU64 320(R10), K5, Z5
-	VMOVDQU64 320(R11), K6, Z5
-	VMOVDQU64 320(R12), K7, Z5
 	VMOVDQU64 384(BX), Z6
 	VMOVDQU64 384(SI), K1, Z6
-	VMOVDQU64 384(DI), K2, Z6
-	VMOVDQU64 384(R8), K3, Z6
-	VMOVDQU64 384(R9), K4, Z6
-	VMOVDQU64 384(R10), K5, Z6
-	VMOVDQU64 384(R11), K6, Z6
-	VMOVDQU64 384(R12), K7, Z6
 	VMOVDQU64 448(BX), Z7
 	VMOVDQU64 448(SI), K1, Z7
+	VMOVDQU64 (DI), K2, Z0
+	VMOVDQU64 64(DI), K2, Z1
+	VMOVDQU64 128(DI), K2, Z2
+	VMOVDQU64 192(DI), K2, Z3
+	VMOVDQU64 256(DI), K2, Z4
+	VMOVDQU64 320(DI), K2, Z5
+	VMOVDQU64 384(DI), K2, Z6
 	VMOVDQU64 448(DI), K2, Z7
+	VMOVDQU64 (R8), K3, Z0
+	VMOVDQU64 64(R8), K3, Z1
+	VMOVDQU64 128(R8), K3, Z2
+	VMOVDQU64 192(R8), K3, Z3
+	VMOVDQU64 256(R8), K3, Z4
+	VMOVDQU64 320(R8), K3, Z5
+	VMOVDQU64 384(R8), K3, Z6
 	VMOVDQU64 448(R8), K3, Z7
+	VMOVDQU64 (R9), K4, Z0
+	VMOVDQU64 64(R9), K4, Z1
+	VMOVDQU64 128(R9), K4, Z2
+	VMOVDQU64 192(R9), K4, Z3
+	VMOVDQU64 256(R9), K4, Z4
+	VMOVDQU64 320(R9), K4, Z5
+	VMOVDQU64 384(R9), K4, Z6
 	VMOVDQU64 448(R9), K4, Z7
+	VMOVDQU64 (R10), K5, Z0
+	VMOVDQU64 64(R10), K5, Z1
+	VMOVDQU64 128(R10), K5, Z2
+	VMOVDQU64 192(R10), K5, Z3
+	VMOVDQU64 256(R10), K5, Z4
+	VMOVDQU64 320(R10), K5, Z5
+	VMOVDQU64 384(R10), K5, Z6
 	VMOVDQU64 448(R10), K5, Z7
+	VMOVDQU64 (R11), K6, Z0
+	VMOVDQU64 64(R11), K6, Z1
+	VMOVDQU64 128(R11), K6, Z2
+	VMOVDQU64 192(R11), K6, Z3
+	VMOVDQU64 256(R11), K6, Z4
+	VMOVDQU64 320(R11), K6, Z5
+	VMOVDQU64 384(R11), K6, Z6
 	VMOVDQU64 448(R11), K6, Z7
+	VMOVDQU64 (R12), K7, Z0
+	VMOVDQU64 64(R12), K7, Z1
+	VMOVDQU64 128(R12), K7, Z2
+	VMOVDQU64 192(R12), K7, Z3
+	VMOVDQU64 256(R12), K7, Z4
+	VMOVDQU64 320(R12), K7, Z5
+	VMOVDQU64 384(R12), K7, Z6
 	VMOVDQU64 448(R12), K7, Z7
 	VMOVDQU64 512(BX), Z8
 	VMOVDQU64 512(SI), K1, Z8
-	VMOVDQU64 512(DI), K2, Z8
-	VMOVDQU64 512(R8), K3, Z8
-	VMOVDQU64 512(R9), K4, Z8
-	VMOVDQU64 512(R10), K5, Z8
-	VMOVDQU64 512(R11), K6, Z8
-	VMOVDQU64 512(R12), K7, Z8
 	VMOVDQU64 576(BX), Z9
 	VMOVDQU64 576(SI), K1, Z9
-	VMOVDQU64 576(DI), K2, Z9
-	VMOVDQU64 576(R8), K3, Z9
-	VMOVDQU64 576(R9), K4, Z9
-	VMOVDQU64 576(R10), K5, Z9
-	VMOVDQU64 576(R11), K6, Z9
-	VMOVDQU64 576(R12), K7, Z9
 	VMOVDQU64 640(BX), Z10
 	VMOVDQU64 640(SI), K1, Z10
-	VMOVDQU64 640(DI), K2, Z10
-	VMOVDQU64 640(R8), K3, Z10
-	VMOVDQU64 640(R9), K4, Z10
-	VMOVDQU64 640(R10), K5, Z10
-	VMOVDQU64 640(R11), K6, Z10
-	VMOVDQU64 640(R12), K7, Z10
 	VMOVDQU64 704(BX), Z11
 	VMOVDQU64 704(SI), K1, Z11
-	VMOVDQU64 704(DI), K2, Z11
-	VMOVDQU64 704(R8), K3, Z11
-	VMOVDQU64 704(R9), K4, Z11
-	VMOVDQU64 704(R10), K5, Z11
-	VMOVDQU64 704(R11), K6, Z11
-	VMOVDQU64 704(R12), K7, Z11
 	VMOVDQU64 768(BX), Z12
 	VMOVDQU64 768(SI), K1, Z12
-	VMOVDQU64 768(DI), K2, Z12
-	VMOVDQU64 768(R8), K3, Z12
-	VMOVDQU64 768(R9), K4, Z12
-	VMOVDQU64 768(R10), K5, Z12
-	VMOVDQU64 768(R11), K6, Z12
-	VMOVDQU64 768(R12), K7, Z12
 	VMOVDQU64 832(BX), Z13
 	VMOVDQU64 832(SI), K1, Z13
-	VMOVDQU64 832(DI), K2, Z13
-	VMOVDQU64 832(R8), K3, Z13
-	VMOVDQU64 832(R9), K4, Z13
-	VMOVDQU64 832(R10), K5, Z13
-	VMOVDQU64 832(R11), K6, Z13
-	VMOVDQU64 832(R12), K7, Z13
 	VMOVDQU64 896(BX), Z14
 	VMOVDQU64 896(SI), K1, Z14
-	VMOVDQU64 896(DI), K2, Z14
-	VMOVDQU64 896(R8), K3, Z14
-	VMOVDQU64 896(R9), K4, Z14
-	VMOVDQU64 896(R10), K5, Z14
-	VMOVDQU64 896(R11), K6, Z14
-	VMOVDQU64 896(R12), K7, Z14
 	VMOVDQU64 960(BX), Z15
 	VMOVDQU64 960(SI), K1, Z15
+	VMOVDQU64 512(DI), K2, Z8
+	VMOVDQU64 576(DI), K2, Z9
+	VMOVDQU64 640(DI), K2, Z10
+	VMOVDQU64 704(DI), K2, Z11
+	VMOVDQU64 768(DI), K2, Z12
+	VMOVDQU64 832(DI), K2, Z13
+	VMOVDQU64 896(DI), K2, Z14
 	VMOVDQU64 960(DI), K2, Z15
+	VMOVDQU64 512(R8), K3, Z8
+	VMOVDQU64 576(R8), K3, Z9
+	VMOVDQU64 640(R8), K3, Z10
+	VMOVDQU64 704(R8), K3, Z11
+	VMOVDQU64 768(R8), K3, Z12
+	VMOVDQU64 832(R8), K3, Z13
+	VMOVDQU64 896(R8), K3, Z14
 	VMOVDQU64 960(R8), K3, Z15
+	VMOVDQU64 512(R9), K4, Z8
+	VMOVDQU64 576(R9), K4, Z9
+	VMOVDQU64 640(R9), K4, Z10
+	VMOVDQU64 704(R9), K4, Z11
+	VMOVDQU64 768(R9), K4, Z12
+	VMOVDQU64 832(R9), K4, Z13
+	VMOVDQU64 896(R9), K4, Z14
 	VMOVDQU64 960(R9), K4, Z15
+	VMOVDQU64 512(R10), K5, Z8
+	VMOVDQU64 576(R10), K5, Z9
+	VMOVDQU64 640(R10), K5, Z10
+	VMOVDQU64 704(R10), K5, Z11
+	VMOVDQU64 768(R10), K5, Z12
+	VMOVDQU64 832(R10), K5, Z13
+	VMOVDQU64 896(R10), K5, Z14
 	VMOVDQU64 960(R10), K5, Z15
+	VMOVDQU64 512(R11), K6, Z8
+	VMOVDQU64 576(R11), K6, Z9
+	VMOVDQU64 640(R11), K6, Z10
+	VMOVDQU64 704(R11), K6, Z11
+	VMOVDQU64 768(R11), K6, Z12
+	VMOVDQU64 832(R11), K6, Z13
+	VMOVDQU64 896(R11), K6, Z14
 	VMOVDQU64 960(R11), K6, Z15
+	VMOVDQU64 512(R12), K7, Z8
+	VMOVDQU64 576(R12), K7, Z9
+	VMOVDQU64 640(R12), K7, Z10
+	VMOVDQU64 704(R12), K7, Z11
+	VMOVDQU64 768(R12), K7, Z12
+	VMOVDQU64 832(R12), K7, Z13
+	VMOVDQU64 896(R12), K7, Z14
 	VMOVDQU64 960(R12), K7, Z15
 	VMOVDQU64 1024(BX), Z16
 	VMOVDQU64 1024(SI), K1, Z16
-	VMOVDQU64 1024(DI), K2, Z16
-	VMOVDQU64 1024(R8), K3, Z16
-	VMOVDQU64 1024(R9), K4, Z16
-	VMOVDQU64 1024(R10), K5, Z16
-	VMOVDQU64 1024(R11), K6, Z16
-	VMOVDQU64 1024(R12), K7, Z16
 	VMOVDQU64 1088(BX), Z17
 	VMOVDQU64 1088(SI), K1, Z17
-	VMOVDQU64 1088(DI), K2, Z17
-	VMOVDQU64 1088(R8), K3, Z17
-	VMOVDQU64 1088(R9), K4, Z17
-	VMOVDQU64 1088(R10), K5, Z17
-	VMOVDQU64 1088(R11), K6, Z17
-	VMOVDQU64 1088(R12), K7, Z17
 	VMOVDQU64 1152(BX), Z18
 	VMOVDQU64 1152(SI), K1, Z18
-	VMOVDQU64 1152(DI), K2, Z18
-	VMOVDQU64 1152(R8), K3, Z18
-	VMOVDQU64 1152(R9), K4, Z18
-	VMOVDQU64 1152(R10), K5, Z18
-	VMOVDQU64 1152(R11), K6, Z18
-	VMOVDQU64 1152(R12), K7, Z18
 	VMOVDQU64 1216(BX), Z19
 	VMOVDQU64 1216(SI), K1, Z19
-	VMOVDQU64 1216(DI), K2, Z19
-	VMOVDQU64 1216(R8), K3, Z19
-	VMOVDQU64 1216(R9), K4, Z19
-	VMOVDQU64 1216(R10), K5, Z19
-	VMOVDQU64 1216(R11), K6, Z19
-	VMOVDQU64 1216(R12), K7, Z19
-	MOVQ      addend+0(FP), AX
 	VPMOVSXBQ (CX), Z20
+	VMOVDQU64 vector51<>+0(SB), Z21
+	VPSUBQ    Z15, Z21, Z21
+	VMOVDQU64 1024(DI), K2, Z16
+	VMOVDQU64 1088(DI), K2, Z17
+	VMOVDQU64 1152(DI), K2, Z18
+	VMOVDQU64 1216(DI), K2, Z19
+	VMOVDQU64 1024(R8), K3, Z16
+	VMOVDQU64 1088(R8), K3, Z17
+	VMOVDQU64 1152(R8), K3, Z18
+	VMOVDQU64 1216(R8), K3, Z19
+	VMOVDQU64 1024(R9), K4, Z16
+	VMOVDQU64 1088(R9), K4, Z17
+	VMOVDQU64 1152(R9), K4, Z18
+	VMOVDQU64 1216(R9), K4, Z19
+	VMOVDQU64 1024(R10), K5, Z16
+	VMOVDQU64 1088(R10), K5, Z17
+	VMOVDQU64 1152(R10), K5, Z18
+	VMOVDQU64 1216(R10), K5, Z19
+	VMOVDQU64 1024(R11), K6, Z16
+	VMOVDQU64 1088(R11), K6, Z17
+	VMOVDQU64 1152(R11), K6, Z18
+	VMOVDQU64 1216(R11), K6, Z19
+	VMOVDQU64 1024(R12), K7, Z16
+	VMOVDQU64 1088(R12), K7, Z17
+	VMOVDQU64 1152(R12), K7, Z18
+	VMOVDQU64 1216(R12), K7, Z19
 	VPMOVQ2M  Z20, K1
 	VMOVDQU64 Z10, 640(AX)
 	VMOVDQU64 Z11, 704(AX)
 	VMOVDQU64 Z12, 768(AX)
 	VMOVDQU64 Z13, 832(AX)
 	VMOVDQU64 Z14, 896(AX)
-	VMOVDQU64 Z0, Z10
-	VMOVDQU64 Z5, K1, Z10
-	VMOVDQU64 Z1, Z11
-	VMOVDQU64 Z6, K1, Z11
-	VMOVDQU64 Z2, Z12
-	VMOVDQU64 Z7, K1, Z12
-	VMOVDQU64 Z3, Z13
-	VMOVDQU64 Z8, K1, Z13
-	VMOVDQU64 Z4, Z14
-	VMOVDQU64 Z9, K1, Z14
-	VMOVDQU64 Z5, Z5
-	VMOVDQU64 Z0, K1, Z5
-	VMOVDQU64 Z6, Z0
-	VMOVDQU64 Z1, K1, Z0
-	VMOVDQU64 Z7, Z1
-	VMOVDQU64 Z2, K1, Z1
-	VMOVDQU64 Z8, Z2
-	VMOVDQU64 Z3, K1, Z2
-	VMOVDQU64 Z9, Z3
-	VMOVDQU64 Z4, K1, Z3
-	VMOVDQU64 vector50<>+0(SB), Z4
-	VPSUBQ    Z15, Z4, Z4
-	VMOVDQU64 vector51<>+0(SB), Z6
-	VPSUBQ    Z16, Z6, Z6
-	VMOVDQU64 vector51<>+0(SB), Z7
-	VPSUBQ    Z17, Z7, Z7
-	VMOVDQU64 vector51<>+0(SB), Z8
-	VPSUBQ    Z18, Z8, Z8
-	VMOVDQU64 vector51<>+0(SB), Z9
-	VPSUBQ    Z19, Z9, Z9
-	VMOVDQU64 Z15, Z15
-	VMOVDQU64 Z4, K1, Z15
-	VMOVDQU64 Z16, Z4
-	VMOVDQU64 Z6, K1, Z4
-	VMOVDQU64 Z17, Z6
-	VMOVDQU64 Z7, K1, Z6
-	VMOVDQU64 Z18, Z7
-	VMOVDQU64 Z8, K1, Z7
-	VMOVDQU64 Z19, Z8
-	VMOVDQU64 Z9, K1, Z8
+	VPBLENDMQ Z5, Z0, K1, Z10
+	VPBLENDMQ Z6, Z1, K1, Z11
+	VPBLENDMQ Z7, Z2, K1, Z12
+	VPBLENDMQ Z8, Z3, K1, Z13
+	VPBLENDMQ Z9, Z4, K1, Z14
+	VPBLENDMQ Z0, Z5, K1, Z0
+	VPBLENDMQ Z1, Z6, K1, Z1
+	VPBLENDMQ Z2, Z7, K1, Z2
+	VPBLENDMQ Z3, Z8, K1, Z3
+	VPBLENDMQ Z4, Z9, K1, Z4
+	VMOVDQU64 vector52<>+0(SB), Z5
+	VPSUBQ    Z16, Z5, Z6
+	VPSUBQ    Z17, Z5, Z7
+	VPSUBQ    Z18, Z5, Z8
+	VPSUBQ    Z19, Z5, Z5
+	VPBLENDMQ Z21, Z15, K1, Z9
+	VPBLENDMQ Z6, Z16, K1, Z6
+	VPBLENDMQ Z7, Z17, K1, Z7
+	VPBLENDMQ Z8, Z18, K1, Z8
+	VPBLENDMQ Z5, Z19, K1, Z5
 	VMOVDQU64 Z10, (AX)
 	VMOVDQU64 Z11, 64(AX)
 	VMOVDQU64 Z12, 128(AX)
 	VMOVDQU64 Z13, 192(AX)
 	VMOVDQU64 Z14, 256(AX)
-	VMOVDQU64 Z5, 320(AX)
-	VMOVDQU64 Z0, 384(AX)
-	VMOVDQU64 Z1, 448(AX)
-	VMOVDQU64 Z2, 512(AX)
-	VMOVDQU64 Z3, 576(AX)
-	VMOVDQU64 Z15, 960(AX)
-	VMOVDQU64 Z4, 1024(AX)
-	VMOVDQU64 Z6, 1088(AX)
-	VMOVDQU64 Z7, 1152(AX)
-	VMOVDQU64 Z8, 1216(AX)
+	VMOVDQU64 Z0, 320(AX)
+	VMOVDQU64 Z1, 384(AX)
+	VMOVDQU64 Z2, 448(AX)
+	VMOVDQU64 Z3, 512(AX)
+	VMOVDQU64 Z4, 576(AX)
+	VMOVDQU64 Z9, 960(AX)
+	VMOVDQU64 Z6, 1024(AX)
+	VMOVDQU64 Z7, 1088(AX)
+	VMOVDQU64 Z8, 1152(AX)
+	VMOVDQU64 Z5, 1216(AX)
 	VZEROUPPER
 	RET
 
@@ -8570,10 +8283,10 @@ loop1:
 	VBLENDVPD Y15, Y2, Y7, Y2
 	VBLENDVPD Y15, Y3, Y8, Y3
 	VBLENDVPD Y15, Y4, Y9, Y4
-	VMOVDQU   vector50<>+0(SB), Y5
+	VMOVDQU   vector51<>+0(SB), Y5
 	VMOVDQU   (BX), Y6
 	VPSUBQ    Y6, Y5, Y5
-	VMOVDQU   vector51<>+0(SB), Y7
+	VMOVDQU   vector52<>+0(SB), Y7
 	VMOVDQU   32(BX), Y8
 	VPSUBQ    Y8, Y7, Y9
 	VMOVDQU   Y4, 160(BX)
@@ -8617,204 +8330,185 @@ loop1:
 	VZEROUPPER
 	RET
 
-DATA vector50<>+0(SB)/8, $0x000fffffffffffda
-DATA vector50<>+8(SB)/8, $0x000fffffffffffda
-DATA vector50<>+16(SB)/8, $0x000fffffffffffda
-DATA vector50<>+24(SB)/8, $0x000fffffffffffda
-DATA vector50<>+32(SB)/8, $0x000fffffffffffda
-DATA vector50<>+40(SB)/8, $0x000fffffffffffda
-DATA vector50<>+48(SB)/8, $0x000fffffffffffda
-DATA vector50<>+56(SB)/8, $0x000fffffffffffda
-GLOBL vector50<>(SB), RODATA|NOPTR, $64
-
-DATA vector51<>+0(SB)/8, $0x000ffffffffffffe
-DATA vector51<>+8(SB)/8, $0x000ffffffffffffe
-DATA vector51<>+16(SB)/8, $0x000ffffffffffffe
-DATA vector51<>+24(SB)/8, $0x000ffffffffffffe
-DATA vector51<>+32(SB)/8, $0x000ffffffffffffe
-DATA vector51<>+40(SB)/8, $0x000ffffffffffffe
-DATA vector51<>+48(SB)/8, $0x000ffffffffffffe
-DATA vector51<>+56(SB)/8, $0x000ffffffffffffe
+DATA vector51<>+0(SB)/8, $0x000fffffffffffda
+DATA vector51<>+8(SB)/8, $0x000fffffffffffda
+DATA vector51<>+16(SB)/8, $0x000fffffffffffda
+DATA vector51<>+24(SB)/8, $0x000fffffffffffda
+DATA vector51<>+32(SB)/8, $0x000fffffffffffda
+DATA vector51<>+40(SB)/8, $0x000fffffffffffda
+DATA vector51<>+48(SB)/8, $0x000fffffffffffda
+DATA vector51<>+56(SB)/8, $0x000fffffffffffda
 GLOBL vector51<>(SB), RODATA|NOPTR, $64
 
+DATA vector52<>+0(SB)/8, $0x000ffffffffffffe
+DATA vector52<>+8(SB)/8, $0x000ffffffffffffe
+DATA vector52<>+16(SB)/8, $0x000ffffffffffffe
+DATA vector52<>+24(SB)/8, $0x000ffffffffffffe
+DATA vector52<>+32(SB)/8, $0x000ffffffffffffe
+DATA vector52<>+40(SB)/8, $0x000ffffffffffffe
+DATA vector52<>+48(SB)/8, $0x000ffffffffffffe
+DATA vector52<>+56(SB)/8, $0x000ffffffffffffe
+GLOBL vector52<>(SB), RODATA|NOPTR, $64
+
 // func lookUpBase(addend *[4][5][8]uint64, table *[3][5][2][32]uint32, digits *[8]int8, lanes uint8)
-// Requires: AVX, AVX2, AVX512DQ, AVX512F
+// Requires: AVX, AVX2, AVX512F
 TEXT ·lookUpBase(SB), $1184-25
 	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE       avx2
 	MOVQ      digits+16(FP), AX
 	MOVQ      table+8(FP), CX
-	VPMOVSXBQ (AX), Z0
-	VPSHUFD   $0xa0, Z0, Z0
-	VPSRAD    $0x1f, Z0, Z1
-	VPXORQ    Z1, Z0, Z0
 	MOVL      $0x0000aaaa, DX
 	KMOVW     DX, K1
-	VMOVDQU64 (CX), Z1
-	VPERMT2D  64(CX), Z0, Z1
-	VMOVDQU64 128(CX), Z2
-	VPERMT2D  192(CX), Z0, Z2
-	VMOVDQU32 Z2, K1, Z1
-	VMOVDQU64 256(CX), Z2
-	VPERMT2D  320(CX), Z0, Z2
-	VMOVDQU64 384(CX), Z3
-	VPERMT2D  448(CX), Z0, Z3
-	VMOVDQU32 Z3, K1, Z2
-	VMOVDQU64 512(CX), Z3
-	VPERMT2D  576(CX), Z0, Z3
-	VMOVDQU64 640(CX), Z4
-	VPERMT2D  704(CX), Z0, Z4
-	VMOVDQU32 Z4, K1, Z3
-	VMOVDQU64 768(CX), Z4
-	VPERMT2D  832(CX), Z0, Z4
-	VMOVDQU64 896(CX), Z5
-	VPERMT2D  960(CX), Z0, Z5
-	VMOVDQU32 Z5, K1, Z4
-	VMOVDQU64 1024(CX), Z5
-	VPERMT2D  1088(CX), Z0, Z5
-	VMOVDQU64 1152(CX), Z6
-	VPERMT2D  1216(CX), Z0, Z6
-	VMOVDQU32 Z6, K1, Z5
-	VMOVDQU64 1280(CX), Z6
-	VPERMT2D  1344(CX), Z0, Z6
-	VMOVDQU64 1408(CX), Z7
-	VPERMT2D  1472(CX), Z0, Z7
-	VMOVDQU32 Z7, K1, Z6
-	VMOVDQU64 1536(CX), Z7
-	VPERMT2D  1600(CX), Z0, Z7
-	VMOVDQU64 1664(CX), Z8
-	VPERMT2D  1728(CX), Z0, Z8
-	VMOVDQU32 Z8, K1, Z7
-	VMOVDQU64 1792(CX), Z8
-	VPERMT2D  1856(CX), Z0, Z8
-	VMOVDQU64 1920(CX), Z9
-	VPERMT2D  1984(CX), Z0, Z9
-	VMOVDQU32 Z9, K1, Z8
-	VMOVDQU64 2048(CX), Z9
-	VPERMT2D  2112(CX), Z0, Z9
-	VMOVDQU64 2176(CX), Z10
-	VPERMT2D  2240(CX), Z0, Z10
-	VMOVDQU32 Z10, K1, Z9
-	VMOVDQU64 2304(CX), Z10
-	VPERMT2D  2368(CX), Z0, Z10
-	VMOVDQU64 2432(CX), Z11
-	VPERMT2D  2496(CX), Z0, Z11
-	VMOVDQU32 Z11, K1, Z10
-	VMOVDQU64 2560(CX), Z11
-	VPERMT2D  2624(CX), Z0, Z11
-	VMOVDQU64 2688(CX), Z12
-	VPERMT2D  2752(CX), Z0, Z12
-	VMOVDQU32 Z12, K1, Z11
-	VMOVDQU64 2816(CX), Z12
-	VPERMT2D  2880(CX), Z0, Z12
-	VMOVDQU64 2944(CX), Z13
-	VPERMT2D  3008(CX), Z0, Z13
-	VMOVDQU32 Z13, K1, Z12
-	VMOVDQU64 3072(CX), Z13
-	VPERMT2D  3136(CX), Z0, Z13
-	VMOVDQU64 3200(CX), Z14
-	VPERMT2D  3264(CX), Z0, Z14
-	VMOVDQU32 Z14, K1, Z13
-	VMOVDQU64 3328(CX), Z14
-	VPERMT2D  3392(CX), Z0, Z14
-	VMOVDQU64 3456(CX), Z15
-	VPERMT2D  3520(CX), Z0, Z15
-	VMOVDQU32 Z15, K1, Z14
-	VMOVDQU64 3584(CX), Z15
-	VPERMT2D  3648(CX), Z0, Z15
-	VMOVDQU64 3712(CX), Z16
-	VPERMT2D  3776(CX), Z0, Z16
-	VMOVDQU32 Z16, K1, Z15
+	MOVQ      addend+0(FP), DX
+	MOVBLZX   lanes+24(FP), BX
+	KMOVW     BX, K2
 	VPMOVSXBQ (AX), Z0
+	VPSHUFD   $0xa0, Z0, Z1
+	VPSRAD    $0x1f, Z1, Z2
+	VPXORQ    Z2, Z1, Z1
+	VMOVDQU64 128(CX), Z2
+	VPERMT2D  192(CX), Z1, Z2
+	VMOVDQU64 (CX), Z3
+	VPERMT2D  64(CX), Z1, Z3
+	VMOVDQU64 384(CX), Z4
+	VPERMT2D  448(CX), Z1, Z4
+	VMOVDQU64 256(CX), Z5
+	VPERMT2D  320(CX), Z1, Z5
+	VMOVDQU64 640(CX), Z6
+	VPERMT2D  704(CX), Z1, Z6
+	VMOVDQU64 512(CX), Z7
+	VPERMT2D  576(CX), Z1, Z7
+	VMOVDQU64 896(CX), Z8
+	VPERMT2D  960(CX), Z1, Z8
+	VMOVDQU64 768(CX), Z9
+	VPERMT2D  832(CX), Z1, Z9
+	VPBLENDMD Z2, Z3, K1, Z2
+	VPBLENDMD Z4, Z5, K1, Z3
+	VMOVDQU64 1152(CX), Z4
+	VPERMT2D  1216(CX), Z1, Z4
+	VMOVDQU64 1024(CX), Z5
+	VPERMT2D  1088(CX), Z1, Z5
+	VPBLENDMD Z6, Z7, K1, Z6
+	VPBLENDMD Z8, Z9, K1, Z7
+	VMOVDQU64 1408(CX), Z8
+	VPERMT2D  1472(CX), Z1, Z8
+	VMOVDQU64 1280(CX), Z9
+	VPERMT2D  1344(CX), Z1, Z9
+	VPBLENDMD Z4, Z5, K1, Z4
+	VMOVDQU64 1664(CX), Z5
+	VPERMT2D  1728(CX), Z1, Z5
+	VMOVDQU64 1536(CX), Z10
+	VPERMT2D  1600(CX), Z1, Z10
+	VMOVDQU64 1920(CX), Z11
+	VPERMT2D  1984(CX), Z1, Z11
+	VPBLENDMD Z8, Z9, K1, Z8
+	VMOVDQU64 1792(CX), Z9
+	VPERMT2D  1856(CX), Z1, Z9
+	VMOVDQU64 2176(CX), Z12
+	VPERMT2D  2240(CX), Z1, Z12
+	VMOVDQU64 2048(CX), Z13
+	VPERMT2D  2112(CX), Z1, Z13
+	VPBLENDMD Z5, Z10, K1, Z5
+	VMOVDQU64 2432(CX), Z10
+	VPERMT2D  2496(CX), Z1, Z10
+	VMOVDQU64 2304(CX), Z14
+	VPERMT2D  2368(CX), Z1, Z14
+	VMOVDQU64 2688(CX), Z15
+	VPERMT2D  2752(CX), Z1, Z15
+	VPBLENDMD Z11, Z9, K1, Z9
+	VPBLENDMD Z12, Z13, K1, Z11
+	VMOVDQU64 2560(CX), Z12
+	VPERMT2D  2624(CX), Z1, Z12
+	VMOVDQU64 2944(CX), Z13
+	VPERMT2D  3008(CX), Z1, Z13
+	VPBLENDMD Z10, Z14, K1, Z10
+	VMOVDQU64 2816(CX), Z14
+	VPERMT2D  2880(CX), Z1, Z14
+	VMOVDQU64 3200(CX), Z16
+	VPERMT2D  3264(CX), Z1, Z16
+	VMOVDQU64 3072(CX), Z17
+	VPERMT2D  3136(CX), Z1, Z17
+	VPBLENDMD Z15, Z12, K1, Z12
+	VMOVDQU64 3456(CX), Z15
+	VPERMT2D  3520(CX), Z1, Z15
+	VMOVDQU64 3328(CX), Z18
+	VPERMT2D  3392(CX), Z1, Z18
+	VMOVDQU64 3712(CX), Z19
+	VPERMT2D  3776(CX), Z1, Z19
+	VPBLENDMD Z13, Z14, K1, Z13
+	VPBLENDMD Z16, Z17, K1, Z14
+	VMOVDQU64 3584(CX), Z16
+	VPERMT2D  3648(CX), Z1, Z16
+	VPBLENDMD Z15, Z18, K1, Z1
+	VMOVDQU64 vector51<>+0(SB), Z15
+	VPSUBQ    Z12, Z15, Z15
+	VPBLENDMD Z19, Z16, K1, Z16
 	VPMOVQ2M  Z0, K1
-	VMOVDQU64 Z1, Z0
-	VMOVDQU64 Z6, K1, Z0
-	VMOVDQU64 Z2, Z16
-	VMOVDQU64 Z7, K1, Z16
-	VMOVDQU64 Z3, Z17
-	VMOVDQU64 Z8, K1, Z17
-	VMOVDQU64 Z4, Z18
-	VMOVDQU64 Z9, K1, Z18
-	VMOVDQU64 Z5, Z19
-	VMOVDQU64 Z10, K1, Z19
-	VMOVDQU64 Z6, Z6
-	VMOVDQU64 Z1, K1, Z6
-	VMOVDQU64 Z7, Z1
-	VMOVDQU64 Z2, K1, Z1
-	VMOVDQU64 Z8, Z2
-	VMOVDQU64 Z3, K1, Z2
-	VMOVDQU64 Z9, Z3
-	VMOVDQU64 Z4, K1, Z3
-	VMOVDQU64 Z10, Z4
-	VMOVDQU64 Z5, K1, Z4
-	VMOVDQU64 vector50<>+0(SB), Z5
-	VPSUBQ    Z11, Z5, Z5
-	VMOVDQU64 vector51<>+0(SB), Z7
-	VPSUBQ    Z12, Z7, Z7
-	VMOVDQU64 vector51<>+0(SB), Z8
-	VPSUBQ    Z13, Z8, Z8
-	VMOVDQU64 vector51<>+0(SB), Z9
-	VPSUBQ    Z14, Z9, Z9
-	VMOVDQU64 vector51<>+0(SB), Z10
-	VPSUBQ    Z15, Z10, Z10
-	VMOVDQU64 Z11, Z11
-	VMOVDQU64 Z5, K1, Z11
-	VMOVDQU64 Z12, Z5
-	VMOVDQU64 Z7, K1, Z5
-	VMOVDQU64 Z13, Z7
-	VMOVDQU64 Z8, K1, Z7
-	VMOVDQU64 Z14, Z8
-	VMOVDQU64 Z9, K1, Z8
-	VMOVDQU64 Z15, Z9
-	VMOVDQU64 Z10, K1, Z9
-	MOVQ      addend+0(FP), AX
-	MOVBLZX   lanes+24(FP), CX
-	KMOVW     CX, K1
-	VMOVDQU64 (AX), Z10
-	VMOVDQU64 Z0, K1, Z10
-	VMOVDQU64 64(AX), Z0
-	VMOVDQU64 Z16, K1, Z0
-	VMOVDQU64 128(AX), Z12
-	VMOVDQU64 Z17, K1, Z12
-	VMOVDQU64 192(AX), Z13
-	VMOVDQU64 Z18, K1, Z13
-	VMOVDQU64 256(AX), Z14
-	VMOVDQU64 Z19, K1, Z14
-	VMOVDQU64 Z10, (AX)
-	VMOVDQU64 Z0, 64(AX)
-	VMOVDQU64 Z12, 128(AX)
-	VMOVDQU64 Z13, 192(AX)
-	VMOVDQU64 Z14, 256(AX)
-	VMOVDQU64 320(AX), Z0
-	VMOVDQU64 Z6, K1, Z0
-	VMOVDQU64 384(AX), Z6
-	VMOVDQU64 Z1, K1, Z6
-	VMOVDQU64 448(AX), Z1
-	VMOVDQU64 Z2, K1, Z1
-	VMOVDQU64 512(AX), Z2
-	VMOVDQU64 Z3, K1, Z2
-	VMOVDQU64 576(AX), Z3
-	VMOVDQU64 Z4, K1, Z3
-	VMOVDQU64 Z0, 320(AX)
-	VMOVDQU64 Z6, 384(AX)
-	VMOVDQU64 Z1, 448(AX)
-	VMOVDQU64 Z2, 512(AX)
-	VMOVDQU64 Z3, 576(AX)
-	VMOVDQU64 960(AX), Z0
-	VMOVDQU64 Z11, K1, Z0
-	VMOVDQU64 1024(AX), Z1
-	VMOVDQU64 Z5, K1, Z1
-	VMOVDQU64 1088(AX), Z2
-	VMOVDQU64 Z7, K1, Z2
-	VMOVDQU64 1152(AX), Z3
-	VMOVDQU64 Z8, K1, Z3
-	VMOVDQU64 1216(AX), Z4
-	VMOVDQU64 Z9, K1, Z4
-	VMOVDQU64 Z0, 960(AX)
-	VMOVDQU64 Z1, 1024(AX)
-	VMOVDQU64 Z2, 1088(AX)
-	VMOVDQU64 Z3, 1152(AX)
-	VMOVDQU64 Z4, 1216(AX)
+	VPBLENDMQ Z8, Z2, K1, Z0
+	VPBLENDMQ Z5, Z3, K1, Z17
+	VPBLENDMQ Z9, Z6, K1, Z18
+	VPBLENDMQ Z11, Z7, K1, Z19
+	VPBLENDMQ Z10, Z4, K1, Z20
+	VPBLENDMQ Z2, Z8, K1, Z2
+	VPBLENDMQ Z3, Z5, K1, Z3
+	VPBLENDMQ Z6, Z9, K1, Z5
+	VPBLENDMQ Z7, Z11, K1, Z6
+	VPBLENDMQ Z4, Z10, K1, Z4
+	VMOVDQU64 vector52<>+0(SB), Z7
+	VPSUBQ    Z13, Z7, Z8
+	VPSUBQ    Z14, Z7, Z9
+	VPSUBQ    Z1, Z7, Z10
+	VPSUBQ    Z16, Z7, Z7
+	VPBLENDMQ Z15, Z12, K1, Z11
+	VMOVDQU64 (DX), Z12
+	VPBLENDMQ Z0, Z12, K2, Z0
+	VMOVDQU64 64(DX), Z12
+	VPBLENDMQ Z17, Z12, K2, Z12
+	VMOVDQU64 128(DX), Z15
+	VPBLENDMQ Z18, Z15, K2, Z15
+	VPBLENDMQ Z8, Z13, K1, Z8
+	VPBLENDMQ Z9, Z14, K1, Z9
+	VPBLENDMQ Z10, Z1, K1, Z1
+	VPBLENDMQ Z7, Z16, K1, Z7
+	VMOVDQU64 192(DX), Z10
+	VPBLENDMQ Z19, Z10, K2, Z10
+	VMOVDQU64 256(DX), Z13
+	VPBLENDMQ Z20, Z13, K2, Z13
+	VMOVDQU64 Z0, (DX)
+	VMOVDQU64 Z12, 64(DX)
+	VMOVDQU64 Z15, 128(DX)
+	VMOVDQU64 Z10, 192(DX)
+	VMOVDQU64 Z13, 256(DX)
+	VMOVDQU64 320(DX), Z0
+	VPBLENDMQ Z2, Z0, K2, Z0
+	VMOVDQU64 384(DX), Z2
+	VPBLENDMQ Z3, Z2, K2, Z2
+	VMOVDQU64 448(DX), Z3
+	VPBLENDMQ Z5, Z3, K2, Z3
+	VMOVDQU64 512(DX), Z5
+	VPBLENDMQ Z6, Z5, K2, Z5
+	VMOVDQU64 576(DX), Z6
+	VPBLENDMQ Z4, Z6, K2, Z4
+	VMOVDQU64 Z0, 320(DX)
+	VMOVDQU64 Z2, 384(DX)
+	VMOVDQU64 Z3, 448(DX)
+	VMOVDQU64 Z5, 512(DX)
+	VMOVDQU64 Z4, 576(DX)
+	VMOVDQU64 960(DX), Z0
+	VPBLENDMQ Z11, Z0, K2, Z0
+	VMOVDQU64 1024(DX), Z2
+	VPBLENDMQ Z8, Z2, K2, Z2
+	VMOVDQU64 1088(DX), Z3
+	VPBLENDMQ Z9, Z3, K2, Z3
+	VMOVDQU64 1152(DX), Z4
+	VPBLENDMQ Z1, Z4, K2, Z1
+	VMOVDQU64 1216(DX), Z4
+	VPBLENDMQ Z7, Z4, K2, Z4
+	VMOVDQU64 Z0, 960(DX)
+	VMOVDQU64 Z2, 1024(DX)
+	VMOVDQU64 Z3, 1088(DX)
+	VMOVDQU64 Z1, 1152(DX)
+	VMOVDQU64 Z4, 1216(DX)
 	VZEROUPPER
 	RET
 
@@ -9103,7 +8797,7 @@ avx2:
 
 loop1:
 	MOVQ         addend+0(FP), BX
-	LEAQ         vector52<>+0(SB), SI
+	LEAQ         vector53<>+0(SB), SI
 	VPMOVSXBQ    (CX)(AX*1), Y0
 	VMOVDQU      (DX)(AX*8), Y1
 	VMOVDQU      320(DX)(AX*8), Y2
@@ -9125,10 +8819,10 @@ loop1:
 	VBLENDVPD    Y0, Y7, Y8, Y4
 	VBLENDVPD    Y0, Y10, Y11, Y5
 	VBLENDVPD    Y0, Y13, Y14, Y7
-	VMOVDQU      vector50<>+0(SB), Y8
+	VMOVDQU      vector51<>+0(SB), Y8
 	VMOVDQU      640(DX)(AX*8), Y10
 	VPSUBQ       Y10, Y8, Y8
-	VMOVDQU      vector51<>+0(SB), Y11
+	VMOVDQU      vector52<>+0(SB), Y11
 	VMOVDQU      704(DX)(AX*8), Y13
 	VPSUBQ       Y13, Y11, Y14
 	VMOVDQU      Y7, 960(DX)
@@ -9199,15 +8893,15 @@ loop1:
 	VZEROUPPER
 	RET
 
-DATA vector52<>+0(SB)/8, $0x000000000000003f
-DATA vector52<>+8(SB)/8, $0x000000000000003e
-DATA vector52<>+16(SB)/8, $0x000000000000003d
-DATA vector52<>+24(SB)/8, $0x000000000000003c
-DATA vector52<>+32(SB)/8, $0x000000000000003b
-DATA vector52<>+40(SB)/8, $0x000000000000003a
-DATA vector52<>+48(SB)/8, $0x0000000000000039
-DATA vector52<>+56(SB)/8, $0x0000000000000038
-GLOBL vector52<>(SB), RODATA|NOPTR, $64
+DATA vector53<>+0(SB)/8, $0x000000000000003f
+DATA vector53<>+8(SB)/8, $0x000000000000003e
+DATA vector53<>+16(SB)/8, $0x000000000000003d
+DATA vector53<>+24(SB)/8, $0x000000000000003c
+DATA vector53<>+32(SB)/8, $0x000000000000003b
+DATA vector53<>+40(SB)/8, $0x000000000000003a
+DATA vector53<>+48(SB)/8, $0x0000000000000039
+DATA vector53<>+56(SB)/8, $0x0000000000000038
+GLOBL vector53<>(SB), RODATA|NOPTR, $64
 
 // func transposeWide(result *[8][4][5][8]uint64, table *[8][4][5][8]uint64, count int)
 // Requires: AVX, AVX2, AVX512F
@@ -9219,70 +8913,70 @@ TEXT ·transposeWide(SB), $0-24
 	MOVQ count+16(FP), DX
 
 loop1:
-	VMOVDQU64 (CX), Z0
-	VMOVDQU64 1280(CX), Z1
-	VMOVDQU64 2560(CX), Z2
-	VMOVDQU64 3840(CX), Z3
-	VMOVDQU64 5120(CX), Z4
-	VMOVDQU64 6400(CX), Z5
-	VMOVDQU64 7680(CX), Z6
-	VMOVDQU64 8960(CX), Z7
-	VMOVDQU64 vector53<>+0(SB), Z8
-	VMOVDQU64 vector54<>+0(SB), Z9
-	VPERMI2Q  Z1, Z0, Z8
-	VPERMI2Q  Z1, Z0, Z9
-	VMOVDQU64 vector53<>+0(SB), Z0
-	VMOVDQU64 vector54<>+0(SB), Z1
-	VPERMI2Q  Z3, Z2, Z0
-	VPERMI2Q  Z3, Z2, Z1
-	VMOVDQU64 vector53<>+0(SB), Z2
-	VMOVDQU64 vector54<>+0(SB), Z3
-	VPERMI2Q  Z5, Z4, Z2
-	VPERMI2Q  Z5, Z4, Z3
-	VMOVDQU64 vector53<>+0(SB), Z4
-	VMOVDQU64 vector54<>+0(SB), Z5
-	VPERMI2Q  Z7, Z6, Z4
-	VPERMI2Q  Z7, Z6, Z5
-	VMOVDQU64 vector55<>+0(SB), Z6
-	VMOVDQU64 vector56<>+0(SB), Z7
-	VPERMI2Q  Z0, Z8, Z6
+	VMOVDQU64 vector54<>+0(SB), Z0
+	VMOVDQU64 (CX), Z1
+	VMOVDQU64 1280(CX), Z2
+	VMOVDQU64 Z0, Z3
+	VPERMI2Q  Z2, Z1, Z3
+	VMOVDQU64 vector55<>+0(SB), Z4
+	VMOVDQU64 Z4, Z5
+	VPERMI2Q  Z2, Z1, Z5
+	VMOVDQU64 2560(CX), Z1
+	VMOVDQU64 3840(CX), Z2
+	VMOVDQU64 Z0, Z6
+	VPERMI2Q  Z2, Z1, Z6
+	VMOVDQU64 Z4, Z7
+	VPERMI2Q  Z2, Z1, Z7
+	VMOVDQU64 5120(CX), Z1
+	VMOVDQU64 6400(CX), Z2
+	VMOVDQU64 Z0, Z8
+	VPERMI2Q  Z2, Z1, Z8
+	VMOVDQU64 Z4, Z9
+	VPERMI2Q  Z2, Z1, Z9
+	VMOVDQU64 7680(CX), Z1
+	VMOVDQU64 8960(CX), Z2
+	VPERMI2Q  Z2, Z1, Z0
+	VPERMI2Q  Z2, Z1, Z4
+	VMOVDQU64 vector56<>+0(SB), Z1
+	VMOVDQU64 Z1, Z2
+	VPERMI2Q  Z6, Z3, Z2
+	VMOVDQU64 vector57<>+0(SB), Z10
+	VMOVDQU64 Z10, Z11
+	VPERMI2Q  Z6, Z3, Z11
+	VMOVDQU64 Z1, Z3
+	VPERMI2Q  Z7, Z5, Z3
+	VMOVDQU64 Z10, Z6
+	VPERMI2Q  Z7, Z5, Z6
+	VMOVDQU64 Z1, Z5
+	VPERMI2Q  Z0, Z8, Z5
+	VMOVDQU64 Z10, Z7
 	VPERMI2Q  Z0, Z8, Z7
-	VMOVDQU64 vector55<>+0(SB), Z0
-	VMOVDQU64 vector56<>+0(SB), Z8
-	VPERMI2Q  Z1, Z9, Z0
-	VPERMI2Q  Z1, Z9, Z8
-	VMOVDQU64 vector55<>+0(SB), Z1
-	VMOVDQU64 vector56<>+0(SB), Z9
-	VPERMI2Q  Z4, Z2, Z1
-	VPERMI2Q  Z4, Z2, Z9
-	VMOVDQU64 vector55<>+0(SB), Z2
-	VMOVDQU64 vector56<>+0(SB), Z4
-	VPERMI2Q  Z5, Z3, Z2
-	VPERMI2Q  Z5, Z3, Z4
-	VMOVDQU64 vector57<>+0(SB), Z3
-	VMOVDQU64 vector58<>+0(SB), Z5
-	VPERMI2Q  Z1, Z6, Z3
-	VPERMI2Q  Z1, Z6, Z5
-	VMOVDQU64 vector57<>+0(SB), Z1
-	VMOVDQU64 vector58<>+0(SB), Z6
-	VPERMI2Q  Z2, Z0, Z1
-	VPERMI2Q  Z2, Z0, Z6
-	VMOVDQU64 vector57<>+0(SB), Z0
-	VMOVDQU64 vector58<>+0(SB), Z2
-	VPERMI2Q  Z9, Z7, Z0
-	VPERMI2Q  Z9, Z7, Z2
-	VMOVDQU64 vector57<>+0(SB), Z7
-	VMOVDQU64 vector58<>+0(SB), Z9
-	VPERMI2Q  Z4, Z8, Z7
-	VPERMI2Q  Z4, Z8, Z9
-	VMOVDQU64 Z3, (AX)
-	VMOVDQU64 Z1, 1280(AX)
-	VMOVDQU64 Z0, 2560(AX)
-	VMOVDQU64 Z7, 3840(AX)
-	VMOVDQU64 Z5, 5120(AX)
-	VMOVDQU64 Z6, 6400(AX)
-	VMOVDQU64 Z2, 7680(AX)
-	VMOVDQU64 Z9, 8960(AX)
+	VPERMI2Q  Z4, Z9, Z1
+	VPERMI2Q  Z4, Z9, Z10
+	VMOVDQU64 vector58<>+0(SB), Z0
+	VMOVDQU64 Z0, Z4
+	VPERMI2Q  Z5, Z2, Z4
+	VMOVDQU64 vector59<>+0(SB), Z8
+	VMOVDQU64 Z8, Z9
+	VPERMI2Q  Z5, Z2, Z9
+	VMOVDQU64 Z0, Z2
+	VPERMI2Q  Z1, Z3, Z2
+	VMOVDQU64 Z8, Z5
+	VPERMI2Q  Z1, Z3, Z5
+	VMOVDQU64 Z0, Z1
+	VPERMI2Q  Z7, Z11, Z1
+	VMOVDQU64 Z8, Z3
+	VPERMI2Q  Z7, Z11, Z3
+	VPERMI2Q  Z10, Z6, Z0
+	VPERMI2Q  Z10, Z6, Z8
+	VMOVDQU64 Z4, (AX)
+	VMOVDQU64 Z2, 1280(AX)
+	VMOVDQU64 Z1, 2560(AX)
+	VMOVDQU64 Z0, 3840(AX)
+	VMOVDQU64 Z9, 5120(AX)
+	VMOVDQU64 Z5, 6400(AX)
+	VMOVDQU64 Z3, 7680(AX)
+	VMOVDQU64 Z8, 8960(AX)
 	ADDQ      $0x40, AX
 	ADDQ      $0x40, CX
 	DECQ      DX
@@ -9341,203 +9035,184 @@ loop3:
 	VZEROUPPER
 	RET
 
-DATA vector53<>+0(SB)/8, $0x0000000000000000
-DATA vector53<>+8(SB)/8, $0x0000000000000008
-DATA vector53<>+16(SB)/8, $0x0000000000000002
-DATA vector53<>+24(SB)/8, $0x000000000000000a
-DATA vector53<>+32(SB)/8, $0x0000000000000004
-DATA vector53<>+40(SB)/8, $0x000000000000000c
-DATA vector53<>+48(SB)/8, $0x0000000000000006
-DATA vector53<>+56(SB)/8, $0x000000000000000e
-GLOBL vector53<>(SB), RODATA|NOPTR, $64
-
-DATA vector54<>+0(SB)/8, $0x0000000000000001
-DATA vector54<>+8(SB)/8, $0x0000000000000009
-DATA vector54<>+16(SB)/8, $0x0000000000000003
-DATA vector54<>+24(SB)/8, $0x000000000000000b
-DATA vector54<>+32(SB)/8, $0x0000000000000005
-DATA vector54<>+40(SB)/8, $0x000000000000000d
-DATA vector54<>+48(SB)/8, $0x0000000000000007
-DATA vector54<>+56(SB)/8, $0x000000000000000f
+DATA vector54<>+0(SB)/8, $0x0000000000000000
+DATA vector54<>+8(SB)/8, $0x0000000000000008
+DATA vector54<>+16(SB)/8, $0x0000000000000002
+DATA vector54<>+24(SB)/8, $0x000000000000000a
+DATA vector54<>+32(SB)/8, $0x0000000000000004
+DATA vector54<>+40(SB)/8, $0x000000000000000c
+DATA vector54<>+48(SB)/8, $0x0000000000000006
+DATA vector54<>+56(SB)/8, $0x000000000000000e
 GLOBL vector54<>(SB), RODATA|NOPTR, $64
 
-DATA vector55<>+0(SB)/8, $0x0000000000000000
-DATA vector55<>+8(SB)/8, $0x0000000000000001
-DATA vector55<>+16(SB)/8, $0x0000000000000008
-DATA vector55<>+24(SB)/8, $0x0000000000000009
-DATA vector55<>+32(SB)/8, $0x0000000000000004
-DATA vector55<>+40(SB)/8, $0x0000000000000005
-DATA vector55<>+48(SB)/8, $0x000000000000000c
-DATA vector55<>+56(SB)/8, $0x000000000000000d
+DATA vector55<>+0(SB)/8, $0x0000000000000001
+DATA vector55<>+8(SB)/8, $0x0000000000000009
+DATA vector55<>+16(SB)/8, $0x0000000000000003
+DATA vector55<>+24(SB)/8, $0x000000000000000b
+DATA vector55<>+32(SB)/8, $0x0000000000000005
+DATA vector55<>+40(SB)/8, $0x000000000000000d
+DATA vector55<>+48(SB)/8, $0x0000000000000007
+DATA vector55<>+56(SB)/8, $0x000000000000000f
 GLOBL vector55<>(SB), RODATA|NOPTR, $64
 
-DATA vector56<>+0(SB)/8, $0x0000000000000002
-DATA vector56<>+8(SB)/8, $0x0000000000000003
-DATA vector56<>+16(SB)/8, $0x000000000000000a
-DATA vector56<>+24(SB)/8, $0x000000000000000b
-DATA vector56<>+32(SB)/8, $0x0000000000000006
-DATA vector56<>+40(SB)/8, $0x0000000000000007
-DATA vector56<>+48(SB)/8, $0x000000000000000e
-DATA vector56<>+56(SB)/8, $0x000000000000000f
+DATA vector56<>+0(SB)/8, $0x0000000000000000
+DATA vector56<>+8(SB)/8, $0x0000000000000001
+DATA vector56<>+16(SB)/8, $0x0000000000000008
+DATA vector56<>+24(SB)/8, $0x0000000000000009
+DATA vector56<>+32(SB)/8, $0x0000000000000004
+DATA vector56<>+40(SB)/8, $0x0000000000000005
+DATA vector56<>+48(SB)/8, $0x000000000000000c
+DATA vector56<>+56(SB)/8, $0x000000000000000d
 GLOBL vector56<>(SB), RODATA|NOPTR, $64
 
-DATA vector57<>+0(SB)/8, $0x0000000000000000
-DATA vector57<>+8(SB)/8, $0x0000000000000001
-DATA vector57<>+16(SB)/8, $0x0000000000000002
-DATA vector57<>+24(SB)/8, $0x0000000000000003
-DATA vector57<>+32(SB)/8, $0x0000000000000008
-DATA vector57<>+40(SB)/8, $0x0000000000000009
-DATA vector57<>+48(SB)/8, $0x000000000000000a
-DATA vector57<>+56(SB)/8, $0x000000000000000b
+DATA vector57<>+0(SB)/8, $0x0000000000000002
+DATA vector57<>+8(SB)/8, $0x0000000000000003
+DATA vector57<>+16(SB)/8, $0x000000000000000a
+DATA vector57<>+24(SB)/8, $0x000000000000000b
+DATA vector57<>+32(SB)/8, $0x0000000000000006
+DATA vector57<>+40(SB)/8, $0x0000000000000007
+DATA vector57<>+48(SB)/8, $0x000000000000000e
+DATA vector57<>+56(SB)/8, $0x000000000000000f
 GLOBL vector57<>(SB), RODATA|NOPTR, $64
 
-DATA vector58<>+0(SB)/8, $0x0000000000000004
-DATA vector58<>+8(SB)/8, $0x0000000000000005
-DATA vector58<>+16(SB)/8, $0x0000000000000006
-DATA vector58<>+24(SB)/8, $0x0000000000000007
-DATA vector58<>+32(SB)/8, $0x000000000000000c
-DATA vector58<>+40(SB)/8, $0x000000000000000d
-DATA vector58<>+48(SB)/8, $0x000000000000000e
-DATA vector58<>+56(SB)/8, $0x000000000000000f
+DATA vector58<>+0(SB)/8, $0x0000000000000000
+DATA vector58<>+8(SB)/8, $0x0000000000000001
+DATA vector58<>+16(SB)/8, $0x0000000000000002
+DATA vector58<>+24(SB)/8, $0x0000000000000003
+DATA vector58<>+32(SB)/8, $0x0000000000000008
+DATA vector58<>+40(SB)/8, $0x0000000000000009
+DATA vector58<>+48(SB)/8, $0x000000000000000a
+DATA vector58<>+56(SB)/8, $0x000000000000000b
 GLOBL vector58<>(SB), RODATA|NOPTR, $64
 
+DATA vector59<>+0(SB)/8, $0x0000000000000004
+DATA vector59<>+8(SB)/8, $0x0000000000000005
+DATA vector59<>+16(SB)/8, $0x0000000000000006
+DATA vector59<>+24(SB)/8, $0x0000000000000007
+DATA vector59<>+32(SB)/8, $0x000000000000000c
+DATA vector59<>+40(SB)/8, $0x000000000000000d
+DATA vector59<>+48(SB)/8, $0x000000000000000e
+DATA vector59<>+56(SB)/8, $0x000000000000000f
+GLOBL vector59<>(SB), RODATA|NOPTR, $64
+
 // func lookUpLanes(addend *[4][5][8]uint64, multiples *[4][5][8]uint64, digits *[8]int8)
-// Requires: AVX, AVX2, AVX512DQ, AVX512F
+// Requires: AVX, AVX2, AVX512F
 TEXT ·lookUpLanes(SB), $416-24
-	CMPB         github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
-	JNE          avx2
-	MOVQ         digits+16(FP), AX
-	VPMOVSXBQ    (AX), Z0
-	VPSRAD       $0x1f, Z0, Z1
-	VPXORQ       Z1, Z0, Z2
-	VPSUBQ       Z1, Z2, Z1
-	VPMOVQ2M     Z0, K1
-	MOVQ         multiples+8(FP), AX
-	VMOVDQU64    vector59<>+0(SB), Z0
-	VPSUBQ       Z1, Z0, Z0
-	VPMOVQ2M     Z0, K2
-	VPSUBQ       vector60<>+0(SB), Z1, Z0
-	VPBROADCASTQ vector60<>+0(SB), Z1
-	VMOVDQU64    (AX), Z2
-	VPERMQ       Z2, Z0, K2, Z1
-	VPBROADCASTQ vector59<>+0(SB), Z2
-	VMOVDQU64    64(AX), Z3
-	VPERMQ       Z3, Z0, K2, Z2
-	VPBROADCASTQ vector59<>+0(SB), Z3
-	VMOVDQU64    128(AX), Z4
-	VPERMQ       Z4, Z0, K2, Z3
-	VPBROADCASTQ vector59<>+0(SB), Z4
-	VMOVDQU64    192(AX), Z5
-	VPERMQ       Z5, Z0, K2, Z4
-	VPBROADCASTQ vector59<>+0(SB), Z5
-	VMOVDQU64    256(AX), Z6
-	VPERMQ       Z6, Z0, K2, Z5
-	VPBROADCASTQ vector60<>+0(SB), Z6
-	VMOVDQU64    320(AX), Z7
-	VPERMQ       Z7, Z0, K2, Z6
-	VPBROADCASTQ vector59<>+0(SB), Z7
-	VMOVDQU64    384(AX), Z8
-	VPERMQ       Z8, Z0, K2, Z7
-	VPBROADCASTQ vector59<>+0(SB), Z8
-	VMOVDQU64    448(AX), Z9
-	VPERMQ       Z9, Z0, K2, Z8
-	VPBROADCASTQ vector59<>+0(SB), Z9
-	VMOVDQU64    512(AX), Z10
-	VPERMQ       Z10, Z0, K2, Z9
-	VPBROADCASTQ vector59<>+0(SB), Z10
-	VMOVDQU64    576(AX), Z11
-	VPERMQ       Z11, Z0, K2, Z10
-	VPBROADCASTQ vector61<>+0(SB), Z11
-	VMOVDQU64    640(AX), Z12
-	VPERMQ       Z12, Z0, K2, Z11
-	VPBROADCASTQ vector59<>+0(SB), Z12
-	VMOVDQU64    704(AX), Z13
-	VPERMQ       Z13, Z0, K2, Z12
-	VPBROADCASTQ vector59<>+0(SB), Z13
-	VMOVDQU64    768(AX), Z14
-	VPERMQ       Z14, Z0, K2, Z13
-	VPBROADCASTQ vector59<>+0(SB), Z14
-	VMOVDQU64    832(AX), Z15
-	VPERMQ       Z15, Z0, K2, Z14
-	VPBROADCASTQ vector59<>+0(SB), Z15
-	VMOVDQU64    896(AX), Z16
-	VPERMQ       Z16, Z0, K2, Z15
-	VPBROADCASTQ vector59<>+0(SB), Z16
-	VMOVDQU64    960(AX), Z17
-	VPERMQ       Z17, Z0, K2, Z16
-	VPBROADCASTQ vector59<>+0(SB), Z17
-	VMOVDQU64    1024(AX), Z18
-	VPERMQ       Z18, Z0, K2, Z17
-	VPBROADCASTQ vector59<>+0(SB), Z18
-	VMOVDQU64    1088(AX), Z19
-	VPERMQ       Z19, Z0, K2, Z18
-	VPBROADCASTQ vector59<>+0(SB), Z19
-	VMOVDQU64    1152(AX), Z20
-	VPERMQ       Z20, Z0, K2, Z19
-	VPBROADCASTQ vector59<>+0(SB), Z20
-	VMOVDQU64    1216(AX), Z21
-	VPERMQ       Z21, Z0, K2, Z20
-	MOVQ         addend+0(FP), AX
-	VMOVDQU64    Z11, 640(AX)
-	VMOVDQU64    Z12, 704(AX)
-	VMOVDQU64    Z13, 768(AX)
-	VMOVDQU64    Z14, 832(AX)
-	VMOVDQU64    Z15, 896(AX)
-	VMOVDQU64    Z1, Z0
-	VMOVDQU64    Z6, K1, Z0
-	VMOVDQU64    Z2, Z11
-	VMOVDQU64    Z7, K1, Z11
-	VMOVDQU64    Z3, Z12
-	VMOVDQU64    Z8, K1, Z12
-	VMOVDQU64    Z4, Z13
-	VMOVDQU64    Z9, K1, Z13
-	VMOVDQU64    Z5, Z14
-	VMOVDQU64    Z10, K1, Z14
-	VMOVDQU64    Z6, Z6
-	VMOVDQU64    Z1, K1, Z6
-	VMOVDQU64    Z7, Z1
-	VMOVDQU64    Z2, K1, Z1
-	VMOVDQU64    Z8, Z2
-	VMOVDQU64    Z3, K1, Z2
-	VMOVDQU64    Z9, Z3
-	VMOVDQU64    Z4, K1, Z3
-	VMOVDQU64    Z10, Z4
-	VMOVDQU64    Z5, K1, Z4
-	VMOVDQU64    vector50<>+0(SB), Z5
-	VPSUBQ       Z16, Z5, Z5
-	VMOVDQU64    vector51<>+0(SB), Z7
-	VPSUBQ       Z17, Z7, Z7
-	VMOVDQU64    vector51<>+0(SB), Z8
-	VPSUBQ       Z18, Z8, Z8
-	VMOVDQU64    vector51<>+0(SB), Z9
-	VPSUBQ       Z19, Z9, Z9
-	VMOVDQU64    vector51<>+0(SB), Z10
-	VPSUBQ       Z20, Z10, Z10
-	VMOVDQU64    Z16, Z15
-	VMOVDQU64    Z5, K1, Z15
-	VMOVDQU64    Z17, Z5
-	VMOVDQU64    Z7, K1, Z5
-	VMOVDQU64    Z18, Z7
-	VMOVDQU64    Z8, K1, Z7
-	VMOVDQU64    Z19, Z8
-	VMOVDQU64    Z9, K1, Z8
-	VMOVDQU64    Z20, Z9
-	VMOVDQU64    Z10, K1, Z9
-	VMOVDQU64    Z0, (AX)
-	VMOVDQU64    Z11, 64(AX)
-	VMOVDQU64    Z12, 128(AX)
-	VMOVDQU64    Z13, 192(AX)
-	VMOVDQU64    Z14, 256(AX)
-	VMOVDQU64    Z6, 320(AX)
-	VMOVDQU64    Z1, 384(AX)
-	VMOVDQU64    Z2, 448(AX)
-	VMOVDQU64    Z3, 512(AX)
-	VMOVDQU64    Z4, 576(AX)
-	VMOVDQU64    Z15, 960(AX)
-	VMOVDQU64    Z5, 1024(AX)
-	VMOVDQU64    Z7, 1088(AX)
-	VMOVDQU64    Z8, 1152(AX)
-	VMOVDQU64    Z9, 1216(AX)
+	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE       avx2
+	MOVQ      digits+16(FP), AX
+	MOVQ      multiples+8(FP), CX
+	MOVQ      addend+0(FP), DX
+	VPMOVSXBQ (AX), Z0
+	VPSRAD    $0x1f, Z0, Z1
+	VPMOVQ2M  Z0, K1
+	VPXORQ    Z1, Z0, Z0
+	VPSUBQ    Z1, Z0, Z0
+	VMOVDQU64 vector4<>+0(SB), Z1
+	VPSUBQ    Z0, Z1, Z2
+	VMOVDQU64 vector60<>+0(SB), Z3
+	VPSUBQ    Z3, Z0, Z0
+	VPMOVQ2M  Z2, K2
+	VMOVDQU64 (CX), Z2
+	VMOVDQU64 Z3, Z4
+	VPERMQ    Z2, Z0, K2, Z4
+	VMOVDQU64 64(CX), Z2
+	VMOVDQU64 Z1, Z5
+	VPERMQ    Z2, Z0, K2, Z5
+	VMOVDQU64 128(CX), Z2
+	VMOVDQU64 Z1, Z6
+	VPERMQ    Z2, Z0, K2, Z6
+	VMOVDQU64 192(CX), Z2
+	VMOVDQU64 Z1, Z7
+	VPERMQ    Z2, Z0, K2, Z7
+	VMOVDQU64 256(CX), Z2
+	VMOVDQU64 Z1, Z8
+	VPERMQ    Z2, Z0, K2, Z8
+	VMOVDQU64 320(CX), Z2
+	VPERMQ    Z2, Z0, K2, Z3
+	VMOVDQU64 384(CX), Z2
+	VMOVDQU64 Z1, Z9
+	VPERMQ    Z2, Z0, K2, Z9
+	VMOVDQU64 448(CX), Z2
+	VMOVDQU64 Z1, Z10
+	VPERMQ    Z2, Z0, K2, Z10
+	VMOVDQU64 512(CX), Z2
+	VMOVDQU64 Z1, Z11
+	VPERMQ    Z2, Z0, K2, Z11
+	VMOVDQU64 576(CX), Z2
+	VMOVDQU64 Z1, Z12
+	VPERMQ    Z2, Z0, K2, Z12
+	VMOVDQU64 640(CX), Z2
+	VMOVDQU64 vector61<>+0(SB), Z13
+	VPERMQ    Z2, Z0, K2, Z13
+	VMOVDQU64 704(CX), Z2
+	VMOVDQU64 Z1, Z14
+	VPERMQ    Z2, Z0, K2, Z14
+	VMOVDQU64 768(CX), Z2
+	VMOVDQU64 Z1, Z15
+	VPERMQ    Z2, Z0, K2, Z15
+	VMOVDQU64 832(CX), Z2
+	VMOVDQU64 Z1, Z16
+	VPERMQ    Z2, Z0, K2, Z16
+	VMOVDQU64 896(CX), Z2
+	VMOVDQU64 Z1, Z17
+	VPERMQ    Z2, Z0, K2, Z17
+	VMOVDQU64 960(CX), Z2
+	VMOVDQU64 Z1, Z18
+	VPERMQ    Z2, Z0, K2, Z18
+	VMOVDQU64 1024(CX), Z2
+	VMOVDQU64 Z1, Z19
+	VPERMQ    Z2, Z0, K2, Z19
+	VMOVDQU64 1088(CX), Z2
+	VMOVDQU64 Z1, Z20
+	VPERMQ    Z2, Z0, K2, Z20
+	VMOVDQU64 1152(CX), Z2
+	VMOVDQU64 Z1, Z21
+	VPERMQ    Z2, Z0, K2, Z21
+	VMOVDQU64 1216(CX), Z2
+	VPERMQ    Z2, Z0, K2, Z1
+	VMOVDQU64 Z13, 640(DX)
+	VMOVDQU64 Z14, 704(DX)
+	VMOVDQU64 Z15, 768(DX)
+	VMOVDQU64 Z16, 832(DX)
+	VMOVDQU64 Z17, 896(DX)
+	VPBLENDMQ Z3, Z4, K1, Z0
+	VPBLENDMQ Z9, Z5, K1, Z2
+	VPBLENDMQ Z10, Z6, K1, Z13
+	VPBLENDMQ Z11, Z7, K1, Z14
+	VPBLENDMQ Z12, Z8, K1, Z15
+	VPBLENDMQ Z4, Z3, K1, Z3
+	VPBLENDMQ Z5, Z9, K1, Z4
+	VPBLENDMQ Z6, Z10, K1, Z5
+	VPBLENDMQ Z7, Z11, K1, Z6
+	VPBLENDMQ Z8, Z12, K1, Z7
+	VMOVDQU64 vector51<>+0(SB), Z8
+	VPSUBQ    Z18, Z8, Z8
+	VMOVDQU64 vector52<>+0(SB), Z9
+	VPSUBQ    Z19, Z9, Z10
+	VPSUBQ    Z20, Z9, Z11
+	VPSUBQ    Z21, Z9, Z12
+	VPSUBQ    Z1, Z9, Z9
+	VPBLENDMQ Z8, Z18, K1, Z8
+	VPBLENDMQ Z10, Z19, K1, Z10
+	VPBLENDMQ Z11, Z20, K1, Z11
+	VPBLENDMQ Z12, Z21, K1, Z12
+	VPBLENDMQ Z9, Z1, K1, Z1
+	VMOVDQU64 Z0, (DX)
+	VMOVDQU64 Z2, 64(DX)
+	VMOVDQU64 Z13, 128(DX)
+	VMOVDQU64 Z14, 192(DX)
+	VMOVDQU64 Z15, 256(DX)
+	VMOVDQU64 Z3, 320(DX)
+	VMOVDQU64 Z4, 384(DX)
+	VMOVDQU64 Z5, 448(DX)
+	VMOVDQU64 Z6, 512(DX)
+	VMOVDQU64 Z7, 576(DX)
+	VMOVDQU64 Z8, 960(DX)
+	VMOVDQU64 Z10, 1024(DX)
+	VMOVDQU64 Z11, 1088(DX)
+	VMOVDQU64 Z12, 1152(DX)
+	VMOVDQU64 Z1, 1216(DX)
 	VZEROUPPER
 	RET
 
@@ -9552,7 +9227,7 @@ loop1:
 	VPSRAD    $0x1f, Y0, Y1
 	VPXOR     Y1, Y0, Y2
 	VPSUBQ    Y1, Y2, Y1
-	VMOVDQU   vector59<>+0(SB), Y2
+	VMOVDQU   vector4<>+0(SB), Y2
 	VPSUBQ    Y1, Y2, Y3
 	VMOVDQU   vector60<>+0(SB), Y4
 	VPSUBQ    Y4, Y1, Y1
@@ -9675,10 +9350,10 @@ loop1:
 	VBLENDVPD Y0, Y7, Y8, Y6
 	VBLENDVPD Y0, Y10, Y13, Y7
 	VBLENDVPD Y0, Y15, Y14, Y8
-	VMOVDQU   vector50<>+0(SB), Y10
+	VMOVDQU   vector51<>+0(SB), Y10
 	VMOVDQU   192(CX), Y11
 	VPSUBQ    Y11, Y10, Y10
-	VMOVDQU   vector51<>+0(SB), Y13
+	VMOVDQU   vector52<>+0(SB), Y13
 	VMOVDQU   224(CX), Y14
 	VPSUBQ    Y14, Y13, Y15
 	VMOVDQU   Y8, (CX)
@@ -9718,16 +9393,6 @@ loop1:
 	VZEROUPPER
 	RET
 
-DATA vector59<>+0(SB)/8, $0x0000000000000000
-DATA vector59<>+8(SB)/8, $0x0000000000000000
-DATA vector59<>+16(SB)/8, $0x0000000000000000
-DATA vector59<>+24(SB)/8, $0x0000000000000000
-DATA vector59<>+32(SB)/8, $0x0000000000000000
-DATA vector59<>+40(SB)/8, $0x0000000000000000
-DATA vector59<>+48(SB)/8, $0x0000000000000000
-DATA vector59<>+56(SB)/8, $0x0000000000000000
-GLOBL vector59<>(SB), RODATA|NOPTR, $64
-
 DATA vector60<>+0(SB)/8, $0x0000000000000001
 DATA vector60<>+8(SB)/8, $0x0000000000000001
 DATA vector60<>+16(SB)/8, $0x0000000000000001
@@ -9759,312 +9424,334 @@ DATA vector62<>+56(SB)/8, $0x0000000100000000
 GLOBL vector62<>(SB), RODATA|NOPTR, $64
 
 // func doubleNarrow1(points *[5][8]uint64, count int)
-// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+// Requires: AVX, AVX2, AVX512F
 TEXT ·doubleNarrow1(SB), $512-16
 	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE       avx2
 	MOVQ      points+0(FP), AX
-	VMOVDQU64 (AX), Z0
-	VMOVDQU64 64(AX), Z1
-	VMOVDQU64 128(AX), Z2
-	VMOVDQU64 192(AX), Z3
-	VMOVDQU64 256(AX), Z4
+	VMOVDQU64 (AX), Z5
+	VMOVDQU64 Z5, Z0
+	VMOVDQU64 64(AX), Z5
+	VMOVDQU64 Z5, Z1
+	VMOVDQU64 128(AX), Z5
+	VMOVDQU64 Z5, Z2
+	VMOVDQU64 192(AX), Z5
+	VMOVDQU64 Z5, Z3
+	VMOVDQU64 256(AX), Z5
+	VMOVDQU64 Z5, Z4
 	MOVQ      count+8(FP), CX
 
 loop1:
-	VPERMQ      $0x61, Z0, Z5
-	VPMULLQ     vector63<>+0(SB), Z0, Z0
-	VPADDQ      Z0, Z5, Z0
-	VPERMQ      $0x61, Z1, Z5
-	VPMULLQ     vector63<>+0(SB), Z1, Z1
-	VPADDQ      Z1, Z5, Z1
-	VPERMQ      $0x61, Z2, Z5
-	VPMULLQ     vector63<>+0(SB), Z2, Z2
-	VPADDQ      Z2, Z5, Z2
-	VPERMQ      $0x61, Z3, Z5
-	VPMULLQ     vector63<>+0(SB), Z3, Z3
-	VPADDQ      Z3, Z5, Z3
-	VPERMQ      $0x61, Z4, Z5
-	VPMULLQ     vector63<>+0(SB), Z4, Z4
-	VPADDQ      Z4, Z5, Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VPXORQ      Z4, Z4, Z4
-	VPMADD52HUQ Z2, Z0, Z4
-	VPMADD52HUQ Z3, Z6, Z4
-	VPADDQ      Z4, Z4, Z4
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52HUQ Z1, Z1, Z5
-	VPMADD52LUQ Z2, Z1, Z5
-	VPMADD52LUQ Z3, Z0, Z5
-	VPADDQ      Z4, Z5, Z4
-	VPADDQ      Z4, Z4, Z4
-	VPMULLQ     vector1<>+0(SB), Z4, Z4
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52HUQ Z2, Z1, Z5
-	VPMADD52HUQ Z3, Z0, Z5
-	VPADDQ      Z5, Z5, Z5
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52LUQ Z3, Z1, Z7
-	VPADDQ      Z5, Z7, Z5
-	VPADDQ      Z5, Z5, Z5
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52LUQ Z2, Z2, Z7
-	VPADDQ      Z5, Z7, Z5
-	VPMULLQ     vector1<>+0(SB), Z5, Z5
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z3, Z1, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z2, Z2, Z8
-	VPMADD52LUQ Z3, Z2, Z8
-	VPADDQ      Z7, Z8, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPMULLQ     vector1<>+0(SB), Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z3, Z2, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z3, Z3, Z9
-	VPADDQ      Z8, Z9, Z8
-	VPMULLQ     vector1<>+0(SB), Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z3, Z3, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPMULLQ     vector1<>+0(SB), Z9, Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z1, Z0, Z10
-	VPMADD52HUQ Z2, Z6, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z2, Z0, Z11
-	VPMADD52LUQ Z3, Z6, Z11
-	VPADDQ      Z10, Z11, Z3
-	VPADDQ      Z3, Z3, Z3
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52LUQ Z1, Z1, Z10
-	VPADDQ      Z3, Z10, Z3
-	VPADDQ      Z3, Z9, Z3
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z1, Z6, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z0, Z0, Z10
-	VPMADD52LUQ Z1, Z0, Z10
-	VPMADD52LUQ Z2, Z6, Z10
-	VPADDQ      Z9, Z10, Z2
-	VPADDQ      Z2, Z2, Z2
-	VPADDQ      Z2, Z8, Z2
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z0, Z6, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z1, Z6, Z9
-	VPADDQ      Z8, Z9, Z1
-	VPADDQ      Z1, Z1, Z1
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z0, Z0, Z8
-	VPADDQ      Z1, Z8, Z1
-	VPADDQ      Z1, Z7, Z1
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z6, Z6, Z7
-	VPMADD52LUQ Z0, Z6, Z7
-	VPADDQ      Z7, Z7, Z0
-	VPADDQ      Z0, Z5, Z0
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52LUQ Z6, Z6, Z5
-	VPADDQ      Z5, Z4, Z4
-	VPMULLQ     vector64<>+0(SB), Z4, Z5
-	VPERMQ      $0x55, Z4, Z6
-	VPERMQ      $0xff, Z4, Z4
-	VPMULLQ     vector65<>+0(SB), Z4, Z4
-	VPADDQ      vector23<>+0(SB), Z5, Z5
-	VPADDQ      Z6, Z5, Z5
-	VPADDQ      Z4, Z5, Z4
-	VPMULLQ     vector64<>+0(SB), Z0, Z5
-	VPERMQ      $0x55, Z0, Z6
-	VPERMQ      $0xff, Z0, Z0
-	VPMULLQ     vector65<>+0(SB), Z0, Z0
-	VPADDQ      vector24<>+0(SB), Z5, Z5
-	VPADDQ      Z6, Z5, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPMULLQ     vector64<>+0(SB), Z1, Z5
-	VPERMQ      $0x55, Z1, Z6
-	VPERMQ      $0xff, Z1, Z1
-	VPMULLQ     vector65<>+0(SB), Z1, Z1
-	VPADDQ      vector24<>+0(SB), Z5, Z5
-	VPADDQ      Z6, Z5, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPMULLQ     vector64<>+0(SB), Z2, Z5
-	VPERMQ      $0x55, Z2, Z6
-	VPERMQ      $0xff, Z2, Z2
-	VPMULLQ     vector65<>+0(SB), Z2, Z2
-	VPADDQ      vector24<>+0(SB), Z5, Z5
-	VPADDQ      Z6, Z5, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPMULLQ     vector64<>+0(SB), Z3, Z5
-	VPERMQ      $0x55, Z3, Z6
-	VPERMQ      $0xff, Z3, Z3
-	VPMULLQ     vector65<>+0(SB), Z3, Z3
-	VPADDQ      vector24<>+0(SB), Z5, Z5
-	VPADDQ      Z6, Z5, Z5
-	VPADDQ      Z3, Z5, Z3
-	VPSRLQ      $0x33, Z3, Z5
-	VPANDQ      vector0<>+0(SB), Z4, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z4, Z4
-	VPANDQ      vector0<>+0(SB), Z0, Z5
-	VPADDQ      Z4, Z5, Z4
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z3
-	VPADDQ      Z2, Z3, Z5
-	VPERMQ      $0x1e, Z6, Z2
-	VPERMQ      $0x1e, Z4, Z7
-	VPERMQ      $0x1e, Z0, Z8
-	VPERMQ      $0x1e, Z1, Z3
-	VPERMQ      $0x1e, Z5, Z13
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z6, Z13, Z9
-	VPMADD52HUQ Z4, Z3, Z9
-	VPMADD52HUQ Z0, Z8, Z9
-	VPMADD52HUQ Z1, Z7, Z9
-	VPMADD52HUQ Z5, Z2, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52LUQ Z4, Z13, Z10
-	VPMADD52LUQ Z0, Z3, Z10
-	VPMADD52LUQ Z1, Z8, Z10
-	VPMADD52LUQ Z5, Z7, Z10
-	VPADDQ      Z9, Z10, Z9
-	VPMULLQ     vector1<>+0(SB), Z9, Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z4, Z13, Z10
-	VPMADD52HUQ Z0, Z3, Z10
-	VPMADD52HUQ Z1, Z8, Z10
-	VPMADD52HUQ Z5, Z7, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z0, Z13, Z11
-	VPMADD52LUQ Z1, Z3, Z11
-	VPMADD52LUQ Z5, Z8, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z0, Z13, Z11
-	VPMADD52HUQ Z1, Z3, Z11
-	VPMADD52HUQ Z5, Z8, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z1, Z13, Z12
-	VPMADD52LUQ Z5, Z3, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z1, Z13, Z12
-	VPMADD52HUQ Z5, Z3, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z5, Z13, Z14
-	VPADDQ      Z12, Z14, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z5, Z13, Z14
+	VMOVDQU64   Z0, Z5
+	VPERMQ      $0x61, Z5, Z6
+	VMOVDQU64   vector63<>+0(SB), Z7
+	VPMULLQ     Z7, Z5, Z5
+	VMOVDQU64   Z1, Z8
+	VPERMQ      $0x61, Z8, Z9
+	VPMULLQ     Z7, Z8, Z8
+	VMOVDQU64   Z2, Z10
+	VPERMQ      $0x61, Z10, Z11
+	VPMULLQ     Z7, Z10, Z10
+	VMOVDQU64   Z3, Z12
+	VPERMQ      $0x61, Z12, Z13
+	VPMULLQ     Z7, Z12, Z12
+	VMOVDQU64   Z4, Z14
+	VPERMQ      $0x61, Z14, Z15
+	VPMULLQ     Z7, Z14, Z7
+	VPADDQ      Z5, Z6, Z5
+	VPADDQ      Z8, Z9, Z6
+	VPADDQ      Z10, Z11, Z8
+	VPADDQ      Z12, Z13, Z9
+	VPADDQ      Z7, Z15, Z7
+	VMOVDQU64   vector0<>+0(SB), Z10
+	VPANDQ      Z10, Z5, Z11
+	VPSRLQ      $0x33, Z5, Z5
+	VPANDQ      Z10, Z6, Z12
+	VPSRLQ      $0x33, Z6, Z6
+	VPANDQ      Z10, Z8, Z13
+	VPSRLQ      $0x33, Z8, Z8
+	VPANDQ      Z10, Z9, Z14
+	VPSRLQ      $0x33, Z7, Z15
+	VPADDQ      Z5, Z12, Z5
+	VPSRLQ      $0x33, Z9, Z9
+	VPANDQ      Z10, Z7, Z7
+	VPADDQ      Z6, Z13, Z6
+	VPADDQ      Z8, Z14, Z8
+	VMOVDQU64   vector1<>+0(SB), Z12
+	VPMADD52LUQ Z12, Z15, Z11
+	VPADDQ      Z9, Z7, Z7
+	VMOVDQU64   vector4<>+0(SB), Z9
+	VMOVDQU64   Z9, Z13
+	VPMADD52HUQ Z5, Z5, Z13
+	VMOVDQU64   Z9, Z14
+	VPMADD52HUQ Z8, Z5, Z14
+	VMOVDQU64   Z9, Z15
+	VPMADD52HUQ Z6, Z6, Z15
+	VMOVDQU64   Z9, Z16
+	VPMADD52HUQ Z8, Z6, Z16
+	VMOVDQU64   Z9, Z17
+	VPMADD52LUQ Z7, Z6, Z17
+	VMOVDQU64   Z9, Z18
+	VPMADD52LUQ Z8, Z8, Z18
+	VMOVDQU64   Z9, Z19
+	VPMADD52HUQ Z7, Z6, Z19
+	VMOVDQU64   Z9, Z20
+	VPMADD52HUQ Z8, Z8, Z20
+	VMOVDQU64   Z9, Z21
+	VPMADD52HUQ Z7, Z8, Z21
+	VPMADD52HUQ Z7, Z11, Z14
+	VPMADD52LUQ Z8, Z6, Z15
+	VPMADD52HUQ Z7, Z5, Z16
+	VMOVDQU64   Z9, Z22
+	VPMADD52LUQ Z7, Z7, Z22
+	VPADDQ      Z19, Z19, Z19
+	VMOVDQU64   Z9, Z23
+	VPMADD52HUQ Z7, Z7, Z23
+	VMOVDQU64   Z9, Z24
+	VPMADD52HUQ Z6, Z5, Z24
+	VPMADD52LUQ Z7, Z8, Z20
+	VPADDQ      Z21, Z21, Z21
+	VMOVDQU64   Z9, Z25
+	VPMADD52LUQ Z8, Z5, Z25
 	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z6, Z3, Z15
-	VPMADD52HUQ Z4, Z8, Z15
-	VPMADD52HUQ Z0, Z7, Z15
-	VPMADD52HUQ Z1, Z2, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z6, Z13, Z16
-	VPMADD52LUQ Z4, Z3, Z16
-	VPMADD52LUQ Z0, Z8, Z16
-	VPMADD52LUQ Z1, Z7, Z16
-	VPMADD52LUQ Z5, Z2, Z16
-	VPADDQ      Z15, Z16, Z5
-	VPADDQ      Z5, Z14, Z5
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z6, Z8, Z13
-	VPMADD52HUQ Z4, Z7, Z13
-	VPMADD52HUQ Z0, Z2, Z13
+	VPMADD52LUQ Z7, Z5, Z15
+	VMOVDQU64   Z9, Z26
+	VPMADD52LUQ Z6, Z6, Z26
+	VPADDQ      Z16, Z16, Z16
+	VPADDQ      Z21, Z21, Z21
+	VMOVDQU64   Z9, Z27
+	VPMADD52HUQ Z6, Z11, Z27
+	VPMADD52LUQ Z6, Z5, Z13
+	VPADDQ      Z23, Z23, Z23
+	VPMADD52HUQ Z8, Z11, Z24
+	VMOVDQU64   Z9, Z28
+	VPMADD52HUQ Z5, Z11, Z28
+	VPADDQ      Z16, Z17, Z16
+	VPADDQ      Z19, Z20, Z17
+	VPADDQ      Z21, Z22, Z19
+	VPMADD52LUQ Z7, Z11, Z25
+	VPADDQ      Z14, Z15, Z7
+	VPMULLQ     Z12, Z23, Z14
+	VMOVDQU64   Z9, Z15
+	VPMADD52LUQ Z6, Z11, Z15
+	VPADDQ      Z16, Z16, Z6
+	VPADDQ      Z17, Z17, Z16
+	VPMULLQ     Z12, Z19, Z17
+	VPADDQ      Z27, Z27, Z19
+	VPADDQ      Z7, Z7, Z7
+	VPADDQ      Z24, Z24, Z20
+	VPMADD52LUQ Z8, Z11, Z13
+	VPADDQ      Z28, Z28, Z8
+	VPADDQ      Z6, Z18, Z6
+	VPMULLQ     Z12, Z16, Z16
+	VMOVDQU64   Z9, Z18
+	VPMADD52LUQ Z5, Z5, Z18
+	VPMULLQ     Z12, Z7, Z7
+	VPADDQ      Z20, Z25, Z20
+	VPADDQ      Z8, Z15, Z8
+	VMOVDQU64   Z9, Z15
+	VPMADD52HUQ Z11, Z11, Z15
+	VPMULLQ     Z12, Z6, Z6
+	VMOVDQU64   Z9, Z21
+	VPMADD52LUQ Z11, Z11, Z21
+	VPADDQ      Z20, Z20, Z20
+	VPADDQ      Z19, Z13, Z13
+	VPADDQ      Z8, Z8, Z8
+	VPADDQ      Z20, Z26, Z19
 	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z6, Z3, Z14
-	VPMADD52LUQ Z4, Z8, Z14
-	VPMADD52LUQ Z0, Z7, Z14
-	VPMADD52LUQ Z1, Z2, Z14
-	VPADDQ      Z13, Z14, Z1
-	VPADDQ      Z1, Z12, Z3
-	VPXORQ      Z1, Z1, Z1
-	VPMADD52HUQ Z6, Z7, Z1
-	VPMADD52HUQ Z4, Z2, Z1
-	VPADDQ      Z1, Z1, Z1
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z6, Z8, Z12
-	VPMADD52LUQ Z4, Z7, Z12
-	VPMADD52LUQ Z0, Z2, Z12
-	VPADDQ      Z1, Z12, Z0
-	VPADDQ      Z0, Z11, Z8
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z6, Z2, Z0
-	VPADDQ      Z0, Z0, Z0
-	VPXORQ      Z1, Z1, Z1
-	VPMADD52LUQ Z6, Z7, Z1
-	VPMADD52LUQ Z4, Z2, Z1
-	VPADDQ      Z0, Z1, Z0
-	VPADDQ      Z0, Z10, Z1
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52LUQ Z6, Z2, Z0
-	VPADDQ      Z0, Z9, Z0
-	VMOVDQU64   Z0, Z0
-	VMOVDQU64   Z1, Z1
-	VMOVDQU64   Z8, Z2
-	VMOVDQU64   Z3, Z3
+	VPADDQ      Z8, Z18, Z8
+	VPMADD52LUQ Z5, Z11, Z15
+	VPADDQ      Z21, Z7, Z5
+	VPADDQ      Z19, Z14, Z7
+	VPADDQ      Z13, Z17, Z11
+	VPADDQ      Z8, Z16, Z8
+	VMOVDQU64   vector64<>+0(SB), Z13
+	VPMULLQ     Z13, Z5, Z14
+	VPERMQ      $0x55, Z5, Z16
+	VPERMQ      $0xff, Z5, Z5
+	VPADDQ      Z15, Z15, Z15
+	VPMULLQ     Z13, Z8, Z17
+	VPERMQ      $0x55, Z8, Z18
+	VPERMQ      $0xff, Z8, Z8
+	VMOVDQU64   vector65<>+0(SB), Z19
+	VPMULLQ     Z19, Z5, Z5
+	VPMULLQ     Z13, Z11, Z20
+	VPERMQ      $0x55, Z11, Z21
+	VPERMQ      $0xff, Z11, Z11
+	VPADDQ      Z15, Z6, Z6
+	VPMULLQ     Z19, Z8, Z8
+	VPMULLQ     Z13, Z7, Z15
+	VPERMQ      $0x55, Z7, Z22
+	VPADDQ      vector25<>+0(SB), Z14, Z14
+	VPMULLQ     Z19, Z11, Z11
+	VPERMQ      $0xff, Z7, Z7
+	VPMULLQ     Z13, Z6, Z13
+	VPERMQ      $0x55, Z6, Z23
+	VPERMQ      $0xff, Z6, Z6
+	VMOVDQU64   vector24<>+0(SB), Z24
+	VPADDQ      Z24, Z17, Z17
+	VPADDQ      Z16, Z14, Z14
+	VPADDQ      Z24, Z20, Z16
+	VPMULLQ     Z19, Z7, Z7
+	VPMULLQ     Z19, Z6, Z6
+	VPADDQ      Z18, Z17, Z17
+	VPADDQ      Z24, Z15, Z15
+	VPADDQ      Z5, Z14, Z5
+	VPADDQ      Z21, Z16, Z14
+	VPADDQ      Z24, Z13, Z13
+	VPADDQ      Z8, Z17, Z8
+	VPADDQ      Z22, Z15, Z15
+	VPADDQ      Z11, Z14, Z11
+	VPANDQ      Z10, Z5, Z14
+	VPSRLQ      $0x33, Z5, Z5
+	VPADDQ      Z23, Z13, Z13
+	VPADDQ      Z7, Z15, Z7
+	VPANDQ      Z10, Z8, Z15
+	VPSRLQ      $0x33, Z8, Z8
+	VPANDQ      Z10, Z11, Z16
+	VPSRLQ      $0x33, Z11, Z11
+	VPADDQ      Z6, Z13, Z6
+	VPSRLQ      $0x33, Z7, Z13
+	VPANDQ      Z10, Z7, Z7
+	VPADDQ      Z8, Z16, Z8
+	VPMADD52LUQ Z12, Z13, Z14
+	VPANDQ      Z10, Z6, Z10
+	VPSRLQ      $0x33, Z6, Z6
+	VPADDQ      Z11, Z7, Z7
+	VPERMQ      $0x1e, Z8, Z11
+	VPADDQ      Z5, Z10, Z5
+	VPADDQ      Z6, Z15, Z6
+	VPERMQ      $0x1e, Z7, Z10
+	VPERMQ      $0x1e, Z14, Z13
+	VPERMQ      $0x1e, Z5, Z15
+	VPERMQ      $0x1e, Z6, Z16
+	VMOVDQU64   Z9, Z17
+	VPMADD52HUQ Z14, Z10, Z17
+	VMOVDQU64   Z9, Z18
+	VPMADD52LUQ Z5, Z10, Z18
+	VMOVDQU64   Z9, Z19
+	VPMADD52HUQ Z5, Z10, Z19
+	VMOVDQU64   Z9, Z20
+	VPMADD52LUQ Z6, Z10, Z20
+	VMOVDQU64   Z9, Z21
+	VPMADD52HUQ Z6, Z10, Z21
+	VMOVDQU64   Z9, Z22
+	VPMADD52LUQ Z8, Z10, Z22
+	VMOVDQU64   Z9, Z23
+	VPMADD52HUQ Z8, Z10, Z23
+	VPMADD52HUQ Z5, Z11, Z17
+	VMOVDQU64   Z9, Z24
+	VPMADD52LUQ Z7, Z10, Z24
+	VPMADD52LUQ Z6, Z11, Z18
+	VPMADD52HUQ Z6, Z11, Z19
+	VPMADD52LUQ Z8, Z11, Z20
+	VPMADD52HUQ Z8, Z11, Z21
+	VPMADD52LUQ Z7, Z11, Z22
+	VPMADD52HUQ Z7, Z11, Z23
+	VPMADD52HUQ Z6, Z16, Z17
+	VMOVDQU64   Z9, Z25
+	VPMADD52HUQ Z7, Z10, Z25
+	VPMADD52LUQ Z8, Z16, Z18
+	VPMADD52HUQ Z8, Z16, Z19
+	VPMADD52LUQ Z7, Z16, Z20
+	VPMADD52HUQ Z7, Z16, Z21
+	VPADDQ      Z23, Z23, Z23
+	VMOVDQU64   Z9, Z26
+	VPMADD52HUQ Z14, Z11, Z26
+	VMOVDQU64   Z9, Z27
+	VPMADD52LUQ Z14, Z10, Z27
+	VPMADD52HUQ Z8, Z15, Z17
+	VPADDQ      Z25, Z25, Z10
+	VMOVDQU64   Z9, Z25
+	VPMADD52HUQ Z14, Z16, Z25
+	VPMADD52LUQ Z7, Z15, Z18
+	VPMADD52HUQ Z7, Z15, Z19
+	VPADDQ      Z23, Z24, Z23
+	VPADDQ      Z21, Z21, Z21
+	VPMULLQ     Z12, Z10, Z10
+	VMOVDQU64   Z9, Z24
+	VPMADD52LUQ Z14, Z11, Z24
+	VPMULLQ     Z12, Z23, Z23
+	VPMADD52HUQ Z5, Z16, Z26
+	VPMADD52HUQ Z7, Z13, Z17
+	VPADDQ      Z21, Z22, Z21
+	VPMADD52LUQ Z5, Z11, Z27
+	VPADDQ      Z19, Z19, Z11
+	VPMADD52HUQ Z5, Z15, Z25
+	VMOVDQU64   Z9, Z19
+	VPMADD52HUQ Z14, Z15, Z19
+	VPMULLQ     Z12, Z21, Z21
+	VPMADD52LUQ Z5, Z16, Z24
+	VPADDQ      Z11, Z20, Z11
+	VPMADD52HUQ Z6, Z15, Z26
+	VMOVDQU64   Z9, Z20
+	VPMADD52LUQ Z14, Z16, Z20
+	VPADDQ      Z17, Z17, Z17
+	VPMADD52LUQ Z6, Z16, Z27
+	VMOVDQU64   Z9, Z16
+	VPMADD52HUQ Z14, Z13, Z16
+	VPMULLQ     Z12, Z11, Z11
+	VPMADD52HUQ Z6, Z13, Z25
+	VPADDQ      Z17, Z18, Z17
+	VPMADD52LUQ Z6, Z15, Z24
+	VPMADD52HUQ Z5, Z13, Z19
+	VPMADD52HUQ Z8, Z13, Z26
+	VPMADD52LUQ Z5, Z15, Z20
+	VPMULLQ     Z12, Z17, Z12
+	VPMADD52LUQ Z8, Z15, Z27
+	VPADDQ      Z16, Z16, Z16
+	VPADDQ      Z25, Z25, Z17
+	VMOVDQU64   Z9, Z18
+	VPMADD52LUQ Z14, Z15, Z18
+	VPMADD52LUQ Z14, Z13, Z9
+	VPMADD52LUQ Z8, Z13, Z24
+	VPADDQ      Z19, Z19, Z8
+	VPADDQ      Z26, Z26, Z14
+	VPMADD52LUQ Z6, Z13, Z20
+	VPMADD52LUQ Z7, Z13, Z27
+	VPMADD52LUQ Z5, Z13, Z18
+	VPADDQ      Z9, Z12, Z5
+	VPADDQ      Z17, Z24, Z6
+	VPADDQ      Z8, Z20, Z7
+	VMOVDQU64   Z5, Z0
+	VPADDQ      Z14, Z27, Z5
+	VPADDQ      Z6, Z23, Z6
+	VPADDQ      Z7, Z21, Z7
+	VPADDQ      Z16, Z18, Z8
+	VPADDQ      Z5, Z10, Z5
+	VPADDQ      Z8, Z11, Z8
+	VMOVDQU64   Z8, Z1
+	VMOVDQU64   Z7, Z2
+	VMOVDQU64   Z6, Z3
 	VMOVDQU64   Z5, Z4
 	DECQ        CX
 	JNE         loop1
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z6, (AX)
-	VMOVDQU64   Z0, 64(AX)
-	VMOVDQU64   Z1, 128(AX)
-	VMOVDQU64   Z2, 192(AX)
-	VMOVDQU64   Z3, 256(AX)
+	VMOVDQU64   Z4, Z5
+	VPSRLQ      $0x33, Z5, Z6
+	VMOVDQU64   Z0, Z7
+	VMOVDQU64   vector0<>+0(SB), Z8
+	VPANDQ      Z8, Z7, Z9
+	VPSRLQ      $0x33, Z7, Z7
+	VMOVDQU64   Z1, Z10
+	VPANDQ      Z10, Z8, Z11
+	VPSRLQ      $0x33, Z10, Z10
+	VMOVDQU64   Z2, Z12
+	VPANDQ      Z12, Z8, Z13
+	VPSRLQ      $0x33, Z12, Z12
+	VMOVDQU64   Z3, Z14
+	VPANDQ      Z14, Z8, Z15
+	VPMADD52LUQ vector1<>+0(SB), Z6, Z9
+	VPADDQ      Z7, Z11, Z6
+	VPSRLQ      $0x33, Z14, Z7
+	VPANDQ      Z8, Z5, Z5
+	VPADDQ      Z10, Z13, Z8
+	VPADDQ      Z12, Z15, Z10
+	VPADDQ      Z7, Z5, Z5
+	VMOVDQU64   Z9, (AX)
+	VMOVDQU64   Z6, 64(AX)
+	VMOVDQU64   Z8, 128(AX)
+	VMOVDQU64   Z10, 192(AX)
+	VMOVDQU64   Z5, 256(AX)
 	VZEROUPPER
 	RET
 
@@ -10132,15 +9819,15 @@ loop4:
 	VPSRLQ       $0x33, Y4, Y4
 	VPAND        Y6, Y2, Y2
 	VPADDQ       Y4, Y2, Y2
-	VMOVDQU      vector4<>+0(SB), Y4
+	VMOVDQU      vector5<>+0(SB), Y4
 	VPOR         Y4, Y3, Y3
 	VSUBPD       Y4, Y3, Y3
 	VPOR         Y4, Y0, Y0
 	VSUBPD       Y4, Y0, Y0
-	VMOVDQU      vector13<>+0(SB), Y7
+	VMOVDQU      vector14<>+0(SB), Y7
 	VMOVDQU      Y7, Y9
 	VFMADD231PD  Y3, Y0, Y9
-	VMOVDQU      vector14<>+0(SB), Y10
+	VMOVDQU      vector15<>+0(SB), Y10
 	VSUBPD       Y10, Y9, Y11
 	VFNMADD231PD Y3, Y0, Y11
 	VPOR         Y4, Y2, Y2
@@ -10251,7 +9938,7 @@ loop4:
 	VPADDQ       Y0, Y0, Y0
 	VPSUBQ       Y8, Y0, Y0
 	VPADDQ       Y0, Y12, Y0
-	VMOVDQU      vector15<>+0(SB), Y2
+	VMOVDQU      vector16<>+0(SB), Y2
 	VPSUBQ       Y6, Y2, Y6
 	VMOVDQU      Y7, Y8
 	VFMADD231PD  Y5, Y5, Y8
@@ -10262,14 +9949,14 @@ loop4:
 	VPADDQ       Y5, Y4, Y4
 	VPSUBQ       Y9, Y2, Y5
 	VPADDQ       320(DX), Y5, Y5
-	VMOVDQU      vector16<>+0(SB), Y6
+	VMOVDQU      vector18<>+0(SB), Y6
 	VPADDQ       Y6, Y5, Y5
-	VPADDQ       vector17<>+0(SB), Y4, Y4
-	VMOVDQU      vector18<>+0(SB), Y8
+	VPADDQ       vector19<>+0(SB), Y4, Y4
+	VMOVDQU      vector20<>+0(SB), Y8
 	VPADDQ       Y8, Y0, Y0
-	VMOVDQU      vector19<>+0(SB), Y9
+	VMOVDQU      vector21<>+0(SB), Y9
 	VPADDQ       Y9, Y1, Y1
-	VMOVDQU      vector20<>+0(SB), Y11
+	VMOVDQU      vector17<>+0(SB), Y11
 	VPADDQ       Y11, Y3, Y3
 	VMOVDQU      vector67<>+0(SB), Y12
 	VPSLLVQ      Y12, Y5, Y13
@@ -10347,7 +10034,7 @@ loop4:
 	VPERMQ       $0x1e, Y4, Y12
 	VPERMQ       $0x1e, Y0, Y13
 	VPERMQ       $0x1e, Y1, Y14
-	VMOVDQU      vector4<>+0(SB), Y15
+	VMOVDQU      vector5<>+0(SB), Y15
 	VPOR         Y15, Y9, Y9
 	VSUBPD       Y15, Y9, Y9
 	VPOR         Y15, Y14, Y14
@@ -10536,18 +10223,18 @@ loop4:
 	VFNMADD231PD Y11, Y3, Y4
 	VPSUBQ       Y5, Y7, Y3
 	VPADDQ       416(DX), Y3, Y3
-	VMOVDQU      vector15<>+0(SB), Y5
+	VMOVDQU      vector16<>+0(SB), Y5
 	VPSUBQ       Y4, Y5, Y4
 	VPADDQ       384(DX), Y4, Y4
-	VPADDQ       vector16<>+0(SB), Y4, Y4
+	VPADDQ       vector18<>+0(SB), Y4, Y4
 	VMOVDQU      Y4, (DX)(AX*8)
-	VPADDQ       vector42<>+0(SB), Y3, Y3
+	VPADDQ       vector43<>+0(SB), Y3, Y3
 	VMOVDQU      Y3, 64(DX)(AX*8)
-	VPADDQ       vector18<>+0(SB), Y2, Y2
+	VPADDQ       vector20<>+0(SB), Y2, Y2
 	VMOVDQU      Y2, 128(DX)(AX*8)
-	VPADDQ       vector19<>+0(SB), Y1, Y1
+	VPADDQ       vector21<>+0(SB), Y1, Y1
 	VMOVDQU      Y1, 192(DX)(AX*8)
-	VPADDQ       vector20<>+0(SB), Y0, Y0
+	VPADDQ       vector17<>+0(SB), Y0, Y0
 	VMOVDQU      Y0, 256(DX)(AX*8)
 	XORQ         $0x04, AX
 	JNE          loop4
@@ -10679,536 +10366,646 @@ DATA vector71<>+56(SB)/8, $0x0567ffffffffff53
 GLOBL vector71<>(SB), RODATA|NOPTR, $64
 
 // func doubleNarrow2(points *[5][8]uint64, count int)
-// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
-TEXT ·doubleNarrow2(SB), $992-16
+// Requires: AVX, AVX2, AVX512F
+TEXT ·doubleNarrow2(SB), $2016-16
 	CMPB      github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE       avx2
 	MOVQ      points+0(FP), AX
-	VMOVDQU64 (AX), Z0
-	VMOVDQU64 64(AX), Z1
-	VMOVDQU64 128(AX), Z2
-	VMOVDQU64 192(AX), Z3
-	VMOVDQU64 256(AX), Z4
-	VMOVDQU64 320(AX), Z5
-	VMOVDQU64 384(AX), Z6
-	VMOVDQU64 448(AX), Z7
-	VMOVDQU64 512(AX), Z8
-	VMOVDQU64 576(AX), Z9
+	VMOVDQU64 (AX), Z10
+	VMOVDQU64 Z10, Z0
+	VMOVDQU64 64(AX), Z10
+	VMOVDQU64 Z10, Z1
+	VMOVDQU64 128(AX), Z10
+	VMOVDQU64 Z10, Z2
+	VMOVDQU64 192(AX), Z10
+	VMOVDQU64 Z10, Z3
+	VMOVDQU64 256(AX), Z10
+	VMOVDQU64 Z10, Z4
+	VMOVDQU64 320(AX), Z10
+	VMOVDQU64 Z10, Z5
+	VMOVDQU64 384(AX), Z10
+	VMOVDQU64 Z10, Z6
+	VMOVDQU64 448(AX), Z10
+	VMOVDQU64 Z10, Z7
+	VMOVDQU64 512(AX), Z10
+	VMOVDQU64 Z10, Z8
+	VMOVDQU64 576(AX), Z10
+	VMOVDQU64 Z10, Z9
 	MOVQ      count+8(FP), CX
 
 loop1:
-	VPERMQ      $0x61, Z0, Z10
-	VPMULLQ     vector63<>+0(SB), Z0, Z0
-	VPADDQ      Z0, Z10, Z0
-	VPERMQ      $0x61, Z1, Z10
-	VPMULLQ     vector63<>+0(SB), Z1, Z1
-	VPADDQ      Z1, Z10, Z1
-	VPERMQ      $0x61, Z2, Z10
-	VPMULLQ     vector63<>+0(SB), Z2, Z2
-	VPADDQ      Z2, Z10, Z2
-	VPERMQ      $0x61, Z3, Z10
-	VPMULLQ     vector63<>+0(SB), Z3, Z3
-	VPADDQ      Z3, Z10, Z3
-	VPERMQ      $0x61, Z4, Z10
-	VPMULLQ     vector63<>+0(SB), Z4, Z4
-	VPADDQ      Z4, Z10, Z4
-	VPSRLQ      $0x33, Z4, Z10
-	VPANDQ      vector0<>+0(SB), Z0, Z11
-	VPMADD52LUQ vector1<>+0(SB), Z10, Z11
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z10
-	VPADDQ      Z0, Z10, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z10
-	VPADDQ      Z1, Z10, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z10
-	VPADDQ      Z2, Z10, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VPXORQ      Z4, Z4, Z4
-	VPMADD52HUQ Z2, Z0, Z4
-	VPMADD52HUQ Z3, Z11, Z4
-	VPADDQ      Z4, Z4, Z4
-	VPMADD52HUQ Z1, Z1, Z4
-	VPMADD52LUQ Z2, Z1, Z4
-	VPMADD52LUQ Z3, Z0, Z4
-	VPADDQ      Z4, Z4, Z4
-	VPMULLQ     vector1<>+0(SB), Z4, Z4
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z2, Z1, Z10
-	VPMADD52HUQ Z3, Z0, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMADD52LUQ Z3, Z1, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMADD52LUQ Z2, Z2, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z3, Z1, Z12
+	VMOVDQU64   Z0, Z10
+	VPERMQ      $0x61, Z10, Z11
+	VMOVDQU64   vector63<>+0(SB), Z12
+	VPMULLQ     Z12, Z10, Z10
+	VMOVDQU64   Z1, Z13
+	VPERMQ      $0x61, Z13, Z14
+	VPMULLQ     Z12, Z13, Z13
+	VMOVDQU64   Z2, Z15
+	VPERMQ      $0x61, Z15, Z16
+	VPMULLQ     Z12, Z15, Z15
+	VMOVDQU64   Z3, Z17
+	VPERMQ      $0x61, Z17, Z18
+	VPMULLQ     Z12, Z17, Z17
+	VMOVDQU64   Z4, Z19
+	VPERMQ      $0x61, Z19, Z20
+	VPMULLQ     Z12, Z19, Z19
+	VMOVDQU64   Z5, Z21
+	VPERMQ      $0x61, Z21, Z22
+	VPMULLQ     Z12, Z21, Z21
+	VMOVDQU64   Z6, Z23
+	VPERMQ      $0x61, Z23, Z24
+	VPMULLQ     Z12, Z23, Z23
+	VMOVDQU64   Z7, Z25
+	VPERMQ      $0x61, Z25, Z26
+	VPMULLQ     Z12, Z25, Z25
+	VPADDQ      Z10, Z11, Z10
+	VPADDQ      Z13, Z14, Z11
+	VMOVDQU64   Z8, Z13
+	VPERMQ      $0x61, Z13, Z14
+	VPMULLQ     Z12, Z13, Z13
+	VPADDQ      Z15, Z16, Z15
+	VPADDQ      Z17, Z18, Z16
+	VMOVDQU64   Z9, Z17
+	VPERMQ      $0x61, Z17, Z18
+	VPMULLQ     Z12, Z17, Z12
+	VPADDQ      Z19, Z20, Z17
+	VMOVDQU64   vector0<>+0(SB), Z19
+	VPANDQ      Z19, Z10, Z20
+	VPSRLQ      $0x33, Z10, Z10
+	VPANDQ      Z19, Z11, Z27
+	VPSRLQ      $0x33, Z11, Z11
+	VPANDQ      Z19, Z15, Z28
+	VPSRLQ      $0x33, Z15, Z15
+	VPANDQ      Z19, Z16, Z29
+	VPSRLQ      $0x33, Z17, Z30
+	VPADDQ      Z10, Z27, Z10
+	VPSRLQ      $0x33, Z16, Z16
+	VPANDQ      Z19, Z17, Z17
+	VPADDQ      Z11, Z28, Z11
+	VPADDQ      Z15, Z29, Z15
+	VPADDQ      Z21, Z22, Z21
+	VPADDQ      Z23, Z24, Z22
+	VMOVDQU64   vector1<>+0(SB), Z23
+	VPMADD52LUQ Z23, Z30, Z20
+	VPADDQ      Z16, Z17, Z16
+	VPADDQ      Z25, Z26, Z17
+	VPADDQ      Z13, Z14, Z13
+	VMOVDQU64   vector4<>+0(SB), Z14
+	VMOVDQU64   Z14, Z24
+	VPMADD52HUQ Z15, Z10, Z24
+	VMOVDQU64   Z14, Z25
+	VPMADD52HUQ Z15, Z11, Z25
+	VPADDQ      Z12, Z18, Z12
+	VPANDQ      Z19, Z21, Z18
+	VMOVDQU64   Z14, Z26
+	VPMADD52HUQ Z16, Z11, Z26
+	VMOVDQU64   Z14, Z27
+	VPMADD52HUQ Z16, Z15, Z27
+	VPSRLQ      $0x33, Z21, Z21
+	VPANDQ      Z19, Z22, Z28
+	VMOVDQU64   Z14, Z29
+	VPMADD52HUQ Z16, Z16, Z29
+	VMOVDQU64   Z14, Z30
+	VPMADD52HUQ Z11, Z10, Z30
+	VPSRLQ      $0x33, Z12, Z31
+	VPSRLQ      $0x33, Z22, Z22
+	LEAQ        63(SP), DX
+	ANDQ        $-64, DX
+	VMOVDQU64   Z12, (DX)
+	VMOVDQU64   Z14, Z12
+	VPMADD52HUQ Z11, Z20, Z12
+	VMOVDQU64   Z11, 64(DX)
+	VMOVDQU64   Z14, Z11
+	VPMADD52HUQ Z10, Z20, Z11
+	VPADDQ      Z21, Z28, Z21
+	VPANDQ      Z19, Z17, Z28
+	VPMADD52HUQ Z16, Z20, Z24
+	VPMADD52HUQ Z16, Z10, Z25
+	VPSRLQ      $0x33, Z17, Z17
+	VMOVDQU64   Z21, 128(DX)
+	VPANDQ      Z19, Z13, Z21
+	VPADDQ      Z26, Z26, Z26
+	VPADDQ      Z27, Z27, Z27
+	VMOVDQU64   Z14, Z19
+	VPMADD52HUQ Z20, Z20, Z19
+	VMOVDQU64   Z19, 192(DX)
+	VMOVDQU64   Z14, Z19
+	VPMADD52LUQ Z20, Z20, Z19
+	VPADDQ      Z29, Z29, Z29
+	VPMADD52HUQ Z15, Z20, Z30
+	VPMADD52LUQ Z23, Z31, Z18
+	VPADDQ      Z22, Z28, Z22
+	VPMADD52HUQ Z15, Z15, Z26
+	VPADDQ      Z27, Z27, Z27
 	VPADDQ      Z12, Z12, Z12
-	VPMADD52HUQ Z2, Z2, Z12
-	VPMADD52LUQ Z3, Z2, Z12
+	VPADDQ      Z11, Z11, Z11
+	VPADDQ      Z24, Z24, Z24
+	VPADDQ      Z25, Z25, Z25
+	VPMULLQ     Z23, Z29, Z28
+	VPADDQ      Z17, Z21, Z17
+	VPMADD52LUQ Z16, Z16, Z27
+	VPMADD52HUQ Z10, Z10, Z12
+	VPSRLQ      $0x33, Z13, Z13
+	VMOVDQU64   vector0<>+0(SB), Z21
+	VPANDQ      (DX), Z21, Z29
+	VMOVDQU64   64(DX), Z31
+	VPMADD52HUQ Z31, Z31, Z24
+	VPMADD52LUQ Z16, Z31, Z25
+	VPADDQ      Z30, Z30, Z30
+	VPMADD52LUQ Z16, Z15, Z26
+	VPMADD52LUQ Z31, Z20, Z11
+	VPADDQ      Z13, Z29, Z13
+	VPMADD52LUQ Z15, Z10, Z30
+	VMOVDQU64   192(DX), Z29
+	VPMADD52LUQ Z10, Z20, Z29
+	VPMULLQ     Z23, Z27, Z27
+	VPMADD52LUQ Z31, Z10, Z12
+	VPMADD52LUQ Z15, Z31, Z24
+	VPADDQ      Z25, Z25, Z25
+	VMOVDQU64   128(DX), Z21
+	VMOVDQU64   Z19, 192(DX)
+	VMOVDQU64   Z14, Z19
+	VPMADD52HUQ Z21, Z17, Z19
+	VPADDQ      Z26, Z26, Z26
+	VPADDQ      Z11, Z11, Z11
+	VMOVDQU64   Z28, (DX)
+	VMOVDQU64   Z14, Z28
+	VPMADD52HUQ Z17, Z22, Z28
+	VMOVDQU64   Z27, 256(DX)
+	VMOVDQU64   Z14, Z27
+	VPMADD52HUQ Z13, Z22, Z27
+	VPMADD52LUQ Z15, Z15, Z25
+	VPMADD52LUQ Z16, Z20, Z30
+	VPADDQ      Z29, Z29, Z29
+	VPMULLQ     Z23, Z26, Z26
+	VPMADD52LUQ Z15, Z20, Z12
+	VPMADD52LUQ Z16, Z10, Z24
+	VPMADD52LUQ Z10, Z10, Z11
+	VPMADD52HUQ Z13, Z18, Z19
+	VPMADD52HUQ Z13, Z21, Z28
+	VPADDQ      Z27, Z27, Z10
+	VPMULLQ     Z23, Z25, Z15
+	VPADDQ      Z30, Z30, Z16
+	VMOVDQU64   Z14, Z20
+	VPMADD52HUQ Z13, Z17, Z20
 	VPADDQ      Z12, Z12, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z3, Z2, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z3, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z3, Z3, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z1, Z0, Z15
-	VPMADD52HUQ Z2, Z11, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPMADD52LUQ Z2, Z0, Z15
-	VPMADD52LUQ Z3, Z11, Z15
-	VPADDQ      Z15, Z15, Z3
-	VPMADD52LUQ Z1, Z1, Z3
-	VPADDQ      Z3, Z14, Z3
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z1, Z11, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMADD52HUQ Z0, Z0, Z14
-	VPMADD52LUQ Z1, Z0, Z14
-	VPMADD52LUQ Z2, Z11, Z14
-	VPADDQ      Z14, Z14, Z2
-	VPADDQ      Z2, Z13, Z2
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z0, Z11, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z1, Z11, Z13
-	VPADDQ      Z13, Z13, Z1
-	VPMADD52LUQ Z0, Z0, Z1
-	VPADDQ      Z1, Z12, Z1
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z11, Z11, Z12
-	VPMADD52LUQ Z0, Z11, Z12
-	VPADDQ      Z12, Z12, Z0
-	VPADDQ      Z0, Z10, Z0
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52LUQ Z11, Z11, Z10
-	VPADDQ      Z10, Z4, Z4
-	VPERMQ      $0x61, Z5, Z10
-	VPMULLQ     vector63<>+0(SB), Z5, Z5
-	VPADDQ      Z5, Z10, Z5
-	VPERMQ      $0x61, Z6, Z10
-	VPMULLQ     vector63<>+0(SB), Z6, Z6
-	VPADDQ      Z6, Z10, Z6
-	VPERMQ      $0x61, Z7, Z10
-	VPMULLQ     vector63<>+0(SB), Z7, Z7
-	VPADDQ      Z7, Z10, Z7
-	VPERMQ      $0x61, Z8, Z10
-	VPMULLQ     vector63<>+0(SB), Z8, Z8
-	VPADDQ      Z8, Z10, Z8
-	VPERMQ      $0x61, Z9, Z10
-	VPMULLQ     vector63<>+0(SB), Z9, Z9
-	VPADDQ      Z9, Z10, Z9
-	VPSRLQ      $0x33, Z9, Z10
-	VPANDQ      vector0<>+0(SB), Z5, Z11
-	VPMADD52LUQ vector1<>+0(SB), Z10, Z11
-	VPSRLQ      $0x33, Z5, Z5
-	VPANDQ      vector0<>+0(SB), Z6, Z10
-	VPADDQ      Z5, Z10, Z5
-	VPSRLQ      $0x33, Z6, Z6
-	VPANDQ      vector0<>+0(SB), Z7, Z10
-	VPADDQ      Z6, Z10, Z6
-	VPSRLQ      $0x33, Z7, Z7
-	VPANDQ      vector0<>+0(SB), Z8, Z10
-	VPADDQ      Z7, Z10, Z7
-	VPSRLQ      $0x33, Z8, Z8
-	VPANDQ      vector0<>+0(SB), Z9, Z9
-	VPADDQ      Z8, Z9, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z7, Z5, Z9
-	VPMADD52HUQ Z8, Z11, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPMADD52HUQ Z6, Z6, Z9
-	VPMADD52LUQ Z7, Z6, Z9
-	VPMADD52LUQ Z8, Z5, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPMULLQ     vector1<>+0(SB), Z9, Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z7, Z6, Z10
-	VPMADD52HUQ Z8, Z5, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMADD52LUQ Z8, Z6, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMADD52LUQ Z7, Z7, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z8, Z6, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPMADD52HUQ Z7, Z7, Z12
-	VPMADD52LUQ Z8, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z8, Z7, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z8, Z8, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z8, Z8, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z6, Z5, Z15
-	VPMADD52HUQ Z7, Z11, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPMADD52LUQ Z7, Z5, Z15
-	VPMADD52LUQ Z8, Z11, Z15
-	VPADDQ      Z15, Z15, Z8
-	VPMADD52LUQ Z6, Z6, Z8
-	VPADDQ      Z8, Z14, Z8
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z6, Z11, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMADD52HUQ Z5, Z5, Z14
-	VPMADD52LUQ Z6, Z5, Z14
-	VPMADD52LUQ Z7, Z11, Z14
-	VPADDQ      Z14, Z14, Z7
-	VPADDQ      Z7, Z13, Z7
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z5, Z11, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z6, Z11, Z13
-	VPADDQ      Z13, Z13, Z6
-	VPMADD52LUQ Z5, Z5, Z6
-	VPADDQ      Z6, Z12, Z6
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z11, Z11, Z12
-	VPMADD52LUQ Z5, Z11, Z12
-	VPADDQ      Z12, Z12, Z5
-	VPADDQ      Z5, Z10, Z5
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52LUQ Z11, Z11, Z10
-	VPADDQ      Z10, Z9, Z9
-	VPMULLQ     vector64<>+0(SB), Z4, Z10
-	VPERMQ      $0x55, Z4, Z11
-	VPERMQ      $0xff, Z4, Z4
-	VPMULLQ     vector65<>+0(SB), Z4, Z4
-	VPADDQ      vector23<>+0(SB), Z10, Z10
-	VPADDQ      Z11, Z10, Z10
-	VPADDQ      Z4, Z10, Z4
-	VPMULLQ     vector64<>+0(SB), Z0, Z10
-	VPERMQ      $0x55, Z0, Z11
-	VPERMQ      $0xff, Z0, Z0
-	VPMULLQ     vector65<>+0(SB), Z0, Z0
-	VPADDQ      vector24<>+0(SB), Z10, Z10
-	VPADDQ      Z11, Z10, Z10
-	VPADDQ      Z0, Z10, Z0
-	VPMULLQ     vector64<>+0(SB), Z1, Z10
-	VPERMQ      $0x55, Z1, Z11
-	VPERMQ      $0xff, Z1, Z1
-	VPMULLQ     vector65<>+0(SB), Z1, Z1
-	VPADDQ      vector24<>+0(SB), Z10, Z10
-	VPADDQ      Z11, Z10, Z10
-	VPADDQ      Z1, Z10, Z1
-	VPMULLQ     vector64<>+0(SB), Z2, Z10
-	VPERMQ      $0x55, Z2, Z11
-	VPERMQ      $0xff, Z2, Z2
-	VPMULLQ     vector65<>+0(SB), Z2, Z2
-	VPADDQ      vector24<>+0(SB), Z10, Z10
-	VPADDQ      Z11, Z10, Z10
-	VPADDQ      Z2, Z10, Z2
-	VPMULLQ     vector64<>+0(SB), Z3, Z10
-	VPERMQ      $0x55, Z3, Z11
-	VPERMQ      $0xff, Z3, Z3
-	VPMULLQ     vector65<>+0(SB), Z3, Z3
-	VPADDQ      vector24<>+0(SB), Z10, Z10
-	VPADDQ      Z11, Z10, Z10
-	VPADDQ      Z3, Z10, Z3
-	VPSRLQ      $0x33, Z3, Z10
-	VPANDQ      vector0<>+0(SB), Z4, Z11
-	VPMADD52LUQ vector1<>+0(SB), Z10, Z11
-	VPSRLQ      $0x33, Z4, Z4
-	VPANDQ      vector0<>+0(SB), Z0, Z10
-	VPADDQ      Z4, Z10, Z4
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z10
-	VPADDQ      Z0, Z10, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z10
-	VPADDQ      Z1, Z10, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z3
-	VPADDQ      Z2, Z3, Z10
-	VPERMQ      $0x1e, Z11, Z2
-	VPERMQ      $0x1e, Z4, Z12
-	VPERMQ      $0x1e, Z0, Z13
-	VPERMQ      $0x1e, Z1, Z3
-	VPERMQ      $0x1e, Z10, Z18
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z11, Z18, Z14
-	VPMADD52HUQ Z4, Z3, Z14
-	VPMADD52HUQ Z0, Z13, Z14
-	VPMADD52HUQ Z1, Z12, Z14
-	VPMADD52HUQ Z10, Z2, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMADD52LUQ Z4, Z18, Z14
-	VPMADD52LUQ Z0, Z3, Z14
-	VPMADD52LUQ Z1, Z13, Z14
-	VPMADD52LUQ Z10, Z12, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z4, Z18, Z15
-	VPMADD52HUQ Z0, Z3, Z15
-	VPMADD52HUQ Z1, Z13, Z15
-	VPMADD52HUQ Z10, Z12, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPMADD52LUQ Z0, Z18, Z15
-	VPMADD52LUQ Z1, Z3, Z15
-	VPMADD52LUQ Z10, Z13, Z15
-	VPMULLQ     vector1<>+0(SB), Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52HUQ Z0, Z18, Z16
-	VPMADD52HUQ Z1, Z3, Z16
-	VPMADD52HUQ Z10, Z13, Z16
-	VPADDQ      Z16, Z16, Z16
-	VPMADD52LUQ Z1, Z18, Z16
-	VPMADD52LUQ Z10, Z3, Z16
-	VPMULLQ     vector1<>+0(SB), Z16, Z16
-	VPXORQ      Z17, Z17, Z17
-	VPMADD52HUQ Z1, Z18, Z17
-	VPMADD52HUQ Z10, Z3, Z17
-	VPADDQ      Z17, Z17, Z17
-	VPMADD52LUQ Z10, Z18, Z17
-	VPMULLQ     vector1<>+0(SB), Z17, Z17
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52HUQ Z10, Z18, Z19
+	VPMADD52HUQ Z17, Z17, Z10
+	VMOVDQU64   Z14, Z25
+	VPMADD52HUQ Z13, Z13, Z25
+	VPADDQ      Z24, Z24, Z24
+	VPMADD52LUQ Z31, Z31, Z16
+	VPADDQ      Z11, Z26, Z11
+	VMOVDQU64   Z14, Z26
+	VPMADD52HUQ Z22, Z21, Z26
+	VPADDQ      256(DX), Z12, Z12
 	VPADDQ      Z19, Z19, Z19
-	VPMULLQ     vector1<>+0(SB), Z19, Z19
-	VPXORQ      Z20, Z20, Z20
-	VPMADD52HUQ Z11, Z3, Z20
-	VPMADD52HUQ Z4, Z13, Z20
-	VPMADD52HUQ Z0, Z12, Z20
-	VPMADD52HUQ Z1, Z2, Z20
+	VPADDQ      Z28, Z28, Z27
+	VMOVDQU64   Z14, Z28
+	VPMADD52HUQ Z22, Z18, Z28
+	VPMULLQ     Z23, Z24, Z24
+	VPADDQ      Z29, Z15, Z15
 	VPADDQ      Z20, Z20, Z20
-	VPMADD52LUQ Z11, Z18, Z20
-	VPMADD52LUQ Z4, Z3, Z20
-	VPMADD52LUQ Z0, Z13, Z20
-	VPMADD52LUQ Z1, Z12, Z20
-	VPMADD52LUQ Z10, Z2, Z20
-	VPADDQ      Z20, Z19, Z10
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52HUQ Z11, Z13, Z18
-	VPMADD52HUQ Z4, Z12, Z18
-	VPMADD52HUQ Z0, Z2, Z18
-	VPADDQ      Z18, Z18, Z18
-	VPMADD52LUQ Z11, Z3, Z18
-	VPMADD52LUQ Z4, Z13, Z18
-	VPMADD52LUQ Z0, Z12, Z18
-	VPMADD52LUQ Z1, Z2, Z18
-	VPADDQ      Z18, Z17, Z3
-	VPXORQ      Z1, Z1, Z1
-	VPMADD52HUQ Z11, Z12, Z1
-	VPMADD52HUQ Z4, Z2, Z1
-	VPADDQ      Z1, Z1, Z1
-	VPMADD52LUQ Z11, Z13, Z1
-	VPMADD52LUQ Z4, Z12, Z1
-	VPMADD52LUQ Z0, Z2, Z1
-	VPADDQ      Z1, Z16, Z13
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52HUQ Z11, Z2, Z0
-	VPADDQ      Z0, Z0, Z0
-	VPMADD52LUQ Z11, Z12, Z0
-	VPMADD52LUQ Z4, Z2, Z0
-	VPADDQ      Z0, Z15, Z1
-	VPXORQ      Z0, Z0, Z0
-	VPMADD52LUQ Z11, Z2, Z0
-	VPADDQ      Z0, Z14, Z0
-	VMOVDQU64   Z0, Z0
-	VMOVDQU64   Z1, Z1
-	VMOVDQU64   Z13, Z2
-	VMOVDQU64   Z3, Z3
-	VMOVDQU64   Z10, Z4
-	VPMULLQ     vector64<>+0(SB), Z9, Z10
-	VPERMQ      $0x55, Z9, Z11
-	VPERMQ      $0xff, Z9, Z9
-	VPMULLQ     vector65<>+0(SB), Z9, Z9
-	VPADDQ      vector23<>+0(SB), Z10, Z10
-	VPADDQ      Z11, Z10, Z10
-	VPADDQ      Z9, Z10, Z9
-	VPMULLQ     vector64<>+0(SB), Z5, Z10
-	VPERMQ      $0x55, Z5, Z11
-	VPERMQ      $0xff, Z5, Z5
-	VPMULLQ     vector65<>+0(SB), Z5, Z5
-	VPADDQ      vector24<>+0(SB), Z10, Z10
-	VPADDQ      Z11, Z10, Z10
-	VPADDQ      Z5, Z10, Z5
-	VPMULLQ     vector64<>+0(SB), Z6, Z10
-	VPERMQ      $0x55, Z6, Z11
-	VPERMQ      $0xff, Z6, Z6
-	VPMULLQ     vector65<>+0(SB), Z6, Z6
-	VPADDQ      vector24<>+0(SB), Z10, Z10
-	VPADDQ      Z11, Z10, Z10
-	VPADDQ      Z6, Z10, Z6
-	VPMULLQ     vector64<>+0(SB), Z7, Z10
-	VPERMQ      $0x55, Z7, Z11
-	VPERMQ      $0xff, Z7, Z7
-	VPMULLQ     vector65<>+0(SB), Z7, Z7
-	VPADDQ      vector24<>+0(SB), Z10, Z10
-	VPADDQ      Z11, Z10, Z10
-	VPADDQ      Z7, Z10, Z7
-	VPMULLQ     vector64<>+0(SB), Z8, Z10
-	VPERMQ      $0x55, Z8, Z11
-	VPERMQ      $0xff, Z8, Z8
-	VPMULLQ     vector65<>+0(SB), Z8, Z8
-	VPADDQ      vector24<>+0(SB), Z10, Z10
-	VPADDQ      Z11, Z10, Z10
-	VPADDQ      Z8, Z10, Z8
-	VPSRLQ      $0x33, Z8, Z10
-	VPANDQ      vector0<>+0(SB), Z9, Z11
-	VPMADD52LUQ vector1<>+0(SB), Z10, Z11
-	VPSRLQ      $0x33, Z9, Z9
-	VPANDQ      vector0<>+0(SB), Z5, Z10
-	VPADDQ      Z9, Z10, Z9
-	VPSRLQ      $0x33, Z5, Z5
-	VPANDQ      vector0<>+0(SB), Z6, Z10
-	VPADDQ      Z5, Z10, Z5
-	VPSRLQ      $0x33, Z6, Z6
-	VPANDQ      vector0<>+0(SB), Z7, Z10
-	VPADDQ      Z6, Z10, Z6
-	VPSRLQ      $0x33, Z7, Z7
-	VPANDQ      vector0<>+0(SB), Z8, Z8
-	VPADDQ      Z7, Z8, Z10
-	VPERMQ      $0x1e, Z11, Z7
-	VPERMQ      $0x1e, Z9, Z12
-	VPERMQ      $0x1e, Z5, Z13
-	VPERMQ      $0x1e, Z6, Z8
-	VPERMQ      $0x1e, Z10, Z18
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z11, Z18, Z14
-	VPMADD52HUQ Z9, Z8, Z14
-	VPMADD52HUQ Z5, Z13, Z14
-	VPMADD52HUQ Z6, Z12, Z14
-	VPMADD52HUQ Z10, Z7, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMADD52LUQ Z9, Z18, Z14
-	VPMADD52LUQ Z5, Z8, Z14
-	VPMADD52LUQ Z6, Z13, Z14
-	VPMADD52LUQ Z10, Z12, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z9, Z18, Z15
-	VPMADD52HUQ Z5, Z8, Z15
-	VPMADD52HUQ Z6, Z13, Z15
-	VPMADD52HUQ Z10, Z12, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPMADD52LUQ Z5, Z18, Z15
-	VPMADD52LUQ Z6, Z8, Z15
-	VPMADD52LUQ Z10, Z13, Z15
-	VPMULLQ     vector1<>+0(SB), Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52HUQ Z5, Z18, Z16
-	VPMADD52HUQ Z6, Z8, Z16
-	VPMADD52HUQ Z10, Z13, Z16
-	VPADDQ      Z16, Z16, Z16
-	VPMADD52LUQ Z6, Z18, Z16
-	VPMADD52LUQ Z10, Z8, Z16
-	VPMULLQ     vector1<>+0(SB), Z16, Z16
-	VPXORQ      Z17, Z17, Z17
-	VPMADD52HUQ Z6, Z18, Z17
-	VPMADD52HUQ Z10, Z8, Z17
-	VPADDQ      Z17, Z17, Z17
-	VPMADD52LUQ Z10, Z18, Z17
-	VPMULLQ     vector1<>+0(SB), Z17, Z17
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52HUQ Z10, Z18, Z19
+	VMOVDQU64   Z14, Z29
+	VPMADD52HUQ Z21, Z18, Z29
+	VPMADD52HUQ Z22, Z22, Z19
+	VPMADD52LUQ Z13, Z22, Z27
+	VPADDQ      Z25, Z25, Z25
+	VPERMQ      $0x55, Z11, Z30
+	VPADDQ      (DX), Z16, Z16
+	VPMADD52LUQ Z13, Z17, Z10
+	VPADDQ      Z20, Z20, Z20
+	VPMADD52HUQ Z17, Z18, Z26
+	VPMULLQ     Z23, Z25, Z25
+	VPADDQ      Z28, Z28, Z28
+	VMOVDQU64   Z14, Z31
+	VPMADD52HUQ Z18, Z18, Z31
+	VMOVDQU64   Z25, (DX)
+	VPERMQ      $0x55, Z15, Z25
+	VPADDQ      192(DX), Z24, Z24
+	VPMADD52LUQ Z13, Z13, Z20
+	VPADDQ      Z29, Z29, Z29
+	VMOVDQU64   Z30, 192(DX)
+	VMOVDQU64   Z14, Z30
+	VPMADD52LUQ Z18, Z18, Z30
+	VPMADD52LUQ Z17, Z22, Z19
+	VPADDQ      Z27, Z27, Z27
+	VPMADD52HUQ Z21, Z21, Z28
+	VPERMQ      $0xff, Z15, Z14
+	VPADDQ      Z10, Z10, Z10
+	VPADDQ      Z26, Z26, Z26
+	VPMADD52LUQ Z22, Z18, Z29
+	VMOVDQU64   Z30, 256(DX)
+	VMOVDQU64   vector64<>+0(SB), Z30
+	VMOVDQU64   Z25, 64(DX)
+	VPMULLQ     Z30, Z24, Z25
+	VPMADD52LUQ Z17, Z17, Z27
+	VPMADD52LUQ Z21, Z18, Z31
+	VMOVDQU64   Z18, 320(DX)
+	VPERMQ      $0x55, Z24, Z18
+	VPERMQ      $0xff, Z24, Z24
+	VPMULLQ     Z23, Z10, Z10
+	VPMULLQ     Z23, Z20, Z20
+	VMOVDQU64   Z20, 384(DX)
+	VPERMQ      $0xff, Z11, Z20
+	VMOVDQU64   Z10, 448(DX)
+	VPERMQ      $0x55, Z12, Z10
+	VPMADD52LUQ Z13, Z21, Z19
+	VPMADD52LUQ Z17, Z21, Z26
+	VMOVDQU64   Z10, 512(DX)
+	VPERMQ      $0xff, Z12, Z10
+	VMOVDQU64   Z10, 576(DX)
+	VPERMQ      $0x55, Z16, Z10
+	VPMADD52LUQ Z22, Z21, Z28
+	VPADDQ      Z29, Z29, Z29
+	VMOVDQU64   Z10, 640(DX)
+	VMOVDQU64   vector65<>+0(SB), Z10
+	VPMULLQ     Z10, Z24, Z24
+	VPADDQ      vector25<>+0(SB), Z25, Z25
+	VPMULLQ     Z23, Z27, Z27
+	VPADDQ      Z31, Z31, Z31
+	VPMULLQ     Z30, Z15, Z15
+	VMOVDQU64   Z22, 704(DX)
+	VPERMQ      $0xff, Z16, Z22
+	VPMADD52LUQ Z21, Z21, Z29
+	VPADDQ      Z18, Z25, Z18
+	VPMULLQ     Z10, Z14, Z14
 	VPADDQ      Z19, Z19, Z19
-	VPMULLQ     vector1<>+0(SB), Z19, Z19
-	VPXORQ      Z20, Z20, Z20
-	VPMADD52HUQ Z11, Z8, Z20
-	VPMADD52HUQ Z9, Z13, Z20
-	VPMADD52HUQ Z5, Z12, Z20
-	VPMADD52HUQ Z6, Z7, Z20
+	VMOVDQU64   320(DX), Z21
+	VPMADD52LUQ Z21, Z13, Z26
+	VPMULLQ     Z30, Z11, Z11
+	VPMADD52LUQ Z17, Z21, Z28
+	VPADDQ      Z24, Z18, Z13
+	VPMULLQ     Z10, Z20, Z17
+	VPMULLQ     Z23, Z19, Z18
+	VPADDQ      Z31, Z27, Z19
+	VMOVDQU64   vector24<>+0(SB), Z20
+	VPADDQ      Z20, Z15, Z15
+	VPMULLQ     Z30, Z12, Z12
+	VPADDQ      448(DX), Z29, Z21
+	VPMULLQ     576(DX), Z10, Z24
+	VPMULLQ     Z30, Z16, Z16
+	VMOVDQU64   vector0<>+0(SB), Z25
+	VPANDQ      Z25, Z13, Z27
+	VPADDQ      Z26, Z26, Z26
+	VPADDQ      64(DX), Z15, Z15
+	VPADDQ      Z20, Z11, Z11
+	VPMULLQ     Z10, Z22, Z22
+	VPADDQ      Z28, Z28, Z28
+	VPSRLQ      $0x33, Z13, Z13
+	VPMULLQ     Z30, Z19, Z29
+	VPERMQ      $0x55, Z19, Z31
+	VMOVDQU64   704(DX), Z23
+	VPMADD52LUQ Z23, Z23, Z26
+	VPADDQ      256(DX), Z18, Z18
+	VPADDQ      Z14, Z15, Z14
+	VPADDQ      192(DX), Z11, Z11
+	VPADDQ      384(DX), Z28, Z15
+	VPADDQ      Z20, Z12, Z12
+	VPADDQ      Z20, Z16, Z16
+	VPERMQ      $0xff, Z19, Z19
+	VPADDQ      Z17, Z11, Z11
+	VPANDQ      Z25, Z14, Z17
+	VPSRLQ      $0x33, Z14, Z14
+	VPMULLQ     Z30, Z18, Z23
+	VPADDQ      512(DX), Z12, Z12
+	VPADDQ      640(DX), Z16, Z16
+	VPERMQ      $0x55, Z18, Z28
+	VPERMQ      $0xff, Z18, Z18
+	VPADDQ      (DX), Z26, Z26
+	VPADDQ      Z13, Z17, Z13
+	VPANDQ      Z25, Z11, Z17
+	VPSRLQ      $0x33, Z11, Z11
+	VPADDQ      Z24, Z12, Z12
+	VPADDQ      Z22, Z16, Z16
+	VPMULLQ     Z10, Z18, Z18
+	VPMULLQ     Z10, Z19, Z19
+	VPADDQ      Z14, Z17, Z14
+	VPERMQ      $0x1e, Z13, Z17
+	VPADDQ      vector25<>+0(SB), Z23, Z22
+	VPADDQ      Z20, Z29, Z23
+	VPSRLQ      $0x33, Z16, Z24
+	VPANDQ      Z25, Z12, Z29
+	VPSRLQ      $0x33, Z12, Z12
+	VPANDQ      Z25, Z16, Z16
+	VMOVDQU64   Z17, (DX)
+	VPERMQ      $0x1e, Z14, Z17
+	VPADDQ      Z28, Z22, Z22
+	VPADDQ      Z31, Z23, Z23
+	VPMULLQ     Z30, Z21, Z28
+	VMOVDQU64   vector1<>+0(SB), Z31
+	VPMADD52LUQ Z31, Z24, Z27
+	VPADDQ      Z11, Z29, Z11
+	VPADDQ      Z12, Z16, Z12
+	VPERMQ      $0x55, Z21, Z16
+	VPADDQ      Z18, Z22, Z18
+	VPADDQ      Z19, Z23, Z19
+	VPERMQ      $0xff, Z21, Z21
+	VPMULLQ     Z30, Z15, Z22
+	VPERMQ      $0x1e, Z11, Z23
+	VPERMQ      $0x1e, Z12, Z24
+	VPERMQ      $0x55, Z15, Z29
+	VPERMQ      $0xff, Z15, Z15
+	VPMULLQ     Z10, Z21, Z21
+	VPADDQ      Z20, Z28, Z28
+	VPMULLQ     Z30, Z26, Z30
+	VPERMQ      $0x55, Z26, Z10
+	VMOVDQU64   Z15, 640(DX)
+	VPERMQ      $0x1e, Z27, Z15
+	VMOVDQU64   vector4<>+0(SB), Z31
+	VMOVDQU64   Z10, 512(DX)
+	VMOVDQU64   Z31, Z10
+	VPMADD52HUQ Z27, Z24, Z10
+	VMOVDQU64   Z15, 384(DX)
+	VMOVDQU64   Z31, Z15
+	VPMADD52HUQ Z13, Z24, Z15
+	VPERMQ      $0xff, Z26, Z26
+	VMOVDQU64   Z26, 192(DX)
+	VMOVDQU64   Z31, Z26
+	VPMADD52HUQ Z14, Z24, Z26
+	VMOVDQU64   Z26, 256(DX)
+	VMOVDQU64   Z31, Z26
+	VPMADD52HUQ Z11, Z24, Z26
+	VPADDQ      Z16, Z28, Z16
+	VPADDQ      Z20, Z22, Z22
+	VMOVDQU64   Z31, Z28
+	VPMADD52HUQ Z12, Z24, Z28
+	VMOVDQU64   Z24, 704(DX)
+	VMOVDQU64   Z31, Z24
+	VPMADD52HUQ Z27, Z23, Z24
+	VMOVDQU64   Z24, 64(DX)
+	VPANDQ      Z25, Z18, Z24
+	VPSRLQ      $0x33, Z18, Z18
+	VMOVDQU64   Z24, 576(DX)
+	VMOVDQU64   Z31, Z24
+	VPMADD52HUQ Z27, Z17, Z24
+	VMOVDQU64   Z18, 448(DX)
+	VMOVDQU64   (DX), Z18
+	VMOVDQU64   Z24, 320(DX)
+	VMOVDQU64   Z31, Z24
+	VPMADD52HUQ Z18, Z27, Z24
+	VPADDQ      Z21, Z16, Z16
+	VPADDQ      Z29, Z22, Z21
+	VPMADD52HUQ Z13, Z23, Z10
+	VPMADD52HUQ Z14, Z23, Z15
+	VPADDQ      Z20, Z30, Z20
+	VPANDQ      Z25, Z19, Z22
+	VMOVDQU64   256(DX), Z29
+	VPMADD52HUQ Z11, Z23, Z29
+	VPMADD52HUQ Z12, Z23, Z26
+	VPSRLQ      $0x33, Z19, Z19
+	VPANDQ      Z25, Z16, Z30
+	VPADDQ      Z28, Z28, Z28
+	VMOVDQU64   64(DX), Z25
+	VPMADD52HUQ Z13, Z17, Z25
+	VMOVDQU64   Z21, 64(DX)
+	VMOVDQU64   384(DX), Z21
+	VMOVDQU64   Z23, 256(DX)
+	VMOVDQU64   Z31, Z23
+	VPMADD52HUQ Z21, Z27, Z23
+	VPADDQ      512(DX), Z20, Z20
+	VMOVDQU64   Z20, 512(DX)
+	VMOVDQU64   320(DX), Z20
+	VPMADD52HUQ Z13, Z18, Z20
+	VPMADD52HUQ Z13, Z21, Z24
+	VPADDQ      448(DX), Z22, Z22
+	VPADDQ      Z19, Z30, Z19
+	VPMADD52HUQ Z14, Z17, Z10
+	VPMADD52HUQ Z11, Z17, Z15
+	VPSRLQ      $0x33, Z16, Z16
+	VPMADD52HUQ Z12, Z17, Z29
+	VPADDQ      Z26, Z26, Z26
+	VMOVDQU64   vector1<>+0(SB), Z30
+	VPMULLQ     Z30, Z28, Z28
+	VMOVDQU64   Z28, 448(DX)
+	VPERMQ      $0x1e, Z22, Z28
+	VPMADD52HUQ Z14, Z18, Z25
+	VPADDQ      Z23, Z23, Z23
+	VMOVDQU64   Z28, 320(DX)
+	VMOVDQU64   Z31, Z28
+	VPMADD52LUQ Z27, Z21, Z28
+	VMOVDQU64   Z28, 128(DX)
+	VPERMQ      $0x1e, Z19, Z28
+	VMOVDQU64   Z28, 768(DX)
+	VMOVDQU64   704(DX), Z28
+	VPMADD52LUQ Z28, Z12, Z26
+	VPMADD52HUQ Z14, Z21, Z20
+	VPADDQ      Z24, Z24, Z24
+	VPMADD52HUQ Z11, Z18, Z10
+	VPMADD52HUQ Z12, Z18, Z15
+	VPADDQ      Z29, Z29, Z29
+	VPMADD52LUQ Z27, Z17, Z24
+	VPMADD52LUQ Z27, Z18, Z23
+	VPMADD52HUQ Z11, Z21, Z25
+	VMOVDQU64   Z19, 832(DX)
+	VMOVDQU64   vector65<>+0(SB), Z19
+	VMOVDQU64   Z22, 896(DX)
+	VPMULLQ     640(DX), Z19, Z22
+	VPMADD52LUQ Z11, Z28, Z29
+	VPMULLQ     Z30, Z26, Z26
 	VPADDQ      Z20, Z20, Z20
-	VPMADD52LUQ Z11, Z18, Z20
-	VPMADD52LUQ Z9, Z8, Z20
-	VPMADD52LUQ Z5, Z13, Z20
-	VPMADD52LUQ Z6, Z12, Z20
-	VPMADD52LUQ Z10, Z7, Z20
-	VPADDQ      Z20, Z19, Z10
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52HUQ Z11, Z13, Z18
-	VPMADD52HUQ Z9, Z12, Z18
-	VPMADD52HUQ Z5, Z7, Z18
-	VPADDQ      Z18, Z18, Z18
-	VPMADD52LUQ Z11, Z8, Z18
-	VPMADD52LUQ Z9, Z13, Z18
-	VPMADD52LUQ Z5, Z12, Z18
-	VPMADD52LUQ Z6, Z7, Z18
-	VPADDQ      Z18, Z17, Z8
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52HUQ Z11, Z12, Z6
-	VPMADD52HUQ Z9, Z7, Z6
-	VPADDQ      Z6, Z6, Z6
-	VPMADD52LUQ Z11, Z13, Z6
-	VPMADD52LUQ Z9, Z12, Z6
-	VPMADD52LUQ Z5, Z7, Z6
-	VPADDQ      Z6, Z16, Z13
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52HUQ Z11, Z7, Z5
-	VPADDQ      Z5, Z5, Z5
-	VPMADD52LUQ Z11, Z12, Z5
-	VPMADD52LUQ Z9, Z7, Z5
-	VPADDQ      Z5, Z15, Z6
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52LUQ Z11, Z7, Z5
-	VPADDQ      Z5, Z14, Z5
-	VMOVDQU64   Z5, Z5
-	VMOVDQU64   Z6, Z6
-	VMOVDQU64   Z13, Z7
-	VMOVDQU64   Z8, Z8
-	VMOVDQU64   Z10, Z9
+	VPMADD52HUQ Z12, Z21, Z10
+	VPADDQ      Z15, Z15, Z15
+	VPMULLQ     192(DX), Z19, Z19
+	VMOVDQU64   Z26, 192(DX)
+	VMOVDQU64   256(DX), Z26
+	VPMADD52LUQ Z26, Z27, Z20
+	VPMADD52LUQ Z13, Z18, Z24
+	VPMADD52LUQ Z14, Z28, Z15
+	VPADDQ      Z25, Z25, Z25
+	VPMADD52LUQ Z13, Z21, Z23
+	VPADDQ      64(DX), Z22, Z22
+	VPMADD52LUQ Z12, Z26, Z29
+	VPADDQ      Z10, Z10, Z10
+	VPMADD52LUQ Z27, Z28, Z25
+	VPADDQ      512(DX), Z19, Z19
+	VMOVDQU64   vector0<>+0(SB), Z27
+	VMOVDQU64   Z23, 512(DX)
+	VPANDQ      Z27, Z22, Z23
+	VPMADD52LUQ Z13, Z17, Z20
+	VPMADD52LUQ Z14, Z21, Z24
+	VPSRLQ      $0x33, Z22, Z22
+	VPMADD52LUQ Z13, Z28, Z10
+	VPMADD52LUQ Z11, Z26, Z15
+	VPSRLQ      $0x33, Z19, Z28
+	VPADDQ      Z16, Z23, Z16
+	VPMULLQ     Z30, Z29, Z23
+	VPANDQ      Z27, Z19, Z19
+	VPMADD52LUQ Z13, Z26, Z25
+	VMOVDQU64   576(DX), Z13
+	VPMADD52LUQ Z30, Z28, Z13
+	VPERMQ      $0x1e, Z16, Z27
+	VPMADD52LUQ Z14, Z18, Z20
+	VPADDQ      Z22, Z19, Z19
+	VPMADD52LUQ Z14, Z26, Z10
+	VPMADD52LUQ Z12, Z17, Z15
+	VPADDQ      Z24, Z23, Z22
+	VPERMQ      $0x1e, Z19, Z23
+	VPMADD52LUQ Z14, Z17, Z25
+	VPERMQ      $0x1e, Z13, Z14
+	VMOVDQU64   Z31, Z24
+	VPMADD52HUQ Z13, Z27, Z24
+	VPMADD52LUQ Z11, Z21, Z20
+	VMOVDQU64   Z31, Z26
+	VPMADD52HUQ Z13, Z23, Z26
+	VPMADD52LUQ Z11, Z17, Z10
+	VPMULLQ     Z30, Z15, Z15
+	VMOVDQU64   896(DX), Z17
+	VMOVDQU64   Z31, Z28
+	VPMADD52HUQ Z17, Z23, Z28
+	VMOVDQU64   832(DX), Z29
+	VMOVDQU64   Z22, 256(DX)
+	VMOVDQU64   Z31, Z22
+	VPMADD52HUQ Z29, Z23, Z22
+	VPMADD52LUQ Z11, Z18, Z25
+	VMOVDQU64   Z31, Z11
+	VPMADD52HUQ Z16, Z23, Z11
+	VPADDQ      192(DX), Z20, Z20
+	VPMADD52HUQ Z17, Z27, Z26
+	VMOVDQU64   Z20, 192(DX)
+	VMOVDQU64   Z31, Z20
+	VPMADD52HUQ Z19, Z23, Z20
+	VPMADD52LUQ Z12, Z18, Z10
+	VPADDQ      512(DX), Z15, Z15
+	VMOVDQU64   768(DX), Z18
+	VPMADD52HUQ Z18, Z17, Z24
+	VPMADD52HUQ Z29, Z27, Z28
+	VPMADD52HUQ Z16, Z27, Z22
+	VPMADD52LUQ Z12, Z21, Z25
+	VPMADD52HUQ Z19, Z27, Z11
+	VPMADD52HUQ Z29, Z18, Z26
+	VPADDQ      Z20, Z20, Z12
+	VMOVDQU64   Z31, Z20
+	VPMADD52HUQ Z13, Z18, Z20
+	VPMULLQ     Z30, Z10, Z10
+	VMOVDQU64   320(DX), Z21
+	VPMADD52HUQ Z21, Z29, Z24
+	VPMADD52HUQ Z16, Z18, Z28
+	VPMADD52HUQ Z19, Z18, Z22
+	VPADDQ      448(DX), Z25, Z25
+	VPADDQ      Z11, Z11, Z11
+	VPMULLQ     Z30, Z12, Z12
+	VMOVDQU64   Z12, 448(DX)
+	VMOVDQU64   Z31, Z12
+	VPMADD52HUQ Z13, Z21, Z12
+	VPMADD52HUQ Z16, Z21, Z26
+	VPMADD52HUQ Z17, Z21, Z20
+	VPADDQ      128(DX), Z10, Z10
+	VPMADD52LUQ Z19, Z23, Z11
+	VPMADD52HUQ Z16, Z14, Z24
+	VPMADD52HUQ Z19, Z21, Z28
+	VPADDQ      Z22, Z22, Z22
+	VMOVDQU64   Z31, Z21
+	VPMADD52HUQ Z13, Z14, Z21
+	VPMADD52HUQ Z17, Z14, Z12
+	VPMADD52LUQ Z13, Z14, Z31
+	VMOVDQU64   Z10, Z0
+	VMOVDQU64   Z15, Z1
+	VPMADD52HUQ Z19, Z14, Z26
+	VPMADD52LUQ Z16, Z23, Z22
+	VMOVDQU64   256(DX), Z10
+	VMOVDQU64   Z10, Z2
+	VMOVDQU64   192(DX), Z10
+	VMOVDQU64   Z10, Z3
+	VPMULLQ     Z30, Z11, Z10
+	VPADDQ      Z24, Z24, Z11
+	VPMADD52HUQ Z29, Z14, Z20
+	VMOVDQU64   Z25, Z4
+	VPADDQ      Z28, Z28, Z15
+	VPADDQ      Z21, Z21, Z21
+	VPMADD52LUQ Z13, Z23, Z11
+	VPADDQ      Z12, Z12, Z12
+	VPADDQ      Z26, Z26, Z24
+	VPMADD52LUQ Z29, Z23, Z15
+	VPMADD52LUQ Z19, Z27, Z22
+	VPADDQ      Z20, Z20, Z20
+	VPMADD52LUQ Z13, Z18, Z12
+	VMOVDQU64   320(DX), Z25
+	VPMADD52LUQ Z25, Z13, Z21
+	VPMADD52LUQ Z17, Z23, Z24
+	VPMADD52LUQ Z17, Z27, Z11
+	VPMADD52LUQ Z13, Z27, Z20
+	VPMADD52LUQ Z16, Z27, Z15
+	VPMULLQ     Z30, Z22, Z13
+	VPMADD52LUQ Z17, Z25, Z12
+	VPMADD52LUQ Z17, Z14, Z21
+	VPMADD52LUQ Z29, Z27, Z24
+	VPMADD52LUQ Z29, Z18, Z11
+	VPMADD52LUQ Z17, Z18, Z20
+	VPMADD52LUQ Z19, Z18, Z15
+	VPMADD52LUQ Z29, Z14, Z12
+	VPMADD52LUQ Z16, Z18, Z24
+	VPMADD52LUQ Z16, Z25, Z11
+	VPMADD52LUQ Z29, Z25, Z20
+	VPMULLQ     Z30, Z15, Z15
+	VPADDQ      Z12, Z13, Z12
+	VPMADD52LUQ Z19, Z25, Z24
+	VPMADD52LUQ Z19, Z14, Z11
+	VPMADD52LUQ Z16, Z14, Z20
+	VPADDQ      Z21, Z15, Z13
+	VPMULLQ     Z30, Z24, Z14
+	VPADDQ      448(DX), Z11, Z11
+	VPADDQ      Z20, Z10, Z10
+	VPADDQ      Z31, Z14, Z14
+	VMOVDQU64   Z14, Z5
+	VMOVDQU64   Z13, Z6
+	VMOVDQU64   Z12, Z7
+	VMOVDQU64   Z10, Z8
+	VMOVDQU64   Z11, Z9
 	DECQ        CX
 	JNE         loop1
-	VPSRLQ      $0x33, Z4, Z10
-	VPANDQ      vector0<>+0(SB), Z0, Z11
-	VPMADD52LUQ vector1<>+0(SB), Z10, Z11
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z10
-	VPADDQ      Z0, Z10, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z10
-	VPADDQ      Z1, Z10, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z10
-	VPADDQ      Z2, Z10, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VMOVDQU64   Z11, (AX)
-	VMOVDQU64   Z0, 64(AX)
-	VMOVDQU64   Z1, 128(AX)
-	VMOVDQU64   Z2, 192(AX)
-	VMOVDQU64   Z3, 256(AX)
-	VPSRLQ      $0x33, Z9, Z0
-	VPANDQ      vector0<>+0(SB), Z5, Z1
-	VPMADD52LUQ vector1<>+0(SB), Z0, Z1
-	VPSRLQ      $0x33, Z5, Z0
-	VPANDQ      vector0<>+0(SB), Z6, Z2
-	VPADDQ      Z0, Z2, Z0
-	VPSRLQ      $0x33, Z6, Z2
-	VPANDQ      vector0<>+0(SB), Z7, Z3
-	VPADDQ      Z2, Z3, Z2
-	VPSRLQ      $0x33, Z7, Z3
-	VPANDQ      vector0<>+0(SB), Z8, Z4
-	VPADDQ      Z3, Z4, Z3
-	VPSRLQ      $0x33, Z8, Z4
-	VPANDQ      vector0<>+0(SB), Z9, Z5
-	VPADDQ      Z4, Z5, Z4
-	VMOVDQU64   Z1, 320(AX)
-	VMOVDQU64   Z0, 384(AX)
-	VMOVDQU64   Z2, 448(AX)
-	VMOVDQU64   Z3, 512(AX)
-	VMOVDQU64   Z4, 576(AX)
+	VMOVDQU64   Z4, Z10
+	VPSRLQ      $0x33, Z10, Z11
+	VMOVDQU64   Z0, Z12
+	VMOVDQU64   vector0<>+0(SB), Z13
+	VPANDQ      Z13, Z12, Z14
+	VPSRLQ      $0x33, Z12, Z12
+	VMOVDQU64   Z1, Z15
+	VPANDQ      Z15, Z13, Z16
+	VPSRLQ      $0x33, Z15, Z15
+	VMOVDQU64   Z2, Z17
+	VPANDQ      Z17, Z13, Z18
+	VPSRLQ      $0x33, Z17, Z17
+	VMOVDQU64   Z3, Z19
+	VPANDQ      Z19, Z13, Z20
+	VMOVDQU64   vector1<>+0(SB), Z21
+	VPMADD52LUQ Z21, Z11, Z14
+	VPADDQ      Z12, Z16, Z11
+	VPSRLQ      $0x33, Z19, Z12
+	VPANDQ      Z13, Z10, Z10
+	VPADDQ      Z15, Z18, Z15
+	VPADDQ      Z17, Z20, Z16
+	VPADDQ      Z12, Z10, Z10
+	VMOVDQU64   Z14, (AX)
+	VMOVDQU64   Z11, 64(AX)
+	VMOVDQU64   Z15, 128(AX)
+	VMOVDQU64   Z16, 192(AX)
+	VMOVDQU64   Z10, 256(AX)
+	VMOVDQU64   Z9, Z10
+	VPSRLQ      $0x33, Z10, Z11
+	VMOVDQU64   Z5, Z12
+	VPANDQ      Z12, Z13, Z14
+	VPSRLQ      $0x33, Z12, Z12
+	VMOVDQU64   Z6, Z15
+	VPANDQ      Z15, Z13, Z16
+	VPSRLQ      $0x33, Z15, Z15
+	VMOVDQU64   Z7, Z17
+	VPANDQ      Z17, Z13, Z18
+	VPSRLQ      $0x33, Z17, Z17
+	VPMADD52LUQ Z21, Z11, Z14
+	VMOVDQU64   Z8, Z11
+	VPANDQ      Z11, Z13, Z19
+	VPSRLQ      $0x33, Z11, Z11
+	VPANDQ      Z13, Z10, Z10
+	VPADDQ      Z12, Z16, Z12
+	VPADDQ      Z15, Z18, Z13
+	VPADDQ      Z17, Z19, Z15
+	VPADDQ      Z11, Z10, Z10
+	VMOVDQU64   Z14, 320(AX)
+	VMOVDQU64   Z12, 384(AX)
+	VMOVDQU64   Z13, 448(AX)
+	VMOVDQU64   Z15, 512(AX)
+	VMOVDQU64   Z10, 576(AX)
 	VZEROUPPER
 	RET
 
@@ -11217,7 +11014,7 @@ avx2:
 	MOVQ $0x00000000, AX
 
 loop2:
-	LEAQ    63(SP), DX
+	LEAQ    1087(SP), DX
 	ANDQ    $-64, DX
 	VMOVDQU (CX)(AX*8), Y0
 	VMOVDQU Y0, (DX)(AX*8)
@@ -11286,15 +11083,15 @@ loop4:
 	VPSRLQ       $0x33, Y4, Y4
 	VPAND        Y7, Y5, Y5
 	VPADDQ       Y4, Y5, Y4
-	VMOVDQU      vector4<>+0(SB), Y5
+	VMOVDQU      vector5<>+0(SB), Y5
 	VPOR         Y5, Y3, Y3
 	VSUBPD       Y5, Y3, Y3
 	VPOR         Y5, Y0, Y0
 	VSUBPD       Y5, Y0, Y0
-	VMOVDQU      vector13<>+0(SB), Y8
+	VMOVDQU      vector14<>+0(SB), Y8
 	VMOVDQU      Y8, Y10
 	VFMADD231PD  Y3, Y0, Y10
-	VMOVDQU      vector14<>+0(SB), Y11
+	VMOVDQU      vector15<>+0(SB), Y11
 	VSUBPD       Y11, Y10, Y12
 	VFNMADD231PD Y3, Y0, Y12
 	VPOR         Y5, Y4, Y4
@@ -11405,7 +11202,7 @@ loop4:
 	VPADDQ       Y0, Y0, Y0
 	VPSUBQ       Y5, Y0, Y0
 	VPADDQ       Y0, Y10, Y0
-	VMOVDQU      vector15<>+0(SB), Y3
+	VMOVDQU      vector16<>+0(SB), Y3
 	VPSUBQ       Y4, Y3, Y4
 	VMOVDQU      Y8, Y5
 	VFMADD231PD  Y6, Y6, Y5
@@ -11454,7 +11251,7 @@ loop4:
 	VPSRLQ       $0x33, Y12, Y12
 	VPAND        Y14, Y9, Y9
 	VPADDQ       Y12, Y9, Y9
-	VMOVDQU      vector4<>+0(SB), Y12
+	VMOVDQU      vector5<>+0(SB), Y12
 	VPOR         Y12, Y10, Y10
 	VSUBPD       Y12, Y10, Y10
 	VPOR         Y12, Y6, Y6
@@ -11587,363 +11384,356 @@ loop4:
 	VPADDQ       832(DX), Y4, Y4
 	VPSUBQ       Y6, Y3, Y5
 	VPADDQ       800(DX), Y5, Y5
-	VMOVDQU      vector16<>+0(SB), Y6
+	VMOVDQU      vector18<>+0(SB), Y6
 	VPADDQ       768(DX), Y6, Y7
-	VMOVDQU      vector17<>+0(SB), Y9
+	VMOVDQU      vector19<>+0(SB), Y9
 	VPADDQ       736(DX), Y9, Y10
-	VMOVDQU      vector18<>+0(SB), Y12
+	VMOVDQU      vector20<>+0(SB), Y12
 	VPADDQ       704(DX), Y12, Y13
-	VMOVDQU      vector19<>+0(SB), Y14
+	VMOVDQU      vector21<>+0(SB), Y14
 	VPADDQ       672(DX), Y14, Y15
 	VMOVDQU      Y0, 672(DX)
-	VMOVDQU      vector20<>+0(SB), Y0
-	VMOVDQU      Y1, 704(DX)
-	VPADDQ       640(DX), Y0, Y1
-	VMOVDQU      Y2, 640(DX)
-	VMOVDQU      vector67<>+0(SB), Y2
-	VMOVDQU      Y4, 736(DX)
-	VPSLLVQ      Y2, Y7, Y4
-	VMOVDQU      vector68<>+0(SB), Y9
-	VPXOR        Y9, Y4, Y4
-	VPSUBQ       Y9, Y4, Y4
-	VMOVDQU      Y5, 768(DX)
-	VPERMQ       $0x55, Y7, Y5
+	VMOVDQU      vector17<>+0(SB), Y0
+	VPADDQ       640(DX), Y0, Y0
+	VMOVDQU      Y1, 640(DX)
+	VMOVDQU      vector67<>+0(SB), Y1
+	VPSLLVQ      Y1, Y7, Y14
+	VMOVDQU      Y2, 704(DX)
+	VMOVDQU      vector68<>+0(SB), Y2
+	VPXOR        Y2, Y14, Y14
+	VPSUBQ       Y2, Y14, Y14
+	VPERMQ       $0x55, Y7, Y12
 	VPERMQ       $0xff, Y7, Y7
-	VMOVDQU      vector70<>+0(SB), Y0
-	VPXOR        Y0, Y7, Y7
-	VPSUBQ       Y0, Y7, Y7
-	VPADDQ       vector69<>+0(SB), Y4, Y4
-	VPADDQ       Y5, Y4, Y4
-	VPADDQ       Y7, Y4, Y4
-	VPSLLVQ      Y2, Y10, Y5
-	VPXOR        Y9, Y5, Y5
-	VPSUBQ       Y9, Y5, Y5
-	VPERMQ       $0x55, Y10, Y7
+	VMOVDQU      Y4, 736(DX)
+	VMOVDQU      vector70<>+0(SB), Y4
+	VPXOR        Y4, Y7, Y7
+	VPSUBQ       Y4, Y7, Y7
+	VPADDQ       vector69<>+0(SB), Y14, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y7, Y12, Y7
+	VPSLLVQ      Y1, Y10, Y12
+	VPXOR        Y2, Y12, Y12
+	VPSUBQ       Y2, Y12, Y12
+	VPERMQ       $0x55, Y10, Y14
 	VPERMQ       $0xff, Y10, Y10
-	VPXOR        Y0, Y10, Y10
-	VPSUBQ       Y0, Y10, Y10
-	VMOVDQU      vector71<>+0(SB), Y14
-	VPADDQ       Y14, Y5, Y5
-	VPADDQ       Y7, Y5, Y5
-	VPADDQ       Y10, Y5, Y5
-	VPSLLVQ      Y2, Y13, Y7
-	VPXOR        Y9, Y7, Y7
-	VPSUBQ       Y9, Y7, Y7
-	VPERMQ       $0x55, Y13, Y10
+	VPXOR        Y4, Y10, Y10
+	VPSUBQ       Y4, Y10, Y10
+	VMOVDQU      vector71<>+0(SB), Y9
+	VPADDQ       Y9, Y12, Y12
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y10, Y12, Y10
+	VPSLLVQ      Y1, Y13, Y12
+	VPXOR        Y2, Y12, Y12
+	VPSUBQ       Y2, Y12, Y12
+	VPERMQ       $0x55, Y13, Y14
 	VPERMQ       $0xff, Y13, Y13
-	VPXOR        Y0, Y13, Y13
-	VPSUBQ       Y0, Y13, Y13
-	VPADDQ       Y14, Y7, Y7
-	VPADDQ       Y10, Y7, Y7
-	VPADDQ       Y13, Y7, Y7
-	VPSLLVQ      Y2, Y15, Y10
-	VPXOR        Y9, Y10, Y10
-	VPSUBQ       Y9, Y10, Y10
-	VPERMQ       $0x55, Y15, Y13
+	VPXOR        Y4, Y13, Y13
+	VPSUBQ       Y4, Y13, Y13
+	VPADDQ       Y9, Y12, Y12
+	VPADDQ       Y14, Y12, Y12
+	VPADDQ       Y13, Y12, Y12
+	VPSLLVQ      Y1, Y15, Y13
+	VPXOR        Y2, Y13, Y13
+	VPSUBQ       Y2, Y13, Y13
+	VPERMQ       $0x55, Y15, Y14
 	VPERMQ       $0xff, Y15, Y15
-	VPXOR        Y0, Y15, Y15
-	VPSUBQ       Y0, Y15, Y15
-	VPADDQ       Y14, Y10, Y10
-	VPADDQ       Y13, Y10, Y10
-	VPADDQ       Y15, Y10, Y10
-	VPSLLVQ      Y2, Y1, Y13
-	VPXOR        Y9, Y13, Y13
-	VPSUBQ       Y9, Y13, Y13
-	VPERMQ       $0x55, Y1, Y15
-	VPERMQ       $0xff, Y1, Y1
-	VPXOR        Y0, Y1, Y1
-	VPSUBQ       Y0, Y1, Y1
+	VPXOR        Y4, Y15, Y15
+	VPSUBQ       Y4, Y15, Y15
+	VPADDQ       Y9, Y13, Y13
 	VPADDQ       Y14, Y13, Y13
 	VPADDQ       Y15, Y13, Y13
-	VPADDQ       Y1, Y13, Y1
-	VPSRLQ       $0x33, Y1, Y13
+	VPSLLVQ      Y1, Y0, Y14
+	VPXOR        Y2, Y14, Y14
+	VPSUBQ       Y2, Y14, Y14
+	VPERMQ       $0x55, Y0, Y15
+	VPERMQ       $0xff, Y0, Y0
+	VPXOR        Y4, Y0, Y0
+	VPSUBQ       Y4, Y0, Y0
+	VPADDQ       Y9, Y14, Y14
+	VPADDQ       Y15, Y14, Y14
+	VPADDQ       Y0, Y14, Y0
+	VPSRLQ       $0x33, Y0, Y14
 	VMOVDQU      vector0<>+0(SB), Y15
-	VPAND        Y15, Y4, Y14
-	VPMULUDQ     vector1<>+0(SB), Y13, Y13
-	VPADDQ       Y13, Y14, Y13
-	VPSRLQ       $0x33, Y4, Y4
-	VPAND        Y15, Y5, Y14
-	VPADDQ       Y4, Y14, Y4
-	VPSRLQ       $0x33, Y5, Y5
-	VPAND        Y15, Y7, Y14
-	VPADDQ       Y5, Y14, Y5
+	VPAND        Y15, Y7, Y9
+	VPMULUDQ     vector1<>+0(SB), Y14, Y14
+	VPADDQ       Y14, Y9, Y9
 	VPSRLQ       $0x33, Y7, Y7
 	VPAND        Y15, Y10, Y14
 	VPADDQ       Y7, Y14, Y7
 	VPSRLQ       $0x33, Y10, Y10
-	VPAND        Y15, Y1, Y1
-	VPADDQ       Y10, Y1, Y1
-	VPERMQ       $0x1e, Y13, Y10
-	VPERMQ       $0x1e, Y4, Y14
-	VPERMQ       $0x1e, Y5, Y15
-	VPERMQ       $0x1e, Y7, Y0
-	VPERMQ       $0x1e, Y1, Y9
-	VMOVDQU      vector4<>+0(SB), Y2
-	VPOR         Y2, Y13, Y13
-	VSUBPD       Y2, Y13, Y13
-	VPOR         Y2, Y9, Y9
-	VSUBPD       Y2, Y9, Y9
-	VMOVDQU      Y8, Y12
-	VFMADD231PD  Y13, Y9, Y12
-	VSUBPD       Y11, Y12, Y6
-	VFNMADD231PD Y13, Y9, Y6
-	VPOR         Y2, Y4, Y4
-	VSUBPD       Y2, Y4, Y4
-	VPOR         Y2, Y0, Y0
-	VSUBPD       Y2, Y0, Y0
+	VPAND        Y15, Y12, Y14
+	VPADDQ       Y10, Y14, Y10
+	VPSRLQ       $0x33, Y12, Y12
+	VPAND        Y15, Y13, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPSRLQ       $0x33, Y13, Y13
+	VPAND        Y15, Y0, Y0
+	VPADDQ       Y13, Y0, Y0
+	VPERMQ       $0x1e, Y9, Y13
+	VPERMQ       $0x1e, Y7, Y14
+	VPERMQ       $0x1e, Y10, Y15
+	VPERMQ       $0x1e, Y12, Y4
+	VPERMQ       $0x1e, Y0, Y2
+	VMOVDQU      vector5<>+0(SB), Y1
+	VPOR         Y1, Y9, Y9
+	VSUBPD       Y1, Y9, Y9
+	VPOR         Y1, Y2, Y2
+	VSUBPD       Y1, Y2, Y2
+	VMOVDQU      Y5, 768(DX)
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y9, Y2, Y5
+	VSUBPD       Y11, Y5, Y6
+	VFNMADD231PD Y9, Y2, Y6
+	VPOR         Y1, Y7, Y7
+	VSUBPD       Y1, Y7, Y7
+	VPOR         Y1, Y4, Y4
+	VSUBPD       Y1, Y4, Y4
 	VMOVDQU      Y8, Y3
-	VFMADD231PD  Y4, Y0, Y3
-	VMOVDQU      Y13, 800(DX)
-	VSUBPD       Y11, Y3, Y13
-	VFNMADD231PD Y4, Y0, Y13
-	VPADDQ       Y3, Y12, Y3
-	VPADDQ       Y13, Y6, Y6
-	VPOR         Y2, Y5, Y5
-	VSUBPD       Y2, Y5, Y5
-	VPOR         Y2, Y15, Y12
-	VSUBPD       Y2, Y12, Y12
-	VMOVDQU      Y8, Y13
-	VFMADD231PD  Y5, Y12, Y13
-	VSUBPD       Y11, Y13, Y15
-	VFNMADD231PD Y5, Y12, Y15
-	VPADDQ       Y13, Y3, Y3
-	VPADDQ       Y15, Y6, Y6
-	VPOR         Y2, Y7, Y7
-	VSUBPD       Y2, Y7, Y7
-	VPOR         Y2, Y14, Y13
-	VSUBPD       Y2, Y13, Y13
+	VFMADD231PD  Y7, Y4, Y3
+	VMOVDQU      Y9, 800(DX)
+	VSUBPD       Y11, Y3, Y9
+	VFNMADD231PD Y7, Y4, Y9
+	VPADDQ       Y3, Y5, Y3
+	VPADDQ       Y9, Y6, Y5
+	VPOR         Y1, Y10, Y6
+	VSUBPD       Y1, Y6, Y6
+	VPOR         Y1, Y15, Y9
+	VSUBPD       Y1, Y9, Y9
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y6, Y9, Y10
+	VSUBPD       Y11, Y10, Y15
+	VFNMADD231PD Y6, Y9, Y15
+	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y15, Y5, Y5
+	VPOR         Y1, Y12, Y10
+	VSUBPD       Y1, Y10, Y10
+	VPOR         Y1, Y14, Y12
+	VSUBPD       Y1, Y12, Y12
 	VMOVDQU      Y8, Y14
-	VFMADD231PD  Y7, Y13, Y14
+	VFMADD231PD  Y10, Y12, Y14
 	VSUBPD       Y11, Y14, Y15
-	VFNMADD231PD Y7, Y13, Y15
+	VFNMADD231PD Y10, Y12, Y15
 	VPADDQ       Y14, Y3, Y3
-	VPADDQ       Y15, Y6, Y6
-	VPOR         Y2, Y1, Y1
-	VSUBPD       Y2, Y1, Y1
-	VPOR         Y2, Y10, Y10
-	VSUBPD       Y2, Y10, Y10
+	VPADDQ       Y15, Y5, Y5
+	VPOR         Y1, Y0, Y0
+	VSUBPD       Y1, Y0, Y0
+	VPOR         Y1, Y13, Y13
+	VSUBPD       Y1, Y13, Y13
 	VMOVDQU      Y8, Y14
-	VFMADD231PD  Y1, Y10, Y14
+	VFMADD231PD  Y0, Y13, Y14
 	VSUBPD       Y11, Y14, Y15
-	VFNMADD231PD Y1, Y10, Y15
+	VFNMADD231PD Y0, Y13, Y15
 	VPADDQ       Y14, Y3, Y3
-	VPADDQ       Y15, Y6, Y6
+	VPADDQ       Y15, Y5, Y5
 	VMOVDQU      Y8, Y14
-	VFMADD231PD  Y4, Y9, Y14
+	VFMADD231PD  Y7, Y2, Y14
 	VSUBPD       Y11, Y14, Y15
-	VFNMADD231PD Y4, Y9, Y15
-	VMOVDQU      Y8, Y2
-	VFMADD231PD  Y5, Y0, Y2
-	VMOVDQU      Y6, 832(DX)
-	VSUBPD       Y11, Y2, Y6
-	VFNMADD231PD Y5, Y0, Y6
-	VPADDQ       Y2, Y14, Y2
-	VPADDQ       Y6, Y15, Y6
+	VFNMADD231PD Y7, Y2, Y15
+	VMOVDQU      Y8, Y1
+	VFMADD231PD  Y6, Y4, Y1
+	VMOVDQU      Y5, 832(DX)
+	VSUBPD       Y11, Y1, Y5
+	VFNMADD231PD Y6, Y4, Y5
+	VPADDQ       Y1, Y14, Y1
+	VPADDQ       Y5, Y15, Y5
 	VMOVDQU      Y8, Y14
-	VFMADD231PD  Y7, Y12, Y14
+	VFMADD231PD  Y10, Y9, Y14
 	VSUBPD       Y11, Y14, Y15
-	VFNMADD231PD Y7, Y12, Y15
-	VPADDQ       Y14, Y2, Y2
-	VPADDQ       Y15, Y6, Y6
+	VFNMADD231PD Y10, Y9, Y15
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       Y15, Y5, Y5
 	VMOVDQU      Y8, Y14
-	VFMADD231PD  Y1, Y13, Y14
+	VFMADD231PD  Y0, Y12, Y14
 	VSUBPD       Y11, Y14, Y15
-	VFNMADD231PD Y1, Y13, Y15
-	VPADDQ       Y14, Y2, Y2
-	VPADDQ       Y15, Y6, Y6
-	VPSUBQ       Y6, Y3, Y3
-	VPADDQ       Y3, Y3, Y6
+	VFNMADD231PD Y0, Y12, Y15
+	VPADDQ       Y14, Y1, Y1
+	VPADDQ       Y15, Y5, Y5
+	VPSUBQ       Y5, Y3, Y3
+	VPADDQ       Y3, Y3, Y5
 	VPSLLQ       $0x04, Y3, Y14
-	VPADDQ       Y6, Y3, Y3
+	VPADDQ       Y5, Y3, Y3
 	VPADDQ       Y14, Y3, Y3
-	VMOVDQU      Y8, Y6
-	VFMADD231PD  Y5, Y9, Y6
-	VSUBPD       Y11, Y6, Y14
-	VFNMADD231PD Y5, Y9, Y14
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y6, Y2, Y5
+	VSUBPD       Y11, Y5, Y14
+	VFNMADD231PD Y6, Y2, Y14
 	VMOVDQU      Y8, Y15
-	VFMADD231PD  Y7, Y0, Y15
+	VFMADD231PD  Y10, Y4, Y15
 	VMOVDQU      Y3, 864(DX)
 	VSUBPD       Y11, Y15, Y3
-	VFNMADD231PD Y7, Y0, Y3
-	VPADDQ       Y15, Y6, Y6
+	VFNMADD231PD Y10, Y4, Y3
+	VPADDQ       Y15, Y5, Y5
 	VPADDQ       Y3, Y14, Y3
 	VMOVDQU      Y8, Y14
-	VFMADD231PD  Y1, Y12, Y14
+	VFMADD231PD  Y0, Y9, Y14
 	VSUBPD       Y11, Y14, Y15
-	VFNMADD231PD Y1, Y12, Y15
-	VPADDQ       Y14, Y6, Y6
+	VFNMADD231PD Y0, Y9, Y15
+	VPADDQ       Y14, Y5, Y5
 	VPADDQ       Y15, Y3, Y3
-	VPSUBQ       Y3, Y2, Y2
-	VPADDQ       Y2, Y2, Y3
-	VPSLLQ       $0x04, Y2, Y14
-	VPADDQ       Y3, Y2, Y2
-	VPADDQ       Y14, Y2, Y2
-	VMOVDQU      Y8, Y3
-	VFMADD231PD  Y7, Y9, Y3
-	VSUBPD       Y11, Y3, Y14
-	VFNMADD231PD Y7, Y9, Y14
-	VMOVDQU      Y8, Y15
-	VFMADD231PD  Y1, Y0, Y15
-	VMOVDQU      Y2, 896(DX)
-	VSUBPD       Y11, Y15, Y2
-	VFNMADD231PD Y1, Y0, Y2
-	VPADDQ       Y15, Y3, Y3
-	VPADDQ       Y2, Y14, Y2
-	VPSUBQ       Y2, Y6, Y2
-	VPADDQ       Y2, Y2, Y6
-	VPSLLQ       $0x04, Y2, Y14
-	VPADDQ       Y6, Y2, Y2
-	VPADDQ       Y14, Y2, Y2
-	VMOVDQU      Y8, Y6
-	VFMADD231PD  Y1, Y9, Y6
-	VSUBPD       Y11, Y6, Y14
-	VFNMADD231PD Y1, Y9, Y14
-	VPSUBQ       Y14, Y3, Y1
+	VPSUBQ       Y3, Y1, Y1
 	VPADDQ       Y1, Y1, Y3
-	VPSLLQ       $0x04, Y1, Y9
-	VPADDQ       Y3, Y1, Y1
-	VPADDQ       Y9, Y1, Y1
-	VPADDQ       Y6, Y6, Y3
-	VPSLLQ       $0x04, Y6, Y9
-	VPADDQ       Y3, Y6, Y3
-	VPADDQ       Y9, Y3, Y3
-	VMOVDQU      800(DX), Y6
-	VMOVDQU      Y8, Y9
-	VFMADD231PD  Y6, Y0, Y9
-	VSUBPD       Y11, Y9, Y14
-	VFNMADD231PD Y6, Y0, Y14
-	VMOVDQU      Y8, Y0
-	VFMADD231PD  Y4, Y12, Y0
-	VSUBPD       Y11, Y0, Y15
-	VFNMADD231PD Y4, Y12, Y15
-	VPADDQ       Y0, Y9, Y0
-	VPADDQ       Y15, Y14, Y9
-	VMOVDQU      Y8, Y14
-	VFMADD231PD  Y5, Y13, Y14
-	VSUBPD       Y11, Y14, Y15
-	VFNMADD231PD Y5, Y13, Y15
-	VPADDQ       Y14, Y0, Y0
-	VPADDQ       Y15, Y9, Y9
-	VMOVDQU      Y8, Y14
-	VFMADD231PD  Y7, Y10, Y14
-	VSUBPD       Y11, Y14, Y15
-	VFNMADD231PD Y7, Y10, Y15
-	VPADDQ       Y14, Y0, Y0
-	VPADDQ       Y15, Y9, Y7
-	VPSUBQ       832(DX), Y0, Y0
-	VPADDQ       Y0, Y3, Y0
-	VMOVDQU      Y8, Y3
-	VFMADD231PD  Y6, Y12, Y3
-	VSUBPD       Y11, Y3, Y9
-	VFNMADD231PD Y6, Y12, Y9
-	VMOVDQU      Y8, Y12
-	VFMADD231PD  Y4, Y13, Y12
-	VSUBPD       Y11, Y12, Y14
-	VFNMADD231PD Y4, Y13, Y14
-	VPADDQ       Y12, Y3, Y3
-	VPADDQ       Y14, Y9, Y9
-	VMOVDQU      Y8, Y12
-	VFMADD231PD  Y5, Y10, Y12
-	VSUBPD       Y11, Y12, Y14
-	VFNMADD231PD Y5, Y10, Y14
-	VPADDQ       Y12, Y3, Y3
-	VPADDQ       Y14, Y9, Y5
-	VPSUBQ       Y7, Y3, Y3
-	VPADDQ       Y3, Y1, Y1
-	VMOVDQU      Y8, Y3
-	VFMADD231PD  Y6, Y13, Y3
-	VSUBPD       Y11, Y3, Y7
-	VFNMADD231PD Y6, Y13, Y7
-	VMOVDQU      Y8, Y9
-	VFMADD231PD  Y4, Y10, Y9
-	VSUBPD       Y11, Y9, Y12
-	VFNMADD231PD Y4, Y10, Y12
-	VPADDQ       Y9, Y3, Y3
-	VPADDQ       Y12, Y7, Y4
-	VPSUBQ       Y5, Y3, Y3
-	VPADDQ       Y3, Y2, Y2
-	VMOVDQU      Y8, Y3
-	VFMADD231PD  Y6, Y10, Y3
-	VSUBPD       Y11, Y3, Y5
-	VFNMADD231PD Y6, Y10, Y5
-	VPSUBQ       Y4, Y3, Y3
-	VPADDQ       896(DX), Y3, Y3
-	VMOVDQU      vector15<>+0(SB), Y4
-	VPSUBQ       Y5, Y4, Y5
-	VPADDQ       864(DX), Y5, Y5
-	VMOVDQU      vector16<>+0(SB), Y6
-	VPADDQ       Y6, Y5, Y5
-	VMOVDQU      Y5, (DX)(AX*8)
-	VMOVDQU      vector42<>+0(SB), Y5
-	VPADDQ       Y5, Y3, Y3
-	VMOVDQU      Y3, 64(DX)(AX*8)
-	VMOVDQU      vector18<>+0(SB), Y3
-	VPADDQ       Y3, Y2, Y2
-	VMOVDQU      Y2, 128(DX)(AX*8)
-	VMOVDQU      vector19<>+0(SB), Y2
-	VPADDQ       Y2, Y1, Y1
-	VMOVDQU      Y1, 192(DX)(AX*8)
-	VMOVDQU      vector20<>+0(SB), Y1
-	VPADDQ       Y1, Y0, Y0
-	VMOVDQU      Y0, 256(DX)(AX*8)
-	VPADDQ       768(DX), Y6, Y0
-	VMOVDQU      736(DX), Y7
-	VPADDQ       vector17<>+0(SB), Y7, Y7
-	VPADDQ       640(DX), Y3, Y9
-	VPADDQ       704(DX), Y2, Y10
-	VPADDQ       672(DX), Y1, Y12
-	VMOVDQU      vector67<>+0(SB), Y13
-	VPSLLVQ      Y13, Y0, Y14
-	VMOVDQU      vector68<>+0(SB), Y15
-	VPXOR        Y15, Y14, Y14
-	VPSUBQ       Y15, Y14, Y14
-	VPERMQ       $0x55, Y0, Y1
-	VPERMQ       $0xff, Y0, Y0
-	VMOVDQU      vector70<>+0(SB), Y2
-	VPXOR        Y2, Y0, Y0
-	VPSUBQ       Y2, Y0, Y0
-	VPADDQ       vector69<>+0(SB), Y14, Y14
-	VPADDQ       Y1, Y14, Y1
-	VPADDQ       Y0, Y1, Y0
-	VPSLLVQ      Y13, Y7, Y1
-	VPXOR        Y15, Y1, Y1
-	VPSUBQ       Y15, Y1, Y1
-	VPERMQ       $0x55, Y7, Y14
-	VPERMQ       $0xff, Y7, Y7
-	VPXOR        Y2, Y7, Y7
-	VPSUBQ       Y2, Y7, Y7
-	VMOVDQU      vector71<>+0(SB), Y3
+	VPSLLQ       $0x04, Y1, Y14
 	VPADDQ       Y3, Y1, Y1
 	VPADDQ       Y14, Y1, Y1
-	VPADDQ       Y7, Y1, Y1
-	VPSLLVQ      Y13, Y9, Y7
-	VPXOR        Y15, Y7, Y7
-	VPSUBQ       Y15, Y7, Y7
-	VPERMQ       $0x55, Y9, Y14
+	VMOVDQU      Y8, Y3
+	VFMADD231PD  Y10, Y2, Y3
+	VSUBPD       Y11, Y3, Y14
+	VFNMADD231PD Y10, Y2, Y14
+	VMOVDQU      Y8, Y15
+	VFMADD231PD  Y0, Y4, Y15
+	VMOVDQU      Y1, 896(DX)
+	VSUBPD       Y11, Y15, Y1
+	VFNMADD231PD Y0, Y4, Y1
+	VPADDQ       Y15, Y3, Y3
+	VPADDQ       Y1, Y14, Y1
+	VPSUBQ       Y1, Y5, Y1
+	VPADDQ       Y1, Y1, Y5
+	VPSLLQ       $0x04, Y1, Y14
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y14, Y1, Y1
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y0, Y2, Y5
+	VSUBPD       Y11, Y5, Y14
+	VFNMADD231PD Y0, Y2, Y14
+	VPSUBQ       Y14, Y3, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPADDQ       Y3, Y0, Y0
+	VPADDQ       Y5, Y5, Y2
+	VPSLLQ       $0x04, Y5, Y3
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       Y3, Y2, Y2
+	VMOVDQU      800(DX), Y3
+	VMOVDQU      Y8, Y5
+	VFMADD231PD  Y3, Y4, Y5
+	VSUBPD       Y11, Y5, Y14
+	VFNMADD231PD Y3, Y4, Y14
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y7, Y9, Y4
+	VSUBPD       Y11, Y4, Y15
+	VFNMADD231PD Y7, Y9, Y15
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       Y15, Y14, Y5
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y6, Y12, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y6, Y12, Y15
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y15, Y5, Y5
+	VMOVDQU      Y8, Y14
+	VFMADD231PD  Y10, Y13, Y14
+	VSUBPD       Y11, Y14, Y15
+	VFNMADD231PD Y10, Y13, Y15
+	VPADDQ       Y14, Y4, Y4
+	VPADDQ       Y15, Y5, Y5
+	VPSUBQ       832(DX), Y4, Y4
+	VPADDQ       Y4, Y2, Y2
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y3, Y9, Y4
+	VSUBPD       Y11, Y4, Y10
+	VFNMADD231PD Y3, Y9, Y10
+	VMOVDQU      Y8, Y9
+	VFMADD231PD  Y7, Y12, Y9
+	VSUBPD       Y11, Y9, Y14
+	VFNMADD231PD Y7, Y12, Y14
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y14, Y10, Y9
+	VMOVDQU      Y8, Y10
+	VFMADD231PD  Y6, Y13, Y10
+	VSUBPD       Y11, Y10, Y14
+	VFNMADD231PD Y6, Y13, Y14
+	VPADDQ       Y10, Y4, Y4
+	VPADDQ       Y14, Y9, Y6
+	VPSUBQ       Y5, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y3, Y12, Y4
+	VSUBPD       Y11, Y4, Y5
+	VFNMADD231PD Y3, Y12, Y5
+	VMOVDQU      Y8, Y9
+	VFMADD231PD  Y7, Y13, Y9
+	VSUBPD       Y11, Y9, Y10
+	VFNMADD231PD Y7, Y13, Y10
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y10, Y5, Y5
+	VPSUBQ       Y6, Y4, Y4
+	VPADDQ       Y4, Y1, Y1
+	VMOVDQU      Y8, Y4
+	VFMADD231PD  Y3, Y13, Y4
+	VSUBPD       Y11, Y4, Y6
+	VFNMADD231PD Y3, Y13, Y6
+	VPSUBQ       Y5, Y4, Y3
+	VPADDQ       896(DX), Y3, Y3
+	VMOVDQU      vector16<>+0(SB), Y4
+	VPSUBQ       Y6, Y4, Y5
+	VPADDQ       864(DX), Y5, Y5
+	VMOVDQU      vector18<>+0(SB), Y6
+	VPADDQ       768(DX), Y6, Y7
+	VMOVDQU      736(DX), Y9
+	VPADDQ       vector19<>+0(SB), Y9, Y9
+	VMOVDQU      vector20<>+0(SB), Y10
+	VPADDQ       704(DX), Y10, Y12
+	VMOVDQU      vector21<>+0(SB), Y13
+	VPADDQ       640(DX), Y13, Y14
+	VMOVDQU      vector17<>+0(SB), Y15
+	VMOVDQU      Y2, 640(DX)
+	VPADDQ       672(DX), Y15, Y2
+	VMOVDQU      vector67<>+0(SB), Y15
+	VMOVDQU      Y0, 672(DX)
+	VPSLLVQ      Y15, Y7, Y0
+	VMOVDQU      vector68<>+0(SB), Y13
+	VPXOR        Y13, Y0, Y0
+	VPSUBQ       Y13, Y0, Y0
+	VMOVDQU      Y1, 704(DX)
+	VPERMQ       $0x55, Y7, Y1
+	VPERMQ       $0xff, Y7, Y7
+	VMOVDQU      vector70<>+0(SB), Y10
+	VPXOR        Y10, Y7, Y7
+	VPSUBQ       Y10, Y7, Y7
+	VPADDQ       vector69<>+0(SB), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VPADDQ       Y7, Y0, Y0
+	VPSLLVQ      Y15, Y9, Y1
+	VPXOR        Y13, Y1, Y1
+	VPSUBQ       Y13, Y1, Y1
+	VPERMQ       $0x55, Y9, Y7
 	VPERMQ       $0xff, Y9, Y9
-	VPXOR        Y2, Y9, Y9
-	VPSUBQ       Y2, Y9, Y9
-	VPADDQ       Y3, Y7, Y7
-	VPADDQ       Y14, Y7, Y7
-	VPADDQ       Y9, Y7, Y7
-	VPSLLVQ      Y13, Y10, Y9
-	VPXOR        Y15, Y9, Y9
-	VPSUBQ       Y15, Y9, Y9
-	VPERMQ       $0x55, Y10, Y14
-	VPERMQ       $0xff, Y10, Y10
-	VPXOR        Y2, Y10, Y10
-	VPSUBQ       Y2, Y10, Y10
-	VPADDQ       Y3, Y9, Y9
-	VPADDQ       Y14, Y9, Y9
-	VPADDQ       Y10, Y9, Y9
-	VPSLLVQ      Y13, Y12, Y10
-	VPXOR        Y15, Y10, Y10
-	VPSUBQ       Y15, Y10, Y10
-	VPERMQ       $0x55, Y12, Y13
+	VPXOR        Y10, Y9, Y9
+	VPSUBQ       Y10, Y9, Y9
+	VMOVDQU      Y3, 736(DX)
+	VMOVDQU      vector71<>+0(SB), Y3
+	VPADDQ       Y3, Y1, Y1
+	VPADDQ       Y7, Y1, Y1
+	VPADDQ       Y9, Y1, Y1
+	VPSLLVQ      Y15, Y12, Y7
+	VPXOR        Y13, Y7, Y7
+	VPSUBQ       Y13, Y7, Y7
+	VPERMQ       $0x55, Y12, Y9
 	VPERMQ       $0xff, Y12, Y12
-	VPXOR        Y2, Y12, Y12
-	VPSUBQ       Y2, Y12, Y2
-	VPADDQ       Y3, Y10, Y3
+	VPXOR        Y10, Y12, Y12
+	VPSUBQ       Y10, Y12, Y12
+	VPADDQ       Y3, Y7, Y7
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y12, Y7, Y7
+	VPSLLVQ      Y15, Y14, Y9
+	VPXOR        Y13, Y9, Y9
+	VPSUBQ       Y13, Y9, Y9
+	VPERMQ       $0x55, Y14, Y12
+	VPERMQ       $0xff, Y14, Y14
+	VPXOR        Y10, Y14, Y14
+	VPSUBQ       Y10, Y14, Y14
+	VPADDQ       Y3, Y9, Y9
+	VPADDQ       Y12, Y9, Y9
+	VPADDQ       Y14, Y9, Y9
+	VPSLLVQ      Y15, Y2, Y12
+	VPXOR        Y13, Y12, Y12
+	VPSUBQ       Y13, Y12, Y12
+	VPERMQ       $0x55, Y2, Y13
+	VPERMQ       $0xff, Y2, Y2
+	VPXOR        Y10, Y2, Y2
+	VPSUBQ       Y10, Y2, Y2
+	VPADDQ       Y3, Y12, Y3
 	VPADDQ       Y13, Y3, Y3
 	VPADDQ       Y2, Y3, Y2
 	VPSRLQ       $0x33, Y2, Y3
@@ -11968,11 +11758,12 @@ loop4:
 	VPERMQ       $0x1e, Y1, Y12
 	VPERMQ       $0x1e, Y7, Y13
 	VPERMQ       $0x1e, Y2, Y14
-	VMOVDQU      vector4<>+0(SB), Y15
+	VMOVDQU      vector5<>+0(SB), Y15
 	VPOR         Y15, Y3, Y3
 	VSUBPD       Y15, Y3, Y3
 	VPOR         Y15, Y14, Y14
 	VSUBPD       Y15, Y14, Y14
+	VMOVDQU      Y5, 768(DX)
 	VMOVDQU      Y8, Y5
 	VFMADD231PD  Y3, Y14, Y5
 	VSUBPD       Y11, Y5, Y6
@@ -11983,7 +11774,7 @@ loop4:
 	VSUBPD       Y15, Y13, Y13
 	VMOVDQU      Y8, Y4
 	VFMADD231PD  Y0, Y13, Y4
-	VMOVDQU      Y3, 672(DX)
+	VMOVDQU      Y3, 864(DX)
 	VSUBPD       Y11, Y4, Y3
 	VFNMADD231PD Y0, Y13, Y3
 	VPADDQ       Y4, Y5, Y4
@@ -12024,7 +11815,7 @@ loop4:
 	VFNMADD231PD Y0, Y14, Y12
 	VMOVDQU      Y8, Y15
 	VFMADD231PD  Y1, Y13, Y15
-	VMOVDQU      Y3, 704(DX)
+	VMOVDQU      Y3, 896(DX)
 	VSUBPD       Y11, Y15, Y3
 	VFNMADD231PD Y1, Y13, Y3
 	VPADDQ       Y15, Y10, Y10
@@ -12052,7 +11843,7 @@ loop4:
 	VFNMADD231PD Y1, Y14, Y12
 	VMOVDQU      Y8, Y15
 	VFMADD231PD  Y6, Y13, Y15
-	VMOVDQU      Y3, 640(DX)
+	VMOVDQU      Y3, 800(DX)
 	VSUBPD       Y11, Y15, Y3
 	VFNMADD231PD Y6, Y13, Y3
 	VPADDQ       Y15, Y4, Y4
@@ -12074,7 +11865,7 @@ loop4:
 	VFNMADD231PD Y6, Y14, Y12
 	VMOVDQU      Y8, Y15
 	VFMADD231PD  Y2, Y13, Y15
-	VMOVDQU      Y3, 736(DX)
+	VMOVDQU      Y3, 832(DX)
 	VSUBPD       Y11, Y15, Y3
 	VFNMADD231PD Y2, Y13, Y3
 	VPADDQ       Y15, Y10, Y10
@@ -12097,7 +11888,7 @@ loop4:
 	VPSLLQ       $0x04, Y4, Y12
 	VPADDQ       Y10, Y4, Y4
 	VPADDQ       Y12, Y4, Y4
-	VMOVDQU      672(DX), Y10
+	VMOVDQU      864(DX), Y10
 	VMOVDQU      Y8, Y12
 	VFMADD231PD  Y10, Y13, Y12
 	VSUBPD       Y11, Y12, Y14
@@ -12120,7 +11911,7 @@ loop4:
 	VFNMADD231PD Y6, Y9, Y15
 	VPADDQ       Y14, Y12, Y6
 	VPADDQ       Y15, Y13, Y12
-	VPSUBQ       704(DX), Y6, Y6
+	VPSUBQ       896(DX), Y6, Y6
 	VPADDQ       Y6, Y4, Y4
 	VMOVDQU      Y8, Y6
 	VFMADD231PD  Y10, Y5, Y6
@@ -12156,19 +11947,34 @@ loop4:
 	VSUBPD       Y11, Y8, Y3
 	VFNMADD231PD Y10, Y9, Y3
 	VPSUBQ       Y2, Y8, Y2
-	VPADDQ       736(DX), Y2, Y2
-	VMOVDQU      vector15<>+0(SB), Y5
+	VPADDQ       832(DX), Y2, Y2
+	VMOVDQU      vector16<>+0(SB), Y5
 	VPSUBQ       Y3, Y5, Y3
-	VPADDQ       640(DX), Y3, Y3
-	VPADDQ       vector16<>+0(SB), Y3, Y3
+	VPADDQ       800(DX), Y3, Y3
+	VMOVDQU      vector18<>+0(SB), Y5
+	VPADDQ       768(DX), Y5, Y6
+	VMOVDQU      Y6, (DX)(AX*8)
+	VMOVDQU      vector43<>+0(SB), Y6
+	VPADDQ       736(DX), Y6, Y7
+	VMOVDQU      Y7, 64(DX)(AX*8)
+	VMOVDQU      vector20<>+0(SB), Y7
+	VPADDQ       704(DX), Y7, Y8
+	VMOVDQU      Y8, 128(DX)(AX*8)
+	VMOVDQU      vector21<>+0(SB), Y8
+	VPADDQ       672(DX), Y8, Y9
+	VMOVDQU      Y9, 192(DX)(AX*8)
+	VMOVDQU      vector17<>+0(SB), Y9
+	VPADDQ       640(DX), Y9, Y10
+	VMOVDQU      Y10, 256(DX)(AX*8)
+	VPADDQ       Y5, Y3, Y3
 	VMOVDQU      Y3, 320(DX)(AX*8)
-	VPADDQ       vector42<>+0(SB), Y2, Y2
+	VPADDQ       Y6, Y2, Y2
 	VMOVDQU      Y2, 384(DX)(AX*8)
-	VPADDQ       vector18<>+0(SB), Y0, Y0
+	VPADDQ       Y7, Y0, Y0
 	VMOVDQU      Y0, 448(DX)(AX*8)
-	VPADDQ       vector19<>+0(SB), Y1, Y0
+	VPADDQ       Y8, Y1, Y0
 	VMOVDQU      Y0, 512(DX)(AX*8)
-	VPADDQ       vector20<>+0(SB), Y4, Y0
+	VPADDQ       Y9, Y4, Y0
 	VMOVDQU      Y0, 576(DX)(AX*8)
 	XORQ         $0x04, AX
 	JNE          loop4
@@ -12237,7 +12043,7 @@ loop5:
 	RET
 
 // func addNarrow1(points *[5][8]uint64, addends *[4]*[5][8]uint64)
-// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+// Requires: AVX, AVX2, AVX512F
 TEXT ·addNarrow1(SB), $192-16
 	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE         avx2
@@ -12258,298 +12064,304 @@ TEXT ·addNarrow1(SB), $192-16
 	VMOVDQU64   256(DX), Z4
 	VMOVDQU64   256(CX), K1, Z4
 	VMOVDQU64   (AX), Z5
-	VMOVDQU64   64(AX), Z6
-	VMOVDQU64   128(AX), Z7
-	VMOVDQU64   192(AX), Z8
-	VMOVDQU64   256(AX), Z9
-	VPERMQ      $0xe1, Z5, Z10
-	VPMULLQ     vector72<>+0(SB), Z5, Z5
-	VPADDQ      vector2<>+0(SB), Z10, Z10
-	VPADDQ      Z5, Z10, Z5
-	VPERMQ      $0xe1, Z6, Z10
-	VPMULLQ     vector72<>+0(SB), Z6, Z6
-	VPADDQ      vector3<>+0(SB), Z10, Z10
-	VPADDQ      Z6, Z10, Z6
-	VPERMQ      $0xe1, Z7, Z10
-	VPMULLQ     vector72<>+0(SB), Z7, Z7
-	VPADDQ      vector3<>+0(SB), Z10, Z10
-	VPADDQ      Z7, Z10, Z7
-	VPERMQ      $0xe1, Z8, Z10
-	VPMULLQ     vector72<>+0(SB), Z8, Z8
-	VPADDQ      vector3<>+0(SB), Z10, Z10
-	VPADDQ      Z8, Z10, Z8
-	VPERMQ      $0xe1, Z9, Z10
-	VPMULLQ     vector72<>+0(SB), Z9, Z9
-	VPADDQ      vector3<>+0(SB), Z10, Z10
-	VPADDQ      Z9, Z10, Z9
-	VPSRLQ      $0x33, Z9, Z10
-	VPANDQ      vector0<>+0(SB), Z5, Z11
-	VPMADD52LUQ vector1<>+0(SB), Z10, Z11
-	VPSRLQ      $0x33, Z5, Z5
-	VPANDQ      vector0<>+0(SB), Z6, Z10
-	VPADDQ      Z5, Z10, Z5
-	VPSRLQ      $0x33, Z6, Z6
-	VPANDQ      vector0<>+0(SB), Z7, Z10
-	VPADDQ      Z6, Z10, Z6
-	VPSRLQ      $0x33, Z7, Z7
-	VPANDQ      vector0<>+0(SB), Z8, Z10
-	VPADDQ      Z7, Z10, Z7
-	VPSRLQ      $0x33, Z8, Z8
-	VPANDQ      vector0<>+0(SB), Z9, Z9
+	VPERMQ      $0xe1, Z5, Z6
+	VMOVDQU64   vector72<>+0(SB), Z7
+	VPMULLQ     Z7, Z5, Z5
+	VMOVDQU64   64(AX), Z8
+	VPERMQ      $0xe1, Z8, Z9
+	VPMULLQ     Z7, Z8, Z8
+	VMOVDQU64   128(AX), Z10
+	VPERMQ      $0xe1, Z10, Z11
+	VPMULLQ     Z7, Z10, Z10
+	VMOVDQU64   192(AX), Z12
+	VPERMQ      $0xe1, Z12, Z13
+	VPADDQ      vector3<>+0(SB), Z6, Z6
+	VMOVDQU64   vector2<>+0(SB), Z14
+	VPADDQ      Z14, Z9, Z9
+	VPMULLQ     Z7, Z12, Z12
+	VMOVDQU64   256(AX), Z15
+	VPERMQ      $0xe1, Z15, Z16
+	VPADDQ      Z14, Z11, Z11
+	VPADDQ      Z14, Z13, Z13
+	VPMULLQ     Z7, Z15, Z7
+	VPADDQ      Z5, Z6, Z5
+	VPADDQ      Z14, Z16, Z6
 	VPADDQ      Z8, Z9, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z11, Z4, Z9
-	VPMADD52HUQ Z5, Z3, Z9
-	VPMADD52HUQ Z6, Z2, Z9
-	VPMADD52HUQ Z7, Z1, Z9
-	VPMADD52HUQ Z8, Z0, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52LUQ Z5, Z4, Z10
-	VPMADD52LUQ Z6, Z3, Z10
-	VPMADD52LUQ Z7, Z2, Z10
-	VPMADD52LUQ Z8, Z1, Z10
-	VPADDQ      Z9, Z10, Z9
-	VPMULLQ     vector1<>+0(SB), Z9, Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z5, Z4, Z10
-	VPMADD52HUQ Z6, Z3, Z10
-	VPMADD52HUQ Z7, Z2, Z10
-	VPMADD52HUQ Z8, Z1, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z6, Z4, Z12
-	VPMADD52LUQ Z7, Z3, Z12
-	VPMADD52LUQ Z8, Z2, Z12
-	VPADDQ      Z10, Z12, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z6, Z4, Z12
-	VPMADD52HUQ Z7, Z3, Z12
-	VPMADD52HUQ Z8, Z2, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z7, Z4, Z13
-	VPMADD52LUQ Z8, Z3, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z7, Z4, Z13
-	VPMADD52HUQ Z8, Z3, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z8, Z4, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z8, Z4, Z14
+	VPADDQ      Z10, Z11, Z9
+	VPADDQ      Z12, Z13, Z10
+	VMOVDQU64   vector0<>+0(SB), Z11
+	VPANDQ      Z11, Z5, Z12
+	VPSRLQ      $0x33, Z5, Z5
+	VPADDQ      Z7, Z6, Z6
+	VPANDQ      Z11, Z8, Z7
+	VPSRLQ      $0x33, Z8, Z8
+	VPANDQ      Z11, Z9, Z13
+	VPSRLQ      $0x33, Z9, Z9
+	VPANDQ      Z11, Z10, Z14
+	VPSRLQ      $0x33, Z10, Z10
+	VPSRLQ      $0x33, Z6, Z15
+	VPADDQ      Z5, Z7, Z5
+	VPADDQ      Z8, Z13, Z7
+	VPANDQ      Z11, Z6, Z6
+	VPADDQ      Z9, Z14, Z8
+	VMOVDQU64   vector1<>+0(SB), Z9
+	VPMADD52LUQ Z9, Z15, Z12
+	VPADDQ      Z10, Z6, Z6
+	VMOVDQU64   vector4<>+0(SB), Z10
+	VMOVDQU64   Z10, Z13
+	VPMADD52LUQ Z5, Z4, Z13
+	VMOVDQU64   Z10, Z14
+	VPMADD52HUQ Z5, Z4, Z14
+	VMOVDQU64   Z10, Z15
+	VPMADD52LUQ Z7, Z4, Z15
+	VMOVDQU64   Z10, Z16
+	VPMADD52HUQ Z7, Z4, Z16
+	VMOVDQU64   Z10, Z17
+	VPMADD52LUQ Z8, Z4, Z17
+	VMOVDQU64   Z10, Z18
+	VPMADD52HUQ Z8, Z4, Z18
+	VMOVDQU64   Z10, Z19
+	VPMADD52LUQ Z6, Z4, Z19
+	VMOVDQU64   Z10, Z20
+	VPMADD52HUQ Z12, Z4, Z20
+	VPMADD52LUQ Z7, Z3, Z13
+	VPMADD52HUQ Z7, Z3, Z14
+	VPMADD52LUQ Z8, Z3, Z15
+	VPMADD52HUQ Z8, Z3, Z16
+	VPMADD52LUQ Z6, Z3, Z17
+	VPMADD52HUQ Z6, Z3, Z18
+	VMOVDQU64   Z10, Z21
+	VPMADD52HUQ Z6, Z4, Z21
+	VPMADD52HUQ Z5, Z3, Z20
+	VPMADD52LUQ Z8, Z2, Z13
+	VPMADD52HUQ Z8, Z2, Z14
+	VPMADD52LUQ Z6, Z2, Z15
+	VPMADD52HUQ Z6, Z2, Z16
+	VMOVDQU64   Z10, Z22
+	VPMADD52HUQ Z12, Z3, Z22
+	VPADDQ      Z18, Z18, Z18
+	VPADDQ      Z21, Z21, Z21
+	VMOVDQU64   Z10, Z23
+	VPMADD52LUQ Z12, Z4, Z23
+	VMOVDQU64   Z10, Z4
+	VPMADD52HUQ Z12, Z2, Z4
+	VPMADD52HUQ Z7, Z2, Z20
+	VPMADD52LUQ Z6, Z1, Z13
+	VPMADD52HUQ Z6, Z1, Z14
+	VPADDQ      Z18, Z19, Z18
+	VPMULLQ     Z9, Z21, Z19
+	VPADDQ      Z16, Z16, Z16
+	VPMADD52HUQ Z5, Z2, Z22
+	VMOVDQU64   Z10, Z21
+	VPMADD52LUQ Z12, Z3, Z21
+	VPMULLQ     Z9, Z18, Z18
+	VPMADD52LUQ Z5, Z3, Z23
+	VPMADD52HUQ Z8, Z1, Z20
+	VPADDQ      Z16, Z17, Z3
+	VPMADD52HUQ Z5, Z1, Z4
 	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z11, Z3, Z15
-	VPMADD52HUQ Z5, Z2, Z15
-	VPMADD52HUQ Z6, Z1, Z15
-	VPMADD52HUQ Z7, Z0, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z11, Z4, Z16
-	VPMADD52LUQ Z5, Z3, Z16
-	VPMADD52LUQ Z6, Z2, Z16
-	VPMADD52LUQ Z7, Z1, Z16
-	VPMADD52LUQ Z8, Z0, Z16
-	VPADDQ      Z15, Z16, Z4
-	VPADDQ      Z4, Z14, Z4
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z11, Z2, Z8
-	VPMADD52HUQ Z5, Z1, Z8
-	VPMADD52HUQ Z6, Z0, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z11, Z3, Z14
-	VPMADD52LUQ Z5, Z2, Z14
-	VPMADD52LUQ Z6, Z1, Z14
-	VPMADD52LUQ Z7, Z0, Z14
-	VPADDQ      Z8, Z14, Z3
-	VPADDQ      Z3, Z13, Z3
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z11, Z1, Z7
-	VPMADD52HUQ Z5, Z0, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z11, Z2, Z8
-	VPMADD52LUQ Z5, Z1, Z8
-	VPMADD52LUQ Z6, Z0, Z8
-	VPADDQ      Z7, Z8, Z2
-	VPADDQ      Z2, Z12, Z2
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52HUQ Z11, Z0, Z6
-	VPADDQ      Z6, Z6, Z6
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52LUQ Z11, Z1, Z7
-	VPMADD52LUQ Z5, Z0, Z7
-	VPADDQ      Z6, Z7, Z1
-	VPADDQ      Z1, Z10, Z1
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52LUQ Z11, Z0, Z5
-	VPADDQ      Z5, Z9, Z0
-	VPERMQ      $0x69, Z0, Z5
+	VMOVDQU64   Z10, Z16
+	VPMADD52HUQ Z12, Z1, Z16
+	VMOVDQU64   Z10, Z17
+	VPMADD52LUQ Z12, Z2, Z17
+	VPMULLQ     Z9, Z3, Z3
+	VPMADD52HUQ Z7, Z1, Z22
+	VPADDQ      Z14, Z15, Z14
+	VPMADD52LUQ Z7, Z2, Z23
+	VPMADD52LUQ Z5, Z2, Z21
+	VPMADD52HUQ Z6, Z0, Z20
+	VPMADD52HUQ Z7, Z0, Z4
+	VPMULLQ     Z9, Z14, Z2
+	VPMADD52HUQ Z5, Z0, Z16
+	VPMADD52HUQ Z8, Z0, Z22
+	VPMADD52LUQ Z5, Z1, Z17
+	VPMADD52LUQ Z8, Z1, Z23
+	VPMADD52LUQ Z7, Z1, Z21
+	VPADDQ      Z20, Z20, Z14
+	VPADDQ      Z4, Z4, Z4
+	VMOVDQU64   Z10, Z15
+	VPMADD52HUQ Z12, Z0, Z15
+	VMOVDQU64   Z10, Z20
+	VPMADD52LUQ Z12, Z1, Z20
+	VPADDQ      Z16, Z16, Z1
+	VMOVDQU64   Z10, Z16
+	VPMADD52LUQ Z12, Z0, Z16
+	VPADDQ      Z14, Z13, Z12
+	VPADDQ      Z22, Z22, Z13
+	VPMADD52LUQ Z7, Z0, Z17
+	VPMADD52LUQ Z6, Z0, Z23
+	VPMADD52LUQ Z8, Z0, Z21
+	VPMULLQ     Z9, Z12, Z6
+	VPADDQ      Z15, Z15, Z7
+	VPMADD52LUQ Z5, Z0, Z20
+	VPADDQ      Z1, Z17, Z0
+	VPADDQ      Z13, Z23, Z1
+	VPADDQ      Z4, Z21, Z4
+	VPADDQ      Z0, Z3, Z0
+	VPADDQ      Z7, Z20, Z3
+	VPADDQ      Z16, Z6, Z5
+	VPADDQ      Z1, Z19, Z1
+	VPADDQ      Z4, Z18, Z4
+	VPADDQ      Z3, Z2, Z2
+	VPERMQ      $0x69, Z5, Z3
+	VPERMQ      $0x3c, Z5, Z5
+	VPERMQ      $0x69, Z0, Z6
 	VPERMQ      $0x3c, Z0, Z0
-	VPMULLQ     vector73<>+0(SB), Z0, Z0
-	VPADDQ      vector43<>+0(SB), Z5, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPERMQ      $0x69, Z1, Z5
-	VPERMQ      $0x3c, Z1, Z1
-	VPMULLQ     vector73<>+0(SB), Z1, Z1
-	VPADDQ      vector44<>+0(SB), Z5, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPERMQ      $0x69, Z2, Z5
-	VPERMQ      $0x3c, Z2, Z2
-	VPMULLQ     vector73<>+0(SB), Z2, Z2
-	VPADDQ      vector44<>+0(SB), Z5, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPERMQ      $0x69, Z3, Z5
-	VPERMQ      $0x3c, Z3, Z3
-	VPMULLQ     vector73<>+0(SB), Z3, Z3
-	VPADDQ      vector44<>+0(SB), Z5, Z5
-	VPADDQ      Z3, Z5, Z3
-	VPERMQ      $0x69, Z4, Z5
+	VPERMQ      $0x69, Z4, Z7
 	VPERMQ      $0x3c, Z4, Z4
-	VPMULLQ     vector73<>+0(SB), Z4, Z4
-	VPADDQ      vector44<>+0(SB), Z5, Z5
-	VPADDQ      Z4, Z5, Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VPERMQ      $0x1e, Z6, Z4
-	VPERMQ      $0x1e, Z0, Z5
-	VPERMQ      $0x1e, Z1, Z7
-	VPERMQ      $0x1e, Z2, Z8
-	VPERMQ      $0x1e, Z3, Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z6, Z9, Z10
-	VPMADD52HUQ Z0, Z8, Z10
-	VPMADD52HUQ Z1, Z7, Z10
-	VPMADD52HUQ Z2, Z5, Z10
-	VPMADD52HUQ Z3, Z4, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z0, Z9, Z11
-	VPMADD52LUQ Z1, Z8, Z11
-	VPMADD52LUQ Z2, Z7, Z11
-	VPMADD52LUQ Z3, Z5, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z0, Z9, Z11
-	VPMADD52HUQ Z1, Z8, Z11
-	VPMADD52HUQ Z2, Z7, Z11
-	VPMADD52HUQ Z3, Z5, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z1, Z9, Z12
-	VPMADD52LUQ Z2, Z8, Z12
-	VPMADD52LUQ Z3, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z1, Z9, Z12
-	VPMADD52HUQ Z2, Z8, Z12
-	VPMADD52HUQ Z3, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z2, Z9, Z13
-	VPMADD52LUQ Z3, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z2, Z9, Z13
-	VPMADD52HUQ Z3, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z3, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z3, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z6, Z8, Z15
-	VPMADD52HUQ Z0, Z7, Z15
-	VPMADD52HUQ Z1, Z5, Z15
-	VPMADD52HUQ Z2, Z4, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z6, Z9, Z16
-	VPMADD52LUQ Z0, Z8, Z16
-	VPMADD52LUQ Z1, Z7, Z16
-	VPMADD52LUQ Z2, Z5, Z16
-	VPMADD52LUQ Z3, Z4, Z16
-	VPADDQ      Z15, Z16, Z3
-	VPADDQ      Z3, Z14, Z3
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z6, Z7, Z9
-	VPMADD52HUQ Z0, Z5, Z9
-	VPMADD52HUQ Z1, Z4, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z6, Z8, Z14
-	VPMADD52LUQ Z0, Z7, Z14
-	VPMADD52LUQ Z1, Z5, Z14
-	VPMADD52LUQ Z2, Z4, Z14
-	VPADDQ      Z9, Z14, Z2
+	VPERMQ      $0x69, Z1, Z8
+	VMOVDQU64   vector73<>+0(SB), Z12
+	VPMULLQ     Z12, Z5, Z5
+	VPADDQ      vector45<>+0(SB), Z3, Z3
+	VPERMQ      $0x69, Z2, Z13
+	VPERMQ      $0x3c, Z2, Z2
+	VPMULLQ     Z12, Z0, Z0
+	VMOVDQU64   vector44<>+0(SB), Z14
+	VPADDQ      Z14, Z6, Z6
+	VPMULLQ     Z12, Z4, Z4
+	VPADDQ      Z14, Z7, Z7
+	VPMULLQ     Z12, Z2, Z2
+	VPADDQ      Z14, Z13, Z13
+	VPERMQ      $0x3c, Z1, Z1
+	VPADDQ      Z14, Z8, Z8
+	VPADDQ      Z5, Z3, Z3
+	VPMULLQ     Z12, Z1, Z1
+	VPADDQ      Z0, Z6, Z0
+	VPADDQ      Z4, Z7, Z4
 	VPADDQ      Z2, Z13, Z2
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z6, Z5, Z8
-	VPMADD52HUQ Z0, Z4, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z6, Z7, Z9
-	VPMADD52LUQ Z0, Z5, Z9
-	VPMADD52LUQ Z1, Z4, Z9
-	VPADDQ      Z8, Z9, Z1
-	VPADDQ      Z1, Z12, Z1
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z6, Z4, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z6, Z5, Z8
-	VPMADD52LUQ Z0, Z4, Z8
-	VPADDQ      Z7, Z8, Z0
-	VPADDQ      Z0, Z11, Z0
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52LUQ Z6, Z4, Z5
-	VPADDQ      Z5, Z10, Z4
-	VPSRLQ      $0x33, Z3, Z5
-	VPANDQ      vector0<>+0(SB), Z4, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z4, Z4
-	VPANDQ      vector0<>+0(SB), Z0, Z5
-	VPADDQ      Z4, Z5, Z4
+	VPANDQ      Z11, Z3, Z5
+	VPSRLQ      $0x33, Z3, Z3
+	VPANDQ      Z11, Z0, Z6
 	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
+	VPANDQ      Z11, Z4, Z7
+	VPSRLQ      $0x33, Z4, Z4
+	VPADDQ      Z1, Z8, Z1
+	VPANDQ      Z11, Z2, Z8
 	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z3
-	VPADDQ      Z2, Z3, Z2
-	VMOVDQU64   Z6, (AX)
-	VMOVDQU64   Z4, 64(AX)
-	VMOVDQU64   Z0, 128(AX)
+	VPADDQ      Z0, Z7, Z0
+	VPSRLQ      $0x33, Z1, Z7
+	VPADDQ      Z3, Z8, Z3
+	VPADDQ      Z2, Z6, Z2
+	VPANDQ      Z11, Z1, Z1
+	VPERMQ      $0x1e, Z0, Z6
+	VPMADD52LUQ Z9, Z7, Z5
+	VPADDQ      Z4, Z1, Z1
+	VPERMQ      $0x1e, Z3, Z4
+	VPERMQ      $0x1e, Z2, Z7
+	VPERMQ      $0x1e, Z1, Z8
+	VPERMQ      $0x1e, Z5, Z12
+	VMOVDQU64   Z10, Z13
+	VPMADD52HUQ Z5, Z8, Z13
+	VMOVDQU64   Z10, Z14
+	VPMADD52LUQ Z3, Z8, Z14
+	VMOVDQU64   Z10, Z15
+	VPMADD52HUQ Z3, Z8, Z15
+	VMOVDQU64   Z10, Z16
+	VPMADD52LUQ Z2, Z8, Z16
+	VMOVDQU64   Z10, Z17
+	VPMADD52HUQ Z2, Z8, Z17
+	VMOVDQU64   Z10, Z18
+	VPMADD52LUQ Z0, Z8, Z18
+	VMOVDQU64   Z10, Z19
+	VPMADD52HUQ Z0, Z8, Z19
+	VMOVDQU64   Z10, Z20
+	VPMADD52LUQ Z1, Z8, Z20
+	VPMADD52HUQ Z3, Z6, Z13
+	VPMADD52LUQ Z2, Z6, Z14
+	VPMADD52HUQ Z2, Z6, Z15
+	VPMADD52LUQ Z0, Z6, Z16
+	VPMADD52HUQ Z0, Z6, Z17
+	VPMADD52LUQ Z1, Z6, Z18
+	VPMADD52HUQ Z1, Z6, Z19
+	VMOVDQU64   Z10, Z21
+	VPMADD52HUQ Z1, Z8, Z21
+	VPMADD52HUQ Z2, Z7, Z13
+	VPMADD52LUQ Z0, Z7, Z14
+	VPMADD52HUQ Z0, Z7, Z15
+	VPMADD52LUQ Z1, Z7, Z16
+	VPMADD52HUQ Z1, Z7, Z17
+	VMOVDQU64   Z10, Z22
+	VPMADD52HUQ Z5, Z6, Z22
+	VPADDQ      Z19, Z19, Z19
+	VPADDQ      Z21, Z21, Z21
+	VMOVDQU64   Z10, Z23
+	VPMADD52LUQ Z5, Z8, Z23
+	VMOVDQU64   Z10, Z8
+	VPMADD52HUQ Z5, Z7, Z8
+	VPMADD52HUQ Z0, Z4, Z13
+	VPMADD52LUQ Z1, Z4, Z14
+	VPMADD52HUQ Z1, Z4, Z15
+	VPADDQ      Z19, Z20, Z19
+	VPMULLQ     Z9, Z21, Z20
+	VPADDQ      Z17, Z17, Z17
+	VPMADD52HUQ Z3, Z7, Z22
+	VMOVDQU64   Z10, Z21
+	VPMADD52LUQ Z5, Z6, Z21
+	VPMULLQ     Z9, Z19, Z19
+	VPMADD52LUQ Z3, Z6, Z23
+	VPMADD52HUQ Z1, Z12, Z13
+	VPADDQ      Z17, Z18, Z6
+	VPMADD52HUQ Z3, Z4, Z8
+	VPADDQ      Z15, Z15, Z15
+	VMOVDQU64   Z10, Z17
+	VPMADD52HUQ Z5, Z4, Z17
+	VMOVDQU64   Z10, Z18
+	VPMADD52LUQ Z5, Z7, Z18
+	VPMULLQ     Z9, Z6, Z6
+	VPMADD52HUQ Z2, Z4, Z22
+	VPADDQ      Z15, Z16, Z15
+	VPMADD52LUQ Z2, Z7, Z23
+	VPMADD52LUQ Z3, Z7, Z21
+	VPADDQ      Z13, Z13, Z7
+	VPMADD52HUQ Z2, Z12, Z8
+	VMOVDQU64   Z10, Z13
+	VPMADD52HUQ Z5, Z12, Z13
+	VPMULLQ     Z9, Z15, Z15
+	VPMADD52HUQ Z3, Z12, Z17
+	VPADDQ      Z7, Z14, Z7
+	VPMADD52HUQ Z0, Z12, Z22
+	VPMADD52LUQ Z3, Z4, Z18
+	VPMADD52LUQ Z0, Z4, Z23
+	VPMADD52LUQ Z2, Z4, Z21
+	VPMULLQ     Z9, Z7, Z7
+	VPADDQ      Z8, Z8, Z8
+	VPADDQ      Z13, Z13, Z13
+	VMOVDQU64   Z10, Z14
+	VPMADD52LUQ Z5, Z4, Z14
+	VPADDQ      Z17, Z17, Z4
+	VPMADD52LUQ Z5, Z12, Z10
+	VPADDQ      Z22, Z22, Z5
+	VPMADD52LUQ Z2, Z12, Z18
+	VPMADD52LUQ Z1, Z12, Z23
+	VPMADD52LUQ Z0, Z12, Z21
+	VPMADD52LUQ Z3, Z12, Z14
+	VPADDQ      Z10, Z7, Z0
+	VPADDQ      Z4, Z18, Z1
+	VPADDQ      Z5, Z23, Z2
+	VPADDQ      Z8, Z21, Z3
+	VPANDQ      Z11, Z0, Z4
+	VPSRLQ      $0x33, Z0, Z0
+	VPADDQ      Z1, Z6, Z1
+	VPADDQ      Z13, Z14, Z5
+	VPADDQ      Z2, Z20, Z2
+	VPADDQ      Z3, Z19, Z3
+	VPADDQ      Z5, Z15, Z5
+	VPANDQ      Z11, Z1, Z6
+	VPSRLQ      $0x33, Z1, Z1
+	VPSRLQ      $0x33, Z2, Z7
+	VPANDQ      Z11, Z3, Z8
+	VPSRLQ      $0x33, Z3, Z3
+	VPANDQ      Z11, Z2, Z2
+	VPANDQ      Z11, Z5, Z10
+	VPSRLQ      $0x33, Z5, Z5
+	VPMADD52LUQ Z9, Z7, Z4
+	VPADDQ      Z1, Z8, Z1
+	VPADDQ      Z3, Z2, Z2
+	VPADDQ      Z0, Z10, Z0
+	VPADDQ      Z5, Z6, Z3
+	VMOVDQU64   Z4, (AX)
+	VMOVDQU64   Z0, 64(AX)
+	VMOVDQU64   Z3, 128(AX)
 	VMOVDQU64   Z1, 192(AX)
 	VMOVDQU64   Z2, 256(AX)
 	VZEROUPPER
@@ -12569,14 +12381,14 @@ loop1:
 	VMOVDQU      vector68<>+0(SB), Y3
 	VPXOR        Y3, Y0, Y0
 	VPSUBQ       Y3, Y0, Y0
-	VPADDQ       vector2<>+0(SB), Y1, Y1
+	VPADDQ       vector3<>+0(SB), Y1, Y1
 	VPADDQ       Y0, Y1, Y0
 	VMOVDQU      64(CX)(AX*8), Y1
 	VPERMQ       $0xe1, Y1, Y4
 	VPSLLVQ      Y2, Y1, Y1
 	VPXOR        Y3, Y1, Y1
 	VPSUBQ       Y3, Y1, Y1
-	VMOVDQU      vector3<>+0(SB), Y5
+	VMOVDQU      vector2<>+0(SB), Y5
 	VPADDQ       Y5, Y4, Y4
 	VPADDQ       Y1, Y4, Y1
 	VMOVDQU      128(CX)(AX*8), Y4
@@ -12618,15 +12430,15 @@ loop1:
 	VPSRLQ       $0x33, Y6, Y6
 	VPAND        Y5, Y2, Y2
 	VPADDQ       Y6, Y2, Y2
-	VMOVDQU      vector4<>+0(SB), Y6
+	VMOVDQU      vector5<>+0(SB), Y6
 	VPOR         Y6, Y3, Y3
 	VSUBPD       Y6, Y3, Y3
 	VPOR         256(DX)(AX*8), Y6, Y7
 	VSUBPD       Y6, Y7, Y7
-	VMOVDQU      vector5<>+0(SB), Y9
+	VMOVDQU      vector6<>+0(SB), Y9
 	VMOVDQU      Y9, Y10
 	VFMADD231PD  Y3, Y7, Y10
-	VMOVDQU      vector6<>+0(SB), Y11
+	VMOVDQU      vector7<>+0(SB), Y11
 	VSUBPD       Y11, Y10, Y12
 	VFNMADD231PD Y3, Y7, Y12
 	VPOR         Y6, Y0, Y0
@@ -12820,14 +12632,14 @@ loop1:
 	VPADDQ       Y9, Y9, Y3
 	VPSUBQ       Y2, Y3, Y2
 	VPADDQ       96(DX), Y2, Y2
-	VMOVDQU      vector7<>+0(SB), Y3
+	VMOVDQU      vector8<>+0(SB), Y3
 	VPSUBQ       Y5, Y3, Y3
 	VPADDQ       64(DX), Y3, Y3
-	VPADDQ       vector8<>+0(SB), Y3, Y3
-	VPADDQ       vector9<>+0(SB), Y2, Y2
-	VPADDQ       vector10<>+0(SB), Y0, Y0
-	VPADDQ       vector11<>+0(SB), Y1, Y1
-	VPADDQ       vector12<>+0(SB), Y4, Y4
+	VPADDQ       vector10<>+0(SB), Y3, Y3
+	VPADDQ       vector11<>+0(SB), Y2, Y2
+	VPADDQ       vector12<>+0(SB), Y0, Y0
+	VPADDQ       vector13<>+0(SB), Y1, Y1
+	VPADDQ       vector9<>+0(SB), Y4, Y4
 	VPERMQ       $0x69, Y3, Y5
 	VPERMQ       $0x3c, Y3, Y3
 	VMOVDQU      vector76<>+0(SB), Y6
@@ -12883,15 +12695,15 @@ loop1:
 	VPERMQ       $0x1e, Y2, Y9
 	VPERMQ       $0x1e, Y0, Y10
 	VPERMQ       $0x1e, Y1, Y11
-	VMOVDQU      vector4<>+0(SB), Y12
+	VMOVDQU      vector5<>+0(SB), Y12
 	VPOR         Y12, Y5, Y5
 	VSUBPD       Y12, Y5, Y5
 	VPOR         Y12, Y11, Y11
 	VSUBPD       Y12, Y11, Y11
-	VMOVDQU      vector13<>+0(SB), Y13
+	VMOVDQU      vector14<>+0(SB), Y13
 	VMOVDQU      Y13, Y14
 	VFMADD231PD  Y5, Y11, Y14
-	VMOVDQU      vector14<>+0(SB), Y15
+	VMOVDQU      vector15<>+0(SB), Y15
 	VSUBPD       Y15, Y14, Y8
 	VFNMADD231PD Y5, Y11, Y8
 	VPOR         Y12, Y3, Y3
@@ -13074,26 +12886,26 @@ loop1:
 	VFNMADD231PD Y9, Y4, Y5
 	VPSUBQ       Y3, Y13, Y3
 	VPADDQ       (DX), Y3, Y3
-	VMOVDQU      vector15<>+0(SB), Y4
+	VMOVDQU      vector16<>+0(SB), Y4
 	VPSUBQ       Y5, Y4, Y4
 	VPADDQ       32(DX), Y4, Y4
-	VPADDQ       vector16<>+0(SB), Y4, Y4
-	VPADDQ       vector42<>+0(SB), Y3, Y3
-	VPADDQ       vector18<>+0(SB), Y2, Y2
-	VPADDQ       vector19<>+0(SB), Y1, Y1
-	VPADDQ       vector20<>+0(SB), Y0, Y0
+	VPADDQ       vector17<>+0(SB), Y0, Y0
 	VPSRLQ       $0x33, Y0, Y5
+	VPADDQ       vector18<>+0(SB), Y4, Y4
 	VMOVDQU      vector0<>+0(SB), Y6
 	VPAND        Y6, Y4, Y7
 	VPMULUDQ     vector1<>+0(SB), Y5, Y5
 	VPADDQ       Y5, Y7, Y5
 	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       vector43<>+0(SB), Y3, Y3
 	VPAND        Y6, Y3, Y7
 	VPADDQ       Y4, Y7, Y4
 	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       vector20<>+0(SB), Y2, Y2
 	VPAND        Y6, Y2, Y7
 	VPADDQ       Y3, Y7, Y3
 	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       vector21<>+0(SB), Y1, Y1
 	VPAND        Y6, Y1, Y7
 	VPADDQ       Y2, Y7, Y2
 	VPSRLQ       $0x33, Y1, Y1
@@ -13170,8 +12982,8 @@ DATA vector77<>+56(SB)/8, $0x0acffffffffffea6
 GLOBL vector77<>(SB), RODATA|NOPTR, $64
 
 // func addNarrow2(points *[5][8]uint64, addends *[4]*[5][8]uint64)
-// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
-TEXT ·addNarrow2(SB), $352-16
+// Requires: AVX, AVX2, AVX512F
+TEXT ·addNarrow2(SB), $800-16
 	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE         avx2
 	MOVQ        points+0(FP), AX
@@ -13180,6 +12992,10 @@ TEXT ·addNarrow2(SB), $352-16
 	MOVQ        8(CX), BX
 	MOVL        $0x000000f0, SI
 	KMOVW       SI, K1
+	MOVQ        16(CX), SI
+	MOVQ        24(CX), CX
+	MOVL        $0x000000f0, DI
+	KMOVW       DI, K2
 	VMOVDQU64   (DX), Z0
 	VMOVDQU64   (BX), K1, Z0
 	VMOVDQU64   64(DX), Z1
@@ -13191,545 +13007,563 @@ TEXT ·addNarrow2(SB), $352-16
 	VMOVDQU64   256(DX), Z4
 	VMOVDQU64   256(BX), K1, Z4
 	VMOVDQU64   (AX), Z5
-	VMOVDQU64   64(AX), Z6
-	VMOVDQU64   128(AX), Z7
-	VMOVDQU64   192(AX), Z8
-	VMOVDQU64   256(AX), Z9
-	VPERMQ      $0xe1, Z5, Z10
-	VPMULLQ     vector72<>+0(SB), Z5, Z5
-	VPADDQ      vector2<>+0(SB), Z10, Z10
-	VPADDQ      Z5, Z10, Z5
-	VPERMQ      $0xe1, Z6, Z10
-	VPMULLQ     vector72<>+0(SB), Z6, Z6
-	VPADDQ      vector3<>+0(SB), Z10, Z10
-	VPADDQ      Z6, Z10, Z6
-	VPERMQ      $0xe1, Z7, Z10
-	VPMULLQ     vector72<>+0(SB), Z7, Z7
-	VPADDQ      vector3<>+0(SB), Z10, Z10
-	VPADDQ      Z7, Z10, Z7
-	VPERMQ      $0xe1, Z8, Z10
-	VPMULLQ     vector72<>+0(SB), Z8, Z8
-	VPADDQ      vector3<>+0(SB), Z10, Z10
-	VPADDQ      Z8, Z10, Z8
-	VPERMQ      $0xe1, Z9, Z10
-	VPMULLQ     vector72<>+0(SB), Z9, Z9
-	VPADDQ      vector3<>+0(SB), Z10, Z10
-	VPADDQ      Z9, Z10, Z9
-	VPSRLQ      $0x33, Z9, Z10
-	VPANDQ      vector0<>+0(SB), Z5, Z11
-	VPMADD52LUQ vector1<>+0(SB), Z10, Z11
-	VPSRLQ      $0x33, Z5, Z5
-	VPANDQ      vector0<>+0(SB), Z6, Z10
-	VPADDQ      Z5, Z10, Z5
-	VPSRLQ      $0x33, Z6, Z6
-	VPANDQ      vector0<>+0(SB), Z7, Z10
-	VPADDQ      Z6, Z10, Z6
-	VPSRLQ      $0x33, Z7, Z7
-	VPANDQ      vector0<>+0(SB), Z8, Z10
-	VPADDQ      Z7, Z10, Z7
-	VPSRLQ      $0x33, Z8, Z8
-	VPANDQ      vector0<>+0(SB), Z9, Z9
+	VPERMQ      $0xe1, Z5, Z6
+	VMOVDQU64   vector72<>+0(SB), Z7
+	VPMULLQ     Z7, Z5, Z5
+	VMOVDQU64   64(AX), Z8
+	VPERMQ      $0xe1, Z8, Z9
+	VPMULLQ     Z7, Z8, Z8
+	VMOVDQU64   128(AX), Z10
+	VPERMQ      $0xe1, Z10, Z11
+	VPMULLQ     Z7, Z10, Z10
+	VMOVDQU64   192(AX), Z12
+	VPERMQ      $0xe1, Z12, Z13
+	VMOVDQU64   vector3<>+0(SB), Z14
+	VPADDQ      Z14, Z6, Z6
+	VMOVDQU64   vector2<>+0(SB), Z15
+	VPADDQ      Z15, Z9, Z9
+	VPMULLQ     Z7, Z12, Z12
+	VMOVDQU64   256(AX), Z16
+	VPERMQ      $0xe1, Z16, Z17
+	VPADDQ      Z15, Z11, Z11
+	VPADDQ      Z15, Z13, Z13
+	VPMULLQ     Z7, Z16, Z16
+	VMOVDQU64   (SI), Z18
+	VMOVDQU64   (CX), K2, Z18
+	VPADDQ      Z5, Z6, Z5
+	VPADDQ      Z15, Z17, Z6
+	VMOVDQU64   64(SI), Z17
+	VMOVDQU64   64(CX), K2, Z17
+	VMOVDQU64   128(SI), Z19
+	VMOVDQU64   128(CX), K2, Z19
 	VPADDQ      Z8, Z9, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z11, Z4, Z9
-	VPMADD52HUQ Z5, Z3, Z9
-	VPMADD52HUQ Z6, Z2, Z9
-	VPMADD52HUQ Z7, Z1, Z9
-	VPMADD52HUQ Z8, Z0, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPMADD52LUQ Z5, Z4, Z9
-	VPMADD52LUQ Z6, Z3, Z9
-	VPMADD52LUQ Z7, Z2, Z9
-	VPMADD52LUQ Z8, Z1, Z9
-	VPMULLQ     vector1<>+0(SB), Z9, Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z5, Z4, Z10
-	VPMADD52HUQ Z6, Z3, Z10
-	VPMADD52HUQ Z7, Z2, Z10
-	VPMADD52HUQ Z8, Z1, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMADD52LUQ Z6, Z4, Z10
-	VPMADD52LUQ Z7, Z3, Z10
-	VPMADD52LUQ Z8, Z2, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z6, Z4, Z12
-	VPMADD52HUQ Z7, Z3, Z12
-	VPMADD52HUQ Z8, Z2, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPMADD52LUQ Z7, Z4, Z12
-	VPMADD52LUQ Z8, Z3, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z7, Z4, Z13
-	VPMADD52HUQ Z8, Z3, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z8, Z4, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z8, Z4, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z11, Z3, Z15
-	VPMADD52HUQ Z5, Z2, Z15
-	VPMADD52HUQ Z6, Z1, Z15
-	VPMADD52HUQ Z7, Z0, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPMADD52LUQ Z11, Z4, Z15
-	VPMADD52LUQ Z5, Z3, Z15
-	VPMADD52LUQ Z6, Z2, Z15
-	VPMADD52LUQ Z7, Z1, Z15
-	VPMADD52LUQ Z8, Z0, Z15
-	VPADDQ      Z15, Z14, Z4
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z11, Z2, Z8
-	VPMADD52HUQ Z5, Z1, Z8
-	VPMADD52HUQ Z6, Z0, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPMADD52LUQ Z11, Z3, Z8
-	VPMADD52LUQ Z5, Z2, Z8
-	VPMADD52LUQ Z6, Z1, Z8
-	VPMADD52LUQ Z7, Z0, Z8
-	VPADDQ      Z8, Z13, Z3
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z11, Z1, Z7
-	VPMADD52HUQ Z5, Z0, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPMADD52LUQ Z11, Z2, Z7
-	VPMADD52LUQ Z5, Z1, Z7
-	VPMADD52LUQ Z6, Z0, Z7
-	VPADDQ      Z7, Z12, Z2
-	VPXORQ      Z6, Z6, Z6
-	VPMADD52HUQ Z11, Z0, Z6
-	VPADDQ      Z6, Z6, Z6
-	VPMADD52LUQ Z11, Z1, Z6
-	VPMADD52LUQ Z5, Z0, Z6
-	VPADDQ      Z6, Z10, Z1
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52LUQ Z11, Z0, Z5
-	VPADDQ      Z5, Z9, Z0
-	MOVQ        16(CX), DX
-	MOVQ        24(CX), CX
-	MOVL        $0x000000f0, BX
-	KMOVW       BX, K1
-	VMOVDQU64   (DX), Z5
-	VMOVDQU64   (CX), K1, Z5
-	VMOVDQU64   64(DX), Z6
-	VMOVDQU64   64(CX), K1, Z6
-	VMOVDQU64   128(DX), Z7
-	VMOVDQU64   128(CX), K1, Z7
-	VMOVDQU64   192(DX), Z8
-	VMOVDQU64   192(CX), K1, Z8
-	VMOVDQU64   256(DX), Z9
-	VMOVDQU64   256(CX), K1, Z9
-	VMOVDQU64   320(AX), Z10
-	VMOVDQU64   384(AX), Z11
-	VMOVDQU64   448(AX), Z12
-	VMOVDQU64   512(AX), Z13
-	VMOVDQU64   576(AX), Z14
-	VPERMQ      $0xe1, Z10, Z15
-	VPMULLQ     vector72<>+0(SB), Z10, Z10
-	VPADDQ      vector2<>+0(SB), Z15, Z15
-	VPADDQ      Z10, Z15, Z10
-	VPERMQ      $0xe1, Z11, Z15
-	VPMULLQ     vector72<>+0(SB), Z11, Z11
-	VPADDQ      vector3<>+0(SB), Z15, Z15
-	VPADDQ      Z11, Z15, Z11
-	VPERMQ      $0xe1, Z12, Z15
-	VPMULLQ     vector72<>+0(SB), Z12, Z12
-	VPADDQ      vector3<>+0(SB), Z15, Z15
-	VPADDQ      Z12, Z15, Z12
-	VPERMQ      $0xe1, Z13, Z15
-	VPMULLQ     vector72<>+0(SB), Z13, Z13
-	VPADDQ      vector3<>+0(SB), Z15, Z15
-	VPADDQ      Z13, Z15, Z13
-	VPERMQ      $0xe1, Z14, Z15
-	VPMULLQ     vector72<>+0(SB), Z14, Z14
-	VPADDQ      vector3<>+0(SB), Z15, Z15
-	VPADDQ      Z14, Z15, Z14
-	VPSRLQ      $0x33, Z14, Z15
-	VPANDQ      vector0<>+0(SB), Z10, Z16
-	VPMADD52LUQ vector1<>+0(SB), Z15, Z16
-	VPSRLQ      $0x33, Z10, Z10
-	VPANDQ      vector0<>+0(SB), Z11, Z15
-	VPADDQ      Z10, Z15, Z10
-	VPSRLQ      $0x33, Z11, Z11
-	VPANDQ      vector0<>+0(SB), Z12, Z15
-	VPADDQ      Z11, Z15, Z11
+	VPADDQ      Z10, Z11, Z9
+	VMOVDQU64   192(SI), Z10
+	VMOVDQU64   192(CX), K2, Z10
+	VMOVDQU64   256(SI), Z11
+	VMOVDQU64   256(CX), K2, Z11
+	VPADDQ      Z12, Z13, Z12
+	VMOVDQU64   vector0<>+0(SB), Z13
+	VPANDQ      Z13, Z5, Z20
+	VPSRLQ      $0x33, Z5, Z5
+	VMOVDQU64   320(AX), Z21
+	VPERMQ      $0xe1, Z21, Z22
+	VPADDQ      Z16, Z6, Z6
+	VPANDQ      Z13, Z8, Z16
+	VPSRLQ      $0x33, Z8, Z8
+	VPANDQ      Z13, Z9, Z23
+	VPSRLQ      $0x33, Z9, Z9
+	VPANDQ      Z13, Z12, Z24
 	VPSRLQ      $0x33, Z12, Z12
-	VPANDQ      vector0<>+0(SB), Z13, Z15
-	VPADDQ      Z12, Z15, Z12
-	VPSRLQ      $0x33, Z13, Z13
-	VPANDQ      vector0<>+0(SB), Z14, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z16, Z9, Z14
-	VPMADD52HUQ Z10, Z8, Z14
-	VPMADD52HUQ Z11, Z7, Z14
-	VPMADD52HUQ Z12, Z6, Z14
-	VPMADD52HUQ Z13, Z5, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMADD52LUQ Z10, Z9, Z14
-	VPMADD52LUQ Z11, Z8, Z14
-	VPMADD52LUQ Z12, Z7, Z14
-	VPMADD52LUQ Z13, Z6, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z10, Z9, Z15
-	VPMADD52HUQ Z11, Z8, Z15
-	VPMADD52HUQ Z12, Z7, Z15
-	VPMADD52HUQ Z13, Z6, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPMADD52LUQ Z11, Z9, Z15
-	VPMADD52LUQ Z12, Z8, Z15
-	VPMADD52LUQ Z13, Z7, Z15
-	VPMULLQ     vector1<>+0(SB), Z15, Z15
-	VPXORQ      Z17, Z17, Z17
-	VPMADD52HUQ Z11, Z9, Z17
-	VPMADD52HUQ Z12, Z8, Z17
-	VPMADD52HUQ Z13, Z7, Z17
-	VPADDQ      Z17, Z17, Z17
-	VPMADD52LUQ Z12, Z9, Z17
-	VPMADD52LUQ Z13, Z8, Z17
-	VPMULLQ     vector1<>+0(SB), Z17, Z17
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52HUQ Z12, Z9, Z18
-	VPMADD52HUQ Z13, Z8, Z18
-	VPADDQ      Z18, Z18, Z18
-	VPMADD52LUQ Z13, Z9, Z18
-	VPMULLQ     vector1<>+0(SB), Z18, Z18
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52HUQ Z13, Z9, Z19
+	VPMULLQ     Z7, Z21, Z21
+	VPSRLQ      $0x33, Z6, Z25
+	VPADDQ      Z5, Z16, Z5
+	VPADDQ      Z8, Z23, Z8
+	VPANDQ      Z13, Z6, Z6
+	VPADDQ      Z9, Z24, Z9
+	VPADDQ      Z14, Z22, Z14
+	VMOVDQU64   384(AX), Z16
+	VPERMQ      $0xe1, Z16, Z22
+	VPMULLQ     Z7, Z16, Z16
+	VMOVDQU64   vector1<>+0(SB), Z23
+	VPMADD52LUQ Z23, Z25, Z20
+	VPADDQ      Z12, Z6, Z6
+	VMOVDQU64   vector4<>+0(SB), Z12
+	VMOVDQU64   Z12, Z24
+	VPMADD52HUQ Z5, Z4, Z24
+	VMOVDQU64   448(AX), Z25
+	VPERMQ      $0xe1, Z25, Z26
+	VMOVDQU64   Z12, Z27
+	VPMADD52HUQ Z8, Z4, Z27
+	VMOVDQU64   Z12, Z28
+	VPMADD52HUQ Z9, Z4, Z28
+	VPADDQ      Z21, Z14, Z14
+	VPADDQ      Z15, Z22, Z21
+	VMOVDQU64   Z12, Z22
+	VPMADD52HUQ Z6, Z4, Z22
+	VPMULLQ     Z7, Z25, Z25
+	VPADDQ      Z15, Z26, Z26
+	VMOVDQU64   512(AX), Z29
+	VPERMQ      $0xe1, Z29, Z30
+	VPADDQ      Z16, Z21, Z16
+	VPMULLQ     Z7, Z29, Z21
+	VMOVDQU64   576(AX), Z29
+	VPERMQ      $0xe1, Z29, Z31
+	VPMULLQ     Z7, Z29, Z7
+	VMOVDQU64   Z12, Z29
+	VPMADD52HUQ Z20, Z4, Z29
+	VPMADD52HUQ Z8, Z3, Z24
+	VPADDQ      Z15, Z30, Z30
+	LEAQ        63(SP), CX
+	ANDQ        $-64, CX
+	VMOVDQU64   Z18, (CX)
+	VPANDQ      Z13, Z14, Z18
+	VPMADD52HUQ Z9, Z3, Z27
+	VPMADD52HUQ Z6, Z3, Z28
+	VPADDQ      Z15, Z31, Z15
+	VPSRLQ      $0x33, Z14, Z14
+	VPADDQ      Z22, Z22, Z22
+	VMOVDQU64   Z12, Z31
+	VPMADD52HUQ Z20, Z3, Z31
+	VMOVDQU64   Z17, 64(CX)
+	VMOVDQU64   Z12, Z17
+	VPMADD52HUQ Z20, Z2, Z17
+	VPADDQ      Z25, Z26, Z25
+	VMOVDQU64   Z12, Z26
+	VPMADD52HUQ Z20, Z1, Z26
+	VMOVDQU64   Z19, 128(CX)
+	VMOVDQU64   Z12, Z19
+	VPMADD52HUQ Z20, Z0, Z19
+	VPADDQ      Z21, Z30, Z21
+	VPADDQ      Z7, Z15, Z7
+	VPMADD52HUQ Z5, Z3, Z29
+	VPMADD52HUQ Z9, Z2, Z24
+	VPANDQ      Z13, Z16, Z15
+	VPSRLQ      $0x33, Z16, Z16
+	VPMADD52HUQ Z6, Z2, Z27
+	VPADDQ      Z28, Z28, Z28
+	VPMULLQ     Z23, Z22, Z22
+	VPSRLQ      $0x33, Z7, Z30
+	VPMADD52HUQ Z5, Z2, Z31
+	VPMADD52HUQ Z5, Z1, Z17
+	VPADDQ      Z14, Z15, Z14
+	VPANDQ      Z13, Z25, Z15
+	VPMADD52LUQ Z6, Z4, Z28
+	VPMADD52HUQ Z5, Z0, Z26
 	VPADDQ      Z19, Z19, Z19
-	VPMULLQ     vector1<>+0(SB), Z19, Z19
-	VPXORQ      Z20, Z20, Z20
-	VPMADD52HUQ Z16, Z8, Z20
-	VPMADD52HUQ Z10, Z7, Z20
-	VPMADD52HUQ Z11, Z6, Z20
-	VPMADD52HUQ Z12, Z5, Z20
+	VPSRLQ      $0x33, Z25, Z25
+	VPMADD52HUQ Z8, Z2, Z29
+	VPMADD52HUQ Z6, Z1, Z24
+	VPADDQ      Z16, Z15, Z15
+	VPANDQ      Z13, Z21, Z16
+	VPADDQ      Z27, Z27, Z27
+	VPMADD52LUQ Z20, Z1, Z19
+	VMOVDQU64   Z22, 192(CX)
+	VMOVDQU64   Z12, Z22
+	VPMADD52LUQ Z20, Z0, Z22
+	VPSRLQ      $0x33, Z21, Z21
+	VPMADD52HUQ Z8, Z1, Z31
+	VPMADD52HUQ Z8, Z0, Z17
+	VPADDQ      Z25, Z16, Z16
+	VPANDQ      Z13, Z7, Z7
+	VPMADD52LUQ Z9, Z4, Z27
+	VPMULLQ     Z23, Z28, Z25
+	VPADDQ      Z26, Z26, Z26
+	VPMADD52HUQ Z9, Z1, Z29
+	VPADDQ      Z24, Z24, Z24
+	VPMADD52LUQ Z23, Z30, Z18
+	VPADDQ      Z21, Z7, Z7
+	VPMADD52LUQ Z20, Z2, Z26
+	VPMADD52LUQ Z5, Z0, Z19
+	VPMADD52LUQ Z8, Z4, Z24
+	VPMADD52HUQ Z9, Z0, Z31
+	VPADDQ      Z17, Z17, Z17
+	VPMADD52LUQ Z6, Z3, Z27
+	VMOVDQU64   Z12, Z21
+	VPMADD52HUQ Z14, Z11, Z21
+	VPMADD52HUQ Z6, Z0, Z29
+	VPMADD52LUQ Z20, Z3, Z17
+	VPMADD52LUQ Z5, Z1, Z26
+	VMOVDQU64   Z12, Z28
+	VPMADD52HUQ Z18, Z11, Z28
+	VPMADD52LUQ Z9, Z3, Z24
+	VPADDQ      Z31, Z31, Z30
+	VMOVDQU64   Z12, Z31
+	VPMADD52HUQ Z15, Z11, Z31
+	VPMULLQ     Z23, Z27, Z27
+	VPMADD52HUQ Z15, Z10, Z21
+	VPADDQ      Z29, Z29, Z29
+	VPMADD52LUQ Z20, Z4, Z30
+	VPMADD52LUQ Z5, Z2, Z17
+	VPMADD52LUQ Z8, Z0, Z26
+	VPMADD52HUQ Z14, Z10, Z28
+	VPMADD52LUQ Z5, Z4, Z29
+	VPMADD52LUQ Z6, Z2, Z24
+	VMOVDQU64   128(CX), Z4
+	VPMADD52HUQ Z4, Z16, Z21
+	VPMADD52HUQ Z16, Z10, Z31
+	VPMADD52LUQ Z5, Z3, Z30
+	VPMADD52LUQ Z8, Z1, Z17
+	VPADDQ      Z26, Z27, Z5
+	VPMADD52HUQ Z15, Z4, Z28
+	VMOVDQU64   Z12, Z20
+	VPMADD52HUQ Z16, Z11, Z20
+	VPMADD52LUQ Z8, Z3, Z29
+	VPMULLQ     Z23, Z24, Z3
+	VMOVDQU64   64(CX), Z24
+	VPMADD52HUQ Z24, Z7, Z21
+	VPMADD52HUQ Z7, Z4, Z31
+	VPERMQ      $0x69, Z5, Z26
+	VPERMQ      $0x3c, Z5, Z5
+	VPMADD52LUQ Z8, Z2, Z30
+	VPMADD52LUQ Z9, Z0, Z17
+	VPMADD52HUQ Z16, Z24, Z28
+	VPMADD52HUQ Z7, Z10, Z20
+	VMOVDQU64   vector44<>+0(SB), Z8
+	VPADDQ      Z8, Z26, Z26
+	VPMADD52LUQ Z9, Z2, Z29
+	VPADDQ      Z19, Z3, Z2
+	VMOVDQU64   Z12, Z3
+	VPMADD52HUQ Z7, Z11, Z3
+	VPADDQ      Z21, Z21, Z19
+	VPADDQ      Z31, Z31, Z21
+	VMOVDQU64   Z12, Z27
+	VPMADD52HUQ Z18, Z10, Z27
+	VMOVDQU64   Z12, Z31
+	VPMADD52HUQ Z18, Z4, Z31
+	VPMADD52LUQ Z9, Z1, Z30
+	VPADDQ      Z17, Z25, Z9
+	VMOVDQU64   Z12, Z17
+	VPMADD52HUQ Z18, Z24, Z17
+	VPERMQ      $0x69, Z2, Z25
+	VMOVDQU64   Z26, 256(CX)
+	VMOVDQU64   (CX), Z26
+	VPMADD52HUQ Z26, Z7, Z28
+	VPMADD52LUQ Z15, Z11, Z19
 	VPADDQ      Z20, Z20, Z20
-	VPMADD52LUQ Z16, Z9, Z20
-	VPMADD52LUQ Z10, Z8, Z20
-	VPMADD52LUQ Z11, Z7, Z20
-	VPMADD52LUQ Z12, Z6, Z20
-	VPMADD52LUQ Z13, Z5, Z20
-	VPADDQ      Z20, Z19, Z9
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z16, Z7, Z13
-	VPMADD52HUQ Z10, Z6, Z13
-	VPMADD52HUQ Z11, Z5, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z16, Z8, Z13
-	VPMADD52LUQ Z10, Z7, Z13
-	VPMADD52LUQ Z11, Z6, Z13
-	VPMADD52LUQ Z12, Z5, Z13
-	VPADDQ      Z13, Z18, Z8
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z16, Z6, Z12
-	VPMADD52HUQ Z10, Z5, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPMADD52LUQ Z16, Z7, Z12
-	VPMADD52LUQ Z10, Z6, Z12
-	VPMADD52LUQ Z11, Z5, Z12
-	VPADDQ      Z12, Z17, Z7
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z16, Z5, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPMADD52LUQ Z16, Z6, Z11
-	VPMADD52LUQ Z10, Z5, Z11
-	VPADDQ      Z11, Z15, Z6
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52LUQ Z16, Z5, Z10
-	VPADDQ      Z10, Z14, Z5
-	VPERMQ      $0x69, Z0, Z10
-	VPERMQ      $0x3c, Z0, Z0
-	VPMULLQ     vector73<>+0(SB), Z0, Z0
-	VPADDQ      vector43<>+0(SB), Z10, Z10
-	VPADDQ      Z0, Z10, Z0
-	VPERMQ      $0x69, Z1, Z10
-	VPERMQ      $0x3c, Z1, Z1
-	VPMULLQ     vector73<>+0(SB), Z1, Z1
-	VPADDQ      vector44<>+0(SB), Z10, Z10
-	VPADDQ      Z1, Z10, Z1
-	VPERMQ      $0x69, Z2, Z10
 	VPERMQ      $0x3c, Z2, Z2
-	VPMULLQ     vector73<>+0(SB), Z2, Z2
-	VPADDQ      vector44<>+0(SB), Z10, Z10
-	VPADDQ      Z2, Z10, Z2
-	VPERMQ      $0x69, Z3, Z10
-	VPERMQ      $0x3c, Z3, Z3
-	VPMULLQ     vector73<>+0(SB), Z3, Z3
-	VPADDQ      vector44<>+0(SB), Z10, Z10
-	VPADDQ      Z3, Z10, Z3
-	VPERMQ      $0x69, Z4, Z10
-	VPERMQ      $0x3c, Z4, Z4
-	VPMULLQ     vector73<>+0(SB), Z4, Z4
-	VPADDQ      vector44<>+0(SB), Z10, Z10
-	VPADDQ      Z4, Z10, Z4
-	VPSRLQ      $0x33, Z4, Z10
-	VPANDQ      vector0<>+0(SB), Z0, Z11
-	VPMADD52LUQ vector1<>+0(SB), Z10, Z11
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z10
-	VPADDQ      Z0, Z10, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z10
-	VPADDQ      Z1, Z10, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z10
-	VPADDQ      Z2, Z10, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VPERMQ      $0x1e, Z11, Z4
-	VPERMQ      $0x1e, Z0, Z10
-	VPERMQ      $0x1e, Z1, Z12
-	VPERMQ      $0x1e, Z2, Z13
-	VPERMQ      $0x1e, Z3, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z11, Z14, Z15
-	VPMADD52HUQ Z0, Z13, Z15
-	VPMADD52HUQ Z1, Z12, Z15
-	VPMADD52HUQ Z2, Z10, Z15
-	VPMADD52HUQ Z3, Z4, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPMADD52LUQ Z0, Z14, Z15
-	VPMADD52LUQ Z1, Z13, Z15
-	VPMADD52LUQ Z2, Z12, Z15
-	VPMADD52LUQ Z3, Z10, Z15
-	VPMULLQ     vector1<>+0(SB), Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52HUQ Z0, Z14, Z16
-	VPMADD52HUQ Z1, Z13, Z16
-	VPMADD52HUQ Z2, Z12, Z16
-	VPMADD52HUQ Z3, Z10, Z16
-	VPADDQ      Z16, Z16, Z16
-	VPMADD52LUQ Z1, Z14, Z16
-	VPMADD52LUQ Z2, Z13, Z16
-	VPMADD52LUQ Z3, Z12, Z16
-	VPMULLQ     vector1<>+0(SB), Z16, Z16
-	VPXORQ      Z17, Z17, Z17
-	VPMADD52HUQ Z1, Z14, Z17
-	VPMADD52HUQ Z2, Z13, Z17
-	VPMADD52HUQ Z3, Z12, Z17
+	VPMADD52LUQ Z6, Z1, Z29
+	VPMADD52LUQ Z16, Z11, Z21
+	VPADDQ      Z3, Z3, Z1
+	VPADDQ      Z8, Z25, Z3
+	VPMADD52LUQ Z7, Z11, Z20
+	VPMADD52HUQ Z14, Z4, Z27
+	VPERMQ      $0x69, Z9, Z25
+	VPERMQ      $0x3c, Z9, Z9
+	VPMADD52LUQ Z6, Z0, Z30
+	VPMULLQ     Z23, Z1, Z0
+	VPADDQ      Z28, Z28, Z1
+	VPMADD52LUQ Z16, Z10, Z19
+	VPMADD52HUQ Z14, Z24, Z31
+	VPADDQ      Z8, Z25, Z6
+	VPMULLQ     Z23, Z29, Z25
+	VPMADD52LUQ Z7, Z10, Z21
+	VPMADD52LUQ Z14, Z11, Z1
+	VPMULLQ     Z23, Z20, Z20
+	VPADDQ      192(CX), Z30, Z28
+	VPMADD52HUQ Z15, Z24, Z27
+	VPMADD52HUQ Z14, Z26, Z17
+	VPMADD52LUQ Z7, Z4, Z19
+	VPMADD52HUQ Z15, Z26, Z31
+	VPADDQ      Z22, Z25, Z22
+	VPMULLQ     Z23, Z21, Z21
+	VMOVDQU64   Z12, Z25
+	VPMADD52HUQ Z18, Z26, Z25
+	VPERMQ      $0x69, Z28, Z29
+	VPMADD52LUQ Z15, Z10, Z1
+	VMOVDQU64   Z12, Z30
+	VPMADD52LUQ Z18, Z26, Z30
+	VPERMQ      $0x3c, Z28, Z28
+	VPMADD52HUQ Z16, Z26, Z27
 	VPADDQ      Z17, Z17, Z17
-	VPMADD52LUQ Z2, Z14, Z17
-	VPMADD52LUQ Z3, Z13, Z17
-	VPMULLQ     vector1<>+0(SB), Z17, Z17
-	VPXORQ      Z18, Z18, Z18
-	VPMADD52HUQ Z2, Z14, Z18
-	VPMADD52HUQ Z3, Z13, Z18
-	VPADDQ      Z18, Z18, Z18
-	VPMADD52LUQ Z3, Z14, Z18
-	VPMULLQ     vector1<>+0(SB), Z18, Z18
-	VPXORQ      Z19, Z19, Z19
-	VPMADD52HUQ Z3, Z14, Z19
-	VPADDQ      Z19, Z19, Z19
-	VPMULLQ     vector1<>+0(SB), Z19, Z19
-	VPXORQ      Z20, Z20, Z20
-	VPMADD52HUQ Z11, Z13, Z20
-	VPMADD52HUQ Z0, Z12, Z20
-	VPMADD52HUQ Z1, Z10, Z20
-	VPMADD52HUQ Z2, Z4, Z20
-	VPADDQ      Z20, Z20, Z20
-	VPMADD52LUQ Z11, Z14, Z20
-	VPMADD52LUQ Z0, Z13, Z20
-	VPMADD52LUQ Z1, Z12, Z20
-	VPMADD52LUQ Z2, Z10, Z20
-	VPMADD52LUQ Z3, Z4, Z20
-	VPADDQ      Z20, Z19, Z3
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z11, Z12, Z14
-	VPMADD52HUQ Z0, Z10, Z14
-	VPMADD52HUQ Z1, Z4, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMADD52LUQ Z11, Z13, Z14
-	VPMADD52LUQ Z0, Z12, Z14
-	VPMADD52LUQ Z1, Z10, Z14
-	VPMADD52LUQ Z2, Z4, Z14
-	VPADDQ      Z14, Z18, Z2
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z11, Z10, Z13
-	VPMADD52HUQ Z0, Z4, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z11, Z12, Z13
-	VPMADD52LUQ Z0, Z10, Z13
-	VPMADD52LUQ Z1, Z4, Z13
-	VPADDQ      Z13, Z17, Z1
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z11, Z4, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPMADD52LUQ Z11, Z10, Z12
-	VPMADD52LUQ Z0, Z4, Z12
-	VPADDQ      Z12, Z16, Z0
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52LUQ Z11, Z4, Z10
-	VPADDQ      Z10, Z15, Z4
-	VPSRLQ      $0x33, Z3, Z10
-	VPANDQ      vector0<>+0(SB), Z4, Z11
-	VPMADD52LUQ vector1<>+0(SB), Z10, Z11
-	VPSRLQ      $0x33, Z4, Z4
-	VPANDQ      vector0<>+0(SB), Z0, Z10
-	VPADDQ      Z4, Z10, Z4
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z10
-	VPADDQ      Z0, Z10, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z10
-	VPADDQ      Z1, Z10, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z3
+	VMOVDQU64   Z0, 192(CX)
+	VPERMQ      $0x69, Z22, Z0
+	VPERMQ      $0x3c, Z22, Z22
+	VPMULLQ     Z23, Z19, Z19
+	VPADDQ      Z31, Z31, Z31
+	VMOVDQU64   Z20, 320(CX)
+	VMOVDQU64   vector73<>+0(SB), Z20
+	VPMULLQ     Z20, Z2, Z2
+	VPADDQ      Z8, Z29, Z29
+	VPMADD52LUQ Z18, Z4, Z17
+	VPADDQ      Z25, Z25, Z25
+	VPMULLQ     Z20, Z22, Z22
+	VPADDQ      vector45<>+0(SB), Z0, Z0
+	VPMADD52LUQ Z16, Z4, Z1
+	VPMADD52LUQ Z18, Z10, Z31
+	VPADDQ      Z27, Z27, Z27
+	VPMADD52LUQ Z18, Z24, Z25
+	VPMULLQ     Z20, Z5, Z5
 	VPADDQ      Z2, Z3, Z2
-	VMOVDQU64   Z11, (AX)
-	VMOVDQU64   Z4, 64(AX)
-	VMOVDQU64   Z0, 128(AX)
-	VMOVDQU64   Z1, 192(AX)
-	VMOVDQU64   Z2, 256(AX)
-	VPERMQ      $0x69, Z5, Z0
-	VPERMQ      $0x3c, Z5, Z1
-	VPMULLQ     vector73<>+0(SB), Z1, Z1
-	VPADDQ      vector43<>+0(SB), Z0, Z0
-	VPADDQ      Z1, Z0, Z0
-	VPERMQ      $0x69, Z6, Z1
-	VPERMQ      $0x3c, Z6, Z2
-	VPMULLQ     vector73<>+0(SB), Z2, Z2
-	VPADDQ      vector44<>+0(SB), Z1, Z1
-	VPADDQ      Z2, Z1, Z1
-	VPERMQ      $0x69, Z7, Z2
-	VPERMQ      $0x3c, Z7, Z3
-	VPMULLQ     vector73<>+0(SB), Z3, Z3
-	VPADDQ      vector44<>+0(SB), Z2, Z2
-	VPADDQ      Z3, Z2, Z2
-	VPERMQ      $0x69, Z8, Z3
-	VPERMQ      $0x3c, Z8, Z4
-	VPMULLQ     vector73<>+0(SB), Z4, Z4
-	VPADDQ      vector44<>+0(SB), Z3, Z3
-	VPADDQ      Z4, Z3, Z3
-	VPERMQ      $0x69, Z9, Z4
-	VPERMQ      $0x3c, Z9, Z5
-	VPMULLQ     vector73<>+0(SB), Z5, Z5
-	VPADDQ      vector44<>+0(SB), Z4, Z4
-	VPADDQ      Z5, Z4, Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
+	VPMULLQ     Z20, Z9, Z3
+	VPMULLQ     Z20, Z28, Z9
+	VPMADD52LUQ Z18, Z11, Z27
+	VPMADD52LUQ Z14, Z24, Z17
+	VPADDQ      Z22, Z0, Z0
+	VPMADD52LUQ Z7, Z24, Z1
+	VPMADD52LUQ Z14, Z4, Z31
+	VPANDQ      Z13, Z2, Z11
 	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
+	VPMADD52LUQ Z14, Z26, Z25
+	VPADDQ      256(CX), Z5, Z5
+	VPANDQ      Z13, Z0, Z18
+	VPSRLQ      $0x33, Z0, Z0
+	VPADDQ      Z3, Z6, Z3
+	VPADDQ      Z9, Z29, Z6
+	VPMADD52LUQ Z14, Z10, Z27
+	VPMADD52LUQ Z15, Z26, Z17
+	VPADDQ      Z0, Z11, Z0
+	VPANDQ      Z13, Z5, Z9
+	VPMULLQ     Z23, Z1, Z1
+	VPMADD52LUQ Z15, Z24, Z31
+	VPSRLQ      $0x33, Z6, Z10
+	VPSRLQ      $0x33, Z5, Z5
+	VPADDQ      Z25, Z19, Z11
+	VPADDQ      Z2, Z9, Z2
+	VPANDQ      Z13, Z3, Z9
 	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	VPERMQ      $0x1e, Z6, Z4
-	VPERMQ      $0x1e, Z0, Z5
-	VPERMQ      $0x1e, Z1, Z7
-	VPERMQ      $0x1e, Z2, Z8
-	VPERMQ      $0x1e, Z3, Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z6, Z9, Z10
-	VPMADD52HUQ Z0, Z8, Z10
-	VPMADD52HUQ Z1, Z7, Z10
-	VPMADD52HUQ Z2, Z5, Z10
-	VPMADD52HUQ Z3, Z4, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPMADD52LUQ Z0, Z9, Z10
-	VPMADD52LUQ Z1, Z8, Z10
-	VPMADD52LUQ Z2, Z7, Z10
-	VPMADD52LUQ Z3, Z5, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z0, Z9, Z11
-	VPMADD52HUQ Z1, Z8, Z11
-	VPMADD52HUQ Z2, Z7, Z11
-	VPMADD52HUQ Z3, Z5, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPMADD52LUQ Z1, Z9, Z11
-	VPMADD52LUQ Z2, Z8, Z11
-	VPMADD52LUQ Z3, Z7, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z1, Z9, Z12
-	VPMADD52HUQ Z2, Z8, Z12
-	VPMADD52HUQ Z3, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPMADD52LUQ Z2, Z9, Z12
-	VPMADD52LUQ Z3, Z8, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z2, Z9, Z13
-	VPMADD52HUQ Z3, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPMADD52LUQ Z3, Z9, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z3, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z6, Z8, Z15
-	VPMADD52HUQ Z0, Z7, Z15
-	VPMADD52HUQ Z1, Z5, Z15
-	VPMADD52HUQ Z2, Z4, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPMADD52LUQ Z6, Z9, Z15
-	VPMADD52LUQ Z0, Z8, Z15
-	VPMADD52LUQ Z1, Z7, Z15
-	VPMADD52LUQ Z2, Z5, Z15
-	VPMADD52LUQ Z3, Z4, Z15
-	VPADDQ      Z15, Z14, Z3
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z6, Z7, Z9
-	VPMADD52HUQ Z0, Z5, Z9
-	VPMADD52HUQ Z1, Z4, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPMADD52LUQ Z6, Z8, Z9
-	VPMADD52LUQ Z0, Z7, Z9
-	VPMADD52LUQ Z1, Z5, Z9
-	VPMADD52LUQ Z2, Z4, Z9
-	VPADDQ      Z9, Z13, Z2
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z6, Z5, Z8
-	VPMADD52HUQ Z0, Z4, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPMADD52LUQ Z6, Z7, Z8
-	VPMADD52LUQ Z0, Z5, Z8
-	VPMADD52LUQ Z1, Z4, Z8
-	VPADDQ      Z8, Z12, Z1
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z6, Z4, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPMADD52LUQ Z6, Z5, Z7
-	VPMADD52LUQ Z0, Z4, Z7
-	VPADDQ      Z7, Z11, Z0
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52LUQ Z6, Z4, Z5
-	VPADDQ      Z5, Z10, Z4
-	VPSRLQ      $0x33, Z3, Z5
-	VPANDQ      vector0<>+0(SB), Z4, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z4, Z4
-	VPANDQ      vector0<>+0(SB), Z0, Z5
-	VPADDQ      Z4, Z5, Z4
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
+	VPMADD52LUQ Z23, Z10, Z18
+	VPANDQ      Z13, Z6, Z6
+	VPERMQ      $0x1e, Z0, Z10
+	VPMADD52LUQ Z15, Z4, Z27
+	VPADDQ      Z17, Z21, Z4
+	VPADDQ      Z5, Z9, Z5
+	VPERMQ      $0x1e, Z2, Z9
+	VPMADD52LUQ Z16, Z26, Z31
+	VPADDQ      Z30, Z1, Z1
+	VPADDQ      Z3, Z6, Z3
+	VPERMQ      $0x69, Z11, Z6
+	VPERMQ      $0x1e, Z5, Z14
+	VPERMQ      $0x3c, Z11, Z11
+	VPERMQ      $0x69, Z4, Z15
+	VPERMQ      $0x3c, Z4, Z4
+	VPERMQ      $0x1e, Z18, Z17
+	VPERMQ      $0x1e, Z3, Z19
+	VMOVDQU64   Z12, Z21
+	VPMADD52HUQ Z18, Z9, Z21
+	VMOVDQU64   Z12, Z22
+	VPMADD52HUQ Z18, Z10, Z22
+	VPMADD52LUQ Z16, Z24, Z27
+	VMOVDQU64   Z12, Z16
+	VPMADD52HUQ Z18, Z14, Z16
+	VPERMQ      $0x69, Z1, Z24
+	VPERMQ      $0x3c, Z1, Z1
+	VPADDQ      320(CX), Z31, Z25
+	VMOVDQU64   Z12, Z28
+	VPMADD52HUQ Z18, Z19, Z28
+	VMOVDQU64   Z12, Z29
+	VPMADD52HUQ Z0, Z19, Z29
+	VPADDQ      Z8, Z6, Z6
+	VMOVDQU64   Z12, Z30
+	VPMADD52HUQ Z2, Z19, Z30
+	VMOVDQU64   Z12, Z31
+	VPMADD52HUQ Z5, Z19, Z31
+	VPADDQ      vector45<>+0(SB), Z24, Z24
+	VPADDQ      Z8, Z15, Z15
+	VMOVDQU64   Z15, 320(CX)
+	VMOVDQU64   Z12, Z15
+	VPMADD52HUQ Z3, Z19, Z15
+	VPMADD52HUQ Z0, Z10, Z21
+	VMOVDQU64   Z6, 64(CX)
+	VPERMQ      $0x69, Z25, Z6
+	VPERMQ      $0x3c, Z25, Z25
+	VPMADD52LUQ Z7, Z26, Z27
+	VPMADD52HUQ Z0, Z9, Z16
+	VPMADD52HUQ Z0, Z14, Z28
+	VPMADD52HUQ Z2, Z14, Z29
+	VPADDQ      Z8, Z6, Z6
+	VPMADD52HUQ Z5, Z14, Z30
+	VPMADD52HUQ Z3, Z14, Z31
+	VPADDQ      Z15, Z15, Z7
+	VPMADD52HUQ Z2, Z17, Z21
+	VPMADD52HUQ Z0, Z17, Z22
+	VPADDQ      192(CX), Z27, Z15
+	VPMADD52HUQ Z2, Z10, Z16
+	VMOVDQU64   Z12, Z26
+	VPMADD52HUQ Z18, Z17, Z26
+	VPMADD52HUQ Z2, Z9, Z28
+	VPMADD52HUQ Z5, Z9, Z29
+	VPMADD52HUQ Z3, Z9, Z30
+	VPADDQ      Z31, Z31, Z27
+	VPMULLQ     Z23, Z7, Z7
+	VPERMQ      $0x69, Z15, Z31
+	VPADDQ      Z21, Z21, Z21
+	VPADDQ      Z22, Z22, Z22
+	VMOVDQU64   Z7, 192(CX)
+	VMOVDQU64   Z12, Z7
+	VPMADD52LUQ Z18, Z17, Z7
+	VPMULLQ     Z20, Z1, Z1
+	VPMADD52LUQ Z3, Z19, Z27
+	VPMADD52HUQ Z5, Z17, Z16
+	VPADDQ      Z26, Z26, Z26
+	VPERMQ      $0x3c, Z15, Z15
+	VPMADD52HUQ Z5, Z10, Z28
+	VPMADD52HUQ Z3, Z10, Z29
+	VPADDQ      Z8, Z31, Z8
+	VPADDQ      Z30, Z30, Z30
+	VPMADD52LUQ Z18, Z14, Z21
+	VPMADD52LUQ Z18, Z9, Z22
+	VPMADD52LUQ Z18, Z10, Z26
+	VPADDQ      Z1, Z24, Z1
+	VPMULLQ     Z20, Z11, Z11
+	VPMADD52LUQ Z5, Z19, Z30
+	VPMULLQ     Z23, Z27, Z24
+	VPADDQ      Z16, Z16, Z16
+	VPMADD52HUQ Z3, Z17, Z28
+	VPADDQ      Z29, Z29, Z27
+	VPMULLQ     Z20, Z4, Z4
+	VPANDQ      Z13, Z1, Z29
+	VPMADD52LUQ Z18, Z19, Z16
+	VPMADD52LUQ Z0, Z9, Z21
 	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
+	VPMADD52LUQ Z2, Z19, Z27
+	VPMADD52LUQ Z0, Z10, Z22
+	VPADDQ      64(CX), Z11, Z11
+	VPMADD52LUQ Z3, Z14, Z30
+	VPMADD52LUQ Z0, Z17, Z26
+	VPADDQ      Z28, Z28, Z18
+	VPADDQ      320(CX), Z4, Z4
+	VPMULLQ     Z20, Z25, Z25
+	VPMULLQ     Z20, Z15, Z15
+	VPMADD52LUQ Z0, Z14, Z16
+	VPMADD52LUQ Z2, Z10, Z21
+	VPANDQ      Z13, Z11, Z20
+	VPSRLQ      $0x33, Z11, Z11
+	VPMADD52LUQ Z0, Z19, Z18
+	VPMADD52LUQ Z5, Z14, Z27
+	VPANDQ      Z13, Z4, Z0
+	VPSRLQ      $0x33, Z4, Z4
+	VPMULLQ     Z23, Z30, Z19
+	VPMADD52LUQ Z2, Z17, Z22
+	VPADDQ      Z1, Z20, Z1
+	VPADDQ      Z25, Z6, Z6
+	VPADDQ      Z15, Z8, Z8
+	VPADDQ      Z11, Z0, Z0
+	VPMADD52LUQ Z2, Z9, Z16
+	VPMADD52LUQ Z5, Z17, Z21
+	VPERMQ      $0x1e, Z1, Z11
+	VPMADD52LUQ Z2, Z14, Z18
+	VPMADD52LUQ Z3, Z9, Z27
+	VPSRLQ      $0x33, Z8, Z2
+	VPANDQ      Z13, Z6, Z14
+	VPADDQ      Z22, Z19, Z15
+	VPSRLQ      $0x33, Z6, Z6
+	VPANDQ      Z13, Z8, Z8
+	VPERMQ      $0x1e, Z0, Z19
+	VPMADD52LUQ Z23, Z2, Z29
+	VPADDQ      Z4, Z14, Z2
+	VPMADD52LUQ Z5, Z10, Z16
+	VPADDQ      Z21, Z24, Z4
+	VPANDQ      Z13, Z15, Z14
+	VPSRLQ      $0x33, Z15, Z15
+	VPMADD52LUQ Z5, Z9, Z18
+	VPMULLQ     Z23, Z27, Z5
+	VPADDQ      Z6, Z8, Z6
+	VPERMQ      $0x1e, Z2, Z8
+	VPANDQ      Z13, Z4, Z9
+	VPSRLQ      $0x33, Z4, Z4
+	VPERMQ      $0x1e, Z29, Z20
+	VPERMQ      $0x1e, Z6, Z21
+	VMOVDQU64   Z12, Z22
+	VPMADD52HUQ Z29, Z8, Z22
+	VMOVDQU64   Z12, Z24
+	VPMADD52HUQ Z29, Z19, Z24
+	VPMADD52LUQ Z3, Z17, Z16
+	VPADDQ      Z15, Z9, Z9
+	VMOVDQU64   Z12, Z15
+	VPMADD52HUQ Z29, Z11, Z15
+	VPMADD52LUQ Z3, Z10, Z18
+	VPADDQ      Z26, Z5, Z3
+	VMOVDQU64   Z12, Z5
+	VPMADD52HUQ Z29, Z21, Z5
+	VMOVDQU64   Z12, Z10
+	VPMADD52HUQ Z1, Z21, Z10
+	VMOVDQU64   Z12, Z17
+	VPMADD52HUQ Z0, Z21, Z17
+	VPANDQ      Z13, Z3, Z25
+	VPSRLQ      $0x33, Z3, Z3
+	VMOVDQU64   Z12, Z26
+	VPMADD52HUQ Z2, Z21, Z26
+	VMOVDQU64   Z12, Z27
+	VPMADD52HUQ Z6, Z21, Z27
+	VPADDQ      192(CX), Z16, Z16
+	VPMADD52HUQ Z1, Z19, Z22
+	VPMADD52HUQ Z1, Z11, Z24
+	VPMULLQ     Z23, Z18, Z18
+	VPADDQ      Z3, Z14, Z3
+	VPMADD52HUQ Z1, Z8, Z5
+	VPSRLQ      $0x33, Z16, Z14
+	VPANDQ      Z13, Z16, Z16
+	VPMADD52HUQ Z0, Z8, Z10
+	VPMADD52HUQ Z2, Z8, Z17
+	VPMADD52HUQ Z6, Z8, Z26
+	VPADDQ      Z27, Z27, Z27
+	VPMADD52HUQ Z1, Z20, Z15
+	VPADDQ      Z4, Z16, Z4
+	VPMADD52HUQ Z0, Z11, Z22
+	VPMADD52HUQ Z0, Z20, Z24
+	VPADDQ      Z7, Z18, Z7
+	VPMADD52HUQ Z0, Z19, Z5
+	VPMULLQ     Z23, Z27, Z16
+	VPMADD52HUQ Z2, Z19, Z10
+	VPMADD52HUQ Z6, Z19, Z17
+	VPANDQ      Z13, Z7, Z18
+	VPSRLQ      $0x33, Z7, Z7
+	VPADDQ      Z26, Z26, Z26
+	VPADDQ      Z15, Z15, Z15
+	VPMADD52HUQ Z2, Z20, Z22
+	VPADDQ      Z24, Z24, Z24
+	VMOVDQU64   Z12, Z27
+	VPMADD52HUQ Z29, Z20, Z27
+	VPMADD52LUQ Z23, Z14, Z18
+	VPADDQ      Z7, Z25, Z7
+	VPMADD52HUQ Z2, Z11, Z5
+	VPMADD52HUQ Z6, Z11, Z10
+	VPADDQ      Z17, Z17, Z14
+	VPMADD52LUQ Z6, Z21, Z26
+	VPMADD52LUQ Z29, Z8, Z24
+	VPMADD52LUQ Z29, Z19, Z15
+	VPMADD52LUQ Z2, Z21, Z14
+	VPADDQ      Z22, Z22, Z17
+	VPADDQ      Z27, Z27, Z22
+	VPMADD52LUQ Z29, Z20, Z12
+	VMOVDQU64   Z18, (AX)
+	VMOVDQU64   Z7, 64(AX)
+	VMOVDQU64   Z3, 128(AX)
+	VMOVDQU64   Z9, 192(AX)
+	VMOVDQU64   Z4, 256(AX)
+	VPMADD52HUQ Z6, Z20, Z5
+	VPADDQ      Z10, Z10, Z3
+	VPMULLQ     Z23, Z26, Z4
+	VPMADD52LUQ Z29, Z21, Z17
+	VPMADD52LUQ Z1, Z19, Z24
+	VPMADD52LUQ Z0, Z21, Z3
+	VPMADD52LUQ Z6, Z8, Z14
+	VPMADD52LUQ Z1, Z11, Z15
+	VPMADD52LUQ Z29, Z11, Z22
+	VPADDQ      Z5, Z5, Z5
+	VPMADD52LUQ Z1, Z8, Z17
+	VPMADD52LUQ Z0, Z11, Z24
+	VPMADD52LUQ Z1, Z21, Z5
+	VPMADD52LUQ Z2, Z8, Z3
+	VPMULLQ     Z23, Z14, Z7
+	VPMADD52LUQ Z0, Z20, Z15
+	VPMADD52LUQ Z1, Z20, Z22
+	VPMADD52LUQ Z0, Z19, Z17
+	VPMADD52LUQ Z2, Z20, Z24
+	VPMADD52LUQ Z0, Z8, Z5
+	VPMADD52LUQ Z6, Z19, Z3
+	VPADDQ      Z15, Z7, Z0
+	VPMADD52LUQ Z2, Z11, Z17
+	VPADDQ      Z24, Z4, Z1
+	VPANDQ      Z13, Z0, Z4
+	VPSRLQ      $0x33, Z0, Z0
+	VPMADD52LUQ Z2, Z19, Z5
+	VPMULLQ     Z23, Z3, Z2
+	VPANDQ      Z13, Z1, Z3
+	VPSRLQ      $0x33, Z1, Z1
+	VPMADD52LUQ Z6, Z20, Z17
+	VPADDQ      Z0, Z3, Z0
+	VPMADD52LUQ Z6, Z11, Z5
+	VPADDQ      Z22, Z2, Z2
+	VPANDQ      Z13, Z2, Z3
 	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z3
-	VPADDQ      Z2, Z3, Z2
+	VPADDQ      Z17, Z16, Z6
+	VPMULLQ     Z23, Z5, Z5
+	VPADDQ      Z2, Z4, Z2
+	VPSRLQ      $0x33, Z6, Z4
+	VPANDQ      Z13, Z6, Z6
+	VPADDQ      Z1, Z6, Z1
+	VPADDQ      Z12, Z5, Z5
+	VPANDQ      Z13, Z5, Z6
+	VPSRLQ      $0x33, Z5, Z5
+	VPMADD52LUQ Z23, Z4, Z6
+	VPADDQ      Z5, Z3, Z3
 	VMOVDQU64   Z6, 320(AX)
-	VMOVDQU64   Z4, 384(AX)
-	VMOVDQU64   Z0, 448(AX)
-	VMOVDQU64   Z1, 512(AX)
-	VMOVDQU64   Z2, 576(AX)
+	VMOVDQU64   Z3, 384(AX)
+	VMOVDQU64   Z2, 448(AX)
+	VMOVDQU64   Z0, 512(AX)
+	VMOVDQU64   Z1, 576(AX)
 	VZEROUPPER
 	RET
 
@@ -13748,7 +13582,7 @@ loop1:
 	VMOVDQU      vector68<>+0(SB), Y3
 	VPXOR        Y3, Y0, Y0
 	VPSUBQ       Y3, Y0, Y0
-	VMOVDQU      vector2<>+0(SB), Y4
+	VMOVDQU      vector3<>+0(SB), Y4
 	VPADDQ       Y4, Y1, Y1
 	VPADDQ       Y0, Y1, Y0
 	VMOVDQU      64(CX)(AX*8), Y1
@@ -13756,7 +13590,7 @@ loop1:
 	VPSLLVQ      Y2, Y1, Y1
 	VPXOR        Y3, Y1, Y1
 	VPSUBQ       Y3, Y1, Y1
-	VMOVDQU      vector3<>+0(SB), Y6
+	VMOVDQU      vector2<>+0(SB), Y6
 	VPADDQ       Y6, Y5, Y5
 	VPADDQ       Y1, Y5, Y1
 	VMOVDQU      128(CX)(AX*8), Y5
@@ -13798,15 +13632,15 @@ loop1:
 	VPSRLQ       $0x33, Y7, Y7
 	VPAND        Y10, Y8, Y8
 	VPADDQ       Y7, Y8, Y7
-	VMOVDQU      vector4<>+0(SB), Y8
+	VMOVDQU      vector5<>+0(SB), Y8
 	VPOR         Y8, Y9, Y9
 	VSUBPD       Y8, Y9, Y9
 	VPOR         256(BX)(AX*8), Y8, Y11
 	VSUBPD       Y8, Y11, Y11
-	VMOVDQU      vector5<>+0(SB), Y13
+	VMOVDQU      vector6<>+0(SB), Y13
 	VMOVDQU      Y13, Y14
 	VFMADD231PD  Y9, Y11, Y14
-	VMOVDQU      vector6<>+0(SB), Y15
+	VMOVDQU      vector7<>+0(SB), Y15
 	VSUBPD       Y15, Y14, Y12
 	VFNMADD231PD Y9, Y11, Y12
 	VPOR         Y8, Y0, Y0
@@ -13854,7 +13688,7 @@ loop1:
 	VFMADD231PD  Y0, Y11, Y8
 	VSUBPD       Y15, Y8, Y14
 	VFNMADD231PD Y0, Y11, Y14
-	LEAQ         63(SP), BX
+	LEAQ         511(SP), BX
 	ANDQ         $-64, BX
 	VMOVDQU      Y2, (BX)
 	VMOVDQU      Y13, Y2
@@ -14001,7 +13835,7 @@ loop1:
 	VPADDQ       Y2, Y2, Y2
 	VPSUBQ       Y3, Y2, Y2
 	VPADDQ       96(BX), Y2, Y2
-	VMOVDQU      vector7<>+0(SB), Y3
+	VMOVDQU      vector8<>+0(SB), Y3
 	VPSUBQ       Y5, Y3, Y5
 	VPADDQ       64(BX), Y5, Y5
 	VMOVDQU      320(CX)(AX*8), Y6
@@ -14011,14 +13845,14 @@ loop1:
 	VMOVDQU      vector68<>+0(SB), Y9
 	VPXOR        Y9, Y6, Y6
 	VPSUBQ       Y9, Y6, Y6
-	VPADDQ       vector2<>+0(SB), Y7, Y7
+	VPADDQ       vector3<>+0(SB), Y7, Y7
 	VPADDQ       Y6, Y7, Y6
 	VMOVDQU      384(CX)(AX*8), Y7
 	VPERMQ       $0xe1, Y7, Y10
 	VPSLLVQ      Y8, Y7, Y7
 	VPXOR        Y9, Y7, Y7
 	VPSUBQ       Y9, Y7, Y7
-	VMOVDQU      vector3<>+0(SB), Y11
+	VMOVDQU      vector2<>+0(SB), Y11
 	VPADDQ       Y11, Y10, Y10
 	VPADDQ       Y7, Y10, Y7
 	VMOVDQU      448(CX)(AX*8), Y10
@@ -14061,7 +13895,7 @@ loop1:
 	VPSRLQ       $0x33, Y12, Y11
 	VPAND        Y9, Y4, Y4
 	VPADDQ       Y11, Y4, Y4
-	VMOVDQU      vector4<>+0(SB), Y11
+	VMOVDQU      vector5<>+0(SB), Y11
 	VPOR         Y11, Y8, Y8
 	VSUBPD       Y11, Y8, Y8
 	VPOR         256(DX)(AX*8), Y11, Y12
@@ -14263,18 +14097,18 @@ loop1:
 	VPADDQ       Y13, Y13, Y5
 	VPSUBQ       Y4, Y5, Y4
 	VPADDQ       256(BX), Y4, Y4
-	VMOVDQU      vector7<>+0(SB), Y5
+	VMOVDQU      vector8<>+0(SB), Y5
 	VPSUBQ       Y3, Y5, Y3
 	VPADDQ       224(BX), Y3, Y3
-	VMOVDQU      vector8<>+0(SB), Y5
+	VMOVDQU      vector10<>+0(SB), Y5
 	VPADDQ       128(BX), Y5, Y6
-	VMOVDQU      vector9<>+0(SB), Y7
+	VMOVDQU      vector11<>+0(SB), Y7
 	VPADDQ       (BX), Y7, Y8
-	VMOVDQU      vector10<>+0(SB), Y9
+	VMOVDQU      vector12<>+0(SB), Y9
 	VPADDQ       32(BX), Y9, Y10
-	VMOVDQU      vector11<>+0(SB), Y11
+	VMOVDQU      vector13<>+0(SB), Y11
 	VPADDQ       96(BX), Y11, Y12
-	VMOVDQU      vector12<>+0(SB), Y13
+	VMOVDQU      vector9<>+0(SB), Y13
 	VPADDQ       64(BX), Y13, Y14
 	VPERMQ       $0x69, Y6, Y15
 	VPERMQ       $0x3c, Y6, Y6
@@ -14335,16 +14169,16 @@ loop1:
 	VPERMQ       $0x1e, Y10, Y0
 	VPERMQ       $0x1e, Y12, Y9
 	VMOVDQU      Y4, (BX)
-	VMOVDQU      vector4<>+0(SB), Y4
+	VMOVDQU      vector5<>+0(SB), Y4
 	VPOR         Y4, Y1, Y1
 	VSUBPD       Y4, Y1, Y1
 	VPOR         Y4, Y9, Y9
 	VSUBPD       Y4, Y9, Y9
-	VMOVDQU      vector13<>+0(SB), Y7
+	VMOVDQU      vector14<>+0(SB), Y7
 	VMOVDQU      Y3, 128(BX)
 	VMOVDQU      Y7, Y3
 	VFMADD231PD  Y1, Y9, Y3
-	VMOVDQU      vector14<>+0(SB), Y5
+	VMOVDQU      vector15<>+0(SB), Y5
 	VSUBPD       Y5, Y3, Y2
 	VFNMADD231PD Y1, Y9, Y2
 	VPOR         Y4, Y6, Y6
@@ -14528,239 +14362,239 @@ loop1:
 	VFNMADD231PD Y9, Y13, Y4
 	VPSUBQ       Y6, Y3, Y3
 	VPADDQ       160(BX), Y3, Y3
-	VMOVDQU      vector15<>+0(SB), Y6
+	VMOVDQU      vector16<>+0(SB), Y6
 	VPSUBQ       Y4, Y6, Y4
 	VPADDQ       192(BX), Y4, Y4
-	VMOVDQU      vector16<>+0(SB), Y8
-	VPADDQ       Y8, Y4, Y4
-	VMOVDQU      vector42<>+0(SB), Y9
-	VPADDQ       Y9, Y3, Y3
+	VMOVDQU      vector17<>+0(SB), Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x33, Y0, Y9
 	VMOVDQU      vector18<>+0(SB), Y10
-	VPADDQ       Y10, Y1, Y1
-	VMOVDQU      vector19<>+0(SB), Y11
-	VPADDQ       Y11, Y2, Y2
-	VMOVDQU      vector20<>+0(SB), Y12
-	VPADDQ       Y12, Y0, Y0
-	VPSRLQ       $0x33, Y0, Y13
-	VMOVDQU      vector0<>+0(SB), Y14
-	VPAND        Y14, Y4, Y15
-	VMOVDQU      vector1<>+0(SB), Y12
-	VPMULUDQ     Y12, Y13, Y13
-	VPADDQ       Y13, Y15, Y13
+	VPADDQ       Y10, Y4, Y4
+	VMOVDQU      vector0<>+0(SB), Y11
+	VPAND        Y11, Y4, Y12
+	VMOVDQU      vector1<>+0(SB), Y13
+	VPMULUDQ     Y13, Y9, Y9
+	VPADDQ       Y9, Y12, Y9
 	VPSRLQ       $0x33, Y4, Y4
-	VPAND        Y14, Y3, Y15
-	VPADDQ       Y4, Y15, Y4
+	VMOVDQU      vector43<>+0(SB), Y12
+	VPADDQ       Y12, Y3, Y3
+	VPAND        Y11, Y3, Y14
+	VPADDQ       Y4, Y14, Y4
 	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y14, Y1, Y15
+	VMOVDQU      vector20<>+0(SB), Y14
+	VPADDQ       Y14, Y1, Y1
+	VPAND        Y11, Y1, Y15
 	VPADDQ       Y3, Y15, Y3
 	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y14, Y2, Y15
+	VMOVDQU      vector21<>+0(SB), Y15
+	VPADDQ       Y15, Y2, Y2
+	VPAND        Y11, Y2, Y15
 	VPADDQ       Y1, Y15, Y1
 	VPSRLQ       $0x33, Y2, Y2
-	VPAND        Y14, Y0, Y0
+	VPAND        Y11, Y0, Y0
 	VPADDQ       Y2, Y0, Y0
-	VMOVDQU      Y13, (CX)(AX*8)
+	VMOVDQU      Y9, (CX)(AX*8)
 	VMOVDQU      Y4, 64(CX)(AX*8)
 	VMOVDQU      Y3, 128(CX)(AX*8)
 	VMOVDQU      Y1, 192(CX)(AX*8)
 	VMOVDQU      Y0, 256(CX)(AX*8)
 	VMOVDQU      128(BX), Y0
-	VPADDQ       vector8<>+0(SB), Y0, Y0
+	VPADDQ       vector10<>+0(SB), Y0, Y0
 	VMOVDQU      (BX), Y1
-	VPADDQ       vector9<>+0(SB), Y1, Y1
+	VPADDQ       vector11<>+0(SB), Y1, Y1
 	VMOVDQU      32(BX), Y2
-	VPADDQ       vector10<>+0(SB), Y2, Y2
+	VPADDQ       vector12<>+0(SB), Y2, Y2
 	VMOVDQU      96(BX), Y3
-	VPADDQ       vector11<>+0(SB), Y3, Y3
+	VPADDQ       vector13<>+0(SB), Y3, Y3
 	VMOVDQU      64(BX), Y4
-	VPADDQ       vector12<>+0(SB), Y4, Y4
-	VPERMQ       $0x69, Y0, Y13
+	VPADDQ       vector9<>+0(SB), Y4, Y4
+	VPERMQ       $0x69, Y0, Y9
 	VPERMQ       $0x3c, Y0, Y0
 	VMOVDQU      vector76<>+0(SB), Y15
 	VPXOR        Y15, Y0, Y0
 	VPSUBQ       Y15, Y0, Y0
-	VPADDQ       vector75<>+0(SB), Y13, Y13
-	VPADDQ       Y0, Y13, Y0
-	VPERMQ       $0x69, Y1, Y13
+	VPADDQ       vector75<>+0(SB), Y9, Y9
+	VPADDQ       Y0, Y9, Y0
+	VPERMQ       $0x69, Y1, Y9
 	VPERMQ       $0x3c, Y1, Y1
 	VPXOR        Y15, Y1, Y1
 	VPSUBQ       Y15, Y1, Y1
-	VMOVDQU      vector77<>+0(SB), Y11
-	VPADDQ       Y11, Y13, Y13
-	VPADDQ       Y1, Y13, Y1
-	VPERMQ       $0x69, Y2, Y13
+	VMOVDQU      vector77<>+0(SB), Y14
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y1, Y9, Y1
+	VPERMQ       $0x69, Y2, Y9
 	VPERMQ       $0x3c, Y2, Y2
 	VPXOR        Y15, Y2, Y2
 	VPSUBQ       Y15, Y2, Y2
-	VPADDQ       Y11, Y13, Y13
-	VPADDQ       Y2, Y13, Y2
-	VPERMQ       $0x69, Y3, Y13
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y2, Y9, Y2
+	VPERMQ       $0x69, Y3, Y9
 	VPERMQ       $0x3c, Y3, Y3
 	VPXOR        Y15, Y3, Y3
 	VPSUBQ       Y15, Y3, Y3
-	VPADDQ       Y11, Y13, Y13
-	VPADDQ       Y3, Y13, Y3
-	VPERMQ       $0x69, Y4, Y13
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y3, Y9, Y3
+	VPERMQ       $0x69, Y4, Y9
 	VPERMQ       $0x3c, Y4, Y4
 	VPXOR        Y15, Y4, Y4
 	VPSUBQ       Y15, Y4, Y4
-	VPADDQ       Y11, Y13, Y11
-	VPADDQ       Y4, Y11, Y4
-	VPSRLQ       $0x33, Y4, Y11
-	VPAND        Y14, Y0, Y13
-	VPMULUDQ     Y12, Y11, Y11
-	VPADDQ       Y11, Y13, Y11
+	VPADDQ       Y14, Y9, Y9
+	VPADDQ       Y4, Y9, Y4
+	VPSRLQ       $0x33, Y4, Y9
+	VPAND        Y11, Y0, Y14
+	VPMULUDQ     Y13, Y9, Y9
+	VPADDQ       Y9, Y14, Y9
 	VPSRLQ       $0x33, Y0, Y0
-	VPAND        Y14, Y1, Y13
-	VPADDQ       Y0, Y13, Y0
+	VPAND        Y11, Y1, Y14
+	VPADDQ       Y0, Y14, Y0
 	VPSRLQ       $0x33, Y1, Y1
-	VPAND        Y14, Y2, Y13
-	VPADDQ       Y1, Y13, Y1
+	VPAND        Y11, Y2, Y14
+	VPADDQ       Y1, Y14, Y1
 	VPSRLQ       $0x33, Y2, Y2
-	VPAND        Y14, Y3, Y13
-	VPADDQ       Y2, Y13, Y2
+	VPAND        Y11, Y3, Y14
+	VPADDQ       Y2, Y14, Y2
 	VPSRLQ       $0x33, Y3, Y3
-	VPAND        Y14, Y4, Y4
+	VPAND        Y11, Y4, Y4
 	VPADDQ       Y3, Y4, Y3
-	VPERMQ       $0x1e, Y11, Y4
-	VPERMQ       $0x1e, Y0, Y13
+	VPERMQ       $0x1e, Y9, Y4
+	VPERMQ       $0x1e, Y0, Y14
 	VPERMQ       $0x1e, Y1, Y15
 	VPERMQ       $0x1e, Y2, Y12
-	VPERMQ       $0x1e, Y3, Y14
-	VMOVDQU      vector4<>+0(SB), Y10
-	VPOR         Y10, Y11, Y11
-	VSUBPD       Y10, Y11, Y11
-	VPOR         Y10, Y14, Y14
-	VSUBPD       Y10, Y14, Y14
-	VMOVDQU      Y7, Y9
-	VFMADD231PD  Y11, Y14, Y9
-	VSUBPD       Y5, Y9, Y8
-	VFNMADD231PD Y11, Y14, Y8
-	VPOR         Y10, Y0, Y0
-	VSUBPD       Y10, Y0, Y0
-	VPOR         Y10, Y12, Y12
-	VSUBPD       Y10, Y12, Y12
+	VPERMQ       $0x1e, Y3, Y13
+	VMOVDQU      vector5<>+0(SB), Y11
+	VPOR         Y11, Y9, Y9
+	VSUBPD       Y11, Y9, Y9
+	VPOR         Y11, Y13, Y13
+	VSUBPD       Y11, Y13, Y13
+	VMOVDQU      Y7, Y10
+	VFMADD231PD  Y9, Y13, Y10
+	VSUBPD       Y5, Y10, Y8
+	VFNMADD231PD Y9, Y13, Y8
+	VPOR         Y11, Y0, Y0
+	VSUBPD       Y11, Y0, Y0
+	VPOR         Y11, Y12, Y12
+	VSUBPD       Y11, Y12, Y12
 	VMOVDQU      Y7, Y6
 	VFMADD231PD  Y0, Y12, Y6
-	VMOVDQU      Y11, 64(BX)
-	VSUBPD       Y5, Y6, Y11
-	VFNMADD231PD Y0, Y12, Y11
-	VPADDQ       Y6, Y9, Y6
-	VPADDQ       Y11, Y8, Y8
-	VPOR         Y10, Y1, Y1
-	VSUBPD       Y10, Y1, Y1
-	VPOR         Y10, Y15, Y9
-	VSUBPD       Y10, Y9, Y9
-	VMOVDQU      Y7, Y11
-	VFMADD231PD  Y1, Y9, Y11
-	VSUBPD       Y5, Y11, Y15
+	VMOVDQU      Y9, 64(BX)
+	VSUBPD       Y5, Y6, Y9
+	VFNMADD231PD Y0, Y12, Y9
+	VPADDQ       Y6, Y10, Y6
+	VPADDQ       Y9, Y8, Y8
+	VPOR         Y11, Y1, Y1
+	VSUBPD       Y11, Y1, Y1
+	VPOR         Y11, Y15, Y9
+	VSUBPD       Y11, Y9, Y9
+	VMOVDQU      Y7, Y10
+	VFMADD231PD  Y1, Y9, Y10
+	VSUBPD       Y5, Y10, Y15
 	VFNMADD231PD Y1, Y9, Y15
-	VPADDQ       Y11, Y6, Y6
-	VPADDQ       Y15, Y8, Y8
-	VPOR         Y10, Y2, Y2
-	VSUBPD       Y10, Y2, Y2
-	VPOR         Y10, Y13, Y11
-	VSUBPD       Y10, Y11, Y11
-	VMOVDQU      Y7, Y13
-	VFMADD231PD  Y2, Y11, Y13
-	VSUBPD       Y5, Y13, Y15
-	VFNMADD231PD Y2, Y11, Y15
-	VPADDQ       Y13, Y6, Y6
-	VPADDQ       Y15, Y8, Y8
-	VPOR         Y10, Y3, Y3
-	VSUBPD       Y10, Y3, Y3
-	VPOR         Y10, Y4, Y4
-	VSUBPD       Y10, Y4, Y4
-	VMOVDQU      Y7, Y10
-	VFMADD231PD  Y3, Y4, Y10
-	VSUBPD       Y5, Y10, Y13
-	VFNMADD231PD Y3, Y4, Y13
 	VPADDQ       Y10, Y6, Y6
-	VPADDQ       Y13, Y8, Y8
-	VMOVDQU      Y7, Y10
-	VFMADD231PD  Y0, Y14, Y10
-	VSUBPD       Y5, Y10, Y13
-	VFNMADD231PD Y0, Y14, Y13
+	VPADDQ       Y15, Y8, Y8
+	VPOR         Y11, Y2, Y2
+	VSUBPD       Y11, Y2, Y2
+	VPOR         Y11, Y14, Y10
+	VSUBPD       Y11, Y10, Y10
+	VMOVDQU      Y7, Y14
+	VFMADD231PD  Y2, Y10, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y2, Y10, Y15
+	VPADDQ       Y14, Y6, Y6
+	VPADDQ       Y15, Y8, Y8
+	VPOR         Y11, Y3, Y3
+	VSUBPD       Y11, Y3, Y3
+	VPOR         Y11, Y4, Y4
+	VSUBPD       Y11, Y4, Y4
+	VMOVDQU      Y7, Y11
+	VFMADD231PD  Y3, Y4, Y11
+	VSUBPD       Y5, Y11, Y14
+	VFNMADD231PD Y3, Y4, Y14
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y14, Y8, Y8
+	VMOVDQU      Y7, Y11
+	VFMADD231PD  Y0, Y13, Y11
+	VSUBPD       Y5, Y11, Y14
+	VFNMADD231PD Y0, Y13, Y14
 	VMOVDQU      Y7, Y15
 	VFMADD231PD  Y1, Y12, Y15
 	VMOVDQU      Y8, 96(BX)
 	VSUBPD       Y5, Y15, Y8
 	VFNMADD231PD Y1, Y12, Y8
-	VPADDQ       Y15, Y10, Y10
-	VPADDQ       Y8, Y13, Y8
-	VMOVDQU      Y7, Y13
-	VFMADD231PD  Y2, Y9, Y13
-	VSUBPD       Y5, Y13, Y15
+	VPADDQ       Y15, Y11, Y11
+	VPADDQ       Y8, Y14, Y8
+	VMOVDQU      Y7, Y14
+	VFMADD231PD  Y2, Y9, Y14
+	VSUBPD       Y5, Y14, Y15
 	VFNMADD231PD Y2, Y9, Y15
-	VPADDQ       Y13, Y10, Y10
+	VPADDQ       Y14, Y11, Y11
 	VPADDQ       Y15, Y8, Y8
-	VMOVDQU      Y7, Y13
-	VFMADD231PD  Y3, Y11, Y13
-	VSUBPD       Y5, Y13, Y15
-	VFNMADD231PD Y3, Y11, Y15
-	VPADDQ       Y13, Y10, Y10
+	VMOVDQU      Y7, Y14
+	VFMADD231PD  Y3, Y10, Y14
+	VSUBPD       Y5, Y14, Y15
+	VFNMADD231PD Y3, Y10, Y15
+	VPADDQ       Y14, Y11, Y11
 	VPADDQ       Y15, Y8, Y8
 	VPSUBQ       Y8, Y6, Y6
 	VPADDQ       Y6, Y6, Y8
-	VPSLLQ       $0x04, Y6, Y13
+	VPSLLQ       $0x04, Y6, Y14
 	VPADDQ       Y8, Y6, Y6
-	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y14, Y6, Y6
 	VMOVDQU      Y7, Y8
-	VFMADD231PD  Y1, Y14, Y8
-	VSUBPD       Y5, Y8, Y13
-	VFNMADD231PD Y1, Y14, Y13
+	VFMADD231PD  Y1, Y13, Y8
+	VSUBPD       Y5, Y8, Y14
+	VFNMADD231PD Y1, Y13, Y14
 	VMOVDQU      Y7, Y15
 	VFMADD231PD  Y2, Y12, Y15
 	VMOVDQU      Y6, 32(BX)
 	VSUBPD       Y5, Y15, Y6
 	VFNMADD231PD Y2, Y12, Y6
 	VPADDQ       Y15, Y8, Y8
-	VPADDQ       Y6, Y13, Y6
-	VMOVDQU      Y7, Y13
-	VFMADD231PD  Y3, Y9, Y13
-	VSUBPD       Y5, Y13, Y15
+	VPADDQ       Y6, Y14, Y6
+	VMOVDQU      Y7, Y14
+	VFMADD231PD  Y3, Y9, Y14
+	VSUBPD       Y5, Y14, Y15
 	VFNMADD231PD Y3, Y9, Y15
-	VPADDQ       Y13, Y8, Y8
+	VPADDQ       Y14, Y8, Y8
 	VPADDQ       Y15, Y6, Y6
-	VPSUBQ       Y6, Y10, Y6
-	VPADDQ       Y6, Y6, Y10
-	VPSLLQ       $0x04, Y6, Y13
-	VPADDQ       Y10, Y6, Y6
-	VPADDQ       Y13, Y6, Y6
-	VMOVDQU      Y7, Y10
-	VFMADD231PD  Y2, Y14, Y10
-	VSUBPD       Y5, Y10, Y13
-	VFNMADD231PD Y2, Y14, Y13
+	VPSUBQ       Y6, Y11, Y6
+	VPADDQ       Y6, Y6, Y11
+	VPSLLQ       $0x04, Y6, Y14
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y14, Y6, Y6
+	VMOVDQU      Y7, Y11
+	VFMADD231PD  Y2, Y13, Y11
+	VSUBPD       Y5, Y11, Y14
+	VFNMADD231PD Y2, Y13, Y14
 	VMOVDQU      Y7, Y15
 	VFMADD231PD  Y3, Y12, Y15
 	VMOVDQU      Y6, (BX)
 	VSUBPD       Y5, Y15, Y6
 	VFNMADD231PD Y3, Y12, Y6
-	VPADDQ       Y15, Y10, Y10
-	VPADDQ       Y6, Y13, Y6
+	VPADDQ       Y15, Y11, Y11
+	VPADDQ       Y6, Y14, Y6
 	VPSUBQ       Y6, Y8, Y6
 	VPADDQ       Y6, Y6, Y8
-	VPSLLQ       $0x04, Y6, Y13
+	VPSLLQ       $0x04, Y6, Y14
 	VPADDQ       Y8, Y6, Y6
-	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y14, Y6, Y6
 	VMOVDQU      Y7, Y8
-	VFMADD231PD  Y3, Y14, Y8
-	VSUBPD       Y5, Y8, Y13
-	VFNMADD231PD Y3, Y14, Y13
-	VPSUBQ       Y13, Y10, Y3
-	VPADDQ       Y3, Y3, Y10
+	VFMADD231PD  Y3, Y13, Y8
+	VSUBPD       Y5, Y8, Y14
+	VFNMADD231PD Y3, Y13, Y14
+	VPSUBQ       Y14, Y11, Y3
+	VPADDQ       Y3, Y3, Y11
 	VPSLLQ       $0x04, Y3, Y13
-	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y11, Y3, Y3
 	VPADDQ       Y13, Y3, Y3
-	VPADDQ       Y8, Y8, Y10
+	VPADDQ       Y8, Y8, Y11
 	VPSLLQ       $0x04, Y8, Y13
-	VPADDQ       Y10, Y8, Y8
+	VPADDQ       Y11, Y8, Y8
 	VPADDQ       Y13, Y8, Y8
-	VMOVDQU      64(BX), Y10
+	VMOVDQU      64(BX), Y11
 	VMOVDQU      Y7, Y13
-	VFMADD231PD  Y10, Y12, Y13
+	VFMADD231PD  Y11, Y12, Y13
 	VSUBPD       Y5, Y13, Y14
-	VFNMADD231PD Y10, Y12, Y14
+	VFNMADD231PD Y11, Y12, Y14
 	VMOVDQU      Y7, Y12
 	VFMADD231PD  Y0, Y9, Y12
 	VSUBPD       Y5, Y12, Y15
@@ -14768,9 +14602,9 @@ loop1:
 	VPADDQ       Y12, Y13, Y12
 	VPADDQ       Y15, Y14, Y13
 	VMOVDQU      Y7, Y14
-	VFMADD231PD  Y1, Y11, Y14
+	VFMADD231PD  Y1, Y10, Y14
 	VSUBPD       Y5, Y14, Y15
-	VFNMADD231PD Y1, Y11, Y15
+	VFNMADD231PD Y1, Y10, Y15
 	VPADDQ       Y14, Y12, Y12
 	VPADDQ       Y15, Y13, Y13
 	VMOVDQU      Y7, Y14
@@ -14782,13 +14616,13 @@ loop1:
 	VPSUBQ       96(BX), Y2, Y2
 	VPADDQ       Y2, Y8, Y2
 	VMOVDQU      Y7, Y8
-	VFMADD231PD  Y10, Y9, Y8
+	VFMADD231PD  Y11, Y9, Y8
 	VSUBPD       Y5, Y8, Y13
-	VFNMADD231PD Y10, Y9, Y13
+	VFNMADD231PD Y11, Y9, Y13
 	VMOVDQU      Y7, Y9
-	VFMADD231PD  Y0, Y11, Y9
+	VFMADD231PD  Y0, Y10, Y9
 	VSUBPD       Y5, Y9, Y14
-	VFNMADD231PD Y0, Y11, Y14
+	VFNMADD231PD Y0, Y10, Y14
 	VPADDQ       Y9, Y8, Y8
 	VPADDQ       Y14, Y13, Y9
 	VMOVDQU      Y7, Y13
@@ -14800,42 +14634,42 @@ loop1:
 	VPSUBQ       Y12, Y1, Y1
 	VPADDQ       Y1, Y3, Y1
 	VMOVDQU      Y7, Y3
-	VFMADD231PD  Y10, Y11, Y3
+	VFMADD231PD  Y11, Y10, Y3
 	VSUBPD       Y5, Y3, Y9
-	VFNMADD231PD Y10, Y11, Y9
-	VMOVDQU      Y7, Y11
-	VFMADD231PD  Y0, Y4, Y11
-	VSUBPD       Y5, Y11, Y12
+	VFNMADD231PD Y11, Y10, Y9
+	VMOVDQU      Y7, Y10
+	VFMADD231PD  Y0, Y4, Y10
+	VSUBPD       Y5, Y10, Y12
 	VFNMADD231PD Y0, Y4, Y12
-	VPADDQ       Y11, Y3, Y0
+	VPADDQ       Y10, Y3, Y0
 	VPADDQ       Y12, Y9, Y3
 	VPSUBQ       Y8, Y0, Y0
 	VPADDQ       Y0, Y6, Y0
-	VFMADD231PD  Y10, Y4, Y7
+	VFMADD231PD  Y11, Y4, Y7
 	VSUBPD       Y5, Y7, Y5
-	VFNMADD231PD Y10, Y4, Y5
+	VFNMADD231PD Y11, Y4, Y5
 	VPSUBQ       Y3, Y7, Y3
 	VPADDQ       (BX), Y3, Y3
-	VMOVDQU      vector15<>+0(SB), Y4
+	VMOVDQU      vector16<>+0(SB), Y4
 	VPSUBQ       Y5, Y4, Y4
 	VPADDQ       32(BX), Y4, Y4
-	VPADDQ       vector16<>+0(SB), Y4, Y4
-	VPADDQ       vector42<>+0(SB), Y3, Y3
-	VPADDQ       vector18<>+0(SB), Y0, Y0
-	VPADDQ       vector19<>+0(SB), Y1, Y1
-	VPADDQ       vector20<>+0(SB), Y2, Y2
+	VPADDQ       vector17<>+0(SB), Y2, Y2
 	VPSRLQ       $0x33, Y2, Y5
+	VPADDQ       vector18<>+0(SB), Y4, Y4
 	VMOVDQU      vector0<>+0(SB), Y6
 	VPAND        Y6, Y4, Y7
 	VPMULUDQ     vector1<>+0(SB), Y5, Y5
 	VPADDQ       Y5, Y7, Y5
 	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       vector43<>+0(SB), Y3, Y3
 	VPAND        Y6, Y3, Y7
 	VPADDQ       Y4, Y7, Y4
 	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       vector20<>+0(SB), Y0, Y0
 	VPAND        Y6, Y0, Y7
 	VPADDQ       Y3, Y7, Y3
 	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       vector21<>+0(SB), Y1, Y1
 	VPAND        Y6, Y1, Y7
 	VPADDQ       Y0, Y7, Y0
 	VPSRLQ       $0x33, Y1, Y1
@@ -14852,209 +14686,215 @@ loop1:
 	RET
 
 // func convertNarrow(addend *[5][8]uint64, negatedAddend *[5][8]uint64, points *[5][8]uint64, factors *[5][8]uint64)
-// Requires: AVX, AVX2, AVX512F, AVX512IFMA, FMA3
+// Requires: AVX, AVX2, AVX512F
 TEXT ·convertNarrow(SB), $192-32
 	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
 	JNE         avx2
 	MOVQ        points+16(FP), AX
+	MOVQ        factors+24(FP), CX
+	MOVQ        addend+0(FP), DX
+	MOVQ        negatedAddend+8(FP), BX
 	VMOVDQU64   (AX), Z0
-	VMOVDQU64   64(AX), Z1
-	VMOVDQU64   128(AX), Z2
-	VMOVDQU64   192(AX), Z3
-	VMOVDQU64   256(AX), Z4
-	VPERMQ      $0xe1, Z0, Z5
-	VPMULLQ     vector72<>+0(SB), Z0, Z0
-	VPADDQ      vector2<>+0(SB), Z5, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPERMQ      $0xe1, Z1, Z5
-	VPMULLQ     vector72<>+0(SB), Z1, Z1
-	VPADDQ      vector3<>+0(SB), Z5, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPERMQ      $0xe1, Z2, Z5
-	VPMULLQ     vector72<>+0(SB), Z2, Z2
-	VPADDQ      vector3<>+0(SB), Z5, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPERMQ      $0xe1, Z3, Z5
-	VPMULLQ     vector72<>+0(SB), Z3, Z3
-	VPADDQ      vector3<>+0(SB), Z5, Z5
-	VPADDQ      Z3, Z5, Z3
-	VPERMQ      $0xe1, Z4, Z5
-	VPMULLQ     vector72<>+0(SB), Z4, Z4
-	VPADDQ      vector3<>+0(SB), Z5, Z5
-	VPADDQ      Z4, Z5, Z4
-	VPSRLQ      $0x33, Z4, Z5
-	VPANDQ      vector0<>+0(SB), Z0, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z5
-	VPADDQ      Z2, Z5, Z2
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z4
-	VPADDQ      Z3, Z4, Z3
-	MOVQ        factors+24(FP), AX
-	VMOVDQU64   (AX), Z4
-	VMOVDQU64   64(AX), Z5
-	VMOVDQU64   128(AX), Z7
-	VMOVDQU64   192(AX), Z8
-	VMOVDQU64   256(AX), Z9
-	VPXORQ      Z10, Z10, Z10
-	VPMADD52HUQ Z6, Z9, Z10
-	VPMADD52HUQ Z0, Z8, Z10
-	VPMADD52HUQ Z1, Z7, Z10
-	VPMADD52HUQ Z2, Z5, Z10
-	VPMADD52HUQ Z3, Z4, Z10
-	VPADDQ      Z10, Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52LUQ Z0, Z9, Z11
-	VPMADD52LUQ Z1, Z8, Z11
-	VPMADD52LUQ Z2, Z7, Z11
-	VPMADD52LUQ Z3, Z5, Z11
-	VPADDQ      Z10, Z11, Z10
-	VPMULLQ     vector1<>+0(SB), Z10, Z10
-	VPXORQ      Z11, Z11, Z11
-	VPMADD52HUQ Z0, Z9, Z11
-	VPMADD52HUQ Z1, Z8, Z11
-	VPMADD52HUQ Z2, Z7, Z11
-	VPMADD52HUQ Z3, Z5, Z11
-	VPADDQ      Z11, Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52LUQ Z1, Z9, Z12
-	VPMADD52LUQ Z2, Z8, Z12
-	VPMADD52LUQ Z3, Z7, Z12
-	VPADDQ      Z11, Z12, Z11
-	VPMULLQ     vector1<>+0(SB), Z11, Z11
-	VPXORQ      Z12, Z12, Z12
-	VPMADD52HUQ Z1, Z9, Z12
-	VPMADD52HUQ Z2, Z8, Z12
-	VPMADD52HUQ Z3, Z7, Z12
-	VPADDQ      Z12, Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52LUQ Z2, Z9, Z13
-	VPMADD52LUQ Z3, Z8, Z13
-	VPADDQ      Z12, Z13, Z12
-	VPMULLQ     vector1<>+0(SB), Z12, Z12
-	VPXORQ      Z13, Z13, Z13
-	VPMADD52HUQ Z2, Z9, Z13
-	VPMADD52HUQ Z3, Z8, Z13
-	VPADDQ      Z13, Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z3, Z9, Z14
-	VPADDQ      Z13, Z14, Z13
-	VPMULLQ     vector1<>+0(SB), Z13, Z13
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52HUQ Z3, Z9, Z14
-	VPADDQ      Z14, Z14, Z14
-	VPMULLQ     vector1<>+0(SB), Z14, Z14
-	VPXORQ      Z15, Z15, Z15
-	VPMADD52HUQ Z6, Z8, Z15
-	VPMADD52HUQ Z0, Z7, Z15
-	VPMADD52HUQ Z1, Z5, Z15
-	VPMADD52HUQ Z2, Z4, Z15
-	VPADDQ      Z15, Z15, Z15
-	VPXORQ      Z16, Z16, Z16
-	VPMADD52LUQ Z6, Z9, Z16
-	VPMADD52LUQ Z0, Z8, Z16
-	VPMADD52LUQ Z1, Z7, Z16
-	VPMADD52LUQ Z2, Z5, Z16
-	VPMADD52LUQ Z3, Z4, Z16
-	VPADDQ      Z15, Z16, Z3
-	VPADDQ      Z3, Z14, Z3
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52HUQ Z6, Z7, Z9
-	VPMADD52HUQ Z0, Z5, Z9
-	VPMADD52HUQ Z1, Z4, Z9
-	VPADDQ      Z9, Z9, Z9
-	VPXORQ      Z14, Z14, Z14
-	VPMADD52LUQ Z6, Z8, Z14
-	VPMADD52LUQ Z0, Z7, Z14
-	VPMADD52LUQ Z1, Z5, Z14
-	VPMADD52LUQ Z2, Z4, Z14
-	VPADDQ      Z9, Z14, Z2
-	VPADDQ      Z2, Z13, Z2
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52HUQ Z6, Z5, Z8
-	VPMADD52HUQ Z0, Z4, Z8
-	VPADDQ      Z8, Z8, Z8
-	VPXORQ      Z9, Z9, Z9
-	VPMADD52LUQ Z6, Z7, Z9
-	VPMADD52LUQ Z0, Z5, Z9
-	VPMADD52LUQ Z1, Z4, Z9
-	VPADDQ      Z8, Z9, Z1
-	VPADDQ      Z1, Z12, Z1
-	VPXORQ      Z7, Z7, Z7
-	VPMADD52HUQ Z6, Z4, Z7
-	VPADDQ      Z7, Z7, Z7
-	VPXORQ      Z8, Z8, Z8
-	VPMADD52LUQ Z6, Z5, Z8
-	VPMADD52LUQ Z0, Z4, Z8
-	VPADDQ      Z7, Z8, Z0
-	VPADDQ      Z0, Z11, Z0
-	VPXORQ      Z5, Z5, Z5
-	VPMADD52LUQ Z6, Z4, Z5
-	VPADDQ      Z5, Z10, Z4
-	VPSRLQ      $0x33, Z3, Z5
-	VPANDQ      vector0<>+0(SB), Z4, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z4, Z4
-	VPANDQ      vector0<>+0(SB), Z0, Z5
-	VPADDQ      Z4, Z5, Z4
-	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
-	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z5
-	VPADDQ      Z1, Z5, Z1
-	VPSRLQ      $0x33, Z2, Z2
-	VPANDQ      vector0<>+0(SB), Z3, Z3
+	VPERMQ      $0xe1, Z0, Z1
+	VMOVDQU64   vector72<>+0(SB), Z2
+	VPMULLQ     Z2, Z0, Z0
+	VMOVDQU64   64(AX), Z3
+	VPERMQ      $0xe1, Z3, Z4
+	VPMULLQ     Z2, Z3, Z3
+	VMOVDQU64   128(AX), Z5
+	VPERMQ      $0xe1, Z5, Z6
+	VPMULLQ     Z2, Z5, Z5
+	VMOVDQU64   192(AX), Z7
+	VPERMQ      $0xe1, Z7, Z8
+	VPMULLQ     Z2, Z7, Z7
+	VPADDQ      vector3<>+0(SB), Z1, Z1
+	VMOVDQU64   vector2<>+0(SB), Z9
+	VPADDQ      Z9, Z4, Z4
+	VMOVDQU64   256(AX), Z10
+	VPERMQ      $0xe1, Z10, Z11
+	VPMULLQ     Z2, Z10, Z2
+	VPADDQ      Z9, Z6, Z6
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z0, Z1, Z0
+	VPADDQ      Z3, Z4, Z1
+	VPADDQ      Z9, Z11, Z3
+	VPADDQ      Z5, Z6, Z4
+	VPADDQ      Z7, Z8, Z5
 	VPADDQ      Z2, Z3, Z2
-	MOVQ        addend+0(FP), AX
-	VMOVDQU64   Z6, (AX)
-	VMOVDQU64   Z4, 64(AX)
-	VMOVDQU64   Z0, 128(AX)
-	VMOVDQU64   Z1, 192(AX)
-	VMOVDQU64   Z2, 256(AX)
-	VPERMQ      $0xe1, Z6, Z3
-	VPMULLQ     vector78<>+0(SB), Z3, Z3
-	VPADDQ      vector50<>+0(SB), Z3, Z3
-	VPERMQ      $0xe1, Z4, Z4
-	VPMULLQ     vector78<>+0(SB), Z4, Z4
-	VPADDQ      vector51<>+0(SB), Z4, Z4
-	VPERMQ      $0xe1, Z0, Z0
-	VPMULLQ     vector78<>+0(SB), Z0, Z0
-	VPADDQ      vector51<>+0(SB), Z0, Z0
-	VPERMQ      $0xe1, Z1, Z1
-	VPMULLQ     vector78<>+0(SB), Z1, Z1
-	VPADDQ      vector51<>+0(SB), Z1, Z1
-	VPERMQ      $0xe1, Z2, Z2
-	VPMULLQ     vector78<>+0(SB), Z2, Z2
-	VPADDQ      vector51<>+0(SB), Z2, Z2
-	VPSRLQ      $0x33, Z2, Z5
-	VPANDQ      vector0<>+0(SB), Z3, Z6
-	VPMADD52LUQ vector1<>+0(SB), Z5, Z6
-	VPSRLQ      $0x33, Z3, Z3
-	VPANDQ      vector0<>+0(SB), Z4, Z5
-	VPADDQ      Z3, Z5, Z3
-	VPSRLQ      $0x33, Z4, Z4
-	VPANDQ      vector0<>+0(SB), Z0, Z5
-	VPADDQ      Z4, Z5, Z4
+	VMOVDQU64   vector0<>+0(SB), Z3
+	VPANDQ      Z3, Z0, Z6
 	VPSRLQ      $0x33, Z0, Z0
-	VPANDQ      vector0<>+0(SB), Z1, Z5
-	VPADDQ      Z0, Z5, Z0
+	VPANDQ      Z3, Z1, Z7
 	VPSRLQ      $0x33, Z1, Z1
-	VPANDQ      vector0<>+0(SB), Z2, Z2
-	VPADDQ      Z1, Z2, Z1
-	MOVQ        negatedAddend+8(FP), AX
-	VMOVDQU64   Z6, (AX)
-	VMOVDQU64   Z3, 64(AX)
-	VMOVDQU64   Z4, 128(AX)
-	VMOVDQU64   Z0, 192(AX)
-	VMOVDQU64   Z1, 256(AX)
+	VPANDQ      Z3, Z4, Z8
+	VPSRLQ      $0x33, Z4, Z4
+	VPANDQ      Z3, Z5, Z9
+	VPSRLQ      $0x33, Z2, Z10
+	VPADDQ      Z0, Z7, Z0
+	VPSRLQ      $0x33, Z5, Z5
+	VPANDQ      Z3, Z2, Z2
+	VPADDQ      Z1, Z8, Z1
+	VPADDQ      Z4, Z9, Z4
+	VMOVDQU64   vector1<>+0(SB), Z7
+	VPMADD52LUQ Z7, Z10, Z6
+	VPADDQ      Z5, Z2, Z2
+	VMOVDQU64   vector4<>+0(SB), Z5
+	VMOVDQU64   256(CX), Z8
+	VMOVDQU64   Z5, Z9
+	VPMADD52LUQ Z8, Z0, Z9
+	VMOVDQU64   Z5, Z10
+	VPMADD52HUQ Z0, Z8, Z10
+	VMOVDQU64   Z5, Z11
+	VPMADD52LUQ Z1, Z8, Z11
+	VMOVDQU64   Z5, Z12
+	VPMADD52HUQ Z1, Z8, Z12
+	VMOVDQU64   Z5, Z13
+	VPMADD52LUQ Z4, Z8, Z13
+	VMOVDQU64   Z5, Z14
+	VPMADD52HUQ Z4, Z8, Z14
+	VMOVDQU64   Z5, Z15
+	VPMADD52LUQ Z2, Z8, Z15
+	VMOVDQU64   Z5, Z16
+	VPMADD52HUQ Z6, Z8, Z16
+	VMOVDQU64   192(CX), Z17
+	VPMADD52LUQ Z17, Z1, Z9
+	VPMADD52HUQ Z1, Z17, Z10
+	VPMADD52LUQ Z4, Z17, Z11
+	VPMADD52HUQ Z4, Z17, Z12
+	VPMADD52LUQ Z2, Z17, Z13
+	VPMADD52HUQ Z2, Z17, Z14
+	VMOVDQU64   Z5, Z18
+	VPMADD52HUQ Z2, Z8, Z18
+	VPMADD52HUQ Z0, Z17, Z16
+	VMOVDQU64   128(CX), Z19
+	VPMADD52LUQ Z19, Z4, Z9
+	VPMADD52HUQ Z4, Z19, Z10
+	VPMADD52LUQ Z2, Z19, Z11
+	VPMADD52HUQ Z2, Z19, Z12
+	VMOVDQU64   Z5, Z20
+	VPMADD52HUQ Z6, Z17, Z20
+	VPADDQ      Z14, Z14, Z14
+	VPADDQ      Z18, Z18, Z18
+	VMOVDQU64   Z5, Z21
+	VPMADD52LUQ Z6, Z8, Z21
+	VMOVDQU64   Z5, Z8
+	VPMADD52HUQ Z6, Z19, Z8
+	VPMADD52HUQ Z1, Z19, Z16
+	VMOVDQU64   64(CX), Z22
+	VPMADD52LUQ Z22, Z2, Z9
+	VPMADD52HUQ Z2, Z22, Z10
+	VPADDQ      Z14, Z15, Z14
+	VPMULLQ     Z7, Z18, Z15
+	VPADDQ      Z12, Z12, Z12
+	VPMADD52HUQ Z0, Z19, Z20
+	VMOVDQU64   Z5, Z18
+	VPMADD52LUQ Z6, Z17, Z18
+	VPMULLQ     Z7, Z14, Z14
+	VPMADD52LUQ Z0, Z17, Z21
+	VPMADD52HUQ Z4, Z22, Z16
+	VPADDQ      Z12, Z13, Z12
+	VPMADD52HUQ Z0, Z22, Z8
+	VPADDQ      Z10, Z10, Z10
+	VMOVDQU64   Z5, Z13
+	VPMADD52HUQ Z6, Z22, Z13
+	VMOVDQU64   Z5, Z17
+	VPMADD52LUQ Z6, Z19, Z17
+	VPMULLQ     Z7, Z12, Z12
+	VPMADD52HUQ Z1, Z22, Z20
+	VPADDQ      Z10, Z11, Z10
+	VPMADD52LUQ Z1, Z19, Z21
+	VPMADD52LUQ Z0, Z19, Z18
+	VMOVDQU64   (CX), Z11
+	VPMADD52HUQ Z11, Z2, Z16
+	VPMADD52HUQ Z1, Z11, Z8
+	VPMULLQ     Z7, Z10, Z10
+	VPMADD52HUQ Z0, Z11, Z13
+	VPMADD52HUQ Z4, Z11, Z20
+	VPMADD52LUQ Z0, Z22, Z17
+	VPMADD52LUQ Z4, Z22, Z21
+	VPMADD52LUQ Z1, Z22, Z18
+	VPADDQ      Z16, Z16, Z16
+	VPADDQ      Z8, Z8, Z8
+	VMOVDQU64   Z5, Z19
+	VPMADD52HUQ Z6, Z11, Z19
+	VMOVDQU64   Z5, Z23
+	VPMADD52LUQ Z6, Z22, Z23
+	VPADDQ      Z13, Z13, Z13
+	VPMADD52LUQ Z6, Z11, Z5
+	VPADDQ      Z16, Z9, Z6
+	VPADDQ      Z20, Z20, Z9
+	VPMADD52LUQ Z1, Z11, Z17
+	VPMADD52LUQ Z2, Z11, Z21
+	VPMADD52LUQ Z4, Z11, Z18
+	VPMULLQ     Z7, Z6, Z1
+	VPADDQ      Z19, Z19, Z2
+	VPMADD52LUQ Z0, Z11, Z23
+	VPADDQ      Z13, Z17, Z0
+	VPADDQ      Z9, Z21, Z4
+	VPADDQ      Z8, Z18, Z6
+	VPADDQ      Z0, Z12, Z0
+	VPADDQ      Z2, Z23, Z2
+	VPADDQ      Z5, Z1, Z1
+	VPADDQ      Z4, Z15, Z4
+	VPADDQ      Z6, Z14, Z5
+	VPADDQ      Z2, Z10, Z2
+	VPANDQ      Z3, Z1, Z6
+	VPSRLQ      $0x33, Z1, Z1
+	VPANDQ      Z3, Z0, Z8
+	VPSRLQ      $0x33, Z4, Z9
+	VPSRLQ      $0x33, Z0, Z0
+	VPANDQ      Z3, Z5, Z10
+	VPSRLQ      $0x33, Z5, Z5
+	VPANDQ      Z3, Z2, Z11
+	VPSRLQ      $0x33, Z2, Z2
+	VPANDQ      Z3, Z4, Z4
+	VPMADD52LUQ Z7, Z9, Z6
+	VPADDQ      Z0, Z10, Z0
+	VPADDQ      Z1, Z11, Z1
+	VPADDQ      Z2, Z8, Z2
+	VPADDQ      Z5, Z4, Z4
+	VPERMQ      $0xe1, Z0, Z5
+	VPERMQ      $0xe1, Z1, Z8
+	VPERMQ      $0xe1, Z2, Z9
+	VPERMQ      $0xe1, Z4, Z10
+	VMOVDQU64   Z6, (DX)
+	VMOVDQU64   Z1, 64(DX)
+	VMOVDQU64   Z2, 128(DX)
+	VMOVDQU64   Z0, 192(DX)
+	VMOVDQU64   Z4, 256(DX)
+	VPERMQ      $0xe1, Z6, Z0
+	VMOVDQU64   vector78<>+0(SB), Z1
+	VPMULLQ     Z1, Z8, Z2
+	VPMULLQ     Z1, Z9, Z4
+	VPMULLQ     Z1, Z5, Z5
+	VPMULLQ     Z1, Z10, Z6
+	VPMULLQ     Z1, Z0, Z0
+	VMOVDQU64   vector52<>+0(SB), Z1
+	VPADDQ      Z1, Z2, Z2
+	VPADDQ      Z1, Z4, Z4
+	VPADDQ      Z1, Z5, Z5
+	VPADDQ      Z1, Z6, Z1
+	VPADDQ      vector51<>+0(SB), Z0, Z0
+	VPANDQ      Z3, Z2, Z6
+	VPSRLQ      $0x33, Z2, Z2
+	VPANDQ      Z3, Z4, Z8
+	VPSRLQ      $0x33, Z1, Z9
+	VPSRLQ      $0x33, Z4, Z4
+	VPANDQ      Z3, Z5, Z10
+	VPSRLQ      $0x33, Z5, Z5
+	VPANDQ      Z3, Z0, Z11
+	VPSRLQ      $0x33, Z0, Z0
+	VPADDQ      Z2, Z8, Z2
+	VPANDQ      Z3, Z1, Z1
+	VPADDQ      Z4, Z10, Z3
+	VPMADD52LUQ Z7, Z9, Z11
+	VPADDQ      Z0, Z6, Z0
+	VPADDQ      Z5, Z1, Z1
+	VMOVDQU64   Z11, (BX)
+	VMOVDQU64   Z0, 64(BX)
+	VMOVDQU64   Z2, 128(BX)
+	VMOVDQU64   Z3, 192(BX)
+	VMOVDQU64   Z1, 256(BX)
 	VZEROUPPER
 	RET
 
@@ -15073,14 +14913,14 @@ loop1:
 	VMOVDQU      vector68<>+0(SB), Y3
 	VPXOR        Y3, Y0, Y0
 	VPSUBQ       Y3, Y0, Y0
-	VPADDQ       vector2<>+0(SB), Y1, Y1
+	VPADDQ       vector3<>+0(SB), Y1, Y1
 	VPADDQ       Y0, Y1, Y0
 	VMOVDQU      64(CX)(AX*8), Y1
 	VPERMQ       $0xe1, Y1, Y4
 	VPSLLVQ      Y2, Y1, Y1
 	VPXOR        Y3, Y1, Y1
 	VPSUBQ       Y3, Y1, Y1
-	VMOVDQU      vector3<>+0(SB), Y5
+	VMOVDQU      vector2<>+0(SB), Y5
 	VPADDQ       Y5, Y4, Y4
 	VPADDQ       Y1, Y4, Y1
 	VMOVDQU      128(CX)(AX*8), Y4
@@ -15122,15 +14962,15 @@ loop1:
 	VPSRLQ       $0x33, Y6, Y6
 	VPAND        Y5, Y2, Y2
 	VPADDQ       Y6, Y2, Y2
-	VMOVDQU      vector4<>+0(SB), Y6
+	VMOVDQU      vector5<>+0(SB), Y6
 	VPOR         Y6, Y3, Y3
 	VSUBPD       Y6, Y3, Y3
 	VPOR         256(DX)(AX*8), Y6, Y7
 	VSUBPD       Y6, Y7, Y7
-	VMOVDQU      vector5<>+0(SB), Y9
+	VMOVDQU      vector6<>+0(SB), Y9
 	VMOVDQU      Y9, Y10
 	VFMADD231PD  Y3, Y7, Y10
-	VMOVDQU      vector6<>+0(SB), Y11
+	VMOVDQU      vector7<>+0(SB), Y11
 	VSUBPD       Y11, Y10, Y12
 	VFNMADD231PD Y3, Y7, Y12
 	VPOR         Y6, Y0, Y0
@@ -15324,27 +15164,27 @@ loop1:
 	VPADDQ       Y9, Y9, Y3
 	VPSUBQ       Y2, Y3, Y2
 	VPADDQ       96(CX), Y2, Y2
-	VMOVDQU      vector7<>+0(SB), Y3
+	VMOVDQU      vector8<>+0(SB), Y3
 	VPSUBQ       Y5, Y3, Y3
 	VPADDQ       64(CX), Y3, Y3
-	VPADDQ       vector8<>+0(SB), Y3, Y3
-	VPADDQ       vector9<>+0(SB), Y2, Y2
-	VPADDQ       vector10<>+0(SB), Y0, Y0
-	VPADDQ       vector11<>+0(SB), Y1, Y1
-	VPADDQ       vector12<>+0(SB), Y4, Y4
+	VPADDQ       vector9<>+0(SB), Y4, Y4
 	VPSRLQ       $0x33, Y4, Y5
+	VPADDQ       vector10<>+0(SB), Y3, Y3
 	VMOVDQU      vector0<>+0(SB), Y6
 	VPAND        Y6, Y3, Y7
 	VMOVDQU      vector1<>+0(SB), Y8
 	VPMULUDQ     Y8, Y5, Y5
 	VPADDQ       Y5, Y7, Y5
 	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       vector11<>+0(SB), Y2, Y2
 	VPAND        Y6, Y2, Y7
 	VPADDQ       Y3, Y7, Y3
 	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       vector12<>+0(SB), Y0, Y0
 	VPAND        Y6, Y0, Y7
 	VPADDQ       Y2, Y7, Y2
 	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       vector13<>+0(SB), Y1, Y1
 	VPAND        Y6, Y1, Y7
 	VPADDQ       Y0, Y7, Y0
 	VPSRLQ       $0x33, Y1, Y1
@@ -15359,11 +15199,11 @@ loop1:
 	VMOVDQU      vector79<>+0(SB), Y5
 	VPXOR        Y5, Y4, Y4
 	VPSUBQ       Y5, Y4, Y4
-	VPADDQ       vector50<>+0(SB), Y4, Y4
+	VPADDQ       vector51<>+0(SB), Y4, Y4
 	VPERMQ       $0xe1, Y3, Y3
 	VPXOR        Y5, Y3, Y3
 	VPSUBQ       Y5, Y3, Y3
-	VMOVDQU      vector51<>+0(SB), Y7
+	VMOVDQU      vector52<>+0(SB), Y7
 	VPADDQ       Y7, Y3, Y3
 	VPERMQ       $0xe1, Y2, Y2
 	VPXOR        Y5, Y2, Y2
@@ -15430,10 +15270,14 @@ TEXT ·extractDigits(SB), $320-32
 	JNE       avx2
 	MOVQ      digits+0(FP), AX
 	MOVQ      words+8(FP), CX
-	VMOVDQU64 (CX), Z0
-	VMOVDQU64 64(CX), Z1
-	VMOVDQU64 128(CX), Z2
-	VMOVDQU64 192(CX), Z3
+	VMOVDQU64 (CX), Z4
+	VMOVDQU64 Z4, Z0
+	VMOVDQU64 64(CX), Z4
+	VMOVDQU64 Z4, Z1
+	VMOVDQU64 128(CX), Z4
+	VMOVDQU64 Z4, Z2
+	VMOVDQU64 192(CX), Z4
+	VMOVDQU64 Z4, Z3
 	MOVQ      count+24(FP), CX
 
 loop1:
@@ -15442,25 +15286,32 @@ loop1:
 	VPSUBQ       Z4, Z5, Z5
 	VMOVDQU64    vector81<>+0(SB), Z6
 	VPSRLVQ      Z5, Z6, Z6
-	VPANDQ       Z6, Z0, Z6
 	VMOVDQU64    vector82<>+0(SB), Z7
 	VPSRLVQ      Z5, Z7, Z7
+	VPANDQ       Z0, Z6, Z6
 	VPSUBQ       Z7, Z6, Z6
 	VPMOVQB      Z6, (AX)
-	VPSRLVQ      Z4, Z0, Z0
-	VPSLLVQ      Z5, Z1, Z6
-	VPORQ        Z6, Z0, Z0
-	VMOVDQU64    Z0, Z0
-	VPSRLVQ      Z4, Z1, Z1
-	VPSLLVQ      Z5, Z2, Z6
-	VPORQ        Z6, Z1, Z1
-	VMOVDQU64    Z1, Z1
-	VPSRLVQ      Z4, Z2, Z2
-	VPSLLVQ      Z5, Z3, Z5
-	VPORQ        Z5, Z2, Z2
-	VMOVDQU64    Z2, Z2
-	VPSRLVQ      Z4, Z3, Z3
-	VMOVDQU64    Z3, Z3
+	VMOVDQU64    Z0, Z6
+	VPSRLVQ      Z4, Z6, Z6
+	VMOVDQU64    Z1, Z7
+	VPSLLVQ      Z5, Z7, Z7
+	VPORQ        Z7, Z6, Z6
+	VMOVDQU64    Z6, Z0
+	VMOVDQU64    Z1, Z6
+	VPSRLVQ      Z4, Z6, Z6
+	VMOVDQU64    Z2, Z7
+	VPSLLVQ      Z5, Z7, Z7
+	VPORQ        Z7, Z6, Z6
+	VMOVDQU64    Z6, Z1
+	VMOVDQU64    Z2, Z6
+	VPSRLVQ      Z4, Z6, Z6
+	VMOVDQU64    Z3, Z7
+	VPSLLVQ      Z5, Z7, Z5
+	VPORQ        Z5, Z6, Z5
+	VMOVDQU64    Z5, Z2
+	VMOVDQU64    Z3, Z5
+	VPSRLVQ      Z4, Z5, Z4
+	VMOVDQU64    Z4, Z3
 	ADDQ         $0x08, AX
 	DECQ         CX
 	JNE          loop1
@@ -15667,2421 +15518,2617 @@ GLOBL roundConstants<>(SB), RODATA|NOPTR, $640
 
 // func compressSHA512(state *[8][8]uint64, blocks *[8]*byte, activeLanes uint8)
 // Requires: AVX, AVX2, AVX512F
-TEXT ·compressSHA512(SB), $544-17
-	CMPB        github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
-	JNE         avx2
-	MOVQ        blocks+8(FP), AX
-	MOVQ        (AX), CX
-	VMOVDQU64   (CX), Z0
-	MOVQ        8(AX), CX
-	VMOVDQU64   (CX), Z1
-	MOVQ        16(AX), CX
-	VMOVDQU64   (CX), Z2
-	MOVQ        24(AX), CX
-	VMOVDQU64   (CX), Z3
-	MOVQ        32(AX), CX
-	VMOVDQU64   (CX), Z4
-	MOVQ        40(AX), CX
-	VMOVDQU64   (CX), Z5
-	MOVQ        48(AX), CX
-	VMOVDQU64   (CX), Z6
-	MOVQ        56(AX), CX
-	VMOVDQU64   (CX), Z7
-	VMOVDQU64   vector53<>+0(SB), Z8
-	VMOVDQU64   vector54<>+0(SB), Z9
-	VPERMI2Q    Z1, Z0, Z8
-	VPERMI2Q    Z1, Z0, Z9
-	VMOVDQU64   vector53<>+0(SB), Z0
-	VMOVDQU64   vector54<>+0(SB), Z1
-	VPERMI2Q    Z3, Z2, Z0
-	VPERMI2Q    Z3, Z2, Z1
-	VMOVDQU64   vector53<>+0(SB), Z2
-	VMOVDQU64   vector54<>+0(SB), Z3
-	VPERMI2Q    Z5, Z4, Z2
-	VPERMI2Q    Z5, Z4, Z3
-	VMOVDQU64   vector53<>+0(SB), Z4
-	VMOVDQU64   vector54<>+0(SB), Z5
-	VPERMI2Q    Z7, Z6, Z4
-	VPERMI2Q    Z7, Z6, Z5
-	VMOVDQU64   vector55<>+0(SB), Z6
-	VMOVDQU64   vector56<>+0(SB), Z7
-	VPERMI2Q    Z0, Z8, Z6
-	VPERMI2Q    Z0, Z8, Z7
-	VMOVDQU64   vector55<>+0(SB), Z0
-	VMOVDQU64   vector56<>+0(SB), Z8
-	VPERMI2Q    Z1, Z9, Z0
-	VPERMI2Q    Z1, Z9, Z8
-	VMOVDQU64   vector55<>+0(SB), Z1
-	VMOVDQU64   vector56<>+0(SB), Z9
-	VPERMI2Q    Z4, Z2, Z1
-	VPERMI2Q    Z4, Z2, Z9
-	VMOVDQU64   vector55<>+0(SB), Z2
-	VMOVDQU64   vector56<>+0(SB), Z4
-	VPERMI2Q    Z5, Z3, Z2
-	VPERMI2Q    Z5, Z3, Z4
-	VMOVDQU64   vector57<>+0(SB), Z3
-	VMOVDQU64   vector58<>+0(SB), Z5
-	VPERMI2Q    Z1, Z6, Z3
-	VPERMI2Q    Z1, Z6, Z5
-	VMOVDQU64   vector57<>+0(SB), Z1
-	VMOVDQU64   vector58<>+0(SB), Z6
-	VPERMI2Q    Z2, Z0, Z1
-	VPERMI2Q    Z2, Z0, Z6
-	VMOVDQU64   vector57<>+0(SB), Z0
-	VMOVDQU64   vector58<>+0(SB), Z2
-	VPERMI2Q    Z9, Z7, Z0
-	VPERMI2Q    Z9, Z7, Z2
-	VMOVDQU64   vector57<>+0(SB), Z7
-	VMOVDQU64   vector58<>+0(SB), Z9
-	VPERMI2Q    Z4, Z8, Z7
-	VPERMI2Q    Z4, Z8, Z9
-	VPSHUFB     vector85<>+0(SB), Z3, Z3
-	VPSHUFB     vector85<>+0(SB), Z1, Z1
-	VPSHUFB     vector85<>+0(SB), Z0, Z0
-	VPSHUFB     vector85<>+0(SB), Z7, Z4
-	VPSHUFB     vector85<>+0(SB), Z5, Z5
-	VPSHUFB     vector85<>+0(SB), Z6, Z6
-	VPSHUFB     vector85<>+0(SB), Z2, Z2
-	VPSHUFB     vector85<>+0(SB), Z9, Z7
-	MOVQ        (AX), CX
-	VMOVDQU64   64(CX), Z8
-	MOVQ        8(AX), CX
-	VMOVDQU64   64(CX), Z9
-	MOVQ        16(AX), CX
-	VMOVDQU64   64(CX), Z10
-	MOVQ        24(AX), CX
-	VMOVDQU64   64(CX), Z11
-	MOVQ        32(AX), CX
-	VMOVDQU64   64(CX), Z12
-	MOVQ        40(AX), CX
-	VMOVDQU64   64(CX), Z13
-	MOVQ        48(AX), CX
-	VMOVDQU64   64(CX), Z14
-	MOVQ        56(AX), AX
-	VMOVDQU64   64(AX), Z15
-	VMOVDQU64   vector53<>+0(SB), Z16
-	VMOVDQU64   vector54<>+0(SB), Z17
-	VPERMI2Q    Z9, Z8, Z16
-	VPERMI2Q    Z9, Z8, Z17
-	VMOVDQU64   vector53<>+0(SB), Z8
-	VMOVDQU64   vector54<>+0(SB), Z9
-	VPERMI2Q    Z11, Z10, Z8
-	VPERMI2Q    Z11, Z10, Z9
-	VMOVDQU64   vector53<>+0(SB), Z10
-	VMOVDQU64   vector54<>+0(SB), Z11
-	VPERMI2Q    Z13, Z12, Z10
-	VPERMI2Q    Z13, Z12, Z11
-	VMOVDQU64   vector53<>+0(SB), Z12
-	VMOVDQU64   vector54<>+0(SB), Z13
-	VPERMI2Q    Z15, Z14, Z12
-	VPERMI2Q    Z15, Z14, Z13
-	VMOVDQU64   vector55<>+0(SB), Z14
-	VMOVDQU64   vector56<>+0(SB), Z15
-	VPERMI2Q    Z8, Z16, Z14
-	VPERMI2Q    Z8, Z16, Z15
-	VMOVDQU64   vector55<>+0(SB), Z8
-	VMOVDQU64   vector56<>+0(SB), Z16
-	VPERMI2Q    Z9, Z17, Z8
-	VPERMI2Q    Z9, Z17, Z16
-	VMOVDQU64   vector55<>+0(SB), Z9
-	VMOVDQU64   vector56<>+0(SB), Z17
-	VPERMI2Q    Z12, Z10, Z9
-	VPERMI2Q    Z12, Z10, Z17
-	VMOVDQU64   vector55<>+0(SB), Z10
-	VMOVDQU64   vector56<>+0(SB), Z12
-	VPERMI2Q    Z13, Z11, Z10
-	VPERMI2Q    Z13, Z11, Z12
-	VMOVDQU64   vector57<>+0(SB), Z11
-	VMOVDQU64   vector58<>+0(SB), Z13
-	VPERMI2Q    Z9, Z14, Z11
-	VPERMI2Q    Z9, Z14, Z13
-	VMOVDQU64   vector57<>+0(SB), Z9
-	VMOVDQU64   vector58<>+0(SB), Z14
-	VPERMI2Q    Z10, Z8, Z9
-	VPERMI2Q    Z10, Z8, Z14
-	VMOVDQU64   vector57<>+0(SB), Z8
-	VMOVDQU64   vector58<>+0(SB), Z10
-	VPERMI2Q    Z17, Z15, Z8
-	VPERMI2Q    Z17, Z15, Z10
-	VMOVDQU64   vector57<>+0(SB), Z15
-	VMOVDQU64   vector58<>+0(SB), Z17
-	VPERMI2Q    Z12, Z16, Z15
-	VPERMI2Q    Z12, Z16, Z17
-	VPSHUFB     vector85<>+0(SB), Z11, Z11
-	VPSHUFB     vector85<>+0(SB), Z9, Z9
-	VPSHUFB     vector85<>+0(SB), Z8, Z8
-	VPSHUFB     vector85<>+0(SB), Z15, Z12
-	VPSHUFB     vector85<>+0(SB), Z13, Z13
-	VPSHUFB     vector85<>+0(SB), Z14, Z14
-	VPSHUFB     vector85<>+0(SB), Z10, Z10
-	VPSHUFB     vector85<>+0(SB), Z17, Z15
-	MOVQ        state+0(FP), AX
-	VMOVDQU64   (AX), Z16
-	VMOVDQU64   64(AX), Z17
-	VMOVDQU64   128(AX), Z18
-	VMOVDQU64   192(AX), Z19
-	VMOVDQU64   256(AX), Z20
-	VMOVDQU64   320(AX), Z21
-	VMOVDQU64   384(AX), Z22
-	VMOVDQU64   448(AX), Z23
-	VPADDQ.BCST roundConstants<>+0(SB), Z3, Z24
-	VPADDQ      Z23, Z24, Z23
-	VMOVDQU64   Z20, Z24
-	VPTERNLOGQ  $0xca, Z22, Z21, Z24
-	VPADDQ      Z24, Z23, Z23
-	VPRORQ      $0x0e, Z20, Z24
-	VPRORQ      $0x12, Z20, Z25
-	VPRORQ      $0x29, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z23, Z23
-	VPRORQ      $0x1c, Z16, Z24
-	VPRORQ      $0x22, Z16, Z25
-	VPRORQ      $0x27, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z16, Z25
-	VPTERNLOGQ  $0xe8, Z18, Z17, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z23, Z24
-	VPADDQ      Z23, Z19, Z19
-	VPADDQ.BCST roundConstants<>+8(SB), Z1, Z23
-	VPADDQ      Z22, Z23, Z22
-	VMOVDQU64   Z19, Z23
-	VPTERNLOGQ  $0xca, Z21, Z20, Z23
-	VPADDQ      Z23, Z22, Z22
-	VPRORQ      $0x0e, Z19, Z23
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z22, Z22
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z17, Z16, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z22, Z23
-	VPADDQ      Z22, Z18, Z18
-	VPADDQ.BCST roundConstants<>+16(SB), Z0, Z22
-	VPADDQ      Z21, Z22, Z21
-	VMOVDQU64   Z18, Z22
-	VPTERNLOGQ  $0xca, Z20, Z19, Z22
-	VPADDQ      Z22, Z21, Z21
-	VPRORQ      $0x0e, Z18, Z22
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z21, Z21
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z16, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z21, Z22
-	VPADDQ      Z21, Z17, Z17
-	VPADDQ.BCST roundConstants<>+24(SB), Z4, Z21
-	VPADDQ      Z20, Z21, Z20
-	VMOVDQU64   Z17, Z21
-	VPTERNLOGQ  $0xca, Z19, Z18, Z21
-	VPADDQ      Z21, Z20, Z20
-	VPRORQ      $0x0e, Z17, Z21
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z20, Z20
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z20, Z21
-	VPADDQ      Z20, Z16, Z16
-	VPADDQ.BCST roundConstants<>+32(SB), Z5, Z20
-	VPADDQ      Z19, Z20, Z19
-	VMOVDQU64   Z16, Z20
-	VPTERNLOGQ  $0xca, Z18, Z17, Z20
-	VPADDQ      Z20, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z20
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z19, Z19
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z19, Z20
-	VPADDQ      Z19, Z24, Z19
-	VPADDQ.BCST roundConstants<>+40(SB), Z6, Z24
-	VPADDQ      Z18, Z24, Z18
-	VMOVDQU64   Z19, Z24
-	VPTERNLOGQ  $0xca, Z17, Z16, Z24
-	VPADDQ      Z24, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z24
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z18, Z18
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z18, Z24
-	VPADDQ      Z18, Z23, Z18
-	VPADDQ.BCST roundConstants<>+48(SB), Z2, Z23
-	VPADDQ      Z17, Z23, Z17
-	VMOVDQU64   Z18, Z23
-	VPTERNLOGQ  $0xca, Z16, Z19, Z23
-	VPADDQ      Z23, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z23
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z17, Z17
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z17, Z23
-	VPADDQ      Z17, Z22, Z17
-	VPADDQ.BCST roundConstants<>+56(SB), Z7, Z22
-	VPADDQ      Z16, Z22, Z16
-	VMOVDQU64   Z17, Z22
-	VPTERNLOGQ  $0xca, Z19, Z18, Z22
-	VPADDQ      Z22, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z22
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z16, Z16
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z16, Z22
-	VPADDQ      Z16, Z21, Z16
-	VPADDQ.BCST roundConstants<>+64(SB), Z11, Z21
-	VPADDQ      Z19, Z21, Z19
-	VMOVDQU64   Z16, Z21
-	VPTERNLOGQ  $0xca, Z18, Z17, Z21
-	VPADDQ      Z21, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z21
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z19, Z19
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z19, Z21
-	VPADDQ      Z19, Z20, Z19
-	VPADDQ.BCST roundConstants<>+72(SB), Z9, Z20
-	VPADDQ      Z18, Z20, Z18
-	VMOVDQU64   Z19, Z20
-	VPTERNLOGQ  $0xca, Z17, Z16, Z20
-	VPADDQ      Z20, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z20
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z18, Z18
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z18, Z20
-	VPADDQ      Z18, Z24, Z18
-	VPADDQ.BCST roundConstants<>+80(SB), Z8, Z24
-	VPADDQ      Z17, Z24, Z17
-	VMOVDQU64   Z18, Z24
-	VPTERNLOGQ  $0xca, Z16, Z19, Z24
-	VPADDQ      Z24, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z24
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z17, Z17
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z17, Z24
-	VPADDQ      Z17, Z23, Z17
-	VPADDQ.BCST roundConstants<>+88(SB), Z12, Z23
-	VPADDQ      Z16, Z23, Z16
-	VMOVDQU64   Z17, Z23
-	VPTERNLOGQ  $0xca, Z19, Z18, Z23
-	VPADDQ      Z23, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z23
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z16, Z16
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z16, Z23
-	VPADDQ      Z16, Z22, Z16
-	VPADDQ.BCST roundConstants<>+96(SB), Z13, Z22
-	VPADDQ      Z19, Z22, Z19
-	VMOVDQU64   Z16, Z22
-	VPTERNLOGQ  $0xca, Z18, Z17, Z22
-	VPADDQ      Z22, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z22
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z19, Z19
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z19, Z22
-	VPADDQ      Z19, Z21, Z19
-	VPADDQ.BCST roundConstants<>+104(SB), Z14, Z21
-	VPADDQ      Z18, Z21, Z18
-	VMOVDQU64   Z19, Z21
-	VPTERNLOGQ  $0xca, Z17, Z16, Z21
-	VPADDQ      Z21, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z21
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z18, Z18
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z18, Z21
-	VPADDQ      Z18, Z20, Z18
-	VPADDQ.BCST roundConstants<>+112(SB), Z10, Z20
-	VPADDQ      Z17, Z20, Z17
-	VMOVDQU64   Z18, Z20
-	VPTERNLOGQ  $0xca, Z16, Z19, Z20
-	VPADDQ      Z20, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z20
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z17, Z17
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z17, Z20
-	VPADDQ      Z17, Z24, Z17
-	VPADDQ.BCST roundConstants<>+120(SB), Z15, Z24
-	VPADDQ      Z16, Z24, Z16
-	VMOVDQU64   Z17, Z24
-	VPTERNLOGQ  $0xca, Z19, Z18, Z24
-	VPADDQ      Z24, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z24
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z16, Z16
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z16, Z24
-	VPADDQ      Z16, Z23, Z16
-	VPRORQ      $0x01, Z1, Z23
-	VPRORQ      $0x08, Z1, Z25
-	VPSRLQ      $0x07, Z1, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z3, Z23, Z3
-	VPADDQ      Z9, Z3, Z3
-	VPRORQ      $0x13, Z10, Z23
-	VPRORQ      $0x3d, Z10, Z25
-	VPSRLQ      $0x06, Z10, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z3, Z3
-	VPADDQ.BCST roundConstants<>+128(SB), Z3, Z23
-	VPADDQ      Z19, Z23, Z19
-	VMOVDQU64   Z16, Z23
-	VPTERNLOGQ  $0xca, Z18, Z17, Z23
-	VPADDQ      Z23, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z23
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z19, Z19
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z19, Z23
-	VPADDQ      Z19, Z22, Z19
-	VPRORQ      $0x01, Z0, Z22
-	VPRORQ      $0x08, Z0, Z25
-	VPSRLQ      $0x07, Z0, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z1, Z22, Z1
-	VPADDQ      Z8, Z1, Z1
-	VPRORQ      $0x13, Z15, Z22
-	VPRORQ      $0x3d, Z15, Z25
-	VPSRLQ      $0x06, Z15, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z1, Z1
-	VPADDQ.BCST roundConstants<>+136(SB), Z1, Z22
-	VPADDQ      Z18, Z22, Z18
-	VMOVDQU64   Z19, Z22
-	VPTERNLOGQ  $0xca, Z17, Z16, Z22
-	VPADDQ      Z22, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z22
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z18, Z18
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z18, Z22
-	VPADDQ      Z18, Z21, Z18
-	VPRORQ      $0x01, Z4, Z21
-	VPRORQ      $0x08, Z4, Z25
-	VPSRLQ      $0x07, Z4, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z0, Z21, Z0
-	VPADDQ      Z12, Z0, Z0
-	VPRORQ      $0x13, Z3, Z21
-	VPRORQ      $0x3d, Z3, Z25
-	VPSRLQ      $0x06, Z3, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z0, Z0
-	VPADDQ.BCST roundConstants<>+144(SB), Z0, Z21
-	VPADDQ      Z17, Z21, Z17
-	VMOVDQU64   Z18, Z21
-	VPTERNLOGQ  $0xca, Z16, Z19, Z21
-	VPADDQ      Z21, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z21
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z17, Z17
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z17, Z21
-	VPADDQ      Z17, Z20, Z17
-	VPRORQ      $0x01, Z5, Z20
-	VPRORQ      $0x08, Z5, Z25
-	VPSRLQ      $0x07, Z5, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z4, Z20, Z4
-	VPADDQ      Z13, Z4, Z4
-	VPRORQ      $0x13, Z1, Z20
-	VPRORQ      $0x3d, Z1, Z25
-	VPSRLQ      $0x06, Z1, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z4, Z4
-	VPADDQ.BCST roundConstants<>+152(SB), Z4, Z20
-	VPADDQ      Z16, Z20, Z16
-	VMOVDQU64   Z17, Z20
-	VPTERNLOGQ  $0xca, Z19, Z18, Z20
-	VPADDQ      Z20, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z20
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z16, Z16
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z16, Z20
-	VPADDQ      Z16, Z24, Z16
-	VPRORQ      $0x01, Z6, Z24
-	VPRORQ      $0x08, Z6, Z25
-	VPSRLQ      $0x07, Z6, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z5, Z24, Z5
-	VPADDQ      Z14, Z5, Z5
-	VPRORQ      $0x13, Z0, Z24
-	VPRORQ      $0x3d, Z0, Z25
-	VPSRLQ      $0x06, Z0, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z5, Z5
-	VPADDQ.BCST roundConstants<>+160(SB), Z5, Z24
-	VPADDQ      Z19, Z24, Z19
-	VMOVDQU64   Z16, Z24
-	VPTERNLOGQ  $0xca, Z18, Z17, Z24
-	VPADDQ      Z24, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z24
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z19, Z19
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z19, Z24
-	VPADDQ      Z19, Z23, Z19
-	VPRORQ      $0x01, Z2, Z23
-	VPRORQ      $0x08, Z2, Z25
-	VPSRLQ      $0x07, Z2, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z6, Z23, Z6
-	VPADDQ      Z10, Z6, Z6
-	VPRORQ      $0x13, Z4, Z23
-	VPRORQ      $0x3d, Z4, Z25
-	VPSRLQ      $0x06, Z4, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z6, Z6
-	VPADDQ.BCST roundConstants<>+168(SB), Z6, Z23
-	VPADDQ      Z18, Z23, Z18
-	VMOVDQU64   Z19, Z23
-	VPTERNLOGQ  $0xca, Z17, Z16, Z23
-	VPADDQ      Z23, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z23
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z18, Z18
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z18, Z23
-	VPADDQ      Z18, Z22, Z18
-	VPRORQ      $0x01, Z7, Z22
-	VPRORQ      $0x08, Z7, Z25
-	VPSRLQ      $0x07, Z7, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z2, Z22, Z2
-	VPADDQ      Z15, Z2, Z2
-	VPRORQ      $0x13, Z5, Z22
-	VPRORQ      $0x3d, Z5, Z25
-	VPSRLQ      $0x06, Z5, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z2, Z2
-	VPADDQ.BCST roundConstants<>+176(SB), Z2, Z22
-	VPADDQ      Z17, Z22, Z17
-	VMOVDQU64   Z18, Z22
-	VPTERNLOGQ  $0xca, Z16, Z19, Z22
-	VPADDQ      Z22, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z22
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z17, Z17
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z17, Z22
-	VPADDQ      Z17, Z21, Z17
-	VPRORQ      $0x01, Z11, Z21
-	VPRORQ      $0x08, Z11, Z25
-	VPSRLQ      $0x07, Z11, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z7, Z21, Z7
-	VPADDQ      Z3, Z7, Z7
-	VPRORQ      $0x13, Z6, Z21
-	VPRORQ      $0x3d, Z6, Z25
-	VPSRLQ      $0x06, Z6, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z7, Z7
-	VPADDQ.BCST roundConstants<>+184(SB), Z7, Z21
-	VPADDQ      Z16, Z21, Z16
-	VMOVDQU64   Z17, Z21
-	VPTERNLOGQ  $0xca, Z19, Z18, Z21
-	VPADDQ      Z21, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z21
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z16, Z16
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z16, Z21
-	VPADDQ      Z16, Z20, Z16
-	VPRORQ      $0x01, Z9, Z20
-	VPRORQ      $0x08, Z9, Z25
-	VPSRLQ      $0x07, Z9, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z11, Z20, Z11
-	VPADDQ      Z1, Z11, Z11
-	VPRORQ      $0x13, Z2, Z20
-	VPRORQ      $0x3d, Z2, Z25
-	VPSRLQ      $0x06, Z2, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z11, Z11
-	VPADDQ.BCST roundConstants<>+192(SB), Z11, Z20
-	VPADDQ      Z19, Z20, Z19
-	VMOVDQU64   Z16, Z20
-	VPTERNLOGQ  $0xca, Z18, Z17, Z20
-	VPADDQ      Z20, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z20
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z19, Z19
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z19, Z20
-	VPADDQ      Z19, Z24, Z19
-	VPRORQ      $0x01, Z8, Z24
-	VPRORQ      $0x08, Z8, Z25
-	VPSRLQ      $0x07, Z8, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z9, Z24, Z9
-	VPADDQ      Z0, Z9, Z9
-	VPRORQ      $0x13, Z7, Z24
-	VPRORQ      $0x3d, Z7, Z25
-	VPSRLQ      $0x06, Z7, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z9, Z9
-	VPADDQ.BCST roundConstants<>+200(SB), Z9, Z24
-	VPADDQ      Z18, Z24, Z18
-	VMOVDQU64   Z19, Z24
-	VPTERNLOGQ  $0xca, Z17, Z16, Z24
-	VPADDQ      Z24, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z24
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z18, Z18
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z18, Z24
-	VPADDQ      Z18, Z23, Z18
-	VPRORQ      $0x01, Z12, Z23
-	VPRORQ      $0x08, Z12, Z25
-	VPSRLQ      $0x07, Z12, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z8, Z23, Z8
-	VPADDQ      Z4, Z8, Z8
-	VPRORQ      $0x13, Z11, Z23
-	VPRORQ      $0x3d, Z11, Z25
-	VPSRLQ      $0x06, Z11, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z8, Z8
-	VPADDQ.BCST roundConstants<>+208(SB), Z8, Z23
-	VPADDQ      Z17, Z23, Z17
-	VMOVDQU64   Z18, Z23
-	VPTERNLOGQ  $0xca, Z16, Z19, Z23
-	VPADDQ      Z23, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z23
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z17, Z17
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z17, Z23
-	VPADDQ      Z17, Z22, Z17
-	VPRORQ      $0x01, Z13, Z22
-	VPRORQ      $0x08, Z13, Z25
-	VPSRLQ      $0x07, Z13, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z12, Z22, Z12
-	VPADDQ      Z5, Z12, Z12
-	VPRORQ      $0x13, Z9, Z22
-	VPRORQ      $0x3d, Z9, Z25
-	VPSRLQ      $0x06, Z9, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z12, Z12
-	VPADDQ.BCST roundConstants<>+216(SB), Z12, Z22
-	VPADDQ      Z16, Z22, Z16
-	VMOVDQU64   Z17, Z22
-	VPTERNLOGQ  $0xca, Z19, Z18, Z22
-	VPADDQ      Z22, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z22
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z16, Z16
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z16, Z22
-	VPADDQ      Z16, Z21, Z16
-	VPRORQ      $0x01, Z14, Z21
-	VPRORQ      $0x08, Z14, Z25
-	VPSRLQ      $0x07, Z14, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z13, Z21, Z13
-	VPADDQ      Z6, Z13, Z13
-	VPRORQ      $0x13, Z8, Z21
-	VPRORQ      $0x3d, Z8, Z25
-	VPSRLQ      $0x06, Z8, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z13, Z13
-	VPADDQ.BCST roundConstants<>+224(SB), Z13, Z21
-	VPADDQ      Z19, Z21, Z19
-	VMOVDQU64   Z16, Z21
-	VPTERNLOGQ  $0xca, Z18, Z17, Z21
-	VPADDQ      Z21, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z21
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z19, Z19
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z19, Z21
-	VPADDQ      Z19, Z20, Z19
-	VPRORQ      $0x01, Z10, Z20
-	VPRORQ      $0x08, Z10, Z25
-	VPSRLQ      $0x07, Z10, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z14, Z20, Z14
-	VPADDQ      Z2, Z14, Z14
-	VPRORQ      $0x13, Z12, Z20
-	VPRORQ      $0x3d, Z12, Z25
-	VPSRLQ      $0x06, Z12, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z14, Z14
-	VPADDQ.BCST roundConstants<>+232(SB), Z14, Z20
-	VPADDQ      Z18, Z20, Z18
-	VMOVDQU64   Z19, Z20
-	VPTERNLOGQ  $0xca, Z17, Z16, Z20
-	VPADDQ      Z20, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z20
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z18, Z18
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z18, Z20
-	VPADDQ      Z18, Z24, Z18
-	VPRORQ      $0x01, Z15, Z24
-	VPRORQ      $0x08, Z15, Z25
-	VPSRLQ      $0x07, Z15, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z10, Z24, Z10
-	VPADDQ      Z7, Z10, Z10
-	VPRORQ      $0x13, Z13, Z24
-	VPRORQ      $0x3d, Z13, Z25
-	VPSRLQ      $0x06, Z13, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z10, Z10
-	VPADDQ.BCST roundConstants<>+240(SB), Z10, Z24
-	VPADDQ      Z17, Z24, Z17
-	VMOVDQU64   Z18, Z24
-	VPTERNLOGQ  $0xca, Z16, Z19, Z24
-	VPADDQ      Z24, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z24
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z17, Z17
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z17, Z24
-	VPADDQ      Z17, Z23, Z17
-	VPRORQ      $0x01, Z3, Z23
-	VPRORQ      $0x08, Z3, Z25
-	VPSRLQ      $0x07, Z3, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z15, Z23, Z15
-	VPADDQ      Z11, Z15, Z15
-	VPRORQ      $0x13, Z14, Z23
-	VPRORQ      $0x3d, Z14, Z25
-	VPSRLQ      $0x06, Z14, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z15, Z15
-	VPADDQ.BCST roundConstants<>+248(SB), Z15, Z23
-	VPADDQ      Z16, Z23, Z16
-	VMOVDQU64   Z17, Z23
-	VPTERNLOGQ  $0xca, Z19, Z18, Z23
-	VPADDQ      Z23, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z23
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z16, Z16
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z16, Z23
-	VPADDQ      Z16, Z22, Z16
-	VPRORQ      $0x01, Z1, Z22
-	VPRORQ      $0x08, Z1, Z25
-	VPSRLQ      $0x07, Z1, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z3, Z22, Z3
-	VPADDQ      Z9, Z3, Z3
-	VPRORQ      $0x13, Z10, Z22
-	VPRORQ      $0x3d, Z10, Z25
-	VPSRLQ      $0x06, Z10, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z3, Z3
-	VPADDQ.BCST roundConstants<>+256(SB), Z3, Z22
-	VPADDQ      Z19, Z22, Z19
-	VMOVDQU64   Z16, Z22
-	VPTERNLOGQ  $0xca, Z18, Z17, Z22
-	VPADDQ      Z22, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z22
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z19, Z19
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z19, Z22
-	VPADDQ      Z19, Z21, Z19
-	VPRORQ      $0x01, Z0, Z21
-	VPRORQ      $0x08, Z0, Z25
-	VPSRLQ      $0x07, Z0, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z1, Z21, Z1
-	VPADDQ      Z8, Z1, Z1
-	VPRORQ      $0x13, Z15, Z21
-	VPRORQ      $0x3d, Z15, Z25
-	VPSRLQ      $0x06, Z15, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z1, Z1
-	VPADDQ.BCST roundConstants<>+264(SB), Z1, Z21
-	VPADDQ      Z18, Z21, Z18
-	VMOVDQU64   Z19, Z21
-	VPTERNLOGQ  $0xca, Z17, Z16, Z21
-	VPADDQ      Z21, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z21
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z18, Z18
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z18, Z21
-	VPADDQ      Z18, Z20, Z18
-	VPRORQ      $0x01, Z4, Z20
-	VPRORQ      $0x08, Z4, Z25
-	VPSRLQ      $0x07, Z4, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z0, Z20, Z0
-	VPADDQ      Z12, Z0, Z0
-	VPRORQ      $0x13, Z3, Z20
-	VPRORQ      $0x3d, Z3, Z25
-	VPSRLQ      $0x06, Z3, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z0, Z0
-	VPADDQ.BCST roundConstants<>+272(SB), Z0, Z20
-	VPADDQ      Z17, Z20, Z17
-	VMOVDQU64   Z18, Z20
-	VPTERNLOGQ  $0xca, Z16, Z19, Z20
-	VPADDQ      Z20, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z20
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z17, Z17
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z17, Z20
-	VPADDQ      Z17, Z24, Z17
-	VPRORQ      $0x01, Z5, Z24
-	VPRORQ      $0x08, Z5, Z25
-	VPSRLQ      $0x07, Z5, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z4, Z24, Z4
-	VPADDQ      Z13, Z4, Z4
-	VPRORQ      $0x13, Z1, Z24
-	VPRORQ      $0x3d, Z1, Z25
-	VPSRLQ      $0x06, Z1, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z4, Z4
-	VPADDQ.BCST roundConstants<>+280(SB), Z4, Z24
-	VPADDQ      Z16, Z24, Z16
-	VMOVDQU64   Z17, Z24
-	VPTERNLOGQ  $0xca, Z19, Z18, Z24
-	VPADDQ      Z24, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z24
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z16, Z16
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z16, Z24
-	VPADDQ      Z16, Z23, Z16
-	VPRORQ      $0x01, Z6, Z23
-	VPRORQ      $0x08, Z6, Z25
-	VPSRLQ      $0x07, Z6, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z5, Z23, Z5
-	VPADDQ      Z14, Z5, Z5
-	VPRORQ      $0x13, Z0, Z23
-	VPRORQ      $0x3d, Z0, Z25
-	VPSRLQ      $0x06, Z0, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z5, Z5
-	VPADDQ.BCST roundConstants<>+288(SB), Z5, Z23
-	VPADDQ      Z19, Z23, Z19
-	VMOVDQU64   Z16, Z23
-	VPTERNLOGQ  $0xca, Z18, Z17, Z23
-	VPADDQ      Z23, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z23
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z19, Z19
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z19, Z23
-	VPADDQ      Z19, Z22, Z19
-	VPRORQ      $0x01, Z2, Z22
-	VPRORQ      $0x08, Z2, Z25
-	VPSRLQ      $0x07, Z2, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z6, Z22, Z6
-	VPADDQ      Z10, Z6, Z6
-	VPRORQ      $0x13, Z4, Z22
-	VPRORQ      $0x3d, Z4, Z25
-	VPSRLQ      $0x06, Z4, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z6, Z6
-	VPADDQ.BCST roundConstants<>+296(SB), Z6, Z22
-	VPADDQ      Z18, Z22, Z18
-	VMOVDQU64   Z19, Z22
-	VPTERNLOGQ  $0xca, Z17, Z16, Z22
-	VPADDQ      Z22, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z22
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z18, Z18
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z18, Z22
-	VPADDQ      Z18, Z21, Z18
-	VPRORQ      $0x01, Z7, Z21
-	VPRORQ      $0x08, Z7, Z25
-	VPSRLQ      $0x07, Z7, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z2, Z21, Z2
-	VPADDQ      Z15, Z2, Z2
-	VPRORQ      $0x13, Z5, Z21
-	VPRORQ      $0x3d, Z5, Z25
-	VPSRLQ      $0x06, Z5, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z2, Z2
-	VPADDQ.BCST roundConstants<>+304(SB), Z2, Z21
-	VPADDQ      Z17, Z21, Z17
-	VMOVDQU64   Z18, Z21
-	VPTERNLOGQ  $0xca, Z16, Z19, Z21
-	VPADDQ      Z21, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z21
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z17, Z17
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z17, Z21
-	VPADDQ      Z17, Z20, Z17
-	VPRORQ      $0x01, Z11, Z20
-	VPRORQ      $0x08, Z11, Z25
-	VPSRLQ      $0x07, Z11, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z7, Z20, Z7
-	VPADDQ      Z3, Z7, Z7
-	VPRORQ      $0x13, Z6, Z20
-	VPRORQ      $0x3d, Z6, Z25
-	VPSRLQ      $0x06, Z6, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z7, Z7
-	VPADDQ.BCST roundConstants<>+312(SB), Z7, Z20
-	VPADDQ      Z16, Z20, Z16
-	VMOVDQU64   Z17, Z20
-	VPTERNLOGQ  $0xca, Z19, Z18, Z20
-	VPADDQ      Z20, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z20
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z16, Z16
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z16, Z20
-	VPADDQ      Z16, Z24, Z16
-	VPRORQ      $0x01, Z9, Z24
-	VPRORQ      $0x08, Z9, Z25
-	VPSRLQ      $0x07, Z9, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z11, Z24, Z11
-	VPADDQ      Z1, Z11, Z11
-	VPRORQ      $0x13, Z2, Z24
-	VPRORQ      $0x3d, Z2, Z25
-	VPSRLQ      $0x06, Z2, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z11, Z11
-	VPADDQ.BCST roundConstants<>+320(SB), Z11, Z24
-	VPADDQ      Z19, Z24, Z19
-	VMOVDQU64   Z16, Z24
-	VPTERNLOGQ  $0xca, Z18, Z17, Z24
-	VPADDQ      Z24, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z24
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z19, Z19
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z19, Z24
-	VPADDQ      Z19, Z23, Z19
-	VPRORQ      $0x01, Z8, Z23
-	VPRORQ      $0x08, Z8, Z25
-	VPSRLQ      $0x07, Z8, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z9, Z23, Z9
-	VPADDQ      Z0, Z9, Z9
-	VPRORQ      $0x13, Z7, Z23
-	VPRORQ      $0x3d, Z7, Z25
-	VPSRLQ      $0x06, Z7, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z9, Z9
-	VPADDQ.BCST roundConstants<>+328(SB), Z9, Z23
-	VPADDQ      Z18, Z23, Z18
-	VMOVDQU64   Z19, Z23
-	VPTERNLOGQ  $0xca, Z17, Z16, Z23
-	VPADDQ      Z23, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z23
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z18, Z18
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z18, Z23
-	VPADDQ      Z18, Z22, Z18
-	VPRORQ      $0x01, Z12, Z22
-	VPRORQ      $0x08, Z12, Z25
-	VPSRLQ      $0x07, Z12, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z8, Z22, Z8
-	VPADDQ      Z4, Z8, Z8
-	VPRORQ      $0x13, Z11, Z22
-	VPRORQ      $0x3d, Z11, Z25
-	VPSRLQ      $0x06, Z11, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z8, Z8
-	VPADDQ.BCST roundConstants<>+336(SB), Z8, Z22
-	VPADDQ      Z17, Z22, Z17
-	VMOVDQU64   Z18, Z22
-	VPTERNLOGQ  $0xca, Z16, Z19, Z22
-	VPADDQ      Z22, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z22
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z17, Z17
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z17, Z22
-	VPADDQ      Z17, Z21, Z17
-	VPRORQ      $0x01, Z13, Z21
-	VPRORQ      $0x08, Z13, Z25
-	VPSRLQ      $0x07, Z13, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z12, Z21, Z12
-	VPADDQ      Z5, Z12, Z12
-	VPRORQ      $0x13, Z9, Z21
-	VPRORQ      $0x3d, Z9, Z25
-	VPSRLQ      $0x06, Z9, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z12, Z12
-	VPADDQ.BCST roundConstants<>+344(SB), Z12, Z21
-	VPADDQ      Z16, Z21, Z16
-	VMOVDQU64   Z17, Z21
-	VPTERNLOGQ  $0xca, Z19, Z18, Z21
-	VPADDQ      Z21, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z21
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z16, Z16
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z16, Z21
-	VPADDQ      Z16, Z20, Z16
-	VPRORQ      $0x01, Z14, Z20
-	VPRORQ      $0x08, Z14, Z25
-	VPSRLQ      $0x07, Z14, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z13, Z20, Z13
-	VPADDQ      Z6, Z13, Z13
-	VPRORQ      $0x13, Z8, Z20
-	VPRORQ      $0x3d, Z8, Z25
-	VPSRLQ      $0x06, Z8, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z13, Z13
-	VPADDQ.BCST roundConstants<>+352(SB), Z13, Z20
-	VPADDQ      Z19, Z20, Z19
-	VMOVDQU64   Z16, Z20
-	VPTERNLOGQ  $0xca, Z18, Z17, Z20
-	VPADDQ      Z20, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z20
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z19, Z19
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z19, Z20
-	VPADDQ      Z19, Z24, Z19
-	VPRORQ      $0x01, Z10, Z24
-	VPRORQ      $0x08, Z10, Z25
-	VPSRLQ      $0x07, Z10, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z14, Z24, Z14
-	VPADDQ      Z2, Z14, Z14
-	VPRORQ      $0x13, Z12, Z24
-	VPRORQ      $0x3d, Z12, Z25
-	VPSRLQ      $0x06, Z12, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z14, Z14
-	VPADDQ.BCST roundConstants<>+360(SB), Z14, Z24
-	VPADDQ      Z18, Z24, Z18
-	VMOVDQU64   Z19, Z24
-	VPTERNLOGQ  $0xca, Z17, Z16, Z24
-	VPADDQ      Z24, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z24
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z18, Z18
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z18, Z24
-	VPADDQ      Z18, Z23, Z18
-	VPRORQ      $0x01, Z15, Z23
-	VPRORQ      $0x08, Z15, Z25
-	VPSRLQ      $0x07, Z15, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z10, Z23, Z10
-	VPADDQ      Z7, Z10, Z10
-	VPRORQ      $0x13, Z13, Z23
-	VPRORQ      $0x3d, Z13, Z25
-	VPSRLQ      $0x06, Z13, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z10, Z10
-	VPADDQ.BCST roundConstants<>+368(SB), Z10, Z23
-	VPADDQ      Z17, Z23, Z17
-	VMOVDQU64   Z18, Z23
-	VPTERNLOGQ  $0xca, Z16, Z19, Z23
-	VPADDQ      Z23, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z23
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z17, Z17
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z17, Z23
-	VPADDQ      Z17, Z22, Z17
-	VPRORQ      $0x01, Z3, Z22
-	VPRORQ      $0x08, Z3, Z25
-	VPSRLQ      $0x07, Z3, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z15, Z22, Z15
-	VPADDQ      Z11, Z15, Z15
-	VPRORQ      $0x13, Z14, Z22
-	VPRORQ      $0x3d, Z14, Z25
-	VPSRLQ      $0x06, Z14, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z15, Z15
-	VPADDQ.BCST roundConstants<>+376(SB), Z15, Z22
-	VPADDQ      Z16, Z22, Z16
-	VMOVDQU64   Z17, Z22
-	VPTERNLOGQ  $0xca, Z19, Z18, Z22
-	VPADDQ      Z22, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z22
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z16, Z16
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z16, Z22
-	VPADDQ      Z16, Z21, Z16
-	VPRORQ      $0x01, Z1, Z21
-	VPRORQ      $0x08, Z1, Z25
-	VPSRLQ      $0x07, Z1, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z3, Z21, Z3
-	VPADDQ      Z9, Z3, Z3
-	VPRORQ      $0x13, Z10, Z21
-	VPRORQ      $0x3d, Z10, Z25
-	VPSRLQ      $0x06, Z10, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z3, Z3
-	VPADDQ.BCST roundConstants<>+384(SB), Z3, Z21
-	VPADDQ      Z19, Z21, Z19
-	VMOVDQU64   Z16, Z21
-	VPTERNLOGQ  $0xca, Z18, Z17, Z21
-	VPADDQ      Z21, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z21
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z19, Z19
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z19, Z21
-	VPADDQ      Z19, Z20, Z19
-	VPRORQ      $0x01, Z0, Z20
-	VPRORQ      $0x08, Z0, Z25
-	VPSRLQ      $0x07, Z0, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z1, Z20, Z1
-	VPADDQ      Z8, Z1, Z1
-	VPRORQ      $0x13, Z15, Z20
-	VPRORQ      $0x3d, Z15, Z25
-	VPSRLQ      $0x06, Z15, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z1, Z1
-	VPADDQ.BCST roundConstants<>+392(SB), Z1, Z20
-	VPADDQ      Z18, Z20, Z18
-	VMOVDQU64   Z19, Z20
-	VPTERNLOGQ  $0xca, Z17, Z16, Z20
-	VPADDQ      Z20, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z20
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z18, Z18
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z18, Z20
-	VPADDQ      Z18, Z24, Z18
-	VPRORQ      $0x01, Z4, Z24
-	VPRORQ      $0x08, Z4, Z25
-	VPSRLQ      $0x07, Z4, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z0, Z24, Z0
-	VPADDQ      Z12, Z0, Z0
-	VPRORQ      $0x13, Z3, Z24
-	VPRORQ      $0x3d, Z3, Z25
-	VPSRLQ      $0x06, Z3, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z0, Z0
-	VPADDQ.BCST roundConstants<>+400(SB), Z0, Z24
-	VPADDQ      Z17, Z24, Z17
-	VMOVDQU64   Z18, Z24
-	VPTERNLOGQ  $0xca, Z16, Z19, Z24
-	VPADDQ      Z24, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z24
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z17, Z17
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z17, Z24
-	VPADDQ      Z17, Z23, Z17
-	VPRORQ      $0x01, Z5, Z23
-	VPRORQ      $0x08, Z5, Z25
-	VPSRLQ      $0x07, Z5, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z4, Z23, Z4
-	VPADDQ      Z13, Z4, Z4
-	VPRORQ      $0x13, Z1, Z23
-	VPRORQ      $0x3d, Z1, Z25
-	VPSRLQ      $0x06, Z1, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z4, Z4
-	VPADDQ.BCST roundConstants<>+408(SB), Z4, Z23
-	VPADDQ      Z16, Z23, Z16
-	VMOVDQU64   Z17, Z23
-	VPTERNLOGQ  $0xca, Z19, Z18, Z23
-	VPADDQ      Z23, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z23
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z16, Z16
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z16, Z23
-	VPADDQ      Z16, Z22, Z16
-	VPRORQ      $0x01, Z6, Z22
-	VPRORQ      $0x08, Z6, Z25
-	VPSRLQ      $0x07, Z6, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z5, Z22, Z5
-	VPADDQ      Z14, Z5, Z5
-	VPRORQ      $0x13, Z0, Z22
-	VPRORQ      $0x3d, Z0, Z25
-	VPSRLQ      $0x06, Z0, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z5, Z5
-	VPADDQ.BCST roundConstants<>+416(SB), Z5, Z22
-	VPADDQ      Z19, Z22, Z19
-	VMOVDQU64   Z16, Z22
-	VPTERNLOGQ  $0xca, Z18, Z17, Z22
-	VPADDQ      Z22, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z22
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z19, Z19
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z19, Z22
-	VPADDQ      Z19, Z21, Z19
-	VPRORQ      $0x01, Z2, Z21
-	VPRORQ      $0x08, Z2, Z25
-	VPSRLQ      $0x07, Z2, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z6, Z21, Z6
-	VPADDQ      Z10, Z6, Z6
-	VPRORQ      $0x13, Z4, Z21
-	VPRORQ      $0x3d, Z4, Z25
-	VPSRLQ      $0x06, Z4, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z6, Z6
-	VPADDQ.BCST roundConstants<>+424(SB), Z6, Z21
-	VPADDQ      Z18, Z21, Z18
-	VMOVDQU64   Z19, Z21
-	VPTERNLOGQ  $0xca, Z17, Z16, Z21
-	VPADDQ      Z21, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z21
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z18, Z18
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z18, Z21
-	VPADDQ      Z18, Z20, Z18
-	VPRORQ      $0x01, Z7, Z20
-	VPRORQ      $0x08, Z7, Z25
-	VPSRLQ      $0x07, Z7, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z2, Z20, Z2
-	VPADDQ      Z15, Z2, Z2
-	VPRORQ      $0x13, Z5, Z20
-	VPRORQ      $0x3d, Z5, Z25
-	VPSRLQ      $0x06, Z5, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z2, Z2
-	VPADDQ.BCST roundConstants<>+432(SB), Z2, Z20
-	VPADDQ      Z17, Z20, Z17
-	VMOVDQU64   Z18, Z20
-	VPTERNLOGQ  $0xca, Z16, Z19, Z20
-	VPADDQ      Z20, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z20
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z17, Z17
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z17, Z20
-	VPADDQ      Z17, Z24, Z17
-	VPRORQ      $0x01, Z11, Z24
-	VPRORQ      $0x08, Z11, Z25
-	VPSRLQ      $0x07, Z11, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z7, Z24, Z7
-	VPADDQ      Z3, Z7, Z7
-	VPRORQ      $0x13, Z6, Z24
-	VPRORQ      $0x3d, Z6, Z25
-	VPSRLQ      $0x06, Z6, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z7, Z7
-	VPADDQ.BCST roundConstants<>+440(SB), Z7, Z24
-	VPADDQ      Z16, Z24, Z16
-	VMOVDQU64   Z17, Z24
-	VPTERNLOGQ  $0xca, Z19, Z18, Z24
-	VPADDQ      Z24, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z24
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z16, Z16
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z16, Z24
-	VPADDQ      Z16, Z23, Z16
-	VPRORQ      $0x01, Z9, Z23
-	VPRORQ      $0x08, Z9, Z25
-	VPSRLQ      $0x07, Z9, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z11, Z23, Z11
-	VPADDQ      Z1, Z11, Z11
-	VPRORQ      $0x13, Z2, Z23
-	VPRORQ      $0x3d, Z2, Z25
-	VPSRLQ      $0x06, Z2, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z11, Z11
-	VPADDQ.BCST roundConstants<>+448(SB), Z11, Z23
-	VPADDQ      Z19, Z23, Z19
-	VMOVDQU64   Z16, Z23
-	VPTERNLOGQ  $0xca, Z18, Z17, Z23
-	VPADDQ      Z23, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z23
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z19, Z19
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z19, Z23
-	VPADDQ      Z19, Z22, Z19
-	VPRORQ      $0x01, Z8, Z22
-	VPRORQ      $0x08, Z8, Z25
-	VPSRLQ      $0x07, Z8, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z9, Z22, Z9
-	VPADDQ      Z0, Z9, Z9
-	VPRORQ      $0x13, Z7, Z22
-	VPRORQ      $0x3d, Z7, Z25
-	VPSRLQ      $0x06, Z7, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z9, Z9
-	VPADDQ.BCST roundConstants<>+456(SB), Z9, Z22
-	VPADDQ      Z18, Z22, Z18
-	VMOVDQU64   Z19, Z22
-	VPTERNLOGQ  $0xca, Z17, Z16, Z22
-	VPADDQ      Z22, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z22
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z18, Z18
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z18, Z22
-	VPADDQ      Z18, Z21, Z18
-	VPRORQ      $0x01, Z12, Z21
-	VPRORQ      $0x08, Z12, Z25
-	VPSRLQ      $0x07, Z12, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z8, Z21, Z8
-	VPADDQ      Z4, Z8, Z8
-	VPRORQ      $0x13, Z11, Z21
-	VPRORQ      $0x3d, Z11, Z25
-	VPSRLQ      $0x06, Z11, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z8, Z8
-	VPADDQ.BCST roundConstants<>+464(SB), Z8, Z21
-	VPADDQ      Z17, Z21, Z17
-	VMOVDQU64   Z18, Z21
-	VPTERNLOGQ  $0xca, Z16, Z19, Z21
-	VPADDQ      Z21, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z21
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z17, Z17
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z17, Z21
-	VPADDQ      Z17, Z20, Z17
-	VPRORQ      $0x01, Z13, Z20
-	VPRORQ      $0x08, Z13, Z25
-	VPSRLQ      $0x07, Z13, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z12, Z20, Z12
-	VPADDQ      Z5, Z12, Z12
-	VPRORQ      $0x13, Z9, Z20
-	VPRORQ      $0x3d, Z9, Z25
-	VPSRLQ      $0x06, Z9, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z12, Z12
-	VPADDQ.BCST roundConstants<>+472(SB), Z12, Z20
-	VPADDQ      Z16, Z20, Z16
-	VMOVDQU64   Z17, Z20
-	VPTERNLOGQ  $0xca, Z19, Z18, Z20
-	VPADDQ      Z20, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z20
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z16, Z16
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z16, Z20
-	VPADDQ      Z16, Z24, Z16
-	VPRORQ      $0x01, Z14, Z24
-	VPRORQ      $0x08, Z14, Z25
-	VPSRLQ      $0x07, Z14, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z13, Z24, Z13
-	VPADDQ      Z6, Z13, Z13
-	VPRORQ      $0x13, Z8, Z24
-	VPRORQ      $0x3d, Z8, Z25
-	VPSRLQ      $0x06, Z8, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z13, Z13
-	VPADDQ.BCST roundConstants<>+480(SB), Z13, Z24
-	VPADDQ      Z19, Z24, Z19
-	VMOVDQU64   Z16, Z24
-	VPTERNLOGQ  $0xca, Z18, Z17, Z24
-	VPADDQ      Z24, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z24
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z19, Z19
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z19, Z24
-	VPADDQ      Z19, Z23, Z19
-	VPRORQ      $0x01, Z10, Z23
-	VPRORQ      $0x08, Z10, Z25
-	VPSRLQ      $0x07, Z10, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z14, Z23, Z14
-	VPADDQ      Z2, Z14, Z14
-	VPRORQ      $0x13, Z12, Z23
-	VPRORQ      $0x3d, Z12, Z25
-	VPSRLQ      $0x06, Z12, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z14, Z14
-	VPADDQ.BCST roundConstants<>+488(SB), Z14, Z23
-	VPADDQ      Z18, Z23, Z18
-	VMOVDQU64   Z19, Z23
-	VPTERNLOGQ  $0xca, Z17, Z16, Z23
-	VPADDQ      Z23, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z23
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z18, Z18
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z18, Z23
-	VPADDQ      Z18, Z22, Z18
-	VPRORQ      $0x01, Z15, Z22
-	VPRORQ      $0x08, Z15, Z25
-	VPSRLQ      $0x07, Z15, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z10, Z22, Z10
-	VPADDQ      Z7, Z10, Z10
-	VPRORQ      $0x13, Z13, Z22
-	VPRORQ      $0x3d, Z13, Z25
-	VPSRLQ      $0x06, Z13, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z10, Z10
-	VPADDQ.BCST roundConstants<>+496(SB), Z10, Z22
-	VPADDQ      Z17, Z22, Z17
-	VMOVDQU64   Z18, Z22
-	VPTERNLOGQ  $0xca, Z16, Z19, Z22
-	VPADDQ      Z22, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z22
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z17, Z17
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z17, Z22
-	VPADDQ      Z17, Z21, Z17
-	VPRORQ      $0x01, Z3, Z21
-	VPRORQ      $0x08, Z3, Z25
-	VPSRLQ      $0x07, Z3, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z15, Z21, Z15
-	VPADDQ      Z11, Z15, Z15
-	VPRORQ      $0x13, Z14, Z21
-	VPRORQ      $0x3d, Z14, Z25
-	VPSRLQ      $0x06, Z14, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z15, Z15
-	VPADDQ.BCST roundConstants<>+504(SB), Z15, Z21
-	VPADDQ      Z16, Z21, Z16
-	VMOVDQU64   Z17, Z21
-	VPTERNLOGQ  $0xca, Z19, Z18, Z21
-	VPADDQ      Z21, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z21
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z16, Z16
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z16, Z21
-	VPADDQ      Z16, Z20, Z16
-	VPRORQ      $0x01, Z1, Z20
-	VPRORQ      $0x08, Z1, Z25
-	VPSRLQ      $0x07, Z1, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z3, Z20, Z3
-	VPADDQ      Z9, Z3, Z3
-	VPRORQ      $0x13, Z10, Z20
-	VPRORQ      $0x3d, Z10, Z25
-	VPSRLQ      $0x06, Z10, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z3, Z3
-	VPADDQ.BCST roundConstants<>+512(SB), Z3, Z20
-	VPADDQ      Z19, Z20, Z19
-	VMOVDQU64   Z16, Z20
-	VPTERNLOGQ  $0xca, Z18, Z17, Z20
-	VPADDQ      Z20, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z20
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z19, Z19
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z19, Z20
-	VPADDQ      Z19, Z24, Z19
-	VPRORQ      $0x01, Z0, Z24
-	VPRORQ      $0x08, Z0, Z25
-	VPSRLQ      $0x07, Z0, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z1, Z24, Z1
-	VPADDQ      Z8, Z1, Z1
-	VPRORQ      $0x13, Z15, Z24
-	VPRORQ      $0x3d, Z15, Z25
-	VPSRLQ      $0x06, Z15, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z1, Z1
-	VPADDQ.BCST roundConstants<>+520(SB), Z1, Z24
-	VPADDQ      Z18, Z24, Z18
-	VMOVDQU64   Z19, Z24
-	VPTERNLOGQ  $0xca, Z17, Z16, Z24
-	VPADDQ      Z24, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z24
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z18, Z18
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z18, Z24
-	VPADDQ      Z18, Z23, Z18
-	VPRORQ      $0x01, Z4, Z23
-	VPRORQ      $0x08, Z4, Z25
-	VPSRLQ      $0x07, Z4, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z0, Z23, Z0
-	VPADDQ      Z12, Z0, Z0
-	VPRORQ      $0x13, Z3, Z23
-	VPRORQ      $0x3d, Z3, Z25
-	VPSRLQ      $0x06, Z3, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z0, Z0
-	VPADDQ.BCST roundConstants<>+528(SB), Z0, Z23
-	VPADDQ      Z17, Z23, Z17
-	VMOVDQU64   Z18, Z23
-	VPTERNLOGQ  $0xca, Z16, Z19, Z23
-	VPADDQ      Z23, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z23
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z17, Z17
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z17, Z23
-	VPADDQ      Z17, Z22, Z17
-	VPRORQ      $0x01, Z5, Z22
-	VPRORQ      $0x08, Z5, Z25
-	VPSRLQ      $0x07, Z5, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z4, Z22, Z4
-	VPADDQ      Z13, Z4, Z4
-	VPRORQ      $0x13, Z1, Z22
-	VPRORQ      $0x3d, Z1, Z25
-	VPSRLQ      $0x06, Z1, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z4, Z4
-	VPADDQ.BCST roundConstants<>+536(SB), Z4, Z22
-	VPADDQ      Z16, Z22, Z16
-	VMOVDQU64   Z17, Z22
-	VPTERNLOGQ  $0xca, Z19, Z18, Z22
-	VPADDQ      Z22, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z22
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z22, Z16, Z16
-	VPRORQ      $0x1c, Z23, Z22
-	VPRORQ      $0x22, Z23, Z25
-	VPRORQ      $0x27, Z23, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VMOVDQU64   Z23, Z25
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z25
-	VPADDQ      Z25, Z22, Z22
-	VPADDQ      Z22, Z16, Z22
-	VPADDQ      Z16, Z21, Z16
-	VPRORQ      $0x01, Z6, Z21
-	VPRORQ      $0x08, Z6, Z25
-	VPSRLQ      $0x07, Z6, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z5, Z21, Z5
-	VPADDQ      Z14, Z5, Z5
-	VPRORQ      $0x13, Z0, Z21
-	VPRORQ      $0x3d, Z0, Z25
-	VPSRLQ      $0x06, Z0, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z5, Z5
-	VPADDQ.BCST roundConstants<>+544(SB), Z5, Z21
-	VPADDQ      Z19, Z21, Z19
-	VMOVDQU64   Z16, Z21
-	VPTERNLOGQ  $0xca, Z18, Z17, Z21
-	VPADDQ      Z21, Z19, Z19
-	VPRORQ      $0x0e, Z16, Z21
-	VPRORQ      $0x12, Z16, Z25
-	VPRORQ      $0x29, Z16, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VPADDQ      Z21, Z19, Z19
-	VPRORQ      $0x1c, Z22, Z21
-	VPRORQ      $0x22, Z22, Z25
-	VPRORQ      $0x27, Z22, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z21
-	VMOVDQU64   Z22, Z25
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z25
-	VPADDQ      Z25, Z21, Z21
-	VPADDQ      Z21, Z19, Z21
-	VPADDQ      Z19, Z20, Z19
-	VPRORQ      $0x01, Z2, Z20
-	VPRORQ      $0x08, Z2, Z25
-	VPSRLQ      $0x07, Z2, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z6, Z20, Z6
-	VPADDQ      Z10, Z6, Z6
-	VPRORQ      $0x13, Z4, Z20
-	VPRORQ      $0x3d, Z4, Z25
-	VPSRLQ      $0x06, Z4, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z6, Z6
-	VPADDQ.BCST roundConstants<>+552(SB), Z6, Z20
-	VPADDQ      Z18, Z20, Z18
-	VMOVDQU64   Z19, Z20
-	VPTERNLOGQ  $0xca, Z17, Z16, Z20
-	VPADDQ      Z20, Z18, Z18
-	VPRORQ      $0x0e, Z19, Z20
-	VPRORQ      $0x12, Z19, Z25
-	VPRORQ      $0x29, Z19, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VPADDQ      Z20, Z18, Z18
-	VPRORQ      $0x1c, Z21, Z20
-	VPRORQ      $0x22, Z21, Z25
-	VPRORQ      $0x27, Z21, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z20
-	VMOVDQU64   Z21, Z25
-	VPTERNLOGQ  $0xe8, Z23, Z22, Z25
-	VPADDQ      Z25, Z20, Z20
-	VPADDQ      Z20, Z18, Z20
-	VPADDQ      Z18, Z24, Z18
-	VPRORQ      $0x01, Z7, Z24
-	VPRORQ      $0x08, Z7, Z25
-	VPSRLQ      $0x07, Z7, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z2, Z24, Z2
-	VPADDQ      Z15, Z2, Z2
-	VPRORQ      $0x13, Z5, Z24
-	VPRORQ      $0x3d, Z5, Z25
-	VPSRLQ      $0x06, Z5, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z2, Z2
-	VPADDQ.BCST roundConstants<>+560(SB), Z2, Z24
-	VPADDQ      Z17, Z24, Z17
-	VMOVDQU64   Z18, Z24
-	VPTERNLOGQ  $0xca, Z16, Z19, Z24
-	VPADDQ      Z24, Z17, Z17
-	VPRORQ      $0x0e, Z18, Z24
-	VPRORQ      $0x12, Z18, Z25
-	VPRORQ      $0x29, Z18, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VPADDQ      Z24, Z17, Z17
-	VPRORQ      $0x1c, Z20, Z24
-	VPRORQ      $0x22, Z20, Z25
-	VPRORQ      $0x27, Z20, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z24
-	VMOVDQU64   Z20, Z25
-	VPTERNLOGQ  $0xe8, Z22, Z21, Z25
-	VPADDQ      Z25, Z24, Z24
-	VPADDQ      Z24, Z17, Z24
-	VPADDQ      Z17, Z23, Z17
-	VPRORQ      $0x01, Z11, Z23
-	VPRORQ      $0x08, Z11, Z25
-	VPSRLQ      $0x07, Z11, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z7, Z23, Z7
-	VPADDQ      Z3, Z7, Z7
-	VPRORQ      $0x13, Z6, Z23
-	VPRORQ      $0x3d, Z6, Z25
-	VPSRLQ      $0x06, Z6, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z7, Z7
-	VPADDQ.BCST roundConstants<>+568(SB), Z7, Z23
-	VPADDQ      Z16, Z23, Z16
-	VMOVDQU64   Z17, Z23
-	VPTERNLOGQ  $0xca, Z19, Z18, Z23
-	VPADDQ      Z23, Z16, Z16
-	VPRORQ      $0x0e, Z17, Z23
-	VPRORQ      $0x12, Z17, Z25
-	VPRORQ      $0x29, Z17, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VPADDQ      Z23, Z16, Z16
-	VPRORQ      $0x1c, Z24, Z23
-	VPRORQ      $0x22, Z24, Z25
-	VPRORQ      $0x27, Z24, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z23
-	VMOVDQU64   Z24, Z25
-	VPTERNLOGQ  $0xe8, Z21, Z20, Z25
-	VPADDQ      Z25, Z23, Z23
-	VPADDQ      Z23, Z16, Z23
-	VPADDQ      Z16, Z22, Z16
-	VPRORQ      $0x01, Z9, Z22
-	VPRORQ      $0x08, Z9, Z25
-	VPSRLQ      $0x07, Z9, Z26
-	VPTERNLOGQ  $0x96, Z26, Z25, Z22
-	VPADDQ      Z11, Z22, Z11
-	VPADDQ      Z1, Z11, Z1
-	VPRORQ      $0x13, Z2, Z11
-	VPRORQ      $0x3d, Z2, Z22
-	VPSRLQ      $0x06, Z2, Z25
-	VPTERNLOGQ  $0x96, Z25, Z22, Z11
-	VPADDQ      Z11, Z1, Z1
-	VPADDQ.BCST roundConstants<>+576(SB), Z1, Z11
-	VPADDQ      Z19, Z11, Z11
-	VMOVDQU64   Z16, Z19
-	VPTERNLOGQ  $0xca, Z18, Z17, Z19
-	VPADDQ      Z19, Z11, Z11
-	VPRORQ      $0x0e, Z16, Z19
-	VPRORQ      $0x12, Z16, Z22
-	VPRORQ      $0x29, Z16, Z25
-	VPTERNLOGQ  $0x96, Z25, Z22, Z19
-	VPADDQ      Z19, Z11, Z11
-	VPRORQ      $0x1c, Z23, Z19
-	VPRORQ      $0x22, Z23, Z22
-	VPRORQ      $0x27, Z23, Z25
-	VPTERNLOGQ  $0x96, Z25, Z22, Z19
-	VMOVDQU64   Z23, Z22
-	VPTERNLOGQ  $0xe8, Z20, Z24, Z22
-	VPADDQ      Z22, Z19, Z19
-	VPADDQ      Z19, Z11, Z19
-	VPADDQ      Z11, Z21, Z11
-	VPRORQ      $0x01, Z8, Z21
-	VPRORQ      $0x08, Z8, Z22
-	VPSRLQ      $0x07, Z8, Z25
-	VPTERNLOGQ  $0x96, Z25, Z22, Z21
-	VPADDQ      Z9, Z21, Z9
-	VPADDQ      Z0, Z9, Z0
-	VPRORQ      $0x13, Z7, Z9
-	VPRORQ      $0x3d, Z7, Z21
-	VPSRLQ      $0x06, Z7, Z22
-	VPTERNLOGQ  $0x96, Z22, Z21, Z9
-	VPADDQ      Z9, Z0, Z0
-	VPADDQ.BCST roundConstants<>+584(SB), Z0, Z9
-	VPADDQ      Z18, Z9, Z9
-	VMOVDQU64   Z11, Z18
-	VPTERNLOGQ  $0xca, Z17, Z16, Z18
-	VPADDQ      Z18, Z9, Z9
-	VPRORQ      $0x0e, Z11, Z18
-	VPRORQ      $0x12, Z11, Z21
-	VPRORQ      $0x29, Z11, Z22
-	VPTERNLOGQ  $0x96, Z22, Z21, Z18
-	VPADDQ      Z18, Z9, Z9
-	VPRORQ      $0x1c, Z19, Z18
-	VPRORQ      $0x22, Z19, Z21
-	VPRORQ      $0x27, Z19, Z22
-	VPTERNLOGQ  $0x96, Z22, Z21, Z18
-	VMOVDQU64   Z19, Z21
-	VPTERNLOGQ  $0xe8, Z24, Z23, Z21
-	VPADDQ      Z21, Z18, Z18
-	VPADDQ      Z18, Z9, Z18
-	VPADDQ      Z9, Z20, Z9
-	VPRORQ      $0x01, Z12, Z20
-	VPRORQ      $0x08, Z12, Z21
-	VPSRLQ      $0x07, Z12, Z22
-	VPTERNLOGQ  $0x96, Z22, Z21, Z20
-	VPADDQ      Z8, Z20, Z8
-	VPADDQ      Z4, Z8, Z4
-	VPRORQ      $0x13, Z1, Z8
-	VPRORQ      $0x3d, Z1, Z20
-	VPSRLQ      $0x06, Z1, Z21
-	VPTERNLOGQ  $0x96, Z21, Z20, Z8
-	VPADDQ      Z8, Z4, Z4
-	VPADDQ.BCST roundConstants<>+592(SB), Z4, Z8
-	VPADDQ      Z17, Z8, Z8
-	VMOVDQU64   Z9, Z17
-	VPTERNLOGQ  $0xca, Z16, Z11, Z17
-	VPADDQ      Z17, Z8, Z8
-	VPRORQ      $0x0e, Z9, Z17
-	VPRORQ      $0x12, Z9, Z20
-	VPRORQ      $0x29, Z9, Z21
-	VPTERNLOGQ  $0x96, Z21, Z20, Z17
-	VPADDQ      Z17, Z8, Z8
-	VPRORQ      $0x1c, Z18, Z17
-	VPRORQ      $0x22, Z18, Z20
-	VPRORQ      $0x27, Z18, Z21
-	VPTERNLOGQ  $0x96, Z21, Z20, Z17
-	VMOVDQU64   Z18, Z20
-	VPTERNLOGQ  $0xe8, Z23, Z19, Z20
-	VPADDQ      Z20, Z17, Z17
-	VPADDQ      Z17, Z8, Z17
-	VPADDQ      Z8, Z24, Z8
-	VPRORQ      $0x01, Z13, Z20
-	VPRORQ      $0x08, Z13, Z21
-	VPSRLQ      $0x07, Z13, Z22
-	VPTERNLOGQ  $0x96, Z22, Z21, Z20
-	VPADDQ      Z12, Z20, Z12
-	VPADDQ      Z5, Z12, Z5
-	VPRORQ      $0x13, Z0, Z12
-	VPRORQ      $0x3d, Z0, Z20
-	VPSRLQ      $0x06, Z0, Z0
-	VPTERNLOGQ  $0x96, Z0, Z20, Z12
-	VPADDQ      Z12, Z5, Z0
-	VPADDQ.BCST roundConstants<>+600(SB), Z0, Z5
-	VPADDQ      Z16, Z5, Z5
-	VMOVDQU64   Z8, Z12
-	VPTERNLOGQ  $0xca, Z11, Z9, Z12
-	VPADDQ      Z12, Z5, Z5
-	VPRORQ      $0x0e, Z8, Z12
-	VPRORQ      $0x12, Z8, Z16
-	VPRORQ      $0x29, Z8, Z20
-	VPTERNLOGQ  $0x96, Z20, Z16, Z12
-	VPADDQ      Z12, Z5, Z5
-	VPRORQ      $0x1c, Z17, Z12
-	VPRORQ      $0x22, Z17, Z16
-	VPRORQ      $0x27, Z17, Z20
-	VPTERNLOGQ  $0x96, Z20, Z16, Z12
-	VMOVDQU64   Z17, Z16
-	VPTERNLOGQ  $0xe8, Z19, Z18, Z16
-	VPADDQ      Z16, Z12, Z12
-	VPADDQ      Z12, Z5, Z12
-	VPADDQ      Z5, Z23, Z5
-	VPRORQ      $0x01, Z14, Z16
-	VPRORQ      $0x08, Z14, Z20
-	VPSRLQ      $0x07, Z14, Z21
-	VPTERNLOGQ  $0x96, Z21, Z20, Z16
-	VPADDQ      Z13, Z16, Z13
-	VPADDQ      Z6, Z13, Z6
-	VPRORQ      $0x13, Z4, Z13
-	VPRORQ      $0x3d, Z4, Z16
-	VPSRLQ      $0x06, Z4, Z4
-	VPTERNLOGQ  $0x96, Z4, Z16, Z13
-	VPADDQ      Z13, Z6, Z4
-	VPADDQ.BCST roundConstants<>+608(SB), Z4, Z6
-	VPADDQ      Z11, Z6, Z6
-	VMOVDQU64   Z5, Z11
-	VPTERNLOGQ  $0xca, Z9, Z8, Z11
-	VPADDQ      Z11, Z6, Z6
-	VPRORQ      $0x0e, Z5, Z11
-	VPRORQ      $0x12, Z5, Z13
-	VPRORQ      $0x29, Z5, Z16
-	VPTERNLOGQ  $0x96, Z16, Z13, Z11
-	VPADDQ      Z11, Z6, Z6
-	VPRORQ      $0x1c, Z12, Z11
-	VPRORQ      $0x22, Z12, Z13
-	VPRORQ      $0x27, Z12, Z16
-	VPTERNLOGQ  $0x96, Z16, Z13, Z11
-	VMOVDQU64   Z12, Z13
-	VPTERNLOGQ  $0xe8, Z18, Z17, Z13
-	VPADDQ      Z13, Z11, Z11
-	VPADDQ      Z11, Z6, Z11
-	VPADDQ      Z6, Z19, Z6
-	VPRORQ      $0x01, Z10, Z13
-	VPRORQ      $0x08, Z10, Z16
-	VPSRLQ      $0x07, Z10, Z19
-	VPTERNLOGQ  $0x96, Z19, Z16, Z13
-	VPADDQ      Z14, Z13, Z13
-	VPADDQ      Z2, Z13, Z2
-	VPRORQ      $0x13, Z0, Z13
-	VPRORQ      $0x3d, Z0, Z14
-	VPSRLQ      $0x06, Z0, Z0
-	VPTERNLOGQ  $0x96, Z0, Z14, Z13
-	VPADDQ      Z13, Z2, Z0
-	VPADDQ.BCST roundConstants<>+616(SB), Z0, Z2
-	VPADDQ      Z9, Z2, Z2
-	VMOVDQU64   Z6, Z9
-	VPTERNLOGQ  $0xca, Z8, Z5, Z9
-	VPADDQ      Z9, Z2, Z2
-	VPRORQ      $0x0e, Z6, Z9
-	VPRORQ      $0x12, Z6, Z13
-	VPRORQ      $0x29, Z6, Z14
-	VPTERNLOGQ  $0x96, Z14, Z13, Z9
-	VPADDQ      Z9, Z2, Z2
-	VPRORQ      $0x1c, Z11, Z9
-	VPRORQ      $0x22, Z11, Z13
-	VPRORQ      $0x27, Z11, Z14
-	VPTERNLOGQ  $0x96, Z14, Z13, Z9
-	VMOVDQU64   Z11, Z13
-	VPTERNLOGQ  $0xe8, Z17, Z12, Z13
-	VPADDQ      Z13, Z9, Z9
-	VPADDQ      Z9, Z2, Z9
-	VPADDQ      Z2, Z18, Z2
-	VPRORQ      $0x01, Z15, Z13
-	VPRORQ      $0x08, Z15, Z14
-	VPSRLQ      $0x07, Z15, Z16
-	VPTERNLOGQ  $0x96, Z16, Z14, Z13
-	VPADDQ      Z10, Z13, Z10
-	VPADDQ      Z7, Z10, Z7
-	VPRORQ      $0x13, Z4, Z10
-	VPRORQ      $0x3d, Z4, Z13
-	VPSRLQ      $0x06, Z4, Z4
-	VPTERNLOGQ  $0x96, Z4, Z13, Z10
-	VPADDQ      Z10, Z7, Z4
-	VPADDQ.BCST roundConstants<>+624(SB), Z4, Z4
-	VPADDQ      Z8, Z4, Z4
-	VMOVDQU64   Z2, Z7
-	VPTERNLOGQ  $0xca, Z5, Z6, Z7
-	VPADDQ      Z7, Z4, Z4
-	VPRORQ      $0x0e, Z2, Z7
-	VPRORQ      $0x12, Z2, Z8
-	VPRORQ      $0x29, Z2, Z10
-	VPTERNLOGQ  $0x96, Z10, Z8, Z7
-	VPADDQ      Z7, Z4, Z4
-	VPRORQ      $0x1c, Z9, Z7
-	VPRORQ      $0x22, Z9, Z8
-	VPRORQ      $0x27, Z9, Z10
-	VPTERNLOGQ  $0x96, Z10, Z8, Z7
-	VMOVDQU64   Z9, Z8
-	VPTERNLOGQ  $0xe8, Z12, Z11, Z8
-	VPADDQ      Z8, Z7, Z7
-	VPADDQ      Z7, Z4, Z7
-	VPADDQ      Z4, Z17, Z4
-	VPRORQ      $0x01, Z3, Z8
-	VPRORQ      $0x08, Z3, Z10
-	VPSRLQ      $0x07, Z3, Z3
-	VPTERNLOGQ  $0x96, Z3, Z10, Z8
-	VPADDQ      Z15, Z8, Z3
-	VPADDQ      Z1, Z3, Z1
-	VPRORQ      $0x13, Z0, Z3
-	VPRORQ      $0x3d, Z0, Z8
-	VPSRLQ      $0x06, Z0, Z0
-	VPTERNLOGQ  $0x96, Z0, Z8, Z3
-	VPADDQ      Z3, Z1, Z0
-	VPADDQ.BCST roundConstants<>+632(SB), Z0, Z0
-	VPADDQ      Z5, Z0, Z0
-	VMOVDQU64   Z4, Z1
-	VPTERNLOGQ  $0xca, Z6, Z2, Z1
-	VPADDQ      Z1, Z0, Z0
-	VPRORQ      $0x0e, Z4, Z1
-	VPRORQ      $0x12, Z4, Z3
-	VPRORQ      $0x29, Z4, Z5
-	VPTERNLOGQ  $0x96, Z5, Z3, Z1
-	VPADDQ      Z1, Z0, Z0
-	VPRORQ      $0x1c, Z7, Z1
-	VPRORQ      $0x22, Z7, Z3
-	VPRORQ      $0x27, Z7, Z5
-	VPTERNLOGQ  $0x96, Z5, Z3, Z1
-	VMOVDQU64   Z7, Z3
-	VPTERNLOGQ  $0xe8, Z11, Z9, Z3
-	VPADDQ      Z3, Z1, Z1
-	VPADDQ      Z1, Z0, Z1
-	VPADDQ      Z0, Z12, Z0
-	MOVBLZX     activeLanes+16(FP), CX
-	KMOVW       CX, K1
-	VPADDQ      (AX), Z1, Z1
-	VMOVDQU64   (AX), Z3
-	VMOVDQU64   Z1, K1, Z3
-	VMOVDQU64   Z3, (AX)
-	VPADDQ      64(AX), Z7, Z1
-	VMOVDQU64   64(AX), Z3
-	VMOVDQU64   Z1, K1, Z3
-	VMOVDQU64   Z3, 64(AX)
-	VPADDQ      128(AX), Z9, Z1
-	VMOVDQU64   128(AX), Z3
-	VMOVDQU64   Z1, K1, Z3
-	VMOVDQU64   Z3, 128(AX)
-	VPADDQ      192(AX), Z11, Z1
-	VMOVDQU64   192(AX), Z3
-	VMOVDQU64   Z1, K1, Z3
-	VMOVDQU64   Z3, 192(AX)
-	VPADDQ      256(AX), Z0, Z0
-	VMOVDQU64   256(AX), Z1
-	VMOVDQU64   Z0, K1, Z1
-	VMOVDQU64   Z1, 256(AX)
-	VPADDQ      320(AX), Z4, Z0
-	VMOVDQU64   320(AX), Z1
-	VMOVDQU64   Z0, K1, Z1
-	VMOVDQU64   Z1, 320(AX)
-	VPADDQ      384(AX), Z2, Z0
-	VMOVDQU64   384(AX), Z1
-	VMOVDQU64   Z0, K1, Z1
-	VMOVDQU64   Z1, 384(AX)
-	VPADDQ      448(AX), Z6, Z0
-	VMOVDQU64   448(AX), Z1
-	VMOVDQU64   Z0, K1, Z1
-	VMOVDQU64   Z1, 448(AX)
+TEXT ·compressSHA512(SB), $1184-17
+	CMPB         github·com∕cuvane∕cuvane∕internal∕crypto∕curve∕simd·Active+0(SB), $0x02
+	JNE          avx2
+	MOVQ         blocks+8(FP), AX
+	MOVQ         (AX), CX
+	MOVQ         8(AX), DX
+	MOVQ         16(AX), BX
+	MOVQ         24(AX), SI
+	MOVQ         32(AX), DI
+	MOVQ         40(AX), R8
+	MOVQ         48(AX), R9
+	MOVQ         56(AX), AX
+	MOVQ         state+0(FP), R10
+	MOVBLZX      activeLanes+16(FP), R11
+	KMOVW        R11, K1
+	VMOVDQU64    vector54<>+0(SB), Z0
+	VMOVDQU64    (CX), Z1
+	VMOVDQU64    (DX), Z2
+	VMOVDQU64    Z0, Z3
+	VPERMI2Q     Z2, Z1, Z3
+	VMOVDQU64    vector55<>+0(SB), Z4
+	VMOVDQU64    Z4, Z5
+	VPERMI2Q     Z2, Z1, Z5
+	VMOVDQU64    (BX), Z1
+	VMOVDQU64    (SI), Z2
+	VMOVDQU64    Z0, Z6
+	VPERMI2Q     Z2, Z1, Z6
+	VMOVDQU64    Z4, Z7
+	VPERMI2Q     Z2, Z1, Z7
+	VMOVDQU64    (DI), Z1
+	VMOVDQU64    (R8), Z2
+	VMOVDQU64    Z0, Z8
+	VPERMI2Q     Z2, Z1, Z8
+	VMOVDQU64    Z4, Z9
+	VPERMI2Q     Z2, Z1, Z9
+	VMOVDQU64    (R9), Z1
+	VMOVDQU64    (AX), Z2
+	VMOVDQU64    Z0, Z10
+	VPERMI2Q     Z2, Z1, Z10
+	VMOVDQU64    Z4, Z11
+	VPERMI2Q     Z2, Z1, Z11
+	VMOVDQU64    vector56<>+0(SB), Z1
+	VMOVDQU64    Z1, Z2
+	VPERMI2Q     Z6, Z3, Z2
+	VMOVDQU64    vector57<>+0(SB), Z12
+	VMOVDQU64    Z12, Z13
+	VPERMI2Q     Z6, Z3, Z13
+	VMOVDQU64    Z1, Z3
+	VPERMI2Q     Z7, Z5, Z3
+	VMOVDQU64    Z12, Z6
+	VPERMI2Q     Z7, Z5, Z6
+	VMOVDQU64    Z1, Z5
+	VPERMI2Q     Z10, Z8, Z5
+	VMOVDQU64    Z12, Z7
+	VPERMI2Q     Z10, Z8, Z7
+	VMOVDQU64    Z1, Z8
+	VPERMI2Q     Z11, Z9, Z8
+	VMOVDQU64    Z12, Z10
+	VPERMI2Q     Z11, Z9, Z10
+	VMOVDQU64    64(CX), Z9
+	VMOVDQU64    64(DX), Z11
+	VMOVDQU64    Z0, Z14
+	VPERMI2Q     Z11, Z9, Z14
+	VMOVDQU64    Z4, Z15
+	VPERMI2Q     Z11, Z9, Z15
+	VMOVDQU64    64(BX), Z9
+	VMOVDQU64    64(SI), Z11
+	VMOVDQU64    Z0, Z16
+	VPERMI2Q     Z11, Z9, Z16
+	VMOVDQU64    Z4, Z17
+	VPERMI2Q     Z11, Z9, Z17
+	VMOVDQU64    vector58<>+0(SB), Z9
+	VMOVDQU64    Z9, Z11
+	VPERMI2Q     Z5, Z2, Z11
+	VMOVDQU64    vector59<>+0(SB), Z18
+	VMOVDQU64    Z18, Z19
+	VPERMI2Q     Z5, Z2, Z19
+	VMOVDQU64    Z9, Z2
+	VPERMI2Q     Z8, Z3, Z2
+	VMOVDQU64    Z18, Z5
+	VPERMI2Q     Z8, Z3, Z5
+	VMOVDQU64    Z9, Z3
+	VPERMI2Q     Z7, Z13, Z3
+	VMOVDQU64    Z18, Z8
+	VPERMI2Q     Z7, Z13, Z8
+	VMOVDQU64    Z9, Z7
+	VPERMI2Q     Z10, Z6, Z7
+	VMOVDQU64    Z18, Z13
+	VPERMI2Q     Z10, Z6, Z13
+	VMOVDQU64    vector85<>+0(SB), Z6
+	VPSHUFB      Z6, Z11, Z10
+	VPSHUFB      Z6, Z2, Z2
+	VPSHUFB      Z6, Z19, Z11
+	VPSHUFB      Z6, Z5, Z5
+	VPSHUFB      Z6, Z3, Z3
+	VPSHUFB      Z6, Z7, Z7
+	VPSHUFB      Z6, Z8, Z8
+	VPSHUFB      Z6, Z13, Z13
+	VMOVDQU64    64(DI), Z19
+	VMOVDQU64    64(R8), Z20
+	VMOVDQU64    Z0, Z21
+	VPERMI2Q     Z20, Z19, Z21
+	VMOVDQU64    Z4, Z22
+	VPERMI2Q     Z20, Z19, Z22
+	VMOVDQU64    64(R9), Z19
+	VMOVDQU64    64(AX), Z20
+	VPERMI2Q     Z20, Z19, Z0
+	VPERMI2Q     Z20, Z19, Z4
+	VMOVDQU64    Z1, Z19
+	VPERMI2Q     Z16, Z14, Z19
+	VMOVDQU64    Z12, Z20
+	VPERMI2Q     Z16, Z14, Z20
+	VMOVDQU64    Z1, Z14
+	VPERMI2Q     Z17, Z15, Z14
+	VMOVDQU64    Z12, Z16
+	VPERMI2Q     Z17, Z15, Z16
+	VMOVDQU64    Z1, Z15
+	VPERMI2Q     Z0, Z21, Z15
+	VMOVDQU64    Z12, Z17
+	VPERMI2Q     Z0, Z21, Z17
+	VPERMI2Q     Z4, Z22, Z1
+	VPERMI2Q     Z4, Z22, Z12
+	VPBROADCASTQ roundConstants<>+0(SB), Z0
+	VMOVDQU64    256(R10), Z4
+	VMOVDQU64    320(R10), Z21
+	VMOVDQU64    384(R10), Z22
+	VMOVDQU64    Z4, Z23
+	VPTERNLOGQ   $0xca, Z22, Z21, Z23
+	VPRORQ       $0x0e, Z4, Z24
+	VPRORQ       $0x12, Z4, Z25
+	VMOVDQU64    Z9, Z26
+	VPERMI2Q     Z15, Z19, Z26
+	VMOVDQU64    Z18, Z27
+	VPERMI2Q     Z15, Z19, Z27
+	VMOVDQU64    Z9, Z15
+	VPERMI2Q     Z1, Z14, Z15
+	VMOVDQU64    Z18, Z19
+	VPERMI2Q     Z1, Z14, Z19
+	VMOVDQU64    Z9, Z1
+	VPERMI2Q     Z17, Z20, Z1
+	VMOVDQU64    Z18, Z14
+	VPERMI2Q     Z17, Z20, Z14
+	VPERMI2Q     Z12, Z16, Z9
+	VPERMI2Q     Z12, Z16, Z18
+	VPSHUFB      Z6, Z26, Z12
+	VPSHUFB      Z6, Z15, Z15
+	VPSHUFB      Z6, Z27, Z16
+	VPSHUFB      Z6, Z19, Z17
+	VPSHUFB      Z6, Z1, Z1
+	VPSHUFB      Z6, Z9, Z9
+	VPSHUFB      Z6, Z14, Z14
+	VPSHUFB      Z6, Z18, Z6
+	VPADDQ       Z10, Z0, Z0
+	VPRORQ       $0x29, Z4, Z18
+	VMOVDQU64    (R10), Z19
+	VPRORQ       $0x1c, Z19, Z20
+	VPRORQ       $0x22, Z19, Z26
+	VPRORQ       $0x27, Z19, Z27
+	VMOVDQU64    64(R10), Z28
+	VMOVDQU64    128(R10), Z29
+	VMOVDQU64    Z19, Z30
+	VPTERNLOGQ   $0xe8, Z29, Z28, Z30
+	VPBROADCASTQ roundConstants<>+8(SB), Z31
+	LEAQ         63(SP), AX
+	ANDQ         $-64, AX
+	VMOVDQU64    Z10, (AX)
+	VPBROADCASTQ roundConstants<>+16(SB), Z10
+	VPADDQ       448(R10), Z0, Z0
+	VPTERNLOGQ   $0x96, Z18, Z25, Z24
+	VPBROADCASTQ roundConstants<>+24(SB), Z18
+	VPBROADCASTQ roundConstants<>+32(SB), Z25
+	VPTERNLOGQ   $0x96, Z27, Z26, Z20
+	VPADDQ       Z2, Z31, Z26
+	VPADDQ       Z3, Z10, Z10
+	VPBROADCASTQ roundConstants<>+40(SB), Z27
+	VPADDQ       Z23, Z0, Z0
+	VPADDQ       Z7, Z18, Z18
+	VPADDQ       Z11, Z25, Z23
+	VPBROADCASTQ roundConstants<>+48(SB), Z25
+	VPADDQ       Z30, Z20, Z20
+	VPADDQ       Z22, Z26, Z22
+	VPADDQ       Z21, Z10, Z10
+	VPADDQ       Z5, Z27, Z26
+	VPADDQ       Z24, Z0, Z0
+	VPADDQ       Z4, Z18, Z18
+	VPADDQ       Z8, Z25, Z24
+	VPBROADCASTQ roundConstants<>+56(SB), Z25
+	VPBROADCASTQ roundConstants<>+64(SB), Z27
+	VPADDQ       Z20, Z0, Z20
+	VPADDQ       192(R10), Z0, Z0
+	VPADDQ       Z13, Z25, Z25
+	VPBROADCASTQ roundConstants<>+72(SB), Z30
+	VPADDQ       Z12, Z27, Z27
+	VMOVDQU64    Z0, Z31
+	VPTERNLOGQ   $0xca, Z21, Z4, Z31
+	VPRORQ       $0x0e, Z0, Z21
+	VMOVDQU64    Z12, 64(AX)
+	VPRORQ       $0x12, Z0, Z12
+	VMOVDQU64    Z13, 128(AX)
+	VPRORQ       $0x29, Z0, Z13
+	VMOVDQU64    Z8, 192(AX)
+	VPRORQ       $0x1c, Z20, Z8
+	VMOVDQU64    Z5, 256(AX)
+	VPRORQ       $0x22, Z20, Z5
+	VMOVDQU64    Z11, 320(AX)
+	VPRORQ       $0x27, Z20, Z11
+	VMOVDQU64    Z7, 384(AX)
+	VMOVDQU64    Z20, Z7
+	VPTERNLOGQ   $0xe8, Z28, Z19, Z7
+	VPADDQ       Z31, Z22, Z22
+	VPTERNLOGQ   $0x96, Z13, Z12, Z21
+	VPADDQ       Z0, Z23, Z12
+	VPADDQ       Z15, Z30, Z13
+	VPTERNLOGQ   $0x96, Z11, Z5, Z8
+	VPADDQ       Z21, Z22, Z5
+	VPADDQ       Z7, Z8, Z7
+	VPBROADCASTQ roundConstants<>+80(SB), Z8
+	VPADDQ       Z5, Z29, Z11
+	VPADDQ       Z7, Z5, Z5
+	VPADDQ       Z1, Z8, Z7
+	VMOVDQU64    Z11, Z8
+	VPTERNLOGQ   $0xca, Z4, Z0, Z8
+	VPRORQ       $0x0e, Z11, Z4
+	VPRORQ       $0x12, Z11, Z21
+	VPRORQ       $0x29, Z11, Z22
+	VPRORQ       $0x1c, Z5, Z23
+	VPRORQ       $0x22, Z5, Z29
+	VPRORQ       $0x27, Z5, Z30
+	VMOVDQU64    Z5, Z31
+	VPTERNLOGQ   $0xe8, Z19, Z20, Z31
+	VPADDQ       Z8, Z10, Z8
+	VPTERNLOGQ   $0x96, Z22, Z21, Z4
+	VPADDQ       Z11, Z26, Z10
+	VPTERNLOGQ   $0x96, Z30, Z29, Z23
+	VPADDQ       Z4, Z8, Z4
+	VPADDQ       Z31, Z23, Z8
+	VPBROADCASTQ roundConstants<>+88(SB), Z21
+	VPADDQ       Z4, Z28, Z22
+	VPADDQ       Z8, Z4, Z4
+	VPADDQ       Z9, Z21, Z8
+	VMOVDQU64    Z22, Z21
+	VPTERNLOGQ   $0xca, Z0, Z11, Z21
+	VPRORQ       $0x0e, Z22, Z0
+	VPRORQ       $0x12, Z22, Z23
+	VPRORQ       $0x29, Z22, Z26
+	VPRORQ       $0x1c, Z4, Z28
+	VPRORQ       $0x22, Z4, Z29
+	VPRORQ       $0x27, Z4, Z30
+	VMOVDQU64    Z4, Z31
+	VPTERNLOGQ   $0xe8, Z20, Z5, Z31
+	VPADDQ       Z21, Z18, Z18
+	VPTERNLOGQ   $0x96, Z26, Z23, Z0
+	VPADDQ       Z22, Z24, Z21
+	VPTERNLOGQ   $0x96, Z30, Z29, Z28
+	VPADDQ       Z0, Z18, Z0
+	VPADDQ       Z31, Z28, Z18
+	VPBROADCASTQ roundConstants<>+96(SB), Z23
+	VPADDQ       Z0, Z19, Z24
+	VPADDQ       Z18, Z0, Z0
+	VPADDQ       Z16, Z23, Z18
+	VMOVDQU64    Z24, Z23
+	VPTERNLOGQ   $0xca, Z11, Z22, Z23
+	VPRORQ       $0x0e, Z24, Z11
+	VPRORQ       $0x12, Z24, Z26
+	VPRORQ       $0x29, Z24, Z28
+	VPRORQ       $0x1c, Z0, Z29
+	VPRORQ       $0x22, Z0, Z30
+	VPRORQ       $0x27, Z0, Z31
+	VMOVDQU64    Z0, Z19
+	VPTERNLOGQ   $0xe8, Z5, Z4, Z19
+	VPADDQ       Z23, Z12, Z12
+	VPTERNLOGQ   $0x96, Z28, Z26, Z11
+	VPADDQ       Z24, Z25, Z23
+	VPTERNLOGQ   $0x96, Z31, Z30, Z29
+	VPADDQ       Z11, Z12, Z11
+	VPADDQ       Z19, Z29, Z12
+	VPBROADCASTQ roundConstants<>+104(SB), Z19
+	VPADDQ       Z11, Z20, Z20
+	VPADDQ       Z12, Z11, Z11
+	VPADDQ       Z17, Z19, Z12
+	VMOVDQU64    Z20, Z19
+	VPTERNLOGQ   $0xca, Z22, Z24, Z19
+	VPRORQ       $0x0e, Z20, Z22
+	VPRORQ       $0x12, Z20, Z25
+	VPRORQ       $0x29, Z20, Z26
+	VPRORQ       $0x1c, Z11, Z28
+	VPRORQ       $0x22, Z11, Z29
+	VPRORQ       $0x27, Z11, Z30
+	VMOVDQU64    Z11, Z31
+	VPTERNLOGQ   $0xe8, Z4, Z0, Z31
+	VPADDQ       Z19, Z10, Z10
+	VPTERNLOGQ   $0x96, Z26, Z25, Z22
+	VPADDQ       Z20, Z27, Z19
+	VPTERNLOGQ   $0x96, Z30, Z29, Z28
+	VPADDQ       Z22, Z10, Z10
+	VPADDQ       Z31, Z28, Z22
+	VPBROADCASTQ roundConstants<>+112(SB), Z25
+	VPADDQ       Z10, Z5, Z5
+	VPADDQ       Z22, Z10, Z10
+	VPADDQ       Z14, Z25, Z22
+	VMOVDQU64    Z5, Z25
+	VPTERNLOGQ   $0xca, Z24, Z20, Z25
+	VPRORQ       $0x0e, Z5, Z24
+	VPRORQ       $0x12, Z5, Z26
+	VPRORQ       $0x29, Z5, Z27
+	VPRORQ       $0x1c, Z10, Z28
+	VPRORQ       $0x22, Z10, Z29
+	VPRORQ       $0x27, Z10, Z30
+	VMOVDQU64    Z10, Z31
+	VPTERNLOGQ   $0xe8, Z0, Z11, Z31
+	VPADDQ       Z25, Z21, Z21
+	VPTERNLOGQ   $0x96, Z27, Z26, Z24
+	VPADDQ       Z5, Z13, Z13
+	VPTERNLOGQ   $0x96, Z30, Z29, Z28
+	VPADDQ       Z24, Z21, Z21
+	VPADDQ       Z31, Z28, Z24
+	VPBROADCASTQ roundConstants<>+120(SB), Z25
+	VPADDQ       Z21, Z4, Z4
+	VPADDQ       Z24, Z21, Z21
+	VPADDQ       Z6, Z25, Z24
+	VMOVDQU64    Z4, Z25
+	VPTERNLOGQ   $0xca, Z20, Z5, Z25
+	VPRORQ       $0x0e, Z4, Z20
+	VPRORQ       $0x12, Z4, Z26
+	VPRORQ       $0x29, Z4, Z27
+	VPRORQ       $0x1c, Z21, Z28
+	VPRORQ       $0x22, Z21, Z29
+	VPRORQ       $0x27, Z21, Z30
+	VMOVDQU64    Z21, Z31
+	VPTERNLOGQ   $0xe8, Z11, Z10, Z31
+	VPADDQ       Z25, Z23, Z23
+	VPTERNLOGQ   $0x96, Z27, Z26, Z20
+	VPADDQ       Z4, Z7, Z7
+	VPTERNLOGQ   $0x96, Z30, Z29, Z28
+	VPADDQ       Z20, Z23, Z20
+	VPADDQ       Z31, Z28, Z23
+	VPRORQ       $0x01, Z2, Z25
+	VPRORQ       $0x08, Z2, Z26
+	VPSRLQ       $0x07, Z2, Z27
+	VPADDQ       Z20, Z0, Z0
+	VPADDQ       Z23, Z20, Z20
+	VPTERNLOGQ   $0x96, Z27, Z26, Z25
+	VPRORQ       $0x13, Z14, Z23
+	VPRORQ       $0x3d, Z14, Z26
+	VMOVDQU64    Z0, Z27
+	VPTERNLOGQ   $0xca, Z5, Z4, Z27
+	VPRORQ       $0x0e, Z0, Z5
+	VPRORQ       $0x12, Z0, Z28
+	VPRORQ       $0x29, Z0, Z29
+	VPRORQ       $0x1c, Z20, Z30
+	VPRORQ       $0x22, Z20, Z31
+	VMOVDQU64    Z17, 448(AX)
+	VPRORQ       $0x27, Z20, Z17
+	VMOVDQU64    Z16, 512(AX)
+	VMOVDQU64    Z20, Z16
+	VPTERNLOGQ   $0xe8, Z10, Z21, Z16
+	VPADDQ       Z27, Z19, Z19
+	VPTERNLOGQ   $0x96, Z29, Z28, Z5
+	VPADDQ       Z0, Z8, Z8
+	VPADDQ       (AX), Z25, Z25
+	VPTERNLOGQ   $0x96, Z17, Z31, Z30
+	VPSRLQ       $0x06, Z14, Z17
+	VPBROADCASTQ roundConstants<>+128(SB), Z27
+	VPADDQ       Z5, Z19, Z5
+	VPADDQ       Z15, Z25, Z19
+	VPADDQ       Z16, Z30, Z16
+	VPTERNLOGQ   $0x96, Z17, Z26, Z23
+	VPADDQ       Z5, Z11, Z11
+	VPADDQ       Z16, Z5, Z5
+	VPADDQ       Z23, Z19, Z16
+	VPRORQ       $0x01, Z3, Z17
+	VPRORQ       $0x08, Z3, Z19
+	VMOVDQU64    Z11, Z23
+	VPTERNLOGQ   $0xca, Z4, Z0, Z23
+	VPRORQ       $0x0e, Z11, Z4
+	VPRORQ       $0x12, Z11, Z25
+	VPRORQ       $0x29, Z11, Z26
+	VPRORQ       $0x1c, Z5, Z28
+	VPRORQ       $0x22, Z5, Z29
+	VPRORQ       $0x27, Z5, Z30
+	VMOVDQU64    Z5, Z31
+	VPTERNLOGQ   $0xe8, Z21, Z20, Z31
+	VPADDQ       Z23, Z13, Z13
+	VPTERNLOGQ   $0x96, Z26, Z25, Z4
+	VPADDQ       Z11, Z18, Z18
+	VPADDQ       Z16, Z27, Z23
+	VPTERNLOGQ   $0x96, Z30, Z29, Z28
+	VPSRLQ       $0x07, Z3, Z25
+	VPRORQ       $0x13, Z6, Z26
+	VPRORQ       $0x3d, Z6, Z27
+	VPADDQ       Z4, Z13, Z4
+	VPSRLQ       $0x06, Z6, Z13
+	VPBROADCASTQ roundConstants<>+136(SB), Z29
+	VPADDQ       Z31, Z28, Z28
+	VPTERNLOGQ   $0x96, Z25, Z19, Z17
+	VPADDQ       Z4, Z10, Z10
+	VPTERNLOGQ   $0x96, Z13, Z27, Z26
+	VPADDQ       Z28, Z4, Z4
+	VPADDQ       Z2, Z17, Z2
+	VMOVDQU64    Z10, Z13
+	VPTERNLOGQ   $0xca, Z0, Z11, Z13
+	VPRORQ       $0x0e, Z10, Z0
+	VPRORQ       $0x12, Z10, Z17
+	VPRORQ       $0x29, Z10, Z19
+	VPRORQ       $0x1c, Z4, Z25
+	VPRORQ       $0x22, Z4, Z27
+	VPRORQ       $0x27, Z4, Z28
+	VMOVDQU64    Z4, Z30
+	VPTERNLOGQ   $0xe8, Z20, Z5, Z30
+	VPADDQ       Z13, Z7, Z7
+	VPTERNLOGQ   $0x96, Z19, Z17, Z0
+	VPADDQ       Z10, Z12, Z12
+	VPADDQ       Z1, Z2, Z2
+	VPTERNLOGQ   $0x96, Z28, Z27, Z25
+	VMOVDQU64    384(AX), Z13
+	VPRORQ       $0x01, Z13, Z17
+	VPRORQ       $0x08, Z13, Z19
+	VPSRLQ       $0x07, Z13, Z27
+	VPADDQ       Z0, Z7, Z0
+	VPADDQ       Z26, Z2, Z2
+	VPRORQ       $0x13, Z16, Z7
+	VPRORQ       $0x3d, Z16, Z26
+	VPADDQ       Z30, Z25, Z25
+	VPTERNLOGQ   $0x96, Z27, Z19, Z17
+	VPSRLQ       $0x06, Z16, Z19
+	VPBROADCASTQ roundConstants<>+144(SB), Z27
+	VPADDQ       Z0, Z21, Z21
+	VPADDQ       Z2, Z29, Z28
+	VPADDQ       Z25, Z0, Z0
+	VPADDQ       Z3, Z17, Z3
+	VPTERNLOGQ   $0x96, Z19, Z26, Z7
+	VMOVDQU64    Z21, Z17
+	VPTERNLOGQ   $0xca, Z11, Z10, Z17
+	VPRORQ       $0x0e, Z21, Z11
+	VPRORQ       $0x12, Z21, Z19
+	VPRORQ       $0x29, Z21, Z25
+	VPRORQ       $0x1c, Z0, Z26
+	VPRORQ       $0x22, Z0, Z29
+	VPRORQ       $0x27, Z0, Z30
+	VMOVDQU64    Z0, Z31
+	VPTERNLOGQ   $0xe8, Z5, Z4, Z31
+	VPADDQ       Z17, Z8, Z8
+	VPTERNLOGQ   $0x96, Z25, Z19, Z11
+	VPADDQ       Z21, Z22, Z17
+	VPADDQ       Z9, Z3, Z3
+	VPTERNLOGQ   $0x96, Z30, Z29, Z26
+	VMOVDQU64    320(AX), Z19
+	VPRORQ       $0x01, Z19, Z22
+	VPRORQ       $0x08, Z19, Z25
+	VPSRLQ       $0x07, Z19, Z29
+	VPADDQ       Z11, Z8, Z8
+	VPADDQ       Z7, Z3, Z3
+	VPRORQ       $0x13, Z2, Z7
+	VPRORQ       $0x3d, Z2, Z11
+	VPADDQ       Z31, Z26, Z26
+	VPTERNLOGQ   $0x96, Z29, Z25, Z22
+	VPSRLQ       $0x06, Z2, Z25
+	VPBROADCASTQ roundConstants<>+152(SB), Z29
+	VPADDQ       Z8, Z20, Z20
+	VPADDQ       Z3, Z27, Z27
+	VPADDQ       Z26, Z8, Z8
+	VPADDQ       Z13, Z22, Z13
+	VPTERNLOGQ   $0x96, Z25, Z11, Z7
+	VMOVDQU64    Z20, Z11
+	VPTERNLOGQ   $0xca, Z10, Z21, Z11
+	VPRORQ       $0x0e, Z20, Z10
+	VPRORQ       $0x12, Z20, Z22
+	VPRORQ       $0x29, Z20, Z25
+	VPRORQ       $0x1c, Z8, Z26
+	VPRORQ       $0x22, Z8, Z30
+	VPRORQ       $0x27, Z8, Z31
+	VMOVDQU64    Z9, 384(AX)
+	VMOVDQU64    Z8, Z9
+	VPTERNLOGQ   $0xe8, Z4, Z0, Z9
+	VPADDQ       Z11, Z18, Z11
+	VPTERNLOGQ   $0x96, Z25, Z22, Z10
+	VPADDQ       Z20, Z24, Z18
+	VMOVDQU64    512(AX), Z22
+	VPADDQ       Z22, Z13, Z13
+	VPTERNLOGQ   $0x96, Z31, Z30, Z26
+	VMOVDQU64    256(AX), Z24
+	VPRORQ       $0x01, Z24, Z25
+	VPRORQ       $0x08, Z24, Z30
+	VPSRLQ       $0x07, Z24, Z31
+	VPADDQ       Z10, Z11, Z10
+	VPADDQ       Z7, Z13, Z7
+	VPRORQ       $0x13, Z3, Z11
+	VPRORQ       $0x3d, Z3, Z13
+	VPADDQ       Z9, Z26, Z9
+	VPTERNLOGQ   $0x96, Z31, Z30, Z25
+	VPSRLQ       $0x06, Z3, Z26
+	VPBROADCASTQ roundConstants<>+160(SB), Z30
+	VPADDQ       Z10, Z5, Z5
+	VPADDQ       Z7, Z29, Z29
+	VPADDQ       Z9, Z10, Z9
+	VPADDQ       Z19, Z25, Z10
+	VPTERNLOGQ   $0x96, Z26, Z13, Z11
+	VMOVDQU64    Z5, Z13
+	VPTERNLOGQ   $0xca, Z21, Z20, Z13
+	VPRORQ       $0x0e, Z5, Z19
+	VPRORQ       $0x12, Z5, Z21
+	VPRORQ       $0x29, Z5, Z25
+	VPRORQ       $0x1c, Z9, Z26
+	VPRORQ       $0x22, Z9, Z31
+	VPRORQ       $0x27, Z9, Z22
+	VMOVDQU64    Z3, 320(AX)
+	VMOVDQU64    Z9, Z3
+	VPTERNLOGQ   $0xe8, Z0, Z8, Z3
+	VPADDQ       Z13, Z12, Z12
+	VPTERNLOGQ   $0x96, Z25, Z21, Z19
+	VPADDQ       Z5, Z23, Z13
+	VMOVDQU64    448(AX), Z21
+	VPADDQ       Z21, Z10, Z10
+	VPTERNLOGQ   $0x96, Z22, Z31, Z26
+	VMOVDQU64    192(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z25
+	VPSRLQ       $0x07, Z22, Z31
+	VPADDQ       Z19, Z12, Z12
+	VPADDQ       Z11, Z10, Z10
+	VPRORQ       $0x13, Z7, Z11
+	VPRORQ       $0x3d, Z7, Z19
+	VPADDQ       Z3, Z26, Z3
+	VPTERNLOGQ   $0x96, Z31, Z25, Z23
+	VPSRLQ       $0x06, Z7, Z25
+	VPBROADCASTQ roundConstants<>+168(SB), Z26
+	VPADDQ       Z12, Z4, Z4
+	VPADDQ       Z10, Z30, Z30
+	VPADDQ       Z3, Z12, Z3
+	VPADDQ       Z24, Z23, Z12
+	VPTERNLOGQ   $0x96, Z25, Z19, Z11
+	VMOVDQU64    Z4, Z19
+	VPTERNLOGQ   $0xca, Z20, Z5, Z19
+	VPRORQ       $0x0e, Z4, Z20
+	VPRORQ       $0x12, Z4, Z23
+	VPRORQ       $0x29, Z4, Z24
+	VPRORQ       $0x1c, Z3, Z25
+	VPRORQ       $0x22, Z3, Z31
+	VPRORQ       $0x27, Z3, Z21
+	VMOVDQU64    Z7, 256(AX)
+	VMOVDQU64    Z3, Z7
+	VPTERNLOGQ   $0xe8, Z8, Z9, Z7
+	VPADDQ       Z19, Z17, Z17
+	VPTERNLOGQ   $0x96, Z24, Z23, Z20
+	VPADDQ       Z4, Z28, Z19
+	VPADDQ       Z14, Z12, Z12
+	VPTERNLOGQ   $0x96, Z21, Z31, Z25
+	VMOVDQU64    128(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z24
+	VPSRLQ       $0x07, Z21, Z28
+	VPADDQ       Z20, Z17, Z17
+	VPADDQ       Z11, Z12, Z11
+	VPRORQ       $0x13, Z10, Z12
+	VPRORQ       $0x3d, Z10, Z20
+	VPADDQ       Z7, Z25, Z7
+	VPTERNLOGQ   $0x96, Z28, Z24, Z23
+	VPSRLQ       $0x06, Z10, Z24
+	VPBROADCASTQ roundConstants<>+176(SB), Z25
+	VPADDQ       Z17, Z0, Z0
+	VPADDQ       Z11, Z26, Z26
+	VPADDQ       Z7, Z17, Z7
+	VPADDQ       Z22, Z23, Z17
+	VPTERNLOGQ   $0x96, Z24, Z20, Z12
+	VMOVDQU64    Z0, Z20
+	VPTERNLOGQ   $0xca, Z5, Z4, Z20
+	VPRORQ       $0x0e, Z0, Z5
+	VPRORQ       $0x12, Z0, Z22
+	VPRORQ       $0x29, Z0, Z23
+	VPRORQ       $0x1c, Z7, Z24
+	VPRORQ       $0x22, Z7, Z28
+	VPRORQ       $0x27, Z7, Z31
+	VMOVDQU64    Z14, 192(AX)
+	VMOVDQU64    Z7, Z14
+	VPTERNLOGQ   $0xe8, Z9, Z3, Z14
+	VPADDQ       Z20, Z18, Z18
+	VPTERNLOGQ   $0x96, Z23, Z22, Z5
+	VPADDQ       Z0, Z27, Z20
+	VPADDQ       Z6, Z17, Z17
+	VPTERNLOGQ   $0x96, Z31, Z28, Z24
+	VMOVDQU64    64(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z27
+	VPSRLQ       $0x07, Z22, Z28
+	VPADDQ       Z5, Z18, Z5
+	VPADDQ       Z12, Z17, Z12
+	VPRORQ       $0x13, Z11, Z17
+	VPRORQ       $0x3d, Z11, Z18
+	VPADDQ       Z14, Z24, Z14
+	VPTERNLOGQ   $0x96, Z28, Z27, Z23
+	VPSRLQ       $0x06, Z11, Z24
+	VPBROADCASTQ roundConstants<>+184(SB), Z27
+	VPADDQ       Z5, Z8, Z8
+	VPADDQ       Z12, Z25, Z25
+	VPADDQ       Z14, Z5, Z5
+	VPADDQ       Z21, Z23, Z14
+	VPTERNLOGQ   $0x96, Z24, Z18, Z17
+	VMOVDQU64    Z8, Z18
+	VPTERNLOGQ   $0xca, Z4, Z0, Z18
+	VPRORQ       $0x0e, Z8, Z4
+	VPRORQ       $0x12, Z8, Z21
+	VPRORQ       $0x29, Z8, Z23
+	VPRORQ       $0x1c, Z5, Z24
+	VPRORQ       $0x22, Z5, Z28
+	VPRORQ       $0x27, Z5, Z31
+	VMOVDQU64    Z6, 128(AX)
+	VMOVDQU64    Z5, Z6
+	VPTERNLOGQ   $0xe8, Z3, Z7, Z6
+	VPADDQ       Z18, Z13, Z13
+	VPTERNLOGQ   $0x96, Z23, Z21, Z4
+	VPADDQ       Z8, Z29, Z18
+	VPADDQ       Z16, Z14, Z14
+	VPTERNLOGQ   $0x96, Z31, Z28, Z24
+	VPRORQ       $0x01, Z15, Z21
+	VPRORQ       $0x08, Z15, Z23
+	VPSRLQ       $0x07, Z15, Z28
+	VPADDQ       Z4, Z13, Z4
+	VPADDQ       Z17, Z14, Z13
+	VPRORQ       $0x13, Z12, Z14
+	VPRORQ       $0x3d, Z12, Z17
+	VPADDQ       Z6, Z24, Z6
+	VPTERNLOGQ   $0x96, Z28, Z23, Z21
+	VPSRLQ       $0x06, Z12, Z23
+	VPBROADCASTQ roundConstants<>+192(SB), Z24
+	VPADDQ       Z4, Z9, Z9
+	VPADDQ       Z13, Z27, Z27
+	VPADDQ       Z6, Z4, Z4
+	VPADDQ       Z22, Z21, Z6
+	VPTERNLOGQ   $0x96, Z23, Z17, Z14
+	VMOVDQU64    Z9, Z17
+	VPTERNLOGQ   $0xca, Z0, Z8, Z17
+	VPRORQ       $0x0e, Z9, Z0
+	VPRORQ       $0x12, Z9, Z21
+	VPRORQ       $0x29, Z9, Z22
+	VPRORQ       $0x1c, Z4, Z23
+	VPRORQ       $0x22, Z4, Z28
+	VPRORQ       $0x27, Z4, Z29
+	VMOVDQU64    Z4, Z31
+	VPTERNLOGQ   $0xe8, Z7, Z5, Z31
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z22, Z21, Z0
+	VPADDQ       Z9, Z30, Z19
+	VPADDQ       Z2, Z6, Z6
+	VPTERNLOGQ   $0x96, Z29, Z28, Z23
+	VPRORQ       $0x01, Z1, Z21
+	VPRORQ       $0x08, Z1, Z22
+	VPSRLQ       $0x07, Z1, Z28
+	VPADDQ       Z0, Z17, Z0
+	VPADDQ       Z14, Z6, Z6
+	VPRORQ       $0x13, Z13, Z14
+	VPRORQ       $0x3d, Z13, Z17
+	VPADDQ       Z31, Z23, Z23
+	VPTERNLOGQ   $0x96, Z28, Z22, Z21
+	VPSRLQ       $0x06, Z13, Z22
+	VPBROADCASTQ roundConstants<>+200(SB), Z28
+	VPADDQ       Z0, Z3, Z3
+	VPADDQ       Z6, Z24, Z24
+	VPADDQ       Z23, Z0, Z0
+	VPADDQ       Z15, Z21, Z15
+	VPTERNLOGQ   $0x96, Z22, Z17, Z14
+	VMOVDQU64    Z3, Z17
+	VPTERNLOGQ   $0xca, Z8, Z9, Z17
+	VPRORQ       $0x0e, Z3, Z8
+	VPRORQ       $0x12, Z3, Z21
+	VPRORQ       $0x29, Z3, Z22
+	VPRORQ       $0x1c, Z0, Z23
+	VPRORQ       $0x22, Z0, Z29
+	VPRORQ       $0x27, Z0, Z30
+	VMOVDQU64    Z0, Z31
+	VPTERNLOGQ   $0xe8, Z5, Z4, Z31
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z22, Z21, Z8
+	VPADDQ       Z3, Z26, Z20
+	VMOVDQU64    320(AX), Z21
+	VPADDQ       Z21, Z15, Z15
+	VPTERNLOGQ   $0x96, Z30, Z29, Z23
+	VMOVDQU64    384(AX), Z22
+	VPRORQ       $0x01, Z22, Z26
+	VPRORQ       $0x08, Z22, Z29
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z8, Z17, Z8
+	VPADDQ       Z14, Z15, Z14
+	VPRORQ       $0x13, Z6, Z15
+	VPRORQ       $0x3d, Z6, Z17
+	VPADDQ       Z31, Z23, Z23
+	VPTERNLOGQ   $0x96, Z30, Z29, Z26
+	VPSRLQ       $0x06, Z6, Z29
+	VPBROADCASTQ roundConstants<>+208(SB), Z30
+	VPADDQ       Z8, Z7, Z7
+	VPADDQ       Z14, Z28, Z28
+	VPADDQ       Z23, Z8, Z8
+	VPADDQ       Z1, Z26, Z1
+	VPTERNLOGQ   $0x96, Z29, Z17, Z15
+	VMOVDQU64    Z7, Z17
+	VPTERNLOGQ   $0xca, Z9, Z3, Z17
+	VPRORQ       $0x0e, Z7, Z9
+	VPRORQ       $0x12, Z7, Z23
+	VPRORQ       $0x29, Z7, Z26
+	VPRORQ       $0x1c, Z8, Z29
+	VPRORQ       $0x22, Z8, Z31
+	VPRORQ       $0x27, Z8, Z21
+	VMOVDQU64    Z2, 64(AX)
+	VMOVDQU64    Z8, Z2
+	VPTERNLOGQ   $0xe8, Z4, Z0, Z2
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z26, Z23, Z9
+	VPADDQ       Z7, Z25, Z18
+	VMOVDQU64    256(AX), Z23
+	VPADDQ       Z23, Z1, Z1
+	VPTERNLOGQ   $0x96, Z21, Z31, Z29
+	VMOVDQU64    512(AX), Z21
+	VPRORQ       $0x01, Z21, Z25
+	VPRORQ       $0x08, Z21, Z26
+	VPSRLQ       $0x07, Z21, Z31
+	VPADDQ       Z9, Z17, Z9
+	VPADDQ       Z15, Z1, Z1
+	VPRORQ       $0x13, Z14, Z15
+	VPRORQ       $0x3d, Z14, Z17
+	VPADDQ       Z2, Z29, Z2
+	VPTERNLOGQ   $0x96, Z31, Z26, Z25
+	VPSRLQ       $0x06, Z14, Z26
+	VPBROADCASTQ roundConstants<>+216(SB), Z29
+	VPADDQ       Z9, Z5, Z5
+	VPADDQ       Z1, Z30, Z30
+	VPADDQ       Z2, Z9, Z2
+	VPADDQ       Z22, Z25, Z9
+	VPTERNLOGQ   $0x96, Z26, Z17, Z15
+	VMOVDQU64    Z5, Z17
+	VPTERNLOGQ   $0xca, Z3, Z7, Z17
+	VPRORQ       $0x0e, Z5, Z3
+	VPRORQ       $0x12, Z5, Z22
+	VPRORQ       $0x29, Z5, Z25
+	VPRORQ       $0x1c, Z2, Z26
+	VPRORQ       $0x22, Z2, Z31
+	VPRORQ       $0x27, Z2, Z23
+	VMOVDQU64    Z14, 384(AX)
+	VMOVDQU64    Z2, Z14
+	VPTERNLOGQ   $0xe8, Z0, Z8, Z14
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z25, Z22, Z3
+	VPADDQ       Z5, Z27, Z19
+	VPADDQ       Z10, Z9, Z9
+	VPTERNLOGQ   $0x96, Z23, Z31, Z26
+	VMOVDQU64    448(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z25
+	VPSRLQ       $0x07, Z22, Z27
+	VPADDQ       Z3, Z17, Z3
+	VPADDQ       Z15, Z9, Z9
+	VPRORQ       $0x13, Z1, Z15
+	VPRORQ       $0x3d, Z1, Z17
+	VPADDQ       Z14, Z26, Z14
+	VPTERNLOGQ   $0x96, Z27, Z25, Z23
+	VPSRLQ       $0x06, Z1, Z25
+	VPBROADCASTQ roundConstants<>+224(SB), Z26
+	VPADDQ       Z3, Z4, Z4
+	VPADDQ       Z9, Z29, Z27
+	VPADDQ       Z14, Z3, Z3
+	VPADDQ       Z21, Z23, Z14
+	VPTERNLOGQ   $0x96, Z25, Z17, Z15
+	VMOVDQU64    Z4, Z17
+	VPTERNLOGQ   $0xca, Z7, Z5, Z17
+	VPRORQ       $0x0e, Z4, Z7
+	VPRORQ       $0x12, Z4, Z21
+	VPRORQ       $0x29, Z4, Z23
+	VPRORQ       $0x1c, Z3, Z25
+	VPRORQ       $0x22, Z3, Z29
+	VPRORQ       $0x27, Z3, Z31
+	VMOVDQU64    Z10, 512(AX)
+	VMOVDQU64    Z3, Z10
+	VPTERNLOGQ   $0xe8, Z8, Z2, Z10
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z7
+	VPADDQ       Z4, Z24, Z20
+	VPADDQ       Z11, Z14, Z14
+	VPTERNLOGQ   $0x96, Z31, Z29, Z25
+	VMOVDQU64    192(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z24
+	VPSRLQ       $0x07, Z21, Z29
+	VPADDQ       Z7, Z17, Z7
+	VPADDQ       Z15, Z14, Z14
+	VPRORQ       $0x13, Z9, Z15
+	VPRORQ       $0x3d, Z9, Z17
+	VPADDQ       Z10, Z25, Z10
+	VPTERNLOGQ   $0x96, Z29, Z24, Z23
+	VPSRLQ       $0x06, Z9, Z24
+	VPBROADCASTQ roundConstants<>+232(SB), Z25
+	VPADDQ       Z7, Z0, Z0
+	VPADDQ       Z14, Z26, Z26
+	VPADDQ       Z10, Z7, Z7
+	VPADDQ       Z22, Z23, Z10
+	VPTERNLOGQ   $0x96, Z24, Z17, Z15
+	VMOVDQU64    Z0, Z17
+	VPTERNLOGQ   $0xca, Z5, Z4, Z17
+	VPRORQ       $0x0e, Z0, Z5
+	VPRORQ       $0x12, Z0, Z22
+	VPRORQ       $0x29, Z0, Z23
+	VPRORQ       $0x1c, Z7, Z24
+	VPRORQ       $0x22, Z7, Z29
+	VPRORQ       $0x27, Z7, Z31
+	VMOVDQU64    Z11, 448(AX)
+	VMOVDQU64    Z7, Z11
+	VPTERNLOGQ   $0xe8, Z2, Z3, Z11
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z5
+	VPADDQ       Z0, Z28, Z18
+	VPADDQ       Z12, Z10, Z10
+	VPTERNLOGQ   $0x96, Z31, Z29, Z24
+	VMOVDQU64    128(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z28
+	VPSRLQ       $0x07, Z22, Z29
+	VPADDQ       Z5, Z17, Z5
+	VPADDQ       Z15, Z10, Z10
+	VPRORQ       $0x13, Z14, Z15
+	VPRORQ       $0x3d, Z14, Z17
+	VPADDQ       Z11, Z24, Z11
+	VPTERNLOGQ   $0x96, Z29, Z28, Z23
+	VPSRLQ       $0x06, Z14, Z24
+	VPBROADCASTQ roundConstants<>+240(SB), Z28
+	VPADDQ       Z5, Z8, Z8
+	VPADDQ       Z10, Z25, Z25
+	VPADDQ       Z11, Z5, Z5
+	VPADDQ       Z21, Z23, Z11
+	VPTERNLOGQ   $0x96, Z24, Z17, Z15
+	VMOVDQU64    Z8, Z17
+	VPTERNLOGQ   $0xca, Z4, Z0, Z17
+	VPRORQ       $0x0e, Z8, Z4
+	VPRORQ       $0x12, Z8, Z21
+	VPRORQ       $0x29, Z8, Z23
+	VPRORQ       $0x1c, Z5, Z24
+	VPRORQ       $0x22, Z5, Z29
+	VPRORQ       $0x27, Z5, Z31
+	VMOVDQU64    Z12, 192(AX)
+	VMOVDQU64    Z5, Z12
+	VPTERNLOGQ   $0xe8, Z3, Z7, Z12
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z4
+	VPADDQ       Z8, Z30, Z19
+	VPADDQ       Z13, Z11, Z11
+	VPTERNLOGQ   $0x96, Z31, Z29, Z24
+	VPRORQ       $0x01, Z16, Z21
+	VPRORQ       $0x08, Z16, Z23
+	VPSRLQ       $0x07, Z16, Z29
+	VPADDQ       Z4, Z17, Z4
+	VPADDQ       Z15, Z11, Z11
+	VPRORQ       $0x13, Z10, Z15
+	VPRORQ       $0x3d, Z10, Z17
+	VPADDQ       Z12, Z24, Z12
+	VPTERNLOGQ   $0x96, Z29, Z23, Z21
+	VPSRLQ       $0x06, Z10, Z23
+	VPBROADCASTQ roundConstants<>+248(SB), Z24
+	VPADDQ       Z4, Z2, Z2
+	VPADDQ       Z11, Z28, Z28
+	VPADDQ       Z12, Z4, Z4
+	VPADDQ       Z22, Z21, Z12
+	VPTERNLOGQ   $0x96, Z23, Z17, Z15
+	VMOVDQU64    Z2, Z17
+	VPTERNLOGQ   $0xca, Z0, Z8, Z17
+	VPRORQ       $0x0e, Z2, Z0
+	VPRORQ       $0x12, Z2, Z21
+	VPRORQ       $0x29, Z2, Z22
+	VPRORQ       $0x1c, Z4, Z23
+	VPRORQ       $0x22, Z4, Z29
+	VPRORQ       $0x27, Z4, Z30
+	VMOVDQU64    Z4, Z31
+	VPTERNLOGQ   $0xe8, Z7, Z5, Z31
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z22, Z21, Z0
+	VPADDQ       Z2, Z27, Z20
+	VPADDQ       Z6, Z12, Z12
+	VPTERNLOGQ   $0x96, Z30, Z29, Z23
+	VMOVDQU64    64(AX), Z21
+	VPRORQ       $0x01, Z21, Z22
+	VPRORQ       $0x08, Z21, Z27
+	VPSRLQ       $0x07, Z21, Z29
+	VPADDQ       Z0, Z17, Z0
+	VPADDQ       Z15, Z12, Z12
+	VPRORQ       $0x13, Z11, Z15
+	VPRORQ       $0x3d, Z11, Z17
+	VPADDQ       Z31, Z23, Z23
+	VPTERNLOGQ   $0x96, Z29, Z27, Z22
+	VPSRLQ       $0x06, Z11, Z27
+	VPBROADCASTQ roundConstants<>+256(SB), Z29
+	VPADDQ       Z0, Z3, Z3
+	VPADDQ       Z12, Z24, Z24
+	VPADDQ       Z23, Z0, Z0
+	VPADDQ       Z16, Z22, Z16
+	VPTERNLOGQ   $0x96, Z27, Z17, Z15
+	VMOVDQU64    Z3, Z17
+	VPTERNLOGQ   $0xca, Z8, Z2, Z17
+	VPRORQ       $0x0e, Z3, Z8
+	VPRORQ       $0x12, Z3, Z22
+	VPRORQ       $0x29, Z3, Z23
+	VPRORQ       $0x1c, Z0, Z27
+	VPRORQ       $0x22, Z0, Z30
+	VPRORQ       $0x27, Z0, Z31
+	VMOVDQU64    Z6, 128(AX)
+	VMOVDQU64    Z0, Z6
+	VPTERNLOGQ   $0xe8, Z5, Z4, Z6
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z8
+	VPADDQ       Z3, Z26, Z18
+	VMOVDQU64    384(AX), Z22
+	VPADDQ       Z22, Z16, Z16
+	VPTERNLOGQ   $0x96, Z31, Z30, Z27
+	VMOVDQU64    320(AX), Z23
+	VPRORQ       $0x01, Z23, Z26
+	VPRORQ       $0x08, Z23, Z30
+	VPSRLQ       $0x07, Z23, Z31
+	VPADDQ       Z8, Z17, Z8
+	VPADDQ       Z15, Z16, Z15
+	VPRORQ       $0x13, Z12, Z16
+	VPRORQ       $0x3d, Z12, Z17
+	VPADDQ       Z6, Z27, Z6
+	VPTERNLOGQ   $0x96, Z31, Z30, Z26
+	VPSRLQ       $0x06, Z12, Z27
+	VPBROADCASTQ roundConstants<>+264(SB), Z30
+	VPADDQ       Z8, Z7, Z7
+	VPADDQ       Z15, Z29, Z29
+	VPADDQ       Z6, Z8, Z6
+	VPADDQ       Z21, Z26, Z8
+	VPTERNLOGQ   $0x96, Z27, Z17, Z16
+	VMOVDQU64    Z7, Z17
+	VPTERNLOGQ   $0xca, Z2, Z3, Z17
+	VPRORQ       $0x0e, Z7, Z2
+	VPRORQ       $0x12, Z7, Z21
+	VPRORQ       $0x29, Z7, Z26
+	VPRORQ       $0x1c, Z6, Z27
+	VPRORQ       $0x22, Z6, Z31
+	VPRORQ       $0x27, Z6, Z22
+	VMOVDQU64    Z12, 64(AX)
+	VMOVDQU64    Z6, Z12
+	VPTERNLOGQ   $0xe8, Z4, Z0, Z12
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z26, Z21, Z2
+	VPADDQ       Z7, Z25, Z19
+	VPADDQ       Z1, Z8, Z8
+	VPTERNLOGQ   $0x96, Z22, Z31, Z27
+	VMOVDQU64    256(AX), Z21
+	VPRORQ       $0x01, Z21, Z22
+	VPRORQ       $0x08, Z21, Z25
+	VPSRLQ       $0x07, Z21, Z26
+	VPADDQ       Z2, Z17, Z2
+	VPADDQ       Z16, Z8, Z8
+	VPRORQ       $0x13, Z15, Z16
+	VPRORQ       $0x3d, Z15, Z17
+	VPADDQ       Z12, Z27, Z12
+	VPTERNLOGQ   $0x96, Z26, Z25, Z22
+	VPSRLQ       $0x06, Z15, Z25
+	VPBROADCASTQ roundConstants<>+272(SB), Z26
+	VPADDQ       Z2, Z5, Z5
+	VPADDQ       Z8, Z30, Z27
+	VPADDQ       Z12, Z2, Z2
+	VPADDQ       Z23, Z22, Z12
+	VPTERNLOGQ   $0x96, Z25, Z17, Z16
+	VMOVDQU64    Z5, Z17
+	VPTERNLOGQ   $0xca, Z3, Z7, Z17
+	VPRORQ       $0x0e, Z5, Z3
+	VPRORQ       $0x12, Z5, Z22
+	VPRORQ       $0x29, Z5, Z23
+	VPRORQ       $0x1c, Z2, Z25
+	VPRORQ       $0x22, Z2, Z30
+	VPRORQ       $0x27, Z2, Z31
+	VMOVDQU64    Z1, 320(AX)
+	VMOVDQU64    Z2, Z1
+	VPTERNLOGQ   $0xe8, Z0, Z6, Z1
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z3
+	VPADDQ       Z5, Z28, Z20
+	VPADDQ       Z9, Z12, Z12
+	VPTERNLOGQ   $0x96, Z31, Z30, Z25
+	VMOVDQU64    512(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z28
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z3, Z17, Z3
+	VPADDQ       Z16, Z12, Z12
+	VPRORQ       $0x13, Z8, Z16
+	VPRORQ       $0x3d, Z8, Z17
+	VPADDQ       Z1, Z25, Z1
+	VPTERNLOGQ   $0x96, Z30, Z28, Z23
+	VPSRLQ       $0x06, Z8, Z25
+	VPBROADCASTQ roundConstants<>+280(SB), Z28
+	VPADDQ       Z3, Z4, Z4
+	VPADDQ       Z12, Z26, Z26
+	VPADDQ       Z1, Z3, Z1
+	VPADDQ       Z21, Z23, Z3
+	VPTERNLOGQ   $0x96, Z25, Z17, Z16
+	VMOVDQU64    Z4, Z17
+	VPTERNLOGQ   $0xca, Z7, Z5, Z17
+	VPRORQ       $0x0e, Z4, Z7
+	VPRORQ       $0x12, Z4, Z21
+	VPRORQ       $0x29, Z4, Z23
+	VPRORQ       $0x1c, Z1, Z25
+	VPRORQ       $0x22, Z1, Z30
+	VPRORQ       $0x27, Z1, Z31
+	VMOVDQU64    Z9, 256(AX)
+	VMOVDQU64    Z1, Z9
+	VPTERNLOGQ   $0xe8, Z6, Z2, Z9
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z7
+	VPADDQ       Z4, Z24, Z18
+	VPADDQ       Z14, Z3, Z3
+	VPTERNLOGQ   $0x96, Z31, Z30, Z25
+	VMOVDQU64    448(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z24
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z7, Z17, Z7
+	VPADDQ       Z16, Z3, Z3
+	VPRORQ       $0x13, Z12, Z16
+	VPRORQ       $0x3d, Z12, Z17
+	VPADDQ       Z9, Z25, Z9
+	VPTERNLOGQ   $0x96, Z30, Z24, Z23
+	VPSRLQ       $0x06, Z12, Z24
+	VPBROADCASTQ roundConstants<>+288(SB), Z25
+	VPADDQ       Z7, Z0, Z0
+	VPADDQ       Z3, Z28, Z28
+	VPADDQ       Z9, Z7, Z7
+	VPADDQ       Z22, Z23, Z9
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z0, Z17
+	VPTERNLOGQ   $0xca, Z5, Z4, Z17
+	VPRORQ       $0x0e, Z0, Z5
+	VPRORQ       $0x12, Z0, Z22
+	VPRORQ       $0x29, Z0, Z23
+	VPRORQ       $0x1c, Z7, Z24
+	VPRORQ       $0x22, Z7, Z30
+	VPRORQ       $0x27, Z7, Z31
+	VMOVDQU64    Z14, 512(AX)
+	VMOVDQU64    Z7, Z14
+	VPTERNLOGQ   $0xe8, Z2, Z1, Z14
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z5
+	VPADDQ       Z0, Z29, Z19
+	VPADDQ       Z10, Z9, Z9
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    192(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z29
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z5, Z17, Z5
+	VPADDQ       Z16, Z9, Z9
+	VPRORQ       $0x13, Z3, Z16
+	VPRORQ       $0x3d, Z3, Z17
+	VPADDQ       Z14, Z24, Z14
+	VPTERNLOGQ   $0x96, Z30, Z29, Z23
+	VPSRLQ       $0x06, Z3, Z24
+	VPBROADCASTQ roundConstants<>+296(SB), Z29
+	VPADDQ       Z5, Z6, Z6
+	VPADDQ       Z9, Z25, Z25
+	VPADDQ       Z14, Z5, Z5
+	VPADDQ       Z21, Z23, Z14
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z6, Z17
+	VPTERNLOGQ   $0xca, Z4, Z0, Z17
+	VPRORQ       $0x0e, Z6, Z4
+	VPRORQ       $0x12, Z6, Z21
+	VPRORQ       $0x29, Z6, Z23
+	VPRORQ       $0x1c, Z5, Z24
+	VPRORQ       $0x22, Z5, Z30
+	VPRORQ       $0x27, Z5, Z31
+	VMOVDQU64    Z10, 448(AX)
+	VMOVDQU64    Z5, Z10
+	VPTERNLOGQ   $0xe8, Z1, Z7, Z10
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z4
+	VPADDQ       Z6, Z27, Z20
+	VPADDQ       Z11, Z14, Z14
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VPRORQ       $0x01, Z13, Z21
+	VPRORQ       $0x08, Z13, Z23
+	VPSRLQ       $0x07, Z13, Z27
+	VPADDQ       Z4, Z17, Z4
+	VPADDQ       Z16, Z14, Z14
+	VPRORQ       $0x13, Z9, Z16
+	VPRORQ       $0x3d, Z9, Z17
+	VPADDQ       Z10, Z24, Z10
+	VPTERNLOGQ   $0x96, Z27, Z23, Z21
+	VPSRLQ       $0x06, Z9, Z23
+	VPBROADCASTQ roundConstants<>+304(SB), Z24
+	VPADDQ       Z4, Z2, Z2
+	VPADDQ       Z14, Z29, Z27
+	VPADDQ       Z10, Z4, Z4
+	VPADDQ       Z22, Z21, Z10
+	VPTERNLOGQ   $0x96, Z23, Z17, Z16
+	VMOVDQU64    Z2, Z17
+	VPTERNLOGQ   $0xca, Z0, Z6, Z17
+	VPRORQ       $0x0e, Z2, Z0
+	VPRORQ       $0x12, Z2, Z21
+	VPRORQ       $0x29, Z2, Z22
+	VPRORQ       $0x1c, Z4, Z23
+	VPRORQ       $0x22, Z4, Z29
+	VPRORQ       $0x27, Z4, Z30
+	VMOVDQU64    Z4, Z31
+	VPTERNLOGQ   $0xe8, Z7, Z5, Z31
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z22, Z21, Z0
+	VPADDQ       Z2, Z26, Z18
+	VMOVDQU64    64(AX), Z21
+	VPADDQ       Z21, Z10, Z10
+	VPTERNLOGQ   $0x96, Z30, Z29, Z23
+	VMOVDQU64    128(AX), Z22
+	VPRORQ       $0x01, Z22, Z26
+	VPRORQ       $0x08, Z22, Z29
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z0, Z17, Z0
+	VPADDQ       Z16, Z10, Z10
+	VPRORQ       $0x13, Z14, Z16
+	VPRORQ       $0x3d, Z14, Z17
+	VPADDQ       Z31, Z23, Z23
+	VPTERNLOGQ   $0x96, Z30, Z29, Z26
+	VPSRLQ       $0x06, Z14, Z29
+	VPBROADCASTQ roundConstants<>+312(SB), Z30
+	VPADDQ       Z0, Z1, Z1
+	VPADDQ       Z10, Z24, Z24
+	VPADDQ       Z23, Z0, Z0
+	VPADDQ       Z13, Z26, Z13
+	VPTERNLOGQ   $0x96, Z29, Z17, Z16
+	VMOVDQU64    Z1, Z17
+	VPTERNLOGQ   $0xca, Z6, Z2, Z17
+	VPRORQ       $0x0e, Z1, Z6
+	VPRORQ       $0x12, Z1, Z23
+	VPRORQ       $0x29, Z1, Z26
+	VPRORQ       $0x1c, Z0, Z29
+	VPRORQ       $0x22, Z0, Z31
+	VPRORQ       $0x27, Z0, Z21
+	VMOVDQU64    Z11, 192(AX)
+	VMOVDQU64    Z0, Z11
+	VPTERNLOGQ   $0xe8, Z5, Z4, Z11
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z26, Z23, Z6
+	VPADDQ       Z1, Z28, Z19
+	VPADDQ       Z15, Z13, Z13
+	VPTERNLOGQ   $0x96, Z21, Z31, Z29
+	VMOVDQU64    384(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z26
+	VPSRLQ       $0x07, Z21, Z28
+	VPADDQ       Z6, Z17, Z6
+	VPADDQ       Z16, Z13, Z13
+	VPRORQ       $0x13, Z10, Z16
+	VPRORQ       $0x3d, Z10, Z17
+	VPADDQ       Z11, Z29, Z11
+	VPTERNLOGQ   $0x96, Z28, Z26, Z23
+	VPSRLQ       $0x06, Z10, Z26
+	VPBROADCASTQ roundConstants<>+320(SB), Z28
+	VPADDQ       Z6, Z7, Z7
+	VPADDQ       Z13, Z30, Z29
+	VPADDQ       Z11, Z6, Z6
+	VPADDQ       Z22, Z23, Z11
+	VPTERNLOGQ   $0x96, Z26, Z17, Z16
+	VMOVDQU64    Z7, Z17
+	VPTERNLOGQ   $0xca, Z2, Z1, Z17
+	VPRORQ       $0x0e, Z7, Z2
+	VPRORQ       $0x12, Z7, Z22
+	VPRORQ       $0x29, Z7, Z23
+	VPRORQ       $0x1c, Z6, Z26
+	VPRORQ       $0x22, Z6, Z30
+	VPRORQ       $0x27, Z6, Z31
+	VMOVDQU64    Z15, 128(AX)
+	VMOVDQU64    Z6, Z15
+	VPTERNLOGQ   $0xe8, Z4, Z0, Z15
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z2
+	VPADDQ       Z7, Z25, Z20
+	VPADDQ       Z8, Z11, Z11
+	VPTERNLOGQ   $0x96, Z31, Z30, Z26
+	VMOVDQU64    320(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z25
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z2, Z17, Z2
+	VPADDQ       Z16, Z11, Z11
+	VPRORQ       $0x13, Z13, Z16
+	VPRORQ       $0x3d, Z13, Z17
+	VPADDQ       Z15, Z26, Z15
+	VPTERNLOGQ   $0x96, Z30, Z25, Z23
+	VPSRLQ       $0x06, Z13, Z25
+	VPBROADCASTQ roundConstants<>+328(SB), Z26
+	VPADDQ       Z2, Z5, Z5
+	VPADDQ       Z11, Z28, Z28
+	VPADDQ       Z15, Z2, Z2
+	VPADDQ       Z21, Z23, Z15
+	VPTERNLOGQ   $0x96, Z25, Z17, Z16
+	VMOVDQU64    Z5, Z17
+	VPTERNLOGQ   $0xca, Z1, Z7, Z17
+	VPRORQ       $0x0e, Z5, Z1
+	VPRORQ       $0x12, Z5, Z21
+	VPRORQ       $0x29, Z5, Z23
+	VPRORQ       $0x1c, Z2, Z25
+	VPRORQ       $0x22, Z2, Z30
+	VPRORQ       $0x27, Z2, Z31
+	VMOVDQU64    Z8, 384(AX)
+	VMOVDQU64    Z2, Z8
+	VPTERNLOGQ   $0xe8, Z0, Z6, Z8
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z1
+	VPADDQ       Z5, Z27, Z18
+	VPADDQ       Z12, Z15, Z15
+	VPTERNLOGQ   $0x96, Z31, Z30, Z25
+	VMOVDQU64    256(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z27
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z1, Z17, Z1
+	VPADDQ       Z16, Z15, Z15
+	VPRORQ       $0x13, Z11, Z16
+	VPRORQ       $0x3d, Z11, Z17
+	VPADDQ       Z8, Z25, Z8
+	VPTERNLOGQ   $0x96, Z30, Z27, Z23
+	VPSRLQ       $0x06, Z11, Z25
+	VPBROADCASTQ roundConstants<>+336(SB), Z27
+	VPADDQ       Z1, Z4, Z4
+	VPADDQ       Z15, Z26, Z26
+	VPADDQ       Z8, Z1, Z1
+	VPADDQ       Z22, Z23, Z8
+	VPTERNLOGQ   $0x96, Z25, Z17, Z16
+	VMOVDQU64    Z4, Z17
+	VPTERNLOGQ   $0xca, Z7, Z5, Z17
+	VPRORQ       $0x0e, Z4, Z7
+	VPRORQ       $0x12, Z4, Z22
+	VPRORQ       $0x29, Z4, Z23
+	VPRORQ       $0x1c, Z1, Z25
+	VPRORQ       $0x22, Z1, Z30
+	VPRORQ       $0x27, Z1, Z31
+	VMOVDQU64    Z12, 320(AX)
+	VMOVDQU64    Z1, Z12
+	VPTERNLOGQ   $0xe8, Z6, Z2, Z12
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z7
+	VPADDQ       Z4, Z24, Z19
+	VPADDQ       Z3, Z8, Z8
+	VPTERNLOGQ   $0x96, Z31, Z30, Z25
+	VMOVDQU64    512(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z24
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z7, Z17, Z7
+	VPADDQ       Z16, Z8, Z8
+	VPRORQ       $0x13, Z15, Z16
+	VPRORQ       $0x3d, Z15, Z17
+	VPADDQ       Z12, Z25, Z12
+	VPTERNLOGQ   $0x96, Z30, Z24, Z23
+	VPSRLQ       $0x06, Z15, Z24
+	VPBROADCASTQ roundConstants<>+344(SB), Z25
+	VPADDQ       Z7, Z0, Z0
+	VPADDQ       Z8, Z27, Z27
+	VPADDQ       Z12, Z7, Z7
+	VPADDQ       Z21, Z23, Z12
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z0, Z17
+	VPTERNLOGQ   $0xca, Z5, Z4, Z17
+	VPRORQ       $0x0e, Z0, Z5
+	VPRORQ       $0x12, Z0, Z21
+	VPRORQ       $0x29, Z0, Z23
+	VPRORQ       $0x1c, Z7, Z24
+	VPRORQ       $0x22, Z7, Z30
+	VPRORQ       $0x27, Z7, Z31
+	VMOVDQU64    Z3, 256(AX)
+	VMOVDQU64    Z7, Z3
+	VPTERNLOGQ   $0xe8, Z2, Z1, Z3
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z5
+	VPADDQ       Z0, Z29, Z20
+	VPADDQ       Z9, Z12, Z12
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    448(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z29
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z5, Z17, Z5
+	VPADDQ       Z16, Z12, Z12
+	VPRORQ       $0x13, Z8, Z16
+	VPRORQ       $0x3d, Z8, Z17
+	VPADDQ       Z3, Z24, Z3
+	VPTERNLOGQ   $0x96, Z30, Z29, Z23
+	VPSRLQ       $0x06, Z8, Z24
+	VPBROADCASTQ roundConstants<>+352(SB), Z29
+	VPADDQ       Z5, Z6, Z6
+	VPADDQ       Z12, Z25, Z25
+	VPADDQ       Z3, Z5, Z3
+	VPADDQ       Z22, Z23, Z5
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z6, Z17
+	VPTERNLOGQ   $0xca, Z4, Z0, Z17
+	VPRORQ       $0x0e, Z6, Z4
+	VPRORQ       $0x12, Z6, Z22
+	VPRORQ       $0x29, Z6, Z23
+	VPRORQ       $0x1c, Z3, Z24
+	VPRORQ       $0x22, Z3, Z30
+	VPRORQ       $0x27, Z3, Z31
+	VMOVDQU64    Z9, 512(AX)
+	VMOVDQU64    Z3, Z9
+	VPTERNLOGQ   $0xe8, Z1, Z7, Z9
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z4
+	VPADDQ       Z6, Z28, Z18
+	VPADDQ       Z14, Z5, Z5
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    192(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z28
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z4, Z17, Z4
+	VPADDQ       Z16, Z5, Z5
+	VPRORQ       $0x13, Z12, Z16
+	VPRORQ       $0x3d, Z12, Z17
+	VPADDQ       Z9, Z24, Z9
+	VPTERNLOGQ   $0x96, Z30, Z28, Z23
+	VPSRLQ       $0x06, Z12, Z24
+	VPBROADCASTQ roundConstants<>+360(SB), Z28
+	VPADDQ       Z4, Z2, Z2
+	VPADDQ       Z5, Z29, Z29
+	VPADDQ       Z9, Z4, Z4
+	VPADDQ       Z21, Z23, Z9
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z2, Z17
+	VPTERNLOGQ   $0xca, Z0, Z6, Z17
+	VPRORQ       $0x0e, Z2, Z0
+	VPRORQ       $0x12, Z2, Z21
+	VPRORQ       $0x29, Z2, Z23
+	VPRORQ       $0x1c, Z4, Z24
+	VPRORQ       $0x22, Z4, Z30
+	VPRORQ       $0x27, Z4, Z31
+	VMOVDQU64    Z14, 448(AX)
+	VMOVDQU64    Z4, Z14
+	VPTERNLOGQ   $0xe8, Z7, Z3, Z14
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z0
+	VPADDQ       Z2, Z26, Z19
+	VPADDQ       Z10, Z9, Z9
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    64(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z26
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z0, Z17, Z0
+	VPADDQ       Z16, Z9, Z9
+	VPRORQ       $0x13, Z5, Z16
+	VPRORQ       $0x3d, Z5, Z17
+	VPADDQ       Z14, Z24, Z14
+	VPTERNLOGQ   $0x96, Z30, Z26, Z23
+	VPSRLQ       $0x06, Z5, Z24
+	VPBROADCASTQ roundConstants<>+368(SB), Z26
+	VPADDQ       Z0, Z1, Z1
+	VPADDQ       Z9, Z28, Z28
+	VPADDQ       Z14, Z0, Z0
+	VPADDQ       Z22, Z23, Z14
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z1, Z17
+	VPTERNLOGQ   $0xca, Z6, Z2, Z17
+	VPRORQ       $0x0e, Z1, Z6
+	VPRORQ       $0x12, Z1, Z22
+	VPRORQ       $0x29, Z1, Z23
+	VPRORQ       $0x1c, Z0, Z24
+	VPRORQ       $0x22, Z0, Z30
+	VPRORQ       $0x27, Z0, Z31
+	VMOVDQU64    Z10, 192(AX)
+	VMOVDQU64    Z0, Z10
+	VPTERNLOGQ   $0xe8, Z3, Z4, Z10
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z6
+	VPADDQ       Z1, Z27, Z20
+	VPADDQ       Z13, Z14, Z14
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    128(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z27
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z6, Z17, Z6
+	VPADDQ       Z16, Z14, Z14
+	VPRORQ       $0x13, Z9, Z16
+	VPRORQ       $0x3d, Z9, Z17
+	VPADDQ       Z10, Z24, Z10
+	VPTERNLOGQ   $0x96, Z30, Z27, Z23
+	VPSRLQ       $0x06, Z9, Z24
+	VPBROADCASTQ roundConstants<>+376(SB), Z27
+	VPADDQ       Z6, Z7, Z7
+	VPADDQ       Z14, Z26, Z26
+	VPADDQ       Z10, Z6, Z6
+	VPADDQ       Z21, Z23, Z10
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z7, Z17
+	VPTERNLOGQ   $0xca, Z2, Z1, Z17
+	VPRORQ       $0x0e, Z7, Z2
+	VPRORQ       $0x12, Z7, Z21
+	VPRORQ       $0x29, Z7, Z23
+	VPRORQ       $0x1c, Z6, Z24
+	VPRORQ       $0x22, Z6, Z30
+	VPRORQ       $0x27, Z6, Z31
+	VMOVDQU64    Z13, 64(AX)
+	VMOVDQU64    Z6, Z13
+	VPTERNLOGQ   $0xe8, Z4, Z0, Z13
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z2
+	VPADDQ       Z7, Z25, Z18
+	VPADDQ       Z11, Z10, Z10
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    384(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z25
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z2, Z17, Z2
+	VPADDQ       Z16, Z10, Z10
+	VPRORQ       $0x13, Z14, Z16
+	VPRORQ       $0x3d, Z14, Z17
+	VPADDQ       Z13, Z24, Z13
+	VPTERNLOGQ   $0x96, Z30, Z25, Z23
+	VPSRLQ       $0x06, Z14, Z24
+	VPBROADCASTQ roundConstants<>+384(SB), Z25
+	VPADDQ       Z2, Z3, Z3
+	VPADDQ       Z10, Z27, Z27
+	VPADDQ       Z13, Z2, Z2
+	VPADDQ       Z22, Z23, Z13
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z3, Z17
+	VPTERNLOGQ   $0xca, Z1, Z7, Z17
+	VPRORQ       $0x0e, Z3, Z1
+	VPRORQ       $0x12, Z3, Z22
+	VPRORQ       $0x29, Z3, Z23
+	VPRORQ       $0x1c, Z2, Z24
+	VPRORQ       $0x22, Z2, Z30
+	VPRORQ       $0x27, Z2, Z31
+	VMOVDQU64    Z11, 128(AX)
+	VMOVDQU64    Z2, Z11
+	VPTERNLOGQ   $0xe8, Z0, Z6, Z11
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z1
+	VPADDQ       Z3, Z29, Z19
+	VPADDQ       Z15, Z13, Z13
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    320(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z29
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z1, Z17, Z1
+	VPADDQ       Z16, Z13, Z13
+	VPRORQ       $0x13, Z10, Z16
+	VPRORQ       $0x3d, Z10, Z17
+	VPADDQ       Z11, Z24, Z11
+	VPTERNLOGQ   $0x96, Z30, Z29, Z23
+	VPSRLQ       $0x06, Z10, Z24
+	VPBROADCASTQ roundConstants<>+392(SB), Z29
+	VPADDQ       Z1, Z4, Z4
+	VPADDQ       Z13, Z25, Z25
+	VPADDQ       Z11, Z1, Z1
+	VPADDQ       Z21, Z23, Z11
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z4, Z17
+	VPTERNLOGQ   $0xca, Z7, Z3, Z17
+	VPRORQ       $0x0e, Z4, Z7
+	VPRORQ       $0x12, Z4, Z21
+	VPRORQ       $0x29, Z4, Z23
+	VPRORQ       $0x1c, Z1, Z24
+	VPRORQ       $0x22, Z1, Z30
+	VPRORQ       $0x27, Z1, Z31
+	VMOVDQU64    Z15, 384(AX)
+	VMOVDQU64    Z1, Z15
+	VPTERNLOGQ   $0xe8, Z6, Z2, Z15
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z7
+	VPADDQ       Z4, Z28, Z20
+	VPADDQ       Z8, Z11, Z11
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    256(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z28
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z7, Z17, Z7
+	VPADDQ       Z16, Z11, Z11
+	VPRORQ       $0x13, Z13, Z16
+	VPRORQ       $0x3d, Z13, Z17
+	VPADDQ       Z15, Z24, Z15
+	VPTERNLOGQ   $0x96, Z30, Z28, Z23
+	VPSRLQ       $0x06, Z13, Z24
+	VPBROADCASTQ roundConstants<>+400(SB), Z28
+	VPADDQ       Z7, Z0, Z0
+	VPADDQ       Z11, Z29, Z29
+	VPADDQ       Z15, Z7, Z7
+	VPADDQ       Z22, Z23, Z15
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z0, Z17
+	VPTERNLOGQ   $0xca, Z3, Z4, Z17
+	VPRORQ       $0x0e, Z0, Z3
+	VPRORQ       $0x12, Z0, Z22
+	VPRORQ       $0x29, Z0, Z23
+	VPRORQ       $0x1c, Z7, Z24
+	VPRORQ       $0x22, Z7, Z30
+	VPRORQ       $0x27, Z7, Z31
+	VMOVDQU64    Z8, 320(AX)
+	VMOVDQU64    Z7, Z8
+	VPTERNLOGQ   $0xe8, Z2, Z1, Z8
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z3
+	VPADDQ       Z0, Z26, Z18
+	VPADDQ       Z12, Z15, Z15
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    512(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z26
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z3, Z17, Z3
+	VPADDQ       Z16, Z15, Z15
+	VPRORQ       $0x13, Z11, Z16
+	VPRORQ       $0x3d, Z11, Z17
+	VPADDQ       Z8, Z24, Z8
+	VPTERNLOGQ   $0x96, Z30, Z26, Z23
+	VPSRLQ       $0x06, Z11, Z24
+	VPBROADCASTQ roundConstants<>+408(SB), Z26
+	VPADDQ       Z3, Z6, Z6
+	VPADDQ       Z15, Z28, Z28
+	VPADDQ       Z8, Z3, Z3
+	VPADDQ       Z21, Z23, Z8
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z6, Z17
+	VPTERNLOGQ   $0xca, Z4, Z0, Z17
+	VPRORQ       $0x0e, Z6, Z4
+	VPRORQ       $0x12, Z6, Z21
+	VPRORQ       $0x29, Z6, Z23
+	VPRORQ       $0x1c, Z3, Z24
+	VPRORQ       $0x22, Z3, Z30
+	VPRORQ       $0x27, Z3, Z31
+	VMOVDQU64    Z12, 256(AX)
+	VMOVDQU64    Z3, Z12
+	VPTERNLOGQ   $0xe8, Z1, Z7, Z12
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z4
+	VPADDQ       Z6, Z27, Z19
+	VPADDQ       Z5, Z8, Z8
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    448(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z27
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z4, Z17, Z4
+	VPADDQ       Z16, Z8, Z8
+	VPRORQ       $0x13, Z15, Z16
+	VPRORQ       $0x3d, Z15, Z17
+	VPADDQ       Z12, Z24, Z12
+	VPTERNLOGQ   $0x96, Z30, Z27, Z23
+	VPSRLQ       $0x06, Z15, Z24
+	VPBROADCASTQ roundConstants<>+416(SB), Z27
+	VPADDQ       Z4, Z2, Z2
+	VPADDQ       Z8, Z26, Z26
+	VPADDQ       Z12, Z4, Z4
+	VPADDQ       Z22, Z23, Z12
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z2, Z17
+	VPTERNLOGQ   $0xca, Z0, Z6, Z17
+	VPRORQ       $0x0e, Z2, Z0
+	VPRORQ       $0x12, Z2, Z22
+	VPRORQ       $0x29, Z2, Z23
+	VPRORQ       $0x1c, Z4, Z24
+	VPRORQ       $0x22, Z4, Z30
+	VPRORQ       $0x27, Z4, Z31
+	VMOVDQU64    Z5, 512(AX)
+	VMOVDQU64    Z4, Z5
+	VPTERNLOGQ   $0xe8, Z7, Z3, Z5
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z0
+	VPADDQ       Z2, Z25, Z20
+	VPADDQ       Z9, Z12, Z12
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    192(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z25
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z0, Z17, Z0
+	VPADDQ       Z16, Z12, Z12
+	VPRORQ       $0x13, Z8, Z16
+	VPRORQ       $0x3d, Z8, Z17
+	VPADDQ       Z5, Z24, Z5
+	VPTERNLOGQ   $0x96, Z30, Z25, Z23
+	VPSRLQ       $0x06, Z8, Z24
+	VPBROADCASTQ roundConstants<>+424(SB), Z25
+	VPADDQ       Z0, Z1, Z1
+	VPADDQ       Z12, Z27, Z27
+	VPADDQ       Z5, Z0, Z0
+	VPADDQ       Z21, Z23, Z5
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z1, Z17
+	VPTERNLOGQ   $0xca, Z6, Z2, Z17
+	VPRORQ       $0x0e, Z1, Z6
+	VPRORQ       $0x12, Z1, Z21
+	VPRORQ       $0x29, Z1, Z23
+	VPRORQ       $0x1c, Z0, Z24
+	VPRORQ       $0x22, Z0, Z30
+	VPRORQ       $0x27, Z0, Z31
+	VMOVDQU64    Z9, 448(AX)
+	VMOVDQU64    Z0, Z9
+	VPTERNLOGQ   $0xe8, Z3, Z4, Z9
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z6
+	VPADDQ       Z1, Z29, Z18
+	VPADDQ       Z14, Z5, Z5
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    64(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z29
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z6, Z17, Z6
+	VPADDQ       Z16, Z5, Z5
+	VPRORQ       $0x13, Z12, Z16
+	VPRORQ       $0x3d, Z12, Z17
+	VPADDQ       Z9, Z24, Z9
+	VPTERNLOGQ   $0x96, Z30, Z29, Z23
+	VPSRLQ       $0x06, Z12, Z24
+	VPBROADCASTQ roundConstants<>+432(SB), Z29
+	VPADDQ       Z6, Z7, Z7
+	VPADDQ       Z5, Z25, Z25
+	VPADDQ       Z9, Z6, Z6
+	VPADDQ       Z22, Z23, Z9
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z7, Z17
+	VPTERNLOGQ   $0xca, Z2, Z1, Z17
+	VPRORQ       $0x0e, Z7, Z2
+	VPRORQ       $0x12, Z7, Z22
+	VPRORQ       $0x29, Z7, Z23
+	VPRORQ       $0x1c, Z6, Z24
+	VPRORQ       $0x22, Z6, Z30
+	VPRORQ       $0x27, Z6, Z31
+	VMOVDQU64    Z14, 192(AX)
+	VMOVDQU64    Z6, Z14
+	VPTERNLOGQ   $0xe8, Z4, Z0, Z14
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z2
+	VPADDQ       Z7, Z28, Z19
+	VPADDQ       Z10, Z9, Z9
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    128(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z28
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z2, Z17, Z2
+	VPADDQ       Z16, Z9, Z9
+	VPRORQ       $0x13, Z5, Z16
+	VPRORQ       $0x3d, Z5, Z17
+	VPADDQ       Z14, Z24, Z14
+	VPTERNLOGQ   $0x96, Z30, Z28, Z23
+	VPSRLQ       $0x06, Z5, Z24
+	VPBROADCASTQ roundConstants<>+440(SB), Z28
+	VPADDQ       Z2, Z3, Z3
+	VPADDQ       Z9, Z29, Z29
+	VPADDQ       Z14, Z2, Z2
+	VPADDQ       Z21, Z23, Z14
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z3, Z17
+	VPTERNLOGQ   $0xca, Z1, Z7, Z17
+	VPRORQ       $0x0e, Z3, Z1
+	VPRORQ       $0x12, Z3, Z21
+	VPRORQ       $0x29, Z3, Z23
+	VPRORQ       $0x1c, Z2, Z24
+	VPRORQ       $0x22, Z2, Z30
+	VPRORQ       $0x27, Z2, Z31
+	VMOVDQU64    Z10, 64(AX)
+	VMOVDQU64    Z2, Z10
+	VPTERNLOGQ   $0xe8, Z0, Z6, Z10
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z1
+	VPADDQ       Z3, Z26, Z20
+	VPADDQ       Z13, Z14, Z14
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    384(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z26
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z1, Z17, Z1
+	VPADDQ       Z16, Z14, Z14
+	VPRORQ       $0x13, Z9, Z16
+	VPRORQ       $0x3d, Z9, Z17
+	VPADDQ       Z10, Z24, Z10
+	VPTERNLOGQ   $0x96, Z30, Z26, Z23
+	VPSRLQ       $0x06, Z9, Z24
+	VPBROADCASTQ roundConstants<>+448(SB), Z26
+	VPADDQ       Z1, Z4, Z4
+	VPADDQ       Z14, Z28, Z28
+	VPADDQ       Z10, Z1, Z1
+	VPADDQ       Z22, Z23, Z10
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z4, Z17
+	VPTERNLOGQ   $0xca, Z7, Z3, Z17
+	VPRORQ       $0x0e, Z4, Z7
+	VPRORQ       $0x12, Z4, Z22
+	VPRORQ       $0x29, Z4, Z23
+	VPRORQ       $0x1c, Z1, Z24
+	VPRORQ       $0x22, Z1, Z30
+	VPRORQ       $0x27, Z1, Z31
+	VMOVDQU64    Z13, 128(AX)
+	VMOVDQU64    Z1, Z13
+	VPTERNLOGQ   $0xe8, Z6, Z2, Z13
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z7
+	VPADDQ       Z4, Z27, Z18
+	VPADDQ       Z11, Z10, Z10
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    320(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z27
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z7, Z17, Z7
+	VPADDQ       Z16, Z10, Z10
+	VPRORQ       $0x13, Z14, Z16
+	VPRORQ       $0x3d, Z14, Z17
+	VPADDQ       Z13, Z24, Z13
+	VPTERNLOGQ   $0x96, Z30, Z27, Z23
+	VPSRLQ       $0x06, Z14, Z24
+	VPBROADCASTQ roundConstants<>+456(SB), Z27
+	VPADDQ       Z7, Z0, Z0
+	VPADDQ       Z10, Z26, Z26
+	VPADDQ       Z13, Z7, Z7
+	VPADDQ       Z21, Z23, Z13
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z0, Z17
+	VPTERNLOGQ   $0xca, Z3, Z4, Z17
+	VPRORQ       $0x0e, Z0, Z3
+	VPRORQ       $0x12, Z0, Z21
+	VPRORQ       $0x29, Z0, Z23
+	VPRORQ       $0x1c, Z7, Z24
+	VPRORQ       $0x22, Z7, Z30
+	VPRORQ       $0x27, Z7, Z31
+	VMOVDQU64    Z11, 384(AX)
+	VMOVDQU64    Z7, Z11
+	VPTERNLOGQ   $0xe8, Z2, Z1, Z11
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z3
+	VPADDQ       Z0, Z25, Z19
+	VPADDQ       Z15, Z13, Z13
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    256(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z25
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z3, Z17, Z3
+	VPADDQ       Z16, Z13, Z13
+	VPRORQ       $0x13, Z10, Z16
+	VPRORQ       $0x3d, Z10, Z17
+	VPADDQ       Z11, Z24, Z11
+	VPTERNLOGQ   $0x96, Z30, Z25, Z23
+	VPSRLQ       $0x06, Z10, Z24
+	VPBROADCASTQ roundConstants<>+464(SB), Z25
+	VPADDQ       Z3, Z6, Z6
+	VPADDQ       Z13, Z27, Z27
+	VPADDQ       Z11, Z3, Z3
+	VPADDQ       Z22, Z23, Z11
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z6, Z17
+	VPTERNLOGQ   $0xca, Z4, Z0, Z17
+	VPRORQ       $0x0e, Z6, Z4
+	VPRORQ       $0x12, Z6, Z22
+	VPRORQ       $0x29, Z6, Z23
+	VPRORQ       $0x1c, Z3, Z24
+	VPRORQ       $0x22, Z3, Z30
+	VPRORQ       $0x27, Z3, Z31
+	VMOVDQU64    Z15, 320(AX)
+	VMOVDQU64    Z3, Z15
+	VPTERNLOGQ   $0xe8, Z1, Z7, Z15
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z4
+	VPADDQ       Z6, Z29, Z20
+	VPADDQ       Z8, Z11, Z11
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    512(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z29
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z4, Z17, Z4
+	VPADDQ       Z16, Z11, Z11
+	VPRORQ       $0x13, Z13, Z16
+	VPRORQ       $0x3d, Z13, Z17
+	VPADDQ       Z15, Z24, Z15
+	VPTERNLOGQ   $0x96, Z30, Z29, Z23
+	VPSRLQ       $0x06, Z13, Z24
+	VPBROADCASTQ roundConstants<>+472(SB), Z29
+	VPADDQ       Z4, Z2, Z2
+	VPADDQ       Z11, Z25, Z25
+	VPADDQ       Z15, Z4, Z4
+	VPADDQ       Z21, Z23, Z15
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z2, Z17
+	VPTERNLOGQ   $0xca, Z0, Z6, Z17
+	VPRORQ       $0x0e, Z2, Z0
+	VPRORQ       $0x12, Z2, Z21
+	VPRORQ       $0x29, Z2, Z23
+	VPRORQ       $0x1c, Z4, Z24
+	VPRORQ       $0x22, Z4, Z30
+	VPRORQ       $0x27, Z4, Z31
+	VMOVDQU64    Z8, 256(AX)
+	VMOVDQU64    Z4, Z8
+	VPTERNLOGQ   $0xe8, Z7, Z3, Z8
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z0
+	VPADDQ       Z2, Z28, Z18
+	VPADDQ       Z12, Z15, Z15
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    448(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z28
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z0, Z17, Z0
+	VPADDQ       Z16, Z15, Z15
+	VPRORQ       $0x13, Z11, Z16
+	VPRORQ       $0x3d, Z11, Z17
+	VPADDQ       Z8, Z24, Z8
+	VPTERNLOGQ   $0x96, Z30, Z28, Z23
+	VPSRLQ       $0x06, Z11, Z24
+	VPBROADCASTQ roundConstants<>+480(SB), Z28
+	VPADDQ       Z0, Z1, Z1
+	VPADDQ       Z15, Z29, Z29
+	VPADDQ       Z8, Z0, Z0
+	VPADDQ       Z22, Z23, Z8
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z1, Z17
+	VPTERNLOGQ   $0xca, Z6, Z2, Z17
+	VPRORQ       $0x0e, Z1, Z6
+	VPRORQ       $0x12, Z1, Z22
+	VPRORQ       $0x29, Z1, Z23
+	VPRORQ       $0x1c, Z0, Z24
+	VPRORQ       $0x22, Z0, Z30
+	VPRORQ       $0x27, Z0, Z31
+	VMOVDQU64    Z12, 512(AX)
+	VMOVDQU64    Z0, Z12
+	VPTERNLOGQ   $0xe8, Z3, Z4, Z12
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z6
+	VPADDQ       Z1, Z26, Z19
+	VPADDQ       Z5, Z8, Z8
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    192(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z26
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z6, Z17, Z6
+	VPADDQ       Z16, Z8, Z8
+	VPRORQ       $0x13, Z15, Z16
+	VPRORQ       $0x3d, Z15, Z17
+	VPADDQ       Z12, Z24, Z12
+	VPTERNLOGQ   $0x96, Z30, Z26, Z23
+	VPSRLQ       $0x06, Z15, Z24
+	VPBROADCASTQ roundConstants<>+488(SB), Z26
+	VPADDQ       Z6, Z7, Z7
+	VPADDQ       Z8, Z28, Z28
+	VPADDQ       Z12, Z6, Z6
+	VPADDQ       Z21, Z23, Z12
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z7, Z17
+	VPTERNLOGQ   $0xca, Z2, Z1, Z17
+	VPRORQ       $0x0e, Z7, Z2
+	VPRORQ       $0x12, Z7, Z21
+	VPRORQ       $0x29, Z7, Z23
+	VPRORQ       $0x1c, Z6, Z24
+	VPRORQ       $0x22, Z6, Z30
+	VPRORQ       $0x27, Z6, Z31
+	VMOVDQU64    Z5, 448(AX)
+	VMOVDQU64    Z6, Z5
+	VPTERNLOGQ   $0xe8, Z4, Z0, Z5
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z2
+	VPADDQ       Z7, Z27, Z20
+	VPADDQ       Z9, Z12, Z12
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    64(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z27
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z2, Z17, Z2
+	VPADDQ       Z16, Z12, Z12
+	VPRORQ       $0x13, Z8, Z16
+	VPRORQ       $0x3d, Z8, Z17
+	VPADDQ       Z5, Z24, Z5
+	VPTERNLOGQ   $0x96, Z30, Z27, Z23
+	VPSRLQ       $0x06, Z8, Z24
+	VPBROADCASTQ roundConstants<>+496(SB), Z27
+	VPADDQ       Z2, Z3, Z3
+	VPADDQ       Z12, Z26, Z26
+	VPADDQ       Z5, Z2, Z2
+	VPADDQ       Z22, Z23, Z5
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z3, Z17
+	VPTERNLOGQ   $0xca, Z1, Z7, Z17
+	VPRORQ       $0x0e, Z3, Z1
+	VPRORQ       $0x12, Z3, Z22
+	VPRORQ       $0x29, Z3, Z23
+	VPRORQ       $0x1c, Z2, Z24
+	VPRORQ       $0x22, Z2, Z30
+	VPRORQ       $0x27, Z2, Z31
+	VMOVDQU64    Z9, 192(AX)
+	VMOVDQU64    Z2, Z9
+	VPTERNLOGQ   $0xe8, Z0, Z6, Z9
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z1
+	VPADDQ       Z3, Z25, Z18
+	VPADDQ       Z14, Z5, Z5
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    128(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z25
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z1, Z17, Z1
+	VPADDQ       Z16, Z5, Z5
+	VPRORQ       $0x13, Z12, Z16
+	VPRORQ       $0x3d, Z12, Z17
+	VPADDQ       Z9, Z24, Z9
+	VPTERNLOGQ   $0x96, Z30, Z25, Z23
+	VPSRLQ       $0x06, Z12, Z24
+	VPBROADCASTQ roundConstants<>+504(SB), Z25
+	VPADDQ       Z1, Z4, Z4
+	VPADDQ       Z5, Z27, Z27
+	VPADDQ       Z9, Z1, Z1
+	VPADDQ       Z21, Z23, Z9
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z4, Z17
+	VPTERNLOGQ   $0xca, Z7, Z3, Z17
+	VPRORQ       $0x0e, Z4, Z7
+	VPRORQ       $0x12, Z4, Z21
+	VPRORQ       $0x29, Z4, Z23
+	VPRORQ       $0x1c, Z1, Z24
+	VPRORQ       $0x22, Z1, Z30
+	VPRORQ       $0x27, Z1, Z31
+	VMOVDQU64    Z14, 64(AX)
+	VMOVDQU64    Z1, Z14
+	VPTERNLOGQ   $0xe8, Z6, Z2, Z14
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z7
+	VPADDQ       Z4, Z29, Z19
+	VPADDQ       Z10, Z9, Z9
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    384(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z29
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z7, Z17, Z7
+	VPADDQ       Z16, Z9, Z9
+	VPRORQ       $0x13, Z5, Z16
+	VPRORQ       $0x3d, Z5, Z17
+	VPADDQ       Z14, Z24, Z14
+	VPTERNLOGQ   $0x96, Z30, Z29, Z23
+	VPSRLQ       $0x06, Z5, Z24
+	VPBROADCASTQ roundConstants<>+512(SB), Z29
+	VPADDQ       Z7, Z0, Z0
+	VPADDQ       Z9, Z25, Z25
+	VPADDQ       Z14, Z7, Z7
+	VPADDQ       Z22, Z23, Z14
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z0, Z17
+	VPTERNLOGQ   $0xca, Z3, Z4, Z17
+	VPRORQ       $0x0e, Z0, Z3
+	VPRORQ       $0x12, Z0, Z22
+	VPRORQ       $0x29, Z0, Z23
+	VPRORQ       $0x1c, Z7, Z24
+	VPRORQ       $0x22, Z7, Z30
+	VPRORQ       $0x27, Z7, Z31
+	VMOVDQU64    Z10, 128(AX)
+	VMOVDQU64    Z7, Z10
+	VPTERNLOGQ   $0xe8, Z2, Z1, Z10
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z3
+	VPADDQ       Z0, Z28, Z20
+	VPADDQ       Z13, Z14, Z14
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    320(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z28
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z3, Z17, Z3
+	VPADDQ       Z16, Z14, Z14
+	VPRORQ       $0x13, Z9, Z16
+	VPRORQ       $0x3d, Z9, Z17
+	VPADDQ       Z10, Z24, Z10
+	VPTERNLOGQ   $0x96, Z30, Z28, Z23
+	VPSRLQ       $0x06, Z9, Z24
+	VPBROADCASTQ roundConstants<>+520(SB), Z28
+	VPADDQ       Z3, Z6, Z6
+	VPADDQ       Z14, Z29, Z29
+	VPADDQ       Z10, Z3, Z3
+	VPADDQ       Z21, Z23, Z10
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z6, Z17
+	VPTERNLOGQ   $0xca, Z4, Z0, Z17
+	VPRORQ       $0x0e, Z6, Z4
+	VPRORQ       $0x12, Z6, Z21
+	VPRORQ       $0x29, Z6, Z23
+	VPRORQ       $0x1c, Z3, Z24
+	VPRORQ       $0x22, Z3, Z30
+	VPRORQ       $0x27, Z3, Z31
+	VMOVDQU64    Z13, 384(AX)
+	VMOVDQU64    Z3, Z13
+	VPTERNLOGQ   $0xe8, Z1, Z7, Z13
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z4
+	VPADDQ       Z6, Z26, Z18
+	VPADDQ       Z11, Z10, Z10
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    256(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z26
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z4, Z17, Z4
+	VPADDQ       Z16, Z10, Z10
+	VPRORQ       $0x13, Z14, Z16
+	VPRORQ       $0x3d, Z14, Z17
+	VPADDQ       Z13, Z24, Z13
+	VPTERNLOGQ   $0x96, Z30, Z26, Z23
+	VPSRLQ       $0x06, Z14, Z24
+	VPBROADCASTQ roundConstants<>+528(SB), Z26
+	VPADDQ       Z4, Z2, Z2
+	VPADDQ       Z10, Z28, Z28
+	VPADDQ       Z13, Z4, Z4
+	VPADDQ       Z22, Z23, Z13
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z2, Z17
+	VPTERNLOGQ   $0xca, Z0, Z6, Z17
+	VPRORQ       $0x0e, Z2, Z0
+	VPRORQ       $0x12, Z2, Z22
+	VPRORQ       $0x29, Z2, Z23
+	VPRORQ       $0x1c, Z4, Z24
+	VPRORQ       $0x22, Z4, Z30
+	VPRORQ       $0x27, Z4, Z31
+	VMOVDQU64    Z11, 320(AX)
+	VMOVDQU64    Z4, Z11
+	VPTERNLOGQ   $0xe8, Z7, Z3, Z11
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z0
+	VPADDQ       Z2, Z27, Z19
+	VPADDQ       Z15, Z13, Z13
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    512(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z27
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z0, Z17, Z0
+	VPADDQ       Z16, Z13, Z13
+	VPRORQ       $0x13, Z10, Z16
+	VPRORQ       $0x3d, Z10, Z17
+	VPADDQ       Z11, Z24, Z11
+	VPTERNLOGQ   $0x96, Z30, Z27, Z23
+	VPSRLQ       $0x06, Z10, Z24
+	VPBROADCASTQ roundConstants<>+536(SB), Z27
+	VPADDQ       Z0, Z1, Z1
+	VPADDQ       Z13, Z26, Z26
+	VPADDQ       Z11, Z0, Z0
+	VPADDQ       Z21, Z23, Z11
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z1, Z17
+	VPTERNLOGQ   $0xca, Z6, Z2, Z17
+	VPRORQ       $0x0e, Z1, Z6
+	VPRORQ       $0x12, Z1, Z21
+	VPRORQ       $0x29, Z1, Z23
+	VPRORQ       $0x1c, Z0, Z24
+	VPRORQ       $0x22, Z0, Z30
+	VPRORQ       $0x27, Z0, Z31
+	VMOVDQU64    Z15, 256(AX)
+	VMOVDQU64    Z0, Z15
+	VPTERNLOGQ   $0xe8, Z3, Z4, Z15
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z6
+	VPADDQ       Z1, Z25, Z20
+	VPADDQ       Z8, Z11, Z11
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    448(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z25
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z6, Z17, Z6
+	VPADDQ       Z16, Z11, Z11
+	VPRORQ       $0x13, Z13, Z16
+	VPRORQ       $0x3d, Z13, Z17
+	VPADDQ       Z15, Z24, Z15
+	VPTERNLOGQ   $0x96, Z30, Z25, Z23
+	VPSRLQ       $0x06, Z13, Z24
+	VPBROADCASTQ roundConstants<>+544(SB), Z25
+	VPADDQ       Z6, Z7, Z7
+	VPADDQ       Z11, Z27, Z27
+	VPADDQ       Z15, Z6, Z6
+	VPADDQ       Z22, Z23, Z15
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z7, Z17
+	VPTERNLOGQ   $0xca, Z2, Z1, Z17
+	VPRORQ       $0x0e, Z7, Z2
+	VPRORQ       $0x12, Z7, Z22
+	VPRORQ       $0x29, Z7, Z23
+	VPRORQ       $0x1c, Z6, Z24
+	VPRORQ       $0x22, Z6, Z30
+	VPRORQ       $0x27, Z6, Z31
+	VMOVDQU64    Z8, 512(AX)
+	VMOVDQU64    Z6, Z8
+	VPTERNLOGQ   $0xe8, Z4, Z0, Z8
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z2
+	VPADDQ       Z7, Z29, Z18
+	VPADDQ       Z12, Z15, Z15
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    192(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z29
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z2, Z17, Z2
+	VPADDQ       Z16, Z15, Z15
+	VPRORQ       $0x13, Z11, Z16
+	VPRORQ       $0x3d, Z11, Z17
+	VPADDQ       Z8, Z24, Z8
+	VPTERNLOGQ   $0x96, Z30, Z29, Z23
+	VPSRLQ       $0x06, Z11, Z24
+	VPBROADCASTQ roundConstants<>+552(SB), Z29
+	VPADDQ       Z2, Z3, Z3
+	VPADDQ       Z15, Z25, Z25
+	VPADDQ       Z8, Z2, Z2
+	VPADDQ       Z21, Z23, Z8
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z3, Z17
+	VPTERNLOGQ   $0xca, Z1, Z7, Z17
+	VPRORQ       $0x0e, Z3, Z1
+	VPRORQ       $0x12, Z3, Z21
+	VPRORQ       $0x29, Z3, Z23
+	VPRORQ       $0x1c, Z2, Z24
+	VPRORQ       $0x22, Z2, Z30
+	VPRORQ       $0x27, Z2, Z31
+	VMOVDQU64    Z12, 448(AX)
+	VMOVDQU64    Z2, Z12
+	VPTERNLOGQ   $0xe8, Z0, Z6, Z12
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z1
+	VPADDQ       Z3, Z28, Z19
+	VPADDQ       Z5, Z8, Z8
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    64(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z28
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z1, Z17, Z1
+	VPADDQ       Z16, Z8, Z8
+	VPRORQ       $0x13, Z15, Z16
+	VPRORQ       $0x3d, Z15, Z17
+	VPADDQ       Z12, Z24, Z12
+	VPTERNLOGQ   $0x96, Z30, Z28, Z23
+	VPSRLQ       $0x06, Z15, Z24
+	VPBROADCASTQ roundConstants<>+560(SB), Z28
+	VPADDQ       Z1, Z4, Z4
+	VPADDQ       Z8, Z29, Z29
+	VPADDQ       Z12, Z1, Z1
+	VPADDQ       Z22, Z23, Z12
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z4, Z17
+	VPTERNLOGQ   $0xca, Z7, Z3, Z17
+	VPRORQ       $0x0e, Z4, Z7
+	VPRORQ       $0x12, Z4, Z22
+	VPRORQ       $0x29, Z4, Z23
+	VPRORQ       $0x1c, Z1, Z24
+	VPRORQ       $0x22, Z1, Z30
+	VPRORQ       $0x27, Z1, Z31
+	VMOVDQU64    Z5, 192(AX)
+	VMOVDQU64    Z1, Z5
+	VPTERNLOGQ   $0xe8, Z6, Z2, Z5
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z7
+	VPADDQ       Z4, Z26, Z20
+	VPADDQ       Z9, Z12, Z12
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    128(AX), Z22
+	VPRORQ       $0x01, Z22, Z23
+	VPRORQ       $0x08, Z22, Z26
+	VPSRLQ       $0x07, Z22, Z30
+	VPADDQ       Z7, Z17, Z7
+	VPADDQ       Z16, Z12, Z12
+	VPRORQ       $0x13, Z8, Z16
+	VPRORQ       $0x3d, Z8, Z17
+	VPADDQ       Z5, Z24, Z5
+	VPTERNLOGQ   $0x96, Z30, Z26, Z23
+	VPSRLQ       $0x06, Z8, Z24
+	VPBROADCASTQ roundConstants<>+568(SB), Z26
+	VPADDQ       Z7, Z0, Z0
+	VPADDQ       Z12, Z28, Z28
+	VPADDQ       Z5, Z7, Z5
+	VPADDQ       Z21, Z23, Z7
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z0, Z17
+	VPTERNLOGQ   $0xca, Z3, Z4, Z17
+	VPRORQ       $0x0e, Z0, Z3
+	VPRORQ       $0x12, Z0, Z21
+	VPRORQ       $0x29, Z0, Z23
+	VPRORQ       $0x1c, Z5, Z24
+	VPRORQ       $0x22, Z5, Z30
+	VPRORQ       $0x27, Z5, Z31
+	VMOVDQU64    Z9, 64(AX)
+	VMOVDQU64    Z5, Z9
+	VPTERNLOGQ   $0xe8, Z2, Z1, Z9
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z23, Z21, Z3
+	VPADDQ       Z0, Z27, Z18
+	VPADDQ       Z14, Z7, Z7
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    384(AX), Z21
+	VPRORQ       $0x01, Z21, Z23
+	VPRORQ       $0x08, Z21, Z27
+	VPSRLQ       $0x07, Z21, Z30
+	VPADDQ       Z3, Z17, Z3
+	VPADDQ       Z16, Z7, Z7
+	VPRORQ       $0x13, Z12, Z16
+	VPRORQ       $0x3d, Z12, Z17
+	VPADDQ       Z9, Z24, Z9
+	VPTERNLOGQ   $0x96, Z30, Z27, Z23
+	VPSRLQ       $0x06, Z12, Z24
+	VPBROADCASTQ roundConstants<>+576(SB), Z27
+	VPADDQ       Z3, Z6, Z6
+	VPADDQ       Z7, Z26, Z26
+	VPADDQ       Z9, Z3, Z3
+	VPADDQ       Z22, Z23, Z9
+	VPTERNLOGQ   $0x96, Z24, Z17, Z16
+	VMOVDQU64    Z6, Z17
+	VPTERNLOGQ   $0xca, Z4, Z0, Z17
+	VPRORQ       $0x0e, Z6, Z4
+	VPRORQ       $0x12, Z6, Z22
+	VPRORQ       $0x29, Z6, Z23
+	VPRORQ       $0x1c, Z3, Z24
+	VPRORQ       $0x22, Z3, Z30
+	VPRORQ       $0x27, Z3, Z31
+	VMOVDQU64    Z14, 128(AX)
+	VMOVDQU64    Z3, Z14
+	VPTERNLOGQ   $0xe8, Z1, Z5, Z14
+	VPADDQ       Z17, Z19, Z17
+	VPTERNLOGQ   $0x96, Z23, Z22, Z4
+	VPADDQ       Z6, Z25, Z19
+	VPADDQ       Z10, Z9, Z9
+	VPTERNLOGQ   $0x96, Z31, Z30, Z24
+	VMOVDQU64    320(AX), Z10
+	VPRORQ       $0x01, Z10, Z22
+	VPRORQ       $0x08, Z10, Z23
+	VPSRLQ       $0x07, Z10, Z25
+	VPADDQ       Z4, Z17, Z4
+	VPADDQ       Z16, Z9, Z9
+	VPRORQ       $0x13, Z7, Z16
+	VPRORQ       $0x3d, Z7, Z17
+	VPADDQ       Z14, Z24, Z14
+	VPTERNLOGQ   $0x96, Z25, Z23, Z22
+	VPSRLQ       $0x06, Z7, Z23
+	VPBROADCASTQ roundConstants<>+584(SB), Z24
+	VPADDQ       Z4, Z2, Z2
+	VPADDQ       Z9, Z27, Z25
+	VPADDQ       Z14, Z4, Z4
+	VPADDQ       Z21, Z22, Z14
+	VPTERNLOGQ   $0x96, Z23, Z17, Z16
+	VMOVDQU64    Z2, Z17
+	VPTERNLOGQ   $0xca, Z0, Z6, Z17
+	VPRORQ       $0x0e, Z2, Z0
+	VPRORQ       $0x12, Z2, Z21
+	VPRORQ       $0x29, Z2, Z22
+	VPRORQ       $0x1c, Z4, Z23
+	VPRORQ       $0x22, Z4, Z27
+	VPRORQ       $0x27, Z4, Z30
+	VMOVDQU64    Z4, Z31
+	VPTERNLOGQ   $0xe8, Z5, Z3, Z31
+	VPADDQ       Z17, Z20, Z17
+	VPTERNLOGQ   $0x96, Z22, Z21, Z0
+	VPADDQ       Z2, Z29, Z20
+	VPADDQ       Z13, Z14, Z13
+	VPTERNLOGQ   $0x96, Z30, Z27, Z23
+	VMOVDQU64    256(AX), Z14
+	VPRORQ       $0x01, Z14, Z21
+	VPRORQ       $0x08, Z14, Z22
+	VPSRLQ       $0x07, Z14, Z27
+	VPADDQ       Z0, Z17, Z0
+	VPADDQ       Z16, Z13, Z13
+	VPRORQ       $0x13, Z9, Z16
+	VPRORQ       $0x3d, Z9, Z17
+	VPADDQ       Z31, Z23, Z23
+	VPTERNLOGQ   $0x96, Z27, Z22, Z21
+	VPSRLQ       $0x06, Z9, Z22
+	VPBROADCASTQ roundConstants<>+592(SB), Z27
+	VPADDQ       Z0, Z1, Z1
+	VPADDQ       Z13, Z24, Z24
+	VPADDQ       Z23, Z0, Z0
+	VPADDQ       Z10, Z21, Z10
+	VPTERNLOGQ   $0x96, Z22, Z17, Z16
+	VMOVDQU64    Z1, Z17
+	VPTERNLOGQ   $0xca, Z6, Z2, Z17
+	VPRORQ       $0x0e, Z1, Z6
+	VPRORQ       $0x12, Z1, Z21
+	VPRORQ       $0x29, Z1, Z22
+	VPRORQ       $0x1c, Z0, Z23
+	VPRORQ       $0x22, Z0, Z29
+	VPRORQ       $0x27, Z0, Z30
+	VMOVDQU64    Z0, Z31
+	VPTERNLOGQ   $0xe8, Z3, Z4, Z31
+	VPADDQ       Z17, Z18, Z17
+	VPTERNLOGQ   $0x96, Z22, Z21, Z6
+	VPADDQ       Z1, Z28, Z18
+	VPADDQ       Z11, Z10, Z10
+	VPTERNLOGQ   $0x96, Z30, Z29, Z23
+	VMOVDQU64    512(AX), Z11
+	VPRORQ       $0x01, Z11, Z21
+	VPRORQ       $0x08, Z11, Z22
+	VPSRLQ       $0x07, Z11, Z28
+	VPADDQ       Z6, Z17, Z6
+	VPADDQ       Z16, Z10, Z10
+	VPRORQ       $0x13, Z13, Z16
+	VPRORQ       $0x3d, Z13, Z17
+	VPADDQ       Z31, Z23, Z23
+	VPTERNLOGQ   $0x96, Z28, Z22, Z21
+	VPSRLQ       $0x06, Z13, Z13
+	VPBROADCASTQ roundConstants<>+600(SB), Z22
+	VPADDQ       Z6, Z5, Z5
+	VPADDQ       Z10, Z27, Z27
+	VPADDQ       Z23, Z6, Z6
+	VPADDQ       Z14, Z21, Z14
+	VPTERNLOGQ   $0x96, Z13, Z17, Z16
+	VMOVDQU64    Z5, Z13
+	VPTERNLOGQ   $0xca, Z2, Z1, Z13
+	VPRORQ       $0x0e, Z5, Z2
+	VPRORQ       $0x12, Z5, Z17
+	VPRORQ       $0x29, Z5, Z21
+	VPRORQ       $0x1c, Z6, Z23
+	VPRORQ       $0x22, Z6, Z28
+	VPRORQ       $0x27, Z6, Z29
+	VMOVDQU64    Z6, Z30
+	VPTERNLOGQ   $0xe8, Z4, Z0, Z30
+	VPADDQ       Z13, Z19, Z13
+	VPTERNLOGQ   $0x96, Z21, Z17, Z2
+	VPADDQ       Z5, Z26, Z17
+	VPADDQ       Z15, Z14, Z14
+	VPTERNLOGQ   $0x96, Z29, Z28, Z23
+	VMOVDQU64    448(AX), Z15
+	VPRORQ       $0x01, Z15, Z19
+	VPRORQ       $0x08, Z15, Z21
+	VPSRLQ       $0x07, Z15, Z26
+	VPADDQ       Z2, Z13, Z2
+	VPADDQ       Z16, Z14, Z13
+	VPRORQ       $0x13, Z10, Z14
+	VPRORQ       $0x3d, Z10, Z16
+	VPADDQ       Z30, Z23, Z23
+	VPTERNLOGQ   $0x96, Z26, Z21, Z19
+	VPSRLQ       $0x06, Z10, Z10
+	VPBROADCASTQ roundConstants<>+608(SB), Z21
+	VPADDQ       Z2, Z3, Z3
+	VPADDQ       Z13, Z22, Z22
+	VPADDQ       Z23, Z2, Z2
+	VPADDQ       Z11, Z19, Z11
+	VPTERNLOGQ   $0x96, Z10, Z16, Z14
+	VMOVDQU64    Z3, Z10
+	VPTERNLOGQ   $0xca, Z1, Z5, Z10
+	VPRORQ       $0x0e, Z3, Z1
+	VPRORQ       $0x12, Z3, Z16
+	VPRORQ       $0x29, Z3, Z19
+	VPRORQ       $0x1c, Z2, Z23
+	VPRORQ       $0x22, Z2, Z26
+	VPRORQ       $0x27, Z2, Z28
+	VMOVDQU64    Z2, Z29
+	VPTERNLOGQ   $0xe8, Z0, Z6, Z29
+	VPADDQ       Z10, Z20, Z10
+	VPTERNLOGQ   $0x96, Z19, Z16, Z1
+	VPADDQ       Z3, Z25, Z16
+	VPADDQ       Z8, Z11, Z8
+	VPTERNLOGQ   $0x96, Z28, Z26, Z23
+	VMOVDQU64    192(AX), Z11
+	VPRORQ       $0x01, Z11, Z19
+	VPRORQ       $0x08, Z11, Z20
+	VPSRLQ       $0x07, Z11, Z25
+	VPADDQ       Z1, Z10, Z1
+	VPADDQ       Z14, Z8, Z8
+	VPRORQ       $0x13, Z13, Z10
+	VPRORQ       $0x3d, Z13, Z14
+	VPADDQ       Z29, Z23, Z23
+	VPTERNLOGQ   $0x96, Z25, Z20, Z19
+	VPSRLQ       $0x06, Z13, Z13
+	VPBROADCASTQ roundConstants<>+616(SB), Z20
+	VPADDQ       Z1, Z4, Z4
+	VPADDQ       Z8, Z21, Z21
+	VPADDQ       Z23, Z1, Z1
+	VPADDQ       Z15, Z19, Z15
+	VPTERNLOGQ   $0x96, Z13, Z14, Z10
+	VMOVDQU64    Z4, Z13
+	VPTERNLOGQ   $0xca, Z5, Z3, Z13
+	VPRORQ       $0x0e, Z4, Z5
+	VPRORQ       $0x12, Z4, Z14
+	VPRORQ       $0x29, Z4, Z19
+	VPRORQ       $0x1c, Z1, Z23
+	VPRORQ       $0x22, Z1, Z25
+	VPRORQ       $0x27, Z1, Z26
+	VMOVDQU64    Z1, Z28
+	VPTERNLOGQ   $0xe8, Z6, Z2, Z28
+	VPADDQ       Z13, Z18, Z13
+	VPTERNLOGQ   $0x96, Z19, Z14, Z5
+	VPADDQ       Z4, Z24, Z14
+	VPADDQ       Z12, Z15, Z12
+	VPTERNLOGQ   $0x96, Z26, Z25, Z23
+	VMOVDQU64    64(AX), Z15
+	VPRORQ       $0x01, Z15, Z18
+	VPRORQ       $0x08, Z15, Z19
+	VPSRLQ       $0x07, Z15, Z24
+	VPADDQ       Z5, Z13, Z5
+	VPADDQ       Z10, Z12, Z10
+	VPRORQ       $0x13, Z8, Z12
+	VPRORQ       $0x3d, Z8, Z13
+	VPADDQ       Z28, Z23, Z23
+	VPTERNLOGQ   $0x96, Z24, Z19, Z18
+	VPSRLQ       $0x06, Z8, Z8
+	VPBROADCASTQ roundConstants<>+624(SB), Z19
+	VPADDQ       Z5, Z0, Z0
+	VPADDQ       Z10, Z20, Z20
+	VPADDQ       Z23, Z5, Z5
+	VPADDQ       Z11, Z18, Z11
+	VPTERNLOGQ   $0x96, Z8, Z13, Z12
+	VMOVDQU64    Z0, Z8
+	VPTERNLOGQ   $0xca, Z3, Z4, Z8
+	VPRORQ       $0x0e, Z0, Z3
+	VPRORQ       $0x12, Z0, Z13
+	VPRORQ       $0x29, Z0, Z18
+	VPRORQ       $0x1c, Z5, Z23
+	VPRORQ       $0x22, Z5, Z24
+	VPRORQ       $0x27, Z5, Z25
+	VMOVDQU64    Z5, Z26
+	VPTERNLOGQ   $0xe8, Z2, Z1, Z26
+	VPADDQ       Z8, Z17, Z8
+	VPTERNLOGQ   $0x96, Z18, Z13, Z3
+	VPADDQ       Z0, Z27, Z13
+	VPADDQ       Z7, Z11, Z7
+	VPTERNLOGQ   $0x96, Z25, Z24, Z23
+	VMOVDQU64    128(AX), Z11
+	VPRORQ       $0x01, Z11, Z17
+	VPRORQ       $0x08, Z11, Z18
+	VPSRLQ       $0x07, Z11, Z11
+	VPADDQ       Z3, Z8, Z3
+	VPADDQ       Z12, Z7, Z7
+	VPRORQ       $0x13, Z10, Z8
+	VPRORQ       $0x3d, Z10, Z12
+	VPADDQ       Z26, Z23, Z23
+	VPTERNLOGQ   $0x96, Z11, Z18, Z17
+	VPSRLQ       $0x06, Z10, Z10
+	VPBROADCASTQ roundConstants<>+632(SB), Z11
+	VPADDQ       Z3, Z6, Z6
+	VPADDQ       Z7, Z19, Z7
+	VPADDQ       Z23, Z3, Z3
+	VPADDQ       Z15, Z17, Z15
+	VPTERNLOGQ   $0x96, Z10, Z12, Z8
+	VMOVDQU64    Z6, Z10
+	VPTERNLOGQ   $0xca, Z4, Z0, Z10
+	VPRORQ       $0x0e, Z6, Z4
+	VPRORQ       $0x12, Z6, Z12
+	VPRORQ       $0x29, Z6, Z17
+	VPRORQ       $0x1c, Z3, Z18
+	VPRORQ       $0x22, Z3, Z19
+	VPRORQ       $0x27, Z3, Z23
+	VMOVDQU64    Z3, Z24
+	VPTERNLOGQ   $0xe8, Z1, Z5, Z24
+	VPADDQ       Z10, Z16, Z10
+	VPTERNLOGQ   $0x96, Z17, Z12, Z4
+	VPADDQ       Z6, Z22, Z12
+	VPADDQ       Z9, Z15, Z9
+	VPTERNLOGQ   $0x96, Z23, Z19, Z18
+	VPADDQ       Z4, Z10, Z4
+	VPADDQ       Z8, Z9, Z8
+	VPADDQ       Z24, Z18, Z9
+	VPADDQ       Z4, Z2, Z2
+	VPADDQ       Z8, Z11, Z8
+	VPADDQ       Z9, Z4, Z4
+	VMOVDQU64    Z2, Z9
+	VPTERNLOGQ   $0xca, Z0, Z6, Z9
+	VPRORQ       $0x0e, Z2, Z0
+	VPRORQ       $0x12, Z2, Z10
+	VPRORQ       $0x29, Z2, Z11
+	VPRORQ       $0x1c, Z4, Z15
+	VPRORQ       $0x22, Z4, Z16
+	VPRORQ       $0x27, Z4, Z17
+	VMOVDQU64    Z4, Z18
+	VPTERNLOGQ   $0xe8, Z5, Z3, Z18
+	VPADDQ       Z9, Z14, Z9
+	VPTERNLOGQ   $0x96, Z11, Z10, Z0
+	VPADDQ       Z2, Z21, Z10
+	VPTERNLOGQ   $0x96, Z17, Z16, Z15
+	VPADDQ       Z0, Z9, Z0
+	VPADDQ       Z18, Z15, Z9
+	VPADDQ       Z0, Z1, Z1
+	VPADDQ       Z9, Z0, Z0
+	VMOVDQU64    Z1, Z9
+	VPTERNLOGQ   $0xca, Z6, Z2, Z9
+	VPRORQ       $0x0e, Z1, Z6
+	VPRORQ       $0x12, Z1, Z11
+	VPRORQ       $0x29, Z1, Z14
+	VPRORQ       $0x1c, Z0, Z15
+	VPRORQ       $0x22, Z0, Z16
+	VPRORQ       $0x27, Z0, Z17
+	VMOVDQU64    Z0, Z18
+	VPTERNLOGQ   $0xe8, Z3, Z4, Z18
+	VPADDQ       Z9, Z13, Z9
+	VPTERNLOGQ   $0x96, Z14, Z11, Z6
+	VPADDQ       Z1, Z20, Z11
+	VPTERNLOGQ   $0x96, Z17, Z16, Z15
+	VPADDQ       Z6, Z9, Z6
+	VPADDQ       Z18, Z15, Z9
+	VPADDQ       Z6, Z5, Z5
+	VPADDQ       Z9, Z6, Z6
+	VMOVDQU64    Z5, Z9
+	VPTERNLOGQ   $0xca, Z2, Z1, Z9
+	VPRORQ       $0x0e, Z5, Z2
+	VPRORQ       $0x12, Z5, Z13
+	VPRORQ       $0x29, Z5, Z14
+	VPRORQ       $0x1c, Z6, Z15
+	VPRORQ       $0x22, Z6, Z16
+	VPRORQ       $0x27, Z6, Z17
+	VMOVDQU64    Z6, Z18
+	VPTERNLOGQ   $0xe8, Z4, Z0, Z18
+	VPADDQ       Z9, Z12, Z9
+	VPTERNLOGQ   $0x96, Z14, Z13, Z2
+	VPADDQ       Z5, Z7, Z7
+	VPTERNLOGQ   $0x96, Z17, Z16, Z15
+	VPADDQ       Z2, Z9, Z2
+	VPADDQ       Z18, Z15, Z9
+	VPADDQ       Z2, Z3, Z3
+	VPADDQ       Z9, Z2, Z2
+	VMOVDQU64    Z3, Z9
+	VPTERNLOGQ   $0xca, Z1, Z5, Z9
+	VPRORQ       $0x0e, Z3, Z1
+	VPRORQ       $0x12, Z3, Z12
+	VPRORQ       $0x29, Z3, Z13
+	VPRORQ       $0x1c, Z2, Z14
+	VPRORQ       $0x22, Z2, Z15
+	VPRORQ       $0x27, Z2, Z16
+	VMOVDQU64    Z2, Z17
+	VPTERNLOGQ   $0xe8, Z0, Z6, Z17
+	VPADDQ       Z9, Z10, Z9
+	VPTERNLOGQ   $0x96, Z13, Z12, Z1
+	VPADDQ       Z3, Z8, Z8
+	VPTERNLOGQ   $0x96, Z16, Z15, Z14
+	VPADDQ       Z1, Z9, Z1
+	VPADDQ       Z17, Z14, Z9
+	VPADDQ       Z1, Z4, Z4
+	VPADDQ       Z9, Z1, Z1
+	VMOVDQU64    Z4, Z9
+	VPTERNLOGQ   $0xca, Z5, Z3, Z9
+	VPRORQ       $0x0e, Z4, Z5
+	VPRORQ       $0x12, Z4, Z10
+	VPRORQ       $0x29, Z4, Z12
+	VPRORQ       $0x1c, Z1, Z13
+	VPRORQ       $0x22, Z1, Z14
+	VPRORQ       $0x27, Z1, Z15
+	VMOVDQU64    Z1, Z16
+	VPTERNLOGQ   $0xe8, Z6, Z2, Z16
+	VPADDQ       Z9, Z11, Z9
+	VPTERNLOGQ   $0x96, Z12, Z10, Z5
+	VPTERNLOGQ   $0x96, Z15, Z14, Z13
+	VPADDQ       Z5, Z9, Z5
+	VPADDQ       Z16, Z13, Z9
+	VPADDQ       Z5, Z0, Z0
+	VPADDQ       Z9, Z5, Z5
+	VMOVDQU64    Z0, Z9
+	VPTERNLOGQ   $0xca, Z3, Z4, Z9
+	VPRORQ       $0x0e, Z0, Z3
+	VPRORQ       $0x12, Z0, Z10
+	VPRORQ       $0x29, Z0, Z11
+	VPRORQ       $0x1c, Z5, Z12
+	VPRORQ       $0x22, Z5, Z13
+	VPRORQ       $0x27, Z5, Z14
+	VMOVDQU64    Z5, Z15
+	VPTERNLOGQ   $0xe8, Z2, Z1, Z15
+	VPADDQ       Z9, Z7, Z7
+	VPTERNLOGQ   $0x96, Z11, Z10, Z3
+	VPTERNLOGQ   $0x96, Z14, Z13, Z12
+	VPADDQ       Z3, Z7, Z3
+	VPADDQ       Z15, Z12, Z7
+	VPADDQ       Z3, Z6, Z6
+	VPADDQ       Z7, Z3, Z3
+	VMOVDQU64    Z6, Z7
+	VPTERNLOGQ   $0xca, Z4, Z0, Z7
+	VPRORQ       $0x0e, Z6, Z9
+	VPRORQ       $0x12, Z6, Z10
+	VPRORQ       $0x29, Z6, Z11
+	VPRORQ       $0x1c, Z3, Z12
+	VPRORQ       $0x22, Z3, Z13
+	VPRORQ       $0x27, Z3, Z14
+	VMOVDQU64    Z3, Z15
+	VPTERNLOGQ   $0xe8, Z1, Z5, Z15
+	VPADDQ       Z7, Z8, Z7
+	VPTERNLOGQ   $0x96, Z11, Z10, Z9
+	VPTERNLOGQ   $0x96, Z14, Z13, Z12
+	VPADDQ       Z9, Z7, Z7
+	VPADDQ       Z15, Z12, Z8
+	VPADDQ       Z7, Z2, Z2
+	VPADDQ       Z8, Z7, Z7
+	VMOVDQU64    (R10), Z8
+	VPADDQ       Z8, Z7, Z7
+	VPBLENDMQ    Z7, Z8, K1, Z7
+	VMOVDQU64    Z7, (R10)
+	VMOVDQU64    64(R10), Z7
+	VPADDQ       Z7, Z3, Z3
+	VPBLENDMQ    Z3, Z7, K1, Z3
+	VMOVDQU64    Z3, 64(R10)
+	VMOVDQU64    128(R10), Z3
+	VPADDQ       Z3, Z5, Z5
+	VPBLENDMQ    Z5, Z3, K1, Z3
+	VMOVDQU64    Z3, 128(R10)
+	VMOVDQU64    192(R10), Z3
+	VPADDQ       Z3, Z1, Z1
+	VPBLENDMQ    Z1, Z3, K1, Z1
+	VMOVDQU64    Z1, 192(R10)
+	VMOVDQU64    256(R10), Z1
+	VPADDQ       Z1, Z2, Z2
+	VPBLENDMQ    Z2, Z1, K1, Z1
+	VMOVDQU64    Z1, 256(R10)
+	VMOVDQU64    320(R10), Z1
+	VPADDQ       Z1, Z6, Z2
+	VPBLENDMQ    Z2, Z1, K1, Z1
+	VMOVDQU64    Z1, 320(R10)
+	VMOVDQU64    384(R10), Z1
+	VPADDQ       Z1, Z0, Z0
+	VPBLENDMQ    Z0, Z1, K1, Z0
+	VMOVDQU64    Z0, 384(R10)
+	VMOVDQU64    448(R10), Z0
+	VPADDQ       Z0, Z4, Z1
+	VPBLENDMQ    Z1, Z0, K1, Z0
+	VMOVDQU64    Z0, 448(R10)
 	VZEROUPPER
 	RET
 
@@ -18093,18 +18140,14 @@ loop1:
 	MOVQ         (CX)(AX*8), DX
 	MOVQ         8(CX)(AX*8), BX
 	MOVQ         16(CX)(AX*8), SI
-	MOVQ         24(CX)(AX*8), DI
-	MOVQ         (CX)(AX*8), R8
-	MOVQ         8(CX)(AX*8), R9
-	MOVQ         16(CX)(AX*8), R10
 	MOVQ         24(CX)(AX*8), CX
-	MOVQ         state+0(FP), R11
-	LEAQ         vector52<>+0(SB), R12
+	MOVQ         state+0(FP), DI
+	LEAQ         vector53<>+0(SB), R8
 	VMOVDQU      (DX), Y0
 	VMOVDQU      (SI), Y1
 	VPERM2I128   $0x20, Y1, Y0, Y2
 	VMOVDQU      (BX), Y3
-	VMOVDQU      (DI), Y4
+	VMOVDQU      (CX), Y4
 	VPERM2I128   $0x20, Y4, Y3, Y5
 	VPUNPCKLQDQ  Y5, Y2, Y6
 	VPUNPCKHQDQ  Y5, Y2, Y2
@@ -18116,7 +18159,7 @@ loop1:
 	VMOVDQU      32(SI), Y4
 	VPERM2I128   $0x20, Y4, Y1, Y5
 	VMOVDQU      32(BX), Y7
-	VMOVDQU      32(DI), Y8
+	VMOVDQU      32(CX), Y8
 	VPERM2I128   $0x20, Y8, Y7, Y9
 	VPUNPCKLQDQ  Y9, Y5, Y10
 	VPUNPCKHQDQ  Y9, Y5, Y5
@@ -18133,10 +18176,10 @@ loop1:
 	VPSHUFB      Y4, Y5, Y5
 	VPSHUFB      Y4, Y7, Y7
 	VPSHUFB      Y4, Y1, Y1
-	VMOVDQU      64(R8), Y9
-	VMOVDQU      64(R10), Y10
+	VMOVDQU      64(DX), Y9
+	VMOVDQU      64(SI), Y10
 	VPERM2I128   $0x20, Y10, Y9, Y11
-	VMOVDQU      64(R9), Y12
+	VMOVDQU      64(BX), Y12
 	VMOVDQU      64(CX), Y13
 	VPERM2I128   $0x20, Y13, Y12, Y14
 	VPUNPCKLQDQ  Y14, Y11, Y15
@@ -18145,13 +18188,13 @@ loop1:
 	VPERM2I128   $0x31, Y13, Y12, Y10
 	VPUNPCKLQDQ  Y10, Y9, Y12
 	VPUNPCKHQDQ  Y10, Y9, Y9
-	VMOVDQU      96(R8), Y10
-	VMOVDQU      96(R10), Y13
+	VMOVDQU      96(DX), Y10
+	VMOVDQU      96(SI), Y13
 	VPERM2I128   $0x20, Y13, Y10, Y14
-	LEAQ         63(SP), DX
+	LEAQ         703(SP), DX
 	ANDQ         $-64, DX
 	VMOVDQU      Y1, (DX)
-	VMOVDQU      96(R9), Y1
+	VMOVDQU      96(BX), Y1
 	VMOVDQU      Y7, 32(DX)
 	VMOVDQU      96(CX), Y7
 	VMOVDQU      Y5, 64(DX)
@@ -18172,13 +18215,13 @@ loop1:
 	VPSHUFB      Y4, Y7, Y7
 	VPSHUFB      Y4, Y1, Y1
 	VPBROADCASTQ roundConstants<>+0(SB), Y4
-	VPADDQ       Y4, Y6, Y4
-	VPADDQ       448(R11)(AX*8), Y4, Y4
-	VMOVDQU      384(R11)(AX*8), Y13
-	VMOVDQU      320(R11)(AX*8), Y14
+	VPADDQ       Y6, Y4, Y4
+	VPADDQ       448(DI)(AX*8), Y4, Y4
+	VMOVDQU      384(DI)(AX*8), Y13
+	VMOVDQU      320(DI)(AX*8), Y14
 	VPXOR        Y14, Y13, Y15
 	VMOVDQU      Y6, 128(DX)
-	VMOVDQU      256(R11)(AX*8), Y6
+	VMOVDQU      256(DI)(AX*8), Y6
 	VPAND        Y6, Y15, Y15
 	VPXOR        Y15, Y13, Y15
 	VPADDQ       Y15, Y4, Y4
@@ -18197,7 +18240,7 @@ loop1:
 	VPXOR        Y1, Y7, Y1
 	VPXOR        Y1, Y5, Y1
 	VPADDQ       Y1, Y4, Y1
-	VMOVDQU      (R11)(AX*8), Y4
+	VMOVDQU      (DI)(AX*8), Y4
 	VPSRLQ       $0x1c, Y4, Y5
 	VPSLLQ       $0x24, Y4, Y7
 	VPOR         Y5, Y7, Y5
@@ -18210,18 +18253,18 @@ loop1:
 	VPOR         Y15, Y8, Y8
 	VPXOR        Y5, Y7, Y5
 	VPXOR        Y5, Y8, Y5
-	VMOVDQU      64(R11)(AX*8), Y7
+	VMOVDQU      64(DI)(AX*8), Y7
 	VPXOR        Y7, Y4, Y8
-	VMOVDQU      128(R11)(AX*8), Y15
+	VMOVDQU      128(DI)(AX*8), Y15
 	VMOVDQU      Y9, 288(DX)
 	VPXOR        Y15, Y7, Y9
 	VPAND        Y8, Y9, Y9
 	VPXOR        Y9, Y7, Y9
 	VPADDQ       Y9, Y5, Y5
 	VPADDQ       Y5, Y1, Y5
-	VPADDQ       192(R11)(AX*8), Y1, Y1
+	VPADDQ       192(DI)(AX*8), Y1, Y1
 	VPBROADCASTQ roundConstants<>+8(SB), Y9
-	VPADDQ       Y9, Y2, Y9
+	VPADDQ       Y2, Y9, Y9
 	VPADDQ       Y13, Y9, Y9
 	VPXOR        Y6, Y14, Y13
 	VPAND        Y13, Y1, Y13
@@ -18260,7 +18303,7 @@ loop1:
 	VPADDQ       Y8, Y2, Y8
 	VPADDQ       Y2, Y15, Y2
 	VPBROADCASTQ roundConstants<>+16(SB), Y9
-	VPADDQ       Y9, Y3, Y9
+	VPADDQ       Y3, Y9, Y9
 	VPADDQ       Y14, Y9, Y9
 	VPXOR        Y1, Y6, Y12
 	VPAND        Y12, Y2, Y12
@@ -18296,7 +18339,7 @@ loop1:
 	VPADDQ       Y11, Y9, Y11
 	VPADDQ       Y9, Y7, Y7
 	VPBROADCASTQ roundConstants<>+24(SB), Y9
-	VPADDQ       Y9, Y0, Y9
+	VPADDQ       Y0, Y9, Y9
 	VPADDQ       Y6, Y9, Y6
 	VPXOR        Y2, Y1, Y9
 	VPAND        Y9, Y7, Y9
@@ -18480,7 +18523,7 @@ loop1:
 	VPADDQ       Y11, Y6, Y11
 	VPADDQ       Y6, Y9, Y6
 	VPBROADCASTQ roundConstants<>+64(SB), Y9
-	VPADDQ       Y9, Y10, Y9
+	VPADDQ       Y10, Y9, Y9
 	VPADDQ       Y1, Y9, Y1
 	VPXOR        Y7, Y2, Y9
 	VPAND        Y9, Y6, Y9
@@ -18799,7 +18842,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y13, Y12
 	VPBROADCASTQ roundConstants<>+128(SB), Y13
-	VPADDQ       Y13, Y12, Y13
+	VPADDQ       Y12, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -18858,7 +18901,7 @@ loop1:
 	VPXOR        Y8, Y15, Y8
 	VPADDQ       Y8, Y7, Y7
 	VPBROADCASTQ roundConstants<>+136(SB), Y8
-	VPADDQ       Y8, Y7, Y8
+	VPADDQ       Y7, Y8, Y8
 	VPADDQ       Y2, Y8, Y2
 	VPXOR        Y5, Y0, Y8
 	VPAND        Y8, Y1, Y8
@@ -18917,7 +18960,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y3, Y3
 	VPBROADCASTQ roundConstants<>+144(SB), Y13
-	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y3, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -18977,7 +19020,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y9, Y9
 	VPBROADCASTQ roundConstants<>+152(SB), Y12
-	VPADDQ       Y12, Y9, Y12
+	VPADDQ       Y9, Y12, Y12
 	VPADDQ       Y5, Y12, Y5
 	VPXOR        Y2, Y1, Y12
 	VPAND        Y12, Y0, Y12
@@ -19037,7 +19080,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y4, Y4
 	VPBROADCASTQ roundConstants<>+160(SB), Y13
-	VPADDQ       Y13, Y4, Y13
+	VPADDQ       Y4, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -19097,7 +19140,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y6, Y6
 	VPBROADCASTQ roundConstants<>+168(SB), Y12
-	VPADDQ       Y12, Y6, Y12
+	VPADDQ       Y6, Y12, Y12
 	VPADDQ       Y2, Y12, Y2
 	VPXOR        Y5, Y0, Y12
 	VPAND        Y12, Y1, Y12
@@ -19157,7 +19200,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y10, Y10
 	VPBROADCASTQ roundConstants<>+176(SB), Y13
-	VPADDQ       Y13, Y10, Y13
+	VPADDQ       Y10, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -19217,7 +19260,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y8, Y8
 	VPBROADCASTQ roundConstants<>+184(SB), Y12
-	VPADDQ       Y12, Y8, Y12
+	VPADDQ       Y8, Y12, Y12
 	VPADDQ       Y5, Y12, Y5
 	VPXOR        Y2, Y1, Y12
 	VPAND        Y12, Y0, Y12
@@ -19277,7 +19320,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y11, Y11
 	VPBROADCASTQ roundConstants<>+192(SB), Y13
-	VPADDQ       Y13, Y11, Y13
+	VPADDQ       Y11, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -19337,7 +19380,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y7, Y7
 	VPBROADCASTQ roundConstants<>+200(SB), Y12
-	VPADDQ       Y12, Y7, Y12
+	VPADDQ       Y7, Y12, Y12
 	VPADDQ       Y2, Y12, Y2
 	VPXOR        Y5, Y0, Y12
 	VPAND        Y12, Y1, Y12
@@ -19397,7 +19440,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y3, Y3
 	VPBROADCASTQ roundConstants<>+208(SB), Y13
-	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y3, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -19457,7 +19500,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y9, Y9
 	VPBROADCASTQ roundConstants<>+216(SB), Y12
-	VPADDQ       Y12, Y9, Y12
+	VPADDQ       Y9, Y12, Y12
 	VPADDQ       Y5, Y12, Y5
 	VPXOR        Y2, Y1, Y12
 	VPAND        Y12, Y0, Y12
@@ -19517,7 +19560,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y4, Y4
 	VPBROADCASTQ roundConstants<>+224(SB), Y13
-	VPADDQ       Y13, Y4, Y13
+	VPADDQ       Y4, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -19577,7 +19620,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y6, Y6
 	VPBROADCASTQ roundConstants<>+232(SB), Y12
-	VPADDQ       Y12, Y6, Y12
+	VPADDQ       Y6, Y12, Y12
 	VPADDQ       Y2, Y12, Y2
 	VPXOR        Y5, Y0, Y12
 	VPAND        Y12, Y1, Y12
@@ -19637,7 +19680,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y10, Y10
 	VPBROADCASTQ roundConstants<>+240(SB), Y13
-	VPADDQ       Y13, Y10, Y13
+	VPADDQ       Y10, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -19697,7 +19740,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y8, Y8
 	VPBROADCASTQ roundConstants<>+248(SB), Y12
-	VPADDQ       Y12, Y8, Y12
+	VPADDQ       Y8, Y12, Y12
 	VPADDQ       Y5, Y12, Y5
 	VPXOR        Y2, Y1, Y12
 	VPAND        Y12, Y0, Y12
@@ -19757,7 +19800,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y11, Y11
 	VPBROADCASTQ roundConstants<>+256(SB), Y13
-	VPADDQ       Y13, Y11, Y13
+	VPADDQ       Y11, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -19817,7 +19860,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y7, Y7
 	VPBROADCASTQ roundConstants<>+264(SB), Y12
-	VPADDQ       Y12, Y7, Y12
+	VPADDQ       Y7, Y12, Y12
 	VPADDQ       Y2, Y12, Y2
 	VPXOR        Y5, Y0, Y12
 	VPAND        Y12, Y1, Y12
@@ -19877,7 +19920,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y3, Y3
 	VPBROADCASTQ roundConstants<>+272(SB), Y13
-	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y3, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -19937,7 +19980,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y9, Y9
 	VPBROADCASTQ roundConstants<>+280(SB), Y12
-	VPADDQ       Y12, Y9, Y12
+	VPADDQ       Y9, Y12, Y12
 	VPADDQ       Y5, Y12, Y5
 	VPXOR        Y2, Y1, Y12
 	VPAND        Y12, Y0, Y12
@@ -19997,7 +20040,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y4, Y4
 	VPBROADCASTQ roundConstants<>+288(SB), Y13
-	VPADDQ       Y13, Y4, Y13
+	VPADDQ       Y4, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -20057,7 +20100,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y6, Y6
 	VPBROADCASTQ roundConstants<>+296(SB), Y12
-	VPADDQ       Y12, Y6, Y12
+	VPADDQ       Y6, Y12, Y12
 	VPADDQ       Y2, Y12, Y2
 	VPXOR        Y5, Y0, Y12
 	VPAND        Y12, Y1, Y12
@@ -20117,7 +20160,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y10, Y10
 	VPBROADCASTQ roundConstants<>+304(SB), Y13
-	VPADDQ       Y13, Y10, Y13
+	VPADDQ       Y10, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -20177,7 +20220,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y8, Y8
 	VPBROADCASTQ roundConstants<>+312(SB), Y12
-	VPADDQ       Y12, Y8, Y12
+	VPADDQ       Y8, Y12, Y12
 	VPADDQ       Y5, Y12, Y5
 	VPXOR        Y2, Y1, Y12
 	VPAND        Y12, Y0, Y12
@@ -20237,7 +20280,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y11, Y11
 	VPBROADCASTQ roundConstants<>+320(SB), Y13
-	VPADDQ       Y13, Y11, Y13
+	VPADDQ       Y11, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -20297,7 +20340,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y7, Y7
 	VPBROADCASTQ roundConstants<>+328(SB), Y12
-	VPADDQ       Y12, Y7, Y12
+	VPADDQ       Y7, Y12, Y12
 	VPADDQ       Y2, Y12, Y2
 	VPXOR        Y5, Y0, Y12
 	VPAND        Y12, Y1, Y12
@@ -20357,7 +20400,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y3, Y3
 	VPBROADCASTQ roundConstants<>+336(SB), Y13
-	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y3, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -20417,7 +20460,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y9, Y9
 	VPBROADCASTQ roundConstants<>+344(SB), Y12
-	VPADDQ       Y12, Y9, Y12
+	VPADDQ       Y9, Y12, Y12
 	VPADDQ       Y5, Y12, Y5
 	VPXOR        Y2, Y1, Y12
 	VPAND        Y12, Y0, Y12
@@ -20477,7 +20520,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y4, Y4
 	VPBROADCASTQ roundConstants<>+352(SB), Y13
-	VPADDQ       Y13, Y4, Y13
+	VPADDQ       Y4, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -20537,7 +20580,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y6, Y6
 	VPBROADCASTQ roundConstants<>+360(SB), Y12
-	VPADDQ       Y12, Y6, Y12
+	VPADDQ       Y6, Y12, Y12
 	VPADDQ       Y2, Y12, Y2
 	VPXOR        Y5, Y0, Y12
 	VPAND        Y12, Y1, Y12
@@ -20597,7 +20640,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y10, Y10
 	VPBROADCASTQ roundConstants<>+368(SB), Y13
-	VPADDQ       Y13, Y10, Y13
+	VPADDQ       Y10, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -20657,7 +20700,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y8, Y8
 	VPBROADCASTQ roundConstants<>+376(SB), Y12
-	VPADDQ       Y12, Y8, Y12
+	VPADDQ       Y8, Y12, Y12
 	VPADDQ       Y5, Y12, Y5
 	VPXOR        Y2, Y1, Y12
 	VPAND        Y12, Y0, Y12
@@ -20717,7 +20760,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y11, Y11
 	VPBROADCASTQ roundConstants<>+384(SB), Y13
-	VPADDQ       Y13, Y11, Y13
+	VPADDQ       Y11, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -20777,7 +20820,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y7, Y7
 	VPBROADCASTQ roundConstants<>+392(SB), Y12
-	VPADDQ       Y12, Y7, Y12
+	VPADDQ       Y7, Y12, Y12
 	VPADDQ       Y2, Y12, Y2
 	VPXOR        Y5, Y0, Y12
 	VPAND        Y12, Y1, Y12
@@ -20837,7 +20880,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y3, Y3
 	VPBROADCASTQ roundConstants<>+400(SB), Y13
-	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y3, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -20897,7 +20940,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y9, Y9
 	VPBROADCASTQ roundConstants<>+408(SB), Y12
-	VPADDQ       Y12, Y9, Y12
+	VPADDQ       Y9, Y12, Y12
 	VPADDQ       Y5, Y12, Y5
 	VPXOR        Y2, Y1, Y12
 	VPAND        Y12, Y0, Y12
@@ -20957,7 +21000,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y4, Y4
 	VPBROADCASTQ roundConstants<>+416(SB), Y13
-	VPADDQ       Y13, Y4, Y13
+	VPADDQ       Y4, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -21017,7 +21060,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y6, Y6
 	VPBROADCASTQ roundConstants<>+424(SB), Y12
-	VPADDQ       Y12, Y6, Y12
+	VPADDQ       Y6, Y12, Y12
 	VPADDQ       Y2, Y12, Y2
 	VPXOR        Y5, Y0, Y12
 	VPAND        Y12, Y1, Y12
@@ -21077,7 +21120,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y10, Y10
 	VPBROADCASTQ roundConstants<>+432(SB), Y13
-	VPADDQ       Y13, Y10, Y13
+	VPADDQ       Y10, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -21137,7 +21180,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y8, Y8
 	VPBROADCASTQ roundConstants<>+440(SB), Y12
-	VPADDQ       Y12, Y8, Y12
+	VPADDQ       Y8, Y12, Y12
 	VPADDQ       Y5, Y12, Y5
 	VPXOR        Y2, Y1, Y12
 	VPAND        Y12, Y0, Y12
@@ -21197,7 +21240,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y11, Y11
 	VPBROADCASTQ roundConstants<>+448(SB), Y13
-	VPADDQ       Y13, Y11, Y13
+	VPADDQ       Y11, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -21257,7 +21300,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y7, Y7
 	VPBROADCASTQ roundConstants<>+456(SB), Y12
-	VPADDQ       Y12, Y7, Y12
+	VPADDQ       Y7, Y12, Y12
 	VPADDQ       Y2, Y12, Y2
 	VPXOR        Y5, Y0, Y12
 	VPAND        Y12, Y1, Y12
@@ -21317,7 +21360,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y3, Y3
 	VPBROADCASTQ roundConstants<>+464(SB), Y13
-	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y3, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -21377,7 +21420,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y9, Y9
 	VPBROADCASTQ roundConstants<>+472(SB), Y12
-	VPADDQ       Y12, Y9, Y12
+	VPADDQ       Y9, Y12, Y12
 	VPADDQ       Y5, Y12, Y5
 	VPXOR        Y2, Y1, Y12
 	VPAND        Y12, Y0, Y12
@@ -21437,7 +21480,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y4, Y4
 	VPBROADCASTQ roundConstants<>+480(SB), Y13
-	VPADDQ       Y13, Y4, Y13
+	VPADDQ       Y4, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -21497,7 +21540,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y6, Y6
 	VPBROADCASTQ roundConstants<>+488(SB), Y12
-	VPADDQ       Y12, Y6, Y12
+	VPADDQ       Y6, Y12, Y12
 	VPADDQ       Y2, Y12, Y2
 	VPXOR        Y5, Y0, Y12
 	VPAND        Y12, Y1, Y12
@@ -21557,7 +21600,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y10, Y10
 	VPBROADCASTQ roundConstants<>+496(SB), Y13
-	VPADDQ       Y13, Y10, Y13
+	VPADDQ       Y10, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -21617,7 +21660,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y8, Y8
 	VPBROADCASTQ roundConstants<>+504(SB), Y12
-	VPADDQ       Y12, Y8, Y12
+	VPADDQ       Y8, Y12, Y12
 	VPADDQ       Y5, Y12, Y5
 	VPXOR        Y2, Y1, Y12
 	VPAND        Y12, Y0, Y12
@@ -21677,7 +21720,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y11, Y11
 	VPBROADCASTQ roundConstants<>+512(SB), Y13
-	VPADDQ       Y13, Y11, Y13
+	VPADDQ       Y11, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -21737,7 +21780,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y7, Y7
 	VPBROADCASTQ roundConstants<>+520(SB), Y12
-	VPADDQ       Y12, Y7, Y12
+	VPADDQ       Y7, Y12, Y12
 	VPADDQ       Y2, Y12, Y2
 	VPXOR        Y5, Y0, Y12
 	VPAND        Y12, Y1, Y12
@@ -21797,7 +21840,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y3, Y3
 	VPBROADCASTQ roundConstants<>+528(SB), Y13
-	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y3, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -21857,7 +21900,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y9, Y9
 	VPBROADCASTQ roundConstants<>+536(SB), Y12
-	VPADDQ       Y12, Y9, Y12
+	VPADDQ       Y9, Y12, Y12
 	VPADDQ       Y5, Y12, Y5
 	VPXOR        Y2, Y1, Y12
 	VPAND        Y12, Y0, Y12
@@ -21917,7 +21960,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y4, Y4
 	VPBROADCASTQ roundConstants<>+544(SB), Y13
-	VPADDQ       Y13, Y4, Y13
+	VPADDQ       Y4, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -21977,7 +22020,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y6, Y6
 	VPBROADCASTQ roundConstants<>+552(SB), Y12
-	VPADDQ       Y12, Y6, Y12
+	VPADDQ       Y6, Y12, Y12
 	VPADDQ       Y2, Y12, Y2
 	VPXOR        Y5, Y0, Y12
 	VPAND        Y12, Y1, Y12
@@ -22037,7 +22080,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y10, Y10
 	VPBROADCASTQ roundConstants<>+560(SB), Y13
-	VPADDQ       Y13, Y10, Y13
+	VPADDQ       Y10, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -22097,7 +22140,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y8, Y8
 	VPBROADCASTQ roundConstants<>+568(SB), Y12
-	VPADDQ       Y12, Y8, Y12
+	VPADDQ       Y8, Y12, Y12
 	VPADDQ       Y5, Y12, Y5
 	VPXOR        Y2, Y1, Y12
 	VPAND        Y12, Y0, Y12
@@ -22156,7 +22199,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y11, Y11
 	VPBROADCASTQ roundConstants<>+576(SB), Y13
-	VPADDQ       Y13, Y11, Y13
+	VPADDQ       Y11, Y13, Y13
 	VPADDQ       Y1, Y13, Y1
 	VPXOR        Y0, Y2, Y13
 	VPAND        Y13, Y5, Y13
@@ -22215,7 +22258,7 @@ loop1:
 	VPXOR        Y12, Y15, Y12
 	VPADDQ       Y12, Y7, Y7
 	VPBROADCASTQ roundConstants<>+584(SB), Y12
-	VPADDQ       Y12, Y7, Y12
+	VPADDQ       Y7, Y12, Y12
 	VPADDQ       Y2, Y12, Y2
 	VPXOR        Y5, Y0, Y12
 	VPAND        Y12, Y1, Y12
@@ -22274,7 +22317,7 @@ loop1:
 	VPXOR        Y13, Y15, Y13
 	VPADDQ       Y13, Y3, Y3
 	VPBROADCASTQ roundConstants<>+592(SB), Y13
-	VPADDQ       Y13, Y3, Y13
+	VPADDQ       Y3, Y13, Y13
 	VPADDQ       Y0, Y13, Y0
 	VPXOR        Y1, Y5, Y13
 	VPAND        Y13, Y2, Y13
@@ -22333,7 +22376,7 @@ loop1:
 	VPXOR        Y12, Y7, Y7
 	VPADDQ       Y7, Y9, Y7
 	VPBROADCASTQ roundConstants<>+600(SB), Y9
-	VPADDQ       Y9, Y7, Y9
+	VPADDQ       Y7, Y9, Y9
 	VPADDQ       Y5, Y9, Y5
 	VPXOR        Y2, Y1, Y9
 	VPAND        Y9, Y0, Y9
@@ -22391,7 +22434,7 @@ loop1:
 	VPXOR        Y13, Y3, Y3
 	VPADDQ       Y3, Y4, Y3
 	VPBROADCASTQ roundConstants<>+608(SB), Y4
-	VPADDQ       Y4, Y3, Y4
+	VPADDQ       Y3, Y4, Y4
 	VPADDQ       Y1, Y4, Y1
 	VPXOR        Y0, Y2, Y4
 	VPAND        Y4, Y5, Y4
@@ -22449,7 +22492,7 @@ loop1:
 	VPXOR        Y12, Y7, Y7
 	VPADDQ       Y7, Y6, Y6
 	VPBROADCASTQ roundConstants<>+616(SB), Y7
-	VPADDQ       Y7, Y6, Y7
+	VPADDQ       Y6, Y7, Y7
 	VPADDQ       Y2, Y7, Y2
 	VPXOR        Y5, Y0, Y7
 	VPAND        Y7, Y1, Y7
@@ -22507,7 +22550,7 @@ loop1:
 	VPXOR        Y13, Y3, Y3
 	VPADDQ       Y3, Y10, Y3
 	VPBROADCASTQ roundConstants<>+624(SB), Y10
-	VPADDQ       Y10, Y3, Y3
+	VPADDQ       Y3, Y10, Y3
 	VPADDQ       Y0, Y3, Y0
 	VPXOR        Y1, Y5, Y3
 	VPAND        Y3, Y2, Y3
@@ -22565,7 +22608,7 @@ loop1:
 	VPXOR        Y11, Y6, Y6
 	VPADDQ       Y6, Y8, Y6
 	VPBROADCASTQ roundConstants<>+632(SB), Y8
-	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y8, Y6
 	VPADDQ       Y5, Y6, Y5
 	VPXOR        Y2, Y1, Y6
 	VPAND        Y6, Y0, Y6
@@ -22601,39 +22644,39 @@ loop1:
 	VPADDQ       Y6, Y5, Y6
 	VPADDQ       Y5, Y9, Y5
 	VPBROADCASTB activeLanes+16(FP), Y8
-	VPSLLVQ      (R12)(AX*8), Y8, Y8
-	VMOVDQU      (R11)(AX*8), Y9
+	VPSLLVQ      (R8)(AX*8), Y8, Y8
+	VMOVDQU      (DI)(AX*8), Y9
 	VPADDQ       Y9, Y6, Y6
 	VBLENDVPD    Y8, Y6, Y9, Y6
-	VMOVDQU      Y6, (R11)(AX*8)
-	VMOVDQU      64(R11)(AX*8), Y6
+	VMOVDQU      Y6, (DI)(AX*8)
+	VMOVDQU      64(DI)(AX*8), Y6
 	VPADDQ       Y6, Y3, Y3
 	VBLENDVPD    Y8, Y3, Y6, Y3
-	VMOVDQU      Y3, 64(R11)(AX*8)
-	VMOVDQU      128(R11)(AX*8), Y3
+	VMOVDQU      Y3, 64(DI)(AX*8)
+	VMOVDQU      128(DI)(AX*8), Y3
 	VPADDQ       Y3, Y7, Y6
 	VBLENDVPD    Y8, Y6, Y3, Y3
-	VMOVDQU      Y3, 128(R11)(AX*8)
-	VMOVDQU      192(R11)(AX*8), Y3
+	VMOVDQU      Y3, 128(DI)(AX*8)
+	VMOVDQU      192(DI)(AX*8), Y3
 	VPADDQ       Y3, Y4, Y4
 	VBLENDVPD    Y8, Y4, Y3, Y3
-	VMOVDQU      Y3, 192(R11)(AX*8)
-	VMOVDQU      256(R11)(AX*8), Y3
+	VMOVDQU      Y3, 192(DI)(AX*8)
+	VMOVDQU      256(DI)(AX*8), Y3
 	VPADDQ       Y3, Y5, Y4
 	VBLENDVPD    Y8, Y4, Y3, Y3
-	VMOVDQU      Y3, 256(R11)(AX*8)
-	VMOVDQU      320(R11)(AX*8), Y3
+	VMOVDQU      Y3, 256(DI)(AX*8)
+	VMOVDQU      320(DI)(AX*8), Y3
 	VPADDQ       Y3, Y0, Y0
 	VBLENDVPD    Y8, Y0, Y3, Y0
-	VMOVDQU      Y0, 320(R11)(AX*8)
-	VMOVDQU      384(R11)(AX*8), Y0
+	VMOVDQU      Y0, 320(DI)(AX*8)
+	VMOVDQU      384(DI)(AX*8), Y0
 	VPADDQ       Y0, Y2, Y2
 	VBLENDVPD    Y8, Y2, Y0, Y0
-	VMOVDQU      Y0, 384(R11)(AX*8)
-	VMOVDQU      448(R11)(AX*8), Y0
+	VMOVDQU      Y0, 384(DI)(AX*8)
+	VMOVDQU      448(DI)(AX*8), Y0
 	VPADDQ       Y0, Y1, Y1
 	VBLENDVPD    Y8, Y1, Y0, Y0
-	VMOVDQU      Y0, 448(R11)(AX*8)
+	VMOVDQU      Y0, 448(DI)(AX*8)
 	XORQ         $0x04, AX
 	JNE          loop1
 	VZEROUPPER

@@ -4,6 +4,7 @@ import (
 	"crypto/sha512"
 
 	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 )
 
 // portableBackend loops over the library. It is also the reference for the vector backend's tests.
@@ -20,9 +21,21 @@ func (portableBackend) varTimeDecode(points []Point, valid []bool, encodings [][
 	}
 }
 
+// encode inverts all Z with one exponentiation, by Montgomery's method.
 func (portableBackend) encode(encodings [][32]byte, points []Point) {
+	prefixes := make([]field.Element, len(points)+1) // prefixes[i] is the product of the Z of points[:i]
+	prefixes[0].One()
 	for i := range points {
-		encodings[i] = [32]byte(points[i].Bytes())
+		_, _, z, _ := points[i].ExtendedCoordinates()
+		prefixes[i+1].Multiply(&prefixes[i], z)
+	}
+	inverse := new(field.Element).Invert(&prefixes[len(points)])
+	for i := len(points) - 1; i >= 0; i-- {
+		x, y, z, _ := points[i].ExtendedCoordinates()
+		inverseZ := prefixes[i].Multiply(&prefixes[i], inverse)
+		inverse.Multiply(inverse, z)
+		encodings[i] = [32]byte(y.Multiply(y, inverseZ).Bytes())
+		encodings[i][31] |= byte(x.Multiply(x, inverseZ).IsNegative() << 7)
 	}
 }
 

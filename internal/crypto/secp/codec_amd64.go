@@ -4,46 +4,61 @@ package secp
 
 import "slices"
 
-// powerState holds powers of one base. The exponent of onesK is 2^K − 1.
+// maxStreamCount is the number of independent vectors that one kernel interleaves.
+const maxStreamCount = 2
+
+// powerState holds powers of one or two bases. The exponent of onesK is 2^K − 1.
 type powerState struct {
-	ones2, ones3, ones22, ones44, result, square fieldVector
+	bases, ones2, ones3, ones22, ones44, results, squares [maxStreamCount]fieldVector
 }
 
-// raise returns base to the power whose bits are 223 ones, a zero, 22 ones and then the suffixLength
-// bits of suffix. The exponents of inversion and of the square root both have that form.
-func (s *powerState) raise(base *fieldVector, suffix, suffixLength int) *fieldVector {
-	result := &s.result
-	appendBits := func(count int, factor *fieldVector) fieldVector {
-		squareField1(&s.square, result, count)
-		multiplyField(result, &s.square, factor)
-		return *result
+// raise returns the first streamCount of s.bases to the power whose bits are 223 ones, a zero, 22 ones and
+// then the suffixLength bits of suffix. The exponents of inversion and of the square root both have that form.
+func (s *powerState) raise(streamCount, suffix, suffixLength int) []fieldVector {
+	bases, results, square := &s.bases, &s.results, squareField1
+	if streamCount == 2 {
+		square = squareField2
 	}
-	*result = *base
-	s.ones2 = appendBits(1, base)
-	s.ones3 = appendBits(1, base)
+	appendBits := func(count int, factors *[maxStreamCount]fieldVector) *[maxStreamCount]fieldVector {
+		square(&s.squares[0], &results[0], count)
+		for i := range streamCount {
+			multiplyField(&results[i], &s.squares[i], &factors[i])
+		}
+		return results
+	}
+	*results = *bases
+	s.ones2 = *appendBits(1, bases)
+	s.ones3 = *appendBits(1, bases)
 	appendBits(3, &s.ones3)
 	appendBits(3, &s.ones3)
 	appendBits(2, &s.ones2)
-	s.ones22 = appendBits(11, result)
-	s.ones44 = appendBits(22, result)
-	appendBits(44, result)
-	appendBits(88, result)
+	s.ones22 = *appendBits(11, results)
+	s.ones44 = *appendBits(22, results)
+	appendBits(44, results)
+	appendBits(88, results)
 	appendBits(44, &s.ones44)
 	appendBits(3, &s.ones3)
 	appendBits(1+22, &s.ones22)
 	for bit := suffixLength - 1; bit >= 0; bit-- {
-		if squareField1(result, result, 1); suffix>>bit&1 == 1 {
-			multiplyField(result, result, base)
+		if suffix>>bit&1 == 1 {
+			appendBits(1, bases)
+		} else {
+			square(&results[0], &results[0], 1)
 		}
 	}
-	return result
+	return results[:streamCount]
 }
 
 // invert returns a^(p − 2).
-func (s *powerState) invert(a *fieldVector) *fieldVector { return s.raise(a, 0b0000101101, 10) }
+func (s *powerState) invert(a *fieldVector) *fieldVector {
+	s.bases[0] = *a
+	return &s.raise(1, 0b0000101101, 10)[0]
+}
 
-// computeRoot returns a^((p + 1)/4), which is a square root of a if a has one.
-func (s *powerState) computeRoot(a *fieldVector) *fieldVector { return s.raise(a, 0b00001100, 8) }
+// computeRoots returns each base to the power (p + 1)/4, which is a square root if the base has one.
+func (s *powerState) computeRoots(streamCount int) []fieldVector {
+	return s.raise(streamCount, 0b00001100, 8)
+}
 
 // storeResults converts the first len(points) lanes of w.results to affine points, with one inversion by
 // Montgomery's method. It erases the projective coordinates, which reveal bits of a scalar.
@@ -85,33 +100,44 @@ var bVector = broadcast([32]byte{31: curveB})
 func (vectorBackend) decompress(points []Point, encodings []Compressed) {
 	w := acquireWorkspace()
 	defer w.release()
-	x, negatedRoot, residual := &w.addend[0], &w.addend[1], &w.addend[2]
-	for chunk := range slices.Chunk(encodings, laneCount) {
-		for lane := range chunk {
-			decodeLane(x, lane, (*[32]byte)(chunk[lane][1:]))
+	for chunk := range slices.Chunk(encodings, maxStreamCount*laneCount) {
+		xs := w.results[0][:countVectors(len(chunk))]
+		for i := range chunk {
+			decodeLane(&xs[i/laneCount], i%laneCount, (*[32]byte)(chunk[i][1:]))
 		}
-		squareField1(residual, x, 1)
-		multiplyField(residual, residual, x)
-		addField(residual, residual, &bVector)
-		root := w.power.computeRoot(residual)
-		squareField1(&w.power.square, root, 1)
-		subtractField(residual, residual, &w.power.square)
-		subtractField(negatedRoot, &zeroVector, root)
-		for _, value := range [...]*fieldVector{x, root, negatedRoot, residual} {
-			reduceField(value, value)
+		for stream := range xs {
+			ySquared := &w.power.bases[stream]
+			squareField1(ySquared, &xs[stream], 1)
+			multiplyField(ySquared, ySquared, &xs[stream])
+			addField(ySquared, ySquared, &bVector)
 		}
-		for lane, encoding := range chunk {
-			point, y := &points[lane], root
-			if byte(root[0][lane])&1 != encoding[0]&1 {
-				y = negatedRoot
-			}
-			encodeLane(point.getCoordinate(0), x, lane)
-			encodeLane(point.getCoordinate(1), y, lane)
-			// The comparison rejects an unknown prefix and an x that is not below p.
-			if !isLaneZero(residual, lane) || point.Compress() != encoding {
-				*point = Point{}
-			}
+		roots := w.power.computeRoots(len(xs))
+		for stream := range roots {
+			start, end := stream*laneCount, min((stream+1)*laneCount, len(chunk))
+			w.selectRoots(points[start:end], chunk[start:end], &xs[stream], &w.power.bases[stream], &roots[stream])
 		}
 		points = points[len(chunk):]
+	}
+}
+
+func (w *workspace) selectRoots(points []Point, encodings []Compressed, x, ySquared, root *fieldVector) {
+	negatedRoot, residual := &w.addend[0], &w.addend[1]
+	squareField1(residual, root, 1)
+	subtractField(residual, residual, ySquared)
+	subtractField(negatedRoot, &zeroVector, root)
+	for _, value := range [...]*fieldVector{x, root, negatedRoot, residual} {
+		reduceField(value, value)
+	}
+	for lane, encoding := range encodings {
+		point, y := &points[lane], root
+		if byte(root[0][lane])&1 != encoding[0]&1 {
+			y = negatedRoot
+		}
+		encodeLane(point.getCoordinate(0), x, lane)
+		encodeLane(point.getCoordinate(1), y, lane)
+		// The comparison rejects an unknown prefix and an x that is not below p.
+		if !isLaneZero(residual, lane) || point.Compress() != encoding {
+			*point = Point{}
+		}
 	}
 }

@@ -45,6 +45,11 @@ func multiplyField(result, a, b *fieldVector)
 //go:noescape
 func squareField1(result, a *fieldVector, count int)
 
+// squareField2 is squareField1 for two consecutive vectors.
+//
+//go:noescape
+func squareField2(result, a *fieldVector, count int)
+
 // reduceField sets result to the canonical representative of a.
 //
 //go:noescape

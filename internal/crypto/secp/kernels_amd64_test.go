@@ -90,12 +90,13 @@ func TestKernelsAtLimbBounds(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 1))
 		for range 1000 {
 			points, addends := generateExtremePoints(random), generateExtremePoints(random)
-			var fields [5]fieldVector
+			var fields [7]fieldVector
 			addField(&fields[0], &points[0], &points[1])
 			subtractField(&fields[1], &points[0], &points[1])
 			multiplyField(&fields[2], &points[0], &points[1])
 			squareField1(&fields[3], &points[0], 2)
-			reduceField(&fields[4], &points[0])
+			squareField2(&fields[4], &points[0], 1)
+			reduceField(&fields[6], &points[0])
 			doubled, sum, affineSum := points, points, points
 			doublePoints(&doubled, 2)
 			addPoints(&sum, &addends)
@@ -109,12 +110,12 @@ func TestKernelsAtLimbBounds(t *testing.T) {
 						}
 					}
 				}
-				assertCongruent("field arithmetic", fields[:4], computeSum(p[0], p[1]), new(big.Int).Sub(p[0], p[1]),
-					computeProduct(1, p[0], p[1]), computeProduct(1, p[0], p[0], p[0], p[0]))
+				assertCongruent("field arithmetic", fields[:6], computeSum(p[0], p[1]), new(big.Int).Sub(p[0], p[1]),
+					computeProduct(1, p[0], p[1]), computeProduct(1, p[0], p[0], p[0], p[0]), computeProduct(1, p[0], p[0]), computeProduct(1, p[1], p[1]))
 				assertCongruent("doublePoints", doubled[:], doubleIntegerPoint(doubleIntegerPoint(p))...)
 				assertCongruent("addPoints", sum[:], addIntegerPoints(p, q)...)
 				assertCongruent("addAffinePoints", affineSum[:], addIntegerPoints(p, []*big.Int{q[0], q[1], big.NewInt(1)})...)
-				if reduced := listLaneValues(t, lane, fields[4])[0]; reduced.Cmp(computeSum(p[0])) != 0 {
+				if reduced := listLaneValues(t, lane, fields[6])[0]; reduced.Cmp(computeSum(p[0])) != 0 {
 					t.Fatalf("reduceField of %x is %x, expected %x", p[0], reduced, computeSum(p[0]))
 				}
 			}

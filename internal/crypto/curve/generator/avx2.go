@@ -11,22 +11,20 @@ const (
 	avx2RegisterSize = 8 * avx2LaneCount
 )
 
-// avx2 is AVX2 with FMA. A register holds four lanes, so each body runs twice. Its 16 registers do not
-// hold the operands of one multiplication, and avo cannot spill. So a body is first recorded as a
-// basicBlock, in which no value is ever overwritten, and then gets its registers from allocateRegisters.
+// avx2 is AVX2 with FMA. Each of its 16 registers holds four lanes, so each body runs twice.
 type avx2 struct {
-	*basicBlock
+	emitter
 	firstLane reg.Register // 0 or 4
 	// areFactorsFloats is set in the loop of prepareProducts, which converts its factors beforehand.
 	areFactorsFloats bool
 }
 
-// emitBlock emits body once.
-func (t *avx2) emitBlock(body func()) {
-	t.basicBlock = newBasicBlock()
-	body()
-	allocateRegisters(t.instructions)
-	t.basicBlock = nil
+func newAVX2() *avx2 {
+	return &avx2{firstLane: build.GP64(), emitter: emitter{
+		registers: listRegisters(reg.S256, 16), feature: "AVX2",
+		windowSize: 1, // Any reordering costs more in spills than it gains.
+		opcodes:    map[string]string{"VMOVDQU64": "VMOVDQU", "VPANDQ": "VPAND", "VPORQ": "VPOR", "VPXORQ": "VPXOR"},
+	}}
 }
 
 func (t *avx2) forAllLanes(body func()) {
@@ -48,22 +46,10 @@ func (t *avx2) addressLanes(array operand.Mem, stride int) operand.Mem {
 
 func (t *avx2) storeBytes(source vector, destination operand.Mem) {
 	words := t.emit("VPERMD", source, defineVector(2<<32, 6<<32|4))
-	t.storeWith("VMOVD", t.emit("VPSHUFB", defineVector(0x0c080400), words), destination)
+	t.emitWrite("VMOVD", destination, t.emit("VPSHUFB", defineVector(0x0c080400), words))
 }
 
 func (*avx2) newVariable() vector { return addressVector(frame.allocate(vectorSize), 0) }
-
-func (*avx2) preload(a vector) vector { return a }
-
-func (*avx2) spill(a vector) vector { return a }
-
-func (*avx2) reload(a, _ vector) vector { return a }
-
-func (*avx2) clone(a vector) vector { return a }
-
-func (t *avx2) addBroadcast(a vector, address operand.Mem) vector {
-	return sumVectors(a, t.emit("VPBROADCASTQ", address))
-}
 
 func (t *avx2) rotateRight(a vector, count uint8) vector {
 	return t.emit("VPORQ", shiftVectorRight(a, count), shiftVectorLeft(a, 64-count))

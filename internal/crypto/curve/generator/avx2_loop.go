@@ -42,19 +42,21 @@ func (t *avx2) prepareProducts(s schedule, sums [][]factorPair) func(index int) 
 		}
 	}
 
-	outer, body := t.basicBlock, newBasicBlock()
-	t.basicBlock, t.areFactorsFloats = body, true
-	result := s.sumProducts(pairs...)
-	for i := range result {
-		t.store(result[i].vector, locate(cursor, 0, i))
-	}
-	t.basicBlock, t.areFactorsFloats = outer, false
-	t.instructions = append(t.instructions, instruction{emitCode: func() {
+	var result element
+	t.areFactorsFloats = true
+	emitBody := t.recordBlock(func() {
+		result = s.sumProducts(pairs...)
+		for i := range result {
+			t.store(result[i].vector, locate(cursor, 0, i))
+		}
+	})
+	t.areFactorsFloats = false
+	t.appendWrite(&instruction{emitCode: func() {
 		count := build.GP64()
 		build.LEAQ(records, cursor.Base)
 		build.MOVQ(operand.U32(len(sums)), count)
 		repeatCount(count, func() {
-			allocateRegisters(body.instructions)
+			emitBody()
 			build.ADDQ(operand.U32(recordSize), cursor.Base)
 		})
 	}})

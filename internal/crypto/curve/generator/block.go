@@ -2,23 +2,25 @@ package main
 
 import (
 	"maps"
+	"slices"
+	"strings"
 
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
 )
 
-// value is the result of an instruction of a basicBlock, or what an address holds between two stores.
+// value is the result of an instruction of a basicBlock, or what memory or a variable holds between two writes.
 type value struct {
 	uses     []int      // the indexes of the remaining instructions that read it, in ascending order
-	register operand.Op // nil unless it is in a register
-	address  operand.Op // nil unless it is in memory
+	register operand.Op // nil unless it is in a register of the allocator
+	address  operand.Op // nil unless it is in memory or in a variable
 	hasSlot  bool       // whether address is a spill slot
 }
 
-// Asm implements operand.Op. allocateRegisters replaces every value, so it is never printed.
+// Asm implements operand.Op. The allocator replaces every value, so it is never printed.
 func (*value) Asm() string { panic("a value has no assembly form") }
 
-// instruction computes result. If that is nil, it stores its source at destination.
+// instruction computes result. If that is nil, it writes to destination or calls emitCode.
 type instruction struct {
 	opcode      string
 	sources     []operand.Op
@@ -31,55 +33,66 @@ type instruction struct {
 // expression identifies the result of an instruction.
 type expression struct {
 	opcode  string
-	sources [3]operand.Op
+	sources [4]operand.Op
 }
 
-// basicBlock records AVX2 instructions, and each distinct expression only once.
+// basicBlock records vector instructions, and each distinct expression only once. No instruction
+// overwrites a value: one that accumulates has the accumulator as its last source.
 type basicBlock struct {
-	instructions []instruction
+	instructions []*instruction
 	results      map[expression]*value
-	contents     map[operand.Mem]*value
+	contents     map[operand.Op]*value
 }
 
 func newBasicBlock() *basicBlock {
-	return &basicBlock{results: map[expression]*value{}, contents: map[operand.Mem]*value{}}
+	return &basicBlock{results: map[expression]*value{}, contents: map[operand.Op]*value{}}
 }
 
-// partialLoads lists the instructions whose operand is memory that holds less than a register.
-var partialLoads = map[string]bool{"VPBROADCASTB": true, "VPBROADCASTQ": true, "VPMOVSXBD": true, "VPMOVSXBQ": true}
+// partialLoads lists the instructions whose operand is memory that holds less than a register, and
+// that no kernel writes.
+var partialLoads = strings.Fields("VPBROADCASTB VPBROADCASTQ VPMOVSXBD VPMOVSXBQ")
 
-// resolveSource returns the value that source holds if it is memory, and otherwise source.
-func (b *basicBlock) resolveSource(source operand.Op) operand.Op {
-	address, isMemory := source.(operand.Mem)
-	if !isMemory {
-		return source
+// resolveSources replaces memory and variables with the values that they hold.
+func (b *basicBlock) resolveSources(sources []operand.Op) []operand.Op {
+	for i, source := range sources {
+		if operand.IsMem(source) || operand.IsZMM(source) {
+			if b.contents[source] == nil {
+				b.contents[source] = &value{address: source}
+			}
+			sources[i] = b.contents[source]
+		}
 	}
-	if b.contents[address] == nil {
-		b.contents[address] = &value{address: address}
-	}
-	return b.contents[address]
+	return sources
 }
 
 func (b *basicBlock) emit(opcode string, sources ...operand.Op) vector {
-	key := expression{opcode: opcode}
-	for i, source := range sources {
-		if key.sources[i] = source; !partialLoads[opcode] {
-			key.sources[i] = b.resolveSource(source)
-		}
+	if !slices.Contains(partialLoads, opcode) {
+		sources = b.resolveSources(sources)
 	}
-	if b.results[key] == nil {
+	key := expression{opcode: opcode}
+	if copy(key.sources[:], sources); b.results[key] == nil {
 		b.results[key] = new(value)
-		b.instructions = append(b.instructions, instruction{opcode: opcode, sources: key.sources[:len(sources)], result: b.results[key]})
+		b.instructions = append(b.instructions, &instruction{opcode: opcode, sources: sources, result: b.results[key]})
 	}
 	return b.results[key]
 }
 
-func (b *basicBlock) store(source, destination vector) { b.storeWith("VMOVDQU", source, destination) }
+func (b *basicBlock) store(source, destination vector) { b.emitWrite("VMOVDQU64", destination, source) }
 
-// storeWith forgets the contents of all memory but the constants, because destination may alias it.
-func (b *basicBlock) storeWith(opcode string, source, destination vector) {
-	b.instructions = append(b.instructions, instruction{opcode: opcode, sources: []operand.Op{b.resolveSource(source)}, destination: destination})
-	maps.DeleteFunc(b.contents, func(address operand.Mem, _ *value) bool { return address.Base != reg.StaticBase })
+func (b *basicBlock) emitWrite(opcode string, destination operand.Op, sources ...operand.Op) {
+	b.appendWrite(&instruction{opcode: opcode, sources: b.resolveSources(sources), destination: destination})
+}
+
+// appendWrite forgets all contents but those of the constants, because pointers may alias.
+func (b *basicBlock) appendWrite(in *instruction) {
+	b.instructions = append(b.instructions, in)
+	maps.DeleteFunc(b.contents, func(address operand.Op, _ *value) bool { return isMutable(address) })
+}
+
+// isMutable reports whether location is a register, or memory other than a constant.
+func isMutable(location operand.Op) bool {
+	address, isMemory := location.(operand.Mem)
+	return isMemory && address.Base != reg.StaticBase || operand.IsRegister(location)
 }
 
 // listValues returns the sources that are values.

@@ -25,7 +25,6 @@ func (edwardsField) getCarriedBound() uint64 { return maxCarriedLimb }
 
 // carry moves the excess of all limbs up by one limb at once.
 func (edwardsField) carry(a element) element {
-	a = a.load()
 	return newElement(func(i int) limb {
 		excess, rest := a[(i+limbCount-1)%limbCount].shiftRight(edwardsLimbBits), a[i].truncate(edwardsLimbBits)
 		if i > 0 {

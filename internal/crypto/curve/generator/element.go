@@ -80,26 +80,22 @@ func (a element) applyOffsets() element {
 	return newElement(func(i int) limb { return a[i].applyOffset() })
 }
 
-// load prepares a for instructions that read each limb several times.
-func (a element) load() element { return a.applyOffsets().moveVectors(target.preload) }
-
-// spill frees the registers of a.
-func spill(a element) element { return a.moveVectors(target.spill) }
-
-// spillFrom assigns source to the memory of a, and returns it as spill would.
-func (a element) spillFrom(source element) element {
-	source = source.applyOffsets()
-	a.assign(source)
-	return newElement(func(i int) limb {
-		return limb{vector: target.reload(source[i].vector, a[i].vector), bound: source[i].bound}
-	})
-}
-
 // assign copies source to the variables or memory of a, and checks that it is within a's bounds.
 func (a element) assign(source element) {
 	for i := range source {
 		requireBound(source[i].bound, a[i].bound)
 		target.store(source[i].applyOffset().vector, a[i].vector)
+	}
+}
+
+// assignAll computes all sources before it assigns any, because no read is moved before a write.
+func assignAll(destinations []element, compute func(index int) element) {
+	sources := make([]element, len(destinations))
+	for index := range sources {
+		sources[index] = compute(index)
+	}
+	for index, destination := range destinations {
+		destination.assign(sources[index])
 	}
 }
 
@@ -143,7 +139,7 @@ func scale(a element, factor uint64) element {
 // blend takes the lanes that are set in mask from ifSet, and the others from ifClear.
 func blend(mask laneMask, ifSet, ifClear element) element {
 	return newElement(func(i int) limb {
-		merged := target.merge(mask, ifSet[i].applyOffset().vector, target.clone(ifClear[i].applyOffset().vector))
+		merged := target.merge(mask, ifSet[i].applyOffset().vector, ifClear[i].applyOffset().vector)
 		return limb{vector: merged, bound: max(ifSet[i].bound, ifClear[i].bound)}
 	})
 }

@@ -9,8 +9,9 @@ import (
 func generateFieldKernels() {
 	generateBinaryKernel("addField", add)
 	generateBinaryKernel("subtractField", subtract)
-	generateBinaryKernel("multiplyField", forLatency.multiply)
+	generateBinaryKernel("multiplyField", forThroughput.multiply)
 	generateSquareKernel(1, forLatency)
+	generateSquareKernel(2, forThroughput)
 	generateLoopFreeKernel("reduceField", "result, a "+elementType, func() {
 		addressElement(loadPointer("result"), 0).assign(activeField.reduce(addressElement(loadPointer("a"), 0)))
 	})
@@ -50,9 +51,7 @@ func generateSquareKernel(streamCount int, s schedule) {
 	generateKernel(fmt.Sprint("squareField", streamCount), "result, a "+elementType+", count int", func() {
 		streams, destination := loadStreams(loadPointer("a"), streamCount, activeField.getCarriedBound()), loadPointer("result")
 		repeatForAllLanes(func() {
-			for _, stream := range streams {
-				stream.assign(carry(s.square(stream)))
-			}
+			assignAll(streams, func(i int) element { return carry(s.square(streams[i])) })
 		})
 		target.forAllLanes(func() {
 			for i, stream := range streams {

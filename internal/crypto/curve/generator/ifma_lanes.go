@@ -12,32 +12,30 @@ func newConstantMask(bits uint16) laneMask {
 	return mask
 }
 
-func (ifma) loadMask(parameter string) laneMask {
+func (*ifma) loadMask(parameter string) laneMask {
 	mask := build.K()
 	build.KMOVW(build.Load(build.Param(parameter), build.GP32()), mask)
 	return mask
 }
 
-func (ifma) testSigns(a vector) laneMask {
+func (t *ifma) testSigns(a vector) laneMask {
 	mask := build.K()
-	build.VPMOVQ2M(a, mask)
+	t.emitWrite("VPMOVQ2M", mask, a)
 	return mask
 }
 
-func (ifma) compareEqual(a vector, value uint64) laneMask {
+func (t *ifma) compareEqual(a vector, value uint64) laneMask {
 	mask := build.K()
-	build.VPCMPEQQ(defineVector(value), a, mask)
+	t.emitWrite("VPCMPEQQ", mask, defineVector(value), a)
 	return mask
 }
 
-func (t ifma) merge(mask laneMask, ifSet, ifClear vector) vector {
-	result := t.preload(ifClear)
-	build.VMOVDQU64(t.preload(ifSet), mask, result)
-	return result
+func (t *ifma) merge(mask laneMask, ifSet, ifClear vector) vector {
+	return t.emit("VPBLENDMQ", ifSet, ifClear, mask)
 }
 
 // newGatherer merges one masked load for each group, in place of a gather instruction.
-func (t ifma) newGatherer(groupSize int, locate func(lane int) operand.Mem) func(offset int) vector {
+func (t *ifma) newGatherer(groupSize int, locate func(lane int) operand.Mem) func(offset int) vector {
 	first := locate(0)
 	var sources []operand.Mem
 	var masks []laneMask
@@ -45,43 +43,37 @@ func (t ifma) newGatherer(groupSize int, locate func(lane int) operand.Mem) func
 		sources, masks = append(sources, locate(lane)), append(masks, newConstantMask((1<<groupSize-1)<<lane))
 	}
 	return func(offset int) vector {
-		result := t.clone(first.Offset(offset))
+		var result vector = first.Offset(offset)
 		for i, source := range sources {
-			build.VMOVDQU64(source.Offset(offset), masks[i], result)
+			result = t.emit("VMOVDQU64", source.Offset(offset), masks[i], result)
 		}
 		return result
 	}
 }
 
-func (t ifma) newLaneSelector(indexes vector, mask laneMask) func(row operand.Mem, fallback uint64) vector {
+func (t *ifma) newLaneSelector(indexes vector, mask laneMask) func(row operand.Mem, fallback uint64) vector {
 	return func(row operand.Mem, fallback uint64) vector {
-		result := t.emit("VPBROADCASTQ", defineVector(fallback))
-		build.VPERMQ(t.preload(row), indexes, mask, result)
-		return result
+		return t.emit("VPERMQ", row, indexes, mask, defineVector(fallback))
 	}
 }
 
 // newTableSelector permutes the 32 lower halves and the 32 upper halves, which take two registers each.
-func (t ifma) newTableSelector(table, digits operand.Mem, _ int) func(row int) vector {
-	indexes, _ := complementNegative(t.emit("VPSHUFD", operand.U8(duplicateEvenWords), t.emit("VPMOVSXBQ", digits)))
+func (t *ifma) newTableSelector(table, digits operand.Mem, _ int) func(row int) vector {
 	isUpperHalf := newConstantMask(0xaaaa)
-	selectHalves := func(halves operand.Mem) vector {
-		result := t.clone(halves)
-		build.VPERMT2D(halves.Offset(vectorSize), indexes, result)
-		return result
+	selectHalves := func(offset int) vector {
+		indexes, _ := complementNegative(t.emit("VPSHUFD", operand.U8(duplicateEvenWords), t.emit("VPMOVSXBQ", digits)))
+		return t.emit("VPERMT2D", table.Offset(offset+vectorSize), indexes, table.Offset(offset))
 	}
 	return func(row int) vector {
-		result := selectHalves(table.Offset(row * tableRowSize))
-		build.VMOVDQU32(selectHalves(table.Offset(row*tableRowSize+tableRowSize/2)), isUpperHalf, result)
-		return result
+		return t.emit("VPBLENDMD", selectHalves(row*tableRowSize+tableRowSize/2), selectHalves(row*tableRowSize), isUpperHalf)
 	}
 }
 
 // loadTransposed exchanges rows and lanes one bit of the index at a time.
-func (t ifma) loadTransposed(locate func(lane int) operand.Mem) []vector {
+func (t *ifma) loadTransposed(locate func(lane int) operand.Mem) []vector {
 	rows := make([]vector, laneCount)
 	for lane := range rows {
-		rows[lane] = t.clone(locate(lane))
+		rows[lane] = locate(lane)
 	}
 	for distance := 1; distance < laneCount; distance *= 2 {
 		var lowIndexes, highIndexes [laneCount]uint64
@@ -94,9 +86,8 @@ func (t ifma) loadTransposed(locate func(lane int) operand.Mem) []vector {
 		}
 		for row := range rows {
 			if row&distance == 0 {
-				low, high := t.clone(defineVector(lowIndexes[:]...)), t.clone(defineVector(highIndexes[:]...))
-				build.VPERMI2Q(rows[row+distance], rows[row], low)
-				build.VPERMI2Q(rows[row+distance], rows[row], high)
+				low := t.emit("VPERMI2Q", rows[row+distance], rows[row], defineVector(lowIndexes[:]...))
+				high := t.emit("VPERMI2Q", rows[row+distance], rows[row], defineVector(highIndexes[:]...))
 				rows[row], rows[row+distance] = low, high
 			}
 		}

@@ -45,10 +45,8 @@ func (koblitzField) getCarriedBound() uint64 { return maxFactorLimb }
 // carry propagates from limb to limb, because the radix leaves no spare bit in a factor. The result is
 // below 2p: its last limb is at most 2^48 + 2^12.
 func (koblitzField) carry(a element) element {
-	top := a[topLimb].applyOffset()
-	top.vector, a[0].vector = target.preload(top.vector), target.clone(a[0].vector)
-	a[0] = target.multiplyAdd(a[0], top.shiftRight(topLimbBits), koblitzOffset)
-	a[topLimb] = top.truncate(topLimbBits)
+	a[0] = target.multiplyAdd(a[0], a[topLimb].shiftRight(topLimbBits), koblitzOffset)
+	a[topLimb] = a[topLimb].truncate(topLimbBits)
 	return propagateCarries(a)
 }
 

@@ -41,7 +41,6 @@ func main() {
 	} else {
 		activeField = edwardsField{}
 		generateFieldKernels()
-		generateSquareKernel(2, forThroughput)
 		generateWideKernels()
 		generateNarrowKernels()
 		generateDigitKernel()
@@ -63,9 +62,9 @@ func generateKernel(name, parameters string, emitBody func()) {
 	build.CMPB(operand.NewDataAddr(operand.Symbol{Name: activeBackendSymbol}, 0), operand.U8(ifmaBackend))
 	build.JNE(operand.LabelRef("avx2"))
 	loopCount = 0
-	emitVariant(ifma{})
+	emitVariant(newIFMA())
 	build.Label("avx2")
-	emitVariant(&avx2{firstLane: build.GP64()})
+	emitVariant(newAVX2())
 }
 
 func loadPointer(parameter string) operand.Mem {

@@ -69,10 +69,7 @@ const (
 // sumProducts folds once for all pairs. It does not carry, so that a sum of its results needs only one carry.
 func (s schedule) sumProducts(pairs ...factorPair) element {
 	for i, pair := range pairs {
-		left := pair[0].load()
-		if pairs[i] = (factorPair{left, left}); pair[0] != pair[1] {
-			pairs[i][1] = pair[1].load()
-		}
+		pairs[i] = factorPair{pair[0].applyOffsets(), pair[1].applyOffsets()}
 	}
 	p := target.expandProducts(pairs, s)
 	return subtractConstant(activeField.fold(p), &p.excess)

@@ -56,7 +56,7 @@ func combineLanes(a element, terms ...laneTerm) element {
 		positiveBound = max(positiveBound, multiplyBounds(positive, a.getBound()))
 		negativeBound = max(negativeBound, multiplyBounds(negative, a.getBound()))
 	}
-	a, bias := a.load(), computeBias(negativeBound)
+	a, bias := a.applyOffsets(), computeBias(negativeBound)
 	return carry(newBoundedElement(addBounds(positiveBound, bias[limbCount-1]), func(i int) vector {
 		var values []vector
 		for index, term := range terms {
@@ -91,12 +91,12 @@ func generateNarrowDouble(streamCount int, s schedule) {
 				squares[i] = s.square(combineLanes(p,
 					laneTerm{[4]uint8{1, 0, 2, 1}, unscaled}, laneTerm{unpermuted, [4]int64{1, 0, 0, 0}}))
 			}
-			for i, p := range streams { // E = H − (X + Y)², G = X² − Y², F = G + 2Z², H = X² + Y²
-				p.assign(multiplyEFGH(s, combineLanes(squares[i],
+			assignAll(streams, func(i int) element { // E = H − (X + Y)², G = X² − Y², F = G + 2Z², H = X² + Y²
+				return multiplyEFGH(s, combineLanes(squares[i],
 					laneTerm{unpermuted, [4]int64{-1, 0, 2, 0}},
 					laneTerm{[4]uint8{1, 1, 1, 1}, unscaled},
-					laneTerm{[4]uint8{3, 3, 3, 3}, [4]int64{1, -1, -1, 1}})))
-			}
+					laneTerm{[4]uint8{3, 3, 3, 3}, [4]int64{1, -1, -1, 1}}))
+			})
 		})
 		target.forAllLanes(func() {
 			for i, p := range streams {

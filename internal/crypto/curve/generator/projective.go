@@ -45,15 +45,15 @@ func generateProjectiveDouble() {
 func doubleProjectivePoint(p projectivePoint) {
 	const s = forThroughput
 	zz, yy := s.square(p.z), s.square(p.y)
-	b := spill(carry(scale(zz, threeB)))
+	b := carry(scale(zz, threeB))
 	yz := s.multiply(p.y, p.z)
-	yy = spill(carry(yy))
+	yy = carry(yy)
 	xy := s.multiply(p.x, p.y)
-	yz = spill(carry(scale(yz, 8)))
+	yz = carry(scale(yz, 8))
 	tripleB := scale(b, 3)
-	sum, difference := spill(carry(add(yy, tripleB))), spill(carry(subtract(yy, tripleB)))
+	sum, difference := carry(add(yy, tripleB)), carry(subtract(yy, tripleB))
 	bb := scale(s.square(b), 12)
-	xy = spill(carry(scale(xy, 2)))
+	xy = carry(scale(xy, 2))
 	z := s.multiply(yy, yz)
 	y := subtract(s.square(sum), bb)
 	p.z.assign(carry(z))
@@ -75,32 +75,32 @@ func generateProjectiveAdd(name string, isAffine bool) {
 func addProjectivePoints(p, q projectivePoint, isAffine bool) {
 	const s = forThroughput
 	// Each carry is emitted well before its result is needed, so that its chain overlaps with a product.
-	prepareFactor := func(a element) element { return spill(carry(a)) }
-	xPlusY1, xPlusY2 := prepareFactor(add(p.x, p.y)), prepareFactor(add(q.x, q.y))
+	xPlusY1, xPlusY2 := carry(add(p.x, p.y)), carry(add(q.x, q.y))
 	pairs := []factorPair{{p.x, q.x}, {p.y, q.y}, {xPlusY1, xPlusY2}}
 	if isAffine {
 		pairs = append(pairs, factorPair{p.z, q.x}, factorPair{p.z, q.y})
 	} else {
-		pairs = append(pairs, factorPair{prepareFactor(add(p.x, p.z)), prepareFactor(add(q.x, q.z))},
-			factorPair{prepareFactor(add(p.y, p.z)), prepareFactor(add(q.y, q.z))}, factorPair{p.z, q.z})
+		pairs = append(pairs, factorPair{carry(add(p.x, p.z)), carry(add(q.x, q.z))},
+			factorPair{carry(add(p.y, p.z)), carry(add(q.y, q.z))}, factorPair{p.z, q.z})
 	}
 	getProduct := s.prepareEach(1, pairs)
-	xx, yy, zz := spill(getProduct(0)), spill(getProduct(1)), p.z
-	var xz, yz element
+	xx, yy, zz := getProduct(0), getProduct(1), p.z
+	if !isAffine {
+		zz = getProduct(5)
+	}
+	xz := getProduct(3)
+	tripleXX, scaledZZ := carry(scale(xx, 3)), scale(zz, threeB)
+	sum, difference := carry(add(yy, scaledZZ)), carry(subtract(yy, scaledZZ))
+	yz := getProduct(4)
 	if isAffine {
-		xz, yz = add(getProduct(3), p.x), add(getProduct(4), p.y)
+		xz, yz = add(xz, p.x), add(yz, p.y)
 	} else {
-		zz = spill(getProduct(5))
-		xz, yz = subtract(getProduct(3), add(xx, zz)), subtract(getProduct(4), add(yy, zz))
+		xz, yz = subtract(xz, add(xx, zz)), subtract(yz, add(yy, zz))
 	}
 	xz = scale(xz, threeB)
-	xz, negatedXZ := prepareFactor(xz), prepareFactor(negate(xz))
-	tripleXX := prepareFactor(scale(xx, 3))
-	zz = scale(zz, threeB)
-	sum, difference := prepareFactor(add(yy, zz)), prepareFactor(subtract(yy, zz))
-	xy := subtract(getProduct(2), add(xx, yy))
-	yz = prepareFactor(yz)
-	xy = prepareFactor(xy)
+	xz, negatedXZ := carry(xz), carry(negate(xz))
+	yz = carry(yz)
+	xy := carry(subtract(getProduct(2), add(xx, yy)))
 	getSum := s.prepareEach(2, []factorPair{{tripleXX, xz}, {sum, difference}, {yz, negatedXZ}, {xy, difference}, {yz, sum}, {tripleXX, xy}})
 	assignProducts(getSum, p.y, p.x, p.z)
 }

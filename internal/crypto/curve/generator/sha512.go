@@ -33,9 +33,16 @@ func emitSigma(x vector, first, second uint8, moveRight func(vector, uint8) vect
 }
 
 func loadMessageWords() (words []vector) {
-	blocks := addressVector(loadPointer("blocks"), 0)
+	pointers := addressVector(loadPointer("blocks"), 0)
+	var blocks [laneCount]operand.Mem
 	for _, offset := range []int{0, vectorSize} {
-		for _, word := range target.loadTransposed(func(lane int) operand.Mem { return loadIndirect(blocks.Offset(8 * lane)).Offset(offset) }) {
+		locate := func(lane int) operand.Mem {
+			if offset == 0 {
+				blocks[lane] = loadIndirect(pointers.Offset(8 * lane))
+			}
+			return blocks[lane].Offset(offset)
+		}
+		for _, word := range target.loadTransposed(locate) {
 			words = append(words, target.emit("VPSHUFB", defineVector(0x0001020304050607, 0x08090a0b0c0d0e0f), word))
 		}
 	}
@@ -49,7 +56,7 @@ func generateSHA512Kernel() {
 		w, state := loadMessageWords(), loadPointer("state")
 		var v [8]vector
 		for i := range v {
-			v[i] = target.preload(addressVector(state, i))
+			v[i] = addressVector(state, i)
 		}
 		for t := range roundCount {
 			if t >= len(w) {
@@ -57,10 +64,10 @@ func generateSHA512Kernel() {
 				w = append(w, sumVectors(partialSum, emitSigma(w[t-2], 19, 61, shiftVectorRight, 6)))
 			}
 			a, b, c, d, e, f, g, h := v[0], v[1], v[2], v[3], v[4], v[5], v[6], v[7]
-			t1 := sumVectors(target.addBroadcast(w[t], roundConstants.Offset(8*t)), h)
-			t1 = sumVectors(t1, target.chooseBits(target.clone(e), f, g))
+			t1 := sumVectors(target.emit("VPBROADCASTQ", roundConstants.Offset(8*t)), w[t], h)
+			t1 = sumVectors(t1, target.chooseBits(e, f, g))
 			t1 = sumVectors(t1, emitSigma(e, 14, 18, target.rotateRight, 41))
-			t2 := sumVectors(emitSigma(a, 28, 34, target.rotateRight, 39), target.computeMajority(target.clone(a), b, c))
+			t2 := sumVectors(emitSigma(a, 28, 34, target.rotateRight, 39), target.computeMajority(a, b, c))
 			v = [8]vector{sumVectors(t1, t2), a, b, c, sumVectors(d, t1), e, f, g}
 		}
 		activeLanes := target.loadMask("activeLanes")

@@ -34,13 +34,6 @@ type dataMovement interface {
 	// storeBytes writes the lowest byte of each lane.
 	storeBytes(source vector, destination operand.Mem)
 	newVariable() vector
-	// preload and spill return a in a register and on the stack, unless the target places values itself.
-	preload(a vector) vector
-	spill(a vector) vector
-	// reload returns either a or the memory to which it has been stored.
-	reload(a, memory vector) vector
-	// clone returns a vector that an operation may overwrite without changing a.
-	clone(a vector) vector
 }
 
 type limbArithmetic interface {
@@ -48,7 +41,7 @@ type limbArithmetic interface {
 	multiplyByConstant(a limb, factor uint64) vector
 	// scaleLanes multiplies lane i by factors[i mod 4], which is from −2 to 2.
 	scaleLanes(a vector, factors [4]int64) vector
-	// multiplyAdd returns sum + a·factor, for a product below 2^52. It may overwrite sum.
+	// multiplyAdd returns sum + a·factor, for a product below 2^52.
 	multiplyAdd(sum, a limb, factor uint64) limb
 	// multiplyAddWide adds (a − 2^52·rest)·factor to low + 2^52·high.
 	multiplyAddWide(low, high *limb, a limb, factor uint64) (rest limb)
@@ -57,8 +50,6 @@ type limbArithmetic interface {
 	// prepareProducts returns a function that gives s.sumProducts(sums[index]...), once for each index.
 	// The factors must not change until then.
 	prepareProducts(s schedule, sums [][]factorPair) func(index int) element
-	// addBroadcast adds the 64-bit word at address to each lane.
-	addBroadcast(a vector, address operand.Mem) vector
 }
 
 type laneSelection interface {
@@ -66,8 +57,7 @@ type laneSelection interface {
 	loadMask(parameter string) laneMask
 	testSigns(a vector) laneMask
 	compareEqual(a vector, value uint64) laneMask
-	// merge takes the lanes of mask from ifSet, and the others from ifClear, which it may overwrite.
-	// It reads all lanes of both.
+	// merge takes the lanes of mask from ifSet, and the others from ifClear. It reads all lanes of both.
 	merge(mask laneMask, ifSet, ifClear vector) vector
 	// newGatherer returns a function that takes each group of groupSize lanes from the same lanes of
 	// another vector in memory, at offset from the result of locate for the group's first lane.
@@ -83,7 +73,6 @@ type laneSelection interface {
 	loadTransposed(locate func(lane int) operand.Mem) []vector
 }
 
-// The methods of bitLogic with three operands may overwrite the first.
 type bitLogic interface {
 	rotateRight(a vector, count uint8) vector
 	computeParity(a, b, c vector) vector

@@ -33,7 +33,7 @@ func addressWideAddend(base operand.Mem) wideAddend {
 }
 
 func assignProduct(destination, a, b element) {
-	destination.assign(carry(forLatency.multiply(a, b)))
+	destination.assign(carry(forThroughput.multiply(a, b)))
 }
 
 func assignProducts(getProduct func(index int) element, destinations ...element) {
@@ -48,16 +48,18 @@ func generateWideDouble() {
 	generateKernel("doubleWide", "point "+pointType+", count int", func() {
 		p, lastH := addressWidePoint(loadPointer("point")), addressElement(frame.allocate(elementSize), 0)
 		repeatForAllLanes(func() {
-			xPlusY := spill(carry(add(p.x, p.y)))
+			xPlusY := carry(add(p.x, p.y))
 			getSquare := forThroughput.prepareEach(1, []factorPair{{p.x, p.x}, {p.y, p.y}, {xPlusY, xPlusY}, {p.z, p.z}})
 			a, b := getSquare(0), getSquare(1)
-			sum, difference := spill(add(a, b)), subtract(a, b)
+			sum, difference := add(a, b), subtract(a, b)
 			sumSquared, zz := getSquare(2), getSquare(3)
-			g := spill(carry(difference))
-			h := lastH.spillFrom(carry(sum))
-			e := p.t.spillFrom(carry(subtract(sum, sumSquared)))
-			f := spill(carry(add(add(zz, zz), difference)))
-			assignProducts(forLatency.prepareEach(1, []factorPair{{g, h}, {e, f}, {f, g}}), p.y, p.x, p.z)
+			g := carry(difference)
+			h := carry(sum)
+			e := carry(subtract(sum, sumSquared))
+			f := carry(add(add(zz, zz), difference))
+			assignProducts(forThroughput.prepareEach(1, []factorPair{{g, h}, {e, f}, {f, g}}), p.y, p.x, p.z)
+			p.t.assign(e)
+			lastH.assign(h)
 		})
 		target.forAllLanes(func() { assignProduct(p.t, p.t, lastH) })
 	})
@@ -70,22 +72,22 @@ func generateWideAdd(name string, isAffine bool) {
 }
 
 func addWidePoints(p widePoint, q wideAddend, isAffine bool) {
-	pairs := []factorPair{{p.t, q.t2d}, {spill(carry(subtract(p.y, p.x))), q.yMinusX}, {spill(carry(add(p.y, p.x))), q.yPlusX}}
+	pairs := []factorPair{{p.t, q.t2d}, {carry(subtract(p.y, p.x)), q.yMinusX}, {carry(add(p.y, p.x)), q.yPlusX}}
 	if !isAffine {
 		pairs = append(pairs, factorPair{p.z, q.z2})
 	}
-	getProduct := forLatency.prepareEach(1, pairs)
+	getProduct := forThroughput.prepareEach(1, pairs)
 	c := getProduct(0)
 	a, b := getProduct(1), getProduct(2)
-	e, h := spill(carry(subtract(b, a))), spill(carry(add(b, a)))
+	e, h := carry(subtract(b, a)), carry(add(b, a))
 	var d element
 	if isAffine {
 		d = add(p.z, p.z)
 	} else {
 		d = getProduct(3)
 	}
-	f, g := spill(carry(subtract(d, c))), spill(carry(add(d, c)))
-	assignProducts(forLatency.prepareEach(1, []factorPair{{e, h}, {e, f}, {g, h}, {f, g}}), p.t, p.x, p.y, p.z)
+	f, g := carry(subtract(d, c)), carry(add(d, c))
+	assignProducts(forThroughput.prepareEach(1, []factorPair{{e, h}, {e, f}, {g, h}, {f, g}}), p.t, p.x, p.y, p.z)
 }
 
 // applySigns negates a table entry in the lanes of isNegative. Table entries are results of carry

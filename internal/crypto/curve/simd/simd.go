@@ -16,7 +16,7 @@ const (
 
 // Active is the backend in use. Only tests change it, while no other goroutine computes.
 //
-// GODEBUG=cpu.avx512ifma=off rules out IFMA. GODEBUG=cpu.avx2=off and the purego build tag select Portable.
+// GODEBUG=cpu.avx512f=off rules out IFMA. GODEBUG=cpu.avx2=off and the purego build tag select Portable.
 var Active = DetectFastest()
 
 // String returns the name that logs and reports use.
