@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
+	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 // This file has rule.ReplaceableBytes: neither an outage nor bytes that the caller can replace use up a
@@ -48,16 +49,17 @@ func (l *Ledger) checkReplaceableBytes(s *resolvedRequest, request *logformat.Re
 		return answer{problem: api.NewProblem(api.ProblemInvalidRequest, "%s; send fresh bytes with the same request ID", reason.Message)}
 	}
 	w := s.wallet
-	var transfer chain.Transfer
+	var refusal *policy.Refusal
 	var limits chain.Limits
 	if s.withdrawal == nil {
-		transfer, limits = w.MakeTransfer(&request.Intent), w.Policy.GetChainLimits(now)
+		refusal, limits = l.checkTransaction(s.makeCandidate(request), now).refusal, w.Policy.GetChainLimits(now)
 	} else {
-		transfer, limits = chain.NewWithdrawalTransfer(w.Address, s.withdrawal), l.getWithdrawalLimits(s.withdrawal, now)
+		limits = l.getWithdrawalLimits(s.withdrawal, now)
+		refusal = l.checkTransfer(s.makeCandidate(request), s.makeTransfer(request), limits).refusal
 	}
 	isPermanent := l.isLate(request, now)
-	if refusal := l.checkTransfer(s.makeCandidate(request), transfer, limits).refusal; refusal != nil {
-		reason = refusal.Describe(w.Chain, request.Transaction, transfer)
+	if refusal != nil {
+		reason = refusal.Describe(w.Chain, request.Transaction, s.makeTransfer(request))
 		isPermanent = isPermanent || reason.Code == api.ReasonTransactionInvalid || reason.Code == api.ReasonTransactionMismatch
 	} else if isPermanent {
 		reason = &api.Reason{Code: api.ReasonTransactionInvalid, Message: fmt.Sprintf("%s %d has passed", api.ValidUntilParameter, request.ValidUntil)}
@@ -70,6 +72,13 @@ func (l *Ledger) checkReplaceableBytes(s *resolvedRequest, request *logformat.Re
 		MaxFeeLamports: limits.MaxFeeLamports, MaxFeeWei: limits.MaxFeeWei, MaxAuthorizationSeconds: uint32(limits.MaxValidity / time.Second),
 	}
 	return answer{problem: problem, isPermanent: isPermanent}
+}
+
+func (s *resolvedRequest) makeTransfer(request *logformat.Request) chain.Transfer {
+	if s.withdrawal != nil {
+		return chain.NewWithdrawalTransfer(s.wallet.Address, s.withdrawal)
+	}
+	return s.wallet.MakeTransfer(&request.Intent)
 }
 
 // explainEarlierRejection is checkNotRejected with the reason and the limits, if the bytes of request are still
