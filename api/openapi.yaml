@@ -846,6 +846,15 @@ components:
         failing_tasks: {type: array, items: {type: string}, description: Periodic tasks whose latest run failed.}
         damaged_shards: {type: array, items: {type: integer}, description: Shards whose replica has damaged data that is not repaired yet.}
         damaged_archive_count: {type: integer, description: Archive files that failed their latest check.}
+        missing_history:
+          type: object
+          description: The history segments that the node has yet to copy from other nodes. Absent if there are none.
+          required: [segments, bytes]
+          properties:
+            segments: {type: integer}
+            bytes: {type: integer, format: int64, description: Their size before compression.}
+            seconds_left: {type: integer, format: int64, description: Absent until the copy has made progress.}
+        sibling_missing_history: {type: boolean, description: Another node of the operator may still need history segments from this one.}
     AuditHead:
       type: object
       additionalProperties: false

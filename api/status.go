@@ -51,10 +51,25 @@ type NodeStatus struct {
 	DamagedShards []int `json:"damaged_shards,omitempty"`
 	// DamagedArchiveCount is the number of archive files that failed their latest check.
 	DamagedArchiveCount int `json:"damaged_archive_count,omitempty"`
+	// MissingHistory is nil if the node's own store has all history segments of its replicas.
+	MissingHistory *MissingHistory `json:"missing_history,omitempty"`
+	// IsSiblingMissingHistory says that another node of the operator may still need segments from this one.
+	IsSiblingMissingHistory bool `json:"sibling_missing_history,omitzero"`
 }
 
-// IsDrained reports whether other nodes have taken over all replicas, so that the node can be removed.
-func (s *NodeStatus) IsDrained() bool { return s.IsDraining && s.IsReady && len(s.Replicas) == 0 }
+// MissingHistory describes the history segments that a node has yet to copy from other nodes.
+type MissingHistory struct {
+	SegmentCount int `json:"segments"`
+	// Bytes is their size before compression.
+	Bytes int64 `json:"bytes"`
+	// SecondsLeft is nil until the copy has made progress.
+	SecondsLeft *int64 `json:"seconds_left,omitempty"`
+}
+
+// IsDrained reports whether other nodes have taken over all replicas with their history, so that the node can be removed.
+func (s *NodeStatus) IsDrained() bool {
+	return s.IsDraining && s.IsReady && len(s.Replicas) == 0 && !s.IsSiblingMissingHistory
+}
 
 // BaseStock describes the precomputed values with which a node signs Base payments. They are replenished only
 // while all five operators are up.

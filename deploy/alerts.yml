@@ -68,6 +68,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} replicas or archive files stay damaged. The node's log says what they need."
+      - alert: CuvaneHistoryNotCopied
+        expr: cuvane_history_missing_bytes > 0 and delta(cuvane_history_missing_bytes[15m]) >= 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node lacks history segments and makes no progress. Check its history_url and those of the other operators."
       - alert: CuvaneScrubOverdue
         expr: >-
           time() - cuvane_scrub_completed_timestamp_seconds > 7 * 86400

@@ -163,6 +163,8 @@ func waitUntilDrained(ctx context.Context, c statusGetter, nodeURL string, outpu
 			progress = fmt.Sprintf("Replicas left: %d", len(status.Replicas))
 			if err := checkDrainTarget(status); err != nil && len(status.Replicas) > 0 {
 				progress += fmt.Sprintf(" (%v)", err)
+			} else if len(status.Replicas) == 0 && status.IsSiblingMissingHistory {
+				progress += " (another node is still copying history segments)"
 			}
 		}
 		if progress != previous && ctx.Err() == nil {

@@ -41,7 +41,7 @@ func openConfiguredStore(settings *config.Node, manifest *cluster.Manifest, opti
 	}
 	options.DataDir, options.AnchorFile, options.MaxStateFiles = settings.DataDir, settings.AnchorFile, descriptors.StateFiles
 	options.ArchiveDirectories = ListArchiveDirectories(settings)
-	return OpenClusterStore(manifest, options)
+	return OpenClusterStore(manifest, settings.GetHistoryURL(), options)
 }
 
 // VouchForDisk records the operator's statement that a stopped node's data was not restored from a

@@ -37,6 +37,8 @@ func (n *Node) listTasks() []*task {
 		{name: "leaving_replicas", interval: archiveCheckInterval, run: n.retirements.getFailure},
 		n.scrubber.newTask("scrub", n.scrubber.verifyShards),
 		n.scrubber.newTask("scrub_archives", n.scrubber.verifyArchives), // It is apart, because archive_dir may hang.
+		n.scrubber.newTask("scrub_history", n.scrubber.verifySegments),
+		{name: "history", interval: historyCheckInterval, run: n.checkHistory},
 		{name: "verify", interval: verifyPollInterval, run: n.scrubber.answerRequests, getStall: reportNoStall},
 	}
 	if directory := n.settings.ArchiveDir; directory != "" {

@@ -21,6 +21,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/node/config"
@@ -42,6 +43,7 @@ var defaultTuning = shard.Tuning{
 	NoncePoolSize:       2048, // 100 ms of one signer's rounds at 100,000 payments/s on five nodes
 	CheckpointThreshold: 4096,
 	ChunkSize:           1 << 20,
+	History:             history.StandardLimits,
 	CacheSize:           1 << 30, // half a million small wallets
 }
 
@@ -70,13 +72,14 @@ type Node struct {
 	bans      *peers.Bans
 	denyRules *config.DenyRules
 	// isDraining says that the drain marker exists.
-	isDraining  atomic.Bool
-	status      cache[*api.NodeStatus]
-	diskBytes   cache[*int64]
-	certificate atomic.Pointer[tls.Certificate]
-	tasks       []*task
-	retirements *retirements
-	scrubber    *scrubber
+	isDraining   atomic.Bool
+	status       cache[*api.NodeStatus]
+	diskBytes    cache[*int64]
+	certificate  atomic.Pointer[tls.Certificate]
+	tasks        []*task
+	retirements  *retirements
+	scrubber     *scrubber
+	copyProgress copyProgress
 	// isCertificateRenewed is set once the node has replaced its initial certificate. Only runCertificateTask uses it.
 	isCertificateRenewed bool
 	// baseIndexes holds each shard's disk.LogState.BaseIndex after the latest archive run.
@@ -165,20 +168,26 @@ func (n *Node) buildCore(options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	segments, err := openSegmentStore(n.settings.GetHistoryURL())
+	if err != nil {
+		return err
+	}
 	tuning := defaultTuning
+	tuning.HistoryCacheSize = n.settings.GetHistoryCacheBytes()
 	tuning.MaxStockBytes = n.settings.GetBaseStockBytes()
 	if options.Now == nil {
 		options.Now = time.Now
 	}
 	n.clock = clock{origin: time.Now(), now: options.Now}
 	n.retirements = &retirements{store: n.store, settings: n.settings, logger: n.logger, statfs: unix.Statfs}
-	n.scrubber = newScrubber(n.store, n.settings, n.logger)
+	n.scrubber = newScrubber(n.store, n.settings, n.logger, func(id cluster.Shard) *history.State { return n.set.GetShards()[id].GetHistory() })
 	n.scheduler = newScheduler(n.flushOutput, n.fail)
 	n.set = shard.NewSet(shard.Config{
 		Self: n.id, Rules: n.denyRules, Bans: n.bans, Tuning: tuning, AppliedRecoveryTimes: recoveryTimes,
 		KeyFiles: n.keyring.Store, Manifests: n.keyring.Credentials.Manifests, SaveManifests: n.saveManifests,
 		Chains: NewChains(n.manifest),
 		Clock:  n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},
+		Segments: segments, SegmentRunner: segmentRunner{n.scheduler},
 		Driver: n.scheduler, Random: rand.Reader, Logger: n.logger,
 	})
 	n.scheduler.setQueues(n.set.Queues)

@@ -16,8 +16,8 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
-// OpenClusterStore is storage.Open for a store that holds the ledgers of manifest's cluster.
-func OpenClusterStore(manifest *cluster.Manifest, options storage.Options) (*storage.Store, error) {
+// OpenClusterStore is storage.Open for a store that holds the ledgers of manifest's cluster, with their segments at historyURL.
+func OpenClusterStore(manifest *cluster.Manifest, historyURL string, options storage.Options) (*storage.Store, error) {
 	options.ClusterID, options.ReadAppliedIndex, options.IsStateOfLog = manifest.ComputeClusterID(), inspect.ReadAppliedIndex, isStateOfLog
 	options.ShardCount, options.DecodeMembershipIndex = manifest.ShardCount, replica.DecodeMembershipIndex
 	options.FindOrigin = func(shard cluster.Shard, log disk.Log, state disk.Reader) (disk.Origin, error) {
@@ -25,14 +25,19 @@ func OpenClusterStore(manifest *cluster.Manifest, options storage.Options) (*sto
 	}
 	options.ReadFreeSpace = func() (uint64, uint64, error) { return readFreeSpace(unix.Statfs, options.DataDir) }
 	options.ReplayArchives = func(id cluster.Shard, staged disk.State, entries iter.Seq2[disk.Entry, error], stored disk.LogState) error {
+		segments, err := OpenOfflineHistory(manifest, historyURL)
+		if err != nil {
+			return err
+		}
+		tiered := segments.OpenBlocking(id, staged)
 		replayed, err := ledger.Open(ledger.Config{
-			Manifest: manifest, Shard: id, State: staged, Chains: NewChains(manifest),
+			Manifest: manifest, Shard: id, State: tiered, Chains: NewChains(manifest),
 			Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(defaultTuning.CacheSize),
 		})
 		if err != nil {
 			return err
 		}
-		return shard.ReplayArchives(replayed, entries, stored)
+		return shard.ReplayArchives(replayed, tiered.EvictBetween(entries), stored)
 	}
 	return storage.Open(options)
 }

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
@@ -31,6 +33,8 @@ type scrubber struct {
 	settings *config.Node
 	logger   *slog.Logger
 
+	// getHistory returns nil for a shard without a running replica.
+	getHistory func(cluster.Shard) *history.State
 	// pauses is full during a pause, so that simultaneous passes share the rate.
 	pauses    chan struct{}
 	byteCount atomic.Uint64
@@ -41,8 +45,8 @@ type scrubber struct {
 	damagedArchiveCount atomic.Int64
 }
 
-func newScrubber(store *storage.Store, settings *config.Node, logger *slog.Logger) *scrubber {
-	s := &scrubber{store: store, settings: settings, logger: logger, pauses: make(chan struct{}, 1)}
+func newScrubber(store *storage.Store, settings *config.Node, logger *slog.Logger, getHistory func(cluster.Shard) *history.State) *scrubber {
+	s := &scrubber{store: store, settings: settings, logger: logger, getHistory: getHistory, pauses: make(chan struct{}, 1)}
 	s.loadArchiveDamage()
 	return s
 }

@@ -11,7 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
 	"github.com/cuvane/cuvane/internal/node/storage/storagetest"
@@ -20,7 +22,7 @@ import (
 
 func TestSimultaneousPassesShareTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		paced, startedAt := newScrubber(nil, &config.Node{ScrubMiBPerSecond: new(2)}, nil), time.Now()
+		paced, startedAt := newScrubber(nil, &config.Node{ScrubMiBPerSecond: new(2)}, nil, getNoHistory), time.Now()
 		var passes sync.WaitGroup
 		for _, readSize := range []int{4 << 10, 5 << 20} {
 			passes.Go(func() {
@@ -52,9 +54,11 @@ func TestRestartKeepsTheCountOfDamagedArchives(t *testing.T) {
 	path := storagetest.ListMatches(t, vfs.Default, settings.ArchiveDir, ".archive")[0]
 	for _, expected := range []int64{1, 0} {
 		storagetest.EditFile(t, vfs.Default, path, storagetest.FlipMiddleBit)
-		report := newScrubber(store, settings, slog.New(slog.DiscardHandler)).buildReport(t.Context())
-		if count := newScrubber(store, settings, nil).damagedArchiveCount.Load(); count != expected {
+		report := newScrubber(store, settings, slog.New(slog.DiscardHandler), getNoHistory).buildReport(t.Context())
+		if count := newScrubber(store, settings, nil, getNoHistory).damagedArchiveCount.Load(); count != expected {
 			t.Errorf("after the report %+v, a new scrubber counts %d damaged archives, expected %d", report, count, expected)
 		}
 	}
 }
+
+func getNoHistory(cluster.Shard) *history.State { return nil }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
@@ -35,7 +36,7 @@ type verifyReport struct {
 	Error string `json:"error"`
 }
 
-// VerifyData checks every checksum of a running or stopped node's logs, states and archives, at full speed.
+// VerifyData checks every checksum of a running or stopped node's logs, states, segments and archives, at full speed.
 // It returns a description of each damaged part.
 func VerifyData(ctx context.Context, settings *config.Node, logger *slog.Logger) (findings []string, err error) {
 	keyring, err := settings.LoadKeyring()
@@ -75,11 +76,19 @@ func VerifyData(ctx context.Context, settings *config.Node, logger *slog.Logger)
 }
 
 func verifyStoppedNode(ctx context.Context, settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger) (*verifyReport, error) {
+	segments, err := OpenOfflineHistory(manifest, settings.GetHistoryURL())
+	if err != nil {
+		return nil, err
+	}
 	store, err := openConfiguredStore(settings, manifest, storage.Options{Mode: storage.OpenExisting, Logger: logger})
 	if err != nil {
 		return nil, err
 	}
-	report := newScrubber(store, settings, slog.New(slog.DiscardHandler)).buildReport(ctx)
+	verifier := newScrubber(store, settings, slog.New(slog.DiscardHandler), func(id cluster.Shard) *history.State {
+		_, state, _ := store.OpenShard(id) // It cannot fail for a stored shard.
+		return segments.OpenBlocking(id, state)
+	})
+	report := verifier.buildReport(ctx)
 	return report, store.Close()
 }
 
@@ -97,7 +106,7 @@ func readVerifyReport(path string) (report *verifyReport, err error) {
 
 func (s *scrubber) buildReport(ctx context.Context) *verifyReport {
 	report := new(verifyReport)
-	for _, verify := range []verification{s.verifyShards, s.verifyArchives} {
+	for _, verify := range []verification{s.verifyShards, s.verifySegments, s.verifyArchives} {
 		found, err := verify(storefs.Pass{Pace: func(int) error { return ctx.Err() }})
 		for _, damage := range found {
 			report.Findings = append(report.Findings, damage.String())

@@ -6,6 +6,8 @@
 // them, and installs it only if it matches a digest that three operators signed. Three
 // operators may be on another fork, so a replica that has data also requires a ledger.ExtensionCheck.
 //
+// The state in a checkpoint is a history.LiveState: it has the roots of the closed segments instead of their records.
+//
 // Checkpoints are made on request, so they cost nothing per payment. Sources and fetchers run on a
 // shard's event loop and leave reading, hashing and writing to background tasks.
 package checkpoint
@@ -18,6 +20,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/secrets"
@@ -31,8 +34,10 @@ type Environment struct {
 	Shard          cluster.Shard
 	// ChunkSize is the number of stream bytes in one message or one hashing task.
 	ChunkSize int
-	Network   peers.Network
-	Logger    *slog.Logger
+	// History selects the records that are in segments, and so in no checkpoint.
+	History history.Limits
+	Network peers.Network
+	Logger  *slog.Logger
 	// StartTask schedules a call on a background worker.
 	StartTask func(func())
 	// Post schedules a call on the shard's event loop. It is safe for concurrent use.

@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/work"
@@ -39,6 +40,10 @@ func drawState(seed byte, keyCount int) disk.State {
 	}
 	mustSucceed(batch.Commit())
 	return state
+}
+
+func newContent(state disk.Reader) *content {
+	return &content{state: history.NewLiveState(state, history.StandardLimits)}
 }
 
 // recordList is a disk.Installation that only lists its records.
@@ -150,7 +155,7 @@ func (x *transfer) run() (state State) {
 func TestStateArrivesAtEveryChunkSize(t *testing.T) {
 	for _, keyCount := range []int{0, 1, 6} {
 		state := drawState(byte(keyCount), keyCount)
-		stream, _, err := new(chunkReader).readChunk(&content{state: state}, peerproto.StreamCursor{}, 1<<16)
+		stream, _, err := new(chunkReader).readChunk(newContent(state), peerproto.StreamCursor{}, 1<<16)
 		mustSucceed(err)
 		for chunkSize := 1; chunkSize <= len(stream)+1; chunkSize++ {
 			x := newTransfer(chunkSize, state, state, state)
@@ -232,7 +237,7 @@ func TestCheckpointIgnoresLaterWritesAndLostMessages(t *testing.T) {
 
 func TestLyingSourceIsNeverVerified(t *testing.T) {
 	state := drawState(2, 10)
-	stream, _, err := new(chunkReader).readChunk(&content{state: state}, peerproto.StreamCursor{}, 1<<16)
+	stream, _, err := new(chunkReader).readChunk(newContent(state), peerproto.StreamCursor{}, 1<<16)
 	mustSucceed(err)
 	lies := map[string]func(*peerproto.Chunk){
 		"a short chunk":  func(chunk *peerproto.Chunk) { chunk.Data = chunk.Data[1:] },
@@ -286,7 +291,7 @@ func TestOfferNeedsThreeOperatorsSignatures(t *testing.T) {
 }
 
 func FuzzReceiver(f *testing.F) {
-	stream, _, err := new(chunkReader).readChunk(&content{state: drawState(5, 4)}, peerproto.StreamCursor{}, 1<<16)
+	stream, _, err := new(chunkReader).readChunk(newContent(drawState(5, 4)), peerproto.StreamCursor{}, 1<<16)
 	mustSucceed(err)
 	f.Add(stream, uint(7))
 	f.Fuzz(func(t *testing.T, stream []byte, split uint) {

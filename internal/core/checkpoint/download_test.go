@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
@@ -32,7 +33,7 @@ func TestOversizedRecordIsTransferredWithFewReads(t *testing.T) {
 	x.fetcher.installation = acceptingInstallation{}
 	served := x.sources[x.nodes[0]].snapshots[0]
 	counter := &scanCounter{Snapshot: served.state}
-	served.content.state = counter
+	served.content.state = history.NewLiveState(counter, history.StandardLimits)
 	if result := x.run(); result != Verified || counter.count == 0 || counter.count > 4 {
 		t.Errorf("state is %d with failure %v after %d scans, expected Verified after 1 to 4", result, x.fetcher.GetFailure(), counter.count)
 	}

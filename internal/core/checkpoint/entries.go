@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
@@ -43,7 +44,7 @@ func decodeEntry(index uint64, key, value []byte) (disk.Entry, bool) {
 type content struct {
 	log                  disk.Log
 	baseIndex, lastIndex uint64
-	state                disk.Reader
+	state                *history.LiveState
 }
 
 // scanRecords visits the records from the key lower until visit returns false. It returns errUnreadableLog if an
@@ -65,7 +66,7 @@ func (c *content) scanRecords(lower []byte, visit func(key, value []byte) bool) 
 		}
 		next += uint64(len(entries))
 	}
-	return c.state.Scan(lower, nil, false, visit)
+	return c.state.ScanFrom(lower, visit)
 }
 
 // checkEntries returns an error unless the entries are readable and within maxEntriesSize.

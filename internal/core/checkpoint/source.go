@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/secrets"
 )
@@ -70,7 +71,7 @@ func (s *Source) Add(now time.Duration, log disk.Log, state disk.State, offer pe
 	}
 	added := &snapshot{offer: offer, deadline: now + leaseDuration, logDeadline: now + leaseDuration, hash: sha256.New()}
 	added.state = state.NewSnapshot()
-	added.content = content{log: log, baseIndex: offer.BaseIndex, lastIndex: offer.Index, state: added.state}
+	added.content = content{log: log, baseIndex: offer.BaseIndex, lastIndex: offer.Index, state: history.NewLiveState(added.state, s.environment.History)}
 	s.snapshots = append(s.snapshots, added)
 	if offer.BaseIndex == offer.Index {
 		s.hashStateOnly(added)
@@ -135,13 +136,16 @@ func (s *Source) evictSnapshot(now time.Duration) bool {
 	return len(s.snapshots) < maxSnapshots
 }
 
-// continueHashing hashes one more chunk. Short tasks let other background work run between them.
+// continueHashing hashes one more chunk, or a segment that is not evicted yet. Short tasks let other background work run between them.
 func (s *Source) continueHashing(hashed *snapshot) {
 	hashed.isHashing = true
 	s.environment.StartTask(func() {
-		chunk, next, err := hashed.hashReader.readChunk(&hashed.content, hashed.cursor, s.environment.ChunkSize)
-		hashed.hash.Write(chunk)
-		hashed.cursor = next
+		var chunk []byte
+		hasMore, err := hashed.content.state.Advance()
+		if err == nil && !hasMore {
+			chunk, hashed.cursor, err = hashed.hashReader.readChunk(&hashed.content, hashed.cursor, s.environment.ChunkSize)
+			hashed.hash.Write(chunk)
+		}
 		s.environment.Post(func() {
 			hashed.isHashing = false
 			hashed.offer.Size += uint64(len(chunk))
@@ -149,7 +153,7 @@ func (s *Source) continueHashing(hashed *snapshot) {
 			case err != nil:
 				s.handleReadError(hashed, err)
 			case hashed.deadline == 0:
-			case len(chunk) == s.environment.ChunkSize:
+			case hasMore || len(chunk) == s.environment.ChunkSize:
 				s.continueHashing(hashed)
 			default:
 				hashed.offer.MaxFieldSize = uint64(hashed.hashReader.maxFieldSize)

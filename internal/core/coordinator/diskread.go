@@ -1,5 +1,10 @@
 package coordinator
 
+import (
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+)
+
 // maxQueuedDiskReads bounds Service.DiskReads. Beyond it, the event loop reads the disk itself.
 const maxQueuedDiskReads = 1 << 17
 
@@ -31,4 +36,15 @@ func runDiskReads(jobs []diskRead) {
 			finished = nil
 		}
 	}
+}
+
+// recheckAfterLoad repeats the precheck once a history segment has been read. If that fails, only this submission does.
+func (c *Coordinator) recheckAfterLoad(submission *SubmittedRequest, pending disk.PendingRead) {
+	pending.Notify(func(err error) {
+		if err != nil {
+			submission.finish(ledger.Outcome{}, err)
+		} else {
+			c.config.Post(func() { c.intake.unchecked = append(c.intake.unchecked, submission) })
+		}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
@@ -157,7 +158,9 @@ func (c *Coordinator) precheckSubmissions() error {
 			continue
 		}
 		outcome, isDone, err := c.config.Ledger.PrecheckPrepared(submission.GetPrepared(), clusterTime)
-		switch {
+		switch pending, isPending := errors.AsType[disk.PendingRead](err); {
+		case isPending:
+			c.recheckAfterLoad(submission, pending)
 		case err != nil:
 			return err
 		case !isDone:

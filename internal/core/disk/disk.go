@@ -52,6 +52,9 @@ type Batch interface {
 	// SetShared is Set for a value that never changes again, and so may be retained instead of copied.
 	SetShared(key, value []byte)
 	Delete(key []byte)
+	// DeleteRange deletes the keys in [lower, upper), none of which the batch sets. The bounds differ only in their last eight
+	// bytes, are no hashed keys, and start a sequence's stored keys if they are sequence keys. A Get may still find one shortly after Commit.
+	DeleteRange(lower, upper []byte)
 	// Commit applies the writes and releases the batch.
 	Commit() error
 }

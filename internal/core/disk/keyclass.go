@@ -21,7 +21,7 @@ func IsHashedKey(key []byte) bool {
 
 // A sequence key is SequencePrefix, the four bytes that name a sequence, and a big-endian number of eight
 // bytes. A State may store keys with consecutive numbers together. Every key with that prefix has
-// SequenceKeySize bytes, is set only once, and is never deleted.
+// SequenceKeySize bytes, is set only once, and is deleted only by Batch.DeleteRange.
 const (
 	SequencePrefix  = 'e'
 	SequenceKeySize = 1 + 4 + 8

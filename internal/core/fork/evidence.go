@@ -13,7 +13,8 @@ import (
 // blockingCount is the number of dissenting operators that stop a replica. One could be lying.
 const blockingCount = 2
 
-// relation is how a head relates to the replica's log. Only relationAhead can change.
+// relation is how a head relates to the replica's log. Only relationAhead can change. It also stands for an old head
+// whose hash is being loaded.
 type relation uint8
 
 const (
@@ -80,6 +81,9 @@ func (r *Releaser) compareHead(head *peerproto.SignedHead) relation {
 	case head.GetRecoveryID().Compare(r.recoveryID) < 0 && head.RecoveryIndex >= r.recoveryID.Index: // The latest recovery has dropped that one.
 		return relationConflict
 	case isAhead():
+		return relationAhead
+	//guard:reject I10 TestHeadIsDissentUntilItsHashIsLoaded
+	case !r.config.Log.LoadHash(head.Index):
 		return relationAhead
 	case head.Index == 0 || r.config.Log.HasHead(head.Index, head.Hash):
 		return relationOnLog

@@ -72,3 +72,20 @@ func TestConflictOfAnEarlierRecoveryOnlyRaisesAnAlarm(t *testing.T) {
 	alarms := n.config.Alarms.GetAll()
 	c.require(len(alarms) > 0 && alarms[0].Kind == alarm.HeadConflict && !n.IsBlocked(), "expected an alarm and no block")
 }
+
+func TestHeadIsDissentUntilItsHashIsLoaded(t *testing.T) {
+	for peerLog, isOnLog := range map[string]bool{"ab": true, "ax": false} {
+		c := newTestCluster(t)
+		n := c.nodes[1]
+		n.log, n.lastUnloadedIndex = "abc", 2
+		n.receiveHead(2, peerLog)
+		n.receiveHead(3, peerLog)
+		isReleased := n.addApplied()
+		n.advance()
+		c.require(!*isReleased && !n.IsBlocked(), "a head was judged before its hash was loaded")
+		n.lastUnloadedIndex = 0
+		if n.advance(); *isReleased != isOnLog || n.IsBlocked() == isOnLog {
+			t.Errorf("after heads of log %q, the item's release is %t and IsBlocked is %t", peerLog, *isReleased, n.IsBlocked())
+		}
+	}
+}

@@ -34,6 +34,8 @@ const (
 type Log interface {
 	// GetComparableHead returns the last applied index and its hash. The index is zero until the log keeps hashes.
 	GetComparableHead() (index uint64, hash [32]byte)
+	// LoadHash reports whether HasHead can answer for index now. If not, it starts to load that hash.
+	LoadHash(index uint64) bool
 	// HasHead reports whether GetComparableHead returned these values after some entry of this log.
 	HasHead(index uint64, hash [32]byte) bool
 	// GetManifests returns the chain in force. GetCertifiedManifests adds a successor whose certificate has been applied.

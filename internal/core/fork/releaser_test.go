@@ -46,6 +46,8 @@ type testNode struct {
 	status    replica.Status
 	silent    cluster.OperatorSet
 	activated *secrets.Credentials
+	// lastUnloadedIndex ends the hashes that are in a history segment and not in memory.
+	lastUnloadedIndex uint64
 
 	saved, durable            []byte
 	isDiskStalled, hasSibling bool
@@ -89,6 +91,8 @@ func (n *testNode) restart() {
 func (n *testNode) GetComparableHead() (uint64, [32]byte) {
 	return uint64(len(n.log)), sha256.Sum256([]byte(n.log))
 }
+
+func (n *testNode) LoadHash(index uint64) bool { return index == 0 || index > n.lastUnloadedIndex }
 
 func (n *testNode) HasHead(index uint64, hash [32]byte) bool {
 	return hash == sha256.Sum256([]byte(n.log[:index]))

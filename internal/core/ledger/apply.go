@@ -30,6 +30,8 @@ func (l *Ledger) applyCommands(entry *PreparedEntry) {
 	if !entry.isDecoded {
 		entry.decode()
 	}
+	l.pinned = entry.pinned.byKey
+	defer func() { l.pinned = nil }()
 	for i, command := range entry.commands {
 		if i%PrefetchWindow == 0 {
 			l.prefetchCommands(entry.commands[i:])

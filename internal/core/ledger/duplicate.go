@@ -46,7 +46,7 @@ func (l *Ledger) findDuplicate(c *candidate, accepted *chain.Accepted) (duplicat
 		return duplicate, state.IndexKey{}
 	}
 	//guard:reject I3 TestDuplicateIsFoundWhateverItsMemo
-	if search.hasForeignMemo && duplicate == nil {
+	if search.hasForeignMemo && duplicate == nil && !c.isMemoChecked {
 		duplicate = l.findDuplicateByMemo(c, accepted)
 	}
 	return duplicate, payloadKey
@@ -69,5 +69,27 @@ func recordPayloadKey(s *state.Store, w *state.Wallet) {
 		changed.HasNoPayloadKeys = false
 		//guard:effect I3 TestDuplicateIsFoundWhateverItsMemo
 		s.SaveWalletRecord(w.WalletKey, changed)
+	}
+}
+
+// visitDuplicateKeys visits the keys that findDuplicate reads for the transaction of request. If accepted is nil, it visits
+// those that it can read under any policy. Any goroutine may call it.
+func visitDuplicateKeys(
+	request *logformat.Request, w *state.Wallet, view *state.WalletView, accepted *chain.Accepted, version logformat.EntryVersion, visit func(state.IndexKey),
+) {
+	var widest chain.Accepted
+	if accepted == nil {
+		var reason *api.Reason
+		if widest, reason = view.Chain.Check(request.Transaction, view.Transfer, chain.GetWidestLimits(request.Timestamp)); reason != nil {
+			widest.Payload, _ = view.Chain.DerivePayload(request.Transaction) // The transaction may be valid at another time.
+		}
+		accepted = &widest
+	}
+	search := planDuplicateSearch(accepted, request.RequestID, view.HasNoPayloadKeys, version)
+	if search.usesPayloadKey {
+		visit(state.MakeWalletIndexKey(state.PrefixPayload, w.WalletKey, accepted.Payload))
+	}
+	if search.hasForeignMemo {
+		visit(state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, accepted.Memo))
 	}
 }

@@ -47,6 +47,8 @@ type candidate struct {
 	skipsTransaction bool
 	// agents must all still be agents of the wallet.
 	agents []api.Key
+	// isMemoChecked says that an open payment has these bytes, so the payment that their memo names has others.
+	isMemoChecked bool
 }
 
 // evaluate checks a candidate's transaction against its intent, and its intent against the policies and
@@ -188,7 +190,7 @@ func (l *Ledger) reevaluatePayment(p *Payment, request *logformat.Request) {
 	}
 	v := l.evaluate(candidate{
 		business: p.Business, wallet: p.Wallet, intent: &p.Record.Intent, requestID: p.Record.RequestID, transaction: p.Transaction,
-		agents: []api.Key{p.Record.Agent, p.Record.Submitter},
+		agents: []api.Key{p.Record.Agent, p.Record.Submitter}, isMemoChecked: p.Phase == record.PhaseSigning && l.hasRule(rule.HistorySegments),
 	}, l.meta.Head.Time)
 	if p.Phase == record.PhaseSigning && v.refusal.IsReplaceable() && l.hasRule(rule.ReplaceableBytes) {
 		p.SetInterruptionTime(0) // A copy of request would only be refused.

@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 )
@@ -14,26 +16,29 @@ import (
 // serialKeySize is the length of the keys that MakeSerialKey returns.
 const serialKeySize = 1 + 4 + 8
 
-// An ExtensionCheck tells whether another replica's state extends a ledger's, so that replacing the
-// ledger with it forgets no policy change and no seal. That holds if each business's events start with
-// the ledger's, and each of the ledger's open, sealed payments is sealed there too. From entry version 2
-// on, the other state must also hold the hash of the ledger's head.
+// An ExtensionCheck tells whether another replica's state extends a ledger's, so that replacing the ledger with it forgets
+// no policy change and no seal. That holds if the other state has the hash of the ledger's head. Before entry version 2 no
+// hash is stored. The other state must then have each of the ledger's events, and a seal of each of its open, sealed payments.
 //
-// It needs no stored data of its own, because events are never deleted and a seal is never undone.
 // It relies on the other state being one that a Ledger wrote, which a checkpoint's signatures show.
 //
 // It is independent of its Ledger's goroutine. The result is valid only if the Ledger has applied
 // nothing since NewExtensionCheck.
 type ExtensionCheck struct {
+	// head is the ledger's comparable head, or zero. hasHead says that the other state has shown it.
+	head    record.Head
+	hasHead bool
+
+	// The other fields serve a ledger without that head.
 	store state.Store
-	// BusinessCount is the ledger's. The events of the first matchedCount businesses have matched.
+	// businessCount is the ledger's. All events of matchedCount businesses have matched.
 	businessCount, matchedCount uint32
-	// expected is the ledger's head of the next business, and actual is that of the other state so far.
-	expected, actual api.AuditHead
+	// missingCounts holds the number of events that have yet to match, for each business of which one has.
+	missingCounts map[uint32]uint64
 	// missingSeals holds the results of hashSeal that the other state has not shown yet.
 	missingSeals map[[sha256.Size]byte]bool
-	// missingHead is the ledger's comparable head. Its index is zero once the other state has shown it.
-	missingHead record.Head
+	// nextEvictedKey is where AddEvictedRecords continues.
+	nextEvictedKey []byte
 }
 
 // NewExtensionCheck flushes, and starts a comparison with the state at the head.
@@ -43,8 +48,9 @@ func (l *Ledger) NewExtensionCheck() (*ExtensionCheck, error) {
 	}
 	c := &ExtensionCheck{
 		store: state.NewStore(l.state, l.store.Environment, state.NewCacheBudget(0)), businessCount: l.meta.BusinessCount, missingSeals: make(map[[sha256.Size]byte]bool),
+		missingCounts: make(map[uint32]uint64), nextEvictedKey: []byte{state.PrefixEvent},
 	}
-	c.missingHead.Index, c.missingHead.Hash = l.GetComparableHead()
+	c.head.Index, c.head.Hash = l.GetComparableHead()
 	for p := range l.index.byID.All() {
 		if p.Phase.HasSeal() {
 			c.missingSeals[hashSeal(p.Business.Number, p.Record)] = true
@@ -60,52 +66,76 @@ func hashSeal(business uint32, record record.Payment) [sha256.Size]byte {
 	return sha256.Sum256(record.Append(data, record.DecidedAt))
 }
 
-// AddRecord takes the other state's next key, in ascending order, and its value. They may be
-// malformed. An error is one of the ledger's own disk.
+// AddRecord takes a key of the other state, at most once, and its value. They may be malformed. An error is one of the
+// ledger's own disk.
 func (c *ExtensionCheck) AddRecord(key, value []byte) error {
-	if head := &c.missingHead; head.Index != 0 && len(key) > 0 && key[0] == state.PrefixHashBlock && bytes.Equal(key, makeHashBlockKey(head.Index)) &&
-		bytes.Equal(findStoredHash(value, head.Index), head.Hash[:storedHashSize]) {
-		head.Index = 0
-	}
-	if len(key) != serialKeySize {
-		return nil
-	}
-	switch number := state.ReadBusinessNumber(key); {
-	case key[0] == state.PrefixEvent && number == c.matchedCount+1 && number <= c.businessCount:
-		c.addCommonEvent(number, state.ReadSerial(key), value)
-	case len(c.missingSeals) == 0:
+	switch {
+	case len(key) == 0:
+	case c.head.Index != 0:
+		c.hasHead = c.hasHead || key[0] == state.PrefixHashBlock && bytes.Equal(key, makeHashBlockKey(c.head.Index)) &&
+			bytes.Equal(findStoredHash(value, c.head.Index), c.head.Hash[:storedHashSize])
+	case len(key) != serialKeySize:
 	case key[0] == state.PrefixEvent:
-		if event, err := record.DecodeEvent(value); err == nil && event.Payment != nil {
-			delete(c.missingSeals, hashSeal(number, *event.Payment))
-		}
+		c.addEvent(key, value)
 	case key[0] == state.PrefixOpenPayment:
 		var open record.OpenPayment
 		decoder := codec.NewDecoder(value)
 		if open.Read(&decoder); decoder.Finish() == nil {
-			delete(c.missingSeals, hashSeal(number, open.Payment))
+			delete(c.missingSeals, hashSeal(state.ReadBusinessNumber(key), open.Payment))
 		}
 	}
 	return c.store.Err
 }
 
-// addCommonEvent takes an event that the ledger must have too. After a difference no later head
-// matches, so matchedCount stays below BusinessCount.
-func (c *ExtensionCheck) addCommonEvent(number uint32, sequence uint64, event []byte) {
-	if sequence == 1 {
-		b := c.store.LoadBusinessByNumber(number)
-		if c.store.Businesses.Trim(); b == nil {
-			return
-		}
-		c.expected, c.actual = b.GetAuditHead(), api.AuditHead{Hash: record.StartEventChain(c.store.ClusterID, b.ID)}
+func (c *ExtensionCheck) addEvent(key, value []byte) {
+	number := state.ReadBusinessNumber(key)
+	if own, found := c.store.GetFlushed(key); found && bytes.Equal(own, value) {
+		c.countMatch(number)
+	} else if event, err := record.DecodeEvent(value); err == nil && event.Payment != nil {
+		delete(c.missingSeals, hashSeal(number, *event.Payment))
 	}
-	c.actual = api.AuditHead{Count: c.actual.Count + 1, Hash: record.ExtendEventChain(c.actual.Hash, event)}
-	if c.actual == c.expected {
+}
+
+func (c *ExtensionCheck) countMatch(number uint32) {
+	if _, hasStarted := c.missingCounts[number]; !hasStarted {
+		if b := c.store.LoadBusinessByNumber(number); b != nil {
+			c.missingCounts[number] = b.EventCount
+		}
+		c.store.Businesses.Trim()
+	}
+	if c.missingCounts[number]--; c.missingCounts[number] == 0 {
 		c.matchedCount++
 	}
 }
 
+// GetEvictedPrefix returns the first byte of the keys that AddEvictedRecords reads.
+func (c *ExtensionCheck) GetEvictedPrefix() byte {
+	if c.head.Index != 0 {
+		return state.PrefixHashBlock
+	}
+	return state.PrefixEvent
+}
+
+// AddEvictedRecords reads what the check needs from the other state's history segments. After disk.ErrNotLoaded, another
+// call continues.
+func (c *ExtensionCheck) AddEvictedRecords(segments disk.Reader) error {
+	lower, upper := c.nextEvictedKey, []byte{state.PrefixEvent + 1}
+	if c.head.Index != 0 {
+		lower, upper = makeHashBlockKey(c.head.Index), makeHashBlockKey(c.head.Index+hashesPerBlock)
+	}
+	err := segments.Scan(lower, upper, false, func(key, value []byte) bool {
+		c.nextEvictedKey = append(bytes.Clone(key), 0)
+		return c.AddRecord(key, value) == nil && !c.IsExtension()
+	})
+	return cmp.Or(c.store.Err, err)
+}
+
 // IsExtension reports whether the records so far extend the ledger's state.
 func (c *ExtensionCheck) IsExtension() bool {
-	//guard:require I8 TestForkIsNoExtension TestForkWithTheSameEventsIsNoExtension
-	return c.matchedCount == c.businessCount && len(c.missingSeals) == 0 && c.missingHead.Index == 0
+	if c.head.Index != 0 {
+		//guard:require I8 TestForkIsNoExtension TestForkWithTheSameEventsIsNoExtension
+		return c.hasHead
+	}
+	//guard:require I8 TestForkIsNoExtension
+	return c.matchedCount == c.businessCount && len(c.missingSeals) == 0
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
@@ -87,9 +88,13 @@ func FuzzExtensionCheck(f *testing.F) {
 		return true
 	}))
 	f.Fuzz(func(t *testing.T, key, value string) {
-		check := must(own.NewExtensionCheck())
-		if err := check.AddRecord([]byte(key), []byte(value)); err != nil || check.IsExtension() {
-			t.Errorf("one record gave error %v and IsExtension %t, expected neither", err, check.IsExtension())
+		head := own.GetHead()
+		hasHead := key == string(makeHashBlockKey(head.Index)) && strings.Contains(value, string(head.Hash[:storedHashSize]))
+		for _, own.meta.Version = range []logformat.EntryVersion{logformat.EntryVersion1, logformat.CurrentEntryVersion} {
+			check := must(own.NewExtensionCheck())
+			if err := check.AddRecord([]byte(key), []byte(value)); err != nil || check.IsExtension() && (!hasHead || own.meta.Version == logformat.EntryVersion1) {
+				t.Errorf("under version %d, one record gave error %v and IsExtension %t", own.meta.Version, err, check.IsExtension())
+			}
 		}
 	})
 }

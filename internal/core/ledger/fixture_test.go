@@ -165,6 +165,7 @@ func newEmptyFixture(t testing.TB, seed uint64) *fixture {
 		if f.mirror != nil {
 			f.check(checkDerivedState(f.mirror))
 			f.checkStalePreparation(f.random)
+			f.replayWithEvictions()
 		}
 	})
 	return f

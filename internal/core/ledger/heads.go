@@ -3,13 +3,15 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // From entry version 2 on, the state holds the hash after every entry, so that a peer's head of any age
-// can be compared with this log. The hashes are never deleted, and a checkpoint carries them.
+// can be compared with this log. The old ones are in history segments.
 const (
 	// storedHashSize is the prefix of a hash that is kept. A collision of two takes 2^96 steps.
 	storedHashSize = 24
@@ -21,6 +23,9 @@ const (
 type headHistory struct {
 	// current is the block of the head's index, and previous the one before it. Either is empty if it is not loaded.
 	current, previous []byte
+	// older is the block of olderIndex, which LoadHash has read, or is empty.
+	older      []byte
+	olderIndex uint64
 }
 
 func makeHashBlockKey(index uint64) []byte {
@@ -69,16 +74,34 @@ func (l *Ledger) GetComparableHead() (index uint64, hash [32]byte) {
 	return l.meta.Head.Index, l.meta.Head.Hash
 }
 
+// findHashBlock returns false unless the block of index is in memory.
+func (l *Ledger) findHashBlock(index uint64) (block []byte, found bool) {
+	switch h, age := &l.history, l.meta.Head.Index/hashesPerBlock-index/hashesPerBlock; {
+	case age == 0:
+		return h.current, true
+	case age == 1 && len(h.previous) > 0:
+		return h.previous, true
+	default:
+		return h.older, len(h.older) > 0 && h.olderIndex/hashesPerBlock == index/hashesPerBlock
+	}
+}
+
+// LoadHash reports whether the next GetStoredHash or HasHead of index needs no history segment. Otherwise it starts the
+// load, and those would stop the ledger.
+func (l *Ledger) LoadHash(index uint64) bool {
+	if _, found := l.findHashBlock(index); found || index/hashesPerBlock >= l.flushedIndex/hashesPerBlock {
+		return true
+	}
+	block, _, err := l.store.Reader.Get(makeHashBlockKey(index))
+	l.history.older, l.history.olderIndex = block, index
+	return !errors.Is(err, disk.ErrNotLoaded)
+}
+
 // GetStoredHash returns a prefix of the hash after the entry at index, which must not be modified. It
 // returns nil for an index beyond the head or before the first entry of version 2.
 func (l *Ledger) GetStoredHash(index uint64) []byte {
-	block, recordedIndex := l.history.current, l.meta.Head.Index
-	if l.isApplying {
-		recordedIndex--
-	}
-	if age := recordedIndex/hashesPerBlock - index/hashesPerBlock; age == 1 && len(l.history.previous) > 0 {
-		block = l.history.previous
-	} else if age != 0 {
+	block, found := l.findHashBlock(index)
+	if !found {
 		block, _ = l.store.Get(makeHashBlockKey(index))
 	}
 	return findStoredHash(block, index)

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
@@ -62,7 +64,7 @@ func (l *Ledger) findPayment(b *state.Business, w *state.Wallet, key state.Index
 
 // findFinalRecord returns the final payment of b that has a request or payload key, or nil, and its event's sequence.
 func (l *Ledger) findFinalRecord(b *state.Business, key state.IndexKey) (_ *record.Payment, sequence uint64) {
-	lookup := l.prepared.findLookup(key)
+	lookup := cmp.Or(l.prepared.findLookup(key), l.pinned[key])
 	if lookup == nil {
 		lookup = &state.KeyLookup{Key: key}
 	}

@@ -48,8 +48,8 @@ func (l *Ledger) GetCertifiedManifests() *cluster.ManifestChain {
 func (l *Ledger) GetSelectedSuccessor() (*cluster.Proposal, logformat.SwitchStatement) {
 	selected := l.loadSelection()
 	if selected.proposal != nil && selected.statement.HeadHash == [storedHashSize]byte{} {
-		hash := l.GetStoredHash(selected.statement.Index)
-		if hash == nil || l.store.Err != nil {
+		hash := l.epoch.ProposalHash
+		if len(hash) != storedHashSize || l.store.Err != nil {
 			return nil, logformat.SwitchStatement{}
 		}
 		selected.statement.HeadHash = [storedHashSize]byte(hash)
@@ -90,8 +90,16 @@ func (l *Ledger) CheckProposal(data []byte, now int64) error {
 
 func (l *Ledger) applyProposeEpoch(command *logformat.ProposeEpoch) {
 	if l.epoch.ProposalIndex != l.meta.Head.Index && l.CheckProposal(command.Data, l.meta.Head.Time) == nil {
-		l.epoch.Proposal, l.epoch.ProposalIndex = bytes.Clone(command.Data), l.meta.Head.Index
+		l.epoch.Proposal, l.epoch.ProposalIndex, l.epoch.ProposalHash = bytes.Clone(command.Data), l.meta.Head.Index, nil
 		l.saveEpochProgress()
+	}
+}
+
+// recordProposalHash follows each entry.
+func (l *Ledger) recordProposalHash() {
+	if l.epoch.ProposalIndex == l.meta.Head.Index {
+		l.epoch.ProposalHash = bytes.Clone(l.meta.Head.Hash[:storedHashSize])
+		l.store.SaveEpochProgress(&l.epoch)
 	}
 }
 
@@ -137,7 +145,7 @@ func (l *Ledger) switchEpoch(manifests *cluster.ManifestChain, certificate []byt
 	}
 	//guard:effect K3 TestManifestInForceFollowsTheLog
 	l.store.SwitchManifest(manifests, certificate)
-	l.epoch.Proposal, l.epoch.ProposalIndex = nil, 0
+	l.epoch.Proposal, l.epoch.ProposalIndex, l.epoch.ProposalHash = nil, 0, nil
 	l.epoch.LastOldBatch, l.epoch.PendingOriginCount = l.meta.LastKeyBatch, uint64(l.meta.LastKeyBatch)-l.epoch.AuxiliaryBatchCount
 	l.saveEpochProgress()
 }

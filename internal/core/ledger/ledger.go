@@ -88,6 +88,8 @@ type Ledger struct {
 	compactBuffer []byte
 	// prepared is the request that is being applied or checked, or nil.
 	prepared *PreparedRequest
+	// pinned holds the pinnedLookups of the entry that is being applied.
+	pinned map[state.IndexKey]*state.KeyLookup
 	// proposedLookups holds those of the latest requests that AppendPrepared took. They are immutable once
 	// hasSharedLookups is set.
 	proposedLookups  []state.KeyLookup
@@ -171,6 +173,7 @@ func (l *Ledger) ApplyPrepared(prepared *PreparedEntry) (err error) {
 		l.applyCommands(prepared)
 	}
 	l.isApplying = false
+	l.store.KeepPendingRead()
 
 	l.buffer = binary.BigEndian.AppendUint64(append(l.buffer[:0], l.meta.Head.Hash[:]...), index)
 	l.buffer = binary.BigEndian.AppendUint64(l.buffer, uint64(len(entry)))
@@ -183,6 +186,7 @@ func (l *Ledger) ApplyPrepared(prepared *PreparedEntry) (err error) {
 	l.hasher.Write(l.verdicts)
 	l.hasher.Sum(l.meta.Head.Hash[:0])
 	l.recordHead()
+	l.recordProposalHash()
 	if cap(l.buffer) > maxIdleBufferSize {
 		l.buffer = nil
 	}

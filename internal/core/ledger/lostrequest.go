@@ -143,11 +143,8 @@ func (l *Ledger) saveDoubtfulRequest(r *lostRequest, previousAmount uint64) {
 // chargeDoubtfulRequests empties b's queue. With countsOnlyListed, it discards what no reconciliation has listed.
 func (l *Ledger) chargeDoubtfulRequests(b *state.Business, countsOnlyListed bool) {
 	for serial := range b.Fields.GetUint(record.TagDoubtfulCount) {
-		var walletID, requestID string
-		var payee api.Address
-		if !l.store.DecodeRequired(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, serial), func(d *codec.Decoder) {
-			walletID, requestID, payee = d.ReadString(), d.ReadString(), d.ReadAddress()
-		}) {
+		walletID, requestID, payee := l.loadDoubtfulRequest(b, serial)
+		if l.store.Err != nil {
 			return
 		}
 		l.store.Delete(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, serial))
@@ -210,4 +207,11 @@ func (l *Ledger) refundLostRequest(r *lostRequest, excess record.Cost) {
 		r.Charges[i].Cost, r.Charged, excess = charge.Subtract(refund), r.Charged.Subtract(refund), excess.Subtract(refund)
 	}
 	r.Charges = slices.DeleteFunc(r.Charges, func(charge record.Charge) bool { return charge.Cost == record.Cost{} })
+}
+
+func (l *Ledger) loadDoubtfulRequest(b *state.Business, serial uint64) (walletID, requestID string, payee api.Address) {
+	l.store.DecodeRequired(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, serial), func(d *codec.Decoder) {
+		walletID, requestID, payee = d.ReadString(), d.ReadString(), d.ReadAddress()
+	})
+	return walletID, requestID, payee
 }

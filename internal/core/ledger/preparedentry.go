@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 
 	"github.com/cuvane/cuvane/api"
@@ -31,6 +30,7 @@ type PreparedEntry struct {
 	commands []logformat.Command
 	payments []preparedPayment
 	records  []preparedRecord
+	pinned   pinnedLookups
 }
 
 var entryPool = sync.Pool{New: func() any { return new(PreparedEntry) }}
@@ -153,12 +153,8 @@ func (e *PreparedEntry) prepareRequest(r *PreparedRequest, payment *preparedPaym
 	if p.findWallet(r); r.wallet == nil || request.RequestID == "" {
 		return proposed
 	}
-	lookup := r.addLookup(state.MakeWalletIndexKey(state.PrefixRequestID, r.wallet.WalletKey, request.RequestID))
-	if index := slices.IndexFunc(proposed, func(other state.KeyLookup) bool { return other.Key == lookup.Key }); index >= 0 {
-		*lookup, proposed = proposed[index], proposed[index+1:]
-	} else {
-		p.loader.LookUpKey(lookup)
-	}
+	r.proposed = proposed
+	p.lookUpKey(r, state.MakeWalletIndexKey(state.PrefixRequestID, r.wallet.WalletKey, request.RequestID))
 	if view := r.wallet.GetView(&request.Intent); request.Kind == logformat.PutPayment && view.IsReady() {
 		if payment != nil {
 			payment.expand(view.Chain, view.Transfer)
@@ -166,7 +162,7 @@ func (e *PreparedEntry) prepareRequest(r *PreparedRequest, payment *preparedPaym
 		p.prepareEvaluation(r, &view, e.point)
 	}
 	p.loadFinalRecords(r)
-	return proposed
+	return r.proposed
 }
 
 func (p *preparedPayment) expand(walletChain chain.Chain, transfer chain.Transfer) {

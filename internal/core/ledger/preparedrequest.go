@@ -43,9 +43,13 @@ type PreparedRequest struct {
 	// lookups starts with the request key. The others are those of findDuplicate.
 	lookups     [3]state.KeyLookup
 	lookupCount int
+	// proposed is the part of PreparedEntry.proposedLookups that follows those in lookups.
+	proposed []state.KeyLookup
 	// command is the result of Ledger.AppendRequest.
 	command []byte
 	check   transactionCheck
+	// pinned is set by Ledger.checkHistory.
+	pinned *pinnedLookups
 }
 
 // A transactionCheck holds the results of checking a transaction that makes the intent of a request.
@@ -98,11 +102,15 @@ func (p *Preparer) prepareRequest(r *PreparedRequest) {
 	}
 	request := r.Request
 	p.loader.LookUpKey(r.addLookup(state.MakeWalletIndexKey(state.PrefixRequestID, r.wallet.WalletKey, request.RequestID)))
-	if request.Kind != logformat.PutPayment || !request.IsCanonical() {
+	if request.Kind != logformat.PutPayment {
 		return
 	}
 	p.preloadDataLoss(r.business, r.business.GetPolicy())
-	if view := r.wallet.GetView(&request.Intent); view.IsReady() {
+	view := r.wallet.GetView(&request.Intent)
+	if view.IsReady() && r.lookups[0].Sequence == 0 {
+		p.lookUpDuplicates(r, &view, nil, logformat.CurrentEntryVersion)
+	}
+	if view.IsReady() && request.IsCanonical() {
 		r.walletPolicy = view.Policy
 		const compactSize, commandSize = 48, 272 // Both fit the transactions that the SDKs build.
 		buffer := make([]byte, compactSize+commandSize)
@@ -141,7 +149,7 @@ func (r *PreparedRequest) findLookup(key state.IndexKey) *state.KeyLookup {
 	return nil
 }
 
-// prepareEvaluation prepares Ledger.evaluate for a PutPayment whose only lookup is that of its request key.
+// prepareEvaluation prepares Ledger.evaluate for a PutPayment that has the lookup of its request key.
 func (p *Preparer) prepareEvaluation(r *PreparedRequest, view *state.WalletView, point evaluationPoint) {
 	request, w, businessPolicy, c := r.Request, r.wallet, r.business.GetPolicy(), &r.check
 	r.walletPolicy = view.Policy
@@ -152,6 +160,7 @@ func (p *Preparer) prepareEvaluation(r *PreparedRequest, view *state.WalletView,
 	}
 	if c.accepted, c.reasonCode = checkChain(view.Chain, c.transaction, view.Transfer, c.limits); c.reasonCode != "" {
 		c.isComplete = true
+		p.lookUpDuplicates(r, view, nil, point.version) // An earlier command may raise the limits.
 		return
 	}
 	statement := logformat.SigningStatement{
@@ -160,13 +169,7 @@ func (p *Preparer) prepareEvaluation(r *PreparedRequest, view *state.WalletView,
 	}
 	c.digest, c.isComplete = statement.ComputeDigest(), true
 
-	search := planDuplicateSearch(&c.accepted, request.RequestID, view.HasNoPayloadKeys, point.version)
-	if search.usesPayloadKey {
-		p.loader.LookUpKey(r.addLookup(state.MakeWalletIndexKey(state.PrefixPayload, w.WalletKey, c.accepted.Payload)))
-	}
-	if search.hasForeignMemo {
-		p.loader.LookUpKey(r.addLookup(state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, c.accepted.Memo)))
-	}
+	p.lookUpDuplicates(r, view, &c.accepted, point.version)
 	p.preloadLostKeys(r.business, w.WalletKey, &c.accepted)
 	if view.Policy.MayNeedPayeeTotal() {
 		p.loader.PreloadPayeeTotal(w, request.Intent.Payee)
@@ -174,9 +177,28 @@ func (p *Preparer) prepareEvaluation(r *PreparedRequest, view *state.WalletView,
 	p.loader.PreloadRetainedBatches(view.KeyBatch) // The round needs them next.
 }
 
+// lookUpDuplicates takes the arguments of visitDuplicateKeys, and adds the lookups that r lacks.
+func (p *Preparer) lookUpDuplicates(r *PreparedRequest, view *state.WalletView, accepted *chain.Accepted, version logformat.EntryVersion) {
+	visitDuplicateKeys(r.Request, r.wallet, view, accepted, version, func(key state.IndexKey) {
+		if r.findLookup(key) == nil {
+			p.lookUpKey(r, key)
+		}
+	})
+}
+
+// lookUpKey adds the lookup of key to r, from r.proposed if that has it.
+func (p *Preparer) lookUpKey(r *PreparedRequest, key state.IndexKey) {
+	lookup := r.addLookup(key)
+	if index := slices.IndexFunc(r.proposed, func(other state.KeyLookup) bool { return other.Key == key }); index >= 0 {
+		*lookup, r.proposed = r.proposed[index], r.proposed[index+1:]
+	} else {
+		p.loader.LookUpKey(lookup)
+	}
+}
+
 func (p *Preparer) loadFinalRecords(r *PreparedRequest) {
 	for i := range r.lookupCount {
-		p.loader.LoadFinalRecord(r.business, &r.lookups[i])
+		_ = p.loader.LoadFinalRecord(r.business, &r.lookups[i]) // The Ledger repeats a failed read.
 	}
 }
 

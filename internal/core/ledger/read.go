@@ -10,7 +10,7 @@ import (
 
 // The reads below check the caller's role, and answer as of the head. now is the cluster's Unix time
 // in milliseconds, which may be ahead of log time in an idle shard. An error is an *api.Problem
-// unless the disk failed. A result is immutable and may be used on any goroutine.
+// or a disk.PendingRead, unless the disk failed. A result is immutable and may be used on any goroutine.
 
 // startRead returns the time as of which a read answers.
 func (l *Ledger) startRead(now int64) int64 {
@@ -67,6 +67,7 @@ func (l *Ledger) GetPayment(caller api.Key, businessID, walletID, requestID stri
 
 // GetPaymentOutcome is GetPayment with the verifier of the payment's signature.
 func (l *Ledger) GetPaymentOutcome(caller api.Key, businessID, walletID, requestID string, now int64) (Outcome, error) {
+	defer l.store.ClearPendingRead()
 	p, problem := l.authorizePayment(caller, state.FullReadRoles|state.RoleApprover|state.RoleAgent, businessID, walletID, requestID, l.startRead(now))
 	if err := l.store.CheckRead(problem); err != nil {
 		return Outcome{}, err
@@ -86,6 +87,7 @@ type DryRun struct {
 func (l *Ledger) CheckPayment(
 	caller api.Key, businessID, walletID string, request api.PaymentRequest, now int64,
 ) (*DryRun, error) {
+	defer l.store.ClearPendingRead()
 	now = l.startRead(now)
 	b, w, problem := l.store.AuthorizeWallet(caller, state.FullReadRoles|state.RoleAgent, businessID, walletID, now)
 	if problem == nil {

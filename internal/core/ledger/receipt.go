@@ -16,6 +16,7 @@ func (l *Ledger) LookUpVerdict(key *peerproto.VerdictKey) (leaf api.Hash, found 
 		return key.Acknowledgement, l.hasAcknowledgement(key.Acknowledgement), l.store.Err
 	}
 	l.TrimCaches()
+	defer l.store.ClearPendingRead()
 	return l.findVerdict(&logformat.Request{Business: key.Business, Wallet: key.Wallet, RequestID: key.RequestID})
 }
 

@@ -60,6 +60,8 @@ func (l *Ledger) reportAnswer(request *logformat.Request, a answer) {
 // done is true, outcome is the answer in the state at the head. A final payment can be returned at once.
 // For any other outcome, the leader must first confirm that no later entry has been committed.
 //
+// After a disk.PendingRead the call can be repeated.
+//
 // Version conflicts are left to Apply, because earlier edits may be in flight.
 //
 // clusterTime is what the leader would stamp, or zero if it has no such time. Log time cannot replace it,
@@ -85,7 +87,11 @@ func (l *Ledger) PrecheckPrepared(prepared *PreparedRequest, clusterTime int64) 
 	if outcome.IsProvisional {
 		outcome = l.predictRejection(request, outcome.Problem)
 	}
-	return outcome, done, l.store.Err
+	if !done {
+		//guard:effect I7 sim.TestStoresThatAreDownDelayOnlyCallsAboutOldPayments
+		err = l.checkHistory(prepared)
+	}
+	return outcome, done, cmp.Or(l.store.Err, err)
 }
 
 // RejectFutureRequest returns the answer to a request for which IsFromFuture holds at clusterTime. Log time
@@ -145,7 +151,7 @@ func (l *Ledger) AppendPrepared(commands []byte, prepared *PreparedRequest) []by
 		return l.AppendRequest(commands, prepared.Request)
 	}
 	l.dropSharedLookups()
-	l.proposedLookups = append(l.proposedLookups, prepared.lookups[0])
+	l.proposedLookups = append(l.proposedLookups, prepared.lookups[:prepared.lookupCount]...)
 	return append(commands, prepared.command...)
 }
 
@@ -183,7 +189,10 @@ func NewTimestampProblem(timestamp, now int64) *api.Problem {
 func (l *Ledger) startCheck(prepared *PreparedRequest, clusterTime int64) (reset func()) {
 	l.use(prepared)
 	l.clusterTime = clusterTime
-	return func() { l.prepared, l.clusterTime = nil, 0 }
+	return func() {
+		l.prepared, l.clusterTime = nil, 0
+		l.store.ClearPendingRead()
+	}
 }
 
 // getRequestTime returns a lower bound of the current time. In Apply that is log time. In Precheck, log time

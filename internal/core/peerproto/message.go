@@ -50,6 +50,8 @@ const (
 	kindObjection
 	kindEpochProposal
 	kindEpochAttestations
+	kindSegmentRequest
+	kindSegmentReply
 )
 
 func newMessage(kind messageKind) Message {
@@ -102,6 +104,10 @@ func newMessage(kind messageKind) Message {
 		return new(EpochAttestations)
 	case kindChunk:
 		return new(Chunk)
+	case kindSegmentRequest:
+		return new(SegmentRequest)
+	case kindSegmentReply:
+		return new(SegmentReply)
 	}
 	return nil
 }
@@ -145,7 +151,7 @@ func IsBulk(message Message) bool {
 		return message.IsBulk
 	case *ECDSAMessage:
 		return message.IsBulk
-	case *KeyProposal, *ForwardedDealing, *Chunk:
+	case *KeyProposal, *ForwardedDealing, *Chunk, *SegmentReply:
 		return true
 	}
 	return false

@@ -21,8 +21,8 @@ func listSampleMessages() []Message {
 	return []Message{
 		&NodeStatus{
 			WallTime: -1, SteadyTime: 7, SentAt: 2, Echo: 3, QuorumRoundTrip: 4, Latency: 6, Weight: 5, IsStopping: true, Banned: 0b1010, BanEpoch: 8, Unstocked: []cluster.NodeID{0x302},
-			Responsive: []cluster.NodeID{0x101, 0x502},
-			Shards:     []ShardStatus{{Shard: 1, Term: 2, Leader: 0x301, IsCaughtUp: true, Load: 4, Applied: 5, BaseIndex: 3, WalletCount: 6, VoterNumbers: [5]uint8{1, 2, 3, 4, 5}}},
+			Responsive: []cluster.NodeID{0x101, 0x502}, IsMissingHistory: true,
+			Shards: []ShardStatus{{Shard: 1, Term: 2, Leader: 0x301, IsCaughtUp: true, Load: 4, Applied: 5, BaseIndex: 3, WalletCount: 6, VoterNumbers: [5]uint8{1, 2, 3, 4, 5}}},
 		},
 		&NonceRequest{Count: 300, Total: 600},
 		&Commitments{FirstID: 1 << 40, Total: 600, Commitments: []frost.Commitment{{1}, {2}}},
@@ -60,6 +60,8 @@ func listSampleMessages() []Message {
 		&CheckpointOffer{Index: 1, Term: 2, BaseIndex: 7, BaseTerm: 8, Membership: data, Size: 3, MaxFieldSize: 6, Digest: [32]byte{4}, IsSigned: true, Signature: [64]byte{5}},
 		&ChunkRequest{Index: 1, Offset: 2, Cursor: cursor, IsRenewal: true},
 		&Chunk{Index: 1, Offset: 2, Data: data, Next: cursor, IsMissing: true},
+		&SegmentRequest{ID: 1, Kind: 2, Number: 3, Root: [32]byte{4}, Offset: 5, Length: 6},
+		&SegmentReply{ID: 1, Data: data},
 	}
 }
 
@@ -100,7 +102,7 @@ func TestBlocksHaveOneToMaxBlockSizeMembers(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "043a4b85413110da"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "e834c201946d084b"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

@@ -30,6 +30,8 @@ type NodeStatus struct {
 	IsStopping bool
 	// IsDraining says that the sender is handing its replicas to its operator's other nodes.
 	IsDraining bool
+	// IsMissingHistory says that the sender's store may lack history segments of its replicas.
+	IsMissingHistory bool
 	// Banned holds the operators that the sender has banned. Only its operator's other nodes adopt them.
 	Banned cluster.OperatorSet
 	// BanEpoch is the key epoch whose operators Banned names.
@@ -71,6 +73,7 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 	data = appendNodes(appendNodes(data, m.Responsive), m.Unstocked)
 	data = append(codec.AppendBool(codec.AppendBool(data, m.IsStopping), m.IsDraining), byte(m.Banned))
 	data = binary.AppendUvarint(data, uint64(m.BanEpoch)+1)
+	data = codec.AppendBool(data, m.IsMissingHistory)
 	data = binary.AppendUvarint(data, uint64(len(m.Shards)))
 	for _, shard := range m.Shards {
 		for _, value := range [...]uint64{uint64(shard.Shard), shard.Term, uint64(shard.Leader), shard.Load, shard.Applied, shard.BaseIndex, shard.WalletCount} {
@@ -93,6 +96,7 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 	m.IsStopping, m.IsDraining = decoder.ReadBool(), decoder.ReadBool()
 	m.Banned = cluster.OperatorSet(decoder.ReadUint8())
 	m.BanEpoch = decoder.ReadKeyEpoch() - 1
+	m.IsMissingHistory = decoder.ReadBool()
 	count := decoder.ReadCount(minShardStatusSize)
 	if count > cluster.MaxShardCount {
 		decoder.Fail("too many shards")

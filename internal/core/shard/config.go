@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/secrets"
@@ -77,6 +78,9 @@ type Tuning struct {
 	CacheSize int
 	// MaxStockBytes bounds the stock of ECDSA correlations. Nodes may differ in it.
 	MaxStockBytes int
+	History       history.Limits
+	// HistoryCacheSize is history.Config.CacheSize. Nodes may differ in it too.
+	HistoryCacheSize int
 }
 
 // Config holds all that a Set uses.
@@ -98,6 +102,9 @@ type Config struct {
 	Network Network
 	Storage Storage
 	Driver  Driver
+	// Segments holds the history segments, and SegmentRunner runs the tasks that wait for it.
+	Segments      history.Store
+	SegmentRunner history.Runner
 	// Random is a cryptographic source that is safe for concurrent use.
 	Random io.Reader
 	Logger *slog.Logger

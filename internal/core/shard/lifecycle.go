@@ -13,7 +13,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/checkpoint"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/replica"
@@ -47,7 +46,7 @@ type lifecycle struct {
 	fetcher              *checkpoint.Fetcher
 	// extension compares the fetcher's checkpoint with the replica's state at extensionIndex. It is
 	// nil if there is no replica.
-	extension                   *ledger.ExtensionCheck
+	extension                   *extensionCheck
 	extensionIndex              uint64
 	refetchAt, nextFetchWarning time.Duration
 	// joinedAt is the time at which join set isAssigned.
@@ -71,19 +70,9 @@ type lifecycle struct {
 	isAbandoned atomic.Bool
 }
 
-// checkedInstallation passes each record of a checkpoint to extension too.
-type checkedInstallation struct {
-	disk.Installation
-	extension *ledger.ExtensionCheck
-}
-
-func (i checkedInstallation) Set(key, value []byte) error {
-	return cmp.Or(i.extension.AddRecord(key, value), i.Installation.Set(key, value))
-}
-
 func (s *Shard) getCheckpointEnvironment() checkpoint.Environment {
 	return checkpoint.Environment{
-		GetCredentials: s.set.GetCredentials, ClusterID: s.set.clusterID, Shard: s.id, ChunkSize: s.set.config.Tuning.ChunkSize,
+		GetCredentials: s.set.GetCredentials, ClusterID: s.set.clusterID, Shard: s.id, ChunkSize: s.set.config.Tuning.ChunkSize, History: s.set.config.Tuning.History,
 		Network: s.set.network, Logger: s.set.config.Logger, StartTask: s.set.throttle.addTask, Post: s.post,
 	}
 }
@@ -239,7 +228,7 @@ func (s *Shard) startFetch(now time.Duration) error {
 	}
 	after := reported.Applied
 	if m != nil {
-		if s.extension, err = m.ledger.NewExtensionCheck(); err != nil {
+		if s.extension, err = m.newExtensionCheck(); err != nil {
 			installation.Abort()
 			return err
 		}
@@ -256,6 +245,10 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 	state, err := fetcher.Tick(now, s.set.Peers.GetView().ListReplicaNodes(s.id))
 	if fetcher.HasStartedDownload() {
 		s.set.lastDownloadAt.Store(int64(now))
+	}
+	if state == checkpoint.Verified && m != nil && m.status.NeedsRebuild && !extension.isComplete {
+		s.advanceExtensionCheck(now)
+		return err
 	}
 	if state == checkpoint.Fetching || state == checkpoint.Verified && m != nil && !m.checkpoints.ReleaseUnused(now) {
 		return err
@@ -283,6 +276,10 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 	if m != nil && m.ledger.GetHead().Index != s.extensionIndex {
 		fetcher.Abort()
 		return err
+	}
+	if m != nil && extension.err != nil {
+		fetcher.Abort()
+		return extension.err
 	}
 	//guard:reject I8 sim.TestCheckpointOfAnotherForkIsNotInstalled
 	if m != nil && !extension.IsExtension() {
@@ -333,6 +330,7 @@ func (s *Shard) stopMember() {
 	s.member.ledger.Close()
 	s.preparer.Store(nil)
 	s.member = nil
+	s.history.Store(nil)
 }
 
 // abandonMember stops the replica until the node's next start. Stopping the node would stop every shard, at all operators.

@@ -70,6 +70,7 @@ func (s *Set) disconnect(link peers.Link) {
 		return
 	}
 	s.Peers.HandleDisconnect(link.Peer)
+	s.History.HandleDisconnect(link.Peer)
 	s.signer.HandleDisconnect(link)
 	s.Pool.HandleDisconnect(link)
 	for _, shard := range s.shards {

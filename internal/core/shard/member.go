@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/keyepoch"
 	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -52,6 +53,10 @@ type member struct {
 	random *rand.Rand
 	log    disk.Log
 	state  disk.State
+	// history is state with the records of its segments.
+	history *history.State
+	// isAwaitingHistory says that the next entry waits for a load or, with hasLoadFailed, for the next tick.
+	isAwaitingHistory, hasLoadFailed bool
 
 	replica     *replica.Replica
 	ledger      *ledger.Ledger
@@ -112,8 +117,9 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 	if m.log, m.state, err = config.Storage.OpenShard(shard.id); err != nil {
 		return nil, err
 	}
+	m.history = set.History.Open(shard.id, m.state)
 	m.ledger, err = ledger.Open(ledger.Config{
-		Manifest: config.Manifests.GetFirst(), Shard: shard.id, State: m.state, Chains: config.Chains, Observer: observer{m}, CacheBudget: set.cacheBudget,
+		Manifest: config.Manifests.GetFirst(), Shard: shard.id, State: m.history, Chains: config.Chains, Observer: observer{m}, CacheBudget: set.cacheBudget,
 	})
 	if err != nil {
 		return nil, err
@@ -251,6 +257,7 @@ func (m *member) tick() {
 	m.ledger.TrimCaches()
 	m.recordReportedIndexes()
 	m.recordOwnHead()
+	m.maintainHistory()
 	m.recordError(m.checkpoints.Tick(m.now))
 	m.shard.watchers.tick(m.now)
 	m.collector.Tick(m.now)

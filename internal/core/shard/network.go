@@ -39,6 +39,10 @@ func (s *Set) HandleMessage(link peers.Link, shard cluster.Shard, message peerpr
 		}
 	case *peerproto.CancelRequest:
 		s.signer.HandleCancelRequest(link.Peer, shard, message)
+	case *peerproto.SegmentRequest:
+		s.History.HandleRequest(link.Peer, shard, message)
+	case *peerproto.SegmentReply:
+		s.History.HandleReply(link.Peer, message)
 	case *peerproto.Commitments:
 		s.Pool.HandleCommitments(link, message)
 	default:

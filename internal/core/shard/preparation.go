@@ -167,5 +167,5 @@ func (m *member) prepareAppended(entries []disk.Entry) {
 func (h host) Prepare(index uint64, data []byte) (isReady bool) {
 	p := h.startPreparation(index, data)
 	p.isAwaited.Store(true)
-	return p.jobs.remainingCount.Load() == 0
+	return p.jobs.remainingCount.Load() == 0 && (index != h.ledger.GetHead().Index+1 || h.pinHistory(p.entry))
 }

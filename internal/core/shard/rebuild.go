@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/checkpoint"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 )
@@ -26,6 +27,8 @@ var (
 // operators signed, or replays the replica's own archives and log. Attempts alternate between the two.
 type stateRebuild struct {
 	state disk.StagedState
+	// history is state with the records of its segments.
+	history *history.State
 	// ownHead is a head that the new state must have had.
 	ownHead    record.Head
 	isCanceled atomic.Bool
@@ -54,7 +57,7 @@ func (s *Shard) startRebuild(now time.Duration) error {
 		s.postponeRebuild(now, err)
 		return nil
 	}
-	s.rebuild = &stateRebuild{state: state, ownHead: s.ownHead}
+	s.rebuild = &stateRebuild{state: state, history: s.set.History.OpenBlocking(s.id, state), ownHead: s.ownHead}
 	running, log := s.getReplica()
 	reported, minIndex := s.set.Peers.GetView().GetShard(s.id), max(running.GetStatus().Applied, s.ownHead.Index)
 	if s.hasFetchedLast = !s.hasFetchedLast; !s.hasFetchedLast {
@@ -97,7 +100,7 @@ func (s *Shard) advanceRebuildFetch(now time.Duration) {
 		r.isWorking = true
 		s.set.throttle.addTask(func() {
 			_, commitErr := fetcher.PrepareLog()
-			rebuilt, err := s.openDetachedLedger(r.state)
+			rebuilt, err := s.openDetachedLedger(r.history)
 			s.finishRebuild(r, rebuilt, cmp.Or(commitErr, err))
 		})
 	}
@@ -142,6 +145,7 @@ func (s *Shard) installRebuild(now time.Duration) {
 	r, fetcher := s.rebuild, s.fetcher
 	running, log := s.getReplica()
 	switch status := running.GetStatus(); {
+	case status.Applied >= r.head.Index && s.member != nil && !s.member.ledger.LoadHash(r.head.Index):
 	case status.Applied >= r.head.Index && !s.isRebuildOnLog(log):
 		s.abortRebuild(now, errOtherLog)
 	case status.Applied >= r.head.Index:

@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"errors"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/receipt"
@@ -38,7 +40,7 @@ func (h receiptHost) LookUpVerdicts(keys []peerproto.VerdictKey, done func(leave
 	preparer, prepared := h.ledger.GetPreparer(), make([]*ledger.PreparedRequest, len(keys))
 	finish := func() {
 		if !h.isStopped {
-			done(h.findLeaves(keys, prepared))
+			h.findLeaves(keys, prepared, make([]api.Hash, 0, len(keys)), done)
 		}
 	}
 	if len(storedIndexes) == 0 {
@@ -53,23 +55,37 @@ func (h receiptHost) LookUpVerdicts(keys []peerproto.VerdictKey, done func(leave
 	runInChunks(h.set.preparations, storedIndexes, prepare, func() { h.shard.post(finish) })
 }
 
-// findLeaves takes nil or a preparation for each of keys.
-func (h receiptHost) findLeaves(keys []peerproto.VerdictKey, prepared []*ledger.PreparedRequest) []api.Hash {
-	leaves := make([]api.Hash, len(keys))
-	for i := range keys {
-		var found bool
-		var err error
-		if prepared[i] != nil {
-			leaves[i], found, err = h.ledger.LookUpPreparedVerdict(prepared[i])
-		} else {
-			leaves[i], found, err = h.ledger.LookUpVerdict(&keys[i])
+// findLeaves takes nil or a preparation for each of keys, and the leaves of the first ones. It waits for history segments.
+func (h receiptHost) findLeaves(keys []peerproto.VerdictKey, prepared []*ledger.PreparedRequest, leaves []api.Hash, done func([]api.Hash)) {
+	for i := len(leaves); i < len(keys); i++ {
+		leaf, found, err := h.findLeaf(&keys[i], prepared[i])
+		if pending, isPending := errors.AsType[disk.PendingRead](err); isPending {
+			pending.Notify(func(err error) {
+				h.shard.post(func() {
+					if err != nil || h.isStopped {
+						done(nil)
+					} else {
+						h.findLeaves(keys, prepared, leaves, done)
+					}
+				})
+			})
+			return
 		}
 		//guard:reject I1 only=found sim.TestLeaderCannotFakeFreezeAcknowledgement
 		if h.recordError(err); err != nil || !found {
-			return nil
+			done(nil)
+			return
 		}
+		leaves = append(leaves, leaf)
 	}
-	return leaves
+	done(leaves)
+}
+
+func (h receiptHost) findLeaf(key *peerproto.VerdictKey, prepared *ledger.PreparedRequest) (leaf api.Hash, found bool, err error) {
+	if prepared != nil {
+		return h.ledger.LookUpPreparedVerdict(prepared)
+	}
+	return h.ledger.LookUpVerdict(key)
 }
 
 func (h receiptHost) LookUpAddresses(keys []peerproto.VerdictKey) (leaves []api.Hash) {

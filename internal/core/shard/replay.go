@@ -23,7 +23,7 @@ type replay struct {
 func (s *Shard) startReplay(log disk.Log, minIndex uint64) {
 	s.rebuild.isWorking = true
 	stored, loadErr := log.Load()
-	replayed, err := s.openDetachedLedger(s.rebuild.state)
+	replayed, err := s.openDetachedLedger(s.rebuild.history)
 	r := &replay{stateRebuild: s.rebuild, shard: s, log: log, ledger: replayed, minIndex: minIndex}
 	if err = cmp.Or(loadErr, err); err != nil || stored.BaseIndex == 0 {
 		r.continueWithLog(err)
@@ -31,7 +31,7 @@ func (s *Shard) startReplay(log disk.Log, minIndex uint64) {
 	}
 	s.set.config.Storage.ReadArchives(s.id, func(entries iter.Seq2[disk.Entry, error]) {
 		r.continueWithLog(ReplayArchives(replayed, func(yield func(disk.Entry, error) bool) {
-			entries(func(entry disk.Entry, err error) bool { return yield(entry, cmp.Or(err, r.checkCanceled())) })
+			r.history.EvictBetween(entries)(func(entry disk.Entry, err error) bool { return yield(entry, cmp.Or(err, r.checkCanceled())) })
 		}, stored))
 	})
 }
@@ -76,7 +76,10 @@ func (r *replay) continueWithLog(err error) {
 			hasMore, err = r.applyNextEntries()
 		}
 		if hasMore {
-			r.continueWithLog(nil)
+			r.shard.set.config.SegmentRunner.StartTask(func() {
+				r.history.EvictBacklog()
+				r.continueWithLog(nil)
+			})
 		} else {
 			r.shard.finishRebuild(r.stateRebuild, r.ledger, err)
 		}

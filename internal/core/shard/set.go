@@ -18,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/latency"
@@ -63,6 +64,7 @@ type Set struct {
 	Pool         *coordinator.Pool
 	Coordinators *coordinator.Service
 	Alarms       *alarm.List
+	History      *history.Service
 	// InputLatency is the time from when a shard is scheduled to the end of its Run.
 	InputLatency latency.Histogram
 	// DamageCount counts the times that a replica's disk was found damaged.
@@ -106,6 +108,7 @@ func NewSet(config Config) *Set {
 	s.network = loopbackNetwork{s}
 	notify := config.Driver.ScheduleWork
 	s.Peers = peers.NewTable(config.Self, config.Manifests.GetFirst().ShardCount, config.Clock, s.network)
+	s.History = s.newHistoryService()
 	s.Pool = coordinator.NewPool(config.Tuning.NoncePoolSize, config.Clock, s.network)
 	s.background = work.NewTaskQueue(maxQueuedTasks, notify)
 	s.signer = signer.New(signer.Config{
@@ -189,6 +192,7 @@ func (s *Set) Tick() {
 	s.reportRoutes()
 	s.Intake.Tick(s.GetInputDelay())
 	s.Pool.Tick(now)
+	s.History.Tick(now)
 	s.signer.Tick(s.listCosigners)
 	s.throttle.tick(s.GetInputDelay())
 	s.updateFreshness(now)
@@ -212,6 +216,7 @@ func (s *Set) broadcastStatus() {
 		if !status.IsHosted || status.IsRemoved {
 			continue
 		}
+		own.IsMissingHistory = own.IsMissingHistory || !status.History.IsComplete()
 		reported := peerproto.ShardStatus{
 			Shard: shard.id, Term: status.Term, Leader: status.Leader, IsCaughtUp: status.IsTrusted(),
 			IsReplaced: status.IsReplaced, Load: status.Load, Applied: status.Applied, BaseIndex: status.BaseIndex, WalletCount: status.WalletCount,

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
@@ -45,6 +46,7 @@ type Status struct {
 	LogTime int64
 	// LedgerEpoch is the key epoch in force in the ledger.
 	LedgerEpoch api.KeyEpoch
+	History     history.Status
 }
 
 // IsTrusted reports whether the replica may sign, open and answer.
@@ -100,7 +102,8 @@ type Shard struct {
 	set    *Set
 	id     cluster.Shard
 	leader atomic.Uint32
-	// preparer is that of member, or nil.
+	// preparer and history are those of member, or nil.
+	history   atomic.Pointer[history.State]
 	preparer  atomic.Pointer[ledger.Preparer]
 	watchers  watchers
 	freshness freshness
@@ -220,6 +223,11 @@ func (s *Shard) Run() error {
 		rejectSubmissions(s.taken.submissions)
 	} else if errors.Is(err, disk.ErrCorrupt) && s.err == nil {
 		s.handleFailedRead(startedAt, err)
+		rejectSubmissions(s.taken.submissions)
+	} else if errors.Is(err, disk.ErrNotLoaded) && s.err == nil {
+		// Only an entry in which one command enables another to read an old payment escapes ledger.PinHistory.
+		s.set.config.Logger.Warn("restarting a replica whose entry needs a history segment", "shard", s.id, "reason", err)
+		s.restartReplica(func() error { return nil })
 		rejectSubmissions(s.taken.submissions)
 	} else if err != nil {
 		if s.member != nil { // The pass may have answered calls from entries that it applied before the error.

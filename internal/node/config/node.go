@@ -49,6 +49,10 @@ type Node struct {
 	ArchiveDir string `toml:"archive_dir,omitempty"`
 	// LogRetention is in the form of time.ParseDuration, or empty for the default.
 	LogRetention string `toml:"log_retention,omitempty"`
+	// HistoryURL is the directory or the S3 bucket for history segments, or empty for a directory in DataDir.
+	HistoryURL string `toml:"history_url,omitempty"`
+	// HistoryCacheSize bounds the memory for pages of those segments. It is a size such as "16MiB", or empty for the default.
+	HistoryCacheSize string `toml:"history_cache_size,omitempty"`
 	// BaseStockMiB bounds the memory of the stock for Base payments. It is nil for the default.
 	BaseStockMiB *int `toml:"base_stock_mib,omitempty"`
 	// MinFreePercent is the free space on DataDir's file system down to which the log is kept for an operator
@@ -235,6 +239,7 @@ func parse(data []byte, directory string) (*Node, error) {
 			*setting.value = filepath.Join(directory, *setting.value)
 		}
 	}
+	node.resolveHistoryURL(directory)
 	for i := range node.Peers {
 		node.Peers[i].Node = max(node.Peers[i].Node, 1)
 	}

@@ -55,6 +55,12 @@ func (n *Node) validate() error {
 	if n.LogRetention != "" {
 		problems = append(problems, checkText("log_retention", n.LogRetention, n.checkLogRetention))
 	}
+	if n.HistoryURL != "" {
+		problems = append(problems, checkText("history_url", n.HistoryURL, checkHistoryURL))
+	}
+	if n.HistoryCacheSize != "" {
+		problems = append(problems, checkText("history_cache_size", n.HistoryCacheSize, checkHistoryCacheSize))
+	}
 	if n.ScrubMiBPerSecond != nil {
 		problems = append(problems, checkRange("scrub_mib_per_second", *n.ScrubMiBPerSecond, maxScrubMiBPerSecond))
 	}

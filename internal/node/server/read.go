@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/query"
 )
@@ -64,6 +66,9 @@ func (s *Server) readOnce(c *call, r *reader) response {
 		return s.readPage(ctx, c, r)
 	}
 	result, err := readLedger(ctx, s, c, r.get, func(any) {})
+	for waitForLoad(ctx, err) {
+		result, err = readLedger(ctx, s, c, r.get, func(any) {})
+	}
 	if err != nil {
 		return s.newErrorResponse(c, err)
 	}
@@ -71,6 +76,22 @@ func (s *Server) readOnce(c *call, r *reader) response {
 		return s.buildLargeResponse(c, func() response { return s.describeResult(c, r, result) })
 	}
 	return s.describeResult(c, r, result)
+}
+
+// waitForLoad reports whether err is a disk.PendingRead that succeeds before ctx ends.
+func waitForLoad(ctx context.Context, err error) bool {
+	pending, isPending := errors.AsType[disk.PendingRead](err)
+	if !isPending {
+		return false
+	}
+	results := make(chan error, 1)
+	pending.Notify(func(err error) { results <- err })
+	select {
+	case err := <-results:
+		return err == nil
+	case <-ctx.Done():
+		return false
+	}
 }
 
 func (s *Server) describeResult(c *call, r *reader, result any) response {

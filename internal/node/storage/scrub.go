@@ -19,6 +19,7 @@ const (
 	PartLog     = "log"
 	PartState   = "state"
 	PartArchive = "archive"
+	PartHistory = "history"
 	// PartCatalog belongs to no shard.
 	PartCatalog = "catalog"
 )

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
@@ -206,6 +207,13 @@ func (r *Report) checkNode(node *Node) {
 	}
 	if status.DamagedArchiveCount > 0 {
 		r.addProblem("node %s has damaged archive files (count %d): see its log", name, status.DamagedArchiveCount)
+	}
+	if missing := status.MissingHistory; missing != nil {
+		progress := "no progress yet"
+		if missing.SecondsLeft != nil {
+			progress = fmt.Sprint("about ", time.Duration(*missing.SecondsLeft)*time.Second, " left")
+		}
+		r.addProblem("node %s is copying %d MiB of history segments from other nodes: %s", name, (missing.Bytes+1<<20-1)>>20, progress)
 	}
 	for _, task := range status.FailingTasks {
 		r.addProblem("the %s task of node %s is failing: see its log", task, name)

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
@@ -26,7 +27,7 @@ func (p *Participant) useCopy(directory string, use func(Store) error) error {
 		return err
 	}
 	defer os.RemoveAll(anchorDirectory)
-	return p.useStoreAt(directory, filepath.Join(anchorDirectory, "anchor"), storage.OpenExisting, func(copied Store) error {
+	return p.useStoreAt(directory, filepath.Join(anchorDirectory, "anchor"), config.LocateDefaultHistory(directory), storage.OpenExisting, func(copied Store) error {
 		if len(copied.ListShards()) == 0 {
 			return fmt.Errorf("%s holds no replica: expected a copy of a data_dir", directory)
 		}

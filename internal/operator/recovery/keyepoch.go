@@ -8,7 +8,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node"
-	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 // Each file carries the certificates of its key epoch. A participant adopts the longest chain that it reads, so a recovery
@@ -118,10 +117,10 @@ func (p *Participant) buildEpochCommand(plan Plan) *logformat.RecoverEpochs {
 }
 
 // claimDataDirectory keeps a newcomer from continuing its predecessor's replicas. Those of another slot get new IDs anyway.
-func (p *Participant) claimDataDirectory(store *storage.Store) error {
+func (p *Participant) claimDataDirectory(store diskStore) error {
 	for _, shard := range store.ListShards() {
-		if _, stored, _, err := openReplica(diskStore{store}, shard); err != nil || stored.ID.Node().Operator() == p.node.Operator() {
-			return node.ClaimDataDirectory(p.settings, store, p.credentials)
+		if _, stored, _, err := openReplica(store, shard); err != nil || stored.ID.Node().Operator() == p.node.Operator() {
+			return node.ClaimDataDirectory(p.settings, store.Store, p.credentials)
 		}
 	}
 	return node.StoreJoiningEpoch(p.settings, p.credentials)

@@ -29,6 +29,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/node"
@@ -66,7 +67,7 @@ type Participant struct {
 // A StateVerifier returns an error if the signatures in a shard's state do not support it.
 type StateVerifier func(*cluster.Manifest, cluster.Shard, disk.Reader) error
 
-// Store is the storage of a stopped node, with the methods of storage.Store.
+// Store is the storage of a stopped node, with the methods of storage.Store. Its states include their history segments.
 type Store interface {
 	Trust() disk.Trust
 	ConfirmTrust() error
@@ -76,7 +77,15 @@ type Store interface {
 	InstallShard(cluster.Shard) (disk.Installation, error)
 }
 
-type diskStore struct{ *storage.Store }
+type diskStore struct {
+	*storage.Store
+	segments *history.Service
+}
+
+func (s diskStore) OpenShard(shard cluster.Shard) (disk.Log, disk.State, error) {
+	log, state, err := s.Store.OpenShard(shard)
+	return log, s.segments.OpenBlocking(shard, state), err
+}
 
 func (s diskStore) InstallShard(shard cluster.Shard) (disk.Installation, error) {
 	return s.Store.InstallShard(shard)
@@ -122,11 +131,15 @@ func (p *Participant) getScope(shard cluster.Shard) replica.Scope {
 
 // useStore fails if the node is running, because that holds the data directory's lock.
 func (p *Participant) useStore(mode storage.OpenMode, use func(Store) error) error {
-	return p.useStoreAt(p.settings.DataDir, p.settings.AnchorFile, mode, use)
+	return p.useStoreAt(p.settings.DataDir, p.settings.AnchorFile, p.settings.GetHistoryURL(), mode, use)
 }
 
-func (p *Participant) useStoreAt(dataDirectory, anchorFile string, mode storage.OpenMode, use func(Store) error) error {
-	store, err := node.OpenClusterStore(p.manifest, storage.Options{
+func (p *Participant) useStoreAt(dataDirectory, anchorFile, historyURL string, mode storage.OpenMode, use func(Store) error) error {
+	segments, err := node.OpenOfflineHistory(p.manifest, historyURL)
+	if err != nil {
+		return err
+	}
+	store, err := node.OpenClusterStore(p.manifest, historyURL, storage.Options{
 		DataDir: dataDirectory, AnchorFile: anchorFile, ArchiveDirectories: node.ListArchiveDirectories(p.settings), Mode: mode, Logger: p.logger,
 	})
 	if errors.Is(err, storage.ErrNoStore) {
@@ -135,10 +148,13 @@ func (p *Participant) useStoreAt(dataDirectory, anchorFile string, mode storage.
 		return err
 	}
 	if dataDirectory == p.settings.DataDir {
-		err = p.claimDataDirectory(store)
+		err = p.claimDataDirectory(diskStore{store, segments})
 	}
 	if err == nil {
-		err = use(diskStore{store})
+		err = use(diskStore{store, segments})
+	}
+	if errors.Is(err, disk.ErrNotLoaded) {
+		err = fmt.Errorf("%w: copy that shard's segments from any operator to %s", err, historyURL)
 	}
 	return errors.Join(err, store.Close())
 }

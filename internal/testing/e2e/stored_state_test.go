@@ -20,7 +20,7 @@ func TestRecoveryAcceptsTheStatesOfStoredClusters(t *testing.T) {
 		f.extractFiles(path)
 		manifest := must(cluster.ParseManifest(must(os.ReadFile(f.getPath("manifest.json")))))
 		for _, directory := range must(filepath.Glob(f.getPath("*/*/store"))) {
-			store := must(node.OpenClusterStore(manifest, storage.Options{
+			store := must(node.OpenClusterStore(manifest, t.TempDir(), storage.Options{
 				DataDir: filepath.Dir(directory), AnchorFile: filepath.Join(t.TempDir(), "anchor"), Mode: storage.OpenExisting, Logger: slog.New(slog.DiscardHandler),
 			}))
 			for _, shard := range store.ListShards() {

@@ -247,15 +247,18 @@ func (m *monitor) checkUnsealedRounds() {
 // reference's. All must have applied the whole log.
 func (m *monitor) checkStates() {
 	w := m.world
+	w.waitUntil(recoveryTimeout, "all replicas have their segments", func() bool {
+		return w.hasConverged() && !slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.isDishonest && !n.hasAllSegments() })
+	})
 	for _, n := range w.nodes {
 		if n.isDishonest {
 			continue
 		}
 		mustSucceed(n.process.set.Close())
-		for id, committed := range m.references {
+		for _, committed := range m.references {
 			if status := n.getStatus(committed.shard); status.IsTrusted() && !status.IsRemoved &&
-				!bytes.Equal(committed.encodeState(), encodeState(n.storage.disks[id].State())) {
-				w.fail("replicas disagree: node %v's state of shard %d at index %d differs from a replay of the log", n.id, id, status.Applied)
+				!bytes.Equal(committed.encodeState(), encodeState(n.storage.openHistory(committed.shard))) {
+				w.fail("replicas disagree: node %v's state of shard %d at index %d differs from a replay of the log", n.id, committed.shard, status.Applied)
 			}
 		}
 		n.kill()

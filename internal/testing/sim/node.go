@@ -86,6 +86,8 @@ type process struct {
 	onCrash    func()
 	// appliedIndexes holds, for each shard, the index up to which the monitor has seen this replica.
 	appliedIndexes []uint64
+	// segmentTasks holds the tasks of StartTask that have not run.
+	segmentTasks []func()
 }
 
 // FindMatch implements signer.Rules.
@@ -102,7 +104,7 @@ func (n *node) start() {
 		Self: n.id, Manifests: n.manifests, SaveManifests: p.saveManifests, KeyFiles: n.keyFiles, Rules: n,
 		Chains: p.chains, Bans: n.loadBans(), Tuning: w.tuning,
 		Clock: p, Network: p, Storage: n.storage, Driver: p, Random: w.source, Logger: w.logger.With("node", n.id),
-		AppliedRecoveryTimes: n.appliedRecoveryTimes,
+		Segments: &n.storage.segments, SegmentRunner: p, AppliedRecoveryTimes: n.appliedRecoveryTimes,
 	})
 	p.set.SetDraining(n.isDraining)
 	p.program = p.set

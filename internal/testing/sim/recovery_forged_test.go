@@ -23,6 +23,17 @@ type stateForger struct {
 	now      int64
 }
 
+// undoEvictions moves the records of the first shard's segments back into its state.
+func (s *storage) undoEvictions() {
+	batch := s.disks[0].State().NewBatch()
+	mustSucceed(s.openHistory(0).Scan(nil, nil, false, func(key, value []byte) bool {
+		batch.Set(key, value)
+		return true
+	}))
+	batch.DeleteRange([]byte{state.PrefixSegment}, []byte{state.PrefixExtent + 1})
+	mustSucceed(batch.Commit())
+}
+
 // forgeState keeps the hash chain of the events consistent, as a dishonest operator can.
 func (s *scenario) forgeState(stored disk.State, edit func(*stateForger)) {
 	f := &stateForger{Store: state.NewStore(stored, state.Environment{Chains: s.newChains()}, state.NewCacheBudget(1<<20))}
@@ -110,6 +121,7 @@ func TestRecoveryImportsNoForgedPayment(t *testing.T) {
 		original, approvals := source.storage.disks, s.approvePlans(s.inspectNodes(nil))
 		importState := func(edit func(*stateForger)) error {
 			source.storage.disks = original.clone()
+			source.storage.undoEvictions()
 			s.forgeState(source.storage.disks[0].State(), edit)
 			_, err := importing.newParticipant().ApplyToStore(stoppedStore{importing.storage}, stoppedStore{source.storage}, approvals)
 			return err

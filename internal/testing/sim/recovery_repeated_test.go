@@ -129,6 +129,7 @@ func (r *repeatedRecoveryRun) forkLogWithRefusals(nodes []*node, refusalCount in
 	for side := range valid {
 		r.killAll()
 		nodes[0].storage.disks = image.clone()
+		nodes[0].storage.segments.restoreBackup()
 		r.runOnly(nodes[0], nodes[1+2*side], nodes[2+2*side])
 		r.sendPayment(invalid[1-side], api.StatusRefused)
 		r.sendPayment(valid[side], api.StatusSigned)
@@ -263,6 +264,7 @@ func TestRandomRepeatedRecoveries(t *testing.T) {
 func (r *repeatedRecoveryRun) recoverFromBackup(backup diskImage) {
 	wipeNodes(r.nodes...)
 	r.nodes[0].storage.disks, r.nodes[0].storage.trust = backup.clone(), disk.TrustRestored
+	r.nodes[0].storage.segments.restoreBackup()
 	r.recoverShard(false)
 }
 

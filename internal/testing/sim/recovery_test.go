@@ -32,8 +32,8 @@ func (s stoppedStore) ConfirmTrust() error {
 }
 
 func (s stoppedStore) OpenShard(id cluster.Shard) (disk.Log, disk.State, error) {
-	_, state, err := s.storage.OpenShard(id)
-	return synchronousLog{s.disks[id].Log(), s.disks[id]}, state, err
+	_, _, err := s.storage.OpenShard(id)
+	return synchronousLog{s.disks[id].Log(), s.disks[id]}, s.openHistory(id), err
 }
 
 type synchronousLog struct {

@@ -35,8 +35,9 @@ type storage struct {
 	// lacksSpaceForCopies makes new installations return disk.ErrNoSpace.
 	lacksSpaceForCopies bool
 
-	node  *node
-	disks diskImage
+	node     *node
+	disks    diskImage
+	segments segmentStore
 	// trust is what the anchor would prove at a start now.
 	trust, trustAtStart disk.Trust
 	// syncDelay is added to each sync.
@@ -48,7 +49,7 @@ type storage struct {
 }
 
 func newStorage(n *node) *storage {
-	return &storage{node: n, disks: make(diskImage, n.world.shardCount), trust: disk.TrustNone}
+	return &storage{node: n, disks: make(diskImage, n.world.shardCount), segments: segmentStore{world: n.world}, trust: disk.TrustNone}
 }
 
 func (s *storage) bootstrap() {
@@ -76,6 +77,7 @@ func (s *storage) crash() {
 // wipe also stands for a rollback that the anchor detects, because the store sets such data aside.
 func (s *storage) wipe() {
 	clear(s.disks)
+	s.segments.DeleteAll()
 	s.trust = disk.TrustNone
 }
 

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/history/historytest"
 	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
@@ -60,6 +61,8 @@ type world struct {
 	wallets       []*wallet
 	payments      []*payment
 	openCallCount int
+	// writtenSegments holds every segment that a node has written.
+	writtenSegments historytest.Store
 	// isolated holds the operators that an outage has left cut off.
 	isolated cluster.OperatorSet
 	// clockError bounds how far wrong clocks can have moved log time.
@@ -128,6 +131,7 @@ func (w *world) logUnfinishedWork() {
 
 // createCluster starts all nodes.
 func (w *world) createCluster(shape settings) {
+	shape.tuning.History, shape.tuning.HistoryCacheSize = historyLimits, historyCacheSize
 	w.settings = shape
 	w.logger.Info("creating the cluster", "settings", fmt.Sprintf("%+v", shape))
 	w.credentials = newCredentials(w.source, shape.shardCount)

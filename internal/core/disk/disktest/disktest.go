@@ -4,6 +4,7 @@ package disktest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -25,7 +26,7 @@ type Subject struct {
 
 // Run runs the suite with several seeds.
 func Run(t *testing.T, newSubject func(*testing.T) Subject) {
-	for name, test := range map[string]func(*testing.T, Subject, *rand.Rand){"Log": testLog, "State": testState} {
+	for name, test := range map[string]func(*testing.T, Subject, *rand.Rand){"Log": testLog, "State": testState, "DeleteRange": testDeleteRange} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(4) {
 				t.Logf("seed %d", seed)
@@ -259,5 +260,32 @@ func (m stateModel) checkReader(t *testing.T, reader disk.Reader, random *rand.R
 	})
 	if expected = expected[:min(limit, len(expected))]; err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("Scan(%x, %x, %t) visited %x and returned %v, expected %x", bounds[0], bounds[1], descending, actual, err, expected)
+	}
+}
+
+// testDeleteRange appends to two sequences in batches of any size, and deletes their oldest keys.
+func testDeleteRange(t *testing.T, subject Subject, random *rand.Rand) {
+	var starts, ends [2]uint64
+	model := stateModel{}
+	for round := range 60 {
+		sequence, batch := random.IntN(len(starts)), subject.State.NewBatch()
+		makeKey := func(number uint64) []byte {
+			return binary.BigEndian.AppendUint64([]byte{disk.SequencePrefix, 0, 0, 0, byte(sequence)}, number)
+		}
+		start, end := &starts[sequence], &ends[sequence]
+		if *start < *end {
+			limit := *start + 1 + random.Uint64N(*end-*start)
+			for batch.DeleteRange(makeKey(*start), makeKey(limit)); *start < limit; *start++ {
+				delete(model, string(makeKey(*start)))
+			}
+		}
+		for limit := *end + random.Uint64N(40); *end < limit; *end++ {
+			value := generateBytes(random, 200)
+			model[string(makeKey(*end))] = string(value)
+			batch.Set(makeKey(*end), value)
+		}
+		if err := batch.Commit(); err != nil || !maps.Equal(stateModel(ReadState(t, subject.State)), model) {
+			t.Fatalf("round %d: Commit returned %v, or the state differs from the model", round, err)
+		}
 	}
 }

@@ -104,8 +104,9 @@ func (s snapshot) Scan(lower, upper []byte, descending bool, visitIntact func(ke
 func (snapshot) Close() error { return nil }
 
 type batch struct {
-	disk       *Disk
-	operations []operation
+	disk          *Disk
+	operations    []operation
+	deletedRanges [][2]operation
 }
 
 func (b *batch) Set(key, value []byte) {
@@ -118,12 +119,22 @@ func (b *batch) Delete(key []byte) {
 	b.operations = append(b.operations, operation{key: bytes.Clone(key)})
 }
 
+func (b *batch) DeleteRange(lower, upper []byte) {
+	b.deletedRanges = append(b.deletedRanges, [2]operation{{key: bytes.Clone(lower)}, {key: bytes.Clone(upper)}})
+}
+
 func (b *batch) Commit() error {
 	d := b.disk
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.failure != nil {
 		return d.failure
+	}
+	for _, bounds := range b.deletedRanges {
+		d.current.AscendRange(bounds[0], bounds[1], func(item operation) bool {
+			b.Delete(item.key)
+			return true
+		})
 	}
 	applyOperations(d.current, b.operations)
 	d.unflushed = append(d.unflushed, b.operations)

@@ -29,6 +29,9 @@ const (
 	listCursorBase = 36
 )
 
+// maxLoadsPerPage also ends a page early. Each load waits for an object store or a peer.
+const maxLoadsPerPage = 32
+
 // Lister serves the lists of one business for one caller from a snapshot. It is independent of its
 // Ledger, so any one goroutine may use it. Each list checks the caller's role and returns errors as
 // the Ledger's reads do. cursor is empty or a page's NextCursor, and limit is at least 1.
@@ -42,6 +45,8 @@ type Lister struct {
 	// walletRecords holds wallets without their policies, which a list of payments does not need.
 	walletRecords map[string]*state.Wallet
 	budget        int
+	// startLoadCount is the result of getLoadCount at the start of the page.
+	startLoadCount int
 }
 
 // NewLister takes ownership of snapshot, whose metadata is meta. now is the cluster's Unix time in milliseconds.
@@ -60,6 +65,7 @@ func (r *Lister) startPage(allowed state.RoleSet, walletID string) (b *state.Bus
 	r.store.Wallets.Trim()
 	r.store.KeyBatches.Trim()
 	r.budget, r.walletRecords = PageBudget, make(map[string]*state.Wallet)
+	r.startLoadCount = r.getLoadCount()
 	b, w, problem := r.store.Authorize(r.caller, allowed, r.businessID, walletID, r.now)
 	return b, w, r.store.CheckRead(problem)
 }
@@ -67,7 +73,14 @@ func (r *Lister) startPage(allowed state.RoleSet, walletID string) (b *state.Bus
 func (r *Lister) spend(cost, size int) { r.budget -= cost + size/bytesPerCost }
 
 func (r *Lister) isPageFull(itemCount, limit int) bool {
-	return itemCount >= limit || r.budget <= 0 || r.store.Err != nil
+	return itemCount >= limit || r.budget <= 0 || r.store.Err != nil || r.getLoadCount()-r.startLoadCount >= maxLoadsPerPage
+}
+
+func (r *Lister) getLoadCount() int {
+	if counter, hasSegments := r.snapshot.(disk.LoadCounter); hasSegments {
+		return counter.GetLoadCount()
+	}
+	return 0
 }
 
 // A cursor names the next item of a list: a letter for the kind of position, and a number.

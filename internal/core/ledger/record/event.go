@@ -65,7 +65,8 @@ func (e *Event) Append(data []byte) []byte {
 	return e.Change.Append(append(data, eventKindChange))
 }
 
-func (e *Event) Read(d *codec.Decoder) {
+// readStart reads the fields up to Time.
+func (e *Event) readStart(d *codec.Decoder) {
 	switch d.ReadVersion(eventVersionWithEpoch) {
 	case eventVersionWithEpoch:
 		e.KeyEpoch, e.SequenceOffset = d.ReadKeyEpoch(), d.ReadUvarint()
@@ -75,6 +76,18 @@ func (e *Event) Read(d *codec.Decoder) {
 		}
 	}
 	e.Time = int64(d.ReadUvarint())
+}
+
+// DecodeEventTime returns the Time of a stored event, and ignores the rest.
+func DecodeEventTime(data []byte) (int64, error) {
+	var event Event
+	d := codec.NewDecoder(data)
+	event.readStart(&d)
+	return event.Time, d.Err()
+}
+
+func (e *Event) Read(d *codec.Decoder) {
+	e.readStart(d)
 	e.Links = EventLinks{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
 	switch d.ReadUint8() {
 	case eventKindPayment:

@@ -15,6 +15,8 @@ type EpochProgress struct {
 	// Proposal is the Data of the latest logformat.ProposeEpoch with an effect since the switch, or nil. ProposalIndex is its log index.
 	Proposal      []byte
 	ProposalIndex uint64
+	// ProposalHash is the stored hash after that entry, which may move to a history segment before the switch. It is nil during that entry.
+	ProposalHash []byte
 	// OldestEpoch is the earliest key epoch that is not retired.
 	OldestEpoch api.KeyEpoch
 	// AuxiliaryBatchCount is the number of batch IDs that resharings and seed batches have taken, in all epochs.
@@ -28,7 +30,7 @@ type EpochProgress struct {
 
 // SaveEpochProgress stores p.
 func (s *Store) SaveEpochProgress(p *EpochProgress) {
-	data := codec.AppendUvarints(codec.AppendBytes(nil, p.Proposal),
+	data := codec.AppendUvarints(codec.AppendBytes(codec.AppendBytes(nil, p.ProposalHash), p.Proposal),
 		p.ProposalIndex, uint64(p.OldestEpoch), p.AuxiliaryBatchCount, uint64(p.LastOldBatch), p.PendingOriginCount)
 	for _, id := range p.SeedBatches {
 		data = binary.AppendUvarint(data, uint64(id))
@@ -39,6 +41,7 @@ func (s *Store) SaveEpochProgress(p *EpochProgress) {
 // LoadEpochProgress returns the zero value if no successor was ever selected.
 func (s *Store) LoadEpochProgress() (p EpochProgress) {
 	s.Decode(s.MakeKey(prefixKeyEpoch), func(d *codec.Decoder) {
+		p.ProposalHash = d.ReadBytes()
 		p.Proposal, p.ProposalIndex, p.OldestEpoch = d.ReadBytes(), d.ReadUvarint(), api.KeyEpoch(d.ReadUvarint())
 		p.AuxiliaryBatchCount, p.LastOldBatch, p.PendingOriginCount = d.ReadUvarint(), logformat.KeyBatchID(d.ReadUvarint()), d.ReadUvarint()
 		for d.Len() > 0 {

@@ -21,6 +21,10 @@ const (
 	PrefixStampLag  = 'l' // nothing: log time minus the last applied stamp, unless that is zero
 	PrefixHashBlock = 'h' // log index divided by hashesPerBlock: the hash after each of those entries
 
+	// Package history keeps these, and hides them from a ledger.
+	PrefixSegment = 'H' // kind and number of an evicted segment: its root and sizes
+	PrefixExtent  = 'I' // last key of a series in an evicted segment: number of keys before it there, segment number
+
 	PrefixUnstampedCount = 'z' // nothing: the number of entries applied since the last stamped one, unless that is zero
 
 	PrefixBusinessCounters = 'b' // business ID: number, event count, chain head and budget

@@ -134,13 +134,14 @@ func (l *Loader) LookUpKey(lookup *KeyLookup) {
 }
 
 // LoadFinalRecord reads the event of b that lookup leads to, if any. It must have been flushed.
-func (l *Loader) LoadFinalRecord(b *Business, lookup *KeyLookup) {
+func (l *Loader) LoadFinalRecord(b *Business, lookup *KeyLookup) error {
 	if lookup.Sequence == 0 {
-		return
+		return nil
 	}
 	final := &preloadedRecord{reads: readSet{Reader: l.reader, generation: l.GetGeneration()}, hasLostData: l.hasLostData.Load()}
 	store := l.newStore(&final.reads)
 	if final.Payment = store.readFinalRecord(&Business{Number: b.Number}, lookup, final.hasLostData); store.Err == nil {
 		lookup.final = final
 	}
+	return store.Err
 }

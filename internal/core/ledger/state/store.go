@@ -42,6 +42,8 @@ type Store struct {
 	Environment
 	Reader disk.Reader
 	Err    error
+	// isErrorFinal keeps ClearPendingRead from clearing Err.
+	isErrorFinal bool
 
 	// generation buffers the writes. It is nil in a store that only reads, as are Loader and caches.
 	generation *Generation
@@ -75,6 +77,16 @@ func (s *Store) Fail(err error) {
 		s.Err = fmt.Errorf("ledger: shard %d: %w", s.Shard, err)
 	}
 }
+
+// ClearPendingRead ends a read that has changed nothing, so that a disk.ErrNotLoaded does not stop the ledger.
+func (s *Store) ClearPendingRead() {
+	if !s.isErrorFinal && errors.Is(s.Err, disk.ErrNotLoaded) {
+		s.Err = nil
+	}
+}
+
+// KeepPendingRead ends a change, which any error has left incomplete.
+func (s *Store) KeepPendingRead() { s.isErrorFinal = s.Err != nil }
 
 // Get returns a value that must not be modified.
 func (s *Store) Get(key []byte) ([]byte, bool) {

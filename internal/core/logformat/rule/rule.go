@@ -113,6 +113,8 @@ const (
 	TaggedFields Rule = 4
 	// A pending change that ends without effect leaves its reason in the state.
 	DiscardedChanges Rule = 4
+	// Old events and entry hashes may move to history segments. A seal that evaluates its payment again reads no event.
+	HistorySegments Rule = 4
 	// A business policy may have readers.
 	Readers Rule = 4
 	// A payment stores the caps that it took to api.CapWarningPercent.

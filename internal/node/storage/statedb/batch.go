@@ -32,6 +32,7 @@ type batch struct {
 	operations    []batchOperation
 	order         []sortKey
 	hashedRecords []keyindex.Record
+	deletedRanges []pebble.KeyRange
 	writes        *pebble.Batch
 	encoded       []byte // the memory of the previous writes
 	// err is set by an operation that breaks a restriction on hashed keys or sequence keys.
@@ -75,6 +76,7 @@ func (s *State) NewBatch() disk.Batch {
 func (p *batchPool) recycle(b *batch) {
 	clear(b.sharedValues)
 	b.sharedValues, b.hashedRecords = b.sharedValues[:0], b.hashedRecords[:0]
+	b.deletedRanges = nil
 	b.state, b.data, b.operations, b.order = nil, b.data[:0], b.operations[:0], b.order[:0]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -197,6 +199,7 @@ func (b *batch) insert() error {
 	_ = b.writes.SetRepr(append(b.encoded[:0], make([]byte, batchrepr.HeaderLen)...)) // It fails only for other content.
 	b.encodeJournal()
 	b.encodeWrites()
+	b.encodeDeletedRanges()
 	if err := s.write(func() error { return b.writes.Commit(pebble.NoSync) }); err != nil {
 		return err
 	}

@@ -56,6 +56,8 @@ type Engine struct {
 	committedSize atomic.Uint64
 	// backgroundFlushMutex runs the flushes that nobody waits for one at a time, because their syncs delay the log's.
 	backgroundFlushMutex sync.Mutex
+	// reclaimMutex does the same for State.reclaimSpace.
+	reclaimMutex sync.Mutex
 }
 
 // NewEngine returns an engine that the caller closes after its states.

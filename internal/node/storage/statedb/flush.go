@@ -49,6 +49,7 @@ func (s *State) startFlusher() {
 			s.engine.backgroundFlushMutex.Lock()
 			_ = s.Flush() // an error fails the store
 			s.engine.backgroundFlushMutex.Unlock()
+			s.reclaimSpace()
 		}
 	}()
 }

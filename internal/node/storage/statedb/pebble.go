@@ -60,7 +60,7 @@ func (s *State) newPebbleOptions() *pebble.Options {
 	// Large values are written once to blob files, and compactions move only references to them.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		policy := pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 1000, RewriteMinimumAge: time.Hour, TargetGarbageRatio: 0.2,
+			Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 1000, RewriteMinimumAge: time.Second, TargetGarbageRatio: 0.2,
 		}
 		if s.GetDamage() != nil {
 			policy.TargetGarbageRatio = 1 // Pebble would repeat a failed rewrite without pause.

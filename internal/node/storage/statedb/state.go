@@ -60,6 +60,8 @@ type State struct {
 	// flushMutex is held during a flush. isDirty says that a write has ended since the last one began.
 	flushMutex sync.Mutex
 	isDirty    atomic.Bool
+	// deletedSize estimates the bytes that DeleteRange has deleted since reclaimSpace last compacted.
+	deletedSize atomic.Uint64
 }
 
 // beginOperation returns nil if the database can be used. The caller must then call guard.leave.

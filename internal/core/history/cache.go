@@ -1,0 +1,57 @@
+package history
+
+import (
+	"crypto/sha256"
+	"math"
+	"unsafe"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
+
+const (
+	// headerIndex takes the place of a page's index in the partID of a header.
+	headerIndex = -1
+	// minCachedCount lets a header and its page stay in memory together, whatever their sizes.
+	minCachedCount = 2
+)
+
+type partID struct {
+	root  [sha256.Size]byte
+	index int
+}
+
+// A part is a segment's verified header or one of its verified pages. It is immutable.
+type part struct {
+	header header
+	// source is the node for whose object the offsets in header are valid, or ownStore.
+	source  cluster.NodeID
+	records sortedRecords
+	// dataSize is the size of the bytes that header or records refer to.
+	dataSize int
+}
+
+func (p *part) getMemorySize() int {
+	return p.dataSize + cap(p.header)*int(unsafe.Sizeof(pageEntry{})) + cap(p.records)*int(unsafe.Sizeof(keyValue{}))
+}
+
+// A partCache holds the most recently used parts of all shards.
+type partCache struct {
+	*simplelru.LRU[partID, *part]
+	freeSize int
+}
+
+func newPartCache(size int) *partCache {
+	c := &partCache{freeSize: size}
+	c.LRU, _ = simplelru.NewLRU(math.MaxInt, func(_ partID, evicted *part) { c.freeSize += evicted.getMemorySize() }) // Its limit is valid.
+	return c
+}
+
+func (c *partCache) addPart(id partID, added *part) {
+	c.Remove(id)
+	c.Add(id, added)
+	for c.freeSize -= added.getMemorySize(); c.freeSize < 0 && c.Len() > minCachedCount; {
+		c.RemoveOldest()
+	}
+}

@@ -1,0 +1,99 @@
+package history
+
+import (
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
+)
+
+// maxEvictions bounds the segments that a node builds at once.
+const maxEvictions = 3
+
+// evictor is the state of a replica's evictions.
+type evictor struct {
+	isEvicting, hasEvictionFailed bool
+	nextEvictionAt                time.Duration
+	// evictedIndex is an applied index at which no segment was left to evict. Only EvictSegment uses it.
+	evictedIndex uint64
+}
+
+// startEviction requires the mutex.
+func (s *State) startEviction() {
+	startedAt := s.now
+	if s.isEvicting || s.now < s.nextEvictionAt || !s.evictions.tryAcquire(s.now) {
+		return
+	}
+	s.isEvicting = true
+	s.config.Runner.StartTask(func() {
+		size, err := s.EvictSegment()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.evictions.release(startedAt, size); size == 0 {
+			s.nextEvictionAt = s.now + s.getPollInterval()
+		}
+		if err != nil && !s.hasEvictionFailed && !errors.Is(err, disk.ErrClosed) {
+			s.config.Logger.Warn("old payments stay in the state for now", "shard", s.shard, "reason", err)
+		}
+		s.isEvicting, s.hasEvictionFailed = false, err != nil
+	})
+}
+
+// EvictSegment moves the oldest closed segment from the state to the store, and returns its size, or zero if there is
+// none. It blocks. A crash leaves at most an object that the next call writes again.
+func (s *State) EvictSegment() (size int, err error) {
+	snapshot := s.State.NewSnapshot()
+	live := NewLiveState(snapshot, s.config.Limits)
+	var closed *closedSegment
+	index, err := inspect.ReadAppliedIndex(snapshot)
+	if err == nil && index != s.evictedIndex {
+		closed, err = live.closeSegment()
+	}
+	if err := errors.Join(err, snapshot.Close()); err != nil {
+		return 0, err
+	}
+	if closed == nil {
+		s.evictedIndex = index
+		return 0, nil
+	}
+	//guard:reject I8 TestNothingIsEvictedBeforeItIsReadBack
+	if err := s.writeObject(closed.Segment, encodeObject(closed.Segment, closed.directory, closed.pages)); err != nil {
+		return 0, err
+	}
+	batch := s.NewBatch()
+	for _, e := range closed.extents {
+		batch.DeleteRange(e.firstKey, makeUpperBound(e.lastKey))
+	}
+	for _, added := range live.catalog {
+		batch.Set(added.key, added.value)
+	}
+	if err := batch.Commit(); err != nil {
+		return 0, err
+	}
+	return closed.Size, nil
+}
+
+// EvictBacklog evicts every closed segment of a state that Maintain does not see, so that a replay of a long log does not
+// fill the disk. After an error it leaves all segments to Maintain. It blocks.
+func (s *State) EvictBacklog() {
+	for size := 1; size > 0 && !s.hasEvictionFailed; {
+		var err error
+		size, err = s.EvictSegment()
+		s.hasEvictionFailed = err != nil
+	}
+}
+
+// EvictBetween returns entries, with calls of EvictBacklog between them.
+func (s *State) EvictBetween(entries iter.Seq2[disk.Entry, error]) iter.Seq2[disk.Entry, error] {
+	const entriesPerEviction = 256
+	return func(yield func(disk.Entry, error) bool) {
+		entries(func(entry disk.Entry, err error) bool {
+			if entry.Index%entriesPerEviction == 0 {
+				s.EvictBacklog()
+			}
+			return yield(entry, err)
+		})
+	}
+}

@@ -1,0 +1,133 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// maxCopies bounds the segments that a node copies from peers at once, and maxListings the shards whose objects it lists.
+	maxCopies   = 8
+	maxListings = 4
+	// pollsPerListing is the time between two listings of a shard's objects, in units of State.getPollInterval.
+	pollsPerListing = 40
+)
+
+// restorer is the state of copying the segments that a replica's catalog has and its store lacks: after a checkpoint, or
+// after a loss in the store.
+type restorer struct {
+	isListing, isListed     bool
+	listedAt, nextListingAt time.Duration
+	// missing holds the segments in waiting, and those that are being copied.
+	missing     map[Segment]bool
+	missingSize int
+	waiting     []Segment
+	nextCopyAt  time.Duration
+}
+
+func (r *restorer) addMissing(segments []Segment) {
+	if len(segments) > 0 && len(r.missing) == 0 {
+		r.missing = map[Segment]bool{}
+	}
+	for _, segment := range segments {
+		if !r.missing[segment] {
+			r.missing[segment], r.missingSize, r.waiting = true, r.missingSize+segment.Size, append(r.waiting, segment)
+		}
+	}
+}
+
+// startListing requires the mutex. One lost object suggests more, so it makes the next listing due.
+func (s *State) startListing() {
+	if slices.ContainsFunc(s.suspects, func(segment Segment) bool { return !s.missing[segment] }) {
+		s.nextListingAt = min(s.nextListingAt, s.listedAt+s.getRetryDelay())
+	}
+	s.addMissing(s.suspects)
+	s.suspects = nil
+	if s.isListing || s.now < s.nextListingAt || !s.listings.tryAcquire(s.now) {
+		return
+	}
+	s.isListing, s.listedAt, s.nextListingAt = true, s.now, s.now+pollsPerListing*s.getPollInterval()
+	s.config.Runner.StartTask(func() {
+		absent, err := s.listAbsentSegments()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.listings.release(s.now, 0)
+		if s.isListing, s.isListed = false, s.isListed || err == nil; err != nil {
+			s.nextListingAt = s.now + s.getRetryDelay()
+		} else if len(absent) > len(s.missing) {
+			s.config.Logger.Info("copying history segments from other nodes", "shard", s.shard, "count", len(absent))
+		}
+		s.addMissing(absent)
+	})
+}
+
+// listAbsentSegments returns the newest first. It reads the catalog before the store, which an eviction writes in the other order.
+func (s *State) listAbsentSegments() ([]Segment, error) {
+	segments, err := ListSegments(s.State)
+	if len(segments) == 0 || err != nil {
+		return nil, err
+	}
+	isStored := make(map[string]bool, len(segments))
+	err = s.config.Store.List(s.prefix, func(name string) { isStored[name] = true })
+	if s.recordReadResult(err); err != nil {
+		return nil, err
+	}
+	slices.Reverse(segments)
+	return slices.DeleteFunc(segments, func(segment Segment) bool { return isStored[segment.formatName(s.prefix)] }), nil
+}
+
+// startCopies requires the mutex.
+func (s *State) startCopies() {
+	for len(s.waiting) > 0 && s.now >= s.nextCopyAt && s.copies.tryAcquire(s.now) {
+		segment, startedAt := s.waiting[0], s.now
+		s.waiting = s.waiting[1:]
+		s.config.Runner.StartTask(func() {
+			s.copySegment(segment, func(err error) { s.finishCopy(segment, startedAt, err) })
+		})
+	}
+}
+
+// copySegment first reads the store, which a sibling may have filled, and which may be down.
+func (s *State) copySegment(segment Segment, done func(error)) {
+	_, err := s.readOwnObject(segment)
+	nodes := s.config.ListPeers(s.shard, segment.Number)
+	if !isObjectError(err) || len(nodes) == 0 {
+		done(err)
+		return
+	}
+	readFromAny(s.loader, segment, nodes, source.readObject, func(object []byte, err error) {
+		//guard:require I1 TestLostSegmentsAreCopiedFromAnHonestPeer
+		if err == nil {
+			err = s.writeObject(segment, object)
+		}
+		done(err)
+	})
+}
+
+func (s *State) finishCopy(segment Segment, startedAt time.Duration, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.copies.release(startedAt, segment.Size); err != nil {
+		s.waiting, s.nextCopyAt = append(s.waiting, segment), s.now+s.getRetryDelay()
+		return
+	}
+	delete(s.missing, segment)
+	s.missingSize -= segment.Size
+}
+
+// ListSegments returns the replica's catalog.
+func (s *State) ListSegments() ([]Segment, error) { return ListSegments(s.State) }
+
+// FormatName returns the name of a segment's object in the store.
+func (s *State) FormatName(segment Segment) string { return segment.formatName(s.prefix) }
+
+// VerifySegment reads a segment's whole object from the store. If that is absent or damaged, it returns the cause as damage,
+// and Maintain replaces the object. err is a failure of the store. It blocks.
+func (s *State) VerifySegment(segment Segment) (damage, err error) {
+	if _, err = s.readOwnObject(segment); !isObjectError(err) {
+		return nil, err
+	}
+	s.addSuspect(segment)
+	return fmt.Errorf("%s: %w", s.FormatName(segment), err), nil
+}

@@ -1,0 +1,119 @@
+package history
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/peers"
+)
+
+// storeRetryDelay is how long reads prefer peers after the store has failed one.
+const storeRetryDelay = 5 * time.Second
+
+// Store is the operator's object store. Its methods may block for a bounded time, and are safe for concurrent use.
+type Store interface {
+	// Put atomically and durably creates or replaces an object.
+	Put(name string, data []byte) error
+	// ReadRange returns exactly length bytes. It returns fs.ErrNotExist for an absent object, and io.ErrUnexpectedEOF for a short one.
+	ReadRange(name string, offset, length int) ([]byte, error)
+	// List visits the names that start with prefix.
+	List(prefix string, visit func(name string)) error
+}
+
+// A Runner runs the work that may wait for a Store.
+type Runner interface {
+	// StartTask returns at once, and calls task from any goroutine.
+	StartTask(task func())
+	// WaitUntilClosed returns when done is closed, or earlier after a timeout.
+	WaitUntilClosed(done <-chan struct{})
+}
+
+// Config holds all that a Service uses.
+type Config struct {
+	ClusterID cluster.ID
+	Limits    Limits
+	// CacheSize bounds the bytes of the pages in memory.
+	CacheSize int
+	Store     Store
+	Runner    Runner
+	Logger    *slog.Logger
+	// ListPeers returns the responsive nodes that may have segments of a shard, in the order in which to ask them. It
+	// varies that order with choice. Network may be nil if it returns none.
+	ListPeers func(shard cluster.Shard, choice uint64) []cluster.NodeID
+	Network   peers.Network
+}
+
+// A Service holds what the shards of one node share. It is safe for concurrent use.
+type Service struct {
+	config Config
+
+	// mutex guards the fields below, and the mutable fields of the service's loaders and States.
+	mutex sync.Mutex
+	now   time.Duration
+	cache *partCache
+	// retainedLoads holds the finished loads that stay for loadRetention.
+	retainedLoads []*load
+	// readErr and writeErr are the errors of the store's latest read and write. readErr expires at storeRetryAt.
+	readErr, writeErr error
+	storeRetryAt      time.Duration
+
+	evictions, copies, listings taskLimiter
+	peerRequests
+}
+
+// NewService returns a Service. A node must call its Tick.
+func NewService(config Config) *Service {
+	return &Service{
+		config: config, cache: newPartCache(config.CacheSize),
+		evictions: taskLimiter{freeCount: maxEvictions}, copies: taskLimiter{freeCount: maxCopies}, listings: taskLimiter{freeCount: maxListings},
+	}
+}
+
+// Tick takes the monotonic time.
+func (s *Service) Tick(now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.now = now; now >= s.storeRetryAt {
+		s.readErr = nil
+	}
+	s.retainedLoads = slices.DeleteFunc(s.retainedLoads, (*load).removeIfExpired)
+	s.expireRequests()
+}
+
+// GetStoreError returns the error of the store's latest write or of a recent read, or nil.
+func (s *Service) GetStoreError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return errors.Join(s.writeErr, s.readErr)
+}
+
+// isObjectError reports whether err concerns one object, and not the whole store.
+func isObjectError(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errDamaged)
+}
+
+func (s *Service) recordReadResult(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.readErr, s.storeRetryAt = nil, 0; err != nil && !isObjectError(err) {
+		s.readErr, s.storeRetryAt = err, s.now+storeRetryDelay
+	}
+}
+
+func (s *Service) isStoreFailing() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.readErr != nil
+}
+
+// NewReader returns the records of the segments in catalog. Its reads never wait, like those of a State.
+func (s *Service) NewReader(shard cluster.Shard, catalog *Catalog) disk.Reader {
+	return &reader{loader: s.newLoader(shard), stored: catalog}
+}

@@ -1,0 +1,67 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+const (
+	defaultHistoryCacheSize = "64MiB"
+	minHistoryCacheSize     = 1 << 20
+	maxHistoryCacheSize     = 64 << 30
+)
+
+var (
+	sizePattern = regexp.MustCompile(`^\s*(\d+(?:\.\d+)?)\s*([a-z]+)\s*$`)
+	sizeUnits   = map[string]float64{"kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "kb": 1e3, "mb": 1e6, "gb": 1e9}
+	// schemePattern also matches a mistyped URL such as s3:/bucket, which must not become a directory.
+	schemePattern = regexp.MustCompile(`^\s*[a-zA-Z][a-zA-Z0-9+.-]*:`)
+)
+
+// LocateDefaultHistory returns the directory that holds the history segments if history_url is not set.
+func LocateDefaultHistory(dataDirectory string) string {
+	return filepath.Join(dataDirectory, "history")
+}
+
+// GetHistoryURL returns HistoryURL or its default.
+func (n *Node) GetHistoryURL() string { return cmp.Or(n.HistoryURL, LocateDefaultHistory(n.DataDir)) }
+
+// GetHistoryCacheBytes returns HistoryCacheSize or its default, in bytes.
+func (n *Node) GetHistoryCacheBytes() int {
+	return int(parseSize(cmp.Or(n.HistoryCacheSize, defaultHistoryCacheSize)))
+}
+
+// parseSize returns zero unless text is a number with one of sizeUnits.
+func parseSize(text string) float64 {
+	match := sizePattern.FindStringSubmatch(strings.ToLower(text))
+	if match == nil {
+		return 0
+	}
+	number, _ := strconv.ParseFloat(match[1], 64) // It is infinite if it overflows.
+	return min(number, 2*maxHistoryCacheSize) * sizeUnits[match[2]]
+}
+
+func checkHistoryCacheSize(text string) error {
+	if size := parseSize(text); size < minHistoryCacheSize || size > maxHistoryCacheSize {
+		return errors.New(`expected a size from 1MiB to 64GiB with its unit, such as "16MiB"`)
+	}
+	return nil
+}
+
+// resolveHistoryURL makes a relative path in HistoryURL relative to directory.
+func (n *Node) resolveHistoryURL(directory string) {
+	if n.HistoryURL != "" && !schemePattern.MatchString(n.HistoryURL) && !filepath.IsAbs(n.HistoryURL) {
+		n.HistoryURL = filepath.Join(directory, n.HistoryURL)
+	}
+}
+
+func checkHistoryURL(text string) error {
+	if schemePattern.MatchString(text) && !strings.HasPrefix(text, "s3://") {
+		return errors.New("expected a path, or a URL that starts with s3://")
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/history"
+	"github.com/cuvane/cuvane/internal/node/storage"
+	"github.com/cuvane/cuvane/internal/node/storage/objectstore"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+)
+
+const (
+	// An operation on history_url ends after its timeout plus the time that its bytes take at minSegmentBytesPerSecond.
+	// A read has the shorter one, because a call waits for it and a peer can answer instead.
+	segmentReadTimeout       = time.Second
+	segmentWriteTimeout      = 20 * time.Second
+	minSegmentBytesPerSecond = 256 << 10
+	// segmentWaitTimeout bounds the wait of a list for one page of a segment.
+	segmentWaitTimeout = 3 * time.Second
+
+	historyCheckInterval = time.Second
+	// segmentsPerScrubStep is the number of segments that share a line in the scrubber's progress file.
+	segmentsPerScrubStep = 64
+)
+
+// segmentStore implements history.Store.
+type segmentStore struct{ objects objectstore.Store }
+
+func openSegmentStore(url string) (segmentStore, error) {
+	objects, err := objectstore.Open(url)
+	if err != nil {
+		return segmentStore{}, fmt.Errorf("history_url: %w", err)
+	}
+	return segmentStore{objects}, nil
+}
+
+func newSegmentContext(timeout time.Duration, size int) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), timeout+time.Duration(size)*time.Second/minSegmentBytesPerSecond)
+}
+
+func (s segmentStore) Put(name string, data []byte) error {
+	ctx, cancel := newSegmentContext(segmentWriteTimeout, len(data))
+	defer cancel()
+	return s.objects.Put(ctx, name, data)
+}
+
+func (s segmentStore) ReadRange(name string, offset, length int) ([]byte, error) {
+	ctx, cancel := newSegmentContext(segmentReadTimeout, length)
+	defer cancel()
+	return s.objects.ReadRange(ctx, name, int64(offset), int64(length))
+}
+
+func (s segmentStore) List(prefix string, visit func(name string)) error {
+	ctx, cancel := newSegmentContext(segmentWriteTimeout, 0)
+	defer cancel()
+	return s.objects.List(ctx, prefix, func(name string, _ int64) error {
+		visit(name)
+		return nil
+	})
+}
+
+// segmentRunner implements history.Runner. Package history bounds the number of tasks.
+type segmentRunner struct{ scheduler *scheduler }
+
+func (r segmentRunner) StartTask(task func()) {
+	go func() {
+		task()
+		r.scheduler.scheduleFlush()
+	}()
+}
+
+func (segmentRunner) WaitUntilClosed(done <-chan struct{}) {
+	select {
+	case <-done:
+	case <-time.After(segmentWaitTimeout):
+	}
+}
+
+// OpenOfflineHistory returns the service with which a tool reads the segments at url, a value of history_url.
+func OpenOfflineHistory(manifest *cluster.Manifest, url string) (*history.Service, error) {
+	segments, err := openSegmentStore(url)
+	if err != nil {
+		return nil, err
+	}
+	return history.NewOfflineService(manifest.ComputeClusterID(), history.StandardLimits, segments), nil
+}
+
+// copyProgress estimates when the node will have all its segments.
+type copyProgress struct {
+	// peakSize is the largest missing size since none was missing, and peakAt its time.
+	peakSize    int
+	peakAt      time.Time
+	secondsLeft atomic.Pointer[int64]
+}
+
+func (p *copyProgress) update(missingSize int, now time.Time) {
+	if missingSize == 0 || missingSize >= p.peakSize {
+		p.peakSize, p.peakAt = missingSize, now
+		p.secondsLeft.Store(nil)
+		return
+	}
+	p.secondsLeft.Store(new(1 + int64(now.Sub(p.peakAt).Seconds()*float64(missingSize)/float64(p.peakSize-missingSize))))
+}
+
+func (n *Node) checkHistory(context.Context) error {
+	n.copyProgress.update(n.set.GetHistoryStatus().MissingSize, time.Now())
+	return n.set.History.GetStoreError()
+}
+
+// describeMissingHistory returns nil if the node has all its segments.
+func (n *Node) describeMissingHistory() *api.MissingHistory {
+	status := n.set.GetHistoryStatus()
+	if status.MissingCount == 0 {
+		return nil
+	}
+	return &api.MissingHistory{SegmentCount: status.MissingCount, Bytes: int64(status.MissingSize), SecondsLeft: n.copyProgress.secondsLeft.Load()}
+}
+
+// verifySegments reads every segment of the replicas. A running one replaces what this finds.
+func (s *scrubber) verifySegments(pass storefs.Pass) (found []storage.Damage, err error) {
+	for _, shard := range s.store.ListShards() {
+		replica := s.getHistory(shard)
+		if replica == nil || replica.GetDamage() != nil {
+			continue
+		}
+		segments, _ := replica.ListSegments() // verifyShards reports a state that cannot be read.
+		var causes []error
+		for step := range slices.Chunk(segments, segmentsPerScrubStep) {
+			if err := pass.VerifyOnce(replica.FormatName(step[len(step)-1]), func() error {
+				damage, err := verifySegmentStep(replica, step, pass.Pace)
+				causes = append(causes, damage...)
+				return err
+			}); err != nil {
+				return found, err
+			}
+		}
+		if len(causes) > 0 {
+			cause := fmt.Errorf("%d of %d segments are missing or damaged, such as %w", len(causes), len(segments), causes[0])
+			s.logger.Warn("history segments will be copied from other nodes", "shard", shard, "reason", cause)
+			found = append(found, storage.Damage{Shard: shard, Part: storage.PartHistory, Cause: cause})
+		}
+	}
+	return found, nil
+}
+
+func verifySegmentStep(replica *history.State, segments []history.Segment, pace storefs.ReadPacer) (causes []error, err error) {
+	for _, segment := range segments {
+		if err := pace(segment.Size); err != nil {
+			return causes, err
+		}
+		if damage, err := replica.VerifySegment(segment); err != nil {
+			return causes, err
+		} else if damage != nil {
+			causes = append(causes, damage)
+		}
+	}
+	return causes, nil
+}

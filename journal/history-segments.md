@@ -1,0 +1,66 @@
+# History segments
+
+## The problem
+
+At 6de847a the state kept 205 bytes of each payment on the fast disk for ever, and a rebuild hashed and sent all of it: 1.8 s and 286 MB for each million payments. A year at 3,000 payments a second extrapolates to 19 TB, and to a rebuild of 25 days at 100 Mbit/s.
+
+## Who decides a segment
+
+| Option | For | Against |
+| --- | --- | --- |
+| `Apply` closes a segment and stores its root | No other mechanism | The root needs a sort and a hash of 4 MiB, about 25 ms, at an index that all replicas share. A migration would do that for the whole history, on the event loops. Not built. |
+| A log command with three operators' attestations of the root | In the background | A command, a peer message, signatures that depend on the key epoch, and a leader that can stall it. Not built. |
+| **Each replica derives segments from its stored records** | No command, and no change of a verdict or a ledger key. The migration is the ordinary mechanism with a backlog. | A replica that signs a checkpoint must first hash the segments that it has not evicted. |
+
+Events are immutable and carry log time, which never falls. So the order (time, business, sequence) is final below the head's time, and "the next 4 MiB in that order" is the same on every replica, whenever it looks. Entry hashes have no time, so they have segments of their own, by index.
+
+A checkpoint is the state as if every closed segment were evicted (`history.LiveState`). That needs no object store, so a replica whose bucket is down still signs the same digest. During a migration it costs what every checkpoint cost before.
+
+A root is a Merkle tree of two levels: the hash of a directory of 128 page hashes. The directory has 7 KB and is needed to find a page anyway, so a binary tree would save no read. Lists needed no index, because events already link to their predecessors.
+
+## What stays on the fast disk
+
+| Record | Why |
+| --- | --- |
+| Request and payload keys | A new payment must find that it is new without the store. |
+| Hashes of executed admin requests and decisions | The same, against replays. They grow with people's actions, not with payments. |
+| About 60 bytes for each segment, and 20 for each business in it | The catalog. That is 0.15 bytes a payment with 150 busy businesses in a shard, and 20 if every payment of a segment has its own business. |
+
+**Events still pass through Pebble.** They are needed there for a minute, so that retries, receipts and event feeds do not depend on the store, and a state must be atomic with its applied index. A separate file for the open segment would need its own index, snapshots and crash recovery. It was not built. In `BenchmarkEviction`, inserting and flushing an event with a wallet's counters takes 1.1 µs, which bounds the gain.
+
+## Reading without blocking
+
+A read of an evicted record returns an error that carries its load. Reads and prechecks change nothing, so they are repeated. `Apply` cannot be.
+
+| Option for `Apply` | Result |
+| --- | --- |
+| Block | A slow bucket stops heartbeats. Rejected. |
+| Suspend it in a coroutine | Every other user of the ledger would have to know about a half-applied entry. Rejected. |
+| Change the verdicts so that none reads an event | A duplicate's refusal names the old request ID, and a reconciliation compares transactions. Rejected. |
+| **Pin the old payments before the entry** | Chosen. The leader does the same before it proposes, so with all stores down no such entry reaches the log. |
+
+The risk is a read that the pinning does not predict. The ledger's fixture therefore replays the log of every test with each event evicted after each entry. Without the pins, 44 tests fail. Three reads were found by reading the code instead:
+
+- A seal under a changed policy evaluates its payment again, and looked up the payment that its memo names. Entry version 4 skips that.
+- An edit can raise the fee limit for a duplicate in the same entry. The lookups now use the widest limits.
+- A key epoch's switch read the hash of its proposal's entry, at any age. That hash is now in the live state.
+
+One case remains: a dishonest leader can authorize a withdrawal and sign it with an old payment's bytes in one entry. The ledger then stops, and the replica restarts from its disk and tries again.
+
+**What failed.** At first a repeated read relied on the page cache. With the simulation's 16 KB cache and a hundred simultaneous retries, pages evicted each other before their readers returned, and 4 of the random runs never finished. A load now keeps the one record for 100 ms, whatever the cache does.
+
+The fork check treats a head whose hash is being loaded like one that is ahead: it counts as dissent. The extension check used to compare every event. A head's hash covers them all, so now it reads one hash, from a segment of the checkpoint if it must. Only a ledger of entry version 1 still compares events.
+
+## Freeing the space
+
+`BenchmarkEviction` writes four million events to one shard, 444 MiB without eviction. One run each; the size is taken 20 s after the last eviction.
+
+| Variant | Evicting meanwhile: peak, end | Evicting afterwards, as in a migration: end |
+| --- | --- | --- |
+| Range deletions alone | 321, 288 MiB | 444 MiB |
+| With a compaction when a quarter is deleted | 314, 261 MiB | 322 MiB |
+| **And blob files rewritten after 1 s instead of an hour** | 82, 15 MiB | 16 MiB |
+
+The wrong guess was that compactions suffice. One policy in a blob file keeps all its events on the disk.
+
+An eviction takes 2.3 to 3.3 µs for each event, on each replica: 1.5 to plan, 0.4 to copy and hash, 0.75 to compress, and 0.5 to write and verify. The read-back decompresses and hashes, because a comparison of bytes would miss a fault of the compressor, which would be the same at all five operators.
