@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
 func (s *Store) setAside(cause error) error {
@@ -49,7 +50,8 @@ func (s *Store) closeAndCopyShard(shard cluster.Shard) (string, error) {
 	source, target := locateState(s.directory, shard, opened.log.Generation), locateState(directory, shard, opened.log.Generation)
 	err := opened.state.Close()
 	if err == nil {
-		err = errors.Join(storefs.LinkTree(s.fileSystem, source.Directory, target.Directory), opened.log.CopyFiles(filepath.Join(directory, logDirectoryName)))
+		err = errors.Join(storefs.LinkTree(s.fileSystem, source.Directory, target.Directory),
+			s.logs.CloneLogs(filepath.Join(directory, logDirectoryName), func(g wal.Generation) bool { return g == opened.log.Generation }))
 	}
 	if err != nil {
 		return "", fmt.Errorf("set shard %d aside in %s: %w", shard, directory, err)

@@ -57,6 +57,8 @@ func (f pebbleFileSystem) Create(name string, category vfs.DiskWriteCategory) (v
 
 func (f pebbleFileSystem) Remove(name string) error {
 	f.syncBeforeMarkerChange(name)
+	f.state.removalMutex.Lock()
+	defer f.state.removalMutex.Unlock()
 	return f.FS.Remove(name)
 }
 

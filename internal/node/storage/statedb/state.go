@@ -57,6 +57,8 @@ type State struct {
 	commitMutex sync.Mutex
 	pending     atomic.Pointer[pendingCommit]
 
+	// removalMutex is held while Pebble removes a file.
+	removalMutex sync.Mutex
 	// flushMutex is held during a flush. isDirty says that a write has ended since the last one began.
 	flushMutex sync.Mutex
 	isDirty    atomic.Bool

@@ -23,14 +23,17 @@ import (
 func (l *Store) SaveCatalog() error {
 	l.saveMutex.Lock()
 	defer l.saveMutex.Unlock()
+	return l.saveCatalogLocked(l.CloneCatalog())
+}
+
+func (l *Store) saveCatalogLocked(saved *Catalog) error {
 	if err := l.failure.Get(); err != nil {
 		return err
 	}
-	return l.failure.Set(l.saveCatalogLocked())
+	return l.failure.Set(l.storeCatalog(saved))
 }
 
-func (l *Store) saveCatalogLocked() error {
-	saved := l.CloneCatalog()
+func (l *Store) storeCatalog(saved *Catalog) error {
 	for generation, log := range saved.Logs {
 		if err := l.writeIndexFile(generation, log); err != nil {
 			return err
@@ -150,26 +153,28 @@ func (l *Store) copyNamedFiles(names []string, directory string) error {
 	return storefs.SyncDirectory(l.fileSystem, directory)
 }
 
-// CopyFiles is Store.CopyFiles for this log alone, after Start. No append to it may be in progress.
-func (l *Log) CopyFiles(directory string) error {
-	logs := l.logs
-	logs.needsSegment.Store(true) // The current segment may be the damaged one.
-	if err := logs.SaveCatalog(); err != nil {
+// CloneLogs is CopyFiles for the selected logs, after Start.
+func (l *Store) CloneLogs(directory string, isSelected func(Generation) bool) error {
+	l.needsSegment.Store(true) // The current segment may be damaged, and its link should stop growing.
+	l.saveMutex.Lock()
+	defer l.saveMutex.Unlock()
+	copied, saved := &Store{fileSystem: l.fileSystem, directory: directory}, l.CloneCatalog()
+	if err := l.saveCatalogLocked(saved); err != nil {
 		return err
 	}
-	logs.saveMutex.Lock()
-	defer logs.saveMutex.Unlock()
-	copied, saved := &Store{fileSystem: logs.fileSystem, directory: directory}, logs.CloneCatalog()
-	maps.DeleteFunc(saved.Logs, func(g Generation, _ *CatalogLog) bool { return g != l.Generation })
-	names := []string{filepath.Base(logs.formatPath(uint64(l.Generation), indexSuffix))}
-	for _, start := range logs.getSegmentStarts() {
+	maps.DeleteFunc(saved.Logs, func(g Generation, _ *CatalogLog) bool { return !isSelected(g) })
+	var names []string
+	for generation := range saved.Logs {
+		names = append(names, filepath.Base(l.formatPath(uint64(generation), indexSuffix)))
+	}
+	for _, start := range l.getSegmentStarts() {
 		if start < saved.EndPosition {
-			names = append(names, filepath.Base(logs.formatPath(start, segmentSuffix)))
+			names = append(names, filepath.Base(l.formatPath(start, segmentSuffix)))
 		}
 	}
-	if err := logs.copyNamedFiles(names, directory); err != nil {
+	if err := l.copyNamedFiles(names, directory); err != nil {
 		return err
 	}
 	// The empty segment ends the last linked one, which may receive further records.
-	return errors.Join(storefs.WriteFile(logs.fileSystem, copied.formatPath(saved.EndPosition, segmentSuffix), nil), copied.writeCatalogFile(saved))
+	return errors.Join(storefs.WriteFile(l.fileSystem, copied.formatPath(saved.EndPosition, segmentSuffix), nil), copied.writeCatalogFile(saved))
 }
