@@ -81,6 +81,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The stored data has not been checked for a week. Raise scrub_mib_per_second."
+      - alert: CuvaneBackupOverdue
+        expr: time() - cuvane_backup_timestamp_seconds > 86400
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: "The node has no recent backup. Run cuvane operator backup --verify daily."
       - alert: CuvaneOperatorBanned
         expr: cuvane_operator_banned == 1
         labels: {severity: critical}

@@ -39,7 +39,8 @@ func (n *Node) listTasks() []*task {
 		n.scrubber.newTask("scrub_archives", n.scrubber.verifyArchives), // It is apart, because archive_dir may hang.
 		n.scrubber.newTask("scrub_history", n.scrubber.verifySegments),
 		{name: "history", interval: historyCheckInterval, run: n.checkHistory},
-		{name: "verify", interval: verifyPollInterval, run: n.scrubber.answerRequests, getStall: reportNoStall},
+		verifyRequest.newTask(n.settings.AnchorFile, n.scrubber.buildReport),
+		n.newBackupTask(),
 	}
 	if directory := n.settings.ArchiveDir; directory != "" {
 		tasks = append(tasks, &task{name: "archive_dir", interval: archiveCheckInterval, run: n.checkArchiveDirectory}, &task{

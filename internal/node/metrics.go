@@ -199,6 +199,7 @@ func (c collector) collectStorage(s sink, status *api.NodeStatus) {
 	s.addGauge("cuvane_damaged_archives", "Archive files that failed their latest check.", float64(status.DamagedArchiveCount))
 	s.addGauge("cuvane_history_missing_bytes", "The size of the history segments that the node has yet to copy.", float64(c.set.GetHistoryStatus().MissingSize))
 	s.addCounter("cuvane_replica_damage_total", "Times that a replica's data was found damaged.", c.set.DamageCount.Load())
+	s.addGauge("cuvane_backup_timestamp_seconds", "When the latest complete backup started, or 0.", float64(readBackupTime(c.settings)))
 	s.addCounter("cuvane_scrub_bytes_total", "Bytes that the scrubber has checked.", c.scrubber.byteCount.Load())
 	s.addGauge("cuvane_scrub_completed_timestamp_seconds", "When the scrubber last finished all logs and states, or 0.", float64(c.scrubber.completedAt.Load()))
 	if status.DiskBytes != nil {

@@ -30,16 +30,20 @@ func OpenClusterStore(manifest *cluster.Manifest, historyURL string, options sto
 			return err
 		}
 		tiered := segments.OpenBlocking(id, staged)
-		replayed, err := ledger.Open(ledger.Config{
-			Manifest: manifest, Shard: id, State: tiered, Chains: NewChains(manifest),
-			Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(defaultTuning.CacheSize),
-		})
+		replayed, err := openOfflineLedger(manifest, id, tiered)
 		if err != nil {
 			return err
 		}
 		return shard.ReplayArchives(replayed, tiered.EvictBetween(entries), stored)
 	}
 	return storage.Open(options)
+}
+
+func openOfflineLedger(manifest *cluster.Manifest, id cluster.Shard, stored disk.State) (*ledger.Ledger, error) {
+	return ledger.Open(ledger.Config{
+		Manifest: manifest, Shard: id, State: stored, Chains: NewChains(manifest),
+		Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(defaultTuning.CacheSize),
+	})
 }
 
 // isStateOfLog reports whether state's last stamp is the last one in log up to the applied index. An entry and its

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -47,20 +46,13 @@ type scrubber struct {
 
 func newScrubber(store *storage.Store, settings *config.Node, logger *slog.Logger, getHistory func(cluster.Shard) *history.State) *scrubber {
 	s := &scrubber{store: store, settings: settings, logger: logger, getHistory: getHistory, pauses: make(chan struct{}, 1)}
-	s.loadArchiveDamage()
+	s.damagedArchiveCount.Store(readNumberFile(s.locateArchiveDamage())) // The next pass replaces a missing count.
 	return s
 }
 
 // locateArchiveDamage returns the path of the file that holds damagedArchiveCount.
 func (s *scrubber) locateArchiveDamage() string {
 	return filepath.Join(s.settings.DataDir, "damaged-archives")
-}
-
-// loadArchiveDamage restores what the previous run has found. The next pass replaces a missing or invalid count.
-func (s *scrubber) loadArchiveDamage() {
-	text, _ := os.ReadFile(s.locateArchiveDamage())
-	count, _ := strconv.ParseInt(string(text), 10, 64)
-	s.damagedArchiveCount.Store(count)
 }
 
 // A verification checks one part of the node's data.

@@ -7,7 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
@@ -38,4 +41,18 @@ func (s *Store) Clone(dataDirectory string) error {
 		// The logs come last, so that they hold every entry that the states have applied.
 		return s.logs.CloneLogs(filepath.Join(directory, logDirectoryName), func(wal.Generation) bool { return true })
 	})
+}
+
+// CloneClosedStore is Clone for the store in the data directory source, which no process has open. Opening the clone of a
+// result of Clone changes no file of source.
+func CloneClosedStore(source, target string) error {
+	return cloneStoredFiles(vfs.Default, filepath.Join(source, storeDirectoryName), filepath.Join(target, storeDirectoryName))
+}
+
+func cloneStoredFiles(fileSystem vfs.FS, source, target string) error {
+	err := wal.CopyFiles(fileSystem, filepath.Join(source, logDirectoryName), filepath.Join(target, logDirectoryName))
+	for _, name := range []string{statesDirectoryName, sharedStateDirectoryName, sharedRunDirectoryName} {
+		err = errors.Join(err, storefs.LinkTree(fileSystem, filepath.Join(source, name), filepath.Join(target, name)))
+	}
+	return err
 }

@@ -62,11 +62,7 @@ func (s *Store) closeAndCopyShard(shard cluster.Shard) (string, error) {
 // copyStore keeps a copy of the stored files, before the group commit has started. Only a complete copy gets the name directory.
 func (s *Store) copyStore(directory string) error {
 	temporary := filepath.Join(s.directory, incomingDirectoryName)
-	err := s.logs.CopyFiles(filepath.Join(temporary, logDirectoryName))
-	for _, name := range []string{statesDirectoryName, sharedStateDirectoryName, sharedRunDirectoryName} {
-		err = errors.Join(err, storefs.LinkTree(s.fileSystem, filepath.Join(s.directory, name), filepath.Join(temporary, name)))
-	}
-	if err != nil {
+	if err := cloneStoredFiles(s.fileSystem, s.directory, temporary); err != nil {
 		return err
 	}
 	return s.moveDirectory(temporary, directory)

@@ -4,13 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/cli/review"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
+	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/node/keyfile"
 )
 
 // expectEventsAfterLostCursor requires a cursor from before a recovery to get an error that leads to all events.
@@ -143,4 +147,72 @@ func TestDisksFromBeforeAnAppliedRecoveryNeedAnotherRecovery(t *testing.T) {
 	}
 	f.check(errors.Join(f.Stop(1), f.Stop(2), f.Stop(3)))
 	recoverShards("lack an earlier recovery", 1, 2, 3)
+}
+
+func (f *fixture) runBackup(index, expectedCode int, expectedText string, flags ...string) (backups []string) {
+	f.Helper()
+	directory := f.getPath(fmt.Sprint("backups-", index))
+	f.runCommand(expectedCode, expectedText, append([]string{"operator", "backup", "--config", f.nodes[index-1].ConfigFile, directory}, flags...)...)
+	return must(filepath.Glob(filepath.Join(directory, "*")))
+}
+
+func (f *fixture) restoreBackup(index int, path string) {
+	f.Helper()
+	f.wipeNode(index)
+	f.check(errors.Join(os.CopyFS(f.nodes[index-1].DataDir, os.DirFS(path)), os.Remove(f.nodes[index-1].AnchorFile)))
+}
+
+func TestOnlineBackupsRestoreAllFiveDisks(t *testing.T) {
+	f, all := startFixture(t, devcluster.Options{}), []int{1, 2, 3, 4, 5}
+	stopLoad := f.startLoad()
+	f.payMany(20)
+	first := f.runBackup(1, 0, fmt.Sprintf("(count %d)", len(f.wallets)), "--verify")[0]
+	f.restoreBackup(1, first)
+	f.startNodes(1)
+	stopLoad()
+	f.checkPayments()
+	f.waitUntilApplied()
+
+	var newest []string
+	for _, index := range all {
+		f.runBackup(index, 0, "Wrote")
+		backups := f.runBackup(index, 0, "Every checksum matches", "--verify")
+		f.check(os.RemoveAll(backups[len(backups)-2]))
+		newest = append(newest, backups[len(backups)-1])
+	}
+	if f.scrapeMetrics(1)["cuvane_backup_timestamp_seconds"].Metric[0].GetGauge().GetValue() == 0 {
+		t.Error("the metrics show no backup")
+	}
+	for _, index := range all {
+		f.restoreBackup(index, newest[index-1])
+	}
+	approvals := f.approveRecovery("continue from the log of node", all...)
+	for _, index := range all {
+		f.runRecoveryStep(0, "0 were set aside", "apply", index, approvals...)
+	}
+	f.startNodes(all...)
+	f.reconcileBusinesses()
+	f.checkPayments()
+}
+
+func TestBackupVerificationRejectsDamageAndWrongKeys(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.payMany(20)
+	f.runBackup(1, 1, "expected operator 1", "--key-backup", must(config.Load(f.nodes[1].ConfigFile)).KeyFile)
+	keys := must(keyfile.Load(must(config.Load(f.nodes[0].ConfigFile)).KeyFile, ""))
+	keys.Seeds, keys.ClusterID = nil, cluster.ID{} // A copy from before `operator init` lacks them.
+	f.check(keyfile.Create(f.getPath("early.key"), "", keys))
+	f.runBackup(1, 1, "do not give the mask seeds", "--key-backup", f.getPath("early.key"))
+	f.check(f.Stop(1))
+	first := f.runBackup(1, 0, " 0 shared", "--verify")[0]
+	f.flipMiddleBit(filepath.Join(first, "store", "log", "*.segment"))
+	if backups := f.runBackup(1, 1, "the previous backup is damaged", "--verify"); len(backups) != 1 {
+		t.Errorf("the directory holds %v, expected only the first backup", backups)
+	}
+	f.runVerify(1, 0, "No damage")
+
+	abandoned := filepath.Join(f.nodes[0].DataDir, "backup-clone")
+	f.check(os.Mkdir(abandoned, 0o700))
+	f.startNodes(1)
+	f.waitUntil("the abandoned clone is removed", func() bool { return len(must(filepath.Glob(abandoned))) == 0 })
 }

@@ -127,14 +127,14 @@ func (l *Store) removeUnusedFiles(saved *Catalog) error {
 	return err
 }
 
-// CopyFiles makes directory a copy of the stored files, before Start. Its segments are hard links. The index files
+// CopyFiles makes directory a copy of the logs in source, before Start. Its segments are hard links. The index files
 // are overwritten in place, and so are not.
-func (l *Store) CopyFiles(directory string) error {
-	names, err := l.fileSystem.List(l.directory)
+func CopyFiles(fileSystem vfs.FS, source, directory string) error {
+	names, err := fileSystem.List(source)
 	if err != nil {
 		return err
 	}
-	return l.copyNamedFiles(names, directory)
+	return (&Store{fileSystem: fileSystem, directory: source}).copyNamedFiles(names, directory)
 }
 
 func (l *Store) copyNamedFiles(names []string, directory string) error {

@@ -1,0 +1,107 @@
+// Package backup copies the data directory of a running or stopped node, and verifies such a copy.
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cuvane/cuvane/internal/node"
+	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+)
+
+const (
+	nameLayout = "20060102T150405.000Z"
+	// A backup has this name until it is complete and has passed any verification.
+	unfinishedName = ".unfinished"
+)
+
+// Options configures Create.
+type Options struct {
+	Node *config.Node
+	// Directory receives one subdirectory for each backup.
+	Directory    string
+	ShouldVerify bool
+	Logger       *slog.Logger
+}
+
+// Result describes a backup.
+type Result struct {
+	Path string
+	// SharedSize counts the bytes of the files that are hard links to the previous backup.
+	CopiedSize, SharedSize int64
+	// WalletCount is the number of wallets whose share the verification has opened.
+	WalletCount int
+}
+
+// Create adds a backup to options.Directory. It changes no earlier one.
+func Create(ctx context.Context, options Options) (result Result, err error) {
+	directory, err := filepath.Abs(options.Directory)
+	if err != nil {
+		return result, err
+	}
+	if relative, err := filepath.Rel(options.Node.DataDir, directory); err == nil && filepath.IsLocal(relative) {
+		return result, fmt.Errorf("the backup directory %s is inside data_dir, expected one on another disk", directory)
+	}
+	if err := storefs.CreateDirectory(vfs.Default, directory); err != nil {
+		return result, err
+	}
+	lock, err := node.LockDirectory(directory)
+	if err != nil {
+		return result, fmt.Errorf("another backup may be running: %w", err)
+	}
+	defer lock.Close()
+	unfinished := filepath.Join(directory, unfinishedName)
+	defer func() { err = errors.Join(err, os.RemoveAll(unfinished)) }()
+	previous, err := findNewestBackup(directory)
+	if err := errors.Join(err, os.RemoveAll(unfinished)); err != nil {
+		return result, err
+	}
+
+	startedAt, copier := time.Now(), treeCopier{target: filepath.Join(unfinished, "data"), previous: previous}
+	if err := copyData(ctx, options, &copier); err != nil {
+		return result, err
+	}
+	result = Result{Path: filepath.Join(directory, startedAt.UTC().Format(nameLayout)), CopiedSize: copier.copiedSize, SharedSize: copier.sharedSize}
+	if options.ShouldVerify {
+		if result.WalletCount, err = verifyCopy(ctx, options, copier.target, filepath.Join(unfinished, "verification")); err != nil {
+			return result, fmt.Errorf("the new backup failed its verification and was removed: %w", err)
+		}
+	}
+	if err := errors.Join(os.Rename(copier.target, result.Path), storefs.SyncDirectory(vfs.Default, directory)); err != nil {
+		return result, err
+	}
+	return result, node.RecordBackup(options.Node, startedAt)
+}
+
+func copyData(ctx context.Context, options Options, copier *treeCopier) error {
+	err := node.UseStoreClone(ctx, options.Node, options.Logger, func(clone string) error { return copier.copyDirectory(ctx, clone, ".") })
+	if err != nil {
+		return err
+	}
+	// A state refers only to segments that were stored before, so they come second.
+	segments := config.LocateDefaultHistory(options.Node.DataDir)
+	if exists, err := storefs.CheckExists(vfs.Default, segments); !exists {
+		return err
+	}
+	return copier.copyDirectory(ctx, segments, filepath.Base(segments))
+}
+
+// findNewestBackup returns "" if directory has none.
+func findNewestBackup(directory string) (string, error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range slices.Backward(entries) {
+		if _, err := time.Parse(nameLayout, entry.Name()); err == nil {
+			return filepath.Join(directory, entry.Name()), nil
+		}
+	}
+	return "", err
+}

@@ -1,0 +1,18 @@
+# Online backups
+
+The manual asked for a stopped node or an atomic snapshot of the volume, and nothing showed that a copy would open.
+
+| Option | Result |
+| --- | --- |
+| Export a checkpoint's stream | Not built. Each backup would copy the whole request index, and lack the log and the votes that a recovery compares. |
+| Pebble's `Checkpoint` | Not built. It copies the file of options, which a state does not have, and knows no runs. |
+| **Hard links in the order of references, while removals wait: markers, manifests, data files, and last the logs** | The clone is what a crash would leave, so it needs no new reader, and a restore follows the rules for an old disk. |
+
+The node only links. The command copies, so a slow or hung backup disk cannot stall it. Each backup is a complete directory that shares unchanged
+files with the previous one, so there is no chain to replay and no pruning command. The price is that a damaged file stays shared: `--verify` reads everything, and discards such a backup.
+
+Size and modification time decide what is unchanged. Names do not suffice, because a rebuilt replica numbers its files from one again.
+
+Another operator's key file opens that operator's shares from the same dealings, so `--key-backup` compares the operator first.
+
+The first verification passed with zero wallets: a stored state lags its log. It now applies the committed entries first.
