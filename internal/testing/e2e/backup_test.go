@@ -205,7 +205,9 @@ func TestBackupVerificationRejectsDamageAndWrongKeys(t *testing.T) {
 	f.runBackup(1, 1, "do not give the mask seeds", "--key-backup", f.getPath("early.key"))
 	f.check(f.Stop(1))
 	first := f.runBackup(1, 0, " 0 shared", "--verify")[0]
-	f.flipMiddleBit(filepath.Join(first, "store", "log", "*.segment"))
+	table := findLargestFile(filepath.Join(first, "store", "states", "*", "*.sst"))
+	modifiedAt := must(os.Stat(table)).ModTime()
+	f.check(os.Chtimes(f.flipMiddleBit(table), modifiedAt, modifiedAt))
 	if backups := f.runBackup(1, 1, "the previous backup is damaged", "--verify"); len(backups) != 1 {
 		t.Errorf("the directory holds %v, expected only the first backup", backups)
 	}
