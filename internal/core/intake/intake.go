@@ -62,7 +62,7 @@ type submission struct {
 	caller              Caller
 	path                Path
 	deadline, startedAt time.Duration
-	// paymentHash identifies the key and the request ID of a payment.
+	// paymentHash identifies a signed payment and its copies.
 	paymentHash              uint64
 	isAuthentic, holdsWindow bool
 }
@@ -139,7 +139,7 @@ func (in *Intake) Submit(command Command) error {
 	}
 	s := &submission{intake: in, class: class, receiver: command.Receiver, shard: command.Shard, caller: caller, path: path, deadline: now + command.Timeout}
 	s.Request, s.Receiver, s.StageStartedAt = request, s, now
-	s.paymentHash = caller.Role ^ xxhash.Sum64String(request.RequestID)
+	s.paymentHash = caller.Role ^ xxhash.Sum64(request.Signature[:])
 	s.item = Item[*submission]{Value: s, Path: sourcePath, Cost: 1}
 	in.unverified.Push(&s.item, now)
 	return nil

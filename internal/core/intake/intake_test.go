@@ -222,7 +222,7 @@ func TestStuckPaymentsAndTheirCopiesDoNotBlockTheirWallet(t *testing.T) {
 	m := newModel(2600, time.Hour)
 	m.send(200, time.Second, func() Command {
 		command := newPayment(1, 1)
-		command.Request.RequestID = fmt.Sprint(m.random.IntN(5))
+		command.Request.Signature[0] = byte(2 + m.random.IntN(5))
 		return command
 	})
 	if m.runFor(time.Second); m.GetStatus().RunningCount != 5 {

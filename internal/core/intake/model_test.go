@@ -1,7 +1,7 @@
 package intake
 
 import (
-	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -126,7 +126,9 @@ func (m *model) send(count int, duration time.Duration, draw func() Command) *re
 	for range count {
 		m.schedule(time.Duration(m.random.Int64N(int64(duration))), func() {
 			command, start := draw(), m.now
-			command.Request.RequestID = cmp.Or(command.Request.RequestID, fmt.Sprint(m.random.Uint64()))
+			if signature := &command.Request.Signature; signature[0] == 0 {
+				binary.BigEndian.PutUint64(signature[1:], m.random.Uint64())
+			}
 			command.Timeout, command.Receiver = modelTimeout, coordinator.ReceiverFunc(func(_ ledger.Outcome, err error) {
 				if errors.Is(err, ErrOverloaded) {
 					r.lateShedCount++

@@ -4,12 +4,10 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/intake"
-	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -22,13 +20,6 @@ func (s *Set) newIntake() *intake.Intake {
 		VerifyRequests: func(requests []*logformat.Request) []bool { return logformat.VerifyRequests(s.clusterID, requests) },
 		SubmitBlock:    func(id cluster.Shard, block []*coordinator.SubmittedRequest) { s.shards[id].submitBlock(block) },
 	})
-}
-
-// Submit is Intake.Submit for a caller without a connection. It calls done exactly once.
-func (s *Set) Submit(id cluster.Shard, request *logformat.Request, done func(ledger.Outcome, error)) {
-	if err := s.Intake.Submit(intake.Command{Request: request, Shard: id, Timeout: 2 * time.Second, Receiver: coordinator.ReceiverFunc(done)}); err != nil {
-		done(ledger.Outcome{}, err)
-	}
 }
 
 // routes is what Set.Tick has last reported to Driver.HandleLeaderChange.

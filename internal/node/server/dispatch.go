@@ -173,7 +173,7 @@ func (l *leaderSearch) advance(now time.Time) {
 	hasExpired := !isReceiving && (!now.Before(c.deadline) || l.direct.peer == 0 && !now.Before(l.giveUpAt))
 	switch {
 	case l.fixedPeer != 0:
-		if hasExpired || l.direct.peer == 0 {
+		if hasExpired || l.direct.peer == 0 || c.hold > 0 && s.stopping.Err() != nil {
 			l.finish(response{status: statusNotLeader})
 		}
 	case hasExpired:

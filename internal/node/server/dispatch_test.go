@@ -156,7 +156,7 @@ func TestShutdownAnswersLongPolls(t *testing.T) {
 	var poll sync.WaitGroup
 	poll.Go(func() { f.expect(200, admin, "GET", businessPath+"/events?after=99&wait=60s", nil, `"items":[]`) })
 	waitUntil(t, "the leader holds the poll", func() bool { return f.Nodes[0].Server.CountHeldPolls() == 1 })
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second) // A hold ends by itself after 10 s.
 	defer cancel()
 	if err := f.entry.Server.Shutdown(ctx); err != nil {
 		t.Errorf("Shutdown = %v", err)

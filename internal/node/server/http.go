@@ -78,6 +78,7 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 // ones, until ctx ends. It then still waits for the calls that hold a snapshot, so that the store can be closed.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
+	s.HandleLeaderChange() // This ends the forwarded long polls.
 	defer func() { <-s.snapshots.close() }()
 	if err := s.http.ShutdownWithContext(ctx); err != nil && !errors.Is(err, net.ErrClosed) {
 		return err

@@ -63,7 +63,7 @@ func TestSignerUsesOnlyTheNamedKeysAndScheme(t *testing.T) {
 func (w *world) signBlock(leader *node, count int, describe func(i int) history.Request) map[api.Status]int {
 	statusCounts, answerCount := map[api.Status]int{}, 0
 	for i := range count {
-		leader.process.set.Submit(0, w.signPayment(w.newPayment(w.wallets[0], describe(i))), func(outcome ledger.Outcome, err error) {
+		submitCommand(leader.process.set, 0, w.signPayment(w.newPayment(w.wallets[0], describe(i))), func(outcome ledger.Outcome, err error) {
 			mustSucceed(err)
 			statusCounts[outcome.Payment.Status]++
 			answerCount++

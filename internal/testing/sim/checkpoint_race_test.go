@@ -44,7 +44,7 @@ func TestRestartedReplicaReplaysItsLogBeforeAFetch(t *testing.T) {
 		for range 2000 { // A pass applies at most 256 KiB.
 			refused := s.newValidPayment()
 			refused.body.Intent.Amount++
-			s.nodes[0].process.set.Submit(0, s.signPayment(refused), func(ledger.Outcome, error) {})
+			submitCommand(s.nodes[0].process.set, 0, s.signPayment(refused), func(ledger.Outcome, error) {})
 		}
 		s.runFor(500 * time.Millisecond)
 		applied, backup := lagging.getStatus(0).Applied, lagging.storage.disks.clone()

@@ -25,7 +25,7 @@ type directAnswer struct {
 
 // submitTo gives request to n alone, and returns the answer that it has after a second, or the zero value.
 func (s *scenario) submitTo(n *node, request *logformat.Request) (answer directAnswer) {
-	n.process.set.Submit(0, request, func(outcome ledger.Outcome, err error) { answer = directAnswer{outcome, err} })
+	submitCommand(n.process.set, 0, request, func(outcome ledger.Outcome, err error) { answer = directAnswer{outcome, err} })
 	s.runFor(time.Second)
 	return answer
 }
@@ -175,7 +175,7 @@ func TestFrequentEditsDoNotStarveAPayment(t *testing.T) {
 		s.waitUntil(300*time.Millisecond, "the payment is signed", func() bool {
 			policy.Version++
 			edit := s.signRequest(s.credentials.admin, "PUT", s.wallet.getPath()+"/policy", &policy)
-			s.nodes[0].process.set.Submit(0, edit, func(ledger.Outcome, error) {})
+			submitCommand(s.nodes[0].process.set, 0, edit, func(ledger.Outcome, error) {})
 			return p.answer != nil && p.answer.Status == api.StatusSigned
 		})
 	})

@@ -53,7 +53,7 @@ func (s *scenario) spend(side []*node) api.Amount { return s.spendWithin(side, t
 func (s *scenario) spendWithin(side []*node, duration time.Duration) (total api.Amount) {
 	for _, n := range side {
 		for range capPaymentCount + 1 {
-			n.process.set.Submit(0, s.signPayment(s.newValidPayment()), func(outcome ledger.Outcome, _ error) {
+			submitCommand(n.process.set, 0, s.signPayment(s.newValidPayment()), func(outcome ledger.Outcome, _ error) {
 				if outcome.Payment != nil && outcome.Payment.Status == api.StatusSigned {
 					total += paymentAmount
 				}
@@ -146,7 +146,7 @@ func (s *scenario) extendLog(side []*node, index uint64) {
 		for _, n := range side {
 			refused := s.newValidPayment()
 			refused.body.Intent.Amount++
-			n.process.set.Submit(0, s.signPayment(refused), func(ledger.Outcome, error) {})
+			submitCommand(n.process.set, 0, s.signPayment(refused), func(ledger.Outcome, error) {})
 		}
 		s.runFor(stepDuration)
 	}
@@ -277,7 +277,7 @@ func TestCrashForgetsNoEntryOfAReleasedShareOrReceipt(t *testing.T) {
 func (s *scenario) submitOnSide(side []*node, request *logformat.Request) (outcome ledger.Outcome) {
 	index := slices.IndexFunc(side, func(n *node) bool { return n.getStatus(0).IsLeader })
 	s.require(index >= 0, "the side has no leader")
-	side[index].process.set.Submit(0, request, func(result ledger.Outcome, err error) { outcome = must(result, err) })
+	submitCommand(side[index].process.set, 0, request, func(result ledger.Outcome, err error) { outcome = must(result, err) })
 	s.runFor(time.Second)
 	return outcome
 }

@@ -57,7 +57,7 @@ func (a *twins) assignSides() {
 // sendPayment submits p to one leader, and checks the answer against all earlier ones.
 func (a *twins) sendPayment(leader *node, p *payment) {
 	wasFrozen := a.isFrozen
-	leader.process.set.Submit(0, a.signPayment(p), func(outcome ledger.Outcome, _ error) {
+	submitCommand(leader.process.set, 0, a.signPayment(p), func(outcome ledger.Outcome, _ error) {
 		// One side can apply the other's record of an opening, and then holds bytes that are no signature.
 		if outcome.Verifier != nil {
 			outcome.Payment, _ = outcome.Verifier.Verify(outcome.Payment)

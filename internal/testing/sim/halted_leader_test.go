@@ -24,7 +24,7 @@ func TestHaltedReplicaDoesNotKeepTheOthersFromSigning(t *testing.T) {
 		for _, n := range side {
 			n.rewrite = dropMessages[*peerproto.SignRequest]
 		}
-		halted.process.set.Submit(0, s.signPayment(s.newValidPayment()), func(ledger.Outcome, error) {})
+		submitCommand(halted.process.set, 0, s.signPayment(s.newValidPayment()), func(ledger.Outcome, error) {})
 		s.runFor(time.Second)
 		for range 3 {
 			s.connectSides(others)

@@ -48,7 +48,7 @@ type attemptResult struct {
 func (s *scenario) submitOnce(p *payment, requestID string) *attemptResult {
 	sent, result := *p, new(attemptResult)
 	sent.requestID = requestID
-	s.findLeader(0).process.set.Submit(0, s.signPayment(&sent), func(outcome ledger.Outcome, err error) { *result = attemptResult{true, outcome.Payment, err} })
+	submitCommand(s.findLeader(0).process.set, 0, s.signPayment(&sent), func(outcome ledger.Outcome, err error) { *result = attemptResult{true, outcome.Payment, err} })
 	return result
 }
 

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
 // Three followers pause just before the leader appends the payment, so it commits with an old stamp.
@@ -40,4 +42,21 @@ func TestOutageRefusesNoPayment(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The backlog is many times the window that a new leader starts with.
+func TestBacklogOfAnOutageIsQueuedAndNotShed(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		const count = 1000
+		s.wallet = s.addWallet(count * paymentAmount)
+		signedCount := 0
+		for range count {
+			submitCommand(s.nodes[0].process.set, 0, s.signPayment(s.newValidPayment()), func(outcome ledger.Outcome, err error) {
+				s.require(err == nil && outcome.Payment.Status == api.StatusSigned, "a payment got %+v and error %v", outcome, err)
+				signedCount++
+			})
+		}
+		s.waitUntil(history.MaxWait, "payments wait in the intake", func() bool { return s.nodes[0].process.set.Intake.GetStatus().WaitingCount > 0 })
+		s.waitUntil(history.MaxWait, "the backlog is signed", func() bool { return signedCount == count })
+	})
 }

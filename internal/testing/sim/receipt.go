@@ -3,18 +3,28 @@ package sim
 import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/coordinator"
+	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/receipt"
 	"github.com/cuvane/cuvane/internal/core/shard"
+	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
-// submitWithReceipt is set.Submit, except that it passes on a refusal or an admin acknowledgement only
+// submitCommand passes request to the intake of set, and calls done exactly once.
+func submitCommand(set *shard.Set, id cluster.Shard, request *logformat.Request, done func(ledger.Outcome, error)) {
+	if err := set.Intake.Submit(intake.Command{Request: request, Shard: id, Timeout: history.MaxWait, Receiver: coordinator.ReceiverFunc(done)}); err != nil {
+		done(ledger.Outcome{}, err)
+	}
+}
+
+// submitWithReceipt is submitCommand, except that it passes on a refusal or an admin acknowledgement only
 // once that has a receipt, as the HTTP server does. It verifies the receipt as an SDK does.
 func (w *world) submitWithReceipt(set *shard.Set, request *logformat.Request, done func(ledger.Outcome, error)) {
 	c := w.credentials
 	id := c.manifest.LocateShard(request.Business)
-	set.Submit(id, request, func(outcome ledger.Outcome, err error) {
+	submitCommand(set, id, request, func(outcome ledger.Outcome, err error) {
 		var verdict receipt.VerdictLeaf
 		switch {
 		case err == nil && outcome.IsAcknowledgement():

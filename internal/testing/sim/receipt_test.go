@@ -90,7 +90,7 @@ func TestLeaderCannotFakeFreezeAcknowledgement(t *testing.T) {
 // submitToSide returns the outcome that the leader among side gives to request, without a receipt.
 func (s *scenario) submitToSide(side []*node, request *logformat.Request) (result *ledger.Outcome) {
 	for _, n := range side {
-		n.process.set.Submit(0, request, func(outcome ledger.Outcome, err error) {
+		submitCommand(n.process.set, 0, request, func(outcome ledger.Outcome, err error) {
 			if err == nil {
 				result = &outcome
 			}

@@ -20,7 +20,7 @@ func TestUncommittedEntryRefusesNoSignedPayment(t *testing.T) {
 		s.network.partition(s.nodes[:2], s.nodes[2:])
 		first, second := s.newValidPayment(), s.newValidPayment()
 		for _, p := range []*payment{first, second} {
-			s.nodes[0].process.set.Submit(0, s.signPayment(p), func(ledger.Outcome, error) {})
+			submitCommand(s.nodes[0].process.set, 0, s.signPayment(p), func(ledger.Outcome, error) {})
 			s.runFor(20 * time.Millisecond)
 		}
 		s.runFor(2 * time.Second)

@@ -106,7 +106,7 @@ func (r *repeatedRecoveryRun) loseSigners(nodes []*node) {
 	leaderIndex := slices.Index(nodes, r.findLeader(0))
 	nodes[0], nodes[leaderIndex] = nodes[leaderIndex], nodes[0]
 	if r.network.partition(nodes[:2], nodes[2:]); r.drawPercent(70) {
-		nodes[0].process.set.Submit(0, r.signPayment(invalid), func(ledger.Outcome, error) {})
+		submitCommand(nodes[0].process.set, 0, r.signPayment(invalid), func(ledger.Outcome, error) {})
 	}
 	r.runFor(2 * time.Second)
 	r.runOnly(nodes[2:]...)

@@ -105,7 +105,7 @@ func TestCursorSkipsNoEventOfUncommittedEntries(t *testing.T) {
 		s.network.partition(s.nodes[:2], s.nodes[2:])
 		uncommitted := s.newValidPayment()
 		uncommitted.body.Intent.Amount--
-		s.nodes[0].process.set.Submit(0, s.signPayment(uncommitted), func(ledger.Outcome, error) {})
+		submitCommand(s.nodes[0].process.set, 0, s.signPayment(uncommitted), func(ledger.Outcome, error) {})
 		s.runFor(2 * time.Second)
 		s.nodes[0].kill()
 		s.nodes[1].kill()
