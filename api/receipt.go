@@ -53,7 +53,7 @@ type Receipt struct {
 func HashRefusalLeaf(business string, payment *Payment) Hash {
 	intent, reason := &payment.Intent, payment.Reason
 	text := append(make([]byte, 0, 512), "\x00refusal\n"...)
-	for _, line := range [...]string{business, payment.Wallet, payment.RequestID, string(intent.Asset)} {
+	for _, line := range [...]string{business, payment.Wallet, payment.RequestID, intent.Asset} {
 		text = append(append(text, line...), '\n')
 	}
 	text, _ = intent.Payee.AppendText(text) // An address and an amount always have a text form.

@@ -116,7 +116,7 @@ func Open(config Config) (*Ledger, error) {
 	l.store.LoadManifests()
 	l.epoch = l.store.LoadEpochProgress()
 	if len(l.meta.Losses) > 0 {
-		//guard:effect I3 TestUncommittedRefusalsEndWithAnUnknownOutcome
+		//guard:effect I3 TestSupersededRefusalHasNoVerdict
 		l.store.MarkDataLoss()
 	}
 	l.loadHeadHistory()

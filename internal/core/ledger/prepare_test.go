@@ -283,3 +283,22 @@ func TestRecordNeedsTheSignatureThatThisNodeVerified(t *testing.T) {
 	f.apply(logformat.AppendRecord(nil, newRecord(seal)))
 	f.expect(f.getPayment("a"), "signed")
 }
+
+func TestSupersededRefusalHasNoVerdict(t *testing.T) {
+	f := newVersion3Fixture(t)
+	f.expect(f.reserve("refused", 501), "per_payment_limit_exceeded")
+	f.check(f.Flush())
+	stale := &PreparedRequest{Request: f.signPayment(agent1, "refused", "refused", 501)}
+	f.NewDiskRead(stale, f.now)()
+	f.recoverWithUncommitted(1)
+	f.expectUnknownOutcome(f.reserve("later", 1))
+	restarted, _ := f.openColdCopy()
+	for _, l := range []*Ledger{f.Ledger, restarted} {
+		outcome, _, err := l.PrecheckPrepared(stale, f.now)
+		f.expectUnknownOutcome(must(outcome, err))
+		for _, requestID := range []string{"refused", "later"} {
+			_, isFound, err := l.LookUpVerdict(&peerproto.VerdictKey{Business: "acme", Wallet: "w", RequestID: requestID})
+			expectEqual(t, "the presence of a verdict for "+requestID, must(isFound, err), false)
+		}
+	}
+}

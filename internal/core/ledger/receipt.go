@@ -57,7 +57,7 @@ func (l *Ledger) findVerdict(request *logformat.Request) (leaf api.Hash, found b
 		switch {
 		case stored == nil:
 			return leaf, false, l.store.Err
-		//guard:require I1 TestOnlyRefusedOrSealedPaymentHasVerdict only=Status
+		//guard:require I1 TestSupersededRefusalHasNoVerdict only=Status
 		case stored.Signers == 0 && stored.Status == api.StatusRefused:
 			//guard:require I3 TestRefusalBeforeARecoveryIsNoProof
 			found = !b.IsBeforeRecovery(sequence)

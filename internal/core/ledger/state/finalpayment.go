@@ -54,6 +54,7 @@ func (s *Store) NeedsFinalRecord(b *Business, lookup *KeyLookup) bool {
 func (s *Store) MarkDataLoss() { s.Loader.hasLostData.Store(true) }
 
 func (s *Store) isCurrentRecord(final *preloadedRecord) bool {
+	//guard:require I3 ledger.TestSupersededRefusalHasNoVerdict only=hasLostData
 	return final != nil && final.hasLostData == s.Loader.hasLostData.Load() && final.reads.isCurrent()
 }
 

@@ -25,7 +25,7 @@ func (*packedWallet) isPinned() bool { return false }
 
 func (c *caches) packWallet(w *Wallet) {
 	var buffer, part [1024]byte
-	data := codec.AppendBytes(buffer[:0], w.WalletRecord.append(part[:0]))
+	data := codec.AppendBytes(buffer[:0], w.appendRecord(part[:0]))
 	data = policy.AppendWallet(codec.AppendBytes(data, w.AppendCounters(part[:0])), &w.Policy.WalletPolicy)
 	data = append(data, w.Accounts.own[:]...)
 	listed := w.Policy.Payees[:min(len(w.Policy.Payees), 256)]
@@ -41,7 +41,7 @@ func (c *caches) packWallet(w *Wallet) {
 func (s *Store) unpackWallet(packed *packedWallet) (_ *Wallet, size int) {
 	w, key := &Wallet{WalletKey: packed.key}, []byte{PrefixWallet}
 	s.DecodeValue(key, packed.data, func(d *codec.Decoder) {
-		s.DecodeValue(key, d.ReadBytes(), w.WalletRecord.read)
+		s.DecodeValue(key, d.ReadBytes(), w.readRecord)
 		s.DecodeValue(key, d.ReadBytes(), w.readCounters)
 		w.Chain, w.Policy = s.Chains[w.ChainID], policy.NewWallet(policy.ReadWallet(d))
 		for d.ReadFixed(w.Accounts.own[:]); d.Len() > 0; {

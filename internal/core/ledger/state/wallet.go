@@ -141,7 +141,7 @@ func (s *Store) LoadWalletRecord(key WalletKey) (r WalletRecord, found bool) {
 }
 
 func (s *Store) readWalletRecord(key WalletKey) (r WalletRecord, found bool) {
-	found = s.Decode(s.MakeWalletKey(PrefixWallet, key), r.read)
+	found = s.Decode(s.MakeWalletKey(PrefixWallet, key), r.readRecord)
 	if r.Chain = s.Chains[r.ChainID]; found && r.Chain == nil {
 		s.Fail(fmt.Errorf("wallet %q is on chain %s, which is not configured", key.ID, r.ChainID))
 		return r, false
@@ -149,7 +149,7 @@ func (s *Store) readWalletRecord(key WalletKey) (r WalletRecord, found bool) {
 	return r, found
 }
 
-func (r *WalletRecord) read(d *codec.Decoder) {
+func (r *WalletRecord) readRecord(d *codec.Decoder) {
 	r.ChainID, r.Address = api.Chain(d.ReadUint8()), d.ReadAddress()
 	r.Key, r.LastChange = KeyRef{Batch: logformat.KeyBatchID(d.ReadUvarint()), Index: int(d.ReadUvarint())}, d.ReadUvarint()
 	d.ReadFixed(r.FirstPolicyHash[:])
@@ -168,10 +168,10 @@ func (s *Store) SaveWalletRecord(key WalletKey, r WalletRecord) {
 	}
 	//guard:effect I9 TestChangedRecordInvalidatesAnUnpackedWallet
 	s.packedWallets.remove(key)
-	s.Set(s.MakeWalletKey(PrefixWallet, key), r.append(make([]byte, 0, 128)))
+	s.Set(s.MakeWalletKey(PrefixWallet, key), r.appendRecord(make([]byte, 0, 128)))
 }
 
-func (r *WalletRecord) append(data []byte) []byte {
+func (r *WalletRecord) appendRecord(data []byte) []byte {
 	data = codec.AppendAddress(append(data, byte(r.ChainID)), r.Address)
 	data = codec.AppendUvarints(data, uint64(r.Key.Batch), uint64(r.Key.Index), r.LastChange)
 	if data = append(data, r.FirstPolicyHash[:]...); r.IsClosed || r.HasNoPayloadKeys || r.AddressMayHaveChanged || r.Fields != "" {
