@@ -86,6 +86,6 @@ The table is no faster than a map by itself. It stays because a map's slots cann
 
 - A result that went stale, such as a wallet that was edited and evicted while its entry waited, and the repetition of a read that failed.
 - The dealings of a key batch whose shares the keyring has not decrypted yet.
-- Reads, lists' role checks, and what admin changes and decisions need beyond their business, wallet and payment.
+- Reads other than that of a payment, lists' role checks, and what admin changes and decisions need beyond their business, wallet and payment.
 
 A replica that is behind prepares a record before it has applied the seal, so its loop verifies those records, in batches.

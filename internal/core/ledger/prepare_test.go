@@ -211,6 +211,27 @@ func TestPreparedPrechecksAndVerdictsNeedNoReadOfTheDisk(t *testing.T) {
 	}
 }
 
+func TestPreparedReadOfAPaymentNeedsNoReadOfTheDisk(t *testing.T) {
+	f := newFixture(t)
+	f.finish(f.reserve("stored", 100))
+	for expected, request := range map[string]*logformat.Request{
+		"signed": {Key: agent1.key, RequestID: "stored"}, "not_found": {Key: agent1.key, RequestID: "absent"}, "forbidden": {Key: roleless.key, RequestID: "stored"},
+	} {
+		request.Business, request.Wallet = "acme", "w"
+		cold, gated := f.openColdCopy()
+		prepared := &PreparedRequest{Request: request}
+		var read func()
+		gated.runWithoutReads(func() { read = cold.NewPaymentRead(prepared) })
+		read()
+		gated.runWithoutReads(func() {
+			expectEqual(t, "the need for another read", cold.NewPaymentRead(prepared) != nil, false)
+			outcome, err := cold.GetPreparedPayment(prepared, f.now)
+			outcome.Problem, _ = errors.AsType[*api.Problem](err)
+			f.expect(outcome, expected)
+		})
+	}
+}
+
 func TestUnflushedVerdictNeedsNoReadOfTheDisk(t *testing.T) {
 	f := newFixture(t)
 	cold, gated := f.openColdCopy()

@@ -5,6 +5,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/query"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -73,6 +74,26 @@ func (l *Ledger) GetPaymentOutcome(caller api.Key, businessID, walletID, request
 		return Outcome{}, err
 	}
 	return l.describeOutcome(p), nil
+}
+
+// NewPaymentRead is NewDiskRead for GetPreparedPayment. r.Request needs only its Key and its IDs.
+func (l *Ledger) NewPaymentRead(r *PreparedRequest) func() {
+	preparer, request := l.preparer, r.Request
+	if r.preparer != nil || l.HasVerdictInMemory(&peerproto.VerdictKey{Business: request.Business, Wallet: request.Wallet, RequestID: request.RequestID}) {
+		return nil
+	}
+	return func() { preparer.preparePaymentRead(r) }
+}
+
+func (p *Preparer) preparePaymentRead(r *PreparedRequest) {
+	p.PrepareRequests(r)
+	p.loadFinalRecords(r)
+}
+
+// GetPreparedPayment is GetPaymentOutcome without the reads that r holds.
+func (l *Ledger) GetPreparedPayment(r *PreparedRequest, now int64) (Outcome, error) {
+	defer l.startCheck(r, 0)()
+	return l.GetPaymentOutcome(r.Request.Key, r.Request.Business, r.Request.Wallet, r.Request.RequestID, now)
 }
 
 // DryRun is the policy's verdict on a payment, before the operators' deny rules.

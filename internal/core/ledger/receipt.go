@@ -34,8 +34,7 @@ func (l *Ledger) HasVerdictInMemory(key *peerproto.VerdictKey) bool {
 // PrepareVerdict reads what Ledger.LookUpPreparedVerdict needs for the payment that key names.
 func (p *Preparer) PrepareVerdict(key *peerproto.VerdictKey) *PreparedRequest {
 	r := &PreparedRequest{Request: &logformat.Request{Business: key.Business, Wallet: key.Wallet, RequestID: key.RequestID}}
-	p.PrepareRequests(r)
-	p.loadFinalRecords(r)
+	p.preparePaymentRead(r)
 	return r
 }
 

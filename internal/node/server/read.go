@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/query"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // reader is a read whose parameters are valid. Exactly one of get and list is set.
@@ -36,6 +37,9 @@ type reader struct {
 	// isAlertsOnly keeps signed payments from waking a long poll of events.
 	isAlertsOnly bool
 }
+
+// A diskRead is a result of reader.get. The call's goroutine runs it, so that the shard does not wait, and repeats get.
+type diskRead func()
 
 func (s *Server) read(c *call) response {
 	parameters := parseQuery(c.target)
@@ -66,6 +70,10 @@ func (s *Server) readOnce(c *call, r *reader) response {
 		return s.readPage(ctx, c, r)
 	}
 	result, err := readLedger(ctx, s, c, r.get, func(any) {})
+	if read, isRead := result.(diskRead); isRead && err == nil {
+		read()
+		result, err = readLedgerState(ctx, s, c, false, r.get, func(any) {})
+	}
 	for waitForLoad(ctx, err) {
 		result, err = readLedger(ctx, s, c, r.get, func(any) {})
 	}
@@ -263,10 +271,13 @@ func prepareGetWallet(c *call, _ *queryParser) (reader, error) {
 }
 
 func prepareGetPayment(c *call, q *queryParser) (reader, error) {
-	caller, business, wallet, requestID := c.key, c.business, c.wallet, c.requestID
+	prepared := &ledger.PreparedRequest{Request: &logformat.Request{Key: c.key, Business: c.business, Wallet: c.wallet, RequestID: c.requestID}}
 	return reader{
 		get: func(l *ledger.Ledger, now int64) (any, error) {
-			return l.GetPaymentOutcome(caller, business, wallet, requestID, now)
+			if read := l.NewPaymentRead(prepared); read != nil {
+				return diskRead(read), nil
+			}
+			return l.GetPreparedPayment(prepared, now)
 		},
 		wait: q.takeWait(),
 		shouldWait: func(result any) bool {
