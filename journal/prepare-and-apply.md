@@ -63,6 +63,9 @@ The runs differ in length and backlog, so the rows are not exact differences. Th
 **The flush was a feedback loop.** Open payments counted as changes, so a backlog made flushes frequent, and each wrote 2,000 records that the next one deleted.
 Encoding for storage stays on the loop: copying what a worker would need costs about half as much as encoding it, and the whole flush is now 1 µs.
 
+A read of a key that the pending commit holds used to wait tens of milliseconds for its insertion, and one such retry would now delay its whole block. `Get` searches the pending batch instead.
+Its effect on the tail was not measured by itself.
+
 ## Prefetching still pays
 
 `BenchmarkPayments`, µs for each payment, in two rounds of three concurrent runs:

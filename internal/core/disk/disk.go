@@ -27,8 +27,6 @@ type State interface {
 	Reader
 	// Prefetch is a hint that a Get of key follows soon. It does not block, and changes no result.
 	Prefetch(key []byte)
-	// MayContain is false only if Get would not find the hashed key. It reads no file.
-	MayContain(key []byte) bool
 	NewBatch() Batch
 	NewSnapshot() Snapshot
 	// GetDamage returns the ErrCorrupt that was found in the state's files, or nil. It does not block. Only the reads

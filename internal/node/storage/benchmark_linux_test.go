@@ -195,17 +195,6 @@ func offerLoad(b *testing.B, store *Store) {
 func measureReads(b *testing.B, store *Store) {
 	log, state := mustOpenShard(b, store, 1)
 	random := rand.New(rand.NewPCG(0, 0))
-	generateKey := func() []byte {
-		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{disk.FirstHashedPrefix}, random.Uint64()), random.Uint64())
-	}
-	start, missCount := time.Now(), 0
-	for ; state.MayContain(generateKey()); missCount++ {
-		_, _, err := state.Get(generateKey())
-		mustSucceed(b, err)
-	}
-	b.ReportMetric(time.Since(start).Seconds(), "filter-load-s")
-	b.ReportMetric(float64(time.Since(start).Microseconds())/float64(max(missCount, 1)), "unfiltered-miss-us")
-
 	var keys [][]byte
 	mustSucceed(b, state.Scan(keyindex.StartKey, keyindex.EndKey, false, func(key, _ []byte) bool {
 		if random.IntN(100) == 0 {
@@ -214,7 +203,7 @@ func measureReads(b *testing.B, store *Store) {
 		return true
 	}))
 	random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
-	start = time.Now()
+	start := time.Now()
 	for _, key := range keys {
 		_, _, err := state.Get(key)
 		mustSucceed(b, err)

@@ -53,11 +53,6 @@ func (s state) Scan(lower, upper []byte, descending bool, visit func(key, value 
 
 func (state) Prefetch([]byte) {}
 
-func (s state) MayContain(key []byte) bool {
-	_, found, err := s.Get(key)
-	return found || err != nil
-}
-
 func (s state) NewBatch() disk.Batch { return &batch{disk: s.Disk} }
 
 func (s state) NewSnapshot() disk.Snapshot {

@@ -89,7 +89,7 @@ func (x *Index) addRecordCount(count int64) {
 // GetNextSerial returns the serial number of the journal value for the next AddRecords.
 func (x *Index) GetNextSerial() uint64 { return x.nextSerial }
 
-// MayContain is disk.State.MayContain.
+// MayContain is false only if Get would not find key. It reads no file.
 func (x *Index) MayContain(key []byte) bool {
 	return len(key) == disk.HashedKeySize && x.view.Load().mayContain(DecodeKey(key))
 }
@@ -180,7 +180,7 @@ func (x *Index) Prefetch(key []byte) {
 
 // Get takes no lock and reads no file if the filters exclude key.
 func (x *Index) Get(key []byte) ([]byte, bool, error) {
-	if len(key) != disk.HashedKeySize || !x.view.Load().mayContain(DecodeKey(key)) {
+	if !x.MayContain(key) {
 		return nil, false, nil
 	}
 	view := x.AcquireView()

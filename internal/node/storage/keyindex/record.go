@@ -55,6 +55,21 @@ func (r Record) splitFields(buffer *[RecordSize]byte) (key, value []byte) {
 	return buffer[:disk.HashedKeySize], buffer[disk.HashedKeySize+1:][:buffer[disk.HashedKeySize]]
 }
 
+// FindValue searches unsorted records for key.
+func FindValue(records []Record, key []byte) (value []byte, found bool) {
+	if len(key) != disk.HashedKeySize {
+		return nil, false
+	}
+	decoded := DecodeKey(key)
+	for _, record := range records {
+		if compareKeys(record, decoded) == 0 {
+			_, value = record.splitFields(new([RecordSize]byte))
+			return value, true
+		}
+	}
+	return nil, false
+}
+
 // GetHash returns the first 64 bits of the key after its prefix.
 func (r Record) GetHash() uint64 { return r.high<<8 | r.middle>>56 }
 

@@ -143,15 +143,6 @@ func (b *batch) getValue(operation *batchOperation) []byte {
 	return b.data[operation.valueOffset:operation.endOffset]
 }
 
-// A pendingCommit is a batch that a goroutine is inserting into the database. That takes tens of
-// milliseconds under load, which a shard's event loop must not spend. Reads that the batch could
-// affect wait for it, so the commit is visible at once.
-type pendingCommit struct {
-	keys keyindex.Filter
-	done chan struct{}
-	err  error // set before done is closed
-}
-
 // awaitCommit waits for the pending commit, if there is one. After a failed commit, it always returns
 // that error, because the database lacks writes that callers rely on.
 func (s *State) awaitCommit() error {
@@ -173,18 +164,12 @@ func (b *batch) Commit() error {
 	if err := s.beginOperation(); err != nil {
 		return err
 	}
-	// A false positive makes a read wait, so this filter has twice the usual size.
-	pending := &pendingCommit{keys: keyindex.NewFilter(2 * (len(b.operations) + len(b.hashedRecords))), done: make(chan struct{})}
-	for i := range b.operations {
-		pending.keys.Add(b.operations[i].keyHash)
-	}
-	for _, record := range b.hashedRecords {
-		pending.keys.Add(record.GetHash())
-	}
+	pending := newPendingCommit(b)
 	s.pending.Store(pending)
 	go func() {
 		defer s.guard.leave()
-		if pending.err = b.insert(); pending.err == nil {
+		if pending.finish(b.insert()); pending.err == nil {
+			s.engine.batchPool.recycle(b)
 			s.pending.Store(nil)
 		}
 		close(pending.done)
@@ -209,7 +194,6 @@ func (b *batch) insert() error {
 	}
 	b.encoded, b.writes = b.writes.Repr(), nil // If Pebble has kept a large batch's memory, Repr returns a new slice.
 	s.engine.committedSize.Add(uint64(len(b.data)))
-	s.engine.batchPool.recycle(b)
 	return nil
 }
 

@@ -66,7 +66,7 @@ func TestRandomDamageChangesNoResult(t *testing.T) {
 		isReported := func(err error) bool { return isFound && errors.Is(err, disk.ErrCorrupt) }
 		for key, expectedValue := range expected {
 			value, found, err := state.Get([]byte(key))
-			if (!found || string(value) != expectedValue) && !isReported(err) || disk.IsHashedKey([]byte(key)) && !state.MayContain([]byte(key)) {
+			if (!found || string(value) != expectedValue) && !isReported(err) {
 				t.Fatalf("seed %d, %s, isFound = %t: Get(%q) = %x, %t, %v", seed, path, isFound, key, value, found, err)
 			}
 		}

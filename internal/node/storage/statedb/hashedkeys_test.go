@@ -50,9 +50,6 @@ func TestMergesNeverHideCommittedKey(t *testing.T) {
 		for count := uint64(0); count < keyCount && !t.Failed(); count = committedCount.Load() {
 			if index := rand.Uint64N(count + 1); index < count {
 				state.Prefetch(formatHashedKey(index))
-				if !state.MayContain(formatHashedKey(index)) || !state.MayContain(formatHashedKey(count-1)) {
-					t.Errorf("MayContain is false for the committed key %d or %d", index, count-1)
-				}
 				checkHashedKey(t, state, formatHashedKey(index), index, true)
 				checkHashedKey(t, state, formatHashedKey(count-1), count-1, true)
 				checkHashedKey(t, state, formatHashedKey(keyCount+index), keyCount+index, false)
@@ -76,7 +73,7 @@ func TestMergesNeverHideCommittedKey(t *testing.T) {
 	falsePositiveCount := 0
 	for index := range uint64(keyCount) {
 		checkHashedKey(t, snapshot, formatHashedKey(index), index, index < snapshotCount)
-		if state.MayContain(formatHashedKey(keyCount + index)) {
+		if state.index.MayContain(formatHashedKey(keyCount + index)) {
 			falsePositiveCount++
 		}
 	}
@@ -99,7 +96,7 @@ func TestUnevenKeysWithoutFilters(t *testing.T) {
 	commitHashedKeys(t, state, 0, keyCount, func(index uint64) []byte { return formatKey(2*index + 1) })
 	commitHashedKeys(t, state, 0, 1, formatHashedKey)
 	waitForMerger(t, state)
-	if !state.MayContain(formatHashedKey(1)) {
+	if !state.index.MayContain(formatHashedKey(1)) {
 		t.Fatal("a filter excludes an absent key, expected a run without one")
 	}
 	for number := range uint64(2*keyCount + 1) {

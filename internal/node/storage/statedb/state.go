@@ -84,19 +84,11 @@ func (s *State) Prefetch(key []byte) {
 	}
 }
 
-// MayContain implements disk.State.
-func (s *State) MayContain(key []byte) bool {
-	if pending := s.pending.Load(); pending != nil && pending.keys.MayContain(hashKey(key)) {
-		return true
-	}
-	return !s.IsReadable() || s.index.MayContain(key)
-}
-
 // Get implements disk.State.
 func (s *State) Get(key []byte) ([]byte, bool, error) {
-	if pending := s.pending.Load(); pending != nil && pending.keys.MayContain(hashKey(key)) {
-		if err := s.awaitCommit(); err != nil {
-			return nil, false, err
+	if pending := s.pending.Load(); pending != nil {
+		if value, found, isWritten, err := pending.get(key); isWritten || err != nil {
+			return value, found, err
 		}
 	}
 	if disk.IsHashedKey(key) {
