@@ -211,6 +211,21 @@ func TestLostSegmentsAreCopiedFromAnHonestPeer(t *testing.T) {
 	c.expectAllRecords(t, r)
 }
 
+func TestOneLostObjectMakesEveryShardListItsSegments(t *testing.T) {
+	c := newEvictedCluster(1)
+	r := c.replicas[0]
+	other := r.Open(0, r.disk.State())
+	other.Maintain(false)
+	c.runTicks(1)
+	r.store.DeleteAll()
+	must(r.VerifySegment(must(r.ListSegments())[0]))
+	c.runTicks(1)
+	other.Maintain(false)
+	if c.runTasks(); other.Maintain(false).MissingCount == 0 {
+		t.Error("the other replica reports no missing segment")
+	}
+}
+
 func TestDamagedSegmentIsReplacedAfterAVerification(t *testing.T) {
 	c := newEvictedCluster(2)
 	r := c.replicas[0]

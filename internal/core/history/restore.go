@@ -37,9 +37,12 @@ func (r *restorer) addMissing(segments []Segment) {
 	}
 }
 
-// startListing requires the mutex. One lost object suggests more, so it makes the next listing due.
+// startListing requires the mutex. One lost object suggests more, so it makes a listing of every shard due.
 func (s *State) startListing() {
 	if slices.ContainsFunc(s.suspects, func(segment Segment) bool { return !s.missing[segment] }) {
+		s.lastLossAt = s.now
+	}
+	if s.lastLossAt > s.listedAt {
 		s.nextListingAt = min(s.nextListingAt, s.listedAt+s.getRetryDelay())
 	}
 	s.addMissing(s.suspects)

@@ -64,6 +64,9 @@ type Service struct {
 	readErr, writeErr error
 	storeRetryAt      time.Duration
 
+	// lastLossAt is when a read last found another object absent or damaged.
+	lastLossAt time.Duration
+
 	evictions, copies, listings taskLimiter
 	peerRequests
 }
