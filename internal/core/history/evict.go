@@ -58,7 +58,6 @@ func (s *State) EvictSegment() (size int, err error) {
 		s.evictedIndex = index
 		return 0, nil
 	}
-	//guard:reject I8 TestNothingIsEvictedBeforeItIsReadBack
 	if err := s.writeObject(closed.Segment, encodeObject(closed.Segment, closed.directory, closed.pages)); err != nil {
 		return 0, err
 	}

@@ -41,7 +41,7 @@ func TestReadsDoNotDependOnTheTier(t *testing.T) {
 			tiered, lower, upper, descending, limit := r.NewSnapshot(), c.drawKey(), c.drawKey(), c.random.IntN(2) == 0, 1<<c.random.IntN(9)
 			readRecords := func(reader disk.Reader) string {
 				value, found, err := reader.Get(lower)
-				return fmt.Sprint(value, found, err, must(listRecords(limit, func(visit func(_, _ []byte) bool) error { return reader.Scan(lower, upper, descending, visit) })))
+				return fmt.Sprintf("%x %t %v %v", value, found, err, must(listRecords(limit, func(visit func(_, _ []byte) bool) error { return reader.Scan(lower, upper, descending, visit) })))
 			}
 			if actual, expected := readRecords(tiered), readRecords(c.expected); actual != expected {
 				t.Fatalf("seed %d: Get(%x) and Scan(%[2]x, %x, %t) gave %s, expected %s", seed, lower, upper, descending, actual, expected)
@@ -218,7 +218,7 @@ func TestOneLostObjectMakesEveryShardListItsSegments(t *testing.T) {
 	other.Maintain(false)
 	c.runTicks(1)
 	r.store.DeleteAll()
-	must(r.VerifySegment(must(r.ListSegments())[0]))
+	r.addSuspect(must(r.ListSegments())[0])
 	c.runTicks(1)
 	other.Maintain(false)
 	if c.runTasks(); other.Maintain(false).MissingCount == 0 {
@@ -244,7 +244,7 @@ func TestLoadsAreBoundedAndUrgentOnesPassTheQueue(t *testing.T) {
 	c := newEvictedCluster(1)
 	r := c.replicas[0]
 	for i := range 2 * maxQueuedLoads {
-		r.startLoad(Segment{Kind: []Kind{KindHashes, KindEvents}[min(i/100, 1)], Root: sha256.Sum256(fmt.Append(nil, i))}, headerIndex, nil, false)
+		_, _ = r.startLoad(Segment{Kind: []Kind{KindHashes, KindEvents}[min(i/100, 1)], Root: sha256.Sum256(fmt.Append(nil, i))}, headerIndex, nil, false)
 	}
 	if len(c.tasks) != maxRunningLoads || len(r.loads) != maxRunningLoads+maxQueuedLoads || r.hashCount != maxHashLoads {
 		t.Fatalf("%d loads, of which %d are of hashes and %d have started, expected the limits", len(r.loads), r.hashCount, len(c.tasks))

@@ -93,14 +93,13 @@ func (s *State) startCopies() {
 
 // copySegment first reads the store, which a sibling may have filled, and which may be down.
 func (s *State) copySegment(segment Segment, done func(error)) {
-	_, err := s.readOwnObject(segment)
+	err := s.verifyOwnObject(segment)
 	nodes := s.config.ListPeers(s.shard, segment.Number)
 	if !isObjectError(err) || len(nodes) == 0 {
 		done(err)
 		return
 	}
 	readFromAny(s.loader, segment, nodes, source.readObject, func(object []byte, err error) {
-		//guard:require I1 TestLostSegmentsAreCopiedFromAnHonestPeer
 		if err == nil {
 			err = s.writeObject(segment, object)
 		}
@@ -128,7 +127,7 @@ func (s *State) FormatName(segment Segment) string { return segment.formatName(s
 // VerifySegment reads a segment's whole object from the store. If that is absent or damaged, it returns the cause as damage,
 // and Maintain replaces the object. err is a failure of the store. It blocks.
 func (s *State) VerifySegment(segment Segment) (damage, err error) {
-	if _, err = s.readOwnObject(segment); !isObjectError(err) {
+	if err = s.verifyOwnObject(segment); !isObjectError(err) {
 		return nil, err
 	}
 	s.addSuspect(segment)

@@ -118,5 +118,5 @@ func (s *Service) isStoreFailing() bool {
 
 // NewReader returns the records of the segments in catalog. Its reads never wait, like those of a State.
 func (s *Service) NewReader(shard cluster.Shard, catalog *Catalog) disk.Reader {
-	return &reader{loader: s.newLoader(shard), stored: catalog}
+	return &reader{loader: s.newLoader(shard), stored: catalog, mode: loadQueued}
 }

@@ -82,10 +82,10 @@ func readFromAny[T any](l *loader, segment Segment, nodes []cluster.NodeID, read
 	})
 }
 
-// readOwnObject blocks.
-func (l *loader) readOwnObject(segment Segment) (object []byte, err error) {
-	source{l, segment, ownStore}.readObject(func(data []byte, readErr error) { object, err = data, readErr })
-	return object, err
+// verifyOwnObject blocks.
+func (l *loader) verifyOwnObject(segment Segment) (err error) {
+	source{l, segment, ownStore}.readObject(func(_ []byte, readErr error) { err = readErr })
+	return err
 }
 
 // writeObject stores a segment's object, reads it back and verifies it. It blocks.
@@ -94,7 +94,7 @@ func (l *loader) writeObject(segment Segment, object []byte) error {
 	err := l.config.Store.Put(name, object)
 	if err == nil {
 		//guard:effect I8 TestNothingIsEvictedBeforeItIsReadBack
-		_, err = l.readOwnObject(segment)
+		err = l.verifyOwnObject(segment)
 	}
 	if err != nil {
 		err = fmt.Errorf("write segment %s: %w", name, err)

@@ -21,7 +21,7 @@ type State struct {
 // Open returns the State of stored, which must not be a State itself.
 func (s *Service) Open(shard cluster.Shard, stored disk.State) *State {
 	loader := s.newLoader(shard)
-	return &State{State: stored, loader: loader, reader: reader{loader: loader, stored: stored}}
+	return &State{State: stored, loader: loader, reader: reader{loader: loader, stored: stored, mode: loadQueued}}
 }
 
 // OpenBlocking is Open for a caller outside the event loops. All reads wait for their segments.

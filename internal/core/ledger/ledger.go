@@ -173,6 +173,7 @@ func (l *Ledger) ApplyPrepared(prepared *PreparedEntry) (err error) {
 		l.applyCommands(prepared)
 	}
 	l.isApplying = false
+	//guard:effect I8 TestEntryThatMissesASegmentStopsTheLedger
 	l.store.KeepPendingRead()
 
 	l.buffer = binary.BigEndian.AppendUint64(append(l.buffer[:0], l.meta.Head.Hash[:]...), index)

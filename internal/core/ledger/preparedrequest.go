@@ -160,6 +160,7 @@ func (p *Preparer) prepareEvaluation(r *PreparedRequest, view *state.WalletView,
 	}
 	if c.accepted, c.reasonCode = checkChain(view.Chain, c.transaction, view.Transfer, c.limits); c.reasonCode != "" {
 		c.isComplete = true
+		//guard:effect I8 TestDuplicateOfAnEvictedPaymentIsFoundAfterAnEditInItsEntry
 		p.lookUpDuplicates(r, view, nil, point.version) // An earlier command may raise the limits.
 		return
 	}
