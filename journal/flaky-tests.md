@@ -54,3 +54,9 @@ operators had applied, as documented, and the fifth lagged for longer than the t
 
 It failed once with an I/O error, while other programs on the machine ran `ip netns exec`. A new mount namespace copies the test's mount, which keeps the stopped file system
 alive across `umount`. Beside a loop of `unshare --mount` it fails in the same way, and alone it passed 15 of 15 runs. No test in the project creates such a namespace, so nothing changed.
+
+## A fork's second leader outlived the swap
+
+`TestRecoveryOfAForkThatSignedOnOneSide` began to fail once nodes started faster. Its dishonest operator returns to the first log by swapping disks. If node 5 still led the second log,
+its heartbeat showed that replica its rollback, and the replica took a new ID, as an honest one must. The plan then rightly said that the dropped side may have signed.
+With node 5 paused over the swap, 6 of 12 runs failed, each after "log was rolled back". The test now waits until that leader has stepped down, and asserts the same as before.

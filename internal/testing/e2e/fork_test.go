@@ -53,6 +53,12 @@ func (f *fixture) forkShards(dishonest, firstSide, secondSide []int, useFirstSid
 	f.startNodes(slices.Concat(dishonest, secondSide)...)
 	useSecondSide()
 	f.stopNodes(dishonest...)
+	// A leader of the second log would tell a returning replica that it was rolled back, and that would discard the first log.
+	for _, index := range secondSide {
+		f.waitForStatus(index, "leads no shard", func(status *api.NodeStatus) bool {
+			return !slices.ContainsFunc(status.Replicas, func(replica api.ReplicaStatus) bool { return replica.Leader == status.Node })
+		})
+	}
 
 	swapBackups()
 	for _, index := range slices.Concat(dishonest[1:], firstSide) {
