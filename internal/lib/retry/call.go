@@ -109,6 +109,8 @@ type Call struct {
 
 	running      []attempt
 	attemptCount int
+	// inFlightSince is when running last stopped being empty.
+	inFlightSince Time
 	// failedNodes are the nodes whose attempts have ended in this round. A round asks each node at most once.
 	failedNodes []int
 	downloads   downloadSet

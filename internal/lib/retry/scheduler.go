@@ -204,6 +204,7 @@ func (s *Scheduler) startAttempt(call *Call) {
 	}
 	if len(call.running) == 0 {
 		call.lane.inFlightCount++
+		call.inFlightSince = s.now
 	}
 	next := attempt{node: s.chooseNode(call), startedAt: s.now, allowance: call.Allowance}
 	if call.Class == ClassPoll && call.attemptCount > 0 {

@@ -51,7 +51,7 @@ func (s *Scheduler) computeStallTime(call *Call, a attempt) Time {
 		return s.now + s.getCheckInterval()
 	case a.allowance == 0:
 		// A faulty node can answer all calls but this one. The call passes two such nodes within the promised 2 s.
-		return min(n.activeAt+hedgeDelay, call.running[0].startedAt+hedgeDelay*5/2)
+		return min(n.activeAt+hedgeDelay, call.inFlightSince+hedgeDelay*5/2)
 	}
 	probeTimeout := s.getCheckInterval() * 3 / 2
 	if call.Class == ClassUpload {

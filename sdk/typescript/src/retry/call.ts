@@ -79,6 +79,8 @@ export class CallState {
   retryAt = 0;
   readonly running = new Map<string, Attempt>();
   attemptCount = 0;
+  /** When `running` last stopped being empty. */
+  inFlightSince = 0;
   /** The nodes whose attempts have ended in this round. A round asks each node at most once. */
   failedNodes: string[] = [];
   readonly downloads = new DownloadSet();

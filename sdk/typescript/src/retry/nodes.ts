@@ -143,8 +143,7 @@ export class NodeSet {
     }
     if (allowanceMs === 0) {
       // A faulty node can answer all calls but this one. The call passes two such nodes within the promised 2 s.
-      const [oldest] = call.running.values();
-      return Math.min(state.activeAt + hedgeDelayMs, (oldest as Attempt).startedAt + 2.5 * hedgeDelayMs);
+      return Math.min(state.activeAt + hedgeDelayMs, call.inFlightSince + 2.5 * hedgeDelayMs);
     }
     const latencyMs = state.probeLatencyMs ?? this.#probeLatencyMs;
     const probeTimeoutMs = Math.max(1.5 * this.checkIntervalMs, call.request.class === "upload" ? STALL_TIMEOUT_MS : 0);

@@ -296,7 +296,10 @@ export class Scheduler {
     if (call.countTriedNodes() === this.nodes.size) {
       call.failedNodes = [];
     }
-    call.lane.inFlightCount += Number(call.running.size === 0);
+    if (call.running.size === 0) {
+      call.lane.inFlightCount++;
+      call.inFlightSince = this.#now;
+    }
     const node = this.nodes.chooseNode(call, this.#now);
     const allowanceMs = call.request.class === "poll" && call.attemptCount > 0 ? 0 : call.request.allowanceMs;
     call.running.set(node, { startedAt: this.#now, allowanceMs });
