@@ -56,6 +56,36 @@ paths:
           description: The report that `cuvane status` shows.
           content: {application/json: {schema: {$ref: "#/components/schemas/NodeStatus"}}}
 
+  /v1/epochs:
+    post:
+      operationId: proposeEpoch
+      tags: [cluster]
+      summary: Propose the next key epoch
+      description: For `cuvane operator epoch start`. Repeat it until `successors` has the proposal's certificate.
+      security: []
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/EpochProposal"}}}
+      responses:
+        "200":
+          description: The proposal is valid, or already certified.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EpochProposalResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/epochs/endangered-wallets:
+    get:
+      operationId: listEndangeredWallets
+      tags: [cluster]
+      summary: List the wallets that the next key epoch could lose
+      description: For `cuvane operator epoch approve`. The identity key of the node's operator signs it, and the node must hold the shard.
+      parameters:
+        - {name: shard, in: query, required: true, schema: {type: integer}}
+        - {name: departing, in: query, required: true, description: "The operator that the epoch removes, or 0.", schema: {type: integer}}
+      responses:
+        "200":
+          description: The wallets of which no three other operators have confirmed shares.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EndangeredWallets"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/payments/stream:
     post:
       operationId: streamPayments
@@ -855,6 +885,26 @@ components:
             bytes: {type: integer, format: int64, description: Their size before compression.}
             seconds_left: {type: integer, format: int64, description: Absent until the copy has made progress.}
         sibling_missing_history: {type: boolean, description: Another node of the operator may still need history segments from this one.}
+        identity_keys: {type: array, items: {$ref: "#/components/schemas/Key"}, description: Those of the key files that the node has loaded.}
+    EpochProposal:
+      type: object
+      additionalProperties: false
+      required: [proposal]
+      properties:
+        proposal: {$ref: "#/components/schemas/Bytes"}
+    EpochProposalResult:
+      type: object
+      additionalProperties: false
+      properties:
+        successors: {type: array, items: {$ref: "#/components/schemas/Bytes"}}
+    EndangeredWallets:
+      type: object
+      additionalProperties: false
+      required: [count, unconfirmed_count]
+      properties:
+        count: {type: integer}
+        unconfirmed_count: {type: integer, description: Those that never had five holders.}
+        wallets: {type: array, items: {type: string}, description: "The first 1,000, as business/wallet."}
     AuditHead:
       type: object
       additionalProperties: false
@@ -891,6 +941,10 @@ components:
         term: {type: integer, format: int64}
         lag: {type: integer, format: int64, description: Committed log entries that the replica has not applied.}
         unready: {type: boolean, description: "True for a voter that cannot sign now, for a reason that makes the node unready. Otherwise absent."}
+        epoch: {type: integer, description: The key epoch in force. Absent if 0.}
+        oldest_epoch: {type: integer, description: The earliest key epoch that is not retired. Absent if 0.}
+        pending_batches: {type: integer, format: int64, description: Key batches that lack five holders in the epoch. Absent if 0.}
+        selected_manifest: {$ref: "#/components/schemas/Hash"}
     Alarm:
       type: object
       additionalProperties: false

@@ -55,6 +55,8 @@ type NodeStatus struct {
 	MissingHistory *MissingHistory `json:"missing_history,omitempty"`
 	// IsSiblingMissingHistory says that another node of the operator may still need segments from this one.
 	IsSiblingMissingHistory bool `json:"sibling_missing_history,omitzero"`
+	// IdentityKeys lists those of the key files that the node has loaded.
+	IdentityKeys []Key `json:"identity_keys,omitempty"`
 }
 
 // MissingHistory describes the history segments that a node has yet to copy from other nodes.
@@ -123,6 +125,13 @@ type ReplicaStatus struct {
 	Lag uint64 `json:"lag"`
 	// IsUnready says that the replica is a voter that cannot sign now, for a reason that makes the node unready.
 	IsUnready bool `json:"unready,omitempty"`
+	// Epoch is the key epoch in force in the replica, and OldestEpoch the earliest that it has not retired.
+	Epoch       KeyEpoch `json:"epoch,omitzero"`
+	OldestEpoch KeyEpoch `json:"oldest_epoch,omitzero"`
+	// PendingBatchCount is the number of key batches, of up to 64 wallets, that lack five holders in Epoch.
+	PendingBatchCount uint64 `json:"pending_batches,omitzero"`
+	// SelectedManifest is the hash of a successor to which the replica has yet to switch.
+	SelectedManifest Hash `json:"selected_manifest,omitzero"`
 }
 
 // Alarm is a condition that needs an operator's attention. It stays until the node restarts.

@@ -20,6 +20,7 @@ func init() { operatorCommand.AddCommand(newOperatorKeygenCommand()) }
 type operatorKeygenOptions struct {
 	operator                                  uint8
 	name, keyFile, publicFile, passphraseFile string
+	previousFile                              string
 	passphraseCommand                         []string
 }
 
@@ -38,6 +39,7 @@ func newOperatorKeygenCommand() *cobra.Command {
 	flags.Uint8Var(&options.operator, "operator", 0, "the operator's `number`, from 1 to 5")
 	flags.StringVar(&options.name, "name", "", "the operator's `name` in the manifest")
 	flags.StringVar(&options.keyFile, "key-file", "operator.key", "the secret key `file` to create")
+	flags.StringVar(&options.previousFile, "previous", "", "for a new key epoch: the operator's current key `file`, with the same passphrase")
 	flags.StringVar(&options.publicFile, "public-file", "", "the `file` for the public part (default \"operator-N.json\")")
 	flags.StringVar(&options.passphraseFile, "passphrase-file", "", "encrypt the key file with the passphrase in this `file`")
 	flags.StringArrayVar(&options.passphraseCommand, "passphrase-command", nil, "encrypt it with what this `program` prints; repeat the flag for each argument")
@@ -55,6 +57,16 @@ func generateOperatorKeys(output io.Writer, options operatorKeygenOptions) error
 		return err
 	}
 	part := keyfile.PublicPart{Operator: keys.Operator, Keys: keys.DerivePublicKeys(options.name)}
+	if options.previousFile != "" {
+		previous, err := keyfile.Load(options.previousFile, passphrase)
+		if err != nil {
+			return fmt.Errorf("--previous: %w", err)
+		}
+		if previous.Operator != keys.Operator {
+			return fmt.Errorf("--previous %s is a key file of operator %d: expected operator %d", options.previousFile, previous.Operator, keys.Operator)
+		}
+		part.Rotation = new(cluster.SignRotation(keys.Operator, part.Keys, previous.Identity, keys.Identity))
+	}
 	encoded, err := part.Encode()
 	if err != nil {
 		return err
@@ -67,8 +79,8 @@ func generateOperatorKeys(output io.Writer, options operatorKeygenOptions) error
 		// Nobody knows the new keys yet, and keeping them would block a second attempt.
 		return errors.Join(err, os.Remove(options.keyFile))
 	}
-	fmt.Fprintf(output, "Wrote %s. Keep it secret.\nWrote %s. Send it to the other operators.\nIdentity key: %x\n",
-		options.keyFile, publicFile, part.Keys.IdentityKey)
+	fmt.Fprintf(output, "Wrote %s. Keep it secret.\nWrote %s. Send it to the other operators.\nIdentity key: %x\nEncryption key: %x\n",
+		options.keyFile, publicFile, part.Keys.IdentityKey, part.Keys.EncryptionKey)
 	return nil
 }
 

@@ -55,18 +55,14 @@ manifest, and all five compare the cluster ID over a channel that they trust.`,
 	return command
 }
 
-func writeManifest(output io.Writer, options operatorManifestOptions, publicFiles []string) error {
+func writeManifest(output io.Writer, options operatorManifestOptions, publicFiles []string) (err error) {
 	manifest := &options.manifest
 	if err := readPublicParts(manifest, publicFiles); err != nil {
 		return err
 	}
-	manifest.PlatformKeys = make([][32]byte, len(options.platformKeys))
-	for i, key := range options.platformKeys {
-		if err := cluster.DecodeHex(manifest.PlatformKeys[i][:], "--platform-key", key); err != nil {
-			return err
-		}
+	if manifest.PlatformKeys, err = parsePlatformKeys(options.platformKeys); err != nil {
+		return err
 	}
-	slices.SortFunc(manifest.PlatformKeys, func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) })
 	if err := cluster.DecodeHex(manifest.Base.Token[:], "--base-token", strings.TrimPrefix(options.baseToken, "0x")); err != nil {
 		return err
 	}
@@ -84,6 +80,18 @@ func writeManifest(output io.Writer, options operatorManifestOptions, publicFile
 	}
 	fmt.Fprintf(output, "Wrote %s.\nCluster ID: %s\n", options.outputFile, manifest.ComputeClusterID())
 	return nil
+}
+
+// parsePlatformKeys sorts the keys, so that their order does not affect a manifest's hash.
+func parsePlatformKeys(values []string) ([][32]byte, error) {
+	keys := make([][32]byte, len(values))
+	for i, value := range values {
+		if err := cluster.DecodeHex(keys[i][:], "--platform-key", value); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(keys, func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) })
+	return keys, nil
 }
 
 func readPublicParts(manifest *cluster.Manifest, paths []string) error {

@@ -26,6 +26,14 @@ func writeStatusTable(output io.Writer, r *health.Report) error {
 		}
 		fmt.Fprintln(table, strings.Join(cells, "\t"))
 	}
+	if p := r.KeyEpoch; p != nil {
+		fmt.Fprintf(table, "\nKey epoch %d has manifest %s.\n", p.Epoch, p.ManifestHash)
+		if p.Epoch > 0 {
+			fmt.Fprintf(table, "Of %d shards, %d have switched and %d have retired the earlier epochs. Key batches left: %d.\n",
+				r.ShardCount, p.SwitchedShardCount, p.RetiredShardCount, p.PendingBatchCount)
+		}
+		fmt.Fprintf(table, "Next step: %s.\n", p.NextStep)
+	}
 	if len(r.Problems) > 0 {
 		fmt.Fprintln(table, "\nProblems:")
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -74,6 +75,14 @@ func (b backend) GetStatus() *api.NodeStatus { return b.node.getStatus() }
 
 func (b backend) ListSuccessors() [][]byte {
 	return b.node.set.GetCredentials().Manifests.Encode().Successors
+}
+
+func (b backend) ProposeEpoch(proposal *cluster.Proposal) error {
+	return b.node.set.ProposeEpoch(proposal)
+}
+
+func (b backend) GetIdentityKey() api.Key {
+	return api.Key(b.node.set.GetCredentials().Identity.Public().(ed25519.PublicKey))
 }
 
 func (b backend) SignAuditHead(business string, head api.AuditHead) api.OperatorSignature {

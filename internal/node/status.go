@@ -78,6 +78,7 @@ func (n *Node) buildStatus() *api.NodeStatus {
 		status.DuplicateNodes = append(status.DuplicateNodes, id.String())
 	}
 	status.MissingHistory, status.IsSiblingMissingHistory = n.describeMissingHistory(), n.set.IsSiblingMissingHistory()
+	status.IdentityKeys = n.keyring.Store.ListIdentityKeys()
 	status.DamagedArchiveCount = int(n.scrubber.damagedArchiveCount.Load())
 	for id, loop := range n.set.GetShards() {
 		if loop.GetStatus().IsDamaged {
@@ -141,6 +142,8 @@ func (n *Node) listReplicas() []api.ReplicaStatus {
 		}
 		status := api.ReplicaStatus{Shard: id, State: getReplicaState(&replica), Term: replica.Term}
 		status.IsUnready = status.State == api.ReplicaVoter && n.set.CheckShardReady(cluster.Shard(id)) != nil
+		status.Epoch, status.OldestEpoch = replica.Progress.Epoch, replica.Progress.OldestEpoch
+		status.PendingBatchCount, status.SelectedManifest = replica.Progress.PendingOriginCount, replica.SelectedManifest
 		if !replica.IsRemoved {
 			status.Lag = max(replica.Commit, view.GetShard(cluster.Shard(id)).Applied, replica.Applied) - replica.Applied
 		}

@@ -94,8 +94,11 @@ func (m *Manifest) validateLineage() error {
 	return nil
 }
 
-// checkSuccessor returns an error unless the valid manifest successor may follow the newest one.
-func (c *ManifestChain) checkSuccessor(successor *Manifest) error {
+// CheckSuccessor returns an error unless successor is valid and may follow the newest manifest.
+func (c *ManifestChain) CheckSuccessor(successor *Manifest) error {
+	if err := successor.Validate(); err != nil {
+		return err
+	}
 	current := c.GetNewest()
 	switch {
 	//guard:reject K1 TestChainVectors

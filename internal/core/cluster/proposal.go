@@ -70,6 +70,21 @@ func SignApproval(successor *Manifest, key ed25519.PrivateKey, now int64) EpochA
 	return approval
 }
 
+// CheckTime returns an error unless a is valid at the Unix time now, in milliseconds.
+func (a *EpochApproval) CheckTime(now int64) error {
+	earliest, latest := now-ApprovalLifetime.Milliseconds(), now+api.MaxClockSkew.Milliseconds()
+	//guard:reject K2 TestApprovalsExpire
+	if a.Time < earliest || a.Time > latest {
+		return fmt.Errorf("the approval by key %x has expired or is postdated: its time is %d, expected %d to %d", a.Key, a.Time, earliest, latest)
+	}
+	return nil
+}
+
+// IsSignatureOf reports whether a.Key has approved the manifest with the given hash.
+func (a *EpochApproval) IsSignatureOf(successorHash api.Hash) bool {
+	return zip215.Verify(a.Key, a.makeStatement(successorHash), a.Signature)
+}
+
 // Proposal is a successor manifest with the signatures that authorize it. Several proposals for one
 // predecessor can be valid, and only a [Certificate] says which was selected.
 type Proposal struct {
@@ -85,11 +100,9 @@ func (c *ManifestChain) VerifyProposal(proposal *Proposal, logTime int64) error 
 	if err := c.verifyAuthorization(proposal); err != nil {
 		return err
 	}
-	earliest, latest := logTime-ApprovalLifetime.Milliseconds(), logTime+api.MaxClockSkew.Milliseconds()
 	for _, approval := range proposal.Approvals {
-		//guard:reject K2 TestApprovalsExpire
-		if approval.Time < earliest || approval.Time > latest {
-			return fmt.Errorf("the approval by key %x has expired or is postdated: its time is %d, expected %d to %d", approval.Key, approval.Time, earliest, latest)
+		if err := approval.CheckTime(logTime); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -98,10 +111,7 @@ func (c *ManifestChain) VerifyProposal(proposal *Proposal, logTime int64) error 
 // verifyAuthorization is the part of VerifyProposal that does not depend on the time.
 func (c *ManifestChain) verifyAuthorization(proposal *Proposal) error {
 	current, successor := c.GetNewest(), proposal.Manifest
-	if err := successor.Validate(); err != nil {
-		return err
-	}
-	if err := c.checkSuccessor(successor); err != nil {
+	if err := c.CheckSuccessor(successor); err != nil {
 		return err
 	}
 	for operator := range successor.SelectSlots(SlotRotated).All() {
@@ -129,7 +139,7 @@ func (p *Proposal) verifyApprovals(predecessor *Manifest) error {
 		case slices.ContainsFunc(p.Approvals[:i], func(other EpochApproval) bool { return other.Key == approval.Key }):
 			return fmt.Errorf("the approval by key %x appears twice", approval.Key)
 		//guard:reject K2 TestChainVectors
-		case !zip215.Verify(approval.Key, approval.makeStatement(hash), approval.Signature):
+		case !approval.IsSignatureOf(hash):
 			return fmt.Errorf("the approval by key %x is not a signature of manifest %s", approval.Key, hash)
 		case isOperator:
 			approvers = approvers.With(operator)

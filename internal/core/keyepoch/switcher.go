@@ -40,6 +40,8 @@ type Host interface {
 	Broadcast(message peerproto.Message)
 	// ReleaseWhenCleared calls release once index is cleared. It may never call it.
 	ReleaseWhenCleared(index uint64, release func())
+	// HasQuorumWithout reports whether three other operators respond.
+	HasQuorumWithout(operator cluster.Operator) bool
 	// ProposeCommands and ProposeKeyEpoch do nothing unless the replica leads.
 	ProposeCommands(commands []byte)
 	ProposeKeyEpoch(manifests *cluster.ManifestChain)
@@ -73,7 +75,8 @@ type Switcher struct {
 	config Config
 	attestations
 
-	// proposal is valid, and waits for its selection until proposalDeadline.
+	// proposal is a valid successor of proposalChain, and waits for its selection until proposalDeadline.
+	proposalChain    *cluster.ManifestChain
 	proposal         []byte
 	proposalDeadline time.Duration
 
@@ -96,7 +99,7 @@ func (s *Switcher) AddProposal(now time.Duration, data []byte) {
 		return
 	}
 	if s.config.Ledger.CheckProposal(data, s.config.Clock.GetWallTime()) == nil {
-		s.proposal, s.proposalDeadline, s.nextRetry = data, now+proposalLifetime, now
+		s.proposal, s.proposalChain, s.proposalDeadline, s.nextRetry = data, s.config.Ledger.GetManifests(), now+proposalLifetime, now
 	}
 }
 
@@ -109,7 +112,7 @@ func (s *Switcher) IsRejected(now time.Duration, node cluster.NodeID) bool {
 func (s *Switcher) Process(now time.Duration, status *replica.Status) (rejected cluster.NodeID) {
 	if s.followSelection() {
 		s.proposal, s.nextRetry = nil, now
-	} else if now >= s.proposalDeadline {
+	} else if now >= s.proposalDeadline || s.proposalChain != s.config.Ledger.GetManifests() {
 		s.proposal = nil
 	}
 	if due := s.findDueStep(status); due != s.dueStep || status.Leader != s.leader && status.Leader != 0 {
@@ -121,7 +124,7 @@ func (s *Switcher) Process(now time.Duration, status *replica.Status) (rejected 
 		s.attest()
 		s.proposeDueStep()
 	}
-	if s.dueStep.kind == 0 || status.IsLeader || status.Leader == 0 || now < s.leaderDeadline {
+	if s.dueStep.kind == 0 || status.IsLeader || status.Leader == 0 || now < s.leaderDeadline || !s.config.Host.HasQuorumWithout(status.Leader.Operator()) {
 		return 0
 	}
 	s.leaderTimeout *= 2

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/crypto/curve25519"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
@@ -73,4 +74,14 @@ func (s *Store) FindByEncryptionKey(key [32]byte) *KeyFile {
 		}
 	}
 	return nil
+}
+
+// ListIdentityKeys returns the public identity key of each file.
+func (s *Store) ListIdentityKeys() (keys []api.Key) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, file := range s.files {
+		keys = append(keys, api.Key(file.Identity.Public().(ed25519.PublicKey)))
+	}
+	return keys
 }

@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"fmt"
+
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
@@ -63,16 +66,29 @@ func (s *Set) getLoopbackLink() peers.Link {
 // NeedsDeparted reports whether a replica of this node has yet to switch, and so exchanges heads with a departed operator.
 func (s *Set) NeedsDeparted() bool {
 	for _, shard := range s.shards {
-		if status := shard.GetStatus(); status.IsHosted && !status.IsRemoved && status.LedgerEpoch < s.GetCredentials().Manifests.GetNewest().Epoch {
+		if status := shard.GetStatus(); status.IsHosted && !status.IsRemoved && status.Progress.Epoch < s.GetCredentials().Manifests.GetNewest().Epoch {
 			return true
 		}
 	}
 	return false
 }
 
-// ProposeEpoch passes an encoded cluster.Proposal to the replicas of shard 0. The caller repeats it until a successor is selected.
-func (s *Set) ProposeEpoch(proposal []byte) {
-	for _, node := range s.Peers.GetView().ListReplicaNodes(0) {
-		s.network.Send(node, 0, &peerproto.EpochProposal{Data: proposal})
+// ProposeEpoch passes proposal to the replicas of shard 0, unless the node has activated it. The caller repeats that
+// until then. An error means that the proposal cannot be selected.
+func (s *Set) ProposeEpoch(proposal *cluster.Proposal) error {
+	manifests, hash := s.GetCredentials().Manifests, proposal.Manifest.ComputeHash()
+	if manifests.ContainsManifest(hash) {
+		return nil
 	}
+	if err := manifests.VerifyProposal(proposal, s.config.Clock.GetWallTime()); err != nil {
+		return err
+	}
+	status := s.shards[0].GetStatus()
+	if selected := status.SelectedManifest; status.Progress.Epoch+1 == proposal.Manifest.Epoch && selected != (api.Hash{}) && selected != hash {
+		return fmt.Errorf("manifest %s is already selected for key epoch %d", selected, proposal.Manifest.Epoch)
+	}
+	for _, node := range s.Peers.GetView().ListReplicaNodes(0) {
+		s.network.Send(node, 0, &peerproto.EpochProposal{Data: proposal.Encode()})
+	}
+	return nil
 }

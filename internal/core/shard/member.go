@@ -254,6 +254,7 @@ func (m *member) tick() {
 		m.replica.AbandonLeadership()
 	}
 	m.releaser.Tick()
+	m.recordEpochProgress()
 	m.ledger.TrimCaches()
 	m.recordReportedIndexes()
 	m.recordOwnHead()

@@ -44,9 +44,10 @@ type Status struct {
 	WalletCount uint64
 	// LogTime is the ledger's time in Unix milliseconds.
 	LogTime int64
-	// LedgerEpoch is the key epoch in force in the ledger.
-	LedgerEpoch api.KeyEpoch
-	History     history.Status
+	History history.Status
+	// Progress and SelectedManifest are the ledger's as of the last tick. The latter is zero unless a successor awaits the switch.
+	Progress         ledger.EpochStatus
+	SelectedManifest api.Hash
 }
 
 // IsTrusted reports whether the replica may sign, open and answer.
@@ -241,7 +242,6 @@ func (s *Shard) Run() error {
 	status := Status{Status: replica.Status{IsRemoved: s.isRetiring, Applied: s.stoppedIndex}, IsHosted: s.isAssigned}
 	if s.member != nil {
 		status = s.member.status
-		status.LedgerEpoch = s.member.ledger.GetManifest().Epoch
 		status.WalletCount, status.LogTime = s.member.ledger.GetWalletCount(), s.member.ledger.GetHead().Time
 	} else if s.standby != nil {
 		status = s.standby.getStatus()

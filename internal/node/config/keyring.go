@@ -117,3 +117,14 @@ func (k *Keyring) loadFile(path string, info fs.FileInfo) error {
 	}
 	return k.addKeys(keys)
 }
+
+// IsLoadedFile reports whether info describes key_file or one of the files beside it that a node loads.
+func (k *Keyring) IsLoadedFile(info fs.FileInfo) bool {
+	for _, tried := range k.tried {
+		if os.SameFile(tried, info) {
+			return true
+		}
+	}
+	configured, err := os.Stat(k.node.KeyFile)
+	return err == nil && os.SameFile(configured, info)
+}

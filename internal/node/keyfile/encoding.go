@@ -107,6 +107,8 @@ func (d *keysJSON) decode() (*Keys, error) {
 type PublicPart struct {
 	Operator cluster.Operator
 	Keys     cluster.OperatorKeys
+	// Rotation is nil unless the keys continue previous ones. ParsePublicPart does not verify it.
+	Rotation *cluster.Rotation
 }
 
 type publicPartJSON struct {
@@ -115,6 +117,12 @@ type publicPartJSON struct {
 	Name          string           `json:"name"`
 	IdentityKey   string           `json:"identity_key"`
 	EncryptionKey string           `json:"encryption_key"`
+	Rotation      *rotationJSON    `json:"rotation,omitempty"`
+}
+
+type rotationJSON struct {
+	PreviousSignature [64]byte `json:"previous_signature"`
+	NewSignature      [64]byte `json:"new_signature"`
 }
 
 // Encode returns the public part as JSON.
@@ -123,7 +131,7 @@ func (p PublicPart) Encode() ([]byte, error) {
 		return nil, err
 	}
 	return marshalIndented(publicPartJSON{
-		formatVersion, p.Operator, p.Keys.Name, fmt.Sprintf("%x", p.Keys.IdentityKey), fmt.Sprintf("%x", p.Keys.EncryptionKey),
+		formatVersion, p.Operator, p.Keys.Name, fmt.Sprintf("%x", p.Keys.IdentityKey), fmt.Sprintf("%x", p.Keys.EncryptionKey), (*rotationJSON)(p.Rotation),
 	})
 }
 
@@ -139,7 +147,7 @@ func ParsePublicPart(data []byte) (PublicPart, error) {
 	if document.Version != formatVersion {
 		return PublicPart{}, fmt.Errorf("version = %d: expected %d", document.Version, formatVersion)
 	}
-	part := PublicPart{Operator: document.Operator, Keys: cluster.OperatorKeys{Name: document.Name}}
+	part := PublicPart{Operator: document.Operator, Keys: cluster.OperatorKeys{Name: document.Name}, Rotation: (*cluster.Rotation)(document.Rotation)}
 	if err := errors.Join(
 		validateOperator(part.Operator),
 		cluster.DecodeHex(part.Keys.IdentityKey[:], "identity_key", document.IdentityKey),

@@ -35,7 +35,7 @@ func TestSpecificationListsFieldsOfTypes(t *testing.T) {
 		api.AddressProof{}, api.OperatorSignature{}, api.Intent{}, api.PaymentRequest{}, api.CheckRequest{}, api.CheckResult{}, api.BusinessFreeze{},
 		api.DecisionRequest{}, api.Payment{}, api.Reason{}, api.NodeStatus{}, api.PeerStatus{}, api.ReplicaStatus{}, api.Alarm{},
 		api.AuditHead{}, api.AuditPage{}, api.BusinessSummary{}, api.AgentRotation{}, api.Withdrawal{}, api.WithdrawalTransaction{}, api.TransactionLimits{},
-		api.Reconciliation{}, api.ReconciliationResult{}, api.LostPayment{},
+		api.Reconciliation{}, api.ReconciliationResult{}, api.LostPayment{}, api.EpochProposal{}, api.EpochProposalResult{}, api.EndangeredWallets{},
 	} {
 		var names, required []string
 		for field := range reflect.TypeOf(value).Fields() {
@@ -64,6 +64,7 @@ func TestEveryRoute(t *testing.T) {
 			f.exerciseAdministration()
 			f.exerciseAudit()
 			f.exerciseWithdrawal()
+			f.exerciseEpochs()
 			f.openStream(f.newHTTP2Transport(), f.entry.URL)
 			f.expect(200, nil, "GET", "/healthz", nil)
 			f.expect(200, nil, "GET", "/readyz", nil)
@@ -134,6 +135,17 @@ func (f *fixture) exerciseAdministration() {
 	f.expect(200, admin, "GET", businessPath+"/history?wallet=travel", nil, `"version":4`)
 	f.expect(200, admin, "GET", businessPath+"/history?kind=create_wallets&limit=1", nil, `"kind":"create_wallets"`)
 	f.expect(200, admin, "GET", businessPath+"/events?after=1&wait=30s", nil, `"sequence":2`, "order-2")
+}
+
+func (f *fixture) exerciseEpochs() {
+	first := f.GetFirstEpoch()
+	f.expect(200, nil, "POST", api.EpochsPath, api.EpochProposal{Proposal: first.DraftSuccessor("rrrcn").Certify().Proposal.Encode()})
+	f.expect(409, nil, "POST", api.EpochsPath, api.EpochProposal{Proposal: first.DraftSuccessor("rrrnn").Certify().Proposal.Encode()}, "2 slots are replaced")
+	f.expect(400, nil, "POST", api.EpochsPath, api.EpochProposal{Proposal: []byte{1}}, "invalid proposal")
+	own, other := first.Identities[f.entry.ID.Operator()-1], first.Identities[4]
+	f.expect(200, own, "GET", api.EndangeredWalletsPath+"?shard=0&departing=5", nil, `"count":0`)
+	f.expect(400, own, "GET", api.EndangeredWalletsPath+"?shard=1&departing=5", nil)
+	f.expect(403, other, "GET", api.EndangeredWalletsPath+"?shard=0&departing=5", nil)
 }
 
 func (f *fixture) exerciseAudit() {

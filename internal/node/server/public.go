@@ -13,9 +13,9 @@ import (
 
 var healthyResponse = response{status: http.StatusOK, body: []byte(`{"status":"ok"}`)}
 
-func (s *Server) serveHealth() response { return healthyResponse }
+func (s *Server) serveHealth(*call) response { return healthyResponse }
 
-func (s *Server) serveReadiness() response {
+func (s *Server) serveReadiness(*call) response {
 	reason := s.config.Backend.CheckReady()
 	if s.stopping.Err() != nil {
 		reason = errors.New("the node is stopping")
@@ -26,11 +26,11 @@ func (s *Server) serveReadiness() response {
 	return healthyResponse
 }
 
-func (s *Server) serveStatus() response {
+func (s *Server) serveStatus(*call) response {
 	return s.newJSONResponse(http.StatusOK, s.config.Backend.GetStatus())
 }
 
-func (s *Server) serveCluster() response {
+func (s *Server) serveCluster(*call) response {
 	manifest := s.config.Manifest
 	description := api.Cluster{
 		ClusterID:  s.clusterID,

@@ -63,14 +63,19 @@ func (s *Server) answerRequest(c *call, request *httpRequest) response {
 	if c.routeIndex == unknownRoute {
 		return newProblemResponse(api.NewProblem(api.ProblemNotFound, "%.16q on path %.200q is not a call of this API", c.method, c.target))
 	}
-	if serve := c.getRoute().serve; serve != nil {
-		return serve(s)
+	var problem *api.Problem
+	route := c.getRoute()
+	if route.serve == nil || route.isSigned {
+		problem = s.parseHeaders(c, request)
 	}
-	if problem := s.parseHeaders(c, request); problem != nil {
+	if problem == nil && (route.serve == nil || route.maxBodySize > 0) {
+		problem = s.readBody(c, request)
+	}
+	if problem != nil {
 		return newProblemResponse(problem)
 	}
-	if problem := s.readBody(c, request); problem != nil {
-		return newProblemResponse(problem)
+	if route.serve != nil {
+		return route.serve(s, c)
 	}
 	switch err := s.validateCall(c, idErr); {
 	case err != nil:

@@ -16,7 +16,7 @@ const (
 	withdrawalTransactionPath = withdrawalPath + "/transaction"
 )
 
-// route is one operation of api/openapi.yaml. It is public if serve is set, a read if prepareRead
+// route is one operation of api/openapi.yaml. It is the receiving node's own if serve is set, a read if prepareRead
 // is set, and otherwise a command for the log.
 type route struct {
 	method, path string
@@ -29,8 +29,10 @@ type route struct {
 	isList bool
 	// isFeed marks a list that all of a business's streams read at the same moment.
 	isFeed bool
+	// isSigned marks a route whose serve verifies a signature.
+	isSigned bool
 
-	serve       func(*Server) response
+	serve       func(*Server, *call) response
 	prepareRead func(*call, *queryParser) (reader, error)
 }
 
@@ -72,6 +74,8 @@ var routes = [...]route{
 	{method: "GET", path: businessPath + "/audit/attestation", prepareRead: prepareAttestHistory, isList: true, isLocal: true},
 
 	{method: "GET", path: "/v1/cluster", serve: (*Server).serveCluster},
+	{method: "POST", path: api.EpochsPath, serve: (*Server).serveEpochProposal, maxBodySize: api.MaxPaymentBodySize},
+	{method: "GET", path: api.EndangeredWalletsPath, serve: (*Server).serveEndangeredWallets, isSigned: true},
 	{method: "GET", path: "/v1/status", serve: (*Server).serveStatus},
 	{method: "GET", path: "/healthz", serve: (*Server).serveHealth},
 	{method: "GET", path: "/readyz", serve: (*Server).serveReadiness},

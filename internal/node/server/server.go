@@ -9,6 +9,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,10 @@ type Backend interface {
 	ReadReplica(ctx context.Context, shard cluster.Shard, read func(*ledger.Ledger)) error
 	// ListSuccessors returns api.Cluster.Successors.
 	ListSuccessors() [][]byte
+	// ProposeEpoch is shard.Set.ProposeEpoch.
+	ProposeEpoch(*cluster.Proposal) error
+	// GetIdentityKey returns the public key of the node's operator.
+	GetIdentityKey() api.Key
 	// SignAuditHead signs api.AppendAuditStatement with the operator's identity key.
 	SignAuditHead(business string, head api.AuditHead) api.OperatorSignature
 	// Watch returns a channel that is closed at the topic's next change or at a loss of
@@ -80,6 +85,9 @@ type Config struct {
 
 // Server serves the API of one node.
 type Server struct {
+	// proposalMutex limits the verification of proposals, which anyone can send, to one core.
+	proposalMutex sync.Mutex
+
 	config    Config
 	clusterID api.Hash
 	http      httpServer

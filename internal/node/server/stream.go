@@ -53,7 +53,7 @@ func (s *Server) openStream(stream *http2server.Stream) {
 }
 
 // rejectStream answers a call of api.PaymentStreamPath that openStream has not taken.
-func (s *Server) rejectStream() response {
+func (s *Server) rejectStream(*call) response {
 	return newProblemResponse(api.NewProblem(api.ProblemInvalidRequest, "%s needs HTTP/2 up to the node, and takes no query", api.PaymentStreamPath))
 }
 

@@ -113,7 +113,6 @@ type Transport struct {
 	cancel    context.CancelFunc
 	waitGroup sync.WaitGroup
 
-	peers [cluster.OperatorCount][cluster.MaxNodeNumber]peer
 	// memoryQuotas bounds what all nodes of one operator together can make this node hold.
 	memoryQuotas [cluster.OperatorCount]quota
 	// links is a copy-on-write list of the open links, so that Flush takes no lock.

@@ -42,6 +42,8 @@ type Report struct {
 	Nodes      []Node   `json:"nodes"`
 	// UnavailableShards lists the shards that cannot sign.
 	UnavailableShards []int `json:"unavailable_shards,omitempty"`
+	// KeyEpoch is nil until the cluster selects a successor of its first manifest.
+	KeyEpoch *EpochProgress `json:"key_epoch,omitempty"`
 }
 
 // Node holds one node's report, or the error that prevented it.
@@ -57,6 +59,10 @@ func (n *Node) GetName() string { return fmt.Sprintf("%d.%d", n.Operator, n.Numb
 // Collect asks every node that the cluster lists for its status.
 func Collect(ctx context.Context, c *client.Client) (*Report, error) {
 	description, err := c.GetCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	manifests, err := cluster.VerifyDescription(description)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +83,9 @@ func Collect(ctx context.Context, c *client.Client) (*Report, error) {
 		})
 	}
 	group.Wait()
-	return NewReport(description.ClusterID, len(description.Leaders), nodes), nil
+	report := NewReport(description.ClusterID, manifests.GetFirst().ShardCount, nodes)
+	report.AddEpochProgress(manifests)
+	return report, nil
 }
 
 // NewReport evaluates the reports of nodes.
@@ -133,13 +141,8 @@ func (h *shardHealth) canSign() bool {
 func (r *Report) checkShards() {
 	health := make([]shardHealth, r.ShardCount)
 	for _, node := range r.Nodes {
-		if node.Status == nil || node.Operator < 1 || node.Operator > cluster.OperatorCount {
-			continue
-		}
-		for _, replica := range node.Status.Replicas {
-			if id := replica.Shard; replica.State == api.ReplicaVoter && id >= 0 && id < r.ShardCount {
-				health[id].addVoter(&node, &replica)
-			}
+		for _, replica := range node.ListVoters(r.ShardCount) {
+			health[replica.Shard].addVoter(&node, &replica)
 		}
 	}
 	if r.UnavailableShards = r.selectShards(func(id int) bool { return !health[id].hasQuorum() || !health[id].canSign() }); len(r.UnavailableShards) > 0 {

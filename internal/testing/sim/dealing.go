@@ -28,6 +28,9 @@ func (n *node) corruptDealings(victims cluster.OperatorSet) {
 			})
 			return nil
 		}
+		if batch.IsRemoved || len(batch.Members) > 0 { // A resharing would need the dealer's shares.
+			return []*packet{sent}
+		}
 		proposal.KeyMessage = w.signBadDealing(id, batch, proposal.Operator, victims)
 		sent.data = peerproto.AppendMessage(nil, id, proposal)
 		return []*packet{sent}
@@ -51,5 +54,6 @@ func rewriteMessages[M peerproto.Message](edit func(to cluster.NodeID, id cluste
 // signBadDealing returns a dealing that passes all public checks, with wrong ciphertexts for victims.
 func (w *world) signBadDealing(id cluster.Shard, keys *ledger.KeyBatch, dealer cluster.Operator, victims cluster.OperatorSet) logformat.KeyMessage {
 	dealing := must(dkgtest.DealBadShares(w.source, keys.Batch, dealer, victims))
-	return keys.SignMessage(w.credentials.manifest, id, w.credentials.secrets[dealer-1].Identity, dealer, logformat.KeyDealing, dealing)
+	manifest := must(w.findNewestChain().GetManifest(keys.KeyEpoch))
+	return keys.SignMessage(manifest, id, w.credentials.keyFiles[dealer-1].FindKeyFile(manifest).Identity, dealer, logformat.KeyDealing, dealing)
 }

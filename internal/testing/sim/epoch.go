@@ -59,7 +59,7 @@ func (w *world) submitProposal(proposal *cluster.Proposal) {
 		w.replaceNodes(manifests)
 	} else if manifests.GetNewest().Epoch < proposal.Manifest.Epoch {
 		if p := drawItem(w, w.nodes...).process; p != nil && p.set != nil {
-			p.schedule(0, func() { p.set.ProposeEpoch(proposal.Encode()) })
+			p.schedule(0, func() { _ = p.set.ProposeEpoch(proposal) }) // The node may lag, or have a wrong clock.
 		}
 		w.schedule(100*time.Millisecond, func() { w.submitProposal(proposal) })
 	}
@@ -71,18 +71,24 @@ func (w *world) replaceNodes(manifests *cluster.ManifestChain) {
 	for _, n := range w.nodes {
 		if isDeparted(n) {
 			w.departedNodes = append(w.departedNodes, n)
+			w.monitor.damaged |= w.replaced
 		}
 	}
 	w.nodes = slices.DeleteFunc(slices.Clone(w.nodes), isDeparted)
 	for operator := range manifests.GetNewest().SelectSlots(cluster.SlotReplaced).All() {
-		n := w.addNode(cluster.NewNodeID(operator, 1))
-		n.manifests, n.keyFiles = manifests, secrets.NewStore(operator, *w.credentials.keyFiles[operator-1].FindKeyFile(manifests.GetNewest()))
+		w.addNewcomer(operator, manifests)
 		w.largeOperators = w.largeOperators.Without(operator)
-		n.start()
 	}
 	slices.SortStableFunc(w.nodes, func(a, b *node) int {
 		return cmp.Or(cmp.Compare(a.id.Number(), b.id.Number()), cmp.Compare(a.id, b.id))
 	})
+}
+
+func (w *world) addNewcomer(operator cluster.Operator, manifests *cluster.ManifestChain) *node {
+	n := w.addNode(cluster.NewNodeID(operator, 1))
+	n.manifests, n.keyFiles = manifests, secrets.NewStore(operator, *w.credentials.keyFiles[operator-1].FindKeyFile(manifests.GetNewest()))
+	n.start()
+	return n
 }
 
 // startEpoch takes the states of draftProposal, and returns once all shards have switched.

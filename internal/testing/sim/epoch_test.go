@@ -166,3 +166,20 @@ func TestAbsentOperatorsFollowTwoEpochs(t *testing.T) {
 		s.finish()
 	})
 }
+
+func TestFollowerThatAppliesAWholeSwitchAtOnceDropsTheProposal(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		lagging, proposal := s.nodes[4], s.draftProposal(s.credentials.manifest, "rrrrr")
+		s.network.partition(s.nodes[:4], s.nodes[4:])
+		mustSucceed(lagging.process.set.ProposeEpoch(proposal))
+		s.submitProposal(proposal)
+		s.waitForSwitch(1)
+		s.runFor(2 * time.Second)
+		s.network.heal()
+		s.waitForRetirement()
+		lagging.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *peerproto.EpochProposal) {
+			s.fail("the follower still expects its leader to append the proposal")
+		})
+		s.runFor(time.Second)
+	})
+}

@@ -44,7 +44,7 @@ type injector struct {
 
 // newInjector enables a random subset of the faults, so that runs differ in kind and not only in order.
 func (w *world) newInjector(targets cluster.OperatorSet) *injector {
-	f := &injector{world: w, targets: targets, backups: map[*node][]diskImage{}, skewed: w.drawOperators(targets, 2)}
+	f := &injector{world: w, targets: targets, withoutShares: w.replaced, backups: map[*node][]diskImage{}, skewed: w.drawOperators(targets, 2)}
 	all := []func(*node){
 		(*node).kill, (*node).cutPower, f.crashAtMessage, f.crashAtMessage, f.cutAllPower, f.pauseProcess, f.shutDownProcess,
 		f.stallDisk, f.fillDisk, f.wipeDisk, f.rollBackDisk, f.rollBackDisk, f.skewClock, f.toggleDraining,

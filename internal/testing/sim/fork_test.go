@@ -23,6 +23,7 @@ func (s *scenario) cloneNodes(originals []*node) (clones []*node) {
 	for _, original := range originals {
 		clone := s.addNode(original.id)
 		clone.isDishonest, clone.storage.disks, clone.storage.trust = true, original.storage.disks.clone(), disk.TrustProven
+		clone.keyFiles, clone.manifests = original.keyFiles, original.manifests
 		clone.start()
 		clones = append(clones, clone)
 	}

@@ -106,8 +106,14 @@ func (a *twins) runObserving(duration time.Duration) {
 	}
 }
 
-func runTwins(s *forkScenario) {
-	a := &twins{forkScenario: s, sideOf: map[cluster.NodeID]int{}, signatures: map[string][]byte{}, leaders: map[uint64]*node{}}
+func newTwins(s *forkScenario) *twins {
+	return &twins{forkScenario: s, sideOf: map[cluster.NodeID]int{}, signatures: map[string][]byte{}, leaders: map[uint64]*node{}}
+}
+
+func runTwins(s *forkScenario) { newTwins(s).runAttack() }
+
+func (a *twins) runAttack() {
+	s := a.forkScenario
 	s.monitor.references = nil
 	s.newValidPayment()
 	originals := s.listNodes(s.dishonestOperators)

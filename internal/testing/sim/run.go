@@ -48,13 +48,17 @@ func runRandomFaults(w *world) {
 	w.runFaultsToCompletion(w.startWorkload())
 }
 
-func (w *world) runFaultsToCompletion(traffic *workload) {
+func (w *world) injectRandomFaults() {
 	if w.drawPercent(33) {
 		w.runMinorityFaults()
 	} else {
 		w.runOutage()
 	}
 	w.runFor(time.Second)
+}
+
+func (w *world) runFaultsToCompletion(traffic *workload) {
+	w.injectRandomFaults()
 	traffic.isStopped = true
 	w.waitForCompletion()
 	w.healAll()
@@ -64,7 +68,7 @@ func (w *world) runFaultsToCompletion(traffic *workload) {
 // runMinorityFaults injects faults into two operators, so P5 holds throughout: first in bursts whose
 // faults stay in place for longer than P5 allows a request, and then without a pause.
 func (w *world) runMinorityFaults() {
-	f := w.newInjector(w.drawOperators(cluster.AllOperators, maxDamagedOperators))
+	f := w.newInjector(w.replaced | w.drawOperators(cluster.AllOperators&^w.replaced, maxDamagedOperators-w.replaced.Len()))
 	for range 3 {
 		for range w.random.IntN(4) {
 			f.injectFault()
@@ -80,7 +84,7 @@ func (w *world) runMinorityFaults() {
 func (w *world) runOutage() {
 	start := w.getTime()
 	f := w.newInjector(cluster.AllOperators)
-	if w.drawPercent(30) {
+	if w.drawPercent(30) && w.replaced == 0 {
 		dealer := drawItem(w, w.nodes...)
 		f.withoutShares = w.drawOperators(cluster.AllOperators.Without(dealer.id.Operator()), drawItem(w, 1, 1, 2))
 		dealer.corruptDealings(f.withoutShares)
@@ -191,7 +195,7 @@ func (w *world) countBatchesWithoutDealers() (count int) {
 			for _, dealing := range batch.Dealings {
 				dealers = dealers.With(dealing.Dealer)
 			}
-			if dealers.Len() < cluster.Threshold {
+			if batch.IsGeneration() && !batch.IsRemoved && dealers.Len() < cluster.Threshold {
 				count++
 			}
 		}

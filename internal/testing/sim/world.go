@@ -14,6 +14,7 @@ import (
 	"hash/fnv"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
@@ -65,6 +66,8 @@ type world struct {
 	writtenSegments historytest.Store
 	// isolated holds the operators that an outage has left cut off.
 	isolated cluster.OperatorSet
+	// replaced holds the operator that a run with random faults replaces. It counts toward maxDamagedOperators.
+	replaced cluster.OperatorSet
 	// clockError bounds how far wrong clocks can have moved log time.
 	clockError time.Duration
 
@@ -118,6 +121,14 @@ func (w *world) logUnfinishedWork() {
 	for _, p := range w.payments {
 		if !w.history.GetState(p.id).IsFinal() {
 			w.logger.Info("unfinished", "payment", p.id, "answer", fmt.Sprintf("%+v", p.answer))
+		}
+	}
+	for _, committed := range w.monitor.references {
+		for _, id := range slices.Sorted(maps.Keys(committed.batches)) {
+			if batch := committed.batches[id]; batch.Confirmed != cluster.AllOperators && !batch.IsRemoved {
+				w.logger.Info("key batch", "shard", committed.shard, "id", id, "epoch", batch.KeyEpoch, "purpose", batch.Batch.Purpose, "dealings", len(batch.Dealings),
+					"accepted", formatOperators(batch.Accepted), "confirmed", formatOperators(batch.Confirmed), "excluded", formatOperators(batch.Excluded))
+			}
 		}
 	}
 	for _, n := range w.nodes {

@@ -1,6 +1,10 @@
 package servertest
 
-import "github.com/cuvane/cuvane/internal/core/cluster/clustertest"
+import (
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/cluster/clustertest"
+)
 
 // GetFirstEpoch returns the cluster's manifest with its private keys.
 func (c *Cluster) GetFirstEpoch() *clustertest.Epoch {
@@ -20,3 +24,13 @@ func (c *Cluster) SetEpoch(epoch *clustertest.Epoch) {
 
 // ListSuccessors implements server.Backend.
 func (n *Node) ListSuccessors() [][]byte { return n.Epoch.Load().EncodeChain().Successors }
+
+// ProposeEpoch implements server.Backend. It only verifies the proposal, as of its approvals.
+func (n *Node) ProposeEpoch(proposal *cluster.Proposal) error {
+	return n.Epoch.Load().BuildChain().VerifyProposal(proposal, clustertest.ApprovalTime)
+}
+
+// GetIdentityKey implements server.Backend.
+func (n *Node) GetIdentityKey() api.Key {
+	return n.Epoch.Load().Manifest.Operators[n.ID.Operator()-1].IdentityKey
+}

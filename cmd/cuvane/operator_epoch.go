@@ -1,0 +1,111 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/operator/epoch"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:   "epoch",
+		Short: "Refresh all key shares, rotate keys or replace an operator",
+		Long: `A key epoch gives every wallet new shares, with the same address.
+
+At least three operators run keygen with --previous, exchange the public parts, and run approve.
+The platform then runs start with their approvals.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newEpochApproveCommand(), newEpochStartCommand())
+	operatorCommand.AddCommand(command)
+}
+
+func newEpochApproveCommand() *cobra.Command {
+	var options epoch.ApproveOptions
+	var configFile, caFile string
+	var platformKeys []string
+	command := &cobra.Command{
+		Use:   "approve PUBLIC_FILE...",
+		Short: "Approve the next key epoch",
+		Long: `Approve the next key epoch, with the new keys in the public files. An operator without a file keeps its key.
+
+Run it on the machine of a running node, after each of the operator's nodes has the new key file beside
+its key_file. All approvers pass the same files, --replace, --vacate and --platform-key.`,
+		Example: "  cuvane operator epoch approve --config node.toml --key-backup /backup/operator.key.2 operator-*.json",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, publicFiles []string) (err error) {
+			for name, operator := range map[string]cluster.Operator{"replace": options.Replaced, "vacate": options.Vacated} {
+				if command.Flags().Changed(name) && !operator.IsValid() {
+					return fmt.Errorf("--%s %d: expected 1 to %d", name, operator, cluster.OperatorCount)
+				}
+			}
+			if options.PlatformKeys, err = parsePlatformKeys(platformKeys); err != nil {
+				return err
+			}
+			if options.Node, err = config.Load(configFile); err != nil {
+				return err
+			}
+			if options.Client, err = newNodeClientConfig(options.Node, caFile); err != nil {
+				return err
+			}
+			options.PublicFiles = publicFiles
+			return epoch.Approve(command.Context(), &options, command.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&configFile, "config", "", "the node's configuration `file`")
+	flags.StringVar(&caFile, "ca-file", "", "a PEM `file` of CAs to trust beside the system's")
+	flags.StringVar(&options.KeyBackup, "key-backup", "", "a backup `file` of this operator's new key")
+	flags.Uint8Var((*uint8)(&options.Replaced), "replace", 0, "give the slot of the operator with this `number` to a newcomer")
+	flags.Uint8Var((*uint8)(&options.Vacated), "vacate", 0, "remove the operator with this `number`, and leave its slot empty")
+	flags.StringSliceVar(&platformKeys, "platform-key", nil, "a platform key of the new epoch, in `hex`; repeatable, and replaces all current ones")
+	flags.BoolVar(&options.AbandonsUnconfirmed, "abandon-unconfirmed", false, "accept the loss of wallets that never had five holders")
+	flags.StringVar(&options.OutputFile, "output", "", "the `file` to write (default \"epoch-approval-N.json\")")
+	command.MarkFlagsMutuallyExclusive("replace", "vacate")
+	requireFlags(command, "config")
+	return command
+}
+
+func newEpochStartCommand() *cobra.Command {
+	options := epoch.StartOptions{Client: client.Config{Timeout: statusTimeout}}
+	var keyFile, caFile string
+	command := &cobra.Command{
+		Use:   "start APPROVAL_FILE...",
+		Short: "Start an approved key epoch",
+		Long: `Start the key epoch that three rotating operators have approved. It cannot be undone, and it is safe to repeat.
+
+Without a platform key, it takes the approvals of four operators.`,
+		Example: "  cuvane operator epoch start --url https://node.example --key-file platform.pem epoch-approval-*.json",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, approvalFiles []string) (err error) {
+			if keyFile != "" {
+				key, err := client.LoadKey(keyFile)
+				if err != nil {
+					return fmt.Errorf("--key-file: %w", err)
+				}
+				options.PlatformKey = ed25519.PrivateKey(key)
+			}
+			if caFile != "" {
+				if options.Client.RootCAs, err = client.LoadRootCAs(caFile); err != nil {
+					return fmt.Errorf("--ca-file: %w", err)
+				}
+			}
+			options.ApprovalFiles = approvalFiles
+			return epoch.Start(command.Context(), options, command.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&options.Client.URLs, "url", nil, "a node's API `URL`; repeatable")
+	flags.StringVar(&keyFile, "key-file", "", "the `file` of a current platform key")
+	flags.StringVar(&caFile, "ca-file", "", "a PEM `file` of the CAs to trust")
+	flags.StringVar(&options.OutputDirectory, "output-dir", ".", "the `directory` for chain.json and the new manifest")
+	requireFlags(command, "url")
+	return command
+}

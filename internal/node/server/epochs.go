@@ -1,0 +1,88 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/intake"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+)
+
+// serveEpochProposal needs no signed request, because the proposal carries its approvals.
+func (s *Server) serveEpochProposal(c *call) response {
+	var body api.EpochProposal
+	if err := api.Decode(c.body, &body); err != nil {
+		return newProblemResponse(api.NewProblem(api.ProblemInvalidRequest, "%v", err))
+	}
+	s.proposalMutex.Lock()
+	defer s.proposalMutex.Unlock()
+	proposal, err := cluster.ParseProposal(body.Proposal)
+	if err != nil {
+		return newProblemResponse(api.NewProblem(api.ProblemInvalidRequest, "%v", err))
+	}
+	if err := s.config.Backend.ProposeEpoch(proposal); err != nil {
+		return newProblemResponse(api.NewProblem(api.ProblemVersionConflict, "%v", err))
+	}
+	return s.newJSONResponse(http.StatusOK, api.EpochProposalResult{Successors: s.config.Backend.ListSuccessors()})
+}
+
+// serveEndangeredWallets answers only the node's own operator.
+func (s *Server) serveEndangeredWallets(c *call) response {
+	if !s.isAuthentic(c) {
+		return newProblemResponse(api.NewProblem(api.ProblemUnauthenticated, "%v", intake.ErrBadSignature))
+	}
+	if c.key != s.config.Backend.GetIdentityKey() {
+		return newProblemResponse(api.NewProblem(api.ProblemForbidden, "key %s is not the identity key of this node's operator", c.key))
+	}
+	_, queryText, _ := strings.Cut(c.target, "?")
+	query, queryErr := url.ParseQuery(queryText)
+	shard, shardErr := strconv.ParseUint(query.Get("shard"), 10, 16)
+	departing, departingErr := strconv.ParseUint(query.Get("departing"), 10, 8)
+	if cmp.Or(queryErr, shardErr, departingErr) != nil || int(shard) >= s.config.Manifest.ShardCount || departing > cluster.OperatorCount {
+		return newProblemResponse(api.NewProblem(api.ProblemInvalidRequest, "query %.100q must have a shard of the cluster, and departing from 0 to 5", queryText))
+	}
+	ctx, cancel := context.WithTimeout(s.stopping, keyGenerationTimeout)
+	defer cancel()
+	found, err := s.listEndangeredWallets(ctx, cluster.Shard(shard), cluster.AllOperators.Without(cluster.Operator(departing)))
+	if err != nil {
+		return newProblemResponse(api.NewProblem(api.ProblemUnavailable, "%v", err))
+	}
+	return s.newJSONResponse(http.StatusOK, found)
+}
+
+func (s *Server) listEndangeredWallets(ctx context.Context, shard cluster.Shard, continuing cluster.OperatorSet) (*api.EndangeredWallets, error) {
+	found := new(api.EndangeredWallets)
+	for after := logformat.KeyBatchID(0); ; {
+		var readErr error
+		if err := s.config.Backend.ReadReplica(ctx, shard, func(state *ledger.Ledger) {
+			var origins []*ledger.KeyBatch
+			origins, after, readErr = state.ListEndangeredBatches(continuing, after)
+			for _, origin := range origins {
+				addEndangeredWallets(found, origin, state.ListRetainedBatches(origin))
+			}
+		}); err != nil {
+			return nil, err
+		}
+		if after == 0 || readErr != nil {
+			return found, readErr
+		}
+	}
+}
+
+func addEndangeredWallets(found *api.EndangeredWallets, origin *ledger.KeyBatch, retained []*ledger.KeyBatch) {
+	hasFiveHolders := func(batch *ledger.KeyBatch) bool { return batch.Confirmed|batch.Accepted == cluster.AllOperators }
+	if found.Count += len(origin.Wallets); !slices.ContainsFunc(retained, hasFiveHolders) {
+		found.UnconfirmedCount += len(origin.Wallets)
+	}
+	for _, wallet := range origin.Wallets[:min(len(origin.Wallets), api.MaxEndangeredWallets-len(found.Wallets))] {
+		found.Wallets = append(found.Wallets, origin.Business+"/"+wallet)
+	}
+}

@@ -1,0 +1,98 @@
+package epoch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/node/keyfile"
+)
+
+// ApproveOptions holds the arguments of Approve.
+type ApproveOptions struct {
+	Terms
+	Node *config.Node
+	// Client reaches that node.
+	Client client.Config
+	// KeyBackup is a copy of the operator's new key file.
+	KeyBackup           string
+	AbandonsUnconfirmed bool
+	// OutputFile may be empty.
+	OutputFile string
+}
+
+// Approve writes the operator's approval of a successor, unless the cluster could not complete that epoch.
+func Approve(ctx context.Context, options *ApproveOptions, output io.Writer) error {
+	keyring, err := options.Node.LoadKeyring()
+	if err != nil {
+		return err
+	}
+	credentials, operator := keyring.Credentials, keyring.Store.GetOperator()
+	if !credentials.IsCurrent() {
+		return fmt.Errorf("no file beside key_file = %q has the key of operator %d in the current key epoch, %d",
+			options.Node.KeyFile, operator, credentials.Manifests.GetNewest().Epoch)
+	}
+	path := cmp.Or(options.OutputFile, fmt.Sprintf("epoch-approval-%d.json", operator))
+	if _, err := readFile(path, parseApproval); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("only an earlier approval is overwritten: %w", err)
+	}
+	proposal, err := options.draftProposal(credentials.Manifests)
+	if err != nil {
+		return err
+	}
+	if proposal.Manifest.Slots[operator-1] == cluster.SlotRotated {
+		if err := options.checkKeyFiles(keyring, proposal.Manifest); err != nil {
+			return err
+		}
+	}
+	if err := options.checkCluster(ctx, keyring, proposal.Manifest, output); err != nil {
+		return err
+	}
+	proposal.Approvals = []cluster.EpochApproval{cluster.SignApproval(proposal.Manifest, credentials.Identity, time.Now().UnixMilli())}
+	encoded, err := encodeApproval(operator, proposal)
+	if err != nil {
+		return err
+	}
+	if err := config.WriteFileDurably(path, encoded, 0o644); err != nil {
+		return err
+	}
+	printManifest(output, proposal.Manifest)
+	fmt.Fprintf(output, "Wrote %s, which is valid for 24 hours. Confirm each new key with its owner, and only then send the file to the platform.\n", path)
+	return nil
+}
+
+// checkKeyFiles requires two intact copies of the operator's new key.
+func (o *ApproveOptions) checkKeyFiles(keyring *config.Keyring, successor *cluster.Manifest) error {
+	operator := keyring.Store.GetOperator()
+	identityKey := successor.Operators[operator-1].IdentityKey
+	if keyring.Store.FindKeyFile(successor) == nil {
+		return errors.Join(append(keyring.Problems, fmt.Errorf(
+			"the new key %x is not beside key_file = %q: give its file that name with a final number, such as .%d", identityKey, o.Node.KeyFile, successor.Epoch+1))...)
+	}
+	if o.KeyBackup == "" {
+		return fmt.Errorf("operator %d rotates its key, so --key-backup must name a copy of the new key file", operator)
+	}
+	passphrase, err := o.Node.ReadPassphrase()
+	if err != nil {
+		return err
+	}
+	backup, err := keyfile.Load(o.KeyBackup, passphrase)
+	if err != nil {
+		return fmt.Errorf("--key-backup: %w", err)
+	}
+	if backup.Operator != operator || backup.CheckManifest(successor) != nil {
+		return fmt.Errorf("--key-backup %s has the identity key %x: expected the new key %x", o.KeyBackup, backup.Identity.Public(), identityKey)
+	}
+	if info, err := os.Stat(o.KeyBackup); err != nil || keyring.IsLoadedFile(info) {
+		return cmp.Or(err, fmt.Errorf("--key-backup %s is the file that the node uses: expected a copy on other storage", o.KeyBackup))
+	}
+	return nil
+}

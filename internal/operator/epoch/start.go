@@ -1,0 +1,180 @@
+package epoch
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/node/config"
+)
+
+const (
+	proposalInterval   = 250 * time.Millisecond
+	proposalTimeout    = 5 * time.Second
+	certificateTimeout = time.Minute
+)
+
+// StartOptions holds the arguments of Start.
+type StartOptions struct {
+	// Client lacks its ClusterID, which the approvals name.
+	Client        client.Config
+	ApprovalFiles []string
+	// PlatformKey is nil if four operators approve instead.
+	PlatformKey     ed25519.PrivateKey
+	OutputDirectory string
+}
+
+// Start submits the approved proposal, waits for its certificate, and writes the chain and the new manifest. It can be repeated.
+func Start(ctx context.Context, options StartOptions, output io.Writer) error {
+	approvals, err := readApprovals(options.ApprovalFiles)
+	if err != nil {
+		return err
+	}
+	successor := approvals[0].Manifest
+	options.Client.ClusterID = api.Hash(successor.FirstHash)
+	c, err := client.Connect(ctx, options.Client)
+	if err != nil {
+		return fmt.Errorf("connect to cluster %s, which %s names: %w", successor.FirstHash, options.ApprovalFiles[0], err)
+	}
+	defer c.Close()
+	description, err := c.GetCluster(ctx)
+	if err != nil {
+		return err
+	}
+	manifests, err := cluster.VerifyDescription(description)
+	if err != nil {
+		return err
+	}
+	chainPath := filepath.Join(options.OutputDirectory, config.ChainFileName)
+	if !manifests.ContainsManifest(successor.ComputeHash()) {
+		proposal, err := options.combineApprovals(manifests, approvals, time.Now().UnixMilli())
+		if err != nil {
+			return err
+		}
+		if err := config.WriteChainFile(chainPath, manifests); err != nil { // An unusable path fails before anything has changed.
+			return err
+		}
+		if manifests, err = submitProposal(ctx, newNodeCaller(&options.Client, nil, proposalTimeout), description, proposal); err != nil {
+			return err
+		}
+	}
+	printManifest(output, successor)
+	manifestPath := filepath.Join(options.OutputDirectory, fmt.Sprintf("manifest-epoch-%d.json", successor.Epoch))
+	if err := errors.Join(config.WriteChainFile(chainPath, manifests), config.WriteFileDurably(manifestPath, successor.Encode(), 0o644)); err != nil {
+		return fmt.Errorf("the epoch has started, so repeat the command to write its files: %w", err)
+	}
+	fmt.Fprintf(output, "The epoch has started. `cuvane status` shows its progress.\nWrote %s, for a newcomer and for backups, and %s, for auditors.\n", chainPath, manifestPath)
+	return nil
+}
+
+func readApprovals(paths []string) (approvals []*cluster.Proposal, _ error) {
+	for _, path := range paths {
+		approval, err := readFile(path, parseApproval)
+		if err != nil {
+			return nil, err
+		}
+		for i, other := range approvals {
+			if a, b := other.Manifest, approval.Manifest; a.ComputeHash() != b.ComputeHash() {
+				return nil, fmt.Errorf("%s approves manifest %s of key epoch %d, but %s approves %s of epoch %d: all must pass the same files and options to `approve`",
+					paths[i], a.ComputeHash(), a.Epoch, path, b.ComputeHash(), b.Epoch)
+			}
+			if other.Approvals[0].Key == approval.Approvals[0].Key {
+				return nil, fmt.Errorf("%s and %s are approvals by the same operator", paths[i], path)
+			}
+		}
+		approvals = append(approvals, approval)
+	}
+	return approvals, nil
+}
+
+// combineApprovals returns a proposal that is valid at the Unix time now, in milliseconds.
+func (o *StartOptions) combineApprovals(manifests *cluster.ManifestChain, approvals []*cluster.Proposal, now int64) (*cluster.Proposal, error) {
+	current, proposal := manifests.GetNewest(), &cluster.Proposal{Manifest: approvals[0].Manifest, Rotations: approvals[0].Rotations}
+	if successor := proposal.Manifest; successor.PredecessorHash != manifests.GetNewestHash() {
+		return nil, fmt.Errorf("%s is stale: it approves a manifest for key epoch %d, but the cluster has manifest %s of epoch %d",
+			o.ApprovalFiles[0], successor.Epoch, manifests.GetNewestHash(), current.Epoch)
+	}
+	for i, approval := range approvals {
+		if !approval.Approvals[0].IsSignatureOf(proposal.Manifest.ComputeHash()) {
+			return nil, fmt.Errorf("%s is damaged: its signature is invalid", o.ApprovalFiles[i])
+		}
+		if err := approval.Approvals[0].CheckTime(now); err != nil {
+			return nil, fmt.Errorf("%s: %w; its operator must repeat `approve`", o.ApprovalFiles[i], err)
+		}
+		proposal.Approvals = append(proposal.Approvals, approval.Approvals[0])
+	}
+	if o.PlatformKey != nil {
+		approval := cluster.SignApproval(proposal.Manifest, o.PlatformKey, now)
+		if !slices.Contains(current.PlatformKeys, approval.Key) {
+			return nil, fmt.Errorf("--key-file has the key %x, which is no platform key of the current key epoch, %d", approval.Key, current.Epoch)
+		}
+		proposal.Approvals = append(proposal.Approvals, approval)
+	}
+	return proposal, manifests.VerifyProposal(proposal, now)
+}
+
+// proposalAnswer is one node's answer. manifests is nil unless the node has a certificate for the proposal's epoch.
+type proposalAnswer struct {
+	operator  cluster.Operator
+	manifests *cluster.ManifestChain
+	err       error
+}
+
+// submitProposal asks all nodes, because any two operators may be down or dishonest.
+func submitProposal(ctx context.Context, caller *nodeCaller, description *api.Cluster, proposal *cluster.Proposal) (*cluster.ManifestChain, error) {
+	var group sync.WaitGroup
+	defer caller.CloseIdleConnections()
+	defer group.Wait()
+	ctx, cancel := context.WithTimeout(ctx, certificateTimeout)
+	defer cancel()
+	answers := make(chan proposalAnswer)
+	for _, node := range description.Nodes {
+		group.Go(func() {
+			for ; ; time.Sleep(proposalInterval) {
+				select {
+				case answers <- sendProposal(ctx, caller, description, node, proposal):
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+	for refusers := cluster.OperatorSet(0); ; {
+		select {
+		case answer := <-answers:
+			if answer.manifests != nil {
+				return answer.manifests, nil
+			}
+			if problem, isProblem := errors.AsType[*api.Problem](answer.err); isProblem && problem.Code != api.ProblemUnavailable && problem.Code != api.ProblemOverloaded {
+				if refusers = refusers.With(answer.operator); refusers.Len() >= cluster.Threshold {
+					return nil, fmt.Errorf("operators %v refuse the proposal: %.500q", refusers.ListNumbers(), problem.Error())
+				}
+			}
+		case <-ctx.Done():
+			return nil, fmt.Errorf("the proposal has no certificate yet (%w), and may still get one: see `cuvane status`, and repeat this command", ctx.Err())
+		}
+	}
+}
+
+func sendProposal(ctx context.Context, caller *nodeCaller, description *api.Cluster, node api.Node, proposal *cluster.Proposal) proposalAnswer {
+	var result api.EpochProposalResult
+	answer := proposalAnswer{operator: cluster.Operator(node.Operator)}
+	body, _ := api.Encode(api.EpochProposal{Proposal: proposal.Encode()}) // Bytes always have an encoding.
+	if answer.err = caller.callNode(ctx, "POST", node.URL, api.EpochsPath, body, &result); answer.err != nil {
+		return answer
+	}
+	manifests, err := cluster.EncodedChain{Manifest: description.Manifest, Successors: result.Successors}.Verify(proposal.Manifest.FirstHash)
+	if err == nil && manifests.ContainsManifest(proposal.Manifest.ComputeHash()) {
+		answer.manifests = manifests
+	}
+	return answer
+}
