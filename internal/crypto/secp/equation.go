@@ -15,8 +15,8 @@ const (
 	// weightDomain separates the hash from which a chunk's weights are derived.
 	weightDomain = "cuvane/secp/weights/v1"
 	weightSize   = 16
-	// minWeightedCount is the number of equations from which a weighted sum is faster than separate checks.
-	minWeightedCount = 17
+	// minWeightedCount is about the number of equations from which a weighted sum is faster than separate checks.
+	minWeightedCount = 32
 	// maxChunkSize bounds the buffers of a weighted sum, and the work that one false equation repeats.
 	maxChunkSize = 256
 )

@@ -251,7 +251,7 @@ func TestDecodeMatchesReference(t *testing.T) {
 
 func BenchmarkBatches(b *testing.B) {
 	random := rand.NewChaCha8([32]byte{})
-	for _, size := range []int{1, 8, 16, 24, 64, 256} {
+	for _, size := range []int{1, 8, 24, 32, 64, 256} {
 		scalars, points, encodings := make([]Scalar, size), make([]Point, size), make([]Compressed, size)
 		equations, isValid := make([]Equation, size), make([]bool, size)
 		for i := range size {

@@ -5,7 +5,7 @@ import (
 	"github.com/mmcloughlin/avo/operand"
 )
 
-// prepareProducts emits one loop for all sums, because an unrolled point addition has over 3,000
+// prepareProducts emits one loop for all sums, because an unrolled point addition has up to 3,700
 // instructions, and overflows the processor's cache of decoded ones. Each iteration has a record on
 // the stack, with its factors as floats and its result.
 func (t *avx2) prepareProducts(s schedule, sums [][]factorPair) func(index int) element {

@@ -44,21 +44,22 @@ func generateProjectiveDouble() {
 
 func doubleProjectivePoint(p projectivePoint) {
 	const s = forThroughput
-	zz, yy := s.square(p.z), s.square(p.y)
+	getSquare, getProduct := s.prepareEach(1, []factorPair{{p.z, p.z}, {p.y, p.y}}), s.prepareEach(1, []factorPair{{p.y, p.z}, {p.x, p.y}})
+	zz, yy := getSquare(0), getSquare(1)
 	b := carry(scale(zz, threeB))
-	yz := s.multiply(p.y, p.z)
+	yz := getProduct(0)
 	yy = carry(yy)
-	xy := s.multiply(p.x, p.y)
+	xy := getProduct(1)
 	yz = carry(scale(yz, 8))
 	tripleB := scale(b, 3)
 	sum, difference := carry(add(yy, tripleB)), carry(subtract(yy, tripleB))
-	bb := scale(s.square(b), 12)
 	xy = carry(scale(xy, 2))
-	z := s.multiply(yy, yz)
-	y := subtract(s.square(sum), bb)
+	getSquare, getProduct = s.prepareEach(1, []factorPair{{b, b}, {sum, sum}}), s.prepareEach(1, []factorPair{{yy, yz}, {xy, difference}})
+	bb, z := scale(getSquare(0), 12), getProduct(0)
+	y := subtract(getSquare(1), bb)
 	p.z.assign(carry(z))
 	p.y.assign(carry(y))
-	assignProduct(p.x, xy, difference)
+	p.x.assign(carry(getProduct(1)))
 }
 
 // generateProjectiveAdd computes, with xx = X₁X₂, xy = X₁Y₂ + X₂Y₁ and so on:
@@ -120,7 +121,7 @@ func generateProjectiveBaseLookup() {
 	})
 }
 
-// generateMultipleLookup loads every entry in full and merges it between registers, so neither
+// generateMultipleLookup reads every entry in full and merges it, so neither
 // addresses nor timing depend on the digits.
 func generateMultipleLookup() {
 	parameters := fmt.Sprintf("addend %s, table *[%d][3][5][8]uint64, digits *[8]int8", projectiveType, multipleCount)

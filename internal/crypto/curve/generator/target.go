@@ -3,7 +3,7 @@ package main
 import "github.com/mmcloughlin/avo/operand"
 
 type (
-	// vector is a register or memory that holds 64 bits for each of the current lanes.
+	// vector is a result of emit, a variable or memory that holds 64 bits for each of the current lanes.
 	vector = operand.Op
 	// laneMask holds one bit for each of the current lanes.
 	laneMask = operand.Op

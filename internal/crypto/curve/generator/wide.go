@@ -32,10 +32,6 @@ func addressWideAddend(base operand.Mem) wideAddend {
 	return wideAddend{p.x, p.y, p.z, p.t}
 }
 
-func assignProduct(destination, a, b element) {
-	destination.assign(carry(forThroughput.multiply(a, b)))
-}
-
 func assignProducts(getProduct func(index int) element, destinations ...element) {
 	for index, destination := range destinations {
 		destination.assign(carry(getProduct(index)))
@@ -61,7 +57,7 @@ func generateWideDouble() {
 			p.t.assign(e)
 			lastH.assign(h)
 		})
-		target.forAllLanes(func() { assignProduct(p.t, p.t, lastH) })
+		target.forAllLanes(func() { p.t.assign(carry(forThroughput.multiply(p.t, lastH))) })
 	})
 }
 
