@@ -105,7 +105,7 @@ func (r *Releaser) locateSender(link peers.Link, message *peerproto.Heads) (inde
 	}
 	//guard:reject K7 TestDepartedOperatorIsQueriedUntilTheSwitch
 	if manifests.HasDeparted(operator, link.KeyEpoch) {
-		return departedIndex, r.includesDeparted
+		return departedIndex, r.includesDeparted && link.KeyEpoch+1 == manifests.GetNewest().Epoch
 	}
 	return int(operator - 1), true
 }

@@ -80,13 +80,25 @@ func (t *Transport) acceptsKey(e *epochState, operator cluster.Operator, epoch a
 	return epoch == e.getNewestEpoch() || isAwaited
 }
 
-// checkLinkKey ends a link whose peer has not followed an activation in time.
-func (t *Transport) checkLinkKey(l *link) error {
-	//guard:reject K3 TestObsoleteKeysCannotConnect only=acceptsKey
-	if e := t.epoch.Load(); !t.acceptsKey(e, l.id.Peer.Operator(), l.id.KeyEpoch, l.id.Lane) && time.Now().After(e.proofDeadline) {
-		return fmt.Errorf("node %s: %w", l.id.Peer, errObsoleteKey)
+// closeObsoleteLinks runs until the Transport closes. It has a goroutine of its own, because a peer can keep a link's reader
+// within one frame, and its writer within one write.
+func (t *Transport) closeObsoleteLinks() {
+	ticker := time.NewTicker(keepaliveInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-t.ctx.Done():
+			return
+		}
+		for _, l := range *t.links.Load() {
+			provedEpoch := api.KeyEpoch(l.provedEpoch.Load())
+			//guard:reject K3 TestObsoleteKeysCannotConnect only=acceptsKey
+			if e := t.epoch.Load(); !t.acceptsKey(e, l.id.Peer.Operator(), provedEpoch, l.id.Lane) && time.Now().After(e.proofDeadline) {
+				l.cancel(errObsoleteKey)
+			}
+		}
 	}
-	return nil
 }
 
 // SetCredentials takes an extension of the current credentials. It sends the new certificates and a proof of the new
@@ -133,7 +145,7 @@ func (t *Transport) handleProof(l *link, payload []byte) error {
 	}
 	manifests, epoch := t.epoch.Load().Manifests, api.KeyEpoch(binary.BigEndian.Uint32(payload))
 	if epoch != manifests.GetNewest().Epoch || epoch == l.id.KeyEpoch {
-		return nil // A later proof follows, or checkLinkKey ends the link.
+		return nil // A later proof follows, or closeObsoleteLinks ends the link.
 	}
 	statement, err := l.makeProofStatement(l.id.Peer)
 	operator := l.id.Peer.Operator()
@@ -142,6 +154,7 @@ func (t *Transport) handleProof(l *link, payload []byte) error {
 		return fmt.Errorf("node %s sent an invalid proof of its key in epoch %d", l.id.Peer, epoch)
 	}
 	l.id.ConnectionID, l.id.KeyEpoch = lastConnectionID.Add(1), epoch
+	l.provedEpoch.Store(uint32(epoch))
 	t.config.Handler.HandleConnect(l.id)
 	return nil
 }

@@ -120,8 +120,9 @@ func TestObsoleteKeysCannotConnect(t *testing.T) {
 	acceptor.addKeys(second)
 	acceptor.needsDeparted.Store(true)
 	acceptor.Activate(second.BuildChain())
+	_, _ = thief.Write([]byte{byte(frameMessages), 0, 0x10, 0, 0}) // The thief never completes this frame.
 	waitUntil(t, "the link of the previous key has closed", func() bool {
-		_, _ = thief.Write(appendFrame(nil, frameKeepalive, nil))
+		_, _ = thief.Write([]byte{0})
 		return !acceptor.hasLink(dialerID, request.Lane, 0)
 	})
 	client := newTestClient()

@@ -32,6 +32,8 @@ type link struct {
 	id     Link
 	memory *quota
 	loss   lossMeter
+	// provedEpoch is id.KeyEpoch for other goroutines than the reader.
+	provedEpoch atomic.Uint32
 
 	// ctx ends, with the reason as its cause, when the link starts to close.
 	ctx    context.Context
@@ -72,6 +74,7 @@ func (t *Transport) runLink(c connection, peer cluster.NodeID, lane Lane) {
 	}
 	c.socket.enableBuffering()
 	l.id = Link{Peer: peer, Lane: lane, ConnectionID: lastConnectionID.Add(1), KeyEpoch: c.peerEpoch}
+	l.provedEpoch.Store(uint32(c.peerEpoch))
 	var writer sync.WaitGroup
 	writer.Go(func() { t.writeFrames(l) })
 
@@ -222,9 +225,6 @@ func (t *Transport) readFrames(l *link) error {
 	var header frameHeader
 	for {
 		size, err := header.read(l.tls)
-		if err == nil {
-			err = t.checkLinkKey(l)
-		}
 		if err != nil {
 			return err
 		}

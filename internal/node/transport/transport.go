@@ -143,6 +143,7 @@ func Start(config Config) (*Transport, error) {
 		t.startDialing(id)
 	}
 	t.waitGroup.Go(t.acceptConnections)
+	t.waitGroup.Go(t.closeObsoleteLinks)
 	return t, nil
 }
 
