@@ -103,7 +103,7 @@ func (r *Releaser) locateSender(link peers.Link, message *peerproto.Heads) (inde
 	if isUnverifiable(message.Head) || slices.ContainsFunc(message.Certificate, isUnverifiable) {
 		return 0, false
 	}
-	//guard:reject K7 TestDepartedOperatorIsQueriedUntilTheSwitch
+	//guard:reject K7 TestAnswerOfTheDepartedOperatorEndsTheWait
 	if manifests.HasDeparted(operator, link.KeyEpoch) {
 		return departedIndex, r.includesDeparted && link.KeyEpoch+1 == manifests.GetNewest().Epoch
 	}

@@ -173,5 +173,6 @@ func TestHeadsOfAnUnknownEpochAreNeitherAnswerNorQuery(t *testing.T) {
 	n := c.nodes[1]
 	n.answers[1] = 0
 	n.HandleHeads(peers.Link{Peer: c.nodes[2].id}, &peerproto.Heads{Head: c.signNewHead(2, "aP"), Query: 1, Answer: n.lastQuery})
+	n.HandleHeads(peers.Link{Peer: c.nodes[2].id}, &peerproto.Heads{Head: c.signHead(2, "a"), Certificate: peerproto.Certificate{c.signNewHead(3, "aP")}, Query: 1})
 	c.require(n.answers[1] == 0 && len(n.unanswered) == 0, "a message counted although its heads could not be verified")
 }

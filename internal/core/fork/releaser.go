@@ -237,7 +237,7 @@ func (r *Releaser) releaseItems() {
 	})
 	// A release may add an item, but only to notDue.
 	r.due = slices.DeleteFunc(r.due, func(waiting item) bool {
-		//guard:reject I10 TestItemWaitsForTheHeadsKnownWhenItBecameDue sim.TestCrashForgetsNoEntryOfAReleasedShareOrReceipt
+		//guard:reject I10 TestItemWaitsForTheHeadsKnownWhenItBecameDue TestItemWaitsForADurableCommitIndex sim.TestCrashForgetsNoEntryOfAReleasedShareOrReceipt
 		if waiting.commit > r.config.Store.GetDurableCommit() || r.hasTwoDissenters(waiting.unmatched) {
 			return false
 		}

@@ -51,6 +51,8 @@ type testNode struct {
 
 	saved, durable            []byte
 	isDiskStalled, hasSibling bool
+	// unsyncedCount is the number of applied entries above the durable commit index.
+	unsyncedCount uint64
 }
 
 func deriveIdentity(operator cluster.Operator) ed25519.PrivateKey {
@@ -103,7 +105,7 @@ func (n *testNode) GetSilentOperators() cluster.OperatorSet { return n.silent }
 func (n *testNode) GetHostState() []byte                    { return n.saved }
 func (n *testNode) SaveHostState(state []byte)              { n.saved = state }
 func (n *testNode) SaveCommit(uint64)                       {}
-func (n *testNode) GetDurableCommit() uint64                { return uint64(len(n.log)) }
+func (n *testNode) GetDurableCommit() uint64                { return uint64(len(n.log)) - n.unsyncedCount }
 func (n *testNode) IsHostStateDurable() bool                { return slices.Equal(n.saved, n.durable) }
 
 func (n *testNode) ListPeerNodes() (ids []cluster.NodeID) {
@@ -469,4 +471,16 @@ func TestSuccessorInheritsHeadAndBlock(t *testing.T) {
 				test.name, successor.IsAdmitted(), successor.IsBlocked(), test.expectsAdmission, test.expectsBlocking)
 		}
 	}
+}
+
+func TestItemWaitsForADurableCommitIndex(t *testing.T) {
+	c := newTestCluster(t)
+	n := c.nodes[1]
+	n.unsyncedCount = 1
+	isReleased := n.addApplied()
+	c.runTicks(1)
+	c.require(!*isReleased, "an item was released although a crash could lose its entry")
+	n.unsyncedCount = 0
+	c.runTicks(1)
+	c.require(*isReleased, "the item was not released after the sync")
 }

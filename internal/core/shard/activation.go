@@ -27,15 +27,15 @@ func (s *Set) Activate(manifests *cluster.ManifestChain) {
 		return
 	}
 	isNewEpoch := manifests.GetNewest().Epoch > previous.Manifests.GetNewest().Epoch
-	if !isNewEpoch {
+	var saveErr error
+	if isNewEpoch {
+		//guard:effect K2 sim.TestNodeActivatesOneSuccessor
+		saveErr = s.config.SaveManifests(manifests)
+	} else {
 		manifests = previous.Manifests
 	}
-	//guard:reject K2 sim.TestNodeActivatesOneSuccessor only=SaveManifests
-	if isNewEpoch && s.config.SaveManifests(manifests) != nil {
-		return
-	}
 	next := previous.Extend(manifests)
-	if !isNewEpoch && next.Manifest == previous.Manifest {
+	if saveErr != nil || !isNewEpoch && next.Manifest == previous.Manifest {
 		return
 	}
 	if isNewEpoch {
