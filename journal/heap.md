@@ -61,3 +61,17 @@ A larger heap would gain less than this bound and cost gigabytes, so the heap is
 
 Its memtables and block cache are then on the Go heap: 237 MB at 50,000/s, without pointers. The benchmark took 14.8 µs a payment with and without cgo.
 They now count towards the soft memory limit.
+
+## Populating ahead took the CPU that an overload needs
+
+With [flow control](flow-control.md) in place, the kernel's zeroing of huge pages was the largest cost in profiles of five nodes on five cores: 45% of their CPU during 5 s of overload,
+and 30% in the 3 s after an outage. A rise in load made each node populate up to a gigabyte just then, and a backlog's growth faulted in huge pages itself.
+
+| One run each, on a shared machine | Signed in the overload run | Calls with a 503 | 12 s at 30,000/s on 16 cores: µs; p99, ms |
+| --- | ---: | ---: | --- |
+| Huge pages, populated ahead | 22,500; 20,100 under `perf` | 17%; 50% | 467; 1,105 |
+| Small pages | 67,900 | 0.1% | 359; 121 |
+| Small pages, and a heap that grows by 16 MiB/s | 69,000 | 0.6% | |
+
+The heap now grows into small pages, whose faults are short. A task converts them for 5 ms in each 250 ms, which was 1 to 2% of the CPU in later profiles. Where a huge page takes 8 ms,
+a gigabyte takes two minutes, so short benchmarks run mostly on small pages. **What huge pages gain in a long run was not measured again.**

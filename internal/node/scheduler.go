@@ -16,7 +16,7 @@ const maxBatchSize = 64
 // scheduler drives a shard.Set with goroutines. There are three kinds of task: running a shard that
 // has input, processing a batch of a work queue, and flushing the output of the tasks before it. Each
 // shard, each queue and the flush wait in the worker pool at most once, and take all that has collected
-// when their turn comes. So no task waits for a timer, and batches grow only with the backlog.
+// when their turn comes. So the parts of a block, which are queued together, share each batch and each flush.
 type scheduler struct {
 	// flush sends the queued peer messages and starts the sync of the queued log writes.
 	flush func()
@@ -85,8 +85,12 @@ func (s *scheduler) ScheduleBlock(interval time.Duration) {
 	if interval == 0 {
 		s.workers.push(s.cutBlock)
 	} else {
-		time.AfterFunc(interval-time.Duration(time.Now().UnixNano())%interval, func() { s.workers.push(s.cutBlock) })
+		time.AfterFunc(computeDelayToMultiple(interval), func() { s.workers.push(s.cutBlock) })
 	}
+}
+
+func computeDelayToMultiple(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 
 // HandleLeaderChange implements shard.Driver.
@@ -143,6 +147,7 @@ func (s *scheduler) start(tick func()) {
 		s.running.Go(s.runBackgroundWorker)
 	}
 	s.running.Go(func() {
+		time.Sleep(computeDelayToMultiple(shard.TickInterval)) // The ticks' messages then share the writes of a block.
 		for ticks := time.Tick(shard.TickInterval); ; {
 			tick()
 			select {

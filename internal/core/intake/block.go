@@ -19,7 +19,7 @@ const (
 	batchSize = 64
 	// maxFreeCopies bounds what a sender can make a coordinator hold for each running payment.
 	maxFreeCopies    = 64
-	maxBlockInterval = 8 * time.Millisecond
+	maxBlockInterval = 10 * time.Millisecond
 )
 
 // pacer derives the interval between blocks from the utilization of the pipeline.

@@ -182,8 +182,8 @@ func (in *Intake) Tick(inputDelay time.Duration) {
 	for i := range in.classes {
 		c := &in.classes[i]
 		if c.chain != 0 {
-			c.window.update(now, inputDelay)
 			waitingCount, runningCount := c.queue.GetCosts()
+			c.window.update(now, inputDelay, runningCount)
 			c.limit, c.window.hasDrained = in.config.GetPaymentLimit(c.chain), c.window.hasDrained || waitingCount == 0
 			paymentCount += runningCount
 		}

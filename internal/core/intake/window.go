@@ -58,7 +58,7 @@ func (w *window) recordCompletion(now, latency time.Duration) {
 
 // update may enlarge the window at any time, and shrink it at the end of a sample. inputDelay is the mean time in which a
 // shard processes an input.
-func (w *window) update(now, inputDelay time.Duration) {
+func (w *window) update(now, inputDelay time.Duration, runningCount int) {
 	if w.completionCount == 0 {
 		return
 	}
@@ -75,6 +75,9 @@ func (w *window) update(now, inputDelay time.Duration) {
 	size += int(max(current.rate, w.previous.rate) * w.targetLatency.Seconds())
 	if w.size = max(size, w.size); elapsed < current.latency || now-w.firstCompletionAt < min(current.latency, w.targetLatency) {
 		return // One sample takes all the payments that a stall has delayed.
+	}
+	if w.completionCount < runningCount/2 && elapsed < w.targetLatency {
+		return // These may be only retries, which complete at once.
 	}
 	weight := min(elapsed.Seconds()/w.targetLatency.Seconds(), 1) / 2
 	if current.isSaturated = !w.hasDrained || current.latency > w.targetLatency; current.isSaturated && w.previous.isSaturated {
