@@ -1,0 +1,67 @@
+# Flow control in place of admission
+
+**Problem.** [Admission](fair-queuing.md) sized its windows as cores times a fixed cost, gave each waiting payment a goroutine, and guessed a sender's identity before authentication.
+Five nodes that assumed five cores each but shared five answered 45% of an overload with 503, after up to 10 s. After an outage, the backlog was shed and waited in `Retry-After`.
+
+**Method.** A 32-core virtual machine with IFMA, of which other jobs kept at least half busy. The workloads had 4,000 wallets. Each figure is **one run** of 4 to 15 s, so small differences mean nothing.
+
+## Decision
+
+`core/intake` has one tree of round-robin flows (shard, business, wallet) with a window for each chain and one for other commands. The server keeps seven fixed semaphores of the same type, for reads and paced changes.
+Load control has about 1,360 lines instead of 1,690.
+
+| Option for the window | Verdict |
+| --- | --- |
+| Rate × a fixed latency | By reasoning: 100 ms collapses at any longer base latency, and 1 s delays everyone beside a runaway. |
+| Climb the gradient of rate over latency; BBR's minimum filter | By reasoning: five leaders share the CPUs, so each gains by growing, and none ever sees an empty queue. |
+| Base latency from round trip, disk and clearing | The old way: three estimators, and any fourth cause would shrink the window for good. |
+| **Rate × (1.5 × base latency + 100 ms),** where the base rises only while the shards' input delay is under 1% of the latency | Chosen. Additive 32 makes the leaders converge. |
+
+## What failed
+
+| Version | Found by | Change |
+| --- | --- | --- |
+| A stuck shard filled a shrinking window, and 74% of another shard's calls failed. | Model | Shards have guaranteed parts of half the window. |
+| Retries of one stuck payment blocked its wallet, and hedges filled the window at round trips of 900 ms. | Simulation | Copies use no window, and a payment releases it after 1.6 s. |
+| A stall spanned two samples, and 10% of a half load was shed. | Model | One sample takes a whole stall, and the backlog's clock stops during it. |
+| Samples of only retries showed a latency of 0 and a rate of 50/s, and halved the window. | Traces | Shrinking is limited by time, and a sample needs half of the running payments. |
+| A third to a half of an onset's 429s came only after 1.5 s. | Model | The first shed call starts the overload. |
+
+| 36,000/s for 5 s on five cores, with a client that hedges after 400 ms | Longest answer | With a 503 | Signed in the run |
+| --- | ---: | ---: | ---: |
+| Admission, from the bug's report | 9.3 to 10.4 s | 45% | |
+| The queue | 6.7 s | 17% | 22,500 |
+| And [small pages](heap.md#populating-ahead-took-the-cpu-that-an-overload-needs) | 2.9 s | 0.1% | 67,900 |
+| And an overload ends waits above 600 ms | 1.8 s; 2.1 s | 0 | 72,500; 69,800 |
+
+A limit of 500 ms made a quarter of the 429s late in the model, so it was dropped. I had expected the controller to be the whole fix, and the heap was half of it.
+
+After a 5 s outage at 3,000/s on five cores, the Go SDK's longest wait was 2.9 and 2.0 s before the heap changed, with 30% of the CPU in page faults.
+With 48,000 Solana or 21,000 Base payments a second for 6 s on five contended cores, p99 was back below 200 ms within a second of the end. Policy edits took up to 0.9 and 1.5 s. In another such Solana run, the slowest of 341 freezes took 622 ms, and the next 483 ms.
+
+**Not shown:** 90% of the best rate in an overload, except in the model; outages of 10 and 40 s on real nodes. A runaway wallet's own calls waited up to 8 s, apparently in its client's queue.
+
+## The interval between blocks
+
+`peak.json`, in µs of CPU for a payment. The last release took 2,100 to 2,220.
+
+| Variant | CPU | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| No interval | 2,450 | 4.9 | 23 |
+| 4 ms | 2,050 | 6.8 | 26 |
+| 8 ms, each node in its own phase | 2,140 | 10.3 | 70 |
+| 8 ms, on the wall clock's multiples | 1,560 to 1,800 | 9.4 to 11.0 | 16 to 54 |
+| The same with 5 shards instead of 32 | 1,460 | 9.5 | 17 |
+| The same with `GOMAXPROCS` 2; 1 | 1,750; 1,140 | 11.5; 16.7 | 21; 72 |
+| The same, with a further worker only after 1 ms; 3 ms | 1,760; 1,880 | 11.4; 15.6 | 21; 28 |
+| The same, flushing only when no task runs, or after 1 ms | 1,840 | 12.8 | 23 |
+| The same, sleeping 150 or 300 µs before each flush, while the disk was slow | 2,110; 1,960 | 21; 20 | 38; 37 |
+| The same, writing short peer queues from the flush | 1,630; 1,770 | 9.3; 11.2 | 19; 30 |
+| **10 ms, with the ticks in phase** (measured with those writes) | 1,330; 1,390 | 11.5 | 21; 23 |
+| 12 ms | 1,290 | 12.3 | 20 |
+
+Only the common phase and the interval helped, so the scheduler is otherwise unchanged. The goal of 60% of the CPU at a p99 of 20 ms is narrowly missed here, at 60 to 62%.
+At 8 ms a node still made 37 flushes and 9 syncs for each interval, because the leaders' steps drift apart after the cut. One thread shows that a third of the rest is the cost of using several.
+The interval adds about 7 ms to the median of `wide-area.json`, whose p99 by second went from 225–251 to 247–287 ms.
+
+At 32,000 to 40,000/s on 16 cores, a connection's reader took 4.8% of the nodes' CPU on a stream and 8.5% with single HTTP/2 calls, its writer 2%, and answering 2%.
