@@ -48,7 +48,7 @@ From these parts, voi would cost about 450 µs a payment: better, but still over
 library stays as the fallback. It is maintained, key generation uses it too, and its points have the
 radix (2^51) and limb bound (2^52) that IFMA needs, so they pass to the kernels with no conversion.
 That relies on an unexported layout, which a size assertion and a test pin. The cost of the choice:
-a machine without IFMA is about 1.5 times slower than it would be with voi.
+a machine without IFMA is about 1.5 times slower than it would be with voi. [avx2-arithmetic.md](avx2-arithmetic.md) later gave such machines kernels too.
 
 ## Roofline
 

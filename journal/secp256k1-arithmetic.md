@@ -50,6 +50,7 @@ curve, the random generator, hashes and masks.
   case would be an oracle. Jacobian formulas would save about a fifth of the products.
 - **The endomorphism** halves the doublings, as it does in the library.
 - **No random linear combination of checks.** It could share doublings, but a verdict bans an operator, and each stays exact.
+  [avx2-arithmetic.md](avx2-arithmetic.md) later added one, with exact checks after a failure.
 - **Nonce points are computed ahead.** `Start` is in the engine's serial part, and a lone base multiplication takes 20 µs.
   Step 7 has three idle lanes, so it computes the next session's nonce. Nothing about a nonce is sent before its message is fixed.
 - **Bans before results.** A job applies all its failed checks first, so no share leaves with a failure of the same job.

@@ -24,6 +24,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/shard"
+	"github.com/cuvane/cuvane/internal/crypto/curve/simd"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
 	"github.com/cuvane/cuvane/internal/node/server"
@@ -238,7 +239,7 @@ func (n *Node) serve(ctx context.Context) error {
 	n.scheduler.start(n.set.Tick)
 	go func() { n.fail(n.server.Serve(listener, n.newTLSConfig())) }()
 	stopTasks := n.startTasks()
-	n.logger.Info("started", "cluster", api.Hash(n.clusterID), "url", n.settings.APIURL)
+	n.logger.Info("started", "cluster", api.Hash(n.clusterID), "url", n.settings.APIURL, "arithmetic_backend", simd.Active.String())
 
 	if err = n.waitForStop(ctx); err == nil {
 		n.handOverLeadership()

@@ -7,7 +7,7 @@
 // Functions run in time that is independent of their inputs' values, unless their name starts
 // with VarTime. They are safe for concurrent use. Slice lengths that do not match are a caller
 // bug and cause a panic. No input may be an uninitialized Point: the vector backend does not check
-// for one, and its Encode would corrupt other results of the batch.
+// for one, and Encode would corrupt other results of the batch.
 package curve
 
 import (

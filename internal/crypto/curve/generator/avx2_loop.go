@@ -52,10 +52,8 @@ func (t *avx2) prepareProducts(s schedule, sums [][]factorPair) func(index int) 
 	})
 	t.areFactorsFloats = false
 	t.appendWrite(&instruction{emitCode: func() {
-		count := build.GP64()
 		build.LEAQ(records, cursor.Base)
-		build.MOVQ(operand.U32(len(sums)), count)
-		repeatCount(count, func() {
+		repeatConstant(len(sums), func() {
 			emitBody()
 			build.ADDQ(operand.U32(recordSize), cursor.Base)
 		})

@@ -99,6 +99,12 @@ func beginLoop() operand.LabelRef {
 // repeat emits a loop that runs body as often as the parameter count says, which is at least once.
 func repeat(body func()) { repeatCount(build.Load(build.Param("count"), build.GP64()), body) }
 
+func repeatConstant(count int, body func()) {
+	register := build.GP64()
+	build.MOVQ(operand.U32(count), register)
+	repeatCount(register, body)
+}
+
 func repeatCount(count reg.Register, body func()) {
 	start := beginLoop()
 	body()
