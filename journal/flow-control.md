@@ -34,7 +34,7 @@ Load control has about 1,360 lines instead of 1,690.
 | And [small pages](heap.md#populating-ahead-took-the-cpu-that-an-overload-needs) | 2.9 s | 0.1% | 67,900 |
 | And an overload ends waits above 600 ms | 1.8 s; 2.1 s | 0 | 72,500; 69,800 |
 
-A limit of 500 ms made a quarter of the 429s late in the model, so it was dropped. I had expected the controller to be the whole fix, and the heap was half of it.
+A limit of 500 ms made a quarter of the 429s late in the model, and took 2.6 s on a busier host, so it was dropped. **The 2 s are marginal:** the late calls are those of the onset's first second, before any is shed. Starting the overload once a backlog has kept growing for 400 ms is untried. I had expected the controller to be the whole fix, and the heap was half of it.
 
 After a 5 s outage at 3,000/s on five cores, the Go SDK's longest wait was 2.9 and 2.0 s before the heap changed, with 30% of the CPU in page faults.
 With 48,000 Solana or 21,000 Base payments a second for 6 s on five contended cores, p99 was back below 200 ms within a second of the end. Policy edits took up to 0.9 and 1.5 s. In another such Solana run, the slowest of 341 freezes took 622 ms, and the next 483 ms.

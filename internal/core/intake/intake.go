@@ -132,7 +132,7 @@ func (in *Intake) Submit(command Command) error {
 
 	in.mutex.Lock()
 	defer in.unlockAndSchedule()
-	//guard:reject I7 TestWaitingCommandsAreBounded
+	//guard:reject I7 TestWaitingCommandsAreBounded TestUnverifiedCommandsAreBoundedByConnection
 	if class.shouldShed(path, now) || in.exceedsVerificationShare(sourcePath) {
 		class.overloadedUntil = now + overloadTimeout
 		return ErrOverloaded

@@ -235,3 +235,14 @@ func TestStuckPaymentsAndTheirCopiesDoNotBlockTheirWallet(t *testing.T) {
 	m.runFor(2 * time.Second)
 	expectServed(t, "later payments", later, 50*time.Millisecond)
 }
+
+// The model does not run, so nothing is verified.
+func TestUnverifiedCommandsAreBoundedByConnection(t *testing.T) {
+	m, command, acceptedCount := newModel(2600, localDelay), newPayment(1, 1), 0
+	for acceptedCount < maxWaitingCount && m.Submit(command) == nil {
+		acceptedCount++
+	}
+	if command.Source.Connection = 1; acceptedCount == maxWaitingCount || m.Submit(command) != nil || m.Submit(newFreeze()) != nil {
+		t.Errorf("%d payments of one connection were accepted, expected room for a freeze and another connection", acceptedCount)
+	}
+}
