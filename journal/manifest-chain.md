@@ -71,6 +71,8 @@ Around the signed bytes, Go still accepts more than TypeScript: `null` for an ab
 
 ## Open for the switch
 
+This is the list from before [the switch](epoch-switch.md), which has settled its first five items.
+
 - An event takes its epoch from the ledger's configured manifest. It must come from the log, or a replay changes the
   events' hashes.
 - No command writes a successor's manifest to a file, which an auditor needs as its pin.

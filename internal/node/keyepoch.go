@@ -18,8 +18,8 @@ import (
 
 const (
 	keyFilePollInterval = 500 * time.Millisecond
-	// joiningEpochFile, in data_dir, holds the key epoch in which the data's operator joined. It is absent for epoch 0.
-	joiningEpochFile = "joining-epoch"
+	// JoiningEpochFile, in data_dir, holds the key epoch in which the data's operator joined. It is absent for epoch 0.
+	JoiningEpochFile = "joining-epoch"
 )
 
 // loadKeyring refuses a node that has neither seeds nor a later epoch's key, and so could never open a seal.
@@ -78,7 +78,7 @@ func (n *Node) checkCredentials() error {
 // ClaimDataDirectory returns an error if store has the replicas of another holder of the operator's slot. A newcomer would
 // vote under their IDs, which its predecessor may still use (K7).
 func ClaimDataDirectory(settings *config.Node, store *storage.Store, credentials *secrets.Credentials) error {
-	path, own := filepath.Join(settings.DataDir, joiningEpochFile), fmt.Sprint(credentials.GetJoiningEpoch())
+	path, own := filepath.Join(settings.DataDir, JoiningEpochFile), fmt.Sprint(credentials.GetJoiningEpoch())
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		content, err = []byte("0"), nil
@@ -95,5 +95,5 @@ func ClaimDataDirectory(settings *config.Node, store *storage.Store, credentials
 
 // StoreJoiningEpoch marks data_dir as that of the holder of credentials.
 func StoreJoiningEpoch(settings *config.Node, credentials *secrets.Credentials) error {
-	return config.WriteFileDurably(filepath.Join(settings.DataDir, joiningEpochFile), fmt.Appendln(nil, credentials.GetJoiningEpoch()), 0o600)
+	return config.WriteFileDurably(filepath.Join(settings.DataDir, JoiningEpochFile), fmt.Appendln(nil, credentials.GetJoiningEpoch()), 0o600)
 }

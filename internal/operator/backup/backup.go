@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -85,6 +86,9 @@ func Create(ctx context.Context, options Options) (result Result, err error) {
 func copyData(ctx context.Context, options Options, copier *treeCopier) error {
 	err := node.UseStoreClone(ctx, options.Node, options.Logger, func(clone string) error { return copier.copyDirectory(ctx, clone, ".") })
 	if err != nil {
+		return err
+	}
+	if err := copier.copyFile(filepath.Join(options.Node.DataDir, node.JoiningEpochFile), node.JoiningEpochFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	// A state refers only to segments that were stored before, so they come second.

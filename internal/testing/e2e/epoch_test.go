@@ -214,3 +214,48 @@ func TestReplaceARunningOperatorUnderLoad(t *testing.T) {
 	f.check(settings.Save(e.locateFile("inherited.toml")))
 	f.runCommand(1, "use an empty data_dir", "node", "--config", e.locateFile("inherited.toml"))
 }
+
+func TestRecoveriesAfterALostKeyFile(t *testing.T) {
+	t.Run("from a backup before the epoch", func(t *testing.T) { recoverAfterLostKeyFile(t, 2) })
+	t.Run("from a backup of the newcomer", func(t *testing.T) { recoverAfterLostKeyFile(t, 5) })
+}
+
+// recoverAfterLostKeyFile replaces operator 5 with itself, loses all disks, and recovers from a backup of node source.
+func recoverAfterLostKeyFile(t *testing.T, source int) {
+	f, all := startFixture(t, devcluster.Options{}), []int{1, 2, 3, 4, 5}
+	f.payMany(2 * shardCount)
+	f.checkPayments()
+	f.waitUntilApplied()
+	backup := f.runBackup(2, 0, "Wrote")[0]
+
+	e, settings := f.beginEpoch(), must(config.Load(f.nodes[4].ConfigFile))
+	f.wipeNode(5)
+	f.check(errors.Join(os.Remove(settings.KeyFile), os.Remove(settings.AnchorFile)))
+	e.generateKey(5, settings.KeyFile)
+	e.rotateKeys(2, 3, 4)
+	e.approveAndStart("--replace", "5")
+	f.runCommand(1, "needs that epoch's chain.json", "node", "--config", f.nodes[4].ConfigFile)
+	f.check(os.Rename(e.locateFile("chain.json"), filepath.Join(filepath.Dir(settings.KeyFile), "chain.json")))
+	f.startNodes(5)
+
+	f.waitForRetirement(1)
+
+	if f.waitUntilApplied(); source == 5 {
+		backup = f.runBackup(5, 0, fmt.Sprintf("(count %d)", len(f.wallets)), "--verify")[0]
+	}
+	for _, index := range all {
+		if f.wipeNode(index); index != source {
+			f.check(os.Remove(f.nodes[index-1].AnchorFile))
+		}
+	}
+	f.restoreBackup(source, backup)
+	f.runRecoveryStep(0, "4 continue their shard", "apply", source, f.approveRecovery("continue from the log of node", source)...)
+	f.startNodes(all...)
+	f.reconcileBusinesses()
+	f.waitForRetirement(1)
+	for _, business := range f.businesses {
+		f.runAdminCommand(business, "is in force", "unfreeze", "--all", "--yes")
+	}
+	f.checkWithOnly(1, 3, 5)
+	f.checkProofs()
+}

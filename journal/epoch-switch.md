@@ -1,0 +1,90 @@
+# Switching to the next key epoch
+
+## Problem
+
+The [chain of manifests](manifest-chain.md) and [resharing](resharing.md) existed, but no node could leave epoch 0. The switch has
+to change the keys of links, heads and promotions, and remove an operator, while fork protection keeps its guarantee and payments continue.
+
+The plan: attest the selected successor at the cleared level; open a second set of links under the new keys; keep signing heads with
+the old key until `Switch`, and then drop all old heads; make `Switch` a membership change that the ledger applies too. A model had
+checked it for forks that precede the attested entry.
+
+## The plan opens two logs
+
+The model omitted a fork *between* the attested entry P and `Switch`. The attestations of P are valid on both sides. One side
+clears a seal under the old keys. The other applies `Switch`, drops the first side's certificate because it is of the old epoch,
+and clears its own seal.
+
+| Option | Result |
+| --- | --- |
+| Keep old heads for ever | One dishonest operator and one leaked old key, such as the departed operator's, halt every replica. |
+| Attest `Switch` too | It moves the same gap by one entry. |
+| **Change the heads' key at P** | Heads past such a fork are all of the new epoch, so the switch drops none. |
+
+So a node signs heads with the newest key that it has activated, and applying P activates it. Shard 0 selects before a certificate
+exists, so it gets a second `ProposeEpoch` with the certificate, like every other shard. The comment of package `fork` has the argument.
+
+`TestEachVariantOfTheSwitchOpensTwoLogs` runs real `Releaser`s on random forks, with the fewest links that the guarantee allows:
+
+| Rules | First seed that opens two logs |
+| --- | ---: |
+| The departed operator is disconnected at the activation | 6 |
+| Heads change their key at the switch (the plan) | 34; 16 of 600, all with the fork after P |
+| Old heads are dropped once the index is cleared | 58 |
+| The newcomer is admitted by heads | 178 |
+| As built | None of MODELSEEDS |
+
+It has no restarts, siblings or second switch. The simulation has those, but only one adversary: copies of honest nodes.
+
+## Links
+
+| Option | Result |
+| --- | --- |
+| A set of links for each epoch | Every table that is keyed by node ID, from Raft to the nonce pool, would need an epoch. |
+| Reconnect at the activation | Three round trips without a status count as silence, which lets a replica clear without that peer. Every shard also elects a leader. |
+| Keep the old links until all local shards have switched | A lagging replica cannot hear a newcomer that leads, and so never switches. |
+| **Prove the new key on the open connection** | The new key signs the TLS exporter. Raft sees no break. The signer sees a reconnect, so no nonce crosses epochs. |
+
+A departed operator's connection stays open beside its successor's, and carries only heads until the node's replicas have switched.
+It loses its vote at the activation, not at each shard's switch: the switch needs three continuing operators anyway, and a hostile
+leader then cannot delay it. It is never taken for silent, so each clearing before the switch waits 400 ms if it is down.
+
+A node that missed an epoch gets one certificate in each handshake, before any authentication. TLS therefore accepts unknown keys,
+and a stranger receives the node's announcement.
+
+## Membership
+
+A replica with a damaged state votes without a ledger, and a recovery's source computes its membership without applying entries. So
+the membership cannot follow the ledger, and an entry whose effect depended on the node's stored chain would not be deterministic.
+`changeKeyEpoch` carries all certificates, and the membership stores the five keys. A dishonest leader can append it before the
+switch. That only lets the newcomer vote earlier, by joint consensus; it still releases nothing.
+
+## Other flaws
+
+| Flaw | Found by | Decision |
+| --- | --- | --- |
+| A certificate disconnects every node without its new key file, and the approvals only show that three had theirs up to a day earlier. | Reading | An operator attests only while it has that file. |
+| Shard 0, restored from a backup, can select another proposal than the activated one. Its operators would attest both. | Reading | An activated node attests no bare proposal, and a certificate supersedes one. |
+| An operator that replaces itself puts the new file beside a running node, which would become the newcomer with its predecessor's replicas. | Reading | A process never changes its holder. `joining-epoch` does the same for a `data_dir`. |
+| Online backups omitted that file, so a newcomer could not restore its own. | `TestRecoveriesAfterALostKeyFile` | They include it. |
+| The newcomer waited five minutes for a voter on a node number that only its predecessor had. | Reading | A status omits departed voters. |
+| The configured address of a slot stays the departed machine's. | Reading | After a failure, a replaced slot is dialed at its announced address. |
+| A leaked key could announce the highest sequence number. | Reading | The epoch orders announcements first. |
+| An obsolete link was closed between two frames. A thief that never completed a frame kept receiving, and locked the real node out. | Rereading; `TestObsoleteKeysCannotConnect` | A separate goroutine closes it. |
+| A follower that applied selection and switch in one pass kept its proposal, and deposed a leader every 2.7 s. | `TestRandomFaultsAcrossEpochs`, seed 94 | A proposal ends with its predecessor. A follower also rejects a leader only if three others respond. |
+
+## Measurements
+
+MEASUREMENTS
+
+## Open
+
+- No command chooses between two certificates, and recovery approvals do not replace attestations. An operator that forks shard 0 after
+  each recovery can thus delay its own replacement.
+- A selection never expires, because its attestations do not. If no three continuing operators attest it, no epoch can ever start. Two
+  dishonest operators can do that to a proposal that removes an honest one.
+- If those two attest the proposal and then stop, the shards have two voters, until a recovery with the newcomer switches them. The plan
+  would have kept the departed operator until the switch, and had the same problem right after it.
+- `approve` checks the wallets once. One that is created afterwards with only three holders, the departing operator among them, is not listed.
+- A client that has learned the certificate rejects a node's receipts until that node has activated too, which takes one message.
+- An operator's nodes without a replica of shard 0 are checked for the new key file only by `approve`.
