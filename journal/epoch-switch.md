@@ -47,7 +47,8 @@ It has no restarts, siblings or second switch. The simulation has those, but onl
 
 A departed operator's connection stays open beside its successor's, and carries only heads until the node's replicas have switched.
 It loses its vote at the activation, not at each shard's switch: the switch needs three continuing operators anyway, and a hostile
-leader then cannot delay it. It is never taken for silent, so each clearing before the switch waits 400 ms if it is down.
+leader then cannot delay it. At first it was never taken for silent, because its slot's statuses are the newcomer's. Each clearing then waited
+400 ms if it was down, and seed 2639 of `TestRandomFaultsAcrossEpochs` had calls wait 2.06 s. Its silence now has a counter of its own.
 
 A node that missed an epoch gets one certificate in each handshake, before any authentication. TLS therefore accepts unknown keys,
 and a stranger receives the node's announcement.

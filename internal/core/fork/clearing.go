@@ -71,9 +71,10 @@ func (r *Releaser) isUnanswered(senderIndex int, pending sentCertificate) bool {
 	return (agreed == nil || agreed.Index < pending.index) && r.answers[senderIndex] < pending.firstQuery
 }
 
-// awaitsAnswer never takes the departed operator for silent, because the node accepts no status from it.
 func (r *Releaser) awaitsAnswer(pending sentCertificate) bool {
-	return r.listUnanswered(pending)&^r.config.Host.GetSilentOperators() != 0 || r.includesDeparted && r.isUnanswered(departedIndex, pending)
+	awaitsDeparted := r.includesDeparted && r.isUnanswered(departedIndex, pending) && !r.config.Host.IsDepartedSilent()
+	//guard:reject K7 TestClearingWaitsForADepartedOperatorThatIsNotSilent only=awaitsDeparted
+	return awaitsDeparted || r.listUnanswered(pending)&^r.config.Host.GetSilentOperators() != 0
 }
 
 // listAgreedHeads returns each other operator's latest head on the log, highest first.

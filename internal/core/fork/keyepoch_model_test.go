@@ -67,6 +67,7 @@ func newSwitchModel(t *testing.T, changed variant, seed uint64) *switchModel {
 	}
 	m.all = nil
 	for _, n := range m.honest {
+		n.isDepartedSilent = !m.links[n.id.Operator()].Contains(5)
 		m.all, n.silent = append(m.all, n.testNode), cluster.AllOperators&^m.links[n.id.Operator()]
 	}
 	m.isLost = m.losesMessage

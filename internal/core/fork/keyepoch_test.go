@@ -176,3 +176,17 @@ func TestHeadsOfAnUnknownEpochAreNeitherAnswerNorQuery(t *testing.T) {
 	n.HandleHeads(peers.Link{Peer: c.nodes[2].id}, &peerproto.Heads{Head: c.signHead(2, "a"), Certificate: peerproto.Certificate{c.signNewHead(3, "aP")}, Query: 1})
 	c.require(n.answers[1] == 0 && len(n.unanswered) == 0, "a message counted although its heads could not be verified")
 }
+
+func TestClearingWaitsForADepartedOperatorThatIsNotSilent(t *testing.T) {
+	c := newEpochCluster(t)
+	c.activate(1, 2, 3, 4)
+	c.isolate(c.nodes[5])
+	c.setLogs("aP", "aP", "aP", "aP")
+	c.nodes[1].silent = cluster.NewOperatorSet(5)
+	isAttested := c.nodes[1].addCleared()
+	c.runTicks(TimeoutTicks / 2)
+	c.require(!*isAttested, "the newcomer's silence counted for its predecessor")
+	c.nodes[1].isDepartedSilent = true
+	c.runTicks(1)
+	c.require(*isAttested, "clearing waited for a silent operator")
+}

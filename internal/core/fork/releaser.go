@@ -51,6 +51,8 @@ type Host interface {
 	HasSiblingReplica() bool
 	// GetSilentOperators returns the operators that this node has not heard for TimeoutTicks.
 	GetSilentOperators() cluster.OperatorSet
+	// IsDepartedSilent is the same for the operator that the newest manifest has removed.
+	IsDepartedSilent() bool
 	GetCredentials() *secrets.Credentials
 	// SendToDeparted sends message to every node of the operator that the newest manifest has removed.
 	SendToDeparted(message *peerproto.Heads)

@@ -49,8 +49,8 @@ type testNode struct {
 	// lastUnloadedIndex ends the hashes that are in a history segment and not in memory.
 	lastUnloadedIndex uint64
 
-	saved, durable            []byte
-	isDiskStalled, hasSibling bool
+	saved, durable                              []byte
+	isDiskStalled, hasSibling, isDepartedSilent bool
 	// unsyncedCount is the number of applied entries above the durable commit index.
 	unsyncedCount uint64
 }
@@ -136,6 +136,7 @@ func (n *testNode) sendTo(message *peerproto.Heads, isRecipient func(*testNode) 
 	}
 }
 
+func (n *testNode) IsDepartedSilent() bool               { return n.isDepartedSilent }
 func (n *testNode) GetCredentials() *secrets.Credentials { return n.activated }
 func (n *testNode) GetManifests() *cluster.ManifestChain {
 	return n.cluster.chains[strings.Count(n.log, "S")]

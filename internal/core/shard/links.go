@@ -3,8 +3,10 @@ package shard
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/fork"
 	"github.com/cuvane/cuvane/internal/core/peers"
 )
 
@@ -14,6 +16,8 @@ type linkTable struct {
 	// mutex also serializes Activate.
 	mutex           sync.Mutex
 	consensus, bulk []peers.Link
+	// departedSilentTicks counts the ticks since the last message of a departed operator. Package peers counts for its successor.
+	departedSilentTicks atomic.Uint64
 }
 
 func replaceLink(links []peers.Link, link peers.Link) []peers.Link {
@@ -99,6 +103,11 @@ func (s *Set) HandleBulkDisconnect(link peers.Link) {
 
 // demoteLinks takes all links from the signer, and disconnects an operator that manifests has removed. It needs links.mutex.
 func (s *Set) demoteLinks(manifests *cluster.ManifestChain) {
+	var silentTicks uint64
+	if s.Peers.GetView().GetSilentOperators(fork.TimeoutTicks).Contains(manifests.GetDepartedOperator()) {
+		silentTicks = fork.TimeoutTicks + 1
+	}
+	s.links.departedSilentTicks.Store(silentTicks)
 	for _, link := range s.links.bulk {
 		s.signer.HandleBulkDisconnect(link)
 	}

@@ -20,9 +20,12 @@ func (n loopbackNetwork) Send(to cluster.NodeID, shard cluster.Shard, message pe
 // HandleMessage takes a message from the authenticated peer of link. It may retain any message but a
 // peerproto.ECDSAMessage.
 func (s *Set) HandleMessage(link peers.Link, shard cluster.Shard, message peerproto.Message) {
-	//guard:reject K7 sim.TestDepartedOperatorGetsOnlyHeads only=HasDeparted
-	if _, isHeads := message.(*peerproto.Heads); !isHeads && s.HasDeparted(link) {
-		return
+	//guard:reject K7 sim.TestDepartedOperatorGetsOnlyHeads
+	if s.HasDeparted(link) {
+		s.links.departedSilentTicks.Store(0)
+		if _, isHeads := message.(*peerproto.Heads); !isHeads {
+			return
+		}
 	}
 	switch message := message.(type) {
 	case *peerproto.NodeStatus:

@@ -189,6 +189,7 @@ func (s *Set) Tick() {
 		s.broadcastStatus()
 	}
 	s.Peers.Tick()
+	s.links.departedSilentTicks.Add(1)
 	s.reportRoutes()
 	s.Intake.Tick(s.GetInputDelay())
 	s.Pool.Tick(now)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/fork"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/secrets"
 )
@@ -27,6 +28,10 @@ func (m *member) processSwitch() {
 }
 
 func (h host) GetCredentials() *secrets.Credentials { return h.set.GetCredentials() }
+
+func (h host) IsDepartedSilent() bool {
+	return h.set.links.departedSilentTicks.Load() > fork.TimeoutTicks
+}
 
 func (h host) SendToDeparted(message *peerproto.Heads) {
 	h.set.config.Network.SendToDeparted(h.shard.id, message)
