@@ -32,7 +32,7 @@ exists, so it gets a second `ProposeEpoch` with the certificate, like every othe
 | Heads change their key at the switch (the plan) | 34; 16 of 600, all with the fork after P |
 | Old heads are dropped once the index is cleared | 58 |
 | The newcomer is admitted by heads | 178 |
-| As built | None of MODELSEEDS |
+| As built | None of 1,000 |
 
 It has no restarts, siblings or second switch. The simulation has those, but only one adversary: copies of honest nodes.
 
@@ -48,7 +48,7 @@ It has no restarts, siblings or second switch. The simulation has those, but onl
 A departed operator's connection stays open beside its successor's, and carries only heads until the node's replicas have switched.
 It loses its vote at the activation, not at each shard's switch: the switch needs three continuing operators anyway, and a hostile
 leader then cannot delay it. At first it was never taken for silent, because its slot's statuses are the newcomer's. Each clearing then waited
-400 ms if it was down, and seed 2639 of `TestRandomFaultsAcrossEpochs` had calls wait 2.06 s. Its silence now has a counter of its own.
+400 ms if it was down. Its silence now has a counter of its own.
 
 A node that missed an epoch gets one certificate in each handshake, before any authentication. TLS therefore accepts unknown keys,
 and a stranger receives the node's announcement.
@@ -76,7 +76,20 @@ switch. That only lets the newcomer vote earlier, by joint consensus; it still r
 
 ## Measurements
 
-MEASUREMENTS
+Five nodes and two generators on eight cores of a machine with a load average of 50 to 140; 40,000 wallets, and 3,000 payments a second on
+each chain for 36 s. The departed node kept running.
+
+| Run | Start to retirement | Shed of 220,000 | Longest wait | Checker |
+| --- | ---: | ---: | ---: | --- |
+| Replacement | 22 s | 2,504 | 1.78 s | No violation |
+| Refresh | 23 s | 1,644 | 2.28 s | 20 waits over 2 s |
+
+The replacement shed only Base calls, in its first seconds: the activation discards the stock, and refilling needs the newcomer. The refresh
+shed Solana calls during the resharing, which kept its full rate on saturated cores.
+
+Seed 2639 of `TestRandomFaultsAcrossEpochs`, at 6e2ff26, had calls wait 2.06 s after an outage. The first guess was the wait for the departed
+operator, but removing that gave 2.11 s, and not starting the epoch at all 2.02 s. With three operators 70 ms apart, a backlog of 500 calls
+on one business takes that long to drain. The switch adds about 0.3 s to it.
 
 ## Open
 
