@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxAttempts bounds a shard's batches that have been proposed and are not final yet.
-	maxAttempts = 4
+	maxAttempts = maxActiveTasks
 	// attemptTimeout is how long a batch may make no progress before the leader stops waiting for it.
 	attemptTimeout = time.Second
 	// maxScannedBatches is the number of batches that a Planner reads in each scanInterval.
