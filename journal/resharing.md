@@ -37,11 +37,43 @@ been prototyped.
 | An epoch can start before the previous one retires. | Five acceptances of new seeds would remove the seeds of wallets that are not reshared yet. | Earlier epochs' seeds stay until the retirement. |
 | The nonce of `FreezeAll` is stored by slot. | A departing operator signs the highest one, and its successor can never apply a recovery. | The switch lowers it. Resetting it to zero would let each newcomer use up another eighth of the sequence numbers. |
 | Shard 0 was to take only a proposal. | Restored from an older backup after 24 hours, it could never select the certified successor. | It takes a certificate too. |
+| "Senders sign pending statements again" missed those that are already on their way to the log, or whose sender has left. | An abort or a failure just after the switch has no effect, and its payment waits for the expiry, or is signed despite the objection. | The leader resumes those payments, and each replica signs the objections that it holds in its own name. |
+| Fresh address proofs were to be signed "as for a receipt". Clients count five signatures as five holders. | A node could present any wallet as confirmed. | The first operator without a share does not sign. The proofs have three or four signatures, so **clients show a wallet as unconfirmed until its resharing**. |
+| A recovery was to be signed in the epoch that the nodes know. | If the key directories are older than the data, the log switches first, and the freeze has no effect. | `inspect` adopts every epoch in the log, uncommitted ones included. |
 
 A test with a restart at every step found one more: for a batch without confirmations, the leader took the newcomer as a
 dealer as readily as an operator that had merely been absent, and lost a second. Newcomers now rank last.
+
+## Simpler than planned
+
+- An old seal that will not open needs no new command. The existing `Failure` also counts with the signed mask shares of all
+  remaining operators of a retired epoch. An operator without the seeds signs a zero.
+- There is one ECDSA engine, which an activation replaces, instead of one for each epoch with a preference for old shares.
+  The cost: with an operator down, no stock can be made, so Base runs at the rate of OT until five are up.
+- A ban stores the epoch in which it was made. The chain then says whether its operator is still there.
+
+## Measurements
+
+One run each, with five nodes and the generator on one shared EPYC machine, 32 shards and 3,000 payments a second. The checker
+found no violation in any.
+
+| Wallets | In flight | Conditions | Until the retirement | Payments of the whole run |
+| --- | --- | --- | --- | --- |
+| 40,001 on Base, of 1,201 businesses | 4 | 16 cores; only the ledgers switched, so links and stock stayed | 20 s | p99 55 ms, at most 120 ms |
+| 160,000 on Solana, of one business | 4 | 16 cores at a load average of 75 to 155 | 172 s | p99 970 ms; 13% shed |
+| 30,000 on Solana, of one business | 8 | 8 cores; the same busy disk | 18 s | p99 645 ms; 5% shed |
+| 24,000 on Solana, of one business | 8 | 8 cores; data in memory | 13 s | p99 18 ms before, 214 ms in the second of the switch, then 24 to 39 ms; none shed |
+
+The two runs that shed had no control without an epoch. In the second, commit latency limited the one shard to 930 keys a
+second, so eight batches are now in flight. Its nodes' memory grew from 0.9 to 1.2 GB, payments included. At the last run's
+1,850 keys a second, a million wallets take nine minutes. That is an extrapolation.
+
+A dealing of 64 keys takes 9.5 ms on Ed25519 and 14.6 ms on secp256k1. Without the dealer's check of its own subshares it would
+be 3.8 and 6.4 ms. The check stays, because a complaint about a faulty subshare publishes a third point of the other polynomials.
 
 ## Not built
 
 - `abandoned_wallets` has no effect. A wallet that no three operators hold prevents the retirement, which is safe.
 - Followers do not replace a leader that proposes no resharing. It could also withhold its acceptances.
+- The pacer does not slow down when payments queue. Only the limit on batches in flight does that.
+- A recovery does not choose between two certified successors. It stops with the conflict.
