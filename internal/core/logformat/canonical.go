@@ -22,13 +22,6 @@ const (
 
 var strictBase64 = base64.StdEncoding.Strict()
 
-// cutCanonicalPayee returns the payee's text, which is not empty and not unescaped, if body starts like a
-// canonical payment. It checks nothing else.
-func cutCanonicalPayee(body []byte) (payee []byte, found bool) {
-	payee, _, found = cutValue(body, beforePayee)
-	return payee, found
-}
-
 // cutValue removes prefix from the start of body and returns what precedes the next quote.
 func cutValue(body []byte, prefix string) (value, remainder []byte, found bool) {
 	if len(body) < len(prefix) || string(body[:len(prefix)]) != prefix {
