@@ -112,7 +112,7 @@ func New(config Config) *Intake {
 			{window: window{size: controlWindow, queueingFraction: 1}, limit: math.MaxInt},
 			{chain: api.ChainSolana, window: newWindow(128, 100*time.Millisecond), limit: math.MaxInt},
 			// A Base payment has more steps, each of which waits for the same CPUs.
-			{chain: api.ChainBase, window: newWindow(64, 150*time.Millisecond), limit: math.MaxInt},
+			{chain: api.ChainBase, window: newWindow(80, 150*time.Millisecond), limit: math.MaxInt},
 		},
 	}
 }
@@ -120,14 +120,8 @@ func New(config Config) *Intake {
 // Submit queues a command, or returns ErrOverloaded and never calls its Receiver.
 func (in *Intake) Submit(command Command) error {
 	request, now := command.Request, in.config.GetMonotonicTime()
-	caller, class := in.roles.HashCaller(request.Key, request.Business, request.Wallet), in.findClass(request)
-	// The kind separates a freeze from the other commands of its sender.
-	path := Path{uint64(command.Shard), caller.Business, caller.Wallet}
-	if !in.roles.Contains(caller) {
-		path = Path{^uint64(command.Shard), command.Source.GetID(), caller.Business + uint64(request.Kind)}
-	} else if class.chain == 0 {
-		path[2] = in.roles.HashCaller(request.Key, "", "").Role + uint64(request.Kind)
-	}
+	class := in.findClass(request)
+	caller, path := in.selectPath(&command)
 	sourcePath := Path{uint64(command.Source.Node), uint64(command.Source.Connection), uint64(request.Kind)}
 
 	in.mutex.Lock()
@@ -143,6 +137,24 @@ func (in *Intake) Submit(command Command) error {
 	s.item = Item[*submission]{Value: s, Path: sourcePath, Cost: 1}
 	in.unverified.Push(&s.item, now)
 	return nil
+}
+
+// selectPath returns the flows that command counts against. The kind separates a freeze from the other commands of its sender.
+func (in *Intake) selectPath(command *Command) (Caller, Path) {
+	request, wallet := command.Request, ""
+	if request.Kind == logformat.PutPayment { // An admin's or approver's role holds for all wallets.
+		wallet = request.Wallet
+	}
+	caller, shard, kind := in.roles.HashCaller(request.Key, request.Business, wallet), uint64(command.Shard), uint64(request.Kind)
+	switch connection := kind<<48 | command.Source.GetID(); {
+	case in.roles.isDenied(caller): // A removed agent must not delay the first payments of its business's other wallets.
+		return caller, Path{^shard, connection, 0}
+	case !in.roles.Contains(caller):
+		return caller, Path{^shard, connection, caller.Business}
+	case request.Kind == logformat.PutPayment:
+		return caller, Path{shard, caller.Business, caller.Wallet}
+	}
+	return caller, Path{shard, caller.Business, caller.Role + kind}
 }
 
 func (in *Intake) exceedsVerificationShare(path Path) bool {
@@ -166,10 +178,15 @@ func (s *submission) HandleResult(outcome ledger.Outcome, err error) {
 		s.class.recordCompletion(now, now-s.startedAt)
 	}
 	in.unlockAndSchedule()
-	if err == nil {
+	if err == nil && (outcome.Problem == nil || mayDenyRole(outcome.Problem.Code)) {
 		in.roles.Update(s.caller, outcome.Problem == nil)
 	}
 	s.receiver.HandleResult(outcome, err)
+}
+
+// mayDenyRole is false for the problems that a caller with a role gets in ordinary use.
+func mayDenyRole(code api.ProblemCode) bool {
+	return code != api.ProblemRequestIDConflict && code != api.ProblemVersionConflict && code != api.ProblemOverloaded
 }
 
 // Tick resizes the windows and ends the commands that have waited for too long. inputDelay is the mean time in which a

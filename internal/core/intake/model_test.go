@@ -38,6 +38,8 @@ type model struct {
 	isShardStuck bool
 	baseLimit    int
 	blocks       [][]*coordinator.SubmittedRequest
+	// problem, if set, is the outcome of each command whose key has a role.
+	problem *api.Problem
 }
 
 func newModel(capacity int, networkDelay time.Duration) *model {
@@ -88,7 +90,7 @@ func (m *model) runBlock(shard cluster.Shard, block []*coordinator.SubmittedRequ
 		return
 	}
 	for _, s := range block {
-		cost, outcome := time.Second/time.Duration(m.capacity), ledger.Outcome{}
+		cost, outcome := time.Second/time.Duration(m.capacity), ledger.Outcome{Problem: m.problem}
 		if s.Request.Intent.Payee.Chain == api.ChainBase {
 			cost = cost * 5 / 2
 		}

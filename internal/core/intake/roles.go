@@ -39,11 +39,19 @@ func (r *RoleCache) Contains(caller Caller) bool {
 	return slot.Load() == fingerprint
 }
 
-// Update records the ledger's answer to an authentic call.
+// isDenied reports whether the caller's latest call was denied. Such a slot has the fingerprint without its lowest bit.
+func (r *RoleCache) isDenied(caller Caller) bool {
+	slot, fingerprint := r.locate(caller)
+	return slot.Load() == fingerprint&^1
+}
+
+// Update records the ledger's answer to an authentic call. A denial evicts no other caller that was accepted.
 func (r *RoleCache) Update(caller Caller, isAccepted bool) {
-	if slot, fingerprint := r.locate(caller); !isAccepted {
-		slot.CompareAndSwap(fingerprint, 0)
-	} else if slot.Load() != fingerprint {
+	slot, fingerprint := r.locate(caller)
+	switch stored := slot.Load(); {
+	case isAccepted && stored != fingerprint:
 		slot.Store(fingerprint)
+	case !isAccepted && (stored == fingerprint || stored&1 == 0):
+		slot.Store(fingerprint &^ 1)
 	}
 }

@@ -29,18 +29,23 @@ func (s *Stream) StartDuplex(duplex Duplex, status int, headers []Header) {
 	s.scheduleLocked()
 }
 
-// Append adds a copy of data to the response of a duplex call, without blocking. It resets the stream if the client
-// has left too much unread.
+// Append adds a copy of data to the response of a duplex call, without blocking. If the client has left too much unread,
+// it resets the connection's duplex call that holds most of that.
 func (s *Stream) Append(data []byte) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.flushAndUnlock()
-	switch {
-	case s.isClosed || s.isComplete || len(data) == 0:
 	//guard:reject I7 TestDuplexClientThatDoesNotReadIsReset
-	case c.unsentSize > max(maxOutputSize, (maxUnsentSize-c.server.unsentSize.Load())/unsentShare):
-		c.resetStreamLocked(s.id, http2.ErrCodeEnhanceYourCalm)
-	default:
+	if c.unsentSize > max(maxOutputSize, (maxUnsentSize-c.server.unsentSize.Load())/unsentShare) {
+		largest := s
+		for _, other := range c.sending {
+			if other.duplex != nil && other.unsent.Len() > largest.unsent.Len() {
+				largest = other
+			}
+		}
+		c.resetStreamLocked(largest.id, http2.ErrCodeEnhanceYourCalm)
+	}
+	if !s.isClosed && !s.isComplete && len(data) > 0 {
 		s.unsent.Write(data)
 		c.unsentSize += int64(len(data))
 		c.server.unsentSize.Add(int64(len(data)))

@@ -66,10 +66,14 @@ func startDuplexCall(stopping context.Context, t *testing.T) (*Server, *frameCli
 	server := newTestServer(t, 10, nil)
 	server.config.Open = func(stream *Stream) { stream.StartDuplex(echoDuplex{stream}, http.StatusOK, nil) }
 	client := newFrameClient(stopping, t, server)
-	const indexedPost, indexedRootPath, indexedHTTPS = 0x83, 0x84, 0x87
-	_ = client.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{indexedPost, indexedRootPath, indexedHTTPS}, EndHeaders: true})
-	client.expectState(t, 1, "open")
+	client.startPost(t, 1)
 	return server, client
+}
+
+func (c *frameClient) startPost(t *testing.T, id uint32) {
+	const indexedPost, indexedRootPath, indexedHTTPS = 0x83, 0x84, 0x87
+	_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: []byte{indexedPost, indexedRootPath, indexedHTTPS}, EndHeaders: true})
+	c.expectState(t, id, "open")
 }
 
 // The frameClient never extends a window.
@@ -82,6 +86,23 @@ func TestDuplexClientThatDoesNotReadIsReset(t *testing.T) {
 		client.expectState(t, 1, http2.ErrCodeEnhanceYourCalm.String())
 		if size, count := server.unsentSize.Load(), server.callCount.Load(); size != 0 || count != 0 {
 			t.Errorf("unsentSize is %d and callCount %d after the reset, expected 0", size, count)
+		}
+	})
+}
+
+// A proxy reads its connection, but extends no window of a stream whose client does not read.
+func TestUnreadDuplexCallDoesNotResetAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, client := startDuplexCall(t.Context(), t)
+		client.startPost(t, 3)
+		_ = client.WriteWindowUpdate(0, maxUnsentSize)
+		for range maxUnsentSize / unsentShare / maxFrameSize {
+			_ = client.WriteData(1, false, make([]byte, maxFrameSize))
+			_ = client.WriteData(3, false, []byte{0})
+		}
+		client.expectState(t, 1, http2.ErrCodeEnhanceYourCalm.String())
+		if client.expectState(t, 3, "open"); server.unsentSize.Load() != 0 {
+			t.Errorf("unsentSize is %d after the reset, expected 0", server.unsentSize.Load())
 		}
 	})
 }

@@ -22,8 +22,6 @@ type call struct {
 	// payment is the parsed form of a call of paymentRoute.
 	payment *logformat.Request
 	source  intake.Source
-	// owner is charged for the call's memory: its connection, or the peer that has forwarded it.
-	owner uint64
 	// requiresReceipt is the value of api.HeaderRequireReceipt, which the signature does not cover.
 	requiresReceipt bool
 	// clientDeadline is the value of api.HeaderDeadline, or zero. Unlike deadline, it counts the time in a paused node's socket.

@@ -186,7 +186,7 @@ func (s *Server) HandlePeerMessage(from cluster.NodeID, message []byte) {
 		}
 		return
 	}
-	c := &call{source: intake.Source{Node: from}, owner: intake.Source{Node: from}.GetID()}
+	c := &call{source: intake.Source{Node: from}}
 	mayRelay := readCall(&decoder, c)
 	if decoder.Finish() != nil || c.resolve(s.config.Manifest) != nil || c.routeIndex == unknownRoute || c.getRoute().serve != nil || len(c.body) > c.getRoute().maxBodySize ||
 		c.parsePayment() != nil {

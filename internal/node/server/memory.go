@@ -13,8 +13,8 @@ const (
 	memoryWindow = 128 << 20
 	// callSize is about the memory of a call without its body.
 	callSize = 1 << 10
-	// A connection may hold connectionShare times the free part of a budget, and other owners half of it.
-	connectionShare, ownerShare = 8, 1.0 / (businessesPerWindow - 1)
+	// The calls that one node has accepted may hold nodeShare times the free part of a budget, and other owners half of it.
+	nodeShare, ownerShare = 8, 1.0 / (businessesPerWindow - 1)
 )
 
 // A budget shares memoryWindow between owners. No call waits for it, because it would keep its memory meanwhile.
@@ -24,34 +24,45 @@ type budget[Owner comparable] struct {
 	owners   map[Owner]int
 }
 
-// tryReserve charges size bytes, unless owner already holds share times the free part.
-func (b *budget[Owner]) tryReserve(owner Owner, size int, share float64) bool {
+// tryReserve charges size bytes to all owners. The first may hold share times the free part. Each further one is a part
+// of the previous, and may hold as much as that has left.
+func (b *budget[Owner]) tryReserve(size int, share float64, owners ...Owner) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	//guard:reject I7 TestNodeWithoutALeaderHoldsABoundedBacklog
-	if float64(b.owners[owner]) >= share*float64(memoryWindow-b.usedSize) {
-		return false
+	remainingSize := share * float64(memoryWindow-b.usedSize)
+	for _, owner := range owners {
+		remainingSize -= float64(b.owners[owner])
+		//guard:reject I7 TestNodeWithoutALeaderHoldsABoundedBacklog
+		if remainingSize <= 0 {
+			return false
+		}
+		remainingSize /= 1 + share // Each byte that the owner takes also shrinks the free part.
 	}
 	if b.usedSize += size; b.owners == nil {
 		b.owners = make(map[Owner]int)
 	}
-	b.owners[owner] += size
+	for _, owner := range owners {
+		b.owners[owner] += size
+	}
 	return true
 }
 
-func (b *budget[Owner]) release(owner Owner, size int) {
+func (b *budget[Owner]) release(size int, owners ...Owner) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.usedSize -= size
-	if b.owners[owner] -= size; b.owners[owner] == 0 {
-		delete(b.owners, owner)
+	for _, owner := range owners {
+		if b.owners[owner] -= size; b.owners[owner] == 0 {
+			delete(b.owners, owner)
+		}
 	}
 }
 
 // memoryBudgets bound what a node holds for its callers. A signature covers the whole body, so a call is charged to its
 // sender, and not to the business that it names.
 type memoryBudgets struct {
-	// payments and otherCalls hold the calls that wait for a leader or its answer, by connection or forwarding peer.
+	// payments and otherCalls hold the calls that wait for a leader or its answer, by the node that has accepted
+	// them, and then by connection. A node's ID differs from every intake.Source.GetID.
 	payments, otherCalls budget[uint64]
 	// These hold large bodies by IP address. anonymousBodies serves the connections that have not shown a key with a role.
 	bodies, anonymousBodies budget[string]
@@ -68,12 +79,12 @@ func (m *memoryBudgets) findCallBudget(c *call) (_ *budget[uint64], size int) {
 
 func (m *memoryBudgets) reserveCall(c *call) bool {
 	calls, size := m.findCallBudget(c)
-	return calls.tryReserve(c.owner, size, connectionShare)
+	return calls.tryReserve(size, nodeShare, uint64(c.source.Node), c.source.GetID())
 }
 
 func (m *memoryBudgets) releaseCall(c *call) {
 	calls, size := m.findCallBudget(c)
-	calls.release(c.owner, size)
+	calls.release(size, uint64(c.source.Node), c.source.GetID())
 }
 
 // reserveBody charges size bytes until c is released, and reports whether there was room.
@@ -95,10 +106,10 @@ func (m *memoryBudgets) reserveResponse(c *call, answer response) response {
 }
 
 func (c *call) reserveMemory(b *budget[string], owner string, size int) bool {
-	if !b.tryReserve(owner, size, ownerShare) {
+	if !b.tryReserve(size, ownerShare, owner) {
 		return false
 	}
-	c.memoryReleases = append(c.memoryReleases, func() { b.release(owner, size) })
+	c.memoryReleases = append(c.memoryReleases, func() { b.release(size, owner) })
 	return true
 }
 

@@ -42,7 +42,6 @@ func (s *Server) handle(c *call, request *httpRequest) response {
 
 func (s *Server) setSource(c *call, connection net.Conn) {
 	c.source = intake.Source{Node: s.config.Self, Connection: connlimit.GetID(connection)}
-	c.owner = c.source.GetID()
 }
 
 func (s *Server) recordAnswer(c *call, connection net.Conn, status int, start time.Time) {

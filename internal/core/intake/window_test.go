@@ -1,0 +1,82 @@
+package intake
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+// The load rises at once from nothing to at most 90% of the capacity. With an odd seed it comes in periodic bursts.
+func TestSuddenBaseLoadBelowCapacityIsNotShed(t *testing.T) {
+	const baseCapacity, duration = 1000, 4 * time.Second
+	for seed := range uint64(24) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		m := newModel(baseCapacity*5/2, time.Duration(60+random.IntN(340))*time.Millisecond)
+		rate, burstSize := baseCapacity*(50+random.IntN(41))/100, 40+random.IntN(160)
+		period := time.Duration(burstSize) * time.Second / time.Duration(rate)
+		var bursts []*results
+		for m.now < duration {
+			bursts = append(bursts, m.send(burstSize, [...]time.Duration{period, modelStep}[seed%2], m.drawBasePayment))
+			m.runFor(period)
+		}
+		m.runFor(2 * time.Second)
+		for _, burst := range bursts {
+			expectServed(t, fmt.Sprintf("%d/s with a network delay of %v", rate, m.networkDelay), burst, modelTimeout)
+		}
+	}
+}
+
+func TestSteadyLoadOnBothChainsIsServedAfterAnOutage(t *testing.T) {
+	for _, rates := range [][2]int{{2200, 22}, {9, 900}} {
+		m := newModel(3333, 120*time.Millisecond)
+		var settled []*results
+		for second := range 8 {
+			if second == 1 {
+				m.stallUntil = 3 * time.Second
+			}
+			solana, base := m.send(rates[0], time.Second, m.drawPayment), m.send(rates[1], time.Second, m.drawBasePayment)
+			if m.runFor(time.Second); second >= 5 {
+				settled = append(settled, solana, base)
+			}
+		}
+		m.runFor(2 * time.Second)
+		for _, r := range settled {
+			expectServed(t, fmt.Sprint("rates ", rates), r, modelTimeout)
+		}
+	}
+}
+
+func TestSlowPaymentsDoNotStartTooLateToFinish(t *testing.T) {
+	m := newModel(2600, 700*time.Millisecond)
+	m.send(100, 2*time.Second, m.drawBasePayment)
+	m.runFor(3 * time.Second)
+	burst := m.send(2*m.capacity, modelStep, m.drawBasePayment)
+	if m.runFor(4 * time.Second); burst.timeoutCount > 0 || len(burst.latencies) == 0 {
+		t.Errorf("the burst has %v, expected completions and no timeout", burst)
+	}
+}
+
+// The load leaves too little capacity for the backlog. A shed call is retried only after a second or another answer.
+func TestShortOutageNearTheCapacityShedsNoLaterCall(t *testing.T) {
+	m := newModel(2600, localDelay)
+	m.runLoad(95, 2)
+	m.stallUntil = m.now + 2*time.Second
+	m.runLoad(95, 2)
+	var violation error
+	if later := m.runLoad(95, 4); later.countFailures() > 0 {
+		violation = fmt.Errorf("after the outage: %v", later)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestRunawayWalletDoesNotShedTheBurstOfOthers(t *testing.T) {
+	m := newModel(2600, localDelay)
+	m.runLoad(25, 2)
+	m.startFlood(func() Command { return newPayment(0, 1) })
+	burst := m.send(m.capacity*7/10, 100*time.Millisecond, m.drawPayment)
+	m.runFor(5 * time.Second)
+	expectServed(t, "0.7 s of work", burst, modelTimeout)
+}
