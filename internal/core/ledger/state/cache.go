@@ -191,6 +191,8 @@ func (c *cache[K, V]) Trim() {
 	if fraction == 0 || c.cost == 0 {
 		return
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.excessCost += float64(c.cost) * fraction
 	meanCost := float64(c.cost) / float64(len(c.values))
 	for remainingSteps := min(stepsPerValue*int(c.excessCost/meanCost), 2*len(c.values)); remainingSteps > 0 && c.excessCost >= meanCost && len(c.values) > 0; remainingSteps-- {

@@ -24,6 +24,8 @@ func (p *packedWallet) getCacheKey() WalletKey { return p.key }
 func (*packedWallet) isPinned() bool { return false }
 
 func (c *caches) packWallet(w *Wallet) {
+	w.mutex.Lock() // A preparation may still add to w.Accounts.
+	defer w.mutex.Unlock()
 	var buffer, part [1024]byte
 	data := codec.AppendBytes(buffer[:0], w.appendRecord(part[:0]))
 	data = policy.AppendWallet(codec.AppendBytes(data, w.AppendCounters(part[:0])), &w.Policy.WalletPolicy)
