@@ -73,6 +73,7 @@ switch. That only lets the newcomer vote earlier, by joint consensus; it still r
 | A leaked key could announce the highest sequence number. | Reading | The epoch orders announcements first. |
 | An obsolete link was closed between two frames. A thief that never completed a frame kept receiving, and locked the real node out. | Rereading; `TestObsoleteKeysCannotConnect` | A separate goroutine closes it. |
 | A follower that applied selection and switch in one pass kept its proposal, and deposed a leader every 2.7 s. | `TestRandomFaultsAcrossEpochs`, seed 94 | A proposal ends with its predecessor. A follower also rejects a leader only if three others respond. |
+| Honest replicas diverged. A worker verified a Base record with the key of a generation that the switch had restarted: the batch was evicted, and its new keys not yet flushed. A complaint discards keys likewise. | The same, seed 2306 at 6e2ff26 | Workers use only final batches, whose keys never change. Otherwise `Apply` verifies the record. |
 
 ## Measurements
 

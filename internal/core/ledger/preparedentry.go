@@ -133,7 +133,7 @@ func PrepareParts(parts []Part) {
 				proposed = e.prepareRequest(&command.PreparedRequest, command, proposed)
 			case *preparedRecord:
 				if e.point.version.Has(rule.VerifiedRecords) {
-					records.add(command, e.preparer.openPayments.peek(command.Payment), e.preparer.loader.FindKeyBatch)
+					records.add(command, e.preparer.openPayments.peek(command.Payment), e.preparer.loader.FindFinalKeyBatch)
 				}
 			case *preparedCall:
 				if e.preparer.parseCall(command, e.point.version); command.Request != nil {

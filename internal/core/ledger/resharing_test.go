@@ -392,6 +392,18 @@ func TestKeyGenerationInFlightAtTheSwitch(t *testing.T) {
 	expectEqual(t, "oldest epoch", f.GetEpochStatus().OldestEpoch, 1)
 }
 
+// The cold copy stands for a replica that has evicted the batch and not yet flushed its final keys.
+func TestLoaderReturnsNoKeyThatCanBeDiscarded(t *testing.T) {
+	f := newEpochFixture(t)
+	f.call(admin1, "POST", "/wallets", newCreation(newWalletPolicy(), "new"))
+	id := f.completeBatch(f.meta.LastKeyBatch, 1, 2, 3, 4)
+	stale, _ := f.openColdCopy()
+	expectEqual(t, "the batch before the last acceptance", stale.store.Loader.FindFinalKeyBatch(id), nil)
+	f.sendMessages(id, logformat.KeyAcceptance, 5)
+	current, _ := f.openColdCopy()
+	expectEqual(t, "final keys", current.store.Loader.FindFinalKeyBatch(id).PublicKeys, f.FindKeySummary(id).PublicKeys)
+}
+
 func TestSealNamesARetainedKeyBatchAndSeedBatchOfOneEpoch(t *testing.T) {
 	f := newEpochFixture(t)
 	expectSeal := func(name string, keys logformat.SigningKeys, expected bool) {

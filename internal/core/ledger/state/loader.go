@@ -62,8 +62,17 @@ func (l *Loader) FindWallet(b *Business, id string) *Wallet {
 	})
 }
 
-// FindKeyBatch returns nil unless the cache or the disk has the batch.
-func (l *Loader) FindKeyBatch(id logformat.KeyBatchID) *KeyBatch {
+// FindFinalKeyBatch returns nil unless the cache or the disk has the batch with its final PublicKeys. The disk can
+// still have those that an unflushed complaint or switch discarded.
+func (l *Loader) FindFinalKeyBatch(id logformat.KeyBatchID) *KeyBatch {
+	//guard:require I9 ledger.TestLoaderReturnsNoKeyThatCanBeDiscarded only=IsFinal
+	if k := l.findKeyBatch(id); k != nil && k.IsFinal() {
+		return k
+	}
+	return nil
+}
+
+func (l *Loader) findKeyBatch(id logformat.KeyBatchID) *KeyBatch {
 	k, isCached := l.KeyBatches.peek(id)
 	if !isCached {
 		k = l.KeyBatches.load(l, id, func(s *Store) (*cachedKeyBatch, int) { return s.readKeyBatch(id) })
@@ -73,9 +82,9 @@ func (l *Loader) FindKeyBatch(id logformat.KeyBatchID) *KeyBatch {
 
 // PreloadRetainedBatches prepares Store.IterateRetainedBatches for the batch with the given ID.
 func (l *Loader) PreloadRetainedBatches(id logformat.KeyBatchID) {
-	if origin := l.FindKeyBatch(id); origin != nil {
+	if origin := l.findKeyBatch(id); origin != nil {
 		for _, resharing := range origin.Resharings {
-			l.FindKeyBatch(resharing.Batch)
+			l.findKeyBatch(resharing.Batch)
 		}
 	}
 }
