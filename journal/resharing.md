@@ -68,6 +68,9 @@ The two runs that shed had no control without an epoch. In the second, commit la
 second, so eight batches are now in flight. Its nodes' memory grew from 0.9 to 1.2 GB, payments included. At the last run's
 1,850 keys a second, a million wallets take nine minutes. That is an extrapolation.
 
+With 3,000 payments a second on each chain and 8 contended cores, a refresh at the full rate shed 1,644 calls. So the rate now falls to
+a quarter whenever checkpoints are throttled. The effect of that has not been measured.
+
 A dealing of 64 keys takes 9.5 ms on Ed25519 and 14.6 ms on secp256k1. Without the dealer's check of its own subshares it would
 be 3.8 and 6.4 ms. The check stays, because a complaint about a faulty subshare publishes a third point of the other polynomials.
 
@@ -75,5 +78,4 @@ be 3.8 and 6.4 ms. The check stays, because a complaint about a faulty subshare 
 
 - `abandoned_wallets` has no effect. A wallet that no three operators hold prevents the retirement, which is safe.
 - Followers do not replace a leader that proposes no resharing. It could also withhold its acceptances.
-- The pacer does not slow down when payments queue. Only the limit on batches in flight does that.
 - A recovery does not choose between two certified successors. It stops with the conflict.

@@ -10,6 +10,8 @@ import (
 const (
 	// resharingTimePerKey limits a node to 2,000 keys a second, which takes about half a core (journal/resharing.md).
 	resharingTimePerKey = 500 * time.Microsecond
+	// throttledSlowdown divides that rate while the node is busy. It still reshares 40,000 wallets in 80 s.
+	throttledSlowdown = 4
 	// minChargedKeyCount covers the fixed costs of a batch.
 	minChargedKeyCount = 8
 	// maxPacerCredit is one tick, because an otherwise idle shard runs only once in each.
@@ -24,6 +26,14 @@ type Pacer struct {
 	mutex sync.Mutex
 	// paidAt is when all charged resharings have had their time.
 	paidAt, lastStart time.Duration
+	isThrottled       bool
+}
+
+// SetThrottled says whether the node's shards are slow, so that payments need the processor.
+func (p *Pacer) SetThrottled(isThrottled bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isThrottled = isThrottled
 }
 
 // HandleKeyBatch takes a batch that a follower's ledger has created or changed, and counts it if it is a new resharing.
@@ -38,6 +48,9 @@ func (p *Pacer) HandleKeyBatch(now time.Duration, batch *keybatch.State) {
 
 func (p *Pacer) addKeys(now time.Duration, keyCount int) {
 	cost := time.Duration(max(keyCount, minChargedKeyCount)) * resharingTimePerKey
+	if p.isThrottled {
+		cost *= throttledSlowdown
+	}
 	p.paidAt = min(max(p.paidAt, now-maxPacerCredit)+cost, now+maxPacerDelay)
 }
 

@@ -196,6 +196,7 @@ func (s *Set) Tick() {
 	s.History.Tick(now)
 	s.signer.Tick(s.listCosigners)
 	s.throttle.tick(s.GetInputDelay())
+	s.resharingPacer.SetThrottled(s.GetInputDelay() >= throttleDelay)
 	s.updateFreshness(now)
 	s.reviewPlacement(now)
 	for _, shard := range s.shards {

@@ -1,0 +1,24 @@
+package keygen
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/crypto/dkg"
+)
+
+func TestBusyNodeResharesMoreSlowly(t *testing.T) {
+	pacer, now := new(Pacer), time.Minute
+	for _, expectedRate := range []int{500, 2000} {
+		pacer.SetThrottled(expectedRate == 500)
+		keyCount := 0
+		for end := now + 10*time.Second; now < end; now += testTick {
+			for pacer.reserveKeys(now, dkg.MaxKeys) {
+				keyCount += dkg.MaxKeys
+			}
+		}
+		if rate := keyCount / 10; rate < expectedRate-30 || rate > expectedRate+30 {
+			t.Errorf("the node reshares %d keys a second, expected about %d", rate, expectedRate)
+		}
+	}
+}
