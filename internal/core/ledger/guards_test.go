@@ -77,6 +77,17 @@ func TestMalformedSealOrRecordHasNoEffect(t *testing.T) {
 	f.expectBudget(100, 0)
 }
 
+// Entry version 2 does not verify records, so only the payment's phase stops these.
+func TestRecordOfAnUnsealedPaymentHasNoEffect(t *testing.T) {
+	f := newFixtureAtVersion(t, logformat.EntryVersion2)
+	id := f.reserve("a", 100).Open.ID
+	for _, signature := range [][]byte{nil, make([]byte, 64)} {
+		f.apply(logformat.AppendRecord(nil, logformat.Record{Payment: id, Signature: signature}))
+		f.expect(f.getPayment("a"), "signing")
+		f.expectBudget(0, 100)
+	}
+}
+
 func TestOnlyAdminsCreateWallets(t *testing.T) {
 	f := newFixture(t)
 	for _, caller := range []actor{agent1, approver1, platform, roleless} {

@@ -21,7 +21,7 @@ import (
 // findSealedPayment returns nil unless the payment with the given ID is in PhaseSealed.
 func (l *Ledger) findSealedPayment(id logformat.PaymentID) *Payment {
 	p := l.index.getByID(id)
-	//guard:reject I3 TestMalformedSealOrRecordHasNoEffect TestRetryReturnsWhatTheSealDescribed
+	//guard:reject I3 TestRecordOfAnUnsealedPaymentHasNoEffect TestMalformedSealOrRecordHasNoEffect TestRetryReturnsWhatTheSealDescribed
 	if p == nil || p.Phase != record.PhaseSealed {
 		return nil
 	}

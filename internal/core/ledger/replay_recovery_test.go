@@ -121,8 +121,12 @@ func TestListsMarkThePaymentsThatWereSealedDuringALoss(t *testing.T) {
 
 // newVersion3Fixture is newFixture with entries of version 3.
 func newVersion3Fixture(t *testing.T) *fixture {
+	return newFixtureAtVersion(t, logformat.EntryVersion3)
+}
+
+func newFixtureAtVersion(t *testing.T, version logformat.EntryVersion) *fixture {
 	f := newEmptyFixture(t, 1)
-	f.entryVersion = logformat.EntryVersion3
+	f.entryVersion = version
 	f.expect(f.call(platform, "PUT", "", newBusinessPolicy()), "ok")
 	f.createWallets(newWalletPolicy(), "w")
 	return f
