@@ -74,6 +74,20 @@ a quarter whenever checkpoints are throttled. The effect of that has not been me
 A dealing of 64 keys takes 9.5 ms on Ed25519 and 14.6 ms on secp256k1. Without the dealer's check of its own subshares it would
 be 3.8 and 6.4 ms. The check stays, because a complaint about a faulty subshare publishes a third point of the other polynomials.
 
+## Independent review
+
+A second model reviewed the code. Each of these had a failing test first.
+
+| Flaw | Consequence | Options and decision |
+| --- | --- | --- |
+| Only the first operator without a share refused to sign an address outside the log, also in epoch 0. | One dishonest node collects four signatures for a wallet with three holders, and clients offer it for funding. | Holders alone: a wallet with two holders has no proof, so every page that lists it fails. Omitting it from lists would hide it from a revocation. So non-holders sign only to reach three. A dishonest operator can still add a fourth signature for such a wallet, which `approve` lists. |
+| The restart of a key generation wrote no index. | A departing operator confirms a batch that is not final. Its successor never finds the restarted batch, and the shard never retires. | The first dealing of an attempt writes the index. |
+| Each `Reshare` replaced the previous attempt. | 20,000 commands of 5 bytes took 1.5 s to apply, so one entry of 9 MiB stops every replica for about two minutes. | An entry executes 16. A minimum lifetime for attempts would also bound the stored records, but needs a time in each batch. |
+| `backup --verify` checked the batch with the most holders. | While an operator is down, the old key file alone passed. | It requires the newest key. |
+
+`TestRandomEpochCommandsLeaveThreeHonestHolders` appends commands in any order, with two lying operators and a second replica that
+crashes. It finds the second flaw, and with that fixed found no other in 100 seeds of 150 steps.
+
 ## Not built
 
 - `abandoned_wallets` has no effect. A wallet that no three operators hold prevents the retirement, which is safe.

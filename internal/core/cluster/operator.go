@@ -83,6 +83,17 @@ func (s OperatorSet) ListNumbers() []int {
 	return numbers
 }
 
+// SelectAddressSigners returns the operators that may sign the address of a wallet with the given unconfirmed operators.
+// Clients count each signature as a holder, so others sign only to reach Threshold: without a proof, no page that lists
+// the wallet could be read.
+func SelectAddressSigners(unconfirmed []int) OperatorSet {
+	signers := AllOperators
+	for _, number := range unconfirmed[max(0, len(unconfirmed)-(OperatorCount-Threshold)):] {
+		signers = signers.Without(Operator(number))
+	}
+	return signers
+}
+
 // NodeID identifies one process: the operator in the high byte, and the operator's own number for
 // the node, from 1, in the low byte. The zero value means no node.
 type NodeID uint16

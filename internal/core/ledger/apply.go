@@ -25,12 +25,16 @@ const (
 	maxAbortMessageSize = 256
 )
 
+// maxBatchStartsPerEntry bounds the DealSeeds and Reshare commands of one entry that are executed. Each has a few bytes,
+// and can store a batch of 64 keys.
+const maxBatchStartsPerEntry = 16
+
 // applyCommands executes the commands of entry, up to the first malformed one.
 func (l *Ledger) applyCommands(entry *PreparedEntry) {
 	if !entry.isDecoded {
 		entry.decode()
 	}
-	l.pinned = entry.pinned.byKey
+	l.pinned, l.batchStartCount = entry.pinned.byKey, 0
 	defer func() { l.pinned = nil }()
 	for i, command := range entry.commands {
 		if i%PrefetchWindow == 0 {
@@ -69,9 +73,13 @@ func (l *Ledger) applyCommand(command logformat.Command) {
 	case *logformat.RecoverEpochs:
 		l.applyRecoverEpochs(command)
 	case *logformat.DealSeeds:
-		l.applyDealSeeds(command)
+		if l.reserveBatchStart() {
+			l.applyDealSeeds(command)
+		}
 	case *logformat.Reshare:
-		l.applyReshare(command)
+		if l.reserveBatchStart() {
+			l.applyReshare(command)
+		}
 	case *logformat.Rejection:
 		l.applyRejection(command)
 	case *logformat.FreezeAll:

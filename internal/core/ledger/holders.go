@@ -13,8 +13,7 @@ import (
 // maxCheckedBatches bounds the work of one call of ListEndangeredBatches to a few milliseconds.
 const maxCheckedBatches = 128
 
-// LookUpAddress returns the leaf of a wallet's address, if signer may sign it in a proof that is not in the log. Clients take
-// five signatures to mean five holders, so the first operator that lacks its share may not.
+// LookUpAddress returns the leaf of a wallet's address, if signer may sign it in a proof that is not in the log.
 func (l *Ledger) LookUpAddress(key *peerproto.VerdictKey, signer cluster.Operator) (leaf api.Hash, found bool) {
 	l.TrimCaches()
 	b := l.store.LoadBusiness(key.Business)
@@ -22,9 +21,9 @@ func (l *Ledger) LookUpAddress(key *peerproto.VerdictKey, signer cluster.Operato
 		return leaf, false
 	}
 	record, _ := l.store.LoadWalletRecord(state.WalletKey{BusinessNumber: b.Number, ID: key.Wallet})
-	missing := l.store.DescribeWalletRecord(key.Wallet, &record).UnconfirmedOperators
-	//guard:require K6 TestFirstOperatorWithoutAShareSignsNoAddress
-	found = record.IsReady() && (missing == nil || missing[0] != int(signer))
+	signers := cluster.SelectAddressSigners(l.store.DescribeWalletRecord(key.Wallet, &record).UnconfirmedOperators)
+	//guard:require K6 TestOnlyHoldersSignAnAddress
+	found = record.IsReady() && signers.Contains(signer)
 	return api.HashWalletLeaf(b.ID, key.Wallet, record.Address), found && l.store.Err == nil
 }
 

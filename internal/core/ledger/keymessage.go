@@ -50,6 +50,10 @@ func (l *Ledger) applyKeyMessage(message logformat.KeyMessage) {
 func (l *Ledger) storeGenerationStep(kind logformat.KeyMessageKind, current, next *KeyBatch) {
 	switch kind {
 	case logformat.KeyDealing:
+		if next.KeyEpoch > 0 && len(current.Dealings) == 0 { // A switch may have discarded confirmations, and writes no index.
+			//guard:effect K6 TestNewcomerFindsARestartedBatchThatItsPredecessorConfirmed
+			l.store.MarkUnconfirmed(next.ID)
+		}
 		if next.PublicKeys != nil {
 			l.verdicts = append(append(l.verdicts, verdictKeyRoot), next.Root[:]...)
 		}

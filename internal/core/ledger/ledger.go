@@ -58,6 +58,8 @@ type Ledger struct {
 	preparer *Preparer
 	// selection caches the result of loadSelection.
 	selection selection
+	// batchStartCount counts toward maxBatchStartsPerEntry.
+	batchStartCount int
 
 	index         paymentIndex
 	deadlines     deadlineHeap

@@ -39,6 +39,13 @@ func (l *Ledger) findMember(source logformat.ResharingSource) (*KeyBatch, keybat
 	return nil, keybatch.Member{}
 }
 
+// reserveBatchStart reports whether the entry may execute another DealSeeds or Reshare.
+func (l *Ledger) reserveBatchStart() bool {
+	l.batchStartCount++
+	//guard:require I7 TestEntryStartsABoundedNumberOfBatches
+	return l.batchStartCount <= maxBatchStartsPerEntry
+}
+
 func (l *Ledger) applyReshare(command *logformat.Reshare) {
 	// Without seeds of this epoch, five acceptances would remove the only batches that can sign.
 	//guard:reject K4 TestInvalidReshareHasNoEffect

@@ -459,16 +459,23 @@ func TestRetiredSealFailsOnlyWithTheSharesOfAllContinuingOperators(t *testing.T)
 	sendFailure(0b01111, "bad_share")
 }
 
-func TestFirstOperatorWithoutAShareSignsNoAddress(t *testing.T) {
+func TestOnlyHoldersSignAnAddress(t *testing.T) {
 	f := newEpochFixture(t)
-	f.createWallets(newWalletPolicy(), "three-holders")
-	f.call(admin1, "POST", "/wallets", newCreation(newWalletPolicy(), "unfinished"))
-	for id, expected := range map[string]cluster.OperatorSet{"w": cluster.AllOperators, "three-holders": 0b10111, "unfinished": 0, "missing": 0} {
-		for signer := range cluster.AllOperators.All() {
-			_, found := f.LookUpAddress(&peerproto.VerdictKey{Business: "acme", Wallet: id}, signer)
-			expectEqual(t, fmt.Sprint("operator ", signer, " signs the address of ", id), found, expected.Contains(signer))
+	expectSigners := func(expected map[string]cluster.OperatorSet) {
+		t.Helper()
+		for id, signers := range expected {
+			for signer := range cluster.AllOperators.All() {
+				_, found := f.LookUpAddress(&peerproto.VerdictKey{Business: "acme", Wallet: id}, signer)
+				expectEqual(t, fmt.Sprint("operator ", signer, " signs the address of ", id), found, signers.Contains(signer))
+			}
 		}
 	}
+	f.createWallets(newWalletPolicy(), "three-holders")
+	f.call(admin1, "POST", "/wallets", newCreation(newWalletPolicy(), "unfinished"))
+	expectSigners(map[string]cluster.OperatorSet{"w": cluster.AllOperators, "three-holders": firstThree, "unfinished": 0, "missing": 0})
+	f.sendMessages(f.completeBatch(f.meta.LastKeyBatch), logformat.KeyConfirmation, 3, 4, 5)
+	f.startEpoch("rrrrn") // The last wallet keeps two holders.
+	expectSigners(map[string]cluster.OperatorSet{"w": 0b01111, "three-holders": firstThree, "unfinished": 0b01101})
 }
 
 func TestWalletsWithoutThreeContinuingHoldersAreListed(t *testing.T) {

@@ -10,6 +10,7 @@ package receipt
 
 import (
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
@@ -22,19 +23,16 @@ type VerdictLeaf struct {
 	group addressGroup
 }
 
-// addressGroup is equal for the addresses that can share a root. Their proofs show each other's leaves, and one operator
-// signs none of them (ledger.LookUpAddress).
+// addressGroup is equal for the addresses that can share a root. Their proofs show each other's leaves, and the same
+// operators sign all of them (ledger.LookUpAddress).
 type addressGroup struct {
-	business  string
-	abstainer int
+	business string
+	signers  cluster.OperatorSet
 }
 
 // NewAddressLeaf returns the VerdictLeaf of a wallet's address. Its receipt has the contents of an api.AddressProof.
 func NewAddressLeaf(business string, wallet *api.Wallet) VerdictLeaf {
-	group := addressGroup{business: business}
-	if len(wallet.UnconfirmedOperators) > 0 {
-		group.abstainer = wallet.UnconfirmedOperators[0]
-	}
+	group := addressGroup{business, cluster.SelectAddressSigners(wallet.UnconfirmedOperators)}
 	return VerdictLeaf{peerproto.VerdictKey{Business: business, Wallet: wallet.ID}, api.HashWalletLeaf(business, wallet.ID, wallet.Address), group}
 }
 
