@@ -41,7 +41,7 @@ Run it on the node's machine, as the node's user.`,
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %d bytes copied, %d shared with the previous backup.\n", result.Path, result.CopiedSize, result.SharedSize)
 			if shouldVerify {
-				fmt.Fprintf(command.OutOrStdout(), "Every checksum matches, and %s opens the share of each wallet (count %d).\n", settings.KeyFile, result.WalletCount)
+				fmt.Fprintf(command.OutOrStdout(), "Every checksum matches, and %s, with any numbered key files beside it, opens the share of each wallet (count %d).\n", settings.KeyFile, result.WalletCount)
 			}
 			return nil
 		},

@@ -44,6 +44,10 @@ func VerifyShares(ctx context.Context, settings *config.Node, logger *slog.Logge
 		if err != nil {
 			return 0, fmt.Errorf("shard %d: %w", id, err)
 		}
+		// Earlier files open the shares only until the retirement, and connect to no peer.
+		if newest := opened.GetCertifiedManifests().GetNewest(); keyFiles.FindKeyFile(newest) == nil {
+			return 0, fmt.Errorf("shard %d: no key file has the key of operator %d in key epoch %d", id, keyFiles.GetOperator(), newest.Epoch)
+		}
 		keyring := keygen.NewKeyring(keyFiles)
 		scanErr := stored.Scan([]byte{state.PrefixKeyBatch}, []byte{state.PrefixKeyBatch + 1}, false, func(key, _ []byte) bool {
 			var batch *ledger.KeyBatch
