@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +23,9 @@ func (s *scenario) loseAllButBackup(backup diskImage) {
 	s.killAll()
 	s.monitor.references = nil // The recovered log lacks committed entries.
 	for _, n := range s.nodes {
-		n.storage.wipe()
+		if n != s.nodes[1] { // A backup includes the history segments.
+			n.storage.wipe()
+		}
 	}
 	s.nodes[1].storage.disks, s.nodes[1].storage.trust = backup, disk.TrustRestored
 }
@@ -95,4 +98,25 @@ func TestRecoveryLearnsTheEpochFromTheLog(t *testing.T) {
 		report := s.inspectNodes(nil)[1]
 		s.require(len(report.Successors) == 1 && report.Logs[0].KeyEpoch == 0, "the report has %d certificates, expected the uncommitted one", len(report.Successors))
 	})
+}
+
+func TestRecoveryFromABackupAtEachStepOfAnEpoch(t *testing.T) {
+	for entryCount := range uint64(26) {
+		t.Run(fmt.Sprint(entryCount), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				committed := s.monitor.references[0].ledger
+				index := committed.GetHead().Index + entryCount
+				s.submitProposal(s.draftProposal(s.credentials.manifest, "rrrcn"))
+				for committed.GetHead().Index <= index && !committed.IsRetired(0) {
+					s.runFor(100 * time.Microsecond)
+				}
+				backup := s.backUpSecondNode()
+				s.waitForSwitch(1)
+				s.waitForRetirement()
+				s.loseAllButBackup(backup)
+				s.runRecoveryTool()
+				s.requireRefreshAfterRecovery()
+			})
+		})
+	}
 }
