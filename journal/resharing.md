@@ -32,7 +32,7 @@ been prototyped.
 | A resharing's Merkle tree spans businesses. | An address proof would hold the hash of another business's name, wallet ID and address, which can be guessed. | Each leaf is paired with a salt. Verifiers see one more sibling. |
 | Seed batches were to be removed like resharings, once all their acceptors have accepted a later one. | A dealer that cheats two recipients, and accepts only its own batch, keeps it for ever. As the leader it then seals what only it can open. | Seeds are replaceable, so as many acceptances of a later batch suffice. |
 | A complainant could still accept. | Its own proof shows that acceptance to be false, and it could be the fifth. | It is refused. |
-| Attempts were unbounded. | A leader could grow a wallet's list, and a faulty dealer among the only three would fill the log. | A `Reshare` needs every earlier attempt to have failed, and removes those without three acceptances. The leader waits up to 32 s before it uses a faulty dealer again. |
+| A wallet could retain any number of attempts. | A leader could grow a wallet's list, and a faulty dealer among the only three would fill the log. | A `Reshare` needs every earlier attempt to have failed, and removes those without three acceptances. The leader waits up to 32 s before it uses a faulty dealer again. |
 | A resharing can have the root, and after a recovery also the context, of another. | The keyring would return the wrong shares. | It caches by the hash of the dealings. |
 | An epoch can start before the previous one retires. | Five acceptances of new seeds would remove the seeds of wallets that are not reshared yet. | Earlier epochs' seeds stay until the retirement. |
 | The nonce of `FreezeAll` is stored by slot. | A departing operator signs the highest one, and its successor can never apply a recovery. | The switch lowers it. Resetting it to zero would let each newcomer use up another eighth of the sequence numbers. |
