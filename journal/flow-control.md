@@ -25,6 +25,7 @@ Load control has about 1,360 lines instead of 1,690.
 | Retries of one stuck payment blocked its wallet, and hedges filled the window at round trips of 900 ms. | Simulation | Copies use no window, and a payment releases it after 1.6 s. |
 | A stall spanned two samples, and 10% of a half load was shed. | Model | One sample takes a whole stall, and the backlog's clock stops during it. |
 | Samples of only retries showed a latency of 0 and a rate of 50/s, and halved the window. | Traces | Shrinking is limited by time, and a sample needs half of the running payments. |
+| A restarted leader's first sample held only stored retries, so its base latency stayed 0 and its window near 100 for 3 s. At 3,000/s, round trips of 70 ms and three operators, two runs had 3,204 and 5,240 waits over 2 s; the last release had 57 and 0. | Real nodes | Only new payments measure the base latency, and a sample lasts as long as one of those. Two runs then had no such wait. |
 | A third to a half of an onset's 429s came only after 1.5 s. | Model | The first shed call starts the overload. |
 
 | 36,000/s for 5 s on five cores, with a client that hedges after 400 ms | Longest answer | With a 503 | Signed in the run |

@@ -176,6 +176,9 @@ func (s *submission) HandleResult(outcome ledger.Outcome, err error) {
 	}
 	if in.hasChanged = true; err == nil {
 		s.class.recordCompletion(now, now-s.startedAt)
+		if s.HasStartedSigning.Load() {
+			s.class.window.recordSigning(now - s.startedAt)
+		}
 	}
 	in.unlockAndSchedule()
 	if err == nil && (outcome.Problem == nil || mayDenyRole(outcome.Problem.Code)) {

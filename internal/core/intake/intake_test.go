@@ -70,6 +70,23 @@ func TestBacklogOfAnOutageIsServedAtFullRate(t *testing.T) {
 	})
 }
 
+// The first calls that a restarted leader completes are retries of the payments that were signed just before the outage.
+func TestStoredRetriesDoNotLowerTheBaseLatency(t *testing.T) {
+	for _, warmUpSeconds := range []int{0, 2} {
+		m := newModel(15_000, wideAreaDelay)
+		m.runLoad(1, warmUpSeconds)
+		m.send(1000, 10*time.Second, func() Command {
+			command := m.drawPayment()
+			command.Request.RequestID = storedRequestID
+			return command
+		})
+		m.runFor(10 * time.Second)
+		backlog := m.send(1500, 100*time.Millisecond, m.drawPayment)
+		m.runFor(2 * time.Second)
+		expectServed(t, fmt.Sprint("backlog after a warm-up of ", warmUpSeconds, " s"), backlog, 1200*time.Millisecond)
+	}
+}
+
 func TestPeriodicBurstsAreServedAfterAnOverload(t *testing.T) {
 	runOnEachCapacity(t, localDelay, func(t *testing.T, m *model) {
 		m.runLoad(300, 3)

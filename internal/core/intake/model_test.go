@@ -23,6 +23,9 @@ const (
 
 var rolelessKey, forgedSignature = api.Key{1}, [64]byte{1}
 
+// storedRequestID marks a retry of a final payment, whose answer needs no peer.
+const storedRequestID = "stored"
+
 // model runs an Intake in simulated time, in front of one first-in, first-out CPU and a network.
 type model struct {
 	*Intake
@@ -98,7 +101,12 @@ func (m *model) runBlock(shard cluster.Shard, block []*coordinator.SubmittedRequ
 			outcome.Problem = api.NewProblem(api.ProblemForbidden, "no role")
 		}
 		m.busyUntil = max(m.busyUntil, m.stallUntil, m.now) + cost
-		m.schedule(m.busyUntil-m.now+m.networkDelay, func() { s.Receiver.HandleResult(outcome, nil) })
+		delay := m.busyUntil - m.now
+		if s.Request.RequestID != storedRequestID {
+			delay += m.networkDelay
+			s.HasStartedSigning.Store(outcome.Problem == nil)
+		}
+		m.schedule(delay, func() { s.Receiver.HandleResult(outcome, nil) })
 	}
 }
 

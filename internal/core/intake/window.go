@@ -20,6 +20,8 @@ const (
 type sample struct {
 	rate    float64
 	latency time.Duration
+	// signingLatency omits retries and refusals, which skip round trips. Without a new payment, it is that of the previous sample.
+	signingLatency time.Duration
 	// isSaturated says that rate shows the capacity, and not the demand.
 	isSaturated bool
 }
@@ -38,9 +40,10 @@ type window struct {
 	// queueingFraction is the part of size that is not needed to cover baseLatency.
 	queueingFraction float64
 
-	previous                                   sample
-	sampleStart, firstCompletionAt, latencySum time.Duration
-	completionCount                            int
+	previous                       sample
+	sampleStart, firstCompletionAt time.Duration
+	latencySum, signingLatencySum  time.Duration
+	completionCount, signingCount  int
 	// hasDrained says that, at some time since sampleStart, no payment waited.
 	hasDrained bool
 }
@@ -56,6 +59,12 @@ func (w *window) recordCompletion(now, latency time.Duration) {
 	w.latencySum += latency
 }
 
+// recordSigning follows recordCompletion for a request that was neither a retry nor refused at once.
+func (w *window) recordSigning(latency time.Duration) {
+	w.signingLatencySum += latency
+	w.signingCount++
+}
+
 // update may enlarge the window at any time, and shrink it at the end of a sample. inputDelay is the mean time in which a
 // shard processes an input.
 func (w *window) update(now, inputDelay time.Duration, runningCount int) {
@@ -63,17 +72,22 @@ func (w *window) update(now, inputDelay time.Duration, runningCount int) {
 		return
 	}
 	elapsed, current := now-w.sampleStart, sample{latency: max(1, w.latencySum/time.Duration(w.completionCount))}
-	current.rate = float64(w.completionCount) / max(elapsed, current.latency).Seconds()
 	w.latency = min(current.latency, cmp.Or(w.previous.latency, current.latency))
-	isBusy, queueingDelay, size := inputDelay*maxInputDelayRatio > w.latency, w.queueingDelay, minWindow
+	if current.signingLatency = w.previous.signingLatency; w.signingCount > 0 {
+		current.signingLatency = w.signingLatencySum / time.Duration(w.signingCount)
+	}
+	signingLatency := min(current.signingLatency, cmp.Or(w.previous.signingLatency, current.signingLatency))
+	minDuration := max(current.latency, signingLatency)
+	current.rate = float64(w.completionCount) / max(elapsed, minDuration).Seconds()
+	isBusy, queueingDelay, size := inputDelay*maxInputDelayRatio > signingLatency, w.queueingDelay, minWindow
 	if !isBusy {
 		queueingDelay, size = idleQueueingDelay, w.initialSize
 	}
-	w.baseLatency = cmp.Or(w.baseLatency, w.latency)
+	w.baseLatency = cmp.Or(w.baseLatency, signingLatency)
 	w.targetLatency = min(w.baseLatency*3/2+queueingDelay, maxLatency)
 	w.queueingFraction = queueingDelay.Seconds() / w.targetLatency.Seconds()
 	size += int(max(current.rate, w.previous.rate) * w.targetLatency.Seconds())
-	if w.size = max(size, w.size); elapsed < current.latency || now-w.firstCompletionAt < min(current.latency, w.targetLatency) {
+	if w.size = max(size, w.size); elapsed < minDuration || now-w.firstCompletionAt < min(current.latency, w.targetLatency) {
 		return // One sample takes all the payments that a stall has delayed.
 	}
 	if w.completionCount < runningCount/2 && elapsed < w.targetLatency {
@@ -83,10 +97,11 @@ func (w *window) update(now, inputDelay time.Duration, runningCount int) {
 	if current.isSaturated = !w.hasDrained || current.latency > w.targetLatency; current.isSaturated && w.previous.isSaturated {
 		w.size = max(size, int(float64(w.size)*(1-weight)))
 	}
-	if !isBusy || w.latency < w.baseLatency {
-		w.baseLatency += time.Duration(float64(w.latency-w.baseLatency) * weight / 2)
+	if !isBusy || signingLatency < w.baseLatency {
+		w.baseLatency += time.Duration(float64(signingLatency-w.baseLatency) * weight / 2)
 	}
 	w.previous, w.sampleStart, w.latencySum, w.completionCount, w.hasDrained = current, now, 0, 0, false
+	w.signingLatencySum, w.signingCount = 0, 0
 }
 
 // getShares leaves a third of the queueing delay to other shards and businesses, and two thirds to other wallets.
