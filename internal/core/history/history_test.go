@@ -272,6 +272,11 @@ func TestPeersRequestsAreBounded(t *testing.T) {
 	if r.HandleRequest(c.replicas[2].id, 0, valid); len(c.tasks) != maxServedRequests+1 || len(sender.replies) != 5 {
 		t.Errorf("%d reads have started and %d requests were refused, expected %d and 5", len(c.tasks), len(sender.replies), maxServedRequests+1)
 	}
+	r.store.ReadErr = errStoreDown
+	c.runTasks()
+	if r.HandleRequest(sender.id, 0, valid); len(c.tasks) > 0 {
+		t.Error("a request started a read of a store that is failing")
+	}
 }
 
 // silentNetwork loses every message.
