@@ -64,3 +64,23 @@ The fork check treats a head whose hash is being loaded like one that is ahead: 
 The wrong guess was that compactions suffice. One policy in a blob file keeps all its events on the disk.
 
 An eviction takes 2.3 to 3.3 µs for each event, on each replica: 1.5 to plan, 0.4 to copy and hash, 0.75 to compress, and 0.5 to write and verify. The read-back decompresses and hashes, because a comparison of bytes would miss a fault of the compressor, which would be the same at all five operators.
+
+## On real processes
+
+Five nodes and the generator shared 16 cores with other jobs, so latencies say little. `sustained.json` ran at 10,000 a second for 12 minutes: 7.1 million payments in 8 shards, with a cache of 16 MiB, segments in a directory, and archives deleted. One run; sizes are those of one node.
+
+| Minute | Pebble | Index | Segments | Resident memory |
+| ---: | ---: | ---: | ---: | ---: |
+| 2 | 298 MB | 21 MB | 100 MB | 1,576 MiB |
+| 5 | 289 MB | 56 MB | 359 MB | 1,655 MiB |
+| 8 | 310 MB | 91 MB | 608 MB | 1,622 MiB |
+| 12 | 302 MB | 129 MB | 878 MB | 1,676 MiB |
+
+- A payment added 137 bytes to the segments and 19 to the fast disk, all of it index and filters. Open descriptors varied from 426 to 1,072 without a trend; most are blob files.
+- The run broke P5 for 40,423 calls, from minute 9 on. The machine's load average was then 77, and the generator itself lagged by up to 3.7 s. It was not repeated on a quiet machine.
+- Afterwards, the retry of the oldest payment took 1.7 ms, and a page of 100 old payments 7 to 11 ms, with the files in the page cache.
+- An emptied node voted after 4 s on loopback, without load, and had its 391 segments after 29 s.
+- A second run of 200 s, with one operator's segments deleted and another node killed six times, had no violation. It showed that a shard without reads noticed the loss only at its next listing, so one lost object now makes all shards list theirs.
+- With 32 shards at 10,000 a second, evictions took 6.2% of a node's CPU and pinning 0.9%. That is more than the benchmark predicts, probably because a slowly filling shard plans its open segment again every 15 s. A count of the open bytes would avoid that.
+
+Of 140 further seeds of `TestRandomFaultsOfObjectStores`, one broke P5 by 0.1 s. A leader lost a segment 70 ms after evicting it, and its peers had not yet flushed those events, so none had the object. A request for an absent object now makes a replica flush and evict, at most once in 15 s. The first guess, an unreachable peer, was wrong; its change stays: a peer that has timed out is asked last.

@@ -14,10 +14,21 @@ const maxEvictions = 3
 
 // evictor is the state of a replica's evictions.
 type evictor struct {
-	isEvicting, hasEvictionFailed bool
-	nextEvictionAt                time.Duration
+	isEvicting, hasEvictionFailed       bool
+	nextEvictionAt, nextEarlyEvictionAt time.Duration
 	// evictedIndex is an applied index at which no segment was left to evict. Only EvictSegment uses it.
 	evictedIndex uint64
+}
+
+// scheduleEarlyEviction reports whether it has done so. It serves a peer that has lost a segment which only that peer had
+// evicted. Such requests can at most double the searches. It requires the mutex.
+func (s *State) scheduleEarlyEviction() bool {
+	const flushDelay = 40 * time.Millisecond
+	isDue := s.hasMissedRequest[s.shard] && s.now >= s.nextEarlyEvictionAt
+	if delete(s.hasMissedRequest, s.shard); isDue {
+		s.nextEvictionAt, s.nextEarlyEvictionAt = s.now+flushDelay, s.now+s.getPollInterval()
+	}
+	return isDue
 }
 
 // startEviction requires the mutex.

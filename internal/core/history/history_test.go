@@ -285,13 +285,16 @@ type silentNetwork struct{}
 func (silentNetwork) Send(cluster.NodeID, cluster.Shard, peerproto.Message) {}
 
 func TestRequestToASilentPeerTimesOut(t *testing.T) {
-	c := newEvictedCluster(2)
+	c := newEvictedCluster(3)
 	r := c.replicas[0]
 	r.store.ReadErr, r.config.Network = errStoreDown, silentNetwork{}
 	_, _, err := r.Get(makeEventKey(1, 1))
 	var loadErr error
 	err.(disk.PendingRead).Notify(func(err error) { loadErr = err }) //nolint:errorlint // A State does not wrap it.
-	if c.runTicks(50); !errors.Is(loadErr, disk.ErrNotLoaded) {
+	if c.runTicks(30); r.listPeers(Segment{})[0] != c.replicas[2].id {
+		t.Error("the peer that has timed out is still asked first")
+	}
+	if c.runTicks(20); !errors.Is(loadErr, disk.ErrNotLoaded) {
 		t.Errorf("after a second, the load has error %v, expected disk.ErrNotLoaded", loadErr)
 	}
 }

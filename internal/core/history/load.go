@@ -94,7 +94,7 @@ func (l *loader) runQueuedLoad(index int) {
 }
 
 func (l *load) run() {
-	nodes, ownIndex := l.config.ListPeers(l.shard, l.segment.Number), 0
+	nodes, ownIndex := l.listPeers(l.segment), 0
 	if l.isStoreFailing() {
 		ownIndex = len(nodes)
 	}

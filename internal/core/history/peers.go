@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -13,8 +14,10 @@ const (
 	// maxRangeSize bounds one request, so that its reply delays no other bulk message for long.
 	maxRangeSize = 256 << 10
 	// A request ends after requestTimeout plus the time that its bytes take at minBytesPerSecond.
-	requestTimeout    = 750 * time.Millisecond
+	requestTimeout    = 400 * time.Millisecond
 	minBytesPerSecond = 16 << 10
+	// peerRetryDelay is how long other nodes are preferred after a timeout.
+	peerRetryDelay = 30 * time.Second
 	// maxServedRequests bounds the reads that a node makes for each operator at once.
 	maxServedRequests = 64
 )
@@ -24,6 +27,10 @@ type peerRequests struct {
 	lastRequestID uint64
 	sent          []sentRequest
 	servedCounts  [cluster.OperatorCount]int
+	// timeoutTimes holds the time of the latest timeout of each node.
+	timeoutTimes map[cluster.NodeID]time.Duration
+	// hasMissedRequest holds the shards of which a peer has requested an object that the store lacks.
+	hasMissedRequest map[cluster.Shard]bool
 }
 
 type sentRequest struct {
@@ -69,7 +76,22 @@ func (s *Service) finishRequests(data []byte, isMatch func(sentRequest) bool) {
 }
 
 func (s *Service) expireRequests() {
-	s.finishRequests(nil, func(request sentRequest) bool { return s.now >= request.deadline })
+	s.finishRequests(nil, func(request sentRequest) bool {
+		if s.now >= request.deadline {
+			s.timeoutTimes[request.node] = s.now
+		}
+		return s.now >= request.deadline
+	})
+}
+
+// listPeers is Config.ListPeers with the nodes that have timed out last. A node can be heard and yet receive nothing.
+func (l *loader) listPeers(segment Segment) []cluster.NodeID {
+	nodes := l.config.ListPeers(l.shard, segment.Number)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	getRank := func(node cluster.NodeID) time.Duration { return max(l.timeoutTimes[node], l.now-peerRetryDelay) }
+	slices.SortStableFunc(nodes, func(a, b cluster.NodeID) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return nodes
 }
 
 // HandleReply takes a peer's answer.
@@ -99,6 +121,10 @@ func (s *Service) HandleRequest(from cluster.NodeID, shard cluster.Shard, reques
 		source{s.newLoader(shard), segment, ownStore}.readRange(int(request.Offset), int(request.Length), func(data []byte, err error) {
 			if err == nil {
 				reply.Data = data
+			} else if isObjectError(err) {
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				s.hasMissedRequest[shard] = true
 			}
 		})
 		s.config.Network.Send(from, shard, reply)

@@ -94,7 +94,7 @@ func (s *State) startCopies() {
 // copySegment first reads the store, which a sibling may have filled, and which may be down.
 func (s *State) copySegment(segment Segment, done func(error)) {
 	err := s.verifyOwnObject(segment)
-	nodes := s.config.ListPeers(s.shard, segment.Number)
+	nodes := s.listPeers(segment)
 	if !isObjectError(err) || len(nodes) == 0 {
 		done(err)
 		return

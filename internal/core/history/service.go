@@ -75,7 +75,8 @@ type Service struct {
 func NewService(config Config) *Service {
 	return &Service{
 		config: config, cache: newPartCache(config.CacheSize),
-		evictions: taskLimiter{freeCount: maxEvictions}, copies: taskLimiter{freeCount: maxCopies}, listings: taskLimiter{freeCount: maxListings},
+		peerRequests: peerRequests{timeoutTimes: map[cluster.NodeID]time.Duration{}, hasMissedRequest: map[cluster.Shard]bool{}},
+		evictions:    taskLimiter{freeCount: maxEvictions}, copies: taskLimiter{freeCount: maxCopies}, listings: taskLimiter{freeCount: maxListings},
 	}
 }
 

@@ -66,6 +66,8 @@ type Status struct {
 	IsListed bool
 	// MissingCount is the number of segments that the store lacks, and MissingSize their uncompressed size.
 	MissingCount, MissingSize int
+	// NeedsFlush asks the caller to write its applied entries to the state at once, for the next eviction.
+	NeedsFlush bool
 }
 
 // IsComplete reports whether the store is known to have every segment.
@@ -75,12 +77,13 @@ func (s Status) IsComplete() bool { return s.IsListed && s.MissingCount == 0 }
 func (s *State) Maintain(mayCopy bool) Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	needsFlush := s.scheduleEarlyEviction()
 	s.startEviction()
 	s.startListing()
 	if mayCopy {
 		s.startCopies()
 	}
-	return Status{s.isListed, len(s.missing), s.missingSize}
+	return Status{s.isListed, len(s.missing), s.missingSize, needsFlush}
 }
 
 // getPollInterval returns the time between two searches for a closed segment.

@@ -44,7 +44,9 @@ func (m *member) maintainHistory() {
 		m.isAwaitingHistory, m.hasLoadFailed = false, false
 	}
 	m.shard.history.Store(m.history)
-	m.status.History = m.history.Maintain(m.set.fetchCount.Load() == 0)
+	if m.status.History = m.history.Maintain(m.set.fetchCount.Load() == 0); m.status.History.NeedsFlush {
+		m.nextFlush = m.now
+	}
 }
 
 // GetHistory returns the history of the running replica, or nil.

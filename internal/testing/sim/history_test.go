@@ -78,6 +78,33 @@ func TestStoresThatAreDownDelayOnlyCallsAboutOldPayments(t *testing.T) {
 	})
 }
 
+func TestPeersEvictASegmentThatOnlyTheLeaderHadAndLost(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.wallet = s.addWallet(1000 * dailyCap)
+		leader := s.findLeader(0)
+		hasPeerWithCount := func(count int) bool {
+			return slices.ContainsFunc(s.nodes, func(n *node) bool { return n != leader && len(n.storage.segments.ListNames()) >= count })
+		}
+		var payments []*payment
+		segmentCount := 0
+		for hasPeerWithCount(segmentCount - 1) {
+			s.require(len(payments) < 900, "the leader never had two segments more than its peers")
+			for range 10 {
+				payments = append(payments, s.newValidPayment())
+				s.pay(payments[len(payments)-1], api.StatusSigned)
+			}
+			segmentCount = len(leader.storage.segments.ListNames())
+			s.runFor(500 * time.Millisecond)
+		}
+		leader.storage.segments.DeleteAll()
+		for _, p := range payments[max(len(payments)-40, 0):] {
+			s.submitOnce(p, p.requestID)
+		}
+		s.waitUntil(600*time.Millisecond, "a peer has the lost segments", func() bool { return hasPeerWithCount(segmentCount) })
+		s.monitor.checkStates()
+	})
+}
+
 func TestEntryWaitsForItsSegment(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		old := s.signOldPayment()
