@@ -74,6 +74,7 @@ switch. That only lets the newcomer vote earlier, by joint consensus; it still r
 | An obsolete link was closed between two frames. A thief that never completed a frame kept receiving, and locked the real node out. | Rereading; `TestObsoleteKeysCannotConnect` | A separate goroutine closes it. |
 | A follower that applied selection and switch in one pass kept its proposal, and deposed a leader every 2.7 s. | `TestRandomFaultsAcrossEpochs`, seed 94 | A proposal ends with its predecessor. A follower also rejects a leader only if three others respond. |
 | Honest replicas diverged. A worker verified a Base record with the key of a generation that the switch had restarted: the batch was evicted, and its new keys not yet flushed. A complaint discards keys likewise. | The same, seed 2306 at 6e2ff26 | Workers use only final batches, whose keys never change. Otherwise `Apply` verifies the record. |
+| A wallet that is created just after the switch cannot pay until the epoch's seeds are final. A new leader dropped their third acceptance, which was resent after 1.5 s. | The same, seed 5317 at 0c684ae | The backoff restarts with each leader. The wallet still waits for the seeds. |
 
 ## Measurements
 
@@ -91,6 +92,9 @@ shed Solana calls during the resharing, which kept its full rate on saturated co
 Seed 2639 of `TestRandomFaultsAcrossEpochs`, at 6e2ff26, had calls wait 2.06 s after an outage. The first guess was the wait for the departed
 operator, but removing that gave 2.11 s, and not starting the epoch at all 2.02 s. With three operators 70 ms apart, a backlog of 500 calls
 on one business takes that long to drain. The switch adds about 0.3 s to it.
+
+About 1,300 seeds of that test gave two other waits under 2.01 s, which nobody has traced (2362 at 6e2ff26, 5027 at 0c684ae). In seed 5223,
+a newcomer needed more than the test's 10 s to copy 361 history segments. About 3,000 runs with twins or power losses had no failure.
 
 ## Open
 

@@ -87,9 +87,9 @@ type task struct {
 	isStarted bool
 	messages  []logformat.KeyMessage
 	// sendAt is when to send the messages. sentTo is the leader that got them last.
-	sendAt    time.Duration
-	sentTo    cluster.NodeID
-	sendCount int
+	sendAt, resendDelay time.Duration
+	sentTo              cluster.NodeID
+	sendCount           int
 }
 
 // getRank puts last the batches that three other operators have confirmed. An operator that was absent has
@@ -243,8 +243,11 @@ func (p *Participant) Process(now time.Duration, leader cluster.NodeID) error {
 				return err
 			}
 		case t.messages != nil && (now >= t.sendAt || t.sendCount > 0 && t.sentTo != leader):
-			t.sendCount++
-			t.sendAt, t.sentTo = now+resendTimeout*time.Duration(min(t.sendCount, 4)), leader
+			if t.sentTo != leader { // A new leader drops messages until it has applied its first entry.
+				t.resendDelay = 0
+			}
+			t.sendCount, t.resendDelay = t.sendCount+1, min(t.resendDelay+resendTimeout, 4*resendTimeout)
+			t.sendAt, t.sentTo = now+t.resendDelay, leader
 			p.sendMessages(leader, t)
 		}
 	}

@@ -168,6 +168,24 @@ func TestPredecessorsKeyFileOnlyDeals(t *testing.T) {
 	}
 }
 
+func TestResendBackoffRestartsWithANewLeader(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.runFor(time.Second)
+	participant, network := s.replicas[2].participant, new(replyCounter)
+	participant.addTask(&task{batchID: 100, isStarted: true, messages: make([]logformat.KeyMessage, 1)})
+	participant.config.Network = network
+	s.runFor(2 * resendTimeout)
+	network.count = 0
+	var counts [2]int
+	for i := range counts {
+		must(0, participant.Process(s.now+processInterval+time.Duration(i)*resendTimeout, cluster.NewNodeID(2, 1)))
+		counts[i] = network.count
+	}
+	if counts != [2]int{1, 2} {
+		t.Errorf("message counts before and after resendTimeout: %v, expected [1 2]", counts)
+	}
+}
+
 func TestAcceptanceWaitsForADurableCommitIndex(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	var releases []func()
