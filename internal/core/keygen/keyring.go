@@ -89,7 +89,7 @@ func (k *Keyring) findKeyFile(batch *keybatch.State) *secrets.KeyFile {
 	return k.files.FindByEncryptionKey(batch.Batch.Recipients[k.files.GetOperator()-1])
 }
 
-// FindSeeds returns the mask seeds that a seal of state names, or that state.LocateKey has allowed. It returns nil if this
+// FindSeeds returns the mask seeds with the given name, which may come from a peer. It returns nil if state has none, if this
 // operator lacks them, or after a disk error. It runs on state's event loop, where a miss takes about a millisecond.
 func (k *Keyring) FindSeeds(state Ledger, name logformat.MaskSeeds) *mask.Seeds {
 	manifests, operator := state.GetManifests(), k.files.GetOperator()
@@ -98,14 +98,16 @@ func (k *Keyring) FindSeeds(state Ledger, name logformat.MaskSeeds) *mask.Seeds 
 	if !manifests.GetContinuingOperators(name.Epoch).Contains(operator) {
 		return nil
 	}
-	if name.SeedBatch == 0 {
+	if name == (logformat.MaskSeeds{}) {
 		if file := k.files.FindKeyFile(manifests.GetFirst()); file != nil {
 			return file.Seeds
 		}
 		return nil
 	}
 	batch := state.FindKeySummary(name.SeedBatch)
-	if batch == nil || batch.Batch.Purpose != dkg.PurposeSeeds || k.findKeyFile(batch) == nil {
+	//guard:reject K4 TestFindSeedsRejectsEveryOtherName only=PurposeSeeds
+	//guard:reject K5 TestFindSeedsRejectsEveryOtherName only=KeyEpoch
+	if batch == nil || batch.Batch.Purpose != dkg.PurposeSeeds || batch.KeyEpoch != name.Epoch || k.findKeyFile(batch) == nil {
 		return nil
 	}
 	seeds, isCached := k.seeds.Peek(getSharingID(batch))

@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/dkg/dkgtest"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
 
 func (s *testShard) expectNewBatchCount(minimum, maximum logformat.KeyBatchID) {
@@ -234,6 +235,25 @@ func TestPacerCountsAllLeadersAndStarvesNone(t *testing.T) {
 		}
 		if count < expected-2 || count > expected+2 {
 			t.Errorf("with another leader's batch every %v, the node started %d, expected about %d", foreignInterval, count, expected)
+		}
+	}
+}
+
+func TestFindSeedsRejectsEveryOtherName(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	first := s.getKeyFile(1)
+	first.Seeds = new(mask.Seeds)
+	s.startEpoch("rrrrr")
+	s.expectRefresh(time.Second)
+	r := s.replicas[0]
+	r.files.AddKeyFile(first)
+	for epoch := range api.KeyEpoch(3) {
+		for id := range r.ledger.GetEpochStatus().LastBatch + 2 {
+			name := logformat.MaskSeeds{Epoch: epoch, SeedBatch: id}
+			expected := name == logformat.MaskSeeds{} || name == logformat.MaskSeeds{Epoch: 1, SeedBatch: 2}
+			if isFound := r.participant.config.Keyring.FindSeeds(r.ledger, name) != nil; isFound != expected {
+				t.Errorf("seeds %+v: isFound = %t, expected %t", name, isFound, expected)
+			}
 		}
 	}
 }

@@ -119,7 +119,7 @@ func (s *ShardSigner) decideRound(round *Round) error {
 			return err
 		}
 	}
-	if len(round.approved) > 0 { // Only then has the ledger allowed the seeds' name.
+	if len(round.approved) > 0 {
 		round.seeds = s.signer.Keyring.FindSeeds(s.ledger, request.Seeds)
 	}
 	if round.seeds == nil || request.Seeds.Epoch > s.signer.getEpoch() || !s.signer.Rounds.Push(round.Link.Peer.Operator(), round) {
