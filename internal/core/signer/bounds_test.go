@@ -32,13 +32,15 @@ func newStalledSigner() (*Signer, *abstentionCounter) {
 }
 
 func TestShardSignerBoundsWaitingRounds(t *testing.T) {
-	signer, abstentions := newStalledSigner()
-	shardSigner, request := signer.NewShardSigner(0, nil), &peerproto.SignRequest{Members: make([]peerproto.RoundMember, 1), Signers: cluster.NewOperatorSet(1, 2, 3)}
-	for range maxWaitingPayments + 1 {
-		shardSigner.HandleSignRequest(0, testLink, request)
-	}
-	if abstentions.count != 1 {
-		t.Errorf("the signer abstained from %d rounds, expected only the last", abstentions.count)
+	for _, size := range []int{1, peerproto.MaxBlockSize} {
+		signer, abstentions := newStalledSigner()
+		shardSigner, request := signer.NewShardSigner(0, nil), &peerproto.SignRequest{Members: make([]peerproto.RoundMember, size), Signers: cluster.NewOperatorSet(1, 2, 3)}
+		for range maxWaitingPayments/size + 1 {
+			shardSigner.HandleSignRequest(0, testLink, request)
+		}
+		if abstentions.count != 1 {
+			t.Errorf("the signer abstained from %d rounds of %d members, expected only the last", abstentions.count, size)
+		}
 	}
 }
 

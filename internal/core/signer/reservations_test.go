@@ -21,11 +21,13 @@ func TestTagsSelectThePaymentsOfTheirEntry(t *testing.T) {
 		{"xbyc", "abcd", []logformat.PaymentID{0, 3, 5, 0}},
 		{"cab", "abc", []logformat.PaymentID{3, 4, 2}},
 		{"aba", "aba", []logformat.PaymentID{2, 3, 4}},
+		{"aaa", "a", []logformat.PaymentID{2}},
+		{"a", "aa", []logformat.PaymentID{2, 2}},
 	} {
 		var reservations Reservations
-		for i, tag := range []byte("a" + test.reserved) { // Payment 1 is of the previous entry.
+		for i, tag := range []byte("a" + test.reserved + "a") { // The first payment is of the previous entry, and the last of the next.
 			reservations.Add(&ledger.Payment{ID: logformat.PaymentID(i + 1), Evaluation: &ledger.Evaluation{
-				Index: roundIndex - 1 + uint64(min(i, 1)), Request: &logformat.Request{Signature: [64]byte{tag}},
+				Index: roundIndex - 1 + uint64(min(i, 1)+max(0, i-len(test.reserved))), Request: &logformat.Request{Signature: [64]byte{tag}},
 			}})
 		}
 		request := &peerproto.SignRequest{Index: roundIndex}

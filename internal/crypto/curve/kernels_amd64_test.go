@@ -28,7 +28,7 @@ func convertLane(v *fieldVector, lane int) *big.Int {
 // generateExtremeVector draws limbs at and near the bounds, and values near p and 2p.
 func generateExtremeVector(random *rand.Rand) (v fieldVector) {
 	for lane := range laneCount {
-		extremes := []uint64{0, 1, limbMask, limbMask + 1, maxLimb - 1, maxLimb, random.Uint64N(maxLimb)}
+		extremes := []uint64{0, 1, limbMask, limbMask + 1, maxLimb - 1, maxLimb, random.Uint64N(maxLimb), curvetest.GenerateTieLimb(random)}
 		if random.IntN(2) == 0 {
 			extremes = extremes[random.IntN(len(extremes)):][:1]
 		}

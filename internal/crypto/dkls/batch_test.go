@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -154,13 +155,47 @@ func TestMembersOfASessionFailIndependently(t *testing.T) {
 }
 
 func TestFaultInOneMemberWithholdsEveryShareOfItsSession(t *testing.T) {
+	for _, size := range []int{3, MaxMembers} { // The checks of the larger session start with a weighted sum.
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			n := newConnectedNetwork(t)
+			members := n.newBlock(size)
+			n.editMessages(kindReveal, func(p packet) { decodeBodies[revealBody](p)[size-2].InputOffsets[keyInput][31] ^= 1 })
+			n.signBlock(members)
+			n.assertBanned(ErrKeyShareCheck)
+			for _, r := range members {
+				n.assertFailed(r, 1, ErrKeyShareCheck)
+			}
+		})
+	}
+}
+
+func TestCorrelationThatAMessageNamesTwiceServesOneMember(t *testing.T) {
 	n := newConnectedNetwork(t)
 	members := n.newBlock(3)
-	n.editMessages(kindReveal, func(p packet) { decodeBodies[revealBody](p)[1].InputOffsets[keyInput][31] ^= 1 })
+	n.editMessages(kindCommit, func(p packet) {
+		commits := decodeBodies[commitBody](p)
+		commits[1].CorrelationID = commits[0].CorrelationID
+	})
 	n.signBlock(members)
-	n.assertBanned(ErrKeyShareCheck)
-	for _, r := range members {
-		n.assertFailed(r, 1, ErrKeyShareCheck)
+	n.assertSigned(members[0])
+	n.assertFailed(members[1], 1, ErrStaleMessage)
+	n.assertSigned(members[2])
+	n.assertNoFaults()
+}
+
+func TestEarlyCommitsAreBoundedByTheirMembers(t *testing.T) {
+	n := newConnectedNetwork(t)
+	const expected = MaxOpenMembers / MaxMembers
+	for range 2 * expected {
+		p := newPacket(kindCommit, n.random.generateBytes(), nil)
+		for _, size := range []int{2, MaxMembers} { // The second message replaces the first.
+			if err := n.engines[3].HandleMessage(getNode(1), slices.Concat(p[:headerSize], slices.Repeat(p.getBody(), size))); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if count := n.engines[3].peers[getNode(1)].earlyCommits.Len(); count != expected {
+		t.Errorf("the commits of %d full sessions are stored, expected %d", count, expected)
 	}
 }
 

@@ -108,7 +108,7 @@ func NewEngine(self cluster.NodeID, random io.Reader, maxStockBytes int) (*Engin
 	}
 	e := &Engine{
 		self: self, random: new(generator),
-		peers: map[cluster.NodeID]*peer{}, sessions: map[SessionID]*Session{}, earlyCancellations: newEarlyStore[struct{}](),
+		peers: map[cluster.NodeID]*peer{}, sessions: map[SessionID]*Session{}, earlyCancellations: newEarlyStore[struct{}](nil),
 	}
 	if _, err := io.ReadFull(random, e.random.key[:]); err != nil {
 		return nil, fmt.Errorf("dkls: read randomness: %w", err)

@@ -49,6 +49,8 @@ type peer struct {
 
 	// earlyCommits holds the messages for sessions that have not started here yet.
 	earlyCommits *simplelru.LRU[SessionID, []commitBody]
+	// earlyCommitCount is the number of bodies in earlyCommits, at most MaxOpenMembers.
+	earlyCommitCount int
 }
 
 // pool holds Bob's correlations from OT. Bob chooses the correlation for a session because he finishes the
@@ -81,13 +83,14 @@ func (p *pool) completeRequest(tick uint64) {
 type stepQueue []*Job
 
 func (e *Engine) newPeer(node cluster.NodeID) *peer {
-	return &peer{
+	p := &peer{
 		node:              node,
 		supplier:          e.supplier,
 		aliceChannel:      &aliceChannel{ends: channelEnds{alice: e.self, bob: node}, random: e.random.fork()},
 		aliceCorrelations: map[digest]aliceCorrelation{},
-		earlyCommits:      newEarlyStore[[]commitBody](),
 	}
+	p.earlyCommits = newEarlyStore(func(_ SessionID, commits []commitBody) { p.earlyCommitCount -= len(commits) })
+	return p
 }
 
 // restartPool discards Bob's correlations, which Alice may have lost, and starts a new channel.

@@ -115,8 +115,8 @@ func (s *Session) hasCommits(x *exchange) bool {
 
 // newEarlyStore returns a store of input for sessions that have not started. Some never will, so a full
 // store drops its oldest entry: refusing the newest would let those block every later session.
-func newEarlyStore[Input any]() *simplelru.LRU[SessionID, Input] {
-	store, err := simplelru.NewLRU[SessionID, Input](maxEarlySessions, nil)
+func newEarlyStore[Input any](onRemove func(SessionID, Input)) *simplelru.LRU[SessionID, Input] {
+	store, err := simplelru.NewLRU(maxEarlySessions, onRemove)
 	if err != nil {
 		panic(err) // maxEarlySessions is positive.
 	}
@@ -152,8 +152,14 @@ func (s *Session) findExchange(p *peer) int {
 func (e *Engine) handleCommits(from *peer, id SessionID, commits []commitBody) {
 	if s := e.sessions[id]; s != nil {
 		e.acceptCommits(s, from, commits)
-	} else {
-		from.earlyCommits.Add(id, slices.Clone(commits))
+		return
+	}
+	from.earlyCommits.Remove(id) // Add would replace it without the callback.
+	from.earlyCommits.Add(id, slices.Clone(commits))
+	//guard:effect I7 TestEarlyCommitsAreBoundedByTheirMembers
+	from.earlyCommitCount += len(commits)
+	for from.earlyCommitCount > MaxOpenMembers {
+		from.earlyCommits.RemoveOldest()
 	}
 }
 

@@ -3,9 +3,12 @@ package dkls
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"gitlab.com/yawning/secp256k1-voi/secec"
+
+	"github.com/cuvane/cuvane/internal/crypto/curve/curvetest"
 )
 
 // signReferenceHashes returns signatures by an independent implementation, and the twin of each with a high s.
@@ -47,6 +50,30 @@ func TestVerifySignaturesAcceptsOnlyTheExactBytes(t *testing.T) {
 			t.Errorf("item %d: isValid = %t, expected only the first %d to be valid", i, isValid, validCount)
 		}
 	}
+}
+
+// Replicas differ in their processors and batch sizes (I9). The sizes cross the start of package secp's weighted sum,
+// at 32, in its first and second chunk of 256.
+func TestVerdictsDependOnNeitherBackendNorBatchSize(t *testing.T) {
+	valid, _ := signReferenceHashes(t, 289)
+	curvetest.RunBackends(t, func(t *testing.T) {
+		for size := 1; size <= len(valid); size++ {
+			if size > 41 && !slices.Contains([]int{255, 256, 257, 287, 288, 289}, size) {
+				continue
+			}
+			for _, invalidIndex := range []int{-1, size / 3, size - 1} {
+				items, expected := slices.Clone(valid[:size]), slices.Repeat([]bool{true}, size)
+				if invalidIndex >= 0 {
+					item := &items[invalidIndex]
+					item.Signature, expected[invalidIndex] = bytes.Clone(item.Signature), false
+					*[]*byte{&item.Hash[31], &item.PublicKey[0], &item.PublicKey[32], &item.Signature[31], &item.Signature[64]}[size%5] ^= 1
+				}
+				if actual := VerifySignatures(items); !slices.Equal(actual, expected) {
+					t.Fatalf("the verdicts of %d items with invalid index %d are %v", size, invalidIndex, actual)
+				}
+			}
+		}
+	})
 }
 
 func BenchmarkVerifyThousandSignatures(b *testing.B) {

@@ -38,7 +38,7 @@ func generateExtremePoints(random *rand.Rand) (points pointVector) {
 		for i := range v {
 			v[i][lane] = new(big.Int).And(new(big.Int).Rsh(value, uint(52*i)), big.NewInt(limbMask)).Uint64()
 			if isMixed {
-				v[i][lane] = []uint64{v[i][lane], 0, limbMask, random.Uint64N(limbMask)}[random.IntN(4)]
+				v[i][lane] = []uint64{v[i][lane], 0, limbMask, random.Uint64N(limbMask), curvetest.GenerateTieLimb(random)}[random.IntN(5)]
 			}
 		}
 	}
@@ -146,8 +146,9 @@ func TestScalarsLeaveNoTraceInWorkspaces(t *testing.T) {
 		scalars := listScalars(rand.NewChaCha8([32]byte{6}))[:2*laneCount+1]
 		point := multiplyReference(scalarField.ConvertInteger(5))
 		for name, run := range map[string]func(){
-			"MultiplyBase":    func() { MultiplyBase(make([]Point, len(scalars)), scalars) },
-			"VerifyEquations": func() { VerifyEquations(make([]bool, 1), []Equation{{scalars[0], scalars[1], point, point}}) },
+			"MultiplyBase":     func() { MultiplyBase(make([]Point, len(scalars)), scalars) },
+			"VerifyEquations":  func() { VerifyEquations(make([]bool, 1), []Equation{{scalars[0], scalars[1], point, point}}) },
+			"checkWeightedSum": func() { checkWeightedSum([]Equation{{scalars[0], scalars[1], point, point}}) },
 		} {
 			runtime.GC()
 			runtime.GC()              // A pool drops its items in the second collection.

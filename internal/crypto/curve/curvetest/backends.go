@@ -1,6 +1,7 @@
 package curvetest
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/crypto/curve/simd"
@@ -34,4 +35,10 @@ func runBackendsFrom(t *testing.T, slowest simd.Backend, test func(t *testing.T)
 		simd.Active = backend
 		t.Run(backend.String(), test)
 	}
+}
+
+// GenerateTieLimb returns a limb of at most 52 bits with 25, 26, 50 or 51 trailing zeros. A product with 50 or 51 of them is
+// a rounding tie in the AVX2 backend's floating-point multiplication.
+func GenerateTieLimb(random *rand.Rand) uint64 {
+	return (random.Uint64() | 1) << []int{25, 26, 50, 51}[random.IntN(4)] & (1<<52 - 1)
 }
