@@ -12,7 +12,8 @@ import (
 
 // block is the unit of signing: up to peerproto.MaxBlockSize payments of one scheme that one entry has evaluated. They
 // share their signers, messages, commands and timers, and nothing secret. A member that a round leaves
-// unsealed takes part in the block's next one. A member that is evaluated again moves to a new block.
+// unsealed takes part in the block's next one. A member that is evaluated again, or needs other seeds or signers, moves to
+// a new block.
 type block struct {
 	scheme scheme.ID
 	// index is the log index of the evaluations.
@@ -51,6 +52,16 @@ func (b *block) addMember(p *payment) {
 func (b *block) removeMember(p *payment) {
 	p.block, b.members = nil, slices.DeleteFunc(b.members, func(member *payment) bool { return member == p })
 	b.phaseCounts[p.phase]--
+}
+
+// splitBlock moves members of b to a new block, so that they do not wait for the rounds of the others.
+func (c *Coordinator) splitBlock(b *block, members []*payment) {
+	split := c.newBlock(b.scheme, b.index)
+	split.createdAt, split.failureCounts = b.createdAt, b.failureCounts
+	for _, p := range members {
+		b.removeMember(p)
+		split.addMember(p)
+	}
 }
 
 func (b *block) isFinished() bool { return b.phaseCounts[phaseFinal] == len(b.members) }

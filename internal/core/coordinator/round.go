@@ -62,6 +62,7 @@ func (c *Coordinator) startRound(b *block) {
 		}
 	}
 	next, draft, available := new(round), newRoundDraft(b.index, b.phaseCounts[phaseSigning]), c.getAvailableSigners()
+	var unfit []*payment
 	for _, p := range b.members {
 		if p.phase != phaseSigning {
 			continue
@@ -69,7 +70,13 @@ func (c *Coordinator) startRound(b *block) {
 		keys, holders := c.config.Ledger.SelectKeys(p.evaluation.Key, available)
 		if draft.tryAddMember(peerproto.RoundMember{Payment: p.open.ID}, p.verified, keys, holders) {
 			next.members = append(next.members, p)
+		} else {
+			unfit = append(unfit, p)
 		}
+	}
+	if len(unfit) > 0 {
+		//guard:effect I7 sim.TestUnsignableMemberDelaysNoMemberWithOtherHolders
+		c.splitBlock(b, unfit)
 	}
 	criteria := signerCriteria{
 		scheme: b.scheme, confirmed: draft.holders, failureCounts: b.failureCounts, evaluationAge: c.now - b.createdAt, evaluationIndex: b.index,
@@ -84,7 +91,9 @@ func (c *Coordinator) startRound(b *block) {
 		return
 	}
 	if isRepeated && !budget.hasFinishedSince(signers, b.abandonedAt) {
-		next.members, draft.request.Members = next.members[:1], draft.request.Members[:1] // A probe uses the stock of one payment.
+		// A probe uses the stock of one payment. Each takes another member, because one may be unsignable.
+		i, request := b.roundTimer.attemptCount%len(next.members), &draft.request
+		next.members, request.Members, request.Verified = next.members[i:i+1], request.Members[i:i+1], request.Verified[i:i+1]
 	}
 	budget.spend(hedgeCost, c.now)
 	c.addRound(b, next)

@@ -100,6 +100,11 @@ func (c *Coordinator) proposeSeals(r *round) bool {
 		seal.Masked, err = r.block.scheme.GetGroup().VarTimeSum(replies[0].Masked, replies[1].Masked, replies[2].Masked)
 		//guard:reject I3 sim.TestUnusableReplyIsNotSealed
 		if err != nil || seal.R == nil {
+			// Any other signer may be the cause.
+			for operator := range (request.Signers.Without(c.service.config.Self.Operator()) &^ r.failed).All() {
+				//guard:effect I7 sim.TestSignerOfUnusableRepliesIsAvoided
+				c.recordSignerFailure(r, operator)
+			}
 			continue
 		}
 		seals, p.sealed = append(seals, seal), roundPosition{r, position}
