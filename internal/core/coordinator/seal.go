@@ -66,6 +66,10 @@ func (c *Coordinator) acceptMemberReply(r *round, p *payment, from cluster.Opera
 	//guard:reject I1 sim.TestOtherDigestIsTheCoordinatorsOwnObjection
 	case reply.Digest != p.evaluation.Digest:
 		c.proposeOwnAbort(p, fmt.Sprintf("the approval digest of operator %d is %x, not %x", from, reply.Digest, p.evaluation.Digest))
+	case reply.Verdict == peerproto.VerdictFail:
+		c.service.Counters.Abstentions.Add(1)
+		//guard:effect I7 sim.TestSignerThatFailsOtherSignersSessionsIsAvoided
+		c.recordRoundFailure(r)
 	//guard:reject I1 sim.TestSignedObjectionRefusesPayment
 	case reply.Verdict == peerproto.VerdictObject:
 		abort := logformat.Abort{Payment: p.open.ID, Digest: reply.Digest, Objector: from, Message: reply.Objection, Signature: *reply.Signature}
@@ -100,11 +104,8 @@ func (c *Coordinator) proposeSeals(r *round) bool {
 		seal.Masked, err = r.block.scheme.GetGroup().VarTimeSum(replies[0].Masked, replies[1].Masked, replies[2].Masked)
 		//guard:reject I3 sim.TestUnusableReplyIsNotSealed
 		if err != nil || seal.R == nil {
-			// Any other signer may be the cause.
-			for operator := range (request.Signers.Without(c.service.config.Self.Operator()) &^ r.failed).All() {
-				//guard:effect I7 sim.TestSignerOfUnusableRepliesIsAvoided
-				c.recordSignerFailure(r, operator)
-			}
+			//guard:effect I7 sim.TestSignerOfUnusableRepliesIsAvoided
+			c.recordRoundFailure(r)
 			continue
 		}
 		seals, p.sealed = append(seals, seal), roundPosition{r, position}

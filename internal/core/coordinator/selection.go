@@ -233,3 +233,10 @@ func (c *Coordinator) recordSignerFailure(r *round, operator cluster.Operator) {
 		r.block.failureCounts[operator-1] = min(r.block.failureCounts[operator-1]+1, maxFailureCount)
 	}
 }
+
+// recordRoundFailure is recordSignerFailure for a failure whose cause is unknown: it counts against all signers but this node.
+func (c *Coordinator) recordRoundFailure(r *round) {
+	for operator := range (r.requests[0].Signers.Without(c.service.config.Self.Operator()) &^ r.failed).All() {
+		c.recordSignerFailure(r, operator)
+	}
+}

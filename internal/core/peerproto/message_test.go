@@ -37,6 +37,7 @@ func listSampleMessages() []Message {
 			{Verdict: VerdictApprove, Digest: [32]byte{3}, R: data, Masked: group.Scalar{4}},
 			{Verdict: VerdictObject, Digest: [32]byte{3}, Objection: "objection", Signature: &[64]byte{4}},
 			{Verdict: VerdictAbstain},
+			{Verdict: VerdictFail, Digest: [32]byte{3}},
 		}},
 		&EpochProposal{Data: []byte{1}},
 		&EpochAttestations{Statement: logformat.SwitchStatement{Shard: 1, Index: 2}, Attesters: 1, Signatures: [5][64]byte{{3}}},
@@ -102,7 +103,7 @@ func TestBlocksHaveOneToMaxBlockSizeMembers(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "e834c201946d084b"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "9a62cfd5f67c045e"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

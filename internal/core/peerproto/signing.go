@@ -177,6 +177,8 @@ const (
 	VerdictApprove
 	// VerdictObject is an explicit disagreement, which ends the payment.
 	VerdictObject
+	// VerdictFail is an abstention after an approval: the ECDSA session has failed, for which any signer may be the cause.
+	VerdictFail
 )
 
 // MaxObjectionSize bounds MemberReply.Objection.
@@ -219,6 +221,8 @@ func (m *MemberReply) appendTo(data []byte) []byte {
 		return append(codec.AppendBytes(append(data, m.Digest[:]...), m.R), m.Masked[:]...)
 	case VerdictObject:
 		return append(codec.AppendBytes(append(data, m.Digest[:]...), m.Objection), m.Signature[:]...)
+	case VerdictFail:
+		return append(data, m.Digest[:]...)
 	default:
 		return data
 	}
@@ -252,6 +256,8 @@ func (m *MemberReply) readFrom(decoder *codec.Decoder) {
 		if len(m.Objection) > MaxObjectionSize {
 			decoder.Fail("objection exceeds MaxObjectionSize")
 		}
+	case VerdictFail:
+		decoder.ReadFixed(m.Digest[:])
 	default:
 		decoder.Fail("unknown verdict")
 	}

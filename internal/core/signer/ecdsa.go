@@ -3,7 +3,6 @@ package signer
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -19,7 +18,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
-	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
 // ecdsaProtocol drives the node's dkls.Engine. The engine starts its precomputation on every bulk connection
@@ -266,12 +264,11 @@ func (p *ecdsaProtocol) handleOutput() {
 		round := p.rounds[result.SessionID]
 		delete(p.rounds, result.SessionID)
 		for i := range result.Members {
-			switch member, outcome := &round.approved[i], &result.Members[i]; {
-			case outcome.Err == nil:
+			if member, outcome := &round.approved[i], &result.Members[i]; outcome.Err == nil {
 				var nonceData [len(dkls.Share{}.R) + len(dkls.Share{}.U)]byte
 				round.setShare(member, append(append(nonceData[:0], outcome.Share.R[:]...), outcome.Share.U[:]...), outcome.Share.MaskedW)
-			case errors.Is(outcome.Err, dkls.ErrRequestMismatch): // The digest alone shows who disagrees.
-				round.setShare(member, nil, group.Scalar{})
+			} else { // After dkls.ErrRequestMismatch, the digest shows who disagrees.
+				round.replies[member.position] = peerproto.MemberReply{Verdict: peerproto.VerdictFail, Digest: member.evaluation.Digest}
 			}
 		}
 		p.signer.sendReply(round)

@@ -146,3 +146,26 @@ func TestSignerObjectsOnlyToTheForgedMembersOfABlock(t *testing.T) {
 		r.require(slices.Equal(actual, expected), "the verdicts are %v, expected %v", actual, expected)
 	})
 }
+
+// The other signers' sessions fail without proof, and their replies arrive first.
+func TestSignerThatFailsOtherSignersSessionsIsAvoided(t *testing.T) {
+	t.Parallel()
+	const commitSize, requestHashOffset, correlationIDOffset = 163, 35, 99
+	for _, offset := range []int{correlationIDOffset, requestHashOffset} {
+		runScenario(t, 1, func(w *world) {
+			_, followers := w.startBaseCluster(api.ChainBase)
+			w.network.impair(followers[2:], w.nodes, impairment{delay: 10 * time.Millisecond})
+			w.runFor(2 * time.Second)
+			editCount := 0
+			followers[0].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message *peerproto.ECDSAMessage) {
+				if !message.IsBulk && len(message.Data) == commitSize {
+					message.Data[offset] ^= 1
+					editCount++
+				}
+			})
+			if err := w.checkPaymentIsSigned(w.wallets[0]); err != nil || editCount == 0 {
+				w.fail("%d commits were edited at offset %d: %v", editCount, offset, err)
+			}
+		})
+	}
+}
