@@ -60,6 +60,10 @@ func (c *Coordinator) startRound(b *block) {
 		for operator := range blamed.All() {
 			c.recordSignerFailure(latest, operator)
 		}
+		if b.scheme.IsInteractive() {
+			//guard:effect I7 sim.TestSignerThatSendsSessionMessagesOnlyToTheLeaderIsAvoided
+			c.demoteUnblamedSigner(latest)
+		}
 	}
 	next, draft, available := new(round), newRoundDraft(b.index, b.phaseCounts[phaseSigning]), c.getAvailableSigners()
 	var unfit []*payment

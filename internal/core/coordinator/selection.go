@@ -240,3 +240,20 @@ func (c *Coordinator) recordRoundFailure(r *round) {
 		c.recordSignerFailure(r, operator)
 	}
 }
+
+// demoteUnblamedSigner ranks a signer of r after all other available operators, once each of them has been blamed and it has not.
+// It could otherwise sign in every round, and stall the third signer by withholding its messages from that one alone.
+func (c *Coordinator) demoteUnblamedSigner(r *round) {
+	var unblamed cluster.OperatorSet
+	others := c.getAvailableSigners().Without(c.service.config.Self.Operator())
+	for operator := range others.All() {
+		if r.block.failureCounts[operator-1] == 0 {
+			unblamed = unblamed.With(operator)
+		}
+	}
+	if unblamed.Len() == 1 && others.Len() >= cluster.Threshold {
+		for operator := range (unblamed & r.requests[0].Signers).All() {
+			r.block.failureCounts[operator-1] = maxFailureCount - 1
+		}
+	}
+}

@@ -169,3 +169,21 @@ func TestSignerThatFailsOtherSignersSessionsIsAvoided(t *testing.T) {
 		})
 	}
 }
+
+// The leader's session then waits for the third signer.
+func TestSignerThatSendsSessionMessagesOnlyToTheLeaderIsAvoided(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		leader, followers := w.startBaseCluster(api.ChainBase)
+		followers[0].rewrite = func(sent *packet) []*packet {
+			isWithheld := func(message *peerproto.ECDSAMessage) bool { return !message.IsBulk && sent.to != leader.id }
+			return dropSelectedMessages(isWithheld)(sent)
+		}
+		for range 4 {
+			mustSucceed(w.checkPaymentIsSigned(w.wallets[0]))
+		}
+		if leader.process.set.Coordinators.Counters.Hedges.Load() == 0 {
+			w.fail("the signer was never chosen")
+		}
+	})
+}
