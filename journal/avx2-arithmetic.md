@@ -97,4 +97,4 @@ under `qemu-x86_64 -cpu EPYC-Milan`, which has no AVX-512, before the last two l
 
 No floating-point operand is subnormal. Welch's t for fixed against random scalars, on 100,000 to 200,000 calls, was between −1.3
 and 0.9 for both base multiplications and the weighted sum, on both backends. A variable-time control gave −107 and −207 on 5,000.
-No second model has reviewed this code.
+A second model [reviewed](blocks-review.md) this code.
