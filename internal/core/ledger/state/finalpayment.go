@@ -42,7 +42,10 @@ func (s *Store) UpdateLookup(lookup *KeyLookup) {
 			lookup.Sequence = s.LoadFinalSequence(lookup.Key)
 		}
 	}
-	lookup.Generation = s.generation
+	//guard:require I3 ledger.TestLookupThatFailsAfterAPendingReadIsRepeated
+	if s.Err == nil {
+		lookup.Generation = s.generation
+	}
 }
 
 // NeedsFinalRecord reports whether LoadFinalRecord would read the disk.
