@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -56,13 +57,18 @@ func (s segmentStore) ReadRange(name string, offset, length int) ([]byte, error)
 	return s.objects.ReadRange(ctx, name, int64(offset), int64(length))
 }
 
+// List restarts its timeout with each object, because a shard can have millions.
 func (s segmentStore) List(prefix string, visit func(name string)) error {
-	ctx, cancel := newSegmentContext(segmentWriteTimeout, 0)
-	defer cancel()
-	return s.objects.List(ctx, prefix, func(name string, _ int64) error {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	timer := time.AfterFunc(segmentWriteTimeout, func() { cancel(fmt.Errorf("list %s: no object arrived for %s", prefix, segmentWriteTimeout)) })
+	defer timer.Stop()
+	err := s.objects.List(ctx, prefix, func(name string, _ int64) error {
+		timer.Reset(segmentWriteTimeout)
 		visit(name)
 		return nil
 	})
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // segmentRunner implements history.Runner. Package history bounds the number of tasks.

@@ -2,8 +2,12 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/node/storage/objectstore"
 )
 
 func TestCopyProgressExtrapolatesSinceThePeak(t *testing.T) {
@@ -17,4 +21,34 @@ func TestCopyProgressExtrapolatesSinceThePeak(t *testing.T) {
 			t.Errorf("at second %d, %d s are left, expected %d", second, actual, step.expectedSeconds)
 		}
 	}
+}
+
+// slowStore lists one object after each of its delays.
+type slowStore struct {
+	objectstore.Store
+	delays []time.Duration
+}
+
+func (s slowStore) List(ctx context.Context, _ string, visit func(string, int64) error) (err error) {
+	for _, delay := range s.delays {
+		select {
+		case <-time.After(delay):
+			err = cmp.Or(err, visit("object", 1))
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return err
+}
+
+func TestListingTimesOutOnlyWithoutProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shortDelay, longDelay = segmentWriteTimeout - time.Second, segmentWriteTimeout + time.Second
+		for _, lastDelay := range []time.Duration{shortDelay, longDelay} {
+			err := segmentStore{slowStore{delays: []time.Duration{shortDelay, shortDelay, lastDelay}}}.List("", func(string) {})
+			if (err != nil) != (lastDelay == longDelay) {
+				t.Errorf("a listing whose last delay is %s has error %v", lastDelay, err)
+			}
+		}
+	})
 }

@@ -105,6 +105,9 @@ func (d *directory) ReadRange(ctx context.Context, name string, offset, length i
 		}
 		defer file.Close()
 		data, err = readExactly(io.NewSectionReader(file, offset, length), length)
+		if storefs.IsDamage(err) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return fmt.Errorf("%w: %w", io.ErrUnexpectedEOF, err)
+		}
 		return err
 	}); err != nil {
 		return nil, fmt.Errorf("read %d bytes at offset %d of %s: %w", length, offset, name, err)
@@ -121,47 +124,39 @@ func readExactly(reader io.Reader, length int64) ([]byte, error) {
 	return data, err
 }
 
-type listedObject struct {
-	name string
-	size int64
-}
-
 func (d *directory) List(ctx context.Context, prefix string, visit func(name string, size int64) error) error {
-	var objects []listedObject
+	parent, _ := path.Split(prefix)
+	var children []string
 	if err := d.runCall(ctx, func() (err error) {
-		parent, _ := path.Split(prefix)
-		objects, err = d.appendObjects(nil, parent, prefix)
+		children, err = storefs.ListDirectory(d.fileSystem, d.formatPath(parent))
 		return err
 	}); err != nil {
 		return err
 	}
-	for _, object := range objects {
-		if err := visit(object.name, object.size); err != nil {
+	for _, child := range children {
+		name := parent + child
+		if !strings.HasPrefix(name, prefix) || name == temporaryDirectoryName {
+			continue
+		}
+		var info fs.FileInfo
+		err := d.runCall(ctx, func() (err error) {
+			info, err = d.fileSystem.Stat(d.formatPath(name))
+			return err
+		})
+		switch {
+		case errors.Is(err, fs.ErrNotExist): // A concurrent Delete has removed it.
+			continue
+		case err != nil:
+		case info.IsDir():
+			err = d.List(ctx, name+"/", visit)
+		default:
+			err = visit(name, info.Size())
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// appendObjects appends those below parent, which is empty or ends with a slash, whose names start with prefix.
-func (d *directory) appendObjects(objects []listedObject, parent, prefix string) ([]listedObject, error) {
-	children, err := storefs.ListDirectory(d.fileSystem, d.formatPath(parent))
-	for i := 0; i < len(children) && err == nil; i++ {
-		name := parent + children[i]
-		if !strings.HasPrefix(name, prefix) || name == temporaryDirectoryName {
-			continue
-		}
-		switch info, statErr := d.fileSystem.Stat(d.formatPath(name)); {
-		case errors.Is(statErr, fs.ErrNotExist): // A concurrent Delete has removed it.
-		case statErr != nil:
-			err = statErr
-		case info.IsDir():
-			objects, err = d.appendObjects(objects, name+"/", prefix)
-		default:
-			objects = append(objects, listedObject{name, info.Size()})
-		}
-	}
-	return objects, err
 }
 
 func (d *directory) Delete(ctx context.Context, name string) error {

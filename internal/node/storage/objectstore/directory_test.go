@@ -3,9 +3,11 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,4 +67,20 @@ func TestHungDirectoryHoldsBoundedThreads(t *testing.T) {
 			t.Errorf("%d calls hang, expected %d", len(hungCalls), maxConcurrentCalls)
 		}
 	})
+}
+
+func TestUnreadableSectorConcernsOnlyItsObject(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	mustSucceed(t, openDirectoryOn(fileSystem).Put(t.Context(), "a", []byte("data")))
+	for cause, isObjectError := range map[error]bool{syscall.EIO: true, syscall.EBADMSG: true, syscall.ENOMEM: false} {
+		_, err := openDirectoryOn(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt {
+				return cause
+			}
+			return nil
+		}))).ReadRange(t.Context(), "a", 0, 4)
+		if !errors.Is(err, cause) || errors.Is(err, io.ErrUnexpectedEOF) != isObjectError {
+			t.Errorf("cause %v gives error %v, expected isObjectError = %t", cause, err, isObjectError)
+		}
+	}
 }

@@ -13,7 +13,7 @@ type Store interface {
 	// Put atomically and durably creates or replaces an object. The caller must not modify data afterwards.
 	Put(ctx context.Context, name string, data []byte) error
 	// ReadRange returns exactly length bytes, which must be positive. Its error matches fs.ErrNotExist if the object or the
-	// store is missing, and io.ErrUnexpectedEOF if the object is shorter.
+	// store is missing, and io.ErrUnexpectedEOF if the object is shorter or has an unreadable sector.
 	ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	// List visits the objects whose names start with prefix, in any order, until visit returns an error.
 	List(ctx context.Context, prefix string, visit func(name string, size int64) error) error

@@ -100,3 +100,8 @@ func FuzzParseBucketURL(f *testing.F) {
 		}
 	})
 }
+
+type listedObject struct {
+	name string
+	size int64
+}
