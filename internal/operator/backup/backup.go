@@ -49,7 +49,7 @@ func Create(ctx context.Context, options Options) (result Result, err error) {
 	if err != nil {
 		return result, err
 	}
-	if relative, err := filepath.Rel(options.Node.DataDir, directory); err == nil && filepath.IsLocal(relative) {
+	if _, isInside := locateInDataDirectory(options.Node, directory); isInside {
 		return result, fmt.Errorf("the backup directory %s is inside data_dir, expected one on another disk", directory)
 	}
 	if err := storefs.CreateDirectory(vfs.Default, directory); err != nil {
@@ -92,11 +92,24 @@ func copyData(ctx context.Context, options Options, copier *treeCopier) error {
 		return err
 	}
 	// A state refers only to segments that were stored before, so they come second.
-	segments := config.LocateDefaultHistory(options.Node.DataDir)
+	segments := options.Node.GetHistoryURL()
+	name, isInside := locateInDataDirectory(options.Node, segments)
+	if !isInside {
+		return nil
+	}
+	if name == "." {
+		return fmt.Errorf("history_url = %q is data_dir, expected a directory of its own", segments)
+	}
 	if exists, err := storefs.CheckExists(vfs.Default, segments); !exists {
 		return err
 	}
-	return copier.copyDirectory(ctx, segments, filepath.Base(segments))
+	return copier.copyDirectory(ctx, segments, name)
+}
+
+// locateInDataDirectory returns the path of location relative to data_dir. A URL is not inside it.
+func locateInDataDirectory(settings *config.Node, location string) (name string, isInside bool) {
+	name, err := filepath.Rel(settings.DataDir, location)
+	return name, err == nil && filepath.IsLocal(name)
 }
 
 // findNewestBackup returns "" if directory has none.

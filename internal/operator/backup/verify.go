@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/cuvane/cuvane/internal/node"
-	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
@@ -16,8 +15,8 @@ import (
 // temporaryDirectory.
 func verifyCopy(ctx context.Context, options Options, path, temporaryDirectory string) (walletCount int, err error) {
 	settings := *options.Node
-	if settings.GetHistoryURL() == config.LocateDefaultHistory(settings.DataDir) {
-		settings.HistoryURL = config.LocateDefaultHistory(path)
+	if name, isInside := locateInDataDirectory(&settings, settings.GetHistoryURL()); isInside {
+		settings.HistoryURL = filepath.Join(path, name)
 	}
 	settings.DataDir, settings.AnchorFile, settings.ArchiveDir = filepath.Join(temporaryDirectory, "data"), filepath.Join(temporaryDirectory, "anchor"), ""
 	if err := storage.CloneClosedStore(path, settings.DataDir); err != nil {

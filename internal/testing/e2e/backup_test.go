@@ -218,3 +218,15 @@ func TestBackupVerificationRejectsDamageAndWrongKeys(t *testing.T) {
 	f.startNodes(1)
 	f.waitUntil("the abandoned clone is removed", func() bool { return len(must(filepath.Glob(abandoned))) == 0 })
 }
+
+func TestBackupIncludesAHistoryDirectoryInsideDataDir(t *testing.T) {
+	f := startFixture(t, devcluster.Options{EditConfig: func(_ cluster.NodeID, settings *config.Node) {
+		settings.HistoryURL = filepath.Join(settings.DataDir, "old", "segments") + "/"
+	}})
+	name := filepath.Join("old", "segments", "object")
+	path := filepath.Join(f.nodes[0].DataDir, name)
+	f.check(errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600)))
+	if _, err := os.Stat(filepath.Join(f.runBackup(1, 0, "Every checksum matches", "--verify")[0], name)); err != nil {
+		t.Errorf("the backup lacks an object of history_url: %v", err)
+	}
+}
