@@ -69,6 +69,9 @@ func UseStoreClone(ctx context.Context, settings *config.Node, logger *slog.Logg
 }
 
 func cloneStore(store *storage.Store, settings *config.Node) *requestReport {
+	if len(store.ListShards()) == 0 {
+		return &requestReport{Error: fmt.Sprintf("data_dir = %q holds no replica to back up", settings.DataDir)}
+	}
 	directory := filepath.Join(settings.DataDir, cloneDirectoryName)
 	if err := errors.Join(os.RemoveAll(directory), store.Clone(directory)); err != nil {
 		return &requestReport{Error: fmt.Sprint("clone the store: ", err)}

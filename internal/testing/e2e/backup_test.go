@@ -230,3 +230,14 @@ func TestBackupIncludesAHistoryDirectoryInsideDataDir(t *testing.T) {
 		t.Errorf("the backup lacks an object of history_url: %v", err)
 	}
 }
+
+func TestBackupOfANodeWithoutReplicasFails(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.check(errors.Join(f.Kill(2), f.Kill(3), f.Kill(4), f.Kill(5)))
+	f.wipeNode(1)
+	f.check(f.Restart(1))
+	f.waitForStatus(1, "answers", func(status *api.NodeStatus) bool { return status.UnreadyReason != "" })
+	if backups := f.runBackup(1, 1, "holds no replica", "--verify"); len(backups) > 0 {
+		t.Errorf("the directory holds %v, expected no backup", backups)
+	}
+}
