@@ -95,6 +95,7 @@ on one business takes that long to drain. The switch adds about 0.3 s to it.
 
 About 1,300 seeds of that test gave two other waits under 2.01 s, which nobody has traced (2362 at 6e2ff26, 5027 at 0c684ae). In seed 5223,
 a newcomer needed more than the test's 10 s to copy 361 history segments. About 3,000 runs with twins or power losses had no failure.
+After the last fix, about 130 seeds that all had Base wallets gave no divergence, and one more untraced wait, of 2.07 s.
 
 ## Open
 

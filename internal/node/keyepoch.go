@@ -18,7 +18,7 @@ import (
 
 const (
 	keyFilePollInterval = 500 * time.Millisecond
-	// JoiningEpochFile, in data_dir, holds the key epoch in which the data's operator joined. It is absent for epoch 0.
+	// JoiningEpochFile is the file in data_dir with the key epoch in which the data's operator joined. It is absent for epoch 0.
 	JoiningEpochFile = "joining-epoch"
 )
 

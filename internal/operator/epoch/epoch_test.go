@@ -98,6 +98,7 @@ func TestApprovalNeedsThreeContinuingVotersInTheCurrentEpoch(t *testing.T) {
 		"operators [2 3 4 5] have": func(nodes []health.Node) { nodes[0].Status.Replicas, nodes[3].Status = nil, nodes[2].Status },
 		"node 1.1 has not loaded":  func(nodes []health.Node) { nodes[0].Status.IdentityKeys = nil },
 		"node 1.1 is unreachable":  func(nodes []health.Node) { nodes[0].Status = nil },
+		"2.1 is unreachable: tls":  func(nodes []health.Node) { nodes[1].Status, nodes[1].Error = nil, "tls" },
 		"has already selected":     func(nodes []health.Node) { nodes[0].Status.Replicas[0].SelectedManifest[0] = 1 },
 	} {
 		report := &health.Report{ShardCount: 1}

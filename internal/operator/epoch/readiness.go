@@ -66,7 +66,11 @@ func (o *ApproveOptions) checkWallets(endangered *api.EndangeredWallets, output 
 func checkNodes(report *health.Report, operator cluster.Operator, successor *cluster.Manifest) (ownURLs []string, _ error) {
 	ownURLs = make([]string, report.ShardCount)
 	voters := make([]cluster.OperatorSet, report.ShardCount)
+	var unreachable strings.Builder
 	for _, node := range report.Nodes {
+		if node.Status == nil {
+			fmt.Fprintf(&unreachable, "\nnode %s is unreachable: %s", node.GetName(), node.Error)
+		}
 		isOwn := node.Operator == int(operator)
 		if isOwn {
 			if err := checkOwnNode(&node, successor); err != nil {
@@ -84,8 +88,8 @@ func checkNodes(report *health.Report, operator cluster.Operator, successor *clu
 	for shard, operators := range voters {
 		//guard:reject K7 TestApprovalNeedsThreeContinuingVotersInTheCurrentEpoch
 		if continuing := operators & successor.SelectSlots(cluster.SlotRotated, cluster.SlotCarried); continuing.Len() < cluster.Threshold || ownURLs[shard] == "" {
-			return nil, fmt.Errorf("in shard %d, operators %v have a caught-up voter in key epoch %d: expected three that continue, and operator %d; see `cuvane status`",
-				shard, operators.ListNumbers(), successor.Epoch-1, operator)
+			return nil, fmt.Errorf("in shard %d, operators %v have a caught-up voter in key epoch %d: expected three that continue, and operator %d; see `cuvane status`%s",
+				shard, operators.ListNumbers(), successor.Epoch-1, operator, unreachable.String())
 		}
 	}
 	return ownURLs, nil
