@@ -35,6 +35,8 @@ type class struct {
 	lastCompletionAt time.Duration
 	// serviceTime is the clock of queue. It stops while no call completes, so that a stall is not taken for an overload.
 	serviceTime time.Duration
+	// recoveryEnd is the serviceTime until which a backlog is that of an outage, which ends by itself.
+	recoveryEnd time.Duration
 }
 
 func (in *Intake) findClass(request *logformat.Request) *class {
@@ -51,7 +53,14 @@ func (c *class) getWindowSize() int { return min(c.window.size, c.limit) }
 func (c *class) recordCompletion(now, latency time.Duration) {
 	c.window.recordCompletion(now, latency)
 	c.serviceTime += min(now-c.lastCompletionAt, standingDelay/2)
+	if now-c.lastCompletionAt > maxLatency {
+		c.recoveryEnd = c.serviceTime + maxBurstDuration
+	}
 	c.lastCompletionAt = now
+}
+
+func (c *class) isOverloaded(now time.Duration) bool {
+	return now < c.overloadedUntil && c.serviceTime >= c.recoveryEnd
 }
 
 // getMaxWait returns the wait after which a call would probably not finish in time.
@@ -66,7 +75,7 @@ func (c *class) shouldShed(path Path, now time.Duration) bool {
 		return waitingCount > 0
 	}
 	tenant, tenantCount, totalCount := c.queue.countAhead(path)
-	isOverloaded := now < c.overloadedUntil || c.serviceTime-c.queue.root.backlogStart > maxBurstDuration
+	isOverloaded := c.isOverloaded(now) || c.serviceTime-c.queue.root.backlogStart > maxBurstDuration
 	if isOverloaded && tenantCount > 0 && c.exceedsStandingDelay(tenant, tenantCount) {
 		return true
 	}
@@ -108,7 +117,7 @@ func (c *class) releaseAbandoned(now time.Duration) {
 // each waits until its deadline.
 func (c *class) removeLate(now time.Duration) []*Item[*submission] {
 	maxWait, isCompleting := c.getMaxWait(), now-c.lastCompletionAt < maxLatency
-	if now < c.overloadedUntil {
+	if c.isOverloaded(now) {
 		maxWait = min(maxWait, 3*standingDelay)
 	}
 	late := c.queue.ListWaiting(func(s *submission) bool { return now >= s.deadline || isCompleting && now-s.StageStartedAt > maxWait })

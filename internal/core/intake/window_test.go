@@ -80,3 +80,29 @@ func TestRunawayWalletDoesNotShedTheBurstOfOthers(t *testing.T) {
 	m.runFor(5 * time.Second)
 	expectServed(t, "0.7 s of work", burst, modelTimeout)
 }
+
+func TestExcessiveBacklogOfAnOutageLosesOnlyItsExcess(t *testing.T) {
+	runOnEachCapacity(t, localDelay, func(t *testing.T, m *model) {
+		m.runLoad(25, 3)
+		m.runFor(5 * time.Second)
+		backlog := m.send(m.capacity*25/10, 500*time.Millisecond, m.drawPayment)
+		if m.runFor(3 * time.Second); len(backlog.latencies) < m.capacity*14/10 || backlog.timeoutCount > 0 {
+			t.Errorf("2.5 s of work has %v, expected at least 1.4 s of it and no timeout", backlog)
+		}
+	})
+}
+
+// The client sends its last copy after 800 ms and waits for it. Starved CPUs delay that copy by another 600 ms outside the queue.
+func TestLastHedgeAtTheOnsetOfAnOverloadEndsWithinTwoSeconds(t *testing.T) {
+	const hedgeDelay, transitTime = 800 * time.Millisecond, 600 * time.Millisecond
+	m := newModel(2600, localDelay)
+	m.runLoad(25, 3)
+	m.send(3*3*m.capacity, 3*time.Second, m.drawPayment)
+	m.runFor(hedgeDelay)
+	hedges := m.send(200, transitTime, m.drawPayment)
+	var violation error
+	if m.runFor(4 * time.Second); len(hedges.latencies) > 0 && hedgeDelay+transitTime+hedges.getPercentile(100) > 2*time.Second {
+		violation = fmt.Errorf("the hedges have %v", hedges)
+	}
+	knownbug.ExpectFailure(t, violation)
+}

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -171,4 +173,50 @@ func TestStreamAnswersItsItemsBeforeItEnds(t *testing.T) {
 
 func TestStreamNeedsHTTP2(t *testing.T) {
 	newFixture(t, 0).expect(400, nil, "POST", api.PaymentStreamPath, nil, "needs HTTP/2")
+}
+
+// A 503 is the answer to an item that a slow machine did not finish in time.
+func TestEachItemGetsItsOwnAnswerOnceAcrossLeaderChanges(t *testing.T) {
+	const itemCount = 60
+	f, random := newFixture(t, 0), rand.New(rand.NewPCG(1, 2))
+	s := f.openStream(f.newHTTP2Transport(), f.entry.URL)
+	var data []byte
+	expectedStatuses := map[uint64]uint16{}
+	for id := uint64(1); id <= itemCount; id++ {
+		item := s.signPayment(id, api.Dollar)
+		switch expectedStatuses[id] = [...]uint16{200, 401, 422}[id%3]; expectedStatuses[id] {
+		case 401:
+			item.Signature[0]++
+		case 422:
+			item = s.signPayment(id, 501*api.Dollar)
+		}
+		data = item.AppendFrame(data)
+	}
+	for len(data) > 0 {
+		if data = data[must(s.requests.Write(data[:min(len(data), 1+random.IntN(2000))])):]; random.IntN(8) == 0 {
+			f.SetLeader(f.Nodes[random.IntN(len(f.Nodes))])
+		}
+	}
+	_ = s.requests.Close()
+	for isClosing := false; len(expectedStatuses) > 0 || !isClosing; {
+		frame := s.readFrame()
+		if isClosing = isClosing || frame.Status == api.StreamClosing; frame.Status <= api.StreamClosing {
+			continue
+		}
+		expected, isUnanswered := expectedStatuses[frame.ID]
+		isOwn := frame.Status == expected && regexp.MustCompile(fmt.Sprintf(`item-%d\b`, frame.ID)).Match(frame.Body)
+		if delete(expectedStatuses, frame.ID); !isUnanswered || !isOwn && frame.Status != 503 {
+			t.Errorf("item %d got %d %s, expected one answer with %d", frame.ID, frame.Status, frame.Body, expected)
+		}
+	}
+	s.expectEnd()
+}
+
+// Unlike an HTTP request, a frame can carry any bytes in its target.
+func TestItemWithControlBytesInItsQueryStaysReadable(t *testing.T) {
+	f := newFixture(t, 1)
+	s := f.openStream(f.newHTTP2Transport(), f.entry.URL)
+	s.writeItem(s.signItem(1, walletPath+"/payments/order?\n\x00\xff", string(must(api.Encode(s.newPayment("order", api.Dollar))))))
+	s.expectFrame(1, 200, `"signed"`)
+	f.expect(200, admin, "GET", businessPath+"/events", nil, `"order"`)
 }
