@@ -35,12 +35,39 @@ Load control has about 1,360 lines instead of 1,690.
 | And [small pages](heap.md#populating-ahead-took-the-cpu-that-an-overload-needs) | 2.9 s | 0.1% | 67,900 |
 | And an overload ends waits above 600 ms | 1.8 s; 2.1 s | 0 | 72,500; 69,800 |
 
-A limit of 500 ms made a quarter of the 429s late in the model, and took 2.6 s on a busier host, so it was dropped. **The 2 s are marginal:** the late calls are those of the onset's first second, before any is shed. Starting the overload once a backlog has kept growing for 400 ms is untried. I had expected the controller to be the whole fix, and the heap was half of it.
+A limit of 500 ms made a quarter of the 429s late in the model, and took 2.6 s on a busier host, so it was dropped. **The 2 s are marginal:** the late calls are those of the onset's first second, before any is shed. I had expected the controller to be the whole fix, and the heap was half of it.
 
 After a 5 s outage at 3,000/s on five cores, the Go SDK's longest wait was 2.9 and 2.0 s before the heap changed, with 30% of the CPU in page faults.
 With 48,000 Solana or 21,000 Base payments a second for 6 s on five contended cores, p99 was back below 200 ms within a second of the end. Policy edits took up to 0.9 and 1.5 s. In another such Solana run, the slowest of 341 freezes took 622 ms, and the next 483 ms.
 
-**Not shown:** 90% of the best rate in an overload, except in the model; outages of 10 and 40 s on real nodes. A runaway wallet's own calls waited up to 8 s, apparently in its client's queue.
+**Not shown:** 90% of the best rate in an overload, except in the model; outages of 10 and 40 s on real nodes.
+
+## What a review found
+
+Each fault was found by reading or by restoring a test of admission, and shown in a test before its fix. The first three need a shared connection, as behind a proxy.
+
+| Fault | Measured | Change |
+| --- | --- | --- |
+| An admin's role was cached for each wallet, so a first freeze queued with unknown callers. | 15 and 16 of 20 freezes shed | The role covers the business, and each kind of unknown command has its own flow. |
+| A removed agent shared a flow with its business's new wallets. | 17 of 20 first payments shed | The cache remembers denials. |
+| A conflict or a 429 evicted a role. | 3 of 20 shed | They leave the cache unchanged. |
+| One forwarded connection could take its peer's whole memory. | The next connection was shed. | A connection's part is nested in its node's. |
+| The limit on unread answers reset whichever stream wrote next. | The reading stream was reset. | It resets the largest. |
+| The first Base window was too small at a latency of 356 ms. | 23 shed at 87% of the capacity | 80 instead of 64 |
+| One shed call made an outage's backlog an overload. | 0.9 to 1.4 s of 2.5 s of work served | No overload starts within 2 s of an outage. |
+
+With the last change, the longest wait after a 5 s outage was 1.36, 1.87 and 1.94 s, against 1.75 and 2.10 s. On a busy host it was 2.33 against 4.14 s. One leader had won most shards, and held 9,500 of 15,000 calls.
+
+**The onset stays marginal.** A late call's first copy is shed after 0.7 to 1 s, and a forwarded hedge then takes 1.2 to 1.9 s, although the queue allows 600 ms. Whether the link or the verification takes the rest was not traced. No variant beat the host's noise, so none was kept:
+
+| Variant | Late calls of the first second's 36,000, in each run |
+| --- | --- |
+| None | 0, 1, 4, 8, 14, 205, 499, 9,698 |
+| Start the overload once a backlog has grown for 400 ms | 48, 125, 769, 2,357 |
+| And shed a payment's waiting copies with it | 21, 351, 2,985 |
+| And instead shed a waiting payment's hedge on arrival | 0, 9, 21, 179 |
+
+**A runaway waits in its client.** At 20,000/s for one wallet, the median rose steadily to 1.2 s in 6 s, and even a 429 took 770 ms. The 4,096 calls in flight were about 240 ms of work, so the leader shed only 5%. An invented 429 would improve only the generator's report, since the SDKs retry until their timeout.
 
 ## The interval between blocks
 

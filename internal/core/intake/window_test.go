@@ -92,17 +92,13 @@ func TestExcessiveBacklogOfAnOutageLosesOnlyItsExcess(t *testing.T) {
 	})
 }
 
-// The client sends its last copy after 800 ms and waits for it. Starved CPUs delay that copy by another 600 ms outside the queue.
-func TestLastHedgeAtTheOnsetOfAnOverloadEndsWithinTwoSeconds(t *testing.T) {
-	const hedgeDelay, transitTime = 800 * time.Millisecond, 600 * time.Millisecond
+// Each copy of a payment has its own wait, and a client can send its last one 800 ms after the first.
+func TestHedgeAtTheOnsetOfAnOverloadEndsWithinTwoSeconds(t *testing.T) {
 	m := newModel(2600, localDelay)
 	m.runLoad(25, 3)
-	m.send(3*3*m.capacity, 3*time.Second, m.drawPayment)
-	m.runFor(hedgeDelay)
-	hedges := m.send(200, transitTime, m.drawPayment)
 	var violation error
-	if m.runFor(4 * time.Second); len(hedges.latencies) > 0 && hedgeDelay+transitTime+hedges.getPercentile(100) > 2*time.Second {
-		violation = fmt.Errorf("the hedges have %v", hedges)
+	if onset := m.runLoad(150, 4); 800*time.Millisecond+onset.getPercentile(100) > 2*time.Second {
+		violation = fmt.Errorf("the onset has %v", onset)
 	}
 	knownbug.ExpectFailure(t, violation)
 }
