@@ -93,3 +93,8 @@ At 8 ms a node still made 37 flushes and 9 syncs for each interval, because the 
 The interval adds about 7 ms to the median of `wide-area.json`, whose p99 by second went from 225–251 to 247–287 ms.
 
 At 32,000 to 40,000/s on 16 cores, a connection's reader took 4.8% of the nodes' CPU on a stream and 8.5% with single HTTP/2 calls, its writer 2%, and answering 2%.
+
+## A new leader without a new payment
+
+Measuring the base latency only with new payments left it at zero until the first one, and a node counted as busy against that zero. In `TestRandomFaultsInSlowClusters` seed 5, a new leader's oldest calls were all
+rejections, at 0.6 s each. Its window stayed at 34 for 25 s, so the retries behind them never reached the log, and ten valid payments expired. Until the first new payment, the test for a busy node now uses the latency of all calls. 40 seeds pass.

@@ -79,7 +79,7 @@ func (w *window) update(now, inputDelay time.Duration, runningCount int) {
 	signingLatency := min(current.signingLatency, cmp.Or(w.previous.signingLatency, current.signingLatency))
 	minDuration := max(current.latency, signingLatency)
 	current.rate = float64(w.completionCount) / max(elapsed, minDuration).Seconds()
-	isBusy, queueingDelay, size := inputDelay*maxInputDelayRatio > signingLatency, w.queueingDelay, minWindow
+	isBusy, queueingDelay, size := inputDelay*maxInputDelayRatio > cmp.Or(signingLatency, w.latency), w.queueingDelay, minWindow
 	if !isBusy {
 		queueingDelay, size = idleQueueingDelay, w.initialSize
 	}

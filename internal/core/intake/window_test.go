@@ -102,3 +102,18 @@ func TestHedgeAtTheOnsetOfAnOverloadEndsWithinTwoSeconds(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+// A new leader's oldest calls can all be rejections, each of which takes a round trip.
+func TestWindowGrowsOnAnIdleNodeBeforeItsFirstNewPayment(t *testing.T) {
+	const initialSize, latency, inputDelay = 64, 200 * time.Millisecond, 100 * time.Microsecond
+	w := newWindow(initialSize, 50*time.Millisecond)
+	for now := latency; now <= 5*latency; now += latency {
+		for range w.size {
+			w.recordCompletion(now, latency)
+		}
+		w.update(now, inputDelay, w.size)
+	}
+	if w.size < 4*initialSize {
+		t.Errorf("size = %d, expected at least %d", w.size, 4*initialSize)
+	}
+}
