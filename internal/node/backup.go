@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
@@ -60,7 +61,7 @@ func UseStoreClone(ctx context.Context, settings *config.Node, logger *slog.Logg
 		if err != nil {
 			return nil, err
 		}
-		report := cloneStore(store, settings)
+		report := cloneStore(store, settings, nil)
 		return report, store.Close()
 	}); err != nil {
 		return err
@@ -68,9 +69,15 @@ func UseStoreClone(ctx context.Context, settings *config.Node, logger *slog.Logg
 	return use(directory)
 }
 
-func cloneStore(store *storage.Store, settings *config.Node) *requestReport {
+// cloneStore takes the status of each shard if the node is running.
+func cloneStore(store *storage.Store, settings *config.Node, statuses []shard.Status) *requestReport {
 	if len(store.ListShards()) == 0 {
 		return &requestReport{Error: fmt.Sprintf("data_dir = %q holds no replica to back up", settings.DataDir)}
+	}
+	for id, status := range statuses {
+		if status.IsHosted && !status.IsVoter && !status.IsReplaced && !status.IsRemoved && !status.IsHalted {
+			return &requestReport{Error: fmt.Sprintf("the node is still obtaining its replica of shard %d: repeat the backup once it votes", id)}
+		}
 	}
 	directory := filepath.Join(settings.DataDir, cloneDirectoryName)
 	if err := errors.Join(os.RemoveAll(directory), store.Clone(directory)); err != nil {
@@ -80,7 +87,13 @@ func cloneStore(store *storage.Store, settings *config.Node) *requestReport {
 }
 
 func (n *Node) newBackupTask() *task {
-	backups := cloneRequest.newTask(n.settings.AnchorFile, func(context.Context) *requestReport { return cloneStore(n.store, n.settings) })
+	backups := cloneRequest.newTask(n.settings.AnchorFile, func(context.Context) *requestReport {
+		var statuses []shard.Status
+		for _, replica := range n.set.GetShards() {
+			statuses = append(statuses, replica.GetStatus())
+		}
+		return cloneStore(n.store, n.settings, statuses)
+	})
 	answerRequests := backups.run
 	backups.run = func(ctx context.Context) error {
 		return errors.Join(answerRequests(ctx), removeAbandonedClone(n.settings.DataDir))
