@@ -81,16 +81,16 @@ func (s *NodeStatus) IsDrained() bool {
 // while all five operators are up.
 type BaseStock struct {
 	Bytes int64 `json:"bytes"`
-	// CoverSeconds is how long the stock would last at the recent peak rate, with any two operators down.
+	// CoverSeconds is how long the correlation pool would last at the recent peak rate, with any two operators down.
 	// It is at most the target of 1,200.
 	CoverSeconds int64 `json:"cover_seconds"`
 	// PeerCoverSeconds is CoverSeconds for each connected node.
 	PeerCoverSeconds map[string]int64 `json:"peer_cover_seconds,omitempty"`
-	// IsStalled says that the stock is replenished only slowly, in idle time.
+	// IsStalled says that the correlation pool is replenished only slowly, in idle time.
 	IsStalled bool `json:"stalled"`
-	// IsLow says that the stock for a peer is below half of its target, as it is after a restart.
+	// IsLow says that the correlation pool for a peer is below half of its target, as it is after a restart.
 	IsLow bool `json:"low"`
-	// IsExhausted says that one of the node's shards has no three signers with stock, so that signing is slow.
+	// IsExhausted says that one of the node's shards has no three signers with pooled correlations, so that signing is slow.
 	IsExhausted bool `json:"exhausted"`
 }
 

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// The compute budget and the memo's limit are those of the stock client.
+	// The compute budget and the memo's limit are those of the reference client.
 	computeUnitLimit = 20_000
 	computeUnitPrice = 1
 	maxMemoSize      = 256

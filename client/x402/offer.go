@@ -22,7 +22,7 @@ const (
 	maxReasonLength = 300
 )
 
-// paymentFlows has the values of extra.paymentFlow that the stock client accepts, with the default first.
+// paymentFlows has the values of extra.paymentFlow that the reference client accepts, with the default first.
 var paymentFlows = []string{"authorization", "upfront", "escrow"}
 
 // requirements is an offer as a seller sends it. Its integers are numbers or strings.

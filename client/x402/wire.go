@@ -17,7 +17,7 @@ import (
 
 const (
 	offerHeader = "Payment-Required"
-	// maxBodySize is the stock client's limit on the body of a response with offers.
+	// maxBodySize is the reference client's limit on the body of a response with offers.
 	maxBodySize       = 1 << 20
 	paymentIdentifier = "payment-identifier"
 )

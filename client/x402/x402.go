@@ -35,7 +35,7 @@ type Purchase struct {
 	ID string
 	// Description is shown to approvers.
 	Description string
-	// MaxAmount is the highest price to accept. Zero means $1, as in the stock x402 client.
+	// MaxAmount is the highest price to accept. Zero means $1, as in the reference x402 client.
 	MaxAmount api.Amount
 	// SkipsApprovalWait makes a payment that needs approval end the call with a [*PendingApprovalError].
 	SkipsApprovalWait bool
@@ -172,7 +172,7 @@ func (e *exchange) sendPayment(ctx context.Context, httpClient http.Client, offe
 	if err != nil {
 		return nil, nil, e.describeFailure(err)
 	}
-	if response.StatusCode < http.StatusBadRequest { // The stock seller settles for any such status.
+	if response.StatusCode < http.StatusBadRequest { // The reference seller settles for any such status.
 		return response, e.payment, nil
 	}
 	rejection := readStatusError(response)

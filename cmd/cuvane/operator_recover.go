@@ -197,7 +197,7 @@ func newRecoverApplyCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Replicas: %d continue their shard, %d will rejoin, %d are unchanged, %d were set aside.\n",
-			result.SourceCount, result.LearnerCount, result.UnchangedCount, result.SetAsideCount)
+			result.SourceCount, result.LearnerCount, result.UnchangedCount, result.QuarantinedCount)
 		if len(result.MissingShards) > 0 {
 			fmt.Fprintf(command.OutOrStdout(), "This node cannot replay shards %v. Repeat apply with --copy-from: they stay down until four operators have a node without this message.\n", result.MissingShards)
 		} else {

@@ -13,7 +13,7 @@ import (
 )
 
 func TestStatusSaysWhetherARestartIsSafe(t *testing.T) {
-	const noQuorum, noStock = "no three other operators can sign in 2 shards", "no three other operators have 60 s of stock"
+	const noQuorum, noCorrelations = "no three other operators can sign in 2 shards", "no three other operators have 60 s of stock"
 	stopFifth := func(n []health.Node) { n[4].Status = nil }
 	refillFirst := func(coverSeconds int64) func([]health.Node) {
 		return func(n []health.Node) {
@@ -27,7 +27,7 @@ func TestStatusSaysWhetherARestartIsSafe(t *testing.T) {
 	}{
 		"five operators":                {edits{refillFirst(0)}, "2.1", ""},
 		"four operators without Base":   {edits{stopFifth}, "2.1", ""},
-		"another node is refilling":     {edits{stopFifth, refillFirst(59)}, "2.1", noStock},
+		"another node is refilling":     {edits{stopFifth, refillFirst(59)}, "2.1", noCorrelations},
 		"another node has refilled":     {edits{stopFifth, refillFirst(60)}, "2.1", ""},
 		"the refilling node itself":     {edits{stopFifth, refillFirst(0)}, "1.1", ""},
 		"three operators":               {edits{stopFifth, func(n []health.Node) { n[3].Status = nil }}, "2.1", noQuorum},

@@ -60,12 +60,12 @@ func formatStatusRow(node *health.Node) []string {
 			leaderCount++
 		}
 	}
-	smallestPool, stock, restart, clock, disk := "-", "-", "safe", "-", "-"
+	smallestPool, pool, restart, clock, disk := "-", "-", "safe", "-", "-"
 	if len(status.Peers) > 0 {
 		smallestPool = fmt.Sprint(slices.MinFunc(status.Peers, func(a, b api.PeerStatus) int { return a.NoncePoolSize - b.NoncePoolSize }).NoncePoolSize)
 	}
 	if status.BaseStock != nil {
-		stock = fmt.Sprintf("%d min", status.BaseStock.CoverSeconds/60)
+		pool = fmt.Sprintf("%d min", status.BaseStock.CoverSeconds/60)
 	}
 	if node.RestartRisk != "" {
 		restart = "unsafe"
@@ -78,7 +78,7 @@ func formatStatusRow(node *health.Node) []string {
 	}
 	return []string{
 		node.GetName(), describeState(status), fmt.Sprintf("%d/%d", voterCount, len(status.Replicas)), fmt.Sprint(leaderCount), fmt.Sprint(maxLag),
-		smallestPool, stock, restart, clock, disk, fmt.Sprint(len(status.Alarms)), (time.Duration(status.UptimeSeconds) * time.Second).String(), status.Version, node.URL,
+		smallestPool, pool, restart, clock, disk, fmt.Sprint(len(status.Alarms)), (time.Duration(status.UptimeSeconds) * time.Second).String(), status.Version, node.URL,
 	}
 }
 

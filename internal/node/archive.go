@@ -95,7 +95,7 @@ func (r *archiveRun) isLeaving(log disk.Log) bool {
 	return isLeaving && r.includesLeaving
 }
 
-// archiveEntries archives the entries that were stamped before cutoff, in Unix milliseconds.
+// archiveEntries archives the entries that were timestamped before cutoff, in Unix milliseconds.
 func (r *archiveRun) archiveEntries(ctx context.Context, cutoff int64) error {
 	archive := func(cutoff int64) error {
 		return r.visitOldEntries(ctx, cutoff, func(id cluster.Shard, log disk.Log, throughIndex uint64) error {
@@ -108,15 +108,15 @@ func (r *archiveRun) archiveEntries(ctx context.Context, cutoff int64) error {
 	r.retirements.backlogMutex.Lock()
 	defer r.retirements.backlogMutex.Unlock()
 	r.includesLeaving = true
-	oldestStamp := cutoff
+	oldestTimestamp := cutoff
 	if err := r.visitOldEntries(ctx, cutoff, func(_ cluster.Shard, log disk.Log, throughIndex uint64) error {
-		stamp, err := readFirstStamp(log, throughIndex)
-		oldestStamp = min(oldestStamp, cmp.Or(stamp, cutoff))
+		timestamp, err := readFirstTimestamp(log, throughIndex)
+		oldestTimestamp = min(oldestTimestamp, cmp.Or(timestamp, cutoff))
 		return err
 	}); err != nil {
 		return err
 	}
-	return archiveInParts(oldestStamp, cutoff, func(cutoff int64) (bool, error) { return r.hasSpaceForArchives(ctx, cutoff) }, archive)
+	return archiveInParts(oldestTimestamp, cutoff, func(cutoff int64) (bool, error) { return r.hasSpaceForArchives(ctx, cutoff) }, archive)
 }
 
 // archiveInParts calls archive with rising times after start, and last with cutoff. Each earlier time satisfies hasSpace.
@@ -207,8 +207,8 @@ func (r *archiveRun) archiveShard(ctx context.Context, id cluster.Shard, log dis
 	return nil
 }
 
-// findLastOldIndex returns the highest index up to maxIndex whose entry was stamped before cutoff, in
-// Unix milliseconds, or the log's base. An entry without a stamp is as old as its predecessor. Stamps
+// findLastOldIndex returns the highest index up to maxIndex whose entry was timestamped before cutoff, in
+// Unix milliseconds, or the log's base. An entry without a timestamp is as old as its predecessor. Timestamps
 // that are out of order only shift the result by their difference.
 func findLastOldIndex(log disk.Log, maxIndex uint64, cutoff int64) (uint64, error) {
 	stored, err := log.Load()
@@ -218,11 +218,11 @@ func findLastOldIndex(log disk.Log, maxIndex uint64, cutoff int64) (uint64, erro
 	low, high := stored.BaseIndex, min(maxIndex, stored.LastIndex)
 	for low < high {
 		middle := low + (high-low+1)/2
-		stamp, err := readLatestStamp(log, low, middle)
+		timestamp, err := readLatestTimestamp(log, low, middle)
 		if err != nil {
 			return 0, err
 		}
-		if stamp < cutoff {
+		if timestamp < cutoff {
 			low = middle
 		} else {
 			high = middle - 1
@@ -231,25 +231,25 @@ func findLastOldIndex(log disk.Log, maxIndex uint64, cutoff int64) (uint64, erro
 	return low, nil
 }
 
-// readLatestStamp returns the stamp of the last entry in (afterIndex, lastIndex] that has one, or 0.
-func readLatestStamp(log disk.Log, afterIndex, lastIndex uint64) (int64, error) {
+// readLatestTimestamp returns the timestamp of the last entry in (afterIndex, lastIndex] that has one, or 0.
+func readLatestTimestamp(log disk.Log, afterIndex, lastIndex uint64) (int64, error) {
 	for index := lastIndex; index > afterIndex; index-- {
 		entries, err := log.Entries(index, index+1, replica.MaxEntryBytes)
 		if err != nil {
 			return 0, err
 		}
-		if stamp, hasStamp := logformat.ReadStamp(replica.GetPayload(entries[0])); hasStamp {
-			return stamp, nil
+		if timestamp, hasTimestamp := logformat.ReadEntryTimestamp(replica.GetPayload(entries[0])); hasTimestamp {
+			return timestamp, nil
 		}
 	}
 	return 0, nil
 }
 
-// readFirstStamp returns the first stamp other than 0 of the entries up to lastIndex, or 0.
-func readFirstStamp(log disk.Log, lastIndex uint64) (stamp int64, err error) {
+// readFirstTimestamp returns the first timestamp other than 0 of the entries up to lastIndex, or 0.
+func readFirstTimestamp(log disk.Log, lastIndex uint64) (timestamp int64, err error) {
 	stored, err := log.Load()
-	for index := stored.BaseIndex; index < lastIndex && stamp == 0 && err == nil; index++ {
-		stamp, err = readLatestStamp(log, index, index+1)
+	for index := stored.BaseIndex; index < lastIndex && timestamp == 0 && err == nil; index++ {
+		timestamp, err = readLatestTimestamp(log, index, index+1)
 	}
-	return stamp, err
+	return timestamp, err
 }

@@ -11,13 +11,13 @@ import (
 )
 
 func TestFindLastOldIndex(t *testing.T) {
-	// A stamp of 0 stands for an entry without one.
-	stamps := []int64{0, 10, 20, 0, 0, 30, 30, 0, 40, 0, 0}
+	// A timestamp of 0 stands for an entry without one.
+	timestamps := []int64{0, 10, 20, 0, 0, 30, 30, 0, 40, 0, 0}
 	var write disk.LogWrite
-	for i, stamp := range stamps {
+	for i, timestamp := range timestamps {
 		entry := disk.Entry{Index: uint64(i + 1), Term: 1}
-		if stamp != 0 {
-			entry.Data = logformat.EncodeEntry(stamp, nil)
+		if timestamp != 0 {
+			entry.Data = logformat.EncodeEntry(timestamp, nil)
 		}
 		write.Entries = append(write.Entries, entry)
 	}
@@ -25,12 +25,12 @@ func TestFindLastOldIndex(t *testing.T) {
 	memory.Log().Append(write, func(error) {})
 	memory.Sync()
 	for lastIndex, expected := range map[uint64]int64{0: 0, 1: 0, 2: 10, 11: 10} {
-		if stamp, err := readFirstStamp(memory.Log(), lastIndex); stamp != expected || err != nil {
-			t.Errorf("lastIndex %d: first stamp = %d, error = %v, expected %d", lastIndex, stamp, err, expected)
+		if timestamp, err := readFirstTimestamp(memory.Log(), lastIndex); timestamp != expected || err != nil {
+			t.Errorf("lastIndex %d: first timestamp = %d, error = %v, expected %d", lastIndex, timestamp, err, expected)
 		}
 	}
 	for cutoff, lastOldIndex := range map[int64]uint64{10: 1, 11: 2, 20: 2, 21: 5, 31: 8, 41: 11} {
-		for maxIndex := range uint64(len(stamps) + 2) {
+		for maxIndex := range uint64(len(timestamps) + 2) {
 			expected := min(lastOldIndex, maxIndex)
 			if index, err := findLastOldIndex(memory.Log(), maxIndex, cutoff); index != expected || err != nil {
 				t.Errorf("cutoff %d, maxIndex %d: index = %d, error = %v, expected %d", cutoff, maxIndex, index, err, expected)

@@ -18,7 +18,7 @@ import (
 
 const backlogShardCount, backlogEntryCount, segmentEntryCount, reservedBytes = 2, 400, 10, 50
 
-// segmentedStore has entries of one byte whose stamps equal their indexes. A segment holds
+// segmentedStore has entries of one byte whose timestamps equal their indexes. A segment holds
 // segmentEntryCount entries of each shard, and the archives stay on the same file system.
 type segmentedStore struct {
 	archivingStore

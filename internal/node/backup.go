@@ -76,7 +76,7 @@ func cloneStore(store *storage.Store, settings *config.Node) *requestReport {
 	if err := errors.Join(os.RemoveAll(directory), store.Clone(directory)); err != nil {
 		return &requestReport{Error: fmt.Sprint("clone the store: ", err)}
 	}
-	// This follows the clone, during which the store may set a shard aside.
+	// This follows the clone, during which the store may quarantine a shard.
 	switch isRebuilding, err := store.IsRebuilding(); {
 	case err != nil:
 		return &requestReport{Error: err.Error()}

@@ -13,7 +13,7 @@ import (
 
 func TestStoppedNodeRefusesABackupUntilItsRebuildHasFinished(t *testing.T) {
 	for name, beginRebuild := range map[string]func(*storage.Store) error{
-		"set aside": func(store *storage.Store) error { return store.SetAsideShard(1) },
+		"quarantine": func(store *storage.Store) error { return store.QuarantineShard(1) },
 		"replay": func(store *storage.Store) error {
 			_, _, err := store.OpenShard(2)
 			return err

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// softMemoryLimit keeps a node with a million wallets under 4 GiB, besides its stock for Base payments.
+	// softMemoryLimit keeps a node with a million wallets under 4 GiB, besides its correlation pool for Base payments.
 	// GOMEMLIMIT overrides it.
 	softMemoryLimit = 3 << 30
 	// regionSize is the part of the heap that gets huge pages.
@@ -45,13 +45,13 @@ type heapPlan struct {
 }
 
 // update takes the size that was allocated in the last heapTuningInterval, and returns the value of GOGC.
-// liveSize includes stockSize, which has no pointers, and so gives no reason to collect less often.
-func (p *heapPlan) update(liveSize, stockSize, allocatedSize, memoryLimit float64) (gcPercent int) {
+// liveSize includes correlationPoolSize, which has no pointers, and so gives no reason to collect less often.
+func (p *heapPlan) update(liveSize, correlationPoolSize, allocatedSize, memoryLimit float64) (gcPercent int) {
 	const minLiveSize = 32 << 20
 	p.recentSize += allocatedSize - p.recentSize*float64(heapTuningInterval)/float64(collectionInterval)
 	p.peakSize = max(min(p.recentSize, maxHeapGrowth), p.peakSize-p.peakSize*float64(heapTuningInterval)/float64(heapShrinkTime))
-	p.hugeSize = min((liveSize+max(liveSize-stockSize, p.peakSize))*fragmentationFactor, memoryLimit/fragmentationFactor)
-	growth := max(p.hugeSize/fragmentationFactor-liveSize, liveSize-stockSize, minHeapGrowth)
+	p.hugeSize = min((liveSize+max(liveSize-correlationPoolSize, p.peakSize))*fragmentationFactor, memoryLimit/fragmentationFactor)
+	growth := max(p.hugeSize/fragmentationFactor-liveSize, liveSize-correlationPoolSize, minHeapGrowth)
 	return int(100 * growth / max(liveSize, minLiveSize))
 }
 
@@ -65,19 +65,19 @@ func (n *Node) newHeapTuner() func(context.Context) error {
 	return func(context.Context) error {
 		previousTotal := samples[1].Value.Uint64()
 		metrics.Read(samples)
-		var stockSize int64
-		if stock := n.set.GetStockStatus(); stock != nil {
-			stockSize = int64(stock.Bytes)
+		var correlationPoolSize int64
+		if correlationPool := n.set.GetCorrelationPoolStatus(); correlationPool != nil {
+			correlationPoolSize = int64(correlationPool.Bytes)
 		}
 		// SetMemoryLimit and SetGCPercent stop the world, so small changes are not worth it.
 		limit := int64(samples[2].Value.Uint64())
-		if expected := softMemoryLimit + stockSize + n.settings.GetIndexFilterBytes(); os.Getenv("GOMEMLIMIT") == "" && max(limit-expected, expected-limit) > expected/32 {
+		if expected := softMemoryLimit + correlationPoolSize + n.settings.GetIndexFilterBytes(); os.Getenv("GOMEMLIMIT") == "" && max(limit-expected, expected-limit) > expected/32 {
 			debug.SetMemoryLimit(expected)
 		}
 		if os.Getenv("GOGC") != "" {
 			return nil
 		}
-		percent := plan.update(float64(samples[0].Value.Uint64()), float64(stockSize), float64(samples[1].Value.Uint64()-previousTotal), float64(limit))
+		percent := plan.update(float64(samples[0].Value.Uint64()), float64(correlationPoolSize), float64(samples[1].Value.Uint64()-previousTotal), float64(limit))
 		for start := time.Now(); convertedSize < min(int64(plan.hugeSize), regionSize) && time.Since(start) < conversionTime; {
 			convertedSize = region.Convert(convertedSize)
 		}

@@ -148,11 +148,11 @@ func (c collector) collectRequests(s sink, status *api.NodeStatus) {
 	s.addCounter("cuvane_rounds_total", "Signing rounds that the node started, once for each payment in them.", status.Rounds)
 	s.addCounter("cuvane_hedged_rounds_total", "Rounds started because another was slow, once for each payment in them.", status.HedgedRounds)
 	s.addCounter("cuvane_abstentions_total", "Payments from which a signer abstained in a round.", status.Abstentions)
-	if stock := status.BaseStock; stock != nil {
-		s.addGauge("cuvane_base_stock_bytes", "Memory of the stock for Base payments.", float64(stock.Bytes))
-		s.addGauge("cuvane_base_stock_cover_seconds", "How long the stock would last at the recent peak rate.", float64(stock.CoverSeconds))
-		s.addFlag("cuvane_base_stock_stalled", "Whether the stock is not being replenished.", stock.IsStalled)
-		s.addFlag("cuvane_base_stock_exhausted", "Whether a shard of this node has no three signers with stock.", stock.IsExhausted)
+	if pool := status.BaseStock; pool != nil {
+		s.addGauge("cuvane_base_stock_bytes", "Memory of the stock for Base payments.", float64(pool.Bytes))
+		s.addGauge("cuvane_base_stock_cover_seconds", "How long the stock would last at the recent peak rate.", float64(pool.CoverSeconds))
+		s.addFlag("cuvane_base_stock_stalled", "Whether the stock is not being replenished.", pool.IsStalled)
+		s.addFlag("cuvane_base_stock_exhausted", "Whether a shard of this node has no three signers with stock.", pool.IsExhausted)
 	}
 }
 

@@ -52,7 +52,7 @@ var defaultTuning = shard.Tuning{
 type Options struct {
 	// Now is the wall clock. Nil means time.Now.
 	Now func() time.Time
-	// DiscardsIncomplete sets aside the replicas that `operator recover inspect` has marked as incomplete.
+	// DiscardsIncomplete quarantines the replicas that `operator recover inspect` has marked as incomplete.
 	DiscardsIncomplete bool
 }
 
@@ -175,7 +175,7 @@ func (n *Node) buildCore(options Options) (err error) {
 	}
 	tuning := defaultTuning
 	tuning.HistoryCacheSize = n.settings.GetHistoryCacheBytes()
-	tuning.MaxStockBytes = n.settings.GetBaseStockBytes()
+	tuning.MaxCorrelationPoolBytes = n.settings.GetCorrelationPoolBytes()
 	if options.Now == nil {
 		options.Now = time.Now
 	}

@@ -46,22 +46,22 @@ func openOfflineLedger(manifest *cluster.Manifest, id cluster.Shard, stored disk
 	})
 }
 
-// isStateOfLog reports whether state's last stamp is the last one in log up to the applied index. An entry and its
-// replacement are an election apart, so their stamps differ. The stored hashes cover verdicts, so they would need a replay.
-// Before entry version 3, the result is also false while stamps are behind log time or are all archived.
+// isStateOfLog reports whether state's last timestamp is the last one in log up to the applied index. An entry and its
+// replacement are an election apart, so their timestamps differ. The stored hashes cover verdicts, so they would need a replay.
+// Before entry version 3, the result is also false while timestamps are behind log time or are all archived.
 func isStateOfLog(state disk.Reader, log disk.Log) (bool, error) {
-	appliedIndex, appliedStamp, stateErr := inspect.ReadLastApplied(state)
+	appliedIndex, appliedTimestamp, stateErr := inspect.ReadLastApplied(state)
 	stored, err := log.Load()
 	if err := cmp.Or(stateErr, err); err != nil {
 		return false, err
 	}
-	stamp, err := readLatestStamp(log, stored.BaseIndex, appliedIndex)
-	if err != nil || stamp != 0 || appliedStamp == 0 || appliedIndex <= stored.BaseIndex {
-		return stamp == appliedStamp, err
+	timestamp, err := readLatestTimestamp(log, stored.BaseIndex, appliedIndex)
+	if err != nil || timestamp != 0 || appliedTimestamp == 0 || appliedIndex <= stored.BaseIndex {
+		return timestamp == appliedTimestamp, err
 	}
-	// log has no stamp after BaseIndex, so state matches only if it has applied none there either.
-	unstampedCount, err := inspect.ReadUnstampedCount(state)
-	return unstampedCount >= appliedIndex-stored.BaseIndex, err
+	// log has no timestamp after BaseIndex, so state matches only if it has applied none there either.
+	entriesSinceTimestamp, err := inspect.ReadEntriesSinceTimestamp(state)
+	return entriesSinceTimestamp >= appliedIndex-stored.BaseIndex, err
 }
 
 // findOrigin tells from a replica's content whether manifest's cluster wrote it. It reads the log only if

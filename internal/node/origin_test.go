@@ -12,7 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
-func TestStampsShowWhetherAStateHasAppliedALog(t *testing.T) {
+func TestTimestampsShowWhetherAStateHasAppliedALog(t *testing.T) {
 	memory := memorydisk.New()
 	applied, err := ledger.Open(ledger.Config{
 		Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(0),
@@ -20,35 +20,35 @@ func TestStampsShowWhetherAStateHasAppliedALog(t *testing.T) {
 	if err := errors.Join(err, applied.Apply(1, logformat.EncodeEntry(900, nil)), applied.Apply(2, nil), applied.Flush()); err != nil {
 		t.Fatal(err)
 	}
-	for stamp, expected := range map[int64]bool{100: false, 900: true, 901: false} {
+	for timestamp, expected := range map[int64]bool{100: false, 900: true, 901: false} {
 		memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{
-			{Index: 1, Term: 1, Data: logformat.EncodeEntry(stamp, nil)}, {Index: 2, Term: 2}, {Index: 3, Term: 2, Data: logformat.EncodeEntry(1000, nil)},
+			{Index: 1, Term: 1, Data: logformat.EncodeEntry(timestamp, nil)}, {Index: 2, Term: 2}, {Index: 3, Term: 2, Data: logformat.EncodeEntry(1000, nil)},
 		}}, func(error) {})
 		memory.Sync()
 		if actual, err := isStateOfLog(memory.State(), memory.Log()); actual != expected || err != nil {
-			t.Errorf("stamp %d: isStateOfLog = %t, error = %v, expected %t", stamp, actual, err, expected)
+			t.Errorf("timestamp %d: isStateOfLog = %t, error = %v, expected %t", timestamp, actual, err, expected)
 		}
 	}
 }
 
 // The test reopens the ledger for each entry, and compares it with a log that has that entry or another.
-func TestStampsBehindLogTimeShowWhetherAStateHasAppliedALog(t *testing.T) {
+func TestTimestampsBehindLogTimeShowWhetherAStateHasAppliedALog(t *testing.T) {
 	const version = logformat.EntryVersion3
 	memory := memorydisk.New()
-	for i, appliedStamp := range []int64{900, 500, 0, 901} {
+	for i, appliedTimestamp := range []int64{900, 500, 0, 901} {
 		applied, err := ledger.Open(ledger.Config{
 			Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(0),
 		})
-		index, entry := uint64(i+1), logformat.EncodeEntry(appliedStamp, nil)
+		index, entry := uint64(i+1), logformat.EncodeEntry(appliedTimestamp, nil)
 		entry[0] = byte(version)
 		if err := errors.Join(err, applied.Apply(index, entry), applied.Flush()); err != nil || applied.GetVersion() != version {
 			t.Fatalf("version = %d, error = %v", applied.GetVersion(), err)
 		}
-		for _, stamp := range []int64{499, 900, appliedStamp} {
-			memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: index, Term: 1, Data: logformat.EncodeEntry(stamp, nil)}}}, func(error) {})
+		for _, timestamp := range []int64{499, 900, appliedTimestamp} {
+			memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: index, Term: 1, Data: logformat.EncodeEntry(timestamp, nil)}}}, func(error) {})
 			memory.Sync()
-			if actual, err := isStateOfLog(memory.State(), memory.Log()); actual != (stamp == appliedStamp) || err != nil {
-				t.Fatalf("applied stamp %d, stored stamp %d: isStateOfLog = %t, error = %v", appliedStamp, stamp, actual, err)
+			if actual, err := isStateOfLog(memory.State(), memory.Log()); actual != (timestamp == appliedTimestamp) || err != nil {
+				t.Fatalf("applied timestamp %d, stored timestamp %d: isStateOfLog = %t, error = %v", appliedTimestamp, timestamp, actual, err)
 			}
 		}
 	}
@@ -67,10 +67,10 @@ func (l archivedLog) Load() (disk.LogState, error) {
 }
 
 // The test reopens the ledger for each entry, and compares it with a log of empty entries at each base index.
-func TestStateMatchesALogWhoseStampsAreArchived(t *testing.T) {
-	memory, stampedEntry, stampedIndex := memorydisk.New(), logformat.EncodeEntry(900, nil), uint64(0)
-	stampedEntry[0] = byte(logformat.EntryVersion3)
-	for i, entry := range [][]byte{stampedEntry, nil, nil, stampedEntry, nil} {
+func TestStateMatchesALogWhoseTimestampsAreArchived(t *testing.T) {
+	memory, timestampedEntry, timestampedIndex := memorydisk.New(), logformat.EncodeEntry(900, nil), uint64(0)
+	timestampedEntry[0] = byte(logformat.EntryVersion3)
+	for i, entry := range [][]byte{timestampedEntry, nil, nil, timestampedEntry, nil} {
 		applied, err := ledger.Open(ledger.Config{
 			Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(0),
 		})
@@ -79,13 +79,13 @@ func TestStateMatchesALogWhoseStampsAreArchived(t *testing.T) {
 			t.Fatal(err)
 		}
 		if entry != nil {
-			stampedIndex = index
+			timestampedIndex = index
 		}
 		memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: index, Term: 1}}}, func(error) {})
 		memory.Sync()
 		for baseIndex := range index {
-			if actual, err := isStateOfLog(memory.State(), archivedLog{memory.Log(), baseIndex}); actual != (stampedIndex <= baseIndex) || err != nil {
-				t.Fatalf("applied index %d, stamped index %d, base index %d: isStateOfLog = %t, error = %v", index, stampedIndex, baseIndex, actual, err)
+			if actual, err := isStateOfLog(memory.State(), archivedLog{memory.Log(), baseIndex}); actual != (timestampedIndex <= baseIndex) || err != nil {
+				t.Fatalf("applied index %d, timestamped index %d, base index %d: isStateOfLog = %t, error = %v", index, timestampedIndex, baseIndex, actual, err)
 			}
 		}
 	}

@@ -38,7 +38,7 @@ type archivingStore interface {
 	GetArchiveStall(directory string) time.Duration
 	MeasureArchive(log disk.Log, throughIndex uint64) (uint64, error)
 	DeleteShard(cluster.Shard) error
-	SetAsideShard(cluster.Shard) error
+	QuarantineShard(cluster.Shard) error
 }
 
 // retirements removes the replicas that have moved to another node. It is safe for concurrent use.
@@ -87,7 +87,7 @@ func (r *retirements) retireShard(shard cluster.Shard) error {
 	for ; ; time.Sleep(retirementRetryInterval) {
 		removeShard, err := r.store.DeleteShard, r.writeToAnyDirectory(shard, archiveLog, measureArchive)
 		if errors.Is(err, disk.ErrCorrupt) {
-			removeShard, err = r.store.SetAsideShard, r.archiveRanges(shard, r.store.ListCommittedRanges)
+			removeShard, err = r.store.QuarantineShard, r.archiveRanges(shard, r.store.ListCommittedRanges)
 		}
 		switch {
 		case err == nil:

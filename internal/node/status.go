@@ -68,12 +68,12 @@ func (n *Node) buildStatus() *api.NodeStatus {
 	if reason := n.checkReady(); reason != nil {
 		status.IsReady, status.UnreadyReason = false, reason.Error()
 	}
-	if stock := n.set.GetStockStatus(); stock != nil {
+	if correlationPool := n.set.GetCorrelationPoolStatus(); correlationPool != nil {
 		status.BaseStock = &api.BaseStock{
-			Bytes: int64(stock.Bytes), CoverSeconds: int64(stock.Cover.Seconds()), PeerCoverSeconds: map[string]int64{},
-			IsStalled: stock.IsStalled, IsLow: stock.IsLow, IsExhausted: n.set.Peers.GetView().IsStockExhausted,
+			Bytes: int64(correlationPool.Bytes), CoverSeconds: int64(correlationPool.Cover.Seconds()), PeerCoverSeconds: map[string]int64{},
+			IsStalled: correlationPool.IsStalled, IsLow: correlationPool.IsLow, IsExhausted: n.set.Peers.GetView().IsCorrelationPoolExhausted,
 		}
-		for _, peer := range stock.Peers {
+		for _, peer := range correlationPool.Peers {
 			status.BaseStock.PeerCoverSeconds[peer.Node.String()] = int64(peer.Cover.Seconds())
 		}
 	}

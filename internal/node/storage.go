@@ -26,7 +26,7 @@ func (s coreStorage) RetireShard(shard cluster.Shard, done func(error)) {
 }
 
 // RepairShard has a goroutine of its own for the same reason. The replica's vote matters more than its archive,
-// and the set-aside copy has the entries too, so a failed archive is not tried again.
+// and the quarantine copy has the entries too, so a failed archive is not tried again.
 func (s coreStorage) RepairShard(shard cluster.Shard, done func(error)) {
 	go func() {
 		if err := s.RebuildLogIndex(shard); err != nil {

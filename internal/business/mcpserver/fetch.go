@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// fetchTimeout is below the 60 seconds that the stock MCP client allows a tool call.
+	// fetchTimeout is below the 60 seconds that the reference MCP client allows a tool call.
 	fetchTimeout  = 50 * time.Second
 	maxBodySize   = 1 << 20
 	maxHeaderSize = 256 << 10

@@ -30,11 +30,11 @@ const (
 	BadKeyShare Kind = "bad_key_share"
 	// FaultySigner means that an operator sent a provably wrong value and is no longer chosen.
 	FaultySigner Kind = "faulty_signer"
-	// BadCorrelations means that a batch for the stock of Base payments failed its check. Any of four operators may be the cause.
+	// BadCorrelations means that a batch for the correlation pool of Base payments failed its check. Any of four operators may be the cause.
 	BadCorrelations Kind = "bad_correlations"
 	// PaymentFailed means that a seal did not open to a valid signature.
 	PaymentFailed Kind = "payment_failed"
-	// ReplicaRebuilt means that a replica's data was set aside and is being copied again.
+	// ReplicaRebuilt means that a replica's data was quarantined and is being copied again.
 	ReplicaRebuilt Kind = "replica_rebuilt"
 	// ManifestConflict means that the node has seen a certificate of another successor than the one that it has activated.
 	ManifestConflict Kind = "manifest_conflict"

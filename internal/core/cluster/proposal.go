@@ -22,7 +22,7 @@ const (
 // Without it, the approvers could put a key of their own in an absent operator's slot.
 type Rotation struct{ PreviousSignature, NewSignature [64]byte }
 
-// makeRotationStatement names no manifest, so that the two key files suffice to sign it. It fits one succession
+// makeRotationStatement names no manifest, so that the two key files suffice to sign it. It fits one key rotation
 // at most, because previousKey never returns to a chain.
 func makeRotationStatement(operator Operator, previousKey [32]byte, keys OperatorKeys) []byte {
 	return slices.Concat([]byte("cuvane-epoch-rotation-v1\n"), []byte{byte(operator)}, previousKey[:], keys.IdentityKey[:], keys.EncryptionKey[:], []byte(keys.Name))

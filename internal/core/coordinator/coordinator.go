@@ -41,7 +41,7 @@ type Coordinator struct {
 	// epoch is the key epoch in force at the latest Process.
 	epoch api.KeyEpoch
 
-	stampClock  stampClock
+	entryClock  entryClock
 	proposer    proposer
 	intake      intake
 	gates       editGates
@@ -72,7 +72,7 @@ type Coordinator struct {
 	// lastID is the ID of the latest round or barrier.
 	lastID            uint64
 	nextDeadlineCheck time.Duration
-	roundTimes        [scheme.Count]roundTimes
+	roundTimes        [scheme.Count]roundTimeEstimator
 	latencies         [cluster.OperatorCount]latencyEstimate
 	// probedIndex is the log index of the latest seal that startProbes has seen.
 	probedIndex uint64
@@ -132,7 +132,7 @@ func (c *Coordinator) Process() error {
 	c.followKeyEpoch()
 	c.assignPayments()
 	c.releaseBarriers()
-	if c.updateStampClock(); c.stampClock.drainDeadline == 0 {
+	if c.updateEntryClock(); c.entryClock.drainDeadline == 0 {
 		if err := c.precheckSubmissions(); err != nil {
 			return err
 		}

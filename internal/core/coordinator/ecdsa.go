@@ -19,7 +19,7 @@ const (
 // so the coordinator only names them.
 type ecdsaScheme struct{}
 
-func (ecdsaScheme) prepare(round *round) cluster.OperatorSet {
+func (ecdsaScheme) prepareRound(round *round) cluster.OperatorSet {
 	numbers := make([]byte, cluster.Threshold)
 	for rank, node := range round.signers {
 		numbers[rank], round.requests[rank].Parameters = node.Number(), numbers

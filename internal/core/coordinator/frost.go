@@ -19,7 +19,7 @@ const (
 // frostScheme coordinates FROST rounds from a pool of commitments.
 type frostScheme struct{ pool *Pool }
 
-func (s frostScheme) prepare(round *round) cluster.OperatorSet {
+func (s frostScheme) prepareRound(round *round) cluster.OperatorSet {
 	var parameters []byte
 	return s.pool.take(&round.signers, len(round.members), func(rank int, taken []pooledCommitment) {
 		if rank == 0 {

@@ -14,9 +14,9 @@ const (
 	hedgeInterval  = 10 * time.Millisecond
 	roundsPerHedge = 10
 	maxSavedHedges = 1024
-	// A round whose signers have no stocked correlations sends about unstockedCostFactor times as many bytes,
+	// A round whose signers have no pooled correlations sends about emptyPoolCostFactor times as many bytes,
 	// so hedging it costs that many hedges.
-	unstockedCostFactor = 50
+	emptyPoolCostFactor = 50
 
 	// A round counts as lost once another has finished that started lossMargin or more after it.
 	lossMargin = 500 * time.Millisecond
@@ -29,7 +29,7 @@ const (
 )
 
 // computeHedgeCost returns the cost of hedging r. If no other operator can sign, an interactive round that
-// may still be queued is not hedged: the hedge would wait behind it, and use stock that cannot be replaced.
+// may still be queued is not hedged: the hedge would wait behind it, and use pooled correlations that cannot be replaced.
 func (c *Coordinator) computeHedgeCost(id scheme.ID, r *round, areSignersSlow bool) time.Duration {
 	budget, view := &c.service.hedgeBudgets[id], c.service.config.Peers.GetView()
 	areConnected := view.AreConnected(r.signers[:])
@@ -38,7 +38,7 @@ func (c *Coordinator) computeHedgeCost(id scheme.ID, r *round, areSignersSlow bo
 	if id.IsInteractive() && areConnected && !hasOtherSigner && budget.isRoundQueued(r, c.now) {
 		return prohibitiveCost
 	}
-	cost := budget.computeCost(r, areConnected && !areSignersSlow, !id.UsesStock() || view.HaveStock(r.signers[:]), c.now)
+	cost := budget.computeCost(r, areConnected && !areSignersSlow, !id.UsesCorrelationPool() || view.HaveCorrelations(r.signers[:]), c.now)
 	return min(cost*time.Duration(r.block.phaseCounts[phaseSigning]), maxSavedHedges*hedgeInterval)
 }
 
@@ -60,12 +60,12 @@ type hedgeBudget struct {
 }
 
 // computeCost returns the cost of hedging r, which is zero if r is stuck, or waits for a degraded signer.
-func (b *hedgeBudget) computeCost(r *round, areSignersHealthy, hasStock bool, now time.Duration) time.Duration {
+func (b *hedgeBudget) computeCost(r *round, areSignersHealthy, hasCorrelations bool, now time.Duration) time.Duration {
 	if !areSignersHealthy || b.isRoundLost(r, now) {
 		return 0
 	}
-	if !hasStock {
-		return unstockedCostFactor * hedgeInterval
+	if !hasCorrelations {
+		return emptyPoolCostFactor * hedgeInterval
 	}
 	return hedgeInterval
 }
@@ -96,7 +96,7 @@ func (b *hedgeBudget) hasFinishedSince(signers cluster.OperatorSet, start time.D
 }
 
 // allowRetry reports whether a round may be repeated with the same signers after it was abandoned at abandonedAt.
-// Until they finish another round, it allows only a probe in each retryProbeInterval, because each attempt uses stock.
+// Until they finish another round, it allows only a probe in each retryProbeInterval, because each attempt uses pooled correlations.
 func (b *hedgeBudget) allowRetry(signers cluster.OperatorSet, abandonedAt, now time.Duration) bool {
 	if b.hasFinishedSince(signers, abandonedAt) {
 		return true

@@ -77,7 +77,7 @@ func (c *Coordinator) answerProbe(from cluster.Operator, id logformat.PaymentID)
 }
 
 // HasFastQuorum reports whether the fourth voter answers about as soon as the third. Otherwise it is
-// quicker to let three clear the log index.
+// quicker to let three run the fork check.
 func (c *Coordinator) HasFastQuorum() bool {
 	return c.getRanking().fastVoterCount >= cluster.FastThreshold
 }

@@ -48,7 +48,7 @@ func (c *Coordinator) addShare(p *payment, set *shareSet, from cluster.Operator,
 }
 
 // requestMissingShares asks each operator for the plain shares that b's sealed members lack. Three of those
-// suffice, but each replica must first clear them.
+// suffice, but each replica must first pass the fork check.
 func (c *Coordinator) requestMissingShares(b *block) {
 	var unsigned, signed [cluster.OperatorCount]peerproto.OpenRequest
 	var last *payment

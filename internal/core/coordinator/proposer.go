@@ -69,9 +69,9 @@ func (p *proposer) addRecords(now time.Duration, command []byte) {
 // (I9), or leadership is being transferred, the commands stay for a later call.
 func (c *Coordinator) propose() {
 	p := &c.proposer
-	stamp := c.getStamp()
+	timestamp := c.getEntryTimestamp()
 	//guard:reject I9 sim.TestNothingIsAppendedWithoutThreeAgreeingClocks
-	if !c.stampClock.hasQuorum {
+	if !c.entryClock.hasQuorum {
 		return
 	}
 	for command := p.dealings.take(c.now); command != nil; command = p.dealings.take(c.now) {
@@ -80,27 +80,27 @@ func (c *Coordinator) propose() {
 		p.hasLargeDealing = p.hasLargeDealing || len(command) >= replica.MinBulkProposalBytes
 	}
 	for ; len(p.full) > 0; p.full = p.full[1:] {
-		if !c.proposeEntry(stamp, &p.full[0]) {
+		if !c.proposeEntry(timestamp, &p.full[0]) {
 			return
 		}
 		p.full[0] = pendingEntry{}
 	}
 	expiry := c.config.Ledger.GetNextExpiry()
-	isExpiryDue := expiry != 0 && stamp > expiry && c.now >= p.nextExpiry
+	isExpiryDue := expiry != 0 && timestamp > expiry && c.now >= p.nextExpiry
 	isRecordDue := len(p.commands) > 0 && (c.now >= p.recordDeadline || c.barriers.awaitsRecords())
-	if (p.isUrgent || isRecordDue || isExpiryDue) && c.proposeEntry(stamp, &p.pendingEntry) {
+	if (p.isUrgent || isRecordDue || isExpiryDue) && c.proposeEntry(timestamp, &p.pendingEntry) {
 		p.isUrgent, p.nextExpiry = false, c.now+expiryInterval
 	}
 	if p.hasLargeDealing && !p.isUrgent {
 		p.hasLargeDealing = false
 		c.config.Replica.MarkProposalsAsBulk()
 	}
-	c.proposeChunks(stamp)
+	c.proposeChunks(timestamp)
 }
 
 // proposeEntry reports whether the log has taken entry.
-func (c *Coordinator) proposeEntry(stamp int64, entry *pendingEntry) bool {
-	if c.config.Replica.Propose(logformat.EncodeEntry(stamp, entry.commands)) != nil {
+func (c *Coordinator) proposeEntry(timestamp int64, entry *pendingEntry) bool {
+	if c.config.Replica.Propose(logformat.EncodeEntry(timestamp, entry.commands)) != nil {
 		return false
 	}
 	if c.status.LastIndex++; entry.upload != nil {

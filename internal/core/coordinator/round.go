@@ -88,7 +88,7 @@ func (c *Coordinator) startRound(b *block) {
 	}
 	signers, isReady := c.prepareRound(&criteria, next)
 	// The first retry is not limited, because an early round often fails only for being early.
-	isRepeated := b.scheme.UsesStock() && signers == b.abandonedSigners && b.roundTimer.attemptCount > 1
+	isRepeated := b.scheme.UsesCorrelationPool() && signers == b.abandonedSigners && b.roundTimer.attemptCount > 1
 	if !isReady || isRepeated && !budget.allowRetry(signers, b.abandonedAt, c.now) {
 		if b.scheme.IsInteractive() {
 			b.roundTimer.deadline = c.now + signerPollInterval
@@ -96,7 +96,7 @@ func (c *Coordinator) startRound(b *block) {
 		return
 	}
 	if isRepeated && !budget.hasFinishedSince(signers, b.abandonedAt) {
-		// A probe uses the stock of one payment. Each takes another member, because one may be unsignable.
+		// A probe uses the correlations of one payment. Each takes another member, because one may be unsignable.
 		i, request := b.roundTimer.attemptCount%len(next.members), &draft.request
 		next.members, request.Members, request.Verified = next.members[i:i+1], request.Members[i:i+1], request.Verified[i:i+1]
 	}

@@ -18,7 +18,7 @@ const (
 	// only as a last resort.
 	suspectAvoidDuration = time.Hour
 	// A voter is slow if its latency exceeds twice the median by slowMargin, which is about what it takes to
-	// clear a plain mask share.
+	// run the fork check for a plain mask share.
 	slowMargin = replica.TickInterval
 	// scoreSpread is the relative difference in latency up to which two voters share rounds.
 	scoreSpread = 0.25
@@ -50,7 +50,7 @@ func (c *Coordinator) prepareRound(criteria *signerCriteria, next *round) (_ clu
 		for operator := range signers.All() {
 			next.signers[signers.Rank(operator)] = c.status.Voters[operator-1]
 		}
-		unready := c.service.protocols[criteria.scheme].prepare(next)
+		unready := c.service.protocols[criteria.scheme].prepareRound(next)
 		if unready == 0 {
 			next.hasSlowSigner = signers&c.ranking.slow != 0
 			return signers, true
@@ -66,7 +66,7 @@ const (
 	penaltyUnhealthy uint32 = 1 << (iota + 23)
 	// An operator that has not confirmed its key share yet verifies it when asked, or abstains.
 	penaltyUnconfirmed
-	penaltyUnstocked
+	penaltyDepletedPool
 	penaltySuspect
 	// penaltyFailure is multiplied by the failure count, which takes two bits.
 	penaltyFailure
@@ -133,10 +133,10 @@ func (c *Coordinator) getRanking() *ranking {
 }
 
 // chooseSigners returns the best three eligible operators that can sign together, or none, and their highest penalty.
-// Any other round would fail, and in an interactive scheme only after it has used stock.
+// Any other round would fail, and in an interactive scheme only after it has used pooled correlations.
 func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.OperatorSet) (signers cluster.OperatorSet, penalty uint32) {
-	unstocked := c.service.config.Peers.GetView().GetUnstockedOperators(criteria.scheme, c.config.Shard)
-	suspects := c.getAvoidedSuspects(criteria, unstocked)
+	depleted := c.service.config.Peers.GetView().GetDepletedOperators(criteria.scheme, c.config.Shard)
+	suspects := c.getAvoidedSuspects(criteria, depleted)
 	ranks := make([]uint32, 0, cluster.OperatorCount)
 	for operator := range eligible.All() {
 		rank := c.getRanking().ranks[operator-1]
@@ -146,8 +146,8 @@ func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.O
 		if !criteria.confirmed.Contains(operator) {
 			rank |= penaltyUnconfirmed
 		}
-		if unstocked.Contains(operator) {
-			rank |= penaltyUnstocked
+		if depleted.Contains(operator) {
+			rank |= penaltyDepletedPool
 		}
 		failureCount := criteria.failureCounts[operator-1]
 		if criteria.scheme.IsInteractive() && c.isReportOverdue(c.status.Voters[operator-1], criteria) {

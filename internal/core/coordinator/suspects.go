@@ -75,8 +75,8 @@ func (t *suspectTracker) getSuspects(now time.Duration) cluster.OperatorSet {
 }
 
 // getAvoidedSuspects returns the tracker's suspects for an ECDSA round. It returns at most the common suspect if another
-// voter's log is stuck, or if only a round with a suspect would have stock. unstocked is the result of View.GetUnstockedOperators.
-func (c *Coordinator) getAvoidedSuspects(criteria *signerCriteria, unstocked cluster.OperatorSet) cluster.OperatorSet {
+// voter's log is stuck, or if only a round with a suspect would have pooled correlations. depleted is the result of View.GetDepletedOperators.
+func (c *Coordinator) getAvoidedSuspects(criteria *signerCriteria, depleted cluster.OperatorSet) cluster.OperatorSet {
 	suspects := c.service.suspects.getSuspects(c.now)
 	if criteria.scheme != scheme.ECDSA || suspects == 0 {
 		return 0
@@ -95,8 +95,8 @@ func (c *Coordinator) getAvoidedSuspects(criteria *signerCriteria, unstocked clu
 		}
 		others = append(others, voter)
 	}
-	// A suspect can put another operator into unstocked, so only the others' reports about each other count.
-	if unstocked.Len() <= cluster.OperatorCount-cluster.Threshold && !view.HaveStock(others) {
+	// A suspect can put another operator into depleted, so only the others' reports about each other count.
+	if depleted.Len() <= cluster.OperatorCount-cluster.Threshold && !view.HaveCorrelations(others) {
 		return common
 	}
 	return suspects

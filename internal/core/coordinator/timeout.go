@@ -14,17 +14,17 @@ const (
 	maxTimeout = 600 * time.Millisecond
 	// initialRoundTime is the estimated duration of a round until the first one has finished.
 	initialRoundTime = 50 * time.Millisecond
-	// plainShareDelay is added to the wait for fast mask shares. Clearing waits for every operator that is
+	// plainShareDelay is added to the wait for fast mask shares. The fork check waits for every operator that is
 	// up, so plain shares gain nothing during a short pause.
 	plainShareDelay = 50 * time.Millisecond
 	maxBackoffCount = 8
 )
 
-// roundTimes estimates the time from a round's start to its third share, as TCP does for its round trip (RFC 6298).
-type roundTimes struct{ mean, deviation, sampledAt time.Duration }
+// roundTimeEstimator estimates the time from a round's start to its third share, as TCP does for its round trip (RFC 6298).
+type roundTimeEstimator struct{ mean, deviation, sampledAt time.Duration }
 
 // addSample takes one sample from each batch of rounds, because those finish together.
-func (t *roundTimes) addSample(now, sample time.Duration) {
+func (t *roundTimeEstimator) addSample(now, sample time.Duration) {
 	if t.sampledAt == 0 {
 		t.mean, t.deviation = sample, sample/2
 	} else if now != t.sampledAt {
@@ -34,7 +34,7 @@ func (t *roundTimes) addSample(now, sample time.Duration) {
 	t.sampledAt = now
 }
 
-func (t *roundTimes) getUpperBound() time.Duration {
+func (t *roundTimeEstimator) getUpperBound() time.Duration {
 	if t.sampledAt == 0 {
 		return initialRoundTime
 	}
@@ -65,7 +65,7 @@ func (t *retryTimer) start(now, timeout time.Duration) {
 
 // computeShareTimeout returns how long to wait for the mask shares of p, which must have a block.
 func (c *Coordinator) computeShareTimeout(p *payment) time.Duration {
-	if p.open.ID <= c.plainSharesThrough { // Plain shares are being cleared, and a request would only repeat that.
+	if p.open.ID <= c.plainSharesThrough { // The fork check for plain shares is running, and a request would only repeat it.
 		return c.computeRoundTimeout(p.block) + fork.Timeout
 	}
 	return c.computeRoundTimeout(p.block) + plainShareDelay

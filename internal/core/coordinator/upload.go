@@ -149,7 +149,7 @@ func (c *Coordinator) advanceUploads() {
 }
 
 // proposeChunks fills the window. The uploads take turns, with one entry each.
-func (c *Coordinator) proposeChunks(stamp int64) {
+func (c *Coordinator) proposeChunks(timestamp int64) {
 	for q := &c.uploadQueue; len(q.uploads) > 0 && q.window.countDueChunks(c.now) > 0; {
 		position := slices.IndexFunc(q.uploads, func(u *upload) bool { return u.isStarted && u.nextChunk < u.command.CountChunks() })
 		if position < 0 {
@@ -160,7 +160,7 @@ func (c *Coordinator) proposeChunks(stamp int64) {
 		for i := range count {
 			entry.commands = logformat.AppendChangeChunk(entry.commands, u.command.GetChunk(u.nextChunk+i))
 		}
-		if !c.proposeEntry(stamp, &entry) {
+		if !c.proposeEntry(timestamp, &entry) {
 			return
 		}
 		c.config.Replica.MarkProposalsAsBulk()

@@ -37,7 +37,7 @@ type State interface {
 // A StagedState is built beside a replica's damaged state, and then replaces it. The caller must end it with Commit or Abort.
 type StagedState interface {
 	State
-	// Commit sets the replica's state aside for this one, which has applied the replica's log up to appliedIndex.
+	// Commit quarantines the replica's state and installs this one, which has applied the replica's log up to appliedIndex.
 	// It returns ErrOutOfRange and aborts if the log does not continue from there. The replica must be stopped.
 	Commit(appliedIndex uint64) error
 	// Abort discards the state. After Commit it does nothing.

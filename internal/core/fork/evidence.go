@@ -10,7 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
-// blockingCount is the number of dissenting operators that stop a replica. One could be lying.
+// blockingCount is the number of operators with conflicting heads that stop a replica. One could be lying.
 const blockingCount = 2
 
 // relation is how a head relates to the replica's log. Only relationAhead can change. It also stands for an old head
@@ -48,7 +48,7 @@ type operatorHeads struct {
 
 // getAgreedHead returns the operator's latest head that is known to be on the log, or nil.
 func (o *operatorHeads) getAgreedHead(recoveryID peerproto.RecoveryID) *trackedHead {
-	//guard:reject I10 only=relation TestClearingNeedsThreeVerifiedHeadsOnTheLog
+	//guard:reject I10 only=relation TestForkCheckNeedsThreeVerifiedHeadsOnTheLog
 	if o.compared == nil || o.compared.relation != relationOnLog || o.compared.GetRecoveryID() != recoveryID {
 		return nil
 	}
@@ -62,7 +62,7 @@ type evidence struct {
 	// slice, so it is replaced and never modified.
 	unmatched []*trackedHead
 	// dissenters holds the operators with a conflicting head in unmatched.
-	dissenters cluster.OperatorSet
+	conflictingOperators cluster.OperatorSet
 }
 
 func isLater(head, other *peerproto.SignedHead) bool {
@@ -82,7 +82,7 @@ func (r *Releaser) compareHead(head *peerproto.SignedHead) relation {
 		return relationConflict
 	case isAhead():
 		return relationAhead
-	//guard:reject I10 TestHeadIsDissentUntilItsHashIsLoaded
+	//guard:reject I10 TestHeadConflictsUntilItsHashIsLoaded
 	case !r.config.Log.LoadHash(head.Index):
 		return relationAhead
 	case head.Index == 0 || r.config.Log.HasHead(head.Index, head.Hash):
@@ -151,7 +151,7 @@ func (r *Releaser) recordHeads(o *operatorHeads, message *peerproto.Heads) {
 // reviewEvidence compares the heads that the replica has reached since the last review.
 func (r *Releaser) reviewEvidence() {
 	isReached := func(h *trackedHead) bool {
-		return r.updateRelation(h) == relationOnLog || h.relation == relationConflict && !r.dissenters.Contains(h.Operator)
+		return r.updateRelation(h) == relationOnLog || h.relation == relationConflict && !r.conflictingOperators.Contains(h.Operator)
 	}
 	if slices.ContainsFunc(r.unmatched, isReached) {
 		r.compareOperatorHeads()
@@ -188,18 +188,18 @@ func (r *Releaser) compareOperatorHeads() {
 }
 
 func (r *Releaser) reportConflicts() {
-	var dissenters cluster.OperatorSet
+	var conflictingOperators cluster.OperatorSet
 	for _, h := range r.unmatched {
 		if h.relation != relationConflict {
 			continue
 		}
-		if !(r.dissenters | dissenters).Contains(h.Operator) {
+		if !(r.conflictingOperators | conflictingOperators).Contains(h.Operator) {
 			r.raiseConflict(&h.SignedHead)
 		}
-		dissenters = dissenters.With(h.Operator)
+		conflictingOperators = conflictingOperators.With(h.Operator)
 	}
-	if r.dissenters = dissenters; dissenters.Len() >= blockingCount {
-		r.blockReplica(fmt.Sprintf("operators %v signed heads that are not on this replica's log", dissenters.ListNumbers()))
+	if r.conflictingOperators = conflictingOperators; conflictingOperators.Len() >= blockingCount {
+		r.blockReplica(fmt.Sprintf("operators %v signed heads that are not on this replica's log", conflictingOperators.ListNumbers()))
 	}
 }
 
@@ -209,8 +209,8 @@ func (r *Releaser) raiseConflict(head *peerproto.SignedHead) {
 		head.Operator, head.RecoveryIndex, head.RecoveryTime, head.Index, head.Hash, head.Signature))
 }
 
-// hasTwoDissenters reports whether heads holds heads of two operators that are still not on the log.
-func (r *Releaser) hasTwoDissenters(heads []*trackedHead) bool {
+// hasTwoConflictingOperators reports whether heads holds heads of two operators that are still not on the log.
+func (r *Releaser) hasTwoConflictingOperators(heads []*trackedHead) bool {
 	var operators cluster.OperatorSet
 	for _, h := range heads {
 		if r.updateRelation(h) != relationOnLog {

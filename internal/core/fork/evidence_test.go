@@ -73,7 +73,7 @@ func TestConflictOfAnEarlierRecoveryOnlyRaisesAnAlarm(t *testing.T) {
 	c.require(len(alarms) > 0 && alarms[0].Kind == alarm.HeadConflict && !n.IsBlocked(), "expected an alarm and no block")
 }
 
-func TestHeadIsDissentUntilItsHashIsLoaded(t *testing.T) {
+func TestHeadConflictsUntilItsHashIsLoaded(t *testing.T) {
 	for peerLog, isOnLog := range map[string]bool{"ab": true, "ax": false} {
 		c := newTestCluster(t)
 		n := c.nodes[1]

@@ -63,7 +63,7 @@ func (r *Releaser) QueryAll() { r.queried = cluster.AllOperators }
 // HandleHeads takes a message from an authenticated peer.
 func (r *Releaser) HandleHeads(from peers.Link, message *peerproto.Heads) {
 	operator := from.Peer.Operator()
-	//guard:reject I10 TestClearingNeedsThreeVerifiedHeadsOnTheLog
+	//guard:reject I10 TestForkCheckNeedsThreeVerifiedHeadsOnTheLog
 	if message.Head.Operator != operator {
 		return
 	}
@@ -81,7 +81,7 @@ func (r *Releaser) HandleHeads(from peers.Link, message *peerproto.Heads) {
 	} else {
 		r.heard = r.heard.With(operator)
 	}
-	//guard:require I10 TestClearingWaitsForTheOtherTwo
+	//guard:require I10 TestForkCheckWaitsForTheOtherTwo
 	if message.Answer <= r.lastQuery {
 		r.recordAnswer(senderIndex, message.Answer)
 	}

@@ -17,11 +17,11 @@ var switchSeedCount = flag.Uint64("switch-seeds", 150, "number of random forks a
 type variant string
 
 const (
-	noVariant             variant = "none"
-	admitsNewcomerByHeads variant = "the newcomer is admitted by heads instead of attestations"
-	disconnectsDeparted   variant = "the departed operator is disconnected at the activation"
-	switchesOnceCleared   variant = "old heads are dropped once the index is cleared"
-	changesKeyAtSwitch    variant = "heads change their key at the switch"
+	noVariant              variant = "none"
+	admitsNewcomerByHeads  variant = "the newcomer is admitted by heads instead of attestations"
+	disconnectsDeparted    variant = "the departed operator is disconnected at the activation"
+	switchesAfterForkCheck variant = "old heads are dropped after the fork check"
+	changesKeyAtSwitch     variant = "heads change their key at the switch"
 )
 
 // switchModel forks the log around the replacement of operator 5, and runs the honest Releasers in a random order.
@@ -115,7 +115,7 @@ func (m *switchModel) canSwitch(n *modelNode) bool {
 	attested := m.getAttestedLog(n.side)
 	return (m.attesters[attested]|m.dishonest).Without(5).Len() >= cluster.Threshold ||
 		m.variant == admitsNewcomerByHeads && n.id.Operator() == 5 && n.testNode != m.nodes[5] ||
-		m.variant == switchesOnceCleared && n.clearedIndex >= uint64(len(attested))
+		m.variant == switchesAfterForkCheck && n.checkedIndex >= uint64(len(attested))
 }
 
 // takeStep lets n apply some entries, hear the dishonest operators, and try to release all that it can.
@@ -133,11 +133,11 @@ func (m *switchModel) takeStep(n *modelNode) {
 		m.sendNewHead(n.testNode, operator, n.log)
 	}
 	if attested := m.getAttestedLog(n.side); strings.HasPrefix(n.log, attested) {
-		n.ReleaseCleared(1, uint64(len(attested)), func() { m.attesters[attested] = m.attesters[attested].With(n.id.Operator()) })
+		n.ReleaseAfterForkCheck(1, uint64(len(attested)), func() { m.attesters[attested] = m.attesters[attested].With(n.id.Operator()) })
 	}
 	if index := strings.IndexAny(n.log, "xy"); index >= 0 {
 		n.ReleaseApplied(1, func() { n.hasFastShare = true })
-		n.ReleaseCleared(1, uint64(index+1), func() { n.hasPlainShare = true })
+		n.ReleaseAfterForkCheck(1, uint64(index+1), func() { n.hasPlainShare = true })
 	}
 	m.runTicks([]int{1, 1, 1, TimeoutTicks + 2}[m.random.IntN(4)])
 }
@@ -189,7 +189,7 @@ func TestRandomForksAcrossASwitchOpenOneLog(t *testing.T) {
 }
 
 func TestEachVariantOfTheSwitchOpensTwoLogs(t *testing.T) {
-	for _, changed := range []variant{admitsNewcomerByHeads, disconnectsDeparted, switchesOnceCleared, changesKeyAtSwitch} {
+	for _, changed := range []variant{admitsNewcomerByHeads, disconnectsDeparted, switchesAfterForkCheck, changesKeyAtSwitch} {
 		t.Run(string(changed), func(t *testing.T) {
 			t.Parallel()
 			for seed := uint64(0); newSwitchModel(t, changed, seed).countOpenLogs() < 2; seed++ {

@@ -62,7 +62,7 @@ func TestHeadCountsOnlyInTheEpochThatItNames(t *testing.T) {
 	}
 }
 
-// Operators 1 and 2 are dishonest. The departed operator has cleared the other log, and operator 4 has not heard of that.
+// Operators 1 and 2 are dishonest. The departed operator has passed the fork check on the other log, and operator 4 has not heard of that.
 func TestDepartedOperatorIsQueriedUntilTheSwitch(t *testing.T) {
 	c := newEpochCluster(t)
 	departed, n := c.nodes[5], c.nodes[4]
@@ -70,7 +70,7 @@ func TestDepartedOperatorIsQueriedUntilTheSwitch(t *testing.T) {
 	departed.log = "ax"
 	departed.receiveHead(1, "ax")
 	departed.receiveHead(2, "ax")
-	isOtherLogOpen := departed.addCleared()
+	isOtherLogOpen := departed.addForkChecked()
 	c.runTicks(2 * TimeoutTicks)
 	c.require(*isOtherLogOpen, "the departing operator released nothing before the activation")
 
@@ -81,7 +81,7 @@ func TestDepartedOperatorIsQueriedUntilTheSwitch(t *testing.T) {
 	for _, operator := range []cluster.Operator{1, 2, 5} { // The newcomer's head does not stand for its predecessor's.
 		c.sendNewHead(n, operator, "aP")
 	}
-	isAttested := n.addCleared()
+	isAttested := n.addForkChecked()
 	c.runTicks(2 * TimeoutTicks)
 	c.require(!*isAttested && n.IsBlocked(), "an operator attested a log that conflicts with one that the departed operator has opened")
 }
@@ -91,9 +91,9 @@ func TestAnswerOfTheDepartedOperatorEndsTheWait(t *testing.T) {
 	c.activate(1, 2, 3, 4, 5)
 	c.setLogs("aP", "aP", "aP", "aP")
 	c.nodes[1].silent = cluster.NewOperatorSet(5)
-	isAttested := c.nodes[1].addCleared()
+	isAttested := c.nodes[1].addForkChecked()
 	c.runTicks(2)
-	c.require(*isAttested, "clearing waited although the departed operator has answered")
+	c.require(*isAttested, "the fork check waited although the departed operator has answered")
 }
 
 func TestNewcomerReleasesNothingBeforeTheSwitch(t *testing.T) {
@@ -141,12 +141,12 @@ func TestForkAfterTheCertificatesEntryOpensOneLog(t *testing.T) {
 			first.receiveHead(2, "aPxxxx")
 			first.receiveHead(4, "aPxxxx")
 		}
-		isFirstOpen := first.addCleared()
+		isFirstOpen := first.addForkChecked()
 		c.runTicks(2 * TimeoutTicks)
 		second.log = "aPyS"
 		c.sendNewHead(second, 4, "aPyS")
 		c.sendNewHead(second, 5, "aPyS")
-		isSecondOpen := second.addCleared()
+		isSecondOpen := second.addForkChecked()
 		c.runTicks(2 * TimeoutTicks)
 		c.require(*isFirstOpen != *isSecondOpen, "both logs opened, or neither")
 	}
@@ -161,9 +161,9 @@ func TestSwitchDropsHeadsOfThePreviousEpoch(t *testing.T) {
 		c.sendNewHead(n, 2, "aP", c.signHead(3, log), c.signHead(4, log), c.signHead(5, log))
 	}
 	relayForgedHeads("axxxx")
-	c.require(!*n.addApplied(), "heads of the previous epoch were no dissent before the switch")
+	c.require(!*n.addApplied(), "heads of the previous epoch did not conflict before the switch")
 	n.log = "aPS"
-	c.require(*n.addApplied(), "heads of the previous epoch were dissent after the switch")
+	c.require(*n.addApplied(), "heads of the previous epoch conflicted after the switch")
 	relayForgedHeads("ax")
 	c.require(*n.addApplied() && !n.IsBlocked(), "leaked keys of the previous epoch stopped a replica")
 }
@@ -177,16 +177,16 @@ func TestHeadsOfAnUnknownEpochAreNeitherAnswerNorQuery(t *testing.T) {
 	c.require(n.answers[1] == 0 && len(n.unanswered) == 0, "a message counted although its heads could not be verified")
 }
 
-func TestClearingWaitsForADepartedOperatorThatIsNotSilent(t *testing.T) {
+func TestForkCheckWaitsForADepartedOperatorThatIsNotSilent(t *testing.T) {
 	c := newEpochCluster(t)
 	c.activate(1, 2, 3, 4)
 	c.isolate(c.nodes[5])
 	c.setLogs("aP", "aP", "aP", "aP")
 	c.nodes[1].silent = cluster.NewOperatorSet(5)
-	isAttested := c.nodes[1].addCleared()
+	isAttested := c.nodes[1].addForkChecked()
 	c.runTicks(TimeoutTicks / 2)
 	c.require(!*isAttested, "the newcomer's silence counted for its predecessor")
 	c.nodes[1].isDepartedSilent = true
 	c.runTicks(1)
-	c.require(*isAttested, "clearing waited for a silent operator")
+	c.require(*isAttested, "the fork check waited for a silent operator")
 }

@@ -92,14 +92,14 @@ type Releaser struct {
 	tickCount            uint64
 
 	evidence
-	clearing
+	forkCheck
 	exchange
-	succession
+	voterHandover
 	epochState
 
 	// hasStarted says that the wait after the start has ended.
 	hasStarted bool
-	// notDue holds the items that wait for the start or for clearing, and due those that wait for heads or for the disk.
+	// notDue holds the items that wait for the start or for the fork check, and due those that wait for heads or for the disk.
 	notDue, due []item
 	// itemCounts holds the number of those items for each recipient. Recipient 0 is an unknown leader.
 	itemCounts [cluster.OperatorCount + 1]int
@@ -107,7 +107,7 @@ type Releaser struct {
 
 // item is a mask share or a receipt that has not been released.
 type item struct {
-	// index must be cleared first. It is zero at the applied level.
+	// index must pass the fork check first. It is zero at the applied level.
 	index uint64
 	// commit is the commit index that must be durable first, or else a crash could make the replica forget the item's entry.
 	commit    uint64
@@ -150,23 +150,23 @@ func (r *Releaser) canRelease(commit uint64) bool {
 		return false
 	}
 	//guard:require I10 TestRestartRecoversOwnAndPeersCertificates TestEmptyReplicaNeedsThreeOperatorsOnItsLog TestBlockLastsUntilARecovery TestItemWaitsForTheHeadsKnownWhenItBecameDue
-	return r.hasStarted && r.IsAdmitted() && !r.isBlocked && !r.hasTwoDissenters(r.unmatched)
+	return r.hasStarted && r.IsAdmitted() && !r.isBlocked && !r.hasTwoConflictingOperators(r.unmatched)
 }
 
 // ReleaseApplied calls release, at once or in a later Advance, when the replica may send an item of the
 // applied level that it has just derived. It drops an item that waits for too long.
 func (r *Releaser) ReleaseApplied(recipient cluster.Operator, release func()) {
-	r.ReleaseCleared(recipient, 0, release)
+	r.ReleaseAfterForkCheck(recipient, 0, release)
 }
 
-// ReleaseCleared is ReleaseApplied for an item of the cleared level, which was derived at index.
-func (r *Releaser) ReleaseCleared(recipient cluster.Operator, index uint64, release func()) {
+// ReleaseAfterForkCheck is ReleaseApplied for an item of the cleared level, which was derived at index.
+func (r *Releaser) ReleaseAfterForkCheck(recipient cluster.Operator, index uint64, release func()) {
 	applied, _ := r.config.Log.GetComparableHead()
 	commit := cmp.Or(index, applied)
 	r.config.Store.SaveCommit(commit)
 	switch {
-	//guard:require I10 only=clearedIndex sim.TestEquivocatingLeaderOpensOneLog
-	case index <= r.clearedIndex && r.canRelease(commit):
+	//guard:require I10 only=checkedIndex sim.TestEquivocatingLeaderOpensOneLog
+	case index <= r.checkedIndex && r.canRelease(commit):
 		release()
 	//guard:require I7 only=maxItems TestOneRecipientsItemsDisplaceNoneOfAnother
 	case !r.isBlocked && r.itemCounts[recipient] < maxItems:
@@ -195,7 +195,7 @@ func (r *Releaser) Tick() {
 		//guard:effect I10 TestRestartRecoversOwnAndPeersCertificates
 		r.SaveCertificate()
 	}
-	r.tickSuccession()
+	r.tickVoterHandover()
 	r.tickExchange()
 }
 
@@ -214,9 +214,9 @@ func (r *Releaser) Advance(status *replica.Status) {
 		//guard:require I10 TestLogWithoutHashesReleasesNothing TestRestartRecoversOwnAndPeersCertificates
 		r.hasStarted = index > 0 && (r.hasHeardAll() || r.tickCount >= r.startDeadline)
 	}
-	r.advanceSuccession(status)
+	r.advanceVoterHandover(status)
 	r.signHead()
-	r.advanceClearing()
+	r.advanceForkCheck()
 	r.sendHeads()
 	r.releaseItems()
 }
@@ -231,7 +231,7 @@ func (r *Releaser) releaseItems() {
 	}
 	r.notDue = slices.DeleteFunc(r.notDue, func(waiting item) bool {
 		//guard:reject I10 sim.TestEquivocatingLeaderOpensOneLog
-		if waiting.index > r.clearedIndex {
+		if waiting.index > r.checkedIndex {
 			return false
 		}
 		waiting.unmatched = r.unmatched
@@ -241,7 +241,7 @@ func (r *Releaser) releaseItems() {
 	// A release may add an item, but only to notDue.
 	r.due = slices.DeleteFunc(r.due, func(waiting item) bool {
 		//guard:reject I10 TestItemWaitsForTheHeadsKnownWhenItBecameDue TestItemWaitsForADurableCommitIndex sim.TestCrashForgetsNoEntryOfAReleasedShareOrReceipt
-		if waiting.commit > r.config.Store.GetDurableCommit() || r.hasTwoDissenters(waiting.unmatched) {
+		if waiting.commit > r.config.Store.GetDurableCommit() || r.hasTwoConflictingOperators(waiting.unmatched) {
 			return false
 		}
 		r.itemCounts[waiting.recipient]--

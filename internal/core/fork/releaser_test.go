@@ -197,16 +197,16 @@ func (n *testNode) receiveHead(operator cluster.Operator, log string, certificat
 	n.HandleHeads(peers.Link{Peer: cluster.NewNodeID(operator, 1)}, &peerproto.Heads{Head: n.cluster.signHead(operator, log), Certificate: certificate})
 }
 
-// addApplied and addCleared add an item, and return whether it has been released.
+// addApplied and addForkChecked add an item, and return whether it has been released.
 func (n *testNode) addApplied() *bool {
 	isReleased := new(bool)
 	n.ReleaseApplied(1, func() { *isReleased = true })
 	return isReleased
 }
 
-func (n *testNode) addCleared() *bool {
+func (n *testNode) addForkChecked() *bool {
 	isReleased := new(bool)
-	n.ReleaseCleared(1, uint64(len(n.log)), func() { *isReleased = true })
+	n.ReleaseAfterForkCheck(1, uint64(len(n.log)), func() { *isReleased = true })
 	return isReleased
 }
 
@@ -216,16 +216,16 @@ func (c *testCluster) require(condition bool, failure string) {
 	}
 }
 
-func TestClearingNeedsThreeVerifiedHeadsOnTheLog(t *testing.T) {
+func TestForkCheckNeedsThreeVerifiedHeadsOnTheLog(t *testing.T) {
 	c := newTestCluster(t)
 	c.setLogs("ax", "ax", "a", "a", "ay")
 	n := c.nodes[1]
 	forged := c.signHead(4, "ax")
 	forged.Signature[0]++
 	n.HandleHeads(peers.Link{Peer: c.nodes[4].id}, &peerproto.Heads{Head: forged})
-	isReleased := n.addCleared()
+	isReleased := n.addForkChecked()
 	c.runTicks(2 * TimeoutTicks)
-	c.require(!*isReleased, "two heads, a forged one and one of another log cleared the index")
+	c.require(!*isReleased, "two heads, a forged one and one of another log passed the fork check")
 	n.HandleHeads(peers.Link{Peer: c.nodes[5].id}, &peerproto.Heads{Head: c.signHead(2, "ax")})
 	c.deliverMessages()
 	c.require(!*isReleased, "one operator's head counted for another that relayed it")
@@ -234,7 +234,7 @@ func TestClearingNeedsThreeVerifiedHeadsOnTheLog(t *testing.T) {
 	c.require(*isReleased, "the third head and two answers did not clear the index at once")
 }
 
-func TestClearingWaitsForTheOtherTwo(t *testing.T) {
+func TestForkCheckWaitsForTheOtherTwo(t *testing.T) {
 	for silent, expectedTicks := range map[cluster.OperatorSet]int{
 		0: TimeoutTicks + 1, cluster.NewOperatorSet(4): TimeoutTicks + 1, cluster.NewOperatorSet(4, 5): 0,
 	} {
@@ -243,23 +243,23 @@ func TestClearingWaitsForTheOtherTwo(t *testing.T) {
 		c.isolate(c.nodes[4], c.nodes[5])
 		n := c.nodes[1]
 		n.silent = silent
-		isReleased, tickCount := n.addCleared(), 0
+		isReleased, tickCount := n.addForkChecked(), 0
 		for c.deliverMessages(); !*isReleased && tickCount <= expectedTicks; tickCount++ {
 			// Neither an answer to a query of an earlier start nor an unasked head counts.
 			n.HandleHeads(peers.Link{Peer: c.nodes[5].id}, &peerproto.Heads{Head: c.signHead(5, "a"), Answer: 1 << 60})
 			c.runTicks(1)
 		}
 		if tickCount != expectedTicks {
-			t.Errorf("with operators %05b silent, clearing took %d ticks, expected %d", silent, tickCount, expectedTicks)
+			t.Errorf("with operators %05b silent, the fork check took %d ticks, expected %d", silent, tickCount, expectedTicks)
 		}
 	}
 }
 
-// measureClearing appends an entry at the first three operators, and returns the ticks in which operator 1 clears it.
-func (c *testCluster) measureClearing() (tickCount int) {
+// measureForkCheck appends an entry at the first three operators, and returns the ticks that operator 1's fork check takes.
+func (c *testCluster) measureForkCheck() (tickCount int) {
 	log := c.nodes[1].log + "x"
 	c.setLogs(log, log, log)
-	for isReleased := c.nodes[1].addCleared(); !*isReleased; tickCount++ {
+	for isReleased := c.nodes[1].addForkChecked(); !*isReleased; tickCount++ {
 		c.runTicks(1)
 	}
 	return tickCount
@@ -269,18 +269,18 @@ func TestLateOperatorIsAwaitedAgainAfterATimelyAnswer(t *testing.T) {
 	c := newTestCluster(t)
 	n, slow := c.nodes[1], c.nodes[5]
 	c.isolate(slow)
-	c.require(c.measureClearing() > TimeoutTicks, "the first clearing did not wait")
+	c.require(c.measureForkCheck() > TimeoutTicks, "the first fork check did not wait")
 	for _, answerTicks := range []int{TimeoutTicks + 1, TimeoutTicks} {
-		c.require(c.measureClearing() == 1, "clearing waited for a late operator")
+		c.require(c.measureForkCheck() == 1, "the fork check waited for a late operator")
 		query := n.lastQuery
 		c.runTicks(answerTicks)
 		n.HandleHeads(peers.Link{Peer: slow.id}, &peerproto.Heads{Head: c.signHead(5, "a"), Answer: query})
 	}
-	c.require(c.measureClearing() > TimeoutTicks, "clearing did not wait after an answer within Timeout")
+	c.require(c.measureForkCheck() > TimeoutTicks, "the fork check did not wait after an answer within Timeout")
 	c.isolate()
 	c.runTicks(retryTicks)
 	c.isolate(slow)
-	c.require(c.measureClearing() > TimeoutTicks, "an idle replica did not notice that the link had recovered")
+	c.require(c.measureForkCheck() > TimeoutTicks, "an idle replica did not notice that the link had recovered")
 }
 
 // Operator 1 supports both sides, and only operators 3 and 4 connect them.
@@ -294,12 +294,12 @@ func TestCertificatesStopOneOfTwoLinkedOperators(t *testing.T) {
 		}
 		c.nodes[3].receiveHead(1, "ax")
 		c.nodes[4].receiveHead(1, "ay")
-		isFirstReleased := c.nodes[3].addCleared()
+		isFirstReleased := c.nodes[3].addForkChecked()
 		if !isSimultaneous {
 			c.runTicks(TimeoutTicks + 1)
-			c.require(*isFirstReleased, "one dissenter stopped the first side")
+			c.require(*isFirstReleased, "one conflicting operator stopped the first side")
 		}
-		isSecondReleased := c.nodes[4].addCleared()
+		isSecondReleased := c.nodes[4].addForkChecked()
 		c.runTicks(TimeoutTicks + 1)
 		c.require(!*isFirstReleased || !*isSecondReleased, "both sides released")
 	}
@@ -317,7 +317,7 @@ func TestAnswerCarriesTheCurrentHead(t *testing.T) {
 	c.require(*c.nodes[4].addApplied() && *c.nodes[5].addApplied(), "the applied level needed a message")
 	c.nodes[3].receiveHead(1, "abx")
 	c.nodes[3].receiveHead(2, "abx")
-	isReleased := c.nodes[3].addCleared()
+	isReleased := c.nodes[3].addForkChecked()
 	c.runTicks(2 * TimeoutTicks)
 	c.require(!*isReleased, "a stale answer cleared the index")
 }
@@ -348,9 +348,9 @@ func TestOnlyVerifiedHeadsOfTwoOperatorsBlock(t *testing.T) {
 	forged := own
 	forged.Operator = 3
 	n.receiveHead(2, "y", own, own, forged)
-	c.require(*n.addApplied() && n.config.Alarms.GetAll()[0].Kind == alarm.HeadConflict, "one dissenter must raise an alarm and stop nothing")
+	c.require(*n.addApplied() && n.config.Alarms.GetAll()[0].Kind == alarm.HeadConflict, "one conflicting operator must raise an alarm and stop nothing")
 	n.receiveHead(4, "a", own, own, c.signHead(3, "y"))
-	c.require(n.IsBlocked(), "two dissenters in a certificate did not block the replica")
+	c.require(n.IsBlocked(), "two conflicting heads in a certificate did not block the replica")
 	n.advance()
 	n.restart()
 	c.require(n.IsBlocked(), "the block was not stored at once")
@@ -360,13 +360,13 @@ func TestBlockLastsUntilARecovery(t *testing.T) {
 	c := newTestCluster(t)
 	n := c.nodes[1]
 	n.log = "ax"
-	wasWaiting := n.addCleared()
+	wasWaiting := n.addForkChecked()
 	for _, log := range []string{"y", "ax"} {
 		n.receiveHead(2, log)
 		n.receiveHead(3, log)
 	}
 	c.runTicks(2 * TimeoutTicks)
-	c.require(!*wasWaiting, "the dissenters' later heads lifted the block")
+	c.require(!*wasWaiting, "the conflicting operators' later heads lifted the block")
 	n.restart()
 	isReleased := n.addApplied()
 	c.runTicks(2 * TimeoutTicks)
@@ -393,7 +393,7 @@ func TestRestartRecoversOwnAndPeersCertificates(t *testing.T) {
 	c := newTestCluster(t)
 	c.setLogs("ax", "ax", "ax")
 	holder, n := c.nodes[3], c.nodes[4]
-	holder.addCleared()
+	holder.addForkChecked()
 	c.runTicks(saveTicks + 1)
 	c.isolate(c.nodes[1], c.nodes[2])
 	holder.restart()

@@ -129,12 +129,12 @@ func TestFloodSparesOtherWalletsAndFreezes(t *testing.T) {
 		},
 		"a key without a role that names the wallet": func(*model) Command {
 			command := newPayment(1, 1)
-			command.Request.Key = rolelessKey
+			command.Request.Key = unauthorizedKey
 			return command
 		},
 		"a key without a role that names many businesses on many connections": func(m *model) Command {
 			command := newPayment(m.random.IntN(10_000), 1)
-			command.Request.Key, command.Source.Connection = rolelessKey, m.random.Uint32N(1000)
+			command.Request.Key, command.Source.Connection = unauthorizedKey, m.random.Uint32N(1000)
 			return command
 		},
 		"policy edits": func(*model) Command {

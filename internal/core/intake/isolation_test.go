@@ -12,10 +12,10 @@ import (
 
 // All commands in this file share one connection, as they do behind a proxy.
 
-// drawRolelessCommand names one of many businesses in the shard of business 1.
-func (m *model) drawRolelessCommand(kind logformat.RequestKind) Command {
+// drawUnauthorizedCommand names one of many businesses in the shard of business 1.
+func (m *model) drawUnauthorizedCommand(kind logformat.RequestKind) Command {
 	command := newPayment(1+modelShardCount*m.random.IntN(10_000), 1)
-	command.Request.Key, command.Request.Kind = rolelessKey, kind
+	command.Request.Key, command.Request.Kind = unauthorizedKey, kind
 	return command
 }
 
@@ -44,7 +44,7 @@ func TestFirstFreezeOfAWalletPassesAFlood(t *testing.T) {
 	} {
 		m := newModel(2600, localDelay)
 		m.send(test.earlierCount, modelStep, newFreeze)
-		m.startFlood(func() Command { return m.drawRolelessCommand(test.floodKind) })
+		m.startFlood(func() Command { return m.drawUnauthorizedCommand(test.floodKind) })
 		freezes := m.sendToNewWallets(logformat.FreezeWallet)
 		m.runFor(5 * time.Second)
 		expectServed(t, name, freezes, 500*time.Millisecond)
@@ -53,10 +53,10 @@ func TestFirstFreezeOfAWalletPassesAFlood(t *testing.T) {
 
 func TestRemovedAgentsFloodSparesFirstPaymentsOfItsBusiness(t *testing.T) {
 	m := newModel(2600, localDelay)
-	m.roles.Update(m.roles.HashCaller(rolelessKey, "1", "1"), true)
+	m.roles.Update(m.roles.HashCaller(unauthorizedKey, "1", "1"), true)
 	m.startFlood(func() Command {
 		command := newPayment(1, 1)
-		command.Request.Key = rolelessKey
+		command.Request.Key = unauthorizedKey
 		return command
 	})
 	payments := m.sendToNewWallets(logformat.PutPayment)
@@ -73,7 +73,7 @@ func TestWalletKeepsItsShareAfterAProblemThatDeniesNoRole(t *testing.T) {
 			m.runFor(time.Second)
 		}
 		m.problem = nil
-		m.startFlood(func() Command { return m.drawRolelessCommand(logformat.PutPayment) })
+		m.startFlood(func() Command { return m.drawUnauthorizedCommand(logformat.PutPayment) })
 		payments := m.send(20, 3*time.Second, drawPayment)
 		m.runFor(5 * time.Second)
 		expectServed(t, string(code), payments, 400*time.Millisecond)
@@ -83,7 +83,7 @@ func TestWalletKeepsItsShareAfterAProblemThatDeniesNoRole(t *testing.T) {
 // Only the ledger can tell a wallet's first payment from this flood.
 func TestFloodOfUnknownCallersSparesFirstPayments(t *testing.T) {
 	m := newModel(2600, localDelay)
-	m.startFlood(func() Command { return m.drawRolelessCommand(logformat.PutPayment) })
+	m.startFlood(func() Command { return m.drawUnauthorizedCommand(logformat.PutPayment) })
 	payments := m.sendToNewWallets(logformat.PutPayment)
 	var violation error
 	if m.runFor(5 * time.Second); payments.countFailures() > 0 {

@@ -21,7 +21,7 @@ const (
 	modelShardCount                    = 6
 )
 
-var rolelessKey, forgedSignature = api.Key{1}, [64]byte{1}
+var unauthorizedKey, forgedSignature = api.Key{1}, [64]byte{1}
 
 // storedRequestID marks a retry of a final payment, whose answer needs no peer.
 const storedRequestID = "stored"
@@ -100,7 +100,7 @@ func (m *model) runBlock(shard cluster.Shard, block []*coordinator.SubmittedRequ
 		if s.Request.Intent.Payee.Chain == api.ChainBase {
 			cost = cost * 5 / 2
 		}
-		if s.Request.Key == rolelessKey {
+		if s.Request.Key == unauthorizedKey {
 			outcome.Problem = api.NewProblem(api.ProblemForbidden, "no role")
 		}
 		m.busyUntil = max(m.busyUntil, m.stallUntil, m.now) + cost

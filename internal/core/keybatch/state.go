@@ -24,6 +24,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
+	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/merkle"
 )
 
@@ -119,4 +120,13 @@ func (k *State) MakeProof(keyIndex int) api.AddressProof {
 		proof.Signatures = append(proof.Signatures, signature)
 	}
 	return proof
+}
+
+// NewBatch returns a batch whose recipients are the operators of manifest.
+func NewBatch(manifest *cluster.Manifest, g group.ID, context [32]byte, keyCount int) dkg.Batch {
+	batch := dkg.Batch{Group: g, Context: context, KeyCount: keyCount}
+	for i := range batch.Recipients {
+		batch.Recipients[i] = manifest.Operators[i].EncryptionKey
+	}
+	return batch
 }

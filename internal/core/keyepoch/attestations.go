@@ -62,7 +62,7 @@ func (s *Switcher) attest() {
 	} else {
 		own.Signatures[self-1] = cluster.SignAttestation(s.selected.Manifest, identity)
 	}
-	host.ReleaseWhenCleared(own.Statement.Index, func() {
+	host.ReleaseAfterForkCheck(own.Statement.Index, func() {
 		host.Broadcast(own)
 		s.HandleAttestations(own)
 	})

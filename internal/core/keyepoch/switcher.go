@@ -37,8 +37,8 @@ type Host interface {
 	Activate(manifests *cluster.ManifestChain)
 	// Broadcast sends message to the shard's other replicas.
 	Broadcast(message peerproto.Message)
-	// ReleaseWhenCleared calls release once index is cleared. It may never call it.
-	ReleaseWhenCleared(index uint64, release func())
+	// ReleaseAfterForkCheck calls release once index has passed the fork check. It may never call it.
+	ReleaseAfterForkCheck(index uint64, release func())
 	// ProposeCommands and ProposeKeyEpoch do nothing unless the replica leads.
 	ProposeCommands(commands []byte)
 	ProposeKeyEpoch(manifests *cluster.ManifestChain)

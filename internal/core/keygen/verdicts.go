@@ -105,7 +105,7 @@ func (p *Participant) HandleForwardedDealing(from cluster.NodeID, message *peerp
 
 // makeComplaint returns nil if the dealing is invalid, or its shares are correct.
 func (c sender) makeComplaint(message *peerproto.ForwardedDealing) *peerproto.DealingComplaint {
-	batch := keybatch.State{ID: message.Batch, Batch: dkg.NewBatch(c.manifest, message.Group, message.Context, int(message.KeyCount))}
+	batch := keybatch.State{ID: message.Batch, Batch: keybatch.NewBatch(c.manifest, message.Group, message.Context, int(message.KeyCount))}
 	//guard:reject I2 TestAlteredDealingGetsNoComplaint only=VerifyDealing
 	if c.file == nil || dkg.VerifyDealing(batch.Batch, message.Dealer, message.Data) != nil {
 		return nil

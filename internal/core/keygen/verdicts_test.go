@@ -5,11 +5,11 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/keybatch"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/work"
-	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/dkg/dkgtest"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
@@ -101,7 +101,7 @@ func TestReplicaThatHasNotSwitchedComplainsInTheNewestEpoch(t *testing.T) {
 	config := &lagging.participant.config
 	config.Network, config.ForwardedChecks = replies, NewCheckQueues(config.Background)
 	config.GetCredentials = func() *secrets.Credentials { return lagging.files.SelectCredentials(s.epoch.BuildChain()) }
-	data := must(dkgtest.DealBadShares(s.random, dkg.NewBatch(s.epoch.Manifest, group.Ed25519, [32]byte{}, 1), 1, cluster.NewOperatorSet(5)))
+	data := must(dkgtest.DealBadShares(s.random, keybatch.NewBatch(s.epoch.Manifest, group.Ed25519, [32]byte{}, 1), 1, cluster.NewOperatorSet(5)))
 	lagging.participant.HandleForwardedDealing(cluster.NewNodeID(2, 1), &peerproto.ForwardedDealing{Batch: 1, Group: group.Ed25519, KeyCount: 1, Dealer: 1, Data: data})
 	process, _ := config.Background.Take(1)
 	if process(); replies.count != 1 {

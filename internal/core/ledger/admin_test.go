@@ -46,21 +46,21 @@ func TestBusinessMustBelongToTheShard(t *testing.T) {
 
 func TestApplyAuthenticatesRequests(t *testing.T) {
 	f := newFixture(t)
-	forged := *f.sign(roleless, "POST", "/freeze", nil)
+	forged := *f.sign(unauthorized, "POST", "/freeze", nil)
 	forged.Key = admin1.key
 	f.expect(f.submit(&forged), "unauthenticated")
 	freeze, payment := f.sign(admin1, "POST", "/freeze", nil), f.sign(agent1, "PUT", "/wallets/w/payments/a", f.newPayment("w", "a", 0, 1))
 	f.advance(api.MaxClockSkew + time.Second)
 	f.expect(f.submit(freeze), "unauthenticated")
 	f.expect(f.submit(payment), "unauthenticated")
-	f.now = startTime // Log time does not go back with a stamp.
+	f.now = startTime // Log time does not go back with a timestamp.
 	f.expect(f.submit(freeze), "unauthenticated")
 }
 
 func TestRolesOfReads(t *testing.T) {
 	f := newFixture(t)
 	f.reserve("a", 1)
-	callers := []actor{admin1, approver1, agent1, platform, roleless}
+	callers := []actor{admin1, approver1, agent1, platform, unauthorized}
 	const ok, no, missing = "ok ", "forbidden ", "not_found "
 	getPayment := func(business, wallet, requestID string) func(api.Key) error {
 		return func(key api.Key) error { return getError(f.GetPayment(key, business, wallet, requestID, f.now)) }
@@ -92,8 +92,8 @@ func TestRolesOfReads(t *testing.T) {
 		}
 		expectEqual(t, fmt.Sprint("results of read ", i), results, c.expected)
 	}
-	unknownBusiness := getPayment("nope", "w", "a")(roleless.key).Error()
-	expectEqual(t, "error for a roleless key", getPayment("acme", "w", "a")(roleless.key).Error(), strings.Replace(unknownBusiness, "nope", "acme", 1))
+	unknownBusiness := getPayment("nope", "w", "a")(unauthorized.key).Error()
+	expectEqual(t, "error for an unauthorized key", getPayment("acme", "w", "a")(unauthorized.key).Error(), strings.Replace(unknownBusiness, "nope", "acme", 1))
 }
 
 func getError[T any](_ T, err error) error { return err }

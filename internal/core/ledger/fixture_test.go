@@ -29,11 +29,11 @@ import (
 const businessPath = "/v1/businesses/acme"
 
 var (
-	platform, roleless   = newActor("platform"), newActor("stranger")
-	admin1, admin2       = newActor("admin1"), newActor("admin2")
-	admin3               = newActor("admin3")
-	approver1, approver2 = newActor("approver1"), newActor("approver2")
-	agent1, agent2       = newActor("agent1"), newActor("agent2")
+	platform, unauthorized = newActor("platform"), newActor("stranger")
+	admin1, admin2         = newActor("admin1"), newActor("admin2")
+	admin3                 = newActor("admin3")
+	approver1, approver2   = newActor("approver1"), newActor("approver2")
+	agent1, agent2         = newActor("agent1"), newActor("agent2")
 
 	testManifest = newManifest()
 	testChains   = map[api.Chain]chain.Chain{api.ChainSolana: solana.New()}

@@ -83,7 +83,7 @@ func isTargetFrozen(b *state.Business, w *state.Wallet, c *record.Change) bool {
 func (l *Ledger) recordFrozenVersion(b *state.Business, c *record.Change, wasFrozen bool) {
 	//guard:require I5 TestOnlyARepeatedFreezeNeedsItsID only=wasFrozen
 	if l.hasRule(rule.FreezeRenewal) && (!wasFrozen || !l.hasRule(rule.FreezeIDs)) {
-		renewal := record.FreezeRenewal{LogTime: l.meta.Head.Time, ID: c.ID, StampLag: l.stampLag}
+		renewal := record.FreezeRenewal{LogTime: l.meta.Head.Time, ID: c.ID, TimestampLag: l.timestampLag}
 		l.store.Set(l.store.MakeFreezeRenewalKey(b, c.Wallet), renewal.Append(nil))
 	}
 }

@@ -135,9 +135,9 @@ func TestReplayedFreezeHasNoSecondEffect(t *testing.T) {
 
 func TestRejectedFreezeRenewsNothing(t *testing.T) {
 	f := newFixture(t)
-	rejected := f.sign(roleless, "POST", "/freeze", nil)
+	rejected := f.sign(unauthorized, "POST", "/freeze", nil)
 	f.expect(f.submit(rejected), "forbidden")
-	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Admins, p.Frozen = listKeys(admin1, roleless), true }), "ok")
+	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Admins, p.Frozen = listKeys(admin1, unauthorized), true }), "ok")
 	f.expect(f.submit(rejected), "forbidden")
 }
 

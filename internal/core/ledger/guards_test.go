@@ -90,7 +90,7 @@ func TestRecordOfAnUnsealedPaymentHasNoEffect(t *testing.T) {
 
 func TestOnlyAdminsCreateWallets(t *testing.T) {
 	f := newFixture(t)
-	for _, caller := range []actor{agent1, approver1, platform, roleless} {
+	for _, caller := range []actor{agent1, approver1, platform, unauthorized} {
 		f.expect(f.call(caller, "POST", "/wallets", newCreation(newWalletPolicy(), "new")), "forbidden")
 	}
 	f.expect(f.call(admin1, "POST", "/wallets", newCreation(newWalletPolicy(), "new")), "ok")

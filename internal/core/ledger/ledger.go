@@ -3,7 +3,7 @@
 //
 // Every replica applies the same log entries and reaches the same verdicts, because an entry holds
 // signed requests and never a verdict. A Ledger has no clock of its own; it uses log time, the
-// running maximum of the entries' stamps, in Unix milliseconds.
+// running maximum of the entries' timestamps, in Unix milliseconds.
 //
 // Open payments are in memory. Everything else is loaded on demand through bounded caches, so
 // memory and the time to open do not grow with history.
@@ -80,10 +80,10 @@ type Ledger struct {
 
 	// clusterTime is the cluster's time while a request is checked outside Apply, and otherwise zero.
 	clusterTime int64
-	// StampLag is the value under PrefixStampLag, or zero.
-	stampLag int64
-	// unstampedCount is the value under PrefixUnstampedCount, or zero.
-	unstampedCount uint64
+	// TimestampLag is the value under PrefixTimestampLag, or zero.
+	timestampLag int64
+	// entriesSinceTimestamp is the value under PrefixEntriesSinceTimestamp, or zero.
+	entriesSinceTimestamp uint64
 
 	isApplying bool
 	hasher     hash.Hash
@@ -117,7 +117,7 @@ func Open(config Config) (*Ledger, error) {
 	}
 	l.meta.Version, l.meta.Head.Hash = logformat.EntryVersion1, sha256.Sum256(l.store.AppendShardLabel(nil, "cuvane-log-v1\n"))
 	l.store.Decode(l.store.MakeKey(state.PrefixMetadata), l.meta.Read)
-	l.stampLag, l.unstampedCount = int64(l.store.LoadNumber(l.store.MakeKey(state.PrefixStampLag))), l.store.LoadNumber(l.store.MakeKey(state.PrefixUnstampedCount))
+	l.timestampLag, l.entriesSinceTimestamp = int64(l.store.LoadNumber(l.store.MakeKey(state.PrefixTimestampLag))), l.store.LoadNumber(l.store.MakeKey(state.PrefixEntriesSinceTimestamp))
 	l.flushedIndex, l.restrictionIndex = l.meta.Head.Index, l.meta.Head.Index
 	l.store.LoadManifests()
 	l.store.LoadDeniedPayees()
@@ -162,19 +162,19 @@ func (l *Ledger) ApplyPrepared(prepared *PreparedEntry) (err error) {
 	l.TrimCaches()
 	l.dropSharedLookups()
 	l.meta.Head.Index, l.verdicts, l.isApplying, l.hasForgedRecord = index, l.verdicts[:0], true, false
-	stamp, hasStamp := logformat.ReadStamp(entry)
-	l.updateUnstampedCount(hasStamp)
-	if hasStamp {
+	entryTimestamp, hasTimestamp := logformat.ReadEntryTimestamp(entry)
+	l.updateEntriesSinceTimestamp(hasTimestamp)
+	if hasTimestamp {
 		previousVersion, previousTime := l.meta.Version, l.meta.Head.Time
-		l.meta.Head.Time, l.meta.Version = max(l.meta.Head.Time, stamp), max(l.meta.Version, logformat.ReadEntryVersion(entry))
-		l.recordStampLag(l.meta.Head.Time - stamp)
+		l.meta.Head.Time, l.meta.Version = max(l.meta.Head.Time, entryTimestamp), max(l.meta.Version, logformat.ReadEntryVersion(entry))
+		l.recordTimestampLag(l.meta.Head.Time - entryTimestamp)
 		if l.meta.Version != previousVersion {
 			l.upgradeState(previousVersion)
 		}
 		//guard:effect I4 TestUncommittedRefusalsEndWithAnUnknownOutcome
-		l.runSupersessionStep(previousTime, stamp)
+		l.runSupersessionStep(previousTime, entryTimestamp)
 		//guard:require I4 TestRestartedRecoveryChargesTheCurrentDay
-		if stamp != 0 || !l.hasRule(rule.UnknownOutcomes) { // See endReservationsAfterLoss.
+		if entryTimestamp != 0 || !l.hasRule(rule.UnknownOutcomes) { // See endReservationsAfterLoss.
 			l.expireOverduePayments()
 		}
 		l.expireRejections()
@@ -272,24 +272,24 @@ func (l *Ledger) TrimCaches() {
 	}
 }
 
-func (l *Ledger) updateUnstampedCount(hasStamp bool) {
+func (l *Ledger) updateEntriesSinceTimestamp(hasTimestamp bool) {
 	switch {
-	case !hasStamp && l.hasRule(rule.StampTracking):
-		l.unstampedCount++
-		l.store.Set(l.store.MakeKey(state.PrefixUnstampedCount), codec.AppendUvarints(nil, l.unstampedCount))
-	case hasStamp && l.unstampedCount > 0:
-		l.unstampedCount = 0
-		l.store.Delete(l.store.MakeKey(state.PrefixUnstampedCount))
+	case !hasTimestamp && l.hasRule(rule.TimestampTracking):
+		l.entriesSinceTimestamp++
+		l.store.Set(l.store.MakeKey(state.PrefixEntriesSinceTimestamp), codec.AppendUvarints(nil, l.entriesSinceTimestamp))
+	case hasTimestamp && l.entriesSinceTimestamp > 0:
+		l.entriesSinceTimestamp = 0
+		l.store.Delete(l.store.MakeKey(state.PrefixEntriesSinceTimestamp))
 	}
 }
 
-func (l *Ledger) recordStampLag(lag int64) {
-	if !l.hasRule(rule.StampTracking) || lag == l.stampLag {
+func (l *Ledger) recordTimestampLag(lag int64) {
+	if !l.hasRule(rule.TimestampTracking) || lag == l.timestampLag {
 		return
 	}
-	if l.stampLag = lag; lag == 0 {
-		l.store.Delete(l.store.MakeKey(state.PrefixStampLag))
+	if l.timestampLag = lag; lag == 0 {
+		l.store.Delete(l.store.MakeKey(state.PrefixTimestampLag))
 	} else {
-		l.store.Set(l.store.MakeKey(state.PrefixStampLag), codec.AppendUvarints(nil, uint64(lag)))
+		l.store.Set(l.store.MakeKey(state.PrefixTimestampLag), codec.AppendUvarints(nil, uint64(lag)))
 	}
 }

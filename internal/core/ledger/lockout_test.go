@@ -44,7 +44,7 @@ func TestSoleAdminCannotLockTheBusiness(t *testing.T) {
 	f.expect(setAdmins(1, admin2), "invalid_request")
 	f.expect(setAdmins(2, admin1, admin2), "invalid_request")
 
-	forged := *f.sign(roleless, "POST", "/freeze", nil)
+	forged := *f.sign(unauthorized, "POST", "/freeze", nil)
 	forged.Key = admin2.key
 	f.expect(f.submit(&forged), "unauthenticated")
 	f.expect(setAdmins(1, admin2), "invalid_request")
@@ -56,7 +56,7 @@ func TestVotesProveKeys(t *testing.T) {
 	f, document := newEmptyFixture(t, 1), newBusinessPolicy()
 	document.AdminQuorum = 2
 	f.call(platform, "PUT", "", document)
-	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Admins = listKeys(admin1, roleless) }), "invalid_request")
+	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Admins = listKeys(admin1, unauthorized) }), "invalid_request")
 	document.Version, document.AdminQuorum = 2, 3
 	f.expect(f.call(admin1, "PUT", "", document), "pending")
 	f.expect(f.call(admin2, "PUT", "", document), "invalid_request")

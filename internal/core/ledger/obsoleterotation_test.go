@@ -7,7 +7,7 @@ import (
 )
 
 func TestPendingRotationWithoutItsOldKeyIsObsolete(t *testing.T) {
-	for _, newKey := range []*api.Key{nil, &roleless.key} {
+	for _, newKey := range []*api.Key{nil, &unauthorized.key} {
 		f := newFixture(t)
 		f.confirmKeys(admin2)
 		f.editBusiness(func(document *api.BusinessPolicy) { document.AdminQuorum = 2 })

@@ -89,7 +89,7 @@ func (l *Ledger) reopenPayment(b *state.Business, id logformat.PaymentID, stored
 		p.Seal = &logformat.Seal{
 			Payment: id, Digest: p.Evaluation.Digest, Signers: stored.Signers, Keys: stored.Seal.Keys, R: stored.Seal.R, Masked: stored.Seal.Masked,
 		}
-		//guard:effect I10 sim.TestPlainShareWaitsForClearingOfExactlyItsSeal
+		//guard:effect I10 sim.TestPlainShareWaitsForForkCheckOfExactlyItsSeal
 		p.SealIndex = l.meta.Head.Index
 	}
 	if !p.HasOwnMemo {

@@ -178,12 +178,12 @@ func TestPasskeysCannotMoveMoneyOrReplaceKeyFiles(t *testing.T) {
 	head := f.GetAuditHead("acme")
 	for i, outcome := range []Outcome{
 		f.submit(f.signWithdrawal(phone1, testWithdrawal, 1)),
-		f.editBusinessAs(phone1, func(p *api.BusinessPolicy) { p.Admins = append(p.Admins, roleless.key) }),
+		f.editBusinessAs(phone1, func(p *api.BusinessPolicy) { p.Admins = append(p.Admins, unauthorized.key) }),
 		f.editBusinessAs(phone1, func(p *api.BusinessPolicy) { p.Admins = p.Admins[:1] }),
 		f.editBusinessAs(phone1, func(p *api.BusinessPolicy) { p.AdminQuorum = 2 }),
-		f.editWalletAs(phone1, func(p *api.WalletPolicy) { p.Agents = listKeys(roleless, agent2) }),
+		f.editWalletAs(phone1, func(p *api.WalletPolicy) { p.Agents = listKeys(unauthorized, agent2) }),
 		f.editWalletAs(phone1, func(p *api.WalletPolicy) { p.AgentExpiry = nil }),
-		f.call(phone1, "POST", "/agent-rotations", api.AgentRotation{OldKey: agent1.key, NewKey: &roleless.key, Wallets: []string{"w"}}),
+		f.call(phone1, "POST", "/agent-rotations", api.AgentRotation{OldKey: agent1.key, NewKey: &unauthorized.key, Wallets: []string{"w"}}),
 		f.call(phone1, "POST", "/wallets", newCreation(newWalletPolicy(), "x")),
 		f.call(phone1, "POST", "/wallets/w/close", nil),
 	} {
@@ -222,7 +222,7 @@ func TestInvalidPeopleAreRejected(t *testing.T) {
 		edit    func(*api.BusinessPolicy)
 	}{
 		{"belong to no other person", func(p *api.BusinessPolicy) { p.People["second"] = newPerson(&admin1.key, phone2) }},
-		{"must be in admins", func(p *api.BusinessPolicy) { p.People["second"] = newPerson(&roleless.key, phone2) }},
+		{"must be in admins", func(p *api.BusinessPolicy) { p.People["second"] = newPerson(&unauthorized.key, phone2) }},
 		{"in the policy already", editPasskey(func(k *api.Passkey) { k.PublicKey = phone1.authenticator.PublicKey })},
 		{"in the policy already", editPasskey(func(k *api.Passkey) { k.CredentialID = phone1.authenticator.CredentialID })},
 		{"in the policy already", func(p *api.BusinessPolicy) { p.Readers = listKeys(phone2) }},

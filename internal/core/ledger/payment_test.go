@@ -38,7 +38,7 @@ func TestRetryReturnsWhatTheSealDescribed(t *testing.T) {
 	expectEqual(t, "retry by a revoked agent", f.reserve("a", 100).Payment, expected)
 	expectEqual(t, "day", expected.Day, "2027-01-31")
 	f.expect(f.reserve("b", 100), "forbidden")
-	f.expect(f.put(roleless, "a", f.newPayment("w", "a", 0, 100)), "forbidden")
+	f.expect(f.put(unauthorized, "a", f.newPayment("w", "a", 0, 100)), "forbidden")
 	f.expect(f.put(agent2, "a", f.newPayment("w", "a", 0, 101)), "request_id_conflict")
 	f.expect(f.put(agent2, "a", f.newPayment("w", "other bytes", 0, 100)), "request_id_conflict")
 	f.expectBudget(100, 0)

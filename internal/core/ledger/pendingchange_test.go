@@ -15,7 +15,7 @@ import (
 func TestPendingChangesOfABusinessAreBounded(t *testing.T) {
 	// Summaries stand for the changes of other admins, whose requests would take seconds to sign and apply.
 	b := state.Business{Policy: policy.NewBusiness(new(newBusinessPolicy()))}
-	b.Proposals = slices.Repeat([]record.Proposal{{Proposer: roleless.key, CreatedAt: 1}}, record.MaxProposalsPerBusiness)
+	b.Proposals = slices.Repeat([]record.Proposal{{Proposer: unauthorized.key, CreatedAt: 1}}, record.MaxProposalsPerBusiness)
 	b.Proposals[0].CreatedAt = 0
 	if problem := checkProposalQuota(&b, admin1.key, urgencyNone, record.ProposalLifetime-1); problem == nil || problem.Code != api.ProblemQuotaExceeded {
 		t.Errorf("the problem at the limit is %v, expected code %s", problem, api.ProblemQuotaExceeded)

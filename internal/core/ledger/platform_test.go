@@ -8,7 +8,7 @@ import (
 
 func TestPlatformOnlyFreezes(t *testing.T) {
 	f, lifted := newFixture(t), newBusinessPolicy()
-	f.expect(f.call(roleless, "POST", "/freeze", nil), "forbidden")
+	f.expect(f.call(unauthorized, "POST", "/freeze", nil), "forbidden")
 	f.expect(f.call(platform, "POST", "/wallets/w/freeze", nil), "forbidden")
 	freeze := f.sign(platform, "POST", "/freeze", nil)
 	expectEqual(t, "answer", f.submit(freeze).Freeze, &api.BusinessFreeze{Version: 2, Frozen: true})

@@ -182,7 +182,7 @@ func TestPreparedPrechecksAndVerdictsNeedNoReadOfTheDisk(t *testing.T) {
 	f.expect(f.reserve("refused", 501), "per_payment_limit_exceeded")
 	for _, request := range []*logformat.Request{
 		f.signPayment(agent1, "new", "new", 100), f.signPayment(agent1, "signed", "signed", 100), f.signPayment(agent1, "refused", "refused", 501),
-		f.signPayment(roleless, "signed", "signed", 100), f.signPayment(agent1, "signed", "signed", 99), f.signPayment(agent1, "signed", "another memo", 100),
+		f.signPayment(unauthorized, "signed", "signed", 100), f.signPayment(agent1, "signed", "signed", 99), f.signPayment(agent1, "signed", "another memo", 100),
 	} {
 		cold, gated := f.openColdCopy()
 		prepared := &PreparedRequest{Request: request}
@@ -215,7 +215,7 @@ func TestPreparedReadOfAPaymentNeedsNoReadOfTheDisk(t *testing.T) {
 	f := newFixture(t)
 	f.finish(f.reserve("stored", 100))
 	for expected, request := range map[string]*logformat.Request{
-		"signed": {Key: agent1.key, RequestID: "stored"}, "not_found": {Key: agent1.key, RequestID: "absent"}, "forbidden": {Key: roleless.key, RequestID: "stored"},
+		"signed": {Key: agent1.key, RequestID: "stored"}, "not_found": {Key: agent1.key, RequestID: "absent"}, "forbidden": {Key: unauthorized.key, RequestID: "stored"},
 	} {
 		request.Business, request.Wallet = "acme", "w"
 		cold, gated := f.openColdCopy()

@@ -79,9 +79,9 @@ type preparedCall struct {
 // NewEntry starts the preparation of the entry at index. data is nil for one of Raft's own, and must not change.
 func (l *Ledger) NewEntry(index uint64, data []byte) *PreparedEntry {
 	e := entryPool.Get().(*PreparedEntry)
-	stamp, _ := logformat.ReadStamp(data)
+	entryTimestamp, _ := logformat.ReadEntryTimestamp(data)
 	e.preparer, e.data, e.headTime = l.preparer, data, l.meta.Head.Time
-	e.point = evaluationPoint{index, max(l.meta.Head.Time, stamp), max(l.meta.Version, logformat.ReadEntryVersion(data))}
+	e.point = evaluationPoint{index, max(l.meta.Head.Time, entryTimestamp), max(l.meta.Version, logformat.ReadEntryVersion(data))}
 	e.proposedLookups, l.hasSharedLookups = l.proposedLookups, true
 	return e
 }

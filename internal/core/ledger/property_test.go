@@ -81,7 +81,7 @@ func (s *simulation) addBusinessEdit() {
 	document := newBusinessPolicy()
 	document.Version, document.Frozen, document.DailyCap = s.nextVersion[""], s.random.IntN(15) == 0, s.drawCap(4000)
 	s.nextVersion[""]++
-	document.Approvers = listKeys(approver1, pick(s.random, approver2, approver2, roleless))
+	document.Approvers = listKeys(approver1, pick(s.random, approver2, approver2, unauthorized))
 	s.addRequest(s.sign(admin1, "PUT", "", document), func(*logformat.Request) string {
 		s.model.business = document
 		return "ok"

@@ -41,14 +41,14 @@ func TestHeavyBusinessesLeaveRoomForPendingApprovals(t *testing.T) {
 func TestOtherBusinessesCannotFillTheRejections(t *testing.T) {
 	f := newFixture(t)
 	f.mirror = nil // The test adds the other businesses' rejections to the primary alone.
-	for i := range 2 * MaxRolelessRejections {
+	for i := range 2 * MaxUnauthorizedRejections {
 		request := &logformat.Request{Business: fmt.Sprint("other-", i/1000), Key: api.Key{byte(i), byte(i >> 8)}, Timestamp: f.now}
 		_ = f.rememberRejection(request, api.ProblemForbidden)
 	}
 	for i := range MaxRejectionsPerShard {
 		f.rejections.add(state.IndexKey{0, byte(i), byte(i >> 8)}, rejection{group: uint32(2 + i/MaxRejectionsPerBusiness), expiresAt: 2 * f.now})
 	}
-	for expected, caller := range map[string]actor{"forbidden": roleless, "not_found": agent1} {
+	for expected, caller := range map[string]actor{"forbidden": unauthorized, "not_found": agent1} {
 		f.expect(f.submitAsLeader(f.sign(caller, "DELETE", "/wallets/w/payments/unknown", nil)), expected)
 	}
 }

@@ -54,7 +54,7 @@ func TestOnlyEffectiveAdminRequestHasVerdict(t *testing.T) {
 	expectEqual(t, "payment", f.applyAndLookUp(f.sign(agent1, "PUT", "/wallets/w/payments/a", f.newPayment("w", "a", 0, 1))), false)
 	expectEqual(t, "first vote", f.applyAndLookUp(f.sign(admin1, "POST", "/wallets", creation)), false)
 	expectEqual(t, "last vote", f.applyAndLookUp(f.sign(admin2, "POST", "/wallets", creation)), true)
-	expectEqual(t, "forbidden freeze", f.applyAndLookUp(f.sign(roleless, "POST", "/freeze", nil)), false)
+	expectEqual(t, "forbidden freeze", f.applyAndLookUp(f.sign(unauthorized, "POST", "/freeze", nil)), false)
 	expectEqual(t, "freeze", f.applyAndLookUp(f.sign(admin1, "POST", "/freeze", nil)), true)
 	expectEqual(t, "freeze of a frozen business", f.applyAndLookUp(f.sign(admin2, "POST", "/freeze", nil)), true)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // A recovery's entry has a FreezeAll, which ends the reservations, and a Recovery, which decides the unrecorded seals.
-// It has no stamp, so it charges nothing: each request ID that another log may have signed is doubtful until the admins'
+// It has no timestamp, so it charges nothing: each request ID that another log may have signed is doubtful until the admins'
 // reconciliation. journal/reconciliation-list.md has the design.
 
 // unchargedFields are those of a dropped seal's payment.

@@ -23,7 +23,7 @@ func (f *fixture) signRecovery(recovery logformat.Recovery, signers ...cluster.O
 	return &recovery
 }
 
-// applyRecoveryEntry applies an entry without a stamp, a minute after the last one.
+// applyRecoveryEntry applies an entry without a timestamp, a minute after the last one.
 func (f *fixture) applyRecoveryEntry(recovery logformat.Recovery, signers ...cluster.Operator) {
 	f.now += time.Minute.Milliseconds()
 	freeze := f.signFreezeAll(2, 2, f.ChooseFreezeNonce(2, time.UnixMilli(f.now)))
@@ -131,7 +131,7 @@ func TestAgentsLeaveNoRecordUntilTheUnfreeze(t *testing.T) {
 		f.expect(f.reserve("surviving", 1), "signed")
 		f.expect(f.reserve("new", math.MaxUint64), reconciliationRequired)
 		f.expect(f.submitAsLeader(f.signPayment(agent1, "new", "new", 1)), reconciliationRequired)
-		f.expect(f.submitAsLeader(f.signPayment(roleless, "new", "new", 1)), "forbidden")
+		f.expect(f.submitAsLeader(f.signPayment(unauthorized, "new", "new", 1)), "forbidden")
 		f.expect(f.call(admin1, "PUT", withdrawalPath, testWithdrawal), reconciliationRequired)
 	}
 	f.expect(f.unfreezeBusiness(), "ok")

@@ -16,36 +16,36 @@ import (
 // changed in its favor. So a caller gets a definite error only once the log remembers the request, and
 // 429, which promises nothing, if there is no room for that. journal/rejected-requests.md has the design.
 
-// The limits on the rejections that a shard remembers at one time. A roleless key has no role in the business
+// The limits on the rejections that a shard remembers at one time. An unauthorized key has no role in the business
 // or wallet that it called. Such keys have a separate limit, because anyone can make a key. The businesses
-// share MaxRejectionsPerShard and MaxRolelessRejections by hasFairShare.
+// share MaxRejectionsPerShard and MaxUnauthorizedRejections by hasFairShare.
 const (
-	MaxRejectionsPerKey      = 1000
-	MaxRejectionsPerBusiness = 5000
-	MaxRejectionsPerShard    = 50_000
-	MaxRolelessRejections    = 4000
+	MaxRejectionsPerKey       = 1000
+	MaxRejectionsPerBusiness  = 5000
+	MaxRejectionsPerShard     = 50_000
+	MaxUnauthorizedRejections = 4000
 	// A request with a future timestamp stays until that time has passed, so it must not use the room of others.
 	MaxFutureRejections       = 2000
 	MaxFutureRejectionsPerKey = 20
 )
 
 const (
-	// Beyond maxSingleRejections, one rejection of a roleless key covers all its requests to that business or
+	// Beyond maxSingleRejections, one rejection of an unauthorized key covers all its requests to that business or
 	// wallet whose timestamps share an interval. A revoked agent thus keeps getting 403 at any rate.
 	maxSingleRejections = 100
 	// These are in milliseconds.
 	rejectionInterval      = 5000
 	rejectionSweepInterval = 60_000
-	// A roleless key's group is firstRolelessGroup plus one byte of the hash of the business ID that it called.
-	// It does not depend on whether that business exists, which a roleless key must not learn.
-	firstRolelessGroup = 1 << 31
+	// An unauthorized key's group is firstUnauthorizedGroup plus one byte of the hash of the business ID that it called.
+	// It does not depend on whether that business exists, which an unauthorized key must not learn.
+	firstUnauthorizedGroup = 1 << 31
 	// futureGroup holds the requests whose timestamps were too far ahead.
 	futureGroup = math.MaxUint32
 )
 
 type rejection struct {
 	caller api.Key
-	// group is the number of the business in which caller had a role, a roleless key's group or futureGroup.
+	// group is the number of the business in which caller had a role, an unauthorized key's group or futureGroup.
 	group     uint32
 	expiresAt int64
 	code      api.ProblemCode
@@ -53,10 +53,10 @@ type rejection struct {
 
 // rejectionTable holds all stored rejections in memory, so that a payment needs no read for them.
 type rejectionTable struct {
-	byKey         map[state.IndexKey]rejection
-	countByCaller map[api.Key]int
-	countByGroup  map[uint32]int
-	rolelessCount int
+	byKey             map[state.IndexKey]rejection
+	countByCaller     map[api.Key]int
+	countByGroup      map[uint32]int
+	unauthorizedCount int
 	// nextExpiry is the earliest ExpiresAt, or zero if the table is empty.
 	nextExpiry int64
 }
@@ -69,12 +69,14 @@ func (t *rejectionTable) add(key state.IndexKey, r rejection) {
 func (t *rejectionTable) count(r rejection, delta int) {
 	addCount(t.countByCaller, r.caller, delta)
 	addCount(t.countByGroup, r.group, delta)
-	if isRolelessGroup(r.group) {
-		t.rolelessCount += delta
+	if isUnauthorizedGroup(r.group) {
+		t.unauthorizedCount += delta
 	}
 }
 
-func isRolelessGroup(group uint32) bool { return group >= firstRolelessGroup && group != futureGroup }
+func isUnauthorizedGroup(group uint32) bool {
+	return group >= firstUnauthorizedGroup && group != futureGroup
+}
 
 func (t *rejectionTable) hasRoom(caller api.Key, group uint32) bool {
 	switch {
@@ -82,10 +84,10 @@ func (t *rejectionTable) hasRoom(caller api.Key, group uint32) bool {
 		return false
 	case group == futureGroup:
 		return t.countByCaller[caller] < MaxFutureRejectionsPerKey && t.countByGroup[group] < MaxFutureRejections
-	case isRolelessGroup(group):
-		return hasFairShare(t.countByGroup[group], t.rolelessCount, MaxRolelessRejections)
+	case isUnauthorizedGroup(group):
+		return hasFairShare(t.countByGroup[group], t.unauthorizedCount, MaxUnauthorizedRejections)
 	}
-	return t.countByGroup[group] < MaxRejectionsPerBusiness && hasFairShare(t.countByGroup[group], len(t.byKey)-t.rolelessCount, MaxRejectionsPerShard)
+	return t.countByGroup[group] < MaxRejectionsPerBusiness && hasFairShare(t.countByGroup[group], len(t.byKey)-t.unauthorizedCount, MaxRejectionsPerShard)
 }
 
 // find returns the rejection that covers request.
@@ -191,7 +193,7 @@ func (l *Ledger) planRejection(request *logformat.Request, code api.ProblemCode)
 	if w := l.store.LoadWallet(b, request.Wallet); b.HasRole(request.Key, state.RoleAdmin|state.RoleApprover) || w != nil && w.Policy.IsAgent(request.Key, l.meta.Head.Time) {
 		group = b.Number
 	} else {
-		group = firstRolelessGroup + uint32(sha256.Sum256([]byte(request.Business))[31])
+		group = firstUnauthorizedGroup + uint32(sha256.Sum256([]byte(request.Business))[31])
 	}
 	if !l.rejections.hasRoom(request.Key, group) {
 		return 0, false, newQuotaExceeded(untilNextExpiry, UnrecordedRejectionPrefix+"%s, and too many were rejected in the last minutes", code)
@@ -206,7 +208,7 @@ func (l *Ledger) rememberRejection(request *logformat.Request, code api.ProblemC
 		return overload
 	}
 	key := makeSingleRejectionKey(request)
-	if isRolelessGroup(group) && l.rejections.countByCaller[request.Key] >= maxSingleRejections {
+	if isUnauthorizedGroup(group) && l.rejections.countByCaller[request.Key] >= maxSingleRejections {
 		key = makeIntervalRejectionKey(request)
 	}
 	// The expiry is rounded up to the next sweep, so a rejection that covers an interval outlasts every

@@ -58,8 +58,8 @@ func TestRejectedRequestNeverTakesEffect(t *testing.T) {
 			func(f *fixture) { f.createWallets(newWalletPolicy(), "new") }, "not_found", "ok",
 		},
 		"payment": {
-			func(f *fixture) *logformat.Request { return f.signPayment(roleless, "a", "a", 1) },
-			func(f *fixture) { f.setAgents(roleless) }, "forbidden", "signing",
+			func(f *fixture) *logformat.Request { return f.signPayment(unauthorized, "a", "a", 1) },
+			func(f *fixture) { f.setAgents(unauthorized) }, "forbidden", "signing",
 		},
 		"new bytes before the approval": {
 			func(f *fixture) *logformat.Request { return f.signPayment(agent1, "pending", "other", 300) },
@@ -108,13 +108,13 @@ func TestRejectionsAreBounded(t *testing.T) {
 	cancelUnknown := func(caller actor) Outcome {
 		return f.submitAsLeader(f.sign(caller, "DELETE", "/wallets/w/payments/unknown", nil))
 	}
-	for i := range MaxRolelessRejections/maxSingleRejections + 1 {
+	for i := range MaxUnauthorizedRejections/maxSingleRejections + 1 {
 		f.fillRejections(api.Key{byte(i)}, maxSingleRejections)
 	}
 	entryCount := len(f.entries)
-	f.expect(cancelUnknown(roleless), "quota_exceeded")
+	f.expect(cancelUnknown(unauthorized), "quota_exceeded")
 	expectEqual(t, "entry count", len(f.entries), entryCount)
-	unchecked := f.signPayment(roleless, "a", "a", 1)
+	unchecked := f.signPayment(unauthorized, "a", "a", 1)
 	f.apply(f.AppendRequest(nil, unchecked))
 	f.expect(f.outcomes[unchecked.Signature], "quota_exceeded")
 
@@ -127,28 +127,28 @@ func TestRejectionsAreBounded(t *testing.T) {
 	f.expect(cancelUnknown(agent2), "quota_exceeded")
 	f.expect(f.finish(f.reserve("a", 1)), "signed")
 	f.expect(f.submitAsLeader(f.signPayment(agent1, "a", "other", 1)), "request_id_conflict")
-	expectEqual(t, "stored rejections", f.countStoredRejections(), MaxRolelessRejections/2+MaxRejectionsPerBusiness)
+	expectEqual(t, "stored rejections", f.countStoredRejections(), MaxUnauthorizedRejections/2+MaxRejectionsPerBusiness)
 
 	f.now = f.GetNextExpiry()
 	f.apply(nil)
 	expectEqual(t, "stored rejections and next expiry", [2]int64{int64(f.countStoredRejections()), f.GetNextExpiry()}, [2]int64{})
-	f.expect(cancelUnknown(roleless), "forbidden")
+	f.expect(cancelUnknown(unauthorized), "forbidden")
 }
 
 func TestBusyRevokedAgentKeepsGettingForbidden(t *testing.T) {
 	f := newFixture(t)
 	var requests []*logformat.Request
 	for _, id := range listIDs("p", MaxRejectionsPerKey+1) {
-		requests = append(requests, f.signPayment(roleless, id, id, 1))
+		requests = append(requests, f.signPayment(unauthorized, id, id, 1))
 		f.expect(f.submitAsLeader(requests[len(requests)-1]), "forbidden")
 	}
 	expectEqual(t, "stored rejections", f.countStoredRejections(), maxSingleRejections+1)
-	f.setAgents(roleless)
+	f.setAgents(unauthorized)
 	for _, request := range requests {
 		f.expect(f.submitAsLeader(request), "forbidden")
 	}
 	f.advance(rejectionInterval * time.Millisecond)
-	fresh := f.signPayment(roleless, "fresh", "fresh", 1)
+	fresh := f.signPayment(unauthorized, "fresh", "fresh", 1)
 	expectEqual(t, "allocations", testing.AllocsPerRun(10, func() { f.rejections.find(fresh) }), 0)
 	f.expect(f.submitAsLeader(fresh), "signing")
 }

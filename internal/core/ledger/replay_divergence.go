@@ -20,7 +20,7 @@ import (
 
 // The superseding events are appended in steps. A step loads at most supersessionStepSize events and businesses.
 // It looks for PendingRefusals in at most supersessionScanSize businesses, which costs one key lookup each.
-// It runs only in an entry whose stamp is outside the log time's period of supersessionInterval milliseconds.
+// It runs only in an entry whose timestamp is outside the log time's period of supersessionInterval milliseconds.
 const (
 	supersessionStepSize = 2500
 	supersessionScanSize = 25_000
@@ -85,10 +85,10 @@ func (l *Ledger) loadUnsignedSince(b *state.Business, sequence, startTime uint64
 	return nil
 }
 
-// runSupersessionStep serves the businesses round-robin. previousTime is the log time before the entry with stamp. No step
-// runs in a recovery's entry, whose stamp is zero, for the reason given at endReservationsAfterLoss.
-func (l *Ledger) runSupersessionStep(previousTime, stamp int64) {
-	if stamp == 0 || previousTime/supersessionInterval == stamp/supersessionInterval {
+// runSupersessionStep serves the businesses round-robin. previousTime is the log time before the entry with timestamp. No step
+// runs in a recovery's entry, whose timestamp is zero, for the reason given at endReservationsAfterLoss.
+func (l *Ledger) runSupersessionStep(previousTime, entryTimestamp int64) {
+	if entryTimestamp == 0 || previousTime/supersessionInterval == entryTimestamp/supersessionInterval {
 		return
 	}
 	progress, budget := &l.meta.Supersession, supersessionStepSize

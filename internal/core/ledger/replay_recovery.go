@@ -48,7 +48,7 @@ func (l *Ledger) findFirstRecoveryFreeze(b *state.Business) (freeze *record.Even
 }
 
 // endReservationsAfterLoss makes each reserved payment of a business with mayHaveLostPayments overdue, so that the next
-// entry with a stamp ends it before any command. A recovery's own entry has no stamp, and would charge the payments
+// entry with a timestamp ends it before any command. A recovery's own entry has no timestamp, and would charge the payments
 // to the day of the last surviving entry.
 func (l *Ledger) endReservationsAfterLoss() {
 	for _, entry := range l.deadlines.entries {

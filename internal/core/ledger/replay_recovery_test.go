@@ -132,7 +132,7 @@ func newFixtureAtVersion(t *testing.T, version logformat.EntryVersion) *fixture 
 	return f
 }
 
-// recoverAfter applies a recovery's entry, which has no stamp, and an entry after downtime.
+// recoverAfter applies a recovery's entry, which has no timestamp, and an entry after downtime.
 func (f *fixture) recoverAfter(downtime time.Duration) {
 	f.applyEntry(logformat.EncodeEntry(0, f.signFreezeAll(2, 2, 7)))
 	f.advance(downtime)

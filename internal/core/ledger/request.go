@@ -64,7 +64,7 @@ func (l *Ledger) reportAnswer(request *logformat.Request, a answer) {
 //
 // Version conflicts are left to Apply, because earlier edits may be in flight.
 //
-// clusterTime is what the leader would stamp, or zero if it has no such time. Log time cannot replace it,
+// clusterTime is what the leader would timestamp, or zero if it has no such time. Log time cannot replace it,
 // because log time stands still in an idle shard.
 func (l *Ledger) Precheck(request *logformat.Request, clusterTime int64) (outcome Outcome, done bool, err error) {
 	return l.PrecheckPrepared(&PreparedRequest{Request: request}, clusterTime)

@@ -130,7 +130,7 @@ func TestOldPlatformRequestDoesNotUndoANewerOne(t *testing.T) {
 func TestOnlyCurrentPlatformKeysRestrict(t *testing.T) {
 	testEachRestriction(t, func(f *fixture, signRestriction restrictionSigner, code string) {
 		f.expect(f.submit(signRestriction(platform, true)), "ok")
-		for _, caller := range []actor{admin1, approver1, agent1, roleless} {
+		for _, caller := range []actor{admin1, approver1, agent1, unauthorized} {
 			f.expect(f.submit(signRestriction(caller, false)), "forbidden")
 		}
 		forged := signRestriction(admin1, false)

@@ -18,16 +18,16 @@ func TestRotationReplacesTheKeyInOneChange(t *testing.T) {
 	f.expect(f.reserve("waiting", 300), "pending_approval")
 	f.expect(f.editWallet(func(*api.WalletPolicy) {}), "pending")
 
-	rotation := api.AgentRotation{OldKey: agent1.key, NewKey: &roleless.key, Wallets: []string{"x", "w"}}
+	rotation := api.AgentRotation{OldKey: agent1.key, NewKey: &unauthorized.key, Wallets: []string{"x", "w"}}
 	f.expect(f.call(agent1, "POST", "/agent-rotations", rotation), "forbidden")
 	pending := f.expect(f.call(admin1, "POST", "/agent-rotations", rotation), "pending").Pending
 	rotation.Wallets = []string{"w", "x"}
 	f.expect(f.call(admin2, "POST", "/agent-rotations", rotation), "ok")
 	f.expect(f.call(admin1, "POST", "/agent-rotations", rotation), "ok")
 
-	expectEqual(t, "agents of x", f.getWallet("x").Policy.Agents, listKeys(roleless, agent2))
+	expectEqual(t, "agents of x", f.getWallet("x").Policy.Agents, listKeys(unauthorized, agent2))
 	expectEqual(t, "agents of unlisted", f.getWallet("unlisted").Policy.Agents, listKeys(agent1, agent2))
-	expectEqual(t, "expiry", f.getWallet("w").Policy.AgentExpiry, map[api.Key]time.Time{roleless.key: expiry})
+	expectEqual(t, "expiry", f.getWallet("w").Policy.AgentExpiry, map[api.Key]time.Time{unauthorized.key: expiry})
 	f.expect(f.getPayment("waiting"), "agent_revoked")
 	lister := f.openLister(admin1.key)
 	expectEqual(t, "pending changes", len(must(lister.ListChanges("", 9)).Items), 0)
@@ -39,10 +39,10 @@ func TestRotationReplacesTheKeyInOneChange(t *testing.T) {
 func TestInvalidRotationChangesNoWallet(t *testing.T) {
 	f := newFixture(t)
 	for rotation, code := range map[*api.AgentRotation]string{
-		{OldKey: agent1.key, Wallets: []string{"w", "absent"}}:              "not_found",
-		{OldKey: agent1.key, NewKey: &api.Key{2}, Wallets: []string{"w"}}:   "invalid_request",
-		{OldKey: agent1.key, NewKey: &api.Key{1}, Wallets: []string{"w"}}:   "invalid_request",
-		{OldKey: admin1.key, NewKey: &roleless.key, Wallets: []string{"w"}}: "invalid_request",
+		{OldKey: agent1.key, Wallets: []string{"w", "absent"}}:                  "not_found",
+		{OldKey: agent1.key, NewKey: &api.Key{2}, Wallets: []string{"w"}}:       "invalid_request",
+		{OldKey: agent1.key, NewKey: &api.Key{1}, Wallets: []string{"w"}}:       "invalid_request",
+		{OldKey: admin1.key, NewKey: &unauthorized.key, Wallets: []string{"w"}}: "invalid_request",
 	} {
 		f.expect(f.call(admin1, "POST", "/agent-rotations", rotation), code)
 	}
@@ -83,7 +83,7 @@ func TestRotationHasBoundedSize(t *testing.T) {
 func BenchmarkLargestRotation(b *testing.B) {
 	f := newFixture(b)
 	f.mirror = nil
-	ids, oldKey, newKey := f.createWalletsWithPayees(api.MaxWalletsPerRequest, 58), agent1.key, roleless.key
+	ids, oldKey, newKey := f.createWalletsWithPayees(api.MaxWalletsPerRequest, 58), agent1.key, unauthorized.key
 	for b.Loop() {
 		f.expect(f.call(admin1, "POST", "/agent-rotations", api.AgentRotation{OldKey: oldKey, NewKey: &newKey, Wallets: ids}), "ok")
 		oldKey, newKey = newKey, oldKey

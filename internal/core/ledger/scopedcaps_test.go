@@ -185,22 +185,22 @@ func TestAgentLimitsAndTotalsFollowRotations(t *testing.T) {
 	seal := newSeal(f.reserve("sealed", 100).Open)
 	f.apply(logformat.AppendSeal(nil, seal))
 	f.expect(f.reserve("revoked", 50), "signing")
-	f.rotateKey(agent1, roleless)
+	f.rotateKey(agent1, unauthorized)
 	f.apply(logformat.AppendRecord(nil, newRecord(seal)))
-	f.expect(f.pay(roleless, "above", 0, 51), "agent_total_cap_exceeded")
-	f.expect(f.finish(f.pay(roleless, "second", 0, 20)), "signed")
+	f.expect(f.pay(unauthorized, "above", 0, 51), "agent_total_cap_exceeded")
+	f.expect(f.finish(f.pay(unauthorized, "second", 0, 20)), "signed")
 
-	f.rotateKey(roleless, agent1)
+	f.rotateKey(unauthorized, agent1)
 	f.expectAgentBudget(agent1, 120, 120, 0)
-	f.limitAgent(roleless, 400, 150)
-	f.expectAgentBudget(roleless, 120, 120, 0)
+	f.limitAgent(unauthorized, 400, 150)
+	f.expectAgentBudget(unauthorized, 120, 120, 0)
 
 	// A new key that is an agent already keeps its own limits, and adds the totals.
 	f.editScopedCaps(func(p *api.WalletPolicy) {
-		p.AgentLimits = map[api.Key]api.AgentLimits{roleless.key: p.AgentLimits[roleless.key], agent2.key: {TotalCap: new(api.Amount(200))}}
+		p.AgentLimits = map[api.Key]api.AgentLimits{unauthorized.key: p.AgentLimits[unauthorized.key], agent2.key: {TotalCap: new(api.Amount(200))}}
 	})
 	f.expect(f.finish(f.pay(agent2, "third", 0, 7)), "signed")
-	f.rotateKey(roleless, agent2)
+	f.rotateKey(unauthorized, agent2)
 	f.expectAgentBudget(agent2, 127, 127, 0)
 	expectEqual(t, "limits", f.getWallet("w").Policy.AgentLimits, map[api.Key]api.AgentLimits{agent2.key: {TotalCap: new(api.Amount(200))}})
 }
@@ -254,17 +254,17 @@ func TestLostPaymentsCountInScopedCaps(t *testing.T) {
 	}})
 	lost.Payee = newPayee(unlistedPayee)
 	f.expect(f.reconcile(lost), "invalid_request")
-	f.rotateKey(agent1, roleless)
+	f.rotateKey(agent1, unauthorized)
 	lost.Agent = agent1.key
 	f.expect(f.reconcile(lost), "ok")
 	f.expectUnlistedBudget(91, 0)
-	f.expectAgentBudget(roleless, 291, 291, 0)
+	f.expectAgentBudget(unauthorized, 291, 291, 0)
 
 	lost.Amount = 9
 	f.reconcileAndUnfreeze(lost)
 	f.expectUnlistedBudget(10, 0)
-	f.expectAgentBudget(roleless, 210, 210, 0)
-	f.expectUnknownOutcome(f.pay(roleless, "lost", 0, 1))
+	f.expectAgentBudget(unauthorized, 210, 210, 0)
+	f.expectUnknownOutcome(f.pay(unauthorized, "lost", 0, 1))
 	f.limitAgent(admin3, 1000, 1000)
 	f.expect(f.pay(admin3, "lost", 0, 1), "request_id_conflict")
 	f.limitAgent(agent1, 1000, 1000)
@@ -299,7 +299,7 @@ func TestRecoveryRefusesForgedScopedTotals(t *testing.T) {
 // The fixture also compares the stored totals with those that a recovery computes from the events.
 func TestRandomRotationsNeverLowerATotal(t *testing.T) {
 	for seed := range uint64(5) {
-		f, random, agents := newFixture(t), rand.New(rand.NewPCG(seed, 2)), []actor{agent1, roleless, admin3}
+		f, random, agents := newFixture(t), rand.New(rand.NewPCG(seed, 2)), []actor{agent1, unauthorized, admin3}
 		totals, current := make(map[api.Key]api.Amount), agent1
 		f.limitAgent(current, 1000, 1000)
 		for step := range 40 {
@@ -350,7 +350,7 @@ func TestRotationToAnotherAgentsEarlierKeyAddsTheTotals(t *testing.T) {
 	f := newFixture(t)
 	f.limitAgent(agent1, 100, 100)
 	f.expect(f.finish(f.pay(agent1, "first", 0, 60)), "signed")
-	f.rotateKey(agent1, roleless)
+	f.rotateKey(agent1, unauthorized)
 	f.limitAgent(admin3, 100, 100)
 	f.expect(f.finish(f.pay(admin3, "second", 0, 40)), "signed")
 	f.rotateKey(admin3, agent1)
@@ -359,17 +359,17 @@ func TestRotationToAnotherAgentsEarlierKeyAddsTheTotals(t *testing.T) {
 }
 
 func TestRepeatedAndCircularRotationsCountNothingTwice(t *testing.T) {
-	f, agents := newFixture(t), []actor{agent1, roleless, admin3}
+	f, agents := newFixture(t), []actor{agent1, unauthorized, admin3}
 	f.limitAgent(agent1, 100, 100)
 	for step := range 7 {
 		f.expect(f.finish(f.pay(agents[step%3], fmt.Sprint(step), 0, 1)), "signed")
 		f.rotateKey(agents[step%3], agents[(step+1)%3])
 	}
-	f.expectAgentBudget(roleless, 7, 7, 0)
+	f.expectAgentBudget(unauthorized, 7, 7, 0)
 
 	f.limitAgent(agent1, 100, 100) // An outdated policy file undoes the last rotation.
-	f.rotateKey(agent1, roleless)
-	f.expectAgentBudget(roleless, 7, 7, 0)
+	f.rotateKey(agent1, unauthorized)
+	f.expectAgentBudget(unauthorized, 7, 7, 0)
 }
 
 func TestLimitedAgentResumesThePaymentsOfItsEarlierKeys(t *testing.T) {
@@ -377,17 +377,17 @@ func TestLimitedAgentResumesThePaymentsOfItsEarlierKeys(t *testing.T) {
 	f.limitAgent(agent1, 100, 100)
 	signed := f.expect(f.finish(f.pay(agent1, "order", 0, 100)), "signed").Payment
 	f.rotateKey(agent1, admin3)
-	f.rotateKey(admin3, roleless)
+	f.rotateKey(admin3, unauthorized)
 	expectAccess := func(expected string, expectedCount int) Outcome {
 		t.Helper()
-		_, err := f.GetPayment(roleless.key, "acme", "w", "order", f.now)
+		_, err := f.GetPayment(unauthorized.key, "acme", "w", "order", f.now)
 		expectEqual(t, "the read succeeds", err == nil, expectedCount == 1)
-		expectEqual(t, "listed payments", len(must(f.openLister(roleless.key).ListPayments(api.PaymentFilter{Wallet: "w"}, "", 10)).Items), expectedCount)
-		return f.expect(f.pay(roleless, "order", 0, 100), expected)
+		expectEqual(t, "listed payments", len(must(f.openLister(unauthorized.key).ListPayments(api.PaymentFilter{Wallet: "w"}, "", 10)).Items), expectedCount)
+		return f.expect(f.pay(unauthorized, "order", 0, 100), expected)
 	}
 	expectEqual(t, "signature of the retry", expectAccess("signed", 1).Payment.Signature, signed.Signature)
 
 	// The earlier key is another agent once it is added again.
-	f.editScopedCaps(func(p *api.WalletPolicy) { p.Agents = listKeys(agent1, roleless) })
+	f.editScopedCaps(func(p *api.WalletPolicy) { p.Agents = listKeys(agent1, unauthorized) })
 	expectAccess("request_id_conflict", 0)
 }

@@ -48,7 +48,7 @@ func (l *Ledger) applySeal(seal *logformat.Seal) {
 	p.InlineSeal = *seal
 	p.InlineSeal.R = p.CopyBytes(seal.R, nil)
 	p.Seal, p.Record.Signers, p.Record.ExpiresAt, p.Record.DecidedAt = &p.InlineSeal, seal.Signers, 0, l.meta.Head.Time
-	//guard:effect I10 sim.TestPlainShareWaitsForClearingOfExactlyItsSeal
+	//guard:effect I10 sim.TestPlainShareWaitsForForkCheckOfExactlyItsSeal
 	p.SealIndex = l.meta.Head.Index
 	if p.Record.UsesBudget() {
 		l.chargePayment(p)

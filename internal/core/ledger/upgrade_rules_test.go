@@ -21,11 +21,11 @@ func TestPolicyRulesOfVersion2StartWithItsFirstEntry(t *testing.T) {
 		f.expect(f.submitInVersion1(f.sign(admin1, "PUT", path, document)), "pending")
 		f.expect(f.submitInVersion1(f.sign(admin2, "PUT", path, document)), "ok")
 	}
-	rejected := f.signPayment(roleless, "replayed", "replayed", 1)
+	rejected := f.signPayment(unauthorized, "replayed", "replayed", 1)
 	f.expect(f.submitInVersion1(rejected), "forbidden")
 
 	wallet := f.getWallet("w").Policy
-	wallet.Version, wallet.Agents, wallet.DailyFeeCapWei = wallet.Version+1, []api.Key{agent2.key, roleless.key, offCurve}, new(uint64(1))
+	wallet.Version, wallet.Agents, wallet.DailyFeeCapWei = wallet.Version+1, []api.Key{agent2.key, unauthorized.key, offCurve}, new(uint64(1))
 	f.expect(f.submitInVersion1(f.sign(admin1, "PUT", "/wallets/w/policy", wallet)), "no outcome")
 	f.expect(f.submitInVersion1(f.sign(admin1, "POST", "/wallets", newCreation(wallet, "new"))), "no outcome")
 	wallet.DailyFeeCapWei = nil

@@ -12,7 +12,7 @@ import (
 func TestRotationsUseOnlyTheirSendersReserve(t *testing.T) {
 	f := newFixture(t)
 	f.mirror = nil // The test charges the primary instead of sending that many bytes.
-	ids, oldKey, newKey := f.createWalletsWithPayees(6, 9000), agent1.key, roleless.key
+	ids, oldKey, newKey := f.createWalletsWithPayees(6, 9000), agent1.key, unauthorized.key
 	f.addChangeBytes(f.store.LoadBusiness("acme"), nil, MaxChangeBytesPerDay)
 	rotate := func(caller actor) Outcome {
 		return f.call(caller, "POST", "/agent-rotations", api.AgentRotation{OldKey: oldKey, NewKey: &newKey, Wallets: ids})
@@ -35,7 +35,7 @@ func TestNoQuotaStopsARemovalOrAnUnfreeze(t *testing.T) {
 		f.addChangeBytes(b, nil, 2*MaxChangeBytesPerDay)
 		f.addChangeBytes(b, admin1.key[:], 2*MaxChangeBytesPerDay)
 
-		f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Agents = listKeys(roleless) }), "quota_exceeded")
+		f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Agents = listKeys(unauthorized) }), "quota_exceeded")
 		for _, path := range freezePaths {
 			f.expect(f.call(admin1, "POST", path, nil), "ok")
 			unfreeze := f.signUnfreeze(admin1, path)

@@ -31,7 +31,7 @@ func TestVoteCostGrowsWithThePendingChanges(t *testing.T) {
 	for i := range 2 * proposalsPerCostUnit {
 		f.expect(f.call(admin1, "POST", "/wallets", newCreation(newWalletPolicy(), fmt.Sprint("new", i))), "pending")
 	}
-	for caller, expected := range map[*actor]int{&admin2: 2, &roleless: 0} {
+	for caller, expected := range map[*actor]int{&admin2: 2, &unauthorized: 0} {
 		if cost := f.EstimateVoteCost(f.signBody(*caller, "POST", "/wallets/w/close", nil)); cost != expected {
 			t.Errorf("the cost for key %s is %d, expected %d", caller.key, cost, expected)
 		}

@@ -36,7 +36,7 @@ func (f *fixture) signWithdrawal(caller actor, withdrawal api.Withdrawal, blockh
 
 func TestWithdrawalNeedsTheAdminQuorum(t *testing.T) {
 	f := newQuorumFixture(t)
-	outsiders := []actor{agent1, approver1, platform, roleless}
+	outsiders := []actor{agent1, approver1, platform, unauthorized}
 	for _, caller := range outsiders {
 		f.expect(f.call(caller, "PUT", withdrawalPath, testWithdrawal), "forbidden")
 	}
@@ -45,7 +45,7 @@ func TestWithdrawalNeedsTheAdminQuorum(t *testing.T) {
 	costlier := testWithdrawal
 	costlier.MaxFee = 1 << 40
 	f.expect(f.call(admin2, "PUT", withdrawalPath, costlier), "pending")
-	forged := f.sign(roleless, "PUT", withdrawalPath, testWithdrawal)
+	forged := f.sign(unauthorized, "PUT", withdrawalPath, testWithdrawal)
 	forged.Key = admin2.key
 	f.expect(f.submit(forged), "unauthenticated")
 	f.expect(f.submit(f.signWithdrawal(admin1, testWithdrawal, 1)), "forbidden")
@@ -55,7 +55,7 @@ func TestWithdrawalNeedsTheAdminQuorum(t *testing.T) {
 	for _, caller := range outsiders {
 		f.expect(f.submit(f.signWithdrawal(caller, testWithdrawal, 1)), "forbidden")
 	}
-	forged = f.signWithdrawal(roleless, testWithdrawal, 1)
+	forged = f.signWithdrawal(unauthorized, testWithdrawal, 1)
 	forged.Key = admin1.key
 	f.expect(f.submit(forged), "unauthenticated")
 	f.expect(f.finish(f.submit(f.signWithdrawal(admin3, testWithdrawal, 1))), "signed")

@@ -28,7 +28,7 @@ const (
 // Has reports whether r applies under version v.
 func (v EntryVersion) Has(r rule.Rule) bool { return v >= EntryVersion(r) }
 
-// An entry is a version byte, a stamp of six big-endian bytes, and any number of commands. Each
+// An entry is a version byte, a timestamp of six big-endian bytes, and any number of commands. Each
 // command is a tag followed by its fields. A new tag requires a new version.
 const entryHeaderSize = 7
 
@@ -64,11 +64,11 @@ const (
 	tagRecovery
 )
 
-// EncodeEntry returns the log entry for concatenated commands. stamp is the leader's Unix time in
+// EncodeEntry returns the log entry for concatenated commands. timestamp is the leader's Unix time in
 // milliseconds, below 2^48.
-func EncodeEntry(stamp int64, commands []byte) []byte {
+func EncodeEntry(timestamp int64, commands []byte) []byte {
 	entry := append(make([]byte, 0, entryHeaderSize+len(commands)), byte(CurrentEntryVersion))
-	entry = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(entry, uint16(stamp>>32)), uint32(stamp))
+	entry = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(entry, uint16(timestamp>>32)), uint32(timestamp))
 	return append(entry, commands...)
 }
 
@@ -80,8 +80,8 @@ func ReadEntryVersion(entry []byte) EntryVersion {
 	return EntryVersion(entry[0])
 }
 
-// ReadStamp returns the stamp of entry, and false if entry lacks the header of a known version.
-func ReadStamp(entry []byte) (int64, bool) {
+// ReadEntryTimestamp returns the timestamp of entry, and false if entry lacks the header of a known version.
+func ReadEntryTimestamp(entry []byte) (int64, bool) {
 	if version := ReadEntryVersion(entry); version < EntryVersion1 || version > CurrentEntryVersion {
 		return 0, false
 	}
@@ -121,7 +121,7 @@ func (c *CommandDecoder) Reset() {
 // valid until the next call.
 func (c *CommandDecoder) DecodeCommands(entry []byte) ([]Command, error) {
 	c.Reset()
-	if _, ok := ReadStamp(entry); !ok {
+	if _, ok := ReadEntryTimestamp(entry); !ok {
 		return nil, fmt.Errorf("%w: invalid entry header", codec.ErrMalformed)
 	}
 	for d := codec.NewDecoder(entry[entryHeaderSize:]); d.Len() > 0; {

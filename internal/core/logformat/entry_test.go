@@ -89,11 +89,11 @@ func FuzzDecodeCommands(f *testing.F) {
 		f.Add(commands, int64(1_800_000_000_000))
 		f.Add(commands[:len(commands)-2], int64(1))
 	}
-	f.Fuzz(func(t *testing.T, commands []byte, stamp int64) {
-		stamp &= 1<<48 - 1
-		entry := EncodeEntry(stamp, commands)
-		if actual, ok := ReadStamp(entry); !ok || actual != stamp {
-			t.Fatalf("ReadStamp returned %d, %t: expected %d", actual, ok, stamp)
+	f.Fuzz(func(t *testing.T, commands []byte, timestamp int64) {
+		timestamp &= 1<<48 - 1
+		entry := EncodeEntry(timestamp, commands)
+		if actual, ok := ReadEntryTimestamp(entry); !ok || actual != timestamp {
+			t.Fatalf("ReadEntryTimestamp returned %d, %t: expected %d", actual, ok, timestamp)
 		}
 		_, err := new(CommandDecoder).DecodeCommands(entry)
 		var encoded []byte

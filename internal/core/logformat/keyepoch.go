@@ -17,7 +17,7 @@ type ProposeEpoch struct {
 	Data []byte
 }
 
-// SwitchStatement is what a continuing operator attests, once it has cleared the entry with a shard's ProposeEpoch.
+// SwitchStatement is what a continuing operator attests, after its fork check of the entry with a shard's ProposeEpoch.
 type SwitchStatement struct {
 	Shard         cluster.Shard
 	SuccessorHash api.Hash

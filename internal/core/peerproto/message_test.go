@@ -20,7 +20,7 @@ func listSampleMessages() []Message {
 	data := []byte("data")
 	return []Message{
 		&NodeStatus{
-			WallTime: -1, SteadyTime: 7, SentAt: 2, Echo: 3, QuorumRoundTrip: 4, Latency: 6, Weight: 5, IsStopping: true, Banned: 0b1010, BanEpoch: 8, ScarceStocks: []ScarceStock{{Node: 0x302, Level: 9}},
+			WallTime: -1, SteadyTime: 7, SentAt: 2, Echo: 3, QuorumRoundTrip: 4, Latency: 6, Weight: 5, IsStopping: true, Banned: 0b1010, BanEpoch: 8, LowCorrelationPools: []LowCorrelationPool{{Node: 0x302, Level: 9}},
 			Responsive: []cluster.NodeID{0x101, 0x502}, IsMissingHistory: true,
 			Shards: []ShardStatus{{Shard: 1, Term: 2, Leader: 0x301, IsCaughtUp: true, Load: 4, Applied: 5, BaseIndex: 3, WalletCount: 6, VoterNumbers: [5]uint8{1, 2, 3, 4, 5}}},
 		},

@@ -59,18 +59,18 @@ type NodeStatus struct {
 	Banned cluster.OperatorSet
 	// BanEpoch is the key epoch whose operators Banned names.
 	BanEpoch api.KeyEpoch
-	// ScarceStocks lists the nodes for which the sender's stock of ECDSA correlations is exhausted, or is not replaced as it is used.
-	ScarceStocks []ScarceStock
+	// LowCorrelationPools lists the nodes for which the sender's pool of ECDSA correlations is exhausted, or is not replaced as it is used.
+	LowCorrelationPools []LowCorrelationPool
 	// Shards is ordered by shard.
 	Shards []ShardStatus
 	// Responsive lists, in order, the nodes that the sender has heard from lately, itself included.
 	Responsive []cluster.NodeID
 }
 
-// ScarceStock describes the sender's stock for one node.
-type ScarceStock struct {
+// LowCorrelationPool describes the sender's correlation pool for one node.
+type LowCorrelationPool struct {
 	Node cluster.NodeID
-	// Level is zero for an exhausted stock, and rises by one with each doubling of its cover.
+	// Level is zero for an exhausted correlation pool, and rises by one with each doubling of its cover.
 	Level uint8
 }
 
@@ -106,9 +106,9 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 	for _, node := range m.Responsive {
 		data = binary.AppendUvarint(data, uint64(node))
 	}
-	data = binary.AppendUvarint(data, uint64(len(m.ScarceStocks)))
-	for _, stock := range m.ScarceStocks {
-		data = append(binary.AppendUvarint(data, uint64(stock.Node)), stock.Level)
+	data = binary.AppendUvarint(data, uint64(len(m.LowCorrelationPools)))
+	for _, correlationPool := range m.LowCorrelationPools {
+		data = append(binary.AppendUvarint(data, uint64(correlationPool.Node)), correlationPool.Level)
 	}
 	data = append(codec.AppendBool(codec.AppendBool(data, m.IsStopping), m.IsDraining), byte(m.Banned))
 	data = binary.AppendUvarint(data, uint64(m.BanEpoch)+1)
@@ -139,9 +139,9 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 	for i := range m.Responsive {
 		m.Responsive[i] = readUint16[cluster.NodeID](decoder)
 	}
-	m.ScarceStocks = make([]ScarceStock, readNodeCount(decoder))
-	for i := range m.ScarceStocks {
-		m.ScarceStocks[i] = ScarceStock{Node: readUint16[cluster.NodeID](decoder), Level: decoder.ReadUint8()}
+	m.LowCorrelationPools = make([]LowCorrelationPool, readNodeCount(decoder))
+	for i := range m.LowCorrelationPools {
+		m.LowCorrelationPools[i] = LowCorrelationPool{Node: readUint16[cluster.NodeID](decoder), Level: decoder.ReadUint8()}
 	}
 	m.IsStopping, m.IsDraining = decoder.ReadBool(), decoder.ReadBool()
 	m.Banned = cluster.OperatorSet(decoder.ReadUint8())

@@ -154,7 +154,7 @@ func (t *Table) Refresh() {
 	view.shards = summarizeShards(view.Peers, t.shardCount)
 	view.collectSigners()
 	view.IsIsolated = view.isIsolated(t.self)
-	view.collectStock(t.self)
+	view.collectPoolLevels(t.self)
 	t.view.Store(view)
 }
 

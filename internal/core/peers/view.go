@@ -23,8 +23,8 @@ type View struct {
 	ExpectedStall time.Duration
 	// PeakRoundTrip is how long the nearest quorum may take to answer, with queueing. It is zero without a quorum.
 	PeakRoundTrip time.Duration
-	// IsStockExhausted says that a shard in which this node votes has no three signers with stock.
-	IsStockExhausted bool
+	// IsCorrelationPoolExhausted says that a shard in which this node votes has no three signers with pooled correlations.
+	IsCorrelationPoolExhausted bool
 
 	clock       clusterClock
 	shards      []ShardView
@@ -95,7 +95,7 @@ type ShardView struct {
 	// caughtUpApplied holds the highest applied index of each operator's caught-up replicas.
 	caughtUpApplied [cluster.OperatorCount]uint64
 	caughtUpBase    [cluster.OperatorCount]uint64
-	unstocked       cluster.OperatorSet
+	depleted        cluster.OperatorSet
 	// accusers holds the operators that accuse operator i at index i-1.
 	accusers [cluster.OperatorCount]cluster.OperatorSet
 }

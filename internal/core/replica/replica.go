@@ -63,7 +63,7 @@ type Config struct {
 	FindIdentity func(api.KeyEpoch) ed25519.PrivateKey
 	Log          disk.Log
 	// Trust is what the anchor proves about Log. Data that is known to be corrupt or behind the
-	// anchor must have been set aside already.
+	// anchor must have been quarantined already.
 	Trust disk.Trust
 	// Applied is the index that the host's state reflects. Host.Apply continues after it.
 	Applied uint64
@@ -106,7 +106,7 @@ type Status struct {
 	// that the replica has applied the entries up to then or cannot obtain them. The host may then delete the data.
 	IsRemoved bool
 	// NeedsRebuild means that the leader's log starts after this replica's log ends, or cannot be matched with it.
-	// The host obtains a checkpoint, sets the data aside and calls New again. The flag is one peer's word,
+	// The host obtains a checkpoint, quarantines the data and calls New again. The flag is one peer's word,
 	// so the host keeps the data until it has verified the checkpoint.
 	NeedsRebuild               bool
 	Commit, Applied, LastIndex uint64

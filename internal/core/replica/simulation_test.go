@@ -160,7 +160,7 @@ func (f *faultInjector) injectNodeFault(n *testNode) {
 		to := cluster.Operator(1 + f.random.IntN(5))
 		n.call(func(r *Replica) { r.TransferLeadership(to) })
 	case choice == 6 && canLoseData:
-		// Storage sets aside data that is behind its anchor, so that rollback is a wipe too.
+		// Storage quarantines data that is behind its anchor, so that rollback is a wipe too.
 		f.damaged = f.damaged.With(operator)
 		n.wipe()
 		n.start(disk.TrustNone)

@@ -18,14 +18,14 @@ const (
 )
 
 var descriptions = [Count]struct {
-	chain          api.Chain
-	group          group.ID
-	noncePointSize int
-	isInteractive  bool
-	usesStock      bool
+	chain               api.Chain
+	group               group.ID
+	noncePointSize      int
+	isInteractive       bool
+	usesCorrelationPool bool
 }{
 	FROST: {chain: api.ChainSolana, group: group.Ed25519, noncePointSize: 32},
-	ECDSA: {chain: api.ChainBase, group: group.Secp256k1, noncePointSize: 33, isInteractive: true, usesStock: true},
+	ECDSA: {chain: api.ChainBase, group: group.Secp256k1, noncePointSize: 33, isInteractive: true, usesCorrelationPool: true},
 }
 
 // GetByChain returns the scheme of a chain's wallets, or FROST if chain is not valid.
@@ -44,8 +44,8 @@ func (id ID) GetGroup() group.ID { return descriptions[id].group }
 // IsInteractive reports whether the signers of a round send messages to each other.
 func (id ID) IsInteractive() bool { return descriptions[id].isInteractive }
 
-// UsesStock reports whether a round is slow unless every two of its signers share precomputed values.
-func (id ID) UsesStock() bool { return descriptions[id].usesStock }
+// UsesCorrelationPool reports whether a round is slow unless every two of its signers share precomputed values.
+func (id ID) UsesCorrelationPool() bool { return descriptions[id].usesCorrelationPool }
 
 // GetNoncePoint returns the part of a round's nonce data that all its signers share, and that the mask is
 // therefore derived from.

@@ -45,11 +45,11 @@ func (h replicaNetwork) GetRoundTrip(node cluster.NodeID) time.Duration {
 // CheckEntry refuses an entry that would move log time far past this node's own clock (I9), or that
 // the ledger could not apply.
 func (h replicaNetwork) CheckEntry(entry []byte) bool {
-	stamp, hasStamp := logformat.ReadStamp(entry)
+	timestamp, hasTimestamp := logformat.ReadEntryTimestamp(entry)
 	wallTime := h.set.config.Clock.GetWallTime()
 	//guard:require I9 sim.TestLeaderCannotAdvanceLogTime only=wallTime
-	//guard:require I9 sim.TestFollowersRefuseAnEntryOfAnUnknownVersion only=hasStamp
-	return hasStamp && (stamp <= wallTime || peers.IsClockNear(stamp, wallTime))
+	//guard:require I9 sim.TestFollowersRefuseAnEntryOfAnUnknownVersion only=hasTimestamp
+	return hasTimestamp && (timestamp <= wallTime || peers.IsClockNear(timestamp, wallTime))
 }
 
 // host is a member as its replica sees it.

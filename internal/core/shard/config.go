@@ -29,10 +29,10 @@ type Storage interface {
 	// OpenSpool returns what an interrupted download of the shard's checkpoint has left. ListSpools returns such shards.
 	OpenSpool(cluster.Shard) disk.Spool
 	ListSpools() []cluster.Shard
-	// SetAsideShard removes a suspect replica's disk from use and keeps it.
-	SetAsideShard(cluster.Shard) error
+	// QuarantineShard removes a suspect replica's disk from use and keeps it.
+	QuarantineShard(cluster.Shard) error
 	// RepairShard completes a stopped replica's appends, and removes a damaged entry from its log together with all
-	// earlier ones. If that entry may be uncommitted, it sets the shard aside instead. It calls done from any goroutine.
+	// earlier ones. If that entry may be uncommitted, it quarantines the shard instead. It calls done from any goroutine.
 	RepairShard(shard cluster.Shard, done func(error))
 	// StageState starts to build a replacement of a replica's state. An error, such as a lack of space, may be temporary.
 	StageState(cluster.Shard) (disk.StagedState, error)
@@ -79,9 +79,9 @@ type Tuning struct {
 	ChunkSize int
 	// CacheSize is the number of bytes that the ledgers of all shards may cache.
 	CacheSize int
-	// MaxStockBytes bounds the stock of ECDSA correlations. Nodes may differ in it.
-	MaxStockBytes int
-	History       history.Limits
+	// MaxCorrelationPoolBytes bounds the pool of ECDSA correlations. Nodes may differ in it.
+	MaxCorrelationPoolBytes int
+	History                 history.Limits
 	// HistoryCacheSize is history.Config.CacheSize. Nodes may differ in it too.
 	HistoryCacheSize int
 }

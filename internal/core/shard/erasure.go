@@ -15,6 +15,6 @@ func (m *member) advanceNeededEpoch() {
 	// A new replica signs its promotion with the key of the membership's epoch.
 	epoch := min(m.ledger.FindNeededEpoch(), m.status.KeyEpoch)
 	advance := func() { m.status.NeededEpoch = max(m.status.NeededEpoch, epoch) }
-	// A recovery could drop a side of a fork that has not cleared, and with it the records of the old seals.
-	m.releaseWhenCleared(m.set.config.Self.Operator(), m.ledger.GetHead().Index, advance)
+	// A recovery could drop a side of a fork that has not passed the fork check, and with it the records of the old seals.
+	m.releaseAfterForkCheck(m.set.config.Self.Operator(), m.ledger.GetHead().Index, advance)
 }

@@ -328,7 +328,7 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 			return
 		}
 		if err == nil && hasEntries {
-			err = s.set.config.Storage.SetAsideShard(s.id)
+			err = s.set.config.Storage.QuarantineShard(s.id)
 		}
 		if err == nil {
 			err = fetcher.Install(predecessor)

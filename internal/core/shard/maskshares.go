@@ -92,12 +92,12 @@ func (m *member) releaseWhenApplied(recipient cluster.Operator, release func()) 
 	}
 }
 
-// releaseWhenCleared is releaseWhenApplied for an item of the level "cleared", which was derived from
-// the ledger at index. It starts the clearing of index.
-func (m *member) releaseWhenCleared(recipient cluster.Operator, index uint64, release func()) {
+// releaseAfterForkCheck is releaseWhenApplied for an item of the level "cleared", which was derived from
+// the ledger at index. It starts the fork check of index.
+func (m *member) releaseAfterForkCheck(recipient cluster.Operator, index uint64, release func()) {
 	//guard:require I8 sim.TestReplicaThatHasNotCaughtUpServesNothing sim.TestDivergedReplicaServesNothing
 	if m.status.IsTrusted() {
-		m.releaser.ReleaseCleared(recipient, index, release)
+		m.releaser.ReleaseAfterForkCheck(recipient, index, release)
 	}
 }
 
@@ -143,16 +143,16 @@ func (m *member) handleOpenRequest(from cluster.NodeID, request *peerproto.OpenR
 }
 
 // releasePlainShares sends this operator's plain mask share of each of payments whose seal the replica has applied,
-// once that is cleared. A share depends on no later entry, so a late request needs no further clearing.
+// once that has passed the fork check. A share depends on no later entry, so a late request needs no further check.
 func (m *member) releasePlainShares(to cluster.NodeID, payments []*ledger.Payment, needsSignatures bool) {
 	for len(payments) > 0 {
 		index, count := payments[0].SealIndex, 1
-		//guard:require I10 sim.TestPlainShareWaitsForClearingOfExactlyItsSeal only=SealIndex
+		//guard:require I10 sim.TestPlainShareWaitsForForkCheckOfExactlyItsSeal only=SealIndex
 		for count < min(len(payments), peerproto.MaxBlockSize) && payments[count].SealIndex == index {
 			count++
 		}
 		if shares := m.shardSigner.PreparePlainShares(to, payments[:count], needsSignatures); shares != nil {
-			m.releaseWhenCleared(to.Operator(), index, shares.Release)
+			m.releaseAfterForkCheck(to.Operator(), index, shares.Release)
 		}
 		payments = payments[count:]
 	}

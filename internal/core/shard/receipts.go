@@ -99,12 +99,12 @@ func (h receiptHost) LookUpAddresses(keys []peerproto.VerdictKey) (leaves []api.
 	return leaves
 }
 
-// ScheduleRelease clears the index of this replica's own head, not the one in the request. The sender could
-// name an index from before the verdicts, and clearing that would prove nothing about them.
+// ScheduleRelease runs the fork check for the index of this replica's own head, not the one in the request. The sender could
+// name an index from before the verdicts, and checking that would prove nothing about them.
 func (h receiptHost) ScheduleRelease(requester cluster.Operator, level api.ReceiptLevel, release func()) {
 	//guard:reject I10 sim.TestClearedReceiptNeedsOtherOperatorsHeads
 	if level == api.LevelCleared {
-		h.releaseWhenCleared(requester, h.GetAppliedIndex(), release)
+		h.releaseAfterForkCheck(requester, h.GetAppliedIndex(), release)
 	} else {
 		h.releaseWhenApplied(requester, release)
 	}

@@ -111,7 +111,7 @@ func NewSet(config Config) *Set {
 	s.signer = signer.New(signer.Config{
 		Self: config.Self, ClusterID: s.clusterID, NonceKey: s.GetCredentials().Identity, KeyFiles: config.KeyFiles, Rules: config.Rules, Clock: config.Clock,
 		Network: s.network, Random: config.Random, Alarms: s.Alarms, Bans: config.Bans,
-		NoncePoolSize: config.Tuning.NoncePoolSize, MaxStockBytes: config.Tuning.MaxStockBytes, Background: s.background, Notify: notify,
+		NoncePoolSize: config.Tuning.NoncePoolSize, MaxCorrelationPoolBytes: config.Tuning.MaxCorrelationPoolBytes, Background: s.background, Notify: notify,
 	})
 	s.Coordinators = coordinator.NewService(coordinator.ServiceConfig{
 		Self: config.Self, KeyFiles: config.KeyFiles,
@@ -169,7 +169,7 @@ func (s *Set) Tick() {
 	s.Pool.Tick(now)
 	s.Coordinators.LogSlowPayments(now, s.config.Logger)
 	s.History.Tick(now)
-	s.tickStock()
+	s.tickCorrelationPool()
 	s.throttle.tick(s.GetInputDelay())
 	s.updateFreshness(now)
 	s.reviewPlacement(now)
@@ -184,7 +184,7 @@ func (s *Set) broadcastStatus() {
 		IsStopping: s.isStopping.Load(), IsDraining: s.isDraining.Load(),
 	}
 	own.Banned, own.BanEpoch = s.config.Bans.GetWithEpoch()
-	own.ScarceStocks = s.listScarceStocks()
+	own.LowCorrelationPools = s.listLowCorrelationPools()
 	for _, shard := range s.shards {
 		status := shard.GetStatus()
 		if !status.IsHosted || status.IsRemoved {

@@ -38,7 +38,7 @@ func (i *stagedInstallation) PrepareLog(_, _ uint64) (hasMore bool, err error) {
 	return false, err
 }
 
-// Commit sets the whole replica aside for a copy of the state, with an empty log.
+// Commit quarantines the whole replica and installs a copy of the state, with an empty log.
 func (i *stagedInstallation) Commit(base disk.LogState) error {
 	defer i.Abort()
 	installation, err := i.storage.InstallShard(i.shard)
@@ -53,7 +53,7 @@ func (i *stagedInstallation) Commit(base disk.LogState) error {
 	}); err != nil || setErr != nil {
 		return cmp.Or(err, setErr)
 	}
-	if err := i.storage.SetAsideShard(i.shard); err != nil {
+	if err := i.storage.QuarantineShard(i.shard); err != nil {
 		return err
 	}
 	if i.lastIndex != 0 {

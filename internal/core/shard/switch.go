@@ -41,8 +41,8 @@ func (h host) Broadcast(message peerproto.Message) {
 	}
 }
 
-func (h host) ReleaseWhenCleared(index uint64, release func()) {
-	h.releaseWhenCleared(h.set.config.Self.Operator(), index, release)
+func (h host) ReleaseAfterForkCheck(index uint64, release func()) {
+	h.releaseAfterForkCheck(h.set.config.Self.Operator(), index, release)
 }
 
 func (h host) ProposeCommands(commands []byte) {

@@ -32,9 +32,9 @@ type ecdsaProtocol struct {
 	inbox    ecdsaInbox
 	// isNeeded has the next tick create the engine.
 	isNeeded atomic.Bool
-	// readyCount and stock are copies of the engine's state. stock is nil while engine is.
-	readyCount atomic.Int64
-	stock      atomic.Pointer[dkls.StockStatus]
+	// readyCount and correlationPool are copies of the engine's state. correlationPool is nil while engine is.
+	readyCount      atomic.Int64
+	correlationPool atomic.Pointer[dkls.CorrelationPoolStatus]
 
 	// mutex guards the fields below. The engine's jobs run without it.
 	mutex  sync.Mutex
@@ -64,16 +64,16 @@ func (p *ecdsaProtocol) runEngine() {
 
 func (p *ecdsaProtocol) createEngine() {
 	config := &p.signer.config
-	engine, err := dkls.NewEngine(config.Self, p.signer.getEpoch(), config.Random, config.MaxStockBytes)
+	engine, err := dkls.NewEngine(config.Self, p.signer.getEpoch(), config.Random, config.MaxCorrelationPoolBytes)
 	if err != nil {
 		panic(err) // Self is valid, and crypto/rand never returns an error.
 	}
 	if p.engine != nil {
-		engine.InheritStock(p.engine)
+		engine.InheritCorrelationPool(p.engine)
 		p.handleOutput()
 	}
 	p.engine, p.banned = engine, 0
-	p.stock.Store(new(engine.GetStockStatus()))
+	p.correlationPool.Store(new(engine.GetCorrelationPoolStatus()))
 	p.applyBans()
 	for _, node := range slices.Sorted(maps.Keys(p.links)) {
 		engine.Connect(node)
@@ -98,7 +98,7 @@ func (p *ecdsaProtocol) finishInput() {
 	}
 }
 
-// DiscardPrecomputation drops the ECDSA channels, limits the stock to rounds with earlier shares and seeds, and lets the signer
+// DiscardPrecomputation drops the ECDSA channels, limits the correlation pool to rounds with earlier shares and seeds, and lets the signer
 // use those of epoch. Whoever has stolen an earlier correlation or nonce could compute the share that it is used with (K5).
 // The caller first disconnects every link, which erases the nonces.
 func (s *Signer) DiscardPrecomputation(epoch api.KeyEpoch) {
@@ -107,7 +107,7 @@ func (s *Signer) DiscardPrecomputation(epoch api.KeyEpoch) {
 	defer p.mutex.Unlock()
 	p.finishInput()
 	if s.epoch.Store(uint32(epoch)); p.engine != nil {
-		//guard:effect K5 sim.TestStockEndsWithItsKeyEpoch
+		//guard:effect K5 sim.TestCorrelationPoolEndsWithItsKeyEpoch
 		p.createEngine()
 		p.handleOutput()
 	}

@@ -53,8 +53,8 @@ type Config struct {
 	Bans   *peers.Bans
 	// NoncePoolSize is the number of commitments that a coordinator holds from this signer.
 	NoncePoolSize int
-	// MaxStockBytes bounds the stock of ECDSA correlations.
-	MaxStockBytes int
+	// MaxCorrelationPoolBytes bounds the pool of ECDSA correlations.
+	MaxCorrelationPoolBytes int
 	// Background takes long tasks.
 	Background *work.Queue[func()]
 	// Notify is called when a queue stops being empty.
@@ -83,7 +83,7 @@ type Signer struct {
 	// ShareCount counts the signature shares sent.
 	ShareCount atomic.Uint64
 
-	// epoch is the key epoch in which the nonces and the ECDSA stock are made.
+	// epoch is the key epoch in which the nonces and the ECDSA correlation pool are made.
 	epoch     atomic.Uint32
 	config    Config
 	nonces    *nonceStore

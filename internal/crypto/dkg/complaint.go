@@ -7,8 +7,8 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // ErrFalseComplaint means that the shares that a complaint is about are correct.
@@ -21,7 +21,7 @@ var ErrFalseComplaint = errors.New("dkg: the shares of the complaint are correct
 // anyone can decrypt that one ciphertext. The dealer has proved that it knows the ephemeral private
 // key, so it could have published the same secret itself. Without that proof, a dealer could copy the
 // ephemeral key of an honest dealing, and the complaint would reveal the recipient's shares of that one.
-func Complain(batch Batch, d Dealing, recipient cluster.Operator, decryptionKey [32]byte) ([]byte, error) {
+func Complain(batch Batch, d Dealing, recipient party.Operator, decryptionKey [32]byte) ([]byte, error) {
 	label, bases, err := batch.describeComplaint(d, recipient)
 	if err != nil {
 		return nil, err
@@ -35,7 +35,7 @@ func Complain(batch Batch, d Dealing, recipient cluster.Operator, decryptionKey 
 
 // VerifyComplaint returns nil if complaint proves that d gives recipient wrong shares. It is
 // deterministic and uses no secret.
-func VerifyComplaint(batch Batch, d Dealing, recipient cluster.Operator, complaint []byte) error {
+func VerifyComplaint(batch Batch, d Dealing, recipient party.Operator, complaint []byte) error {
 	label, bases, err := batch.describeComplaint(d, recipient)
 	if err != nil {
 		return err
@@ -63,7 +63,7 @@ func VerifyComplaint(batch Batch, d Dealing, recipient cluster.Operator, complai
 }
 
 // describeComplaint returns the label and the bases of the proof in recipient's complaint about d.
-func (b *Batch) describeComplaint(d Dealing, recipient cluster.Operator) (label []byte, bases []*edwards25519.Point, err error) {
+func (b *Batch) describeComplaint(d Dealing, recipient party.Operator) (label []byte, bases []*edwards25519.Point, err error) {
 	if err := b.validate(d.Dealer, recipient); err != nil {
 		return nil, nil, err
 	}

@@ -7,11 +7,11 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // forceComplaint is Complain without its check that the complaint is valid.
-func (f *fixture) forceComplaint(d Dealing, recipient cluster.Operator, decryptionKey [32]byte) []byte {
+func (f *fixture) forceComplaint(d Dealing, recipient party.Operator, decryptionKey [32]byte) []byte {
 	label, bases, err := f.batch.describeComplaint(d, recipient)
 	return proveMultiples(decryptionKey, requireValue(label, err), bases...)
 }
@@ -57,7 +57,7 @@ func TestHonestDealerCannotBeAccused(t *testing.T) {
 		if complaint, err := Complain(f.batch, d, 5, getDecryptionKey(5)); complaint != nil || !errors.Is(err, ErrFalseComplaint) {
 			f.Errorf("Complain returned %x and %v, expected only %v", complaint, err, ErrFalseComplaint)
 		}
-		for keyOwner, expected := range map[cluster.Operator]error{5: ErrFalseComplaint, 2: ErrInvalidProof} {
+		for keyOwner, expected := range map[party.Operator]error{5: ErrFalseComplaint, 2: ErrInvalidProof} {
 			if err := VerifyComplaint(f.batch, d, 5, f.forceComplaint(d, 5, getDecryptionKey(keyOwner))); !errors.Is(err, expected) {
 				f.Errorf("with the key of operator %d: got %v, expected %v", keyOwner, err, expected)
 			}
@@ -83,7 +83,7 @@ func TestVersion1DealingOpensButAdmitsNoComplaint(t *testing.T) {
 	runForEachGroup(t, func(f *fixture) {
 		d := &f.dealings[0]
 		data := append([]byte{DealingVersion1}, d.Data[1:getCommitmentOffset(f.batch.KeyCount, 0)]...)
-		for recipient := range cluster.AllOperators.All() {
+		for recipient := range party.AllOperators.All() {
 			shares := requireValue(f.batch.decryptShares(*d, recipient, parseTestKey(recipient)))
 			data = append(data, requireValue(f.batch.encryptWithHPKE(recipient, f.batch.deriveShareLabel(d.Dealer, recipient), shares))...)
 		}

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // A dealing has a fixed layout, so it cannot hold a polynomial of another degree:
@@ -21,18 +21,18 @@ import (
 const proofSize = group.CommitmentSize + group.ScalarSize
 
 // MaxDealingSize is the length in bytes of what Deal returns for MaxKeys keys.
-const MaxDealingSize = 1 + MaxKeys*cluster.Threshold*group.CommitmentSize + ephemeralKeySize +
-	cluster.OperatorCount*(tagSize+MaxKeys*group.ScalarSize) + proofSize
+const MaxDealingSize = 1 + MaxKeys*party.Threshold*group.CommitmentSize + ephemeralKeySize +
+	party.OperatorCount*(tagSize+MaxKeys*group.ScalarSize) + proofSize
 
 // polynomial holds the coefficients of one key's sharing polynomial, lowest first.
-type polynomial [cluster.Threshold]group.FieldElement
+type polynomial [party.Threshold]group.FieldElement
 
 func (p *polynomial) evaluateAt(x group.FieldElement) group.FieldElement {
 	return p[2].Multiply(x).Add(p[1]).Multiply(x).Add(p[0])
 }
 
 func getCommitmentOffset(keyIndex, degree int) int {
-	return 1 + (keyIndex*cluster.Threshold+degree)*group.CommitmentSize
+	return 1 + (keyIndex*party.Threshold+degree)*group.CommitmentSize
 }
 
 // getVersion returns the version whose layout the dealing must have.
@@ -43,7 +43,7 @@ func (d Dealing) getVersion() byte {
 	return DealingVersion2
 }
 
-func (b *Batch) getCiphertextOffset(version byte, recipient cluster.Operator) int {
+func (b *Batch) getCiphertextOffset(version byte, recipient party.Operator) int {
 	start := getCommitmentOffset(b.KeyCount, 0)
 	if version == DealingVersion1 {
 		return start + int(recipient-1)*b.getHPKESize()
@@ -51,23 +51,23 @@ func (b *Batch) getCiphertextOffset(version byte, recipient cluster.Operator) in
 	return start + ephemeralKeySize + int(recipient-1)*b.getCiphertextSize()
 }
 
-func (b *Batch) getCiphertext(d Dealing, recipient cluster.Operator) []byte {
+func (b *Batch) getCiphertext(d Dealing, recipient party.Operator) []byte {
 	return d.Data[b.getCiphertextOffset(d.getVersion(), recipient):b.getCiphertextOffset(d.getVersion(), recipient+1)]
 }
 
 // getDealingSize returns the length in bytes of every dealing of the batch that has the given version.
 func (b *Batch) getDealingSize(version byte) int {
-	return b.getCiphertextOffset(version, cluster.OperatorCount+1) + proofSize
+	return b.getCiphertextOffset(version, party.OperatorCount+1) + proofSize
 }
 
 // Deal returns dealer's contribution to the keys of batch. The caller authenticates it.
-func Deal(random io.Reader, batch Batch, dealer cluster.Operator) ([]byte, error) {
-	return DealEdited(random, batch, dealer, nil, func(cluster.Operator, []byte) {})
+func Deal(random io.Reader, batch Batch, dealer party.Operator) ([]byte, error) {
+	return DealEdited(random, batch, dealer, nil, func(party.Operator, []byte) {})
 }
 
 // DealEdited deals constantTerms, or random ones if that is nil. edit may change each ciphertext before the proofs cover it.
 func DealEdited(
-	random io.Reader, batch Batch, dealer cluster.Operator, constantTerms []group.FieldElement, edit func(recipient cluster.Operator, ciphertext []byte),
+	random io.Reader, batch Batch, dealer party.Operator, constantTerms []group.FieldElement, edit func(recipient party.Operator, ciphertext []byte),
 ) ([]byte, error) {
 	if err := batch.validate(dealer); err != nil {
 		return nil, err
@@ -76,7 +76,7 @@ func DealEdited(
 	defer clear(polynomials)
 	data := append(make([]byte, 0, batch.getDealingSize(DealingVersion2)), DealingVersion2)
 	for keyIndex := range polynomials {
-		for degree := range cluster.Threshold {
+		for degree := range party.Threshold {
 			coefficient, err := batch.Group.GenerateScalar(random)
 			if err != nil {
 				return nil, fmt.Errorf("dkg: %w", err)
@@ -99,7 +99,7 @@ func DealEdited(
 
 	shares := make([]group.FieldElement, batch.KeyCount)
 	defer clear(shares)
-	for recipient := range cluster.AllOperators.All() {
+	for recipient := range party.AllOperators.All() {
 		x := batch.Group.ConvertInteger(int(recipient))
 		for keyIndex := range shares {
 			switch {
@@ -130,13 +130,13 @@ func DealEdited(
 	return batch.appendProof(random, dealer, data, polynomials)
 }
 
-func (b *Batch) deriveShareLabel(dealer, recipient cluster.Operator) []byte {
+func (b *Batch) deriveShareLabel(dealer, recipient party.Operator) []byte {
 	return b.deriveLabel("shares", []byte{byte(dealer), byte(recipient)})
 }
 
 // appendProof appends a batched Schnorr proof of knowledge of all the constant terms a_k: a nonce
 // commitment r·G and the response r + Σ c_k·a_k, with an independent 128-bit challenge for each key.
-func (b *Batch) appendProof(random io.Reader, dealer cluster.Operator, data []byte, polynomials []polynomial) ([]byte, error) {
+func (b *Batch) appendProof(random io.Reader, dealer party.Operator, data []byte, polynomials []polynomial) ([]byte, error) {
 	response, err := b.Group.GenerateScalar(random)
 	if err != nil {
 		return nil, fmt.Errorf("dkg: %w", err)
@@ -151,7 +151,7 @@ func (b *Batch) appendProof(random io.Reader, dealer cluster.Operator, data []by
 }
 
 // deriveChallenges binds the batch, the dealer and the whole dealing up to the response.
-func (b *Batch) deriveChallenges(dealer cluster.Operator, transcript []byte) []group.FieldElement {
+func (b *Batch) deriveChallenges(dealer party.Operator, transcript []byte) []group.FieldElement {
 	input := append(b.deriveLabel("proof", []byte{byte(dealer)}, transcript), 0)
 	challenges := make([]group.FieldElement, b.KeyCount)
 	for keyIndex := range challenges {
@@ -164,7 +164,7 @@ func (b *Batch) deriveChallenges(dealer cluster.Operator, transcript []byte) []g
 
 // VerifyDealing checks the layout, the commitments and the proof of a dealing. It is deterministic
 // and uses no secret. A fault in the dealing is a *DealerError.
-func VerifyDealing(batch Batch, dealer cluster.Operator, dealing []byte) error {
+func VerifyDealing(batch Batch, dealer party.Operator, dealing []byte) error {
 	if err := batch.validate(dealer); err != nil {
 		return err
 	}
@@ -179,7 +179,7 @@ func VerifyDealing(batch Batch, dealer cluster.Operator, dealing []byte) error {
 	}
 	constantTerms := make([]group.Point, batch.KeyCount)
 	for keyIndex := range constantTerms {
-		for degree := range cluster.Threshold {
+		for degree := range party.Threshold {
 			point, err := batch.decodeCommitment(d, getCommitmentOffset(keyIndex, degree))
 			if err != nil {
 				return err

@@ -21,8 +21,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // MaxKeys is the largest number of keys in a batch.
@@ -59,21 +59,12 @@ type Batch struct {
 	Context  [32]byte
 	KeyCount int
 	// Recipients holds the X25519 public key of operator i at index i-1.
-	Recipients [cluster.OperatorCount][32]byte
-}
-
-// NewBatch returns a batch whose recipients are the operators of manifest.
-func NewBatch(manifest *cluster.Manifest, g group.ID, context [32]byte, keyCount int) Batch {
-	batch := Batch{Group: g, Context: context, KeyCount: keyCount}
-	for i := range batch.Recipients {
-		batch.Recipients[i] = manifest.Operators[i].EncryptionKey
-	}
-	return batch
+	Recipients [party.OperatorCount][32]byte
 }
 
 // Dealing is the output of Deal and the operator that signed it.
 type Dealing struct {
-	Dealer cluster.Operator
+	Dealer party.Operator
 	Data   []byte
 }
 
@@ -87,7 +78,7 @@ var (
 
 // DealerError reports a fault in the dealing of one operator.
 type DealerError struct {
-	Dealer cluster.Operator
+	Dealer party.Operator
 	Err    error
 }
 
@@ -98,7 +89,7 @@ func (e *DealerError) Error() string {
 func (e *DealerError) Unwrap() error { return e.Err }
 
 // validate checks the batch and the operators that an operation on it names.
-func (b *Batch) validate(operators ...cluster.Operator) error {
+func (b *Batch) validate(operators ...party.Operator) error {
 	if err := b.Group.Validate(); err != nil {
 		return fmt.Errorf("dkg: %w", err)
 	}
@@ -110,7 +101,7 @@ func (b *Batch) validate(operators ...cluster.Operator) error {
 	}
 	for _, operator := range operators {
 		if !operator.IsValid() {
-			return fmt.Errorf("dkg: operator %d is not in the range 1 to %d", operator, cluster.OperatorCount)
+			return fmt.Errorf("dkg: operator %d is not in the range 1 to %d", operator, party.OperatorCount)
 		}
 	}
 	return nil

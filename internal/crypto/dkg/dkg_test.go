@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 func TestEveryQuorumHoldsEveryKey(t *testing.T) {
@@ -29,8 +29,8 @@ func assertKeysAreShared(f *fixture) {
 			f.Fatal(err)
 		}
 	}
-	var shares [cluster.OperatorCount + 1][]group.Scalar
-	for operator := range cluster.AllOperators.All() {
+	var shares [party.OperatorCount + 1][]group.Scalar
+	for operator := range party.AllOperators.All() {
 		shares[operator] = requireValue(f.openShares(operator))
 		expected := requireValue(g.DecodeScalar(shares[operator][f.batch.KeyCount-1])).MultiplyGenerator().Encode()
 		if !bytes.Equal(requireValue(DerivePublicShare(f.batch, f.dealings, f.batch.KeyCount-1, operator)), expected) {
@@ -122,7 +122,7 @@ func TestDealerCannotRaiseThreshold(t *testing.T) {
 		f.replaceProof(&longer)
 		f.assertDealerError(VerifyDealing(f.batch, d.Dealer, longer.Data), d.Dealer, ErrMalformed)
 
-		for recipient := range cluster.AllOperators.All() {
+		for recipient := range party.AllOperators.All() {
 			f.offsetShare(d, recipient, int(recipient*recipient*recipient))
 			f.assertDealerError(getError(f.openShares(recipient)), d.Dealer, ErrInvalidShare)
 		}

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/crypto/curve25519"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 const (
@@ -28,7 +28,7 @@ func (b *Batch) getHPKESize() int { return encapsulatedKeySize + b.getCiphertext
 // newShareCipher returns the cipher for the shares that dealer sends to recipient, from their X25519
 // secret. Its key encrypts one message, so the nonce is zero. Dealings do not use crypto/hpke, because
 // it hides the ephemeral private key, of which a dealer must prove knowledge.
-func (b *Batch) newShareCipher(secret []byte, dealer, recipient cluster.Operator) (cipher.AEAD, error) {
+func (b *Batch) newShareCipher(secret []byte, dealer, recipient party.Operator) (cipher.AEAD, error) {
 	key, err := hkdf.Key(sha256.New, secret, b.deriveShareLabel(dealer, recipient), "cuvane/dkg/v2/shares", 32)
 	if err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func (b *Batch) newShareCipher(secret []byte, dealer, recipient cluster.Operator
 	return cipher.NewGCM(block)
 }
 
-func (b *Batch) encryptShares(ephemeralKey [32]byte, dealer, recipient cluster.Operator, shares []group.FieldElement) ([]byte, error) {
+func (b *Batch) encryptShares(ephemeralKey [32]byte, dealer, recipient party.Operator, shares []group.FieldElement) ([]byte, error) {
 	secret, err := curve25519.X25519(ephemeralKey[:], b.Recipients[recipient-1][:])
 	if err != nil {
 		return nil, fmt.Errorf("dkg: encrypt to operator %d: %w", recipient, err)
@@ -57,7 +57,7 @@ func (b *Batch) encryptShares(ephemeralKey [32]byte, dealer, recipient cluster.O
 }
 
 // decryptShares returns recipient's shares of one dealing, which it does not compare with the commitments.
-func (b *Batch) decryptShares(d Dealing, recipient cluster.Operator, key *ecdh.PrivateKey) ([]group.FieldElement, error) {
+func (b *Batch) decryptShares(d Dealing, recipient party.Operator, key *ecdh.PrivateKey) ([]group.FieldElement, error) {
 	if d.getVersion() == DealingVersion1 {
 		return b.decryptWithHPKE(key, b.deriveShareLabel(d.Dealer, recipient), b.getCiphertext(d, recipient))
 	}
@@ -72,7 +72,7 @@ func (b *Batch) decryptShares(d Dealing, recipient cluster.Operator, key *ecdh.P
 	return b.decryptWithSecret(d, recipient, secret)
 }
 
-func (b *Batch) decryptWithSecret(d Dealing, recipient cluster.Operator, secret []byte) ([]group.FieldElement, error) {
+func (b *Batch) decryptWithSecret(d Dealing, recipient party.Operator, secret []byte) ([]group.FieldElement, error) {
 	aead, err := b.newShareCipher(secret, d.Dealer, recipient)
 	if err != nil {
 		return nil, err
@@ -85,7 +85,7 @@ func (b *Batch) decryptWithSecret(d Dealing, recipient cluster.Operator, secret 
 }
 
 // encryptWithHPKE encrypts one scalar for each key to recipient, with HPKE (RFC 9180) in base mode.
-func (b *Batch) encryptWithHPKE(recipient cluster.Operator, label []byte, scalars []group.FieldElement) ([]byte, error) {
+func (b *Batch) encryptWithHPKE(recipient party.Operator, label []byte, scalars []group.FieldElement) ([]byte, error) {
 	publicKey, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(b.Recipients[recipient-1][:])
 	if err != nil {
 		return nil, fmt.Errorf("dkg: encryption key of operator %d: %w", recipient, err)
@@ -135,7 +135,7 @@ func (b *Batch) decodeScalars(plaintext []byte) (_ []group.FieldElement, err err
 
 // parseDecryptionKey checks the key against the batch, so that a wrong local key is never reported
 // as the fault of a dealer.
-func (b *Batch) parseDecryptionKey(operator cluster.Operator, decryptionKey [32]byte) (*ecdh.PrivateKey, error) {
+func (b *Batch) parseDecryptionKey(operator party.Operator, decryptionKey [32]byte) (*ecdh.PrivateKey, error) {
 	key, err := ecdh.X25519().NewPrivateKey(decryptionKey[:])
 	if err != nil {
 		return nil, fmt.Errorf("dkg: decryption key: %w", err)

@@ -8,7 +8,7 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // A dealing's shares are encrypted with X25519 secrets, but X25519 has no point addition to build a
@@ -92,7 +92,7 @@ func verifyMultiples(proof, label []byte, bases ...*edwards25519.Point) ([]*edwa
 // ephemeral key can make a dealing with it, whichever dealer that dealing names.
 func (b *Batch) deriveEphemeralLabel(d Dealing) []byte {
 	commitments := d.Data[:getCommitmentOffset(b.KeyCount, 0)]
-	ciphertexts := d.Data[b.getCiphertextOffset(DealingVersion2, 1):b.getCiphertextOffset(DealingVersion2, cluster.OperatorCount+1)]
+	ciphertexts := d.Data[b.getCiphertextOffset(DealingVersion2, 1):b.getCiphertextOffset(DealingVersion2, party.OperatorCount+1)]
 	return b.deriveLabel("ephemeral", []byte{byte(d.Dealer)}, commitments, ciphertexts)
 }
 

@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 var groups = []group.ID{group.Ed25519, group.Secp256k1}
@@ -21,10 +21,10 @@ type fixture struct {
 	dealings []Dealing
 }
 
-func getDecryptionKey(operator cluster.Operator) [32]byte { return [32]byte{1: byte(operator)} }
+func getDecryptionKey(operator party.Operator) [32]byte { return [32]byte{1: byte(operator)} }
 
 // newDealerRandom returns dealer's randomness, from which a test can recompute its polynomials.
-func newDealerRandom(dealer cluster.Operator) io.Reader {
+func newDealerRandom(dealer party.Operator) io.Reader {
 	return rand.NewChaCha8([32]byte{byte(dealer)})
 }
 
@@ -39,16 +39,16 @@ func getError(_ any, err error) error { return err }
 
 func newFixture(t testing.TB, g group.ID, keyCount int) *fixture {
 	f := &fixture{TB: t, batch: Batch{Group: g, Context: [32]byte{9}, KeyCount: keyCount}}
-	for operator := range cluster.AllOperators.All() {
+	for operator := range party.AllOperators.All() {
 		f.batch.Recipients[operator-1] = [32]byte(parseTestKey(operator).PublicKey().Bytes())
 	}
-	for _, dealer := range []cluster.Operator{1, 3, 4} {
+	for _, dealer := range []party.Operator{1, 3, 4} {
 		f.dealings = append(f.dealings, Dealing{dealer, requireValue(Deal(newDealerRandom(dealer), f.batch, dealer))})
 	}
 	return f
 }
 
-func parseTestKey(operator cluster.Operator) *ecdh.PrivateKey {
+func parseTestKey(operator party.Operator) *ecdh.PrivateKey {
 	key := getDecryptionKey(operator)
 	return requireValue(ecdh.X25519().NewPrivateKey(key[:]))
 }
@@ -59,8 +59,8 @@ func runForEachGroup(t *testing.T, test func(f *fixture)) {
 	}
 }
 
-func listQuorums() (quorums []cluster.OperatorSet) {
-	for set := range cluster.AllOperators + 1 {
+func listQuorums() (quorums []party.OperatorSet) {
+	for set := range party.AllOperators + 1 {
 		if set.IsQuorum() {
 			quorums = append(quorums, set)
 		}
@@ -68,23 +68,23 @@ func listQuorums() (quorums []cluster.OperatorSet) {
 	return quorums
 }
 
-func (f *fixture) openShares(operator cluster.Operator) ([]group.Scalar, error) {
+func (f *fixture) openShares(operator party.Operator) ([]group.Scalar, error) {
 	return OpenShares(f.batch, f.dealings, operator, getDecryptionKey(operator))
 }
 
-func (f *fixture) recomputePolynomials(dealer cluster.Operator) []polynomial {
+func (f *fixture) recomputePolynomials(dealer party.Operator) []polynomial {
 	random := newDealerRandom(dealer)
 	polynomials := make([]polynomial, f.batch.KeyCount)
 	for keyIndex := range polynomials {
-		for degree := range cluster.Threshold {
+		for degree := range party.Threshold {
 			polynomials[keyIndex][degree] = requireValue(f.batch.Group.GenerateScalar(random))
 		}
 	}
 	return polynomials
 }
 
-func (f *fixture) recomputeEphemeralKey(dealer cluster.Operator) [32]byte {
-	randomness := make([]byte, (f.batch.KeyCount*cluster.Threshold+1)*group.ScalarSize)
+func (f *fixture) recomputeEphemeralKey(dealer party.Operator) [32]byte {
+	randomness := make([]byte, (f.batch.KeyCount*party.Threshold+1)*group.ScalarSize)
 	requireValue(newDealerRandom(dealer).Read(randomness))
 	return [32]byte(randomness[len(randomness)-32:])
 }
@@ -105,7 +105,7 @@ func (f *fixture) replaceProof(d *Dealing) {
 }
 
 // offsetShare adds offset to recipient's share of the last key and keeps the proof valid.
-func (f *fixture) offsetShare(d *Dealing, recipient cluster.Operator, offset int) {
+func (f *fixture) offsetShare(d *Dealing, recipient party.Operator, offset int) {
 	shares := requireValue(f.batch.decryptShares(*d, recipient, parseTestKey(recipient)))
 	shares[len(shares)-1] = shares[len(shares)-1].Add(f.batch.Group.ConvertInteger(offset))
 	ephemeralKey := f.recomputeEphemeralKey(d.Dealer)
@@ -113,7 +113,7 @@ func (f *fixture) offsetShare(d *Dealing, recipient cluster.Operator, offset int
 	f.replaceProof(d)
 }
 
-func (f *fixture) assertDealerError(err error, dealer cluster.Operator, cause error) {
+func (f *fixture) assertDealerError(err error, dealer party.Operator, cause error) {
 	f.Helper()
 	if fault, ok := errors.AsType[*DealerError](err); !ok || fault.Dealer != dealer || !errors.Is(err, cause) {
 		f.Errorf("got %v, expected %q from dealer %d", err, cause, dealer)

@@ -3,8 +3,8 @@ package dkg
 import (
 	"fmt"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // DerivePublicKeys returns the standard encoding of each key of the batch: 32 bytes for Ed25519,
@@ -30,7 +30,7 @@ func DerivePublicKeys(batch Batch, dealings []Dealing) ([][]byte, error) {
 
 // DerivePublicShare returns the standard encoding of s·G, where s is operator's share of the key at
 // keyIndex.
-func DerivePublicShare(batch Batch, dealings []Dealing, keyIndex int, operator cluster.Operator) ([]byte, error) {
+func DerivePublicShare(batch Batch, dealings []Dealing, keyIndex int, operator party.Operator) ([]byte, error) {
 	if err := batch.validateDealings(dealings, operator); err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func DerivePublicShare(batch Batch, dealings []Dealing, keyIndex int, operator c
 
 // OpenShares returns recipient's share of each key, verified against the commitments. If a dealer
 // sent this recipient a wrong share, the error is a *DealerError.
-func OpenShares(batch Batch, dealings []Dealing, recipient cluster.Operator, decryptionKey [32]byte) ([]group.Scalar, error) {
+func OpenShares(batch Batch, dealings []Dealing, recipient party.Operator, decryptionKey [32]byte) ([]group.Scalar, error) {
 	if err := batch.validateDealings(dealings, recipient); err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func OpenShares(batch Batch, dealings []Dealing, recipient cluster.Operator, dec
 
 // sumAndVerifyShares adds the summands of each key, compares the sum with the commitments' value at
 // operator, and adds the tweak.
-func (b *Batch) sumAndVerifyShares(dealings []Dealing, operator cluster.Operator, summands [][]group.FieldElement) ([]group.Scalar, error) {
+func (b *Batch) sumAndVerifyShares(dealings []Dealing, operator party.Operator, summands [][]group.FieldElement) ([]group.Scalar, error) {
 	shares := make([]group.Scalar, b.KeyCount)
 	for keyIndex := range shares {
 		share := b.Group.Zero()
@@ -97,7 +97,7 @@ func (b *Batch) sumAndVerifyShares(dealings []Dealing, operator cluster.Operator
 }
 
 // evaluateCommitments returns the commitment to operator's share without the tweak. It evaluates polynomials by Horner's rule.
-func (b *Batch) evaluateCommitments(dealings []Dealing, keyIndex int, operator cluster.Operator) (group.Point, error) {
+func (b *Batch) evaluateCommitments(dealings []Dealing, keyIndex int, operator party.Operator) (group.Point, error) {
 	value := b.Group.Identity()
 	if b.Purpose == PurposeSeeds {
 		if seedHolders[keyIndex].Contains(operator) {
@@ -105,7 +105,7 @@ func (b *Batch) evaluateCommitments(dealings []Dealing, keyIndex int, operator c
 		}
 		return value, nil
 	}
-	for degree := cluster.Threshold - 1; degree >= 0; degree-- {
+	for degree := party.Threshold - 1; degree >= 0; degree-- {
 		coefficient, err := b.sumCommitments(dealings, keyIndex, degree)
 		if err != nil {
 			return value, err
@@ -127,14 +127,14 @@ func (b *Batch) sumCommitments(dealings []Dealing, keyIndex, degree int) (group.
 	return sum, nil
 }
 
-func (b *Batch) validateDealings(dealings []Dealing, operators ...cluster.Operator) error {
+func (b *Batch) validateDealings(dealings []Dealing, operators ...party.Operator) error {
 	if err := b.validate(operators...); err != nil {
 		return err
 	}
-	if len(dealings) < cluster.Threshold {
-		return fmt.Errorf("dkg: got %d dealings, expected at least %d", len(dealings), cluster.Threshold)
+	if len(dealings) < party.Threshold {
+		return fmt.Errorf("dkg: got %d dealings, expected at least %d", len(dealings), party.Threshold)
 	}
-	var dealers cluster.OperatorSet
+	var dealers party.OperatorSet
 	for _, d := range dealings {
 		if !d.Dealer.IsValid() || dealers.Contains(d.Dealer) {
 			return fmt.Errorf("dkg: dealer %d is out of range or repeated", d.Dealer)

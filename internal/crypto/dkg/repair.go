@@ -6,8 +6,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // Repair holds the public parameters of one share repair, which gives Target its shares of a batch
@@ -19,13 +19,13 @@ import (
 type Repair struct {
 	Batch    Batch
 	Dealings []Dealing
-	Target   cluster.Operator
-	Helpers  cluster.OperatorSet
+	Target   party.Operator
+	Helpers  party.OperatorSet
 }
 
 // ContributeRepair returns helper's message to the target. The shares are the helper's own, from
 // OpenShares or OpenRepair. The caller authenticates the message.
-func ContributeRepair(repair Repair, helper cluster.Operator, decryptionKey [32]byte, shares []group.Scalar) ([]byte, error) {
+func ContributeRepair(repair Repair, helper party.Operator, decryptionKey [32]byte, shares []group.Scalar) ([]byte, error) {
 	batch := &repair.Batch
 	label, err := repair.deriveLabel()
 	if err != nil {
@@ -65,7 +65,7 @@ func ContributeRepair(repair Repair, helper cluster.Operator, decryptionKey [32]
 // OpenRepair returns the target's shares, verified against the commitments. The contributions are
 // in ascending order of helper. ErrInvalidShare means that some helper sent a wrong value; the
 // zero sharing hides which one, so try another helper set.
-func OpenRepair(repair Repair, decryptionKey [32]byte, contributions [cluster.Threshold][]byte) ([]group.Scalar, error) {
+func OpenRepair(repair Repair, decryptionKey [32]byte, contributions [party.Threshold][]byte) ([]group.Scalar, error) {
 	batch := &repair.Batch
 	label, err := repair.deriveLabel()
 	if err != nil {
@@ -75,7 +75,7 @@ func OpenRepair(repair Repair, decryptionKey [32]byte, contributions [cluster.Th
 	if err != nil {
 		return nil, err
 	}
-	var summands [cluster.Threshold][]group.FieldElement
+	var summands [party.Threshold][]group.FieldElement
 	for helper := range repair.Helpers.All() {
 		rank := repair.Helpers.Rank(helper)
 		if err = checkEncoding(contributions[rank], contributionVersion, 1+batch.getHPKESize()); err == nil {
@@ -100,9 +100,9 @@ func (r *Repair) deriveLabel() ([]byte, error) {
 		return nil, err
 	}
 	if !r.Helpers.IsQuorum() || r.Helpers.Contains(r.Target) {
-		return nil, fmt.Errorf("dkg: helpers %05b is not a set of %d operators without target %d", r.Helpers, cluster.Threshold, r.Target)
+		return nil, fmt.Errorf("dkg: helpers %05b is not a set of %d operators without target %d", r.Helpers, party.Threshold, r.Target)
 	}
-	var dealingHashes [cluster.OperatorCount * sha256.Size]byte
+	var dealingHashes [party.OperatorCount * sha256.Size]byte
 	for _, d := range r.Dealings {
 		hash := sha256.Sum256(d.Data)
 		copy(dealingHashes[int(d.Dealer-1)*sha256.Size:], hash[:])
@@ -112,7 +112,7 @@ func (r *Repair) deriveLabel() ([]byte, error) {
 
 // deriveZeroShares returns helper's share of zero for each key. Each pair of helpers expands its
 // Diffie-Hellman secret into pads, which the lower operator adds and the higher one subtracts.
-func (r *Repair) deriveZeroShares(label []byte, helper cluster.Operator, key *ecdh.PrivateKey) ([]group.FieldElement, error) {
+func (r *Repair) deriveZeroShares(label []byte, helper party.Operator, key *ecdh.PrivateKey) ([]group.FieldElement, error) {
 	g := r.Batch.Group
 	zeroShares := make([]group.FieldElement, r.Batch.KeyCount)
 	for keyIndex := range zeroShares {
@@ -136,7 +136,7 @@ func (r *Repair) deriveZeroShares(label []byte, helper cluster.Operator, key *ec
 	return zeroShares, nil
 }
 
-func (r *Repair) derivePads(label []byte, key *ecdh.PrivateKey, peer cluster.Operator) ([]byte, error) {
+func (r *Repair) derivePads(label []byte, key *ecdh.PrivateKey, peer party.Operator) ([]byte, error) {
 	peerKey, err := ecdh.X25519().NewPublicKey(r.Batch.Recipients[peer-1][:])
 	if err != nil {
 		return nil, err

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
-func (f *fixture) runHelpers(target cluster.Operator, helpers cluster.OperatorSet) (repair Repair, contributions [3][]byte) {
+func (f *fixture) runHelpers(target party.Operator, helpers party.OperatorSet) (repair Repair, contributions [3][]byte) {
 	repair = Repair{Batch: f.batch, Dealings: f.dealings, Target: target, Helpers: helpers}
 	for helper := range helpers.All() {
 		shares := requireValue(f.openShares(helper))
@@ -18,14 +18,14 @@ func (f *fixture) runHelpers(target cluster.Operator, helpers cluster.OperatorSe
 	return repair, contributions
 }
 
-func decryptContribution(repair Repair, helper, reader cluster.Operator, contribution []byte) ([]group.FieldElement, error) {
+func decryptContribution(repair Repair, helper, reader party.Operator, contribution []byte) ([]group.FieldElement, error) {
 	label := append(requireValue(repair.deriveLabel()), byte(helper))
 	return repair.Batch.decryptWithHPKE(parseTestKey(reader), label, contribution[1:])
 }
 
 func TestAnyHelpersRepairAnyTarget(t *testing.T) {
 	runForEachGroup(t, func(f *fixture) {
-		for target := range cluster.AllOperators.All() {
+		for target := range party.AllOperators.All() {
 			expected := requireValue(f.openShares(target))
 			f.offsetShare(&f.dealings[0], target, 1)
 			f.assertDealerError(getError(f.openShares(target)), 1, ErrInvalidShare)
@@ -47,7 +47,7 @@ func TestHelpersCannotReadContributions(t *testing.T) {
 	runForEachGroup(t, func(f *fixture) {
 		repair, contributions := f.runHelpers(5, 0b00111)
 		for helper := range repair.Helpers.All() {
-			for reader := range cluster.AllOperators.All() {
+			for reader := range party.AllOperators.All() {
 				_, err := decryptContribution(repair, helper, reader, contributions[helper-1])
 				if (err == nil) != (reader == repair.Target) {
 					f.Errorf("operator %d reading the contribution of %d: error %v", reader, helper, err)
@@ -63,8 +63,8 @@ func TestTargetSeesOnlyPaddedShares(t *testing.T) {
 		g := f.batch.Group
 		seenPads := map[group.Scalar]bool{{}: true}
 		for _, test := range []struct {
-			target  cluster.Operator
-			helpers cluster.OperatorSet
+			target  party.Operator
+			helpers party.OperatorSet
 		}{{5, 0b00111}, {4, 0b00111}, {5, 0b01011}} {
 			repair, contributions := f.runHelpers(test.target, test.helpers)
 			for helper := range test.helpers.All() {
@@ -103,7 +103,7 @@ func TestContributeRepairRejectsInvalidArguments(t *testing.T) {
 	f := newFixture(t, group.Ed25519, 2)
 	shares := requireValue(f.openShares(1))
 	for name, test := range map[string]struct {
-		helpers cluster.OperatorSet
+		helpers party.OperatorSet
 		shares  []group.Scalar
 	}{
 		"one helper":           {0b00001, shares},

@@ -4,23 +4,23 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // DealResharing returns a dealing whose constant terms are dealer's shares of existing keys, times its Lagrange
 // coefficient among dealers. The dealings of those three add up to an independent sharing of the same keys.
-func DealResharing(random io.Reader, batch Batch, dealers cluster.OperatorSet, dealer cluster.Operator, shares []group.Scalar) ([]byte, error) {
+func DealResharing(random io.Reader, batch Batch, dealers party.OperatorSet, dealer party.Operator, shares []group.Scalar) ([]byte, error) {
 	constantTerms, err := WeightShares(batch, dealers, dealer, shares)
 	if err != nil {
 		return nil, err
 	}
 	defer clear(constantTerms)
-	return DealEdited(random, batch, dealer, constantTerms, func(cluster.Operator, []byte) {})
+	return DealEdited(random, batch, dealer, constantTerms, func(party.Operator, []byte) {})
 }
 
 // WeightShares returns the constant terms of DealResharing.
-func WeightShares(batch Batch, dealers cluster.OperatorSet, dealer cluster.Operator, shares []group.Scalar) ([]group.FieldElement, error) {
+func WeightShares(batch Batch, dealers party.OperatorSet, dealer party.Operator, shares []group.Scalar) ([]group.FieldElement, error) {
 	if err := batch.validate(dealer); err != nil {
 		return nil, err
 	}
@@ -46,11 +46,11 @@ type SourceKey struct {
 }
 
 // FindWrongDealers returns the dealers of a resharing whose constant term at keyIndex is not their weighted share of source.
-func FindWrongDealers(batch Batch, dealings []Dealing, keyIndex int, source SourceKey) (wrong cluster.OperatorSet, err error) {
+func FindWrongDealers(batch Batch, dealings []Dealing, keyIndex int, source SourceKey) (wrong party.OperatorSet, err error) {
 	if err := source.Batch.validateDealings(source.Dealings); err != nil {
 		return 0, err
 	}
-	var dealers cluster.OperatorSet
+	var dealers party.OperatorSet
 	for _, d := range dealings {
 		dealers = dealers.With(d.Dealer)
 	}

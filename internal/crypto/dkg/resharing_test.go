@@ -9,8 +9,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // epochSharing is a batch with its dealings. The first byte of its context is its key epoch.
@@ -19,18 +19,18 @@ type epochSharing struct {
 	dealings []Dealing
 }
 
-func (s *epochSharing) getKey(operator cluster.Operator) *ecdh.PrivateKey {
+func (s *epochSharing) getKey(operator party.Operator) *ecdh.PrivateKey {
 	return requireValue(ecdh.X25519().NewPrivateKey([]byte{1: byte(operator), 2: s.batch.Context[0], 31: 0}))
 }
 
-func (s *epochSharing) openShares(operator cluster.Operator) []group.Scalar {
+func (s *epochSharing) openShares(operator party.Operator) []group.Scalar {
 	return requireValue(OpenShares(s.batch, s.dealings, operator, [32]byte(s.getKey(operator).Bytes())))
 }
 
 // newSharing deals batch. source is nil unless that is a resharing.
-func newSharing(random *rand.ChaCha8, batch Batch, dealers cluster.OperatorSet, source *epochSharing) *epochSharing {
+func newSharing(random *rand.ChaCha8, batch Batch, dealers party.OperatorSet, source *epochSharing) *epochSharing {
 	s := &epochSharing{batch: batch}
-	for operator := range cluster.AllOperators.All() {
+	for operator := range party.AllOperators.All() {
 		s.batch.Recipients[operator-1] = [32]byte(s.getKey(operator).PublicKey().Bytes())
 	}
 	for dealer := range dealers.All() {
@@ -43,13 +43,13 @@ func newSharing(random *rand.ChaCha8, batch Batch, dealers cluster.OperatorSet, 
 	return s
 }
 
-func (s *epochSharing) reshareKeys(random *rand.ChaCha8, dealers cluster.OperatorSet) *epochSharing {
+func (s *epochSharing) reshareKeys(random *rand.ChaCha8, dealers party.OperatorSet) *epochSharing {
 	next := s.batch
 	next.Purpose, next.Context[0] = PurposeResharing, next.Context[0]+1
 	return newSharing(random, next, dealers, s)
 }
 
-func (s *epochSharing) reconstructFirstKey(holders cluster.OperatorSet) group.FieldElement {
+func (s *epochSharing) reconstructFirstKey(holders party.OperatorSet) group.FieldElement {
 	g := s.batch.Group
 	key := g.Zero()
 	for holder := range holders.All() {
@@ -97,16 +97,16 @@ func computeRank(g group.ID, rows [][]group.FieldElement) (rank int) {
 // All that a key file decrypts is linear in the dealers' secrets. So key files determine a key only if one linear combination of
 // their plaintexts gives it in every independent run, and the key then adds nothing to the rank of those runs.
 func TestTwoOldAndTwoNewKeyFilesGiveNoKey(t *testing.T) {
-	const runCount = 5*cluster.Threshold + 1
+	const runCount = 5*party.Threshold + 1
 	random := rand.NewChaCha8([32]byte{})
 	for _, g := range groups {
 		var keys []group.FieldElement
-		var plaintexts [2][cluster.OperatorCount][cluster.Threshold][]group.FieldElement
+		var plaintexts [2][party.OperatorCount][party.Threshold][]group.FieldElement
 		for range runCount {
 			source := newSharing(random, Batch{Group: g, KeyCount: 1}, 0b01101, nil)
 			keys = append(keys, source.reconstructFirstKey(0b00111))
 			for epoch, s := range []*epochSharing{source, source.reshareKeys(random, 0b10011)} {
-				for operator := range cluster.AllOperators.All() {
+				for operator := range party.AllOperators.All() {
 					for rank, d := range s.dealings {
 						value := requireValue(s.batch.decryptShares(d, operator, s.getKey(operator)))[0]
 						if rank == 0 { // The tweak is public.
@@ -117,7 +117,7 @@ func TestTwoOldAndTwoNewKeyFilesGiveNoKey(t *testing.T) {
 				}
 			}
 		}
-		givesKey := func(stolen ...cluster.OperatorSet) bool {
+		givesKey := func(stolen ...party.OperatorSet) bool {
 			var rows [][]group.FieldElement
 			for epoch, operators := range stolen {
 				for operator := range operators.All() {
@@ -133,7 +133,7 @@ func TestTwoOldAndTwoNewKeyFilesGiveNoKey(t *testing.T) {
 				t.Errorf("%v: the key files %05b of one epoch do not give the key", g, oldQuorum)
 			}
 			for _, newQuorum := range seedHolders {
-				if oldPair, newPair := cluster.AllOperators&^oldQuorum, cluster.AllOperators&^newQuorum; givesKey(oldPair, newPair) {
+				if oldPair, newPair := party.AllOperators&^oldQuorum, party.AllOperators&^newQuorum; givesKey(oldPair, newPair) {
 					t.Errorf("%v: the old key files %05b and the new ones %05b give the key", g, oldPair, newPair)
 				}
 			}
@@ -146,8 +146,8 @@ func newSeedSharing() *epochSharing {
 }
 
 func TestOnlyItsThreeHoldersLearnASeed(t *testing.T) {
-	s, holdersBySeed := newSeedSharing(), make(map[[32]byte]cluster.OperatorSet)
-	for operator := range cluster.AllOperators.All() {
+	s, holdersBySeed := newSeedSharing(), make(map[[32]byte]party.OperatorSet)
+	for operator := range party.AllOperators.All() {
 		for _, seed := range DeriveSeeds(s.batch, operator, s.openShares(operator)) {
 			holdersBySeed[seed] = holdersBySeed[seed].With(operator)
 		}

@@ -1,8 +1,8 @@
 package dkg
 
 import (
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // deriveTweak returns the public scalar that is added to the key at keyIndex and to each of its shares.
@@ -17,7 +17,7 @@ func (b *Batch) deriveTweak(dealings []Dealing, keyIndex int) group.FieldElement
 	if b.Group == group.Ed25519 || b.Purpose != PurposeGeneration {
 		return b.Group.Zero()
 	}
-	var constantTerms [cluster.OperatorCount * group.CommitmentSize]byte
+	var constantTerms [party.OperatorCount * group.CommitmentSize]byte
 	for _, d := range dealings {
 		copy(constantTerms[int(d.Dealer-1)*group.CommitmentSize:], d.Data[getCommitmentOffset(keyIndex, 0):][:group.CommitmentSize])
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
@@ -14,22 +14,22 @@ import (
 type limitedNetwork struct {
 	*network
 	bytesPerTick int
-	queues       [cluster.OperatorCount + 1][cluster.OperatorCount + 1]struct {
+	queues       [party.OperatorCount + 1][party.OperatorCount + 1]struct {
 		packets   []packet
 		sentBytes int
 	}
 }
 
-func newLimitedNetwork(t testing.TB, operators cluster.OperatorSet, uplinkMbit int) *limitedNetwork {
+func newLimitedNetwork(t testing.TB, operators party.OperatorSet, uplinkMbit int) *limitedNetwork {
 	n := &limitedNetwork{
-		network:      newNetworkWithStock(t, operators, 32*supply.BatchBytes).skipBaseOTs(),
-		bytesPerTick: uplinkMbit * 1_000_000 / 8 / (cluster.OperatorCount - 1) / int(time.Second/TickInterval),
+		network:      newNetworkWithPool(t, operators, 32*supply.BatchBytes).skipBaseOTs(),
+		bytesPerTick: uplinkMbit * 1_000_000 / 8 / (party.OperatorCount - 1) / int(time.Second/TickInterval),
 	}
 	n.intercept, n.interceptSupply = n.enqueuePacket, n.enqueuePacket
 	return n
 }
 
-func (n *limitedNetwork) enqueuePacket(from, to cluster.Operator, p packet) (isDelivered bool) {
+func (n *limitedNetwork) enqueuePacket(from, to party.Operator, p packet) (isDelivered bool) {
 	if !(Message{Data: p}).IsPrecomputation() {
 		return true
 	}
@@ -54,13 +54,13 @@ func (n *limitedNetwork) advanceTick() {
 }
 
 // startBacklog starts enough sessions to fill the largest window of OT.
-func (n *limitedNetwork) startBacklog(signers cluster.OperatorSet) {
+func (n *limitedNetwork) startBacklog(signers party.OperatorSet) {
 	for range maxOutstandingBatches * batchSize {
 		n.startRound(signers)
 	}
 }
 
-func (n *limitedNetwork) countUnstockedPairs() (count int) {
+func (n *limitedNetwork) countDepletedPairs() (count int) {
 	for _, engine := range n.engines[1:] {
 		for node := range engine.peers {
 			if engine.supplier.CountCorrelations(node) == 0 {
@@ -75,32 +75,32 @@ func TestOTDoesNotStarveTheSupply(t *testing.T) {
 	for uplinkMbit, limit := range map[int]time.Duration{20: 5 * time.Second, 100: 1500 * time.Millisecond} {
 		t.Run(fmt.Sprint(uplinkMbit, " Mbit"), func(t *testing.T) {
 			t.Parallel()
-			n := newLimitedNetwork(t, cluster.AllOperators, uplinkMbit)
-			for _, signers := range []cluster.OperatorSet{0b00111, 0b11001, 0b11010, 0b11100} { // These include every pair.
+			n := newLimitedNetwork(t, party.AllOperators, uplinkMbit)
+			for _, signers := range []party.OperatorSet{0b00111, 0b11001, 0b11010, 0b11100} { // These include every pair.
 				n.startBacklog(signers)
 			}
 			for range limit / TickInterval {
-				if n.advanceTick(); n.countUnstockedPairs() == 0 {
+				if n.advanceTick(); n.countDepletedPairs() == 0 {
 					return
 				}
 			}
-			t.Errorf("%d ordered pairs have no stock after %v, expected 0", n.countUnstockedPairs(), limit)
+			t.Errorf("%d ordered pairs have no pooled correlations after %v, expected 0", n.countDepletedPairs(), limit)
 		})
 	}
 }
 
 func TestOTReachesItsLargestWindowWithoutTheSupply(t *testing.T) {
 	for name, test := range map[string]struct {
-		connected  cluster.OperatorSet
+		connected  party.OperatorSet
 		uplinkMbit int
 	}{
-		"silent contributors":       {cluster.AllOperators, 1000},
+		"silent contributors":       {party.AllOperators, 1000},
 		"disconnected contributors": {firstThree, 100},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := newLimitedNetwork(t, test.connected, test.uplinkMbit)
-			n.interceptSupply = func(_, _ cluster.Operator, _ packet) bool { return false }
+			n.interceptSupply = func(_, _ party.Operator, _ packet) bool { return false }
 			n.startBacklog(firstThree)
 			n.startBacklog(firstThree)
 			pool := n.engines[1].peers[getNode(2)].pool
@@ -134,10 +134,10 @@ func TestOverloadedOTStillFinishesSessions(t *testing.T) {
 				}
 				return true
 			}
-			if len(results) == cluster.Threshold && tick >= 2*timeoutTicks {
+			if len(results) == party.Threshold && tick >= 2*timeoutTicks {
 				signedCount++
 			}
-			return len(results) == cluster.Threshold
+			return len(results) == party.Threshold
 		})
 	}
 	if expected := correlationsPerSecond * int(2*Timeout/time.Second) * 3 / 4; signedCount < expected {

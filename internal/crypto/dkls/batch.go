@@ -6,9 +6,9 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	curves "github.com/cuvane/cuvane/internal/crypto/curve"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/secp"
 )
 
@@ -98,7 +98,7 @@ func (b *stepBatch) computeShares(steps []step) {
 			b.terms = append(b.terms, own, s.counterparties[0].points[input], s.counterparties[1].points[input])
 		}
 	}
-	b.points = curves.Resize(b.points, len(b.terms)/cluster.Threshold)
+	b.points = curves.Resize(b.points, len(b.terms)/party.Threshold)
 	secp.Sum(b.points, b.terms)
 	b.terms = b.terms[:0]
 	sums := b.points

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
@@ -29,7 +29,7 @@ func TestBodiesAreEncodedFieldByField(t *testing.T) {
 // edit, so that operator 1's next job holds every round.
 func (n *network) runInOneJob(edit func(*round, packet)) {
 	var withheld []packet
-	n.intercept = func(from, to cluster.Operator, p packet) bool {
+	n.intercept = func(from, to party.Operator, p packet) bool {
 		if from == 2 && to == 1 && p.getKind() == kindReveal {
 			withheld = append(withheld, p)
 			return false
@@ -102,7 +102,7 @@ func (n *network) newBlock(size int) (members []*round) {
 
 // signBlock runs a session in which each signer lists the members whose round.signers contains it.
 func (n *network) signBlock(members []*round) {
-	var listed [cluster.OperatorCount + 1][]*round
+	var listed [party.OperatorCount + 1][]*round
 	for signer := range firstThree.All() {
 		var requests []singleRequest
 		for _, r := range members {
@@ -127,7 +127,7 @@ func TestMembersOfASessionFailIndependently(t *testing.T) {
 	for _, size := range []int{2, 7, 20, MaxMembers} {
 		members, expected := n.newBlock(size), make([]error, size)
 		for i := range members {
-			switch other := cluster.Operator(2 + n.scheduler.IntN(2)); n.scheduler.IntN(6) * min(1, i^1) { // Member 1 always signs.
+			switch other := party.Operator(2 + n.scheduler.IntN(2)); n.scheduler.IntN(6) * min(1, i^1) { // Member 1 always signs.
 			case 1:
 				members[i].signers, expected[i] = firstThree.Without(other), ErrMemberOmitted
 			case 2:
@@ -198,11 +198,11 @@ func TestEarlyCommitsAreBoundedByTheirMembers(t *testing.T) {
 	}
 }
 
-// BenchmarkSession measures the three signers of one signature, and its stock, in sessions of the given size.
+// BenchmarkSession measures the three signers of one signature, and its correlation pool, in sessions of the given size.
 func BenchmarkSession(b *testing.B) {
 	for _, size := range []int{1, 4, 16, MaxMembers} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			n := newNetworkWithStock(b, cluster.AllOperators, 16*supply.BatchBytes).skipBaseOTs()
+			n := newNetworkWithPool(b, party.AllOperators, 16*supply.BatchBytes).skipBaseOTs()
 			n.runUntilIdle()
 			n.runTicks(2)
 			members := n.newBlock(size)
@@ -220,7 +220,7 @@ func BenchmarkSession(b *testing.B) {
 func TestNoNonceOrCorrelationServesTwoMembers(t *testing.T) {
 	n := newConnectedNetwork(t)
 	noncePoints, fingerprints, memberCount := map[group.Commitment]bool{}, map[string]bool{}, 0
-	n.intercept = func(from, _ cluster.Operator, p packet) bool {
+	n.intercept = func(from, _ party.Operator, p packet) bool {
 		for _, fingerprint := range IdentifyCorrelations(p) {
 			fingerprints[fingerprint] = true
 		}

@@ -3,7 +3,7 @@ package dkls
 import (
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // BenchmarkSignature measures the three signers together, with the precomputation that they consume.
@@ -17,7 +17,7 @@ func BenchmarkSignature(b *testing.B) {
 	}
 	n.runUntilIdle()
 	var onlineBytes, totalBytes int
-	n.intercept = func(_, _ cluster.Operator, p packet) bool {
+	n.intercept = func(_, _ party.Operator, p packet) bool {
 		totalBytes += len(p)
 		if p.getKind() >= kindCommit {
 			onlineBytes += len(p)

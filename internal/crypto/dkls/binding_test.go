@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 
 	"github.com/cuvane/cuvane/internal/crypto/modq"
 )
@@ -101,7 +101,7 @@ func TestPadsFollowTheCorrelationRobustHash(t *testing.T) {
 func TestMessageOfAnotherChannelIsIgnored(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 0b00011)
-	n.intercept = func(from, to cluster.Operator, p packet) bool {
+	n.intercept = func(from, to party.Operator, p packet) bool {
 		if p.getKind() != kindBaseOffer {
 			stale := slices.Clone(p)
 			stale[headerSize-1] ^= 1

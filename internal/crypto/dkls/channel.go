@@ -3,7 +3,7 @@ package dkls
 import (
 	"slices"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
@@ -20,7 +20,7 @@ import (
 // failed check, a channel ignores everything.
 
 // channelEnds names the two nodes of a channel.
-type channelEnds struct{ alice, bob cluster.NodeID }
+type channelEnds struct{ alice, bob party.NodeID }
 
 func (ends channelEnds) hashOffer(offer packet) digest {
 	return hashValues("channel-offer", encodeIndex(ends.alice), encodeIndex(ends.bob), offer)
@@ -30,11 +30,11 @@ func deriveChannelID(offerHash digest, reply []byte) digest {
 	return hashValues("channel-id", offerHash[:], reply)
 }
 
-// deriveStockID returns the ID under which both ends store an instance of a channel's batch in their stock.
-func deriveStockID(channelID digest, batchIndex uint64, instance int) digest {
+// deriveCorrelationID returns the ID under which both ends store an instance of a channel's batch in their correlation pool.
+func deriveCorrelationID(channelID digest, batchIndex uint64, instance int) digest {
 	sequence := batchIndex*batchSize + uint64(instance)
-	stockBatch := hashValues("stock-batch", channelID[:], encodeIndex(sequence/supply.BatchSize))
-	return digest(supply.NewID([30]byte(stockBatch[:]), int(sequence%supply.BatchSize)))
+	poolBatchID := hashValues("stock-batch", channelID[:], encodeIndex(sequence/supply.BatchSize))
+	return digest(supply.NewID([30]byte(poolBatchID[:]), int(sequence%supply.BatchSize)))
 }
 
 // channelOutput is the result of one step of either side.
@@ -104,7 +104,7 @@ func (c *aliceChannel) handleExtension(p packet) channelOutput {
 	for instance := range correlations {
 		voleMessage := voleMessages[instance*voleMessageSize:][:voleMessageSize]
 		correlations[instance] = workspace.multiplyAsAlice(c.random, c.sender.delta, batch, instance, voleMessage)
-		correlations[instance].id = deriveStockID(c.id, batchIndex, instance)
+		correlations[instance].id = deriveCorrelationID(c.id, batchIndex, instance)
 	}
 	return channelOutput{packets: []packet{reply}, aliceCorrelations: correlations}
 }
@@ -190,7 +190,7 @@ func (c *bobChannel) handleMultiply(p packet) channelOutput {
 		if correlations[instance], err = workspace.multiplyAsBob(batch, instance, voleMessage); err != nil {
 			return channelOutput{err: err}
 		}
-		correlations[instance].id = deriveStockID(c.id, batchIndex, instance)
+		correlations[instance].id = deriveCorrelationID(c.id, batchIndex, instance)
 	}
 	return channelOutput{bobCorrelations: correlations}
 }

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/secp"
 )
 
@@ -30,7 +30,7 @@ func TestOppositeErrorsInOneRevealDoNotCancel(t *testing.T) {
 
 func TestErrorsOfTwoSignersDoNotCancel(t *testing.T) {
 	n := newConnectedNetwork(t)
-	n.intercept = func(from, to cluster.Operator, p packet) bool {
+	n.intercept = func(from, to party.Operator, p packet) bool {
 		if to == 1 && p.getKind() == kindReveal {
 			sum, addend := make([]secp.Point, 1), curve.ConvertInteger(2*int(from)-5).Commit() // −G and G
 			secp.Sum(sum, []secp.Point{requireValue(secp.Decode(p.getGamma(keyInput))), requireValue(secp.Decode(&addend))})
@@ -39,7 +39,7 @@ func TestErrorsOfTwoSignersDoNotCancel(t *testing.T) {
 		return true
 	}
 	r := n.startRound(firstThree)
-	if n.runUntilIdle(); n.engines[1].banned != cluster.NewOperatorSet(2, 3) {
+	if n.runUntilIdle(); n.engines[1].banned != party.NewOperatorSet(2, 3) {
 		t.Errorf("the banned operators are %v, expected 2 and 3", n.engines[1].banned.ListNumbers())
 	}
 	n.assertFailed(r, 1, ErrInputCheck)
@@ -48,7 +48,7 @@ func TestErrorsOfTwoSignersDoNotCancel(t *testing.T) {
 // Operator 3 reveals a member that has failed only at operator 1.
 func TestOmissionTowardOneSignerFramesNobody(t *testing.T) {
 	n := newConnectedNetwork(t)
-	n.intercept = func(from, to cluster.Operator, p packet) bool {
+	n.intercept = func(from, to party.Operator, p packet) bool {
 		if from != 2 || to != 1 || p.getKind() != kindCommit {
 			return true
 		}

@@ -9,16 +9,16 @@
 // A node has one [Engine], a step machine that one goroutine at a time drives. It performs no I/O
 // and returns all slow computation as jobs.
 //
-//	engine.Ban(operator)              // at startup, for each stored ban
-//	engine.Connect(peer)              // a connection opened; precomputation starts
-//	engine.Disconnect(peer)           // it closed; its OT channels are discarded
-//	engine.HandleMessage(peer, data)  // a Message arrived
-//	engine.Start(session)             // from NewSession, for the payments that this node has approved
-//	engine.Cancel(sessionID)          // the coordinator ended the round
-//	engine.TakeSessionJob(limit)      // a core is free, and CountReadySessions is not 0
-//	engine.CompleteJob(job)           // job.Run has returned
-//	engine.Tick()                     // every TickInterval
-//	engine.RefillStock(isIdle)        // after each Tick
+//	engine.Ban(operator)                 // at startup, for each stored ban
+//	engine.Connect(peer)                 // a connection opened; precomputation starts
+//	engine.Disconnect(peer)              // it closed; its OT channels are discarded
+//	engine.HandleMessage(peer, data)     // a Message arrived
+//	engine.Start(session)                // from NewSession, for the payments that this node has approved
+//	engine.Cancel(sessionID)             // the coordinator ended the round
+//	engine.TakeSessionJob(limit)         // a core is free, and CountReadySessions is not 0
+//	engine.CompleteJob(job)              // job.Run has returned
+//	engine.Tick()                        // every TickInterval
+//	engine.RefillCorrelationPool(isIdle) // after each Tick
 //
 // After any number of these calls, act on [Engine.TakeOutput]:
 //
@@ -41,7 +41,7 @@
 //
 // # Layers
 //
-// Sessions take their correlations from the stock of package supply. As its fallback, each ordered
+// Sessions take their correlations from the pool of package supply. As its fallback, each ordered
 // pair of connected nodes runs an OT channel, in which one is the paper's Alice and the other its Bob.
 // A channel depends on no wallet, message or third signer.
 //
@@ -58,7 +58,7 @@
 // vector.go defines the bit operations that the VOLE repeats for each OT, which portable.go implements in
 // Go and kernels_amd64.go with AVX-512.
 //
-// suppliers.go connects sessions to the stock. pool.go, refill.go, session.go and steps.go schedule the channels and
+// suppliers.go connects sessions to the correlation pool. pool.go, refill.go, session.go and steps.go schedule the channels and
 // the signing rounds. These files hold no cryptography.
 //
 // # Differences from the paper

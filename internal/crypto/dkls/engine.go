@@ -11,7 +11,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
@@ -34,7 +34,7 @@ const (
 
 // Message is a message for another node's Engine.
 type Message struct {
-	To   cluster.NodeID
+	To   party.NodeID
 	Data []byte
 }
 
@@ -73,7 +73,7 @@ type Job struct {
 	// IsSlow marks the base OTs of a new connection, which take about 50 ms.
 	IsSlow bool
 	// Owner is the operator of the peer that the job is for, or zero if it is for several.
-	Owner cluster.Operator
+	Owner party.Operator
 	// run touches only state that the Engine leaves alone until complete is called.
 	run, complete func()
 }
@@ -84,16 +84,16 @@ func (j *Job) Run() { j.run() }
 
 // Engine is one node's signer for all wallets. It is not safe for concurrent use.
 type Engine struct {
-	self     cluster.NodeID
+	self     party.NodeID
 	random   *generator
 	supplier *supply.Supplier
 
-	// refillRate is the number of batches a tick that RefillStock may request, and refillCredit those that it has not.
+	// refillRate is the number of batches a tick that RefillCorrelationPool may request, and refillCredit those that it has not.
 	refillRate, refillCredit float64
 
 	tickCount uint64
-	banned    cluster.OperatorSet
-	peers     map[cluster.NodeID]*peer
+	banned    party.OperatorSet
+	peers     map[party.NodeID]*peer
 	sessions  map[SessionID]*Session
 	// readySessions holds the sessions whose next step has all its inputs, oldest first.
 	readySessions []*Session
@@ -105,19 +105,19 @@ type Engine struct {
 }
 
 // NewEngine returns the Engine of node self for one key epoch. It derives all its secrets
-// from 32 bytes of random, which must never repeat. Its stock of correlations takes at most maxStockBytes.
-func NewEngine(self cluster.NodeID, keyEpoch api.KeyEpoch, random io.Reader, maxStockBytes int) (*Engine, error) {
+// from 32 bytes of random, which must never repeat. Its correlation pool takes at most maxPoolBytes.
+func NewEngine(self party.NodeID, keyEpoch api.KeyEpoch, random io.Reader, maxPoolBytes int) (*Engine, error) {
 	if !self.IsValid() {
 		return nil, fmt.Errorf("dkls: node ID %v is not valid", self)
 	}
 	e := &Engine{
 		self: self, random: new(generator),
-		peers: map[cluster.NodeID]*peer{}, sessions: map[SessionID]*Session{}, earlyCancellations: newEarlyStore[struct{}](nil),
+		peers: map[party.NodeID]*peer{}, sessions: map[SessionID]*Session{}, earlyCancellations: newEarlyStore[struct{}](nil),
 	}
 	if _, err := io.ReadFull(random, e.random.key[:]); err != nil {
 		return nil, fmt.Errorf("dkls: read randomness: %w", err)
 	}
-	e.supplier = supply.New(supply.Config{Self: self, KeyEpoch: keyEpoch, Host: supplyHost{e}, GenerateSeed: e.random.fork().generateBytes, MaxStockBytes: maxStockBytes})
+	e.supplier = supply.New(supply.Config{Self: self, KeyEpoch: keyEpoch, Host: supplyHost{e}, GenerateSeed: e.random.fork().generateBytes, MaxCorrelationPoolBytes: maxPoolBytes})
 	return e, nil
 }
 
@@ -134,7 +134,7 @@ func (e *Engine) CompleteJob(job *Job) { job.complete() }
 // Connect replaces any earlier connection to node and starts precomputation with it. The other node
 // must call Connect before it handles a message from this connection. Nodes of this operator and of
 // banned operators are ignored.
-func (e *Engine) Connect(node cluster.NodeID) {
+func (e *Engine) Connect(node party.NodeID) {
 	e.Disconnect(node)
 	if !node.IsValid() || node.Operator() == e.self.Operator() || e.banned.Contains(node.Operator()) {
 		return
@@ -144,19 +144,19 @@ func (e *Engine) Connect(node cluster.NodeID) {
 	e.restartPool(e.peers[node])
 }
 
-// Disconnect discards all but the stock that this node shares with node, and fails the sessions that include it.
-func (e *Engine) Disconnect(node cluster.NodeID) {
+// Disconnect discards all but the correlation pool that this node shares with node, and fails the sessions that include it.
+func (e *Engine) Disconnect(node party.NodeID) {
 	e.removePeer(node, wrapPeerError(node, ErrNotConnected))
 }
 
 // Ban fails every session with a node of operator, and refuses those nodes from now on.
-func (e *Engine) Ban(operator cluster.Operator) {
+func (e *Engine) Ban(operator party.Operator) {
 	e.banOperator(operator, fmt.Errorf("dkls: operator %d: %w", operator, ErrBanned))
 }
 
 // HandleMessage takes the Data of a Message from node, and does not retain it. An error means
 // that the message was dropped and nothing changed. A failed check appears later, in Output.Faults.
-func (e *Engine) HandleMessage(node cluster.NodeID, data []byte) error {
+func (e *Engine) HandleMessage(node party.NodeID, data []byte) error {
 	from, err := e.findPeer(node)
 	if err != nil {
 		return err
@@ -195,7 +195,7 @@ func (e *Engine) Tick() {
 	}
 }
 
-func (e *Engine) findPeer(node cluster.NodeID) (*peer, error) {
+func (e *Engine) findPeer(node party.NodeID) (*peer, error) {
 	if p := e.peers[node]; p != nil {
 		return p, nil
 	}
@@ -205,7 +205,7 @@ func (e *Engine) findPeer(node cluster.NodeID) (*peer, error) {
 	return nil, wrapPeerError(node, ErrNotConnected)
 }
 
-func (e *Engine) removePeer(node cluster.NodeID, cause error) {
+func (e *Engine) removePeer(node party.NodeID, cause error) {
 	if p := e.peers[node]; p != nil {
 		delete(e.peers, node)
 		e.supplier.Disconnect(node)
@@ -214,9 +214,9 @@ func (e *Engine) removePeer(node cluster.NodeID, cause error) {
 	}
 }
 
-func (e *Engine) banOperator(operator cluster.Operator, cause error) {
+func (e *Engine) banOperator(operator party.Operator, cause error) {
 	e.banned = e.banned.With(operator)
-	//guard:effect S7 TestBanDropsTheStock
+	//guard:effect S7 TestBanDropsTheCorrelationPool
 	e.supplier.DropOperator(operator)
 	for _, node := range slices.Sorted(maps.Keys(e.peers)) {
 		if node.Operator() == operator {
@@ -234,6 +234,6 @@ func (e *Engine) reportFault(err error) {
 	}
 }
 
-func (e *Engine) sendPacket(to cluster.NodeID, p packet) {
+func (e *Engine) sendPacket(to party.NodeID, p packet) {
 	e.output.Messages = append(e.output.Messages, Message{To: to, Data: p})
 }

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
-const firstThree cluster.OperatorSet = 0b00111
+const firstThree party.OperatorSet = 0b00111
 
 func newConnectedNetwork(t *testing.T) *network {
 	t.Parallel()
@@ -22,7 +22,7 @@ func newConnectedNetwork(t *testing.T) *network {
 	return n
 }
 
-func (n *network) signOnce(signers cluster.OperatorSet) [65]byte {
+func (n *network) signOnce(signers party.OperatorSet) [65]byte {
 	n.Helper()
 	r := n.startRound(signers)
 	n.runUntilIdle()
@@ -31,7 +31,7 @@ func (n *network) signOnce(signers cluster.OperatorSet) [65]byte {
 
 func TestAnySignersSignAndAnyOpenersOpen(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, cluster.AllOperators).skipBaseOTs()
+	n := newNetwork(t, party.AllOperators).skipBaseOTs()
 	var rounds []*round
 	for _, signers := range listQuorums() {
 		rounds = append(rounds, n.startRound(signers))
@@ -69,7 +69,7 @@ func TestSessionWaitsForBaseOTsAndEachChannelHasItsOwnDelta(t *testing.T) {
 func TestSignersStartInDifferentOrdersAndOutlastThePool(t *testing.T) {
 	n := newConnectedNetwork(t)
 	correlationIDs := map[digest]bool{}
-	n.intercept = func(_, _ cluster.Operator, p packet) bool {
+	n.intercept = func(_, _ party.Operator, p packet) bool {
 		if p.getKind() == kindCommit {
 			correlationIDs[decodeBody[commitBody](p).CorrelationID] = true
 		}
@@ -170,7 +170,7 @@ func TestEqualSeedsGiveEqualSignatures(t *testing.T) {
 
 func TestNonceIsRevealedOnlyAfterAllSignersCommit(t *testing.T) {
 	n := newConnectedNetwork(t)
-	n.intercept = func(from, _ cluster.Operator, p packet) bool {
+	n.intercept = func(from, _ party.Operator, p packet) bool {
 		if p.getKind() == kindReveal {
 			t.Errorf("signer %d revealed its nonce point", from)
 		}
@@ -206,7 +206,7 @@ func TestNonceIsRevealedOnlyAfterAllSignersCommit(t *testing.T) {
 func TestPublicKeySharesAreRerandomized(t *testing.T) {
 	n := newConnectedNetwork(t)
 	points := map[group.Commitment]bool{}
-	n.intercept = func(_, _ cluster.Operator, p packet) bool {
+	n.intercept = func(_, _ party.Operator, p packet) bool {
 		if p.getKind() == kindReveal {
 			for _, point := range decodeBody[revealBody](p).Points {
 				points[point] = true
@@ -234,7 +234,7 @@ func TestRestartedNodeSignsAgain(t *testing.T) {
 	}
 	// Messages in flight stay in the links, and so arrive on the new connections.
 	n.replaceEngine(3)
-	for _, other := range []cluster.Operator{1, 2} {
+	for _, other := range []party.Operator{1, 2} {
 		n.engines[other].Connect(getNode(3))
 		n.engines[3].Connect(getNode(other))
 	}
@@ -253,7 +253,7 @@ func TestChannelRecoversFromLostMessage(t *testing.T) {
 			}
 			n.engines[1].requestBatches(n.engines[1].peers[getNode(2)], 2*batchSize, 2)
 			isLost := false
-			n.intercept = func(from, _ cluster.Operator, p packet) bool {
+			n.intercept = func(from, _ party.Operator, p packet) bool {
 				isFromBob := p.getKind() != kindBaseReply && p.getKind() != kindMultiply
 				if isFromBob != (from == 1) { // Only node 1 is Bob.
 					return false
@@ -279,8 +279,8 @@ func TestStartRejectsInvalidRequests(t *testing.T) {
 	open := n.startRound(firstThree).requests[1]
 	for expected, edit := range map[string]func(*singleRequest){
 		"[1.1 3.1 2.1]":              func(r *singleRequest) { r.Signers[1], r.Signers[2] = r.Signers[2], r.Signers[1] },
-		"[1.1 2.1 2.2]":              func(r *singleRequest) { r.Signers[2] = cluster.NewNodeID(2, 2) },
-		"[1.2 2.1 3.1]":              func(r *singleRequest) { r.Signers[0] = cluster.NewNodeID(1, 2) },
+		"[1.1 2.1 2.2]":              func(r *singleRequest) { r.Signers[2] = party.NewNodeID(2, 2) },
+		"[1.2 2.1 3.1]":              func(r *singleRequest) { r.Signers[0] = party.NewNodeID(1, 2) },
 		"[1.1 2.1 9.1]":              func(r *singleRequest) { r.Signers[2] = getNode(9) },
 		"4.1: signer is not connect": func(r *singleRequest) { r.Signers[2] = getNode(4) },
 		"key share":                  func(r *singleRequest) { r.KeyShare = group.Scalar(groupOrder.Bytes()) },
@@ -379,7 +379,7 @@ func TestChannelWithASlowPeerIsEstablished(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 0b00011)
 	var delayed []packet
-	n.intercept = func(from, _ cluster.Operator, p packet) bool {
+	n.intercept = func(from, _ party.Operator, p packet) bool {
 		if from == 1 {
 			delayed = append(delayed, p)
 		}

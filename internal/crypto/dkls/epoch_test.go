@@ -3,20 +3,20 @@ package dkls
 import (
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
-// newNetworkAfterActivation connects three engines of key epoch 1 that have inherited a stock.
+// newNetworkAfterActivation connects three engines of key epoch 1 that have inherited a correlation pool.
 func newNetworkAfterActivation(t *testing.T) *network {
 	t.Parallel()
-	n := newStockedNetwork(t)
+	n := newNetworkWithFullPools(t)
 	n.runTicks(1)
 	n.keyEpoch = 1
 	for operator := range firstThree.All() {
 		previous := n.engines[operator]
 		n.replaceEngine(operator)
-		n.engines[operator].InheritStock(previous)
+		n.engines[operator].InheritCorrelationPool(previous)
 		for other := range firstThree.All() {
 			n.engines[operator].Connect(getNode(other))
 		}
@@ -28,7 +28,7 @@ func newNetworkAfterActivation(t *testing.T) *network {
 }
 
 // runRoundWithNewShares runs a round in which the requests of holders have key epoch 1.
-func (n *network) runRoundWithNewShares(holders cluster.OperatorSet) *round {
+func (n *network) runRoundWithNewShares(holders party.OperatorSet) *round {
 	r := n.newRound(firstThree)
 	for holder := range holders.All() {
 		r.requests[holder].KeyEpoch = 1
@@ -38,10 +38,10 @@ func (n *network) runRoundWithNewShares(holders cluster.OperatorSet) *round {
 	return r
 }
 
-func TestBobUsesInheritedStockOnlyWithEarlierShares(t *testing.T) {
+func TestBobUsesInheritedCorrelationPoolOnlyWithEarlierShares(t *testing.T) {
 	n := newNetworkAfterActivation(t)
 	for _, test := range []struct {
-		holders       cluster.OperatorSet
+		holders       party.OperatorSet
 		expectedCount int
 	}{{0, supply.BatchSize + batchSize - 1}, {firstThree, 2*batchSize - 1}} {
 		n.assertSigned(n.runRoundWithNewShares(test.holders))
@@ -51,8 +51,8 @@ func TestBobUsesInheritedStockOnlyWithEarlierShares(t *testing.T) {
 	}
 }
 
-func TestAliceRefusesInheritedStockForNewShares(t *testing.T) {
+func TestAliceRefusesInheritedCorrelationPoolForNewShares(t *testing.T) {
 	n := newNetworkAfterActivation(t)
-	n.assertFailed(n.runRoundWithNewShares(cluster.NewOperatorSet(1)), 1, ErrStaleMessage)
+	n.assertFailed(n.runRoundWithNewShares(party.NewOperatorSet(1)), 1, ErrStaleMessage)
 	n.assertNoFaults()
 }

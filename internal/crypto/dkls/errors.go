@@ -4,14 +4,14 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // Fault reports a message that no honest node sends. Whether a check passes can depend on this
 // node's secrets, so a peer must never get a second attempt: the Engine bans the peer's operator,
 // and the caller must restore that ban after a restart.
 type Fault struct {
-	Peer cluster.NodeID
+	Peer party.NodeID
 	// Err wraps one of the causes below.
 	Err error
 }
@@ -54,6 +54,6 @@ var (
 	ErrInvalidSignature = errors.New("dkls: signature does not verify")
 )
 
-func wrapPeerError(peer cluster.NodeID, err error) error {
+func wrapPeerError(peer party.NodeID, err error) error {
 	return fmt.Errorf("dkls: node %v: %w", peer, err)
 }

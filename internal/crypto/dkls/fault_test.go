@@ -5,14 +5,14 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // In these tests, operator 2 misbehaves toward operator 1.
 
 func (n *network) editMessages(kind messageKind, edit func(p packet)) {
-	n.intercept = func(from, to cluster.Operator, p packet) bool {
+	n.intercept = func(from, to party.Operator, p packet) bool {
 		if from == 2 && to == 1 && p.getKind() == kind {
 			edit(p)
 		}
@@ -33,7 +33,7 @@ func (n *network) assertBanned(cause error) {
 	if faults := n.faults[1]; len(faults) != 1 || faults[0].Peer != getNode(2) || !errors.Is(faults[0], cause) {
 		n.Fatalf("got faults %v, expected %q from node 2.1", faults, cause)
 	}
-	for _, node := range []cluster.NodeID{getNode(2), cluster.NewNodeID(2, 2)} {
+	for _, node := range []party.NodeID{getNode(2), party.NewNodeID(2, 2)} {
 		n.engines[1].Connect(node)
 		request := n.newRound(firstThree).requests[1]
 		request.Signers[1] = node
@@ -130,7 +130,7 @@ func TestFaultFailsConcurrentSessionWhoseJobHasRun(t *testing.T) {
 	n := newConnectedNetwork(t)
 	rounds := []*round{n.startRound(firstThree), n.startRound(firstThree), n.startRound(firstThree)}
 	var reveals []packet
-	n.intercept = func(from, to cluster.Operator, p packet) bool {
+	n.intercept = func(from, to party.Operator, p packet) bool {
 		if from == 2 && to == 1 && p.getKind() == kindReveal {
 			reveals = append(reveals, p)
 			return false
@@ -231,7 +231,7 @@ func TestReplayedBatchIsIgnored(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 0b00011)
 	multiplyCount := 0
-	n.intercept = func(from, to cluster.Operator, p packet) bool {
+	n.intercept = func(from, to party.Operator, p packet) bool {
 		if p.getKind() != kindBaseOffer {
 			n.links[from][to] = append(n.links[from][to], p)
 		}

@@ -11,9 +11,9 @@ import (
 	"github.com/decred/dcrd/dcrec/secp256k1/v4/ecdsa"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
@@ -26,10 +26,10 @@ func requireValue[Value any](value Value, err error) Value {
 	return value
 }
 
-func getNode(operator cluster.Operator) cluster.NodeID { return cluster.NewNodeID(operator, 1) }
+func getNode(operator party.Operator) party.NodeID { return party.NewNodeID(operator, 1) }
 
-func listQuorums() (quorums []cluster.OperatorSet) {
-	for set := range cluster.AllOperators + 1 {
+func listQuorums() (quorums []party.OperatorSet) {
+	for set := range party.AllOperators + 1 {
 		if set.IsQuorum() {
 			quorums = append(quorums, set)
 		}
@@ -37,8 +37,8 @@ func listQuorums() (quorums []cluster.OperatorSet) {
 	return quorums
 }
 
-func newTestSeeds(operator cluster.Operator) *mask.Seeds {
-	seeds := map[cluster.OperatorSet][32]byte{}
+func newTestSeeds(operator party.Operator) *mask.Seeds {
+	seeds := map[party.OperatorSet][32]byte{}
 	for _, holders := range listQuorums() {
 		if holders.Contains(operator) {
 			seeds[holders] = [32]byte{byte(holders)}
@@ -50,7 +50,7 @@ func newTestSeeds(operator cluster.Operator) *mask.Seeds {
 // singleRequest is a Request with one member.
 type singleRequest struct {
 	SessionID SessionID
-	Signers   [cluster.Threshold]cluster.NodeID
+	Signers   [party.Threshold]party.NodeID
 	KeyEpoch  api.KeyEpoch
 	Member
 }
@@ -69,8 +69,8 @@ func (e *Engine) startSession(requests ...singleRequest) error {
 	return e.Start(session)
 }
 
-var testSeeds = sync.OnceValue(func() (seeds [cluster.OperatorCount + 1]*mask.Seeds) {
-	for operator := range cluster.AllOperators.All() {
+var testSeeds = sync.OnceValue(func() (seeds [party.OperatorCount + 1]*mask.Seeds) {
+	for operator := range party.AllOperators.All() {
 		seeds[operator] = newTestSeeds(operator)
 	}
 	return seeds
@@ -81,37 +81,37 @@ func decodeBody[Body memberBody](p packet) *Body { return new(decodeBodies[Body]
 
 // round is the coordinator's view of one member, for a new wallet and message.
 type round struct {
-	signers  cluster.OperatorSet
-	requests [cluster.OperatorCount + 1]singleRequest
-	results  [cluster.OperatorCount + 1][]MemberResult
+	signers  party.OperatorSet
+	requests [party.OperatorCount + 1]singleRequest
+	results  [party.OperatorCount + 1][]MemberResult
 }
 
 // network connects engines by ordered in-memory links. It runs jobs and delivers messages in a
 // seeded random order.
 type network struct {
 	testing.TB
-	random                          *generator
-	scheduler                       *rand.Rand
-	engines                         [cluster.OperatorCount + 1]*Engine
-	links                           [cluster.OperatorCount + 1][cluster.OperatorCount + 1][]packet
-	jobs                            [cluster.OperatorCount + 1][]*Job
-	faults                          [cluster.OperatorCount + 1][]*Fault
-	rounds                          map[SessionID]*round
-	maxStockBytes, failedCheckCount int
-	keyEpoch                        api.KeyEpoch
+	random                         *generator
+	scheduler                      *rand.Rand
+	engines                        [party.OperatorCount + 1]*Engine
+	links                          [party.OperatorCount + 1][party.OperatorCount + 1][]packet
+	jobs                           [party.OperatorCount + 1][]*Job
+	faults                         [party.OperatorCount + 1][]*Fault
+	rounds                         map[SessionID]*round
+	maxPoolBytes, failedCheckCount int
+	keyEpoch                       api.KeyEpoch
 	// intercept may edit a message as it is sent, or drop it by returning false.
 	// It gets all but those of package supply, which go to interceptSupply.
-	intercept, interceptSupply func(from, to cluster.Operator, p packet) bool
+	intercept, interceptSupply func(from, to party.Operator, p packet) bool
 }
 
 // newNetwork connects the operators, with OT as their only supplier. Their first messages are not yet sent.
-func newNetwork(t testing.TB, operators cluster.OperatorSet) *network {
-	return newNetworkWithStock(t, operators, 0)
+func newNetwork(t testing.TB, operators party.OperatorSet) *network {
+	return newNetworkWithPool(t, operators, 0)
 }
 
-func newNetworkWithStock(t testing.TB, operators cluster.OperatorSet, maxStockBytes int) *network {
-	n := &network{TB: t, maxStockBytes: maxStockBytes, random: &generator{}, scheduler: rand.New(rand.NewPCG(1, 2)), rounds: map[SessionID]*round{}}
-	for operator := range cluster.AllOperators.All() {
+func newNetworkWithPool(t testing.TB, operators party.OperatorSet, maxPoolBytes int) *network {
+	n := &network{TB: t, maxPoolBytes: maxPoolBytes, random: &generator{}, scheduler: rand.New(rand.NewPCG(1, 2)), rounds: map[SessionID]*round{}}
+	for operator := range party.AllOperators.All() {
 		n.replaceEngine(operator)
 	}
 	for operator := range operators.All() {
@@ -126,7 +126,7 @@ func newNetworkWithStock(t testing.TB, operators cluster.OperatorSet, maxStockBy
 // slowest part of most tests.
 func (n *network) skipBaseOTs() *network {
 	for _, engine := range n.engines[1:] {
-		for other := range cluster.AllOperators.All() {
+		for other := range party.AllOperators.All() {
 			if p := engine.peers[getNode(other)]; p != nil {
 				bob := n.engines[other].peers[engine.self].pool.channel
 				p.aliceChannel.sender, bob.receiver = newExtensionPair(n.random)
@@ -138,13 +138,13 @@ func (n *network) skipBaseOTs() *network {
 	return n
 }
 
-func (n *network) replaceEngine(operator cluster.Operator) {
+func (n *network) replaceEngine(operator party.Operator) {
 	seed := n.random.generateBytes()
-	n.engines[operator] = requireValue(NewEngine(getNode(operator), n.keyEpoch, bytes.NewReader(seed[:]), n.maxStockBytes))
+	n.engines[operator] = requireValue(NewEngine(getNode(operator), n.keyEpoch, bytes.NewReader(seed[:]), n.maxPoolBytes))
 	n.jobs[operator] = nil
 }
 
-func (n *network) newRound(signers cluster.OperatorSet) *round {
+func (n *network) newRound(signers party.OperatorSet) *round {
 	r := &round{signers: signers}
 	secret, linear, quadratic := n.random.generateScalar(), n.random.generateScalar(), n.random.generateScalar()
 	request := singleRequest{SessionID: n.random.generateBytes(), Member: Member{
@@ -162,7 +162,7 @@ func (n *network) newRound(signers cluster.OperatorSet) *round {
 	return r
 }
 
-func (n *network) startSigners(r *round, signers cluster.OperatorSet) *round {
+func (n *network) startSigners(r *round, signers party.OperatorSet) *round {
 	n.Helper()
 	for signer := range signers.All() {
 		if err := n.engines[signer].startSession(r.requests[signer]); errors.Is(err, ErrOverloaded) {
@@ -174,12 +174,12 @@ func (n *network) startSigners(r *round, signers cluster.OperatorSet) *round {
 	return r
 }
 
-func (n *network) startRound(signers cluster.OperatorSet) *round {
+func (n *network) startRound(signers party.OperatorSet) *round {
 	return n.startSigners(n.newRound(signers), signers)
 }
 
 func (n *network) collectOutput() {
-	for from := range cluster.AllOperators.All() {
+	for from := range party.AllOperators.All() {
 		output := n.engines[from].TakeOutput()
 		n.jobs[from] = append(n.jobs[from], output.Jobs...)
 		for n.engines[from].CountReadySessions() > 0 {
@@ -207,8 +207,8 @@ func (n *network) collectOutput() {
 // runStep runs one job or delivers one message. It returns false if there is neither.
 func (n *network) runStep() bool {
 	n.collectOutput()
-	for _, choice := range n.scheduler.Perm(cluster.OperatorCount * cluster.OperatorCount) {
-		from, to := cluster.Operator(choice/cluster.OperatorCount+1), cluster.Operator(choice%cluster.OperatorCount+1)
+	for _, choice := range n.scheduler.Perm(party.OperatorCount * party.OperatorCount) {
+		from, to := party.Operator(choice/party.OperatorCount+1), party.Operator(choice%party.OperatorCount+1)
 		if jobs := n.jobs[to]; from == to && len(jobs) > 0 {
 			index := n.scheduler.IntN(len(jobs))
 			job := jobs[index]
@@ -236,14 +236,14 @@ func (n *network) runUntilIdle() {
 
 func (n *network) advancePastTimeout() {
 	for range timeoutTicks + 1 {
-		for operator := range cluster.AllOperators.All() {
+		for operator := range party.AllOperators.All() {
 			n.engines[operator].Tick()
 		}
 	}
 	n.runUntilIdle()
 }
 
-func (n *network) getResult(r *round, signer cluster.Operator) MemberResult {
+func (n *network) getResult(r *round, signer party.Operator) MemberResult {
 	n.Helper()
 	if len(r.results[signer]) != 1 {
 		n.Fatalf("signer %d has %d results, expected 1", signer, len(r.results[signer]))
@@ -254,7 +254,7 @@ func (n *network) getResult(r *round, signer cluster.Operator) MemberResult {
 // sealRound returns one signer's request and the sum of the shares.
 func (n *network) sealRound(r *round) (request singleRequest, sealed Share) {
 	n.Helper()
-	var shares [cluster.Threshold]Share
+	var shares [party.Threshold]Share
 	for signer := range r.signers.All() {
 		result := n.getResult(r, signer)
 		if result.Err != nil {
@@ -265,8 +265,8 @@ func (n *network) sealRound(r *round) (request singleRequest, sealed Share) {
 	return request, requireValue(CombineShares(shares))
 }
 
-func openSeal(request singleRequest, sealed Share, openers cluster.OperatorSet) ([65]byte, error) {
-	var shares [cluster.OperatorCount]group.Scalar
+func openSeal(request singleRequest, sealed Share, openers party.OperatorSet) ([65]byte, error) {
+	var shares [party.OperatorCount]group.Scalar
 	for opener := range openers.All() {
 		shares[opener-1] = newTestSeeds(opener).DeriveShare(curve, request.Digest, sealed.R[:])
 	}
@@ -294,7 +294,7 @@ func assertRecoversKey(t testing.TB, signature [65]byte, hash [32]byte, publicKe
 	}
 }
 
-func (n *network) assertFailed(r *round, signer cluster.Operator, expected error) {
+func (n *network) assertFailed(r *round, signer party.Operator, expected error) {
 	n.Helper()
 	if result := n.getResult(r, signer); !errors.Is(result.Err, expected) || result.Share != (Share{}) {
 		n.Errorf("signer %d: got %v, expected %q and no share", signer, result.Err, expected)

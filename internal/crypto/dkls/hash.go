@@ -6,8 +6,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 const (
@@ -46,7 +46,7 @@ func hashValues(domain string, values ...[]byte) (sum digest) {
 	return sum
 }
 
-func encodeIndex[Index int | uint64 | cluster.NodeID](index Index) []byte {
+func encodeIndex[Index int | uint64 | party.NodeID](index Index) []byte {
 	return binary.BigEndian.AppendUint64(nil, uint64(index))
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
@@ -30,7 +30,7 @@ const (
 
 // peer is the state of one connection.
 type peer struct {
-	node     cluster.NodeID
+	node     party.NodeID
 	supplier *supply.Supplier
 	// minRoundTrip is zero until a round trip is known.
 	minRoundTrip time.Duration
@@ -87,7 +87,7 @@ func (p *pool) completeRequest(tick uint64, roundTrip time.Duration) {
 // stepQueue runs the steps of a channel one at a time, in order. The first job is the running one.
 type stepQueue []*Job
 
-func (e *Engine) newPeer(node cluster.NodeID) *peer {
+func (e *Engine) newPeer(node party.NodeID) *peer {
 	p := &peer{
 		node:         node,
 		supplier:     e.supplier,
@@ -115,7 +115,7 @@ func (e *Engine) refillPool(p *peer) {
 	}
 }
 
-// requestBatches requests batches until they bring the stock for p to targetCount, or until windowSize are outstanding.
+// requestBatches requests batches until they bring the correlation pool for p to targetCount, or until windowSize are outstanding.
 func (e *Engine) requestBatches(p *peer, targetCount, windowSize int) {
 	pool, missingCount := p.pool, targetCount-e.supplier.CountCorrelations(p.node)
 	for len(pool.requests) < min(windowSize, maxOutstandingBatches) && len(pool.requests)*batchSize < missingCount {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
@@ -44,15 +44,15 @@ func (r *refillPacer) recordBatch(tick uint64, delay time.Duration) {
 }
 
 // RecordRoundTrip takes the current round trip to node, or zero if that is unknown.
-func (e *Engine) RecordRoundTrip(node cluster.NodeID, roundTrip time.Duration) {
+func (e *Engine) RecordRoundTrip(node party.NodeID, roundTrip time.Duration) {
 	if p := e.peers[node]; p != nil && roundTrip > 0 {
 		p.minRoundTrip = min(roundTrip, cmp.Or(p.minRoundTrip, roundTrip)+roundTripDrift)
 	}
 }
 
-// RefillStock requests correlations by OT for the peers whose stock is low and cannot be replenished otherwise, the smallest
-// stock first. Call it after each Tick. isIdle says that the node has CPU time to spare.
-func (e *Engine) RefillStock(isIdle bool) {
+// RefillCorrelationPool requests correlations by OT for the peers whose correlation pool is low and cannot be replenished otherwise, the smallest
+// pool first. Call it after each Tick. isIdle says that the node has CPU time to spare.
+func (e *Engine) RefillCorrelationPool(isIdle bool) {
 	if !isIdle {
 		e.refillRate *= refillDecrease
 		return

@@ -7,19 +7,19 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
-// runRefill gives nodes 1.1 and 2.1 a demand for each other, and returns the stock of 1.1 after duration.
+// runRefill gives nodes 1.1 and 2.1 a demand for each other, and returns the correlation pool of 1.1 after duration.
 func (n *limitedNetwork) runRefill(duration time.Duration, isIdle bool) (correlationCount int) {
 	n.engines[1].AddDemand(getNode(2), 1000)
 	n.engines[2].AddDemand(getNode(1), 1000)
 	for range duration / TickInterval {
 		n.advanceTick()
-		n.engines[1].RefillStock(isIdle)
+		n.engines[1].RefillCorrelationPool(isIdle)
 		n.runUntilIdle()
 	}
 	return n.engines[1].supplier.CountCorrelations(getNode(2))
 }
 
-func TestOTRefillsTheStockOnlyInIdleTimeAndWithinItsMemory(t *testing.T) {
+func TestOTRefillsTheCorrelationPoolOnlyInIdleTimeAndWithinItsMemory(t *testing.T) {
 	t.Parallel()
 	n := newLimitedNetwork(t, 0b00011, 10_000)
 	if count := n.runRefill(3*time.Second, false); count != batchSize {

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // MaxMembers bounds the signatures of one session.
@@ -21,7 +21,7 @@ type SessionID [32]byte
 type Request struct {
 	SessionID SessionID
 	// Signers holds nodes of three different operators in ascending order, this node among them.
-	Signers [cluster.Threshold]cluster.NodeID
+	Signers [party.Threshold]party.NodeID
 	Seeds   *mask.Seeds
 	// KeyEpoch is the latest among those of Seeds and of the key shares.
 	KeyEpoch api.KeyEpoch
@@ -44,14 +44,14 @@ type Member struct {
 	Digest [32]byte
 }
 
-func (r *Request) getOperators() (operators cluster.OperatorSet) {
+func (r *Request) getOperators() (operators party.OperatorSet) {
 	for _, node := range r.Signers {
 		operators = operators.With(node.Operator())
 	}
 	return operators
 }
 
-func (r *Request) validate(self cluster.NodeID) error {
+func (r *Request) validate(self party.NodeID) error {
 	if !r.getOperators().IsQuorum() || !slices.IsSorted(r.Signers[:]) || !slices.Contains(r.Signers[:], self) {
 		return fmt.Errorf("dkls: signers %v are not ascending nodes of three operators that include %v", r.Signers, self)
 	}

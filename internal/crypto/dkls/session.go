@@ -8,9 +8,9 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // Session schedules the rounds of up to MaxMembers independent signings, which share their messages.
@@ -43,7 +43,7 @@ type exchange struct {
 
 // NewSession draws the nonces of node self for request from 32 bytes of random, which must never repeat. It
 // needs no Engine, so it may run on any goroutine.
-func NewSession(self cluster.NodeID, request *Request, random io.Reader) (*Session, error) {
+func NewSession(self party.NodeID, request *Request, random io.Reader) (*Session, error) {
 	if err := request.validate(self); err != nil {
 		return nil, err
 	}
@@ -104,14 +104,14 @@ func (e *Engine) Cancel(id SessionID) {
 }
 
 // FindAwaitedSigners returns the operators whose message the next step of a session lacks, or none if it is not open.
-func (e *Engine) FindAwaitedSigners(id SessionID) cluster.OperatorSet {
+func (e *Engine) FindAwaitedSigners(id SessionID) party.OperatorSet {
 	if s := e.sessions[id]; s != nil && !s.isBusy {
 		return s.findAwaitedSigners()
 	}
 	return 0
 }
 
-func (s *Session) findAwaitedSigners() (awaited cluster.OperatorSet) {
+func (s *Session) findAwaitedSigners() (awaited party.OperatorSet) {
 	for j := range s.exchanges {
 		if x := &s.exchanges[j]; !s.hasCommits(x) || s.hasRevealed && x.reveals == nil {
 			awaited = awaited.With(x.peer.node.Operator())

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/modq"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/secp"
 )
 
@@ -20,7 +20,7 @@ type Share struct {
 }
 
 // CombineShares adds the shares of the three signers of one session. The result goes in the seal.
-func CombineShares(shares [cluster.Threshold]Share) (sum Share, err error) {
+func CombineShares(shares [party.Threshold]Share) (sum Share, err error) {
 	if sum.R = shares[0].R; shares[1].R != sum.R || shares[2].R != sum.R {
 		return Share{}, ErrNonceMismatch
 	}

@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/secp"
 )
 
@@ -17,12 +17,12 @@ const (
 	keyInput
 )
 
-const counterpartyCount = cluster.Threshold - 1
+const counterpartyCount = party.Threshold - 1
 
 // signing is signer i's state in one run of Protocol 3.6.
 type signing struct {
-	self             cluster.NodeID
-	signers          cluster.OperatorSet
+	self             party.NodeID
+	signers          party.OperatorSet
 	position         uint8
 	keyEpoch         api.KeyEpoch
 	publicKey        [33]byte
@@ -44,7 +44,7 @@ type signing struct {
 
 // counterparty is signer i's state for one other signer j.
 type counterparty struct {
-	node  cluster.NodeID
+	node  party.NodeID
 	salt  [32]byte
 	bob   bobCorrelation   // χ_ij and d_ij
 	alice aliceCorrelation // c_ij
@@ -55,7 +55,7 @@ type counterparty struct {
 }
 
 // initialize is step 5, without the nonce point. The request must be valid.
-func (s *signing) initialize(random *generator, self cluster.NodeID, request *Request, member *Member) error {
+func (s *signing) initialize(random *generator, self party.NodeID, request *Request, member *Member) error {
 	keyShare, err := curve.DecodeScalar(member.KeyShare)
 	if err != nil {
 		return fmt.Errorf("dkls: key share: %w", err)
@@ -77,7 +77,7 @@ func (s *signing) initialize(random *generator, self cluster.NodeID, request *Re
 }
 
 // commitToNonce realizes F_Com with a salt of 2λc bits.
-func (s *signing) commitToNonce(from, to cluster.NodeID, salt [32]byte, noncePoint group.Commitment) digest {
+func (s *signing) commitToNonce(from, to party.NodeID, salt [32]byte, noncePoint group.Commitment) digest {
 	return hashValues("nonce-commitment", s.requestHash[:], encodeIndex(from), encodeIndex(to), salt[:], noncePoint[:])
 }
 

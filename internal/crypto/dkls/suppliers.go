@@ -6,52 +6,52 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/secp"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
-// Sessions take their correlations from the stock of package supply, which its own protocol and OT fill. OT needs no
-// third node, but moves 180 times the bytes. So it runs only while the stock is empty, and in the idle time of an outage.
+// Sessions take their correlations from the pool of package supply, which its own protocol and OT fill. OT needs no
+// third node, but moves 180 times the bytes. So it runs only while the correlation pool is empty, and in the idle time of an outage.
 
-// exhaustionMargin is how long before its end a stock counts as exhausted. All coordinators must have learned
+// exhaustionMargin is how long before its end a correlation pool counts as exhausted. All coordinators must have learned
 // of it by then, and have stopped admitting more payments than OT can serve.
 const exhaustionMargin = 300 * time.Millisecond
 
 // supplyHost is an Engine as its supply.Supplier sees it.
 type supplyHost struct{ *Engine }
 
-func (h supplyHost) Send(to cluster.NodeID, message []byte) {
+func (h supplyHost) Send(to party.NodeID, message []byte) {
 	if h.peers[to] != nil {
 		h.sendPacket(to, message)
 	}
 }
 
-func (h supplyHost) StartJob(peer cluster.NodeID, run, complete func()) {
+func (h supplyHost) StartJob(peer party.NodeID, run, complete func()) {
 	h.output.Jobs = append(h.output.Jobs, &Job{Owner: peer.Operator(), run: run, complete: complete})
 }
 
-func (h supplyHost) HandleStock(node cluster.NodeID) { h.serveWaitingSessions(h.peers[node]) }
+func (h supplyHost) HandleNewCorrelations(node party.NodeID) { h.serveWaitingSessions(h.peers[node]) }
 
 func (h supplyHost) ReportFailedCheck(err error) {
 	h.output.FailedChecks = append(h.output.FailedChecks, err)
 }
 
 func (p *peer) takeBobCorrelation(keyEpoch api.KeyEpoch) (bobCorrelation, bool) {
-	//guard:effect K5 TestBobUsesInheritedStockOnlyWithEarlierShares
-	p.supplier.DropStockBefore(p.node, keyEpoch)
-	stocked, isPresent := p.supplier.TakeAsBob(p.node)
-	return bobCorrelation{id: digest(stocked.ID), b: stocked.B, d: stocked.D}, isPresent
+	//guard:effect K5 TestBobUsesInheritedCorrelationPoolOnlyWithEarlierShares
+	p.supplier.DropPoolBefore(p.node, keyEpoch)
+	supplied, isPresent := p.supplier.TakeAsBob(p.node)
+	return bobCorrelation{id: digest(supplied.ID), b: supplied.B, d: supplied.D}, isPresent
 }
 
 // takeAliceCorrelation removes the correlation, so that a second request for it fails.
 func (p *peer) takeAliceCorrelation(id digest, keyEpoch api.KeyEpoch) (aliceCorrelation, bool) {
-	stocked, isPresent := p.supplier.TakeAsAlice(p.node, supply.ID(id))
-	//guard:reject K5 TestAliceRefusesInheritedStockForNewShares
-	if stocked.KeyEpoch < keyEpoch {
+	supplied, isPresent := p.supplier.TakeAsAlice(p.node, supply.ID(id))
+	//guard:reject K5 TestAliceRefusesInheritedCorrelationPoolForNewShares
+	if supplied.KeyEpoch < keyEpoch {
 		return aliceCorrelation{}, false
 	}
-	return aliceCorrelation{id: id, a: stocked.A, c: stocked.C}, isPresent
+	return aliceCorrelation{id: id, a: supplied.A, c: supplied.C}, isPresent
 }
 
 // countWaitingMembers returns the number of correlations that the sessions in p.waiting lack.
@@ -93,41 +93,41 @@ func (e *Engine) serveWaitingSessions(p *peer) {
 	e.refillPool(p)
 }
 
-// InheritStock disconnects previous, the Engine of an earlier key epoch, and takes its stock for the sessions that still
+// InheritCorrelationPool disconnects previous, the Engine of an earlier key epoch, and takes its correlation pool for the sessions that still
 // use earlier shares and seeds. Call it before Connect.
-func (e *Engine) InheritStock(previous *Engine) {
+func (e *Engine) InheritCorrelationPool(previous *Engine) {
 	for _, node := range slices.Sorted(maps.Keys(previous.peers)) {
 		previous.Disconnect(node)
 	}
-	e.supplier.InheritStock(previous.supplier)
+	e.supplier.InheritCorrelationPool(previous.supplier)
 }
 
-// AddDemand counts payments that this node and peer could have signed together. The stock follows that demand.
-func (e *Engine) AddDemand(peer cluster.NodeID, paymentCount int) {
+// AddDemand counts payments that this node and peer could have signed together. The correlation pool follows that demand.
+func (e *Engine) AddDemand(peer party.NodeID, paymentCount int) {
 	e.supplier.AddDemand(peer, paymentCount)
 }
 
 // SetCosigners takes the nodes that vote in a shard in which this node votes. No other node has demand.
-func (e *Engine) SetCosigners(nodes []cluster.NodeID) { e.supplier.SetCosigners(nodes) }
+func (e *Engine) SetCosigners(nodes []party.NodeID) { e.supplier.SetCosigners(nodes) }
 
-// StockStatus describes a node's stock of correlations.
-type StockStatus struct {
+// CorrelationPoolStatus describes a node's correlation pool.
+type CorrelationPoolStatus struct {
 	Bytes int
-	// Cover is how long the smallest stock for a connected peer lasts at the recent peak of demand, up to
+	// Cover is how long the smallest correlation pool for a connected peer lasts at the recent peak of demand, up to
 	// supply.TargetCover.
 	Cover time.Duration
-	// IsStalled says that the stock for a peer with demand is replenished at most by OT.
+	// IsStalled says that the correlation pool for a peer with demand is replenished at most by OT.
 	IsStalled bool
-	// IsLow says that the stock for a peer with demand is below half of its target.
+	// IsLow says that the correlation pool for a peer with demand is below half of its target.
 	IsLow bool
 	// Peers holds the connected peers, in ascending order.
-	Peers []PeerStock
+	Peers []PeerPool
 }
 
-// PeerStock describes the stock for one peer.
-type PeerStock struct {
-	Node cluster.NodeID
-	// Cover and IsStalled are as in StockStatus.
+// PeerPool describes the correlation pool for one peer.
+type PeerPool struct {
+	Node party.NodeID
+	// Cover and IsStalled are as in CorrelationPoolStatus.
 	Cover     time.Duration
 	IsStalled bool
 	// IsExhausted says that signing with the peer is limited to the rate of OT.
@@ -138,22 +138,22 @@ type PeerStock struct {
 	MinRoundTrip time.Duration
 }
 
-// GetStockStatus returns the present state of the stock.
-func (e *Engine) GetStockStatus() StockStatus {
-	result := StockStatus{Bytes: e.supplier.CountStockBytes(), Cover: supply.TargetCover}
+// GetCorrelationPoolStatus returns the present state of the correlation pool.
+func (e *Engine) GetCorrelationPoolStatus() CorrelationPoolStatus {
+	result := CorrelationPoolStatus{Bytes: e.supplier.CountPoolBytes(), Cover: supply.TargetCover}
 	for _, status := range e.supplier.ListPeers() {
 		p := e.peers[status.Node]
 		waitingCount := p.countWaitingMembers()
-		result.Peers = append(result.Peers, PeerStock{Node: p.node, Cover: computeCover(&status), OTRate: p.pool.rate, MinRoundTrip: p.minRoundTrip})
+		result.Peers = append(result.Peers, PeerPool{Node: p.node, Cover: computeCover(&status), OTRate: p.pool.rate, MinRoundTrip: p.minRoundTrip})
 		if status.PeakRate == 0 && waitingCount == 0 {
 			continue
 		}
-		stock := &result.Peers[len(result.Peers)-1]
+		correlationPool := &result.Peers[len(result.Peers)-1]
 		hasOnlyPool := !e.supplier.HasBatch(p.node) && status.CorrelationCount < maxPoolSize+batchSize
-		isNearlyEmpty := stock.Cover <= exhaustionMargin || hasOnlyPool
+		isNearlyEmpty := correlationPool.Cover <= exhaustionMargin || hasOnlyPool
 		// A long queue shows a supply that runs, but more slowly than the demand.
-		stock.IsExhausted = isNearlyEmpty && (status.IsStalled || waitingCount > supply.BatchSize)
-		stock.IsStalled, result.Cover = status.IsStalled, min(result.Cover, stock.Cover)
+		correlationPool.IsExhausted = isNearlyEmpty && (status.IsStalled || waitingCount > supply.BatchSize)
+		correlationPool.IsStalled, result.Cover = status.IsStalled, min(result.Cover, correlationPool.Cover)
 		result.IsStalled = result.IsStalled || status.IsStalled
 		result.IsLow = result.IsLow || 2*status.CorrelationCount < status.TargetCount
 	}

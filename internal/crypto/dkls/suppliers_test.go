@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
-// newStockedNetwork gives each node room for one batch for each peer, which its first tick orders.
-func newStockedNetwork(t testing.TB) *network {
-	n := newNetworkWithStock(t, cluster.AllOperators, 4*supply.BatchBytes).skipBaseOTs()
+// newNetworkWithFullPools gives each node room for one batch for each peer, which its first tick orders.
+func newNetworkWithFullPools(t testing.TB) *network {
+	n := newNetworkWithPool(t, party.AllOperators, 4*supply.BatchBytes).skipBaseOTs()
 	n.runUntilIdle()
 	return n
 }
@@ -24,19 +24,19 @@ func (n *network) runTicks(count uint64) {
 	}
 }
 
-func TestSigningUsesTheStockAndThenOT(t *testing.T) {
+func TestSigningUsesTheCorrelationPoolAndThenOT(t *testing.T) {
 	t.Parallel()
-	n := newStockedNetwork(t)
+	n := newNetworkWithFullPools(t)
 	n.runTicks(1)
 	for _, engine := range n.engines[1:] {
-		for operator := range cluster.AllOperators.All() {
+		for operator := range party.AllOperators.All() {
 			if max(operator, engine.self.Operator()) > 3 {
 				engine.Disconnect(getNode(operator))
 			}
 		}
 	}
 	otBatchCount := 0
-	n.intercept = func(_, _ cluster.Operator, p packet) bool {
+	n.intercept = func(_, _ party.Operator, p packet) bool {
 		if p.getKind() == kindMultiply {
 			otBatchCount++
 		}
@@ -47,24 +47,24 @@ func TestSigningUsesTheStockAndThenOT(t *testing.T) {
 	}
 	engine := n.engines[1]
 	engine.AddDemand(getNode(2), 5)
-	if status := engine.GetStockStatus(); otBatchCount != 0 || !status.IsStalled || status.Cover != (supply.BatchSize-2)*time.Second || status.Peers[0].IsExhausted {
-		t.Fatalf("got %+v after %d batches of OT, expected a stalled stock for 510 s after none", status, otBatchCount)
+	if status := engine.GetCorrelationPoolStatus(); otBatchCount != 0 || !status.IsStalled || status.Cover != (supply.BatchSize-2)*time.Second || status.Peers[0].IsExhausted {
+		t.Fatalf("got %+v after %d batches of OT, expected a stalled correlation pool for 510 s after none", status, otBatchCount)
 	}
 
 	for engine.supplier.CountCorrelations(getNode(2)) > 0 {
 		engine.supplier.TakeAsBob(getNode(2))
 	}
 	n.signOnce(firstThree)
-	if status := engine.GetStockStatus(); otBatchCount == 0 || status.Peers[1].IsExhausted || !status.Peers[0].IsExhausted {
+	if status := engine.GetCorrelationPoolStatus(); otBatchCount == 0 || status.Peers[1].IsExhausted || !status.Peers[0].IsExhausted {
 		t.Fatalf("got %+v after %d batches of OT, expected some for the exhausted node 2.1", status, otBatchCount)
 	}
 	n.assertNoFaults()
 }
 
-func TestWaitingSessionTakesTheFirstStock(t *testing.T) {
+func TestWaitingSessionTakesTheFirstCorrelations(t *testing.T) {
 	t.Parallel()
-	n := newNetworkWithStock(t, cluster.AllOperators, 4*supply.BatchBytes)
-	n.intercept = func(_, _ cluster.Operator, p packet) bool { return p.getKind() >= kindCommit }
+	n := newNetworkWithPool(t, party.AllOperators, 4*supply.BatchBytes)
+	n.intercept = func(_, _ party.Operator, p packet) bool { return p.getKind() >= kindCommit }
 	r := n.startRound(firstThree)
 	n.runTicks(2)
 	n.assertSigned(r)
@@ -80,21 +80,21 @@ func TestAliceUsesACorrelationFromOTOnce(t *testing.T) {
 	}
 }
 
-func TestBanDropsTheStock(t *testing.T) {
+func TestBanDropsTheCorrelationPool(t *testing.T) {
 	t.Parallel()
-	n := newStockedNetwork(t)
+	n := newNetworkWithFullPools(t)
 	n.runTicks(1)
 	n.engines[1].Disconnect(getNode(3))
 	n.engines[1].Ban(2)
-	if size := n.engines[1].GetStockStatus().Bytes; size != 3*supply.BatchBytes {
-		t.Errorf("the stock has %d bytes, expected three batches", size)
+	if size := n.engines[1].GetCorrelationPoolStatus().Bytes; size != 3*supply.BatchBytes {
+		t.Errorf("the correlation pool has %d bytes, expected three batches", size)
 	}
 }
 
 func TestWrongContributionBansNobody(t *testing.T) {
 	t.Parallel()
-	n := newStockedNetwork(t)
-	n.interceptSupply = func(from, _ cluster.Operator, p packet) bool {
+	n := newNetworkWithFullPools(t)
+	n.interceptSupply = func(from, _ party.Operator, p packet) bool {
 		if from == 5 && len(p) > supply.BatchBytes {
 			p[len(p)-1] ^= 1
 		}

@@ -15,8 +15,8 @@ import (
 	"log/slog"
 	"slices"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/curve"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 	"github.com/cuvane/cuvane/internal/lib/prefetch"
 )
@@ -33,9 +33,9 @@ var (
 
 // Task is one signer's part of one signature.
 type Task struct {
-	Signer      cluster.Operator
-	Signers     cluster.OperatorSet
-	Commitments [cluster.Threshold]Commitment // in ascending order of operator
+	Signer      party.Operator
+	Signers     party.OperatorSet
+	Commitments [party.Threshold]Commitment // in ascending order of operator
 	Nonce       *Nonce
 	KeyShare    [32]byte
 	PublicKey   [32]byte
@@ -110,8 +110,8 @@ func VerifySignatures(items []zip215.Item, valid []bool) {
 }
 
 // quorums holds the participants of each valid signer set, indexed by the set.
-var quorums = func() (quorums [cluster.AllOperators + 1][]participant) {
-	for set := range cluster.AllOperators + 1 {
+var quorums = func() (quorums [party.AllOperators + 1][]participant) {
+	for set := range party.AllOperators + 1 {
 		if set.IsQuorum() {
 			var identifiers []uint16
 			for operator := range set.All() {
@@ -125,7 +125,7 @@ var quorums = func() (quorums [cluster.AllOperators + 1][]participant) {
 
 func (s *session) setPublicInputs(task *Task) error {
 	if !task.Signers.IsQuorum() {
-		return fmt.Errorf("signer set %#b does not consist of %d operators", uint8(task.Signers), cluster.Threshold)
+		return fmt.Errorf("signer set %#b does not consist of %d operators", uint8(task.Signers), party.Threshold)
 	}
 	if !task.Signer.IsValid() || !task.Signers.Contains(task.Signer) {
 		return fmt.Errorf("signer %d is not in signer set %#b", task.Signer, uint8(task.Signers))

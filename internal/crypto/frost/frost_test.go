@@ -13,13 +13,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/curve"
 	"github.com/cuvane/cuvane/internal/crypto/curve/curvetest"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
-var firstQuorum = cluster.NewOperatorSet(1, 2, 3)
+var firstQuorum = party.NewOperatorSet(1, 2, 3)
 
 func decodeScalar(tb testing.TB, encoding []byte) *curve.Scalar {
 	tb.Helper()
@@ -35,10 +35,10 @@ func computePublicKey(secret *curve.Scalar) [32]byte {
 }
 
 // generateTasks shares a new key and returns the three tasks of one signature.
-func generateTasks(tb testing.TB, random *rand.ChaCha8, signers cluster.OperatorSet, messageLength int) []Task {
+func generateTasks(tb testing.TB, random *rand.ChaCha8, signers party.OperatorSet, messageLength int) []Task {
 	tb.Helper()
 	secret, linear, quadratic := curvetest.GenerateScalar(random), curvetest.GenerateScalar(random), curvetest.GenerateScalar(random)
-	nonces := make([]Nonce, cluster.Threshold)
+	nonces := make([]Nonce, party.Threshold)
 	if err := GenerateNonces(random, [32]byte{1}, nonces); err != nil {
 		tb.Fatal(err)
 	}
@@ -83,7 +83,7 @@ func TestEveryQuorumSignsAtEveryBatchSize(t *testing.T) {
 		random := rand.NewChaCha8([32]byte{1})
 		for _, batchSize := range []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 16, 17, 63, 64, 65, 90} {
 			var tasks []Task
-			for signers := range cluster.AllOperators + 1 {
+			for signers := range party.AllOperators + 1 {
 				for i := 0; i <= batchSize/30 && signers.IsQuorum(); i++ {
 					tasks = append(tasks, generateTasks(t, random, signers, int(random.Uint64()%1300))...)
 				}
@@ -91,7 +91,7 @@ func TestEveryQuorumSignsAtEveryBatchSize(t *testing.T) {
 			for batch := range slices.Chunk(tasks, batchSize) {
 				Sign(batch)
 			}
-			for signatureTasks := range slices.Chunk(tasks, cluster.Threshold) {
+			for signatureTasks := range slices.Chunk(tasks, party.Threshold) {
 				checkSignature(t, signatureTasks)
 			}
 		}
@@ -187,7 +187,7 @@ func FuzzPeerCommitment(f *testing.F) {
 }
 
 func TestVerifyShare(t *testing.T) {
-	tasks := generateTasks(t, rand.NewChaCha8([32]byte{6}), cluster.NewOperatorSet(2, 4, 5), 10)
+	tasks := generateTasks(t, rand.NewChaCha8([32]byte{6}), party.NewOperatorSet(2, 4, 5), 10)
 	Sign(tasks)
 	for i, task := range tasks {
 		publicShare := computePublicKey(decodeScalar(t, task.KeyShare[:]))

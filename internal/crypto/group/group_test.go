@@ -15,7 +15,7 @@ import (
 	"filippo.io/edwards25519"
 	decred "github.com/decred/dcrd/dcrec/secp256k1/v4"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 func runForEachGroup(t *testing.T, test func(t *testing.T, g ID, generate func() FieldElement)) {
@@ -155,12 +155,12 @@ func TestDecodeCommitmentClearsTorsion(t *testing.T) {
 func TestLagrangeCoefficientsInterpolateEveryPoint(t *testing.T) {
 	runForEachGroup(t, func(t *testing.T, g ID, generate func() FieldElement) {
 		a, b, c := generate(), generate(), generate()
-		evaluateAt := func(operator cluster.Operator) FieldElement {
+		evaluateAt := func(operator party.Operator) FieldElement {
 			x := g.ConvertInteger(int(operator))
 			return a.Multiply(x).Add(b).Multiply(x).Add(c)
 		}
-		for quorum := range cluster.AllOperators + 1 {
-			for x := cluster.Operator(0); quorum.IsQuorum() && x <= cluster.OperatorCount; x++ {
+		for quorum := range party.AllOperators + 1 {
+			for x := party.Operator(0); quorum.IsQuorum() && x <= party.OperatorCount; x++ {
 				sum := g.Zero()
 				for member := range quorum.All() {
 					sum = sum.Add(g.GetLagrangeCoefficient(quorum, member, x).Multiply(evaluateAt(member)))

@@ -3,11 +3,11 @@ package group
 import (
 	"sync"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // lagrangeTable is indexed by quorum, evaluation point and rank in the quorum.
-type lagrangeTable [cluster.AllOperators + 1][cluster.OperatorCount + 1][cluster.FastThreshold]FieldElement
+type lagrangeTable [party.AllOperators + 1][party.OperatorCount + 1][party.FastThreshold]FieldElement
 
 var getLagrangeTable = [...]func() *lagrangeTable{
 	Ed25519:   sync.OnceValue(Ed25519.buildLagrangeTable),
@@ -16,8 +16,8 @@ var getLagrangeTable = [...]func() *lagrangeTable{
 
 func (g ID) buildLagrangeTable() *lagrangeTable {
 	table := new(lagrangeTable)
-	for quorum := range cluster.AllOperators + 1 {
-		if quorum.Len() != cluster.Threshold && quorum.Len() != cluster.FastThreshold {
+	for quorum := range party.AllOperators + 1 {
+		if quorum.Len() != party.Threshold && quorum.Len() != party.FastThreshold {
 			continue
 		}
 		for member := range quorum.All() {
@@ -39,7 +39,7 @@ func (g ID) buildLagrangeTable() *lagrangeTable {
 
 // GetLagrangeCoefficient returns the weight of member's share when the shares of quorum are
 // interpolated at x. The secret is at x = 0, and operator i's share at x = i. It requires
-// a quorum of three or four, quorum.Contains(member) and x ≤ cluster.OperatorCount.
-func (g ID) GetLagrangeCoefficient(quorum cluster.OperatorSet, member, x cluster.Operator) FieldElement {
+// a quorum of three or four, quorum.Contains(member) and x ≤ party.OperatorCount.
+func (g ID) GetLagrangeCoefficient(quorum party.OperatorSet, member, x party.Operator) FieldElement {
 	return getLagrangeTable[g]()[quorum][x][quorum.Rank(member)]
 }

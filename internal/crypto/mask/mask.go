@@ -25,8 +25,8 @@ import (
 	"log/slog"
 	"sync"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // seedCount is the number of quorums that contain a given operator.
@@ -40,23 +40,23 @@ const fastDomain = "cuvane/fast/v1"
 
 // Seeds holds one operator's six seeds. It is immutable and safe for concurrent use.
 type Seeds struct {
-	operator cluster.Operator
+	operator party.Operator
 	seeds    [seedCount]cipher.Block
 	weights  [2 * seedCount]int8 // (a − i)(b − i) for each seed, and then i times each of those
 }
 
 // NewSeeds returns the seeds of operator. The key of each entry of seeds is the set of the three
 // operators that hold it. The map must have exactly the six sets that contain operator.
-func NewSeeds(operator cluster.Operator, seeds map[cluster.OperatorSet][32]byte) (*Seeds, error) {
+func NewSeeds(operator party.Operator, seeds map[party.OperatorSet][32]byte) (*Seeds, error) {
 	if !operator.IsValid() {
-		return nil, fmt.Errorf("mask: operator %d is not in the range 1 to %d", operator, cluster.OperatorCount)
+		return nil, fmt.Errorf("mask: operator %d is not in the range 1 to %d", operator, party.OperatorCount)
 	}
 	if len(seeds) != seedCount {
 		return nil, fmt.Errorf("mask: got %d seeds, expected %d", len(seeds), seedCount)
 	}
 	s := &Seeds{operator: operator}
 	index := 0
-	for holders := range cluster.AllOperators + 1 {
+	for holders := range party.AllOperators + 1 {
 		if !holders.IsQuorum() || !holders.Contains(operator) {
 			continue
 		}
@@ -66,7 +66,7 @@ func NewSeeds(operator cluster.Operator, seeds map[cluster.OperatorSet][32]byte)
 		}
 		s.seeds[index], _ = aes.NewCipher(seed[:]) // AES accepts every 32-byte key.
 		weight := 1
-		for excluded := range (cluster.AllOperators &^ holders).All() {
+		for excluded := range (party.AllOperators &^ holders).All() {
 			weight *= int(excluded) - int(operator)
 		}
 		//guard:effect I3 sim.TestRandomFaults expect=unmasked share
@@ -95,7 +95,7 @@ func (s *Seeds) DeriveShare(g group.ID, digest [32]byte, r []byte) group.Scalar 
 //
 // All arguments are results of the caller's own signing step, so Apply panics if z is not canonical
 // or signers is not a quorum that contains this operator.
-func (s *Seeds) Apply(g group.ID, digest [32]byte, r []byte, signers cluster.OperatorSet, z group.Scalar) group.Scalar {
+func (s *Seeds) Apply(g group.ID, digest [32]byte, r []byte, signers party.OperatorSet, z group.Scalar) group.Scalar {
 	if !signers.IsQuorum() || !signers.Contains(s.operator) {
 		panic(fmt.Sprintf("mask: signers %05b is not a quorum that contains operator %d", signers, s.operator))
 	}

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 var (
@@ -16,8 +16,8 @@ var (
 	testR      = make([]byte, 33)
 )
 
-func listQuorums() (quorums []cluster.OperatorSet) {
-	for set := range cluster.AllOperators + 1 {
+func listQuorums() (quorums []party.OperatorSet) {
+	for set := range party.AllOperators + 1 {
 		if set.IsQuorum() {
 			quorums = append(quorums, set)
 		}
@@ -26,8 +26,8 @@ func listQuorums() (quorums []cluster.OperatorSet) {
 }
 
 // buildSeedMap returns operator's test seeds. The seed of changedHolders gets another value.
-func buildSeedMap(operator cluster.Operator, changedHolders cluster.OperatorSet) map[cluster.OperatorSet][32]byte {
-	seeds := map[cluster.OperatorSet][32]byte{}
+func buildSeedMap(operator party.Operator, changedHolders party.OperatorSet) map[party.OperatorSet][32]byte {
+	seeds := map[party.OperatorSet][32]byte{}
 	for _, holders := range listQuorums() {
 		seed := [32]byte{byte(holders)}
 		if holders == changedHolders {
@@ -40,7 +40,7 @@ func buildSeedMap(operator cluster.Operator, changedHolders cluster.OperatorSet)
 	return seeds
 }
 
-func newTestSeeds(t testing.TB, operator cluster.Operator, changedHolders cluster.OperatorSet) *Seeds {
+func newTestSeeds(t testing.TB, operator party.Operator, changedHolders party.OperatorSet) *Seeds {
 	seeds, err := NewSeeds(operator, buildSeedMap(operator, changedHolders))
 	if err != nil {
 		t.Fatal(err)
@@ -48,8 +48,8 @@ func newTestSeeds(t testing.TB, operator cluster.Operator, changedHolders cluste
 	return seeds
 }
 
-func deriveAllShares(t testing.TB, g group.ID, changedHolders cluster.OperatorSet) (shares [5]group.Scalar) {
-	for operator := range cluster.AllOperators.All() {
+func deriveAllShares(t testing.TB, g group.ID, changedHolders party.OperatorSet) (shares [5]group.Scalar) {
+	for operator := range party.AllOperators.All() {
 		shares[operator-1] = newTestSeeds(t, operator, changedHolders).DeriveShare(g, testDigest, testR)
 	}
 	return shares
@@ -99,7 +99,7 @@ func TestTwoOperatorsDoNotDetermineTheMask(t *testing.T) {
 		shares := deriveAllShares(t, g, 0)
 		for _, holders := range listQuorums() {
 			changedShares := deriveAllShares(t, g, holders)
-			for outsider := range (cluster.AllOperators &^ holders).All() {
+			for outsider := range (party.AllOperators &^ holders).All() {
 				if shares[outsider-1] != changedShares[outsider-1] {
 					t.Errorf("%v: the share of operator %d depends on seed %05b", g, outsider, holders)
 				}
@@ -139,13 +139,13 @@ func TestDerivationIsStable(t *testing.T) {
 
 func TestAreConsistentDetectsEachWrongShare(t *testing.T) {
 	for _, g := range groups {
-		for holders := range cluster.OperatorSet(64) {
-			for wrong := range cluster.Operator(6) {
+		for holders := range party.OperatorSet(64) {
+			for wrong := range party.Operator(6) {
 				shares := deriveAllShares(t, g, 0)
 				if wrong != 0 {
 					shares[wrong-1][16] ^= 1
 				}
-				expected := holders <= cluster.AllOperators && holders.Len() > 3 && !holders.Contains(wrong)
+				expected := holders <= party.AllOperators && holders.Len() > 3 && !holders.Contains(wrong)
 				if AreConsistent(g, holders, &shares) != expected {
 					t.Errorf("%v: holders %05b, wrong share %d: expected %t", g, holders, wrong, expected)
 				}
@@ -207,24 +207,24 @@ func BenchmarkOpen(b *testing.B) {
 func TestFastSharesOpenOnlyFourOfOneHead(t *testing.T) {
 	for _, g := range groups {
 		plainShares := deriveAllShares(t, g, 0)
-		expected, err := Open(g, group.Scalar{}, cluster.NewOperatorSet(1, 2, 3), &plainShares)
+		expected, err := Open(g, group.Scalar{}, party.NewOperatorSet(1, 2, 3), &plainShares)
 		if err != nil {
 			t.Fatal(err)
 		}
-		for secondSide := range cluster.AllOperators + 1 {
-			var shares [cluster.OperatorCount]group.Scalar
-			for operator := range cluster.AllOperators.All() {
+		for secondSide := range party.AllOperators + 1 {
+			var shares [party.OperatorCount]group.Scalar
+			for operator := range party.AllOperators.All() {
 				var head [32]byte
 				if secondSide.Contains(operator) {
 					head[31] = 1
 				}
 				shares[operator-1] = newTestSeeds(t, operator, 0).DeriveFastShare(g, testDigest, testR, &head)
 			}
-			for openers := range cluster.AllOperators {
+			for openers := range party.AllOperators {
 				isOneSide := openers&secondSide == 0 || openers&^secondSide == 0
 				fast, _ := OpenFast(g, group.Scalar{}, openers, &shares)
 				plain, _ := Open(g, group.Scalar{}, openers, &shares)
-				if (fast == expected) != (isOneSide && openers.Len() == cluster.FastThreshold) || plain == expected {
+				if (fast == expected) != (isOneSide && openers.Len() == party.FastThreshold) || plain == expected {
 					t.Errorf("group %v, second side %05b, openers %05b: OpenFast opens %t and Open %t", g, secondSide, openers, fast == expected, plain == expected)
 				}
 			}

@@ -3,12 +3,12 @@ package supply
 import (
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // If Alice kept the batches that Bob abandons, they would displace the ones that he holds. One dishonest
 // contributor could then make all sessions of two honest nodes fail.
-func TestAbandonedBatchesDoNotDisplaceTheStock(t *testing.T) {
+func TestAbandonedBatchesDoNotDisplaceTheCorrelationPool(t *testing.T) {
 	for name, test := range map[string]struct {
 		tamper    func(contribution []byte) (isDelivered bool)
 		tickCount uint64
@@ -32,10 +32,10 @@ func TestAbandonedBatchesDoNotDisplaceTheStock(t *testing.T) {
 			n.intercept = nil
 			n.makeBatch()
 			// Sessions start at Alice in another order than at Bob.
-			stock := n.getPeer(bobID, aliceID).bob.stock
+			pool := n.getPeer(bobID, aliceID).bob.pool
 			for _, index := range []int{1, 0} {
-				if _, isPresent := n.nodes[aliceID].TakeAsAlice(bobID, NewID(stock[index].id, 0)); !isPresent {
-					t.Errorf("Alice lacks the batch at index %d of Bob's stock", index)
+				if _, isPresent := n.nodes[aliceID].TakeAsAlice(bobID, NewID(pool[index].id, 0)); !isPresent {
+					t.Errorf("Alice lacks the batch at index %d of Bob's pool", index)
 				}
 			}
 			n.assertBatchCounts(2, 2)
@@ -53,7 +53,7 @@ func TestContributorRequiresEndsOfTwoOperators(t *testing.T) {
 }
 
 func TestNodesOfOneOperatorShareTheBoundOnBatches(t *testing.T) {
-	siblingID := cluster.NewNodeID(bobID.Operator(), 2)
+	siblingID := party.NewNodeID(bobID.Operator(), 2)
 	n := newNetwork(t, 0, siblingID)
 	sibling, unrelated := &n.getPeer(aliceID, siblingID).alice, &n.getPeer(aliceID, getNode(3)).alice
 	for range maxAliceBatches {

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/modq"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // Bounds for each peer (S8).
@@ -143,7 +143,7 @@ func (a *aliceSide) handleAbort(bobLabel label) {
 	a.eraseBatch(a.queue[index])
 	a.queue = slices.Delete(a.queue, index, index+1)
 	// A gap in the sequence would count against windowSize. An erased batch keeps the sequence zero.
-	//guard:effect S8 TestAbandonedBatchesDoNotDisplaceTheStock
+	//guard:effect S8 TestAbandonedBatchesDoNotDisplaceTheCorrelationPool
 	a.lastSequence--
 	for _, batch := range a.queue[index:] {
 		batch.sequence = max(batch.sequence, 1) - 1
@@ -197,7 +197,7 @@ func (a *aliceSide) eraseBatch(batch *aliceBatch) {
 }
 
 // TakeAsAlice returns this node's half of the correlation that peer has taken as Bob, at most once.
-func (s *Supplier) TakeAsAlice(peer cluster.NodeID, id ID) (AliceCorrelation, bool) {
+func (s *Supplier) TakeAsAlice(peer party.NodeID, id ID) (AliceCorrelation, bool) {
 	p := s.findConnectedPeer(peer)
 	if p == nil {
 		return AliceCorrelation{}, false

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/modq"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 const (
@@ -20,12 +20,12 @@ const (
 
 // bobSide is this node's state as Bob for one peer.
 type bobSide struct {
-	// runs is in order of age. Runs finish in that order too, so the stock is in about the order of Alice's.
-	runs  []*bobRun
-	stock []*bobBatch
-	// heldIDs holds the IDs of the batches in stock.
+	// runs is in order of age. Runs finish in that order too, so the pool is in about the order of Alice's.
+	runs []*bobRun
+	pool []*bobBatch
+	// heldIDs holds the IDs of the batches in the pool.
 	heldIDs map[batchID]struct{}
-	// otBatchCount counts the batches in stock that are from OT. partial is the one that OT is filling, or nil.
+	// otBatchCount counts the batches in the pool that are from OT. partial is the one that OT is filling, or nil.
 	otBatchCount int
 	partial      *bobBatch
 
@@ -74,7 +74,7 @@ func (s *Supplier) chooseContributors(p *peer) bool {
 		if s.findConnectedPeer(*chosen) != nil {
 			continue
 		}
-		var candidates []cluster.NodeID
+		var candidates []party.NodeID
 		for _, other := range s.peers {
 			//guard:require S1 TestBobRequiresThreeOtherOperators
 			if other.node.Operator() == operator && other.isConnected {
@@ -182,7 +182,7 @@ func (s *Supplier) storeFinishedRuns(p *peer) {
 		b.storeBatch(popFirst(&b.runs).result)
 		b.hasFailed = false
 	}
-	s.config.Host.HandleStock(p.node)
+	s.config.Host.HandleNewCorrelations(p.node)
 }
 
 func (s *Supplier) rejectRun(p *peer, run *bobRun, reason string) {
@@ -193,7 +193,7 @@ func (s *Supplier) rejectRun(p *peer, run *bobRun, reason string) {
 // failRuns abandons all runs with p, because they share their contributors. The retry draws new ones.
 func (s *Supplier) failRuns(p *peer) {
 	for _, run := range p.bob.runs {
-		//guard:effect S8 TestAbandonedBatchesDoNotDisplaceTheStock
+		//guard:effect S8 TestAbandonedBatchesDoNotDisplaceTheCorrelationPool
 		s.sendMessage(p.node, kindAbort, run.label[:])
 		s.timeout.failedStartTicks[run.label] = run.startTick
 	}
@@ -214,13 +214,13 @@ func (b *bobSide) abortRuns() {
 }
 
 func (b *bobSide) storeBatch(batch *bobBatch) {
-	b.stock, b.heldIDs[batch.id] = append(b.stock, batch), struct{}{}
+	b.pool, b.heldIDs[batch.id] = append(b.pool, batch), struct{}{}
 	if batch.isFromOT {
 		b.otBatchCount++
 	}
 }
 
-func (b *bobSide) dropOldestBatch() { b.eraseBatch(popFirst(&b.stock)) }
+func (b *bobSide) dropOldestBatch() { b.eraseBatch(popFirst(&b.pool)) }
 
 func (b *bobSide) eraseBatch(batch *bobBatch) {
 	delete(b.heldIDs, batch.id)
@@ -242,18 +242,18 @@ func (b *bobBatch) erase() {
 	*b = bobBatch{}
 }
 
-// TakeAsBob removes the next correlation with peer from the stock. Bob chooses it, because he finishes a
+// TakeAsBob removes the next correlation with peer from the pool. Bob chooses it, because he finishes a
 // batch last: whatever he has, Alice has too.
-func (s *Supplier) TakeAsBob(peer cluster.NodeID) (BobCorrelation, bool) {
+func (s *Supplier) TakeAsBob(peer party.NodeID) (BobCorrelation, bool) {
 	p := s.findConnectedPeer(peer)
-	//guard:reject S7 TestRestartedPeerEndsItsStock only=isSynchronized
+	//guard:reject S7 TestRestartedPeerEndsItsCorrelationPool only=isSynchronized
 	if p == nil || !p.isSynchronized || p.bob.countCorrelations() == 0 {
 		return BobCorrelation{}, false
 	}
-	if len(p.bob.stock) == 0 { // The partial batch becomes Alice's newest, so an earlier use would advance her window.
+	if len(p.bob.pool) == 0 { // The partial batch becomes Alice's newest, so an earlier use would advance her window.
 		return p.bob.partial.takeNextItem()
 	}
-	batch := p.bob.stock[0]
+	batch := p.bob.pool[0]
 	correlation, isPresent := batch.takeNextItem()
 	if batch.usedCount == BatchSize {
 		p.bob.dropOldestBatch()
@@ -283,8 +283,8 @@ func (b *bobBatch) takeNextItem() (correlation BobCorrelation, isPresent bool) {
 }
 
 func (b *bobSide) countCorrelations() (count int) {
-	if len(b.stock) > 0 {
-		count = len(b.stock)*BatchSize - b.stock[0].usedCount
+	if len(b.pool) > 0 {
+		count = len(b.pool)*BatchSize - b.pool[0].usedCount
 	}
 	if b.partial != nil {
 		count += b.partial.size - b.partial.usedCount

@@ -1,6 +1,6 @@
 package supply
 
-import "github.com/cuvane/cuvane/internal/core/cluster"
+import "github.com/cuvane/cuvane/internal/crypto/party"
 
 // maxOrdersPerPeer bounds a peer's unfinished orders at a contributor (S8). With one node for each
 // operator, an honest peer has at most 6·maxRuns.
@@ -8,7 +8,7 @@ const maxOrdersPerPeer = 512
 
 // orderKey includes both ends, so that no third node can join Alice's seeds with its own (S2).
 type orderKey struct {
-	alice, bob cluster.NodeID
+	alice, bob party.NodeID
 	label      label
 }
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 const (
@@ -22,7 +22,7 @@ type demand struct {
 	windowCount int
 	// peakRate is in payments a second. reportedRate is the peer's peakRate for this node.
 	peakRate, reportedRate float64
-	// targetBatches is the stock to hold.
+	// targetBatches is the pool's target size.
 	targetBatches int
 	// otAllowance is the number of batches from OT for which this node has memory. The peer was last told
 	// sentOTAllowance, and its own is reportedOTAllowance.
@@ -30,7 +30,7 @@ type demand struct {
 }
 
 // AddDemand counts payments that this node and peer could have signed together, whoever did sign them.
-func (s *Supplier) AddDemand(peer cluster.NodeID, paymentCount int) {
+func (s *Supplier) AddDemand(peer party.NodeID, paymentCount int) {
 	if index, isPresent := s.locatePeer(peer); isPresent {
 		s.peers[index].demand.windowCount += paymentCount
 	}
@@ -38,7 +38,7 @@ func (s *Supplier) AddDemand(peer cluster.NodeID, paymentCount int) {
 
 // SetCosigners takes the nodes that vote in a shard in which this node votes. The demand for any other node
 // passes to those of its operator, which have taken over its replicas.
-func (s *Supplier) SetCosigners(nodes []cluster.NodeID) {
+func (s *Supplier) SetCosigners(nodes []party.NodeID) {
 	for _, former := range s.peers {
 		if former.sharesNoShard = !slices.Contains(nodes, former.node); !former.sharesNoShard {
 			continue
@@ -70,7 +70,7 @@ func (s *Supplier) updateDemand() {
 // Each operator votes in each of this node's shards, so the reports of honest operators have about equal totals.
 // None counts for more than the third-highest total, or else two operators could claim the others' capacity.
 func (s *Supplier) adoptReportedRates() {
-	var totals [cluster.OperatorCount]float64
+	var totals [party.OperatorCount]float64
 	for _, p := range s.peers {
 		totals[p.node.Operator()-1] += p.demand.reportedRate
 	}
@@ -79,7 +79,7 @@ func (s *Supplier) adoptReportedRates() {
 	for _, p := range s.peers {
 		if rate := p.demand.reportedRate; rate > 0 && !p.sharesNoShard {
 			//guard:effect S8 TestTwoOperatorsCannotRaiseTheDemand
-			rate *= min(1, sorted[cluster.OperatorCount-cluster.Threshold]/totals[p.node.Operator()-1])
+			rate *= min(1, sorted[party.OperatorCount-party.Threshold]/totals[p.node.Operator()-1])
 			p.demand.peakRate = max(p.demand.peakRate, rate)
 		}
 	}

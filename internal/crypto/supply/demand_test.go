@@ -4,11 +4,11 @@ import (
 	"math"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // addDemand gives every pair of nodes a peak of rate payments a second.
-func (n *network) addDemand(rate float64, nodes []cluster.NodeID) {
+func (n *network) addDemand(rate float64, nodes []party.NodeID) {
 	for _, id := range nodes {
 		for _, other := range nodes {
 			n.nodes[id].AddDemand(other, int(rate*demandWindow.Seconds()))
@@ -17,7 +17,7 @@ func (n *network) addDemand(rate float64, nodes []cluster.NodeID) {
 	n.runTicks(demandWindowTicks)
 }
 
-func (n *network) assertPeakRates(expected float64, nodes []cluster.NodeID) {
+func (n *network) assertPeakRates(expected float64, nodes []party.NodeID) {
 	n.Helper()
 	for _, id := range nodes {
 		for _, other := range nodes {
@@ -44,8 +44,8 @@ func TestPeakRateOutlastsARollingRestartAndStillDecays(t *testing.T) {
 }
 
 func TestPeakRateFollowsReplicasToASibling(t *testing.T) {
-	n := newNetwork(t, 0, cluster.NewNodeID(5, 2))
-	for i, voters := range [][]cluster.NodeID{n.ids[1:], n.ids[:cluster.OperatorCount]} {
+	n := newNetwork(t, 0, party.NewNodeID(5, 2))
+	for i, voters := range [][]party.NodeID{n.ids[1:], n.ids[:party.OperatorCount]} {
 		for _, id := range voters {
 			n.nodes[id].SetCosigners(voters)
 		}

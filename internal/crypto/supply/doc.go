@@ -1,4 +1,4 @@
-// Package supply makes the correlations that threshold ECDSA consumes, and keeps a stock of them.
+// Package supply makes the correlations that threshold ECDSA consumes, and keeps a pool of them.
 //
 // A correlation belongs to an ordered pair of nodes, Alice and Bob. While all five operators are up, the
 // other three, the contributors, compute it by one replicated multiplication. That moves 288 bytes, where
@@ -9,10 +9,10 @@
 // to 6, its rules S1 to S8 and its security argument, and comments refer to those.
 //
 //	arithmetic.go   the computation of each step
-//	bob.go          steps 1 and 5, and Bob's half of the stock
-//	alice.go        steps 2 and 4, and Alice's half of the stock
+//	bob.go          steps 1 and 5, and Bob's half of the pool
+//	alice.go        steps 2 and 4, and Alice's half of the pool
 //	contributor.go  step 3
 //	inventory.go    what two nodes keep when they reconnect
 //	ot.go           the batches that package dkls makes while an operator is down
-//	stock.go        how many batches to hold, and when to order them
+//	pool.go         how many batches to hold, and when to order them
 package supply

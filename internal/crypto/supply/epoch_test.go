@@ -2,7 +2,7 @@ package supply
 
 import "testing"
 
-func TestInheritedStockIsUsedOnceAndThenReplaced(t *testing.T) {
+func TestInheritedCorrelationPoolIsUsedOnceAndThenReplaced(t *testing.T) {
 	n, values := newNetwork(t, 4*minBatches), valueSet{}
 	n.runTicks(1)
 	usedID := values.takeCorrelation(n, aliceID, bobID)
@@ -11,8 +11,8 @@ func TestInheritedStockIsUsedOnceAndThenReplaced(t *testing.T) {
 		previous, config := n.nodes[id], n.nodes[id].config
 		config.KeyEpoch = 1
 		n.nodes[id] = New(config)
-		if n.nodes[id].InheritStock(previous); previous.CountStockBytes() != 0 {
-			t.Fatalf("the previous Supplier of node %v keeps %d bytes, expected 0", id, previous.CountStockBytes())
+		if n.nodes[id].InheritCorrelationPool(previous); previous.CountPoolBytes() != 0 {
+			t.Fatalf("the previous Supplier of node %v keeps %d bytes, expected 0", id, previous.CountPoolBytes())
 		}
 	}
 	for _, id := range n.ids {

@@ -5,17 +5,17 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/modq"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
-func getNode(operator cluster.Operator) cluster.NodeID { return cluster.NewNodeID(operator, 1) }
+func getNode(operator party.Operator) party.NodeID { return party.NewNodeID(operator, 1) }
 
 // In most tests only one pair makes batches, with the contributors 3.1, 4.1 and 5.1.
 var aliceID, bobID = getNode(1), getNode(2)
 
 type envelope struct {
-	from, to cluster.NodeID
+	from, to party.NodeID
 	data     []byte
 }
 
@@ -26,8 +26,8 @@ type network struct {
 	testing.TB
 	random   *rand.ChaCha8
 	capacity int
-	ids      []cluster.NodeID
-	nodes    map[cluster.NodeID]*Supplier
+	ids      []party.NodeID
+	nodes    map[party.NodeID]*Supplier
 	inFlight []envelope
 	// sent holds a copy of every message, if isRecording.
 	sent         []envelope
@@ -40,32 +40,32 @@ type network struct {
 
 type testHost struct {
 	*network
-	self cluster.NodeID
+	self party.NodeID
 }
 
-func (h testHost) Send(to cluster.NodeID, message []byte) {
+func (h testHost) Send(to party.NodeID, message []byte) {
 	h.inFlight = append(h.inFlight, envelope{h.self, to, message})
 	if h.isRecording {
 		h.sent = append(h.sent, envelope{h.self, to, slices.Clone(message)})
 	}
 }
 
-func (h testHost) StartJob(_ cluster.NodeID, run, complete func()) {
+func (h testHost) StartJob(_ party.NodeID, run, complete func()) {
 	h.jobs = append(h.jobs, func() {
 		run()
 		complete()
 	})
 }
 
-func (testHost) HandleStock(cluster.NodeID) {}
+func (testHost) HandleNewCorrelations(party.NodeID) {}
 
 func (h testHost) ReportFailedCheck(err error) { h.failedChecks = append(h.failedChecks, err) }
 
 // newNetwork connects node 1 of each operator and the extra nodes. Each has room for capacity batches, and
 // orders none before its first tick.
-func newNetwork(t testing.TB, capacity int, extraNodes ...cluster.NodeID) *network {
-	n := &network{TB: t, random: rand.NewChaCha8([32]byte{}), capacity: capacity, ids: extraNodes, nodes: map[cluster.NodeID]*Supplier{}}
-	for operator := range cluster.AllOperators.All() {
+func newNetwork(t testing.TB, capacity int, extraNodes ...party.NodeID) *network {
+	n := &network{TB: t, random: rand.NewChaCha8([32]byte{}), capacity: capacity, ids: extraNodes, nodes: map[party.NodeID]*Supplier{}}
+	for operator := range party.AllOperators.All() {
 		n.ids = append(n.ids, getNode(operator))
 	}
 	for _, id := range n.ids {
@@ -81,7 +81,7 @@ func (n *network) generateSeed() (value [32]byte) {
 	return value
 }
 
-func (n *network) forEachPeer(id cluster.NodeID, visit func(own *Supplier, peer cluster.NodeID)) {
+func (n *network) forEachPeer(id party.NodeID, visit func(own *Supplier, peer party.NodeID)) {
 	for _, other := range n.ids {
 		if other.Operator() != id.Operator() && n.nodes[other] != nil {
 			visit(n.nodes[id], other)
@@ -90,18 +90,18 @@ func (n *network) forEachPeer(id cluster.NodeID, visit func(own *Supplier, peer 
 	}
 }
 
-func (n *network) disconnectNode(id cluster.NodeID) {
+func (n *network) disconnectNode(id party.NodeID) {
 	n.inFlight = slices.DeleteFunc(n.inFlight, func(e envelope) bool { return e.from == id || e.to == id })
 	n.forEachPeer(id, (*Supplier).Disconnect)
 }
 
-func (n *network) reconnectNode(id cluster.NodeID) {
+func (n *network) reconnectNode(id party.NodeID) {
 	n.disconnectNode(id)
 	n.forEachPeer(id, (*Supplier).Connect)
 }
 
-func (n *network) restartNode(id cluster.NodeID) {
-	n.nodes[id] = New(Config{Self: id, Host: testHost{n, id}, GenerateSeed: n.generateSeed, MaxStockBytes: n.capacity * BatchBytes})
+func (n *network) restartNode(id party.NodeID) {
+	n.nodes[id] = New(Config{Self: id, Host: testHost{n, id}, GenerateSeed: n.generateSeed, MaxCorrelationPoolBytes: n.capacity * BatchBytes})
 	n.reconnectNode(id)
 }
 
@@ -145,7 +145,7 @@ func (n *network) injectMessage(e envelope) {
 	n.runUntilIdle()
 }
 
-func (n *network) getPeer(self, other cluster.NodeID) *peer {
+func (n *network) getPeer(self, other party.NodeID) *peer {
 	index, _ := n.nodes[self].locatePeer(other)
 	return n.nodes[self].peers[index]
 }
@@ -162,7 +162,7 @@ func (n *network) makeBatch() {
 }
 
 // storeAliceBatch gives Alice a batch that bob lacks.
-func (n *network) storeAliceBatch(bob cluster.NodeID) {
+func (n *network) storeAliceBatch(bob party.NodeID) {
 	seeds := &aliceSeeds{t: n.generateSeed()}
 	n.nodes[aliceID].storeAliceBatch(n.getPeer(aliceID, bob), &aliceBatch{id: deriveBatchID(&seeds.t), seeds: seeds})
 }
@@ -180,14 +180,14 @@ func (n *network) assertSentCount(kind messageKind, expected int) {
 
 func (n *network) assertBatchCounts(expectedAtAlice, expectedAtBob int) {
 	n.Helper()
-	atAlice, atBob := len(n.getPeer(aliceID, bobID).alice.batches), len(n.getPeer(bobID, aliceID).bob.stock)
+	atAlice, atBob := len(n.getPeer(aliceID, bobID).alice.batches), len(n.getPeer(bobID, aliceID).bob.pool)
 	if atAlice != expectedAtAlice || atBob != expectedAtBob {
 		n.Fatalf("Alice has %d batches and Bob %d, expected %d and %d", atAlice, atBob, expectedAtAlice, expectedAtBob)
 	}
 }
 
 // takeCorrelation takes both halves of the next correlation of a pair, and checks their relation.
-func (n *network) takeCorrelation(alice, bob cluster.NodeID) (AliceCorrelation, BobCorrelation) {
+func (n *network) takeCorrelation(alice, bob party.NodeID) (AliceCorrelation, BobCorrelation) {
 	n.Helper()
 	bobHalf, hasBobHalf := n.nodes[bob].TakeAsBob(alice)
 	aliceHalf, hasAliceHalf := n.nodes[alice].TakeAsAlice(bob, bobHalf.ID)
@@ -205,7 +205,7 @@ func (n *network) takeCorrelation(alice, bob cluster.NodeID) (AliceCorrelation, 
 // valueSet fails the test if a value of a correlation is zero or has occurred before.
 type valueSet map[modq.Element]bool
 
-func (v valueSet) takeCorrelation(n *network, alice, bob cluster.NodeID) ID {
+func (v valueSet) takeCorrelation(n *network, alice, bob party.NodeID) ID {
 	n.Helper()
 	a, b := n.takeCorrelation(alice, bob)
 	for _, value := range []modq.Element{a.A[0], a.A[1], a.C[0], a.C[1], b.B, b.D[0], b.D[1]} {

@@ -16,7 +16,7 @@ func (s *Supplier) sendInventory(p *peer) {
 			message = append(message, batch.id[:]...)
 		}
 	}
-	for _, batch := range p.bob.stock {
+	for _, batch := range p.bob.pool {
 		message = append(message, batch.id[:]...)
 	}
 	s.config.Host.Send(p.node, message)
@@ -27,10 +27,10 @@ func (s *Supplier) handleInventory(from *peer, content body) {
 	for id := range slices.Chunk(content, len(batchID{})) {
 		isListed[batchID(id)] = true
 	}
-	//guard:effect S7 TestRestartedPeerEndsItsStock
+	//guard:effect S7 TestRestartedPeerEndsItsCorrelationPool
 	from.retainBatches(isListed)
 	from.isSynchronized = true
-	s.config.Host.HandleStock(from.node)
+	s.config.Host.HandleNewCorrelations(from.node)
 }
 
 // retainBatches erases the finished batches that are not listed.
@@ -42,7 +42,7 @@ func (p *peer) retainBatches(isListed map[batchID]bool) {
 		p.alice.eraseBatch(batch)
 		return true
 	})
-	p.bob.stock = slices.DeleteFunc(p.bob.stock, func(batch *bobBatch) bool {
+	p.bob.pool = slices.DeleteFunc(p.bob.pool, func(batch *bobBatch) bool {
 		if isListed[batch.id] {
 			return false
 		}

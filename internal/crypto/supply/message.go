@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/modq"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/lib/bufferpool"
 )
 
@@ -111,8 +111,8 @@ func (b *body) readBytes(size int) (data []byte) {
 
 func (b *body) readField() [fieldSize]byte { return [fieldSize]byte(b.readBytes(fieldSize)) }
 
-func (b *body) readNode() cluster.NodeID {
-	return cluster.NodeID(binary.BigEndian.Uint16(b.readBytes(nodeIDSize)))
+func (b *body) readNode() party.NodeID {
+	return party.NodeID(binary.BigEndian.Uint16(b.readBytes(nodeIDSize)))
 }
 
-func encodeNode(node cluster.NodeID) []byte { return binary.BigEndian.AppendUint16(nil, uint16(node)) }
+func encodeNode(node party.NodeID) []byte { return binary.BigEndian.AppendUint16(nil, uint16(node)) }

@@ -3,14 +3,14 @@ package supply
 import (
 	"time"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // Correlations from oblivious transfer (OT) arrive a few at a time, in order, and already expanded. Each end collects
-// them in a partial batch, which belongs to the connection. A complete one joins the stock, under the same rules.
+// them in a partial batch, which belongs to the connection. A complete one joins the pool, under the same rules.
 
 const (
-	// OTTargetCover is how long a stock that only OT can refill should last at the recent peak of demand.
+	// OTTargetCover is how long a pool that only OT can refill should last at the recent peak of demand.
 	OTTargetCover = 5 * time.Minute
 	// otBatchWeight is the memory of one batch from OT as Bob and one as Alice, in units of BatchBytes, rounded up.
 	otBatchWeight = 4
@@ -18,10 +18,10 @@ const (
 
 // getOTCapacity returns the number of batches from OT that this node holds in each role for one operator.
 func (s *Supplier) getOTCapacity() int {
-	return s.getCapacity() / otBatchWeight / (cluster.OperatorCount - 1)
+	return s.getCapacity() / otBatchWeight / (party.OperatorCount - 1)
 }
 
-// computeOTTarget returns the number of correlations with p up to which OT should refill the stock, or zero while runs
+// computeOTTarget returns the number of correlations with p up to which OT should refill the pool, or zero while runs
 // can succeed. Alice holds the larger half, so her allowance bounds it too.
 func (s *Supplier) computeOTTarget(p *peer) int {
 	if !p.isSynchronized || !p.bob.hasFailed && s.chooseContributors(p) {
@@ -32,7 +32,7 @@ func (s *Supplier) computeOTTarget(p *peer) int {
 
 // StoreAsAlice takes this node's half of a correlation from OT. The IDs of a batch must arrive in order, and an ID with
 // the index zero replaces the partial batch.
-func (s *Supplier) StoreAsAlice(peer cluster.NodeID, id ID, correlation *AliceCorrelation) {
+func (s *Supplier) StoreAsAlice(peer party.NodeID, id ID, correlation *AliceCorrelation) {
 	p := s.findConnectedPeer(peer)
 	a := &p.alice
 	key, index := id.split()
@@ -55,7 +55,7 @@ func (s *Supplier) StoreAsAlice(peer cluster.NodeID, id ID, correlation *AliceCo
 }
 
 // StoreAsBob is the counterpart of StoreAsAlice.
-func (s *Supplier) StoreAsBob(peer cluster.NodeID, correlation *BobCorrelation) {
+func (s *Supplier) StoreAsBob(peer party.NodeID, correlation *BobCorrelation) {
 	b := &s.findConnectedPeer(peer).bob
 	key, index := correlation.ID.split()
 	if index == 0 {
@@ -74,7 +74,7 @@ func (s *Supplier) StoreAsBob(peer cluster.NodeID, correlation *BobCorrelation) 
 }
 
 // DropPartialBatch erases the correlations from OT that this node holds as Bob for peer outside of complete batches.
-func (s *Supplier) DropPartialBatch(peer cluster.NodeID) {
+func (s *Supplier) DropPartialBatch(peer party.NodeID) {
 	s.findConnectedPeer(peer).bob.dropPartialBatch()
 }
 

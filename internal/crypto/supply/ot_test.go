@@ -61,7 +61,7 @@ func TestAliceBoundsTheBatchesFromOT(t *testing.T) {
 
 func TestOTTargetFollowsTheSmallerMemoryWhileAnOperatorIsDown(t *testing.T) {
 	n := newNetwork(t, 64)
-	n.nodes[aliceID].config.MaxStockBytes /= 2
+	n.nodes[aliceID].config.MaxCorrelationPoolBytes /= 2
 	n.nodes[aliceID].AddDemand(bobID, 5000)
 	n.nodes[bobID].AddDemand(aliceID, 5000)
 	n.runTicks(1)
@@ -79,8 +79,8 @@ func TestRunsReplaceTheLargerBatchesFromOT(t *testing.T) {
 	n.deliverFromOT(1, 0, BatchSize)
 	n.deliverFromOT(2, 0, BatchSize)
 	n.runTicks(20)
-	if bob := n.nodes[bobID]; bob.CountCorrelations(aliceID) != minBatches*BatchSize || bob.CountStockBytes() != capacity*BatchBytes {
-		t.Errorf("Bob has %d correlations and %d bytes, expected %d and %d", bob.CountCorrelations(aliceID), bob.CountStockBytes(), minBatches*BatchSize, capacity*BatchBytes)
+	if bob := n.nodes[bobID]; bob.CountCorrelations(aliceID) != minBatches*BatchSize || bob.CountPoolBytes() != capacity*BatchBytes {
+		t.Errorf("Bob has %d correlations and %d bytes, expected %d and %d", bob.CountCorrelations(aliceID), bob.CountPoolBytes(), minBatches*BatchSize, capacity*BatchBytes)
 	}
 	n.takeCorrelation(aliceID, bobID)
 }

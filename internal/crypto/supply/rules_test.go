@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/modq"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 func (n *network) sendRequest(bobLabel label, nodes contributorNodes) {
@@ -18,7 +18,7 @@ func (n *network) sendRequest(bobLabel label, nodes contributorNodes) {
 var honestContributors = contributorNodes{getNode(3), getNode(4), getNode(5)}
 
 func TestAliceRequiresThreeOtherOperators(t *testing.T) {
-	bobSibling, contributorSibling := cluster.NewNodeID(2, 2), cluster.NewNodeID(3, 2)
+	bobSibling, contributorSibling := party.NewNodeID(2, 2), party.NewNodeID(3, 2)
 	n := newNetwork(t, 0, bobSibling, contributorSibling)
 	for _, nodes := range []contributorNodes{
 		{getNode(3), getNode(3), getNode(5)},
@@ -26,7 +26,7 @@ func TestAliceRequiresThreeOtherOperators(t *testing.T) {
 		{bobID, getNode(4), getNode(5)},
 		{getNode(3), getNode(4), bobSibling},
 		{aliceID, getNode(4), getNode(5)},
-		{getNode(3), getNode(4), cluster.NewNodeID(5, 9)},
+		{getNode(3), getNode(4), party.NewNodeID(5, 9)},
 	} {
 		n.sendRequest(label{}, nodes)
 		n.assertSentCount(kindAliceOrder, 0)
@@ -36,7 +36,7 @@ func TestAliceRequiresThreeOtherOperators(t *testing.T) {
 }
 
 func TestBobRequiresThreeOtherOperators(t *testing.T) {
-	n := newNetwork(t, 0, cluster.NewNodeID(1, 2), cluster.NewNodeID(3, 2))
+	n := newNetwork(t, 0, party.NewNodeID(1, 2), party.NewNodeID(3, 2))
 	n.disconnectNode(getNode(5))
 	n.makeBatch()
 	n.assertSentCount(kindBobOrder, 0)
@@ -93,9 +93,9 @@ func TestOrderOfAThirdNodeDoesNotJoinAlices(t *testing.T) {
 func TestEachNodeReceivesOnlyItsOwnSeeds(t *testing.T) {
 	n := newNetwork(t, 0)
 	n.makeBatch()
-	alice, bob := n.getPeer(aliceID, bobID).alice.queue[0].seeds, n.getPeer(bobID, aliceID).bob.stock[0].seeds
-	assertReceivers := func(name string, secret seed, expected ...cluster.NodeID) {
-		var receivers []cluster.NodeID
+	alice, bob := n.getPeer(aliceID, bobID).alice.queue[0].seeds, n.getPeer(bobID, aliceID).bob.pool[0].seeds
+	assertReceivers := func(name string, secret seed, expected ...party.NodeID) {
+		var receivers []party.NodeID
 		for _, e := range n.sent {
 			if bytes.Contains(e.data, secret[:]) {
 				receivers = append(receivers, e.to)
@@ -115,7 +115,7 @@ func TestEachNodeReceivesOnlyItsOwnSeeds(t *testing.T) {
 }
 
 func TestBobAcceptsEachMessageOnceFromItsNamedNode(t *testing.T) {
-	sibling := cluster.NewNodeID(1, 2)
+	sibling := party.NewNodeID(1, 2)
 	n := newNetwork(t, 0, sibling)
 	n.intercept = func(e envelope) bool { return e.to != bobID }
 	n.makeBatch()
@@ -197,11 +197,11 @@ func TestEachEndUsesACorrelationOnce(t *testing.T) {
 }
 
 func TestBatchServesOnlyItsOwnBob(t *testing.T) {
-	sibling := cluster.NewNodeID(2, 2)
+	sibling := party.NewNodeID(2, 2)
 	n := newNetwork(t, 0, sibling)
 	n.makeBatch()
 	taken, _ := n.nodes[bobID].TakeAsBob(aliceID)
-	for _, node := range []cluster.NodeID{sibling, getNode(3), bobID} {
+	for _, node := range []party.NodeID{sibling, getNode(3), bobID} {
 		if _, isPresent := n.nodes[aliceID].TakeAsAlice(node, taken.ID); isPresent != (node == bobID) {
 			t.Errorf("Alice has the correlation for node %v: %t", node, isPresent)
 		}
@@ -214,7 +214,7 @@ func TestErasedBatchYieldsNothing(t *testing.T) {
 		if n.makeBatch(); isExpanded {
 			n.takeCorrelation(aliceID, bobID)
 		}
-		atAlice, atBob := n.getPeer(aliceID, bobID).alice.queue[0], n.getPeer(bobID, aliceID).bob.stock[0]
+		atAlice, atBob := n.getPeer(aliceID, bobID).alice.queue[0], n.getPeer(bobID, aliceID).bob.pool[0]
 		n.nodes[aliceID].DropOperator(bobID.Operator())
 		n.nodes[bobID].DropOperator(aliceID.Operator())
 		_, hasAliceHalf := atAlice.takeItem(1)
@@ -247,7 +247,7 @@ func TestSeedsAreFresh(t *testing.T) {
 		n.makeBatch()
 		n.makeBatch()
 		for i, batch := range n.getPeer(aliceID, bobID).alice.queue {
-			bob := n.getPeer(bobID, aliceID).bob.stock[i].seeds
+			bob := n.getPeer(bobID, aliceID).bob.pool[i].seeds
 			for _, value := range slices.Concat(batch.seeds.a[:], batch.seeds.z[:], bob.b[:], []seed{bob.t}) {
 				if isUsed[value] {
 					t.Fatalf("the seed %x is zero or repeated", value)
@@ -264,7 +264,7 @@ func TestSeedsAreFresh(t *testing.T) {
 	}
 }
 
-func TestStockSurvivesAReconnection(t *testing.T) {
+func TestCorrelationPoolSurvivesAReconnection(t *testing.T) {
 	n, values := newNetwork(t, 0), valueSet{}
 	n.makeBatch()
 	n.makeBatch()
@@ -276,8 +276,8 @@ func TestStockSurvivesAReconnection(t *testing.T) {
 	}
 }
 
-func TestRestartedPeerEndsItsStock(t *testing.T) {
-	for _, restarted := range []cluster.NodeID{aliceID, bobID} {
+func TestRestartedPeerEndsItsCorrelationPool(t *testing.T) {
+	for _, restarted := range []party.NodeID{aliceID, bobID} {
 		n := newNetwork(t, 0)
 		n.makeBatch()
 		n.restartNode(restarted)

@@ -7,40 +7,40 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 const (
 	// TickInterval is the period at which the caller must call Supplier.Tick.
 	TickInterval = 20 * time.Millisecond
 
-	// retentionTicks is how long the stock for a disconnected peer is kept.
+	// retentionTicks is how long the pool for a disconnected peer is kept.
 	retentionTicks = uint64(time.Hour / TickInterval)
 )
 
 // Host is the owner of a Supplier.
 type Host interface {
 	// Send sends a message in order, over a link that is authenticated and private to the two nodes.
-	Send(to cluster.NodeID, message []byte)
+	Send(to party.NodeID, message []byte)
 	// StartJob calls run later on any goroutine, and then complete like a method of the Supplier.
 	// The work counts against peer.
-	StartJob(peer cluster.NodeID, run, complete func())
-	// HandleStock says that TakeAsBob may now succeed for peer. It may call that method.
-	HandleStock(peer cluster.NodeID)
+	StartJob(peer party.NodeID, run, complete func())
+	// HandleNewCorrelations says that TakeAsBob may now succeed for peer. It may call that method.
+	HandleNewCorrelations(peer party.NodeID)
 	// ReportFailedCheck reports a wrong batch. Any of four operators may be the cause, so none is banned (S8).
 	ReportFailedCheck(err error)
 }
 
 // Config holds all that a Supplier uses.
 type Config struct {
-	Self cluster.NodeID
+	Self party.NodeID
 	// KeyEpoch is the one in which the Supplier makes its batches.
 	KeyEpoch api.KeyEpoch
 	Host     Host
 	// GenerateSeed returns secret random bytes that never repeat, even after a restart (S6).
 	GenerateSeed func() [32]byte
-	// MaxStockBytes bounds the batches that this node holds as Bob or from OT, which are nearly all of its stock's memory.
-	MaxStockBytes int
+	// MaxCorrelationPoolBytes bounds the batches that this node holds as Bob or from OT, which are nearly all of its pool's memory.
+	MaxCorrelationPoolBytes int
 }
 
 // Supplier is one node's Alice, Bob and contributor for all its peers. It does no I/O, and is not safe
@@ -49,7 +49,7 @@ type Supplier struct {
 	config    Config
 	tickCount uint64
 	timeout   adaptiveTimeout
-	// growthDebt is the number of batches by which the stock must grow less than it could.
+	// growthDebt is the number of batches by which the pool must grow less than it could.
 	growthDebt int
 	// peers is in ascending order of node.
 	peers  []*peer
@@ -58,7 +58,7 @@ type Supplier struct {
 
 // peer is what this node shares with another. It outlives their connections (S7).
 type peer struct {
-	node cluster.NodeID
+	node party.NodeID
 	// isSynchronized says that the peer's inventory has arrived on the current connection.
 	isConnected, isSynchronized bool
 	disconnectTick              uint64
@@ -72,17 +72,17 @@ type peer struct {
 	orderCount int
 }
 
-// New returns a Supplier that has no stock.
+// New returns a Supplier that has no correlations.
 func New(config Config) *Supplier {
 	return &Supplier{config: config, timeout: newAdaptiveTimeout(), orders: map[orderKey]*order{}}
 }
 
-func (s *Supplier) locatePeer(node cluster.NodeID) (index int, isPresent bool) {
-	return slices.BinarySearchFunc(s.peers, node, func(p *peer, node cluster.NodeID) int { return cmp.Compare(p.node, node) })
+func (s *Supplier) locatePeer(node party.NodeID) (index int, isPresent bool) {
+	return slices.BinarySearchFunc(s.peers, node, func(p *peer, node party.NodeID) int { return cmp.Compare(p.node, node) })
 }
 
 // findConnectedPeer returns nil if node is not connected.
-func (s *Supplier) findConnectedPeer(node cluster.NodeID) *peer {
+func (s *Supplier) findConnectedPeer(node party.NodeID) *peer {
 	if index, isPresent := s.locatePeer(node); isPresent && s.peers[index].isConnected {
 		return s.peers[index]
 	}
@@ -90,7 +90,7 @@ func (s *Supplier) findConnectedPeer(node cluster.NodeID) *peer {
 }
 
 // Connect takes a new connection to a node of another operator.
-func (s *Supplier) Connect(node cluster.NodeID) {
+func (s *Supplier) Connect(node party.NodeID) {
 	s.Disconnect(node)
 	index, isPresent := s.locatePeer(node)
 	if !isPresent {
@@ -104,15 +104,15 @@ func (s *Supplier) Connect(node cluster.NodeID) {
 }
 
 // Disconnect ends the unfinished batches with node, and keeps the finished ones.
-func (s *Supplier) Disconnect(node cluster.NodeID) {
+func (s *Supplier) Disconnect(node party.NodeID) {
 	if p := s.findConnectedPeer(node); p != nil {
 		p.isConnected, p.isSynchronized, p.disconnectTick = false, false, s.tickCount
 		p.abortRuns()
 	}
 }
 
-// DropOperator disconnects the nodes of a banned operator, and erases the stock for them.
-func (s *Supplier) DropOperator(operator cluster.Operator) {
+// DropOperator disconnects the nodes of a banned operator, and erases the pool for them.
+func (s *Supplier) DropOperator(operator party.Operator) {
 	s.dropPeers(func(p *peer) bool { return p.node.Operator() == operator })
 }
 
@@ -136,7 +136,7 @@ func (p *peer) abortRuns() {
 
 // HandleMessage takes a message from node, and does not retain it. An error means that the message was
 // malformed or that node is not connected. A message that fits no run in progress is ignored.
-func (s *Supplier) HandleMessage(node cluster.NodeID, message []byte) error {
+func (s *Supplier) HandleMessage(node party.NodeID, message []byte) error {
 	from := s.findConnectedPeer(node)
 	if from == nil {
 		return fmt.Errorf("supply: node %v is not connected", node)
@@ -182,7 +182,7 @@ func (s *Supplier) Tick() {
 			p.bob.contributors = contributorNodes{} // Their operators may have faster nodes for the next runs.
 		}
 	}
-	s.maintainStock()
+	s.maintainPool()
 }
 
 func (s *Supplier) generateSharedSeeds() (seeds sharedSeeds) {
@@ -193,22 +193,22 @@ func (s *Supplier) generateSharedSeeds() (seeds sharedSeeds) {
 	return seeds
 }
 
-func (s *Supplier) sendMessage(to cluster.NodeID, kind messageKind, fields ...[]byte) {
+func (s *Supplier) sendMessage(to party.NodeID, kind messageKind, fields ...[]byte) {
 	message, _ := newMessage(kind, fields...)
 	s.config.Host.Send(to, message)
 }
 
 // contributorNodes holds one node of each contributor, in ascending order of operator.
-type contributorNodes [contributorCount]cluster.NodeID
+type contributorNodes [contributorCount]party.NodeID
 
 // getContributors returns the operators other than those of two nodes.
-func getContributors(alice, bob cluster.NodeID) cluster.OperatorSet {
-	return cluster.AllOperators.Without(alice.Operator()).Without(bob.Operator())
+func getContributors(alice, bob party.NodeID) party.OperatorSet {
+	return party.AllOperators.Without(alice.Operator()).Without(bob.Operator())
 }
 
 // acceptSender removes node from the contributors whose message is awaited. It reports false if node is
 // not among them, so each message counts once, and only from its named node (S2).
-func (c *contributorNodes) acceptSender(node cluster.NodeID) bool {
+func (c *contributorNodes) acceptSender(node party.NodeID) bool {
 	index := slices.Index(c[:], node)
 	if index >= 0 {
 		c[index] = 0

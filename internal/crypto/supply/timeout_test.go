@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 // runWithDelay keeps one run of bobID open for the given duration, and delays each selected message.
@@ -40,7 +40,7 @@ func TestEveryRoleAdaptsItsTimeoutToSlowLinks(t *testing.T) {
 	n.runWithDelay(time.Minute, 1500*time.Millisecond, func(envelope) bool { return true })
 	for _, id := range n.ids {
 		if slices.ContainsFunc(n.nodes[id].ListPeers(), func(status PeerStatus) bool { return status.CorrelationCount == 0 }) {
-			t.Fatalf("node %v lacks stock for a peer after a minute", id)
+			t.Fatalf("node %v lacks correlations for a peer after a minute", id)
 		}
 	}
 	n.takeCorrelation(aliceID, bobID)
@@ -76,14 +76,14 @@ func TestRunWithASilentContributorExpires(t *testing.T) {
 }
 
 func TestSlowContributorIsReplacedByItsSibling(t *testing.T) {
-	n := newNetwork(t, 0, cluster.NewNodeID(5, 2))
+	n := newNetwork(t, 0, party.NewNodeID(5, 2))
 	n.runWithDelay(10*time.Second, 3*time.Second, isContribution)
 	p := n.getPeer(bobID, aliceID)
 	p.bob.abortRuns()
 	p.bob.contributors = honestContributors
 	for range 8 {
 		n.runWithDelay(3*time.Second+TickInterval, 3*time.Second, func(e envelope) bool { return isContribution(e) && e.from == getNode(5) })
-		if p.bob.contributors[2] == cluster.NewNodeID(5, 2) {
+		if p.bob.contributors[2] == party.NewNodeID(5, 2) {
 			return
 		}
 		p.bob.abortRuns()

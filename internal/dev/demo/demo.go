@@ -105,7 +105,7 @@ func newIntent(payee api.Address, amount api.Amount) api.Intent {
 	return api.Intent{Asset: api.AssetUSDC, Payee: payee, Amount: amount}
 }
 
-// pay gets a payment signed and has the verifier execute it.
+// pay gets a payment signed and has the mock chain execute it.
 func (d *demo) pay(ctx context.Context, requestID string, intent api.Intent) (*api.Payment, error) {
 	payment, err := d.wallet.Pay(ctx, requestID, intent, d.builder)
 	if err != nil {

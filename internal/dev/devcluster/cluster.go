@@ -1,4 +1,4 @@
-// Package devcluster runs a cluster of real node processes, and the verifier, on the loopback
+// Package devcluster runs a cluster of real node processes, and the mock chain, on the loopback
 // interface. It creates the cluster with the operator commands in child processes, so no process
 // ever holds the secrets of two operators.
 package devcluster

@@ -137,7 +137,7 @@ func (c *creation) runOperators(ctx context.Context, getArguments func(cluster.O
 	return group.Wait()
 }
 
-// reserveLoopbackAddresses returns addresses in the order of listNodeIDs and sets the verifier's.
+// reserveLoopbackAddresses returns addresses in the order of listNodeIDs and sets the mock chain's.
 func (c *creation) reserveLoopbackAddresses() ([]nodeAddresses, error) {
 	addresses := make([]nodeAddresses, len(c.layout.listNodeIDs()))
 	targets := []*string{&c.layout.VerifierAddress}
@@ -153,7 +153,7 @@ func (c *creation) reserveLoopbackAddresses() ([]nodeAddresses, error) {
 	return addresses, nil
 }
 
-// assignRemoteAddresses returns addresses in the order of listNodeIDs and sets the verifier's.
+// assignRemoteAddresses returns addresses in the order of listNodeIDs and sets the mock chain's.
 func (c *creation) assignRemoteAddresses() []nodeAddresses {
 	hosts := c.options.Hosts
 	c.layout.VerifierAddress = net.JoinHostPort(hosts[0], strconv.Itoa(remoteVerifierPort))

@@ -7,10 +7,10 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-// RelayPath is where the verifier's process serves the relay of a development cluster.
+// RelayPath is where the mock chain's process serves the relay of a development cluster.
 const RelayPath = "/relay"
 
-// writeRelayConfig configures a relay that sends to the verifier, without a limit on fees.
+// writeRelayConfig configures a relay that sends to the mock chain, without a limit on fees.
 func writeRelayConfig(path string, description *Description) error {
 	var urls []string
 	for _, node := range description.Nodes {

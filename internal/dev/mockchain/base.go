@@ -22,7 +22,7 @@ var (
 	baseMainnet      = newBaseNetwork(big.NewInt(8453), common.HexToAddress("0x833589fCD6eDb6E08f4c7C32D4f71b54bdA02913"), "USD Coin")
 	baseSepolia      = newBaseNetwork(big.NewInt(84532), common.HexToAddress("0x036CbD53842c5426634e7929541eC2318f3dCF7e"), "USDC")
 	transferSelector = crypto.Keccak256([]byte("transfer(address,uint256)"))[:4]
-	// Like the token contract, the verifier hashes with its own types and domain, whatever a message claims.
+	// Like the token contract, the mock chain hashes with its own types and domain, whatever a message claims.
 	authorizationTypeHash = crypto.Keccak256([]byte(
 		"TransferWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)"))
 )

@@ -12,13 +12,13 @@ import (
 	"github.com/cuvane/cuvane/api"
 )
 
-// Client calls a verifier over HTTP. It is safe for concurrent use.
+// Client calls a mock chain over HTTP. It is safe for concurrent use.
 type Client struct {
 	url  string
 	http *http.Client
 }
 
-// NewClient returns a Client of the verifier at url, such as "http://127.0.0.1:7399".
+// NewClient returns a Client of the mock chain at url, such as "http://127.0.0.1:7399".
 func NewClient(url string) *Client {
 	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
 	return &Client{strings.TrimSuffix(url, "/"), &http.Client{Transport: transport, Timeout: 30 * time.Second}}
@@ -50,7 +50,7 @@ func (c *Client) Submit(ctx context.Context, submission SignedTransaction) (Rece
 	return receipt, err
 }
 
-// ListViolations returns the violations since the verifier started.
+// ListViolations returns the violations since the mock chain started.
 func (c *Client) ListViolations(ctx context.Context) (Violations, error) {
 	var violations Violations
 	err := c.call(ctx, "/v1/violations", nil, &violations)
@@ -83,7 +83,7 @@ func (c *Client) call(ctx context.Context, path string, body, result any) error 
 	return json.NewDecoder(response.Body).Decode(result)
 }
 
-// HasPath reports whether the verifier's server has anything at path.
+// HasPath reports whether the mock chain's server has anything at path.
 func (c *Client) HasPath(ctx context.Context, path string) (bool, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, c.url+path, nil)
 	if err != nil {

@@ -18,7 +18,7 @@ import (
 
 var multicallAddress = common.HexToAddress("0xcA11bde05977b3631167028862bE2a173976CA11")
 
-// contractABI has the functions of USDC and Multicall3 that the verifier knows. Error has the encoding of a revert's reason.
+// contractABI has the functions of USDC and Multicall3 that the mock chain knows. Error has the encoding of a revert's reason.
 var contractABI, _ = abi.JSON(strings.NewReader(`[
 	{"type": "function", "name": "Error", "inputs": [{"type": "string"}]},
 	{"type": "function", "name": "balanceOf", "inputs": [{"type": "address"}], "outputs": [{"type": "uint64"}]},

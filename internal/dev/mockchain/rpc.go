@@ -63,7 +63,7 @@ func newConstantMethod(result any) rpcMethod {
 	return func(parameters) (any, error) { return result, nil }
 }
 
-// newReadMethod calls read with the first parameter, and with the verifier's mutex held.
+// newReadMethod calls read with the first parameter, and with the mock chain's mutex held.
 func newReadMethod[T any](v *Verifier, read func(T) any) rpcMethod {
 	return func(p parameters) (any, error) {
 		var first T

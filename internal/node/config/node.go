@@ -60,7 +60,7 @@ type Node struct {
 	HistoryCacheSize string `toml:"history_cache_size,omitempty"`
 	// IndexFilterSize bounds the memory for the filters of the request index, in the form of HistoryCacheSize.
 	IndexFilterSize string `toml:"index_filter_size,omitempty"`
-	// BaseStockMiB bounds the memory of the stock for Base payments. It is nil for the default.
+	// BaseStockMiB bounds the memory of the correlation pool for Base payments. It is nil for the default.
 	BaseStockMiB *int `toml:"base_stock_mib,omitempty"`
 	// MinFreePercent is the free space on DataDir's file system down to which the log is kept for an operator
 	// that is down, or zero for the default.
@@ -239,8 +239,8 @@ func (n *Node) GetScrubBytesPerSecond() int64 {
 	return int64(*cmp.Or(n.ScrubMiBPerSecond, new(defaultScrubMiBPerSecond))) << 20
 }
 
-// GetBaseStockBytes returns the most memory that the stock for Base payments may take.
-func (n *Node) GetBaseStockBytes() int {
+// GetCorrelationPoolBytes returns the most memory that the correlation pool for Base payments may take.
+func (n *Node) GetCorrelationPoolBytes() int {
 	return *cmp.Or(n.BaseStockMiB, new(defaultBaseStockMiB)) << 20
 }
 

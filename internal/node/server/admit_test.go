@@ -44,7 +44,7 @@ func TestForgedReadIsRejected(t *testing.T) {
 	defer f.entry.Server.FillReads()()
 	var group sync.WaitGroup
 	for i := range 20 {
-		key, expectedStatus := roleless, 401
+		key, expectedStatus := unauthorized, 401
 		if i%2 == 0 {
 			key, expectedStatus = agent, 429
 		}

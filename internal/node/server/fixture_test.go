@@ -29,7 +29,7 @@ const (
 	walletPath   = businessPath + "/wallets/travel"
 )
 
-var admin, secondAdmin, approver, agent, roleless = deriveKey(1), deriveKey(2), deriveKey(3), deriveKey(4), deriveKey(5)
+var admin, secondAdmin, approver, agent, unauthorized = deriveKey(1), deriveKey(2), deriveKey(3), deriveKey(4), deriveKey(5)
 
 func deriveKey(seed byte) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))

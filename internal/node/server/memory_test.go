@@ -57,7 +57,7 @@ func TestUnsignedBodiesAreBoundedAndSpareAuthenticatedConnections(t *testing.T) 
 		request.Header.Set(api.HeaderBodyHash, fmt.Sprintf("%x", sha256.Sum256([]byte(hashedBody))))
 		f.expectAnswer(status, request)
 	}
-	expectWithHash(429, roleless, largePolicy, largePolicy)
+	expectWithHash(429, unauthorized, largePolicy, largePolicy)
 	expectWithHash(429, admin, "other", largePolicy)
 	expectWithHash(401, admin, "other", "other")
 	expectWithHash(200, admin, largePolicy, largePolicy)

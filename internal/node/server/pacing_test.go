@@ -22,7 +22,7 @@ func newLargeRotation(f *fixture) api.AgentRotation {
 	for i := range 900 {
 		policy.Payees = append(policy.Payees, api.Address{Chain: api.ChainSolana, Bytes: [32]byte{9, byte(i), byte(i >> 8)}})
 	}
-	rotation := api.AgentRotation{OldKey: listPublicKeys(agent)[0], NewKey: &listPublicKeys(roleless)[0]}
+	rotation := api.AgentRotation{OldKey: listPublicKeys(agent)[0], NewKey: &listPublicKeys(unauthorized)[0]}
 	for i := range 16 {
 		rotation.Wallets = append(rotation.Wallets, fmt.Sprint("large-", i))
 		f.expect(200, admin, "POST", businessPath+"/wallets", newSingleCreation(rotation.Wallets[i], policy))
@@ -133,7 +133,7 @@ func TestHeldPollOfEventsPassesTheBarrierBeforeAdmission(t *testing.T) {
 	waitUntil(t, "the held poll's first read is admitted", func() bool { return f.entry.ReplicaReadCount.Load() >= readCount+2 }) // One read precedes the hold.
 	defer f.entry.Server.FillLists()()
 	policy := newBusinessPolicy(2)
-	policy.Approvers = listPublicKeys(roleless)
+	policy.Approvers = listPublicKeys(unauthorized)
 	f.expect(200, admin, "PUT", businessPath, policy)
 	poll.Wait()
 }
@@ -154,7 +154,7 @@ func TestRemovalOfAKeyWakesOnlyItsPollsOfPayments(t *testing.T) {
 		isWoken = append(isWoken, f.entry.Server.WatchPayment(key, "acme", "travel", "order"))
 	}
 	policy := newBusinessPolicy(2)
-	policy.Admins, policy.Approvers = listPublicKeys(admin), listPublicKeys(roleless)
+	policy.Admins, policy.Approvers = listPublicKeys(admin), listPublicKeys(unauthorized)
 	f.expect(200, admin, "PUT", businessPath, policy)
 	f.expect(200, admin, "POST", businessPath+"/agent-rotations", api.AgentRotation{OldKey: keys[2], Wallets: []string{"travel"}})
 	for i, expected := range []bool{true, true, true, false} {

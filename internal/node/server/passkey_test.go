@@ -28,14 +28,14 @@ func TestPasskeyProofsOverHTTP(t *testing.T) {
 			}
 		}
 	}
-	expectProblem(api.ProblemNotFound, "has not enrolled")(adminClient.WithKey(client.PrivateKey(roleless)).FindPasskey(ctx, "acme", phone.CredentialID))
+	expectProblem(api.ProblemNotFound, "has not enrolled")(adminClient.WithKey(client.PrivateKey(unauthorized)).FindPasskey(ctx, "acme", phone.CredentialID))
 	policy := must(adminClient.GetBusiness(ctx, "acme"))
 	policy.Version, policy.People = 2, map[string]api.Person{"owner": {Roles: []api.Role{api.RoleAdmin, api.RoleApprover}, Passkeys: []api.Passkey{phone.Passkey}}}
 	must(adminClient.PutBusiness(ctx, "acme", *policy))
 
 	now := time.Now().UnixMilli()
 	caller := client.PasskeyCaller{
-		Key: must(adminClient.WithKey(client.PrivateKey(roleless)).FindPasskey(ctx, "acme", phone.CredentialID)).ComputeKey(), ReadTimestamp: now, CommandTimestamp: now,
+		Key: must(adminClient.WithKey(client.PrivateKey(unauthorized)).FindPasskey(ctx, "acme", phone.CredentialID)).ComputeKey(), ReadTimestamp: now, CommandTimestamp: now,
 		SessionProof: phone.ProveSession(f.ID, "acme", now, now+time.Hour.Milliseconds()).Encode(),
 		GetAssertion: func(text []byte) ([]byte, error) { return phone.SignText(text), nil },
 	}
@@ -68,5 +68,5 @@ func (f *fixture) exercisePeople() {
 	policy.PayeeNames = map[api.Address]string{payee: "Supplier"}
 	f.expect(200, f.PlatformKey, "PUT", path, policy)
 	f.expect(200, approver, "GET", path+"/directory", nil, `"roles":["approver"]`, "owner", "Supplier")
-	f.expect(200, roleless, "GET", path+"/passkey?credential_id="+base64.RawURLEncoding.EncodeToString(phone.CredentialID), nil, passkeytest.Origin)
+	f.expect(200, unauthorized, "GET", path+"/passkey?credential_id="+base64.RawURLEncoding.EncodeToString(phone.CredentialID), nil, passkeytest.Origin)
 }

@@ -39,7 +39,7 @@ func TestInvalidRecordedSignatureIsNeverReturned(t *testing.T) {
 func TestListWithoutARoleCausesNoFlush(t *testing.T) {
 	f := newFixture(t, 0)
 	for _, path := range []string{businessPath + "/events", walletPath + "/payments", "/v1/businesses/missing/wallets"} {
-		f.expect(403, roleless, "GET", path, nil)
+		f.expect(403, unauthorized, "GET", path, nil)
 	}
 	var dirtyCount int
 	if f.UseLedger(func(l *ledger.Ledger) { dirtyCount = l.GetDirtyCount() }); dirtyCount == 0 {

@@ -34,7 +34,7 @@ func TestAuthentication(t *testing.T) {
 		{"GET", businessPath + "/wallets?prefix=" + strings.Repeat("a", 3000), "", 400, `the maximum is 2048`},
 		{"GET", businessPath + "/events?wait=-1s", "", 400, `wait \"-1s\"`},
 	} {
-		f.expect(test.expectedStatus, roleless, test.method, test.target, test.body, test.expectedDetail)
+		f.expect(test.expectedStatus, unauthorized, test.method, test.target, test.body, test.expectedDetail)
 		f.expect(401, nil, test.method, test.target, test.body, api.HeaderKey)
 		request := f.newRequest(nil, test.method, test.target, test.body)
 		f.sign(request, agent, time.Now(), test.body+" ")

@@ -55,7 +55,7 @@ func TestResentRequestIsReportedAsExecuted(t *testing.T) {
 		f.expectUnexecuted(409, f.copyRequest(rejected))
 	}
 
-	f.expect(200, secondAdmin, "PUT", businessPath, api.BusinessPolicy{Version: 2, Admins: listPublicKeys(secondAdmin), Approvers: listPublicKeys(roleless)})
+	f.expect(200, secondAdmin, "PUT", businessPath, api.BusinessPolicy{Version: 2, Admins: listPublicKeys(secondAdmin), Approvers: listPublicKeys(unauthorized)})
 	for _, request := range requests {
 		f.expectAnswer(403, f.copyRequest(request), executedField)
 	}
@@ -94,7 +94,7 @@ func TestResentDecisionIsReportedAsExecutedAfterLaterOnes(t *testing.T) {
 		f.expectAnswer(409, f.copyRequest(decision), executedField)
 	}
 	f.expect(200, admin, "DELETE", walletPath+"/payments/order", nil)
-	f.expect(200, admin, "PUT", businessPath, api.BusinessPolicy{Version: 2, Admins: listPublicKeys(admin), Approvers: listPublicKeys(roleless)})
+	f.expect(200, admin, "PUT", businessPath, api.BusinessPolicy{Version: 2, Admins: listPublicKeys(admin), Approvers: listPublicKeys(unauthorized)})
 	f.expectAnswer(403, f.copyRequest(decisions[0]), executedField)
 	f.expectUnexecuted(403, delayed)
 }

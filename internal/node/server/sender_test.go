@@ -16,7 +16,7 @@ func TestLargeBodyIsParsedOnlyForAnAdmin(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, body := newFixture(t, entryIndex), largePadding+"!"
 			for target, method := range map[string]string{businessPath: "PUT", businessPath + "/wallets": "POST", walletPath + "/policy": "PUT"} {
-				f.expect(403, roleless, method, target, body)
+				f.expect(403, unauthorized, method, target, body)
 				f.expect(403, agent, method, target, body)
 				f.expect(403, approver, method, target, body)
 				f.expect(400, admin, method, target, body, "invalid JSON")
@@ -31,7 +31,7 @@ func TestLargeBodyWithBadSignatureIsNotForwarded(t *testing.T) {
 	for _, peer := range f.Nodes {
 		f.SetLinks(servertest.LinkDown, f.entry, peer)
 	}
-	request := f.newRequest(roleless, "PUT", businessPath, largePadding+"{}")
+	request := f.newRequest(unauthorized, "PUT", businessPath, largePadding+"{}")
 	request.Header.Set(api.HeaderKey, listPublicKeys(admin)[0].String())
 	f.expectAnswer(401, request)
 }

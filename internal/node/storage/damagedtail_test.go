@@ -70,7 +70,7 @@ func TestDamagedRecordBeforeACrashIsRepairedAsItsShardsDamage(t *testing.T) {
 }
 
 // A power loss can take the last outlines and the last updates of the anchor, so nothing shows where the log ended.
-func TestDamagedEndOfUnknownLengthSetsTheStoreAside(t *testing.T) {
+func TestDamagedEndOfUnknownLengthQuarantinesTheStore(t *testing.T) {
 	for _, hasRebooted := range []bool{false, true} {
 		f, bootID := newRepairFixture(t), "next boot"
 		position := f.writeLogs(20)[25]

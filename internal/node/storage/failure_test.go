@@ -40,7 +40,7 @@ func (w *workload) run(fileSystem vfs.FS) (err error) {
 		func() error { return installState(store, 1, 30) },
 		func() error { return w.extend(store, 1, 40) },
 		func() error { return installState(store, 2, 5) },
-		func() error { return store.SetAsideShard(2) },
+		func() error { return store.QuarantineShard(2) },
 		func() error { return store.RepairShard(0) },
 		func() error { return w.extend(store, 0, finalIndex) },
 	} {
@@ -71,7 +71,7 @@ func (w *workload) extend(store *Store, shard cluster.Shard, lastIndex uint64) e
 func checkRecovery(t *testing.T, fileSystem vfs.FS, acknowledged [2]uint64) {
 	store := mustOpen(t, fileSystem, "next boot")
 	if store.Trust() == disk.TrustNone && acknowledged[0] > 0 {
-		t.Fatal("the data was set aside")
+		t.Fatal("the data was quarantined")
 	}
 	for shard, expected := range acknowledged {
 		replica := openReplica(t, store, cluster.Shard(shard))

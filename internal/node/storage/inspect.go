@@ -83,7 +83,7 @@ func (s *Store) readAppliedIndex(state disk.Reader) (uint64, error) {
 
 // checkUncommittedEntries detects a zeroed or missing end whose records replaced entries after the stored commit index.
 // An anchor of this boot would have shown that. A start after a reboot is exempt too, because the comparison
-// can fail for intact data, and would then set aside that of all nodes at once.
+// can fail for intact data, and would then quarantine that of all nodes at once.
 func (s *Store) checkUncommittedEntries(log *wal.CatalogLog, opened *openedShard) error {
 	mayLackRecords := s.options.Mode == OpenAndRepair && s.trust != disk.TrustProven || s.options.Mode == OpenOrReplace && s.trust == disk.TrustRestored
 	if !mayLackRecords || s.options.IsStateOfLog == nil {

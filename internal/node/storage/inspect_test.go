@@ -91,7 +91,7 @@ func TestArchivedBackupOfUnknownOriginIsRefused(t *testing.T) {
 	mustSucceed(t, useAsCluster(t, fileSystem, 1, disk.OriginUnknown, disk.OriginThisCluster))
 }
 
-func TestStoreWithoutClusterIDIsSetAsideIfABlobFileIsDamaged(t *testing.T) {
+func TestStoreWithoutClusterIDIsQuarantinedIfABlobFileIsDamaged(t *testing.T) {
 	for name, edit := range map[string]func([]byte) []byte{
 		"missing": nil, "truncated": func(data []byte) []byte { return data[:10] },
 		"value": func(data []byte) []byte { clear(data[100:200]); return data },
@@ -111,7 +111,7 @@ func TestStoreWithoutClusterIDIsSetAsideIfABlobFileIsDamaged(t *testing.T) {
 			}
 			store, err := openStore(options, environment{fileSystem, "boot", testSizes})
 			if mustSucceed(t, err); len(store.ListShards()) != 0 || len(listMatches(t, fileSystem, testOptions.DataDir, "set-aside")) != 1 {
-				t.Error("Open did not set the damaged data aside")
+				t.Error("Open did not quarantine the damaged data")
 			}
 			mustSucceed(t, store.Close())
 		})

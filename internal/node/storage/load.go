@@ -77,7 +77,7 @@ func (s *Store) load(found *wal.Anchor) error {
 		s.trust = disk.TrustUnproven
 	}
 	// Only an anchor of this boot shows where the log ended.
-	//guard:reject I8 TestDamagedEndOfUnknownLengthSetsTheStoreAside only=HasDamagedEnd
+	//guard:reject I8 TestDamagedEndOfUnknownLengthQuarantinesTheStore only=HasDamagedEnd
 	if s.logs.HasDamagedEnd() && s.trust != disk.TrustProven && !s.hasLostRecords {
 		return storefs.NewCorruptionError("%w: the log is damaged up to its last known position %d", wal.ErrLostRecords, loaded.EndPosition)
 	}

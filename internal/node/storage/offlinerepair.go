@@ -33,7 +33,7 @@ func (s *Store) repairLogs() error {
 	if !isChanged {
 		return nil
 	}
-	directory := s.formatSetAsidePath("damaged")
+	directory := s.formatQuarantinePath("damaged")
 	if err := s.closeStates(); err != nil {
 		return err
 	}
@@ -131,7 +131,7 @@ func (s *Store) repairLog(log *wal.CatalogLog) (replayed disk.LogState, _ error)
 	return replayed, err
 }
 
-// resetState sets the shard's state aside for the one at the base of log.
+// resetState quarantines the shard's state and installs the one at the base of log.
 func (s *Store) resetState(shard cluster.Shard, log disk.LogState) error {
 	return s.replayState(shard, log, func(staged disk.StagedState) error { return staged.Commit(log.BaseIndex) })
 }

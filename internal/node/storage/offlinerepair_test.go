@@ -269,7 +269,7 @@ func TestRepairedLogsContinueAfterRandomDamage(t *testing.T) {
 		}
 		mustSucceed(t, errors.Join(f.store.Close(), f.openStore(OpenOrReplace)))
 		if f.readLog(0).LastIndex == 0 || f.readLog(1).LastIndex == 0 {
-			t.Errorf("seed %d: a starting node has set the recovered data aside", seed)
+			t.Errorf("seed %d: a starting node has quarantined the recovered data", seed)
 		}
 		mustSucceed(t, f.store.Close())
 	}
@@ -354,7 +354,7 @@ func TestNodeDoesNotStartWithAnIncompleteLog(t *testing.T) {
 	if state := f.readLog(0); state.LastIndex != 21 || !state.IsIncomplete {
 		t.Errorf("after the refused start the log is %+v, expected an incomplete one with last index 21", state)
 	}
-	mustSucceed(t, errors.Join(f.store.SetAsideShard(0), f.store.Close(), f.openStore(OpenOrReplace)))
+	mustSucceed(t, errors.Join(f.store.QuarantineShard(0), f.store.Close(), f.openStore(OpenOrReplace)))
 	if state := f.readLog(1); state.LastIndex != 25 {
 		t.Errorf("the complete log is %+v, expected last index 25", state)
 	}

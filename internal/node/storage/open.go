@@ -220,7 +220,7 @@ func (s *Store) loadOrCreate() error {
 		if !mayCreate {
 			return fmt.Errorf("%w: %s; otherwise the node's next start sets it aside", err, s.formatRemedy(err))
 		}
-		if err := s.setAside(err); err != nil {
+		if err := s.quarantineStore(err); err != nil {
 			return err
 		}
 	case mayCreate:

@@ -86,7 +86,7 @@ func TestDataWithoutAnchorStaysRestoredUntilConfirmed(t *testing.T) {
 	runStore(disk.TrustUnproven, false)
 }
 
-func checkSetAside(t *testing.T, fileSystem vfs.FS) {
+func checkQuarantine(t *testing.T, fileSystem vfs.FS) {
 	t.Helper()
 	store, err := openStore(testOptions, environment{fileSystem, "boot", testSizes})
 	mustSucceed(t, err)
@@ -113,7 +113,7 @@ func findLast(t *testing.T, fileSystem vfs.FS, directory, substring string) stri
 	return slices.Max(listMatches(t, fileSystem, directory, substring))
 }
 
-func TestBadDataIsSetAsideAtOpen(t *testing.T) {
+func TestBadDataIsQuarantinedAtOpen(t *testing.T) {
 	for name, damage := range map[string]func(*testing.T, vfs.FS){
 		"restored backup": func(t *testing.T, fileSystem vfs.FS) {
 			restore := backUp(t, fileSystem, testOptions.DataDir)
@@ -150,7 +150,7 @@ func TestBadDataIsSetAsideAtOpen(t *testing.T) {
 			fileSystem := vfs.NewMem()
 			writeEntries(t, fileSystem, 1, 5)
 			damage(t, fileSystem)
-			checkSetAside(t, fileSystem)
+			checkQuarantine(t, fileSystem)
 		})
 	}
 }

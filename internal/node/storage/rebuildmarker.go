@@ -10,7 +10,7 @@ import (
 // rebuildMarkerName is an empty file in the store directory.
 const rebuildMarkerName = "rebuilding"
 
-// IsRebuilding reports whether the store may lack a replica of its node: since FinishRebuild, it has set a shard aside or
+// IsRebuilding reports whether the store may lack a replica of its node: since FinishRebuild, it has quarantined a shard or
 // begun to obtain one.
 func (s *Store) IsRebuilding() (bool, error) {
 	return storefs.CheckExists(s.fileSystem, filepath.Join(s.directory, rebuildMarkerName))

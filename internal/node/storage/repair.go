@@ -12,7 +12,7 @@ const discardedStartMessage = "discarding the damaged start of a log; audit repl
 
 // RepairShard prepares the disk of a stopped replica for its restart. It completes the queued appends, and invalidates the
 // log's handle for ArchiveLog. If a read has met a damaged entry, it moves the log's base past that entry or, if the entry
-// may be uncommitted or that may skip a membership change, sets the shard aside.
+// may be uncommitted or that may skip a membership change, quarantines the shard.
 // The state counts as damaged if it has not applied the log up to the new base.
 func (s *Store) RepairShard(shard cluster.Shard) error {
 	return s.runExclusive(func() error {
@@ -21,7 +21,7 @@ func (s *Store) RepairShard(shard cluster.Shard) error {
 		case err != nil:
 			return err
 		case !plan.keepsReplica:
-			return s.setAsideShard(shard)
+			return s.quarantineShard(shard)
 		case plan.baseIndex > plan.stored.BaseIndex:
 			s.options.Logger.Warn(discardedStartMessage, "shard", shard, "first_index", plan.stored.BaseIndex+1, "last_index", plan.baseIndex)
 			return s.discardEntries(shard, plan.baseIndex, plan.baseTerm, plan.appliedIndex)

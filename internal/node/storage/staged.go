@@ -93,7 +93,7 @@ func (t *stagedState) Commit(appliedIndex uint64) error {
 		if err != nil || appliedIndex < stored.BaseIndex || appliedIndex > stored.LastIndex {
 			return fmt.Errorf("%w: the log of shard %d does not continue after index %d", disk.ErrOutOfRange, t.shard, appliedIndex)
 		}
-		current, kept := locateState(s.directory, t.shard, t.generation).Directory, s.formatSetAsidePath(fmt.Sprintf("state-%d", t.shard))
+		current, kept := locateState(s.directory, t.shard, t.generation).Directory, s.formatQuarantinePath(fmt.Sprintf("state-%d", t.shard))
 		if err := s.shards[t.shard].state.Close(); err != nil {
 			return err
 		}

@@ -27,7 +27,7 @@ func checkClosed(t *testing.T, replica testReplica) {
 	}
 }
 
-func TestDeleteAndSetAsideShard(t *testing.T) {
+func TestDeleteAndQuarantineShard(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	store := mustOpen(t, fileSystem, "boot")
 	var replicas [3]testReplica
@@ -35,7 +35,7 @@ func TestDeleteAndSetAsideShard(t *testing.T) {
 		replicas[shard] = openReplica(t, store, cluster.Shard(shard))
 		replicas[shard].mustExtend(t, 1, 40)
 	}
-	mustSucceed(t, errors.Join(store.SetAsideShard(0), store.DeleteShard(1), store.DeleteShard(7), store.SetAsideShard(7)))
+	mustSucceed(t, errors.Join(store.QuarantineShard(0), store.DeleteShard(1), store.DeleteShard(7), store.QuarantineShard(7)))
 	checkClosed(t, replicas[0])
 	checkClosed(t, replicas[1])
 	if shards := store.ListShards(); !slices.Equal(shards, []cluster.Shard{2}) {

@@ -83,7 +83,7 @@ func (s *Store) copySharedStates(statesDirectory string) error {
 }
 
 func (s *Store) keepSharedFiles() (err error) {
-	directory := s.formatSetAsidePath("state")
+	directory := s.formatQuarantinePath("state")
 	for _, name := range []string{sharedStateDirectoryName, sharedRunDirectoryName} {
 		err = errors.Join(err, storefs.LinkTree(s.fileSystem, filepath.Join(s.directory, name), filepath.Join(directory, name)))
 	}

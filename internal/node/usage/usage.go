@@ -42,7 +42,7 @@ func ReadProcess(pid int) Sample {
 
 // MeasureDirectory returns the allocated bytes of all files under a directory, or nil if it cannot be
 // read. Files that disappear during the walk count as empty. A file with several hard links, as in a
-// shard that was set aside, counts once.
+// shard that was quarantined, counts once.
 func MeasureDirectory(directory string) *int64 {
 	const blockSize = 512
 	var total int64

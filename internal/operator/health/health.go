@@ -230,10 +230,10 @@ func (r *Report) checkNode(node *Node) {
 	} else if max(*offset, -*offset) > maxClockOffsetMilliseconds {
 		r.addProblem("the clock of node %s is off by %+.1f s", name, float64(*offset)/1000)
 	}
-	if stock := status.BaseStock; stock != nil && stock.IsExhausted {
+	if pool := status.BaseStock; pool != nil && pool.IsExhausted {
 		r.addProblem("node %s has used up its stock and signs Base payments slowly: it refills quickly only while all five operators are up", name)
-	} else if stock != nil && stock.IsLow {
-		r.addProblem("node %s has stock for only %d min of Base payments at its peak rate: it refills quickly only while all five operators are up", name, stock.CoverSeconds/60)
+	} else if pool != nil && pool.IsLow {
+		r.addProblem("node %s has stock for only %d min of Base payments at its peak rate: it refills quickly only while all five operators are up", name, pool.CoverSeconds/60)
 	}
 	for _, operator := range status.BannedOperators {
 		r.addProblem("node %s has banned operator %d", name, operator)

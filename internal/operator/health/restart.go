@@ -7,7 +7,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
-// restartCoverSeconds is the stock that three other voters need for a restart. It outlasts a graceful stop and a start.
+// restartCoverSeconds is how long the correlation pools of three other voters must last for a restart. It outlasts a graceful stop and a start.
 const restartCoverSeconds = 60
 
 // assessRestarts sets the RestartRisk of each node.
@@ -34,7 +34,7 @@ func (r *Report) assessRestarts() {
 	}
 }
 
-// canSignWithout reports whether three of voters other than restarting can sign, and have coverSeconds of stock with each other.
+// canSignWithout reports whether three of voters other than restarting can sign, and have coverSeconds of pooled correlations with each other.
 func (h *shardHealth) canSignWithout(restarting *Node, voters []*Node, coverSeconds int64) bool {
 	signers, available := h.signers, h.signers.Available.Without(cluster.Operator(restarting.Operator))
 	for signers.Available = range cluster.AllOperators {
@@ -42,18 +42,18 @@ func (h *shardHealth) canSignWithout(restarting *Node, voters []*Node, coverSeco
 			continue
 		}
 		nodes := slices.DeleteFunc(slices.Clone(voters), func(n *Node) bool { return !signers.Available.Contains(cluster.Operator(n.Operator)) })
-		if haveStock(nodes, coverSeconds) {
+		if haveCorrelations(nodes, coverSeconds) {
 			return true
 		}
 	}
 	return false
 }
 
-func haveStock(nodes []*Node, coverSeconds int64) bool {
+func haveCorrelations(nodes []*Node, coverSeconds int64) bool {
 	for _, node := range nodes {
-		if stock := node.Status.BaseStock; stock != nil {
+		if pool := node.Status.BaseStock; pool != nil {
 			for _, other := range nodes {
-				if seconds, isListed := stock.PeerCoverSeconds[other.GetName()]; isListed && seconds < coverSeconds {
+				if seconds, isListed := pool.PeerCoverSeconds[other.GetName()]; isListed && seconds < coverSeconds {
 					return false
 				}
 			}

@@ -20,9 +20,9 @@ type Result struct {
 	SourceCount, LearnerCount int
 	// UnchangedCount replicas have no plan, or were recovered before.
 	UnchangedCount int
-	// SetAsideCount replicas were copied from another node and have no plan, are on a dropped side of a fork,
+	// QuarantinedCount replicas were copied from another node and have no plan, are on a dropped side of a fork,
 	// or were replaced by a copy.
-	SetAsideCount int
+	QuarantinedCount int
 	// DroppedPaymentFiles list the payments that were sealed on a dropped side, and may have been signed.
 	DroppedPaymentFiles []string
 	// PartlyListedShards are the shards whose plans have HasUnlistedSeals.
@@ -118,7 +118,7 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *appro
 	if err != nil {
 		return nil, err
 	}
-	//guard:require I8 only=canReplayFrom TestLogsThatMayMatchAnInexactTermAreSetAside
+	//guard:require I8 only=canReplayFrom TestLogsThatMayMatchAnInexactTermAreQuarantined
 	mayMismatchBase := isPending && plan.HasInexactBaseTerm && !plan.canReplayFrom(commitIndex)
 	isUnstartedSource := isSource && stored.Term == plan.Term
 	if isCopy && plan != nil {
@@ -131,8 +131,8 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *appro
 	case stored.IsIncomplete && plan != nil && !isPending:
 		return nil, errors.New("the log is damaged, and the plan is an earlier recovery's: run inspect again on all nodes, and approve the new reports")
 	case isCopy && plan == nil, (stored.IsIncomplete || mayMismatchBase) && !p.isLogNeeded(plan):
-		result.SetAsideCount++
-		return func() error { return store.SetAsideShard(shard) }, nil
+		result.QuarantinedCount++
+		return func() error { return store.QuarantineShard(shard) }, nil
 	case !isPending && (isCopy || store.Trust() == disk.TrustRestored && !isUnstartedSource):
 		result.LearnerCount++
 		write, err = replica.BuildRejoinWrite(log)
@@ -194,7 +194,7 @@ func appendDurably(log disk.Log, write disk.LogWrite) error {
 	return <-done
 }
 
-// buildEntries returns the entries after the recovery's. Their stamp of zero leaves log time unchanged,
+// buildEntries returns the entries after the recovery's. Their timestamp of zero leaves log time unchanged,
 // so the time of each business's freeze is that of the last surviving entry. If no payment can be lost,
 // one entry renumbers the events.
 func (p *Participant) buildEntries(store Store, plan *approvedPlan) ([]disk.Entry, error) {

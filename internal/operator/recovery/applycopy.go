@@ -61,8 +61,8 @@ func (p *Participant) prepareImport(store, copied Store, plan Plan, result *Resu
 			return nil
 		}
 		if isStored {
-			result.SetAsideCount++
-			if err := store.SetAsideShard(plan.Shard); err != nil {
+			result.QuarantinedCount++
+			if err := store.QuarantineShard(plan.Shard); err != nil {
 				return err
 			}
 		} else {

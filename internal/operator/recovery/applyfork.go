@@ -31,14 +31,14 @@ func (p *Participant) prepareForkedShard(store Store, plan Plan, result *Result)
 		write, err := replica.BuildTruncatingRejoinWrite(log, applied.GetHead().Index, plan.Term)
 		return func() error { return appendDurably(log, write) }, err
 	}
-	result.SetAsideCount++
+	result.QuarantinedCount++
 	return func() error {
 		if plan.Fork.MayLosePayments {
 			if err := p.writeDroppedPayments(applied, plan); err != nil {
 				return err
 			}
 		}
-		return store.SetAsideShard(plan.Shard)
+		return store.QuarantineShard(plan.Shard)
 	}, nil
 }
 

@@ -59,7 +59,7 @@ func TestNodeWithAnIncompleteLogNeedsACopy(t *testing.T) {
 	}
 }
 
-func TestLogsThatMayMatchAnInexactTermAreSetAside(t *testing.T) {
+func TestLogsThatMayMatchAnInexactTermAreQuarantined(t *testing.T) {
 	p := newParticipants()
 	report := inspectLogs(t, p, "abc", nil)[0]
 	commitIndex := report.Logs[0].CommitIndex
@@ -74,7 +74,7 @@ func TestLogsThatMayMatchAnInexactTermAreSetAside(t *testing.T) {
 		}
 		var result Result
 		_, err = p[0].prepareShard(newMemoryStore(1, "abc"), 0, plans[0], &result)
-		if lagging := approvals[0].LaggingNodes; err != nil || result.SetAsideCount != expectedCount || len(lagging) != expectedCount {
+		if lagging := approvals[0].LaggingNodes; err != nil || result.QuarantinedCount != expectedCount || len(lagging) != expectedCount {
 			t.Errorf("base index %d: result = %+v, LaggingNodes = %v, error = %v, expected %d replicas to be replaced", baseIndex, result, lagging, err, expectedCount)
 		}
 	}

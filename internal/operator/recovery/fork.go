@@ -13,7 +13,7 @@ const maxDishonestOperators = cluster.Threshold - 1
 
 // ForkPlan is the part of a Plan that chooses between the sides of a fork.
 type ForkPlan struct {
-	// Kept lists the nodes whose applied entries are all on the source's log. All others set their replicas aside.
+	// Kept lists the nodes whose applied entries are all on the source's log. All others quarantine their replicas.
 	Kept []string `json:"kept"`
 	// Heads are those of the source's report. They tell a dropped replica where the fork began.
 	Heads []Head `json:"heads"`

@@ -120,17 +120,17 @@ func (a *appliedLog) readPayload(index uint64) []byte {
 	return replica.GetPayload(entries[0])
 }
 
-// readStamp returns the stamp of the stored entry at index, or zero if it has none.
-func (a *appliedLog) readStamp(index uint64) uint64 {
-	stamp, _ := logformat.ReadStamp(a.readPayload(index))
-	return uint64(stamp)
+// readEntryTimestamp returns the timestamp of the stored entry at index, or zero if it has none.
+func (a *appliedLog) readEntryTimestamp(index uint64) uint64 {
+	timestamp, _ := logformat.ReadEntryTimestamp(a.readPayload(index))
+	return uint64(timestamp)
 }
 
 // findForkTime returns a positive lower bound on the log time at commonIndex.
 func (a *appliedLog) findForkTime(commonIndex uint64) uint64 {
 	for index := commonIndex; index > a.stored.BaseIndex; index-- {
-		if stamp := a.readStamp(index); stamp != 0 {
-			return stamp
+		if timestamp := a.readEntryTimestamp(index); timestamp != 0 {
+			return timestamp
 		}
 	}
 	return max(uint64(a.FindLastEvaluationTime(commonIndex)), earliestLogTime)
@@ -201,7 +201,7 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 	described.CommitIndex, described.CommitTime, described.OpenSeals = last, uint64(applied.GetHead().Time), applied.ListOpenSeals()
 	described.LastTime, described.OldestKeyEpoch, described.KeyEpoch = described.CommitTime, applied.GetEpochStatus().OldestEpoch, applied.GetManifest().Epoch
 	for index := last + 1; index <= applied.stored.LastIndex; index++ {
-		described.LastTime = max(described.LastTime, applied.readStamp(index))
+		described.LastTime = max(described.LastTime, applied.readEntryTimestamp(index))
 	}
 	for distance := uint64(0); distance < last; distance += max(1, min(distance, last-distance)/headSpacingDivisor) {
 		if head := applied.readHead(last - distance); head.Index != 0 {

@@ -72,7 +72,7 @@ func TestComparedHeadsShowAFork(t *testing.T) {
 	}
 }
 
-// An entry's stamp is its character.
+// An entry's timestamp is its character.
 func TestForkPlanDivergesAtTheLastCommonHead(t *testing.T) {
 	p, reports := newParticipants(), []*Report(nil)
 	for range 2 {

@@ -73,7 +73,7 @@ type Store interface {
 	ConfirmTrust() error
 	ListShards() []cluster.Shard
 	OpenShard(cluster.Shard) (disk.Log, disk.State, error)
-	SetAsideShard(cluster.Shard) error
+	QuarantineShard(cluster.Shard) error
 	InstallShard(cluster.Shard) (disk.Installation, error)
 }
 

@@ -27,11 +27,7 @@ var layers = []layer{
 	{"web", nil},
 	{"lib/httppool", []string{"api"}},
 	{"lib", nil},
-	{"crypto/curve", []string{"lib"}},
-	{"crypto/zip215", []string{"crypto/curve"}},
-	// Package cluster verifies operators' signatures, and the threshold protocols count in its operators.
-	{"core/cluster", []string{"api", "crypto/zip215"}},
-	{"crypto", []string{"api", "lib", "core/cluster"}},
+	{"crypto", []string{"api", "lib"}},
 	{"core", []string{"api", "lib", "crypto"}},
 	{"client", []string{"api", "lib/httppool", "lib/retry", "crypto/eddsa", "crypto/zip215", "core/cluster", "core/chain", "core/policy"}},
 	{"examples", []string{"api", "client"}},
@@ -113,11 +109,24 @@ func TestLayersHaveNoCycle(t *testing.T) {
 
 func TestWrongImportsAreRejected(t *testing.T) {
 	for importer, imported := range map[string]string{
-		"api": "core/logformat", "client": "core/ledger", "crypto/frost": "core/logformat", "core/shard": "node/storage", "node": "client",
+		"api": "core/logformat", "client": "core/ledger", "crypto/frost": "core/cluster", "core/shard": "node/storage", "node": "client",
 		"operator/health": "business/cli/display", "cmd/cuvane": "testing/bench", "node/server": "node/server/servertest", "unlisted": "api",
 	} {
 		if isImportAllowed(importer, imported) {
 			t.Errorf("%s may import %s", importer, imported)
+		}
+	}
+}
+
+// The tests of internal/crypto count too, so that it can be audited without the rest of the node.
+func TestCryptoAndItsTestsLinkNoCorePackage(t *testing.T) {
+	paths := runGoList(t, "-deps", "-test", "./internal/crypto/...")
+	if !slices.Contains(paths, modulePath+"/internal/crypto/dkg/dkgtest") {
+		t.Fatalf("the list of %d packages lacks dkgtest", len(paths))
+	}
+	for _, path := range paths {
+		if isWithin(path, modulePath+"/internal/core") {
+			t.Errorf("internal/crypto links %s", path)
 		}
 	}
 }

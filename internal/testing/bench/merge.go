@@ -8,8 +8,8 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/bench/traffic"
 )
 
-// Total holds the figures of a run over all its generators.
-type Total struct {
+// MergedReport holds the figures of a run over all its generators.
+type MergedReport struct {
 	Workload               string              `json:"workload"`
 	Offered                int                 `json:"offered"`
 	Signed                 int                 `json:"signed"`
@@ -23,17 +23,17 @@ type Total struct {
 
 // MergeReports combines the reports of all parts of one run. A missing or repeated part is an error,
 // because the result would then not cover every call.
-func MergeReports(reports []Report) (Total, error) {
+func MergeReports(reports []Report) (MergedReport, error) {
 	if len(reports) == 0 {
-		return Total{}, errors.New("there is no report")
+		return MergedReport{}, errors.New("there is no report")
 	}
-	total, latencies := Total{Workload: reports[0].Workload}, traffic.Histogram{}
+	total, latencies := MergedReport{Workload: reports[0].Workload}, traffic.Histogram{}
 	var sharedBudgets []traffic.SharedBudget
 	for number := 1; number <= len(reports); number++ {
 		part := fmt.Sprintf("%d/%d", number, len(reports))
 		index := slices.IndexFunc(reports, func(r Report) bool { return r.Part == part && r.Workload == total.Workload })
 		if index < 0 {
-			return Total{}, fmt.Errorf("no report is part %s of workload %q: pass the report of each part once", part, total.Workload)
+			return MergedReport{}, fmt.Errorf("no report is part %s of workload %q: pass the report of each part once", part, total.Workload)
 		}
 		report := &reports[index]
 		total.Offered += report.Offered

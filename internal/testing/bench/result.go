@@ -65,7 +65,7 @@ type measurements struct {
 	client                                        loadclient.Statistics
 	initialDisks                                  []*int64
 	diskGrowth                                    *int64
-	stockGrowth                                   *float64
+	poolGrowth                                    *float64
 }
 
 const (
@@ -85,7 +85,7 @@ func (r *run) buildResult(verdict history.Result) Result {
 		MaxRSSMiB:           divide(m.nodes.MaxRSSBytes, mebibyte),
 		NodeCPUSeconds:      divide(m.nodes.CPUSeconds, 1),
 		DiskGrowthBytes:     m.diskGrowth,
-		StockMiBPerMinute:   m.stockGrowth,
+		StockMiBPerMinute:   m.poolGrowth,
 		Refusals:            verdict.RefusalCounts,
 		SetupSeconds:        round(m.setupDuration.Seconds()),
 		OutageSeconds:       round(m.outageDuration.Seconds()),

@@ -173,10 +173,10 @@ func (r *run) runPhases(ctx context.Context, start time.Time) error {
 	watchers.Go(func() { r.availability.Watch(watchContext, r.target.injector == nil) })
 	watchers.Go(func() { meter.Watch(watchContext) })
 	watchers.Go(func() { r.measurements.verifyDuration = measureVerification(watchContext) })
-	middleStock := make(chan stockSample, 1)
+	middlePool := make(chan poolSample, 1)
 	watchers.Go(func() {
 		_ = faults.SleepUntil(watchContext, start.Add(r.Workload.GetDuration()/2)) // An interrupted run has no result.
-		middleStock <- r.target.sampleStock()
+		middlePool <- r.target.samplePool()
 	})
 
 	faultsDone := make(chan error, 1)
@@ -184,7 +184,7 @@ func (r *run) runPhases(ctx context.Context, start time.Time) error {
 	err := r.generator.Run(ctx, start)
 	r.measurements.nodes, r.measurements.generator = meter.GetTotals(), ownMeter.GetTotals()
 	if err == nil {
-		r.measurements.stockGrowth = computeMinStockGrowth(<-middleStock, r.target.sampleStock())
+		r.measurements.poolGrowth = computeMinPoolGrowth(<-middlePool, r.target.samplePool())
 	}
 	if faultError := <-faultsDone; faultError != nil {
 		r.problems = append(r.problems, faultError)

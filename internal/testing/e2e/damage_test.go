@@ -40,11 +40,11 @@ func (f *fixture) runVerify(index, expectedCode int, expectedText string) {
 	f.runCommand(expectedCode, expectedText, "operator", "verify", "--config", f.nodes[index-1].ConfigFile)
 }
 
-// waitUntilRepaired waits until each node has set damaged data aside by itself, and reports no more.
+// waitUntilRepaired waits until each node has quarantined damaged data by itself, and reports no more.
 func (f *fixture) waitUntilRepaired(indexes ...int) {
 	f.Helper()
 	for _, index := range indexes {
-		f.waitUntil(fmt.Sprintf("node %d has set data aside", index), func() bool { return f.countSetAside(index) > 0 })
+		f.waitUntil(fmt.Sprintf("node %d has quarantined data", index), func() bool { return f.countQuarantined(index) > 0 })
 		f.waitForStatus(index, "is repaired", func(status *api.NodeStatus) bool { return status.IsReady && len(status.DamagedShards) == 0 })
 	}
 }
@@ -133,7 +133,7 @@ func TestArchivesOfFiveDamagedLogsRestoreTheState(t *testing.T) {
 	}
 	f.startNodes(1, 2, 3, 4, 5)
 	for index := 1; index <= 5; index++ {
-		f.waitUntil(fmt.Sprintf("node %d has replaced its state", index), func() bool { return f.countSetAside(index) == 2 })
+		f.waitUntil(fmt.Sprintf("node %d has replaced its state", index), func() bool { return f.countQuarantined(index) == 2 })
 	}
 	f.waitUntilRepaired(1, 2, 3, 4, 5)
 	f.checkVotersKeptTheirIDs(1, 2, 3, 4, 5)
@@ -155,8 +155,8 @@ func TestThreeLostIndexFilesCostNoEntry(t *testing.T) {
 	f.startNodes(1, 2, 3)
 	f.checkWithOnly(1, 2, 3)
 	for index := 1; index <= 3; index++ {
-		if count := f.countSetAside(index); count != 0 {
-			t.Errorf("node %d has set aside %d directories, expected none", index, count)
+		if count := f.countQuarantined(index); count != 0 {
+			t.Errorf("node %d has quarantined %d directories, expected none", index, count)
 		}
 	}
 }

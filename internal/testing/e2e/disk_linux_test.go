@@ -33,8 +33,8 @@ func runDiskFailure(t *testing.T, expectedError string, prepare func(*fixture), 
 	repair()
 	f.startNodes(1)
 	stopLoad()
-	if count := f.countSetAside(1); count != 0 {
-		t.Errorf("the node set aside %d directories, expected none", count)
+	if count := f.countQuarantined(1); count != 0 {
+		t.Errorf("the node quarantined %d directories, expected none", count)
 	}
 	f.checkWithOnly(1, 2, 3)
 }

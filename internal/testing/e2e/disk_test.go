@@ -17,8 +17,8 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
-// listSetAside returns the subject in the name of each of a node's set-aside directories, in ascending order.
-func (f *fixture) listSetAside(index int) (subjects []string) {
+// listQuarantined returns the subject in the name of each of a node's quarantine directories, in ascending order.
+func (f *fixture) listQuarantined(index int) (subjects []string) {
 	prefix := filepath.Join(f.nodes[index-1].DataDir, "set-aside-")
 	for _, path := range must(filepath.Glob(prefix + "*")) {
 		subjects = append(subjects, path[len(prefix):strings.LastIndex(path, "-")])
@@ -26,7 +26,7 @@ func (f *fixture) listSetAside(index int) (subjects []string) {
 	return subjects
 }
 
-func (f *fixture) countSetAside(index int) int { return len(f.listSetAside(index)) }
+func (f *fixture) countQuarantined(index int) int { return len(f.listQuarantined(index)) }
 
 // overwriteMiddleOfSegment damages the first record with entries in the second half of a stopped node's largest segment.
 // It returns that record's shard.
@@ -71,10 +71,10 @@ func TestBadDataDirectoriesHeal(t *testing.T) {
 	f.waitUntilRepaired(corrupted)
 	f.runVerify(corrupted, 0, "No damage")
 
-	// The shard's state is set aside too, unless a flush before the kill covered the damaged entry.
+	// The shard's state is quarantined too, unless a flush before the kill covered the damaged entry.
 	expected := regexp.MustCompile(fmt.Sprintf(`^\[store\] \[shard-%d( state-%[1]d)?\]$`, damagedShard))
-	if actual := fmt.Sprint(f.listSetAside(restored), f.listSetAside(corrupted)); !expected.MatchString(actual) {
-		t.Errorf("the nodes set aside %s, expected %s", actual, expected)
+	if actual := fmt.Sprint(f.listQuarantined(restored), f.listQuarantined(corrupted)); !expected.MatchString(actual) {
+		t.Errorf("the nodes quarantined %s, expected %s", actual, expected)
 	}
 	stopLoad()
 	f.checkWithOnly(wiped, restored, corrupted)

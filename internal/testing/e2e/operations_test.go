@@ -155,7 +155,7 @@ func TestDeployFilesNameExistingMetrics(t *testing.T) {
 	policy := f.newWalletPolicy(1)
 	policy.Payees = nil
 	must(f.admin.CreateWallets(t.Context(), f.businesses[0], []api.NewWallet{{ID: "base", Chain: api.ChainBase, Policy: policy}}))
-	f.waitUntil("the Base wallet makes the node report its stock", func() bool { return f.scrapeMetrics(1)["cuvane_base_stock_bytes"] != nil })
+	f.waitUntil("the Base wallet makes the node report its correlation pool", func() bool { return f.scrapeMetrics(1)["cuvane_base_stock_bytes"] != nil })
 	families, guide := f.scrapeMetrics(1), string(must(os.ReadFile("../../../docs/operations.md")))
 	metricName := regexp.MustCompile(`\b(cuvane|process|go)_[a-z_]+`)
 	for _, name := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "docs/operations.md"} {

@@ -25,8 +25,8 @@ func (c *checker) mayHaveLackedRole(r *record, start, end Time) bool {
 	})
 }
 
-// listRolelessRequests returns, in order, when each agent signed the payments that got a 403 for its missing role.
-func (c *checker) listRolelessRequests() map[walletAgent][]Time {
+// listUnauthorizedRequests returns, in order, when each agent signed the payments that got a 403 for its missing role.
+func (c *checker) listUnauthorizedRequests() map[walletAgent][]Time {
 	sentTimes, isListed := map[walletAgent][]Time{}, map[PaymentID]bool{}
 	for _, p := range c.problems {
 		if r := c.payments.get(p.payment); p.Code == api.ProblemForbidden && !isListed[r.id] && c.mayHaveLackedRole(r, r.sent, p.call.End) {
@@ -40,9 +40,9 @@ func (c *checker) listRolelessRequests() map[walletAgent][]Time {
 	return sentTimes
 }
 
-// isForbiddenJustified takes the result of listRolelessRequests. The log remembers the rejection of an earlier copy.
-func (c *checker) isForbiddenJustified(r *record, p *problem, roleless map[walletAgent][]Time) bool {
-	sentTimes := roleless[walletAgent{r.wallet, r.agent}]
+// isForbiddenJustified takes the result of listUnauthorizedRequests. The log remembers the rejection of an earlier copy.
+func (c *checker) isForbiddenJustified(r *record, p *problem, unauthorized map[walletAgent][]Time) bool {
+	sentTimes := unauthorized[walletAgent{r.wallet, r.agent}]
 	index, _ := slices.BinarySearch(sentTimes, r.sent.Add(-rejectionInterval))
 	sharesInterval := index < len(sentTimes) && sentTimes[index] < p.call.Start.Add(rejectionInterval)
 	return c.mayHaveLackedRole(r, r.sent, p.call.End) || len(sentTimes) > maxSingleRejections && sharesInterval

@@ -1,7 +1,7 @@
 // Package history records what clients sent to a cluster and what they received, and checks that
 // record against the promises P1 to P5.
 //
-// The checker has its own model of the policy, and takes its signature checks from package verifier.
+// The checker has its own model of the policy, and takes its signature checks from package mockchain.
 // It is sound: it reports a violation only if no interleaving of the recorded calls explains the
 // answers. It does no I/O and reads no clock, so a simulation can use it too.
 //

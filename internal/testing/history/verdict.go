@@ -193,18 +193,18 @@ func (c *checker) listDeciders(r *record, kind decisionKind) (deciders []api.Key
 // checkProblems checks the error responses to PUTs. Clients send only well-formed, authenticated requests, so the
 // justified errors are a 403 for a key that may not have been an agent, and a 400 for bytes that need a replacement.
 func (c *checker) checkProblems() {
-	roleless := c.listRolelessRequests()
+	unauthorized := c.listUnauthorizedRequests()
 	for _, p := range c.problems {
-		if r := c.payments.get(p.payment); !c.isProblemJustified(r, &p, roleless) {
+		if r := c.payments.get(p.payment); !c.isProblemJustified(r, &p, unauthorized) {
 			c.reportWrongRefusal(r, "got error %d %s at %s: %s", p.Status, p.Code, p.call.End, p.Detail)
 		}
 	}
 }
 
-func (c *checker) isProblemJustified(r *record, p *problem, roleless map[walletAgent][]Time) bool {
+func (c *checker) isProblemJustified(r *record, p *problem, unauthorized map[walletAgent][]Time) bool {
 	switch p.Code {
 	case api.ProblemForbidden:
-		return c.isForbiddenJustified(r, p, roleless)
+		return c.isForbiddenJustified(r, p, unauthorized)
 	case api.ProblemTransactionRejected:
 		return p.validUntil != 0 && (r.defect != 0 || p.call.End.Add(c.options.ClockError) >= p.validUntil)
 	case api.ProblemInvalidRequest:

@@ -12,8 +12,8 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
-// maxStockBytes gives a node one or two batches for each peer.
-const maxStockBytes = 8 * supply.BatchBytes
+// maxPoolBytes gives a node one or two batches for each peer.
+const maxPoolBytes = 8 * supply.BatchBytes
 
 // baseModel pays with EIP-3009 authorizations.
 type baseModel struct{}

@@ -10,10 +10,10 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
-func TestThreeOperatorsRefillTheirStockAfterARestart(t *testing.T) {
+func TestThreeOperatorsRefillTheirCorrelationPoolAfterARestart(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
-		_, followers := w.startClusterWithStock(api.ChainBase, 16*supply.BatchBytes)
+		_, followers := w.startClusterWithPool(api.ChainBase, 16*supply.BatchBytes)
 		followers[2].kill()
 		followers[3].kill()
 		followers[0].stopCleanly()
@@ -21,18 +21,18 @@ func TestThreeOperatorsRefillTheirStockAfterARestart(t *testing.T) {
 		w.runFor(recoveryTimeout)
 		w.signPayments(10)
 		isUnlimited := func() bool { return w.findLeader(0).process.set.GetPaymentLimit(api.ChainBase) == math.MaxInt }
-		w.waitUntil(time.Second, "the leader knows that the stock is lost", func() bool { return !isUnlimited() })
-		w.waitUntil(recoveryTimeout, "the stock is refilled", isUnlimited)
+		w.waitUntil(time.Second, "the leader knows that the correlation pool is lost", func() bool { return !isUnlimited() })
+		w.waitUntil(recoveryTimeout, "the correlation pool is refilled", isUnlimited)
 		w.blockOT()
 		w.signPayments(100)
 	})
 }
 
-func TestRoundTripDoesNotLimitTheBaseRateWithoutStock(t *testing.T) {
+func TestRoundTripDoesNotLimitTheBaseRateWithAnEmptyPool(t *testing.T) {
 	t.Parallel()
 	const rate, burstSize, duration, roundTrip = 300, 15, 4 * time.Second, 140 * time.Millisecond
 	runScenario(t, 1, func(w *world) {
-		_, followers := w.startClusterWithStock(api.ChainBase, 0)
+		_, followers := w.startClusterWithPool(api.ChainBase, 0)
 		w.createWallets(w.businesses[0], api.ChainBase, burstSize-1, api.WalletPolicy{PerPaymentLimit: 1, DailyCap: api.Dollar})
 		w.waitForCalls(setupTimeout)
 		w.network.impair(w.nodes, w.nodes, impairment{delay: roundTrip / 2})

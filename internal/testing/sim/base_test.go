@@ -40,13 +40,13 @@ func TestRandomFaultsOnBase(t *testing.T) {
 // startBaseCluster creates a cluster of one shard with one wallet on id, and returns the shard's leader
 // and its followers.
 func (w *world) startBaseCluster(id api.Chain) (leader *node, followers []*node) {
-	return w.startClusterWithStock(id, maxStockBytes)
+	return w.startClusterWithPool(id, maxPoolBytes)
 }
 
-func (w *world) startClusterWithStock(id api.Chain, stockBytes int) (leader *node, followers []*node) {
+func (w *world) startClusterWithPool(id api.Chain, poolBytes int) (leader *node, followers []*node) {
 	w.hasBaseWallets = true
 	w.createCluster(settings{
-		shardCount: 1, tuning: shard.Tuning{NoncePoolSize: 8, CheckpointThreshold: 1 << 20, ChunkSize: 1 << 20, MaxStockBytes: stockBytes},
+		shardCount: 1, tuning: shard.Tuning{NoncePoolSize: 8, CheckpointThreshold: 1 << 20, ChunkSize: 1 << 20, MaxCorrelationPoolBytes: poolBytes},
 		latency: 5 * time.Millisecond, syncLatency: time.Millisecond, schedulingDelay: time.Millisecond,
 		startTime: time.Date(2030, time.February, 1, 12, 0, 0, 0, time.UTC),
 	})
@@ -138,11 +138,11 @@ func TestEarlyBaseRoundSendsNothingBeforeTheReservation(t *testing.T) {
 	})
 }
 
-// There is no stock and a new OT pool holds 16 correlations, so each burst exceeds what is precomputed.
+// The correlation pool is empty and a new OT pool holds 16 correlations, so each burst exceeds what is precomputed.
 func TestBaseSignsWithTwoNodesDown(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
-		leader, followers := w.startClusterWithStock(api.ChainBase, 0)
+		leader, followers := w.startClusterWithPool(api.ChainBase, 0)
 		leader.kill()
 		followers[0].cutPower()
 		for _, count := range []int{40, 80} {
@@ -191,22 +191,22 @@ func TestStuckBaseRoundsAreReplacedInTime(t *testing.T) {
 			w.schedule(100*time.Millisecond, func() { signer.rewrite = nil })
 		},
 	} {
-		t.Run(name, func(t *testing.T) { checkStuckRounds(t, maxStockBytes, true, injectFault) })
+		t.Run(name, func(t *testing.T) { checkStuckRounds(t, maxPoolBytes, true, injectFault) })
 		if !isRaceBuild { // These runs take a minute under the race detector.
 			// A wiped node's new connection ends its rounds before they time out.
-			t.Run(name+" without stock", func(t *testing.T) { checkStuckRounds(t, 0, name != "wipe", injectFault) })
+			t.Run(name+" without pooled correlations", func(t *testing.T) { checkStuckRounds(t, 0, name != "wipe", injectFault) })
 		}
 	}
 }
 
-// checkStuckRounds calls injectFault for two followers at the first round of a burst. Without stock, the burst
+// checkStuckRounds calls injectFault for two followers at the first round of a burst. Without pooled correlations, the burst
 // has more rounds than the hedge budget covers.
-func checkStuckRounds(t *testing.T, stockBytes int, allowsHedges bool, injectFault func(w *world, signer *node)) {
+func checkStuckRounds(t *testing.T, poolBytes int, allowsHedges bool, injectFault func(w *world, signer *node)) {
 	const burstSize = 128
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
-		leader, followers := w.startClusterWithStock(api.ChainBase, stockBytes)
-		if stockBytes == 0 { // A node reports an empty stock only after it has seen demand.
+		leader, followers := w.startClusterWithPool(api.ChainBase, poolBytes)
+		if poolBytes == 0 { // A node reports an empty correlation pool only after it has seen demand.
 			w.signPayments(1)
 			w.runFor(time.Second)
 		}
@@ -240,9 +240,9 @@ func TestFailedECDSACheckBansThePeerDurably(t *testing.T) {
 			}
 		})
 	})
-	t.Run("signing from the stock", func(t *testing.T) {
+	t.Run("signing from the correlation pool", func(t *testing.T) {
 		const kindReveal, psiSize, gammasSize = 7, 32, 128
-		checkDurableBan(t, maxStockBytes, func(message *peerproto.ECDSAMessage) {
+		checkDurableBan(t, maxPoolBytes, func(message *peerproto.ECDSAMessage) {
 			if !supply.IsMessage(message.Data) && message.Data[1] == kindReveal {
 				message.Data[len(message.Data)-gammasSize-psiSize-1] ^= 1 // the input offset of the key share
 			}
@@ -251,10 +251,10 @@ func TestFailedECDSACheckBansThePeerDurably(t *testing.T) {
 }
 
 // checkDurableBan applies corrupt to the ECDSA messages of one of the three running nodes.
-func checkDurableBan(t *testing.T, stockBytes int, corrupt func(*peerproto.ECDSAMessage)) {
+func checkDurableBan(t *testing.T, poolBytes int, corrupt func(*peerproto.ECDSAMessage)) {
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
-		leader, followers := w.startClusterWithStock(api.ChainBase, stockBytes)
+		leader, followers := w.startClusterWithPool(api.ChainBase, poolBytes)
 		cheater, absent := followers[0], followers[2:]
 		cheater.isDishonest = true
 		cheater.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message *peerproto.ECDSAMessage) { corrupt(message) })

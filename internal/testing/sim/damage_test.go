@@ -199,7 +199,7 @@ func TestDamagedReplicaBehindTheLeadersLogIsRebuilt(t *testing.T) {
 		lagging.damageState(prefix)
 		s.network.heal()
 		s.waitUntil(time.Minute, "all replicas have converged", s.hasConverged)
-		s.require(s.coverage["replica set aside"] == 1 && lagging.getStatus(0).ID == id, "expected one replica to be set aside, and to keep its ID")
+		s.require(s.coverage["replica quarantined"] == 1 && lagging.getStatus(0).ID == id, "expected one replica to be quarantined, and to keep its ID")
 		s.monitor.checkStates()
 	})
 }
@@ -240,7 +240,7 @@ func TestDamagedLogsKeepTheirVoters(t *testing.T) {
 			n.storage.disks[0].DamageEntry(n.getStatus(0).Applied - uint64(i))
 		}
 		s.waitUntilRepaired()
-		s.require(s.coverage["replica set aside"]+s.coverage["state staged"] == 0, "a replica has lost its vote or its state")
+		s.require(s.coverage["replica quarantined"]+s.coverage["state staged"] == 0, "a replica has lost its vote or its state")
 		s.requireSameSignature(first)
 		s.finish()
 	})

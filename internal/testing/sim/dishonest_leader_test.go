@@ -125,10 +125,10 @@ func TestLeaderCannotAdvanceLogTime(t *testing.T) {
 		entryCount := len(r.committed.entries)
 		r.appendEntry(offset, nil)
 		for _, n := range r.listNodes(cluster.AllOperators &^ r.dishonest) {
-			r.require(n.getStatus(0).LastIndex == uint64(entryCount), "node %v appended a future stamp", n.id)
+			r.require(n.getStatus(0).LastIndex == uint64(entryCount), "node %v appended a future timestamp", n.id)
 		}
 		r.runFor(time.Second) // The followers elect another leader, which appends entries of its own.
-		r.require(r.committed.ledger.GetHead().Time <= r.getUnixMilli(), "an honest replica applied a future stamp")
+		r.require(r.committed.ledger.GetHead().Time <= r.getUnixMilli(), "an honest replica applied a future timestamp")
 	})
 }
 

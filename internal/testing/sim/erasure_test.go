@@ -47,7 +47,7 @@ func TestUnopenedSealPreventsErasure(t *testing.T) {
 	})
 }
 
-func TestUnclearedRetirementPreventsErasure(t *testing.T) {
+func TestRetirementWithoutAForkCheckPreventsErasure(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		s.submitProposal(s.draftProposal(s.credentials.manifest, "rrrrr"))
 		s.waitForSwitch(1)

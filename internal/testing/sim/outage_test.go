@@ -11,7 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
-// Three followers pause just before the leader appends the payment, so it commits with an old stamp.
+// Three followers pause just before the leader appends the payment, so it commits with an old timestamp.
 // The client repeats one signed request until it has an answer.
 func TestOutageRefusesNoPayment(t *testing.T) {
 	for _, c := range []struct {

@@ -46,26 +46,26 @@ func (r *rogue) obtainsPlainShare(n *node, seal *logformat.Seal) bool {
 	return isShare && !share.IsFast && share.Members[0].Payment == seal.Payment
 }
 
-func TestPlainShareWaitsForClearingOfExactlyItsSeal(t *testing.T) {
+func TestPlainShareWaitsForForkCheckOfExactlyItsSeal(t *testing.T) {
 	runLoneRogue(t, func(r *rogue, follower *node) {
 		first, second := r.runRound(r.reserveValidPayment()), r.runRound(r.reserveValidPayment())
 		r.appendEntry(0, appendSeal(nil, *first))
 		r.require(r.obtainsPlainShare(follower, first), "no plain share, although heads arrive")
 
-		// No further index can be cleared.
+		// No further index can pass the fork check.
 		for _, n := range r.nodes {
 			n.rewrite = dropMessages[*peerproto.Heads]
 		}
 		r.appendEntry(0, appendSeal(nil, *second))
-		r.require(r.obtainsPlainShare(follower, first), "no plain share for a cleared seal after a later entry")
-		r.require(!r.obtainsPlainShare(follower, second), "a plain share for the seal that follows the cleared index")
+		r.require(r.obtainsPlainShare(follower, first), "no plain share for a checked seal after a later entry")
+		r.require(!r.obtainsPlainShare(follower, second), "a plain share for the seal that follows the checked index")
 		shares := r.ask(follower.id.Operator(), newOpenRequest(first.Payment, second.Payment)).(*peerproto.MaskShares)
-		r.require(len(shares.Members) == 1, "a request for both seals gave %d shares, expected only that of the cleared one", len(shares.Members))
+		r.require(len(shares.Members) == 1, "a request for both seals gave %d shares, expected only that of the checked one", len(shares.Members))
 
 		follower.stopCleanly()
 		follower.start()
 		r.runFor(2 * time.Second)
-		r.require(!r.obtainsPlainShare(follower, second), "a plain share for a stored seal that was never cleared")
+		r.require(!r.obtainsPlainShare(follower, second), "a plain share for a stored seal without a fork check")
 		for _, n := range r.nodes {
 			n.rewrite = nil
 		}

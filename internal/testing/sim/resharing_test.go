@@ -119,21 +119,21 @@ func TestSealOfARetiredEpochOpensOrFails(t *testing.T) {
 	}
 }
 
-// Without contributions, any stock that remains is from before the epoch.
-func TestStockEndsWithItsKeyEpoch(t *testing.T) {
+// Without contributions, any correlation pool that remains is from before the epoch.
+func TestCorrelationPoolEndsWithItsKeyEpoch(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
-		leader, _ := w.startClusterWithStock(api.ChainBase, 64*supply.BatchBytes)
-		w.waitUntil(setupTimeout, "the leader has stock", func() bool { return leader.process.set.GetStockStatus().Bytes > 0 })
+		leader, _ := w.startClusterWithPool(api.ChainBase, 64*supply.BatchBytes)
+		w.waitUntil(setupTimeout, "the leader has pooled correlations", func() bool { return leader.process.set.GetCorrelationPoolStatus().Bytes > 0 })
 		w.blockContributions()
-		initialBytes := leader.process.set.GetStockStatus().Bytes
+		initialBytes := leader.process.set.GetCorrelationPoolStatus().Bytes
 		w.startEpoch("rrrrr")
 		w.waitForRetirement()
-		keptBytes := leader.process.set.GetStockStatus().Bytes
+		keptBytes := leader.process.set.GetCorrelationPoolStatus().Bytes
 		w.signPayments(1)
-		if w.runFor(time.Second); keptBytes != initialBytes || leader.process.set.GetStockStatus().Bytes != initialBytes/2 {
-			w.fail("of %d bytes, the leader kept %d, and %d after a round with new shares; expected it to drop only the stock for the round's signers",
-				initialBytes, keptBytes, leader.process.set.GetStockStatus().Bytes)
+		if w.runFor(time.Second); keptBytes != initialBytes || leader.process.set.GetCorrelationPoolStatus().Bytes != initialBytes/2 {
+			w.fail("of %d bytes, the leader kept %d, and %d after a round with new shares; expected it to drop only the correlation pool for the round's signers",
+				initialBytes, keptBytes, leader.process.set.GetCorrelationPoolStatus().Bytes)
 		}
 	})
 }

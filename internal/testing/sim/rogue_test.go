@@ -105,7 +105,7 @@ func (r *rogue) Persist(write disk.LogWrite) {
 	})
 }
 
-// appendEntry proposes commands with a stamp that is offset from the true time.
+// appendEntry proposes commands with a timestamp that is offset from the true time.
 func (r *rogue) appendEntry(offset time.Duration, commands []byte) {
 	mustSucceed(r.replica.Propose(logformat.EncodeEntry(r.getUnixMilli()+offset.Milliseconds(), commands)))
 	r.advance()

@@ -33,7 +33,7 @@ func (w *world) drawSettings() settings {
 		largeOperators: w.drawOperators(cluster.AllOperators, drawItem(w, 0, 0, 1, 2)),
 		tuning: shard.Tuning{
 			NoncePoolSize: drawItem(w, 2, 8, 32), CheckpointThreshold: drawItem[uint64](w, 1, 1, 60, 1<<20), ChunkSize: drawItem(w, 4<<10, 16<<10, 1<<20),
-			CacheSize: drawItem(w, 4<<10, 1<<20), MaxStockBytes: maxStockBytes,
+			CacheSize: drawItem(w, 4<<10, 1<<20), MaxCorrelationPoolBytes: maxPoolBytes,
 		},
 		latency:         drawItem(w, 100*time.Microsecond, 5*time.Millisecond, 35*time.Millisecond),
 		syncLatency:     drawItem(w, time.Millisecond, 20*time.Millisecond),

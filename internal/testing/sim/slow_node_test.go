@@ -77,7 +77,7 @@ func TestDegradedOperatorsNeitherLeadNorSign(t *testing.T) {
 		"two slow disks": {func(s *scenario) {
 			s.nodes[0].storage.syncDelay, s.nodes[1].storage.syncDelay = 450*time.Millisecond, 450*time.Millisecond
 		}, 2, healthyWait + 40*time.Millisecond},
-		// Clearing waits for the heads of both, for up to fork.Timeout.
+		// The fork check waits for the heads of both, for up to fork.Timeout.
 		"loss beside delay": {func(s *scenario) {
 			s.impairLinks(s.nodes[0], impairment{retransmissionPercent: 15})
 			s.impairLinks(s.nodes[1], impairment{delay: 400 * time.Millisecond})

@@ -75,7 +75,7 @@ func (s *storage) crash() {
 	s.isSyncScheduled, s.isFull, s.stalledUntil = false, false, 0
 }
 
-// wipe also stands for a rollback that the anchor detects, because the store sets such data aside.
+// wipe also stands for a rollback that the anchor detects, because the store quarantines such data.
 func (s *storage) wipe() {
 	clear(s.disks)
 	clear(s.spools)
@@ -160,8 +160,8 @@ func (s *storage) InstallShard(id cluster.Shard) (disk.Installation, error) {
 	}), nil
 }
 
-func (s *storage) SetAsideShard(id cluster.Shard) error {
-	s.node.world.coverage["replica set aside"]++
+func (s *storage) QuarantineShard(id cluster.Shard) error {
+	s.node.world.coverage["replica quarantined"]++
 	s.disks[id] = nil
 	return nil
 }
@@ -181,7 +181,7 @@ func (s *storage) repairLog(id cluster.Shard) error {
 		return errDiskFull
 	}
 	if appliedIndex, _ := inspect.ReadAppliedIndex(stored.State()); !stored.RepairLog(appliedIndex) {
-		return s.SetAsideShard(id)
+		return s.QuarantineShard(id)
 	}
 	return nil
 }

@@ -75,7 +75,7 @@ func TestECDSASuspectsReplaceStuckSignersInTheSecondRound(t *testing.T) {
 	}
 }
 
-func TestECDSASuspectsSignForStockOnlyIfTheOthersLackIt(t *testing.T) {
+func TestECDSASuspectsSignOnlyIfTheOthersLackCorrelations(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, preferred := w.startClusterWithSuspects()
@@ -86,20 +86,20 @@ func TestECDSASuspectsSignForStockOnlyIfTheOthersLackIt(t *testing.T) {
 				signers = request.Signers
 			}
 		})
-		signAfterStockReport := func(reporter, unstocked *node) {
+		signAfterPoolReport := func(reporter, depleted *node) {
 			reporter.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, status *peerproto.NodeStatus) {
-				status.ScarceStocks = []peerproto.ScarceStock{{Node: unstocked.id}}
+				status.LowCorrelationPools = []peerproto.LowCorrelationPool{{Node: depleted.id}}
 			})
 			w.runFor(time.Second)
 			signers = 0
 			w.signPayments(1)
 			reporter.rewrite = nil
 		}
-		if signAfterStockReport(w.listNodes(cluster.AllOperators &^ others)[0], preferred[1]); signers != others {
+		if signAfterPoolReport(w.listNodes(cluster.AllOperators &^ others)[0], preferred[1]); signers != others {
 			w.fail("after a suspect's report the signers are %05b, expected %05b", signers, others)
 		}
-		if signAfterStockReport(preferred[0], preferred[1]); signers == others {
-			w.fail("the signers are %05b, which lack stock", signers)
+		if signAfterPoolReport(preferred[0], preferred[1]); signers == others {
+			w.fail("the signers are %05b, which lack pooled correlations", signers)
 		}
 	})
 }

@@ -20,11 +20,11 @@ import type { Intent, Payment, SignedPayment } from "./types.js";
 import { isSameIntent } from "./validation.js";
 import type { TransactionBuilder, Wallet } from "./wallet.js";
 
-/** The stock x402 client's limit on one payment. */
+/** The reference x402 client's limit on one payment. */
 export const DEFAULT_MAX_AMOUNT = "1";
 /** Bounds the dry runs, and the reasons in an error, that one seller can cause. */
 export const MAX_OFFER_COUNT = 100;
-/** The stock x402 client's limit on the body of a response with offers. */
+/** The reference x402 client's limit on the body of a response with offers. */
 const MAX_BODY_SIZE = 1 << 20;
 /** The statuses with which sellers reject a payment. After any other, a retry may still succeed. */
 const REJECTION_STATUSES = [400, 402];
@@ -139,7 +139,7 @@ async function completePurchase(
   }
 
   const response = await withUnknownOutcome(sendRequest(paymentHeaders));
-  // The stock seller settles for any status below 400. A redirect arrives here with `redirect: "manual"`.
+  // The reference seller settles for any status below 400. A redirect arrives here with `redirect: "manual"`.
   if (response.status < 400) {
     return response;
   }

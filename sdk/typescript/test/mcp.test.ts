@@ -1,4 +1,4 @@
-// The tool fetch_paid of `cuvane mcp`, and so the Go SDK's x402 client, between the stock MCP client and stock x402 sellers.
+// The tool fetch_paid of `cuvane mcp`, and so the Go SDK's x402 client, between the reference MCP client and reference x402 sellers.
 
 import assert from "node:assert/strict";
 import { mkdtemp, rm, writeFile } from "node:fs/promises";
@@ -70,8 +70,8 @@ async function startListener(context: TestContext, listener: RequestListener): P
   return `http://${host}/report`;
 }
 
-/** Starts the stock Express middleware. `onSettled` runs before it sends a paid response. */
-async function startStockSeller(
+/** Starts the reference Express middleware. `onSettled` runs before it sends a paid response. */
+async function startReferenceSeller(
   context: TestContext,
   { seller: { offer, facilitator } }: Market,
   onSettled?: (response: express.Response) => void,
@@ -104,9 +104,9 @@ async function startStockSeller(
 }
 
 for (const [chain, createMarket] of MARKETS) {
-  test(`${chain}: fetch_paid buys from the stock seller within max_amount`, async (context) => {
+  test(`${chain}: fetch_paid buys from the reference seller within max_amount`, async (context) => {
     const market = await createMarket(context);
-    const { url } = await startStockSeller(context, market);
+    const { url } = await startReferenceSeller(context, market);
     const fetchPaid = await connectAgent(context, market, url);
     await assert.rejects(fetchPaid(url, "0.012344"), /price 0.012345 exceeds/);
     await assert.rejects(fetchPaid(url, "0"), /max_amount/);
@@ -115,9 +115,9 @@ for (const [chain, createMarket] of MARKETS) {
     await assertCharged(market, "0.012345");
   });
 
-  test(`${chain}: after the stock seller's response is lost, both SDKs repeat one payment and identifier`, async (context) => {
+  test(`${chain}: after the reference seller's response is lost, both SDKs repeat one payment and identifier`, async (context) => {
     const market = await createMarket(context);
-    const { url, payments } = await startStockSeller(context, market, (response) => response.destroy());
+    const { url, payments } = await startReferenceSeller(context, market, (response) => response.destroy());
     await assert.rejects((await connectAgent(context, market, url))(url), /outcome unknown.*Repeat fetch_paid/);
     // This seller keeps no responses, so it rejects a payment that it has settled.
     await assert.rejects((await connectAgent(context, market, url))(url), /status 402.*cuvane settlement/);
@@ -134,11 +134,11 @@ for (const [chain, createMarket] of MARKETS) {
     await assertCharged(market, "0.012345");
   });
 
-  test(`${chain}: an unlisted stock seller is paid within unlisted_payees, and once after a lost response`, async (context) => {
+  test(`${chain}: an unlisted reference seller is paid within unlisted_payees, and once after a lost response`, async (context) => {
     const market = await createMarket(context);
     const { admin, business, wallet, policy } = market;
     let dropsResponse = false;
-    const { url, payments } = await startStockSeller(
+    const { url, payments } = await startReferenceSeller(
       context,
       market,
       (response) => dropsResponse && response.destroy(),

@@ -37,7 +37,7 @@ interface Market extends Fixture {
 
 const cluster = await startCluster();
 
-/** Starts the stock MPP server, which verifies the challenge and the signature. */
+/** Starts the reference MPP server, which verifies the challenge and the signature. */
 async function createMarket(context: TestContext, amount = "0.25", policy?: Partial<WalletPolicy>): Promise<Market> {
   const fixture = await createFixture(cluster, "base", policy);
   const defaults = { purchaseId: "order-1", challengeStore: new Map<string, string>() };

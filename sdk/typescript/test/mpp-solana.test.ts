@@ -23,7 +23,7 @@ import { decodeTransaction, LocalSolana } from "./support/svm.js";
 
 interface Market extends Fixture {
   solana: LocalSolana;
-  /** The stock seller's settings, which it reads for each request. */
+  /** The reference seller's settings, which it reads for each request. */
   settings: Parameters<typeof charge>[0];
   externalId?: string;
   /** The number of paid requests that still get status 503. */
@@ -52,7 +52,7 @@ function parseInstructions({ messageBytes }: Transaction): object[] {
   });
 }
 
-/** Adds the methods with which the stock seller confirms a transaction to the RPC server at `rpcUrl`. */
+/** Adds the methods with which the reference seller confirms a transaction to the RPC server at `rpcUrl`. */
 async function startSellerRpc(context: TestContext, solana: LocalSolana, rpcUrl: string): Promise<string> {
   let executed: Transaction;
   const methods: Record<string, (parameter: string) => unknown> = {

@@ -43,7 +43,7 @@ function buyReportInChildProcess(
 }
 
 for (const [chain, createMarket] of MARKETS) {
-  test(`${chain}: the stock client buys through the adapter, and is charged once for each purchase ID`, async (context) => {
+  test(`${chain}: the reference client buys through the adapter, and is charged once for each purchase ID`, async (context) => {
     const market = await createMarket(context);
     for (const purchaseId of ["order-1", "order-1", "order-2"]) {
       const scheme = market.createScheme({ purchaseId });
@@ -57,7 +57,7 @@ for (const [chain, createMarket] of MARKETS) {
     await assertCharged(market, "0.024690");
   });
 
-  test(`${chain}: a version 1 seller is paid once, by fetchPurchase and by the stock client`, async (context) => {
+  test(`${chain}: a version 1 seller is paid once, by fetchPurchase and by the reference client`, async (context) => {
     const market = await createMarket(context, 1);
     assert.equal(await buyReport(market, { purchaseId: "order-1" }), "the report");
     const scheme = market.createScheme({ purchaseId: "order-1" });
@@ -157,7 +157,7 @@ test("a seller cannot obtain an authorization that is valid for more than 10 min
   assert.ok(Number(validBefore) <= Date.now() / 1000 + 600);
 });
 
-test("the stock Solana scheme pays with the @solana/kit signer, and a retry is charged once", async (context) => {
+test("the reference Solana scheme pays with the @solana/kit signer, and a retry is charged once", async (context) => {
   const market = await createSolanaMarket(context);
   const signer = createPurchaseSigner(market.wallet, {
     purchaseId: "order-1",
@@ -171,7 +171,7 @@ test("the stock Solana scheme pays with the @solana/kit signer, and a retry is c
   await assertCharged(market, "0.012345");
 });
 
-test("the stock EVM scheme pays with the viem account, which signs no second authorization", async (context) => {
+test("the reference EVM scheme pays with the viem account, which signs no second authorization", async (context) => {
   const market = await createBaseMarket(context);
   const client = new x402Client().register(
     "eip155:*",

@@ -78,9 +78,9 @@ func (c *checker) checkNativeTransfer(instruction *instruction) *api.Reason {
 	return nil
 }
 
-// newTransferCall returns the instruction for a transfer that has its accounts. Only USDC gets
+// newTransferInstruction returns the instruction for a transfer that has its accounts. Only USDC gets
 // TransferChecked, because that needs the mint's decimals.
-func (s *Chain) newTransferCall(transfer chain.Transfer) call {
+func (s *Chain) newTransferInstruction(transfer chain.Transfer) uncompiledInstruction {
 	source, destination := account{key(transfer.Source), accessWrite}, account{key(transfer.Destination), accessWrite}
 	authority := account{transfer.Wallet.Bytes, accessSign}
 	appendUnits := func(tag ...byte) []byte {
@@ -88,10 +88,10 @@ func (s *Chain) newTransferCall(transfer chain.Transfer) call {
 	}
 	switch {
 	case transfer.Asset == nil:
-		return call{tokenProgram, []account{source, {key: s.mint}, destination, authority}, append(appendUnits(tagTransferChecked), usdcDecimals)}
+		return uncompiledInstruction{tokenProgram, []account{source, {key: s.mint}, destination, authority}, append(appendUnits(tagTransferChecked), usdcDecimals)}
 	case transfer.Asset.IsNative():
 		source.access |= accessSign
-		return call{systemProgram, []account{source, destination}, appendUnits(tagSystemTransfer, 0, 0, 0)}
+		return uncompiledInstruction{systemProgram, []account{source, destination}, appendUnits(tagSystemTransfer, 0, 0, 0)}
 	}
-	return call{tokenProgram, []account{source, destination, authority}, appendUnits(tagTransfer)}
+	return uncompiledInstruction{tokenProgram, []account{source, destination, authority}, appendUnits(tagTransfer)}
 }

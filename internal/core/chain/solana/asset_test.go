@@ -12,9 +12,9 @@ func TestNativeWithdrawalIsExactlyOneTransfer(t *testing.T) {
 	s, wallet := New(), api.Address{Chain: api.ChainSolana, Bytes: key{1}}
 	transfer := chain.Transfer{Wallet: wallet, Payee: api.Address{Chain: api.ChainSolana, Bytes: key{2}}, Asset: &chain.Asset{Units: api.NewUnits(7)}}
 	s.completeTransfer(&transfer)
-	exact := s.newTransferCall(transfer)
+	exact := s.newTransferInstruction(transfer)
 	const tagAllocate = 8
-	for name, calls := range map[string][]call{
+	for name, instructions := range map[string][]uncompiledInstruction{
 		"exact":         {exact},
 		"two transfers": {exact, exact},
 		"no transfer":   {{memoProgram, nil, nil}},
@@ -23,7 +23,7 @@ func TestNativeWithdrawalIsExactlyOneTransfer(t *testing.T) {
 		"third account": {{systemProgram, slices.Concat(exact.accounts, exact.accounts[:1]), exact.data}},
 		"token call":    {exact, {tokenProgram, exact.accounts, []byte{tagTransfer}}},
 	} {
-		message := compileMessage(exact.accounts[0], calls, [blockhashSize]byte{})
+		message := compileMessage(exact.accounts[0], instructions, [blockhashSize]byte{})
 		if _, reason := s.Check(message, transfer, chain.Limits{MaxFeeLamports: LamportsPerSignature}); (reason == nil) != (name == "exact") {
 			t.Errorf("%s: reason is %v", name, reason)
 		}

@@ -41,33 +41,33 @@ func BuildTransfer(transfer chain.Transfer, options BuildOptions) ([]byte, error
 	}
 	s := NewForNetwork(options.Network)
 	s.completeTransfer(&transfer)
-	funder := account{feePayer.Bytes, accessSign | accessWrite}
+	feePayerAccount := account{feePayer.Bytes, accessSign | accessWrite}
 	destination := account{key(transfer.Destination), accessWrite}
 
-	calls := make([]call, 0, 5)
+	instructions := make([]uncompiledInstruction, 0, 5)
 	if options.ComputeUnitLimit != 0 {
-		calls = append(calls, call{computeBudgetProgram, nil, binary.LittleEndian.AppendUint32([]byte{tagComputeLimit}, options.ComputeUnitLimit)})
+		instructions = append(instructions, uncompiledInstruction{computeBudgetProgram, nil, binary.LittleEndian.AppendUint32([]byte{tagComputeLimit}, options.ComputeUnitLimit)})
 	}
 	if options.ComputeUnitPrice != 0 {
-		calls = append(calls, call{computeBudgetProgram, nil, binary.LittleEndian.AppendUint64([]byte{tagComputePrice}, options.ComputeUnitPrice)})
+		instructions = append(instructions, uncompiledInstruction{computeBudgetProgram, nil, binary.LittleEndian.AppendUint64([]byte{tagComputePrice}, options.ComputeUnitPrice)})
 	}
 	if options.CreatePayeeAccount {
-		accounts := []account{funder, destination, {key: transfer.Payee.Bytes}, {key: s.getMint(transfer.Asset)}, {key: systemProgram}, {key: tokenProgram}}
+		accounts := []account{feePayerAccount, destination, {key: transfer.Payee.Bytes}, {key: s.getMint(transfer.Asset)}, {key: systemProgram}, {key: tokenProgram}}
 		if options.WalletPaysRent {
 			accounts[0].key = transfer.Wallet.Bytes
 		}
-		calls = append(calls, call{associatedTokenProgram, accounts, []byte{tagCreateIdempotent}})
+		instructions = append(instructions, uncompiledInstruction{associatedTokenProgram, accounts, []byte{tagCreateIdempotent}})
 	}
-	transferCall := s.newTransferCall(transfer)
+	transferCall := s.newTransferInstruction(transfer)
 	if options.Reference != [keySize]byte{} {
 		transferCall.accounts = append(transferCall.accounts, account{key: options.Reference})
 	}
-	calls = append(calls, transferCall)
+	instructions = append(instructions, transferCall)
 	if options.Memo != "" {
-		calls = append(calls, call{memoProgram, nil, []byte(options.Memo)})
+		instructions = append(instructions, uncompiledInstruction{memoProgram, nil, []byte(options.Memo)})
 	}
 
-	encoding := compileMessage(funder, calls, options.Blockhash)
+	encoding := compileMessage(feePayerAccount, instructions, options.Blockhash)
 	if _, reason := s.Check(encoding, transfer, chain.Limits{MaxFeeLamports: math.MaxUint64}); reason != nil {
 		return nil, fmt.Errorf("build a Solana transfer: %s", reason.Message)
 	}
@@ -85,8 +85,8 @@ type account struct {
 	access uint8
 }
 
-// A call is an instruction whose keys are not yet replaced by indexes.
-type call struct {
+// An uncompiledInstruction is an instruction whose keys are not yet replaced by indexes.
+type uncompiledInstruction struct {
 	program  key
 	accounts []account
 	data     []byte
@@ -104,13 +104,13 @@ func mergeAccount(accounts []account, added account) []account {
 	return append(accounts, added)
 }
 
-func compileMessage(feePayer account, calls []call, blockhash [blockhashSize]byte) []byte {
+func compileMessage(feePayer account, instructions []uncompiledInstruction, blockhash [blockhashSize]byte) []byte {
 	accounts := append(make([]account, 0, 12), feePayer)
-	for _, call := range calls {
-		for _, account := range call.accounts {
+	for _, uncompiledInstruction := range instructions {
+		for _, account := range uncompiledInstruction.accounts {
 			accounts = mergeAccount(accounts, account)
 		}
-		accounts = mergeAccount(accounts, account{key: call.program})
+		accounts = mergeAccount(accounts, account{key: uncompiledInstruction.program})
 	}
 	slices.SortStableFunc(accounts, func(a, b account) int { return cmp.Compare(b.access, a.access) })
 	var countByAccess [4]byte
@@ -123,13 +123,13 @@ func compileMessage(feePayer account, calls []call, blockhash [blockhashSize]byt
 	for _, account := range accounts {
 		encoding = append(encoding, account.key[:]...)
 	}
-	encoding = append(append(encoding, blockhash[:]...), byte(len(calls)))
-	for _, call := range calls {
-		encoding = append(encoding, byte(findAccount(accounts, call.program)), byte(len(call.accounts)))
-		for _, account := range call.accounts {
+	encoding = append(append(encoding, blockhash[:]...), byte(len(instructions)))
+	for _, uncompiledInstruction := range instructions {
+		encoding = append(encoding, byte(findAccount(accounts, uncompiledInstruction.program)), byte(len(uncompiledInstruction.accounts)))
+		for _, account := range uncompiledInstruction.accounts {
 			encoding = append(encoding, byte(findAccount(accounts, account.key)))
 		}
-		encoding = append(binary.AppendUvarint(encoding, uint64(len(call.data))), call.data...)
+		encoding = append(binary.AppendUvarint(encoding, uint64(len(uncompiledInstruction.data))), uncompiledInstruction.data...)
 	}
 	const lookupTableCount = 0
 	return append(encoding, lookupTableCount)

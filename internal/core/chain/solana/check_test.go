@@ -97,39 +97,41 @@ func TestRulesOutsideCorpus(t *testing.T) {
 	wallet := account{testTransfer.Wallet.Bytes, accessSign | accessWrite}
 	source, destination := New().deriveTokenAccount(wallet.key), New().deriveTokenAccount(testTransfer.Payee.Bytes)
 	transferData := []byte{tagTransfer, 0x20, 0x4b, 0xbc, 0, 0, 0, 0, 0}
-	newTransfer := func(sourceAccess, destinationAccess uint8) call {
-		return call{tokenProgram, []account{{source, sourceAccess}, {destination, destinationAccess}, wallet}, transferData}
+	newTransfer := func(sourceAccess, destinationAccess uint8) uncompiledInstruction {
+		return uncompiledInstruction{tokenProgram, []account{{source, sourceAccess}, {destination, destinationAccess}, wallet}, transferData}
 	}
-	newCreate := func(funder account, data ...byte) call {
-		return call{associatedTokenProgram, []account{
-			funder, {key: destination}, {key: testTransfer.Payee.Bytes}, {key: usdcMint}, {key: systemProgram}, {key: tokenProgram},
+	newCreate := func(feePayerAccount account, data ...byte) uncompiledInstruction {
+		return uncompiledInstruction{associatedTokenProgram, []account{
+			feePayerAccount, {key: destination}, {key: testTransfer.Payee.Bytes}, {key: usdcMint}, {key: systemProgram}, {key: tokenProgram},
 		}, data}
 	}
-	newBudget := func(data ...byte) call { return call{computeBudgetProgram, nil, data} }
+	newBudget := func(data ...byte) uncompiledInstruction {
+		return uncompiledInstruction{computeBudgetProgram, nil, data}
+	}
 	transfer, sponsor := newTransfer(accessWrite, accessWrite), account{key{1}, accessSign | accessWrite}
 	for _, c := range []struct {
 		expectedMessage string
-		calls           []call
+		instructions    []uncompiledInstruction
 	}{
-		{"expected both to be writable", []call{newTransfer(0, accessWrite)}},
-		{"expected both to be writable", []call{newTransfer(accessWrite, 0)}},
-		{"2 accounts, expected 9 and at least 3", []call{{tokenProgram, transfer.accounts[:2], transferData}}},
-		{"token instruction has tag []", []call{{tokenProgram, nil, nil}}},
-		{"before the transfer", []call{transfer, newCreate(sponsor)}},
-		{"expected at most one, before", []call{newCreate(sponsor), newCreate(sponsor), transfer}},
-		{"has data 0x02", []call{newCreate(sponsor, 2), transfer}},
-		{"expected a writable signer", []call{newCreate(account{key{1}, accessSign}), transfer}},
-		{"expected a writable signer", []call{newCreate(account{key{1}, accessWrite}), transfer}},
-		{"has 0 accounts, expected 6 or 7", []call{{associatedTokenProgram, nil, nil}, transfer}},
-		{"expected valid UTF-8", []call{transfer, {memoProgram, nil, []byte{0xff}}}},
-		{"heap size is 32769", []call{transfer, newBudget(tagHeapSize, 1, 0x80, 0, 0)}},
-		{"has tag [0]", []call{transfer, newBudget(0, 0, 0, 0, 0)}},
-		{"has 2 data bytes, expected 5", []call{transfer, newBudget(tagComputeLimit, 0)}},
-		{"65 instructions", slices.Repeat([]call{{memoProgram, nil, nil}}, 65)},
+		{"expected both to be writable", []uncompiledInstruction{newTransfer(0, accessWrite)}},
+		{"expected both to be writable", []uncompiledInstruction{newTransfer(accessWrite, 0)}},
+		{"2 accounts, expected 9 and at least 3", []uncompiledInstruction{{tokenProgram, transfer.accounts[:2], transferData}}},
+		{"token instruction has tag []", []uncompiledInstruction{{tokenProgram, nil, nil}}},
+		{"before the transfer", []uncompiledInstruction{transfer, newCreate(sponsor)}},
+		{"expected at most one, before", []uncompiledInstruction{newCreate(sponsor), newCreate(sponsor), transfer}},
+		{"has data 0x02", []uncompiledInstruction{newCreate(sponsor, 2), transfer}},
+		{"expected a writable signer", []uncompiledInstruction{newCreate(account{key{1}, accessSign}), transfer}},
+		{"expected a writable signer", []uncompiledInstruction{newCreate(account{key{1}, accessWrite}), transfer}},
+		{"has 0 accounts, expected 6 or 7", []uncompiledInstruction{{associatedTokenProgram, nil, nil}, transfer}},
+		{"expected valid UTF-8", []uncompiledInstruction{transfer, {memoProgram, nil, []byte{0xff}}}},
+		{"heap size is 32769", []uncompiledInstruction{transfer, newBudget(tagHeapSize, 1, 0x80, 0, 0)}},
+		{"has tag [0]", []uncompiledInstruction{transfer, newBudget(0, 0, 0, 0, 0)}},
+		{"has 2 data bytes, expected 5", []uncompiledInstruction{transfer, newBudget(tagComputeLimit, 0)}},
+		{"65 instructions", slices.Repeat([]uncompiledInstruction{{memoProgram, nil, nil}}, 65)},
 		// Without a limit, 203,000 units at 2^19 micro-lamports cost 106,430.464 lamports.
-		{"priority fee 106431", []call{transfer, newBudget(tagComputePrice, 0, 0, 8, 0, 0, 0, 0, 0)}},
+		{"priority fee 106431", []uncompiledInstruction{transfer, newBudget(tagComputePrice, 0, 0, 8, 0, 0, 0, 0, 0)}},
 	} {
-		_, reason := New().Check(compileMessage(wallet, c.calls, [32]byte{}), testTransfer, defaultLimits)
+		_, reason := New().Check(compileMessage(wallet, c.instructions, [32]byte{}), testTransfer, defaultLimits)
 		if reason == nil || !strings.Contains(reason.Message, c.expectedMessage) {
 			t.Errorf("reason is %v, expected one that contains %q", reason, c.expectedMessage)
 		}

@@ -24,10 +24,12 @@ func buildV1(mask byte, values ...uint32) []byte {
 func TestUnexecutableMessagesAreRefused(t *testing.T) {
 	wallet := account{testTransfer.Wallet.Bytes, accessSign | accessWrite}
 	source, destination := account{New().deriveTokenAccount(wallet.key), accessWrite}, account{New().deriveTokenAccount(testTransfer.Payee.Bytes), accessWrite}
-	transfer := call{tokenProgram, []account{source, destination, wallet}, binary.LittleEndian.AppendUint64([]byte{tagTransfer}, uint64(testTransfer.Amount))}
-	buildV0 := func(added call) []byte { return compileMessage(wallet, []call{added, transfer}, [32]byte{}) }
+	transfer := uncompiledInstruction{tokenProgram, []account{source, destination, wallet}, binary.LittleEndian.AppendUint64([]byte{tagTransfer}, uint64(testTransfer.Amount))}
+	buildV0 := func(added uncompiledInstruction) []byte {
+		return compileMessage(wallet, []uncompiledInstruction{added, transfer}, [32]byte{})
+	}
 	buildWithSetting := func(tag byte, value uint32) []byte {
-		return buildV0(call{computeBudgetProgram, nil, binary.LittleEndian.AppendUint32([]byte{tag}, value)})
+		return buildV0(uncompiledInstruction{computeBudgetProgram, nil, binary.LittleEndian.AppendUint32([]byte{tag}, value)})
 	}
 	formerLimits := defaultLimits
 	formerLimits.AllowsUnexecutable = true
@@ -42,8 +44,8 @@ func TestUnexecutableMessagesAreRefused(t *testing.T) {
 		{"compute limit is 0", buildWithSetting(tagComputeLimit, 0)},
 		{"compute limit is 225", buildWithSetting(tagComputeLimit, 225)},
 		{"loaded data limit is 100", buildWithSetting(tagLoadedDataLimit, 100)},
-		{"has no private key", buildV0(call{memoProgram, []account{{source.key, accessSign}}, nil})},
-		{"has no private key", buildV0(call{memoProgram, []account{{destination.key, accessSign}}, nil})},
+		{"has no private key", buildV0(uncompiledInstruction{memoProgram, []account{{source.key, accessSign}}, nil})},
+		{"has no private key", buildV0(uncompiledInstruction{memoProgram, []account{{destination.key, accessSign}}, nil})},
 	} {
 		_, reason := New().Check(c.encoding, testTransfer, defaultLimits)
 		if (reason == nil) != (c.expectedMessage == "") || reason != nil && !strings.Contains(reason.Message, c.expectedMessage) {
@@ -58,13 +60,13 @@ func TestUnexecutableMessagesAreRefused(t *testing.T) {
 func TestUnexecutableSOLTransfersAreRefused(t *testing.T) {
 	native := chain.NewWithdrawalTransfer(testTransfer.Wallet, &api.Withdrawal{Asset: api.AssetSOL, Payee: testTransfer.Payee, Units: api.NewUnits(7)})
 	wallet := account{native.Wallet.Bytes, accessSign | accessWrite}
-	transfer := call{systemProgram, []account{wallet, {native.Payee.Bytes, accessWrite}}, binary.LittleEndian.AppendUint64([]byte{2, 0, 0, 0}, 7)}
+	transfer := uncompiledInstruction{systemProgram, []account{wallet, {native.Payee.Bytes, accessWrite}}, binary.LittleEndian.AppendUint64([]byte{2, 0, 0, 0}, 7)}
 	formerLimits := defaultLimits
 	formerLimits.AllowsUnexecutableSOL = true
 	for tag, minimum := range map[byte]uint32{tagComputeLimit: 300, tagLoadedDataLimit: 128} {
 		for _, value := range []uint32{1, minimum - 1, minimum} {
-			setting := call{computeBudgetProgram, nil, binary.LittleEndian.AppendUint32([]byte{tag}, value)}
-			encoding := compileMessage(wallet, []call{setting, transfer}, [32]byte{})
+			setting := uncompiledInstruction{computeBudgetProgram, nil, binary.LittleEndian.AppendUint32([]byte{tag}, value)}
+			encoding := compileMessage(wallet, []uncompiledInstruction{setting, transfer}, [32]byte{})
 			if _, reason := New().Check(encoding, native, defaultLimits); (reason == nil) != (value == minimum) {
 				t.Errorf("setting %d is %d: reason is %v, expected one below %d", tag, value, reason, minimum)
 			}

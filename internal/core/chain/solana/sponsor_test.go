@@ -46,7 +46,7 @@ func TestSponsorLosesOnlyTheFee(t *testing.T) {
 	theft := chain.Transfer{Wallet: sponsor, Payee: payee, Asset: &chain.Asset{Units: api.NewUnits(1)}}
 	New().completeTransfer(&transfer)
 	New().completeTransfer(&theft)
-	for name, added := range map[string]call{"sponsor's SOL": New().newTransferCall(theft), "third signer": {memoProgram, []account{{other.Bytes, accessSign}}, nil}} {
-		expectFee(name, compileMessage(feePayer, []call{New().newTransferCall(transfer), added}, [32]byte{}), transfer, rejected)
+	for name, added := range map[string]uncompiledInstruction{"sponsor's SOL": New().newTransferInstruction(theft), "third signer": {memoProgram, []account{{other.Bytes, accessSign}}, nil}} {
+		expectFee(name, compileMessage(feePayer, []uncompiledInstruction{New().newTransferInstruction(transfer), added}, [32]byte{}), transfer, rejected)
 	}
 }

@@ -11,18 +11,18 @@ func ReadAppliedIndex(reader disk.Reader) (uint64, error) {
 	return index, err
 }
 
-// ReadLastApplied returns a flushed state's index and the last stamp that it has applied. Before
-// logformat.EntryVersion3, stamp is the log time, which may be later.
-func ReadLastApplied(reader disk.Reader) (index uint64, stamp int64, err error) {
+// ReadLastApplied returns a flushed state's index and the last timestamp that it has applied. Before
+// logformat.EntryVersion3, timestamp is the log time, which may be later.
+func ReadLastApplied(reader disk.Reader) (index uint64, entryTimestamp int64, err error) {
 	s := state.NewStore(reader, state.Environment{}, nil)
-	head, lag := s.LoadMetadata().Head, s.LoadNumber(s.MakeKey(state.PrefixStampLag))
+	head, lag := s.LoadMetadata().Head, s.LoadNumber(s.MakeKey(state.PrefixTimestampLag))
 	return head.Index, head.Time - int64(lag), s.Err
 }
 
-// ReadUnstampedCount returns how many entries a flushed state has applied since the last stamped one.
+// ReadEntriesSinceTimestamp returns how many entries a flushed state has applied since the last timestamped one.
 // Before logformat.EntryVersion3, it returns 0.
-func ReadUnstampedCount(reader disk.Reader) (uint64, error) {
+func ReadEntriesSinceTimestamp(reader disk.Reader) (uint64, error) {
 	s := state.NewStore(reader, state.Environment{}, nil)
-	count := s.LoadNumber(s.MakeKey(state.PrefixUnstampedCount))
+	count := s.LoadNumber(s.MakeKey(state.PrefixEntriesSinceTimestamp))
 	return count, s.Err
 }

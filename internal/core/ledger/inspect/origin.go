@@ -36,7 +36,7 @@ func findBusinessOrigin(s *state.Store, clusterID cluster.ID, b *state.Business)
 
 // FindEntryOrigin tells from the signed requests in a log entry whether it belongs to the cluster clusterID.
 func FindEntryOrigin(clusterID cluster.ID, entry []byte) (origin disk.Origin) {
-	if _, hasStamp := logformat.ReadStamp(entry); !hasStamp {
+	if _, hasTimestamp := logformat.ReadEntryTimestamp(entry); !hasTimestamp {
 		return origin
 	}
 	commands, _ := new(logformat.CommandDecoder).DecodeCommands(entry) // The commands before a malformed one count.

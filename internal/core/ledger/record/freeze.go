@@ -12,15 +12,15 @@ type FreezeRenewal struct {
 	LogTime int64
 	// ID is the hash of the freeze's signature, which only its sender can know in advance, or the new version's change ID.
 	ID api.Hash
-	// StampLag is LogTime minus the stamp of the entry that made a new version. It is stored only if it is not zero.
-	StampLag int64
+	// TimestampLag is LogTime minus the timestamp of the entry that made a new version. It is stored only if it is not zero.
+	TimestampLag int64
 }
 
 // Append appends the stored form of r.
 func (r *FreezeRenewal) Append(data []byte) []byte {
 	data = append(codec.AppendUvarints(data, r.Version, uint64(r.LogTime)), r.ID[:]...)
-	if r.StampLag != 0 {
-		data = codec.AppendUvarints(data, uint64(r.StampLag))
+	if r.TimestampLag != 0 {
+		data = codec.AppendUvarints(data, uint64(r.TimestampLag))
 	}
 	return data
 }
@@ -29,6 +29,6 @@ func (r *FreezeRenewal) Read(d *codec.Decoder) {
 	r.Version, r.LogTime = d.ReadUvarint(), int64(d.ReadUvarint())
 	d.ReadFixed(r.ID[:])
 	if d.Len() > 0 {
-		r.StampLag = int64(d.ReadUvarint())
+		r.TimestampLag = int64(d.ReadUvarint())
 	}
 }

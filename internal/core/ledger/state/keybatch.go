@@ -39,7 +39,7 @@ func (s *Store) MakeDKGBatch(k *KeyBatch, context [32]byte) dkg.Batch {
 		s.Fail(fmt.Errorf("key batch %d: %w", k.ID, err))
 		return dkg.Batch{}
 	}
-	batch := dkg.NewBatch(manifest, dkg.SeedGroup, context, dkg.SeedCount)
+	batch := keybatch.NewBatch(manifest, dkg.SeedGroup, context, dkg.SeedCount)
 	if batch.Purpose = k.Batch.Purpose; batch.Purpose != dkg.PurposeSeeds {
 		batch.Group, batch.KeyCount = s.Chains[k.Chain].Group(), len(k.Wallets)
 	}

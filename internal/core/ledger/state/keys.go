@@ -17,15 +17,15 @@ import (
 // are big-endian, and "business" is the business's number. Data that changes with each payment has
 // prefixes of its own, so that compacting it does not rewrite policies or history.
 const (
-	PrefixMetadata  = 'm' // nothing: metadata
-	PrefixStampLag  = 'l' // nothing: log time minus the last applied stamp, unless that is zero
-	PrefixHashBlock = 'h' // log index divided by hashesPerBlock: the hash after each of those entries
+	PrefixMetadata     = 'm' // nothing: metadata
+	PrefixTimestampLag = 'l' // nothing: log time minus the last applied timestamp, unless that is zero
+	PrefixHashBlock    = 'h' // log index divided by hashesPerBlock: the hash after each of those entries
 
 	// Package history keeps these, and hides them from a ledger.
 	PrefixSegment = 'H' // kind and number of an evicted segment: its root and sizes
 	PrefixExtent  = 'I' // last key of a series in an evicted segment: number of keys before it there, segment number
 
-	PrefixUnstampedCount = 'z' // nothing: the number of entries applied since the last stamped one, unless that is zero
+	PrefixEntriesSinceTimestamp = 'z' // nothing: the number of entries applied since the last timestamped one, unless that is zero
 
 	PrefixStagedChange = 'j' // nothing: the list of staged changes; hash of one, index: its chunk (staging.go)
 

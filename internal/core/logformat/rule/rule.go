@@ -94,8 +94,8 @@ const (
 	SaturatingTotals Rule = 3
 	// The nonce of a FreezeAll or a Renumbering raises the offset of all events' sequence numbers.
 	SequenceOffsets Rule = 3
-	// The state holds the lag of the last stamp behind log time, and the number of entries since it.
-	StampTracking Rule = 3
+	// The state holds the lag of the last timestamp behind log time, and the number of entries since it.
+	TimestampTracking Rule = 3
 	// A checkpoint command may name the index after which the checkpoint includes the log.
 	CheckpointLogs Rule = 3
 )

@@ -67,7 +67,7 @@ func ReadAnchor(fileSystem vfs.FS, path string) (*Anchor, error) {
 }
 
 // An anchorLock keeps two nodes from sharing an anchor. Each would take the other's record for proof
-// that its own data was replaced, and would set that data aside.
+// that its own data was replaced, and would quarantine that data.
 type anchorLock struct{ file vfs.File }
 
 // LockAnchor locks the file itself, so the lock also holds against another path to it. It creates

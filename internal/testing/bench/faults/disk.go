@@ -61,7 +61,7 @@ func copyFile(destination, source string) error {
 }
 
 // waitUntilStopped waits until SIGSTOP has reached every thread of a process. A thread first finishes
-// its write or fsync, so only then do the files stand still.
+// its write or fsync, so only then is no write in progress.
 func waitUntilStopped(ctx context.Context, pid int) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()

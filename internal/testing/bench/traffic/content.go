@@ -18,7 +18,7 @@ import (
 
 // chainAdapter builds the bytes of a payment on one chain. The bytes depend only on the arguments, so
 // they are rebuilt for retries and for the check instead of being stored. A further chain needs an
-// entry in chainAdapters and a network in package verifier.
+// entry in chainAdapters and a network in package mockchain.
 type chainAdapter func(transfer chain.Transfer, requestID string, seed int64, sent history.Time) ([]byte, error)
 
 var chainAdapters = map[api.Chain]chainAdapter{api.ChainSolana: buildSolanaTransfer, api.ChainBase: buildBaseTransfer}

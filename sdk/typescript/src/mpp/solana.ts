@@ -18,7 +18,7 @@ import { findBlockhashExpiry, findMismatch } from "../solanaterms.js";
 import type { TransactionBuilder, Wallet } from "../wallet.js";
 import { getMethodDetails, type Charge, type MppPurchase } from "./offer.js";
 
-/** The stock seller's limits. */
+/** The reference seller's limits. */
 const MAX_MEMO_SIZE = 566;
 const COMPUTE_UNIT_LIMIT = 200_000;
 const SIGNATURE_SIZE = 64;

@@ -16,7 +16,7 @@ const PAYMENT_HEADERS = ["Payment-Signature", "X-Payment"];
  * accepts no price above the purchase's `maxAmount`, or above $1 if that is absent. The signal of the
  * request and that of the purchase each end every wait.
  *
- * The stock `wrapFetchWithPayment` turns every error of a scheme into a plain Error, which hides an
+ * The reference `wrapFetchWithPayment` turns every error of a scheme into a plain Error, which hides an
  * unknown outcome. This function throws the SDK's own errors. Once the seller may hold the payment, a
  * network error or a status of 400 or more is an OutcomeUnknownError, whose `cause` is that error or the Response.
  * If the seller rejects a payment that has expired, a retry cannot help, and the error is an UnusablePaymentError.
@@ -31,7 +31,7 @@ export function fetchPurchase(
     purchase: scheme.purchase,
     reservedHeaders: PAYMENT_HEADERS,
     createHeaders: async ({ response, signal, effect }) => {
-      const client = createStockClient(scheme, signal, effect);
+      const client = createReferenceClient(scheme, signal, effect);
       const required = await readPaymentRequired(client, response, signal);
       checkRequiredExtensions(required.extensions);
       const accepts = [await scheme.selectOffer(required, { signal })];
@@ -43,7 +43,7 @@ export function fetchPurchase(
   return runPurchase(protocol, input, init);
 }
 
-function createStockClient(scheme: PurchaseScheme, signal: AbortSignal, effect: PurchaseEffect): x402HTTPClient {
+function createReferenceClient(scheme: PurchaseScheme, signal: AbortSignal, effect: PurchaseEffect): x402HTTPClient {
   const boundScheme: SchemeNetworkClient = {
     ...scheme,
     createPaymentPayload: async (x402Version, requirements, context) => {
@@ -60,6 +60,6 @@ function createStockClient(scheme: PurchaseScheme, signal: AbortSignal, effect: 
     new x402Client()
       .register(scheme.network, boundScheme)
       .registerV1(scheme.networkV1, boundScheme)
-      .setSpendControls({ maxAmountPerPayment: false }), // selectOffer has applied maxAmount or the stock limit.
+      .setSpendControls({ maxAmountPerPayment: false }), // selectOffer has applied maxAmount or the reference limit.
   );
 }

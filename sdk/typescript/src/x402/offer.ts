@@ -9,7 +9,7 @@ import { collectOffers, type Terms } from "../seller.js";
 import type { Amount, Chain, Intent, SignedPayment } from "../types.js";
 import { checkPayeeChain, normalizeIntent } from "../validation.js";
 
-/** The values of `extra.paymentFlow` that the stock client accepts, with the default first. */
+/** The values of `extra.paymentFlow` that the reference client accepts, with the default first. */
 const PAYMENT_FLOWS: unknown[] = ["authorization", "upfront", "escrow"];
 
 export interface X402Purchase extends Purchase {

@@ -34,20 +34,20 @@ export interface SolanaPurchase extends X402Purchase {
 }
 
 /**
- * Returns the x402 scheme that pays for one purchase on Solana. The stock scheme builds the
+ * Returns the x402 scheme that pays for one purchase on Solana. The reference scheme builds the
  * transaction. The payload always holds the one transaction that is signed for the purchase ID.
  */
 export function createSolanaScheme(wallet: Wallet, purchase: SolanaPurchase): PurchaseScheme {
   checkPurchase(wallet, "solana", purchase);
   const { rpcUrl } = purchase;
   const { network, networkV1 } = NETWORKS[wallet.solanaNetwork];
-  const stockScheme = new ExactSvmScheme(createNoopSigner(address(wallet.address)), { rpcUrl });
+  const referenceScheme = new ExactSvmScheme(createNoopSigner(address(wallet.address)), { rpcUrl });
   return createScheme(wallet, purchase, {
     chain: "solana",
     network,
     networkV1,
     isUsdc: (asset) => asset === USDC_MINTS[wallet.solanaNetwork],
-    parseTerms: (requirements) => parseTerms(wallet, stockScheme, requirements),
+    parseTerms: (requirements) => parseTerms(wallet, referenceScheme, requirements),
     encodePayload: async (payment) => ({
       transaction: getBase64EncodedWireTransaction(await getSignedTransaction(wallet, payment)),
     }),
@@ -55,7 +55,7 @@ export function createSolanaScheme(wallet: Wallet, purchase: SolanaPurchase): Pu
   });
 }
 
-function parseTerms(wallet: Wallet, stockScheme: ExactSvmScheme, requirements: PaymentRequirements): Terms {
+function parseTerms(wallet: Wallet, referenceScheme: ExactSvmScheme, requirements: PaymentRequirements): Terms {
   const { feePayer } = requirements.extra;
   const memo = requirements.extra.memo ?? "";
   if (typeof feePayer !== "string" || !isAddress(feePayer) || feePayer === wallet.address) {
@@ -71,7 +71,7 @@ function parseTerms(wallet: Wallet, stockScheme: ExactSvmScheme, requirements: P
   return {
     build: async (request) => {
       // The seller's extra.recentBlockhash is omitted, because it is as old as the offer and may have expired.
-      const { payload } = await stockScheme.createPaymentPayload(2, { ...requirements, extra: { feePayer, memo } });
+      const { payload } = await referenceScheme.createPaymentPayload(2, { ...requirements, extra: { feePayer, memo } });
       const { messageBytes } = getTransactionDecoder().decode(base64.decode(payload.transaction as string));
       return Uint8Array.from(memo === "" ? messageBytes : adaptToSellerMemo(messageBytes, request));
     },

@@ -1,4 +1,4 @@
-// The stock x402 facilitators, on local chains.
+// The reference x402 facilitators, on local chains.
 
 import assert from "node:assert/strict";
 import type { TestContext } from "node:test";

@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// maxIdleInputDelay is the mean delay of the node's shards up to which it has idle time to refill its stock by OT.
+	// maxIdleInputDelay is the mean delay of the node's shards up to which it has idle time to refill its correlation pool by OT.
 	maxIdleInputDelay = 2 * time.Millisecond
 
-	// Without stock, a payment should take otRoundTripCount round trips and otQueueingDelay, but at most maxOTLatency.
+	// Without pooled correlations, a payment should take otRoundTripCount round trips and otQueueingDelay, but at most maxOTLatency.
 	// It needs five round trips, and the rest keeps the OT channels busy.
 	otRoundTripCount = 6
 	otQueueingDelay  = 250 * time.Millisecond
@@ -27,35 +27,35 @@ const (
 )
 
 // GetPaymentLimit returns the largest number of a chain's payments that this node should have admitted and unfinished. It is
-// math.MaxInt unless signing is limited by OT. A window that has been measured with stock would then be far too large.
+// math.MaxInt unless signing is limited by OT. A window that has been measured with pooled correlations would then be far too large.
 func (s *Set) GetPaymentLimit(chain api.Chain) int {
-	view, stock := s.Peers.GetView(), s.GetStockStatus()
-	if !scheme.GetByChain(chain).UsesStock() || !view.IsStockExhausted || stock == nil {
+	view, correlationPool := s.Peers.GetView(), s.GetCorrelationPoolStatus()
+	if !scheme.GetByChain(chain).UsesCorrelationPool() || !view.IsCorrelationPoolExhausted || correlationPool == nil {
 		return math.MaxInt
 	}
 	var roundTrip time.Duration
-	for _, peer := range stock.Peers {
+	for _, peer := range correlationPool.Peers {
 		roundTrip = max(roundTrip, peer.MinRoundTrip)
 	}
 	latency := min(otRoundTripCount*roundTrip+otQueueingDelay, maxOTLatency)
-	return minOTWindow + int(estimateOTRate(view, stock.Peers)*latency.Seconds()*s.computeLoadShare(view))
+	return minOTWindow + int(estimateOTRate(view, correlationPool.Peers)*latency.Seconds()*s.computeLoadShare(view))
 }
 
 // estimateOTRate returns the payments a second for which this node gets correlations with the best two other operators.
-func estimateOTRate(view *peers.View, stocks []dkls.PeerStock) float64 {
+func estimateOTRate(view *peers.View, pools []dkls.PeerPool) float64 {
 	var rates [cluster.OperatorCount]float64
 	var responsive, exhausted cluster.OperatorSet
-	for _, stock := range stocks {
-		if peer, operator := view.GetPeer(stock.Node), stock.Node.Operator(); peer != nil && peer.IsResponsive {
-			rates[operator-1] += stock.OTRate
-			if responsive = responsive.With(operator); stock.IsExhausted {
+	for _, correlationPool := range pools {
+		if peer, operator := view.GetPeer(correlationPool.Node), correlationPool.Node.Operator(); peer != nil && peer.IsResponsive {
+			rates[operator-1] += correlationPool.OTRate
+			if responsive = responsive.With(operator); correlationPool.IsExhausted {
 				exhausted = exhausted.With(operator)
 			}
 		}
 	}
-	// With two stocked operators, the exhausted pair is theirs, and this node's own channels are the best estimate.
-	if stocked := responsive &^ exhausted; stocked.Len() == 1 {
-		for operator := range stocked.All() {
+	// With two operators that are not depleted, the exhausted pair is theirs, and this node's own channels are the best estimate.
+	if supplied := responsive &^ exhausted; supplied.Len() == 1 {
+		for operator := range supplied.All() {
 			rates[operator-1] = math.Inf(1)
 		}
 	}
@@ -77,25 +77,27 @@ func (s *Set) computeLoadShare(view *peers.View) float64 {
 	return max(ownLoad/totalLoad, 1.0/cluster.Threshold)
 }
 
-func (s *Set) listScarceStocks() (scarce []peerproto.ScarceStock) {
-	if stock := s.GetStockStatus(); stock != nil {
-		for _, peer := range stock.Peers {
+func (s *Set) listLowCorrelationPools() (scarce []peerproto.LowCorrelationPool) {
+	if correlationPool := s.GetCorrelationPoolStatus(); correlationPool != nil {
+		for _, peer := range correlationPool.Peers {
 			if peer.IsExhausted {
-				scarce = append(scarce, peerproto.ScarceStock{Node: peer.Node})
+				scarce = append(scarce, peerproto.LowCorrelationPool{Node: peer.Node})
 			} else if peer.IsStalled {
-				scarce = append(scarce, peerproto.ScarceStock{Node: peer.Node, Level: uint8(1 + bits.Len(uint(peer.Cover.Seconds())))})
+				scarce = append(scarce, peerproto.LowCorrelationPool{Node: peer.Node, Level: uint8(1 + bits.Len(uint(peer.Cover.Seconds())))})
 			}
 		}
 	}
 	return scarce
 }
 
-func (s *Set) tickStock() {
+func (s *Set) tickCorrelationPool() {
 	s.signer.Tick(s.listCosigners, s.Peers.GetView(), s.meter.latestInput <= maxIdleInputDelay)
 }
 
-// GetStockStatus describes the stock of ECDSA correlations. It returns nil if the node has had no use for one.
-func (s *Set) GetStockStatus() *dkls.StockStatus { return s.signer.GetStockStatus() }
+// GetCorrelationPoolStatus describes the pool of ECDSA correlations. It returns nil if the node has had no use for one.
+func (s *Set) GetCorrelationPoolStatus() *dkls.CorrelationPoolStatus {
+	return s.signer.GetCorrelationPoolStatus()
+}
 
 // listCosigners returns the voters of the shards in which this node votes.
 func (s *Set) listCosigners() (nodes []cluster.NodeID) {

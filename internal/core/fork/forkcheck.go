@@ -8,10 +8,10 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
-// clearing is the state of clearing log indexes, which is rule 2 of the package comment.
-type clearing struct {
-	// awaitedIndex is the highest index that a waiting item needs cleared.
-	awaitedIndex, clearedIndex uint64
+// forkCheck is the state of the fork check, which is rule 2 of the package comment.
+type forkCheck struct {
+	// awaitedIndex is the highest index that a waiting item needs checked.
+	awaitedIndex, checkedIndex uint64
 	// sentCertificates holds the certificates that wait for answers, oldest first.
 	sentCertificates      []sentCertificate
 	hasUnsavedCertificate bool
@@ -29,17 +29,17 @@ type sentCertificate struct {
 	deadline uint64
 }
 
-// getCertifiedIndex returns the highest index that is cleared or only waits for answers.
+// getCertifiedIndex returns the highest index that has passed the check or only waits for answers.
 func (r *Releaser) getCertifiedIndex() uint64 {
 	if len(r.sentCertificates) == 0 {
-		return r.clearedIndex
+		return r.checkedIndex
 	}
 	return r.sentCertificates[len(r.sentCertificates)-1].index
 }
 
 func (r *Releaser) needsCertificate() bool { return r.awaitedIndex > r.getCertifiedIndex() }
 
-func (r *Releaser) advanceClearing() {
+func (r *Releaser) advanceForkCheck() {
 	if r.needsCertificate() && r.IsAdmitted() {
 		r.renewCertificate()
 		if index := r.certificate.GetLowestHead().Index; index > r.getCertifiedIndex() {
@@ -56,7 +56,7 @@ func (r *Releaser) advanceClearing() {
 		if r.tickCount < oldest.deadline && r.awaitsAnswer(oldest) {
 			return
 		}
-		r.clearedIndex, r.sentCertificates = oldest.index, r.sentCertificates[1:]
+		r.checkedIndex, r.sentCertificates = oldest.index, r.sentCertificates[1:]
 	}
 }
 
@@ -77,7 +77,7 @@ func (r *Releaser) isUnanswered(senderIndex int, pending sentCertificate) bool {
 
 func (r *Releaser) awaitsAnswer(pending sentCertificate) bool {
 	awaitsDeparted := r.includesDeparted && r.isUnanswered(departedIndex, pending) && !r.config.Host.IsDepartedSilent()
-	//guard:reject K7 TestClearingWaitsForADepartedOperatorThatIsNotSilent only=awaitsDeparted
+	//guard:reject K7 TestForkCheckWaitsForADepartedOperatorThatIsNotSilent only=awaitsDeparted
 	return awaitsDeparted || r.listUnanswered(pending)&^r.listLate(r.tickCount)&^r.config.Host.GetSilentOperators() != 0
 }
 
@@ -123,7 +123,7 @@ func (r *Releaser) renewCertificate() {
 		if agreed.KeyEpoch != r.own.KeyEpoch {
 			continue
 		}
-		//guard:require I10 only=verifyHead TestClearingNeedsThreeVerifiedHeadsOnTheLog
+		//guard:require I10 only=verifyHead TestForkCheckNeedsThreeVerifiedHeadsOnTheLog
 		if agreed.Index > certifiedIndex && r.verifyHead(agreed) {
 			if renewed = append(renewed, agreed.SignedHead); len(renewed) == cluster.Threshold {
 				r.certificate, r.hasUnsavedCertificate = renewed, true

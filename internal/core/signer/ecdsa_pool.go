@@ -25,7 +25,7 @@ func (d *demandCounter) takeCounts() (counts map[cluster.NodeID]int) {
 }
 
 // RecordDemand takes the payments that a replica has seen sealed, and the voters of their shard. Any three of
-// those may have to sign all such payments, so the stock is sized for that, whoever signs them today.
+// those may have to sign all such payments, so the correlation pool is sized for that, whoever signs them today.
 func (s *Signer) RecordDemand(sealed []*ledger.Payment, voters []cluster.NodeID) {
 	count := 0
 	for _, payment := range sealed {
@@ -52,7 +52,7 @@ func (s *Signer) RecordDemand(sealed []*ledger.Payment, voters []cluster.NodeID)
 func (s *Signer) Tick(listCosigners func() []cluster.NodeID, view *peers.View, isIdle bool) {
 	p := s.ecdsa
 	counts := p.demand.takeCounts()
-	if counts == nil && p.stock.Load() == nil && !p.isNeeded.Load() {
+	if counts == nil && p.correlationPool.Load() == nil && !p.isNeeded.Load() {
 		return
 	}
 	cosigners := listCosigners()
@@ -65,11 +65,13 @@ func (s *Signer) Tick(listCosigners func() []cluster.NodeID, view *peers.View, i
 			engine.RecordRoundTrip(view.Peers[i].ID, view.Peers[i].RoundTrip)
 		}
 		engine.Tick()
-		engine.RefillStock(isIdle)
-		p.stock.Store(new(engine.GetStockStatus()))
+		engine.RefillCorrelationPool(isIdle)
+		p.correlationPool.Store(new(engine.GetCorrelationPoolStatus()))
 	})
 }
 
-// GetStockStatus returns the state of the stock as of the last tick, or nil if the node has had no use for
+// GetCorrelationPoolStatus returns the state of the correlation pool as of the last tick, or nil if the node has had no use for
 // ECDSA. The caller must not modify it.
-func (s *Signer) GetStockStatus() *dkls.StockStatus { return s.ecdsa.stock.Load() }
+func (s *Signer) GetCorrelationPoolStatus() *dkls.CorrelationPoolStatus {
+	return s.ecdsa.correlationPool.Load()
+}

@@ -11,8 +11,8 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
-func (s *Store) setAside(cause error) error {
-	target := s.formatSetAsidePath("store")
+func (s *Store) quarantineStore(cause error) error {
+	target := s.formatQuarantinePath("store")
 	if err := s.fileSystem.Rename(s.directory, target); err != nil {
 		return err
 	}
@@ -20,19 +20,19 @@ func (s *Store) setAside(cause error) error {
 	return storefs.SyncDirectory(s.fileSystem, s.options.DataDir)
 }
 
-func (s *Store) formatSetAsidePath(subject string) string {
+func (s *Store) formatQuarantinePath(subject string) string {
 	timestamp := time.Now().UTC().Format("20060102T150405.000000000Z")
 	return filepath.Join(s.options.DataDir, "set-aside-"+subject+"-"+timestamp)
 }
 
-// SetAsideShard is DeleteShard, except that it first keeps a store with only this shard in a "set-aside"
+// QuarantineShard is DeleteShard, except that it first keeps a store with only this shard in a "set-aside"
 // directory in DataDir. That consists of hard links, so it takes space only as the store changes,
 // and it must be copied elsewhere before it is opened.
-func (s *Store) SetAsideShard(shard cluster.Shard) error {
-	return s.runExclusive(func() error { return s.setAsideShard(shard) })
+func (s *Store) QuarantineShard(shard cluster.Shard) error {
+	return s.runExclusive(func() error { return s.quarantineShard(shard) })
 }
 
-func (s *Store) setAsideShard(shard cluster.Shard) error {
+func (s *Store) quarantineShard(shard cluster.Shard) error {
 	if s.shards[shard] == nil {
 		return nil
 	}
@@ -49,7 +49,7 @@ func (s *Store) setAsideShard(shard cluster.Shard) error {
 
 // closeAndCopyShard closes the shard's state, and returns the directory of the copy.
 func (s *Store) closeAndCopyShard(shard cluster.Shard) (string, error) {
-	opened, directory := s.shards[shard], s.formatSetAsidePath(fmt.Sprintf("shard-%d", shard))
+	opened, directory := s.shards[shard], s.formatQuarantinePath(fmt.Sprintf("shard-%d", shard))
 	source, target := locateState(s.directory, shard, opened.log.Generation), locateState(directory, shard, opened.log.Generation)
 	err := opened.state.Close()
 	if err == nil {

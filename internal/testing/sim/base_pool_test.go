@@ -13,7 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
-// blockOT leaves the stock as the only supplier.
+// blockOT leaves the correlation pool as the only supplier.
 func (w *world) blockOT() {
 	w.blockPrecomputation(func(data []byte) bool { return !supply.IsMessage(data) })
 }
@@ -34,7 +34,7 @@ func (w *world) blockPrecomputation(isBlocked func(data []byte) bool) {
 	}
 }
 
-// Each fault strikes while payments are being signed from the stock. The monitor checks every use.
+// Each fault strikes while payments are being signed from the correlation pool. The monitor checks every use.
 func TestNoCorrelationServesTwice(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*baseSeedCount; seed++ {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
@@ -70,7 +70,7 @@ func TestNoCorrelationServesTwice(t *testing.T) {
 	}
 }
 
-func TestStockOutlastsARollingRestartAndThenTwoOutages(t *testing.T) {
+func TestCorrelationPoolOutlastsARollingRestartAndThenTwoOutages(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		w.startBaseCluster(api.ChainBase)
@@ -89,19 +89,19 @@ func TestStockOutlastsARollingRestartAndThenTwoOutages(t *testing.T) {
 	})
 }
 
-func TestEmptyStockLimitsOnlyBasePayments(t *testing.T) {
+func TestEmptyCorrelationPoolLimitsOnlyBasePayments(t *testing.T) {
 	if isRaceBuild {
-		t.Skip("using up the stock takes a minute under the race detector")
+		t.Skip("using up the correlation pool takes a minute under the race detector")
 	}
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, _ := w.startThreeBaseSigners()
 		isLimited := func(id api.Chain) bool { return leader.process.set.GetPaymentLimit(id) < math.MaxInt }
-		const burstSize, maxStock = 128, maxStockBytes / supply.BatchBytes / (cluster.OperatorCount - 1) * supply.BatchSize
-		for !isLimited(api.ChainBase) && len(w.payments) < 2*maxStock {
+		const burstSize, maxPool = 128, maxPoolBytes / supply.BatchBytes / (cluster.OperatorCount - 1) * supply.BatchSize
+		for !isLimited(api.ChainBase) && len(w.payments) < 2*maxPool {
 			w.signPayments(burstSize)
 		}
-		if len(w.payments) < maxStock || !isLimited(api.ChainBase) || isLimited(api.ChainSolana) {
+		if len(w.payments) < maxPool || !isLimited(api.ChainBase) || isLimited(api.ChainSolana) {
 			w.fail("after %d payments, Base is limited: %t, Solana: %t", len(w.payments), isLimited(api.ChainBase), isLimited(api.ChainSolana))
 		}
 		w.signPayments(burstSize / 4)
@@ -110,8 +110,8 @@ func TestEmptyStockLimitsOnlyBasePayments(t *testing.T) {
 	})
 }
 
-// With one operator down, and too little memory for a batch from OT, a node that restarts gets no new stock.
-func TestCoordinatorAvoidsTheSignerWithoutStock(t *testing.T) {
+// With one operator down, and too little memory for a batch from OT, a node that restarts gets no new pooled correlations.
+func TestCoordinatorAvoidsTheSignerWithAnEmptyPool(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, followers := w.startBaseCluster(api.ChainBase)
@@ -126,12 +126,12 @@ func TestCoordinatorAvoidsTheSignerWithoutStock(t *testing.T) {
 			w.fail("the leader hedged %d rounds, expected none", count)
 		}
 		if limit := leader.process.set.GetPaymentLimit(api.ChainBase); limit != math.MaxInt {
-			w.fail("the leader admits %d Base payments although three signers have stock", limit)
+			w.fail("the leader admits %d Base payments although three signers have pooled correlations", limit)
 		}
 	})
 }
 
-// Each round uses stock, which three operators cannot replace.
+// Each round uses pooled correlations, which three operators cannot replace.
 func TestSignersThatCannotFinishGetFewRounds(t *testing.T) {
 	t.Parallel()
 	const paymentCount, faultSeconds = 40, 5

@@ -3,23 +3,23 @@ package supply
 import (
 	"time"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/modq"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
 const (
-	// TargetCover is how long the stock should last at the recent peak of demand, without any supply.
+	// TargetCover is how long the pool should last at the recent peak of demand, without any supply.
 	TargetCover = 20 * time.Minute
 	// BatchBytes is the memory of one batch at Bob.
 	BatchBytes = InputCount * modq.VectorSize
 
-	// minBatches is the stock for a peer without demand. It carries a sudden load until the first
+	// minBatches is the pool size for a peer without demand. It carries a sudden load until the first
 	// replacements arrive.
 	minBatches = 8
-	// maxBatches bounds the stock for one peer to 2 GiB (S8).
+	// maxBatches bounds the pool for one peer to 2 GiB (S8).
 	maxBatches = 1 << 16
 
-	// A used batch is replaced at once. Beyond that, the stock grows by at most growthPerTick batches, which
+	// A used batch is replaced at once. Beyond that, the pool grows by at most growthPerTick batches, which
 	// is 33 MB/s into a node and 1 GiB in three minutes. It does not grow while a peer has maxGrowthRuns
 	// unfinished, so on slow links no queue builds up.
 	growthPerTick = 4
@@ -45,15 +45,15 @@ func (g *growthPacer) recordRun(startTick, endTick uint64) {
 	g.resumeTick = max(g.resumeTick, startTick+backoffFactor*(duration-g.shortestTicks))
 }
 
-func (s *Supplier) getCapacity() int { return s.config.MaxStockBytes / BatchBytes }
+func (s *Supplier) getCapacity() int { return s.config.MaxCorrelationPoolBytes / BatchBytes }
 
 // countBatches returns the finished and unfinished batches of this key epoch.
 func (s *Supplier) countBatches(p *peer) int {
-	return len(p.bob.stock) - p.bob.countBatchesBefore(s.config.KeyEpoch) + len(p.bob.runs)
+	return len(p.bob.pool) - p.bob.countBatchesBefore(s.config.KeyEpoch) + len(p.bob.runs)
 }
 
-// getWeight returns the memory of the stock in units of BatchBytes.
-func (b *bobSide) getWeight() int { return len(b.stock) + (otBatchWeight-1)*b.otBatchCount }
+// getWeight returns the memory of the pool in units of BatchBytes.
+func (b *bobSide) getWeight() int { return len(b.pool) + (otBatchWeight-1)*b.otBatchCount }
 
 // updateTargets gives each peer minBatches, and shares the rest of the capacity in proportion to demand.
 func (s *Supplier) updateTargets() {
@@ -61,7 +61,7 @@ func (s *Supplier) updateTargets() {
 		return
 	}
 	totalRate := 0.0
-	var operatorRates [cluster.OperatorCount]float64
+	var operatorRates [party.OperatorCount]float64
 	for _, p := range s.peers {
 		totalRate += p.demand.peakRate
 		operatorRates[p.node.Operator()-1] += p.demand.peakRate
@@ -80,8 +80,8 @@ func (s *Supplier) updateTargets() {
 	}
 }
 
-// maintainStock runs on each tick.
-func (s *Supplier) maintainStock() {
+// maintainPool runs on each tick.
+func (s *Supplier) maintainPool() {
 	s.updateDemand()
 	s.updateTargets()
 	for _, p := range s.peers {
@@ -98,22 +98,22 @@ func (s *Supplier) maintainStock() {
 		growthCount = max(growthCount, 1)
 	}
 	for range growthCount {
-		if p := s.findLeastStockedPeer(); p != nil {
+		if p := s.findMostDepletedPeer(); p != nil {
 			s.orderBatch(p, true)
 		}
 	}
 }
 
-// findLeastStockedPeer returns the peer with the smallest fraction of its target among those whose stock can grow.
-func (s *Supplier) findLeastStockedPeer() (leastStocked *peer) {
+// findMostDepletedPeer returns the peer with the smallest fraction of its target among those whose pool can grow.
+func (s *Supplier) findMostDepletedPeer() (mostDepleted *peer) {
 	lowestFraction := 1.0
 	for _, p := range s.peers {
 		fraction := float64(s.countBatches(p)+1) / float64(p.demand.targetBatches+1)
 		if fraction < lowestFraction && len(p.bob.runs) < maxGrowthRuns && s.tickCount >= p.bob.pacer.resumeTick && s.canStartRun(p) {
-			leastStocked, lowestFraction = p, fraction
+			mostDepleted, lowestFraction = p, fraction
 		}
 	}
-	return leastStocked
+	return mostDepleted
 }
 
 func (s *Supplier) replaceBatch(p *peer) {
@@ -122,34 +122,34 @@ func (s *Supplier) replaceBatch(p *peer) {
 	s.orderBatch(p, false)
 }
 
-// orderBatch starts a run if the stock for p is below its target. If the capacity is used up, a peer whose
+// orderBatch starts a run if the pool for p is below its target. If the capacity is used up, a peer whose
 // demand has fallen loses a batch, or one whose batches from OT take more than its share, or p an inherited one.
 func (s *Supplier) orderBatch(p *peer, isAtTick bool) {
 	if s.countBatches(p) >= p.demand.targetBatches || !s.canStartRun(p) {
 		return
 	}
-	var overstocked *peer
+	var overfilled *peer
 	batchCount := 0
 	for _, other := range s.peers {
 		batchCount += other.bob.getWeight() + len(other.bob.runs)
 		if other.bob.getWeight() > other.demand.targetBatches || other == p && p.bob.countBatchesBefore(s.config.KeyEpoch) > 0 {
-			overstocked = other
+			overfilled = other
 		}
 	}
-	//guard:reject S8 TestStockFollowsDemandWithinItsCapacity
+	//guard:reject S8 TestCorrelationPoolFollowsDemandWithinItsCapacity
 	if batchCount >= s.getCapacity() {
-		if overstocked == nil {
+		if overfilled == nil {
 			return
 		}
-		overstocked.bob.dropOldestBatch()
+		overfilled.bob.dropOldestBatch()
 	}
 	s.startRun(p).isTimed = isAtTick
 }
 
-// PeerStatus describes the stock for one connected peer.
+// PeerStatus describes the pool for one connected peer.
 type PeerStatus struct {
-	Node cluster.NodeID
-	// CorrelationCount is the number of signatures that the stock allows, and TargetCount the number to reach.
+	Node party.NodeID
+	// CorrelationCount is the number of signatures that the pool allows, and TargetCount the number to reach.
 	CorrelationCount, TargetCount int
 	// OTTargetCount is the number that OT should reach. It is zero while the contributors work.
 	OTTargetCount int
@@ -177,7 +177,7 @@ func (s *Supplier) ListPeers() (statuses []PeerStatus) {
 }
 
 // CountCorrelations returns the number of correlations that TakeAsBob has for peer.
-func (s *Supplier) CountCorrelations(peer cluster.NodeID) int {
+func (s *Supplier) CountCorrelations(peer party.NodeID) int {
 	if p := s.findConnectedPeer(peer); p != nil && p.isSynchronized {
 		return p.bob.countCorrelations()
 	}
@@ -185,19 +185,19 @@ func (s *Supplier) CountCorrelations(peer cluster.NodeID) int {
 }
 
 // HasBatch reports whether TakeAsBob takes its next correlation for peer from a complete batch.
-func (s *Supplier) HasBatch(peer cluster.NodeID) bool {
+func (s *Supplier) HasBatch(peer party.NodeID) bool {
 	p := s.findConnectedPeer(peer)
-	return p != nil && p.isSynchronized && len(p.bob.stock) > 0
+	return p != nil && p.isSynchronized && len(p.bob.pool) > 0
 }
 
 // HasContributors reports whether peer and a node of each of the other three operators are connected.
-func (s *Supplier) HasContributors(peer cluster.NodeID) bool {
+func (s *Supplier) HasContributors(peer party.NodeID) bool {
 	p := s.findConnectedPeer(peer)
 	return p != nil && s.chooseContributors(p)
 }
 
-// CountStockBytes returns the memory that MaxStockBytes bounds.
-func (s *Supplier) CountStockBytes() (size int) {
+// CountPoolBytes returns the memory that MaxCorrelationPoolBytes bounds.
+func (s *Supplier) CountPoolBytes() (size int) {
 	for _, p := range s.peers {
 		size += p.bob.getWeight() * BatchBytes
 	}

@@ -1,4 +1,4 @@
-// Compares fetchPurchase with the stock x402 client, which pays the same sellers from a local key.
+// Compares fetchPurchase with the reference x402 client, which pays the same sellers from a local key.
 
 import assert from "node:assert/strict";
 import { createServer } from "node:http";
@@ -94,7 +94,7 @@ const REQUESTS: Record<string, RequestFactory> = {
 };
 
 for (const [name, createRequest] of Object.entries(REQUESTS)) {
-  test(`a purchase with ${name} equals the stock client's`, async (context) => {
+  test(`a purchase with ${name} equals the reference client's`, async (context) => {
     await assertSameResult(context, await createBaseMarket(context), {}, createRequest);
   });
 }
@@ -146,14 +146,14 @@ const TERMS: Record<string, (offer: object) => object> = {
 };
 
 for (const [name, createTerms] of Object.entries(TERMS)) {
-  test(`a seller with ${name} is paid as by the stock client`, async (context) => {
+  test(`a seller with ${name} is paid as by the reference client`, async (context) => {
     const market = await createBaseMarket(context);
     await assertSameResult(context, market, createTerms(market.seller.offer), (url) => [url]);
   });
 }
 
 for (const [chain, createMarket] of MARKETS) {
-  test(`${chain}: each purchase has one payment identifier, also through the stock client`, async (context) => {
+  test(`${chain}: each purchase has one payment identifier, also through the reference client`, async (context) => {
     const market = await createMarket(context);
     const declaration = { info: { required: true }, schema: { type: "object" } };
     const { url, payments } = await startEchoSeller(context, market, {

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/party"
 )
 
-func (n *network) assertBobStock(expected ...int) {
+func (n *network) assertBobPool(expected ...int) {
 	n.Helper()
 	var counts []int
 	for _, status := range n.nodes[bobID].ListPeers() {
@@ -19,32 +19,32 @@ func (n *network) assertBobStock(expected ...int) {
 	}
 }
 
-func TestStockFollowsDemandWithinItsCapacity(t *testing.T) {
+func TestCorrelationPoolFollowsDemandWithinItsCapacity(t *testing.T) {
 	const capacity = 4*minBatches + 40
 	n := newNetwork(t, capacity)
 	bob := n.nodes[bobID]
 	n.runTicks(1)
-	n.assertBobStock(minBatches, minBatches, minBatches, minBatches)
+	n.assertBobPool(minBatches, minBatches, minBatches, minBatches)
 
 	bob.AddDemand(aliceID, 64) // 12.8 a second, which is 30 batches in 20 minutes
 	n.runTicks(2)
-	n.assertBobStock(minBatches+2*growthPerTick, minBatches, minBatches, minBatches)
+	n.assertBobPool(minBatches+2*growthPerTick, minBatches, minBatches, minBatches)
 	n.runTicks(20)
-	n.assertBobStock(minBatches+30, minBatches, minBatches, minBatches)
+	n.assertBobPool(minBatches+30, minBatches, minBatches, minBatches)
 
 	for range 2 * BatchSize {
 		n.takeCorrelation(aliceID, bobID)
 	}
 	n.runUntilIdle()
-	n.assertBobStock(minBatches+30, minBatches, minBatches, minBatches)
+	n.assertBobPool(minBatches+30, minBatches, minBatches, minBatches)
 
 	bob.AddDemand(getNode(5), 1_000_000)
 	for range demandWindowTicks + 20 {
-		if n.runTicks(1); bob.CountStockBytes() > capacity*BatchBytes {
-			t.Fatalf("the stock has %d bytes, expected at most %d", bob.CountStockBytes(), capacity*BatchBytes)
+		if n.runTicks(1); bob.CountPoolBytes() > capacity*BatchBytes {
+			t.Fatalf("the pool has %d bytes, expected at most %d", bob.CountPoolBytes(), capacity*BatchBytes)
 		}
 	}
-	n.assertBobStock(minBatches+1, minBatches, minBatches, minBatches+39)
+	n.assertBobPool(minBatches+1, minBatches, minBatches, minBatches+39)
 	n.takeCorrelation(aliceID, bobID)
 }
 
@@ -59,9 +59,9 @@ func TestGrowthPausesAfterASlowRun(t *testing.T) {
 	}
 	n.runUntilIdle()
 	n.runTicks((backoffFactor-1)*delayTicks - 1)
-	n.assertBobStock(minBatches+maxGrowthRuns, minBatches, minBatches, minBatches)
+	n.assertBobPool(minBatches+maxGrowthRuns, minBatches, minBatches, minBatches)
 	n.runTicks(1)
-	n.assertBobStock(minBatches+2*maxGrowthRuns, minBatches, minBatches, minBatches)
+	n.assertBobPool(minBatches+2*maxGrowthRuns, minBatches, minBatches, minBatches)
 }
 
 func TestGrowthGivesWayToPayments(t *testing.T) {
@@ -75,11 +75,11 @@ func TestGrowthGivesWayToPayments(t *testing.T) {
 		}
 		n.runTicks(1)
 	}
-	n.assertBobStock(minBatches+tickCount/minGrowthTicks, minBatches, minBatches, minBatches)
+	n.assertBobPool(minBatches+tickCount/minGrowthTicks, minBatches, minBatches, minBatches)
 }
 
 func TestSilentContributorStallsTheSupplyUntilItsSiblingIsChosen(t *testing.T) {
-	sibling := cluster.NewNodeID(5, 2)
+	sibling := party.NewNodeID(5, 2)
 	n := newNetwork(t, 5, sibling)
 	n.disconnectNode(sibling)
 	n.intercept = func(e envelope) bool { return e.to != getNode(5) }
@@ -100,22 +100,22 @@ func TestSilentContributorStallsTheSupplyUntilItsSiblingIsChosen(t *testing.T) {
 	n.takeCorrelation(aliceID, bobID)
 }
 
-func TestStockOfAnAbsentPeerExpires(t *testing.T) {
+func TestCorrelationPoolOfAnAbsentPeerExpires(t *testing.T) {
 	n := newNetwork(t, 0)
 	n.makeBatch()
 	n.disconnectNode(aliceID)
 	bob := n.nodes[bobID]
 	bob.tickCount += retentionTicks - 1
 	for _, expected := range []int{BatchBytes, 0} {
-		if bob.Tick(); bob.CountStockBytes() != expected {
-			t.Errorf("the stock has %d bytes, expected %d", bob.CountStockBytes(), expected)
+		if bob.Tick(); bob.CountPoolBytes() != expected {
+			t.Errorf("the pool has %d bytes, expected %d", bob.CountPoolBytes(), expected)
 		}
 	}
 }
 
 // Faults strike between any two jobs. Whatever Bob then has, Alice has too, and no value occurs twice.
-func TestRandomFaultsLeaveTheStocksConsistent(t *testing.T) {
-	n, values := newNetwork(t, 10, cluster.NewNodeID(3, 2)), valueSet{}
+func TestRandomFaultsLeaveTheCorrelationPoolsConsistent(t *testing.T) {
+	n, values := newNetwork(t, 10, party.NewNodeID(3, 2)), valueSet{}
 	random := rand.New(n.random)
 	for range 100 {
 		for _, id := range n.ids {
@@ -155,7 +155,7 @@ func FuzzHandleMessage(f *testing.F) {
 		n.makeBatch()
 		n.startRun()
 		sentCount := len(n.sent)
-		err := n.nodes[getNode(cluster.Operator(1+receiver%4))].HandleMessage(getNode(5), message)
+		err := n.nodes[getNode(party.Operator(1+receiver%4))].HandleMessage(getNode(5), message)
 		if err != nil && len(n.sent) != sentCount {
 			t.Errorf("a rejected message produced output: %v", err)
 		}

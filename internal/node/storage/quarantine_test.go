@@ -8,7 +8,7 @@ import (
 )
 
 // The current segment is empty then, and the copy has a link to it.
-func TestShardSetAsideRightAfterOpenIsInTheCopy(t *testing.T) {
+func TestShardQuarantinedRightAfterOpenIsInTheCopy(t *testing.T) {
 	directory := t.TempDir()
 	openAt := func(name string) *Store {
 		store, err := Open(Options{DataDir: directory + "/" + name, AnchorFile: directory + "/" + name + ".anchor"})
@@ -19,7 +19,7 @@ func TestShardSetAsideRightAfterOpenIsInTheCopy(t *testing.T) {
 	openReplica(t, store, 0).mustExtend(t, 1, 5)
 	mustSucceed(t, store.Close())
 	store = openAt("data")
-	mustSucceed(t, errors.Join(store.SetAsideShard(0), store.Close()))
+	mustSucceed(t, errors.Join(store.QuarantineShard(0), store.Close()))
 
 	_, err := vfs.Clone(vfs.Default, vfs.Default, listMatches(t, vfs.Default, directory+"/data", "set-aside")[0], directory+"/copy/store")
 	mustSucceed(t, err)

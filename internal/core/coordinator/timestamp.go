@@ -10,13 +10,13 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peers"
 )
 
-// drainTimeout bounds how long unsealed payments delay a step of the stamps by more than peers.MaxClockJitter.
+// drainTimeout bounds how long unsealed payments delay a step of the timestamps by more than peers.MaxClockJitter.
 const drainTimeout = 1500 * time.Millisecond
 
-// stampClock is the time that the coordinator puts in its entries. It differs from the cluster's time only after a step
+// entryClock is the time that the coordinator puts in its entries. It differs from the cluster's time only after a step
 // forward, because log time cannot go back.
-type stampClock struct {
-	// offset converts the monotonic time, in milliseconds, to a stamp. It is zero until the clocks first have a quorum.
+type entryClock struct {
+	// offset converts the monotonic time, in milliseconds, to a timestamp. It is zero until the clocks first have a quorum.
 	offset    int64
 	hasQuorum bool
 	// drainDeadline is set while a step waits for the unsealed payments, which it would expire. New requests wait too.
@@ -25,9 +25,9 @@ type stampClock struct {
 	clientOffset int64
 }
 
-// updateStampClock runs at the start of each Process.
-func (c *Coordinator) updateStampClock() {
-	clock := &c.stampClock
+// updateEntryClock runs at the start of each Process.
+func (c *Coordinator) updateEntryClock() {
+	clock := &c.entryClock
 	now, steady, hasQuorum := c.service.config.Peers.GetClusterTimes()
 	if clock.hasQuorum = hasQuorum; !hasQuorum {
 		clock.drainDeadline = 0
@@ -48,7 +48,7 @@ func (c *Coordinator) updateStampClock() {
 	}
 }
 
-func (c *Coordinator) getStamp() int64 { return c.stampClock.offset + c.now.Milliseconds() }
+func (c *Coordinator) getEntryTimestamp() int64 { return c.entryClock.offset + c.now.Milliseconds() }
 
 // isConfirmedByClient reports whether a client's clock has made the same step as the operators' clocks.
 // Otherwise those may share a faulty time source.
@@ -60,10 +60,10 @@ func (c *Coordinator) isConfirmedByClient(now, steady int64) bool {
 		}
 		//guard:require I9 sim.TestOnlyAKeyWithARoleConfirmsAClockStep
 		if c.hasRole(request, steady) {
-			c.stampClock.clientOffset = request.Timestamp - c.now.Milliseconds()
+			c.entryClock.clientOffset = request.Timestamp - c.now.Milliseconds()
 		}
 	}
-	return peers.SupportsTime(c.stampClock.clientOffset+c.now.Milliseconds(), now, steady) ||
+	return peers.SupportsTime(c.entryClock.clientOffset+c.now.Milliseconds(), now, steady) ||
 		peers.SupportsTime(min(c.config.Ledger.GetHead().Time, now), now, steady)
 }
 

@@ -22,8 +22,8 @@ const (
 	roleRetired
 )
 
-// succession is the state of handing an operator's right to release from its old replica to its new one.
-type succession struct {
+// voterHandover is the state of handing an operator's right to release from its old replica to its new one.
+type voterHandover struct {
 	// isRolePending says that the role may not be durable yet.
 	isRolePending bool
 	// siblingTick is the last tick in which a joining replica knew of another one of its operator.
@@ -54,7 +54,7 @@ func (r *Releaser) setRole(next role) {
 // followReplica takes the changes of the replica's recovery ID and membership.
 func (r *Releaser) followReplica(status *replica.Status) {
 	if recoveryID := (peerproto.RecoveryID{Time: status.RecoveryTime, Index: status.RecoveryIndex}); recoveryID != r.recoveryID {
-		r.state, r.evidence, r.clearing = state{recoveryID: recoveryID, role: r.role}, evidence{}, clearing{}
+		r.state, r.evidence, r.forkCheck = state{recoveryID: recoveryID, role: r.role}, evidence{}, forkCheck{}
 		r.notDue, r.due = nil, nil
 		clear(r.itemCounts[:])
 		r.restartExchange()
@@ -71,13 +71,13 @@ func (r *Releaser) followReplica(status *replica.Status) {
 	}
 }
 
-func (r *Releaser) tickSuccession() {
+func (r *Releaser) tickVoterHandover() {
 	if r.role == roleJoining && r.config.Host.HasSiblingReplica() {
 		r.siblingTick = r.tickCount
 	}
 }
 
-func (r *Releaser) advanceSuccession(status *replica.Status) {
+func (r *Releaser) advanceVoterHandover(status *replica.Status) {
 	if r.isRolePending && r.config.Store.IsHostStateDurable() {
 		r.isRolePending, r.queried = false, cluster.AllOperators
 	}
