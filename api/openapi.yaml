@@ -970,7 +970,7 @@ components:
         threshold: {type: integer}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         manifest: {type: string, format: byte, description: "The canonical first manifest, whose SHA-256 hash is `cluster_id`."}
-        successors: {type: array, items: {type: string, format: byte}, description: "The certificate of each later manifest, from key epoch 1. docs/key-epochs.md says how to check them."}
+        successors: {type: array, items: {type: string, format: byte}, description: "The certificate of each later manifest, from key epoch 1. docs/formats.md says how to check them."}
         leaders: {type: array, items: {type: integer}, description: "For each shard, the index of its leader in `nodes`, or -1."}
         cluster_time: {type: integer, format: int64, description: Unix milliseconds. Absent unless the node hears three clocks that agree.}
     Node:

@@ -1,4 +1,4 @@
-# Prometheus alert rules for the nodes of one operator, scraped as job="cuvane". See docs/operations.md.
+# Prometheus alert rules for the nodes of one operator, scraped as job="cuvane". See docs/monitoring.md.
 groups:
   - name: cuvane
     rules:

@@ -60,7 +60,7 @@ P5 also failed in both runs of `expiry` and the first of D, in which the recorde
 | P5 | Each call is answered in 2 s, outside the time without a quorum. Each refusal has a reason, and all nodes end ready. |
 | API | Documented status codes, valid receipts, stable addresses, and events without a gap. No ban, and no alarm but `replica_rebuilt`. |
 
-[The rules](../docs/blackbox.md#rules) give the details, and what a client cannot see.
+[The rules](../docs/contributing/blackbox.md#rules) give the details, and what a client cannot see.
 
 ### Method
 
@@ -147,4 +147,4 @@ No rule and no code was changed.
 - **A backlog is expensive for the recorder.** 700 calls a second need little CPU, but their retries in an outage saturate three cores, and six after 35 s. Its delay counts as the product's.
 - **A saturated recorder can also excuse too much.** Its `/readyz` probes time out with its other calls. D's third outage was excused for 1.3 s after the resume on 3 cores, and for 0.4 s on 6.
 - **A call that gets no answer can leave a business unread.** That is the probable cause of the six `record.policy_unread`: the examples are businesses that were created during the overload.
-- **The script that applies the faults is not in the repository,** because it depends on the machines' provider. Whoever repeats the check must write one from the [table of actions](../docs/blackbox.md#schedules).
+- **The script that applies the faults is not in the repository,** because it depends on the machines' provider. Whoever repeats the check must write one from the [table of actions](../docs/contributing/blackbox.md#schedules).

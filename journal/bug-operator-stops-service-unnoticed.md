@@ -5,7 +5,7 @@
 | Attack | State |
 | --- | --- |
 | It aborts payments or objects to them. | Only the agent saw the objector. Now every replica counts them in `cuvane_objections_total`, with the alert `CuvaneOperatorObjects`. Refusing is an operator's right, so nothing overrides it. |
-| It stops the Base supply. | `cuvane_base_stock_stalled` and two alerts already show that. The supply needs all five ([rule S1](../docs/base-supply.md#rules)), and OT goes on. |
+| It stops the Base supply. | `cuvane_base_stock_stalled` and two alerts already show that. The supply needs all five ([rule S1](../internal/crypto/supply/README.md#rules)), and OT goes on. |
 | As leader, it ignores requests. | The nodes that forward them answer 503, which fires `CuvaneUnavailableResponses`. It is not replaced. **Open.** |
 
 **Failed attempts.** In a prototype, a follower whose forwarded call got no answer for 1 s ignored its leader for 700 ms and campaigned. The pre-vote still needed three

@@ -5,7 +5,7 @@ A model that wrote none of these changes ran real processes under faults, and re
 
 ## Runs
 
-The [recorder](../docs/blackbox.md) ran `mixed` at a quarter of its Solana rate and 15% of its Base rate, with all its races for the
+The [recorder](../docs/contributing/blackbox.md) ran `mixed` at a quarter of its Solana rate and 15% of its Base rate, with all its races for the
 last cent and against restrictions. The machine's load average was 50 to 170 on 32 cores, so the waits are no measurement of speed.
 
 | Run | Commit | Nodes, shards | Faults | Signed: Solana, Base | Large edits | Longest wait, without wallet creation |

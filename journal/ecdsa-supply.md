@@ -3,7 +3,7 @@
 ## Problem
 
 Five 8-core machines signed 1,990 Base payments a second, and three 970. Of a signature's 324 KB, 308 KB were the oblivious
-transfers (OT) that make DKLs23's correlations. [docs/base-supply.md](../docs/base-supply.md) has the protocol that replaced them,
+transfers (OT) that make DKLs23's correlations. [internal/crypto/supply/README.md](../internal/crypto/supply/README.md) has the protocol that replaced them,
 and [supply-review.md](supply-review.md) its review.
 
 | Option | Bytes a signature | Verdict |

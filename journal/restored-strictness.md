@@ -19,7 +19,7 @@ The three size bounds and the read barrier's wait had already got tests and mark
 ## The driver of the black-box schedules
 
 It reuses the benchmark's injector, and starts the recorder and the checker as programs. A power loss shuts down an ext4 image without a flush.
-A disk limit puts that image behind a FUSE file system, which needs no change to the machine's control groups. [The manual](../docs/blackbox.md#running-a-schedule-on-one-machine) lists what differs from separate machines.
+A disk limit puts that image behind a FUSE file system, which needs no change to the machine's control groups. [The manual](../docs/contributing/blackbox.md#running-a-schedule-on-one-machine) lists what differs from separate machines.
 
 The checker gained the rules for a signed payment's receipt, `last_sequence`, `latest_timestamp`, `business_frozen`, problem codes, and expiry after approval.
 The stored record lacked those fields, and was recorded again with its plan and seed. Two corruptions had relied on the first matching payment being a suitable one, and now select one that is.

@@ -44,7 +44,7 @@ A client that stays with a degraded node can still wait over 2 s.
 ## One fault
 
 Over whole runs, one slow disk, half the cores or 5% loss raised p99 by at most 36% on Solana at 45,000/s, and 41% on Base at 16,000/s.
-[performance.md](../docs/performance.md#slow-and-lost-nodes) has the table. Two runs with a fault were quicker than those without, so the hosts' noise is as large as the effect.
+[performance.md](../docs/performance.md) has the table. Two runs with a fault were quicker than those without, so the hosts' noise is as large as the effect.
 
 A silent power loss gave a longest wait of 529 ms in one run, and **1,090 ms** in another, against a goal of 750. In that run one node won all five elections. It led 12 of 32 shards and
 slowed down, and balancing took 2.3 s to move three of them. Why it won them all is not known. The Base run was stopped before its report.

@@ -5,7 +5,7 @@
 // the oblivious transfers of package dkls move 51 KB. Both realize the random VOLE of DKLs23
 // (Functionality 3.5), so signing is the same with either.
 //
-// The protocol is this project's own and has had no outside audit. docs/base-supply.md gives its steps 1
+// The protocol is this project's own and has had no outside audit. README.md gives its steps 1
 // to 6, its rules S1 to S8 and its security argument, and comments refer to those.
 //
 //	arithmetic.go   the computation of each step

@@ -25,7 +25,8 @@ var (
 )
 
 func listManualPages() []string {
-	return append(must(fs.Glob(repository, "docs/*.md")), "README.md", "CHANGELOG.md")
+	return slices.Concat(must(fs.Glob(repository, "docs/*.md")), must(fs.Glob(repository, "docs/*/*.md")),
+		[]string{"README.md", "CHANGELOG.md", "internal/crypto/supply/README.md"})
 }
 
 // findInFile returns the first group of each match of pattern outside the file's fenced code blocks.
@@ -74,10 +75,10 @@ func TestManualNamesExistingPaths(t *testing.T) {
 }
 
 func TestCodeMapCoversEveryPackage(t *testing.T) {
-	listed := findInFile("docs/architecture.md", pathPattern)
+	listed := findInFile("docs/contributing/code-map.md", pathPattern)
 	for _, source := range must(fs.Glob(repository, "internal/*/*/*.go")) {
 		if name := strings.TrimPrefix(path.Dir(source), "internal/"); !slices.Contains(listed, name) {
-			t.Errorf("the code map in docs/architecture.md lacks `%s`", name)
+			t.Errorf("the code map in docs/contributing/code-map.md lacks `%s`", name)
 			listed = append(listed, name)
 		}
 	}

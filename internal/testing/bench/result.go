@@ -23,7 +23,7 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/workload"
 )
 
-// Result holds the figures of a run; docs/benchmarking.md defines each. A nil figure is unknown.
+// Result holds the figures of a run; docs/contributing/benchmarking.md defines each. A nil figure is unknown.
 type Result struct {
 	Workload string `json:"workload"`
 	traffic.Figures

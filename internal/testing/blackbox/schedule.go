@@ -21,7 +21,7 @@ type schedule struct {
 	Steps            []step         `json:"steps"`
 }
 
-// A step is a fault or a repair. docs/blackbox.md describes the actions.
+// A step is a fault or a repair. docs/contributing/blackbox.md describes the actions.
 type step struct {
 	At     float64 `json:"at"`
 	Action string  `json:"action"`

@@ -156,9 +156,9 @@ func TestDeployFilesNameExistingMetrics(t *testing.T) {
 	policy.Payees = nil
 	must(f.admin.CreateWallets(t.Context(), f.businesses[0], []api.NewWallet{{ID: "base", Chain: api.ChainBase, Policy: policy}}))
 	f.waitUntil("the Base wallet makes the node report its correlation pool", func() bool { return f.scrapeMetrics(1)["cuvane_base_stock_bytes"] != nil })
-	families, guide := f.scrapeMetrics(1), string(must(os.ReadFile("../../../docs/operations.md")))
+	families, guide := f.scrapeMetrics(1), string(must(os.ReadFile("../../../docs/monitoring.md")))
 	metricName := regexp.MustCompile(`\b(cuvane|process|go)_[a-z_]+`)
-	for _, name := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "docs/operations.md"} {
+	for _, name := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "docs/monitoring.md"} {
 		names := metricName.FindAllString(string(must(os.ReadFile(filepath.Join("../../..", name)))), -1)
 		if len(names) == 0 {
 			t.Errorf("%s names no metric", name)
@@ -171,12 +171,12 @@ func TestDeployFilesNameExistingMetrics(t *testing.T) {
 	}
 	for name := range families {
 		if strings.HasPrefix(name, "cuvane_") && !strings.Contains(guide, "`"+name+"`") {
-			t.Errorf("docs/operations.md lacks the metric %s", name)
+			t.Errorf("docs/monitoring.md lacks the metric %s", name)
 		}
 	}
 	for _, kind := range alarm.Kinds {
 		if !strings.Contains(guide, "`"+string(kind)+"`") {
-			t.Errorf("docs/operations.md lacks the alarm %s", kind)
+			t.Errorf("docs/monitoring.md lacks the alarm %s", kind)
 		}
 	}
 }

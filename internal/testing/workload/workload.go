@@ -22,7 +22,7 @@ import (
 // MaxFileSize is the greatest size of a workload file in bytes.
 const MaxFileSize = 1 << 20
 
-// Workload is the content of a workload file; docs/benchmarking.md describes each key.
+// Workload is the content of a workload file; docs/contributing/benchmarking.md describes each key.
 type Workload struct {
 	Name             string    `json:"name"`
 	Seed             int64     `json:"seed"`
