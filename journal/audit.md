@@ -35,3 +35,21 @@ The export therefore collects its signatures first, and reads the events afterwa
 | Verification in batches of 256 signatures, at a load average of 46 | 6.5, 7.0 and 2.5 s |
 
 The two rows were not timed alternately and the load differed, so the gain from batching is not established.
+
+## What `audit verify` checks
+
+| Part | Check |
+| --- | --- |
+| The whole | The events form a hash chain whose length and head three operators signed, each from its own replica. A changed, dropped, repeated or reordered event breaks it. |
+| A wallet's address | Three operators signed it for this business and wallet. |
+| A change | A platform key signed the first policy and each suspension or resumption, an admin a freeze (or a platform key that of the business), and a quorum of the admins in force any other change. The signed requests have the change's content, count once and within 7 days, and versions have no gap. The policies after a rotation or a closure are exactly those that it implies. |
+| An approval, retraction, rejection or cancellation | Its key signed it for this payment and intent. A record keeps each approver's latest retraction and latest retracted approval. The payment's request ID becomes final only once. |
+| A passkey's request | Its assertion is valid for that request and origin. It counts only while enrolled, once for its person, and not for a change that needs key files. |
+| An unsealed payment that failed with `outcome_unknown` | Its business was frozen. After an earlier release's recovery, it may replace a refusal of its request ID. |
+| A reconciliation | The admin quorum signed its list for the frozen policy in force. No payment under a later policy is sealed with a request ID that it or a dropped log consumed. |
+| Any other signed or failed payment | The policy versions that it names were in force when it was sealed, and no suspension was. They allow its agent, payee and amount, and it has the approvals that they require. Its bytes do what its intent says. The wallet's total for the day, under that version and earlier ones, is within that version's `daily_cap`, and likewise for `unlisted_payees` and `agent_limits`. |
+| A withdrawal, instead | The admin quorum authorized it under the policy versions in force, less than 24 hours before. It is signed once, and its bytes do what they authorized. |
+| A signed payment | Its signature is valid for the wallet's address. Otherwise it counts as `failed`, as in the API, and `verify` says so (`invalid_signatures` with `--json`). |
+
+continue, covers the history up to its start, and holds one page of records in memory. `verify` reads the file once;
+its memory grows with the changes, the payments that a person decided, and each wallet's days with payments.

@@ -60,7 +60,7 @@ P5 also failed in both runs of `expiry` and the first of D, in which the recorde
 | P5 | Each call is answered in 2 s, outside the time without a quorum. Each refusal has a reason, and all nodes end ready. |
 | API | Documented status codes, valid receipts, stable addresses, and events without a gap. No ban, and no alarm but `replica_rebuilt`. |
 
-[The rules](../docs/contributing/blackbox.md#rules) give the details, and what a client cannot see.
+[The rules](blackbox-check.md#the-rules-and-the-traffic) give the details, and what a client cannot see.
 
 ### Method
 
@@ -148,3 +148,27 @@ No rule and no code was changed.
 - **A saturated recorder can also excuse too much.** Its `/readyz` probes time out with its other calls. D's third outage was excused for 1.3 s after the resume on 3 cores, and for 0.4 s on 6.
 - **A call that gets no answer can leave a business unread.** That is the probable cause of the six `record.policy_unread`: the examples are businesses that were created during the overload.
 - **The script that applies the faults is not in the repository,** because it depends on the machines' provider. Whoever repeats the check must write one from the [table of actions](../docs/contributing/blackbox.md#schedules).
+
+## The rules and the traffic
+
+| Group | What the record must show |
+| --- | --- |
+| P1 | Each signature verifies for the wallet's address, names three distinct operators, and covers an intent and bytes that an agent sent, before their `valid_until`. Its policy versions allow it, and enough distinct approvers had approved and not retracted. No forged payee is signed, no signer has a deny rule that matches, and a key without a role gets 403. |
+| P2 | No dollar cap and no rate limit is exceeded, also while a cap is edited. A payment is charged to a day on which it can have been sealed. Each budget has the right day, and lies between what was confirmed before the read and what was sent before it ended, so final budgets equal the record. |
+| P3 | All final answers for a request ID are equal, late hedges and a last read included. No payment or approval is lost, and nothing final is later open. No two signatures share bytes or a nonce. Other content gets 409, and only other content does. |
+| P4 | Each payment and read names versions that can have been in force during the call, or since the payment last waited for approval. A version has the content that was sent, and its admin quorum. No vote is lost, a replayed change has no effect, nothing is signed after its suspension or denial, and a budget's `business_frozen` is current. |
+| P5 | Each call is answered in 2 s, or 12 s for wallet creation. Each refusal has a reason that applies; `expired` needs 28 s of outage, 15 s outside it, and a payment that never waited for approval. A 400 needs outdated bytes. No payment fails or stays `signing`, and all nodes end ready. |
+| API | Only documented status codes, and `Retry-After` with 429 and 503. No plan gives cause for a 408, a 431 or `quota_exceeded`, nor for the field `may_have_other_signature`. The 409 of a replayed change has `executed`. Each refusal, read of a signed payment and admin acknowledgement has a valid receipt. An `approved` payment has `latest_timestamp`. An address never changes and has three operators' signatures. The events, pending changes included, have no gap, end at `last_sequence` and hold each final payment once. No ban, and no alarm but `replica_rebuilt`. |
+| record | Every policy and payment was read after the traffic, each chain signed something, and a run that was to cross midnight did. |
+
+A file in `plans/` is the traffic of one recorder: open-loop Poisson streams of the operations in `operations.go`, on wallets with a
+Zipf distribution. A call starts at a random node, or with `route_to_leader` at its shard's leader. It moves to the next node when one
+fails or is silent for 400 ms, and ends after 60 s. After a 429, or as many failures as there are nodes, it waits for `retry_delay_ms`,
+or for `Retry-After` if that is 0.
+
+| Plan | Traffic each second |
+| --- | --- |
+| `mixed` | About 700 calls: 220 new Solana and 105 new Base payments, retries, conflicts, reads, approvals, edits, freezes, suspensions, denials, and one new business whose payments race for the last cent |
+| `deny` | The same with lower caps, and 30 payments to the payees that the plan's `deny.operators` must deny |
+| `solana`, `base` | 7,500 Solana or 750 Base payments, and about 70 other calls |
+| `retry` | 3,750 Solana and 375 Base payments, from clients that obey `Retry-After` |

@@ -16,3 +16,17 @@ policy 1,000 times.
 
 **Tests.** `ledger.TestRotationsUseOnlyTheirSendersReserve`, `ledger.TestNoQuotaStopsARemovalOrAnUnfreeze` and
 `ledger.TestPendingChangesLeaveRoomForARemoval`.
+
+## Rules of the change quota
+
+A change counts with its body, each policy that it stores, and 1 KiB for each request, policy and new wallet. A body above 16 KiB counts
+even if it has no effect. Each key may use 8 MiB a day even after its business has reached the limit, up to 1 GiB in all.
+
+| Change | Its own limit |
+| --- | --- |
+| A freeze, `agent revoke`, a closure | None |
+| An edit that removes agents, admins or approvers, adds none and lifts no freeze | None up to 16 KiB. Larger ones have 64 MiB a day for each key. |
+| An edit that lifts a freeze | Another 64 MiB a day for each key |
+
+Beyond the limit, `agent revoke` stores only the key, not the resulting policy. Histories and events still show that policy.
+Removals that lift no freeze may also wait for a quorum beyond the limits on pending changes, up to twice those limits.

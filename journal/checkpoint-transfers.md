@@ -37,3 +37,11 @@ answered, and in the simulation three other operators were faster. It now gets a
 
 Segments come from the operator's own bucket, or else from a sibling. The index does not come from the bucket. Deriving it would read 144 bytes a payment
 instead of 22, and make the vote depend on the segments again. A copy of the runs there would be rewritten with each merge, and would still need three digests of a current state.
+
+## When three operators cannot catch up alone
+
+- **Three operators catch up alone only from each other's logs.** A checkpoint needs three signers, so a fourth must return if neither of the other two
+  has the entries that one lacks. A node drops them if its disk runs low. A rebuild or a move omits them if they exceed 1 MiB,
+  a signer has archived them or cannot read them, the first copy fails, an earlier release made the checkpoint, or a dishonest operator interferes.
+  If the leader has restarted since it last heard the lagging operator, its whole unarchived log counts toward the 1 MiB.
+  If the remaining two have lost their disks, none can return, and the shard needs a recovery.

@@ -47,3 +47,26 @@ A process with one payment opens none. Of 100 payments in a row, with either SDK
 | Any of them before a node of 6de847a | All |
 
 `net/http` ignores a canceled context while the request's body blocks, so an item's timeout never ended its stream. `httppool.TestKeepAliveFramesDoNotProlongAnItem` found that.
+
+## Limits and timeouts
+
+| Situation | Reaction |
+| --- | --- |
+| A large response keeps arriving, at 4 KiB a second or more | Does not end the attempt. Hedges until three nodes have begun the response, and cancels all but the fastest after 800 ms. Pages of `All`, events and audit records start at 100 items, and grow as the link allows. |
+| A long poll, a creation of wallets, or the upload of a body above 16 KiB (1 s for each 16 KiB, up to 20 s) | Probes the node's `/healthz`, and hedges only if a probe has no answer for 600 ms, or 1 s during a change, beyond the last probe's latency (up to 2 s) |
+| Every node has failed | Starts again after 100 ms |
+
+A client has a queue for each shard and kind of call: payments, reads, changes and long polls. So a freeze never waits behind
+payments. A wallet's payments beyond 512 at once go to a further queue, so a runaway agent does not delay the others.
+
+| Limit of each queue | Beyond it |
+| --- | --- |
+| 4,096 calls in flight, except long polls | Calls wait, oldest first |
+| 65,536 waiting calls | A call ends at once with `ErrUnavailable`, and with `ErrOutcomeUnknown` if it changes state |
+| 32 retries after a 503, and 32 other retries or hedges, since the last answer | Calls wait, and one is retried every 100 ms. Each answer resumes the 32 oldest, or two after a 429. |
+
+A client opens one HTTP/2 connection to a node for each 1,024 concurrent calls, and resumes TLS sessions. It replaces a connection
+that delivers nothing for 2.5 s after a call. Bodies above 16 KiB have their own connection. If a node or its proxy has only HTTP/1.1, it opens up to 1,024 connections to it.
+Only 896 waiting payments then get a long poll. The others are read every 10 s.
+A second payment to a node within 5 s opens a payment stream in the background, which closes after 5 s without payments.
+Payments are single calls until the node's first frame arrives, so none waits behind a proxy that buffers the stream or forwards it over HTTP/1.1.

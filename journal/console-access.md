@@ -17,3 +17,14 @@ These options were reasoned about, and only the last was built.
 A copy of the business in the console's memory would allow sorting wallets by spending, but reading 40,000 wallets takes 2.5 s and a million events 59 s. Each view asks for one page instead, and painted in 32 to 61 ms (medians) on that business.
 
 One request misses 100 ms: the diff of a past business policy took 570 ms. The history has a linked list for each wallet but none for the business policy, so finding the version before reads past 40 creations of 1,000 wallets. The fix belongs in the ledger: a filter by kind.
+
+## Defenses
+
+Approve, Reject, Retract and the dialog's buttons ignore input for 0.75 seconds after the page changes, so a double tap or a card that has moved decides nothing.
+
+| Threat | Defense |
+| --- | --- |
+| Another machine | The server listens only on 127.0.0.1 |
+| Another local user | Every call needs a 130-bit token that is new for each run. It is in no URL, argument list or cookie; the tab keeps it in `sessionStorage`, which other ports cannot read. |
+| Another web page | A foreign `Host` or `Origin` gets 403, and the page cannot be framed |
+| Markup in a description | The page builds no HTML from strings, and its Content Security Policy forbids that and all foreign content. Control characters are shown as escapes. |

@@ -113,3 +113,13 @@ One run of each build, with 25,000 payments on a loaded machine, for one node:
 - A damaged leader answers 503 to lists and exports that need the bad block, until its repair.
 - A pass reads through the page cache.
 - Deleting a running state's directory stops the node once. Its next start repairs that state.
+
+## What a node does
+
+| Damage | What the node does | What you do |
+| --- | --- | --- |
+| A shard's state | Keeps its log and its vote, and signs unless it needs the damaged part. It builds a new state from a checkpoint that three operators signed, or from its own archives and log. It waits while that would fill the disk. | Free space if the log asks for it. If it has neither source, start the other operators, or copy the shard's missing archives from any node into `archive_dir`. Otherwise recover. |
+| A committed log entry | Keeps its vote, and drops that entry. The replica pauses while it moves the earlier ones to `archive_dir`, or else to `data_dir/archive` if that has room. A state that had not applied the entry counts as damaged. | Copy another node's archive of that entry: audits and the repair of a state need it. |
+| A log's `.index` file | Computes it again from the log. | Nothing. |
+| An uncommitted log entry, or an unapplied one while a change of voters is unapplied | Quarantines the replica and rebuilds it. A checkpoint that would fill the disk is tried again each minute. | Free space if the log asks for it. |
+| Both catalogs; a deleted newest log file; after a reboot, that file's end or the last 10 s before a power loss | Quarantines all replicas and rebuilds them, because the lost record's shard is unknown. | If three operators have this at once, recover. |

@@ -67,3 +67,18 @@ A journaling file system keeps that order, but POSIX does not promise it, and th
 | Make the test keep the order of a directory's entries | Not built. It weakens the test for our own files too. |
 | Fall back to the previous manifest | Not built. A deleted manifest would then open an old state. |
 | **Sync the directory before a marker is created or removed** | Two more syncs for each shard and start. A test that crashes 16 times at each write failed at once without them. |
+
+## What `recover inspect` keeps
+
+original in `data_dir/set-aside-damaged-*`. It computes a damaged state again from the archives and the log. If it cannot, the log is incomplete,
+and a shard whose ledger needs the damaged part is set aside.
+
+| Damage | Result |
+| --- | --- |
+| Entries that the stored state has applied | The log starts after them, so the other nodes need a copy. `audit replay` needs that start from an archive or another node. |
+| A later entry | If it is committed, and the archives reach from index 1 past it, the log starts after it. Otherwise the log ends before it, is incomplete, and is copied to `data_dir/archive`. Before `approve`, add the other survivors' archives there and run `inspect` again. Without them, a crash can cost about 30 s of payments, which `lost_since` covers. |
+| The last applied entry, near a change of leader | The log starts after it, and is incomplete. |
+| After a reboot, the newest segment's end or the last 10 s before a power loss | As above, and all logs of the node are incomplete, because the lost record's shard is unknown. |
+| The stored state is past the log's commit index, and its last entry's time differs from that in the log | The same, because a zeroed end may have replaced them. An earlier release's data from while the clocks were behind log time, or of an idle shard whose entries are archived, can look like this. |
+
+An incomplete log is no voter. A shard can continue from it; otherwise `apply` sets it aside. It outranks a log that ends before its committed entries, by index or by time.

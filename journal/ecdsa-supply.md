@@ -74,3 +74,10 @@ p99, admission would have to limit Base to about a third of its peak while Solan
 
 Without stock, clients that retry their 429s lower the rate further: to 410 a second in the black-box check, where calls waited up to 15.6 s, and below 300 after a
 10 s outage. The likely cause is that forwarded calls take the bytes that OT needs, but no run has isolated it.
+
+## Size of the pool
+
+| | |
+| --- | --- |
+| Size | 20 minutes of the recent peak rate, whichever two operators fail, up to `base_stock_mib` (1,024, which is 23 minutes at 3,000/s). The peak is measured over 5 s and halves each hour. A node that restarts or takes over replicas learns it from three other operators. An idle cluster holds 4,096 signatures. |
+| Refill | Used values are replaced at once. Beyond that a node's pool grows by up to 375 MiB a minute, for 33 MB/s each way, and more slowly while the network or the nodes are busy. |

@@ -106,3 +106,20 @@ After the last fix, about 130 seeds that all had Base wallets gave no divergence
 - `approve` checks the wallets once. One that is created afterwards with only three holders, the departing operator among them, is not listed.
 - A client that has learned the certificate rejects a node's receipts until that node has activated too, which takes one message.
 - An operator's nodes without a replica of shard 0 are checked for the new key file only by `approve`.
+
+## The steps in each shard
+
+The log holds all progress, so the next leader continues after any crash. Three operators suffice up to step 4.
+
+| Step | Command | Effect |
+| --- | --- | --- |
+| 0 | `ProposeEpoch`, in shard 0 | The first one with three continuing operators' signed readiness selects the successor. Any three operators attest it, which makes the certificate. A node that sees that *activates*: it stores the certificate, passes it on, and proves its new key on each link. It then exchanges only heads with a departed operator, and nothing once its shards have switched. |
+| 1 | `ProposeEpoch` with the certificate | Followers replace a leader that omits step 0, 1 or 2 for 2 s. |
+| 2 | `SwitchEpoch` | Three continuing operators have attested that entry. From here on, operators' statements and platform requests need the new keys. Key generation that is not final starts again. A membership change follows, after which a newcomer can become a voter. |
+| 3 | `DealSeeds` | The first three operators that deal give new mask seeds, and each recipient accepts or proves a fault. |
+| 4 | `Reshare` | Three holders deal new shares of up to 64 keys, with the same addresses. The third acceptance makes them usable, and the fifth removes the earlier ones. After a proven fault or 1 s without a dealing, the leader tries other dealers. |
+| 5 | | Once the seeds and every earlier wallet have five acceptances, the earlier epochs are *retired*. |
+
+A payment uses the shares with the most holders, among those that three available operators have. A node reshares at most
+2,000 keys a second, or 500 while it is busy. A wallet that is
+created after step 2 cannot pay before step 3 has three acceptances.

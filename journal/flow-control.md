@@ -100,3 +100,28 @@ At 32,000 to 40,000/s on 16 cores, a connection's reader took 4.8% of the nodes'
 
 Measuring the base latency only with new payments left it at zero until the first one, and a node counted as busy against that zero. In `TestRandomFaultsInSlowClusters` seed 5, a new leader's oldest calls were all
 rejections, at 0.6 s each. Its window stayed at 34 for 25 s, so the retries behind them never reached the log, and ten valid payments expired. Until the first new payment, the test for a busy node now uses the latency of all calls. 40 seeds pass.
+
+## Limits of a node
+
+A business may use a third of each resource below. A call that has waited 1.5 s for one gets 429.
+
+| Resource of a leader | Limit |
+| --- | --- |
+| Reads; lists; long polls and reads of events | 3,072; 256; 32,768 |
+| Building a page, or an answer with policies above 16 KiB; parsing such a body | 3 each. The business's next waits 1 s for each 16 MiB of this one. Answers have a burst of 4 MiB. |
+| Agent rotations, reconciliations, and votes on large or many pending changes | 768 wallets or payments. Removing a key precedes its sender's other rotations. |
+| Wallet creations | 192 batches of 64 wallets |
+
+Beyond these limits on memory, a call gets 429 without waiting:
+
+| Resource of a node | Limit |
+| --- | --- |
+| Unanswered payments; other unanswered calls | 128 MiB each. A client's connection may take almost half of what the others have left, also through another node. |
+| Unread responses above 16 KiB | 128 MiB, and a third of that for one business |
+| Bodies above 16 KiB on connections that have completed a call with a role | 128 MiB, and a third of that for one IP address |
+| Such bodies on other connections | The same, separately. An admin's call with `Cuvane-Body-Hash` can use the row above at a node that has a replica of its shard. |
+| Large messages that wait to be forwarded to one peer | 4 MiB |
+
+| Item | Limit |
+| --- | --- |
+| Concurrent HTTP/2 calls | 1,024 on a connection. With 65,536 on a node, a connection that has a call and more than an equal share of the room up to 131,072 gets `REFUSED_STREAM`. |

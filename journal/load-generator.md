@@ -73,3 +73,37 @@ and uses raw socket calls. I measured the three changes only together, on four g
 | After | 1.4, 1.6, 1.5, 2.1 | 5.9, 4.5, 4.0, 5.0 | 145, 129, 140, 136 |
 
 One machine sent 20,000 Base payments a second with a lag p99 of 3.2 ms, at 134 µs each.
+
+## Measurement and traffic
+
+| Field | Meaning |
+| --- | --- |
+| `disk_bytes_per_signed`, `disk_growth_bytes` | The largest growth of one node's allocated bytes since the set-up. Local nodes are measured both running and after a graceful stop, which writes the state that was still in memory; the larger value counts. With `--cluster` the state in memory is missed. A local run with 10,000 wallets or more waits 8.5 s after the set-up, while the nodes write the wallets. Any other run counts the wallets that were still in memory, about 1,250 bytes each, so a short one reads high. |
+
+With `--run-id`, a business that has more than half of one part's traffic is shared: its wallets are divided among the parts by their traffic. All parts need the same ID, and each run on a
+cluster a new one, because it ends the businesses' IDs. Each part checks its own wallets, and `merge` checks the business's final budget. A workload with a business cap or with edits of a business's policy shares
+none, because no part could check those alone.
+`merge` adds the parts' counts and rates, and gives the percentiles over all their calls, rounded up by at most 1%. Each part reports the whole cluster's
+`node_cpu_seconds` and `disk_growth_bytes`, so its per-payment figures are `null`.
+
+| `mix` key | Request |
+| --- | --- |
+| `retry` | An earlier request again, to any node. A quarter pick one of the last 32, which may still be in flight. |
+| `concurrent_duplicate` | A new payment, sent to two nodes at once. |
+| `conflict` | An earlier request ID with another amount. |
+| `forged_payee` | Bytes that pay someone other than the intent's payee. |
+| `unlisted_payee` | A payee that the policy does not list. |
+| `over_limit` | One micro-dollar above `per_payment_limit`. |
+| `needs_approval` | Up to 10% above the approval threshold, which is the wallet's `amount.max`. |
+
+| Edit kind | Change |
+| --- | --- |
+| `payee`, `payee_list` | Removes one payee from the wallet, or from the business's list. |
+| `per_payment_limit` | Lowers the limit to the 90th percentile of the amounts. |
+| `daily_cap`, `business_cap` | Lowers the cap by 1%. |
+| `freeze`, `business_freeze` | Freezes the wallet or its business. |
+| `agent_expiry` | Makes the agent's key expire in 200 ms. |
+
+With `partition` or `delay`, peer links pass through TCP proxies in the generator, whose CPU figure then
+includes them. When the phases end, partitions heal, pauses end and clocks are reset. Stopped nodes
+are restarted only if a quorum needs them.

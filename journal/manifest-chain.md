@@ -91,3 +91,13 @@ This is the list from before [the switch](epoch-switch.md), which has settled it
   that slot's vacancy until it rotates again or is replaced.
 - A new encoding or manifest version makes released SDKs reject the whole chain.
 - The load generator and the black-box checker verify only under the first manifest.
+
+## A client's rules
+
+| Situation | Reaction |
+| --- | --- |
+| Connecting, and at most once a minute in use | Reads `GET /v1/cluster` from the configured nodes or, with fewer than three, also from a node of each operator. It keeps the longest chain, and waits for three answers, for about one hedge delay and within the caller's timeout. An answer has at most 4 MiB. |
+| An answer names a later epoch | Reads that node's chain, and retries the call. |
+| An answer names an earlier epoch | Counts it as that node's failure, because those keys may have leaked. |
+| A chain lacks the pinned manifest | Ignores that node. If no node has it, connecting fails (Go: `ErrManifestMissing`). |
+| Two chains differ after the pinned manifest | Connecting fails with `ErrManifestConflict` or `ManifestConflictError`: pin the hash that the operators confirm. A connected client keeps its chain. |

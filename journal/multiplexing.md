@@ -77,3 +77,9 @@ The same load from the previous Go SDK, after a 5 s outage of three two-core nod
 Wrong guess: that limiting the computation was enough. The queued connections filled the listener, so each new one closed the one whose turn was next.
 Only a connection that waits in the kernel is free. Two-core nodes still do not catch up while that load lasts; 8-core nodes answered all waiting calls in 2.0 s.
 I did not run the 8-core nodes without the limit. Its price is that a new connection of a well-behaved client waits behind a storm.
+
+## The end of a stream
+
+- **Status 1 closes the stream:** send further items on another. The node answers what it has read, and ends the response. It follows the end of the request, a frame of under 8 bytes, 2 idle minutes or a shutdown.
+- A malformed (408), forged (401) or oversized (413) item fails alone. An item without an answer has an unknown outcome.
+- Read the answers. A connection with 15 MB of unread ones, or less on a node that has many such connections, loses the stream that has most of them.

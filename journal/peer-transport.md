@@ -50,3 +50,37 @@ discards data covers the idle timeout and the reconnection, but not packet loss.
 The ceremony's last message must arrive although its sender exits. Closing a socket that has unread input
 resets the connection and can discard output that is still in transit. So `Close` sends the queue and `close_notify`, and waits up
 to 500 ms for the peer to close first.
+
+## Limits of links and ports
+
+| Peer link | Value |
+| --- | --- |
+| Keepalive; timeout without input | every 250 ms; 1.5 s |
+| Reconnection attempts | every 50 ms, and every second after 5 minutes; at once when the peer announces itself |
+| Largest message | 16 MiB |
+| Uplink | 100 Mbit/s for admin changes of 2 MB, which the leader sends to four nodes while the shard's payments wait |
+| Send queue of one connection | 64 MiB; a full queue closes the connection |
+| Large messages and long queues, for all nodes of one operator | 512 MiB |
+| Unauthenticated connection | 16 KiB and 2 s; 256 at a time from one host, 2,048 in all |
+
+A node divides its limit on open files (`ulimit -Hn`), so that incoming connections cannot take the descriptors of its
+storage or its peer links. It needs a limit of 256 to start, at least four for each shard, and 46,072 for the maximum of API connections.
+
+| Use | Share | At most | With a limit of 1,024 |
+| --- | --- | --- | --- |
+| The state's files | 1/4 | 1,000 | 256 |
+| Reserve for logs, merges of key files, archives and outgoing connections | 3/8 | 8,192 | 384 |
+| Peer port | 1/8 | 4,096 | 128 |
+| Metrics port | | 16 | 16 |
+| API port | The rest | 32,768 | 240 |
+
+On a full port, a new connection closes another. A connection is *authenticated* once it has completed a signed call or a peer handshake.
+
+| The port has | The connection that is closed |
+| --- | --- |
+| An idle authenticated API connection, and less than a quarter that are unauthenticated | The one that has been idle longest |
+| Otherwise, an unauthenticated connection that is 3 s old | The oldest one |
+| Otherwise, no handshake on a quarter of the unauthenticated ones | The oldest of those. If its group is below the mean size of the groups without a handshake, the oldest of the largest such group. |
+| Otherwise | The oldest of the largest group of unauthenticated ones, which may be the new one. A group has one IPv4 address or IPv6 /64, and all or none of it has begun a TLS handshake on the API port. |
+
+The API port replaces at most a tenth of its connections each second, not counting those that have begun no handshake. Further clients wait in the kernel's queue.

@@ -38,3 +38,25 @@ Ten processes on one shared 32-core machine at a load average of about 60, with 
 The code first ran on real processes with eight shards, and needed no fix. That run moved two shards back to the node that they had left about a second before, as setup gave way to skewed traffic; with short logs a move costs almost nothing, so this was left.
 
 At first `/readyz` failed while a node received a replica; see design-review.md. The benchmark counted 1.3 s of the run above as an outage by its readiness probes, although no request failed.
+
+## Rules of a move
+
+A new node's siblings hand it replicas until their loads are about even, at most eight at a time from
+each. The old replica votes until the new one has caught up, has a correct clock, and reaches the old node and every voter
+that the old node hears, so no quorum gets weaker. A drain waits for the same.
+
+- A shard's load is its request rate, and at least one request a second for each 64 wallets. The nodes of a very busy shard hold fewer others, because one of them must lead it.
+- A move copies the shard, so an imbalance must first last for up to 5 minutes, depending on the length of the shard's log and on whether it has traffic.
+
+With two other operators down, a move replays the shard's whole log from its leader, so a drain transfers the leadership to a voter that has it.
+If no such voter can lead, as after archiving, the drain waits until a fourth operator returns. A move that only balances load waits whenever the leader lacks part of the log.
+
+If `archive_dir` is not set, fails, or hangs for 30 s, a leaving replica's log goes to `data_dir/archive`, provided that 5% of that file system stays free.
+Otherwise the replica's data stays, a drain waits, and the task `leaving_replicas` fails until one directory has room for the rest of its log.
+A replica that was down during its move first copies the entries that it missed. If all voters have archived them, it logs their range, which the other operators' archives have.
+
+Run only one process for each `node_number`. Each peer keeps the process that connected first and refuses the other,
+which stays unready. After 3 s, `cuvane status` and `cuvane_duplicate_nodes` report it. A node also locks its `data_dir`
+and its `anchor_file`, so a second process with either one does not start.
+
+A node whose round trip to a quorum exceeds 150 ms gets shards for balance only from one that is slow or leads over 1,000 requests a second, because a transfer delays payments.

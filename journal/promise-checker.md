@@ -41,3 +41,20 @@ as they arrive. Transactions are rebuilt from the seed. Signatures are verified 
 
 The window slack (5 minutes or 1 hour, 250 ms or 15 s) and the 32 exactly tracked payees mirror the
 ledger's inexact cases. They weaken only the check of refusals, never that of overruns.
+
+## What counts as a violation
+
+| Promise | Violation |
+| --- | --- |
+| P1 | A signature that does not verify. One for forged bytes, for a payment that its policy version forbids, or without enough approvals from distinct approvers. An answer without three distinct signers. |
+| P2 | Sealed amounts one micro-dollar above any dollar cap, or one payment above the rate. A reservation that did not fit beside the others. A final budget that differs from the history. Timestamps that contradict the order of calls. |
+| P3 | Two different final answers, a final payment that is later open or missing, or two contents under one request ID. |
+| P4 | A signature despite a later version, a suspension or a denial that was acknowledged before the request was sent, or while it still waited for approval. A lost edit. |
+| P5 | More than 2 s of waiting outside an outage. A refusal whose reason does not apply, or a cap refusal while there was provably room. |
+
+On a local cluster, a node is down from a fault until the fault ends and the node reports ready. A node
+that no fault touched counts as up, whatever it reports. With `--cluster`, faults are unknown, so a
+node is down whenever `/readyz` fails. With several nodes, an operator is up only while all of them are.
+The checker sees only what clients see. It cannot find a signature that no client received, or tell
+whether the signers that an answer names really signed. A wrong cap refusal is missed if other payments
+of the same millisecond could have taken the room, or if a rolling window's last bucket could have.

@@ -34,3 +34,18 @@ nodes lead everything during such a partition. That was tested in the simulation
 
 The change exposed a fault of the simulated network. It let a node keep links to two clones of one ID, and the end of the
 old link removed the peer from the table. The transport replaces the old link, and the simulation now does too.
+
+## When `/readyz` fails
+
+| It returns 503 when | After |
+| --- | --- |
+| The node is starting, rebuilding, starved or stopping, has a wrong clock, or has a halted or failed replica. | At once |
+| A recovered shard waits for its fourth operator. | At once |
+| It hears fewer than two other operators. | 0.4 s |
+| Bans keep its operator from signing, or a shard lacks three signers because of bans, wrong clocks or halts. | 0.5 s |
+| One of its shards has no leader or cannot commit, or its replica is behind the leader. | 1 s |
+
+The delays of 0.4 s and 1 s grow to at most 1.1 s and 6 s while most nodes are slow. The 503's `detail` and `cuvane status` give the reason, and a starting node logs it every 10 s.
+In a partial partition, leadership moves within about 2 s to the nodes that reach the most operators. A node that
+cannot reach a shard's leader is not ready until then, and forwards calls through another node. A node that reaches
+no quorum, not even through a peer, notices that after 0.4 s, and then answers waiting and new calls with 503 at once.

@@ -64,3 +64,25 @@ tools took 11 s. Two admins then sent the dropped file too, in 11 parts and 22 s
 - An event's payment now differs after a recovery if it is a refusal, so a consumer sees it again.
 
 [Several of these limits](reconciliation-gaps.md) were removed later.
+
+## Limits of plans and lists
+
+The plan keeps a log that holds every payment and receipt that can exist, and then freezes nothing. It counts an operator as dishonest if it
+has no report, or if its replica was rebuilt or moved since the fork. If there may be no such log, the businesses are frozen, and the plan
+consumes each request ID that a dropped log has sealed.
+If a dropped log has over 50,000 such payments, `approve` asks its node to run `inspect` once more. A report or an approval holds about four
+million, in 2 GiB. The plan lacks those of a node without a report, and of a damaged log's lost entries. The files have no limit.
+
+Under another request ID, a lost payment's bytes get `duplicate_transaction` if a dropped log sealed them, if its line has `transaction`,
+or if their memo or nonce is the SDKs' for its request ID.
+
+| Key | Value |
+| --- | --- |
+| `transaction_id` | Optional: the chain's ID or the wallet's signature, in base58 on Solana and in hex with `0x` on Base. Each counts once for its request ID, with its largest amount in the latest list that names it. That of the cluster's own signature does not count again. On Base, `settlement` needs the chain's ID, but a payment that shows `signing` needs its signature: any other ID fails it, and counts again without `transaction`. |
+
+To correct an amount, or to list a payment that you find later, freeze the business again and send another list. If the cluster has signed or refused its request ID
+since the recovery, all refusals and signatures up to that list count as before the recovery.
+In the API, a list is `POST B/reconciliations`; the SDKs have `Reconcile` and `reconcile`. A call takes 2,000 payments. In a longer list, each
+part but the last sets `has_more`, and each but the first names the change ID of its predecessor in `previous`. The business's budget has
+`unreconciled` until the last part has taken effect. Keep the lines of a request ID in one part.
+The last part pauses the shard for about 1 s for each 100,000 of the business's dropped payments.

@@ -41,3 +41,24 @@ existing heap then refuses it, at most 1,000 at a time, and wakes an idle shard 
 Log time stands still in an idle shard, so `Screen` let an expired agent read a payment through `DELETE`. The request's
 timestamp is no substitute, because the agent can backdate it. If the agent may have expired within the clock skew, the
 request now goes to the log, whose entry carries the cluster's time.
+
+## Rules and quotas
+
+A signed request that got 400, 403, 404, 409 or 413 never takes effect, even if someone sends its bytes again after the cause is gone. It can only confirm an admin's key. To repeat it, sign it again with a new timestamp; each new SDK call does. The shard remembers the request until its timestamp is too old, and answers 429 instead if it has no room.
+
+- Once a key without a role has 100 remembered requests, each further one also rejects that key's other requests to the same wallet, or the same business, with timestamps in the same 5 seconds.
+- The 401 of a command whose timestamp is more than 5 minutes ahead is remembered until that time has passed. A shard remembers 2,000 of those, and 20 of one key. Further ones get a 429 that names the timestamp.
+
+A key without a role gets 403 whether or not the business or wallet exists. Only a business's admins, approvers and readers get 404 for a missing wallet, and only a platform key for a missing business.
+
+| What | Limit | Beyond it |
+| --- | --- | --- |
+| Payments being signed in a shard | 100,000 | `overloaded` |
+| Distinct approval bodies of a payment; times that it becomes `approved` | 64 KiB; 100 | 413 for an approval |
+| Bytes of the decisions on a shard's waiting payments | 256 MiB | `quota_exceeded` for an approval |
+| Decisions on one payment | 1,000 | 413 for an approval |
+| Remembered rejections: key; business; shard; all keys without a role in a shard | 1,000; 5,000; 50,000; 4,000 | `quota_exceeded` for a request that would be rejected |
+| Copies of one signed request above 16 KiB | 4 | 429; sign it again |
+
+`quota_exceeded` is a 429 that records nothing, so the request ID stays unused. Its `Retry-After` is the time until the quota has room, or 60 s where that depends on a person.
+Businesses share a shard's limits on approvals and rejections: each may hold as many as are still free, and always 100.

@@ -50,3 +50,11 @@ Latency is from the scheduled start to `settled`. In every run the payee had exa
 - Nothing has run against a public network. The token on Anvil is our own contract with USDC's EIP-3009 interface, so the gas limit is not confirmed against the real one.
 - LiteSVM has no slots, finality or history. The tests' RPC server adds them.
 - With real finality on Base, 300 a second keep 360,000 deliveries open, each with a waiting request unless its `Send` has a deadline. That was not run.
+
+## Fees and gas keys
+
+- **It pays only fees, and only for the cluster's payments.** A request needs the wallet's signature and the operators' proof that the address
+  belongs to the business. On Solana the gas key signs one USDC transfer of that wallet as its fee payer. On Base it signs calls of Multicall3 without
+  a value, each with up to 150 authorizations. No command moves its funds elsewhere, so keep its balance small.
+- **Fees.** Solana's priority fee follows recent blocks, and is fixed once the payment is signed. On Base the fees rise by an eighth every 10 seconds
+  without a block, up to `max_fee`. Each transaction is sent again every second.

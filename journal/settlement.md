@@ -31,3 +31,24 @@ context. A field would have made every agent configure it, and a type switch wou
 
 **MCP.** `docs/agents.md` warns against letting a model choose the ID of a retry, and a tool has no other source for it. Deriving the ID from the payee and the amount
 would merge two real purchases. So the ID is required, every error says to keep it, and the caps bound the loss.
+
+## Evidence and calls
+
+| `settlement` | Evidence, from finalized blocks only |
+| --- | --- |
+| `settled` | The transaction succeeded and, for a token on Base, has a `Transfer` event with the payee and the quantity. For an authorization: USDC's events also show its nonce, and the transaction's input has its validity and no other for that nonce. |
+| `reverted` | The transaction failed on the chain. No USDC moved. |
+| `expired` | Solana: the blockhash is invalid at least 5 minutes after the signature, and neither a lookup by ID nor the history of the wallet's USDC account has the transaction. That history reaches an hour before the payment or the account's creation, and the server has blocks from that hour. Base: the nonce is unused in a block at or after `valid_before`. |
+| `replaced` | Base: the named transaction used the nonce for another transfer. For an account nonce, it is another payment of the wallet. |
+
+A `failed` payment is checked like a signed one. One with `outcome_unknown`, and a refusal with `before_recovery`, is `unknown`, because other bytes may have been signed for it.
+It is `settled` if a transaction that the admins listed for it has succeeded.
+A payment that was sealed before a recovery is likewise `settled` or `unknown`. Lists mark it with `may_have_other_signature`.
+
+Up to 32 calls run at a time, for different wallets or EIP-3009 authorizations. After a rate limit, new calls wait while the rejected ones are retried. A limit that outlasts 30 seconds gives `unknown`.
+
+| Payment | RPC calls |
+| --- | --- |
+| Solana, the wallet pays the fee | One for each 1,000 transactions of the wallet since the oldest payment, and about 15 for an expired payment |
+| Solana, a facilitator pays the fee | Also one `getTransaction` for each of those transactions, because only the message identifies the payment |
+| Base | About four, and a cached search for blocks by time. The server needs the finalized block's state, the blocks from half an hour before the payment on, and `eth_getLogs` over 500 blocks. |

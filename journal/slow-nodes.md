@@ -89,3 +89,15 @@ a lower bound, and the busiest of 40 at 1.08. That bound is the leader of the la
 
 A checkpoint needs three signers, because two may be dishonest. So the third operator can only replay a log. Archives may have left for cold storage, and a log kept without
 limit would let one dead operator fill the other four disks. The log is therefore kept until free space falls to `min_free_percent`.
+
+## The rules
+
+Work follows one quantity: the time that a node needs to receive an entry, store it and answer. A slow disk, a lack of CPU, a bad link and a backlog all raise it.
+
+| Decision | Measurement | Rule |
+| --- | --- | --- |
+| Who signs | Every replica answers every seal with its fast share, and the coordinator times that. An overdue answer counts at once. | The three lowest latencies, each times a random factor, so that equal nodes share the work. The coordinator's own counts half. A round is hedged after the mean time of rounds plus four deviations. |
+| Which mask shares | The same | Plain shares are requested ahead while the fourth replica is much slower than the third. |
+| Who leads | Each node reports its own health, because a slow leader makes all its followers look slow. | A slow node resigns. For balance, all nodes compute one plan from request rates and past latencies, and each carries out its part. Three followers depose a leader whose owed work makes no progress. |
+
+The election timeout of 200 ms measures silence. It does not run while votes are being synced, and it grows with the round trip and while most peers' messages are late. While a leader is known, it is at least 2.5 round trips to the nearest quorum, because congestion control can stall a link for two. A follower's pre-vote counts as one of them. `core/replica/candidate.go` has the rules.

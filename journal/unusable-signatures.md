@@ -42,3 +42,12 @@ another test covers expiry.
 
 An offer with `maxTimeoutSeconds` below 6 is still signed, although the stock facilitator requires 6 s of validity. That
 margin belongs to one facilitator, and the offer does not say which one the seller uses.
+
+## The bounds
+
+These would count against the caps without moving money, so they are refused as `transaction_invalid`. The bounds are minimums: the nodes see no chain state, and a transaction that passes can still fail.
+
+| Chain | Refused |
+| --- | --- |
+| Solana | A compute limit below 76 units plus 150 for each compute budget instruction, or a loaded data limit below 165 bytes; for SOL, 150 units and 128 bytes. A v1 message must set both, because both default to 0. A token account as a signer. |
+| Base | A gas limit below the intrinsic cost plus 11,756. A `maxFeePerGas` of 0. An authorization that is valid in no second. The zero address or the token contract as the payee. |

@@ -50,3 +50,10 @@ in the CLI. A repeat takes the stored payment's number, because the balance is z
 
 **Checking bytes from TypeScript.** The Go SDK runs the cluster's own checker locally. A port would be a second implementation of both chains' rules, and `POST W/check`
 applies the agents' policy, so withdrawals have their own read-only check.
+
+## Checks of `cuvane withdraw`
+
+Without a relay, the command has only a transaction signed that can execute: it checks the server's network, simulates the transfer and, on Base, compares the
+fee with `--max-fee` and the wallet's ETH. On Base it first waits up to 30 s until the wallet's earlier transactions are in a block.
+On Solana, except with `--sign-only`, it waits up to 30 s until the wallet's latest withdrawal, among its last ten authorizations, is confirmed or 2 minutes old.
+If a check fails, it exits with 1 and keeps the authorization. Another payee, quantity or `--max-fee` needs a new request ID.
