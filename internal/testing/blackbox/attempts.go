@@ -141,10 +141,22 @@ func (c *client) runAttempt(source *call, result *attempt) {
 	if err != nil {
 		result.Error = err.Error()
 	}
+	if epoch, ok := result.getProofEpoch(source.Kind); ok {
+		result.IsOutdated = int64(epoch) < c.advanceEpoch(int64(epoch))
+	}
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		c.links[result.Node].refusedUntil.Store(int64(result.End + redialDelay))
 	}
 	<-c.links[result.Node].slots
+}
+
+// advanceEpoch raises newestEpoch to epoch, and returns its previous value.
+func (c *client) advanceEpoch(epoch int64) int64 {
+	for {
+		if previous := c.newestEpoch.Load(); previous >= epoch || c.newestEpoch.CompareAndSwap(previous, epoch) {
+			return previous
+		}
+	}
 }
 
 func (c *client) exchangeMessages(source *call, result *attempt) (err error) {

@@ -16,6 +16,7 @@ type report struct {
 	SignedCounts    map[string]int        `json:"signed_by_chain"`
 	SignedDays      map[string]int        `json:"signed_by_day"`
 	UnsignedCounts  map[string]int        `json:"unsigned_by_outcome"`
+	NewestEpoch     int                   `json:"newest_epoch"`
 	Excused         [][2]float64          `json:"excused_intervals"`
 	LongestWaits    map[string]float64    `json:"longest_wait_seconds"` // Without the excused time.
 	SlowCallCounts  map[string]int        `json:"slow_calls"`
@@ -33,6 +34,7 @@ type violation struct {
 type checker struct {
 	*record
 	excused []interval
+	epochs  []epoch  // By number.
 	nonces  sync.Map // The payment that used each signature nonce.
 
 	mutex  sync.Mutex
@@ -53,6 +55,7 @@ func checkRecord(recorded *record, outageTimes []float64) (*report, error) {
 	for _, span := range excused {
 		c.report.Excused = append(c.report.Excused, [2]float64{roundSeconds(span.start), roundSeconds(span.end)})
 	}
+	c.followManifestChain()
 	callsByBusiness := map[string][]*call{}
 	for _, request := range recorded.calls {
 		callsByBusiness[request.Business] = append(callsByBusiness[request.Business], request)

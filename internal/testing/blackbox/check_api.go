@@ -13,6 +13,7 @@ import (
 var extraStatusCodes = map[callKind][]int{
 	putPolicy:     {http.StatusAccepted, http.StatusConflict},
 	freezePolicy:  {http.StatusConflict},
+	rotateAgent:   {http.StatusBadRequest, http.StatusConflict},
 	createWallets: {http.StatusAccepted},
 	putPayment:    {http.StatusAccepted, http.StatusConflict, http.StatusUnprocessableEntity},
 	decidePayment: {http.StatusConflict},
@@ -47,10 +48,7 @@ func (h *history) checkStatus(request *call, answer *attempt) {
 		if answer.RetryAfter < 1 {
 			h.addViolation("API.retry_after", request, "status %d has no Retry-After", answer.Status)
 		}
-	case request.Kind == putPayment && !slices.Contains(h.policies[request.Wallet].versions[1].content.Agents, request.Key):
-		if answer.Status != http.StatusForbidden {
-			h.addViolation("P1.role", request, "a key that is no agent got %d", answer.Status)
-		}
+	case h.checkRole(request, answer):
 	case request.Kind == putPayment && answer.Status == http.StatusBadRequest:
 		h.checkTransactionRejection(request, answer)
 	case request.isRestriction() && answer.Status == http.StatusConflict: // A replay, or a race for a shard's list.
@@ -106,12 +104,18 @@ func (h *history) checkEvents() {
 }
 
 // checkFinalReads checks that all that exists was read after the traffic. Otherwise its loss could go unnoticed.
+// The proofs of those reads must be of the newest key epoch.
 func (h *history) checkFinalReads() {
 	wasRead := map[[2]string]bool{} // By wallet ID and request ID.
 	for _, request := range h.calls {
 		isRead := request.Kind == getBusiness || request.Kind == getWallet || request.Kind == getPayment
 		if isRead && request.Scheduled >= time.Duration(h.Schedule.Seconds)*time.Second {
 			wasRead[[2]string{request.Wallet, request.RequestID}] = true
+			for _, answer := range request.Attempts {
+				if epoch, ok := answer.getProofEpoch(request.Kind); ok && epoch < len(h.epochs)-1 {
+					h.addViolation("API.stale_epoch", request, "its proof names epoch %d, expected %d", epoch, len(h.epochs)-1)
+				}
+			}
 		}
 	}
 	for walletID := range h.policies {

@@ -141,6 +141,8 @@ func (h *history) isRefusalJustified(p *paymentHistory) bool {
 	switch p.Reason.Code {
 	case "business_suspended", "payee_denied":
 		return h.mayHaveRestriction(p, p.Reason.Code, true)
+	case "agent_revoked":
+		return h.mayBeAgent(p.submissions[0].call, p.confirmed, false)
 	case "approval_rejected":
 		return wasRequested(decidePayment)
 	case "canceled":

@@ -87,7 +87,9 @@ func (h *history) checkSignature(p *paymentHistory) {
 
 // checkSubmissions checks that an agent sent the stored content, that other content gets 409, and that only other content does.
 func (h *history) checkSubmissions(p *paymentHistory) {
-	isFromAgent := func(s submission) bool { return p.hasContent(s) && slices.Contains(p.walletPolicy.Agents, s.Key) }
+	isFromAgent := func(s submission) bool {
+		return p.hasContent(s) && (slices.Contains(p.walletPolicy.Agents, s.Key) || p.isRefused() && h.mayBeAgent(s.call, p.confirmed, true))
+	}
 	if !slices.ContainsFunc(p.submissions, isFromAgent) {
 		h.addViolation("P1.content", p, "no agent sent its intent %+v with its bytes", p.Intent)
 	}

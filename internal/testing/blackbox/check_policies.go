@@ -17,15 +17,16 @@ func (h *history) getQuorum(request *call) int {
 	return h.policies[""].versions[1].content.AdminQuorum
 }
 
+// markSeen notes that an answer showed version number at time at.
+func (p *policyHistory) markSeen(number int, at time.Duration) {
+	for number--; p.versions[number] != nil && p.versions[number].replaced > at; number-- {
+		p.versions[number].replaced = at
+	}
+}
+
 // boundVersions sets the times between which each version can have been in force.
 func (h *history) boundVersions() {
-	markSeen := func(walletID string, number int, at time.Duration) {
-		versions := h.policies[walletID].versions
-		for number--; versions[number] != nil && versions[number].replaced > at; number-- {
-			versions[number].replaced = at
-		}
-	}
-	for walletID, target := range h.policies {
+	for _, target := range h.policies {
 		for _, version := range target.versions {
 			senders := map[string]bool{}
 			for _, proposal := range version.proposals {
@@ -35,13 +36,13 @@ func (h *history) boundVersions() {
 			}
 		}
 		for _, seen := range target.views {
-			markSeen(walletID, seen.value.Version, seen.End)
+			target.markSeen(seen.value.Version, seen.End)
 		}
 	}
 	for _, p := range h.payments {
 		for _, seen := range p.views {
 			for walletID, number := range seen.value.listVersions {
-				markSeen(walletID, number, seen.End)
+				h.policies[walletID].markSeen(number, seen.End)
 			}
 		}
 	}
@@ -75,12 +76,9 @@ func (h *history) checkPolicyViews() {
 
 // checkFrozenFlag checks that a budget's business_frozen is that of a version that can have been in force during the read.
 func (h *history) checkFrozenFlag(seen view[budget]) {
-	for _, version := range h.policies[""].versions {
-		if version.content.Frozen == seen.value.BusinessFrozen && version.earliest <= seen.End && version.replaced >= seen.Start {
-			return
-		}
+	if !h.policies[""].mayBeInForce(seen.Start, seen.End, func(p *policy) bool { return p.Frozen == seen.value.BusinessFrozen }) {
+		h.addViolation("P4.business_frozen", seen.call, "business_frozen is %v, unlike each version that can have been in force", seen.value.BusinessFrozen)
 	}
-	h.addViolation("P4.business_frozen", seen.call, "business_frozen is %v, unlike each version that can have been in force", seen.value.BusinessFrozen)
 }
 
 // getEarliestSeal returns the last time at which the payment is known to have been unsent or waiting for approval.
@@ -110,7 +108,7 @@ func (h *history) checkAdminAnswer(request *call, answer *attempt) {
 	switch answer.Status {
 	case http.StatusOK:
 		h.checkReceipt(request, answer, "acknowledgement", request.Key, request.Signature)
-	case http.StatusConflict:
+	case http.StatusConflict, http.StatusBadRequest: // A replayed rotation gets 400 if the wallet has neither of its keys.
 		if next := h.policies[request.Wallet].versions[request.Version+1]; next == nil || next.earliest > answer.End {
 			h.addViolation("P4.wrong_conflict", request, "no later version had been sent: %s", answer.Body)
 		} else if !bytes.Contains(answer.Body, []byte(`"executed":true`)) { // The recorder sends a version only after the previous one's 200.

@@ -23,6 +23,13 @@ var receiptQuorums = map[string]int{"applied": 4, "cleared": 3}
 // computeRoot returns the root of the Merkle tree whose leaf is the given lines.
 func (p *proof) computeRoot(lines ...string) []byte {
 	hash := sha256.Sum256([]byte("\x00" + strings.Join(lines, "\n")))
+	if p.Holders != nil {
+		text := fmt.Appendf(nil, "\x02%x\n%d", hash, p.Epoch)
+		for _, holder := range p.Holders {
+			text = fmt.Appendf(text, "\n%d", holder)
+		}
+		hash = sha256.Sum256(text)
+	}
 	for _, sibling := range p.Path {
 		pair := [][]byte{hash[:], common.FromHex(sibling)}
 		slices.SortFunc(pair, bytes.Compare)
@@ -38,16 +45,23 @@ func verifyOperatorSignature(key string, message, signature []byte) bool {
 	cacheKey := [3]string{key, string(message), string(signature)}
 	valid, ok := operatorSignatures.Load(cacheKey)
 	if !ok {
-		valid = ed25519.Verify(common.FromHex(key), message, signature)
+		valid = len(common.FromHex(key)) == keySize && ed25519.Verify(common.FromHex(key), message, signature)
 		operatorSignatures.Store(cacheKey, valid)
 	}
 	return valid.(bool)
 }
 
-// countSigners returns the number of distinct operators that signed domain, the cluster ID and content in the proof.
+// countSigners returns the number of distinct operators that signed domain, the cluster ID and content in the proof,
+// with their keys of the epoch that it names.
 func (c *checker) countSigners(p *proof, domain string, content []byte) (count int) {
 	message := slices.Concat([]byte(domain), common.FromHex(c.ClusterID), content)
-	for _, operator := range c.Manifest.Operators {
+	if p.Epoch < 0 || p.Epoch >= len(c.epochs) {
+		return 0
+	}
+	if p.Epoch > 0 {
+		message = slices.Concat([]byte("cuvane-epoch-v1\n"), c.epochs[p.Epoch].hash, message)
+	}
+	for _, operator := range c.epochs[p.Epoch].Operators {
 		for _, entry := range p.Signatures {
 			if entry.Operator == operator.Operator && verifyOperatorSignature(operator.IdentityKey, message, entry.Signature) {
 				count++

@@ -28,11 +28,13 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-var getOriginalRecord = sync.OnceValue(func() *record {
-	file := must(os.Open("testdata/record.jsonl.gz"))
+func readCompressedRecord(path string) *record {
+	file := must(os.Open(path))
 	defer file.Close()
 	return must(readRecord(must(gzip.NewReader(file))))
-})
+}
+
+var getOriginalRecord = sync.OnceValue(func() *record { return readCompressedRecord("testdata/record.jsonl.gz") })
 
 func loadRecord() *record {
 	copied := *getOriginalRecord()
@@ -312,7 +314,7 @@ func listCorruptions() []corruption {
 			}
 		}},
 		{"API.status", "401", editAnswer(getWallet, 200, func(a *attempt) { a.Status = 401 })},
-		{"API.status", "403 for the agent", editAnswer(putPayment, 200, func(a *attempt) { a.Status = 403 })},
+		{"P1.role", "403 for the agent", editAnswer(putPayment, 200, func(a *attempt) { a.Status = 403 })},
 		{"API.status", "408 for a whole request", editAnswer(putPayment, 200, func(a *attempt) { a.Status = 408 })},
 		{"API.status", "431 for short headers", editAnswer(getWallet, 200, func(a *attempt) { a.Status = 431 })},
 		{"API.executed", "absent", editAnswer(freezePolicy, 409, func(a *attempt) {
@@ -404,7 +406,7 @@ func TestEachRuleHasACorruption(t *testing.T) {
 			rules[string(match[1])] = true
 		}
 	}
-	for _, c := range listCorruptions() {
+	for _, c := range append(listCorruptions(), epochCorruptions...) {
 		tested[c.rule] = true
 	}
 	if !maps.Equal(rules, tested) {

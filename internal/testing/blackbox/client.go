@@ -32,15 +32,17 @@ type client struct {
 	links       []link                      // By node index.
 	probeClient *http.Client                // It has its own connections, so that a backlog of calls delays no probe.
 	routing     atomic.Pointer[clusterInfo] // The latest answer to GET /v1/cluster.
+	newestEpoch atomic.Int64                // The latest key epoch that an answer has named.
 	unwritten   sync.WaitGroup              // The calls that still have an attempt in flight.
 
 	startingCalls chan struct{} // A semaphore of maxStartingCalls.
 }
 
 type clusterInfo struct {
-	Manifest []byte `json:"manifest"`
-	Nodes    []node `json:"nodes"`
-	Leaders  []int  `json:"leaders"`
+	Manifest   []byte   `json:"manifest"`
+	Nodes      []node   `json:"nodes"`
+	Leaders    []int    `json:"leaders"`
+	Successors [][]byte `json:"successors"`
 }
 
 // newClient connects to the cluster that clusterFile describes, completes the header run and writes it.

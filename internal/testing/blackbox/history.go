@@ -115,6 +115,9 @@ func decodeView[T any](h *history, request *call, answer *attempt) view[T] {
 }
 
 func (h *history) addRequest(request *call) {
+	if h.isFromReader(request) {
+		return // It must have no effect.
+	}
 	switch request.Kind {
 	case suspendBusiness, resumeBusiness, putDeniedPayees:
 		h.restrictions = append(h.restrictions, request)
@@ -124,6 +127,11 @@ func (h *history) addRequest(request *call) {
 		frozen := h.policies[request.Wallet].versions[request.Version-1].content
 		frozen.Version, frozen.Frozen = request.Version, true
 		h.addProposal(request.Wallet, frozen, request)
+	case rotateAgent:
+		rotated, key := h.policies[request.Wallet].versions[request.Version-1].content, decodeBody[rotationRequest](h, request, request.Body).NewKey
+		limits := rotated.getAgentLimits()
+		rotated.Version, rotated.Agents, rotated.AgentLimits = request.Version, []string{key}, map[string]agentLimits{key: limits}
+		h.addProposal(request.Wallet, rotated, request)
 	case createWallets:
 		for _, w := range decodeBody[walletList](h, request, request.Body).Wallets {
 			if h.wallets[w.ID] == nil {
@@ -182,6 +190,8 @@ func (h *history) addAnswer(request *call, answer *attempt) {
 		}
 	case getWallet:
 		h.addWalletView(decodeView[wallet](h, request, answer))
+	case rotateAgent:
+		h.policies[request.Wallet].markSeen(request.Version, answer.End)
 	case getSuspension, suspendBusiness, resumeBusiness, getDeniedPayees, putDeniedPayees:
 	case getBudget:
 		h.budgets = append(h.budgets, decodeView[budget](h, request, answer))
@@ -243,7 +253,7 @@ func (h *history) resolvePayment(p *paymentHistory) bool {
 
 // mayHaveReserved is false only for a payment that its first evaluation must have refused.
 func (h *history) mayHaveReserved(p *paymentHistory) bool {
-	if !p.isRefused() || !p.views[0].value.isFinal() || p.Reason.Code == "expired" || p.Reason.Code == "signer_disagreement" ||
+	if !p.isRefused() || !p.views[0].value.isFinal() || p.Reason.Code == "expired" || p.Reason.Code == "agent_revoked" || p.Reason.Code == "signer_disagreement" ||
 		slices.Contains(restrictionCodes, p.Reason.Code) {
 		return true
 	}

@@ -43,10 +43,19 @@ func (a *amount) UnmarshalText(text []byte) error {
 type manifest struct {
 	ShardCount uint64 `json:"shard_count"`
 	Operators  []struct {
-		Operator    int    `json:"operator"`
-		IdentityKey string `json:"identity_key"`
+		Operator      int    `json:"operator"`
+		IdentityKey   string `json:"identity_key"`
+		EncryptionKey string `json:"encryption_key"`
+		Name          string `json:"name"`
+		State         string `json:"state,omitempty"`
 	} `json:"operators"`
-	Base baseToken `json:"base"`
+	Base         baseToken `json:"base"`
+	PlatformKeys []string  `json:"platform_keys"`
+
+	// Only a successor has these.
+	ClusterID   string `json:"cluster_id,omitempty"`
+	Epoch       int    `json:"epoch,omitempty"`
+	Predecessor string `json:"predecessor,omitempty"`
 }
 
 func (m *manifest) getShard(business string) uint16 {
@@ -67,6 +76,7 @@ type policy struct {
 	Admins            []string               `json:"admins,omitempty"`
 	AdminQuorum       int                    `json:"admin_quorum,omitempty"`
 	Approvers         []string               `json:"approvers,omitempty"`
+	Readers           []string               `json:"readers,omitempty"`
 	Agents            []string               `json:"agents,omitempty"`
 	Payees            []string               `json:"payees,omitempty"`
 	PerPaymentLimit   amount                 `json:"per_payment_limit,omitempty"`
@@ -99,6 +109,12 @@ func (p *policy) getAgentLimits() agentLimits {
 	return agentLimits{}
 }
 
+type rotationRequest struct {
+	OldKey  string   `json:"old_key"`
+	NewKey  string   `json:"new_key"`
+	Wallets []string `json:"wallets"`
+}
+
 type approvalTier struct {
 	Above    amount `json:"above"`
 	Required int    `json:"required"`
@@ -126,6 +142,8 @@ type budget struct {
 
 // A proof is an address proof or, with a level, a receipt.
 type proof struct {
+	Epoch      int      `json:"epoch,omitempty"`
+	Holders    []int    `json:"holders,omitempty"`
 	Level      string   `json:"level,omitempty"`
 	Path       []string `json:"path"`
 	Signatures []struct {

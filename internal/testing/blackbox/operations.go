@@ -37,6 +37,8 @@ var operations = map[string]func(*task){
 	"read_business":   (*task).readBusiness,
 	"edit":            (*task).editWallet,
 	"restriction":     (*task).raceWithRestriction,
+	"rotation":        (*task).raceWithRotations,
+	"reader":          (*task).actAsReader,
 	"freeze_wallet":   func(t *task) { t.freezeAndLift(&t.wallet.policyState) },
 	"freeze_business": func(t *task) { t.freezeAndLift(&t.wallet.business.policyState) },
 }
@@ -206,7 +208,7 @@ func (t *task) payWithApproval() {
 // and then sends eight payments at once.
 func (t *task) raceForLastCent() {
 	wallets := []*walletState{newWalletState("first", t.wallet.chain, &t.Plan), newWalletState("second", t.wallet.chain, &t.Plan)}
-	business := newBusinessState(fmt.Sprintf("check-%d-%s", t.Seed, t.id), 1, wallets)
+	business := t.newOwnBusiness(wallets...)
 	limited := &wallets[0].policy
 	var agent agentLimits
 	caps := []*amount{

@@ -10,6 +10,11 @@ import (
 // replayDelay is the time after which an admin change is sent again with its first timestamp and signature.
 const replayDelay = time.Second
 
+// newOwnBusiness returns a business with one admin, which no other task uses.
+func (t *task) newOwnBusiness(wallets ...*walletState) *businessState {
+	return newBusinessState(fmt.Sprintf("check-%d-%s", t.Seed, t.id), 1, wallets)
+}
+
 func (t *task) createBusiness(b *businessState) error {
 	request := b.newCall(putPolicy)
 	request.Body, request.Version = encodeJSON(b.policy), 1

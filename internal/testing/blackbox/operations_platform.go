@@ -22,7 +22,7 @@ func (t *task) raceWithRestriction() {
 	t.wallet = newWalletState("only", t.wallet.chain, &t.Plan)
 	payee, isSuspension := derivePayee(t.wallet.chain, t.random.Int()), t.random.IntN(2) == 0
 	t.wallet.policy.Payees = []string{payee}
-	business := newBusinessState(fmt.Sprintf("check-%d-%s", t.Seed, t.id), 1, []*walletState{t.wallet})
+	business := t.newOwnBusiness(t.wallet)
 	if t.createBusiness(business) != nil {
 		return // The record has the failed call.
 	}

@@ -59,6 +59,7 @@ const (
 	putPolicy     callKind = "put_policy"
 	freezePolicy  callKind = "freeze_policy"
 	createWallets callKind = "create_wallets"
+	rotateAgent   callKind = "rotate_agent"
 	getBusiness   callKind = "get_business"
 	getBudget     callKind = "get_budget"
 	getEvents     callKind = "get_events"
@@ -118,6 +119,8 @@ func (c *call) getRoute() (method, path string) {
 		return http.MethodPost, path + "/freeze"
 	case createWallets:
 		return http.MethodPost, path + "/wallets"
+	case rotateAgent:
+		return http.MethodPost, "/v1/businesses/" + c.Business + "/agent-rotations"
 	case decidePayment:
 		return http.MethodPost, strings.TrimSuffix(path+"/approvals?"+c.Query, "?")
 	case cancelPayment:
@@ -156,6 +159,7 @@ type attempt struct {
 	Receipt    string          `json:"receipt,omitempty"`
 	RetryAfter int             `json:"retry_after,omitempty"`
 	Error      string          `json:"error,omitempty"`
+	IsOutdated bool            `json:"outdated,omitempty"` // Its proof names an earlier key epoch than an earlier answer did, so clients reject it.
 }
 
 // isAnswer reports whether the attempt tells the client the call's outcome.
@@ -164,7 +168,18 @@ func (a *attempt) isAnswer() bool {
 	case 0, http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusRequestHeaderFieldsTooLarge, http.StatusServiceUnavailable:
 		return false
 	}
-	return true
+	return !a.IsOutdated
+}
+
+// getProofEpoch returns the key epoch of the answer's receipt or address proof, if it has one.
+func (a *attempt) getProofEpoch(kind callKind) (epoch int, ok bool) {
+	var seen wallet
+	if kind == getWallet && a.Status == http.StatusOK {
+		ok = json.Unmarshal(a.Body, &seen) == nil
+	} else if a.Receipt != "" {
+		ok = json.Unmarshal([]byte(a.Receipt), &seen.AddressProof) == nil
+	}
+	return seen.AddressProof.Epoch, ok
 }
 
 // A probe is one GET /readyz.
@@ -176,9 +191,10 @@ type probe struct {
 
 // A nodeStatus is the answer to GET /v1/status, or zero if there was none.
 type nodeStatus struct {
-	Ready           bool    `json:"ready"`
-	BannedOperators []int   `json:"banned_operators"`
-	Alarms          []alarm `json:"alarms"`
+	Ready           bool     `json:"ready"`
+	BannedOperators []int    `json:"banned_operators"`
+	Alarms          []alarm  `json:"alarms"`
+	Successors      [][]byte `json:"successors,omitempty"` // From GET /v1/cluster.
 }
 
 type alarm struct {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"time"
 
@@ -91,7 +92,7 @@ func (r *recorder) runStream(streamIndex int, running *sync.WaitGroup) {
 	entry := r.Plan.Traffic[streamIndex]
 	wallets := r.walletsByChain[entry.Chain]
 	random := rand.New(rand.NewPCG(r.Seed, uint64(streamIndex)))
-	var arrival time.Duration
+	arrival := time.Duration(entry.StartsAt) * time.Second
 	for index := 0; ; index++ {
 		arrival += time.Duration(random.ExpFloat64() / entry.Rate * float64(time.Second))
 		if arrival.Seconds() >= float64(r.Schedule.Seconds) {
@@ -141,6 +142,11 @@ func (r *recorder) readFinalStatuses() []nodeStatus {
 			for ; !statuses[index].Ready && r.getTime() < deadline; time.Sleep(probeInterval) {
 				_ = r.getPublic(r.probeClient, index, "/v1/status", &statuses[index]) // An unreachable node is not ready.
 			}
+			var info clusterInfo
+			if r.getPublic(&http.Client{Transport: r.transport, Timeout: attemptTimeout}, index, "/v1/cluster", &info) != nil {
+				statuses[index].Ready = false
+			}
+			statuses[index].Successors = info.Successors
 		})
 	}
 	running.Wait()

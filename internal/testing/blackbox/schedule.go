@@ -16,6 +16,7 @@ type schedule struct {
 	Seconds          int            `json:"seconds"`
 	RecorderCount    int            `json:"recorders"`
 	NodesPerOperator int            `json:"nodes_per_operator"`
+	ShardCount       int            `json:"shards,omitzero"`
 	Background       map[string]int `json:"background,omitempty"` // The rate of each workload that runs beside the recorders.
 	MidnightAt       int            `json:"midnight_at,omitzero"` // The second at which all clocks pass midnight UTC.
 	Steps            []step         `json:"steps"`
@@ -54,6 +55,7 @@ type stream struct {
 	Operation string  `json:"operation"`
 	Chain     string  `json:"chain"`
 	Rate      float64 `json:"rate"`
+	StartsAt  int     `json:"starts_at,omitzero"` // A second of the schedule, for an operation that needs an upgrade.
 }
 
 func loadSchedule(path string) (s schedule, p plan, err error) {

@@ -46,6 +46,7 @@ type Injector struct {
 
 // Start starts a cluster with proxies and adjustable clocks only where the workload's faults need
 // them. A node with an adjustable clock runs as skewedNodeCommand plus "--clock-file FILE"; see WatchClock.
+// If options.NodeCommand is set, it chooses all commands instead, and must pass GetClockPath as that FILE.
 func Start(ctx context.Context, w *workload.Workload, options devcluster.Options, skewedNodeCommand []string) (*Injector, error) {
 	i := &Injector{
 		directory: options.Directory, network: NewNetwork(), expectedExits: map[cluster.NodeID]int{},
@@ -58,21 +59,22 @@ func Start(ctx context.Context, w *workload.Workload, options devcluster.Options
 	if len(i.listNodes(workload.ActionPartition, workload.ActionDelay)) > 0 {
 		editConfig := options.EditConfig
 		options.EditConfig = func(id cluster.NodeID, node *config.Node) {
-			if editConfig != nil {
-				editConfig(id, node)
-			}
 			for j, peer := range node.Peers {
 				address, err := i.network.AddProxy(id, peer.GetID(), peer.Address)
 				node.Peers[j].Address, node.Peers[j].IsPinned, proxyError = address, true, errors.Join(proxyError, err)
 			}
+			if editConfig != nil {
+				editConfig(id, node)
+			}
 		}
 	}
-	skewedNodes := i.listNodes(workload.ActionSkewClock)
-	options.NodeCommand = func(id cluster.NodeID) []string {
-		if node := GetNodeNumber(id); slices.Contains(skewedNodes, node) {
-			return append(slices.Clone(skewedNodeCommand), "--clock-file", i.getClockPath(node))
+	if skewedNodes := i.listNodes(workload.ActionSkewClock); options.NodeCommand == nil {
+		options.NodeCommand = func(id cluster.NodeID) []string {
+			if node := GetNodeNumber(id); slices.Contains(skewedNodes, node) {
+				return append(slices.Clone(skewedNodeCommand), "--clock-file", GetClockPath(i.directory, node))
+			}
+			return []string{options.Binary, "node"}
 		}
-		return []string{options.Binary, "node"}
 	}
 	options.HandleExit = i.handleExit
 	var err error
@@ -90,8 +92,9 @@ func GetNodeNumber(id cluster.NodeID) int {
 
 func (i *Injector) getNode(node int) devcluster.Node { return i.Description().Nodes[node-1] }
 
-func (i *Injector) getClockPath(node int) string {
-	return filepath.Join(i.directory, fmt.Sprintf("clock-%d", node))
+// GetClockPath returns the file that holds the offset of a node's clock, in the cluster's directory.
+func GetClockPath(directory string, node int) string {
+	return filepath.Join(directory, fmt.Sprintf("clock-%d", node))
 }
 
 // listNodes returns the nodes that faults with one of the actions name.
@@ -239,7 +242,7 @@ func (i *Injector) applyToNode(ctx context.Context, fault workload.Fault, node i
 		return nil
 	case workload.ActionSkewClock:
 		i.writeFlag(i.hasBadClock, node, fault.GetValue().Abs() >= api.MaxClockSkew)
-		return writeClockOffset(i.getClockPath(node), fault.GetValue())
+		return writeClockOffset(GetClockPath(i.directory, node), fault.GetValue())
 	case workload.ActionWaitReady:
 		ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 		defer cancel()

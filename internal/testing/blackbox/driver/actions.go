@@ -46,6 +46,13 @@ var actions = map[string]action{
 	"wipe_with_anchor":      newDataLossAction(workload.ActionWipe, os.Remove),
 	"roll_back":             newDataLossAction(workload.ActionRestoreDisk, keepAnchor),
 	"roll_back_with_anchor": newDataLossAction(workload.ActionRestoreDisk, restoreAnchor),
+	"delete_history":        newFaultAction(workload.ActionDeleteHistory),
+	"wait_ready":            newFaultAction(workload.ActionWaitReady),
+	"upgrade":               (*testCluster).upgradeNodes,
+	"approve_epoch":         (*testCluster).approveEpoch,
+	"start_epoch":           (*testCluster).startEpoch,
+	"replace":               newConcurrentAction((*testCluster).replaceOperator),
+	"erase_keys":            newConcurrentAction((*testCluster).eraseKeys),
 	// The workload ends by itself at the step's time, so that it still checks its history: see getWorkloadSeconds.
 	"stop_background_solana": func(*testCluster, context.Context, step) error { return nil },
 }
@@ -120,7 +127,7 @@ func (c *testCluster) cutPower(ctx context.Context, s step) error {
 	c.unpoweredNodes = append(c.unpoweredNodes, s.Nodes...)
 	c.updateRoutes()
 	return runForEachNode(s.Nodes, func(node int) error {
-		return errors.Join(c.applyAction(ctx, workload.ActionKill, node), c.disks[node].dropUnsyncedWrites())
+		return errors.Join(c.applyAction(ctx, workload.ActionKill, node), c.disks[node].dropUnsyncedWrites(), c.disks[node].changeBootID())
 	})
 }
 

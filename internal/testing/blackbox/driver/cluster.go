@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
@@ -21,6 +24,13 @@ const clusterDirectoryName = "cluster"
 // A testCluster is a local cluster that is prepared for the steps of one schedule. Nodes count from 1.
 type testCluster struct {
 	*faults.Injector
+	options
+	// clockNodes have an adjustable clock, and previousReleaseNodes still run previousBinary.
+	clockNodes, previousReleaseNodes []int
+	keyFiles                         map[int]string
+	// epoch is the latest key epoch that was approved, and epochStart runs the command that starts it.
+	epoch      int
+	epochStart errgroup.Group
 	// disks has the nodes that lose power or get a disk limit.
 	disks map[int]*diskImage
 	// clockOffset is that of a correct clock.
@@ -31,19 +41,23 @@ type testCluster struct {
 }
 
 func startCluster(ctx context.Context, s *schedule, o options) (*testCluster, error) {
-	c := &testCluster{disks: map[int]*diskImage{}}
-	clockNodes := s.listNodes("offset_clock")
+	c := &testCluster{options: o, disks: map[int]*diskImage{}, keyFiles: map[int]string{}, clockNodes: s.listNodes("offset_clock")}
 	if s.MidnightAt > 0 {
-		clockNodes = s.listAllNodes()
+		c.clockNodes = s.listAllNodes()
 	}
-	// These faults only make the injector prepare proxies and adjustable clocks.
-	preparation := &workload.Workload{Faults: []workload.Fault{
-		{Action: workload.ActionPartition, Nodes: s.listAllNodes()}, {Action: workload.ActionSkewClock, Nodes: clockNodes},
-	}}
+	binary := filepath.Join(o.binaryDirectory, "cuvane")
+	if len(s.listNodes("upgrade")) > 0 {
+		if binary, c.previousReleaseNodes = o.previousBinary, s.listAllNodes(); binary == "" {
+			return nil, errors.New("a schedule with the action upgrade needs --previous-binary")
+		}
+	}
+	// This fault only makes the injector prepare proxies.
+	preparation := &workload.Workload{Faults: []workload.Fault{{Action: workload.ActionPartition, Nodes: s.listAllNodes()}}}
 	var diskError, err error
 	c.Injector, err = faults.Start(ctx, preparation, devcluster.Options{
-		Directory: filepath.Join(o.outputDirectory, clusterDirectoryName), Binary: filepath.Join(o.binaryDirectory, "cuvane"),
-		ShardCount: o.shardCount, NodesPerOperator: s.NodesPerOperator,
+		Directory: filepath.Join(o.outputDirectory, clusterDirectoryName), Binary: binary,
+		ShardCount: cmp.Or(s.ShardCount, o.shardCount), NodesPerOperator: s.NodesPerOperator,
+		NodeCommand: func(id cluster.NodeID) []string { return c.buildNodeCommand(faults.GetNodeNumber(id)) },
 		EditConfig: func(id cluster.NodeID, settings *config.Node) {
 			if slices.Contains(s.plan.Deny.Operators, int(id.Operator())) {
 				settings.Deny.Payees = slices.Sorted(maps.Values(s.plan.Deny.Payees))
@@ -55,8 +69,10 @@ func startCluster(ctx context.Context, s *schedule, o options) (*testCluster, er
 					diskError = c.disks[node].createForNode(settings, hasLimit)
 				}
 			}
+			c.keyFiles[node] = settings.KeyFile
+			setPeersPinned(settings, !slices.Contains(c.previousReleaseNodes, node))
 		},
-	}, []string{filepath.Join(o.binaryDirectory, "cuvane-bench"), "skewed-node"})
+	}, nil)
 	if diskError != nil {
 		err = fmt.Errorf("power_loss and limit_disk need Linux, root, loop devices and /dev/fuse: %w", diskError)
 	}

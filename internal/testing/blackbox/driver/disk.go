@@ -25,12 +25,12 @@ const (
 	ext4Shutdown, ext4NoLogFlush = 0x8004587d, 2
 )
 
-// A diskImage is an ext4 file system on a loop device, which holds one node's data directory and anchor.
+// A diskImage is an ext4 file system on a loop device, which holds one node's data directory, anchor and key files.
 type diskImage struct {
 	directory string
 	// device keeps the loop device attached. The kernel detaches it once it is neither open nor mounted.
-	device    *os.File
-	isMounted bool
+	device               *os.File
+	isMounted, hasBootID bool
 	// With a limit, the loop device reaches the image through server.
 	server  *fuse.Server
 	limiter *rate.Limiter
@@ -52,7 +52,7 @@ func readCommandOutput(name string, arguments ...string) (string, error) {
 
 func (d *diskImage) getMountPoint() string { return filepath.Join(d.directory, "mount") }
 
-// createForNode mounts a new disk, moves the node's data directory and anchor to it, and updates settings.
+// createForNode mounts a new disk, moves the node's data directory and anchor to it, copies its key file, and updates settings.
 func (d *diskImage) createForNode(settings *config.Node, hasLimit bool) error {
 	if err := d.attachDevice(hasLimit); err != nil {
 		return err
@@ -69,7 +69,9 @@ func (d *diskImage) createForNode(settings *config.Node, hasLimit bool) error {
 		}
 		*path = filepath.Join(d.getMountPoint(), filepath.Base(*path))
 	}
-	return d.sync()
+	err := runCommand("cp", settings.KeyFile, d.getMountPoint())
+	settings.KeyFile = filepath.Join(d.getMountPoint(), filepath.Base(settings.KeyFile))
+	return errors.Join(err, d.sync())
 }
 
 func (d *diskImage) attachDevice(hasLimit bool) error {

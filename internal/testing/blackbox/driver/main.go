@@ -19,11 +19,13 @@ import (
 type options struct {
 	// binaryDirectory holds cuvane, cuvane-bench and blackbox.
 	binaryDirectory, workloadDirectory, outputDirectory string
-	seed                                                uint64
-	shardCount                                          int
-	setupTime                                           time.Duration
-	usesHTTP2, usesStream, skipsBackground              bool
-	logger                                              *slog.Logger
+	// previousBinary is the cuvane of the release from which a schedule upgrades.
+	previousBinary                         string
+	seed                                   uint64
+	shardCount                             int
+	setupTime                              time.Duration
+	usesHTTP2, usesStream, skipsBackground bool
+	logger                                 *slog.Logger
 }
 
 func main() {
@@ -47,12 +49,13 @@ func main() {
 	}
 	flags := command.Flags()
 	flags.Uint64Var(&o.seed, "seed", 1, "the first recorder's seed; the others count up from it")
-	flags.IntVar(&o.shardCount, "shards", cluster.DefaultShardCount, "the cluster's shard count")
+	flags.IntVar(&o.shardCount, "shards", cluster.DefaultShardCount, "the cluster's shard count, unless the schedule has one")
 	flags.DurationVar(&o.setupTime, "setup-time", time.Minute, "the time until second 0 of the schedule, in which the wallets are created")
 	flags.BoolVar(&o.usesHTTP2, "http2", false, "let the recorders use HTTP/2")
 	flags.BoolVar(&o.usesStream, "stream", false, "let the recorders multiplex payments")
 	flags.BoolVar(&o.skipsBackground, "no-background", false, "leave out the schedule's background workloads")
 	flags.StringVar(&o.workloadDirectory, "workloads", "workloads", "the `DIRECTORY` of the background workloads")
+	flags.StringVar(&o.previousBinary, "previous-binary", "", "the `FILE` of the previous release's cuvane, for a schedule that upgrades")
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := command.ExecuteContext(ctx)
 	if stop(); err != nil {

@@ -18,6 +18,7 @@ type schedule struct {
 	Seconds          workload.Seconds `json:"seconds"`
 	RecorderCount    int              `json:"recorders"`
 	NodesPerOperator int              `json:"nodes_per_operator"`
+	ShardCount       int              `json:"shards"`
 	Background       map[string]int   `json:"background"`
 	MidnightAt       workload.Seconds `json:"midnight_at"`
 	Steps            []step           `json:"steps"`
@@ -55,6 +56,8 @@ func loadSchedule(path string) (*schedule, error) {
 			err = fmt.Errorf("unknown action %q", next.Action)
 		case slices.ContainsFunc(append(slices.Concat(next.Sides...), next.Nodes...), func(node int) bool { return node < 1 || node > nodeCount }):
 			err = fmt.Errorf("nodes is %v and sides is %v, expected numbers from 1 to %d", next.Nodes, next.Sides, nodeCount)
+		case next.Action == "approve_epoch" && s.NodesPerOperator != 1:
+			err = fmt.Errorf("nodes_per_operator is %d, expected 1 for a key epoch", s.NodesPerOperator)
 		case next.Action == "drop_packets" && next.Value >= 100:
 			err = fmt.Errorf("value is %d, expected a percentage below 100", next.Value)
 		}
