@@ -1097,6 +1097,7 @@ components:
         pending_batches: {type: integer, format: int64, description: Key batches that lack five holders in the epoch. Absent if 0.}
         selected_manifest: {$ref: "#/components/schemas/Hash"}
         denied_payees_hash: {$ref: "#/components/schemas/Hash"}
+        awaits_platform: {type: boolean, description: "True while the shard has an `unconfirmed_recovery`. Otherwise absent."}
     Alarm:
       type: object
       additionalProperties: false
@@ -1310,6 +1311,10 @@ components:
           description: >
             The SHA-256 of the SHA-256 hashes of 256 pages. Page n has the sorted entries whose first byte is n. An entry
             is an address, zeros up to 32 bytes, and the byte 1 for Solana or 2 for Base.
+        unconfirmed_recovery:
+          type: integer
+          format: int64
+          description: Identifies a recovery that may have lost restrictions. Until a change confirms it, new payments get `reconciliation_required`. Absent if 0.
         payees: {type: array, items: {$ref: "#/components/schemas/Address"}}
     DeniedPayeesChange:
       type: object
@@ -1322,6 +1327,10 @@ components:
         hash:
           $ref: "#/components/schemas/Hash"
           description: The change gets `version_conflict` unless the resulting list has this hash.
+        confirmed_recovery:
+          type: integer
+          format: int64
+          description: States that the resulting list and the shard's suspensions are complete. The change gets `version_conflict` unless this is the current `unconfirmed_recovery`.
     Usage:
       type: object
       additionalProperties: false

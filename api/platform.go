@@ -42,6 +42,9 @@ type DeniedPayees struct {
 	Count    int  `json:"count"`
 	// Hash depends only on the set of addresses.
 	Hash Hash `json:"hash"`
+	// UnconfirmedRecovery identifies a recovery that may have lost restrictions, or is zero. Until a change confirms it,
+	// the shard takes no new payment.
+	UnconfirmedRecovery uint64 `json:"unconfirmed_recovery,omitzero"`
 	// Payees is set only for a read with the query include=payees.
 	Payees []Address `json:"payees,omitempty"`
 }
@@ -54,6 +57,9 @@ type DeniedPayeesChange struct {
 	Remove   []Address `json:"remove,omitempty"`
 	// Hash, unless it is zero, must be that of the resulting list. The change's receipt then proves the whole list.
 	Hash Hash `json:"hash,omitzero"`
+	// ConfirmedRecovery, unless it is nil, must be the current [DeniedPayees.UnconfirmedRecovery]. It states that the
+	// resulting list and the shard's suspensions are complete.
+	ConfirmedRecovery *uint64 `json:"confirmed_recovery,omitzero"`
 }
 
 // Usage counts the final payments that a business's agents got on one UTC day. Withdrawals do not count.

@@ -142,6 +142,8 @@ type ReplicaStatus struct {
 	SelectedManifest Hash `json:"selected_manifest,omitzero"`
 	// DeniedPayeesHash is [DeniedPayees.Hash], or zero if the list is empty.
 	DeniedPayeesHash Hash `json:"denied_payees_hash,omitzero"`
+	// AwaitsPlatform says that the shard has a [DeniedPayees.UnconfirmedRecovery].
+	AwaitsPlatform bool `json:"awaits_platform,omitzero"`
 }
 
 // Alarm is a condition that needs an operator's attention. It stays until the node restarts.

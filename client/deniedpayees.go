@@ -62,6 +62,12 @@ func (c *Client) ReplaceDeniedPayees(ctx context.Context, payees []api.Address) 
 	return (&denialChange{denialReader: denialReader{client: c}, target: denylist.New(payees)}).sendToAllShards(ctx)
 }
 
+// ConfirmRestrictions states to all shards that they have every suspension and denied payee. After a recovery, a shard
+// that has had any restriction or confirmation takes no payment until this call. Otherwise it is like UpdateDeniedPayees.
+func (c *Client) ConfirmRestrictions(ctx context.Context) error {
+	return (&denialChange{denialReader: denialReader{client: c}, isConfirmation: true}).sendToAllShards(ctx)
+}
+
 // denialReader downloads a list only once, however many shards have it.
 type denialReader struct {
 	client *Client
@@ -98,9 +104,10 @@ func (r *denialReader) fetchList(ctx context.Context, shard cluster.Shard, summa
 	return list, nil
 }
 
-// A denialChange has either target, or added and removed. Those are sorted, so that each request touches few pages.
+// A denialChange has isConfirmation, or target, or added and removed. Those are sorted, so that each request touches few pages.
 type denialChange struct {
 	denialReader
+	isConfirmation bool
 	target         *denylist.List
 	added, removed []api.Address
 	mayHaveEffect  atomic.Bool
@@ -129,6 +136,9 @@ func (d *denialChange) planChange(ctx context.Context, shard cluster.Shard) (*ap
 	summary, err := d.fetchSummary(ctx, shard)
 	if err != nil {
 		return nil, err
+	}
+	if d.isConfirmation {
+		return &api.DeniedPayeesChange{Previous: summary.Revision, ConfirmedRecovery: &summary.UnconfirmedRecovery}, nil
 	}
 	if d.target == nil && summary.Count+len(d.added) <= api.MaxDeniedPayees {
 		return &api.DeniedPayeesChange{Previous: summary.Revision, Add: d.added, Remove: d.removed}, nil
@@ -165,6 +175,7 @@ func (d *denialChange) sendToShard(ctx context.Context, shard cluster.Shard) err
 		if isLast {
 			//guard:effect I1 TestFalseReadCannotAcknowledgeDeniedPayees
 			part.Hash = remaining.Hash
+			part.ConfirmedRecovery = remaining.ConfirmedRecovery
 		}
 		result, err := fetch[api.DeniedPayees](ctx, d.client, d.client.newShardCall(http.MethodPut, shard, "denied-payees").withBody(part, api.MaxBodySize), nil)
 		if getProblemCode(err) == "" {

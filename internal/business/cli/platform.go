@@ -69,6 +69,24 @@ func newResumeCommand() *cobra.Command {
 	})
 }
 
+func newConfirmRestrictionsCommand() *cobra.Command {
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use: "confirm-restrictions", Short: "State that no suspension or denied payee is missing", Args: cobra.NoArgs,
+		Long: `State that the cluster has every suspension and denied payee. A recovery can lose the latest ones,
+so a recovered shard takes no payment until this command, if it has had any restriction or
+confirmation. Run it once before the first restriction, so that a recovery cannot lose that unnoticed.`,
+	}
+	addYesFlag(command, &isConfirmed)
+	return definePlatform(command, func(s *session, _ []string) error {
+		if err := s.confirm(isConfirmed, "Do `business list` and `platform deny-payees list` show all your restrictions?"); err != nil {
+			return err
+		}
+		return s.printOutcome(s.client.ConfirmRestrictions(s.ctx), map[string]bool{"confirmed": true}, "The restrictions are confirmed on all shards.")
+	})
+}
+
 func newPlatformCommand() *cobra.Command {
-	return newParentCommand("platform", "Deny payees or count payments across all businesses, with a platform key", newDenyPayeesCommand(), newUsageCommand())
+	return newParentCommand("platform", "Deny payees or count payments across all businesses, with a platform key",
+		newDenyPayeesCommand(), newConfirmRestrictionsCommand(), newUsageCommand())
 }

@@ -134,7 +134,7 @@ func (l *Ledger) describeChangeInEffect(b *state.Business, request *logformat.Re
 	case logformat.SuspendBusiness, logformat.ResumeBusiness:
 		return Outcome{Suspension: new(b.Suspension)}
 	case logformat.PutDeniedPayees:
-		return Outcome{DeniedPayees: l.store.DescribeDeniedPayees()}
+		return Outcome{DeniedPayees: l.store.DescribeDeniedPayees(&l.meta)}
 	case logformat.CreateWallets:
 		return l.describeCreation(b, request)
 	default:

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -44,7 +45,7 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 		return s, answer{problem: state.NewForbidden(request.Key, request.Business)}, true
 	}
 	if p == nil {
-		if problem := l.checkNoDataLoss(b, request.RequestID); problem != nil {
+		if problem := cmp.Or(l.checkNoDataLoss(b, request.RequestID), l.checkRestrictionsConfirmed()); problem != nil {
 			return s, answer{problem: problem}, true
 		}
 		problem := checkPayable(w, &request.Intent)

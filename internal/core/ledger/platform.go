@@ -63,6 +63,10 @@ func (l *Ledger) applyRestriction(request *logformat.Request) answer {
 
 func (l *Ledger) changeDeniedPayees(request *logformat.Request) *api.Problem {
 	change := request.DeniedPayees
+	//guard:reject I5 TestConfirmationHoldsForOneRecovery
+	if id := l.meta.Fields.GetUint(record.TagUnconfirmedRecovery); change.ConfirmedRecovery != nil && *change.ConfirmedRecovery != id {
+		return api.NewProblem(api.ProblemVersionConflict, "confirmed_recovery is %d: expected %d, the current unconfirmed_recovery", *change.ConfirmedRecovery, id)
+	}
 	next := l.store.DeniedPayees.Apply(change.Add, change.Remove)
 	//guard:reject I7 TestInvalidChangeOfDeniedPayeesHasNoEffect
 	if next.List.Len() > api.MaxDeniedPayees {
@@ -71,6 +75,9 @@ func (l *Ledger) changeDeniedPayees(request *logformat.Request) *api.Problem {
 	//guard:reject I1 TestInvalidChangeOfDeniedPayeesHasNoEffect
 	if next.Hash != cmp.Or(change.Hash, next.Hash) {
 		return api.NewProblem(api.ProblemVersionConflict, "hash is %s, but the list would have %s: read the list again", change.Hash, next.Hash)
+	}
+	if change.ConfirmedRecovery != nil {
+		l.meta.Fields = l.meta.Fields.WithUint(record.TagUnconfirmedRecovery, 0)
 	}
 	l.store.SetDeniedPayees(next, hashSignature(request))
 	l.restrictionIndex = l.meta.Head.Index
@@ -94,6 +101,35 @@ func (l *Ledger) isRestricted(p *Payment) bool {
 	//guard:require I1 TestPlatformCannotStopAWithdrawal only=Withdrawal
 	return p.Record.EvaluationIndex <= l.restrictionIndex && p.Record.Withdrawal == nil &&
 		l.store.CheckRestrictions(p.Business, p.Wallet, &p.Record.Intent, chain.Account{}) != nil
+}
+
+// requirePlatformConfirmation follows a recovery's freeze. Only the platform knows whether the lost log had a restriction. A
+// platform that has sent this shard none is not asked, because its recovery procedure may lack that step.
+func (l *Ledger) requirePlatformConfirmation() {
+	usesRestrictions := l.store.DeniedRevision != api.Hash{}
+	for number := uint32(1); number <= l.meta.BusinessCount && !usesRestrictions; number++ {
+		b := l.store.LoadBusinessByNumber(number)
+		usesRestrictions = b != nil && b.Suspension.Revision != api.Hash{}
+	}
+	if usesRestrictions {
+		//guard:effect I5 TestRecoveryStopsPaymentsUntilThePlatformConfirms
+		l.meta.Fields = l.meta.Fields.WithUint(record.TagUnconfirmedRecovery, max(l.meta.SequenceOffset, 1))
+	}
+}
+
+// AwaitsPlatform returns api.ReplicaStatus.AwaitsPlatform.
+func (l *Ledger) AwaitsPlatform() bool {
+	return l.meta.Fields.GetUint(record.TagUnconfirmedRecovery) != 0
+}
+
+// checkRestrictionsConfirmed applies to new payments and dry runs. A recovery leaves no reservation.
+func (l *Ledger) checkRestrictionsConfirmed() *api.Problem {
+	//guard:reject I5 TestRecoveryStopsPaymentsUntilThePlatformConfirms
+	if l.AwaitsPlatform() {
+		return api.NewProblem(api.ProblemReconciliationRequired,
+			"shard %d may have lost suspensions or denied payees in a recovery: repeat the call once the platform has run `cuvane platform confirm-restrictions`", l.store.Shard)
+	}
+	return nil
 }
 
 // GetDeniedPayeesHash returns api.ReplicaStatus.DeniedPayeesHash.

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/query"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
@@ -113,7 +115,7 @@ func (l *Ledger) CheckPayment(
 	now = l.startRead(now)
 	b, w, problem := l.store.AuthorizeWallet(caller, state.FullReadRoles|state.RoleAgent, businessID, walletID, now)
 	if problem == nil {
-		problem = checkPayable(w, &request.Intent)
+		problem = cmp.Or(checkPayable(w, &request.Intent), l.checkRestrictionsConfirmed())
 	}
 	if err := l.store.CheckRead(problem); err != nil {
 		return nil, err

@@ -144,6 +144,7 @@ func (l *Ledger) beginRecovery(recovery *logformat.Recovery) {
 			l.setBusinessField(b, record.TagEventCountAtRecovery, b.EventCount)
 		}
 	}
+	l.requirePlatformConfirmation()
 	isCommitted := make(map[api.Hash]bool)
 	for _, id := range recovery.CommittedSeals {
 		isCommitted[id] = true

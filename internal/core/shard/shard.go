@@ -52,9 +52,10 @@ type Status struct {
 	// Progress and SelectedManifest are the ledger's as of the last tick. The latter is zero unless a successor awaits the switch.
 	Progress         ledger.EpochStatus
 	SelectedManifest api.Hash
-	// NeededEpoch and DeniedPayeesHash are those of api.ReplicaStatus.
+	// NeededEpoch, DeniedPayeesHash and AwaitsPlatform are those of api.ReplicaStatus.
 	NeededEpoch      api.KeyEpoch
 	DeniedPayeesHash api.Hash
+	AwaitsPlatform   bool
 }
 
 // IsTrusted reports whether the replica may sign, open and answer.
@@ -252,7 +253,7 @@ func (s *Shard) Run() error {
 	if s.member != nil {
 		status = s.member.status
 		status.WalletCount, status.LogTime = s.member.ledger.GetWalletCount(), s.member.ledger.GetHead().Time
-		status.DeniedPayeesHash = s.member.ledger.GetDeniedPayeesHash()
+		status.DeniedPayeesHash, status.AwaitsPlatform = s.member.ledger.GetDeniedPayeesHash(), s.member.ledger.AwaitsPlatform()
 	} else if s.standby != nil {
 		status = s.standby.getStatus()
 	}

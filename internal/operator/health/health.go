@@ -102,6 +102,7 @@ func NewReport(clusterID api.Hash, shardCount int, nodes []Node) *Report {
 	report.checkShards()
 	report.checkDuplicates()
 	report.checkDeniedPayees()
+	report.checkPlatformConfirmations()
 	report.assessRestarts()
 	for i := range nodes {
 		report.checkNode(&nodes[i])

@@ -157,3 +157,38 @@ func TestShardsWithDifferentDeniedPayeesConverge(t *testing.T) {
 		t.Errorf("the list is %+v, expected %s in all shards", list, payee)
 	}
 }
+
+func TestLostSuspensionLetsNoPaymentBeSigned(t *testing.T) {
+	f, ctx := startFixture(t, devcluster.Options{}), t.Context()
+	f.check(f.platform.ConfirmRestrictions(ctx))
+	f.waitUntilApplied()
+	f.check(errors.Join(f.Kill(4), f.Kill(5)))
+	f.check(f.platform.SuspendBusiness(ctx, f.businesses[0], ""))
+	for index := 1; index <= 3; index++ {
+		f.wipeNode(index)
+	}
+	approvals := f.approveRecovery("continue from the log of node", 4, 5)
+	for index := 4; index <= 5; index++ {
+		f.runRecoveryStep(0, "0 were set aside", "apply", index, approvals...)
+	}
+	f.startNodes(1, 2, 3, 4, 5)
+	f.reconcileBusinesses()
+	f.check(errors.Join(f.Stop(1), f.Stop(2), f.Stop(3), f.Kill(4), f.Kill(5)))
+	f.startNodes(1, 2, 3, 4, 5)
+	for shard, business := range f.businesses {
+		f.runAdminCommand(business, "is in force", "unfreeze", "--all", "--yes")
+		_, err := f.wallets[shard].Pay(ctx, "new", newIntent(api.Dollar), builder)
+		f.expectReconciliationRequired("the payment", err)
+	}
+	isReported := func() bool {
+		return strings.Contains(fmt.Sprint(must(health.Collect(ctx, f.platform)).Problems), "confirm-restrictions")
+	}
+	f.waitUntil("the status requests the confirmation", isReported)
+
+	f.check(f.platform.SuspendBusiness(ctx, f.businesses[0], ""))
+	f.check(f.platform.ConfirmRestrictions(ctx))
+	_, err := f.wallets[0].Pay(ctx, "new", newIntent(api.Dollar), builder)
+	f.expectRefusal(err, api.ReasonBusinessSuspended)
+	must(f.wallets[1].Pay(ctx, "new", newIntent(api.Dollar), builder))
+	f.waitUntil("the status requests no confirmation", func() bool { return !isReported() })
+}

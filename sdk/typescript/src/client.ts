@@ -296,6 +296,11 @@ export class Client {
     return new DenialOperation(this.#connection, options).replaceList(payees);
   }
 
+  /** States that no suspension or denied payee is missing. After a recovery, payments wait for this call. */
+  confirmRestrictions(options?: CallOptions): Promise<void> {
+    return new DenialOperation(this.#connection, options).confirmRestrictions();
+  }
+
   /** Counts all businesses' payments for a platform key, by business and day. */
   getUsage(filter: UsageFilter = {}, options?: CallOptions): Promise<Usage[]> {
     return fetchUsage(this.#connection, filter, options);

@@ -18,6 +18,7 @@ interface ShardList {
   revision?: string;
   count: number;
   hash: string;
+  unconfirmed_recovery?: number;
   payees?: string[];
 }
 
@@ -26,6 +27,7 @@ interface ListChange {
   remove: string[];
   /** That of the resulting list. */
   hash?: string;
+  confirmed_recovery?: number;
 }
 
 interface Plan extends ListChange {
@@ -100,7 +102,7 @@ export class DenialOperation {
 
   async updateList(added: readonly string[], removed: readonly string[]): Promise<void> {
     const [addedSet, removedSet] = [createAddressSet(added), createAddressSet(removed)];
-    await this.#changeAllShards(
+    await this.#changeLists(
       (current) => new Map([...[...current].filter(([entry]) => !removedSet.has(entry)), ...addedSet]),
       { add: subtractSet(addedSet), remove: subtractSet(removedSet, addedSet) },
     );
@@ -108,17 +110,28 @@ export class DenialOperation {
 
   async replaceList(payees: readonly string[]): Promise<void> {
     const target = createAddressSet(payees);
-    await this.#changeAllShards(() => target);
+    await this.#changeLists(() => target);
+  }
+
+  async confirmRestrictions(): Promise<void> {
+    await this.#changeAllShards((_shard, summary) =>
+      Promise.resolve({ add: [], remove: [], confirmed_recovery: summary.unconfirmed_recovery ?? 0 }),
+    );
   }
 
   /** `update` has the effect of `getTarget`, and needs no download of a list that has room for it. */
-  async #changeAllShards(getTarget: (current: AddressSet) => AddressSet, update?: ListChange): Promise<void> {
+  async #changeLists(getTarget: (current: AddressSet) => AddressSet, update?: ListChange): Promise<void> {
+    await this.#changeAllShards(async (shard, summary) =>
+      update && summary.count + update.add.length <= MAX_DENIED_PAYEES
+        ? update
+        : await this.#fetchPlan(shard, summary, (current) => planReplacement(current, getTarget(current))),
+    );
+  }
+
+  async #changeAllShards(planChange: (shard: number, summary: ShardList) => Promise<ListChange>): Promise<void> {
     const changeShard = async (shard: number, attemptCount = 1): Promise<void> => {
       const summary = await this.#callShard(shard);
-      const change =
-        update && summary.count + update.add.length <= MAX_DENIED_PAYEES
-          ? update
-          : await this.#fetchPlan(shard, summary, (current) => planReplacement(current, getTarget(current)));
+      const change = await planChange(shard, summary);
       try {
         await this.#sendChange(shard, change, summary.revision);
       } catch (error) {
@@ -138,12 +151,12 @@ export class DenialOperation {
 
   /** Sends at least one request, because the reads are one node's word and only a change has a receipt. */
   async #sendChange(shard: number, change: ListChange, revision?: string): Promise<void> {
+    const finalFields = { hash: change.hash, confirmed_recovery: change.confirmed_recovery };
     const length = Math.max(change.add.length, change.remove.length, 1);
     for (let start = 0, previous = revision; start < length; start += MAX_PAYEES_PER_CHANGE) {
       const end = start + MAX_PAYEES_PER_CHANGE;
       const part = { previous, add: change.add.slice(start, end), remove: change.remove.slice(start, end) };
-      previous = (await this.#callShard(shard, { body: end < length ? part : { ...part, hash: change.hash } }))
-        .revision;
+      previous = (await this.#callShard(shard, { body: end < length ? part : { ...part, ...finalFields } })).revision;
       this.#mayHaveEffect = true;
     }
   }

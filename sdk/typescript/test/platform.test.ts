@@ -40,6 +40,7 @@ test("denied payees are replaced in several steps, and updated concurrently", as
   await platform.replaceDeniedPayees([...others.slice(0, 2), PAYEES.base]);
   await Promise.all([
     platform.updateDeniedPayees({ add: [PAYEES.solana] }),
+    platform.confirmRestrictions(),
     platform.updateDeniedPayees({ remove: [PAYEES.base] }),
   ]);
   assert.equal(await getReasonCode(), undefined);

@@ -21,7 +21,7 @@ func (r *Lister) GetDeniedPayees(includesPayees bool) (*api.DeniedPayees, error)
 	if err := r.store.CheckRead(r.store.AuthorizePlatform(r.caller)); err != nil {
 		return nil, err
 	}
-	description := r.store.DescribeDeniedPayees()
+	description := r.store.DescribeDeniedPayees(&r.meta)
 	if includesPayees {
 		description.Payees = r.store.DeniedPayees.List.ListAddresses()
 	}

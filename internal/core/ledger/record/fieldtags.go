@@ -42,6 +42,8 @@ const (
 	// TagUsageStart is, in the metadata, the log time of the switch to rule.UsageCounts, and TagUncountedBusinesses the number of businesses then.
 	TagUsageStart
 	TagUncountedBusinesses
+	// TagUnconfirmedRecovery is, in the metadata, api.DeniedPayees.UnconfirmedRecovery.
+	TagUnconfirmedRecovery
 
 	// TagLimit exceeds every tag.
 	TagLimit

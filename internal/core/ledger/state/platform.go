@@ -56,8 +56,10 @@ func (s *Store) SetDeniedPayees(next *denylist.Index, revision api.Hash) {
 }
 
 // DescribeDeniedPayees returns the list without its addresses.
-func (e *Environment) DescribeDeniedPayees() *api.DeniedPayees {
-	return &api.DeniedPayees{Revision: e.DeniedRevision, Count: e.DeniedPayees.List.Len(), Hash: e.DeniedPayees.Hash}
+func (e *Environment) DescribeDeniedPayees(meta *record.Metadata) *api.DeniedPayees {
+	return &api.DeniedPayees{
+		Revision: e.DeniedRevision, Count: e.DeniedPayees.List.Len(), Hash: e.DeniedPayees.Hash, UnconfirmedRecovery: meta.Fields.GetUint(record.TagUnconfirmedRecovery),
+	}
 }
 
 // CheckRestrictions returns a refusal if the platform has suspended b, or has denied intent's payee. account is the

@@ -5,28 +5,37 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
-// collectDeniedPayeesHashes returns the hash of each shard on which three operators agree.
-func (r *Report) collectDeniedPayeesHashes() map[int]api.Hash {
+// collectAgreedValues returns the result of getValue for each shard on which three operators agree.
+func collectAgreedValues[T comparable](r *Report, getValue func(api.ReplicaStatus) T) map[int]T {
 	type claim struct {
 		shard int
-		hash  api.Hash
+		value T
 	}
-	hashes, reporters := make(map[int]api.Hash), make(map[claim]cluster.OperatorSet)
+	values, reporters := make(map[int]T), make(map[claim]cluster.OperatorSet)
 	for _, node := range r.Nodes {
 		for _, replica := range node.ListVoters(r.ShardCount) {
-			c := claim{replica.Shard, replica.DeniedPayeesHash}
+			c := claim{replica.Shard, getValue(replica)}
 			if reporters[c] = reporters[c].With(cluster.Operator(node.Operator)); reporters[c].Len() >= cluster.Threshold {
-				hashes[c.shard] = c.hash
+				values[c.shard] = c.value
 			}
 		}
 	}
-	return hashes
+	return values
+}
+
+func (r *Report) checkPlatformConfirmations() {
+	awaitsPlatform := collectAgreedValues(r, func(replica api.ReplicaStatus) bool { return replica.AwaitsPlatform })
+	if shards := r.selectShards(func(shard int) bool { return awaitsPlatform[shard] }); len(shards) > 0 {
+		r.addProblem("a recovery has stopped the payments of %s: the platform must repeat its suspensions and denied payees, and run `cuvane platform confirm-restrictions`",
+			formatShards(shards))
+	}
 }
 
 // checkDeniedPayees reports the shards whose list is not the most common one. Only the platform knows which is intended.
 func (r *Report) checkDeniedPayees() {
 	var commonHash api.Hash
-	hashes, shardCounts := r.collectDeniedPayeesHashes(), make(map[api.Hash]int)
+	hashes := collectAgreedValues(r, func(replica api.ReplicaStatus) api.Hash { return replica.DeniedPayeesHash })
+	shardCounts := make(map[api.Hash]int)
 	for shard := range r.ShardCount {
 		if hash, isKnown := hashes[shard]; isKnown {
 			if shardCounts[hash]++; shardCounts[hash] > shardCounts[commonHash] {
