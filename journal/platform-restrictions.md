@@ -88,8 +88,22 @@ Those now need their checksum. It also rejected a whole export for a long XML na
 
 ## Recoveries
 
-A recovery can lose a restriction. Making the unfreeze wait for the platform would give it a power over every business that it has not
-suspended. So the platform repeats its changes, and `list` names the shards that differ.
+A recovery can lose a restriction that only the three lost disks held. The first version relied on the platform to repeat its changes
+in time. But the suspended business's own admins decide when it is unfrozen, and nothing showed the loss.
 
-Nobody runs `list` unprompted, so each replica also reports its list's hash, and `status` compares those on which three operators agree. It
+| Option | Verdict |
+| --- | --- |
+| Acknowledge once four operators have the change | No restriction with two operators down, and a recovery from backups still loses it. |
+| The unfreeze waits for the platform | Withdrawals need the unfreeze, so the platform could lock funds. |
+| Any change of the list ends the wait | A scheduled `set` would end it before anyone has repeated the suspensions. |
+| Payments wait after every recovery | Complete, but a platform that restricts nothing would need its key for a recovery, and its procedure would stop working. |
+| Payments wait for an explicit confirmation, if the surviving state has any restriction or confirmation, even a lifted one (chosen) | It gives the platform no new power, and delays nobody if the platform confirms before the admins have reconciled. |
+
+A confirmation names its recovery by the sequence offset, so one from a lost log does not count. The wait is a 409 and no refusal, because it
+must use up no request ID.
+
+The remaining bound: if the lost entries held the platform's first request to a shard, the survivors equal those of a platform that has never sent
+one. A confirmation at setup, which every shard stores, removes that case. `TestFirstRestrictionMustBeRepeatedBeforeTheUnfreeze` has the bound.
+
+`list` names the shards that differ. Nobody runs `list` unprompted, so each replica also reports its list's hash, and `status` compares those on which three operators agree. It
 does not copy a list: revisions have no order between shards. The hash is public, so whoever guesses the whole list can confirm that guess.
