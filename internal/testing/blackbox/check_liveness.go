@@ -114,7 +114,8 @@ func (h *history) checkTransactionRejection(request *call, answer *attempt) {
 		expectedCode, expiry = "transaction_rejected", time.UnixMilli(request.ValidUntil).Sub(h.Start)
 	}
 	rejection, isJustified := decodeBody[problem](h, request, answer.Body), answer.End+clockTolerance >= expiry
-	if rejection.Reason.Code == "duplicate_transaction" {
+	// Only the first copy of a rejected request gets a reason.
+	if rejection.Reason.Code == "duplicate_transaction" || rejection.Reason.Code == "" && request.ValidUntil != 0 && !isJustified {
 		isJustified = h.getPayment(request).mayBeDuplicate(decodeBody[paymentRequest](h, request, request.Body), answer.End)
 	}
 	if rejection.Code != expectedCode || !isJustified {

@@ -45,18 +45,20 @@ func startCluster(ctx context.Context, s *schedule, o options) (*testCluster, er
 	if s.MidnightAt > 0 {
 		c.clockNodes = s.listAllNodes()
 	}
-	binary := filepath.Join(o.binaryDirectory, "cuvane")
+	directory, shardCount := filepath.Join(o.outputDirectory, clusterDirectoryName), cmp.Or(s.ShardCount, o.shardCount)
 	if len(s.listNodes("upgrade")) > 0 {
-		if binary, c.previousReleaseNodes = o.previousBinary, s.listAllNodes(); binary == "" {
-			return nil, errors.New("a schedule with the action upgrade needs --previous-binary")
+		c.previousReleaseNodes = s.listAllNodes()
+		previous := devcluster.Options{Directory: directory, Binary: o.previousBinary, ShardCount: shardCount, NodesPerOperator: s.NodesPerOperator}
+		if _, err := devcluster.Create(ctx, previous); err != nil {
+			return nil, fmt.Errorf("create the cluster with --previous-binary=%s: %w", o.previousBinary, err)
 		}
 	}
 	// This fault only makes the injector prepare proxies.
 	preparation := &workload.Workload{Faults: []workload.Fault{{Action: workload.ActionPartition, Nodes: s.listAllNodes()}}}
 	var diskError, err error
 	c.Injector, err = faults.Start(ctx, preparation, devcluster.Options{
-		Directory: filepath.Join(o.outputDirectory, clusterDirectoryName), Binary: binary,
-		ShardCount: cmp.Or(s.ShardCount, o.shardCount), NodesPerOperator: s.NodesPerOperator,
+		Directory: directory, Binary: filepath.Join(o.binaryDirectory, "cuvane"),
+		ShardCount: shardCount, NodesPerOperator: s.NodesPerOperator,
 		NodeCommand: func(id cluster.NodeID) []string { return c.buildNodeCommand(faults.GetNodeNumber(id)) },
 		EditConfig: func(id cluster.NodeID, settings *config.Node) {
 			if slices.Contains(s.plan.Deny.Operators, int(id.Operator())) {
