@@ -58,7 +58,7 @@ It serves JSON over HTTP, without authentication:
 }
 
 // serveVerifierWithRelay keeps the relay's state in memory, so that it ends with the mock chain's.
-func serveVerifierWithRelay(ctx context.Context, listener net.Listener, verifier *mockchain.Verifier, relayConfigFile string) error {
+func serveVerifierWithRelay(ctx context.Context, listener net.Listener, verifier *mockchain.Chain, relayConfigFile string) error {
 	settings, err := relay.LoadConfig(relayConfigFile)
 	if err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
-	"github.com/cuvane/cuvane/internal/dev/mockchain"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 func TestAgentWaitsForApprovalAndPaysOnce(t *testing.T) {
@@ -58,7 +58,7 @@ func TestAgentWaitsForApprovalAndPaysOnce(t *testing.T) {
 			t.Fatalf("got error %v and output:\n%s\nexpected %s", lines.Err(), &output, expected)
 		}
 	}
-	if balance, err := mockchain.NewClient(cluster.Description().VerifierURL).GetBalance(t.Context(), payee); err != nil || balance != 312*api.Dollar {
+	if balance, err := chainapi.NewClient(cluster.Description().VerifierURL).GetBalance(t.Context(), payee); err != nil || balance != 312*api.Dollar {
 		t.Errorf("the payee has $%s (error %v), expected $312", balance, err)
 	}
 }

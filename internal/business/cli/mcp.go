@@ -11,7 +11,7 @@ import (
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
 	"github.com/cuvane/cuvane/internal/business/mcpserver"
-	"github.com/cuvane/cuvane/internal/dev/mockchain"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 func newMCPCommand() *cobra.Command {
@@ -64,7 +64,7 @@ func (s *session) selectSubmitter(wallet *mcpserver.Wallet, relayURL string) (er
 	if s.profile.VerifierURL == "" {
 		return errNoRelay
 	}
-	verifier := mockchain.NewClient(s.profile.VerifierURL)
+	verifier := chainapi.NewClient(s.profile.VerifierURL)
 	wallet.Submit = func(ctx context.Context, payment *api.Payment) error {
 		_, err := submitPayment(ctx, verifier, payment)
 		return err

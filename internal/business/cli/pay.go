@@ -12,7 +12,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
-	"github.com/cuvane/cuvane/internal/dev/mockchain"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 type payOptions struct {
@@ -66,9 +66,9 @@ Exit codes: 0 signed (with --submit: settled), 3 refused, 4 waiting for approval
 // paymentResult is the JSON output of pay and withdraw.
 type paymentResult struct {
 	*api.Payment
-	TransactionID string             `json:"transaction_id,omitzero"`
-	Settlement    api.Outcome        `json:"settlement,omitzero"`
-	Receipt       *mockchain.Receipt `json:"receipt,omitzero"`
+	TransactionID string            `json:"transaction_id,omitzero"`
+	Settlement    api.Outcome       `json:"settlement,omitzero"`
+	Receipt       *chainapi.Receipt `json:"receipt,omitzero"`
 }
 
 func (s *session) pay(walletID, requestID string, options *payOptions) error {
@@ -198,7 +198,7 @@ func getVerdict(payment *api.Payment) error {
 	return fmt.Errorf("%w: payment %s is %s", client.ErrOutcomeUnknown, payment.RequestID, payment.Status)
 }
 
-func fundShortfall(ctx context.Context, chain *mockchain.Client, wallet api.Address, amount api.Amount) error {
+func fundShortfall(ctx context.Context, chain *chainapi.Client, wallet api.Address, amount api.Amount) error {
 	balance, err := chain.GetBalance(ctx, wallet)
 	if err != nil || balance >= amount {
 		return err
@@ -206,12 +206,12 @@ func fundShortfall(ctx context.Context, chain *mockchain.Client, wallet api.Addr
 	return chain.Fund(ctx, wallet, amount-balance)
 }
 
-func submitPayment(ctx context.Context, chain *mockchain.Client, payment *api.Payment) (*mockchain.Receipt, error) {
-	receipt, err := chain.Submit(ctx, mockchain.SignedTransaction{Chain: payment.Intent.Payee.Chain, Message: payment.Transaction, Signature: payment.Signature})
+func submitPayment(ctx context.Context, chain *chainapi.Client, payment *api.Payment) (*chainapi.Receipt, error) {
+	receipt, err := chain.Submit(ctx, chainapi.SignedTransaction{Chain: payment.Intent.Payee.Chain, Message: payment.Transaction, Signature: payment.Signature})
 	if err != nil {
 		return nil, &exitError{exitNotExecuted, fmt.Errorf("payment %s is signed, and submitting it failed: %w", payment.RequestID, err)}
 	}
-	if receipt.Status != mockchain.StatusExecuted && receipt.Status != mockchain.StatusDuplicate {
+	if receipt.Status != chainapi.StatusExecuted && receipt.Status != chainapi.StatusDuplicate {
 		return &receipt, &exitError{exitNotExecuted, fmt.Errorf("payment %s is signed, and the verifier answered %s: %s", payment.RequestID, receipt.Status, receipt.Detail)}
 	}
 	return &receipt, nil

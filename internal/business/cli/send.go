@@ -13,7 +13,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
-	"github.com/cuvane/cuvane/internal/dev/mockchain"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 // relayOptions holds the flags of a command that can send through a relay.
@@ -46,7 +46,7 @@ func (s *session) selectRelay(flagValue string, hasRPCServer bool) (*client.Rela
 	url := s.getRelayURL(flagValue)
 	if url == "" && s.profile.VerifierURL != "" && !hasRPCServer {
 		// `cuvane verifier` has no relay unless it gets --relay-config.
-		if hasRelay, err := mockchain.NewClient(s.profile.VerifierURL).HasPath(s.ctx, devcluster.RelayPath+"/v1/status"); !hasRelay {
+		if hasRelay, err := chainapi.NewClient(s.profile.VerifierURL).HasPath(s.ctx, devcluster.RelayPath+"/v1/status"); !hasRelay {
 			return nil, err
 		}
 		url = s.profile.VerifierURL + devcluster.RelayPath

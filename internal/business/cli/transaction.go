@@ -19,7 +19,7 @@ import (
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/dev/mockchain"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 const rpcTimeout = 10 * time.Second
@@ -73,11 +73,11 @@ func decodeTransaction(data []byte, encoding string) ([]byte, error) {
 	return nil, errors.New("the encoding must be base64, hex or raw")
 }
 
-func (s *session) getVerifier() (*mockchain.Client, error) {
+func (s *session) getVerifier() (*chainapi.Client, error) {
 	if s.profile.VerifierURL == "" {
 		return nil, errors.New("funding needs the verifier of a development cluster, and the profile was not made with --dev")
 	}
-	return mockchain.NewClient(s.profile.VerifierURL), nil
+	return chainapi.NewClient(s.profile.VerifierURL), nil
 }
 
 // selectBuilder returns the builder for wallet. solana holds the flags for that chain, and relay may be nil.
@@ -104,7 +104,7 @@ func (s *session) selectBlockhashSource() (func(context.Context) ([32]byte, erro
 		}
 		return newBlockhashSource(s.profile.SolanaRPCURL, manifest.Solana), nil
 	case s.profile.VerifierURL != "":
-		return mockchain.NewClient(s.profile.VerifierURL).GetBlockhash, nil
+		return chainapi.NewClient(s.profile.VerifierURL).GetBlockhash, nil
 	default:
 		return nil, errors.New("the profile has no source of blockhashes: pass --transaction, or run `cuvane profile set NAME --solana-rpc-url URL`")
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/business/cli/display"
 	"github.com/cuvane/cuvane/internal/business/cli/review"
 	"github.com/cuvane/cuvane/internal/business/settlement"
-	"github.com/cuvane/cuvane/internal/dev/mockchain"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 type withdrawOptions struct {
@@ -131,7 +131,7 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 		return s.deliverPayment(wallet, payment, relay, options.relay.settlementWait)
 	}
 	if verdict == nil && !options.signsOnly && options.rpcURL == "" {
-		_, verdict = submitPayment(s.ctx, mockchain.NewClient(s.profile.VerifierURL), payment)
+		_, verdict = submitPayment(s.ctx, chainapi.NewClient(s.profile.VerifierURL), payment)
 	} else if verdict == nil && !options.signsOnly {
 		if err := chainrpc.New(options.rpcURL).SendPayment(s.ctx, payment); err != nil {
 			verdict = &exitError{exitNotExecuted, fmt.Errorf("withdrawal %s is signed, but sending it failed. It may have been executed "+

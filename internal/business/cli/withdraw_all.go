@@ -10,7 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/dev/mockchain"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 // resolveAllUnits returns the quantity that --all stands for. If requestID already has a payment, that is the
@@ -69,7 +69,7 @@ func (s *session) fetchBalance(rpcURL string, wallet api.Address, asset *chain.A
 		if asset != nil {
 			return api.Units{}, errors.New("a development cluster's verifier holds only USDC: pass --rpc-url")
 		}
-		balance, err := mockchain.NewClient(s.profile.VerifierURL).GetBalance(s.ctx, wallet)
+		balance, err := chainapi.NewClient(s.profile.VerifierURL).GetBalance(s.ctx, wallet)
 		return api.NewUnits(uint64(balance)), err
 	}
 	manifest, err := s.fetchManifest()

@@ -42,7 +42,7 @@ type fixture struct {
 	config     *Config
 	fileSystem *vfs.MemFS
 	epoch      *clustertest.Epoch
-	verifier   *mockchain.Verifier
+	verifier   *mockchain.Chain
 	wallet     api.RelayWallet
 	walletKey  ed25519.PrivateKey
 	payee      api.Address

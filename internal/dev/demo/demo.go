@@ -11,7 +11,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
-	"github.com/cuvane/cuvane/internal/dev/mockchain"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 const (
@@ -26,7 +26,7 @@ type demo struct {
 	binary, directory string
 
 	cluster  *devcluster.Cluster
-	verifier *mockchain.Client
+	verifier *chainapi.Client
 	builder  client.SolanaTransfer
 
 	admin, approver, agent *client.Client
@@ -84,7 +84,7 @@ func Run(ctx context.Context, binary string, output io.Writer) (err error) {
 // connect returns a client with the platform's key.
 func (d *demo) connect(ctx context.Context) (*client.Client, error) {
 	description := d.cluster.Description()
-	d.verifier = mockchain.NewClient(description.VerifierURL)
+	d.verifier = chainapi.NewClient(description.VerifierURL)
 	d.builder = client.SolanaTransfer{GetBlockhash: d.verifier.GetBlockhash}
 	rootCAs, err := client.LoadRootCAs(description.CAFile)
 	if err != nil {
@@ -111,11 +111,11 @@ func (d *demo) pay(ctx context.Context, requestID string, intent api.Intent) (*a
 	if err != nil {
 		return nil, err
 	}
-	return payment, d.submit(ctx, payment.Transaction, payment.Signature, mockchain.StatusExecuted)
+	return payment, d.submit(ctx, payment.Transaction, payment.Signature, chainapi.StatusExecuted)
 }
 
-func (d *demo) submit(ctx context.Context, transaction, signature []byte, expected mockchain.Status) error {
-	receipt, err := d.verifier.Submit(ctx, mockchain.SignedTransaction{Message: transaction, Signature: signature})
+func (d *demo) submit(ctx context.Context, transaction, signature []byte, expected chainapi.Status) error {
+	receipt, err := d.verifier.Submit(ctx, chainapi.SignedTransaction{Message: transaction, Signature: signature})
 	if err == nil && receipt.Status != expected {
 		return fmt.Errorf("the verifier answered %s (%s), expected %s", receipt.Status, receipt.Detail, expected)
 	}

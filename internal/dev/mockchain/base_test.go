@@ -16,6 +16,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/mockchain"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 func TestBaseTransfersExecuteOnce(t *testing.T) {
@@ -35,29 +36,29 @@ func TestBaseTransfersExecuteOnce(t *testing.T) {
 	first := sign(authorization)
 	highS := common.BigToHash(new(big.Int).Sub(crypto.S256().Params().N, new(big.Int).SetBytes(first[32:64])))
 
-	v := mockchain.New()
-	must(v.Fund(transfer.Wallet, 10*api.Dollar))
+	mock := mockchain.New()
+	must(mock.Fund(transfer.Wallet, 10*api.Dollar))
 	for i, step := range []struct {
 		message, signature []byte
-		expected           mockchain.Status
+		expected           chainapi.Status
 		paid               api.Amount
 	}{
-		{expired, sign(expired), mockchain.StatusRejected, 0},
-		{authorization, sign(sameNonce), mockchain.StatusBadSignature, 0},
-		{authorization, slices.Concat(first[:32], highS[:], []byte{first[64] ^ 1}), mockchain.StatusBadSignature, 0},
-		{authorization, first, mockchain.StatusExecuted, api.Dollar},
-		{append([]byte(" "), authorization...), first, mockchain.StatusDuplicate, api.Dollar},
-		{authorization, sign(authorization), mockchain.StatusSecondSignature, api.Dollar},
-		{sameNonce, sign(sameNonce), mockchain.StatusRejected, api.Dollar},
-		{call, first[:64], mockchain.StatusBadSignature, api.Dollar},
-		{call, first, mockchain.StatusRejected, api.Dollar}, // It recovers an address without funds.
-		{call, sign(call), mockchain.StatusExecuted, 2 * api.Dollar},
-		{call, sign(call), mockchain.StatusSecondSignature, 2 * api.Dollar},
-		{replacement, sign(replacement), mockchain.StatusRejected, 2 * api.Dollar},
-		{[]byte("{"), first, mockchain.StatusRejected, 2 * api.Dollar},
+		{expired, sign(expired), chainapi.StatusRejected, 0},
+		{authorization, sign(sameNonce), chainapi.StatusBadSignature, 0},
+		{authorization, slices.Concat(first[:32], highS[:], []byte{first[64] ^ 1}), chainapi.StatusBadSignature, 0},
+		{authorization, first, chainapi.StatusExecuted, api.Dollar},
+		{append([]byte(" "), authorization...), first, chainapi.StatusDuplicate, api.Dollar},
+		{authorization, sign(authorization), chainapi.StatusSecondSignature, api.Dollar},
+		{sameNonce, sign(sameNonce), chainapi.StatusRejected, api.Dollar},
+		{call, first[:64], chainapi.StatusBadSignature, api.Dollar},
+		{call, first, chainapi.StatusRejected, api.Dollar}, // It recovers an address without funds.
+		{call, sign(call), chainapi.StatusExecuted, 2 * api.Dollar},
+		{call, sign(call), chainapi.StatusSecondSignature, 2 * api.Dollar},
+		{replacement, sign(replacement), chainapi.StatusRejected, 2 * api.Dollar},
+		{[]byte("{"), first, chainapi.StatusRejected, 2 * api.Dollar},
 	} {
-		receipt := v.Submit(mockchain.SignedTransaction{Chain: api.ChainBase, Message: step.message, Signature: step.signature})
-		if paid := must(v.GetBalance(transfer.Payee)); receipt.Status != step.expected || paid != step.paid {
+		receipt := mock.Submit(chainapi.SignedTransaction{Chain: api.ChainBase, Message: step.message, Signature: step.signature})
+		if paid := must(mock.GetBalance(transfer.Payee)); receipt.Status != step.expected || paid != step.paid {
 			t.Errorf("step %d: receipt is %+v and the payee has %s, expected %s and %s", i, receipt, paid, step.expected, step.paid)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 var multicallAddress = common.HexToAddress("0xcA11bde05977b3631167028862bE2a173976CA11")
@@ -55,7 +56,7 @@ func (n baseNetwork) decodeCall(contract common.Address, input []byte) (*abi.Met
 }
 
 // decodeBatch returns the authorizations in a call of aggregate3, as typed data.
-func (n baseNetwork) decodeBatch(contract common.Address, input []byte) (submissions []SignedTransaction, _ error) {
+func (n baseNetwork) decodeBatch(contract common.Address, input []byte) (submissions []chainapi.SignedTransaction, _ error) {
 	errUnsupported := errors.New("expected a call of Multicall3's aggregate3 with authorizations that may fail")
 	method, arguments, err := n.decodeCall(contract, input)
 	if err != nil || method.Name != "aggregate3" {
@@ -72,12 +73,12 @@ func (n baseNetwork) decodeBatch(contract common.Address, input []byte) (submiss
 			return nil, err
 		}
 		recoveryID, r, s := values[6].(uint8)-27, values[7].([32]byte), values[8].([32]byte)
-		submissions = append(submissions, SignedTransaction{api.ChainBase, message, slices.Concat(r[:], s[:], []byte{recoveryID})})
+		submissions = append(submissions, chainapi.SignedTransaction{api.ChainBase, message, slices.Concat(r[:], s[:], []byte{recoveryID})})
 	}
 	return submissions, nil
 }
 
-func (v *Verifier) callContract(p parameters) (any, error) {
+func (c *Chain) callContract(p parameters) (any, error) {
 	var call struct {
 		From, To common.Address
 		Data     hexutil.Bytes
@@ -85,22 +86,22 @@ func (v *Verifier) callContract(p parameters) (any, error) {
 	if err := p.decodeInto(&call); err != nil {
 		return nil, err
 	}
-	method, arguments, err := v.networks.base.decodeCall(call.To, call.Data)
+	method, arguments, err := c.networks.base.decodeCall(call.To, call.Data)
 	if err != nil {
 		return nil, err
 	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	var result any
 	switch owner, _ := arguments[0].(common.Address); method.Name {
 	case "balanceOf":
-		result = uint64(v.balances[convertBaseAddress(owner)])
+		result = uint64(c.balances[convertBaseAddress(owner)])
 	case "transfer":
-		result = arguments[1].(*big.Int).Cmp(new(big.Int).SetUint64(uint64(v.balances[convertBaseAddress(call.From)]))) <= 0
+		result = arguments[1].(*big.Int).Cmp(new(big.Int).SetUint64(uint64(c.balances[convertBaseAddress(call.From)]))) <= 0
 	case "authorizationState":
-		result = v.spentNonces[spentNonce{convertBaseAddress(owner), formatAuthorizationNonce(arguments[1].([32]byte))}]
+		result = c.spentNonces[spentNonce{convertBaseAddress(owner), formatAuthorizationNonce(arguments[1].([32]byte))}]
 	default:
-		if result, err = v.simulateBatch(call.To, call.Data); err != nil {
+		if result, err = c.simulateBatch(call.To, call.Data); err != nil {
 			return nil, err
 		}
 	}
@@ -109,13 +110,13 @@ func (v *Verifier) callContract(p parameters) (any, error) {
 }
 
 // simulateBatch checks each authorization by itself, and not its signature. It requires mutex.
-func (v *Verifier) simulateBatch(contract common.Address, input []byte) ([]batchedResult, error) {
-	submissions, err := v.networks.base.decodeBatch(contract, input)
+func (c *Chain) simulateBatch(contract common.Address, input []byte) ([]batchedResult, error) {
+	submissions, err := c.networks.base.decodeBatch(contract, input)
 	results := make([]batchedResult, len(submissions))
 	for i, submission := range submissions {
-		decoded, failure := v.networks.base.decodeTransfer(submission.Message, submission.Signature)
+		decoded, failure := c.networks.base.decodeTransfer(submission.Message, submission.Signature)
 		if failure == nil {
-			failure = v.checkFunds(decoded)
+			failure = c.checkFunds(decoded)
 		}
 		if results[i].HasSucceeded = failure == nil; failure != nil {
 			results[i].Output, _ = contractABI.Pack("Error", failure.Error()) // Every string has an encoding.
@@ -125,7 +126,7 @@ func (v *Verifier) simulateBatch(contract common.Address, input []byte) ([]batch
 }
 
 // sendBatch has no transaction pool, so it rejects a nonce other than the sender's next.
-func (v *Verifier) sendBatch(p parameters) (any, error) {
+func (c *Chain) sendBatch(p parameters) (any, error) {
 	var encoded hexutil.Bytes
 	if err := p.decodeInto(&encoded); err != nil {
 		return nil, err
@@ -134,30 +135,30 @@ func (v *Verifier) sendBatch(p parameters) (any, error) {
 	if err := transaction.UnmarshalBinary(encoded); err != nil || transaction.To() == nil || transaction.Value().Sign() != 0 {
 		return nil, errors.Join(errors.New("expected a transaction that calls a contract without a value"), err)
 	}
-	sender, senderError := types.Sender(types.NewLondonSigner(v.networks.base.chainID), &transaction)
-	submissions, err := v.networks.base.decodeBatch(*transaction.To(), transaction.Data())
+	sender, senderError := types.Sender(types.NewLondonSigner(c.networks.base.chainID), &transaction)
+	submissions, err := c.networks.base.decodeBatch(*transaction.To(), transaction.Data())
 	if err := errors.Join(senderError, err); err != nil {
 		return nil, err
 	}
-	if err := v.spendAccountNonce(sender, transaction.Nonce()); err != nil {
+	if err := c.spendAccountNonce(sender, transaction.Nonce()); err != nil {
 		return nil, err
 	}
 	batch := newBaseTransaction(transaction.Hash(), transaction.Data())
 	for _, submission := range submissions {
-		v.submitTransfer(submission, func(decoded transfer) { v.recordBaseTransfer(decoded, submission, batch) })
+		c.submitTransfer(submission, func(decoded transfer) { c.recordBaseTransfer(decoded, submission, batch) })
 	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.history.baseByID[batch.Hash] = batch
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.history.baseByID[batch.Hash] = batch
 	return batch.Hash, nil
 }
 
-func (v *Verifier) spendAccountNonce(sender common.Address, nonce uint64) error {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if expected := v.getAccountNonce(sender); nonce != expected {
+func (c *Chain) spendAccountNonce(sender common.Address, nonce uint64) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if expected := c.getAccountNonce(sender); nonce != expected {
 		return fmt.Errorf("the account nonce is %d, expected %d", nonce, expected)
 	}
-	v.history.accountNonces[sender]++
+	c.history.accountNonces[sender]++
 	return nil
 }

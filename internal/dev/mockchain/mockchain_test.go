@@ -18,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/dev/mockchain"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 func must[T any](value T, err error) T {
@@ -42,7 +43,7 @@ func signWithNonce(key ed25519.PrivateKey, message []byte, nonce byte) []byte {
 func TestTransferExecutesOnce(t *testing.T) {
 	server := httptest.NewServer(mockchain.NewHandler(mockchain.New()))
 	defer server.Close()
-	client, ctx := mockchain.NewClient(server.URL), t.Context()
+	client, ctx := chainapi.NewClient(server.URL), t.Context()
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	transfer := chain.Transfer{
 		Wallet: api.Address{Chain: api.ChainSolana, Bytes: [32]byte(key[32:])},
@@ -55,22 +56,22 @@ func TestTransferExecutesOnce(t *testing.T) {
 	for i, step := range []struct {
 		funding                     api.Amount
 		message, signature          []byte
-		expected                    mockchain.Status
+		expected                    chainapi.Status
 		walletBalance, payeeBalance api.Amount
 	}{
-		{2, message, first, mockchain.StatusRejected, 2, 0},
-		{0, message, second, mockchain.StatusSecondSignature, 2, 0},
-		{8, message, first[:63], mockchain.StatusBadSignature, 10, 0},
-		{0, message, signWithNonce(key, nil, 1), mockchain.StatusBadSignature, 10, 0},
-		{0, message[:100], first, mockchain.StatusRejected, 10, 0},
-		{0, message, first, mockchain.StatusExecuted, 7, 3},
-		{0, message, first, mockchain.StatusDuplicate, 7, 3},
-		{0, message, second, mockchain.StatusSecondSignature, 7, 3},
+		{2, message, first, chainapi.StatusRejected, 2, 0},
+		{0, message, second, chainapi.StatusSecondSignature, 2, 0},
+		{8, message, first[:63], chainapi.StatusBadSignature, 10, 0},
+		{0, message, signWithNonce(key, nil, 1), chainapi.StatusBadSignature, 10, 0},
+		{0, message[:100], first, chainapi.StatusRejected, 10, 0},
+		{0, message, first, chainapi.StatusExecuted, 7, 3},
+		{0, message, first, chainapi.StatusDuplicate, 7, 3},
+		{0, message, second, chainapi.StatusSecondSignature, 7, 3},
 	} {
 		if err := client.Fund(ctx, transfer.Wallet, step.funding*api.Dollar); err != nil {
 			t.Fatal(err)
 		}
-		receipt := must(client.Submit(ctx, mockchain.SignedTransaction{Message: step.message, Signature: step.signature}))
+		receipt := must(client.Submit(ctx, chainapi.SignedTransaction{Message: step.message, Signature: step.signature}))
 		walletBalance, payeeBalance := must(client.GetBalance(ctx, transfer.Wallet)), must(client.GetBalance(ctx, transfer.Payee))
 		if receipt.Status != step.expected || walletBalance != step.walletBalance*api.Dollar || payeeBalance != step.payeeBalance*api.Dollar {
 			t.Fatalf("step %d has receipt %+v and balances %s and %s, expected %s, %d and %d",
@@ -122,9 +123,9 @@ func FuzzAgreesWithSigner(f *testing.F) {
 		transfer := chain.Transfer{Amount: api.Amount(amount)}
 		transfer.Wallet, _ = api.ParseAddress(wallet)
 		transfer.Payee, _ = api.ParseAddress(payee)
-		receipt := mockchain.New().Submit(mockchain.SignedTransaction{Message: message})
+		receipt := mockchain.New().Submit(chainapi.SignedTransaction{Message: message})
 		_, reason := solana.New().Check(message, transfer, chain.Limits{MaxFeeLamports: 1 << 63})
-		if reason == nil && (receipt.Status != mockchain.StatusBadSignature || receipt.Wallet != transfer.Wallet || receipt.Amount != transfer.Amount) {
+		if reason == nil && (receipt.Status != chainapi.StatusBadSignature || receipt.Wallet != transfer.Wallet || receipt.Amount != transfer.Amount) {
 			t.Errorf("receipt for an unsigned message is %+v, expected a bad signature for %+v", receipt, transfer)
 		}
 	})

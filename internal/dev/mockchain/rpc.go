@@ -11,6 +11,7 @@ import (
 	"github.com/gagliardetto/solana-go"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 const maxRPCBodySize = 1 << 20
@@ -37,11 +38,11 @@ func newHistory() history {
 func getCurrentBlock() int64 { return time.Now().Unix() }
 
 // recordTransfer adds an executed submission to the history. It requires mutex.
-func (v *Verifier) recordTransfer(decoded transfer, submission SignedTransaction) {
+func (c *Chain) recordTransfer(decoded transfer, submission chainapi.SignedTransaction) {
 	if decoded.wallet.Chain == api.ChainBase {
-		v.recordBaseTransfer(decoded, submission, nil)
+		c.recordBaseTransfer(decoded, submission, nil)
 	} else {
-		v.recordSolanaTransfer(decoded, submission.Message, []solana.Signature{solana.SignatureFromBytes(submission.Signature)})
+		c.recordSolanaTransfer(decoded, submission.Message, []solana.Signature{solana.SignatureFromBytes(submission.Signature)})
 	}
 }
 
@@ -64,14 +65,14 @@ func newConstantMethod(result any) rpcMethod {
 }
 
 // newReadMethod calls read with the first parameter, and with the mock chain's mutex held.
-func newReadMethod[T any](v *Verifier, read func(T) any) rpcMethod {
+func newReadMethod[T any](c *Chain, read func(T) any) rpcMethod {
 	return func(p parameters) (any, error) {
 		var first T
 		if err := p.decodeInto(&first); err != nil {
 			return nil, err
 		}
-		v.mutex.Lock()
-		defer v.mutex.Unlock()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
 		return read(first), nil
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 var (
@@ -40,20 +42,20 @@ func (t *baseTransaction) addLog(address common.Address, data []byte, topics ...
 	t.Logs = append(t.Logs, baseLog{address, topics, data, hexutil.Uint(len(t.Logs)), t.Hash})
 }
 
-func (v *Verifier) listBaseMethods() map[string]rpcMethod {
-	getTransaction := newReadMethod(v, func(hash common.Hash) any { return v.history.baseByID[hash] })
+func (c *Chain) listBaseMethods() map[string]rpcMethod {
+	getTransaction := newReadMethod(c, func(hash common.Hash) any { return c.history.baseByID[hash] })
 	return map[string]rpcMethod{
-		"eth_chainId":               newConstantMethod((*hexutil.Big)(v.networks.base.chainID)),
+		"eth_chainId":               newConstantMethod((*hexutil.Big)(c.networks.base.chainID)),
 		"eth_getBalance":            newConstantMethod(hexutil.Uint64(1e19)),
 		"eth_maxPriorityFeePerGas":  newConstantMethod(hexutil.Uint64(1)),
 		"eth_getCode":               newConstantMethod(hexutil.Bytes{0}),
 		"eth_getTransactionByHash":  getTransaction,
 		"eth_getTransactionReceipt": getTransaction,
-		"eth_getTransactionCount":   newReadMethod(v, func(sender common.Address) any { return hexutil.Uint64(v.getAccountNonce(sender)) }),
-		"eth_getBlockByNumber":      newReadMethod(v, describeBlock),
-		"eth_getLogs":               newReadMethod(v, v.findAuthorizationLogs),
-		"eth_call":                  v.callContract,
-		"eth_sendRawTransaction":    v.sendBatch,
+		"eth_getTransactionCount":   newReadMethod(c, func(sender common.Address) any { return hexutil.Uint64(c.getAccountNonce(sender)) }),
+		"eth_getBlockByNumber":      newReadMethod(c, describeBlock),
+		"eth_getLogs":               newReadMethod(c, c.findAuthorizationLogs),
+		"eth_call":                  c.callContract,
+		"eth_sendRawTransaction":    c.sendBatch,
 	}
 }
 
@@ -67,17 +69,17 @@ func describeBlock(numberOrTag string) any {
 }
 
 // getAccountNonce returns the sender's first unused account nonce. It requires mutex.
-func (v *Verifier) getAccountNonce(sender common.Address) uint64 {
-	for v.spentNonces[spentNonce{convertBaseAddress(sender), formatAccountNonce(new(big.Int).SetUint64(v.history.accountNonces[sender]))}] {
-		v.history.accountNonces[sender]++
+func (c *Chain) getAccountNonce(sender common.Address) uint64 {
+	for c.spentNonces[spentNonce{convertBaseAddress(sender), formatAccountNonce(new(big.Int).SetUint64(c.history.accountNonces[sender]))}] {
+		c.history.accountNonces[sender]++
 	}
-	return v.history.accountNonces[sender]
+	return c.history.accountNonces[sender]
 }
 
 // findAuthorizationLogs answers only a filter with all topics of AuthorizationUsed.
-func (v *Verifier) findAuthorizationLogs(filter struct{ Topics [3]common.Hash }) any {
+func (c *Chain) findAuthorizationLogs(filter struct{ Topics [3]common.Hash }) any {
 	logs := []baseLog{}
-	if executed := v.history.baseByNonce[[2]common.Hash(filter.Topics[1:])]; executed != nil {
+	if executed := c.history.baseByNonce[[2]common.Hash(filter.Topics[1:])]; executed != nil {
 		logs = append(logs, executed.Logs...)
 	}
 	return slices.DeleteFunc(logs, func(log baseLog) bool { return !slices.Equal(log.Topics, filter.Topics[:]) })
@@ -85,22 +87,22 @@ func (v *Verifier) findAuthorizationLogs(filter struct{ Topics [3]common.Hash })
 
 // recordBaseTransfer adds the events of an executed submission to batch or, if that is nil, to a transaction of
 // its own. It requires mutex.
-func (v *Verifier) recordBaseTransfer(decoded transfer, submission SignedTransaction, batch *baseTransaction) {
+func (c *Chain) recordBaseTransfer(decoded transfer, submission chainapi.SignedTransaction, batch *baseTransaction) {
 	executed, message, from := batch, decoded.base, common.BytesToHash(decoded.wallet.Bytes[:common.AddressLength])
 	if batch == nil {
 		executed = wrapSubmission(message, submission)
-		v.history.baseByID[executed.Hash] = executed
+		c.history.baseByID[executed.Hash] = executed
 	}
 	if message.sender != nil {
-		executed.addLog(v.networks.base.token, nil, authorizationUsedTopic, from, message.authorizationNonce)
-		v.history.baseByNonce[[2]common.Hash{from, message.authorizationNonce}] = executed
+		executed.addLog(c.networks.base.token, nil, authorizationUsedTopic, from, message.authorizationNonce)
+		c.history.baseByNonce[[2]common.Hash{from, message.authorizationNonce}] = executed
 	}
-	executed.addLog(v.networks.base.token, encodeWord(message.amount), transferTopic, from, common.BytesToHash(message.payee[:]))
+	executed.addLog(c.networks.base.token, encodeWord(message.amount), transferTopic, from, common.BytesToHash(message.payee[:]))
 }
 
 // wrapSubmission returns the transaction that carries a submission. That of an authorization has only its
 // arguments as the input.
-func wrapSubmission(message *baseMessage, submission SignedTransaction) *baseTransaction {
+func wrapSubmission(message *baseMessage, submission chainapi.SignedTransaction) *baseTransaction {
 	if message.sender != nil {
 		return newBaseTransaction(crypto.Keccak256Hash(submission.Signature), slices.Concat(encodeWord(message.sender.Big()), encodeWord(message.payee.Big()),
 			encodeWord(message.amount), encodeWord(message.validAfter), encodeWord(message.validBefore), message.authorizationNonce[:]))

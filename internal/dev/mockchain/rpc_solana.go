@@ -9,6 +9,8 @@ import (
 	bin "github.com/gagliardetto/binary"
 	"github.com/gagliardetto/solana-go"
 	"github.com/gagliardetto/solana-go/programs/token"
+
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 const (
@@ -42,60 +44,60 @@ func addContext(value any) object {
 	return object{"context": object{"slot": getCurrentBlock()}, "value": value}
 }
 
-func (v *Verifier) listSolanaMethods() map[string]rpcMethod {
+func (c *Chain) listSolanaMethods() map[string]rpcMethod {
 	return map[string]rpcMethod{
-		"getGenesisHash":              newConstantMethod(genesisHashes[v.networks.solana]),
+		"getGenesisHash":              newConstantMethod(genesisHashes[c.networks.solana]),
 		"getFirstAvailableBlock":      newConstantMethod(0),
 		"getRecentPrioritizationFees": newConstantMethod([]any{}),
-		"getSlot":                     newReadMethod(v, func(any) any { return getCurrentBlock() }),
-		"getBlockTime":                newReadMethod(v, func(slot int64) any { return slot }),
-		"getBalance":                  newReadMethod(v, func(any) any { return addContext(1000 * solana.LAMPORTS_PER_SOL) }),
-		"isBlockhashValid":            newReadMethod(v, func(blockhash solana.Hash) any { return addContext(!hasBlockhashExpired(blockhash)) }),
-		"getLatestBlockhash": newReadMethod(v, func(any) any {
+		"getSlot":                     newReadMethod(c, func(any) any { return getCurrentBlock() }),
+		"getBlockTime":                newReadMethod(c, func(slot int64) any { return slot }),
+		"getBalance":                  newReadMethod(c, func(any) any { return addContext(1000 * solana.LAMPORTS_PER_SOL) }),
+		"isBlockhashValid":            newReadMethod(c, func(blockhash solana.Hash) any { return addContext(!hasBlockhashExpired(blockhash)) }),
+		"getLatestBlockhash": newReadMethod(c, func(any) any {
 			slot := getCurrentBlock()
 			blockhash := solana.Hash(binary.BigEndian.AppendUint64([]byte(blockhashPrefix), uint64(slot)))
 			return addContext(object{"blockhash": blockhash, "lastValidBlockHeight": slot + blockhashLifetime})
 		}),
-		"getAccountInfo":          v.getAccountInfo,
-		"getSignatureStatuses":    newReadMethod(v, v.getSignatureStatuses),
-		"getSignaturesForAddress": v.listSignatures,
-		"getTransaction":          v.getSolanaTransaction,
-		"sendTransaction":         v.sendSolanaTransaction,
+		"getAccountInfo":          c.getAccountInfo,
+		"getSignatureStatuses":    newReadMethod(c, c.getSignatureStatuses),
+		"getSignaturesForAddress": c.listSignatures,
+		"getTransaction":          c.getSolanaTransaction,
+		"sendTransaction":         c.sendSolanaTransaction,
 	}
 }
 
 // getAccountInfo reports a token account for each derived address, and no account for a public key.
-func (v *Verifier) getAccountInfo(p parameters) (any, error) {
+func (c *Chain) getAccountInfo(p parameters) (any, error) {
 	var key solana.PublicKey
 	if err := p.decodeInto(&key); err != nil || key.IsOnCurve() {
 		return addContext(nil), err
 	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	data, err := bin.MarshalBin(token.Account{Mint: v.networks.solana.mint, Amount: uint64(v.balances[convertKey(key)]), State: token.Initialized})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	data, err := bin.MarshalBin(token.Account{Mint: c.networks.solana.mint, Amount: uint64(c.balances[convertKey(key)]), State: token.Initialized})
 	return addContext(object{"owner": solana.TokenProgramID, "data": []any{data, "base64"}}), err
 }
 
-func (v *Verifier) getSignatureStatuses(ids []solana.Signature) any {
+func (c *Chain) getSignatureStatuses(ids []solana.Signature) any {
 	statuses := make([]any, len(ids))
 	for i, id := range ids {
-		if executed := v.history.solanaByID[id]; executed != nil {
+		if executed := c.history.solanaByID[id]; executed != nil {
 			statuses[i] = object{"slot": executed.slot, "err": nil, "confirmationStatus": "finalized"}
 		}
 	}
 	return addContext(statuses)
 }
 
-func (v *Verifier) listSignatures(p parameters) (any, error) {
+func (c *Chain) listSignatures(p parameters) (any, error) {
 	var account solana.PublicKey
 	var options struct{ Before solana.Signature }
 	if err := p.decodeInto(&account, &options); err != nil {
 		return nil, err
 	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	page, hasPassedCursor := []object{}, options.Before.IsZero()
-	for _, executed := range slices.Backward(append([]*solanaTransaction{genesisTransaction}, v.history.solanaByAccount[convertKey(account)]...)) {
+	for _, executed := range slices.Backward(append([]*solanaTransaction{genesisTransaction}, c.history.solanaByAccount[convertKey(account)]...)) {
 		if hasPassedCursor && len(page) < signaturePageSize {
 			page = append(page, object{"signature": executed.signatures[0], "slot": executed.slot, "blockTime": executed.slot, "err": nil})
 		}
@@ -104,12 +106,12 @@ func (v *Verifier) listSignatures(p parameters) (any, error) {
 	return page, nil
 }
 
-func (v *Verifier) getSolanaTransaction(p parameters) (any, error) {
+func (c *Chain) getSolanaTransaction(p parameters) (any, error) {
 	var id solana.Signature
 	err := p.decodeInto(&id)
-	v.mutex.Lock()
-	executed := v.history.solanaByID[id]
-	v.mutex.Unlock()
+	c.mutex.Lock()
+	executed := c.history.solanaByID[id]
+	c.mutex.Unlock()
 	if executed == nil {
 		return nil, err
 	}
@@ -123,7 +125,7 @@ func (v *Verifier) getSolanaTransaction(p parameters) (any, error) {
 	return object{"slot": executed.slot, "transaction": []string{encoded, "base64"}, "meta": object{"err": nil}}, err
 }
 
-func (v *Verifier) sendSolanaTransaction(p parameters) (any, error) {
+func (c *Chain) sendSolanaTransaction(p parameters) (any, error) {
 	var encoded string
 	if err := p.decodeInto(&encoded); err != nil {
 		return nil, err
@@ -136,22 +138,22 @@ func (v *Verifier) sendSolanaTransaction(p parameters) (any, error) {
 	if err := errors.Join(err, transaction.VerifySignatures()); err != nil {
 		return nil, err
 	}
-	decoded, err := v.networks.solana.decodeTransfer(message, nil)
+	decoded, err := c.networks.solana.decodeTransfer(message, nil)
 	if err != nil {
 		return nil, err
 	}
 	signature := transaction.Signatures[slices.Index(transaction.Message.AccountKeys, decoded.wallet.Bytes)]
-	receipt := v.submitTransfer(SignedTransaction{Message: message, Signature: signature[:]},
-		func(decoded transfer) { v.recordSolanaTransfer(decoded, message, transaction.Signatures) })
-	if receipt.Status != StatusExecuted && receipt.Status != StatusDuplicate {
+	receipt := c.submitTransfer(chainapi.SignedTransaction{Message: message, Signature: signature[:]},
+		func(decoded transfer) { c.recordSolanaTransfer(decoded, message, transaction.Signatures) })
+	if receipt.Status != chainapi.StatusExecuted && receipt.Status != chainapi.StatusDuplicate {
 		return nil, errors.New(receipt.Detail)
 	}
 	return transaction.Signatures[0], nil
 }
 
 // recordSolanaTransfer requires mutex.
-func (v *Verifier) recordSolanaTransfer(decoded transfer, message []byte, signatures []solana.Signature) {
+func (c *Chain) recordSolanaTransfer(decoded transfer, message []byte, signatures []solana.Signature) {
 	executed := &solanaTransaction{slices.Clone(message), signatures, getCurrentBlock()}
-	v.history.solanaByID[signatures[0]] = executed
-	v.history.solanaByAccount[decoded.source] = append(v.history.solanaByAccount[decoded.source], executed)
+	c.history.solanaByID[signatures[0]] = executed
+	c.history.solanaByAccount[decoded.source] = append(c.history.solanaByAccount[decoded.source], executed)
 }

@@ -6,31 +6,13 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/gagliardetto/solana-go"
-
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 const maxBodySize = 16 << 10
 
-type funding struct {
-	Address api.Address `json:"address"`
-	Amount  api.Amount  `json:"amount"`
-}
-
-type balanceResponse struct {
-	Balance api.Amount `json:"balance"`
-}
-
-type blockhashResponse struct {
-	Blockhash solana.Hash `json:"blockhash"`
-}
-
-type errorResponse struct {
-	Detail string `json:"detail"`
-}
-
-// NewHandler serves v as JSON over HTTP, without authentication. Bad input gets 400 and {detail}.
+// NewHandler serves c as JSON over HTTP, without authentication. Bad input gets 400 and {detail}.
 //
 //	POST /v1/fund                {address, amount}             {balance}
 //	GET  /v1/balances/{address}                                {balance}
@@ -38,41 +20,41 @@ type errorResponse struct {
 //	POST /v1/transactions        {chain?, message, signature}  Receipt
 //	GET  /v1/violations                                        Violations
 //	POST /solana, /base          JSON-RPC, as far as a relay and `cuvane settlement` need it
-func NewHandler(v *Verifier) http.Handler {
+func NewHandler(c *Chain) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST /v1/fund", endpoint(func(request *http.Request) (any, error) {
-		var body funding
+		var body chainapi.Funding
 		if err := decodeBody(request, &body); err != nil {
 			return nil, err
 		}
-		balance, err := v.Fund(body.Address, body.Amount)
-		return balanceResponse{balance}, err
+		balance, err := c.Fund(body.Address, body.Amount)
+		return chainapi.BalanceResponse{Balance: balance}, err
 	}))
 	mux.Handle("GET /v1/balances/{address}", endpoint(func(request *http.Request) (any, error) {
 		owner, err := api.ParseAddress(request.PathValue("address"))
 		if err != nil {
 			return nil, err
 		}
-		balance, err := v.GetBalance(owner)
-		return balanceResponse{balance}, err
+		balance, err := c.GetBalance(owner)
+		return chainapi.BalanceResponse{Balance: balance}, err
 	}))
 	mux.Handle("GET /v1/blockhash", endpoint(func(*http.Request) (any, error) {
-		var response blockhashResponse
+		var response chainapi.BlockhashResponse
 		_, err := rand.Read(response.Blockhash[:])
 		return response, err
 	}))
 	mux.Handle("POST /v1/transactions", endpoint(func(request *http.Request) (any, error) {
-		var submission SignedTransaction
+		var submission chainapi.SignedTransaction
 		if err := decodeBody(request, &submission); err != nil {
 			return nil, err
 		}
-		return v.Submit(submission), nil
+		return c.Submit(submission), nil
 	}))
-	mux.Handle("GET /v1/violations", endpoint(func(*http.Request) (any, error) { return v.ListViolations(), nil }))
+	mux.Handle("GET /v1/violations", endpoint(func(*http.Request) (any, error) { return c.ListViolations(), nil }))
 	root := http.NewServeMux()
 	root.Handle("/", http.MaxBytesHandler(mux, maxBodySize))
-	root.Handle("POST /solana", newRPCHandler(v.listSolanaMethods()))
-	root.Handle("POST /base", newRPCHandler(v.listBaseMethods()))
+	root.Handle("POST /solana", newRPCHandler(c.listSolanaMethods()))
+	root.Handle("POST /base", newRPCHandler(c.listBaseMethods()))
 	return root
 }
 
@@ -84,7 +66,7 @@ func (e endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	response, err := e(request)
 	if err != nil {
 		writer.WriteHeader(http.StatusBadRequest)
-		response = errorResponse{err.Error()}
+		response = chainapi.ErrorResponse{Detail: err.Error()}
 	}
 	_ = json.NewEncoder(writer).Encode(response) // it fails only if the client is gone
 }

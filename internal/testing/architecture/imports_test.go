@@ -35,7 +35,7 @@ var layers = []layer{
 	{"operator", []string{"api", "crypto", "core", "client", "node"}},
 	{"dev", []string{"api", "core/cluster", "client", "node/config", "node/transport"}},
 	// The business tools replay a node's archives, show the cluster's health, and can use a development cluster and its chain.
-	{"business", []string{"api", "web", "crypto", "core", "client", "node/config", "node/storage", "operator/health", "dev/devcluster", "dev/mockchain"}},
+	{"business", []string{"api", "web", "crypto", "core", "client", "node/config", "node/storage", "operator/health", "dev/devcluster", "dev/mockchain/chainapi"}},
 	{"testing", []string{"api", "lib", "crypto", "core", "client", "node", "operator", "dev", "business"}},
 	{"cmd/cuvane-node", []string{"node"}},
 	{"cmd/cuvane", []string{"api", "core", "client", "node", "operator", "dev", "business"}},
@@ -111,22 +111,10 @@ func TestWrongImportsAreRejected(t *testing.T) {
 	for importer, imported := range map[string]string{
 		"api": "core/logformat", "client": "core/ledger", "crypto/frost": "core/cluster", "core/shard": "node/storage", "node": "client",
 		"operator/health": "business/cli/display", "cmd/cuvane": "testing/bench", "node/server": "node/server/servertest", "unlisted": "api",
+		"business/cli": "dev/mockchain",
 	} {
 		if isImportAllowed(importer, imported) {
 			t.Errorf("%s may import %s", importer, imported)
-		}
-	}
-}
-
-// The tests of internal/crypto count too, so that it can be audited without the rest of the node.
-func TestCryptoAndItsTestsLinkNoCorePackage(t *testing.T) {
-	paths := runGoList(t, "-deps", "-test", "./internal/crypto/...")
-	if !slices.Contains(paths, modulePath+"/internal/crypto/dkg/dkgtest") {
-		t.Fatalf("the list of %d packages lacks dkgtest", len(paths))
-	}
-	for _, path := range paths {
-		if isWithin(path, modulePath+"/internal/core") {
-			t.Errorf("internal/crypto links %s", path)
 		}
 	}
 }

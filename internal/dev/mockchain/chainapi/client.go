@@ -1,4 +1,4 @@
-package mockchain
+package chainapi
 
 import (
 	"bytes"
@@ -26,19 +26,19 @@ func NewClient(url string) *Client {
 
 // Fund adds amount to the owner's balance.
 func (c *Client) Fund(ctx context.Context, owner api.Address, amount api.Amount) error {
-	return c.call(ctx, "/v1/fund", funding{owner, amount}, &balanceResponse{})
+	return c.call(ctx, "/v1/fund", Funding{owner, amount}, &BalanceResponse{})
 }
 
 // GetBalance returns the owner's balance.
 func (c *Client) GetBalance(ctx context.Context, owner api.Address) (api.Amount, error) {
-	var response balanceResponse
+	var response BalanceResponse
 	err := c.call(ctx, "/v1/balances/"+owner.String(), nil, &response)
 	return response.Balance, err
 }
 
 // GetBlockhash returns a new Solana blockhash.
 func (c *Client) GetBlockhash(ctx context.Context) ([32]byte, error) {
-	var response blockhashResponse
+	var response BlockhashResponse
 	err := c.call(ctx, "/v1/blockhash", nil, &response)
 	return response.Blockhash, err
 }
@@ -76,7 +76,7 @@ func (c *Client) call(ctx context.Context, path string, body, result any) error 
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		var failure errorResponse
+		var failure ErrorResponse
 		_ = json.NewDecoder(response.Body).Decode(&failure) // the status is enough without a detail
 		return fmt.Errorf("verifier answered %s %s with %s: %s", method, path, response.Status, failure.Detail)
 	}
