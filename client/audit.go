@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 const attestationRetryInterval = 100 * time.Millisecond
@@ -100,7 +101,7 @@ func (c *Client) requestAttestation(
 		if err == nil || isProblem && !isNodeFailure(problem.Status) && problem.Status != http.StatusTooManyRequests {
 			break
 		}
-		if cause := sleep(ctx, attestationRetryInterval); cause != nil {
+		if cause := ctxtime.Sleep(ctx, attestationRetryInterval); cause != nil {
 			return signed, newAbandonedError(cause, err)
 		}
 	}

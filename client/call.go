@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 	"github.com/cuvane/cuvane/internal/lib/retry"
 )
 
@@ -179,7 +180,7 @@ func fetchLongPoll[T any](
 		if err != nil || isReady(result) || time.Until(deadline) < time.Millisecond {
 			return result, err
 		}
-		if err := sleep(ctx, repollDelay); err != nil {
+		if err := ctxtime.Sleep(ctx, repollDelay); err != nil {
 			return nil, err
 		}
 	}

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 // These bound the time between two reads of the list of nodes.
@@ -15,7 +17,7 @@ const (
 // only the peers that it has heard from since its start, and it may stop before the client's next call.
 func (c *Client) discoverOperators(ctx context.Context) {
 	for start := time.Now(); !c.router.knowsAllOperators(); {
-		if sleep(ctx, min(max(time.Since(start)/4, minDiscoveryInterval), maxDiscoveryInterval)) != nil {
+		if ctxtime.Sleep(ctx, min(max(time.Since(start)/4, minDiscoveryInterval), maxDiscoveryInterval)) != nil {
 			return
 		}
 		_, _ = c.GetCluster(ctx) // The next iteration repeats a failed read.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 // GetPayment returns a payment in any state, with its transaction. A positive wait, at most
@@ -39,7 +40,7 @@ func (c *Client) fetchPayment(ctx context.Context, read *call, wait time.Duratio
 		if err != nil || payment.Status != api.StatusPendingApproval {
 			return payment, err
 		}
-		if err := sleep(ctx, min(time.Until(deadline), pollWait)); err != nil {
+		if err := ctxtime.Sleep(ctx, min(time.Until(deadline), pollWait)); err != nil {
 			return nil, err
 		}
 	}

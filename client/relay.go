@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 const (
@@ -105,7 +106,7 @@ func (r *Relay) postWithRetries(ctx context.Context, path string, body []byte, r
 			failure = &RelayError{api.ProblemUnavailable, err.Error()}
 		}
 		isTransient := failure.Code == api.ProblemUnavailable || failure.Code == api.ProblemOverloaded
-		if !isTransient || time.Now().After(deadline) || sleep(ctx, delay/2+rand.N(delay)) != nil {
+		if !isTransient || time.Now().After(deadline) || ctxtime.Sleep(ctx, delay/2+rand.N(delay)) != nil {
 			return failure
 		}
 	}

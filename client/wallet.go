@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 // pollWait is the wait of the SDK's own long polls.
@@ -123,7 +124,7 @@ func (w *Wallet) advancePayment(ctx context.Context, requestID string, intent ap
 		return nil, err
 	case payment.Status == api.StatusApproved:
 		if payment, err = w.buildAndSubmit(ctx, requestID, intent, builder); err == nil && payment.Status == api.StatusApproved {
-			err = sleep(ctx, resubmitDelay)
+			err = ctxtime.Sleep(ctx, resubmitDelay)
 		}
 	}
 	return payment, err
@@ -188,13 +189,4 @@ func (c *Client) VerifySignature(address api.Address, transaction, signature []b
 		return fmt.Errorf("signature %.80x is not valid for address %s", signature, address)
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

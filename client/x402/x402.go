@@ -15,6 +15,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 // resubmitDelay paces the attempts of a payment that stays approved.
@@ -155,10 +156,7 @@ func (e *exchange) waitForApproval(ctx context.Context) error {
 		return &PendingApprovalError{Payment: e.payment}
 	}
 	if e.payment.Status == api.StatusApproved {
-		select {
-		case <-ctx.Done():
-		case <-time.After(resubmitDelay):
-		}
+		_ = ctxtime.Sleep(ctx, resubmitDelay)
 	}
 	payment, err := e.Wallet.WaitForDecision(ctx, e.purchase.ID)
 	e.payment = cmp.Or(payment, e.payment)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 	"github.com/cuvane/cuvane/internal/node"
 	"github.com/cuvane/cuvane/internal/node/config"
 )
@@ -171,10 +172,8 @@ func waitUntilDrained(ctx context.Context, c statusGetter, nodeURL string, outpu
 			previous = progress
 			fmt.Fprintln(output, progress)
 		}
-		select {
-		case <-ctx.Done():
+		if ctxtime.Sleep(ctx, drainPollInterval) != nil {
 			return ctx.Err()
-		case <-time.After(drainPollInterval):
 		}
 	}
 }

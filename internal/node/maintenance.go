@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 const (
@@ -75,10 +77,8 @@ func (n *Node) startTasks() (stop func()) {
 
 func (n *Node) repeatTask(ctx context.Context, repeated *task) {
 	for {
-		select {
-		case <-ctx.Done():
+		if ctxtime.Sleep(ctx, repeated.interval) != nil {
 			return
-		case <-time.After(repeated.interval):
 		}
 		startedAt, getStall := time.Now(), repeated.getStall
 		if getStall == nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/history"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
@@ -87,10 +88,7 @@ func (s *scrubber) waitForBytes(ctx context.Context, byteCount int) error {
 	if burstCount := total/scrubBurstSize - (total-uint64(byteCount))/scrubBurstSize; burstCount > 0 {
 		s.pauses <- struct{}{}
 		defer func() { <-s.pauses }()
-		select {
-		case <-time.After(time.Duration(burstCount) * (scrubBurstSize * time.Second / time.Duration(s.settings.GetScrubBytesPerSecond()))):
-		case <-ctx.Done():
-		}
+		_ = ctxtime.Sleep(ctx, time.Duration(burstCount)*(scrubBurstSize*time.Second/time.Duration(s.settings.GetScrubBytesPerSecond())))
 	}
 	return ctx.Err()
 }

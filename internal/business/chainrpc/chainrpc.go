@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/gagliardetto/solana-go/rpc/jsonrpc"
+
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 // MaxConcurrentCalls is the number of calls for which a Client keeps connections open.
@@ -115,9 +117,7 @@ func (c *Client) sendWithBackoff(ctx context.Context, method string, send func(c
 			c.exhaustedMethods.Store(method, true)
 			return err
 		}
-		select {
-		case <-time.After(min(delay, time.Until(deadline))):
-		case <-ctx.Done():
+		if ctxtime.Sleep(ctx, min(delay, time.Until(deadline))) != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 const (
@@ -41,9 +42,7 @@ func pollUntil(ctx context.Context, timeout time.Duration, check func() (bool, e
 		if isDone, err := check(); isDone || err != nil || !time.Now().Before(deadline) {
 			return isDone, err
 		}
-		select {
-		case <-time.After(inclusionPollInterval):
-		case <-ctx.Done():
+		if ctxtime.Sleep(ctx, inclusionPollInterval) != nil {
 			return false, ctx.Err()
 		}
 	}

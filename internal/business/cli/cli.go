@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/cli/profile"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 // Register adds the commands, and their groups in the help text, to root.
@@ -148,9 +149,7 @@ func (s *session) retryConnection(connect func() error) (isConnected bool, err e
 			return err == nil, err
 		}
 		s.printMessage("The cluster is unavailable, and the stream starts once it answers: %v", err)
-		select {
-		case <-time.After(reconnectDelay):
-		case <-s.ctx.Done():
+		if ctxtime.Sleep(s.ctx, reconnectDelay) != nil {
 			return false, nil
 		}
 	}

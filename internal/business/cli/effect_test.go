@@ -77,19 +77,25 @@ func TestFailedReadAfterAVoteIsAnUnknownOutcome(t *testing.T) {
 	runCommand(5, "change sign --yes", changeID)
 }
 
-func TestCommandDoesNotLiftAFreezeThatIsRepeatedAfterItsStart(t *testing.T) {
+// startPendingUnfreeze starts a cluster behind a forging proxy, with a frozen business whose unfreeze has one of two votes.
+func startPendingUnfreeze(t *testing.T) (runCommand commandRunner, forge *atomic.Pointer[forgery], changeID string) {
 	binary, directory := devclustertest.BuildBinary(t), t.TempDir()
 	cluster := must(devcluster.Start(t.Context(), devcluster.Options{Directory: directory, Binary: binary, ShardCount: 1}))
-	defer cluster.Close()
-	var forge atomic.Pointer[forgery]
-	proxyURL, caFile := startForgingProxy(t, cluster, &forge)
-	runCommand := newCommandRunner(t, binary)
+	t.Cleanup(func() { cluster.Close() })
+	forge = new(atomic.Pointer[forgery])
+	proxyURL, caFile := startForgingProxy(t, cluster, forge)
+	runCommand = newCommandRunner(t, binary)
 	runCommand(0, "key generate admin second")
 	runCommand(0, "profile set dev --key admin --business acme --dev", filepath.Join(directory, "dev.json"))
 	runCommand(0, "profile set dev", "--url", proxyURL, "--ca-file", caFile)
 	runCommand(0, "business create acme --admin admin --admin second --admin-quorum 2")
 	runCommand(0, "freeze --all")
-	changeID := regexp.MustCompile(`"id":\s*"(\w+)"`).FindStringSubmatch(runCommand(4, "unfreeze --all --yes --json"))[1]
+	changeID = regexp.MustCompile(`"id":\s*"(\w+)"`).FindStringSubmatch(runCommand(4, "unfreeze --all --yes --json"))[1]
+	return runCommand, forge, changeID
+}
+
+func TestCommandDoesNotLiftAFreezeThatIsRepeatedAfterItsStart(t *testing.T) {
+	runCommand, forge, changeID := startPendingUnfreeze(t)
 
 	for _, command := range []string{"change sign --yes --key second " + changeID, "unfreeze --all --yes --key second"} {
 		var repeatedFreeze sync.Once
@@ -120,18 +126,7 @@ func TestCommandDoesNotLiftAFreezeThatIsRepeatedAfterItsStart(t *testing.T) {
 
 // A proxy loses the answer to the first copy, and the next one gets the conflict with a later freeze.
 func TestUnknownOutcomeOfAnUnfreezeWarnsAgainstARepetition(t *testing.T) {
-	binary, directory := devclustertest.BuildBinary(t), t.TempDir()
-	cluster := must(devcluster.Start(t.Context(), devcluster.Options{Directory: directory, Binary: binary, ShardCount: 1}))
-	defer cluster.Close()
-	var forge atomic.Pointer[forgery]
-	proxyURL, caFile := startForgingProxy(t, cluster, &forge)
-	runCommand := newCommandRunner(t, binary)
-	runCommand(0, "key generate admin second")
-	runCommand(0, "profile set dev --key admin --business acme --dev", filepath.Join(directory, "dev.json"))
-	runCommand(0, "profile set dev", "--url", proxyURL, "--ca-file", caFile)
-	runCommand(0, "business create acme --admin admin --admin second --admin-quorum 2")
-	runCommand(0, "freeze --all")
-	changeID := regexp.MustCompile(`"id":\s*"(\w+)"`).FindStringSubmatch(runCommand(4, "unfreeze --all --yes --json"))[1]
+	runCommand, forge, changeID := startPendingUnfreeze(t)
 
 	expectAdvice := func(command string, hasWarning bool) {
 		defer forge.Store(nil)
@@ -151,7 +146,7 @@ func TestUnknownOutcomeOfAnUnfreezeWarnsAgainstARepetition(t *testing.T) {
 	expectAdvice("change sign --yes "+changeID, true)
 	expectAdvice("unfreeze --all --yes", true)
 	runCommand(0, "change sign --yes --key second", changeID)
-	policyFile := filepath.Join(directory, "policy.yaml")
+	policyFile := filepath.Join(t.TempDir(), "policy.yaml")
 	if err := os.WriteFile(policyFile, []byte(runCommand(0, "policy show")+"daily_cap: 5\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}

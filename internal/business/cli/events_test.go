@@ -17,16 +17,7 @@ import (
 )
 
 func TestEventsEndsWhileEventsArrive(t *testing.T) {
-	binary := devclustertest.BuildBinary(t)
-	cluster := must(devcluster.Start(t.Context(), devcluster.Options{Directory: t.TempDir(), Binary: binary, ShardCount: 1}))
-	defer cluster.Close()
-	var forge atomic.Pointer[forgery]
-	proxyURL, caFile := startForgingProxy(t, cluster, &forge)
-	runCommand := newCommandRunner(t, binary)
-	runCommand(0, "key generate admin agent")
-	runCommand(0, "profile set dev --key admin --business acme", "--url", proxyURL, "--ca-file", caFile,
-		"--cluster-id", cluster.Description().ClusterID.String(), "--platform-key", cluster.Description().PlatformKeyFile)
-	runCommand(0, "business create acme --admin admin")
+	runCommand, forge, binary := startProxiedBusiness(t)
 	const createWallet = "wallet create --agent agent --per-payment-limit 5 --daily-cap 10 "
 	runCommand(0, createWallet+"early")
 

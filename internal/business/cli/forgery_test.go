@@ -77,6 +77,21 @@ func forgeRejection(response *http.Response, body string) string {
 	return string(must(api.Encode(problem)))
 }
 
+// startProxiedBusiness starts a cluster behind a forging proxy, and creates the business acme and the keys admin and agent.
+func startProxiedBusiness(t *testing.T) (runCommand commandRunner, forge *atomic.Pointer[forgery], binary string) {
+	binary = devclustertest.BuildBinary(t)
+	cluster := must(devcluster.Start(t.Context(), devcluster.Options{Directory: t.TempDir(), Binary: binary, ShardCount: 1}))
+	t.Cleanup(func() { cluster.Close() })
+	forge = new(atomic.Pointer[forgery])
+	proxyURL, caFile := startForgingProxy(t, cluster, forge)
+	runCommand = newCommandRunner(t, binary)
+	runCommand(0, "key generate admin agent")
+	runCommand(0, "profile set dev --key admin --business acme", "--url", proxyURL, "--ca-file", caFile,
+		"--cluster-id", cluster.Description().ClusterID.String(), "--platform-key", cluster.Description().PlatformKeyFile)
+	runCommand(0, "business create acme --admin admin")
+	return runCommand, forge, binary
+}
+
 func TestForgedAnswersAreNoVerdicts(t *testing.T) {
 	binary := devclustertest.BuildBinary(t)
 	cluster := must(devcluster.Start(t.Context(), devcluster.Options{Directory: t.TempDir(), Binary: binary, ShardCount: 1}))

@@ -8,21 +8,10 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/dev/devcluster"
-	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
 )
 
 func TestRevocationCoversNewWallets(t *testing.T) {
-	binary := devclustertest.BuildBinary(t)
-	cluster := must(devcluster.Start(t.Context(), devcluster.Options{Directory: t.TempDir(), Binary: binary, ShardCount: 1}))
-	defer cluster.Close()
-	var forge atomic.Pointer[forgery]
-	proxyURL, caFile := startForgingProxy(t, cluster, &forge)
-	runCommand := newCommandRunner(t, binary)
-	runCommand(0, "key generate admin agent")
-	runCommand(0, "profile set dev --key admin --business acme", "--url", proxyURL, "--ca-file", caFile,
-		"--cluster-id", cluster.Description().ClusterID.String(), "--platform-key", cluster.Description().PlatformKeyFile)
-	runCommand(0, "business create acme --admin admin")
+	runCommand, forge, _ := startProxiedBusiness(t)
 	runCommand(0, "wallet create generating late ready --agent agent --per-payment-limit 5 --daily-cap 10 --payee", solanaPayee)
 
 	// The lists show "generating" as if it had no key yet, and "late" as if it were created during the first rotation.

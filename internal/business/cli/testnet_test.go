@@ -23,8 +23,10 @@ import (
 
 const solanaPayee = "9xQeWvG816bUx9EPjHmaT23yvVM2ZWbrrpZb9PusVFin"
 
+type commandRunner func(exitCode int, line string, arguments ...string) string
+
 // newCommandRunner returns a function that runs binary with new profiles, checks its exit code and returns its output.
-func newCommandRunner(t *testing.T, binary string) func(exitCode int, line string, arguments ...string) string {
+func newCommandRunner(t *testing.T, binary string) commandRunner {
 	t.Setenv("CUVANE_CONFIG_DIR", t.TempDir())
 	return func(exitCode int, line string, arguments ...string) string {
 		t.Helper()

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 // saveInterval bounds the time whose deliveries a crash repeats, unless an earlier one is still being retried.
@@ -62,7 +63,7 @@ func (s *Service) runSubscriptions(ctx context.Context, store *cursorStore) erro
 		subscriptions.Go(func() { s.runSubscription(ctx, &s.Config.Endpoints[i], store) })
 	}
 	warnings := rate.Sometimes{Interval: warningInterval}
-	for sleep(ctx, saveInterval); ctx.Err() == nil; sleep(ctx, saveInterval) {
+	for ctxtime.Sleep(ctx, saveInterval) == nil {
 		if err := store.save(); err != nil {
 			warnings.Do(func() { s.Logger.Warn("cannot save the cursors, so a restart would repeat webhooks", "error", err) })
 		}

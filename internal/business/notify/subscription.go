@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 const (
@@ -62,7 +63,7 @@ func (s *subscription) run(ctx context.Context, cursor api.EventCursor) {
 				s.pollWarnings.Do(func() { s.logger.Warn("cannot read the events, and will retry", "error", err) })
 			}
 			failureCount++
-			sleep(ctx, computeRetryDelay(failureCount, maxPollRetryDelay))
+			_ = ctxtime.Sleep(ctx, computeRetryDelay(failureCount, maxPollRetryDelay))
 			continue
 		}
 		for i := range page.Items {
@@ -72,7 +73,7 @@ func (s *subscription) run(ctx context.Context, cursor api.EventCursor) {
 			s.progress.advanceCursor(cursor)
 		}
 		if failureCount, cursor.After = 0, next; next >= page.LastSequence {
-			sleep(ctx, minPollInterval-time.Since(startedAt))
+			_ = ctxtime.Sleep(ctx, minPollInterval-time.Since(startedAt))
 		}
 	}
 	if err := deliveries.Wait(); errors.Is(err, errEndpointGone) {
@@ -107,7 +108,7 @@ func (s *subscription) deliverMessage(ctx context.Context, message *Message) err
 		s.deliveryWarnings.Do(func() {
 			s.logger.Warn("cannot deliver a webhook, and will retry", "id", message.computeID(), "event_time", message.Timestamp, "error", err)
 		})
-		sleep(ctx, max(retryAfter, computeRetryDelay(failureCount, maxDeliveryRetryDelay)))
+		_ = ctxtime.Sleep(ctx, max(retryAfter, computeRetryDelay(failureCount, maxDeliveryRetryDelay)))
 	}
 	return ctx.Err()
 }
@@ -117,11 +118,4 @@ func computeRetryDelay(failureCount int, maxDelay time.Duration) time.Duration {
 	const maxDoublingCount = 20
 	halfDelay := min(minRetryDelay<<min(failureCount, maxDoublingCount), maxDelay) / 2
 	return halfDelay + rand.N(halfDelay)
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 const (
@@ -96,9 +98,7 @@ func pollProcess(ctx context.Context, child *process, probe func() error) error 
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if ctxtime.Sleep(ctx, pollInterval) != nil {
 			return fmt.Errorf("%s is not ready (%w): %w%s", child.name, err, ctx.Err(), child.readLogTail())
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 var errUnknownAddress = errors.New("no address is configured or announced")
@@ -147,9 +148,7 @@ func (t *Transport) introduceSelf(state *peer, peer cluster.NodeID) {
 				c.socket.Close()
 			}
 		}
-		select {
-		case <-time.After(introductionInterval):
-		case <-t.ctx.Done():
+		if ctxtime.Sleep(t.ctx, introductionInterval) != nil {
 			return
 		}
 	}

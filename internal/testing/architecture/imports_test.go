@@ -29,16 +29,16 @@ var layers = []layer{
 	{"lib", nil},
 	{"crypto", []string{"api", "lib"}},
 	{"core", []string{"api", "lib", "crypto"}},
-	{"client", []string{"api", "lib/httppool", "lib/retry", "crypto/eddsa", "crypto/zip215", "core/cluster", "core/chain", "core/policy"}},
+	{"client", []string{"api", "lib/ctxtime", "lib/httppool", "lib/retry", "crypto/eddsa", "crypto/zip215", "core/cluster", "core/chain", "core/policy"}},
 	{"examples", []string{"api", "client"}},
 	{"node", []string{"api", "lib", "crypto", "core"}},
-	{"operator", []string{"api", "crypto", "core", "client", "node"}},
-	{"dev", []string{"api", "core/cluster", "client", "node/config", "node/transport"}},
+	{"operator", []string{"api", "lib", "crypto", "core", "client", "node"}},
+	{"dev", []string{"api", "lib", "core/cluster", "client", "node/config", "node/transport"}},
 	// The business tools replay a node's archives, show the cluster's health, and can use a development cluster and its chain.
-	{"business", []string{"api", "web", "crypto", "core", "client", "node/config", "node/storage", "operator/health", "dev/devcluster", "dev/mockchain/chainapi"}},
+	{"business", []string{"api", "web", "lib", "crypto", "core", "client", "node/config", "node/storage", "operator/health", "dev/devcluster", "dev/mockchain/chainapi"}},
 	{"testing", []string{"api", "lib", "crypto", "core", "client", "node", "operator", "dev", "business"}},
 	{"cmd/cuvane-node", []string{"node"}},
-	{"cmd/cuvane", []string{"api", "core", "client", "node", "operator", "dev", "business"}},
+	{"cmd/cuvane", []string{"api", "lib", "core", "client", "node", "operator", "dev", "business"}},
 	{"cmd/cuvane-bench", []string{"api", "core", "client", "node", "dev", "business", "testing"}},
 }
 

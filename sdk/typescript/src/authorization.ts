@@ -6,9 +6,9 @@ import { base64, hex } from "@scure/base";
 
 import { parseBaseAddress, type Hex } from "./address.js";
 import { parseAmount } from "./amount.js";
-import type { TokenDomain, TransferBuilder } from "./builder.js";
+import type { TokenDomain, TransferBuilder, WalletIdentity } from "./builder.js";
 import { AlreadySignedError } from "./errors.js";
-import type { SignedPayment } from "./types.js";
+import type { Intent, SignedPayment } from "./types.js";
 import { checkInteger } from "./validation.js";
 
 /** The arguments of `transferWithAuthorization`. Integers are decimal strings. */
@@ -45,15 +45,26 @@ export function createAuthorizationBuilder(validitySeconds?: number): TransferBu
   const seconds = checkInteger("validitySeconds", validitySeconds ?? DEFAULT_VALIDITY_SECONDS, 1, 2 ** 32 - 1);
   return ({ wallet, requestId, intent, clusterTime = Date.now(), maxValiditySeconds = Infinity }) => {
     const maxSeconds = validitySeconds === undefined ? maxValiditySeconds : Infinity;
-    return encodeAuthorization(wallet.baseToken, {
-      from: parseBaseAddress(wallet.address),
-      to: parseBaseAddress(intent.payee),
-      value: parseAmount(intent.amount).toString(),
-      validAfter: "0",
-      validBefore: String(Math.floor(clusterTime / 1000) + Math.min(seconds, maxSeconds)),
-      nonce: deriveNonce(requestId),
-    });
+    const validBefore = Math.floor(clusterTime / 1000) + Math.min(seconds, maxSeconds);
+    return buildAuthorization(wallet, intent, validBefore, deriveNonce(requestId));
   };
+}
+
+/** Returns the encoded authorization that pays `intent`. `validBefore` is in Unix seconds. */
+export function buildAuthorization(
+  wallet: WalletIdentity,
+  intent: Intent,
+  validBefore: number,
+  nonce: Hex,
+): Uint8Array {
+  return encodeAuthorization(wallet.baseToken, {
+    from: parseBaseAddress(wallet.address),
+    to: parseBaseAddress(intent.payee),
+    value: parseAmount(intent.amount).toString(),
+    validAfter: "0",
+    validBefore: String(validBefore),
+    nonce,
+  });
 }
 
 export function deriveNonce(requestId: string): Hex {

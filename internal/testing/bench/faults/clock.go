@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 const clockPollInterval = 10 * time.Millisecond
@@ -38,10 +40,7 @@ func WatchClock(ctx context.Context, path string) func() time.Time {
 // SleepUntil returns at deadline, or earlier with the error of ctx.
 func SleepUntil(ctx context.Context, deadline time.Time) error {
 	if remaining := time.Until(deadline); remaining > 0 {
-		select {
-		case <-time.After(remaining):
-		case <-ctx.Done():
-		}
+		_ = ctxtime.Sleep(ctx, remaining)
 	}
 	return ctx.Err()
 }

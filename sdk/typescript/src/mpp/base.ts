@@ -1,11 +1,9 @@
 import { Challenge, type Credential } from "mppx";
 import { challengeHash, toSource } from "mppx/evm";
 
-import { parseBaseAddress } from "../address.js";
-import { parseAmount } from "../amount.js";
 import {
+  buildAuthorization,
   DEFAULT_VALIDITY_SECONDS,
-  encodeAuthorization,
   findAuthorizationExpiry,
   getSignedAuthorization,
 } from "../authorization.js";
@@ -62,14 +60,7 @@ function createBuilder(challenge: Challenge.Challenge, store: ChallengeStore): T
   return async ({ wallet, intent, clusterTime = Date.now(), maxValiditySeconds = Infinity }) => {
     const seconds = Math.min(getRemainingSeconds(challenge, clusterTime), maxValiditySeconds, DEFAULT_VALIDITY_SECONDS);
     await store.set(nonce, serialized);
-    return encodeAuthorization(wallet.baseToken, {
-      from: parseBaseAddress(wallet.address),
-      to: parseBaseAddress(intent.payee),
-      value: parseAmount(intent.amount).toString(),
-      validAfter: "0",
-      validBefore: String(Math.floor(clusterTime / 1000) + seconds),
-      nonce,
-    });
+    return buildAuthorization(wallet, intent, Math.floor(clusterTime / 1000) + seconds, nonce);
   };
 }
 
