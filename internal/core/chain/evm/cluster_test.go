@@ -28,7 +28,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
-	"github.com/cuvane/cuvane/internal/dev/mockchain"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
 // buildTokenCode returns a contract that has only transfer(address,uint256). An owner's balance is in
@@ -206,13 +206,13 @@ func TestClusterPaysOnBase(t *testing.T) {
 		t.Errorf("the wallet and the payee have %v in the EVM, expected %v", balances, expected)
 	}
 
-	standIn := mockchain.NewClient(nodes.Description().VerifierURL)
+	standIn := chainapi.NewClient(nodes.Description().VerifierURL)
 	if err := standIn.Fund(ctx, wallet.Address(), funds); err != nil {
 		t.Fatal(err)
 	}
 	for _, payment := range []*api.Payment{authorized, called} {
-		receipt := must(standIn.Submit(ctx, mockchain.SignedTransaction{Chain: api.ChainBase, Message: payment.Transaction, Signature: payment.Signature}))
-		if receipt.Status != mockchain.StatusExecuted {
+		receipt := must(standIn.Submit(ctx, chainapi.SignedTransaction{Chain: api.ChainBase, Message: payment.Transaction, Signature: payment.Signature}))
+		if receipt.Status != chainapi.StatusExecuted {
 			t.Errorf("the verifier answered payment %q with %+v", payment.RequestID, receipt)
 		}
 	}
