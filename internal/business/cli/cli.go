@@ -150,7 +150,7 @@ func (s *session) retryConnection(connect func() error) (isConnected bool, err e
 		}
 		s.printMessage("The cluster is unavailable, and the stream starts once it answers: %v", err)
 		if ctxtime.Sleep(s.ctx, reconnectDelay) != nil {
-			return false, nil
+			return false, nil //nolint:nilerr // An interrupt is the normal end of a stream.
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (n baseNetwork) decodeBatch(contract common.Address, input []byte) (submiss
 			return nil, err
 		}
 		recoveryID, r, s := values[6].(uint8)-27, values[7].([32]byte), values[8].([32]byte)
-		submissions = append(submissions, chainapi.SignedTransaction{api.ChainBase, message, slices.Concat(r[:], s[:], []byte{recoveryID})})
+		submissions = append(submissions, chainapi.SignedTransaction{Chain: api.ChainBase, Message: message, Signature: slices.Concat(r[:], s[:], []byte{recoveryID})})
 	}
 	return submissions, nil
 }

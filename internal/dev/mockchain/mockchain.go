@@ -150,7 +150,7 @@ func (c *Chain) GetBalance(owner api.Address) (api.Amount, error) {
 func (c *Chain) ListViolations() chainapi.Violations {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return chainapi.Violations{c.violations.Count, append([]chainapi.Violation{}, c.violations.Violations...)}
+	return chainapi.Violations{Count: c.violations.Count, Violations: append([]chainapi.Violation{}, c.violations.Violations...)}
 }
 
 // Submit executes the submission's transfer, unless it was executed before.
@@ -183,8 +183,8 @@ func (c *Chain) submitTransfer(submission chainapi.SignedTransaction, record fun
 	}
 	if receipt.Status == chainapi.StatusBadSignature || receipt.Status == chainapi.StatusSecondSignature {
 		if c.violations.Count++; c.violations.Count <= maxKeptViolations {
-			kept := chainapi.SignedTransaction{submission.Chain, slices.Clone(submission.Message), slices.Clone(submission.Signature)}
-			c.violations.Violations = append(c.violations.Violations, chainapi.Violation{receipt, kept})
+			kept := chainapi.SignedTransaction{Chain: submission.Chain, Message: slices.Clone(submission.Message), Signature: slices.Clone(submission.Signature)}
+			c.violations.Violations = append(c.violations.Violations, chainapi.Violation{Receipt: receipt, SignedTransaction: kept})
 		}
 	}
 	return receipt
