@@ -51,5 +51,5 @@ The two rows were not timed alternately and the load differed, so the gain from 
 | A withdrawal, instead | The admin quorum authorized it under the policy versions in force, less than 24 hours before. It is signed once, and its bytes do what they authorized. |
 | A signed payment | Its signature is valid for the wallet's address. Otherwise it counts as `failed`, as in the API, and `verify` says so (`invalid_signatures` with `--json`). |
 
-continue, covers the history up to its start, and holds one page of records in memory. `verify` reads the file once;
+An export covers the history up to its start, and holds one page of records in memory. `verify` reads the file once;
 its memory grows with the changes, the payments that a person decided, and each wallet's days with payments.

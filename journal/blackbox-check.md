@@ -60,7 +60,7 @@ P5 also failed in both runs of `expiry` and the first of D, in which the recorde
 | P5 | Each call is answered in 2 s, outside the time without a quorum. Each refusal has a reason, and all nodes end ready. |
 | API | Documented status codes, valid receipts, stable addresses, and events without a gap. No ban, and no alarm but `replica_rebuilt`. |
 
-[The rules](blackbox-check.md#the-rules-and-the-traffic) give the details, and what a client cannot see.
+[The rules](blackbox-check.md#the-rules-and-the-traffic) give the details.
 
 ### Method
 

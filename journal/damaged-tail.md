@@ -70,8 +70,8 @@ A journaling file system keeps that order, but POSIX does not promise it, and th
 
 ## What `recover inspect` keeps
 
-original in `data_dir/set-aside-damaged-*`. It computes a damaged state again from the archives and the log. If it cannot, the log is incomplete,
-and a shard whose ledger needs the damaged part is set aside.
+`inspect` computes a damaged state again from the archives and the log. If it cannot, the log is incomplete,
+and a shard whose ledger needs the damaged part is quarantined.
 
 | Damage | Result |
 | --- | --- |
@@ -81,4 +81,4 @@ and a shard whose ledger needs the damaged part is set aside.
 | After a reboot, the newest segment's end or the last 10 s before a power loss | As above, and all logs of the node are incomplete, because the lost record's shard is unknown. |
 | The stored state is past the log's commit index, and its last entry's time differs from that in the log | The same, because a zeroed end may have replaced them. An earlier release's data from while the clocks were behind log time, or of an idle shard whose entries are archived, can look like this. |
 
-An incomplete log is no voter. A shard can continue from it; otherwise `apply` sets it aside. It outranks a log that ends before its committed entries, by index or by time.
+An incomplete log is no voter. A shard can continue from it; otherwise `apply` quarantines it. It outranks a log that ends before its committed entries, by index or by time.

@@ -159,4 +159,4 @@ message, and only dealings count against the eight batches that an operator has 
 
 ## When keys are final
 
-Each operator then accepts its shares, or proves to all replicas that one is wrong. Such a complaint discards the keys, and the batch is dealt again without that dealer. The keys are final when all five have accepted, or when three have stopped waiting for the rest: each waits 3 s for an operator whose node for that shard it hears from, and not at all for one that is down. After the first second it forwards the dealings to that operator, in case the leader withholds them. If the answer is a complaint, it waits until the log has that. Operators sign only final addresses. Clients require three such signatures, and report a wallet as unconfirmed until it has five. An operator that finds a wrong share in final keys gets it repaired by three others, none of whom learns it.
+After the dealings, each operator accepts its shares, or proves to all replicas that one is wrong. Such a complaint discards the keys, and the batch is dealt again without that dealer. The keys are final when all five have accepted, or when three have stopped waiting for the rest: each waits 3 s for an operator whose node for that shard it hears from, and not at all for one that is down. After the first second it forwards the dealings to that operator, in case the leader withholds them. If the answer is a complaint, it waits until the log has that. Operators sign only final addresses. Clients require three such signatures, and report a wallet as unconfirmed until it has five. An operator that finds a wrong share in final keys gets it repaired by three others, none of whom learns it.

@@ -53,7 +53,7 @@ Latency is from the scheduled start to `settled`. In every run the payee had exa
 
 ## Fees and gas keys
 
-- **It pays only fees, and only for the cluster's payments.** A request needs the wallet's signature and the operators' proof that the address
+- **The relay pays only fees, and only for the cluster's payments.** A request needs the wallet's signature and the operators' proof that the address
   belongs to the business. On Solana the gas key signs one USDC transfer of that wallet as its fee payer. On Base it signs calls of Multicall3 without
   a value, each with up to 150 authorizations. No command moves its funds elsewhere, so keep its balance small.
 - **Fees.** Solana's priority fee follows recent blocks, and is fixed once the payment is signed. On Base the fees rise by an eighth every 10 seconds

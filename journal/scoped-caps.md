@@ -54,9 +54,9 @@ was 98% busy, and needed about 15 s for 1,200 payments almost without faults. It
 - A limited agent can still learn that a request ID or some bytes are in use, and read the wallet's policy and totals.
 - Neither checker models rotations, and the black-box check has no `required_approvals`.
 
-## Rules for rotations
+## Edits and rotations
 
-Such a payment shows `"unlisted_payee": true`. If its payee is listed or removed meanwhile, an open payment leaves or enters the cap when it is evaluated again.
+A payment to an unlisted payee shows `"unlisted_payee": true`. If its payee is listed or removed meanwhile, an open payment leaves or enters the cap when it is evaluated again.
 
 `agent rotate` adds the totals to the new key's, and gives it the limits unless it has its own. Rotating back, through up to 16 keys, counts nothing twice unless a replaced key was used again meanwhile. A policy edit that swaps keys moves no total.
-Such an agent reads, lists and cancels only its own payments, and those of the last 16 keys that it replaced. Another's is a 404, and a `PUT` with its request ID a 409, which the SDKs report as an unknown outcome, so give each agent its own ID prefix. Agents without limits still see and cancel all.
+An agent with limits reads, lists and cancels only its own payments, and those of the last 16 keys that it replaced. Another's is a 404, and a `PUT` with its request ID a 409, which the SDKs report as an unknown outcome, so give each agent its own ID prefix. Agents without limits still see and cancel all.

@@ -45,7 +45,7 @@ margin belongs to one facilitator, and the offer does not say which one the sell
 
 ## The bounds
 
-These would count against the caps without moving money, so they are refused as `transaction_invalid`. The bounds are minimums: the nodes see no chain state, and a transaction that passes can still fail.
+Transactions that can never execute would count against the caps without moving money, so they are refused as `transaction_invalid`. The bounds are minimums: the nodes see no chain state, and a transaction that passes can still fail.
 
 | Chain | Refused |
 | --- | --- |

@@ -39,7 +39,7 @@ stock client ignores those fields: such a seller may verify something else, and 
 
 - `fetchPurchase` reads the request's body into memory first, so that it can send it again with the payment.
 - A Base authorization is valid for the seller's `maxTimeoutSeconds`, but at most 10 minutes and the policy's
-  `max_authorization_seconds`. The stock facilitator rejects one with less than 6 seconds left.
+  `max_authorization_seconds`. The reference facilitator rejects one with less than 6 seconds left.
 - With a seller's memo, the Solana transfer lists one more read-only account, derived from the purchase ID, so that
   purchases under one blockhash have different bytes.
 - A retry sends the same payment. A seller that has settled it cannot charge again, but decides whether to deliver again.
