@@ -38,10 +38,12 @@ const (
 	ReplicaRebuilt Kind = "replica_rebuilt"
 	// ManifestConflict means that the node has seen a certificate of another successor than the one that it has activated.
 	ManifestConflict Kind = "manifest_conflict"
+	// MissingKeyFile means that this operator was asked to use shares of a key epoch whose key file the node has not loaded.
+	MissingKeyFile Kind = "missing_key_file"
 )
 
 // Kinds lists every Kind.
-var Kinds = []Kind{HeadConflict, ReplicaHalted, ReplicaFailed, ForgedRequest, ForgedRecord, BadKeyShare, FaultySigner, BadCorrelations, PaymentFailed, ReplicaRebuilt, ManifestConflict}
+var Kinds = []Kind{HeadConflict, ReplicaHalted, ReplicaFailed, ForgedRequest, ForgedRecord, BadKeyShare, FaultySigner, BadCorrelations, PaymentFailed, ReplicaRebuilt, ManifestConflict, MissingKeyFile}
 
 // Alarm is the latest occurrence of one kind of alarm in one shard.
 type Alarm struct {

@@ -1,10 +1,12 @@
 package keygen
 
 import (
+	"errors"
 	"fmt"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -20,6 +22,16 @@ const (
 	// maxCachedSeedBatches is room for two epochs of every shard.
 	maxCachedSeedBatches = 2 * cluster.MaxShardCount
 )
+
+var errMissingKeyFile = errors.New("the key file is not loaded")
+
+// ClassifyShareError returns the kind of alarm for an error that may wrap one of Keyring.LoadShares.
+func ClassifyShareError(err error) alarm.Kind {
+	if errors.Is(err, errMissingKeyFile) {
+		return alarm.MissingKeyFile
+	}
+	return alarm.BadKeyShare
+}
 
 // sharingID identifies the dealings of one batch.
 type sharingID struct {
@@ -71,7 +83,8 @@ func (k *Keyring) LoadShares(batch *keybatch.State) ([]group.Scalar, error) {
 func (k *Keyring) decryptShares(batch *keybatch.State) ([]group.Scalar, error) {
 	operator, file := k.files.GetOperator(), k.findKeyFile(batch)
 	if file == nil {
-		return nil, fmt.Errorf("the key file of operator %d for key epoch %d is not loaded", operator, batch.KeyEpoch)
+		return nil, fmt.Errorf("key epoch %d: %w: put it beside key_file, or, if it was erased or is a predecessor's, "+
+			"let three other operators finish the resharing", batch.KeyEpoch, errMissingKeyFile)
 	}
 	shares, err := dkg.OpenShares(batch.Batch, batch.Dealings, operator, file.DecryptionKey)
 	if repair := batch.GetRepair(operator); err != nil && repair != nil && repair.IsComplete() {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -136,7 +135,7 @@ func (c sender) encodeComplaint(batch dkg.Batch, dealing dkg.Dealing) ([]byte, e
 }
 
 func (c *Config) raiseAlarm(batch *keybatch.State, err error) {
-	c.Alarms.Raise(alarm.BadKeyShare, c.Shard, fmt.Sprintf("key batch %d: %v", batch.ID, err))
+	c.Alarms.Raise(ClassifyShareError(err), c.Shard, fmt.Sprintf("key batch %d: %v", batch.ID, err))
 }
 
 // chooseHelpers returns three of three or four confirmed operators. Successive attempts leave out

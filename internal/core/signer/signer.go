@@ -178,7 +178,7 @@ func (s *Signer) prepareMember(round *Round, member *approvedMember) bool {
 	var err error
 	if member.shares == nil {
 		if member.shares, err = s.Keyring.LoadShares(member.keys); err != nil {
-			s.config.Alarms.Raise(alarm.BadKeyShare, round.Shard,
+			s.config.Alarms.Raise(keygen.ClassifyShareError(err), round.Shard,
 				fmt.Sprintf("this operator abstains, because its shares of key batch %d do not load: %v", member.keys.ID, err))
 		}
 	}

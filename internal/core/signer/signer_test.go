@@ -17,7 +17,7 @@ func TestSharesThatDoNotLoadRaiseAnAlarm(t *testing.T) {
 	round := newRound(testLink, 0, &peerproto.SignRequest{Members: make([]peerproto.RoundMember, 1), Verified: []*logformat.Request{request}})
 	round.approved = []approvedMember{{evaluation: &ledger.Evaluation{Request: request}, keys: new(ledger.KeyBatch)}}
 	signer.signRounds([]*Round{round})
-	if raised := signer.config.Alarms.GetAll(); abstentions.count != 1 || len(raised) != 1 || raised[0].Kind != alarm.BadKeyShare {
-		t.Errorf("%d abstentions and alarms %v, expected one abstention and %s", abstentions.count, raised, alarm.BadKeyShare)
+	if raised := signer.config.Alarms.GetAll(); abstentions.count != 1 || len(raised) != 1 || raised[0].Kind != alarm.MissingKeyFile {
+		t.Errorf("%d abstentions and alarms %v, expected one abstention and %s", abstentions.count, raised, alarm.MissingKeyFile)
 	}
 }

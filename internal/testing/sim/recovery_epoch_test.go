@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -174,5 +175,26 @@ func TestRecoveryRejectsNoSuccessorThatHasRetiredAShard(t *testing.T) {
 		n.manifests = competitor
 		_, err := n.newParticipant().InspectStore(stoppedStore{n.storage}, nil)
 		s.require(err != nil && strings.Contains(err.Error(), "has retired the shares"), "InspectStore returned %v", err)
+	})
+}
+
+func TestRecoveryToAnEpochThatTwoOperatorsHaveErased(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		backup := s.backUpSecondNode()
+		s.startEpoch("rrrrr")
+		s.waitForRetirement()
+		s.loseAllButBackup(backup)
+		erasers := s.nodes[:2]
+		for _, n := range erasers {
+			n.keyFiles = secrets.NewStore(n.id.Operator(), *n.keyFiles.FindKeyFile(n.manifests.GetNewest()))
+		}
+		s.runRecoveryTool()
+		s.requireRefreshAfterRecovery()
+		s.require(!s.hasAlarm(alarm.BadKeyShare, s.nodes...), "an erased key file raised %s", alarm.BadKeyShare)
+		s.require(s.hasAlarm(alarm.MissingKeyFile, erasers...), "no dealer raised %s", alarm.MissingKeyFile)
+		s.reconcileAndUnfreeze()
+		s.nodes[3].kill()
+		s.nodes[4].kill()
+		s.pay(s.newValidPayment(), api.StatusSigned)
 	})
 }
