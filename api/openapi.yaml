@@ -1094,6 +1094,7 @@ components:
         epoch: {type: integer, description: The key epoch in force. Absent if 0.}
         oldest_epoch: {type: integer, description: The earliest key epoch that is not retired. Absent if 0.}
         needed_epoch: {type: integer, description: The earliest key epoch whose key file the replica may still need. Absent if 0.}
+        unreconciled_seals: {type: integer, description: The signatures of retired key epochs that a recovery withholds until their businesses reconcile. Absent if 0.}
         pending_batches: {type: integer, format: int64, description: Key batches that lack five holders in the epoch. Absent if 0.}
         selected_manifest: {$ref: "#/components/schemas/Hash"}
         denied_payees_hash: {$ref: "#/components/schemas/Hash"}

@@ -136,6 +136,8 @@ type ReplicaStatus struct {
 	OldestEpoch KeyEpoch `json:"oldest_epoch,omitzero"`
 	// NeededEpoch is the earliest key epoch whose key file the replica may still need, for a wallet, a seal or its log.
 	NeededEpoch KeyEpoch `json:"needed_epoch,omitzero"`
+	// UnreconciledSealCount is the number of signatures from before OldestEpoch that a recovery withholds until their businesses reconcile.
+	UnreconciledSealCount int `json:"unreconciled_seals,omitzero"`
 	// PendingBatchCount is the number of key batches, of up to 64 wallets, that lack five holders in Epoch.
 	PendingBatchCount uint64 `json:"pending_batches,omitzero"`
 	// SelectedManifest is the hash of a successor to which the replica has yet to switch.

@@ -147,6 +147,7 @@ func (n *Node) listReplicas() []api.ReplicaStatus {
 		status.DeniedPayeesHash, status.AwaitsPlatform = replica.DeniedPayeesHash, replica.AwaitsPlatform
 		status.IsUnready = status.State == api.ReplicaVoter && n.set.CheckShardReady(cluster.Shard(id)) != nil
 		status.Epoch, status.OldestEpoch, status.NeededEpoch = replica.Progress.Epoch, replica.Progress.OldestEpoch, replica.NeededEpoch
+		status.UnreconciledSealCount = replica.UnreconciledSealCount
 		status.PendingBatchCount, status.SelectedManifest = replica.Progress.PendingOriginCount, replica.SelectedManifest
 		if !replica.IsRemoved {
 			status.Lag = max(replica.Commit, view.GetShard(cluster.Shard(id)).Applied, replica.Applied) - replica.Applied

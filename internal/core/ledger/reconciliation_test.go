@@ -183,6 +183,17 @@ func TestReconciliationReleasesOnlyItsOwnSeals(t *testing.T) {
 	expectEqual(t, "phase", f.GetOpenPayment(held.Payment).Phase, record.PhaseHeld)
 }
 
+func TestHeldSealOfARetiredEpochCountsUntilTheReconciliation(t *testing.T) {
+	f := newEpochFixture(t)
+	f.recoverShard(logformat.Recovery{HoldsSeals: true, CommittedSeals: listSealIDs(f.sealPayment("held", 1))})
+	f.startEpochWithSeeds("rrrrr")
+	expectEqual(t, "count before the retirement", f.CountRetiredHeldSeals(), 0)
+	f.completeBatch(f.startResharing(1, 1, 2, 2), 1, 2, 3, 4, 5)
+	expectEqual(t, "count after the retirement", f.CountRetiredHeldSeals(), 1)
+	f.reconcileAndUnfreeze()
+	expectEqual(t, "count after the reconciliation", f.CountRetiredHeldSeals(), 0)
+}
+
 func TestLaterListNeedsAFreeze(t *testing.T) {
 	f := newFixture(t)
 	f.recoverShard(logformat.Recovery{})

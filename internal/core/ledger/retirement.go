@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -51,6 +52,17 @@ func (l *Ledger) FindNeededEpoch() api.KeyEpoch {
 		return 0
 	}
 	return epoch
+}
+
+// CountRetiredHeldSeals returns the number of seals of retired key epochs that open only after a reconciliation.
+// It visits every open payment.
+func (l *Ledger) CountRetiredHeldSeals() (count int) {
+	for p := range l.index.byID.All() {
+		if p.Phase == record.PhaseHeld && l.IsRetired(p.Seal.Keys.Seeds.Epoch) {
+			count++
+		}
+	}
+	return count
 }
 
 // countRefreshedOrigin takes a generated batch whose keys have just reached five holders in the epoch in force.

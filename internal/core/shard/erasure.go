@@ -12,6 +12,7 @@ func (m *member) advanceNeededEpoch() {
 		return
 	}
 	m.nextErasureCheck = m.now + erasureCheckInterval
+	m.status.UnreconciledSealCount = m.ledger.CountRetiredHeldSeals()
 	// A new replica signs its promotion with the key of the membership's epoch.
 	epoch := min(m.ledger.FindNeededEpoch(), m.status.KeyEpoch)
 	advance := func() { m.status.NeededEpoch = max(m.status.NeededEpoch, epoch) }

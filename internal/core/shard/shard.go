@@ -52,10 +52,11 @@ type Status struct {
 	// Progress and SelectedManifest are the ledger's as of the last tick. The latter is zero unless a successor awaits the switch.
 	Progress         ledger.EpochStatus
 	SelectedManifest api.Hash
-	// NeededEpoch, DeniedPayeesHash and AwaitsPlatform are those of api.ReplicaStatus.
-	NeededEpoch      api.KeyEpoch
-	DeniedPayeesHash api.Hash
-	AwaitsPlatform   bool
+	// These are the fields of api.ReplicaStatus.
+	NeededEpoch           api.KeyEpoch
+	UnreconciledSealCount int
+	DeniedPayeesHash      api.Hash
+	AwaitsPlatform        bool
 }
 
 // IsTrusted reports whether the replica may sign, open and answer.

@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"bytes"
+	"crypto/x509"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -110,6 +111,19 @@ func TestApprovalNeedsThreeContinuingVotersInTheCurrentEpoch(t *testing.T) {
 		edit(report.Nodes)
 		_, err := checkNodes(report, 1, successor)
 		expectError(t, err, expected)
+	}
+}
+
+func TestRejectedCertificateIsTheFirstLineOfAnError(t *testing.T) {
+	report := &health.Report{ShardCount: 1, Nodes: []health.Node{
+		{Node: api.Node{Operator: 2, Number: 1}, Error: x509.UnknownAuthorityError{}.Error()},
+		{Node: api.Node{Operator: 3, Number: 1}, Error: "connection refused"},
+	}}
+	_, approvalErr := checkNodes(report, 1, clustertest.NewFirstEpoch().DraftSuccessor("rrrrr").Manifest)
+	for _, err := range []error{approvalErr, checkReplicas(report, 1)} {
+		if line, _, _ := strings.Cut(fmt.Sprint(err), "\n"); !strings.Contains(line, "nodes [2.1]") || !strings.Contains(line, "--ca-file") {
+			t.Errorf("the first line is %q, expected it to name node 2.1 and --ca-file", line)
+		}
 	}
 }
 

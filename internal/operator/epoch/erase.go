@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -62,11 +63,14 @@ func Erase(ctx context.Context, options *EraseOptions, output io.Writer) error {
 
 // checkReplicas requires, in every shard, a voter of each operator that needs no key from before epoch.
 func checkReplicas(report *health.Report, epoch api.KeyEpoch) error {
+	if step := report.DescribeUnreconciledSeals(); step != "" {
+		return errors.New(step)
+	}
 	for shard, operators := range report.ListRefreshedOperators(epoch) {
 		//guard:reject K8 TestErasureNeedsFiveRefreshedVotersOfEveryShard
 		if missing := operators.ListMissingNumbers(); missing != nil {
-			return fmt.Errorf("in shard %d, operators %v have no caught-up voter, or one that still needs a key from before epoch %d: see `cuvane status`%s",
-				shard, missing, epoch, describeUnreachableNodes(report))
+			return explainMissingVoters(report, fmt.Errorf(
+				"in shard %d, operators %v have no caught-up voter, or one that still needs a key from before epoch %d: see `cuvane status`", shard, missing, epoch))
 		}
 	}
 	return nil

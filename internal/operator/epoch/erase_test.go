@@ -17,6 +17,12 @@ func TestErasureNeedsFiveRefreshedVotersOfEveryShard(t *testing.T) {
 		"in shard 0, operators [3]": func(nodes []health.Node) { nodes[2].Status.Replicas[0].State = api.ReplicaHalted },
 		"in shard 0, operators [4]": func(nodes []health.Node) { nodes[3].Status.Replicas[0].State = api.ReplicaCatchingUp },
 		"node 5.1 is unreachable":   func(nodes []health.Node) { nodes[4].Status = nil },
+		"in shards [1] must run `cuvane business reconcile`": func(nodes []health.Node) {
+			nodes[2].Status.Replicas[0].UnreconciledSealCount = 1
+			for _, node := range nodes {
+				node.Status.Replicas[1].NeededEpoch, node.Status.Replicas[1].UnreconciledSealCount = 1, 1
+			}
+		},
 	} {
 		report := &health.Report{ShardCount: 2}
 		for operator := range cluster.AllOperators.All() {

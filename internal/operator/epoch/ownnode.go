@@ -3,8 +3,10 @@ package epoch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/cuvane/cuvane/api"
@@ -72,16 +74,20 @@ func (o *OwnNode) collectReport(ctx context.Context, storedHash api.Hash) (*heal
 	return health.CollectFrom(ctx, c, description)
 }
 
-// describeUnreachableNodes returns a line for each, after a line break.
-func describeUnreachableNodes(report *health.Report) string {
-	var lines strings.Builder
+// explainMissingVoters adds a line for each unreachable node to err. A rejected certificate comes first, because its node may be a voter.
+func explainMissingVoters(report *health.Report, err error) error {
+	lines := []error{err}
+	var rejected []string
 	for _, node := range report.Nodes {
 		if node.Status == nil {
-			fmt.Fprintf(&lines, "\nnode %s is unreachable: %s", node.GetName(), node.Error)
+			lines = append(lines, fmt.Errorf("node %s is unreachable: %s", node.GetName(), node.Error))
+		}
+		if strings.Contains(node.Error, "x509:") {
+			rejected = append(rejected, node.GetName())
 		}
 	}
-	if strings.Contains(lines.String(), "x509:") {
-		lines.WriteString("\nIf the operators use private CAs, pass those with --ca-file.")
+	if rejected != nil {
+		lines = slices.Insert(lines, 0, fmt.Errorf("the TLS certificates of nodes %v do not verify: if their operators use private CAs, pass those with --ca-file", rejected))
 	}
-	return lines.String()
+	return errors.Join(lines...)
 }

@@ -75,8 +75,9 @@ func checkNodes(report *health.Report, operator cluster.Operator, successor *clu
 	for shard, operators := range voters {
 		//guard:reject K7 TestApprovalNeedsThreeContinuingVotersInTheCurrentEpoch
 		if continuing := operators & successor.SelectSlots(cluster.SlotRotated, cluster.SlotCarried); continuing.Len() < cluster.Threshold || ownURLs[shard] == "" {
-			return nil, fmt.Errorf("in shard %d, operators %v have a caught-up voter in key epoch %d: expected three that continue, and operator %d; see `cuvane status`%s",
-				shard, operators.ListNumbers(), successor.Epoch-1, operator, describeUnreachableNodes(report))
+			return nil, explainMissingVoters(report, fmt.Errorf(
+				"in shard %d, operators %v have a caught-up voter in key epoch %d: expected three that continue, and operator %d; see `cuvane status`",
+				shard, operators.ListNumbers(), successor.Epoch-1, operator))
 		}
 	}
 	return ownURLs, nil

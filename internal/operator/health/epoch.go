@@ -56,7 +56,8 @@ func (r *Report) listShardProgress() (progress []api.ReplicaStatus, votersOfAll 
 		}
 		slices.SortFunc(voters, func(a, b api.ReplicaStatus) int {
 			return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.OldestEpoch, a.OldestEpoch),
-				slices.Compare(b.SelectedManifest[:], a.SelectedManifest[:]), cmp.Compare(a.PendingBatchCount, b.PendingBatchCount))
+				slices.Compare(b.SelectedManifest[:], a.SelectedManifest[:]), cmp.Compare(a.PendingBatchCount, b.PendingBatchCount),
+				cmp.Compare(a.UnreconciledSealCount, b.UnreconciledSealCount))
 		})
 		if len(voters) >= cluster.Threshold {
 			progress[shard] = voters[cluster.Threshold-1]
@@ -117,6 +118,22 @@ func (r *Report) ListRefreshedOperators(epoch api.KeyEpoch) []cluster.OperatorSe
 	return byShard
 }
 
+// DescribeUnreconciledSeals returns the step for the shards in which a recovery's withheld signatures prevent the erasure, or "".
+func (r *Report) DescribeUnreconciledSeals() string {
+	var shards []int
+	progress, _ := r.listShardProgress()
+	for shard, replica := range progress {
+		if replica.UnreconciledSealCount > 0 {
+			shards = append(shards, shard)
+		}
+	}
+	if shards == nil {
+		return ""
+	}
+	return fmt.Sprintf("the admins of the businesses that a recovery has frozen in shards %v must run `cuvane business reconcile`: "+
+		"their withheld signatures need the earlier keys", shards)
+}
+
 // describeErasure returns the next step after all shards have retired the earlier epochs.
 func (r *Report) describeErasure(manifests *cluster.ManifestChain) string {
 	isObsolete := func(key api.Key) (wasListed bool) {
@@ -137,9 +154,11 @@ func (r *Report) describeErasure(manifests *cluster.ManifestChain) string {
 	for _, operators := range r.ListRefreshedOperators(manifests.GetNewest().Epoch) {
 		refreshed &= operators
 	}
-	switch {
+	switch reconciliation := r.DescribeUnreconciledSeals(); {
 	case names == nil:
 		return "none: all five operators hold new shares of every wallet, and no running node has an earlier key"
+	case reconciliation != "":
+		return reconciliation
 	case refreshed != cluster.AllOperators:
 		return fmt.Sprintf("wait: the erasure needs operators %v to run, and to have the signatures of all payments with earlier keys", refreshed.ListMissingNumbers())
 	}

@@ -37,3 +37,17 @@ func TestNextStepOfAKeyEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestNextStepNamesTheReconciliationThatDelaysTheErasure(t *testing.T) {
+	first, report := clustertest.NewFirstEpoch(), &Report{ShardCount: 1}
+	for i, keys := range &first.Manifest.Operators {
+		report.Nodes = append(report.Nodes, Node{Node: api.Node{Operator: i + 1}, Status: &api.NodeStatus{
+			IdentityKeys: []api.Key{keys.IdentityKey},
+			Replicas:     []api.ReplicaStatus{{State: api.ReplicaVoter, Epoch: 1, OldestEpoch: 1, UnreconciledSealCount: 1}},
+		}})
+	}
+	report.AddEpochProgress(first.DraftSuccessor("rrrrr").BuildChain())
+	if step := report.KeyEpoch.NextStep; !strings.Contains(step, "shards [0] must run `cuvane business reconcile`") {
+		t.Errorf("the next step is %q, expected the reconciliation", step)
+	}
+}
