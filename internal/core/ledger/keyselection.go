@@ -47,10 +47,15 @@ func (l *Ledger) selectSeeds(epoch api.KeyEpoch, keyHolders, available cluster.O
 
 // SelectKeys returns the keys for a round with the wallet key at origin, and the operators that hold both their shares and
 // their seeds. It prefers keys that three of available hold, then those with the most holders, then the newest.
+//
+// A Base wallet moves to a later key epoch only for better holders. The pool of correlations from before an activation serves
+// no later shares (K5), and only five operators can replace it.
 func (l *Ledger) SelectKeys(origin state.KeyRef, available cluster.OperatorSet) (best logformat.SigningKeys, bestHolders cluster.OperatorSet) {
 	for batch := range l.store.IterateRetainedBatches(l.store.LoadKeyBatch(origin.Batch)) {
 		seedBatch, holders := l.selectSeeds(batch.KeyEpoch, batch.GetHolders(l.store.Manifests), available)
-		if rankHolders(holders, available) >= rankHolders(bestHolders, available) {
+		rank, bestRank := rankHolders(holders, available), rankHolders(bestHolders, available)
+		needsNewPool := batch.Chain == api.ChainBase && bestHolders != 0 && batch.KeyEpoch > best.Seeds.Epoch
+		if rank > bestRank || rank == bestRank && !needsNewPool {
 			best, bestHolders = logformat.SigningKeys{Seeds: logformat.MaskSeeds{Epoch: batch.KeyEpoch, SeedBatch: seedBatch}, KeyBatch: getNameInSeal(batch)}, holders
 		}
 	}

@@ -138,6 +138,25 @@ func TestCorrelationPoolEndsWithItsKeyEpoch(t *testing.T) {
 	})
 }
 
+func TestCorrelationPoolServesUntilTheNewcomerStarts(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		leader, _ := w.startClusterWithPool(api.ChainBase, 64*supply.BatchBytes)
+		w.waitUntil(setupTimeout, "the leader has pooled correlations", func() bool { return leader.process.set.GetCorrelationPoolStatus().Bytes > 0 })
+		initialBytes := leader.process.set.GetCorrelationPoolStatus().Bytes
+		w.startEpoch("rrrrv")
+		committed := w.monitor.references[0].ledger
+		w.waitUntil(epochTimeout, "four operators hold new shares", func() bool {
+			retained := committed.ListRetainedBatches(committed.FindKeySummary(1))
+			return len(retained) == 2 && retained[1].Confirmed.Len() == 4 && committed.GetEpochStatus().SeedHolders.Len() == 4
+		})
+		w.signPayments(1)
+		if w.runFor(time.Second); leader.process.set.GetCorrelationPoolStatus().Bytes < initialBytes {
+			w.fail("one payment left %d of the pool's %d bytes", leader.process.set.GetCorrelationPoolStatus().Bytes, initialBytes)
+		}
+	})
+}
+
 func TestNewcomerSignsInTheSlotOfABannedOperator(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		for _, n := range s.nodes[:4] {
