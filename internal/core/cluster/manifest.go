@@ -2,16 +2,17 @@ package cluster
 
 import (
 	"cmp"
-	"crypto/ecdh"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
+	"filippo.io/edwards25519/field"
 	"github.com/go-json-experiment/json"
 
 	"github.com/cuvane/cuvane/api"
@@ -155,19 +156,24 @@ func (k OperatorKeys) Validate() error {
 	return validateName("name", k.Name)
 }
 
-// checkEncryptionKey rejects a point of small order, to which no dealer could encrypt a share. A
-// key exchange with such a point fails for every private key.
+// checkEncryptionKey rejects a point of small order, to which no dealer could encrypt a share. It multiplies by the cofactor
+// with RFC 7748's doubling, because a trial key exchange is too slow for the thousand checks of a key epoch's switch.
 func checkEncryptionKey(key [32]byte) error {
-	publicKey, err := ecdh.X25519().NewPublicKey(key[:])
-	if err != nil {
-		return err
+	const a24 = 121665
+	x, _ := new(field.Element).SetBytes(key[:]) // fails only for another length
+	z := new(field.Element).One()
+	var aa, bb, e field.Element
+	for range 3 {
+		aa.Square(aa.Add(x, z))
+		bb.Square(bb.Subtract(x, z))
+		e.Subtract(&aa, &bb)
+		x.Multiply(&aa, &bb)
+		z.Multiply(&e, z.Add(&aa, z.Mult32(&e, a24)))
 	}
-	privateKey, err := ecdh.X25519().NewPrivateKey(make([]byte, 32))
-	if err != nil {
-		return err
+	if z.Equal(new(field.Element)) == 1 {
+		return errors.New("the point has small order")
 	}
-	_, err = privateKey.ECDH(publicKey)
-	return err
+	return nil
 }
 
 func (s BaseSettings) validate() error {

@@ -2,7 +2,9 @@ package cluster_test
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"crypto/ed25519"
+	"encoding/hex"
 	"fmt"
 	"reflect"
 	"strings"
@@ -101,4 +103,31 @@ func FuzzParseManifest(f *testing.F) {
 			t.Errorf("the canonical encoding does not round-trip: error = %v", err)
 		}
 	})
+}
+
+func TestEncryptionKeyIsValidExactlyIfAKeyExchangeSucceeds(t *testing.T) {
+	keys := cluster.OperatorKeys{Name: "name", IdentityKey: [32]byte(ed25519.NewKeyFromSeed(make([]byte, 32))[32:])}
+	privateKey, _ := ecdh.X25519().GenerateKey(nil)
+	rejectedCount := 0
+	// Varying the first byte and the highest bit of these gives all 14 encodings of points of small order.
+	for _, text := range []string{
+		strings.Repeat("00", 32), strings.Repeat("ff", 32),
+		"e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800", "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+	} {
+		key, _ := hex.DecodeString(text)
+		for variant := range 512 {
+			key[0], key[31] = byte(variant/2), key[31]^0x80
+			keys.EncryptionKey = [32]byte(key)
+			publicKey, _ := ecdh.X25519().NewPublicKey(key)
+			_, expected := privateKey.ECDH(publicKey)
+			if err := keys.Validate(); (err == nil) != (expected == nil) {
+				t.Errorf("key %x: Validate returned %v, and the key exchange %v", key, err, expected)
+			} else if err != nil {
+				rejectedCount++
+			}
+		}
+	}
+	if rejectedCount != 14 {
+		t.Errorf("%d keys were rejected, expected 14", rejectedCount)
+	}
 }
