@@ -113,6 +113,7 @@ func (l *Ledger) checkFreezeOrder(b *state.Business, request *logformat.Request,
 		return l.checkFreezeTime(b, request, currentVersion)
 	}
 	currentID, isRepeated := l.store.LoadFreezeID(b, request.Wallet)
+	queryIDs := request.ListQueryValues("freeze_id") // Release 6de847a sends it if the admin decided before the read.
 	switch sentID := getFreezeID(request); {
 	//guard:reject I5 TestOnlyARepeatedFreezeNeedsItsID
 	case sentID == nil && isRepeated:
@@ -120,6 +121,9 @@ func (l *Ledger) checkFreezeOrder(b *state.Business, request *logformat.Request,
 	//guard:reject I5 TestDelayedVoteDoesNotLiftARenewedFreeze
 	case sentID != nil && *sentID != currentID:
 		return api.NewProblem(api.ProblemVersionConflict, "freeze_id %s is not that of the latest freeze: ask the other admins before you lift that one", sentID)
+	//guard:reject I5 TestEditWithAnEarlierStartDoesNotLiftARepeatedFreeze
+	case isRepeated && len(queryIDs) > 0 && !slices.Contains(queryIDs, currentID.String()):
+		return api.NewProblem(api.ProblemVersionConflict, "an admin has repeated the freeze, and the query freeze_id names another one: upgrade the client to lift it")
 	}
 	return nil
 }

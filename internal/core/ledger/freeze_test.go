@@ -222,6 +222,19 @@ func TestOnlyARepeatedFreezeNeedsItsID(t *testing.T) {
 	}
 }
 
+// With startedAt, the TypeScript SDK of 6de847a sends this query, and the freeze_id of a read that followed startedAt.
+func TestEditWithAnEarlierStartDoesNotLiftARepeatedFreeze(t *testing.T) {
+	f, path := newFixture(t), "/wallets/w/policy?freeze_id="+api.Hash{}.String()
+	for repetitionCount, expected := range []string{"ok", "version_conflict"} {
+		for range 1 + repetitionCount {
+			f.expect(f.call(admin2, "POST", "/wallets/w/freeze", nil), "ok")
+		}
+		document := f.getWallet("w").Policy
+		document.Version, document.Frozen = document.Version+1, false
+		f.expect(f.call(admin1, "PUT", path, document), expected)
+	}
+}
+
 func TestFreezeOfEntryVersion3HasAnIDOnlyAfterTheSwitch(t *testing.T) {
 	for _, path := range freezePaths {
 		f, old := newFixture(t), newEmptyFixture(t, 1)
