@@ -14,7 +14,7 @@ Both need a cap on a part of a wallet's payments that is as exact as the daily c
 | Where are an agent's totals? | In the wallet's counters; or one key for each agent | One key. Totals outlive their agents, so with a key for each task the counters would grow without bound, and each flush rewrites them. The single unlisted total is a tagged field of the counters. |
 | Does a new limit count earlier payments, as the other caps do? | Track every agent of every wallet; or only those with limits | Only those. Tracking all would add a read and a write to every payment. |
 | What does a rotation do with totals? | Move them; copy the larger; add them | Add them, and leave them with the old key too. Moving resets a key that is added again. Copying the larger loses payments when both keys were in use. Adding alone counts twice after A to B to A, so the old key stores its successor, and a rotation takes the larger total if a chain of up to 16 successors connects its two keys. |
-| Whose totals does a lost payment raise? | Nobody's; every limited agent's; the one that its line names | The named one, and such wallets require the name. Charging all would end every task's budget for good, with up to 2,000 × 1,000 writes in one entry. The charge follows up to 16 rotations, because admins may rotate between a recovery and its reconciliation. |
+| Whose totals does a lost payment raise? | Nobody's; every limited agent's; the one that its line names | The named one, and such wallets require the name. Charging all would end every task's budget for good, with up to 2,000 × 1,000 writes in one entry. The charge and its corrections also reach up to 16 successors, because admins may rotate between a recovery and its reconciliation. |
 | What does a `PUT` with another agent's request ID get? | Its own namespace of IDs; or a 409 without details | The 409. A namespace would let one ID be signed twice after a rotation or a removal of the limits. The rejection is remembered, or its replay could complete the other agent's approved payment once the limits are gone. |
 | `"agent_limits": null` | Accept it, like other maps; or reject it | Reject it. It was malformed under entry version 3, also inside a creation, and a null cap must not mean no cap. |
 
@@ -50,9 +50,10 @@ was 98% busy, and needed about 15 s for 1,200 payments almost without faults. It
 - The first version took the larger total whenever the new key had any successor. On real nodes, A paid $60 and was rotated to B, C paid $40 and was rotated to A, and A then passed its cap of $100. A repeated rotation from A to B doubled B's total instead. Only a chain of successors proves that one sum includes the other. One total for all rotated keys would be exact, but a key that is added again would share its successor's budget.
 - After a rotation, the new key got a 404 for the old key's payments, so a retry with the same request ID never ended, and a new ID would have paid twice. A payment now also belongs to the first successor of its agent that is in `agents`.
 - The SDKs reported another key's request ID as `not_found`. They now name the conflict. The outcome stays unknown, because a 409 has no receipt and the agent cannot read the payment.
-- A total counts too much in four cases: a circle has more than 16 rotations; a rotated key is added again, pays, and is merged with its successor; a seal that a recovery discarded is reconciled on a later day; a line is lowered after its agent's rotation.
+- A total counts too much in four cases: a circle has more than 16 rotations; a rotated key is added again, pays, and is merged with its successor; a seal that a recovery discarded is reconciled on a later day; the first payment of a rotated key that was added again is lost, and so counts for its successor too.
+- A lost payment was first charged only to the first listed key of its chain. A repeated policy edit that listed the old key then gave either that key or its successor the amount again.
 - A limited agent can still learn that a request ID or some bytes are in use, and read the wallet's policy and totals.
-- Neither checker models rotations, and the black-box check has no `required_approvals`.
+- Only `TestScopedCapsHoldThroughRotationsApprovalsAndRestrictions` models rotations, and the black-box check has no `required_approvals`.
 
 ## Edits and rotations
 

@@ -181,8 +181,8 @@ func (l *Ledger) chargeLostRequest(r *lostRequest) {
 		p.Record.Intent, p.Fee = api.Intent{Payee: r.payee, Amount: api.Amount(cost.Amount)}, cost.Fee
 		charge := record.Charge{Cost: cost, Payee: r.payee, Time: now, HasPayeeTotal: w.Spending.NeedsPayeeTotal(w.Policy, &r.payee, now)}
 		//guard:effect I4 TestLostPaymentsCountInScopedCaps
-		charge.Scope, charge.Agent = l.findLostScope(r)
-		r.Charges, p.Record.Agent = appendWithinLimit(r.Charges, charge), charge.Agent
+		charge.Scope, charge.Agent = findLostScope(r), r.agent
+		r.Charges, p.Record.Agent = appendWithinLimit(r.Charges, charge), l.chargeReplacedKeys(w, &charge)
 		p.Record.SetScope(charge.Scope)
 		//guard:effect I4 TestListedPaymentsCountAgainstEveryCap
 		l.chargePayment(p)

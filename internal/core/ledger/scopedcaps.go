@@ -65,9 +65,11 @@ func (l *Ledger) refundScopedCaps(w *state.Wallet, charge *record.Charge, amount
 		w.SetUnlistedTotal(total)
 	}
 	if charge.Scope.Has(policy.ScopeAgentCaps) {
-		spending := l.store.LoadAgentSpending(w, charge.Agent)
-		spending.Refund(amount, charge.Time)
-		l.store.SaveAgentSpending(w, charge.Agent, spending)
+		for _, key := range l.store.NewAgentLoader(w).ListChain(charge.Agent) {
+			spending := l.store.LoadAgentSpending(w, key)
+			spending.Refund(amount, charge.Time)
+			l.store.SaveAgentSpending(w, key, spending)
+		}
 	}
 }
 
@@ -83,14 +85,28 @@ func (l *Ledger) rotateAgentSpending(w *state.Wallet, oldKey, newKey api.Key) {
 	l.store.SaveAgentSpending(w, newKey, next)
 }
 
-// findLostScope returns the scope of r's charge, and the key whose totals it raises. The scope does not depend on the
-// presence of the limits, because the lost log may have added them.
-func (l *Ledger) findLostScope(r *lostRequest) (scope policy.Scope, agent api.Key) {
+// findLostScope returns the scope of r's charge. It does not depend on the presence of the limits, because the lost log
+// may have added them.
+func findLostScope(r *lostRequest) (scope policy.Scope) {
 	if !r.wallet.Policy.ListsPayee(r.business.Policy, r.payee) {
 		scope = policy.ScopeUnlistedCap
 	}
-	if agent = r.agent; agent == (api.Key{}) {
-		return scope, agent
+	if r.agent != (api.Key{}) {
+		scope |= policy.ScopeAgentCaps
 	}
-	return scope | policy.ScopeAgentCaps, l.store.NewAgentLoader(r.wallet).FindCurrentKey(r.wallet.Policy, agent)
+	return scope
+}
+
+// chargeReplacedKeys adds a lost payment to the totals of its agent and of that key's successors, because it may have
+// preceded their rotations. It leaves the last key to chargePayment, and returns it.
+func (l *Ledger) chargeReplacedKeys(w *state.Wallet, charge *record.Charge) (lastKey api.Key) {
+	keys := l.store.NewAgentLoader(w).ListChain(charge.Agent)
+	for index, successor := range keys[1:] {
+		spending := l.store.LoadAgentSpending(w, keys[index])
+		//guard:effect I4 TestLostPaymentCountsForItsKeyAndAllSuccessors
+		spending.Charge(api.Amount(charge.Amount), charge.Time)
+		spending.Successor = successor
+		l.store.SaveAgentSpending(w, keys[index], spending)
+	}
+	return keys[len(keys)-1]
 }

@@ -271,6 +271,30 @@ func TestLostPaymentsCountInScopedCaps(t *testing.T) {
 	f.expectUnknownOutcome(f.reserve("lost", 1))
 }
 
+// The admins rotate a key after a recovery, and then repeat a lost policy edit that lists the old key.
+func TestLostPaymentCountsForItsKeyAndAllSuccessors(t *testing.T) {
+	for _, isListedFirst := range []bool{false, true} {
+		f, lost := newFixture(t), newLostPayment("lost", 90)
+		f.limitAgent(agent1, 100, 100)
+		f.recoverShard(logformat.Recovery{})
+		f.rotateKey(agent1, admin2)
+		if lost.Agent = agent1.key; isListedFirst {
+			f.limitAgent(agent1, 100, 100)
+		}
+		expectTotals := func(agents ...actor) {
+			f.expect(f.reconcile(lost), "ok")
+			for _, agent := range agents {
+				f.limitAgent(agent, 100, 100)
+				f.expectAgentBudget(agent, lost.Amount, lost.Amount, 0)
+			}
+		}
+		expectTotals(agent1, admin2)
+		f.rotateKey(admin2, admin3)
+		lost.Amount = 9
+		expectTotals(agent1, admin2, admin3)
+	}
+}
+
 func TestRecoveryRefusesForgedScopedTotals(t *testing.T) {
 	for expected, forge := range map[string]func(*state.Wallet, *policy.AgentSpending){
 		"total of unlisted payees":  func(w *state.Wallet, _ *policy.AgentSpending) { w.CounterFields = "" },

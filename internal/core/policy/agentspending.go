@@ -47,6 +47,11 @@ func (load AgentLoader) listSuccessors(key api.Key) iter.Seq[api.Key] {
 	}
 }
 
+// ListChain returns key and then its successors.
+func (load AgentLoader) ListChain(key api.Key) []api.Key {
+	return slices.AppendSeq([]api.Key{key}, load.listSuccessors(key))
+}
+
 func (load AgentLoader) hasSuccessor(key, successor api.Key) bool {
 	return slices.Contains(slices.Collect(load.listSuccessors(key)), successor)
 }
