@@ -32,6 +32,8 @@ type Assessor struct {
 	Weight uint16
 
 	self cluster.NodeID
+	// reference is the status of the latest result of findReferencePeer. A starved node may hear no peer in time.
+	reference *peerproto.NodeStatus
 	// latenessSum covers the latest intervals with minLateness.
 	latenessSum float64
 	// cpuDelaySum covers those with minCPUDelay.
@@ -53,7 +55,7 @@ type Measurement struct {
 
 // Update takes the latest interval.
 func (a *Assessor) Update(view *peers.View, measured Measurement) {
-	lateness := computeLateness(view, a.self, measured.Latency)
+	lateness := a.computeLateness(view, measured.Latency)
 	switch {
 	case lateness < minLateness:
 		a.latenessSum = 0
@@ -83,15 +85,16 @@ func (a *Assessor) Update(view *peers.View, measured Measurement) {
 }
 
 // computeLateness returns the fraction of a peers.StatusInterval by which latency exceeds what the other operators need.
-func computeLateness(view *peers.View, self cluster.NodeID, latency time.Duration) float64 {
-	reference := findReferencePeer(view, self.Operator())
-	if reference == nil {
+func (a *Assessor) computeLateness(view *peers.View, latency time.Duration) float64 {
+	if peer := findReferencePeer(view, a.self.Operator()); peer != nil {
+		a.reference = peer.Status
+	} else if a.reference == nil {
 		return 0
 	}
 	// Queues make latencies noisy, so a difference counts for less when the other nodes have queues too.
-	queueing := max(0, reference.Status.Latency-max(0, reference.Status.QuorumRoundTrip))
-	expected := reference.Status.Latency
-	if leadsDominantShard(view, self) {
+	queueing := max(0, a.reference.Latency-max(0, a.reference.QuorumRoundTrip))
+	expected := a.reference.Latency
+	if leadsDominantShard(view, a.self) {
 		// That shard's load cannot be divided. It would double the latency of any successor too, except for
 		// the propagation delay.
 		expected += min(expected, queueing+maxLocalRoundTrip)

@@ -97,7 +97,7 @@ func TestLeaderOfADominantShardMayBeTwiceAsSlow(t *testing.T) {
 		node.status.Latency, node.status.QuorumRoundTrip = latency, latency
 	}
 	losesWeight := func(operator int, own time.Duration) bool {
-		return updateWeight(MaxWeight, computeLateness(m.buildView(), getFirstNode(operator), own)) < MaxWeight
+		return updateWeight(MaxWeight, NewAssessor(getFirstNode(operator)).computeLateness(m.buildView(), own)) < MaxWeight
 	}
 	if leader, follower, slowLeader := losesWeight(1, latency*5/2), losesWeight(2, latency*5/2), losesWeight(1, 4*latency); leader || !follower || !slowLeader {
 		t.Errorf("weight is lost by the leader: %t, an equally slow follower: %t, a slower leader: %t; expected the last two", leader, follower, slowLeader)
@@ -112,7 +112,7 @@ func TestDominantShardDoesNotDoubleThePropagationDelay(t *testing.T) {
 		node.status.Latency, node.status.QuorumRoundTrip = roundTrip, roundTrip
 	}
 	for latency, expected := range map[time.Duration]bool{roundTrip + 50*time.Millisecond: false, 2 * roundTrip: true} {
-		if actual := updateWeight(MaxWeight, computeLateness(m.buildView(), getFirstNode(1), latency)) < MaxWeight; actual != expected {
+		if actual := updateWeight(MaxWeight, NewAssessor(getFirstNode(1)).computeLateness(m.buildView(), latency)) < MaxWeight; actual != expected {
 			t.Errorf("a leader with a latency of %v loses weight: %t, expected %t", latency, actual, expected)
 		}
 	}
@@ -146,5 +146,22 @@ func TestHealthFollowsTheCurrentLatency(t *testing.T) {
 		if assessor.Health != step.expected {
 			t.Errorf("step %d: the health is %v, expected %v", i, assessor.Health, step.expected)
 		}
+	}
+}
+
+// A starved node reads its peers' statuses too late, and so takes them for unresponsive.
+func TestStarvedNodeStaysStarvedWithoutResponsivePeers(t *testing.T) {
+	m := newModel(0, 1)
+	for _, node := range m.nodes {
+		node.status.Latency = 5 * time.Millisecond
+	}
+	assessor, starved := NewAssessor(getFirstNode(1)), Measurement{Latency: 2 * time.Second, CPUDelay: 2 * time.Second}
+	assessor.Update(m.buildView(), starved)
+	m.nodes = m.nodes[:1]
+	if assessor.Update(m.buildView(), starved); assessor.Health != peerproto.HealthStarved {
+		t.Errorf("the health is %v, expected %v", assessor.Health, peerproto.HealthStarved)
+	}
+	if assessor.Update(m.buildView(), Measurement{Latency: time.Millisecond}); assessor.Health != peerproto.HealthRecovering {
+		t.Errorf("without a CPU delay the health is %v, expected %v", assessor.Health, peerproto.HealthRecovering)
 	}
 }

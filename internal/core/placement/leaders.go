@@ -101,9 +101,9 @@ func (l *Leaders) recordOwnShards(view *peers.View, own *peers.Peer, clusterTime
 // hasOnlyBareQuorum reports whether leader reaches no more than a quorum of a shard's voters, although another voter does.
 func hasOnlyBareQuorum(view *peers.View, shard cluster.Shard, leader *peers.Peer) bool {
 	reported := view.GetShard(shard)
-	return countReachableVoters(leader, reported) <= cluster.Threshold && slices.ContainsFunc(reported.Voters[:], func(node cluster.NodeID) bool {
+	return countReachableVoters(view, leader, reported) <= cluster.Threshold && slices.ContainsFunc(reported.Voters[:], func(node cluster.NodeID) bool {
 		peer := view.GetPeer(node)
-		return peer != nil && countReachableVoters(peer, reported) > cluster.Threshold
+		return peer != nil && countReachableVoters(view, peer, reported) > cluster.Threshold
 	})
 }
 
@@ -264,7 +264,7 @@ func listLedShards(view *peers.View) (shards []*ledShard) {
 			}
 			shard.hasDrainingVoter = shard.hasDrainingVoter || peer.Status.IsDraining
 			next := voter{
-				peer, loads[node], computeWeightRatio(view, &reported.Voters, peer), countReachableVoters(peer, reported),
+				peer, loads[node], computeWeightRatio(view, &reported.Voters, peer), countReachableVoters(view, peer, reported),
 				reported.ExcludesLeader(node.Operator()), isTooSlowToLead(peer, reported),
 			}
 			if next.load.held += shard.load; node == reported.Leader {
@@ -310,9 +310,10 @@ func (s *ledShard) canTransferTo(view *peers.View, next *voter) bool {
 	return isFollowing && (isHealthy && !next.load.isDeposed || s.leader.cannotCoordinate())
 }
 
-func countReachableVoters(peer *peers.Peer, shard *peers.ShardView) (count int) {
+// countReachableVoters omits a starved voter. It falls behind under any leader, and each node hears it at other times.
+func countReachableVoters(view *peers.View, peer *peers.Peer, shard *peers.ShardView) (count int) {
 	for _, node := range shard.Voters {
-		if peer.IsConnectedTo(node) {
+		if other := view.GetPeer(node); peer.IsConnectedTo(node) && (other == nil || other.Status.Health != peerproto.HealthStarved) {
 			count++
 		}
 	}

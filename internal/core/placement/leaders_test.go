@@ -117,6 +117,21 @@ func TestLeaderWithABareQuorumGivesUpItsShardsSooner(t *testing.T) {
 	}
 }
 
+// A starved node is silent for longer than the timeout, and each of its peers hears it at other times.
+func TestLinkToAStarvedNodeAttractsNoShard(t *testing.T) {
+	m := newModel(0, 1)
+	for _, starved := range m.nodes[cluster.Threshold:] {
+		starved.status.Health = peerproto.HealthStarved
+	}
+	m.runFor(10 * time.Second)
+	for _, node := range m.nodes[:2] {
+		node.status.Responsive = node.status.Responsive[:cluster.Threshold]
+	}
+	if transferCount, _ := m.runFor(4 * time.Second); transferCount > 0 {
+		t.Errorf("%d leaders moved, expected none", transferCount)
+	}
+}
+
 func TestNewLeaderKeepsItsShardsForItsTenure(t *testing.T) {
 	m := newModel(0, 1)
 	m.runFor(4 * time.Second)
