@@ -95,6 +95,7 @@ type member struct {
 	planner *keygen.Planner
 	// resharingObligation checks the planner of another leader.
 	resharingObligation keygen.Obligation
+	shareScan           keygen.ShareScan
 
 	now       time.Duration
 	status    Status

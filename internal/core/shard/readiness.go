@@ -83,7 +83,14 @@ func (s *Set) CheckReady() error {
 
 // CheckShardReady is like CheckReady for one shard.
 func (s *Set) CheckShardReady(id cluster.Shard) error {
-	return cmp.Or(s.checkVoterCount(id), s.checkReplica(id, conditionArriving), s.shards[id].service.getSignerError())
+	return cmp.Or(s.checkVoterCount(id), s.checkReplica(id, conditionArriving), s.shards[id].service.getSignerError(), s.checkShares(id))
+}
+
+func (s *Set) checkShares(id cluster.Shard) error {
+	if status := s.shards[id].GetStatus(); status.IsTrusted() && status.IsAwaitingShares {
+		return fmt.Errorf("this operator is new, and cannot sign until the resharing has reached all wallets of shard %d: see `cuvane status`", id)
+	}
+	return nil
 }
 
 // CheckCaughtUp is nil if the node hears a quorum, has a correct clock, and all its replicas, without exception,

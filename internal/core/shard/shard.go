@@ -38,6 +38,8 @@ type Status struct {
 	IsHalted bool
 	// IsAwaitingAdmission says that the replica has not taken over from its operator's previous one (I10).
 	IsAwaitingAdmission bool
+	// IsAwaitingShares says that the operator has replaced another, and cannot sign for all wallets yet.
+	IsAwaitingShares bool
 	// IsDamaged says that the replica's disk has damage that is not repaired yet.
 	IsDamaged bool
 	// Accused is the result of watchdog.Watchdog.GetAccused.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
@@ -106,5 +107,26 @@ func TestRecoveredShardIsNotReadyBeforeFourOperatorsJoin(t *testing.T) {
 		}
 		s.nodes[3].start()
 		s.waitUntil(recoveryTimeout, "four nodes are ready", func() bool { return !slices.ContainsFunc(s.nodes[:4], isUnready) })
+	})
+}
+
+func TestNewcomerIsReadyOnlyOnceItCanSign(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		for _, n := range s.nodes {
+			n.rewrite = dropMessages[*peerproto.KeyProposal]
+		}
+		s.startEpoch("nrrrr")
+		newcomer := s.nodes[0]
+		s.waitUntil(epochTimeout, "the newcomer has caught up", func() bool { return newcomer.process.set.CheckCaughtUp() == nil })
+		s.require(isUnready(newcomer), "the newcomer is ready without a key share")
+
+		// An absent operator prevents the retirement, which readiness must not need.
+		s.nodes[4].kill()
+		for _, n := range s.nodes {
+			n.rewrite = nil
+		}
+		s.waitUntil(time.Minute, "the newcomer is ready", func() bool { return !isUnready(newcomer) })
+		s.nodes[3].kill()
+		s.pay(s.newValidPayment(), api.StatusSigned)
 	})
 }
