@@ -56,7 +56,7 @@ Five nodes and the generator on eight shared cores, with 32 shards and 2,000 pay
 | The same at 2 MiB/s (chosen) | 17 s | up to 145 ms |
 
 A first list thus still delays payments on this machine. It takes half a core of each node, a third of that in decoding JSON, and raised a node's
-resident memory from 390 to 1,100 MB. Sharing decoded requests between shards, or a binary body, was not tried.
+resident memory from 390 to 1,100 MB.
 
 That memory is garbage, which the heap's tuning lets grow for 4 s. One run each, with 1,200 businesses and half of the addresses on Solana:
 
@@ -67,6 +67,16 @@ That memory is garbage, which the heap's tuning lets grow for 4 s. One run each,
 | The same with `GOGC=100` | | 170; 440 MB |
 
 So sharing did not clearly reduce the growth. The rest is spread over a dozen copies of each shard's own 4.7 MB of requests, none above 9%.
+
+The largest single cause was decoding the same addresses for each shard: 27% of a node's CPU time, half of it in EIP-55 checksums, and 18% of its allocations. The shards
+now share each decoded body, and a page is built with one copy less. Three alternating runs of an otherwise idle cluster, on a busy machine:
+
+| Each node | CPU seconds (idle: 2.0) | Allocated | Peak resident memory, from 115 MB |
+| --- | --- | --- | --- |
+| Before | 9.6, 8.1, 10.1 | 1,635 MB | 675 to 819 MB |
+| With both changes | 7.2, 8.6, 7.2 | 1,185 MB | 545 to 642 MB |
+
+The pacing keeps the duration at 15 s. What remains is that 32 logs each replicate, stage and store the list. Only a new format, such as one log for the list, would remove that.
 
 ## Addresses and files
 

@@ -106,7 +106,7 @@ type Request struct {
 	Reconciliation *api.Reconciliation // ReconcileBusiness
 
 	Suspension   *api.SuspensionRequest  // SuspendBusiness and ResumeBusiness
-	DeniedPayees *api.DeniedPayeesChange // PutDeniedPayees
+	DeniedPayees *api.DeniedPayeesChange // PutDeniedPayees; other requests share its lists
 
 	// target and body are as sent, except in a canonical payment, whose fields determine them.
 	target         string
@@ -277,8 +277,9 @@ func (r *Request) decodeBody(decode decodeFunc) error {
 		r.Suspension = new(api.SuspensionRequest)
 		return decode(r.body, r.Suspension)
 	case PutDeniedPayees:
-		r.DeniedPayees = new(api.DeniedPayeesChange)
-		return decode(r.body, r.DeniedPayees)
+		change, err := decodeDeniedPayees(r.body)
+		r.DeniedPayees = &change
+		return err
 	case DecidePayment:
 		var body api.DecisionRequest
 		err := decode(r.body, &body)

@@ -42,14 +42,16 @@ func getFilterBit(e []byte) (offset int, mask byte) {
 // A page holds the SHA-256 of its entries, a filter, and the sorted entries.
 type page = unique.Handle[string]
 
-func newPage(entries []byte) page {
-	var header [entriesOffset]byte
-	*(*[sha256.Size]byte)(header[:]) = sha256.Sum256(entries)
+// newPage takes the entries from entriesOffset on, and overwrites the bytes before them.
+func newPage(buffer []byte) page {
+	header, entries := buffer[:entriesOffset], buffer[entriesOffset:]
+	clear(header)
+	*(*[sha256.Size]byte)(header) = sha256.Sum256(entries)
 	for e := range slices.Chunk(entries, entrySize) {
 		offset, mask := getFilterBit(e)
 		header[offset] |= mask
 	}
-	return unique.Make(string(header[:]) + string(entries))
+	return unique.Make(string(buffer))
 }
 
 // List is a set of addresses. It is safe for concurrent use.
@@ -70,7 +72,7 @@ func Load(readPage func(index int) []byte) (*List, error) {
 			}
 			previous = e
 		}
-		list.pages[index] = newPage(entries)
+		list.pages[index] = newPage(append(make([]byte, entriesOffset), entries...))
 		list.count += len(entries) / entrySize
 	}
 	return list, nil
@@ -78,7 +80,7 @@ func Load(readPage func(index int) []byte) (*List, error) {
 
 // New returns the set of addresses.
 func New(addresses []api.Address) *List {
-	empty := List{pages: [PageCount]page(slices.Repeat([]page{newPage(nil)}, PageCount))}
+	empty := List{pages: [PageCount]page(slices.Repeat([]page{newPage(make([]byte, entriesOffset))}, PageCount))}
 	return empty.Apply(addresses, nil)
 }
 
@@ -117,14 +119,14 @@ func (l *List) Apply(added, removed []api.Address) *List {
 		editsByPage[address.Bytes[0]] = append(editsByPage[address.Bytes[0]], edit{newEntry(address), index < len(added)})
 	}
 	next := *l
-	var merged []byte
+	merged := make([]byte, entriesOffset)
 	for index, edits := range editsByPage {
 		if len(edits) == 0 {
 			continue
 		}
 		slices.SortStableFunc(edits, func(a, b edit) int { return bytes.Compare(a.entry[:], b.entry[:]) })
 		remaining := l.GetPage(index)
-		next.count, merged = next.count-len(remaining)/entrySize, merged[:0]
+		next.count, merged = next.count-len(remaining)/entrySize, merged[:entriesOffset]
 		for _, e := range slices.CompactFunc(edits, func(a, b edit) bool { return a.entry == b.entry }) {
 			offset, isFound := findEntry(remaining, &e.entry)
 			if merged, remaining = append(merged, remaining[:offset]...), remaining[offset:]; isFound {
@@ -135,7 +137,7 @@ func (l *List) Apply(added, removed []api.Address) *List {
 			}
 		}
 		merged = append(merged, remaining...)
-		next.pages[index], next.count = newPage(merged), next.count+len(merged)/entrySize
+		next.pages[index], next.count = newPage(merged), next.count+len(merged[entriesOffset:])/entrySize
 	}
 	return &next
 }
