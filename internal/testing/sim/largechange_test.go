@@ -180,12 +180,61 @@ func TestLargeEditOnOneSlowUplinkDelaysNoPayment(t *testing.T) {
 			s.requireSigning(2*time.Second, 2*time.Second)
 			s.require(s.findLeader(0) == leader, "the leader changed before the edit")
 			s.startLargeEdit()
-			s.requireSigning(6*time.Second, 500*time.Millisecond)
+			s.requireSigning(5*time.Second, 500*time.Millisecond)
 			s.require(!s.wallet.isEditing, "the edit did not complete")
 			leader.rewrite = nil
 		}
 		s.finish()
 	})
+}
+
+func TestLargeEditCompletesIfAllLinksAreSlow(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		nodeCount                int
+		timePerByte, maxDuration time.Duration
+	}{{5, time.Microsecond, time.Second}, {5, 4 * time.Microsecond, 3 * time.Second}, {5, 5 * time.Microsecond, 3 * time.Second}, {3, 4 * time.Microsecond, 3 * time.Second}} {
+		t.Run(fmt.Sprint(test.nodeCount, " nodes, ", test.timePerByte), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				s.wallet = s.addWallet(1_000_000 * api.Dollar)
+				for i, n := range s.nodes {
+					if s.limitBandwidth(n, test.timePerByte); i >= test.nodeCount {
+						n.kill()
+					}
+				}
+				s.requireSigning(2*time.Second, 2*time.Second)
+				s.startLargeEdit()
+				termCount := s.requireSigning(test.maxDuration, time.Second)
+				s.require(termCount == 0 && !s.wallet.isEditing, "%d terms began and isEditing is %t, expected 0 and false", termCount, s.wallet.isEditing)
+				s.finish()
+			})
+		})
+	}
+}
+
+// A leader whose bulk connections stall for 1.5 s is replaced, because the payments wait behind its chunks.
+func TestLargeEditSurvivesAStallOfItsFirstChunk(t *testing.T) {
+	t.Parallel()
+	for stallDuration, maxTermCount := range map[time.Duration]uint64{500 * time.Millisecond: 0, 1500 * time.Millisecond: 2} {
+		runScenario(t, 1, func(w *world) {
+			s := newScenario(w)
+			s.wallet = s.addWallet(1_000_000 * api.Dollar)
+			s.requireSigning(2*time.Second, 2*time.Second)
+			leader, hasStalled := s.nodes[0], map[*node]bool{}
+			leader.rewrite = func(sent *packet) []*packet {
+				for to, l := range leader.process.links {
+					if to.id == sent.to && sent.isBulk && len(sent.data) >= logformat.ChunkSize && !hasStalled[to] {
+						hasStalled[to], l.lastArrival[1] = true, s.now+stallDuration
+					}
+				}
+				return []*packet{sent}
+			}
+			s.startLargeEdit()
+			termCount := s.requireSigning(3*time.Second, 2*time.Second)
+			s.require(len(hasStalled) == len(s.nodes)-1 && termCount <= maxTermCount && !s.wallet.isEditing,
+				"after %d stalls of %v, %d terms began and isEditing is %t", len(hasStalled), stallDuration, termCount, s.wallet.isEditing)
+		})
+	}
 }
 
 func TestLeaderWithStalledBulkConnectionsIsReplaced(t *testing.T) {
