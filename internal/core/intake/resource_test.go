@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // acquireClaim returns a claim, and how long it has waited for its turn or its timeout.
@@ -38,4 +41,40 @@ func TestPenaltyDelaysOnlyItsBusiness(t *testing.T) {
 			m.Release(claim, 0)
 		}
 	}
+}
+
+// Each rival key has three connections. The largest body has a penalty of 500 ms, so the turns of three rivals exceed
+// maxClaimWait, and a claim that times out loses its position.
+func TestKeysWithPenaltiesDoNotStarveAnotherOfTheirBusiness(t *testing.T) {
+	const penaltyTime, retryInterval = 500 * time.Millisecond, 2 * time.Second
+	var violation error
+	for trial := range 30 {
+		m, rivalCount := newModel(1, 0), 1+trial%3
+		var sendAsRival func(key api.Key)
+		sendAsRival = func(key api.Key) {
+			claim := &Claim{Resource: LargeBodies, Cost: 1, Key: key, Business: "0", Timeout: time.Minute}
+			claim.HandleTurn = func(hasStarted bool) {
+				if hasStarted {
+					m.schedule(modelStep, func() { m.Release(claim, penaltyTime) })
+				}
+				m.schedule(50*time.Millisecond, func() { sendAsRival(key) })
+			}
+			m.Acquire(claim)
+		}
+		for connection := range 3 * rivalCount {
+			sendAsRival(api.Key{byte(1 + connection%rivalCount)})
+			m.runFor(400 * time.Millisecond)
+		}
+		m.runFor(time.Duration(trial/3) * penaltyTime / 10)
+		start, limit := m.now, time.Duration(rivalCount+1)*(penaltyTime+retryInterval)
+		for _, hasStarted, _ := m.acquireClaim(0); !hasStarted && m.now-start <= limit; _, hasStarted, _ = m.acquireClaim(0) {
+			m.runFor(retryInterval)
+		}
+		if wait := m.now - start; wait > limit {
+			if violation = fmt.Errorf("trial %d: the wait beside %d rivals is %v, expected at most %v", trial, rivalCount, wait, limit); rivalCount < 3 {
+				t.Error(violation)
+			}
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
 }
