@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"strconv"
 	"strings"
 
@@ -66,7 +65,7 @@ func AddBans(keyFile, anchorFile string, manifests *cluster.ManifestChain, opera
 
 // readBanFile returns no ban if the file does not exist.
 func readBanFile(path string) (bans []peers.Ban, _ error) {
-	content, err := os.ReadFile(path)
+	content, err := config.ReadTextFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

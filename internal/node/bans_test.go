@@ -24,6 +24,16 @@ func TestBansSurviveARestart(t *testing.T) {
 	}
 }
 
+func TestEditedBanFileMayHaveAByteOrderMark(t *testing.T) {
+	keyFile := filepath.Join(t.TempDir(), "operator.key")
+	if err := os.WriteFile(keyFile+banFileSuffix, []byte("\ufeffcuvane-bans-v1\r\n2\r\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if bans, err := loadBans(keyFile, keyFile+".anchor", nil); err != nil || bans.Get() != cluster.NewOperatorSet(2) {
+		t.Errorf("loadBans gave %v with error %v, expected operator 2", bans, err)
+	}
+}
+
 func TestDamagedBanFileIsAnError(t *testing.T) {
 	keyFile := filepath.Join(t.TempDir(), "operator.key")
 	for content, expected := range map[string]string{
