@@ -26,3 +26,25 @@ after each hash, which covers the decoders of the state.
 
 The logs do not pin what a read returns, nor the limits on the size of a creation, a rotation and a pending change's bodies.
 `e2e.TestStoredClusters` covers the reads.
+
+## Entry version 4
+
+Block coverage had missed conditions, so this time every boolean operand in the ledger and the packages that it calls was instrumented. The
+1,332 candidates came from the ledger's tests, the simulation, and logs that switch from version 3 at a random index. They reach 4,678 of 6,860 outcomes, a total that includes the reads.
+A mutant forces one operand to one value, and is killed if a state hash changes or the replay fails.
+
+| Selection | Logs | Size | Result |
+| --- | --- | --- | --- |
+| Most new outcomes for each byte | 210 | | 4,603 outcomes |
+| Plus a log for each surviving mutant of the 39 uses of a version 4 rule | 212 | 481 KB | Disabling a use fails in 38 cases. Enabling it in version 3 fails in 29. |
+| The same for each reached outcome in the ledger, policy, log format, key batch and passkey packages (chosen) | 265 | 512 KB | 3,031 of 3,900 killed. The survivors were not sorted into equivalent ones and gaps. |
+
+The use that survives both ways, of `HistorySegments`, skips a read. Only 50 logs have real signatures. The others replay with the fixture's verifier, which avoids rebuilding their keys.
+
+| Stored cluster | Result |
+| --- | --- |
+| A segment filled by 870 edits of a payee list | 5.1 MB |
+| A segment filled by one request's white space (chosen) | 2.2 MB |
+| The default key buffer | No run of the request index. No earlier stored cluster has one either, so the generator now uses a buffer of 768 bytes. |
+
+No stored cluster has a segment of entry hashes, a replaced operator or erased key files.

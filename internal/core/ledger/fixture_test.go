@@ -147,9 +147,12 @@ type fixture struct {
 
 func openLedger(diskState disk.State, observer Observer, cacheSize int) *Ledger {
 	l := must(Open(Config{Manifest: testManifest, State: diskState, Chains: testChains, Observer: observer, CacheBudget: state.NewCacheBudget(cmp.Or(cacheSize, 1<<20) * state.CacheUnitSize)}))
-	l.preparer.verifySignatures = verifyFakeSignatures
+	l.AcceptFakeSignatures()
 	return l
 }
+
+// AcceptFakeSignatures is exported for the tests of package ledger_test.
+func (l *Ledger) AcceptFakeSignatures() { l.preparer.verifySignatures = verifyFakeSignatures }
 
 // verifyFakeSignatures accepts the signatures of newRecord. The simulation tests real ones.
 func verifyFakeSignatures(signatures []*state.RecordedSignature) {

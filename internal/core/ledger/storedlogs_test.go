@@ -22,7 +22,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 )
 
-// storedLog is one line of testdata/version-3-logs.jsonl.zst, which testdata/README.md describes.
+// storedLog is one line of testdata/version-N-logs.jsonl.zst, which testdata/README.md describes.
 type storedLog struct {
 	Name     string          `json:"name"`
 	Manifest json.RawMessage `json:"manifest"`
@@ -34,11 +34,22 @@ type storedLog struct {
 	// Writes maps an index to keys and values, in hexadecimal, that are stored before that entry. They use up a
 	// change quota in place of 512 MiB of requests.
 	Writes map[uint64]map[string]string `json:"writes"`
+	// HasFakeSignatures is set if the log's records hold the signatures of the package's test fixture.
+	HasFakeSignatures bool `json:"fake_signatures"`
 }
 
 // If this test fails, logs of entry version 3 would replay to another state than their replicas have.
 func TestVersion3LogsGiveTheirStates(t *testing.T) {
-	file, err := os.Open("testdata/version-3-logs.jsonl.zst")
+	replayStoredLogs(t, "testdata/version-3-logs.jsonl.zst", 502)
+}
+
+// If this test fails, logs of entry version 4 would replay to another state than their replicas have.
+func TestVersion4LogsGiveTheirStates(t *testing.T) {
+	replayStoredLogs(t, "testdata/version-4-logs.jsonl.zst", 265)
+}
+
+func replayStoredLogs(t *testing.T, path string, expectedCount int) {
+	file, err := os.Open(path)
 	checkError(t, err)
 	defer file.Close()
 	reader, err := zstd.NewReader(file)
@@ -54,8 +65,8 @@ func TestVersion3LogsGiveTheirStates(t *testing.T) {
 			replayStoredLog(t, &log, true)
 		})
 	}
-	if expected := 502; logCount != expected {
-		t.Errorf("the file has %d logs, expected %d", logCount, expected)
+	if logCount != expectedCount {
+		t.Errorf("%s has %d logs, expected %d", path, logCount, expectedCount)
 	}
 }
 
@@ -67,7 +78,7 @@ func replayStoredLog(t *testing.T, log *storedLog, restarts bool) {
 		Manifest: manifest, Shard: log.Shard, State: memorydisk.New().State(), Observer: ledger.NoObserver{},
 		Chains: map[api.Chain]chain.Chain{api.ChainSolana: solana.New(), api.ChainBase: evm.New(manifest.Base)},
 	}
-	replica := openReplica(t, config)
+	replica := log.openReplica(t, config)
 	for i, entry := range log.Entries {
 		index := uint64(i + 1)
 		if writes := log.Writes[index]; writes != nil {
@@ -77,7 +88,7 @@ func replayStoredLog(t *testing.T, log *storedLog, restarts bool) {
 				batch.Set(decodeHex(t, key), decodeHex(t, value))
 			}
 			checkError(t, batch.Commit())
-			replica = openReplica(t, config)
+			replica = log.openReplica(t, config)
 		}
 		checkError(t, replica.Apply(index, decodeHex(t, entry)))
 		expected, hasHash := log.StateHashes[index]
@@ -88,20 +99,23 @@ func replayStoredLog(t *testing.T, log *storedLog, restarts bool) {
 		if actual := hashState(t, config.State); actual != expected {
 			t.Fatalf("the state after index %d has hash %s, expected %s (restarts: %t)", index, actual, expected, restarts)
 		}
-		if !restarts {
+		if restarts {
+			replica = log.openReplica(t, config)
+		} else if !log.HasFakeSignatures {
 			if err := audit.VerifyState(manifest, log.Shard, config.State); err != nil {
 				t.Fatalf("the state after index %d: %v", index, err)
 			}
-		} else {
-			replica = openReplica(t, config)
 		}
 	}
 }
 
-func openReplica(t *testing.T, config ledger.Config) *ledger.Ledger {
+func (log *storedLog) openReplica(t *testing.T, config ledger.Config) *ledger.Ledger {
 	config.CacheBudget = state.NewCacheBudget(64 << 20)
 	replica, err := ledger.Open(config)
 	checkError(t, err)
+	if log.HasFakeSignatures {
+		replica.AcceptFakeSignatures()
+	}
 	return replica
 }
 
