@@ -93,8 +93,9 @@ func (f *fixture) waitForEpochProgress(description string, condition func(*healt
 
 func (f *fixture) waitForRetirement(epoch api.KeyEpoch) {
 	f.Helper()
+	manifest := must(config.LoadManifest(f.Description().ManifestFile))
 	f.waitForEpochProgress("all shards have retired the earlier epochs", func(p *health.EpochProgress) bool {
-		return p.Epoch == epoch && p.RetiredShardCount == shardCount
+		return p.Epoch == epoch && p.RetiredShardCount == manifest.ShardCount
 	})
 }
 

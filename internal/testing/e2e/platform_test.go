@@ -126,8 +126,13 @@ func TestRestrictionsHoldUnderLoadAndFaults(t *testing.T) {
 
 // denyInOneShard leaves the state of a first change whose sender reached no other shard.
 func (f *fixture) denyInOneShard(shard int, payees []api.Address) {
+	key := must(client.LoadKey(f.Description().PlatformKeyFile))
+	f.putBody(key, fmt.Sprintf("/v1/shards/%d/denied-payees", shard), must(api.Encode(api.DeniedPayeesChange{Add: payees})))
+}
+
+// putBody repeats one signed request, without the SDK, until node 1 answers 200.
+func (f *fixture) putBody(key client.PrivateKey, target string, body []byte) {
 	description, timestamp := f.Description(), time.Now().UnixMilli()
-	key, target, body := must(client.LoadKey(description.PlatformKeyFile)), fmt.Sprintf("/v1/shards/%d/denied-payees", shard), must(api.Encode(api.DeniedPayeesChange{Add: payees}))
 	signature := ed25519.Sign(ed25519.PrivateKey(key), api.AppendSigningText(nil, description.ClusterID, http.MethodPut, target, timestamp, body))
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: must(client.LoadRootCAs(description.CAFile))}, DisableKeepAlives: true}
 	f.waitUntil("the shard has the change", func() bool {

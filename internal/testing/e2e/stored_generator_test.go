@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"archive/zip"
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -11,12 +12,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
 	"github.com/cuvane/cuvane/internal/node/config"
@@ -29,8 +32,12 @@ const (
 	frozenBusinessID = "public-test-frozen"
 )
 
-// storedRequestIDs are the payments of populateWallet.
-var storedRequestIDs = []string{"signed", "refused", "approved", "open", "open-approved", "prebuilt", "usdc", "native"}
+var (
+	// concurrentRequestIDs are sent together, so that they share blocks.
+	concurrentRequestIDs = []string{"signed", "signed-2", "signed-3", "signed-4"}
+	// storedRequestIDs are the payments of populateWallet.
+	storedRequestIDs = append([]string{"refused", "approved", "open", "open-approved", "prebuilt", "usdc", "native"}, concurrentRequestIDs...)
+)
 
 // TestGenerateStoredCluster writes the input of TestStoredClusters.
 func TestGenerateStoredCluster(t *testing.T) {
@@ -49,11 +56,17 @@ func TestGenerateStoredCluster(t *testing.T) {
 	}})
 	f.loadKeys()
 	wallets := f.populateRecoveredBusinesses()
+	epoch := f.beginEpoch()
+	epoch.rotateKeys(1, 2, 3, 4, 5)
+	epoch.approveAndStart()
+	f.waitForRetirement(1)
+	f.moveEventsToSegment(0)
 	for shard := range cluster.Shard(storedShardCount) {
 		wallets = append(wallets, f.populateBusiness(f.findBusinessID("public-test-", shard))...)
 	}
 	f.populateFrozenBusiness()
-	businesses := []storedBusiness{f.readBusiness(frozenBusinessID)}
+	f.populateControls()
+	businesses := []storedBusiness{f.readBusiness(frozenBusinessID), f.readBusiness(cappedBusinessID), f.readBusiness(suspendedBusinessID)}
 	for pair := range slices.Chunk(wallets, 2) {
 		businesses = append(businesses, f.readBusiness(pair[0].Business))
 	}
@@ -72,10 +85,25 @@ func TestGenerateStoredCluster(t *testing.T) {
 		return true
 	})
 	f.stopForStorage()
+	if len(must(filepath.Glob(f.getPath("*/*/store/states/*/*.run")))) == 0 {
+		t.Fatal("the request index has no run: expected the smaller key buffer of testdata/README.md")
+	}
 
 	output := must(os.OpenFile(*storeClusterPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
 	archive := zip.NewWriter(output)
 	f.check(errors.Join(archive.AddFS(os.DirFS(f.directory)), archive.Close(), output.Close()))
+}
+
+// moveEventsToSegment fills shard's first segment with a request's white space, which compresses well.
+func (f *fixture) moveEventsToSegment(shard cluster.Shard) {
+	business, policy := f.findBusinessID("public-test-padding-", shard), api.BusinessPolicy{Version: 1, Admins: []api.Key{f.admin.PublicKey()}}
+	must(f.platform.PutBusiness(f.Context(), business, policy))
+	editPolicy := func(paddingSize int) {
+		policy.Version++
+		f.putBody(f.adminKey, "/v1/businesses/"+business, append(must(api.Encode(policy)), bytes.Repeat([]byte(" "), paddingSize)...))
+	}
+	editPolicy(history.StandardLimits.SegmentSize)
+	f.waitForSegments(func() { editPolicy(0) })
 }
 
 // makePathsRelative undoes what config.Load did to the paths of a development node.
@@ -110,7 +138,11 @@ func (f *fixture) populateWallet(business string, payee api.Address) storedWalle
 	makeIntent := func(amount api.Amount) api.Intent {
 		return api.Intent{Asset: api.AssetUSDC, Payee: payee, Amount: amount * api.Dollar, Description: "public test data"}
 	}
-	must(wallet.Pay(ctx, "signed", makeIntent(1), builder))
+	var payments sync.WaitGroup
+	for _, requestID := range concurrentRequestIDs {
+		payments.Go(func() { must(wallet.Pay(ctx, requestID, makeIntent(1), builder)) })
+	}
+	payments.Wait()
 	_, err := wallet.Pay(ctx, "refused", makeIntent(501), builder)
 	f.expectRefusal(err, api.ReasonPerPaymentLimitExceeded)
 

@@ -80,10 +80,13 @@ func (f *fixture) liftStoredFreezes(wallets []storedWallet) {
 	}
 	for business, frozen := range frozenWallets {
 		var lost []api.LostPayment
+		expectedText := "is reconciled"
 		if frozen[0].RecoveryStage == stageUnreconciled {
 			lost = listStoredLosses(frozen)
+		} else if f.isStoredAtEntryVersion4() {
+			expectedText = "needs no reconciliation"
 		}
-		f.runAdminCommand(business, "is reconciled", "business", "reconcile", "--yes", f.writeLostPayments(lost))
+		f.runAdminCommand(business, expectedText, "business", "reconcile", "--yes", f.writeLostPayments(lost))
 		f.runAdminCommand(business, "is in force", "unfreeze", "--all", "--yes")
 		for _, stored := range frozen {
 			f.expectUnknownOutcome(0, f.payFromStoredWallet(stored, "lost"))

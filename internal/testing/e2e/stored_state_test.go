@@ -23,10 +23,11 @@ func TestRecoveryAcceptsTheStatesOfStoredClusters(t *testing.T) {
 			store := must(node.OpenClusterStore(manifest, t.TempDir(), storage.Options{
 				DataDir: filepath.Dir(directory), AnchorFile: filepath.Join(t.TempDir(), "anchor"), Mode: storage.OpenExisting, Logger: slog.New(slog.DiscardHandler),
 			}))
+			segments := must(node.OpenOfflineHistory(manifest, filepath.Join(filepath.Dir(directory), "history")))
 			for _, shard := range store.ListShards() {
 				_, state, err := store.OpenShard(shard)
 				indexSum += must(inspect.ReadAppliedIndex(must(state, err)))
-				if err := audit.VerifyState(manifest, shard, state); err != nil {
+				if err := audit.VerifyState(manifest, shard, segments.OpenBlocking(shard, state)); err != nil {
 					t.Errorf("%s: shard %d in %s: %v", path, shard, directory, err)
 				}
 			}

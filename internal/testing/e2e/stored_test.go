@@ -82,6 +82,9 @@ func checkStoredCluster(t *testing.T, path string) {
 		}
 	}
 
+	if f.isStoredAtEntryVersion4() {
+		f.checkStoredControls()
+	}
 	f.liftStoredFreezes(wallets)
 
 	// With two nodes down, each of the others must vote and sign from its own files.
@@ -123,6 +126,11 @@ func restoreCluster(t *testing.T, path string) *fixture {
 	}})
 	f.loadKeys()
 	return f
+}
+
+func (f *fixture) isStoredAtEntryVersion4() bool {
+	_, err := os.Stat(f.getPath(usageName))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 func (f *fixture) extractFiles(zipPath string) {
