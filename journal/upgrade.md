@@ -57,3 +57,22 @@ The caveats of the manual and of `--help` were read again. Two described a wrong
 
 The `status` filter still treats an invalid record as `signed`, because the index of unsigned payments lacks it, and
 `audit verify` rejects every export that holds one.
+
+## From 6de847a
+
+That release's black-box recorder and two of its `cuvane-bench` processes, through its Go SDK, ran across each upgrade of five nodes, and its checkers judged the
+records. Approvals waited 20 s, so some spanned the switch. Other jobs kept the 16 cores at a load average of 80 to 170, so the waits say little about idle machines.
+
+| Run | Shards | Signed | The recorder's longest wait | `cuvane-bench`'s |
+| --- | --- | --- | --- | --- |
+| The documented order | 2 | Over 100,000 | 46 s, before the upgrade began | 34 s or more |
+| The documented order | 32 | 28,700 | 2.4 s | 3.8 s |
+| Each node killed 6 or 7 times during its migration | 4 | 115,000 | 3.8 s | 4.1 s |
+| The same kills, with runs of the earlier request index | 1 | 143,000 | 8.2 s | 13.8 s |
+| One operator gone, and back 45 s after the switch | 2 | 115,000 | 3.6 s | 5.9 s |
+
+**No run violated P1 to P4, and each missed the 2 s.** `operator verify` found no damage. After two killed migrations, the earlier release still started on the store.
+The earlier checker also reported the documented new field `freeze_id`.
+
+The earlier release's own tests of its command line and TypeScript SDK then ran against new nodes. Four failures were steps of the changelog: a retraction, twice, and
+two cases of lifting a freeze. One was [a bug](bug-earlier-sdk-lifts-a-later-freeze.md). In the last, `withdraw` exits with 1 instead of 3 under a deny rule, which a dry run now applies.
