@@ -68,7 +68,7 @@ func startCluster(ctx context.Context, s *schedule, o options) (*testCluster, er
 			if hasLimit := slices.Contains(s.listNodes("limit_disk"), node); hasLimit || slices.Contains(s.listNodes("power_loss"), node) {
 				c.disks[node] = &diskImage{directory: filepath.Join(o.outputDirectory, fmt.Sprintf("disk-%d", node))}
 				if diskError == nil {
-					diskError = c.disks[node].createForNode(settings, hasLimit)
+					diskError = c.disks[node].createForNode(settings, hasLimit || o.hasWriteCaches)
 				}
 			}
 			c.keyFiles[node] = settings.KeyFile

@@ -19,6 +19,7 @@ import (
 )
 
 const (
+	imageName = "ext4.img"
 	// imageSize is the size of the sparse file that holds a disk.
 	imageSize = "32G"
 	// EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH of <linux/ext4.h>.
@@ -31,9 +32,10 @@ type diskImage struct {
 	// device keeps the loop device attached. The kernel detaches it once it is neither open nor mounted.
 	device               *os.File
 	isMounted, hasBootID bool
-	// With a limit, the loop device reaches the image through server.
+	// With a limit or a write cache, the loop device reaches the image through server.
 	server  *fuse.Server
 	limiter *rate.Limiter
+	cache   *writeCache
 }
 
 func runCommand(name string, arguments ...string) error {
@@ -53,8 +55,8 @@ func readCommandOutput(name string, arguments ...string) (string, error) {
 func (d *diskImage) getMountPoint() string { return filepath.Join(d.directory, "mount") }
 
 // createForNode mounts a new disk, moves the node's data directory and anchor to it, copies its key file, and updates settings.
-func (d *diskImage) createForNode(settings *config.Node, hasLimit bool) error {
-	if err := d.attachDevice(hasLimit); err != nil {
+func (d *diskImage) createForNode(settings *config.Node, usesFUSE bool) error {
+	if err := d.attachDevice(usesFUSE); err != nil {
 		return err
 	}
 	if err := d.mount(); err != nil {
@@ -74,8 +76,7 @@ func (d *diskImage) createForNode(settings *config.Node, hasLimit bool) error {
 	return errors.Join(err, d.sync())
 }
 
-func (d *diskImage) attachDevice(hasLimit bool) error {
-	const imageName = "ext4.img"
+func (d *diskImage) attachDevice(usesFUSE bool) error {
 	imageDirectory, limitedDirectory := filepath.Join(d.directory, "image"), filepath.Join(d.directory, "limited")
 	for _, path := range []string{imageDirectory, limitedDirectory, d.getMountPoint()} {
 		if err := os.MkdirAll(path, 0o700); err != nil {
@@ -85,7 +86,7 @@ func (d *diskImage) attachDevice(hasLimit bool) error {
 	if err := runCommand("mkfs.ext4", "-q", "-T", "largefile", "-E", "lazy_itable_init=0,lazy_journal_init=1", filepath.Join(imageDirectory, imageName), imageSize); err != nil {
 		return err
 	}
-	if hasLimit {
+	if usesFUSE {
 		if err := d.serveWithLimit(imageDirectory, limitedDirectory); err != nil {
 			return err
 		}
@@ -106,9 +107,14 @@ func (d *diskImage) serveWithLimit(source, mountPoint string) error {
 	if err != nil {
 		return err
 	}
+	image, err := os.OpenFile(filepath.Join(source, imageName), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	d.cache = &writeCache{RawFileSystem: fs.NewNodeFS(root, &fs.Options{}), image: image, flushedBlocks: map[int64][]byte{}}
 	d.limiter = rate.NewLimiter(rate.Inf, 1)
 	mountOptions := fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, DisableSplice: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH}
-	if d.server, err = fuse.NewServer(limitedFileSystem{fs.NewNodeFS(root, &fs.Options{}), d.limiter}, mountPoint, &mountOptions); err != nil {
+	if d.server, err = fuse.NewServer(limitedFileSystem{d.cache, d.limiter}, mountPoint, &mountOptions); err != nil {
 		return err
 	}
 	go d.server.Serve()
@@ -140,10 +146,11 @@ func (d *diskImage) sync() error { return runCommand("sync", "--file-system", d.
 
 // dropUnsyncedWrites stops the file system without writing its cached data or its journal, and mounts it again.
 func (d *diskImage) dropUnsyncedWrites() error {
-	if err := errors.Join(d.shutDown(), d.unmount()); err != nil {
-		return err
+	unmount := func() error { return errors.Join(d.shutDown(), d.unmount()) }
+	if d.cache != nil {
+		return errors.Join(d.cache.cutPower(unmount), d.mount())
 	}
-	return d.mount()
+	return errors.Join(unmount(), d.mount())
 }
 
 func (d *diskImage) shutDown() error {
@@ -166,7 +173,7 @@ func (d *diskImage) close() (err error) {
 		err = errors.Join(err, d.device.Close())
 	}
 	if d.server != nil {
-		err = errors.Join(err, d.server.Unmount())
+		err = errors.Join(err, d.server.Unmount(), d.cache.image.Close())
 	}
 	return err
 }

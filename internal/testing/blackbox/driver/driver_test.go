@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -94,6 +96,19 @@ func TestPowerLossKeepsOnlySyncedWrites(t *testing.T) {
 	}
 	if data, err := os.ReadFile(unsyncedPath); len(data) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the unsynced file has %q, with error %v", data, err)
+	}
+}
+
+func TestPowerLossDropsWritesThatWereNotFlushed(t *testing.T) {
+	const blockCount = 64
+	image := mountTestDisk(t)
+	path := filepath.Join(image.getMountPoint(), "file")
+	requireSuccess(t, errors.Join(os.WriteFile(path, bytes.Repeat([]byte{1}, blockCount*blockSize), 0o600), image.sync()))
+	requireSuccess(t, runCommand("dd", "if=/dev/zero", "of="+path, "oflag=direct", "conv=notrunc", "count=1", fmt.Sprint("bs=", blockCount*blockSize)))
+	requireSuccess(t, image.dropUnsyncedWrites())
+	data, err := os.ReadFile(path)
+	if restoredCount := bytes.Count(data, []byte{1}) / blockSize; restoredCount == 0 || restoredCount == blockCount {
+		t.Errorf("%d of %d blocks were restored, with error %v, expected some", restoredCount, blockCount, err)
 	}
 }
 

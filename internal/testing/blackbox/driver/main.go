@@ -25,7 +25,9 @@ type options struct {
 	shardCount                             int
 	setupTime                              time.Duration
 	usesHTTP2, usesStream, skipsBackground bool
-	logger                                 *slog.Logger
+	// hasWriteCaches is off by default, because FUSE adds CPU and latency to each write. See journal/check-with-power-loss.md.
+	hasWriteCaches bool
+	logger         *slog.Logger
 }
 
 func main() {
@@ -54,6 +56,7 @@ func main() {
 	flags.BoolVar(&o.usesHTTP2, "http2", false, "let the recorders use HTTP/2")
 	flags.BoolVar(&o.usesStream, "stream", false, "let the recorders multiplex payments")
 	flags.BoolVar(&o.skipsBackground, "no-background", false, "leave out the schedule's background workloads")
+	flags.BoolVar(&o.hasWriteCaches, "write-caches", false, "let each power loss also drop completed writes that were not flushed")
 	flags.StringVar(&o.workloadDirectory, "workloads", "workloads", "the `DIRECTORY` of the background workloads")
 	flags.StringVar(&o.previousBinary, "previous-binary", "", "the `FILE` of the previous release's cuvane, for a schedule that upgrades")
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
