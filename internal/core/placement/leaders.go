@@ -119,6 +119,15 @@ func isTooSlowToLead(peer *peers.Peer, shard *peers.ShardView) bool {
 	return peer.Status.Health >= peerproto.HealthSlow && shard.SelectHealthier(peerproto.HealthSlow) != 0
 }
 
+// rankHealth orders the successors of a leader. A recovering one ranks behind the good ones only if those are a quorum.
+// Under an overload, fewer would get every shard, become slow themselves, and pass them all on.
+func rankHealth(peer *peers.Peer, shard *peers.ShardView) peerproto.Health {
+	if shard.SelectHealthier(peerproto.HealthRecovering).Len() < cluster.Threshold {
+		return max(peer.Status.Health, peerproto.HealthRecovering)
+	}
+	return peer.Status.Health
+}
+
 // nodeLoad is the load of the shards that a node holds, and of those among them that it leads.
 type nodeLoad struct {
 	held, led float64
@@ -144,6 +153,8 @@ type voter struct {
 	// isExcluded is the result of peers.ShardView.ExcludesLeader.
 	isExcluded bool
 	isTooSlow  bool
+	// rankedHealth is the result of rankHealth.
+	rankedHealth peerproto.Health
 }
 
 // predictLoad returns the voter's weighted load now and with a change of what it leads.
@@ -234,7 +245,7 @@ func (v *voter) cannotCoordinate() bool { return v.Status.IsStopping || v.isExcl
 func (s *ledShard) chooseSuccessor() (best *voter) {
 	for i := range s.successors {
 		if next := &s.successors[i]; best == nil ||
-			cmp.Or(cmp.Compare(next.Status.Health, best.Status.Health), cmp.Compare(next.predictLoad(s.load).after, best.predictLoad(s.load).after)) < 0 {
+			cmp.Or(cmp.Compare(next.rankedHealth, best.rankedHealth), cmp.Compare(next.predictLoad(s.load).after, best.predictLoad(s.load).after)) < 0 {
 			best = next
 		}
 	}
@@ -265,7 +276,7 @@ func listLedShards(view *peers.View) (shards []*ledShard) {
 			shard.hasDrainingVoter = shard.hasDrainingVoter || peer.Status.IsDraining
 			next := voter{
 				peer, loads[node], computeWeightRatio(view, &reported.Voters, peer), countReachableVoters(view, peer, reported),
-				reported.ExcludesLeader(node.Operator()), isTooSlowToLead(peer, reported),
+				reported.ExcludesLeader(node.Operator()), isTooSlowToLead(peer, reported), rankHealth(peer, reported),
 			}
 			if next.load.held += shard.load; node == reported.Leader {
 				next.load.addLeadership(shard, 1)

@@ -69,6 +69,21 @@ func TestSlowNodeGetsNoShardWhileMostOthersAreCold(t *testing.T) {
 	}
 }
 
+func TestLastGoodNodeDoesNotGetAllShardsOfASlowOne(t *testing.T) {
+	m := newModel(0, 1)
+	for shard := range m.leaders {
+		m.leaders[shard], m.requests[shard] = 1, 1000
+	}
+	m.nodes[0].status.Health = peerproto.HealthSlow
+	for _, node := range m.nodes[1:4] {
+		node.status.Health = peerproto.HealthRecovering
+	}
+	m.runFor(leaderReviewInterval)
+	if held, led := m.sumLoads(); led[0] != 0 || slices.Max(led) > held[0]/3 {
+		t.Errorf("the nodes lead the loads %v, expected none at the first and at most a third of %v at any other", led, held[0])
+	}
+}
+
 func TestTwoNodesCannotAttractAllLeaders(t *testing.T) {
 	m := newModel(0, 1)
 	m.runFor(4 * time.Second)
