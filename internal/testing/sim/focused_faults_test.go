@@ -81,8 +81,8 @@ func TestRandomFaultsSoonAfterRepairs(t *testing.T) {
 			f.faults = []func(*node){
 				f.degradeRoutes, f.slowDownDisk, f.throttleProcess, f.pauseProcess, f.shutDownProcess, f.partitionNodes, (*node).kill, (*node).cutPower,
 			}
-			for i, n := range f.listNodes(f.targets) {
-				drawItem(w, f.faults[min(i, 1):]...)(n) // For bad links at both, see TestTwoSlowLeadersInARowDelayNoPaymentBeyondTheLimit.
+			for _, n := range f.listNodes(f.targets) {
+				drawItem(w, f.faults...)(n)
 				w.runFor(w.drawDuration(500 * time.Millisecond))
 			}
 			w.runFor(history.MaxWait + 200*time.Millisecond)
