@@ -8,8 +8,13 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
-// gateTimeout bounds how long a policy edit waits for running rounds.
-const gateTimeout = 500 * time.Millisecond
+// A policy edit waits for running rounds for at most gateRoundTripCount round trips, within these bounds. A Base
+// payment with a stale seal needs three of them to propose its next one.
+const (
+	minGateTimeout     = 500 * time.Millisecond
+	maxGateTimeout     = time.Second
+	gateRoundTripCount = 4
+)
 
 // scope is what a policy edit affects: one wallet, or the whole business if wallet is empty.
 type scope struct{ business, wallet string }
@@ -59,7 +64,8 @@ func (g *editGates) findClosed(request *logformat.Request) iter.Seq[*editGate] {
 // closeGate closes the gate of a scope. The unsealed payments of a scope are counted only while it has a gate,
 // so a shard without policy edits does no counting.
 func (c *Coordinator) closeGate(key scope) *editGate {
-	held := &editGate{scope: key, deadline: c.now + gateTimeout}
+	timeout := min(max(gateRoundTripCount*c.service.config.Peers.GetView().PeakRoundTrip, minGateTimeout), maxGateTimeout)
+	held := &editGate{scope: key, deadline: c.now + timeout}
 	for submission := range c.intake.proposed.All() {
 		if submission.mayStartRound() && key.contains(submission.Request) {
 			held.unsealedCount++

@@ -1,0 +1,11 @@
+# Frequent edits starve payments at long round trips
+
+**Found by** seed 4000013 of `TestRandomFaultsWithScopedCaps` at 19144f6a. The leader's round trip was 240 ms, and a payment waited 2.31 s.
+
+**Cause.** An edit waited at most 500 ms for running rounds. The gate timed out twice before the payment's seal was proposed, and each edit made that seal stale.
+A Base payment needs three round trips from one seal to the next.
+
+**Fix.** The gate waits for four round trips, at least 500 ms and at most 1 s. Nothing changes up to a round trip of 125 ms.
+By arithmetic, edits can still starve a Base payment above 330 ms, but a longer wait would put the edit's own 2 s at risk.
+
+**Test.** `sim.TestFrequentEditsDoNotStarveABasePaymentAtLongRoundTrips`.
