@@ -213,6 +213,7 @@ func (r *recoveryRun) replaceDisks(images map[*node]diskImage) bool {
 	for n, image := range images {
 		if n.storage.wipe(); image != nil {
 			n.storage.disks, n.storage.trust = image, disk.TrustRestored
+			n.storage.segments.restoreBackup()
 		}
 	}
 	return true

@@ -73,6 +73,9 @@ func (n *node) hasAllSegments() bool {
 			continue
 		}
 		running := n.process.set.GetShards()[id].GetHistory()
+		if status := n.getStatus(cluster.Shard(id)); status.IsTrusted() && !status.IsRemoved && !status.History.IsComplete() {
+			isComplete = false
+		}
 		segments, _ := history.ListSegments(stored.State())
 		for _, segment := range segments {
 			if running != nil && errors.Join(running.VerifySegment(segment)) != nil {
