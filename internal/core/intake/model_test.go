@@ -39,6 +39,8 @@ type model struct {
 	busyUntil, stallUntil time.Duration
 	// roundTrip is what the node measures. It does not show a later change of networkDelay.
 	roundTrip time.Duration
+	// roundTripInputCount is the number of input delays that the measured round trip includes.
+	roundTripInputCount int
 	// isShardStuck makes shard 0 complete nothing.
 	isShardStuck bool
 	baseLimit    int
@@ -82,7 +84,8 @@ func (m *model) runFor(duration time.Duration) {
 	for end := m.now + duration; m.now < end; m.now += modelStep {
 		if m.now%modelTick == 0 {
 			const inputsPerPayment = 20
-			m.Tick(Delays{RoundTrip: m.roundTrip, Input: max(m.busyUntil-max(m.now, m.stallUntil), 4*time.Millisecond) / inputsPerPayment})
+			input := max(m.busyUntil-max(m.now, m.stallUntil), 4*time.Millisecond) / inputsPerPayment
+			m.Tick(Delays{RoundTrip: m.roundTrip + time.Duration(m.roundTripInputCount)*input, Input: input})
 		}
 		for i := 0; i < len(m.events[m.now]); i++ {
 			m.events[m.now][i]()

@@ -15,6 +15,8 @@ const (
 	maxRoundTripCount = 10
 	// A payment waits for the CPUs for at most maxInputDelayRatio times Delays.Input.
 	maxInputDelayRatio = 300
+	// A round trip includes at most maxRoundTripInputRatio times Delays.Input.
+	maxRoundTripInputRatio = 6
 	// maxGrowth bounds the factor by which a window grows in one latency. Idle CPUs allow about that.
 	maxGrowth = 4
 )
@@ -23,16 +25,19 @@ const (
 type Delays struct {
 	// Input is the mean time until a shard has processed an input.
 	Input time.Duration
-	// RoundTrip is the lowest recent one to a quorum.
+	// RoundTrip is the lowest recent one to a quorum. It grows with the load.
 	RoundTrip time.Duration
 }
 
 // window is the number of one chain's payments that may run. By Little's law it is the rate of completions times
-// targetLatency, so each completion is replaced by targetLatency/latency payments. journal/flow-control.md has the alternatives.
+// targetLatency, so each completion is replaced by targetLatency/latency payments. journal/window-without-an-estimator.md has the alternatives.
 type window struct {
 	size float64
 	// targetLatency is queueingDelay, which keeps every stage busy, plus the time that payments spend off the CPUs.
 	targetLatency, queueingDelay time.Duration
+	// idleRoundTrip follows Delays.RoundTrip, except for a rise that the load explains. Slow CPUs need larger
+	// blocks, so such a rise may add queueingDelay to the target. Beyond that, the load and the target would raise each other.
+	idleRoundTrip time.Duration
 	// latency is the recent mean. It changes only gradually, so that neither a stall nor a burst of retries decides what is shed.
 	latency time.Duration
 	// These describe the completions since the last update.
@@ -54,7 +59,9 @@ func (w *window) update(delays Delays, runningCount int) {
 		return
 	}
 	count, latency := float64(w.completionCount), max(w.latencySum/time.Duration(w.completionCount), maxBlockInterval)
-	w.targetLatency = min(w.queueingDelay+max(maxRoundTripCount*delays.RoundTrip, maxGrowth*(latency-maxInputDelayRatio*delays.Input)), maxLatency)
+	w.idleRoundTrip = min(max(w.idleRoundTrip, delays.RoundTrip-maxRoundTripInputRatio*delays.Input), delays.RoundTrip)
+	networkTime := min(maxRoundTripCount*delays.RoundTrip, maxRoundTripCount*w.idleRoundTrip+w.queueingDelay)
+	w.targetLatency = min(w.queueingDelay+max(networkTime, maxGrowth*(latency-maxInputDelayRatio*delays.Input)), maxLatency)
 	growth := min(w.targetLatency.Seconds()/latency.Seconds(), maxGrowth) - 1 + minWindow/w.size
 	// A window that the demand does not fill says nothing about the capacity.
 	maxSize := max(w.size, count*w.targetLatency.Seconds()/replica.TickInterval.Seconds())

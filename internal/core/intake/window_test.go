@@ -150,3 +150,12 @@ func TestWindowRecoversFromABurstOfRetries(t *testing.T) {
 		t.Errorf("size = %.0f while %d running payments take twice the target, expected at most %d", w.size, initialSize, 3*initialSize)
 	}
 }
+
+func TestRoundTripThatGrowsWithTheLoadDelaysNoFreeze(t *testing.T) {
+	m := newModel(2600, localDelay)
+	m.roundTripInputCount = 2
+	m.runLoad(25, 1)
+	freezes := m.send(70, 7*time.Second, newFreeze)
+	m.runLoad(300, 8)
+	expectServed(t, "freezes", freezes, 500*time.Millisecond)
+}
