@@ -26,8 +26,8 @@ The rounds differ by more than the builds do, so the shares of call stacks decid
 | None in the coordinator, in two more runs (348 and 344 µs; p99 89 and 94 ms) | 7.2, 7.5% | 24.2, 24.3% | 30.0, 29.6% |
 | None at all | 7.2% | 26.3% | 35.6% |
 
-- **To delete: the coordinator's prefetching and its table.** The profiles show no gain, and an [earlier trial](cache-misses.md) of prefetching outside the ledger found none either. Against that, the build without them
-  had more CPU and a higher p99 in all three rounds. But the generator, whose code is the same, also took 2 to 9% more CPU in those runs, which points to the machine. A gain of 1% is not excluded.
+- **Kept, not proven: the coordinator's prefetching and its table.** The profiles show no gain, and an [earlier trial](cache-misses.md) of prefetching outside the ledger found none either. Against that, the build without them
+  had more CPU and a higher p99 in all three rounds. But the generator, whose code is the same, also took 2 to 9% more CPU in those runs, which points to the machine. A gain of 1% is not excluded, and no run favored the deletion.
 - **Kept: `lib/prefetch`.** Without it the ledger takes about 5 points more, and p50 and p99 were higher in every round. `lib/hashtable` stays because a Go map cannot be prefetched. It was not measured by itself.
 - **Kept: heap sizing and `lib/hugepage`.** They save no CPU, and a node takes 930 MiB instead of 520. The p99 was lower in two rounds of three, and in both [earlier pairs](tuning-after-blocks.md#what-failed) for huge pages alone.
 
