@@ -47,6 +47,31 @@ func TestUnopenedSealPreventsErasure(t *testing.T) {
 	})
 }
 
+func TestStatusCountsTheSealsThatPreventErasureUntilAReconciliation(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		requireStatus := func(expectedCount int, expectedEpoch api.KeyEpoch) {
+			s.runFor(2 * time.Second)
+			for _, n := range s.nodes {
+				status := n.getStatus(0)
+				s.require(status.UnreconciledSealCount == expectedCount && status.NeededEpoch == expectedEpoch,
+					"node %v has %d seals and needs epoch %d, expected %d and %d", n.id, status.UnreconciledSealCount, status.NeededEpoch, expectedCount, expectedEpoch)
+			}
+		}
+		s.retireWithUnopenedSeal()
+		requireStatus(0, 0)
+		s.killAll()
+		s.loseAllButBackup(s.nodes[1].storage.disks.clone())
+		for _, n := range s.nodes {
+			n.rewrite = nil
+		}
+		s.runRecoveryTool()
+		s.requireRefreshAfterRecovery()
+		requireStatus(1, 0)
+		s.reconcileAndUnfreeze()
+		requireStatus(0, 1)
+	})
+}
+
 func TestRetirementWithoutAForkCheckPreventsErasure(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		s.submitProposal(s.draftProposal(s.credentials.manifest, "rrrrr"))
