@@ -56,5 +56,8 @@ Runs of 20 s on 32 Zen 5 threads, each with its own build's generator. The rates
 | `one-business` | 6de847a | 15,000 | no result | no result | no result | no result |
 | `one-business` | b8532517 | 30,000 | 29,320 | 477 | 364 | 0 |
 
+The two runs of 6de847a gave no result within my limit of 50 s, so these are no pairs. Because the tails were longer than before, 19144f6a then alternated with the final code at 36,000 a second on a machine without IFMA:
+204, 154 and 112 ms against 119, 85 and 206, with equal CPU. That shows no regression there, and leaves the difference with IFMA unexplained.
+
 Three earlier alternations of `sustained` gave 19144f6a 297, 392 and 170 ms at 75,000 a second (283 µs), and 6de847a 115 ms at 45,000 (465 µs) and two untraced collapses. Twice its rate is missed with IFMA.
 The manual's rows without IFMA are from [the comparison with the release](blocks-against-the-release.md), its faults from [node-health.md](node-health.md) and the window's entry, and its last tables from [history-segments.md](history-segments.md) and [other-calls.md](other-calls.md).

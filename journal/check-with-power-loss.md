@@ -48,3 +48,13 @@ longest waits of 3.7 and 2.2 s, and eight below 2 s. A short run with write cach
   random half of the blocks that were not flushed. One replacement and one recovery ran with it, and passed.
 - A first rule required equal certificates on all nodes. Their bytes can differ for one manifest, so it compares the manifests.
 - A later copy of a rejected request has no `reason`, which the checker took for a wrong rejection.
+
+## The last pass
+
+Eight schedules ran on b8532517, three at a time on 16 otherwise idle cores, with seed 1799523738. None violated P1 to P4, and the recovery reconciled 361 payments.
+
+| Schedule | Longest wait, s |
+| --- | --- |
+| `resharing`, `replacement`, `upgrade`, `B`, random faults across epochs | 1.3, 1.7, 1.1, 1.9, 1.1 |
+| `A` | 2.3, for three calls, while threads waited for a core 5.7 times as long as they ran |
+| `eviction` | 8.5, for 7,656 calls around the two power losses of all five. The cause is still open. |
