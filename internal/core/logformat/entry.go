@@ -20,9 +20,10 @@ const (
 	EntryVersion2
 	EntryVersion3
 	EntryVersion4
+	EntryVersion5
 
 	// CurrentEntryVersion is the version that this release writes.
-	CurrentEntryVersion = EntryVersion4
+	CurrentEntryVersion = EntryVersion5
 )
 
 // Has reports whether r applies under version v.

@@ -103,7 +103,7 @@ func TestBlocksHaveOneToMaxBlockSizeMembers(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2bfe8d060f7c1294"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)
@@ -111,6 +111,15 @@ func TestPeerVersionPinsTheEncodings(t *testing.T) {
 	if digest := fmt.Sprintf("%.8x", sha256.Sum256(encoded)); digest != pinnedDigests[Version] {
 		t.Errorf("the samples have digest %s, expected %q for Version %d: raise Version and add its digest",
 			digest, pinnedDigests[Version], Version)
+	}
+}
+
+// A leader always writes logformat.CurrentEntryVersion, so it must not connect to a node that cannot apply that version.
+func TestPeerVersionPinsTheEntryVersion(t *testing.T) {
+	pinnedEntryVersions := map[int]logformat.EntryVersion{7: 1, 8: 2, 9: 3, 10: 4, 11: 5}
+	if expected := pinnedEntryVersions[Version]; logformat.CurrentEntryVersion != expected {
+		t.Errorf("CurrentEntryVersion is %d, expected %d for Version %d: raise Version and add the pair",
+			logformat.CurrentEntryVersion, expected, Version)
 	}
 }
 

@@ -141,3 +141,6 @@ const (
 	// The log switches the manifest in force, and deals the seeds and shares of each key epoch after the first.
 	KeyEpochs Rule = 4
 )
+
+// The rules of entry version 5.
+const ()
