@@ -43,6 +43,8 @@ type Stream struct {
 	isHandled bool
 	// closed is set while Respond waits.
 	closed *sync.Cond
+	// handleClose is the argument of SetCloseHandler.
+	handleClose func()
 
 	// status is zero unless the response's headers wait to be sent.
 	status          int
@@ -67,6 +69,16 @@ func (s *Stream) GetHeader(name string) string {
 		}
 	}
 	return ""
+}
+
+// SetCloseHandler has handleClose called when the stream closes, as at a reset or at the end of its connection, or at once
+// if it has closed. handleClose may be nil, and must neither block nor use the stream.
+func (s *Stream) SetCloseHandler(handleClose func()) {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	if s.handleClose = handleClose; s.isClosed && handleClose != nil {
+		handleClose()
+	}
 }
 
 // Send starts to send the response, whose headers must fit into one frame of 16 KiB. It does not block, and retains
@@ -112,6 +124,9 @@ func (s *Stream) closeLocked() {
 	delete(c.streams, s.id)
 	if s.closePipeLocked(); s.closed != nil {
 		s.closed.Signal()
+	}
+	if s.handleClose != nil {
+		s.handleClose()
 	}
 	if !s.isHandled {
 		c.finishCallLocked()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"strings"
 	"time"
 
@@ -42,8 +43,10 @@ type call struct {
 	deadline time.Time
 	// hold is how long the leader may wait for the answer to a long poll to change.
 	hold time.Duration
-	// ticket is a read's admission on the leader.
-	ticket ticket
+	// holdContext ends a hold early. It is set if hold is.
+	holdContext context.Context
+	// ticket is a read's admission on the leader, and holdTicket that of one of a hold's reads.
+	ticket, holdTicket ticket
 	// memoryReleases account for a large body and a large response.
 	memoryReleases []func()
 }
@@ -100,21 +103,4 @@ func (c *call) getTimeout() time.Duration {
 // the transfer is not spent on waiting.
 func (c *call) getPacingDeadline() time.Time {
 	return c.deadline.Add(max(callTimeout, c.getRoute().timeout) - c.getTimeout() - minChangeTime)
-}
-
-func (s *Server) isAuthentic(c *call) bool {
-	if !c.isVerified {
-		var buffer [512]byte
-		text := api.AppendSigningText(buffer[:0], s.clusterID, c.method, c.target, c.timestamp, c.body)
-		c.isVerified = s.verifySignature(c, text)
-	}
-	return c.isVerified
-}
-
-// rejectUnverified answers with err only if the signature is valid, because 401 precedes 400.
-func (s *Server) rejectUnverified(c *call, err error) response {
-	if !s.isAuthentic(c) {
-		return s.newErrorResponse(c, intake.ErrBadSignature)
-	}
-	return s.newErrorResponse(c, err)
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -82,6 +83,8 @@ type leaderSearch struct {
 	// offered is set once the call has been shown to the watchdog, which is repeated at offerAt.
 	offered *watchdog.Call
 	offerAt time.Time
+	// stopWatching is set in a hold, and detaches the search from call.holdContext.
+	stopWatching func() bool
 }
 
 // run is start for a goroutine that waits, and may then change c.
@@ -103,6 +106,9 @@ func (l *leaderSearch) start(s *Server, c *call, r responder, now time.Time) {
 	l.giveUpAt, l.relayAt, l.relayOffset = now.Add(callTimeout), now.Add(relayInterval), rand.IntN(1<<16)
 	l.offerAt = l.getFirstOfferTime(now)
 	s.forwards.open(&l.forward)
+	if c.hold > 0 {
+		l.stopWatching = context.AfterFunc(c.holdContext, l.handleEvent)
+	}
 	if l.fixedPeer != 0 {
 		l.lastLeader, l.direct = s.config.Backend.LocateLeader(c.shard), s.forwards.getLink(l.fixedPeer)
 		if !l.sendCopy(l.fixedPeer, l.mayRelay) {
@@ -115,6 +121,9 @@ func (l *leaderSearch) start(s *Server, c *call, r responder, now time.Time) {
 func (l *leaderSearch) finish(answer response) {
 	if l.isFinished = true; l.offered != nil {
 		l.offered.Finish(answer.status != statusNotLeader && answer.status != http.StatusServiceUnavailable)
+	}
+	if l.stopWatching != nil {
+		l.stopWatching()
 	}
 	l.server.forwards.close(&l.forward)
 	l.server.memory.releaseCall(l.call)
@@ -181,7 +190,10 @@ func (l *leaderSearch) advance(now time.Time) {
 	hasExpired := !isReceiving && (!now.Before(c.deadline) || l.direct.peer == 0 && !now.Before(l.giveUpAt))
 	switch {
 	case l.fixedPeer != 0:
-		if hasExpired || l.direct.peer == 0 || c.hold > 0 && s.stopping.Err() != nil {
+		if hasExpired || l.direct.peer == 0 || c.isHoldCanceled() {
+			if c.hold > 0 {
+				s.config.Peers.Send(l.fixedPeer, appendMessageHeader(nil, messageCancel, l.forward.id))
+			}
 			l.finish(response{status: statusNotLeader})
 		}
 	case hasExpired:

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -36,8 +37,10 @@ func (s *Server) serveEpochProposal(c *call) response {
 
 // serveEndangeredWallets answers only the node's own operator.
 func (s *Server) serveEndangeredWallets(c *call) response {
-	if !s.isAuthentic(c) {
-		return newProblemResponse(api.NewProblem(api.ProblemUnauthenticated, "%v", intake.ErrBadSignature))
+	if err := s.verifyCall(c, nil); errors.Is(err, intake.ErrOverloaded) {
+		return overloadedResponse
+	} else if err != nil {
+		return newProblemResponse(api.NewProblem(api.ProblemUnauthenticated, "%v", err))
 	}
 	if c.key != s.config.Backend.GetIdentityKey() {
 		return newProblemResponse(api.NewProblem(api.ProblemForbidden, "key %s is not the identity key of this node's operator", c.key))

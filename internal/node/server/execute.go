@@ -20,19 +20,41 @@ const minChangeTime = callTimeout / 3
 // A rejection replaces that call of r.
 func (s *Server) startAsLeader(c *call, r responder) (rejection *response) {
 	if c.routeIndex != paymentRoute {
-		go func() { r.respond(s.executeAsLeader(new(*c))) }()
+		s.startOtherCall(new(*c), r)
 	} else if err := s.submitCommand(c, c.payment, &leaderPayment{s, c, r}); err != nil {
 		return new(s.newErrorResponse(c, err))
 	}
 	return nil
 }
 
+// startOtherCall is executeAsLeader without a goroutine until c is verified.
+func (s *Server) startOtherCall(c *call, r responder) {
+	s.startVerification(c, func() error { return s.checkRunnable(c) }, func(err error) {
+		if c.isVerified = err == nil; c.isVerified {
+			go func() { r.respond(s.executeAsLeader(c)) }()
+		} else {
+			r.respond(s.markAsOwn(s.newErrorResponse(c, err)))
+		}
+	})
+}
+
+// checkRunnable returns an error if c has expired, or this node has lost its shard.
+func (s *Server) checkRunnable(c *call) error {
+	switch {
+	case s.config.Backend.LocateLeader(c.shard) != s.config.Self && !c.readsOwnReplica || c.isHoldCanceled():
+		return coordinator.ErrNotLeader
+	case !time.Now().Before(c.deadline):
+		return intake.ErrTimeout
+	}
+	return nil
+}
+
 // executeAsLeader runs a call that is not a payment, for a shard that this node leads.
 func (s *Server) executeAsLeader(c *call) response {
-	switch {
+	switch err := s.verifyCall(c, func() error { return s.checkRunnable(c) }); {
 	//guard:reject I1 TestForgedReadIsRejected
-	case !s.isAuthentic(c):
-		return s.markAsOwn(s.newErrorResponse(c, intake.ErrBadSignature))
+	case err != nil:
+		return s.markAsOwn(s.newErrorResponse(c, err))
 	case c.getRoute().prepareRead != nil:
 		return s.markAsOwn(s.admitRead(c))
 	}

@@ -73,7 +73,7 @@ func (s *Server) WatchPayment(key api.Key, business, wallet, requestID string) (
 	watch := s.watchTopics(&call{key: key, business: business, wallet: wallet, requestID: requestID}, new(reader))
 	return func() bool {
 		holdEnd := time.Now().Add(3 * time.Second)
-		s.awaitChange(watch, holdEnd)
+		awaitChange(s.stopping, watch, holdEnd)
 		return time.Now().Before(holdEnd)
 	}
 }

@@ -158,7 +158,7 @@ func (s *Server) HandlePeerDisconnect(peer cluster.NodeID) {
 	s.HandleLeaderChange()
 }
 
-// HandlePeerMessage takes a forwarded call, a ruleQuery or a reply. It does not block, it retains message,
+// HandlePeerMessage takes a forwarded call, its cancellation, a ruleQuery or a reply. It does not block, it retains message,
 // and it drops a malformed message.
 func (s *Server) HandlePeerMessage(from cluster.NodeID, message []byte) {
 	decoder := codec.NewDecoder(message)
@@ -172,6 +172,12 @@ func (s *Server) HandlePeerMessage(from cluster.NodeID, message []byte) {
 		if kind, id = readMessageHeader(&decoder); kind != messageReply {
 			return
 		}
+	}
+	if kind == messageCancel {
+		if decoder.Finish() == nil {
+			s.peerHolds.cancelHold(peerCallID{from, id})
+		}
+		return
 	}
 	if kind == messageRuleQuery {
 		if query := readRuleQuery(&decoder); decoder.Finish() == nil {
@@ -205,6 +211,9 @@ type peerCall struct {
 
 func (s *Server) startPeerCall(from cluster.NodeID, id uint64, c *call, mayRelay bool) {
 	p, leader := &peerCall{server: s, call: c, id: id}, s.config.Backend.LocateLeader(c.shard)
+	if c.hold > 0 {
+		c.holdContext = s.peerHolds.openHold(s.stopping, peerCallID{from, id})
+	}
 	switch {
 	case leader != s.config.Self && mayRelay && leader != 0 && leader != from:
 		(&leaderSearch{fixedPeer: leader}).start(s, c, p, time.Now())
@@ -224,6 +233,9 @@ func (s *Server) startPeerCall(from cluster.NodeID, id uint64, c *call, mayRelay
 // respond needs no handling of a lost reply, because the sender routes its call again.
 func (p *peerCall) respond(answer response) {
 	s, to := p.server, p.call.source.Node
+	if p.call.hold > 0 {
+		s.peerHolds.cancelHold(peerCallID{to, p.id})
+	}
 	if !s.hasRoomOnLink(to, answer.body) {
 		answer = s.markAsOwn(overloadedResponse)
 	}

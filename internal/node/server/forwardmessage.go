@@ -22,6 +22,8 @@ const (
 	messageReply     = 2
 	messageFragment  = 3
 	messageRuleQuery = 4
+	// messageCancel has no fields, and ends the hold with its ID.
+	messageCancel = 5
 )
 
 func appendMessageHeader(message []byte, kind uint8, id uint64) []byte {
@@ -30,7 +32,7 @@ func appendMessageHeader(message []byte, kind uint8, id uint64) []byte {
 
 func readMessageHeader(d *codec.Decoder) (kind uint8, id uint64) {
 	version, kind := d.ReadUint8(), d.ReadUint8()
-	if version != messageVersion || kind < messageCall || kind > messageRuleQuery {
+	if version != messageVersion || kind < messageCall || kind > messageCancel {
 		d.Fail("unknown message version or kind")
 	}
 	return kind, d.ReadUvarint()

@@ -78,7 +78,6 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 // ones, until ctx ends. It then still waits for the calls that hold a snapshot, so that the store can be closed.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
-	s.HandleLeaderChange() // This ends the forwarded long polls.
 	defer func() { <-s.snapshots.close() }()
 	if err := s.http.ShutdownWithContext(ctx); err != nil && !errors.Is(err, net.ErrClosed) {
 		return err
@@ -101,6 +100,7 @@ func (s *Server) serveHTTP(exchange *fasthttp.RequestCtx) {
 		bodyHash: header.Peek(api.HeaderBodyHash), passkeyProof: header.Peek(api.HeaderPasskey), connection: exchange.Conn().(*tls.Conn).NetConn(),
 		requiresReceipt: string(header.Peek(api.HeaderRequireReceipt)) == "true", deadline: header.Peek(api.HeaderDeadline),
 	}
+	request.watchClient = func(cancel func()) func() { return watchSocket(request.connection, cancel) }
 	if request.body = exchange.RequestBodyStream(); request.body != nil {
 		request.contentLength = header.ContentLength()
 	}

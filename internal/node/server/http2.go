@@ -46,7 +46,12 @@ func (s *Server) serveHTTP2(stream *http2server.Stream) {
 	defer c.release()
 	answer := largeHeaderResponse
 	if !stream.IsHeaderTruncated {
-		answer = s.handle(c, new(convertRequest(stream)))
+		request := convertRequest(stream)
+		request.watchClient = func(cancel func()) func() {
+			stream.SetCloseHandler(cancel)
+			return func() { stream.SetCloseHandler(nil) }
+		}
+		answer = s.handle(c, &request)
 	}
 	stream.Respond(answer.status, s.listHeaders(&answer), answer.body)
 }

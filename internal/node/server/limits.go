@@ -22,6 +22,8 @@ const (
 	maxTransferTime = 10 * time.Second
 	// maxHold bounds one hold of a long poll, and so what a leader keeps for a node that has died.
 	maxHold = 10 * time.Second
+	// maxHoldJitter shortens holds at random, so that polls which a change of leader has aligned do not renew theirs together.
+	maxHoldJitter = maxHold / 4
 	// rereadInterval keeps a long poll from reading at each event of a busy business.
 	rereadInterval = 25 * time.Millisecond
 )

@@ -52,7 +52,7 @@ func (s *Server) checkPasskeyProof(c *call, signingText []byte) error {
 }
 
 func (s *Server) explainPasskeyProof(c *call) *api.Problem {
-	err := s.checkPasskeyProof(c, api.AppendSigningText(nil, s.clusterID, c.method, c.target, c.timestamp, c.body))
+	err := s.checkPasskeyProof(c, s.buildSigningText(c))
 	return api.NewProblem(api.ProblemUnauthenticated, "header %s: %v", api.HeaderPasskey, err)
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"net"
 	"time"
 
@@ -38,11 +39,24 @@ func (s *Server) newClientPayment(connection net.Conn, writer paymentWriter, ite
 // start runs a payment whose credentials and body are set. idErr is the result of call.resolve.
 func (p *clientPayment) start(idErr error) {
 	if err := p.server.validateCall(&p.call, idErr); err != nil {
-		p.respond(p.server.rejectUnverified(&p.call, err))
+		p.rejectInvalid(err)
 		return
 	}
 	p.deadline = p.startedAt.Add(callTimeout)
 	p.search.start(p.server, &p.call, p, p.startedAt)
+}
+
+// rejectInvalid answers with err only if the signature is valid, because 401 precedes 400.
+func (p *clientPayment) rejectInvalid(err error) {
+	s, c := p.server, &p.call
+	if !s.memory.reserveCall(c) {
+		p.respond(overloadedResponse)
+		return
+	}
+	s.startVerification(c, nil, func(signatureErr error) {
+		s.memory.releaseCall(c)
+		p.respond(s.newErrorResponse(c, cmp.Or(signatureErr, err)))
+	})
 }
 
 func (p *clientPayment) respond(answer response) {

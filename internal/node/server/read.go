@@ -52,18 +52,29 @@ func (s *Server) read(c *call) response {
 	}
 	for holdEnd := time.Now().Add(c.hold); ; {
 		var changed *pollWatch
-		if time.Now().Before(holdEnd) && s.stopping.Err() == nil {
+		if time.Now().Before(holdEnd) && !c.isHoldCanceled() {
 			changed = s.watchTopics(c, &r)
 		}
 		if answer := s.readOnce(c, &r); answer.wait == 0 || changed == nil {
 			return answer
 		}
-		s.awaitChange(changed, holdEnd)
+		awaitChange(c.holdContext, changed, holdEnd)
+		if err := s.checkRunnable(c); err != nil { // A change of leader ends all holds at once, and their reads would fail.
+			return s.newErrorResponse(c, err)
+		}
 	}
 }
 
 // readOnce returns the current answer. It sets response.wait if a long poll should wait for another.
 func (s *Server) readOnce(c *call, r *reader) response {
+	if c.hold > 0 { // c.ticket pays only for the waiting, and one change can wake thousands of holds.
+		turn, isAcquired := s.acquire(c, intake.Claim{Resource: intake.Reads, Source: c.source}, c.deadline)
+		if !isAcquired {
+			return overloadedResponse
+		}
+		c.holdTicket = turn
+		defer c.holdTicket.release()
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), min(time.Until(c.deadline), callTimeout))
 	defer cancel()
 	if r.get == nil {
@@ -127,9 +138,7 @@ func (s *Server) describeResult(c *call, r *reader, result any) response {
 
 // buildLargeResponse calls build in the business's turn of intake.LargeResponses.
 func (s *Server) buildLargeResponse(c *call, build func() response) response {
-	if c.hold == 0 {
-		c.ticket.release() // Otherwise a business's waiting reads of large answers would delay its others.
-	}
+	c.releaseReadTurn()
 	ticket, isAdmitted := s.acquire(c, intake.Claim{Resource: intake.LargeResponses}, c.deadline)
 	if !isAdmitted {
 		return newProblemResponse(newPacingProblem(c, "reads"))
@@ -137,6 +146,13 @@ func (s *Server) buildLargeResponse(c *call, build func() response) response {
 	answer := build()
 	ticket.releaseWithPenalty(s.responsePacer.chargeResponse(c.business, len(answer.body), time.Now()))
 	return answer
+}
+
+// releaseReadTurn keeps a business's reads that wait for another resource from delaying its others.
+func (c *call) releaseReadTurn() {
+	if c.holdTicket.release(); c.hold == 0 {
+		c.ticket.release()
+	}
 }
 
 // pollWatch holds the channels that wake a long poll: for what it reads, and for its caller's roles.
@@ -150,7 +166,7 @@ func (s *Server) watchTopics(c *call, r *reader) *pollWatch {
 	}
 }
 
-func (s *Server) awaitChange(changed *pollWatch, holdEnd time.Time) {
+func awaitChange(ctx context.Context, changed *pollWatch, holdEnd time.Time) {
 	rereadAt := time.Now().Add(rereadInterval)
 	select {
 	case <-changed.result:
@@ -158,7 +174,7 @@ func (s *Server) awaitChange(changed *pollWatch, holdEnd time.Time) {
 	case <-changed.walletRole:
 	case <-time.After(time.Until(holdEnd)):
 		return
-	case <-s.stopping.Done():
+	case <-ctx.Done():
 		return
 	}
 	time.Sleep(time.Until(rereadAt))
@@ -172,6 +188,7 @@ func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
 			return s.newErrorResponse(c, err)
 		}
 		needsBarrier = false
+		c.holdTicket.release()
 		ticket, isAdmitted := s.acquire(c, intake.Claim{Resource: intake.Lists}, c.deadline)
 		if !isAdmitted {
 			return overloadedResponse

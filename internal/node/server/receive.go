@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -29,6 +30,8 @@ type httpRequest struct {
 	body          io.Reader
 	// connection is the one that the listener accepted, below TLS.
 	connection net.Conn
+	// watchClient has cancel called if the client abandons the request, until stop is called.
+	watchClient func(cancel func()) (stop func())
 }
 
 // handle answers a client's request. The response is valid until c is released.
@@ -77,11 +80,11 @@ func (s *Server) answerRequest(c *call, request *httpRequest) response {
 	}
 	switch err := s.validateCall(c, idErr); {
 	case err != nil:
-		return s.rejectUnverified(c, err)
+		return s.newErrorResponse(c, cmp.Or(s.verifyCall(c, nil), err)) // 401 precedes 400.
 	case c.getRoute().isLocal:
 		return s.readOwnReplica(c)
 	case c.getRoute().prepareRead != nil:
-		return s.poll(c)
+		return s.poll(c, request)
 	}
 	return s.dispatch(c)
 }
@@ -93,8 +96,8 @@ func (s *Server) validateCall(c *call, idErr error) error {
 		return newInvalidRequest(idErr)
 	case len(c.target) > logformat.MaxTargetSize:
 		return api.NewProblem(api.ProblemInvalidRequest, "path and query have %d bytes, and the maximum is %d", len(c.target), logformat.MaxTargetSize)
-	case c.hasLargeBody() && !s.isAuthentic(c): // It would delay other calls on the link to the leader.
-		return intake.ErrBadSignature
+	case c.hasLargeBody(): // A forged one would delay other calls on the link to the leader.
+		return s.verifyCall(c, nil)
 	}
 	return c.parsePayment()
 }
@@ -211,31 +214,4 @@ func (s *Server) isSignedByChangeSender(c *call, bodyHashHeader []byte) bool {
 	defer cancel()
 	isSender, _ := s.isChangeSender(ctx, c, false) // After an error, the client gets 429 and retries.
 	return isSender
-}
-
-// poll runs a read. A long poll alternates between a plain read, which finds the leader or fails
-// within callTimeout, and a hold on the path that this read took.
-func (s *Server) poll(c *call) response {
-	start := time.Now()
-	for {
-		c.hold = 0
-		answer := s.dispatch(c)
-		remaining := answer.wait - time.Since(start)
-		if remaining <= 0 || s.stopping.Err() != nil {
-			return answer
-		}
-		c.hold = min(remaining, maxHold)
-		c.deadline = time.Now().Add(c.hold + callTimeout)
-		var held response
-		if answer.via == s.config.Self {
-			held = s.executeAsLeader(c)
-		} else {
-			held = (&leaderSearch{fixedPeer: answer.via, mayRelay: answer.via != answer.leader}).run(s, c, time.Now())
-		}
-		isAnswer := held.status != statusNotLeader && held.status != statusUnavailable
-		if isAnswer && held.wait <= time.Since(start) {
-			return held
-		}
-		time.Sleep(rereadInterval)
-	}
 }

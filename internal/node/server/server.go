@@ -102,12 +102,14 @@ type Server struct {
 	http      httpServer
 	http2     *http2server.Server
 
+	verifier      verifier
 	memory        memoryBudgets
 	responsePacer responsePacer
 	// progressDeadline is progressTimeout after the latest completed payment, as a duration since forwards.createdAt.
 	progressDeadline atomic.Int64
 
 	forwards  forwardTable
+	peerHolds peerHolds
 	directory atomic.Pointer[directory]
 	metrics   metrics
 
