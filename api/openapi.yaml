@@ -62,7 +62,7 @@ paths:
       operationId: proposeEpoch
       tags: [cluster]
       summary: Propose the next key epoch
-      description: For `cuvane operator epoch start`. Repeat it, with three operators' `readiness`, until `successors` has the proposal's certificate.
+      description: For `cuvane operator epoch start`. Repeat it at every node, with three operators' `readiness`, until `successors` has the proposal's certificate.
       security: []
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/EpochProposal"}}}
@@ -1047,6 +1047,7 @@ components:
       properties:
         successors: {type: array, items: {$ref: "#/components/schemas/Bytes"}}
         readiness: {$ref: "#/components/schemas/Bytes"}
+        unready_reason: {type: string, description: Why the operator's voters cannot continue in every shard yet.}
     EndangeredWallets:
       type: object
       additionalProperties: false
@@ -1055,6 +1056,7 @@ components:
         count: {type: integer}
         unconfirmed_count: {type: integer, description: Those that never had five holders.}
         wallets: {type: array, items: {type: string}, description: "The first 1,000, as business/wallet."}
+        seal_count: {type: integer, description: The sealed payments without a recorded signature that no three other operators could open.}
     AuditHead:
       type: object
       additionalProperties: false
@@ -1674,7 +1676,7 @@ components:
              unlisted_limit_exceeded, unlisted_cap_exceeded, agent_daily_cap_exceeded, agent_total_cap_exceeded,
              fee_limit_exceeded, duplicate_transaction, wallet_frozen, business_frozen, business_suspended, payee_denied,
              agent_revoked, approval_rejected,
-             canceled, expired, signer_disagreement, bad_share, outcome_unknown]
+             canceled, expired, signer_disagreement, bad_share, outcome_unknown, seal_lost]
         message: {type: string}
         limit: {$ref: "#/components/schemas/Amount"}
         remaining: {$ref: "#/components/schemas/Amount"}

@@ -160,9 +160,10 @@ const (
 	ReasonCanceled                ReasonCode = "canceled"
 	ReasonExpired                 ReasonCode = "expired"
 	ReasonSignerDisagreement      ReasonCode = "signer_disagreement"
-	// ReasonBadShare and ReasonOutcomeUnknown accompany StatusFailed. The second follows a loss of data.
+	// These accompany StatusFailed. The second follows a loss of data, and the third the departure of a seal's openers.
 	ReasonBadShare       ReasonCode = "bad_share"
 	ReasonOutcomeUnknown ReasonCode = "outcome_unknown"
+	ReasonSealLost       ReasonCode = "seal_lost"
 )
 
 // Reason explains a refused or failed payment. Limit and Remaining accompany a limit in dollars.

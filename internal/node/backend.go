@@ -43,7 +43,7 @@ func (b backend) CollectReceipt(id cluster.Shard, verdict receipt.VerdictLeaf, d
 func (b backend) Read(ctx context.Context, read server.Read) (any, error) {
 	schedule := b.node.set.GetShards()[read.Shard].ReadReplica
 	if read.NeedsBarrier {
-		schedule = b.node.set.GetShards()[read.Shard].Read
+		schedule = func(done func(*ledger.Ledger, error)) { b.node.set.GetShards()[read.Shard].Read(read.Business, done) }
 	}
 	return awaitRead(ctx, schedule, func(state *ledger.Ledger) (any, error) {
 		result, err := state.Execute(read.Query, read.ClusterTime)
@@ -97,7 +97,7 @@ func (b backend) GetStatus() *api.NodeStatus { return b.node.getStatus() }
 
 func (b backend) GetManifests() *cluster.ManifestChain { return b.node.set.GetCredentials().Manifests }
 
-func (b backend) ProposeEpoch(candidate *cluster.Candidate) ([]byte, error) {
+func (b backend) ProposeEpoch(candidate *cluster.Candidate) (api.EpochProposalResult, error) {
 	return b.node.set.ProposeEpoch(candidate)
 }
 

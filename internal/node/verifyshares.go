@@ -98,7 +98,7 @@ func applyCommittedEntries(opened *ledger.Ledger, log disk.Log) error {
 
 // verifyBatchShares requires that one of the batches that origin's wallets retain opens.
 func verifyBatchShares(opened *ledger.Ledger, keyring *keygen.Keyring, origin *ledger.KeyBatch, operator cluster.Operator) error {
-	keys, holders := opened.SelectKeys(state.KeyRef{Batch: origin.ID}, cluster.AllOperators)
+	keys, holders := opened.SelectKeys(state.KeyRef{Batch: origin.ID}, ledger.Availability{Operators: cluster.AllOperators})
 	if holders.Contains(operator) && keyring.FindSeeds(opened, keys.Seeds) == nil {
 		return fmt.Errorf("the key files do not give the mask seeds of key epoch %d", keys.Seeds.Epoch)
 	}

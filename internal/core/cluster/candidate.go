@@ -8,7 +8,7 @@ import (
 // readinessStatement is signed in the successor's epoch, which binds it to that manifest.
 const readinessStatement = "cuvane-epoch-readiness-v1\n"
 
-// Candidate is a proposal with the statements of continuing operators that they run with their keys of its manifest. Shard 0
+// Candidate is a proposal with the statements of continuing operators that they run every shard with their keys of its manifest. Shard 0
 // selects it only with three: a certificate disconnects the nodes that lack those keys, and a selection cannot be undone.
 type Candidate struct {
 	Proposal       Proposal
@@ -44,7 +44,7 @@ func (c *Candidate) VerifyReadiness() error {
 	}
 	//guard:reject K2 ledger.TestSelectionNeedsThreeReadyContinuingOperators
 	if c.ReadyOperators.Len() < Threshold {
-		return fmt.Errorf("operators %v run shard 0 with their key files of epoch %d: expected %d that continue",
+		return fmt.Errorf("operators %v are ready in every shard for key epoch %d: expected %d that continue",
 			c.ReadyOperators.ListNumbers(), c.Proposal.Manifest.Epoch, Threshold)
 	}
 	return nil

@@ -23,7 +23,7 @@ func TestCoordinatorBoundsWaitingCalls(t *testing.T) {
 				overloadedCount++
 			}
 		})})
-		c.Read(func(error) { failedReadCount++ })
+		c.Read("acme", func(error) { failedReadCount++ })
 	}
 	if overloadedCount != 1 || failedReadCount != 1 {
 		t.Errorf("%d submissions and %d reads were rejected, expected the last of each", overloadedCount, failedReadCount)

@@ -26,12 +26,12 @@ type earlyRounds struct {
 // startEarlyRounds starts the rounds for requests, which the entry at index holds in that order. It overwrites requests.
 func (c *Coordinator) startEarlyRounds(index uint64, requests []*logformat.Request) {
 	for len(requests) > 0 && len(c.early.pending) < maxEarlyRounds {
-		chain, draft, available := requests[0].Intent.Payee.Chain, newRoundDraft(index, len(requests)), c.getAvailableSigners()
+		chain, draft, availability := requests[0].Intent.Payee.Chain, newRoundDraft(index, len(requests)), c.getAvailability()
 		requests = slices.DeleteFunc(requests, func(request *logformat.Request) bool {
 			if len(draft.request.Members) == peerproto.MaxBlockSize || request.Intent.Payee.Chain != chain {
 				return false
 			}
-			keys, holders := c.config.Ledger.PredictKeys(request, available)
+			keys, holders := c.config.Ledger.PredictKeys(request, availability)
 			return draft.tryAddMember(peerproto.RoundMember{Tag: peerproto.GetRequestTag(request)}, request, keys, holders)
 		})
 		early := &round{members: make([]*payment, len(draft.request.Members))}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
@@ -45,6 +46,17 @@ func (c *Coordinator) getAvailableSigners() (available cluster.OperatorSet) {
 	return available
 }
 
+// getAvailability returns the result of getAvailableSigners, with the key files that each voter reports.
+func (c *Coordinator) getAvailability() ledger.Availability {
+	availability, view := ledger.Availability{Operators: c.getAvailableSigners()}, c.service.config.Peers.GetView()
+	for i, voter := range c.status.Voters {
+		if peer := view.GetPeer(voter); peer != nil {
+			availability.FirstKeyEpochs[i] = peer.Status.FirstKeyEpoch
+		}
+	}
+	return availability
+}
+
 // restartBlocksWithNewHolders ends the backoff and the blame of the rounds that failed for lack of keys, as those of a
 // new wallet do until its epoch has seeds.
 func (c *Coordinator) restartBlocksWithNewHolders() {
@@ -52,8 +64,8 @@ func (c *Coordinator) restartBlocksWithNewHolders() {
 		if !b.lacksHolders || b.phaseCounts[phaseSigning] == 0 {
 			continue
 		}
-		first, available := b.members[slices.IndexFunc(b.members, func(p *payment) bool { return p.phase == phaseSigning })], c.getAvailableSigners()
-		if _, holders := c.config.Ledger.SelectKeys(first.evaluation.Key, available); (holders & available).Len() >= cluster.Threshold {
+		first, availability := b.members[slices.IndexFunc(b.members, func(p *payment) bool { return p.phase == phaseSigning })], c.getAvailability()
+		if _, holders := c.config.Ledger.SelectKeys(first.evaluation.Key, availability); (holders & availability.Operators).Len() >= cluster.Threshold {
 			c.stopSigning(b)
 			b.roundTimer, b.failureCounts, b.abandonedSigners, b.lacksHolders = retryTimer{}, [cluster.OperatorCount]uint8{}, 0, false
 			c.markChanged(b)

@@ -149,7 +149,7 @@ func (c *Coordinator) HandlePayment(open *ledger.Payment) {
 		}
 		c.startProbes(p)
 		c.setPhase(p, phaseSealed)
-		c.barriers.sealed = append(c.barriers.sealed, p)
+		c.barriers.addSeal(c.now, p)
 	default: // final, or back to waiting for approvers or for the agent
 		if p := c.getTracked(open); p != nil {
 			c.setPhase(p, phaseFinal)

@@ -12,10 +12,11 @@ const (
 // barrier is a group of reads that share one Raft read index.
 //
 // A signature is returned before the log records it, so a current ledger may still show a returned
-// payment as signing. A barrier therefore also waits for the records of all earlier seals.
+// payment as signing. A barrier therefore also waits for the records of all earlier seals. For one that is
+// overdue, only the reads of its business go on waiting.
 type barrier struct {
 	id    uint64
-	reads []func(error)
+	reads []waitingRead
 	// deadline is when to request the read index, or to repeat that.
 	deadline time.Duration
 	// index is the read index once hasIndex is set.
@@ -26,28 +27,43 @@ type barrier struct {
 	isApplied bool
 }
 
+type waitingRead struct {
+	business string
+	done     func(error)
+}
+
 type barriers struct {
-	next    []func(error)
+	next    []waitingRead
 	pending []*barrier
 	// readCount is the number of reads in next and pending.
 	readCount int
-	// sealed holds the sealed payments in the order of their seals. settledCount payments have been removed
-	// from its front.
-	sealed       []*payment
-	settledCount uint64
+	// sealed holds the sealed payments in the order of their seals. removedCount payments have left its front,
+	// because they are settled or have moved to overdue.
+	sealed       []awaitedSeal
+	removedCount uint64
+	overdue      overdueSeals
 }
 
-func (b *barriers) awaitsRecords() bool { return len(b.pending) > 0 && len(b.sealed) > 0 }
+func (b *barriers) countSeals() uint64 { return b.removedCount + uint64(len(b.sealed)) }
+
+func (b *barriers) addSeal(now time.Duration, p *payment) {
+	b.sealed = append(b.sealed, awaitedSeal{p, b.countSeals(), now + sealOverdueDelay})
+}
+
+func (b *barriers) awaitsRecords() bool {
+	return len(b.pending) > 0 && len(b.sealed) > 0 || b.overdue.readCount > 0
+}
 
 // Read calls read on the shard's event loop, with nil once the ledger reflects every answer that
-// any client had received before this call, or with ErrNotLeader.
-func (c *Coordinator) Read(read func(error)) {
+// any client had received before this call, or with ErrNotLeader. Of the answers to payments, that holds for those of business,
+// which may also be AllBusinesses or empty.
+func (c *Coordinator) Read(business string, read func(error)) {
 	//guard:reject I7 TestCoordinatorBoundsWaitingCalls
 	if c.barriers.readCount >= maxWaitingSubmissions {
 		read(ErrNotLeader)
 		return
 	}
-	c.barriers.next, c.barriers.readCount = append(c.barriers.next, read), c.barriers.readCount+1
+	c.barriers.next, c.barriers.readCount = append(c.barriers.next, waitingRead{business, read}), c.barriers.readCount+1
 }
 
 func (c *Coordinator) requestBarriers() {
@@ -81,22 +97,27 @@ func (c *Coordinator) HandleReadIndex(id, index uint64) {
 
 func (c *Coordinator) releaseBarriers() {
 	b := &c.barriers
-	for len(b.sealed) > 0 && (b.sealed[0].phase == phaseFinal || b.sealed[0].hasFailedToOpen()) {
-		b.sealed[0], b.sealed = nil, b.sealed[1:]
-		b.settledCount++
+	for len(b.sealed) > 0 && (b.sealed[0].isSettled() || c.now >= b.sealed[0].overdueAt) {
+		if !b.sealed[0].isSettled() {
+			//guard:effect I8 sim.TestReadWaitsForTheSealOfARetiredEpoch
+			b.overdue.addSeal(b.sealed[0])
+		}
+		b.sealed[0], b.sealed = awaitedSeal{}, b.sealed[1:]
+		b.removedCount++
 	}
+	b.overdue.releaseReads(c.now)
 	for _, barrier := range b.pending {
 		//guard:require I5 sim.TestDeposedLeaderDoesNotAnswerFromItsOldState only=hasIndex
 		//guard:require I8 TestReadWaitsUntilItsIndexIsApplied only=status.Applied
 		if barrier.hasIndex && !barrier.isApplied && barrier.index <= c.status.Applied {
-			barrier.isApplied, barrier.sealCount = true, b.settledCount+uint64(len(b.sealed))
+			barrier.isApplied, barrier.sealCount = true, b.countSeals()
 		}
 	}
 	//guard:require I5 sim.TestDeposedLeaderDoesNotAnswerFromItsOldState only=isApplied
 	//guard:require I8 sim.TestReadAfterASignatureShowsIt only=sealCount
-	for len(b.pending) > 0 && b.pending[0].isApplied && b.pending[0].sealCount <= b.settledCount {
+	for len(b.pending) > 0 && b.pending[0].isApplied && b.pending[0].sealCount <= b.removedCount {
 		for _, read := range b.pending[0].reads {
-			read(nil)
+			b.overdue.addRead(c.now, read.business, b.pending[0].sealCount, read.done)
 		}
 		b.readCount -= len(b.pending[0].reads)
 		b.pending[0], b.pending = nil, b.pending[1:]
@@ -106,9 +127,10 @@ func (c *Coordinator) releaseBarriers() {
 func (c *Coordinator) failBarriers() {
 	for _, barrier := range append(c.barriers.pending, &barrier{reads: c.barriers.next}) {
 		for _, read := range barrier.reads {
-			read(ErrNotLeader)
+			read.done(ErrNotLeader)
 		}
 	}
+	c.barriers.overdue.failReads()
 	c.barriers = barriers{}
 }
 

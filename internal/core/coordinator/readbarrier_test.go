@@ -6,7 +6,7 @@ func TestReadWaitsUntilItsIndexIsApplied(t *testing.T) {
 	const barrierID, readIndex = 1, 7
 	var c Coordinator
 	isRead := false
-	c.barriers.pending = []*barrier{{id: barrierID, reads: []func(error){func(err error) { isRead = err == nil }}}}
+	c.barriers.pending = []*barrier{{id: barrierID, reads: []waitingRead{{done: func(err error) { isRead = err == nil }}}}}
 	c.HandleReadIndex(barrierID, readIndex)
 	for _, c.status.Applied = range []uint64{readIndex - 1, readIndex} {
 		if c.releaseBarriers(); isRead != (c.status.Applied == readIndex) {

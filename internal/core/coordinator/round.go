@@ -65,13 +65,13 @@ func (c *Coordinator) startRound(b *block) {
 			c.demoteUnblamedSigner(latest)
 		}
 	}
-	next, draft, available := new(round), newRoundDraft(b.index, b.phaseCounts[phaseSigning]), c.getAvailableSigners()
+	next, draft, availability := new(round), newRoundDraft(b.index, b.phaseCounts[phaseSigning]), c.getAvailability()
 	var unfit []*payment
 	for _, p := range b.members {
 		if p.phase != phaseSigning {
 			continue
 		}
-		keys, holders := c.config.Ledger.SelectKeys(p.evaluation.Key, available)
+		keys, holders := c.config.Ledger.SelectKeys(p.evaluation.Key, availability)
 		if draft.tryAddMember(peerproto.RoundMember{Payment: p.open.ID}, p.verified, keys, holders) {
 			next.members = append(next.members, p)
 		} else {
@@ -82,7 +82,7 @@ func (c *Coordinator) startRound(b *block) {
 		//guard:effect I7 sim.TestUnsignableMemberDelaysNoMemberWithOtherHolders
 		c.splitBlock(b, unfit)
 	}
-	b.lacksHolders = (draft.holders & available).Len() < cluster.Threshold
+	b.lacksHolders = (draft.holders & availability.Operators).Len() < cluster.Threshold
 	criteria := signerCriteria{
 		scheme: b.scheme, confirmed: draft.holders, failureCounts: b.failureCounts, evaluationAge: c.now - b.createdAt, evaluationIndex: b.index,
 	}

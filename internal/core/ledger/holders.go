@@ -31,11 +31,13 @@ func (l *Ledger) LookUpAddress(key *peerproto.VerdictKey, activated *cluster.Man
 
 // AddEndangeredWallets adds to found the wallets of batches above after that have no batch which three of continuing hold. A
 // successor without the other operators may be unable to reshare them. The caller repeats it with next, until that is zero.
+// The last call also counts the seals that no three of continuing could open.
 func (l *Ledger) AddEndangeredWallets(found *api.EndangeredWallets, continuing cluster.OperatorSet, after logformat.KeyBatchID) (next logformat.KeyBatchID, _ error) {
 	hasThreeHolders := func(batch *KeyBatch) bool { return (l.getVerifiers(batch) & continuing).Len() >= cluster.Threshold }
 	for next = after; next < after+maxCheckedBatches; next++ {
 		origin := l.FindKeySummary(next + 1)
 		if origin == nil {
+			found.SealCount += l.countEndangeredSeals(continuing)
 			return 0, l.store.Err
 		}
 		if origin.IsGeneration() && origin.IsFinal() && !origin.IsAbandoned() && !slices.ContainsFunc(l.ListRetainedBatches(origin), hasThreeHolders) {
@@ -48,4 +50,17 @@ func (l *Ledger) AddEndangeredWallets(found *api.EndangeredWallets, continuing c
 		}
 	}
 	return next, l.store.Err
+}
+
+func (l *Ledger) countEndangeredSeals(continuing cluster.OperatorSet) (count int) {
+	for p := range l.index.byID.All() {
+		if p.Seal == nil {
+			continue
+		}
+		// A seal that has lost its third opener already must not prevent the epoch whose retirement ends it.
+		if openers := l.store.Manifests.GetContinuingOperators(p.Seal.Keys.Seeds.Epoch); openers.Len() >= cluster.Threshold && (openers&continuing).Len() < cluster.Threshold {
+			count++
+		}
+	}
+	return count
 }

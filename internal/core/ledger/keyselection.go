@@ -9,6 +9,25 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
+// Availability is what a leader knows about the other operators.
+type Availability struct {
+	// Operators holds those that can take part in a round.
+	Operators cluster.OperatorSet
+	// FirstKeyEpochs holds, at index i-1, the result of secrets.Credentials.FindFirstKeyEpoch at operator i, or zero.
+	FirstKeyEpochs [cluster.OperatorCount]api.KeyEpoch
+}
+
+// findOpeners returns the operators that can derive the mask seeds of epoch, whether or not they have accepted them yet.
+func (l *Ledger) findOpeners(epoch api.KeyEpoch, availability Availability) cluster.OperatorSet {
+	openers := l.store.Manifests.GetContinuingOperators(epoch)
+	for operator := range openers.All() {
+		if epoch < availability.FirstKeyEpochs[operator-1] {
+			openers = openers.Without(operator)
+		}
+	}
+	return openers
+}
+
 // rankHolders is higher for more holders, and highest if three of them are available.
 func rankHolders(holders, available cluster.OperatorSet) int {
 	if (holders & available).Len() >= cluster.Threshold {
@@ -46,27 +65,32 @@ func (l *Ledger) selectSeeds(epoch api.KeyEpoch, keyHolders, available cluster.O
 }
 
 // SelectKeys returns the keys for a round with the wallet key at origin, and the operators that hold both their shares and
-// their seeds. It prefers keys that three of available hold, then those with the most holders, then the newest.
+// their seeds. It prefers keys that three available operators hold, then those with the most holders, then the newest.
 //
-// A Base wallet moves to a later key epoch only for better holders. The pool of correlations from before an activation serves
-// no later shares (K5), and only five operators can replace it.
-func (l *Ledger) SelectKeys(origin state.KeyRef, available cluster.OperatorSet) (best logformat.SigningKeys, bestHolders cluster.OperatorSet) {
+// On a tie, a Base wallet stays in the earlier key epoch: the pool of correlations from before an activation serves no later
+// shares (K5), and only five operators can replace it. That ends once a holder of the later keys, which counts as a signer,
+// could not open a seal of the earlier ones.
+func (l *Ledger) SelectKeys(origin state.KeyRef, availability Availability) (best logformat.SigningKeys, bestHolders cluster.OperatorSet) {
+	available, bestOpeners := availability.Operators, cluster.AllOperators
 	for batch := range l.store.IterateRetainedBatches(l.store.LoadKeyBatch(origin.Batch)) {
-		seedBatch, holders := l.selectSeeds(batch.KeyEpoch, batch.GetHolders(l.store.Manifests), available)
+		openers := l.findOpeners(batch.KeyEpoch, availability)
+		seedBatch, holders := l.selectSeeds(batch.KeyEpoch, batch.GetHolders(l.store.Manifests)&openers, available)
 		rank, bestRank := rankHolders(holders, available), rankHolders(bestHolders, available)
 		needsNewPool := batch.Chain == api.ChainBase && bestHolders != 0 && batch.KeyEpoch > best.Seeds.Epoch
-		if rank > bestRank || rank == bestRank && !needsNewPool {
-			best, bestHolders = logformat.SigningKeys{Seeds: logformat.MaskSeeds{Epoch: batch.KeyEpoch, SeedBatch: seedBatch}, KeyBatch: getNameInSeal(batch)}, holders
+		keepsPool := needsNewPool && holders&^bestOpeners == 0
+		if rank > bestRank || rank == bestRank && !keepsPool {
+			best = logformat.SigningKeys{Seeds: logformat.MaskSeeds{Epoch: batch.KeyEpoch, SeedBatch: seedBatch}, KeyBatch: getNameInSeal(batch)}
+			bestHolders, bestOpeners = holders, openers
 		}
 	}
 	return best, bestHolders
 }
 
 // PredictKeys is SelectKeys for a payment request that has not been applied yet.
-func (l *Ledger) PredictKeys(request *logformat.Request, available cluster.OperatorSet) (logformat.SigningKeys, cluster.OperatorSet) {
+func (l *Ledger) PredictKeys(request *logformat.Request, availability Availability) (logformat.SigningKeys, cluster.OperatorSet) {
 	if l.store.Manifest.Epoch > 0 { // Before that, every wallet has only the batch that generated its key.
 		if w := l.store.LoadWallet(l.store.LoadBusiness(request.Business), request.Wallet); w != nil {
-			return l.SelectKeys(w.Key, available)
+			return l.SelectKeys(w.Key, availability)
 		}
 	}
 	return logformat.SigningKeys{}, cluster.AllOperators

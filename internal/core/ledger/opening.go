@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/core/scheme"
+	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
 
@@ -61,11 +62,23 @@ func (l *Ledger) applyFailure(failure *logformat.Failure) {
 		// An honest leader may have proposed it just before a switch.
 		previous, _ := l.store.Manifests.GetManifest(max(l.store.Manifest.Epoch, 1) - 1)
 		l.hasForgedRecord = l.hasForgedRecord || !proof.AreAuthentic(previous, p.Seal)
-	} else if l.IsSealProvenBad(p, proof) {
-		l.failPayment(p, failure.Faulty)
-	} else {
+	} else if !l.IsSealProvenBad(p, proof) {
 		l.hasForgedRecord = true
+	} else if l.hasRule(rule.LostSeals) && l.IsRetired(p.Seal.Keys.Seeds.Epoch) && countOpeners(proof) < cluster.Threshold {
+		l.failSealedPayment(p, &policy.Refusal{Code: api.ReasonSealLost})
+	} else {
+		l.failPayment(p, failure.Faulty)
 	}
+}
+
+// countOpeners returns the number of shares in proof that are not zero. A zero states that its operator lacks the seeds.
+func countOpeners(proof *logformat.SignedMaskShares) (count int) {
+	for holder := range proof.Holders.All() {
+		if proof.Shares[holder-1] != (group.Scalar{}) {
+			count++
+		}
+	}
+	return count
 }
 
 // IsSealProvenBad reports whether proof has enough mask shares, and no three of them open the seal of p. Four that agree are

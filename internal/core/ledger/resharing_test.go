@@ -159,7 +159,7 @@ func nameKeys(epoch api.KeyEpoch, seedBatch, keyBatch logformat.KeyBatchID) logf
 
 func (f *epochFixture) expectSelection(available cluster.OperatorSet, expected logformat.SigningKeys, expectedHolders cluster.OperatorSet) {
 	f.t.Helper()
-	keys, holders := f.SelectKeys(state.KeyRef{Batch: 1}, available)
+	keys, holders := f.SelectKeys(state.KeyRef{Batch: 1}, Availability{Operators: available})
 	expectEqual(f.t, "selected keys and holders", []any{keys, holders}, []any{expected, expectedHolders})
 }
 
@@ -458,7 +458,7 @@ func TestRetiredSealFailsOnlyWithTheSharesOfAllContinuingOperators(t *testing.T)
 	sendFailure(0b01111, "signing")
 	f.completeBatch(f.startResharing(1, 1, 2, 2), 1, 2, 3, 4, 5)
 	sendFailure(0b10111, "signing")
-	sendFailure(0b01111, "bad_share")
+	sendFailure(0b01111, "seal_lost")
 }
 
 func TestAddressLeafNamesOnlyHolders(t *testing.T) {

@@ -31,6 +31,9 @@ func (h Health) String() string {
 	return [...]string{"good", "recovering", "slow", "behind", "starved"}[h]
 }
 
+// MaxReadySuccessors bounds NodeStatus.ReadySuccessors.
+const MaxReadySuccessors = 4
+
 // NodeStatus is what each node regularly tells every other. It steers routing, leader placement and
 // log time, and never decides a payment.
 type NodeStatus struct {
@@ -59,6 +62,10 @@ type NodeStatus struct {
 	Banned cluster.OperatorSet
 	// BanEpoch is the key epoch whose operators Banned names.
 	BanEpoch api.KeyEpoch
+	// FirstKeyEpoch is the sender's result of secrets.Credentials.FindFirstKeyEpoch.
+	FirstKeyEpoch api.KeyEpoch
+	// ReadySuccessors holds the hashes of the proposed manifests that the sender has a key file of, and that its voters have checked.
+	ReadySuccessors []api.Hash
 	// LowCorrelationPools lists the nodes for which the sender's pool of ECDSA correlations is exhausted, or is not replaced as it is used.
 	LowCorrelationPools []LowCorrelationPool
 	// Shards is ordered by shard.
@@ -112,6 +119,10 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 	}
 	data = append(codec.AppendBool(codec.AppendBool(data, m.IsStopping), m.IsDraining), byte(m.Banned))
 	data = binary.AppendUvarint(data, uint64(m.BanEpoch)+1)
+	data = codec.AppendUvarints(data, uint64(m.FirstKeyEpoch)+1, uint64(len(m.ReadySuccessors)))
+	for _, hash := range m.ReadySuccessors {
+		data = append(data, hash[:]...)
+	}
 	data = codec.AppendBool(data, m.IsMissingHistory)
 	data = binary.AppendUvarint(data, uint64(len(m.Shards)))
 	for _, shard := range m.Shards {
@@ -146,6 +157,15 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 	m.IsStopping, m.IsDraining = decoder.ReadBool(), decoder.ReadBool()
 	m.Banned = cluster.OperatorSet(decoder.ReadUint8())
 	m.BanEpoch = decoder.ReadKeyEpoch() - 1
+	m.FirstKeyEpoch = decoder.ReadKeyEpoch() - 1
+	for range decoder.ReadCount(len(api.Hash{})) {
+		var hash api.Hash
+		decoder.ReadFixed(hash[:])
+		if m.ReadySuccessors = append(m.ReadySuccessors, hash); len(m.ReadySuccessors) > MaxReadySuccessors {
+			decoder.Fail("too many successors")
+			return
+		}
+	}
 	m.IsMissingHistory = decoder.ReadBool()
 	count := decoder.ReadCount(minShardStatusSize)
 	if count > cluster.MaxShardCount {

@@ -35,7 +35,7 @@ var reasonCodes = []api.ReasonCode{
 	api.ReasonCanceled, api.ReasonExpired, api.ReasonSignerDisagreement, api.ReasonBadShare,
 	api.ReasonFeeCapExceeded, api.ReasonOutcomeUnknown,
 	api.ReasonUnlistedLimitExceeded, api.ReasonUnlistedCapExceeded, api.ReasonAgentDailyCapExceeded, api.ReasonAgentTotalCapExceeded,
-	api.ReasonBusinessSuspended, api.ReasonPayeeDenied,
+	api.ReasonBusinessSuspended, api.ReasonPayeeDenied, api.ReasonSealLost,
 }
 
 var capNames = map[api.ReasonCode]string{
@@ -165,6 +165,9 @@ func (r *Refusal) formatMessage(transfer chain.Transfer) string {
 		return "a signer objected: " + r.Detail
 	case api.ReasonOutcomeUnknown:
 		return "the cluster lost data, and may have signed this request ID before that"
+	case api.ReasonSealLost:
+		return "fewer than three operators still have the keys that open this payment's signature, which may have been returned before; " +
+			"check the chain before paying again"
 	case api.ReasonBadShare:
 		return fmt.Sprintf("a signer sent a bad share (identified operators: %s) and may hold a valid signature; "+
 			"check the chain before paying again", r.Detail)

@@ -67,3 +67,16 @@ func (c *Credentials) FindIdentity(epoch api.KeyEpoch) ed25519.PrivateKey {
 	}
 	return nil
 }
+
+// FindFirstKeyEpoch returns the earliest key epoch from which on the operator has its own file of each, up to that of c.Manifest.
+// It can neither sign nor open a seal with the keys of an earlier one.
+func (c *Credentials) FindFirstKeyEpoch() api.KeyEpoch {
+	first := c.Manifest.Epoch
+	for first > 0 && c.FindIdentity(first-1) != nil {
+		first--
+	}
+	if first == 0 && c.store.FindKeyFile(c.Manifests.GetFirst()).Seeds == nil { // The file was copied before `operator init`.
+		return 1
+	}
+	return first
+}

@@ -73,28 +73,31 @@ func (s *Set) NeedsDeparted() bool {
 	return false
 }
 
-// ProposeEpoch passes candidate to the replicas of shard 0 if three operators are ready, and returns this operator's result of
-// cluster.SignReadiness, or nil. The caller repeats that until the activation. An error means that candidate cannot be selected.
-func (s *Set) ProposeEpoch(candidate *cluster.Candidate) (readiness []byte, _ error) {
+// ProposeEpoch passes candidate to the replicas of shard 0 if three operators are ready, and returns this operator's readiness
+// or what prevents it. The caller repeats that, at all nodes, until the activation. An error means that candidate cannot be selected.
+func (s *Set) ProposeEpoch(candidate *cluster.Candidate) (result api.EpochProposalResult, _ error) {
 	successor := candidate.Proposal.Manifest
 	manifests, hash := s.GetCredentials().Manifests, successor.ComputeHash()
 	if manifests.ContainsManifest(hash) {
-		return nil, nil
+		return result, nil
 	}
 	if err := manifests.VerifyProposal(&candidate.Proposal, s.config.Clock.GetWallTime()); err != nil {
-		return nil, err
+		return result, err
 	}
 	status := s.shards[0].GetStatus()
 	if selected := status.SelectedManifest; status.Progress.Epoch+1 == successor.Epoch && selected != (api.Hash{}) && selected != hash {
-		return nil, fmt.Errorf("manifest %s is already selected for key epoch %d", selected, successor.Epoch)
+		return result, fmt.Errorf("manifest %s is already selected for key epoch %d", selected, successor.Epoch)
 	}
 	if candidate.VerifyReadiness() == nil {
 		for _, node := range s.Peers.GetView().ListReplicaNodes(0) {
 			s.network.Send(node, 0, &peerproto.EpochProposal{Data: candidate.Encode()})
 		}
 	}
-	if file := s.config.KeyFiles.FindKeyFile(successor); file != nil && status.IsTrusted() {
-		readiness = cluster.SignReadiness(successor, file.Identity)
+	s.successors.add(s.config.Clock.GetMonotonicTime(), hash, successor)
+	if err := s.checkOperatorVoters(hash, successor); err != nil {
+		result.UnreadyReason = err.Error()
+	} else {
+		result.Readiness = cluster.SignReadiness(successor, s.config.KeyFiles.FindKeyFile(successor).Identity)
 	}
-	return readiness, nil
+	return result, nil
 }

@@ -96,6 +96,7 @@ type member struct {
 	// resharingObligation checks the planner of another leader.
 	resharingObligation keygen.Obligation
 	shareScan           keygen.ShareScan
+	successorScans      map[api.Hash]*successorScan
 
 	now       time.Duration
 	status    Status
@@ -117,7 +118,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 	set := shard.set
 	config := &set.config
 	m := &member{replicaNetwork: replicaNetwork{set, shard.id}, shard: shard, logger: config.Logger.With("shard", shard.id), now: now}
-	m.status.IsHosted = true
+	m.status.IsHosted, m.successorScans = true, make(map[api.Hash]*successorScan)
 	var seed [32]byte
 	if _, err = io.ReadFull(config.Random, seed[:]); err != nil {
 		return nil, err
@@ -268,6 +269,7 @@ func (m *member) tick() {
 	m.releaser.Tick()
 	m.recordEpochProgress()
 	m.advanceNeededEpoch()
+	m.checkSuccessors()
 	m.ledger.TrimCaches()
 	m.recordReportedIndexes()
 	m.recordOwnHead()

@@ -87,10 +87,15 @@ func (s *Set) CheckShardReady(id cluster.Shard) error {
 }
 
 func (s *Set) checkShares(id cluster.Shard) error {
-	if status := s.shards[id].GetStatus(); status.IsTrusted() && status.IsAwaitingShares {
-		return fmt.Errorf("this operator is new, and cannot sign until the resharing has reached all wallets of shard %d: see `cuvane status`", id)
+	status, credentials := s.shards[id].GetStatus(), s.GetCredentials()
+	if !status.IsTrusted() || !status.IsAwaitingShares {
+		return nil
 	}
-	return nil
+	if first := credentials.FindFirstKeyEpoch(); first > max(credentials.GetJoiningEpoch(), status.Progress.OldestEpoch) {
+		return fmt.Errorf("this node lacks the key file of epoch %d, and cannot sign until the resharing has reached all wallets of shard %d: "+
+			"put that file beside key_file, with a final number", first-1, id)
+	}
+	return fmt.Errorf("this operator is new, and cannot sign until the resharing has reached all wallets of shard %d: see `cuvane status`", id)
 }
 
 // CheckCaughtUp is nil if the node hears a quorum, has a correct clock, and all its replicas, without exception,

@@ -68,6 +68,7 @@ type Set struct {
 	config       Config
 	credentials  atomic.Pointer[secrets.Credentials]
 	links        linkTable
+	successors   successorTable
 	clusterID    cluster.ID
 	network      peers.Network
 	signer       *signer.Signer
@@ -184,6 +185,7 @@ func (s *Set) broadcastStatus() {
 		IsStopping: s.isStopping.Load(), IsDraining: s.isDraining.Load(),
 	}
 	own.Banned, own.BanEpoch = s.config.Bans.GetWithEpoch()
+	own.FirstKeyEpoch, own.ReadySuccessors = s.GetCredentials().FindFirstKeyEpoch(), s.listReadySuccessors()
 	own.LowCorrelationPools = s.listLowCorrelationPools()
 	for _, shard := range s.shards {
 		status := shard.GetStatus()

@@ -38,7 +38,7 @@ type Status struct {
 	IsHalted bool
 	// IsAwaitingAdmission says that the replica has not taken over from its operator's previous one (I10).
 	IsAwaitingAdmission bool
-	// IsAwaitingShares says that the operator has replaced another, and cannot sign for all wallets yet.
+	// IsAwaitingShares says that the operator has replaced another or lacks an earlier key file, and cannot sign for all wallets yet.
 	IsAwaitingShares bool
 	// IsDamaged says that the replica's disk has damage that is not repaired yet.
 	IsDamaged bool
@@ -193,14 +193,15 @@ func (s *Shard) postToMember(function func(*member)) {
 
 // Read calls read on the event loop, either with a ledger that reflects every answer that any client
 // has received so far, or with coordinator.ErrNotLeader. read must be quick and must not keep the ledger.
-func (s *Shard) Read(read func(*ledger.Ledger, error)) {
+// business is that of coordinator.Coordinator.Read.
+func (s *Shard) Read(business string, read func(*ledger.Ledger, error)) {
 	s.post(func() {
 		m := s.member
 		if m == nil || m.coordinator == nil {
 			read(nil, coordinator.ErrNotLeader)
 			return
 		}
-		m.coordinator.Read(func(err error) { read(m.ledger, err) })
+		m.coordinator.Read(business, func(err error) { read(m.ledger, err) })
 	})
 }
 

@@ -18,7 +18,7 @@ func (m *member) activateLoggedCertificate() {
 func (m *member) recordEpochProgress() {
 	_, statement := m.ledger.GetSelectedSuccessor()
 	m.status.Progress, m.status.SelectedManifest = m.ledger.GetEpochStatus(), statement.SuccessorHash
-	m.status.IsAwaitingShares = !m.shareScan.Advance(m.ledger, m.set.config.Self.Operator())
+	m.status.IsAwaitingShares = !m.shareScan.Advance(m.ledger, m.set.GetCredentials(), m.set.config.Self.Operator())
 }
 
 func (h host) GetCredentials() *secrets.Credentials { return h.set.GetCredentials() }

@@ -28,11 +28,12 @@ func (s *Server) serveEpochProposal(c *call) response {
 	if err != nil {
 		return newProblemResponse(api.NewProblem(api.ProblemInvalidRequest, "%v", err))
 	}
-	readiness, err := s.config.Backend.ProposeEpoch(candidate)
+	result, err := s.config.Backend.ProposeEpoch(candidate)
 	if err != nil {
 		return newProblemResponse(api.NewProblem(api.ProblemVersionConflict, "%v", err))
 	}
-	return s.newJSONResponse(http.StatusOK, api.EpochProposalResult{Successors: s.config.Backend.GetManifests().Encode().Successors, Readiness: readiness})
+	result.Successors = s.config.Backend.GetManifests().Encode().Successors
+	return s.newJSONResponse(http.StatusOK, result)
 }
 
 // serveEndangeredWallets answers only the node's own operator.
@@ -64,7 +65,7 @@ func (s *Server) serveEndangeredWallets(c *call) response {
 func (s *Server) listEndangeredWallets(ctx context.Context, shard cluster.Shard, continuing cluster.OperatorSet) (*api.EndangeredWallets, error) {
 	found := new(api.EndangeredWallets)
 	for after := logformat.KeyBatchID(0); ; {
-		next, err := s.readLedger(ctx, shard, ledger.EndangeredWalletsQuery{Found: found, Continuing: continuing, After: after}, false)
+		next, err := s.config.Backend.Read(ctx, Read{Shard: shard, Query: ledger.EndangeredWalletsQuery{Found: found, Continuing: continuing, After: after}})
 		if err != nil {
 			return nil, err
 		}

@@ -28,7 +28,7 @@ func (s *Server) submitPaced(ctx context.Context, c *call, request *logformat.Re
 	default:
 		return s.runCommand(ctx, c, request)
 	}
-	result, err := s.readLedger(ctx, c.shard, ledger.ChangeCostQuery{Change: request, MaxCost: intake.Rotations.GetShare()}, false)
+	result, err := s.readLedger(ctx, c, ledger.ChangeCostQuery{Change: request, MaxCost: intake.Rotations.GetShare()}, false)
 	switch change, _ := result.(ledger.ChangeCost); {
 	case err != nil:
 		return ledger.Outcome{}, err
@@ -64,6 +64,6 @@ func newPacingProblem(c *call, description string) *api.Problem {
 
 // isChangeSender reports whether the caller's key may send admin changes to the business.
 func (s *Server) isChangeSender(ctx context.Context, c *call, needsBarrier bool) (bool, error) {
-	isSender, err := s.readLedger(ctx, c.shard, ledger.ChangeSenderQuery(c.getTarget()), needsBarrier)
+	isSender, err := s.readLedger(ctx, c, ledger.ChangeSenderQuery(c.getTarget()), needsBarrier)
 	return err == nil && isSender.(bool), err
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/intake"
@@ -80,13 +79,13 @@ func (s *Server) readOnce(c *call, r *reader) response {
 	if r.get == nil {
 		return s.readPage(ctx, c, r)
 	}
-	result, err := s.readLedger(ctx, c.shard, r.get, !c.readsOwnReplica)
+	result, err := s.readLedger(ctx, c, r.get, !c.readsOwnReplica)
 	if read, isRead := result.(ledger.DiskRead); isRead && err == nil {
 		read()
-		result, err = s.readLedger(ctx, c.shard, r.get, false)
+		result, err = s.readLedger(ctx, c, r.get, false)
 	}
 	for waitForLoad(ctx, err) {
-		result, err = s.readLedger(ctx, c.shard, r.get, !c.readsOwnReplica)
+		result, err = s.readLedger(ctx, c, r.get, !c.readsOwnReplica)
 	}
 	if err != nil {
 		return s.newErrorResponse(c, err)
@@ -184,7 +183,7 @@ func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
 	target, needsBarrier := ledger.Target{Caller: c.key, Business: c.business, Wallet: r.listedWallet}, !c.readsOwnReplica
 	if c.getRoute().isFeed { // c.ticket pays only for the waiting, and each event of the business causes another read.
 		// The barrier comes first, or else a business's polls would complete only one share of intake.Lists in each round trip.
-		if _, err := s.readLedger(ctx, c.shard, ledger.RoleQuery(target), needsBarrier); err != nil {
+		if _, err := s.readLedger(ctx, c, ledger.RoleQuery(target), needsBarrier); err != nil {
 			return s.newErrorResponse(c, err)
 		}
 		needsBarrier = false
@@ -199,7 +198,7 @@ func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
 		return unavailableResponse
 	}
 	defer s.snapshots.leave()
-	opened, err := s.readLedger(ctx, c.shard, ledger.ListerQuery(target), needsBarrier)
+	opened, err := s.readLedger(ctx, c, ledger.ListerQuery(target), needsBarrier)
 	if err != nil {
 		return s.newErrorResponse(c, err)
 	}
@@ -226,12 +225,16 @@ func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
 }
 
 // readLedger runs a query. One that follows a barrier of the same call is linearizable without another.
-func (s *Server) readLedger(ctx context.Context, shard cluster.Shard, get ledger.Query, needsBarrier bool) (any, error) {
+func (s *Server) readLedger(ctx context.Context, c *call, get ledger.Query, needsBarrier bool) (any, error) {
 	now, hasClockQuorum := s.config.Backend.GetClusterTime()
 	if needsBarrier && !hasClockQuorum {
 		return nil, coordinator.ErrNotLeader // The day of a budget is unknown, and this leader will hand over.
 	}
-	return s.config.Backend.Read(ctx, Read{Shard: shard, Query: get, ClusterTime: now, NeedsBarrier: needsBarrier})
+	business := c.business
+	if c.getRoute().readsAllPayments {
+		business = coordinator.AllBusinesses
+	}
+	return s.config.Backend.Read(ctx, Read{Shard: c.shard, Business: business, Query: get, ClusterTime: now, NeedsBarrier: needsBarrier})
 }
 
 func prepareGetBusiness(c *call, _ *queryParser) (reader, error) {

@@ -23,7 +23,7 @@ func (s *Server) describeProblem(c *call, problem *api.Problem) response {
 	marked := *problem // Concurrent copies share problem.
 	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
 	defer cancel()
-	isExecuted, err := s.readLedger(ctx, c.shard, ledger.ExecutionQuery{Request: request}, false)
+	isExecuted, err := s.readLedger(ctx, c, ledger.ExecutionQuery{Request: request}, false)
 	if err != nil {
 		return s.newErrorResponse(c, err)
 	}

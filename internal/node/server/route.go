@@ -34,6 +34,8 @@ type route struct {
 
 	serve       func(*Server, *call) response
 	prepareRead func(*call, *queryParser) (reader, error)
+	// readsAllPayments says that the answer depends on the payments of every business in the shard.
+	readsAllPayments bool
 }
 
 // paymentRoute is the index in routes of the call whose cost and latency matter most, and streamRoute that of its multiplexed form.
@@ -69,7 +71,7 @@ var routes = [...]route{
 	{method: "GET", path: businessPath + "/directory", prepareRead: prepareGetDirectory},
 	{method: "GET", path: businessPath + "/passkey", prepareRead: prepareFindPasskey},
 	{method: "GET", path: shardPath + "/denied-payees", prepareRead: prepareGetDeniedPayees, isList: true},
-	{method: "GET", path: shardPath + "/usage", prepareRead: prepareListUsage, isList: true},
+	{method: "GET", path: shardPath + "/usage", prepareRead: prepareListUsage, isList: true, readsAllPayments: true},
 	{method: "GET", path: businessPath + "/suspension", prepareRead: prepareGetSuspension},
 	{method: "GET", path: businessPath + "/budget", prepareRead: prepareGetBudget},
 	{method: "GET", path: businessPath + "/wallets", prepareRead: prepareListWallets, isList: true},

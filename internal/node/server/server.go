@@ -48,7 +48,7 @@ type Backend interface {
 	// GetManifests returns the chain that the node has activated.
 	GetManifests() *cluster.ManifestChain
 	// ProposeEpoch is shard.Set.ProposeEpoch.
-	ProposeEpoch(*cluster.Candidate) (readiness []byte, _ error)
+	ProposeEpoch(*cluster.Candidate) (api.EpochProposalResult, error)
 	// GetIdentityKey returns the public key of the node's operator.
 	GetIdentityKey() api.Key
 	// SignAuditHead signs api.AppendAuditStatement with the operator's identity key.
@@ -66,7 +66,9 @@ type Backend interface {
 
 // Read is a query of one shard's ledger.
 type Read struct {
-	Shard       cluster.Shard
+	Shard cluster.Shard
+	// Business is that of coordinator.Coordinator.Read.
+	Business    string
 	Query       ledger.Query
 	ClusterTime int64
 	// NeedsBarrier makes the read linearizable, which only the leader can. Otherwise it needs a caught-up replica on this node.

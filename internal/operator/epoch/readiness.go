@@ -35,22 +35,20 @@ func (o *ApproveOptions) checkCluster(ctx context.Context, keyring *config.Keyri
 		if err := caller.callNode(ctx, "GET", nodeURL, target, nil, &found); err != nil {
 			return fmt.Errorf("check the wallets of shard %d: %w", shard, err)
 		}
-		all = api.EndangeredWallets{Count: all.Count + found.Count, UnconfirmedCount: all.UnconfirmedCount + found.UnconfirmedCount, Wallets: append(all.Wallets, found.Wallets...)}
+		all.Count, all.UnconfirmedCount, all.SealCount = all.Count+found.Count, all.UnconfirmedCount+found.UnconfirmedCount, all.SealCount+found.SealCount
+		all.Wallets = append(all.Wallets, found.Wallets...)
 	}
 	return o.checkWallets(&all, output)
 }
 
 func (o *ApproveOptions) checkWallets(endangered *api.EndangeredWallets, output io.Writer) error {
-	if endangered.Count == 0 {
-		return nil
+	if endangered.Count > 0 {
+		fmt.Fprintf(output, "Fewer than three continuing operators have confirmed their shares of:\n%s\n", strings.Join(endangered.Wallets, "\n"))
 	}
-	fmt.Fprintf(output, "Fewer than three continuing operators have confirmed their shares of:\n%s\n", strings.Join(endangered.Wallets, "\n"))
-	//guard:require K6 TestEndangeredWalletsPreventAnApproval
-	if o.AbandonsUnconfirmed && endangered.UnconfirmedCount == endangered.Count {
-		return nil
+	if endangered.SealCount > 0 {
+		fmt.Fprintf(output, "Fewer than three continuing operators can open the seals of %d payments.\n", endangered.SealCount)
 	}
-	return fmt.Errorf("the epoch could lose %d wallets: start the operators that have not confirmed them, or empty them. "+
-		"--abandon-unconfirmed accepts the loss of the %d that never had five holders", endangered.Count, endangered.UnconfirmedCount)
+	return endangered.CheckLoss(o.AbandonsUnconfirmed)
 }
 
 // checkNodes returns, for each shard, the URL of operator's node with its voter.

@@ -136,10 +136,11 @@ func (o *StartOptions) combineApprovals(manifests *cluster.ManifestChain, approv
 
 // proposalAnswer is one node's answer. manifests is nil unless the node has a certificate for the proposal's epoch.
 type proposalAnswer struct {
-	node      api.Node
-	manifests *cluster.ManifestChain
-	readiness []byte
-	err       error
+	node          api.Node
+	manifests     *cluster.ManifestChain
+	readiness     []byte
+	unreadyReason string
+	err           error
 }
 
 // submitProposal asks all nodes, because any two operators may be down or dishonest.
@@ -163,17 +164,17 @@ func submitProposal(ctx context.Context, caller *nodeCaller, description *api.Cl
 			}
 		})
 	}
-	readiness := map[api.Node][]byte{} // Only the latest answer counts, because a node may have stopped.
+	latest := map[api.Node]proposalAnswer{} // Only the latest answer counts, because a node may have stopped.
 	for refusers := cluster.OperatorSet(0); ; {
 		select {
 		case answer := <-answers:
 			if answer.manifests != nil {
 				return answer.manifests, nil
 			}
-			readiness[answer.node] = answer.readiness
+			latest[answer.node] = answer
 			next := &cluster.Candidate{Proposal: *proposal}
-			for node, signature := range readiness {
-				next.AddReadiness(cluster.Operator(node.Operator), signature)
+			for node, answer := range latest {
+				next.AddReadiness(cluster.Operator(node.Operator), answer.readiness)
 			}
 			candidate.Store(next)
 			if problem, isProblem := errors.AsType[*api.Problem](answer.err); isProblem && problem.Code != api.ProblemUnavailable && problem.Code != api.ProblemOverloaded {
@@ -183,11 +184,22 @@ func submitProposal(ctx context.Context, caller *nodeCaller, description *api.Cl
 			}
 		case <-ctx.Done():
 			if err := candidate.Load().VerifyReadiness(); err != nil {
-				return nil, fmt.Errorf("the proposal has no certificate: %w; see `cuvane status`, and repeat this command", err)
+				return nil, fmt.Errorf("the proposal has no certificate: %w; see `cuvane status`, and repeat this command%s",
+					err, formatUnreadyReasons(description.Nodes, latest))
 			}
 			return nil, fmt.Errorf("the proposal has no certificate yet (%w), and may still get one: see `cuvane status`, and repeat this command", ctx.Err())
 		}
 	}
+}
+
+// formatUnreadyReasons returns a line for each of nodes that has given a reason.
+func formatUnreadyReasons(nodes []api.Node, answers map[api.Node]proposalAnswer) (lines string) {
+	for _, node := range nodes {
+		if reason := answers[node].unreadyReason; reason != "" {
+			lines += fmt.Sprintf("\nnode %d.%d: %.500q", node.Operator, node.Number, reason)
+		}
+	}
+	return lines
 }
 
 func sendProposal(ctx context.Context, caller *nodeCaller, description *api.Cluster, node api.Node, candidate *cluster.Candidate) proposalAnswer {
@@ -197,7 +209,7 @@ func sendProposal(ctx context.Context, caller *nodeCaller, description *api.Clus
 	if answer.err = caller.callNode(ctx, "POST", node.URL, api.EpochsPath, body, &result); answer.err != nil {
 		return answer
 	}
-	answer.readiness = result.Readiness
+	answer.readiness, answer.unreadyReason = result.Readiness, result.UnreadyReason
 	manifests, err := cluster.EncodedChain{Manifest: description.Manifest, Successors: result.Successors}.Verify(proposal.Manifest.FirstHash)
 	if err == nil && manifests.ContainsManifest(proposal.Manifest.ComputeHash()) {
 		answer.manifests = manifests

@@ -66,8 +66,9 @@ func (r *Report) listShardProgress() (progress []api.ReplicaStatus, votersOfAll 
 	return progress, votersOfAll
 }
 
-// AddEpochProgress sets r.KeyEpoch, unless the cluster has never selected a successor.
+// AddEpochProgress sets r.KeyEpoch, unless the cluster has never selected a successor. It also reports missing key files.
 func (r *Report) AddEpochProgress(manifests *cluster.ManifestChain) {
+	r.checkKeyFiles(manifests)
 	newest := manifests.GetNewest()
 	shards, voters := r.listShardProgress()
 	p := &EpochProgress{Epoch: newest.Epoch, ManifestHash: manifests.GetNewestHash()}
@@ -102,6 +103,23 @@ func (r *Report) AddEpochProgress(manifests *cluster.ManifestChain) {
 		p.NextStep = "wait: the nodes are resharing the wallets' keys"
 	}
 	r.KeyEpoch = p
+}
+
+// checkKeyFiles reports each node that lacks its operator's file of an earlier epoch that one of its voters has not retired.
+func (r *Report) checkKeyFiles(manifests *cluster.ManifestChain) {
+	for _, node := range r.Nodes {
+		voters := node.ListVoters(r.ShardCount)
+		for manifest := range manifests.All() {
+			isInUse := slices.ContainsFunc(voters, func(voter api.ReplicaStatus) bool { return voter.OldestEpoch <= manifest.Epoch })
+			if !isInUse || manifest == manifests.GetNewest() || manifests.HasDeparted(cluster.Operator(node.Operator), manifest.Epoch) {
+				continue
+			}
+			if key := api.Key(manifest.Operators[node.Operator-1].IdentityKey); !slices.Contains(node.Status.IdentityKeys, key) {
+				r.addProblem("node %s lacks its key file of epoch %d, which is not retired: put the file with identity key %s beside its key_file, with a final number",
+					node.GetName(), manifest.Epoch, key)
+			}
+		}
+	}
 }
 
 // ListRefreshedOperators returns, for each shard, the operators with a voter that needs no key from before epoch.

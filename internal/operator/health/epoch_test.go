@@ -51,3 +51,20 @@ func TestNextStepNamesTheReconciliationThatDelaysTheErasure(t *testing.T) {
 		t.Errorf("the next step is %q, expected the reconciliation", step)
 	}
 }
+
+func TestMissingEarlierKeyFileIsAProblem(t *testing.T) {
+	successor := clustertest.NewFirstEpoch().DraftSuccessor("rrrrn")
+	for oldestEpoch, expectedCount := range map[api.KeyEpoch]int{0: 1, 1: 0} {
+		report := &Report{ShardCount: 1}
+		for _, operator := range []int{4, 5} { // The newcomer never had a file of epoch 0.
+			report.Nodes = append(report.Nodes, Node{Node: api.Node{Operator: operator, Number: 1}, Status: &api.NodeStatus{
+				IdentityKeys: []api.Key{successor.Manifest.Operators[operator-1].IdentityKey},
+				Replicas:     []api.ReplicaStatus{{State: api.ReplicaVoter, Epoch: 1, OldestEpoch: oldestEpoch}},
+			}})
+		}
+		report.AddEpochProgress(successor.BuildChain())
+		if len(report.Problems) != expectedCount || expectedCount > 0 && !strings.HasPrefix(report.Problems[0], "node 4.1 lacks its key file of epoch 0") {
+			t.Errorf("oldest epoch %d: problems = %q, expected %d about node 4.1", oldestEpoch, report.Problems, expectedCount)
+		}
+	}
+}

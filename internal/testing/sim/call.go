@@ -59,8 +59,13 @@ func (w *world) submit(request *logformat.Request, handle func(response)) {
 
 // read makes a linearizable read, and passes every answer to handle.
 func (w *world) read(id cluster.Shard, query func(state *ledger.Ledger, now int64) (ledger.Outcome, error), handle func(response)) {
+	w.readBusiness(id, coordinator.AllBusinesses, query, handle)
+}
+
+// readBusiness is read for a query that shows no payment of another business.
+func (w *world) readBusiness(id cluster.Shard, business string, query func(state *ledger.Ledger, now int64) (ledger.Outcome, error), handle func(response)) {
 	w.startCall(id, nil, handle, func(set *shard.Set, done func(ledger.Outcome, error)) {
-		set.GetShards()[id].Read(func(state *ledger.Ledger, err error) {
+		set.GetShards()[id].Read(business, func(state *ledger.Ledger, err error) {
 			var outcome ledger.Outcome
 			if err == nil {
 				now, _ := set.Peers.GetClusterTime()

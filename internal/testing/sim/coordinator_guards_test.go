@@ -131,7 +131,7 @@ func TestDeposedLeaderDoesNotAnswerFromItsOldState(t *testing.T) {
 			s.require(shown == nil, "the old leader shows the canceled payment as %+v", shown)
 		}
 		for range 2 { // Without ticks, only the second read makes the shard look at the first again.
-			deposed.process.set.GetShards()[0].Read(func(_ *ledger.Ledger, err error) { s.require(err != nil, "the old leader served a read") })
+			deposed.process.set.GetShards()[0].Read("", func(_ *ledger.Ledger, err error) { s.require(err != nil, "the old leader served a read") })
 			s.runFor(stepDuration)
 		}
 	})

@@ -62,8 +62,8 @@ func (w *world) submitCandidate(candidate *cluster.Candidate) {
 	submit := func(n *node) {
 		if p := n.process; p != nil && p.set != nil {
 			p.schedule(0, func() {
-				readiness, _ := p.set.ProposeEpoch(candidate) // The node may lag, or have a wrong clock.
-				candidate.AddReadiness(n.id.Operator(), readiness)
+				result, _ := p.set.ProposeEpoch(candidate) // The node may lag, or have a wrong clock.
+				candidate.AddReadiness(n.id.Operator(), result.Readiness)
 			})
 		}
 	}

@@ -89,7 +89,7 @@ func TestReadWaitsForTheSealOfARetiredEpoch(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		s.retireWithUnopenedSeal()
 		s.runFor(time.Second)
-		s.findLeader(0).process.set.GetShards()[0].Read(func(_ *ledger.Ledger, err error) {
+		s.findLeader(0).process.set.GetShards()[0].Read(s.wallet.business.name, func(_ *ledger.Ledger, err error) {
 			s.require(err != nil, "a read did not wait for the seal")
 		})
 		s.runFor(time.Second)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
@@ -17,7 +18,7 @@ func TestPredecessorsKeyFileLetsThreeOperatorsReshare(t *testing.T) {
 			n.isDishonest, n.rewrite = true, dropMessages[*peerproto.KeyProposal]
 		}
 		hasHonestHolders := func() bool {
-			_, holders := s.monitor.references[0].ledger.SelectKeys(state.KeyRef{Batch: 1}, honest)
+			_, holders := s.monitor.references[0].ledger.SelectKeys(state.KeyRef{Batch: 1}, ledger.Availability{Operators: honest})
 			return holders&honest == honest
 		}
 		s.startEpoch("rrrrn")

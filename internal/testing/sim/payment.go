@@ -170,7 +170,7 @@ func (w *world) overtakeDecision(p *payment, record func(response)) {
 
 func (w *world) getPayment(p *payment) {
 	owner := p.wallet.business
-	w.read(owner.shard, func(state *ledger.Ledger, now int64) (outcome ledger.Outcome, err error) {
+	w.readBusiness(owner.shard, owner.name, func(state *ledger.Ledger, now int64) (outcome ledger.Outcome, err error) {
 		outcome.Payment, err = state.GetPayment(w.credentials.agent.key, owner.name, p.wallet.name, p.requestID, now)
 		return outcome, err
 	}, func(answer response) { w.history.RecordRead(p.id, w.noteAnswer(p, answer)) })

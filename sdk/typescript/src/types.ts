@@ -130,6 +130,7 @@ export type ReasonCode =
   | "expired"
   | "signer_disagreement"
   | "bad_share"
+  | "seal_lost"
   | "outcome_unknown";
 
 /** Explains a refused or failed payment. `limit` and `remaining` accompany a limit in dollars. */

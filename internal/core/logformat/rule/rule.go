@@ -143,4 +143,7 @@ const (
 )
 
 // The rules of entry version 5.
-const ()
+const (
+	// A seal of a retired key epoch that fewer than three operators can open fails as seal_lost, not as bad_share.
+	LostSeals Rule = 5
+)

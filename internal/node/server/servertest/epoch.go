@@ -26,8 +26,8 @@ func (c *Cluster) SetEpoch(epoch *clustertest.Epoch) {
 func (n *Node) GetManifests() *cluster.ManifestChain { return n.Epoch.Load().BuildChain() }
 
 // ProposeEpoch implements server.Backend. It only verifies the proposal, as of its approvals.
-func (n *Node) ProposeEpoch(candidate *cluster.Candidate) ([]byte, error) {
-	return nil, n.GetManifests().VerifyProposal(&candidate.Proposal, clustertest.ApprovalTime)
+func (n *Node) ProposeEpoch(candidate *cluster.Candidate) (api.EpochProposalResult, error) {
+	return api.EpochProposalResult{}, n.GetManifests().VerifyProposal(&candidate.Proposal, clustertest.ApprovalTime)
 }
 
 // GetIdentityKey implements server.Backend.
