@@ -5,13 +5,18 @@ import (
 	"errors"
 	"fmt"
 
+	bin "github.com/gagliardetto/binary"
 	"github.com/gagliardetto/solana-go"
+	"github.com/gagliardetto/solana-go/programs/token"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	solanachain "github.com/cuvane/cuvane/internal/core/chain/solana"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
-// ErrPayeeIsNoOwner matches the verdict of CheckSolanaPayee.
-var ErrPayeeIsNoOwner = errors.New("is a token account or a mint, and funds sent to it would be lost: expected the owner's address")
+// ErrPayeeIsNoOwner matches the verdicts of CheckSolanaPayee and FetchPayeeAccount.
+var ErrPayeeIsNoOwner = errors.New("funds sent to it would be lost")
 
 // CheckSolanaPayee returns an error if payee is a token account or a mint. A transfer to such an owner
 // succeeds, but usually no key can spend it.
@@ -20,7 +25,37 @@ func (c *Client) CheckSolanaPayee(ctx context.Context, payee api.Address) error 
 	result, err := Call[struct{ Value *account }](ctx, c, "getAccountInfo", payee.String(),
 		map[string]any{"encoding": "base64", "commitment": "confirmed", "dataSlice": map[string]int{"offset": 0, "length": 0}})
 	if err == nil && result.Value != nil && result.Value.Owner.IsAnyOf(solana.TokenProgramID, solana.Token2022ProgramID) {
-		return fmt.Errorf("payee %s %w", payee, ErrPayeeIsNoOwner)
+		return fmt.Errorf("payee %s is a token account or a mint, and %w: expected the owner's address", payee, ErrPayeeIsNoOwner)
 	}
 	return err
+}
+
+// FetchTokenAccount returns the zero value if no token account is at address.
+func (c *Client) FetchTokenAccount(ctx context.Context, address chain.Account) (account token.Account, _ error) {
+	type accountInfo struct {
+		Owner solana.PublicKey
+		Data  solana.Data
+	}
+	info, err := Call[struct{ Value *accountInfo }](ctx, c, "getAccountInfo", solana.PublicKey(address), map[string]any{"encoding": "base64", "commitment": "confirmed"})
+	if err != nil || info.Value == nil || info.Value.Owner != solana.TokenProgramID {
+		return account, err
+	}
+	if err := account.UnmarshalWithDecoder(bin.NewBinDecoder(info.Value.Data.Content)); err != nil {
+		return token.Account{}, fmt.Errorf("decode token account %s: %w", solana.PublicKey(address), err)
+	}
+	return account, nil
+}
+
+// FetchPayeeAccount is FetchTokenAccount for payee's account of asset, or of USDC if asset is nil. It returns an error unless
+// payee could spend what it receives there: the instruction SetAuthority gives such an account to another key.
+func (c *Client) FetchPayeeAccount(ctx context.Context, network cluster.SolanaNetwork, payee api.Address, asset *chain.Asset) (token.Account, error) {
+	if err := c.CheckSolanaPayee(ctx, payee); err != nil || asset.IsNative() {
+		return token.Account{}, err
+	}
+	address := solanachain.NewForNetwork(network).DeriveAssetAccount(payee, asset)
+	account, err := c.FetchTokenAccount(ctx, address)
+	if account.State != token.Uninitialized && account.Owner != payee.Bytes {
+		err = fmt.Errorf("the token account %s of payee %s now belongs to %s, and %w", solana.PublicKey(address), payee, account.Owner, ErrPayeeIsNoOwner)
+	}
+	return account, err
 }

@@ -85,9 +85,9 @@ func TestMCPAndSettlementOnTestnet(t *testing.T) {
 
 	rpcURL := startTestnetRPC(t, transactionID)
 	runCommand(0, "pay solana unsent --key agent --amount 1 --to", solanaPayee)
-	// This server lacks the messages, without which a payment with another fee payer cannot be found.
+	// This server lacks the messages, without which a payment with another fee payer cannot be found, and no expiry is proved.
 	output := runCommand(5, "settlement --solana-rpc-url", rpcURL, "--base-rpc-url", rpcURL)
-	for _, pattern := range []string{`,solana,direct,.*,settled,` + transactionID, `,solana,unsent,.*,expired,`, `,base,large,.*,expired,`, `,base,excessive,.*,unsigned,`} {
+	for _, pattern := range []string{`,solana,direct,.*,settled,` + transactionID, `,solana,unsent,.*,unknown,,getTransaction`, `,base,large,.*,expired,`, `,base,excessive,.*,unsigned,`} {
 		expectMatch(t, output, pattern)
 	}
 	expectMatch(t, runCommand(5, "settlement --solana-rpc-url", rpcURL), `,base,large,.*,unknown,,no RPC URL`)
@@ -130,6 +130,7 @@ func startTestnetRPC(t *testing.T, transactionID string) string {
 			"getGenesisHash": fmt.Sprintf("%q", genesisHash), "getSlot": fmt.Sprint(tomorrow), "getFirstAvailableBlock": "0", "getTransaction": "null",
 			"getBlockTime": strings.Trim(string(call.Params), "[]"), "isBlockhashValid": fmt.Sprintf(`{"context":{"slot":%d},"value":false}`, tomorrow),
 			"getSignaturesForAddress": fmt.Sprintf(`[{"signature":%q,"err":null},{"signature":"old","err":null,"blockTime":1}]`, transactionID),
+			"getAccountInfo":          fmt.Sprintf(`{"context":{"slot":%d},"value":null}`, tomorrow),
 			"getSignatureStatuses":    fmt.Sprintf(`{"context":{"slot":%d},"value":[null]}`, tomorrow), "eth_chainId": `"0x14a34"`,
 			"getLatestBlockhash":   fmt.Sprintf(`{"value":{"blockhash":%q}}`, solana.Hash{1}),
 			"eth_getBlockByNumber": fmt.Sprintf(`{"number":"0x1","timestamp":"%#x"}`, tomorrow), "eth_call": fmt.Sprintf(`"0x%064x"`, 0),

@@ -91,8 +91,29 @@ func (s *session) selectBuilder(wallet *client.Wallet, solana client.SolanaTrans
 		return s.client.NewBaseAuthorizationBuilder(0), nil
 	}
 	getBlockhash, err := s.selectBlockhashSource()
-	solana.GetBlockhash = getBlockhash
-	return solana, err
+	if solana.GetBlockhash = getBlockhash; err != nil || s.profile.SolanaRPCURL == "" {
+		return solana, err
+	}
+	manifest, err := s.fetchManifest()
+	return payeeCheckingBuilder{solana, chainrpc.New(s.profile.SolanaRPCURL), manifest}, err
+}
+
+// payeeCheckingBuilder builds no Solana transfer whose payee could not spend the amount.
+type payeeCheckingBuilder struct {
+	builder  client.TransactionBuilder
+	server   *chainrpc.Client
+	manifest *cluster.Manifest
+}
+
+func (b payeeCheckingBuilder) BuildTransaction(ctx context.Context, wallet api.Address, requestID string, intent api.Intent) ([]byte, error) {
+	transaction, err := b.builder.BuildTransaction(ctx, wallet, requestID, intent)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
+	defer cancel()
+	_, err = b.server.FetchPayeeAccount(ctx, b.manifest.Solana, intent.Payee, nil)
+	return transaction, err
 }
 
 func (s *session) selectBlockhashSource() (func(context.Context) ([32]byte, error), error) {

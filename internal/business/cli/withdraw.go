@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/business/cli/display"
 	"github.com/cuvane/cuvane/internal/business/cli/review"
 	"github.com/cuvane/cuvane/internal/business/settlement"
+	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
@@ -99,7 +100,11 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 		return err
 	}
 	if options.rpcURL != "" && wallet.Address().Chain == api.ChainSolana {
-		if err := chainrpc.New(options.rpcURL).CheckSolanaPayee(s.ctx, options.withdrawal.Payee); err != nil {
+		manifest, err := s.fetchManifest()
+		if err == nil {
+			_, err = chainrpc.New(options.rpcURL).FetchPayeeAccount(s.ctx, manifest.Solana, options.withdrawal.Payee, chain.NewAsset(&options.withdrawal))
+		}
+		if err != nil {
 			return err
 		}
 	}

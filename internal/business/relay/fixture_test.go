@@ -49,6 +49,8 @@ type fixture struct {
 	// While isDropping is set, the server acknowledges transactions and puts them in dropped.
 	isDropping atomic.Bool
 	dropped    chan []byte
+	// interceptor, once it is set, gets each call first.
+	interceptor atomic.Pointer[interceptor]
 }
 
 func runOnBothChains(t *testing.T, test func(*fixture)) {
@@ -72,6 +74,9 @@ func newFixture(t *testing.T, chain api.Chain) *fixture {
 	handler := mockchain.NewHandler(f.verifier)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body := must(io.ReadAll(request.Body))
+		if f.answerCall(writer, body) {
+			return
+		}
 		if f.isDropping.Load() && (bytes.Contains(body, []byte(`"sendTransaction"`)) || bytes.Contains(body, []byte(`"eth_sendRawTransaction"`))) {
 			f.dropped <- body
 			must(io.WriteString(writer, `{"jsonrpc":"2.0","id":1,"result":"dropped"}`))

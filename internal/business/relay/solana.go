@@ -24,16 +24,17 @@ const maxStatusCount = 256
 // chosen in the preflight.
 type solanaBroadcaster struct {
 	*queue
-	network  *solana.Chain
-	gasKey   ed25519.PrivateKey
-	terms    readCache[struct{}, solanaTerms]
-	accounts readCache[api.Address, tokenAccount]
+	network *solana.Chain
+	gasKey  ed25519.PrivateKey
+	terms   readCache[struct{}, solanaTerms]
+	// payeeAccounts says whether a payee has a USDC account.
+	payeeAccounts readCache[api.Address, bool]
 }
 
 func newSolanaBroadcaster(q *queue, seed [32]byte) *solanaBroadcaster {
 	return &solanaBroadcaster{
 		queue: q, network: solana.NewForNetwork(q.manifest.Solana), gasKey: ed25519.NewKeyFromSeed(seed[:]),
-		terms: newReadCache[struct{}, solanaTerms](), accounts: newReadCache[api.Address, tokenAccount](),
+		terms: newReadCache[struct{}, solanaTerms](), payeeAccounts: newReadCache[api.Address, bool](),
 	}
 }
 

@@ -3,10 +3,8 @@ package relay
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
-	bin "github.com/gagliardetto/binary"
 	solanago "github.com/gagliardetto/solana-go"
 	"github.com/gagliardetto/solana-go/programs/token"
 
@@ -33,35 +31,28 @@ type solanaTerms struct {
 	unitPrice uint64
 }
 
-// tokenAccount is zero if the account does not exist.
-type tokenAccount struct {
-	state  token.AccountState
-	amount uint64
-}
-
-func (b *solanaBroadcaster) fetchTokenAccount(ctx context.Context, owner api.Address) (tokenAccount, error) {
-	type accountInfo struct {
-		Owner solanago.PublicKey
-		Data  solanago.Data
+// checkTokenAccount turns the result of a read of owner's USDC account into the relay's rejections.
+func checkTokenAccount(owner api.Address, account token.Account, err error) error {
+	switch {
+	case errors.Is(err, chainrpc.ErrPayeeIsNoOwner):
+		return newRejection(api.ProblemTransferBlocked, "%v", err)
+	case account.State == token.Frozen:
+		return newRejection(api.ProblemTransferBlocked, "the USDC account of %s is frozen", owner)
 	}
-	address := solanago.PublicKey(b.network.DeriveAccount(owner))
-	info, err := chainrpc.Call[struct{ Value *accountInfo }](ctx, b.rpc, "getAccountInfo", address, map[string]any{"encoding": "base64", "commitment": "confirmed"})
-	if err != nil || info.Value == nil || info.Value.Owner != solanago.TokenProgramID {
-		return tokenAccount{}, err
-	}
-	var account token.Account
-	if err := account.UnmarshalWithDecoder(bin.NewBinDecoder(info.Value.Data.Content)); err != nil {
-		return tokenAccount{}, fmt.Errorf("decode token account %s: %w", address, err)
-	}
-	if account.State == token.Frozen {
-		return tokenAccount{}, newRejection(api.ProblemTransferBlocked, "the USDC account of %s is frozen", owner)
-	}
-	return tokenAccount{account.State, account.Amount}, nil
+	return err
 }
 
 func (b *solanaBroadcaster) fetchUSDCBalance(ctx context.Context, wallet api.Address) (uint64, error) {
-	account, err := b.fetchTokenAccount(ctx, wallet)
-	return account.amount, err
+	account, err := b.rpc.FetchTokenAccount(ctx, b.network.DeriveAccount(wallet))
+	return account.Amount, checkTokenAccount(wallet, account, err)
+}
+
+func (b *solanaBroadcaster) hasPayeeAccount(ctx context.Context, payee api.Address) (bool, error) {
+	exists, _, err := b.payeeAccounts.getValue(payee, func(exists bool) bool { return exists }, func() (bool, error) {
+		account, err := b.rpc.FetchPayeeAccount(ctx, b.manifest.Solana, payee, nil)
+		return account.State == token.Initialized, checkTokenAccount(payee, account, err)
+	})
+	return exists, err
 }
 
 // fetchTerms takes the upper quartile of the prices that recent blocks required for the gas account.
@@ -81,9 +72,8 @@ func (b *solanaBroadcaster) fetchTerms(ctx context.Context) (solanaTerms, error)
 
 func (b *solanaBroadcaster) planTransfer(ctx context.Context, request *api.PreflightRequest) (plan api.PreflightResult, fee uint64, _ error) {
 	payee, units := request.Intent.Payee, uint64(transferUnits+unitsPerMemoByte*len(request.RequestID))
-	account, _, err := b.accounts.getValue(payee, func(account tokenAccount) bool { return account.state == token.Initialized },
-		func() (tokenAccount, error) { return b.fetchTokenAccount(ctx, payee) })
-	if plan.CreatePayeeAccount = account.state != token.Initialized; err == nil && plan.CreatePayeeAccount {
+	hasAccount, err := b.hasPayeeAccount(ctx, payee)
+	if plan.CreatePayeeAccount = !hasAccount; err == nil && plan.CreatePayeeAccount {
 		units, err = units+accountCreationUnits, b.checkAccountCreation(ctx, request)
 	}
 	if err != nil {
@@ -100,11 +90,6 @@ func (b *solanaBroadcaster) planTransfer(ctx context.Context, request *api.Prefl
 // checkAccountCreation requires the wallet to pay the rent. A payee can close its account and keep the rent, so
 // the gas key never pays it.
 func (b *solanaBroadcaster) checkAccountCreation(ctx context.Context, request *api.PreflightRequest) error {
-	if err := b.rpc.CheckSolanaPayee(ctx, request.Intent.Payee); errors.Is(err, chainrpc.ErrPayeeIsNoOwner) {
-		return newRejection(api.ProblemTransferBlocked, "%v", err)
-	} else if err != nil {
-		return err
-	}
 	if !request.CreatePayeeAccount {
 		return newRejection(api.ProblemPayeeAccountMissing, "payee %s has no USDC account: the payee can create it, or the payment can, with the wallet's SOL", request.Intent.Payee)
 	}

@@ -58,9 +58,9 @@ func TestEvidenceThatAHistoryIsComplete(t *testing.T) {
 			if test.oldestBlockTime != nil {
 				m.executeSimilarTransfers(solanachain.BuildOptions{})
 				if !test.isAccountNew {
-					m.history = m.history[:2]
+					m.hiddenCount.Store(1)
 				}
-				m.history[len(m.history)-1]["blockTime"] = test.oldestBlockTime
+				m.history[len(m.history)-1-int(m.hiddenCount.Load())]["blockTime"] = test.oldestBlockTime
 			}
 			expectOutcome(t, must(NewChecker(t.Context(), manifest, startServer(t, m.methods), "", nil)), payment, transfer.Wallet, test.expected)
 		})

@@ -3,6 +3,7 @@ package settlement
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -120,7 +121,7 @@ func newMockSolana(wallet api.Address) *mockSolana {
 			if len(m.history) == 0 {
 				return newValidity(finalizedAt, nil)
 			}
-			return newValidity(finalizedAt, object{"lamports": 1})
+			return newValidity(finalizedAt+1, object{"lamports": len(m.history), "data": []any{binary.LittleEndian.AppendUint64(make([]byte, 64), uint64(len(m.history))), "base64"}})
 		},
 		"getSignatureStatuses": func(p []any) any {
 			statuses := []any{nil}
@@ -139,7 +140,8 @@ func newValidity(slot int, isValid any) object {
 	return object{"context": object{"slot": slot}, "value": isValid}
 }
 
-// executeMessage adds a transaction whose signatures all consist of signatureByte. The first one creates the account.
+// executeMessage adds a transaction whose signatures all consist of signatureByte. The first one creates the account,
+// and each adds 1 to its balances.
 func (m *mockSolana) executeMessage(message []byte, signatureByte byte, failure any) {
 	signerCount := message[message[0]>>7]
 	signatures := bytes.Repeat([]byte{signatureByte}, 64*int(signerCount))
@@ -148,7 +150,14 @@ func (m *mockSolana) executeMessage(message []byte, signatureByte byte, failure 
 		encoding = slices.Concat(message, signatures)
 	}
 	id := solana.SignatureFromBytes(signatures[:64]).String()
-	meta := object{"preBalances": slices.Repeat([]int{len(m.history)}, 64)}
+	meta := object{}
+	for prefix, balance := range map[string]int{"pre": len(m.history), "post": len(m.history) + 1} {
+		var tokenBalances []object
+		for index := range 64 {
+			tokenBalances = append(tokenBalances, object{"accountIndex": index, "uiTokenAmount": object{"amount": fmt.Sprint(balance)}})
+		}
+		meta[prefix+"Balances"], meta[prefix+"TokenBalances"] = slices.Repeat([]int{balance}, 64), tokenBalances
+	}
 	m.history = slices.Insert(m.history, 0, object{"signature": id, "err": failure, "blockTime": signedAt + len(m.history)})
 	m.transactions[id] = object{"meta": meta, "transaction": []string{base64.StdEncoding.EncodeToString(encoding), "base64"}}
 }

@@ -58,7 +58,7 @@ func (c *solanaChecker) getHistory(account chain.Account) *accountHistory {
 	if c.histories[account] == nil {
 		c.histories[account] = &accountHistory{
 			rpc: c.rpc, account: solana.PublicKey(account),
-			resultByID: make(map[string]Result), resultByMessage: make(map[[sha256.Size]byte]Result),
+			resultByID: make(map[string]Result), resultByMessage: make(map[[sha256.Size]byte]Result), metaByID: make(map[string]accountMeta),
 		}
 	}
 	return c.histories[account]
@@ -110,6 +110,9 @@ func (c *solanaChecker) confirmAbsence(ctx context.Context, transfer *Transfer, 
 	}
 	if isCovered, err := history.coversTransfer(ctx, transfer); err != nil || !isCovered {
 		return newResult(Unknown, "the server's history of account %s reaches neither %s before the payment nor the account's creation", history.account, historyMargin), err
+	}
+	if isConnected, err := history.hasConnectedBalances(ctx, transfer); err != nil || !isConnected {
+		return newResult(Unknown, "the server's transactions do not explain the balances of account %s, so its history has a gap", history.account), err
 	}
 	return c.confirmBlocksAreAvailable(ctx, transfer, finalizedSlot)
 }

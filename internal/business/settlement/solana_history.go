@@ -16,6 +16,7 @@ import (
 type historyEntry struct {
 	Signature string
 	Err       any
+	Slot      uint64
 	// BlockTime is zero if the server does not know it.
 	BlockTime int64
 }
@@ -31,6 +32,8 @@ type accountHistory struct {
 	account solana.PublicKey
 	// resultByID holds every transaction from oldest up to listedSlot.
 	resultByID map[string]Result
+	// entries has the same transactions, newest first.
+	entries    []historyEntry
 	oldest     historyEntry
 	listedSlot uint64
 	// creationID names a listed transaction before which the account did not exist.
@@ -38,6 +41,8 @@ type accountHistory struct {
 	// A listed transaction is either in unread, newest first, or in resultByMessage.
 	unread          []historyEntry
 	resultByMessage map[[sha256.Size]byte]Result
+	// metaByID has the balances of the downloaded transactions.
+	metaByID map[string]accountMeta
 }
 
 // findTransfer searches at least the blocks up to slot, and returns the zero Result if none has the transfer.
@@ -86,8 +91,8 @@ func (h *accountHistory) coversTransfer(ctx context.Context, transfer *Transfer)
 		}](ctx, h.rpc, "getAccountInfo", h.account, map[string]any{"commitment": "finalized", "encoding": "base64", "minContextSlot": h.listedSlot})
 		return err == nil && account.Value == nil && account.Context.Slot >= h.listedSlot, err
 	case h.creationID != h.oldest.Signature:
-		transaction, meta, err := h.fetchTransaction(ctx, h.oldest.Signature)
-		if err != nil || !meta.isAccountNew(transaction, h.account) {
+		meta, err := h.loadMeta(ctx, h.oldest.Signature)
+		if err != nil || meta.lamports == nil || meta.lamports.before != 0 {
 			return false, err
 		}
 		h.creationID = h.oldest.Signature
@@ -118,7 +123,7 @@ func (h *accountHistory) listOlderEntries(ctx context.Context) (hasAdded bool, _
 		return false, err
 	}
 	h.addResults(page)
-	h.unread, h.oldest = append(h.unread, page...), page[len(page)-1]
+	h.entries, h.unread, h.oldest = append(h.entries, page...), append(h.unread, page...), page[len(page)-1]
 	return true, nil
 }
 
@@ -143,7 +148,7 @@ func (h *accountHistory) listNewerEntries(ctx context.Context, slot uint64) erro
 		for _, entry := range page {
 			if _, isListed := h.resultByID[entry.Signature]; isListed {
 				h.addResults(added)
-				h.unread, h.listedSlot = append(added, h.unread...), slot
+				h.entries, h.unread, h.listedSlot = slices.Concat(added, h.entries), slices.Concat(added, h.unread), slot
 				return nil
 			}
 			added = append(added, entry)
@@ -151,38 +156,27 @@ func (h *accountHistory) listNewerEntries(ctx context.Context, slot uint64) erro
 	}
 }
 
-// transactionMeta is part of the result of getTransaction. The balances are lamports, in the order of the
-// message's accounts followed by the loaded ones.
-type transactionMeta struct {
-	PreBalances     []uint64
-	LoadedAddresses struct{ Writable, Readonly solana.PublicKeySlice }
-}
-
-// isAccountNew reports whether account did not exist before transaction.
-func (m *transactionMeta) isAccountNew(transaction *solana.Transaction, account solana.PublicKey) bool {
-	i := slices.Index(slices.Concat(transaction.Message.AccountKeys, m.LoadedAddresses.Writable, m.LoadedAddresses.Readonly), account)
-	return i >= 0 && i < len(m.PreBalances) && m.PreBalances[i] == 0
-}
-
-func (h *accountHistory) fetchTransaction(ctx context.Context, id string) (*solana.Transaction, *transactionMeta, error) {
+// fetchTransaction also fills metaByID.
+func (h *accountHistory) fetchTransaction(ctx context.Context, id string) (*solana.Transaction, error) {
 	options := map[string]any{"commitment": "finalized", "encoding": "base64", "maxSupportedTransactionVersion": 1}
 	answer, err := chainrpc.Call[struct {
 		Transaction solana.Data
 		Meta        transactionMeta
 	}](ctx, h.rpc, "getTransaction", id, options)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	transaction, err := solana.TransactionFromBytes(answer.Transaction.Content)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w: decode transaction %s: %w", chainrpc.ErrNoResult, id, err)
+		return nil, fmt.Errorf("%w: decode transaction %s: %w", chainrpc.ErrNoResult, id, err)
 	}
-	return transaction, &answer.Meta, nil
+	h.metaByID[id] = answer.Meta.selectAccount(transaction, h.account)
+	return transaction, nil
 }
 
 func (h *accountHistory) readNextMessage(ctx context.Context) error {
 	id := h.unread[0].Signature
-	transaction, _, err := h.fetchTransaction(ctx, id)
+	transaction, err := h.fetchTransaction(ctx, id)
 	if err != nil {
 		return err
 	}

@@ -121,7 +121,9 @@ func (c *Chain) Fund(owner api.Address, amount api.Amount) (api.Amount, error) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	err = c.creditAccount(account, amount)
+	if err = c.creditAccount(account, amount); err == nil && owner.Chain == api.ChainSolana {
+		c.recordDeposit(account, amount)
+	}
 	return c.balances[account], err
 }
 

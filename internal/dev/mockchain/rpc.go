@@ -20,7 +20,9 @@ const maxRPCBodySize = 1 << 20
 type history struct {
 	solanaByID      map[solana.Signature]*solanaTransaction
 	solanaByAccount map[api.Address][]*solanaTransaction
-	baseByID        map[common.Hash]*baseTransaction
+	// tokenOwners maps a token account to its owner, for each owner whose address a call has named.
+	tokenOwners map[api.Address]solana.PublicKey
+	baseByID    map[common.Hash]*baseTransaction
 	// baseByNonce is keyed by the authorizer and the nonce of an authorization, as event topics.
 	baseByNonce map[[2]common.Hash]*baseTransaction
 	// accountNonces holds a lower bound of each Base account's next nonce.
@@ -29,7 +31,7 @@ type history struct {
 
 func newHistory() history {
 	return history{
-		map[solana.Signature]*solanaTransaction{}, map[api.Address][]*solanaTransaction{},
+		map[solana.Signature]*solanaTransaction{}, map[api.Address][]*solanaTransaction{}, map[api.Address]solana.PublicKey{},
 		map[common.Hash]*baseTransaction{}, map[[2]common.Hash]*baseTransaction{}, map[common.Address]uint64{},
 	}
 }

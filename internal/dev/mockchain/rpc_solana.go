@@ -25,16 +25,6 @@ var genesisHashes = map[solanaNetwork]string{
 	solanaDevnet:  "EtWTRABZaYq6iMfeYKouRu166VU2xqa1wcaWoxPkrZBG",
 }
 
-// genesisTransaction stands for the creation of all token accounts. It ends every account's history.
-var genesisTransaction = &solanaTransaction{signatures: []solana.Signature{{1}}, slot: 1}
-
-type solanaTransaction struct {
-	message []byte
-	// signatures has only the wallet's if Submit stood in for the fee payer.
-	signatures []solana.Signature
-	slot       int64
-}
-
 func hasBlockhashExpired(blockhash solana.Hash) bool {
 	slot, isIssued := bytes.CutPrefix(blockhash[:], []byte(blockhashPrefix))
 	return isIssued && getCurrentBlock()-int64(binary.BigEndian.Uint64(slot)) > blockhashLifetime
@@ -66,15 +56,21 @@ func (c *Chain) listSolanaMethods() map[string]rpcMethod {
 	}
 }
 
-// getAccountInfo reports a token account for each derived address, and no account for a public key.
+// getAccountInfo takes a key that is no known token account for an owner. That has no account, and its token account exists.
 func (c *Chain) getAccountInfo(p parameters) (any, error) {
 	var key solana.PublicKey
-	if err := p.decodeInto(&key); err != nil || key.IsOnCurve() {
-		return addContext(nil), err
+	if err := p.decodeInto(&key); err != nil {
+		return nil, err
 	}
+	derived, err := c.findAccount(convertKey(key))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	data, err := bin.MarshalBin(token.Account{Mint: c.networks.solana.mint, Amount: uint64(c.balances[convertKey(key)]), State: token.Initialized})
+	owner, hasOwner := c.history.tokenOwners[convertKey(key)]
+	if !hasOwner && c.history.solanaByAccount[convertKey(key)] == nil {
+		c.history.tokenOwners[derived] = key
+		return addContext(nil), err
+	}
+	data, err := bin.MarshalBin(token.Account{Mint: c.networks.solana.mint, Owner: owner, Amount: uint64(c.balances[convertKey(key)]), State: token.Initialized})
 	return addContext(object{"owner": solana.TokenProgramID, "data": []any{data, "base64"}}), err
 }
 
@@ -97,7 +93,7 @@ func (c *Chain) listSignatures(p parameters) (any, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	page, hasPassedCursor := []object{}, options.Before.IsZero()
-	for _, executed := range slices.Backward(append([]*solanaTransaction{genesisTransaction}, c.history.solanaByAccount[convertKey(account)]...)) {
+	for _, executed := range slices.Backward(c.listTransactions(convertKey(account))) {
 		if hasPassedCursor && len(page) < signaturePageSize {
 			page = append(page, object{"signature": executed.signatures[0], "slot": executed.slot, "blockTime": executed.slot, "err": nil})
 		}
@@ -122,7 +118,7 @@ func (c *Chain) getSolanaTransaction(p parameters) (any, error) {
 	transaction.Signatures = make([]solana.Signature, transaction.Message.Header.NumRequiredSignatures)
 	copy(transaction.Signatures, executed.signatures)
 	encoded, err := transaction.ToBase64()
-	return object{"slot": executed.slot, "transaction": []string{encoded, "base64"}, "meta": object{"err": nil}}, err
+	return object{"slot": executed.slot, "transaction": []string{encoded, "base64"}, "meta": executed.describeBalances(transaction.Message.AccountKeys)}, err
 }
 
 func (c *Chain) sendSolanaTransaction(p parameters) (any, error) {
@@ -149,11 +145,4 @@ func (c *Chain) sendSolanaTransaction(p parameters) (any, error) {
 		return nil, errors.New(receipt.Detail)
 	}
 	return transaction.Signatures[0], nil
-}
-
-// recordSolanaTransfer requires mutex.
-func (c *Chain) recordSolanaTransfer(decoded transfer, message []byte, signatures []solana.Signature) {
-	executed := &solanaTransaction{slices.Clone(message), signatures, getCurrentBlock()}
-	c.history.solanaByID[signatures[0]] = executed
-	c.history.solanaByAccount[decoded.source] = append(c.history.solanaByAccount[decoded.source], executed)
 }

@@ -1,4 +1,12 @@
-import { address, getCompiledTransactionMessageDecoder, getSignatureFromTransaction, lamports } from "@solana/kit";
+import { getTokenDecoder } from "@solana-program/token";
+import {
+  address,
+  getCompiledTransactionMessageDecoder,
+  getSignatureFromTransaction,
+  lamports,
+  type Address,
+} from "@solana/kit";
+import { findUsdcAccount } from "cuvane/solana";
 import { FailedTransactionMetadata } from "litesvm";
 
 import { decodeTransaction, LocalSolana } from "../support/svm.js";
@@ -7,13 +15,25 @@ import { startRpcServer, type LocalChain } from "./chain.js";
 const SLOT_MS = 400;
 const BLOCKHASH_LIFETIME_SLOTS = 150;
 const MAINNET_GENESIS_HASH = "5eykt4UsFv8P8NJdTREpY1vzqKqZKvdpKuc147dw2N9d";
-/** Ends every account's history, in place of the transaction that created it. */
-const GENESIS_ENTRY = { signature: "genesis", blockTime: 1, err: null };
+/** One signature, one key and no instruction. It stands for a change of a balance by the test. */
+const EMPTY_TRANSACTION = Buffer.concat([Buffer.of(1), Buffer.alloc(64), Buffer.of(1, 0, 0, 1), Buffer.alloc(65)]);
+const TOKEN_ACCOUNT_SIZE = 165;
 
 interface ExecutedTransaction {
   encoded: string;
   slot: number;
   accounts: string[];
+  meta: object;
+}
+
+interface Balances {
+  lamports: number[];
+  tokens: object[];
+}
+
+function describeChange(before: Balances, after: Balances): object {
+  const lamportBalances = { preBalances: before.lamports, postBalances: after.lamports };
+  return { err: null, ...lamportBalances, preTokenBalances: before.tokens, postTokenBalances: after.tokens };
 }
 
 function getBlockTime(slot: number): number {
@@ -50,7 +70,7 @@ class Validator {
       this.#listHistory(account, options?.before),
     getTransaction: (id: string) => {
       const executed = this.#transactions.get(id);
-      return executed ? { slot: executed.slot, transaction: [executed.encoded, "base64"], meta: { err: null } } : null;
+      return executed ? { slot: executed.slot, transaction: [executed.encoded, "base64"], meta: executed.meta } : null;
     },
   };
 
@@ -89,9 +109,32 @@ class Validator {
     if (this.#transactions.has(id)) throw new Error("This transaction has already been processed");
     const simulation = this.solana.svm.simulateTransaction(transaction);
     if (simulation instanceof FailedTransactionMetadata) throw new Error(simulation.toString());
+    const [accounts, before] = [message.staticAccounts, this.#readBalances(message.staticAccounts)];
     this.solana.executeTransaction(transaction);
-    this.#transactions.set(id, { encoded, slot, accounts: message.staticAccounts });
+    this.#transactions.set(id, { encoded, slot, accounts, meta: describeChange(before, this.#readBalances(accounts)) });
     return id;
+  }
+
+  async setUsdcBalance(owner: string, amount: bigint): Promise<void> {
+    const account = await findUsdcAccount(owner, this.solana.network);
+    const accounts = [address("1".repeat(32)), account];
+    const before = this.#readBalances(accounts);
+    await this.solana.setUsdcBalance(owner, amount);
+    const meta = { ...describeChange(before, this.#readBalances(accounts)), loadedAddresses: { writable: [account] } };
+    const deposit = { encoded: EMPTY_TRANSACTION.toString("base64"), slot: this.#getFinalizedSlot(), accounts, meta };
+    this.#transactions.set(`deposit-${this.#transactions.size}`, deposit);
+  }
+
+  #readBalances(keys: Address[]): Balances {
+    const accounts = keys.map((key) => this.solana.svm.getAccount(key));
+    return {
+      lamports: accounts.map((account) => (account.exists ? Number(account.lamports) : 0)),
+      tokens: accounts.flatMap((account, accountIndex) =>
+        account.exists && account.data.length === TOKEN_ACCOUNT_SIZE
+          ? [{ accountIndex, uiTokenAmount: { amount: String(getTokenDecoder().decode(account.data).amount) } }]
+          : [],
+      ),
+    };
   }
 
   #getStatus(id: string): object | null {
@@ -104,8 +147,8 @@ class Validator {
     const finalizedSlot = this.#getFinalizedSlot();
     const entries = [...this.#transactions]
       .filter(([, { slot, accounts }]) => slot <= finalizedSlot && accounts.includes(account))
-      .map(([signature, { slot }]) => ({ signature, blockTime: getBlockTime(slot), err: null }));
-    const history = [GENESIS_ENTRY, ...entries].reverse();
+      .map(([signature, { slot }]) => ({ signature, slot, blockTime: getBlockTime(slot), err: null }));
+    const history = entries.reverse();
     return history.slice(history.findIndex(({ signature }) => signature === before) + 1).slice(0, 1000);
   }
 }
@@ -126,7 +169,7 @@ export async function startLiteSvm(finalitySlots: number): Promise<LocalChain> {
   return {
     rpcUrl: url,
     stop,
-    setUsdcBalance: (owner, amount) => solana.setUsdcBalance(owner, amount),
+    setUsdcBalance: (owner, amount) => validator.setUsdcBalance(owner, amount),
     getUsdcBalance: (owner) => solana.getBalance(owner),
     fundGas: (owner) => Promise.resolve(void solana.svm.airdrop(address(owner), lamports(100n * 10n ** 9n))),
     getGasBalance: (owner) => Promise.resolve(solana.svm.getBalance(address(owner)) ?? 0n),

@@ -1,0 +1,13 @@
+# A payment went to a token account that another key owned
+
+**Found by** a model that tested outside services and formats.
+
+**How it showed.** After the payee's associated account had got a new owner through `SetAuthority`, `send` was `settled` and `withdraw` exited with 0. The other key owned all 1,000 USDC.
+
+**Cause.** The relay decoded the payee's account and checked only its state. It checked that the payee is no token account only when the associated account was missing. The command line never read the account.
+
+**Fix.** `FetchPayeeAccount` makes both checks for every payment: in the relay's preflight, in `withdraw --rpc-url`, and in `pay` and `mcp` with a Solana RPC server. The SDKs' own builders read no chain, so they cannot check. An owner that changes between the check and the block is not noticed.
+
+**Cost.** One more RPC call a second for each payee in the relay, and two for each payment of the command line.
+
+**Tests.** `relay.TestPayeeMustOwnItsTokenAccount`.
