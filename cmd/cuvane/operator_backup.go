@@ -5,8 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cuvane/cuvane/internal/business/audit"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/operator/backup"
+	"github.com/cuvane/cuvane/internal/operator/recovery"
 )
 
 func init() { operatorCommand.AddCommand(newOperatorBackupCommand()) }
@@ -40,17 +42,31 @@ Run it on the node's machine, as the node's user.`,
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %d bytes copied, %d shared with the previous backup.\n", result.Path, result.CopiedSize, result.SharedSize)
-			if shouldVerify {
-				fmt.Fprintf(command.OutOrStdout(), "Every checksum matches, and %s, with any numbered key files beside it, opens the share of each wallet (count %d).\n", settings.KeyFile, result.WalletCount)
+			if !shouldVerify {
+				return nil
 			}
-			return nil
+			fmt.Fprintf(command.OutOrStdout(), "Every checksum matches, and %s, with any numbered key files beside it, opens the share of each wallet (count %d).\n", settings.KeyFile, result.WalletCount)
+			return verifyImport(command, settings, result.Path)
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "the node's configuration `file`")
-	command.Flags().BoolVar(&shouldVerify, "verify", false, "check every checksum of the backup, and open the operator's key shares in it")
+	command.Flags().BoolVar(&shouldVerify, "verify", false, "check every checksum of the backup, open the operator's key shares in it, and verify it as a recovery would")
 	command.Flags().StringVar(&keyBackup, "key-backup", "", "verify with this copy of the key `file`")
 	requireFlags(command, "config")
 	return command
+}
+
+// verifyImport keeps a backup that fails, because its own node can still restore it.
+func verifyImport(command *cobra.Command, settings *config.Node, path string) error {
+	participant, err := recovery.NewParticipant(settings, newProgressLogger(command), audit.VerifyState)
+	if err != nil {
+		return err
+	}
+	if err := participant.VerifyBackup(path); err != nil {
+		return fmt.Errorf("the backup is kept, but `recover apply --copy-from` would refuse it: %w", err)
+	}
+	fmt.Fprintln(command.OutOrStdout(), "A recovery can import each of its shards.")
+	return nil
 }
 
 // substituteKeyFile rejects another operator's file, which would open that operator's shares just as well.

@@ -114,6 +114,7 @@ func newRecoverApproveCommand() *cobra.Command {
 			return err
 		}
 		printPlans(command.OutOrStdout(), approval)
+		printSegmentGaps(command.OutOrStdout(), recovery.ListSegmentGaps(reports, approval))
 		if shards := participant.ListUnplannedShards(approval); len(shards) > 0 {
 			fmt.Fprintf(command.OutOrStdout(), "Shards %v have three intact voters, so they get no plan and no freeze. Before any node starts, ask all operators whether they have approved a recovery that this data lacks.\n", shards)
 		}
@@ -172,6 +173,17 @@ func printPlans(output io.Writer, approval *recovery.SignedPlan) {
 	}
 }
 
+func printSegmentGaps(output io.Writer, gaps []recovery.SegmentGap) {
+	for _, gap := range gaps {
+		fmt.Fprintf(output, "Node %s lacks %d history segments of shard %d, so its copy alone cannot be imported.\n", gap.Plan.GetSourceNode(), gap.MissingCount, gap.Plan.Shard)
+		if len(gap.Holders) > 0 {
+			fmt.Fprintf(output, "  Nodes %v have segments or a complete state of that shard: pass their copies too, each with its own --copy-from.\n", gap.Holders)
+		} else {
+			fmt.Fprintln(output, "  No other report shows segments of that shard: pass a backup that has them with a second --copy-from.")
+		}
+	}
+}
+
 func printForkPlan(output io.Writer, plan recovery.Plan) {
 	fmt.Fprintf(output, "Shard %d has forked, and continues from the log of node %s. Nodes %v keep their replicas.\n", plan.Shard, plan.GetSourceNode(), plan.Fork.Kept)
 	if plan.Fork.MayLosePayments {
@@ -186,13 +198,13 @@ func printForkPlan(output io.Writer, plan recovery.Plan) {
 
 func newRecoverApplyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "apply APPROVAL...", Short: "Carry out on a stopped node a plan that three operators signed", Args: cobra.MinimumNArgs(1)}
-	copyDirectory := command.Flags().String("copy-from", "", "a `directory` with a copy of the data_dir that approve names")
+	copyDirectories := command.Flags().StringArray("copy-from", nil, "a `directory` with a copy of a data_dir that approve names; repeatable")
 	return defineRecoveryStep(command, func(participant *recovery.Participant, paths []string) error {
 		approvals, err := recovery.ReadFiles[recovery.SignedPlan](paths)
 		if err != nil {
 			return err
 		}
-		result, err := participant.Apply(approvals, *copyDirectory)
+		result, err := participant.Apply(approvals, *copyDirectories...)
 		if err != nil {
 			return err
 		}
@@ -208,6 +220,9 @@ func newRecoverApplyCommand() *cobra.Command {
 		}
 		if len(result.PartlyListedShards) > 0 {
 			fmt.Fprintf(command.OutOrStdout(), "A log of shards %v is damaged, so the plan may lack payments that were signed. Tell the businesses to compare with the chain from lost_since on.\n", result.PartlyListedShards)
+		}
+		if result.SegmentErr != nil {
+			return fmt.Errorf("%w\nAdd --copy-from with a copy of a node that has that segment, or put the segment in the directory history of %s", result.SegmentErr, (*copyDirectories)[0])
 		}
 		return nil
 	})

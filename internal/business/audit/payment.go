@@ -40,6 +40,19 @@ func (v *verifier) checkPayment(record *record.Payment) (*api.Payment, error) {
 	return payment, nil
 }
 
+// checkDecidedPayment is checkPayment for a record that is no reservation.
+func (v *verifier) checkDecidedPayment(record *record.Payment) (*api.Payment, error) {
+	payment, err := v.checkPayment(record)
+	if err != nil || record.Signers == 0 || record.Withdrawal != nil {
+		return payment, err
+	}
+	//guard:effect I5 TestVerifyChecksSuspensions
+	if err := v.policies.suspensions.checkSeal(record.DecidedAt); err != nil {
+		return nil, fmt.Errorf("payment %.160q of wallet %q: %w", record.RequestID, record.Wallet, err)
+	}
+	return payment, nil
+}
+
 // consumeRequestID rejects a second payment from one set of votes or approvals, which name only the request ID.
 func (w *walletHistory) consumeRequestID(record *record.Payment) error {
 	previousStatus := w.finalRequestIDs[record.RequestID]
@@ -101,10 +114,6 @@ func (v *verifier) checkSealedPayment(record *record.Payment, payment *api.Payme
 	}
 	if record.Withdrawal != nil {
 		return v.checkWithdrawal(record, payment.Transaction, business, address)
-	}
-	//guard:effect I5 TestVerifyChecksSuspensions
-	if err := v.policies.suspensions.checkSeal(record.DecidedAt); err != nil {
-		return err
 	}
 	if refusal := cmp.Or(policy.CheckFrozen(business, wallet), policy.CheckPayee(business, wallet, address, intent.Payee)); refusal != nil {
 		return fmt.Errorf("its policy refuses it with %s", refusal.Code)

@@ -20,18 +20,23 @@ import (
 // VerifyState checks each business's events in a replica's state as Verify does, and that the policies, addresses, pending votes,
 // open payments, totals and indexes fit them. It cannot tell that payments or the latest changes are missing.
 func VerifyState(manifest *cluster.Manifest, shard cluster.Shard, reader disk.Reader) error {
-	chains, clusterID := newChains(manifest), api.Hash(manifest.ComputeClusterID())
-	store := state.NewStore(reader, state.Environment{Manifest: manifest, ClusterID: cluster.ID(clusterID), Shard: shard, Chains: chains}, nil)
+	store := state.NewStore(reader, state.Environment{Manifest: manifest, ClusterID: manifest.ComputeClusterID(), Shard: shard, Chains: newChains(manifest)}, nil)
 	if store.LoadManifests(); store.Err != nil {
 		return store.Err
 	}
 	tasks := new(errgroup.Group)
 	tasks.SetLimit(runtime.GOMAXPROCS(0))
-	return inspect.VisitState(store.Environment, reader, tasks, func(businessID string, lastUnverified uint64) inspect.BusinessVisitor {
-		v := newVerifier(manifest, chains, nil)
-		v.manifests, v.eventManifest = store.Manifests, manifest
-		v.header = Header{ClusterID: clusterID, Business: businessID}
-		v.records = inspect.NewRecordReader(manifest, chains, businessID)
+	return inspect.VisitState(store.Environment, reader, tasks, NewStateVisitor(store.Environment))
+}
+
+// NewStateVisitor returns the checks that VerifyState adds to inspect.VisitState. environment has the state's manifests.
+func NewStateVisitor(environment state.Environment) inspect.NewVisitor {
+	manifest := environment.Manifests.GetFirst()
+	return func(businessID string, lastUnverified uint64) inspect.BusinessVisitor {
+		v := newVerifier(manifest, environment.Chains, nil)
+		v.manifests, v.eventManifest = environment.Manifests, manifest
+		v.header = Header{ClusterID: api.Hash(environment.ClusterID), Business: businessID}
+		v.records = inspect.NewRecordReader(manifest, environment.Chains, businessID)
 		var toleratedCount uint64
 		v.visit = func(event *api.Event, head api.AuditHead) error {
 			if head.Count <= lastUnverified {
@@ -44,7 +49,7 @@ func VerifyState(manifest *cluster.Manifest, shard cluster.Shard, reader disk.Re
 			return nil
 		}
 		return stateVerifier{v}
-	})
+	}
 }
 
 // stateVerifier is the inspect.BusinessVisitor of VerifyState.
@@ -80,13 +85,16 @@ func (v stateVerifier) VisitPendingVote(changeID api.Hash, call *logformat.Signe
 	return err
 }
 
-// VisitOpenPayment checks a reservation that needs no further evaluation as if it were sealed at now.
+// VisitOpenPayment checks a reservation that needs no further evaluation as if it were sealed at now. A suspension leaves
+// reservations in place until their seals, so it counts only for a payment that has one.
 func (v stateVerifier) VisitOpenPayment(open *record.OpenPayment, now int64) error {
 	checked, wallet, version := open.Payment, v.policies.wallets[open.Wallet], open.PolicyVersion
 	isStale := version.Business < uint64(len(v.policies.business)) || wallet != nil && version.Wallet < uint64(len(wallet.versions))
 	switch {
 	case open.Phase.HasSeal():
 		checked.Status = api.StatusSigned
+		_, err := v.checkDecidedPayment(&checked)
+		return err
 	case !isStale && (open.Phase == record.PhaseSigning || open.Withdrawal != nil):
 		//guard:effect I1 sim.TestRecoveryImportsNoForgedPayment
 		checked.Status, checked.Signers, checked.DecidedAt = api.StatusSigned, cluster.NewOperatorSet(1, 2, 3), now

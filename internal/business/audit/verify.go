@@ -289,7 +289,7 @@ func (v *verifier) checkEvent(stored *record.Event) (err error) {
 	case stored.Change != nil:
 		event.Change, err = v.checkChange(stored.Change, stored.Time)
 	default:
-		event.Payment, err = v.checkPayment(stored.Payment)
+		event.Payment, err = v.checkDecidedPayment(stored.Payment)
 	}
 	if err != nil {
 		return err

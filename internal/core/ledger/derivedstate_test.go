@@ -1,25 +1,24 @@
 package ledger
 
 import (
-	"golang.org/x/sync/errgroup"
+	"encoding/binary"
 
-	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
-	"github.com/cuvane/cuvane/internal/core/ledger/record"
-	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 )
 
-// acceptingVisitor leaves only the checks of inspect.VisitState itself.
-type acceptingVisitor struct{}
+// VerifyImport is audit.VerifyState without the check of payments' signatures.
+var VerifyImport func(state.Environment, disk.Reader) error
 
-func (acceptingVisitor) VisitAddress(*api.Wallet) error                         { return nil }
-func (acceptingVisitor) VisitEvent(*record.Event) error                         { return nil }
-func (acceptingVisitor) VisitPolicy(*api.BusinessPolicy, bool) error            { return nil }
-func (acceptingVisitor) VisitPendingVote(api.Hash, *logformat.SignedCall) error { return nil }
-func (acceptingVisitor) VisitOpenPayment(*record.OpenPayment, int64) error      { return nil }
-func (acceptingVisitor) VisitWallet(*api.Wallet) error                          { return nil }
+// checkDerivedState returns an error if a recovery would refuse l's flushed state.
+func checkDerivedState(l *Ledger) error { return VerifyImport(l.store.Environment, l.state) }
 
-// checkDerivedState returns an error if a recovery would refuse the totals or the indexes in l's flushed state.
-func checkDerivedState(l *Ledger) error {
-	return inspect.VisitState(l.store.Environment, l.state, new(errgroup.Group), func(string, uint64) inspect.BusinessVisitor { return acceptingVisitor{} })
+// sampleDerivedState checks the flushed mirror at most of the first indexes, and ever more rarely after them.
+func (f *fixture) sampleDerivedState() {
+	f.t.Helper()
+	if head := f.mirror.GetHead(); binary.BigEndian.Uint64(head.Hash[:])%(1+head.Index/16) == 0 {
+		if err := checkDerivedState(f.mirror); err != nil {
+			f.t.Fatalf("a recovery would refuse the state at index %d: %v", head.Index, err)
+		}
+	}
 }

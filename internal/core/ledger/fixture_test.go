@@ -208,6 +208,7 @@ func (f *fixture) applyEntry(entry []byte) {
 	switch f.random.IntN(4) {
 	case 0:
 		f.check(f.mirror.Flush())
+		f.sampleDerivedState()
 	case 1:
 		f.mirrorDisk.Crash(f.random)
 		f.mirror = openLedger(f.mirrorDisk.State(), &recorder{}, 1)

@@ -29,19 +29,21 @@ type Result struct {
 	PartlyListedShards []cluster.Shard
 	// MissingShards are the planned shards that the node cannot join without a copy, until four others have.
 	MissingShards []cluster.Shard
+	// SegmentErr names an unreadable history segment for each of MissingShards that a copy has.
+	SegmentErr error
 }
 
 // Apply carries out the plans on the node's data directory, which may be a copy of a survivor's. It
 // writes nothing unless every plan fits its log, and it can be repeated after an interruption.
-// copyDirectory is empty, or a copy of a source's data directory, which supplies the shards that the node cannot replay.
-func (p *Participant) Apply(approvals []*SignedPlan, copyDirectory string) (result Result, err error) {
+// copyDirectories are copies of other nodes' data directories, which supply the shards that the node cannot replay.
+func (p *Participant) Apply(approvals []*SignedPlan, copyDirectories ...string) (result Result, err error) {
 	mode := storage.OpenExisting
-	if copyDirectory != "" {
+	if len(copyDirectories) > 0 {
 		mode = storage.OpenOrCreate
 	}
 	err = p.useStore(mode, func(store Store) error {
-		return p.useCopy(copyDirectory, func(copied Store) (err error) {
-			result, err = p.ApplyToStore(store, copied, approvals)
+		return p.useCopies(copyDirectories, func(copies []Store) (err error) {
+			result, err = p.ApplyWithCopies(store, copies, approvals)
 			return err
 		})
 	})
@@ -59,8 +61,16 @@ func (p *Participant) Apply(approvals []*SignedPlan, copyDirectory string) (resu
 	return result, errors.Join(err, node.AddBans(p.settings.KeyFile, p.settings.AnchorFile, manifests, banned), p.storeApprovals(appliedInfix, approvals[0]))
 }
 
-// ApplyToStore is Apply for opened stores, and stores neither bans nor an approval. copied may be nil.
-func (p *Participant) ApplyToStore(store, copied Store, approvals []*SignedPlan) (result Result, err error) {
+// ApplyToStore is ApplyWithCopies with at most one copy. copied may be nil.
+func (p *Participant) ApplyToStore(store, copied Store, approvals []*SignedPlan) (Result, error) {
+	if copied == nil {
+		return p.ApplyWithCopies(store, nil, approvals)
+	}
+	return p.ApplyWithCopies(store, []Store{copied}, approvals)
+}
+
+// ApplyWithCopies is Apply for opened stores, and stores neither bans nor an approval.
+func (p *Participant) ApplyWithCopies(store Store, copies []Store, approvals []*SignedPlan) (result Result, err error) {
 	plans, err := p.combineApprovals(approvals)
 	if err != nil {
 		return result, err
@@ -82,7 +92,7 @@ func (p *Participant) ApplyToStore(store, copied Store, approvals []*SignedPlan)
 			result.PartlyListedShards = append(result.PartlyListedShards, plan.Shard)
 		}
 		if plan.BaseIndex > 0 {
-			step, err := p.prepareImport(store, copied, plan, &result)
+			step, err := p.prepareImport(store, copies, plan, &result)
 			if err != nil {
 				return result, fmt.Errorf("the copy of shard %d: %w", plan.Shard, err)
 			}
@@ -121,8 +131,10 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *appro
 	//guard:require I8 only=canReplayFrom TestLogsThatMayMatchAnInexactTermAreQuarantined
 	mayMismatchBase := isPending && plan.HasInexactBaseTerm && !plan.canReplayFrom(commitIndex)
 	isUnstartedSource := isSource && stored.Term == plan.Term
+	isUnverifiable := false
 	if isCopy && plan != nil {
-		if err := p.verifyCopiedState(store, shard); err != nil {
+		err := p.verifyCopiedState(store, shard)
+		if isUnverifiable = errors.Is(err, disk.ErrNotLoaded) && !p.isLogNeeded(plan); err != nil && !isUnverifiable {
 			return nil, err
 		}
 	}
@@ -130,7 +142,7 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *appro
 	switch {
 	case stored.IsIncomplete && plan != nil && !isPending:
 		return nil, errors.New("the log is damaged, and the plan is an earlier recovery's: run inspect again on all nodes, and approve the new reports")
-	case isCopy && plan == nil, (stored.IsIncomplete || mayMismatchBase) && !p.isLogNeeded(plan):
+	case isCopy && plan == nil, isUnverifiable, (stored.IsIncomplete || mayMismatchBase) && !p.isLogNeeded(plan):
 		result.QuarantinedCount++
 		return func() error { return store.QuarantineShard(shard) }, nil
 	case !isPending && (isCopy || store.Trust() == disk.TrustRestored && !isUnstartedSource):

@@ -4,51 +4,29 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/node/config"
-	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
-// overlayDirectoryName is the directory in data_dir that receives what opening a copy writes.
-const overlayDirectoryName = ".copy-overlay"
-
-// useCopy opens the copy of a data directory, and writes nothing there. If directory is empty, it calls use with nil.
-// The node's own store must be open, because its lock protects the overlay.
-func (p *Participant) useCopy(directory string, use func(Store) error) (err error) {
-	if directory == "" {
-		return use(nil)
-	}
-	copyInfo, err := os.Stat(directory)
-	if err != nil {
-		return err
-	}
-	if ownInfo, err := os.Stat(p.settings.DataDir); err != nil || os.SameFile(copyInfo, ownInfo) {
-		return cmp.Or(err, fmt.Errorf("%s is this node's data_dir: expected a copy of another", directory))
-	}
-	overlay := filepath.Join(p.settings.DataDir, overlayDirectoryName)
-	if err := os.RemoveAll(overlay); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(overlay)) }()
-	options := storage.Options{DataDir: filepath.Join(overlay, "data"), AnchorFile: filepath.Join(overlay, "anchor"), Mode: storage.OpenExisting, OverlaySource: directory}
-	return p.useStoreAt(options, config.LocateDefaultHistory(directory), func(copied Store) error {
-		if len(copied.ListShards()) == 0 {
-			return fmt.Errorf("%s holds no replica: expected a copy of a data_dir", directory)
+// prepareImport returns the function that gives store the plan's shard from the first of copies that has it, unless store can
+// catch up from the source's log by then.
+func (p *Participant) prepareImport(store Store, copies []Store, plan Plan, result *Result) (func() error, error) {
+	var (
+		copied          Store
+		base            disk.LogState
+		isAvailable     bool
+		err, segmentErr error
+	)
+	for i := 0; i < len(copies) && !isAvailable && err == nil; i++ {
+		copied = copies[i]
+		// A replica that is still copying its segments must not block the copy's other shards.
+		if base, isAvailable, err = p.buildImportBase(copied, plan); errors.Is(err, disk.ErrNotLoaded) {
+			segmentErr, err = fmt.Errorf("shard %d: %w", plan.Shard, err), nil
 		}
-		return use(copied)
-	})
-}
-
-// prepareImport returns the function that gives store the plan's shard from copied, unless store can
-// catch up from the source's log by then. copied may be nil.
-func (p *Participant) prepareImport(store, copied Store, plan Plan, result *Result) (func() error, error) {
-	base, isAvailable, err := p.buildImportBase(copied, plan)
+	}
 	return func() error {
 		isStored := slices.Contains(store.ListShards(), plan.Shard)
 		if isStored {
@@ -57,7 +35,7 @@ func (p *Participant) prepareImport(store, copied Store, plan Plan, result *Resu
 			}
 		}
 		if !isAvailable {
-			result.MissingShards = append(result.MissingShards, plan.Shard)
+			result.MissingShards, result.SegmentErr = append(result.MissingShards, plan.Shard), errors.Join(result.SegmentErr, segmentErr)
 			return nil
 		}
 		if isStored {
@@ -85,7 +63,7 @@ func readCommitIndex(store Store, shard cluster.Shard) (uint64, error) {
 // false if copied has no such state, one from before the source's log, or one that the plan does not keep.
 // Each shard keeps its own side of a fork, so such a copy may still supply other shards.
 func (p *Participant) buildImportBase(copied Store, plan Plan) (base disk.LogState, isAvailable bool, err error) {
-	if copied == nil || !slices.Contains(copied.ListShards(), plan.Shard) {
+	if !slices.Contains(copied.ListShards(), plan.Shard) {
 		return base, false, nil
 	}
 	log, stored, appliedIndex, err := openReplica(copied, plan.Shard)
@@ -116,10 +94,10 @@ func (p *Participant) verifyCopiedState(copied Store, shard cluster.Shard) error
 	if err != nil {
 		return err
 	}
-	if err := p.verifyState(p.manifest, shard, state); err != nil {
+	if err = p.verifyState(p.manifest, shard, state); err != nil && !errors.Is(err, disk.ErrNotLoaded) {
 		return fmt.Errorf("the copied state is damaged or forged: %w", err)
 	}
-	return nil
+	return err
 }
 
 // isCopyOfPlannedLog reports whether copied has the plan's recovery, or its state at appliedIndex leads to one of plan.CopyHeads.

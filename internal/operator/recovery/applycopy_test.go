@@ -45,7 +45,7 @@ func TestImportReportsDroppedShardOfCopyAsMissing(t *testing.T) {
 		t.Fatalf("copy of node 2.1: isAvailable = %t, error = %v, expected an available shard", isAvailable, err)
 	}
 	var result Result
-	runImport, err := p.prepareImport(emptyStore{}, newMemoryStore(4, "ay"), plan, &result)
+	runImport, err := p.prepareImport(emptyStore{}, []Store{newMemoryStore(4, "ay")}, plan, &result)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -99,6 +99,11 @@ func (p Plan) needsCopy(log Log) bool {
 	return p.BaseIndex > 0 && log.Replica != p.Source && (log.IsIncomplete || !p.canReplayFrom(log.CommitIndex))
 }
 
+// canSupplyCopy reports whether a node can import the state of log.
+func (p Plan) canSupplyCopy(log Log) bool {
+	return p.BaseIndex > 0 && !p.needsCopy(log) && (p.Fork == nil || slices.Contains(p.Fork.Kept, log.getNode().String()))
+}
+
 func (p Plan) convert() replica.RecoveryPlan {
 	return replica.RecoveryPlan{Source: replica.ID(p.Source), Index: p.Index, Term: p.Term, Time: p.Time}
 }
@@ -318,7 +323,7 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 		}
 	}
 	for _, log := range logs {
-		if plan.BaseIndex > 0 && !plan.needsCopy(log) && (!isForked || slices.Contains(plan.Fork.Kept, log.getNode().String())) {
+		if plan.canSupplyCopy(log) {
 			plan.CopyHeads = append(plan.CopyHeads, log.getHead())
 		}
 	}

@@ -21,6 +21,8 @@ type memoryStore struct {
 
 func (memoryStore) ListShards() []cluster.Shard { return []cluster.Shard{0} }
 
+func (memoryStore) InspectSegments(cluster.Shard) (bool, int, error) { return false, 0, nil }
+
 func (s memoryStore) OpenShard(cluster.Shard) (disk.Log, disk.State, error) {
 	return s.stored.Log(), s.stored.State(), nil
 }

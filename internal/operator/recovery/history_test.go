@@ -99,7 +99,7 @@ func TestReportOfAnEmptyNodeHoldsOnlyAppliedPlans(t *testing.T) {
 	reports := inspectLogs(t, p, "ab", nil)
 	approvals := []*SignedPlan{writeApproval(t, p[1], reports), writeApproval(t, p[2], reports), writeApproval(t, p[3], reports)}
 	before, beforeErr := p[1].Inspect(nil)
-	_, applyErr := p[1].Apply(approvals, "")
+	_, applyErr := p[1].Apply(approvals)
 	after, afterErr := p[1].Inspect(nil)
 	if err := errors.Join(beforeErr, applyErr, afterErr); err != nil || len(before.AppliedPlans) > 0 {
 		t.Fatalf("the report before Apply is %+v with error %v, expected no AppliedPlans", before, err)

@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -75,6 +76,8 @@ type Store interface {
 	OpenShard(cluster.Shard) (disk.Log, disk.State, error)
 	QuarantineShard(cluster.Shard) error
 	InstallShard(cluster.Shard) (disk.Installation, error)
+	// InspectSegments reports whether history_url has a segment of a shard, and how many of its replica's it lacks.
+	InspectSegments(cluster.Shard) (hasSegments bool, missingCount int, err error)
 }
 
 type diskStore struct {
@@ -91,11 +94,30 @@ func (s diskStore) InstallShard(shard cluster.Shard) (disk.Installation, error) 
 	return s.Store.InstallShard(shard)
 }
 
+func (s diskStore) InspectSegments(shard cluster.Shard) (hasSegments bool, missingCount int, err error) {
+	if hasSegments, err = s.segments.HasSegments(shard); err != nil || !slices.Contains(s.ListShards(), shard) {
+		return hasSegments, 0, err
+	}
+	_, state, err := s.Store.OpenShard(shard)
+	if err == nil {
+		missingCount, err = s.segments.CountAbsentSegments(shard, state)
+	}
+	return hasSegments, missingCount, err
+}
+
 // emptyStore stands for a data directory without a store. No step opens a shard that is not listed, or installs one without a copy.
-type emptyStore struct{ Store }
+type emptyStore struct {
+	Store
+	segments *history.Service
+}
 
 func (emptyStore) Trust() disk.Trust           { return disk.TrustNone }
 func (emptyStore) ListShards() []cluster.Shard { return nil }
+
+func (s emptyStore) InspectSegments(shard cluster.Shard) (hasSegments bool, missingCount int, err error) {
+	hasSegments, err = s.segments.HasSegments(shard)
+	return hasSegments, 0, err
+}
 
 // NewParticipant loads the node's manifests and key files.
 func NewParticipant(settings *config.Node, logger *slog.Logger, verifyState StateVerifier) (*Participant, error) {
@@ -134,15 +156,15 @@ func (p *Participant) useStore(mode storage.OpenMode, use func(Store) error) err
 	return p.useStoreAt(storage.Options{DataDir: p.settings.DataDir, AnchorFile: p.settings.AnchorFile, Mode: mode}, p.settings.GetHistoryURL(), use)
 }
 
-func (p *Participant) useStoreAt(options storage.Options, historyURL string, use func(Store) error) error {
-	segments, err := node.OpenOfflineHistory(p.manifest, historyURL)
+func (p *Participant) useStoreAt(options storage.Options, historyURL string, use func(Store) error, fallbackURLs ...string) error {
+	segments, err := node.OpenCombinedHistory(p.manifest, historyURL, fallbackURLs)
 	if err != nil {
 		return err
 	}
 	options.ArchiveDirectories, options.Logger = node.ListArchiveDirectories(p.settings), p.logger
 	store, err := node.OpenClusterStore(p.manifest, historyURL, options)
 	if errors.Is(err, storage.ErrNoStore) {
-		return use(emptyStore{})
+		return use(emptyStore{segments: segments})
 	} else if err != nil {
 		return err
 	}

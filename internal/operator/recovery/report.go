@@ -42,7 +42,9 @@ type Report struct {
 	Successors [][]byte `json:"successors,omitempty"`
 	// MissingKeyEpochs lists the epochs for which the node has no key file.
 	MissingKeyEpochs []api.KeyEpoch `json:"missing_key_epochs,omitempty"`
-	Signature        []byte         `json:"signature"`
+	// SegmentShards lists the shards of which the node's history_url has a segment, with or without a replica.
+	SegmentShards []cluster.Shard `json:"segment_shards,omitempty"`
+	Signature     []byte          `json:"signature"`
 	// AllowsOutOfRange says that the approver accepts the report's terms and times, however high.
 	AllowsOutOfRange bool `json:"-"`
 }
@@ -62,6 +64,8 @@ type Log struct {
 	IsRecoveryUnfinished bool `json:"recovery_unfinished,omitempty"`
 	// IsIncomplete is that of disk.LogState.
 	IsIncomplete bool `json:"incomplete,omitempty"`
+	// MissingSegmentCount is the number of the state's history segments that the node's history_url lacks.
+	MissingSegmentCount int `json:"missing_segments,omitempty"`
 	// CommitIndex is the last index that the replica knows to be committed.
 	CommitIndex uint64 `json:"commit_index"`
 	// CommitTime is the log time at CommitIndex.
@@ -164,6 +168,7 @@ func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*S
 	if err := p.checkOwnKey(); err != nil { // A log may have shown a later epoch.
 		return nil, err
 	}
+	p.inspectSegments(store, report)
 	report.Successors, report.MissingKeyEpochs = p.listSuccessors(), p.listMissingKeyEpochs()
 	report.Signature = p.signStatement(report.buildStatement())
 	return report, nil

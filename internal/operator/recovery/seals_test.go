@@ -188,7 +188,7 @@ func TestApprovalOfAnEarlierReleaseCountsOnlyAsHistory(t *testing.T) {
 	if report, err := p[1].Inspect(nil); err != nil || len(report.AppliedPlans) != 1 {
 		t.Errorf("report = %+v with error %v, expected the stored copy's plan", report, err)
 	}
-	if _, err := p[1].Apply([]*SignedPlan{&released}, ""); !strings.Contains(fmt.Sprint(err), "an earlier release") {
+	if _, err := p[1].Apply([]*SignedPlan{&released}); !strings.Contains(fmt.Sprint(err), "an earlier release") {
 		t.Errorf("Apply = %v, expected an error that names the release", err)
 	}
 }

@@ -176,7 +176,7 @@ func TestOnlineBackupsRestoreAllFiveDisks(t *testing.T) {
 	var newest []string
 	for _, index := range all {
 		f.runBackup(index, 0, "Wrote")
-		backups := f.runBackup(index, 0, "Every checksum matches", "--verify")
+		backups := f.runBackup(index, 0, "A recovery can import each of its shards", "--verify")
 		f.check(os.RemoveAll(backups[len(backups)-2]))
 		newest = append(newest, backups[len(backups)-1])
 	}

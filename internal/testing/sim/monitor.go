@@ -138,7 +138,11 @@ func (m *monitor) checkShare(key roundKey, reply *peerproto.MemberReply) {
 
 // inspectReplicas runs after each pass of an event loop.
 func (m *monitor) inspectReplicas(p *process) {
-	if p.isDishonest || m.references == nil {
+	if p.isDishonest {
+		return
+	}
+	if m.references == nil {
+		p.sampleStoredImports()
 		return
 	}
 	for id, committed := range m.references {

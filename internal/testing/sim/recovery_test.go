@@ -36,6 +36,15 @@ func (s stoppedStore) OpenShard(id cluster.Shard) (disk.Log, disk.State, error) 
 	return synchronousLog{s.disks[id].Log(), s.disks[id]}, s.openHistory(id), err
 }
 
+func (s stoppedStore) InspectSegments(id cluster.Shard) (hasSegments bool, missingCount int, err error) {
+	service := s.openSegments(&s.segments)
+	if s.disks[id] != nil {
+		missingCount = must(service.CountAbsentSegments(id, s.disks[id].State()))
+	}
+	hasSegments, err = service.HasSegments(id)
+	return hasSegments, missingCount, err
+}
+
 type synchronousLog struct {
 	disk.Log
 	stored *memorydisk.Disk
@@ -123,9 +132,13 @@ func (w *world) recoverFromReports(reports []*recovery.Report) (sources cluster.
 		if sources = sources.With(source.id.Operator()); plan.BaseIndex == 0 {
 			continue
 		}
+		copies := w.collectCopies(plan, recovery.ListSegmentGaps(reports, approvals[0]))
 		for operator := range cluster.AllOperators.Without(source.id.Operator()).All() {
 			n := drawItem(w, w.listNodes(cluster.NewOperatorSet(operator))...)
-			must(n.newParticipant().ApplyToStore(stoppedStore{n.storage}, stoppedStore{source.storage}, approvals))
+			result := must(n.newParticipant().ApplyWithCopies(stoppedStore{n.storage}, copies, approvals))
+			if slices.Contains(result.MissingShards, plan.Shard) {
+				w.fail("node %v cannot import shard %d: %v", n.id, plan.Shard, result.SegmentErr)
+			}
 		}
 	}
 	return sources

@@ -66,6 +66,7 @@ func (r *reference) apply(entry disk.Entry) {
 		r.sealHeads[id] = r.ledger.GetHead().Hash
 	}
 	r.newSeals = nil
+	r.sampleImport()
 }
 
 // getCommands returns nil for Raft's own entries and for membership changes.

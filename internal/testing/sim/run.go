@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/cuvane/cuvane/internal/business/audit"
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -289,9 +287,7 @@ func (w *world) finishRun() {
 	w.checkAlarms()
 	w.monitor.checkStates()
 	for _, committed := range w.monitor.references {
-		if err := errors.Join(committed.ledger.Flush(), audit.VerifyState(w.credentials.manifest, committed.shard, committed.state)); err != nil {
-			w.fail("a recovery would refuse a copy of shard %d: %v", committed.shard, err)
-		}
+		committed.checkImport()
 	}
 }
 

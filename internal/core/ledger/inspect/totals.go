@@ -119,8 +119,11 @@ func (c *businessCheck) countFinalPayment(p *state.Payment, sequence uint64, eve
 		c.addCharge(r.Wallet, &r.Intent, 0, r.DecidedAt)
 	case r.Fields.GetUint(record.TagIsChargedLater) != 0:
 		c.doubtful[name] = new(*r)
-	case r.IsLost() || !c.listed[name]: // A reservation that a line ends is charged with the line's amount instead.
+	case r.IsLost():
 		c.deferCharge(name, r.Intent, r.Agent, 0, r.DecidedAt)
+	// A reservation that a line ends is charged with the line's amount instead. rule.UnknownOutcomes charges no agent.
+	case !c.listed[name]:
+		c.deferCharge(name, r.Intent, api.Key{}, 0, r.DecidedAt)
 	}
 }
 

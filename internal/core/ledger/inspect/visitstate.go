@@ -166,10 +166,16 @@ func (c *businessCheck) scanWallets(visit func(id string) error) error {
 
 func (c *businessCheck) visitAddresses() error {
 	return c.scanWallets(func(id string) error {
-		if stored, _ := c.store.LoadWalletRecord(state.WalletKey{BusinessNumber: c.business.Number, ID: id}); stored.IsReady() {
-			return c.visitor.VisitAddress(new(c.store.DescribeWalletRecord(id, &stored)))
+		stored, _ := c.store.LoadWalletRecord(state.WalletKey{BusinessNumber: c.business.Number, ID: id})
+		if !stored.IsReady() {
+			return nil
 		}
-		return nil
+		wallet := c.store.DescribeWalletRecord(id, &stored)
+		// An abandoned wallet retains no batch, but the one that generated its key keeps the operators' signatures.
+		if origin := c.store.LoadKeyBatch(stored.Key.Batch); origin != nil && origin.IsAbandoned() && stored.Key.Index < len(origin.PublicKeys) {
+			wallet.Proof = origin.MakeProof(stored.Key.Index)
+		}
+		return c.visitor.VisitAddress(&wallet)
 	})
 }
 
