@@ -55,9 +55,10 @@ type NodeStatus struct {
 	DamagedArchiveCount int `json:"damaged_archive_count,omitempty"`
 	// MissingCheckpoints is nil unless a replica waits for the state of other nodes.
 	MissingCheckpoints *Transfer `json:"missing_checkpoints,omitempty"`
-	// MissingHistory is nil if the node's own store has all history segments of its replicas.
+	// MissingHistory is nil unless a replica has HistoryIncomplete.
 	MissingHistory *Transfer `json:"missing_history,omitempty"`
-	// IsSiblingMissingHistory says that another node of the operator may still need segments from this one.
+	// IsSiblingMissingHistory says that, for a shard that this node does not hold, no other node of the operator reports
+	// all history segments now.
 	IsSiblingMissingHistory bool `json:"sibling_missing_history,omitzero"`
 	// IdentityKeys lists those of the key files that the node has loaded.
 	IdentityKeys []Key `json:"identity_keys,omitempty"`
@@ -120,6 +121,18 @@ const (
 	ReplicaHalted ReplicaState = "halted"
 )
 
+// HistoryState says whether a node's own store has the history segments of a replica.
+type HistoryState string
+
+// The values of HistoryState.
+const (
+	HistoryComplete HistoryState = "complete"
+	// HistoryIncomplete says that segments are missing or damaged, and are being copied from other nodes.
+	HistoryIncomplete HistoryState = "incomplete"
+	// HistoryUnknown says that the store has not been listed yet, or that its latest listing has failed.
+	HistoryUnknown HistoryState = "unknown"
+)
+
 // ReplicaStatus describes a node's replica of one shard.
 type ReplicaStatus struct {
 	Shard int          `json:"shard"`
@@ -131,6 +144,8 @@ type ReplicaStatus struct {
 	Lag uint64 `json:"lag"`
 	// IsUnready says that the replica is a voter that cannot sign now, for a reason that makes the node unready.
 	IsUnready bool `json:"unready,omitempty"`
+	// History says whether the node's own store has the replica's history segments.
+	History HistoryState `json:"history,omitempty"`
 	// Epoch is the key epoch in force in the replica, and OldestEpoch the earliest that it has not retired.
 	Epoch       KeyEpoch `json:"epoch,omitzero"`
 	OldestEpoch KeyEpoch `json:"oldest_epoch,omitzero"`

@@ -165,7 +165,7 @@ func waitUntilDrained(ctx context.Context, c statusGetter, nodeURL string, outpu
 			if err := checkDrainTarget(status); err != nil && len(status.Replicas) > 0 {
 				progress += fmt.Sprintf(" (%v)", err)
 			} else if len(status.Replicas) == 0 && status.IsSiblingMissingHistory {
-				progress += " (another node is still copying history segments)"
+				progress += " (another node is unreachable, or is still copying history segments)"
 			}
 		}
 		if progress != previous && ctx.Err() == nil {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
@@ -56,11 +57,15 @@ func UseStoreClone(ctx context.Context, settings *config.Node, logger *slog.Logg
 		if err != nil {
 			return nil, err
 		}
+		segments, err := OpenOfflineHistory(manifest, settings.GetHistoryURL())
+		if err != nil {
+			return nil, err
+		}
 		store, err := openConfiguredStore(settings, manifest, storage.Options{Mode: storage.OpenExisting, Logger: logger})
 		if err != nil {
 			return nil, err
 		}
-		report := cloneStore(store, settings)
+		report := cloneStore(store, settings, newHistoryGetter(store, segments))
 		return report, store.Close()
 	}); err != nil {
 		return err
@@ -68,8 +73,9 @@ func UseStoreClone(ctx context.Context, settings *config.Node, logger *slog.Logg
 	return use(directory)
 }
 
-func cloneStore(store *storage.Store, settings *config.Node) *requestReport {
-	if len(store.ListShards()) == 0 {
+func cloneStore(store *storage.Store, settings *config.Node, getHistory historyGetter) *requestReport {
+	shards := store.ListShards()
+	if len(shards) == 0 {
 		return &requestReport{Error: fmt.Sprintf("data_dir = %q holds no replica to back up", settings.DataDir)}
 	}
 	directory := filepath.Join(settings.DataDir, cloneDirectoryName)
@@ -84,12 +90,29 @@ func cloneStore(store *storage.Store, settings *config.Node) *requestReport {
 		return &requestReport{Error: fmt.Sprintf(
 			"data_dir = %q lacks replicas that the node has yet to obtain: repeat the backup once it has run until it votes in all its shards", settings.DataDir)}
 	}
+	if err := checkSegmentsStored(shards, getHistory); err != nil {
+		return &requestReport{Error: fmt.Sprintf("a backup could not restore old payments, so repeat it once `cuvane status` reports nothing about this node's history: %v", err)}
+	}
 	return new(requestReport)
+}
+
+// checkSegmentsStored follows a clone of shards. A catalog only grows, so it covers that of the clone.
+func checkSegmentsStored(shards []cluster.Shard, getHistory historyGetter) error {
+	for _, id := range shards {
+		replica := getHistory(id)
+		if replica == nil {
+			return fmt.Errorf("shard %d has left the node during the backup", id)
+		}
+		if err := replica.CheckSegmentsStored(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (n *Node) newBackupTask() *task {
 	backups := cloneRequest.newTask(n.settings.AnchorFile, func(context.Context) *requestReport {
-		return cloneStore(n.store, n.settings)
+		return cloneStore(n.store, n.settings, n.getHistory)
 	})
 	answerRequests := backups.run
 	backups.run = func(ctx context.Context) error {

@@ -96,6 +96,25 @@ func OpenOfflineHistory(manifest *cluster.Manifest, url string) (*history.Servic
 	return history.NewOfflineService(manifest.ComputeClusterID(), history.StandardLimits, segments), nil
 }
 
+// A historyGetter returns the history of a stored shard, or nil if the shard has left the store.
+type historyGetter func(cluster.Shard) *history.State
+
+// newHistoryGetter returns a historyGetter that needs no running replica.
+func newHistoryGetter(store *storage.Store, segments *history.Service) historyGetter {
+	return func(id cluster.Shard) *history.State {
+		state, err := store.GetState(id)
+		if err != nil {
+			return nil
+		}
+		return segments.OpenBlocking(id, state)
+	}
+}
+
+// getHistory is a historyGetter. It prefers a running replica, which replaces the damaged segments that a read finds.
+func (n *Node) getHistory(id cluster.Shard) *history.State {
+	return cmp.Or(n.set.GetShards()[id].GetHistory(), newHistoryGetter(n.store, n.set.History)(id))
+}
+
 func (n *Node) checkHistory(context.Context) error {
 	now := time.Now()
 	pendingCount, _ := n.set.EstimateDownloads()

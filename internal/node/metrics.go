@@ -66,7 +66,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	c.collectShards(metrics, status)
 	c.collectStorage(metrics, status)
 	c.collectStates(metrics)
-	c.collectHistory(metrics)
+	c.collectHistory(metrics, status)
 }
 
 // A sink's methods take labels as alternating names and values.
@@ -233,8 +233,15 @@ func (c collector) collectStates(s sink) {
 	s.addCounter("cuvane_index_written_bytes_total", "Bytes that merges and rebuilds have written to the request index.", metrics.IndexWrittenBytes)
 }
 
-func (c collector) collectHistory(s sink) {
+func (c collector) collectHistory(s sink, status *api.NodeStatus) {
 	s.addGauge("cuvane_history_missing_bytes", "The size of the history segments that the node has yet to copy.", float64(c.set.GetHistoryStatus().MissingSize))
+	unconfirmedCount := 0
+	for _, replica := range status.Replicas {
+		if replica.State == api.ReplicaVoter && replica.History != api.HistoryComplete {
+			unconfirmedCount++
+		}
+	}
+	s.addGauge("cuvane_history_incomplete_replicas", "Voters whose history segments the node's store lacks, or is not known to have.", float64(unconfirmedCount))
 	s.addCounter("cuvane_history_copied_bytes_total", "The size of the missing history segments that the node has obtained.", c.set.History.CopiedBytes.Load())
 	s.addCounter("cuvane_history_evicted_bytes_total", "Bytes that have moved from the states to history segments.", c.set.History.EvictedBytes.Load())
 	s.addCounter("cuvane_history_cache_misses_total", "Parts of history segments that were read from a store.", c.set.History.LoadCount.Load())

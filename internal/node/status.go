@@ -143,7 +143,7 @@ func (n *Node) listReplicas() []api.ReplicaStatus {
 		if !replica.IsHosted {
 			continue
 		}
-		status := api.ReplicaStatus{Shard: id, State: getReplicaState(&replica), Term: replica.Term}
+		status := api.ReplicaStatus{Shard: id, State: getReplicaState(&replica), Term: replica.Term, History: replica.History.GetState()}
 		status.DeniedPayeesHash, status.AwaitsPlatform = replica.DeniedPayeesHash, replica.AwaitsPlatform
 		status.IsUnready = status.State == api.ReplicaVoter && n.set.CheckShardReady(cluster.Shard(id)) != nil
 		status.Epoch, status.OldestEpoch, status.NeededEpoch = replica.Progress.Epoch, replica.Progress.OldestEpoch, replica.NeededEpoch

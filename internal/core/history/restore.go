@@ -56,7 +56,7 @@ func (s *State) startListing() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.listings.release(0, 1)
-		if s.isListing, s.isListed = false, s.isListed || err == nil; err != nil {
+		if s.isListing, s.isListed = false, err == nil; err != nil {
 			s.nextListingAt = s.now + s.getRetryDelay()
 		} else if len(absent) > len(s.missing) {
 			s.config.Logger.Info("copying history segments from other nodes", "shard", s.shard, "count", len(absent))
@@ -73,11 +73,26 @@ func (s *State) listAbsentSegments() ([]Segment, error) {
 	}
 	isStored := make(map[string]bool, len(segments))
 	err = s.config.Store.List(s.prefix, func(name string) { isStored[name] = true })
-	if s.recordReadResult(err); err != nil {
+	if s.recordStoreResult(err); err != nil {
 		return nil, err
 	}
 	slices.Reverse(segments)
 	return slices.DeleteFunc(segments, func(segment Segment) bool { return isStored[segment.formatName(s.prefix)] }), nil
+}
+
+// CheckSegmentsStored lists the store, and returns an error unless it has every segment of the catalog and none is known to
+// be damaged. It blocks.
+func (s *State) CheckSegmentsStored() error {
+	absent, err := s.listAbsentSegments()
+	if err != nil {
+		return fmt.Errorf("list the history segments of shard %d: %w", s.shard, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if count := max(len(absent), len(s.missing), len(s.suspects)); count > 0 {
+		return fmt.Errorf("%d history segments of shard %d are missing or damaged", count, s.shard)
+	}
+	return nil
 }
 
 // startCopies requires the mutex.

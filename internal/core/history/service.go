@@ -109,10 +109,19 @@ func isObjectError(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errDamaged)
 }
 
+// recordReadResult takes the result of a read of one object.
 func (s *Service) recordReadResult(err error) {
+	if isObjectError(err) {
+		err = nil
+	}
+	s.recordStoreResult(err)
+}
+
+// recordStoreResult takes nil, or a failure of the whole store.
+func (s *Service) recordStoreResult(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.readErr, s.storeRetryAt = nil, 0; err != nil && !isObjectError(err) {
+	if s.readErr, s.storeRetryAt = nil, 0; err != nil {
 		s.readErr, s.storeRetryAt = err, s.now+storeRetryDelay
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
@@ -62,7 +63,7 @@ func (s *State) newSnapshot(mode loadMode) *snapshot {
 
 // Status describes the segments of one replica.
 type Status struct {
-	// IsListed says that the store's content has been compared with the catalog. Until then the counts are too low.
+	// IsListed says that the latest comparison of the store's content with the catalog has succeeded. Otherwise the counts are too low.
 	IsListed bool
 	// MissingCount is the number of segments that the store lacks, and MissingSize their uncompressed size.
 	MissingCount, MissingSize int
@@ -72,6 +73,17 @@ type Status struct {
 
 // IsComplete reports whether the store is known to have every segment.
 func (s Status) IsComplete() bool { return s.IsListed && s.MissingCount == 0 }
+
+// GetState returns the summary that operators see.
+func (s Status) GetState() api.HistoryState {
+	switch {
+	case s.MissingCount > 0:
+		return api.HistoryIncomplete
+	case s.IsListed:
+		return api.HistoryComplete
+	}
+	return api.HistoryUnknown
+}
 
 // Maintain starts the evictions that are due and, if mayCopy, the copies of missing segments from peers. It never blocks.
 func (s *State) Maintain(mayCopy bool) Status {

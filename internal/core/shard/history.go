@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/peers"
 )
 
 func (s *Set) newHistoryService() *history.Service {
@@ -61,15 +62,19 @@ func (s *Set) GetHistoryStatus() (total history.Status) {
 	return total
 }
 
-// IsSiblingMissingHistory reports whether another node of the operator has yet to obtain segments. This node may then hold
-// the operator's only copy.
+// IsSiblingMissingHistory reports whether, for a shard that this node does not hold, no other node of the operator reports a
+// caught-up replica with all segments now. This node may then hold the operator's only copy.
 func (s *Set) IsSiblingMissingHistory() bool {
-	for _, peer := range s.Peers.GetView().Peers {
-		if peer.ID != s.config.Self && peer.ID.Operator() == s.config.Self.Operator() && peer.Status.IsMissingHistory {
-			return true
-		}
-	}
-	return false
+	view, self := s.Peers.GetView(), s.config.Self
+	return slices.ContainsFunc(s.shards, func(shard *Shard) bool {
+		return !shard.GetStatus().IsHosted && !slices.ContainsFunc(view.Peers, func(peer peers.Peer) bool {
+			if peer.ID == self || peer.ID.Operator() != self.Operator() {
+				return false
+			}
+			reported := view.FindShardStatus(peer.ID, shard.id)
+			return reported != nil && reported.IsCaughtUp && !reported.IsReplaced && !peer.Status.IsMissingHistory
+		})
+	})
 }
 
 // pinHistory reports whether entry can be applied. If it needs a segment, a pass follows the load, or the next tick a failed one.

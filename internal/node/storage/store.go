@@ -119,6 +119,15 @@ func (s *Store) OpenShard(shard cluster.Shard) (log disk.Log, state disk.State, 
 	return log, state, err
 }
 
+// GetState returns the shard's state, or disk.ErrClosed if the shard is absent.
+func (s *Store) GetState(shard cluster.Shard) (disk.State, error) {
+	opened, err := s.getShard(shard)
+	if err != nil {
+		return nil, err
+	}
+	return opened.state, nil
+}
+
 // GetLog returns the shard's log, or disk.ErrClosed if the shard is absent.
 func (s *Store) GetLog(shard cluster.Shard) (disk.Log, error) {
 	opened, err := s.getShard(shard)

@@ -100,6 +100,7 @@ func NewReport(clusterID api.Hash, shardCount int, nodes []Node) *Report {
 	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Or(a.Operator-b.Operator, a.Number-b.Number) })
 	report := &Report{ClusterID: clusterID, ShardCount: shardCount, State: Healthy, Problems: []string{}, Nodes: nodes}
 	report.checkShards()
+	report.checkHistoryCopies()
 	report.checkDuplicates()
 	report.checkDeniedPayees()
 	report.checkPlatformConfirmations()
