@@ -1033,7 +1033,7 @@ components:
         damaged_archive_count: {type: integer, description: Archive files that failed their latest check.}
         missing_checkpoints: {$ref: "#/components/schemas/Transfer"}
         missing_history: {$ref: "#/components/schemas/Transfer"}
-        sibling_missing_history: {type: boolean, description: Another node of the operator may still need history segments from this one.}
+        sibling_missing_history: {type: boolean, description: "For a shard that this node does not hold, no other node of the operator reports all history segments now."}
         identity_keys: {type: array, items: {$ref: "#/components/schemas/Key"}, description: Those of the key files that the node has loaded.}
     EpochProposal:
       type: object
@@ -1093,6 +1093,10 @@ components:
         term: {type: integer, format: int64}
         lag: {type: integer, format: int64, description: Committed log entries that the replica has not applied.}
         unready: {type: boolean, description: "True for a voter that cannot sign now, for a reason that makes the node unready. Otherwise absent."}
+        history:
+          type: string
+          enum: [complete, incomplete, unknown]
+          description: Whether the node's own store has the replica's history segments. It is `unknown` until a listing of the store succeeds, and after one fails.
         epoch: {type: integer, description: The key epoch in force. Absent if 0.}
         oldest_epoch: {type: integer, description: The earliest key epoch that is not retired. Absent if 0.}
         needed_epoch: {type: integer, description: The earliest key epoch whose key file the replica may still need. Absent if 0.}

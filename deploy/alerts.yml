@@ -74,6 +74,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The node lacks history segments and makes no progress. Check its history_url and those of the other operators."
+      - alert: CuvaneHistoryUnknown
+        expr: cuvane_history_incomplete_replicas > 0 and cuvane_history_missing_bytes == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node cannot list its history_url, so it may lack history segments. No other operator should rebuild."
       - alert: CuvaneScrubOverdue
         expr: >-
           time() - cuvane_scrub_completed_timestamp_seconds > 7 * 86400

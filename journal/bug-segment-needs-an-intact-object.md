@@ -9,4 +9,4 @@ recovery two survivors are the only sources, so two bits suffice.
 | Copy each page with the loader of reads | Not built. It takes two requests for each of about 130 pages, against about 11 for an object, in every rebuild. |
 | Keep the verified pages of each object that was read (chosen) | No further request, and the node's own object counts too. |
 
-**Limit.** An object with a damaged directory (7 KB of it), a missing end or an unreadable sector contributes no page.
+An object with a damaged directory, a missing end or an unreadable sector is [read page by page](bug-repair-discards-intact-pages.md).

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
 	"github.com/cuvane/cuvane/internal/core/checkpoint"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/history"
@@ -16,11 +19,12 @@ import (
 )
 
 const (
-	// An operation on history_url ends after its timeout plus the time that its bytes take at minSegmentBytesPerSecond.
-	// A read has the shorter one, because a call waits for it and a peer can answer instead.
+	// An operation on history_url ends after its timeout plus the time that its bytes take at its minimum rate. A read that a
+	// call waits for has the stricter ones, because a peer can answer instead. The others share the link with several copies.
 	segmentReadTimeout       = time.Second
 	segmentWriteTimeout      = 20 * time.Second
 	minSegmentBytesPerSecond = 256 << 10
+	minBulkBytesPerSecond    = 16 << 10
 	// segmentWaitTimeout bounds the wait of a list for one page of a segment.
 	segmentWaitTimeout = 3 * time.Second
 
@@ -30,30 +34,54 @@ const (
 )
 
 // segmentStore implements history.Store.
-type segmentStore struct{ objects objectstore.Store }
+type segmentStore struct {
+	objects objectstore.Store
+	// directory is empty for a bucket.
+	directory string
+}
 
 func openSegmentStore(url string) (segmentStore, error) {
 	objects, err := objectstore.Open(url)
 	if err != nil {
 		return segmentStore{}, fmt.Errorf("history_url: %w", err)
 	}
-	return segmentStore{objects}, nil
+	if !objectstore.IsPath(url) {
+		url = ""
+	}
+	return segmentStore{objects, url}, nil
 }
 
-func newSegmentContext(timeout time.Duration, size int) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.Background(), timeout+time.Duration(size)*time.Second/minSegmentBytesPerSecond)
+func newSegmentContext(timeout time.Duration, size, bytesPerSecond int) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), timeout+time.Duration(size)*time.Second/time.Duration(bytesPerSecond))
 }
 
 func (s segmentStore) Put(name string, data []byte) error {
-	ctx, cancel := newSegmentContext(segmentWriteTimeout, len(data))
+	ctx, cancel := newSegmentContext(segmentWriteTimeout, len(data), minBulkBytesPerSecond)
 	defer cancel()
 	return s.objects.Put(ctx, name, data)
 }
 
 func (s segmentStore) ReadRange(name string, offset, length int) ([]byte, error) {
-	ctx, cancel := newSegmentContext(segmentReadTimeout, length)
+	ctx, cancel := newSegmentContext(segmentReadTimeout, length, minSegmentBytesPerSecond)
 	defer cancel()
 	return s.objects.ReadRange(ctx, name, int64(offset), int64(length))
+}
+
+func (s segmentStore) ReadBulkRange(name string, offset, length int) ([]byte, error) {
+	ctx, cancel := newSegmentContext(segmentWriteTimeout, length, minBulkBytesPerSecond)
+	defer cancel()
+	return s.objects.ReadRange(ctx, name, int64(offset), int64(length))
+}
+
+func (s segmentStore) CheckFreeSpace(pendingSize, copySize int) error {
+	if s.directory == "" {
+		return nil
+	}
+	if err := storefs.CreateDirectory(vfs.Default, s.directory); err != nil {
+		return err
+	}
+	free, reserved, err := readFreeSpace(unix.Statfs, s.directory)
+	return cmp.Or(err, storage.CheckReserve(s.directory, free, reserved, uint64(pendingSize), uint64(copySize)))
 }
 
 // List restarts its timeout with each object, because a shard can have millions.

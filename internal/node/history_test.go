@@ -47,7 +47,7 @@ func TestListingTimesOutOnlyWithoutProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shortDelay, longDelay = segmentWriteTimeout - time.Second, segmentWriteTimeout + time.Second
 		for _, lastDelay := range []time.Duration{shortDelay, longDelay} {
-			err := segmentStore{slowStore{delays: []time.Duration{shortDelay, shortDelay, lastDelay}}}.List("", func(string) {})
+			err := segmentStore{objects: slowStore{delays: []time.Duration{shortDelay, shortDelay, lastDelay}}}.List("", func(string) {})
 			if (err != nil) != (lastDelay == longDelay) {
 				t.Errorf("a listing whose last delay is %s has error %v", lastDelay, err)
 			}

@@ -1,20 +1,26 @@
 package node
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/history/historytest"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
+	"github.com/cuvane/cuvane/internal/node/storage/objectstore"
 	"github.com/cuvane/cuvane/internal/node/storage/storagetest"
 )
 
@@ -74,5 +80,36 @@ func TestBackupRequiresEverySegment(t *testing.T) {
 	f.objects.DeleteAll()
 	if report := cloneStore(f.store, f.settings, f.getHistory); !strings.Contains(report.Error, "3 history segments of shard 0 are missing") {
 		t.Errorf("without the segments, the error is %q", report.Error)
+	}
+}
+
+// slowLinkStore reads at bytesPerSecond.
+type slowLinkStore struct {
+	objectstore.Store
+	bytesPerSecond int64
+}
+
+func (s slowLinkStore) ReadRange(ctx context.Context, _ string, _, length int64) ([]byte, error) {
+	return make([]byte, length), ctxtime.Sleep(ctx, 2*time.Second+time.Duration(length)*time.Second/time.Duration(s.bytesPerSecond))
+}
+
+func TestBulkReadsOutlastASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const copyCount, linkBytesPerSecond = 8, 2_000_000 / 8
+		store := segmentStore{objects: slowLinkStore{bytesPerSecond: linkBytesPerSecond / copyCount}}
+		for _, length := range []int{8 << 10, 4 << 20} {
+			_, bulkErr := store.ReadBulkRange("", 0, length)
+			if _, err := store.ReadRange("", 0, length); bulkErr != nil || err == nil {
+				t.Errorf("reads of %d bytes have errors %v and %v, expected a timeout only for that of a call", length, bulkErr, err)
+			}
+		}
+	})
+}
+
+func TestCopyToADirectoryLeavesTheReserve(t *testing.T) {
+	store, err := openSegmentStore(filepath.Join(t.TempDir(), "history"))
+	storagetest.MustSucceed(t, errors.Join(err, store.CheckFreeSpace(1, 1)))
+	if err := store.CheckFreeSpace(1<<60, 1<<60); !errors.Is(err, disk.ErrNoSpace) {
+		t.Errorf("a copy of 1 EiB has error %v, expected disk.ErrNoSpace", err)
 	}
 }

@@ -22,7 +22,7 @@
 //     block the replica until an offline recovery, which raises the recovery ID and so voids all heads.
 //     A head also differs if its recovery began at an index at which the replica has applied another entry.
 //  4. Memory. No item is released before a commit index that covers its entry is durable.
-//     The block and the certificate are stored. The peers' heads are not, so after a start
+//     The block and the certificate are stored, and a certificate is renewed as the log grows. The peers' heads are not, so after a start
 //     nothing is due until every operator has sent its heads or Timeout has passed. A new voter takes
 //     over the head, the certificate and the block of its operator's previous one. If that is gone, it
 //     waits until three other operators' heads are on its log.

@@ -63,6 +63,8 @@ type evidence struct {
 	unmatched []*trackedHead
 	// dissenters holds the operators with a conflicting head in unmatched.
 	conflictingOperators cluster.OperatorSet
+	// hashWaitTicks is the time for which heads whose hashes are not loaded have stopped all releases.
+	hashWaitTicks uint64
 }
 
 func isLater(head, other *peerproto.SignedHead) bool {
@@ -218,6 +220,22 @@ func (r *Releaser) hasTwoConflictingOperators(heads []*trackedHead) bool {
 		}
 	}
 	return operators.Len() >= blockingCount
+}
+
+// IsAwaitingHashes reports whether the replica has released nothing for hashLoadTicks, because it cannot load the hashes with
+// which to compare two operators' old heads.
+func (r *Releaser) IsAwaitingHashes() bool { return r.hashWaitTicks >= hashLoadTicks }
+
+func (r *Releaser) tickHashWait() {
+	var operators cluster.OperatorSet
+	for _, h := range r.unmatched {
+		if index, _ := r.config.Log.GetComparableHead(); h.Index <= index && r.updateRelation(h) == relationAhead {
+			operators = operators.With(h.Operator)
+		}
+	}
+	if r.hashWaitTicks++; operators.Len() < blockingCount {
+		r.hashWaitTicks = 0
+	}
 }
 
 func (r *Releaser) blockReplica(reason string) {

@@ -101,6 +101,7 @@ func (r *Releaser) tickExchange() {
 	// The offset keeps a node's shards from signing in the same tick.
 	if (r.tickCount+uint64(r.config.Scope.Shard))%announceTicks == 0 {
 		r.isAnnouncementDue, r.requestedIndex = true, 0
+		r.renewOldCertificate()
 	}
 	if r.tickCount%retryTicks != 0 {
 		return

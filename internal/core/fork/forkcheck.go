@@ -111,6 +111,14 @@ func (r *Releaser) listAgreedHeads() (heads []*trackedHead) {
 	return heads
 }
 
+// renewOldCertificate keeps the certificate's heads among the hashes in every replica's state. A peer that restarts must
+// compare them before it releases anything, and older hashes are in an object store, which may be down.
+func (r *Releaser) renewOldCertificate() {
+	if len(r.certificate) > 0 && r.own.Index >= r.certificate.GetLowestHead().Index+maxCertificateLag && r.IsAdmitted() && !r.isBlocked {
+		r.renewCertificate()
+	}
+}
+
 // renewCertificate replaces the certificate if the known heads give one for a higher index.
 func (r *Releaser) renewCertificate() {
 	certifiedIndex := r.certificate.GetLowestHead().Index

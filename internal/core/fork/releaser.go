@@ -21,6 +21,10 @@ const (
 
 	// announceTicks is the period at which an idle replica sends its heads.
 	announceTicks = 50
+	// maxCertificateLag is the number of entries after which an announcement renews a certificate that no item needs.
+	maxCertificateLag = 32
+	// hashLoadTicks is the time that a load of old hashes may take before the replica reports it.
+	hashLoadTicks = 100
 	// retryTicks is the period at which a replica that waits for heads asks for them.
 	retryTicks = 5
 	// saveTicks is the period at which a new certificate is stored.
@@ -195,6 +199,7 @@ func (r *Releaser) Tick() {
 		//guard:effect I10 TestRestartRecoversOwnAndPeersCertificates
 		r.SaveCertificate()
 	}
+	r.tickHashWait()
 	r.tickVoterHandover()
 	r.tickExchange()
 }

@@ -6,8 +6,6 @@ import (
 	"unsafe"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-
-	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
 const (
@@ -25,15 +23,15 @@ type partID struct {
 // A part is a segment's verified header or one of its verified pages. It is immutable.
 type part struct {
 	header header
-	// source is the node for whose object the offsets in header are valid, or ownStore.
-	source  cluster.NodeID
-	records sortedRecords
-	// dataSize is the size of the bytes that header or records refer to.
-	dataSize int
+	// hasOffsets says that header has the offsets of the object in the node's own store.
+	hasOffsets bool
+	records    sortedRecords
+	// data is the directory or the uncompressed page that header or records refer to.
+	data []byte
 }
 
 func (p *part) getMemorySize() int {
-	return p.dataSize + cap(p.header)*int(unsafe.Sizeof(pageEntry{})) + cap(p.records)*int(unsafe.Sizeof(keyValue{}))
+	return len(p.data) + cap(p.header)*int(unsafe.Sizeof(pageEntry{})) + cap(p.records)*int(unsafe.Sizeof(keyValue{}))
 }
 
 // A partCache holds the most recently used parts of all shards.

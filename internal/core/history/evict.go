@@ -10,8 +10,12 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 )
 
-// maxEvictions bounds the segments that a node builds at once.
-const maxEvictions = 3
+const (
+	// maxEvictions bounds the segments that a node builds at once.
+	maxEvictions = 3
+	// flushDelay is the time from Status.NeedsFlush to the search that needs the flushed entries.
+	flushDelay = 40 * time.Millisecond
+)
 
 // evictor is the state of a replica's evictions.
 type evictor struct {
@@ -29,7 +33,6 @@ type evictor struct {
 // scheduleEarlyEviction reports whether it has done so. It serves a peer that has lost a segment which only that peer had
 // evicted. Such requests can at most double the searches. It requires the mutex.
 func (s *State) scheduleEarlyEviction() bool {
-	const flushDelay = 40 * time.Millisecond
 	isDue := s.hasMissedRequest[s.shard] && s.now >= s.nextEarlyEvictionAt
 	if delete(s.hasMissedRequest, s.shard); isDue {
 		s.nextEvictionAt, s.nextEarlyEvictionAt = s.now+flushDelay, s.now+s.getPollInterval()

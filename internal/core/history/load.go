@@ -100,7 +100,7 @@ func (l *load) run() {
 		ownIndex = len(nodes)
 	}
 	readFromAny(l.loader, l.segment, slices.Insert(nodes, ownIndex, ownStore), func(s source, done func(*part, error)) {
-		l.readPart(s, func(loaded *part, err error) {
+		s.readPart(l.id.index, l.directory, func(loaded *part, err error) {
 			if s.node == ownStore && isObjectError(err) {
 				l.addSuspect(l.segment)
 			}
@@ -109,26 +109,12 @@ func (l *load) run() {
 	}, l.finish)
 }
 
-func (l *load) readPart(s source, done func(*part, error)) {
-	if l.directory != nil && l.directory.source == s.node {
-		s.readPage(&l.directory.header[l.id.index], done)
-		return
-	}
-	s.readHeader(func(directory *part, _ []byte, err error) {
-		if err != nil || l.id.index == headerIndex {
-			done(directory, err)
-		} else {
-			s.readPage(&directory.header[l.id.index], done)
-		}
-	})
-}
-
 // addSuspect also drops the cached header, because a sibling may have replaced the object by one with other offsets.
 func (l *loader) addSuspect(segment Segment) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	id := partID{segment.Root, headerIndex}
-	if cached, isCached := l.cache.Peek(id); isCached && cached.source == ownStore {
+	if cached, isCached := l.cache.Peek(id); isCached && cached.hasOffsets {
 		l.cache.Remove(id)
 	}
 	if len(l.suspects) < maxQueuedLoads && !slices.Contains(l.suspects, segment) {

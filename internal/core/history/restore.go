@@ -111,18 +111,36 @@ func (s *State) startCopies() {
 func (s *State) copySegment(segment Segment, done func(error)) {
 	collected := new(partialObject)
 	err := s.verifyOwnObject(segment, collected)
+	s.recordReadResult(err)
 	nodes := s.listPeers(segment)
 	if !isObjectError(err) || len(nodes) == 0 {
 		done(err)
 		return
 	}
-	readPeer := func(peer source, done func(*partialObject, error)) { peer.readObject(collected, done) }
-	readFromAny(s.loader, segment, nodes, readPeer, func(object *partialObject, err error) {
+	if err := s.checkCopySpace(segment); err != nil {
+		done(err)
+		return
+	}
+	s.collectObject(segment, nodes, collected, func(object *partialObject, err error) {
 		if err == nil {
 			err = s.writeObject(segment, object.encode())
 		}
 		done(err)
 	})
+}
+
+// checkCopySpace counts every running copy as one of segment's size. A full data_dir would stop all shards.
+func (s *State) checkCopySpace(segment Segment) error {
+	s.mutex.Lock()
+	runningCount, missingSize := maxCopies-s.copies.freeCount, s.missingSize
+	s.mutex.Unlock()
+	err := s.config.Store.CheckFreeSpace(runningCount*segment.Size, missingSize+int(s.CopiedBytes.Load()))
+	if err != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.spaceErr, s.spaceErrExpiresAt = fmt.Errorf("copy %d bytes of history segments of shard %d: %w", missingSize, s.shard, err), s.now+storeRetryDelay
+	}
+	return err
 }
 
 func (s *State) finishCopy(segment Segment, err error) {

@@ -76,10 +76,12 @@ func encodeObject(segment Segment, directory []byte, pages [][]byte) []byte {
 	return object
 }
 
-// getHeaderSize returns the size of the object's first three parts.
-func (s Segment) getHeaderSize() int {
-	return len(formatLine) + s.PageCount*(s.Kind.getKeySize()+sizeFieldSize+sha256.Size+sizeFieldSize)
+// getDirectorySize returns the size of the object's first two parts, and getHeaderSize that of the first three.
+func (s Segment) getDirectorySize() int {
+	return len(formatLine) + s.PageCount*(s.Kind.getKeySize()+sizeFieldSize+sha256.Size)
 }
+
+func (s Segment) getHeaderSize() int { return s.getDirectorySize() + s.PageCount*sizeFieldSize }
 
 // A pageEntry describes one page. offset and endOffset are valid only for the object that it was read from.
 type pageEntry struct {
@@ -91,25 +93,38 @@ type pageEntry struct {
 // A header is never empty.
 type header []pageEntry
 
-// decodeHeader returns errDamaged unless data is the header of segment. The result aliases data.
-func decodeHeader(segment Segment, data []byte) (header, error) {
-	directorySize := segment.getHeaderSize() - segment.PageCount*sizeFieldSize
+// decodeDirectory returns errDamaged unless directory is that of segment. The result aliases it, and has no offsets.
+func decodeDirectory(segment Segment, directory []byte) (header, error) {
 	//guard:reject I1 TestNoChangeOfAnObjectChangesARecord only=Root
-	if len(data) != segment.getHeaderSize() || sha256.Sum256(data[:directorySize]) != segment.Root {
+	if len(directory) != segment.getDirectorySize() || sha256.Sum256(directory) != segment.Root {
 		return nil, fmt.Errorf("%w: the directory differs", errDamaged)
 	}
-	decoded, offset, remainingSize := make(header, segment.PageCount), len(data), segment.Size
-	keySize, entries := segment.Kind.getKeySize(), data[len(formatLine):]
+	decoded, remainingSize := make(header, segment.PageCount), segment.Size
+	keySize, entries := segment.Kind.getKeySize(), directory[len(formatLine):]
 	for i := range decoded {
-		size, storedSize := int(binary.BigEndian.Uint32(entries[keySize:])), int(binary.BigEndian.Uint32(data[directorySize+i*sizeFieldSize:]))
-		const maxFrameOverhead = 1 << 10
-		if remainingSize -= size; remainingSize < 0 || storedSize == 0 || storedSize > 2*size+maxFrameOverhead {
-			return nil, fmt.Errorf("%w: page %d has size %d and compressed size %d", errDamaged, i, size, storedSize)
+		size := int(binary.BigEndian.Uint32(entries[keySize:]))
+		if remainingSize -= size; remainingSize < 0 || size == 0 {
+			return nil, fmt.Errorf("%w: page %d has size %d", errDamaged, i, size)
 		}
-		decoded[i] = pageEntry{entries[:keySize], [sha256.Size]byte(entries[keySize+sizeFieldSize:]), size, offset, offset + storedSize}
-		entries, offset = entries[keySize+sizeFieldSize+sha256.Size:], offset+storedSize
+		decoded[i] = pageEntry{firstKey: entries[:keySize], hash: [sha256.Size]byte(entries[keySize+sizeFieldSize:]), size: size}
+		entries = entries[keySize+sizeFieldSize+sha256.Size:]
 	}
 	return decoded, nil
+}
+
+// decodeHeader is decodeDirectory for the first getHeaderSize bytes of an object. It adds the offsets.
+func decodeHeader(segment Segment, data []byte) (header, error) {
+	decoded, err := decodeDirectory(segment, data[:segment.getDirectorySize()])
+	offset, sizes := len(data), data[segment.getDirectorySize():]
+	for i := range decoded {
+		const maxFrameOverhead = 1 << 10
+		entry, storedSize := &decoded[i], int(binary.BigEndian.Uint32(sizes[i*sizeFieldSize:]))
+		if storedSize == 0 || storedSize > 2*entry.size+maxFrameOverhead {
+			return nil, fmt.Errorf("%w: page %d has size %d and compressed size %d", errDamaged, i, entry.size, storedSize)
+		}
+		entry.offset, entry.endOffset, offset = offset, offset+storedSize, offset+storedSize
+	}
+	return decoded, err
 }
 
 func (h header) getObjectSize() int { return h[len(h)-1].endOffset }
@@ -124,59 +139,34 @@ func (h header) findPage(key []byte) int {
 	return max(h.countPagesBelow(append(bytes.Clone(key), 0))-1, 0)
 }
 
-// A partialObject collects the verified parts of one segment's objects, whose compressed pages may differ.
-type partialObject struct {
-	directory       []byte
-	compressedPages [][]byte
-}
-
-// addPages keeps the intact pages of object, which has the header h. It returns an error if any page is still missing.
-func (o *partialObject) addPages(h header, object []byte) (err error) {
-	if o.directory == nil {
-		o.directory, o.compressedPages = object[:h[0].offset-len(h)*sizeFieldSize], make([][]byte, len(h))
+// verifyPage returns errDamaged unless page is the one that e describes.
+func (e *pageEntry) verifyPage(page []byte) error {
+	//guard:reject I1 TestNoChangeOfAnObjectChangesARecord TestPeerCannotForgeAPart only=hash
+	if sha256.Sum256(page) != e.hash {
+		return fmt.Errorf("%w: the page with first key %x differs", errDamaged, e.firstKey)
 	}
-	for i, entry := range h {
-		if o.compressedPages[i] != nil {
-			continue
-		}
-		stored := object[entry.offset:entry.endOffset]
-		if _, pageErr := entry.decompressPage(stored); pageErr != nil {
-			err = pageErr
-		} else {
-			o.compressedPages[i] = stored
-		}
-	}
-	return err
-}
-
-// encode requires all pages.
-func (o *partialObject) encode() []byte {
-	var sizes []byte
-	for _, page := range o.compressedPages {
-		sizes = binary.BigEndian.AppendUint32(sizes, uint32(len(page)))
-	}
-	return bytes.Join(append([][]byte{o.directory, sizes}, o.compressedPages...), nil)
+	return nil
 }
 
 // decompressPage returns errDamaged unless stored is the compressed page that e describes.
 func (e *pageEntry) decompressPage(stored []byte) ([]byte, error) {
 	page, err := decompressor.DecodeAll(stored, make([]byte, 0, e.size))
-	//guard:reject I1 TestNoChangeOfAnObjectChangesARecord only=hash
-	if err != nil || sha256.Sum256(page) != e.hash {
-		return nil, fmt.Errorf("%w: the page at offset %d differs", errDamaged, e.offset)
+	if err != nil {
+		return nil, fmt.Errorf("%w: the page at offset %d: %v", errDamaged, e.offset, err) //nolint:errorlint // It is no error of a store.
 	}
-	return page, nil
+	return page, e.verifyPage(page)
 }
 
-func (e *pageEntry) decodePage(stored []byte) (records []keyValue, err error) {
-	page, err := e.decompressPage(stored)
+// decodePage takes a verified page, which the result aliases.
+func (e *pageEntry) decodePage(page []byte) (*part, error) {
+	decoded := &part{data: page}
 	for len(page) > 0 {
 		d := codec.NewDecoder(page[min(len(e.firstKey), len(page)):])
 		value := d.ReadBytes()
 		if d.Err() != nil {
-			return nil, fmt.Errorf("%w: the page at offset %d: %w", errDamaged, e.offset, d.Err())
+			return nil, fmt.Errorf("%w: the page with first key %x: %w", errDamaged, e.firstKey, d.Err())
 		}
-		records, page = append(records, keyValue{page[:len(e.firstKey):len(e.firstKey)], value}), page[len(page)-d.Len():]
+		decoded.records, page = append(decoded.records, keyValue{page[:len(e.firstKey):len(e.firstKey)], value}), page[len(page)-d.Len():]
 	}
-	return records, err
+	return decoded, nil
 }

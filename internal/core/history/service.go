@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,10 @@ type Store interface {
 	Put(name string, data []byte) error
 	// ReadRange returns exactly length bytes. It returns fs.ErrNotExist for an absent object, and io.ErrUnexpectedEOF for a short one.
 	ReadRange(name string, offset, length int) ([]byte, error)
+	// ReadBulkRange is ReadRange for work that no call waits for, so it allows more time.
+	ReadBulkRange(name string, offset, length int) ([]byte, error)
+	// CheckFreeSpace returns an error unless pendingSize more bytes of a copy of copySize bytes leave a reserve free.
+	CheckFreeSpace(pendingSize, copySize int) error
 	// List visits the names that start with prefix.
 	List(prefix string, visit func(name string)) error
 }
@@ -69,20 +74,26 @@ type Service struct {
 	// readErr and writeErr are the errors of the store's latest read and write. readErr expires at storeRetryAt.
 	readErr, writeErr error
 	storeRetryAt      time.Duration
+	// spaceErr is the latest error of Store.CheckFreeSpace. It expires at spaceErrExpiresAt, unless a copy fails again.
+	spaceErr          error
+	spaceErrExpiresAt time.Duration
 
 	// lastLossAt is when a read last found another object absent or damaged.
 	lastLossAt time.Duration
 
-	evictions, copies, listings taskLimiter
+	evictions, copies, listings, searches taskLimiter
 	peerRequests
+	server
 }
 
 // NewService returns a Service. A node must call its Tick.
 func NewService(config Config) *Service {
 	return &Service{
 		config: config, cache: newPartCache(config.CacheSize),
-		peerRequests: peerRequests{timeoutTimes: map[cluster.NodeID]time.Duration{}, hasMissedRequest: map[cluster.Shard]bool{}},
+		peerRequests: peerRequests{timeoutTimes: map[cluster.NodeID]time.Duration{}},
+		server:       server{hasMissedRequest: map[cluster.Shard]bool{}, exports: map[cluster.Shard]*shardExports{}},
 		evictions:    taskLimiter{freeCount: maxEvictions}, copies: taskLimiter{freeCount: maxCopies}, listings: taskLimiter{freeCount: maxListings},
+		searches: taskLimiter{freeCount: 1},
 	}
 }
 
@@ -93,15 +104,25 @@ func (s *Service) Tick(now time.Duration) {
 	if s.now = now; now >= s.storeRetryAt {
 		s.readErr = nil
 	}
+	if now >= s.spaceErrExpiresAt {
+		s.spaceErr = nil
+	}
 	s.retainedLoads = slices.DeleteFunc(s.retainedLoads, (*load).removeIfExpired)
+	maps.DeleteFunc(s.exports, func(_ cluster.Shard, exports *shardExports) bool { return now >= exports.expiresAt })
 	s.expireRequests()
 }
 
-// GetStoreError returns the error of the store's latest write or of a recent read, or nil.
+func (s *Service) cachePart(id partID, loaded *part) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cache.addPart(id, loaded)
+}
+
+// GetStoreError returns the error of the store's latest write or of a recent read, or the lack of space for a copy, or nil.
 func (s *Service) GetStoreError() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return errors.Join(s.writeErr, s.readErr)
+	return errors.Join(s.writeErr, s.readErr, s.spaceErr)
 }
 
 // isObjectError reports whether err concerns one object, and not the whole store.

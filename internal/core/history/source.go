@@ -2,7 +2,6 @@ package history
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
@@ -10,7 +9,7 @@ import (
 // ownStore takes the place of a peer's ID.
 const ownStore cluster.NodeID = 0
 
-// A source is one copy of a segment's object. Its methods run in a task, and call done in a task. For ownStore they block,
+// A source is one node's copy of a segment. Its methods run in a task, and call done in a task. For ownStore they block,
 // and call it before they return.
 type source struct {
 	*loader
@@ -18,51 +17,68 @@ type source struct {
 	node    cluster.NodeID
 }
 
-func (s source) readRange(offset, length int, done func([]byte, error)) {
-	if s.node != ownStore {
-		s.requestRange(offset, length, nil, done)
-		return
+// readPart reads the header or page at index. A page needs the segment's header as directory.
+func (s source) readPart(index int, directory *part, done func(*part, error)) {
+	switch {
+	case s.node == ownStore:
+		done(s.readOwnPart(index, directory))
+	case index == headerIndex:
+		s.requestRange(directoryPart, 0, s.segment.getDirectorySize(), nil, func(data []byte, err error) {
+			loaded := &part{data: data}
+			if err == nil {
+				loaded.header, err = decodeDirectory(s.segment, data)
+			}
+			done(loaded, err)
+		})
+	default:
+		entry := &directory.header[index]
+		s.requestRange(firstPagePart+uint64(index), 0, entry.size, nil, func(page []byte, err error) {
+			if err == nil {
+				err = entry.verifyPage(page)
+			}
+			if err != nil {
+				done(nil, err)
+			} else {
+				done(entry.decodePage(page))
+			}
+		})
 	}
+}
+
+// readOwnPart is readPart for ownStore. directory may be nil.
+func (s source) readOwnPart(index int, directory *part) (*part, error) {
+	if directory == nil || !directory.hasOffsets {
+		data, err := s.readOwnRange(0, s.segment.getHeaderSize())
+		if err != nil {
+			return nil, err
+		}
+		directory = &part{hasOffsets: true, data: data[:s.segment.getDirectorySize()]}
+		if directory.header, err = decodeHeader(s.segment, data); err != nil {
+			return nil, err
+		}
+		s.cachePart(partID{s.segment.Root, headerIndex}, directory)
+	}
+	if index == headerIndex {
+		return directory, nil
+	}
+	if index >= len(directory.header) {
+		return nil, fmt.Errorf("the segment has %d pages, expected more than %d", len(directory.header), index)
+	}
+	entry := &directory.header[index]
+	page, err := s.readOwnRange(entry.offset, entry.endOffset-entry.offset)
+	if err == nil {
+		page, err = entry.decompressPage(page)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return entry.decodePage(page)
+}
+
+func (s source) readOwnRange(offset, length int) ([]byte, error) {
 	data, err := s.config.Store.ReadRange(s.segment.formatName(s.prefix), offset, length)
 	s.recordReadResult(err)
-	done(data, err)
-}
-
-// readHeader also passes the header's bytes to done.
-func (s source) readHeader(done func(*part, []byte, error)) {
-	s.readRange(0, s.segment.getHeaderSize(), func(data []byte, err error) {
-		loaded := &part{source: s.node, dataSize: len(data)}
-		if err == nil {
-			loaded.header, err = decodeHeader(s.segment, data)
-		}
-		done(loaded, data, err)
-	})
-}
-
-func (s source) readPage(entry *pageEntry, done func(*part, error)) {
-	s.readRange(entry.offset, entry.endOffset-entry.offset, func(data []byte, err error) {
-		loaded := &part{dataSize: entry.size}
-		if err == nil {
-			loaded.records, err = entry.decodePage(data)
-		}
-		done(loaded, err)
-	})
-}
-
-// readObject reads the whole object, and adds its intact pages to collected. It succeeds if that is then complete.
-func (s source) readObject(collected *partialObject, done func(*partialObject, error)) {
-	s.readHeader(func(loaded *part, start []byte, err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		s.readRange(len(start), loaded.header.getObjectSize()-len(start), func(body []byte, err error) {
-			if err == nil {
-				err = collected.addPages(loaded.header, slices.Concat(start, body))
-			}
-			done(collected, err)
-		})
-	})
+	return data, err
 }
 
 // readFromAny calls read with the source of each of nodes in turn, until one succeeds. nodes must not be empty. If all
@@ -80,27 +96,4 @@ func readFromAny[T any](l *loader, segment Segment, nodes []cluster.NodeID, read
 			done(result, laterErr)
 		})
 	})
-}
-
-// verifyOwnObject takes an empty collected, and adds the intact pages to it. It blocks.
-func (l *loader) verifyOwnObject(segment Segment, collected *partialObject) (err error) {
-	source{l, segment, ownStore}.readObject(collected, func(_ *partialObject, readErr error) { err = readErr })
-	return err
-}
-
-// writeObject stores a segment's object, reads it back and verifies it. It blocks.
-func (l *loader) writeObject(segment Segment, object []byte) error {
-	name := segment.formatName(l.prefix)
-	err := l.config.Store.Put(name, object)
-	if err == nil {
-		//guard:effect I8 TestNothingIsEvictedBeforeItIsReadBack
-		err = l.verifyOwnObject(segment, new(partialObject))
-	}
-	if err != nil {
-		err = fmt.Errorf("write segment %s: %w", name, err)
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.writeErr = err
-	return err
 }

@@ -16,6 +16,7 @@ type State struct {
 	*loader
 	reader reader
 	evictor
+	exporter
 	restorer
 }
 
@@ -67,7 +68,7 @@ type Status struct {
 	IsListed bool
 	// MissingCount is the number of segments that the store lacks, and MissingSize their uncompressed size.
 	MissingCount, MissingSize int
-	// NeedsFlush asks the caller to write its applied entries to the state at once, for the next eviction.
+	// NeedsFlush asks the caller to write its applied entries to the state at once, for the next eviction or export.
 	NeedsFlush bool
 }
 
@@ -90,6 +91,7 @@ func (s *State) Maintain(mayCopy bool) Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	needsFlush := s.scheduleEarlyEviction()
+	needsFlush = s.startExport() || needsFlush
 	s.startEviction()
 	s.startListing()
 	if mayCopy {

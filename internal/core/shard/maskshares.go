@@ -59,6 +59,7 @@ func (m *member) advanceReleaser() (hasMore bool) {
 	m.activateLoggedCertificate()
 	m.releaser.Advance(&m.status.Status)
 	m.status.IsHalted, m.status.IsAwaitingAdmission = m.releaser.IsBlocked(), !m.releaser.IsAdmitted()
+	m.status.IsAwaitingHashes = m.releaser.IsAwaitingHashes()
 	return m.replica.HasUnsavedMetadata()
 }
 

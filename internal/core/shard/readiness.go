@@ -83,7 +83,15 @@ func (s *Set) CheckReady() error {
 
 // CheckShardReady is like CheckReady for one shard.
 func (s *Set) CheckShardReady(id cluster.Shard) error {
-	return cmp.Or(s.checkVoterCount(id), s.checkReplica(id, conditionArriving), s.shards[id].service.getSignerError(), s.checkShares(id))
+	return cmp.Or(s.checkVoterCount(id), s.checkReplica(id, conditionArriving), s.shards[id].service.getSignerError(), s.checkShares(id), s.checkHashes(id))
+}
+
+func (s *Set) checkHashes(id cluster.Shard) error {
+	if !s.shards[id].GetStatus().IsAwaitingHashes {
+		return nil
+	}
+	return fmt.Errorf("the replica of shard %d cannot read the history segment with which it must compare a lagging operator's log: "+
+		"repair history_url at any operator", id)
 }
 
 func (s *Set) checkShares(id cluster.Shard) error {

@@ -1,23 +1,29 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
 
-// checkFreeSpace returns disk.ErrNoSpace unless pendingSize more bytes of a copy of copySize bytes fit. It fails no store.
-// A copy leaves the reserve free or, if it is smaller than that, its own size.
+// CheckReserve returns disk.ErrNoSpace unless pendingSize more bytes of a copy of copySize bytes fit in the free bytes of
+// directory. A copy leaves the reserved bytes free or, if it is smaller than that, its own size.
+func CheckReserve(directory string, free, reserved, pendingSize, copySize uint64) error {
+	if required := pendingSize + min(copySize, reserved); free < required {
+		return fmt.Errorf("%w: %s has %d bytes free, expected at least %d", disk.ErrNoSpace, directory, free, required)
+	}
+	return nil
+}
+
+// checkFreeSpace is CheckReserve for the data directory. It fails no store.
 func (s *Store) checkFreeSpace(pendingSize, copySize uint64) error {
 	if s.options.ReadFreeSpace == nil {
 		return nil
 	}
 	free, reserved, err := s.options.ReadFreeSpace()
-	if required := pendingSize + min(copySize, reserved); err == nil && free < required {
-		return fmt.Errorf("%w: %s has %d bytes free, expected at least %d", disk.ErrNoSpace, s.options.DataDir, free, required)
-	}
-	return err
+	return cmp.Or(err, CheckReserve(s.options.DataDir, free, reserved, pendingSize, copySize))
 }
 
 // addStagedSize counts size more bytes of the copies in the incoming directory, and checks that they fit. owedSize is

@@ -13,8 +13,8 @@ import (
 
 // A Store is empty at first. Its methods are safe for concurrent use, but changes of its fields are not.
 type Store struct {
-	// ReadErr fails ReadRange and List, and WriteErr fails Put.
-	ReadErr, WriteErr error
+	// ReadErr fails the reads and List, WriteErr fails Put, and SpaceErr fails CheckFreeSpace.
+	ReadErr, WriteErr, SpaceErr error
 
 	mutex   sync.Mutex
 	objects map[string][]byte
@@ -48,6 +48,14 @@ func (s *Store) ReadRange(name string, offset, length int) ([]byte, error) {
 		return bytes.Clone(object[offset : offset+length]), nil
 	}
 }
+
+// ReadBulkRange implements history.Store.
+func (s *Store) ReadBulkRange(name string, offset, length int) ([]byte, error) {
+	return s.ReadRange(name, offset, length)
+}
+
+// CheckFreeSpace implements history.Store.
+func (s *Store) CheckFreeSpace(_, _ int) error { return s.SpaceErr }
 
 // List implements history.Store.
 func (s *Store) List(prefix string, visit func(name string)) error {

@@ -1,0 +1,80 @@
+package history
+
+import (
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/cuvane/cuvane/internal/core/disk"
+)
+
+// badSectorStore fails each read of one object that includes the byte at offset, until that object is replaced.
+type badSectorStore struct {
+	Store
+	name   string
+	offset int
+}
+
+func (s *badSectorStore) Put(name string, data []byte) error {
+	if name == s.name {
+		s.name = ""
+	}
+	return s.Store.Put(name, data)
+}
+
+func (s *badSectorStore) ReadRange(name string, offset, length int) ([]byte, error) {
+	if name == s.name && offset <= s.offset && s.offset < offset+length {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return s.Store.ReadRange(name, offset, length)
+}
+
+func (s *badSectorStore) ReadBulkRange(name string, offset, length int) ([]byte, error) {
+	return s.ReadRange(name, offset, length)
+}
+
+// The first page is intact only in the object that the test damages elsewhere.
+func TestRepairUsesTheIntactPagesOfAnUnreadableObject(t *testing.T) {
+	for name, damage := range map[string]func(r *testReplica, name string, segment Segment){
+		"directory": func(r *testReplica, name string, _ Segment) { r.store.GetObject(name)[len(formatLine)] ^= 1 },
+		"sizes": func(r *testReplica, name string, segment Segment) {
+			r.store.GetObject(name)[segment.getDirectorySize()+3] ^= 1
+		},
+		"missing end": func(r *testReplica, name string, _ Segment) {
+			object := r.store.GetObject(name)
+			mustSucceed(r.store.Put(name, object[:len(object)-1]))
+		},
+		"bad sector": func(r *testReplica, name string, _ Segment) {
+			r.config.Store = &badSectorStore{&r.store, name, len(r.store.GetObject(name)) - 1}
+		},
+		"bad sector in the header": func(r *testReplica, name string, _ Segment) { r.config.Store = &badSectorStore{&r.store, name, 0} },
+	} {
+		for repairingIndex := range 2 {
+			c := newEvictedCluster(2)
+			r, segment := c.replicas[repairingIndex], must(c.replicas[0].ListSegments())[0]
+			object := c.replicas[1].store.GetObject(r.FormatName(segment))
+			object[segment.getHeaderSize()] ^= 1
+			damage(c.replicas[0], r.FormatName(segment), segment)
+			if must(r.VerifySegment(segment)) == nil {
+				t.Fatalf("%s: VerifySegment missed the damage", name)
+			}
+			if c.runTicks(10); must(r.VerifySegment(segment)) != nil {
+				t.Errorf("%s: node %v has not repaired its object", name, r.id)
+			}
+		}
+	}
+}
+
+func TestCopyWaitsForFreeSpace(t *testing.T) {
+	c := newEvictedCluster(2)
+	r := c.replicas[0]
+	r.store.DeleteAll()
+	r.store.SpaceErr = disk.ErrNoSpace
+	if status := c.runTicks(20); status.MissingCount == 0 || len(r.store.ListNames()) > 0 || !errors.Is(r.GetStoreError(), disk.ErrNoSpace) {
+		t.Fatalf("without space, the status is %+v with %d objects and error %v", status, len(r.store.ListNames()), r.GetStoreError())
+	}
+	r.store.SpaceErr = nil
+	if status := c.runTicks(300); !status.IsComplete() || r.GetStoreError() != nil {
+		t.Errorf("with space, the status is %+v with error %v", status, r.GetStoreError())
+	}
+}
