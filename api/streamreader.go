@@ -45,6 +45,9 @@ func (s *StreamSplitter) CutFrame(data []byte) (frame, remainder []byte, err err
 	return frame[streamSizeLength:], data, err
 }
 
+// GetBufferSize returns the memory that s keeps for frames which span several parts.
+func (s *StreamSplitter) GetBufferSize() int { return cap(s.partial) }
+
 // measureFrame returns the number of bytes that CutFrame needs of the frame that begins with prefix.
 func measureFrame(prefix []byte) int {
 	if len(prefix) < streamSizeLength {

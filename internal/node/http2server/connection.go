@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -37,6 +38,8 @@ type connection struct {
 	server *Server
 	socket net.Conn
 	input  *bufio.Reader
+	// memorySize is the sum of the streams' charges in the memoryBudget.
+	memorySize atomic.Int64
 
 	mutex sync.Mutex // Guards the fields below and those of the streams. The framer reads without it.
 	// changed tells the reader of more room in output, and of the end of the last call.
@@ -121,14 +124,17 @@ func (c *connection) drainLocked(code http2.ErrCode) {
 }
 
 func (c *connection) close() {
-	_ = c.socket.Close()
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	c.isClosed = true
 	c.timer.Stop()
 	for _, stream := range c.streams {
 		stream.closeLocked()
 	}
+	c.sending = nil
+	c.mutex.Unlock()
+	_ = c.socket.Close() // TLS waits up to 5 s for a client that does not read, so the streams' memory is freed first.
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for c.callCount > 0 {
 		c.changed.Wait()
 	}
@@ -166,7 +172,9 @@ func (c *connection) resetStreamLocked(id uint32, code http2.ErrCode) {
 	}
 }
 
-func (c *connection) finishCallLocked() {
+func (c *connection) finishCallLocked(stream *Stream) {
+	stream.isFinished = true
+	c.server.memory.charge(c, -int64(stream.chargedSize))
 	c.server.callCount.Add(-1)
 	if c.callCount--; c.callCount == 0 {
 		c.idleSince = time.Now()

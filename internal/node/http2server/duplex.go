@@ -16,7 +16,8 @@ const (
 // A Duplex answers a call while its request arrives.
 type Duplex interface {
 	// Receive takes each part of the request's body on the connection's reader. It must not block or retain data.
-	Receive(data []byte, isLast bool)
+	// It returns the size of the buffers that it keeps for later parts.
+	Receive(data []byte, isLast bool) (bufferSize int)
 	// Drain asks it to call Stream.End soon, because the server stops or the call is idle.
 	Drain()
 }
@@ -47,6 +48,7 @@ func (s *Stream) Append(data []byte) {
 	}
 	if !s.isClosed && !s.isComplete && len(data) > 0 {
 		s.unsent.Write(data)
+		s.updateChargeLocked()
 		c.unsentSize += int64(len(data))
 		c.server.unsentSize.Add(int64(len(data)))
 		s.scheduleLocked()
@@ -68,8 +70,10 @@ func (s *Stream) receiveDuplexLocked(data []byte, isLast bool) {
 		s.receivedSize = 0
 	}
 	s.connection.flushAndUnlock()
-	defer s.connection.mutex.Lock()
-	s.duplex.Receive(data, isLast)
+	bufferSize := s.duplex.Receive(data, isLast)
+	s.connection.mutex.Lock()
+	s.duplexSize = bufferSize
+	s.updateChargeLocked()
 }
 
 // drainDuplexCallsLocked drains the duplex calls that have received nothing for idleTimeout.

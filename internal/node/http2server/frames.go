@@ -146,6 +146,8 @@ func (c *connection) openStreamLocked(frame *http2.MetaHeadersFrame) error {
 		return stream.newError(http2.ErrCodeRefusedStream)
 	}
 	c.streams[stream.id] = stream
+	stream.headerSize = measureHeaders(frame.Fields)
+	stream.updateChargeLocked()
 	if c.callCount++; c.callCount == 1 {
 		c.reportIdleLocked(false)
 	}
@@ -183,6 +185,7 @@ func (s *Stream) receiveLocked(data []byte, isLast bool) error {
 		return nil
 	}
 	if s.pipe != nil {
+		s.updateChargeLocked()
 		s.connection.mutex.Unlock()
 		defer s.connection.mutex.Lock()
 		if len(data) > 0 { // An empty write would wait for a handler that has read ContentLength bytes.
@@ -194,6 +197,7 @@ func (s *Stream) receiveLocked(data []byte, isLast bool) error {
 		return nil
 	}
 	s.buffer = append(s.buffer, data...)
+	s.updateChargeLocked()
 	if !isLast && len(s.buffer) <= maxBufferedBodySize {
 		return nil
 	}
@@ -203,9 +207,10 @@ func (s *Stream) receiveLocked(data []byte, isLast bool) error {
 		rest, s.pipe = io.Pipe()
 	}
 	s.connection.mutex.Unlock()
-	defer s.connection.mutex.Lock()
-	if !isLast || server.config.Start == nil || !server.config.Start(s, s.buffer) {
+	isStarted := isLast && server.config.Start != nil && server.config.Start(s, s.buffer)
+	if s.connection.mutex.Lock(); !isStarted {
 		s.Body = io.MultiReader(bytes.NewReader(s.buffer), rest)
+		s.updateChargeLocked()
 		server.handlers.Go(func() { server.config.Handler(s) })
 	}
 	return nil

@@ -59,8 +59,12 @@ func TestSendRespectsFlowControl(t *testing.T) {
 
 type echoDuplex struct{ *Stream }
 
-func (d echoDuplex) Receive(data []byte, _ bool) { d.Append(data) }
-func (d echoDuplex) Drain()                      { d.End() }
+func (d echoDuplex) Receive(data []byte, _ bool) int {
+	d.Append(data)
+	return 0
+}
+
+func (d echoDuplex) Drain() { d.End() }
 
 func startDuplexCall(stopping context.Context, t *testing.T) (*Server, *frameClient) {
 	server := newTestServer(t, 10, nil)

@@ -102,6 +102,7 @@ func (s *Stream) recordSentLocked(size int) {
 		s.transferringSince = time.Now()
 	} else if s.unsent.Cap() > 2*maxOutputSize {
 		s.unsent = bytes.Buffer{}
+		s.updateChargeLocked()
 	}
 }
 

@@ -28,8 +28,10 @@ type Config struct {
 	// Open sees the headers of each POST on that reader. If it calls Stream.StartDuplex, it replaces both.
 	Open func(*Stream)
 	// SetIdle is told whether a connection has written the responses to all its calls. It must not block.
-	SetIdle       func(socket net.Conn, isIdle bool)
-	MaxHeaderSize uint32
+	SetIdle func(socket net.Conn, isIdle bool)
+	// IsAuthenticated reports whether a connection has carried a valid call. It must not block.
+	IsAuthenticated func(socket net.Conn) bool
+	MaxHeaderSize   uint32
 	// MaxCalls bounds the calls of all connections. Beyond it, a connection may start one only if it has
 	// none, or less than an equal share of what remains up to twice MaxCalls.
 	MaxCalls int
@@ -44,17 +46,23 @@ type Server struct {
 	config                                 Config
 	handlers                               *workergroup.Group
 	callCount, connectionCount, unsentSize atomic.Int64
+	memory                                 memoryBudget
 }
 
 // New returns a server.
-func New(config Config) *Server { return &Server{config: config, handlers: workergroup.New()} }
+func New(config Config) *Server {
+	return &Server{config: config, handlers: workergroup.New(), memory: memoryBudget{limit: maxMemorySize, connections: make(map[*connection]struct{})}}
+}
 
 // ServeConnection serves socket, closes it, and returns once its handlers have returned. When stopping
 // ends, it answers the calls that have begun and refuses all others.
 func (s *Server) ServeConnection(stopping context.Context, socket net.Conn) {
 	s.connectionCount.Add(1)
 	defer s.connectionCount.Add(-1)
-	newConnection(s, socket).serve(stopping)
+	c := newConnection(s, socket)
+	s.memory.addConnection(c)
+	defer s.memory.removeConnection(c)
+	c.serve(stopping)
 }
 
 // Close ends the idle goroutines. All calls of ServeConnection must have returned.

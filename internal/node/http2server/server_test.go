@@ -29,7 +29,10 @@ func must[T any](value T, err error) T {
 }
 
 func newTestServer(t testing.TB, maxCalls int, handler func(*Stream)) *Server {
-	server := New(Config{Handler: handler, MaxHeaderSize: 8 << 10, MaxCalls: maxCalls, TransferTimeout: testTransferTimeout, IdleTimeout: testIdleTimeout})
+	server := New(Config{
+		Handler: handler, IsAuthenticated: func(net.Conn) bool { return false },
+		MaxHeaderSize: 8 << 10, MaxCalls: maxCalls, TransferTimeout: testTransferTimeout, IdleTimeout: testIdleTimeout,
+	})
 	t.Cleanup(server.Close)
 	return server
 }

@@ -56,6 +56,11 @@ type Stream struct {
 	// duplex is set by StartDuplex, and receivedAt is when it last got a part of the body.
 	duplex     Duplex
 	receivedAt time.Time
+
+	// chargedSize is the stream's part of connection.memorySize until isFinished. It includes headerSize, and duplexSize,
+	// which is the latest result of Duplex.Receive.
+	chargedSize, headerSize, duplexSize int
+	isFinished                          bool
 }
 
 // Header is one header of a response.
@@ -90,10 +95,11 @@ func (s *Stream) Send(status int, headers []Header, body []byte) {
 	s.connection.mutex.Lock()
 	defer s.connection.flushAndUnlock()
 	if s.isHandled = false; s.isClosed {
-		s.connection.finishCallLocked()
+		s.connection.finishCallLocked(s)
 		return
 	}
 	s.status, s.responseHeaders, s.unsent, s.isComplete = status, headers, *bytes.NewBuffer(body), true
+	s.updateChargeLocked()
 	s.closePipeLocked()
 	s.scheduleLocked()
 }
@@ -129,7 +135,7 @@ func (s *Stream) closeLocked() {
 		s.handleClose()
 	}
 	if !s.isHandled {
-		c.finishCallLocked()
+		c.finishCallLocked(s)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/node/connlimit"
 	"github.com/cuvane/cuvane/internal/node/http2server"
 )
 
@@ -17,7 +18,8 @@ const maxHTTP2Calls = 65536
 func (s *Server) initializeHTTP2() {
 	s.http2 = http2server.New(http2server.Config{
 		Handler: s.serveHTTP2, Start: s.startPayment, Open: s.openStream, SetIdle: setIdle,
-		MaxHeaderSize: maxHeaderSize, MaxCalls: maxHTTP2Calls, TransferTimeout: transferTimeout, IdleTimeout: idleTimeout,
+		IsAuthenticated: func(socket net.Conn) bool { return connlimit.IsAuthenticated(socket.(*tls.Conn).NetConn()) },
+		MaxHeaderSize:   maxHeaderSize, MaxCalls: maxHTTP2Calls, TransferTimeout: transferTimeout, IdleTimeout: idleTimeout,
 	})
 	s.http.NextProto(protocolHTTP2, func(connection net.Conn) error {
 		s.http2.ServeConnection(s.stopping, connection)

@@ -58,7 +58,7 @@ func (s *Server) rejectStream(*call) response {
 }
 
 // Receive implements http2server.Duplex.
-func (p *paymentStream) Receive(data []byte, isLast bool) {
+func (p *paymentStream) Receive(data []byte, isLast bool) (bufferSize int) {
 	for now := time.Now(); !p.isMalformed; {
 		frame, remainder, err := p.splitter.CutFrame(data)
 		if data, p.isMalformed = remainder, err != nil && !errors.Is(err, api.ErrStreamFrameTooLarge); frame == nil {
@@ -69,6 +69,7 @@ func (p *paymentStream) Receive(data []byte, isLast bool) {
 	if isLast || p.isMalformed {
 		p.Drain()
 	}
+	return p.splitter.GetBufferSize()
 }
 
 func (p *paymentStream) startItem(frame []byte, sizeErr error, now time.Time) {
