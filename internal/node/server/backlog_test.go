@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -16,7 +15,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // electingBackend knows no leader until a test sets one, and sheds every command.
@@ -86,11 +84,9 @@ func TestSuccessiveBurstsOfManyConnectionsShedNoOther(t *testing.T) {
 				connection++
 			}
 		}
-		var violation error
 		if !isHeld(paymentRoute, connectionCount) {
-			violation = errors.New("another connection's first payment was shed")
+			t.Error("another connection's first payment was shed")
 		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }
 

@@ -22,6 +22,8 @@ type call struct {
 	passkeyProof []byte
 	// isVerified says that this node has found the signature valid.
 	isVerified bool
+	// hasSignedBodyHash says that a key with a role has signed the value of api.HeaderBodyHash.
+	hasSignedBodyHash bool
 	// payment is the parsed form of a call of paymentRoute.
 	payment *logformat.Request
 	source  intake.Source
@@ -88,6 +90,11 @@ func (c *call) resolve(manifest *cluster.Manifest) error {
 
 // hasLargeBody reports whether the body has a size that only an admin's change may have.
 func (c *call) hasLargeBody() bool { return len(c.body) > api.MaxPaymentBodySize }
+
+// getMessageSize returns about the size of c's forwarded form.
+func (c *call) getMessageSize() int {
+	return messageOverhead + len(c.target) + len(c.passkeyProof) + len(c.body)
+}
 
 // getTransferTime returns the time that c's body may take between the nodes.
 func (c *call) getTransferTime() time.Duration {

@@ -83,6 +83,10 @@ type leaderSearch struct {
 	// offered is set once the call has been shown to the watchdog, which is repeated at offerAt.
 	offered *watchdog.Call
 	offerAt time.Time
+	// chargedLinks has the peer of each copy that counts in forwardTable.linkBudgets.
+	chargedLinks []cluster.NodeID
+	// isWaitingForLink says that the latest direct copy was not sent, because its connection had used its share of the link.
+	isWaitingForLink bool
 	// stopWatching is set in a hold, and detaches the search from call.holdContext.
 	stopWatching func() bool
 }
@@ -124,6 +128,9 @@ func (l *leaderSearch) finish(answer response) {
 	}
 	if l.stopWatching != nil {
 		l.stopWatching()
+	}
+	for _, peer := range l.chargedLinks {
+		l.server.forwards.linkBudgets[peer].release(l.call.getMessageSize(), l.call.source.GetID())
 	}
 	l.server.forwards.close(&l.forward)
 	l.server.memory.releaseCall(l.call)
@@ -196,6 +203,8 @@ func (l *leaderSearch) advance(now time.Time) {
 			}
 			l.finish(response{status: statusNotLeader})
 		}
+	case hasExpired && l.isWaitingForLink && l.copyCount <= 0:
+		l.finish(overloadedResponse)
 	case hasExpired:
 		l.finish(unavailableResponse)
 	case s.config.Backend.IsRefusingCalls():
@@ -225,7 +234,11 @@ func (l *leaderSearch) advance(now time.Time) {
 
 func (l *leaderSearch) sendToLeader(leader cluster.NodeID, now time.Time) {
 	s, c, direct := l.server, l.call, l.server.forwards.getLink(leader)
+	l.isWaitingForLink = leader != s.config.Self && !l.reserveLink(leader)
 	switch {
+	case l.isWaitingForLink: // A relay would only move the connection's excess to another link.
+		l.relayAt = now.Add(relayInterval)
+		return
 	case leader == s.config.Self:
 		l.copyCount++
 		if rejection := s.startAsLeader(c, l); rejection != nil {
@@ -235,7 +248,7 @@ func (l *leaderSearch) sendToLeader(leader cluster.NodeID, now time.Time) {
 	case !s.hasRoomOnLink(leader, c.body):
 		l.finish(overloadedResponse)
 		return
-	case !l.sendCopy(leader, false):
+	case !l.sendReservedCopy(leader, false):
 		if !l.hasRelayed {
 			l.relayAt = now
 		}
@@ -269,12 +282,27 @@ func (l *leaderSearch) relay(leader cluster.NodeID, now time.Time) {
 	}
 }
 
-func (l *leaderSearch) sendCopy(peer cluster.NodeID, mayRelay bool) (isSent bool) {
+// reserveLink reports whether the call's connection may add a copy to the link to peer. A follower does not verify small
+// calls, so without it the forged ones of one connection could delay all others in the link's queue.
+func (l *leaderSearch) reserveLink(peer cluster.NodeID) bool {
 	s, c := l.server, l.call
-	if !s.hasRoomOnLink(peer, c.body) {
-		return false
+	if c.hasLargeBody() || s.config.Peers.CountQueuedBytes(peer) < congestedLinkBacklog {
+		return true
 	}
-	buffer := make([]byte, 0, messageOverhead+len(c.target)+len(c.body))
+	isReserved := s.forwards.linkBudgets[peer].tryReserve(c.getMessageSize(), maxLinkBacklog, linkShare, c.source.GetID())
+	if isReserved {
+		l.chargedLinks = append(l.chargedLinks, peer)
+	}
+	return isReserved
+}
+
+func (l *leaderSearch) sendCopy(peer cluster.NodeID, mayRelay bool) (isSent bool) {
+	return l.server.hasRoomOnLink(peer, l.call.body) && l.reserveLink(peer) && l.sendReservedCopy(peer, mayRelay)
+}
+
+func (l *leaderSearch) sendReservedCopy(peer cluster.NodeID, mayRelay bool) (isSent bool) {
+	s, c := l.server, l.call
+	buffer := make([]byte, 0, c.getMessageSize())
 	if isSent = s.config.Peers.Send(peer, appendCall(buffer, l.forward.id, mayRelay, time.Until(c.deadline), c)); isSent {
 		l.copyCount++
 	}

@@ -45,6 +45,13 @@ func (b *budget[Owner]) getUsedSize() int {
 
 func (s *Server) GetLargeBodyBytes() int { return s.memory.anonymousBodies.getUsedSize() }
 
+// FillBodies uses up the budgets that the connections of host share for large bodies.
+func (s *Server) FillBodies(host string) {
+	s.memory.bodies.tryReserve(memoryWindow, memoryWindow, 1, host)
+	s.memory.anonymousBodies.tryReserve(memoryWindow, memoryWindow, 1, host)
+}
+
+
 func (s *Server) GetUnreadResponseBytes() int { return s.memory.responses.getUsedSize() }
 
 // CountHeldPolls includes the running reads of events.

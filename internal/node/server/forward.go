@@ -26,6 +26,13 @@ const (
 // wait behind those bytes, and the transport closes a link whose queue overflows.
 const maxLinkBacklog = 4 << 20
 
+const (
+	// From congestedLinkBacklog queued bytes on, the small calls that a link takes count against their connections until they
+	// end. Each may have linkShare times the free part of maxLinkBacklog.
+	congestedLinkBacklog = 256 << 10
+	linkShare            = 1.0 / 8
+)
+
 // forwardTable matches replies to the calls that wait for them.
 type forwardTable struct {
 	mutex   sync.Mutex
@@ -37,6 +44,7 @@ type forwardTable struct {
 	// These have one element for each valid cluster.NodeID. A reply time is a duration since createdAt.
 	replyTimes           [(cluster.OperatorCount + 1) << 8]atomic.Int64
 	disconnectCounts     [(cluster.OperatorCount + 1) << 8]atomic.Uint32
+	linkBudgets          [(cluster.OperatorCount + 1) << 8]budget[uint64]
 	createdAt            time.Time
 	leaderlessRelayCount atomic.Int64
 

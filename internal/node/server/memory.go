@@ -16,9 +16,12 @@ const (
 	callSize = 1 << 10
 	// The calls that one node has accepted may hold nodeShare times the free part of a budget, and other owners half of it.
 	nodeShare, ownerShare = 8, 1.0 / (intake.BusinessesPerWindow - 1)
+	// Each burst takes half of what earlier ones have left. So reservedNodeShare applies to the connections that hold less
+	// than reservedConnectionSize, which keeps a twelfth of a budget for them.
+	reservedNodeShare, reservedConnectionSize = 32, 16 << 10
 )
 
-// A budget shares memoryWindow between owners. No call waits for it, because it would keep its memory meanwhile.
+// A budget shares a window of bytes between owners. No call waits for it, because it would keep its memory meanwhile.
 type budget[Owner comparable] struct {
 	mutex    sync.Mutex
 	usedSize int
@@ -27,10 +30,10 @@ type budget[Owner comparable] struct {
 
 // tryReserve charges size bytes to all owners. The first may hold share times the free part. Each further one is a part
 // of the previous, and may hold as much as that has left.
-func (b *budget[Owner]) tryReserve(size int, share float64, owners ...Owner) bool {
+func (b *budget[Owner]) tryReserve(size, window int, share float64, owners ...Owner) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	remainingSize := share * float64(memoryWindow-b.usedSize)
+	remainingSize := share * float64(window-b.usedSize)
 	for _, owner := range owners {
 		remainingSize -= float64(b.owners[owner])
 		//guard:reject I7 TestNodeWithoutALeaderHoldsABoundedBacklog
@@ -46,6 +49,12 @@ func (b *budget[Owner]) tryReserve(size int, share float64, owners ...Owner) boo
 		b.owners[owner] += size
 	}
 	return true
+}
+
+func (b *budget[Owner]) getOwnedSize(owner Owner) int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.owners[owner]
 }
 
 func (b *budget[Owner]) release(size int, owners ...Owner) {
@@ -67,6 +76,9 @@ type memoryBudgets struct {
 	payments, otherCalls budget[uint64]
 	// These hold large bodies by IP address. anonymousBodies serves the connections that have not shown a key with a role.
 	bodies, anonymousBodies budget[string]
+	// signedBodies holds, by business, the large bodies for which those have no room, and whose announced hash has the
+	// signature of a key with a role. Behind a proxy, all callers share their connections and their address.
+	signedBodies budget[string]
 	// responses are charged to their business until the client has read them.
 	responses budget[string]
 }
@@ -80,7 +92,9 @@ func (m *memoryBudgets) findCallBudget(c *call) (_ *budget[uint64], size int) {
 
 func (m *memoryBudgets) reserveCall(c *call) bool {
 	calls, size := m.findCallBudget(c)
-	return calls.tryReserve(size, nodeShare, uint64(c.source.Node), c.source.GetID())
+	node, connection := uint64(c.source.Node), c.source.GetID()
+	return calls.tryReserve(size, memoryWindow, nodeShare, node, connection) ||
+		calls.getOwnedSize(connection) < reservedConnectionSize && calls.tryReserve(size, memoryWindow, reservedNodeShare, node, connection)
 }
 
 func (m *memoryBudgets) releaseCall(c *call) {
@@ -107,7 +121,7 @@ func (m *memoryBudgets) reserveResponse(c *call, answer response) response {
 }
 
 func (c *call) reserveMemory(b *budget[string], owner string, size int) bool {
-	if !b.tryReserve(size, ownerShare, owner) {
+	if !b.tryReserve(size, memoryWindow, ownerShare, owner) {
 		return false
 	}
 	c.memoryReleases = append(c.memoryReleases, func() { b.release(size, owner) })

@@ -189,17 +189,19 @@ func (s *Server) readBody(c *call, request *httpRequest) *api.Problem {
 	return nil
 }
 
-// reserveBody is memoryBudgets.reserveBody. Anyone can fill the budget of unauthenticated connections, so it
-// then tries to authenticate this one from the request's headers.
+// reserveBody is memoryBudgets.reserveBody. Other callers can fill the budget of c's connection, so it then tries to
+// authenticate c from the request's headers.
 func (s *Server) reserveBody(c *call, request *httpRequest, size int) bool {
-	if s.memory.reserveBody(c, request.connection, size) {
-		return true
+	if !c.hasSignedBodyHash {
+		if s.memory.reserveBody(c, request.connection, size) {
+			return true
+		}
+		if c.hasSignedBodyHash = s.isSignedByChangeSender(c, request.bodyHash); !c.hasSignedBodyHash {
+			return false
+		}
+		connlimit.MarkAuthenticated(request.connection)
 	}
-	if connlimit.IsAuthenticated(request.connection) || !s.isSignedByChangeSender(c, request.bodyHash) {
-		return false
-	}
-	connlimit.MarkAuthenticated(request.connection)
-	return s.memory.reserveBody(c, request.connection, size)
+	return c.reserveMemory(&s.memory.signedBodies, c.business, size)
 }
 
 // isSignedByChangeSender checks a call's signature and role before its body has arrived. It does not set
