@@ -29,9 +29,8 @@ type class struct {
 	// started holds the commands from the oldest one that holds a part of the window on.
 	started []*submission
 	// overloadedUntil outlasts a shed call, because shedding itself ends a backlog.
-	overloadedUntil time.Duration
-	// limit is the latest result of Config.GetPaymentLimit.
-	limit            int
+	overloadedUntil  time.Duration
+	limit            paymentLimit
 	lastCompletionAt time.Duration
 	// serviceTime is the clock of queue. It stops while no call completes, so that a stall is not taken for an overload.
 	serviceTime time.Duration
@@ -48,7 +47,7 @@ func (in *Intake) findClass(request *logformat.Request) *class {
 	return &in.classes[0]
 }
 
-func (c *class) getWindowSize() int { return min(int(c.window.size), c.limit) }
+func (c *class) getWindowSize() int { return min(int(c.window.size), c.limit.getSize()) }
 
 func (c *class) recordCompletion(s *submission, now time.Duration) {
 	c.window.recordCompletion(now - s.startedAt)

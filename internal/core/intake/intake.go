@@ -75,7 +75,7 @@ type Config struct {
 	Seed             uint64
 	GetMonotonicTime func() time.Duration
 	VerifyRequests   func([]*logformat.Request) []bool
-	// GetPaymentLimit returns an upper bound for a chain's window.
+	// GetPaymentLimit estimates an upper bound for a chain's window, or returns math.MaxInt.
 	GetPaymentLimit func(api.Chain) int
 	// ScheduleBlock asks for one call of Intake.CutBlock, at the next multiple of interval or at once if that is zero.
 	ScheduleBlock func(interval time.Duration)
@@ -98,6 +98,7 @@ type Intake struct {
 	classes    [3]class
 	claims     [len(resourceWindows)]Queue[*Claim]
 	penalties  []penalty
+	savedTurns savedTurns
 	pacer      pacer
 	// isBlockPending is set from Config.ScheduleBlock until that block has been submitted.
 	isBlockPending bool
@@ -113,10 +114,10 @@ func New(config Config) *Intake {
 		config: config, copyCounts: make(map[uint64]int),
 		roles: RoleCache{Seed: config.Seed}, Verifications: work.NewTaskQueue(maxBlockSize/batchSize, config.Notify),
 		classes: [...]class{
-			{window: newWindow(controlWindow, standingDelay), limit: math.MaxInt},
-			{chain: api.ChainSolana, window: newWindow(128, 100*time.Millisecond), limit: math.MaxInt},
+			{window: newWindow(controlWindow, standingDelay), limit: paymentLimit{estimate: math.MaxInt}},
+			{chain: api.ChainSolana, window: newWindow(128, 100*time.Millisecond), limit: paymentLimit{estimate: math.MaxInt}},
 			// A Base payment has more steps, each of which waits for the same CPUs.
-			{chain: api.ChainBase, window: newWindow(80, 150*time.Millisecond), limit: math.MaxInt},
+			{chain: api.ChainBase, window: newWindow(80, 150*time.Millisecond), limit: paymentLimit{estimate: math.MaxInt}},
 		},
 	}
 }
@@ -202,9 +203,9 @@ func (in *Intake) Tick(delays Delays) {
 	for i := range in.classes {
 		c := &in.classes[i]
 		if c.chain != 0 {
-			_, runningCount := c.queue.GetCosts()
+			waitingCount, runningCount := c.queue.GetCosts()
+			c.limit.update(in.config.GetPaymentLimit(c.chain), &c.window, waitingCount > 0)
 			c.window.update(delays, runningCount)
-			c.limit = in.config.GetPaymentLimit(c.chain)
 			paymentCount += runningCount
 		}
 		c.releaseAbandoned(now)

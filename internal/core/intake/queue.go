@@ -20,6 +20,8 @@ type Item[T any] struct {
 	Cost int
 	// Order sorts the items of one member. The lowest starts first.
 	Order int64
+	// Turn is set by RemoveWaiting. A later item of the same member that has it resumes that member's position in the round robin.
+	Turn uint64
 
 	member    *flow[T]
 	heapIndex int
@@ -42,14 +44,17 @@ type flow[T any] struct {
 	backlogStart time.Duration
 	startedCost  int
 	items        itemHeap[T]
+	// turn orders the members of a ring. It is renewed when a member joins, and at each of its starts.
+	turn uint64
 }
 
 // Queue shares a window by hierarchical round robin. It is not safe for concurrent use. Its zero value is empty.
 type Queue[T any] struct {
-	root      flow[T]
-	flows     map[flowKey[T]]*flow[T]
-	unused    []*flow[T]
-	pushCount uint64
+	root   flow[T]
+	flows  map[flowKey[T]]*flow[T]
+	unused []*flow[T]
+	// eventCount counts the pushes and the starts.
+	eventCount uint64
 }
 
 // GetCosts returns the total costs of the waiting items and of the running ones.
@@ -63,9 +68,10 @@ func (q *Queue[T]) Push(item *Item[T], now time.Duration) {
 	for _, id := range item.Path {
 		member = q.openFlow(flowKey[T]{member, id})
 	}
-	q.pushCount++
-	item.member, item.sequence = member, q.pushCount
+	q.eventCount++
+	item.member, item.sequence = member, q.eventCount
 	heap.Push(&member.items, item)
+	isJoining := member.waitingCost == 0
 	for f := member; f != nil; f = f.parent {
 		if f.waitingCost == 0 {
 			if f.backlogStart, f.startedCost = now, 0; f.parent != nil {
@@ -73,6 +79,29 @@ func (q *Queue[T]) Push(item *Item[T], now time.Duration) {
 			}
 		}
 		f.waitingCost += item.Cost
+	}
+	if isJoining {
+		if member.turn = q.eventCount; item.Turn != 0 {
+			member.resumeTurn(item.Turn)
+		}
+	}
+}
+
+// resumeTurn moves f, which is the last in its ring, ahead of the flows whose turns are later than turn.
+func (f *flow[T]) resumeTurn(turn uint64) {
+	f.turn = turn
+	successor := f.parent.nextChild
+	for successor != f && successor.turn < turn {
+		successor = successor.next
+	}
+	if successor == f {
+		return
+	}
+	f.next.previous, f.previous.next = f.previous, f.next
+	f.next, f.previous = successor, successor.previous
+	f.next.previous, f.previous.next = f, f
+	if f.parent.nextChild == successor {
+		f.parent.nextChild = f
 	}
 }
 
@@ -114,7 +143,9 @@ func (q *Queue[T]) Take(window int, shares Shares) *Item[T] {
 	if member == nil {
 		return nil
 	}
+	q.eventCount++
 	item := member.items[0]
+	member.turn = q.eventCount
 	q.start(item)
 	for f := member; f != nil; f = f.parent {
 		f.startedCost += item.Cost
@@ -178,6 +209,7 @@ func (q *Queue[T]) subtractRunningCost(f *flow[T], cost int) {
 func (q *Queue[T]) RemoveWaiting(matches func(T) bool) []*Item[T] {
 	items := q.root.appendWaiting(nil, matches)
 	for _, item := range items {
+		item.Turn = item.member.turn
 		q.start(item)
 		q.Release(item)
 	}

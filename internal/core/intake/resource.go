@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -25,14 +26,20 @@ const (
 	KeyBatches
 	// Rotations has the unit of ledger.ChangeCost.
 	Rotations
+	// PublicResponses counts the answers that are being built for callers without a key.
+	PublicResponses
 )
 
 // BusinessesPerWindow is the number of businesses that it takes to use all of a resource.
 const BusinessesPerWindow = 3
 
-const maxClaimWait = 1500 * time.Millisecond
+const (
+	maxClaimWait = 1500 * time.Millisecond
+	// A key whose claim was shed keeps its turn for savedTurnLifetime, which covers a client's retry.
+	savedTurnLifetime = 10 * time.Second
+)
 
-var resourceWindows = [...]int{Reads: 3072, Lists: 256, Polls: 32768, LargeBodies: 3, LargeResponses: 3, KeyBatches: 192, Rotations: 768}
+var resourceWindows = [...]int{Reads: 3072, Lists: 256, Polls: 32768, LargeBodies: 3, LargeResponses: 3, KeyBatches: 192, Rotations: 768, PublicResponses: 48}
 
 // GetShare returns the running cost from which a business's next Claim waits.
 func (r Resource) GetShare() int { return resourceWindows[r] / BusinessesPerWindow }
@@ -60,6 +67,32 @@ type penalty struct {
 	remove func()
 }
 
+type claimant struct {
+	resource Resource
+	path     Path
+}
+
+// savedTurns holds the Item.Turn of the keys whose claims were shed. Without it, a key would start at the end of the
+// round robin with each retry, and never get a turn if one round takes longer than maxClaimWait.
+type savedTurns struct {
+	// current becomes previous at rotateAt.
+	current, previous map[claimant]uint64
+	rotateAt          time.Duration
+}
+
+func (t *savedTurns) takeTurn(key claimant) uint64 {
+	turn := cmp.Or(t.current[key], t.previous[key])
+	delete(t.current, key)
+	delete(t.previous, key)
+	return turn
+}
+
+func (t *savedTurns) expireTurns(now time.Duration) {
+	if now >= t.rotateAt {
+		t.current, t.previous, t.rotateAt = make(map[claimant]uint64), t.current, now+savedTurnLifetime
+	}
+}
+
 // Acquire queues claim.
 func (in *Intake) Acquire(claim *Claim) {
 	caller := in.roles.HashCaller(claim.Key, claim.Business, "")
@@ -70,6 +103,7 @@ func (in *Intake) Acquire(claim *Claim) {
 	claim.deadline = in.config.GetMonotonicTime() + min(claim.Timeout, maxClaimWait)
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
+	claim.item.Turn = in.savedTurns.takeTurn(claimant{claim.Resource, claim.item.Path})
 	in.claims[claim.Resource].Push(&claim.item, 0)
 	in.startClaims(claim.Resource)
 }
@@ -113,9 +147,11 @@ func (in *Intake) tickClaims(now time.Duration) {
 		}
 		return now >= p.end
 	})
+	in.savedTurns.expireTurns(now)
 	for resource := range Resource(len(in.claims)) {
 		in.startClaims(resource)
 		for _, item := range in.claims[resource].RemoveWaiting(func(claim *Claim) bool { return now >= claim.deadline }) {
+			in.savedTurns.current[claimant{resource, item.Path}] = item.Turn
 			item.Value.HandleTurn(false)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // acquireClaim returns a claim, and how long it has waited for its turn or its timeout.
@@ -44,12 +43,11 @@ func TestPenaltyDelaysOnlyItsBusiness(t *testing.T) {
 }
 
 // Each rival key has three connections. The largest body has a penalty of 500 ms, so the turns of three rivals exceed
-// maxClaimWait, and a claim that times out loses its position.
+// maxClaimWait.
 func TestKeysWithPenaltiesDoNotStarveAnotherOfTheirBusiness(t *testing.T) {
 	const penaltyTime, retryInterval = 500 * time.Millisecond, 2 * time.Second
-	var violation error
-	for trial := range 30 {
-		m, rivalCount := newModel(1, 0), 1+trial%3
+	for trial := range 80 {
+		m, rivalCount := newModel(1, 0), 1+trial%8
 		var sendAsRival func(key api.Key)
 		sendAsRival = func(key api.Key) {
 			claim := &Claim{Resource: LargeBodies, Cost: 1, Key: key, Business: "0", Timeout: time.Minute}
@@ -65,16 +63,13 @@ func TestKeysWithPenaltiesDoNotStarveAnotherOfTheirBusiness(t *testing.T) {
 			sendAsRival(api.Key{byte(1 + connection%rivalCount)})
 			m.runFor(400 * time.Millisecond)
 		}
-		m.runFor(time.Duration(trial/3) * penaltyTime / 10)
+		m.runFor(time.Duration(trial/8) * penaltyTime / 10)
 		start, limit := m.now, time.Duration(rivalCount+1)*(penaltyTime+retryInterval)
 		for _, hasStarted, _ := m.acquireClaim(0); !hasStarted && m.now-start <= limit; _, hasStarted, _ = m.acquireClaim(0) {
 			m.runFor(retryInterval)
 		}
 		if wait := m.now - start; wait > limit {
-			if violation = fmt.Errorf("trial %d: the wait beside %d rivals is %v, expected at most %v", trial, rivalCount, wait, limit); rivalCount < 3 {
-				t.Error(violation)
-			}
+			t.Errorf("trial %d: the wait beside %d rivals is %v, expected at most %v", trial, rivalCount, wait, limit)
 		}
 	}
-	knownbug.ExpectFailure(t, violation)
 }

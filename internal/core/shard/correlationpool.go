@@ -26,7 +26,7 @@ const (
 	minOTWindow      = 4
 )
 
-// GetPaymentLimit returns the largest number of a chain's payments that this node should have admitted and unfinished. It is
+// GetPaymentLimit estimates the largest number of a chain's payments that this node should have admitted and unfinished. It is
 // math.MaxInt unless signing is limited by OT. A window that has been measured with pooled correlations would then be far too large.
 func (s *Set) GetPaymentLimit(chain api.Chain) int {
 	view, correlationPool := s.Peers.GetView(), s.GetCorrelationPoolStatus()
@@ -38,17 +38,18 @@ func (s *Set) GetPaymentLimit(chain api.Chain) int {
 		roundTrip = max(roundTrip, peer.MinRoundTrip)
 	}
 	latency := min(otRoundTripCount*roundTrip+otQueueingDelay, maxOTLatency)
-	return minOTWindow + int(estimateOTRate(view, correlationPool.Peers)*latency.Seconds()*s.computeLoadShare(view))
+	return minOTWindow + int(estimateOTRate(view, s.config.Self, correlationPool.Peers)*latency.Seconds()*s.computeLoadShare(view))
 }
 
 // estimateOTRate returns the payments a second for which this node gets correlations with the best two other operators.
-func estimateOTRate(view *peers.View, pools []dkls.PeerPool) float64 {
+func estimateOTRate(view *peers.View, self cluster.NodeID, pools []dkls.PeerPool) float64 {
 	var rates [cluster.OperatorCount]float64
 	var responsive, exhausted cluster.OperatorSet
 	for _, correlationPool := range pools {
 		if peer, operator := view.GetPeer(correlationPool.Node), correlationPool.Node.Operator(); peer != nil && peer.IsResponsive {
 			rates[operator-1] += correlationPool.OTRate
-			if responsive = responsive.With(operator); correlationPool.IsExhausted {
+			// A round needs both directions of a pair, and after a restart often only the peer's is exhausted.
+			if responsive = responsive.With(operator); correlationPool.IsExhausted || !view.HaveCorrelations([]cluster.NodeID{self, correlationPool.Node}) {
 				exhausted = exhausted.With(operator)
 			}
 		}

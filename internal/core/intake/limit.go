@@ -1,0 +1,43 @@
+package intake
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// The running payments show spare capacity while they take less than standingDelay and probeRoundTripCount round trips.
+	probeRoundTripCount = 5
+	// probeDecay is the part of paymentLimit.probedSize that outlasts a tick without an estimate.
+	probeDecay = 0.95
+)
+
+// paymentLimit bounds a chain's window while Config.GetPaymentLimit has an estimate. That comes from the rate which OT has
+// delivered, and so from the demand that the limit itself has admitted. A low one would never rise, so the limit also probes.
+type paymentLimit struct {
+	estimate int
+	// probedSize is the number of running payments that recent completions have justified.
+	probedSize float64
+}
+
+func (l *paymentLimit) getSize() int { return max(l.estimate, int(l.probedSize)) }
+
+// update must precede window.update, which forgets the tick's completions.
+func (l *paymentLimit) update(estimate int, w *window, hasBacklog bool) {
+	if l.estimate = estimate; estimate == math.MaxInt {
+		l.probedSize *= probeDecay
+		return
+	}
+	if w.completionCount == 0 {
+		return
+	}
+	latency := max(w.latencySum/time.Duration(w.completionCount), maxBlockInterval)
+	target := min(standingDelay+probeRoundTripCount*w.idleRoundTrip, maxLatency)
+	// Each completion is replaced by up to two payments.
+	change := float64(w.completionCount) * (min(target.Seconds()/latency.Seconds(), 2) - 1)
+	if change < 0 {
+		l.probedSize = max(0, l.probedSize+change)
+	} else if hasBacklog {
+		l.probedSize = min(max(l.probedSize, float64(estimate))+change, w.size)
+	}
+}

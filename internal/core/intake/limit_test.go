@@ -1,0 +1,24 @@
+package intake
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLowPaymentLimitRisesWhileTheNodeHasCapacity(t *testing.T) {
+	m := newModel(2600, 80*time.Millisecond)
+	m.baseLimit = 14
+	payments := m.send(5*600, 5*time.Second, m.drawBasePayment)
+	m.runFor(7 * time.Second)
+	expectServed(t, "60% of the capacity", payments, time.Second)
+}
+
+// The model's CPU stands for a slow link here: 100 payments a second, which the estimate keeps busy.
+func TestAccuratePaymentLimitDoesNotRise(t *testing.T) {
+	m := newModel(250, localDelay)
+	m.baseLimit = 30
+	m.send(5*300, 5*time.Second, m.drawBasePayment)
+	if m.runFor(4 * time.Second); m.GetStatus().RunningCount > m.baseLimit {
+		t.Errorf("status is %+v, expected at most %d running payments", m.GetStatus(), m.baseLimit)
+	}
+}
