@@ -26,6 +26,8 @@ type electionState struct {
 	hasYielded, hasPaused bool
 	// pausedFor holds the operators for which the replica has paused a campaign in this term.
 	pausedFor cluster.OperatorSet
+	// rivals is indexed by slot.
+	rivals [cluster.OperatorCount]rivalState
 	// unstableTicks counts down the time in which the replica lets others campaign first.
 	unstableTicks int
 	grants        []grant
@@ -258,6 +260,7 @@ func (r *Replica) handleVoteRequest(m *message) {
 	// The library rejects a request of an earlier term, which tells the candidate the current one.
 	if m.term < r.term || m.term > r.spentTerm && r.supportsCandidate(position{m.logTerm, m.index}) {
 		if m.kind == kindPreVote {
+			r.recordPreVoteMessage(m)
 			r.yieldToCandidate(m)
 		} else if m.term > r.term && r.membership.hasMember(m.from) {
 			// The candidate's term deposes the leader anyway, and its delayed heartbeats must not block a successor.
@@ -278,6 +281,9 @@ func (r *Replica) handleVoteResponse(m *message) {
 	isVote := r.role == raft.StateCandidate && m.kind == kindVoteResponse && m.term == r.term
 	if !isPreVote && !isVote || !r.membership.hasMember(m.from) {
 		return
+	}
+	if isPreVote {
+		r.recordPreVoteMessage(m)
 	}
 	if !r.hasGrant(m.from) {
 		r.extendCandidacy()
