@@ -46,6 +46,7 @@ paths:
         "200":
           description: The cluster as this node sees it.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        "429": {$ref: "#/components/responses/RetryLater"}
   /v1/status:
     get:
       operationId: getStatus
@@ -56,6 +57,7 @@ paths:
         "200":
           description: The report that `cuvane status` shows.
           content: {application/json: {schema: {$ref: "#/components/schemas/NodeStatus"}}}
+        "429": {$ref: "#/components/responses/RetryLater"}
 
   /v1/epochs:
     post:

@@ -9,10 +9,11 @@
 **Fix.**
 - Such calls wait in `server.verifier`, where connections take turns and commands have half of the turns. At most half of the cores verify them, in batches. A call that has expired, or whose shard has moved, is dropped unverified, and one that has waited 0.9 s gets 429.
 - Each read of a held poll takes a turn of `intake.Reads`, and a hold that a change of leader has ended reads nothing. Holds have a random length, so their renewals spread.
+- `/v1/status` and `/v1/cluster` take turns by connection too, so they can get 429.
 - A reset stream or a closed connection ends its poll, and a new peer message ends the hold on the leader and on a relay.
 
 **Result.** The restart delays no payment beyond 0.4 s, and the elections end.
 
 **Cost.** One goroutine switch for each such call, and about 14% more renewals of holds. A pipelined HTTP/1.1 request ends the poll before it, which returns its latest answer. The new message is part of peer protocol 11.
 
-**Tests.** `server.TestForwardedReadsWaitInAFairQueueBeforeTheirVerification`, `server.TestCanceledPollEnds`.
+**Tests.** `server.TestForwardedReadsWaitInAFairQueueBeforeTheirVerification`, `server.TestCanceledPollEnds`, `server.TestCallsWithoutAKeyTakeTurns`.

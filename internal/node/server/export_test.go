@@ -51,6 +51,9 @@ func (s *Server) FillBodies(host string) {
 	s.memory.anonymousBodies.tryReserve(memoryWindow, memoryWindow, 1, host)
 }
 
+func (s *Server) FillPublicResponses() (release func()) {
+	return s.fillResource(intake.PublicResponses)
+}
 
 func (s *Server) GetUnreadResponseBytes() int { return s.memory.responses.getUsedSize() }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/node/transport"
 )
 
@@ -26,11 +27,24 @@ func (s *Server) serveReadiness(*call) response {
 	return healthyResponse
 }
 
-func (s *Server) serveStatus(*call) response {
-	return s.newJSONResponse(http.StatusOK, s.config.Backend.GetStatus())
+// buildPublicResponse calls build in the turn of c's connection.
+func (s *Server) buildPublicResponse(c *call, build func() response) response {
+	turn, isAcquired := s.acquire(c, intake.Claim{Resource: intake.PublicResponses, Source: c.source}, time.Now().Add(callTimeout))
+	if !isAcquired {
+		return newProblemResponse(api.NewProblem(api.ProblemOverloaded, "the node has too many calls without a key in progress: retry later"))
+	}
+	defer turn.release()
+	return build()
 }
 
-func (s *Server) serveCluster(*call) response {
+func (s *Server) serveStatus(c *call) response {
+	status := s.config.Backend.GetStatus()
+	return s.buildPublicResponse(c, func() response { return s.newJSONResponse(http.StatusOK, status) })
+}
+
+func (s *Server) serveCluster(c *call) response { return s.buildPublicResponse(c, s.describeCluster) }
+
+func (s *Server) describeCluster() response {
 	manifest := s.config.Manifest
 	description := api.Cluster{
 		ClusterID:  s.clusterID,
