@@ -26,6 +26,8 @@ const (
 	KeyBatches
 	// Rotations has the unit of ledger.ChangeCost.
 	Rotations
+	// LargeFreezes counts the policies that running freezes may store, in units of about 16 KiB.
+	LargeFreezes
 	// PublicResponses counts the answers that are being built for callers without a key.
 	PublicResponses
 )
@@ -39,7 +41,9 @@ const (
 	savedTurnLifetime = 10 * time.Second
 )
 
-var resourceWindows = [...]int{Reads: 3072, Lists: 256, Polls: 32768, LargeBodies: 3, LargeResponses: 3, KeyBatches: 192, Rotations: 768, PublicResponses: 48}
+var resourceWindows = [...]int{
+	Reads: 3072, Lists: 256, Polls: 32768, LargeBodies: 3, LargeResponses: 3, KeyBatches: 192, Rotations: 768, LargeFreezes: 768, PublicResponses: 48,
+}
 
 // GetShare returns the running cost from which a business's next Claim waits.
 func (r Resource) GetShare() int { return resourceWindows[r] / BusinessesPerWindow }

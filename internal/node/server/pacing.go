@@ -18,6 +18,8 @@ const (
 	// maxRotationPenalty, so that the first waiting rotation starts within one call.
 	rotationPenaltyFactor = 3
 	maxRotationPenalty    = 500 * time.Millisecond
+	// addressesPerFreezeCost is the unit of intake.LargeFreezes. The freeze of a smaller policy needs no turn.
+	addressesPerFreezeCost = 512
 )
 
 // submitPaced passes request to the backend. A costly admin change first waits for its business's turn.
@@ -25,6 +27,8 @@ func (s *Server) submitPaced(ctx context.Context, c *call, request *logformat.Re
 	switch request.Kind {
 	case logformat.PutBusiness, logformat.PutWalletPolicy, logformat.CreateWallets, logformat.PutWithdrawal, logformat.CloseWallet, logformat.RotateAgent,
 		logformat.ReconcileBusiness:
+	case logformat.FreezeBusiness, logformat.FreezeWallet:
+		return s.submitFreeze(ctx, c, request)
 	default:
 		return s.runCommand(ctx, c, request)
 	}
@@ -54,6 +58,24 @@ func (s *Server) submitPaced(ctx context.Context, c *call, request *logformat.Re
 			workTime := time.Since(start) - s.config.Backend.GetQuorumRoundTrip()
 			turn.releaseWithPenalty(min(rotationPenaltyFactor*workTime, maxRotationPenalty))
 		}()
+	}
+	return s.runCommand(ctx, c, request)
+}
+
+// submitFreeze bounds the policies that a business's freezes put ahead of other commands in the log. Keys take turns, so
+// one admin cannot delay another's freeze.
+func (s *Server) submitFreeze(ctx context.Context, c *call, request *logformat.Request) (ledger.Outcome, error) {
+	result, _ := s.readLedger(ctx, c, ledger.FreezeSizeQuery(c.getTarget()), false) // An error must not stop a freeze.
+	if size, _ := result.(int); size >= addressesPerFreezeCost {
+		claim := intake.Claim{Resource: intake.LargeFreezes, Cost: size / addressesPerFreezeCost}
+		if request.Kind == logformat.FreezeBusiness {
+			claim.Order = -1 // It precedes its sender's freezes of wallets.
+		}
+		turn, isAcquired := s.acquire(c, claim, c.getPacingDeadline())
+		if !isAcquired {
+			return ledger.Outcome{}, newPacingProblem(c, "freezes of large policies")
+		}
+		defer turn.release()
 	}
 	return s.runCommand(ctx, c, request)
 }
