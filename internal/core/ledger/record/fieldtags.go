@@ -44,6 +44,12 @@ const (
 	TagUncountedBusinesses
 	// TagUnconfirmedRecovery is, in the metadata, api.DeniedPayees.UnconfirmedRecovery.
 	TagUnconfirmedRecovery
+	// TagUnlistedFees holds, in a wallet's counters, the policy.DayTotal of the fees with policy.ScopeUnlistedCap, in micro-dollars.
+	TagUnlistedFees
+	// TagMonthFees holds, in a wallet's counters, the policy.MonthTotal of its fees under a monthly_cap, in micro-dollars.
+	TagMonthFees
+	// TagBusinessFees holds, in a business's counters, the policy.DayTotal of its wallets' fees under its daily_cap, in micro-dollars.
+	TagBusinessFees
 
 	// TagLimit exceeds every tag.
 	TagLimit

@@ -156,4 +156,32 @@ const (
 	PlatformConfirmations Rule = 5
 	// A failed seal of a request with an invalid signature is a refusal, and counts against no cap.
 	ForgedRequestRefunds Rule = 5
+	// Every edit that lifts a freeze must name it, and only the sender of a freeze can predict its ID.
+	NamedFreezes Rule = 5
+	// An edit that removes all readers must name a schema that has them.
+	ReaderSchema Rule = 5
+	// An admin's freeze discards the pending withdrawals of its target, which then take no further vote.
+	FrozenWithdrawalVotes Rule = 5
+	// Only its admins' requests use a business's change quota, and only a former admin may repeat the business policy.
+	AdminOnlyQuota Rule = 5
+	// A rotation must not replace an agent that expires with a listed one that does not.
+	RotationKeepsExpiry Rule = 5
+	// A passkey cannot list a new agent, whatever its expiry.
+	PasskeyAddsNoAgent Rule = 5
+	// The dollar caps of an agent, of unlisted payees, of a month and of a business also bound the sum of their payments' fees.
+	ScopedFeeCaps Rule = 5
+	// An agent's spending keeps the sums that a rotation has passed on, so that a repeated rotation adds only the rest.
+	RotationOverlap Rule = 5
+	// Two payees share no payee_daily_cap, even if their fingerprints are equal.
+	DistinctPayees Rule = 5
+	// A PUT of a waiting payment counts its approvals under the current policies, as a read does.
+	CurrentApprovals Rule = 5
+	// Expired bytes cost no request ID, whatever the request's timestamp.
+	AllExpiredBytes Rule = 5
+	// A step of the wait for fresh bytes that ends late restarts that wait.
+	RestartedReplacementWait Rule = 5
+	// A repeated approval must name the decision that it replaces.
+	NamedRepeatedApprovals Rule = 5
+	// The rejections of platform keys have their own group. A request that only the rejection of its interval stops gets 429.
+	RejectionGroups Rule = 5
 )
