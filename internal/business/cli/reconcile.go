@@ -21,7 +21,8 @@ func newReconcileCommand() *cobra.Command {
 		Use: "reconcile [FILE...]", Short: "After a recovery, list the payments that it has lost; it needs the admin quorum",
 		Long: `After a recovery, list the payments and withdrawals that it has lost. Each counts against the caps, and
 its request ID is never signed again. The freeze can be lifted once the admin quorum has sent a list,
-which may be empty. Further lists can follow while the business is frozen, and replace earlier amounts.
+which may be empty. Further lists can follow while the business is frozen. A line replaces the amount,
+payee and agent of the earlier line with its request ID and transaction_id, and of a payment that was open.
 
 A FILE is an operator's dropped-payments file, or has one JSON object for each transaction:
 
@@ -98,11 +99,13 @@ func (s *session) checkWalletsExist(payments []api.LostPayment) error {
 // the payments, so that admins whose files differ in order send the same parts.
 func (s *session) sendReconciliation(list api.Reconciliation) error {
 	slices.SortFunc(list.Payments, api.CompareLostPayments)
+	isPreviousPending := false
 	for len(list.Payments) > api.MaxLostPayments {
 		count := countLinesOfPart(list.Payments)
 		part := api.Reconciliation{PolicyVersion: list.PolicyVersion, Payments: list.Payments[:count], HasMore: true, Previous: list.Previous}
-		id, err := s.client.Reconcile(s.ctx, s.business, part)
-		if pending, isPending := errors.AsType[*client.PendingChangeError](err); isPending {
+		id, err := s.sendPart(part, isPreviousPending)
+		var pending *client.PendingChangeError
+		if pending, isPreviousPending = errors.AsType[*client.PendingChangeError](err); isPreviousPending {
 			id = pending.Change.ID
 			s.printMessage("The list has several parts, which other admins sign in order: %v", err)
 		} else if err != nil {
@@ -110,8 +113,23 @@ func (s *session) sendReconciliation(list api.Reconciliation) error {
 		}
 		list.Payments, list.Previous = list.Payments[count:], id
 	}
-	_, err := s.client.Reconcile(s.ctx, s.business, list)
+	_, err := s.sendPart(list, isPreviousPending)
 	return err
+}
+
+// sendPart sends a part that a later list has replaced again, as the successor of the latest list. A part must not skip a
+// predecessor that is pending.
+func (s *session) sendPart(part api.Reconciliation, isPreviousPending bool) (api.Hash, error) {
+	id, err := s.client.Reconcile(s.ctx, s.business, part)
+	if problem, isProblem := errors.AsType[*api.Problem](err); !isProblem || problem.Code != api.ProblemVersionConflict || isPreviousPending {
+		return id, err
+	}
+	history, historyErr := s.client.ListHistoryOfKind(s.business, api.ChangeReconciliation).GetPage(s.ctx, "", 1)
+	if historyErr != nil || len(history.Items) == 0 {
+		return id, cmp.Or(historyErr, err)
+	}
+	part.Previous = history.Items[0].ID
+	return s.client.Reconcile(s.ctx, s.business, part)
 }
 
 // countLinesOfPart keeps the lines of a request ID in one part if they fit, because a later part replaces a transaction's

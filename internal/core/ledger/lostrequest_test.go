@@ -104,7 +104,7 @@ func TestLoweredLineLeavesOtherPaymentsCounted(t *testing.T) {
 	f.recoverShard(logformat.Recovery{DroppedSeals: []logformat.DroppedSeal{newDroppedSeal("dropped", 10)}})
 	f.expect(f.reconcile(newLostPayment("dropped", 50), newLostPayment("yesterday", 100)), "ok")
 	f.expect(f.reconcile(newLostPayment("dropped", 0)), "ok")
-	f.expectBudget(110, 0)
+	f.expectBudget(100, 0)
 	f.advance(24 * time.Hour)
 	f.expect(f.reconcile(newLostPayment("today", 70), newLostPayment("yesterday", 1)), "ok")
 	f.expectBudget(70, 0)

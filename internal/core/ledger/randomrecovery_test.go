@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -18,9 +19,11 @@ type recoveryHistory struct {
 }
 
 func (h recoveryHistory) drawLine() api.LostPayment {
+	id := newTransactionID(fmt.Sprint(h.IntN(3)))
 	return api.LostPayment{
+		Agent:  listKeys(agent1, agent2, actor{})[h.IntN(3)],
 		Wallet: fmt.Sprint("w", h.IntN(2)), RequestID: fmt.Sprint("r", h.IntN(4)+len(h.entries)/8), Payee: newPayee(h.IntN(2)),
-		Amount: api.Amount(100 * h.IntN(4)), Fee: 5000 * h.Uint64N(3), TransactionID: newTransactionID(fmt.Sprint(h.IntN(3))),
+		Amount: api.Amount(100 * h.IntN(4)), Fee: 5000 * h.Uint64N(3), TransactionID: id,
 	}
 }
 
@@ -35,6 +38,7 @@ func (h recoveryHistory) applyRandomRecovery() {
 		line := h.drawLine()
 		recovery.DroppedSeals = append(recovery.DroppedSeals, logformat.DroppedSeal{
 			ID: api.Hash(line.TransactionID), Business: "acme", Wallet: line.Wallet, RequestID: line.RequestID, Payee: line.Payee, Amount: line.Amount, Fee: line.Fee,
+			Agent: line.Agent,
 		})
 	}
 	h.recoverShard(recovery)
@@ -44,11 +48,15 @@ func (h recoveryHistory) sendRandomList() {
 	h.call(admin1, "POST", "/freeze", nil)
 	list := h.newReconciliation()
 	for range h.IntN(4) {
-		list.Payments = append(list.Payments, h.drawLineWithWallet())
+		line := h.drawLineWithWallet()
+		line.TransactionID = line.TransactionID[:32*h.IntN(3)]
+		line.IsDropped = len(line.TransactionID) < 64 && h.IntN(3) == 0
+		line.Agent = cmp.Or(line.Agent, map[bool]api.Key{true: admin1.key}[line.Wallet == "w0"])
+		list.Payments = append(list.Payments, line)
 	}
 	list.HasMore = h.IntN(5) == 0
 	list.CountsOnlyListed = !list.HasMore && h.IntN(4) == 0
-	h.expect(h.call(admin1, "POST", "/reconciliations", list), "ok")
+	h.sendListLikeTheCLI(list)
 	h.unfreezeBusiness()
 }
 
@@ -57,6 +65,9 @@ func (h recoveryHistory) drawLineWithWallet() api.LostPayment {
 	if h.store.LoadWallet(h.store.LoadBusiness("acme"), line.Wallet) == nil {
 		document := newWalletPolicy()
 		document.DailyCap = 1_000_000
+		if line.Wallet == "w0" {
+			document.AgentLimits = map[api.Key]api.AgentLimits{agent1.key: {TotalCap: &document.DailyCap}, agent2.key: {TotalCap: &document.DailyCap}}
+		}
 		h.createWallets(document, line.Wallet)
 	}
 	return line
@@ -81,11 +92,17 @@ func TestRandomRecoveriesLeaveAnImportableState(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := recoveryHistory{newEmptyFixture(t, seed), rand.New(rand.NewPCG(seed, 1))}
+			if seed%2 == 0 {
+				h.entryVersion = logformat.EntryVersion4
+			}
 			for range h.IntN(3) {
 				h.applyRandomRecovery()
 			}
 			h.expect(h.call(platform, "PUT", "", newBusinessPolicy()), "ok")
 			for range 40 {
+				if h.IntN(20) == 0 {
+					h.entryVersion = 0
+				}
 				switch h.IntN(8) {
 				case 0:
 					h.applyRandomRecovery()

@@ -47,7 +47,8 @@ func (l *Ledger) checkReconciliation(request *logformat.Request) state.ChangeChe
 	case list.PolicyVersion != b.Policy.Version:
 		problem = api.NewProblem(api.ProblemVersionConflict, "policy_version is %d: expected %d, the current version", list.PolicyVersion, b.Policy.Version)
 	case l.hasReconciliation(b, newChange(request).ID):
-		return state.ChangeCheck{Business: b, IsInEffect: true}
+		problem = l.checkNotReplaced(b, list)
+		return state.ChangeCheck{Problem: problem, Business: b, IsInEffect: problem == nil}
 	// A freeze makes each reservation be evaluated again, so none can exceed a cap that the list uses up.
 	//guard:reject I4 TestLaterListNeedsAFreeze
 	case !b.Policy.Frozen:
@@ -96,6 +97,7 @@ func (l *Ledger) checkListedWallets(b *state.Business, payments []api.LostPaymen
 func (l *Ledger) reconcileBusiness(b *state.Business, change *api.Change) {
 	l.store.Set(l.makeReconciliationKey(b, change.ID), nil)
 	list := change.Reconciliation
+	l.saveLatestLines(b, list.Payments)
 	for _, listed := range list.Payments {
 		// A signature that exists already is not a second one, whatever the other lines say.
 		r := l.loadLostRequest(b, listed.Wallet, listed.RequestID, listed.Payee, listed.Agent)
@@ -104,14 +106,18 @@ func (l *Ledger) reconcileBusiness(b *state.Business, change *api.Change) {
 		}
 	}
 	for i := range list.Payments {
-		l.applyLostPayment(b, &list.Payments[i])
+		l.applyLostPayment(b, &list.Payments[i], list.CountsOnlyListed)
 	}
 	//guard:reject I3 TestPartsOfAListTakeEffectInOrder
 	if list.HasMore {
 		return
 	}
-	//guard:effect I4 TestDroppedSealIsConsumedAndChargedWhateverTheAdminsSend
-	l.chargeDoubtfulRequests(b, list.CountsOnlyListed)
+	if l.hasRule(rule.ReplacingLists) {
+		//guard:effect I4 TestDroppedSealIsConsumedAndChargedWhateverTheAdminsSend
+		l.settleDoubtfulRequests(b, list.CountsOnlyListed)
+	} else {
+		l.chargeDoubtfulRequests(b, list.CountsOnlyListed)
+	}
 	l.setBusinessField(b, record.TagIsReconciled, 1)
 	for _, p := range l.ListOpenPayments() {
 		//guard:require I3 TestReconciliationReleasesOnlyItsOwnSeals only=Number
@@ -121,7 +127,7 @@ func (l *Ledger) reconcileBusiness(b *state.Business, change *api.Change) {
 	}
 }
 
-func (l *Ledger) applyLostPayment(b *state.Business, listed *api.LostPayment) {
+func (l *Ledger) applyLostPayment(b *state.Business, listed *api.LostPayment, countsOnlyListed bool) {
 	r := l.loadLostRequest(b, listed.Wallet, listed.RequestID, listed.Payee, listed.Agent)
 	if r.isOwnTransaction(listed.TransactionID) {
 		return
@@ -140,6 +146,10 @@ func (l *Ledger) applyLostPayment(b *state.Business, listed *api.LostPayment) {
 		l.setBusinessField(b, record.TagEventCountAtRecovery, b.EventCount)
 	}
 	l.reserveLostBytes(r, listed.PayloadHash)
+	if l.hasRule(rule.ReplacingLists) {
+		l.replaceLine(r, listed, countsOnlyListed)
+		return
+	}
 	previousCost := r.ComputeCost()
 	r.addLine(listed)
 	l.refundLostRequest(r, previousCost.Subtract(r.ComputeCost()))

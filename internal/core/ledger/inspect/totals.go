@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
@@ -23,6 +24,10 @@ type lostCharge struct {
 	logTime  int64
 }
 
+func (c *lostCharge) hasOwnerOf(line api.LostPayment) bool {
+	return c.intent.Payee == line.Payee && c.agent == line.Agent
+}
+
 // totals recomputes a business's totals at the state's log time.
 type totals struct {
 	businessTotals policy.Totals
@@ -31,12 +36,13 @@ type totals struct {
 	// scoped has the wallets with a rotation or a payment with a scope. lastRotation is the latest one with a new key.
 	scoped       map[string]*scopedTotals
 	lastRotation *api.Change
-	// doubtful holds the payments that the next reconciliation charges, and listed the request IDs of the latest one.
+	// doubtful holds the payments that the next reconciliation charges.
 	doubtful map[requestName]*record.Payment
-	listed   map[requestName]bool
-	// largestLines holds each request ID's largest listed cost, and lostCharges its charges that no smaller line has followed.
+	// largestLines holds each request ID's largest listed cost, and lostCharges its charges that no line can have replaced.
 	largestLines map[requestName]record.Cost
-	lostCharges  map[requestName][]lostCharge
+	// listLines holds the lines of the latest list by request ID.
+	listLines   map[requestName][]api.LostPayment
+	lostCharges map[requestName][]lostCharge
 	// isLowerBound is set after a recovery or a reconciliation, which can charge second signatures that no event has.
 	isLowerBound bool
 	// The fees of the payments that were evaluated up to feeStartTime may be uncounted, as in entry version 1. That is the
@@ -47,7 +53,7 @@ type totals struct {
 
 func newTotals(lastUnverified uint64) totals {
 	t := totals{
-		wallets: make(map[string]*policy.Totals), doubtful: make(map[requestName]*record.Payment), listed: make(map[requestName]bool), lastUnverified: lastUnverified,
+		wallets: make(map[string]*policy.Totals), doubtful: make(map[requestName]*record.Payment), listLines: make(map[requestName][]api.LostPayment), lastUnverified: lastUnverified,
 		largestLines: make(map[requestName]record.Cost), lostCharges: make(map[requestName][]lostCharge), scoped: make(map[string]*scopedTotals),
 	}
 	if lastUnverified != 0 {
@@ -78,9 +84,12 @@ func (c *businessCheck) countChange(event *record.Event) {
 
 // countReconciliation charges the doubtful payments. A line with an unused request ID gets an event of its own.
 func (c *businessCheck) countReconciliation(list *api.Reconciliation, logTime int64) {
-	clear(c.listed)
+	clear(c.listLines)
 	for _, line := range list.Payments {
-		if name := (requestName{line.Wallet, line.RequestID}); c.largestLines[name].Subtract(record.GetLineCost(&line)) != (record.Cost{}) {
+		name := requestName{line.Wallet, line.RequestID}
+		c.listLines[name] = append(c.listLines[name], line)
+		if c.largestLines[name].Subtract(record.GetLineCost(&line)) != (record.Cost{}) ||
+			slices.ContainsFunc(c.lostCharges[name], func(charge lostCharge) bool { return charge.intent.Amount > line.Amount || !charge.hasOwnerOf(line) }) {
 			delete(c.lostCharges, name)
 		}
 	}
@@ -90,7 +99,7 @@ func (c *businessCheck) countReconciliation(list *api.Reconciliation, logTime in
 			c.deferCharge(name, api.Intent{Payee: line.Payee, Amount: line.Amount}, line.Agent, line.Fee, logTime)
 			delete(c.doubtful, name)
 		}
-		c.listed[name], c.largestLines[name] = true, c.largestLines[name].Max(record.GetLineCost(&line))
+		c.largestLines[name] = c.largestLines[name].Max(record.GetLineCost(&line))
 	}
 	if list.HasMore {
 		return
@@ -122,7 +131,7 @@ func (c *businessCheck) countFinalPayment(p *state.Payment, sequence uint64, eve
 	case r.IsLost():
 		c.deferCharge(name, r.Intent, r.Agent, 0, r.DecidedAt)
 	// A reservation that a line ends is charged with the line's amount instead. rule.UnknownOutcomes charges no agent.
-	case !c.listed[name]:
+	case c.listLines[name] == nil:
 		c.deferCharge(name, r.Intent, api.Key{}, 0, r.DecidedAt)
 	}
 }
@@ -132,7 +141,10 @@ func (c *businessCheck) deferCharge(name requestName, intent api.Intent, agent a
 	if _, exists := c.wallets[name.wallet]; exists {
 		charge.walletID = name.wallet
 	}
-	c.lostCharges[name] = append(c.lostCharges[name], charge)
+	// Lines that may describe one transaction count once, for the payee and agent of only one of them.
+	if !slices.ContainsFunc(c.listLines[name], func(line api.LostPayment) bool { return !charge.hasOwnerOf(line) }) {
+		c.lostCharges[name] = append(c.lostCharges[name], charge)
+	}
 }
 
 // addLostCharges follows the last event.

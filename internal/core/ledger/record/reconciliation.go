@@ -90,6 +90,8 @@ type Charge struct {
 	HasPayeeTotal bool
 	Scope         policy.Scope
 	Agent         api.Key
+	// IsBusinessOnly says that the wallet did not exist.
+	IsBusinessOnly bool
 }
 
 // ListedTransaction merges the lines that name one transaction. Its ID is empty for those without one.
@@ -101,6 +103,8 @@ type ListedTransaction struct {
 	ListSequence uint64
 	// IsDropped says that one of them has api.LostPayment.IsDropped.
 	IsDropped bool
+	// Agent is zero if no line under rule.ReplacingLists has named one.
+	Agent api.Key
 }
 
 // HasID reports whether id equals t.ID, or one of them is a signature and the other the ID of its seal.
@@ -146,12 +150,15 @@ func (r *LostRequest) Append(data []byte) []byte {
 	data = codec.AppendUvarints(data, uint64(len(r.Charges)))
 	for _, charge := range r.Charges {
 		data = codec.AppendAddress(codec.AppendUvarints(data, charge.Amount, charge.Fee), charge.Payee)
-		data = codec.AppendBool(codec.AppendUvarints(data, uint64(charge.Time)), charge.HasPayeeTotal)
+		data = appendFlagPair(codec.AppendUvarints(data, uint64(charge.Time)), charge.HasPayeeTotal, charge.IsBusinessOnly)
 		data = append(append(data, byte(charge.Scope)), charge.Agent[:]...)
 	}
 	for _, listed := range r.Listed {
 		data = codec.AppendAddress(codec.AppendUvarints(codec.AppendBytes(data, listed.ID), listed.Amount, listed.Fee), listed.Payee)
-		data = codec.AppendBool(codec.AppendUvarints(data, listed.ListSequence), listed.IsDropped)
+		hasAgent := listed.Agent != api.Key{}
+		if data = appendFlagPair(codec.AppendUvarints(data, listed.ListSequence), listed.IsDropped, hasAgent); hasAgent {
+			data = append(data, listed.Agent[:]...)
+		}
 	}
 	return data
 }
@@ -168,15 +175,34 @@ func (r *LostRequest) Read(d *codec.Decoder) {
 	}
 	const minChargeSize = 24
 	for range d.ReadCount(minChargeSize) {
-		charge := Charge{
-			Cost: Cost{d.ReadUvarint(), d.ReadUvarint()}, Payee: d.ReadAddress(), Time: int64(d.ReadUvarint()), HasPayeeTotal: d.ReadBool(), Scope: policy.Scope(d.ReadUint8()),
-		}
+		charge := Charge{Cost: Cost{d.ReadUvarint(), d.ReadUvarint()}, Payee: d.ReadAddress(), Time: int64(d.ReadUvarint())}
+		charge.HasPayeeTotal, charge.IsBusinessOnly = readFlagPair(d)
+		charge.Scope = policy.Scope(d.ReadUint8())
 		d.ReadFixed(charge.Agent[:])
 		r.Charges = append(r.Charges, charge)
 	}
 	for d.Len() > 0 {
-		r.Listed = append(r.Listed, ListedTransaction{
-			slices.Clone(d.ReadAliasedBytes()), Cost{d.ReadUvarint(), d.ReadUvarint()}, d.ReadAddress(), d.ReadUvarint(), d.ReadBool(),
-		})
+		listed := ListedTransaction{ID: slices.Clone(d.ReadAliasedBytes()), Cost: Cost{d.ReadUvarint(), d.ReadUvarint()}, Payee: d.ReadAddress(), ListSequence: d.ReadUvarint()}
+		var hasAgent bool
+		if listed.IsDropped, hasAgent = readFlagPair(d); hasAgent {
+			d.ReadFixed(listed.Agent[:])
+		}
+		r.Listed = append(r.Listed, listed)
 	}
+}
+
+// appendFlagPair appends one byte, which equals that of codec.AppendBool unless second is set.
+func appendFlagPair(data []byte, first, second bool) []byte {
+	if data = codec.AppendBool(data, first); second {
+		data[len(data)-1] |= 2
+	}
+	return data
+}
+
+func readFlagPair(d *codec.Decoder) (first, second bool) {
+	flags := d.ReadUint8()
+	if flags > 3 {
+		d.Fail("a pair of flags is above 3")
+	}
+	return flags&1 != 0, flags&2 != 0
 }

@@ -63,7 +63,7 @@ const (
 	PrefixOpenPayment   = 'o'                    // business, payment ID: open payment
 
 	PrefixLostBusiness    = 'y' // serial, ID of a business that does not exist: its logformat.DroppedSeals of one entry
-	PrefixReconciliation  = 'a' // business, ID of a reconciliation that is in effect: nothing
+	PrefixReconciliation  = 'a' // business, ID of an applied reconciliation: nothing; hash of wallet and request ID: hash of its latest lines
 	PrefixDoubtfulRequest = 'q' // business, serial: wallet ID, request ID, payee and agent that the next reconciliation charges
 	PrefixLostTransaction = 'w' // hash of wallet and of a payload's hash or a reference: request ID (lostbytes.go)
 	prefixLostRequest     = 'x' // hash of wallet and request ID: LostRequest

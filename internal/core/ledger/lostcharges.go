@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/policy"
+)
+
+// This file holds rule.ReplacingLists: the totals follow from the latest line of each transaction, whatever came before.
+
+// replaceLine puts line into effect.
+func (l *Ledger) replaceLine(r *lostRequest, line *api.LostPayment, countsOnlyListed bool) {
+	isSealed := r.payment != nil && r.payment.Record.Signers != 0
+	if rest := r.ComputeUnrefundable(); r.payment != nil && !isSealed && rest != (record.Cost{}) {
+		// rule.Reconciliations stored no charge of a missing wallet. Its time is unknown, so the business gets no refund.
+		r.Charges = append(r.Charges, record.Charge{Cost: rest, Payee: r.payment.Record.Intent.Payee, Agent: r.payment.Record.Agent, IsBusinessOnly: true})
+	}
+	listSequence := r.business.GetLastChange(api.ChangeReconciliation)
+	known := r.findListed(line)
+	isFirstInList := known == nil || known.ListSequence != listSequence
+	var knownAgent api.Key
+	if known != nil {
+		knownAgent = known.Agent
+	}
+	r.addLine(line)
+	// The first line of a transaction in a list has its largest amount. A line without an agent leaves the known one.
+	if listed := r.findListed(line); listed != nil && isFirstInList {
+		listed.Payee, listed.Agent = line.Payee, cmp.Or(line.Agent, knownAgent)
+	} else if listed != nil {
+		listed.Agent = cmp.Or(knownAgent, line.Agent)
+	}
+	if !line.IsDropped {
+		r.ReplaceDroppedSeals(line, listSequence, countsOnlyListed)
+		if !isSealed {
+			r.Open = record.Cost{}
+		}
+	}
+	l.settleLostRequest(r)
+}
+
+// settleLostRequest stores r, after it has made the totals count exactly r.ComputeCost. A new charge has the current time
+// and ignores all limits, because the other log may have signed at any time before the recovery, and under any policy.
+func (l *Ledger) settleLostRequest(r *lostRequest) {
+	l.chargeSealInWindows(r)
+	plan := r.PlanCharges(r.payee, r.agent, r.wallet != nil)
+	for i, kept := range plan.Kept {
+		l.refundLostCharge(r, &r.Charges[i], r.Charges[i].Subtract(kept))
+	}
+	r.Charges = slices.DeleteFunc(r.Charges, func(charge record.Charge) bool { return charge.Cost == record.Cost{} })
+	for _, added := range plan.Added {
+		r.payee, r.agent = added.Payee, added.Agent
+		r.Charges, r.Charged = append(r.Charges, l.addLostCharge(r, added.Cost)), r.Charged.Add(added.Cost)
+	}
+	r.SealedAt = 0
+	l.saveLostRequest(r)
+}
+
+// chargeSealInWindows handles an uncommitted seal of the current day, which only the sliding windows lack.
+func (l *Ledger) chargeSealInWindows(r *lostRequest) {
+	if w, now := r.wallet, l.meta.Head.Time; r.SealedAt != 0 && policy.GetNextMidnight(r.SealedAt) > now && w != nil {
+		//guard:effect I4 TestDiscardedSealCountsInTheRollingCapFromTheReconciliationOn
+		w.Spending.ChargeWindows(w.Policy, api.Amount(r.Open.Amount), now)
+		l.markWalletDirty(w)
+		r.Charged = r.Open
+	}
+}
+
+// addLostCharge adds cost to the totals of r's business, wallet, payee and agent.
+func (l *Ledger) addLostCharge(r *lostRequest, cost record.Cost) record.Charge {
+	b, w, now := r.business, r.wallet, l.meta.Head.Time
+	charge := record.Charge{Cost: cost, Payee: r.payee, Agent: r.agent, Time: now, IsBusinessOnly: w == nil}
+	if w == nil {
+		//guard:effect I4 TestDroppedSealOfAMissingWalletCountsAndStaysConsumed
+		b.Signed.Add(api.Amount(cost.Amount), now)
+		l.markBusinessDirty(b)
+		return charge
+	}
+	p := &Payment{Business: b, Wallet: w}
+	p.Record.Intent, p.Fee = api.Intent{Payee: r.payee, Amount: api.Amount(cost.Amount)}, cost.Fee
+	charge.HasPayeeTotal = w.Spending.NeedsPayeeTotal(w.Policy, &r.payee, now)
+	//guard:effect I4 TestLostPaymentsCountInScopedCaps
+	charge.Scope = findLostScope(r)
+	p.Record.Agent = l.chargeReplacedKeys(w, &charge)
+	p.Record.SetScope(charge.Scope)
+	//guard:effect I4 TestListedPaymentsCountAgainstEveryCap
+	l.chargePayment(p)
+	return charge
+}
+
+func (l *Ledger) refundLostCharge(r *lostRequest, charge *record.Charge, refund record.Cost) {
+	if refund != (record.Cost{}) {
+		l.refundCharge(r.business, r.wallet, charge, refund)
+		charge.Cost, r.Charged = charge.Subtract(refund), r.Charged.Subtract(refund)
+	}
+}
+
+// refundCharge removes refund, a part of charge, from the totals that still have it.
+func (l *Ledger) refundCharge(b *state.Business, w *state.Wallet, charge *record.Charge, refund record.Cost) {
+	amount := api.Amount(refund.Amount)
+	b.Signed.Refund(amount, charge.Time)
+	if l.markBusinessDirty(b); charge.IsBusinessOnly {
+		return
+	}
+	if charge.HasPayeeTotal {
+		total, key := l.store.LoadPayeeTotal(w, charge.Payee)
+		total.Refund(amount, charge.Time)
+		l.store.SetShared(key[:], total.Append(nil))
+	}
+	w.Spending.Refund(&api.Intent{Payee: charge.Payee, Amount: amount}, charge.Time, charge.HasPayeeTotal)
+	l.refundScopedCaps(w, charge, amount)
+	w.Fees.Refund(refund.Fee, charge.Time)
+	l.markWalletDirty(w)
+}
+
+// findListed returns the transaction that line names, or nil.
+func (r *lostRequest) findListed(line *api.LostPayment) *record.ListedTransaction {
+	for i := range r.Listed {
+		if listed := &r.Listed[i]; listed.HasID(line.TransactionID) && (len(line.TransactionID) > 0 || listed.IsDropped == line.IsDropped) {
+			return listed
+		}
+	}
+	return nil
+}
+
+// settleDoubtfulRequests empties b's queue. With countsOnlyListed, it waives what has not been charged yet.
+func (l *Ledger) settleDoubtfulRequests(b *state.Business, countsOnlyListed bool) {
+	for serial := range b.Fields.GetUint(record.TagDoubtfulCount) {
+		walletID, requestID, payee, agent := l.loadDoubtfulRequest(b, serial)
+		if l.store.Err != nil {
+			return
+		}
+		l.store.Delete(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, serial))
+		r := l.loadLostRequest(b, walletID, requestID, payee, agent)
+		if countsOnlyListed {
+			r.Open, r.Dropped = r.Open.Min(r.Charged), r.Dropped.Min(r.Charged)
+		}
+		l.settleLostRequest(r)
+	}
+	l.setBusinessField(b, record.TagDoubtfulCount, 0)
+	l.setBusinessField(b, record.TagDoubtfulAmount, 0)
+}

@@ -1,0 +1,104 @@
+package record
+
+import (
+	"slices"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// This file holds the arithmetic of rule.ReplacingLists.
+
+// maxKeptCharges bounds LostRequest.Charges. Beyond it, all charges are refunded and made again, one for each payee and agent.
+const maxKeptCharges = 16
+
+// Min returns the smaller amount and the smaller fee.
+func (c Cost) Min(other Cost) Cost { return Cost{min(c.Amount, other.Amount), min(c.Fee, other.Fee)} }
+
+// ComputeUnrefundable returns the part of Charged that Charges lacks.
+func (r *LostRequest) ComputeUnrefundable() Cost {
+	rest := r.Charged
+	for _, charge := range r.Charges {
+		rest = rest.Subtract(charge.Cost)
+	}
+	return rest
+}
+
+// ReplaceDroppedSeals takes an admin's line of the list at listSequence. The line replaces the operators' report of the
+// request ID's only seal, unless its signature is another one. Of several seals, each needs a line with its ID.
+func (r *LostRequest) ReplaceDroppedSeals(line *api.LostPayment, listSequence uint64, countsOnlyListed bool) {
+	isReportedSeal := func(listed ListedTransaction) bool { return listed.IsDropped && len(listed.ID) <= len(api.Hash{}) }
+	isUnlisted := func(id api.Hash) bool {
+		return !slices.ContainsFunc(r.Listed, func(listed ListedTransaction) bool { return listed.HasID(id[:]) })
+	}
+	reportedCount := 0
+	for _, listed := range r.Listed {
+		if isReportedSeal(listed) {
+			reportedCount++
+		}
+	}
+	replacesAll := countsOnlyListed || max(len(r.SealIDs), reportedCount) <= 1 && len(line.TransactionID) <= len(api.Hash{})
+	if replacesAll || !slices.ContainsFunc(r.SealIDs, isUnlisted) {
+		r.Dropped = Cost{}
+	}
+	for i, listed := range r.Listed {
+		// A seal without an ID may be any signature.
+		if isReportedSeal(listed) && listed.ListSequence < listSequence && (replacesAll || len(listed.ID) == 0) {
+			r.Listed[i].Cost = Cost{}
+		}
+	}
+}
+
+// A ChargePlan turns LostRequest.Charges into charges that add up to LostRequest.ComputeCost.
+type ChargePlan struct {
+	// Kept holds the part of each of Charges that stays. The rest is refunded.
+	Kept []Cost
+	// Added holds the cost, payee and agent of each new charge.
+	Added []Charge
+}
+
+func (p *ChargePlan) addCharge(cost Cost, payee api.Address, agent api.Key) {
+	index := slices.IndexFunc(p.Added, func(added Charge) bool { return added.Payee == payee && added.Agent == agent })
+	if index >= 0 {
+		p.Added[index].Cost = p.Added[index].Add(cost)
+	} else if cost != (Cost{}) {
+		p.Added = append(p.Added, Charge{Cost: cost, Payee: payee, Agent: agent})
+	}
+}
+
+// keepCharges keeps up to needed of the charges that match, oldest first, and returns the rest of needed.
+func (p *ChargePlan) keepCharges(charges []Charge, needed Cost, matches func(*Charge) bool) Cost {
+	for i := range charges {
+		if matches(&charges[i]) {
+			kept := needed.Min(charges[i].Subtract(p.Kept[i]))
+			p.Kept[i], needed = p.Kept[i].Add(kept), needed.Subtract(kept)
+		}
+	}
+	return needed
+}
+
+// PlanCharges gives each listed transaction's cost to its payee and agent, and what no line explains to payee and agent. A
+// charge that fits stays, so that repeating a line moves nothing to the current day.
+func (r *LostRequest) PlanCharges(payee api.Address, agent api.Key, hasWallet bool) ChargePlan {
+	plan, unassigned := ChargePlan{Kept: make([]Cost, len(r.Charges))}, r.ComputeCost().Subtract(r.ComputeUnrefundable())
+	var shares []Charge
+	for _, isDropped := range [...]bool{false, true} { // If both kinds describe a transaction, the admins' line decides.
+		for _, listed := range r.Listed {
+			if cost := listed.Min(unassigned); listed.IsDropped == isDropped {
+				cost = plan.keepCharges(r.Charges, cost, func(c *Charge) bool { return c.Payee == listed.Payee && c.Agent == listed.Agent })
+				shares, unassigned = append(shares, Charge{Cost: cost, Payee: listed.Payee, Agent: listed.Agent}), unassigned.Subtract(listed.Cost)
+			}
+		}
+	}
+	for _, share := range shares {
+		lacksAgent := share.Agent == api.Key{}
+		plan.addCharge(plan.keepCharges(r.Charges, share.Cost, func(c *Charge) bool { return lacksAgent && c.Payee == share.Payee }), share.Payee, share.Agent)
+	}
+	plan.addCharge(plan.keepCharges(r.Charges, unassigned, func(*Charge) bool { return true }), payee, agent)
+	for i, charge := range r.Charges {
+		if charge.IsBusinessOnly && hasWallet || len(r.Charges) > maxKeptCharges {
+			plan.addCharge(plan.Kept[i], charge.Payee, charge.Agent)
+			plan.Kept[i] = Cost{}
+		}
+	}
+	return plan
+}
