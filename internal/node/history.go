@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,8 +28,6 @@ const (
 	segmentWaitTimeout = 3 * time.Second
 
 	historyCheckInterval = time.Second
-	// segmentsPerScrubStep is the number of segments that share a line in the scrubber's progress file.
-	segmentsPerScrubStep = 64
 )
 
 // segmentStore implements history.Store.
@@ -150,45 +147,4 @@ func (n *Node) checkHistory(context.Context) error {
 	n.segmentRate.addSample(now, n.set.History.CopiedBytes.Load(), n.set.GetHistoryStatus().MissingCount > 0)
 	n.store.RemoveSpools(now.Add(-checkpoint.MaxResumeDuration))
 	return n.set.History.GetStoreError()
-}
-
-// verifySegments reads every segment of the replicas. A running one replaces what this finds.
-func (s *scrubber) verifySegments(pass storefs.Pass) (found []storage.Damage, err error) {
-	for _, shard := range s.store.ListShards() {
-		replica := s.getHistory(shard)
-		if replica == nil || replica.GetDamage() != nil {
-			continue
-		}
-		segments, _ := replica.ListSegments() // verifyShards reports a state that cannot be read.
-		var causes []error
-		for step := range slices.Chunk(segments, segmentsPerScrubStep) {
-			if err := pass.VerifyOnce(replica.FormatName(step[len(step)-1]), func() error {
-				damage, err := verifySegmentStep(replica, step, pass.Pace)
-				causes = append(causes, damage...)
-				return err
-			}); err != nil {
-				return found, err
-			}
-		}
-		if len(causes) > 0 {
-			cause := fmt.Errorf("%d of %d segments are missing or damaged, such as %w", len(causes), len(segments), causes[0])
-			s.logger.Warn("history segments will be copied from other nodes", "shard", shard, "reason", cause)
-			found = append(found, storage.Damage{Shard: shard, Part: storage.PartHistory, Cause: cause})
-		}
-	}
-	return found, nil
-}
-
-func verifySegmentStep(replica *history.State, segments []history.Segment, pace storefs.ReadPacer) (causes []error, err error) {
-	for _, segment := range segments {
-		if err := pace(segment.Size); err != nil {
-			return causes, err
-		}
-		if damage, err := replica.VerifySegment(segment); err != nil {
-			return causes, err
-		} else if damage != nil {
-			causes = append(causes, damage)
-		}
-	}
-	return causes, nil
 }

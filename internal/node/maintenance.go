@@ -14,6 +14,8 @@ const (
 	taskStallTimeout = 5 * time.Second
 	// taskStopTimeout bounds a shutdown's wait for the running tasks.
 	taskStopTimeout = time.Second
+	// mergeCheckInterval is the period at which a merge of the index that waits for free space is tried again.
+	mergeCheckInterval = 5 * time.Second
 )
 
 // A task is periodic work that no payment depends on, so its failure does not stop the node.
@@ -37,14 +39,13 @@ func (n *Node) listTasks() []*task {
 		{name: "certificate", interval: certificatePollInterval, run: n.runCertificateTask},
 		{name: "key_files", interval: keyFilePollInterval, run: n.loadNewKeyFiles, getStall: reportNoStall},
 		{name: "leaving_replicas", interval: archiveCheckInterval, run: n.retirements.getFailure},
-		n.scrubber.newTask("scrub", n.scrubber.verifyShards),
-		n.scrubber.newTask("scrub_archives", n.scrubber.verifyArchives), // It is apart, because archive_dir may hang.
-		n.scrubber.newTask("scrub_history", n.scrubber.verifySegments),
+		{name: "index_merge", interval: mergeCheckInterval, run: func(context.Context) error { return n.store.ResumeMerges() }},
 		{name: "history", interval: historyCheckInterval, run: n.checkHistory},
 		verifyRequest.newTask(n.settings.AnchorFile, n.scrubber.buildReport),
 		n.newBackupTask(),
 		n.newConfigTask(),
 	}
+	tasks = append(tasks, n.scrubber.listTasks()...)
 	if directory := n.settings.ArchiveDir; directory != "" {
 		tasks = append(tasks, n.newArchiveCheckTask(), &task{
 			name: "archive", interval: n.settings.GetLogRetention() / archiveRunsPerRetention, run: n.archiveOldEntries,

@@ -75,7 +75,7 @@ type Node struct {
 	// isDraining says that the drain marker exists.
 	isDraining     atomic.Bool
 	status         cache[*api.NodeStatus]
-	diskBytes      cache[*int64]
+	diskBytes      diskUsage
 	certificate    atomic.Pointer[tls.Certificate]
 	tasks          []*task
 	retirements    *retirements
@@ -181,7 +181,7 @@ func (n *Node) buildCore(options Options) (err error) {
 	}
 	n.clock = clock{origin: time.Now(), now: options.Now}
 	n.retirements = &retirements{store: n.store, settings: n.settings, logger: n.logger, statfs: unix.Statfs}
-	n.scrubber = newScrubber(n.store, n.settings, n.logger, func(id cluster.Shard) *history.State { return n.set.GetShards()[id].GetHistory() })
+	n.scrubber = newScrubber(n.store, n.settings, n.logger, n.getHistory)
 	n.scheduler = newScheduler(n.flushOutput, n.fail)
 	n.set = shard.NewSet(shard.Config{
 		Self: n.id, Rules: &n.reloadable, Bans: n.bans, Tuning: tuning, AppliedRecoveryTimes: recoveryTimes,

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
@@ -21,8 +19,10 @@ import (
 const (
 	// scrubPollInterval is the delay of the first pass, and the period at which the scrubber checks whether another is due.
 	scrubPollInterval = time.Second
-	// damagedScrubInterval replaces scrub_interval after a pass that has found damage, since it stops at a log's first.
-	damagedScrubInterval = 10 * time.Second
+	// scrubRetryInterval is the time after a pass that has met damage or an error until the next.
+	scrubRetryInterval = 10 * time.Second
+	// retryPauseFactor bounds the share of time spent on objects that stay unreadable, since a provider charges for each request.
+	retryPauseFactor = 100
 	// scrubBurstSize is the number of bytes that a pass reads between two pauses.
 	scrubBurstSize = 256 << 10
 )
@@ -33,8 +33,8 @@ type scrubber struct {
 	settings *config.Node
 	logger   *slog.Logger
 
-	// getHistory returns nil for a shard without a running replica.
-	getHistory func(cluster.Shard) *history.State
+	getHistory    historyGetter
+	verifications []*verification
 	// pauses is full during a pause, so that simultaneous passes share the rate.
 	pauses    chan struct{}
 	byteCount atomic.Uint64
@@ -45,9 +45,10 @@ type scrubber struct {
 	damagedArchiveCount atomic.Int64
 }
 
-func newScrubber(store *storage.Store, settings *config.Node, logger *slog.Logger, getHistory func(cluster.Shard) *history.State) *scrubber {
+func newScrubber(store *storage.Store, settings *config.Node, logger *slog.Logger, getHistory historyGetter) *scrubber {
 	s := &scrubber{store: store, settings: settings, logger: logger, getHistory: getHistory, pauses: make(chan struct{}, 1)}
 	s.damagedArchiveCount.Store(readNumberFile(s.locateArchiveDamage())) // The next pass replaces a missing count.
+	s.loadVerifications()
 	return s
 }
 
@@ -57,29 +58,69 @@ func (s *scrubber) locateArchiveDamage() string {
 }
 
 // A verification checks one part of the node's data.
-type verification func(storefs.Pass) ([]storage.Damage, error)
+type verification struct {
+	name     string
+	verify   func(storefs.Pass) ([]storage.Damage, error)
+	progress *storefs.Progress
+	// needsFullRetry says that a pass stops at some damage, so that its retry must skip nothing.
+	needsFullRetry bool
+	// hasNewData, if set, reports whether data has arrived that must not wait for the next full pass.
+	hasNewData func() bool
+	// hasFailed says that the latest pass, or a command since its start, has met damage or an error.
+	hasFailed atomic.Bool
+}
 
-// newTask returns a task that runs verify at the start and then at intervals. It continues a pass that a restart has interrupted.
-func (s *scrubber) newTask(name string, verify verification) *task {
-	var dueAt time.Time
-	return &task{name: name, interval: scrubPollInterval, getStall: reportNoStall, run: func(ctx context.Context) error {
-		if time.Now().Before(dueAt) {
-			return nil
+func (s *scrubber) loadVerifications() {
+	s.verifications = []*verification{
+		{name: "scrub", verify: s.verifyShards, needsFullRetry: true},
+		{name: "scrub_history", verify: s.verifySegments, hasNewData: newStateWatcher(s.store)},
+		{name: "scrub_archives", verify: s.verifyArchives},
+	}
+	for _, v := range s.verifications {
+		v.progress = s.store.LoadProgress(v.name)
+	}
+}
+
+// listTasks returns a task for each verification, because archive_dir or history_url may hang.
+func (s *scrubber) listTasks() (tasks []*task) {
+	for _, v := range s.verifications {
+		tasks = append(tasks, s.newTask(v))
+	}
+	return tasks
+}
+
+// newTask returns a task that runs a full pass at the start and then at intervals. It continues a pass that a restart has
+// interrupted. Between two full passes it repeats only what has failed or is new.
+func (s *scrubber) newTask(v *verification) *task {
+	var fullPassAt, retryAt time.Time
+	var err error
+	return &task{name: v.name, interval: scrubPollInterval, getStall: reportNoStall, run: func(ctx context.Context) error {
+		now, hasNewData := time.Now(), v.hasNewData != nil && v.hasNewData()
+		isFullPass := !now.Before(fullPassAt)
+		if !isFullPass && !hasNewData && (!v.hasFailed.Load() || now.Before(retryAt)) {
+			return err
 		}
+		if isFullPass = isFullPass || v.needsFullRetry; isFullPass && !fullPassAt.IsZero() {
+			v.progress.Reset()
+		}
+		v.hasFailed.Store(false)
 		var found []storage.Damage
-		err := s.store.ResumePass(name, func(byteCount int) error { return s.waitForBytes(ctx, byteCount) }, func(pass storefs.Pass) (err error) {
-			found, err = verify(pass)
+		err = v.progress.ResumePass(func(byteCount int) error { return s.waitForBytes(ctx, byteCount) }, func(pass storefs.Pass) (err error) {
+			found, err = v.verify(pass)
 			return err
 		})
-		if err != nil && ctx.Err() == nil {
-			return err
+		if ctx.Err() != nil {
+			return nil
 		}
-		interval := s.settings.GetScrubInterval()
-		if len(found) > 0 {
-			interval = min(interval, damagedScrubInterval)
+		if v.hasFailed.CompareAndSwap(false, len(found) > 0 || err != nil); isFullPass {
+			fullPassAt = time.Now().Add(s.settings.GetScrubInterval())
 		}
-		dueAt = time.Now().Add(interval)
-		return nil
+		delay := scrubRetryInterval
+		if !isFullPass && !hasNewData && errors.Is(err, storefs.ErrUnchecked) {
+			delay = max(delay, retryPauseFactor*time.Since(now))
+		}
+		retryAt = time.Now().Add(delay)
+		return err
 	}}
 }
 
@@ -107,7 +148,7 @@ func (s *scrubber) verifyArchives(pass storefs.Pass) ([]storage.Damage, error) {
 	s.archiveMutex.Lock()
 	defer s.archiveMutex.Unlock()
 	count := int64(len(found))
-	if (err == nil || count > s.damagedArchiveCount.Load()) && s.damagedArchiveCount.Swap(count) != count {
+	if (err == nil || errors.Is(err, storefs.ErrUnchecked) || count > s.damagedArchiveCount.Load()) && s.damagedArchiveCount.Swap(count) != count {
 		for _, damage := range found {
 			s.logger.Error("an archive is damaged; replace it with a backup or with another node's archives", "shard", damage.Shard, "error", damage.Cause)
 		}

@@ -22,7 +22,7 @@ import (
 
 func TestSimultaneousPassesShareTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		paced, startedAt := newScrubber(nil, &config.Node{ScrubMiBPerSecond: new(2)}, nil, getNoHistory), time.Now()
+		paced, startedAt := &scrubber{settings: &config.Node{ScrubMiBPerSecond: new(2)}, pauses: make(chan struct{}, 1)}, time.Now()
 		var passes sync.WaitGroup
 		for _, readSize := range []int{4 << 10, 5 << 20} {
 			passes.Go(func() {

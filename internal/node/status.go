@@ -16,10 +16,7 @@ import (
 )
 
 // GET /v1/status needs no signature, so callers must not decide how often the node measures itself.
-const (
-	statusLifetime    = 50 * time.Millisecond
-	diskBytesLifetime = 2 * time.Second
-)
+const statusLifetime = 50 * time.Millisecond
 
 // cache holds a value for a limited time. It is safe for concurrent use.
 type cache[T any] struct {
@@ -60,7 +57,7 @@ func (n *Node) buildStatus() *api.NodeStatus {
 		UptimeSeconds: int64(n.clock.GetMonotonicTime().Seconds()),
 		IsReady:       true, IsDraining: n.isDraining.Load(), Health: n.set.GetHealth().String(),
 		CPUSeconds: process.CPUSeconds, RSSBytes: process.RSSBytes,
-		DiskBytes: n.diskBytes.getOrCompute(diskBytesLifetime, func() *int64 { return usage.MeasureDirectory(n.settings.DataDir) }),
+		DiskBytes: n.diskBytes.getSize(func() *int64 { return usage.MeasureDirectory(n.settings.DataDir) }),
 		Shares:    n.set.CountShares(), Signatures: counters.Signatures.Load(), Rounds: counters.Rounds.Load(),
 		HedgedRounds: counters.Hedges.Load(), Abstentions: counters.Abstentions.Load(),
 		Peers: n.listPeers(), Replicas: n.listReplicas(), BannedOperators: n.bans.Get().ListNumbers(), Alarms: []api.Alarm{},

@@ -2,14 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
-	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 )
 
 var verifyRequest = requestKind{"verify", ".verify-", ".verified-"}
@@ -34,24 +33,24 @@ func verifyStoppedNode(ctx context.Context, settings *config.Node, manifest *clu
 	if err != nil {
 		return nil, err
 	}
-	verifier := newScrubber(store, settings, slog.New(slog.DiscardHandler), func(id cluster.Shard) *history.State {
-		_, state, _ := store.OpenShard(id) // It cannot fail for a stored shard.
-		return segments.OpenBlocking(id, state)
-	})
+	verifier := newScrubber(store, settings, slog.New(slog.DiscardHandler), newHistoryGetter(store, segments))
 	report := verifier.buildReport(ctx)
 	return report, store.Close()
 }
 
 func (s *scrubber) buildReport(ctx context.Context) *requestReport {
 	report := new(requestReport)
-	for _, verify := range []verification{s.verifyShards, s.verifySegments, s.verifyArchives} {
-		found, err := verify(storefs.Pass{Pace: func(int) error { return ctx.Err() }})
+	var errs []error
+	for _, v := range s.verifications {
+		found, err := v.verify(v.progress.NewFullPass(func(int) error { return ctx.Err() }))
+		v.hasFailed.CompareAndSwap(false, len(found) > 0)
 		for _, damage := range found {
 			report.Findings = append(report.Findings, damage.String())
 		}
-		if err != nil {
-			report.Error = fmt.Sprint("the verification did not finish: ", err)
-		}
+		errs = append(errs, err)
+	}
+	if err := errors.Join(errs...); err != nil {
+		report.Error = fmt.Sprint("the verification did not finish: ", err)
 	}
 	return report
 }

@@ -161,6 +161,11 @@ func (s *State) ListSegments() ([]Segment, error) { return ListSegments(s.State)
 // FormatName returns the name of a segment's object in the store.
 func (s *State) FormatName(segment Segment) string { return segment.formatName(s.prefix) }
 
+// CheckListing returns an error if the store cannot list the name of segment. It blocks.
+func (s *State) CheckListing(segment Segment) error {
+	return s.config.Store.List(s.FormatName(segment), func(string) {})
+}
+
 // VerifySegment reads a segment's whole object from the store. If that is absent or damaged, it returns the cause as damage,
 // and Maintain replaces the object. err is a failure of the store. It blocks.
 func (s *State) VerifySegment(segment Segment) (damage, err error) {

@@ -82,7 +82,7 @@ type Options struct {
 	IndexFilterSize int64
 	// MaxStateFiles is statedb.Config.MaxOpenFiles. Zero means defaultMaxStateFiles.
 	MaxStateFiles int
-	// ReadFreeSpace, if set, keeps a new copy of a state from filling the file system of DataDir. It returns the free
+	// ReadFreeSpace, if set, keeps a new copy of a state or of its index from filling the file system of DataDir. It returns the free
 	// bytes, and how many of them a large copy must leave to the running replicas.
 	ReadFreeSpace func() (free, reserved uint64, err error)
 	// Logger may be nil.
@@ -179,7 +179,7 @@ func openStore(options Options, environment environment) (*Store, error) {
 	store.logs = wal.NewStore(environment.fileSystem, filepath.Join(store.directory, logDirectoryName), environment.sizes.log, store.failure)
 	store.engine = statedb.NewEngine(statedb.Config{
 		FileSystem: environment.fileSystem, Failure: store.failure, Logger: options.Logger, Sizes: environment.sizes.state,
-		MaxOpenFiles: cmp.Or(options.MaxStateFiles, defaultMaxStateFiles),
+		MaxOpenFiles: cmp.Or(options.MaxStateFiles, defaultMaxStateFiles), CheckFreeSpace: store.checkFreeSpace,
 	})
 	if err := store.loadOrCreate(); err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", options.DataDir, errors.Join(err, store.closeStates(), store.releaseResources()))

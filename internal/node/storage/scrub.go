@@ -37,9 +37,9 @@ func (d Damage) String() string {
 	return fmt.Sprintf("shard %d, %s: %v", d.Shard, d.Part, d.Cause)
 }
 
-// ResumePass is storefs.ResumePass with a progress file of the given name in the store.
-func (s *Store) ResumePass(name string, pace storefs.ReadPacer, run func(storefs.Pass) error) error {
-	return storefs.ResumePass(s.fileSystem, filepath.Join(s.directory, name+".progress"), pace, run)
+// LoadProgress is storefs.LoadProgress with a file of the given name in the store.
+func (s *Store) LoadProgress(name string) *storefs.Progress {
+	return storefs.LoadProgress(s.fileSystem, filepath.Join(s.directory, name+".progress"))
 }
 
 // VerifyShards checks every checksum of the logs and states, and rewrites the catalog. It returns their damage, which
@@ -75,7 +75,7 @@ func (s *Store) VerifyShards(pass storefs.Pass) (found []Damage, err error) {
 	return found, cmp.Or(err, s.runExclusive(s.logs.SaveCatalog))
 }
 
-// VerifyArchives is VerifyShards for the archives in Options.ArchiveDirectories.
+// VerifyArchives is VerifyShards for the archives in Options.ArchiveDirectories. It continues after one that cannot be read.
 func (s *Store) VerifyArchives(pass storefs.Pass) (found []Damage, err error) {
 	for _, directory := range s.options.ArchiveDirectories {
 		damaged, directoryErr := s.verifyArchiveDirectory(directory, pass)
@@ -90,6 +90,7 @@ func (s *Store) verifyArchiveDirectory(directory string, pass storefs.Pass) (fou
 		return nil, err
 	}
 	files, err := location.ListFiles("")
+	failures := storefs.ReadFailures{Subject: "archives"}
 	for _, file := range files {
 		var shard cluster.Shard
 		switch err := pass.VerifyOnce(file.GetPath(), func() (err error) {
@@ -100,8 +101,10 @@ func (s *Store) verifyArchiveDirectory(directory string, pass storefs.Pass) (fou
 		case errors.Is(err, disk.ErrCorrupt):
 			found = append(found, Damage{shard, PartArchive, err})
 		case err != nil:
-			return found, err
+			if !failures.Add(err, func() error { return cmp.Or(pass.Pace(0), file.CheckListing()) }) {
+				return found, errors.Join(failures.GetError(), pass.Pace(0))
+			}
 		}
 	}
-	return found, err
+	return found, errors.Join(err, failures.GetError())
 }

@@ -34,7 +34,7 @@ func TestInterruptedPassesReachAllFiles(t *testing.T) {
 			for ; errors.Is(err, context.Canceled) && runCount < maxRunCount; runCount++ {
 				store, byteCount := mustOpen(t, fileSystem, "boot"), 0
 				store.options.ArchiveDirectories = []string{archiveDirectory}
-				err = store.ResumePass(part, func(count int) error {
+				err = store.LoadProgress(part).ResumePass(func(count int) error {
 					if byteCount += count; byteCount > bytesPerRun {
 						return context.Canceled
 					}

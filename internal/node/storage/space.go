@@ -43,3 +43,13 @@ func (s *Store) estimateStateSize(directory string) (size uint64) {
 	}
 	return size
 }
+
+// ResumeMerges starts the merges of the indexes that have waited for free space. It returns disk.ErrNoSpace if one still does.
+func (s *Store) ResumeMerges() (err error) {
+	for _, shard := range s.ListShards() {
+		if opened, closedErr := s.getShard(shard); closedErr == nil {
+			err = cmp.Or(err, opened.state.ResumeMerges())
+		}
+	}
+	return err
+}

@@ -29,7 +29,8 @@ type stagedState struct {
 	size atomic.Uint64
 }
 
-// A stagedBatch commits only while the disk has space, because a full disk would stop all shards.
+// A stagedBatch commits only while the disk has space, because a full disk would stop all shards. It also waits for
+// the merges of the index, because a checkpoint or a replay has more keys than fit in memory.
 type stagedBatch struct {
 	disk.Batch
 	state *stagedState
@@ -51,7 +52,7 @@ func (b *stagedBatch) SetShared(key, value []byte) {
 func (b *stagedBatch) Commit() error {
 	t := b.state
 	t.size.Add(b.size)
-	if err := t.store.addStagedSize(b.size, 0); err != nil {
+	if err := cmp.Or(t.store.addStagedSize(b.size, 0), t.WaitForMerges()); err != nil {
 		return err
 	}
 	return b.Batch.Commit()

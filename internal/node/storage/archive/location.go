@@ -53,6 +53,12 @@ func (l Location) ListFiles(prefix string) (files []File, err error) {
 	return files, err
 }
 
+// CheckListing returns an error if the file's location cannot be listed.
+func (f *File) CheckListing() error {
+	_, err := f.location.ListFiles(strings.TrimPrefix(f.name, namePrefix))
+	return err
+}
+
 func (l Location) putFile(name fileName, data []byte) error {
 	ctx, cancel := context.WithTimeout(context.Background(), operationTimeout)
 	defer cancel()

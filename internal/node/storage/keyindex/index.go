@@ -51,6 +51,10 @@ type Counters struct {
 // A Budget bounds what the indexes of all shards use.
 type Budget struct {
 	Counters
+	// CheckFreeSpace, if set, returns disk.ErrNoSpace unless pendingSize more bytes of a copy of copySize bytes fit.
+	CheckFreeSpace func(pendingSize, copySize uint64) error
+	// pendingSize counts the bytes that the running merges have yet to write.
+	pendingSize atomic.Int64
 	// bufferCapacity is the number of records in a keyBuffer.
 	bufferCapacity int
 	// filterCapacity is the number of keys that the filters' memory holds, and recordCount the number in all indexes.
@@ -98,6 +102,9 @@ func (x *Index) addRecordCount(count int64) {
 	x.recordCount.Add(count)
 	x.directory.recordCount.Add(count)
 }
+
+// CountBuffers returns the number of buffers in memory, of which all but one wait for a merge.
+func (x *Index) CountBuffers() int { return len(x.view.Load().buffers) }
 
 // GetNextSerial returns the serial number of the journal value for the next AddRecords.
 func (x *Index) GetNextSerial() uint64 { return x.nextSerial }

@@ -11,7 +11,7 @@ import (
 // hasWork reports whether Merge would change the view.
 func (x *Index) hasWork() bool {
 	view, allowance := x.view.Load(), x.computeFilterAllowance()
-	return len(view.buffers) > 1 || findFilterChange(view.runs, allowance) >= 0 || planRunMerge(view.runs, 0, allowance) < len(view.runs)
+	return len(view.buffers) > 1 || findFilterChange(view.runs, allowance) >= 0 || planRunMerge(view.runs, countPostponedRuns(view.runs), allowance) < len(view.runs)
 }
 
 // BeginMerge reports whether Merge has work and is not running. The caller must then call it.
@@ -72,53 +72,36 @@ func (x *Index) updateFilters() (err error) {
 	}
 }
 
-// mergeAfter makes the merges that are due, apart from those that need the first busyCount runs.
+// mergeAfter makes the merges that are due, apart from those that need the first busyCount runs or a postponed one.
 func (x *Index) mergeAfter(ctx context.Context, publish Publisher, busyCount int) error {
 	if view := x.view.Load(); len(view.buffers) > 1 {
-		buffers := view.buffers[:len(view.buffers)-1]
-		if err := x.replaceByRun(ctx, publish, buffers, busyCount+planBufferMerge(buffers, view.runs[busyCount:])); err != nil {
+		buffers, skippedCount := view.buffers[:len(view.buffers)-1], max(busyCount, countPostponedRuns(view.runs))
+		if err := x.replaceByRun(ctx, publish, buffers, skippedCount+planBufferMerge(buffers, view.runs[skippedCount:])); err != nil {
 			return err
 		}
 	}
 	runs := x.view.Load().runs
-	if start := planRunMerge(runs, busyCount, x.computeFilterAllowance()); start < len(runs) {
+	if start := planRunMerge(runs, max(busyCount, countPostponedRuns(runs)), x.computeFilterAllowance()); start < len(runs) {
 		return x.replaceByRun(ctx, publish, nil, start)
 	}
 	return nil
 }
 
-// replaceByRun replaces buffers, and the runs from start on, by one run. A merge without buffers can take minutes,
-// so it pauses for the merges of newer keys.
+// replaceByRun replaces buffers, and the runs from start on, by one run, or postpones that. A merge without buffers can take
+// minutes, so it pauses for the merges of newer keys.
 func (x *Index) replaceByRun(ctx context.Context, publish Publisher, buffers []keyBuffer, start int) error {
-	const recordsPerCheck = 1 << 10
 	inputs := x.view.Load().runs[start:]
-	end := start + len(inputs)
-	writer, err := x.directory.createRun()
-	if err != nil {
-		return err
-	}
-	writer.file = x.directory.pacer.PaceFile(ctx, writer.file)
-	if count := countRecords(inputs) + countBufferedRecords(buffers); shouldFilter(start, count, x.computeFilterAllowance()) {
-		writer.filter = NewFilter(int(count))
-	}
-	var writeErr error
-	readErr := mergeRecords(buffers, inputs, nil, false, func(record Record) bool {
-		switch writeErr = writer.addRecord(record); {
-		case writeErr != nil || writer.run.RecordCount%recordsPerCheck != 0:
-		case ctx.Err() != nil:
-			writeErr = disk.ErrClosed
-		case len(buffers) == 0:
-			writeErr = x.mergeAfter(ctx, publish, end)
+	end, reservation := start+len(inputs), x.directory.newSpaceReservation(buffers, inputs)
+	defer reservation.release()
+	var nestedErr error
+	merged, err := x.writeRun(ctx, buffers, start, reservation, func() error {
+		if len(buffers) == 0 {
+			nestedErr = x.mergeAfter(ctx, publish, end)
 		}
-		return writeErr == nil
+		return nestedErr
 	})
-	if err := cmp.Or(readErr, writeErr); err != nil {
-		writer.abort()
-		return err
-	}
-	merged, err := writer.finish()
 	if err != nil {
-		return err
+		return cmp.Or(nestedErr, reservation.postponeIfFull(inputs, err))
 	}
 	var firstSerial, endSerial uint64
 	if len(buffers) > 0 {
@@ -134,4 +117,39 @@ func (x *Index) replaceByRun(ctx context.Context, publish Publisher, buffers []k
 		x.directory.markObsolete(input.run)
 	}
 	return nil
+}
+
+// writeRun merges buffers and the runs from start on into a new run. It calls pause at intervals.
+func (x *Index) writeRun(ctx context.Context, buffers []keyBuffer, start int, reservation *spaceReservation, pause func() error) (filteredRun, error) {
+	const recordsPerCheck, recordsPerSpaceCheck = 1 << 10, 1 << 16
+	if err := reservation.update(0); err != nil {
+		return filteredRun{}, err
+	}
+	writer, err := x.directory.createRun()
+	if err != nil {
+		return filteredRun{}, err
+	}
+	inputs := x.view.Load().runs[start:]
+	writer.file = x.directory.pacer.PaceFile(ctx, writer.file)
+	if count := countRecords(inputs) + countBufferedRecords(buffers); shouldFilter(start, count, x.computeFilterAllowance()) {
+		writer.filter = NewFilter(int(count))
+	}
+	var writeErr error
+	readErr := mergeRecords(buffers, inputs, nil, false, func(record Record) bool {
+		switch writeErr = writer.addRecord(record); {
+		case writeErr != nil || writer.run.RecordCount%recordsPerCheck != 0:
+		case ctx.Err() != nil:
+			writeErr = disk.ErrClosed
+		case writer.run.RecordCount%recordsPerSpaceCheck == 0:
+			writeErr = reservation.update(writer.run.PageCount * pageSize)
+		default:
+			writeErr = pause()
+		}
+		return writeErr == nil
+	})
+	if err := cmp.Or(readErr, writeErr); err != nil {
+		writer.abort()
+		return filteredRun{}, err
+	}
+	return writer.finish()
 }

@@ -29,6 +29,8 @@ type runMetadata struct {
 
 // A run is an immutable file of hashed records in ascending order: pages, their fences, and an optional Filter.
 type run struct {
+	// postponedSize is that of a merge that starts with this run and waits for free space, or zero.
+	postponedSize atomic.Int64
 	runMetadata
 	directory *runDirectory
 	// fences holds the high word of each group's first key.

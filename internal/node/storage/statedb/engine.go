@@ -42,6 +42,8 @@ type Config struct {
 	// MaxOpenFiles bounds the tables and blob files that all databases keep open. The runs of hashed keys take up
 	// to half as many besides, and each database its manifest.
 	MaxOpenFiles int
+	// CheckFreeSpace is keyindex.Budget.CheckFreeSpace.
+	CheckFreeSpace func(pendingSize, copySize uint64) error
 }
 
 // An Engine holds what the states of one node share.
@@ -65,10 +67,11 @@ type Engine struct {
 // NewEngine returns an engine that the caller closes after its states.
 func NewEngine(config Config) *Engine {
 	const fileCacheShardCount, compactionSleeperCount = 4, 2
+	indexBudget := keyindex.NewBudget(config.Sizes.KeyBuffer, config.Sizes.Filters, int64(config.MaxOpenFiles/2))
+	indexBudget.CheckFreeSpace = config.CheckFreeSpace
 	return &Engine{
 		config: config, cache: pebble.NewCache(config.Sizes.Cache), fileCache: pebble.NewFileCache(fileCacheShardCount, config.MaxOpenFiles),
-		indexBudget:     keyindex.NewBudget(config.Sizes.KeyBuffer, config.Sizes.Filters, int64(config.MaxOpenFiles/2)),
-		compactionPacer: storefs.NewWritePacer(compactionSleeperCount),
+		indexBudget: indexBudget, compactionPacer: storefs.NewWritePacer(compactionSleeperCount),
 	}
 }
 

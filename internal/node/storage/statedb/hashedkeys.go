@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/storage/keyindex"
 )
 
@@ -65,4 +67,27 @@ func (s *State) startMerger() {
 			s.startMerger()
 		}
 	}()
+}
+
+// ResumeMerges starts the merges that have waited for free space. It returns disk.ErrNoSpace if one still does.
+func (s *State) ResumeMerges() error {
+	if !s.IsReadable() {
+		return nil
+	}
+	defer s.startMerger()
+	return s.index.ResumeMerges()
+}
+
+// WaitForMerges bounds the hashed keys in memory for a caller that commits faster than they are merged.
+func (s *State) WaitForMerges() error {
+	const maxBufferCount, pollInterval = 32, 2 * time.Millisecond
+	for ; s.index.CountBuffers() > maxBufferCount; time.Sleep(pollInterval) {
+		if s.lifetime.Err() != nil {
+			return disk.ErrClosed
+		}
+		if err := cmp.Or(s.failure.Get(), s.GetDamage()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
