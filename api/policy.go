@@ -35,7 +35,7 @@ type BusinessPolicy struct {
 	PayeeLists map[string][]Address `json:"payee_lists,omitempty"`
 	Frozen     bool                 `json:"frozen" decode:"optional"`
 	// FreezeID is no part of the policy. A read of a frozen policy sets it, and each later freeze changes it. An edit
-	// with a FreezeID lifts only that freeze, and one without lifts no repeated freeze.
+	// with a FreezeID lifts only that freeze, and one without lifts none.
 	FreezeID *Hash `json:"freeze_id,omitzero"`
 }
 

@@ -118,15 +118,16 @@ func TestAdministration(t *testing.T) {
 	policy.Version, policy.AdminQuorum = 3, 2
 	must(f.admin.PutBusiness(ctx, "acme", policy))
 
-	must(f.admin.FreezeWallet(ctx, "acme", "travel"))
-	_, err := f.admin.PutWalletPolicy(ctx, "acme", "travel", f.newPolicy(3))
+	lifted := f.newPolicy(3)
+	lifted.FreezeID = must(f.admin.FreezeWallet(ctx, "acme", "travel")).FreezeID
+	_, err := f.admin.PutWalletPolicy(ctx, "acme", "travel", lifted)
 	pending, isPending := errors.AsType[*client.PendingChangeError](err)
 	if changes := collect(f.admin.ListChanges("acme").All(ctx)); !isPending || len(changes) != 1 || changes[0].ID != pending.Change.ID {
 		t.Errorf("PutWalletPolicy = %v with pending changes %+v, expected the same change in both", err, changes)
 	}
 	_, err = f.wallet.Pay(ctx, "frozen", newIntent(1), transfer)
 	expectRefusal(t, err, api.ReasonWalletFrozen)
-	must(secondAdmin.PutWalletPolicy(ctx, "acme", "travel", f.newPolicy(3)))
+	must(secondAdmin.PutWalletPolicy(ctx, "acme", "travel", lifted))
 	must(f.wallet.Pay(ctx, "unfrozen", newIntent(1), transfer))
 
 	_, err = f.admin.PutWalletPolicy(ctx, "acme", "travel", f.newPolicy(9))

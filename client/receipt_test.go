@@ -82,8 +82,9 @@ func TestVerdictWithoutReceiptIsUnknownOutcome(t *testing.T) {
 
 func TestReceiptOfEarlierFreezeDoesNotAcknowledgeLaterOne(t *testing.T) {
 	f := newFixture(t)
-	earlier := f.captureReply(func() { must(f.admin.FreezeWallet(t.Context(), "acme", "travel")) })
-	must(f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(3)))
+	lifted := f.newPolicy(3)
+	earlier := f.captureReply(func() { lifted.FreezeID = must(f.admin.FreezeWallet(t.Context(), "acme", "travel")).FreezeID })
+	must(f.admin.PutWalletPolicy(t.Context(), "acme", "travel", lifted))
 	time.Sleep(time.Millisecond) // the resolution of a request's timestamp
 	f.expectUnknownOutcome(t, "freeze", func(func() reply) reply { return earlier },
 		func(ctx context.Context) (any, error) { return f.admin.FreezeWallet(ctx, "acme", "travel") })

@@ -83,7 +83,7 @@ func newFixture(t testing.TB) *fixture {
 	must(secondAdmin.PutBusiness(ctx, business, businessPolicy)) // This proves the key.
 	businessPolicy.Version, businessPolicy.AdminQuorum, walletPolicy.Version = 2, 2, 3
 	must(f.admin.PutBusiness(ctx, business, businessPolicy))
-	must(secondAdmin.FreezeWallet(ctx, business, walletID))
+	walletPolicy.FreezeID = must(secondAdmin.FreezeWallet(ctx, business, walletID)).FreezeID
 	_, _ = f.admin.PutWalletPolicy(ctx, business, walletID, walletPolicy)
 	must(secondAdmin.PutWalletPolicy(ctx, business, walletID, walletPolicy))
 	f.secondAdmin = secondAdmin

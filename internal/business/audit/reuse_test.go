@@ -73,6 +73,11 @@ func moveToPreviousDay(event *record.Event) *record.Event {
 func TestVerifyReportsAnInvalidSignatureAsFailed(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	f.cluster.CorruptRecords()
+	// That replays the log under entry version 2, which ignores the fixture's unfreeze for its freeze_id.
+	lifted := must(f.admin.GetWallet(ctx, business, walletID)).Policy
+	lifted.Version, lifted.Frozen, lifted.FreezeID = lifted.Version+1, false, nil
+	_, _ = f.admin.PutWalletPolicy(ctx, business, walletID, lifted)
+	must(f.secondAdmin.PutWalletPolicy(ctx, business, walletID, lifted))
 	_, _ = f.wallet.Pay(ctx, "invalid", newIntent(1), builder)
 	f.export(ctx)
 	var last *api.Payment

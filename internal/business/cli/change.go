@@ -92,6 +92,9 @@ func describeDiscard(change *api.DiscardedChange) string {
 	case api.DiscardExpired:
 		return "it expired before enough admins had signed it"
 	case api.DiscardFreeze:
+		if change.Kind == api.ChangeWithdrawal {
+			return "an admin's freeze stopped this withdrawal"
+		}
 		return "an admin repeated the freeze that it would have lifted"
 	case api.DiscardRecovery:
 		return "the cluster may have signed this withdrawal before it lost data, so check the chain"

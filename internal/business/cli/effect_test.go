@@ -89,9 +89,13 @@ func startPendingUnfreeze(t *testing.T) (runCommand commandRunner, forge *atomic
 	runCommand(0, "profile set dev --key admin --business acme --dev", filepath.Join(directory, "dev.json"))
 	runCommand(0, "profile set dev", "--url", proxyURL, "--ca-file", caFile)
 	runCommand(0, "business create acme --admin admin --admin second --admin-quorum 2")
-	runCommand(0, "freeze --all")
-	changeID = regexp.MustCompile(`"id":\s*"(\w+)"`).FindStringSubmatch(runCommand(4, "unfreeze --all --yes --json"))[1]
+	freezeID := findFreezeID(runCommand(0, "freeze --all --json"))
+	changeID = regexp.MustCompile(`"id":\s*"(\w+)"`).FindStringSubmatch(runCommand(4, "unfreeze --all --yes --json --freeze-id", freezeID))[1]
 	return runCommand, forge, changeID
+}
+
+func findFreezeID(output string) string {
+	return regexp.MustCompile(`"freeze_id":\s*"(\w+)"`).FindStringSubmatch(output)[1]
 }
 
 func TestCommandDoesNotLiftAFreezeThatIsRepeatedAfterItsStart(t *testing.T) {
@@ -99,17 +103,18 @@ func TestCommandDoesNotLiftAFreezeThatIsRepeatedAfterItsStart(t *testing.T) {
 
 	for _, command := range []string{"change sign --yes --key second " + changeID, "unfreeze --all --yes --key second"} {
 		var repeatedFreeze sync.Once
+		freezeID := findFreezeID(runCommand(0, "policy show --json"))
 		forge.Store(new(forgery(func(response *http.Response, body string) string {
 			if response.Request.Method == http.MethodGet && strings.HasSuffix(response.Request.URL.Path, "/acme") {
 				repeatedFreeze.Do(func() { runCommand(0, "freeze --all") })
 			}
 			return body
 		})))
-		runCommand(6, command)
+		runCommand(6, command, "--freeze-id", freezeID)
 	}
 
 	sendFreeze := func() string {
-		return regexp.MustCompile(`"freeze_id":\s*"(\w+)"`).FindStringSubmatch(runCommand(0, "freeze --all --json"))[1]
+		return findFreezeID(runCommand(0, "freeze --all --json"))
 	}
 	staleID, currentID := sendFreeze(), sendFreeze()
 	if output := runCommand(0, "policy show"); strings.Contains(output, "freeze_id") {
@@ -143,9 +148,10 @@ func TestUnknownOutcomeOfAnUnfreezeWarnsAgainstARepetition(t *testing.T) {
 			t.Errorf("cuvane %s printed %s, expected hasWarning to be %t", command, output, hasWarning)
 		}
 	}
-	expectAdvice("change sign --yes "+changeID, true)
-	expectAdvice("unfreeze --all --yes", true)
-	runCommand(0, "change sign --yes --key second", changeID)
+	flags := " --yes --freeze-id " + findFreezeID(runCommand(0, "policy show --json"))
+	expectAdvice("change sign "+changeID+flags, true)
+	expectAdvice("unfreeze --all"+flags, true)
+	runCommand(0, "change sign --key second "+changeID+flags)
 	policyFile := filepath.Join(t.TempDir(), "policy.yaml")
 	if err := os.WriteFile(policyFile, []byte(runCommand(0, "policy show")+"daily_cap: 5\n"), 0o600); err != nil {
 		t.Fatal(err)

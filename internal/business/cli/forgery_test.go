@@ -150,9 +150,9 @@ func TestEditsOfAForgedPolicyHaveNoEffect(t *testing.T) {
 	runCommand(0, "wallet create travel --agent agent --per-payment-limit 5 --daily-cap 10 --payee", solanaPayee)
 	expectRejection(func() string { return applyEdit(6, "travel", `"5.00"`, `"6.00"`) })
 
-	runCommand(0, "freeze travel")
-	expectRejection(func() string { return runCommand(6, "unfreeze travel --yes") })
-	runCommand(0, "unfreeze travel --yes")
+	freezeID := findFreezeID(runCommand(0, "freeze travel --json"))
+	expectRejection(func() string { return runCommand(6, "unfreeze travel --yes --freeze-id", freezeID) })
+	runCommand(0, "unfreeze travel --yes --freeze-id", freezeID)
 
 	runCommand(0, "business confirm-key --key second")
 	applyEdit(0, "", "admin_quorum: 1", "admin_quorum: 2")

@@ -18,30 +18,26 @@ type unfreezeOptions struct {
 
 func (o *unfreezeOptions) addFlags(command *cobra.Command) {
 	addYesFlag(command, &o.isConfirmed)
-	addTextFlag(command, &o.freezeID, "freeze-id", "lift only the freeze with this `ID`; --yes needs it for a repeated freeze")
+	addTextFlag(command, &o.freezeID, "freeze-id", "lift only the freeze with this `ID`; --yes needs it")
 }
 
-// liftFreeze prints currentID, asks question and calls send with the ID of the freeze that the admin has chosen to lift. That
-// is nil for --yes alone, because nobody has seen currentID, which may be that of a freeze after the command's start.
+// liftFreeze prints currentID, asks question and calls send with it. It rejects --yes without --freeze-id,
+// because then nobody has seen currentID, which may be that of a freeze after the command's start.
 func (s *session) liftFreeze(currentID api.Hash, options *unfreezeOptions, question string, send func(freezeID *api.Hash) error) error {
 	s.printContext(formatFields(field{"Freeze ID", currentID.String()}))
 	hasFlag := options.freezeID != api.Hash{}
 	if hasFlag && options.freezeID != currentID {
 		return &exitError{exitConflict, errors.New("--freeze-id is not that of the latest freeze, so nothing was sent: ask the other admins before you lift the freeze")}
 	}
+	if options.isConfirmed && !hasFlag {
+		return &exitError{exitConflict, errors.New("--yes needs --freeze-id, so nothing was sent: pass the freeze_id of the freeze that you mean to lift, from `cuvane freeze --json` or the line above")}
+	}
 	if err := s.confirm(options.isConfirmed, question); err != nil {
 		return err
 	}
-	freezeID := &currentID
-	if options.isConfirmed && !hasFlag {
-		freezeID = nil
-	}
-	err := send(freezeID)
+	err := send(&currentID)
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		return &exitError{exitOutcomeUnknown, fmt.Errorf("%w; repeat this command with --freeze-id %s, so that it lifts no later freeze", err, currentID)}
-	}
-	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.ProblemVersionConflict && freezeID == nil {
-		return fmt.Errorf("%w; --yes lifts a repeated freeze only with --freeze-id", err)
 	}
 	return err
 }

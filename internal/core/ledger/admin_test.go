@@ -171,9 +171,9 @@ func TestFreezeTakesOneAdminAndLiftingTheQuorum(t *testing.T) {
 	signing := f.reserve("a", 1)
 	f.expect(f.call(admin3, "POST", "/freeze", nil), "ok")
 	f.expect(f.finish(signing), "business_frozen")
-	lift := f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false }), "pending")
+	f.expect(f.submit(f.signUnfreeze(admin1, "/freeze")), "pending")
 	f.expect(f.reserve("b", 1), "business_frozen")
-	f.expect(f.call(admin2, "PUT", "", lift.Pending.BusinessPolicy), "ok")
+	f.expect(f.submit(f.signUnfreeze(admin2, "/freeze")), "ok")
 	f.expect(f.reserve("c", 1), "signing")
 }
 

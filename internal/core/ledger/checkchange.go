@@ -101,7 +101,7 @@ func (l *Ledger) checkBusinessPolicy(request *logformat.Request) state.ChangeChe
 	if problem := l.store.CheckNoPendingRefusals(b); problem != nil && !document.Frozen {
 		return state.ChangeCheck{Problem: problem, Business: b}
 	}
-	removedKey, schema := policy.FindRemovedBusinessKey(b.Policy.BusinessPolicy, document)
+	removedKey, schema := policy.FindRemovedBusinessKey(b.Policy.BusinessPolicy, document, l.hasRule(rule.ReaderSchema))
 	return state.ChangeCheck{Problem: cmp.Or(l.checkBaseHash(request, func() api.Hash { return policy.HashBusiness(b.Policy.BusinessPolicy) }),
 		l.checkReconciled(b, document), l.checkPolicySchema(request, removedKey, schema), checkDependencies(&b.AdminState, document), l.checkFreezeOrder(b, request, b.Policy.Version, b.Policy.Frozen)), Business: b}
 }

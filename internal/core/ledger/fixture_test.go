@@ -22,6 +22,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/passkey/passkeytest"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
@@ -367,15 +368,19 @@ func (f *fixture) expectBudget(signed, reserved api.Amount) {
 // editWallet sends the next version of the policy of "w".
 func (f *fixture) editWallet(edit func(*api.WalletPolicy)) Outcome {
 	document := f.getWallet("w").Policy
-	document.Version, document.FreezeID = document.Version+1, nil // Some tests replay the edit in an earlier entry version.
-	edit(&document)
+	document.Version++
+	if edit(&document); document.Frozen || !f.hasRule(rule.NamedFreezes) { // Some tests replay the edit in an earlier entry version.
+		document.FreezeID = nil
+	}
 	return f.call(admin1, "PUT", "/wallets/w/policy", document)
 }
 
 func (f *fixture) editBusiness(edit func(*api.BusinessPolicy)) Outcome {
 	document := *must(f.GetBusiness(admin1.key, "acme", f.now))
-	document.Version, document.FreezeID = document.Version+1, nil // Some tests replay the edit in an earlier entry version.
-	edit(&document)
+	document.Version++
+	if edit(&document); document.Frozen || !f.hasRule(rule.NamedFreezes) { // Some tests replay the edit in an earlier entry version.
+		document.FreezeID = nil
+	}
 	return f.call(admin1, "PUT", "", document)
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
@@ -14,6 +15,7 @@ import (
 // version does both. But it also voids every other pending edit, so if each freeze made one, a stolen admin
 // key could void its own removal for ever. A freeze of a frozen target therefore makes a version only after
 // an authorization, which takes the quorum. Otherwise it renews the freeze, which voids only the votes to lift it.
+// An admin's freeze also discards the withdrawals that are still collecting votes.
 
 func isFreeze(request *logformat.Request) bool {
 	return request.Kind == logformat.FreezeBusiness || request.Kind == logformat.FreezeWallet
@@ -51,6 +53,11 @@ func (l *Ledger) applyFreeze(b *state.Business, request *logformat.Request) {
 		w := l.store.LoadWallet(b, request.Wallet)
 		kind, version, isFrozen, policySequence = api.ChangeWalletPolicy, w.Policy.Version, w.Policy.Frozen, w.LastChange
 	}
+	//guard:require I1 TestPlatformFreezeKeepsPendingWithdrawals
+	if b.HasRole(request.Key, state.RoleAdmin) {
+		//guard:effect I5 TestFreezeDiscardsPendingWithdrawals
+		l.discardPendingWithdrawals(b, request.Wallet)
+	}
 	if isFrozen {
 		renewal := record.FreezeRenewal{Version: version, LogTime: l.meta.Head.Time, ID: hashSignature(request)}
 		//guard:effect I5 TestDelayedVoteDoesNotLiftARenewedFreeze
@@ -63,13 +70,26 @@ func (l *Ledger) applyFreeze(b *state.Business, request *logformat.Request) {
 		l.commitChange(b, c)
 		return
 	}
-	proposalCount := len(b.Proposals)
 	//guard:effect I5 TestRenewedFreezeVoidsPendingVotesToLiftIt
-	l.removeProposals(b, api.DiscardFreeze, func(p *record.Proposal) bool {
+	l.discardForFreeze(b, func(p *record.Proposal) bool {
 		return p.Kind == kind && p.Wallet == request.Wallet && !p.IsFrozenPolicy
 	})
-	if len(b.Proposals) < proposalCount {
+}
+
+func (l *Ledger) discardForFreeze(b *state.Business, matches func(*record.Proposal) bool) {
+	proposalCount := len(b.Proposals)
+	if l.removeProposals(b, api.DiscardFreeze, matches); len(b.Proposals) < proposalCount {
 		l.store.SaveAdminState(b)
+	}
+}
+
+// discardPendingWithdrawals takes an admin's freeze of a wallet, or of b if walletID is empty. After a loss of data no withdrawal
+// is signed, and the pending ones end with api.DiscardRecovery, because the lost log may have signed them.
+func (l *Ledger) discardPendingWithdrawals(b *state.Business, walletID string) {
+	if l.hasRule(rule.FrozenWithdrawalVotes) && !l.mayHaveLostPayments(b) {
+		l.discardForFreeze(b, func(p *record.Proposal) bool {
+			return p.Kind == api.ChangeWithdrawal && (walletID == "" || p.Wallet == walletID)
+		})
 	}
 }
 
@@ -79,13 +99,30 @@ func isTargetFrozen(b *state.Business, w *state.Wallet, c *record.Change) bool {
 }
 
 // recordFrozenVersion takes c, a frozen policy that has taken effect. From rule.FreezeIDs on, one that follows a frozen
-// policy keeps the freeze's ID.
+// policy keeps the freeze's ID, unless it is a recovery's freeze under rule.NamedFreezes.
 func (l *Ledger) recordFrozenVersion(b *state.Business, c *record.Change, wasFrozen bool) {
-	//guard:require I5 TestOnlyARepeatedFreezeNeedsItsID only=wasFrozen
-	if l.hasRule(rule.FreezeRenewal) && (!wasFrozen || !l.hasRule(rule.FreezeIDs)) {
-		renewal := record.FreezeRenewal{LogTime: l.meta.Head.Time, ID: c.ID, TimestampLag: l.timestampLag}
+	isNewFreeze := !wasFrozen || c.FreezeAll != nil && l.hasRule(rule.NamedFreezes)
+	//guard:require I5 TestEditOfAFrozenPolicyKeepsTheFreezeID only=isNewFreeze
+	if l.hasRule(rule.FreezeRenewal) && (isNewFreeze || !l.hasRule(rule.FreezeIDs)) {
+		renewal := record.FreezeRenewal{LogTime: l.meta.Head.Time, ID: l.deriveFreezeID(c), TimestampLag: l.timestampLag}
 		l.store.Set(l.store.MakeFreezeRenewalKey(b, c.Wallet), renewal.Append(nil))
 	}
+}
+
+// deriveFreezeID returns the ID of the freeze that c starts. c.ID follows from the previous policy, so from rule.NamedFreezes
+// on the result also depends on c's signatures.
+func (l *Ledger) deriveFreezeID(c *record.Change) api.Hash {
+	if !l.hasRule(rule.NamedFreezes) {
+		return c.ID
+	}
+	data := slices.Clone(c.ID[:])
+	for i := range c.Calls {
+		data = append(data, c.Calls[i].Signature[:]...)
+	}
+	if c.FreezeAll != nil {
+		data = append(data, c.FreezeAll.Signature[:]...)
+	}
+	return sha256.Sum256(data)
 }
 
 // getFreezeID returns that of a policy edit, or nil.
@@ -104,7 +141,7 @@ func hasFreezeID(request *logformat.Request) bool {
 }
 
 // checkFreezeOrder returns a problem if an edit of currentVersion would lift a freeze that its sender may not have seen.
-// The edit's version proves that it has seen the first freeze, but a repeated one needs its ID.
+// A version is predictable, so only the freeze's ID proves that. Before rule.NamedFreezes only a repeated freeze needed it.
 func (l *Ledger) checkFreezeOrder(b *state.Business, request *logformat.Request, currentVersion uint64, isFrozen bool) *api.Problem {
 	if !isFrozen || isFrozenPolicy(request) {
 		return nil
@@ -113,17 +150,19 @@ func (l *Ledger) checkFreezeOrder(b *state.Business, request *logformat.Request,
 		return l.checkFreezeTime(b, request, currentVersion)
 	}
 	currentID, isRepeated := l.store.LoadFreezeID(b, request.Wallet)
+	needsID := isRepeated || l.hasRule(rule.NamedFreezes)
 	queryIDs := request.ListQueryValues("freeze_id") // Release 6de847a sends it if the admin decided before the read.
 	switch sentID := getFreezeID(request); {
-	//guard:reject I5 TestOnlyARepeatedFreezeNeedsItsID
-	case sentID == nil && isRepeated:
-		return api.NewProblem(api.ProblemVersionConflict, "an admin has repeated the freeze, so the edit that lifts it needs the freeze_id of the policy in force")
+	//guard:reject I5 TestEveryUnfreezeNeedsTheFreezeID
+	case sentID == nil && needsID:
+		return api.NewProblem(api.ProblemVersionConflict, "the policy is frozen, so an edit must keep frozen, or lift the freeze with the freeze_id of the policy in force: "+
+			"read the policy, and upgrade a client that drops that key")
 	//guard:reject I5 TestDelayedVoteDoesNotLiftARenewedFreeze
 	case sentID != nil && *sentID != currentID:
 		return api.NewProblem(api.ProblemVersionConflict, "freeze_id %s is not that of the latest freeze: ask the other admins before you lift that one", sentID)
-	//guard:reject I5 TestEditWithAnEarlierStartDoesNotLiftARepeatedFreeze
-	case isRepeated && len(queryIDs) > 0 && !slices.Contains(queryIDs, currentID.String()):
-		return api.NewProblem(api.ProblemVersionConflict, "an admin has repeated the freeze, and the query freeze_id names another one: upgrade the client to lift it")
+	//guard:reject I5 TestEditWithAnEarlierStartLiftsNoFreeze
+	case needsID && len(queryIDs) > 0 && !slices.Contains(queryIDs, currentID.String()):
+		return api.NewProblem(api.ProblemVersionConflict, "the query freeze_id does not name the latest freeze: upgrade the client to lift it")
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -147,7 +148,7 @@ func TestStolenKeyCannotVoidItsRemoval(t *testing.T) {
 		f.timestamp += 4 * time.Minute.Milliseconds() // The thief's timestamps are ahead.
 		f.expect(f.call(admin3, "POST", "/freeze", nil), "ok")
 		f.expect(f.submit(f.signUnfreeze(admin3, "/freeze")), "pending")
-		f.expect(f.call(admin3, "PUT", withdrawalPath, testWithdrawal), "pending")
+		f.expect(f.call(admin3, "PUT", fmt.Sprint(withdrawalPath, f.timestamp), testWithdrawal), "pending")
 		f.expect(f.call(admin3, "POST", "/freeze", nil), "ok")
 		f.timestamp -= 4 * time.Minute.Milliseconds()
 	}
@@ -190,7 +191,7 @@ func TestRepeatedFreezesStoreNoPolicy(t *testing.T) {
 	}
 }
 
-func TestOnlyARepeatedFreezeNeedsItsID(t *testing.T) {
+func TestEveryUnfreezeNeedsTheFreezeID(t *testing.T) {
 	for _, path := range freezePaths {
 		for name, test := range map[string]struct {
 			makesVersion, isEdited bool
@@ -215,7 +216,8 @@ func TestOnlyARepeatedFreezeNeedsItsID(t *testing.T) {
 				f.expect(f.submit(f.signUnfreeze(admin1, path)), "ok")
 
 				f.expect(f.call(admin2, "POST", path, nil), "ok")
-				f.expect(f.submit(f.signUnfreezeWithoutID(path)), "ok")
+				f.expect(f.submit(f.signUnfreezeWithoutID(path)), "version_conflict")
+				f.expect(f.submit(f.signUnfreeze(admin1, path)), "ok")
 				f.expect(f.reserve("a", 1), "signing")
 			})
 		}
@@ -223,15 +225,13 @@ func TestOnlyARepeatedFreezeNeedsItsID(t *testing.T) {
 }
 
 // With startedAt, the TypeScript SDK of 6de847a sends this query, and the freeze_id of a read that followed startedAt.
-func TestEditWithAnEarlierStartDoesNotLiftARepeatedFreeze(t *testing.T) {
+func TestEditWithAnEarlierStartLiftsNoFreeze(t *testing.T) {
 	f, path := newFixture(t), "/wallets/w/policy?freeze_id="+api.Hash{}.String()
-	for repetitionCount, expected := range []string{"ok", "version_conflict"} {
-		for range 1 + repetitionCount {
-			f.expect(f.call(admin2, "POST", "/wallets/w/freeze", nil), "ok")
-		}
+	for range 2 {
+		f.expect(f.call(admin2, "POST", "/wallets/w/freeze", nil), "ok")
 		document := f.getWallet("w").Policy
 		document.Version, document.Frozen = document.Version+1, false
-		f.expect(f.call(admin1, "PUT", path, document), expected)
+		f.expect(f.call(admin1, "PUT", path, document), "version_conflict")
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -35,7 +36,17 @@ func (l *Ledger) storeDiscardedChange(b *state.Business, change *api.DiscardedCh
 	default:
 		change.Version = l.store.LoadWallet(b, change.Wallet).Policy.Version
 	}
-	l.store.Set(append(l.store.MakeBusinessKey(state.PrefixDiscardedChange, b.Number), change.ID[:]...), record.AppendDiscardedChange(nil, change))
+	l.store.Set(l.makeDiscardedChangeKey(b, change.ID), record.AppendDiscardedChange(nil, change))
+}
+
+func (l *Ledger) makeDiscardedChangeKey(b *state.Business, id api.Hash) []byte {
+	return append(l.store.MakeBusinessKey(state.PrefixDiscardedChange, b.Number), id[:]...)
+}
+
+// getDiscardReason returns notDiscarded unless a pending change with id has ended without effect.
+func (l *Ledger) getDiscardReason(b *state.Business, id api.Hash) (reason api.DiscardReason) {
+	l.store.Decode(l.makeDiscardedChangeKey(b, id), func(d *codec.Decoder) { reason = record.ReadDiscardedChange(d, id).Reason })
+	return reason
 }
 
 // voteForChange adds request to the votes for c, and commits c if they make a quorum.
@@ -64,6 +75,9 @@ func (l *Ledger) voteForChange(b *state.Business, c *record.Change, request *log
 	}
 	//guard:require I1 TestAdminQuorum only=Required
 	if len(c.Calls) >= c.Required {
+		if isFrozenPolicy(request) && !isTargetFrozen(b, l.store.LoadWallet(b, c.Wallet), c) {
+			l.discardPendingWithdrawals(b, c.Wallet)
+		}
 		l.commitChange(b, c)
 		return answer{business: b}
 	}

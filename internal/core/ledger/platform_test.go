@@ -13,7 +13,7 @@ func TestPlatformOnlyFreezes(t *testing.T) {
 	freeze := f.sign(platform, "POST", "/freeze", nil)
 	expectEqual(t, "answer", f.submit(freeze).Freeze, &api.BusinessFreeze{Version: 2, Frozen: true})
 	f.expect(f.reserve("frozen", 1), "business_frozen")
-	lifted.Version = 3
+	lifted.Version, lifted.FreezeID = 3, must(f.GetBusiness(admin1.key, "acme", f.now)).FreezeID
 	f.expect(f.call(platform, "PUT", "", lifted), "forbidden")
 	f.expect(f.call(platform, "POST", "/wallets/w/close", nil), "forbidden")
 	f.expect(f.call(platform, "POST", "/agent-rotations", api.AgentRotation{OldKey: agent1.key, Wallets: []string{"w"}}), "forbidden")

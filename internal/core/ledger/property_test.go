@@ -26,7 +26,9 @@ type simulation struct {
 	// steps apply the commands to the model, after the ledger has applied the entry.
 	steps []func()
 	// nextVersion counts the edits in commands too.
-	nextVersion   map[string]uint64
+	nextVersion map[string]uint64
+	// isFrozen holds the flag of each policy's latest edit.
+	isFrozen      map[string]bool
 	hasScopedCaps bool
 }
 
@@ -41,9 +43,23 @@ func (s *simulation) addRequest(request *logformat.Request, applyToModel func(*l
 	s.steps = append(s.steps, func() { s.expect(s.outcomes[request.Signature], applyToModel(request)) })
 }
 
+// drawFreeze returns the fields of the next version of a wallet's policy, or of the business's if walletID is empty. A freeze has
+// an ID only once it is in force, so an edit of the same entry keeps it.
+func (s *simulation) drawFreeze(walletID string) (isFrozen bool, freezeID *api.Hash) {
+	business := must(s.GetBusiness(admin1.key, "acme", s.now))
+	version, freezeID := business.Version, business.FreezeID
+	if walletID != "" {
+		wallet := s.getWallet(walletID).Policy
+		version, freezeID = wallet.Version, wallet.FreezeID
+	}
+	s.isFrozen[walletID] = s.random.IntN(15) == 0 || s.isFrozen[walletID] && s.nextVersion[walletID] != version+1
+	return s.isFrozen[walletID], freezeID
+}
+
 func (s *simulation) addWalletEdit(walletID string) {
 	document := newWalletPolicy()
-	document.Version, document.Frozen = s.nextVersion[walletID], s.random.IntN(15) == 0
+	document.Version = s.nextVersion[walletID]
+	document.Frozen, document.FreezeID = s.drawFreeze(walletID)
 	s.nextVersion[walletID]++
 	document.Agents = pick(s.random, document.Agents, document.Agents, document.Agents[1:])
 	document.DailyCap = pick[api.Amount](s.random, 600, 2000, 5000)
@@ -79,7 +95,8 @@ func (s *simulation) drawScopedCaps(document *api.WalletPolicy) {
 
 func (s *simulation) addBusinessEdit() {
 	document := newBusinessPolicy()
-	document.Version, document.Frozen, document.DailyCap = s.nextVersion[""], s.random.IntN(15) == 0, s.drawCap(4000)
+	document.Frozen, document.FreezeID = s.drawFreeze("")
+	document.Version, document.DailyCap = s.nextVersion[""], s.drawCap(4000)
 	s.nextVersion[""]++
 	document.Approvers = listKeys(approver1, pick(s.random, approver2, approver2, unauthorized))
 	s.addRequest(s.sign(admin1, "PUT", "", document), func(*logformat.Request) string {
@@ -169,7 +186,7 @@ func newSimulation(t testing.TB, seed uint64) *simulation {
 	s := &simulation{
 		fixture: newEmptyFixture(t, seed), random: rand.New(rand.NewPCG(seed, 1)),
 		model:       model{business: newBusinessPolicy(), wallets: make(map[string]api.WalletPolicy)},
-		nextVersion: map[string]uint64{"": 2, "w": 2, "v": 2},
+		nextVersion: map[string]uint64{"": 2, "w": 2, "v": 2}, isFrozen: map[string]bool{},
 	}
 	s.now -= int64(s.random.IntN(3)) * 24 * time.Hour.Milliseconds()
 	s.call(platform, "PUT", "", s.model.business)

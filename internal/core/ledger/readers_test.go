@@ -11,7 +11,9 @@ import (
 var reader1 = newActor("reader")
 
 func (f *fixture) setReaders(readers ...actor) {
-	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Readers = listKeys(readers...) }), "ok")
+	document := *must(f.GetBusiness(admin1.key, "acme", f.now))
+	document.Version, document.Readers = document.Version+1, listKeys(readers...)
+	f.expect(f.call(admin1, "PUT", "?policy_schema=3", document), "ok")
 }
 
 func TestReaderReadsEverythingUntilItIsRemoved(t *testing.T) {

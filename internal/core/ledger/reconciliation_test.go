@@ -54,7 +54,8 @@ func TestRecoveryRequiresReconciliationByTheQuorum(t *testing.T) {
 	f.expect(f.call(admin2, "POST", "/reconciliations", f.newReconciliation(second, first)), "ok")
 	id := f.expect(f.reconcile(first, second), "ok").Reconciliation.ID
 	f.expectBudget(3, 0)
-	f.expect(f.call(admin2, "PUT", "", f.unfreezeBusiness().Pending.BusinessPolicy), "ok")
+	f.expect(f.unfreezeBusiness(), "pending")
+	f.expect(f.submit(f.signUnfreeze(admin2, "/freeze")), "ok")
 	history := must(f.openLister(admin1.key).ListHistory("", api.ChangeReconciliation, "", 10)).Items
 	expectEqual(t, "history", fmt.Sprint(len(history), history[0].ID, history[0].Reconciliation.Payments), fmt.Sprint(1, id, []api.LostPayment{first, second}))
 	expectEqual(t, "pending changes", len(must(f.openLister(admin1.key).ListChanges("", 10)).Items), 0)

@@ -363,7 +363,8 @@ func TestVotesForALostWithdrawalEndWithTheFreeze(t *testing.T) {
 	f.expect(f.call(admin1, "PUT", withdrawalPath, testWithdrawal), "pending")
 	f.recoverShard(logformat.Recovery{})
 	f.expect(f.call(admin2, "POST", "/reconciliations", f.reconcile().Pending.Reconciliation), "ok")
-	f.expect(f.call(admin2, "PUT", "", f.unfreezeBusiness().Pending.BusinessPolicy), "ok")
+	f.expect(f.unfreezeBusiness(), "pending")
+	f.expect(f.submit(f.signUnfreeze(admin2, "/freeze")), "ok")
 	f.expect(f.call(admin2, "PUT", withdrawalPath, testWithdrawal), "pending")
 }
 

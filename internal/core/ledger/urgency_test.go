@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"testing"
 
@@ -77,7 +76,7 @@ func TestRemovalThatLiftsAFreezeHasAQuota(t *testing.T) {
 		freeze := f.sign(admin1, "POST", "/wallets/w/freeze", nil)
 		document := *f.expect(f.submit(freeze), "ok").WalletPolicy
 		document.Version, document.Agents, document.Frozen = document.Version+1, listKeys(agent2), false
-		f.expect(f.call(admin1, "PUT", fmt.Sprintf("/wallets/w/policy?freeze_id=%x", sha256.Sum256(freeze.Signature[:])), document), expected)
+		f.expect(f.call(admin1, "PUT", "/wallets/w/policy", document), expected)
 	}
 	f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Agents = listKeys(agent2) }), "pending")
 }

@@ -87,7 +87,20 @@ func (l *Ledger) checkWithdrawal(request *logformat.Request) state.ChangeCheck {
 		return state.ChangeCheck{Problem: api.NewProblem(api.ProblemRequestIDConflict,
 			"request ID %q belongs to a payment or to another withdrawal of wallet %q", request.RequestID, w.ID)}
 	}
+	//guard:reject I5 TestDelayedVotesDoNotReviveAFrozenWithdrawal only=isDiscardedByFreeze
+	if !isSame && l.isDiscardedByFreeze(b, request) {
+		return state.ChangeCheck{Problem: api.NewProblem(api.ProblemRequestIDConflict,
+			"an admin's freeze stopped withdrawal %q of wallet %q before its authorization: ask the other admins, and use a new request ID to withdraw", request.RequestID, w.ID)}
+	}
 	return state.ChangeCheck{Business: b, IsInEffect: isSame}
+}
+
+// isDiscardedByFreeze reports whether a freeze has ended the withdrawal that request votes for. Votes that were signed before that
+// freeze can still arrive, and could make a quorum.
+func (l *Ledger) isDiscardedByFreeze(b *state.Business, request *logformat.Request) bool {
+	return l.hasRule(rule.FrozenWithdrawalVotes) && slices.ContainsFunc(l.listEquivalentWithdrawals(request), func(equivalent *api.Withdrawal) bool {
+		return l.getDiscardReason(b, record.NewWithdrawalChange(b.ID, request.Wallet, request.RequestID, equivalent).ID) == api.DiscardFreeze
+	})
 }
 
 func checkWithdrawable(w *state.Wallet, withdrawal *api.Withdrawal) *api.Problem {

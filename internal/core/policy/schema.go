@@ -7,6 +7,7 @@ const (
 	feeCapSchema     = 2
 	scopedCapsSchema = 3
 	passkeySchema    = 3
+	readerSchema     = 3
 )
 
 // FindRemovedKey returns the newest key that current has and next lacks, and the policy schema that added
@@ -27,13 +28,15 @@ func FindRemovedKey(current, next *api.WalletPolicy) (key string, schema int) {
 	return "", 0
 }
 
-// FindRemovedBusinessKey is FindRemovedKey for a business policy.
-func FindRemovedBusinessKey(current, next *api.BusinessPolicy) (key string, schema int) {
+// FindRemovedBusinessKey is FindRemovedKey for a business policy. It ignores readers unless checksReaders is set.
+func FindRemovedBusinessKey(current, next *api.BusinessPolicy, checksReaders bool) (key string, schema int) {
 	switch {
 	case len(current.People) > 0 && len(next.People) == 0:
 		return "people", passkeySchema
 	case len(current.PayeeNames) > 0 && len(next.PayeeNames) == 0:
 		return "payee_names", passkeySchema
+	case checksReaders && len(current.Readers) > 0 && len(next.Readers) == 0:
+		return "readers", readerSchema
 	}
 	return "", 0
 }

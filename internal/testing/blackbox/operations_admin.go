@@ -61,11 +61,17 @@ func (t *task) changeAndReplay(target *policyState, change func() (signed call, 
 	}
 }
 
-// putNextVersion sends target.policy as the next version. The caller holds target.editing.
-func (t *task) putNextVersion(target *policyState) (signed call, acknowledged bool) {
+// policyWithFreezeID is the answer to a freeze, and the body of an edit.
+type policyWithFreezeID struct {
+	policy
+	FreezeID string `json:"freeze_id,omitempty"`
+}
+
+// putNextVersion sends target.policy as the next version. freezeID is empty unless that lifts a freeze. The caller holds target.editing.
+func (t *task) putNextVersion(target *policyState, freezeID string) (signed call, acknowledged bool) {
 	target.policy.Version++
 	request := target.newCall(putPolicy)
-	request.Body, request.Version = encodeJSON(target.policy), target.policy.Version
+	request.Body, request.Version = encodeJSON(policyWithFreezeID{target.policy, freezeID}), target.policy.Version
 	signed, answer := t.sendAsAllAdmins(t.wallet.business, request)
 	return signed, answer.Status == http.StatusOK
 }
@@ -83,7 +89,7 @@ func (t *task) editWallet() {
 		case 2:
 			w.policy.DailyCap /= 2
 		}
-		return t.putNextVersion(&w.policyState)
+		return t.putNextVersion(&w.policyState, "")
 	})
 }
 
@@ -92,11 +98,12 @@ func (t *task) freezeAndLift(target *policyState) {
 		target.policy.Version++
 		freeze := t.signCall(t.wallet.business.admins[0], target.newCall(freezePolicy))
 		freeze.Version = target.policy.Version
-		if t.sendScheduled(freeze).Status != http.StatusOK {
+		var frozen policyWithFreezeID
+		if answer := t.sendScheduled(freeze); answer.Status != http.StatusOK || json.Unmarshal(answer.Body, &frozen) != nil {
 			return freeze, false
 		}
 		t.delayNextCall(100 * time.Millisecond)
-		_, lifted := t.putNextVersion(target)
+		_, lifted := t.putNextVersion(target, frozen.FreezeID)
 		return freeze, lifted
 	})
 }

@@ -74,7 +74,7 @@ func (t *task) actAsReader() {
 		t.sendCall(readers[0], request)
 	}
 	business.policy.Readers = nil
-	t.putNextVersion(&business.policyState)
+	t.putNextVersion(&business.policyState, "")
 	for _, request := range reads {
 		t.sendCall(readers[0], request)
 	}

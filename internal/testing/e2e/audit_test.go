@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 )
@@ -16,6 +18,13 @@ import (
 // runAdminCommand runs a command that must succeed, as an admin of business.
 func (f *fixture) runAdminCommand(business, expectedText string, arguments ...string) string {
 	f.Helper()
+	if slices.Equal(arguments, []string{"unfreeze", "--all", "--yes"}) { // --yes needs the ID of the business's current freeze.
+		var current api.BusinessPolicy
+		f.check(json.Unmarshal([]byte(f.runAdminCommand(business, "", "policy", "show", "--json")), &current))
+		if current.FreezeID != nil {
+			arguments = append(arguments, "--freeze-id", current.FreezeID.String())
+		}
+	}
 	keyFile := filepath.Join(f.TempDir(), "admin.pem")
 	f.check(f.adminKey.Save(keyFile))
 	f.runCommand(0, "", "profile", "set", "test", "--dev", f.getPath("dev.json"))

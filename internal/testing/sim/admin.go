@@ -101,7 +101,9 @@ func (w *world) editWallet(edited *wallet, edit func(*api.WalletPolicy)) {
 	edited.isEditing = true
 	w.history.RecordWalletEdit(edited.id, &next, w.getTime())
 	acknowledge := func(answer response) {
-		edited.policy, edited.isEditing = &next, false
+		inForce := next
+		inForce.FreezeID = answer.WalletPolicy.FreezeID
+		edited.policy, edited.isEditing = &inForce, false
 		w.history.AcknowledgeWalletEdit(edited.id, next.Version, answer.received)
 	}
 	if next.Frozen && !edited.policy.Frozen {

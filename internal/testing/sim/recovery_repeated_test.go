@@ -216,6 +216,11 @@ func (s *scenario) reconcileAndUnfreeze(payments ...api.LostPayment) {
 	policy, path := *s.listPolicyChanges()[0].BusinessPolicy, s.businesses[0].getPath()
 	s.submitChange(s.credentials.admin, "POST", path+"/reconciliations", &api.Reconciliation{PolicyVersion: policy.Version, Payments: payments}, func(response) {})
 	s.waitForCalls(completionTimeout)
+	s.read(0, func(state *ledger.Ledger, now int64) (outcome ledger.Outcome, err error) {
+		outcome.BusinessPolicy, err = state.GetBusiness(s.credentials.admin.key, s.businesses[0].name, now)
+		return outcome, err
+	}, func(answer response) { policy.FreezeID = answer.BusinessPolicy.FreezeID })
+	s.waitForCalls(completionTimeout)
 	policy.Version, policy.Frozen = policy.Version+1, false
 	s.submitChange(s.credentials.admin, "PUT", path, &policy, func(response) {})
 	s.waitForCalls(completionTimeout)

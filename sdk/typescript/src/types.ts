@@ -247,7 +247,7 @@ export interface BusinessPolicy {
   daily_cap?: Amount;
   payee_lists?: Record<string, string[]>;
   frozen?: boolean;
-  /** A read of a frozen policy has it. An edit with it lifts only that freeze, and one without no repeated freeze. */
+  /** A read of a frozen policy has it. An edit with it lifts only that freeze, and one without lifts none. */
   freeze_id?: string;
 }
 
@@ -260,7 +260,7 @@ export interface WalletPolicy {
   /** `approvers` has the only ones who count for its tier: names in the business's `people`, or keys. */
   approvals?: { above: Amount; required: number; approvers?: string[] }[];
   frozen?: boolean;
-  /** A read of a frozen policy has it. An edit with it lifts only that freeze, and one without no repeated freeze. */
+  /** A read of a frozen policy has it. An edit with it lifts only that freeze, and one without lifts none. */
   freeze_id?: string;
   payee_lists?: string[];
   payee_daily_cap?: Amount;

@@ -51,7 +51,11 @@ func (g *Generator) editWallet(ctx context.Context, id history.WalletID, kind wo
 		}
 	}
 	g.History.RecordWalletEdit(id, &policy, g.getTime())
-	w.editor.enqueue(ctx, &policy, due)
+	w.editor.enqueue(ctx, pendingEdit{isFrozen: policy.Frozen, due: due, encode: func(freezeID *api.Hash) ([]byte, error) {
+		sent := policy
+		sent.FreezeID = freezeID
+		return api.Encode(&sent)
+	}})
 }
 
 func (g *Generator) editBusiness(ctx context.Context, id history.BusinessID, kind workload.EditKind, draw uint64, due time.Time) {
@@ -73,7 +77,11 @@ func (g *Generator) editBusiness(ctx context.Context, id history.BusinessID, kin
 		}
 	}
 	g.History.RecordBusinessEdit(id, &policy, g.getTime())
-	b.editor.enqueue(ctx, &policy, due)
+	b.editor.enqueue(ctx, pendingEdit{isFrozen: policy.Frozen, due: due, encode: func(freezeID *api.Hash) ([]byte, error) {
+		sent := policy
+		sent.FreezeID = freezeID
+		return api.Encode(&sent)
+	}})
 }
 
 func removePayee(payees []api.Address, draw uint64) []api.Address {

@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/testing/bench/faults"
@@ -25,7 +28,8 @@ const (
 
 // editor sends the versions of one policy with the go-back-N protocol. Waiting for each acknowledgement
 // would limit a policy to about 7 edits a second at a 70 ms round trip. A version that overtakes its
-// predecessor gets a 409; the editor then finishes its pass through the window and starts another.
+// predecessor gets a 409; the editor then finishes its pass through the window and starts another. The successor of a
+// frozen version needs the freeze_id of its acknowledgement, so the window ends at a frozen version.
 type editor struct {
 	generator   *Generator
 	call        loadclient.Call
@@ -34,6 +38,7 @@ type editor struct {
 
 	mutex        sync.Mutex
 	acknowledged uint64
+	freezeID     *api.Hash     // that of version acknowledged, or nil unless it is frozen
 	pending      []pendingEdit // pending[i] has version acknowledged+1+i
 	next         uint64        // the next version to send in this pass
 	pass         int
@@ -44,8 +49,10 @@ type editor struct {
 }
 
 type pendingEdit struct {
-	body []byte
-	due  time.Time
+	// encode returns the body, which names the freeze of the previous version unless freezeID is nil.
+	encode   func(freezeID *api.Hash) ([]byte, error)
+	isFrozen bool
+	due      time.Time
 }
 
 func newEditor(g *Generator, owner *business, target string, acknowledge func(uint64, history.Time)) *editor {
@@ -58,17 +65,13 @@ func (e *editor) allocateVersion() uint64 {
 }
 
 // enqueue adds the policy whose version was allocated last.
-func (e *editor) enqueue(ctx context.Context, policy any, due time.Time) {
-	body, err := api.Encode(policy)
+func (e *editor) enqueue(ctx context.Context, edit pendingEdit) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if err != nil {
-		e.fail(err)
-	}
 	if e.hasFailed {
 		return
 	}
-	e.pending = append(e.pending, pendingEdit{body, due})
+	e.pending = append(e.pending, edit)
 	if !e.isRunning {
 		e.isRunning, e.lastProgress = true, time.Now()
 		e.generator.followUps.Go(func() {
@@ -99,14 +102,22 @@ func (e *editor) sendNext(ctx context.Context) bool {
 		return false
 	}
 	e.next = max(e.next, e.acknowledged+1)
-	if e.next > e.acknowledged+uint64(min(len(e.pending), editWindow)) {
+	window := e.pending[:min(len(e.pending), editWindow)]
+	if index := slices.IndexFunc(window, func(edit pendingEdit) bool { return edit.isFrozen }); index >= 0 {
+		window = window[:index+1]
+	}
+	if e.next > e.acknowledged+uint64(len(window)) {
 		if !e.needsPass {
 			return true
 		}
 		e.next, e.pass, e.needsPass = e.acknowledged+1, e.pass+1, false
 	}
 	call, version, pass := e.call, e.next, e.pass
-	call.Body = e.pending[version-e.acknowledged-1].body
+	var err error
+	if call.Body, err = window[version-e.acknowledged-1].encode(e.freezeID); err != nil {
+		e.fail(err)
+		return true
+	}
 	e.next++
 	e.generator.followUps.Go(func() {
 		response, _ := e.generator.Client.Do(ctx, call)
@@ -130,6 +141,13 @@ func (e *editor) handleResponse(response loadclient.Response, version uint64, pa
 	}
 	switch response.Status {
 	case http.StatusOK:
+		var inForce struct {
+			FreezeID *api.Hash `json:"freeze_id"`
+		}
+		if err := json.Unmarshal(response.Body, &inForce); err != nil {
+			e.fail(err)
+		}
+		e.freezeID = inForce.FreezeID
 		for _, edit := range e.pending[:version-e.acknowledged] {
 			e.generator.Samples.recordEdit(response.Received.Sub(edit.due))
 		}
