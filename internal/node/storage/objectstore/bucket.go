@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +20,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/logging"
+	"github.com/aws/smithy-go/middleware"
 )
 
 // defaultRegion is what servers without regions expect in a signature.
@@ -88,7 +91,17 @@ func openBucket(location string) (Store, error) {
 		// Several compatible servers reject trailing checksums. Callers verify what they read.
 		options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+		options.APIOptions = append(options.APIOptions, setAcceptEncodingAfterSigning)
 	})}, nil
+}
+
+// setAcceptEncodingAfterSigning keeps that header out of the signature, because Google Cloud Storage changes it before it verifies one.
+func setAcceptEncodingAfterSigning(stack *middleware.Stack) error {
+	step, err := stack.Finalize.Remove("DisableAcceptEncodingGzip")
+	if err != nil {
+		return err
+	}
+	return stack.Finalize.Add(step, middleware.After)
 }
 
 // wrapError names the object, and adds the error of package io or fs that the HTTP status stands for.
@@ -115,7 +128,10 @@ func (b *bucket) newTruncationError(name string) error {
 }
 
 func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: new(b.prefix + name), Body: bytes.NewReader(data)})
+	checksum := md5.Sum(data) // A bucket with Object Lock requires one, and this one needs no trailer.
+	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &b.name, Key: new(b.prefix + name), Body: bytes.NewReader(data), ContentMD5: new(base64.StdEncoding.EncodeToString(checksum[:])),
+	})
 	return b.wrapError(name, err)
 }
 
