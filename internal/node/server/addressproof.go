@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/receipt"
 )
 
@@ -30,7 +31,7 @@ func (s *Server) renewAddressProofs(c *call, wallets []api.Wallet) (_ []api.Wall
 				isSigned := err == nil && signed.Epoch == epoch
 				if isSigned {
 					proof.Path, proof.Signatures = signed.Path, signed.Signatures
-					w.Proof = proof
+					w.Proof, w.UnconfirmedOperators = proof, cluster.SelectOperators(proof.Holders).ListMissingNumbers()
 				}
 				results <- isSigned
 			})

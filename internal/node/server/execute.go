@@ -126,15 +126,23 @@ func (s *Server) parseCommand(ctx context.Context, c *call) (*logformat.Request,
 	return c.parseRequest()
 }
 
+// newClockQuorumProblem replaces a rejection that would rest on this node's clock alone.
+func newClockQuorumProblem() *api.Problem {
+	return api.NewProblem(api.ProblemUnavailable, "this node does not hear three clocks that agree: retry at another node")
+}
+
 // checkClientDeadline returns a problem if the caller has abandoned c. Its transaction may have expired since, and
 // would take the request ID from a fresh one.
 func (s *Server) checkClientDeadline(c *call) *api.Problem {
 	if c.clientDeadline == 0 {
 		return nil
 	}
-	now, _ := s.config.Backend.GetClusterTime()
+	now, hasClockQuorum := s.config.Backend.GetClusterTime()
 	if now < c.clientDeadline {
 		return nil
+	}
+	if !hasClockQuorum { // The caller would adopt this node's own clock as the cluster's.
+		return newClockQuorumProblem()
 	}
 	problem := api.NewProblem(api.ProblemIncompleteRequest, "header %s %d is not after the cluster's time %d", api.HeaderDeadline, c.clientDeadline, now)
 	problem.ClusterTime = now

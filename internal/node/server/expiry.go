@@ -12,8 +12,8 @@ const maxBlockhashLifetime = 3 * time.Minute
 
 // markIfExpired returns payment, or a copy with IsTransactionExpired.
 func (s *Server) markIfExpired(payment *api.Payment) *api.Payment {
-	now, _ := s.config.Backend.GetClusterTime()
-	if !isTransactionExpired(payment, time.UnixMilli(now)) {
+	now, hasClockQuorum := s.config.Backend.GetClusterTime()
+	if !hasClockQuorum || !isTransactionExpired(payment, time.UnixMilli(now)) {
 		return payment
 	}
 	marked := *payment

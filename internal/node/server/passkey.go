@@ -52,6 +52,9 @@ func (s *Server) checkPasskeyProof(c *call, signingText []byte) error {
 }
 
 func (s *Server) explainPasskeyProof(c *call) *api.Problem {
+	if _, hasClockQuorum := s.config.Backend.GetClusterTime(); c.isRead && !hasClockQuorum { // The session may be valid.
+		return newClockQuorumProblem()
+	}
 	err := s.checkPasskeyProof(c, s.buildSigningText(c))
 	return api.NewProblem(api.ProblemUnauthenticated, "header %s: %v", api.HeaderPasskey, err)
 }
