@@ -115,7 +115,7 @@ sum of the honest shares.
 
 - The tweak's security is a generic-group and random-oracle argument, outside the paper's proof. An
   audit should start there.
-- 512 OTs rest on a second-hand bound; 2026/976 is reported to ask for 1,792.
+- 2026/976 is reported to ask for 1,792 OTs. [A bound of our own](number-of-ots.md) gives 80 bits at 512.
 - SoftSpokenOT with GHASH, one `Δ` for a whole connection, and AES under a key from the transcript
   matches the papers as I know them. I did not rederive the bound, which is at most 122 bits.
 - The seal has no proof, and the simulation's dishonest leader attacks it only with FROST.
