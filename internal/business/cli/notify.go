@@ -32,6 +32,9 @@ one of the readers of each business. Each webhook is delivered at least once, al
 		if err = cmp.Or(err, s.loadProfile(command)); err != nil {
 			return err
 		}
+		if settings.WasExposed {
+			s.printMessage("Every user had access to %s, and no longer has. Replace its secrets if others use this machine.", *configFile)
+		}
 		if isConnected, err := s.retryConnection(func() error { return s.connectWithSelectedKey(command) }); !isConnected {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -32,6 +33,9 @@ const (
 
 // Config is the content of a configuration file.
 type Config struct {
+	// WasExposed says that every user had access to the file until LoadConfig.
+	WasExposed bool `toml:"-"`
+
 	StateFile string `toml:"state_file"`
 	// ConsoleURL is the default of Endpoint.ConsoleURL.
 	ConsoleURL string     `toml:"console_url"`
@@ -70,10 +74,23 @@ func LoadConfig(path string) (*Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	if settings.WasExposed, err = removeOthersAccess(path); err != nil {
+		return nil, fmt.Errorf("%s holds secrets, and every user has access to it: run chmod 600 on it: %w", path, err)
+	}
 	if settings.StateFile = cmp.Or(settings.StateFile, filepath.Base(path)+".state"); !filepath.IsAbs(settings.StateFile) {
 		settings.StateFile = filepath.Join(filepath.Dir(path), settings.StateFile)
 	}
 	return settings, nil
+}
+
+// removeOthersAccess reports whether users other than the file's owner and group had any.
+func removeOthersAccess(path string) (hadAccess bool, _ error) {
+	const othersPermissions = 0o007
+	info, err := os.Stat(path)
+	if err != nil || info.Mode()&othersPermissions == 0 {
+		return false, err
+	}
+	return true, os.Chmod(path, info.Mode()&^othersPermissions)
 }
 
 func parseConfig(data []byte) (*Config, error) {
