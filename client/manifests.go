@@ -76,15 +76,24 @@ func newClusterCall() *call {
 
 // readChain makes one attempt to adopt the chain of one node.
 func (c *Client) readChain(target *node) error {
-	answer, err := c.send(c.background, target, requestCopy{call: newClusterCall()})
+	_, err := c.readDescription(c.background, target)
+	return err
+}
+
+// readDescription is readChain, and also returns the node's answer.
+func (c *Client) readDescription(ctx context.Context, target *node) (*api.Cluster, error) {
+	answer, err := c.send(ctx, target, requestCopy{call: newClusterCall()})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var description api.Cluster
-	if err := answer.decode(&description); err != nil {
-		return err
+	description := new(api.Cluster)
+	if err := answer.decode(description); err != nil {
+		return nil, err
 	}
-	return c.adoptChain(&description)
+	if err := c.adoptChain(description); err != nil {
+		return nil, err
+	}
+	return description, nil
 }
 
 // compareChains reads the chains of several nodes, so that two operators cannot hide an epoch. It returns once

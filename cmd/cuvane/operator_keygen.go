@@ -11,7 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
 )
 
@@ -57,6 +59,7 @@ func generateOperatorKeys(output io.Writer, options operatorKeygenOptions) error
 		return err
 	}
 	part := keyfile.PublicPart{Operator: keys.Operator, Keys: keys.DerivePublicKeys(options.name)}
+	var previousKey api.Key
 	if options.previousFile != "" {
 		previous, err := keyfile.Load(options.previousFile, passphrase)
 		if err != nil {
@@ -65,6 +68,7 @@ func generateOperatorKeys(output io.Writer, options operatorKeygenOptions) error
 		if previous.Operator != keys.Operator {
 			return fmt.Errorf("--previous %s is a key file of operator %d: expected operator %d", options.previousFile, previous.Operator, keys.Operator)
 		}
+		previousKey = previous.DerivePublicKeys(options.name).IdentityKey
 		part.Rotation = new(cluster.SignRotation(keys.Operator, part.Keys, previous.Identity, keys.Identity))
 	}
 	encoded, err := part.Encode()
@@ -75,12 +79,21 @@ func generateOperatorKeys(output io.Writer, options operatorKeygenOptions) error
 		return err
 	}
 	publicFile := cmp.Or(options.publicFile, fmt.Sprintf("operator-%d.json", keys.Operator))
-	if err := writeNewPublicFile(publicFile, encoded); err != nil {
+	if err := cmp.Or(removePublicPart(publicFile, previousKey), writeNewPublicFile(publicFile, encoded)); err != nil {
 		// Nobody knows the new keys yet, and keeping them would block a second attempt.
 		return errors.Join(err, os.Remove(options.keyFile))
 	}
 	fmt.Fprintf(output, "Wrote %s. Keep it secret.\nWrote %s. Send it to the other operators.\nIdentity key: %x\nEncryption key: %x\n",
 		options.keyFile, publicFile, part.Keys.IdentityKey, part.Keys.EncryptionKey)
+	return nil
+}
+
+// removePublicPart removes the file at path if it is the public part of identityKey, which a manifest holds too.
+func removePublicPart(path string, identityKey api.Key) error {
+	data, _ := config.ReadTextFile(path) // Any other file stays, and writeNewPublicFile reports it.
+	if part, err := keyfile.ParsePublicPart(data); err == nil && part.Keys.IdentityKey == identityKey {
+		return os.Remove(path)
+	}
 	return nil
 }
 

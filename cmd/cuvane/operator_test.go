@@ -81,3 +81,14 @@ func TestOperatorCommandsRejectBadInputAndChangeNothing(t *testing.T) {
 		t.Errorf("the files changed: %v", entries)
 	}
 }
+
+func TestKeygenReplacesOnlyThePublicFileOfThePreviousKey(t *testing.T) {
+	generateOperatorFiles(t)
+	const arguments = "--operator 2 --name company --previous 2.key --key-file "
+	if _, err := runOperatorCommand(newOperatorKeygenCommand(), arguments+"2.key.2"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := runOperatorCommand(newOperatorKeygenCommand(), arguments+"2.key.3"); err == nil || !strings.Contains(err.Error(), "already exists") {
+		t.Errorf("error = %v, expected the public file of 2.key.2 to stay", err)
+	}
+}

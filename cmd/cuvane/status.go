@@ -16,6 +16,7 @@ import (
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/cli/display"
 	"github.com/cuvane/cuvane/internal/business/cli/profile"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/operator/health"
 )
@@ -61,7 +62,7 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show the nodes, leaders, lag, nonce pools and alarms of a cluster. It needs no key.
 
 The exit code is 0 if the cluster is healthy, 2 if it has problems but every shard can sign, 3 if a
-shard cannot sign or no node answers, and 1 for any other error.
+shard cannot sign or none of three or more nodes answers, and 1 for any other error.
 
 With --restart, it only says whether that node can restart without harm to signing, and exits with 0
 if so and with 2 if not.`,
@@ -73,7 +74,10 @@ if so and with 2 if not.`,
 				return err
 			}
 			report, err := collectReport(command.Context(), settings)
-			if err != nil {
+			if err != nil && len(settings.URLs) < cluster.Threshold { // The other operators may be signing.
+				return fmt.Errorf("the cluster's state is unknown, because %v did not answer; ask another operator's node with --profile: %s",
+					settings.URLs, display.EscapeLine(err.Error()))
+			} else if err != nil {
 				return fmt.Errorf("%w: %s", unhealthyError{health.Unavailable}, display.EscapeLine(err.Error()))
 			}
 			if command.Flags().Changed("restart") {

@@ -75,7 +75,8 @@ func UseStoreClone(ctx context.Context, settings *config.Node, logger *slog.Logg
 
 func cloneStore(store *storage.Store, settings *config.Node, getHistory historyGetter) *requestReport {
 	shards := store.ListShards()
-	if len(shards) == 0 {
+	// The backup of a drained node is empty, so that it supersedes those with keys and data that the node has given up.
+	if _, err := os.Stat(locateDrainMarker(settings)); len(shards) == 0 && err != nil {
 		return &requestReport{Error: fmt.Sprintf("data_dir = %q holds no replica to back up", settings.DataDir)}
 	}
 	directory := filepath.Join(settings.DataDir, cloneDirectoryName)

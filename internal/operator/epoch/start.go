@@ -70,7 +70,7 @@ func (o *StartOptions) certifyOnline(ctx context.Context, approvals []*approval,
 		return nil, fmt.Errorf("connect to cluster %s, which %s names: %w", successor.FirstHash, o.ApprovalFiles[0], err)
 	}
 	defer c.Close()
-	description, err := c.GetCluster(ctx)
+	description, err := c.SurveyCluster(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -60,7 +60,7 @@ func (n *Node) GetName() string { return fmt.Sprintf("%d.%d", n.Operator, n.Numb
 
 // Collect asks every node that the cluster lists for its status.
 func Collect(ctx context.Context, c *client.Client) (*Report, error) {
-	description, err := c.GetCluster(ctx)
+	description, err := c.SurveyCluster(ctx)
 	if err != nil {
 		return nil, err
 	}

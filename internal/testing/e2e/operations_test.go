@@ -45,7 +45,7 @@ func TestStatusCommand(t *testing.T) {
 	f.runCommand(2, "operator 5 has no caught-up voter in 4 shards", "status", "--dev", devFile)
 	f.check(errors.Join(f.Kill(4), f.Kill(3)))
 	f.runCommand(3, "is unavailable", "status", "--dev", devFile)
-	f.runCommand(3, "is unavailable", "status", "--config", f.nodes[4].ConfigFile)
+	f.runCommand(1, "state is unknown", "status", "--config", f.nodes[4].ConfigFile)
 }
 
 // A missing anchor needs three other voters, as a reboot does.
@@ -141,12 +141,12 @@ func TestStatusReportsAnEmptyCertificateFile(t *testing.T) {
 func TestStatusVerifiesTheNodesChainAgainstTheCAFile(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	unrelatedFile := must(config.Load(f.nodes[1].ConfigFile)).TLSCertFile
-	f.runCommand(3, "the cluster is unavailable: ", "status", "--config", f.nodes[0].ConfigFile, "--ca-file", unrelatedFile)
+	f.runCommand(1, "certificate", "status", "--config", f.nodes[0].ConfigFile, "--ca-file", unrelatedFile)
 
 	// Clients do not trust a root because the node's chain includes it.
 	chainFile := must(config.Load(f.nodes[0].ConfigFile)).TLSCertFile
 	f.check(os.WriteFile(chainFile, slices.Concat(must(os.ReadFile(chainFile)), must(os.ReadFile(f.Description().CAFile))), 0o600))
-	f.runCommand(3, "the cluster is unavailable: ", "status", "--config", f.nodes[0].ConfigFile, "--ca-file", unrelatedFile)
+	f.runCommand(1, "certificate", "status", "--config", f.nodes[0].ConfigFile, "--ca-file", unrelatedFile)
 }
 
 func TestDeployFilesNameExistingMetrics(t *testing.T) {

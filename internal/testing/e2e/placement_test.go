@@ -20,6 +20,7 @@ func TestAddAndDrainNodeUnderLoad(t *testing.T) {
 
 	f.waitForStatus(second, "holds a voter", holdsVoter)
 	f.runCommand(0, "Node 1.2 is drained", "operator", "drain", "--config", secondConfig)
+	f.runCommand(0, "(count 0)", "operator", "backup", "--verify", "--config", secondConfig, f.getPath("drained-backups"))
 	f.startNodes(second)
 	f.waitForStatus(second, "is still drained", (*api.NodeStatus).IsDrained)
 	f.runCommand(1, "drain --cancel", "operator", "drain", "--config", firstConfig)
