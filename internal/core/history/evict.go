@@ -56,7 +56,9 @@ func (s *State) startEviction() {
 		if err != nil && !s.hasEvictionFailed && !errors.Is(err, disk.ErrClosed) {
 			s.config.Logger.Warn("old payments stay in the state for now", "shard", s.shard, "reason", err)
 		}
-		s.isEvicting, s.hasEvictionFailed = false, err != nil
+		if s.isEvicting, s.hasEvictionFailed = false, err != nil; size > 0 {
+			s.startEviction() // Only the rate limits a backlog, not the ticks. A new replica waits for these segments.
+		}
 	})
 }
 

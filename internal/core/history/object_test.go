@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
@@ -76,5 +77,19 @@ func TestCopyWaitsForFreeSpace(t *testing.T) {
 	r.store.SpaceErr = nil
 	if status := c.runTicks(300); !status.IsComplete() || r.GetStoreError() != nil {
 		t.Errorf("with space, the status is %+v with error %v", status, r.GetStoreError())
+	}
+}
+
+func TestSegmentsThatNoPeerHasEvictedDelayNoOtherCopy(t *testing.T) {
+	c := newTestCluster(1, 2)
+	r, peer := c.replicas[0], c.replicas[1]
+	c.applyEntries(300)
+	r.evictAll()
+	r.store.DeleteAll()
+	must(peer.EvictSegment())
+	r.config.Limits.MinAge, peer.store.WriteErr = time.Minute, errStoreDown
+	count := len(must(r.ListSegments()))
+	if status := c.runTicks(count/maxCopies + 3); count < 4*maxCopies || status.MissingCount != count-1 {
+		t.Errorf("%d of %d segments are missing, expected a copy of the peer's only one", status.MissingCount, count)
 	}
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,8 +23,15 @@ type restorer struct {
 	// missing holds the segments in waiting, and those that are being copied.
 	missing     map[Segment]bool
 	missingSize int
-	waiting     []Segment
-	nextCopyAt  time.Duration
+	waiting     []waitingCopy
+	// nextCopyAt delays all copies after a failure of the store.
+	nextCopyAt time.Duration
+}
+
+// A waitingCopy starts no earlier than startAt.
+type waitingCopy struct {
+	Segment
+	startAt time.Duration
 }
 
 func (r *restorer) addMissing(segments []Segment) {
@@ -32,7 +40,7 @@ func (r *restorer) addMissing(segments []Segment) {
 	}
 	for _, segment := range segments {
 		if !r.missing[segment] {
-			r.missing[segment], r.missingSize, r.waiting = true, r.missingSize+segment.Size, append(r.waiting, segment)
+			r.missing[segment], r.missingSize, r.waiting = true, r.missingSize+segment.Size, append(r.waiting, waitingCopy{Segment: segment})
 		}
 	}
 }
@@ -97,8 +105,8 @@ func (s *State) CheckSegmentsStored() error {
 
 // startCopies requires the mutex.
 func (s *State) startCopies() {
-	for len(s.waiting) > 0 && s.now >= s.nextCopyAt && s.copies.tryAcquire(s.now) {
-		segment := s.waiting[0]
+	for len(s.waiting) > 0 && s.now >= max(s.nextCopyAt, s.waiting[0].startAt) && s.copies.tryAcquire(s.now) {
+		segment := s.waiting[0].Segment
 		s.waiting = s.waiting[1:]
 		s.config.Runner.StartTask(func() {
 			s.copySegment(segment, func(err error) { s.finishCopy(segment, err) })
@@ -143,13 +151,17 @@ func (s *State) checkCopySpace(segment Segment) error {
 	return err
 }
 
+// finishCopy delays only segment if the peers lack it, as they do until they have evicted it.
 func (s *State) finishCopy(segment Segment, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.copies.release(segment.Size, 1); err != nil {
-		s.waiting, s.nextCopyAt = append(s.waiting, segment), s.now+s.getRetryDelay()
+		if s.waiting = append(s.waiting, waitingCopy{segment, s.now + s.getRetryDelay()}); !errors.Is(err, errUnavailable) {
+			s.nextCopyAt = s.now + s.getRetryDelay()
+		}
 		return
 	}
+	s.suspects = slices.DeleteFunc(s.suspects, func(suspect Segment) bool { return suspect == segment })
 	delete(s.missing, segment)
 	s.missingSize -= segment.Size
 	s.CopiedBytes.Add(uint64(segment.Size))

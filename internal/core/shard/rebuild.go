@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,9 @@ type stateRebuild struct {
 	err                   error
 	head                  record.Head
 	isHeadComparable      bool
+	// unchecked is the new state's ledger while the hash of ownHead is being loaded, which may last until hashDeadline.
+	unchecked                 *ledger.Ledger
+	nextCheckAt, hashDeadline time.Duration
 }
 
 func (r *stateRebuild) checkCanceled() error {
@@ -76,6 +80,8 @@ func (s *Shard) advanceRebuild(now time.Duration) {
 	}
 	switch {
 	case r.isWorking:
+	case r.unchecked != nil:
+		s.resumeRebuildCheck(now)
 	case !r.isFinished:
 		s.advanceRebuildFetch(now)
 	case r.err != nil || r.isCanceled.Load():
@@ -112,8 +118,26 @@ func (s *Shard) openDetachedLedger(state disk.State) (*ledger.Ledger, error) {
 	})
 }
 
-// finishRebuild ends r's background work, and closes rebuilt, which may be nil if err is not.
+// resumeRebuildCheck calls finishRebuild again. A new checkpoint would need the same hash, so this one is kept meanwhile.
+func (s *Shard) resumeRebuildCheck(now time.Duration) {
+	r := s.rebuild
+	if now < r.nextCheckAt {
+		return
+	}
+	rebuilt, err := r.unchecked, r.checkCanceled()
+	if r.hashDeadline = cmp.Or(r.hashDeadline, now+maxRebuildDelay); now >= r.hashDeadline {
+		err = fmt.Errorf("no node can read the history segment with the hash of entry %d", r.ownHead.Index)
+	}
+	r.isWorking, r.unchecked, r.nextCheckAt = true, nil, now+TickInterval
+	s.set.throttle.addTask(func() { s.finishRebuild(r, rebuilt, err) })
+}
+
+// finishRebuild ends r's background work. It closes rebuilt, which may be nil if err is not, or leaves it in r.unchecked.
 func (s *Shard) finishRebuild(r *stateRebuild, rebuilt *ledger.Ledger, err error) {
+	if err == nil && r.ownHead.Index != 0 && !rebuilt.LoadHash(r.ownHead.Index) {
+		s.post(func() { r.isWorking, r.unchecked = false, rebuilt })
+		return
+	}
 	if rebuilt != nil {
 		//guard:reject I8 sim.TestDamagedReplicaInstallsNoStateOfAnotherFork only=HasHead group=rebuiltfork
 		if err == nil && r.ownHead.Index != 0 && !rebuilt.HasHead(r.ownHead.Index, r.ownHead.Hash) {

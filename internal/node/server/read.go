@@ -202,7 +202,8 @@ func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
 	if err != nil {
 		return s.newErrorResponse(c, err)
 	}
-	lister := opened.(*query.Lister)
+	lister, loadDeadline := opened.(*query.Lister), time.Now().Add(min(time.Until(c.deadline), callTimeout)/3)
+	lister.IsLate = func() bool { return time.Now().After(loadDeadline) }
 	defer func() {
 		if err := lister.Close(); err != nil {
 			s.config.Logger.Warn("cannot close a snapshot", "error", err)

@@ -273,37 +273,37 @@ func TestDamagedReplicaInstallsNoStateOfAnotherFork(t *testing.T) {
 }
 
 // Any number of states are damaged, and the logs of one operator, among crashes and partitions.
-func TestRandomDamage(t *testing.T) {
-	runSeeds(t, *damageSeedCount, func(w *world) {
-		drawn := w.drawSettings()
-		drawn.largeOperators = w.drawOperators(cluster.AllOperators, w.random.IntN(2))
-		w.createCluster(drawn)
-		if w.drawPercent(50) {
-			w.archiveContinuously(500 * time.Millisecond)
+func TestRandomDamage(t *testing.T) { runSeeds(t, *damageSeedCount, runRandomDamage) }
+
+func runRandomDamage(w *world) {
+	drawn := w.drawSettings()
+	drawn.largeOperators = w.drawOperators(cluster.AllOperators, w.random.IntN(2))
+	w.createCluster(drawn)
+	if w.drawPercent(50) {
+		w.archiveContinuously(500 * time.Millisecond)
+	}
+	traffic, start := w.startWorkload(), w.getTime()
+	f, withDamagedLogs := w.newInjector(cluster.AllOperators), w.drawOperators(cluster.AllOperators, 1)
+	damageDisk := func(n *node) {
+		switch stored := drawItem(w, n.storage.disks...); {
+		case stored == nil:
+		case withDamagedLogs.Contains(n.id.Operator()) && w.drawPercent(60):
+			lastIndex := must(stored.Log().Load()).LastIndex
+			stored.DamageEntry(drawItem(w, lastIndex, w.random.Uint64N(lastIndex+1)))
+			w.monitor.damaged = withDamagedLogs
+		default:
+			stored.DamageState(drawItem(w, allKeys, eventKeys, []byte{drawItem(w, []byte("rhcWbo")...)}))
 		}
-		traffic, start := w.startWorkload(), w.getTime()
-		f, withDamagedLogs := w.newInjector(cluster.AllOperators), w.drawOperators(cluster.AllOperators, 1)
-		damageDisk := func(n *node) {
-			switch stored := drawItem(w, n.storage.disks...); {
-			case stored == nil:
-			case withDamagedLogs.Contains(n.id.Operator()) && w.drawPercent(60):
-				lastIndex := must(stored.Log().Load()).LastIndex
-				stored.DamageEntry(drawItem(w, lastIndex, w.random.Uint64N(lastIndex+1)))
-				w.monitor.damaged = withDamagedLogs
-			default:
-				stored.DamageState(drawItem(w, allKeys, eventKeys, []byte{drawItem(w, []byte("rhcWbo")...)}))
-			}
-		}
-		f.faults = []func(*node){
-			damageDisk, damageDisk, damageDisk, func(*node) { w.scrubDisks() },
-			(*node).kill, (*node).cutPower, f.crashAtMessage, f.partitionNodes, f.stallDisk, f.toggleDraining,
-		}
-		f.injectFaults(faultDuration)
-		traffic.isStopped = true
-		w.healOperators(cluster.AllOperators)
-		w.waitUntilRepaired()
-		w.history.RecordOutage(start, w.getTime())
-		w.waitForCompletion()
-		w.finishRun()
-	})
+	}
+	f.faults = []func(*node){
+		damageDisk, damageDisk, damageDisk, func(*node) { w.scrubDisks() },
+		(*node).kill, (*node).cutPower, f.crashAtMessage, f.partitionNodes, f.stallDisk, f.toggleDraining,
+	}
+	f.injectFaults(faultDuration)
+	traffic.isStopped = true
+	w.healOperators(cluster.AllOperators)
+	w.waitUntilRepaired()
+	w.history.RecordOutage(start, w.getTime())
+	w.waitForCompletion()
+	w.finishRun()
 }

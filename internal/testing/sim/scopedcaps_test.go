@@ -19,22 +19,24 @@ func (w *world) drawScopedCaps(policy *api.WalletPolicy) {
 
 // The edits of this test also move payees out of the list and back while their payments are open.
 func TestRandomFaultsWithScopedCaps(t *testing.T) {
-	runSeeds(t, max(*seedCount/4, 1), func(w *world) {
-		w.createCluster(w.drawSettings())
-		traffic := w.startWorkload()
-		var editScopedCaps func()
-		editScopedCaps = func() {
-			if edited := drawItem(w, w.wallets...); !traffic.isStopped {
-				w.editWallet(edited, func(policy *api.WalletPolicy) {
-					policy.Payees = edited.payees[w.random.IntN(len(edited.payees)):]
-					w.drawScopedCaps(policy)
-				})
-				w.schedule(w.drawDuration(400*time.Millisecond), editScopedCaps)
-			}
+	runSeeds(t, max(*seedCount/4, 1), runFaultsWithScopedCaps)
+}
+
+func runFaultsWithScopedCaps(w *world) {
+	w.createCluster(w.drawSettings())
+	traffic := w.startWorkload()
+	var editScopedCaps func()
+	editScopedCaps = func() {
+		if edited := drawItem(w, w.wallets...); !traffic.isStopped {
+			w.editWallet(edited, func(policy *api.WalletPolicy) {
+				policy.Payees = edited.payees[w.random.IntN(len(edited.payees)):]
+				w.drawScopedCaps(policy)
+			})
+			w.schedule(w.drawDuration(400*time.Millisecond), editScopedCaps)
 		}
-		editScopedCaps()
-		w.runFaultsToCompletion(traffic)
-	})
+	}
+	editScopedCaps()
+	w.runFaultsToCompletion(traffic)
 }
 
 func TestRacingPaymentsReachEachScopedCapExactly(t *testing.T) {

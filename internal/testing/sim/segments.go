@@ -18,22 +18,32 @@ const historyCacheSize = 16 << 10
 // segmentStore is a node's object store. It is on the node's disk, so a wipe empties it.
 type segmentStore struct {
 	historytest.Store
-	world *world
+	node *node
 	// delay precedes each task that uses the store.
 	delay time.Duration
 }
 
 func (s *segmentStore) Put(name string, data []byte) error {
-	s.world.coverage["segment written"]++
-	mustSucceed(s.world.writtenSegments.Put(name, data))
+	s.node.world.coverage["segment written"]++
+	mustSucceed(s.node.world.writtenSegments.Put(name, data))
 	return s.Store.Put(name, data)
 }
 
-// restoreBackup adds the segments that any backup of a disk can refer to.
+// restoreBackup adds only the segments in the catalogs of the node's restored disks, without which `operator backup` fails.
 func (s *segmentStore) restoreBackup() {
-	written := &s.world.writtenSegments
-	for _, name := range written.ListNames() {
-		mustSucceed(s.Store.Put(name, written.GetObject(name)))
+	w := s.node.world
+	service := history.NewOfflineService(w.credentials.manifest.ComputeClusterID(), historyLimits, s)
+	for id, stored := range s.node.storage.disks {
+		if stored == nil {
+			continue
+		}
+		restored := service.OpenBlocking(cluster.Shard(id), stored.State())
+		segments, _ := restored.ListSegments() // A damaged state shows none.
+		for _, segment := range segments {
+			if name := restored.FormatName(segment); w.writtenSegments.GetObject(name) != nil {
+				mustSucceed(s.Store.Put(name, w.writtenSegments.GetObject(name)))
+			}
+		}
 	}
 }
 

@@ -50,7 +50,7 @@ type storage struct {
 }
 
 func newStorage(n *node) *storage {
-	return &storage{node: n, disks: make(diskImage, n.world.shardCount), spools: make([]memorydisk.Spool, n.world.shardCount), segments: segmentStore{world: n.world}, trust: disk.TrustNone}
+	return &storage{node: n, disks: make(diskImage, n.world.shardCount), spools: make([]memorydisk.Spool, n.world.shardCount), segments: segmentStore{node: n}, trust: disk.TrustNone}
 }
 
 func (s *storage) bootstrap() {

@@ -29,7 +29,7 @@ func (r *Lister) ListAuditRecords(after uint64, limit int) (*api.AuditPage, erro
 	page := &api.AuditPage{Head: b.GetAuditHead()}
 	r.scanStoredEvents(b, after, func(stored []byte) bool {
 		page.Records = append(page.Records, bytes.Clone(stored))
-		return len(page.Records) < limit
+		return len(page.Records) < limit && !r.isPageLate()
 	})
 	return page, r.store.Err
 }

@@ -36,6 +36,9 @@ const maxLoadsPerPage = 32
 // Ledger, so any one goroutine may use it. Each list checks the caller's role and returns errors as
 // the Ledger's reads do. cursor is empty or a page's NextCursor, and limit is at least 1.
 type Lister struct {
+	// IsLate, if set, reports whether the call has no time for further loads. A page that has made any then ends early.
+	IsLate func() bool
+
 	store      state.Store
 	snapshot   disk.Snapshot
 	caller     api.Key
@@ -73,7 +76,11 @@ func (r *Lister) startPage(allowed state.RoleSet, walletID string) (b *state.Bus
 func (r *Lister) spend(cost, size int) { r.budget -= cost + size/bytesPerCost }
 
 func (r *Lister) isPageFull(itemCount, limit int) bool {
-	return itemCount >= limit || r.budget <= 0 || r.store.Err != nil || r.getLoadCount()-r.startLoadCount >= maxLoadsPerPage
+	return itemCount >= limit || r.budget <= 0 || r.store.Err != nil || r.getLoadCount()-r.startLoadCount >= maxLoadsPerPage || r.isPageLate()
+}
+
+func (r *Lister) isPageLate() bool {
+	return r.IsLate != nil && r.getLoadCount() > r.startLoadCount && r.IsLate()
 }
 
 func (r *Lister) getLoadCount() int {
