@@ -16,6 +16,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/lib/ctxtime"
+	"github.com/cuvane/cuvane/internal/lib/httppool"
 )
 
 const (
@@ -49,7 +50,7 @@ func NewRelay(relayURL string) (*Relay, error) {
 		return nil, errors.New("the relay URL must start with http:// or https:// and name a host")
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxIdleRelayConnections, IdleConnTimeout: time.Minute}
-	return &Relay{url: parsed, http: http.Client{Transport: transport}}, nil
+	return &Relay{url: parsed, http: http.Client{Transport: httppool.NewTransport(transport)}}, nil
 }
 
 // RelayError reports that a relay cannot deliver a payment now, so this call had nothing signed. Remove the cause,

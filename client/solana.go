@@ -30,6 +30,8 @@ type SolanaTransfer struct {
 	// Memo, unless it is empty, replaces the request ID as the memo. The transfer then lists one more read-only
 	// account, which derives from the request ID and keeps the bytes of two payments distinct.
 	Memo string
+	// OmitsMemo leaves the memo out. The transfer then has the same additional account as with Memo.
+	OmitsMemo bool
 }
 
 // solanaNetworkKey is the context key of the cluster's Solana network. The context carries it so that
@@ -48,13 +50,17 @@ func (t SolanaTransfer) BuildTransaction(ctx context.Context, wallet api.Address
 	}
 	network, _ := ctx.Value(solanaNetworkKey{}).(cluster.SolanaNetwork)
 	var reference [sha256.Size]byte
-	if t.Memo != "" {
+	memo := cmp.Or(t.Memo, requestID)
+	if t.OmitsMemo {
+		memo = ""
+	}
+	if t.Memo != "" || t.OmitsMemo {
 		reference = sha256.Sum256(fmt.Appendf(nil, "cuvane-reference-v1\n%s\n%s", wallet, requestID))
 	}
 	return solana.BuildTransfer(newTransfer(ctx, wallet, intent), solana.BuildOptions{
 		Blockhash:          blockhash,
 		Network:            network,
-		Memo:               cmp.Or(t.Memo, requestID),
+		Memo:               memo,
 		Reference:          reference,
 		FeePayer:           t.FeePayer,
 		CreatePayeeAccount: t.CreatePayeeAccount,

@@ -40,8 +40,7 @@ An expired payment is no longer sent. This gives up a second delivery by a selle
 its expiry. The test of a lost response relied on that; it now changes the blockhash while the old one stays valid, and
 another test covers expiry.
 
-An offer with `maxTimeoutSeconds` below 6 is still signed, although the stock facilitator requires 6 s of validity. That
-margin belongs to one facilitator, and the offer does not say which one the seller uses.
+An offer with `maxTimeoutSeconds` below 6 [is not signed](bug-short-x402-offer.md).
 
 ## The bounds
 

@@ -24,6 +24,8 @@ const (
 	computeUnitLimit = 20_000
 	computeUnitPrice = 1
 	maxMemoSize      = 256
+	// minValiditySeconds is what the reference facilitator requires to be left of an authorization.
+	minValiditySeconds = 6
 	// recoveryIDOffset is what a token contract expects to be added to a signature's recovery ID.
 	recoveryIDOffset = 27
 )
@@ -36,7 +38,7 @@ type chainAdapter struct {
 	network, networkV1 string
 	usdc               api.Address
 	// parseTerms returns an error if the wallet cannot meet an offer's terms.
-	parseTerms func(*requirements) (terms, error)
+	parseTerms func(r *requirements, version int) (terms, error)
 }
 
 // terms is what an offer requires of a transaction, besides the payee and the amount.
@@ -49,7 +51,7 @@ type terms struct {
 func (c *Client) newAdapter(network client.Network) chainAdapter {
 	if network.USDC.Chain == api.ChainBase {
 		id := fmt.Sprintf("eip155:%d", network.ChainID)
-		parseTerms := func(r *requirements) (terms, error) { return parseBaseTerms(c.Wallet, network, r) }
+		parseTerms := func(r *requirements, _ int) (terms, error) { return parseBaseTerms(c.Wallet, network, r) }
 		return chainAdapter{id, cmp.Or(baseNetworksV1[network.ChainID], id), network.USDC, parseTerms}
 	}
 	if network.IsSolanaDevnet {
@@ -76,8 +78,8 @@ func parseBaseTerms(wallet *client.Wallet, network client.Network, r *requiremen
 		}
 	}
 	seconds := min(parseInteger(r.MaxTimeoutSeconds), math.MaxInt32)
-	if seconds == 0 {
-		return terms{}, fmt.Errorf("the seller's maxTimeoutSeconds %s must be a positive integer", r.MaxTimeoutSeconds)
+	if seconds < minValiditySeconds {
+		return terms{}, fmt.Errorf("the seller's maxTimeoutSeconds %s must be an integer of at least %d", r.MaxTimeoutSeconds, minValiditySeconds)
 	}
 	return terms{
 		builder: wallet.NewBoundedAuthorizationBuilder(time.Duration(seconds) * time.Second),
@@ -107,7 +109,7 @@ func encodeBasePayload(wallet api.Address, payment *api.Payment) (map[string]any
 func formatInteger(value uint64) string { return strconv.FormatUint(value, 10) }
 
 // parseSolanaTerms ignores extra.recentBlockhash, which is as old as the offer and may have expired.
-func (c *Client) parseSolanaTerms(r *requirements) (terms, error) {
+func (c *Client) parseSolanaTerms(r *requirements, version int) (terms, error) {
 	feePayer, err := api.ParseAddress(r.Extra.FeePayer)
 	if err != nil || feePayer.Chain != api.ChainSolana || feePayer == c.Wallet.Address() {
 		return terms{}, fmt.Errorf("the seller's extra.feePayer is %q, expected the address of a facilitator, not of the wallet", r.Extra.FeePayer)
@@ -119,7 +121,8 @@ func (c *Client) parseSolanaTerms(r *requirements) (terms, error) {
 	return terms{
 		builder: client.SolanaTransfer{
 			GetBlockhash: c.GetBlockhash, FeePayer: feePayer, ComputeUnitLimit: computeUnitLimit, ComputeUnitPrice: computeUnitPrice,
-			Memo: cmp.Or(memo, rand.Text()), // A random memo keeps the purchase's ID from the seller.
+			Memo:      cmp.Or(memo, rand.Text()),  // A random memo keeps the purchase's ID from the seller.
+			OmitsMemo: version == 1 && memo == "", // The facilitator of the package x402 accepts exactly three instructions.
 		},
 		encodePayload: func(payment *api.Payment) (map[string]any, error) {
 			return encodeSolanaPayload(feePayer, memo, payment)

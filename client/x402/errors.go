@@ -1,6 +1,7 @@
 package x402
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -14,7 +15,7 @@ import (
 type NoPayableOfferError struct {
 	// Reasons is in the order of the offers.
 	Reasons []string
-	// Payment is set if the call had submitted one for an earlier offer. Its amount stays reserved.
+	// Payment is set if one for an earlier offer is still open. Its amount stays reserved.
 	Payment *api.Payment
 }
 
@@ -60,6 +61,32 @@ func (e *StatusError) Error() string {
 		message += fmt.Sprintf(" and reason %.200q", e.Reason)
 	}
 	return message
+}
+
+// addStoredPayment replaces an error that says that no current offer fits, if an earlier call may have paid another.
+func (e *exchange) addStoredPayment(ctx context.Context, err error) error {
+	var detail string
+	if noOffer, isNoOffer := errors.AsType[*NoPayableOfferError](err); isNoOffer {
+		detail = "no offer is payable now: " + strings.Join(noOffer.Reasons, "; ")
+	} else if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Code == api.ProblemRequestIDConflict {
+		detail = "the offer's price or payee, or the purchase's description, has changed"
+	} else {
+		return err
+	}
+	switch stored, readError := e.Wallet.GetPayment(ctx, e.purchase.ID, 0); {
+	case hasType[*api.Problem](readError):
+	case readError != nil:
+		return fmt.Errorf("%w: %s, and the read of payment %q failed: %w", client.ErrOutcomeUnknown, detail, e.purchase.ID, readError)
+	case stored.Status == api.StatusSigned:
+		return &UnusablePaymentError{Payment: stored, Detail: detail}
+	case stored.Status == api.StatusFailed:
+		return &client.FailedError{Reason: *stored.Reason, Payment: stored}
+	case stored.Status == api.StatusSigning:
+		return fmt.Errorf("%w: payment %q is being signed, and %s", client.ErrOutcomeUnknown, e.purchase.ID, detail)
+	case stored.Status != api.StatusRefused:
+		e.payment = stored
+	}
+	return err
 }
 
 // describeFailure replaces an error that would deny the payment that this call has submitted.

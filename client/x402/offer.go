@@ -105,7 +105,7 @@ func parseOffer(adapter chainAdapter, purchase Purchase, version int, encoding j
 	case amount > purchase.MaxAmount:
 		return nil, fmt.Errorf("the seller's price %s exceeds the purchase's maximum of %s", amount, purchase.MaxAmount)
 	}
-	terms, err := adapter.parseTerms(&r)
+	terms, err := adapter.parseTerms(&r, version)
 	if err != nil {
 		return nil, err
 	}

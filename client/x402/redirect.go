@@ -1,10 +1,13 @@
 package x402
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
+
+	"github.com/cuvane/cuvane/internal/lib/httppool"
 )
 
 // maxRedirectCount is the default of [http.Client].
@@ -34,6 +37,32 @@ func restrictCredentials(base *http.Client) *http.Client {
 		return nil
 	}
 	return &restricted
+}
+
+// target is a request that can be sent repeatedly.
+type target struct {
+	request *http.Request
+	body    []byte
+}
+
+// sendRequest also returns the request that got the response, after any redirects.
+func (t target) sendRequest(httpClient http.Client) (*http.Response, target, error) {
+	request, err := http.NewRequestWithContext(t.request.Context(), t.request.Method, t.request.URL.String(), bytes.NewReader(t.body))
+	if err != nil {
+		return nil, t, err
+	}
+	request.Host = t.request.Host
+	maps.Copy(request.Header, t.request.Header.Clone())
+	checkRedirect := httpClient.CheckRedirect
+	httpClient.CheckRedirect = func(next *http.Request, via []*http.Request) error {
+		err := checkRedirect(next, via)
+		if t.request = next.Clone(t.request.Context()); next.Body == nil {
+			t.body = nil
+		}
+		return err
+	}
+	response, err := httppool.RejectUpgrade(httpClient.Do(request))
+	return response, t, err
 }
 
 // paymentTransport adds header only to requests for the origin of offerURL. An [http.Client] would copy

@@ -3,14 +3,11 @@
 package x402
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
-	"net/url"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -62,7 +59,7 @@ func (c *Client) Fetch(request *http.Request, purchase Purchase) (*http.Response
 		}
 	}
 	purchase.MaxAmount = cmp.Or(purchase.MaxAmount, api.Dollar)
-	e := &exchange{Client: c, purchase: purchase, adapter: c.newAdapter(c.Wallet.GetNetwork()), request: request, body: body}
+	e := &exchange{Client: c, purchase: purchase, adapter: c.newAdapter(c.Wallet.GetNetwork()), target: target{request, body}}
 	return e.completePurchase(request.Context())
 }
 
@@ -80,8 +77,7 @@ type exchange struct {
 	*Client
 	purchase Purchase
 	adapter  chainAdapter
-	request  *http.Request
-	body     []byte
+	target   target
 	// payment is the latest state of the payment that this call submitted, or nil.
 	payment *api.Payment
 }
@@ -90,7 +86,7 @@ type exchange struct {
 func (e *exchange) completePurchase(ctx context.Context) (*http.Response, *api.Payment, error) {
 	httpClient := restrictCredentials(cmp.Or(e.HTTPClient, http.DefaultClient))
 	for {
-		response, err := e.sendRequest(httpClient)
+		response, offerTarget, err := e.target.sendRequest(*httpClient)
 		switch {
 		case err != nil:
 			return nil, nil, e.describeFailure(err)
@@ -102,25 +98,15 @@ func (e *exchange) completePurchase(ctx context.Context) (*http.Response, *api.P
 		}
 		header, err := e.createPaymentHeader(ctx, response)
 		if err != nil {
-			return nil, nil, e.describeFailure(err)
+			return nil, nil, e.describeFailure(e.addStoredPayment(ctx, err))
 		}
 		if header != nil {
-			return e.sendPayment(ctx, *httpClient, cmp.Or(response.Request, e.request).URL, header)
+			return e.sendPayment(ctx, *httpClient, offerTarget, header)
 		}
 		if err := e.waitForApproval(ctx); err != nil {
 			return nil, nil, e.describeFailure(err)
 		}
 	}
-}
-
-func (e *exchange) sendRequest(httpClient *http.Client) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(e.request.Context(), e.request.Method, e.request.URL.String(), bytes.NewReader(e.body))
-	if err != nil {
-		return nil, err
-	}
-	request.Host = e.request.Host
-	maps.Copy(request.Header, e.request.Header.Clone())
-	return httpClient.Do(request)
 }
 
 // createPaymentHeader consumes a response with status 402. It returns no header if the payment is still open.
@@ -163,10 +149,11 @@ func (e *exchange) waitForApproval(ctx context.Context) error {
 	return err
 }
 
-// sendPayment also sends an expired payment, because a seller that has already settled it may still deliver.
-func (e *exchange) sendPayment(ctx context.Context, httpClient http.Client, offerURL *url.URL, header http.Header) (*http.Response, *api.Payment, error) {
-	httpClient.Transport = paymentTransport{cmp.Or(httpClient.Transport, http.DefaultTransport), offerURL, header}
-	response, err := e.sendRequest(&httpClient)
+// sendPayment repeats the request that got the offer, because a redirect may lead elsewhere the next time.
+// It also sends an expired payment, because a seller that has already settled it may still deliver.
+func (e *exchange) sendPayment(ctx context.Context, httpClient http.Client, offerTarget target, header http.Header) (*http.Response, *api.Payment, error) {
+	httpClient.Transport = paymentTransport{cmp.Or(httpClient.Transport, http.DefaultTransport), offerTarget.request.URL, header}
+	response, _, err := offerTarget.sendRequest(httpClient)
 	if err != nil {
 		return nil, nil, e.describeFailure(err)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/gagliardetto/solana-go/rpc/jsonrpc"
 
 	"github.com/cuvane/cuvane/internal/lib/ctxtime"
+	"github.com/cuvane/cuvane/internal/lib/httppool"
 )
 
 // MaxConcurrentCalls is the number of calls for which a Client keeps connections open.
@@ -60,7 +61,7 @@ func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
 func New(serverURL string) *Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = MaxConcurrentCalls
-	return &Client{rpc: jsonrpc.NewClientWithOpts(serverURL, &jsonrpc.RPCClientOpts{HTTPClient: &httpClient{http.Client{Transport: transport}}})}
+	return &Client{rpc: jsonrpc.NewClientWithOpts(serverURL, &jsonrpc.RPCClientOpts{HTTPClient: &httpClient{http.Client{Transport: httppool.NewTransport(transport)}}})}
 }
 
 // Call returns the result of method, which must not be null.

@@ -2,6 +2,7 @@ package mcpserver
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/client/x402"
+	"github.com/cuvane/cuvane/internal/lib/httppool"
 )
 
 const (
@@ -25,6 +27,9 @@ const (
 	fetchTimeout  = 50 * time.Second
 	maxBodySize   = 1 << 20
 	maxHeaderSize = 256 << 10
+	// maxEncodedBodySize bounds a text as JSON. A result has it twice, once escaped again, and the reference MCP client
+	// disconnects at a message of 10 MiB.
+	maxEncodedBodySize = 3 << 20
 )
 
 type fetchInput struct {
@@ -40,7 +45,7 @@ type fetchOutput struct {
 	ContentType string       `json:"content_type,omitempty"`
 	IsTruncated bool         `json:"truncated,omitempty"`
 	Body        string       `json:"body,omitempty"`
-	// BinaryBody replaces a body that is not UTF-8.
+	// BinaryBody replaces a body that is not UTF-8, or that exceeds maxEncodedBodySize.
 	BinaryBody []byte `json:"body_base64,omitempty"`
 }
 
@@ -54,9 +59,9 @@ func NewSellerClient(privateSellers []netip.AddrPort) *http.Client {
 		}
 		return guard.Safe(network, address, connection)
 	}}
-	return &http.Client{Transport: &http.Transport{
-		DialContext: dialer.DialContext, ForceAttemptHTTP2: true, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxHeaderSize,
-	}}
+	return &http.Client{Transport: httppool.NewTransport(&http.Transport{
+		DialContext: dialer.DialContext, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxHeaderSize,
+	})}
 }
 
 func (w *Wallet) fetchPaid(ctx context.Context, input fetchInput) (any, error) {
@@ -72,11 +77,17 @@ func (w *Wallet) fetchPaid(ctx context.Context, input fetchInput) (any, error) {
 	}
 	response, payment, err := w.Buyer.Fetch(request, x402.Purchase{ID: input.RequestID, MaxAmount: maxAmount, SkipsApprovalWait: true})
 	if pending, isPending := errors.AsType[*x402.PendingApprovalError](err); isPending {
-		return paymentOutput{pending.Payment, "Nothing is paid yet. Wait with get_payment until the status is approved, then repeat fetch_paid, not pay, with the same arguments."}, nil
+		return paymentOutput{pending.Payment, "This call sent no payment. Wait with get_payment while the status is pending_approval, then repeat fetch_paid, not pay, with the same arguments."}, nil
 	} else if err != nil {
 		return nil, addFetchNextStep(err)
 	}
 	defer response.Body.Close()
+	if payment == nil && response.StatusCode >= http.StatusBadRequest {
+		if stored, err := w.Handle.GetPayment(ctx, input.RequestID, 0); err == nil && stored.Status == api.StatusSigned {
+			failure := &x402.StatusError{StatusCode: response.StatusCode}
+			return nil, addFetchNextStep(fmt.Errorf("%w: payment %q of an earlier call is signed: %w", client.ErrOutcomeUnknown, input.RequestID, failure))
+		}
+	}
 	output, err := readResource(response)
 	if err != nil && payment != nil {
 		err = addFetchNextStep(fmt.Errorf("%w: payment %q was sent: %w", client.ErrOutcomeUnknown, input.RequestID, err))
@@ -98,7 +109,7 @@ func readResource(response *http.Response) (fetchOutput, error) {
 		}
 		body = body[:size]
 	}
-	if utf8.Valid(body) {
+	if encoded, _ := json.Marshal(string(body)); utf8.Valid(body) && len(encoded) <= maxEncodedBodySize {
 		output.Body = string(body)
 	} else {
 		output.BinaryBody = body

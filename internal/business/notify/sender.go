@@ -15,6 +15,8 @@ import (
 	"code.dny.dev/ssrf"
 	"github.com/go-json-experiment/json"
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"github.com/cuvane/cuvane/internal/lib/httppool"
 )
 
 const (
@@ -27,15 +29,15 @@ const (
 var errEndpointGone = errors.New("the endpoint answered 410 Gone")
 
 // newTransport returns the connections of one endpoint, so that a slow one occupies none of another's.
-func newTransport(endpoint *Endpoint) *http.Transport {
+func newTransport(endpoint *Endpoint) httppool.Transport {
 	dialer := &net.Dialer{Timeout: requestTimeout}
 	if !endpoint.IsPrivate { // The check follows name resolution, so no DNS answer evades it.
 		dialer.Control = ssrf.New(ssrf.WithAnyPort()).Safe
 	}
-	return &http.Transport{
-		DialContext: dialer.DialContext, ForceAttemptHTTP2: true, TLSHandshakeTimeout: requestTimeout,
+	return httppool.NewTransport(&http.Transport{
+		DialContext: dialer.DialContext, TLSHandshakeTimeout: requestTimeout,
 		MaxIdleConnsPerHost: maxRunningDeliveries, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxResponseSize,
-	}
+	})
 }
 
 func newSignedRequest(ctx context.Context, endpoint *Endpoint, message *Message) (*http.Request, error) {

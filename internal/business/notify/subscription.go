@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/lib/ctxtime"
+	"github.com/cuvane/cuvane/internal/lib/httppool"
 )
 
 const (
@@ -38,7 +38,7 @@ type subscription struct {
 	*Service
 	endpoint  *Endpoint
 	logger    *slog.Logger
-	transport *http.Transport
+	transport httppool.Transport
 	progress  progressTracker
 
 	pollWarnings, deliveryWarnings rate.Sometimes

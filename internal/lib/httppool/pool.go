@@ -79,7 +79,7 @@ func (p *Pool) RoundTrip(request *http.Request, silenceTimeout time.Duration) (*
 	if reserved.isHTTP2 && silenceTimeout > 0 {
 		reserved.socket.expectInput(time.Now().Add(silenceTimeout))
 	}
-	return reserved.RoundTrip(request)
+	return RejectUpgrade(reserved.RoundTrip(request))
 }
 
 // CountConnections returns the number of open connections.

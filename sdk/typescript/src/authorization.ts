@@ -102,12 +102,12 @@ export function findExpiryTime(transaction: Uint8Array): number {
   }
 }
 
-/** Describes the expiry of a signed authorization that has expired. */
+/** Describes the expiry of a signed authorization that has expired by the cluster's clock, which also set `validBefore`. */
 export function findAuthorizationExpiry(payment: SignedPayment): string | undefined {
   const expiresAt = Number(getSignedAuthorization(payment).authorization.validBefore) * 1000;
-  return expiresAt > Date.now()
-    ? undefined
-    : `its authorization expired at ${new Date(expiresAt).toISOString()} (validBefore)`;
+  return payment.transaction_expired
+    ? `its authorization expired at ${new Date(expiresAt).toISOString()} (validBefore)`
+    : undefined;
 }
 
 export function isEip1559Transaction(transaction: Uint8Array): boolean {

@@ -6,31 +6,40 @@ const REDIRECT_STATUSES = [301, 302, 303, 307, 308];
 const BODY_HEADERS = ["Content-Encoding", "Content-Language", "Content-Length", "Content-Location", "Content-Type"];
 const ORIGIN_HEADERS = ["Authorization", "Cookie", "Host", "Proxy-Authorization"];
 
-/** A payment's headers, and the origin whose offer they answer. */
-export interface PaymentHeaders {
-  origin: string;
-  headers: Record<string, string>;
+/** The parts of a request that a redirect can change. */
+export interface Target {
+  url: URL;
+  method: string;
+  headers: Headers;
+  body: Blob | null;
+  isRedirected: boolean;
 }
 
-/** Acts as `fetch(request, init)`, and adds `payment.headers` only to requests for `payment.origin`. */
-export async function fetchWithPayment(
+/**
+ * Acts as `fetch(request, init)` for `first`, and also returns the target that gave the response. It adds
+ * `paymentHeaders` only to requests for the origin of `first`.
+ */
+export async function fetchTarget(
   request: Request,
   init: RequestInit,
-  payment: PaymentHeaders,
-): Promise<Response> {
+  first: Target,
+  paymentHeaders: Record<string, string> = {},
+): Promise<[Response, Target]> {
   const isFollowing = request.redirect === "follow";
   const redirect = isFollowing ? "manual" : request.redirect;
-  const callerHeaders = new Headers(request.headers);
-  let [url, method, body] = [new URL(request.url), request.method, init.body ?? null];
+  const callerHeaders = new Headers(first.headers);
+  let { url, method, body } = first;
   for (let redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
     const headers = new Headers(callerHeaders);
-    if (url.origin === payment.origin) {
-      Object.entries(payment.headers).forEach(([name, value]) => headers.set(name, value));
+    if (url.origin === first.url.origin) {
+      Object.entries(paymentHeaders).forEach(([name, value]) => headers.set(name, value));
     }
-    const response = await fetch(redirectCount === 0 ? request : url, { ...init, method, body, headers, redirect });
+    const isRedirected = first.isRedirected || redirectCount > 0;
+    const response = await fetch(isRedirected ? url : request, { ...init, method, body, headers, redirect });
     const [status, location] = [response.status, response.headers.get("Location")];
     if (!isFollowing || location === null || !REDIRECT_STATUSES.includes(status)) {
-      return Object.defineProperty(response, "redirected", { value: redirectCount > 0 });
+      Object.defineProperty(response, "redirected", { value: isRedirected });
+      return [response, { url, method, headers: callerHeaders, body, isRedirected }];
     }
     await response.body?.cancel();
     if (status === 303 ? method !== "HEAD" : status < 303 && method === "POST") {
@@ -46,5 +55,5 @@ export async function fetchWithPayment(
     }
     url = nextUrl;
   }
-  throw new TypeError(`the paid request has more than ${MAX_REDIRECT_COUNT} redirects`);
+  throw new TypeError(`the request has more than ${MAX_REDIRECT_COUNT} redirects`);
 }

@@ -4,6 +4,7 @@ import { combineSignals, runWithSignals } from "./abort.js";
 import { parseAmount } from "./amount.js";
 import type { CallOptions } from "./connection.js";
 import {
+  FailedError,
   getErrorMessage,
   ignoreProblem,
   isProblem,
@@ -15,7 +16,8 @@ import {
   wrapErrorAfterEffect,
 } from "./errors.js";
 import type { Purchase } from "./purchase.js";
-import { fetchWithPayment, type PaymentHeaders } from "./redirect.js";
+import { fetchTarget, type Target } from "./redirect.js";
+import { bufferResponse } from "./sellerbody.js";
 import type { Intent, Payment, SignedPayment } from "./types.js";
 import { isSameIntent } from "./validation.js";
 import type { TransactionBuilder, Wallet } from "./wallet.js";
@@ -24,8 +26,6 @@ import type { TransactionBuilder, Wallet } from "./wallet.js";
 export const DEFAULT_MAX_AMOUNT = "1";
 /** Bounds the dry runs, and the reasons in an error, that one seller can cause. */
 export const MAX_OFFER_COUNT = 100;
-/** The reference x402 client's limit on the body of a response with offers. */
-const MAX_BODY_SIZE = 1 << 20;
 /** The statuses with which sellers reject a payment. After any other, a retry may still succeed. */
 const REJECTION_STATUSES = [400, 402];
 /**
@@ -67,8 +67,12 @@ export interface PaymentProtocol {
   /** Has the payment signed, sets `effect.isSigned`, and returns its headers. It does not wait for approvers. */
   createHeaders: (demand: PaymentDemand) => Promise<Record<string, string>>;
   describeRejection: (response: Response, signal: AbortSignal) => Promise<string>;
+  /** Returns the same payment in another encoding, if the described rejection is that of its first one. */
+  findOtherEncoding?: (rejection: string) => Record<string, string> | undefined;
   findExpiredPayment: (options: CallOptions) => Promise<{ payment: SignedPayment; expiry: string } | undefined>;
 }
+
+type RequestSender = (target: Target, paymentHeaders?: Record<string, string>) => Promise<[Response, Target]>;
 
 /** Sends a request, and sends it again with a payment if the seller answers 402. */
 export async function runPurchase(
@@ -88,35 +92,36 @@ export async function runPurchase(
     async (signal) => request.body && new Response(request.body.pipeThrough(new TransformStream(), { signal })).blob(),
   );
   const { referrer, referrerPolicy } = request; // fetch resets both if it gets any option.
-  const sendRequest = async (paymentHeaders?: PaymentHeaders): Promise<Response> => {
+  const sendRequest: RequestSender = async (target, paymentHeaders) => {
     const { signal, release } = combineSignals(signals);
     try {
-      const options = { ...init, body, headers: request.headers, referrer, referrerPolicy, signal };
-      const response = await (paymentHeaders
-        ? fetchWithPayment(request, options, paymentHeaders)
-        : fetch(request, options));
+      const options = { ...init, referrer, referrerPolicy, signal };
+      const [response, lastTarget] = await fetchTarget(request, options, target, paymentHeaders);
       signalSources.set(response.body ?? response, [...signals, input]);
       signalRegistry.register(response.body ?? response, release);
-      return response;
+      return [response, lastTarget];
     } catch (error) {
       release();
       throw error;
     }
   };
-  return runWithSignals(signals, (signal) => completePurchase(protocol, request, sendRequest, signal));
+  const { url, method, headers } = request;
+  const first = { url: new URL(url), method, headers, body, isRedirected: false };
+  return runWithSignals(signals, (signal) => completePurchase(protocol, request, first, sendRequest, signal));
 }
 
 async function completePurchase(
   protocol: PaymentProtocol,
   request: Request,
-  sendRequest: (paymentHeaders?: PaymentHeaders) => Promise<Response>,
+  first: Target,
+  sendRequest: RequestSender,
   signal: AbortSignal,
 ): Promise<Response> {
   const effect: PurchaseEffect = { isSigned: false };
-  let paymentHeaders: PaymentHeaders | undefined;
-  while (paymentHeaders === undefined) {
+  let offer: { target: Target; headers: Record<string, string> } | undefined;
+  while (offer === undefined) {
     try {
-      const response = await sendRequest();
+      const [response, target] = await sendRequest(first);
       if (response.status !== 402) {
         if (response.ok || effect.payment === undefined) {
           return response;
@@ -127,23 +132,39 @@ async function completePurchase(
           `payment "${requestId}" is ${status}, and the seller answered with HTTP status ${response.status}`,
         );
       }
-      const { origin } = new URL(response.url, request.url);
-      paymentHeaders = { origin, headers: await protocol.createHeaders({ request, response, signal, effect }) };
+      offer = { target, headers: await protocol.createHeaders({ request, response, signal, effect }) };
     } catch (error) {
       if (!(error instanceof PendingApprovalError)) {
-        throw describeFailure(error, effect);
+        throw describeFailure(await addStoredPayment(protocol, error, effect, signal), effect);
       }
       // The offer can change while approvers decide, so the next iteration fetches it again before signing.
       effect.payment = await protocol.wallet.waitForDecision(protocol.purchase.purchaseId, { signal });
     }
   }
+  // The payment goes to the URL that asked for it, because a redirect may lead elsewhere the next time.
+  const { target } = offer;
+  const sendPayment = async (headers: Record<string, string>): Promise<Response> =>
+    (await withUnknownOutcome(sendRequest(target, headers)))[0];
+  return deliverPayment(protocol, sendPayment, offer.headers, signal);
+}
 
-  const response = await withUnknownOutcome(sendRequest(paymentHeaders));
+async function deliverPayment(
+  protocol: PaymentProtocol,
+  sendPayment: (headers: Record<string, string>) => Promise<Response>,
+  headers: Record<string, string>,
+  signal: AbortSignal,
+): Promise<Response> {
+  const response = await sendPayment(headers);
   // The reference seller settles for any status below 400. A redirect arrives here with `redirect: "manual"`.
   if (response.status < 400) {
     return response;
   }
-  const rejection = await protocol.describeRejection(response, signal);
+  const getResponse = response.status === 402 ? await bufferResponse(response) : () => response;
+  const rejection = await protocol.describeRejection(getResponse(), signal);
+  const otherHeaders = protocol.findOtherEncoding?.(rejection);
+  if (otherHeaders !== undefined) {
+    return deliverPayment({ ...protocol, findOtherEncoding: undefined }, sendPayment, otherHeaders, signal);
+  }
   if (REJECTION_STATUSES.includes(response.status)) {
     // If the lookup fails, the outcome is unknown, and the seller's reason is the more useful message.
     const expired = await protocol.findExpiredPayment({ signal }).catch(() => undefined);
@@ -151,7 +172,34 @@ async function completePurchase(
       throw new UnusablePaymentError(expired.payment, `${expired.expiry} and ${rejection}, so do not retry`);
     }
   }
-  throw new OutcomeUnknownError(response, rejection);
+  throw new OutcomeUnknownError(getResponse(), rejection);
+}
+
+/** Replaces an error that says that no current offer fits, if an earlier call may have paid another. */
+async function addStoredPayment(
+  { wallet, purchase: { purchaseId } }: PaymentProtocol,
+  error: unknown,
+  effect: PurchaseEffect,
+  signal: AbortSignal,
+): Promise<unknown> {
+  if (!(error instanceof NoPayableOfferError || isProblem(error, "request_id_conflict"))) {
+    return error;
+  }
+  const detail =
+    error instanceof NoPayableOfferError
+      ? `no offer is payable now: ${error.reasons.join("; ")}`
+      : "the offer's price or payee, or the purchase's description, has changed";
+  const read = ignoreProblem(wallet.getPayment(purchaseId, { signal }));
+  const stored = await withUnknownOutcome(read, `${detail}, and the read of payment "${purchaseId}" failed: `);
+  if (stored?.status === "signed") {
+    return new UnusablePaymentError(stored as SignedPayment, detail);
+  } else if (stored?.status === "signing") {
+    return new OutcomeUnknownError(error, `payment "${purchaseId}" is being signed, and ${detail}`);
+  } else if (stored?.status === "failed" && stored.reason !== undefined) {
+    return new FailedError(stored, stored.reason);
+  }
+  effect.payment = stored?.status === "refused" ? undefined : (stored ?? effect.payment);
+  return error;
 }
 
 /** Replaces an error that would deny `effect`. */
@@ -185,20 +233,6 @@ export async function findPayableOffer<Offer extends Terms & { intent: Intent }>
     }
   }
   return undefined;
-}
-
-export async function readJsonBody({ body }: Response): Promise<unknown> {
-  let size = 0;
-  const limiter = new TransformStream<Uint8Array, Uint8Array>({
-    transform: (chunk, output) => {
-      size += chunk.length;
-      if (size > MAX_BODY_SIZE) {
-        throw new RangeError(`the body has more than ${MAX_BODY_SIZE} bytes`);
-      }
-      output.enqueue(chunk);
-    },
-  });
-  return new Response(body?.pipeThrough(limiter)).json();
 }
 
 /** Returns the offers that `parse` accepts, by price and then by rank, and throws NoPayableOfferError if there is none. */

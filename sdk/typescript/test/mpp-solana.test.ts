@@ -16,6 +16,7 @@ import {
 import { fetchMppPurchase } from "cuvane/mpp";
 import { createSolanaCharge } from "cuvane/mpp/solana";
 import { USDC_MINT } from "cuvane/solana";
+import { Challenge } from "mppx";
 
 import { createFixture, getSignedTotal, PAYEES, SECOND_PAYEES, startCluster, type Fixture } from "./support/cluster.js";
 import { startServer } from "./support/server.js";
@@ -26,6 +27,7 @@ interface Market extends Fixture {
   /** The reference seller's settings, which it reads for each request. */
   settings: Parameters<typeof charge>[0];
   externalId?: string;
+  meta?: Record<string, string>;
   /** The number of paid requests that still get status 503. */
   failureCount: number;
   buyReport: (purchaseId?: string) => Promise<string>;
@@ -97,7 +99,12 @@ async function createMarket(context: TestContext): Promise<Market> {
       realm: "seller.test",
       methods: [charge(market.settings)],
     });
-    const price = { amount: "250000", currency: market.settings.currency, externalId: market.externalId };
+    const price = {
+      amount: "250000",
+      currency: market.settings.currency,
+      externalId: market.externalId,
+      meta: market.meta,
+    };
     const result = await seller.charge(price)(
       new Request(`http://${host}`, { headers: authorization ? { authorization } : {} }),
     );
@@ -167,4 +174,31 @@ test("a stored transaction with other terms or an expired blockhash is reported 
   await assert.rejects(market.buyReport(), { name: "UnusablePaymentError", message: /blockhash .* has expired/ });
   market.externalId = undefined;
   await assert.rejects(market.buyReport(), { name: "UnusablePaymentError", message: /externalId is now ''/ });
+});
+
+test("the reference seller accepts a payment for a route with meta", async (context) => {
+  const market = await createMarket(context);
+  market.meta = { product: "report" };
+  assert.equal(await market.buyReport(), "the report");
+  assert.equal(await market.solana.getBalance(PAYEES.solana), 250_000n);
+});
+
+test("a wallet without SOL pays the sponsored challenge beside a cheaper one", async (context) => {
+  const market = await createMarket(context);
+  await market.solana.fundAccount(SECOND_PAYEES.solana, 0n);
+  const createChallenge = (amount: string, methodDetails: object): string => {
+    const request = { amount, currency: USDC_MINT, recipient: PAYEES.solana, methodDetails };
+    return Challenge.serialize({ id: amount, realm: "seller.test", method: "solana", intent: "charge", request });
+  };
+  const challenges = [
+    createChallenge("1", {}),
+    createChallenge("2", { feePayer: true, feePayerKey: SECOND_PAYEES.solana }),
+  ];
+  const host = await startServer(context, createServer(), ({ headers }, response) => {
+    response.writeHead(headers.authorization ? 200 : 402, { "WWW-Authenticate": challenges.join(", ") }).end();
+    return Promise.resolve();
+  });
+  const purchase = { purchaseId: "order-1", rpcUrl: await market.solana.startRpcServer(context) };
+  await fetchMppPurchase(createSolanaCharge(market.wallet, purchase), `http://${host}`);
+  assert.equal(await getSignedTotal(market), "0.000002");
 });

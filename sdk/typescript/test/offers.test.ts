@@ -235,9 +235,14 @@ test("a stored Solana payment is not sent for another fee payer or memo", async 
 for (const [chain, createMarket] of MARKETS) {
   test(`${chain}: an expired payment is resent, and is unusable only if the seller rejects it`, async (context) => {
     const market = await createMarket(context);
+    if (chain === "base") {
+      market.seller.offer.maxTimeoutSeconds = 6; // The reference facilitator would need all of that.
+      context.mock.method(market.seller.facilitator, "settle", () => Promise.resolve({ success: true }));
+    }
     await buyReport(market, ORDER);
-    const getRealTime = Date.now;
-    context.mock.method(Date, "now", () => getRealTime() + 61_000);
+    const hasExpired = async (): Promise<boolean> =>
+      chain === "solana" || (await market.wallet.getPayment(ORDER.purchaseId)).transaction_expired === true;
+    await waitUntil("the authorization has expired", hasExpired);
     market.solana?.svm.expireBlockhash();
     await buyReport(market, ORDER);
     assert.deepEqual(market.seller.payloads[1], market.seller.payloads[0]);

@@ -34,7 +34,9 @@ test("a testnet cluster pays on Solana devnet, and not on mainnet", async (conte
   assert.equal(await solana.getBalance(PAYEES.solana), 1_012_345n);
 
   seller.offer = { ...terms, network: SOLANA_MAINNET_CAIP2, asset: USDC_MINT };
-  await assert.rejects(fetchPurchase(scheme, seller.url), { name: "NoPayableOfferError" });
+  await assert.rejects(fetchPurchase(createSolanaScheme(wallet, { purchaseId: "order-3" }), seller.url), {
+    name: "NoPayableOfferError",
+  });
 });
 
 test("a testnet cluster pays on Base Sepolia", async (context) => {

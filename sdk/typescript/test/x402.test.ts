@@ -97,10 +97,14 @@ for (const [chain, createMarket] of MARKETS) {
     for (const change of [{ amount: "12346" }, { payTo: SECOND_PAYEES[chain] }]) {
       market.seller.offer = { ...offer, ...change };
       await assert.rejects(buyReport(market, { purchaseId: "order-1" }), {
-        name: "ProblemError",
-        code: "request_id_conflict",
+        name: "UnusablePaymentError",
+        message: /has changed/,
       });
     }
+    await assert.rejects(buyReport(market, { purchaseId: "order-1", maxAmount: "0.01" }), {
+      name: "UnusablePaymentError",
+      message: /no offer is payable now/,
+    });
     assert.equal(market.seller.payloads.length, 1);
     await assertCharged(market, "0.012345");
   });

@@ -1,18 +1,25 @@
 // The `charge` intent of the Machine Payments Protocol.
 
-import { Challenge, Credential } from "mppx";
+import { Challenge, Credential, PaymentRequest } from "mppx";
 
 import { parseAmount } from "../amount.js";
-import { formatValue, PendingApprovalError, UnusablePaymentError, withUnknownOutcome } from "../errors.js";
+import {
+  formatValue,
+  NoPayableOfferError,
+  PendingApprovalError,
+  UnusablePaymentError,
+  withUnknownOutcome,
+} from "../errors.js";
 import {
   DEFAULT_MAX_AMOUNT,
   findPayableOffer,
-  readJsonBody,
+  MAX_OFFER_COUNT,
   runPurchase,
   type PaymentDemand,
   type PaymentProtocol,
 } from "../seller.js";
-import type { SignedPayment } from "../types.js";
+import { readJsonBody } from "../sellerbody.js";
+import type { OpenPayment, SignedPayment } from "../types.js";
 import { parseOffers, type Charge, type Offer } from "./offer.js";
 
 export type { Charge, MppPurchase } from "./offer.js";
@@ -32,54 +39,74 @@ export async function fetchMppPurchase(
 
 function createProtocol(charge: Charge): PaymentProtocol {
   const { wallet, purchase } = charge;
-  let payment: SignedPayment;
+  let credential: Credential.Credential;
   return {
     wallet,
     purchase,
     reservedHeaders: ["Payment-Authorization"],
     createHeaders: async (demand) => {
-      const offer = await selectOffer(charge, demand);
-      const result = await wallet.startPayment(purchase.purchaseId, offer.intent, offer.build, {
-        signal: demand.signal,
-      });
-      if (result.status !== "signed") {
-        throw new PendingApprovalError(result);
+      const [offer, payment] = await payCheapestOffer(charge, demand);
+      if (payment.status !== "signed") {
+        throw new PendingApprovalError(payment);
       }
-      payment = result;
       demand.effect.isSigned = true;
-      return encodeCredential(offer, payment);
+      const mismatch = offer.findMismatch?.(payment.transaction);
+      if (mismatch !== undefined) {
+        throw new UnusablePaymentError(payment, mismatch);
+      }
+      credential = await offer.createCredential(payment);
+      return { [Challenge.credentialHeader(credential.challenge)]: Credential.serialize(credential) };
     },
     describeRejection,
+    findOtherEncoding: (rejection) => (/malformed/i.test(rejection) ? encodeWithOpaqueObject(credential) : undefined),
     findExpiredPayment: async ({ signal }) => {
+      const payment = (await wallet.getPayment(purchase.purchaseId, { signal })) as SignedPayment;
       const expiry = await charge.findExpiry(payment, signal);
       return expiry === undefined ? undefined : { payment, expiry };
     },
   };
 }
 
-/** If no offer is payable, it returns the cheapest, so that the cluster's answer gives the reason. */
-async function selectOffer(charge: Charge, demand: PaymentDemand): Promise<Offer> {
-  const { wallet, purchase } = charge;
+/** A builder throws NoPayableOfferError if its offer's transaction could not execute. The next offer is then tried. */
+async function payCheapestOffer(charge: Charge, demand: PaymentDemand): Promise<[Offer, SignedPayment | OpenPayment]> {
+  const [{ wallet, purchase }, { signal }] = [charge, demand];
   await demand.response.body?.cancel();
-  const offers = parseOffers(charge, demand);
-  if (offers.length === 1) {
-    return offers[0];
+  let offers = parseOffers(charge, demand).slice(0, MAX_OFFER_COUNT);
+  const findOffer = (): Promise<Offer | undefined> =>
+    withUnknownOutcome(findPayableOffer(wallet, purchase.purchaseId, offers, signal));
+  const reasons: string[] = [];
+  // If the policy allows no offer, the cluster's answer to the cheapest one gives the reason.
+  let offer = (offers.length > 1 ? await findOffer() : undefined) ?? offers[0];
+  while (offer !== undefined) {
+    try {
+      return [offer, await wallet.startPayment(purchase.purchaseId, offer.intent, offer.build, { signal })];
+    } catch (error) {
+      if (!(error instanceof NoPayableOfferError)) {
+        throw error;
+      }
+      reasons.push(...error.reasons);
+    }
+    offers = offers.filter((other) => other !== offer);
+    offer = await findOffer();
   }
-  return (await withUnknownOutcome(findPayableOffer(wallet, purchase.purchaseId, offers, demand.signal))) ?? offers[0];
+  throw new NoPayableOfferError(reasons);
 }
 
-async function encodeCredential(offer: Offer, payment: SignedPayment): Promise<Record<string, string>> {
-  const mismatch = offer.findMismatch?.(payment.transaction);
-  if (mismatch !== undefined) {
-    throw new UnusablePaymentError(payment, mismatch);
+/** Sellers on mppx 0.5, such as `@solana/mpp`, accept a challenge's `opaque` only as an object. */
+function encodeWithOpaqueObject({ challenge, ...fields }: Credential.Credential): Record<string, string> | undefined {
+  try {
+    const opaque = PaymentRequest.deserialize(challenge.opaque ?? "") as unknown as string;
+    return {
+      [Challenge.credentialHeader(challenge)]: Credential.serialize({ ...fields, challenge: { ...challenge, opaque } }),
+    };
+  } catch {
+    return undefined; // The challenge has no `opaque` that encodes JSON.
   }
-  const credential = await offer.createCredential(payment);
-  return { [Challenge.credentialHeader(credential.challenge)]: Credential.serialize(credential) };
 }
 
 /** Includes the `detail` of the seller's problem document, if any. */
 async function describeRejection(response: Response): Promise<string> {
-  const problem = response.status === 402 ? await readJsonBody(response.clone()).catch(() => undefined) : undefined;
+  const problem = response.status === 402 ? await readJsonBody(response).catch(() => undefined) : undefined;
   const { detail } = (problem ?? {}) as { detail?: unknown };
   return `the seller answered the payment with HTTP status ${response.status}${detail ? ` and reason ${formatValue(detail)}` : ""}`;
 }

@@ -28,7 +28,7 @@ export interface ChainAdapter {
   networkV1: string;
   isUsdc: (asset: string) => boolean;
   /** Takes an offer in the form of version 2, and throws if the wallet cannot meet its terms. */
-  parseTerms: (requirements: PaymentRequirements) => Terms;
+  parseTerms: (requirements: PaymentRequirements, x402Version: 1 | 2) => Terms;
   encodePayload: (payment: SignedPayment) => Record<string, unknown> | Promise<Record<string, unknown>>;
   /** Describes the expiry of a payment that has expired. */
   findExpiry: (payment: SignedPayment, signal: AbortSignal) => Promise<string | undefined>;
@@ -94,7 +94,10 @@ function parseOffer(
   checkPayeeChain(intent.payee, adapter.chain);
   const timeout: unknown = requirements.maxTimeoutSeconds;
   const maxTimeoutSeconds = typeof timeout === "string" ? Number(timeout) : requirements.maxTimeoutSeconds;
-  const terms = adapter.parseTerms({ ...requirements, network: adapter.network, amount, maxTimeoutSeconds, extra });
+  const terms = adapter.parseTerms(
+    { ...requirements, network: adapter.network, amount, maxTimeoutSeconds, extra },
+    x402Version,
+  );
   if (maxAmount !== undefined && BigInt(amount) > parseAmount(maxAmount)) {
     throw new RangeError(`the seller's price ${intent.amount} exceeds maxAmount ${maxAmount} (raise it to accept)`);
   }

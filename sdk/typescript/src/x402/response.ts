@@ -4,7 +4,7 @@ import type { PaymentRequired } from "@x402/core/types";
 import type { x402HTTPClient } from "@x402/fetch";
 
 import { formatValue, getErrorMessage, NoPayableOfferError } from "../errors.js";
-import { readJsonBody } from "../seller.js";
+import { readJsonBody } from "../sellerbody.js";
 
 const OFFER_HEADER = "Payment-Required";
 
@@ -16,11 +16,10 @@ export async function readPaymentRequired(
 ): Promise<PaymentRequired> {
   const hasHeader = Boolean(response.headers.get(OFFER_HEADER));
   try {
-    const body = await readJsonBody(response).catch((error: unknown) => {
-      if (!hasHeader) {
-        throw error;
-      }
-    });
+    if (hasHeader) {
+      await response.body?.cancel().catch(() => undefined);
+    }
+    const body = hasHeader ? undefined : await readJsonBody(response);
     signal.throwIfAborted();
     const required = client.getPaymentRequiredResponse((name) => response.headers.get(name), body);
     JSON.stringify(required); // The payment's header repeats the seller's fields, so they must be encodable.
@@ -46,7 +45,7 @@ export async function describeRejection(
     reason = client.getPaymentSettleResponse((name) => headers.get(name)).errorReason;
   } catch {
     if (status === 402) {
-      reason = (await readPaymentRequired(client, response.clone(), signal).catch(() => undefined))?.error;
+      reason = (await readPaymentRequired(client, response, signal).catch(() => undefined))?.error;
     }
   }
   return `the seller answered the payment with HTTP status ${status}${reason ? ` and reason ${formatValue(reason)}` : ""}`;

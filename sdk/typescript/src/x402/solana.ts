@@ -18,7 +18,7 @@ import { formatValue } from "../errors.js";
 import { checkPurchase } from "../purchase.js";
 import type { Terms } from "../seller.js";
 import { getSignedTransaction, USDC_MINTS } from "../solana.js";
-import { decodeMessage, deriveReference, findBlockhashExpiry, findMismatch } from "../solanaterms.js";
+import { decodeMessage, deriveReference, findBlockhashExpiry, findMismatch, MEMO_PROGRAM } from "../solanaterms.js";
 import type { BuildRequest, Wallet } from "../wallet.js";
 import type { X402Purchase } from "./offer.js";
 import { createScheme, type PurchaseScheme } from "./scheme.js";
@@ -47,7 +47,7 @@ export function createSolanaScheme(wallet: Wallet, purchase: SolanaPurchase): Pu
     network,
     networkV1,
     isUsdc: (asset) => asset === USDC_MINTS[wallet.solanaNetwork],
-    parseTerms: (requirements) => parseTerms(wallet, referenceScheme, requirements),
+    parseTerms: (requirements, x402Version) => parseTerms(wallet, referenceScheme, requirements, x402Version),
     encodePayload: async (payment) => ({
       transaction: getBase64EncodedWireTransaction(await getSignedTransaction(wallet, payment)),
     }),
@@ -55,7 +55,12 @@ export function createSolanaScheme(wallet: Wallet, purchase: SolanaPurchase): Pu
   });
 }
 
-function parseTerms(wallet: Wallet, referenceScheme: ExactSvmScheme, requirements: PaymentRequirements): Terms {
+function parseTerms(
+  wallet: Wallet,
+  referenceScheme: ExactSvmScheme,
+  requirements: PaymentRequirements,
+  x402Version: 1 | 2,
+): Terms {
   const { feePayer } = requirements.extra;
   const memo = requirements.extra.memo ?? "";
   if (typeof feePayer !== "string" || !isAddress(feePayer) || feePayer === wallet.address) {
@@ -73,21 +78,25 @@ function parseTerms(wallet: Wallet, referenceScheme: ExactSvmScheme, requirement
       // The seller's extra.recentBlockhash is omitted, because it is as old as the offer and may have expired.
       const { payload } = await referenceScheme.createPaymentPayload(2, { ...requirements, extra: { feePayer, memo } });
       const { messageBytes } = getTransactionDecoder().decode(base64.decode(payload.transaction as string));
-      return Uint8Array.from(memo === "" ? messageBytes : adaptToSellerMemo(messageBytes, request));
+      // The facilitator of the version 1 package `x402` accepts exactly three instructions, so no random memo.
+      const hasRandomMemo = memo === "" && x402Version === 2;
+      return Uint8Array.from(hasRandomMemo ? messageBytes : adaptToSellerMemo(messageBytes, request, memo));
     },
     findMismatch: (transaction) =>
       findMismatch(transaction, ["extra.feePayer", feePayer], memo === "" ? undefined : ["extra.memo", memo]),
   };
 }
 
-/** A seller's memo replaces the random one, so the transfer needs a reference. */
-function adaptToSellerMemo(messageBytes: ReadonlyUint8Array, request: BuildRequest): ReadonlyUint8Array {
+/** A seller's memo, which may be none, replaces the random one, so the transfer needs a reference. */
+function adaptToSellerMemo(messageBytes: ReadonlyUint8Array, request: BuildRequest, memo: string): ReadonlyUint8Array {
   const reference = deriveReference(request);
   const message = decodeMessage(messageBytes);
-  const instructions = (message.instructions as readonly Instruction[]).map((instruction) =>
-    instruction.programAddress === TOKEN_PROGRAM_ADDRESS
-      ? { ...instruction, accounts: [...(instruction.accounts ?? []), reference] }
-      : instruction,
-  );
+  const instructions = (message.instructions as readonly Instruction[])
+    .filter(({ programAddress }) => memo !== "" || programAddress !== MEMO_PROGRAM)
+    .map((instruction) =>
+      instruction.programAddress === TOKEN_PROGRAM_ADDRESS
+        ? { ...instruction, accounts: [...(instruction.accounts ?? []), reference] }
+        : instruction,
+    );
   return compileTransaction({ ...message, instructions } as typeof message).messageBytes;
 }

@@ -1,0 +1,71 @@
+import assert from "node:assert/strict";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { setImmediate as yieldToEventLoop } from "node:timers/promises";
+
+import { getCompiledTransactionMessageDecoder } from "@solana/kit";
+import { OutcomeUnknownError } from "cuvane";
+import { fetchPurchase } from "cuvane/x402";
+
+import { getSignedTotal } from "./support/cluster.js";
+import { assertCharged, buyReport, createBaseMarket, createSolanaMarket } from "./support/market.js";
+import { startServer } from "./support/server.js";
+
+const ORDER = { purchaseId: "order-1" };
+
+test("an abort after a large rejection is no unhandled rejection", async (context) => {
+  const market = await createBaseMarket(context);
+  const required = btoa(JSON.stringify({ x402Version: 2, resource: { url: "/" }, accepts: [market.seller.offer] }));
+  const host = await startServer(context, createServer(), ({ headers }, response) => {
+    const isPaid = "payment-signature" in headers;
+    // Neither body ends.
+    response.writeHead(402, isPaid ? {} : { "Payment-Required": required }).write(Buffer.alloc(2_000_000));
+    return Promise.resolve();
+  });
+  const controller = new AbortController();
+  const purchase = fetchPurchase(market.createScheme(ORDER), `http://${host}`, { signal: controller.signal });
+  const error: unknown = await purchase.catch((failure: unknown) => failure);
+  controller.abort();
+  await yieldToEventLoop();
+  assert(error instanceof OutcomeUnknownError && error.cause instanceof Response);
+  assert.equal((await error.cause.arrayBuffer()).byteLength, 1 << 20);
+});
+
+test("the payment goes to the mirror that asked for it", async (context) => {
+  const market = await createBaseMarket(context);
+  const mirrorUrls = [market.seller.url, (await createBaseMarket(context)).seller.url];
+  let redirectCount = 0;
+  const host = await startServer(context, createServer(), (_request, response) => {
+    response.writeHead(307, { Location: mirrorUrls[redirectCount++ % 2] }).end();
+    return Promise.resolve();
+  });
+  await fetchPurchase(market.createScheme(ORDER), `http://${host}`);
+  await assertCharged(market, "0.012345");
+});
+
+test("a Solana payment of version 1 has three instructions, and bytes of its own", async (context) => {
+  const market = await createSolanaMarket(context, 1);
+  for (const purchaseId of ["order-1", "order-2"]) {
+    await buyReport(market, { purchaseId });
+    const { transaction = "" } = await market.wallet.getPayment(purchaseId);
+    const message = getCompiledTransactionMessageDecoder().decode(Buffer.from(transaction, "base64"));
+    assert.equal("instructions" in message && message.instructions.length, 3);
+  }
+  await assertCharged(market, "0.024690");
+});
+
+test("a local clock that is ahead does not make a rejected payment unusable", async (context) => {
+  const market = await createBaseMarket(context);
+  await buyReport(market, ORDER);
+  const getRealTime = Date.now;
+  context.mock.method(Date, "now", () => getRealTime() + 90_000);
+  market.seller.rejectionReason = "facilitator_unavailable";
+  await assert.rejects(buyReport(market, ORDER), OutcomeUnknownError);
+});
+
+test("an offer that is valid for less time than facilitators need is not signed", async (context) => {
+  const market = await createBaseMarket(context);
+  market.seller.offer.maxTimeoutSeconds = 5;
+  await assert.rejects(buyReport(market, ORDER), { name: "NoPayableOfferError", message: /maxTimeoutSeconds/ });
+  assert.equal(await getSignedTotal(market), "0.000000");
+});
