@@ -32,6 +32,8 @@ type PreflightResult struct {
 type DeliveryRequest struct {
 	Wallet  RelayWallet `json:"wallet"`
 	Payment Payment     `json:"payment"`
+	// HonorsRetryAfter lets the relay answer at once, with Settlement.RetryAfterSeconds, instead of holding the request.
+	HonorsRetryAfter bool `json:"honors_retry_after,omitzero"`
 }
 
 // Outcome is the state of a payment on its chain.
@@ -63,6 +65,8 @@ type Settlement struct {
 	// TransactionID names the transaction that decided the outcome or, before that, one that is not yet finalized.
 	TransactionID string `json:"transaction_id,omitzero"`
 	Detail        string `json:"detail,omitzero"`
+	// RetryAfterSeconds is how long a client of a relay waits before it asks again about an open payment.
+	RetryAfterSeconds uint32 `json:"retry_after_seconds,omitzero"`
 }
 
 // The problems that only a relay returns, with status 422.

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
 // SettledPayment is a payment that a finalized block has executed.
@@ -50,7 +52,7 @@ func (w *Wallet) Send(ctx context.Context, requestID string, intent api.Intent, 
 // Deliver gives a signed payment or withdrawal of USDC to relay, and waits until a finalized block decides it. Every
 // error is an [*UnsettledError]. The relay continues after ctx has ended.
 func (w *Wallet) Deliver(ctx context.Context, payment *api.Payment, relay *Relay) (*SettledPayment, error) {
-	request := &api.DeliveryRequest{Payment: *payment}
+	request := &api.DeliveryRequest{Payment: *payment, HonorsRetryAfter: true}
 	request.Payment.Intent.Description, request.Payment.Withdrawal = "", nil // The relay needs no description.
 	for last := (api.Settlement{Detail: "the relay has reported no block yet"}); ; {
 		var state api.Settlement
@@ -67,9 +69,12 @@ func (w *Wallet) Deliver(ctx context.Context, payment *api.Payment, relay *Relay
 		case state.Outcome != api.OutcomeOpen:
 			return nil, &UnsettledError{state, payment}
 		}
+		delay := time.Duration(state.RetryAfterSeconds) * time.Second
+		state.RetryAfterSeconds = 0
 		if last = state; relay.ReportProgress != nil {
 			relay.ReportProgress(payment, state)
 		}
+		_ = ctxtime.Sleep(ctx, delay) // The next call reports the end of ctx.
 	}
 }
 

@@ -46,10 +46,9 @@ Latency is from the scheduled start to `settled`. In every run the payee had exa
   0.1 ETH against every business, at no cost. A failed simulation now releases the reservation. On Solana the signature has left the process, so the reservation stays.
 - No signature covers `created_at`, which starts the search of Solana's history. In the delivery's ID it would let one payment be charged many times. So a result keeps
   the first sender's value, and a sender with an earlier one gets `unknown` instead of `expired`.
-- Not fixed: a settled Solana payment that is delivered again after its result's 7 days counts against the budget again, although it costs no gas.
 - Nothing has run against a public network. The token on Anvil is our own contract with USDC's EIP-3009 interface, so the gas limit is not confirmed against the real one.
 - LiteSVM has no slots, finality or history. The tests' RPC server adds them.
-- With real finality on Base, 300 a second keep 360,000 deliveries open, each with a waiting request unless its `Send` has a deadline. That was not run.
+- With real finality on Base, 300 a second keep 360,000 deliveries open. That was not run.
 
 ## Fees and gas keys
 

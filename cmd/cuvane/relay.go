@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvane/cuvane/internal/business/relay"
+	"github.com/cuvane/cuvane/internal/node/connlimit"
 )
 
 func init() { register(newRelayCommand()) }
@@ -64,7 +65,11 @@ func runRelay(ctx context.Context, service *relay.Relay, address string, output 
 	if err := service.CheckNetworks(ctx); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", address)
+	descriptors, err := connlimit.ReadBudget()
+	if err != nil {
+		return err
+	}
+	listener, err := connlimit.Listen(address, descriptors.APIConnections, slog.Default())
 	if err != nil {
 		return fmt.Errorf("listen = %q: %w", address, err)
 	}

@@ -57,18 +57,25 @@ func (c *Client) PrepareBaseTransfer(ctx context.Context, settings cluster.BaseS
 	return client.BaseTransactionOptions{GasLimit: transferGasLimit, MaxFeePerGas: feeCap, MaxPriorityFeePerGas: min(priorityFee, feeCap)}, err
 }
 
+// FetchL1FeeReserve returns twice the most that the data of a transaction of size bytes costs now. No field of a
+// transaction limits that fee.
+func (c *Client) FetchL1FeeReserve(ctx context.Context, size uint64) (*uint256.Int, error) {
+	data := hexutil.Bytes(slices.Concat(l1FeeBoundSelector, encodeUnits(api.NewUnits(size))))
+	l1Fee, err := Call[hexutil.Bytes](ctx, c, "eth_call", map[string]any{"to": gasPriceOracle, "data": data}, "latest")
+	reserve := new(uint256.Int).SetBytes(l1Fee)
+	return reserve.Lsh(reserve, 1), err
+}
+
 func (c *Client) selectFeeCap(ctx context.Context, transfer chain.Transfer, gasPrice, maxFee uint64) (uint64, error) {
 	balance, err := c.fetchETHBalance(ctx, transfer.Wallet)
 	if err != nil {
 		return 0, err
 	}
-	data := hexutil.Bytes(slices.Concat(l1FeeBoundSelector, encodeUnits(api.NewUnits(maxTransferSize))))
-	l1Fee, err := Call[hexutil.Bytes](ctx, c, "eth_call", map[string]any{"to": gasPriceOracle, "data": data}, "latest")
+	l1Reserve, err := c.FetchL1FeeReserve(ctx, maxTransferSize)
 	if err != nil {
 		return 0, err
 	}
-	l1Reserve, requiredFee, available := new(uint256.Int).SetBytes(l1Fee), uint256.NewInt(gasPrice), balance.Int()
-	l1Reserve.Lsh(l1Reserve, 1)
+	requiredFee, available := uint256.NewInt(gasPrice), balance.Int()
 	requiredFee.Add(requiredFee.Mul(requiredFee, uint256.NewInt(transferGasLimit)), l1Reserve)
 	if transfer.Asset.IsNative() {
 		if _, isNegative := available.SubOverflow(available, transfer.Asset.Units.Int()); isNegative {

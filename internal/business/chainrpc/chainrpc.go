@@ -3,6 +3,7 @@
 package chainrpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,14 +23,23 @@ import (
 const MaxConcurrentCalls = 32
 
 const (
-	callTimeout     = 30 * time.Second
-	firstRetryDelay = 250 * time.Millisecond
+	callTimeout    = 30 * time.Second
+	maxConnections = 4 * MaxConcurrentCalls
+	// maxTransientRetries is how often a call is repeated after an error that isTransient accepts.
+	maxTransientRetries = 3
+	// These are the codes of Solana's errors BlockNotAvailable and NodeUnhealthy.
+	blockNotAvailableCode = -32004
+	nodeUnhealthyCode     = -32005
+	firstRetryDelay       = 250 * time.Millisecond
 )
 
 // ErrNoResult means that the server answered with a JSON-RPC error, a lasting rate limit, or null for a required result.
 var ErrNoResult = errors.New("the RPC server gave no result")
 
-var errRateLimited = fmt.Errorf("%w: HTTP status %d", ErrNoResult, http.StatusTooManyRequests)
+// ErrServerFault matches an ErrNoResult that does not depend on the call's parameters: a rate limit, or a server that is behind.
+var ErrServerFault = fmt.Errorf("%w", ErrNoResult)
+
+var errRateLimited = fmt.Errorf("%w: HTTP status %d", ErrServerFault, http.StatusTooManyRequests)
 
 var (
 	urlPattern       = regexp.MustCompile(`https?://\S+`)
@@ -38,11 +48,12 @@ var (
 
 // Client is safe for concurrent use.
 type Client struct {
-	rpc jsonrpc.RPCClient
+	rpc     jsonrpc.RPCClient
+	timeout time.Duration
 	// retryMutex is held by a call that retries after a rate limit. New calls wait for it, so they cannot starve it.
 	retryMutex sync.Mutex
 	// exhaustedMethods holds the methods whose rate limit outlasted the retries. They get no retries until the
-	// limit ends, so that a spent quota does not cost callTimeout for each payment.
+	// limit ends, so that a spent quota does not cost the timeout for each payment.
 	exhaustedMethods sync.Map
 }
 
@@ -58,11 +69,16 @@ func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
 }
 
 // New returns a client of the server at serverURL.
-func New(serverURL string) *Client {
+func New(serverURL string) *Client { return NewWithTimeout(serverURL, 0) }
+
+// NewWithTimeout is New with a limit on each attempt of a call, and on its retries after a rate limit. Zero means 30 seconds.
+func NewWithTimeout(serverURL string, timeout time.Duration) *Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = MaxConcurrentCalls
-	return &Client{rpc: jsonrpc.NewClientWithOpts(serverURL, &jsonrpc.RPCClientOpts{HTTPClient: &httpClient{http.Client{Transport: httppool.NewTransport(transport)}}})}
+	transport.MaxIdleConnsPerHost, transport.MaxConnsPerHost = MaxConcurrentCalls, maxConnections
+	return &Client{timeout: timeout, rpc: jsonrpc.NewClientWithOpts(serverURL, &jsonrpc.RPCClientOpts{HTTPClient: &httpClient{http.Client{Transport: httppool.NewTransport(transport)}}})}
 }
+
+func (c *Client) getTimeout() time.Duration { return cmp.Or(c.timeout, callTimeout) }
 
 // Call returns the result of method, which must not be null.
 func Call[T any](ctx context.Context, c *Client, method string, parameters ...any) (T, error) {
@@ -76,13 +92,17 @@ func Call[T any](ctx context.Context, c *Client, method string, parameters ...an
 	return *result, nil
 }
 
-// CallOptional returns nil for a null result. It retries after a rate limit for up to 30 seconds.
+// CallOptional returns nil for a null result. It retries after a rate limit for up to the timeout, and briefly after
+// a transient error. Every method that this module calls is idempotent.
 func CallOptional[T any](ctx context.Context, c *Client, method string, parameters ...any) (*T, error) {
 	var result *T
 	send := func(ctx context.Context) error {
 		return c.rpc.CallForInto(ctx, &result, method, append([]any{}, parameters...))
 	}
 	err := c.sendOnce(ctx, send)
+	for count := 0; count < maxTransientRetries && isTransient(err) && ctxtime.Sleep(ctx, firstRetryDelay<<count) == nil; count++ {
+		err = c.sendOnce(ctx, send)
+	}
 	if isRateLimited(err) {
 		err = c.sendWithBackoff(ctx, method, send)
 	} else {
@@ -97,7 +117,7 @@ func CallOptional[T any](ctx context.Context, c *Client, method string, paramete
 // sendOnce starts its timeout after the wait for other calls' retries.
 func (c *Client) sendOnce(ctx context.Context, send func(context.Context) error) error {
 	c.retryMutex.Lock()
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.getTimeout())
 	c.retryMutex.Unlock()
 	defer cancel()
 	return send(ctx)
@@ -106,9 +126,9 @@ func (c *Client) sendOnce(ctx context.Context, send func(context.Context) error)
 func (c *Client) sendWithBackoff(ctx context.Context, method string, send func(context.Context) error) error {
 	c.retryMutex.Lock()
 	defer c.retryMutex.Unlock()
-	deadline := time.Now().Add(callTimeout)
+	deadline := time.Now().Add(c.getTimeout())
 	for delay := firstRetryDelay; ; delay *= 2 {
-		attemptContext, cancel := context.WithTimeout(ctx, callTimeout)
+		attemptContext, cancel := context.WithTimeout(ctx, c.getTimeout())
 		err := send(attemptContext)
 		cancel()
 		if _, isExhausted := c.exhaustedMethods.Load(method); isExhausted || !isRateLimited(err) {
@@ -131,12 +151,28 @@ func isRateLimited(err error) bool {
 	return errors.Is(err, errRateLimited) || isRPC && (rpcError.Code == http.StatusTooManyRequests || rateLimitPattern.MatchString(rpcError.Message))
 }
 
+// isTransient accepts a failed connection, a gateway's error, and a block that the server has just finalized.
+func isTransient(err error) bool {
+	if rpcError, isRPC := errors.AsType[*jsonrpc.RPCError](err); isRPC {
+		return rpcError.Code == blockNotAvailableCode
+	}
+	if httpError, isHTTP := errors.AsType[*jsonrpc.HTTPError](err); isHTTP {
+		return httpError.Code >= http.StatusInternalServerError
+	}
+	failure, isFailure := errors.AsType[*url.Error](err)
+	return isFailure && !failure.Timeout() && !isRateLimited(err)
+}
+
 func convertError(err error) error {
 	if errors.Is(err, errRateLimited) {
 		return errRateLimited
 	}
 	if answer, ok := errors.AsType[*jsonrpc.RPCError](err); ok {
-		return fmt.Errorf("%w: error %d: %.200s", ErrNoResult, answer.Code, answer.Message)
+		kind := ErrNoResult
+		if answer.Code == nodeUnhealthyCode || isRateLimited(err) {
+			kind = ErrServerFault
+		}
+		return fmt.Errorf("%w: error %d: %.200s", kind, answer.Code, answer.Message)
 	}
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return failure.Err

@@ -45,12 +45,23 @@ func (c *Client) SendPayment(ctx context.Context, payment *api.Payment) error {
 
 // FetchBlockhash returns the blockhash of the latest confirmed Solana block.
 func (c *Client) FetchBlockhash(ctx context.Context) ([32]byte, error) {
-	type latest struct{ Blockhash solana.Hash }
-	result, err := Call[struct{ Value latest }](ctx, c, "getLatestBlockhash", map[string]any{"commitment": "confirmed"})
+	blockhash, _, err := c.FetchBlockhashWithSlot(ctx)
+	return blockhash, err
+}
+
+// FetchBlockhashWithSlot returns an error if the server says that it is behind, because its blockhash may have expired.
+func (c *Client) FetchBlockhashWithSlot(ctx context.Context) (_ [32]byte, slot uint64, _ error) {
+	if _, err := Call[string](ctx, c, "getHealth"); errors.Is(err, ErrServerFault) { // Some providers lack the method.
+		return [32]byte{}, 0, err
+	}
+	result, err := Call[struct {
+		Context struct{ Slot uint64 }
+		Value   struct{ Blockhash solana.Hash }
+	}](ctx, c, "getLatestBlockhash", map[string]any{"commitment": "confirmed"})
 	if err == nil && result.Value.Blockhash.IsZero() {
 		err = errors.New("the result of getLatestBlockhash has no blockhash")
 	}
-	return result.Value.Blockhash, err
+	return result.Value.Blockhash, result.Context.Slot, err
 }
 
 // SendSolanaTransaction broadcasts message unless the server's simulation fails.

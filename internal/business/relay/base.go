@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"errors"
@@ -18,7 +19,11 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
 )
 
-const finalityPollInterval = time.Second
+const (
+	finalityPollInterval = time.Second
+	// maxSizePerPayment exceeds the bytes of a transaction with one authorization.
+	maxSizePerPayment = 700
+)
 
 // baseBroadcaster submits EIP-3009 authorizations in batches, because a transaction pool takes few transactions of one account.
 type baseBroadcaster struct {
@@ -26,16 +31,26 @@ type baseBroadcaster struct {
 	network    *evm.Chain
 	gasKey     *ecdsa.PrivateKey
 	gasAddress api.Address
-	baseFees   readCache[struct{}, uint64]
+	terms      readCache[struct{}, baseTerms]
+	// head belongs to the reads of terms.
+	head headTracker
 	// blockedReasons maps a wallet and a payee to why the token rejects their transfers, or to "".
 	blockedReasons readCache[[2]api.Address, string]
 
-	// These belong to advanceDeliveries. batches is keyed by account nonce.
-	batches          map[uint64]*batch
-	finalityPolledAt time.Time
+	// These belong to advanceDeliveries. A batch moves to minedBatches from its receipt until its block is finalized. Both
+	// are keyed by account nonce.
+	batches, minedBatches map[uint64]*batch
+	finalityPolledAt      time.Time
 }
 
-type baseBlock struct{ Number, BaseFeePerGas hexutil.Uint64 }
+type baseBlock struct{ Number, Timestamp, BaseFeePerGas hexutil.Uint64 }
+
+type baseTerms struct {
+	// maxFeePerGas keeps a payment's share of any batch, with its L1 data fee, within max_fee.
+	baseFee, maxFeePerGas uint64
+	// obstacle is why no payment should be signed now.
+	obstacle error
+}
 
 func loadBaseBroadcaster(q *queue, secret [32]byte) (*baseBroadcaster, error) {
 	key, err := crypto.ToECDSA(secret[:])
@@ -43,9 +58,9 @@ func loadBaseBroadcaster(q *queue, secret [32]byte) (*baseBroadcaster, error) {
 		return nil, err
 	}
 	b := &baseBroadcaster{
-		queue: q, network: evm.New(q.manifest.Base), gasKey: key, batches: make(map[uint64]*batch),
+		queue: q, network: evm.New(q.manifest.Base), gasKey: key, batches: make(map[uint64]*batch), minedBatches: make(map[uint64]*batch),
 		gasAddress: api.Address{Chain: api.ChainBase, Bytes: [32]byte(common.RightPadBytes(crypto.PubkeyToAddress(key.PublicKey).Bytes(), 32))},
-		baseFees:   newReadCache[struct{}, uint64](), blockedReasons: newReadCache[[2]api.Address, string](),
+		terms:      newReadCache[struct{}, baseTerms](), blockedReasons: newReadCache[[2]api.Address, string](),
 	}
 	return b, b.loadBatches()
 }
@@ -63,21 +78,28 @@ func (b *baseBroadcaster) checkNetwork(ctx context.Context) error {
 	return err
 }
 
-// getMaxFeePerGas keeps a payment's share of any batch within max_fee.
-func (b *baseBroadcaster) getMaxFeePerGas() uint64 {
-	return b.settings.MaxFee / (gasPerBatch + gasPerAuthorization)
-}
-
 func (b *baseBroadcaster) fetchUSDCBalance(ctx context.Context, wallet api.Address) (uint64, error) {
 	return b.fetchSpendableBalance(ctx, wallet, nil)
 }
 
-func (b *baseBroadcaster) fetchBaseFee(ctx context.Context) (uint64, error) {
-	fee, _, err := b.baseFees.getValue(struct{}{}, func(fee uint64) bool { return fee <= b.getMaxFeePerGas() }, func() (uint64, error) {
+func (b *baseBroadcaster) fetchTerms(ctx context.Context) (baseTerms, error) {
+	terms, _, err := b.terms.getValue(struct{}{}, func(terms baseTerms) bool { return terms.obstacle == nil }, func() (terms baseTerms, _ error) {
 		block, err := chainrpc.Call[baseBlock](ctx, b.rpc, "eth_getBlockByNumber", "latest", false)
-		return uint64(block.BaseFeePerGas), err
+		if err != nil {
+			return terms, err
+		}
+		l1Reserve, err := b.rpc.FetchL1FeeReserve(ctx, maxSizePerPayment)
+		if l1Reserve.LtUint64(b.settings.MaxFee) {
+			terms.maxFeePerGas = (b.settings.MaxFee - l1Reserve.Uint64()) / (gasPerBatch + gasPerAuthorization)
+		}
+		terms.baseFee, terms.obstacle = uint64(block.BaseFeePerGas), b.head.checkHead(time.Unix(int64(block.Timestamp), 0))
+		if terms.baseFee > terms.maxFeePerGas {
+			terms.obstacle = newRejection(api.ProblemGasUnavailable, "the base fee is %d wei, and the relay's max_fee allows %d after %s wei for the L1 data fee",
+				terms.baseFee, terms.maxFeePerGas, l1Reserve)
+		}
+		return terms, err
 	})
-	return fee, err
+	return terms, err
 }
 
 func (b *baseBroadcaster) planTransfer(ctx context.Context, request *api.PreflightRequest) (plan api.PreflightResult, fee uint64, _ error) {
@@ -95,11 +117,8 @@ func (b *baseBroadcaster) planTransfer(ctx context.Context, request *api.Preflig
 	if reason != "" {
 		return plan, 0, newRejection(api.ProblemTransferBlocked, "%s", reason)
 	}
-	baseFee, err := b.fetchBaseFee(ctx)
-	if err == nil && baseFee > b.getMaxFeePerGas() {
-		err = newRejection(api.ProblemGasUnavailable, "the base fee is %d wei, and the relay's max_fee allows %d", baseFee, b.getMaxFeePerGas())
-	}
-	return plan, b.settings.MaxFee, err
+	terms, err := b.fetchTerms(ctx)
+	return plan, b.settings.MaxFee, cmp.Or(err, terms.obstacle)
 }
 
 func (b *baseBroadcaster) checkPayment(record *deliveryRecord) error {
@@ -121,13 +140,15 @@ func (b *baseBroadcaster) checkPayment(record *deliveryRecord) error {
 	return nil
 }
 
+func (*baseBroadcaster) getMaxStepCount() int { return 1 }
+
 func (b *baseBroadcaster) advanceDeliveries(ctx context.Context) error {
 	return errors.Join(b.advanceBatches(ctx), b.markFinalizedDeliveries(ctx))
 }
 
 func (b *baseBroadcaster) markFinalizedDeliveries(ctx context.Context) error {
 	b.mutex.Lock()
-	isIdle := len(b.deliveries) == 0
+	isIdle := len(b.deliveries) == 0 && len(b.minedBatches) == 0
 	b.mutex.Unlock()
 	if isIdle || time.Since(b.finalityPolledAt) < finalityPollInterval {
 		return nil
@@ -139,8 +160,15 @@ func (b *baseBroadcaster) markFinalizedDeliveries(ctx context.Context) error {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.finalizedBlock = uint64(finalized.Number)
+	for nonce, mined := range b.minedBatches {
+		if mined.Inclusion.Block <= b.finalizedBlock {
+			b.store.applyChanges(changeSet{mined.formatKey(): nil})
+			delete(b.minedBatches, nonce)
+		}
+	}
 	for _, d := range b.deliveries {
-		d.isBlockFinalized = d.TransactionID != "" && d.Block <= uint64(finalized.Number)
+		d.isBlockFinalized = d.TransactionID != "" && d.Block <= b.finalizedBlock
 	}
 	return nil
 }

@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/big"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
@@ -28,17 +25,27 @@ const (
 	maxPendingBatches = 16
 	// repriceInterval is how long a batch waits for a block before its fees rise.
 	repriceInterval = 10 * time.Second
-	batchKeyPrefix  = "base/batch/"
+	// maxBlockWait is how long the lowest nonce may wait for a block before preflights fail.
+	maxBlockWait   = 30 * time.Second
+	batchKeyPrefix = "base/batch/"
 )
 
-// batchRecord describes the transactions that the gas key has signed with one account nonce. They differ only in their fees.
+// batchRecord describes the transactions that the gas key has signed with one account nonce.
 type batchRecord struct {
-	Nonce       uint64     `json:"nonce"`
-	DeliveryIDs []api.Hash `json:"delivery_ids"`
-	Data        []byte     `json:"data"`
+	Nonce uint64 `json:"nonce"`
+	batchContent
+	Data []byte `json:"data"`
 	// Fees belongs to the last of Hashes.
-	Fees   gasFees       `json:"fees"`
-	Hashes []common.Hash `json:"hashes"`
+	Fees gasFees `json:"fees"`
+	// Replaced has the earlier contents. The server has rejected them, but another may still put one in a block.
+	Replaced  []batchContent  `json:"replaced,omitempty"`
+	Inclusion *batchInclusion `json:"inclusion,omitzero"`
+}
+
+// batchContent describes transactions that differ only in their fees.
+type batchContent struct {
+	DeliveryIDs []api.Hash    `json:"delivery_ids"`
+	Hashes      []common.Hash `json:"hashes"`
 }
 
 // gasFees is in wei for each unit of gas.
@@ -49,10 +56,14 @@ type gasFees struct {
 
 type batch struct {
 	batchRecord
+	// deliveries has those whose isInBatch refers to this batch.
 	deliveries           []*delivery
 	pricedAt, nextSendAt time.Time
-	// nonceUsedAt is when the relay first saw that a block has used the nonce.
-	nonceUsedAt time.Time
+	// nextAt and nonceUsedAt are when the relay first saw that the nonce is the next one, and that a block has used it.
+	nextAt, nonceUsedAt time.Time
+	// sendError is the result of the latest send. rejectionCount counts those in a row that the server has rejected.
+	sendError      error
+	rejectionCount int
 }
 
 func (r *batchRecord) formatKey() string { return fmt.Sprint(batchKeyPrefix, r.Nonce) }
@@ -62,34 +73,59 @@ func (r *batchRecord) getGasLimit() uint64 {
 }
 
 // getFeeShare divides fee among the deliveries, and rounds up.
-func (r *batchRecord) getFeeShare(fee uint64) uint64 {
-	count := uint64(len(r.DeliveryIDs))
+func (r *batchContent) getFeeShare(fee uint64) uint64 {
+	count := max(uint64(len(r.DeliveryIDs)), 1)
 	return (fee + count - 1) / count
 }
 
 func (b *baseBroadcaster) loadBatches() error {
 	records, err := readValues[batchRecord](b.store, batchKeyPrefix)
 	for _, record := range records {
-		loaded := &batch{batchRecord: record, pricedAt: time.Now()}
-		for _, id := range record.DeliveryIDs {
-			if d := b.deliveries[id]; d != nil {
-				d.isInBatch, loaded.deliveries = true, append(loaded.deliveries, d)
-			}
+		if record.Inclusion == nil {
+			b.restoreBatch(record)
+		} else {
+			b.minedBatches[record.Nonce] = &batch{batchRecord: record}
 		}
-		b.batches[record.Nonce] = loaded
 	}
 	return err
+}
+
+// restoreBatch makes a batch pending that is already signed, so its fees are reserved without a check.
+func (b *baseBroadcaster) restoreBatch(record batchRecord) {
+	restored := &batch{batchRecord: record, pricedAt: time.Now()}
+	b.updateDeliveries(b.findDeliveries(record.DeliveryIDs), nil, func(_ int, d *delivery) {
+		if !d.isInBatch && d.TransactionID == "" {
+			b.setReservedFee(d, max(d.ReservedFee, b.settings.MaxFee))
+			b.setGasClaim(d, d.ReservedFee)
+			d.isInBatch, restored.deliveries = true, append(restored.deliveries, d)
+		}
+	})
+	b.batches[record.Nonce] = restored
+}
+
+// findDeliveries omits those that have ended.
+func (q *queue) findDeliveries(ids []api.Hash) (found []*delivery) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, id := range ids {
+		if d := q.deliveries[id]; d != nil {
+			found = append(found, d)
+		}
+	}
+	return found
 }
 
 // advanceBatches takes the next nonce from the chain each time, so that a reorganization, a lagging server or another
 // user of the key leaves no lasting gap.
 func (b *baseBroadcaster) advanceBatches(ctx context.Context) error {
 	unsent := b.selectUnsent()
-	if len(unsent) == 0 && len(b.batches) == 0 {
+	isPollDue := len(b.minedBatches) > 0 && time.Since(b.finalityPolledAt) >= finalityPollInterval
+	if len(unsent) == 0 && len(b.batches) == 0 && !isPollDue {
 		return nil
 	}
-	nextNonce, err := b.rpc.FetchTransactionCount(ctx, b.gasAddress, "latest")
+	nextNonce, err := b.fetchNextNonce(ctx)
 	if err != nil {
+		b.reportOutage(err)
 		return err
 	}
 	var receiptError error
@@ -99,14 +135,44 @@ func (b *baseBroadcaster) advanceBatches(ctx context.Context) error {
 			receiptError = errors.Join(receiptError, b.finishBatch(ctx, b.batches[nonce]))
 		}
 	}
-	return errors.Join(receiptError, b.sendBatches(ctx, unsent, nextNonce, endNonce))
+	if len(unsent) > 0 || endNonce > nextNonce {
+		err = b.sendBatches(ctx, unsent, nextNonce, endNonce)
+	}
+	if next := b.batches[nextNonce]; next != nil {
+		b.reportOutage(next.findObstacle())
+	} else {
+		b.reportOutage(err)
+	}
+	return errors.Join(receiptError, err)
+}
+
+// findObstacle returns why the batch with the next nonce holds up all others, or nil.
+func (p *batch) findObstacle() error {
+	if p.nextAt.IsZero() {
+		p.nextAt = time.Now()
+	}
+	if p.sendError == nil && time.Since(p.nextAt) > maxBlockWait {
+		return fmt.Errorf("its transaction with account nonce %d is in no block after %s", p.Nonce, maxBlockWait)
+	}
+	return p.sendError
+}
+
+// needsReplacement reports whether the server keeps rejecting a batch that can be made smaller, and so cheaper.
+func (p *batch) needsReplacement() bool {
+	isUsable := len(p.deliveries) == 1 && time.Now().Before(p.deliveries[0].ExpiresAt)
+	return p.rejectionCount >= minRejectionCount && (len(p.DeliveryIDs) > 1 || len(p.DeliveryIDs) == 1 && !isUsable)
 }
 
 // sendBatches has a transaction sent for every nonce up to endNonce, even an empty one, and for further nonces while unsent lasts.
 func (b *baseBroadcaster) sendBatches(ctx context.Context, unsent []*delivery, nextNonce, endNonce uint64) error {
-	marketFees, err := b.fetchMarketFees(ctx)
+	marketFees, maxFeePerGas, err := b.fetchMarketFees(ctx)
 	if err != nil {
 		return err
+	}
+	if next := b.batches[nextNonce]; next != nil && next.needsReplacement() {
+		if err := b.replaceBatch(ctx, next); err != nil {
+			return err
+		}
 	}
 	for nonce := nextNonce; nonce < nextNonce+maxPendingBatches; nonce++ {
 		if b.batches[nonce] == nil {
@@ -125,24 +191,42 @@ func (b *baseBroadcaster) sendBatches(ctx context.Context, unsent []*delivery, n
 				return err
 			}
 		}
-		if err := b.sendBatch(ctx, b.batches[nonce], marketFees); err != nil {
+		if err := b.sendBatch(ctx, b.batches[nonce], marketFees, maxFeePerGas); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// fetchMarketFees leaves room for the base fee to double.
-func (b *baseBroadcaster) fetchMarketFees(ctx context.Context) (gasFees, error) {
-	baseFee, err := b.fetchBaseFee(ctx)
-	if err != nil {
-		return gasFees{}, err
+// replaceBatch keeps at most half of a rejected batch, as far as that can execute and the gas key can pay for it.
+func (b *baseBroadcaster) replaceBatch(ctx context.Context, rejected *batch) error {
+	b.updateDeliveries(rejected.deliveries, nil, func(_ int, d *delivery) {
+		d.isInBatch, d.SignedFee = false, 0
+		b.setGasClaim(d, 0)
+	})
+	candidates := rejected.deliveries[:len(rejected.deliveries)/2]
+	rejected.deliveries = nil
+	executable, err := b.selectExecutable(ctx, candidates)
+	if err == nil {
+		err = b.addBatch(rejected.Nonce, executable)
 	}
-	tip, err := chainrpc.Call[hexutil.Uint64](ctx, b.rpc, "eth_maxPriorityFeePerGas")
-	return gasFees{Cap: 2*baseFee + uint64(tip), Tip: uint64(tip)}, err
+	if err == nil {
+		b.batches[rejected.Nonce].Replaced = append(rejected.Replaced, rejected.batchContent)
+	}
+	return err
 }
 
-// selectExecutable returns the deliveries that succeed in a simulation and have a reserved fee.
+// fetchMarketFees leaves room for the base fee to double.
+func (b *baseBroadcaster) fetchMarketFees(ctx context.Context) (_ gasFees, maxFeePerGas uint64, _ error) {
+	terms, err := b.fetchTerms(ctx)
+	if err != nil {
+		return gasFees{}, 0, err
+	}
+	tip, err := chainrpc.Call[hexutil.Uint64](ctx, b.rpc, "eth_maxPriorityFeePerGas")
+	return gasFees{Cap: 2*terms.baseFee + uint64(tip), Tip: uint64(tip)}, terms.maxFeePerGas, err
+}
+
+// selectExecutable returns the deliveries that succeed in a simulation and have a reserved fee, within the budget and the gas balance.
 func (b *baseBroadcaster) selectExecutable(ctx context.Context, deliveries []*delivery) (executable []*delivery, _ error) {
 	data, err := encodeBatch(b.manifest.Base.Token, deliveries)
 	if err != nil {
@@ -156,9 +240,16 @@ func (b *baseBroadcaster) selectExecutable(ctx context.Context, deliveries []*de
 	if err != nil {
 		return nil, err
 	}
+	gasBalance, err := b.fetchGasBalance(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
 	b.updateDeliveries(deliveries, nil, func(i int, d *delivery) {
 		if failures[i] == nil && d.ReservedFee < b.settings.MaxFee {
 			failures[i] = b.checkBudget(d.account, b.settings.MaxFee-d.ReservedFee, 0)
+		}
+		if failures[i] == nil {
+			failures[i] = b.claimGas(d, b.settings.MaxFee, gasBalance)
 		}
 		if d.recordAttempt(failures[i]); failures[i] == nil {
 			b.setReservedFee(d, b.settings.MaxFee)
@@ -181,56 +272,4 @@ func (b *baseBroadcaster) addBatch(nonce uint64, deliveries []*delivery) error {
 	}
 	b.batches[nonce] = added
 	return nil
-}
-
-// selectFees returns the fees of the batch's next transaction. A pool replaces a transaction only if both fees rise by a tenth.
-func (p *batch) selectFees(market gasFees, maxFeePerGas uint64) gasFees {
-	var least gasFees
-	if len(p.Hashes) > 0 {
-		least = gasFees{p.Fees.Cap + p.Fees.Cap/8 + 1, p.Fees.Tip + p.Fees.Tip/8 + 1}
-		isBelowMarket := p.Fees.Cap < market.Cap/2
-		if least.Cap > maxFeePerGas || !isBelowMarket && time.Since(p.pricedAt) < repriceInterval {
-			return p.Fees
-		}
-	}
-	feeCap := min(max(least.Cap, market.Cap), maxFeePerGas)
-	return gasFees{feeCap, min(max(least.Tip, market.Tip), feeCap)}
-}
-
-// sendBatch is the only use of the gas key. Its transactions have no value and call only Multicall3.
-func (b *baseBroadcaster) sendBatch(ctx context.Context, pending *batch, market gasFees) error {
-	if time.Now().Before(pending.nextSendAt) {
-		return nil
-	}
-	// Batches that were resent in a fixed order could always meet the same faulty server behind a load balancer.
-	pending.nextSendAt = time.Now().Add(minRetryDelay/2 + rand.N(minRetryDelay))
-	pending.Fees = pending.selectFees(market, b.getMaxFeePerGas())
-	chainID := new(big.Int).SetUint64(b.manifest.Base.ChainID)
-	transaction, err := types.SignNewTx(b.gasKey, types.NewLondonSigner(chainID), &types.DynamicFeeTx{
-		ChainID: chainID, Nonce: pending.Nonce, To: &multicallAddress, Data: pending.Data, Gas: pending.getGasLimit(),
-		GasFeeCap: new(big.Int).SetUint64(pending.Fees.Cap), GasTipCap: new(big.Int).SetUint64(pending.Fees.Tip),
-	})
-	if err != nil {
-		return err
-	}
-	if !slices.Contains(pending.Hashes, transaction.Hash()) { // The signature is deterministic.
-		pending.Hashes, pending.pricedAt = append(pending.Hashes, transaction.Hash()), time.Now()
-		changes := changeSet{pending.formatKey(): &pending.batchRecord}
-		b.updateDeliveries(pending.deliveries, changes, func(_ int, d *delivery) {
-			d.SignedFee, changes[b.formatDeliveryKey(d)] = pending.getFeeShare(transaction.Cost().Uint64()), &d.deliveryRecord
-		})
-	}
-	encoded, err := transaction.MarshalBinary()
-	if err := errors.Join(err, b.store.syncChanges()); err != nil {
-		return err
-	}
-	_, err = chainrpc.Call[string](ctx, b.rpc, "eth_sendRawTransaction", hexutil.Bytes(encoded))
-	if !errors.Is(err, chainrpc.ErrNoResult) {
-		return err
-	}
-	// A server also rejects a transaction that it already has.
-	if isKnown, _ := b.rpc.HasBaseTransaction(ctx, transaction.Hash().Hex()); isKnown {
-		return nil
-	}
-	return err
 }

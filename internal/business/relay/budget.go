@@ -21,7 +21,9 @@ type gasAccount struct {
 	business        string
 	day             int64
 	spent, reserved uint64
-	holds           map[holdKey]hold
+	// claimed sums the gas claims of the openCount deliveries.
+	claimed, openCount uint64
+	holds              map[holdKey]hold
 }
 
 func getCurrentDay() int64 { return time.Now().Unix() / int64(dayLength/time.Second) }
@@ -66,14 +68,22 @@ func (q *queue) checkBudget(account *gasAccount, fee, heldFees uint64) error {
 // setReservedFee requires mutex.
 func (q *queue) setReservedFee(d *delivery, fee uint64) {
 	d.account.reserved += fee - d.ReservedFee
-	q.reservedFees += fee - d.ReservedFee
 	d.ReservedFee = fee
+	q.setGasClaim(d, min(d.gasClaim, fee))
 }
 
 // chargeFee replaces the delivery's reservation by fee. It requires mutex.
 func (q *queue) chargeFee(d *delivery, fee uint64, changes changeSet) {
-	q.setReservedFee(d, 0)
-	d.SignedFee, d.account.spent = 0, d.account.getSpent()+fee
+	if q.setReservedFee(d, 0); fee > 0 {
+		q.balances.entries.Remove(q.broadcaster.getGasAddress())
+	}
+	d.SignedFee = 0
+	q.setSpentFees(d, d.account.getSpent()+fee, changes)
+}
+
+// setSpentFees stores the fees that d's business has spent today, together with d. It requires mutex.
+func (q *queue) setSpentFees(d *delivery, spent uint64, changes changeSet) {
+	d.account.spent = spent
 	changes[q.formatDayKey(d.account.day, "fee/"+d.Business)] = d.account.spent
 	changes[q.formatDeliveryKey(d)] = &d.deliveryRecord
 }

@@ -133,8 +133,7 @@ func (f *fixture) signPayment(requestID string, amount api.Amount) *api.Delivery
 	return &api.DeliveryRequest{Wallet: f.wallet, Payment: payment}
 }
 
-// advanceNow runs one step as if every retry were due.
-func (f *fixture) advanceNow() {
+func (f *fixture) makeRetriesDue() {
 	for _, d := range f.deliveries {
 		if d.nextCheckAt = (time.Time{}); !d.nextSendAt.IsZero() {
 			d.nextSendAt = time.Now()
@@ -146,6 +145,11 @@ func (f *fixture) advanceNow() {
 			pending.nextSendAt = time.Time{}
 		}
 	}
+}
+
+// advanceNow runs one step as if every retry were due.
+func (f *fixture) advanceNow() {
+	f.makeRetriesDue()
 	must(0, errors.Join(f.broadcaster.advanceDeliveries(f.Context()), f.checkSettlements(f.Context())))
 }
 

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -61,7 +62,8 @@ func (q *queue) runPreflight(ctx context.Context, request *api.PreflightRequest)
 		return result, err
 	}
 	key := holdKey{wallet, request.RequestID}
-	heldAmount, heldFees := account.sumOtherHolds(key, readAt)
+	heldAmount := account.sumOtherHolds(key, readAt)
+	heldFees, _ := q.sumHeldFees(account, key)
 	switch err := q.checkBudget(account, fee, heldFees); {
 	case account.holds[key].isDelivered: // The client repeats a payment that is already signed.
 		return result, nil
@@ -69,46 +71,40 @@ func (q *queue) runPreflight(ctx context.Context, request *api.PreflightRequest)
 		return result, err
 	case heldAmount > balance-amount || time.Since(readAt) > maxBalanceAge:
 		return result, api.NewProblem(api.ProblemOverloaded, "payments in progress may need the balance of wallet %s", wallet)
-	case q.reservedFees+heldFees > gasBalance-fee || len(q.deliveries) >= maxOpenDeliveries*9/10:
-		return result, api.NewProblem(api.ProblemOverloaded, "payments in progress use up the relay's gas balance or its queue")
 	}
-	account.holds[key] = hold{amount: amount, fee: fee, releaseTime: time.Now().Add(preflightHoldDuration)}
-	return result, nil
+	// A part of the queue stays free for the payments that have passed this check.
+	err = cmp.Or(q.outage.checkOutage(), q.checkGasShare(account, key, fee, gasBalance), q.checkQueueShare(account, maxOpenDeliveries*9/10))
+	if err == nil {
+		account.holds[key], q.feeHolders[key] = hold{amount: amount, fee: fee, releaseTime: time.Now().Add(preflightHoldDuration)}, account
+	}
+	return result, err
 }
 
-// sumOtherHolds returns the amounts that a balance of key.wallet from readAt may omit, and the fees that all wallets hold.
-func (a *gasAccount) sumOtherHolds(key holdKey, readAt time.Time) (amount, fees uint64) {
+// sumOtherHolds returns the amounts that a balance of key.wallet from readAt may omit.
+func (a *gasAccount) sumOtherHolds(key holdKey, readAt time.Time) (amount uint64) {
 	oldestReadAt := time.Now().Add(-maxBalanceAge)
 	for otherKey, other := range a.holds {
 		if other.releaseTime.Before(oldestReadAt) {
 			delete(a.holds, otherKey)
-		} else if otherKey != key && !other.releaseTime.Before(readAt) {
-			if fees += other.fee; otherKey.wallet == key.wallet {
-				amount += other.amount
-			}
+		} else if otherKey != key && otherKey.wallet == key.wallet && !other.releaseTime.Before(readAt) {
+			amount += other.amount
 		}
 	}
-	return amount, fees
+	return amount
 }
+
+func (d *delivery) getHoldKey() holdKey { return holdKey{d.Wallet, d.Payment.RequestID} }
 
 // holdAmountUntil requires the queue's mutex.
 func (d *delivery) holdAmountUntil(releaseTime time.Time) {
-	d.account.holds[holdKey{d.Wallet, d.Payment.RequestID}] = hold{amount: uint64(d.Payment.Intent.Amount), releaseTime: releaseTime, isDelivered: true}
+	d.account.holds[d.getHoldKey()] = hold{amount: uint64(d.Payment.Intent.Amount), releaseTime: releaseTime, isDelivered: true}
 }
 
 // releaseAmount requires the queue's mutex.
 func (d *delivery) releaseAmount() {
-	if now := time.Now(); d.account.holds[holdKey{d.Wallet, d.Payment.RequestID}].releaseTime.After(now) {
+	if now := time.Now(); d.account.holds[d.getHoldKey()].releaseTime.After(now) {
 		d.holdAmountUntil(now)
 	}
-}
-
-// fetchGasBalance returns what the gas key can spend. The result is fresh if it is below requiredFee.
-func (q *queue) fetchGasBalance(ctx context.Context, requiredFee uint64) (uint64, error) {
-	address := q.broadcaster.getGasAddress()
-	balance, _, err := q.balances.getValue(address, func(balance uint64) bool { return balance >= requiredFee },
-		func() (uint64, error) { return q.fetchSpendableBalance(ctx, address, nativeCoin) })
-	return balance, err
 }
 
 // fetchSpendableBalance saturates at 64 bits.

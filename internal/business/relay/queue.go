@@ -1,8 +1,9 @@
 package relay
 
 import (
-	"context"
+	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -15,10 +16,12 @@ import (
 )
 
 const (
-	// maxOpenDeliveries exceeds 300 payments a second for the 20 minutes in which Base finalizes a block.
-	maxOpenDeliveries = 500_000
-	minRetryDelay     = time.Second
-	maxRetryDelay     = 30 * time.Second
+	// maxOpenDeliveries lets one business have 300 payments a second for the 20 minutes in which Base finalizes a block.
+	maxOpenDeliveries = 600_000
+	// callTimeout is short, because a Solana payment expires after a minute.
+	callTimeout   = 5 * time.Second
+	minRetryDelay = time.Second
+	maxRetryDelay = 30 * time.Second
 )
 
 // deliveryRecord is the stored part of a delivery. The fields up to ExpiresAt never change.
@@ -48,6 +51,8 @@ func (r *deliveryRecord) getTransfer() chain.Transfer {
 type delivery struct {
 	deliveryRecord
 	account *gasAccount
+	// gasClaim is the part of ReservedFee that is set aside of the gas key's balance.
+	gasClaim uint64
 	// result is that of the latest check of the settlement.
 	result api.Settlement
 	// changed is closed and replaced when the outcome or the transaction ID changes.
@@ -58,28 +63,41 @@ type delivery struct {
 	checkCount, unknownCount    int
 	nextSendAt, nextCheckAt     time.Time
 	isInBatch, isBlockFinalized bool
+	// These are set while a call for a Solana delivery runs.
+	isSending, isReadingStatus bool
 }
 
 // queue holds the open deliveries and the gas budgets of one chain.
 type queue struct {
-	chain       api.Chain
-	settings    ChainConfig
-	manifest    *cluster.Manifest
-	store       *store
-	rpc         *chainrpc.Client
-	broadcaster broadcaster
+	chain    api.Chain
+	settings ChainConfig
+	manifest *cluster.Manifest
+	store    *store
+	// historyRPC has connections of its own and a longer timeout, for the checks of settlements.
+	rpc, historyRPC *chainrpc.Client
+	broadcaster     broadcaster
 	// balances has the USDC of wallets, and the native coin of the gas account.
 	balances readCache[api.Address, uint64]
 
-	mutex        sync.Mutex
-	deliveries   map[api.Hash]*delivery
-	accounts     map[string]*gasAccount
+	mutex      sync.Mutex
+	deliveries map[api.Hash]*delivery
+	accounts   map[string]*gasAccount
+	// reservedFees sums the gas claims of all deliveries.
 	reservedFees uint64
+	// feeHolders has the accounts of the holds that may have a fee.
+	feeHolders map[holdKey]*gasAccount
+	// checkedGroups has the keys of the groups whose settlements are being checked.
+	checkedGroups map[string]bool
+	outage        outage
+	// finalizedBlock is the latest known one on Base.
+	finalizedBlock uint64
 }
 
 func loadQueue(chain api.Chain, settings ChainConfig, manifest *cluster.Manifest, store *store) (*queue, error) {
 	q := &queue{
-		chain: chain, settings: settings, manifest: manifest, store: store, rpc: chainrpc.New(settings.RPCURL),
+		chain: chain, settings: settings, manifest: manifest, store: store,
+		rpc: chainrpc.NewWithTimeout(settings.RPCURL, callTimeout), historyRPC: chainrpc.New(settings.RPCURL),
+		feeHolders: make(map[holdKey]*gasAccount), checkedGroups: make(map[string]bool),
 		balances: newReadCache[api.Address, uint64](), deliveries: make(map[api.Hash]*delivery), accounts: make(map[string]*gasAccount),
 	}
 	records, err := readValues[deliveryRecord](store, chain.String()+"/delivery/")
@@ -105,6 +123,10 @@ func (q *queue) addDelivery(record deliveryRecord, account *gasAccount) *deliver
 	d := &delivery{deliveryRecord: record, account: account, changed: make(chan struct{})}
 	q.deliveries[d.ID], d.ReservedFee = d, 0
 	q.setReservedFee(d, record.ReservedFee)
+	account.openCount++
+	if held := account.holds[d.getHoldKey()]; held.fee >= d.ReservedFee && held.releaseTime.After(time.Now()) {
+		q.setGasClaim(d, d.ReservedFee)
+	}
 	if d.TransactionID == "" {
 		d.holdAmountUntil(d.ExpiresAt)
 	}
@@ -122,17 +144,32 @@ func (q *queue) acceptDelivery(request *api.DeliveryRequest) (*delivery, error) 
 		// A time that is too early could give a false expiry, so the later of the two clocks counts.
 		DecidedAt: now.Add(min(max(sent.DecidedAt.Sub(now), 0), dayLength)),
 	}}
-	if err := q.broadcaster.checkPayment(&record); err != nil {
-		return nil, api.NewProblem(api.ProblemInvalidRequest, "the relay cannot send payment %q: %v", sent.RequestID, err)
+	// A result is deleted after retentionDays, and the fee of its payment would then be charged again.
+	rejection := q.broadcaster.checkPayment(&record)
+	if rejection == nil && record.SignedFee > 0 && min(now.Sub(sent.CreatedAt), now.Sub(sent.DecidedAt)) > retentionDays*dayLength {
+		rejection = fmt.Errorf("it was signed more than %d days ago: check it with `cuvane settlement`", retentionDays)
 	}
-	d, err := q.findOrAddDelivery(record)
+	d, err := q.findOrAddDelivery(record, rejection)
 	if err != nil {
 		return nil, err
 	}
 	return d, q.store.syncChanges()
 }
 
-func (q *queue) findOrAddDelivery(record deliveryRecord) (*delivery, error) {
+// checkQueueShare returns an error unless account may add a delivery to a queue of maxCount. It requires mutex.
+func (q *queue) checkQueueShare(account *gasAccount, maxCount uint64) error {
+	if !isWithinShare(account.openCount, uint64(len(q.deliveries)), 1, maxCount) {
+		return api.NewProblem(api.ProblemOverloaded, "the relay has %d open deliveries, and accepts no more from business %q", len(q.deliveries), account.business)
+	}
+	return nil
+}
+
+// findOrAddDelivery finds a validly signed payment despite rejection, because max_fee may have fallen since its acceptance.
+func (q *queue) findOrAddDelivery(record deliveryRecord, rejection error) (*delivery, error) {
+	problem := api.NewProblem(api.ProblemInvalidRequest, "the relay cannot send payment %q: %v", record.Payment.RequestID, rejection)
+	if errors.Is(rejection, errInvalidSignature) {
+		return nil, problem
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if d := q.deliveries[record.ID]; d != nil {
@@ -149,50 +186,17 @@ func (q *queue) findOrAddDelivery(record deliveryRecord) (*delivery, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case rejection != nil:
+		return nil, problem
 	case time.Since(record.Payment.CreatedAt) > maxPaymentAge:
 		return nil, api.NewProblem(api.ProblemInvalidRequest, "created_at is more than %d days ago: check the payment with `cuvane settlement`", maxPaymentAge/dayLength)
-	case len(q.deliveries) >= maxOpenDeliveries:
-		return nil, api.NewProblem(api.ProblemOverloaded, "the relay has its maximum of %d open deliveries", maxOpenDeliveries)
 	}
-	if err := q.checkBudget(account, record.ReservedFee, 0); err != nil {
+	if err := cmp.Or(q.checkQueueShare(account, maxOpenDeliveries), q.checkBudget(account, record.ReservedFee, 0)); err != nil {
 		return nil, err
 	}
 	d := q.addDelivery(record, account)
 	q.store.applyChanges(changeSet{q.formatDeliveryKey(d): &d.deliveryRecord})
 	return d, nil
-}
-
-// waitForChange returns the delivery's state once that is not open, has changed, or ctx has ended.
-func (q *queue) waitForChange(ctx context.Context, d *delivery) api.Settlement {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if changed := d.changed; d.describeState().Outcome == api.OutcomeOpen {
-		q.mutex.Unlock()
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-		q.mutex.Lock()
-	}
-	return d.describeState()
-}
-
-func (d *delivery) describeState() api.Settlement {
-	state := api.Settlement{Outcome: api.OutcomeOpen, TransactionID: d.TransactionID, Detail: "the payment is in no block yet"}
-	switch {
-	case d.result.Outcome.IsFinal() || d.unknownCount >= minUnknownCount:
-		return d.result
-	case d.TransactionID != "":
-		state.Detail = "the transaction is in a block that is not finalized yet"
-	case d.rejectionCount > 0:
-		state.Detail = "the chain does not accept the payment now: " + d.rejection
-	}
-	return state
-}
-
-func (d *delivery) notifyWaiters() {
-	close(d.changed)
-	d.changed = make(chan struct{})
 }
 
 // selectDeliveries returns the open deliveries that match, oldest first. It calls isSelected with mutex held.
@@ -211,7 +215,11 @@ func (q *queue) selectDeliveries(isSelected func(*delivery) bool) (selected []*d
 // selectUnsent returns the deliveries that are due for another attempt.
 func (q *queue) selectUnsent() []*delivery {
 	now := time.Now()
-	return q.selectDeliveries(func(d *delivery) bool { return d.TransactionID == "" && !d.isInBatch && !d.nextSendAt.After(now) })
+	return q.selectDeliveries(func(d *delivery) bool { return d.isSendDue(now) })
+}
+
+func (d *delivery) isSendDue(now time.Time) bool {
+	return d.TransactionID == "" && !d.isInBatch && !d.isSending && !d.nextSendAt.After(now)
 }
 
 // updateDeliveries calls update, with mutex held, for those of deliveries that are still open. It then stores

@@ -21,13 +21,20 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
-const pollInterval = 200 * time.Millisecond
+const (
+	pollInterval    = 200 * time.Millisecond
+	warningInterval = 10 * time.Second
+	// maxOverlappingSteps lets steps start throughout callTimeout while earlier ones wait for a call.
+	maxOverlappingSteps = 32
+)
 
 var errInvalidSignature = errors.New("its signature is not valid for the wallet")
 
@@ -41,8 +48,10 @@ type broadcaster interface {
 	planTransfer(ctx context.Context, request *api.PreflightRequest) (_ api.PreflightResult, fee uint64, _ error)
 	// checkPayment returns an error unless the gas key may pay for record. It sets the record's fees and expiry.
 	checkPayment(record *deliveryRecord) error
-	// advanceDeliveries sends what is due and records what blocks contain. One goroutine calls it.
+	// advanceDeliveries sends what is due and records what blocks contain.
 	advanceDeliveries(ctx context.Context) error
+	// getMaxStepCount returns how many calls of advanceDeliveries may overlap.
+	getMaxStepCount() int
 }
 
 // gasKeys are created at the first start.
@@ -53,9 +62,10 @@ type gasKeys struct {
 
 // Relay is safe for concurrent use.
 type Relay struct {
-	settings *Config
-	store    *store
-	queues   map[api.Chain]*queue
+	settings        *Config
+	store           *store
+	queues          map[api.Chain]*queue
+	waitingRequests *semaphore.Weighted
 
 	manifests    atomic.Pointer[cluster.ManifestChain]
 	refreshMutex sync.Mutex
@@ -65,7 +75,10 @@ type Relay struct {
 
 // Open loads or creates the state in settings.DataDir.
 func Open(ctx context.Context, settings *Config, fileSystem vfs.FS) (_ *Relay, err error) {
-	r := &Relay{settings: settings, queues: make(map[api.Chain]*queue), refreshLimit: rate.Sometimes{Interval: time.Second}}
+	r := &Relay{
+		settings: settings, queues: make(map[api.Chain]*queue), waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
+		refreshLimit: rate.Sometimes{Interval: time.Second},
+	}
 	if r.store, err = openStore(fileSystem, settings.DataDir); err != nil {
 		return nil, err
 	}
@@ -131,21 +144,28 @@ func (r *Relay) CheckNetworks(ctx context.Context) error {
 func (r *Relay) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	for chain, q := range r.queues {
-		group.Go(func() { repeatStep(ctx, chain, pollInterval, q.broadcaster.advanceDeliveries) })
-		group.Go(func() { repeatStep(ctx, chain, pollInterval, q.checkSettlements) })
-		group.Go(func() { repeatStep(ctx, chain, time.Hour, q.deleteOldDays) })
+		group.Go(func() {
+			repeatStep(ctx, chain, pollInterval, q.broadcaster.getMaxStepCount(), q.broadcaster.advanceDeliveries)
+		})
+		group.Go(func() { repeatStep(ctx, chain, pollInterval, maxOverlappingSteps, q.checkSettlements) })
+		group.Go(func() { repeatStep(ctx, chain, time.Hour, 1, q.deleteOldDays) })
 	}
 	group.Wait()
 }
 
-// repeatStep logs an error only if it differs from the previous one.
-func repeatStep(ctx context.Context, chain api.Chain, interval time.Duration, step func(context.Context) error) {
-	for ticks, lastMessage := time.Tick(interval), ""; ctx.Err() == nil; {
-		err := step(ctx)
-		if err != nil && ctx.Err() == nil && err.Error() != lastMessage {
-			slog.Warn("a step failed and will be repeated", "chain", chain, "error", err)
-		}
-		lastMessage = fmt.Sprint(err)
+// repeatStep starts step at each interval, unless maxCount calls of it still run. It logs one error in each warningInterval.
+func repeatStep(ctx context.Context, chain api.Chain, interval time.Duration, maxCount int, step func(context.Context) error) {
+	var steps errgroup.Group
+	steps.SetLimit(maxCount)
+	defer func() { _ = steps.Wait() }()
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for ticks := time.Tick(interval); ctx.Err() == nil; {
+		steps.Go(func() error {
+			if err := step(ctx); err != nil && ctx.Err() == nil {
+				warnings.Do(func() { slog.Warn("a step failed and will be repeated", "chain", chain, "error", err) })
+			}
+			return nil
+		})
 		select {
 		case <-ticks:
 		case <-ctx.Done():

@@ -5,18 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/cuvane/cuvane/api"
 )
 
-const (
-	maxBodySize = 32 << 10
-	// deliveryWait is the longest time for which a request waits for a change of its delivery.
-	deliveryWait = 10 * time.Second
-)
+const maxBodySize = 32 << 10
 
 // NewHandler serves the relay's HTTP API.
 func (r *Relay) NewHandler() http.Handler {
@@ -77,9 +72,7 @@ func (r *Relay) handleDelivery(ctx context.Context, request *api.DeliveryRequest
 	if err != nil {
 		return api.Settlement{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, deliveryWait)
-	defer cancel()
-	state := q.waitForChange(ctx, d)
+	state := r.reportState(ctx, q, d, request.HonorsRetryAfter)
 	// The search of Solana's history starts at the first sender's created_at, which no signature covers.
 	if q.chain == api.ChainSolana && state.Outcome == api.OutcomeExpired && request.Payment.CreatedAt.Before(d.Payment.CreatedAt) {
 		state = api.Settlement{Outcome: api.OutcomeUnknown, Detail: "an earlier request gave a later created_at: check the payment with `cuvane settlement`"}

@@ -31,36 +31,39 @@ func (d *delivery) needsCheck(now time.Time) bool {
 	return (isStalled || d.isBlockFinalized) && !d.nextCheckAt.After(now)
 }
 
-// checkSettlements asks package settlement about the deliveries that may have a final outcome.
+// checkSettlements asks package settlement about the deliveries that may have a final outcome. Calls may overlap, so that
+// one slow group delays no other.
 func (q *queue) checkSettlements(ctx context.Context) error {
+	// The deliveries of one group share the checker's reads: a wallet's history on Solana, and a batch's receipt on Base.
+	groups := make(map[string][]*delivery)
 	now, transactionIDs := time.Now(), make(map[*delivery]string)
 	deliveries := q.selectDeliveries(func(d *delivery) bool {
 		if !d.needsCheck(now) {
 			return false
 		}
-		transactionIDs[d] = d.TransactionID
+		key := formatGroupKey(d, d.TransactionID)
+		if _, isSelected := groups[key]; q.checkedGroups[key] && !isSelected {
+			return false
+		}
+		groups[key], q.checkedGroups[key], transactionIDs[d] = nil, true, d.TransactionID
 		return true
 	})
 	if len(deliveries) == 0 {
 		return nil
 	}
-	checker, err := settlement.NewChainChecker(ctx, q.manifest, q.chain, q.rpc)
-	if err != nil {
-		return err
-	}
-	// The deliveries of one group share the checker's reads: a wallet's history on Solana, and a batch's receipt on Base.
-	groups := make(map[string][]*delivery)
 	for _, d := range slices.Backward(deliveries) {
-		key := transactionIDs[d]
-		if key == "" {
-			key = d.Wallet.String()
-		}
+		key := formatGroupKey(d, transactionIDs[d])
 		groups[key] = append(groups[key], d)
 	}
+	checker, checkerError := settlement.NewChainChecker(ctx, q.manifest, q.chain, q.historyRPC)
 	var workers errgroup.Group
 	workers.SetLimit(chainrpc.MaxConcurrentCalls / 2)
-	for _, group := range groups {
+	for key, group := range groups {
 		workers.Go(func() error {
+			defer q.releaseGroup(key)
+			if checkerError != nil {
+				return checkerError
+			}
 			for _, d := range group {
 				if err := q.checkSettlement(ctx, checker, d, transactionIDs[d]); err != nil {
 					return err
@@ -70,6 +73,19 @@ func (q *queue) checkSettlements(ctx context.Context) error {
 		})
 	}
 	return workers.Wait()
+}
+
+func formatGroupKey(d *delivery, transactionID string) string {
+	if transactionID == "" {
+		return d.Wallet.String()
+	}
+	return transactionID
+}
+
+func (q *queue) releaseGroup(key string) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	delete(q.checkedGroups, key)
 }
 
 func (q *queue) checkSettlement(ctx context.Context, checker *settlement.Checker, d *delivery, includedID string) error {
@@ -113,6 +129,7 @@ func (q *queue) recordResult(d *delivery, result api.Settlement, changes changeS
 	}
 	q.chargeFee(d, d.SignedFee, changes)
 	d.releaseAmount()
+	d.account.openCount--
 	delete(q.deliveries, d.ID)
 	changes[q.formatDeliveryKey(d)] = nil
 }

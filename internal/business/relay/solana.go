@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/mr-tron/base58"
@@ -27,6 +28,8 @@ type solanaBroadcaster struct {
 	network *solana.Chain
 	gasKey  ed25519.PrivateKey
 	terms   readCache[struct{}, solanaTerms]
+	// head belongs to the reads of terms.
+	head headTracker
 	// payeeAccounts says whether a payee has a USDC account.
 	payeeAccounts readCache[api.Address, bool]
 }
@@ -66,35 +69,78 @@ func (b *solanaBroadcaster) checkPayment(record *deliveryRecord) error {
 
 func getSolanaTransactionID(d *delivery) string { return base58.Encode(d.FeePayerSignature) }
 
+func (*solanaBroadcaster) getMaxStepCount() int { return maxOverlappingSteps }
+
+// advanceDeliveries skips the deliveries whose call of an earlier step still runs, so that a hung call delays no other.
 func (b *solanaBroadcaster) advanceDeliveries(ctx context.Context) error {
-	var workers errgroup.Group
-	workers.SetLimit(chainrpc.MaxConcurrentCalls)
-	sent := b.selectDeliveries(func(d *delivery) bool { return d.TransactionID != "" || !d.nextSendAt.IsZero() })
+	var readers, senders errgroup.Group
+	senders.SetLimit(chainrpc.MaxConcurrentCalls)
+	sent := b.selectDeliveries(func(d *delivery) bool {
+		isSelected := !d.isReadingStatus && (d.TransactionID != "" || !d.nextSendAt.IsZero())
+		d.isReadingStatus = d.isReadingStatus || isSelected
+		return isSelected
+	})
 	for page := range slices.Chunk(sent, maxStatusCount) {
-		workers.Go(func() error { return b.readStatuses(ctx, page) })
+		readers.Go(func() error {
+			defer b.updateDeliveries(page, nil, func(_ int, d *delivery) { d.isReadingStatus = false })
+			return b.readStatuses(ctx, page)
+		})
 	}
-	_ = workers.Wait() // The next Wait returns this error too.
-	unsent := b.selectUnsent()
-	if len(unsent) > 0 {
-		if err := b.store.syncChanges(); err != nil {
-			return err
-		}
-	}
+	now := time.Now()
+	unsent := b.selectDeliveries(func(d *delivery) bool {
+		isSelected := d.isSendDue(now)
+		d.isSending = d.isSending || isSelected
+		return isSelected
+	})
+	syncChanges := sync.OnceValue(b.store.syncChanges)
 	for _, d := range unsent {
-		workers.Go(func() error { return b.sendTransaction(ctx, d) })
+		senders.Go(func() error {
+			defer b.updateDeliveries([]*delivery{d}, nil, func(int, *delivery) { d.isSending = false })
+			if err := syncChanges(); err != nil {
+				return err
+			}
+			return b.sendTransaction(ctx, d)
+		})
 	}
-	return workers.Wait()
+	return errors.Join(readers.Wait(), senders.Wait())
+}
+
+// claimFee reports whether d is open and has its gas claim. A delivery that followed its preflight needs no read for that.
+func (b *solanaBroadcaster) claimFee(ctx context.Context, d *delivery) (isClaimed bool, _ error) {
+	b.updateDeliveries([]*delivery{d}, nil, func(int, *delivery) { isClaimed = d.gasClaim >= d.ReservedFee })
+	if isClaimed {
+		return true, nil
+	}
+	gasBalance, err := b.fetchGasBalance(ctx, 0)
+	if err != nil {
+		return false, err
+	}
+	b.updateDeliveries([]*delivery{d}, nil, func(int, *delivery) {
+		rejection := b.claimGas(d, d.ReservedFee, gasBalance)
+		if isClaimed = rejection == nil; !isClaimed {
+			d.recordAttempt(rejection)
+		}
+	})
+	return isClaimed, nil
 }
 
 // sendTransaction lets the server simulate the transaction, because one that fails in a block costs its fee.
 func (b *solanaBroadcaster) sendTransaction(ctx context.Context, d *delivery) error {
-	signatures := slices.CompactFunc([][]byte{d.FeePayerSignature, d.Payment.Signature}, slices.Equal)
-	err := b.rpc.SendSolanaTransaction(ctx, d.Payment.Transaction, signatures...)
-	if err != nil && !errors.Is(err, chainrpc.ErrNoResult) {
+	if isClaimed, err := b.claimFee(ctx, d); !isClaimed {
 		return err
 	}
-	b.updateDeliveries([]*delivery{d}, nil, func(int, *delivery) { d.recordAttempt(err) })
-	return nil
+	signatures := slices.CompactFunc([][]byte{d.FeePayerSignature, d.Payment.Signature}, slices.Equal)
+	err := b.rpc.SendSolanaTransaction(ctx, d.Payment.Transaction, signatures...)
+	fault := selectServerFault(err)
+	b.reportOutage(fault)
+	b.updateDeliveries([]*delivery{d}, nil, func(int, *delivery) {
+		if err == nil || errors.Is(err, chainrpc.ErrNoResult) {
+			d.recordAttempt(err)
+		} else {
+			d.nextSendAt = time.Now() // The server may have the transaction, so its status is read from now on.
+		}
+	})
+	return fault
 }
 
 func (b *solanaBroadcaster) readStatuses(ctx context.Context, deliveries []*delivery) error {

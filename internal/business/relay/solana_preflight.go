@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	solanago "github.com/gagliardetto/solana-go"
 	"github.com/gagliardetto/solana-go/programs/token"
@@ -19,6 +20,7 @@ const (
 	systemAccountRent = 890_880
 	// minComputeUnitPrice is in micro-lamports.
 	minComputeUnitPrice = 1000
+	blockTimeTimeout    = time.Second
 
 	// These bound the compute units of a transfer with the request ID as its memo.
 	transferUnits        = 20_000
@@ -55,9 +57,10 @@ func (b *solanaBroadcaster) hasPayeeAccount(ctx context.Context, payee api.Addre
 	return exists, err
 }
 
-// fetchTerms takes the upper quartile of the prices that recent blocks required for the gas account.
+// fetchTerms takes the upper quartile of the prices that recent blocks required. It names no account, because the
+// result for an account that the relay writes is at least the relay's own bid, which would then never fall.
 func (b *solanaBroadcaster) fetchTerms(ctx context.Context) (solanaTerms, error) {
-	samples, err := chainrpc.Call[[]struct{ PrioritizationFee uint64 }](ctx, b.rpc, "getRecentPrioritizationFees", []api.Address{b.getGasAddress()})
+	samples, err := chainrpc.Call[[]struct{ PrioritizationFee uint64 }](ctx, b.rpc, "getRecentPrioritizationFees", []api.Address{})
 	if err != nil {
 		return solanaTerms{}, err
 	}
@@ -66,8 +69,21 @@ func (b *solanaBroadcaster) fetchTerms(ctx context.Context) (solanaTerms, error)
 		prices = append(prices, sample.PrioritizationFee)
 	}
 	slices.Sort(prices)
-	blockhash, err := b.rpc.FetchBlockhash(ctx)
+	blockhash, slot, err := b.rpc.FetchBlockhashWithSlot(ctx)
+	if err == nil {
+		err = b.checkSlot(ctx, slot)
+	}
 	return solanaTerms{blockhash, max(prices[len(prices)*3/4], minComputeUnitPrice)}, err
+}
+
+// checkSlot returns an error if the server has stopped at slot. A server may lack the time of its newest block.
+func (b *solanaBroadcaster) checkSlot(ctx context.Context, slot uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, blockTimeTimeout)
+	defer cancel()
+	if blockTime, err := chainrpc.Call[int64](ctx, b.rpc, "getBlockTime", slot); err == nil {
+		return b.head.checkHead(time.Unix(blockTime, 0))
+	}
+	return nil
 }
 
 func (b *solanaBroadcaster) planTransfer(ctx context.Context, request *api.PreflightRequest) (plan api.PreflightResult, fee uint64, _ error) {

@@ -61,6 +61,9 @@ type changeSet map[string]any
 // applyChanges is atomic, and a crash keeps a prefix of the calls. It panics on an error, as Pebble does after a failed
 // write, because the state in memory would otherwise differ from the stored one.
 func (s *store) applyChanges(changes changeSet) {
+	if len(changes) == 0 {
+		return
+	}
 	batch := s.database.NewBatch()
 	var err error
 	for key, value := range changes {

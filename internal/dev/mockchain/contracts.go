@@ -17,7 +17,10 @@ import (
 	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
-var multicallAddress = common.HexToAddress("0xcA11bde05977b3631167028862bE2a173976CA11")
+var (
+	multicallAddress = common.HexToAddress("0xcA11bde05977b3631167028862bE2a173976CA11")
+	gasPriceOracle   = common.HexToAddress("0x420000000000000000000000000000000000000F")
+)
 
 // contractABI has the functions of USDC and Multicall3 that the mock chain knows. Error has the encoding of a revert's reason.
 var contractABI, _ = abi.JSON(strings.NewReader(`[
@@ -86,6 +89,9 @@ func (c *Chain) callContract(p parameters) (any, error) {
 	if err := p.decodeInto(&call); err != nil {
 		return nil, err
 	}
+	if call.To == gasPriceOracle {
+		return common.Hash{}, nil
+	}
 	method, arguments, err := c.networks.base.decodeCall(call.To, call.Data)
 	if err != nil {
 		return nil, err
@@ -144,6 +150,7 @@ func (c *Chain) sendBatch(p parameters) (any, error) {
 		return nil, err
 	}
 	batch := newBaseTransaction(transaction.Hash(), transaction.Data())
+	batch.To = transaction.To()
 	for _, submission := range submissions {
 		c.submitTransfer(submission, func(decoded transfer) { c.recordBaseTransfer(decoded, submission, batch) })
 	}

@@ -27,11 +27,12 @@ type baseLog struct {
 
 // baseTransaction has the fields of both a transaction and its receipt.
 type baseTransaction struct {
-	Hash        common.Hash    `json:"transactionHash"`
-	BlockNumber hexutil.Uint64 `json:"blockNumber"`
-	Status      hexutil.Uint64 `json:"status"`
-	Input       hexutil.Bytes  `json:"input"`
-	Logs        []baseLog      `json:"logs"`
+	Hash        common.Hash     `json:"transactionHash"`
+	BlockNumber hexutil.Uint64  `json:"blockNumber"`
+	Status      hexutil.Uint64  `json:"status"`
+	To          *common.Address `json:"to"`
+	Input       hexutil.Bytes   `json:"input"`
+	Logs        []baseLog       `json:"logs"`
 }
 
 func newBaseTransaction(hash common.Hash, input []byte) *baseTransaction {

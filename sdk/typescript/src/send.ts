@@ -1,5 +1,8 @@
 // Takes a wallet's payments through a relay to their settlement.
 
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { runWithChildSignal } from "./abort.js";
 import { createAuthorizationBuilder } from "./authorization.js";
 import type { TransferRequest, WalletIdentity } from "./builder.js";
 import type { CallOptions } from "./connection.js";
@@ -27,6 +30,7 @@ interface Settlement {
   outcome: "settled" | "open" | "unknown" | UnsettledError["outcome"];
   transaction_id?: string;
   detail?: string;
+  retry_after_seconds?: number;
 }
 
 interface SolanaPlan {
@@ -94,6 +98,7 @@ export class PaymentSender {
     // The relay needs no description.
     const body = {
       payment: { ...payment, intent: { ...payment.intent, description: undefined }, withdrawal: undefined },
+      honors_retry_after: true,
     };
     const context = `payment "${payment.request_id}" is signed, and its settlement is unknown: `;
     const throwUnknown = (error: unknown): never => {
@@ -102,8 +107,13 @@ export class PaymentSender {
     for (;;) {
       const state = await this.#callRelay<Settlement>(relay, "/v1/deliveries", body, signal).catch(throwUnknown);
       switch (state.outcome) {
-        case "open":
+        case "open": {
+          const delayMs = 1000 * (state.retry_after_seconds ?? 0);
+          await runWithChildSignal((child) => sleep(delayMs, undefined, { signal: child }), signal).catch(
+            (error: unknown) => throwUnknown(signal?.reason ?? error),
+          );
           break;
+        }
         case "settled":
           return { payment, transactionId: state.transaction_id ?? "" };
         case "expired":

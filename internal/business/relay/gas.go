@@ -1,0 +1,69 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// maxShareRatio lets a business take more of a shared resource only while it has at most this many times what stays
+// free. So one business leaves a fifth to the others.
+const maxShareRatio = 4
+
+// isWithinShare reports whether a business may add to ownUse, which is its part of totalUse.
+func isWithinShare(ownUse, totalUse, added, capacity uint64) bool {
+	return totalUse+added <= capacity && ownUse/maxShareRatio <= capacity-totalUse-added
+}
+
+// sumHeldFees returns the fees that preflights other than key's hold, for account and for all businesses. It requires mutex.
+func (q *queue) sumHeldFees(account *gasAccount, key holdKey) (ownFees, totalFees uint64) {
+	now := time.Now()
+	for otherKey, holder := range q.feeHolders {
+		if other := holder.holds[otherKey]; other.fee == 0 || other.releaseTime.Before(now) {
+			delete(q.feeHolders, otherKey)
+		} else if otherKey != key {
+			if totalFees += other.fee; holder == account {
+				ownFees += other.fee
+			}
+		}
+	}
+	return ownFees, totalFees
+}
+
+// checkGasShare returns an error unless account may claim fee of gasBalance for the payment key. It requires mutex.
+func (q *queue) checkGasShare(account *gasAccount, key holdKey, fee, gasBalance uint64) error {
+	ownFees, totalFees := q.sumHeldFees(account, key)
+	if !isWithinShare(account.claimed+ownFees, q.reservedFees+totalFees, fee, gasBalance) {
+		return api.NewProblem(api.ProblemOverloaded, "payments in progress use up the part of the relay's gas balance of %d that business %q may hold",
+			gasBalance, account.business)
+	}
+	return nil
+}
+
+// claimGas sets fee of gasBalance aside, without which d is not sent. It requires mutex.
+func (q *queue) claimGas(d *delivery, fee, gasBalance uint64) error {
+	if d.gasClaim >= fee {
+		return nil
+	}
+	err := q.checkGasShare(d.account, d.getHoldKey(), fee-d.gasClaim, gasBalance)
+	if err == nil {
+		q.setGasClaim(d, fee)
+	}
+	return err
+}
+
+// setGasClaim requires mutex.
+func (q *queue) setGasClaim(d *delivery, fee uint64) {
+	d.account.claimed += fee - d.gasClaim
+	q.reservedFees += fee - d.gasClaim
+	d.gasClaim = fee
+}
+
+// fetchGasBalance returns what the gas key can spend. The result is fresh if it is below requiredFee.
+func (q *queue) fetchGasBalance(ctx context.Context, requiredFee uint64) (uint64, error) {
+	address := q.broadcaster.getGasAddress()
+	balance, _, err := q.balances.getValue(address, func(balance uint64) bool { return balance >= requiredFee },
+		func() (uint64, error) { return q.fetchSpendableBalance(ctx, address, nativeCoin) })
+	return balance, err
+}

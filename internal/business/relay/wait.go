@@ -1,0 +1,77 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+const (
+	// deliveryWait is the longest time for which a request waits for a change of its delivery.
+	deliveryWait = 10 * time.Second
+	// maxWaitingRequests bounds the connections that the clients which honor retry_after_seconds occupy by waiting.
+	maxWaitingRequests   = 128
+	minRetryAfterSeconds = 2
+	maxRetryAfterSeconds = 120
+)
+
+// reportState answers at once if the client will ask again by itself, and either the outcome is not imminent or many requests wait.
+func (r *Relay) reportState(ctx context.Context, q *queue, d *delivery, honorsRetryAfter bool) api.Settlement {
+	if honorsRetryAfter {
+		state, blockCount := q.describeProgress(d)
+		if blockCount > minRetryAfterSeconds || !r.waitingRequests.TryAcquire(1) {
+			if state.Outcome == api.OutcomeOpen { // A block takes 2 s, so this is half the remaining time.
+				state.RetryAfterSeconds = uint32(min(max(blockCount, minRetryAfterSeconds), maxRetryAfterSeconds))
+			}
+			return state
+		}
+		defer r.waitingRequests.Release(1)
+	}
+	ctx, cancel := context.WithTimeout(ctx, deliveryWait)
+	defer cancel()
+	return q.waitForChange(ctx, d)
+}
+
+// describeProgress also returns how many Base blocks must still be finalized before that of d is.
+func (q *queue) describeProgress(d *delivery) (_ api.Settlement, blockCount uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.finalizedBlock > 0 {
+		blockCount = d.Block - min(d.Block, q.finalizedBlock)
+	}
+	return d.describeState(), blockCount
+}
+
+// waitForChange returns the delivery's state once that is not open, has changed, or ctx has ended.
+func (q *queue) waitForChange(ctx context.Context, d *delivery) api.Settlement {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if changed := d.changed; d.describeState().Outcome == api.OutcomeOpen {
+		q.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		q.mutex.Lock()
+	}
+	return d.describeState()
+}
+
+func (d *delivery) describeState() api.Settlement {
+	state := api.Settlement{Outcome: api.OutcomeOpen, TransactionID: d.TransactionID, Detail: "the payment is in no block yet"}
+	switch {
+	case d.result.Outcome.IsFinal() || d.unknownCount >= minUnknownCount:
+		return d.result
+	case d.TransactionID != "":
+		state.Detail = "the transaction is in a block that is not finalized yet"
+	case d.rejectionCount > 0:
+		state.Detail = "the chain does not accept the payment now: " + d.rejection
+	}
+	return state
+}
+
+func (d *delivery) notifyWaiters() {
+	close(d.changed)
+	d.changed = make(chan struct{})
+}

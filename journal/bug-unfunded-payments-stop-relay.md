@@ -1,0 +1,13 @@
+# One business could stop the Solana relay for all others
+
+**Found by** a model that tested the clients and connectors.
+
+**How it showed.** 500 deliveries from an empty wallet reserved the whole gas balance for over 5 minutes, at no cost.
+
+**Cause.** A rejected transaction can still execute, so it kept its reservation, and only the business's budget limited those.
+
+**Fix.** A business gets a further claim only while it holds at most four times what stays free, of the gas balance and of the queue. A delivery without a claim is not sent. Several businesses together can still take nearly everything: each takes four fifths of the rest.
+
+**Cost.** One business can use four fifths of the gas balance at a time.
+
+**Tests.** `relay.TestOneBusinessLeavesGasForOthers`.
