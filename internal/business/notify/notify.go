@@ -74,10 +74,12 @@ func (s *Service) runSubscriptions(ctx context.Context, store *cursorStore) erro
 
 func (s *Service) runSubscription(ctx context.Context, endpoint *Endpoint, store *cursorStore) {
 	id := endpoint.getID()
-	cursor, _ := store.getCursor(id)
-	(&subscription{
-		Service: s, endpoint: endpoint, logger: s.Logger.With("endpoint", id), transport: newTransport(endpoint),
-		progress:     progressTracker{setCursor: func(cursor api.EventCursor) { store.setCursor(id, cursor) }},
-		pollWarnings: rate.Sometimes{Interval: warningInterval}, deliveryWarnings: rate.Sometimes{Interval: warningInterval},
-	}).run(ctx, cursor)
+	for needsRestart := true; needsRestart; {
+		cursor, _ := store.getCursor(id)
+		needsRestart = (&subscription{
+			Service: s, endpoint: endpoint, logger: s.Logger.With("endpoint", id), transport: newTransport(endpoint),
+			progress:     progressTracker{setCursor: func(cursor api.EventCursor) { store.setCursor(id, cursor) }},
+			pollWarnings: rate.Sometimes{Interval: warningInterval}, deliveryWarnings: rate.Sometimes{Interval: warningInterval},
+		}).run(ctx, cursor)
+	}
 }

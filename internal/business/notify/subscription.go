@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,9 +18,14 @@ import (
 )
 
 const (
-	// maxRunningDeliveries bounds the messages of one endpoint that are being sent or wait for a retry. Later
+	// maxRunningDeliveries bounds the messages of one endpoint that are in their first attempt or a Retry-After. Later
 	// ones stay in the cluster.
 	maxRunningDeliveries = 64
+	// maxFailedDeliveries bounds the messages that wait in memory for a retry. Further failed ones are deferred: they hold
+	// the cursor back, and are read again once half as many wait, or after maxDeferral.
+	maxFailedDeliveries = 256
+	maxDeferral         = time.Hour
+	maxRunningRetries   = 16
 	// pollWait also bounds the signed payments that a node skips when an alert ends the wait.
 	pollWait = 10 * time.Second
 	// minPollInterval makes a business with many alerts get them in pages.
@@ -40,15 +46,21 @@ type subscription struct {
 	logger    *slog.Logger
 	transport httppool.Transport
 	progress  progressTracker
+	// Each element of these is a message in that state.
+	running, failed, retrying chan struct{}
+	// deferredAt is when the first message was deferred, or nil.
+	deferredAt atomic.Pointer[time.Time]
 
 	pollWarnings, deliveryWarnings rate.Sometimes
 }
 
-// run returns when ctx ends or the endpoint is gone.
-func (s *subscription) run(ctx context.Context, cursor api.EventCursor) {
+// run returns when ctx ends, the endpoint is gone, or the deferred messages are due, which it reports.
+func (s *subscription) run(ctx context.Context, cursor api.EventCursor) (needsRestart bool) {
 	defer s.transport.CloseIdleConnections()
+	s.running, s.failed, s.retrying = make(chan struct{}, maxRunningDeliveries), make(chan struct{}, maxFailedDeliveries), make(chan struct{}, maxRunningRetries)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	deliveries, ctx := errgroup.WithContext(ctx)
-	deliveries.SetLimit(maxRunningDeliveries)
 	for failureCount := 0; ctx.Err() == nil; {
 		s.progress.advanceCursor(cursor)
 		startedAt := time.Now()
@@ -73,12 +85,23 @@ func (s *subscription) run(ctx context.Context, cursor api.EventCursor) {
 			s.progress.advanceCursor(cursor)
 		}
 		if failureCount, cursor.After = 0, next; next >= page.LastSequence {
+			if needsRestart = s.isDeferralOver(); needsRestart {
+				cancel()
+			}
 			_ = ctxtime.Sleep(ctx, minPollInterval-time.Since(startedAt))
 		}
 	}
 	if err := deliveries.Wait(); errors.Is(err, errEndpointGone) {
 		s.logger.Error("the endpoint gets no more webhooks until the next start", "error", err)
+		return false
 	}
+	return needsRestart
+}
+
+// isDeferralOver waits for the running messages, so that a restart delays no first attempt.
+func (s *subscription) isDeferralOver() bool {
+	deferredAt := s.deferredAt.Load()
+	return deferredAt != nil && len(s.running) == 0 && (len(s.failed) <= maxFailedDeliveries/2 || time.Since(*deferredAt) > maxDeferral)
 }
 
 // startDeliveries blocks while maxRunningDeliveries are running.
@@ -88,9 +111,10 @@ func (s *subscription) startDeliveries(ctx context.Context, deliveries *errgroup
 			continue
 		}
 		confirmDelivery := s.progress.startDelivery()
+		s.running <- struct{}{}
 		deliveries.Go(func() error {
-			err := s.deliverMessage(ctx, &message)
-			if err == nil {
+			isDelivered, err := s.deliverMessage(ctx, &message)
+			if isDelivered {
 				confirmDelivery()
 			}
 			return err
@@ -98,19 +122,44 @@ func (s *subscription) startDeliveries(ctx context.Context, deliveries *errgroup
 	}
 }
 
-// deliverMessage retries until the endpoint accepts message or is gone, or ctx ends.
-func (s *subscription) deliverMessage(ctx context.Context, message *Message) error {
+// deliverMessage retries until the endpoint accepts message or is gone, or ctx ends, unless it defers message. The caller
+// has added message to running. A failed message leaves that, so that no number of them keeps a later one from its attempt.
+func (s *subscription) deliverMessage(ctx context.Context, message *Message) (isDelivered bool, _ error) {
+	state := s.running
+	defer func() { <-state }()
 	for failureCount := 1; ctx.Err() == nil; failureCount++ {
+		if state == s.failed {
+			s.retrying <- struct{}{}
+		}
 		retryAfter, err := sendMessage(ctx, s.transport, s.endpoint, message)
+		if state == s.failed {
+			<-s.retrying
+		}
 		if err == nil || errors.Is(err, errEndpointGone) || ctx.Err() != nil {
-			return err
+			return err == nil, err
 		}
 		s.deliveryWarnings.Do(func() {
 			s.logger.Warn("cannot deliver a webhook, and will retry", "id", message.computeID(), "event_time", message.Timestamp, "error", err)
 		})
+		if state == s.running && retryAfter <= 0 {
+			select {
+			case s.failed <- struct{}{}:
+				<-state
+				state = s.failed
+			default:
+				s.deferMessage()
+				return false, nil
+			}
+		}
 		_ = ctxtime.Sleep(ctx, max(retryAfter, computeRetryDelay(failureCount, maxDeliveryRetryDelay)))
 	}
-	return ctx.Err()
+	return false, ctx.Err()
+}
+
+func (s *subscription) deferMessage() {
+	if s.deferredAt.CompareAndSwap(nil, new(time.Now())) {
+		s.logger.Warn("many webhooks wait for a retry, so further failed ones will be read again later, with the events after them", "count", maxFailedDeliveries)
+	}
 }
 
 // computeRetryDelay returns an exponential backoff with jitter. failureCount is at least 1.

@@ -71,9 +71,9 @@ func (b *baseBroadcaster) checkNetwork(ctx context.Context) error {
 	if err := b.rpc.CheckChainID(ctx, b.manifest.Base.ChainID); err != nil {
 		return err
 	}
-	code, err := chainrpc.Call[hexutil.Bytes](ctx, b.rpc, "eth_getCode", multicallAddress, "latest")
+	code, err := chainrpc.Call[hexutil.Bytes](ctx, b.rpc, "eth_getCode", chainrpc.MulticallAddress, "latest")
 	if err == nil && len(code) == 0 {
-		return fmt.Errorf("the chain has no contract at %s, expected Multicall3", multicallAddress)
+		return fmt.Errorf("the chain has no contract at %s, expected Multicall3", chainrpc.MulticallAddress)
 	}
 	return err
 }

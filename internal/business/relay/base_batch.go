@@ -232,7 +232,7 @@ func (b *baseBroadcaster) selectExecutable(ctx context.Context, deliveries []*de
 	if err != nil {
 		return nil, err
 	}
-	output, err := chainrpc.Call[hexutil.Bytes](ctx, b.rpc, "eth_call", map[string]any{"to": multicallAddress, "data": hexutil.Bytes(data)}, "latest")
+	output, err := chainrpc.Call[hexutil.Bytes](ctx, b.rpc, "eth_call", map[string]any{"to": chainrpc.MulticallAddress, "data": hexutil.Bytes(data)}, "latest")
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func (b *baseBroadcaster) sendBatch(ctx context.Context, pending *batch, market 
 	pending.Fees = pending.selectFees(market, maxFeePerGas)
 	chainID := new(big.Int).SetUint64(b.manifest.Base.ChainID)
 	transaction, err := types.SignNewTx(b.gasKey, types.NewLondonSigner(chainID), &types.DynamicFeeTx{
-		ChainID: chainID, Nonce: pending.Nonce, To: &multicallAddress, Data: pending.Data, Gas: pending.getGasLimit(),
+		ChainID: chainID, Nonce: pending.Nonce, To: &chainrpc.MulticallAddress, Data: pending.Data, Gas: pending.getGasLimit(),
 		GasFeeCap: new(big.Int).SetUint64(pending.Fees.Cap), GasTipCap: new(big.Int).SetUint64(pending.Fees.Tip),
 	})
 	if err != nil {

@@ -3,38 +3,19 @@ package relay
 import (
 	"fmt"
 	"math/big"
-	"strings"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/chainrpc"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
 )
 
-// multicallAddress is that of Multicall3, which the OP Stack preinstalls.
-var multicallAddress = common.HexToAddress("0xcA11bde05977b3631167028862bE2a173976CA11")
-
-var contractABI, _ = abi.JSON(strings.NewReader(`[
-	{"type": "function", "name": "aggregate3",
-		"inputs": [{"type": "tuple[]", "components": [
-			{"name": "target", "type": "address"}, {"name": "allowFailure", "type": "bool"}, {"name": "callData", "type": "bytes"}]}],
-		"outputs": [{"type": "tuple[]", "components": [{"name": "success", "type": "bool"}, {"name": "returnData", "type": "bytes"}]}]},
-	{"type": "function", "name": "transferWithAuthorization", "inputs": [
-		{"type": "address"}, {"type": "address"}, {"type": "uint256"}, {"type": "uint256"}, {"type": "uint256"},
-		{"type": "bytes32"}, {"type": "uint8"}, {"type": "bytes32"}, {"type": "bytes32"}]}]`))
-
-type (
-	contractCall struct {
-		Target       common.Address
-		AllowFailure bool
-		CallData     []byte
-	}
-	callResult struct {
-		Success    bool
-		ReturnData []byte
-	}
-)
+type callResult struct {
+	Success    bool
+	ReturnData []byte
+}
 
 func convertAddress(address api.Address) common.Address {
 	return common.Address(address.Bytes[:common.AddressLength])
@@ -49,24 +30,24 @@ func getAuthorization(d *delivery) *evm.AuthorizationOptions {
 // encodeBatch returns a call of Multicall3 that submits each authorization, whether or not the others fail.
 func encodeBatch(token common.Address, deliveries []*delivery) ([]byte, error) {
 	const firstRecoveryID = 27
-	calls := make([]contractCall, len(deliveries))
+	calls := make([]chainrpc.ContractCall, len(deliveries))
 	for i, d := range deliveries {
 		terms, intent, signature := getAuthorization(d), &d.Payment.Intent, d.Payment.Signature
-		data, err := contractABI.Pack("transferWithAuthorization", convertAddress(d.Wallet), convertAddress(intent.Payee),
+		data, err := chainrpc.ContractABI.Pack("transferWithAuthorization", convertAddress(d.Wallet), convertAddress(intent.Payee),
 			new(big.Int).SetUint64(uint64(intent.Amount)), new(big.Int).SetUint64(terms.ValidAfter), new(big.Int).SetUint64(terms.ValidBefore),
 			terms.Nonce, signature[64]+firstRecoveryID, [32]byte(signature), [32]byte(signature[32:]))
 		if err != nil {
 			return nil, err
 		}
-		calls[i] = contractCall{token, true, data}
+		calls[i] = chainrpc.ContractCall{Target: token, AllowFailure: true, CallData: data}
 	}
-	return contractABI.Pack("aggregate3", calls)
+	return chainrpc.ContractABI.Pack("aggregate3", calls)
 }
 
 // decodeFailures returns, for each of callCount calls, nil or why it reverted.
 func decodeFailures(output []byte, callCount int) ([]error, error) {
 	var results []callResult
-	if err := contractABI.UnpackIntoInterface(&results, "aggregate3", output); err != nil {
+	if err := chainrpc.ContractABI.UnpackIntoInterface(&results, "aggregate3", output); err != nil {
 		return nil, fmt.Errorf("decode the result of aggregate3: %.200w", err)
 	}
 	if len(results) != callCount {

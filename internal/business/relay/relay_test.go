@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/chainrpc"
 )
 
 func TestServesOnlyPaymentsThatTheClusterSigned(t *testing.T) {
@@ -148,7 +149,7 @@ func TestStuckBatchIsRepricedWithinMaxFee(t *testing.T) {
 		f.advanceNow()
 		next := f.readDroppedBatch()
 		isReplacement := next.GasFeeCap().Uint64()*10 >= previous.GasFeeCap().Uint64()*11 && next.GasTipCap().Uint64()*10 >= previous.GasTipCap().Uint64()*11
-		if next.Nonce() != 0 || *next.To() != multicallAddress || next.Cost().Uint64() > f.settings.MaxFee || next.Hash() != previous.Hash() && !isReplacement {
+		if next.Nonce() != 0 || *next.To() != chainrpc.MulticallAddress || next.Cost().Uint64() > f.settings.MaxFee || next.Hash() != previous.Hash() && !isReplacement {
 			t.Fatalf("transaction %s follows %s", must(next.MarshalJSON()), must(previous.MarshalJSON()))
 		}
 		previous = next

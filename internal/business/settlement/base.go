@@ -3,6 +3,7 @@ package settlement
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,8 +22,11 @@ const cachedTransactionCount = 256
 var transferTopic = crypto.Keccak256Hash([]byte("Transfer(address,address,uint256)"))
 
 type (
-	baseBlock struct{ Number, Timestamp hexutil.Uint64 }
-	baseLog   struct {
+	baseBlock struct {
+		Number, Timestamp hexutil.Uint64
+		Hash              common.Hash
+	}
+	baseLog struct {
 		Address         common.Address
 		Topics          []common.Hash
 		Data            hexutil.Bytes
@@ -44,9 +48,9 @@ type baseChecker struct {
 	blockTimes sync.Map
 	// nonceIndexes maps a wallet's address to its NonceIndex.
 	nonceIndexes sync.Map
-	// receipts and inputs are keyed by transaction ID. One transaction can hold many authorizations.
+	// receipts and calls are keyed by transaction ID. One transaction can hold many authorizations.
 	receipts *lru.Cache[string, *baseReceipt]
-	inputs   *lru.Cache[string, []byte]
+	calls    *lru.Cache[string, []chainrpc.ContractCall]
 }
 
 func newBaseChecker(ctx context.Context, rpc *chainrpc.Client, settings cluster.BaseSettings, listPayments PaymentLister) (*baseChecker, error) {
@@ -55,7 +59,7 @@ func newBaseChecker(ctx context.Context, rpc *chainrpc.Client, settings cluster.
 		return nil, err
 	}
 	c := &baseChecker{rpc: rpc, listPayments: listPayments, token: settings.Token}
-	c.receipts, c.inputs = lru.NewCache[string, *baseReceipt](cachedTransactionCount), lru.NewCache[string, []byte](cachedTransactionCount)
+	c.receipts, c.calls = lru.NewCache[string, *baseReceipt](cachedTransactionCount), lru.NewCache[string, []chainrpc.ContractCall](cachedTransactionCount)
 	c.finalized, err = chainrpc.Call[baseBlock](ctx, rpc, "eth_getBlockByNumber", "finalized", false)
 	return c, err
 }
@@ -71,6 +75,21 @@ func (c *baseChecker) checkTransfer(ctx context.Context, transfer *Transfer) (Re
 		return c.checkAuthorization(ctx, transfer)
 	}
 	return c.checkTransaction(ctx, transfer)
+}
+
+// readState calls method on the state of the finalized block or, if the server has pruned that, of its latest block.
+// A nonce that is unused there is unused in the finalized block too. The hash keeps a lagging replica from answering.
+func readState[T any](ctx context.Context, c *baseChecker, method string, argument any) (_ T, isFinalized bool, _ error) {
+	value, err := chainrpc.Call[T](ctx, c.rpc, method, argument, c.finalized.Number)
+	if !errors.Is(err, chainrpc.ErrNoResult) || errors.Is(err, chainrpc.ErrServerFault) {
+		return value, true, err
+	}
+	latest, latestError := chainrpc.Call[baseBlock](ctx, c.rpc, "eth_getBlockByNumber", "latest", false)
+	if latestError != nil || latest.Number < c.finalized.Number {
+		return value, true, err
+	}
+	value, err = chainrpc.Call[T](ctx, c.rpc, method, argument, map[string]any{"blockHash": latest.Hash, "requireCanonical": true})
+	return value, false, err
 }
 
 // fetchFinalizedReceipt returns nil unless the server shows the transaction in a finalized block.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 
@@ -15,8 +16,12 @@ import (
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
 )
 
-// logRangeSize is the number of blocks in one eth_getLogs call, which providers limit.
-const logRangeSize = 500
+const (
+	// logRangeSize is the number of blocks in one eth_getLogs call, which providers limit.
+	logRangeSize = 500
+	// maxBackdatedBlocks is the sequencing window of 12 hours. After an outage, the times of new blocks are up to that old.
+	maxBackdatedBlocks = 21_600
+)
 
 var (
 	authorizationStateSelector = crypto.Keccak256([]byte("authorizationState(address,bytes32)"))[:4]
@@ -32,12 +37,12 @@ func (c *baseChecker) checkAuthorization(ctx context.Context, transfer *Transfer
 	}
 	terms := transfer.Base.Authorization
 	data := hexutil.Bytes(slices.Concat(authorizationStateSelector, encodeAddress(transfer.Wallet).Bytes(), terms.Nonce[:]))
-	state, err := chainrpc.Call[hexutil.Bytes](ctx, c.rpc, "eth_call", map[string]any{"to": c.token, "data": data}, c.finalized.Number)
+	state, isFinalized, err := readState[hexutil.Bytes](ctx, c, "eth_call", map[string]any{"to": c.token, "data": data})
 	switch {
 	case err != nil:
 		return Result{}, err
 	case bytes.Equal(state, encodeInteger(1)):
-		return c.findAuthorizationUse(ctx, transfer)
+		return c.findAuthorizationUse(ctx, transfer, isFinalized)
 	case !bytes.Equal(state, encodeInteger(0)):
 		return newResult(Unknown, "authorizationState returned %.80s, expected a boolean", state), nil
 	case uint64(c.finalized.Timestamp) >= terms.ValidBefore:
@@ -46,8 +51,9 @@ func (c *baseChecker) checkAuthorization(ctx context.Context, transfer *Transfer
 	return newResult(Open, "the authorization is unused and unexpired in finalized block %d", uint64(c.finalized.Number)), nil
 }
 
-// findAuthorizationUse searches the blocks between the payment's creation and its expiry.
-func (c *baseChecker) findAuthorizationUse(ctx context.Context, transfer *Transfer) (Result, error) {
+// findAuthorizationUse searches the finalized blocks from the payment's creation to its expiry, and then those before.
+// isFinalized says that one of them has used the nonce.
+func (c *baseChecker) findAuthorizationUse(ctx context.Context, transfer *Transfer, isFinalized bool) (Result, error) {
 	terms := transfer.Base.Authorization
 	first, err := c.findLogRange(ctx, uint64(transfer.Payment.CreatedAt.Add(-clockMargin).Unix()))
 	if err != nil {
@@ -57,7 +63,15 @@ func (c *baseChecker) findAuthorizationUse(ctx context.Context, transfer *Transf
 	if err != nil {
 		return Result{}, err
 	}
+	var starts []hexutil.Uint64
 	for start := first; start <= last; start += logRangeSize {
+		starts = append(starts, start)
+	}
+	mayBeUnfinalized := !isFinalized && uint64(c.finalized.Timestamp) < terms.ValidBefore
+	for start := first; start > 0 && first-start < maxBackdatedBlocks && !mayBeUnfinalized; start -= logRangeSize {
+		starts = append(starts, start-logRangeSize)
+	}
+	for _, start := range starts {
 		logs, err := chainrpc.Call[[]baseLog](ctx, c.rpc, "eth_getLogs", map[string]any{
 			"address": c.token, "topics": []common.Hash{AuthorizationUsedTopic, encodeAddress(transfer.Wallet), terms.Nonce},
 			"fromBlock": start, "toBlock": min(start+logRangeSize-1, c.finalized.Number),
@@ -68,6 +82,9 @@ func (c *baseChecker) findAuthorizationUse(ctx context.Context, transfer *Transf
 		if len(logs) > 0 {
 			return c.identifyAuthorization(ctx, transfer, logs[0].TransactionHash.Hex())
 		}
+	}
+	if mayBeUnfinalized {
+		return newResult(Open, "the nonce is used, and no finalized block shows that yet"), nil
 	}
 	return newResult(Unknown, "the nonce is used, and the server has no log of that while the authorization was valid"), nil
 }
@@ -89,11 +106,16 @@ func (c *baseChecker) identifyAuthorization(ctx context.Context, transfer *Trans
 		return Result{Outcome: Replaced, TransactionID: id}, nil
 	}
 	// Two payments can differ only in their validity, which no event shows.
-	input, err := c.fetchInput(ctx, id)
+	calls, err := c.fetchCalls(ctx, id)
 	if err != nil {
 		return Result{}, err
 	}
-	validities := c.collectValidities(input, receipt, transfer)
+	validities := make(map[validityPeriod]bool)
+	for _, call := range calls {
+		if !c.isOtherWalletsAuthorization(call, transfer) {
+			maps.Copy(validities, c.collectValidities(call.CallData, receipt, transfer))
+		}
+	}
 	if !validities[validityPeriod{terms.ValidAfter, terms.ValidBefore}] {
 		return newResult(Unknown, "transaction %s paid this payee and amount with this nonce, but its input lacks this authorization", id), nil
 	}
@@ -103,15 +125,30 @@ func (c *baseChecker) identifyAuthorization(ctx context.Context, transfer *Trans
 	return Result{Outcome: Settled, TransactionID: id}, nil
 }
 
-func (c *baseChecker) fetchInput(ctx context.Context, transactionID string) ([]byte, error) {
-	if input, isCached := c.inputs.Get(transactionID); isCached {
-		return input, nil
+// fetchCalls returns the calls of a batch of Multicall3, or the one call that another transaction is.
+func (c *baseChecker) fetchCalls(ctx context.Context, transactionID string) ([]chainrpc.ContractCall, error) {
+	if calls, isCached := c.calls.Get(transactionID); isCached {
+		return calls, nil
 	}
-	transaction, err := chainrpc.Call[struct{ Input hexutil.Bytes }](ctx, c.rpc, "eth_getTransactionByHash", transactionID)
-	if err == nil {
-		c.inputs.Add(transactionID, transaction.Input)
+	transaction, err := chainrpc.Call[struct {
+		To    common.Address
+		Input hexutil.Bytes
+	}](ctx, c.rpc, "eth_getTransactionByHash", transactionID)
+	if err != nil {
+		return nil, err
 	}
-	return transaction.Input, err
+	calls := chainrpc.DecodeBatch(transaction.Input)
+	if calls == nil || transaction.To != chainrpc.MulticallAddress {
+		calls = []chainrpc.ContractCall{{Target: transaction.To, CallData: transaction.Input}}
+	}
+	c.calls.Add(transactionID, calls)
+	return calls, nil
+}
+
+// isOtherWalletsAuthorization reports whether call cannot have executed transfer, whether or not it has failed.
+func (c *baseChecker) isOtherWalletsAuthorization(call chainrpc.ContractCall, transfer *Transfer) bool {
+	arguments, isAuthorization := bytes.CutPrefix(call.CallData, chainrpc.ContractABI.Methods["transferWithAuthorization"].ID)
+	return call.Target == c.token && isAuthorization && len(arguments) >= common.HashLength && common.Address(arguments[common.HashLength-common.AddressLength:]) != common.Address(transfer.Wallet.Bytes[:])
 }
 
 // findUseEvent returns the index in receipt.Logs of AuthorizationUsed(authorizer, nonce), or -1.

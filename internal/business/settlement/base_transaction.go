@@ -8,13 +8,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/cuvane/cuvane/internal/business/chainrpc"
 	"github.com/cuvane/cuvane/internal/core/chain"
 )
 
 func (c *baseChecker) checkTransaction(ctx context.Context, transfer *Transfer) (Result, error) {
 	nonce := transfer.Base.AccountNonce
-	nextNonce, err := chainrpc.Call[hexutil.Uint64](ctx, c.rpc, "eth_getTransactionCount", transfer.Wallet.String(), c.finalized.Number)
+	nextNonce, isFinalized, err := readState[hexutil.Uint64](ctx, c, "eth_getTransactionCount", transfer.Wallet.String())
 	if err != nil {
 		return Result{}, err
 	}
@@ -30,7 +29,13 @@ func (c *baseChecker) checkTransaction(ctx context.Context, transfer *Transfer) 
 			return c.interpretReceipt(transfer, receipt), nil
 		}
 	}
-	return c.findReplacement(ctx, transfer)
+	result, err := c.findReplacement(ctx, transfer)
+	if result.Outcome == Unknown && !isFinalized && transfer.TransactionID != "" {
+		if isKnown, _ := c.rpc.HasBaseTransaction(ctx, transfer.TransactionID); isKnown {
+			return newResult(Open, "the transaction's block is not finalized"), nil
+		}
+	}
+	return result, err
 }
 
 // interpretReceipt requires a token's Transfer event, because a call also succeeds if the token returns

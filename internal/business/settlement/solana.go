@@ -3,6 +3,7 @@ package settlement
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ type solanaChecker struct {
 	// startSlot is the finalized slot at the start of the run, and startTime is its Unix time.
 	startSlot uint64
 	startTime int64
+	// startTimeError is set if the server has no time for startSlot. It leaves executed payments unaffected.
+	startTimeError error
 	// mutex guards the map. Each history belongs to one group of transfers.
 	mutex     sync.Mutex
 	histories map[chain.Account]*accountHistory
@@ -48,7 +51,9 @@ func newSolanaChecker(ctx context.Context, rpc *chainrpc.Client, network cluster
 	if c.startSlot, err = chainrpc.Call[uint64](ctx, rpc, "getSlot", solanaOptions{Commitment: "finalized"}); err != nil {
 		return nil, err
 	}
-	c.startTime, err = chainrpc.Call[int64](ctx, rpc, "getBlockTime", c.startSlot)
+	if c.startTime, err = chainrpc.Call[int64](ctx, rpc, "getBlockTime", c.startSlot); errors.Is(err, chainrpc.ErrNoResult) {
+		c.startTimeError, err = err, nil
+	}
 	return c, err
 }
 
@@ -69,6 +74,9 @@ func (c *solanaChecker) checkTransfer(ctx context.Context, transfer *Transfer) (
 	finalizedSlot := max(c.startSlot, history.listedSlot)
 	if result, err := history.findTransfer(ctx, transfer, finalizedSlot); err != nil || result != (Result{}) {
 		return result, err
+	}
+	if c.startTimeError != nil {
+		return Result{}, c.startTimeError
 	}
 	// isBlockhashValid is also false for a blockhash that is too new for the server. The blockhash is
 	// older than the signature, so the answer is final only in a block that is later than the signature.
