@@ -110,7 +110,6 @@ One run of each build, with 25,000 payments on a loaded machine, for one node:
 - After a reboot, damage at the log's end still costs all replicas of that node (damaged-tail.md).
 - A replica that restarts with an unreadable state knows no head of its own. It compares only the checkpoint's term with its log, and otherwise relies on
   the three signatures, as an empty replica does.
-- A damaged leader answers 503 to lists and exports that need the bad block, until its repair.
 - A pass reads through the page cache.
 - Deleting a running state's directory stops the node once. Its next start repairs that state.
 

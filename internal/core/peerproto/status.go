@@ -89,6 +89,8 @@ type ShardStatus struct {
 	IsCaughtUp bool
 	// IsReplaced says that a replica on another node of the operator has taken over.
 	IsReplaced bool
+	// IsDamaged says that the replica has damage that is not repaired yet, so some reads would fail under its leadership.
+	IsDamaged bool
 	// Accused holds the operators that, as leaders, have let work become overdue: see package watchdog.
 	Accused cluster.OperatorSet
 	// Load is the number of requests per second that the sender coordinates in the shard.
@@ -130,7 +132,7 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 			data = binary.AppendUvarint(data, value)
 		}
 		data = append(codec.AppendBool(codec.AppendBool(data, shard.IsCaughtUp), shard.IsReplaced), shard.VoterNumbers[:]...)
-		data = append(data, byte(shard.Accused))
+		data = codec.AppendBool(append(data, byte(shard.Accused)), shard.IsDamaged)
 	}
 	return data
 }
@@ -184,7 +186,7 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 		shard.WalletCount = decoder.ReadUvarint()
 		shard.IsCaughtUp, shard.IsReplaced = decoder.ReadBool(), decoder.ReadBool()
 		decoder.ReadFixed(shard.VoterNumbers[:])
-		shard.Accused = cluster.OperatorSet(decoder.ReadUint8())
+		shard.Accused, shard.IsDamaged = cluster.OperatorSet(decoder.ReadUint8()), decoder.ReadBool()
 	}
 }
 

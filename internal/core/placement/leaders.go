@@ -188,7 +188,7 @@ func planTransfers(view *peers.View, self cluster.NodeID, hasTenure func(cluster
 	for _, shard := range listLedShards(view) {
 		reachesFewer := shard.leader.reachableCount < shard.successors[0].reachableCount
 		isPartitioned = isPartitioned || reachesFewer && shard.leader.ID == self
-		if reachesFewer || shard.leader.mustResign() || shard.selectReplaySources(view) {
+		if reachesFewer || shard.leader.mustResign() || shard.selectReplaySources(view) || len(shard.successors) > 0 && shard.isDamaged(view, &shard.leader) {
 			move(shard)
 		} else if len(shard.successors) > 0 && (shard.leader.ID != self || hasTenure(shard.id)) {
 			movable = append(movable, shard)
@@ -296,7 +296,8 @@ func listLedShards(view *peers.View) (shards []*ledShard) {
 	return shards
 }
 
-// filterSuccessors keeps the voters that can take over and, among those, reach the most voters.
+// filterSuccessors keeps the voters that can take over and, among those, reach the most voters. A damaged one stays only if
+// the leader must give the shard up and no other can take it.
 func (s *ledShard) filterSuccessors(view *peers.View) {
 	s.successors = slices.DeleteFunc(s.successors, func(next voter) bool { return !s.canTransferTo(view, &next) })
 	var requiredCount int
@@ -307,6 +308,15 @@ func (s *ledShard) filterSuccessors(view *peers.View) {
 		requiredCount = max(requiredCount, next.reachableCount)
 	}
 	s.successors = slices.DeleteFunc(s.successors, func(next voter) bool { return next.reachableCount < requiredCount })
+	intact := slices.DeleteFunc(slices.Clone(s.successors), func(next voter) bool { return s.isDamaged(view, &next) })
+	if len(intact) > 0 || !s.leader.mustResign() && requiredCount == s.leader.reachableCount {
+		s.successors = intact
+	}
+}
+
+func (s *ledShard) isDamaged(view *peers.View, v *voter) bool {
+	status := view.FindShardStatus(v.ID, s.id)
+	return status != nil && status.IsDamaged
 }
 
 func (s *ledShard) canTransferTo(view *peers.View, next *voter) bool {

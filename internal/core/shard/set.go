@@ -195,7 +195,7 @@ func (s *Set) broadcastStatus() {
 		own.IsMissingHistory = own.IsMissingHistory || !status.History.IsComplete()
 		reported := peerproto.ShardStatus{
 			Shard: shard.id, Term: status.Term, Leader: status.Leader, IsCaughtUp: status.IsTrusted(), Accused: status.Accused,
-			IsReplaced: status.IsReplaced, Load: status.Load, Applied: status.Applied, BaseIndex: status.BaseIndex, WalletCount: status.WalletCount,
+			IsReplaced: status.IsReplaced, IsDamaged: status.IsDamaged, Load: status.Load, Applied: status.Applied, BaseIndex: status.BaseIndex, WalletCount: status.WalletCount,
 		}
 		for i, voter := range status.Voters {
 			reported.VoterNumbers[i] = voter.Number()

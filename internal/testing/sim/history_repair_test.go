@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // The damaged replica has no archives, and its last head is in a segment that only its peers have.
@@ -27,6 +30,42 @@ func TestRepairKeepsItsCheckpointWhileItLoadsAHash(t *testing.T) {
 		attemptCount = s.coverage["state staged"] - attemptCount
 		s.require(attemptCount <= 2, "the repair took %d more attempts, expected at most a replay and one checkpoint", attemptCount)
 		s.monitor.checkStates()
+	})
+}
+
+func TestDamagedLeaderHandsItsShardToAnIntactVoter(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		damaged := s.findLeader(0)
+		s.rebuildFromCheckpoint(damaged)
+		s.forceLeader(s.nodes, func() bool { return s.findLeader(0) == damaged })
+		damaged.rewrite = dropMessages[*peerproto.ChunkRequest]
+		damaged.storage.disks[0].DamageState(eventKeys)
+		s.scrubDisks()
+		s.runFor(3 * time.Second)
+		for range 200 {
+			s.require(damaged.getStatus(0).IsDamaged && s.findLeader(0) != damaged, "expected a damaged follower, but its status is %+v", damaged.getStatus(0))
+			s.runFor(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestThreeDamagedStatesWithoutArchivesAreRepairedFromTheOthers(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		damaged := s.nodes[:3]
+		for _, n := range damaged {
+			s.rebuildFromCheckpoint(n)
+		}
+		for _, n := range damaged {
+			n.damageState(allKeys)
+		}
+		s.runFor(time.Minute)
+		var violation error
+		if slices.ContainsFunc(damaged, func(n *node) bool { return n.getStatus(0).IsDamaged }) {
+			violation = errors.New("three states stay damaged, although two operators have the whole log")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
 
