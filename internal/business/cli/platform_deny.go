@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"encoding/csv"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -33,31 +36,100 @@ func newDenyPayeesCommand() *cobra.Command {
 		set, definePlatform(&cobra.Command{Use: "list", Short: "Print each address that any shard denies", Args: cobra.NoArgs}, (*session).listDeniedPayees))
 }
 
-// defineDenial returns a command that passes the addresses of its arguments and of its file to send.
+// maxReportedOmissions bounds the lines of each reason on standard error. The JSON result has all omissions.
+const maxReportedOmissions = 10
+
+type denialResult struct {
+	Count     int                   `json:"count"`
+	Omissions []policyfile.Omission `json:"omissions,omitempty"`
+}
+
+// defineDenial returns a command that passes the addresses of its arguments and of its files to send.
 func defineDenial(name, summary, outcome string, send func(*session, []api.Address) error) *cobra.Command {
-	var selection policyfile.RowSelection
+	selection := policyfile.DenialSelection{IsRemoval: name == "remove"}
 	command := &cobra.Command{Use: name + " [ADDRESS...]", Short: summary, Example: "  cuvane platform deny-payees " + name + " --file sanctions.csv"}
-	path := command.Flags().StringP("file", "f", "", "a text or CSV `file` of addresses")
-	command.Flags().StringVar(&selection.Column, "column", "", "the `header` of the file's addresses, if several columns have some")
-	command.Flags().StringToStringVar(&selection.Where, "where", nil, "only the file's rows with this `header=value`; repeatable")
-	return definePlatform(command, func(s *session, arguments []string) error {
-		payees, err := s.collectDeniedPayees(arguments, *path, selection)
+	paths := command.Flags().StringArrayP("file", "f", nil, "a text, CSV, JSON or XML `file` of addresses; repeatable")
+	command.Flags().StringArrayVar(&selection.Columns, "column", nil, "only the file's addresses under this `header`; repeatable")
+	conditions := command.Flags().StringArray("where", nil, "only the file's rows with this `header=value`; repeatable")
+	return definePlatform(command, func(s *session, arguments []string) (err error) {
+		if selection.Where, err = parseDenialConditions(*conditions); err != nil {
+			return err
+		}
+		list, err := readDenialFiles(*paths, selection)
 		if err != nil {
 			return err
 		}
-		return s.printOutcome(send(s, payees), map[string]int{"count": len(payees)}, "%s on all shards (addresses: %d).", outcome, len(payees))
+		payees, err := collectDeniedPayees(list.Payees, arguments)
+		if err != nil {
+			return err
+		}
+		counts := fmt.Sprintf("addresses: %d", len(payees))
+		if len(*paths) > 0 {
+			excludedCount := s.printOmissions(list.Omissions)
+			counts += fmt.Sprintf(", excluded by the selection: %d, other identifiers: %d", excludedCount, len(list.Omissions)-excludedCount)
+		}
+		return s.printOutcome(send(s, payees), denialResult{len(payees), list.Omissions}, "%s on all shards (%s).", outcome, counts)
 	})
 }
 
-// collectDeniedPayees returns distinct addresses.
-func (s *session) collectDeniedPayees(arguments []string, path string, selection policyfile.RowSelection) (payees []api.Address, err error) {
-	if path != "" {
-		if payees, err = policyfile.ReadDeniedPayees(path, selection, s.printMessage); errors.Is(err, policyfile.ErrAmbiguousColumn) {
-			return nil, fmt.Errorf("%w: name it with --column", err)
-		} else if err != nil {
-			return nil, err
+// parseDenialConditions parses the values of --where. One with several "=" is a CSV record of conditions.
+func parseDenialConditions(values []string) (map[string]string, error) {
+	where := make(map[string]string)
+	for _, text := range values {
+		conditions := []string{text}
+		if strings.Count(text, "=") > 1 {
+			var err error
+			if conditions, err = csv.NewReader(strings.NewReader(text)).Read(); err != nil {
+				return nil, fmt.Errorf("--where is %q: %w", text, err)
+			}
+		}
+		for _, condition := range conditions {
+			header, value, hasValue := strings.Cut(condition, "=")
+			if _, isRepeated := where[header]; !hasValue || isRepeated {
+				return nil, fmt.Errorf("--where is %q, expected HEADER=VALUE, once for each header", text)
+			}
+			where[header] = value
 		}
 	}
+	return where, nil
+}
+
+func readDenialFiles(paths []string, selection policyfile.DenialSelection) (*policyfile.DenialList, error) {
+	if len(paths) == 0 {
+		if len(selection.Columns)+len(selection.Where) > 0 {
+			return nil, errors.New("--column and --where need --file")
+		}
+		return &policyfile.DenialList{}, nil
+	}
+	list, err := policyfile.ReadDeniedPayees(paths, selection)
+	if errors.Is(err, policyfile.ErrAmbiguousColumn) {
+		err = fmt.Errorf("%w: name each intended one with --column", err)
+	}
+	return list, err
+}
+
+// printOmissions returns the number of addresses that the selection excludes.
+func (s *session) printOmissions(omissions []policyfile.Omission) (excludedCount int) {
+	descriptions := map[policyfile.OmissionReason]string{
+		policyfile.OmissionSelection: "excluded by the selection", policyfile.OmissionChecksum: "skipped for another chain's checksum",
+		policyfile.OmissionLabel: "skipped for the label of another chain or a transaction", policyfile.OmissionFormat: "skipped for the wrong alphabet or length",
+	}
+	counts := make(map[policyfile.OmissionReason]int)
+	for _, omission := range omissions {
+		if counts[omission.Reason]++; counts[omission.Reason] <= maxReportedOmissions {
+			s.printMessage("%s: line %d: %.100s is %s", omission.File, omission.Line, omission.Text, descriptions[omission.Reason])
+		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(counts)) {
+		if counts[reason] > maxReportedOmissions {
+			s.printMessage("%d more are %s; --json lists all.", counts[reason]-maxReportedOmissions, descriptions[reason])
+		}
+	}
+	return counts[policyfile.OmissionSelection]
+}
+
+// collectDeniedPayees returns the distinct addresses of payees and arguments.
+func collectDeniedPayees(payees []api.Address, arguments []string) ([]api.Address, error) {
 	for _, argument := range arguments {
 		payee, err := api.ParseAddress(strings.TrimSpace(argument))
 		if err != nil {

@@ -1,142 +1,175 @@
 package policyfile
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/mr-tron/base58"
 
 	"github.com/cuvane/cuvane/api"
 )
 
 // In a list of allowed payees the dangerous mistake is an extra address, and in a list of denied ones a missing one.
-// So this file takes each address wherever it stands, and fails at anything that may be a damaged one.
+// So the whole text is scanned, whatever the selection, and each candidate becomes a payee, an Omission or an error.
 
-// maxDenialFileSize allows api.MaxDeniedPayees rows with names and remarks.
-const maxDenialFileSize = 64 << 20
+// maxDenialFileSize allows twice the size of OFAC's largest XML file.
+const maxDenialFileSize = 256 << 20
 
-var (
-	// addressCandidate also matches the longer part of an address that a space or a line break has split.
-	addressCandidate = regexp.MustCompile(`0[xX][[:xdigit:]]{8,}|[0-9A-Za-z]{22,}`)
-	// otherIdentifier matches long words, account numbers, Bech32 and CashAddr addresses, and transaction IDs.
-	otherIdentifier = regexp.MustCompile(
-		`^(([A-Z]?[a-z]{2,})+|[0-9A-Z]{22,35}|[[:xdigit:]]{24,32}|(?i:(bc|ltc|bnb)1[02-9ac-hj-np-z]{38,59})|[qp][02-9ac-hj-np-z]{41}|\w{64,})$`)
-	baseAddressPart    = regexp.MustCompile(`^(0[xX][[:xdigit:]]{8,40}|[[:xdigit:]]{33,40})$`)
-	nonBase58Word      = regexp.MustCompile(`^[A-Za-z]*[IOl][A-Za-z]*$`)
-	rippleAlphabet     = base58.NewAlphabet("rpshnaf39wBUDNEGHJKLM4PQRST7VWXYZ2bcdeCg65jkm8oFqi1tuvAxyz")
-	abbreviatedAddress = regexp.MustCompile(`^\w*\d\w*(\.\.+|…)\w+$`)
+// A DenialFile is a list, a table, JSON or XML.
+type DenialFile struct{ Name, Text string }
+
+// DenialSelection says which addresses of a table count. Nothing else excludes any, because a remark such as
+// "blocked" is the reason for a denial.
+type DenialSelection struct {
+	// Columns are the headers of the addresses, in any case. If there are none, each selected row counts whole.
+	Columns []string
+	// Where maps headers to the values that a row must have under them. Both ignore case.
+	Where map[string]string
+	// IsRemoval says that the addresses will be allowed again, so that one which may not be meant is an error.
+	IsRemoval bool
+}
+
+// OmissionReason says why a candidate is no payee.
+type OmissionReason string
+
+// The reasons for an Omission.
+const (
+	// OmissionSelection is for an address that DenialSelection excludes wherever it occurs.
+	OmissionSelection OmissionReason = "selection"
+	// OmissionChecksum is for a word with the valid checksum of another chain's address.
+	OmissionChecksum OmissionReason = "checksum"
+	// OmissionLabel is for an invalid address that the file labels as another chain's, or as a transaction.
+	OmissionLabel OmissionReason = "label"
+	// OmissionFormat is for a long word whose alphabet and length rule out an address, and a part of one.
+	OmissionFormat OmissionReason = "format"
 )
 
-// ReadDeniedPayees parses the file at path with ParseDeniedPayees, and calls printNote with each note.
-func ReadDeniedPayees(path string, selection RowSelection, printNote NotePrinter) ([]api.Address, error) {
-	return readAddressFile(path, maxDenialFileSize, ParseDeniedPayees, selection, printNote)
+// An Omission is the first occurrence of a long word that is no payee.
+type Omission struct {
+	File   string         `json:"file"`
+	Line   int            `json:"line"`
+	Text   string         `json:"text"`
+	Reason OmissionReason `json:"reason"`
+	// address is set if the selection excludes a valid one.
+	address api.Address
 }
 
-// ParseDeniedPayees returns the distinct Solana and Base addresses in text, in order. It may be a list, a table or JSON.
-// Only selection.Column and selection.Where exclude any, because a remark such as "blocked" is the reason for a denial.
-func ParseDeniedPayees(text string, selection RowSelection) (payees []api.Address, notes []string, _ error) {
-	rows, err := selectDeniedRows(text, selection)
-	if err != nil {
-		return nil, nil, err
-	}
-	var otherIdentifiers []string
-	isListed := make(map[api.Address]bool)
-	for _, r := range rows {
-		for _, word := range strings.FieldsFunc(r.getText(), isWordSeparator) {
-			if abbreviatedAddress.MatchString(word) {
-				return nil, nil, fmt.Errorf("line %d: %.80q is an abbreviation, expected a whole address", r.line, word)
-			}
-			for _, bounds := range addressCandidate.FindAllStringIndex(word, -1) {
-				candidate := word[bounds[0]:bounds[1]]
-				switch payee, err := api.ParseAddress(candidate); {
-				case err != nil && isOtherIdentifier(candidate, word[:bounds[0]], word[bounds[1]:]):
-					otherIdentifiers = append(otherIdentifiers, candidate)
-				case err != nil:
-					return nil, nil, fmt.Errorf("line %d: %w", r.line, err)
-				case r.isComment():
-					return nil, nil, fmt.Errorf("line %d is a comment and holds an address: delete the line, or its marker", r.line)
-				case !isListed[payee]:
-					payees, isListed[payee] = append(payees, payee), true
-				}
-			}
+// A DenialList accounts for every candidate of some files. Both slices have distinct items, in the files' order.
+type DenialList struct {
+	Payees    []api.Address
+	Omissions []Omission
+}
+
+// ReadDeniedPayees parses the files at paths with ParseDeniedPayees.
+func ReadDeniedPayees(paths []string, selection DenialSelection) (*DenialList, error) {
+	files := make([]DenialFile, len(paths))
+	for index, path := range paths {
+		text, err := ReadTextWithLimit(path, maxDenialFileSize)
+		if err != nil {
+			return nil, err
 		}
+		files[index] = DenialFile{Name: path, Text: string(text)}
 	}
-	if len(payees) == 0 {
-		return nil, nil, errors.New("no selected line has a Solana or Base address")
-	}
-	if len(otherIdentifiers) > 0 {
-		notes = []string{fmt.Sprintf("skipped %d identifiers that are no Solana or Base addresses, such as %.100s", len(otherIdentifiers), otherIdentifiers[0])}
-	}
-	return payees, notes, nil
+	return ParseDeniedPayees(files, selection)
 }
 
-// isOtherIdentifier reports whether candidate, which is no valid address, is also no part of one. prefix and suffix are the rest of its word.
-func isOtherIdentifier(candidate, prefix, suffix string) bool {
-	const maxNameLength, maxBase58CheckLength = 32, 36
-	// These are XML names, email addresses, the references of CAIP-10 chains, and IDs such as "NK-...".
-	isName := strings.HasSuffix(prefix, "</") || strings.TrimRight(prefix, "<@-") != prefix || strings.TrimLeft(suffix, "@=:") != suffix
-	switch {
-	case baseAddressPart.MatchString(candidate):
-		return false
-	case otherIdentifier.MatchString(candidate), len(candidate) <= maxNameLength && (isName || nonBase58Word.MatchString(candidate)):
-		return true
-	}
-	return len(candidate) <= maxBase58CheckLength && (hasBase58Checksum(candidate, base58.BTCAlphabet) || hasBase58Checksum(candidate, rippleAlphabet))
-}
-
-// hasBase58Checksum distinguishes an address of Bitcoin, Tron or XRP from an equally long part of a Solana address.
-func hasBase58Checksum(text string, alphabet *base58.Alphabet) bool {
-	const checksumSize = 4
-	data, err := base58.DecodeAlphabet(text, alphabet)
-	if err != nil || len(data) < checksumSize {
-		return false
-	}
-	hash := sha256.Sum256(data[:len(data)-checksumSize])
-	hash = sha256.Sum256(hash[:])
-	return bytes.HasSuffix(data, hash[:checksumSize])
-}
-
-func isWordSeparator(character rune) bool { return strings.ContainsRune(" \t,;|\"", character) }
-
-// selectDeniedRows returns the selected cell of each selected row or, without a selection, each line as one cell.
-func selectDeniedRows(text string, selection RowSelection) (rows []row, _ error) {
-	if selection.Column == "" && len(selection.Where) == 0 {
-		for index, line := range strings.Split(lineEndings.Replace(text), "\n") {
-			rows = append(rows, row{line: index + 1, cells: []string{strings.TrimSpace(line)}})
+// ParseDeniedPayees returns the Solana and Base addresses in files. Anything that may be a damaged address is an error.
+func ParseDeniedPayees(files []DenialFile, selection DenialSelection) (*DenialList, error) {
+	files = slices.Clone(files)
+	for index, file := range files {
+		if strings.TrimSpace(file.Text) == "" {
+			return nil, fmt.Errorf("%s is empty", file.Name)
 		}
-		return rows, checkSingleAddressColumn(detectTable(text))
+		files[index].Text = lineEndings.Replace(file.Text)
 	}
-	p, err := detectTable(text).classifyRows(strings.TrimSpace(selection.Column))
+	files, err := joinSDNRemarks(files)
 	if err != nil {
 		return nil, err
 	}
-	conditions, err := p.resolveConditions(selection.Where)
-	for _, r := range p.rows {
-		if r.resemblesConditions(conditions) {
-			rows = append(rows, row{line: r.line, cells: []string{r.getCell(p.addressColumn)}})
-		}
-		if len(p.header.cells) > 0 && slices.ContainsFunc(r.cells[min(len(p.header.cells), len(r.cells)):], func(cell string) bool { return cell != "" }) {
-			return nil, fmt.Errorf("line %d has more cells than the header's %d: quote a cell that contains the delimiter", r.line, len(p.header.cells))
+	parser := denialParser{selection: selection, isListed: make(map[api.Address]bool), isOmitted: make(map[Omission]bool)}
+	for _, file := range files {
+		if err := parser.addFile(file); err != nil {
+			return nil, fmt.Errorf("%s: %w", file.Name, err)
 		}
 	}
-	return rows, err
+	if len(parser.list.Payees) == 0 {
+		return nil, errors.New("no selected line of --file has a Solana or Base address")
+	}
+	parser.list.Omissions = slices.DeleteFunc(parser.list.Omissions, func(omission Omission) bool { return parser.isListed[omission.address] })
+	return &parser.list, nil
 }
 
-// checkSingleAddressColumn returns ErrAmbiguousColumn if two headers have addresses, which may be an attacker's and a victim's.
-func checkSingleAddressColumn(t *table) error {
-	var names []string
-	for column := range t.firstRows {
-		if index := t.findHeader(column); index >= 0 {
-			names = append(names, t.rows[index].getCell(column))
+type denialParser struct {
+	selection DenialSelection
+	list      DenialList
+	isListed  map[api.Address]bool
+	// isOmitted has keys without a position.
+	isOmitted map[Omission]bool
+}
+
+func (p *denialParser) addFile(file DenialFile) error {
+	table, err := parseDenialTable(file.Text, p.selection)
+	if err != nil {
+		return err
+	}
+	commentLines := listCommentLines(file.Text, table)
+	for c := range scanCandidates(file.Text) {
+		r := table.findRow(c.line)
+		address, reason, err := c.classify(table.getLabels(r, c.text))
+		switch isSelected := table.isSelected(r, c.text); {
+		case reason != "":
+		case !isSelected:
+			reason, err = OmissionSelection, table.checkAlignment(r, c.text)
+		case err != nil:
+		case commentLines[c.line]:
+			err = errors.New("the line is a comment and holds an address: delete the line, or its marker")
+		case p.selection.IsRemoval:
+			err = checkRemoval(c, r, table)
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", c.line, err)
+		}
+		if reason != "" {
+			p.addOmission(Omission{File: file.Name, Line: c.line, Text: c.text, Reason: reason, address: address})
+		} else if !p.isListed[address] {
+			p.list.Payees, p.isListed[address] = append(p.list.Payees, address), true
 		}
 	}
-	if slices.Sort(names); len(names) > 1 {
-		return fmt.Errorf("columns %.40q all hold addresses, so %w", names, ErrAmbiguousColumn)
-	}
 	return nil
+}
+
+func (p *denialParser) addOmission(omission Omission) {
+	key := Omission{Text: omission.Text, Reason: omission.Reason}
+	if omission.address != (api.Address{}) {
+		key = Omission{address: omission.address}
+	}
+	if !p.isOmitted[key] {
+		p.list.Omissions, p.isOmitted[key] = append(p.list.Omissions, omission), true
+	}
+}
+
+// listCommentLines returns the numbers of the lines with a comment marker. In a row of table, a semicolon ends an empty cell.
+func listCommentLines(text string, table *denialTable) map[int]bool {
+	isComment, lineNumber := make(map[int]bool), 0
+	for line := range strings.Lines(text) {
+		lineNumber++
+		if line = strings.TrimSpace(line); line != "" && !isAlphanumeric(line[0]) && commentMarker.MatchString(line) {
+			r := table.findRow(lineNumber)
+			if len(table.header.cells) < 2 || len(r.cells) != table.width || r.findCommentMarker(table.header) != "" {
+				isComment[lineNumber] = true
+			}
+		}
+	}
+	return isComment
+}
+
+// checkRemoval returns an error if the selected address in c may be meant to stay denied.
+func checkRemoval(c candidate, r row, table *denialTable) error {
+	if !c.isWholeValue() {
+		return fmt.Errorf("%s is inside other text, so it may be meant to stay denied: give it its own line or cell, or delete it", c.text)
+	}
+	if !r.matchesConditions(table.conditions) {
+		return fmt.Errorf("%.120q differs from the selected values only in punctuation or spacing: correct it", r.getText())
+	}
+	return table.checkAlignment(r, c.text)
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/cuvane/cuvane/api"
 )
 
 const deniedBase, deniedSolana = "0x098B716B8Aaf21512996dC57EB0615e2383E2f96", "7Np41oeYqPefeNQEHSv1UDhYrehxin3NStELsSKCT4K2"
@@ -29,9 +31,17 @@ var screeningLists = []string{
 	"eip155:8453:$B\nsolana:5eykt4UsFv8P8NJdTREpY1vzqKqZKvdp:$S\n",
 }
 
+func parseDenialText(text string, selection DenialSelection) ([]api.Address, error) {
+	list, err := ParseDeniedPayees([]DenialFile{{"list", text}}, selection)
+	if err != nil {
+		return nil, err
+	}
+	return list.Payees, nil
+}
+
 func TestScreeningListsGiveTheSameAddresses(t *testing.T) {
 	for _, text := range screeningLists {
-		if payees, _, err := ParseDeniedPayees(expandDeniedAddresses(text), RowSelection{}); fmt.Sprint(payees) != expandDeniedAddresses("[$B $S]") {
+		if payees, err := parseDenialText(expandDeniedAddresses(text), DenialSelection{}); fmt.Sprint(payees) != expandDeniedAddresses("[$B $S]") {
 			t.Errorf("%q gives %v, %v", text, payees, err)
 		}
 	}
@@ -42,7 +52,7 @@ func TestDamagedDeniedAddressIsAnError(t *testing.T) {
 		deniedBase[:20] + " " + deniedBase[20:], deniedSolana[:22] + "\n" + deniedSolana[22:], deniedSolana[:14] + "\u200b" + deniedSolana[14:],
 		deniedBase[:41], deniedBase[2:], strings.Replace(deniedBase, "B", "b", 1), deniedSolana[:40], deniedSolana[:20] + "0" + deniedSolana[21:], "0x098B…2f96",
 	} {
-		if _, _, err := ParseDeniedPayees(deniedSolana+"\n"+damaged, RowSelection{}); err == nil || !strings.Contains(err.Error(), "line 2") {
+		if _, err := parseDenialText(deniedSolana+"\n"+damaged, DenialSelection{}); err == nil || !strings.Contains(err.Error(), "line 2") {
 			t.Errorf("%q gives %v, expected an error for line 2", damaged, err)
 		}
 	}
@@ -52,7 +62,7 @@ func TestDeniedAddressThatIsSplitAtAnyIndexIsNeverSkipped(t *testing.T) {
 	for _, address := range []string{deniedSolana, deniedBase, strings.ToLower(deniedBase), strings.ToUpper(deniedBase)} {
 		// A Solana address without one character can be another valid one.
 		for index := 2; index < len(address)-1; index++ {
-			if _, _, err := ParseDeniedPayees(deniedSolana+"\n"+address[:index]+" "+address[index:], RowSelection{}); err == nil {
+			if _, err := parseDenialText(deniedSolana+"\n"+address[:index]+" "+address[index:], DenialSelection{}); err == nil {
 				t.Errorf("%s with a space at index %d gives no error", address, index)
 			}
 		}
@@ -61,10 +71,10 @@ func TestDeniedAddressThatIsSplitAtAnyIndexIsNeverSkipped(t *testing.T) {
 
 func TestSelectionOfDeniedPayees(t *testing.T) {
 	text := expandDeniedAddresses("scammer,victim,status\n$B,$S,listed\n$S,$B,delisted\n")
-	if _, _, err := ParseDeniedPayees(text, RowSelection{}); err == nil || !strings.Contains(err.Error(), "ambiguous") {
+	if _, err := parseDenialText(text, DenialSelection{}); err == nil || !strings.Contains(err.Error(), "ambiguous") {
 		t.Errorf("two columns of addresses give %v", err)
 	}
-	payees, _, err := ParseDeniedPayees(text, RowSelection{Column: "Scammer", Where: map[string]string{"status": "listed"}})
+	payees, err := parseDenialText(text, DenialSelection{Columns: []string{"Scammer"}, Where: map[string]string{"status": "listed"}})
 	if fmt.Sprint(payees) != "["+deniedBase+"]" {
 		t.Errorf("the selection gives %v, %v", payees, err)
 	}
@@ -75,7 +85,7 @@ func FuzzParseDeniedPayees(f *testing.F) {
 		f.Add(expandDeniedAddresses(text))
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		payees, _, err := ParseDeniedPayees(text+"\n"+deniedSolana+"\n", RowSelection{})
+		payees, err := parseDenialText(text+"\n"+deniedSolana+"\n", DenialSelection{})
 		if err == nil && !strings.Contains(fmt.Sprint(payees), deniedSolana) {
 			t.Errorf("%q hides the address on the next line", text)
 		}

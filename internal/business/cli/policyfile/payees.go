@@ -36,17 +36,11 @@ type table struct {
 
 // ReadPayees parses the CSV file at path with ParsePayees, and calls printNote with each note.
 func ReadPayees(path string, selection RowSelection, printNote NotePrinter) ([]api.Address, error) {
-	return readAddressFile(path, api.MaxBodySize, ParsePayees, selection, printNote)
-}
-
-type addressParser func(text string, selection RowSelection) (_ []api.Address, notes []string, _ error)
-
-func readAddressFile(path string, maxSize int, parse addressParser, selection RowSelection, printNote NotePrinter) ([]api.Address, error) {
-	text, err := ReadTextWithLimit(path, maxSize)
+	text, err := ReadText(path)
 	if err != nil {
 		return nil, err
 	}
-	payees, notes, err := parse(string(text), selection)
+	payees, notes, err := ParsePayees(string(text), selection)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

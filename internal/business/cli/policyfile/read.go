@@ -121,5 +121,26 @@ func ReadTextWithLimit(path string, maxSize int) ([]byte, error) {
 	if len(text) > maxSize {
 		return nil, fmt.Errorf("%s has more than %d bytes", path, maxSize)
 	}
+	if offset := findEncodingChange(text); offset >= 0 {
+		return nil, fmt.Errorf("%s: line %d is binary data or has another encoding: save the whole file as text in UTF-8", path, 1+bytes.Count(text[:offset], []byte("\n")))
+	}
 	return codeFence.ReplaceAll(text, nil), err
+}
+
+// findEncodingChange returns the offset of text that was decoded in the wrong encoding, or -1. UTF-16 gives NUL
+// characters in UTF-8. An address in UTF-8 gives a run of characters in UTF-16 whose two bytes are letters or digits.
+func findEncodingChange(text []byte) int {
+	const minRunLength = 16
+	runLength := 0
+	for offset, character := range string(text) {
+		if high, low := byte(character>>8), byte(character); character <= 0xffff && isAlphanumeric(high) && (isAlphanumeric(low) || low == 0) {
+			runLength++
+		} else {
+			runLength = 0
+		}
+		if character == 0 || runLength == minRunLength {
+			return offset
+		}
+	}
+	return -1
 }
