@@ -163,7 +163,7 @@ func (h *policyHistory) checkPasskey(request *logformat.Request) error {
 	if history := h.wallets[request.Wallet]; history != nil {
 		wallet = history.versions.getCurrent()
 	}
-	return record.CheckPasskeyScope(request, business, wallet)
+	return record.CheckPasskeyScope(request, business, wallet, false) // An event has no entry version.
 }
 
 // consumeVotes requires that calls could be pending at logTime and have not counted before. A withdrawal,

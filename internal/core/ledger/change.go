@@ -61,8 +61,8 @@ func (l *Ledger) storeChange(b *state.Business, c *record.Change) {
 				l.reportRemovedKeys(b.ID, "", policy.ListKeys(b.Policy.BusinessPolicy, role), policy.ListKeys(change.BusinessPolicy, role))
 			}
 		}
+		b.Senders = l.selectSenders(b, change)
 		b.SetPolicy(policy.NewBusiness(change.BusinessPolicy))
-		b.Senders = change.SentBy
 		l.store.SetShared(l.store.MakeBusinessKey(state.PrefixBusinessPolicy, b.Number), c.Content)
 		l.store.Businesses.Put(b, len(c.Content))
 	case api.ChangeWalletPolicy:

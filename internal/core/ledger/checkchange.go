@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"maps"
-	"slices"
 	"strings"
 
 	"github.com/cuvane/cuvane/api"
@@ -78,7 +77,7 @@ func (l *Ledger) checkBusinessPolicy(request *logformat.Request) state.ChangeChe
 		maps.EqualFunc(document.PayeeLists, b.Policy.PayeeLists, func(sent, stored []api.Address) bool { return len(sent) == len(stored) }) &&
 		policy.HashBusiness(document) == policy.HashBusiness(b.Policy.BusinessPolicy)
 	switch {
-	case isCurrent && (isAdmin || isCreation || slices.Contains(b.Senders, caller)):
+	case isCurrent && (isAdmin || isCreation || l.isPolicySender(b, caller)):
 		// An admin who removed their own key can still retry.
 		return state.ChangeCheck{Business: b, IsInEffect: true}
 	//guard:reject I1 TestPlatformOnlyCreatesBusinesses TestBusinessMustBelongToTheShard

@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // Calls arrive in any order and any number of times, so each decision is a compare-and-swap on the ID of its person's
@@ -28,7 +29,7 @@ func (l *Ledger) acceptDecision(p *Payment, request *logformat.Request) (isAccep
 	switch {
 	case id == latestID || isApproval && p.Phase == record.PhaseSigning || p.HasLateStop:
 		return false, nil
-	case isApproval && hasApproved && request.ReplacesDecision(api.Hash{}):
+	case isApproval && hasApproved && request.ReplacesDecision(api.Hash{}) && !l.hasRule(rule.NamedRepeatedApprovals):
 		return true, nil // An approver counts once, so this only counts the approvals again.
 	//guard:reject I1 TestOldDecisionDoesNotUndoALaterOne TestOnlyTheSuccessorOfTheLatestDecisionTakesEffect only=ReplacesDecision
 	case request.Kind == logformat.DecidePayment && !request.ReplacesDecision(latestID):

@@ -29,7 +29,7 @@ func TestRetractionVoidsEveryEarlierApproval(t *testing.T) {
 		approvals = append(approvals, f.signDecisionWithOffset(api.DecisionApprove, offset))
 	}
 	f.expect(f.submit(approvals[0]), "approved")
-	f.expect(f.submit(approvals[1]), "approved")
+	f.expect(f.submit(approvals[1]), "version_conflict")
 	f.expect(f.decide(approver1, "a", api.DecisionRetract), "pending_approval")
 	for _, approval := range approvals {
 		f.expect(f.submit(approval), "version_conflict")

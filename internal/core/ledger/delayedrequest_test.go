@@ -31,7 +31,7 @@ func TestBytesThatExpireInTransitKeepANewRequestID(t *testing.T) {
 	f.expect(f.submit(delayed), "invalid_request")
 	f.editWallet(func(p *api.WalletPolicy) { p.Frozen = false })
 	f.expect(f.put(agent1, "b", newBody(10*time.Second)), "signing")
-	f.expect(f.put(agent1, "c", newBody(-time.Minute)), "transaction_invalid")
+	f.expect(f.put(agent1, "c", newBody(-time.Minute)), "invalid_request")
 }
 
 func TestReservedPaymentTakesFreshBytesAfterItsAuthorizationEnds(t *testing.T) {

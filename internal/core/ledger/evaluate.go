@@ -82,6 +82,7 @@ func (l *Ledger) evaluate(c candidate, now int64) (v verdict) {
 		return verdict{refusal: refusal}
 	}
 	usage := w.GetUsage(b, now)
+	usage.MergesPayees = !l.hasRule(rule.DistinctPayees)
 	if b.Policy.DailyCap == nil && l.hasRule(rule.SaturatingTotals) {
 		usage.BusinessTotal = b.Reserved // Only this sum must fit an Amount. Unknown outcomes can saturate the signed total.
 	}
@@ -94,7 +95,7 @@ func (l *Ledger) evaluate(c candidate, now int64) (v verdict) {
 		return verdict{refusal: refusal}
 	}
 	if policy.SetsScopedCaps(&w.Policy.WalletPolicy) {
-		if v.scope, v.refusal = l.checkScopedCaps(&c, now); v.refusal != nil {
+		if v.scope, v.refusal = l.checkScopedCaps(&c, v.Fee, now); v.refusal != nil {
 			return verdict{refusal: v.refusal}
 		}
 	}
@@ -102,6 +103,10 @@ func (l *Ledger) evaluate(c candidate, now int64) (v verdict) {
 		//guard:reject I4 TestFeeCap
 		if fees := w.ComputeFeeBudget(b, now); v.Fee > fees.Remaining {
 			return verdict{refusal: &policy.Refusal{Code: api.ReasonFeeCapExceeded, Limit: fees.DailyCap, Remaining: fees.Remaining}}
+		}
+		//guard:reject I4 TestAgentCapsBoundFees
+		if refusal := l.checkScopedFee(&c, v.Fee, now); refusal != nil {
+			return verdict{refusal: refusal}
 		}
 	}
 	v.approvalsRequired = w.Policy.CountRequiredApprovals(c.intent.Amount, v.scope)
@@ -199,6 +204,13 @@ func (l *Ledger) checkQuotas(b *state.Business, w *state.Wallet, v *verdict, now
 	return nil
 }
 
+func makeOpenCandidate(p *Payment, transaction []byte, submitter api.Key) candidate {
+	return candidate{
+		business: p.Business, wallet: p.Wallet, intent: &p.Record.Intent, requestID: p.Record.RequestID, transaction: transaction,
+		agents: []api.Key{p.Record.Agent, submitter}, agent: p.Record.Agent, previousScope: p.Record.GetScope(),
+	}
+}
+
 // reevaluatePayment evaluates a detached payment again, for request: an approved one's next PUT, or a signing one's own.
 func (l *Ledger) reevaluatePayment(p *Payment, request *logformat.Request) {
 	//guard:reject I5 TestFreezeCancelsAnUnsealedWithdrawal
@@ -206,11 +218,9 @@ func (l *Ledger) reevaluatePayment(p *Payment, request *logformat.Request) {
 		l.applyVerdict(p, request, &verdict{refusal: &policy.Refusal{Code: api.ReasonCanceled}})
 		return
 	}
-	v := l.evaluate(candidate{
-		business: p.Business, wallet: p.Wallet, intent: &p.Record.Intent, requestID: p.Record.RequestID, transaction: p.Transaction,
-		agents: []api.Key{p.Record.Agent, p.Record.Submitter}, isMemoChecked: p.Phase == record.PhaseSigning && l.hasRule(rule.HistorySegments),
-		agent: p.Record.Agent, previousScope: p.Record.GetScope(),
-	}, l.meta.Head.Time)
+	c := makeOpenCandidate(p, p.Transaction, p.Record.Submitter)
+	c.isMemoChecked = p.Phase == record.PhaseSigning && l.hasRule(rule.HistorySegments)
+	v := l.evaluate(c, l.meta.Head.Time)
 	if p.Phase == record.PhaseSigning && v.refusal.IsReplaceable() && l.hasRule(rule.ReplaceableBytes) {
 		p.SetInterruptionTime(0) // A copy of request would only be refused.
 		l.awaitFreshBytes(p)

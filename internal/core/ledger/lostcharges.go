@@ -111,7 +111,7 @@ func (l *Ledger) refundCharge(b *state.Business, w *state.Wallet, charge *record
 		l.store.SetShared(key[:], total.Append(nil))
 	}
 	w.Spending.Refund(&api.Intent{Payee: charge.Payee, Amount: amount}, charge.Time, charge.HasPayeeTotal)
-	l.refundScopedCaps(w, charge, amount)
+	l.refundScopedCaps(b, w, charge, refund)
 	w.Fees.Refund(refund.Fee, charge.Time)
 	l.markWalletDirty(w)
 }

@@ -206,7 +206,7 @@ func (l *Ledger) refundLostRequest(r *lostRequest, excess record.Cost) {
 			l.store.SetShared(key[:], total.Append(nil))
 		}
 		w.Spending.Refund(&api.Intent{Payee: charge.Payee, Amount: amount}, charge.Time, charge.HasPayeeTotal)
-		l.refundScopedCaps(w, &charge, amount)
+		l.refundScopedCaps(b, w, &charge, refund)
 		w.Fees.Refund(refund.Fee, charge.Time)
 		b.Signed.Refund(amount, charge.Time)
 		l.markWalletDirty(w)

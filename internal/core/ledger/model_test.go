@@ -65,6 +65,8 @@ func (m *model) setTime(now int64) {
 	for _, p := range m.payments {
 		switch {
 		case !p.isReserved() || now < p.expiresAt:
+		case p.isAwaiting() && p.approvalDeadline == 0 && now > p.expiresAt+500 && now < p.evaluatedAt+24*time.Hour.Milliseconds():
+			p.remainingSteps, p.expiresAt = 5, now+5000
 		case p.isAwaiting() && p.approvalDeadline == 0 && p.remainingSteps > 0:
 			p.remainingSteps, p.expiresAt = p.remainingSteps-1, now+5000
 		case p.isAwaiting() || p.hasLateStop || p.approvalDeadline != 0 && now >= p.approvalDeadline:
@@ -174,6 +176,20 @@ func (m *model) isApproved(p *modelPayment) bool {
 	})
 }
 
+// readsAsApproved changes no payment.
+func (m *model) readsAsApproved(p *modelPayment) bool {
+	counted := *p
+	counted.approvers = slices.Clone(p.approvers)
+	return p.isAwaiting() && m.isApproved(&counted) && (p.state == "approved" || len(counted.approvers) > 0)
+}
+
+// wouldRefuse reports whether p breaks a rule with the bytes of r. It changes no payment.
+func (m *model) wouldRefuse(p *modelPayment, r *logformat.Request) bool {
+	defer func(saved modelPayment) { *p = saved }(*p)
+	p.request = r
+	return m.findBrokenRule(p) != ""
+}
+
 func (m *model) evaluate(p *modelPayment) {
 	p.version = m.getVersion(p.request.Wallet)
 	p.evaluationCount++
@@ -206,7 +222,7 @@ func (m *model) isDuplicate(r *logformat.Request) bool {
 
 func (m *model) applyPut(r *logformat.Request) string {
 	p := m.findPayment(r.Wallet, r.RequestID)
-	isApproved := p != nil && p.state == "approved"
+	isApproved := p != nil && (p.state == "approved" || m.readsAsApproved(p))
 	isStale := isApproved && p.interruptedAt != 0 && m.now >= p.interruptedAt+45_000 && slices.Equal(p.request.Transaction, r.Transaction)
 	switch {
 	case !slices.Contains(m.wallets[r.Wallet].Agents, r.Key) && (p == nil || r.Key != p.agent && r.Key != p.request.Key):
@@ -221,9 +237,12 @@ func (m *model) applyPut(r *logformat.Request) string {
 		p = &modelPayment{request: r, agent: r.Key, decisionIDs: map[api.Key]api.Hash{}}
 		m.payments = append(m.payments, p)
 		m.evaluate(p)
-	case p.request.Intent != r.Intent || p.state != "approved" && !slices.Equal(p.request.Transaction, r.Transaction):
+	case p.request.Intent != r.Intent || !isApproved && !slices.Equal(p.request.Transaction, r.Transaction):
 		return "request_id_conflict"
-	case p.state == "approved" && r.Timestamp > p.request.Timestamp:
+	case isApproved && !m.readsAsApproved(p) && m.wouldRefuse(p, r):
+		m.isApproved(p)
+		m.awaitApprovals(p)
+	case isApproved && r.Timestamp > p.request.Timestamp:
 		if !slices.Equal(p.request.Transaction, r.Transaction) {
 			p.interruptedAt = 0
 		}
@@ -235,12 +254,11 @@ func (m *model) applyPut(r *logformat.Request) string {
 
 func (m *model) applyDecision(r *logformat.Request) string {
 	p := m.findPayment(r.Wallet, r.RequestID)
-	isRepeated := r.Decision == api.DecisionApprove && slices.Contains(p.approvers, r.Key) && r.ReplacesDecision(api.Hash{})
 	canApply := p.isAwaiting() || p.state == "signing" && r.Decision == api.DecisionReject && !p.hasLateStop
 	switch {
 	case r.Kind == logformat.DecidePayment && !slices.Contains(m.business.Approvers, r.Key):
 		return "forbidden"
-	case r.Kind == logformat.DecidePayment && canApply && !isRepeated && !r.ReplacesDecision(p.decisionIDs[r.Key]):
+	case r.Kind == logformat.DecidePayment && canApply && !r.ReplacesDecision(p.decisionIDs[r.Key]):
 		return "version_conflict"
 	case !p.isAwaiting():
 		p.hasLateStop = p.hasLateStop || r.Decision != api.DecisionApprove
@@ -249,9 +267,7 @@ func (m *model) applyDecision(r *logformat.Request) string {
 	case r.Decision == api.DecisionReject:
 		p.state = "approval_rejected"
 	default:
-		if !isRepeated {
-			p.decisionIDs[r.Key] = sha256.Sum256(r.Signature[:])
-		}
+		p.decisionIDs[r.Key] = sha256.Sum256(r.Signature[:])
 		if !slices.Contains(p.approvers, r.Key) {
 			p.approvers = append(p.approvers, r.Key)
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -27,7 +28,7 @@ func (l *Ledger) checkPasskey(request *logformat.Request) *api.Problem {
 	if w := l.store.LoadWallet(b, request.Wallet); w != nil {
 		wallet = w.Policy
 	}
-	if err := record.CheckPasskeyScope(request, b.Policy, wallet); err != nil {
+	if err := record.CheckPasskeyScope(request, b.Policy, wallet, l.hasRule(rule.PasskeyAddsNoAgent)); err != nil {
 		return api.NewProblem(api.ProblemForbidden, "%v", err)
 	}
 	return nil

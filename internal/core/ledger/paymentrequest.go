@@ -61,6 +61,8 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 	if mayExpire {
 		l.expireIfOverdue(p)
 	}
+	// A lowered tier approves a pending payment. One that has lost its approval still takes fresh bytes.
+	isApproved := p.Phase == record.PhaseApproved || l.hasRule(rule.CurrentApprovals) && p.IsApproved()
 	switch {
 	//guard:reject I1 TestApprovedPaymentKeepsItsIntent only=Intent
 	case p.Record.RequestID != request.RequestID || p.Record.Intent != request.Intent:
@@ -69,7 +71,7 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 	case p.Phase == record.PhaseApproved && p.Record.Withdrawal != nil:
 		return s, answer{isPermanent: true, problem: api.NewProblem(api.ProblemRequestIDConflict, "request ID %q belongs to a withdrawal", request.RequestID)}, true
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed
-	case (p.Phase != record.PhaseApproved || request.Timestamp <= p.ConflictTimestamp) && !bytes.Equal(p.Transaction, request.Transaction):
+	case (!isApproved || request.Timestamp <= p.ConflictTimestamp) && !bytes.Equal(p.Transaction, request.Transaction):
 		hasConflictTimestamp := l.hasRule(rule.ConflictTimestamps)
 		if hasConflictTimestamp && p.Phase.IsReserved() && p.IsUnanswered(request) {
 			s.conflicting = p
@@ -78,7 +80,7 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 			"request ID %q has another transaction, and its status is %s; only an approved payment takes new bytes, with a later timestamp",
 			request.RequestID, p.Record.Status)}, true
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed TestApprovals
-	case p.Phase != record.PhaseApproved || !p.IsUnanswered(request):
+	case !isApproved || !p.IsUnanswered(request):
 		if l.hasRule(rule.ConflictTimestamps) && p.Phase == record.PhasePendingApproval && p.IsUnanswered(request) {
 			//guard:effect I1 TestCopyOfARetryThatGot202CompletesNoPayment
 			s.conflicting = p
@@ -158,9 +160,7 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 				"the transaction expired %d ms ago by the cluster's clock; payment %q stays approved, so send fresh bytes with the same request ID",
 				l.meta.Head.Time-expiry, request.RequestID)}
 		}
-		l.detachPayment(p)
-		l.setRequest(p, request, compactTransaction)
-		l.reevaluatePayment(p, request)
+		l.resumePayment(p, request, compactTransaction)
 		return answer{payment: p}
 	}
 	b, w, now := s.business, s.wallet, l.meta.Head.Time
@@ -171,9 +171,10 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 			return a
 		}
 	}
-	if v.refusal != nil && l.findPastExpiry(w, request) > request.Timestamp && !l.mayHaveLostPayments(b) {
-		return answer{isPermanent: true, problem: api.NewProblem(api.ProblemInvalidRequest,
-			"the transaction has expired since the request's %s %d; send fresh bytes with the same request ID", api.HeaderTimestamp, request.Timestamp)}
+	if v.refusal != nil && !l.mayHaveLostPayments(b) {
+		if a := l.rejectExpiredBytes(w, request); a.problem != nil {
+			return a
+		}
 	}
 	if problem := l.checkQuotas(b, w, &v, now); problem != nil {
 		return answer{problem: problem}
@@ -189,9 +190,39 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 	return answer{payment: p}
 }
 
+// resumePayment evaluates an awaiting payment with the bytes of request. One that lacks approvals under the current policies
+// is not refused, because its agent only polls. It then keeps its bytes.
+func (l *Ledger) resumePayment(p *Payment, request *logformat.Request, compactTransaction []byte) {
+	isPending := l.hasRule(rule.CurrentApprovals) && !p.IsApproved()
+	l.detachPayment(p)
+	if isPending && l.evaluate(makeOpenCandidate(p, request.Transaction, request.Key), l.meta.Head.Time).refusal != nil {
+		//guard:effect I1 TestFreezeRefusesNoPaymentThatReadsPending
+		p.ConflictTimestamp = request.Timestamp
+		p.RecountApprovals(p.CountRequiredApprovals())
+		l.awaitApprovals(p)
+		return
+	}
+	l.setRequest(p, request, compactTransaction)
+	l.reevaluatePayment(p, request)
+}
+
+// rejectExpiredBytes returns an answer with a problem if a new request ID of w must not be refused, because its bytes have expired.
+// From rule.AllExpiredBytes on, that counts as a refusal, so that the quota bounds its entries.
+func (l *Ledger) rejectExpiredBytes(w *state.Wallet, request *logformat.Request) answer {
+	switch expiry, now := l.findPastExpiry(w, request), l.meta.Head.Time; {
+	case expiry != 0 && l.hasRule(rule.AllExpiredBytes):
+		w.RefusalCount.Add(1, now)
+		l.markWalletDirty(w)
+		fallthrough
+	case expiry > request.Timestamp:
+		return answer{isPermanent: true, problem: api.NewProblem(api.ProblemInvalidRequest,
+			"the transaction expired at %d, which is not after the cluster's time %d; send fresh bytes with the same request ID", expiry, now)}
+	}
+	return answer{}
+}
+
 // findPastExpiry returns the time at which the transaction of request expired, if that is its only fault, and
-// otherwise zero. An outage can cause that fault, so it costs neither an approval nor, if the transaction was
-// valid at the request's timestamp, a new request ID.
+// otherwise zero. An outage can cause that fault, so it costs neither an approval nor a new request ID.
 func (l *Ledger) findPastExpiry(w *state.Wallet, request *logformat.Request) int64 {
 	if !l.hasRule(rule.ReplaceableExpiredBytes) {
 		return 0

@@ -38,6 +38,8 @@ const (
 	ReservedChangeBytes = MaxChangeBytesPerDay / api.MaxAdmins
 	// UrgentChangeBytes is what each key may send beyond those limits, once for each urgency.
 	UrgentChangeBytes = 64 << 20
+	// maxRepeatedBytes bounds the large requests of a key that is no admin, and so can only repeat the business policy.
+	maxRepeatedBytes = 32 << 20
 	// recordOverhead is charged for each request, each stored change and each new wallet's key.
 	recordOverhead = 1 << 10
 	// maxLoggedCopies bounds how often one large signed request enters the log. Only its first copy is
@@ -79,13 +81,21 @@ func (l *Ledger) chargeRequest(b *state.Business, request *logformat.Request, is
 		isCharged = l.getChangeBytes(b, request.Signature[:], l.meta.Head.Time) == 0
 		l.addChangeBytes(b, request.Signature[:], size)
 	}
-	if isCharged {
+	if isCharged && l.isOutsideQuota(b, request) {
+		l.addChangeBytes(b, request.Key[:], size)
+	} else if isCharged {
 		if !l.hasChangeQuota(b, request) {
 			l.addChangeBytes(b, makeReserveOwner(request.Key, l.classifyUrgency(b, request)), size)
 		}
 		l.addChangeBytes(b, nil, size)
 		l.addChangeBytes(b, request.Key[:], size)
 	}
+}
+
+// isOutsideQuota reports whether request counts only against maxRepeatedBytes, so that its key cannot block b's admins.
+func (l *Ledger) isOutsideQuota(b *state.Business, request *logformat.Request) bool {
+	//guard:require I7 TestOnlyAdminsUseTheChangeQuota only=HasRole
+	return l.hasRule(rule.AdminOnlyQuota) && !b.HasRole(request.Key, state.RoleAdmin)
 }
 
 // chargeSender charges request's key for what b's total has grown by since it was previousTotal. A small
@@ -138,6 +148,14 @@ func (l *Ledger) checkChangeQuota(request *logformat.Request, check state.Change
 			api.HeaderTimestamp, request.Timestamp, maxLoggedCopies)
 	}
 	isCharged := l.hasRule(rule.SenderQuota) && isLarge && l.getChangeBytes(b, request.Signature[:], now) > 0
+	if l.isOutsideQuota(b, request) {
+		//guard:require I7 TestOnlyAdminsUseTheChangeQuota only=fitsChangeTotal
+		if isCharged || l.fitsChangeTotal(b, request, request.Key[:], maxRepeatedBytes) {
+			return nil
+		}
+		return newQuotaExceeded(policy.GetNextMidnight(now)-now,
+			"key %s is no admin of business %q, and has used its %d bytes for this UTC day: the policy that it sent is in force", request.Key, b.ID, maxRepeatedBytes)
+	}
 	if isCharged || l.hasChangeQuota(b, request) || l.hasUrgentQuota(b, request) {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // A signed request stays valid for minutes, and anyone who saw it can send it again after the state has
@@ -39,13 +40,15 @@ const (
 	// An unauthorized key's group is firstUnauthorizedGroup plus one byte of the hash of the business ID that it called.
 	// It does not depend on whether that business exists, which an unauthorized key must not learn.
 	firstUnauthorizedGroup = 1 << 31
+	// platformGroup holds the requests of platform keys. Business numbers start at 1.
+	platformGroup = 0
 	// futureGroup holds the requests whose timestamps were too far ahead.
 	futureGroup = math.MaxUint32
 )
 
 type rejection struct {
 	caller api.Key
-	// group is the number of the business in which caller had a role, an unauthorized key's group or futureGroup.
+	// group is the number of the business in which caller had a role, platformGroup, an unauthorized key's group or futureGroup.
 	group     uint32
 	expiresAt int64
 	code      api.ProblemCode
@@ -149,12 +152,30 @@ func (l *Ledger) expireRejections() {
 }
 
 // checkNotRejected returns a problem if request, which would now take effect, was rejected before.
+// If only its interval was, its key has gained a role since, and the code of that rejection would be false.
 func (l *Ledger) checkNotRejected(request *logformat.Request) *api.Problem {
+	problem := l.describeRejection(request)
+	if problem == nil || !l.hasRule(rule.RejectionGroups) {
+		return problem
+	}
+	if _, isSingle := l.rejections.byKey[makeSingleRejectionKey(request)]; isSingle {
+		return problem
+	}
+	return newQuotaExceeded(rejectionInterval-request.Timestamp%rejectionInterval,
+		"key %s sent many requests without a role, so none whose %s is in the same %d ms as %d takes effect: sign the request again after that interval",
+		request.Key, api.HeaderTimestamp, rejectionInterval, request.Timestamp)
+}
+
+// RejectedBeforeDetail is part of the detail of a problem that repeats a remembered rejection.
+const RejectedBeforeDetail = "was rejected before and never takes effect; sign it again with the current time"
+
+// describeRejection returns the problem of the rejection that covers request, or nil.
+func (l *Ledger) describeRejection(request *logformat.Request) *api.Problem {
 	r, found := l.rejections.find(request)
 	if !found {
 		return nil
 	}
-	problem := api.NewProblem(r.code, "the request with %s %d was rejected before and never takes effect; sign it again with the current time",
+	problem := api.NewProblem(r.code, "the request with %s %d "+RejectedBeforeDetail,
 		api.HeaderTimestamp, request.Timestamp)
 	if _, coversInterval := l.rejections.byKey[makeIntervalRejectionKey(request)]; coversInterval {
 		problem.Detail += ", but at least 5 s later: the key sent many requests without a role, so that interval is rejected as a whole"
@@ -192,6 +213,8 @@ func (l *Ledger) planRejection(request *logformat.Request, code api.ProblemCode)
 	b := l.store.LoadBusiness(request.Business)
 	if w := l.store.LoadWallet(b, request.Wallet); b.HasRole(request.Key, state.RoleAdmin|state.RoleApprover) || w != nil && w.Policy.IsAgent(request.Key, l.meta.Head.Time) {
 		group = b.Number
+	} else if l.hasRule(rule.RejectionGroups) && l.store.IsPlatformKey(request.Key) {
+		group = platformGroup
 	} else {
 		group = firstUnauthorizedGroup + uint32(sha256.Sum256([]byte(request.Business))[31])
 	}
@@ -229,6 +252,6 @@ func (l *Ledger) applyRejection(command *logformat.Rejection) {
 		problem = l.rememberRejection(request, command.Code)
 	}
 	if l.store.Err == nil && l.observer.AwaitsRequest(&request.Signature) {
-		l.observer.HandleOutcome(&request.Signature, Outcome{Problem: cmp.Or(problem, l.checkNotRejected(request))})
+		l.observer.HandleOutcome(&request.Signature, Outcome{Problem: cmp.Or(problem, l.describeRejection(request))})
 	}
 }

@@ -144,8 +144,11 @@ func TestBusyRevokedAgentKeepsGettingForbidden(t *testing.T) {
 	}
 	expectEqual(t, "stored rejections", f.countStoredRejections(), maxSingleRejections+1)
 	f.setAgents(unauthorized)
-	for _, request := range requests {
+	for _, request := range requests[:maxSingleRejections] {
 		f.expect(f.submitAsLeader(request), "forbidden")
+	}
+	for _, request := range requests[maxSingleRejections:] {
+		f.expect(f.submitAsLeader(request), "quota_exceeded")
 	}
 	f.advance(rejectionInterval * time.Millisecond)
 	fresh := f.signPayment(unauthorized, "fresh", "fresh", 1)

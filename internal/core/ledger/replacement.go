@@ -23,6 +23,10 @@ const (
 	// needs a quorum, so an outage of any length takes only one step.
 	replacementStep      = 5000
 	replacementStepCount = 6
+	// An entry that ends a step more than maxStepDelay late shows an outage, because a leader proposes expiries every
+	// 250 ms. It restarts all steps, until maxReplacementWait after the payment's evaluation.
+	maxStepDelay       = 500
+	maxReplacementWait = 24 * 60 * 60 * 1000
 	// blockhashLifetime is how long a finalized Solana blockhash is certain to stay valid.
 	blockhashLifetime = 45_000
 )
@@ -153,10 +157,22 @@ func (l *Ledger) setReplacementSteps(p *Payment, count int64) {
 	r.Fields, r.ExpiresAt = r.Fields.WithUint(record.TagReplacementSteps, uint64(count)), l.meta.Head.Time+count*replacementStep
 }
 
-// countLaterReplacementSteps returns the number of steps that p waits after the current one.
-func countLaterReplacementSteps(p *Payment) int64 {
+// getReplacementSteps returns the number of steps that p still waits, with the current one.
+func getReplacementSteps(p *Payment) int64 {
 	if !p.Phase.IsAwaiting() || p.ApprovalDeadline != 0 {
 		return 0
 	}
-	return max(int64(p.Record.Fields.GetUint(record.TagReplacementSteps))-1, 0)
+	return int64(p.Record.Fields.GetUint(record.TagReplacementSteps))
+}
+
+// countLaterReplacementSteps returns the number of steps that p waits after the current one.
+func countLaterReplacementSteps(p *Payment) int64 { return max(getReplacementSteps(p)-1, 0) }
+
+// countRemainingReplacementSteps returns the number of steps that an overdue payment waits from this entry on.
+func (l *Ledger) countRemainingReplacementSteps(p *Payment) int64 {
+	now := l.meta.Head.Time
+	if l.hasRule(rule.RestartedReplacementWait) && getReplacementSteps(p) > 0 && now > p.Deadline+maxStepDelay && now < p.Record.EvaluatedAt+maxReplacementWait {
+		return replacementStepCount
+	}
+	return countLaterReplacementSteps(p)
 }

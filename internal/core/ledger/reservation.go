@@ -36,6 +36,8 @@ func (l *Ledger) attachPayment(p *Payment, phase record.Phase) {
 		p.Wallet.Reservations.Add(&p.Record.Intent)
 		//guard:effect I4 TestFeeCap
 		p.Wallet.Reservations.Fees += p.Fee
+		//guard:effect I4 TestAgentCapsBoundFees
+		addReservedFee(p, policy.ConvertFee(p.Fee, p.Wallet.ChainID))
 		//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
 		p.Business.Reserved += p.Record.Intent.Amount
 		if scope := p.Record.GetScope(); scope != 0 {
@@ -64,6 +66,7 @@ func (l *Ledger) releasePayment(p *Payment) {
 	if p.Phase.IsReserved() && p.Record.UsesBudget() {
 		p.Wallet.Reservations.Remove(&p.Record.Intent)
 		p.Wallet.Reservations.Fees -= p.Fee
+		addReservedFee(p, -policy.ConvertFee(p.Fee, p.Wallet.ChainID))
 		p.Business.Reserved -= p.Record.Intent.Amount
 		if scope := p.Record.GetScope(); scope != 0 {
 			p.Wallet.Reservations.RemoveScoped(scope, p.Record.Agent, p.Record.Intent.Amount)
@@ -105,6 +108,11 @@ func getRevocationTime(p *Payment) int64 {
 		expiry = min(expiry, p.Wallet.Policy.GetAgentExpiry(p.Record.Submitter))
 	}
 	return max(expiry, 1)
+}
+
+// HasExpiredAgent reports whether the agent or the submitter of p has expired at now. A withdrawal has neither.
+func HasExpiredAgent(p *Payment, now int64) bool {
+	return len(p.Wallet.Policy.AgentExpiry) > 0 && p.Record.Withdrawal == nil && getRevocationTime(p) <= now
 }
 
 // computeDeadline returns the time from which a reserved payment must not be signed: its own expiry, that
@@ -173,7 +181,7 @@ func (l *Ledger) handleOverduePayment(p *Payment) {
 			return
 		}
 	}
-	switch stepCount := countLaterReplacementSteps(p); {
+	switch stepCount := l.countRemainingReplacementSteps(p); {
 	case stepCount > 0:
 		l.setReplacementSteps(p, stepCount)
 		l.attachPayment(p, p.Phase)

@@ -18,7 +18,18 @@ func (l *Ledger) checkRotation(request *logformat.Request) state.ChangeCheck {
 	if problem != nil {
 		return state.ChangeCheck{Problem: problem}
 	}
-	return l.store.CheckRotatedWallets(request.Key, b, rotation, l.store.LoadWallet)
+	check := l.store.CheckRotatedWallets(request.Key, b, rotation, l.store.LoadWallet)
+	if check.Problem != nil || !l.hasRule(rule.RotationKeepsExpiry) {
+		return check
+	}
+	for i, id := range rotation.Wallets {
+		//guard:reject I5 TestRotationToAListedKeyKeepsTheExpiry
+		if l.store.LoadWallet(b, id).Policy.DropsExpiry(rotation) {
+			return state.ChangeCheck{Problem: api.NewProblem(api.ProblemInvalidRequest,
+				"wallets[%d]: old_key expires in wallet %q, and new_key is an agent of it without an expiry: first give new_key an agent_expiry, or remove that of old_key", i, id)}
+		}
+	}
+	return check
 }
 
 // EstimateRotationCost returns the work of a rotation in walletIDs, from 1 to maxCost. The unit is the rewrite of one

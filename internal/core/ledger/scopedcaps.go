@@ -1,16 +1,19 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 // This file has rule.ScopedCaps: unlisted_payees and agent_limits. journal/scoped-caps.md has the design.
 
-// checkScopedCaps returns the scope under which c may be reserved, or a refusal.
-func (l *Ledger) checkScopedCaps(c *candidate, now int64) (scope policy.Scope, _ *policy.Refusal) {
+// checkScopedCaps returns the scope under which c may be reserved with fee, or a refusal.
+func (l *Ledger) checkScopedCaps(c *candidate, fee uint64, now int64) (scope policy.Scope, _ *policy.Refusal) {
 	w, amount := c.wallet, c.intent.Amount
 	if w.Policy.HasAgentLimits(c.agent) {
 		//guard:reject I4 TestAgentCapsCountSignedAndReservedAmounts
@@ -23,7 +26,7 @@ func (l *Ledger) checkScopedCaps(c *candidate, now int64) (scope policy.Scope, _
 		return scope, nil
 	}
 	limits := w.Policy.UnlistedPayees
-	switch refusal := policy.CheckUnlistedLimits(limits, amount, w.ComputeUnlistedBudget(now).Remaining); {
+	switch refusal := cmp.Or(policy.CheckUnlistedLimits(limits, amount, w.ComputeUnlistedBudget(now).Remaining), l.checkUnlistedFee(c, fee, now)); {
 	// A payment that went to the approvers stays outside the cap, even if the cap has room again.
 	case limits.RequiredApprovals > 0 && (refusal != nil || c.previousScope.Has(policy.ScopeUnlistedApprovals)):
 		return scope | policy.ScopeUnlistedApprovals, nil
@@ -48,17 +51,19 @@ func (l *Ledger) chargeScopedCaps(p *Payment, warnings []api.CapWarning) []api.C
 	}
 	if r.GetScope().Has(policy.ScopeAgentCaps) {
 		spending, limits := l.store.LoadAgentSpending(w, r.Agent), w.Policy.AgentLimits[r.Agent]
-		spending.Charge(amount, now)
+		spending.Charge(amount, l.convertScopedFee(w, p.Fee), now)
 		//guard:effect I4 TestAgentCapsCountSignedAndReservedAmounts
-		l.store.SaveAgentSpending(w, r.Agent, spending)
+		l.saveAgentSpending(w, r.Agent, spending)
 		warnings = policy.AppendCapWarning(warnings, api.CapAgentDaily, limits.DailyCap, spending.Day.Get(now), amount)
 		warnings = policy.AppendCapWarning(warnings, api.CapAgentTotal, limits.TotalCap, spending.Total, amount)
 	}
 	return warnings
 }
 
-// refundScopedCaps removes amount of charge from the totals that its scope selects.
-func (l *Ledger) refundScopedCaps(w *state.Wallet, charge *record.Charge, amount api.Amount) {
+// refundScopedCaps removes refund, which is a part of charge, from the totals that its scope selects and from the scoped fees.
+func (l *Ledger) refundScopedCaps(b *state.Business, w *state.Wallet, charge *record.Charge, refund record.Cost) {
+	amount, fee := api.Amount(refund.Amount), l.convertScopedFee(w, refund.Fee)
+	updateScopedFees(b, w, charge.Scope, feeUpdate{fee: fee, time: charge.Time, isRefund: true})
 	if charge.Scope.Has(policy.ScopeUnlistedCap) {
 		total := w.GetUnlistedTotal()
 		total.Refund(amount, charge.Time)
@@ -67,10 +72,17 @@ func (l *Ledger) refundScopedCaps(w *state.Wallet, charge *record.Charge, amount
 	if charge.Scope.Has(policy.ScopeAgentCaps) {
 		for _, key := range l.store.NewAgentLoader(w).ListChain(charge.Agent) {
 			spending := l.store.LoadAgentSpending(w, key)
-			spending.Refund(amount, charge.Time)
-			l.store.SaveAgentSpending(w, key, spending)
+			spending.Refund(amount, fee, charge.Time)
+			l.saveAgentSpending(w, key, spending)
 		}
 	}
+}
+
+func (l *Ledger) saveAgentSpending(w *state.Wallet, agent api.Key, spending policy.AgentSpending) {
+	if !l.hasRule(rule.RotationOverlap) {
+		spending.Inherited = policy.InheritedSums{}
+	}
+	l.store.SaveAgentSpending(w, agent, spending)
 }
 
 // rotateAgentSpending must precede the change of w's policy.
@@ -80,9 +92,9 @@ func (l *Ledger) rotateAgentSpending(w *state.Wallet, oldKey, newKey api.Key) {
 		return
 	}
 	previous, next := load.ComputeRotation(oldKey, newKey, l.meta.Head.Time)
-	l.store.SaveAgentSpending(w, oldKey, previous)
+	l.saveAgentSpending(w, oldKey, previous)
 	//guard:effect I4 TestAgentLimitsAndTotalsFollowRotations
-	l.store.SaveAgentSpending(w, newKey, next)
+	l.saveAgentSpending(w, newKey, next)
 }
 
 // findLostScope returns the scope of r's charge. It does not depend on the presence of the limits, because the lost log
@@ -104,9 +116,9 @@ func (l *Ledger) chargeReplacedKeys(w *state.Wallet, charge *record.Charge) (las
 	for index, successor := range keys[1:] {
 		spending := l.store.LoadAgentSpending(w, keys[index])
 		//guard:effect I4 TestLostPaymentCountsForItsKeyAndAllSuccessors
-		spending.Charge(api.Amount(charge.Amount), charge.Time)
+		spending.Charge(api.Amount(charge.Amount), l.convertScopedFee(w, charge.Fee), charge.Time)
 		spending.Successor = successor
-		l.store.SaveAgentSpending(w, keys[index], spending)
+		l.saveAgentSpending(w, keys[index], spending)
 	}
 	return keys[len(keys)-1]
 }

@@ -299,7 +299,7 @@ func TestRecoveryRefusesForgedScopedTotals(t *testing.T) {
 	for expected, forge := range map[string]func(*state.Wallet, *policy.AgentSpending){
 		"total of unlisted payees":  func(w *state.Wallet, _ *policy.AgentSpending) { w.CounterFields = "" },
 		"total of agent":            func(_ *state.Wallet, s *policy.AgentSpending) { s.Total-- },
-		"total of the day of agent": func(_ *state.Wallet, s *policy.AgentSpending) { *s = policy.AgentSpending{Total: s.Total} },
+		"total of the day of agent": func(_ *state.Wallet, s *policy.AgentSpending) { s.AgentSums = policy.AgentSums{Total: s.Total} },
 	} {
 		f, lost := newFixture(t), newLostPayment("lost", 90)
 		f.mirror, lost.Agent = nil, agent1.key

@@ -65,11 +65,16 @@ func (l *Ledger) chargePayment(p *Payment) {
 		total.Add(intent.Amount, now)
 		l.store.Set(l.store.CopyIndexKey(key), total.Append(nil))
 	}
-	//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
-	w.Spending.Charge(w.Policy, intent, now)
+	if l.hasRule(rule.DistinctPayees) {
+		//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
+		w.Spending.ChargeDistinct(w.Policy, intent, now)
+	} else {
+		w.Spending.Charge(w.Policy, intent, now)
+	}
 	if p.Fee > 0 {
 		//guard:effect I4 TestFeeCap
 		w.Fees.Add(p.Fee, now)
+		updateScopedFees(b, w, p.Record.GetScope(), feeUpdate{fee: l.convertScopedFee(w, p.Fee), time: now})
 	}
 	//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
 	b.Signed.Add(intent.Amount, now)

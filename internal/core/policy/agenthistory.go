@@ -60,7 +60,7 @@ func (h *AgentHistory) Replay(visit func(AgentPeriod, AgentSpending)) map[api.Ke
 			rotateNext()
 		}
 		spending := agents[period.Agent]
-		spending.Charge(h.sums[period], period.DayStart)
+		spending.Charge(h.sums[period], 0, period.DayStart)
 		if agents[period.Agent] = spending; visit != nil {
 			visit(period, spending)
 		}

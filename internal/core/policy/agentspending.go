@@ -9,24 +9,81 @@ import (
 	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
-// AgentSpending sums the sealed payments with ScopeAgentCaps of one key in one wallet. Its zero value is empty.
-type AgentSpending struct {
+// AgentSums holds a sum for the current day and for all time. Its zero value is empty.
+type AgentSums struct {
 	Day   DayTotal[api.Amount]
 	Total api.Amount
-	// Successor is the key to which a rotation has added these sums. It is zero after a later charge.
-	Successor api.Key
 }
 
-// Charge adds an amount sealed at now, which must not precede the day of an earlier one.
-func (s *AgentSpending) Charge(amount api.Amount, now int64) {
-	s.Day.Add(amount, now)
-	s.Total, s.Successor = addSaturating(s.Total, amount), api.Key{}
+func (s *AgentSums) add(value api.Amount, now int64) {
+	s.Day.Add(value, now)
+	s.Total = addSaturating(s.Total, value)
+}
+
+// refund stops at zero, because s may lack the charge at chargedAt.
+func (s *AgentSums) refund(value api.Amount, chargedAt int64) {
+	s.Day.Refund(min(value, s.Day.Get(chargedAt)), chargedAt)
+	subtractUnsaturated(&s.Total, min(value, s.Total))
+}
+
+// merge adds other to s. Each of overlaps sums payments that both have, and those count once.
+func (s *AgentSums) merge(other AgentSums, overlaps []AgentSums, now int64) {
+	var commonDayTotal, commonTotal api.Amount
+	for _, overlap := range overlaps {
+		commonDayTotal, commonTotal = max(commonDayTotal, overlap.Day.Get(now)), max(commonTotal, overlap.Total)
+	}
+	s.Day.Add(computeRemainder(other.Day.Get(now), min(commonDayTotal, s.Day.Get(now)), 0), now)
+	s.Total = addSaturating(s.Total, computeRemainder(other.Total, min(commonTotal, s.Total), 0))
+}
+
+func (s *AgentSums) append(data []byte) []byte {
+	return codec.AppendUvarints(s.Day.Append(data), uint64(s.Total))
+}
+
+func (s *AgentSums) read(d *codec.Decoder) {
+	s.Day.Read(d)
+	s.Total = api.Amount(d.ReadUvarint())
+}
+
+// AgentSpending sums the sealed payments with ScopeAgentCaps of one key in one wallet. Its zero value is empty.
+type AgentSpending struct {
+	AgentSums
+	// Fees has the results of ConvertFee.
+	Fees AgentSums
+	// Successor is the key to which a rotation has added these sums. It is zero after a later charge.
+	Successor api.Key
+	// Inherited holds the previous Successor, and the part of the sums that it has.
+	Inherited InheritedSums
+}
+
+// InheritedSums are those that a rotation has added to the sums of Key.
+type InheritedSums struct {
+	Key           api.Key
+	Amounts, Fees AgentSums
+}
+
+// clearSuccessor must precede a change of the sums that Successor does not get.
+func (s *AgentSpending) clearSuccessor() {
+	if s.Successor != (api.Key{}) {
+		s.Inherited, s.Successor = InheritedSums{s.Successor, s.AgentSums, s.Fees}, api.Key{}
+	}
+}
+
+// Charge adds an amount and a fee sealed at now, which must not precede the day of an earlier one.
+func (s *AgentSpending) Charge(amount, fee api.Amount, now int64) {
+	s.clearSuccessor()
+	if s.add(amount, now); fee > 0 {
+		s.Fees.add(fee, now)
+	}
 }
 
 // Refund removes a part of a Charge at chargedAt.
-func (s *AgentSpending) Refund(amount api.Amount, chargedAt int64) {
+func (s *AgentSpending) Refund(amount, fee api.Amount, chargedAt int64) {
 	s.Day.Refund(amount, chargedAt)
 	subtractUnsaturated(&s.Total, amount)
+	s.Fees.refund(fee, chargedAt)
+	s.Inherited.Amounts.refund(amount, chargedAt)
+	s.Inherited.Fees.refund(fee, chargedAt)
 }
 
 // maxSuccessorCount bounds the reads of AgentLoader.listSuccessors.
@@ -72,13 +129,24 @@ func (load AgentLoader) FindCurrentKey(wallet *Wallet, key api.Key) api.Key {
 // oldKey keeps its sums, so it gets no new budget if it is added again.
 func (load AgentLoader) ComputeRotation(oldKey, newKey api.Key, now int64) (previous, next AgentSpending) {
 	previous, next = load(oldKey), load(newKey)
-	dayTotal, total := previous.Day.Get(now), previous.Total
-	//guard:reject I4 ledger.TestRepeatedAndCircularRotationsCountNothingTwice
-	if load.hasSuccessor(newKey, oldKey) || load.hasSuccessor(oldKey, newKey) { // The larger sums include the smaller ones.
-		dayTotal, total = computeRemainder(dayTotal, next.Day.Get(now), 0), computeRemainder(total, next.Total, 0)
+	var amountOverlaps, feeOverlaps []AgentSums
+	addOverlaps := func(source *AgentSpending, sourceKey, otherKey api.Key) {
+		//guard:reject I4 ledger.TestRepeatedAndCircularRotationsCountNothingTwice
+		if load.hasSuccessor(sourceKey, otherKey) {
+			amountOverlaps, feeOverlaps = append(amountOverlaps, source.AgentSums), append(feeOverlaps, source.Fees)
+		}
+		if key := source.Inherited.Key; key != (api.Key{}) && slices.Contains(load.ListChain(key), otherKey) {
+			amountOverlaps, feeOverlaps = append(amountOverlaps, source.Inherited.Amounts), append(feeOverlaps, source.Inherited.Fees)
+		}
 	}
-	next.Day.Add(dayTotal, now)
-	next.Total, next.Successor, previous.Successor = addSaturating(next.Total, total), api.Key{}, newKey
+	addOverlaps(&previous, oldKey, newKey)
+	addOverlaps(&next, newKey, oldKey)
+	previous.clearSuccessor()
+	next.clearSuccessor()
+	if next.merge(previous.AgentSums, amountOverlaps, now); previous.Fees.Total > 0 {
+		next.Fees.merge(previous.Fees, feeOverlaps, now)
+	}
+	previous.Successor = newKey
 	return previous, next
 }
 
@@ -110,18 +178,33 @@ func CheckAgentBudget(budget api.AgentBudget, amount api.Amount) *Refusal {
 	return nil
 }
 
-// Append appends the stored form of s.
+// Append appends the stored form of s. Entry version 4 has only the fields up to Successor.
 func (s *AgentSpending) Append(data []byte) []byte {
-	if data = codec.AppendUvarints(s.Day.Append(data), uint64(s.Total)); s.Successor != (api.Key{}) {
+	hasInherited := s.Inherited != InheritedSums{}
+	hasFees := hasInherited || s.Fees != AgentSums{}
+	if data = s.append(data); hasFees || s.Successor != (api.Key{}) {
 		data = append(data, s.Successor[:]...)
+	}
+	if hasFees {
+		data = s.Fees.append(data)
+	}
+	if hasInherited {
+		data = s.Inherited.Fees.append(s.Inherited.Amounts.append(append(data, s.Inherited.Key[:]...)))
 	}
 	return data
 }
 
 // Read sets an empty s to what Append wrote.
 func (s *AgentSpending) Read(d *codec.Decoder) {
-	s.Day.Read(d)
-	if s.Total = api.Amount(d.ReadUvarint()); d.Len() > 0 {
+	if s.read(d); d.Len() > 0 {
 		d.ReadFixed(s.Successor[:])
+	}
+	if d.Len() > 0 {
+		s.Fees.read(d)
+	}
+	if d.Len() > 0 {
+		d.ReadFixed(s.Inherited.Key[:])
+		s.Inherited.Amounts.read(d)
+		s.Inherited.Fees.read(d)
 	}
 }

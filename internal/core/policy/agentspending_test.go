@@ -17,7 +17,7 @@ func TestRandomRotationsCountEveryPayment(t *testing.T) {
 		for step := range 30 {
 			oldKey, key := api.Key{byte(1 + random.IntN(5))}, api.Key{byte(1 + random.IntN(5))}
 			if spending := agents[key]; oldKey == key || random.IntN(3) == 0 {
-				spending.Charge(1, day)
+				spending.Charge(1, 0, day)
 				agents[key], payments[key] = spending, payments[key]|1<<step
 			} else {
 				agents[oldKey], agents[key] = load.ComputeRotation(oldKey, key, day)

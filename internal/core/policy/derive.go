@@ -2,6 +2,7 @@ package policy
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
@@ -10,6 +11,12 @@ import (
 // DeriveClosed returns the next version of w for a closed wallet: it is frozen and allows nothing.
 func (w *Wallet) DeriveClosed() *api.WalletPolicy {
 	return &api.WalletPolicy{Version: w.Version + 1, Frozen: true}
+}
+
+// DropsExpiry reports whether DeriveRotated would replace an agent that expires with one that does not.
+func (w *Wallet) DropsExpiry(rotation *api.AgentRotation) bool {
+	_, expires := w.AgentExpiry[rotation.OldKey]
+	return expires && rotation.NewKey != nil && w.GetAgentExpiry(*rotation.NewKey) == math.MaxInt64
 }
 
 // DeriveRotated returns the next version of w after rotation, or nil if w does not list the old key.

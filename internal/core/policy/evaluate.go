@@ -14,6 +14,8 @@ type Usage struct {
 	PayeeTotal api.Amount
 	// BusinessTotal is the amount that the business sealed today plus all its reservations.
 	BusinessTotal api.Amount
+	// MergesPayees counts the reservations of all payees with one fingerprint together, as entry versions before 5 do.
+	MergesPayees bool
 }
 
 // CheckFrozen returns a refusal if the business or the wallet is frozen.
@@ -71,7 +73,7 @@ func CheckLimits(business *Business, wallet *Wallet, intent *api.Intent, usage U
 	checkCap(api.ReasonBusinessCapExceeded, getOrDefault(business.DailyCap, math.MaxUint64), usage.BusinessTotal, 0)
 	if limit := wallet.PayeeDailyCap; limit != nil {
 		sealed := addSaturating(spending.getPayeeTotal(&intent.Payee, now), usage.PayeeTotal)
-		checkCap(api.ReasonPayeeCapExceeded, *limit, sealed, usage.Reservations.getPayeeTotal(&intent.Payee))
+		checkCap(api.ReasonPayeeCapExceeded, *limit, sealed, usage.Reservations.getPayeeTotal(&intent.Payee, usage.MergesPayees))
 	}
 	if limit := wallet.MonthlyCap; limit != nil {
 		checkCap(api.ReasonMonthlyCapExceeded, *limit, spending.getMonthTotal(now), reserved)

@@ -29,19 +29,28 @@ func ComputeFeeBudget(business *Business, wallet *Wallet, walletChain api.Chain,
 	return api.FeeBudget{DailyCap: limit, Signed: sealed, Reserved: reserved, Remaining: computeRemainder(limit, sealed, reserved)}
 }
 
-func computeFeeCap(business *Business, wallet *Wallet, walletChain api.Chain) uint64 {
-	explicit, rate, maxFee := wallet.DailyFeeCapLamports, uint64(lamportsPerMicroDollar), getOrDefault(wallet.MaxFeeLamports, DefaultMaxFeeLamports)
+// getFeeTerms returns, in lamports or wei, the explicit daily fee cap or nil, one micro-dollar, and the limit for one payment.
+func getFeeTerms(wallet *Wallet, walletChain api.Chain) (explicit *uint64, rate, maxFee uint64) {
 	if walletChain == api.ChainBase {
-		explicit, rate, maxFee = wallet.DailyFeeCapWei, weiPerMicroDollar, getOrDefault(wallet.MaxFeeWei, DefaultMaxFeeWei)
+		return wallet.DailyFeeCapWei, weiPerMicroDollar, getOrDefault(wallet.MaxFeeWei, DefaultMaxFeeWei)
 	}
-	if explicit != nil {
-		return *explicit
-	}
+	return wallet.DailyFeeCapLamports, lamportsPerMicroDollar, getOrDefault(wallet.MaxFeeLamports, DefaultMaxFeeLamports)
+}
+
+func findSmallestCap(business *Business, wallet *Wallet) api.Amount {
 	smallestCap := wallet.DailyCap
 	for _, limit := range [...]*api.Amount{business.DailyCap, wallet.MonthlyCap, wallet.Rolling24HourCap} {
 		smallestCap = min(smallestCap, getOrDefault(limit, smallestCap))
 	}
-	return addSaturating(multiplySaturating(uint64(smallestCap), rate), multiplySaturating(maxFee, feeAllowanceCount))
+	return smallestCap
+}
+
+func computeFeeCap(business *Business, wallet *Wallet, walletChain api.Chain) uint64 {
+	explicit, rate, maxFee := getFeeTerms(wallet, walletChain)
+	if explicit != nil {
+		return *explicit
+	}
+	return addSaturating(multiplySaturating(uint64(findSmallestCap(business, wallet)), rate), multiplySaturating(maxFee, feeAllowanceCount))
 }
 
 func multiplySaturating(a, b uint64) uint64 {

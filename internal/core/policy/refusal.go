@@ -16,7 +16,8 @@ import (
 type Refusal struct {
 	Code api.ReasonCode
 	// Limit and Remaining are micro-dollars, except that the Limit of a rate is a count, and that of a
-	// signer_disagreement is the operator that signed the objection, or zero. A fee cap is in lamports or wei.
+	// signer_disagreement is the operator that signed the objection, or zero. A fee cap is in lamports or wei,
+	// unless Detail has the api.CapName from which it follows.
 	Limit, Remaining uint64
 	// Detail names the other request ID, the key or the operators that the code refers to.
 	// For an outcome_unknown, it is the code of the superseded refusal, if any.
@@ -131,6 +132,10 @@ func (r *Refusal) formatMessage(transfer chain.Transfer) string {
 	case api.ReasonRateLimitExceeded:
 		return fmt.Sprintf("0 payments are left of the wallet's payments_per_minute of %d", r.Limit)
 	case api.ReasonFeeCapExceeded:
+		if r.Detail != "" {
+			return fmt.Sprintf("the transaction's fee and rent may cost more than the %s left of the %s in fees that %s allows; "+
+				"raise that cap or the wallet's daily fee cap, or let another account pay the fee", api.Amount(r.Remaining), api.Amount(r.Limit), r.Detail)
+		}
 		unit := "lamports"
 		if transfer.Wallet.Chain == api.ChainBase {
 			unit = "wei"

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -84,10 +85,22 @@ type Spending struct {
 
 type payeeTotal struct {
 	fingerprint uint32
-	total       api.Amount
+	// digest is zero in a total that all payees with fingerprint share.
+	digest payeeDigest
+	total  api.Amount
 }
 
-// fingerprintPayee may collide, which makes two payees share one cap.
+type payeeDigest [12]byte
+
+// hasDigestsFlag is added to the stored number of a Spending's payee totals if each is followed by its digest.
+const hasDigestsFlag = 2 * payeeTableSize
+
+func digestPayee(payee *api.Address) payeeDigest {
+	hash := sha256.Sum256(payee.Bytes[:])
+	return payeeDigest(hash[:len(payeeDigest{})])
+}
+
+// fingerprintPayee may collide.
 func fingerprintPayee(payee *api.Address) uint32 {
 	const goldenRatio = 0x9e3779b97f4a7c15
 	var hash uint64
@@ -99,7 +112,9 @@ func fingerprintPayee(payee *api.Address) uint32 {
 
 func findPayee(totals []payeeTotal, payee *api.Address) int {
 	fingerprint := fingerprintPayee(payee)
-	return slices.IndexFunc(totals, func(p payeeTotal) bool { return p.fingerprint == fingerprint })
+	return slices.IndexFunc(totals, func(p payeeTotal) bool {
+		return p.fingerprint == fingerprint && (p.digest == payeeDigest{} || p.digest == digestPayee(payee))
+	})
 }
 
 // GetDayTotal returns the amount sealed on the UTC day of now.
@@ -158,11 +173,22 @@ func (s *Spending) Charge(policy *Wallet, intent *api.Intent, now int64) {
 	case index >= 0:
 		s.payeeTotals[index].total = addSaturating(s.payeeTotals[index].total, intent.Amount)
 	case len(s.payeeTotals) < payeeTableSize:
-		s.payeeTotals = append(s.payeeTotals, payeeTotal{fingerprintPayee(&intent.Payee), intent.Amount})
+		s.payeeTotals = append(s.payeeTotals, payeeTotal{fingerprint: fingerprintPayee(&intent.Payee), total: intent.Amount})
 	case policy.PayeeDailyCap == nil:
 		s.untrackedTotal = addSaturating(s.untrackedTotal, intent.Amount)
 	}
 	s.ChargeWindows(policy, intent.Amount, now)
+}
+
+// ChargeDistinct is Charge, but under a payee_daily_cap no other payee shares a total that it starts.
+func (s *Spending) ChargeDistinct(policy *Wallet, intent *api.Intent, now int64) {
+	previousCount := len(s.payeeTotals)
+	if s.lastTime/day != now/day {
+		previousCount = 0
+	}
+	if s.Charge(policy, intent, now); policy.PayeeDailyCap != nil && len(s.payeeTotals) > previousCount {
+		s.payeeTotals[previousCount].digest = digestPayee(&intent.Payee)
+	}
 }
 
 // ChargeWindows is the part of Charge for the rolling cap and the rate. now must be on the day of the latest Charge.
@@ -186,9 +212,16 @@ func (s *Spending) Append(data []byte) []byte {
 	for _, total := range [...]api.Amount{s.dayTotal, s.monthTotal, s.untrackedTotal} {
 		data = binary.AppendUvarint(data, uint64(total))
 	}
-	data = binary.AppendUvarint(data, uint64(len(s.payeeTotals)))
+	header, hasDigests := uint64(len(s.payeeTotals)), slices.ContainsFunc(s.payeeTotals, func(p payeeTotal) bool { return p.digest != payeeDigest{} })
+	if hasDigests {
+		header += hasDigestsFlag
+	}
+	data = binary.AppendUvarint(data, header)
 	for _, payee := range s.payeeTotals {
 		data = binary.AppendUvarint(binary.BigEndian.AppendUint32(data, payee.fingerprint), uint64(payee.total))
+		if hasDigests {
+			data = append(data, payee.digest[:]...)
+		}
 	}
 	return s.countWindow.append(s.amountWindow.append(data, s.lastTime), s.lastTime)
 }
@@ -198,11 +231,20 @@ func (s *Spending) Read(d *codec.Decoder) {
 	s.lastTime = d.ReadVarint()
 	s.dayTotal, s.monthTotal = api.Amount(d.ReadUvarint()), api.Amount(d.ReadUvarint())
 	s.untrackedTotal = api.Amount(d.ReadUvarint())
-	s.payeeTotals = make([]payeeTotal, d.ReadCount(5))
+	header := d.ReadUvarint()
+	count := header &^ hasDigestsFlag
+	if count > payeeTableSize {
+		d.Fail("too many payee totals")
+		return
+	}
+	s.payeeTotals = make([]payeeTotal, count)
 	for i := range s.payeeTotals {
 		var fingerprint [4]byte
 		d.ReadFixed(fingerprint[:])
-		s.payeeTotals[i] = payeeTotal{binary.BigEndian.Uint32(fingerprint[:]), api.Amount(d.ReadUvarint())}
+		s.payeeTotals[i] = payeeTotal{fingerprint: binary.BigEndian.Uint32(fingerprint[:]), total: api.Amount(d.ReadUvarint())}
+		if header != count {
+			d.ReadFixed(s.payeeTotals[i].digest[:])
+		}
 	}
 	s.amountWindow, s.countWindow = readWindow(d, s.lastTime), readWindow(d, s.lastTime)
 }
@@ -246,47 +288,4 @@ func readWindow(d *codec.Decoder, baseTime int64) window {
 		w[i] = bucket{baseTime - int64(d.ReadUvarint()), d.ReadUvarint()}
 	}
 	return w
-}
-
-// Reservations sums a wallet's open, unsealed payments. Its zero value is empty.
-type Reservations struct {
-	Total api.Amount
-	// SigningCount is the number of them that are being signed; the caller maintains it.
-	SigningCount int
-	// Fees is the sum of their fees and rent; the caller maintains it.
-	Fees uint64
-	// payeeTotals is searched linearly, since few payees have a payment open at one time.
-	payeeTotals []payeeTotal
-	// Unlisted and Agents are the parts of Total with ScopeUnlistedCap and with ScopeAgentCaps.
-	Unlisted api.Amount
-	Agents   map[api.Key]api.Amount
-}
-
-// Prefetch starts to load the first entry that Add and Remove search.
-func (r *Reservations) Prefetch() { prefetch.Slice(r.payeeTotals[:min(cap(r.payeeTotals), 1)]) }
-
-// Add reserves the amount of an intent that CheckLimits allowed, so the sums cannot overflow.
-func (r *Reservations) Add(intent *api.Intent) {
-	r.Total += intent.Amount
-	if index := findPayee(r.payeeTotals, &intent.Payee); index >= 0 {
-		r.payeeTotals[index].total += intent.Amount
-	} else {
-		r.payeeTotals = append(r.payeeTotals, payeeTotal{fingerprintPayee(&intent.Payee), intent.Amount})
-	}
-}
-
-// Remove undoes Add.
-func (r *Reservations) Remove(intent *api.Intent) {
-	r.Total -= intent.Amount
-	index, last := findPayee(r.payeeTotals, &intent.Payee), len(r.payeeTotals)-1
-	if r.payeeTotals[index].total -= intent.Amount; r.payeeTotals[index].total == 0 {
-		r.payeeTotals[index], r.payeeTotals = r.payeeTotals[last], r.payeeTotals[:last]
-	}
-}
-
-func (r *Reservations) getPayeeTotal(payee *api.Address) api.Amount {
-	if index := findPayee(r.payeeTotals, payee); index >= 0 {
-		return r.payeeTotals[index].total
-	}
-	return 0
 }

@@ -116,6 +116,11 @@ func (s *ShardSigner) decideRound(round *Round) error {
 			!peers.IsClockNear(payment.Evaluation.Time, wallTime) {
 			continue
 		}
+		// Log time follows the slowest clock of three operators, so an agent can have expired before it.
+		//guard:reject I5 sim.TestSignerAbstainsIfTheAgentHasExpiredByItsClock
+		if ledger.HasExpiredAgent(payment, wallTime) {
+			continue
+		}
 		if err := s.decideMember(round, position, payment); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"strings"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -28,7 +29,16 @@ func (s *Server) describeProblem(c *call, problem *api.Problem) response {
 		return s.newErrorResponse(c, err)
 	}
 	if marked.IsExecuted = isExecuted.(bool); marked.IsExecuted {
-		marked.Detail = "an earlier copy of this signed request was executed, and only this copy failed: " + problem.Detail
+		marked.Detail = describeExecutedCopy(problem.Detail)
 	}
 	return newProblemResponse(&marked)
+}
+
+// describeExecutedCopy omits the detail of a remembered rejection, which denies that the request has any effect.
+func describeExecutedCopy(detail string) string {
+	const prefix = "an earlier copy of this signed request was executed, and only this copy failed: "
+	if strings.Contains(detail, ledger.RejectedBeforeDetail) {
+		return prefix + "the state has changed since"
+	}
+	return prefix + detail
 }

@@ -333,7 +333,7 @@ func TestRequestsComplete(t *testing.T) {
 			f.RecordAnswer(f.send(Request{Amount: 1}), f.buildProblem(api.ProblemRequestIDConflict))
 		}},
 		{"a 403 for an agent", "P5", "403", nil, func(f *fixture) { f.RecordAnswer(f.send(Request{Amount: 1}), f.buildProblem(api.ProblemForbidden)) }},
-		{"a 403 in the interval of many others", "", "", nil, func(f *fixture) { f.rejectReturningAgent(101, 4*time.Second) }},
+		{"a 403 in the interval of many others", "P5", "403", nil, func(f *fixture) { f.rejectReturningAgent(101, 4*time.Second) }},
 		{"a 403 in the interval of few others", "P5", "403", nil, func(f *fixture) { f.rejectReturningAgent(100, 4*time.Second) }},
 		{"a 403 after the interval of many others", "P5", "403", nil, func(f *fixture) { f.rejectReturningAgent(101, 5*time.Second) }},
 		{"a 403 for a removed agent", "", "", nil, func(f *fixture) {

@@ -193,18 +193,17 @@ func (c *checker) listDeciders(r *record, kind decisionKind) (deciders []api.Key
 // checkProblems checks the error responses to PUTs. Clients send only well-formed, authenticated requests, so the
 // justified errors are a 403 for a key that may not have been an agent, and a 400 for bytes that need a replacement.
 func (c *checker) checkProblems() {
-	unauthorized := c.listUnauthorizedRequests()
 	for _, p := range c.problems {
-		if r := c.payments.get(p.payment); !c.isProblemJustified(r, &p, unauthorized) {
+		if r := c.payments.get(p.payment); !c.isProblemJustified(r, &p) {
 			c.reportWrongRefusal(r, "got error %d %s at %s: %s", p.Status, p.Code, p.call.End, p.Detail)
 		}
 	}
 }
 
-func (c *checker) isProblemJustified(r *record, p *problem, unauthorized map[walletAgent][]Time) bool {
+func (c *checker) isProblemJustified(r *record, p *problem) bool {
 	switch p.Code {
 	case api.ProblemForbidden:
-		return c.isForbiddenJustified(r, p, unauthorized)
+		return c.mayHaveLackedRole(r, r.sent, p.call.End) // The log remembers the rejection of an earlier copy.
 	case api.ProblemTransactionRejected:
 		return p.validUntil != 0 && (r.defect != 0 || p.call.End.Add(c.options.ClockError) >= p.validUntil)
 	case api.ProblemInvalidRequest:

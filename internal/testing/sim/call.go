@@ -111,7 +111,7 @@ func (c *call) startAttempt() {
 		c.run(leader.set, func(outcome ledger.Outcome, err error) {
 			switch {
 			case leader.isStopped:
-			case errors.Is(err, coordinator.ErrNotLeader), errors.Is(err, disk.ErrCorrupt), errors.Is(err, disk.ErrNotLoaded),
+			case errors.Is(err, coordinator.ErrNotLeader), errors.Is(err, disk.ErrCorrupt), errors.Is(err, disk.ErrNotLoaded), errors.Is(err, errDiskFull),
 				outcome.Problem != nil && outcome.Problem.Code == api.ProblemUnavailable:
 				retryAfter(retryDelay)
 			case errors.Is(err, intake.ErrOverloaded), errors.Is(err, intake.ErrTimeout):

@@ -59,13 +59,18 @@ func (c *businessCheck) checkScopedTotals(w *state.Wallet) error {
 	delete(c.scoped, w.ID)
 	err := compareTotal("total of unlisted payees", unlisted.Get(now), totals.unlisted.Get(now), c.isLowerBound)
 	agents := totals.agents.Replay(nil)
+	// Before rule.RotationOverlap, a repeated rotation counted the inherited sums twice.
+	isLowerBound := c.isLowerBound
+	for _, spending := range agents {
+		isLowerBound = isLowerBound || spending.Inherited != policy.InheritedSums{}
+	}
 	checkAgent := func(agent api.Key) {
 		stored, expected := c.store.LoadAgentSpending(w, agent), agents[agent]
 		if !totals.rotatedKeys[agent] {
 			expected.Total = api.Amount(totals.lostAmounts[agent].Add(record.Cost{Amount: uint64(expected.Total)}).Amount)
 		}
-		err = cmp.Or(err, compareTotal(fmt.Sprint("total of agent ", agent), stored.Total, expected.Total, c.isLowerBound),
-			compareTotal(fmt.Sprint("total of the day of agent ", agent), stored.Day.Get(now), expected.Day.Get(now), c.isLowerBound))
+		err = cmp.Or(err, compareTotal(fmt.Sprint("total of agent ", agent), stored.Total, expected.Total, isLowerBound),
+			compareTotal(fmt.Sprint("total of the day of agent ", agent), stored.Day.Get(now), expected.Day.Get(now), isLowerBound))
 	}
 	for agent := range agents {
 		checkAgent(agent)

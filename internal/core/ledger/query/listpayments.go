@@ -121,7 +121,7 @@ func (q *paymentQuery) addIfMatching(record *record.Payment, logTime int64) {
 	}
 	var expectedRefusal *api.Reason
 	var awaitedApprovers []string
-	if record.Status == api.StatusApproved || record.Status == api.StatusPendingApproval && (f.Status == "" || f.Status == record.Status) {
+	if record.Status == api.StatusApproved || record.Status == api.StatusPendingApproval && (f.Status == "" || f.Status == record.Status || f.Status == api.StatusApproved) {
 		if w := q.readWallet(q.business, record.Wallet); w != nil {
 			record, expectedRefusal = state.WithCurrentApprovals(record, q.business, w), q.store.PredictRefusal(record, q.business, w)
 			awaitedApprovers = state.ListAwaitedApprovers(record, q.business, w)

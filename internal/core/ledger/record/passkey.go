@@ -14,7 +14,8 @@ import (
 //
 // A passkey signs whatever its console's host chooses. So it cannot withdraw, give a key the power to start a
 // payment, or change which key files make a quorum. An edit of another version than the next never takes effect.
-func CheckPasskeyScope(request *logformat.Request, business *policy.Business, wallet *policy.Wallet) error {
+// checksExpiredAgents is false before rule.PasskeyAddsNoAgent, which lets a passkey list a key whose expiry is at most Unix time 0.
+func CheckPasskeyScope(request *logformat.Request, business *policy.Business, wallet *policy.Wallet, checksExpiredAgents bool) error {
 	switch request.Kind {
 	case logformat.DecidePayment, logformat.CancelPayment, logformat.FreezeBusiness, logformat.FreezeWallet:
 	case logformat.PutBusiness:
@@ -23,7 +24,7 @@ func CheckPasskeyScope(request *logformat.Request, business *policy.Business, wa
 		}
 	case logformat.PutWalletPolicy:
 		if wallet != nil && request.WalletPolicy.Version == wallet.Version+1 {
-			return checkNoNewAgent(wallet, policy.NewWallet(request.WalletPolicy))
+			return checkNoNewAgent(wallet, policy.NewWallet(request.WalletPolicy), checksExpiredAgents)
 		}
 	case logformat.RotateAgent:
 		//guard:reject I1 ledger.TestPasskeysCannotMoveMoneyOrReplaceKeyFiles
@@ -37,10 +38,11 @@ func CheckPasskeyScope(request *logformat.Request, business *policy.Business, wa
 	return nil
 }
 
-func checkNoNewAgent(current, next *policy.Wallet) error {
+func checkNoNewAgent(current, next *policy.Wallet, checksExpiredAgents bool) error {
 	for _, agent := range next.Agents {
-		//guard:reject I1 ledger.TestPasskeysCannotMoveMoneyOrReplaceKeyFiles
-		if next.GetAgentExpiry(agent) > current.GetAgentExpiry(agent) {
+		isAdded := checksExpiredAgents && !slices.Contains(current.Agents, agent)
+		//guard:reject I1 ledger.TestPasskeysCannotMoveMoneyOrReplaceKeyFiles ledger.TestPasskeyAddsNoExpiredAgent
+		if isAdded || next.GetAgentExpiry(agent) > current.GetAgentExpiry(agent) {
 			return fmt.Errorf("a passkey cannot add agent %s or postpone its expiry: sign with a key file", agent)
 		}
 	}

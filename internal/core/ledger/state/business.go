@@ -37,8 +37,8 @@ type Business struct {
 	// Fields is stored with the counters above, at the Flush after the business is marked dirty.
 	Fields codec.Fields
 
-	// The fields below are not stored. Open computes the sum and the counts again from the open payments.
-	Reserved                 api.Amount
+	// The fields below are not stored. Open computes the sums and the counts again from the open payments.
+	Reserved, ReservedFees   api.Amount
 	OpenCount, AwaitingCount int
 	DecisionSize             int
 	IsDirty                  bool

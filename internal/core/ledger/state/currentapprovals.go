@@ -13,7 +13,7 @@ import (
 // counts their approvals again, and until then, reads do.
 
 // WithCurrentApprovals returns a copy of an awaiting payment's record, with the approvals and the status that it has
-// under the current policies. Only a decision makes a payment approved, so a pending one requires at least one.
+// under the current policies. A pending payment needs at least one approval, even if no tier applies any more.
 func WithCurrentApprovals(r *record.Payment, b *Business, w *Wallet) *record.Payment {
 	p := &Payment{Record: *r, Business: b, Wallet: w}
 	current := &p.Record
@@ -21,11 +21,18 @@ func WithCurrentApprovals(r *record.Payment, b *Business, w *Wallet) *record.Pay
 	current.SetScope(p.predictScope())
 	if !p.RecountApprovals(p.CountRequiredApprovals()) {
 		current.Status = api.StatusPendingApproval
+	} else if len(current.Approvals) > 0 {
+		current.Status = api.StatusApproved
 	}
 	if current.Status == api.StatusPendingApproval {
 		current.ApprovalsRequired = max(current.ApprovalsRequired, 1)
 	}
 	return current
+}
+
+// IsApproved reports whether a read shows p as approved.
+func (p *Payment) IsApproved() bool {
+	return p.Phase.IsAwaiting() && WithCurrentApprovals(&p.Record, p.Business, p.Wallet).Status == api.StatusApproved
 }
 
 // CountRequiredApprovals returns the number of approvers that the current policy requires. A withdrawal needs none.

@@ -118,7 +118,7 @@ func (p *Payment) Describe() *api.Payment {
 	if p.Phase.IsReserved() {
 		description.DecisionIDs = p.Business.DescribeDecisionIDs(&p.CallOrder)
 	}
-	if p.Phase == record.PhaseApproved && description.Status == api.StatusApproved {
+	if p.Phase.IsAwaiting() && description.Status == api.StatusApproved {
 		description.LatestTimestamp = p.GetLatestTimestamp()
 	}
 	return description
