@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"time"
@@ -36,6 +37,8 @@ type eventOptions struct {
 	after      uint64
 	cursorFile string
 	follows    bool
+	// outputFile is standard output if that is a regular file, which must be durable before the cursor.
+	outputFile *os.File
 }
 
 func newEventsCommand() *cobra.Command {
@@ -46,8 +49,9 @@ func newEventsCommand() *cobra.Command {
 Each event has a sequence number.
 
 --cursor-file records the position after each page is written, so a restart misses no event. After
-a crash it may repeat one page.`,
-		Example: "  cuvane events --follow --json --cursor-file acme.cursor | ./import-events",
+a crash it may repeat one page. It refuses to write to a pipe, which loses what its reader has not
+handled. Such a reader stores the last sequence number that it has handled, for --after.`,
+		Example: "  cuvane events --follow --json --cursor-file acme.cursor >> events.jsonl",
 		Args:    cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -57,6 +61,9 @@ a crash it may repeat one page.`,
 	excludeFlags(command, "after", "cursor-file")
 	addConnectionFlags(command)
 	return defineLocal(command, func(s *session, _ []string) error {
+		if err := options.inspectOutput(command.OutOrStdout()); err != nil {
+			return err
+		}
 		if options.follows {
 			if isConnected, err := s.retryConnection(func() error { return s.connect(command) }); !isConnected {
 				return err
@@ -66,6 +73,25 @@ a crash it may repeat one page.`,
 		}
 		return s.streamEvents(&options)
 	})
+}
+
+// inspectOutput sets o.outputFile. It rejects an output that can lose events which the cursor has passed.
+func (o *eventOptions) inspectOutput(output io.Writer) error {
+	file, isFile := output.(*os.File)
+	if o.cursorFile == "" || !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	switch {
+	case err != nil:
+		return err
+	case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0:
+		return errors.New("--cursor-file would skip the events that are still in the pipe when its reader stops: " +
+			"append the output to a file, or have the reader store the last sequence number and pass it to --after")
+	case info.Mode().IsRegular():
+		o.outputFile = file
+	}
+	return nil
 }
 
 func (s *session) streamEvents(options *eventOptions) error {
@@ -91,6 +117,11 @@ func (s *session) streamEvents(options *eventOptions) error {
 			cursor.After, lastSequence = next, cmp.Or(lastSequence, page.LastSequence)
 			if err := s.printEvents(page.Items); err != nil {
 				return err
+			}
+			if options.outputFile != nil {
+				if err := options.outputFile.Sync(); err != nil {
+					return err
+				}
 			}
 			if err := cursor.save(options.cursorFile); err != nil {
 				return err

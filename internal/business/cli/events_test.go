@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -38,11 +39,19 @@ func TestEventsEndsWhileEventsArrive(t *testing.T) {
 		return string(must(api.Encode(page)))
 	})))
 	cursorFile := filepath.Join(t.TempDir(), "cursor")
-	if output := runCommand(0, "events --cursor-file", cursorFile); !strings.Contains(output, "early") || strings.Contains(output, "late-") {
+	readEvents := func() string {
+		output := must(os.Create(filepath.Join(t.TempDir(), "events")))
+		command := exec.CommandContext(t.Context(), binary, "events", "--cursor-file", cursorFile)
+		command.Stdout = output
+		must(0, errors.Join(command.Run(), output.Close()))
+		return string(must(os.ReadFile(output.Name())))
+	}
+	expectMatch(t, runCommand(1, "events --cursor-file", cursorFile), "still in the pipe")
+	if output := readEvents(); !strings.Contains(output, "early") || strings.Contains(output, "late-") {
 		t.Errorf("got\n%sexpected only the events before the command's start", output)
 	}
 	forge.Store(nil)
-	expectMatch(t, runCommand(0, "events --cursor-file", cursorFile), `^3 .*late-1\n`)
+	expectMatch(t, readEvents(), `^3 .*late-1\n`)
 }
 
 func TestEventsFollowStartsDuringAnOutage(t *testing.T) {
