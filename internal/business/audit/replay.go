@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,6 +46,10 @@ type ReplayResult struct {
 	// SealedCount payments were sealed, each with a valid signature by its agent.
 	SealedCount  uint64        `json:"sealed_payments"`
 	BusinessHead api.AuditHead `json:"business_head,omitzero"`
+	// ExportedCount is the number of events in the export of CompareWithArchive, of which BusinessHead covers the first.
+	ExportedCount uint64 `json:"exported_events,omitzero"`
+	// HasEvents says that some command took effect, as none does under another cluster's manifest.
+	HasEvents bool `json:"-"`
 }
 
 // Run applies the archived entries, from index 1, to an empty ledger in a temporary directory. So it
@@ -131,6 +136,7 @@ func (r *replayer) HandlePayment(payment *ledger.Payment) {
 }
 
 func (r *replayer) HandleEvent(business string) {
+	r.result.HasEvents = true
 	if business == r.Business && r.result.BusinessHead.Count < r.EventLimit {
 		r.result.BusinessHead = r.ledger.GetAuditHead(business)
 	}
@@ -143,8 +149,8 @@ func (*replayer) HandleTopic(ledger.Topic)                {}
 func (*replayer) HandleCheckpoint(logformat.Checkpoint)   {}
 
 // CompareWithArchive verifies the export at exportPath, replays its business's shard from directory,
-// and checks that both have the same history as far as both reach.
-func CompareWithArchive(ctx context.Context, manifest *cluster.Manifest, exportPath, directory string) (*ReplayResult, error) {
+// and checks that the replay gives all the export's events or, if acceptsPrefix is set, its first ones.
+func CompareWithArchive(ctx context.Context, manifest *cluster.Manifest, exportPath, directory string, acceptsPrefix bool) (*ReplayResult, error) {
 	summary, err := VerifyFile(manifest, exportPath, nil)
 	if err != nil {
 		return nil, err
@@ -157,16 +163,21 @@ func CompareWithArchive(ctx context.Context, manifest *cluster.Manifest, exportP
 	if replayed.Count == 0 {
 		return nil, fmt.Errorf("the archive of shard %d has no event of business %q", result.Shard, summary.Business)
 	}
-	if replayed.Count < exported.Count {
-		_, err = VerifyFile(manifest, exportPath, func(_ *api.Event, head api.AuditHead) error {
+	var lastTime time.Time
+	if result.ExportedCount = exported.Count; replayed.Count < exported.Count {
+		_, err = VerifyFile(manifest, exportPath, func(event *api.Event, head api.AuditHead) error {
 			if head.Count == replayed.Count {
-				exported = head
+				exported, lastTime = head, event.Time
 			}
 			return nil
 		})
 	}
 	if err == nil && replayed != exported {
 		err = fmt.Errorf("after %d events the archive has hash %s, but the export has %s", replayed.Count, replayed.Hash, exported.Hash)
+	}
+	if err == nil && replayed.Count < result.ExportedCount && !acceptsPrefix {
+		err = fmt.Errorf("the archive of shard %d has only the first %d of the export's %d events, until %s: add the later files, "+
+			"which nodes write after log_retention, or pass --accept-prefix", result.Shard, replayed.Count, result.ExportedCount, lastTime.Format(time.RFC3339))
 	}
 	return result, err
 }

@@ -107,15 +107,18 @@ func newAuditReplayCommand() *cobra.Command {
 each sealed payment. The archive must start at index 1, and shows all businesses of its shards.`,
 	}
 	exportPath := command.Flags().String("export", "", "replay only the shard of this export `file`, and compare the two")
+	acceptsPrefix := command.Flags().Bool("accept-prefix", false, "with --export: succeed even if the archive ends before the export")
 	return defineOffline(command, func(s *session, manifest *cluster.Manifest, directory string) error {
 		if *exportPath != "" {
-			result, err := audit.CompareWithArchive(s.ctx, manifest, *exportPath, directory)
+			result, err := audit.CompareWithArchive(s.ctx, manifest, *exportPath, directory, *acceptsPrefix)
 			if err != nil {
 				return err
 			}
-			return s.printOutcome(nil, result, "The archive of shard %d leads to the export's first %d events.", result.Shard, result.BusinessHead.Count)
+			return s.printOutcome(nil, result, "The archive of shard %d leads to the export's first %d events, of %d.",
+				result.Shard, result.BusinessHead.Count, result.ExportedCount)
 		}
 		var entryCount uint64
+		var hasEvents bool
 		var failures []string
 		for shard := range cluster.Shard(manifest.ShardCount) {
 			result, err := audit.Replay{Manifest: manifest, Directory: directory, Shard: shard}.Run(s.ctx)
@@ -124,7 +127,7 @@ each sealed payment. The archive must start at index 1, and shows all businesses
 				continue
 			}
 			if err == nil && result.Index > 0 {
-				entryCount += result.Index
+				entryCount, hasEvents = entryCount+result.Index, hasEvents || result.HasEvents
 				err = s.printOutcome(nil, result, "Shard %d: %d entries, %d sealed payments, hash %s", shard, result.Index, result.SealedCount, result.Hash)
 			}
 			if err := errors.Join(err, s.output.Flush()); err != nil {
@@ -136,6 +139,9 @@ each sealed payment. The archive must start at index 1, and shows all businesses
 		}
 		if entryCount == 0 {
 			return fmt.Errorf("%s holds no archive file", directory)
+		}
+		if !hasEvents {
+			return fmt.Errorf("no command in %s takes effect in cluster %s: the archive is of another cluster, or ends before the first business", directory, manifest.ComputeClusterID())
 		}
 		return nil
 	})

@@ -95,7 +95,8 @@ func TestAuditReplayOfArchive(t *testing.T) {
 	f.runCommand(0, "Shard 3:", f.formatAuditArguments("replay", directory)...)
 	f.runCommand(0, `"sealed_payments":3`, f.formatAuditArguments("replay", "--json", directory)...)
 	f.runCommand(0, "the export's first 4 events", f.formatAuditArguments("replay", "--export", earlier, directory)...)
-	f.runCommand(0, "the export's first 5 events", f.formatAuditArguments("replay", "--export", later, directory)...)
+	f.runCommand(1, "only the first 5 of the export's 6 events", f.formatAuditArguments("replay", "--export", later, directory)...)
+	f.runCommand(0, "the export's first 5 events, of 6", f.formatAuditArguments("replay", "--accept-prefix", "--export", later, directory)...)
 	f.runCommand(1, "holds no archive file", f.formatAuditArguments("replay", t.TempDir())...)
 
 	first := must(filepath.Glob(filepath.Join(directory, "shard-00001-*")))[0]
