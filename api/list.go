@@ -39,6 +39,8 @@ type Event struct {
 	PendingChange *Change `json:"pending_change,omitzero"`
 	// CapWarnings are those that Payment caused. Approvers do not get them.
 	CapWarnings []CapWarning `json:"cap_warnings,omitempty"`
+	// RecoveryID is set on a recovery's freeze. It differs for each recovery, whose freezes can otherwise be equal, and never changes.
+	RecoveryID uint64 `json:"recovery_id,omitzero"`
 }
 
 // BusinessSummary is a business in the platform's list.

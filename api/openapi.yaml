@@ -418,7 +418,7 @@ paths:
       parameters:
         - {name: after, in: query, description: The last sequence number seen., schema: {type: integer, format: int64, minimum: 0, default: 0}}
         - {name: include, in: query, description: Adds the votes for changes that wait for a quorum. Without it their sequence numbers are skipped., schema: {type: string, enum: [pending_changes]}}
-        - {name: since, in: query, description: "If `after` is 0, skips the events before this time.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: since, in: query, description: "If `after` is 0, skips the events before this time, except those that a later recovery has added.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: filter, in: query, description: "Omits signed payments without `cap_warnings`. They do not end a `wait`.", schema: {type: string, enum: [alerts]}}
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/cursor"
@@ -569,6 +569,7 @@ paths:
       description: >
         The business must be frozen. Each payment counts against the caps, once for each `transaction_id`, and its request ID
         is never signed again. A recovery's freeze can be lifted once a list without `has_more` has taken effect.
+        A line replaces the earlier one of its transaction. An earlier list whose lines were replaced gets 409 `version_conflict`.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Reconciliation"}}}
@@ -1269,6 +1270,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         payment: {$ref: "#/components/schemas/Payment"}
         change: {$ref: "#/components/schemas/Change"}
+        recovery_id: {type: integer, description: "On a recovery's freeze. It differs for each recovery, and never changes."}
         pending_change: {$ref: "#/components/schemas/Change"}
         cap_warnings: {type: array, items: {$ref: "#/components/schemas/CapWarning"}, description: For admins and readers.}
     CapWarning:
@@ -1362,7 +1364,7 @@ components:
         has_more: {type: boolean, description: The list continues in another part.}
         previous:
           $ref: "#/components/schemas/Hash"
-          description: The change ID of the previous part, which must be in effect or have the caller's vote.
+          description: The change ID of the previous part, which must be in effect or have the caller's vote. To repeat a replaced list, that of the latest list.
         count_only_listed: {type: boolean, description: "In the last part, waives the budget's `unreconciled`."}
     ReconciliationResult:
       type: object

@@ -63,9 +63,44 @@ func (c *Client) ReplaceDeniedPayees(ctx context.Context, payees []api.Address) 
 }
 
 // ConfirmRestrictions states to all shards that they have every suspension and denied payee. After a recovery, a shard
-// that has had any restriction or confirmation takes no payment until this call. Otherwise it is like UpdateDeniedPayees.
+// takes no payment until this call. It fails with api.ProblemVersionConflict, and confirms nothing, if a shard waits for it and the
+// shards' denied payees differ. Otherwise it is like UpdateDeniedPayees.
 func (c *Client) ConfirmRestrictions(ctx context.Context) error {
-	return (&denialChange{denialReader: denialReader{client: c}, isConfirmation: true}).sendToAllShards(ctx)
+	change := &denialChange{denialReader: denialReader{client: c}, confirmed: make([]shardSummary, c.manifest.ShardCount)}
+	_ = c.runOnAllShards(func(shard cluster.Shard) error { // A shard that is down fails below, and must not keep the others stopped.
+		read := &change.confirmed[shard]
+		read.DeniedPayees, read.err = change.fetchSummary(ctx, shard)
+		return nil
+	})
+	if err := checkListsAgree(change.confirmed); err != nil {
+		return err
+	}
+	return change.sendToAllShards(ctx)
+}
+
+type shardSummary struct {
+	*api.DeniedPayees
+	err error
+}
+
+// checkListsAgree ignores the shards that did not answer, and differences while no shard awaits a confirmation.
+func checkListsAgree(summaries []shardSummary) error {
+	var waitingShards []int
+	isListHash := make(map[api.Hash]bool)
+	for shard, summary := range summaries {
+		if summary.err != nil {
+			continue
+		}
+		if isListHash[summary.Hash] = true; summary.UnconfirmedRecovery != 0 {
+			waitingShards = append(waitingShards, shard)
+		}
+	}
+	//guard:reject I5 e2e.TestLostSuspensionLetsNoPaymentBeSigned
+	if len(waitingShards) > 0 && len(isListHash) > 1 {
+		return api.NewProblem(api.ProblemVersionConflict,
+			"the shards have %d different lists of denied payees, and shards %v may have lost a change: set the whole list again, and then confirm", len(isListHash), waitingShards)
+	}
+	return nil
 }
 
 // denialReader downloads a list only once, however many shards have it.
@@ -104,10 +139,11 @@ func (r *denialReader) fetchList(ctx context.Context, shard cluster.Shard, summa
 	return list, nil
 }
 
-// A denialChange has isConfirmation, or target, or added and removed. Those are sorted, so that each request touches few pages.
+// A denialChange has confirmed, or target, or added and removed. Those are sorted, so that each request touches few pages.
 type denialChange struct {
 	denialReader
-	isConfirmation bool
+	// confirmed holds what ConfirmRestrictions has compared, by shard.
+	confirmed      []shardSummary
 	target         *denylist.List
 	added, removed []api.Address
 	mayHaveEffect  atomic.Bool
@@ -133,12 +169,19 @@ func (d *denialChange) sendToAllShards(ctx context.Context) error {
 
 // planChange returns what shard needs, in lists that may exceed api.MaxDeniedPayeesPerChange.
 func (d *denialChange) planChange(ctx context.Context, shard cluster.Shard) (*api.DeniedPayeesChange, error) {
+	if d.confirmed != nil && d.confirmed[shard].err != nil {
+		return nil, d.confirmed[shard].err
+	}
 	summary, err := d.fetchSummary(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
-	if d.isConfirmation {
-		return &api.DeniedPayeesChange{Previous: summary.Revision, ConfirmedRecovery: &summary.UnconfirmedRecovery}, nil
+	if d.confirmed != nil {
+		change := &api.DeniedPayeesChange{Previous: summary.Revision, ConfirmedRecovery: &summary.UnconfirmedRecovery}
+		if summary.UnconfirmedRecovery != 0 {
+			change.Hash = d.confirmed[shard].Hash
+		}
+		return change, nil
 	}
 	if d.target == nil && summary.Count+len(d.added) <= api.MaxDeniedPayees {
 		return &api.DeniedPayeesChange{Previous: summary.Revision, Add: d.added, Remove: d.removed}, nil

@@ -168,6 +168,9 @@ func printPlans(output io.Writer, approval *recovery.SignedPlan) {
 	if len(approval.Banned) > 0 {
 		fmt.Fprintf(output, "Operators %v are banned.\n", approval.Banned)
 	}
+	if len(approval.Spared) > 0 {
+		fmt.Fprintf(output, "Operators %v are not banned, because newcomers have taken their slots since the fork.\n", approval.Spared)
+	}
 	if len(approval.LostShards) > 0 {
 		fmt.Fprintf(output, "No report has a log of shards %v. They stay down.\n", approval.LostShards)
 	}

@@ -34,64 +34,77 @@ type StoredApproval struct {
 		Shard cluster.Shard `json:"shard"`
 		Time  uint64        `json:"time"`
 	} `json:"plans"`
-	Successors [][]byte `json:"successors"`
-	Signature  []byte   `json:"signature"`
+	LostShards []cluster.Shard `json:"lost_shards"`
+	Successors [][]byte        `json:"successors"`
+	Signature  []byte          `json:"signature"`
 }
 
-// loadAppliedRecoveryTimes returns shard.Config.AppliedRecoveryTimes. It skips the approvals of other clusters.
-func loadAppliedRecoveryTimes(settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger) (map[cluster.Shard]uint64, error) {
-	recoveryTimes := make(map[cluster.Shard]uint64)
+// appliedRecoveries holds shard.Config.AppliedRecoveryTimes and shard.Config.LostShards.
+type appliedRecoveries struct {
+	times      map[cluster.Shard]uint64
+	lostShards []cluster.Shard
+}
+
+func loadAppliedRecoveries(settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger) (appliedRecoveries, error) {
+	if err := DownloadAppliedApprovals(settings, manifest); err != nil { // A node must start while its bucket is down.
+		logger.Warn("cannot read the applied approvals in history_url, so only those beside key_file and anchor_file count", "error", err)
+	}
+	applied, latestTime := appliedRecoveries{times: make(map[cluster.Shard]uint64)}, uint64(0)
 	for _, file := range []string{settings.KeyFile, settings.AnchorFile} {
 		paths, ignoredPaths, err := ListApprovalFiles(file, AppliedApprovalInfix)
 		// Earlier releases need no read permission for these directories.
 		if errors.Is(err, fs.ErrPermission) {
 			logger.Warn("cannot list the applied approvals, so data from before a recovery can vote", "error", err)
 		} else if err != nil {
-			return nil, fmt.Errorf("list the applied approvals: %w", err)
+			return applied, fmt.Errorf("list the applied approvals: %w", err)
 		}
 		for _, path := range ignoredPaths {
 			logger.Warn("a file does not count as an applied approval, because its name does not end in .json", "path", path)
 		}
 		for _, path := range paths {
-			approval, isOwn, err := ReadStoredApproval(path, manifest)
+			approval, err := ReadStoredApproval(path, manifest)
 			if err != nil {
-				return nil, fmt.Errorf("applied approval %s: %w; any operator's approval of that recovery can replace it", path, err)
-			}
-			if !isOwn {
-				logger.Warn("ignoring the applied approval of another cluster", "path", path, "cluster_id", approval.ClusterID)
-				continue
+				return applied, fmt.Errorf("applied approval %s: %w; any operator's approval of that recovery can replace it", path, err)
 			}
 			for _, plan := range approval.Plans {
-				recoveryTimes[plan.Shard] = max(recoveryTimes[plan.Shard], plan.Time)
+				if applied.times[plan.Shard] = max(applied.times[plan.Shard], plan.Time); plan.Time > latestTime {
+					latestTime, applied.lostShards = plan.Time, approval.LostShards
+				}
 			}
 		}
 	}
-	return recoveryTimes, nil
+	return applied, nil
 }
 
-// ReadStoredApproval fails if the file is damaged. isOwn is false for the file of another cluster, which it cannot verify.
-// manifest is the first one: the file has the certificates of its own key epoch.
-func ReadStoredApproval(path string, manifest *cluster.Manifest) (approval StoredApproval, isOwn bool, _ error) {
+// ReadStoredApproval fails unless an operator of this cluster has signed the file, because another cluster's cannot be told from
+// a damaged one. manifest is the first one: the file has the certificates of its own key epoch.
+func ReadStoredApproval(path string, manifest *cluster.Manifest) (StoredApproval, error) {
 	data, err := config.ReadTextFileWithLimit(path, MaxRecoveryFileSize)
+	if err != nil {
+		return StoredApproval{}, err
+	}
+	return parseStoredApproval(data, manifest)
+}
+
+func parseStoredApproval(data []byte, manifest *cluster.Manifest) (approval StoredApproval, _ error) {
 	var compact bytes.Buffer
-	if err := cmp.Or(err, json.Unmarshal(data, &approval), json.Compact(&compact, data)); err != nil {
-		return approval, false, err
+	if err := cmp.Or(json.Unmarshal(data, &approval), json.Compact(&compact, data)); err != nil {
+		return approval, err
 	}
 	if approval.ClusterID == (api.Hash{}) || len(approval.Plans) == 0 {
-		return approval, false, errors.New("cluster_id or plans is missing")
+		return approval, errors.New("cluster_id or plans is missing")
 	}
-	// With the own ID in the statement, a valid signature distinguishes a damaged cluster_id from that of another cluster.
-	ownID := api.Hash(manifest.ComputeClusterID())
-	statement := ExtractApprovalStatement(strings.Replace(compact.String(), approval.ClusterID.String(), ownID.String(), 1), approval.Signature)
-	manifests, err := cluster.EncodedChain{Manifest: manifest.Encode(), Successors: approval.Successors}.Verify(cluster.ID(ownID))
-	isValid := err == nil && len(approval.Signature) == ed25519.SignatureSize &&
-		manifests.GetNewest().VerifyStatement(approval.Operator, statement, [ed25519.SignatureSize]byte(approval.Signature))
-	isOwn = approval.ClusterID == ownID
-	//guard:reject I8 TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster
-	if isOwn != isValid {
-		return approval, false, fmt.Errorf("the signature on the file is invalid for its cluster_id %s", approval.ClusterID)
+	ownID := manifest.ComputeClusterID()
+	if approval.ClusterID != api.Hash(ownID) {
+		return approval, fmt.Errorf("cluster_id is %s, expected %s: move the file elsewhere if it belongs to another cluster", approval.ClusterID, api.Hash(ownID))
 	}
-	return approval, isOwn, nil
+	manifests, err := cluster.EncodedChain{Manifest: manifest.Encode(), Successors: approval.Successors}.Verify(ownID)
+	//guard:reject I8 TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster only=VerifyStatement
+	if err != nil || len(approval.Signature) != ed25519.SignatureSize ||
+		!manifests.GetNewest().VerifyStatement(approval.Operator, ExtractApprovalStatement(compact.String(), approval.Signature), [ed25519.SignatureSize]byte(approval.Signature)) {
+		return approval, errors.New("the signature on the file is invalid")
+	}
+	return approval, nil
 }
 
 // ExtractApprovalStatement returns the signed bytes of an approval: its compact JSON with a null signature.

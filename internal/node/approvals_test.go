@@ -19,7 +19,7 @@ import (
 )
 
 func TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster(t *testing.T) {
-	settings := &config.Node{KeyFile: filepath.Join(t.TempDir(), "operator.key"), AnchorFile: filepath.Join(t.TempDir(), "anchor")}
+	settings := &config.Node{KeyFile: filepath.Join(t.TempDir(), "operator.key"), AnchorFile: filepath.Join(t.TempDir(), "anchor"), DataDir: t.TempDir()}
 	manifest, keys := keyfiletest.NewCluster(1)
 	var output strings.Builder
 	own, logger := manifest.ComputeClusterID(), slog.New(slog.NewTextHandler(&output, nil))
@@ -33,23 +33,22 @@ func TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	foreignPath, checksumPath := settings.KeyFile+".applied-3.json", settings.KeyFile+".applied-1.json.sha256"
+	checksumPath := settings.KeyFile + ".applied-1.json.sha256"
 	writeFile(settings.KeyFile+".applied-1.json", signApproval(own, `{"shard":0,"time":20}`))
 	writeFile(settings.AnchorFile+".applied-2.json", signApproval(own, `{"shard":0,"time":10},{"shard":2,"time":11}`))
-	writeFile(foreignPath, signApproval(cluster.ID{2}, `{"shard":1,"time":30}`))
 	writeFile(settings.KeyFile+".approved-4.json", signApproval(own, `{"shard":0,"time":40}`))
 	writeFile(checksumPath, []byte("checksum"))
 	expected := map[cluster.Shard]uint64{0: 20, 2: 11}
-	if actual, err := loadAppliedRecoveryTimes(settings, manifest, logger); err != nil || !maps.Equal(actual, expected) {
-		t.Errorf("loadAppliedRecoveryTimes = %v, %v, expected %v", actual, err, expected)
+	if actual, err := loadAppliedRecoveries(settings, manifest, logger); err != nil || !maps.Equal(actual.times, expected) {
+		t.Errorf("loadAppliedRecoveries = %v, %v, expected %v", actual, err, expected)
 	}
-	for _, path := range []string{foreignPath, checksumPath} {
+	for _, path := range []string{checksumPath} {
 		if err := os.Remove(path); err != nil || !strings.Contains(output.String(), path) {
 			t.Errorf("Remove = %v and the log is %q, expected a warning with %q", err, output.String(), path)
 		}
 	}
 
-	damagedFiles := [][]byte{signApproval(own, ""), signApproval(own, "{"), signApproval(own, `{"time":-1}`)}
+	damagedFiles := [][]byte{signApproval(own, ""), signApproval(own, "{"), signApproval(own, `{"time":-1}`), signApproval(cluster.ID{2}, `{"time":30}`)}
 	intact := signApproval(own, `{"shard":0,"time":20}`)
 	// The last base64 digit has unused bits.
 	for offset := range bytes.Index(intact, []byte("==")) - 1 {
@@ -60,7 +59,7 @@ func TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster(t *testing.T) {
 	for _, data := range damagedFiles {
 		path := settings.KeyFile + ".applied-5.json"
 		writeFile(path, data)
-		if _, err := loadAppliedRecoveryTimes(settings, manifest, logger); err == nil || !strings.Contains(err.Error(), path) {
+		if _, err := loadAppliedRecoveries(settings, manifest, logger); err == nil || !strings.Contains(err.Error(), path) {
 			t.Fatalf("content %s gave error %v, expected one with %q", data, err, path)
 		}
 	}

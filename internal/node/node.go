@@ -162,7 +162,7 @@ func (n *Node) buildCore(options Options) (err error) {
 	if n.bans, err = loadBans(n.settings.KeyFile, n.settings.AnchorFile, n.fail); err != nil {
 		return err
 	}
-	recoveryTimes, err := loadAppliedRecoveryTimes(n.settings, n.manifest, n.logger)
+	recoveries, err := loadAppliedRecoveries(n.settings, n.manifest, n.logger)
 	if err != nil {
 		return err
 	}
@@ -184,7 +184,7 @@ func (n *Node) buildCore(options Options) (err error) {
 	n.scrubber = newScrubber(n.store, n.settings, n.logger, n.getHistory)
 	n.scheduler = newScheduler(n.flushOutput, n.fail)
 	n.set = shard.NewSet(shard.Config{
-		Self: n.id, Rules: &n.reloadable, Bans: n.bans, Tuning: tuning, AppliedRecoveryTimes: recoveryTimes,
+		Self: n.id, Rules: &n.reloadable, Bans: n.bans, Tuning: tuning, AppliedRecoveryTimes: recoveries.times, LostShards: recoveries.lostShards,
 		KeyFiles: n.keyring.Store, Manifests: n.keyring.Credentials.Manifests, SaveManifests: n.saveManifests,
 		Chains: NewChains(n.manifest),
 		Clock:  n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},

@@ -294,6 +294,11 @@ func (v *verifier) checkEvent(stored *record.Event) (err error) {
 	if err != nil {
 		return err
 	}
+	if event.Payment != nil {
+		event.CapWarnings = stored.Payment.ListCapWarnings()
+	} else if event.Change != nil && stored.Change.FreezeAll != nil { // No event has the operators' estimate.
+		event.Change.LostSince, event.RecoveryID = time.UnixMilli(1).UTC(), stored.GetRecoveryID()
+	}
 	if event.Time.Before(v.summary.LastTime) {
 		return fmt.Errorf("its time %v is before that of the previous record, %v", event.Time, v.summary.LastTime)
 	}

@@ -74,12 +74,14 @@ func newConfirmRestrictionsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "confirm-restrictions", Short: "State that no suspension or denied payee is missing", Args: cobra.NoArgs,
 		Long: `State that the cluster has every suspension and denied payee. A recovery can lose the latest ones,
-so a recovered shard takes no payment until this command, if it has had any restriction or
-confirmation. Run it once before the first restriction, so that a recovery cannot lose that unnoticed.`,
+so a recovered shard takes no payment until this command. It fails while the shards' denied payees differ.
+
+First create again any business that the recovery has lost. One that is created before this command
+must reconcile its payments, while a later one counts as new, and signs its lost request IDs again.`,
 	}
 	addYesFlag(command, &isConfirmed)
 	return definePlatform(command, func(s *session, _ []string) error {
-		if err := s.confirm(isConfirmed, "Do `business list` and `platform deny-payees list` show all your restrictions?"); err != nil {
+		if err := s.confirm(isConfirmed, "Do `business list` and `platform deny-payees list` show all your businesses and restrictions?"); err != nil {
 			return err
 		}
 		return s.printOutcome(s.client.ConfirmRestrictions(s.ctx), map[string]bool{"confirmed": true}, "The restrictions are confirmed on all shards.")

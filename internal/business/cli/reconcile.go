@@ -13,7 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/business/cli/review"
 )
 
-type reconcileOptions struct{ isConfirmed, countsOnlyListed bool }
+type reconcileOptions struct{ isConfirmed, countsOnlyListed, allowsMissingTransactions bool }
 
 func newReconcileCommand() *cobra.Command {
 	var options reconcileOptions
@@ -28,20 +28,25 @@ A FILE is an operator's dropped-payments file, or has one JSON object for each t
 
   {"wallet": "travel", "request_id": "order-17", "payee": "ADDRESS", "amount": "12.50", "fee": 5000, "transaction_id": "ID", "transaction": "BASE64"}
 
-fee, in lamports or wei, transaction_id and transaction are optional. transaction holds the bytes that the
-agent sent, which no other request ID can then have. The amount of a withdrawal is "0".`,
+fee, in lamports or wei, and transaction_id are optional. transaction holds the bytes that the agent sent,
+which no other request ID can then have. The amount of a withdrawal is "0".`,
 		Example: "  cuvane business reconcile lost.jsonl dropped-payments-3-1200.jsonl",
 		Args:    cobra.ArbitraryArgs,
 	}
 	addYesFlag(command, &options.isConfirmed)
 	command.Flags().BoolVar(&options.countsOnlyListed, "count-only-listed", false,
 		"do not count the unlisted payments that were open at the recovery, or that operators reported")
+	command.Flags().BoolVar(&options.allowsMissingTransactions, "allow-missing-transactions", false,
+		"accept lines without transaction, whose bytes another request ID may then have signed again")
 	return defineRemote(command, func(s *session, paths []string) error { return s.reconcileBusiness(paths, options) })
 }
 
 func (s *session) reconcileBusiness(paths []string, options reconcileOptions) error {
 	payments, otherCount, err := readLostPayments(s.business, paths)
 	if err != nil {
+		return err
+	}
+	if err := checkTransactionsGiven(payments); err != nil && !options.allowsMissingTransactions {
 		return err
 	}
 	current, err := s.client.GetBusiness(s.ctx, s.business)
@@ -75,6 +80,22 @@ func (s *session) reconcileBusiness(paths []string, options reconcileOptions) er
 	}
 	return s.printOutcome(s.sendReconciliation(list), current,
 		"Business %s is reconciled and still frozen. Repeat the latest policy changes, and then run `cuvane unfreeze --all`.", s.business)
+}
+
+// checkTransactionsGiven exempts lines without an amount.
+func checkTransactionsGiven(payments []api.LostPayment) error {
+	for _, payment := range payments {
+		switch {
+		case payment.PayloadHash != api.Hash{} || payment.Amount == 0:
+		case payment.IsDropped:
+			return fmt.Errorf("an earlier release wrote the operators' line of request ID %q, so it may count a signed payment again: "+
+				"replace it with a line that has transaction, or pass --allow-missing-transactions", payment.RequestID)
+		default:
+			return fmt.Errorf("the line of request ID %q lacks transaction, so its bytes could be signed and counted again under another request ID: "+
+				"add the bytes that the agent sent, in base64, or pass --allow-missing-transactions if they are lost", payment.RequestID)
+		}
+	}
+	return nil
 }
 
 // checkWalletsExist fails before any part of a list takes effect. The nodes check only one part at a time.

@@ -83,6 +83,10 @@ func identifyEvent(event *api.Event, sequenceOffset uint64) string {
 	if p := event.Payment; p != nil && !p.DecidedAt.IsZero() {
 		return fmt.Sprintln(p.Wallet, p.RequestID, p.DecidedAt.UnixMilli())
 	}
+	// Two recoveries from one backup append their freezes at the same index and time.
+	if event.RecoveryID != 0 {
+		return fmt.Sprintln("recovery", event.RecoveryID)
+	}
 	// Equal events can share a millisecond, and a new event can have a lost one's index.
 	return fmt.Sprintln(event.Sequence-sequenceOffset, event.Time.UnixMilli())
 }

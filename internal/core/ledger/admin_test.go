@@ -183,8 +183,9 @@ func (f *fixture) signFreezeAll(signer, operator cluster.Operator, nonce uint64)
 	return logformat.AppendFreezeAll(nil, freeze)
 }
 
+// Under entry version 4, the freeze needs no Recovery beside it.
 func TestFreezeAll(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureAtVersion(t, logformat.EntryVersion4)
 	f.apply(f.signFreezeAll(1, 2, 7))
 	f.expect(f.reserve("a", 1), "signing")
 	f.apply(f.signFreezeAll(2, 2, 7))

@@ -43,7 +43,7 @@ func (l *Ledger) applyCommands(entry *PreparedEntry) {
 		}
 		if record, isRecord := command.(*preparedRecord); isRecord {
 			l.applyRecord(record.Record, l.hasRule(rule.VerifiedRecords) && l.isValidRecord(entry.commands[i:]))
-		} else {
+		} else if !l.isSkipped(entry.commands, i) {
 			l.applyCommand(command)
 		}
 		l.prepared = nil

@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // An old payment is in a history segment, and its read fails with disk.ErrNotLoaded until that has been loaded. A read or
@@ -58,7 +59,7 @@ func (l *Ledger) listPinnedKeys(pinned *pinnedLookups, request *logformat.Reques
 		for _, listed := range request.Reconciliation.Payments {
 			pinned.addRequestID(b, listed.Wallet, listed.RequestID)
 		}
-		for serial := uint64(0); b != nil && serial < b.Fields.GetUint(record.TagDoubtfulCount); serial++ {
+		for serial := uint64(0); b != nil && !l.hasRule(rule.ReplacingLists) && serial < b.Fields.GetUint(record.TagDoubtfulCount); serial++ {
 			walletID, requestID, _, _ := l.loadDoubtfulRequest(b, serial)
 			pinned.addRequestID(b, walletID, requestID)
 		}

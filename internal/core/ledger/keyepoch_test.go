@@ -165,7 +165,11 @@ func TestManifestInForceFollowsTheLog(t *testing.T) {
 	sendFreeze := func(e *clustertest.Epoch, operator cluster.Operator, nonce uint64) (isAccepted bool) {
 		freeze := logformat.FreezeAll{Operator: operator, Nonce: nonce}
 		freeze.Signature = e.Manifest.SignStatement(e.Identities[operator-1], freeze.AppendStatement(nil, f.store.ClusterID, 0))
-		f.apply(logformat.AppendFreezeAll(nil, freeze))
+		inForce, recovery := []*clustertest.Epoch{first, second}[f.GetManifest().Epoch], &logformat.Recovery{Index: f.GetHead().Index + 1}
+		for i, identity := range inForce.Identities[:cluster.Threshold] {
+			recovery.Signatures[i] = inForce.Manifest.SignStatement(identity, recovery.AppendStatement(nil, f.store.ClusterID, 0))
+		}
+		f.apply(logformat.AppendRecovery(logformat.AppendFreezeAll(nil, freeze), recovery))
 		return f.meta.FreezeNonces[operator-1] == nonce
 	}
 	f.apply(encodeProposal(second, f.now))

@@ -177,6 +177,7 @@ func (l *Ledger) ApplyPrepared(prepared *PreparedEntry) (err error) {
 		if entryTimestamp != 0 || !l.hasRule(rule.UnknownOutcomes) { // See endReservationsAfterLoss.
 			l.expireOverduePayments()
 		}
+		l.runSettlementStep(entryTimestamp)
 		l.expireRejections()
 		l.applyCommands(prepared)
 		l.expireStagedChanges()

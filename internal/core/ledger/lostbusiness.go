@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // A business that only a dropped log had can be created again. Its agents may then repeat the request IDs that the dropped log sealed.
@@ -38,7 +40,12 @@ func (l *Ledger) saveSealsOfLostBusinesses(seals []logformat.DroppedSeal) {
 }
 
 // consumeSealsOfLostBusiness takes a new business. It signs nothing until a reconciliation has charged or waived the seals.
+// A business that no reported log had has none, so each creation counts as a repeated one until the platform's confirmation.
 func (l *Ledger) consumeSealsOfLostBusiness(b *state.Business) {
+	if l.hasRule(rule.PlatformConfirmations) && l.AwaitsPlatform() {
+		//guard:effect I3 TestBusinessThatIsCreatedBeforeTheConfirmationMustReconcile
+		l.setBusinessField(b, record.TagMayBeLost, 1)
+	}
 	for serial := range l.countLostBusinessKeys(b.ID) {
 		l.store.DecodeRequired(l.makeLostBusinessKey(b.ID, serial), func(d *codec.Decoder) {
 			for d.Len() > 0 {

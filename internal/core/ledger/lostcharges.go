@@ -125,21 +125,3 @@ func (r *lostRequest) findListed(line *api.LostPayment) *record.ListedTransactio
 	}
 	return nil
 }
-
-// settleDoubtfulRequests empties b's queue. With countsOnlyListed, it waives what has not been charged yet.
-func (l *Ledger) settleDoubtfulRequests(b *state.Business, countsOnlyListed bool) {
-	for serial := range b.Fields.GetUint(record.TagDoubtfulCount) {
-		walletID, requestID, payee, agent := l.loadDoubtfulRequest(b, serial)
-		if l.store.Err != nil {
-			return
-		}
-		l.store.Delete(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, serial))
-		r := l.loadLostRequest(b, walletID, requestID, payee, agent)
-		if countsOnlyListed {
-			r.Open, r.Dropped = r.Open.Min(r.Charged), r.Dropped.Min(r.Charged)
-		}
-		l.settleLostRequest(r)
-	}
-	l.setBusinessField(b, record.TagDoubtfulCount, 0)
-	l.setBusinessField(b, record.TagDoubtfulAmount, 0)
-}

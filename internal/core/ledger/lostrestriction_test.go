@@ -18,7 +18,7 @@ func TestRecoveryStopsPaymentsUntilThePlatformConfirms(t *testing.T) {
 		f.expect(f.submit(signRestriction(platform, false)), "ok")
 		f.expect(f.finish(f.reserve("surviving", 1)), "signed")
 		f.recoverShard(logformat.Recovery{})
-		f.reconcileAndUnfreeze()
+		f.unfreezeWithoutConfirmation()
 		f.expect(f.reserve("new", 1), reconciliationRequired)
 		f.expect(f.submitAsLeader(f.signPayment(agent1, "new", "new", 1)), reconciliationRequired)
 		_, err := f.CheckPayment(agent1.key, "acme", "w", f.newPayment("w", "new", 0, 1), f.now)
@@ -45,7 +45,7 @@ func TestConfirmationHoldsForOneRecovery(t *testing.T) {
 	for range 2 {
 		lost := f.signConfirmation(platform)
 		f.recoverShard(logformat.Recovery{})
-		f.reconcileAndUnfreeze()
+		f.unfreezeWithoutConfirmation()
 		f.expect(f.submit(lost), "version_conflict")
 		f.expect(f.reserve("new", 1), reconciliationRequired)
 	}
@@ -53,14 +53,39 @@ func TestConfirmationHoldsForOneRecovery(t *testing.T) {
 	f.expect(f.reserve("new", 1), "signing")
 }
 
+func (f *fixture) unfreezeWithoutConfirmation() {
+	f.t.Helper()
+	f.expect(f.reconcile(), "ok")
+	f.expect(f.submit(f.signUnfreeze(admin1, "/freeze")), "ok")
+}
+
 // A surviving log without any request of the platform is the same whether or not the lost one had its first.
-func TestFirstRestrictionMustBeRepeatedBeforeTheUnfreeze(t *testing.T) {
+func TestRecoveryAwaitsThePlatformEvenBeforeItsFirstRestriction(t *testing.T) {
 	testEachRestriction(t, func(f *fixture, signRestriction restrictionSigner, code string) {
 		f.recoverShard(logformat.Recovery{})
-		expectEqual(f.t, "the shard awaits the platform", f.AwaitsPlatform(), false)
+		f.unfreezeWithoutConfirmation()
 		f.expect(f.reserve("new", 1), reconciliationRequired)
 		f.expect(f.submit(signRestriction(platform, true)), "ok")
-		f.reconcileAndUnfreeze()
+		f.expect(f.submit(f.signConfirmation(platform)), "ok")
 		f.expect(f.reserve("new", 1), code)
 	})
+}
+
+// No reported log has the business, so only the time of its creation shows that it may be a lost one.
+func TestBusinessThatIsCreatedBeforeTheConfirmationMustReconcile(t *testing.T) {
+	for _, isConfirmedFirst := range []bool{false, true} {
+		f := newEmptyFixture(t, 1)
+		if f.recoverShard(logformat.Recovery{}); isConfirmedFirst {
+			f.expect(f.submit(f.signConfirmation(platform)), "ok")
+		}
+		f.expect(f.call(platform, "PUT", "", newBusinessPolicy()), "ok")
+		f.createWallets(newWalletPolicy(), "w")
+		if f.expect(f.submit(f.signConfirmation(platform)), "ok"); !isConfirmedFirst {
+			f.expect(f.reserve("lost", 1), reconciliationRequired)
+			f.expect(f.call(admin1, "POST", "/freeze", nil), "ok")
+			f.reconcileAndUnfreeze(newLostPayment("lost", 1))
+			f.expectUnknownOutcome(f.reserve("lost", 1))
+		}
+		f.expect(f.reserve("new", 1), "signing")
+	}
 }

@@ -64,6 +64,8 @@ func (l *Ledger) applyFailure(failure *logformat.Failure) {
 		l.hasForgedRecord = l.hasForgedRecord || !proof.AreAuthentic(previous, p.Seal)
 	} else if !l.IsSealProvenBad(p, proof) {
 		l.hasForgedRecord = true
+	} else if l.isForgedSeal(p) {
+		l.refuseForgedSeal(p)
 	} else if l.hasRule(rule.LostSeals) && l.IsRetired(p.Seal.Keys.Seeds.Epoch) && countOpeners(proof) < cluster.Threshold {
 		l.failSealedPayment(p, &policy.Refusal{Code: api.ReasonSealLost})
 	} else {

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // A platform key may only restrict payments. So its requests make no policy version, which would void the admins' votes
@@ -103,10 +104,10 @@ func (l *Ledger) isRestricted(p *Payment) bool {
 		l.store.CheckRestrictions(p.Business, p.Wallet, &p.Record.Intent, chain.Account{}) != nil
 }
 
-// requirePlatformConfirmation follows a recovery's freeze. Only the platform knows whether the lost log had a restriction. A
-// platform that has sent this shard none is not asked, because its recovery procedure may lack that step.
+// requirePlatformConfirmation follows a recovery's freeze. Only the platform knows whether the lost log had a restriction.
+// Before rule.PlatformConfirmations, a platform that has sent this shard none is not asked.
 func (l *Ledger) requirePlatformConfirmation() {
-	usesRestrictions := l.store.DeniedRevision != api.Hash{}
+	usesRestrictions := l.hasRule(rule.PlatformConfirmations) || l.store.DeniedRevision != api.Hash{}
 	for number := uint32(1); number <= l.meta.BusinessCount && !usesRestrictions; number++ {
 		b := l.store.LoadBusinessByNumber(number)
 		usesRestrictions = b != nil && b.Suspension.Revision != api.Hash{}

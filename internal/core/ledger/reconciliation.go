@@ -13,12 +13,16 @@ func (l *Ledger) awaitsReconciliation(b *state.Business) bool {
 	return hasDoubtfulRequests(b) || l.mayHaveLostPayments(b) && b.Fields.GetUint(record.TagIsReconciled) == 0
 }
 
+// hasDoubtfulRequests reports whether another log has, or may have, payments of b that no list has counted.
 func hasDoubtfulRequests(b *state.Business) bool {
-	return b.Fields.GetUint(record.TagDoubtfulCount) > 0
+	return b.Fields.GetUint(record.TagDoubtfulCount) > 0 || b.Fields.GetUint(record.TagMayBeLost) != 0
 }
 
 // checkReconciled returns a problem if next lifts a recovery's freeze before the admins have listed the lost payments.
 func (l *Ledger) checkReconciled(b *state.Business, next *api.BusinessPolicy) *api.Problem {
+	if problem := checkSettled(b); problem != nil && !next.Frozen {
+		return problem
+	}
 	//guard:reject I3 TestRecoveryRequiresReconciliationByTheQuorum
 	if l.hasRule(rule.Reconciliations) && !next.Frozen && l.awaitsReconciliation(b) {
 		return api.NewProblem(api.ProblemReconciliationRequired,
@@ -114,11 +118,12 @@ func (l *Ledger) reconcileBusiness(b *state.Business, change *api.Change) {
 	}
 	if l.hasRule(rule.ReplacingLists) {
 		//guard:effect I4 TestDroppedSealIsConsumedAndChargedWhateverTheAdminsSend
-		l.settleDoubtfulRequests(b, list.CountsOnlyListed)
+		l.startSettlement(b, list.CountsOnlyListed)
 	} else {
 		l.chargeDoubtfulRequests(b, list.CountsOnlyListed)
 	}
 	l.setBusinessField(b, record.TagIsReconciled, 1)
+	l.setBusinessField(b, record.TagMayBeLost, 0)
 	for _, p := range l.ListOpenPayments() {
 		//guard:require I3 TestReconciliationReleasesOnlyItsOwnSeals only=Number
 		if p.Phase == record.PhaseHeld && p.Business.Number == b.Number {

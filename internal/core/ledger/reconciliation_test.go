@@ -27,7 +27,11 @@ func (f *fixture) reconcile(payments ...api.LostPayment) Outcome {
 	return f.call(admin1, "POST", "/reconciliations", f.newReconciliation(payments...))
 }
 
+// unfreezeBusiness first sends any confirmation that the shard awaits.
 func (f *fixture) unfreezeBusiness() Outcome {
+	if f.AwaitsPlatform() {
+		f.expect(f.submit(f.signConfirmation(platform)), "ok")
+	}
 	return f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false })
 }
 

@@ -36,6 +36,8 @@ func (l *Ledger) updateDataLoss(b *state.Business, c *record.Change, next *api.B
 		l.store.Set(l.store.MakeBusinessKey(state.PrefixDataLoss, b.Number), nil)
 		//guard:effect I3 TestEachRecoveryNeedsItsOwnReconciliation
 		l.setBusinessField(b, record.TagIsReconciled, 0)
+		//guard:effect I4 TestRecoveryEndsTheStepsOfAReconciliation
+		l.setBusinessField(b, record.TagQueueMode, queueWaiting)
 	} else if !next.Frozen && b.Policy != nil && l.mayHaveLostPayments(b) {
 		l.store.Delete(l.store.MakeBusinessKey(state.PrefixDataLoss, b.Number))
 		// These votes may belong to a lost withdrawal, so they must not count toward one that is signed.
@@ -58,7 +60,7 @@ func (l *Ledger) checkNoDataLoss(b *state.Business, requestID string) *api.Probl
 	//guard:reject I4 TestDroppedSealOfALostBusinessIsConsumedAtItsCreation
 	if hasDoubtfulRequests(b) {
 		return api.NewProblem(api.ProblemReconciliationRequired,
-			"business %q was created again after a loss of data, and its caps lack the lost payments: "+
+			"business %q was created after a loss of data, and its caps may lack lost payments: "+
 				"repeat request ID %q once the admins have frozen, reconciled and unfrozen it", b.ID, requestID)
 	}
 	return nil
@@ -120,7 +122,7 @@ func (l *Ledger) isSignedForThisEntry(manifest *cluster.Manifest, index uint64, 
 }
 
 func (l *Ledger) applyRecovery(recovery *logformat.Recovery) {
-	if !l.isSignedForThisEntry(l.store.Manifest, recovery.Index, recovery.AppendStatement(nil, l.store.ClusterID, l.store.Shard), &recovery.Signatures) {
+	if !l.isApprovedRecovery(recovery) {
 		return
 	}
 	if !recovery.IsContinuation {

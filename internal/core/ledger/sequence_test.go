@@ -37,7 +37,7 @@ func followRecoveries(t *testing.T, prepareBackup func(*fixture)) (cursor uint64
 		if recoveryCount == 0 {
 			_, cursor = f.readEventsAfter(0)
 		} else {
-			f.apply(f.signFreezeAll(2, 2, f.ChooseFreezeNonce(2, time.UnixMilli(f.now).Add(time.Duration(recoveryCount)*time.Second))))
+			f.applyApprovedFreeze(2, 2, f.ChooseFreezeNonce(2, time.UnixMilli(f.now).Add(time.Duration(recoveryCount)*time.Second)))
 		}
 		for range editCount {
 			f.expect(f.editWallet(func(*api.WalletPolicy) {}), "ok")
@@ -58,11 +58,11 @@ func followRecoveries(t *testing.T, prepareBackup func(*fixture)) (cursor uint64
 }
 
 func TestLargestNonceDoesNotStopLaterJumps(t *testing.T) {
-	followRecoveries(t, func(f *fixture) { f.apply(f.signFreezeAll(1, 1, math.MaxUint64)) })
+	followRecoveries(t, func(f *fixture) { f.applyApprovedFreeze(1, 1, math.MaxUint64) })
 
 	f := newFixture(t)
 	for operator := range cluster.AllOperators.All() {
-		f.apply(f.signFreezeAll(operator, operator, math.MaxUint64))
+		f.applyApprovedFreeze(operator, operator, math.MaxUint64)
 	}
 	_, cursor := f.readEventsAfter(0)
 	expectEqual(t, "10^15 more events fit a float64", cursor+1e15 < 1<<53, true)
@@ -73,7 +73,7 @@ func TestCursorOfLostEventsSkipsNoEventAfterRecovery(t *testing.T) {
 
 	// The business itself was lost, and is created again.
 	f := newEmptyFixture(t, 1)
-	f.apply(f.signFreezeAll(1, 1, f.ChooseFreezeNonce(1, time.UnixMilli(f.now).Add(time.Minute))))
+	f.applyApprovedFreeze(1, 1, f.ChooseFreezeNonce(1, time.UnixMilli(f.now).Add(time.Minute)))
 	f.expect(f.call(platform, "PUT", "", newBusinessPolicy()), "ok")
 	f.expectCursorConflict(cursor)
 	events, _ := f.readEventsAfter(0)
@@ -83,7 +83,7 @@ func TestCursorOfLostEventsSkipsNoEventAfterRecovery(t *testing.T) {
 func TestSequenceNumbersIncreaseWithAnyFreezeNonce(t *testing.T) {
 	f := newFixture(t)
 	for _, nonce := range []uint64{5000, minSequenceOffset, minSequenceOffset + 1, minSequenceOffset + 2, math.MaxUint64 - 1, math.MaxUint64} {
-		f.apply(f.signFreezeAll(2, 2, nonce))
+		f.applyApprovedFreeze(2, 2, nonce)
 		events, cursor := f.readEventsAfter(0)
 		expectEqual(t, "event count", uint64(len(events)), f.GetAuditHead("acme").Count)
 		expectEqual(t, "cursor is the count", cursor == uint64(len(events)), nonce < minSequenceOffset)
@@ -96,7 +96,7 @@ func TestRenumberingNeedsItsOwnSignatureAndFreezesNothing(t *testing.T) {
 	renumbering := logformat.Renumbering{Operator: 2, Nonce: minSequenceOffset}
 	for i, statement := range [][]byte{(*logformat.FreezeAll)(&renumbering).AppendStatement(nil, f.store.ClusterID, 0), renumbering.AppendStatement(nil, f.store.ClusterID, 0)} {
 		renumbering.Signature = [64]byte(ed25519.Sign(newOperator(2).private, statement))
-		f.apply(logformat.AppendRenumbering(nil, renumbering))
+		f.apply(f.appendApproval(logformat.AppendRenumbering(nil, renumbering)))
 		f.expect(f.finish(f.reserve(fmt.Sprint("payment-", i), 1)), "signed")
 		_, err := f.openLister(admin1.key).ListEvents(1000, 1)
 		expectEqual(t, "a dropped log's cursor is a conflict", err != nil, i == 1)
@@ -105,9 +105,9 @@ func TestRenumberingNeedsItsOwnSignatureAndFreezesNothing(t *testing.T) {
 
 func TestCursorAfterALostLargeNonceIsAConflict(t *testing.T) {
 	lost, recovered := newFixture(t), newFixture(t)
-	lost.apply(lost.signFreezeAll(1, 1, math.MaxUint64))
+	lost.applyApprovedFreeze(1, 1, math.MaxUint64)
 	_, cursor := lost.readEventsAfter(0)
-	recovered.apply(recovered.signFreezeAll(2, 2, recovered.ChooseFreezeNonce(2, time.UnixMilli(recovered.now))))
+	recovered.applyApprovedFreeze(2, 2, recovered.ChooseFreezeNonce(2, time.UnixMilli(recovered.now)))
 	recovered.expectCursorConflict(cursor)
 }
 

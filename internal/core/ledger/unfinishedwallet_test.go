@@ -9,7 +9,7 @@ import (
 func TestRecoveryMarksWalletsWithoutAnAddress(t *testing.T) {
 	f := newFixture(t)
 	f.expect(f.call(admin1, "POST", "/wallets", newCreation(newWalletPolicy(), "unfinished")), "ok")
-	f.apply(f.signFreezeAll(2, 2, 7))
+	f.applyApprovedFreeze(2, 2, 7)
 	f.sendKeyMessages(f.meta.LastKeyBatch, logformat.KeyDealing, 1, 2, 3)
 	f.sendKeyMessages(f.meta.LastKeyBatch, logformat.KeyConfirmation, 1, 2, 3)
 	f.createWallets(newWalletPolicy(), "later")

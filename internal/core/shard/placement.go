@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/placement"
 )
@@ -45,6 +46,12 @@ func (s *Set) HasAllReplicas() bool {
 			return !status.IsVoter && !status.IsReplaced && !status.IsRemoved && !status.IsHalted
 		}
 		voter := view.GetShard(shard.id).Voters[self.Operator()-1]
-		return voter == 0 || voter == self
+		return (voter == 0 || voter == self) && !s.isLost(shard.id)
 	})
+}
+
+// isLost reports whether a recovery has found no log of a shard, and no node has shown one since. Nothing may wait for it.
+func (s *Set) isLost(id cluster.Shard) bool {
+	return slices.Contains(s.config.LostShards, id) && !s.shards[id].GetStatus().IsHosted &&
+		s.Peers.GetView().GetShard(id).Voters == [cluster.OperatorCount]cluster.NodeID{}
 }

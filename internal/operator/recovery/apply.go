@@ -221,13 +221,13 @@ func (p *Participant) buildEntries(store Store, plan *approvedPlan) ([]disk.Entr
 	}
 	if plan.MayLosePayments() {
 		copy(freeze.Signature[:], p.signStatement(freeze.AppendStatement(nil, p.clusterID, plan.Shard)))
-		commands = logformat.AppendRecovery(logformat.AppendFreezeAll(commands, freeze), plan.commands[0])
+		commands = logformat.AppendFreezeAll(commands, freeze)
 	} else {
 		renumbering := logformat.Renumbering(freeze)
 		copy(renumbering.Signature[:], p.signStatement(renumbering.AppendStatement(nil, p.clusterID, plan.Shard)))
 		commands = logformat.AppendRenumbering(commands, renumbering)
 	}
-	entries := []disk.Entry{{Index: plan.Index + 1, Term: plan.Term, Data: logformat.EncodeEntry(0, commands)}}
+	entries := []disk.Entry{{Index: plan.Index + 1, Term: plan.Term, Data: logformat.EncodeEntry(0, logformat.AppendRecovery(commands, plan.commands[0]))}}
 	for _, command := range plan.commands[1:] {
 		entries = append(entries, disk.Entry{Index: command.Index, Term: plan.Term, Data: logformat.EncodeEntry(0, logformat.AppendRecovery(nil, command))})
 	}

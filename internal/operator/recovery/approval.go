@@ -35,6 +35,8 @@ type SignedPlan struct {
 	LaggingNodes []string `json:"lagging_nodes,omitempty"`
 	// Banned lists the operators that each node bans when it applies the plans.
 	Banned []int `json:"banned,omitempty"`
+	// Spared lists the operators whose ban was requested, but whose slot a newcomer has taken since the fork.
+	Spared []int `json:"spared,omitempty"`
 	// Signature covers all other fields. The others cover only what goes into a shard's log.
 	Signature []byte `json:"signature"`
 
@@ -191,7 +193,8 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 		}
 		approval.CommandSignatures = append(approval.CommandSignatures, signatures)
 	}
-	approval.Banned = (banned & p.selectPossibleForkers(logs)).ListNumbers()
+	possibleForkers := p.selectPossibleForkers(logs, previousPlans)
+	approval.Banned, approval.Spared = (banned & possibleForkers).ListNumbers(), (banned &^ possibleForkers).ListNumbers()
 	approval.Signature = p.signStatement(approval.buildStatement())
 	switch age := p.now().Sub(time.UnixMilli(int64(reportTime))); {
 	case len(approval.Plans) > 0 && age > maxNewestReportAge:
@@ -371,6 +374,7 @@ func (p *Participant) combineApprovals(approvals []*SignedPlan) (map[cluster.Sha
 			return nil, fmt.Errorf("approval of operator %d: %w", approval.Operator, err)
 		}
 		if !reflect.DeepEqual(approval.Plans, approvals[0].Plans) || !slices.Equal(approval.Banned, approvals[0].Banned) ||
+			!slices.Equal(approval.LostShards, approvals[0].LostShards) ||
 			len(approval.Successors) != len(approvals[0].Successors) {
 			return nil, fmt.Errorf("operators %d and %d signed different plans: both must use the same reports, bans and previous approvals", approvals[0].Operator, approval.Operator)
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node"
 )
@@ -32,6 +33,9 @@ type PreviousPlan struct {
 	Origin     Origin        `json:"origin"`
 	Seals      Seals         `json:"seals,omitzero"`
 	HoldsSeals bool          `json:"hold_seals,omitempty"`
+	// Spared is that of the plan's approval, and KeyEpoch that approval's epoch.
+	Spared   []int        `json:"spared,omitempty"`
+	KeyEpoch api.KeyEpoch `json:"key_epoch,omitempty"`
 }
 
 // Origin describes the log that a plan continues.
@@ -49,7 +53,9 @@ func listReportedPlans(reports []*Report) (plans []PreviousPlan) {
 func listPreviousPlans(approvals []*SignedPlan) (plans []PreviousPlan) {
 	for _, approval := range approvals {
 		for _, plan := range approval.Plans {
-			plans = append(plans, PreviousPlan{plan.Shard, plan.Term, plan.Time, plan.LossTime, plan.Origin, plan.Seals, plan.HoldsSeals})
+			plans = append(plans, PreviousPlan{
+				plan.Shard, plan.Term, plan.Time, plan.LossTime, plan.Origin, plan.Seals, plan.HoldsSeals, approval.Spared, api.KeyEpoch(len(approval.Successors)),
+			})
 		}
 	}
 	return plans
@@ -145,11 +151,20 @@ func (p *Participant) storeApprovals(infix string, approvals ...*SignedPlan) err
 		if err := node.WriteSideFile(p.settings.KeyFile, p.settings.AnchorFile, suffix, data); err != nil {
 			return fmt.Errorf("store the approval beside key_file or anchor_file: %w", err)
 		}
+		if infix != appliedInfix {
+			continue
+		}
+		if err := node.UploadAppliedApproval(p.settings, p.manifest, suffix, data); err != nil {
+			p.logger.Warn("history_url has no copy of the applied approval, so back up the one beside key_file", "error", err)
+		}
 	}
 	return nil
 }
 
 func (p *Participant) listStoredApprovals(infixes ...string) (paths []string, _ error) {
+	if err := node.DownloadAppliedApprovals(p.settings, p.manifest); err != nil {
+		p.logger.Warn("cannot read the applied approvals in history_url, so only those beside key_file and anchor_file count", "error", err)
+	}
 	for _, infix := range infixes {
 		for _, file := range []string{p.settings.KeyFile, p.settings.AnchorFile} {
 			found, _, err := node.ListApprovalFiles(file, infix)
@@ -162,12 +177,12 @@ func (p *Participant) listStoredApprovals(infixes ...string) (paths []string, _ 
 	return paths, nil
 }
 
-// readOwnApprovals skips the files of other clusters and formats, but fails if a header is damaged.
+// readOwnApprovals skips the files of other formats, but fails for a damaged one or one of another cluster.
 func (p *Participant) readOwnApprovals(paths ...string) (own []*SignedPlan, _ error) {
 	approvals, err := ReadFiles[SignedPlan](paths)
 	for i, approval := range approvals {
 		if !isApprovalFormat(approval.Format) || approval.header != p.newHeader(approval.Format) {
-			if _, _, err := node.ReadStoredApproval(paths[i], p.manifest); err != nil {
+			if _, err := node.ReadStoredApproval(paths[i], p.manifest); err != nil {
 				return nil, fmt.Errorf("%s: %w", paths[i], err)
 			}
 			continue

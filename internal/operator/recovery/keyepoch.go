@@ -151,19 +151,3 @@ func (p *Participant) claimDataDirectory(store diskStore) error {
 	}
 	return node.StoreJoiningEpoch(p.settings, p.credentials)
 }
-
-// selectPossibleForkers returns all operators, except a newcomer to whose epoch no log has switched although some have forked.
-// A ban of that slot is meant for its predecessor.
-func (p *Participant) selectPossibleForkers(logs map[cluster.Shard][]Log) cluster.OperatorSet {
-	epoch, hasFork := api.KeyEpoch(0), false
-	for _, shardLogs := range logs {
-		hasFork = hasFork || detectFork(shardLogs)
-		for _, log := range shardLogs {
-			epoch = max(epoch, log.KeyEpoch)
-		}
-	}
-	if !hasFork {
-		return cluster.AllOperators
-	}
-	return p.credentials.Manifests.GetContinuingOperators(epoch)
-}

@@ -248,6 +248,7 @@ func TestRecoveryAfterThreeStatesWithoutArchivesAreLost(t *testing.T) {
 	f.runRecoveryStep(0, "3 are unchanged", "apply", 4, approvals...)
 	f.runRecoveryStep(0, "3 are unchanged", "apply", 5, approvals...)
 	f.startNodes(1, 2, 3, 4, 5)
+	f.check(f.platform.ConfirmRestrictions(f.Context()))
 	f.runAdminCommand(f.businesses[3], "is reconciled", "business", "reconcile", "--yes", f.writeLostPayments(nil))
 	f.runAdminCommand(f.businesses[3], "", "unfreeze", "--all", "--yes")
 	f.checkWithOnly(1, 2, 3)

@@ -29,7 +29,7 @@ func TestReconciliationEndsAWithdrawalFromAnEmptyWallet(t *testing.T) {
 		lost = append(lost, api.LostPayment{Wallet: "absent", RequestID: fmt.Sprint("order-", number), Payee: payee, Amount: 1})
 	}
 	f.reconcileBusinesses()
-	reconcileArguments := []string{"business", "reconcile", "--yes", f.writeLostPayments(lost)}
+	reconcileArguments := []string{"business", "reconcile", "--yes", "--allow-missing-transactions", f.writeLostPayments(lost)}
 	f.runCommand(1, `has no wallet "absent"`, append(reconcileArguments, "--profile", "test", "--key", keyFile, "--business", business)...)
 	must(f.admin.CreateWallets(t.Context(), business, []api.NewWallet{{ID: "absent", Chain: api.ChainSolana, Policy: f.newWalletPolicy(1)}}))
 	f.runAdminCommand(business, "is reconciled", reconcileArguments...)

@@ -165,7 +165,6 @@ func TestShardsWithDifferentDeniedPayeesConverge(t *testing.T) {
 
 func TestLostSuspensionLetsNoPaymentBeSigned(t *testing.T) {
 	f, ctx := startFixture(t, devcluster.Options{}), t.Context()
-	f.check(f.platform.ConfirmRestrictions(ctx))
 	f.waitUntilApplied()
 	f.check(errors.Join(f.Kill(4), f.Kill(5)))
 	f.check(f.platform.SuspendBusiness(ctx, f.businesses[0], ""))
@@ -177,7 +176,7 @@ func TestLostSuspensionLetsNoPaymentBeSigned(t *testing.T) {
 		f.runRecoveryStep(0, "0 were set aside", "apply", index, approvals...)
 	}
 	f.startNodes(1, 2, 3, 4, 5)
-	f.reconcileBusinesses()
+	f.reconcileWithoutConfirmation()
 	f.check(errors.Join(f.Stop(1), f.Stop(2), f.Stop(3), f.Kill(4), f.Kill(5)))
 	f.startNodes(1, 2, 3, 4, 5)
 	for shard, business := range f.businesses {
@@ -191,6 +190,12 @@ func TestLostSuspensionLetsNoPaymentBeSigned(t *testing.T) {
 	f.waitUntil("the status requests the confirmation", isReported)
 
 	f.check(f.platform.SuspendBusiness(ctx, f.businesses[0], ""))
+	denied := []api.Address{{Chain: api.ChainBase}}
+	f.denyInOneShard(1, denied)
+	if err := f.platform.ConfirmRestrictions(ctx); !strings.Contains(fmt.Sprint(err), "2 different lists of denied payees") || !isReported() {
+		t.Fatalf("with a denial in one shard, ConfirmRestrictions = %v, expected an error and no confirmation", err)
+	}
+	f.check(f.platform.ReplaceDeniedPayees(ctx, denied))
 	f.check(f.platform.ConfirmRestrictions(ctx))
 	_, err := f.wallets[0].Pay(ctx, "new", newIntent(api.Dollar), builder)
 	f.expectRefusal(err, api.ReasonBusinessSuspended)

@@ -69,6 +69,12 @@ func (f *fixture) expectReconciliationRequired(call string, err error) {
 // reconcileBusinesses checks that no business takes a payment or an unfreeze before its admin reconciles it with lost.
 func (f *fixture) reconcileBusinesses(lost ...api.LostPayment) {
 	f.Helper()
+	f.check(f.platform.ConfirmRestrictions(f.Context()))
+	f.reconcileWithoutConfirmation(lost...)
+}
+
+func (f *fixture) reconcileWithoutConfirmation(lost ...api.LostPayment) {
+	f.Helper()
 	for shard, business := range f.businesses {
 		_, err := f.wallets[shard].Pay(f.Context(), "lost", newIntent(api.Dollar), builder)
 		f.expectReconciliationRequired("the payment", err)
@@ -76,7 +82,7 @@ func (f *fixture) reconcileBusinesses(lost ...api.LostPayment) {
 		lifted.Version, lifted.Frozen = lifted.Version+1, false
 		_, err = f.admin.PutBusiness(f.Context(), business, lifted)
 		f.expectReconciliationRequired("the unfreeze", err)
-		f.runAdminCommand(business, "is reconciled and still frozen", "business", "reconcile", "--yes", f.writeLostPayments(lost))
+		f.runAdminCommand(business, "is reconciled and still frozen", "business", "reconcile", "--yes", "--allow-missing-transactions", f.writeLostPayments(lost))
 		f.runAdminCommand(business, "needs no reconciliation", "business", "reconcile", "--yes")
 	}
 }

@@ -40,11 +40,12 @@ func (f *fixture) populateRecoveredBusinesses() (wallets []storedWallet) {
 		f.runRecoveryStep(0, "", "apply", index, approvals...)
 	}
 	f.startNodes(1, 2, 3, 4, 5)
+	f.check(f.platform.ConfirmRestrictions(f.Context()))
 
 	for pair := range slices.Chunk(wallets, 2) {
 		business, stage, requestIDs := pair[0].Business, pair[0].RecoveryStage, storedRequestIDs
 		if stage != stageUnreconciled {
-			f.runAdminCommand(business, "is reconciled", "business", "reconcile", "--yes", f.writeLostPayments(listStoredLosses(pair)))
+			f.runAdminCommand(business, "is reconciled", "business", "reconcile", "--yes", "--allow-missing-transactions", f.writeLostPayments(listStoredLosses(pair)))
 			for _, stored := range pair {
 				f.expectUnknownOutcome(0, f.payFromStoredWallet(stored, "lost"))
 			}
@@ -86,7 +87,7 @@ func (f *fixture) liftStoredFreezes(wallets []storedWallet) {
 		} else if f.isStoredAtEntryVersion4() {
 			expectedText = "needs no reconciliation"
 		}
-		f.runAdminCommand(business, expectedText, "business", "reconcile", "--yes", f.writeLostPayments(lost))
+		f.runAdminCommand(business, expectedText, "business", "reconcile", "--yes", "--allow-missing-transactions", f.writeLostPayments(lost))
 		f.runAdminCommand(business, "is in force", "unfreeze", "--all", "--yes")
 		for _, stored := range frozen {
 			f.expectUnknownOutcome(0, f.payFromStoredWallet(stored, "lost"))

@@ -168,7 +168,8 @@ func (f *fixture) readBusiness(id string) storedBusiness {
 	var err error
 	stored.Events, _, err = f.admin.WithPendingChanges().GetEvents(f.Context(), id, 0, 0)
 	f.check(err)
-	for _, event := range stored.Events {
+	for i, event := range stored.Events {
+		stored.Events[i].RecoveryID = 0 // The releases before the sixth lack it.
 		if event.Payment != nil && event.Payment.Reason != nil {
 			event.Payment.Reason.Message = ""
 		}

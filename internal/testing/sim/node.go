@@ -36,6 +36,7 @@ type node struct {
 	isDraining bool
 	// appliedRecoveryTimes stands for the applied approvals beside the key file. If it is nil, the node stores none.
 	appliedRecoveryTimes map[cluster.Shard]uint64
+	lostShards           []cluster.Shard
 	// denyRule, if set, names a local rule that denies every payment.
 	denyRule string
 
@@ -107,7 +108,7 @@ func (n *node) start() {
 		Self: n.id, Manifests: n.manifests, SaveManifests: p.saveManifests, KeyFiles: n.keyFiles, Rules: n,
 		Chains: p.chains, Bans: n.loadBans(), Tuning: w.tuning,
 		Clock: p, Network: p, Storage: n.storage, Driver: p, Random: w.source, Logger: w.logger.With("node", n.id),
-		Segments: &n.storage.segments, SegmentRunner: p, AppliedRecoveryTimes: n.appliedRecoveryTimes,
+		Segments: &n.storage.segments, SegmentRunner: p, AppliedRecoveryTimes: n.appliedRecoveryTimes, LostShards: n.lostShards,
 	})
 	p.set.SetDraining(n.isDraining)
 	p.program = p.set

@@ -211,8 +211,24 @@ func (r *repeatedRecoveryRun) checkSignedPayments() error {
 	return nil
 }
 
+// confirmRestrictions sends the platform's confirmation to the first shard.
+func (s *scenario) confirmRestrictions() {
+	var summary *api.DeniedPayees
+	s.read(0, func(state *ledger.Ledger, now int64) (outcome ledger.Outcome, err error) {
+		lister := must(state.OpenLister(s.credentials.platform.key, "", now))
+		defer lister.Close()
+		outcome.DeniedPayees, err = lister.GetDeniedPayees(false)
+		return outcome, err
+	}, func(answer response) { summary = answer.DeniedPayees })
+	s.waitForCalls(completionTimeout)
+	change := api.DeniedPayeesChange{Previous: summary.Revision, ConfirmedRecovery: &summary.UnconfirmedRecovery}
+	s.submit(s.signRequest(s.credentials.platform, "PUT", "/v1/shards/0/denied-payees", change), func(response) {})
+	s.waitForCalls(completionTimeout)
+}
+
 // reconcileAndUnfreeze lists payments for the first business.
 func (s *scenario) reconcileAndUnfreeze(payments ...api.LostPayment) {
+	s.confirmRestrictions()
 	policy, path := *s.listPolicyChanges()[0].BusinessPolicy, s.businesses[0].getPath()
 	s.submitChange(s.credentials.admin, "POST", path+"/reconciliations", &api.Reconciliation{PolicyVersion: policy.Version, Payments: payments}, func(response) {})
 	s.waitForCalls(completionTimeout)

@@ -105,14 +105,36 @@ func (w *world) runRecoveryTool() (sources cluster.OperatorSet) {
 	return w.recoverFromReports(w.inspectNodes(nil))
 }
 
-// repeatRecoveryTool is runRecoveryTool after an earlier recovery, for which the guide allows one more inspection.
+// repeatRecoveryTool is runRecoveryTool after an earlier recovery, for which the guide allows one more inspection, but only
+// if mayHaveLeftRecoveredLog.
 func (w *world) repeatRecoveryTool() (sources cluster.OperatorSet) {
 	w.killAll()
 	reports := w.inspectNodes(nil)
-	if _, err := w.nodes[0].newParticipant().Approve(reports, 0); err != nil && strings.Contains(err.Error(), "run inspect again") {
+	_, err := w.nodes[0].newParticipant().Approve(reports, 0)
+	needsComparison := err != nil && strings.Contains(err.Error(), "run inspect again")
+	if expected := mayHaveLeftRecoveredLog(reports); needsComparison != expected {
+		w.fail("approve returned %v, but whether a log may have left the recovered one is %t", err, expected)
+	}
+	if needsComparison {
 		reports = w.inspectNodes(reports)
 	}
 	return w.recoverFromReports(reports)
+}
+
+// mayHaveLeftRecoveredLog reports whether a log lacks another's recovery, and is a backup or has committed entries in its place.
+func mayHaveLeftRecoveredLog(reports []*recovery.Report) bool {
+	for _, report := range reports {
+		for _, log := range report.Logs {
+			for _, other := range reports {
+				if slices.ContainsFunc(other.Logs, func(recovered recovery.Log) bool {
+					return recovered.Shard == log.Shard && recovered.RecoveryTime > log.RecoveryTime && (report.IsRestored || log.CommitIndex >= recovered.RecoveryIndex)
+				}) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 func (w *world) recoverFromReports(reports []*recovery.Report) (sources cluster.OperatorSet) {

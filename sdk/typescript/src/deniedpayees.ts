@@ -114,9 +114,25 @@ export class DenialOperation {
   }
 
   async confirmRestrictions(): Promise<void> {
-    await this.#changeAllShards((_shard, summary) =>
-      Promise.resolve({ add: [], remove: [], confirmed_recovery: summary.unconfirmed_recovery ?? 0 }),
+    // A shard that is down fails below, and must not keep the others stopped.
+    const reads: Promise<ShardList>[] = [];
+    const summaries = await runOnAllShards(this.connection, (shard) =>
+      (reads[shard] = this.#callShard(shard)).catch(() => undefined),
     );
+    const listCount = new Set(summaries.flatMap((summary) => (summary ? [summary.hash] : []))).size;
+    if (listCount > 1 && summaries.some((summary) => summary?.unconfirmed_recovery)) {
+      throw new ProblemError({
+        status: 409,
+        code: "version_conflict",
+        detail: `the shards have ${listCount} different lists of denied payees: set the whole list again, and then confirm`,
+      });
+    }
+    await this.#changeAllShards(async (shard, { unconfirmed_recovery = 0 }) => ({
+      add: [],
+      remove: [],
+      confirmed_recovery: unconfirmed_recovery,
+      ...(unconfirmed_recovery !== 0 && { hash: (await reads[shard])?.hash }),
+    }));
   }
 
   /** `update` has the effect of `getTarget`, and needs no download of a list that has room for it. */

@@ -396,6 +396,8 @@ export interface BusinessEvent {
   pending_change?: Change;
   /** The caps whose signed total `payment` took to 80%. Approvers do not get them. */
   cap_warnings?: { name: NonNullable<Budget["limited_by"]> | "unlisted_daily_cap"; limit: Amount; signed: Amount }[];
+  /** On a recovery's freeze. It differs for each recovery, and never changes. */
+  recovery_id?: number;
 }
 
 /** Part of a list, which continues while `next_cursor` is set, even after an empty page. */

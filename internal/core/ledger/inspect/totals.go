@@ -22,6 +22,8 @@ type lostCharge struct {
 	agent    api.Key
 	fee      uint64
 	logTime  int64
+	// isQueued says that the ledger may not have reached it yet.
+	isQueued bool
 }
 
 func (c *lostCharge) hasOwnerOf(line api.LostPayment) bool {
@@ -43,7 +45,10 @@ type totals struct {
 	// listLines holds the lines of the latest list by request ID.
 	listLines   map[requestName][]api.LostPayment
 	lostCharges map[requestName][]lostCharge
-	// isLowerBound is set after a recovery or a reconciliation, which can charge second signatures that no event has.
+	// queued holds the request IDs of the charges with isQueued.
+	queued []requestName
+	// isLowerBound is set after a recovery or a reconciliation, which can charge second signatures that no event has, and after a
+	// refund, which a rotation can leave incomplete.
 	isLowerBound bool
 	// The fees of the payments that were evaluated up to feeStartTime may be uncounted, as in entry version 1. That is the
 	// time of the first final payment after the event lastUnverified, unless that is zero.
@@ -64,8 +69,13 @@ func newTotals(lastUnverified uint64) totals {
 
 func (c *businessCheck) countChange(event *record.Event) {
 	c.isLowerBound = c.isLowerBound || event.Change.FreezeAll != nil || event.Change.Kind == api.ChangeReconciliation
+	if event.Change.FreezeAll != nil {
+		c.endQueuedCharges(false)
+	}
 	switch change := c.store.DescribeChange(event.Change, event.Time); {
 	case change == nil:
+	case change.BusinessPolicy != nil && !change.BusinessPolicy.Frozen:
+		c.endQueuedCharges(true)
 	case change.Kind == api.ChangeCreateWallets:
 		for i := range change.Wallets {
 			if _, exists := c.wallets[change.Wallets[i].ID]; !exists {
@@ -107,9 +117,25 @@ func (c *businessCheck) countReconciliation(list *api.Reconciliation, logTime in
 	for name, doubtful := range c.doubtful {
 		if !list.CountsOnlyListed {
 			c.deferCharge(name, doubtful.Intent, doubtful.Agent, 0, logTime)
+			if charges := c.lostCharges[name]; len(charges) > 0 {
+				charges[len(charges)-1].isQueued, c.queued = true, append(c.queued, name)
+			}
 		}
 	}
-	clear(c.doubtful)
+	if clear(c.doubtful); list.CountsOnlyListed {
+		c.endQueuedCharges(false)
+	}
+}
+
+// endQueuedCharges keeps the queued charges if the ledger's queue is known to be empty. Otherwise any of them may be waived.
+func (c *businessCheck) endQueuedCharges(isComplete bool) {
+	for _, name := range c.queued {
+		c.lostCharges[name] = slices.DeleteFunc(c.lostCharges[name], func(charge lostCharge) bool { return charge.isQueued && !isComplete })
+		for i := range c.lostCharges[name] {
+			c.lostCharges[name][i].isQueued = false
+		}
+	}
+	c.queued = nil
 }
 
 func (c *businessCheck) countFinalPayment(p *state.Payment, sequence uint64, eventTime int64) {
@@ -117,6 +143,7 @@ func (c *businessCheck) countFinalPayment(p *state.Payment, sequence uint64, eve
 	if sequence > c.lastUnverified {
 		c.feeStartTime = min(c.feeStartTime, eventTime)
 	}
+	c.isLowerBound = c.isLowerBound || r.IsRefundedSeal()
 	if r.Signers != 0 {
 		c.countScopedSeal(r)
 	}
@@ -149,6 +176,7 @@ func (c *businessCheck) deferCharge(name requestName, intent api.Intent, agent a
 
 // addLostCharges follows the last event.
 func (c *businessCheck) addLostCharges() {
+	c.endQueuedCharges(c.business.Fields.GetUint(record.TagDoubtfulCount) == 0)
 	for _, charges := range c.lostCharges {
 		for _, charge := range charges {
 			c.addCharge(charge.walletID, &charge.intent, charge.fee, charge.logTime)

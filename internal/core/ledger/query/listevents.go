@@ -35,7 +35,7 @@ func (r *Lister) listEvents(cursor api.EventCursor, limit int, isSelected func(*
 		return page, err
 	}
 	if after == 0 && !cursor.Since.IsZero() {
-		count = countEventsUntil(&r.store, b, cursor.Since.UnixMilli()-1)
+		count = r.countEventsAddedBefore(b, cursor.Since.UnixMilli())
 		after = r.meta.SequenceOffset + count
 	}
 	if count < b.EventCount {
@@ -56,7 +56,7 @@ func (r *Lister) listEvents(cursor api.EventCursor, limit int, isSelected func(*
 				item.PendingChange = event.Pending
 			default:
 				r.restoreContent(b, event)
-				item.Change = r.describeChangeEvent(event)
+				item.Change, item.RecoveryID = r.describeChangeEvent(event), event.GetRecoveryID()
 				r.spend(0, len(event.Change.Content))
 			}
 			if after = sequence; item.Payment != nil || item.Change != nil || item.PendingChange != nil {

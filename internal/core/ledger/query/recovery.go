@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
@@ -56,6 +57,16 @@ func (r *Lister) describeChangeEvent(event *record.Event) *api.Change {
 		}
 	}
 	return change
+}
+
+// countEventsAddedBefore returns the number of b's events that existed before unixMilli. Those that a recovery appends have
+// the time of the last surviving entry, but their sequence offset is the recovery's own time in microseconds, unless it is false.
+func (r *Lister) countEventsAddedBefore(b *state.Business, unixMilli int64) uint64 {
+	isPlausible := int64(r.meta.SequenceOffset/1000) <= r.now+api.MaxClockSkew.Milliseconds()
+	return uint64(sort.Search(int(b.EventCount), func(index int) bool {
+		event, _ := r.store.LoadEvent(b, uint64(index+1))
+		return event == nil || event.Time >= unixMilli || isPlausible && int64(event.SequenceOffset/1000) >= unixMilli
+	}))
 }
 
 // sequenceLimit exceeds every sequence number.

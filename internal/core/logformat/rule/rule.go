@@ -147,9 +147,9 @@ const (
 	// A seal of a retired key epoch that fewer than three operators can open fails as seal_lost, not as bad_share.
 	LostSeals Rule = 5
 	// A reconciliation's line replaces its transaction's amount, payee and agent, and what the recovery knew of them. A list that a
-	// later one has replaced is rejected.
+	// later one has replaced is rejected, and the unlisted payments are charged in steps.
 	ReplacingLists Rule = 5
-	// A FreezeAll is a no-op unless the next command is a Recovery that three operators have signed for that entry.
+	// A FreezeAll or a Renumbering is a no-op unless the next command is a Recovery that three operators have signed for that entry.
 	ApprovedRecoveryFreezes Rule = 5
 	// Each recovery that freezes a shard stops its payments until the platform confirms its restrictions. A business that is
 	// created before then needs a reconciliation.
