@@ -110,7 +110,7 @@ func (s *scrubber) newTask(v *verification) *task {
 			return err
 		})
 		if ctx.Err() != nil {
-			return nil
+			return nil //nolint:nilerr // The node is stopping, and its next start continues the pass.
 		}
 		if v.hasFailed.CompareAndSwap(false, len(found) > 0 || err != nil); isFullPass {
 			fullPassAt = time.Now().Add(s.settings.GetScrubInterval())

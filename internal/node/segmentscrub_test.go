@@ -42,10 +42,8 @@ func (f *segmentFixture) startScrubber(taskName string, beforeRead func(name str
 	return started, tasks[slices.IndexFunc(tasks, func(listed *task) bool { return listed.name == taskName })]
 }
 
-func (f *segmentFixture) damageSegment(index int) string {
-	name := f.objects.ListNames()[index]
-	f.objects.GetObject(name)[0] ^= 1
-	return name
+func (f *segmentFixture) damageSegment(index int) {
+	f.objects.GetObject(f.objects.ListNames()[index])[0] ^= 1
 }
 
 func allowRead(string) error { return nil }
