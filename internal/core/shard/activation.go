@@ -44,6 +44,11 @@ func (s *Set) Activate(manifests *cluster.ManifestChain) {
 	}
 	// The certificate thus precedes, on each link, every statement that needs it.
 	s.config.Network.SetCredentials(next)
+	if next.IsCurrent() { // Links remain only if they waited for the key file.
+		for _, link := range s.links.bulk {
+			s.signer.HandleBulkConnect(link)
+		}
+	}
 	s.credentials.Store(next)
 	if isNewEpoch {
 		s.connect(s.getLoopbackLink())

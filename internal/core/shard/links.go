@@ -87,8 +87,18 @@ func (s *Set) HandleBulkConnect(link peers.Link) {
 	s.links.mutex.Lock()
 	defer s.links.mutex.Unlock()
 	if s.isCurrent(link) {
-		s.links.bulk = replaceLink(s.links.bulk, link)
-		s.signer.HandleBulkConnect(link)
+		// The signer's first message is sent only once, and the peer drops it unless this node's proof of its key precedes it.
+		if s.links.bulk = replaceLink(s.links.bulk, link); s.GetCredentials().IsCurrent() {
+			s.signer.HandleBulkConnect(link)
+		}
+	}
+}
+
+// awaitActivation returns once no call of Activate is about to give the signer its bulk links.
+func (s *Set) awaitActivation() {
+	if !s.GetCredentials().IsCurrent() {
+		s.links.mutex.Lock()
+		defer s.links.mutex.Unlock()
 	}
 }
 

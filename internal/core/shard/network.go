@@ -37,7 +37,7 @@ func (s *Set) HandleMessage(link peers.Link, shard cluster.Shard, message peerpr
 	case *peerproto.NonceRequest:
 		s.signer.HandleNonceRequest(link, message)
 	case *peerproto.ECDSAMessage:
-		if s.isCurrent(link) {
+		if s.awaitActivation(); s.isCurrent(link) {
 			s.signer.HandleECDSAMessage(link.Peer, message)
 		}
 	case *peerproto.CancelRequest:

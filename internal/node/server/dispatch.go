@@ -170,7 +170,8 @@ func (l *leaderSearch) respond(answer response) {
 
 func (l *leaderSearch) handleAnswer(answer response) {
 	if l.copyCount--; l.copyCount > 0 && answer.rejectsOneCopy() {
-		l.rejection, l.direct, l.giveUpAt = new(answer), link{}, time.Now().Add(callTimeout)
+		// The other copy may be at a leader that has died. The caller's retry is then a single copy, and gets the rejection.
+		l.rejection, l.direct, l.giveUpAt = new(answer), link{}, time.Now().Add(silenceTimeout)
 		l.forward.wakeAt.Store(0)
 	} else {
 		l.finish(answer)
