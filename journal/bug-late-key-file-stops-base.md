@@ -10,6 +10,6 @@ for each connection, so they never counted the node as synchronized.
 
 **Fix.** The signer gets a bulk link only once the node's own proof is queued on it. A peer's first message can arrive during that step, and waits for it. **Cost.** None.
 
-**Not changed.** A peer that never sends an inventory still makes a node request OT batches that it cannot use. Only a dishonest one does that now.
+A dishonest peer could still withhold its inventory, so the correlations that wait for one now count toward the target.
 
-**Test.** `sim.TestKeyFileThatArrivesJustAfterTheActivationSignsOnBase`.
+**Tests.** `sim.TestKeyFileThatArrivesJustAfterTheActivationSignsOnBase`, `dkls.TestPeerWithoutAnInventoryCausesNoFurtherOT`.

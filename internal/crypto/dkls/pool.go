@@ -108,6 +108,7 @@ func (e *Engine) restartPool(p *peer) {
 func (e *Engine) refillPool(p *peer) {
 	targetCount := min(batchSize+max(0, p.pool.receivedCount-batchSize)/usesPerGrowth, maxPoolSize) + p.countWaitingMembers()
 	switch {
+	case e.supplier.CountUnusableCorrelations(p.node) >= targetCount: // The peer may never send its inventory.
 	case !e.supplier.HasContributors(p.node): // The window can be too small to fill the link, so OT alone ignores it.
 		e.requestBatches(p, targetCount, maxOutstandingBatches)
 	case !e.supplier.HasBatch(p.node):

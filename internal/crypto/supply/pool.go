@@ -184,6 +184,14 @@ func (s *Supplier) CountCorrelations(peer party.NodeID) int {
 	return 0
 }
 
+// CountUnusableCorrelations returns the number of correlations that TakeAsBob will have for peer only once its inventory has arrived.
+func (s *Supplier) CountUnusableCorrelations(peer party.NodeID) int {
+	if p := s.findConnectedPeer(peer); p != nil && !p.isSynchronized {
+		return p.bob.countCorrelations()
+	}
+	return 0
+}
+
 // HasBatch reports whether TakeAsBob takes its next correlation for peer from a complete batch.
 func (s *Supplier) HasBatch(peer party.NodeID) bool {
 	p := s.findConnectedPeer(peer)
