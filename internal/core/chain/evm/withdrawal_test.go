@@ -76,6 +76,7 @@ func TestCommandWithdrawsEachAssetInEVM(t *testing.T) {
 		config := append(must(os.ReadFile(node.ConfigFile)), "\n[deny]\npayees = [\""+payeeText+"\"]\n"...)
 		must(0, errors.Join(os.WriteFile(node.ConfigFile, config, 0o600), nodes.Stop(int(node.Operator)), nodes.Restart(int(node.Operator))))
 	}
+	must(0, nodes.WaitReady(t.Context()))
 	runCommand(3, withdraw+"denied --asset ETH --amount 1")
 
 	transactions := [][]byte{<-pool, <-pool, <-pool}
