@@ -120,11 +120,6 @@ func VerifyFile(manifest *cluster.Manifest, path string, visit Visitor) (*Summar
 	return summary, nil
 }
 
-// NewEventWriter returns a Visitor that writes each event as one line of JSON.
-func NewEventWriter(output *bufio.Writer) Visitor {
-	return func(event *api.Event, _ api.AuditHead) error { return writeLine(output, event) }
-}
-
 func (v *verifier) readLines(export io.Reader) error {
 	scanner := bufio.NewScanner(export)
 	scanner.Buffer(nil, maxLineSize)

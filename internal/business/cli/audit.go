@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -76,7 +77,7 @@ func newAuditVerifyCommand() *cobra.Command {
 			summary, err = audit.VerifyFile(manifest, path, nil)
 		} else {
 			err = eventListKind.WriteAtomically(*eventsPath, func(output *bufio.Writer) (err error) {
-				summary, err = audit.VerifyFile(manifest, path, audit.NewEventWriter(output))
+				summary, err = audit.WriteEvents(manifest, path, output, filepath.Dir(*eventsPath))
 				return err
 			})
 		}

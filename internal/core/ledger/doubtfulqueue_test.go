@@ -23,6 +23,7 @@ func TestReconciliationChargesDroppedSealsInBoundedSteps(t *testing.T) {
 	f.expect(f.reconcile(), "ok")
 	f.expectBusinessTotal(maxDoubtfulPerStep)
 	f.expectImportableState()
+	expectEqual(t, "the leader's next entry is due", f.GetNextExpiry(), f.now)
 	f.now++
 	f.expect(f.unfreezeBusiness(), "quota_exceeded")
 	f.advance(time.Millisecond)

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
@@ -70,12 +69,8 @@ func (r *lostRequest) addLine(line *api.LostPayment) {
 	if !r.hasOwnBytes(line) {
 		added.Cost = record.GetLineCost(line)
 	}
-	index := slices.IndexFunc(r.Listed, func(listed record.ListedTransaction) bool {
-		return listed.HasID(added.ID) && (len(added.ID) > 0 || listed.IsDropped == added.IsDropped)
-	})
-	switch {
-	case index >= 0:
-		known := &r.Listed[index]
+	switch known := r.findListed(line); {
+	case known != nil:
 		if known.ListSequence == added.ListSequence {
 			added.Cost = added.Max(known.Cost)
 		}
@@ -140,80 +135,6 @@ func (l *Ledger) saveDoubtfulRequest(r *lostRequest, previousAmount uint64) {
 		append(codec.AppendAddress(codec.AppendBytes(codec.AppendBytes(nil, r.walletID), r.requestID), r.payee), r.agent[:]...))
 	l.setBusinessField(b, record.TagDoubtfulCount, count+1)
 	l.setBusinessField(b, record.TagDoubtfulAmount, total.Add(record.Cost{Amount: r.ComputeUncharged().Amount - previousAmount}).Amount)
-}
-
-// chargeDoubtfulRequests empties b's queue. With countsOnlyListed, it discards what no reconciliation has listed.
-func (l *Ledger) chargeDoubtfulRequests(b *state.Business, countsOnlyListed bool) {
-	for serial := range b.Fields.GetUint(record.TagDoubtfulCount) {
-		walletID, requestID, payee, agent := l.loadDoubtfulRequest(b, serial)
-		if l.store.Err != nil {
-			return
-		}
-		l.store.Delete(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, serial))
-		r := l.loadLostRequest(b, walletID, requestID, payee, agent)
-		if countsOnlyListed {
-			r.Open, r.Dropped = record.Cost{}, record.Cost{}
-		}
-		l.chargeLostRequest(r)
-	}
-	l.setBusinessField(b, record.TagDoubtfulCount, 0)
-	l.setBusinessField(b, record.TagDoubtfulAmount, 0)
-}
-
-// chargeLostRequest stores r, after it has added what the totals lack of it. It charges the current time and ignores all
-// limits, because the other log may have signed at any time before the recovery, and under any policy.
-func (l *Ledger) chargeLostRequest(r *lostRequest) {
-	b, w, now := r.business, r.wallet, l.meta.Head.Time
-	if r.SealedAt != 0 && policy.GetNextMidnight(r.SealedAt) > now && w != nil { // Only the sliding windows lack r.Open.
-		//guard:effect I4 TestDiscardedSealCountsInTheRollingCapFromTheReconciliationOn
-		w.Spending.ChargeWindows(w.Policy, api.Amount(r.Open.Amount), now)
-		l.markWalletDirty(w)
-		r.Charged = r.Open
-	}
-	switch cost := r.ComputeUncharged(); {
-	case cost == record.Cost{}:
-	case w == nil:
-		//guard:effect I4 TestDroppedSealOfAMissingWalletCountsAndStaysConsumed
-		b.Signed.Add(api.Amount(cost.Amount), now)
-		l.markBusinessDirty(b)
-	default:
-		p := &Payment{Business: b, Wallet: w}
-		p.Record.Intent, p.Fee = api.Intent{Payee: r.payee, Amount: api.Amount(cost.Amount)}, cost.Fee
-		charge := record.Charge{Cost: cost, Payee: r.payee, Time: now, HasPayeeTotal: w.Spending.NeedsPayeeTotal(w.Policy, &r.payee, now)}
-		//guard:effect I4 TestLostPaymentsCountInScopedCaps
-		charge.Scope, charge.Agent = findLostScope(r), r.agent
-		r.Charges, p.Record.Agent = appendWithinLimit(r.Charges, charge), l.chargeReplacedKeys(w, &charge)
-		p.Record.SetScope(charge.Scope)
-		//guard:effect I4 TestListedPaymentsCountAgainstEveryCap
-		l.chargePayment(p)
-	}
-	r.Charged, r.SealedAt = r.Charged.Add(r.ComputeUncharged()), 0
-	l.saveLostRequest(r)
-}
-
-// refundLostRequest removes up to excess of r's charges to its payee from the totals, latest first.
-func (l *Ledger) refundLostRequest(r *lostRequest, excess record.Cost) {
-	b, w := r.business, r.wallet
-	for i, charge := range slices.Backward(r.Charges) {
-		refund := excess.Subtract(excess.Subtract(charge.Cost))
-		if charge.Payee != r.payee || refund == (record.Cost{}) {
-			continue
-		}
-		amount := api.Amount(refund.Amount)
-		if charge.HasPayeeTotal {
-			total, key := l.store.LoadPayeeTotal(w, charge.Payee)
-			total.Refund(amount, charge.Time)
-			l.store.SetShared(key[:], total.Append(nil))
-		}
-		w.Spending.Refund(&api.Intent{Payee: charge.Payee, Amount: amount}, charge.Time, charge.HasPayeeTotal)
-		l.refundScopedCaps(b, w, &charge, refund)
-		w.Fees.Refund(refund.Fee, charge.Time)
-		b.Signed.Refund(amount, charge.Time)
-		l.markWalletDirty(w)
-		l.markBusinessDirty(b)
-		r.Charges[i].Cost, r.Charged, excess = charge.Subtract(refund), r.Charged.Subtract(refund), excess.Subtract(refund)
-	}
-	r.Charges = slices.DeleteFunc(r.Charges, func(charge record.Charge) bool { return charge.Cost == record.Cost{} })
 }
 
 func (l *Ledger) loadDoubtfulRequest(b *state.Business, serial uint64) (walletID, requestID string, payee api.Address, agent api.Key) {

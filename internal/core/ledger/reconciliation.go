@@ -153,12 +153,9 @@ func (l *Ledger) applyLostPayment(b *state.Business, listed *api.LostPayment, co
 	l.reserveLostBytes(r, listed.PayloadHash)
 	if l.hasRule(rule.ReplacingLists) {
 		l.replaceLine(r, listed, countsOnlyListed)
-		return
+	} else {
+		l.addLineIncrementally(r, listed)
 	}
-	previousCost := r.ComputeCost()
-	r.addLine(listed)
-	l.refundLostRequest(r, previousCost.Subtract(r.ComputeCost()))
-	l.chargeLostRequest(r)
 }
 
 // isDecidedAfterRecovery reports whether p, which is sealed or final, reads as the only outcome of its request ID.

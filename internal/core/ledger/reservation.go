@@ -93,7 +93,7 @@ func (l *Ledger) countPayment(p *Payment, delta int) {
 // GetNextExpiry returns a log time before which no open payment or rejection expires and no
 // charge is due, or 0 if none ever is. From that time on the leader should propose an entry, even one without commands.
 func (l *Ledger) GetNextExpiry() int64 {
-	if l.meta.Supersession.BusinessCount > 0 {
+	if l.meta.Supersession.BusinessCount > 0 || l.hasSettlementSteps() {
 		return l.meta.Head.Time
 	}
 	return selectEarlier(l.deadlines.getLowerBound(), l.rejections.nextExpiry)

@@ -70,7 +70,7 @@ func (l *Ledger) refundScopedCaps(b *state.Business, w *state.Wallet, charge *re
 		w.SetUnlistedTotal(total)
 	}
 	if charge.Scope.Has(policy.ScopeAgentCaps) {
-		for _, key := range l.store.NewAgentLoader(w).ListChain(charge.Agent) {
+		for _, key := range l.listChargedKeys(w, charge.Agent) {
 			spending := l.store.LoadAgentSpending(w, key)
 			spending.Refund(amount, fee, charge.Time)
 			l.saveAgentSpending(w, key, spending)
@@ -112,7 +112,7 @@ func findLostScope(r *lostRequest) (scope policy.Scope) {
 // chargeReplacedKeys adds a lost payment to the totals of its agent and of that key's successors, because it may have
 // preceded their rotations. It leaves the last key to chargePayment, and returns it.
 func (l *Ledger) chargeReplacedKeys(w *state.Wallet, charge *record.Charge) (lastKey api.Key) {
-	keys := l.store.NewAgentLoader(w).ListChain(charge.Agent)
+	keys := l.listChargedKeys(w, charge.Agent)
 	for index, successor := range keys[1:] {
 		spending := l.store.LoadAgentSpending(w, keys[index])
 		//guard:effect I4 TestLostPaymentCountsForItsKeyAndAllSuccessors

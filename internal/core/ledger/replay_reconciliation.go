@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
+)
+
+// This file holds the charges of entry version 4, which rule.ReplacingLists replaces.
+
+// addLineIncrementally charges or refunds only the difference that line makes.
+func (l *Ledger) addLineIncrementally(r *lostRequest, line *api.LostPayment) {
+	previousCost := r.ComputeCost()
+	r.addLine(line)
+	excess := previousCost.Subtract(r.ComputeCost())
+	for i, charge := range slices.Backward(r.Charges) {
+		if refund := excess.Min(charge.Cost); charge.Payee == r.payee {
+			l.refundLostCharge(r, &r.Charges[i], refund)
+			excess = excess.Subtract(refund)
+		}
+	}
+	r.Charges = slices.DeleteFunc(r.Charges, func(charge record.Charge) bool { return charge.Cost == record.Cost{} })
+	l.chargeLostRequest(r)
+}
+
+// chargeDoubtfulRequests empties b's queue. With countsOnlyListed, it discards what no reconciliation has listed.
+func (l *Ledger) chargeDoubtfulRequests(b *state.Business, countsOnlyListed bool) {
+	for serial := range b.Fields.GetUint(record.TagDoubtfulCount) {
+		walletID, requestID, payee, agent := l.loadDoubtfulRequest(b, serial)
+		if l.store.Err != nil {
+			return
+		}
+		l.store.Delete(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, serial))
+		r := l.loadLostRequest(b, walletID, requestID, payee, agent)
+		if countsOnlyListed {
+			r.Open, r.Dropped = record.Cost{}, record.Cost{}
+		}
+		l.chargeLostRequest(r)
+	}
+	l.setBusinessField(b, record.TagDoubtfulCount, 0)
+	l.setBusinessField(b, record.TagDoubtfulAmount, 0)
+}
+
+// chargeLostRequest stores r, after it has added what the totals lack of it.
+func (l *Ledger) chargeLostRequest(r *lostRequest) {
+	l.chargeSealInWindows(r)
+	if cost := r.ComputeUncharged(); cost != (record.Cost{}) {
+		if charge := l.addLostCharge(r, cost); !charge.IsBusinessOnly {
+			r.Charges = appendWithinLimit(r.Charges, charge)
+		}
+	}
+	r.Charged, r.SealedAt = r.Charged.Add(r.ComputeUncharged()), 0
+	l.saveLostRequest(r)
+}
