@@ -157,6 +157,7 @@ paths:
     parameters: [$ref: "#/components/parameters/business"]
     post:
       operationId: freezeBusiness
+      parameters: [$ref: "#/components/parameters/callID"]
       tags: [businesses]
       summary: Freeze all of a business's wallets (any one admin, or a platform key)
       description: >
@@ -551,6 +552,7 @@ paths:
       - $ref: "#/components/parameters/wallet"
     post:
       operationId: freezeWallet
+      parameters: [$ref: "#/components/parameters/callID"]
       tags: [wallets]
       summary: Freeze a wallet (any one admin)
       description: The body is empty. Lifting the freeze is a policy change, and needs the quorum.
@@ -630,7 +632,8 @@ paths:
       summary: Authorize a withdrawal (admins)
       description: >
         The authorization ends after 24 hours, or when the business's or the wallet's policy gets another
-        version. Withdrawals and payments share a wallet's request IDs. During a recovery's freeze, the authorization
+        version. After an admin's freeze, a withdrawal that was collecting votes gets 409 for good.
+        Withdrawals and payments share a wallet's request IDs. During a recovery's freeze, the authorization
         makes a `failed` payment without a transaction, which is then the answer to any bytes.
       requestBody:
         required: true
@@ -839,6 +842,7 @@ components:
       in: query
       description: The set of policy keys that the client knows; the newest is 3. Removing a key of a later set is a 400.
       schema: {type: integer, minimum: 1, default: 1}
+    callID: {name: call_id, in: query, description: "A random value. A key's freezes of one target with this value take effect once, so a retry may have a new timestamp.", schema: {type: string}}
     baseHash: {name: base_hash, in: query, description: "The edit is a 409 unless the policy in force has this hash, which `cuvane policy show` prints.", schema: {$ref: "#/components/schemas/Hash"}}
     validUntil:
       name: valid_until
@@ -916,7 +920,7 @@ components:
               items: {type: array, items: {$ref: "#/components/schemas/Change"}}
               next_cursor: {$ref: "#/components/schemas/Cursor"}
     Problem:
-      description: The call was rejected with 400, 401, 403, 404, 409 or 413, and never takes effect. An admin's rejected change can still confirm its key. After 408 or 431, another copy can still take effect.
+      description: The call was rejected with 400, 401, 403, 404, 409 or 413, and never takes effect. An earlier copy may have, if the problem has `executed` or is a 401 for an expired timestamp. An admin's rejected change can still confirm its key. After 408 or 431, another copy can still take effect.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     RetryLater:
       description: The node is overloaded or a quota is used up (429), or the node reached no quorum (503). The outcome is unknown.
@@ -1123,7 +1127,7 @@ components:
       allOf: [{$ref: "#/components/schemas/Hash"}]
       description: >-
         No part of the policy. A read of a frozen policy has it, and each later freeze changes it. An edit with it lifts
-        only that freeze, and one without lifts no repeated freeze. Otherwise the edit gets 409 `version_conflict`.
+        only that freeze, and one without lifts none. Otherwise the edit gets 409 `version_conflict`.
     BusinessFreeze:
       type: object
       additionalProperties: false
@@ -1398,7 +1402,7 @@ components:
       type: object
       additionalProperties: false
       required: [old_key, wallets]
-      description: "`new_key` inherits the expiry of `old_key`. Without it, `old_key` is only removed."
+      description: "`new_key` inherits the expiry of `old_key`, unless it is an agent already, and then needs its own. Without `new_key`, `old_key` is only removed."
       properties:
         old_key: {$ref: "#/components/schemas/Key"}
         new_key: {$ref: "#/components/schemas/Key"}
@@ -1601,7 +1605,7 @@ components:
         reason:
           type: string
           enum: [superseded, expired, freeze, recovery]
-          description: "`freeze` means that an admin repeated the freeze that it would have lifted, and `recovery` that it is a withdrawal which lost data may hold."
+          description: "`freeze` means that an admin repeated the freeze that it would have lifted, or froze the withdrawal's wallet or business, and `recovery` that it is a withdrawal which lost data may hold."
         version: {type: integer, format: int64, description: That of the policy which superseded the change.}
         time: {type: string, format: date-time}
     CheckResult:

@@ -9,6 +9,10 @@ import (
 // edited. The cluster rejects the edit if another is in force, so a node cannot hide additions in the policy that it returns.
 const BaseHashParameter = "base_hash"
 
+// CallIDParameter is an optional query parameter of a freeze, with a value that is new for each call. A key's freezes with one
+// path and query take effect once, so a client can sign such a call again without undoing a later unfreeze.
+const CallIDParameter = "call_id"
+
 // A client that replaces a policy sends the query parameter PolicySchemaParameter, with the version of the set of policy
 // keys that it knows. The default is 1. Version 2 adds the daily fee caps, and version 3 unlisted_payees, agent_limits,
 // people, payee_names and a tier's approvers. The cluster rejects an edit that removes a key which its client cannot know.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"time"
@@ -46,11 +47,20 @@ func (c *Client) GetBusiness(ctx context.Context, business string) (*api.Busines
 	return fetch[api.BusinessPolicy](ctx, c, c.newCall(http.MethodGet, businessPath, business), nil)
 }
 
+// newFreeze returns a call that can be signed again, and so outlasts an outage as a payment does. A passkey signs only once.
+func (c *Client) newFreeze(pattern string, ids ...string) *call {
+	request := c.newCall(http.MethodPost, pattern+"/freeze", ids...)
+	if !c.isPasskey {
+		request.target, request.hasCallID = request.target+"?"+api.CallIDParameter+"="+rand.Text(), true
+	}
+	return request
+}
+
 // FreezeBusiness stops all of a business's payments. One admin or a platform key suffices; lifting
 // the freeze is a PutBusiness by the admin quorum, with the FreezeID of the policy that they read.
 // A platform key gets only Version and Frozen.
 func (c *Client) FreezeBusiness(ctx context.Context, business string) (*api.BusinessPolicy, error) {
-	return fetch[api.BusinessPolicy](ctx, c, c.newCall(http.MethodPost, businessPath+"/freeze", business), nil)
+	return fetch[api.BusinessPolicy](ctx, c, c.newFreeze(businessPath, business), nil)
 }
 
 // GetBusinessBudget returns today's use of the business's daily cap.
@@ -104,7 +114,7 @@ func (c *Client) PutWalletPolicy(ctx context.Context, business, wallet string, p
 // FreezeWallet stops a wallet's payments. One admin suffices; lifting the freeze is a
 // PutWalletPolicy by the admin quorum, with the FreezeID of the policy that they read.
 func (c *Client) FreezeWallet(ctx context.Context, business, wallet string) (*api.WalletPolicy, error) {
-	return fetch[api.WalletPolicy](ctx, c, c.newCall(http.MethodPost, walletPath+"/freeze", business, wallet), nil)
+	return fetch[api.WalletPolicy](ctx, c, c.newFreeze(walletPath, business, wallet), nil)
 }
 
 // CloseWallet ends a wallet's payments and edits permanently, and returns its last policy. It moves no

@@ -45,6 +45,8 @@ type call struct {
 	// resolvesConflict marks a call whose caller learns the outcome of a request_id_conflict by reading the payment,
 	// and replaces rejected bytes.
 	resolvesConflict bool
+	// hasCallID marks a freeze with api.CallIDParameter.
+	hasCallID bool
 	// responseSizeLimit replaces maxResponseSize unless it is zero.
 	responseSizeLimit int64
 	// hold is how long a healthy node may take beyond the usual, as in a long poll.

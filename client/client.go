@@ -68,6 +68,7 @@ type Client struct {
 	// signCall is a closure, so formatting a Client cannot print the private key.
 	signCall               func(request *call, now time.Time) (credentials, error)
 	includesPendingChanges bool
+	isPasskey              bool
 	baseHash               api.Hash
 }
 

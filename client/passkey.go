@@ -34,7 +34,7 @@ func (c *Client) WithPasskey(caller PasskeyCaller) *Client {
 		signed.signature = api.HashPasskeyProof(signed.passkeyProof)
 		return signed, err
 	}
-	return &Client{session: c.session, publicKey: caller.Key, signCall: signCall}
+	return &Client{session: c.session, publicKey: caller.Key, signCall: signCall, isPasskey: true}
 }
 
 // FindPasskey returns the enrolled passkey with a WebAuthn credential ID. The caller's key needs no role.

@@ -22,8 +22,9 @@ type execution struct {
 	request *call
 	accept  func(*response) error
 
-	credentials credentials
-	signedAt    time.Time
+	credentials    credentials
+	signedAt       time.Time
+	signatureCount int
 	// hasUnprovenVerdict says that a node gave a verdict without a valid receipt.
 	hasUnprovenVerdict bool
 	rejection          *api.Problem
@@ -59,16 +60,16 @@ func (c *Client) execute(ctx context.Context, request *call, accept func(*respon
 
 func (e *execution) refreshSignature(now time.Time) (err error) {
 	if !e.request.isPublic && e.request.needsSignature(e.signedAt, now) {
-		e.signedAt = now
+		e.signedAt, e.signatureCount = now, e.signatureCount+1
 		e.credentials, err = e.client.signCall(e.request, now)
 	}
 	return err
 }
 
 // needsSignature reports whether an attempt at now must be signed, if the last signature is from signedAt. Only
-// reads and payments are signed again. A decision or a change would overtake those made since the call began.
+// reads, payments and freezes are signed again. A decision or another change would overtake those made since the call began.
 func (c *call) needsSignature(signedAt, now time.Time) bool {
-	return signedAt.IsZero() || (!c.isMutation || c.resolvesConflict) && now.Sub(signedAt) > resignInterval
+	return signedAt.IsZero() || (!c.isMutation || c.resolvesConflict || c.hasCallID) && now.Sub(signedAt) > resignInterval
 }
 
 // Send implements retry.Sender. An attempt that loses to a hedge runs to its end, because canceling it closes an
@@ -161,7 +162,7 @@ func hasExpiredTimestamp(problem *api.Problem) bool {
 }
 
 // isRejectionAmbiguous reports whether the rejection could hide the effect of another attempt. One that the log
-// remembers holds for all copies. But it has no receipt, so it must not deny a signature that another attempt may have got.
+// remembers holds for all copies with its signature. But it has no receipt, so it must not deny a signature that another attempt may have got.
 func (e *execution) isRejectionAmbiguous() bool {
 	code := e.rejection.Code
 	isResolved := e.request.resolvesConflict && (code == api.ProblemRequestIDConflict || code == api.ProblemTransactionRejected)
@@ -169,7 +170,7 @@ func (e *execution) isRejectionAmbiguous() bool {
 	if !e.request.isMutation || code == api.ProblemReconciliationRequired || isResolved {
 		return false
 	}
-	isRemembered := code != api.ProblemQuotaExceeded && code != api.ProblemUnauthenticated
+	isRemembered := code != api.ProblemQuotaExceeded && code != api.ProblemUnauthenticated && e.signatureCount <= 1
 	return !isRemembered || e.rejection.IsExecuted || e.request.transaction != nil
 }
 

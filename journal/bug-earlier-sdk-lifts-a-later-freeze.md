@@ -11,6 +11,6 @@ nodes ignored the query `freeze_id`, with which the SDK says that the admin deci
 | Return `freeze_age_ms` again | It brings back the comparison of clocks that [the IDs replaced](compare-and-swap.md). |
 | A repeated freeze stays unless that query, if present, names it (chosen) | One more case in `checkFreezeOrder`. |
 
-**What remains.** A first freeze between `startedAt` and the program's read is still lifted, as it is by a current client that reads after the decision.
+From entry version 5 that holds for [a first freeze too](bug-unnamed-unfreeze.md).
 
-**Test.** `ledger.TestEditWithAnEarlierStartDoesNotLiftARepeatedFreeze`.
+**Test.** `ledger.TestEditWithAnEarlierStartLiftsNoFreeze`.

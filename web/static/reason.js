@@ -16,7 +16,7 @@ const CAP_NAMES = new Map([
 const REASON_TEXTS = new Map([
   ["payee_not_allowed", "The wallet's policy does not allow this payee."],
   ["rate_limit_exceeded", "The wallet had reached its limit of payments per minute."],
-  ["fee_cap_exceeded", "The fee may exceed what was left of the wallet's daily fee cap."],
+  ["fee_cap_exceeded", "The fee may exceed what was left of a fee cap."],
 ]);
 
 /**

@@ -273,7 +273,7 @@ func (l *Ledger) applyRequest(call *preparedCall) answer {
 	if request.Kind.IsRestriction() {
 		return l.applyRestriction(request)
 	}
-	return l.applyChange(request, call.executionKey)
+	return l.applyChange(request, l.selectExecutionKey(request, call.executionKey))
 }
 
 func (l *Ledger) applyCompactPayment(command *preparedPayment) {

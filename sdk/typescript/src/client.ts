@@ -1,4 +1,4 @@
-import type { KeyObject } from "node:crypto";
+import { randomUUID, type KeyObject } from "node:crypto";
 
 import { base64 } from "@scure/base";
 
@@ -119,7 +119,7 @@ export class Client {
    * A platform key gets only `version` and `frozen`.
    */
   freezeBusiness(business: string, options?: CallOptions): Promise<BusinessPolicy> {
-    return this.#connection.request("POST", [business], { ...options, suffix: "/freeze" });
+    return this.#connection.request("POST", [business], { ...options, suffix: "/freeze", callId: randomUUID() });
   }
 
   getBusinessBudget(business: string, options?: CallOptions): Promise<Budget> {
@@ -177,7 +177,11 @@ export class Client {
 
   /** Stops a wallet's payments. One admin suffices; lifting the freeze is a policy change. */
   freezeWallet(business: string, wallet: string, options?: CallOptions): Promise<WalletPolicy> {
-    return this.#connection.request("POST", [business, wallet], { ...options, suffix: "/freeze" });
+    return this.#connection.request("POST", [business, wallet], {
+      ...options,
+      suffix: "/freeze",
+      callId: randomUUID(),
+    });
   }
 
   /** Ends a wallet's payments and edits permanently. It moves no money, and withdrawals remain possible. */

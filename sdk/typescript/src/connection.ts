@@ -70,6 +70,8 @@ export interface RequestOptions<T> extends WaitOptions {
   holdMs?: number;
   isMutation?: boolean;
   resolvesConflict?: boolean;
+  /** Makes a freeze take effect once, however often it is signed. */
+  callId?: string;
   /** That of an earlier request, perhaps from another clock, which this one must follow. */
   latestTimestamp?: number;
   /** Marks a call whose signed payment could otherwise have the transaction of another request ID. */
@@ -164,7 +166,11 @@ export class Connection {
 
   async request<T>(method: HttpRequest["method"], resource: Resource, options: RequestOptions<T>): Promise<T> {
     const waitMs = checkInteger("waitMs", options.waitMs ?? 0, 0, MAX_WAIT_MS);
-    const query = formatQuery({ ...options.query, wait: waitMs > 0 ? `${waitMs}ms` : undefined });
+    const query = formatQuery({
+      ...options.query,
+      call_id: options.callId,
+      wait: waitMs > 0 ? `${waitMs}ms` : undefined,
+    });
     const isPayment = resource.length === 3;
     const isMutation = options.isMutation ?? method !== "GET";
     const shard = options.shard ?? (resource.length === 0 ? NO_SHARD : this.manifest.locateShard(resource[0]));
@@ -180,6 +186,7 @@ export class Connection {
       holdMs: options.holdMs ?? waitMs,
       isMutation,
       resolvesConflict: options.resolvesConflict,
+      hasCallId: options.callId !== undefined,
       needsDeadline: options.transaction !== undefined,
       isMultiplexed: options.transaction !== undefined && options.collection === undefined,
       signal: options.signal,

@@ -52,6 +52,8 @@ export interface Call<T> extends HttpRequest {
   isMutation: boolean;
   /** Marks a call whose caller learns the outcome of a `request_id_conflict` by reading the payment. */
   resolvesConflict?: boolean;
+  /** Marks a freeze with the query `call_id`. */
+  hasCallId?: boolean;
   /** Is false for a public call and one on a single payment, which a node must not prolong with padding. */
   mayHaveLargeResponse?: boolean;
   /** The target of a long poll's later attempts. It has no wait, so its answer comes at once. */
@@ -87,6 +89,7 @@ class Execution<T> implements CallOutput {
   #request: HttpRequest;
   #headers: Record<string, string> = {};
   #signedAt = -Infinity;
+  #signatureCount = 0;
   #attemptCount = 0;
   #isEnded = false;
   /** Says that a node gave a verdict without a valid receipt. */
@@ -121,13 +124,14 @@ class Execution<T> implements CallOutput {
   readonly #handleAbort = (): void =>
     this.session.executor.update((scheduler, now) => scheduler.cancel(this.#state, now));
 
-  /** A decision or a change is signed once. A new timestamp would overtake those made since the call began. */
+  /** A decision or a change without a call ID is signed once. A new timestamp would overtake later ones. */
   #refreshSignature(): void {
-    const { route, isMutation, resolvesConflict } = this.call;
-    const maySign = this.#signedAt === -Infinity || !isMutation || resolvesConflict === true;
+    const { route, isMutation, resolvesConflict, hasCallId } = this.call;
+    const maySign = this.#signedAt === -Infinity || !isMutation || resolvesConflict === true || hasCallId === true;
     if (route !== undefined && maySign && performance.now() - this.#signedAt > RESIGN_INTERVAL_MS) {
       this.#headers = route.signRequest(this.#request);
       this.#signedAt = performance.now();
+      this.#signatureCount++;
     }
   }
 
@@ -205,7 +209,8 @@ class Execution<T> implements CallOutput {
 
   /**
    * Reports whether a rejection could hide the effect of another attempt. One that the log remembers holds for all
-   * copies. But it has no receipt, so it must not deny a signature that another attempt may have got.
+   * copies with its signature. But it has no receipt, so it must not deny a signature that another attempt may have
+   * got.
    */
   #isAmbiguous({ code, executed }: ProblemError): boolean {
     const { isMutation, resolvesConflict, needsDeadline: isSubmission } = this.call;
@@ -214,7 +219,7 @@ class Execution<T> implements CallOutput {
     if (!isMutation || code === "reconciliation_required" || isResolved) {
       return false;
     }
-    const isRemembered = code !== "quota_exceeded" && code !== "unauthenticated";
+    const isRemembered = code !== "quota_exceeded" && code !== "unauthenticated" && this.#signatureCount === 1;
     return !isRemembered || executed === true || isSubmission === true;
   }
 

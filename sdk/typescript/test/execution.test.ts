@@ -260,3 +260,16 @@ for (const [suspendMs, isMutation, expectedCount] of [
     assert.deepEqual([signatureCount, call.durationMs !== undefined], [expectedCount, expectedCount === 2]);
   });
 }
+
+test("only a change with a call ID is signed again during an outage", async (context) => {
+  const { startCall, advanceClock } = createSimulation(context, () =>
+    respondAfter(STEP_MS, createProblem(503, "unavailable")),
+  );
+  const signedCalls: boolean[] = [];
+  for (const hasCallId of [false, true]) {
+    const signRequest = (): Record<string, string> => (signedCalls.push(hasCallId), {});
+    startCall({ isMutation: true, hasCallId, holdMs: 120_000, route: { shard: 0, signRequest } });
+  }
+  await advanceClock(70_000);
+  assert.deepEqual(signedCalls, [false, true, true]);
+});

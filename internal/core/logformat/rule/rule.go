@@ -158,6 +158,8 @@ const (
 	ForgedRequestRefunds Rule = 5
 	// Every edit that lifts a freeze must name it, and only the sender of a freeze can predict its ID.
 	NamedFreezes Rule = 5
+	// A key's freezes of one target with one call ID take effect once, whatever their timestamps.
+	FreezeCallIDs Rule = 5
 	// An edit that removes all readers must name a schema that has them.
 	ReaderSchema Rule = 5
 	// An admin's freeze discards the pending withdrawals of its target, which then take no further vote.
