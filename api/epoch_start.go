@@ -1,7 +1,5 @@
 package api
 
-import "fmt"
-
 // The paths that `cuvane operator epoch` calls.
 const (
 	EpochsPath            = "/v1/epochs"
@@ -35,19 +33,4 @@ type EndangeredWallets struct {
 	Wallets []string `json:"wallets,omitempty"`
 	// SealCount is the number of sealed payments without a recorded signature that fewer than three of the operators could open.
 	SealCount int `json:"seal_count,omitzero"`
-}
-
-// CheckLoss returns an error if a key epoch could lose a wallet or a signature that its approvers have not given up.
-func (e *EndangeredWallets) CheckLoss(abandonsUnconfirmed bool) error {
-	//guard:require K6 epoch.TestEndangeredWalletsPreventAnApproval
-	isAccepted := abandonsUnconfirmed && e.UnconfirmedCount == e.Count
-	if e.Count > 0 && !isAccepted {
-		return fmt.Errorf("the epoch could lose %d wallets: start the operators that have not confirmed them. "+
-			"--abandon-unconfirmed accepts the loss of the %d that never had five holders", e.Count, e.UnconfirmedCount)
-	}
-	if e.SealCount > 0 && !abandonsUnconfirmed {
-		return fmt.Errorf("the epoch would lose the signatures of %d sealed payments, which clients may already hold: run the departing operator "+
-			"and the others until they are recorded, and finish any reconciliation. --abandon-unconfirmed accepts that these payments fail", e.SealCount)
-	}
-	return nil
 }

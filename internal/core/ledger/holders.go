@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
@@ -63,4 +64,19 @@ func (l *Ledger) countEndangeredSeals(continuing cluster.OperatorSet) (count int
 		}
 	}
 	return count
+}
+
+// CheckEpochLoss returns an error if a key epoch could lose a wallet or a signature that its approvers have not given up.
+func CheckEpochLoss(e *api.EndangeredWallets, abandonsUnconfirmed bool) error {
+	//guard:require K6 epoch.TestEndangeredWalletsPreventAnApproval
+	isAccepted := abandonsUnconfirmed && e.UnconfirmedCount == e.Count
+	if e.Count > 0 && !isAccepted {
+		return fmt.Errorf("the epoch could lose %d wallets: start the operators that have not confirmed them. "+
+			"--abandon-unconfirmed accepts the loss of the %d that never had five holders", e.Count, e.UnconfirmedCount)
+	}
+	if e.SealCount > 0 && !abandonsUnconfirmed {
+		return fmt.Errorf("the epoch would lose the signatures of %d sealed payments, which clients may already hold: run the departing operator "+
+			"and the others until they are recorded, and finish any reconciliation. --abandon-unconfirmed accepts that these payments fail", e.SealCount)
+	}
+	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
@@ -116,7 +117,7 @@ func (m *member) checkSuccessors() {
 		next, err := m.ledger.AddEndangeredWallets(&scan.found, successor.SelectSlots(cluster.SlotRotated, cluster.SlotCarried), scan.after)
 		if scan.after = next; next == 0 || err != nil {
 			//guard:effect K6 sim.TestEpochWaitsForTheHoldersOfALaterWallet sim.TestEpochWaitsForTheHoldersOfAnOpenSeal
-			err = cmp.Or(err, scan.found.CheckLoss(successor.AbandonsUnconfirmed))
+			err = cmp.Or(err, ledger.CheckEpochLoss(&scan.found, successor.AbandonsUnconfirmed))
 			m.set.successors.setResult(hash, m.shard.id, err)
 			*scan = successorScan{startsAt: m.now + successorCheckInterval}
 		}

@@ -52,7 +52,6 @@ func (s *Server) checkRunnable(c *call) error {
 // executeAsLeader runs a call that is not a payment, for a shard that this node leads.
 func (s *Server) executeAsLeader(c *call) response {
 	switch err := s.verifyCall(c, func() error { return s.checkRunnable(c) }); {
-	//guard:reject I1 TestForgedReadIsRejected
 	case err != nil:
 		return s.markAsOwn(s.newErrorResponse(c, err))
 	case c.getRoute().prepareRead != nil:

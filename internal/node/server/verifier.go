@@ -74,6 +74,7 @@ func (s *Server) verifyCall(c *call, checkNeeded func() error) error {
 }
 
 func convertVerdict(isValid bool) error {
+	//guard:reject I1 TestForgedReadIsRejected
 	if !isValid {
 		return intake.ErrBadSignature
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/operator/health"
 )
@@ -48,7 +49,7 @@ func (o *ApproveOptions) checkWallets(endangered *api.EndangeredWallets, output 
 	if endangered.SealCount > 0 {
 		fmt.Fprintf(output, "Fewer than three continuing operators can open the seals of %d payments.\n", endangered.SealCount)
 	}
-	return endangered.CheckLoss(o.AbandonsUnconfirmed)
+	return ledger.CheckEpochLoss(endangered, o.AbandonsUnconfirmed)
 }
 
 // checkNodes returns, for each shard, the URL of operator's node with its voter.
