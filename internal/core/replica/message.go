@@ -91,6 +91,8 @@ const (
 	allFlags = flagRestored<<1 - 1
 	// flagBackfill is set on an append that answers a kindBackfill. It reuses a bit of polls.
 	flagBackfill = flagJoin
+	// flagAbstaining is set on the report of a replica that will never vote under its ID. It reuses a bit of votes.
+	flagAbstaining = flagMarked
 )
 
 // transferContext is the library's context for a vote request that overrides the leader's lease.

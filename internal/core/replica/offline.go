@@ -71,7 +71,18 @@ func (s Survivor) GetIDOnNode(node cluster.NodeID) ID {
 	if s.ID.Node() == node {
 		return s.ID
 	}
+	return s.DeriveID(node)
+}
+
+// DeriveID returns an ID on node that depends only on the log's end. A restored log is a recovery's source under
+// that ID, because its original may return with the stored one.
+func (s Survivor) DeriveID(node cluster.NodeID) ID {
 	return newRandomID(node, rand.New(rand.NewChaCha8(sha256.Sum256(appendWords(nil, s.LastTerm, s.LastIndex)))))
+}
+
+// IsSource reports whether source, which a plan names, is an ID of this log on node.
+func (s Survivor) IsSource(node cluster.NodeID, source ID) bool {
+	return source == s.GetIDOnNode(node) || source == s.DeriveID(node)
 }
 
 // ListStableVoters returns the voters of the stored membership that no change after the index applied replaces.
@@ -201,19 +212,19 @@ func BuildRecoveryWrite(scope Scope, self cluster.NodeID, log disk.Log, plan Rec
 	}
 	change := encodeChange(changeRecover, body)
 	recovered, err := stored.membership.applyChange(scope, position{plan.Term, plan.Index}, change)
-	id := Survivor{ID: stored.id, LastIndex: store.lastIndex, LastTerm: store.getLastTerm()}.GetIDOnNode(self)
+	survivor := Survivor{ID: stored.id, LastIndex: store.lastIndex, LastTerm: store.getLastTerm()}
 	switch {
 	case err != nil:
 		return disk.LogWrite{}, err
 	case store.hardState.Term >= plan.Term || store.hardState.Commit >= plan.Index:
 		return disk.LogWrite{}, fmt.Errorf("log with term %d and commit index %d is past the plan's term %d or index %d",
 			store.hardState.Term, store.hardState.Commit, plan.Term, plan.Index)
-	case id != plan.Source:
+	case !survivor.IsSource(self, plan.Source):
 		return BuildRejoinWrite(log)
 	case store.lastIndex+1 != plan.Index:
 		return disk.LogWrite{}, fmt.Errorf("log ends at index %d, but the plan expects %d", store.lastIndex, plan.Index-1)
 	}
-	return buildCommittedChange(metadata{id: id, membership: recovered}, change), nil
+	return buildCommittedChange(metadata{id: plan.Source, membership: recovered}, change), nil
 }
 
 // BuildRejoinWrite returns the write after which a replica keeps its log and joins as a learner under a new ID.

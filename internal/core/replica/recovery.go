@@ -70,11 +70,15 @@ import (
 //
 // # Restored disks
 //
-// Data without an anchor (disk.TrustRestored) is taken as rolled back, however many operators have such data. Its
-// report is flagged, and is not one of the three of rule 1 (hasEnoughReports). So a restored replica votes only on
-// the reports of three voters that were not restored, and these hold every committed entry. If three operators are
-// restored or empty, nobody is elected until an offline recovery, which freezes the businesses. An unproven
-// replica also votes once all voters report and three, itself included, were not restored: waiting adds no report.
+// Data without an anchor (disk.TrustRestored) is a copy. Its original may still exist with an anchor that proves it, and
+// would know nothing of what the copy has voted for or acknowledged. So the copy handles no Raft message under the stored
+// ID (hasCopiedID). Once three voters that were not restored report, and one leads, it takes a new ID and joins as a learner.
+// Joint consensus then replaces the old ID, and an original that returns is a voter that was down during its replacement.
+// The source of an offline recovery gets a new ID too (Survivor.DeriveID).
+//
+// The copy's report is flagged, and is not one of the three of rule 1 (hasEnoughReports). If three operators are restored or
+// empty, nobody is elected until an offline recovery, which freezes the businesses. If two are restored and all voters
+// report, the other three cast unmarked votes: waiting adds neither a report nor a fourth vote.
 //
 // # Data from before an offline recovery
 //
@@ -94,7 +98,8 @@ import (
 //
 // The argument assumes true reports; package fork deals with dishonest operators. Two simultaneous rollbacks
 // that their anchors miss can lose an entry whose third holder is unreachable. So can one rollback of a disk
-// that counts as proven, while the entry's other two holders are unreachable.
+// that counts as proven, while the entry's other two holders are unreachable. A copy that has its anchor or a statement of its
+// operator keeps the ID, so a proven original that returns after it has run is such a rollback.
 type recoveryState struct {
 	// nonce ties reports and read responses to this start.
 	nonce                 uint64
@@ -138,6 +143,8 @@ type report struct {
 	last       position
 	membership membership
 	isRestored bool
+	// isAbstaining says that the sender neither votes nor campaigns.
+	isAbstaining bool
 }
 
 // RequireRecoveryTime says that a recovery with this RecoveryPlan.Time has been applied. The host calls it right after New.
@@ -232,6 +239,7 @@ func (r *Replica) handlePoll(m *message) {
 	answer.setFlag(flagLeader, r.role == raft.StateLeader && last.term == r.term)
 	//guard:effect I8 TestRestoredVotersElectNoLeader
 	answer.setFlag(flagRestored, r.isRestored())
+	answer.setFlag(flagAbstaining, r.hasCopiedID() && !r.lacksAppliedRecovery(&r.membership))
 	r.send(&answer, false)
 }
 
@@ -241,7 +249,8 @@ func (r *Replica) handleReport(m *message) error {
 		return err
 	}
 	received := report{
-		from: m.from, receivedAt: r.now, term: m.term, last: position{m.logTerm, m.index}, membership: reported, isRestored: m.hasFlag(flagRestored),
+		from: m.from, receivedAt: r.now, term: m.term, last: position{m.logTerm, m.index}, membership: reported,
+		isRestored: m.hasFlag(flagRestored), isAbstaining: m.hasFlag(flagAbstaining),
 	}
 	if m.hasFlag(flagLeader) && m.from == r.leader && m.term == r.term &&
 		(r.catchUpTarget.term != m.term || r.now-r.catchUpTargetAt > catchUpLifetime) {
@@ -253,7 +262,7 @@ func (r *Replica) handleReport(m *message) error {
 	if slot := m.from.getSlot(); slot != r.id.getSlot() {
 		r.heardUntil[slot] = r.now + reportLifetime
 	}
-	r.needsNewID = r.needsNewID || r.isLearnerBeforeRecovery(&reported)
+	r.needsNewID = r.needsNewID || r.isLearnerBeforeRecovery(&reported) || m.hasFlag(flagLeader) && r.canReplaceCopiedID(&reported)
 	if !r.isFromVoter(&received) {
 		return nil
 	}
@@ -339,8 +348,13 @@ func (r *Replica) getVoteMode() voteMode {
 		voterCount = cluster.OperatorCount
 	}
 	majority := getMajority(voterCount)
-	switch {
-	case r.hasEnoughReports(voterCount):
+	switch hasEnoughReports := r.hasEnoughReports(voterCount); {
+	//guard:reject I8 TestOriginalReturnsAfterItsCopyHasRun
+	case r.hasCopiedID():
+		return voteWithheld
+	case hasEnoughReports && r.countAbstainingVoters() == cluster.OperatorCount-cluster.Threshold:
+		return voteUnmarked
+	case hasEnoughReports:
 		return voteMarked
 	// Two may not, so they suffice only if the anchor shows that nothing was rolled back. Then a
 	// learner's counts too: it may be a voter that has not heard of its promotion.
@@ -382,7 +396,7 @@ func (r *Replica) supportsCandidate(last position) bool {
 		return true
 	}
 	isBehind := false
-	r.visitCurrentReports(func(p *report) { isBehind = isBehind || last.isBehind(p.last) })
+	r.visitCurrentReports(func(p *report) { isBehind = isBehind || !p.isAbstaining && last.isBehind(p.last) })
 	return !isBehind && r.getVoteMode() != voteWithheld
 }
 

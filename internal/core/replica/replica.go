@@ -351,7 +351,8 @@ func (r *Replica) GetStatus() Status {
 		BaseIndex:     r.log.baseIndex,
 	}
 	status.IsRestored, status.IsRecoveryUnknown = r.isRestored(), r.membership.isRecoveryUnknown()
-	status.IsAwaitingReports = (r.config.Trust == disk.TrustUnproven || status.IsRestored) && r.getVoteMode() == voteWithheld
+	status.IsAwaitingReports = (r.config.Trust == disk.TrustUnproven || status.IsRestored) && r.getVoteMode() == voteWithheld &&
+		(!r.hasCopiedID() || !r.hasEnoughReports(cluster.OperatorCount))
 	status.KeyEpoch, status.DepartedVoters = r.membership.keys.Epoch, r.membership.departed
 	for i, voter := range r.membership.voters {
 		if !status.DepartedVoters.Contains(cluster.Operator(i + 1)) {

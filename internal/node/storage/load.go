@@ -58,10 +58,10 @@ func (s *Store) load(found *wal.Anchor) error {
 		}
 	}
 	loaded, isRestored := s.logs.Catalog, found == nil && len(s.logs.Catalog.Logs) > 0
-	if found == nil || *found == (wal.Anchor{}) {
-		found = &wal.Anchor{StoreID: loaded.StoreID}
+	if found == nil {
+		found = &wal.Anchor{}
 	}
-	if found.StoreID != loaded.StoreID {
+	if found.StoreID != (wal.StoreID{}) && found.StoreID != loaded.StoreID {
 		return storefs.NewCorruptionError("%w: it has store ID %x, but the anchor has %x", errAnchorMismatch, loaded.StoreID, found.StoreID)
 	}
 	if found.Sequence > loaded.EndPosition && !hasGap {

@@ -68,7 +68,16 @@ func (s *Store) Trust() disk.Trust { return s.trust }
 // vouches for the data. It holds until the next reboot. Without it, a store that opened with
 // TrustUnproven or TrustRestored opens with the same value again.
 func (s *Store) ConfirmTrust() error {
-	return s.runExclusive(func() error { return s.logs.SetProvenBoot(s.hashBootID()) })
+	return s.runExclusive(func() error {
+		// The data may be an earlier version that has diverged since. Its positions do not compare with those of the other version.
+		//guard:effect I8 TestAnchorRejectsTheOriginalOfARestoredStore
+		if s.trust == disk.TrustUnproven || s.trust == disk.TrustRestored {
+			if err := s.logs.RenewStoreID(); err != nil {
+				return err
+			}
+		}
+		return s.logs.SetProvenBoot(s.hashBootID())
+	})
 }
 
 // DeferSyncs makes all later appends wait for StartSync, so that a burst of them takes one sync.

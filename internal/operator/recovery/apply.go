@@ -99,7 +99,7 @@ func (p *Participant) ApplyWithCopies(store Store, copies []Store, approvals []*
 			steps = append(steps, step)
 		}
 	}
-	// By now each restored replica is a source or has lost its ID, so no peer relies on what it has forgotten.
+	// By now each restored replica has a new ID or none, so no peer relies on what it has forgotten.
 	if store.Trust() == disk.TrustRestored {
 		steps = append(steps, store.ConfirmTrust)
 	}
@@ -119,7 +119,7 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *appro
 		return nil, err
 	}
 	isCopy := stored.ID != 0 && stored.ID.Node() != p.node
-	isSource := plan != nil && stored.GetIDOnNode(p.node) == replica.ID(plan.Source)
+	isSource := plan != nil && stored.IsSource(p.node, replica.ID(plan.Source))
 	isPending, err := p.isPlanPending(store, plan, stored)
 	if err != nil {
 		return nil, err

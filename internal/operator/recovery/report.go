@@ -184,6 +184,9 @@ func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Lo
 		BaseIndex: stored.BaseIndex, LastIndex: stored.LastIndex, LastTerm: stored.LastTerm, RecoveryIndex: stored.RecoveryIndex, RecoveryTime: stored.RecoveryTime,
 		IsRecoveryUnfinished: stored.IsRecoveryUnfinished, IsIncomplete: stored.IsIncomplete,
 	}
+	if store.Trust() == disk.TrustRestored {
+		described.Replica = uint64(stored.DeriveID(p.node))
+	}
 	voters, err := replica.ListStableVoters(p.getScope(shard), log, appliedIndex)
 	if err != nil {
 		return Log{}, err

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -22,7 +23,8 @@ const (
 	anchorSize = 1 + 16 + 8 + sha256.Size + 4
 )
 
-// A StoreID is drawn at random when an empty store is created.
+// A StoreID is drawn at random when an empty store is created, and by RenewStoreID. An anchor with the zero
+// ID fits any store, and has no ProvenBoot.
 type StoreID [16]byte
 
 // An Anchor is the record, kept outside the data directory, of how far a store has been written.
@@ -124,6 +126,32 @@ func (f *anchorFile) setSequence(sequence uint64) error {
 	defer f.mutex.Unlock()
 	f.anchor.Sequence = sequence
 	return f.write()
+}
+
+// setStoreID durably stores id, and clears ProvenBoot.
+func (f *anchorFile) setStoreID(id StoreID) error {
+	f.mutex.Lock()
+	f.anchor.StoreID, f.anchor.ProvenBoot = id, [sha256.Size]byte{}
+	err := f.write()
+	f.mutex.Unlock()
+	return errors.Join(err, f.file.Sync())
+}
+
+// RenewStoreID durably draws a new store ID, so that the anchor rejects all copies of the data from before the call.
+func (l *Store) RenewStoreID() error {
+	// The catalog and the anchor cannot be written atomically.
+	if err := l.anchor.setStoreID(StoreID{}); err != nil {
+		return err
+	}
+	var id StoreID
+	_, _ = rand.Read(id[:]) // it never fails
+	l.mutex.Lock()
+	l.Catalog.StoreID = id
+	l.mutex.Unlock()
+	if err := l.SaveCatalog(); err != nil {
+		return err
+	}
+	return l.anchor.setStoreID(id)
 }
 
 func (f *anchorFile) setProvenBoot(boot [sha256.Size]byte) error {

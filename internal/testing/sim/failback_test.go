@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+)
+
+// A stoppedMachine is the data of a node, and what its anchor proves.
+type stoppedMachine struct {
+	disks diskImage
+	trust disk.Trust
+}
+
+// switchMachine starts n on next, and returns the machine on which it ran. That one does not reboot.
+func (n *node) switchMachine(next stoppedMachine) stoppedMachine {
+	n.kill()
+	previous := stoppedMachine{n.storage.disks, n.storage.trust}
+	n.storage.disks, n.storage.trust = next.disks, next.trust
+	n.storage.segments.restoreBackup()
+	n.start()
+	return previous
+}
+
+// expectNoLeaderAfterFailback signs a payment without operators 4 and 5, and then starts original in the place of node 1.
+func (s *scenario) expectNoLeaderAfterFailback(original stoppedMachine) {
+	p := s.payOnFirstThreeNodes()
+	s.nodes[0].switchMachine(original)
+	s.runFor(recoveryTimeout)
+	s.require(s.findLeader(0) == nil, "the original has elected a leader that lacks payment %s", p.requestID)
+	s.startInOrder(s.nodes[1:3]...)
+	mustSucceed(s.checkSignatureIsStored(p))
+}
+
+func TestOriginalOfARestoredBackupElectsNoLeader(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.payOnAllNodes()
+		s.killAll()
+		s.startInOrder(s.nodes[1:]...)
+		original := s.nodes[0].switchMachine(stoppedMachine{s.nodes[0].storage.disks.clone(), disk.TrustRestored})
+		s.healAll()
+		s.runFor(time.Second)
+		s.expectNoLeaderAfterFailback(original)
+	})
+}
+
+func TestOriginalOfARecoverySourceElectsNoLeader(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.payOnAllNodes()
+		s.killAll()
+		source := s.nodes[0].storage
+		original := stoppedMachine{source.disks.clone(), disk.TrustProven}
+		source.trust = disk.TrustRestored
+		s.recoverFromLoss(1, s.nodes[1:]...)
+		s.startInOrder(s.nodes...)
+		s.waitForRecovery(cluster.AllOperators)
+		s.reconcileAndUnfreeze()
+		s.runFor(time.Second)
+		s.expectNoLeaderAfterFailback(original)
+	})
+}
+
+// Each round starts one node on a backup, or on a machine that has run before. Then the third holder of recent entries is cut off.
+func TestRandomRollbacksWithFailbacks(t *testing.T) {
+	runSeeds(t, *focusedSeedCount, func(w *world) {
+		w.createCluster(w.drawSettings())
+		traffic, f, start := w.startWorkload(), w.newInjector(cluster.AllOperators), w.getTime()
+		target := drawItem(w, w.listNodes(cluster.AllOperators&^w.largeOperators)...)
+		others := cluster.AllOperators.Without(target.id.Operator())
+		var machines []stoppedMachine
+		var minority cluster.OperatorSet
+		for range 4 {
+			target.kill()
+			machines = append(machines, stoppedMachine{target.storage.disks.clone(), disk.TrustRestored})
+			if leader := w.findLeader(0); leader != nil && w.drawPercent(70) {
+				leader.kill()
+				leader.start()
+			}
+			for step := range 2 {
+				w.network.heal()
+				if step == 1 {
+					w.network.partition(w.listNodes(others&^minority), w.listNodes(cluster.AllOperators&^(others&^minority)))
+				}
+				i := len(machines) - 1 - drawItem(w, 0, 0, w.random.IntN(len(machines)))
+				f.addDamage(target)
+				machines = append(slices.Delete(slices.Clone(machines), i, i+1), target.switchMachine(machines[i]))
+				f.runTrackingDamage(w.drawDuration(3 * time.Second))
+				if step == 0 {
+					minority = w.drawOperators(others, 2)
+					w.network.partition(w.listNodes(minority), w.listNodes(cluster.AllOperators&^minority))
+					f.runTrackingDamage(w.drawDuration(time.Second))
+				}
+			}
+			w.network.heal()
+		}
+		traffic.isStopped = true
+		w.healOperators(cluster.AllOperators)
+		w.endOutage(cluster.AllOperators, start)
+		w.waitForCompletion()
+		w.healAll()
+		w.finishRun()
+	})
+}
