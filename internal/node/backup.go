@@ -79,6 +79,11 @@ func cloneStore(store *storage.Store, settings *config.Node, getHistory historyG
 	if _, err := os.Stat(locateDrainMarker(settings)); len(shards) == 0 && err != nil {
 		return &requestReport{Error: fmt.Sprintf("data_dir = %q holds no replica to back up", settings.DataDir)}
 	}
+	// It would count as the newest backup, and supersede later data.
+	if store.IsRestored() {
+		return &requestReport{Error: fmt.Sprintf(
+			"data_dir = %q has no anchor, so it counts as a restored backup: repeat the backup once the node has been ready", settings.DataDir)}
+	}
 	directory := filepath.Join(settings.DataDir, cloneDirectoryName)
 	if err := errors.Join(os.RemoveAll(directory), store.Clone(directory)); err != nil {
 		return &requestReport{Error: fmt.Sprint("clone the store: ", err)}

@@ -23,13 +23,15 @@ const (
 
 // loadBans reads the ban files beside keyFile and anchorFile. If a new ban cannot be stored, it calls fail.
 func loadBans(keyFile, anchorFile string, fail func(error)) (*peers.Bans, error) {
-	path, fallbackPath := keyFile+banFileSuffix, anchorFile+banFileSuffix
-	stored, err := readBanFile(path)
-	storedInFallback, fallbackError := readBanFile(fallbackPath)
-	if err := errors.Join(err, fallbackError); err != nil {
-		return nil, err
+	var stored []peers.Ban
+	for _, file := range ListSideFilePrefixes(keyFile, anchorFile) {
+		bans, err := readBanFile(file + banFileSuffix)
+		if err != nil {
+			return nil, err
+		}
+		stored = append(stored, bans...)
 	}
-	return peers.NewBans(append(stored, storedInFallback...), func(bans []peers.Ban) {
+	return peers.NewBans(stored, func(bans []peers.Ban) {
 		content := []byte(banFileHeader + "\n")
 		for _, ban := range bans {
 			content = fmt.Appendln(content, strings.TrimSuffix(fmt.Sprintf("%d@%d", ban.Operator, ban.Epoch), "@0"))
@@ -38,6 +40,11 @@ func loadBans(keyFile, anchorFile string, fail func(error)) (*peers.Bans, error)
 			fail(fmt.Errorf("store ban file: %w", err))
 		}
 	}), nil
+}
+
+// ListSideFilePrefixes returns each path to which WriteSideFile may have appended a suffix.
+func ListSideFilePrefixes(keyFile, anchorFile string) []string {
+	return append(config.ListKeyFileAliases(keyFile), anchorFile)
 }
 
 // WriteSideFile durably writes content to keyFile+suffix or, if that fails, to anchorFile+suffix.

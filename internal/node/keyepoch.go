@@ -68,6 +68,9 @@ func (n *Node) checkCredentials() error {
 	case credentials.HasDeparted():
 		return fmt.Errorf("this operator is not part of key epoch %d: stop the node once all shards have switched, "+
 			"and keep its key files until all have retired the earlier epochs", newest.Epoch)
+	case !credentials.IsCurrent() && n.keyring.AwaitsPassphrase():
+		return fmt.Errorf("key epoch %d needs the key file with identity key %x, and passphrase_file or passphrase_command does not decrypt "+
+			"a file beside key_file: see the log", newest.Epoch, newest.Operators[n.id.Operator()-1].IdentityKey)
 	case !credentials.IsCurrent():
 		return fmt.Errorf("key epoch %d needs the key file with identity key %x: put it beside key_file, under that name with a final number such as .%d",
 			newest.Epoch, newest.Operators[n.id.Operator()-1].IdentityKey, newest.Epoch+1)

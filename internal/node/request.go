@@ -17,7 +17,11 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
-const requestPollInterval = 200 * time.Millisecond
+const (
+	requestPollInterval = 200 * time.Millisecond
+	// restartTimeout is how long a command leaves the store to a node that has stopped, and that its supervisor may start again.
+	restartTimeout = 30 * time.Second
+)
 
 // A requestKind is work on the store that a command asks of a running node, which holds the store's lock. The command creates a
 // request file beside the anchor file. The node replaces that by a report, unless the command has withdrawn it.
@@ -41,14 +45,19 @@ func (k requestKind) submit(ctx context.Context, settings *config.Node, runOffli
 	defer os.Remove(reportPath)
 	defer os.Remove(requestPath)
 	var report *requestReport
-	for isRequested := false; report == nil && err == nil; isRequested = true {
-		if report, err = runOffline(); !errors.Is(err, storage.ErrLocked) {
-			break
-		}
-		if !isRequested {
-			if err := os.WriteFile(requestPath, nil, 0o644); err != nil {
-				return nil, err
+	for lockedAt := (time.Time{}); report == nil && err == nil; {
+		if time.Since(lockedAt) >= restartTimeout {
+			if report, err = runOffline(); !errors.Is(err, storage.ErrLocked) {
+				break
 			}
+			if lockedAt.IsZero() {
+				if err := os.WriteFile(requestPath, nil, 0o644); err != nil {
+					return nil, err
+				}
+			}
+			lockedAt = time.Now()
+		} else if storage.IsLocked(settings.AnchorFile) {
+			lockedAt = time.Now()
 		}
 		time.Sleep(requestPollInterval)
 		report, err = readReport(reportPath)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 
@@ -60,6 +61,25 @@ func (k *Keyring) RemoveObsoleteFiles() error {
 		}
 	}
 	return nil
+}
+
+// RemoveTemporaryFiles removes what an interrupted write of a key file has left beside key_file, or beside the target of that link.
+func (k *Keyring) RemoveTemporaryFiles() error {
+	target, err := filepath.EvalSymlinks(k.node.KeyFile)
+	if err != nil {
+		return err
+	}
+	for _, path := range []string{k.node.KeyFile, target} {
+		// keyfile.Create and keyfile.Update name such a file with a dot, the final name and a random number.
+		pattern := regexp.MustCompile(`^\.` + regexp.QuoteMeta(numberSuffix.ReplaceAllString(filepath.Base(path), "")) + `\.?[0-9]{10,}$`)
+		entries, _ := os.ReadDir(filepath.Dir(path)) // LoadNewFiles needs no permission for that either.
+		for _, entry := range entries {
+			if name := filepath.Join(filepath.Dir(path), entry.Name()); pattern.MatchString(entry.Name()) {
+				err = cmp.Or(err, os.Remove(name), SyncParentDirectory(name))
+			}
+		}
+	}
+	return err
 }
 
 // replaceKeyFile gives the current file the name of key_file, unless either has changed since it was loaded.

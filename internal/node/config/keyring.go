@@ -1,11 +1,13 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -14,8 +16,14 @@ import (
 	"github.com/cuvane/cuvane/internal/node/keyfile"
 )
 
-// passphraseRetryInterval is the pause after a failure to obtain the passphrase for a new key file.
-const passphraseRetryInterval = 10 * time.Second
+// The pause after a missing or wrong passphrase for a key file doubles from minPassphraseRetryDelay to maxPassphraseRetryDelay.
+const minPassphraseRetryDelay, maxPassphraseRetryDelay = 10 * time.Second, 5 * time.Minute
+
+// A passphraseRetry is the next attempt to load an unchanged file.
+type passphraseRetry struct {
+	at    time.Time
+	delay time.Duration
+}
 
 var numberSuffix = regexp.MustCompile(`\.[0-9]+$`)
 
@@ -31,7 +39,9 @@ type Keyring struct {
 	clusterID cluster.ID
 	// tried describes each file at the time of the last attempt to load it.
 	tried   map[string]fs.FileInfo
-	retryAt time.Time
+	retries map[string]passphraseRetry
+	// awaitsPassphrase says that retries has a file that still exists.
+	awaitsPassphrase atomic.Bool
 	// encryptionKeys holds the public key of each loaded file, by path.
 	encryptionKeys map[string][32]byte
 }
@@ -49,7 +59,7 @@ func (n *Node) LoadKeyring() (*Keyring, error) {
 	}
 	k := &Keyring{
 		Store: secrets.NewStore(keys.Operator), node: n, clusterID: manifests.GetClusterID(),
-		tried: map[string]fs.FileInfo{n.KeyFile: info}, encryptionKeys: map[string][32]byte{},
+		tried: map[string]fs.FileInfo{n.KeyFile: info}, retries: map[string]passphraseRetry{}, encryptionKeys: map[string][32]byte{},
 	}
 	if err = k.addKeys(n.KeyFile, keys); err == nil {
 		_, k.Problems = k.LoadNewFiles()
@@ -85,9 +95,11 @@ func (k *Keyring) addKeys(path string, keys *keyfile.Keys) (err error) {
 	return nil
 }
 
-// LoadNewFiles loads the files that have appeared or changed since the last call. Calls must not overlap.
+// LoadNewFiles loads the files that have appeared or changed since the last call, and retries those whose passphrase was
+// missing or wrong. Calls must not overlap.
 func (k *Keyring) LoadNewFiles() (loadedPaths []string, problems []error) {
 	directory, name := filepath.Split(k.node.KeyFile)
+	awaitsPassphrase := false
 	entries, _ := os.ReadDir(directory) // A node in its first key epoch needs no permission for that.
 	for _, entry := range entries {
 		if entry.Name() == name || numberSuffix.ReplaceAllString(entry.Name(), "") != numberSuffix.ReplaceAllString(name, "") {
@@ -95,36 +107,54 @@ func (k *Keyring) LoadNewFiles() (loadedPaths []string, problems []error) {
 		}
 		path := filepath.Join(directory, entry.Name())
 		info, err := os.Stat(path)
-		if err != nil || isUnchanged(k.tried[path], info) || time.Now().Before(k.retryAt) {
+		if err != nil {
 			continue
 		}
-		if err := k.loadFile(path, info); err != nil {
-			problems = append(problems, fmt.Errorf("load %s: %w", path, err))
-		} else {
-			loadedPaths = append(loadedPaths, path)
+		if retry, hasRetry := k.retries[path]; !isUnchanged(k.tried[path], info) || hasRetry && !time.Now().Before(retry.at) {
+			if err := k.loadFile(path, info); err != nil {
+				problems = append(problems, fmt.Errorf("load %s: %w", path, err))
+			} else {
+				loadedPaths = append(loadedPaths, path)
+			}
 		}
+		awaitsPassphrase = awaitsPassphrase || k.retries[path].delay > 0
 	}
+	k.awaitsPassphrase.Store(awaitsPassphrase)
 	return loadedPaths, problems
 }
+
+// AwaitsPassphrase reports whether the passphrase was missing or wrong for some file. It may run beside LoadNewFiles.
+func (k *Keyring) AwaitsPassphrase() bool { return k.awaitsPassphrase.Load() }
 
 func isUnchanged(previous, current fs.FileInfo) bool {
 	return previous != nil && os.SameFile(previous, current) && previous.ModTime().Equal(current.ModTime()) &&
 		previous.Size() == current.Size() && previous.Mode() == current.Mode()
 }
 
-// loadFile does not decrypt an unchanged file twice, because that takes a second and 256 MiB.
+// loadFile schedules a retry only if another passphrase could help, because a decryption takes a second and 256 MiB.
 func (k *Keyring) loadFile(path string, info fs.FileInfo) error {
+	k.tried[path] = info
+	delete(k.encryptionKeys, path)
 	passphrase, err := k.node.ReadPassphrase()
 	if err != nil {
-		k.retryAt = time.Now().Add(passphraseRetryInterval)
+		k.scheduleRetry(path)
 		return err
 	}
-	k.tried[path] = info
 	keys, err := keyfile.Load(path, passphrase)
+	if errors.Is(err, keyfile.ErrWrongPassphrase) {
+		k.scheduleRetry(path)
+		return err
+	}
+	delete(k.retries, path)
 	if err != nil {
 		return err
 	}
 	return k.addKeys(path, keys)
+}
+
+func (k *Keyring) scheduleRetry(path string) {
+	delay := min(max(2*k.retries[path].delay, minPassphraseRetryDelay), maxPassphraseRetryDelay)
+	k.retries[path] = passphraseRetry{time.Now().Add(delay), delay}
 }
 
 // IsLoadedFile reports whether info describes key_file or one of the files beside it that a node loads.

@@ -19,6 +19,9 @@ const (
 	maxFileSize = 64 << 10
 )
 
+// ErrWrongPassphrase matches the result of Load for a file that another passphrase may decrypt.
+var ErrWrongPassphrase = errors.New("incorrect passphrase")
+
 // scryptWorkFactor is age's default, about one second and 256 MiB. Tests lower it.
 var scryptWorkFactor = 18
 
@@ -146,7 +149,9 @@ func decrypt(data []byte, passphrase string) ([]byte, error) {
 		return nil, err
 	}
 	reader, err := age.Decrypt(bytes.NewReader(data), identity)
-	if err != nil {
+	if _, isMismatch := errors.AsType[*age.NoIdentityMatchError](err); isMismatch {
+		return nil, fmt.Errorf("decrypt: %w", ErrWrongPassphrase)
+	} else if err != nil {
 		return nil, fmt.Errorf("decrypt: %w", err)
 	}
 	return io.ReadAll(reader)

@@ -159,6 +159,15 @@ func Open(options Options) (*Store, error) {
 	return store, nil
 }
 
+// IsLocked reports whether a store with anchorFile is open.
+func IsLocked(anchorFile string) bool {
+	lock, err := wal.LockAnchor(anchorFile)
+	if err == nil {
+		err = lock.Close()
+	}
+	return errors.Is(err, ErrLocked)
+}
+
 func openStore(options Options, environment environment) (*Store, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)

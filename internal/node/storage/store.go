@@ -64,6 +64,9 @@ type openedShard struct {
 // Trust returns what the anchor proved about the data when the store was opened.
 func (s *Store) Trust() disk.Trust { return s.trust }
 
+// IsRestored reports whether the store has opened with TrustRestored, and ConfirmTrust has not followed.
+func (s *Store) IsRestored() bool { return s.logs.IsAnchorWithheld() }
+
 // ConfirmTrust records that every shard has caught up with a leader since Open, or that the operator
 // vouches for the data. It holds until the next reboot. Without it, a store that opened with
 // TrustUnproven or TrustRestored opens with the same value again.

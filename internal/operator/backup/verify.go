@@ -44,10 +44,13 @@ func verifyNewCopy(ctx context.Context, options Options, path, temporaryDirector
 		return 0, err
 	}
 	shards, err := verifyCopy(ctx, options, keyring.Store, path, temporaryDirectory)
+	if err != nil {
+		return 0, errors.Join(append([]error{err}, keyring.Problems...)...)
+	}
 	for _, shard := range shards {
 		walletCount += shard.WalletCount
 	}
-	return walletCount, err
+	return walletCount, nil
 }
 
 // verifyCopy checks the backup at path. Opening a store changes it, so it opens a clone in temporaryDirectory.

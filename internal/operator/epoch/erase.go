@@ -33,8 +33,12 @@ func Erase(ctx context.Context, options *EraseOptions, output io.Writer) error {
 		return err
 	}
 	manifests := keyring.Credentials.Manifests
-	for _, problem := range keyring.Problems {
-		fmt.Fprintf(output, "Warning: this file is not erased, and may hold an old key: %v\n", problem)
+	if len(keyring.Problems) > 0 {
+		return fmt.Errorf("nothing was erased, because a file beside key_file may hold an old key: correct the error, or destroy or move that file: %w",
+			errors.Join(keyring.Problems...))
+	}
+	if err := keyring.RemoveTemporaryFiles(); err != nil {
+		return fmt.Errorf("remove a temporary key file: %w", err)
 	}
 	obsolete := keyring.ListObsoleteFiles()
 	if len(obsolete) == 0 {

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/node"
+	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 // offlinePart is what an approval needs to give a certificate without a running shard 0. A recovery then takes place in the new epoch.
@@ -37,10 +39,13 @@ func (o *ApproveOptions) checkStoppedNode(successor *cluster.Manifest, output io
 		}
 		return err
 	})
-	if err != nil {
+	switch {
+	case errors.Is(err, storage.ErrNoStore):
+		fmt.Fprintf(output, "data_dir = %q holds no replica, so nothing was checked. If its volume is only unmounted, mount it and repeat this. "+
+			"Otherwise send the approval only if the command gives this manifest hash to the operators that have data.\n", o.Node.DataDir)
+	case err != nil:
 		return fmt.Errorf("--offline needs the data of the stopped node: %w", err)
-	}
-	if shardCount < successor.ShardCount {
+	case shardCount < successor.ShardCount:
 		fmt.Fprintf(output, "This node has %d of %d shards. Send the approval only if the command succeeds on the operator's other nodes too.\n", shardCount, successor.ShardCount)
 	}
 	return o.checkWallets(&endangered, output)

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/operator/health"
 )
@@ -56,6 +57,7 @@ func (o *ApproveOptions) checkWallets(endangered *api.EndangeredWallets, output 
 func checkNodes(report *health.Report, operator cluster.Operator, successor *cluster.Manifest) (ownURLs []string, _ error) {
 	ownURLs = make([]string, report.ShardCount)
 	voters := make([]cluster.OperatorSet, report.ShardCount)
+	var signers peers.SignerSet
 	for _, node := range report.Nodes {
 		isOwn := node.Operator == int(operator)
 		if isOwn {
@@ -64,6 +66,7 @@ func checkNodes(report *health.Report, operator cluster.Operator, successor *clu
 			}
 		}
 		for _, replica := range node.ListVoters(report.ShardCount) {
+			signers.AddBans(cluster.Operator(node.Operator), node.ListBannedOperators())
 			if replica.Epoch == successor.Epoch-1 {
 				if voters[replica.Shard] = voters[replica.Shard].With(cluster.Operator(node.Operator)); isOwn {
 					ownURLs[replica.Shard] = node.URL
@@ -77,6 +80,13 @@ func checkNodes(report *health.Report, operator cluster.Operator, successor *clu
 			return nil, explainMissingVoters(report, fmt.Errorf(
 				"in shard %d, operators %v have a caught-up voter in key epoch %d: expected three that continue, and operator %d; see `cuvane status`",
 				shard, operators.ListNumbers(), successor.Epoch-1, operator))
+		}
+		// A shard that cannot sign loses nothing, and may need the epoch to replace a banned operator.
+		before, after := signers, signers
+		before.Available, after.Available = operators, operators&successor.SelectSlots(cluster.SlotRotated, cluster.SlotCarried)
+		if before.CanSign() && !after.CanSign() {
+			return nil, explainMissingVoters(report, fmt.Errorf("in shard %d, bans keep the continuing operators %v from signing: "+
+				"start another operator, or replace the banned one first; see `cuvane status`", shard, after.Available.ListNumbers()))
 		}
 	}
 	return ownURLs, nil

@@ -117,6 +117,16 @@ func (r *Report) addProblem(format string, arguments ...any) {
 	}
 }
 
+// ListBannedOperators returns the valid operators that the node has banned. Status must not be nil.
+func (n *Node) ListBannedOperators() (banned cluster.OperatorSet) {
+	for operator := range cluster.AllOperators.All() {
+		if slices.Contains(n.Status.BannedOperators, int(operator)) {
+			banned = banned.With(operator)
+		}
+	}
+	return banned
+}
+
 // shardHealth is what the caught-up voters of one shard report.
 type shardHealth struct {
 	voters, leaders cluster.OperatorSet
@@ -128,10 +138,8 @@ func (h *shardHealth) addVoter(node *Node, replica *api.ReplicaStatus) {
 	if h.voters = h.voters.With(operator); !replica.IsUnready {
 		h.signers.Available = h.signers.Available.With(operator)
 	}
+	h.signers.AddBans(operator, node.ListBannedOperators())
 	for other := range cluster.AllOperators.All() {
-		if slices.Contains(node.Status.BannedOperators, int(other)) {
-			h.signers.AddBans(operator, cluster.NewOperatorSet(other))
-		}
 		if strings.HasPrefix(replica.Leader, fmt.Sprintf("%d.", other)) {
 			h.leaders = h.leaders.With(other)
 		}

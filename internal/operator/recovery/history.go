@@ -166,7 +166,7 @@ func (p *Participant) listStoredApprovals(infixes ...string) (paths []string, _ 
 		p.logger.Warn("cannot read the applied approvals in history_url, so only those beside key_file and anchor_file count", "error", err)
 	}
 	for _, infix := range infixes {
-		for _, file := range []string{p.settings.KeyFile, p.settings.AnchorFile} {
+		for _, file := range node.ListSideFilePrefixes(p.settings.KeyFile, p.settings.AnchorFile) {
 			found, _, err := node.ListApprovalFiles(file, infix)
 			if err != nil {
 				return nil, fmt.Errorf("list the stored approvals, which needs read permission for the directories of key_file and anchor_file: %w", err)

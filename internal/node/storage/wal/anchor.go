@@ -128,6 +128,13 @@ func (f *anchorFile) setSequence(sequence uint64) error {
 	return f.write()
 }
 
+// IsAnchorWithheld reports whether the anchor file is still empty.
+func (l *Store) IsAnchorWithheld() bool {
+	l.anchor.mutex.Lock()
+	defer l.anchor.mutex.Unlock()
+	return l.anchor.isWithheld
+}
+
 // setStoreID durably stores id, and clears ProvenBoot.
 func (f *anchorFile) setStoreID(id StoreID) error {
 	f.mutex.Lock()
