@@ -20,7 +20,7 @@ func newOperatorVouchCommand() *cobra.Command {
 
 A reboot looks like a restored image, so a rebooted node waits for three other operators before it
 votes. After this command, two suffice. Stop the node first. The statement holds until the next
-reboot. A false one can lose signed payments.`,
+reboot. A false one can lose signed payments. So can one for a copy whose original runs again.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, err := config.Load(configFile)

@@ -51,7 +51,7 @@ func DownloadAppliedApprovals(settings *config.Node, manifest *cluster.Manifest)
 	var errs []error
 	for name, size := range sizes {
 		suffix := AppliedApprovalInfix + path.Base(name)
-		if slices.ContainsFunc([]string{settings.KeyFile, settings.AnchorFile}, func(file string) bool {
+		if slices.ContainsFunc(ListSideFilePrefixes(settings.KeyFile, settings.AnchorFile), func(file string) bool {
 			_, err := os.Stat(file + suffix)
 			return !errors.Is(err, fs.ErrNotExist)
 		}) {

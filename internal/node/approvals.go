@@ -50,7 +50,7 @@ func loadAppliedRecoveries(settings *config.Node, manifest *cluster.Manifest, lo
 		logger.Warn("cannot read the applied approvals in history_url, so only those beside key_file and anchor_file count", "error", err)
 	}
 	applied, latestTime := appliedRecoveries{times: make(map[cluster.Shard]uint64)}, uint64(0)
-	for _, file := range []string{settings.KeyFile, settings.AnchorFile} {
+	for _, file := range ListSideFilePrefixes(settings.KeyFile, settings.AnchorFile) {
 		paths, ignoredPaths, err := ListApprovalFiles(file, AppliedApprovalInfix)
 		// Earlier releases need no read permission for these directories.
 		if errors.Is(err, fs.ErrPermission) {

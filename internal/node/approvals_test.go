@@ -34,7 +34,7 @@ func TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster(t *testing.T) {
 		}
 	}
 	checksumPath := settings.KeyFile + ".applied-1.json.sha256"
-	writeFile(settings.KeyFile+".applied-1.json", signApproval(own, `{"shard":0,"time":20}`))
+	writeFile(settings.KeyFile+".2.applied-1.json", signApproval(own, `{"shard":0,"time":20}`))
 	writeFile(settings.AnchorFile+".applied-2.json", signApproval(own, `{"shard":0,"time":10},{"shard":2,"time":11}`))
 	writeFile(settings.KeyFile+".approved-4.json", signApproval(own, `{"shard":0,"time":40}`))
 	writeFile(checksumPath, []byte("checksum"))

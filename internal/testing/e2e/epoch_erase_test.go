@@ -66,7 +66,7 @@ func TestErasureLeavesWhatRestoresEveryDisk(t *testing.T) {
 	e.runErase(1, "chain.json is missing", 2, "--key-backup", lonelyBackup)
 	e.runErase(1, "is inside data_dir", 2, "--backup", f.nodes[1].DataDir)
 	f.check(os.WriteFile(keyFile+".9", []byte("unreadable"), 0o600))
-	f.runCommand(1, "may hold an old key", "operator", "epoch", "erase", "--config", f.nodes[1].ConfigFile, "--key-backup", lonelyBackup, "--backup", t.TempDir())
+	e.runErase(1, "may hold an old key", 2)
 	f.check(os.Remove(keyFile + ".9"))
 	f.check(f.Kill(5))
 	e.runErase(1, "node 5.1 is unreachable", 2)
