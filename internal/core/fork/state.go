@@ -12,6 +12,8 @@ const (
 	stateVersion = 1
 	// stateVersionWithRecoveryTime replaces it in a state whose recovery has a time, which follows it.
 	stateVersionWithRecoveryTime = 2
+	// stateVersionWithAttachment and the attachment precede a state of another version.
+	stateVersionWithAttachment = 3
 )
 
 // state is what a Releaser stores.
@@ -22,6 +24,18 @@ type state struct {
 	// own is the operator's latest signed head.
 	own         trackedHead
 	certificate peerproto.Certificate
+	attachment  string
+}
+
+// GetAttachment returns the latest argument of SaveAttachment, or the stored one after a start.
+func (r *Releaser) GetAttachment() []byte { return []byte(r.attachment) }
+
+// SaveAttachment stores data, which may be empty, beside the releaser's state. A replica has only one host state.
+func (r *Releaser) SaveAttachment(data []byte) {
+	if r.attachment != string(data) {
+		r.attachment = string(data)
+		r.saveState()
+	}
 }
 
 // SaveCertificate passes the latest certificate to the store without waiting for the next periodic write.
@@ -32,9 +46,14 @@ func (r *Releaser) SaveCertificate() {
 }
 
 func (r *Releaser) saveState() {
-	data := []byte{stateVersion}
+	var data []byte
+	if r.attachment != "" {
+		data = codec.AppendBytes([]byte{stateVersionWithAttachment}, r.attachment)
+	}
 	if r.recoveryID.Time != 0 {
-		data = binary.AppendUvarint([]byte{stateVersionWithRecoveryTime}, r.recoveryID.Time)
+		data = binary.AppendUvarint(append(data, stateVersionWithRecoveryTime), r.recoveryID.Time)
+	} else {
+		data = append(data, stateVersion)
 	}
 	data = binary.AppendUvarint(append(data, byte(r.role)), r.recoveryID.Index)
 	r.config.Store.SaveHostState(r.certificate.Append(r.own.Append(codec.AppendBool(data, r.isBlocked))))
@@ -47,7 +66,11 @@ func decodeState(data []byte) (stored state, err error) {
 		return state{}, nil
 	}
 	d := codec.NewDecoder(data)
-	if d.ReadVersion(stateVersionWithRecoveryTime) == stateVersionWithRecoveryTime {
+	version := d.ReadVersion(stateVersionWithAttachment)
+	if version == stateVersionWithAttachment {
+		stored.attachment, version = d.ReadString(), d.ReadVersion(stateVersionWithRecoveryTime)
+	}
+	if version == stateVersionWithRecoveryTime {
 		stored.recoveryID.Time = d.ReadUvarint()
 	}
 	stored.role, stored.recoveryID.Index, stored.isBlocked = role(d.ReadUint8()), d.ReadUvarint(), d.ReadBool()

@@ -10,8 +10,10 @@ import (
 // objectionRetryInterval is the period at which a replica repeats the objections that it holds to the leader.
 const objectionRetryInterval = 100 * time.Millisecond
 
-// broadcastNewObjections sends each new objection to all voters, so that any next leader already has it.
+// broadcastNewObjections sends each new objection to all voters, so that any next leader already has it. It also
+// stores the objections that the replica holds.
 func (m *member) broadcastNewObjections() {
+	m.recordError(m.shardSigner.SyncObjections(m.releaser))
 	for _, objection := range m.shardSigner.TakeNewObjections() {
 		for _, voter := range m.status.Voters {
 			//guard:effect I1 sim.TestObjectionOutlivesItsLeaderAndItsObjector

@@ -26,6 +26,10 @@ type objectionStore struct {
 	epoch api.KeyEpoch
 	// added holds the objections that TakeNewObjections has not returned yet.
 	added []*peerproto.Objection
+	// restored holds the objections from the disk whose evaluations the replica has not applied again.
+	restored []*peerproto.Objection
+	// isLoaded says that SyncObjections has run, and isChanged that byPayment or restored has changed since.
+	isLoaded, isChanged bool
 	// waiting is indexed by the sender's operator.
 	waiting [cluster.OperatorCount][]waitingObjection
 }
@@ -36,7 +40,7 @@ type waitingObjection struct {
 }
 
 func (o *objectionStore) add(objection *peerproto.Objection) {
-	o.byPayment[objection.Payment], o.added = objection, append(o.added, objection)
+	o.byPayment[objection.Payment], o.added, o.isChanged = objection, append(o.added, objection), true
 }
 
 // HandleObjection takes an objection that from has made or forwarded.
@@ -81,6 +85,7 @@ func (s *ShardSigner) updateObjection(payment *ledger.Payment) {
 	case known == nil:
 	case payment.Phase == record.PhaseSealed || payment.Phase == record.PhaseFinal:
 		delete(s.objections.byPayment, payment.ID)
+		s.objections.isChanged = true
 	case payment.Phase == record.PhaseSigning && known.Index != payment.Evaluation.Index:
 		//guard:effect I1 sim.TestObjectorObjectsAgainToANewEvaluation
 		s.objections.add(&peerproto.Objection{Index: payment.Evaluation.Index, Abort: known.Abort})
@@ -107,7 +112,7 @@ func (s *ShardSigner) processWaitingObjections(now time.Duration) {
 
 // FindObjection returns an authentic objection to the current or an earlier evaluation of an unsealed payment, or nil.
 func (s *ShardSigner) FindObjection(id logformat.PaymentID) *peerproto.Objection {
-	s.renewObjections()
+	s.refreshObjections()
 	return s.objections.byPayment[id]
 }
 
@@ -120,13 +125,18 @@ func (s *ShardSigner) renewObjections() {
 	}
 	s.objections.epoch = manifest.Epoch
 	for _, stale := range s.ListObjections() {
-		message := stale.Message
-		if stale.Objector != s.signer.config.Self.Operator() {
-			message = fmt.Sprintf("operator %d: %s", stale.Objector, message)
-		}
 		//guard:effect K3 sim.TestObjectionOutlivesASwitch
-		s.objections.add(&peerproto.Objection{Index: stale.Index, Abort: s.signer.signObjection(manifest, stale.Payment, stale.Digest, message)})
+		s.objections.add(s.signObjectionAgain(stale))
 	}
+}
+
+// signObjectionAgain requires the key file of the manifest in force.
+func (s *ShardSigner) signObjectionAgain(stale *peerproto.Objection) *peerproto.Objection {
+	message := stale.Message
+	if stale.Objector != s.signer.config.Self.Operator() {
+		message = fmt.Sprintf("operator %d: %s", stale.Objector, message)
+	}
+	return &peerproto.Objection{Index: stale.Index, Abort: s.signer.signObjection(s.ledger.GetManifest(), stale.Payment, stale.Digest, message)}
 }
 
 // ListObjections returns all results of FindObjection, in order of payment.

@@ -72,7 +72,7 @@ func (s *ShardSigner) HandlePayment(payment *ledger.Payment) {
 // Process decides the requests whose evaluations the replica has applied. It abstains from all
 // unless isTrusted, which says that the replica has caught up (I8) and has not diverged (I10).
 func (s *ShardSigner) Process(now time.Duration, isTrusted bool) (err error) {
-	s.renewObjections()
+	s.refreshObjections()
 	s.processWaitingObjections(now)
 	applied := s.ledger.GetHead().Index
 	isTrusted = isTrusted && s.findKeyFile() != nil
