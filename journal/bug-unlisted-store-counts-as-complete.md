@@ -9,8 +9,10 @@ operators in turn could so delete the last copy of old signatures.
 absent object, not as a failure of the store.
 
 **Fix.** Each replica reports `complete`, `incomplete` or `unknown`, and a failed listing makes it `unknown` again. `status` reports each voter that is not
-`complete`, and each shard with fewer than three complete copies. `/readyz` ignores this, because a rebuilt node signs for days before it has its segments.
+`complete`, and each shard with fewer than three complete copies. `epoch approve` refuses to replace one of those.
+`/readyz` ignores this, because a rebuilt node signs for days before it has its segments.
 
 **Cost.** A cluster is `degraded` after each start until the stores are listed. The API has a new field, and there is a new metric and alert.
 
-**Tests.** `history.TestHistoryIsUnknownUnlessTheLatestListingSucceeded`, `health.TestVoterThatMayLackSegmentsIsAProblem`.
+**Tests.** `history.TestHistoryIsUnknownUnlessTheLatestListingSucceeded`, `health.TestVoterThatMayLackSegmentsIsAProblem`,
+`epoch.TestReplacementWaitsForThreeContinuingCopiesOfTheHistory`, `e2e.TestOldSignaturesSurviveFiveRebuildsInTurnWithASlowStore`.

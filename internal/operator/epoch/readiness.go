@@ -89,7 +89,7 @@ func checkNodes(report *health.Report, operator cluster.Operator, successor *clu
 				"start another operator, or replace the banned one first; see `cuvane status`", shard, after.Available.ListNumbers()))
 		}
 	}
-	return ownURLs, nil
+	return ownURLs, report.CheckHistoryKept(successor.SelectSlots(cluster.SlotRotated, cluster.SlotCarried))
 }
 
 func checkOwnNode(node *health.Node, successor *cluster.Manifest) error {
