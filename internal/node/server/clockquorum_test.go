@@ -30,7 +30,7 @@ func TestTransactionDoesNotExpireByOneClock(t *testing.T) {
 	f := newFixture(t, 1)
 	f.pay(200, "order", api.Dollar)
 	f.loseClockQuorum(4 * time.Minute)
-	if answer := f.pay(200, "order", api.Dollar); strings.Contains(string(answer.body), "transaction_expired") {
+	if answer := f.pay(200, "order", api.Dollar); strings.Contains(answer.body, "transaction_expired") {
 		t.Errorf("the answer is %s, expected no transaction_expired", answer.body)
 	}
 }

@@ -75,14 +75,12 @@ func TestReturnedSignaturesSurviveReplacementsWithAnOperatorDown(t *testing.T) {
 	}
 }
 
-// requireNoCertificate proposes states for some seconds, and returns the proposal, which is still being repeated.
-func (s *scenario) requireNoCertificate(states string) *cluster.Proposal {
+// requireNoCertificate proposes states for some seconds. The proposal is repeated afterwards too.
+func (s *scenario) requireNoCertificate(states string) {
 	current := s.findNewestChain().GetNewest()
-	proposal := s.draftProposal(current, states)
-	s.submitProposal(proposal)
+	s.submitProposal(s.draftProposal(current, states))
 	s.runFor(3 * time.Second)
 	s.require(s.findNewestChain().GetNewest().Epoch == current.Epoch, "the proposal %s has a certificate", states)
-	return proposal
 }
 
 func TestEpochWaitsForTheHoldersOfAnOpenSeal(t *testing.T) {
