@@ -11,6 +11,8 @@ type Page[T any] struct {
 	LastSequence uint64 `json:"last_sequence,omitzero"`
 	// SequenceOffset is what recoveries have added to the Sequence of every event of the page.
 	SequenceOffset uint64 `json:"sequence_offset,omitzero"`
+	// IsPaymentsOnly says that a page of events omits changes and cap warnings, because its reader is only an approver.
+	IsPaymentsOnly bool `json:"payments_only,omitzero"`
 }
 
 // PaymentFilter selects payments. A zero field selects all.

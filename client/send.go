@@ -10,6 +10,9 @@ import (
 	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
+// preflightLifetime is how long after a preflight its payment may be signed. The relay holds the funds for 10 s.
+const preflightLifetime = 8 * time.Second
+
 // SettledPayment is a payment that a finalized block has executed.
 type SettledPayment struct {
 	*api.Payment
@@ -107,6 +110,9 @@ func (b relayBuilder) BuildTransaction(ctx context.Context, address api.Address,
 	request.Intent.Description = ""
 	if err := b.wallet.callRelay(ctx, b.relay, "v1/preflight", &request.Wallet, request, &plan); err != nil {
 		return b.findStoredTransaction(ctx, requestID, err)
+	}
+	if maxLifetime, isSubmission := ctx.Value(maxLifetimeKey{}).(*time.Duration); isSubmission {
+		*maxLifetime = preflightLifetime
 	}
 	if address.Chain == api.ChainBase {
 		return b.wallet.client.NewBaseAuthorizationBuilder(0).BuildTransaction(ctx, address, requestID, intent)

@@ -25,6 +25,9 @@ const expiryMargin = 2 * time.Second
 // transaction, whose blockhash is valid for about a minute, of which finalization has taken 13 s.
 const defaultTransactionLifetime = 35 * time.Second
 
+// maxLifetimeKey is the context key of a *time.Duration, with which a builder shortens the lifetime of its bytes.
+type maxLifetimeKey struct{}
+
 // submission is one PUT of a payment's or a withdrawal's transaction.
 type submission struct {
 	api.PaymentRequest
@@ -97,12 +100,18 @@ func (w *Wallet) buildAndSubmit(ctx context.Context, requestID string, intent ap
 // submitFreshTransactions builds the bytes of s, and builds them again if the cluster finds them outdated.
 // validityLimit, unless zero, shortens the default validity of an authorization, and each rejection updates it.
 func (w *Wallet) submitFreshTransactions(ctx context.Context, s submission, builder TransactionBuilder, validityLimit *time.Duration) (*api.Payment, error) {
+	var firstBuiltAt time.Time
 	return w.repeatSubmission(ctx, func(ctx context.Context, latestTimestamp int64) (_ *api.Payment, next repetition, err error) {
-		if s.Transaction, err = w.buildTransaction(context.WithValue(ctx, maxValidityKey{}, *validityLimit), s.requestID, s.Intent, builder); err != nil {
+		previous, maxLifetime := s.Transaction, w.client.transactionLifetime
+		buildContext := context.WithValue(context.WithValue(ctx, maxValidityKey{}, *validityLimit), maxLifetimeKey{}, &maxLifetime)
+		if s.Transaction, err = w.buildTransaction(buildContext, s.requestID, s.Intent, builder); err != nil {
 			return nil, noRepetition, err
 		}
 		startedAt, builtAt := time.Now(), w.client.clusterClock.estimateTime()
-		lifetime := w.computeLifetime(s.Transaction, builtAt)
+		if w.address.Chain == api.ChainBase || !bytes.Equal(s.Transaction, previous) { // Equal bytes have the same, older blockhash.
+			firstBuiltAt = startedAt
+		}
+		lifetime := max(min(w.computeLifetime(s.Transaction, builtAt)-startedAt.Sub(firstBuiltAt), maxLifetime), 0)
 		s.validUntil, s.latestTimestamp = builtAt.Add(lifetime).UnixMilli(), latestTimestamp
 		payment, err := w.submitOrResume(ctx, s)
 		rejection, _ := errors.AsType[*api.Problem](err)

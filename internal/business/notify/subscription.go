@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,13 @@ const (
 	warningInterval       = time.Minute
 )
 
+var errPaymentsOnly = errors.New("the key is only an approver, and sees no changes or cap warnings: add it to the business's readers")
+
+// needsFullRead reports whether the endpoint gets a type that an approver cannot see.
+func (e *Endpoint) needsFullRead() bool {
+	return e.Types == nil || slices.ContainsFunc(e.Types, func(t MessageType) bool { return !strings.HasPrefix(string(t), "payment.") })
+}
+
 // A subscription follows one business's alerts and delivers them to one endpoint.
 type subscription struct {
 	*Service
@@ -69,6 +77,9 @@ func (s *subscription) run(ctx context.Context, cursor api.EventCursor) (needsRe
 			cursor = api.EventCursor{Since: cursor.Since.Add(-recoveryOverlap)}
 			s.logger.Warn("a recovery renumbered the events, so recent ones are sent again with their previous IDs", "since", cursor.Since)
 			continue
+		}
+		if err == nil && page.IsPaymentsOnly && s.endpoint.needsFullRead() {
+			err = errPaymentsOnly
 		}
 		if err != nil {
 			if ctx.Err() == nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/chain/solana"
 )
 
 const (
@@ -27,9 +28,10 @@ type holdKey struct {
 // A hold keeps concurrent preflights from counting on the same funds. It is subtracted from each balance that was
 // read before releaseTime.
 type hold struct {
-	amount, fee uint64
-	releaseTime time.Time
-	isDelivered bool
+	// rent is what the wallet pays for the payee's token account.
+	amount, fee, rent uint64
+	releaseTime       time.Time
+	isDelivered       bool
 }
 
 // runPreflight returns an error if the payment could not be delivered now, so that no signature is wasted on it.
@@ -47,6 +49,13 @@ func (q *queue) runPreflight(ctx context.Context, request *api.PreflightRequest)
 	if err != nil {
 		return result, err
 	}
+	var rent, coinBalance uint64
+	if result.CreatePayeeAccount {
+		rent = solana.TokenAccountRent
+		if coinBalance, err = q.fetchRentBalance(ctx, wallet); err != nil {
+			return result, err
+		}
+	}
 	gasBalance, err := q.fetchGasBalance(ctx, fee)
 	if err != nil {
 		return result, err
@@ -62,42 +71,43 @@ func (q *queue) runPreflight(ctx context.Context, request *api.PreflightRequest)
 		return result, err
 	}
 	key := holdKey{wallet, request.RequestID}
-	heldAmount := account.sumOtherHolds(key, readAt)
+	heldAmount, heldRent := account.sumOtherHolds(key, readAt)
 	heldFees, _ := q.sumHeldFees(account, key)
 	switch err := q.checkBudget(account, fee, heldFees); {
 	case account.holds[key].isDelivered: // The client repeats a payment that is already signed.
 		return result, nil
 	case err != nil:
 		return result, err
-	case heldAmount > balance-amount || time.Since(readAt) > maxBalanceAge:
+	case heldAmount > balance-amount || rent > 0 && heldRent > coinBalance-rent || time.Since(readAt) > maxBalanceAge:
 		return result, api.NewProblem(api.ProblemOverloaded, "payments in progress may need the balance of wallet %s", wallet)
 	}
 	// A part of the queue stays free for the payments that have passed this check.
 	err = cmp.Or(q.outage.checkOutage(), q.checkGasShare(account, key, fee, gasBalance), q.checkQueueShare(account, maxOpenDeliveries*9/10))
 	if err == nil {
-		account.holds[key], q.feeHolders[key] = hold{amount: amount, fee: fee, releaseTime: time.Now().Add(preflightHoldDuration)}, account
+		account.holds[key], q.feeHolders[key] = hold{amount: amount, fee: fee, rent: rent, releaseTime: time.Now().Add(preflightHoldDuration)}, account
 	}
 	return result, err
 }
 
-// sumOtherHolds returns the amounts that a balance of key.wallet from readAt may omit.
-func (a *gasAccount) sumOtherHolds(key holdKey, readAt time.Time) (amount uint64) {
+// sumOtherHolds returns the amounts and the rents that a balance of key.wallet from readAt may omit.
+func (a *gasAccount) sumOtherHolds(key holdKey, readAt time.Time) (amount, rent uint64) {
 	oldestReadAt := time.Now().Add(-maxBalanceAge)
 	for otherKey, other := range a.holds {
 		if other.releaseTime.Before(oldestReadAt) {
 			delete(a.holds, otherKey)
 		} else if otherKey != key && otherKey.wallet == key.wallet && !other.releaseTime.Before(readAt) {
-			amount += other.amount
+			amount, rent = amount+other.amount, rent+other.rent
 		}
 	}
-	return amount
+	return amount, rent
 }
 
 func (d *delivery) getHoldKey() holdKey { return holdKey{d.Wallet, d.Payment.RequestID} }
 
 // holdAmountUntil requires the queue's mutex.
 func (d *delivery) holdAmountUntil(releaseTime time.Time) {
-	d.account.holds[d.getHoldKey()] = hold{amount: uint64(d.Payment.Intent.Amount), releaseTime: releaseTime, isDelivered: true}
+	key := d.getHoldKey()
+	d.account.holds[key] = hold{amount: uint64(d.Payment.Intent.Amount), rent: d.account.holds[key].rent, releaseTime: releaseTime, isDelivered: true}
 }
 
 // releaseAmount requires the queue's mutex.

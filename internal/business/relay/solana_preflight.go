@@ -89,11 +89,13 @@ func (b *solanaBroadcaster) checkSlot(ctx context.Context, slot uint64) error {
 func (b *solanaBroadcaster) planTransfer(ctx context.Context, request *api.PreflightRequest) (plan api.PreflightResult, fee uint64, _ error) {
 	payee, units := request.Intent.Payee, uint64(transferUnits+unitsPerMemoByte*len(request.RequestID))
 	hasAccount, err := b.hasPayeeAccount(ctx, payee)
-	if plan.CreatePayeeAccount = !hasAccount; err == nil && plan.CreatePayeeAccount {
-		units, err = units+accountCreationUnits, b.checkAccountCreation(ctx, request)
-	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return plan, 0, err
+	case !hasAccount && !request.CreatePayeeAccount:
+		return plan, 0, newRejection(api.ProblemPayeeAccountMissing, "payee %s has no USDC account: the payee can create it, or the payment can, with the wallet's SOL", payee)
+	case !hasAccount:
+		plan.CreatePayeeAccount, units = true, units+accountCreationUnits
 	}
 	terms, _, err := b.terms.getValue(struct{}{}, func(solanaTerms) bool { return true }, func() (solanaTerms, error) { return b.fetchTerms(ctx) })
 	const microLamportsPerLamport = 1_000_000
@@ -103,16 +105,13 @@ func (b *solanaBroadcaster) planTransfer(ctx context.Context, request *api.Prefl
 	return plan, solanaSignatureFee + (plan.ComputeUnitPrice*units+microLamportsPerLamport-1)/microLamportsPerLamport, err
 }
 
-// checkAccountCreation requires the wallet to pay the rent. A payee can close its account and keep the rent, so
-// the gas key never pays it.
-func (b *solanaBroadcaster) checkAccountCreation(ctx context.Context, request *api.PreflightRequest) error {
-	if !request.CreatePayeeAccount {
-		return newRejection(api.ProblemPayeeAccountMissing, "payee %s has no USDC account: the payee can create it, or the payment can, with the wallet's SOL", request.Intent.Payee)
-	}
-	balance, err := b.fetchSpendableBalance(ctx, request.Wallet.Address, nativeCoin)
+// fetchRentBalance returns the lamports that wallet can spend, or an error if they do not pay for one token account.
+// A payee can close its account and keep the rent, so the gas key never pays it.
+func (q *queue) fetchRentBalance(ctx context.Context, wallet api.Address) (uint64, error) {
+	balance, err := q.fetchSpendableBalance(ctx, wallet, nativeCoin)
 	if err == nil && balance < solana.TokenAccountRent {
-		return newRejection(api.ProblemInsufficientFunds, "wallet %s needs a balance of %d lamports to pay the rent of the payee's USDC account",
-			request.Wallet.Address, solana.TokenAccountRent+systemAccountRent)
+		err = newRejection(api.ProblemInsufficientFunds, "wallet %s needs a balance of %d lamports to pay the rent of the payee's USDC account",
+			wallet, solana.TokenAccountRent+systemAccountRent)
 	}
-	return err
+	return balance, err
 }

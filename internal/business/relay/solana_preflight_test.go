@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"fmt"
 	"testing"
 
 	bin "github.com/gagliardetto/binary"
@@ -27,4 +28,25 @@ func TestPayeeMustOwnItsTokenAccount(t *testing.T) {
 	}
 	f.restoreServer()
 	f.expectCode("", getProblemCode(f.requestPreflight("order", api.Dollar)))
+}
+
+func TestConcurrentPaymentsShareTheRent(t *testing.T) {
+	f := newFixture(t, api.ChainSolana)
+	walletAccount := solanago.PublicKey(solana.NewForNetwork(f.manifest.Solana).DeriveAccount(f.wallet.Address))
+	f.interceptCalls(func(method string, parameters []any) any {
+		switch {
+		case method == "getAccountInfo" && parameters[0] != walletAccount.String():
+			return object{"value": nil}
+		case method == "getBalance" && parameters[0] == f.wallet.Address.String():
+			return object{"value": systemAccountRent + 2*solana.TokenAccountRent}
+		}
+		return nil
+	})
+	for index, expected := range []api.ProblemCode{"", "", api.ProblemOverloaded} {
+		intent := api.Intent{Asset: api.AssetUSDC, Payee: api.Address{Chain: api.ChainSolana, Bytes: [32]byte{9, byte(index)}}, Amount: 1}
+		request := &api.PreflightRequest{Wallet: f.wallet, RequestID: fmt.Sprint(index), Intent: intent, CreatePayeeAccount: true}
+		if f.expectCode(expected, getProblemCode(f.relay.handlePreflight(f.Context(), request))); index == 0 {
+			must(f.acceptDelivery(f.signPayment(request.RequestID, 1)))
+		}
+	}
 }

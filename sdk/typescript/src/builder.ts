@@ -35,6 +35,8 @@ export interface TransferRequest {
   clusterTime?: number;
   /** The longest validity of an authorization that the cluster is expected to accept. */
   maxValiditySeconds?: number;
+  /** Shortens the time after this build in which its bytes may be signed. */
+  limitLifetime?: (milliseconds: number) => void;
 }
 
 /** A `TransactionBuilder` that calls no method of its wallet. */

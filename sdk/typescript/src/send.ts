@@ -20,6 +20,9 @@ import { postToRelay, type Relay } from "./relay.js";
 import type { TransferOptions } from "./solanatransfer.js";
 import type { AddressProof, Payment, SignedPayment, WalletDetails } from "./types.js";
 
+/** How long after a preflight its payment may be signed. The relay holds the funds for 10 s. */
+const PREFLIGHT_LIFETIME_MS = 8000;
+
 /** A payment that a finalized block has executed. */
 export interface SettledPayment {
   payment: SignedPayment;
@@ -80,6 +83,7 @@ export class PaymentSender {
     } catch (error) {
       return this.#findStoredTransaction(request.requestId, error, signal);
     }
+    request.limitLifetime?.(PREFLIGHT_LIFETIME_MS);
     if (this.wallet.chain === "base") {
       return createAuthorizationBuilder()(request);
     }

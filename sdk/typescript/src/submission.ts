@@ -48,6 +48,8 @@ interface OutdatedTransaction {
 /** Builds and submits the bytes of one call, and builds them again if the cluster needs fresh ones. */
 export class TransactionSubmitter<Request extends TransferRequest> {
   #latestTimestamp?: number;
+  /** The latest bytes, and when the builder first returned them. */
+  #latestBuild?: { bytes: Uint8Array; startedAt: number };
 
   /** `limitSeconds`, unless zero, shortens the default validity of an authorization. Each rejection updates it. */
   constructor(
@@ -94,13 +96,21 @@ export class TransactionSubmitter<Request extends TransferRequest> {
       limitSeconds,
     } = this;
     const maxValiditySeconds = limitSeconds - Math.min(CLOCK_MARGIN_SECONDS, Math.floor(limitSeconds / 10)) || Infinity;
+    let maxLifetimeMs = Infinity;
+    const limitLifetime = (milliseconds: number): void => void (maxLifetimeMs = milliseconds);
     const bytes = await runUntilAborted(
-      () => build({ ...request, clusterTime: clock.estimateTime(), maxValiditySeconds }),
+      () => build({ ...request, clusterTime: clock.estimateTime(), maxValiditySeconds, limitLifetime }),
       signal,
     );
     const [startedAt, builtAt] = [performance.now(), clock.estimateTime()];
     const isBase = request.wallet.chain === "base";
-    const lifetimeMs = computeLifetimeMs(isBase ? findExpiryTime(bytes) - builtAt : Infinity);
+    // Equal bytes have the same, older blockhash.
+    if (isBase || this.#latestBuild === undefined || Buffer.compare(this.#latestBuild.bytes, bytes) !== 0) {
+      this.#latestBuild = { bytes, startedAt };
+    }
+    const ageMs = Math.floor(startedAt - this.#latestBuild.startedAt);
+    const fullLifetimeMs = computeLifetimeMs(isBase ? findExpiryTime(bytes) - builtAt : Infinity);
+    const lifetimeMs = Math.max(Math.min(fullLifetimeMs - ageMs, maxLifetimeMs), 0);
     const validUntil = builtAt + lifetimeMs;
     try {
       return { payment: await this.send({ bytes, validUntil, latestTimestamp: this.#latestTimestamp, signal }) };

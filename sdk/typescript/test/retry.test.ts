@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { getBase58Decoder, type Blockhash } from "@solana/kit";
 import {
@@ -251,6 +252,23 @@ test("an outage that outlasts an authorization leads to fresh bytes", async (con
   proxies.intercept = ({ forward }) => (Date.now() < outageEnd ? createProblem(503, "unavailable") : forward());
   await wallet.pay("order-1", { ...INTENT, payee: PAYEES.base }, build);
   assert.equal(build.mock.callCount(), 2);
+});
+
+test("a repeated submission does not renew the lifetime of fixed bytes", async (context) => {
+  const { wallet, proxies } = await createProxiedFixture(context);
+  const bytes = await builder({ wallet, requestId: "order-1", intent: INTENT });
+  let [buildCount, firstBuiltAt] = [0, 0];
+  await wallet.pay("order-1", INTENT, async ({ limitLifetime }) => {
+    if (buildCount++ === 0) {
+      limitLifetime?.(0); // The cluster rejects this submission as late.
+      firstBuiltAt = Date.now();
+    } else {
+      await sleep(3000);
+    }
+    return bytes;
+  });
+  const lifetimeMs = Number(proxies.requests.at(-1)?.path?.split("?valid_until=")[1]) - firstBuiltAt;
+  assert.ok(buildCount > 1 && lifetimeMs <= 36_000, `after ${buildCount} builds the lifetime is ${lifetimeMs} ms`);
 });
 
 test("a blockhash is valid for 35 s of the cluster's time, also with a fast clock", async (context) => {

@@ -53,3 +53,17 @@ test("a preflight that fails after the approval throws RelayError", async (conte
     decideNextPayment(fixture, "approve", () => (hasFunds = false)),
   ]);
 });
+
+test("a relayed payment may be signed only while the relay holds its funds", async (context) => {
+  const { business, agentConfig } = await createFixture(cluster, "base");
+  const proxies = await startProxies(context, cluster);
+  const wallet = await (await connect({ ...agentConfig, urls: proxies.urls })).openWallet(business, "buyer");
+  const host = await startServer(context, createServer(), (_request, response) => {
+    response.end("{}");
+    return Promise.resolve();
+  });
+  const intent = { asset: "USDC", payee: PAYEES.base, amount: "1" } as const;
+  await wallet.pay("order", intent, wallet.createRelayBuilder(new Relay(`http://${host}`)));
+  const lifetimeMs = Number(proxies.requests.at(-1)?.path?.split("?valid_until=")[1]) - Date.now();
+  assert.ok(lifetimeMs <= 10_000, `the payment could be signed for another ${lifetimeMs} ms`);
+});

@@ -66,6 +66,6 @@ func (r *Lister) listEvents(cursor api.EventCursor, limit int, isSelected func(*
 		})
 	}
 	page.NextCursor, page.LastSequence = strconv.FormatUint(after, 10), r.meta.SequenceOffset+b.EventCount
-	page.SequenceOffset = r.meta.SequenceOffset
+	page.SequenceOffset, page.IsPaymentsOnly = r.meta.SequenceOffset, !hasFullRead
 	return page, r.store.Err
 }
