@@ -438,6 +438,7 @@ paths:
                   next_cursor: {type: string, pattern: "^[0-9]+$"}
                   last_sequence: {type: integer, format: int64, description: "No existing event has a higher sequence number, and every later one does."}
                   sequence_offset: {type: integer, format: int64, description: "What recoveries have added to every sequence number. It is absent before the first."}
+                  payments_only: {type: boolean, description: "The caller is only an approver, so the page omits changes and cap warnings."}
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
         4XX: {$ref: "#/components/responses/Problem"}
