@@ -43,7 +43,7 @@ func TestRejectedBatchIsReplaced(t *testing.T) {
 		}
 		return nil
 	})
-	f.acceptPayments(8, 1)
+	f.acceptPayments(8)
 	f.tryAdvancing(2)
 	f.losePower()
 	f.tryAdvancing(12)
@@ -60,7 +60,7 @@ func TestReplacedBatchInABlockIsChargedOnce(t *testing.T) {
 		firstTransaction.CompareAndSwap(nil, parameters[0])
 		return rpcError{-32000, "internal error"}
 	})
-	f.acceptPayments(8, 1)
+	f.acceptPayments(8)
 	f.tryAdvancing(minRejectionCount + 1)
 	f.restoreServer()
 	must(chainrpc.Call[string](f.Context(), f.rpc, "eth_sendRawTransaction", firstTransaction.Load()))
@@ -109,9 +109,9 @@ func TestLaggingTransactionCountCostsNoFee(t *testing.T) {
 				}
 				return map[string]any{"eth_getTransactionCount": "0x0", "eth_getTransactionReceipt": receipt}[method]
 			})
-			f.acceptPayments(1, 1)
+			f.acceptPayments(1)
 			f.tryAdvancing(2)
-			f.acceptPayments(2, 1)
+			f.acceptPayments(2)
 			isLagging.Store(true)
 			f.tryAdvancing(1)
 			isLagging.Store(false)

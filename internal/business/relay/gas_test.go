@@ -22,9 +22,9 @@ func (f *fixture) setGasBalance(balance uint64) {
 	})
 }
 
-func (f *fixture) acceptPayments(count int, amount api.Amount) {
+func (f *fixture) acceptPayments(count int) {
 	for index := range count {
-		must(f.acceptDelivery(f.signPayment(fmt.Sprint("payment-", index), amount)))
+		must(f.acceptDelivery(f.signPayment(fmt.Sprint("payment-", index), 1)))
 	}
 }
 
@@ -32,7 +32,7 @@ func TestOneBusinessLeavesGasForOthers(t *testing.T) {
 	runOnBothChains(t, func(f *fixture) {
 		f.setGasBalance(20 * f.getFee())
 		f.isDropping.Store(true)
-		f.acceptPayments(50, 1)
+		f.acceptPayments(50)
 		if f.advanceNow(); f.reservedFees == 0 || f.reservedFees > 17*f.getFee() {
 			f.Errorf("the business holds %d fees of the gas balance, expected 1 to 17", f.reservedFees/f.getFee())
 		}
@@ -58,7 +58,7 @@ func TestBatchCostsAtMostTheGasBalance(t *testing.T) {
 	f := newFixture(t, api.ChainBase)
 	f.setGasBalance(3 * f.getFee())
 	f.isDropping.Store(true)
-	f.acceptPayments(20, 1)
+	f.acceptPayments(20)
 	f.advanceNow()
 	if gas := f.readDroppedBatch().Gas(); gas > gasPerBatch+3*gasPerAuthorization {
 		t.Errorf("the batch has %d units of gas, expected those of at most 3 payments", gas)
@@ -78,7 +78,7 @@ func TestMaxFeeIncludesTheL1DataFee(t *testing.T) {
 			})
 			f.expectCode(expected, getProblemCode(f.requestPreflight("order", 1)))
 			f.isDropping.Store(true)
-			f.acceptPayments(1, 1)
+			f.acceptPayments(1)
 			f.advanceNow()
 			if cost := f.readDroppedBatch().Cost().Uint64() + l1Fee; cost > f.getFee() {
 				t.Errorf("the payment may cost %d, expected at most %d", cost, f.getFee())

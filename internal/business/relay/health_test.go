@@ -27,7 +27,7 @@ func TestPreflightFailsWhileNothingCanBeSent(t *testing.T) {
 		f.interceptCalls(func(method string, _ []any) any {
 			return map[string]any{"sendTransaction": rpcError{-32005, "Node is unhealthy"}, "eth_sendRawTransaction": rpcError{-32000, "txpool is full"}}[method]
 		})
-		f.acceptPayments(1, 1)
+		f.acceptPayments(1)
 		f.tryAdvancing(1)
 		f.outage.startedAt = f.outage.startedAt.Add(-minOutageDuration)
 		f.tryAdvancing(1)
@@ -41,7 +41,7 @@ func TestPreflightFailsWhileNothingCanBeSent(t *testing.T) {
 func TestPreflightFailsWhileTheNextNonceWaitsForABlock(t *testing.T) {
 	f := newFixture(t, api.ChainBase)
 	f.isDropping.Store(true)
-	f.acceptPayments(1, 1)
+	f.acceptPayments(1)
 	f.advanceNow()
 	f.broadcaster.(*baseBroadcaster).batches[0].nextAt = time.Now().Add(-maxBlockWait)
 	f.advanceNow()
@@ -87,7 +87,7 @@ func TestOldBlockPassesOnlyWhileTheChainAdvances(t *testing.T) {
 func TestHungCallsDelayNoOtherSolanaPayment(t *testing.T) {
 	f := newFixture(t, api.ChainSolana)
 	f.isDropping.Store(true)
-	f.acceptPayments(1, 1)
+	f.acceptPayments(1)
 	f.advanceNow()
 	f.isDropping.Store(false)
 	var hungCount atomic.Int64
