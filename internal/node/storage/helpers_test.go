@@ -29,7 +29,7 @@ var (
 
 const (
 	segmentSuffix, indexSuffix, blobSuffix = ".segment", ".index", ".blob"
-	outlineSuffix                          = ".outline"
+	outlineSuffix, mirrorSuffix            = ".outline", ".mirror"
 	recordHeaderSize                       = 8
 	testCatalogPath                        = testLogDirectory + "/catalog"
 )

@@ -94,9 +94,10 @@ func (f *repairFixture) writeLogs(appliedIndex uint64) map[uint64]uint64 {
 	return positions
 }
 
-// stopAndDamage stops the store and edits its segment.
+// stopAndDamage stops the store and edits its segment, which has no mirror, like those of earlier releases.
 func (f *repairFixture) stopAndDamage(hasCrashed bool, damage func([]byte) []byte) {
 	mustSucceed(f, f.store.Close())
+	removeMirrors(f.T, f.fileSystem)
 	editFile(f.T, f.fileSystem, listMatches(f.T, f.fileSystem, testLogDirectory, segmentSuffix)[0], damage)
 	if hasCrashed {
 		editFile(f.T, f.fileSystem, testCatalogPath, func([]byte) []byte { return f.initialCatalog })
@@ -283,6 +284,7 @@ func TestZeroedEndRevivesNoReplacedEntry(t *testing.T) {
 			f.appendEntry(0, disk.Entry{Index: 26, Term: 3, Data: []byte("replaced")}, 25)
 			position := f.appendEntry(0, newEntry(26), 25)
 			mustSucceed(t, errors.Join(openReplica(t, f.store, 0).applyEntry(26), f.store.Close(), f.fileSystem.Remove(testOptions.AnchorFile)))
+			removeMirrors(t, f.fileSystem)
 			editFile(t, f.fileSystem, testCatalogPath, func([]byte) []byte { return f.initialCatalog })
 			editFile(t, f.fileSystem, listMatches(f.T, f.fileSystem, testLogDirectory, segmentSuffix)[0], func(data []byte) []byte {
 				if isZeroed {

@@ -126,7 +126,8 @@ func TestBadDataIsQuarantinedAtOpen(t *testing.T) {
 			writeEntries(t, fileSystem, 1, 1)
 			restore()
 		},
-		"truncated segment, without an anchor": func(t *testing.T, fileSystem vfs.FS) {
+		"truncated segment, without an anchor or a mirror": func(t *testing.T, fileSystem vfs.FS) {
+			removeMirrors(t, fileSystem)
 			mustSucceed(t, fileSystem.Remove(testOptions.AnchorFile))
 			editFile(t, fileSystem, findLast(t, fileSystem, testLogDirectory, segmentSuffix), func(data []byte) []byte {
 				return data[:len(bytes.TrimRight(data, "\x00"))-1]

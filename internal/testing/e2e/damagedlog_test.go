@@ -11,10 +11,25 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
-// damageLogEntry flips a bit of the first entry with requestID in a stopped node's log.
+// removeLogFiles removes those files of a stopped node's log that match pattern.
+func (f *fixture) removeLogFiles(index int, pattern string) {
+	for _, path := range must(filepath.Glob(filepath.Join(f.nodes[index-1].DataDir, "store", "log", pattern))) {
+		f.check(os.Remove(path))
+	}
+}
+
+// damageLogEntry leaves no intact copy of the first entry with requestID in a stopped node's log.
 func (f *fixture) damageLogEntry(index int, requestID string) {
+	f.Helper()
+	f.removeLogFiles(index, "*.mirror")
+	f.damageSegment(index, requestID)
+}
+
+// damageSegment flips a bit of the first entry with requestID in a stopped node's segments.
+func (f *fixture) damageSegment(index int, requestID string) {
 	f.Helper()
 	for _, path := range must(filepath.Glob(filepath.Join(f.nodes[index-1].DataDir, "store", "log", "*.segment"))) {
 		data := must(os.ReadFile(path))
@@ -116,6 +131,27 @@ func TestThreeCrashedNodesWithDamagedTailsLoseNothing(t *testing.T) {
 	f.waitUntilRepaired(1, 2, 3)
 	f.checkVotersKeptTheirIDs(1, 2)
 	f.checkWithOnly(1, 2, 3)
+}
+
+// A power loss takes the outlines and the anchor's proof. Only the three damaged nodes have the payments.
+func TestThreeRebootedNodesWithDamagedTailsLoseNothing(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	locateCatalog := func(index int) string { return filepath.Join(f.nodes[index-1].DataDir, "store", "log", "catalog") }
+	f.check(errors.Join(f.Stop(4), f.Stop(5)))
+	var catalogs [3][]byte
+	for i := range catalogs {
+		catalogs[i] = must(os.ReadFile(locateCatalog(i + 1)))
+	}
+	f.payMany(8 * shardCount)
+	f.check(errors.Join(f.Kill(1), f.Kill(2), f.Kill(3)))
+	for index := 1; index <= 3; index++ {
+		f.check(errors.Join(os.WriteFile(locateCatalog(index), catalogs[index-1], 0o600), os.WriteFile(f.nodes[index-1].AnchorFile, new(wal.Anchor).Encode(nil), 0o600)))
+		f.removeLogFiles(index, "*.outline")
+		f.damageSegment(index, "order-20")
+	}
+	f.startNodes(1, 2, 3, 4, 5)
+	f.checkVotersKeptTheirIDs(1, 2, 3)
+	f.checkPayments()
 }
 
 func TestDamagedLogIsNoVoterAndIsRebuilt(t *testing.T) {

@@ -31,6 +31,7 @@ func (f *fixture) countQuarantined(index int) int { return len(f.listQuarantined
 // overwriteMiddleOfSegment damages the first record with entries in the second half of a stopped node's largest segment.
 // It returns that record's shard.
 func (f *fixture) overwriteMiddleOfSegment(index int) int {
+	f.removeLogFiles(index, "*.mirror")
 	path := findLargestFile(filepath.Join(f.nodes[index-1].DataDir, "store", "log", "*.segment"))
 	data, start := must(os.ReadFile(path)), must(strconv.ParseUint(strings.TrimSuffix(filepath.Base(path), ".segment"), 10, 64))
 	middle := start + uint64(len(bytes.TrimRight(data, "\x00"))/2)

@@ -26,8 +26,8 @@ type request struct {
 	err      error
 }
 
-// A committer writes the queued records of all shards with one write and one sync, then updates the
-// anchor, then calls their done functions. Records that arrive meanwhile form the next group.
+// A committer writes the queued records of all shards with one write and one sync of the segment and of its mirror,
+// then updates the anchor, then calls their done functions. Records that arrive meanwhile form the next group.
 //
 // The queue holds references to memory that each caller keeps until done is called, so the callers'
 // limits on unacknowledged entries bound it.
@@ -45,7 +45,7 @@ type committer struct {
 	isClosing   bool
 	hasStopped  bool
 
-	segment     *segmentWriter
+	segment     *mirroredWriter
 	outlineFile vfs.File
 	// buffer holds the records of a group, and outlines their outlines.
 	buffer, outlines []byte
@@ -72,8 +72,8 @@ func (l *Store) Start(anchorPath string, initial Anchor, isWithheld bool) error 
 	return nil
 }
 
-// runCatalogSaver saves the catalog on request, when appends pause, and after maxUnsavedTicks. After a power loss, a damaged
-// record that the catalog covers costs one log an entry, whereas a later one may lack its outline.
+// runCatalogSaver saves the catalog on request, when appends pause, and after maxUnsavedTicks. A record that
+// the catalog covers needs neither its mirror nor its outline.
 func (c *committer) runCatalogSaver() {
 	const tickInterval, maxUnsavedTicks = time.Second, 10
 	for ticks, unsavedTicks := time.Tick(tickInterval), 0; ; {
@@ -162,7 +162,7 @@ func (c *committer) Close() error {
 	c.mutex.Unlock()
 	c.hasWork.Signal()
 	c.goroutines.Wait()
-	return errors.Join(c.segment.file.Close(), c.outlineFile.Close(), c.anchor.file.Close())
+	return errors.Join(c.segment.closeFiles(), c.outlineFile.Close(), c.anchor.file.Close())
 }
 
 func (c *committer) commitQueue() {
@@ -228,7 +228,7 @@ func (c *committer) encodeGroup(requests []request) int {
 }
 
 func (c *committer) writeGroup(group []request) error {
-	if c.needsSegment.Swap(false) || uint64(c.segment.recordsSize) >= c.logs.sizes.Segment {
+	if c.needsSegment.Swap(false) || uint64(c.segment.original.recordsSize) >= c.logs.sizes.Segment {
 		if err := c.startSegment(); err != nil {
 			return err
 		}
@@ -262,9 +262,9 @@ func (c *committer) startSegment() error {
 		return fmt.Errorf("create a log segment: %w", err)
 	}
 	if c.segment != nil {
-		err = errors.Join(c.segment.file.Close(), c.outlineFile.Close())
+		err = errors.Join(c.segment.closeFiles(), c.outlineFile.Close())
 	}
-	c.segment, c.outlineFile = newSegmentWriter(segment, c.logs.sizes.Padding), outlineFile
+	c.segment, c.outlineFile = segment, outlineFile
 	c.requestCatalogSave()
 	return err
 }

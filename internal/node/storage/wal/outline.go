@@ -8,8 +8,8 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 )
 
-// An outline is a record without the data of its entries. It lets a replay pass a damaged record, which then costs its own
-// log those entries and nothing else, as if the saved catalog had covered it.
+// An outline is a record without the data of its entries. It lets a replay pass a record that no mirror restores, which then costs
+// its own log those entries and nothing else, as if the saved catalog had covered it.
 //
 // Each segment that a replay may read has a file with the outlines of all its records, each after the size of its record. They
 // are written between the segment's sync and the anchor's update, so each describes a durable record. The file is never synced.
@@ -55,11 +55,11 @@ func (r *outlineReader) findRecord(position uint64) (Record, int) {
 	return Record{}, 0
 }
 
-// removeOutlines removes the outline files of the segments before the one that holds savedPosition.
-func (l *Store) removeOutlines(savedPosition uint64) error {
-	starts, err := l.listFiles(outlineSuffix)
+// removeReplayFiles removes the outline files or the mirrors of the segments before the one that holds savedPosition.
+func (l *Store) removeReplayFiles(suffix string, savedPosition uint64) error {
+	starts, err := l.listFiles(suffix)
 	for _, start := range starts[:max(findSegment(starts, savedPosition), 0)] {
-		if removeErr := l.fileSystem.Remove(l.formatPath(start, outlineSuffix)); !errors.Is(removeErr, fs.ErrNotExist) {
+		if removeErr := l.fileSystem.Remove(l.formatPath(start, suffix)); !errors.Is(removeErr, fs.ErrNotExist) {
 			err = errors.Join(err, removeErr)
 		}
 	}

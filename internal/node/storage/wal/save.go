@@ -51,7 +51,7 @@ func (l *Store) storeCatalog(saved *Catalog) error {
 		log.recentPositions = slices.Delete(log.recentPositions, 0, savedCount)
 	}
 	l.mutex.Unlock()
-	return errors.Join(l.removeUnusedFiles(saved), l.removeOutlines(saved.EndPosition))
+	return errors.Join(l.removeUnusedFiles(saved), l.removeReplayFiles(outlineSuffix, saved.EndPosition), l.removeReplayFiles(mirrorSuffix, saved.EndPosition))
 }
 
 func (l *Store) writeIndexFile(g Generation, log *CatalogLog) error {

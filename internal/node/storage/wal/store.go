@@ -111,7 +111,7 @@ func (l *Store) Create(clusterID cluster.ID) error {
 	return l.writeCatalogFile(l.Catalog)
 }
 
-// Load reads the catalog file and replays the records after it. It writes nothing.
+// Load reads the catalog file and replays the records after it. It writes only the records that it restores from a mirror.
 func (l *Store) Load() (err error) {
 	copied, copyErr := l.readCatalogFile(catalogCopyName)
 	switch l.Catalog, err = l.readCatalogFile(catalogFileName); {
@@ -134,7 +134,12 @@ func (l *Store) Load() (err error) {
 		if start := l.segmentStarts[i]; i > firstSegment && start != l.Catalog.EndPosition {
 			return storefs.NewCorruptionError("%w: those in %s end at position %d, but the next segment starts at %d", ErrLostRecords, l.directory, l.Catalog.EndPosition, start)
 		}
-		if err := l.replaySegment(l.segmentStarts[i]); err != nil {
+		//guard:effect I8 storage.TestDamagedTailAfterAPowerLossCostsNothing
+		isEndKnown, err := l.restoreFromMirror(i)
+		if err != nil {
+			return err
+		}
+		if err := l.replaySegment(l.segmentStarts[i], isEndKnown); err != nil {
 			return err
 		}
 	}
@@ -183,7 +188,7 @@ func (l *Store) readCatalogFile(name string) (*Catalog, error) {
 
 // replaySegment applies the segment's records from the catalog's end to the first invalid one without an outline.
 // Whether that is an interrupted write or damage shows in the next segment's start, or in the anchor.
-func (l *Store) replaySegment(start uint64) error {
+func (l *Store) replaySegment(start uint64, isEndKnown bool) error {
 	c, path := l.Catalog, l.formatPath(start, segmentSuffix)
 	data, damageEnd, readErr := l.readSegmentTail(path, int64(c.EndPosition-start))
 	outlines, err := l.readOutlines(start)
@@ -195,7 +200,7 @@ func (l *Store) replaySegment(start uint64) error {
 		isDamaged := size == 0
 		if isDamaged {
 			if replayed, size = outlines.findRecord(c.EndPosition); size == 0 {
-				l.hasDamagedEnd = l.hasDamagedEnd || damageEnd > int64(c.EndPosition-start)
+				l.hasDamagedEnd = l.hasDamagedEnd || !isEndKnown && damageEnd > int64(c.EndPosition-start)
 				return nil
 			}
 		}
@@ -271,24 +276,32 @@ func (l *Store) SyncTail(syncedPosition uint64) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// createSegment starts a segment and its outline file at the catalog's end. It replaces those that hold no valid record.
-func (l *Store) createSegment() (segment, outlines vfs.File, err error) {
+// createSegment starts a segment, its mirror and its outline file at the catalog's end. It replaces those that hold no valid record.
+func (l *Store) createSegment() (segment *mirroredWriter, outlines vfs.File, err error) {
 	start := l.Catalog.EndPosition
-	if segment, err = l.fileSystem.Create(l.formatPath(start, segmentSuffix), vfs.WriteCategoryUnspecified); err != nil {
+	var files []vfs.File
+	for _, suffix := range []string{segmentSuffix, mirrorSuffix, outlineSuffix} {
+		var file vfs.File
+		if file, err = l.fileSystem.Create(l.formatPath(start, suffix), vfs.WriteCategoryUnspecified); err != nil {
+			break
+		}
+		files = append(files, file)
+	}
+	if err == nil {
+		err = storefs.SyncDirectory(l.fileSystem, l.directory)
+	}
+	if err != nil {
+		for _, file := range files {
+			err = errors.Join(err, file.Close())
+		}
 		return nil, nil, err
-	}
-	if outlines, err = l.fileSystem.Create(l.formatPath(start, outlineSuffix), vfs.WriteCategoryUnspecified); err != nil {
-		return nil, nil, errors.Join(err, segment.Close())
-	}
-	if err := storefs.SyncDirectory(l.fileSystem, l.directory); err != nil {
-		return nil, nil, errors.Join(err, segment.Close(), outlines.Close())
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !slices.Contains(l.segmentStarts, start) {
 		l.segmentStarts = append(l.segmentStarts, start)
 	}
-	return segment, outlines, nil
+	return &mirroredWriter{newSegmentWriter(files[0], l.sizes.Padding), newSegmentWriter(files[1], l.sizes.Padding)}, files[2], nil
 }
 
 // CloneCatalog returns the catalog of the durable records.
