@@ -58,6 +58,11 @@ func (b *barriers) awaitsRecords() bool {
 // any client had received before this call, or with ErrNotLeader. Of the answers to payments, that holds for those of business,
 // which may also be AllBusinesses or empty.
 func (c *Coordinator) Read(business string, read func(error)) {
+	c.entryClock.hasAgreeingClient = true // The node has checked the caller's timestamp.
+	c.queueRead(business, read)
+}
+
+func (c *Coordinator) queueRead(business string, read func(error)) {
 	//guard:reject I7 TestCoordinatorBoundsWaitingCalls
 	if c.barriers.readCount >= maxWaitingSubmissions {
 		read(ErrNotLeader)

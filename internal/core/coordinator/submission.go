@@ -192,7 +192,7 @@ func (c *Coordinator) precheckSubmissions() error {
 
 // recheckAfterBarrier repeats the precheck once the ledger is known to be current.
 func (c *Coordinator) recheckAfterBarrier(submission *SubmittedRequest) {
-	c.Read(submission.Request.Business, func(err error) {
+	c.queueRead(submission.Request.Business, func(err error) {
 		if err == nil {
 			submission.hasPassedBarrier = true
 			c.intake.unchecked = append(c.intake.unchecked, submission)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -23,6 +24,8 @@ type entryClock struct {
 	drainDeadline time.Duration
 	// clientOffset is like offset, for the clock of a client that has confirmed the current step, or zero.
 	clientOffset int64
+	// hasAgreeingClient says that a client's timestamp has been near the cluster's time in this term.
+	hasAgreeingClient bool
 }
 
 // updateEntryClock runs at the start of each Process.
@@ -34,6 +37,8 @@ func (c *Coordinator) updateEntryClock() {
 		return
 	}
 	c.rejectRequestsBehindLogTime(now)
+	clock.hasAgreeingClient = clock.hasAgreeingClient ||
+		slices.ContainsFunc(c.intake.unchecked, func(s *SubmittedRequest) bool { return peers.IsClockNear(s.Request.Timestamp, now) })
 	if now <= steady {
 		clock.clientOffset = 0
 	} else if !c.isConfirmedByClient(now, steady) {
@@ -49,6 +54,12 @@ func (c *Coordinator) updateEntryClock() {
 }
 
 func (c *Coordinator) getEntryTimestamp() int64 { return c.entryClock.offset + c.now.Milliseconds() }
+
+// mayExpireAt reports whether a deadline alone may move log time to timestamp. Nodes that start with wrong clocks see no step, so
+// the distance from log time counts as one, until a client agrees or the node has run for peers.ClockStepTimeout.
+func (c *Coordinator) mayExpireAt(timestamp int64) bool {
+	return c.entryClock.hasAgreeingClient || c.now >= peers.ClockStepTimeout || !peers.IsFarAhead(timestamp, c.config.Ledger.GetHead().Time)
+}
 
 // isConfirmedByClient reports whether a client's clock has made the same step as the operators' clocks.
 // Otherwise those may share a faulty time source.

@@ -205,14 +205,17 @@ func TestOnlyAKeyWithARoleConfirmsAClockStep(t *testing.T) {
 	})
 }
 
-// advanceLogTime starts all nodes with clocks that are two days ahead, and then restarts them with correct ones.
-func (s *scenario) advanceLogTime() {
+// runWithClocksAhead runs all nodes for duration with clocks that are two days ahead from their start, and then restarts them with correct ones.
+func (s *scenario) runWithClocksAhead(duration time.Duration) {
 	s.reserveUntilApproval()
-	for _, offset := range []time.Duration{48 * time.Hour, 0} {
-		setClockOffsets(s.nodes, offset)
-		s.restartAfterOutage(s.nodes)
-	}
+	setClockOffsets(s.nodes, 48*time.Hour)
+	s.restartAfterOutage(s.nodes)
+	s.runFor(duration)
+	setClockOffsets(s.nodes, 0)
+	s.restartAfterOutage(s.nodes)
 }
+
+func (s *scenario) advanceLogTime() { s.runWithClocksAhead(peers.ClockStepTimeout) }
 
 func TestLogTimeThatIsAheadIsReported(t *testing.T) {
 	runScript(t, func(s *scenario) {
@@ -228,6 +231,35 @@ func TestLogTimeThatIsAheadIsReported(t *testing.T) {
 }
 
 func TestShardServesAfterAStartWithClocksAhead(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.runWithClocksAhead(time.Minute)
+		s.pay(s.newValidPayment(), api.StatusPendingApproval)
+	})
+}
+
+func TestClientEndsTheWaitForExpiriesAfterAStart(t *testing.T) {
+	for name, call := range map[string]func(*scenario, *payment){
+		"retry": func(s *scenario, p *payment) { s.submitTo(s.findLeader(0), s.signPayment(p)) },
+		"read":  func(s *scenario, p *payment) { _ = s.checkSignatureIsStored(p) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				s.reserveUntilApproval()
+				p := s.newValidPayment()
+				s.pay(p, api.StatusPendingApproval)
+				s.killAll()
+				s.runFor(48 * time.Hour)
+				s.startInOrder(s.nodes...)
+				s.require(s.getLogTimeError() < -time.Hour, "log time has moved without a client")
+				call(s, p)
+				s.runFor(time.Second)
+				s.require(s.getLogTimeError().Abs() < time.Minute, "log time is off by %v", s.getLogTimeError())
+			})
+		})
+	}
+}
+
+func TestShardServesAfterClocksThatStayedAhead(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		s.advanceLogTime()
 		var violation error
