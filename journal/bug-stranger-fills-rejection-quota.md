@@ -17,4 +17,6 @@ fresh one, and a stranger can make more of them than any bounded memory holds.
 **What the argument leaves.** The last row would work for 403 if every client signed again with a timestamp that the error names. That changes the API, and lets a stranger stop
 the valid payments of existing clients in order to improve the error of invalid ones. It was not tried. It cannot cover the 401, whose timestamps have no bound.
 
+**Two more designs, neither built.** Voiding only timestamps up to the log time of the overflow keeps a stranger from reaching into the future. But it still refuses the valid payments of a new key with a slow clock, and a client whose clock is a millisecond fast still gets the 429. A signed policy version would make the 403 permanent without memory, but a revoked agent cannot read the version, and a stranger can name a future one.
+
 **Test.** `ledger.TestKeyWithoutARoleGetsForbiddenAfterAStrangersRequests` is expected to fail.

@@ -31,7 +31,7 @@ type modelPayment struct {
 	expiresAt, approvalDeadline int64
 	sealedAt                    int64
 	decisionIDs                 map[api.Key]api.Hash
-	hasLateStop                 bool
+	hasLateStop, isLapsed       bool
 	evaluatedAt, interruptedAt  int64
 	remainingSteps              int
 	// These say what the last evaluation counted the payment in.
@@ -85,6 +85,18 @@ func (m *model) setWalletPolicy(walletID string, document api.WalletPolicy) {
 	for _, p := range m.payments {
 		if p.isReserved() && p.request.Wallet == walletID && (!slices.Contains(document.Agents, p.agent) || !slices.Contains(document.Agents, p.request.Key)) {
 			p.state = "agent_revoked"
+		}
+	}
+	m.recountApprovals()
+}
+
+// recountApprovals follows each edit.
+func (m *model) recountApprovals() {
+	for _, p := range m.payments {
+		if p.state == "approved" && !m.readsAsApproved(p) {
+			p.isLapsed = true
+			m.isApproved(p)
+			m.awaitApprovals(p)
 		}
 	}
 }
@@ -222,7 +234,7 @@ func (m *model) isDuplicate(r *logformat.Request) bool {
 
 func (m *model) applyPut(r *logformat.Request) string {
 	p := m.findPayment(r.Wallet, r.RequestID)
-	isApproved := p != nil && (p.state == "approved" || m.readsAsApproved(p))
+	isApproved := p != nil && (p.state == "approved" || p.state == "pending_approval" && p.isLapsed || m.readsAsApproved(p))
 	isStale := isApproved && p.interruptedAt != 0 && m.now >= p.interruptedAt+45_000 && slices.Equal(p.request.Transaction, r.Transaction)
 	switch {
 	case !slices.Contains(m.wallets[r.Wallet].Agents, r.Key) && (p == nil || r.Key != p.agent && r.Key != p.request.Key):
@@ -240,13 +252,14 @@ func (m *model) applyPut(r *logformat.Request) string {
 	case p.request.Intent != r.Intent || !isApproved && !slices.Equal(p.request.Transaction, r.Transaction):
 		return "request_id_conflict"
 	case isApproved && !m.readsAsApproved(p) && m.wouldRefuse(p, r):
+		p.isLapsed = false
 		m.isApproved(p)
 		m.awaitApprovals(p)
 	case isApproved && r.Timestamp > p.request.Timestamp:
 		if !slices.Equal(p.request.Transaction, r.Transaction) {
 			p.interruptedAt = 0
 		}
-		p.request = r
+		p.request, p.isLapsed = r, false
 		m.evaluate(p)
 	}
 	return p.summarize()

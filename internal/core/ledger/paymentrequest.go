@@ -62,7 +62,8 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 		l.expireIfOverdue(p)
 	}
 	// A lowered tier approves a pending payment. One that has lost its approval still takes fresh bytes.
-	isApproved := p.Phase == record.PhaseApproved || l.hasRule(rule.CurrentApprovals) && p.IsApproved()
+	isLapsed := p.Phase == record.PhasePendingApproval && p.Record.Fields.GetUint(record.TagIsLapsed) != 0
+	isApproved := p.Phase == record.PhaseApproved || isLapsed || l.hasRule(rule.CurrentApprovals) && p.IsApproved()
 	switch {
 	//guard:reject I1 TestApprovedPaymentKeepsItsIntent only=Intent
 	case p.Record.RequestID != request.RequestID || p.Record.Intent != request.Intent:
@@ -195,6 +196,7 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 func (l *Ledger) resumePayment(p *Payment, request *logformat.Request, compactTransaction []byte) {
 	isPending := l.hasRule(rule.CurrentApprovals) && !p.IsApproved()
 	l.detachPayment(p)
+	p.Record.Fields = p.Record.Fields.WithUint(record.TagIsLapsed, 0)
 	if isPending && l.evaluate(makeOpenCandidate(p, request.Transaction, request.Key), l.meta.Head.Time).refusal != nil {
 		//guard:effect I1 TestFreezeRefusesNoPaymentThatReadsPending
 		p.ConflictTimestamp = request.Timestamp

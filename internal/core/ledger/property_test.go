@@ -101,6 +101,7 @@ func (s *simulation) addBusinessEdit() {
 	document.Approvers = listKeys(approver1, pick(s.random, approver2, approver2, unauthorized))
 	s.addRequest(s.sign(admin1, "PUT", "", document), func(*logformat.Request) string {
 		s.model.business = document
+		s.model.recountApprovals()
 		return "ok"
 	})
 }
@@ -219,7 +220,11 @@ func (s *simulation) checkLists() {
 	var all []api.Payment
 	for _, p := range s.model.payments {
 		payment := must(s.mirror.GetPayment(admin1.key, "acme", p.request.Wallet, p.request.RequestID, s.now))
-		s.expect(Outcome{Payment: payment}, p.summarize())
+		expected := p.summarize()
+		if s.model.readsAsApproved(p) {
+			expected = "approved"
+		}
+		s.expect(Outcome{Payment: payment}, expected)
 		payment.LatestTimestamp = 0 // Lists omit it.
 		all = append(all, *payment)
 	}

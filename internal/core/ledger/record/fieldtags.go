@@ -56,6 +56,8 @@ const (
 	// TagSettlingBusinesses holds, in the metadata, the four-byte numbers of the businesses for which that needs more steps.
 	TagQueueMode
 	TagSettlingBusinesses
+	// TagIsLapsed is 1 in a payment that an edit has returned to pending_approval, until its next PUT.
+	TagIsLapsed
 
 	// TagLimit exceeds every tag.
 	TagLimit

@@ -9,7 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
-// A policy change does not visit the payments that await approvers or their agents. The next decision or PUT
+// A policy change does not visit every payment that awaits approvers or its agent. The next decision or PUT
 // counts their approvals again, and until then, reads do.
 
 // WithCurrentApprovals returns a copy of an awaiting payment's record, with the approvals and the status that it has

@@ -178,6 +178,8 @@ const (
 	DistinctPayees Rule = 5
 	// A PUT of a waiting payment counts its approvals under the current policies, as a read does.
 	CurrentApprovals Rule = 5
+	// An edit of the approvers or the tiers returns the payments that it leaves without enough approvals to pending_approval.
+	LapsedApprovals Rule = 5
 	// Expired bytes cost no request ID, whatever the request's timestamp.
 	AllExpiredBytes Rule = 5
 	// A step of the wait for fresh bytes that ends late restarts that wait.
