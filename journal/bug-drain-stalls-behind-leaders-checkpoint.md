@@ -11,7 +11,7 @@ With only three operators, a leader whose log starts after a replica's applied i
 
 **Discarded attempt.** Both conditions depended on the learner's status and on exactly three operators. By reading, a flapping learner or fourth operator would have caused repeated transfers.
 
-**Cost.** One transfer for each such shard, and uneven leadership until the drain ends. A move that only balances replicas still waits for a fourth operator in this case. So does a drain if no voter with the whole log is fit to lead.
+**Cost.** One transfer for each such shard, and uneven leadership until the drain ends. A drain still waits for a fourth operator if no voter with the whole log is fit to lead.
 
 **Tests.** `sim.TestDrainWithTwoOperatorsDownAfterTheLeadersCheckpoint`, `placement.TestDrainTransfersEachBlockedShardOnce`.
-`sim.TestDrainWithTwoOperatorsDownAndNoLeaderWithTheWholeLog` and `sim.TestBalancingMoveWithTwoOperatorsDownAfterTheLeadersCheckpoint` are expected to fail. No fix of those cases was tried.
+`sim.TestDrainWithTwoOperatorsDownAndNoLeaderWithTheWholeLog` is expected to fail. No fix of that case was tried.

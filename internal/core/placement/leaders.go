@@ -209,12 +209,12 @@ func planTransfers(view *peers.View, self cluster.NodeID, hasTenure func(cluster
 	}
 }
 
-// selectReplaySources keeps only the successors with the whole log while a drain may have to replay it, unless neither
-// they nor the leader have it. needsTransfer says that a replay waits for entries that the leader lacks. The selection
+// selectReplaySources keeps only the successors with the whole log while a move may have to replay it, unless neither
+// they nor the leader have it. needsTransfer says that a replay waits for entries that the leader lacks. During a drain the selection
 // depends on neither the learner nor a fourth operator, so the leadership does not return when one of them flaps.
 func (s *ledShard) selectReplaySources(view *peers.View) (needsTransfer bool) {
 	reported := view.GetShard(s.id)
-	if !s.hasDrainingVoter || reported.CaughtUp == cluster.AllOperators {
+	if reported.CaughtUp == cluster.AllOperators || !s.hasDrainingVoter && !s.hasArrivingReplica(view) {
 		return false
 	}
 	sources := slices.DeleteFunc(slices.Clone(s.successors), func(next voter) bool {
@@ -226,6 +226,19 @@ func (s *ledShard) selectReplaySources(view *peers.View) (needsTransfer bool) {
 	}
 	s.successors = sources
 	return reported.CaughtUp.Len() == cluster.Threshold && reported.MinApplied < leader.BaseIndex
+}
+
+// hasArrivingReplica reports whether a node receives the shard from its operator's voter on another node.
+func (s *ledShard) hasArrivingReplica(view *peers.View) bool {
+	voters := &view.GetShard(s.id).Voters
+	return slices.ContainsFunc(view.Peers, func(peer peers.Peer) bool {
+		voter := voters[peer.ID.Operator()-1]
+		if voter == 0 || voter == peer.ID {
+			return false
+		}
+		status := view.FindShardStatus(peer.ID, s.id)
+		return status != nil && !status.IsReplaced
+	})
 }
 
 // computeTransferGain returns the result of computeGain for the best successor, or zero if that does not justify the delay.

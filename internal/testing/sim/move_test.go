@@ -186,7 +186,7 @@ func TestDrainWithTwoOperatorsDownAndNoLeaderWithTheWholeLog(t *testing.T) {
 	})
 }
 
-// Operators 2 and 3 hold the whole log, but only a drain transfers the leadership to them.
+// Operators 2 and 3 hold the whole log, so one of them must lead.
 func TestBalancingMoveWithTwoOperatorsDownAfterTheLeadersCheckpoint(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
@@ -196,15 +196,7 @@ func TestBalancingMoveWithTwoOperatorsDownAfterTheLeadersCheckpoint(t *testing.T
 		// This request stands for that of the balancer.
 		target.process.set.HandleMessage(peers.Link{Peer: leader.id}, 0, &peerproto.MoveRequest{})
 		s.waitUntil(recoveryTimeout, "the move has begun", func() bool { return target.getStatus(0).IsHosted })
-		s.runFor(45 * time.Second)
-		var violation error
-		if !target.getStatus(0).IsVoter {
-			violation = errors.New("the move has not finished after 45 s")
-		}
-		knownbug.ExpectFailure(t, violation)
+		s.waitUntil(45*time.Second, "the move has finished", func() bool { return target.getStatus(0).IsVoter })
 		s.pay(s.newValidPayment(), api.StatusSigned)
-
-		s.nodes[3].start()
-		s.waitUntil(time.Minute, "the move has finished", func() bool { return target.getStatus(0).IsVoter })
 	})
 }
