@@ -58,6 +58,7 @@ func (l *Store) restoreFromMirror(segmentIndex int) (isEndKnown bool, err error)
 		}
 	}
 	if restoredEnd > 0 {
+		//guard:effect I8 storage.TestDamagedTailAfterAPowerLossCostsNothing
 		err = l.overwriteSegment(path, data[:min(len(data), (restoredEnd+directBlockSize-1)/directBlockSize*directBlockSize)], blockOffset)
 	}
 	return end <= len(mirrored) && damageEnd <= blockOffset+int64(end), err

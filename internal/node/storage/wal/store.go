@@ -134,7 +134,6 @@ func (l *Store) Load() (err error) {
 		if start := l.segmentStarts[i]; i > firstSegment && start != l.Catalog.EndPosition {
 			return storefs.NewCorruptionError("%w: those in %s end at position %d, but the next segment starts at %d", ErrLostRecords, l.directory, l.Catalog.EndPosition, start)
 		}
-		//guard:effect I8 storage.TestDamagedTailAfterAPowerLossCostsNothing
 		isEndKnown, err := l.restoreFromMirror(i)
 		if err != nil {
 			return err
