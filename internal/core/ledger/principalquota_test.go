@@ -32,6 +32,8 @@ func TestOnlyAdminsUseTheChangeQuota(t *testing.T) {
 			f.expect(f.sendPaddedPolicy(sender, document), "quota_exceeded")
 			f.expect(f.call(sender, "PUT", "", document), "ok")
 			expectEqual(t, "total of the business", f.getChangeBytes(b, nil, f.now), total)
+			f.expect(f.sendPaddedPolicy(admin1, document), "ok")
+			expectEqual(t, "total after an admin's request", f.getChangeBytes(b, nil, f.now), total+1<<20+recordOverhead)
 		})
 	}
 }
