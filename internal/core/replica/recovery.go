@@ -237,7 +237,7 @@ func (r *Replica) handlePoll(m *message) {
 		term: r.term, index: last.index, logTerm: last.term, payload: r.membership.encode(),
 	}
 	answer.setFlag(flagLeader, r.role == raft.StateLeader && last.term == r.term)
-	//guard:effect I8 TestRestoredVotersElectNoLeader
+	//guard:effect I8 TestReportOfACopyIsNotOneOfThree
 	answer.setFlag(flagRestored, r.isRestored())
 	answer.setFlag(flagAbstaining, r.hasCopiedID() && !r.lacksAppliedRecovery(&r.membership))
 	r.send(&answer, false)
@@ -376,7 +376,7 @@ func (r *Replica) hasEnoughReports(voterCount int) bool {
 		}
 	})
 	// The configuration in a backup may be the smaller one of an unfinished offline recovery.
-	//guard:reject I8 TestRestoredVotersElectNoLeader
+	//guard:reject I8 TestThreeCopiesAwaitReportsAlthoughAllVotersReport
 	if r.isRestored() {
 		return unrestoredCount >= cluster.Threshold
 	}

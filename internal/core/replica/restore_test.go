@@ -152,3 +152,27 @@ func TestRandomRestoresAndFailbacksKeepCommittedEntries(t *testing.T) {
 		f.heal()
 	})
 }
+
+// A rolled-back replica that trusted a copy's report could follow a leader whose deposition both have forgotten.
+func TestReportOfACopyIsNotOneOfThree(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	for _, n := range c.nodes[:3] {
+		n.crash(true)
+	}
+	c.nodes[0].start(disk.TrustUnproven)
+	c.nodes[1].start(disk.TrustRestored)
+	if c.runFor(2 * time.Second); c.nodes[0].replica.hasAdoptedTerm {
+		c.fail("the rebooted replica steps Raft messages on the reports of two voters and a copy")
+	}
+}
+
+func TestThreeCopiesAwaitReportsAlthoughAllVotersReport(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	for _, n := range c.nodes[:3] {
+		n.crash(true)
+		n.start(disk.TrustRestored)
+	}
+	if c.expectNoLeader(2 * time.Second); !c.nodes[0].status.IsAwaitingReports {
+		c.fail("a copy counts the reports of two voters as enough")
+	}
+}
