@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,7 +23,8 @@ type DeniedPayees struct {
 	IncompleteShards []int `json:"incomplete_shards"`
 }
 
-// GetDeniedPayees reads the list from all shards, with a platform key.
+// GetDeniedPayees reads the list from all shards, with a platform key. If only some shards answer, it returns their list
+// with the error.
 func (c *Client) GetDeniedPayees(ctx context.Context) (*DeniedPayees, error) {
 	reader, lists := &denialReader{client: c}, make([]*denylist.List, c.manifest.ShardCount)
 	err := c.runOnAllShards(func(shard cluster.Shard) error {
@@ -32,20 +34,21 @@ func (c *Client) GetDeniedPayees(ctx context.Context) (*DeniedPayees, error) {
 		}
 		return err
 	})
-	if err != nil {
+	readLists := slices.DeleteFunc(slices.Clone(lists), func(list *denylist.List) bool { return list == nil })
+	if len(readLists) == 0 {
 		return nil, err
 	}
-	union := lists[0]
-	for _, list := range lists {
+	union := readLists[0]
+	for _, list := range readLists {
 		union = union.Apply(list.Subtract(union), nil)
 	}
 	result := &DeniedPayees{Payees: union.ListAddresses()}
 	for shard, list := range lists {
-		if list.Len() < union.Len() {
+		if list != nil && list.Len() < union.Len() {
 			result.IncompleteShards = append(result.IncompleteShards, shard)
 		}
 	}
-	return result, nil
+	return result, err
 }
 
 // UpdateDeniedPayees adds addresses to the list and removes others, with a platform key. One in both slices is denied.

@@ -20,5 +20,5 @@ The open question was a private CA without the setting, which is every such oper
 | Rank chains by how far they verify, and never lower the rank | Chosen. Valid renewals are adopted and the task then names the setting. The served chain's rank is computed anew every second, so a held renewal is adopted when it expires. |
 
 ## Cost
-Without a known root, a renewal that lacks only an upper intermediate is adopted and reported; the release completed it from the previous chain if the names were the same.
+Without a known root, a renewal that lacks an upper intermediate is held if it is shorter than the served chain, and otherwise adopted and reported; the release completed it from the previous chain if the names were the same.
 That report ends at a restart, which logs a warning instead.

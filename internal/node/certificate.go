@@ -63,7 +63,10 @@ func (n *Node) runCertificateTask(context.Context) error {
 	rank, defect := n.verifyChain(chain, roots)
 	if served := n.certificate.Load(); !slices.EqualFunc(served.Certificate, chain.Certificate, bytes.Equal) {
 		hostErr := n.checkCertificateHost(chain)
-		if servedRank, _ := n.verifyChain(served, roots); rank < servedRank || hostErr != nil && n.checkCertificateHost(served) == nil {
+		servedRank, _ := n.verifyChain(served, roots)
+		// Without a known root, only the served chain shows that a renewal may lack an upper intermediate.
+		isShorter := rank == rankUnknownRoot && servedRank == rankUnknownRoot && len(chain.Certificate) < len(served.Certificate)
+		if rank < servedRank || isShorter || hostErr != nil && n.checkCertificateHost(served) == nil {
 			return fmt.Errorf("tls_cert_file = %q: the previous certificate stays in use: %w", n.settings.TLSCertFile, errors.Join(hostErr, defect))
 		}
 		n.certificate.Store(chain)

@@ -74,7 +74,42 @@ func (v *verifier) checkDecisions(record *record.Payment) error {
 		v.checkDecisionCalls(record, slices.Concat(record.Approvals, record.RetractedApprovals), api.DecisionApprove),
 		v.checkDecisionCalls(record, record.Retractions, api.DecisionRetract),
 		v.checkDecisionCalls(record, record.Veto, api.DecisionReject),
+		v.checkVetoRole(record),
 	)
+}
+
+// checkVetoRole requires that a rejection's key was an approver, and a cancellation's an admin or an agent of the wallet,
+// at some time since the payment's creation. A passkey has a role only while it is enrolled.
+func (v *verifier) checkVetoRole(record *record.Payment) error {
+	for _, call := range record.Veto {
+		request, err := call.Parse()
+		if err != nil {
+			return err
+		}
+		hasRole := v.policies.business.containsSince(record.CreatedAt, func(business *policy.Business) bool {
+			if request.Kind == logformat.CancelPayment {
+				return business.IsAdmin(call.Key)
+			}
+			return business.IsApprover(call.Key)
+		})
+		if !hasRole && request.Kind == logformat.CancelPayment {
+			hasRole = v.policies.wallets[record.Wallet].versions.containsSince(record.CreatedAt, func(wallet *policy.Wallet) bool { return slices.Contains(wallet.Agents, call.Key) })
+		}
+		if !hasRole {
+			return fmt.Errorf("key %s had no role that may reject or cancel it", call.Key)
+		}
+	}
+	return nil
+}
+
+// containsSince reports whether a version that was not replaced before logTime satisfies isMatch.
+func (v versions[T]) containsSince(logTime int64, isMatch func(*T) bool) bool {
+	for index := len(v) - 1; index >= 0 && v[index].replacedAt >= logTime; index-- {
+		if isMatch(v[index].policy) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkDecisionCalls checks that each of calls is the expected decision. A cancellation counts as a rejection.

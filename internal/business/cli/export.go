@@ -49,7 +49,7 @@ func defineExport(command *cobra.Command, run func(*session, *paymentExport) err
 		if s.isJSON {
 			return fmt.Errorf("%s writes CSV; `cuvane list --limit 0 --json` writes the same payments as JSON", command.Name())
 		}
-		if err := filter.resolveAgent(s); err != nil {
+		if err := filter.resolveFilter(s); err != nil {
 			return err
 		}
 		export.session, export.payments = s, s.listPayments(filter.PaymentFilter, arguments)

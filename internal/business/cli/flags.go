@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,7 +40,9 @@ func addTimeFlag(command *cobra.Command, instant *time.Time, name, usage string)
 			*instant = time.Now().Add(-age.Abs())
 			return nil
 		}
-		*instant, err = policyfile.ParseTime(text)
+		if *instant, err = policyfile.ParseTime(text); err == nil && name == "until" && instant.Unix() <= 0 {
+			return errors.New("expected a time after 1970-01-01") // The zero time would select no bound.
+		}
 		return err
 	})
 }

@@ -23,7 +23,11 @@ type filterFlags struct {
 	agentReference string
 }
 
-func (f *filterFlags) resolveAgent(s *session) error {
+// resolveFilter checks the interval, and resolves the agent's key.
+func (f *filterFlags) resolveFilter(s *session) error {
+	if !f.Until.IsZero() && !f.Until.After(f.Since) {
+		return fmt.Errorf("--until %s is exclusive, and must follow --since %s", display.FormatTime(f.Until), display.FormatTime(f.Since))
+	}
 	if f.agentReference == "" {
 		return nil
 	}
@@ -82,7 +86,7 @@ func newListCommand() *cobra.Command {
 	addFilterFlags(command, &filter)
 	addLimitFlag(command, &limit)
 	return defineRemote(command, func(s *session, arguments []string) error {
-		if err := filter.resolveAgent(s); err != nil {
+		if err := filter.resolveFilter(s); err != nil {
 			return err
 		}
 		header := []string{"CREATED", "WALLET", "REQUEST ID", "AMOUNT", "STATUS", "PAYEE", "DESCRIPTION"}

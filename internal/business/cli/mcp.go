@@ -58,7 +58,7 @@ func (s *session) selectSubmitter(wallet *mcpserver.Wallet, relayURL string) (er
 		return err
 	}
 	if hasRPCServer {
-		wallet.Submit = chainrpc.New(s.profile.SolanaRPCURL).SendPayment
+		wallet.Submit = chainrpc.New(s.getRPCURL(api.ChainSolana)).SendPayment
 		return nil
 	}
 	if s.profile.VerifierURL == "" {

@@ -25,6 +25,8 @@ func (s *session) connectAsPlatform(command *cobra.Command) error {
 func definePlatform(command *cobra.Command, run runFunc) *cobra.Command {
 	addConnectionFlags(command)
 	cobra.CheckErr(command.Flags().MarkHidden("business"))
+	// $CUVANE_KEY replaces only the profile's key for a business.
+	command.Flag("key").Usage = "the name or file of the platform `key` that signs (default: the profile's platform key)"
 	return defineLocal(command, func(s *session, arguments []string) error {
 		if err := s.connectAsPlatform(command); err != nil {
 			return err

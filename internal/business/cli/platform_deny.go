@@ -12,27 +12,24 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/cli/policyfile"
+	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/policy/denylist"
 )
 
 func newDenyPayeesCommand() *cobra.Command {
 	var isConfirmed bool
 	set := defineDenial("set", "Replace the list", "The list is replaced", func(s *session, payees []api.Address) error {
-		if !isConfirmed {
-			if err := s.confirmRemovals(payees); err != nil {
-				return err
-			}
+		if isConfirmed {
+			return s.client.ReplaceDeniedPayees(s.ctx, payees)
 		}
-		return s.client.ReplaceDeniedPayees(s.ctx, payees)
+		return s.replaceAfterConfirmation(payees)
 	})
 	addYesFlag(set, &isConfirmed)
 	return newParentCommand("deny-payees", "Edit or show the addresses that no business's agents may pay",
 		defineDenial("add", "Deny addresses", "The addresses are denied", func(s *session, payees []api.Address) error {
 			return s.client.UpdateDeniedPayees(s.ctx, payees, nil)
 		}),
-		defineDenial("remove", "Allow denied addresses again", "The addresses are no longer denied", func(s *session, payees []api.Address) error {
-			return s.client.UpdateDeniedPayees(s.ctx, nil, payees)
-		}),
+		defineDenial("remove", "Allow denied addresses again", "The addresses are no longer denied", (*session).removeDeniedPayees),
 		set, definePlatform(&cobra.Command{Use: "list", Short: "Print each address that any shard denies", Args: cobra.NoArgs}, (*session).listDeniedPayees))
 }
 
@@ -143,17 +140,52 @@ func collectDeniedPayees(payees []api.Address, arguments []string) ([]api.Addres
 	return payees, nil
 }
 
-// confirmRemovals asks before a file, which may be truncated, lifts any denial.
-func (s *session) confirmRemovals(payees []api.Address) error {
-	current, err := s.client.GetDeniedPayees(s.ctx)
-	if err != nil {
-		return fmt.Errorf("read the current list, which --yes omits: %w", err)
+// replaceAfterConfirmation asks before a file, which may be truncated, lifts any denial.
+func (s *session) replaceAfterConfirmation(payees []api.Address) error {
+	current, readErr := s.client.GetDeniedPayees(s.ctx)
+	if current == nil {
+		return fmt.Errorf("read the current list, which --yes omits: %w", readErr)
 	}
 	removed := denylist.New(current.Payees).Subtract(denylist.New(payees))
-	if len(removed) == 0 {
-		return nil
+	if len(removed) > 0 {
+		if err := s.confirm(false, fmt.Sprintf("Allow %d of the %d denied addresses again, such as %s?", len(removed), len(current.Payees), removed[0])); err != nil {
+			return err
+		}
 	}
-	return s.confirm(false, fmt.Sprintf("Allow %d of the %d denied addresses again, such as %s?", len(removed), len(current.Payees), removed[0]))
+	if readErr == nil {
+		return s.client.ReplaceDeniedPayees(s.ctx, payees)
+	}
+	// An unread shard may deny further addresses, whose removal nobody has confirmed.
+	if err := s.client.UpdateDeniedPayees(s.ctx, payees, removed); err != nil {
+		return err
+	}
+	return &exitError{exitOutcomeUnknown, fmt.Errorf("all shards deny the addresses, but some may deny others too, so repeat this command: read the list: %w", readErr)}
+}
+
+// removeDeniedPayees sends nothing if one of payees would stay denied through its token account or its owner.
+func (s *session) removeDeniedPayees(payees []api.Address) error {
+	if slices.ContainsFunc(payees, func(payee api.Address) bool { return payee.Chain == api.ChainSolana }) {
+		manifest, err := s.fetchManifest()
+		if err != nil {
+			return err
+		}
+		current, err := s.client.GetDeniedPayees(s.ctx)
+		if current == nil { // A shard that is down fails below.
+			return fmt.Errorf("read the current list: %w", err)
+		}
+		removed := denylist.New(payees)
+		remaining, network := denylist.New(current.Payees).Apply(nil, payees), solana.NewForNetwork(manifest.Solana)
+		for _, owner := range slices.Concat(payees, remaining.ListAddresses()) {
+			if owner.Chain != api.ChainSolana {
+				continue
+			}
+			account := api.Address{Chain: api.ChainSolana, Bytes: network.DeriveAccount(owner)}
+			if removed.Contains(owner) && remaining.Contains(account) || remaining.Contains(owner) && removed.Contains(account) {
+				return fmt.Errorf("%s is the USDC account of %s, and either denies the other, so nothing was removed: pass both", account, owner)
+			}
+		}
+	}
+	return s.client.UpdateDeniedPayees(s.ctx, nil, payees)
 }
 
 func (s *session) listDeniedPayees([]string) error {

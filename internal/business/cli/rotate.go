@@ -86,10 +86,13 @@ func (s *session) sendRotations(rotation api.AgentRotation, batches [][]string, 
 			return err
 		}
 	}
-	if len(pending) > 0 {
-		return &exitError{exitPending, errors.Join(pending...)}
+	if len(pending) == 0 {
+		return nil
 	}
-	return nil
+	for _, err := range pending[:len(pending)-1] { // An exitError has one line.
+		s.printMessage("%v", err)
+	}
+	return pending[len(pending)-1]
 }
 
 // findAgentWallets returns the IDs of agent's wallets, in batches that each fit one change.

@@ -95,7 +95,7 @@ func (s *session) selectBuilder(wallet *client.Wallet, solana client.SolanaTrans
 		return solana, err
 	}
 	manifest, err := s.fetchManifest()
-	return payeeCheckingBuilder{solana, chainrpc.New(s.profile.SolanaRPCURL), manifest}, err
+	return payeeCheckingBuilder{solana, chainrpc.New(s.getRPCURL(api.ChainSolana)), manifest}, err
 }
 
 // payeeCheckingBuilder builds no Solana transfer whose payee could not spend the amount.
@@ -123,7 +123,7 @@ func (s *session) selectBlockhashSource() (func(context.Context) ([32]byte, erro
 		if err != nil {
 			return nil, err
 		}
-		return newBlockhashSource(s.profile.SolanaRPCURL, manifest.Solana), nil
+		return newBlockhashSource(s.getRPCURL(api.ChainSolana), manifest.Solana), nil
 	case s.profile.VerifierURL != "":
 		return chainapi.NewClient(s.profile.VerifierURL).GetBlockhash, nil
 	default:

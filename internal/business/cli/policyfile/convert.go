@@ -80,7 +80,12 @@ func convertScalar(node *yaml.Node, target any) (any, error) {
 		return ParseTime(text)
 	case encoding.TextUnmarshaler:
 		return text, target.UnmarshalText([]byte(text))
-	case *string, *[]byte: // api.Decode checks base64.
+	case *string:
+		if node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0 {
+			return node.Value, nil
+		}
+		return text, nil
+	case *[]byte: // api.Decode checks base64.
 		return text, nil
 	case *bool:
 		if node.Decode(target) != nil {

@@ -30,7 +30,8 @@ func Format(value any) (string, error) {
 		return "", err
 	}
 	err = encoder.Close()
-	return text.String(), err
+	// These characters are only in double quotes, where YAML reads the escapes back.
+	return strings.ReplaceAll(display.EscapeLines(text.String()), nonBreakingSpace, `\u00a0`), err
 }
 
 // removeFreezeID removes the key that a read adds to a frozen policy.
@@ -46,6 +47,9 @@ func removeFreezeID(root *yaml.Node) {
 // amounts, but are keys, list items, values in "payee_names", or the value of "id" or "device". parentKey is node's own key.
 func simplifyNode(node *yaml.Node, parentKey string) {
 	node.Style = 0
+	if value := node.Value; value != display.EscapeLine(value) || value != strings.TrimSpace(value) || strings.Contains(value, nonBreakingSpace) {
+		node.Style = yaml.DoubleQuotedStyle
+	}
 	for i, child := range node.Content {
 		var key string
 		if node.Kind == yaml.MappingNode && i%2 == 1 {

@@ -20,6 +20,9 @@ import (
 	"github.com/cuvane/cuvane/api"
 )
 
+// nonBreakingSpace replaces spaces in text that is copied from a web page.
+const nonBreakingSpace = "\u00a0"
+
 var (
 	slashComment = regexp.MustCompile(`(?m)^[ \t]*//`)
 	tabIndent    = regexp.MustCompile(`(?m)^ *\t`)
@@ -61,7 +64,7 @@ func ReadWithBaseHash[P Policy](path string, printNote NotePrinter) (_ *P, baseH
 // Parse parses one YAML or JSON document. It calls readPayees where a file name replaces a list of
 // addresses. Amounts keep their source text, quoted or not, so none passes through a float.
 func Parse[P Policy](text []byte, readPayees PayeeReader) (*P, error) {
-	text = slashComment.ReplaceAll(bytes.ReplaceAll(text, []byte("\u00a0"), []byte(" ")), []byte("#"))
+	text = slashComment.ReplaceAll(bytes.ReplaceAll(text, []byte(nonBreakingSpace), []byte(" ")), []byte("#"))
 	root, err := parseDocument(text)
 	if err != nil {
 		if location := tabIndent.FindIndex(text); location != nil && !bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
@@ -133,10 +136,11 @@ func findEncodingChange(text []byte) int {
 	const minRunLength = 16
 	runLength := 0
 	for offset, character := range string(text) {
-		if high, low := byte(character>>8), byte(character); character <= 0xffff && isAlphanumeric(high) && (isAlphanumeric(low) || low == 0) {
-			runLength++
-		} else {
+		const hiraganaHighByte = 0x30
+		if high, low := byte(character>>8), byte(character); character > 0xffff || !isAlphanumeric(high) || !isAlphanumeric(low) && low != 0 {
 			runLength = 0
+		} else if high != hiraganaHighByte {
+			runLength++
 		}
 		if character == 0 || runLength == minRunLength {
 			return offset

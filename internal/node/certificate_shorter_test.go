@@ -1,0 +1,16 @@
+package node
+
+import "testing"
+
+func TestRenewalWithoutItsUpperIntermediateIsHeldWithoutACAFile(t *testing.T) {
+	f := newCertificateFactory(t)
+	root := f.issueCertificate("root", nil, nil)
+	upper := f.issueCertificate("upper", nil, root)
+	lower := f.issueCertificate("lower", nil, upper)
+	n := f.startNode(f.makeChain(lower, lower, upper))
+	f.checkRenewal(n, f.makeChain(lower, lower), false, "needs every intermediate")
+	f.checkRenewal(n, f.makeChain(lower, lower, upper), true, "tls_ca_file")
+
+	// With the root in tls_ca_file, a shorter chain that is complete is adopted.
+	f.checkRenewal(f.startNode(f.makeChain(lower, lower, upper), root), f.makeChain(upper, upper), true, "")
+}
