@@ -69,6 +69,10 @@ func serveSolanaRPC(response http.ResponseWriter, request *http.Request) {
 		fmt.Fprint(response, `{"jsonrpc":"2.0","id":1,"result":"4vJ9JU1bJJE96FWSJKvHsmmFADCg4gpZQff4P3bkLKi"}`)
 		return
 	}
+	if strings.Contains(string(body), `"getAccountInfo"`) {
+		fmt.Fprint(response, `{"jsonrpc":"2.0","id":1,"result":{"context":{"slot":1},"value":null}}`)
+		return
+	}
 	if request.URL.RawQuery != "" || !strings.Contains(string(body), `"getLatestBlockhash"`) {
 		http.Error(response, "forbidden", http.StatusForbidden)
 		return
