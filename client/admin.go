@@ -68,9 +68,7 @@ func (c *Client) GetBusinessBudget(ctx context.Context, business string) (*api.B
 	return fetch[api.Budget](ctx, c, c.newCall(http.MethodGet, businessPath+"/budget", business), nil)
 }
 
-// CreateWallets creates up to api.MaxWalletsPerRequest wallets, all or none, and returns them in
-// order with confirmed addresses. Repeating the call returns the same wallets.
-func (c *Client) CreateWallets(ctx context.Context, business string, wallets []api.NewWallet) ([]api.Wallet, error) {
+func (c *Client) sendCreation(ctx context.Context, business string, wallets []api.NewWallet) ([]api.Wallet, error) {
 	request := c.newCall(http.MethodPost, businessPath+"/wallets", business).
 		withBody(api.CreateWalletsRequest{Wallets: wallets}, api.MaxBodySize)
 	request.hold = keyGenerationTime

@@ -66,10 +66,11 @@ type Client struct {
 	*session
 	publicKey api.Key
 	// signCall is a closure, so formatting a Client cannot print the private key.
-	signCall               func(request *call, now time.Time) (credentials, error)
-	includesPendingChanges bool
-	isPasskey              bool
-	baseHash               api.Hash
+	signCall                   func(request *call, now time.Time) (credentials, error)
+	includesPendingChanges     bool
+	allowsUnconfirmedAddresses bool
+	isPasskey                  bool
+	baseHash                   api.Hash
 }
 
 // session is the state that clients with different keys share.

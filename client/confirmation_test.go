@@ -1,10 +1,14 @@
 package client_test
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
 )
 
 // Only operators 1 to 3 confirm the fixture's wallets.
@@ -23,5 +27,17 @@ func TestNodeCannotHideUnconfirmedOperators(t *testing.T) {
 		if !slices.Equal(wallet.UnconfirmedOperators, []int{4, 5}) {
 			t.Errorf("UnconfirmedOperators = %v, expected [4 5]", wallet.UnconfirmedOperators)
 		}
+	}
+}
+
+// The fixture's wallets have three holders.
+func TestCreationWithholdsAnAddressWithThreeHolders(t *testing.T) {
+	f := newFixture(t)
+	wallets := []api.NewWallet{{ID: "new", Chain: api.ChainSolana, Policy: f.newPolicy(1)}}
+	if created, err := f.admin.CreateWallets(t.Context(), "acme", wallets); created != nil || !errors.Is(err, client.ErrUnconfirmedWallet) {
+		t.Errorf("CreateWallets = %v, %v, expected only ErrUnconfirmedWallet", created, err)
+	}
+	if created := must(f.admin.WithUnconfirmedAddresses().CreateWallets(t.Context(), "acme", wallets)); len(created[0].UnconfirmedOperators) != 2 {
+		t.Errorf("the wallet is %+v, expected two unconfirmed operators", created[0])
 	}
 }

@@ -85,7 +85,7 @@ func newFixture(t *testing.T) *fixture {
 	must(f.admin.WithKey(client.PrivateKey(f.nodes.PlatformKey)).PutBusiness(t.Context(), "acme", api.BusinessPolicy{
 		Version: 1, Admins: []api.Key{f.admin.PublicKey()}, Approvers: []api.Key{f.approver.PublicKey()},
 	}))
-	must(f.admin.CreateWallets(t.Context(), "acme", []api.NewWallet{{ID: "travel", Chain: api.ChainSolana, Policy: f.newPolicy(1)}}))
+	must(f.admin.WithUnconfirmedAddresses().CreateWallets(t.Context(), "acme", []api.NewWallet{{ID: "travel", Chain: api.ChainSolana, Policy: f.newPolicy(1)}}))
 	f.wallet = must(f.agent.OpenWallet(t.Context(), "acme", "travel"))
 	return f
 }

@@ -145,7 +145,7 @@ func TestWalletThatIsNotResharedHasAProofOfTheNewestEpoch(t *testing.T) {
 	f := newFixture(t)
 	f.nodes.SetEpoch(f.nodes.GetFirstEpoch().DraftSuccessor("rrrcn"))
 	wallet := must(f.admin.GetWallet(t.Context(), "acme", "travel"))
-	wallets := append(must(f.admin.CreateWallets(t.Context(), "acme", []api.NewWallet{{ID: "new", Chain: wallet.Chain, Policy: wallet.Policy}})), *wallet)
+	wallets := append(must(f.admin.WithUnconfirmedAddresses().CreateWallets(t.Context(), "acme", []api.NewWallet{{ID: "new", Chain: wallet.Chain, Policy: wallet.Policy}})), *wallet)
 	for listed, err := range f.admin.ListWallets("acme", "").All(t.Context()) {
 		wallets = append(wallets, must(listed, err))
 	}

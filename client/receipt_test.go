@@ -71,7 +71,7 @@ func TestVerdictWithoutReceiptIsUnknownOutcome(t *testing.T) {
 	})
 	expect("put business", func(ctx context.Context) (any, error) { return f.admin.PutBusiness(ctx, "acme", business) })
 	expect("create wallets", func(ctx context.Context) (any, error) {
-		return f.admin.CreateWallets(ctx, "acme", []api.NewWallet{{ID: "travel", Chain: api.ChainSolana, Policy: f.newPolicy(1)}})
+		return f.admin.WithUnconfirmedAddresses().CreateWallets(ctx, "acme", []api.NewWallet{{ID: "travel", Chain: api.ChainSolana, Policy: f.newPolicy(1)}})
 	})
 	expect("put policy", func(ctx context.Context) (any, error) {
 		return f.admin.PutWalletPolicy(ctx, "acme", "travel", f.newPolicy(2))

@@ -64,7 +64,7 @@ func newFixture(t testing.TB) *fixture {
 	}
 	must(platform.PutBusiness(ctx, business, businessPolicy))
 	must(platform.PutBusiness(ctx, "other", businessPolicy))
-	must(f.admin.CreateWallets(ctx, business, []api.NewWallet{{ID: walletID, Chain: api.ChainSolana, Policy: walletPolicy}}))
+	must(f.admin.WithUnconfirmedAddresses().CreateWallets(ctx, business, []api.NewWallet{{ID: walletID, Chain: api.ChainSolana, Policy: walletPolicy}}))
 	f.wallet = must(agent.OpenWallet(ctx, business, walletID))
 
 	must(f.wallet.Pay(ctx, "small", newIntent(1), builder))

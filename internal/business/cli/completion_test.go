@@ -25,7 +25,7 @@ func TestWalletCompletionReadsAllPages(t *testing.T) {
 		policy.Payees = append(policy.Payees, api.Address{Chain: api.ChainSolana, Bytes: [32]byte{9, byte(i >> 8), byte(i)}})
 	}
 	for _, id := range expected {
-		checkResult(admin.CreateWallets(ctx, "acme", []api.NewWallet{{ID: id, Chain: api.ChainSolana, Policy: policy}}))
+		checkResult(admin.WithUnconfirmedAddresses().CreateWallets(ctx, "acme", []api.NewWallet{{ID: id, Chain: api.ChainSolana, Policy: policy}}))
 	}
 	if ids := listWalletIDs(&session{ctx: ctx, client: admin, business: "acme"}, nil, ""); !slices.Equal(ids, expected) {
 		t.Errorf("ids = %v, expected %v", ids, expected)

@@ -166,7 +166,7 @@ func (s *session) createWallets(wallets []api.NewWallet) error {
 	progress := s.startProgress()
 	defer progress.finish()
 	for batch := range slices.Chunk(wallets, batchSize) {
-		confirmed, err := s.client.CreateWallets(s.ctx, s.business, batch)
+		confirmed, err := s.client.WithUnconfirmedAddresses().CreateWallets(s.ctx, s.business, batch) // printWallets withholds them.
 		if _, isPending := errors.AsType[*client.PendingChangeError](err); isPending {
 			pendingErrors = append(pendingErrors, s.printOutcome(err, nil, ""))
 		} else if err != nil && len(created) > 0 {

@@ -28,7 +28,7 @@ func TestWithdrawalWaitsOnlyForAnotherRequestID(t *testing.T) {
 	checkResult(admin, err)
 	defer admin.Close()
 	checkResult(admin.WithKey(client.PrivateKey(nodes.PlatformKey)).PutBusiness(ctx, "acme", api.BusinessPolicy{Version: 1, Admins: []api.Key{admin.PublicKey()}}))
-	checkResult(admin.CreateWallets(ctx, "acme", []api.NewWallet{{ID: "travel", Chain: api.ChainSolana, Policy: api.WalletPolicy{Version: 1}}}))
+	checkResult(admin.WithUnconfirmedAddresses().CreateWallets(ctx, "acme", []api.NewWallet{{ID: "travel", Chain: api.ChainSolana, Policy: api.WalletPolicy{Version: 1}}}))
 	wallet, err := admin.OpenWallet(ctx, "acme", "travel")
 	checkResult(wallet, err)
 	withdrawal := api.Withdrawal{Asset: api.AssetUSDC, Payee: api.Address{Chain: api.ChainSolana, Bytes: [32]byte{9}}, Units: api.NewUnits(1)}

@@ -25,7 +25,7 @@ func TestEditChangesOnlyWhatItsDiffShows(t *testing.T) {
 	defer admin.Close()
 	must(admin.WithKey(client.PrivateKey(nodes.PlatformKey)).PutBusiness(ctx, "acme", api.BusinessPolicy{Version: 1, Admins: []api.Key{admin.PublicKey()}}))
 	expected := api.WalletPolicy{Version: 1, MonthlyCap: new(api.Dollar), MaxFeeLamports: new(uint64(1<<53 + 1))}
-	must(admin.CreateWallets(ctx, "acme", []api.NewWallet{{ID: "travel", Chain: api.ChainSolana, Policy: expected}}))
+	must(admin.WithUnconfirmedAddresses().CreateWallets(ctx, "acme", []api.NewWallet{{ID: "travel", Chain: api.ChainSolana, Policy: expected}}))
 	c := &caller{Client: admin, Business: "acme"}
 	reviewAndSign := func(buildDraft draftBuilder, signedCap string) error {
 		newRequest := func(draftID, dailyCap string) *http.Request {

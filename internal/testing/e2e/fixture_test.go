@@ -136,7 +136,7 @@ func (f *fixture) createBusiness(business string) *client.Wallet {
 	policy := api.BusinessPolicy{Version: 1, Admins: []api.Key{f.admin.PublicKey()}, Approvers: []api.Key{f.approver.PublicKey()}}
 	_, err := f.platform.PutBusiness(f.Context(), business, policy)
 	f.check(err)
-	_, err = f.admin.CreateWallets(f.Context(), business, []api.NewWallet{{ID: walletID, Chain: api.ChainSolana, Policy: f.newWalletPolicy(1)}})
+	_, err = f.admin.WithUnconfirmedAddresses().CreateWallets(f.Context(), business, []api.NewWallet{{ID: walletID, Chain: api.ChainSolana, Policy: f.newWalletPolicy(1)}})
 	f.check(err)
 	return must(f.agent.OpenWallet(f.Context(), business, walletID))
 }

@@ -1,4 +1,5 @@
 import { randomUUID, type KeyObject } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { base64 } from "@scure/base";
 
@@ -12,7 +13,7 @@ import {
   type WaitOptions,
 } from "./connection.js";
 import { DenialOperation } from "./deniedpayees.js";
-import { formatValue, TimeoutError } from "./errors.js";
+import { formatValue, TimeoutError, UnconfirmedWalletError } from "./errors.js";
 import { computePageLimit, DEFAULT_PAGE_SIZE, List } from "./list.js";
 import { changeSuspension, fetchUsage, type UsageFilter } from "./platform.js";
 import type {
@@ -45,6 +46,18 @@ import { Wallet } from "./wallet.js";
 const KEY_GENERATION_MS = 10_000;
 /** Tells a node which keys of a wallet policy this SDK knows, and so may remove. */
 const POLICY_SCHEMA_VERSION = "3";
+
+const CONFIRMATION_POLL_MS = 250;
+const MAX_CONFIRMATION_POLLS = 20;
+
+export interface CreationOptions extends CallOptions {
+  /** Returns an address although only three operators hold its key, so that one of them could block its funds. */
+  allowUnconfirmedAddresses?: boolean;
+}
+
+function isUnconfirmed(wallet: CreatedWallet): boolean {
+  return (wallet.unconfirmed_operators?.length ?? 0) > 1;
+}
 
 /** Selects payments. `since` is inclusive and `until` is exclusive. */
 export interface PaymentFilter {
@@ -126,8 +139,33 @@ export class Client {
     return this.#connection.request("GET", [business], { ...options, suffix: "/budget" });
   }
 
-  /** Creates up to 1,000 wallets, all or none, with confirmed addresses. A repeat returns the same wallets. */
-  async createWallets(business: string, wallets: NewWallet[], options?: CallOptions): Promise<CreatedWallet[]> {
+  /**
+   * Creates up to 1,000 wallets, all or none, with confirmed addresses. A repeat returns the same wallets.
+   * Throws {@link UnconfirmedWalletError} if only three operators hold a key for 5 s.
+   */
+  async createWallets(
+    business: string,
+    wallets: NewWallet[],
+    creation: CreationOptions = {},
+  ): Promise<CreatedWallet[]> {
+    const { allowUnconfirmedAddresses, ...options } = creation;
+    let created = await this.#sendCreation(business, wallets, options);
+    for (let pollCount = 0; ; pollCount++) {
+      const unconfirmed = created.find(isUnconfirmed);
+      if (!unconfirmed || allowUnconfirmedAddresses) {
+        return created;
+      }
+      if (pollCount === MAX_CONFIRMATION_POLLS) {
+        throw new UnconfirmedWalletError(unconfirmed.id, unconfirmed.unconfirmed_operators ?? []);
+      }
+      await sleep(CONFIRMATION_POLL_MS);
+      if (!isUnconfirmed(await this.getWallet(business, unconfirmed.id, options))) {
+        created = await this.#sendCreation(business, wallets, options);
+      }
+    }
+  }
+
+  async #sendCreation(business: string, wallets: NewWallet[], options: CallOptions): Promise<CreatedWallet[]> {
     const listIds = (list: NewWallet[]): string => JSON.stringify(list.map(({ id, chain }) => [id, chain]));
     const expectedIds = listIds(wallets);
     const created = await this.#connection.request<{ wallets: WalletDetails[] }>("POST", [business], {

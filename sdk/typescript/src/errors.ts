@@ -264,3 +264,15 @@ export function getErrorMessage(error: unknown): string {
 export function formatValue(value: unknown): string {
   return inspect(value, { maxStringLength: 160, depth: 1, breakLength: Infinity });
 }
+
+/** The wallets exist, but must not be funded yet. Repeat the creation once another operator is up. */
+export class UnconfirmedWalletError extends Error {
+  override readonly name = "UnconfirmedWalletError";
+
+  constructor(walletId: string, operators: readonly number[]) {
+    super(
+      `wallet "${walletId}" exists, but operators ${operators.join(" and ")} lack its key: ` +
+        "repeat the call for its address once one of them is up",
+    );
+  }
+}

@@ -1,7 +1,7 @@
 export { formatAmount, parseAmount } from "./amount.js";
 export { createAuthorizationBuilder, getSignedAuthorization, type Authorization } from "./authorization.js";
 export type { TokenDomain } from "./builder.js";
-export { connect, type Client, type PaymentFilter } from "./client.js";
+export { connect, type Client, type CreationOptions, type PaymentFilter } from "./client.js";
 export type { CallOptions, Config, WaitOptions } from "./connection.js";
 export {
   AlreadySignedError,
@@ -16,6 +16,7 @@ export {
   RefusedError,
   RelayError,
   TimeoutError,
+  UnconfirmedWalletError,
   UnusablePaymentError,
   type RelayErrorCode,
 } from "./errors.js";

@@ -10,6 +10,7 @@ import {
   FailedError,
   OutcomeUnknownError,
   TimeoutError,
+  UnconfirmedWalletError,
   type Chain,
   type Client,
   type Config,
@@ -350,4 +351,24 @@ test("payments complete, each once, while two nodes are killed", async () => {
   }
   await restarted.pay("order-40", INTENT, builder);
   assert.equal(await getSignedTotal(fixture), "41.000000");
+});
+
+test("a creation withholds an address that only three operators hold", async (context) => {
+  const { agent, adminKey, business, policy, proxies } = await createProxiedFixture(context);
+  const admin = agent.withKey(adminKey);
+  const dropHolders = (wallet: WalletDetails): WalletDetails => ({
+    ...wallet,
+    address_proof: { path: wallet.address_proof.path, signatures: wallet.address_proof.signatures.slice(0, 3) },
+  });
+  proxies.intercept = (request) =>
+    forwardAndEdit<Partial<WalletDetails> & { wallets?: WalletDetails[] }>(request, (answer) => {
+      if (answer.wallets) {
+        return { wallets: answer.wallets.map(dropHolders) };
+      }
+      return answer.address_proof ? dropHolders(answer as WalletDetails) : {};
+    });
+  const wallets = [{ id: "new", chain: "solana" as const, policy }];
+  await assert.rejects(admin.createWallets(business, wallets), UnconfirmedWalletError);
+  const [created] = await admin.createWallets(business, wallets, { allowUnconfirmedAddresses: true });
+  assert.equal(created?.unconfirmed_operators?.length, 2);
 });

@@ -2,12 +2,13 @@ package display
 
 import (
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
 // MinFundingConfirmations is the fewest confirmations of a wallet's key with which one dishonest operator cannot block its funds.
-const MinFundingConfirmations = cluster.Threshold + 1
+const MinFundingConfirmations = client.MinFundingConfirmations
 
 // GetFundingAddress returns wallet's address, or the zero address until it has MinFundingConfirmations.
 func GetFundingAddress(wallet *api.Wallet) api.Address {

@@ -243,7 +243,7 @@ func Send(ctx context.Context, c *client.Client, business string, change *api.Ch
 		policy.FreezeID = freezeID
 		_, err = c.PutWalletPolicy(ctx, business, change.Wallet, policy)
 	default:
-		_, err = c.CreateWallets(ctx, business, change.Wallets)
+		_, err = c.WithUnconfirmedAddresses().CreateWallets(ctx, business, change.Wallets)
 	}
 	return err
 }

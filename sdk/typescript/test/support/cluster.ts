@@ -113,7 +113,7 @@ export async function createFixture(
     ...overrides,
   };
   await platform.putBusiness(business, { version: 1, admins: [admin.publicKey], approvers: [approver.publicKey] });
-  await admin.createWallets(business, [{ id: "buyer", chain, policy }]);
+  await admin.createWallets(business, [{ id: "buyer", chain, policy }], { allowUnconfirmedAddresses: true });
   return {
     business,
     admin,
