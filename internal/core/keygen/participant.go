@@ -115,9 +115,9 @@ type Participant struct {
 	// reviewID is the batch that reviewOldBatches reads at nextReview, or zero when it has finished.
 	reviewID   logformat.KeyBatchID
 	nextReview time.Duration
-	// preloadID is the next batch for preloadShares, or zero when it has finished.
-	preloadID    logformat.KeyBatchID
-	isPreloading bool
+	// preloadID is the next batch for PreloadShares, or zero when it has finished.
+	preloadID                     logformat.KeyBatchID
+	isPreloading, isPreloadPaused bool
 	// nextForward is the earliest time at which another batch's dealings may be forwarded.
 	nextForward time.Duration
 	// forwardedCounts holds the number of each operator's forwarded dealings that wait to be checked.
@@ -214,9 +214,6 @@ func (p *Participant) Process(now time.Duration, leader cluster.NodeID) error {
 	if p.reviewID != 0 && now >= p.nextReview {
 		p.nextReview = now + processInterval
 		p.reviewOldBatches()
-	}
-	if err := p.preloadShares(); err != nil {
-		return err
 	}
 	p.nextProcess = now + processInterval
 	p.ordered = slices.DeleteFunc(p.ordered, func(t *task) bool { return p.tasks[t.batchID] != t })

@@ -122,6 +122,7 @@ func (f *fixture) runUpgradedOperators(duration time.Duration) {
 	}
 	for now := time.Duration(0); now < duration; now += processInterval {
 		for _, participant := range f.participants {
+			must(0, participant.PreloadShares(true))
 			must(0, participant.Process(now, cluster.NewNodeID(1, 1)))
 		}
 		if process, count := background.Take(cluster.OperatorCount); count > 0 {

@@ -219,6 +219,8 @@ func (m *member) run(input *inbox) (hasMore bool, err error) {
 	m.recordError(m.shardSigner.Process(m.now, isTrusted))
 	m.broadcastNewObjections()
 	m.repeatObjections()
+	m.recordError(m.keygen.PreloadShares(isTrusted))
+	m.status.IsLoadingShares = m.keygen.IsLoadingShares()
 	if isTrusted {
 		m.switcher.Process(m.now, &m.status.Status)
 		m.recordError(m.keygen.Process(m.now, m.status.Leader))

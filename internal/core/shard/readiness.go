@@ -20,6 +20,10 @@ const maxStaleness = time.Second
 // reportTimeout is the time after a start within which the voters that respond have reported their logs.
 const reportTimeout = 10 * time.Second
 
+// preloadTimeout is the time after a start from which a node is ready although its key shares are still loading. It can sign
+// without them, only more slowly, and a load balancer sends no calls to a cluster whose nodes are all unready.
+const preloadTimeout = 10 * time.Second
+
 // freshness tracks when a replica last held all that its leader had applied. Only Set.Tick updates it.
 type freshness struct {
 	// target is the index that the replica had to apply at targetAt to be current.
@@ -83,7 +87,15 @@ func (s *Set) CheckReady() error {
 
 // CheckShardReady is like CheckReady for one shard.
 func (s *Set) CheckShardReady(id cluster.Shard) error {
-	return cmp.Or(s.checkVoterCount(id), s.checkReplica(id, conditionArriving), s.shards[id].service.getSignerError(), s.checkShares(id), s.checkHashes(id))
+	return cmp.Or(s.checkVoterCount(id), s.checkReplica(id, conditionArriving), s.shards[id].service.getSignerError(), s.checkShares(id), s.checkHashes(id),
+		s.checkPreload(id))
+}
+
+func (s *Set) checkPreload(id cluster.Shard) error {
+	if s.shards[id].GetStatus().IsLoadingShares && s.config.Clock.GetMonotonicTime() < preloadTimeout {
+		return fmt.Errorf("the node has just started, and is verifying its key shares of shard %d", id)
+	}
+	return nil
 }
 
 func (s *Set) checkHashes(id cluster.Shard) error {

@@ -1,0 +1,23 @@
+package intake
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+// The estimate on arrival admits some calls of a busy business that then wait for up to half of class.getMaxWait.
+func TestSettledOverloadAnswersOrShedsAtOnce(t *testing.T) {
+	m := newModel(2600, localDelay)
+	m.runLoad(25, 1)
+	m.runLoad(300, 5)
+	settled := m.runLoad(300, 3)
+	m.runFor(2 * time.Second)
+	var violation error
+	if settled.getPercentile(99) > 400*time.Millisecond || settled.lateShedCount > settled.shedCount/100 {
+		violation = fmt.Errorf("the overload has %v, and a p99 of %v", settled, settled.getPercentile(99))
+	}
+	knownbug.ExpectFailure(t, violation)
+}
