@@ -387,6 +387,28 @@ paths:
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
         4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/discarded-changes:
+    parameters: [$ref: "#/components/parameters/business"]
+    get:
+      operationId: listDiscardedChanges
+      tags: [businesses]
+      summary: List the pending changes that ended without effect, ordered by ID (admins and readers)
+      parameters: [$ref: "#/components/parameters/cursor", $ref: "#/components/parameters/limit"]
+      responses:
+        "200":
+          description: A page of changes, without their content. One that was sent again may have taken effect since.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [items]
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/DiscardedChange"}}
+                  next_cursor: {$ref: "#/components/schemas/Cursor"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
   /v1/businesses/{business}/history:
     parameters: [$ref: "#/components/parameters/business"]
     get:

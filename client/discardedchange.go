@@ -15,3 +15,8 @@ func (c *Client) GetDiscardedChange(ctx context.Context, business, idPrefix stri
 	request.target += "?id=" + url.QueryEscape(idPrefix)
 	return fetch[api.DiscardedChange](ctx, c, request, nil)
 }
+
+// ListDiscardedChanges lists the pending changes that ended without effect, ordered by ID.
+func (c *Client) ListDiscardedChanges(business string) *List[api.DiscardedChange] {
+	return &List[api.DiscardedChange]{client: c, request: c.newCall(http.MethodGet, businessPath+"/discarded-changes", business)}
+}

@@ -1,5 +1,5 @@
 /** @import { Child } from "./components.js" */
-import { createElement, createErrorNotice } from "./components.js";
+import { createElement, createErrorNotice, createNotice, describeError, reloadView } from "./components.js";
 import { scheduleRefresh } from "./paging.js";
 
 /**
@@ -47,21 +47,41 @@ export function createActionButton(label, properties, status, runAction) {
 export const createStatus = () => createElement("div", "status");
 
 /**
- * Loads a view's content once, so that no refresh discards an edit. It retries after an error.
- * @param {() => Promise<Child[]>} loadContent
+ * Renders a form again whenever its state changes, unless that would discard the user's input. It then marks the form as
+ * out of date, as it does after a failed refresh.
+ * @template State
+ * @param {() => Promise<State>} fetchState
+ * @param {(state: State) => Child[] | Promise<Child[]>} renderState
  * @returns {HTMLElement}
  */
-export function createLoadedContent(loadContent) {
-  const element = createElement("div", "stack", createElement("p", "empty", "Loading…"));
-  let hasFailed = false;
-  const load = async () => {
-    hasFailed = false;
-    element.replaceChildren(...await loadContent().catch((/** @type {unknown} */ error) => {
-      hasFailed = true;
-      return [createErrorNotice(error)];
-    }));
+export function createLoadedContent(fetchState, renderState) {
+  const [status, content] = [createStatus(), createElement("div", "stack", createElement("p", "empty", "Loading…"))];
+  let [renderedState, hasInput] = ["", false];
+  content.oninput = () => (hasInput = true);
+  content.addEventListener("click", ({ target }) => (hasInput ||= target instanceof HTMLButtonElement), { capture: true });
+  /** @param {HTMLElement[]} children */
+  const setStatus = (...children) => {
+    if (status.textContent !== children.map((child) => child.textContent).join("")) status.replaceChildren(...children);
   };
-  void load();
-  scheduleRefresh(element, async () => hasFailed && load());
+  const refresh = async () => {
+    try {
+      const state = await fetchState();
+      const encodedState = JSON.stringify(state);
+      if (encodedState !== renderedState && hasInput) {
+        return setStatus(createElement("div", "row fill",
+          createNotice("This page is out of date: another change has taken effect. Your edits are kept, and a review shows them against the policy in force.", "warning"),
+          createElement("button", { onclick: reloadView }, "Reload")));
+      }
+      if (encodedState !== renderedState) content.replaceChildren(...await renderState(state));
+      renderedState = encodedState;
+      setStatus();
+    } catch (error) {
+      if (!renderedState) content.replaceChildren();
+      setStatus(createNotice(`${renderedState ? "This page is out of date. " : ""}${describeError(error)}`, "bad"));
+    }
+  };
+  status.classList.add("sticky");
+  const element = createElement("div", "stack", status, content);
+  void refresh().then(() => scheduleRefresh(element, refresh));
   return element;
 }

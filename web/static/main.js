@@ -5,7 +5,7 @@ import { createBrand, createElement, createErrorNotice, createFields, createNoti
 import { replaceKeepingFocus } from "./focus.js";
 import { createKeyLabel, setDirectory } from "./names.js";
 import { scheduleRefresh } from "./paging.js";
-import { renderCard, renderEnrollment, renderSignIn } from "./signin.js";
+import { renderCard, renderEnrollment, renderEnrollmentLink, renderSignIn } from "./signin.js";
 import { renderApprovals } from "./views/approvals.js";
 import { renderChanges } from "./views/changes.js";
 import { renderExport } from "./views/export.js";
@@ -87,7 +87,8 @@ async function openSession() {
 installActivationDelay();
 try {
   await loadSettings();
-  if (isHosted() && location.hash === "#enroll") renderEnrollment(openSession);
+  if (history.state?.enrollment) renderEnrollmentLink(history.state.enrollment, openSession);
+  else if (isHosted() && location.hash === "#enroll") renderEnrollment(openSession);
   else if (await hasCredentials()) await openSession();
   else renderSignIn(openSession);
 } catch (error) {

@@ -1,5 +1,5 @@
 // The names that the business's signed policy gives to keys and to payees.
-/** @import { Session } from "./types.js" */
+/** @import { FormerPeople, Session } from "./types.js" */
 import { fetchResource } from "./api.js";
 import { createElement, createShortCode } from "./components.js";
 import { abbreviateText, escapeControls } from "./format.js";
@@ -10,6 +10,9 @@ const MAX_AGE_MS = 60_000;
 /** @type {Pick<Session, "key" | "people" | "payee_names">} */
 let directory = { key: "" };
 let loadedAt = 0;
+/** @type {FormerPeople} */
+let formerPeople = { version: 0 };
+let formerPeopleLoadedAt = 0;
 
 /** @param {Session} session */
 export function setDirectory(session) {
@@ -17,7 +20,14 @@ export function setDirectory(session) {
 }
 
 export function expireNames() {
-  loadedAt = 0;
+  loadedAt = formerPeopleLoadedAt = 0;
+}
+
+/** Adds the names in the policy versions since the last call. After an error, keys stand for those names until the next call. */
+async function loadFormerPeople() {
+  const newer = await fetchResource("former-people", { known_version: String(formerPeople.version) }).catch(() => undefined);
+  if (newer) formerPeople = { version: newer.version, people: { ...formerPeople.people, ...newer.people } };
+  formerPeopleLoadedAt = Date.now();
 }
 
 /**
@@ -26,12 +36,17 @@ export function expireNames() {
  * @returns {Promise<Result>} The result of read, once the names are recent.
  */
 export async function awaitWithNames(read) {
-  const [result] = await Promise.all([read, Date.now() - loadedAt > MAX_AGE_MS && fetchResource("session").then(setDirectory)]);
+  const [result] = await Promise.all([
+    read, Date.now() - loadedAt > MAX_AGE_MS && fetchResource("session").then(setDirectory), Date.now() - formerPeopleLoadedAt > MAX_AGE_MS && loadFormerPeople(),
+  ]);
   return result;
 }
 
+/** @type {(key: string) => string | undefined} */
+const findPerson = (key) => directory.people?.[key] ?? formerPeople.people?.[key];
+
 /** @type {(key: string) => string} */
-export const formatKey = (key) => directory.people?.[key] ?? (key.length === 64 ? abbreviateText(key) : key);
+export const formatKey = (key) => findPerson(key) ?? (key.length === 64 ? abbreviateText(key) : key);
 
 /** @type {(key: string) => boolean} Whether key is the session's, or another one of its person. */
 export const isOwnKey = (key) => key === directory.key || (directory.people?.[key] ?? "") === directory.people?.[directory.key];
@@ -41,7 +56,7 @@ export const isOwnKey = (key) => key === directory.key || (directory.people?.[ke
  * @returns {HTMLElement} The name of the key's person, or else the key.
  */
 export function createKeyLabel(key) {
-  const name = directory.people?.[key];
+  const name = findPerson(key);
   return name ? createElement("span", { title: key }, name) : createShortCode(key);
 }
 

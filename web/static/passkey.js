@@ -37,12 +37,21 @@ function getCredentials() {
   return navigator.credentials;
 }
 
+/** @returns {Promise<CryptoKeyPair>} */
+async function generateSessionKeys() {
+  return /** @type {CryptoKeyPair} */ (await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]).catch((/** @type {Error} */ cause) => {
+    throw cause.name === "NotSupportedError" ? new Error("This browser lacks Ed25519, which signing in needs. Update it, or use another browser.", { cause }) : cause;
+  }));
+}
+
 /**
  * @param {string} business
  * @param {string} name
  * @returns {Promise<{ credential_id: string, public_key: string }>}
  */
 export async function createPasskey(business, name) {
+  const credentials = getCredentials();
+  await generateSessionKeys(); // A browser that cannot sign in must not create a passkey.
   const label = `${name} (${business})`;
   const publicKey = /** @satisfies {PublicKeyCredentialCreationOptions} */ ({
     rp: { id: location.hostname, name: "Cuvane" },
@@ -52,9 +61,9 @@ export async function createPasskey(business, name) {
     authenticatorSelection: { residentKey: "required", requireResidentKey: true, userVerification: "required" },
     timeout: PROMPT_TIMEOUT_MS,
   });
-  const credential = /** @type {PublicKeyCredential} */ (await getCredentials().create({ publicKey }).catch(throwPromptError));
-  const encodedKey = /** @type {AuthenticatorAttestationResponse} */ (credential.response).getPublicKey();
-  if (!encodedKey) throw new PromptError("The browser did not return the passkey's public key.");
+  const credential = /** @type {PublicKeyCredential} */ (await credentials.create({ publicKey }).catch(throwPromptError));
+  const encodedKey = /** @type {AuthenticatorAttestationResponse} */ (credential.response).getPublicKey?.();
+  if (!encodedKey) throw new PromptError("The browser or its password manager did not return the passkey's public key. Update them, or store the passkey elsewhere.");
   return { credential_id: encodeBase64(credential.rawId), public_key: encodeBase64(encodedKey) };
 }
 
@@ -112,7 +121,7 @@ function accessSessions(startRequest) {
  * @returns {Promise<PasskeySession>}
  */
 export async function startSession({ clusterId, business, now }, encodeDelegation) {
-  const keys = /** @type {CryptoKeyPair} */ (await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]));
+  const keys = await generateSessionKeys();
   const [publicKey, expiresAt] = [encodeHex(await crypto.subtle.exportKey("raw", keys.publicKey)), now + SESSION_LIFETIME_MS];
   const assertion = await signChallenge(await crypto.subtle.digest("SHA-256", encodeText(["cuvane-session-v1", clusterId, business, publicKey, expiresAt].join("\n"))));
   const session = { business, privateKey: keys.privateKey, publicKey, expiresAt, credentialId: assertion.credential_id, delegation: await encodeDelegation(assertion) };

@@ -1,6 +1,6 @@
 // The dialogs in which an admin reviews a change as a diff and signs it, or freezes a policy.
 /** @import { Draft, DraftReview } from "./types.js" */
-import { getSignerName, isHosted, postResource, sendCommand } from "./api.js";
+import { fetchResource, getSignerName, isHosted, postResource, sendCommand } from "./api.js";
 import { createElement, createNotice } from "./components.js";
 import { describeSendFailure, openSigningDialog } from "./dialog.js";
 import { createDiff, selectChangedLines } from "./diff.js";
@@ -14,6 +14,42 @@ import { expireNames } from "./names.js";
  */
 export function draftEdit(wallet, version, values) {
   return Object.keys(values).length > 0 ? [{ path: "policy", parameters: { wallet }, body: { version, values } }] : [];
+}
+
+/**
+ * @template {{ version?: number, frozen?: boolean, freeze_id?: string }} Policy
+ * @param {Policy} policy
+ * @returns {Policy} A copy without the keys that a freeze changes, and that no form edits.
+ */
+export const selectSettings = (policy) => ({ ...policy, version: undefined, frozen: undefined, freeze_id: undefined });
+
+/**
+ * Drafts an edit of the policy in force, which may be newer than original. Rejects if that would revert another change.
+ * @param {string} wallet "" for the business
+ * @param {Record<string, unknown>} original The policy that the form has displayed.
+ * @param {Record<string, unknown>} values As for draftEdit.
+ * @returns {Promise<Draft[]>}
+ */
+export async function draftRebasedEdit(wallet, original, values) {
+  if (Object.keys(values).length === 0) return [];
+  const response = await fetchResource("policy", { wallet });
+  const current = /** @type {Record<string, unknown> & { version: number }} */ (response.wallet_policy ?? response.business_policy);
+  const conflictingKeys = Object.keys(values).filter((key) => JSON.stringify(current[key]) !== JSON.stringify(original[key]));
+  if (conflictingKeys.length > 0) throw new Error(`Another change has replaced ${conflictingKeys.join(" and ")} since this page read the policy. Reload the page, and repeat your edit.`);
+  return draftEdit(wallet, current.version, values);
+}
+
+/**
+ * @param {DraftReview} review
+ * @returns {HTMLElement[]} The review's diff, and those of the pending changes that it would discard.
+ */
+function createReviewSections({ summary, diff, competitors = [] }) {
+  /** @type {(heading: HTMLElement, text: string) => HTMLElement} */
+  const createDiffSection = (heading, text) => createElement("section", {}, heading, text && createDiff(selectChangedLines(text)));
+  return [
+    createDiffSection(createElement("h2", {}, summary), diff),
+    ...competitors.map((competitor) => createDiffSection(createElement("h2", "toned bad", `Would be discarded: ${competitor.summary}`), competitor.diff)),
+  ];
 }
 
 /**
@@ -43,11 +79,11 @@ export async function openReviewDialog(heading, drafts, reload) {
     const outcome = describeSendFailure(error, "change");
     return signedCount > 0 ? { ...outcome, text: `You signed the first change, and the second failed. ${outcome.text}` } : outcome;
   };
-  const warning = reviews.find((review) => review.warning)?.warning;
+  const warning = [...new Set(reviews.flatMap((review) => review.warnings ?? []))].join(" ");
   const hint = reviews.length > 1 ? `Your ${getSignerName()} signs these two changes${isHosted() ? ", with a prompt for each" : ""}.` : `Your ${getSignerName()} signs this change.`;
   openSigningDialog({
     heading, subheading: "", subject: "change", confirmation: "Sign",
-    details: createElement("div", "stack", ...reviews.map(({ summary, diff }) => createElement("section", {}, createElement("h2", {}, summary), createDiff(selectChangedLines(diff))))),
+    details: createElement("div", "stack", ...reviews.flatMap(createReviewSections)),
     hint: warning ? createNotice(warning.replaceAll("\n", " "), "warning") : createElement("p", "muted", hint),
     send: () => signReviews().catch(describeFailure),
     handleClose: () => signedCount > 0 && reload(),
@@ -62,7 +98,7 @@ export function openFreezeDialog(wallet, reload) {
   const target = wallet ? `wallet ${wallet}` : "the whole business";
   openSigningDialog({
     heading: `Freeze ${target}?`, subheading: "", subject: "freeze", confirmation: "Freeze now", isDestructive: true,
-    details: createElement("p", {}, "Its payments are refused from then on, and its authorized withdrawals are canceled."),
+    details: createElement("p", {}, "Its payments are refused from then on, its authorized withdrawals are canceled, and pending edits of its policy are discarded."),
     hint: createElement("p", "muted", "One admin can freeze. Lifting the freeze takes the admin quorum."),
     send: () => sendCommand("freeze", { wallet }, {}).then(() => ({ text: `You froze ${target}.`, isSuccess: true }), (error) => describeSendFailure(error, "freeze")),
     handleClose: (wasSuccessful) => wasSuccessful && reload(),

@@ -65,27 +65,44 @@ function renderPasskeyForm(openSession, status) {
 export function renderEnrollment(openSession) {
   const status = createStatus();
   const [name, device] = [createTextInput(PERSON_NAME_PROPERTIES), createTextInput({ maxLength: 25, placeholder: "Work phone" })];
-  const signInButton = createElement("button", { type: "button" }, "Go to sign-in");
-  signInButton.onclick = () => {
-    if (location.hash === "#enroll") history.replaceState(null, "", location.search);
-    renderSignIn(openSession);
-  };
   const enroll = async () => {
     const passkey = await createPasskey(getHostedBusiness(), name.value);
     /** @param {string} text */
     const convertToBase64Url = (text) => text.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
     const fields = { name: name.value, device: device.value.trim(), credential_id: convertToBase64Url(passkey.credential_id), public_key: convertToBase64Url(passkey.public_key) };
     const link = `${location.origin}/${location.search}#people?${new URLSearchParams(fields)}`;
-    renderCard(
-      createElement("h1", {}, "Send this link to an admin"),
-      createElement("p", "muted", "It holds no secret. Your passkey works once the admins have signed it."), ...createLinkSharing(link, "Enrollment link"),
-      createElement("p", "muted", "Keep this code. The admin asks you for it, to be sure that the link is yours."),
-      createElement("code", "passkey-code", await computePasskeyCode({ ...passkey, origin: location.origin })), signInButton);
+    const enrollment = { link, code: await computePasskeyCode({ ...passkey, origin: location.origin }) };
+    history.replaceState({ enrollment }, ""); // An authenticator reveals the public key only once, so it must outlast a reload.
+    renderEnrollmentLink(enrollment, openSession);
   };
   renderCard(
     createElement("h1", {}, "Set up a passkey"), createElement("p", "muted", "Your device creates it, and protects it with your fingerprint, face or PIN."),
     status, createBusinessField(), createField("Your name, the same on all your devices", name), createField("This device", device),
-    createActionButton("Create passkey", { className: "primary" }, status, enroll), signInButton);
+    createActionButton("Create passkey", { className: "primary" }, status, enroll), createSignInButton(openSession));
+}
+
+/**
+ * @param {{ link: string, code: string }} enrollment
+ * @param {() => unknown} openSession
+ */
+export function renderEnrollmentLink({ link, code }, openSession) {
+  renderCard(
+    createElement("h1", {}, "Send this link to an admin"),
+    createElement("p", "muted", "It holds no secret. Your passkey works once the admins have signed it."), ...createLinkSharing(link, "Enrollment link"),
+    createElement("p", "muted", "Keep this code. The admin asks you for it, to be sure that the link is yours."),
+    createElement("code", "passkey-code", code), createSignInButton(openSession));
+}
+
+/**
+ * @param {() => unknown} openSession
+ * @returns {HTMLElement}
+ */
+function createSignInButton(openSession) {
+  const leaveEnrollment = () => {
+    history.replaceState(null, "", location.hash === "#enroll" ? location.search : location.href);
+    renderSignIn(openSession);
+  };
+  return createElement("button", { type: "button", onclick: leaveEnrollment }, "Go to sign-in");
 }
 
 /**

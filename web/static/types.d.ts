@@ -74,7 +74,14 @@ export interface Change {
   from_platform: boolean;
   obsolete: boolean;
   withdrawal_status?: string;
+  /** Set on a pending change that the session's passkey cannot sign. */
+  needs_key_file?: boolean;
 }
+
+export interface DiscardedChange { id: string; kind: string; wallet?: string; reason: string; version?: number; time: string }
+
+/** The person of each key in the business's policies up to version. */
+export interface FormerPeople { version: number; people?: Record<string, string> }
 
 export interface Passkey { device?: string; origin: string; credential_id: string; public_key: string }
 
@@ -109,7 +116,7 @@ export interface PolicyResponse { business_policy?: BusinessPolicy; wallet_polic
 /** A change that the routes path/review and path/sign build from parameters and body. */
 export interface Draft { path: string; parameters: Record<string, string>; body: unknown }
 
-export interface DraftReview { draft_id: string; summary: string; diff: string; warning?: string }
+export interface DraftReview { draft_id: string; summary: string; diff: string; warnings?: string[]; competitors?: { summary: string; diff: string }[] }
 
 export interface NodeStatus {
   node: string;
@@ -144,6 +151,8 @@ export interface Routes {
   wallets: Page<Wallet>;
   payments: Page<Payment>;
   changes: Page<Change>;
+  "discarded-changes": Page<DiscardedChange>;
+  "former-people": FormerPeople;
   policy: PolicyResponse;
   health: Health;
   [diff: `changes/${string}/diff`]: { diff: string };

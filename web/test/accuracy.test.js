@@ -1,10 +1,8 @@
 // What the console shows must agree with the ledger. These tests share one cluster, run in order and use a phone's screen.
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
 import {
-  clickButton, clickCardButton, createWallets, fixture, getStatus, loadPage, openConsole, page, PHONE_SIZE, registerHooks, saveScreenshot, sendPayment,
+  clickButton, clickCardButton, createWallets, editPolicy, fixture, getStatus, loadPage, openConsole, page, PHONE_SIZE, registerHooks, saveScreenshot, sendPayment,
 } from "./browser.js";
 import { EXIT_PENDING, EXIT_REFUSED, PAYEE, UNLISTED_PAYEE } from "./fixture.js";
 
@@ -12,16 +10,6 @@ const PAGE_SIZE = 50;
 const CHANGE_PAGE_SIZE = 20;
 
 registerHooks(() => openConsole("admin"), { viewport: PHONE_SIZE });
-
-/**
- * @param {string} wallet Empty for the business.
- * @param {Record<string, unknown>} fields
- */
-function editPolicy(wallet, fields, exitCode = 0) {
-  const policy = JSON.parse(fixture.run(`policy show --json ${wallet}`.trim()));
-  writeFileSync(join(fixture.directory, "policy.json"), JSON.stringify({ ...policy, ...fields }));
-  return fixture.run(`policy apply --json --file policy.json --base-version ${policy.version} ${wallet}`.trim(), exitCode);
-}
 
 /** @type {(pendingChange: string) => string} */
 const signChange = (pendingChange) => fixture.run(`change sign ${JSON.parse(pendingChange).id} --key second-admin --yes`);
@@ -48,7 +36,7 @@ test("a suspension shows on the wallets, and with its reason in the history", as
   assert.match(await findSummary("Suspended by the platform: <b>unpaid</b>").innerText(), /Platform key/);
 });
 
-test("a payment needs approval again after its tier is raised, and any approver completes it after the tier is lowered", async () => {
+test("a payment needs approval again after its tier is raised, and is approved after the tier is lowered", async () => {
   createWallets("tiers", "5000");
   sendPayment("tiers", "raised", "901", "Raised tier", EXIT_PENDING);
   fixture.run(`approve tiers raised --to ${PAYEE} --amount 901 --yes`);
@@ -59,9 +47,9 @@ test("a payment needs approval again after its tier is raised, and any approver 
   fixture.run(`approve tiers raised --to ${PAYEE} --amount 901 --yes`);
   editPolicy("tiers", createTiers(1));
   await loadPage("#approvals");
-  await clickCardButton("Raised tier", "Approve");
-  await clickButton("Approve payment");
-  await page.getByText("Payment raised is approved.").waitFor();
+  await page.getByText("No payment is waiting for approval.").waitFor();
+  assert.equal(await page.locator("article .badge").textContent(), "1 of 1 approvals");
+  assert.equal(getStatus("tiers", "raised"), "approved");
   sendPayment("tiers", "raised", "901", "Raised tier");
 });
 

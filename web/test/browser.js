@@ -2,6 +2,7 @@
 /** @import { Browser, Locator, Page } from "playwright-core" */
 import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
+import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before } from "node:test";
 import { chromium } from "playwright-core";
@@ -31,6 +32,16 @@ export const getStatus = (wallet, requestId) => JSON.parse(fixture.run(`show ${w
 /** @type {(ids: string, dailyCap: string) => string} */
 export const createWallets = (ids, dailyCap) =>
   fixture.run(`wallet create ${ids} --agent agent --payee ${PAYEE} --per-payment-limit 2000 --daily-cap ${dailyCap} --approval-above 900`);
+
+/**
+ * @param {string} wallet Empty for the business.
+ * @param {Record<string, unknown>} fields
+ */
+export function editPolicy(wallet, fields, exitCode = 0) {
+  const policy = JSON.parse(fixture.run(`policy show --json ${wallet}`.trim()));
+  writeFileSync(join(fixture.directory, "policy.json"), JSON.stringify({ ...policy, ...fields }));
+  return fixture.run(`policy apply --json --file policy.json --base-version ${policy.version} ${wallet}`.trim(), exitCode);
+}
 
 /** @type {(name: string) => Promise<void>} */
 export const clickButton = (name) => page.getByRole("button", { name, exact: true }).click();

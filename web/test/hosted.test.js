@@ -1,5 +1,4 @@
 // The hosted console over HTTPS, on phones whose passkeys are in Chromium's virtual authenticator.
-/** @import { CDPSession, Page } from "playwright-core" */
 /** @import { AddressInfo } from "node:net" */
 import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
@@ -8,79 +7,14 @@ import { createServer } from "node:http";
 import { join } from "node:path";
 import { text as readText } from "node:stream/consumers";
 import { after, test } from "node:test";
-import { createWallets, DESKTOP_SIZE, fixture, getStatus, openConsole, openPage, page as desktop, PHONE_SIZE, registerHooks, saveScreenshot, sendPayment } from "./browser.js";
+import { createWallets, DESKTOP_SIZE, fixture, getStatus, openConsole, page as desktop, registerHooks, saveScreenshot, sendPayment } from "./browser.js";
 import { EXIT_PENDING, EXIT_REFUSED, PAYEE, UNLISTED_PAYEE } from "./fixture.js";
+import { Phone } from "./phone.js";
 
 const PAYEE_NAME = "=Müller <b>Freight</b>";
 
 /** @type {(number: number) => string} */
 const formatBaseAddress = (number) => `0x${String(number).padStart(40, "0")}`;
-
-/** A browser profile with its own authenticator. */
-class Phone {
-  promptCount = 0;
-
-  /**
-   * @param {Page} page
-   * @param {CDPSession} devTools
-   * @param {string} authenticatorId
-   */
-  constructor(page, devTools, authenticatorId) {
-    this.page = page;
-    /** @param {boolean} isUserVerified */
-    this.setUserVerified = (isUserVerified) => devTools.send("WebAuthn.setUserVerified", { authenticatorId, isUserVerified });
-    devTools.on("WebAuthn.credentialAsserted", () => this.promptCount++);
-  }
-
-  static async create() {
-    const page = await openPage({ viewport: PHONE_SIZE, hasTouch: true, isMobile: true, ignoreHTTPSErrors: true });
-    const devTools = await page.context().newCDPSession(page);
-    await devTools.send("WebAuthn.enable");
-    const { authenticatorId } = await devTools.send("WebAuthn.addVirtualAuthenticator", {
-      options: { protocol: "ctap2", transport: "internal", hasResidentKey: true, hasUserVerification: true, isUserVerified: true },
-    });
-    return new Phone(page, devTools, authenticatorId);
-  }
-
-  /** @param {string} name */
-  tapButton(name) {
-    return this.page.getByRole("button", { name, exact: true }).tap();
-  }
-
-  /** @param {string | RegExp} text */
-  waitForText(text) {
-    return this.page.getByText(text).first().waitFor();
-  }
-
-  /** @param {string} link A whole URL, or a fragment. */
-  async openLink(link) {
-    await this.page.goto("about:blank");
-    await this.page.goto(new URL(link, `${origin}/?business=acme`).href);
-  }
-
-  async signIn() {
-    await this.tapButton("Sign in with a passkey");
-    await this.page.getByRole("navigation").waitFor();
-  }
-
-  /** @param {string} name */
-  async createPasskey(name) {
-    await this.openLink("#enroll");
-    await this.page.getByLabel("Your name").fill(name);
-    await this.page.getByLabel("This device").fill("Work phone");
-    await this.checkLayout("enroll");
-    await this.tapButton("Create passkey");
-    const link = await this.page.getByLabel("Enrollment link").inputValue();
-    await this.checkLayout("enrollment-link");
-    return { link, code: await this.page.locator(".passkey-code").innerText() };
-  }
-
-  /** @param {string} name */
-  async checkLayout(name) {
-    await saveScreenshot(`hosted-${name}`, this.page);
-    assert.equal(await this.page.evaluate(() => document.documentElement.scrollWidth), PHONE_SIZE.width, `${name} scrolls sideways`);
-  }
-}
 
 const webhooks = new EventEmitter();
 /** Receives the webhooks, and is also another origin with the console's relying party ID. */
@@ -110,7 +44,7 @@ registerHooks(async () => {
   const { port } = /** @type {AddressInfo} */ (otherServer.address());
   [origin, otherOrigin] = [await fixture.startHost(), `http://localhost:${port}`];
   fixture.startNotifier(`http://127.0.0.1:${port}`, origin);
-  [owner, controller, buyer] = [await Phone.create(), await Phone.create(), await Phone.create()];
+  [owner, controller, buyer] = [await Phone.create(origin), await Phone.create(origin), await Phone.create(origin)];
   createWallets("purchasing travel", "10000");
   const payees = Array.from({ length: 1000 }, (_, index) => formatBaseAddress(index + 1));
   fixture.run(`wallet create vendors --chain base --agent agent --payee ${payees.join(" --payee ")} --per-payment-limit 5 --daily-cap 5`);
@@ -159,13 +93,13 @@ test("a passkey is enrolled from its link, in the CLI, the local console or the 
  * @param {Phone} phone
  * @param {string} summary
  */
-async function cosignChange(phone, summary, result = "The change is in force.") {
+async function cosignChange(phone, summary) {
   await phone.page.locator("summary", { hasText: summary }).filter({ hasText: "1 of 2 admins" }).tap();
   await phone.page.locator(".diff").waitFor();
   await phone.checkLayout("changes");
   await phone.tapButton("Co-sign");
   await phone.tapButton("Sign");
-  await phone.waitForText(result);
+  await phone.waitForText("The change is in force.");
 }
 
 test("an approver opens a webhook's link and approves, and the agent's payment is signed", async () => {
@@ -173,7 +107,7 @@ test("an approver opens a webhook's link and approves, and the agent's payment i
   sendPayment("purchasing", "order:1", "950", "Three office chairs", EXIT_PENDING);
   const [{ console_url: link }] = await webhook;
 
-  const stranger = await Phone.create();
+  const stranger = await Phone.create(origin);
   await stranger.openLink(link);
   await stranger.tapButton("Sign in with a passkey");
   await stranger.waitForText("has no such passkey");
@@ -323,7 +257,9 @@ test("a tier that an admin edits counts only the people whom it names", async ()
 test("a passkey cannot co-sign a withdrawal", async () => {
   fixture.run(`withdraw purchasing exit --to ${PAYEE} --amount 7 --sign-only --yes`, EXIT_PENDING);
   await controller.openLink("#changes");
-  await cosignChange(controller, "Withdraw", "sign with a key file");
+  await controller.page.locator("summary", { hasText: "Withdraw" }).tap();
+  await controller.waitForText("Only a key file can co-sign this change.");
+  assert.equal(await controller.page.getByRole("button", { name: "Co-sign" }).count(), 0);
 });
 
 test("a month's export has each final payment once, with names, and no cell is a formula", async () => {
@@ -353,7 +289,7 @@ test("a failed prompt signs nothing, and signing out or removing the passkey end
   fixture.run("passkey remove buyer --yes", EXIT_PENDING);
   fixture.run("passkey remove buyer --yes --key second-admin");
   await buyer.openLink("#payments");
-  await buyer.waitForText("lacks the role");
+  await buyer.waitForText("This passkey has no role in business");
 
   await owner.page.setViewportSize(DESKTOP_SIZE);
   await owner.openLink("#policy?wallet=purchasing");

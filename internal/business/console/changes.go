@@ -26,6 +26,8 @@ type changeSummary struct {
 	IsObsolete     bool `json:"obsolete"`
 	// WithdrawalStatus is set for an authorized withdrawal.
 	WithdrawalStatus api.Status `json:"withdrawal_status,omitzero"`
+	// NeedsKeyFile marks a pending change that the caller's passkey cannot sign. For a policy, only its review can tell.
+	NeedsKeyFile bool `json:"needs_key_file,omitzero"`
 }
 
 func (c *caller) selectChanges(request *http.Request) (*client.List[api.Change], error) {
@@ -56,9 +58,11 @@ func (c *caller) listChanges(request *http.Request) (any, error) {
 	}
 	summaries := make([]changeSummary, len(page.Items))
 	for i, change := range page.Items {
+		needsKeyFile := request.FormValue("state") == "pending" && change.BusinessPolicy == nil && change.WalletPolicy == nil &&
+			c.checkPasskeyScope(&draft{change: &change}) != nil
 		summaries[i] = changeSummary{
 			change.ID, review.Summarize(&change), change.SentBy, change.Required, change.Time,
-			isFromPlatform(&change, manifests), change.IsObsolete, statuses[i],
+			isFromPlatform(&change, manifests), change.IsObsolete, statuses[i], needsKeyFile,
 		}
 	}
 	return api.Page[changeSummary]{Items: summaries, NextCursor: page.NextCursor}, nil

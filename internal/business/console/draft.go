@@ -94,6 +94,14 @@ func (c *caller) draftEdit(request *http.Request) (*draft, error) {
 	if err != nil {
 		return nil, newInvalidRequest(err)
 	}
+	if wallet != "" {
+		business, err := c.Client.GetBusiness(request.Context(), c.Business)
+		if err != nil {
+			return nil, err
+		} else if err := policy.NewBusiness(business).CheckWallet(change.WalletPolicy); err != nil {
+			return nil, newInvalidRequest(err)
+		}
+	}
 	change.ID = record.ComputeChangeID(c.Business, change)
 	return &draft{change, base}, nil
 }
@@ -124,7 +132,7 @@ func (c *caller) draftPendingChange(request *http.Request) (*draft, error) {
 	var version uint64
 	switch {
 	case hasProblemCode(err, api.ProblemNotFound):
-		return nil, api.NewProblem(api.ProblemVersionConflict, "This change is no longer waiting. It is under History if it took effect.")
+		return nil, api.NewProblem(api.ProblemVersionConflict, "This change is no longer waiting. It is under History or Discarded.")
 	case err != nil:
 		return nil, err
 	case change.BusinessPolicy != nil:
@@ -155,10 +163,23 @@ func (d *draft) getLiftedFreeze() *api.Hash {
 
 type draftReview struct {
 	// DraftID is the parameter draft_id of the call that signs the draft.
-	DraftID string `json:"draft_id"`
-	Summary string `json:"summary"`
-	Diff    string `json:"diff"`
-	Warning string `json:"warning,omitzero"`
+	DraftID  string   `json:"draft_id"`
+	Summary  string   `json:"summary"`
+	Diff     string   `json:"diff"`
+	Warnings []string `json:"warnings,omitempty"`
+	// Competitors are the first of the pending changes that end if this one takes effect.
+	Competitors []competitor `json:"competitors,omitempty"`
+}
+
+func (c *caller) diffDraft(ctx context.Context, d *draft) (string, error) {
+	switch {
+	case d.change.BusinessPolicy != nil:
+		return review.DiffBusiness(d.base.Business, d.change.BusinessPolicy)
+	case d.change.WalletPolicy != nil:
+		return policyfile.Diff(d.base.Wallet, d.change.WalletPolicy)
+	}
+	diff, _, err := review.Diff(ctx, c.Client, c.Business, d.change)
+	return diff, err
 }
 
 func reviewDraft(buildDraft draftBuilder) handler {
@@ -167,21 +188,20 @@ func reviewDraft(buildDraft draftBuilder) handler {
 		if err != nil {
 			return nil, err
 		}
-		result := draftReview{DraftID: d.identify(), Summary: review.Summarize(d.change)}
-		switch {
-		case d.change.BusinessPolicy != nil:
-			result.Diff, err = review.DiffBusiness(d.base.Business, d.change.BusinessPolicy)
-		case d.change.WalletPolicy != nil:
-			result.Diff, err = policyfile.Diff(d.base.Wallet, d.change.WalletPolicy)
-		default:
-			result.Diff, _, err = review.Diff(request.Context(), c.Client, c.Business, d.change)
+		if err := c.checkPasskeyScope(d); err != nil {
+			return nil, api.NewProblem(api.ProblemInvalidRequest, "Only a key file can sign this change, because %v.", err)
 		}
+		result := draftReview{DraftID: d.identify(), Summary: review.Summarize(d.change)}
+		if result.Diff, err = c.diffDraft(request.Context(), d); err != nil {
+			return nil, err
+		}
+		err = c.addCompetitors(request.Context(), d, &result)
 		if err != nil || d.getLiftedFreeze() == nil {
 			return result, err
 		}
 		freeze, err := review.FindRecoveryFreeze(request.Context(), c.Client, c.Business)
 		if freeze != nil {
-			result.Warning = review.FormatRecoveryWarning(freeze)
+			result.Warnings = append(result.Warnings, review.FormatRecoveryWarning(freeze))
 		}
 		return result, err
 	}

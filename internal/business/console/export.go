@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -27,6 +28,7 @@ func (c *caller) exportDay(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	getFormerPeople := sync.OnceValues(func() (formerPeople, error) { return c.fetchFormerPeople(ctx, 0) })
 	export := paymentcsv.Export{Client: c.Client, Business: c.Business, Header: exportHeader}
 	export.Payments = func(yield func(api.Payment, error) bool) {
 		for payment, err := range c.Client.ListPayments(c.Business, api.PaymentFilter{Since: day, Until: day.AddDate(0, 0, 1)}).All(ctx) {
@@ -38,7 +40,15 @@ func (c *caller) exportDay(request *http.Request) (any, error) {
 	export.FormatRow = func(_ context.Context, transfer *settlement.Transfer) ([]string, error) {
 		var approvers []string
 		for _, key := range transfer.Payment.ApprovedBy {
-			if name, isNamed := directory.People[key]; isNamed {
+			name, isNamed := directory.People[key]
+			if !isNamed {
+				former, err := getFormerPeople()
+				if err != nil {
+					return nil, err
+				}
+				name, isNamed = former.People[key]
+			}
+			if isNamed {
 				approvers = append(approvers, name)
 			}
 		}

@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -10,7 +11,10 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/passkey"
+	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 // The headers with which the page authenticates to a Host, as JSON.
@@ -99,5 +103,37 @@ func (h *Host) authenticatePasskey(request *http.Request) (*caller, error) {
 		relayed.CommandTimestamp = assertion.Timestamp
 		relayed.GetAssertion = func([]byte) ([]byte, error) { return assertion.encode(delegation.Origin, delegation.PublicKey) }
 	}
-	return &caller{h.Client.WithPasskey(relayed), h.ClusterID, header.Business}, nil
+	return &caller{Client: h.Client.WithPasskey(relayed), ClusterID: h.ClusterID, Business: header.Business, IsPasskey: true}, nil
+}
+
+// detectRemovedPasskey returns a problem that ends the page's session if err is due to a passkey without any role, and otherwise err.
+func (c *caller) detectRemovedPasskey(ctx context.Context, err error) error {
+	if !c.IsPasskey || !isForbidden(err) {
+		return err
+	}
+	if _, directoryError := c.fetchDirectory(ctx); !isForbidden(directoryError) {
+		return err
+	}
+	return newSessionProblem(fmt.Sprintf("This passkey has no role in business %q. Ask an admin to enroll it.", c.Business))
+}
+
+// checkPasskeyScope returns an error if the cluster would reject c's passkey as a signer of d. A policy needs its base.
+func (c *caller) checkPasskeyScope(d *draft) error {
+	if !c.IsPasskey {
+		return nil
+	}
+	request := logformat.Request{BusinessPolicy: d.change.BusinessPolicy, WalletPolicy: d.change.WalletPolicy, Rotation: d.change.Rotation}
+	var business *policy.Business
+	var wallet *policy.Wallet
+	switch {
+	case request.BusinessPolicy != nil:
+		request.Kind, business = logformat.PutBusiness, policy.NewBusiness(d.base.Business)
+	case request.WalletPolicy != nil:
+		request.Kind, wallet = logformat.PutWalletPolicy, policy.NewWallet(d.base.Wallet)
+	case request.Rotation != nil:
+		request.Kind = logformat.RotateAgent
+	default: // All other kinds of change have the scope of this one.
+		request.Kind = logformat.CreateWallets
+	}
+	return record.CheckPasskeyScope(&request, business, wallet, true)
 }

@@ -25,6 +25,7 @@ type caller struct {
 	Client    *client.Client
 	ClusterID api.Hash
 	Business  string
+	IsPasskey bool
 }
 
 // A handler returns the body of a call: a bodyWriter, or a value to encode as JSON.
@@ -45,6 +46,8 @@ var routes = map[string]handler{
 	"GET /api/changes":              limitDuration((*caller).listChanges),
 	"GET /api/changes/{id}/diff":    (*caller).getDiff,
 	"POST /api/changes/{id}/review": limitDuration(reviewDraft((*caller).draftPendingChange)),
+	"GET /api/discarded-changes":    limitDuration((*caller).listDiscardedChanges),
+	"GET /api/former-people":        limitDuration((*caller).getFormerPeople),
 	"GET /api/health":               limitDuration((*caller).getHealth),
 
 	"POST /api/wallets/{wallet}/payments/{request_id}/approvals": requireDeadline((*caller).decidePayment),
@@ -68,6 +71,7 @@ func newRouter(settings pageSettings, authenticate func(*http.Request) (*caller,
 			c, err := authenticate(request)
 			if err == nil {
 				result, err = handle(c, request)
+				err = c.detectRemovedPasskey(request.Context(), err)
 			}
 			writeResult(response, result, err)
 		})

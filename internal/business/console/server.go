@@ -47,7 +47,9 @@ type Config struct {
 	Port uint16
 }
 
-func (c *Config) newCaller() *caller { return &caller{c.Client, c.ClusterID, c.Business} }
+func (c *Config) newCaller() *caller {
+	return &caller{Client: c.Client, ClusterID: c.ClusterID, Business: c.Business}
+}
 
 // Server is a console that listens on 127.0.0.1.
 type Server struct {

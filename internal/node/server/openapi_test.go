@@ -127,6 +127,7 @@ func (f *fixture) exerciseAdministration() {
 	discardedPath := businessPath + "/discarded-change?id=" + decode[api.Change](f.expect(202, admin, "PUT", walletPath+"/policy", competing)).ID.String()
 	f.expect(404, admin, "GET", discardedPath, nil)
 	f.expect(200, secondAdmin, "PUT", walletPath+"/policy", newWalletPolicy(3))
+	f.expect(200, admin, "GET", businessPath+"/discarded-changes", nil, `"reason":"superseded"`)
 	f.expect(200, admin, "GET", discardedPath, nil, `"reason":"superseded","version":3`)
 	f.expect(200, admin, "POST", walletPath+"/freeze", nil, `"frozen":true`)
 	f.expect(200, admin, "POST", businessPath+"/freeze", nil, `"frozen":true`)

@@ -78,6 +78,7 @@ var routes = [...]route{
 	{method: "GET", path: businessPath + "/payments", prepareRead: prepareListPayments, isList: true},
 	{method: "GET", path: businessPath + "/changes", prepareRead: prepareListChanges, isList: true},
 	{method: "GET", path: businessPath + "/discarded-change", prepareRead: prepareGetDiscardedChange, isList: true},
+	{method: "GET", path: businessPath + "/discarded-changes", prepareRead: prepareListDiscardedChanges, isList: true},
 	{method: "GET", path: businessPath + "/history", prepareRead: prepareListHistory, isList: true},
 	{method: "GET", path: businessPath + "/events", prepareRead: prepareListEvents, isList: true, isFeed: true},
 	{method: "GET", path: businessPath + "/audit/records", prepareRead: prepareListAuditRecords, isList: true},

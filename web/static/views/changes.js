@@ -10,6 +10,7 @@ import { createActionButton, createStatus } from "../forms.js";
 import { awaitWithNames, createKeyLabel, isOwnKey } from "../names.js";
 import { PagedList, scheduleRefresh } from "../paging.js";
 import { openReviewDialog } from "../review.js";
+import { createDiscardedList } from "./discarded.js";
 
 /** A diff may have to search a long history for the previous version. */
 const DIFF_TIMEOUT_MS = 60_000;
@@ -34,6 +35,7 @@ export function renderChanges({ session, parameters }) {
   const filters = createFilters("changes", parameters, createSearchInput("wallet", "History of wallet ID"));
   return createView("Policy changes", "Select a change to see it as a diff, or to co-sign it.", filters,
     createElement("h2", {}, "Waiting for more admins"), createChangeList({ state: "pending" }, "No change is waiting.", isAdmin),
+    createDiscardedList(),
     createElement("h2", {}, "History"), createChangeList(parameters, "No change matches.", isAdmin));
 }
 
@@ -75,7 +77,7 @@ function createChangeList(parameters, emptyText, isAdmin) {
 function createChange(change, parameters, isAdmin) {
   const isPending = parameters.state === "pending";
   const canBeSigned = isPending && !change.obsolete;
-  const hasCommand = canBeSigned && !isHosted();
+  const hasCommand = canBeSigned && (!isHosted() || change.needs_key_file);
   const body = createElement("div");
   const fields = createFields({
     "Sent by": change.required > 0 || change.from_platform ? createElement("span", "row", ...change.sent_by.map(createKeyLabel)) : "–",
@@ -91,7 +93,7 @@ function createChange(change, parameters, isAdmin) {
   /** @param {unknown} error */
   const createFailureNotice = (error) => {
     hasFailed = !(isPending && error instanceof ProblemError && error.code === "not_found");
-    return hasFailed ? createErrorNotice(error) : createNotice("This change is no longer waiting. It is under History if it took effect.", "");
+    return hasFailed ? createErrorNotice(error) : createNotice("This change is no longer waiting. It is under History or Discarded.", "");
   };
   const loadDiff = async () => {
     hasFailed = false;
@@ -123,6 +125,7 @@ function describeSenders(change) {
 function createCosignControl(change, parameters) {
   // After the quorum is lowered, a change with enough votes waits for any admin's next one.
   if (change.sent_by.some(isOwnKey) && change.sent_by.length < change.required) return createElement("p", "cosign muted", "You have signed this change.");
+  if (change.needs_key_file) return createElement("p", "cosign muted", "Only a key file can co-sign this change.");
   const status = createStatus();
   const openDialog = () => openReviewDialog("Co-sign this change?", [{ path: `changes/${change.id}`, parameters, body: {} }], reloadView);
   return createElement("div", "cosign stack", status, createElement("div", "row end", createActionButton("Co-sign", { className: "primary" }, status, openDialog)));

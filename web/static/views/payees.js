@@ -21,6 +21,13 @@ export function createPayeeEditor({ title, addresses, names, isEditable }) {
   const [rows, status] = [createElement("div", "rows"), createStatus()];
   const search = createTextInput({ type: "search", placeholder: "Find a payee", ariaLabel: "Find a payee", hidden: addresses.length <= MAX_ROW_COUNT, oninput: renderRows });
   const [addressInput, nameInput] = [createTextInput(), createTextInput({ maxLength: 100, placeholder: "Optional" })];
+  /** @type {{ address: string, name: string } | undefined} What Rename has copied into the form. */
+  let renamedPayee;
+
+  function clearForm() {
+    addressInput.value = nameInput.value = "";
+    renamedPayee = undefined;
+  }
 
   function renderRows() {
     const text = search.value.trim().toLowerCase();
@@ -37,10 +44,12 @@ export function createPayeeEditor({ title, addresses, names, isEditable }) {
     const name = names[address];
     const removePayee = () => {
       for (let index; (index = addresses.indexOf(address)) >= 0;) addresses.splice(index, 1);
+      if (normalizeAddress(addressInput.value.trim()) === normalizeAddress(address)) clearForm();
       renderRows();
     };
     const startRenaming = () => {
-      [addressInput.value, nameInput.value] = [address, name ?? ""];
+      renamedPayee = { address, name: names[address] ?? "" };
+      [addressInput.value, nameInput.value] = [address, renamedPayee.name];
       nameInput.focus();
     };
     return createElement("div", "row fill",
@@ -56,10 +65,13 @@ export function createPayeeEditor({ title, addresses, names, isEditable }) {
     if (!typed && !name) return;
     if (!ADDRESS_PATTERN.test(typed)) throw new RangeError(`The payee address "${typed.slice(0, 80)}" is neither a Solana nor a Base address.`);
     const address = [...addresses, ...Object.keys(names)].find((known) => normalizeAddress(known) === normalizeAddress(typed)) ?? typed;
-    if (name) names[address] = name;
-    else if (addresses.includes(address)) delete names[address];
+    const copiedName = renamedPayee?.address === address ? renamedPayee.name : "";
+    if (name !== copiedName) {
+      if (name) names[address] = name;
+      else delete names[address];
+    }
     if (!addresses.includes(address)) addresses.push(address);
-    addressInput.value = nameInput.value = "";
+    clearForm();
     renderRows();
   }
 

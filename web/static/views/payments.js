@@ -6,13 +6,16 @@ import {
 } from "../components.js";
 import { createApproverList, FAILURE_HINT } from "../decision.js";
 import { formatChain, formatCode, formatDollars, formatQuantity } from "../format.js";
-import { awaitWithNames, createPayeeName } from "../names.js";
+import { awaitWithNames, createKeyLabel, createPayeeName } from "../names.js";
 import { PagedList, scheduleRefresh } from "../paging.js";
 import { describeReason } from "../reason.js";
 
 const STATUS_TONES = new Map([
   ["signed", "good"], ["refused", "bad"], ["failed", "bad"], ["pending_approval", "warning"], ["approved", ""], ["signing", ""],
 ]);
+
+/** A search is costly, so a page without open payments is refreshed only after this multiple of the time that its load took. */
+const REFRESH_DELAY_FACTOR = 10;
 
 /** RFC 3339 has four digits for the year. */
 const MAX_TIME = Date.parse("9999-12-31T23:59:59.999Z");
@@ -29,22 +32,23 @@ const isFinal = ({ status }) => ["signed", "refused", "failed"].includes(status)
  */
 export function renderPayments({ parameters }) {
   const { first_day: firstDay, last_day: lastDay, ...query } = parameters;
-  let hasOpenPayments = false;
+  let [hasOpenPayments, nextRefreshAt] = [false, 0];
   const payments = new PagedList({
     name: "payments",
     fetchPage: async (cursor) => {
       const [since, until] = [formatDayStart(firstDay, 0), formatDayStart(lastDay, 1)];
       if (until && since >= until) throw new RangeError(`The From date ${firstDay} is after the To date ${lastDay}.`);
+      const startedAt = performance.now();
       const page = await awaitWithNames(fetchResource("payments", { ...query, since, until, cursor }));
       hasOpenPayments = !page.items.every(isFinal);
+      nextRefreshAt = Math.max(nextRefreshAt, startedAt) + REFRESH_DELAY_FACTOR * (performance.now() - startedAt);
       return page;
     },
     getKey: getPaymentKey,
     renderItems: (items) => [createPaymentTable(items)],
     emptyText: "No payment matches.",
   });
-  // Final payments never change, and a search is costly.
-  scheduleRefresh(payments.element, async () => (hasOpenPayments || payments.hasFailed) && payments.refresh());
+  scheduleRefresh(payments.element, async () => (hasOpenPayments || payments.hasFailed || performance.now() >= nextRefreshAt) && payments.refresh());
   const status = createElement("select", { name: "status", ariaLabel: "Status" },
     new Option("Any status", ""), ...[...STATUS_TONES.keys()].map((name) => new Option(formatCode(name), name)));
   const filters = createFilters("payments", parameters,
@@ -97,12 +101,12 @@ function createPaymentTable(payments) {
  * @param {Payment} payment
  * @returns {HTMLElement[]}
  */
-export function createPaymentStatus({ status, reason }) {
+export function createPaymentStatus({ status, reason, rejected_by: rejectedBy }) {
   const tone = STATUS_TONES.get(status) ?? "";
   if (!reason) return [createBadge(formatCode(status), tone)];
   return [
     createBadge(`${formatCode(status)}: ${reason.code.replaceAll("_", " ")}`, tone),
-    createElement("p", "muted small reason", createUntrustedText(describeReason(reason))),
+    createElement("p", "muted small reason", ...rejectedBy ? ["Rejected by ", createKeyLabel(rejectedBy)] : [createUntrustedText(describeReason(reason))]),
     ...status === "failed" ? [createElement("p", "small reason", FAILURE_HINT)] : [],
   ];
 }

@@ -4,7 +4,7 @@ import { createBadge, createElement, createErrorNotice, createFields, createNoti
 import { formatCode } from "../format.js";
 import { createActionButton, createField, createLoadedContent, createSection, createStatus, createTextInput } from "../forms.js";
 import { computePasskeyCode, decodeBase64, encodeBase64 } from "../passkey.js";
-import { draftEdit, openReviewDialog } from "../review.js";
+import { draftRebasedEdit, openReviewDialog, selectSettings } from "../review.js";
 import { createLinkSharing, PERSON_NAME_PROPERTIES } from "../signin.js";
 
 /** @type {Role[]} */
@@ -16,8 +16,8 @@ const ROLES = ["admin", "approver", "reader"];
  */
 export function renderPeople({ session, parameters }) {
   const isAdmin = session.roles.includes("admin");
-  const content = createLoadedContent(async () => {
-    const policy = /** @type {BusinessPolicy} */ ((await fetchResource("policy")).business_policy);
+  const fetchSettings = async () => selectSettings(/** @type {BusinessPolicy} */ ((await fetchResource("policy")).business_policy));
+  const content = createLoadedContent(fetchSettings, async (policy) => {
     const people = await Promise.all(Object.entries(policy.people ?? {}).map(([name, person]) => createPerson(policy, name, person, isAdmin)));
     const invitation = parameters.name === undefined
       ? createInvitation(policy, session.business)
@@ -33,13 +33,13 @@ export function renderPeople({ session, parameters }) {
  * @param {string} name
  * @param {Person} person
  */
-function reviewPerson(policy, heading, name, person) {
+async function reviewPerson(policy, heading, name, person) {
   const people = new Map(Object.entries(policy.people ?? {}));
   if (person.passkeys?.length && !person.roles?.length) throw new RangeError("Choose at least one role.");
   if (person.passkeys?.length) people.set(name, person);
   else if (person.key) people.set(name, { key: person.key });
   else people.delete(name);
-  return openReviewDialog(heading, draftEdit("", policy.version, { people: Object.fromEntries(people) }), () => openView("#people"));
+  return openReviewDialog(heading, await draftRebasedEdit("", policy, { people: Object.fromEntries(people) }), () => openView("#people"));
 }
 
 /**

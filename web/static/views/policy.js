@@ -1,9 +1,9 @@
 // The editor of a wallet's or the business's limits and payees.
 /** @import { ApprovalTier, BusinessPolicy, Draft, ViewContext, WalletPolicy } from "../types.js" */
-import { fetchResource } from "../api.js";
+import { fetchResource, ProblemError } from "../api.js";
 import { createElement, createNotice, createView, reloadView } from "../components.js";
 import { createActionButton, createField, createLoadedContent, createSection, createStatus, createTextInput } from "../forms.js";
-import { draftEdit, openFreezeDialog, openReviewDialog } from "../review.js";
+import { draftEdit, draftRebasedEdit, openFreezeDialog, openReviewDialog, selectSettings } from "../review.js";
 import { createPayeeEditor } from "./payees.js";
 
 /** @typedef {{ element: HTMLElement, storeValue: () => void }} Editor storeValue copies the inputs to the edited policy, or throws. */
@@ -16,6 +16,7 @@ const WALLET_LIMITS = [
   { key: "payee_daily_cap", label: "Daily cap for each payee" },
 ];
 const UNLISTED_LIMITS = [{ key: "per_payment_limit", label: "One payment to an unlisted payee" }, { key: "daily_cap", label: "Daily cap for unlisted payees" }];
+const TIER_LABELS = { required: "Approvals needed", approvers: "From these people" };
 const BUSINESS_LIMITS = [{ key: "daily_cap", label: "Daily cap of all wallets together", isRequired: false }];
 
 /**
@@ -24,11 +25,23 @@ const BUSINESS_LIMITS = [{ key: "daily_cap", label: "Daily cap of all wallets to
  */
 export function renderPolicy({ session, parameters: { wallet = "" } }) {
   const isAdmin = session.roles.includes("admin");
-  const content = createLoadedContent(async () => {
-    const [business, target] = await Promise.all([fetchResource("policy"), wallet ? fetchResource("policy", { wallet }) : undefined]);
-    if (target?.closed) return [createNotice("This wallet is closed, and its policy cannot change.", "")];
-    return createEditor(wallet, /** @type {BusinessPolicy} */ (business.business_policy), target?.wallet_policy, isAdmin);
-  });
+  // The freeze control follows the ledger even while the editor keeps unsigned edits.
+  const freezeArea = createElement("div", "stack");
+  let renderedFreeze = "";
+  const fetchSettings = async () => {
+    const [response, target] = await Promise.all([fetchResource("policy"), wallet ? fetchResource("policy", { wallet }) : undefined]);
+    const business = /** @type {BusinessPolicy} */ (response.business_policy);
+    const policy = target?.wallet_policy ?? business;
+    const freeze = JSON.stringify([business.frozen, policy.frozen, policy.version]);
+    if (freeze !== renderedFreeze) {
+      freezeArea.replaceChildren(
+        wallet && business.frozen ? createNotice("The whole business is frozen, so this wallet pays nothing.", "bad") : "", createFreezeControl(wallet, policy, isAdmin));
+    }
+    renderedFreeze = freeze;
+    return { isClosed: target?.closed, business: selectSettings(business), walletPolicy: target?.wallet_policy && selectSettings(target.wallet_policy) };
+  };
+  const content = createLoadedContent(fetchSettings, ({ isClosed, business, walletPolicy }) =>
+    isClosed ? [createNotice("This wallet is closed, and its policy cannot change.", "")] : [freezeArea, ...createEditor(wallet, business, walletPolicy, isAdmin)]);
   const subtitle = isAdmin ? "Nothing changes until you review the diff and the admin quorum signs it." : "Only admins can change this policy.";
   return createView(wallet ? `Wallet ${wallet}` : "Business policy", subtitle, "", createElement("div", "narrow", content));
 }
@@ -41,7 +54,6 @@ export function renderPolicy({ session, parameters: { wallet = "" } }) {
  * @returns {(HTMLElement | string)[]}
  */
 function createEditor(wallet, business, walletPolicy, isEditable) {
-  const policy = walletPolicy ?? business;
   const editedBusiness = { payee_names: {}, ...structuredClone(business) };
   const editedWallet = structuredClone(walletPolicy);
   const edited = editedWallet ?? editedBusiness;
@@ -53,20 +65,19 @@ function createEditor(wallet, business, walletPolicy, isEditable) {
   if (unlisted) limits.push(...UNLISTED_LIMITS.map(({ key, label }) => createAmountField(unlisted, key, label, true, isEditable)));
   const tiers = editedWallet ? [createTierEditor(editedWallet, isEditable)] : [];
 
-  /** @returns {Draft[]} */
-  const buildDrafts = () => {
+  /** @returns {Promise<Draft[]>} */
+  const buildDrafts = async () => {
     for (const field of [...limits, ...tiers]) field.storeValue();
     for (const editor of payeeEditors) editor.addTypedPayee();
     return [
-      ...draftEdit("", business.version, selectChangedValues({ payee_names: {}, ...business }, editedBusiness)),
-      ...walletPolicy ? draftEdit(wallet, walletPolicy.version, selectChangedValues(walletPolicy, edited)) : [],
+      ...await draftRebasedEdit("", business, selectChangedValues({ payee_names: {}, ...business }, editedBusiness)),
+      ...walletPolicy ? await draftRebasedEdit(wallet, walletPolicy, selectChangedValues(walletPolicy, edited)) : [],
     ];
   };
+  const reviewEdits = async () => openReviewDialog("Sign this edit?", await buildDrafts(), reloadView).catch(throwWithTierLabels);
   const status = createStatus();
   const sharedLists = walletPolicy?.payee_lists;
   return [
-    wallet && business.frozen ? createNotice("The whole business is frozen, so this wallet pays nothing.", "bad") : "",
-    createFreezeControl(wallet, policy, isEditable),
     createSection("Limits, in dollars", createElement("div", "grid", ...limits.map(({ element }) => element))),
     ...tiers.map(({ element }) => element),
     ...payeeEditors.map(({ element }) => element),
@@ -74,8 +85,21 @@ function createEditor(wallet, business, walletPolicy, isEditable) {
     wallet ? "" : createElement("p", "muted", "Each wallet has its own limits and payees, under ", createElement("a", { href: "#wallets" }, "its Manage link"), "."),
     isEditable ? createElement("div", "stack actions", status, createElement("div", "row end",
       createElement("button", { onclick: reloadView }, "Discard"),
-      createActionButton("Review changes", { className: "primary" }, status, () => openReviewDialog("Sign this edit?", buildDrafts(), reloadView)))) : "",
+      createActionButton("Review changes", { className: "primary" }, status, reviewEdits))) : "",
   ];
+}
+
+/**
+ * Replaces the policy key in the message of a tier's error with the label of its input.
+ * @param {unknown} error
+ * @returns {never}
+ */
+function throwWithTierLabels(error) {
+  if (error instanceof ProblemError) {
+    error.message = error.message.replace(/^approvals\[(\d+)\]\.(required|approvers)/,
+      (_, index, /** @type {keyof TIER_LABELS} */ key) => `Tier ${Number(index) + 1}: "${TIER_LABELS[key]}"`);
+  }
+  throw error;
 }
 
 /**
@@ -92,7 +116,7 @@ function createTierEditor(policy, isEditable) {
     const above = createAmountField(tier, "above", "Above, in dollars", true, isEditable);
     const required = createElement("input", { type: "number", min: "1", value: String(tier.required), readOnly: !isEditable });
     const approvers = createTextInput({ value: tier.approvers?.join(", ") ?? "", placeholder: "Any approver", readOnly: !isEditable });
-    const row = createElement("div", "row tier", above.element, createField("Approvals needed", required), createField("From these people", approvers));
+    const row = createElement("div", "row tier", above.element, createField(TIER_LABELS.required, required), createField(TIER_LABELS.approvers, approvers));
     if (isEditable) row.append(createElement("button", { onclick: () => readersByRow.delete(row) && row.remove() }, "Remove"));
     readersByRow.set(row, () => {
       above.storeValue();
