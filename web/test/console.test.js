@@ -252,7 +252,7 @@ test("a policy change is shown as a diff", async () => {
 
 test("a long list is paged, and keeps the page, the scroll position and the focus", async () => {
   writeFileSync(join(fixture.directory, "ids.txt"), Array.from({ length: 110 }, (_, index) => `worker-${100 + index}`).join("\n"));
-  createWallets("--ids-file ids.txt", "1");
+  createWallets("--ids-file ids.txt --ids-header=false", "1");
   await loadPage("#wallets?search=worker");
   await page.getByRole("button", { name: "Next" }).focus();
   await page.keyboard.press("Enter");

@@ -13,7 +13,7 @@ const MIN_TOUCH_TARGET_PX = 44;
 
 registerHooks(() => {
   writeFileSync(join(fixture.directory, "ids.txt"), Array.from({ length: 110 }, (_, index) => `worker-${100 + index}`).join("\n"));
-  createWallets("--ids-file ids.txt", "1000");
+  createWallets("--ids-file ids.txt --ids-header=false", "1000");
   sendPayment("worker-100", "signed", "12.50", "Signed payment");
   return openConsole("admin");
 });

@@ -26,6 +26,9 @@ var ErrAmbiguousRows = errors.New("some rows might not be meant as allowed payee
 // ErrAmbiguousSection matches the error for a table that needs RowSelection.HasNoSections.
 var ErrAmbiguousSection = errors.New("the rows below may be a section with that title")
 
+// ErrUndeclaredLabels matches the error for a table that needs RowSelection.HasLabelsOnly.
+var ErrUndeclaredLabels = errors.New("a name or a title may be a remark that excludes payees")
+
 var (
 	// plainName matches words with the punctuation of a name or a postal address. It excludes whatever can
 	// separate a remark in any language from the name: brackets, a colon, a dash between spaces, a symbol.
@@ -70,6 +73,31 @@ func (p *payeeRows) checkUnambiguous(selected, skipped []row, conditions map[int
 		}
 	}
 	return causes.buildError(ErrAmbiguousRows)
+}
+
+// checkNoFreeText returns ErrUndeclaredLabels for the text that checkUnambiguous accepts only by its form.
+// "Cloud gesperrt" differs from "Cloud Systems" only in the meaning of a word.
+func (p *payeeRows) checkNoFreeText(selected, skipped []row, conditions map[int]string) error {
+	causes := &ambiguityList{counts: make(map[ambiguityKind]int)}
+	for _, r := range slices.Concat(p.titles, skipped) {
+		if text := r.getText(); r.line < selected[len(selected)-1].line && !delimiterDirective.MatchString(text+"\n") {
+			causes.add(ambiguityKind{reason: "title"}, "line %d is %.80q", r.line, text)
+		}
+	}
+	if p.header.isComment() && len(p.header.listValues()) == 1 {
+		causes.add(ambiguityKind{reason: "title"}, "line %d is %.80q", p.header.line, p.header.getText())
+	}
+	for _, r := range selected {
+		for column, cell := range r.cells {
+			name := p.header.getCell(column)
+			_, isCondition := conditions[column]
+			isVerified := column == p.addressColumn || isCondition || chainHeader.MatchString(name) || emailHeader.MatchString(name)
+			if !isVerified && !sumValue.MatchString(cell) {
+				causes.add(ambiguityKind{column: column}, "line %d, column %d is %.60q", r.line, column+1, cell)
+			}
+		}
+	}
+	return causes.buildError(ErrUndeclaredLabels)
 }
 
 type ambiguityKind struct {

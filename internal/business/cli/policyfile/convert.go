@@ -117,6 +117,7 @@ type payeeFile struct {
 	Where         map[string]string `json:"where" yaml:"where"`
 	AcceptsAll    bool              `json:"accept_all" yaml:"accept_all"`
 	HasNoSections bool              `json:"no_sections" yaml:"no_sections"`
+	HasLabelsOnly bool              `json:"labels_only" yaml:"labels_only"`
 }
 
 func (c *converter) convertPayeeFile(node *yaml.Node, path string) ([]api.Address, error) {
@@ -129,11 +130,13 @@ func (c *converter) convertPayeeFile(node *yaml.Node, path string) ([]api.Addres
 			return nil, newNodeError(node, path, errors.New(`expected a list, a file name, or a mapping with the key "file"`))
 		}
 	}
-	payees, err := c.readPayees(source.File, RowSelection{source.Column, source.Where, source.AcceptsAll, source.HasNoSections})
+	payees, err := c.readPayees(source.File, RowSelection{source.Column, source.Where, source.AcceptsAll, source.HasNoSections, source.HasLabelsOnly})
 	if errors.Is(err, ErrAmbiguousRows) {
 		err = fmt.Errorf("%w: select rows with {file: %q, where: {COLUMN: VALUE}}, or set accept_all: true there to ignore that text", err, source.File)
 	} else if errors.Is(err, ErrAmbiguousSection) {
 		err = fmt.Errorf("%w: delete each title and the rows that it excludes; if these are payees without an address, set no_sections: true beside file: %q", err, source.File)
+	} else if errors.Is(err, ErrUndeclaredLabels) {
+		err = fmt.Errorf("%w: read the file, and if none does, write {file: %q, labels_only: true}", err, source.File)
 	} else if errors.Is(err, ErrAmbiguousColumn) {
 		err = fmt.Errorf("%w: correct the file, or name the column with {file: %q, column: HEADER}", err, source.File)
 	}

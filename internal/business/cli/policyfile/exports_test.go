@@ -108,7 +108,7 @@ func TestDeclaredColumnMustHoldAddresses(t *testing.T) {
 
 func TestNotesShowEachNameAndEachRowWithoutAnAddress(t *testing.T) {
 	text := expandPayees("Lieferanten\nName,Address,Status\nAcme,$A,active\nBakery,TBD,active\nNew vendor,,\nOld,$X,closed\nCloud gesperrt,$B,active")
-	_, notes, err := policyfile.ParsePayees(text, policyfile.RowSelection{Where: map[string]string{"Status": "active"}, HasNoSections: true})
+	_, notes, err := policyfile.ParsePayees(text, policyfile.RowSelection{Where: map[string]string{"Status": "active"}, HasNoSections: true, HasLabelsOnly: true})
 	expected := expandPayees(`line 1 is skipped, having no address: "Lieferanten"
 line 3 allows $A: "Acme"
 line 4 is skipped, having no address: "Bakery TBD active"

@@ -125,7 +125,9 @@ func TestDiffOfALongListShowsOnlyTheEdits(t *testing.T) {
 // expandPayees replaces $A, $B and $X with addresses, and $TYPO with a damaged one.
 var expandPayees = strings.NewReplacer("$A", solanaPayee, "$B", basePayee, "$X", excludedPayee, "$TYPO", solanaPayee[:40]+"0OIl").Replace
 
+// parsePayees declares labels, so that each other check must find its remarks by itself.
 func parsePayees(text string, selection policyfile.RowSelection) ([]api.Address, error) {
+	selection.HasLabelsOnly = true
 	payees, _, err := policyfile.ParsePayees(text, selection)
 	return payees, err
 }
@@ -252,11 +254,12 @@ func TestWhereSelectsRows(t *testing.T) {
 
 func TestParseWalletIDsMakesNoIDOfAHeader(t *testing.T) {
 	for text, expected := range map[string]string{
-		"team-1\r\n\r\n\"team-2\",\r\n":      "[team-1 team-2] <nil>",
+		"team-1\r\n\r\n\"team-2\",\r\n":      "may be a header",
 		"Wallet ID\nsales\nWallet ID\nlegal": "[sales legal] <nil>",
-		"# teams\nk100\nk200":                "[k100 k200] <nil>",
+		"# teams\nk100\nk200":                "may be a header",
 		"abteilung\nsales\nlegal":            "may be a header",
 		"abteilung\nsales\nabteilung":        "may be a header",
+		"fy2027\nfy2026\nsales":              "may be a header",
 		"abteilung":                          "may be a header",
 		"column1\nteam1\nteam2":              "may be a header",
 		"2027\n4711\n4712":                   "may be a header",
@@ -273,10 +276,14 @@ func TestParseWalletIDsMakesNoIDOfAHeader(t *testing.T) {
 	}
 }
 
-func TestParseWalletIDsAcceptsUUIDsWithoutAFlag(t *testing.T) {
-	ids, err := policyfile.ParseWalletIDs("0b9f6c1e-abcd-4f00-9a11-52c7d0e4aa01\nf3d2a7b8-1c44-4e6b-8d90-0a1b2c3d4e5f", nil)
-	if len(ids) != 2 {
-		t.Errorf("got %v and error %v, expected 2 IDs", ids, err)
+func TestParseWalletIDsKeepsADeclaredFirstID(t *testing.T) {
+	for text, expected := range map[string]string{
+		"team-1\r\n\r\n\"team-2\",\r\n": "[team-1 team-2] <nil>",
+		"# teams\nk100\nk200":           "[k100 k200] <nil>",
+	} {
+		if actual := fmt.Sprint(policyfile.ParseWalletIDs(text, new(false))); actual != expected {
+			t.Errorf("%q: got %s, expected %s", text, actual, expected)
+		}
 	}
 }
 

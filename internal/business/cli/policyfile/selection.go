@@ -29,6 +29,8 @@ type RowSelection struct {
 	AcceptsAll bool
 	// HasNoSections declares that a row with only a name is a payee without an address, and no title of the rows below it.
 	HasNoSections bool
+	// HasLabelsOnly declares that no name or title excludes a payee. AcceptsAll implies it.
+	HasLabelsOnly bool
 }
 
 // payeeRows is a table whose layout is known. header has no cells if the table has no header.
@@ -57,6 +59,9 @@ func (p *payeeRows) selectPayees(selection RowSelection) (payees []api.Address, 
 	}
 	if err == nil && !selection.HasNoSections {
 		err = checkNoLoneNames(skipped, selected)
+	}
+	if err == nil && !selection.AcceptsAll && !selection.HasLabelsOnly {
+		err = p.checkNoFreeText(selected, skipped, conditions)
 	}
 	if err != nil {
 		return nil, nil, err

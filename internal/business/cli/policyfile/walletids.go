@@ -23,7 +23,7 @@ var (
 var ErrAmbiguousHeader = errors.New("may be a header, and a wallet cannot be deleted")
 
 // ParseWalletIDs returns the IDs in a table of one column. It skips blank rows and # comments.
-// hasHeader says whether the first row is a header; if it is nil, the text must make that clear.
+// hasHeader says whether the first row is a header; if it is nil, that row must be a header such as "id".
 func ParseWalletIDs(text string, hasHeader *bool) (ids []string, _ error) {
 	rows, err := splitRows(text, ',')
 	firstLine := 1
@@ -65,7 +65,7 @@ func ParseWalletIDs(text string, hasHeader *bool) (ids []string, _ error) {
 		}
 		ids = append(ids, id)
 	}
-	if hasHeader == nil && !skipsFirst && !isInSeries(first, ids[1:]) {
+	if hasHeader == nil && !skipsFirst {
 		return nil, fmt.Errorf("line %d: %q %w", rows[0].line, first, ErrAmbiguousHeader)
 	}
 	return ids, nil
