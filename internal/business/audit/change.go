@@ -71,7 +71,7 @@ type walletHistory struct {
 func (v *verifier) checkCall(call *logformat.SignedCall) (*logformat.Request, error) {
 	request, err := call.Parse()
 	if err != nil {
-		return nil, fmt.Errorf("the request of key %s: %w", call.Key, err)
+		return nil, fmt.Errorf("%w: the request of key %s: %w", errUnknownRecord, call.Key, err)
 	}
 	if request.Business != v.header.Business || !request.IsAuthentic(cluster.ID(v.header.ClusterID)) {
 		return nil, fmt.Errorf("the request of key %s has an invalid signature, or is for another business", call.Key)
@@ -82,7 +82,7 @@ func (v *verifier) checkCall(call *logformat.SignedCall) (*logformat.Request, er
 func (v *verifier) checkChange(decoded *record.Change, logTime int64) (*api.Change, error) {
 	change, err := decoded.Describe(logTime)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errUnknownRecord, err)
 	}
 	if id := record.ComputeChangeID(v.header.Business, change); id != change.ID {
 		return nil, fmt.Errorf("the change has ID %s, but its content has %s", change.ID, id)

@@ -106,6 +106,9 @@ func Verify(manifest *cluster.Manifest, export io.Reader, visit Visitor) (*Summa
 	return &v.summary, nil
 }
 
+// errUnknownRecord marks a failure to decode, because the export's format has one name for all kinds of record.
+var errUnknownRecord = errors.New("the record is forged or of a later release, so verify it with the cluster's release")
+
 // VerifyFile is Verify for the export at path.
 func VerifyFile(manifest *cluster.Manifest, path string, visit Visitor) (*Summary, error) {
 	file, err := os.Open(path)
@@ -114,7 +117,9 @@ func VerifyFile(manifest *cluster.Manifest, path string, visit Visitor) (*Summar
 	}
 	defer file.Close()
 	summary, err := Verify(manifest, file, visit)
-	if err != nil {
+	if errors.Is(err, errUnknownRecord) {
+		return nil, fmt.Errorf("%s cannot be verified: %w", path, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%s is not valid: %w", path, err)
 	}
 	return summary, nil
@@ -265,7 +270,7 @@ func (v *verifier) enterEpoch(epoch api.KeyEpoch) (err error) {
 func (v *verifier) readRecord(encoded []byte) error {
 	stored, err := record.DecodeEvent(encoded)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errUnknownRecord, err)
 	}
 	return v.checkEvent(stored)
 }

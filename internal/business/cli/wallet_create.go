@@ -32,7 +32,7 @@ func newWalletCreateCommand() *cobra.Command {
 		Long: `Create wallets with one policy, from a file or from flags. Repeating the command returns the same
 wallets, so it also resumes an interrupted run.`,
 		Example: `  cuvane wallet create purchasing --agent agent --payee ADDRESS --per-payment-limit 500 --daily-cap 1000
-  cuvane wallet create --ids-file ids.txt --file policy.yaml`,
+  cuvane wallet create --ids-file ids.txt --ids-header=false --file policy.yaml`,
 	}
 	flags := command.Flags()
 	addTextFlag(command, &options.chain, "chain", "the `chain`: solana (default) or base")
@@ -50,16 +50,18 @@ wallets, so it also resumes an interrupted run.`,
 	flags.StringArrayVar(&options.conditions, "payees-where", nil, "allow only the rows of --payees-file with this `COLUMN=VALUE`; repeatable")
 	flags.BoolVar(&options.payeeRows.AcceptsAll, "payees-accept-all", false, "allow the rows of --payees-file whatever their other columns say")
 	flags.BoolVar(&options.payeeRows.HasNoSections, "payees-no-sections", false, "read a row of --payees-file with only a name as a payee without an address")
+	flags.BoolVar(&options.payeeRows.HasLabelsOnly, "payees-labels-only", false, "declare that no name or title in --payees-file excludes a payee")
 	addTextFlag(command, &options.policy.PerPaymentLimit, "per-payment-limit", "the largest payment in `dollars`")
 	addTextFlag(command, &options.policy.DailyCap, "daily-cap", "the cap for each UTC day in `dollars`")
 	addOptionalAmountFlag(command, &options.approvalAbove, "approval-above", "require one approver above this many `dollars`")
 	command.MarkFlagsOneRequired("file", "agent")
 	command.MarkFlagsRequiredTogether("agent", "per-payment-limit", "daily-cap")
-	excludeFlags(command, "file", "agent", "payee", "payees-file", "payees-column", "payees-where", "payees-accept-all", "payees-no-sections", "approval-above")
+	excludeFlags(command, "file", "agent", "payee", "payees-file", "payees-column", "payees-where", "payees-accept-all", "payees-no-sections", "payees-labels-only", "approval-above")
 	registerCompletion(command, "chain", completeWords(api.ChainSolana.String(), api.ChainBase.String()))
 	return defineRemote(command, func(s *session, ids []string) error {
 		for name, fileFlag := range map[string]string{
-			"payees-column": "payees-file", "payees-where": "payees-file", "payees-accept-all": "payees-file", "payees-no-sections": "payees-file", "ids-header": "ids-file",
+			"payees-column": "payees-file", "payees-where": "payees-file", "payees-accept-all": "payees-file", "payees-no-sections": "payees-file",
+			"payees-labels-only": "payees-file", "ids-header": "ids-file",
 		} {
 			if flags.Changed(name) && !flags.Changed(fileFlag) {
 				return fmt.Errorf("--%s needs --%s", name, fileFlag)
@@ -97,6 +99,8 @@ func (o *walletOptions) buildPolicy(s *session) (_ *api.WalletPolicy, err error)
 			return nil, fmt.Errorf("%w: select rows with --payees-where COLUMN=VALUE, or pass --payees-accept-all to ignore that text", err)
 		} else if errors.Is(err, policyfile.ErrAmbiguousSection) {
 			return nil, fmt.Errorf("%w: delete each title and the rows that it excludes; if these are payees without an address, pass --payees-no-sections", err)
+		} else if errors.Is(err, policyfile.ErrUndeclaredLabels) {
+			return nil, fmt.Errorf("%w: read the file, and if none does, pass --payees-labels-only", err)
 		} else if errors.Is(err, policyfile.ErrAmbiguousColumn) {
 			return nil, fmt.Errorf("%w: correct the file, or name the column with --payees-column HEADER", err)
 		} else if err != nil {
