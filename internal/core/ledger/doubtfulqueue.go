@@ -29,7 +29,7 @@ func (l *Ledger) startSettlement(b *state.Business, countsOnlyListed bool) {
 		l.setBusinessField(b, record.TagQueueMode, queueWaiving)
 	}
 	if !l.settleDoubtfulRequests(b) && !isScheduled {
-		scheduled := []byte(l.meta.Fields.Get(record.TagSettlingBusinesses))
+		scheduled := l.meta.Fields.Get(record.TagSettlingBusinesses)
 		l.meta.Fields = l.meta.Fields.With(record.TagSettlingBusinesses, binary.BigEndian.AppendUint32(slices.Clone(scheduled), b.Number))
 	}
 }
@@ -43,7 +43,7 @@ func (l *Ledger) runSettlementStep(entryTimestamp int64) {
 	if entryTimestamp == 0 || !l.hasSettlementSteps() {
 		return
 	}
-	scheduled := []byte(l.meta.Fields.Get(record.TagSettlingBusinesses))
+	scheduled := l.meta.Fields.Get(record.TagSettlingBusinesses)
 	if b := l.store.LoadBusinessByNumber(binary.BigEndian.Uint32(scheduled)); b != nil && l.settleDoubtfulRequests(b) {
 		l.meta.Fields = l.meta.Fields.With(record.TagSettlingBusinesses, scheduled[4:])
 	}
