@@ -166,7 +166,7 @@ func (s *Set) assessReplica(shard *Shard, now time.Duration) *replicaHealth {
 
 func (s *Set) checkShards(check func(cluster.Shard) error) error {
 	for _, shard := range s.shards {
-		if err := check(shard.id); err != nil {
+		if err := check(shard.id); err != nil && !s.isLost(shard.id) {
 			return err
 		}
 	}

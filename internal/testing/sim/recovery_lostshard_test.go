@@ -21,6 +21,7 @@ func TestNodeDoesNotWaitForALostShard(t *testing.T) {
 		}
 		for _, n := range s.nodes {
 			s.waitUntil(2*recoveryTimeout, "the node has all its replicas", n.process.set.HasAllReplicas)
+			s.waitUntil(2*recoveryTimeout, "the node is ready", n.process.set.IsReady)
 		}
 	})
 }
