@@ -63,7 +63,7 @@ func detectDenialTable(text string) (*denialTable, error) {
 		return nil, fmt.Errorf("columns %.40q all hold addresses, so %w", names, ErrAmbiguousColumn)
 	}
 	if headerIndex < 0 || t.err != nil {
-		return &denialTable{}, nil
+		return &denialTable{}, nil //nolint:nilerr // A file that is no CSV text is still scanned whole.
 	}
 	return newDenialTable(t.rows, headerIndex), nil
 }
