@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -131,15 +132,15 @@ func (c *baseChecker) fetchCalls(ctx context.Context, transactionID string) ([]c
 		return calls, nil
 	}
 	transaction, err := chainrpc.Call[struct {
-		To    common.Address
+		To    *common.Address // It is null if the transaction creates a contract.
 		Input hexutil.Bytes
 	}](ctx, c.rpc, "eth_getTransactionByHash", transactionID)
 	if err != nil {
 		return nil, err
 	}
-	calls := chainrpc.DecodeBatch(transaction.Input)
-	if calls == nil || transaction.To != chainrpc.MulticallAddress {
-		calls = []chainrpc.ContractCall{{Target: transaction.To, CallData: transaction.Input}}
+	calls, target := chainrpc.DecodeBatch(transaction.Input), *cmp.Or(transaction.To, new(common.Address))
+	if calls == nil || target != chainrpc.MulticallAddress {
+		calls = []chainrpc.ContractCall{{Target: target, CallData: transaction.Input}}
 	}
 	c.calls.Add(transactionID, calls)
 	return calls, nil
