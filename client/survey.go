@@ -39,15 +39,16 @@ func (c *Client) SurveyCluster(ctx context.Context) (*api.Cluster, error) {
 		}
 	}
 	if len(descriptions) > 0 {
-		first.Nodes = combineNodeLists(descriptions)
+		first.Nodes = combineNodeLists(descriptions, c.manifests.chain.Load().GetDepartedOperator())
 	}
 	first.Leaders, first.Successors = nil, c.manifests.chain.Load().Encode().Successors
 	return first, ctx.Err()
 }
 
 // combineNodeLists believes only the descriptions of the newest key epoch, and takes each node's URL from the most operators.
-// A departed operator's nodes still list themselves, so an operator's own word counts only while no other lists a node of it.
-func combineNodeLists(descriptions []*api.Cluster) (nodes []api.Node) {
+// A departed operator's nodes still list themselves, so an operator's own word counts only while no other lists a node of it,
+// and never in the slot departed, which the newest epoch has taken from its holder.
+func combineNodeLists(descriptions []*api.Cluster, departed cluster.Operator) (nodes []api.Node) {
 	newest := slices.MaxFunc(descriptions, func(a, b *api.Cluster) int { return len(a.Successors) - len(b.Successors) })
 	witnesses, listedByOthers := make(map[api.Node]cluster.OperatorSet), make(map[int]bool)
 	for _, description := range descriptions {
@@ -65,6 +66,8 @@ func combineNodeLists(descriptions []*api.Cluster) (nodes []api.Node) {
 	nodes = slices.SortedFunc(maps.Keys(witnesses), func(a, b api.Node) int {
 		return cmp.Or(a.Operator-b.Operator, a.Number-b.Number, witnesses[b].Len()-witnesses[a].Len(), cmp.Compare(a.URL, b.URL))
 	})
-	nodes = slices.DeleteFunc(nodes, func(node api.Node) bool { return witnesses[node] == 0 && listedByOthers[node.Operator] })
+	nodes = slices.DeleteFunc(nodes, func(node api.Node) bool {
+		return witnesses[node] == 0 && (listedByOthers[node.Operator] || node.Operator == int(departed))
+	})
 	return slices.CompactFunc(nodes, func(a, b api.Node) bool { return a.Operator == b.Operator && a.Number == b.Number })
 }

@@ -12,3 +12,6 @@ themselves. So each node's URL is the one that most other operators give.
 **Cost.** One more round trip, or up to 1 s while a node is silent.
 
 **Test.** `client.TestSurveyOutvotesAnIncompleteOrOutdatedList`.
+
+**Regression.** Until its successor started, only a departed operator listed its slot, so `status` counted its node as a voter and did not ask for the newcomer.
+That slot's own word no longer counts. `e2e.TestReplaceARunningOperatorUnderLoad` shows it.
