@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // A stoppedMachine is the data of a node, and what its anchor proves.
@@ -60,6 +61,25 @@ func TestOriginalOfARecoverySourceElectsNoLeader(t *testing.T) {
 		s.reconcileAndUnfreeze()
 		s.runFor(time.Second)
 		s.expectNoLeaderAfterFailback(original)
+	})
+}
+
+// An image that has its anchor cannot be told from a rebooted disk, so it keeps the ID.
+func TestOriginalOfAnImageWithItsAnchorElectsNoLeader(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.payOnAllNodes()
+		s.killAll()
+		s.startInOrder(s.nodes[1:]...)
+		original := s.nodes[0].switchMachine(stoppedMachine{s.nodes[0].storage.disks.clone(), disk.TrustUnproven})
+		s.healAll()
+		p := s.payOnFirstThreeNodes()
+		s.nodes[0].switchMachine(original)
+		s.runFor(recoveryTimeout)
+		var violation error
+		if s.findLeader(0) != nil {
+			violation = s.checkSignatureIsStored(p)
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
 
