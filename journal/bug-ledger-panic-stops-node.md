@@ -9,7 +9,7 @@
 A model that tested consensus saw `/readyz` answer 503 on all five nodes, with "knows no leader". It now names the alarm. The status stays, as for a halted shard:
 200 means that every shard can sign.
 
-**What remains.** A panic outside `Apply`, such as in a signer, still ends the node.
+**What remains.** [Panics outside `Apply`](bug-handler-panic-stops-node.md).
 
 **Cost.** If the error was transient, the replica stays stopped until an operator restarts the node.
 

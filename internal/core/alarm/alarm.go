@@ -20,7 +20,7 @@ const (
 	// ReplicaHalted means that two operators signed heads that are not on this replica's log, so it neither
 	// signs nor opens until a recovery.
 	ReplicaHalted Kind = "replica_halted"
-	// ReplicaFailed means that a log entry met a defect in the ledger, which stopped the replica until the next start.
+	// ReplicaFailed means that a runtime error has stopped the replica until the next start.
 	ReplicaFailed Kind = "replica_failed"
 	// ForgedRequest means that the log holds a payment that its agent did not sign.
 	ForgedRequest Kind = "forged_request"

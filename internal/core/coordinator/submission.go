@@ -80,6 +80,9 @@ func (s *SubmittedRequest) finish(outcome ledger.Outcome, err error) {
 	}
 }
 
+// Reject answers with ErrNotLeader, unless the request has an answer.
+func (s *SubmittedRequest) Reject() { s.finish(ledger.Outcome{}, ErrNotLeader) }
+
 func (s *SubmittedRequest) mayStartRound() bool {
 	return s.Request.Kind == logformat.PutPayment && s.rejection == nil
 }

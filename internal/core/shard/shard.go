@@ -256,6 +256,7 @@ func (s *Shard) Run() error {
 		}
 		return fmt.Errorf("shard %d: %w", s.id, err) // isScheduled stays set, so the shard never runs again
 	}
+	s.taken.runCalls()
 	s.taken.reset()
 	status := Status{Status: replica.Status{IsRemoved: s.isRetiring, Applied: s.stoppedIndex}, IsHosted: s.isAssigned}
 	if s.member != nil {
@@ -288,12 +289,11 @@ func (s *Shard) Run() error {
 }
 
 func (s *Shard) process(now time.Duration, input *inbox) (hasMore bool, err error) {
+	defer s.recoverDefect(&err)
 	if s.member != nil {
 		s.member.setTime(now)
 	}
-	for _, call := range input.calls {
-		call()
-	}
+	input.runCalls()
 	if err := s.advanceLifecycle(now); err != nil {
 		return false, err
 	}
@@ -314,6 +314,6 @@ func (s *Shard) process(now time.Duration, input *inbox) (hasMore bool, err erro
 
 func rejectSubmissions(submissions []*coordinator.SubmittedRequest) {
 	for _, submission := range submissions {
-		submission.Receiver.HandleResult(ledger.Outcome{}, coordinator.ErrNotLeader)
+		submission.Reject()
 	}
 }

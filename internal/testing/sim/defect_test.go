@@ -44,6 +44,7 @@ func TestRuntimeErrorInTheLedgerStopsOnlyItsShard(t *testing.T) {
 		for range 2 {
 			s.killAll()
 			for _, n := range s.nodes {
+				n.expectsDefect = true
 				n.start()
 				n.process.chains[api.ChainSolana] = defectiveChain{n.process.chains[api.ChainSolana]}
 			}

@@ -44,6 +44,8 @@ type node struct {
 	isDishonest bool
 	// ignoresRequest, if set, selects the calls that the node drops as the leader. A read has no request.
 	ignoresRequest func(*logformat.Request) bool
+	// expectsDefect allows the alarm alarm.ReplicaFailed.
+	expectsDefect bool
 	// rewrite, if set, replaces each packet that the node sends.
 	rewrite func(*packet) []*packet
 }
@@ -255,6 +257,7 @@ func (p *process) ScheduleShard(scheduled *shard.Shard) {
 		if err != nil && !errors.Is(err, errDiskFull) && !p.isDishonest {
 			p.world.fail("node %v stopped: %v", p.id, err)
 		}
+		p.checkForDefect(scheduled)
 		p.hasFailed, p.lastPassAt = err != nil, p.world.now
 		p.world.monitor.inspectReplicas(p)
 		if err != nil {
