@@ -3,7 +3,7 @@ import { installActivationDelay } from "./activation.js";
 import { fetchResource, hasCredentials, isHosted, loadSettings, signOut, TOKEN_REJECTED_EVENT } from "./api.js";
 import { createBrand, createElement, createErrorNotice, createFields, createNotice, createShortCode, openView } from "./components.js";
 import { replaceKeepingFocus } from "./focus.js";
-import { createKeyLabel, setDirectory } from "./names.js";
+import { createKeyLabel, ROLES_CHANGED_EVENT, setDirectory } from "./names.js";
 import { scheduleRefresh } from "./paging.js";
 import { renderCard, renderEnrollment, renderEnrollmentLink, renderSignIn } from "./signin.js";
 import { renderApprovals } from "./views/approvals.js";
@@ -85,6 +85,7 @@ async function openSession() {
 }
 
 installActivationDelay();
+window.addEventListener(ROLES_CHANGED_EVENT, (event) => renderConsole(/** @type {CustomEvent<Session>} */ (event).detail));
 try {
   await loadSettings();
   if (history.state?.enrollment) renderEnrollmentLink(history.state.enrollment, openSession);

@@ -7,8 +7,11 @@ import { abbreviateText, escapeControls } from "./format.js";
 /** The names can take a megabyte, so not every refresh reads them. */
 const MAX_AGE_MS = 60_000;
 
-/** @type {Pick<Session, "key" | "people" | "payee_names">} */
-let directory = { key: "" };
+/** The window gets this event, with the session as its detail, when a refresh finds other roles. */
+export const ROLES_CHANGED_EVENT = "roleschanged";
+
+/** @type {Pick<Session, "key" | "roles" | "people" | "payee_names">} */
+let directory = { key: "", roles: [] };
 let loadedAt = 0;
 /** @type {FormerPeople} */
 let formerPeople = { version: 0 };
@@ -17,6 +20,13 @@ let formerPeopleLoadedAt = 0;
 /** @param {Session} session */
 export function setDirectory(session) {
   if (!session.outage) [directory, loadedAt] = [session, Date.now()];
+}
+
+async function refreshDirectory() {
+  const session = await fetchResource("session");
+  const haveRolesChanged = !session.outage && session.roles.join() !== directory.roles.join();
+  setDirectory(session);
+  if (haveRolesChanged) window.dispatchEvent(new CustomEvent(ROLES_CHANGED_EVENT, { detail: session }));
 }
 
 export function expireNames() {
@@ -37,7 +47,7 @@ async function loadFormerPeople() {
  */
 export async function awaitWithNames(read) {
   const [result] = await Promise.all([
-    read, Date.now() - loadedAt > MAX_AGE_MS && fetchResource("session").then(setDirectory), Date.now() - formerPeopleLoadedAt > MAX_AGE_MS && loadFormerPeople(),
+    read, Date.now() - loadedAt > MAX_AGE_MS && refreshDirectory(), Date.now() - formerPeopleLoadedAt > MAX_AGE_MS && loadFormerPeople(),
   ]);
   return result;
 }

@@ -6,6 +6,8 @@ import { clickButton, createWallets, editPolicy, fixture, loadPage, openConsole,
 import { EXIT_PENDING, PAYEE } from "./fixture.js";
 import { Phone } from "./phone.js";
 
+const NAMES_MAX_AGE_MS = 60_000;
+
 let origin = "";
 /** @type {Phone} */
 let phone;
@@ -22,7 +24,7 @@ async function enrollAdmin(name) {
 registerHooks(async () => {
   origin = await fixture.startHost();
   await openConsole("admin");
-  createWallets("purchasing", "10000");
+  createWallets("purchasing travel-desk", "10000");
   phone = await enrollAdmin("treasurer");
 });
 
@@ -86,6 +88,27 @@ test("the history, the payments and the export name the person of a removed pass
   const download = page.waitForEvent("download");
   await clickButton("Download CSV");
   assert.match(readFileSync(await (await download).path(), "utf8"), /,approved,.*,treasurer$/m);
+});
+
+test("an approver's export names the person of a removed passkey", { todo: "an approver may not read earlier policies" }, async () => {
+  await openConsole("approver");
+  await page.getByRole("link", { name: "Export" }).click();
+  const download = page.waitForEvent("download");
+  await clickButton("Download CSV");
+  assert.match(readFileSync(await (await download).path(), "utf8"), /,approved,.*,treasurer$/m);
+});
+
+test("an open page follows a change of its person's roles", async () => {
+  const demoted = await enrollAdmin("demoted");
+  sendPayment("travel-desk", "waiting", "950", "", EXIT_PENDING);
+  await demoted.page.clock.install();
+  await demoted.openLink("#approvals");
+  await demoted.page.getByRole("button", { name: "Approve" }).waitFor();
+  const { people } = JSON.parse(fixture.run("policy show --json"));
+  editPolicy("", { people: { demoted: { ...people.demoted, roles: ["reader"] } } });
+  await demoted.page.clock.fastForward(NAMES_MAX_AGE_MS);
+  await demoted.waitForText("Your key is not an approver's");
+  assert.equal(await demoted.page.getByRole("button", { name: "Approve" }).count(), 0);
 });
 
 test("a passkey is not prompted for a change that only key files can sign", async () => {
