@@ -84,6 +84,5 @@ func checkSettled(b *state.Business) *api.Problem {
 	if b.Fields.GetUint(record.TagQueueMode) == queueWaiting {
 		return nil
 	}
-	const retryMilliseconds = 1000
-	return newQuotaExceeded(retryMilliseconds, "the reconciliation of business %q is still counting the dropped payments: repeat the call", b.ID)
+	return api.NewProblem(api.ProblemOverloaded, "the reconciliation of business %q is still counting the dropped payments: retry later", b.ID)
 }

@@ -25,7 +25,7 @@ func TestReconciliationChargesDroppedSealsInBoundedSteps(t *testing.T) {
 	f.expectImportableState()
 	expectEqual(t, "the leader's next entry is due", f.GetNextExpiry(), f.now)
 	f.now++
-	f.expect(f.unfreezeBusiness(), "quota_exceeded")
+	f.expect(f.unfreezeBusiness(), "overloaded")
 	f.advance(time.Millisecond)
 	f.advance(time.Millisecond)
 	f.expectBusinessTotal(count)
