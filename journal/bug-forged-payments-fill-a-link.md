@@ -8,7 +8,7 @@
 
 **Fix.** Once a link has 256 KiB queued, each connection may have an eighth of the free part of 4 MiB unanswered on it. Further calls wait at the follower, so an expired one never enters the link, and gets 429. Verifying at the follower would not help, because any key can sign.
 
-**Result.** All 751 payments are signed, within 0.35 s.
+**Result.** All 751 payments are signed, within 0.51 s.
 
 **Cost.** One more lock for each forwarded call. A burst on a congested link continues in steps of 20 ms.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A freeze of a policy with 512 addresses or more takes a turn of `intake.LargeFreezes`, by its size. Keys take turns, and a business's freeze precedes its sender's freezes of wallets.
 
-**Result.** The other business waits at most 0.2 s.
+**Result.** The other business waits at most 0.3 s.
 
 **Cost.** Each freeze first reads its policy's size on the leader. Of several hundred concurrent freezes of large wallets, some get 429 and must be retried.
 

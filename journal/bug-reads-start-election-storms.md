@@ -12,7 +12,7 @@
 - `/v1/status` and `/v1/cluster` take turns by connection too, so they can get 429.
 - A reset stream or a closed connection ends its poll, and a new peer message ends the hold on the leader and on a relay.
 
-**Result.** The restart delays no payment beyond 0.4 s, and the elections end.
+**Result.** No payment is late after the restart. Two runs had 0 and 13 elections in their last 10 s, against 198. The reads cause 2 to 9 elections, and waits of up to 0.74 s.
 
 **Cost.** One goroutine switch for each such call, and about 14% more renewals of holds. A pipelined HTTP/1.1 request ends the poll before it, which returns its latest answer. The new message is part of peer protocol 11.
 

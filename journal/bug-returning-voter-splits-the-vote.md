@@ -13,3 +13,5 @@
 **Cost.** If the preferred rival cannot win, that election takes a round trip and 0.2 s longer.
 
 **Test.** `replica.TestReturningThirdVoterSplitsNoVote`.
+
+**What remains.** On real processes, the longest wait after such an outage at peak load is still 2.4 s in two runs, against 2.6 to 3.2 s. The rest is the backlog, whose rate is not explained.

@@ -8,7 +8,7 @@
 
 **Fix.** `http2server.memoryBudget` charges all of those to their connection. Above 768 MiB it closes the connection that holds most, and first those that have carried no valid call. A share of the free part was rejected, because the first connections would leave nothing for later ones.
 
-**Result.** 128 such connections take 2.1 GiB, including garbage.
+**Result.** 128 or 400 such connections take at most 2.1 GiB, including garbage.
 
 **Cost.** A few atomic additions for each call. The fixed buffers of a connection, and HTTP/1.1, are still bounded only by the limit on connections.
 

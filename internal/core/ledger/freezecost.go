@@ -5,11 +5,9 @@ package ledger
 type FreezeSizeQuery Target
 
 func (q FreezeSizeQuery) execute(l *Ledger, _ int64) (any, error) { //nolint:unparam // Query fixes the results.
-	if l.CheckChangeSender(q.Caller, q.Business) != nil {
-		return 0, nil
-	}
+	isAllowed := l.CheckChangeSender(q.Caller, q.Business) == nil
 	b := l.store.LoadBusiness(q.Business)
-	if b == nil || b.Policy == nil {
+	if !isAllowed || b == nil || b.Policy == nil {
 		return 0, nil
 	}
 	if q.Wallet == "" {

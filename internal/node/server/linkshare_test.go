@@ -29,12 +29,10 @@ func TestOneConnectionCannotFillTheLinkToTheLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		peers := new(congestedPeers)
 		s := New(Config{Manifest: &cluster.Manifest{ShardCount: 1}, Self: entryNode, Backend: followerBackend{}, Peers: peers, Logger: slog.New(slog.DiscardHandler)})
-		startPayment := func(connection uint32) responseChannel {
-			answers := make(responseChannel, 1)
+		startPayment := func(connection uint32) {
 			c := &call{method: http.MethodGet, source: intake.Source{Node: entryNode, Connection: connection}, body: make([]byte, api.MaxPaymentBodySize)}
 			c.deadline = time.Now().Add(callTimeout)
-			new(leaderSearch).start(s, c, answers, time.Now())
-			return answers
+			new(leaderSearch).start(s, c, make(responseChannel, 1), time.Now())
 		}
 		for range 1000 {
 			startPayment(1)

@@ -16,9 +16,10 @@ func TestCanceledPollEnds(t *testing.T) {
 		for _, path := range []string{"leader", "follower", "relay"} {
 			t.Run(fmt.Sprintf("%s/usesHTTP2=%v", path, usesHTTP2), func(t *testing.T) {
 				f := newFixture(t, 1)
-				if path == "leader" {
+				switch path {
+				case "leader":
 					f.entry = f.Nodes[0]
-				} else if path == "relay" {
+				case "relay":
 					f.SetLinks(servertest.LinkDown, f.entry, f.Nodes[0])
 				}
 				client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: f.RootCAs}, ForceAttemptHTTP2: usesHTTP2}}
