@@ -1,6 +1,11 @@
 package node
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
 
 func TestRenewalWithoutItsUpperIntermediateIsHeldWithoutACAFile(t *testing.T) {
 	f := newCertificateFactory(t)
@@ -13,4 +18,14 @@ func TestRenewalWithoutItsUpperIntermediateIsHeldWithoutACAFile(t *testing.T) {
 
 	// With the root in tls_ca_file, a shorter chain that is complete is adopted.
 	f.checkRenewal(f.startNode(f.makeChain(lower, lower, upper), root), f.makeChain(upper, upper), true, "")
+}
+
+func TestIncompleteChainIsReportedAfterARestartWithoutACAFile(t *testing.T) {
+	f := newCertificateFactory(t)
+	lower := f.issueCertificate("lower", nil, f.issueCertificate("upper", nil, f.issueCertificate("root", nil, nil)))
+	var failure error
+	if f.startNode(f.makeChain(lower, lower)).runCertificateTask(t.Context()) == nil {
+		failure = errors.New("the certificate task succeeds, although the chain lacks its upper intermediate")
+	}
+	knownbug.ExpectFailure(t, failure)
 }

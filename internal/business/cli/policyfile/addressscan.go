@@ -30,6 +30,7 @@ var (
 	baseAddress = regexp.MustCompile(`0[xX][[:xdigit:]]{40}`)
 	// naturalWord matches a word of a language, or several in camel case.
 	naturalWord = regexp.MustCompile(`^([A-Z]?[a-z]{2,})+$|^[A-Za-z]{0,15}[IOl][A-Za-z]{0,15}$`)
+	plainWord   = regexp.MustCompile(`^([A-Z]?[a-z]+|[A-Z]+|\d+)$`)
 	// nameContext matches the text around "\x00" in an XML name, a JSON key, an email address, a CAIP-10 chain and an OpenSanctions ID.
 	nameContext = regexp.MustCompile(`(</?|@|\bNK-)\x00|\x00(@|=|":)|solana:\x00:`)
 	// otherChainLabel matches the end of a text that names a chain whose addresses are neither Solana's nor Base's.
@@ -142,16 +143,15 @@ func (c candidate) findDamage() string {
 	if after := strings.TrimLeft(c.after, " "); strings.HasPrefix(after, "..") || strings.HasPrefix(after, "…") {
 		after = strings.TrimLeft(after, ".… ")
 		tail := after[:len(after)-len(strings.TrimLeftFunc(after, func(r rune) bool { return r < utf8.RuneSelf && isAlphanumeric(byte(r)) }))]
-		headCases, headDigits := countTransitions(c.text)
-		tailCases, tailDigits := countTransitions(tail)
-		if isBasePrefix || min(len(c.text), len(tail)) >= 3 && isBase58(tail) && headCases+headDigits+tailCases+tailDigits > 0 {
+		if isBasePrefix || min(len(c.text), len(tail)) >= 3 && isBase58(tail) && (!plainWord.MatchString(c.text) || !plainWord.MatchString(tail)) {
 			return "starts an abbreviation"
 		}
 	}
 	endsFile := c.after == "" // Any other line ends with LF.
-	if endsFile || strings.TrimSpace(c.before) == "" && strings.TrimSpace(c.after) == "" {
+	startsLine := strings.TrimSpace(c.before) == ""
+	if endsFile || startsLine && strings.TrimSpace(c.after) == "" {
 		caseCount, digitCount := countTransitions(c.text)
-		if isBasePrefix && strings.TrimSpace(c.before) == "" || len(c.text) >= 6 && caseCount > 0 && caseCount+digitCount >= 3 {
+		if startsLine && (isBasePrefix || endsFile) || len(c.text) >= 6 && caseCount > 0 && caseCount+digitCount >= 3 {
 			return "may be a truncated address"
 		}
 	}

@@ -1,6 +1,7 @@
 package policyfile
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/text/width"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func generateAddress(random *rand.Rand, chain api.Chain) string {
@@ -112,6 +114,7 @@ func TestRandomDamagedAddressesAreErrors(t *testing.T) {
 			solana + deniedSolana, solana + base, base + solana, base + base, "TRX $X" + solana, strings.ToLower(solana), strings.ToUpper(solana),
 			"<a>" + base[:6] + "..." + base[38:] + "</a>", "(" + base[:6] + "…)", `"` + base[:6] + `\u2026` + base[38:] + `"`,
 			splitIntoGroups(base, 4, " "), "0x" + strings.Repeat("0", 24) + base[2:], base[:7], "SOL-" + solana[:30], solana[:30] + ": scam",
+			solana[:1+random.IntN(30)],
 		} {
 			if _, err := parseDenialText(expandDeniedAddresses("$B\n"+damaged), DenialSelection{}); err == nil {
 				t.Errorf("%q gives no error", damaged)
@@ -123,6 +126,14 @@ func TestRandomDamagedAddressesAreErrors(t *testing.T) {
 			t.Errorf("%q gives no error", damaged)
 		}
 	}
+}
+
+func TestAbbreviationThatReadsAsWordsIsAnError(t *testing.T) {
+	var failure error
+	if _, err := parseDenialText(deniedBase+"\nHbcd...wxyz\n", DenialSelection{}); err == nil {
+		failure = errors.New("the abbreviated Solana address is skipped, expected an error")
+	}
+	knownbug.ExpectFailure(t, failure)
 }
 
 func TestMixedEncodingsAreAnError(t *testing.T) {
