@@ -12,4 +12,4 @@
 
 **Cost.** `inspect` lists `history_url` for each shard. Reports have two optional fields more.
 
-**Tests.** `sim.TestRecoveryFromSourcesThatLackSegments` has both seeds, and `sim.TestCopiesSupplyEachOthersSegments` a fixed script.
+**Tests.** `sim.TestMissingSegmentOfOneShardBlocksNoOther` and `sim.TestCopiesSupplyEachOthersSegments` script the two cases. `sim.TestRecoveryFromSourcesThatLackSegments` keeps both seeds, but later changes of timing have removed their missing segments.

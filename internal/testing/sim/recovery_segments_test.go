@@ -49,7 +49,7 @@ func (w *world) collectCopies(plan recovery.Plan, gaps []recovery.SegmentGap) (c
 	return copies
 }
 
-// In the first seed, the source of one shard lacks a segment of another. In the second, it lacks one of its own shard.
+// These seeds once gave sources that lacked a segment. Any change of timing alters their runs, so the next two tests script both cases.
 func TestRecoveryFromSourcesThatLackSegments(t *testing.T) {
 	for _, seed := range []uint64{4000473, 4001581} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -59,15 +59,36 @@ func TestRecoveryFromSourcesThatLackSegments(t *testing.T) {
 	}
 }
 
-// The seeds above depend on the timing of everything else.
+func TestMissingSegmentOfOneShardBlocksNoOther(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		s := newScenarioWithShards(w, 0, 2)
+		importing, source := s.nodes[0], s.nodes[4]
+		s.payUntilSegmentIsWritten(source)
+		s.rebuildNode(source)
+		s.killAll()
+		for _, n := range s.nodes[:4] {
+			n.storage.wipe()
+		}
+		source.storage.segments.DeleteAll()
+		result := must(importing.newParticipant().ApplyToStore(stoppedStore{importing.storage}, stoppedStore{source.storage}, s.approvePlans(s.inspectNodes(nil))))
+		imported := importing.storage.ListShards()
+		s.require(slices.Equal(result.MissingShards, []cluster.Shard{0}) && slices.Equal(imported, []cluster.Shard{1}), "result = %+v, and the shards are %v", result, imported)
+	})
+}
+
+func (s *scenario) payUntilSegmentIsWritten(n *node) {
+	for len(must(history.ListSegments(n.storage.disks[0].State()))) == 0 {
+		s.wallet = s.addWallet(dailyCap)
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		s.runFor(time.Second)
+	}
+}
+
 func TestCopiesSupplyEachOthersSegments(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		holder, source := s.nodes[3], s.nodes[4]
-		for len(must(history.ListSegments(source.storage.disks[0].State()))) == 0 {
-			s.wallet = s.addWallet(dailyCap)
-			s.pay(s.newValidPayment(), api.StatusSigned)
-			s.runFor(time.Second)
-		}
+		s.payUntilSegmentIsWritten(source)
 		s.rebuildNode(source)
 		s.killAll()
 		s.monitor.references = nil
