@@ -88,11 +88,11 @@ func (h recoveryHistory) sendRandomPayment() {
 
 // A recovery imports a copy only if its totals follow from its events, so every honest state must pass that check.
 func TestRandomRecoveriesLeaveAnImportableState(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := recoveryHistory{newEmptyFixture(t, seed), rand.New(rand.NewPCG(seed, 1))}
-			if seed%2 == 0 {
+			if seed >= 100 {
 				h.entryVersion = logformat.EntryVersion4
 			}
 			for range h.IntN(3) {

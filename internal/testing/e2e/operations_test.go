@@ -141,12 +141,12 @@ func TestStatusReportsAnEmptyCertificateFile(t *testing.T) {
 func TestStatusVerifiesTheNodesChainAgainstTheCAFile(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	unrelatedFile := must(config.Load(f.nodes[1].ConfigFile)).TLSCertFile
-	f.runCommand(1, "certificate", "status", "--config", f.nodes[0].ConfigFile, "--ca-file", unrelatedFile)
+	f.runCommand(1, "state is unknown", "status", "--config", f.nodes[0].ConfigFile, "--ca-file", unrelatedFile)
 
 	// Clients do not trust a root because the node's chain includes it.
 	chainFile := must(config.Load(f.nodes[0].ConfigFile)).TLSCertFile
 	f.check(os.WriteFile(chainFile, slices.Concat(must(os.ReadFile(chainFile)), must(os.ReadFile(f.Description().CAFile))), 0o600))
-	f.runCommand(1, "certificate", "status", "--config", f.nodes[0].ConfigFile, "--ca-file", unrelatedFile)
+	f.runCommand(1, "state is unknown", "status", "--config", f.nodes[0].ConfigFile, "--ca-file", unrelatedFile)
 }
 
 func TestDeployFilesNameExistingMetrics(t *testing.T) {
