@@ -46,6 +46,13 @@ func (p *paymentHistory) hasSentRetraction(approver string, at time.Duration) bo
 	return slices.ContainsFunc(p.retractions, func(c *call) bool { return c.Key == approver && c.getSendTime() <= at })
 }
 
+// hasSentOtherApproval reports whether the key of decision had sent a differently signed approval by time at.
+func (p *paymentHistory) hasSentOtherApproval(decision *call, at time.Duration) bool {
+	return slices.ContainsFunc(p.approvals, func(c *call) bool {
+		return c.Key == decision.Key && c.Signature != decision.Signature && c.getSendTime() <= at
+	})
+}
+
 // isRetracted reports whether an answer to approver's retraction showed that the payment still waited.
 func (p *paymentHistory) isRetracted(approver string) bool {
 	return slices.ContainsFunc(p.views, func(seen view[payment]) bool {
