@@ -6,8 +6,7 @@
 
 **Cause.** The SDKs accepted any positive `maxTimeoutSeconds` on Base.
 
-**Fix.** Both treat such an offer as unpayable.
+**Open. Failed attempt.** Both SDKs treated such an offer as unpayable. That broke the fault test `x402-expired-retry.mjs`, whose seller offers 5 s and accepts them, so it was undone.
+The seller states no minimum, and only its facilitator knows one. An option with a safe default would break that test too.
 
-**Cost.** A seller whose own facilitator needs less time cannot be paid.
-
-**Tests.** `x402.TestUnpayableOfferLeavesTheIDUnused` and `sellers.test.ts`.
+**Test.** The `todo` test in `sellers.test.ts`.

@@ -24,8 +24,6 @@ const (
 	computeUnitLimit = 20_000
 	computeUnitPrice = 1
 	maxMemoSize      = 256
-	// minValiditySeconds is what the reference facilitator requires to be left of an authorization.
-	minValiditySeconds = 6
 	// recoveryIDOffset is what a token contract expects to be added to a signature's recovery ID.
 	recoveryIDOffset = 27
 )
@@ -78,8 +76,8 @@ func parseBaseTerms(wallet *client.Wallet, network client.Network, r *requiremen
 		}
 	}
 	seconds := min(parseInteger(r.MaxTimeoutSeconds), math.MaxInt32)
-	if seconds < minValiditySeconds {
-		return terms{}, fmt.Errorf("the seller's maxTimeoutSeconds %s must be an integer of at least %d", r.MaxTimeoutSeconds, minValiditySeconds)
+	if seconds == 0 {
+		return terms{}, fmt.Errorf("the seller's maxTimeoutSeconds %s must be a positive integer", r.MaxTimeoutSeconds)
 	}
 	return terms{
 		builder: wallet.NewBoundedAuthorizationBuilder(time.Duration(seconds) * time.Second),

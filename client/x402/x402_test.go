@@ -205,7 +205,7 @@ func TestUnpayableOfferLeavesTheIDUnused(t *testing.T) {
 			cases["assetTransferMethod"] = object{"extra": object{"assetTransferMethod": "permit2"}}
 			cases["extra.name"] = object{"extra": object{"name": "Other", "version": "2"}}
 			cases["extra.chainId"] = object{"extra": object{"name": "USD Coin", "version": "2", "chainId": 1}}
-			cases["maxTimeoutSeconds"] = object{"maxTimeoutSeconds": 5}
+			cases["maxTimeoutSeconds"] = object{"maxTimeoutSeconds": 0}
 		} else {
 			cases["feePayer"] = object{"extra": object{"feePayer": address.String()}}
 			cases["257 bytes"] = object{"extra": object{"feePayer": otherSolanaAddress, "memo": strings.Repeat("m", 257)}}
@@ -278,7 +278,7 @@ func TestPurchaseWaitsForAnApproval(t *testing.T) {
 
 func TestRejectionOfAnExpiredPaymentEndsTheRetries(t *testing.T) {
 	m := newMarket(t, api.ChainBase)
-	m.setOffers(object{"maxTimeoutSeconds": 6})
+	m.setOffers(object{"maxTimeoutSeconds": 3})
 	must(m.buyReport(Purchase{ID: "order"}))
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline) && !must(m.buyer.Wallet.GetPayment(t.Context(), "order", 0)).IsTransactionExpired; {
 		time.Sleep(100 * time.Millisecond)

@@ -15,8 +15,6 @@ import type { TransactionBuilder, Wallet } from "../wallet.js";
 import type { X402Purchase } from "./offer.js";
 import { createScheme, type PurchaseScheme } from "./scheme.js";
 
-/** What the reference facilitator requires to be left of an authorization. */
-const MIN_VALIDITY_SECONDS = 6;
 const V1_NETWORKS = new Map([
   [8453, "base"],
   [84532, "base-sepolia"],
@@ -63,7 +61,7 @@ function parseTerms(token: TokenDomain, { maxTimeoutSeconds, extra }: PaymentReq
       );
     }
   }
-  checkInteger("the seller's maxTimeoutSeconds", maxTimeoutSeconds, MIN_VALIDITY_SECONDS, Number.MAX_SAFE_INTEGER);
+  checkInteger("the seller's maxTimeoutSeconds", maxTimeoutSeconds, 1, Number.MAX_SAFE_INTEGER);
   const seconds = Math.min(maxTimeoutSeconds, DEFAULT_VALIDITY_SECONDS);
   const build: TransactionBuilder = (request) =>
     createAuthorizationBuilder(Math.min(seconds, request.maxValiditySeconds ?? seconds))(request);
