@@ -63,9 +63,13 @@ test("a local clock that is ahead does not make a rejected payment unusable", as
   await assert.rejects(buyReport(market, ORDER), OutcomeUnknownError);
 });
 
-test("an offer that is valid for less time than facilitators need is not signed", { todo: "known issue" }, async (context) => {
-  const market = await createBaseMarket(context);
-  market.seller.offer.maxTimeoutSeconds = 5;
-  await assert.rejects(buyReport(market, ORDER), { name: "NoPayableOfferError", message: /maxTimeoutSeconds/ });
-  assert.equal(await getSignedTotal(market), "0.000000");
-});
+test(
+  "an offer that is valid for less time than facilitators need is not signed",
+  { todo: "known issue" },
+  async (context) => {
+    const market = await createBaseMarket(context);
+    market.seller.offer.maxTimeoutSeconds = 5;
+    await assert.rejects(buyReport(market, ORDER), { name: "NoPayableOfferError", message: /maxTimeoutSeconds/ });
+    assert.equal(await getSignedTotal(market), "0.000000");
+  },
+);
