@@ -339,20 +339,6 @@ test("a node cannot hide that an operator has not confirmed a wallet", async (co
   assert.deepEqual((await agent.getWallet(business, wallet.id)).unconfirmed_operators, [4, 5]);
 });
 
-test("payments complete, each once, while two nodes are killed", async () => {
-  const fixture = await createFixture(cluster, "solana");
-  const payments = Array.from({ length: 40 }, (_, index) => fixture.wallet.pay(`order-${index}`, INTENT, builder));
-  await Promise.race(payments);
-  cluster.nodes.slice(0, 2).forEach(({ pid }) => process.kill(pid, "SIGKILL"));
-  await Promise.all(payments);
-  const restarted = await (await connect(fixture.agentConfig)).openWallet(fixture.business, fixture.wallet.id);
-  for (const [index, payment] of payments.entries()) {
-    assert.equal((await restarted.pay(`order-${index}`, INTENT, builder)).signature, (await payment).signature);
-  }
-  await restarted.pay("order-40", INTENT, builder);
-  assert.equal(await getSignedTotal(fixture), "41.000000");
-});
-
 test("a creation withholds an address that only three operators hold", async (context) => {
   const { agent, adminKey, business, policy, proxies } = await createProxiedFixture(context);
   const admin = agent.withKey(adminKey);
@@ -371,4 +357,18 @@ test("a creation withholds an address that only three operators hold", async (co
   await assert.rejects(admin.createWallets(business, wallets), UnconfirmedWalletError);
   const [created] = await admin.createWallets(business, wallets, { allowUnconfirmedAddresses: true });
   assert.equal(created?.unconfirmed_operators?.length, 2);
+});
+
+test("payments complete, each once, while two nodes are killed", async () => {
+  const fixture = await createFixture(cluster, "solana");
+  const payments = Array.from({ length: 40 }, (_, index) => fixture.wallet.pay(`order-${index}`, INTENT, builder));
+  await Promise.race(payments);
+  cluster.nodes.slice(0, 2).forEach(({ pid }) => process.kill(pid, "SIGKILL"));
+  await Promise.all(payments);
+  const restarted = await (await connect(fixture.agentConfig)).openWallet(fixture.business, fixture.wallet.id);
+  for (const [index, payment] of payments.entries()) {
+    assert.equal((await restarted.pay(`order-${index}`, INTENT, builder)).signature, (await payment).signature);
+  }
+  await restarted.pay("order-40", INTENT, builder);
+  assert.equal(await getSignedTotal(fixture), "41.000000");
 });
