@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/testing/prerequisite"
 )
 
 type syncCountingFileSystem struct {
@@ -28,9 +29,7 @@ func TestDrainMarkerChangesSyncTheDirectory(t *testing.T) {
 	}
 	fileSystem, mountPoint := &syncCountingFileSystem{RawFileSystem: fs.NewNodeFS(root, &fs.Options{})}, t.TempDir()
 	server, err := fuse.NewServer(fileSystem, mountPoint, &fuse.MountOptions{DirectMountStrict: true})
-	if err != nil {
-		t.Skipf("cannot mount a FUSE file system: %v", err)
-	}
+	prerequisite.Require(t, "a FUSE mount", err)
 	go server.Serve()
 	defer func() { _ = server.Unmount() }()
 	if err := server.WaitMount(); err != nil {

@@ -4,14 +4,13 @@ import (
 	"bytes"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/crypto/curve"
 	"github.com/cuvane/cuvane/internal/crypto/curve/curvetest"
+	"github.com/cuvane/cuvane/internal/testing/prerequisite"
 )
 
 type hexBytes []byte
@@ -50,12 +49,7 @@ type vector struct {
 func loadVector(t *testing.T, name string) *vector {
 	t.Helper()
 	data, err := os.ReadFile(filepath.Join("../../../../shared/vectors/frost", name))
-	if errors.Is(err, fs.ErrNotExist) && os.Getenv("CI") != "true" {
-		t.Skipf("third-party vector is absent: %v", err)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	prerequisite.Require(t, "a third-party vector", err)
 	var v vector
 	if err := json.Unmarshal(data, &v); err != nil {
 		t.Fatal(err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
+	"github.com/cuvane/cuvane/internal/testing/prerequisite"
 )
 
 // runDiskFailure makes node 1 one of only three voters, so every payment before its failure depends on its disk.
@@ -41,9 +42,7 @@ func runDiskFailure(t *testing.T, expectedError string, prepare func(*fixture), 
 
 func TestFullDiskStopsNodeAndLosesNothing(t *testing.T) {
 	mountPoint := t.TempDir()
-	if err := unix.Mount("tmpfs", mountPoint, "tmpfs", 0, "size=16m"); err != nil {
-		t.Skipf("cannot mount a tmpfs: %v", err)
-	}
+	prerequisite.Require(t, "a tmpfs", unix.Mount("tmpfs", mountPoint, "tmpfs", 0, "size=16m"))
 	t.Cleanup(func() {
 		if err := unix.Unmount(mountPoint, unix.MNT_DETACH); err != nil {
 			t.Error(err)

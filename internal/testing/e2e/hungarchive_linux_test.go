@@ -15,6 +15,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/testing/prerequisite"
 )
 
 // hungFileSystem answers no statfs call until released is closed.
@@ -36,9 +37,7 @@ func TestNodeIsReplacedWhileItsArchiveMountHangs(t *testing.T) {
 	mountPoint := f.nodes[0].DataDir + "-archive"
 	f.check(os.MkdirAll(mountPoint, 0o700))
 	server, err := fuse.NewServer(fileSystem, mountPoint, &fuse.MountOptions{DirectMountStrict: true})
-	if err != nil {
-		t.Skipf("cannot mount a FUSE file system: %v", err)
-	}
+	prerequisite.Require(t, "a FUSE mount", err)
 	go server.Serve()
 	defer func() {
 		close(fileSystem.released)

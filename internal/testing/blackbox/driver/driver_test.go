@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/testing/prerequisite"
 )
 
 func requireSuccess(t *testing.T, err error) {
@@ -72,9 +74,7 @@ func TestPartitionsCutOnlyTheirRoutes(t *testing.T) {
 func mountTestDisk(t *testing.T) *diskImage {
 	image := &diskImage{directory: t.TempDir()}
 	t.Cleanup(func() { requireSuccess(t, image.close()) })
-	if err := image.attachDevice(true); err != nil {
-		t.Skipf("cannot attach a loop device: %v", err)
-	}
+	prerequisite.Require(t, "a loop device", image.attachDevice(true))
 	requireSuccess(t, image.mount())
 	return image
 }
