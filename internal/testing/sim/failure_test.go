@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -37,24 +38,46 @@ func (r *rogue) requireConsumed(p *payment, expectedStatus api.Status, expectedT
 		"the status is %s and the budget %+v, expected %s and %s signed", status, budget, expectedStatus, expectedTotal)
 }
 
-// Operators 1 and 2 add (x-3)(x-4) to their mask shares, which then agree with those of 3 and 4.
+// reportGoodSealAsFailed signs p. Operators 1 and 2 then add (x-3)(x-4) to their mask shares, which agree with those of 3 and 4.
+func (s *scenario) reportGoodSealAsFailed(p *payment) *rogue {
+	s.nodes[0].isDishonest, s.nodes[1].isDishonest = true, true
+	r := s.startRogue(s.nodes[:2])
+	s.require(r.canSign(s.signPayment(p)), "the dishonest leader cannot sign a valid payment")
+	seal := r.committed.ledger.ListOpenPayments()[0].Seal
+	failure := &logformat.Failure{Payment: seal.Payment}
+	failure.Holders = cluster.AllOperators.Without(5)
+	for i, secrets := range s.credentials.secrets[:4] {
+		offset := group.Ed25519.ConvertInteger((i - 2) * (i - 3)).Encode()
+		failure.Shares[i] = must(group.Ed25519.Add(secrets.Seeds.DeriveShare(group.Ed25519, seal.Digest, seal.R), offset))
+		failure.Signatures[i] = logformat.SignMaskShare(s.credentials.manifest, secrets.Identity, seal, failure.Shares[i])
+	}
+	r.appendEntry(0, logformat.AppendFailure(nil, failure))
+	return r
+}
+
 func TestGoodSealThatTwoOperatorsFailStaysCounted(t *testing.T) {
 	runScript(t, func(s *scenario) {
-		s.nodes[0].isDishonest, s.nodes[1].isDishonest = true, true
-		r := s.startRogue(s.nodes[:2])
 		p := s.newValidPayment()
-		s.require(r.canSign(s.signPayment(p)), "the dishonest leader cannot sign a valid payment")
-		seal := r.committed.ledger.ListOpenPayments()[0].Seal
-		failure := &logformat.Failure{Payment: seal.Payment}
-		failure.Holders = cluster.AllOperators.Without(5)
-		for i, secrets := range s.credentials.secrets[:4] {
-			offset := group.Ed25519.ConvertInteger((i - 2) * (i - 3)).Encode()
-			failure.Shares[i] = must(group.Ed25519.Add(secrets.Seeds.DeriveShare(group.Ed25519, seal.Digest, seal.R), offset))
-			failure.Signatures[i] = logformat.SignMaskShare(s.credentials.manifest, secrets.Identity, seal, failure.Shares[i])
-		}
-		r.appendEntry(0, logformat.AppendFailure(nil, failure))
-		r.requireConsumed(p, api.StatusFailed, paymentAmount)
+		s.reportGoodSealAsFailed(p).requireConsumed(p, api.StatusFailed, paymentAmount)
 	})
+}
+
+func TestTwoOperatorsCannotFailAGoodSeal(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		var violation error
+		if r := s.reportGoodSealAsFailed(s.newValidPayment()); len(r.committed.ledger.ListOpenPayments()) == 0 {
+			violation = errors.New("a payment has failed, although its seal opens to a valid signature")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+// appendSpoiledSeal appends a copy of correct with another masked sum, and returns that copy.
+func (r *rogue) appendSpoiledSeal(correct *logformat.Seal) *logformat.Seal {
+	spoiled := *correct
+	corruptScalar(&spoiled.Masked)
+	r.appendEntry(0, appendSeal(nil, spoiled))
+	return &spoiled
 }
 
 func TestLeaderThatSpoilsASealHoldsOneCountedSignature(t *testing.T) {
@@ -62,12 +85,21 @@ func TestLeaderThatSpoilsASealHoldsOneCountedSignature(t *testing.T) {
 		p := r.newValidPayment()
 		open := r.appendRequest(r.signPayment(p))
 		correct, other := r.runRound(open), r.runRound(open)
-		corrupted := *correct
-		corruptScalar(&corrupted.Masked)
-		r.appendEntry(0, appendSeal(nil, corrupted))
+		spoiled := r.appendSpoiledSeal(correct)
 		r.appendEntry(0, appendSeal(nil, *other))
-		r.require(r.canOpen(correct) && !r.canOpen(&corrupted) && !r.canOpen(other), "expected a signature from the sealed round only")
+		r.require(r.canOpen(correct) && !r.canOpen(spoiled) && !r.canOpen(other), "expected a signature from the sealed round only")
 		r.requireConsumed(p, api.StatusSigning, 2*paymentAmount) // runRogue has signed one payment.
+	})
+}
+
+func TestLeaderThatSpoilsASealHoldsNoSignature(t *testing.T) {
+	runRogue(t, func(r *rogue) {
+		correct := r.runRound(r.appendRequest(r.signPayment(r.newValidPayment())))
+		var violation error
+		if spoiled := r.appendSpoiledSeal(correct); r.canOpen(correct) && !r.canOpen(spoiled) {
+			violation = errors.New("only the leader can open a signature of the sealed payment")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
 

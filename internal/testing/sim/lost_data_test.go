@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // checkSignatureIsStored returns an error if a linearizable read does not show p as signed.
@@ -87,6 +88,8 @@ func TestUndetectedRollbacksLoseOnlyPaymentsAfterTheImage(t *testing.T) {
 				if !test.isUndetected {
 					s.startInOrder(s.nodes[test.restoredCount:3]...)
 					mustSucceed(s.checkSignatureIsStored(later))
+				} else {
+					knownbug.ExpectFailure(t, s.checkSignatureIsStored(later))
 				}
 				mustSucceed(s.checkSignatureIsStored(earlier))
 			})

@@ -41,6 +41,20 @@ func TestThreeOperatorsSignAfterAReboot(t *testing.T) {
 	})
 }
 
+func TestSignerOfBadECDSASharesIsBanned(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		leader, followers := w.startBaseCluster(api.ChainBase)
+		w.failPaymentWithBadShare(followers, 20*time.Millisecond)
+		w.runFor(time.Second)
+		var violation error
+		if !leader.bans.Contains(followers[0].id.Operator()) {
+			violation = fmt.Errorf("operator %d sent a bad share and is not banned", followers[0].id.Operator())
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
 func TestSignerOfBadECDSASharesFailsOnlyOnePayment(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
