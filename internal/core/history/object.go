@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -18,6 +19,8 @@ type partialObject struct {
 	compressedPages [][]byte
 	// sizeTables holds the distinct lists of compressed sizes in those objects, which the root does not cover.
 	sizeTables [][]byte
+	// hasOwnObject says that the node's store has an object, however damaged.
+	hasOwnObject bool
 }
 
 // addHeader takes the first bytes of an object. It keeps their list of sizes even if it returns an error.
@@ -122,8 +125,12 @@ func (s source) readMissingPages(collected *partialObject, layouts []header, sta
 func (l *loader) collectObject(segment Segment, peers []cluster.NodeID, collected *partialObject, done func(*partialObject, error)) {
 	readObject := func(peer source, done func(*partialObject, error)) { peer.readObject(collected, done) }
 	readFromAny(l, segment, peers, readObject, func(object *partialObject, err error) {
-		if err == nil || collected.directory == nil {
+		switch {
+		case err == nil || !collected.hasOwnObject && len(collected.sizeTables) == 0:
 			done(object, err)
+			return
+		case collected.directory == nil:
+			l.recomputeDirectory(segment, slices.Insert(peers, 0, ownStore), done)
 			return
 		}
 		var layouts []header
@@ -140,6 +147,7 @@ func (l *loader) collectObject(segment Segment, peers []cluster.NodeID, collecte
 // verifyOwnObject takes an empty collected, and adds the intact parts to it. It blocks.
 func (l *loader) verifyOwnObject(segment Segment, collected *partialObject) (err error) {
 	source{l, segment, ownStore}.readObject(collected, func(_ *partialObject, readErr error) { err = readErr })
+	collected.hasOwnObject = !errors.Is(err, fs.ErrNotExist)
 	return err
 }
 

@@ -24,6 +24,8 @@ import (
 const (
 	formatLine    = "cuvane history segment 1\n"
 	sizeFieldSize = 4
+	// A compressed page has at most twice its size, plus maxFrameOverhead.
+	maxFrameOverhead = 1 << 10
 )
 
 // errDamaged is not disk.ErrCorrupt, because the replica's state is intact.
@@ -57,13 +59,19 @@ func (b *builder) addRecord(key, value []byte) {
 func describePages(kind Kind, number uint64, pages [][]byte) (segment Segment, directory []byte) {
 	segment, directory = Segment{Kind: kind, Number: number, PageCount: len(pages)}, []byte(formatLine)
 	for _, page := range pages {
-		hash := sha256.Sum256(page)
-		directory = append(binary.BigEndian.AppendUint32(append(directory, page[:kind.getKeySize()]...), uint32(len(page))), hash[:]...)
+		directory = appendDirectoryEntry(directory, kind, page)
 		segment.Size += len(page)
 	}
 	segment.Root = sha256.Sum256(directory)
 	return segment, directory
 }
+
+func appendDirectoryEntry(directory []byte, kind Kind, page []byte) []byte {
+	hash := sha256.Sum256(page)
+	return append(binary.BigEndian.AppendUint32(append(directory, page[:kind.getKeySize()]...), uint32(len(page))), hash[:]...)
+}
+
+func (k Kind) getDirectoryEntrySize() int { return k.getKeySize() + sizeFieldSize + sha256.Size }
 
 func encodeObject(segment Segment, directory []byte, pages [][]byte) []byte {
 	object := make([]byte, segment.getHeaderSize(), segment.getHeaderSize()+segment.Size)
@@ -78,7 +86,7 @@ func encodeObject(segment Segment, directory []byte, pages [][]byte) []byte {
 
 // getDirectorySize returns the size of the object's first two parts, and getHeaderSize that of the first three.
 func (s Segment) getDirectorySize() int {
-	return len(formatLine) + s.PageCount*(s.Kind.getKeySize()+sizeFieldSize+sha256.Size)
+	return len(formatLine) + s.PageCount*s.Kind.getDirectoryEntrySize()
 }
 
 func (s Segment) getHeaderSize() int { return s.getDirectorySize() + s.PageCount*sizeFieldSize }
@@ -117,7 +125,6 @@ func decodeHeader(segment Segment, data []byte) (header, error) {
 	decoded, err := decodeDirectory(segment, data[:segment.getDirectorySize()])
 	offset, sizes := len(data), data[segment.getDirectorySize():]
 	for i := range decoded {
-		const maxFrameOverhead = 1 << 10
 		entry, storedSize := &decoded[i], int(binary.BigEndian.Uint32(sizes[i*sizeFieldSize:]))
 		if storedSize == 0 || storedSize > 2*entry.size+maxFrameOverhead {
 			return nil, fmt.Errorf("%w: page %d has size %d and compressed size %d", errDamaged, i, entry.size, storedSize)
