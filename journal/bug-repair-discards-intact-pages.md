@@ -11,6 +11,6 @@ offsets of each list of sizes that it has seen.
 
 **Cost.** None for an intact object. A segment that cannot be repaired takes one more request for each missing page and node at each attempt.
 
-**Limit.** One copy must have an intact directory.
+A directory that no copy has intact is [recomputed](bug-segment-directory-damaged-in-every-copy.md).
 
 **Test.** `history.TestRepairUsesTheIntactPagesOfAnUnreadableObject`.
