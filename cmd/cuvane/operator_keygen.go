@@ -58,7 +58,7 @@ func generateOperatorKeys(output io.Writer, options operatorKeygenOptions) error
 	if err != nil {
 		return err
 	}
-	part := keyfile.PublicPart{Operator: keys.Operator, Keys: keys.DerivePublicKeys(options.name)}
+	part := keys.DerivePublicPart(options.name)
 	var previousKey api.Key
 	if options.previousFile != "" {
 		previous, err := keyfile.Load(options.previousFile, passphrase)
@@ -91,7 +91,7 @@ func generateOperatorKeys(output io.Writer, options operatorKeygenOptions) error
 // removePublicPart removes the file at path if it is the public part of identityKey, which a manifest holds too.
 func removePublicPart(path string, identityKey api.Key) error {
 	data, _ := config.ReadTextFile(path) // Any other file stays, and writeNewPublicFile reports it.
-	if part, err := keyfile.ParsePublicPart(data); err == nil && part.Keys.IdentityKey == identityKey {
+	if part, _ := keyfile.ParsePublicPart(data); part.Keys.IdentityKey == identityKey && identityKey != (api.Key{}) {
 		return os.Remove(path)
 	}
 	return nil

@@ -185,7 +185,7 @@ func (n *Node) buildCore(options Options) (err error) {
 	n.scheduler = newScheduler(n.flushOutput, n.fail)
 	n.set = shard.NewSet(shard.Config{
 		Self: n.id, Rules: &n.reloadable, Bans: n.bans, Tuning: tuning, AppliedRecoveryTimes: recoveries.times, LostShards: recoveries.lostShards,
-		KeyFiles: n.keyring.Store, Manifests: n.keyring.Credentials.Manifests, SaveManifests: n.saveManifests,
+		KeyFiles: n.keyring.Store, Manifests: n.keyring.Credentials.Manifests, SaveManifests: n.saveManifests, Attestations: n.settings,
 		Chains: NewChains(n.manifest),
 		Clock:  n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},
 		Segments: segments, SegmentRunner: segmentRunner{n.scheduler},

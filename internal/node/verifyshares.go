@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
@@ -30,7 +31,7 @@ type VerifiedShard struct {
 // VerifyShares checks that keyFiles open the operator's share of every wallet in a stopped node's store, and the mask seeds
 // for that share.
 func VerifyShares(ctx context.Context, settings *config.Node, keyFiles *secrets.Store, logger *slog.Logger) (verified []VerifiedShard, err error) {
-	err = VisitLedgers(settings, logger, func(id cluster.Shard, opened *ledger.Ledger) error {
+	err = VisitLedgers(settings, logger, func(id cluster.Shard, opened *ledger.Ledger, _ *history.State) error {
 		// Earlier files open the shares only until the retirement, and connect to no peer.
 		if newest := opened.GetCertifiedManifests().GetNewest(); keyFiles.FindKeyFile(newest) == nil {
 			return fmt.Errorf("no key file has the key of operator %d in key epoch %d", keyFiles.GetOperator(), newest.Epoch)
@@ -53,7 +54,7 @@ func VerifyShares(ctx context.Context, settings *config.Node, keyFiles *secrets.
 }
 
 // VisitLedgers calls visit with each ledger of a stopped node, after its committed entries.
-func VisitLedgers(settings *config.Node, logger *slog.Logger, visit func(cluster.Shard, *ledger.Ledger) error) (err error) {
+func VisitLedgers(settings *config.Node, logger *slog.Logger, visit func(cluster.Shard, *ledger.Ledger, *history.State) error) (err error) {
 	manifest, err := config.LoadManifest(settings.ManifestFile)
 	if err != nil {
 		return err
@@ -69,12 +70,13 @@ func VisitLedgers(settings *config.Node, logger *slog.Logger, visit func(cluster
 	defer func() { err = errors.Join(err, store.Close()) }()
 	for _, id := range store.ListShards() {
 		log, stored, _ := store.OpenShard(id) // It cannot fail for a stored shard.
-		opened, err := openOfflineLedger(manifest, id, segments.OpenBlocking(id, stored))
+		withSegments := segments.OpenBlocking(id, stored)
+		opened, err := openOfflineLedger(manifest, id, withSegments)
 		if err == nil {
 			err = applyCommittedEntries(opened, log)
 		}
 		if err == nil {
-			err = visit(id, opened)
+			err = visit(id, opened, withSegments)
 		}
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", id, err)

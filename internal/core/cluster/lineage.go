@@ -46,6 +46,11 @@ func (l *Lineage) SelectSlots(states ...SlotState) (operators OperatorSet) {
 	return operators
 }
 
+// RemovesOperatorOf reports whether m replaces an operator of its predecessor, or vacates its slot.
+func (m *Manifest) RemovesOperatorOf(predecessor *Manifest) bool {
+	return m.SelectSlots(SlotReplaced, SlotVacant)&^predecessor.SelectSlots(SlotVacant) != 0
+}
+
 // DeriveVacantKeys returns public keys that are hashes, so that nobody has their private keys.
 func DeriveVacantKeys(clusterID ID, operator Operator) OperatorKeys {
 	key := sha256.Sum256(slices.Concat([]byte("cuvane-vacant-v1\n"), clusterID[:], []byte{byte(operator)}))

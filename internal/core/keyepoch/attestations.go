@@ -57,12 +57,17 @@ func (s *Switcher) attest() {
 		return
 	}
 	own := &peerproto.EpochAttestations{Statement: s.collected.Statement, Attesters: cluster.NewOperatorSet(self)}
-	if s.isCertified() {
+	isCertified, successor := s.isCertified(), s.selected.Manifest
+	if isCertified {
 		own.Signatures[self-1] = own.Statement.Sign(predecessor, identity)
 	} else {
-		own.Signatures[self-1] = cluster.SignAttestation(s.selected.Manifest, identity)
+		own.Signatures[self-1] = cluster.SignAttestation(successor, identity)
 	}
 	host.ReleaseAfterForkCheck(own.Statement.Index, func() {
+		//guard:reject K2 sim.TestOperatorThatAttestedOfflineAttestsNoCompetitor only=RecordAttestation
+		if !isCertified && s.config.Attestations.RecordAttestation(successor) != nil {
+			return
+		}
 		host.Broadcast(own)
 		s.HandleAttestations(own)
 	})

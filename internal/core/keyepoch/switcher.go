@@ -5,7 +5,7 @@
 // operators attest that entry, and the leader appends their attestations as the switch. A membership change follows.
 //
 // Attestations are items of package fork's cleared level, so three exist on one log at most (K2, K7). A Switcher
-// stores nothing: it derives each step from the ledger and the node's chain, and repeats it until it has an effect.
+// stores only which manifest it has attested: it derives each step from the ledger and the node's chain, and repeats it until it has an effect.
 package keyepoch
 
 import (
@@ -44,12 +44,22 @@ type Host interface {
 	ProposeKeyEpoch(manifests *cluster.ManifestChain)
 }
 
+// An AttestationStore holds the successor that the operator has attested, by a node or offline, outside the replicas' disks.
+// It is safe for concurrent use.
+type AttestationStore interface {
+	// CheckAttestation returns an error if another successor of the same manifest is recorded.
+	CheckAttestation(successor *cluster.Manifest) error
+	// RecordAttestation is CheckAttestation, and then records successor durably.
+	RecordAttestation(successor *cluster.Manifest) error
+}
+
 // Config holds all that a Switcher uses.
 type Config struct {
-	Ledger   *ledger.Ledger
-	KeyFiles *secrets.Store
-	Clock    peers.Clock
-	Host     Host
+	Ledger       *ledger.Ledger
+	KeyFiles     *secrets.Store
+	Attestations AttestationStore
+	Clock        peers.Clock
+	Host         Host
 }
 
 // step identifies what the leader must append. The zero value means nothing.

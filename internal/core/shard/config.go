@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/history"
+	"github.com/cuvane/cuvane/internal/core/keyepoch"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/secrets"
@@ -93,6 +94,7 @@ type Config struct {
 	Manifests *cluster.ManifestChain
 	// SaveManifests makes its argument durable, outside the replicas' disks.
 	SaveManifests func(*cluster.ManifestChain) error
+	Attestations  keyepoch.AttestationStore
 	KeyFiles      *secrets.Store
 	Rules         signer.Rules
 	Chains        map[api.Chain]chain.Chain

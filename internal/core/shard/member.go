@@ -156,7 +156,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 		}
 	}
 	m.checkpoints = checkpoint.NewSource(shard.getCheckpointEnvironment())
-	m.switcher = keyepoch.NewSwitcher(keyepoch.Config{Ledger: m.ledger, KeyFiles: config.KeyFiles, Clock: config.Clock, Host: host{m}})
+	m.switcher = keyepoch.NewSwitcher(keyepoch.Config{Ledger: m.ledger, KeyFiles: config.KeyFiles, Attestations: config.Attestations, Clock: config.Clock, Host: host{m}})
 	m.witness, m.collector = set.receipts.NewWitness(shard.id, receiptHost{m}), set.receipts.NewCollector(shard.id, receiptHost{m})
 	m.shardSigner = set.signer.NewShardSigner(shard.id, m.ledger)
 	m.keygen, err = keygen.NewParticipant(keygen.Config{

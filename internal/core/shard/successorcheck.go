@@ -129,6 +129,9 @@ func (s *Set) checkOwnVoters(hash api.Hash, successor *cluster.Manifest) error {
 	if s.config.KeyFiles.FindKeyFile(successor) == nil {
 		return fmt.Errorf("node %s lacks the key file of epoch %d", s.config.Self, successor.Epoch)
 	}
+	if err := s.config.Attestations.CheckAttestation(successor); err != nil {
+		return err
+	}
 	return s.checkShards(func(id cluster.Shard) error {
 		status := s.shards[id].GetStatus()
 		if !status.IsHosted || status.IsRemoved || !status.IsTrusted() {
@@ -140,8 +143,22 @@ func (s *Set) checkOwnVoters(hash api.Hash, successor *cluster.Manifest) error {
 		if err := s.successors.getResult(hash, id); err != nil {
 			return fmt.Errorf("shard %d: %w", id, err)
 		}
+		if !status.History.IsComplete() && successor.RemovesOperatorOf(s.GetCredentials().Manifests.GetNewest()) {
+			return s.checkNoPeerHasHistory(id)
+		}
 		return nil
 	})
+}
+
+// checkNoPeerHasHistory returns an error if this node could still copy the segments of shard id. One that no node has prevents no epoch.
+func (s *Set) checkNoPeerHasHistory(id cluster.Shard) error {
+	view := s.Peers.GetView()
+	for _, node := range view.ListReplicaNodes(id) {
+		if node != s.config.Self && view.FindShardStatus(node, id).IsCaughtUp && !view.GetPeer(node).Status.IsMissingHistory {
+			return fmt.Errorf("shard %d: node %s may lack history segments that node %s has: wait until it has copied them, or check its history_url", id, s.config.Self, node)
+		}
+	}
+	return nil
 }
 
 // listReadySuccessors returns peerproto.NodeStatus.ReadySuccessors.

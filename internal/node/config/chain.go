@@ -16,9 +16,9 @@ import (
 // ChainFileName is the name of the file with a cluster.EncodedChain. A cluster in its first key epoch has none.
 const ChainFileName = "chain.json"
 
-// listChainPaths returns the path beside the key file, and the one for a node that cannot write there.
-func (n *Node) listChainPaths() []string {
-	return []string{filepath.Join(filepath.Dir(n.KeyFile), ChainFileName), n.AnchorFile + "." + ChainFileName}
+// listPathsBesideKeyFile returns the path beside the key file, and the one for a node that cannot write there.
+func (n *Node) listPathsBesideKeyFile(name string) []string {
+	return []string{filepath.Join(filepath.Dir(n.KeyFile), name), n.AnchorFile + "." + name}
 }
 
 // LoadManifestChain returns first with the successors that the node has stored.
@@ -27,7 +27,7 @@ func (n *Node) LoadManifestChain(first *cluster.Manifest) (*cluster.ManifestChai
 	if err != nil {
 		return nil, err
 	}
-	for _, path := range n.listChainPaths() {
+	for _, path := range n.listPathsBesideKeyFile(ChainFileName) {
 		if chain, err = MergeChainFile(path, chain); err != nil {
 			return nil, err
 		}
@@ -58,9 +58,14 @@ func MergeChainFile(path string, chain *cluster.ManifestChain) (*cluster.Manifes
 }
 
 // SaveManifestChain durably stores chain for LoadManifestChain.
-func (n *Node) SaveManifestChain(chain *cluster.ManifestChain) (err error) {
-	for _, path := range n.listChainPaths() {
-		writeErr := WriteChainFile(path, chain)
+func (n *Node) SaveManifestChain(chain *cluster.ManifestChain) error {
+	return n.writeBesideKeyFile(ChainFileName, func(path string) error { return WriteChainFile(path, chain) })
+}
+
+// writeBesideKeyFile calls write with each of listPathsBesideKeyFile, until it succeeds.
+func (n *Node) writeBesideKeyFile(name string, write func(path string) error) (err error) {
+	for _, path := range n.listPathsBesideKeyFile(name) {
+		writeErr := write(path)
 		if writeErr == nil {
 			return nil
 		}

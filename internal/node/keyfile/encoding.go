@@ -2,6 +2,7 @@ package keyfile
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -105,8 +106,9 @@ func (d *keysJSON) decode() (*Keys, error) {
 
 // PublicPart is what an operator sends to the others so that each can build the manifest.
 type PublicPart struct {
-	Operator cluster.Operator
-	Keys     cluster.OperatorKeys
+	Operator   cluster.Operator
+	Keys       cluster.OperatorKeys
+	Possession PossessionProof
 	// Rotation is nil unless the keys continue previous ones. ParsePublicPart does not verify it.
 	Rotation *cluster.Rotation
 }
@@ -117,6 +119,7 @@ type publicPartJSON struct {
 	Name          string           `json:"name"`
 	IdentityKey   string           `json:"identity_key"`
 	EncryptionKey string           `json:"encryption_key"`
+	Possession    PossessionProof  `json:"possession"`
 	Rotation      *rotationJSON    `json:"rotation,omitempty"`
 }
 
@@ -131,11 +134,12 @@ func (p PublicPart) Encode() ([]byte, error) {
 		return nil, err
 	}
 	return marshalIndented(publicPartJSON{
-		formatVersion, p.Operator, p.Keys.Name, fmt.Sprintf("%x", p.Keys.IdentityKey), fmt.Sprintf("%x", p.Keys.EncryptionKey), (*rotationJSON)(p.Rotation),
+		formatVersion, p.Operator, p.Keys.Name, fmt.Sprintf("%x", p.Keys.IdentityKey), fmt.Sprintf("%x", p.Keys.EncryptionKey), p.Possession, (*rotationJSON)(p.Rotation),
 	})
 }
 
-// ParsePublicPart decodes and validates the result of PublicPart.Encode.
+// ParsePublicPart decodes and validates the result of PublicPart.Encode. It also returns a part whose only fault is its
+// proof of possession, which earlier releases did not write.
 func ParsePublicPart(data []byte) (PublicPart, error) {
 	if bytes.HasPrefix(data, []byte(agePrefix)) || bytes.Contains(data, []byte(`"identity_seed"`)) {
 		return PublicPart{}, errors.New("this is a secret key file: expected its public part")
@@ -147,7 +151,7 @@ func ParsePublicPart(data []byte) (PublicPart, error) {
 	if document.Version != formatVersion {
 		return PublicPart{}, fmt.Errorf("version = %d: expected %d", document.Version, formatVersion)
 	}
-	part := PublicPart{Operator: document.Operator, Keys: cluster.OperatorKeys{Name: document.Name}, Rotation: (*cluster.Rotation)(document.Rotation)}
+	part := PublicPart{Operator: document.Operator, Keys: cluster.OperatorKeys{Name: document.Name}, Possession: document.Possession, Rotation: (*cluster.Rotation)(document.Rotation)}
 	if err := errors.Join(
 		validateOperator(part.Operator),
 		cluster.DecodeHex(part.Keys.IdentityKey[:], "identity_key", document.IdentityKey),
@@ -155,7 +159,7 @@ func ParsePublicPart(data []byte) (PublicPart, error) {
 	); err != nil {
 		return PublicPart{}, err
 	}
-	return part, part.Keys.Validate()
+	return part, cmp.Or(part.Keys.Validate(), part.verifyPossession())
 }
 
 func marshalIndented(document any) ([]byte, error) {

@@ -202,7 +202,7 @@ func FuzzParseKeys(f *testing.F) {
 }
 
 func FuzzParsePublicPart(f *testing.F) {
-	data, _ := PublicPart{Operator: 2, Keys: generateKeys(f, 1).DerivePublicKeys("Example")}.Encode()
+	data, _ := generateKeys(f, 2).DerivePublicPart("Example").Encode()
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		part, err := ParsePublicPart(data)

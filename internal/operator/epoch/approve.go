@@ -46,7 +46,9 @@ func Approve(ctx context.Context, options *ApproveOptions, output io.Writer) err
 	signed := &approval{Proposal: proposal}
 	if options.IsOffline {
 		signed.offline = &offlinePart{credentials.Manifests.Encode(), cluster.SignAttestation(proposal.Manifest, credentials.Identity)}
-		err = options.checkStoppedNode(proposal.Manifest, output)
+		if err = options.checkStoppedNode(proposal.Manifest, output); err == nil {
+			err = options.Node.RecordAttestation(proposal.Manifest)
+		}
 	} else {
 		err = options.checkCluster(ctx, keyring, proposal.Manifest, output)
 	}

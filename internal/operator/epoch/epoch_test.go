@@ -24,9 +24,22 @@ func expectError(t *testing.T, err error, expected string) {
 	}
 }
 
+func deriveKeys(epoch *clustertest.Epoch, operator cluster.Operator) *keyfile.Keys {
+	identity := epoch.Identities[operator-1]
+	return &keyfile.Keys{Operator: operator, Identity: identity, DecryptionKey: [32]byte(identity.Seed())}
+}
+
+// setEncryptionKeys gives epoch encryption keys whose possession its operators can prove.
+func setEncryptionKeys(epoch *clustertest.Epoch) *clustertest.Epoch {
+	for operator := range cluster.AllOperators.All() {
+		epoch.Manifest.Operators[operator-1].EncryptionKey = deriveKeys(epoch, operator).DerivePublicKeys("").EncryptionKey
+	}
+	return epoch
+}
+
 func writePublicFile(t *testing.T, epoch *clustertest.Epoch, operator cluster.Operator) string {
 	t.Helper()
-	part := keyfile.PublicPart{Operator: operator, Keys: epoch.Manifest.Operators[operator-1]}
+	part := deriveKeys(epoch, operator).DerivePublicPart(epoch.Manifest.Operators[operator-1].Name)
 	if epoch.Manifest.Slots[operator-1] == cluster.SlotRotated {
 		part.Rotation = &epoch.Certify().Proposal.Rotations[operator-1]
 	}
@@ -39,11 +52,11 @@ func writePublicFile(t *testing.T, epoch *clustertest.Epoch, operator cluster.Op
 }
 
 func TestDraftNamesAWrongOrStaleFile(t *testing.T) {
-	first := clustertest.NewFirstEpoch()
-	current := first.DraftSuccessor("rrrcc")
-	next := current.DraftSuccessor("rrrrn")
+	first := setEncryptionKeys(clustertest.NewFirstEpoch())
+	current := setEncryptionKeys(first.DraftSuccessor("rrrcc"))
+	next := setEncryptionKeys(current.DraftSuccessor("rrrrn"))
 	rotations := []string{writePublicFile(t, next, 3), writePublicFile(t, next, 1), writePublicFile(t, next, 2), writePublicFile(t, next, 4)}
-	newcomer, otherRotation := writePublicFile(t, next, 5), writePublicFile(t, first.DraftSuccessor("rrrrr").DraftSuccessor("rrrrr"), 5)
+	newcomer, otherRotation := writePublicFile(t, next, 5), writePublicFile(t, setEncryptionKeys(first.DraftSuccessor("rrrrr").DraftSuccessor("rrrrr")), 5)
 	for expected, terms := range map[string]Terms{
 		"": {PublicFiles: []string{newcomer}, Replaced: 5},
 		"operator-5.json: it was made without --previous":           {PublicFiles: []string{newcomer}},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/node"
 	"github.com/cuvane/cuvane/internal/node/storage"
@@ -24,12 +25,18 @@ type offlinePart struct {
 func (o *ApproveOptions) checkStoppedNode(successor *cluster.Manifest, output io.Writer) error {
 	var endangered api.EndangeredWallets
 	shardCount := 0
-	err := node.VisitLedgers(o.Node, slog.New(slog.DiscardHandler), func(_ cluster.Shard, state *ledger.Ledger) error {
+	err := node.VisitLedgers(o.Node, slog.New(slog.DiscardHandler), func(_ cluster.Shard, state *ledger.Ledger, segments *history.State) error {
 		if epoch := state.GetManifest().Epoch; epoch+1 != successor.Epoch {
 			return fmt.Errorf("it is in key epoch %d, expected %d: recover the cluster first", epoch, successor.Epoch-1)
 		}
 		if selected, statement := state.GetSelectedSuccessor(); selected != nil && statement.SuccessorHash != successor.ComputeHash() {
 			return fmt.Errorf("it has selected manifest %s, which this operator may have attested: approve that one", statement.SuccessorHash)
+		}
+		if successor.RemovesOperatorOf(state.GetManifest()) && !successor.AbandonsUnconfirmed {
+			if err := segments.CheckSegmentsStored(); err != nil {
+				return fmt.Errorf("%w, and the departing operator may have the last copy: copy the objects to history_url from another operator, "+
+					"or have all approvers accept the loss with --abandon-unconfirmed", err)
+			}
 		}
 		shardCount++
 		continuing := successor.SelectSlots(cluster.SlotRotated, cluster.SlotCarried)

@@ -26,6 +26,7 @@ func TestRecoveryReplacesTheOperatorThatForkedAllShards(t *testing.T) {
 	for operator := 2; operator <= 4; operator++ {
 		e.runApprove(0, "Manifest hash", operator, "--offline", "--replace", "1")
 	}
+	e.runApprove(1, "a second attestation could give two certificates", 2, "--offline", "--replace", "1", "--abandon-unconfirmed")
 	start := []string{"operator", "epoch", "start", "--output-dir", e.directory, "--key-file", f.Description().PlatformKeyFile}
 	f.runCommand(1, "2 rotating operators approved", append(start, e.approvalFiles[:2]...)...)
 	f.runCommand(0, "The epoch is certified", append(start, e.approvalFiles...)...)

@@ -22,7 +22,8 @@ type node struct {
 	world   *world
 	id      cluster.NodeID
 	storage *storage
-	// keyFiles and manifests stand for the files beside the key file.
+	// keyFiles, manifests and attested stand for the files beside the key file.
+	attested  *cluster.Manifest
 	keyFiles  *secrets.Store
 	manifests *cluster.ManifestChain
 	// process is nil while the node is down.
@@ -107,7 +108,7 @@ func (n *node) start() {
 	w, p := n.world, n.startProcess()
 	p.chains = w.newChains()
 	p.set = shard.NewSet(shard.Config{
-		Self: n.id, Manifests: n.manifests, SaveManifests: p.saveManifests, KeyFiles: n.keyFiles, Rules: n,
+		Self: n.id, Manifests: n.manifests, SaveManifests: p.saveManifests, Attestations: n, KeyFiles: n.keyFiles, Rules: n,
 		Chains: p.chains, Bans: n.loadBans(), Tuning: w.tuning,
 		Clock: p, Network: p, Storage: n.storage, Driver: p, Random: w.source, Logger: w.logger.With("node", n.id),
 		Segments: &n.storage.segments, SegmentRunner: p, AppliedRecoveryTimes: n.appliedRecoveryTimes, LostShards: n.lostShards,
