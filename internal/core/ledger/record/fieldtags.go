@@ -44,11 +44,11 @@ const (
 	TagUncountedBusinesses
 	// TagUnconfirmedRecovery is, in the metadata, api.DeniedPayees.UnconfirmedRecovery.
 	TagUnconfirmedRecovery
-	// TagUnlistedFees holds, in a wallet's counters, the policy.DayTotal of the fees with policy.ScopeUnlistedCap, in micro-dollars.
+	// TagUnlistedFees holds, in a wallet's counters, the policy.DayTotal of the fees with policy.ScopeUnlistedFees, in micro-dollars.
 	TagUnlistedFees
-	// TagMonthFees holds, in a wallet's counters, the policy.MonthTotal of its fees under a monthly_cap, in micro-dollars.
+	// TagMonthFees holds, in a wallet's counters, the policy.MonthTotal of the fees with policy.ScopeMonthFees, in micro-dollars.
 	TagMonthFees
-	// TagBusinessFees holds, in a business's counters, the policy.DayTotal of its wallets' fees under its daily_cap, in micro-dollars.
+	// TagBusinessFees holds, in a business's counters, the policy.DayTotal of the fees with policy.ScopeBusinessFees, in micro-dollars.
 	TagBusinessFees
 	// TagMayBeLost is 1 in a business that was created before the platform had confirmed a recovery, until its first complete list.
 	TagMayBeLost
@@ -58,6 +58,13 @@ const (
 	TagSettlingBusinesses
 	// TagIsLapsed is 1 in a payment that an edit has returned to pending_approval, until its next PUT.
 	TagIsLapsed
+	// TagRotationCount is, in a wallet's counters, the number of its stored values of policy.Rotation.
+	TagRotationCount
+	// TagEditors holds, in a wallet's record or a business's counters, the Editors of its policy.
+	TagEditors
+	// TagFreezeCount is, in a wallet's or a business's counters, the number of the admins' freezes, and TagFreezeTime the log time of the latest.
+	TagFreezeCount
+	TagFreezeTime
 
 	// TagLimit exceeds every tag.
 	TagLimit

@@ -53,6 +53,7 @@ const (
 	PrefixWalletCounters  = 'c' // business, wallet ID: spending and event links
 	prefixPayeeTotal      = 'd' // hash of wallet and payee: policy.DayTotal
 	prefixAgentSpending   = 'g' // business, wallet ID, agent: policy.AgentSpending
+	prefixRotation        = 'v' // hash of wallet and serial: policy.Rotation
 	PrefixWithdrawalGrant = 'G' // hash of wallet and request ID: WithdrawalGrant
 
 	PrefixEvent         = disk.SequencePrefix    // business, sequence: Event

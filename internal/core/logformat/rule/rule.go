@@ -172,7 +172,7 @@ const (
 	PasskeyAddsNoAgent Rule = 5
 	// The dollar caps of an agent, of unlisted payees, of a month and of a business also bound the sum of their payments' fees.
 	ScopedFeeCaps Rule = 5
-	// An agent's spending keeps the sums that a rotation has passed on, so that a repeated rotation adds only the rest.
+	// A wallet stores its rotations, so that each payment counts once for every key that they have passed it to.
 	RotationOverlap Rule = 5
 	// Two payees share no payee_daily_cap, even if their fingerprints are equal.
 	DistinctPayees Rule = 5
@@ -188,4 +188,8 @@ const (
 	NamedRepeatedApprovals Rule = 5
 	// The rejections of platform keys have their own group. A request that only the rejection of its interval stops gets 429.
 	RejectionGroups Rule = 5
+	// An edit must name the policy that it replaces, unless its sender's key has voted for that policy.
+	NamedBases Rule = 5
+	// A vote for a withdrawal that may predate an admin's freeze must name the number of such freezes.
+	FreezeCounts Rule = 5
 )
