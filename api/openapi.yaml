@@ -977,6 +977,14 @@ components:
           enum: [invalid_request, transaction_rejected, unauthenticated, forbidden, not_found, request_id_conflict, version_conflict, reconciliation_required, too_large, incomplete_request, headers_too_large, overloaded, quota_exceeded, unavailable]
         detail: {type: string, description: Names the field and the value.}
         cluster_time: {type: integer, format: int64, description: For `incomplete_request` after the time in the request header `Cuvane-Deadline`. Both are Unix milliseconds. Also for `transaction_rejected` and for `unauthenticated` after a timestamp has expired.}
+        recovery:
+          type: object
+          additionalProperties: false
+          required: [time, receipt]
+          description: For `unavailable` if the shard has a later recovery than the request header `Cuvane-Recovery-Time`. docs/api.md says how to check it.
+          properties:
+            time: {type: integer, format: int64}
+            receipt: {$ref: "#/components/schemas/Receipt"}
         executed: {type: boolean, description: An earlier copy of this signed request was executed. The problem describes only this copy.}
         reason: {$ref: "#/components/schemas/Reason"}
         limits: {$ref: "#/components/schemas/TransactionLimits"}

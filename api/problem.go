@@ -64,6 +64,8 @@ type Problem struct {
 	// only because it was rejected before.
 	Reason *Reason            `json:"reason,omitzero"`
 	Limits *TransactionLimits `json:"limits,omitzero"`
+	// Recovery accompanies ProblemUnavailable if the shard has a later recovery than HeaderRecoveryTime.
+	Recovery *RecoveryProof `json:"recovery,omitzero"`
 	// RetryAfter accompanies ProblemQuotaExceeded, and travels in the header Retry-After.
 	RetryAfter time.Duration `json:"-"`
 }

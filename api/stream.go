@@ -39,18 +39,21 @@ const (
 	streamRequestHeaderSize = streamIDLength + 1 + 8 + 8 + 32 + 64
 	streamAnswerHeaderSize  = streamIDLength + 2 + 4
 	flagRequiresReceipt     = 1
+	flagRecoveryTime        = 2
 )
 
 // StreamRequest is one signed PUT of a payment. Its fields are encoded in this order.
 type StreamRequest struct {
 	// ID is chosen by the client, and repeated in the answer.
 	ID uint64
-	// RequiresReceipt is HeaderRequireReceipt, as bit 0 of one byte whose other bits are zero.
+	// RequiresReceipt is HeaderRequireReceipt, as bit 0 of one byte. Bit 1 says that RecoveryTime is present, and the others are zero.
 	RequiresReceipt bool
 	// Timestamp is HeaderTimestamp. Deadline is HeaderDeadline, or zero.
 	Timestamp, Deadline int64
 	Key                 Key
 	Signature           [64]byte
+	// RecoveryTime is HeaderRecoveryTime. Zero is omitted.
+	RecoveryTime uint64
 	// Target is the signed path and query. Its length precedes it in 2 bytes.
 	Target []byte
 	// Body is the rest of the frame.
@@ -59,14 +62,21 @@ type StreamRequest struct {
 
 // AppendFrame appends the request with its size. Target must have fewer than 65,536 bytes.
 func (r *StreamRequest) AppendFrame(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(streamRequestHeaderSize+2+len(r.Target)+len(r.Body)))
-	buffer = append(binary.BigEndian.AppendUint64(buffer, r.ID), 0)
+	size, flags := streamRequestHeaderSize+2+len(r.Target)+len(r.Body), byte(0)
 	if r.RequiresReceipt {
-		buffer[len(buffer)-1] = flagRequiresReceipt
+		flags = flagRequiresReceipt
 	}
+	if r.RecoveryTime != 0 {
+		size, flags = size+8, flags|flagRecoveryTime
+	}
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(size))
+	buffer = append(binary.BigEndian.AppendUint64(buffer, r.ID), flags)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.Timestamp))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.Deadline))
 	buffer = append(append(buffer, r.Key[:]...), r.Signature[:]...)
+	if r.RecoveryTime != 0 {
+		buffer = binary.BigEndian.AppendUint64(buffer, r.RecoveryTime)
+	}
 	return append(appendStreamField(buffer, r.Target), r.Body...)
 }
 
@@ -80,14 +90,20 @@ func (r *StreamRequest) Decode(frame []byte) error {
 		return fmt.Errorf("the frame has %d bytes, and its fixed fields need %d", len(frame), streamRequestHeaderSize)
 	}
 	flags := frame[8]
-	if flags&^flagRequiresReceipt != 0 {
+	if flags&^(flagRequiresReceipt|flagRecoveryTime) != 0 {
 		return fmt.Errorf("the frame's flags %#02x have an unknown bit", flags)
 	}
-	r.RequiresReceipt = flags == flagRequiresReceipt
+	r.RequiresReceipt = flags&flagRequiresReceipt != 0
 	r.Timestamp, r.Deadline = int64(binary.BigEndian.Uint64(frame[9:])), int64(binary.BigEndian.Uint64(frame[17:]))
 	r.Key, r.Signature = Key(frame[25:]), [64]byte(frame[57:])
+	if frame, r.RecoveryTime = frame[streamRequestHeaderSize:], 0; flags&flagRecoveryTime != 0 {
+		if len(frame) < 8 || binary.BigEndian.Uint64(frame) == 0 {
+			return fmt.Errorf("the frame's flags %#02x need a positive recovery time of 8 bytes", flags)
+		}
+		r.RecoveryTime, frame = binary.BigEndian.Uint64(frame), frame[8:]
+	}
 	var err error
-	r.Target, r.Body, err = cutStreamField("target", frame[streamRequestHeaderSize:])
+	r.Target, r.Body, err = cutStreamField("target", frame)
 	return err
 }
 

@@ -34,11 +34,13 @@ type requestCopy struct {
 	credentials
 	// deadline is the value of api.HeaderDeadline, or zero.
 	deadline int64
+	// recoveryTime is the value of api.HeaderRecoveryTime.
+	recoveryTime uint64
 }
 
 func (r *requestCopy) buildStreamRequest() api.StreamRequest {
 	return api.StreamRequest{
-		RequiresReceipt: r.needsSealReceipt, Timestamp: r.timestamp, Deadline: r.deadline,
+		RequiresReceipt: r.needsSealReceipt, Timestamp: r.timestamp, Deadline: r.deadline, RecoveryTime: r.recoveryTime,
 		Key: r.key, Signature: r.signature, Target: []byte(r.target), Body: r.body,
 	}
 }
@@ -59,6 +61,9 @@ func (r *requestCopy) addHeaders(header http.Header) {
 	}
 	if r.needsSealReceipt {
 		header.Set(api.HeaderRequireReceipt, "true")
+	}
+	if r.hasShard() {
+		header.Set(api.HeaderRecoveryTime, strconv.FormatUint(r.recoveryTime, 10))
 	}
 	if r.deadline != 0 {
 		header.Set(api.HeaderDeadline, strconv.FormatInt(r.deadline, 10))
@@ -83,10 +88,17 @@ func (r *response) setStreamAnswer(answer *api.StreamAnswer) {
 	r.retryAfter = time.Duration(answer.RetryAfterSeconds) * time.Second
 }
 
-// send makes one attempt on one node.
+// send makes one attempt on one node, and repeats it if it named an outdated recovery.
 func (c *Client) send(ctx context.Context, target *node, request requestCopy) (*response, error) {
-	result := &response{node: target}
-	return result, c.sendWithProgress(ctx, request, nil, result)
+	for result := (&response{node: target}); ; {
+		request.recoveryTime = c.recoveryTimes.getTime(request.shard)
+		if err := c.sendWithProgress(ctx, request, nil, result); err != nil {
+			return result, err
+		}
+		if isOutdated, err := c.adoptRecovery(&request, result); !isOutdated {
+			return result, err
+		}
+	}
 }
 
 // sendWithProgress is like send to result.node. Unless reportProgress is nil, each progressSize bytes of the

@@ -51,6 +51,8 @@ type Config struct {
 	// ManifestHash is an earlier result of [Client.GetManifestHash], or zero. The client accepts only that manifest
 	// and its successors, so operators' keys from before it are useless to an attacker.
 	ManifestHash api.Hash
+	// RecoveryTimes is an earlier result of [Client.GetRecoveryTimes], or nil.
+	RecoveryTimes map[int]uint64
 	// RootCAs verifies the nodes' TLS certificates; nil selects the system's roots.
 	RootCAs *x509.CertPool
 	// Key signs requests. It may be nil if each caller uses [Client.WithKey].
@@ -78,6 +80,7 @@ type session struct {
 	clusterID              api.Hash
 	manifest               *cluster.Manifest // the first one, for the settings that no epoch changes
 	manifests              manifestTracker
+	recoveryTimes          recoveryTimes
 	polls                  pollLimiter
 	router                 *router
 	hedgeDelay, timeout    time.Duration
@@ -125,6 +128,9 @@ func newClient(config Config) (*Client, error) {
 		return nil, err
 	}
 	c.manifests.pinnedHash = config.ManifestHash
+	for shard, recoveryTime := range config.RecoveryTimes {
+		c.recoveryTimes.raiseTime(shard, recoveryTime)
+	}
 	c.background, c.stopBackground = context.WithCancel(context.Background())
 	c.refreshedAt.Store(new(time.Now()))
 	return c.WithKey(config.Key), nil

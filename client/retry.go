@@ -35,6 +35,7 @@ type execution struct {
 type attempt struct {
 	execution *execution
 	ticket    retry.Ticket
+	request   requestCopy
 	response  response
 	err       error
 }
@@ -85,11 +86,29 @@ func (e *execution) Send(ticket retry.Ticket) {
 	if e.request.transaction != nil {
 		copied.deadline = c.clusterClock.computeDeadline(e.ctx)
 	}
-	a := &attempt{execution: e, ticket: ticket, response: response{node: target, credentials: e.credentials}}
-	if e.request.isMultiplexed && target.payments.TrySend(new(copied.buildStreamRequest()), a) {
-		return
+	(&attempt{execution: e, ticket: ticket, request: copied, response: response{node: target, credentials: e.credentials}}).start()
+}
+
+func (a *attempt) start() {
+	request := &a.request
+	request.recoveryTime = a.execution.client.recoveryTimes.getTime(request.shard)
+	if !request.isMultiplexed || !a.response.node.payments.TrySend(new(request.buildStreamRequest()), a) {
+		go a.makeSingleCall(*request)
 	}
-	go a.makeSingleCall(copied)
+}
+
+// finish repeats an attempt that named an outdated recovery. That is no failure of its node, and the recovered log has not run it.
+func (a *attempt) finish() {
+	isOutdated := false
+	if a.err == nil {
+		isOutdated, a.err = a.execution.client.adoptRecovery(&a.request, &a.response)
+	}
+	//guard:reject I3 TestClientGetsNoAnswerFromALogBeforeAKnownRecovery
+	if isOutdated {
+		go a.start()
+	} else {
+		a.ticket.Finish(a)
+	}
 }
 
 func (a *attempt) makeSingleCall(request requestCopy) {
@@ -99,7 +118,7 @@ func (a *attempt) makeSingleCall(request requestCopy) {
 		reportProgress = func(size int) bool { return e.client.router.executor.RecordProgress(a.ticket, size) }
 	}
 	a.err = e.client.sendWithProgress(e.ctx, request, reportProgress, &a.response)
-	a.ticket.Finish(a)
+	a.finish()
 }
 
 // ReceiveAnswer implements httppool.PaymentReceiver.
@@ -109,7 +128,7 @@ func (a *attempt) ReceiveAnswer(answer *api.StreamAnswer, err error) {
 	} else {
 		a.response.setStreamAnswer(answer)
 	}
-	a.ticket.Finish(a)
+	a.finish()
 }
 
 // Evaluate implements retry.Attempt.

@@ -26,6 +26,7 @@ func newNode(nodeURL string, tlsConfig *tls.Config, reportActivity func()) *node
 	}
 	n := &node{url: nodeURL, connections: httppool.New(parsed, tlsConfig), uploadConnections: httppool.New(parsed, tlsConfig)}
 	n.payments = httppool.NewMultiplexer(n.connections, reportActivity)
+	n.payments.SendsRecoveryTimes = true
 	return n
 }
 

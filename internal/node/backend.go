@@ -24,6 +24,10 @@ func (b backend) GetClusterTime() (int64, bool) { return b.node.set.Peers.GetClu
 
 func (b backend) LocateLeader(id cluster.Shard) cluster.NodeID { return b.node.set.LocateLeader(id) }
 
+func (b backend) GetRecoveryTime(id cluster.Shard) uint64 {
+	return b.node.set.GetShards()[id].GetRecoveryTime()
+}
+
 func (b backend) IsRefusingCalls() bool { return b.node.set.IsRefusingCalls() }
 
 func (b backend) OfferCall(id cluster.Shard, call *watchdog.Call) {

@@ -76,6 +76,7 @@ func defineLocal(command *cobra.Command, run runFunc) *cobra.Command {
 		s := &session{printer: p, ctx: command.Context(), store: store}
 		if err = run(s, arguments); s.client != nil {
 			s.storeManifestHash()
+			s.storeRecoveryTimes()
 		}
 		if err = newExitError(cmp.Or(err, p.output.Flush())); s.client != nil && s.client.MayHaveChangedState() {
 			return adjustExitAfterEffect(err)
@@ -190,6 +191,13 @@ func (s *session) storeManifestHash() {
 	hash := s.client.GetManifestHash()
 	if err := s.store.AdvanceManifestHash(s.profileName, s.profile, hash); err != nil {
 		s.printMessage("Warning: the operators' keys have changed, and profile %s could not store --manifest-hash %s: %v", s.profileName, hash, err)
+	}
+}
+
+// storeRecoveryTimes only warns of a failure, as storeManifestHash does.
+func (s *session) storeRecoveryTimes() {
+	if err := s.store.AdvanceRecoveryTimes(s.profileName, s.profile, s.client.GetRecoveryTimes()); err != nil {
+		s.printMessage("Warning: the operators have recovered a shard, and profile %s could not store recovery_times: %v", s.profileName, err)
 	}
 }
 

@@ -117,6 +117,9 @@ func (s *session) applyProfileFlags(command *cobra.Command, settings *profile.Pr
 			err = fmt.Errorf("--%s: %w", flag.Name, flagError)
 		}
 	})
+	if settings.ClusterID != previousID {
+		settings.RecoveryTimes = nil
+	}
 	if settings.ClusterID != previousID && !flags.Changed("manifest-hash") {
 		settings.ManifestHash = api.Hash{}
 	}

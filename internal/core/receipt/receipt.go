@@ -55,3 +55,9 @@ func NewAcknowledgementLeaf(key api.Key, signature [64]byte) VerdictLeaf {
 	leaf := api.HashAcknowledgementLeaf(key, signature)
 	return VerdictLeaf{Key: peerproto.VerdictKey{Acknowledgement: leaf}, Leaf: leaf}
 }
+
+// NewRecoveryLeaf returns the VerdictLeaf of the shard's latest recovery. Like an acknowledgement, it is its own key.
+func NewRecoveryLeaf(recoveryTime uint64) VerdictLeaf {
+	leaf := api.HashRecoveryLeaf(recoveryTime)
+	return VerdictLeaf{Key: peerproto.VerdictKey{Acknowledgement: leaf}, Leaf: leaf}
+}

@@ -24,6 +24,9 @@ func (s *Shard) CollectReceipt(verdict receipt.VerdictLeaf, done func(*api.Recei
 	})
 }
 
+// GetRecoveryTime returns the replica.Status.RecoveryTime of this node. It is safe for concurrent use.
+func (s *Shard) GetRecoveryTime() uint64 { return s.recoveryTime.Load() }
+
 // receiptHost is a member as its receipt.Witness and receipt.Collector see it.
 type receiptHost struct{ *member }
 
@@ -84,6 +87,9 @@ func (h receiptHost) findLeaves(keys []peerproto.VerdictKey, prepared []*ledger.
 func (h receiptHost) findLeaf(key *peerproto.VerdictKey, prepared *ledger.PreparedRequest) (leaf api.Hash, found bool, err error) {
 	if prepared != nil {
 		return h.ledger.LookUpPreparedVerdict(prepared)
+	}
+	if recoveryTime := h.status.RecoveryTime; recoveryTime != 0 && key.Business == "" && key.Acknowledgement == api.HashRecoveryLeaf(recoveryTime) {
+		return key.Acknowledgement, true, nil
 	}
 	return h.ledger.LookUpVerdict(key)
 }

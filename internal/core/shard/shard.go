@@ -118,6 +118,8 @@ type Shard struct {
 	set    *Set
 	id     cluster.Shard
 	leader atomic.Uint32
+	// recoveryTime is stored before leader.
+	recoveryTime atomic.Uint64
 	// preparer and history are those of member, or nil.
 	history   atomic.Pointer[history.State]
 	preparer  atomic.Pointer[ledger.Preparer]
@@ -267,6 +269,7 @@ func (s *Shard) Run() error {
 		status = s.standby.getStatus()
 	}
 	status.IsDamaged, status.Download = s.isDamaged, s.getDownloadStatus()
+	s.recoveryTime.Store(status.RecoveryTime)
 	if s.leader.Swap(uint32(status.Leader)) != uint32(status.Leader) {
 		s.set.isStatusStale.Store(true)
 		s.set.config.Driver.HandleLeaderChange()

@@ -38,6 +38,9 @@ type PaymentReceiver interface {
 // once payments follow each other, so no payment waits for a stream that a proxy or the node does not support.
 // It is safe for concurrent use.
 type Multiplexer struct {
+	// SendsRecoveryTimes makes nodes check an api.StreamRequest.RecoveryTime of zero too. It is set before the first use.
+	SendsRecoveryTimes bool
+
 	pool           *Pool
 	reportActivity func()
 
@@ -141,6 +144,9 @@ func (s *stream) run(ctx context.Context) error {
 		return err
 	}
 	request.Header.Set("Content-Type", api.StreamContentType)
+	if m.SendsRecoveryTimes {
+		request.Header.Set(api.HeaderRecoveryTime, "0")
+	}
 	reserved, err := m.pool.acquireConnection(ctx)
 	if err != nil {
 		return err

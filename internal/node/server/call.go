@@ -31,6 +31,9 @@ type call struct {
 	requiresReceipt bool
 	// clientDeadline is the value of api.HeaderDeadline, or zero. Unlike deadline, it counts the time in a paused node's socket.
 	clientDeadline int64
+	// recoveryTime is the value of api.HeaderRecoveryTime, if hasRecoveryTime is set.
+	recoveryTime    uint64
+	hasRecoveryTime bool
 
 	routeIndex                  int
 	business, wallet, requestID string

@@ -21,6 +21,8 @@ const minChangeTime = callTimeout / 3
 func (s *Server) startAsLeader(c *call, r responder) (rejection *response) {
 	if c.routeIndex != paymentRoute {
 		s.startOtherCall(new(*c), r)
+	} else if s.hasOtherRecoveryTime(c) {
+		go func() { r.respond(s.markAsOwn(s.rejectRecoveryTime(c))) }()
 	} else if err := s.submitCommand(c, c.payment, &leaderPayment{s, c, r}); err != nil {
 		return new(s.newErrorResponse(c, err))
 	}
@@ -54,6 +56,8 @@ func (s *Server) executeAsLeader(c *call) response {
 	switch err := s.verifyCall(c, func() error { return s.checkRunnable(c) }); {
 	case err != nil:
 		return s.markAsOwn(s.newErrorResponse(c, err))
+	case s.hasOtherRecoveryTime(c):
+		return s.markAsOwn(s.rejectRecoveryTime(c))
 	case c.getRoute().prepareRead != nil:
 		return s.markAsOwn(s.admitRead(c))
 	}

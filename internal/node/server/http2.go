@@ -38,6 +38,7 @@ func convertRequest(stream *http2server.Stream) httpRequest {
 		bodyHash:        []byte(stream.GetHeader(api.HeaderBodyHash)),
 		passkeyProof:    []byte(stream.GetHeader(api.HeaderPasskey)),
 		deadline:        []byte(stream.GetHeader(api.HeaderDeadline)),
+		recoveryTime:    []byte(stream.GetHeader(api.HeaderRecoveryTime)),
 		connection:      getConnection(stream),
 		requiresReceipt: stream.GetHeader(api.HeaderRequireReceipt) == "true",
 	}

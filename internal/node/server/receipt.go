@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/receipt"
 )
@@ -43,13 +44,22 @@ func (s *Server) attachReceipt(c *call, outcome *ledger.Outcome, answer response
 	if !isRequired {
 		return answer
 	}
-	answers := make(responseChannel, 1)
-	s.config.Backend.CollectReceipt(c.shard, verdict, func(collected *api.Receipt, err error) { answers.respond(addReceipt(answer, collected, err)) })
-	select {
-	case answer := <-answers:
-		return answer
-	case <-time.After(time.Until(c.deadline)):
+	collected := s.awaitReceipt(c.shard, verdict, c.deadline)
+	if collected == nil {
 		return unavailableResponse
+	}
+	return addReceipt(answer, collected, nil)
+}
+
+// awaitReceipt returns nil unless a quorum has signed verdict by deadline.
+func (s *Server) awaitReceipt(shard cluster.Shard, verdict receipt.VerdictLeaf, deadline time.Time) *api.Receipt {
+	receipts := make(chan *api.Receipt, 1)
+	s.config.Backend.CollectReceipt(shard, verdict, func(collected *api.Receipt, _ error) { receipts <- collected })
+	select {
+	case collected := <-receipts:
+		return collected
+	case <-time.After(time.Until(deadline)):
+		return nil
 	}
 }
 

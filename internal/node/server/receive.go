@@ -23,8 +23,8 @@ type httpRequest struct {
 	// key, timestamp, signature, bodyHash and passkeyProof are the values of the authentication headers.
 	key, timestamp, signature, bodyHash, passkeyProof []byte
 	requiresReceipt                                   bool
-	// deadline is the value of api.HeaderDeadline.
-	deadline []byte
+	// deadline and recoveryTime are the values of api.HeaderDeadline and api.HeaderRecoveryTime.
+	deadline, recoveryTime []byte
 	// contentLength is negative if it is unknown.
 	contentLength int
 	body          io.Reader
@@ -121,6 +121,12 @@ func (s *Server) parseHeaders(c *call, request *httpRequest) *api.Problem {
 		// A 400 would promise that no copy takes effect, and the header is not signed.
 		if c.clientDeadline, err = strconv.ParseInt(string(request.deadline), 10, 64); err != nil {
 			return api.NewProblem(api.ProblemIncompleteRequest, "header %s %.40q must be Unix time in milliseconds", api.HeaderDeadline, string(request.deadline))
+		}
+	}
+	if c.hasRecoveryTime = len(request.recoveryTime) > 0; c.hasRecoveryTime {
+		if c.recoveryTime, err = strconv.ParseUint(string(request.recoveryTime), 10, 64); err != nil {
+			return api.NewProblem(api.ProblemIncompleteRequest,
+				"header %s %.40q must be Unix time in milliseconds, or 0", api.HeaderRecoveryTime, string(request.recoveryTime))
 		}
 	}
 	return s.checkTimestamp(c)

@@ -30,6 +30,8 @@ type Backend interface {
 	GetClusterTime() (now int64, hasQuorum bool)
 	// LocateLeader returns the shard's leader, or 0 if it is unknown.
 	LocateLeader(cluster.Shard) cluster.NodeID
+	// GetRecoveryTime is shard.Shard.GetRecoveryTime.
+	GetRecoveryTime(cluster.Shard) uint64
 	// IsRefusingCalls is shard.Set.IsRefusingCalls.
 	IsRefusingCalls() bool
 	// OfferCall is shard.Shard.OfferCall.
@@ -115,6 +117,8 @@ type Server struct {
 	directory atomic.Pointer[directory]
 	metrics   metrics
 
+	recoveryProofs recoveryProofs
+
 	// stopping ends at Shutdown.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -127,6 +131,7 @@ func New(config Config) *Server {
 	s := &Server{config: config, clusterID: api.Hash(config.Manifest.ComputeClusterID()), responsePacer: newResponsePacer()}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.metrics.responseCounts = make([][maxStatus + 1]atomic.Uint64, unknownRoute+1)
+	s.recoveryProofs.byShard = make(map[cluster.Shard]*recoveryProof)
 	s.forwards.initialize()
 	s.initializeHTTP()
 	s.initializeHTTP2()

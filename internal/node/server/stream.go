@@ -23,6 +23,8 @@ type paymentStream struct {
 	server     *Server
 	stream     *http2server.Stream
 	connection net.Conn
+	// hasRecoveryTimes says that the call has api.HeaderRecoveryTime.
+	hasRecoveryTimes bool
 	// Only Receive uses these.
 	splitter    api.StreamSplitter
 	isMalformed bool
@@ -43,7 +45,7 @@ func (s *Server) openStream(stream *http2server.Stream) {
 	if stream.Target != api.PaymentStreamPath {
 		return
 	}
-	p := &paymentStream{server: s, stream: stream, connection: getConnection(stream)}
+	p := &paymentStream{server: s, stream: stream, connection: getConnection(stream), hasRecoveryTimes: stream.GetHeader(api.HeaderRecoveryTime) != ""}
 	stream.StartDuplex(p, http.StatusOK, streamHeaders)
 	s.metrics.record(streamRoute, http.StatusOK, 0)
 	p.mutex.Lock()
@@ -79,6 +81,7 @@ func (p *paymentStream) startItem(frame []byte, sizeErr error, now time.Time) {
 	c := &payment.call
 	c.method, c.target, c.body, c.key, c.signature = http.MethodPut, string(item.Target), bytes.Clone(item.Body), item.Key, item.Signature
 	c.timestamp, c.clientDeadline, c.requiresReceipt = item.Timestamp, item.Deadline, item.RequiresReceipt
+	c.recoveryTime, c.hasRecoveryTime = item.RecoveryTime, p.hasRecoveryTimes || item.RecoveryTime != 0
 	idErr, problem := c.resolve(s.config.Manifest), (*api.Problem)(nil)
 	switch {
 	case !p.addItem():

@@ -99,6 +99,11 @@ export class Client {
     return this.#connection.manifest.chain.newest.hash;
   }
 
+  /** The latest verified recovery of each shard. Store it for the next {@link connect}, as `recoveryTimes`. */
+  get recoveryTimes(): Record<number, number> {
+    return this.#connection.recoveryTimes;
+  }
+
   /** Returns a client that signs with `key` and shares this one's connections. */
   withKey(key: KeyObject): Client {
     return new Client(this.#connection.withKey(key));

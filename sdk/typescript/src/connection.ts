@@ -12,9 +12,9 @@ import { getPublicKey } from "./key.js";
 import type { Manifest } from "./manifest.js";
 import type { HttpRequest } from "./message.js";
 import { hashAcknowledgementLeaf, hashRefusalLeaf, hashSealLeaf, verifyReceipt } from "./receipt.js";
-import { convertRefusalBeforeRecovery } from "./recovery.js";
+import { convertRefusalBeforeRecovery, decodeWithRecovery, type RecoveryTimes } from "./recovery.js";
 import { NO_SHARD } from "./retry/call.js";
-import { decodeResponse, Transport } from "./transport.js";
+import { Transport } from "./transport.js";
 import type { Change, Payment, PublicKey } from "./types.js";
 import { checkId, checkInteger } from "./validation.js";
 
@@ -36,6 +36,8 @@ export interface Config {
   clusterId: string;
   /** An earlier value of `client.manifestHash`. The client accepts only that manifest and its successors. */
   manifestHash?: string;
+  /** An earlier value of `client.recoveryTimes`. The client accepts no answer from a log that lacks those recoveries. */
+  recoveryTimes?: RecoveryTimes;
   /** The Ed25519 private key that signs requests. */
   key: KeyObject;
   /** PEM certificates that verify the nodes; Node's default roots if absent. */
@@ -103,6 +105,9 @@ export class Connection {
     const hedgeDelayMs = checkInteger("hedgeDelayMs", config.hedgeDelayMs ?? DEFAULT_HEDGE_DELAY_MS, 1, MAX_TIMEOUT_MS);
     const timeoutMs = checkInteger("timeoutMs", config.timeoutMs ?? DEFAULT_TIMEOUT_MS, 1, MAX_TIMEOUT_MS);
     const session = createSession(config.urls, new Transport(config.ca), hedgeDelayMs, timeoutMs);
+    for (const [shard, time] of Object.entries(config.recoveryTimes ?? {})) {
+      session.recoveryTimes[Number(shard)] = checkInteger(`recoveryTimes[${shard}]`, time, 0, Number.MAX_SAFE_INTEGER);
+    }
     const discovery = new NodeDiscovery(session, config.urls, clusterId, pinnedHash);
     const connection = new Connection(session, discovery, await discovery.refreshCluster(signal), config.key);
     void discovery.discoverOperators();
@@ -111,6 +116,10 @@ export class Connection {
 
   get timeoutMs(): number {
     return this.session.timeoutMs;
+  }
+
+  get recoveryTimes(): RecoveryTimes {
+    return { ...this.session.recoveryTimes };
   }
 
   get clock(): ClusterClock {
@@ -196,7 +205,7 @@ export class Connection {
         signRequest: (request) => this.#signRequest(request, options),
       },
       accept: this.discovery.followEpochs((response, { "Cuvane-Signature": signature = "" }) => {
-        const answer = decodeResponse(response);
+        const answer = decodeWithRecovery(response, this.manifest, shard, this.session.recoveryTimes);
         if (response.status === 202 && !isPayment) {
           return new PendingChangeError(answer as Change);
         }

@@ -152,6 +152,7 @@ export class ProblemError extends Error implements Problem {
   readonly executed?: boolean;
   readonly reason?: Reason;
   readonly limits?: TransactionLimits;
+  readonly recovery?: Problem["recovery"];
 
   constructor(problem: Problem) {
     super(`${problem.code}: ${problem.detail}`);
@@ -162,6 +163,7 @@ export class ProblemError extends Error implements Problem {
     this.executed = problem.executed;
     this.reason = problem.reason;
     this.limits = problem.limits;
+    this.recovery = problem.recovery;
   }
 }
 

@@ -3,6 +3,7 @@ import { ClusterClock } from "./clock.js";
 import { getErrorMessage, OutcomeUnknownError, ProblemError, TimeoutError } from "./errors.js";
 import type { HttpRequest, HttpResponse } from "./message.js";
 import { InvalidReceiptError } from "./receipt.js";
+import type { RecoveryTimes } from "./recovery.js";
 import {
   ATTEMPT_TIMEOUT_MS,
   NO_SHARD,
@@ -29,6 +30,7 @@ export interface Session {
   hedgeDelayMs: number;
   timeoutMs: number;
   clock: ClusterClock;
+  recoveryTimes: RecoveryTimes;
 }
 
 export function createSession(
@@ -42,7 +44,15 @@ export function createSession(
   );
   const { nodes } = executor.scheduler;
   transport.onActivity = (node) => nodes.recordActivity(node, performance.now());
-  return { transport, executor, router: new Router(urls, nodes), hedgeDelayMs, timeoutMs, clock: new ClusterClock() };
+  return {
+    transport,
+    executor,
+    router: new Router(urls, nodes),
+    hedgeDelayMs,
+    timeoutMs,
+    clock: new ClusterClock(),
+    recoveryTimes: {},
+  };
 }
 
 export interface Call<T> extends HttpRequest {
@@ -150,15 +160,22 @@ class Execution<T> implements CallOutput {
    * The exception is a large response, which would slow the next call.
    */
   async #runAttempt(node: string): Promise<void> {
-    const { transport, executor, router, clock } = this.session;
+    const { transport, executor, router, clock, recoveryTimes } = this.session;
     const handleProgress = (size: number): void => {
       if (!executor.scheduler.recordProgress(this.#state, node, size, performance.now())) {
         throw new Error("another node's response was faster");
       }
     };
-    const headers = this.call.needsDeadline
-      ? { ...this.#headers, "Cuvane-Deadline": String(clock.estimateTime() + ATTEMPT_TIMEOUT_MS) }
-      : this.#headers;
+    const shard = this.call.route?.shard ?? NO_SHARD;
+    const recoveryTime = recoveryTimes[shard] ?? 0;
+    const isOutdated = (): boolean => (recoveryTimes[shard] ?? 0) > recoveryTime;
+    const headers = { ...this.#headers };
+    if (shard !== NO_SHARD) {
+      headers["Cuvane-Recovery-Time"] = String(recoveryTime);
+    }
+    if (this.call.needsDeadline) {
+      headers["Cuvane-Deadline"] = String(clock.estimateTime() + ATTEMPT_TIMEOUT_MS);
+    }
     let response: HttpResponse | undefined;
     let result: AttemptResult;
     try {
@@ -176,6 +193,10 @@ class Execution<T> implements CallOutput {
     } catch (error) {
       result = this.#classifyError(error, Number(headers["Cuvane-Timestamp"]), response?.retryAfterMs);
       this.#lastError = `${node}: ${getErrorMessage(error)}`;
+    }
+    // The answer may be from an earlier log, and the recovered one has not run this attempt.
+    if (response !== undefined && isOutdated()) {
+      return this.#runAttempt(node);
     }
     executor.update((scheduler, now) => scheduler.finish(this.#state, node, result, now));
   }

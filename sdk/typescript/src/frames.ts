@@ -4,7 +4,8 @@ import type { HttpRequest, HttpResponse } from "./message.js";
 
 const SIZE_LENGTH = 4;
 const MAX_FRAME_SIZE = 32 << 10;
-const TARGET_OFFSET = 127;
+const FIXED_FIELDS_SIZE = 125;
+const FLAG_RECOVERY_TIME = 2;
 
 /** The status of a frame that answers no item. Its ID is 1 if the node completes payments, and otherwise 0. */
 export const STATUS_KEEP_ALIVE = 0;
@@ -17,17 +18,22 @@ export interface AnswerFrame extends HttpResponse {
 
 /** Returns the frame that is equivalent to a single call with `headers`. */
 export function encodeRequestFrame(id: number, { target, body }: HttpRequest, headers: Record<string, string>): Buffer {
-  const bodyOffset = TARGET_OFFSET + Buffer.byteLength(target);
-  const frame = Buffer.allocUnsafe(bodyOffset + Buffer.byteLength(body)).fill(0, 0, TARGET_OFFSET);
+  const recoveryTime = BigInt(headers["Cuvane-Recovery-Time"] ?? 0);
+  const targetOffset = FIXED_FIELDS_SIZE + (recoveryTime > 0 ? 8 : 0) + 2;
+  const bodyOffset = targetOffset + Buffer.byteLength(target);
+  const frame = Buffer.allocUnsafe(bodyOffset + Buffer.byteLength(body)).fill(0, 0, targetOffset);
   frame.writeUInt32BE(frame.length - SIZE_LENGTH);
   frame.writeBigUInt64BE(BigInt(id), 4);
-  frame.writeUInt8(Number("Cuvane-Require-Receipt" in headers), 12);
+  frame.writeUInt8(Number("Cuvane-Require-Receipt" in headers) | (recoveryTime > 0 ? FLAG_RECOVERY_TIME : 0), 12);
   frame.writeBigInt64BE(BigInt(headers["Cuvane-Timestamp"] ?? 0), 13);
   frame.writeBigInt64BE(BigInt(headers["Cuvane-Deadline"] ?? 0), 21);
   frame.write(headers["Cuvane-Key"] ?? "", 29, "hex");
   frame.write(headers["Cuvane-Signature"] ?? "", 61, "hex");
-  frame.writeUInt16BE(bodyOffset - TARGET_OFFSET, 125);
-  frame.write(target, TARGET_OFFSET);
+  if (recoveryTime > 0) {
+    frame.writeBigUInt64BE(recoveryTime, FIXED_FIELDS_SIZE);
+  }
+  frame.writeUInt16BE(bodyOffset - targetOffset, targetOffset - 2);
+  frame.write(target, targetOffset);
   frame.write(body, bodyOffset);
   return frame;
 }

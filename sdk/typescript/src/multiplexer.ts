@@ -70,7 +70,12 @@ class PaymentStream {
     private readonly reportActivity: () => void,
     private readonly reportEnd: (hasAnswer: boolean) => void,
   ) {
-    const headers = { ":method": "POST", ":path": "/v1/payments/stream", "Content-Type": CONTENT_TYPE };
+    const headers = {
+      ":method": "POST",
+      ":path": "/v1/payments/stream",
+      "Content-Type": CONTENT_TYPE,
+      "Cuvane-Recovery-Time": "0",
+    };
     const stream = (this.#stream = connection.openStream(headers, Infinity));
     const decoder = new AnswerDecoder();
     const timer = setInterval(() => this.#checkTimeouts(), CHECK_INTERVAL_MS).unref();

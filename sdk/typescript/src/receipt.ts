@@ -94,3 +94,8 @@ export function hashSealLeaf(ids: (string | undefined)[], payment: Payment): Uin
 export function hashAcknowledgementLeaf(key: PublicKey, signature: string): Uint8Array {
   return sha256(`\x00acknowledgement\n${key}\n${signature}`);
 }
+
+/** Returns the Merkle leaf of a shard's latest recovery. */
+export function hashRecoveryLeaf(time: number): Uint8Array {
+  return sha256(`\x00recovery\n${time}`);
+}

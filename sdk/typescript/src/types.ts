@@ -449,6 +449,8 @@ export interface Problem {
   /** Accompanies `transaction_rejected`, as `limits` and `cluster_time` do, unless the request was only rejected before. */
   reason?: Reason;
   limits?: TransactionLimits;
+  /** Accompanies `unavailable` if the shard has a later recovery than the call names. The client verifies it. */
+  recovery?: { time: number; receipt: object };
 }
 
 /** The limits that a wallet's policy or a withdrawal sets on a transaction. */

@@ -20,6 +20,8 @@ type Profile struct {
 	URLs      []string `json:"urls"`
 	// ManifestHash is that of the newest manifest that a command has verified, or zero in the first key epoch.
 	ManifestHash api.Hash `json:"manifest_hash,omitzero"`
+	// RecoveryTimes holds the latest recovery of each shard that a command has verified.
+	RecoveryTimes map[int]uint64 `json:"recovery_times,omitempty"`
 	// CAFile is empty for the system's roots.
 	CAFile string `json:"ca_file,omitzero"`
 	// Key and PlatformKey are arguments of [Store.LoadKey].
@@ -72,7 +74,7 @@ var ErrInvalidSettings = errors.New("check the profile's --url, --ca-file and --
 
 // Connect returns a client whose calls key signs. A zero timeout selects the client's default.
 func (p *Profile) Connect(ctx context.Context, key client.PrivateKey, timeout time.Duration) (_ *client.Client, err error) {
-	config := client.Config{URLs: p.URLs, ClusterID: p.ClusterID, ManifestHash: p.ManifestHash, Key: key, Timeout: timeout}
+	config := client.Config{URLs: p.URLs, ClusterID: p.ClusterID, ManifestHash: p.ManifestHash, RecoveryTimes: p.RecoveryTimes, Key: key, Timeout: timeout}
 	if err = p.Validate(); err == nil && p.CAFile != "" {
 		config.RootCAs, err = client.LoadRootCAs(p.CAFile)
 	}

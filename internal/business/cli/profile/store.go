@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -97,6 +98,22 @@ func (s *Store) AdvanceManifestHash(name string, loaded *Profile, hash api.Hash)
 		return err
 	}
 	current.ManifestHash, loaded.ManifestHash = hash, hash
+	return s.Save(name, current)
+}
+
+// AdvanceRecoveryTimes stores those of times in the named profile that are later than its own. loaded is an earlier result of Load.
+func (s *Store) AdvanceRecoveryTimes(name string, loaded *Profile, times map[int]uint64) error {
+	if maps.Equal(times, loaded.RecoveryTimes) {
+		return nil
+	}
+	current, err := s.Load(name)
+	if err != nil || current.ClusterID != loaded.ClusterID {
+		return err
+	}
+	for shard, storedTime := range current.RecoveryTimes {
+		times[shard] = max(times[shard], storedTime)
+	}
+	current.RecoveryTimes = times
 	return s.Save(name, current)
 }
 

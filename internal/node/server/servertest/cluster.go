@@ -72,6 +72,8 @@ type Node struct {
 	OwnReplica atomic.Pointer[ledger.Ledger]
 	// FixedClusterTime, unless zero, is the result of GetClusterTime, in Unix milliseconds.
 	FixedClusterTime atomic.Int64
+	// RecoveryTime is the result of GetRecoveryTime.
+	RecoveryTime atomic.Uint64
 	// OfferedCall is the latest argument of OfferCall.
 	OfferedCall atomic.Pointer[watchdog.Call]
 	// ReplicaReadCount counts those reads.

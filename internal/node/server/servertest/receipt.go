@@ -19,6 +19,9 @@ func (n *Node) signReceipt(id cluster.Shard, verdict receipt.VerdictLeaf) (*api.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	leaf, found, err := s.ledger.LookUpVerdict(&verdict.Key)
+	if recovery := receipt.NewRecoveryLeaf(n.RecoveryTime.Load()); verdict.Leaf == recovery.Leaf {
+		leaf, found = recovery.Leaf, true
+	}
 	epoch, statement := n.Epoch.Load(), api.AppendReceiptStatement(nil, n.cluster.ID, uint16(id), leaf, api.LevelCleared)
 	if verdict.Key.IsAddress() {
 		leaf, found = s.ledger.LookUpAddress(&verdict.Key, n.GetManifests())
@@ -29,3 +32,6 @@ func (n *Node) signReceipt(id cluster.Shard, verdict receipt.VerdictLeaf) (*api.
 	}
 	return &api.Receipt{Epoch: epoch.Manifest.Epoch, Level: api.LevelCleared, Signatures: epoch.SignStatement(statement, signers.ListNumbers()...)}, nil
 }
+
+// GetRecoveryTime implements server.Backend.
+func (n *Node) GetRecoveryTime(cluster.Shard) uint64 { return n.RecoveryTime.Load() }

@@ -34,7 +34,9 @@ export interface DevCluster {
   /** Has the platform key. */
   config: Config;
   verifierUrl: string;
-  nodes: { url: string; pid: number; config_file: string }[];
+  nodes: { url: string; pid: number; config_file: string; anchor_file: string }[];
+  /** Stops the cluster, calls `whileStopped`, and starts it with the same data. */
+  restart: (whileStopped: () => void) => Promise<void>;
 }
 
 interface DevDocument extends Pick<DevCluster, "nodes"> {
@@ -59,23 +61,40 @@ export interface Fixture {
 export async function startCluster(...flags: string[]): Promise<DevCluster> {
   const directory = await mkdtemp(join(tmpdir(), "cuvane-typescript-"));
   const devFile = join(directory, "dev.json");
-  const child = spawn(join(PACKAGE_DIRECTORY, "build/cuvane"), ["dev", "--dir", directory, "--shards", "4", ...flags], {
-    stdio: ["ignore", "ignore", "inherit"],
-  });
-  const exited = once(child, "exit");
-  child.unref(); // Node 20 runs a file's after hooks only once nothing else keeps it alive.
+  let stopProcess = (): Promise<void> => Promise.resolve();
+  const startProcess = async (): Promise<void> => {
+    const child = spawn(
+      join(PACKAGE_DIRECTORY, "build/cuvane"),
+      ["dev", "--dir", directory, "--shards", "4", ...flags],
+      {
+        stdio: ["ignore", "ignore", "inherit"],
+      },
+    );
+    const exited = once(child, "exit");
+    child.unref(); // Node 20 runs a file's after hooks only once nothing else keeps it alive.
+    stopProcess = async () => {
+      child.ref();
+      child.kill();
+      await exited;
+    };
+    await waitUntil("cuvane dev is ready", () => {
+      if (child.exitCode !== null) {
+        throw new Error(`cuvane dev exited with code ${child.exitCode}`);
+      }
+      return existsSync(devFile);
+    });
+  };
   after(async () => {
-    child.ref();
-    child.kill();
-    await exited;
+    await stopProcess();
     await rm(directory, { recursive: true });
   });
-  await waitUntil("cuvane dev is ready", () => {
-    if (child.exitCode !== null) {
-      throw new Error(`cuvane dev exited with code ${child.exitCode}`);
-    }
-    return existsSync(devFile);
-  });
+  await startProcess();
+  const restart = async (whileStopped: () => void): Promise<void> => {
+    await stopProcess();
+    await rm(devFile, { force: true });
+    whileStopped();
+    await startProcess();
+  };
   const { cluster_id, ca_file, platform_key_file, verifier_url, nodes } = JSON.parse(
     await readFile(devFile, "utf8"),
   ) as DevDocument;
@@ -85,7 +104,7 @@ export async function startCluster(...flags: string[]): Promise<DevCluster> {
     ca: await readFile(ca_file),
     key: await loadKey(platform_key_file),
   };
-  return { devFile, config, verifierUrl: verifier_url, nodes };
+  return { devFile, config, verifierUrl: verifier_url, nodes, restart };
 }
 
 export async function createFixture(
