@@ -13,7 +13,7 @@ reporters with such an epoch. It never counts as caught up before it has the rec
 **Rejected design.** A node that refused to start with such data could not restore an older backup, although the recovered log is up.
 
 **What remains.** Three machines that return with their earlier key directories see the same as in an outage of the other two operators, in which they must sign.
-No rule on those machines can tell the two apart. The same holds after a recovery by an earlier release, which stored no approval.
+No rule on those machines can tell the two apart, but [their clients can](bug-earlier-log-serves-recovered-clients.md). The same holds after a recovery by an earlier release, which stored no approval.
 
 **Cost.** A damaged `applied` file stops the node's start. A node that restarts before it has replayed the recovery needs three recovered voters' reports instead of two.
 
