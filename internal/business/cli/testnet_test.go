@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -83,11 +85,14 @@ func TestMCPAndSettlementOnTestnet(t *testing.T) {
 	transactionID := expectMatch(t, export, `(?m),solana,direct,signed,.*,\w{32,44},(\w{64,88}),,,$`)[1]
 	expectMatch(t, runCommand(0, "export --key approver"), ",,"+transactionID+",,")
 
-	rpcURL := startTestnetRPC(t, transactionID)
+	wallet := solana.MPK(expectMatch(t, runCommand(0, "wallet show solana --json"), `"address": ?"(\w+)"`)[1])
+	tokenAccount, _, _ := solana.FindAssociatedTokenAddress(wallet, solana.MPK("4zMMC9srt5Ri5X14GAgXhaHii3GnPAEERYPJgZJDncDU"))
+	rpcURL := startTestnetRPC(t, transactionID, tokenAccount)
 	runCommand(0, "pay solana unsent --key agent --amount 1 --to", solanaPayee)
-	// This server lacks the messages, without which a payment with another fee payer cannot be found, and no expiry is proved.
-	output := runCommand(5, "settlement --solana-rpc-url", rpcURL, "--base-rpc-url", rpcURL)
-	for _, pattern := range []string{`,solana,direct,.*,settled,` + transactionID, `,solana,unsent,.*,unknown,,getTransaction`, `,base,large,.*,expired,`, `,base,excessive,.*,unsigned,`} {
+	// A payment with another fee payer cannot be found without the messages.
+	expectMatch(t, runCommand(5, "settlement --solana-rpc-url", rpcURL+"?without-messages", "--base-rpc-url", rpcURL), `,solana,large,.*,unknown,,getTransaction`)
+	output := runCommand(0, "settlement --solana-rpc-url", rpcURL, "--base-rpc-url", rpcURL)
+	for _, pattern := range []string{`,solana,direct,.*,settled,` + transactionID, `,solana,unsent,.*,expired,`, `,base,large,.*,expired,`, `,base,excessive,.*,unsigned,`} {
 		expectMatch(t, output, pattern)
 	}
 	expectMatch(t, runCommand(5, "settlement --solana-rpc-url", rpcURL), `,base,large,.*,unknown,,no RPC URL`)
@@ -116,8 +121,8 @@ func connectMCP(t *testing.T, binary, wallet string) *mcp.ClientSession {
 }
 
 // startTestnetRPC serves both test networks as of tomorrow, when only transactionID has executed. A URL's
-// path replaces the genesis hash.
-func startTestnetRPC(t *testing.T, transactionID string) string {
+// path replaces the genesis hash, and its query withholds the messages.
+func startTestnetRPC(t *testing.T, transactionID string, tokenAccount solana.PublicKey) string {
 	tomorrow := time.Now().Add(24 * time.Hour).Unix()
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		var call struct {
@@ -137,6 +142,22 @@ func startTestnetRPC(t *testing.T, transactionID string) string {
 		}
 		if strings.Contains(string(call.Params), `"before"`) {
 			results[call.Method] = "[]"
+		}
+		var slots [2]int64
+		switch _ = json.Unmarshal(call.Params, &slots); {
+		case call.Method == "getBlock":
+			results[call.Method] = fmt.Sprintf(`{"blockHeight":%d,"blockTime":%[1]d}`, slots[0])
+		case call.Method == "getBlocks":
+			var blocks []string
+			for slot := slots[0]; slot <= slots[1]; slot++ {
+				blocks = append(blocks, fmt.Sprint(slot))
+			}
+			results[call.Method] = "[" + strings.Join(blocks, ",") + "]"
+		case call.Method == "getTransaction" && request.URL.RawQuery == "":
+			// One signature, one key and no instruction.
+			empty := slices.Concat([]byte{1}, make([]byte, 64), []byte{1, 0, 0, 1}, make([]byte, 65))
+			results[call.Method] = fmt.Sprintf(`{"transaction":[%q,"base64"],"meta":{"postTokenBalances":[{"accountIndex":1,"uiTokenAmount":{"amount":"0"}}],`+
+				`"loadedAddresses":{"writable":[%q]}}}`, base64.StdEncoding.EncodeToString(empty), tokenAccount)
 		}
 		if call.Method == "sendTransaction" {
 			var parameters [1]string

@@ -100,6 +100,8 @@ type mockSolana struct {
 	account      string
 	// hiddenCount is the number of oldest transactions that getSignaturesForAddress omits.
 	hiddenCount atomic.Int32
+	// missingSlots has the blocks that the server lacks.
+	missingSlots slotRange
 }
 
 func newMockSolana(wallet api.Address) *mockSolana {
@@ -110,6 +112,11 @@ func newMockSolana(wallet api.Address) *mockSolana {
 		"getBlockTime":     func(p []any) any { return int64(p[0].(float64)) },
 		"getTransaction":   func(p []any) any { return m.transactions[p[0]] },
 		"isBlockhashValid": newValidity(finalizedAt, false),
+		"getBlocks":        m.listBlocks,
+		"getBlock": func(p []any) any {
+			slot := int64(p[0].(float64))
+			return object{"blockTime": slot, "blockHeight": slot - (slot+skipPeriod-skippedRemainder)/skipPeriod}
+		},
 		"getSignaturesForAddress": func(p []any) any {
 			if p[0] != m.account {
 				return errors.New("unexpected account")
@@ -134,6 +141,19 @@ func newMockSolana(wallet api.Address) *mockSolana {
 		},
 	}
 	return m
+}
+
+// The mock's chain has no block in a slot with this remainder.
+const skipPeriod, skippedRemainder = 16, 7
+
+func (m *mockSolana) listBlocks(p []any) any {
+	slots := []uint64{}
+	for slot := uint64(p[0].(float64)); slot <= uint64(p[1].(float64)); slot++ {
+		if slot%skipPeriod != skippedRemainder && (slot < m.missingSlots.first || slot > m.missingSlots.last) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
 }
 
 func newValidity(slot int, isValid any) object {

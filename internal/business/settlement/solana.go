@@ -40,6 +40,8 @@ type solanaChecker struct {
 	// mutex guards the map. Each history belongs to one group of transfers.
 	mutex     sync.Mutex
 	histories map[chain.Account]*accountHistory
+	// spans maps a slotRange to its blockSpan.
+	spans sync.Map
 }
 
 func newSolanaChecker(ctx context.Context, rpc *chainrpc.Client, network cluster.SolanaNetwork) (*solanaChecker, error) {
@@ -123,22 +125,4 @@ func (c *solanaChecker) confirmAbsence(ctx context.Context, transfer *Transfer, 
 		return newResult(Unknown, "the server's transactions do not explain the balances of account %s, so its history has a gap", history.account), err
 	}
 	return c.confirmBlocksAreAvailable(ctx, transfer, finalizedSlot)
-}
-
-// confirmBlocksAreAvailable returns Expired if the server has the blocks that could hold transfer.
-func (c *solanaChecker) confirmBlocksAreAvailable(ctx context.Context, transfer *Transfer, finalizedSlot uint64) (Result, error) {
-	firstSlot, err := chainrpc.Call[uint64](ctx, c.rpc, "getFirstAvailableBlock")
-	if err != nil {
-		return Result{}, err
-	}
-	// The oldest blocks of an archive may have no time, so any block before the payment is the evidence. This
-	// doubles the distance from the finalized slot until it finds one. Skipped slots have no result.
-	since := getSearchStart(transfer)
-	for slot, distance := finalizedSlot, uint64(1<<14); slot > firstSlot; distance *= 2 {
-		slot -= min(distance, slot-firstSlot)
-		if blockTime, err := chainrpc.Call[int64](ctx, c.rpc, "getBlockTime", slot); err == nil && blockTime > 0 && blockTime <= since {
-			return newResult(Expired, "blockhash %s expired unused by slot %d", transfer.blockhash, finalizedSlot), nil
-		}
-	}
-	return newResult(Unknown, "the server shows no history from before the payment; use an archive server"), nil
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxBalanceCheckCount bounds the transactions that are downloaded for a transfer whose ID the server does not know.
+	// maxBalanceCheckCount bounds the transactions that are downloaded for a transfer whose ID was also looked up.
 	maxBalanceCheckCount = 1000
 	// A token account's amount follows its mint and its owner.
 	tokenAmountStart = 2 * solana.PublicKeyLength
@@ -85,8 +85,8 @@ func (h *accountHistory) fetchBalance(ctx context.Context, isNative bool) (balan
 }
 
 // hasConnectedBalances follows the account's balance from now back to before transfer, and reports whether each listed
-// transaction ends with the balance that the next one starts with. A server does not report blocks that it lacks, so only
-// the balances show an omitted transfer. It requires that coversTransfer has returned true.
+// transaction ends with the balance that the next one starts with. That detects a transfer which the server's index omits
+// although the server has its block. It requires that coversTransfer has returned true.
 func (h *accountHistory) hasConnectedBalances(ctx context.Context, transfer *Transfer) (bool, error) {
 	since, isNative := getSearchStart(transfer), chain.NewAsset(transfer.Payment.Withdrawal).IsNative()
 	isTooCostly := len(h.entries) > maxBalanceCheckCount && !h.entries[maxBalanceCheckCount].isBefore(since)

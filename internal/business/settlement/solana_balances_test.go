@@ -7,7 +7,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	solanachain "github.com/cuvane/cuvane/internal/core/chain/solana"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func TestGapInTheHistoryDoesNotProveExpiry(t *testing.T) {
@@ -36,11 +35,6 @@ func TestGapWhoseTransfersSumToZeroDoesNotProveExpiry(t *testing.T) {
 	// The server lacks the blocks of a deposit and of the payment that spent it, so its history and the balance are as before.
 	history := slices.Clone(m.history)
 	m.executeMessage(payment.Transaction, 1, nil)
-	m.history = history
-	checker := must(NewChecker(t.Context(), manifest, startServer(t, m.methods), "", nil))
-	var violation error
-	if result := must(checker.CheckTransfer(t.Context(), must(DecodeTransfer(payment, solanaTransfer.Wallet)))); result.Outcome == Expired {
-		violation = fmt.Errorf("a paid payment is %+v", result)
-	}
-	knownbug.ExpectFailure(t, violation)
+	m.history, m.missingSlots = history, slotRange{signedAt + 3, signedAt + 4}
+	expectOutcome(t, must(NewChecker(t.Context(), manifest, startServer(t, m.methods), "", nil)), payment, solanaTransfer.Wallet, Unknown)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	bin "github.com/gagliardetto/binary"
@@ -18,6 +19,7 @@ const (
 	blockhashPrefix   = "cuvane verifier slot no."
 	blockhashLifetime = 60
 	signaturePageSize = 1000
+	maxBlockRange     = 500_000
 )
 
 var genesisHashes = map[solanaNetwork]string{
@@ -48,12 +50,30 @@ func (c *Chain) listSolanaMethods() map[string]rpcMethod {
 			blockhash := solana.Hash(binary.BigEndian.AppendUint64([]byte(blockhashPrefix), uint64(slot)))
 			return addContext(object{"blockhash": blockhash, "lastValidBlockHeight": slot + blockhashLifetime})
 		}),
+		"getBlock":                newReadMethod(c, func(slot int64) any { return object{"blockHeight": slot, "blockTime": slot} }),
+		"getBlocks":               listBlocks,
 		"getAccountInfo":          c.getAccountInfo,
 		"getSignatureStatuses":    newReadMethod(c, c.getSignatureStatuses),
 		"getSignaturesForAddress": c.listSignatures,
 		"getTransaction":          c.getSolanaTransaction,
 		"sendTransaction":         c.sendSolanaTransaction,
 	}
+}
+
+// listBlocks returns every slot of the range up to the current one, because this chain skips none.
+func listBlocks(p parameters) (any, error) {
+	var firstSlot, lastSlot int64
+	if err := p.decodeInto(&firstSlot, &lastSlot); err != nil {
+		return nil, err
+	}
+	if firstSlot < 0 || lastSlot-firstSlot > maxBlockRange {
+		return nil, fmt.Errorf("the slot range is %d to %d, expected at most %d slots from 0 on", firstSlot, lastSlot, maxBlockRange)
+	}
+	slots := []int64{}
+	for slot := firstSlot; slot <= min(lastSlot, getCurrentBlock()); slot++ {
+		slots = append(slots, slot)
+	}
+	return slots, nil
 }
 
 // getAccountInfo takes a key that is no known token account for an owner. That has no account, and its token account exists.

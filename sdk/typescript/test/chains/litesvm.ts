@@ -59,6 +59,9 @@ class Validator {
     getRecentPrioritizationFees: () => [{ slot: this.#getSlot(), prioritizationFee: 50_000 }],
     getSlot: () => this.#getFinalizedSlot(),
     getBlockTime,
+    getBlock: (slot: number) => ({ blockHeight: slot, blockTime: getBlockTime(slot) }),
+    getBlocks: (firstSlot: number, lastSlot: number) =>
+      Array.from({ length: Math.min(lastSlot, this.#getFinalizedSlot()) - firstSlot + 1 }, (_, i) => firstSlot + i),
     getLatestBlockhash: () => this.#addContext(this.#issueBlockhash()),
     isBlockhashValid: (blockhash: string) => {
       const slot = this.#getFinalizedSlot();
