@@ -56,6 +56,8 @@ type subscription struct {
 	progress  progressTracker
 	// Each element of these is a message in that state.
 	running, failed, retrying chan struct{}
+	// throttledCount counts the running messages that wait for a Retry-After.
+	throttledCount atomic.Int64
 	// deferredAt is when the first message was deferred, or nil.
 	deferredAt atomic.Pointer[time.Time]
 
@@ -96,7 +98,7 @@ func (s *subscription) run(ctx context.Context, cursor api.EventCursor) (needsRe
 			s.progress.advanceCursor(cursor)
 		}
 		if failureCount, cursor.After = 0, next; next >= page.LastSequence {
-			if needsRestart = s.isDeferralOver(); needsRestart {
+			if needsRestart = s.waitForDeferralEnd(ctx); needsRestart {
 				cancel()
 			}
 			_ = ctxtime.Sleep(ctx, minPollInterval-time.Since(startedAt))
@@ -109,10 +111,22 @@ func (s *subscription) run(ctx context.Context, cursor api.EventCursor) (needsRe
 	return needsRestart
 }
 
-// isDeferralOver waits for the running messages, so that a restart delays no first attempt.
-func (s *subscription) isDeferralOver() bool {
+// waitForDeferralEnd reports whether the deferred messages are due. If so it waits for the first attempts, so that the
+// restart interrupts none. A Retry-After prolongs the deferral up to maxDeferral.
+func (s *subscription) waitForDeferralEnd(ctx context.Context) bool {
 	deferredAt := s.deferredAt.Load()
-	return deferredAt != nil && len(s.running) == 0 && (len(s.failed) <= maxFailedDeliveries/2 || time.Since(*deferredAt) > maxDeferral)
+	if deferredAt == nil {
+		return false
+	}
+	for {
+		throttledCount := int(s.throttledCount.Load())
+		switch isDue := throttledCount == 0 && len(s.failed) <= maxFailedDeliveries/2 || time.Since(*deferredAt) > maxDeferral; {
+		case !isDue || len(s.running) <= throttledCount:
+			return isDue
+		case ctxtime.Sleep(ctx, minPollInterval) != nil:
+			return false
+		}
+	}
 }
 
 // startDeliveries blocks while maxRunningDeliveries are running.
@@ -162,7 +176,13 @@ func (s *subscription) deliverMessage(ctx context.Context, message *Message) (is
 				return false, nil
 			}
 		}
+		if state == s.running {
+			s.throttledCount.Add(1)
+		}
 		_ = ctxtime.Sleep(ctx, max(retryAfter, computeRetryDelay(failureCount, maxDeliveryRetryDelay)))
+		if state == s.running {
+			s.throttledCount.Add(-1)
+		}
 	}
 	return false, ctx.Err()
 }
