@@ -143,7 +143,7 @@ func (c candidate) findDamage() string {
 	if after := strings.TrimLeft(c.after, " "); strings.HasPrefix(after, "..") || strings.HasPrefix(after, "…") {
 		after = strings.TrimLeft(after, ".… ")
 		tail := after[:len(after)-len(strings.TrimLeftFunc(after, func(r rune) bool { return r < utf8.RuneSelf && isAlphanumeric(byte(r)) }))]
-		if isBasePrefix || min(len(c.text), len(tail)) >= 3 && isBase58(tail) && (!plainWord.MatchString(c.text) || !plainWord.MatchString(tail)) {
+		if isBasePrefix || min(len(c.text), len(tail)) >= 3 && isBase58(tail) || len(c.text) >= 4 && !plainWord.MatchString(c.text) {
 			return "starts an abbreviation"
 		}
 	}
@@ -204,7 +204,22 @@ func (w *fragmentWindow) addWord(word string) bool {
 		fragmentCases, fragmentDigits := countTransitions(fragment)
 		caseCount, digitCount = caseCount+fragmentCases, digitCount+fragmentDigits
 	}
-	return w.hexLength >= baseDigitCount || caseCount >= 2 && digitCount >= 1 && caseCount+digitCount >= 7
+	return w.hexLength >= baseDigitCount || w.endsWithEqualGroups() || caseCount >= 2 && digitCount >= 1 && caseCount+digitCount >= 7
+}
+
+// endsWithEqualGroups reports whether groups of one size, and a last one that may be shorter, have the length and
+// both cases of a Solana address. The window must have two words.
+func (w *fragmentWindow) endsWithEqualGroups() bool {
+	last := len(w.base58Words) - 1
+	first, groupSize := last, len(w.base58Words[last-1])
+	for first > 0 && len(w.base58Words[first-1]) == groupSize {
+		first--
+	}
+	if remainder := len(w.base58Words[last]); remainder > groupSize || (last-first)*groupSize+remainder < maxSolanaLength-2 {
+		return false
+	}
+	text := strings.Join(w.base58Words[first:], "")
+	return text != strings.ToLower(text) && text != strings.ToUpper(text)
 }
 
 // classify returns either the candidate's address, or the reason to omit it, or an error if it may be a damaged address.

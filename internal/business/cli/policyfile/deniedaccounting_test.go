@@ -1,7 +1,6 @@
 package policyfile
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"golang.org/x/text/width"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func generateAddress(random *rand.Rand, chain api.Chain) string {
@@ -129,11 +127,29 @@ func TestRandomDamagedAddressesAreErrors(t *testing.T) {
 }
 
 func TestAbbreviationThatReadsAsWordsIsAnError(t *testing.T) {
-	var failure error
 	if _, err := parseDenialText(deniedBase+"\nHbcd...wxyz\n", DenialSelection{}); err == nil {
-		failure = errors.New("the abbreviated Solana address is skipped, expected an error")
+		t.Error("the abbreviated Solana address is skipped, expected an error")
 	}
-	knownbug.ExpectFailure(t, failure)
+}
+
+func TestEveryAbbreviatedOrGroupedSolanaAddressIsAnError(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 2000 {
+		address, size := generateAddress(random, api.ChainSolana), 3+random.IntN(4)
+		head, tail := address[:size], address[len(address)-size:]
+		for _, damaged := range []string{
+			head + "..." + tail, head + " … " + tail, splitIntoGroups(address, 4, " "), splitIntoGroups(address, 4, "-"), splitIntoGroups(address, 1+random.IntN(21), "\n"),
+		} {
+			if _, err := parseDenialText(deniedBase+"\nseen at "+damaged+" in May\n", DenialSelection{}); err == nil {
+				t.Errorf("%q gives no error", damaged)
+			}
+		}
+	}
+	for text, isDamaged := range map[string]bool{"7Np41oeY…": true, "and so on...": false, strings.Repeat("1234\n", 20): false, "The funds were sent by that group to various exchanges abroad": false} {
+		if _, err := parseDenialText(deniedBase+"\n"+text+"\n", DenialSelection{}); (err != nil) != isDamaged {
+			t.Errorf("%q gives %v", text, err)
+		}
+	}
 }
 
 func TestMixedEncodingsAreAnError(t *testing.T) {
