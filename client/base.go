@@ -18,6 +18,8 @@ const (
 	validityMargin = 5 * time.Second
 	// defaultGasLimit covers a USDC transfer to an account without a balance.
 	defaultGasLimit = 100_000
+	// minUSDCGasLimit covers that too, with little to spare. The payee's balance can fall to zero after an estimate.
+	minUSDCGasLimit = 65_000
 )
 
 // BaseTransactionOptions holds what an EIP-1559 transaction needs from the chain. Fees are in wei.
@@ -26,7 +28,7 @@ type BaseTransactionOptions struct {
 	// caps, although the chain executes only one.
 	Nonce                              uint64
 	MaxFeePerGas, MaxPriorityFeePerGas uint64
-	// GasLimit is 100,000 if zero. Its product with MaxFeePerGas must not exceed the policy's max_fee_wei.
+	// GasLimit is 100,000 if zero, and is raised to 65,000 for USDC. Its product with MaxFeePerGas must not exceed the policy's max_fee_wei.
 	GasLimit uint64
 }
 
@@ -84,8 +86,12 @@ func (c *Client) NewBaseTransferBuilder(getOptions func(ctx context.Context, wal
 		if err != nil {
 			return nil, fmt.Errorf("get the nonce and fees: %w", err)
 		}
+		gasLimit := cmp.Or(options.GasLimit, defaultGasLimit)
+		if transfer.Asset == nil {
+			gasLimit = max(gasLimit, minUSDCGasLimit)
+		}
 		return evm.New(c.manifest.Base).BuildTransaction(transfer, evm.TransactionOptions{
-			Nonce: options.Nonce, GasLimit: cmp.Or(options.GasLimit, defaultGasLimit),
+			Nonce: options.Nonce, GasLimit: gasLimit,
 			MaxFeePerGas: options.MaxFeePerGas, MaxPriorityFeePerGas: options.MaxPriorityFeePerGas,
 		})
 	})

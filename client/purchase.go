@@ -10,6 +10,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
+// facilitatorMargin is the validity that the reference x402 facilitator requires an authorization to have left. It sets no maximum.
+const facilitatorMargin = 6 * time.Second
+
 // Network describes where a wallet pays, according to the cluster's manifest.
 type Network struct {
 	// USDC is the token's contract or mint.
@@ -45,7 +48,7 @@ func (w *Wallet) WaitForDecision(ctx context.Context, requestID string) (*api.Pa
 }
 
 // NewBoundedAuthorizationBuilder is like [Client.NewBaseAuthorizationBuilder] with the default validity, which it
-// shortens to maxValidity if that is less.
+// shortens to maxValidity if that is less, but not below the 7 s that an x402 facilitator needs.
 func (w *Wallet) NewBoundedAuthorizationBuilder(maxValidity time.Duration) TransactionBuilder {
 	return boundedAuthorizationBuilder{w.client, maxValidity}
 }
@@ -56,6 +59,7 @@ type boundedAuthorizationBuilder struct {
 }
 
 func (b boundedAuthorizationBuilder) BuildTransaction(ctx context.Context, wallet api.Address, requestID string, intent api.Intent) ([]byte, error) {
-	validity := min(b.maxValidity, authorizationBuilder{}.getValidity(ctx))
+	validity := max(min(b.maxValidity, authorizationBuilder{}.getValidity(ctx)), facilitatorMargin+time.Second)
+	setBuildTerms(ctx, buildTerms{maxLifetime: validity - facilitatorMargin})
 	return b.client.NewBaseAuthorizationBuilder(validity).BuildTransaction(ctx, wallet, requestID, intent)
 }

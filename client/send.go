@@ -13,6 +13,10 @@ import (
 // preflightLifetime is how long after a preflight its payment may be signed. The relay holds the funds for 10 s.
 const preflightLifetime = 8 * time.Second
 
+// holdRenewalInterval paces further preflights while a submission has no answer. A payment that is sealed in time can
+// be signed after an outage, so its funds must stay held until then.
+const holdRenewalInterval = 3 * time.Second
+
 // SettledPayment is a payment that a finalized block has executed.
 type SettledPayment struct {
 	*api.Payment
@@ -109,11 +113,11 @@ func (b relayBuilder) BuildTransaction(ctx context.Context, address api.Address,
 	request := &api.PreflightRequest{RequestID: requestID, Intent: intent, CreatePayeeAccount: b.relay.CreatePayeeAccount}
 	request.Intent.Description = ""
 	if err := b.wallet.callRelay(ctx, b.relay, "v1/preflight", &request.Wallet, request, &plan); err != nil {
-		return b.findStoredTransaction(ctx, requestID, err)
+		return b.wallet.findStoredTransaction(ctx, requestID, err)
 	}
-	if maxLifetime, isSubmission := ctx.Value(maxLifetimeKey{}).(*time.Duration); isSubmission {
-		*maxLifetime = preflightLifetime
-	}
+	setBuildTerms(ctx, buildTerms{maxLifetime: preflightLifetime, renewHold: func(ctx context.Context) {
+		_ = b.wallet.callRelay(ctx, b.relay, "v1/preflight", &request.Wallet, request, new(api.PreflightResult))
+	}})
 	if address.Chain == api.ChainBase {
 		return b.wallet.client.NewBaseAuthorizationBuilder(0).BuildTransaction(ctx, address, requestID, intent)
 	}
@@ -124,10 +128,24 @@ func (b relayBuilder) BuildTransaction(ctx context.Context, address api.Address,
 	}.BuildTransaction(ctx, address, requestID, intent)
 }
 
+// startHoldRenewal calls renewHold, which may be nil, every holdRenewalInterval until stop is called.
+func startHoldRenewal(ctx context.Context, renewHold func(context.Context)) (stop context.CancelFunc) {
+	if renewHold == nil {
+		return func() {}
+	}
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for ctxtime.Sleep(ctx, holdRenewalInterval) == nil {
+			renewHold(ctx)
+		}
+	}()
+	return stop
+}
+
 // findStoredTransaction lets a retry pass a failed preflight, which the payment's own effect on the balance can cause.
 // The cluster answers a sealed or final payment's bytes with that payment.
-func (b relayBuilder) findStoredTransaction(ctx context.Context, requestID string, preflightError error) ([]byte, error) {
-	switch stored, err := b.wallet.GetPayment(ctx, requestID, 0); {
+func (w *Wallet) findStoredTransaction(ctx context.Context, requestID string, preflightError error) ([]byte, error) {
+	switch stored, err := w.GetPayment(ctx, requestID, 0); {
 	case getProblemCode(err) == api.ProblemNotFound:
 		return nil, preflightError
 	case err != nil:

@@ -15,7 +15,9 @@ import (
 // SolanaTransfer is the [TransactionBuilder] for Solana. It builds a v0 message with the
 // request ID as its memo, so two payments of one amount under one blockhash have different bytes.
 type SolanaTransfer struct {
-	// GetBlockhash returns a recent blockhash. It is required.
+	// RPCURL names the Solana server that supplies blockhashes, and shows that the payee still owns its token account.
+	RPCURL string
+	// GetBlockhash replaces that server's blockhashes. Without RPCURL the builder reads no chain, so the caller checks the payee.
 	GetBlockhash func(ctx context.Context) ([32]byte, error)
 	// FeePayer pays the fee and any rent, and must also sign. The zero value means the wallet.
 	FeePayer api.Address
@@ -41,14 +43,23 @@ type solanaNetworkKey struct{}
 // BuildTransaction implements [TransactionBuilder]. It uses the USDC mint of the cluster if ctx comes
 // from [Wallet.Pay] or [Wallet.StartPayment], and that of mainnet otherwise.
 func (t SolanaTransfer) BuildTransaction(ctx context.Context, wallet api.Address, requestID string, intent api.Intent) ([]byte, error) {
+	network, _ := ctx.Value(solanaNetworkKey{}).(cluster.SolanaNetwork)
+	transfer, server := newTransfer(ctx, wallet, intent), solanaServer(t.RPCURL)
+	if t.RPCURL == "" && t.GetBlockhash == nil {
+		return nil, errors.New("SolanaTransfer.RPCURL is empty and GetBlockhash is nil")
+	}
+	if t.RPCURL != "" {
+		if err := server.checkPayee(ctx, network, transfer); err != nil {
+			return nil, err
+		}
+	}
 	if t.GetBlockhash == nil {
-		return nil, errors.New("SolanaTransfer.GetBlockhash is nil")
+		t.GetBlockhash = func(ctx context.Context) ([32]byte, error) { return server.fetchBlockhash(ctx, network) }
 	}
 	blockhash, err := t.GetBlockhash(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("get a blockhash: %w", err)
 	}
-	network, _ := ctx.Value(solanaNetworkKey{}).(cluster.SolanaNetwork)
 	var reference [sha256.Size]byte
 	memo := cmp.Or(t.Memo, requestID)
 	if t.OmitsMemo {
@@ -57,7 +68,7 @@ func (t SolanaTransfer) BuildTransaction(ctx context.Context, wallet api.Address
 	if t.Memo != "" || t.OmitsMemo {
 		reference = sha256.Sum256(fmt.Appendf(nil, "cuvane-reference-v1\n%s\n%s", wallet, requestID))
 	}
-	return solana.BuildTransfer(newTransfer(ctx, wallet, intent), solana.BuildOptions{
+	return solana.BuildTransfer(transfer, solana.BuildOptions{
 		Blockhash:          blockhash,
 		Network:            network,
 		Memo:               memo,

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
 )
@@ -25,8 +27,25 @@ const expiryMargin = 2 * time.Second
 // transaction, whose blockhash is valid for about a minute, of which finalization has taken 13 s.
 const defaultTransactionLifetime = 35 * time.Second
 
-// maxLifetimeKey is the context key of a *time.Duration, with which a builder shortens the lifetime of its bytes.
-type maxLifetimeKey struct{}
+// unsignedBuilds maps Solana bytes that a call has left unsigned to their first build, so that a later call keeps their age.
+var unsignedBuilds, _ = lru.New[string, time.Time](4096) // Only a size below 1 is an error.
+
+// buildTerms is what a builder requires of the submission of its bytes.
+type buildTerms struct {
+	// maxLifetime shortens the time in which they may be signed.
+	maxLifetime time.Duration
+	// renewHold, unless it is nil, is called every holdRenewalInterval until the cluster has answered.
+	renewHold func(ctx context.Context)
+}
+
+// buildTermsKey is the context key of a *buildTerms.
+type buildTermsKey struct{}
+
+func setBuildTerms(ctx context.Context, terms buildTerms) {
+	if target, isSubmission := ctx.Value(buildTermsKey{}).(*buildTerms); isSubmission {
+		*target = terms
+	}
+}
 
 // submission is one PUT of a payment's or a withdrawal's transaction.
 type submission struct {
@@ -101,19 +120,24 @@ func (w *Wallet) buildAndSubmit(ctx context.Context, requestID string, intent ap
 // validityLimit, unless zero, shortens the default validity of an authorization, and each rejection updates it.
 func (w *Wallet) submitFreshTransactions(ctx context.Context, s submission, builder TransactionBuilder, validityLimit *time.Duration) (*api.Payment, error) {
 	var firstBuiltAt time.Time
-	return w.repeatSubmission(ctx, func(ctx context.Context, latestTimestamp int64) (_ *api.Payment, next repetition, err error) {
-		previous, maxLifetime := s.Transaction, w.client.transactionLifetime
-		buildContext := context.WithValue(context.WithValue(ctx, maxValidityKey{}, *validityLimit), maxLifetimeKey{}, &maxLifetime)
+	payment, err := w.repeatSubmission(ctx, func(ctx context.Context, latestTimestamp int64) (_ *api.Payment, next repetition, err error) {
+		previous, terms := s.Transaction, buildTerms{maxLifetime: w.client.transactionLifetime}
+		buildContext := context.WithValue(context.WithValue(ctx, maxValidityKey{}, *validityLimit), buildTermsKey{}, &terms)
 		if s.Transaction, err = w.buildTransaction(buildContext, s.requestID, s.Intent, builder); err != nil {
 			return nil, noRepetition, err
 		}
 		startedAt, builtAt := time.Now(), w.client.clusterClock.estimateTime()
 		if w.address.Chain == api.ChainBase || !bytes.Equal(s.Transaction, previous) { // Equal bytes have the same, older blockhash.
 			firstBuiltAt = startedAt
+			if earlierBuiltAt, isRepeated := unsignedBuilds.Get(string(s.Transaction)); isRepeated {
+				firstBuiltAt = earlierBuiltAt
+			}
 		}
-		lifetime := max(min(w.computeLifetime(s.Transaction, builtAt)-startedAt.Sub(firstBuiltAt), maxLifetime), 0)
+		lifetime := max(min(w.computeLifetime(s.Transaction, builtAt)-startedAt.Sub(firstBuiltAt), terms.maxLifetime), 0)
 		s.validUntil, s.latestTimestamp = builtAt.Add(lifetime).UnixMilli(), latestTimestamp
+		stopRenewal := startHoldRenewal(ctx, terms.renewHold)
 		payment, err := w.submitOrResume(ctx, s)
+		stopRenewal()
 		rejection, _ := errors.AsType[*api.Problem](err)
 		if rejection == nil || rejection.Code != api.ProblemTransactionRejected {
 			return payment, noRepetition, err
@@ -131,6 +155,10 @@ func (w *Wallet) submitFreshTransactions(ctx context.Context, s submission, buil
 		*validityLimit = limit
 		return nil, next, &InvalidTransactionError{Reason: *rejection.Reason, RequestID: s.requestID}
 	})
+	if w.address.Chain == api.ChainSolana && s.Transaction != nil && (err != nil || !payment.Status.IsFinal()) {
+		unsignedBuilds.Add(string(s.Transaction), firstBuiltAt)
+	}
+	return payment, err
 }
 
 // computeLifetime returns how long after builtAt, in the cluster's time, transaction is worth signing.
@@ -152,6 +180,9 @@ func (w *Wallet) computeLifetime(transaction []byte, builtAt time.Time) time.Dur
 
 func (w *Wallet) buildTransaction(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) ([]byte, error) {
 	transaction, err := builder.BuildTransaction(context.WithValue(ctx, solanaNetworkKey{}, w.client.manifest.Solana), w.address, requestID, intent)
+	if errors.Is(err, ErrPayeeIsNoOwner) {
+		transaction, err = w.findStoredTransaction(ctx, requestID, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("build the transaction of payment %q: %w", requestID, err)
 	}

@@ -6,8 +6,8 @@
 
 **Cause.** After a late rejection the SDKs called the builder again, got the same bytes, and computed `valid_until` from the present.
 
-**Fix.** Equal Solana bytes keep the age of their first build, so the call ends with `InvalidTransactionError` and the request ID stays usable. A new call with the same bytes still starts a new lifetime.
+**Fix.** Equal Solana bytes keep the age of their first build, so the call ends with `InvalidTransactionError` and the request ID stays usable. A process remembers the age of its last 4,096 unsigned transactions, so a new call keeps it too. Another process cannot know it, because the bytes name no time.
 
-**Cost.** Up to three more rejected submissions.
+**Cost.** Up to three more rejected submissions. A builder whose blockhash never changes cannot resume a payment after 35 s.
 
-**Tests.** `client.TestOutageDoesNotRenewFixedBytes` and `retry.test.ts`.
+**Tests.** `client.TestOutageDoesNotRenewFixedBytes`, `client.TestNewCallDoesNotRenewFixedBytes`, `retry.test.ts` and `unsettleable.test.ts`.

@@ -6,7 +6,10 @@
 
 **Cause.** The SDKs accepted any positive `maxTimeoutSeconds` on Base.
 
-**Open. Failed attempt.** Both SDKs treated such an offer as unpayable. That broke the fault test `x402-expired-retry.mjs`, whose seller offers 5 s and accepts them, so it was undone.
-The seller states no minimum, and only its facilitator knows one. An option with a safe default would break that test too.
+**Fix.** The facilitator's source sets no maximum, so both SDKs sign for at least 7 s, and only while 6 s are left. A policy that allows less gives `InvalidTransactionError` before the signature.
 
-**Test.** The `todo` test in `sellers.test.ts`.
+**Failed attempt.** Treating such an offer as unpayable broke the fault test `x402-expired-retry.mjs`, whose seller offers 5 s and accepts them. That test also needs the authorization to expire within 7 s, which rules out a higher minimum.
+
+**Cost.** An authorization can outlast its offer by 6 s. A seller with such an offer has only 1 to 2 s to settle, and a slower one still rejects a counted payment.
+
+**Tests.** `x402.TestShortOfferIsSignedWithTheValidityThatFacilitatorsNeed` and `sellers.test.ts`.

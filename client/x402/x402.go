@@ -5,6 +5,7 @@ package x402
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -23,7 +24,8 @@ type Client struct {
 	Wallet *client.Wallet
 	// HTTPClient sends the requests to sellers. Nil means [http.DefaultClient].
 	HTTPClient *http.Client
-	// GetBlockhash returns a recent blockhash. A Solana wallet requires it.
+	// RPCURL and GetBlockhash are those of [client.SolanaTransfer]. A Solana wallet requires one of them.
+	RPCURL       string
 	GetBlockhash func(ctx context.Context) ([32]byte, error)
 }
 
@@ -124,7 +126,9 @@ func (e *exchange) createPaymentHeader(ctx context.Context, response *http.Respo
 		return nil, fmt.Errorf("%w: select an offer: %w", client.ErrOutcomeUnknown, err)
 	}
 	payment, err := e.Wallet.StartPayment(ctx, e.purchase.ID, offer.intent, offer.builder)
-	if err != nil {
+	if errors.Is(err, client.ErrPayeeIsNoOwner) {
+		return nil, &NoPayableOfferError{Reasons: []string{err.Error()}}
+	} else if err != nil {
 		return nil, err
 	}
 	if e.payment = payment; payment.Status != api.StatusSigned {

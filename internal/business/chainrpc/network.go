@@ -3,21 +3,12 @@ package chainrpc
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
-
-var genesisHashes = map[cluster.SolanaNetwork]string{
-	cluster.SolanaMainnet: "5eykt4UsFv8P8NJdTREpY1vzqKqZKvdpKuc147dw2N9d",
-	cluster.SolanaDevnet:  "EtWTRABZaYq6iMfeYKouRu166VU2xqa1wcaWoxPkrZBG",
-}
-
-// testnetGenesisHash is that of Solana's third public network, which no cluster signs for.
-const testnetGenesisHash = "4uhcVJyU9pJkvQyS88uRDiswHXSCkY3zQawwpjk2NsNY"
 
 // CheckGenesisHash returns an error unless the server serves the given Solana network.
 func (c *Client) CheckGenesisHash(ctx context.Context, network cluster.SolanaNetwork) error {
@@ -31,11 +22,10 @@ func (c *Client) CheckBlockhashSource(ctx context.Context, network cluster.Solan
 
 func (c *Client) compareGenesisHash(ctx context.Context, network cluster.SolanaNetwork, allowsLocal bool) error {
 	genesisHash, err := Call[string](ctx, c, "getGenesisHash")
-	isPublic := genesisHash == testnetGenesisHash || slices.Contains(slices.Collect(maps.Values(genesisHashes)), genesisHash)
-	if err == nil && genesisHash != genesisHashes[network] && (isPublic || !allowsLocal) {
-		return fmt.Errorf("the server has another network than the cluster's: genesis hash is %.50q, expected %q", genesisHash, genesisHashes[network])
+	if err != nil {
+		return err
 	}
-	return err
+	return solana.CheckGenesisHash(network, genesisHash, allowsLocal)
 }
 
 // CheckChainID returns an error unless the server serves the EVM chain with the expected ID.

@@ -2,7 +2,6 @@ package chainrpc
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	bin "github.com/gagliardetto/binary"
@@ -15,17 +14,13 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
-// ErrPayeeIsNoOwner matches the verdicts of CheckSolanaPayee and FetchPayeeAccount.
-var ErrPayeeIsNoOwner = errors.New("funds sent to it would be lost")
-
-// CheckSolanaPayee returns an error if payee is a token account or a mint. A transfer to such an owner
-// succeeds, but usually no key can spend it.
+// CheckSolanaPayee returns an error if payee is a token account or a mint.
 func (c *Client) CheckSolanaPayee(ctx context.Context, payee api.Address) error {
 	type account struct{ Owner solana.PublicKey }
 	result, err := Call[struct{ Value *account }](ctx, c, "getAccountInfo", payee.String(),
 		map[string]any{"encoding": "base64", "commitment": "confirmed", "dataSlice": map[string]int{"offset": 0, "length": 0}})
-	if err == nil && result.Value != nil && result.Value.Owner.IsAnyOf(solana.TokenProgramID, solana.Token2022ProgramID) {
-		return fmt.Errorf("payee %s is a token account or a mint, and %w: expected the owner's address", payee, ErrPayeeIsNoOwner)
+	if err == nil && result.Value != nil {
+		return solanachain.CheckPayeeProgram(payee, result.Value.Owner)
 	}
 	return err
 }
@@ -47,15 +42,15 @@ func (c *Client) FetchTokenAccount(ctx context.Context, address chain.Account) (
 }
 
 // FetchPayeeAccount is FetchTokenAccount for payee's account of asset, or of USDC if asset is nil. It returns an error unless
-// payee could spend what it receives there: the instruction SetAuthority gives such an account to another key.
+// payee could spend what it receives there.
 func (c *Client) FetchPayeeAccount(ctx context.Context, network cluster.SolanaNetwork, payee api.Address, asset *chain.Asset) (token.Account, error) {
 	if err := c.CheckSolanaPayee(ctx, payee); err != nil || asset.IsNative() {
 		return token.Account{}, err
 	}
 	address := solanachain.NewForNetwork(network).DeriveAssetAccount(payee, asset)
 	account, err := c.FetchTokenAccount(ctx, address)
-	if account.State != token.Uninitialized && account.Owner != payee.Bytes {
-		err = fmt.Errorf("the token account %s of payee %s now belongs to %s, and %w", solana.PublicKey(address), payee, account.Owner, ErrPayeeIsNoOwner)
+	if account.State != token.Uninitialized {
+		err = solanachain.CheckAccountOwner(payee, address, account.Owner)
 	}
 	return account, err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/client/x402"
 	"github.com/cuvane/cuvane/internal/business/mcpserver"
@@ -24,5 +25,5 @@ func (s *session) newBuyer(wallet *client.Wallet, privateSellers []string) (*x40
 	if err != nil {
 		getBlockhash = func(context.Context) ([32]byte, error) { return [32]byte{}, err }
 	}
-	return &x402.Client{Wallet: wallet, HTTPClient: mcpserver.NewSellerClient(addresses), GetBlockhash: getBlockhash}, nil
+	return &x402.Client{Wallet: wallet, HTTPClient: mcpserver.NewSellerClient(addresses), RPCURL: s.getRPCURL(api.ChainSolana), GetBlockhash: getBlockhash}, nil
 }

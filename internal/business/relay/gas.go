@@ -7,13 +7,22 @@ import (
 	"github.com/cuvane/cuvane/api"
 )
 
-// maxShareRatio lets a business take more of a shared resource only while it has at most this many times what stays
-// free. So one business leaves a fifth to the others.
-const maxShareRatio = 4
+const (
+	// maxShareRatio lets a business take more of a shared resource only while it has at most this many times what stays
+	// free. So one business leaves a fifth to the others.
+	maxShareRatio = 4
+	// The last 1/reserveDivisor of a resource is for businesses that have less than 1/reserveShareDivisor of what stays free.
+	// So each business that enters the reserve leaves nearly all of it.
+	reserveDivisor, reserveShareDivisor = 10, 32
+)
 
 // isWithinShare reports whether a business may add to ownUse, which is its part of totalUse.
 func isWithinShare(ownUse, totalUse, added, capacity uint64) bool {
-	return totalUse+added <= capacity && ownUse/maxShareRatio <= capacity-totalUse-added
+	if totalUse+added > capacity {
+		return false
+	}
+	free := capacity - totalUse - added
+	return ownUse/maxShareRatio <= free && (free >= capacity/reserveDivisor || ownUse <= free/reserveShareDivisor)
 }
 
 // sumHeldFees returns the fees that preflights other than key's hold, for account and for all businesses. It requires mutex.
@@ -21,7 +30,7 @@ func (q *queue) sumHeldFees(account *gasAccount, key holdKey) (ownFees, totalFee
 	now := time.Now()
 	for otherKey, holder := range q.feeHolders {
 		if other := holder.holds[otherKey]; other.fee == 0 || other.releaseTime.Before(now) {
-			delete(q.feeHolders, otherKey)
+			q.forgetHold(otherKey)
 		} else if otherKey != key {
 			if totalFees += other.fee; holder == account {
 				ownFees += other.fee

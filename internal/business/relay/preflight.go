@@ -35,7 +35,16 @@ type hold struct {
 }
 
 // runPreflight returns an error if the payment could not be delivered now, so that no signature is wasted on it.
-func (q *queue) runPreflight(ctx context.Context, request *api.PreflightRequest) (result api.PreflightResult, _ error) {
+// Its hold survives a crash.
+func (q *queue) runPreflight(ctx context.Context, request *api.PreflightRequest) (api.PreflightResult, error) {
+	result, err := q.checkAndHoldFunds(ctx, request)
+	if err != nil {
+		return result, err
+	}
+	return result, q.store.syncChanges()
+}
+
+func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightRequest) (result api.PreflightResult, _ error) {
 	wallet, amount := request.Wallet.Address, uint64(request.Intent.Amount)
 	balance, readAt, err := q.balances.getValue(wallet, func(balance uint64) bool { return balance >= amount },
 		func() (uint64, error) { return q.broadcaster.fetchUSDCBalance(ctx, wallet) })
@@ -84,7 +93,9 @@ func (q *queue) runPreflight(ctx context.Context, request *api.PreflightRequest)
 	// A part of the queue stays free for the payments that have passed this check.
 	err = cmp.Or(q.outage.checkOutage(), q.checkGasShare(account, key, fee, gasBalance), q.checkQueueShare(account, maxOpenDeliveries*9/10))
 	if err == nil {
-		account.holds[key], q.feeHolders[key] = hold{amount: amount, fee: fee, rent: rent, releaseTime: time.Now().Add(preflightHoldDuration)}, account
+		record := holdRecord{Business: account.business, Wallet: wallet, RequestID: request.RequestID, Amount: amount, Fee: fee, Rent: rent}
+		q.addHold(record, account)
+		q.store.applyChanges(changeSet{q.formatHoldKey(key): record})
 	}
 	return result, err
 }

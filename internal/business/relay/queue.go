@@ -100,6 +100,9 @@ func loadQueue(chain api.Chain, settings ChainConfig, manifest *cluster.Manifest
 		feeHolders: make(map[holdKey]*gasAccount), checkedGroups: make(map[string]bool),
 		balances: newReadCache[api.Address, uint64](), deliveries: make(map[api.Hash]*delivery), accounts: make(map[string]*gasAccount),
 	}
+	if err := q.loadHolds(); err != nil {
+		return nil, err
+	}
 	records, err := readValues[deliveryRecord](store, chain.String()+"/delivery/")
 	if err != nil {
 		return nil, err
@@ -196,6 +199,7 @@ func (q *queue) findOrAddDelivery(record deliveryRecord, rejection error) (*deli
 	}
 	d := q.addDelivery(record, account)
 	q.store.applyChanges(changeSet{q.formatDeliveryKey(d): &d.deliveryRecord})
+	q.forgetHold(d.getHoldKey())
 	return d, nil
 }
 

@@ -36,7 +36,7 @@ type solanaTerms struct {
 // checkTokenAccount turns the result of a read of owner's USDC account into the relay's rejections.
 func checkTokenAccount(owner api.Address, account token.Account, err error) error {
 	switch {
-	case errors.Is(err, chainrpc.ErrPayeeIsNoOwner):
+	case errors.Is(err, solana.ErrPayeeIsNoOwner):
 		return newRejection(api.ProblemTransferBlocked, "%v", err)
 	case account.State == token.Frozen:
 		return newRejection(api.ProblemTransferBlocked, "the USDC account of %s is frozen", owner)

@@ -23,6 +23,8 @@ export interface WalletIdentity {
   readonly solanaNetwork: SolanaNetwork;
 }
 
+export type HoldRenewal = (signal: AbortSignal) => Promise<unknown>;
+
 export interface TransferRequest {
   wallet: WalletIdentity;
   requestId: string;
@@ -37,6 +39,8 @@ export interface TransferRequest {
   maxValiditySeconds?: number;
   /** Shortens the time after this build in which its bytes may be signed. */
   limitLifetime?: (milliseconds: number) => void;
+  /** Has `renewHold` called every few seconds until the cluster has answered the submission of these bytes. */
+  setHoldRenewal?: (renewHold: HoldRenewal) => void;
 }
 
 /** A `TransactionBuilder` that calls no method of its wallet. */

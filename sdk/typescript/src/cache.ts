@@ -1,8 +1,12 @@
-/** Keeps the results of a pure function. When it is full, it starts again empty. */
+/** Keeps the first value computed for each key. When it is full, it starts again empty. */
 export class BoundedCache<T> {
   readonly #values = new Map<string, T>();
 
   constructor(private readonly maxSize: number) {}
+
+  getValue(key: string): T | undefined {
+    return this.#values.get(key);
+  }
 
   getOrCompute(key: string, compute: () => T): T {
     let value = this.#values.get(key);

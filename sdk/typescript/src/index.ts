@@ -23,6 +23,7 @@ export {
 export { generateKey, getPublicKey, loadKey, parseKey, saveKey } from "./key.js";
 export type { List, PageOptions } from "./list.js";
 export { ManifestConflictError } from "./manifestchain.js";
+export { PayeeIsNoOwnerError } from "./payeeerror.js";
 export type { UsageFilter } from "./platform.js";
 export type { Purchase, Transfer } from "./purchase.js";
 export { Relay, type RelayOptions } from "./relay.js";

@@ -1,5 +1,7 @@
 // The exchange with a seller that x402 and MPP have in common.
 
+import { setTimeout as sleep } from "node:timers/promises";
+
 import { combineSignals, runWithSignals } from "./abort.js";
 import { parseAmount } from "./amount.js";
 import type { CallOptions } from "./connection.js";
@@ -18,6 +20,7 @@ import {
 import type { Purchase } from "./purchase.js";
 import { fetchTarget, type Target } from "./redirect.js";
 import { bufferResponse } from "./sellerbody.js";
+import { RESUBMIT_DELAY_MS } from "./submission.js";
 import type { Intent, Payment, SignedPayment } from "./types.js";
 import { isSameIntent } from "./validation.js";
 import type { TransactionBuilder, Wallet } from "./wallet.js";
@@ -136,6 +139,9 @@ async function completePurchase(
     } catch (error) {
       if (!(error instanceof PendingApprovalError)) {
         throw describeFailure(await addStoredPayment(protocol, error, effect, signal), effect);
+      }
+      if (error.payment.status === "approved") {
+        await sleep(RESUBMIT_DELAY_MS, undefined, { signal }).catch(() => undefined); // The next call reports an abort.
       }
       // The offer can change while approvers decide, so the next iteration fetches it again before signing.
       effect.payment = await protocol.wallet.waitForDecision(protocol.purchase.purchaseId, { signal });

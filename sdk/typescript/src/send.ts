@@ -38,7 +38,7 @@ interface Settlement {
 
 interface SolanaPlan {
   fee_payer: TransferOptions["feePayer"];
-  blockhash: Awaited<ReturnType<TransferOptions["getBlockhash"]>>;
+  blockhash: Awaited<ReturnType<Required<TransferOptions>["getBlockhash"]>>;
   compute_unit_limit: number;
   compute_unit_price?: number;
   create_payee_account?: boolean;
@@ -81,9 +81,10 @@ export class PaymentSender {
     try {
       plan = await this.#callRelay(relay, "/v1/preflight", body, signal);
     } catch (error) {
-      return this.#findStoredTransaction(request.requestId, error, signal);
+      return this.findStoredTransaction(request.requestId, error, signal);
     }
     request.limitLifetime?.(PREFLIGHT_LIFETIME_MS);
+    request.setHoldRenewal?.((renewalSignal) => this.#callRelay(relay, "/v1/preflight", body, renewalSignal));
     if (this.wallet.chain === "base") {
       return createAuthorizationBuilder()(request);
     }
@@ -141,7 +142,7 @@ export class PaymentSender {
   }
 
   /** Lets a retry pass a failed preflight, which the payment's own effect on the balance can cause. */
-  async #findStoredTransaction(requestId: string, preflightError: unknown, signal?: AbortSignal): Promise<Uint8Array> {
+  async findStoredTransaction(requestId: string, preflightError: unknown, signal?: AbortSignal): Promise<Uint8Array> {
     const stored = await this.wallet.getPayment(requestId, { signal }).catch((error: unknown) => {
       throw isProblem(error, "not_found") ? preflightError : wrapErrorAfterEffect(error);
     });

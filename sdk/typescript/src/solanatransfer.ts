@@ -13,6 +13,7 @@ import {
   appendTransactionMessageInstructions,
   compileTransaction,
   createNoopSigner,
+  createSolanaRpc,
   createTransactionMessage,
   getU32Encoder,
   getU64Encoder,
@@ -28,6 +29,8 @@ import {
 import { parseAmount, USDC_DECIMALS } from "./amount.js";
 import type { SolanaNetwork, TransferBuilder } from "./builder.js";
 import { BoundedCache } from "./cache.js";
+import { PayeeIsNoOwnerError } from "./payeeerror.js";
+import { findPayeeObstacle } from "./solanapayee.js";
 import { deriveReference, MEMO_PROGRAM } from "./solanaterms.js";
 
 /** The mint of USDC on mainnet. */
@@ -39,6 +42,7 @@ export const USDC_MINTS: Readonly<Record<SolanaNetwork, Address>> = {
 };
 const SYSTEM_PROGRAM = address("11111111111111111111111111111111");
 const COMPUTE_BUDGET_PROGRAM = address("ComputeBudget111111111111111111111111111111");
+const RPC_TIMEOUT_MS = 10_000;
 const COMPUTE_LIMIT_TAG = 2;
 const COMPUTE_PRICE_TAG = 3;
 const SYSTEM_TRANSFER_TAG = [2, 0, 0, 0];
@@ -47,8 +51,10 @@ const SYSTEM_TRANSFER_TAG = [2, 0, 0, 0];
 const tokenAccounts = new BoundedCache<Promise<ProgramDerivedAddress>>(16_384);
 
 export interface TransferOptions {
-  /** Returns a recent blockhash. */
-  getBlockhash: () => Blockhash | Promise<Blockhash>;
+  /** The Solana server that supplies blockhashes, and shows that the payee still owns its token account. */
+  rpcUrl?: string;
+  /** Replaces that server's blockhashes. Without `rpcUrl` the builder reads no chain, so the caller checks the payee. */
+  getBlockhash?: () => Blockhash | Promise<Blockhash>;
   /** Pays the fee and any rent, and must also sign; the wallet if absent. */
   feePayer?: Address;
   /** Creates the payee's USDC account unless it exists. Its rent counts toward `max_fee_lamports`. */
@@ -70,6 +76,7 @@ export interface TransferOptions {
  * of one amount under one blockhash have different bytes.
  */
 export function createTransferBuilder({
+  rpcUrl,
   getBlockhash,
   feePayer,
   createPayeeAccount,
@@ -78,6 +85,15 @@ export function createTransferBuilder({
   computeUnitPrice,
   memo,
 }: TransferOptions): TransferBuilder {
+  const rpc = rpcUrl === undefined ? undefined : createSolanaRpc(rpcUrl);
+  const fetchBlockhash =
+    getBlockhash ??
+    (rpc &&
+      (async () =>
+        (await rpc.getLatestBlockhash().send({ abortSignal: AbortSignal.timeout(RPC_TIMEOUT_MS) })).value.blockhash));
+  if (fetchBlockhash === undefined) {
+    throw new TypeError("rpcUrl and getBlockhash are absent, expected at least one");
+  }
   return async ({ wallet, requestId, intent, otherAsset }) => {
     const authority = createNoopSigner(address(wallet.address));
     const payer = feePayer === undefined || feePayer === authority.address ? authority : createNoopSigner(feePayer);
@@ -86,6 +102,19 @@ export function createTransferBuilder({
       token: USDC_MINTS[wallet.solanaNetwork],
       units: parseAmount(intent.amount),
     };
+    if (rpc !== undefined) {
+      const tokenAccount = token === undefined ? undefined : await findTokenAccount(payee, address(token));
+      const obstacle = await findPayeeObstacle(
+        rpc,
+        wallet.solanaNetwork,
+        payee,
+        tokenAccount,
+        AbortSignal.timeout(RPC_TIMEOUT_MS),
+      );
+      if (obstacle !== undefined) {
+        throw new PayeeIsNoOwnerError(obstacle);
+      }
+    }
     const instructions = getComputeBudgetInstructions(computeUnitLimit, computeUnitPrice);
     if (token === undefined) {
       instructions.push(getSolTransferInstruction(authority.address, payee, amount));
@@ -116,7 +145,7 @@ export function createTransferBuilder({
     if (memo !== "") {
       instructions.push({ programAddress: MEMO_PROGRAM, data: Buffer.from(memo ?? requestId) });
     }
-    const lifetime = { blockhash: await getBlockhash(), lastValidBlockHeight: 0n }; // The height is not part of the bytes.
+    const lifetime = { blockhash: await fetchBlockhash(), lastValidBlockHeight: 0n }; // The height is not part of the bytes.
     const message = pipe(
       createTransactionMessage({ version: 0 }),
       (draft) => setTransactionMessageFeePayer(payer.address, draft),

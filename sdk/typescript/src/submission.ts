@@ -1,8 +1,11 @@
 // When to submit a payment again, with a later timestamp or fresh bytes.
 
+import { setTimeout as sleep } from "node:timers/promises";
+
 import { runUntilAborted, runWithSignals } from "./abort.js";
 import { findExpiryTime } from "./authorization.js";
-import type { TransferRequest } from "./builder.js";
+import type { HoldRenewal, TransferRequest } from "./builder.js";
+import { BoundedCache } from "./cache.js";
 import type { Connection } from "./connection.js";
 import {
   InvalidTransactionError,
@@ -29,6 +32,11 @@ const CLOCK_MARGIN_SECONDS = 5;
  * valid for about a minute, of which finalization has taken 13 s.
  */
 const TRANSACTION_LIFETIME_MS = 35_000;
+/** A payment that is sealed in time can be signed after an outage, so a relay must hold its funds until then. */
+const HOLD_RENEWAL_INTERVAL_MS = 3000;
+
+/** Maps Solana bytes that a call has left unsigned to their first build, so that a later call keeps their age. */
+const unsignedBuilds = new BoundedCache<number>(4096);
 
 /** One PUT of a payment's or a withdrawal's transaction. */
 export interface Submission {
@@ -60,8 +68,27 @@ export class TransactionSubmitter<Request extends TransferRequest> {
     public limitSeconds: number,
   ) {}
 
-  /** A payment is approved after a signing timeout, or a request whose timestamp was too old. */
   async submitUntilDecided(signal?: AbortSignal): Promise<Payment> {
+    let status: Payment["status"] | undefined;
+    try {
+      const payment = await this.#repeatSubmission(signal);
+      status = payment.status;
+      return payment;
+    } finally {
+      const build = this.#latestBuild;
+      if (
+        status !== "signed" &&
+        status !== "refused" &&
+        this.request.wallet.chain === "solana" &&
+        build !== undefined
+      ) {
+        unsignedBuilds.getOrCompute(formatBuildKey(build.bytes), () => build.startedAt);
+      }
+    }
+  }
+
+  /** A payment is approved after a signing timeout, or a request whose timestamp was too old. */
+  async #repeatSubmission(signal?: AbortSignal): Promise<Payment> {
     const { timeoutMs } = this.connection;
     const deadline = performance.now() + timeoutMs;
     const createTimeoutError = (): Error => new TimeoutError(`no answer within ${timeoutMs} ms`);
@@ -98,20 +125,23 @@ export class TransactionSubmitter<Request extends TransferRequest> {
     const maxValiditySeconds = limitSeconds - Math.min(CLOCK_MARGIN_SECONDS, Math.floor(limitSeconds / 10)) || Infinity;
     let maxLifetimeMs = Infinity;
     const limitLifetime = (milliseconds: number): void => void (maxLifetimeMs = milliseconds);
+    let renewHold: HoldRenewal | undefined;
+    const setHoldRenewal = (renewal: HoldRenewal): void => void (renewHold = renewal);
     const bytes = await runUntilAborted(
-      () => build({ ...request, clusterTime: clock.estimateTime(), maxValiditySeconds, limitLifetime }),
+      () => build({ ...request, clusterTime: clock.estimateTime(), maxValiditySeconds, limitLifetime, setHoldRenewal }),
       signal,
     );
     const [startedAt, builtAt] = [performance.now(), clock.estimateTime()];
     const isBase = request.wallet.chain === "base";
     // Equal bytes have the same, older blockhash.
     if (isBase || this.#latestBuild === undefined || Buffer.compare(this.#latestBuild.bytes, bytes) !== 0) {
-      this.#latestBuild = { bytes, startedAt };
+      this.#latestBuild = { bytes, startedAt: unsignedBuilds.getValue(formatBuildKey(bytes)) ?? startedAt };
     }
     const ageMs = Math.floor(startedAt - this.#latestBuild.startedAt);
     const fullLifetimeMs = computeLifetimeMs(isBase ? findExpiryTime(bytes) - builtAt : Infinity);
     const lifetimeMs = Math.max(Math.min(fullLifetimeMs - ageMs, maxLifetimeMs), 0);
     const validUntil = builtAt + lifetimeMs;
+    const stopRenewal = renewHold && startHoldRenewal(renewHold);
     try {
       return { payment: await this.send({ bytes, validUntil, latestTimestamp: this.#latestTimestamp, signal }) };
     } catch (rejection) {
@@ -132,8 +162,28 @@ export class TransactionSubmitter<Request extends TransferRequest> {
         return { cause: "correction", error };
       }
       throw error;
+    } finally {
+      stopRenewal?.();
     }
   }
+}
+
+function formatBuildKey(bytes: Uint8Array): string {
+  return Buffer.from(bytes).toString("latin1");
+}
+
+/** Calls `renewHold` at intervals until the result is called. A failed renewal does not end the submission. */
+function startHoldRenewal(renewHold: HoldRenewal): () => void {
+  const controller = new AbortController();
+  const { signal } = controller;
+  void (async () => {
+    while (!signal.aborted) {
+      await sleep(HOLD_RENEWAL_INTERVAL_MS, undefined, { signal })
+        .then(() => renewHold(signal))
+        .catch(() => undefined);
+    }
+  })();
+  return () => controller.abort();
 }
 
 /** Returns how long bytes that expire after `validityMs` are worth signing. */

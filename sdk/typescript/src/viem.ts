@@ -38,6 +38,8 @@ import type { TransactionBuilder, Wallet } from "./wallet.js";
 
 /** Covers a USDC transfer to an account without a balance. */
 const DEFAULT_GAS = 100_000n;
+/** Covers that too, with little to spare. The payee's balance can fall to zero after an estimate. */
+const MIN_USDC_GAS = 65_000n;
 const TRANSFER_SELECTOR = "0xa9059cbb";
 const TRANSFER_DATA_SIZE = 68;
 
@@ -46,7 +48,7 @@ export interface NonceAndFees {
   nonce: number;
   maxFeePerGas: bigint;
   maxPriorityFeePerGas: bigint;
-  /** 100,000 by default. Its product with `maxFeePerGas` must not exceed the policy's `max_fee_wei`. */
+  /** 100,000 by default, and raised to 65,000 for USDC. Its product with `maxFeePerGas` must not exceed the policy's `max_fee_wei`. */
   gas?: bigint;
 }
 
@@ -67,9 +69,21 @@ export function createTransferBuilder(
     const data = encodeFunctionData({ abi: erc20Abi, functionName: "transfer", args: [payee, units] });
     const call = token === undefined ? { to: payee, value: units } : { to: getAddress(token), data };
     return hexToBytes(
-      serializeTransaction({ type: "eip1559", chainId, nonce, maxFeePerGas, maxPriorityFeePerGas, gas, ...call }),
+      serializeTransaction({
+        type: "eip1559",
+        chainId,
+        nonce,
+        maxFeePerGas,
+        maxPriorityFeePerGas,
+        gas: otherAsset ? gas : raiseGasLimit(gas),
+        ...call,
+      }),
     );
   };
+}
+
+function raiseGasLimit(gas = 0n): bigint {
+  return gas < MIN_USDC_GAS ? MIN_USDC_GAS : gas;
 }
 
 /** Returns the argument of `eth_sendRawTransaction` for a payment that is an EIP-1559 transaction. */
@@ -84,7 +98,7 @@ export function getSignedTransaction(payment: SignedPayment): TransactionSeriali
 
 /**
  * Returns a viem account for one purchase. It takes the payee and amount from what it signs: an
- * EIP-1559 USDC `transfer` or an EIP-3009 `TransferWithAuthorization`.
+ * EIP-1559 USDC `transfer` or an EIP-3009 `TransferWithAuthorization`. It raises a gas limit to 65,000.
  *
  * On a retry, `signTransaction` returns the stored transaction. `signTypedData` can return only a
  * signature, so it throws AlreadySignedError unless the typed data is the stored one. A payment that
@@ -98,7 +112,12 @@ export function createPurchaseAccount(wallet: Wallet, purchase: Purchase): Local
     signTransaction: async (transaction) => {
       const transfer = decodeTransfer(wallet.baseToken, transaction);
       return getSignedTransaction(
-        await signPurchase(wallet, purchase, transfer, hexToBytes(serializeTransaction(transaction))),
+        await signPurchase(
+          wallet,
+          purchase,
+          transfer,
+          hexToBytes(serializeTransaction({ ...transaction, gas: raiseGasLimit(transaction.gas) })),
+        ),
       );
     },
     signTypedData: (typedData) => signAuthorization(wallet, purchase, typedData as TypedDataDefinition),

@@ -24,6 +24,7 @@ import {
   withUnknownOutcome,
   wrapErrorAfterEffect,
 } from "./errors.js";
+import { PayeeIsNoOwnerError } from "./payeeerror.js";
 import type { Relay } from "./relay.js";
 import { PaymentSender, type SenderClient, type SettledPayment } from "./send.js";
 import { verifySignature } from "./signature.js";
@@ -237,7 +238,17 @@ export class Wallet {
     const hint = request.isWithdrawal ? new ValidityHint(0, 0) : this.#validityHint;
     const initialLimit = hint.selectLimit();
     const send = (submission: Submission): Promise<Payment> => this.#submitTransaction(request, submission);
-    const submitter = new TransactionSubmitter(this.#connection, request, build, send, initialLimit);
+    const buildOrResume: TransactionBuilder = async (buildRequest) => {
+      try {
+        return await build(buildRequest);
+      } catch (error) {
+        if (!(error instanceof PayeeIsNoOwnerError)) {
+          throw error;
+        }
+        return this.#sender.findStoredTransaction(request.requestId, error, options?.signal);
+      }
+    };
+    const submitter = new TransactionSubmitter(this.#connection, request, buildOrResume, send, initialLimit);
     let payment: Payment | undefined;
     try {
       return (payment = await submitter.submitUntilDecided(options?.signal));

@@ -235,10 +235,7 @@ test("a stored Solana payment is not sent for another fee payer or memo", async 
 for (const [chain, createMarket] of MARKETS) {
   test(`${chain}: an expired payment is resent, and is unusable only if the seller rejects it`, async (context) => {
     const market = await createMarket(context);
-    if (chain === "base") {
-      market.seller.offer.maxTimeoutSeconds = 6; // The reference facilitator would need all of that.
-      context.mock.method(market.seller.facilitator, "settle", () => Promise.resolve({ success: true }));
-    }
+    market.seller.offer.maxTimeoutSeconds = 16;
     await buyReport(market, ORDER);
     const hasExpired = async (): Promise<boolean> =>
       chain === "solana" || (await market.wallet.getPayment(ORDER.purchaseId)).transaction_expired === true;
@@ -249,7 +246,7 @@ for (const [chain, createMarket] of MARKETS) {
     market.seller.rejectionReason = "too_late";
     const message = /expired.*too_late.*do not retry.* new ID/;
     await assert.rejects(buyReport(market, ORDER), { name: "UnusablePaymentError", message });
-    assert.equal(await getSignedTotal(market), "0.012345");
+    await assertCharged(market, "0.012345");
   });
 }
 

@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { setImmediate as yieldToEventLoop } from "node:timers/promises";
 
 import { getCompiledTransactionMessageDecoder } from "@solana/kit";
-import { OutcomeUnknownError } from "cuvane";
+import { getSignedAuthorization, OutcomeUnknownError, type SignedPayment } from "cuvane";
 import { fetchPurchase } from "cuvane/x402";
 
 import { getSignedTotal } from "./support/cluster.js";
@@ -63,13 +63,26 @@ test("a local clock that is ahead does not make a rejected payment unusable", as
   await assert.rejects(buyReport(market, ORDER), OutcomeUnknownError);
 });
 
-test(
-  "an offer that is valid for less time than facilitators need is not signed",
-  { todo: "known issue" },
-  async (context) => {
-    const market = await createBaseMarket(context);
-    market.seller.offer.maxTimeoutSeconds = 5;
-    await assert.rejects(buyReport(market, ORDER), { name: "NoPayableOfferError", message: /maxTimeoutSeconds/ });
-    assert.equal(await getSignedTotal(market), "0.000000");
-  },
-);
+test("an offer that is valid for less time than facilitators need settles", async (context) => {
+  const market = await createBaseMarket(context);
+  market.seller.offer.maxTimeoutSeconds = 5;
+  const startedAt = Date.now();
+  context.mock.method(Date, "now", () => startedAt); // The facilitator's verdict does not depend on this machine's load.
+  await buyReport(market, ORDER);
+  await assertCharged(market, "0.012345");
+  const payment = (await market.wallet.getPayment(ORDER.purchaseId)) as SignedPayment;
+  const validBefore = Number(getSignedAuthorization(payment).authorization.validBefore);
+  assert.ok(validBefore - Math.floor(Date.parse(payment.created_at) / 1000) >= 6);
+});
+
+test("an offer is not signed if the policy allows less time than facilitators need", async (context) => {
+  const market = await createBaseMarket(context);
+  const { policy } = await market.admin.getWallet(market.business, market.wallet.id);
+  await market.admin.putWalletPolicy(market.business, market.wallet.id, {
+    ...policy,
+    version: 2,
+    max_authorization_seconds: 5,
+  });
+  await assert.rejects(buyReport(market, ORDER), { name: "InvalidTransactionError" });
+  assert.equal(await getSignedTotal(market), "0.000000");
+});

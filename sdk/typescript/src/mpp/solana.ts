@@ -11,9 +11,10 @@ import {
 import type { Challenge } from "mppx";
 
 import { USDC_DECIMALS } from "../amount.js";
-import { formatValue, ignoreProblem, NoPayableOfferError } from "../errors.js";
+import { formatValue } from "../errors.js";
 import { checkPurchase } from "../purchase.js";
 import { createTransferBuilder, getSignedTransaction, USDC_MINTS, type TransferOptions } from "../solana.js";
+import { checkOfferPayee, rejectUnsignedPurchase } from "../solanaoffer.js";
 import { findBlockhashExpiry, findMismatch } from "../solanaterms.js";
 import type { TransactionBuilder, Wallet } from "../wallet.js";
 import { getMethodDetails, type Charge, type MppPurchase } from "./offer.js";
@@ -105,20 +106,17 @@ function createBuilder(rpc: Rpc<SolanaRpcApi>, terms: SellerTerms, abortSignal: 
     computeUnitPrice: 1n,
   });
   return async (request) => {
-    const { wallet, requestId } = request;
+    const { wallet } = request;
+    await checkOfferPayee(rpc, request, abortSignal);
     const message = await build(request);
     const signerCount = terms.feePayer === wallet.address ? 1 : 2;
     const unsigned = Buffer.concat([Uint8Array.of(signerCount), new Uint8Array(signerCount * SIGNATURE_SIZE), message]);
     const { value } = await rpc
       .simulateTransaction(base64.encode(unsigned) as Base64EncodedWireTransaction, { encoding: "base64" })
       .send({ abortSignal });
-    if (
-      value.err &&
-      (await ignoreProblem(wallet.getPayment(requestId, { signal: abortSignal })))?.status !== "signed"
-    ) {
-      throw new NoPayableOfferError([
-        `the transaction's simulation fails with ${formatValue(value.err)}: check the wallet's USDC, the fee payer's SOL and the payee's token account`,
-      ]);
+    if (value.err) {
+      const reason = `the transaction's simulation fails with ${formatValue(value.err)}: check the wallet's USDC, the fee payer's SOL and the payee's token account`;
+      await rejectUnsignedPurchase(request, reason, abortSignal);
     }
     return message;
   };

@@ -15,6 +15,8 @@ import type { TransactionBuilder, Wallet } from "../wallet.js";
 import type { X402Purchase } from "./offer.js";
 import { createScheme, type PurchaseScheme } from "./scheme.js";
 
+/** The validity that the reference facilitator requires an authorization to have left. It sets no maximum. */
+const FACILITATOR_MARGIN_SECONDS = 6;
 const V1_NETWORKS = new Map([
   [8453, "base"],
   [84532, "base-sepolia"],
@@ -23,7 +25,7 @@ const V1_NETWORKS = new Map([
 /**
  * Returns the x402 scheme that pays for one purchase on Base, with an EIP-3009 authorization. The
  * payload always holds the one authorization that is signed for the purchase ID. It is valid for the
- * seller's `maxTimeoutSeconds`, but at most 10 minutes and the policy's `max_authorization_seconds`.
+ * seller's `maxTimeoutSeconds`, but at least 7 s, and at most 10 minutes and the policy's `max_authorization_seconds`.
  */
 export function createBaseScheme(wallet: Wallet, purchase: X402Purchase): PurchaseScheme {
   checkPurchase(wallet, "base", purchase);
@@ -63,7 +65,13 @@ function parseTerms(token: TokenDomain, { maxTimeoutSeconds, extra }: PaymentReq
   }
   checkInteger("the seller's maxTimeoutSeconds", maxTimeoutSeconds, 1, Number.MAX_SAFE_INTEGER);
   const seconds = Math.min(maxTimeoutSeconds, DEFAULT_VALIDITY_SECONDS);
-  const build: TransactionBuilder = (request) =>
-    createAuthorizationBuilder(Math.min(seconds, request.maxValiditySeconds ?? seconds))(request);
+  const build: TransactionBuilder = (request) => {
+    const validitySeconds = Math.max(
+      Math.min(seconds, request.maxValiditySeconds ?? seconds),
+      FACILITATOR_MARGIN_SECONDS + 1,
+    );
+    request.limitLifetime?.(1000 * (validitySeconds - FACILITATOR_MARGIN_SECONDS));
+    return createAuthorizationBuilder(validitySeconds)(request);
+  };
   return { build };
 }

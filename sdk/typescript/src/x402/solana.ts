@@ -18,6 +18,8 @@ import { formatValue } from "../errors.js";
 import { checkPurchase } from "../purchase.js";
 import type { Terms } from "../seller.js";
 import { getSignedTransaction, USDC_MINTS } from "../solana.js";
+import { checkOfferPayee } from "../solanaoffer.js";
+import type { PayeeRpc } from "../solanapayee.js";
 import { decodeMessage, deriveReference, findBlockhashExpiry, findMismatch, MEMO_PROGRAM } from "../solanaterms.js";
 import type { BuildRequest, Wallet } from "../wallet.js";
 import type { X402Purchase } from "./offer.js";
@@ -29,7 +31,7 @@ const NETWORKS = {
 } as const;
 
 export interface SolanaPurchase extends X402Purchase {
-  /** The Solana RPC server that supplies the mint and blockhashes; the public one if absent. */
+  /** The Solana RPC server that supplies the mint, the payee's token account and blockhashes; the public one if absent. */
   rpcUrl?: string;
 }
 
@@ -42,21 +44,23 @@ export function createSolanaScheme(wallet: Wallet, purchase: SolanaPurchase): Pu
   const { rpcUrl } = purchase;
   const { network, networkV1 } = NETWORKS[wallet.solanaNetwork];
   const referenceScheme = new ExactSvmScheme(createNoopSigner(address(wallet.address)), { rpcUrl });
+  const rpc = createRpcClient(network, rpcUrl);
   return createScheme(wallet, purchase, {
     chain: "solana",
     network,
     networkV1,
     isUsdc: (asset) => asset === USDC_MINTS[wallet.solanaNetwork],
-    parseTerms: (requirements, x402Version) => parseTerms(wallet, referenceScheme, requirements, x402Version),
+    parseTerms: (requirements, x402Version) => parseTerms(wallet, rpc, referenceScheme, requirements, x402Version),
     encodePayload: async (payment) => ({
       transaction: getBase64EncodedWireTransaction(await getSignedTransaction(wallet, payment)),
     }),
-    findExpiry: (payment, signal) => findBlockhashExpiry(payment, createRpcClient(network, rpcUrl), signal),
+    findExpiry: (payment, signal) => findBlockhashExpiry(payment, rpc, signal),
   });
 }
 
 function parseTerms(
   wallet: Wallet,
+  rpc: PayeeRpc,
   referenceScheme: ExactSvmScheme,
   requirements: PaymentRequirements,
   x402Version: 1 | 2,
@@ -75,6 +79,7 @@ function parseTerms(
   }
   return {
     build: async (request) => {
+      await checkOfferPayee(rpc, request);
       // The seller's extra.recentBlockhash is omitted, because it is as old as the offer and may have expired.
       const { payload } = await referenceScheme.createPaymentPayload(2, { ...requirements, extra: { feePayer, memo } });
       const { messageBytes } = getTransactionDecoder().decode(base64.decode(payload.transaction as string));

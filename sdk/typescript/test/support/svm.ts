@@ -42,12 +42,13 @@ export class LocalSolana {
     await this.setUsdcBalance(owner, amount);
   }
 
-  async setUsdcBalance(owner: string, amount: bigint): Promise<void> {
+  /** `currentOwner` has the effect of the instruction SetAuthority. */
+  async setUsdcBalance(owner: string, amount: bigint, currentOwner = owner): Promise<void> {
     const unset = { delegate: null, isNative: null, delegatedAmount: 0n, closeAuthority: null };
     const token = {
       ...unset,
       mint: USDC_MINTS[this.network],
-      owner: address(owner),
+      owner: address(currentOwner),
       amount,
       state: AccountState.Initialized,
     };

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/chain/solana"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/lib/httppool"
+)
+
+const (
+	rpcTimeout         = 10 * time.Second
+	maxRPCResponseSize = 64 << 10
+	// A token account starts with its mint and its owner.
+	tokenOwnerStart, tokenOwnerEnd = 32, 64
+)
+
+// ErrPayeeIsNoOwner matches the error of a builder that finds that a Solana payee could not spend what it receives. The
+// call has had nothing signed.
+var ErrPayeeIsNoOwner = solana.ErrPayeeIsNoOwner
+
+var rpcClient = &http.Client{Timeout: rpcTimeout, Transport: httppool.NewTransport(&http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: time.Minute})}
+
+// solanaServer is the URL of a JSON-RPC server. No error quotes it, because providers put an API key in it.
+type solanaServer string
+
+type solanaAccount struct {
+	// Program is the program that owns the account.
+	Program api.Address `json:"owner"`
+	// Data has the content, followed by the name of its encoding.
+	Data [2]string `json:"data"`
+}
+
+func callRPC[T any](ctx context.Context, server solanaServer, method string, parameters ...any) (T, error) {
+	var answer struct {
+		Result *T `json:"result"`
+		Error  struct {
+			Message string `json:"message"`
+		} `json:"error"`
+	}
+	err := server.postCall(ctx, map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}, &answer)
+	if failure, quotesURL := errors.AsType[*url.Error](err); quotesURL {
+		err = failure.Err
+	}
+	switch {
+	case err != nil:
+		return *new(T), fmt.Errorf("call %s at RPCURL: %w", method, err)
+	case answer.Result == nil:
+		return *new(T), fmt.Errorf("call %s at RPCURL: no result, and error %.200q", method, answer.Error.Message)
+	}
+	return *answer.Result, nil
+}
+
+func (s solanaServer) postCall(ctx context.Context, call, answer any) error {
+	body, err := json.Marshal(call)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, string(s), bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := rpcClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("HTTP status %d", response.StatusCode)
+	}
+	return json.UnmarshalRead(io.LimitReader(response.Body, maxRPCResponseSize), answer)
+}
+
+// fetchAccount returns nil if address has no account, and at most tokenOwnerEnd bytes of data.
+func (s solanaServer) fetchAccount(ctx context.Context, address [32]byte) (*solanaAccount, error) {
+	result, err := callRPC[struct {
+		Value *solanaAccount `json:"value"`
+	}](ctx, s, "getAccountInfo", api.Address{Chain: api.ChainSolana, Bytes: address},
+		map[string]any{"encoding": "base64", "commitment": "confirmed", "dataSlice": map[string]int{"offset": 0, "length": tokenOwnerEnd}})
+	return result.Value, err
+}
+
+// checkPayee returns an error unless the payee of transfer could spend what it receives.
+func (s solanaServer) checkPayee(ctx context.Context, network cluster.SolanaNetwork, transfer chain.Transfer) error {
+	account, err := s.fetchAccount(ctx, transfer.Payee.Bytes)
+	if account != nil {
+		err = solana.CheckPayeeProgram(transfer.Payee, account.Program.Bytes)
+	}
+	if err != nil || transfer.Asset.IsNative() {
+		return err
+	}
+	destination := solana.NewForNetwork(network).DeriveAssetAccount(transfer.Payee, transfer.Asset)
+	if account, err = s.fetchAccount(ctx, destination); account == nil {
+		return err
+	}
+	data, err := base64.StdEncoding.DecodeString(account.Data[0])
+	if err != nil || len(data) < tokenOwnerEnd { // An address that has only received SOL has no data.
+		return err
+	}
+	return solana.CheckAccountOwner(transfer.Payee, destination, [32]byte(data[tokenOwnerStart:]))
+}
+
+// fetchBlockhash returns an error if the server has another public network, whose blockhash could never execute.
+func (s solanaServer) fetchBlockhash(ctx context.Context, network cluster.SolanaNetwork) ([32]byte, error) {
+	genesisHash, err := callRPC[string](ctx, s, "getGenesisHash")
+	if err == nil {
+		err = solana.CheckGenesisHash(network, genesisHash, true)
+	}
+	if err != nil {
+		return [32]byte{}, err
+	}
+	result, err := callRPC[struct {
+		Value struct {
+			Blockhash api.Address `json:"blockhash"`
+		} `json:"value"`
+	}](ctx, s, "getLatestBlockhash", map[string]any{"commitment": "confirmed"})
+	if err == nil && result.Value.Blockhash.Chain != api.ChainSolana {
+		err = errors.New("the result of getLatestBlockhash has no blockhash")
+	}
+	return result.Value.Blockhash.Bytes, err
+}

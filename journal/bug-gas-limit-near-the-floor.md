@@ -1,0 +1,13 @@
+# A gas limit just above the floor was signed and could not settle
+
+**Found by** a model that collected the known limits.
+
+**How it showed.** The SDKs built a USDC transfer with a gas limit of 34,000, which the cluster signs and counts.
+
+**Cause.** The cluster's floor holds for any token. By the costs of its storage accesses, USDC needs about 45,000, and 62,000 for a payee without a balance. Neither figure was measured on Base.
+
+**Fix.** Both SDKs' builders and the viem account raise the limit to 65,000. Unused gas is free, so a valid estimate costs no more. A higher floor in the cluster would refuse valid estimates, so a caller's own bytes are unchanged.
+
+**Cost.** The raised limit counts toward `max_fee_wei` and the fee caps.
+
+**Tests.** `client.TestBuilderRaisesAGasLimitThatUSDCExceeds` and `unsettleable.test.ts`.
