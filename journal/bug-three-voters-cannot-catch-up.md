@@ -21,11 +21,11 @@ also replaces a replica that is behind the source's log.
 The shard then needs a fourth operator, or a recovery, which freezes its businesses although no entry was lost.
 
 A model that tested consensus showed that they are also missing if a single signer's low disk has archived them. With one operator down, a rebuild has exactly three signers,
-and the entries need all three signatures, so no small fix exists. The log of the requester's sibling, which is no signer, no longer counts.
+and the entries need all three signatures, so the rebuilt nodes now [retain their checkpoints](bug-rebuilt-nodes-discard-their-checkpoints.md). The log of the requester's sibling, which is no signer, no longer counts.
 
 **Cost.** While an operator is down, a rebuild or a move also copies the log since then, and writes it twice. If the leader has restarted since, that is all the log that is not archived, which usually exceeds the bound.
 One command in entry version 3, fields in protocol 9, and one kind of record in version 3 of the store.
 
 **Tests.** `sim.TestLaggingOperatorCatchesUpFromTwoRebuiltOnes`, `e2e.TestLaggingOperatorSignsWithTwoRebuiltOnes`, `sim.TestNodeIsRebuiltFromLogsThatDifferInRaftsOwnEntries`,
 `storage.TestInstalledEntriesAppearOnlyWithTheState`, `checkpoint.TestEntriesNeedThreeOperatorsSignatures`, `sim.TestRecoveryOfThreeVotersThatCannotCatchUp`,
-`sim.TestMoveIncludesEntriesThatOnlyTheSiblingHasArchived`. `sim.TestLaggingOperatorCatchesUpAfterOneSignerHasArchived` is an expected failure.
+`sim.TestMoveIncludesEntriesThatOnlyTheSiblingHasArchived`.

@@ -146,5 +146,6 @@ func (n *Node) checkHistory(context.Context) error {
 	n.checkpointRate.addSample(now, n.set.Checkpoints.ReceivedBytes.Load(), pendingCount > 0)
 	n.segmentRate.addSample(now, n.set.History.CopiedBytes.Load(), n.set.GetHistoryStatus().MissingCount > 0)
 	n.store.RemoveSpools(now.Add(-checkpoint.MaxResumeDuration))
+	n.store.LimitRetainedSpools()
 	return n.set.History.GetStoreError()
 }

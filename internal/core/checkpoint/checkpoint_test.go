@@ -96,6 +96,8 @@ func (e endpoint) Send(to cluster.NodeID, _ cluster.Shard, sent peerproto.Messag
 			e.sources[to].HandleChunkRequest(e.now, e.self, message)
 		case *peerproto.CheckpointOffer:
 			e.fetcher.HandleOffer(e.now, e.self, message)
+		case *peerproto.CheckpointCertificate:
+			e.fetcher.HandleCertificate(e.self, message)
 		case *peerproto.Chunk:
 			e.fetcher.HandleChunk(e.now, e.self, message)
 		}

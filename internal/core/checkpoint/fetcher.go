@@ -48,6 +48,8 @@ type Fetcher struct {
 	// set too, the fetcher awaits the offer of its other node, which is the first source if it has the same digest.
 	UncountedOperator cluster.Operator
 	UsesSibling       bool
+	// RetainedAfter, if set before the first Tick, allows a checkpoint above that index which one replica has retained.
+	RetainedAfter uint64
 
 	environment Environment
 	after       uint64
@@ -56,14 +58,17 @@ type Fetcher struct {
 	installation disk.Installation
 	// spool is nil without a call of Resume.
 	spool disk.Spool
-	state State
+	// lastChunk is the one that spool lacks.
+	lastChunk []byte
+	state     State
 	// failure says why state is Failed. err is set too if that is an error of the disk.
 	failure, err error
 	isCanceled   bool
 
-	offers   [cluster.OperatorCount]receivedOffer
-	deadline time.Duration
-	nextPoll time.Duration
+	offers       [cluster.OperatorCount]receivedOffer
+	certificates [cluster.OperatorCount]receivedCertificate
+	deadline     time.Duration
+	nextPoll     time.Duration
 	// hasSignedQuorum says that three operators have signed offers for one index.
 	hasSignedQuorum bool
 	// siblingDeadline is zero until three offers agree.
@@ -88,7 +93,9 @@ func (f *Fetcher) Tick(now time.Duration, nodes []cluster.NodeID) (State, error)
 	case f.receiver != nil:
 		f.tickDownload(now, nodes)
 	case now >= f.deadline:
-		f.fail(f.describeOffers())
+		if failure := f.describeOffers(); !f.startRetainedDownload(now) {
+			f.fail(failure)
+		}
 	case now >= f.nextPoll:
 		f.nextPoll = now + pollInterval
 		for _, node := range nodes {

@@ -55,6 +55,8 @@ func (f *Fetcher) spoolChunk(chunk *pendingChunk) {
 	//guard:require I8 TestSpoolAloneCompletesNoDownload only=Size
 	if f.spool != nil && chunk.offset+uint64(len(chunk.data)) < f.receiver.offer.Size {
 		f.spool.AppendRecord(chunk.data)
+	} else {
+		f.lastChunk = chunk.data
 	}
 }
 

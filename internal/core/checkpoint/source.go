@@ -31,7 +31,9 @@ const (
 type snapshot struct {
 	state   disk.Snapshot
 	content content
-	offer   peerproto.CheckpointOffer
+	// stored replaces state and content in a retained checkpoint.
+	stored disk.RetainedSpool
+	offer  peerproto.CheckpointOffer
 	// signer has made offer.Signature.
 	signer   *secrets.Credentials
 	deadline time.Duration
@@ -76,6 +78,9 @@ func (s *snapshot) getResumeDuration() time.Duration {
 type Source struct {
 	environment Environment
 	snapshots   []*snapshot
+	// retained and its certificate are nil unless LoadRetained has found one. It needs no lease.
+	retained    *snapshot
+	certificate *peerproto.CheckpointCertificate
 	// unreadableIndex is the index of the latest checkpoint whose state could not be read.
 	unreadableIndex uint64
 	err             error
@@ -132,7 +137,9 @@ func (s *Source) hashWithEntries(hashed *snapshot) {
 // handleReadError withdraws a snapshot. The disk itself reports damage or a failure.
 func (s *Source) handleReadError(failed *snapshot, err error) {
 	s.environment.Logger.Warn("withdrew a checkpoint", "shard", s.environment.Shard, "index", failed.offer.Index, "reason", err)
-	if failed.deadline = 0; !errors.Is(err, errUnreadableLog) {
+	if failed.deadline = 0; failed == s.retained {
+		s.removeRetained()
+	} else if failed.stored == nil && !errors.Is(err, errUnreadableLog) {
 		s.unreadableIndex = max(s.unreadableIndex, failed.offer.Index)
 	}
 }
@@ -202,6 +209,9 @@ func (s *Source) signOffer(signed *snapshot) {
 // HandleRequest offers the oldest checkpoint that suits the request, and reports whether there is one. One with an
 // unreadable state counts, because the other replicas have it, and this one could not read a newer one either.
 func (s *Source) HandleRequest(now time.Duration, from cluster.NodeID, request *peerproto.CheckpointRequest) bool {
+	if s.certificate != nil {
+		s.environment.Network.Send(from, s.environment.Shard, s.certificate)
+	}
 	for _, offered := range s.snapshots {
 		if offered.offer.Index > request.After && offered.deadline != 0 {
 			offered.deadline = now + leaseDuration
@@ -216,12 +226,13 @@ func (s *Source) HandleRequest(now time.Duration, from cluster.NodeID, request *
 
 // HandleChunkRequest renews the lease and queues the read of a chunk.
 func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, request *peerproto.ChunkRequest) {
-	index := slices.IndexFunc(s.snapshots, func(s *snapshot) bool { return s.offer.Index == request.Index && s.deadline != 0 })
+	held := append(slices.Clone(s.snapshots), s.retained)
+	index := slices.IndexFunc(held, func(s *snapshot) bool { return s != nil && s.offer.Index == request.Index && s.deadline != 0 })
 	if index < 0 {
 		s.environment.Network.Send(from, s.environment.Shard, &peerproto.Chunk{Index: request.Index, IsMissing: true})
 		return
 	}
-	served := s.snapshots[index]
+	served := held[index]
 	served.deadline, served.isRequested = now+leaseDuration, true
 	chunkSize := uint64(s.environment.ChunkSize)
 	//guard:reject I7 TestChunkRequestsAreBoundedAndAwaitTheDigest only=IsSigned
@@ -238,10 +249,21 @@ func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, requ
 	}
 }
 
+// readChunk runs in a background task. offset is a multiple of size, and at most the stream's length.
+func (s *snapshot) readChunk(reader *chunkReader, offset uint64, size int) (chunk []byte, err error) {
+	index := int(offset / uint64(size))
+	if s.stored == nil {
+		chunk, _, err = reader.readChunk(&s.content, s.cursors[index], size)
+	} else if chunk = s.stored.ReadRecordAt(1 + index); chunk == nil && offset < s.offer.Size {
+		err = errRetainedChunkLost
+	}
+	return chunk, err
+}
+
 func (s *Source) sendNextChunk(served *snapshot, u *upload) {
 	request, size := u.requests[0], s.environment.ChunkSize
 	s.environment.StartTask(func() {
-		chunk, _, err := u.reader.readChunk(&served.content, served.cursors[request.offset/uint64(size)], size)
+		chunk, err := served.readChunk(&u.reader, request.offset, size)
 		s.environment.Post(func() {
 			if err != nil {
 				s.handleReadError(served, err)

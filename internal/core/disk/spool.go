@@ -9,4 +9,14 @@ type Spool interface {
 	AppendRecord(record []byte)
 	// Clear removes all records.
 	Clear()
+	// Retain moves all records to the shard's RetainedSpool, and removes its earlier ones.
+	Retain()
+}
+
+// A RetainedSpool holds the records of a finished download. It may lose any, as it does if the disk lacks space. It is safe for
+// concurrent use.
+type RetainedSpool interface {
+	// ReadRecordAt returns nil if the record at index is absent or damaged.
+	ReadRecordAt(index int) []byte
+	Remove()
 }

@@ -78,6 +78,34 @@ func (m *CheckpointOffer) readFrom(decoder *codec.Decoder) {
 	decoder.ReadFixed(m.Signature[:])
 }
 
+// CheckpointCertificate offers a checkpoint that the sender has installed and retained. Offer.Signature is unused.
+type CheckpointCertificate struct {
+	Offer      CheckpointOffer
+	Signers    cluster.OperatorSet
+	Signatures [cluster.OperatorCount][64]byte
+}
+
+func (*CheckpointCertificate) getKind() messageKind { return kindCheckpointCertificate }
+
+func (m *CheckpointCertificate) appendTo(data []byte) []byte {
+	data = append(m.Offer.appendTo(data), byte(m.Signers))
+	for operator := range m.Signers.All() {
+		data = append(data, m.Signatures[operator-1][:]...)
+	}
+	return data
+}
+
+func (m *CheckpointCertificate) readFrom(decoder *codec.Decoder) {
+	m.Offer.readFrom(decoder)
+	if m.Signers = cluster.OperatorSet(decoder.ReadUint8()); m.Signers&^cluster.AllOperators != 0 {
+		decoder.Fail("a signer is no operator")
+		return
+	}
+	for operator := range m.Signers.All() {
+		decoder.ReadFixed(m.Signatures[operator-1][:])
+	}
+}
+
 // ChunkRequest asks for the part of a checkpoint's stream at Offset, a multiple of the chunk size. The reply repeats Index and Offset.
 type ChunkRequest struct {
 	Index, Offset uint64

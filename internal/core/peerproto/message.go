@@ -53,6 +53,7 @@ const (
 	kindEpochAttestations
 	kindSegmentRequest
 	kindSegmentReply
+	kindCheckpointCertificate
 )
 
 func newMessage(kind messageKind) Message {
@@ -95,6 +96,8 @@ func newMessage(kind messageKind) Message {
 		return new(CheckpointRequest)
 	case kindCheckpointOffer:
 		return new(CheckpointOffer)
+	case kindCheckpointCertificate:
+		return new(CheckpointCertificate)
 	case kindChunkRequest:
 		return new(ChunkRequest)
 	case kindECDSA:

@@ -33,6 +33,8 @@ func MeasurePayload(message Message) int {
 		return len(message.Data)
 	case *CheckpointOffer:
 		return len(message.Membership)
+	case *CheckpointCertificate:
+		return len(message.Offer.Membership)
 	case *Chunk:
 		return len(message.Data)
 	}

@@ -30,6 +30,8 @@ type Storage interface {
 	// OpenSpool returns what an interrupted download of the shard's checkpoint has left. ListSpools returns such shards.
 	OpenSpool(cluster.Shard) disk.Spool
 	ListSpools() []cluster.Shard
+	// OpenRetainedSpool returns the checkpoint that the replica keeps for a lagging operator.
+	OpenRetainedSpool(cluster.Shard) disk.RetainedSpool
 	// QuarantineShard removes a suspect replica's disk from use and keeps it.
 	QuarantineShard(cluster.Shard) error
 	// RepairShard completes a stopped replica's appends, and removes a damaged entry from its log together with all

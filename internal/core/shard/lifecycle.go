@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -99,6 +100,10 @@ func (s *Shard) handleLifecycleMessage(now time.Duration, link peers.Link, messa
 		if s.fetcher != nil {
 			s.fetcher.HandleOffer(now, link.Peer, message)
 		}
+	case *peerproto.CheckpointCertificate:
+		if s.fetcher != nil {
+			s.fetcher.HandleCertificate(link.Peer, message)
+		}
 	case *peerproto.ChunkRequest:
 		if s.member != nil {
 			return false
@@ -154,9 +159,22 @@ func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 	return cmp.Or(err, s.err)
 }
 
+// findLaggingIndex returns the lowest index that another operator has applied. It is zero unless each has a caught-up replica now.
+func (s *Shard) findLaggingIndex() uint64 {
+	reported, vacant := s.set.Peers.GetView().GetShard(s.id), s.set.GetCredentials().Manifests.GetNewest().SelectSlots(cluster.SlotVacant)
+	index := uint64(math.MaxUint64)
+	for operator := range (cluster.AllOperators &^ vacant).Without(s.set.config.Self.Operator()).All() {
+		index = min(index, reported.GetAppliedIndex(operator))
+	}
+	return index
+}
+
 func (s *Shard) retireReplica() {
 	s.isRetiring = true
-	s.replaceDisk(func(done func(error)) { s.set.config.Storage.RetireShard(s.id, done) }, func() {
+	s.replaceDisk(func(done func(error)) {
+		s.set.config.Storage.OpenRetainedSpool(s.id).Remove()
+		s.set.config.Storage.RetireShard(s.id, done)
+	}, func() {
 		s.isRetiring, s.repairState = false, repairState{}
 		s.isAssigned, s.isStored, s.rejoinAt = false, false, s.set.config.Clock.GetMonotonicTime()+rejoinDelay
 		s.set.config.Logger.Info("handed over the replica", "shard", s.id)
@@ -248,7 +266,7 @@ func (s *Shard) startFetch(now time.Duration) error {
 		}
 	}
 	s.fetcher = s.newFetcher(now, after, choice, installation)
-	s.fetcher.OmitsLog, s.hasSpool = s.omitsLog, false
+	s.fetcher.OmitsLog, s.fetcher.RetainedAfter, s.hasSpool = s.omitsLog, after, false
 	s.fetcher.Resume(now, s.set.config.Storage.OpenSpool(s.id), after)
 	return nil
 }
@@ -320,6 +338,7 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 		s.set.Alarms.Raise(alarm.ReplicaRebuilt, s.id, fmt.Sprintf(
 			"the log ends at index %d, before the leader's begins; replaced by the checkpoint at index %d", m.status.LastIndex, fetcher.GetIndex()))
 	}
+	isRetained := s.findLaggingIndex() < fetcher.GetBaseIndex()
 	var install func(done func(error))
 	install = func(done func(error)) {
 		hasMore, err := fetcher.PrepareLog()
@@ -329,6 +348,9 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 		}
 		if err == nil && hasEntries {
 			err = s.set.config.Storage.QuarantineShard(s.id)
+		}
+		if err == nil && isRetained {
+			fetcher.RetainSpool()
 		}
 		if err == nil {
 			err = fetcher.Install(predecessor)

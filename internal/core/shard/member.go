@@ -156,6 +156,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 		}
 	}
 	m.checkpoints = checkpoint.NewSource(shard.getCheckpointEnvironment())
+	m.checkpoints.LoadRetained(config.Storage.OpenRetainedSpool(shard.id), m.log)
 	m.switcher = keyepoch.NewSwitcher(keyepoch.Config{Ledger: m.ledger, KeyFiles: config.KeyFiles, Attestations: config.Attestations, Clock: config.Clock, Host: host{m}})
 	m.witness, m.collector = set.receipts.NewWitness(shard.id, receiptHost{m}), set.receipts.NewCollector(shard.id, receiptHost{m})
 	m.shardSigner = set.signer.NewShardSigner(shard.id, m.ledger)
@@ -274,6 +275,7 @@ func (m *member) tick() {
 	m.checkSuccessors()
 	m.ledger.TrimCaches()
 	m.recordReportedIndexes()
+	m.checkpoints.ReleaseRetained(m.shard.findLaggingIndex())
 	m.recordOwnHead()
 	m.maintainHistory()
 	m.recordError(m.checkpoints.Tick(m.now))

@@ -17,12 +17,15 @@ func CheckReserve(directory string, free, reserved, pendingSize, copySize uint64
 	return nil
 }
 
-// checkFreeSpace is CheckReserve for the data directory. It fails no store.
+// checkFreeSpace is CheckReserve for the data directory. It fails no store. It first gives up the retained spools if they are in the way.
 func (s *Store) checkFreeSpace(pendingSize, copySize uint64) error {
 	if s.options.ReadFreeSpace == nil {
 		return nil
 	}
 	free, reserved, err := s.options.ReadFreeSpace()
+	if err == nil && CheckReserve(s.options.DataDir, free, reserved, pendingSize, copySize) != nil && s.removeRetainedSpools() {
+		free, reserved, err = s.options.ReadFreeSpace()
+	}
 	return cmp.Or(err, CheckReserve(s.options.DataDir, free, reserved, pendingSize, copySize))
 }
 

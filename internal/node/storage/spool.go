@@ -25,6 +25,7 @@ const spoolsDirectoryName = "downloads"
 // earlier ones, so a file that a crash has left of an earlier download is invalid.
 type spool struct {
 	store       *Store
+	shard       cluster.Shard
 	directory   string
 	recordCount int
 	checksum    uint32
@@ -33,7 +34,7 @@ type spool struct {
 
 // OpenSpool returns the shard's spool, positioned at its first record.
 func (s *Store) OpenSpool(shard cluster.Shard) disk.Spool {
-	return &spool{store: s, directory: s.locateSpool(shard)}
+	return &spool{store: s, shard: shard, directory: s.locateSpool(shard)}
 }
 
 func (s *Store) locateSpool(shard cluster.Shard) string {
@@ -107,5 +108,5 @@ func (s *spool) writeRecord(record []byte) error {
 
 func (s *spool) Clear() {
 	_ = s.store.fileSystem.RemoveAll(s.directory) // RemoveSpools tries again.
-	*s = spool{store: s.store, directory: s.directory}
+	*s = spool{store: s.store, shard: s.shard, directory: s.directory}
 }

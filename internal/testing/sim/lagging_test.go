@@ -10,7 +10,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // rebuildWithoutLog is rebuildNode for a node that then archives its whole log, as it may with a low disk.
@@ -138,7 +137,7 @@ func TestLaggingOperatorCatchesUpAfterOneSignerHasArchived(t *testing.T) {
 		s.nodes[3].kill()
 		s.nodes[4].start()
 		s.runFor(10 * time.Second)
-		knownbug.ExpectFailure(t, s.checkPaymentIsSigned(s.wallet))
+		mustSucceed(s.checkPaymentIsSigned(s.wallet))
 	})
 }
 

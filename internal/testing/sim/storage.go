@@ -136,6 +136,10 @@ func (s *storage) ListShards() (ids []cluster.Shard) {
 
 func (s *storage) OpenSpool(id cluster.Shard) disk.Spool { return s.spools[id].Reopen() }
 
+func (s *storage) OpenRetainedSpool(id cluster.Shard) disk.RetainedSpool {
+	return s.spools[id].OpenRetained()
+}
+
 func (s *storage) ListSpools() (ids []cluster.Shard) {
 	for id, spool := range s.spools {
 		if len(spool.Records) > 0 {

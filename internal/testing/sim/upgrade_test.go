@@ -57,11 +57,7 @@ func TestThreeUpgradedOperatorsSignAfterMovesDuringTheUpgrade(t *testing.T) {
 					s.waitUntil(recoveryTimeout, "the replica has moved", func() bool { return !n.getStatus(0).IsHosted })
 				}
 				setUpgraded(1, 2, 3)
-				if violation := s.checkPaymentIsSigned(s.wallet); editCount == 1 {
-					mustSucceed(violation)
-				} else {
-					knownbug.ExpectFailure(t, violation)
-				}
+				mustSucceed(s.checkPaymentIsSigned(s.wallet))
 				setUpgraded(1, 2, 3, 4)
 				s.pay(s.newValidPayment(), api.StatusSigned)
 			})

@@ -1,11 +1,15 @@
 package memorydisk
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/cuvane/cuvane/internal/core/disk"
+)
 
 // Spool implements disk.Spool.
 type Spool struct {
-	Records   [][]byte
-	nextIndex int
+	Records, Retained [][]byte
+	nextIndex         int
 }
 
 // Reopen returns s, as a restarted node finds it.
@@ -29,4 +33,21 @@ func (s *Spool) AppendRecord(record []byte) {
 }
 
 // Clear implements disk.Spool.
-func (s *Spool) Clear() { *s = Spool{} }
+func (s *Spool) Clear() { *s = Spool{Retained: s.Retained} }
+
+// Retain implements disk.Spool.
+func (s *Spool) Retain() { *s = Spool{Retained: s.Records} }
+
+// OpenRetained returns s.Retained.
+func (s *Spool) OpenRetained() disk.RetainedSpool { return retainedSpool{s} }
+
+type retainedSpool struct{ spool *Spool }
+
+func (r retainedSpool) ReadRecordAt(index int) []byte {
+	if index >= len(r.spool.Retained) {
+		return nil
+	}
+	return r.spool.Retained[index]
+}
+
+func (r retainedSpool) Remove() { r.spool.Retained = nil }

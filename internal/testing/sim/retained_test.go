@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+// rebuildTwoBeyondALaggingOperator leaves operator 5 down, and operators 1 and 2 without the entries that it lacks.
+func (s *scenario) rebuildTwoBeyondALaggingOperator() {
+	s.wallet = s.addWallet(100 * paymentAmount)
+	laggingIndex := s.nodes[4].getStatus(0).LastIndex
+	s.nodes[4].kill()
+	for _, n := range s.nodes[:2] {
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		s.archiveBeyond(s.nodes[2], laggingIndex)
+		s.rebuildNode(n)
+	}
+}
+
+func (s *scenario) checkLaggingOperatorSignsWithTwoOthers() error {
+	s.nodes[2].kill()
+	s.nodes[3].kill()
+	s.nodes[4].start()
+	s.runFor(10 * time.Second)
+	return s.checkPaymentIsSigned(s.wallet)
+}
+
+func TestRetainedCheckpointOutlastsRestartsAndEndsWithTheOutage(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, limitUnderRace(8), func(w *world) {
+		s := newScenarioWithSiblings(w, 0)
+		s.rebuildTwoBeyondALaggingOperator()
+		for _, n := range s.nodes[:2] {
+			n.kill()
+			s.startInOrder(n)
+		}
+		mustSucceed(s.checkLaggingOperatorSignsWithTwoOthers())
+		s.healAll()
+		s.waitUntil(recoveryTimeout, "no node retains a checkpoint", func() bool {
+			return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.storage.spools[0].Retained != nil })
+		})
+		s.finish()
+	})
+}
+
+func TestLaggingOperatorCatchesUpAfterTheRetainedCheckpointsAreUseless(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*scenario){
+		"low disks": func(s *scenario) {
+			s.runFor(10 * time.Second) // until no snapshot keeps the log
+			s.pay(s.newValidPayment(), api.StatusSigned)
+			for _, n := range s.nodes[:2] {
+				s.archiveBeyond(n, n.getStatus(0).BaseIndex)
+				n.storage.OpenRetainedSpool(0).Remove()
+			}
+		},
+		"key epoch": func(s *scenario) {
+			s.startEpoch("rrrrc")
+			s.runFor(5 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				s.rebuildTwoBeyondALaggingOperator()
+				change(s)
+				knownbug.ExpectFailure(t, s.checkLaggingOperatorSignsWithTwoOthers())
+			})
+		})
+	}
+}

@@ -1,0 +1,22 @@
+# Three operators were up, and one lagged behind what two rebuilt ones could serve
+
+**Found by** a model that tested consensus, as the remainder of [an earlier fix](bug-three-voters-cannot-catch-up.md).
+
+**How it showed.** One operator was down while two were rebuilt or moved, and returned as the last two failed. If it lacked over 1 MiB of the log, or entries that a signer
+had archived, nothing was signed until a fourth operator started.
+
+**Cause.** A new checkpoint needs three signers. The rebuilt nodes had each held one with three signatures, and deleted it after the installation.
+
+**Fix.** While another operator is absent or lacks the entries before it, a replica keeps the downloaded stream and its signatures, and offers them with a
+`CheckpointCertificate`. A replica with data takes one after 2 s without three new signatures. It verifies the signatures, the digest, and that the state extends its own log, as for any
+checkpoint. The holder removes it once all others have passed it, if its log does not continue it, or when any task lacks disk space.
+
+**Cost.** The state's size again on disk during such an outage, in `store/checkpoints`, and one message in protocol 11. The files are not synced, so a power loss just after the installation can lose them.
+A dishonest operator can replay a certificate from a log that a recovery has dropped, to a replica that missed the recovery. That replica then conflicts with the leader, like any survivor of that log.
+
+**What remains.** The shard still waits for a fourth operator if both nodes have freed the space or archived the later log, since an unbounded copy would fill their disks. It also waits
+if a key epoch followed, because accepting the signatures of an earlier epoch would let three stolen old keys forge a state.
+`sim.TestLaggingOperatorCatchesUpAfterTheRetainedCheckpointsAreUseless` is an expected failure for both.
+
+**Tests.** `sim.TestLaggingOperatorCatchesUpAfterOneSignerHasArchived`, `sim.TestThreeUpgradedOperatorsSignAfterMovesDuringTheUpgrade`, `sim.TestRetainedCheckpointOutlastsRestartsAndEndsWithTheOutage`,
+`e2e.TestLaggingOperatorInstallsTheCheckpointThatARebuiltOneRetains`, `checkpoint.TestRetainedCheckpointNeedsThreeSignaturesAndANewerIndex`, `storage.TestRetainedSpoolOutlastsARestartButNoLackOfSpace`.
