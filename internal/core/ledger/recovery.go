@@ -174,6 +174,10 @@ func (l *Ledger) applyDroppedSeal(seal *logformat.DroppedSeal) {
 		return
 	}
 	r := l.loadLostRequest(b, seal.Wallet, seal.RequestID, seal.Payee, seal.Agent)
+	if seal.ID == (api.Hash{}) && l.hasRule(rule.DroppedRequests) {
+		l.applyDroppedRequest(r, seal)
+		return
+	}
 	if r.isOwnTransaction(seal.ID[:]) || slices.Contains(r.SealIDs, seal.ID) {
 		return
 	}

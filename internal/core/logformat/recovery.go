@@ -35,6 +35,7 @@ type Recovery struct {
 
 // DroppedSeal is a seal in a log that a recovery drops. It rests on one operator's word, and the kept log may have it too.
 type DroppedSeal struct {
+	// ID is zero if only the request is known, as after a damaged entry.
 	ID        api.Hash    `json:"id"`
 	Business  string      `json:"business"`
 	Wallet    string      `json:"wallet"`

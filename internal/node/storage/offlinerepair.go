@@ -169,3 +169,12 @@ func (s *Store) ListIncompleteShards() (shards []cluster.Shard) {
 	slices.Sort(shards)
 	return shards
 }
+
+// VisitTruncatedEntries passes visit the readable entries that OpenAndRepair has truncated from the shard's log.
+func (s *Store) VisitTruncatedEntries(shard cluster.Shard, visit func(disk.Entry)) error {
+	opened, err := s.getShard(shard)
+	if err != nil {
+		return err
+	}
+	return opened.log.VisitTruncatedEntries(visit)
+}

@@ -224,6 +224,6 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 		described.ForkTime = applied.findForkTime(commonIndex)
 		err = applied.inspectForkSeals(described, commonIndex, maxSealCount)
 	}
-	err = cmp.Or(err, p.adoptLoggedChain(applied, described))
+	err = cmp.Or(err, p.adoptLoggedChain(applied, described), applied.inspectTruncatedEntries(store, described))
 	return cmp.Or(err, applied.err, applied.GetError())
 }

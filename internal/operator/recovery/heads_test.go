@@ -21,6 +21,8 @@ type memoryStore struct {
 
 func (memoryStore) ListShards() []cluster.Shard { return []cluster.Shard{0} }
 
+func (memoryStore) VisitTruncatedEntries(cluster.Shard, func(disk.Entry)) error { return nil }
+
 func (memoryStore) InspectSegments(cluster.Shard) (bool, int, error) { return false, 0, nil }
 
 func (s memoryStore) OpenShard(cluster.Shard) (disk.Log, disk.State, error) {

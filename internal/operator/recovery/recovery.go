@@ -76,6 +76,7 @@ type Store interface {
 	OpenShard(cluster.Shard) (disk.Log, disk.State, error)
 	QuarantineShard(cluster.Shard) error
 	InstallShard(cluster.Shard) (disk.Installation, error)
+	VisitTruncatedEntries(cluster.Shard, func(disk.Entry)) error
 	// InspectSegments reports whether history_url has a segment of a shard, and how many of its replica's it lacks.
 	InspectSegments(cluster.Shard) (hasSegments bool, missingCount int, err error)
 }

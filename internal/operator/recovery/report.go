@@ -100,6 +100,7 @@ type Log struct {
 	ForkTime         uint64                  `json:"fork_time,omitempty"`
 	ForkSeals        []logformat.DroppedSeal `json:"fork_seals,omitempty"`
 	HasMoreForkSeals bool                    `json:"more_fork_seals,omitempty"`
+	Truncated        TruncatedEntries        `json:"truncated,omitzero"`
 
 	// isRestored is that of the log's report.
 	isRestored bool
@@ -255,6 +256,9 @@ func (p *Participant) checkReport(report *Report) error {
 	for _, log := range report.Logs {
 		if int(log.Shard) >= p.manifest.ShardCount || replica.ID(log.Replica).Node() != report.getNodeID() {
 			return fmt.Errorf("replica %v of shard %d does not belong to that node", replica.ID(log.Replica), log.Shard)
+		}
+		if err := checkDroppedSeals(log.Truncated.Requests); err != nil {
+			return fmt.Errorf("truncated.requests of shard %d: %w", log.Shard, err)
 		}
 		if err := checkDroppedSeals(log.ForkSeals); err != nil {
 			return fmt.Errorf("fork_seals of shard %d: %w", log.Shard, err)

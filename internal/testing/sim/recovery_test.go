@@ -36,6 +36,9 @@ func (s stoppedStore) OpenShard(id cluster.Shard) (disk.Log, disk.State, error) 
 	return synchronousLog{s.disks[id].Log(), s.disks[id]}, s.openHistory(id), err
 }
 
+// VisitTruncatedEntries finds none, because a simulated disk keeps nothing after its damage.
+func (stoppedStore) VisitTruncatedEntries(cluster.Shard, func(disk.Entry)) error { return nil }
+
 func (s stoppedStore) InspectSegments(id cluster.Shard) (hasSegments bool, missingCount int, err error) {
 	service := s.openSegments(&s.segments)
 	if s.disks[id] != nil {

@@ -192,4 +192,6 @@ const (
 	NamedBases Rule = 5
 	// A vote for a withdrawal that may predate an admin's freeze must name the number of such freezes.
 	FreezeCounts Rule = 5
+	// A dropped seal without an ID is a request that may have been signed, unless this log has decided its request ID.
+	DroppedRequests Rule = 5
 )

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // The only survivor's state comes from before both payments, as after a crash. The later one's entries are intact.
@@ -36,9 +35,11 @@ func TestRecoveryKnowsTheRequestIDsAfterADamagedEntry(t *testing.T) {
 	f.runRecoveryStep(0, "continue their shard", "apply", 5, approvals...)
 	f.startNodes(1, 2, 3, 4, 5)
 	f.reconcileBusinesses()
-	_, err := f.admin.GetPayment(t.Context(), f.businesses[0], walletID, "later", 0)
-	if problem, isProblem := errors.AsType[*api.Problem](err); err != nil && (!isProblem || problem.Code != api.ProblemNotFound) {
-		t.Fatal(err)
+	f.runAdminCommand(f.businesses[0], "", "unfreeze", "--all", "--yes")
+	_, err := f.wallets[0].Pay(t.Context(), "later", newIntent(api.Dollar), builder)
+	f.expectUnknownOutcome(0, err)
+	if signed := must(f.admin.GetWallet(t.Context(), f.businesses[0], walletID)).Budget.Signed; signed != api.Dollar {
+		t.Errorf("the wallet has signed %s, expected the later payment's dollar", signed)
 	}
-	knownbug.ExpectFailure(t, err)
+	f.runBackup(5, 0, "A recovery can import each of its shards", "--verify")
 }

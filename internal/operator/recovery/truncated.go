@@ -1,0 +1,45 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/replica"
+)
+
+// TruncatedEntries describes the readable entries that follow a log's first damaged one.
+type TruncatedEntries struct {
+	LastIndex uint64 `json:"last_index"`
+	LastTerm  uint64 `json:"last_term"`
+	// Requests holds their payments and withdrawals, any of which may have been signed.
+	Requests []logformat.DroppedSeal `json:"requests"`
+}
+
+func (a *appliedLog) inspectTruncatedEntries(store Store, described *Log) error {
+	lister, truncated := a.NewDroppedRequestLister(), &described.Truncated
+	err := store.VisitTruncatedEntries(described.Shard, func(entry disk.Entry) {
+		truncated.LastIndex, truncated.LastTerm = entry.Index, entry.Term
+		lister.AddEntry(replica.GetPayload(entry))
+	})
+	truncated.Requests = lister.Requests
+	return err
+}
+
+// collectTruncatedRequests returns the distinct requests of the truncated entries that source may lack.
+func collectTruncatedRequests(source *Log, logs, dropped []Log) (requests []logformat.DroppedSeal) {
+	isListed := make(map[logformat.DroppedSeal]bool)
+	for _, log := range logs {
+		isAhead := cmp.Or(cmp.Compare(log.Truncated.LastTerm, source.LastTerm), cmp.Compare(log.Truncated.LastIndex, source.LastIndex)) > 0
+		if !isAhead && !slices.ContainsFunc(dropped, func(other Log) bool { return other.Replica == log.Replica }) {
+			continue
+		}
+		for _, request := range log.Truncated.Requests {
+			if !isListed[request] {
+				isListed[request], requests = true, append(requests, request)
+			}
+		}
+	}
+	return requests
+}
