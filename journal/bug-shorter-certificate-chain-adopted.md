@@ -4,10 +4,10 @@
 
 **Cause.** Both chains led to an unknown root, so they had the same rank.
 
-**Fix.** At that rank, a chain with fewer certificates is held and reported.
+**Fix.** At that rank, a chain with fewer certificates is held and reported. A node that starts with one has nothing to compare it with, so the task now fails for every chain of intermediates whose root is unknown.
 
-**Cost.** A valid shorter chain waits until `tls_ca_file` is set, the served chain expires, or the node restarts.
+**Cost.** A valid shorter chain waits until `tls_ca_file` is set, the served chain expires, or the node restarts. A complete private chain is reported too until `tls_ca_file` is set, because the same file is complete for a client that trusts its last issuer.
 
-**Still open.** A node that starts with the incomplete chain has nothing to compare it with, so it serves it and logs a warning.
+**Still open.** A lone certificate at the start only logs a warning. Development clusters have one, and it looks the same as one that lacks all its intermediates.
 
-**Test.** `node.TestRenewalWithoutItsUpperIntermediateIsHeldWithoutACAFile`.
+**Test.** `node.TestRenewalWithoutItsUpperIntermediateIsHeldWithoutACAFile` and `node.TestIncompleteChainIsReportedAfterARestartWithoutACAFile`.

@@ -73,8 +73,9 @@ func (n *Node) runCertificateTask(context.Context) error {
 		n.isCertificateRenewed = true
 		n.logger.Info("loaded a new certificate", "not_after", findChainExpiry(chain))
 	}
-	// Without tls_ca_file, the initial chain of a private CA has an unknown root, which is no failure.
-	if defect == nil || rank > rankInvalid && n.settings.TLSCAFile == "" && !n.isCertificateRenewed {
+	// Without tls_ca_file, an initial certificate that a private root has issued directly is no failure. A chain of
+	// intermediates is, because only its root shows that none is missing.
+	if defect == nil || rank == rankUnknownIssuer && n.settings.TLSCAFile == "" && !n.isCertificateRenewed {
 		return nil
 	}
 	return fmt.Errorf("tls_cert_file = %q is in use, but does not verify: %w", n.settings.TLSCertFile, defect)

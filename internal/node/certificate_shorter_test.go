@@ -1,11 +1,6 @@
 package node
 
-import (
-	"errors"
-	"testing"
-
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
-)
+import "testing"
 
 func TestRenewalWithoutItsUpperIntermediateIsHeldWithoutACAFile(t *testing.T) {
 	f := newCertificateFactory(t)
@@ -23,9 +18,7 @@ func TestRenewalWithoutItsUpperIntermediateIsHeldWithoutACAFile(t *testing.T) {
 func TestIncompleteChainIsReportedAfterARestartWithoutACAFile(t *testing.T) {
 	f := newCertificateFactory(t)
 	lower := f.issueCertificate("lower", nil, f.issueCertificate("upper", nil, f.issueCertificate("root", nil, nil)))
-	var failure error
 	if f.startNode(f.makeChain(lower, lower)).runCertificateTask(t.Context()) == nil {
-		failure = errors.New("the certificate task succeeds, although the chain lacks its upper intermediate")
+		t.Error("the certificate task succeeds, although the chain lacks its upper intermediate")
 	}
-	knownbug.ExpectFailure(t, failure)
 }

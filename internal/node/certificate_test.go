@@ -248,7 +248,7 @@ func TestUnknownRootNeitherStopsNorHidesARenewal(t *testing.T) {
 		if !strings.Contains(f.nodeLog.String(), "tls_ca_file") {
 			t.Errorf("the log lacks a warning that names tls_ca_file:\n%s", &f.nodeLog)
 		}
-		f.checkRenewal(n, initial, true, "")
+		f.checkRenewal(n, initial, true, "tls_ca_file")
 		f.checkRenewal(n, f.makeChain(issuer, issuer), true, "tls_ca_file")
 		f.lifetime = time.Hour
 		loneLeaf := f.makeChain(root)
