@@ -53,6 +53,7 @@ func (c *Client) GetDeniedPayees(ctx context.Context) (*DeniedPayees, error) {
 
 // UpdateDeniedPayees adds addresses to the list and removes others, with a platform key. One in both slices is denied.
 // A nil error acknowledges that every shard has the change. After [ErrOutcomeUnknown], repeat the call.
+// It is an api.ProblemInvalidRequest to remove a Solana address whose USDC account or owner would still deny it.
 func (c *Client) UpdateDeniedPayees(ctx context.Context, added, removed []api.Address) error {
 	addedSet := denylist.New(added)
 	change := &denialChange{denialReader: denialReader{client: c}, added: addedSet.ListAddresses(), removed: denylist.New(removed).Subtract(addedSet)}
@@ -150,6 +151,8 @@ type denialChange struct {
 	target         *denylist.List
 	added, removed []api.Address
 	mayHaveEffect  atomic.Bool
+	// removalChecks maps a *denylist.List to the func() error that checks removed against it once.
+	removalChecks sync.Map
 }
 
 func (d *denialChange) sendToAllShards(ctx context.Context) error {
@@ -185,6 +188,9 @@ func (d *denialChange) planChange(ctx context.Context, shard cluster.Shard) (*ap
 			change.Hash = d.confirmed[shard].Hash
 		}
 		return change, nil
+	}
+	if err := d.checkRemoval(ctx, shard, summary); err != nil {
+		return nil, err
 	}
 	if d.target == nil && summary.Count+len(d.added) <= api.MaxDeniedPayees {
 		return &api.DeniedPayeesChange{Previous: summary.Revision, Add: d.added, Remove: d.removed}, nil

@@ -5,9 +5,9 @@ denied", and payments to it were still refused.
 
 **Cause.** Either entry denies both addresses, and the command printed a fixed text.
 
-**Fix.** The command reads the list first, and sends nothing if the counterpart would remain. Removing both unasked was rejected, because an extra
+**Fix.** Both SDKs, and so the command, read each shard's list first, and send it nothing if the counterpart would remain. Removing both unasked was rejected, because an extra
 removal is the dangerous mistake.
 
-**Cost.** Removing a Solana address downloads the list and derives an account for each entry. The SDKs' calls are unchanged.
+**Cost.** Removing a Solana address downloads the list and derives an account for each entry. TypeScript derives them only if a removed address is off the curve, as every such account is.
 
-**Test.** `cli.TestDenialCommandsStateTheirEffect`.
+**Test.** `cli.TestDenialCommandsStateTheirEffect`, `client.TestRemovalFailsIfItsCounterpartStaysDenied` and `denial-removal.test.ts`.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/cli/policyfile"
-	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/policy/denylist"
 )
 
@@ -29,7 +28,9 @@ func newDenyPayeesCommand() *cobra.Command {
 		defineDenial("add", "Deny addresses", "The addresses are denied", func(s *session, payees []api.Address) error {
 			return s.client.UpdateDeniedPayees(s.ctx, payees, nil)
 		}),
-		defineDenial("remove", "Allow denied addresses again", "The addresses are no longer denied", (*session).removeDeniedPayees),
+		defineDenial("remove", "Allow denied addresses again", "The addresses are no longer denied", func(s *session, payees []api.Address) error {
+			return s.client.UpdateDeniedPayees(s.ctx, nil, payees)
+		}),
 		set, definePlatform(&cobra.Command{Use: "list", Short: "Print each address that any shard denies", Args: cobra.NoArgs}, (*session).listDeniedPayees))
 }
 
@@ -160,32 +161,6 @@ func (s *session) replaceAfterConfirmation(payees []api.Address) error {
 		return err
 	}
 	return &exitError{exitOutcomeUnknown, fmt.Errorf("all shards deny the addresses, but some may deny others too, so repeat this command: read the list: %w", readErr)}
-}
-
-// removeDeniedPayees sends nothing if one of payees would stay denied through its token account or its owner.
-func (s *session) removeDeniedPayees(payees []api.Address) error {
-	if slices.ContainsFunc(payees, func(payee api.Address) bool { return payee.Chain == api.ChainSolana }) {
-		manifest, err := s.fetchManifest()
-		if err != nil {
-			return err
-		}
-		current, err := s.client.GetDeniedPayees(s.ctx)
-		if current == nil { // A shard that is down fails below.
-			return fmt.Errorf("read the current list: %w", err)
-		}
-		removed := denylist.New(payees)
-		remaining, network := denylist.New(current.Payees).Apply(nil, payees), solana.NewForNetwork(manifest.Solana)
-		for _, owner := range slices.Concat(payees, remaining.ListAddresses()) {
-			if owner.Chain != api.ChainSolana {
-				continue
-			}
-			account := api.Address{Chain: api.ChainSolana, Bytes: network.DeriveAccount(owner)}
-			if removed.Contains(owner) && remaining.Contains(account) || remaining.Contains(owner) && removed.Contains(account) {
-				return fmt.Errorf("%s is the USDC account of %s, and either denies the other, so nothing was removed: pass both", account, owner)
-			}
-		}
-	}
-	return s.client.UpdateDeniedPayees(s.ctx, nil, payees)
 }
 
 func (s *session) listDeniedPayees([]string) error {

@@ -7,6 +7,7 @@ import type { CallOptions, Connection, RequestOptions } from "./connection.js";
 import { OutcomeUnknownError, ProblemError } from "./errors.js";
 import { runOnAllShards } from "./platform.js";
 import type { DeniedPayees } from "./types.js";
+import { findSplitPair } from "./usdcaccount.js";
 
 const MAX_DENIED_PAYEES = 100_000;
 const MAX_PAYEES_PER_CHANGE = 2000;
@@ -59,6 +60,10 @@ function subtractSet(set: AddressSet, other: AddressSet = new Map()): string[] {
     .map(([, address]) => address);
 }
 
+function selectSolanaAddresses(addresses: string[]): Set<string> {
+  return new Set(addresses.filter((address) => !address.startsWith("0x")));
+}
+
 function hashSet(set: AddressSet): string {
   const pages = Array.from({ length: 256 }, () => createHash("sha256"));
   for (const entry of [...set.keys()].sort()) {
@@ -102,10 +107,19 @@ export class DenialOperation {
 
   async updateList(added: readonly string[], removed: readonly string[]): Promise<void> {
     const [addedSet, removedSet] = [createAddressSet(added), createAddressSet(removed)];
-    await this.#changeLists(
-      (current) => new Map([...[...current].filter(([entry]) => !removedSet.has(entry)), ...addedSet]),
-      { add: subtractSet(addedSet), remove: subtractSet(removedSet, addedSet) },
-    );
+    const update = { add: subtractSet(addedSet), remove: subtractSet(removedSet, addedSet) };
+    const removedOnSolana = selectSolanaAddresses(update.remove);
+    const getTarget = (current: AddressSet): AddressSet => {
+      const target = new Map([...[...current].filter(([entry]) => !removedSet.has(entry)), ...addedSet]);
+      const remaining = selectSolanaAddresses(subtractSet(target, addedSet));
+      const [owner, account] = findSplitPair(removedOnSolana, remaining, this.connection.manifest.solanaNetwork) ?? [];
+      if (owner !== undefined) {
+        const detail = `${account} is the USDC account of ${owner}, and either denies the other, so nothing was removed: pass both`;
+        throw new ProblemError({ status: 400, code: "invalid_request", detail });
+      }
+      return target;
+    };
+    await this.#changeLists(getTarget, update, removedOnSolana.size > 0);
   }
 
   async replaceList(payees: readonly string[]): Promise<void> {
@@ -135,13 +149,26 @@ export class DenialOperation {
     }));
   }
 
-  /** `update` has the effect of `getTarget`, and needs no download of a list that has room for it. */
-  async #changeLists(getTarget: (current: AddressSet) => AddressSet, update?: ListChange): Promise<void> {
-    await this.#changeAllShards(async (shard, summary) =>
-      update && summary.count + update.add.length <= MAX_DENIED_PAYEES
-        ? update
-        : await this.#fetchPlan(shard, summary, (current) => planReplacement(current, getTarget(current))),
-    );
+  /**
+   * `update` has the effect of `getTarget`, and needs no download of a list that has room for it, unless `needsCheck`
+   * says that `getTarget` may reject that list.
+   */
+  async #changeLists(
+    getTarget: (current: AddressSet) => AddressSet,
+    update?: ListChange,
+    needsCheck = false,
+  ): Promise<void> {
+    const fetchPlan = (shard: number, summary: ShardList): Promise<ListChange> =>
+      this.#fetchPlan(shard, summary, (current) => planReplacement(current, getTarget(current)));
+    await this.#changeAllShards(async (shard, summary) => {
+      if (update === undefined || summary.count + update.add.length > MAX_DENIED_PAYEES) {
+        return fetchPlan(shard, summary);
+      }
+      if (needsCheck) {
+        await fetchPlan(shard, summary);
+      }
+      return update;
+    });
   }
 
   async #changeAllShards(planChange: (shard: number, summary: ShardList) => Promise<ListChange>): Promise<void> {

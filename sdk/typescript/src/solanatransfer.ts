@@ -32,13 +32,14 @@ import { BoundedCache } from "./cache.js";
 import { PayeeIsNoOwnerError } from "./payeeerror.js";
 import { findPayeeObstacle } from "./solanapayee.js";
 import { deriveReference, MEMO_PROGRAM } from "./solanaterms.js";
+import { USDC_MINT_ADDRESSES } from "./usdcaccount.js";
 
 /** The mint of USDC on mainnet. */
-export const USDC_MINT: Address = address("EPjFWdd5AufqSSqeM2qN1xzybapC8G4wEGGkZwyTDt1v");
+export const USDC_MINT: Address = address(USDC_MINT_ADDRESSES.mainnet);
 /** A wallet pays only with the mint of its `solanaNetwork`. */
 export const USDC_MINTS: Readonly<Record<SolanaNetwork, Address>> = {
   mainnet: USDC_MINT,
-  devnet: address("4zMMC9srt5Ri5X14GAgXhaHii3GnPAEERYPJgZJDncDU"),
+  devnet: address(USDC_MINT_ADDRESSES.devnet),
 };
 const SYSTEM_PROGRAM = address("11111111111111111111111111111111");
 const COMPUTE_BUDGET_PROGRAM = address("ComputeBudget111111111111111111111111111111");
