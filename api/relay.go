@@ -15,6 +15,8 @@ type PreflightRequest struct {
 	Intent    Intent      `json:"intent"`
 	// CreatePayeeAccount lets a Solana wallet pay the rent of a missing token account.
 	CreatePayeeAccount bool `json:"create_payee_account,omitzero"`
+	// RenewsHold says that the caller needs no result, so a hold that has not ended is extended without a check.
+	RenewsHold bool `json:"renews_hold,omitzero"`
 }
 
 // PreflightResult says that a relay could deliver a payment now. It is empty on Base.

@@ -116,6 +116,7 @@ func (b relayBuilder) BuildTransaction(ctx context.Context, address api.Address,
 		return b.wallet.findStoredTransaction(ctx, requestID, err)
 	}
 	setBuildTerms(ctx, buildTerms{maxLifetime: preflightLifetime, renewHold: func(ctx context.Context) {
+		request.RenewsHold = true
 		_ = b.wallet.callRelay(ctx, b.relay, "v1/preflight", &request.Wallet, request, new(api.PreflightResult))
 	}})
 	if address.Chain == api.ChainBase {

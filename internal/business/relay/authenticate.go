@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -31,7 +32,7 @@ func (r *Relay) authenticateWallet(ctx context.Context, wallet *api.RelayWallet,
 		return nil, errors.Join(epochError, err)
 	}
 	root, chain := wallet.Proof.ComputeRoot(api.HashWalletLeaf(wallet.Business, wallet.ID, wallet.Address)), wallet.Address.Chain
-	switch signerCount := manifests.GetNewest().FindSigners(api.AppendWalletsStatement(nil, r.settings.ClusterID, root), wallet.Proof.Signatures).Len(); {
+	switch signerCount := r.countSigners(manifests, root, wallet.Proof.Signatures); {
 	//guard:reject R1 TestServesOnlyPaymentsThatTheClusterSigned
 	case signerCount < cluster.Threshold:
 		return nil, api.NewProblem(api.ProblemForbidden, "%d operators of cluster %s signed address %s for wallet %q of business %q, expected %d",
@@ -42,6 +43,28 @@ func (r *Relay) authenticateWallet(ctx context.Context, wallet *api.RelayWallet,
 		return nil, api.NewProblem(api.ProblemInvalidRequest, "payee %s is not an address on %s", intent.Payee, chain)
 	}
 	return r.queues[chain], nil
+}
+
+// A proofKey has all inputs of the verification of a wallet's proof.
+type proofKey struct {
+	manifests  *cluster.ManifestChain
+	root       api.Hash
+	signatures [sha256.Size]byte
+}
+
+// countSigners caches its results, because every poll repeats the proof.
+func (r *Relay) countSigners(manifests *cluster.ManifestChain, root api.Hash, signatures []api.OperatorSignature) int {
+	var encoding []byte
+	for _, signature := range signatures {
+		encoding = fmt.Appendf(encoding, "%d:%x,", signature.Operator, signature.Signature)
+	}
+	key := proofKey{manifests, root, sha256.Sum256(encoding)}
+	count, isCached := r.signerCounts.Get(key)
+	if !isCached {
+		count = manifests.GetNewest().FindSigners(api.AppendWalletsStatement(nil, r.settings.ClusterID, root), signatures).Len()
+		r.signerCounts.Add(key, count)
+	}
+	return count
 }
 
 // loadManifests calls the cluster only at the first start, so that deliveries continue during its outage.

@@ -37,6 +37,9 @@ type hold struct {
 // runPreflight returns an error if the payment could not be delivered now, so that no signature is wasted on it.
 // Its hold survives a crash.
 func (q *queue) runPreflight(ctx context.Context, request *api.PreflightRequest) (api.PreflightResult, error) {
+	if request.RenewsHold && q.extendHold(request) {
+		return api.PreflightResult{}, nil
+	}
 	result, err := q.checkAndHoldFunds(ctx, request)
 	if err != nil {
 		return result, err
@@ -91,7 +94,7 @@ func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightReq
 		return result, api.NewProblem(api.ProblemOverloaded, "payments in progress may need the balance of wallet %s", wallet)
 	}
 	// A part of the queue stays free for the payments that have passed this check.
-	err = cmp.Or(q.outage.checkOutage(), q.checkGasShare(account, key, fee, gasBalance), q.checkQueueShare(account, maxOpenDeliveries*9/10))
+	err = cmp.Or(q.outage.checkOutage(), q.backlog.checkBacklog(), q.checkGasShare(account, key, fee, gasBalance), q.checkQueueShare(account, maxOpenDeliveries*9/10))
 	if err == nil {
 		record := holdRecord{Business: account.business, Wallet: wallet, RequestID: request.RequestID, Amount: amount, Fee: fee, Rent: rent}
 		q.addHold(record, account)

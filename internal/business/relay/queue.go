@@ -1,12 +1,14 @@
 package relay
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -51,6 +53,9 @@ func (r *deliveryRecord) getTransfer() chain.Transfer {
 type delivery struct {
 	deliveryRecord
 	account *gasAccount
+	// acceptedAt is when this process added it, and isSynced says that its record is on the disk.
+	acceptedAt time.Time
+	isSynced   atomic.Bool
 	// gasClaim is the part of ReservedFee that is set aside of the gas key's balance.
 	gasClaim uint64
 	// result is that of the latest check of the settlement.
@@ -89,6 +94,7 @@ type queue struct {
 	// checkedGroups has the keys of the groups whose settlements are being checked.
 	checkedGroups map[string]bool
 	outage        outage
+	backlog       backlog
 	// finalizedBlock is the latest known one on Base.
 	finalizedBlock uint64
 }
@@ -123,7 +129,7 @@ func (q *queue) formatDeliveryKey(d *delivery) string {
 
 // addDelivery requires mutex.
 func (q *queue) addDelivery(record deliveryRecord, account *gasAccount) *delivery {
-	d := &delivery{deliveryRecord: record, account: account, changed: make(chan struct{})}
+	d := &delivery{deliveryRecord: record, account: account, acceptedAt: time.Now(), changed: make(chan struct{})}
 	q.deliveries[d.ID], d.ReservedFee = d, 0
 	q.setReservedFee(d, record.ReservedFee)
 	account.openCount++
@@ -139,6 +145,9 @@ func (q *queue) addDelivery(record deliveryRecord, account *gasAccount) *deliver
 // acceptDelivery is idempotent. Its result survives a crash.
 func (q *queue) acceptDelivery(request *api.DeliveryRequest) (*delivery, error) {
 	sent, now := &request.Payment, time.Now()
+	if d := q.findSyncedDelivery(request); d != nil {
+		return d, nil
+	}
 	// No signature covers the client's times, and an early DecidedAt would make a payment that can still settle look expired.
 	record := deliveryRecord{ID: sha256.Sum256(sent.Signature), Business: request.Wallet.Business, Wallet: request.Wallet.Address, Payment: api.Payment{
 		RequestID: sent.RequestID, Wallet: request.Wallet.ID, Status: api.StatusSigned, Transaction: sent.Transaction, Signature: sent.Signature,
@@ -156,7 +165,22 @@ func (q *queue) acceptDelivery(request *api.DeliveryRequest) (*delivery, error) 
 	if err != nil {
 		return nil, err
 	}
-	return d, q.store.syncChanges()
+	if err := q.store.syncChanges(); err != nil {
+		return nil, err
+	}
+	d.isSynced.Store(true)
+	return d, nil
+}
+
+// findSyncedDelivery spares a poll the verification and the sync that an equal request has had. It may return nil.
+func (q *queue) findSyncedDelivery(request *api.DeliveryRequest) *delivery {
+	id := sha256.Sum256(request.Payment.Signature)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if d := q.deliveries[id]; d != nil && d.isSynced.Load() && d.Wallet == request.Wallet.Address && bytes.Equal(d.Payment.Transaction, request.Payment.Transaction) {
+		return d
+	}
+	return nil
 }
 
 // checkQueueShare returns an error unless account may add a delivery to a queue of maxCount. It requires mutex.

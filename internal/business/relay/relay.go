@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -68,6 +69,7 @@ type Relay struct {
 	waitingRequests *semaphore.Weighted
 
 	manifests    atomic.Pointer[cluster.ManifestChain]
+	signerCounts *lru.Cache[proofKey, int]
 	refreshMutex sync.Mutex
 	// refreshLimit bounds the reads of the cluster that requests can cause.
 	refreshLimit rate.Sometimes
@@ -79,6 +81,7 @@ func Open(ctx context.Context, settings *Config, fileSystem vfs.FS) (_ *Relay, e
 		settings: settings, queues: make(map[api.Chain]*queue), waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
 		refreshLimit: rate.Sometimes{Interval: time.Second},
 	}
+	r.signerCounts, _ = lru.New[proofKey, int](maxCacheSize) // Only a size below 1 is an error.
 	if r.store, err = openStore(fileSystem, settings.DataDir); err != nil {
 		return nil, err
 	}

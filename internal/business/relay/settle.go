@@ -37,8 +37,9 @@ func (q *queue) checkSettlements(ctx context.Context) error {
 	// The deliveries of one group share the checker's reads: a wallet's history on Solana, and a batch's receipt on Base.
 	groups := make(map[string][]*delivery)
 	now, transactionIDs := time.Now(), make(map[*delivery]string)
+	var measured backlog // It shares this pass over all deliveries.
 	deliveries := q.selectDeliveries(func(d *delivery) bool {
-		if !d.needsCheck(now) {
+		if measured.addDelivery(d, now); !d.needsCheck(now) {
 			return false
 		}
 		key := formatGroupKey(d, d.TransactionID)
@@ -48,6 +49,9 @@ func (q *queue) checkSettlements(ctx context.Context) error {
 		groups[key], q.checkedGroups[key], transactionIDs[d] = nil, true, d.TransactionID
 		return true
 	})
+	q.mutex.Lock()
+	q.backlog = measured
+	q.mutex.Unlock()
 	if len(deliveries) == 0 {
 		return nil
 	}

@@ -28,6 +28,24 @@ func (q *queue) addHold(record holdRecord, account *gasAccount) {
 	q.feeHolders[key] = account
 }
 
+// extendHold reports whether request had a hold that has not ended. Its cost does not grow with the number of holds.
+func (q *queue) extendHold(request *api.PreflightRequest) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	key, now := holdKey{request.Wallet.Address, request.RequestID}, time.Now()
+	account := q.feeHolders[key]
+	if account == nil {
+		return false
+	}
+	held := account.holds[key]
+	if held.isDelivered || held.amount != uint64(request.Intent.Amount) || held.releaseTime.Before(now) {
+		return false
+	}
+	held.releaseTime = now.Add(preflightHoldDuration)
+	account.holds[key] = held
+	return true
+}
+
 // forgetHold deletes the record of a hold that has ended, or that a delivery has replaced. It requires mutex.
 func (q *queue) forgetHold(key holdKey) {
 	delete(q.feeHolders, key)

@@ -84,7 +84,8 @@ export class PaymentSender {
       return this.findStoredTransaction(request.requestId, error, signal);
     }
     request.limitLifetime?.(PREFLIGHT_LIFETIME_MS);
-    request.setHoldRenewal?.((renewalSignal) => this.#callRelay(relay, "/v1/preflight", body, renewalSignal));
+    const renewal = { ...body, renews_hold: true };
+    request.setHoldRenewal?.((renewalSignal) => this.#callRelay(relay, "/v1/preflight", renewal, renewalSignal));
     if (this.wallet.chain === "base") {
       return createAuthorizationBuilder()(request);
     }
