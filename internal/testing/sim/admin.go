@@ -80,6 +80,7 @@ func (w *world) createWallets(owner *business, id api.Chain, count int, template
 	w.submitChange(w.credentials.admin, "POST", owner.getPath()+"/wallets", &body, func(answer response) {
 		for i := range body.Wallets {
 			policy := &body.Wallets[i].Policy
+			policy.FreezeID = answer.Wallets[i].Policy.FreezeID // A frozen template has that of another wallet.
 			created := &wallet{name: body.Wallets[i].ID, business: owner, address: answer.Wallets[i].Address, payees: policy.Payees, policy: policy}
 			created.unconfirmed = answer.Wallets[i].UnconfirmedOperators
 			created.id = w.history.AddWallet(owner.id, created.name, created.address, policy)

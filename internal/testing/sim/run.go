@@ -20,8 +20,6 @@ const (
 	// completionTimeout bounds the wait for all payments, those that wait for an approver included.
 	// The history holds each call to the stricter limit of P5.
 	completionTimeout = 10 * time.Second
-	// maxCheckpointEntriesSize bounds the log entries that a checkpoint holds beside the state.
-	maxCheckpointEntriesSize = 1 << 20
 )
 
 func (w *world) drawSettings() settings {
@@ -210,36 +208,15 @@ func (w *world) waitForCompletion() {
 // healAll ends all faults, and waits until every honest operator has caught up.
 func (w *world) healAll() {
 	w.healOperators(cluster.AllOperators)
-	stateTime, entriesTime := w.estimateFetchTimes()
-	deadline := w.now + recoveryTimeout + stateTime
-	w.waitUntil(deadline-w.now, "all replicas have converged", func() bool {
-		return w.hasConverged() || w.now >= deadline && slices.ContainsFunc(w.nodes, (*node).isAwaitingCheckpoint)
-	})
-	w.waitUntil(entriesTime, "all replicas have converged after a checkpoint", w.hasConverged)
+	w.waitUntil(recoveryTimeout+w.estimateFetchTime(), "all replicas have converged", w.hasConverged)
 }
 
-// estimateFetchTimes returns the times to stream the two parts of the largest checkpoint, at one chunk per round trip.
-func (w *world) estimateFetchTimes() (stateTime, entriesTime time.Duration) {
-	estimateTime := func(size int) time.Duration { return time.Duration(size/w.tuning.ChunkSize) * 2 * w.latency }
+// estimateFetchTime returns the time to stream the largest checkpoint, at one chunk per round trip.
+func (w *world) estimateFetchTime() (longest time.Duration) {
 	for _, committed := range w.monitor.references {
-		entriesSize := 0
-		for _, entry := range committed.entries {
-			entriesSize += len(entry.Data)
-		}
-		stateTime = max(stateTime, estimateTime(len(committed.encodeState())))
-		entriesTime = max(entriesTime, estimateTime(min(entriesSize, maxCheckpointEntriesSize)))
+		longest = max(longest, time.Duration(len(committed.encodeState())/w.tuning.ChunkSize)*2*w.latency)
 	}
-	return stateTime, entriesTime
-}
-
-// isAwaitingCheckpoint reports whether n hosts a shard whose replica is missing or needs a rebuild.
-func (n *node) isAwaitingCheckpoint() bool {
-	for id := range cluster.Shard(n.world.shardCount) {
-		if status := n.getStatus(id); status.IsHosted && (status.ID == 0 || status.NeedsRebuild) {
-			return true
-		}
-	}
-	return false
+	return longest
 }
 
 // hasConverged reports whether each honest operator has confirmed its key shares, and has exactly one
