@@ -14,8 +14,8 @@ A model that tested time found it.
 | Wait for a client without a limit | Not built. An idle shard would never release a reservation, which delays a key epoch. |
 | Set log time back | Not built. The ledger has dropped the day's totals by then. |
 
-**Still open.** Clocks that stay ahead for 5 minutes lock the shard. So does any other entry meanwhile: a checkpoint, a step of a key epoch, or the first of a new entry version.
+[A later fix](bug-lasting-wrong-clocks-lock-shard.md) replaced this wait, and also covers clocks that stay ahead.
 
 **Cost.** After a restart, a shard that no client calls expires its reservations up to 5 minutes late.
 
-**Tests.** `sim.TestShardServesAfterAStartWithClocksAhead` and `TestClientEndsTheWaitForExpiriesAfterAStart`. `TestShardServesAfterClocksThatStayedAhead` expects the failure.
+**Tests.** `sim.TestShardServesAfterAStartWithClocksAhead` and `TestClientEndsTheWaitForExpiriesAfterAStart`.

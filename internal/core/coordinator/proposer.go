@@ -86,8 +86,7 @@ func (c *Coordinator) propose() {
 		p.full[0] = pendingEntry{}
 	}
 	expiry := c.config.Ledger.GetNextExpiry()
-	//guard:require I9 sim.TestShardServesAfterAStartWithClocksAhead only=mayExpireAt
-	isExpiryDue := expiry != 0 && timestamp > expiry && c.now >= p.nextExpiry && c.mayExpireAt(timestamp)
+	isExpiryDue := expiry != 0 && timestamp > expiry && c.now >= p.nextExpiry
 	isRecordDue := len(p.commands) > 0 && (c.now >= p.recordDeadline || c.barriers.awaitsRecords())
 	if (p.isUrgent || isRecordDue || isExpiryDue) && c.proposeEntry(timestamp, &p.pendingEntry) {
 		p.isUrgent, p.nextExpiry = false, c.now+expiryInterval

@@ -58,7 +58,7 @@ func (b *barriers) awaitsRecords() bool {
 // any client had received before this call, or with ErrNotLeader. Of the answers to payments, that holds for those of business,
 // which may also be AllBusinesses or empty.
 func (c *Coordinator) Read(business string, read func(error)) {
-	c.entryClock.hasAgreeingClient = true // The node has checked the caller's timestamp.
+	c.ConfirmClusterTime() // The node has checked the caller's timestamp.
 	c.queueRead(business, read)
 }
 

@@ -24,7 +24,9 @@ type entryClock struct {
 	drainDeadline time.Duration
 	// clientOffset is like offset, for the clock of a client that has confirmed the current step, or zero.
 	clientOffset int64
-	// hasAgreeingClient says that a client's timestamp has been near the cluster's time in this term.
+	// confirmedOffset is like offset, for the latest time that log time or a client's timestamp has supported. It needs no wall clock.
+	confirmedOffset int64
+	// hasAgreeingClient says that ConfirmClusterTime was called after confirmedOffset was last set.
 	hasAgreeingClient bool
 }
 
@@ -37,8 +39,6 @@ func (c *Coordinator) updateEntryClock() {
 		return
 	}
 	c.rejectRequestsBehindLogTime(now)
-	clock.hasAgreeingClient = clock.hasAgreeingClient ||
-		slices.ContainsFunc(c.intake.unchecked, func(s *SubmittedRequest) bool { return peers.IsClockNear(s.Request.Timestamp, now) })
 	if now <= steady {
 		clock.clientOffset = 0
 	} else if !c.isConfirmedByClient(now, steady) {
@@ -51,14 +51,27 @@ func (c *Coordinator) updateEntryClock() {
 	} else {
 		clock.offset, clock.drainDeadline = offset, 0
 	}
+	if clock.hasAgreeingClient || slices.ContainsFunc(c.intake.unchecked, func(s *SubmittedRequest) bool { return peers.IsClockNear(s.Request.Timestamp, now) }) {
+		clock.confirmedOffset, clock.hasAgreeingClient = offset, false
+	}
 }
 
-func (c *Coordinator) getEntryTimestamp() int64 { return c.entryClock.offset + c.now.Milliseconds() }
+// ConfirmClusterTime takes note of a client's timestamp that the caller has found near the cluster's time.
+func (c *Coordinator) ConfirmClusterTime() { c.entryClock.hasAgreeingClient = true }
 
-// mayExpireAt reports whether a deadline alone may move log time to timestamp. Nodes that start with wrong clocks see no step, so
-// the distance from log time counts as one, until a client agrees or the node has run for peers.ClockStepTimeout.
-func (c *Coordinator) mayExpireAt(timestamp int64) bool {
-	return c.entryClock.hasAgreeingClient || c.now >= peers.ClockStepTimeout || !peers.IsFarAhead(timestamp, c.config.Ledger.GetHead().Time)
+// getEntryTimestamp lets the operators' clocks alone move log time by at most api.MaxClockSkew. Beyond that, log time follows
+// the monotonic clock until a client agrees, because three wrong clocks would otherwise lock the shard.
+func (c *Coordinator) getEntryTimestamp() int64 {
+	clock, elapsed, logTime := &c.entryClock, c.now.Milliseconds(), c.config.Ledger.GetHead().Time
+	if logTime == 0 {
+		return clock.offset + elapsed
+	}
+	clock.confirmedOffset = max(clock.confirmedOffset, logTime-elapsed)
+	//guard:reject I9 sim.TestShardServesAfterClocksThatStayedAhead
+	if peers.IsFarAhead(clock.offset, clock.confirmedOffset) {
+		return clock.confirmedOffset + elapsed
+	}
+	return clock.offset + elapsed
 }
 
 // isConfirmedByClient reports whether a client's clock has made the same step as the operators' clocks.

@@ -39,7 +39,8 @@ type Host interface {
 	Broadcast(message peerproto.Message)
 	// ReleaseAfterForkCheck calls release once index has passed the fork check. It may never call it.
 	ReleaseAfterForkCheck(index uint64, release func())
-	// ProposeCommands and ProposeKeyEpoch do nothing unless the replica leads.
+	// ConfirmClusterTime, ProposeCommands and ProposeKeyEpoch do nothing unless the replica leads.
+	ConfirmClusterTime()
 	ProposeCommands(commands []byte)
 	ProposeKeyEpoch(manifests *cluster.ManifestChain)
 }
@@ -151,6 +152,8 @@ func (s *Switcher) proposeDueStep() {
 	switch s.dueStep.kind {
 	case stepSelect:
 		host.Broadcast(&peerproto.EpochProposal{Data: s.proposal})
+		//guard:effect I9 sim.TestIdleClusterStartsAnEpoch
+		host.ConfirmClusterTime() // The ledger compares the times of the approvals with log time.
 		host.ProposeCommands(logformat.AppendProposeEpoch(nil, logformat.ProposeEpoch{Data: s.proposal}))
 	case stepCertificate:
 		certificate := host.GetCredentials().Manifests.GetCertificate(inForce.GetNewest().Epoch + 1)

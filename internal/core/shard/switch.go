@@ -52,4 +52,10 @@ func (h host) ProposeCommands(commands []byte) {
 	}
 }
 
+func (h host) ConfirmClusterTime() {
+	if h.coordinator != nil {
+		h.coordinator.ConfirmClusterTime()
+	}
+}
+
 func (h host) ProposeKeyEpoch(manifests *cluster.ManifestChain) { h.replica.ProposeKeyEpoch(manifests) }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/testing/history"
@@ -215,7 +216,15 @@ func (s *scenario) runWithClocksAhead(duration time.Duration) {
 	s.restartAfterOutage(s.nodes)
 }
 
-func (s *scenario) advanceLogTime() { s.runWithClocksAhead(peers.ClockStepTimeout) }
+// advanceLogTime is runWithClocksAhead with a client whose clock is ahead too.
+func (s *scenario) advanceLogTime() {
+	s.schedule(11*time.Minute, func() {
+		p := s.newValidPayment()
+		request := s.signRequestAt(s.getUnixMilli()+(48*time.Hour).Milliseconds(), s.credentials.agent, "PUT", p.getPath(), &p.body)
+		submitCommand(s.findLeader(0).process.set, 0, request, func(ledger.Outcome, error) {})
+	})
+	s.runWithClocksAhead(2 * time.Minute)
+}
 
 func TestLogTimeThatIsAheadIsReported(t *testing.T) {
 	runScript(t, func(s *scenario) {
@@ -260,6 +269,46 @@ func TestClientEndsTheWaitForExpiriesAfterAStart(t *testing.T) {
 }
 
 func TestShardServesAfterClocksThatStayedAhead(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.runWithClocksAhead(peers.ClockStepTimeout)
+		s.pay(s.newValidPayment(), api.StatusPendingApproval)
+	})
+}
+
+func TestShardServesAfterALastingStepOfTheClocksAndARebuild(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		setClockOffsets(s.nodes, 48*time.Hour)
+		s.runFor(peers.ClockStepTimeout + time.Second)
+		s.rebuildFromCheckpoint(s.nodes[4])
+		setClockOffsets(s.nodes, 0)
+		s.restartAfterOutage(s.nodes)
+		s.pay(s.newValidPayment(), api.StatusSigned)
+	})
+}
+
+func TestReservationExpiresAfterARestartWithoutAClient(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		for _, n := range s.nodes {
+			n.rewrite = dropMessages[*peerproto.SignReply]
+		}
+		submitCommand(s.findLeader(0).process.set, 0, s.signPayment(s.newValidPayment()), func(ledger.Outcome, error) {})
+		s.runFor(time.Second)
+		s.restartAfterOutage(s.nodes)
+		committed := s.monitor.references[0].ledger
+		s.require(len(committed.ListOpenPayments()) == 1, "expected one reservation")
+		s.waitUntil(time.Minute, "the reservation has expired", func() bool { return len(committed.ListOpenPayments()) == 0 })
+	})
+}
+
+func TestIdleClusterStartsAnEpoch(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.restartAfterOutage(s.nodes)
+		s.startEpoch("rrrrr")
+		s.waitForRetirement()
+	})
+}
+
+func TestShardServesAfterAClientsClockWasAheadToo(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		s.advanceLogTime()
 		var violation error

@@ -1,0 +1,17 @@
+# Clocks that stayed ahead locked a shard
+
+**Found by** a model that tested time, as the remainder of [a start with wrong clocks](bug-start-with-clocks-ahead-locks-shard.md).
+
+**How it showed.** Three clocks were two days ahead for 5 minutes, or during a rebuild, an upgrade or a key epoch. No client had that time. After the correction, the shard answered 503 for two days.
+
+**Cause.** After 5 minutes, or for any entry but an expiry, the operators' clocks alone moved log time, which never goes back.
+
+**Fix.** Their clocks alone move it by at most 5 minutes. Beyond that, a leader stamps entries with log time plus the monotonic time since, until a command, a read or an epoch's approvals agree with
+the clocks. That replaces the wait for expiries after a start. An idle shard still appends its checkpoints, resharings and expiries.
+
+**Cost.** After an outage or a change of leader, a shard that no client calls has a late log time. It expires a reservation up to its lifetime later, and can archive its own new entries early.
+
+**What remains.** A client whose clock is ahead by the same amount still locks the shard. Log time cannot be set back then: the ledger has dropped the day's totals and the remembered
+rejections, so that would reopen spent caps and expired requests. `sim.TestShardServesAfterAClientsClockWasAheadToo` is an expected failure.
+
+**Tests.** `sim.TestShardServesAfterClocksThatStayedAhead`, `TestShardServesAfterALastingStepOfTheClocksAndARebuild`, `TestReservationExpiresAfterARestartWithoutAClient`, `TestIdleClusterStartsAnEpoch`.
