@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peers"
@@ -248,8 +249,10 @@ func (r *Report) checkNode(node *Node) {
 	for _, operator := range status.BannedOperators {
 		r.addProblem("node %s has banned operator %d", name, operator)
 	}
-	for _, alarm := range status.Alarms {
-		r.addProblem("node %s has alarm %s in shard %d (count %d): %s", name, alarm.Kind, alarm.Shard, alarm.Count, alarm.Message)
+	for _, raised := range status.Alarms {
+		if raised.Kind != string(alarm.ReplicaRebuilt) { // The replica's state shows whether its rebuild has ended.
+			r.addProblem("node %s has alarm %s in shard %d (count %d): %s", name, raised.Kind, raised.Shard, raised.Count, raised.Message)
+		}
 	}
 }
 
