@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvane/cuvane/internal/business/notify"
+	"github.com/cuvane/cuvane/internal/node/connlimit"
 )
 
 func newNotifyCommand() *cobra.Command {
@@ -39,8 +40,13 @@ one of the readers of each business. Each webhook is delivered at least once, al
 			return err
 		}
 		defer s.client.Close()
+		descriptors, err := connlimit.ReadBudget()
+		if err != nil {
+			return err
+		}
 		service := &notify.Service{
 			Config: settings, ClusterID: s.profile.ClusterID, Source: s.client, StartedAt: startedAt, Logger: slog.New(slog.NewTextHandler(s.messages, nil)),
+			MaxConnections: descriptors.APIConnections,
 		}
 		return service.Run(s.ctx)
 	})

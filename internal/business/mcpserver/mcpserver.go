@@ -61,7 +61,11 @@ type budgetOutput struct {
 	Policy               api.WalletPolicy `json:"policy"`
 }
 
-const maxWaitSeconds = 30
+const (
+	maxWaitSeconds = 30
+	// maxCallDuration ends a tool call before the 60 s after which hosts abandon it.
+	maxCallDuration = 55 * time.Second
+)
 
 // resumingCall names both tools, because a payment does not record which one began it. If pay submitted a payment of
 // fetch_paid, the seller would get the money and deliver nothing.
@@ -103,7 +107,7 @@ func New(ctx context.Context, wallet *Wallet) *mcp.Server {
 // addTool registers handle, whose result the SDK encodes as JSON and whose error becomes a tool error.
 func addTool[Input any](serverContext context.Context, server *mcp.Server, handle func(context.Context, Input) (any, error), tool *mcp.Tool) {
 	mcp.AddTool(server, tool, func(ctx context.Context, _ *mcp.CallToolRequest, input Input) (*mcp.CallToolResult, any, error) {
-		ctx, cancel := context.WithCancel(ctx)
+		ctx, cancel := context.WithTimeout(ctx, maxCallDuration)
 		defer cancel()
 		defer context.AfterFunc(serverContext, cancel)()
 		if err := serverContext.Err(); err != nil {

@@ -33,6 +33,8 @@ type Service struct {
 	Logger    *slog.Logger
 	// StartedAt is when the process started. A new endpoint gets the events from api.MaxClockSkew before it.
 	StartedAt time.Time
+	// MaxConnections is divided among the endpoints, so that hanging ones leave descriptors to the others. Zero means no limit.
+	MaxConnections int
 }
 
 // Run delivers webhooks until ctx ends. Its errors are those of the state file.
@@ -73,11 +75,11 @@ func (s *Service) runSubscriptions(ctx context.Context, store *cursorStore) erro
 }
 
 func (s *Service) runSubscription(ctx context.Context, endpoint *Endpoint, store *cursorStore) {
-	id := endpoint.getID()
+	id, maxConnections := endpoint.getID(), min(max(s.MaxConnections/len(s.Config.Endpoints), 1), s.MaxConnections)
 	for needsRestart := true; needsRestart; {
 		cursor, _ := store.getCursor(id)
 		needsRestart = (&subscription{
-			Service: s, endpoint: endpoint, logger: s.Logger.With("endpoint", id), transport: newTransport(endpoint),
+			Service: s, endpoint: endpoint, logger: s.Logger.With("endpoint", id), transport: newTransport(endpoint, maxConnections),
 			progress:     progressTracker{setCursor: func(cursor api.EventCursor) { store.setCursor(id, cursor) }},
 			pollWarnings: rate.Sometimes{Interval: warningInterval}, deliveryWarnings: rate.Sometimes{Interval: warningInterval},
 		}).run(ctx, cursor)

@@ -231,7 +231,7 @@ func TestResultsOfOneAttempt(t *testing.T) {
 		r := startReceiver(t, func(*Message) int { return test.status })
 		endpoint := &writeConfig(t, strings.Replace(formatEndpoint("acme", r.URL), test.original, test.replacement, 1)).Endpoints[0]
 		endpoint.IsPrivate = test.attemptCount > 0
-		if _, err := sendMessage(t.Context(), newTransport(endpoint), endpoint, message); !strings.Contains(fmt.Sprint(err), test.err) || r.attemptCount.Load() != test.attemptCount {
+		if _, err := sendMessage(t.Context(), newTransport(endpoint, 0), endpoint, message); !strings.Contains(fmt.Sprint(err), test.err) || r.attemptCount.Load() != test.attemptCount {
 			t.Errorf("%+v gave error %v after %d requests", test, err, r.attemptCount.Load())
 		}
 	}

@@ -29,14 +29,14 @@ const (
 var errEndpointGone = errors.New("the endpoint answered 410 Gone")
 
 // newTransport returns the connections of one endpoint, so that a slow one occupies none of another's.
-func newTransport(endpoint *Endpoint) httppool.Transport {
+func newTransport(endpoint *Endpoint, maxConnections int) httppool.Transport {
 	dialer := &net.Dialer{Timeout: requestTimeout}
 	if !endpoint.IsPrivate { // The check follows name resolution, so no DNS answer evades it.
 		dialer.Control = ssrf.New(ssrf.WithAnyPort()).Safe
 	}
 	return httppool.NewTransport(&http.Transport{
 		DialContext: dialer.DialContext, TLSHandshakeTimeout: requestTimeout,
-		MaxIdleConnsPerHost: maxRunningDeliveries, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxResponseSize,
+		MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxRunningDeliveries, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxResponseSize,
 	})
 }
 

@@ -18,6 +18,7 @@ import {
   wrapErrorAfterEffect,
 } from "./errors.js";
 import type { Purchase } from "./purchase.js";
+import { fixFormBoundary } from "./formbody.js";
 import { fetchTarget, type Target } from "./redirect.js";
 import { bufferResponse } from "./sellerbody.js";
 import { RESUBMIT_DELAY_MS } from "./submission.js";
@@ -109,7 +110,9 @@ export async function runPurchase(
     }
   };
   const { url, method, headers } = request;
-  const first = { url: new URL(url), method, headers, body, isRedirected: false };
+  const isForm = body !== null && init?.body instanceof FormData;
+  const content = isForm ? await fixFormBoundary(headers, body) : { headers, body };
+  const first = { url: new URL(url), method, ...content, isRedirected: false };
   return runWithSignals(signals, (signal) => completePurchase(protocol, request, first, sendRequest, signal));
 }
 

@@ -11,6 +11,7 @@ import {
   getCompiledTransactionMessageDecoder,
   type AccountMeta,
   type Blockhash,
+  type GetBlockTimeApi,
   type Instruction,
   type IsBlockhashValidApi,
   type ReadonlyUint8Array,
@@ -53,14 +54,25 @@ export function findMismatch(transaction: string, feePayer: Term, memo?: Term): 
 
 export async function findBlockhashExpiry(
   payment: SignedPayment,
-  rpc: Rpc<IsBlockhashValidApi>,
+  rpc: Rpc<IsBlockhashValidApi & GetBlockTimeApi>,
   abortSignal?: AbortSignal,
 ): Promise<string | undefined> {
   const { lifetimeToken } = getCompiledTransactionMessageDecoder().decode(base64.decode(payment.transaction));
-  const { value: isValid } = await rpc
+  const { context, value: isValid } = await rpc
     .isBlockhashValid(lifetimeToken as Blockhash, { commitment: "processed" })
     .send({ abortSignal });
-  return isValid ? undefined : `its blockhash ${lifetimeToken} has expired`;
+  if (isValid) {
+    return undefined;
+  }
+  // A server that is behind does not know the blockhash either. It may lack the time of its newest block.
+  const blockTime = await rpc
+    .getBlockTime(context.slot)
+    .send({ abortSignal })
+    .catch(() => undefined);
+  const isBehind =
+    typeof blockTime === "bigint" &&
+    Number(blockTime + 1n) * 1000 < Date.parse(payment.decided_at ?? payment.created_at);
+  return isBehind ? undefined : `its blockhash ${lifetimeToken} has expired`;
 }
 
 export function decodeMessage(messageBytes: ReadonlyUint8Array): ReturnType<typeof decompileTransactionMessage> {
