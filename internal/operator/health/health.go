@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peers"
 )
