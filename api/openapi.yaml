@@ -658,6 +658,13 @@ paths:
         version. After an admin's freeze, a withdrawal that was collecting votes gets 409 for good.
         Withdrawals and payments share a wallet's request IDs. During a recovery's freeze, the authorization
         makes a `failed` payment without a transaction, which is then the answer to any bytes.
+      parameters:
+        - name: freeze_count
+          in: query
+          description: >-
+            The wallet's `freeze_count` that the sender has read, or 0 if it has none. The vote gets 409 `version_conflict` if the count
+            has changed. Without it, the vote gets that 409 until its timestamp is 5 minutes past an admin's latest freeze.
+          schema: {type: integer, minimum: 0}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Withdrawal"}}}
@@ -1159,6 +1166,12 @@ components:
       description: >-
         No part of the policy. A read of a frozen policy has it, and each later freeze changes it. An edit with it lifts
         only that freeze, and one without lifts none. Otherwise the edit gets 409 `version_conflict`.
+    BaseVersion:
+      type: integer
+      minimum: 0
+      description: >-
+        No part of the policy. A read of an edited policy has the version of its latest edit, and the next edit sends it back unchanged.
+        An edit that would replace a later edit gets 409 `version_conflict`, unless its key sent that one without `base_hash`.
     BusinessFreeze:
       type: object
       additionalProperties: false
@@ -1212,6 +1225,7 @@ components:
           additionalProperties: {type: array, items: {$ref: "#/components/schemas/Address"}}
         frozen: {type: boolean, default: false}
         freeze_id: {$ref: "#/components/schemas/FreezeID"}
+        base_version: {$ref: "#/components/schemas/BaseVersion"}
     WalletPolicy:
       type: object
       additionalProperties: false
@@ -1225,6 +1239,7 @@ components:
         approvals: {type: array, items: {$ref: "#/components/schemas/ApprovalTier"}}
         frozen: {type: boolean, default: false}
         freeze_id: {$ref: "#/components/schemas/FreezeID"}
+        base_version: {$ref: "#/components/schemas/BaseVersion"}
         payee_lists: {type: array, items: {$ref: "#/components/schemas/ID"}, description: Lists of the business policy whose members are also allowed.}
         payee_daily_cap: {$ref: "#/components/schemas/Amount"}
         monthly_cap: {$ref: "#/components/schemas/Amount"}
@@ -1490,6 +1505,7 @@ components:
         budget: {$ref: "#/components/schemas/Budget"}
         address_proof: {$ref: "#/components/schemas/AddressProof"}
         closed: {type: boolean, description: The wallet takes no more payments or edits.}
+        freeze_count: {type: integer, minimum: 1, description: The number of times that an admin has frozen the wallet or its business.}
         address_may_have_changed: {type: boolean, description: "A recovery found the key generation unfinished. If the creation returned another address before that, nobody has its key."}
         unconfirmed_operators:
           type: array
@@ -1537,13 +1553,14 @@ components:
     UnlistedBudget:
       type: object
       additionalProperties: false
-      required: [daily_cap, signed, reserved, remaining]
+      required: [daily_cap, signed, reserved, remaining, fees_remaining]
       description: The use of the daily cap of `unlisted_payees`.
       properties:
         daily_cap: {$ref: "#/components/schemas/Amount"}
         signed: {$ref: "#/components/schemas/Amount"}
         reserved: {$ref: "#/components/schemas/Amount"}
         remaining: {$ref: "#/components/schemas/Amount"}
+        fees_remaining: {type: integer, minimum: 0, description: "What that cap leaves for fees and rent, in lamports or wei."}
     AgentLimits:
       type: object
       additionalProperties: false
@@ -1555,7 +1572,7 @@ components:
     AgentBudget:
       type: object
       additionalProperties: false
-      required: [signed, signed_total, reserved, remaining, limited_by]
+      required: [signed, signed_total, reserved, remaining, limited_by, fees_remaining]
       description: The use of an agent's caps. `signed` is the current day's part of `signed_total`.
       properties:
         daily_cap: {$ref: "#/components/schemas/Amount"}
@@ -1565,6 +1582,7 @@ components:
         reserved: {$ref: "#/components/schemas/Amount"}
         remaining: {$ref: "#/components/schemas/Amount"}
         limited_by: {type: string, enum: [agent_daily_cap, agent_total_cap]}
+        fees_remaining: {type: integer, minimum: 0, description: "The least that either cap leaves for fees and rent, in lamports or wei."}
     FeeBudget:
       type: object
       additionalProperties: false
@@ -1574,7 +1592,11 @@ components:
         daily_cap: {type: integer, minimum: 0}
         signed: {type: integer, minimum: 0}
         reserved: {type: integer, minimum: 0}
-        remaining: {type: integer, minimum: 0}
+        remaining: {type: integer, minimum: 0, description: The least that is left under any cap on the fees of the wallet or of the caller.}
+        limited_by:
+          type: string
+          enum: [business_daily_cap, monthly_cap, agent_daily_cap, agent_total_cap]
+          description: The dollar cap from which `remaining` follows. It is absent if that is the wallet's daily fee cap.
     AddressProof:
       type: object
       additionalProperties: false

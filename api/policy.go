@@ -13,6 +13,10 @@ const BaseHashParameter = "base_hash"
 // path and query take effect once, so a client can sign such a call again without undoing a later unfreeze.
 const CallIDParameter = "call_id"
 
+// FreezeCountParameter is a query parameter of a withdrawal's vote, with the [Wallet.FreezeCount] that its sender has read.
+// A vote without it is rejected until its timestamp is MaxClockSkew past the admins' latest freeze.
+const FreezeCountParameter = "freeze_count"
+
 // A client that replaces a policy sends the query parameter PolicySchemaParameter, with the version of the set of policy
 // keys that it knows. The default is 1. Version 2 adds the daily fee caps, and version 3 unlisted_payees, agent_limits,
 // people, payee_names and a tier's approvers. The cluster rejects an edit that removes a key which its client cannot know.
@@ -41,6 +45,9 @@ type BusinessPolicy struct {
 	// FreezeID is no part of the policy. A read of a frozen policy sets it, and each later freeze changes it. An edit
 	// with a FreezeID lifts only that freeze, and one without lifts none.
 	FreezeID *Hash `json:"freeze_id,omitzero"`
+	// BaseVersion is no part of the policy either. A read sets it to the version of the latest edit, and the next edit
+	// sends it back unchanged. The cluster rejects an edit that would replace a later edit by another key.
+	BaseVersion uint64 `json:"base_version,omitzero"`
 }
 
 // BusinessFreeze is the answer to a freeze by a platform key, which cannot read the rest of the policy.
@@ -60,6 +67,8 @@ type WalletPolicy struct {
 	Frozen          bool           `json:"frozen" decode:"optional"`
 	// FreezeID is like [BusinessPolicy.FreezeID].
 	FreezeID *Hash `json:"freeze_id,omitzero"`
+	// BaseVersion is like [BusinessPolicy.BaseVersion].
+	BaseVersion uint64 `json:"base_version,omitzero"`
 
 	// PayeeLists names lists of the business policy whose members are allowed beside Payees.
 	PayeeLists        []string `json:"payee_lists,omitempty"`

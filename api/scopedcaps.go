@@ -30,6 +30,8 @@ type UnlistedBudget struct {
 	Signed    Amount `json:"signed"`
 	Reserved  Amount `json:"reserved"`
 	Remaining Amount `json:"remaining"`
+	// FeesRemaining is what DailyCap leaves for fees and rent, in lamports or wei.
+	FeesRemaining uint64 `json:"fees_remaining"`
 }
 
 // AgentBudget is the use of one agent's AgentLimits.
@@ -43,4 +45,6 @@ type AgentBudget struct {
 	// Remaining is the least that is left under either cap, and LimitedBy names that cap.
 	Remaining Amount  `json:"remaining"`
 	LimitedBy CapName `json:"limited_by"`
+	// FeesRemaining is the least that either cap leaves for fees and rent, in lamports or wei.
+	FeesRemaining uint64 `json:"fees_remaining"`
 }

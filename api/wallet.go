@@ -57,6 +57,8 @@ type Wallet struct {
 	Proof   AddressProof `json:"address_proof,omitzero"`
 	// Closed says that the wallet takes no more payments or edits. Withdrawals remain possible.
 	Closed bool `json:"closed,omitzero"`
+	// FreezeCount is the number of times that an admin has frozen the wallet or its business.
+	FreezeCount uint64 `json:"freeze_count,omitzero"`
 	// AddressMayHaveChanged says that a recovery found the key generation unfinished. If the creation returned
 	// another address before that, nobody has its key.
 	AddressMayHaveChanged bool `json:"address_may_have_changed,omitzero"`
@@ -106,10 +108,13 @@ const (
 // FeeBudget is the use of a wallet's daily cap on fees and rent, in lamports on Solana and in wei on
 // Base. A payment whose fee and rent another account pays needs none of it.
 type FeeBudget struct {
-	DailyCap  uint64 `json:"daily_cap"`
-	Signed    uint64 `json:"signed"`
-	Reserved  uint64 `json:"reserved"`
-	Remaining uint64 `json:"remaining"`
+	DailyCap uint64 `json:"daily_cap"`
+	Signed   uint64 `json:"signed"`
+	Reserved uint64 `json:"reserved"`
+	// Remaining is the least that is left under any cap on the fees of the wallet or of the caller. LimitedBy names the
+	// dollar cap from which that follows, and is empty for DailyCap.
+	Remaining uint64  `json:"remaining"`
+	LimitedBy CapName `json:"limited_by,omitzero"`
 }
 
 // AddressProof shows which operators verified their key shares and derived the wallet's address

@@ -47,7 +47,7 @@ func TestOutageLeadsToAFreshBlockhash(t *testing.T) {
 			f, builder := newFixture(t), new(countingBuilder)
 			f.agent.SetTransactionLifetime(1100 * time.Millisecond)
 			f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
-				if request.Method == http.MethodPut && request.URL.RawQuery != "" && builder.count.Load() <= 4 &&
+				if request.Method == http.MethodPut && request.URL.Query().Has(api.ValidUntilParameter) && builder.count.Load() <= 4 &&
 					time.Now().Before(parseTime(request.URL.Query().Get(api.ValidUntilParameter))) {
 					return newProblemReply(api.ProblemUnavailable)
 				}

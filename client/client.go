@@ -73,6 +73,7 @@ type Client struct {
 	allowsUnconfirmedAddresses bool
 	isPasskey                  bool
 	baseHash                   api.Hash
+	freezeCount                *uint64
 }
 
 // session is the state that clients with different keys share.

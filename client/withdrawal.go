@@ -12,13 +12,44 @@ import (
 
 const withdrawalPath = walletPath + "/withdrawals/{request_id}"
 
+// freezeCountTimeout keeps a read that waits through an outage from showing a freeze that was sent during the call.
+const freezeCountTimeout = 2 * time.Second
+
 // AuthorizeWithdrawal adds the caller's vote for a withdrawal. A nil error means that the admin quorum
 // has sent it. Any admin can then call [Wallet.Withdraw], within api.WithdrawalLifetime and until the
-// business's or the wallet's policy changes.
+// business's or the wallet's policy changes. The vote names the wallet's [api.Wallet.FreezeCount] at the start of the call,
+// so an admin's later freeze makes it a version_conflict.
 func (c *Client) AuthorizeWithdrawal(ctx context.Context, business, wallet, requestID string, withdrawal api.Withdrawal) error {
 	request := c.newCall(http.MethodPut, withdrawalPath, business, wallet, requestID).withBody(withdrawal, api.MaxPaymentBodySize)
+	if request.err != nil {
+		return request.err
+	}
+	if count := c.resolveFreezeCount(ctx, business, wallet); count != nil {
+		request.target += fmt.Sprintf("?%s=%d", api.FreezeCountParameter, *count)
+	}
 	_, err := fetch[api.Withdrawal](ctx, c, request, nil)
 	return err
+}
+
+// WithFreezeCount returns a client whose votes for withdrawals name count, the [api.Wallet.FreezeCount] that the caller has read.
+func (c *Client) WithFreezeCount(count uint64) *Client {
+	copied := *c
+	copied.freezeCount = &count
+	return &copied
+}
+
+// resolveFreezeCount returns nil if the read fails. The cluster then rejects the vote after any recent freeze.
+func (c *Client) resolveFreezeCount(ctx context.Context, business, wallet string) *uint64 {
+	if c.freezeCount != nil {
+		return c.freezeCount
+	}
+	ctx, cancel := context.WithTimeout(ctx, freezeCountTimeout)
+	defer cancel()
+	current, err := fetch[api.Wallet](ctx, c, c.newCall(http.MethodGet, walletPath, business, wallet), nil)
+	if err != nil {
+		return nil
+	}
+	return &current.FreezeCount
 }
 
 // CheckWithdrawal returns what the cluster would say to a withdrawal's transaction, and changes nothing. The error is

@@ -6,6 +6,8 @@
 A Base payment needs three round trips from one seal to the next.
 
 **Fix.** The gate waits for four round trips, at least 500 ms and at most 1 s. Nothing changes up to a round trip of 125 ms.
-By arithmetic, edits can still starve a Base payment above 330 ms, but a longer wait would put the edit's own 2 s at risk.
+Above 330 ms that was still too short. So if an edit has already overtaken a payment, the next edits wait for five round trips, at most 8 s.
 
-**Test.** `sim.TestFrequentEditsDoNotStarveABasePaymentAtLongRoundTrips`.
+**Cost.** Above a round trip of 250 ms, an edit that follows another can take longer than 2 s. A freeze never waits.
+
+**Test.** `sim.TestFrequentEditsDoNotStarveABasePaymentAtLongRoundTrips` and `sim.TestFrequentEditsDoNotStarveABasePaymentAtVeryLongRoundTrips`.

@@ -10,6 +10,6 @@
 
 **What remains.** Base's L1 data fee is no field of a transaction, so no signer can bound it.
 
-**Cost.** Three tagged fields and a longer agent record, written only for payments whose wallet pays a fee under such a cap. The totals start at zero with the upgrade. The check of a copied state does not recompute them, because an event does not say which entry version charged it.
+**Cost.** Three tagged fields and a longer agent record, written only for payments whose wallet pays a fee under such a cap. The totals start at zero with the upgrade.
 
 **Test.** `ledger.TestAgentCapsBoundFees`, `ledger.TestUnlistedCapBoundsFees`, `ledger.TestMonthlyCapBoundsTheFeesOfAMonth` and `ledger.TestBusinessCapBoundsTheFeesOfAllWallets`.

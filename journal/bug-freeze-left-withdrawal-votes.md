@@ -8,7 +8,7 @@
 
 **Fix.** From entry version 5 an admin's freeze, by the call or by an edit, discards the pending withdrawals of its target. Discarding alone is not enough, because two delayed votes of other admins would form a new quorum. So a withdrawal that a freeze has discarded takes no further vote. The platform's freeze discards nothing, or it could block withdrawals. During a recovery's freeze the votes stay until the unfreeze, which warns that the lost log may have signed them.
 
-**What remains.** A withdrawal whose first vote arrives after the freeze is ordered after it. With a quorum of 1, one stolen key can still withdraw from a frozen business.
+**What remains.** With a quorum of 1, one stolen key can still withdraw from a frozen business.
 
 **Cost.** A stopped withdrawal needs a new request ID. A stolen admin key can stop withdrawals until it is removed, as it could stop authorized ones.
 

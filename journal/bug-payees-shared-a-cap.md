@@ -6,8 +6,8 @@
 
 **Cause.** Totals and reservations were keyed by a 32-bit hash of the address.
 
-**Fix.** From entry version 5 reservations compare the address, and a total that starts under a `payee_daily_cap` also has 96 bits of its SHA-256.
+**Fix.** From entry version 5 reservations compare the address, and each total also has, with or without a cap, 96 bits of its SHA-256.
 
-**Cost.** 12 stored bytes for each of a day's first 32 payees, and one hash for each lookup, in wallets with that cap. A total that started without the cap stays shared until midnight.
+**Cost.** 12 stored bytes for each of a day's first 32 payees, and one hash for each lookup, in every wallet, because a cap that is set later counts the day's earlier payments.
 
-**Test.** `ledger.TestPayeesWithOneFingerprintHaveTheirOwnCaps`.
+**Test.** `ledger.TestPayeesWithOneFingerprintHaveTheirOwnCaps` and `ledger.TestPayeesWithOneFingerprintShareNoTotalFromBeforeTheCap`.

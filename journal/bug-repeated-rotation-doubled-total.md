@@ -6,8 +6,12 @@
 
 **Cause.** A charge cleared the link to the successor, and with it the knowledge that the successor had the first $60.
 
-**Fix.** From entry version 5 a key keeps the sums that its last successor inherited, and a rotation adds only the rest.
+**Fix.** From entry version 5 a wallet stores each rotation, with the old key's own sums at that time. A rotation to a key that has sums reads these records backwards until both keys' ancestries meet, and adds exactly what the new key lacks. A lost payment or a refund follows the same records forwards, to every key that inherited it, however long the chain is. That also ends the gap in which a key that over 16 rotations had skipped lacked a lost payment.
 
-**Cost.** A longer record for such a key. The check of a copied state takes that wallet's agent totals as lower bounds, to accept both versions. Only the last successor is kept, so rollbacks to several keys in turn can still count too much, never too little.
+**Rejected.** Keeping only the last successor's share counted too much after rollbacks to two keys. One total for all linked keys would make a key that is added again share its successor's budget. A vector of all ancestors in each key grows with the square of the rotations.
 
-**Test.** `ledger.TestRotationAfterARollbackCountsEachPaymentOnce`.
+**What remains.** The ledger cannot order a lost payment and a rotation, so the payment counts for the successors of a key that has sealed nothing since its rotation. A seal that a recovery discards, and that is reconciled on a later day, counts twice in the totals of its agent and its month. Keys whose link a charge cleared before the upgrade can still count a payment twice.
+
+**Cost.** About 100 stored bytes for each rotation in a wallet with agent limits. A rotation to a used key and a reconciliation's line read one record for each rotation that they cross, without a limit. The check of a copied state takes a wallet's agent totals as lower bounds if entry version 4 would have counted too much.
+
+**Test.** `policy.TestRandomRotationsCountEveryPaymentOnce`, `ledger.TestAgentTotalsMatchModelThroughRotationsAndReconciliations`, `ledger.TestRollbacksOfRotationsToTwoKeysCountEachPaymentOnce` and `ledger.TestLostPaymentCountsForEveryKeyOfALongChain`.

@@ -8,8 +8,6 @@
 
 **Fix.** From entry version 5 every unfreeze needs `freeze_id`, and a query `freeze_id` must agree with it. A first freeze's ID now depends on its signature, so no node can show it in advance. A recovery's freeze gets a new ID. `--yes` needs `--freeze-id`.
 
-**What remains.** A pipelined edit without `base_hash` can still replace another admin's ordinary edit that took the version before it.
-
 **Cost.** Programs that build the lifting policy from their own copy, and scripts with `unfreeze --yes`, must pass the ID. The load generator no longer pipelines the edit after a freeze.
 
 **Test.** `ledger.TestPipelinedEditLiftsNoFreeze`, `ledger.TestEveryUnfreezeNeedsTheFreezeID`, `ledger.TestEditWithAnEarlierStartLiftsNoFreeze` and `cli.TestScripts/freeze-id`.

@@ -17,11 +17,11 @@ export function draftEdit(wallet, version, values) {
 }
 
 /**
- * @template {{ version?: number, frozen?: boolean, freeze_id?: string }} Policy
+ * @template {{ version?: number, frozen?: boolean, freeze_id?: string, base_version?: number }} Policy
  * @param {Policy} policy
  * @returns {Policy} A copy without the keys that a freeze changes, and that no form edits.
  */
-export const selectSettings = (policy) => ({ ...policy, version: undefined, frozen: undefined, freeze_id: undefined });
+export const selectSettings = (policy) => ({ ...policy, version: undefined, frozen: undefined, freeze_id: undefined, base_version: undefined });
 
 /**
  * Drafts an edit of the policy in force, which may be newer than original. Rejects if that would revert another change.

@@ -14,7 +14,7 @@ import (
 
 // addScopedSpending checks that a sealed payment counts in the caps that its policies require, and adds it to them.
 func (w *walletHistory) addScopedSpending(sealed *record.Payment, business *policy.Business, wallet *policy.Wallet) error {
-	scope, amount, limits := sealed.GetScope(), sealed.Intent.Amount, wallet.UnlistedPayees
+	scope, amount, limits := sealed.GetScope()&^policy.ScopeFees, sealed.Intent.Amount, wallet.UnlistedPayees
 	var expected policy.Scope
 	if wallet.IsUnlisted(business, sealed.Intent.Payee) {
 		if expected = policy.ScopeUnlistedCap; limits.RequiredApprovals > 0 && scope.Has(policy.ScopeUnlistedApprovals) {
@@ -23,7 +23,7 @@ func (w *walletHistory) addScopedSpending(sealed *record.Payment, business *poli
 	}
 	if wallet.HasAgentLimits(sealed.Agent) {
 		expected |= policy.ScopeAgentCaps
-		w.agents.AddPayment(sealed.Agent, amount, wallet.Version, sealed.DecidedAt)
+		w.agents.AddPayment(sealed.Agent, amount, 0, wallet.Version, sealed.DecidedAt)
 	}
 	switch {
 	//guard:reject I4 TestVerifyChecksScopedCaps

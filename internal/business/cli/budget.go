@@ -82,20 +82,34 @@ func formatWalletBudget(wallet *api.Wallet) string {
 		text += formatFields(field{"Remaining", remaining}, field{"Limited by", string(budget.LimitedBy)})
 	}
 	if fees := budget.Fees; fees != nil {
-		text += formatFields(field{"Fees left", fmt.Sprintf("%d of %d %s", fees.Remaining, fees.DailyCap, feeUnits[wallet.Chain])})
+		feesLeft := fmt.Sprintf("%d of %d %s", fees.Remaining, fees.DailyCap, feeUnits[wallet.Chain])
+		if fees.LimitedBy != "" {
+			feesLeft = fmt.Sprintf("%d %s under %s", fees.Remaining, feeUnits[wallet.Chain], fees.LimitedBy)
+		}
+		text += formatFields(field{"Fees left", feesLeft})
 	}
 	if display.IsFeeCapExhausted(wallet) {
 		text += formatFields(field{"Fee cap", "used up: the wallet cannot pay its own fees today"})
 	}
 	if unlisted := budget.Unlisted; unlisted != nil {
 		text += formatFields(field{"Unlisted", fmt.Sprintf("%s left of %s (%s signed, %s reserved)",
-			formatDollars(unlisted.Remaining), formatDollars(unlisted.DailyCap), formatDollars(unlisted.Signed), formatDollars(unlisted.Reserved))})
+			formatDollars(unlisted.Remaining), formatDollars(unlisted.DailyCap), formatDollars(unlisted.Signed), formatDollars(unlisted.Reserved)) +
+			formatFeesLeft(wallet, unlisted.FeesRemaining)})
 	}
 	var agentLines []string
 	for key, agent := range budget.Agents {
 		agentLines = append(agentLines, formatFields(field{"Agent", fmt.Sprintf("%s: %s left under %s (%s signed today, %s in total, %s reserved)",
-			key, formatDollars(agent.Remaining), agent.LimitedBy, formatDollars(agent.Signed), formatDollars(agent.SignedTotal), formatDollars(agent.Reserved))}))
+			key, formatDollars(agent.Remaining), agent.LimitedBy, formatDollars(agent.Signed), formatDollars(agent.SignedTotal), formatDollars(agent.Reserved)) +
+			formatFeesLeft(wallet, agent.FeesRemaining)}))
 	}
 	slices.Sort(agentLines)
 	return text + strings.Join(agentLines, "")
+}
+
+// formatFeesLeft returns "" unless feesRemaining is less than wallet as a whole has left for fees.
+func formatFeesLeft(wallet *api.Wallet, feesRemaining uint64) string {
+	if fees := wallet.Budget.Fees; fees == nil || fees.Remaining <= feesRemaining {
+		return ""
+	}
+	return fmt.Sprintf("; %d %s left for fees", feesRemaining, feeUnits[wallet.Chain])
 }

@@ -153,6 +153,11 @@ func (s *session) confirmAndSendChange(change *api.Change, baseHash api.Hash, op
 	send := func(freezeID *api.Hash) error {
 		return review.Send(s.ctx, s.client.WithBaseHash(baseHash), s.business, change, freezeID)
 	}
+	if change.Kind == api.ChangeWithdrawal {
+		if err := s.pinFreezeCount(change.Wallet); err != nil {
+			return err
+		}
+	}
 	if change.BusinessPolicy != nil && !change.BusinessPolicy.Frozen || change.WalletPolicy != nil && !change.WalletPolicy.Frozen {
 		if currentID, err := s.selectPolicy(change.Wallet).fetchFreezeID(); err != nil {
 			return err

@@ -78,6 +78,15 @@ func (o *withdrawOptions) completeWithdrawal() (err error) {
 	return cmp.Or(err, o.withdrawal.Validate())
 }
 
+// pinFreezeCount makes an admin's freeze during the rest of the command, such as at its prompt, void its vote for a withdrawal.
+func (s *session) pinFreezeCount(walletID string) error {
+	wallet, err := s.client.GetWallet(s.ctx, s.business, walletID)
+	if err == nil {
+		s.client = s.client.WithFreezeCount(wallet.FreezeCount)
+	}
+	return err
+}
+
 func (s *session) withdraw(walletID, requestID string, options *withdrawOptions) error {
 	if err := options.completeWithdrawal(); err != nil {
 		return err
@@ -88,6 +97,9 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 		return err
 	}
 	options.rpcURL = cmp.Or(options.rpcURL, s.getRPCURL(options.withdrawal.Payee.Chain))
+	if err := s.pinFreezeCount(walletID); err != nil {
+		return err
+	}
 	wallet, err := s.client.OpenWallet(s.ctx, s.business, walletID)
 	if err != nil {
 		return err

@@ -113,7 +113,9 @@ func editPolicy[P any](current *P, version uint64, values map[string]jsontext.Va
 		return nil, err
 	}
 	maps.Copy(members, values)
-	maps.DeleteFunc(members, func(key string, value jsontext.Value) bool { return key == "freeze_id" || value.Kind() == 'n' })
+	maps.DeleteFunc(members, func(key string, value jsontext.Value) bool {
+		return key == "freeze_id" || key == "base_version" || value.Kind() == 'n'
+	})
 	members["version"] = fmt.Append(nil, version)
 	if encoded, err = api.Encode(members); err != nil {
 		return nil, err

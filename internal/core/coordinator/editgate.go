@@ -9,11 +9,13 @@ import (
 )
 
 // A policy edit waits for running rounds for at most gateRoundTripCount round trips, within these bounds. A Base
-// payment with a stale seal needs three of them to propose its next one.
+// payment with a stale seal needs three of them to propose its next one. If an earlier edit has already
+// overtaken a payment, the upper bound is maxExtendedGateTimeout.
 const (
-	minGateTimeout     = 500 * time.Millisecond
-	maxGateTimeout     = time.Second
-	gateRoundTripCount = 4
+	minGateTimeout         = 500 * time.Millisecond
+	maxGateTimeout         = time.Second
+	maxExtendedGateTimeout = 8 * time.Second
+	gateRoundTripCount     = 4
 )
 
 // scope is what a policy edit affects: one wallet, or the whole business if wallet is empty.
@@ -27,9 +29,9 @@ func (s scope) contains(request *logformat.Request) bool {
 // behind the edits. An edit invalidates every unsealed round (I5), so without gates a wallet that is
 // edited more often than once per round would never sign. Gates affect only the order of the log.
 type editGate struct {
-	scope           scope
-	edits, payments []*SubmittedRequest
-	deadline        time.Duration
+	scope                      scope
+	edits, payments            []*SubmittedRequest
+	deadline, extendedDeadline time.Duration
 	// unsealedCount is the number of payments in scope that are proposed but have no proposed seal yet.
 	unsealedCount int
 }
@@ -64,8 +66,12 @@ func (g *editGates) findClosed(request *logformat.Request) iter.Seq[*editGate] {
 // closeGate closes the gate of a scope. The unsealed payments of a scope are counted only while it has a gate,
 // so a shard without policy edits does no counting.
 func (c *Coordinator) closeGate(key scope) *editGate {
-	timeout := min(max(gateRoundTripCount*c.service.config.Peers.GetView().PeakRoundTrip, minGateTimeout), maxGateTimeout)
-	held := &editGate{scope: key, deadline: c.now + timeout}
+	roundTrip := c.service.config.Peers.GetView().PeakRoundTrip
+	timeout := max(gateRoundTripCount*roundTrip, minGateTimeout)
+	held := &editGate{scope: key, deadline: c.now + min(timeout, maxGateTimeout)}
+	if held.extendedDeadline = held.deadline; timeout > maxGateTimeout {
+		held.extendedDeadline = c.now + min(timeout+roundTrip, maxExtendedGateTimeout) // The overtaking edit takes one round trip.
+	}
 	for submission := range c.intake.proposed.All() {
 		if submission.mayStartRound() && key.contains(submission.Request) {
 			held.unsealedCount++
@@ -110,8 +116,23 @@ func (c *Coordinator) passGate(submission *SubmittedRequest) {
 	c.proposeRequest(submission)
 }
 
+// hasOvertakenPayment reports whether a payment that holds the gate of key has an evaluation that is stale, or is not its first.
+func (c *Coordinator) hasOvertakenPayment(key scope) bool {
+	for p := range c.listPayments(phaseSigning, phaseProposed) {
+		r := &p.open.Record
+		if p.holdsGate && key.contains(p.evaluation.Request) && (r.EvaluationIndex > r.RequestIndex || !c.config.Ledger.IsCurrent(p.open)) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *Coordinator) releaseGates() {
 	c.gates.ordered = slices.DeleteFunc(c.gates.ordered, func(held *editGate) bool {
+		//guard:reject I5 sim.TestFrequentEditsDoNotStarveABasePaymentAtVeryLongRoundTrips
+		if held.unsealedCount > 0 && c.now >= held.deadline && c.now < held.extendedDeadline && c.hasOvertakenPayment(held.scope) {
+			held.deadline = held.extendedDeadline
+		}
 		//guard:reject I5 sim.TestFrequentEditsDoNotStarveAPayment
 		if held.unsealedCount > 0 && c.now < held.deadline {
 			return false

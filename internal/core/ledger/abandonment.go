@@ -3,7 +3,10 @@ package ledger
 import (
 	"slices"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // A key that no three operators hold cannot be reshared, and would prevent every retirement. If the manifest has
@@ -37,4 +40,16 @@ func (l *Ledger) handleMissingShare(attempt *KeyBatch) {
 		l.epoch.AuxiliaryBatchCount++
 		l.countRefreshedOrigin(origin.ID)
 	}
+}
+
+// checkNotAbandoned returns a problem if no operators hold w's key any more.
+func (l *Ledger) checkNotAbandoned(w *state.Wallet) *api.Problem {
+	if l.epoch.AuxiliaryBatchCount == 0 || !l.hasRule(rule.AbandonedWallets) {
+		return nil
+	}
+	if origin := l.store.LoadKeyBatch(w.Key.Batch); origin == nil || !origin.IsAbandoned() {
+		return nil
+	}
+	return api.NewProblem(api.ProblemInvalidRequest,
+		"wallet %q can sign nothing: fewer than three operators held its key, and a key epoch has abandoned it; use another wallet", w.ID)
 }

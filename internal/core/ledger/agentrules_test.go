@@ -59,3 +59,15 @@ func TestPayeesWithOneFingerprintHaveTheirOwnCaps(t *testing.T) {
 		f.expect(f.pay(agent1, "excess", collidingPayee1, 1), "payee_cap_exceeded")
 	})
 }
+
+func TestPayeesWithOneFingerprintShareNoTotalFromBeforeTheCap(t *testing.T) {
+	compareVersions(t, "payee_cap_exceeded", "signing", func(f *fixture, expected string) {
+		f.editScopedCaps(func(p *api.WalletPolicy) {
+			p.Payees = []api.Address{newPayee(collidingPayee1), newPayee(collidingPayee2)}
+		})
+		f.expect(f.finish(f.pay(agent1, "first", collidingPayee1, 100)), "signed")
+		f.editScopedCaps(func(p *api.WalletPolicy) { p.PayeeDailyCap = new(api.Amount(100)) })
+		f.expect(f.pay(agent1, "other", collidingPayee2, 100), expected)
+		f.expect(f.pay(agent1, "excess", collidingPayee1, 1), "payee_cap_exceeded")
+	})
+}

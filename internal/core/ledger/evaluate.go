@@ -104,8 +104,9 @@ func (l *Ledger) evaluate(c candidate, now int64) (v verdict) {
 		if fees := w.ComputeFeeBudget(b, now); v.Fee > fees.Remaining {
 			return verdict{refusal: &policy.Refusal{Code: api.ReasonFeeCapExceeded, Limit: fees.DailyCap, Remaining: fees.Remaining}}
 		}
+		v.scope |= l.selectFeeScope(&c, v.scope, v.Fee)
 		//guard:reject I4 TestAgentCapsBoundFees
-		if refusal := l.checkScopedFee(&c, v.Fee, now); refusal != nil {
+		if refusal := l.checkScopedFee(&c, v.scope&policy.ScopeFees, v.Fee, now); refusal != nil {
 			return verdict{refusal: refusal}
 		}
 	}

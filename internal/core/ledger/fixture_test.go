@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -272,6 +273,9 @@ func (f *fixture) submit(request *logformat.Request) Outcome {
 
 func (f *fixture) call(caller actor, method, path string, document any) Outcome {
 	f.t.Helper()
+	if _, isVote := document.(api.Withdrawal); isVote && !strings.Contains(path, "?") {
+		path += f.formatFreezeCount(strings.Split(path, "/")[2])
+	}
 	return f.submit(f.sign(caller, method, path, document))
 }
 

@@ -15,7 +15,7 @@ import (
 // version does both. But it also voids every other pending edit, so if each freeze made one, a stolen admin
 // key could void its own removal for ever. A freeze of a frozen target therefore makes a version only after
 // an authorization, which takes the quorum. Otherwise it renews the freeze, which voids only the votes to lift it.
-// An admin's freeze also discards the withdrawals that are still collecting votes.
+// An admin's freeze also discards the withdrawals that are still collecting votes, and voids the votes in transit.
 
 func isFreeze(request *logformat.Request) bool {
 	return request.Kind == logformat.FreezeBusiness || request.Kind == logformat.FreezeWallet
@@ -86,11 +86,25 @@ func (l *Ledger) discardForFreeze(b *state.Business, matches func(*record.Propos
 // discardPendingWithdrawals takes an admin's freeze of a wallet, or of b if walletID is empty. After a loss of data no withdrawal
 // is signed, and the pending ones end with api.DiscardRecovery, because the lost log may have signed them.
 func (l *Ledger) discardPendingWithdrawals(b *state.Business, walletID string) {
+	if l.hasRule(rule.FreezeCounts) {
+		//guard:effect I5 TestVoteFromBeforeAFreezeAuthorizesNothing
+		l.countFreeze(b, l.store.LoadWallet(b, walletID))
+	}
 	if l.hasRule(rule.FrozenWithdrawalVotes) && !l.mayHaveLostPayments(b) {
 		l.discardForFreeze(b, func(p *record.Proposal) bool {
 			return p.Kind == api.ChangeWithdrawal && (walletID == "" || p.Wallet == walletID)
 		})
 	}
+}
+
+// countFreeze counts a freeze of w, or of b if w is nil.
+func (l *Ledger) countFreeze(b *state.Business, w *state.Wallet) {
+	fields := &b.Fields
+	if l.markBusinessDirty(b); w != nil {
+		fields = &w.CounterFields
+		l.markWalletDirty(w)
+	}
+	*fields = fields.WithUint(record.TagFreezeCount, fields.GetUint(record.TagFreezeCount)+1).WithUint(record.TagFreezeTime, uint64(l.meta.Head.Time))
 }
 
 // isTargetFrozen reports whether c replaces a policy, and the one in force is frozen. w is c's wallet or nil.

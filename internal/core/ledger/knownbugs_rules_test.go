@@ -3,8 +3,10 @@ package ledger
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -23,23 +25,20 @@ func TestKeyWithoutARoleGetsForbiddenAfterAStrangersRequests(t *testing.T) {
 	knownbug.ExpectFailure(t, compareSummary(f.submitAsLeader(f.signPayment(unauthorized, "a", "a", 1)), "forbidden"))
 }
 
-func TestPipelinedEditWithoutABaseHashUndoesNoOtherEdit(t *testing.T) {
+func TestPipelinedEditsOfTwoProgramsWithOneKeyConflict(t *testing.T) {
 	f, document := newFixture(t), newWalletPolicy()
 	document.Version = 3
-	pipelined := f.sign(admin2, "PUT", "/wallets/w/policy", document)
+	pipelined := f.sign(admin1, "PUT", "/wallets/w/policy", document)
 	f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Agents = listKeys(agent2) }), "ok")
 	knownbug.ExpectFailure(t, compareSummary(f.submit(pipelined), "version_conflict"))
 }
 
-func TestRollbacksOfRotationsToTwoKeysCountEachPaymentOnce(t *testing.T) {
+func TestDiscardedSealCountsOnceForItsAgent(t *testing.T) {
 	f := newFixture(t)
-	f.limitAgent(agent1, 1000, 100)
-	f.expect(f.finish(f.pay(agent1, "first", 0, 60)), "signed")
-	for index, successor := range []actor{admin2, admin3} {
-		f.rotateKey(agent1, successor)
-		f.limitAgent(agent1, 1000, 100)
-		f.expect(f.finish(f.pay(agent1, fmt.Sprint("after", index), 0, 1)), "signed")
-	}
-	f.rotateKey(agent1, admin2)
-	knownbug.ExpectFailure(t, compareSummary(f.pay(admin2, "rest", 0, 1), "signing"))
+	f.limitAgent(agent1, 1000, 150)
+	f.sealPayment("uncommitted", 100)
+	f.recoverShard(logformat.Recovery{})
+	f.advance(time.Hour) // The fixture starts shortly before midnight.
+	f.reconcileAndUnfreeze()
+	knownbug.ExpectFailure(t, compareSummary(f.reserve("rest", 50), "signing"))
 }

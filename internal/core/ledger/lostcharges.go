@@ -83,9 +83,11 @@ func (l *Ledger) addLostCharge(r *lostRequest, cost record.Cost) record.Charge {
 	p.Record.Intent, p.Fee = api.Intent{Payee: r.payee, Amount: api.Amount(cost.Amount)}, cost.Fee
 	charge.HasPayeeTotal = w.Spending.NeedsPayeeTotal(w.Policy, &r.payee, now)
 	//guard:effect I4 TestLostPaymentsCountInScopedCaps
-	charge.Scope = findLostScope(r)
-	p.Record.Agent = l.chargeReplacedKeys(w, &charge)
-	p.Record.SetScope(charge.Scope)
+	charge.Scope = l.findLostScope(r, cost)
+	if p.Record.SetScope(charge.Scope &^ policy.ScopeAgentCaps); charge.Scope.Has(policy.ScopeAgentCaps) {
+		//guard:effect I4 TestLostPaymentCountsForItsKeyAndAllSuccessors
+		l.addLostAgentCharge(b, w, &charge)
+	}
 	//guard:effect I4 TestListedPaymentsCountAgainstEveryCap
 	l.chargePayment(p)
 	return charge

@@ -45,7 +45,7 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 		return s, answer{problem: state.NewForbidden(request.Key, request.Business)}, true
 	}
 	if p == nil {
-		if problem := cmp.Or(l.checkNoDataLoss(b, request.RequestID), l.checkRestrictionsConfirmed()); problem != nil {
+		if problem := cmp.Or(l.checkNoDataLoss(b, request.RequestID), l.checkRestrictionsConfirmed(), l.checkNotAbandoned(w)); problem != nil {
 			return s, answer{problem: problem}, true
 		}
 		problem := checkPayable(w, &request.Intent)
@@ -91,6 +91,9 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 	case p.FindApproval(request.Key) >= 0:
 		return s, answer{problem: api.NewProblem(api.ProblemForbidden,
 			"key %s approved payment %q, so it cannot also submit it", request.Key, request.RequestID)}, true
+	}
+	if problem := l.checkNotAbandoned(w); problem != nil {
+		return s, answer{problem: problem}, true
 	}
 	s.approved = p
 	return s, answer{}, false
@@ -161,6 +164,11 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 				"the transaction expired %d ms ago by the cluster's clock; payment %q stays approved, so send fresh bytes with the same request ID",
 				l.meta.Head.Time-expiry, request.RequestID)}
 		}
+		if p.IsApproved() {
+			if problem := l.checkLaggingRate(&s, request); problem != nil {
+				return answer{problem: problem}
+			}
+		}
 		l.resumePayment(p, request, compactTransaction)
 		return answer{payment: p}
 	}
@@ -179,6 +187,11 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 	}
 	if problem := l.checkQuotas(b, w, &v, now); problem != nil {
 		return answer{problem: problem}
+	}
+	if v.refusal != nil && v.refusal.Code == api.ReasonRateLimitExceeded {
+		if problem := l.checkLaggingRate(&s, request); problem != nil {
+			return answer{problem: problem}
+		}
 	}
 	if v.refusal != nil && !l.mayHaveLostPayments(b) {
 		w.RefusalCount.Add(1, now)

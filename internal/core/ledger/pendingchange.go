@@ -78,6 +78,7 @@ func (l *Ledger) voteForChange(b *state.Business, c *record.Change, request *log
 		if isFrozenPolicy(request) && !isTargetFrozen(b, l.store.LoadWallet(b, c.Wallet), c) {
 			l.discardPendingWithdrawals(b, c.Wallet)
 		}
+		l.recordEdit(b, c, request)
 		l.commitChange(b, c)
 		return answer{business: b}
 	}

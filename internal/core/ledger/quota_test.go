@@ -70,7 +70,7 @@ func TestChangesHaveADailyQuota(t *testing.T) {
 	document.Version++
 	f.expect(f.call(admin2, "PUT", "", document), "ok")
 	f.addChangeBytes(b, nil, MaxChangeBytesPerDay)
-	document.Version++
+	document.Version, document.BaseVersion = document.Version+1, document.Version
 	f.expect(f.call(admin3, "PUT", "", document), "quota_exceeded")
 
 	f.advance(time.Hour) // StartTime is shortly before midnight.

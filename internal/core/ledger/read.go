@@ -115,7 +115,7 @@ func (l *Ledger) CheckPayment(
 	now = l.startRead(now)
 	b, w, problem := l.store.AuthorizeWallet(caller, state.FullReadRoles|state.RoleAgent, businessID, walletID, now)
 	if problem == nil {
-		problem = cmp.Or(checkPayable(w, &request.Intent), l.checkRestrictionsConfirmed())
+		problem = cmp.Or(checkPayable(w, &request.Intent), l.checkRestrictionsConfirmed(), l.checkNotAbandoned(w))
 	}
 	if err := l.store.CheckRead(problem); err != nil {
 		return nil, err

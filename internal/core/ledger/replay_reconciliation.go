@@ -8,7 +8,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 )
 
-// This file holds the charges of entry version 4, which rule.ReplacingLists replaces.
+// This file holds the charges of entry version 4, which rule.ReplacingLists and rule.RotationOverlap replace.
 
 // addLineIncrementally charges or refunds only the difference that line makes.
 func (l *Ledger) addLineIncrementally(r *lostRequest, line *api.LostPayment) {
@@ -53,4 +53,23 @@ func (l *Ledger) chargeLostRequest(r *lostRequest) {
 	}
 	r.Charged, r.SealedAt = r.Charged.Add(r.ComputeUncharged()), 0
 	l.saveLostRequest(r)
+}
+
+// chargeSuccessors adds a lost payment to the totals of its agent and of a bounded chain of successors, which then ends.
+func (l *Ledger) chargeSuccessors(w *state.Wallet, charge *record.Charge) {
+	keys := append(l.store.NewAgentLoader(w).ListChain(charge.Agent), api.Key{})
+	for index, successor := range keys[1:] {
+		spending := l.store.LoadAgentSpending(w, keys[index])
+		spending.Charge(api.Amount(charge.Amount), 0, charge.Time)
+		spending.Successor = successor
+		l.store.SaveAgentSpending(w, keys[index], spending)
+	}
+}
+
+func (l *Ledger) refundSuccessors(w *state.Wallet, charge *record.Charge, amount api.Amount) {
+	for _, key := range l.store.NewAgentLoader(w).ListChain(charge.Agent) {
+		spending := l.store.LoadAgentSpending(w, key)
+		spending.Subtract(amount, charge.Time)
+		l.store.SaveAgentSpending(w, key, spending)
+	}
 }

@@ -224,6 +224,7 @@ func (l *Ledger) applySignedCall(call *preparedCall) {
 	}
 	l.use(&call.PreparedRequest)
 	a := l.applyRequest(call)
+	l.recordRepeatedEdit(request, a)
 	l.recordAcknowledgement(request, a)
 	l.reportAnswer(request, a)
 }
@@ -235,6 +236,7 @@ func (l *Ledger) usesLaterSyntax(request *logformat.Request) bool {
 		!l.hasRule(rule.Readers) && request.BusinessPolicy != nil && request.HasBodyKey("readers") ||
 		!l.hasRule(rule.Passkeys) && (namesPeopleOrPayees(request) || hasWalletPolicy(request, policy.NamesApprovers)) ||
 		!l.hasRule(rule.FreezeIDs) && hasFreezeID(request) ||
+		!l.hasRule(rule.NamedBases) && hasBaseVersion(request) ||
 		!l.hasRule(rule.Retractions) && request.Decision == api.DecisionRetract
 }
 

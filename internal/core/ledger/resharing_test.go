@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
@@ -537,6 +538,10 @@ func TestOnlyALostWalletThatNeverHadFiveHoldersIsAbandoned(t *testing.T) {
 	f.expectRetained(3)
 	expectEqual(t, "oldest epoch", f.mirror.GetEpochStatus().OldestEpoch, 2)
 	expectEqual(t, "unconfirmed operators", f.getWallet("lost").UnconfirmedOperators, []int{1, 2, 3, 4, 5})
+	if problem := f.expect(f.submit(f.sign(agent1, "PUT", "/wallets/lost/payments/a", f.newPayment("lost", "a", 0, 1))), "invalid_request").Problem; !strings.Contains(problem.Detail, "abandoned") {
+		t.Errorf("detail %q lacks the cause", problem.Detail)
+	}
+	f.expect(f.call(admin1, "PUT", "/wallets/lost/withdrawals/exit", testWithdrawal), "invalid_request")
 	_, hasAddress := f.LookUpAddress(&peerproto.VerdictKey{Business: "acme", Wallet: "lost"}, f.GetManifests())
 	f.startEpoch("rrrrr")
 	expectEqual(t, "the address has a proof, and the next epoch's pending origins", []any{hasAddress, f.GetEpochStatus().PendingOriginCount}, []any{true, uint64(2)})

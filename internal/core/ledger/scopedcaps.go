@@ -25,8 +25,8 @@ func (l *Ledger) checkScopedCaps(c *candidate, fee uint64, now int64) (scope pol
 	if !w.Policy.IsUnlisted(c.business.Policy, c.intent.Payee) {
 		return scope, nil
 	}
-	limits := w.Policy.UnlistedPayees
-	switch refusal := cmp.Or(policy.CheckUnlistedLimits(limits, amount, w.ComputeUnlistedBudget(now).Remaining), l.checkUnlistedFee(c, fee, now)); {
+	limits, feeScope := w.Policy.UnlistedPayees, l.selectFeeScope(c, policy.ScopeUnlistedCap, fee)&policy.ScopeUnlistedFees
+	switch refusal := cmp.Or(policy.CheckUnlistedLimits(limits, amount, w.ComputeUnlistedBudget(now).Remaining), l.checkScopedFee(c, feeScope, fee, now)); {
 	// A payment that went to the approvers stays outside the cap, even if the cap has room again.
 	case limits.RequiredApprovals > 0 && (refusal != nil || c.previousScope.Has(policy.ScopeUnlistedApprovals)):
 		return scope | policy.ScopeUnlistedApprovals, nil
@@ -51,9 +51,9 @@ func (l *Ledger) chargeScopedCaps(p *Payment, warnings []api.CapWarning) []api.C
 	}
 	if r.GetScope().Has(policy.ScopeAgentCaps) {
 		spending, limits := l.store.LoadAgentSpending(w, r.Agent), w.Policy.AgentLimits[r.Agent]
-		spending.Charge(amount, l.convertScopedFee(w, p.Fee), now)
+		spending.Charge(amount, r.GetScope().SelectFee(policy.ScopeAgentFees, policy.ConvertFee(p.Fee, w.ChainID)), now)
 		//guard:effect I4 TestAgentCapsCountSignedAndReservedAmounts
-		l.saveAgentSpending(w, r.Agent, spending)
+		l.store.SaveAgentSpending(w, r.Agent, spending)
 		warnings = policy.AppendCapWarning(warnings, api.CapAgentDaily, limits.DailyCap, spending.Day.Get(now), amount)
 		warnings = policy.AppendCapWarning(warnings, api.CapAgentTotal, limits.TotalCap, spending.Total, amount)
 	}
@@ -62,63 +62,30 @@ func (l *Ledger) chargeScopedCaps(p *Payment, warnings []api.CapWarning) []api.C
 
 // refundScopedCaps removes refund, which is a part of charge, from the totals that its scope selects and from the scoped fees.
 func (l *Ledger) refundScopedCaps(b *state.Business, w *state.Wallet, charge *record.Charge, refund record.Cost) {
-	amount, fee := api.Amount(refund.Amount), l.convertScopedFee(w, refund.Fee)
-	updateScopedFees(b, w, charge.Scope, feeUpdate{fee: fee, time: charge.Time, isRefund: true})
+	// ConvertFee rounds up, so the refund of a part is the difference that it makes.
+	amount, fee := api.Amount(refund.Amount), policy.ConvertFee(charge.Fee, w.ChainID)-policy.ConvertFee(charge.Fee-refund.Fee, w.ChainID)
+	w.UpdateScopedFees(b, charge.Scope, state.FeeUpdate{Fee: fee, Time: charge.Time, IsRefund: true})
 	if charge.Scope.Has(policy.ScopeUnlistedCap) {
 		total := w.GetUnlistedTotal()
 		total.Refund(amount, charge.Time)
 		w.SetUnlistedTotal(total)
 	}
 	if charge.Scope.Has(policy.ScopeAgentCaps) {
-		for _, key := range l.listChargedKeys(w, charge.Agent) {
-			spending := l.store.LoadAgentSpending(w, key)
-			spending.Refund(amount, fee, charge.Time)
-			l.saveAgentSpending(w, key, spending)
-		}
+		l.refundAgentCharge(w, charge, amount, charge.Scope.SelectFee(policy.ScopeAgentFees, fee))
 	}
 }
 
-func (l *Ledger) saveAgentSpending(w *state.Wallet, agent api.Key, spending policy.AgentSpending) {
-	if !l.hasRule(rule.RotationOverlap) {
-		spending.Inherited = policy.InheritedSums{}
-	}
-	l.store.SaveAgentSpending(w, agent, spending)
-}
-
-// rotateAgentSpending must precede the change of w's policy.
-func (l *Ledger) rotateAgentSpending(w *state.Wallet, oldKey, newKey api.Key) {
-	load, empty := l.store.NewAgentLoader(w), policy.AgentSpending{}
-	if !w.Policy.HasAgentLimits(oldKey) && !w.Policy.HasAgentLimits(newKey) && load(oldKey) == empty && load(newKey) == empty {
-		return
-	}
-	previous, next := load.ComputeRotation(oldKey, newKey, l.meta.Head.Time)
-	l.saveAgentSpending(w, oldKey, previous)
-	//guard:effect I4 TestAgentLimitsAndTotalsFollowRotations
-	l.saveAgentSpending(w, newKey, next)
-}
-
-// findLostScope returns the scope of r's charge. It does not depend on the presence of the limits, because the lost log
+// findLostScope returns the scope of r's charge of cost. It does not depend on the presence of the limits, because the lost log
 // may have added them.
-func findLostScope(r *lostRequest) (scope policy.Scope) {
+func (l *Ledger) findLostScope(r *lostRequest, cost record.Cost) (scope policy.Scope) {
 	if !r.wallet.Policy.ListsPayee(r.business.Policy, r.payee) {
 		scope = policy.ScopeUnlistedCap
 	}
 	if r.agent != (api.Key{}) {
 		scope |= policy.ScopeAgentCaps
 	}
-	return scope
-}
-
-// chargeReplacedKeys adds a lost payment to the totals of its agent and of that key's successors, because it may have
-// preceded their rotations. It leaves the last key to chargePayment, and returns it.
-func (l *Ledger) chargeReplacedKeys(w *state.Wallet, charge *record.Charge) (lastKey api.Key) {
-	keys := l.listChargedKeys(w, charge.Agent)
-	for index, successor := range keys[1:] {
-		spending := l.store.LoadAgentSpending(w, keys[index])
-		//guard:effect I4 TestLostPaymentCountsForItsKeyAndAllSuccessors
-		spending.Charge(api.Amount(charge.Amount), l.convertScopedFee(w, charge.Fee), charge.Time)
-		spending.Successor = successor
-		l.saveAgentSpending(w, keys[index], spending)
+	if cost.Fee > 0 && l.hasRule(rule.ScopedFeeCaps) {
+		scope |= policy.SelectFeeScope(r.wallet.Policy, scope)
 	}
-	return keys[len(keys)-1]
+	return scope
 }

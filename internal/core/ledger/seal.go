@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -74,7 +75,7 @@ func (l *Ledger) chargePayment(p *Payment) {
 	if p.Fee > 0 {
 		//guard:effect I4 TestFeeCap
 		w.Fees.Add(p.Fee, now)
-		updateScopedFees(b, w, p.Record.GetScope(), feeUpdate{fee: l.convertScopedFee(w, p.Fee), time: now})
+		w.UpdateScopedFees(b, p.Record.GetScope(), state.FeeUpdate{Fee: policy.ConvertFee(p.Fee, w.ChainID), Time: now})
 	}
 	//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
 	b.Signed.Add(intent.Amount, now)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strconv"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
@@ -92,7 +93,28 @@ func (l *Ledger) checkWithdrawal(request *logformat.Request) state.ChangeCheck {
 		return state.ChangeCheck{Problem: api.NewProblem(api.ProblemRequestIDConflict,
 			"an admin's freeze stopped withdrawal %q of wallet %q before its authorization: ask the other admins, and use a new request ID to withdraw", request.RequestID, w.ID)}
 	}
-	return state.ChangeCheck{Business: b, IsInEffect: isSame}
+	if !isSame {
+		problem = cmp.Or(l.checkNotAbandoned(w), l.checkFreezeCount(b, w, request))
+	}
+	return state.ChangeCheck{Problem: problem, Business: b, IsInEffect: isSame}
+}
+
+// checkFreezeCount returns a problem if the sender of a vote may not have seen the admins' latest freeze. A vote without a count
+// is known to be later only if its timestamp is one that no accepted clock showed at that freeze.
+func (l *Ledger) checkFreezeCount(b *state.Business, w *state.Wallet, request *logformat.Request) *api.Problem {
+	count, freezeTime := w.CountFreezes(b)
+	switch sent := request.ListQueryValues(api.FreezeCountParameter); {
+	case !l.hasRule(rule.FreezeCounts):
+	//guard:reject I5 TestVoteFromBeforeAFreezeAuthorizesNothing
+	case len(sent) > 0 && sent[0] != strconv.FormatUint(count, 10):
+		return api.NewProblem(api.ProblemVersionConflict, "%s is %.20q, but that of wallet %q is %d: an admin has frozen it or its business, "+
+			"so ask the other admins before you vote again", api.FreezeCountParameter, sent[0], w.ID, count)
+	//guard:reject I5 TestVoteFromBeforeAFreezeAuthorizesNothing
+	case len(sent) == 0 && count > 0 && request.Timestamp <= freezeTime+api.MaxClockSkew.Milliseconds():
+		return api.NewProblem(api.ProblemVersionConflict, "this vote may predate an admin's freeze of wallet %q or its business: ask the other admins, "+
+			"then vote with the query %s=%d, or %s after that freeze", w.ID, api.FreezeCountParameter, count, api.MaxClockSkew)
+	}
+	return nil
 }
 
 // isDiscardedByFreeze reports whether a freeze has ended the withdrawal that request votes for. Votes that were signed before that
@@ -191,7 +213,7 @@ func (l *Ledger) applyWithdrawalTransaction(request *logformat.Request) answer {
 	}
 	b, w, now := s.business, s.wallet, l.meta.Head.Time
 	//guard:reject I1 TestRejectedWithdrawalTransactionNeverTakesEffect
-	if problem := cmp.Or(l.explainEarlierRejection(request), l.checkQuotas(b, w, &verdict{}, now)); problem != nil {
+	if problem := cmp.Or(l.explainEarlierRejection(request), l.checkNotAbandoned(w), l.checkQuotas(b, w, &verdict{}, now)); problem != nil {
 		return answer{problem: problem}
 	}
 	if a := l.rejectReplaceableBytes(&s, request); a.problem != nil {

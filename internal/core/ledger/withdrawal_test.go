@@ -112,7 +112,8 @@ func TestInvalidWithdrawalsAreRejected(t *testing.T) {
 func TestWithdrawalAuthorizationEnds(t *testing.T) {
 	f := newFixture(t)
 	for _, path := range []string{"/wallets/w/freeze", "/freeze"} {
-		effective, redundant := f.sign(admin1, "PUT", withdrawalPath, testWithdrawal), f.sign(admin2, "PUT", withdrawalPath, testWithdrawal)
+		target := withdrawalPath + f.formatFreezeCount("w")
+		effective, redundant := f.sign(admin1, "PUT", target, testWithdrawal), f.sign(admin2, "PUT", target, testWithdrawal)
 		f.expect(f.submit(effective), "ok")
 		f.expect(f.submit(redundant), "ok")
 		f.expect(f.call(admin3, "POST", path, nil), "ok")

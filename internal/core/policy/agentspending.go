@@ -20,21 +20,30 @@ func (s *AgentSums) add(value api.Amount, now int64) {
 	s.Total = addSaturating(s.Total, value)
 }
 
+// Subtract removes value, which add has added at chargedAt.
+func (s *AgentSums) Subtract(value api.Amount, chargedAt int64) {
+	s.Day.Refund(value, chargedAt)
+	subtractUnsaturated(&s.Total, value)
+}
+
 // refund stops at zero, because s may lack the charge at chargedAt.
 func (s *AgentSums) refund(value api.Amount, chargedAt int64) {
 	s.Day.Refund(min(value, s.Day.Get(chargedAt)), chargedAt)
 	subtractUnsaturated(&s.Total, min(value, s.Total))
 }
 
-// merge adds other to s. Each of overlaps sums payments that both have, and those count once.
-func (s *AgentSums) merge(other AgentSums, overlaps []AgentSums, now int64) {
-	var commonDayTotal, commonTotal api.Amount
-	for _, overlap := range overlaps {
-		commonDayTotal, commonTotal = max(commonDayTotal, overlap.Day.Get(now)), max(commonTotal, overlap.Total)
-	}
-	s.Day.Add(computeRemainder(other.Day.Get(now), min(commonDayTotal, s.Day.Get(now)), 0), now)
-	s.Total = addSaturating(s.Total, computeRemainder(other.Total, min(commonTotal, s.Total), 0))
+// combine applies operation to the totals of s and other, and to their sums of the day of now.
+func (s AgentSums) combine(other AgentSums, operation amountOperation, now int64) (result AgentSums) {
+	result.Day.Add(operation(s.Day.Get(now), other.Day.Get(now)), now)
+	result.Total = operation(s.Total, other.Total)
+	return result
 }
+
+type amountOperation func(a, b api.Amount) api.Amount
+
+func subtractSaturating(a, b api.Amount) api.Amount { return a - min(a, b) }
+
+func selectSmaller(a, b api.Amount) api.Amount { return min(a, b) }
 
 func (s *AgentSums) append(data []byte) []byte {
 	return codec.AppendUvarints(s.Day.Append(data), uint64(s.Total))
@@ -45,45 +54,62 @@ func (s *AgentSums) read(d *codec.Decoder) {
 	s.Total = api.Amount(d.ReadUvarint())
 }
 
-// AgentSpending sums the sealed payments with ScopeAgentCaps of one key in one wallet. Its zero value is empty.
-type AgentSpending struct {
+// AgentTotals sums a set of payments. Its zero value is empty.
+type AgentTotals struct {
 	AgentSums
 	// Fees has the results of ConvertFee.
 	Fees AgentSums
+}
+
+// Add adds an amount and a fee at now, which must not precede the day of an earlier call.
+func (t *AgentTotals) Add(amount, fee api.Amount, now int64) {
+	if t.add(amount, now); fee > 0 {
+		t.Fees.add(fee, now)
+	}
+}
+
+// Refund removes a part of an Add at chargedAt.
+func (t *AgentTotals) Refund(amount, fee api.Amount, chargedAt int64) {
+	t.refund(amount, chargedAt)
+	t.Fees.refund(fee, chargedAt)
+}
+
+// combine leaves Fees empty if its total is zero, as entry version 4 stores it.
+func (t AgentTotals) combine(other AgentTotals, operation amountOperation, now int64) AgentTotals {
+	result := AgentTotals{AgentSums: t.AgentSums.combine(other.AgentSums, operation, now)}
+	if fees := t.Fees.combine(other.Fees, operation, now); fees.Total > 0 {
+		result.Fees = fees
+	}
+	return result
+}
+
+func (t *AgentTotals) appendTotals(data []byte) []byte { return t.Fees.append(t.append(data)) }
+
+func (t *AgentTotals) readTotals(d *codec.Decoder) {
+	t.read(d)
+	t.Fees.read(d)
+}
+
+// AgentSpending sums the sealed payments with ScopeAgentCaps of one key in one wallet. Its zero value is empty.
+type AgentSpending struct {
+	AgentTotals
 	// Successor is the key to which a rotation has added these sums. It is zero after a later charge.
 	Successor api.Key
-	// Inherited holds the previous Successor, and the part of the sums that it has.
-	Inherited InheritedSums
+	// RotatedVersion is the Version of the first Rotation from this key since its last charge, or zero.
+	RotatedVersion uint64
+	// Inherited is the part of the sums that a Rotation has added. The rest is the key's own.
+	Inherited AgentTotals
 }
 
-// InheritedSums are those that a rotation has added to the sums of Key.
-type InheritedSums struct {
-	Key           api.Key
-	Amounts, Fees AgentSums
-}
-
-// clearSuccessor must precede a change of the sums that Successor does not get.
-func (s *AgentSpending) clearSuccessor() {
-	if s.Successor != (api.Key{}) {
-		s.Inherited, s.Successor = InheritedSums{s.Successor, s.AgentSums, s.Fees}, api.Key{}
-	}
+// HasUnstoredRotation reports whether Successor is from entry version 4, which stores no Rotation.
+func (s *AgentSpending) HasUnstoredRotation() bool {
+	return s.Successor != api.Key{} && s.RotatedVersion == 0
 }
 
 // Charge adds an amount and a fee sealed at now, which must not precede the day of an earlier one.
 func (s *AgentSpending) Charge(amount, fee api.Amount, now int64) {
-	s.clearSuccessor()
-	if s.add(amount, now); fee > 0 {
-		s.Fees.add(fee, now)
-	}
-}
-
-// Refund removes a part of a Charge at chargedAt.
-func (s *AgentSpending) Refund(amount, fee api.Amount, chargedAt int64) {
-	s.Day.Refund(amount, chargedAt)
-	subtractUnsaturated(&s.Total, amount)
-	s.Fees.refund(fee, chargedAt)
-	s.Inherited.Amounts.refund(amount, chargedAt)
-	s.Inherited.Fees.refund(fee, chargedAt)
+	s.Add(amount, fee, now)
+	s.Successor, s.RotatedVersion = api.Key{}, 0
 }
 
 // maxSuccessorCount bounds the reads of AgentLoader.listSuccessors.
@@ -125,29 +151,28 @@ func (load AgentLoader) FindCurrentKey(wallet *Wallet, key api.Key) api.Key {
 	return key
 }
 
-// ComputeRotation returns the spending of both keys after a rotation, which adds the sums of oldKey to those of newKey.
-// oldKey keeps its sums, so it gets no new budget if it is added again.
-func (load AgentLoader) ComputeRotation(oldKey, newKey api.Key, now int64) (previous, next AgentSpending) {
+// boundInheritance returns an upper bound of the sums that oldKey has and newKey lacks. It is too high if a charge has ended a
+// chain of successors between the two.
+func (load AgentLoader) boundInheritance(oldKey, newKey api.Key, now int64) AgentTotals {
+	previous, next := load(oldKey).AgentTotals, load(newKey).AgentTotals
+	//guard:reject I4 ledger.TestRotationsOfEntryVersion4CountNothingTwice
+	if load.hasSuccessor(oldKey, newKey) || load.hasSuccessor(newKey, oldKey) {
+		return previous.combine(next, subtractSaturating, now)
+	}
+	return previous
+}
+
+func (load AgentLoader) passTotals(oldKey, newKey api.Key, inheritance AgentTotals, now int64) (previous, next AgentSpending) {
 	previous, next = load(oldKey), load(newKey)
-	var amountOverlaps, feeOverlaps []AgentSums
-	addOverlaps := func(source *AgentSpending, sourceKey, otherKey api.Key) {
-		//guard:reject I4 ledger.TestRepeatedAndCircularRotationsCountNothingTwice
-		if load.hasSuccessor(sourceKey, otherKey) {
-			amountOverlaps, feeOverlaps = append(amountOverlaps, source.AgentSums), append(feeOverlaps, source.Fees)
-		}
-		if key := source.Inherited.Key; key != (api.Key{}) && slices.Contains(load.ListChain(key), otherKey) {
-			amountOverlaps, feeOverlaps = append(amountOverlaps, source.Inherited.Amounts), append(feeOverlaps, source.Inherited.Fees)
-		}
-	}
-	addOverlaps(&previous, oldKey, newKey)
-	addOverlaps(&next, newKey, oldKey)
-	previous.clearSuccessor()
-	next.clearSuccessor()
-	if next.merge(previous.AgentSums, amountOverlaps, now); previous.Fees.Total > 0 {
-		next.Fees.merge(previous.Fees, feeOverlaps, now)
-	}
-	previous.Successor = newKey
+	next.AgentTotals = next.combine(inheritance, addSaturating, now)
+	previous.Successor, next.Successor = newKey, api.Key{}
 	return previous, next
+}
+
+// ComputeRotation returns the spending of both keys after a rotation of entry version 4, which adds the sums of oldKey to those of
+// newKey. oldKey keeps its sums, so it gets no new budget if it is added again.
+func (load AgentLoader) ComputeRotation(oldKey, newKey api.Key, now int64) (previous, next AgentSpending) {
+	return load.passTotals(oldKey, newKey, load.boundInheritance(oldKey, newKey, now), now)
 }
 
 // ComputeBudget returns the use of valid limits at now.
@@ -180,16 +205,16 @@ func CheckAgentBudget(budget api.AgentBudget, amount api.Amount) *Refusal {
 
 // Append appends the stored form of s. Entry version 4 has only the fields up to Successor.
 func (s *AgentSpending) Append(data []byte) []byte {
-	hasInherited := s.Inherited != InheritedSums{}
-	hasFees := hasInherited || s.Fees != AgentSums{}
+	hasRotations := s.RotatedVersion != 0 || s.Inherited != AgentTotals{}
+	hasFees := hasRotations || s.Fees != AgentSums{}
 	if data = s.append(data); hasFees || s.Successor != (api.Key{}) {
 		data = append(data, s.Successor[:]...)
 	}
 	if hasFees {
 		data = s.Fees.append(data)
 	}
-	if hasInherited {
-		data = s.Inherited.Fees.append(s.Inherited.Amounts.append(append(data, s.Inherited.Key[:]...)))
+	if hasRotations {
+		data = s.Inherited.appendTotals(codec.AppendUvarints(data, s.RotatedVersion))
 	}
 	return data
 }
@@ -203,8 +228,7 @@ func (s *AgentSpending) Read(d *codec.Decoder) {
 		s.Fees.read(d)
 	}
 	if d.Len() > 0 {
-		d.ReadFixed(s.Inherited.Key[:])
-		s.Inherited.Amounts.read(d)
-		s.Inherited.Fees.read(d)
+		s.RotatedVersion = d.ReadUvarint()
+		s.Inherited.readTotals(d)
 	}
 }

@@ -3,28 +3,35 @@ package policy
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
 )
 
 // The model holds the set of each key's payments, with one bit for each step. A rotation takes their union.
-func TestRandomRotationsCountEveryPayment(t *testing.T) {
+func TestRandomRotationsCountEveryPaymentOnce(t *testing.T) {
 	for seed := range uint64(1000) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		agents, payments := make(map[api.Key]AgentSpending), make(map[api.Key]uint64)
 		load := AgentLoader(func(key api.Key) AgentSpending { return agents[key] })
-		for step := range 30 {
-			oldKey, key := api.Key{byte(1 + random.IntN(5))}, api.Key{byte(1 + random.IntN(5))}
+		var rotations []Rotation // newest first
+		for step := range 64 {
+			keyCount, now := 2+int(seed%20), int64(1+step/16)*day
+			oldKey, key := api.Key{byte(1 + random.IntN(keyCount))}, api.Key{byte(1 + random.IntN(keyCount))}
 			if spending := agents[key]; oldKey == key || random.IntN(3) == 0 {
-				spending.Charge(1, 0, day)
+				spending.Charge(1, 2, now)
 				agents[key], payments[key] = spending, payments[key]|1<<step
 			} else {
-				agents[oldKey], agents[key] = load.ComputeRotation(oldKey, key, day)
+				rotation := Rotation{OldKey: oldKey, NewKey: key, Version: uint64(step + 2)}
+				agents[oldKey], agents[key] = load.ComputeExactRotation(&rotation, slices.Values(rotations), now)
+				rotations = slices.Insert(rotations, 0, rotation)
 				payments[key] |= payments[oldKey]
 			}
-			if spending, minimum := agents[key], api.Amount(bits.OnesCount64(payments[key])); min(spending.Total, spending.Day.Get(day)) < minimum {
-				t.Fatalf("seed %d, step %d: the spending is %+v, expected sums of at least %s", seed, step, spending, minimum)
+			spending, total, today := agents[key], api.Amount(bits.OnesCount64(payments[key])), api.Amount(bits.OnesCount64(payments[key]>>(step/16*16)))
+			actual, expected := [...]api.Amount{spending.Total, spending.Day.Get(now), spending.Fees.Total, spending.Fees.Day.Get(now)}, [...]api.Amount{total, today, 2 * total, 2 * today}
+			if actual != expected {
+				t.Fatalf("seed %d, step %d: the sums are %d, expected %d", seed, step, actual, expected)
 			}
 		}
 	}

@@ -81,13 +81,17 @@ func CheckLimits(business *Business, wallet *Wallet, intent *api.Intent, usage U
 	if limit := wallet.Rolling24HourCap; limit != nil {
 		checkCap(api.ReasonRollingCapExceeded, *limit, api.Amount(spending.amountWindow.sum(now, day)), reserved)
 	}
-	if limit := wallet.PaymentsPerMinute; limit != nil && refusal == nil {
-		// Payments that wait for approvers do not count yet; they are evaluated again before signing.
-		if spending.countWindow.sum(now, minute)+uint64(usage.Reservations.SigningCount) >= uint64(*limit) {
-			return &Refusal{Code: api.ReasonRateLimitExceeded, Limit: uint64(*limit)}
-		}
+	if refusal == nil && IsRateExceeded(wallet, usage, now) {
+		return &Refusal{Code: api.ReasonRateLimitExceeded, Limit: uint64(*wallet.PaymentsPerMinute)}
 	}
 	return refusal
+}
+
+// IsRateExceeded reports whether payments_per_minute has no room at now. Payments that wait for approvers do not count yet,
+// because they are evaluated again before signing.
+func IsRateExceeded(wallet *Wallet, usage Usage, now int64) bool {
+	limit := wallet.PaymentsPerMinute
+	return limit != nil && usage.Spending.countWindow.sum(now, minute)+uint64(usage.Reservations.SigningCount) >= uint64(*limit)
 }
 
 func computeRemainder[T ~uint64](limit, sealed, reserved T) T {

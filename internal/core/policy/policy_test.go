@@ -47,7 +47,7 @@ func newFullBusiness() *api.BusinessPolicy {
 
 func checkRoundTrip[T any](t *testing.T, document *T, encode func([]byte, *T) []byte, read func(*codec.Decoder) *T) {
 	for field, value := range reflect.ValueOf(*document).Fields() {
-		if value.IsZero() && field.Name != "FreezeID" { // That is no part of the policy.
+		if value.IsZero() && field.Name != "FreezeID" && field.Name != "BaseVersion" { // Those are no part of the policy.
 			t.Errorf("the test's document does not set %s", field.Name)
 		}
 	}

@@ -19,9 +19,9 @@ type Reservations struct {
 	// Unlisted and Agents are the parts of Total with ScopeUnlistedCap and with ScopeAgentCaps.
 	Unlisted api.Amount
 	Agents   map[api.Key]api.Amount
-	// UnlistedFees and AgentFees are the same parts of Fees, as results of ConvertFee.
-	UnlistedFees api.Amount
-	AgentFees    map[api.Key]api.Amount
+	// These are the parts of Fees with ScopeUnlistedFees, ScopeMonthFees and ScopeAgentFees, as results of ConvertFee.
+	UnlistedFees, MonthFees api.Amount
+	AgentFees               map[api.Key]api.Amount
 }
 
 type reservedTotal struct {

@@ -2,7 +2,7 @@ package policy
 
 import "github.com/cuvane/cuvane/api"
 
-// Scope is the set of the rules of unlisted_payees and agent_limits that a payment's last evaluation applied. The payment
+// Scope is the set of the rules of unlisted_payees, agent_limits and fee caps that a payment's last evaluation applied. The payment
 // is reserved, released and charged under that set, whatever the policies have become.
 type Scope uint8
 
@@ -14,7 +14,14 @@ const (
 	ScopeUnlistedApprovals
 	// ScopeAgentCaps counts in the totals of its agent.
 	ScopeAgentCaps
+	// Each of these counts the payment's fee in one sum of scopedfees.go.
+	ScopeUnlistedFees
+	ScopeAgentFees
+	ScopeMonthFees
+	ScopeBusinessFees
 
+	// ScopeFees has all members for fees.
+	ScopeFees = ScopeUnlistedFees | ScopeAgentFees | ScopeMonthFees | ScopeBusinessFees
 	// ScopeUnlisted has both members for an unlisted payee.
 	ScopeUnlisted = ScopeUnlistedCap | ScopeUnlistedApprovals
 )

@@ -23,32 +23,90 @@ func ConvertFee(fee uint64, walletChain api.Chain) api.Amount {
 	return api.Amount((fee-1)/lamportsPerMicroDollar + 1)
 }
 
-// FeeCheck compares the fee of one payment with the fee caps that follow from dollar caps.
+// SelectFee returns fee if s has member, and otherwise zero.
+func (s Scope) SelectFee(member Scope, fee api.Amount) api.Amount {
+	if !s.Has(member) {
+		return 0
+	}
+	return fee
+}
+
+// SelectFeeScope returns the sums in which a payment with scope counts a fee, whichever caps are set. A wallet with an explicit
+// daily fee cap counts none for its month or its business.
+func SelectFeeScope(wallet *Wallet, scope Scope) (feeScope Scope) {
+	if scope.Has(ScopeUnlistedCap) {
+		feeScope |= ScopeUnlistedFees
+	}
+	if scope.Has(ScopeAgentCaps) {
+		feeScope |= ScopeAgentFees
+	}
+	if !SetsFeeCap(&wallet.WalletPolicy) {
+		feeScope |= ScopeMonthFees | ScopeBusinessFees
+	}
+	return feeScope
+}
+
+// SelectCappedFeeScope is SelectFeeScope without the sums that no cap bounds.
+func SelectCappedFeeScope(business *Business, wallet *Wallet, scope Scope) Scope {
+	feeScope := SelectFeeScope(wallet, scope)
+	if wallet.MonthlyCap == nil {
+		feeScope &^= ScopeMonthFees
+	}
+	if business.DailyCap == nil {
+		feeScope &^= ScopeBusinessFees
+	}
+	return feeScope
+}
+
+// FeeCheck finds, among the fee caps that follow from dollar caps, the one with the least left.
 type FeeCheck struct {
-	fee, allowance api.Amount
+	// Name is empty until AddCap has had a cap.
+	Name             api.CapName
+	Limit, Remaining api.Amount
+	chain            api.Chain
+	rate             uint64
+	allowance        api.Amount
 	// An explicitCap above smallestCap raises each fee cap by their ratio. It is zero if the wallet has the default.
 	explicitCap, smallestCap api.Amount
 }
 
-// NewFeeCheck takes the fee in lamports or wei.
-func NewFeeCheck(business *Business, wallet *Wallet, walletChain api.Chain, fee uint64) FeeCheck {
-	explicit, _, maxFee := getFeeTerms(wallet, walletChain)
+// NewFeeCheck returns a check without any cap.
+func NewFeeCheck(business *Business, wallet *Wallet, walletChain api.Chain) FeeCheck {
+	explicit, rate, maxFee := getFeeTerms(wallet, walletChain)
 	return FeeCheck{
-		fee: ConvertFee(fee, walletChain), allowance: api.Amount(multiplySaturating(uint64(ConvertFee(maxFee, walletChain)), feeAllowanceCount)),
+		Remaining: math.MaxUint64, chain: walletChain, rate: rate,
+		allowance:   api.Amount(multiplySaturating(uint64(ConvertFee(maxFee, walletChain)), feeAllowanceCount)),
 		explicitCap: ConvertFee(getOrDefault(explicit, 0), walletChain), smallestCap: findSmallestCap(business, wallet),
 	}
 }
 
-// Compare returns a refusal if the fee and the sealed and reserved ones exceed the fee cap of dollarCap, which may be nil.
-func (c *FeeCheck) Compare(name api.CapName, dollarCap *api.Amount, sealed, reserved api.Amount) *Refusal {
+// AddCap takes the sealed and the reserved fees under dollarCap, which may be nil.
+func (c *FeeCheck) AddCap(name api.CapName, dollarCap *api.Amount, sealed, reserved api.Amount) {
 	if dollarCap == nil {
-		return nil
+		return
 	}
 	limit := addSaturating(c.scaleCap(*dollarCap), c.allowance)
-	if remaining := computeRemainder(limit, sealed, reserved); c.fee > remaining {
-		return &Refusal{Code: api.ReasonFeeCapExceeded, Limit: uint64(limit), Remaining: uint64(remaining), Detail: string(name)}
+	if remaining := computeRemainder(limit, sealed, reserved); remaining < c.Remaining {
+		c.Name, c.Limit, c.Remaining = name, limit, remaining
 	}
-	return nil
+}
+
+// CheckFee returns a refusal if fee, in lamports or wei, exceeds c.Remaining.
+func (c FeeCheck) CheckFee(fee uint64) *Refusal {
+	if ConvertFee(fee, c.chain) <= c.Remaining {
+		return nil
+	}
+	return &Refusal{Code: api.ReasonFeeCapExceeded, Limit: uint64(c.Limit), Remaining: uint64(c.Remaining), Detail: string(c.Name)}
+}
+
+// ComputeLargestFee returns the largest fee that CheckFee accepts.
+func (c FeeCheck) ComputeLargestFee() uint64 { return multiplySaturating(uint64(c.Remaining), c.rate) }
+
+// LimitBudget lowers what budget has left to ComputeLargestFee.
+func (c FeeCheck) LimitBudget(budget *api.FeeBudget) {
+	if largestFee := c.ComputeLargestFee(); largestFee < budget.Remaining {
+		budget.Remaining, budget.LimitedBy = largestFee, c.Name
+	}
 }
 
 func (c *FeeCheck) scaleCap(dollarCap api.Amount) api.Amount {
@@ -65,10 +123,8 @@ func (c *FeeCheck) scaleCap(dollarCap api.Amount) api.Amount {
 
 // AddScopedFee adds a reserved fee to the sums that scope selects. Its negation removes it.
 func (r *Reservations) AddScopedFee(scope Scope, agent api.Key, fee api.Amount) {
-	if scope.Has(ScopeUnlistedCap) {
-		r.UnlistedFees += fee
-	}
-	if scope.Has(ScopeAgentCaps) {
+	r.UnlistedFees += scope.SelectFee(ScopeUnlistedFees, fee)
+	if r.MonthFees += scope.SelectFee(ScopeMonthFees, fee); scope.Has(ScopeAgentFees) {
 		if r.AgentFees == nil {
 			r.AgentFees = make(map[api.Key]api.Amount)
 		}
@@ -113,3 +169,6 @@ func (t *MonthTotal) Append(data []byte) []byte {
 func (t *MonthTotal) Read(d *codec.Decoder) {
 	t.month, t.total = int(d.ReadUvarint()), api.Amount(d.ReadUvarint())
 }
+
+// IsSameMonth reports whether two log times are in one UTC month.
+func IsSameMonth(a, b int64) bool { return getMonth(a) == getMonth(b) }

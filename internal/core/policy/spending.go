@@ -180,13 +180,13 @@ func (s *Spending) Charge(policy *Wallet, intent *api.Intent, now int64) {
 	s.ChargeWindows(policy, intent.Amount, now)
 }
 
-// ChargeDistinct is Charge, but under a payee_daily_cap no other payee shares a total that it starts.
+// ChargeDistinct is Charge, but no other payee shares a total that it starts.
 func (s *Spending) ChargeDistinct(policy *Wallet, intent *api.Intent, now int64) {
 	previousCount := len(s.payeeTotals)
 	if s.lastTime/day != now/day {
 		previousCount = 0
 	}
-	if s.Charge(policy, intent, now); policy.PayeeDailyCap != nil && len(s.payeeTotals) > previousCount {
+	if s.Charge(policy, intent, now); len(s.payeeTotals) > previousCount {
 		s.payeeTotals[previousCount].digest = digestPayee(&intent.Payee)
 	}
 }

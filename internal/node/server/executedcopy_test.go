@@ -13,7 +13,9 @@ func TestExecutedCopyIsNotCalledIneffective(t *testing.T) {
 		OldKey: listPublicKeys(agent)[0], NewKey: &listPublicKeys(approver)[0], Wallets: []string{walletPath[strings.LastIndex(walletPath, "/")+1:]},
 	})
 	f.expectAnswer(200, f.copyRequest(rotation))
-	f.expect(200, admin, "PUT", walletPath+"/policy", newWalletPolicy(3))
+	rollback := newWalletPolicy(3)
+	rollback.BaseVersion = 2
+	f.expect(200, admin, "PUT", walletPath+"/policy", rollback)
 	f.expectAnswer(409, f.copyRequest(rotation), executedField)
 	if body := f.expectAnswer(409, f.copyRequest(rotation), executedField).body; strings.Contains(body, "never takes effect") {
 		t.Errorf("the answer %s denies the effect of an executed request", body)

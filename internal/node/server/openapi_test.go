@@ -200,7 +200,7 @@ func (f *fixture) exerciseWithdrawal() {
 	sendByQuorum("POST", walletPath+"/close", nil)
 	for requestID, status := range map[string]int{"exact": 200, "mismatch": 422} {
 		path := walletPath + "/withdrawals/" + requestID
-		sendByQuorum("PUT", path, api.Withdrawal{Asset: api.AssetUSDC, Payee: payee, Units: api.NewUnits(uint64(status))})
+		sendByQuorum("PUT", path+"?freeze_count=2", api.Withdrawal{Asset: api.AssetUSDC, Payee: payee, Units: api.NewUnits(uint64(status))})
 		body := api.WithdrawalTransaction{Transaction: f.newPayment(requestID, 200).Transaction}
 		f.expect(403, f.PlatformKey, "POST", path+"/check", body)
 		f.expect(200, admin, "POST", path+"/check", body, map[int]string{200: `"allowed":true`, 422: "transaction_mismatch"}[status])

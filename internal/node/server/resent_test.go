@@ -64,7 +64,7 @@ func TestResentRequestIsReportedAsExecuted(t *testing.T) {
 func TestResentVoteIsReportedAsExecuted(t *testing.T) {
 	f := newFixture(t, 0)
 	policy := newBusinessPolicy(3)
-	policy.AdminQuorum = 2
+	policy.AdminQuorum, policy.BaseVersion = 2, 2
 	f.expect(200, secondAdmin, "PUT", businessPath, newBusinessPolicy(2))
 	f.expect(200, admin, "PUT", businessPath, policy)
 	vote := f.newRequest(admin, "PUT", walletPath+"/policy", newWalletPolicy(2))

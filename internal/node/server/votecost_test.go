@@ -19,7 +19,7 @@ func TestSmallVoteIsChargedForItsLargePendingChange(t *testing.T) {
 	f.expect(429, admin, "PUT", businessPath, policy, "votes in progress")
 	f.expect(202, admin, "PUT", walletPath+"/policy", newWalletPolicy(2))
 	otherPolicy := policy
-	otherPolicy.Frozen = true
+	otherPolicy.Frozen, otherPolicy.BaseVersion = true, 2
 	f.expect(202, secondAdmin, "PUT", businessPath, otherPolicy)
 	f.expect(200, admin, "POST", walletPath+"/freeze", nil)
 	release()

@@ -40,12 +40,19 @@ import type {
   Withdrawal,
 } from "./types.js";
 import { checkId, checkInteger, normalizeIntent } from "./validation.js";
-import { Wallet } from "./wallet.js";
+import { Wallet, type WithdrawalOptions } from "./wallet.js";
 
 /** How long a healthy node may take to create wallets. */
 const KEY_GENERATION_MS = 10_000;
 /** Tells a node which keys of a wallet policy this SDK knows, and so may remove. */
 const POLICY_SCHEMA_VERSION = "3";
+/** Keeps a read that waits through an outage from showing a freeze that was sent during a vote's call. */
+const FREEZE_COUNT_TIMEOUT_MS = 2000;
+
+export interface EditOptions extends CallOptions {
+  /** The edit is a `version_conflict` unless the policy in force has this hash, which `cuvane policy show` prints. */
+  baseHash?: string;
+}
 
 const CONFIRMATION_POLL_MS = 250;
 const MAX_CONFIRMATION_POLLS = 20;
@@ -120,11 +127,11 @@ export class Client {
   }
 
   /** Creates a business, with version 1 and a platform key, or replaces its policy. */
-  putBusiness(business: string, policy: BusinessPolicy, options?: CallOptions): Promise<BusinessPolicy> {
+  putBusiness(business: string, policy: BusinessPolicy, options?: EditOptions): Promise<BusinessPolicy> {
     return this.#connection.request("PUT", [business], {
       ...options,
       body: policy,
-      query: { policy_schema: POLICY_SCHEMA_VERSION },
+      query: { policy_schema: POLICY_SCHEMA_VERSION, base_hash: options?.baseHash },
     });
   }
 
@@ -208,12 +215,12 @@ export class Client {
     business: string,
     wallet: string,
     policy: WalletPolicy,
-    options?: CallOptions,
+    options?: EditOptions,
   ): Promise<WalletPolicy> {
     return this.#connection.request("PUT", [business, wallet], {
       ...options,
       suffix: "/policy",
-      query: { policy_schema: POLICY_SCHEMA_VERSION },
+      query: { policy_schema: POLICY_SCHEMA_VERSION, base_hash: options?.baseHash },
       body: policy,
     });
   }
@@ -255,10 +262,22 @@ export class Client {
     wallet: string,
     requestId: string,
     withdrawal: Withdrawal,
-    options?: CallOptions,
+    options?: WithdrawalOptions,
   ): Promise<void> {
     const suffix = `/withdrawals/${checkId("requestId", requestId)}`;
-    await this.#connection.request("PUT", [business, wallet], { ...options, suffix, body: withdrawal });
+    const freezeCount = options?.freezeCount ?? (await this.#readFreezeCount(business, wallet, options?.signal));
+    const query = { freeze_count: freezeCount?.toString() };
+    await this.#connection.request("PUT", [business, wallet], { ...options, suffix, query, body: withdrawal });
+  }
+
+  /** Returns undefined if the read fails. The cluster then rejects the vote after any recent freeze. */
+  #readFreezeCount(business: string, wallet: string, signal?: AbortSignal): Promise<number | undefined> {
+    const timeout = AbortSignal.timeout(FREEZE_COUNT_TIMEOUT_MS);
+    const options = { signal: signal ? AbortSignal.any([signal, timeout]) : timeout };
+    return this.#connection.request<WalletDetails>("GET", [business, wallet], options).then(
+      (details) => details.freeze_count ?? 0,
+      () => undefined,
+    );
   }
 
   /** Unlike {@link Wallet.getPayment}, does not verify the signature, so an approver's key can use it. */

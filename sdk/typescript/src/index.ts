@@ -1,7 +1,7 @@
 export { formatAmount, parseAmount } from "./amount.js";
 export { createAuthorizationBuilder, getSignedAuthorization, type Authorization } from "./authorization.js";
 export type { TokenDomain } from "./builder.js";
-export { connect, type Client, type CreationOptions, type PaymentFilter } from "./client.js";
+export { connect, type Client, type CreationOptions, type EditOptions, type PaymentFilter } from "./client.js";
 export type { CallOptions, Config, WaitOptions } from "./connection.js";
 export {
   AlreadySignedError,
@@ -31,3 +31,4 @@ export { UnsettledError, type SettledPayment } from "./send.js";
 export { verifySignature } from "./signature.js";
 export type * from "./types.js";
 export type { BuildRequest, TransactionBuilder, Wallet } from "./wallet.js";
+export type { WithdrawalOptions } from "./wallet.js";

@@ -249,6 +249,8 @@ export interface BusinessPolicy {
   frozen?: boolean;
   /** A read of a frozen policy has it. An edit with it lifts only that freeze, and one without lifts none. */
   freeze_id?: string;
+  /** A read of an edited policy has it. Send it back unchanged, so that the edit replaces no later one. */
+  base_version?: number;
 }
 
 export interface WalletPolicy {
@@ -262,6 +264,8 @@ export interface WalletPolicy {
   frozen?: boolean;
   /** A read of a frozen policy has it. An edit with it lifts only that freeze, and one without lifts none. */
   freeze_id?: string;
+  /** A read of an edited policy has it. Send it back unchanged, so that the edit replaces no later one. */
+  base_version?: number;
   payee_lists?: string[];
   payee_daily_cap?: Amount;
   monthly_cap?: Amount;
@@ -302,9 +306,9 @@ export interface Budget {
   /** For a wallet, the least that is left under any cap on its total or on the caller. `limited_by` names it. */
   remaining?: Amount;
   limited_by?: "daily_cap" | "business_daily_cap" | "monthly_cap" | "rolling_24h_cap" | AgentBudget["limited_by"];
-  /** A wallet's fees and rent of the day, in lamports or wei. */
-  fees?: { daily_cap: Uint64; signed: Uint64; reserved: Uint64; remaining: Uint64 };
-  unlisted_payees?: { daily_cap: Amount; signed: Amount; reserved: Amount; remaining: Amount };
+  /** A wallet's fees and rent of the day, in lamports or wei. `limited_by` names a cap that leaves less than `daily_cap`. */
+  fees?: { daily_cap: Uint64; signed: Uint64; reserved: Uint64; remaining: Uint64; limited_by?: Budget["limited_by"] };
+  unlisted_payees?: { daily_cap: Amount; signed: Amount; reserved: Amount; remaining: Amount; fees_remaining: Uint64 };
   /** The agents with limits. Such an agent gets only its own entry. */
   agents?: Record<PublicKey, AgentBudget>;
 }
@@ -322,6 +326,8 @@ export interface AgentBudget extends AgentLimits {
   reserved: Amount;
   remaining: Amount;
   limited_by: "agent_daily_cap" | "agent_total_cap";
+  /** The least that either cap leaves for fees and rent, in lamports or wei. */
+  fees_remaining: Uint64;
 }
 
 export interface AddressProof {
@@ -338,6 +344,8 @@ export interface WalletDetails extends NewWallet {
   budget: Budget;
   address_proof: AddressProof;
   closed?: boolean;
+  /** The number of times that an admin has frozen the wallet or its business. */
+  freeze_count?: number;
   /**
    * The operators that have not yet confirmed that they hold a share of the key. Fund the wallet once
    * this is absent: until then, one dishonest operator may be able to block its funds.

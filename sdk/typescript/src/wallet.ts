@@ -51,6 +51,11 @@ export interface BuildRequest extends TransferRequest {
 /** Makes the bytes that carry out an intent: different ones for each request ID, and fresh ones on each call. */
 export type TransactionBuilder = (request: BuildRequest) => Uint8Array | Promise<Uint8Array>;
 
+export interface WithdrawalOptions extends CallOptions {
+  /** The wallet's `freeze_count` that the caller has read. By default the call reads it when it starts. */
+  freezeCount?: number;
+}
+
 /** The methods of `Client` that a wallet calls. */
 interface WalletClient extends SenderClient {
   authorizeWithdrawal: (
@@ -58,7 +63,7 @@ interface WalletClient extends SenderClient {
     wallet: string,
     requestId: string,
     withdrawal: Withdrawal,
-    options?: CallOptions,
+    options?: WithdrawalOptions,
   ) => Promise<void>;
   checkPayment: (
     business: string,
@@ -174,7 +179,7 @@ export class Wallet {
     requestId: string,
     withdrawal: Withdrawal,
     build: TransactionBuilder,
-    options?: CallOptions,
+    options?: WithdrawalOptions,
   ): Promise<SignedPayment> {
     await this.#client.authorizeWithdrawal(this.business, this.id, requestId, withdrawal, options);
     const request = { wallet: this, requestId, isWithdrawal: true, ...describeWithdrawal(withdrawal) };

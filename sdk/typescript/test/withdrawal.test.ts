@@ -89,7 +89,7 @@ test("the quorum withdraws ETH and a token on Base, beyond 64 bits", async () =>
   const { admin, approver: second, business } = await createFixture(cluster, "base");
   const policy = { version: 2, admins: [admin.publicKey, second.publicKey], approvers: [second.publicKey] };
   await admin.putBusiness(business, policy);
-  await second.putBusiness(business, { ...policy, version: 3, admin_quorum: 2 });
+  await second.putBusiness(business, { ...policy, version: 3, base_version: 2, admin_quorum: 2 });
   const wallet = await admin.openWallet(business, "buyer");
   const build = base.createTransferBuilder(() => ({ nonce: 0, maxFeePerGas: 9n, maxPriorityFeePerGas: 1n }));
   const units = 10n ** 20n;

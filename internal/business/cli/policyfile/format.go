@@ -21,7 +21,8 @@ func Format(value any) (string, error) {
 	if err := yaml.Unmarshal(encoded, &document); err != nil {
 		return "", err
 	}
-	removeFreezeID(document.Content[0])
+	removeKey(document.Content[0], "freeze_id") // A read adds these two.
+	removeKey(document.Content[0], "base_version")
 	simplifyNode(&document, "")
 	var text strings.Builder
 	encoder := yaml.NewEncoder(&text)
@@ -34,10 +35,9 @@ func Format(value any) (string, error) {
 	return strings.ReplaceAll(display.EscapeLines(text.String()), nonBreakingSpace, `\u00a0`), err
 }
 
-// removeFreezeID removes the key that a read adds to a frozen policy.
-func removeFreezeID(root *yaml.Node) {
+func removeKey(root *yaml.Node, key string) {
 	for i := 0; root.Kind == yaml.MappingNode && i < len(root.Content); i += 2 {
-		if root.Content[i].Value == "freeze_id" {
+		if root.Content[i].Value == key {
 			root.Content = slices.Delete(root.Content, i, i+2)
 		}
 	}

@@ -131,7 +131,7 @@ func (c *businessCheck) checkOpenPayment(open *record.OpenPayment, openKeys map[
 	}
 	if openKeys[requestKey] = true; open.Phase.HasSeal() && open.UsesBudget() {
 		c.addCharge(w.ID, &open.Intent, open.Fee, open.DecidedAt)
-		c.countScopedSeal(&open.Payment)
+		c.countScopedSeal(p)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package inspect
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
@@ -10,10 +11,10 @@ import (
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
-// scopedTotals recomputes the totals of a wallet's unlisted_payees and agent_limits.
+// scopedTotals recomputes the totals of a wallet's unlisted_payees and agent_limits, and its scoped fees.
 type scopedTotals struct {
-	unlisted policy.DayTotal[api.Amount]
-	agents   policy.AgentHistory
+	unlisted, unlistedFees, monthFees api.Amount
+	agents                            policy.AgentHistory
 	// lostAmounts holds the lost payments of each agent. They bound only the totals of keys that are not in rotatedKeys.
 	lostAmounts map[api.Key]record.Cost
 	rotatedKeys map[api.Key]bool
@@ -37,12 +38,31 @@ func (c *businessCheck) countRotation(change *api.Change, logTime int64) {
 	}
 }
 
-func (c *businessCheck) countScopedSeal(sealed *record.Payment) {
-	if now := c.meta.Head.Time; sealed.GetScope().Has(policy.ScopeUnlistedCap) && policy.GetNextMidnight(sealed.DecidedAt) > now {
-		c.getScopedTotals(sealed.Wallet).unlisted.Add(sealed.Intent.Amount, now)
+func (c *businessCheck) countScopedSeal(p *state.Payment) {
+	sealed, scope, now := &p.Record, p.Record.GetScope(), c.meta.Head.Time
+	if scope == 0 {
+		return
 	}
-	if sealed.GetScope().Has(policy.ScopeAgentCaps) {
-		c.getScopedTotals(sealed.Wallet).agents.AddPayment(sealed.Agent, sealed.Intent.Amount, sealed.PolicyVersion.Wallet, sealed.DecidedAt)
+	var fee api.Amount
+	if scope.Has(policy.ScopeFees) {
+		fee = policy.ConvertFee(decodeTransaction(p).Fee, p.Wallet.ChainID)
+	}
+	addTo := func(total *api.Amount, member policy.Scope, value api.Amount) {
+		if scope.Has(member) {
+			*total += min(value, math.MaxUint64-*total)
+		}
+	}
+	totals := c.getScopedTotals(sealed.Wallet)
+	if policy.GetNextMidnight(sealed.DecidedAt) > now {
+		addTo(&totals.unlisted, policy.ScopeUnlistedCap, sealed.Intent.Amount)
+		addTo(&totals.unlistedFees, policy.ScopeUnlistedFees, fee)
+		addTo(&c.businessFees, policy.ScopeBusinessFees, fee)
+	}
+	if policy.IsSameMonth(sealed.DecidedAt, now) {
+		addTo(&totals.monthFees, policy.ScopeMonthFees, fee)
+	}
+	if scope.Has(policy.ScopeAgentCaps) {
+		totals.agents.AddPayment(sealed.Agent, sealed.Intent.Amount, scope.SelectFee(policy.ScopeAgentFees, fee), sealed.PolicyVersion.Wallet, sealed.DecidedAt)
 	}
 }
 
@@ -57,20 +77,21 @@ func (c *businessCheck) countScopedLostCharge(charge *lostCharge) {
 func (c *businessCheck) checkScopedTotals(w *state.Wallet) error {
 	now, totals, unlisted := c.meta.Head.Time, c.getScopedTotals(w.ID), w.GetUnlistedTotal()
 	delete(c.scoped, w.ID)
-	err := compareTotal("total of unlisted payees", unlisted.Get(now), totals.unlisted.Get(now), c.isLowerBound)
-	agents := totals.agents.Replay(nil)
-	// Before rule.RotationOverlap, a repeated rotation counted the inherited sums twice.
-	isLowerBound := c.isLowerBound
-	for _, spending := range agents {
-		isLowerBound = isLowerBound || spending.Inherited != policy.InheritedSums{}
-	}
+	err := compareTotal("total of unlisted payees", unlisted.Get(now), totals.unlisted, c.isLowerBound)
+	//guard:effect I4 ledger.TestRecoveryRefusesForgedFeeTotals
+	err = cmp.Or(err, compareTotal("total of unlisted payees' fees", w.GetUnlistedFees(now), totals.unlistedFees, c.isLowerBound),
+		compareTotal("total of the month's fees", w.GetMonthFees(now), totals.monthFees, c.isLowerBound))
+	agents, isLowerBound := totals.agents.Replay(nil)
+	isLowerBound = isLowerBound || c.isLowerBound
 	checkAgent := func(agent api.Key) {
 		stored, expected := c.store.LoadAgentSpending(w, agent), agents[agent]
 		if !totals.rotatedKeys[agent] {
 			expected.Total = api.Amount(totals.lostAmounts[agent].Add(record.Cost{Amount: uint64(expected.Total)}).Amount)
 		}
 		err = cmp.Or(err, compareTotal(fmt.Sprint("total of agent ", agent), stored.Total, expected.Total, isLowerBound),
-			compareTotal(fmt.Sprint("total of the day of agent ", agent), stored.Day.Get(now), expected.Day.Get(now), isLowerBound))
+			compareTotal(fmt.Sprint("total of the day of agent ", agent), stored.Day.Get(now), expected.Day.Get(now), isLowerBound),
+			compareTotal(fmt.Sprint("total of the fees of agent ", agent), stored.Fees.Total, expected.Fees.Total, isLowerBound),
+			compareTotal(fmt.Sprint("total of the day's fees of agent ", agent), stored.Fees.Day.Get(now), expected.Fees.Day.Get(now), isLowerBound))
 	}
 	for agent := range agents {
 		checkAgent(agent)

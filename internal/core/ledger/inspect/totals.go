@@ -33,6 +33,7 @@ func (c *lostCharge) hasOwnerOf(line api.LostPayment) bool {
 // totals recomputes a business's totals at the state's log time.
 type totals struct {
 	businessTotals policy.Totals
+	businessFees   api.Amount
 	// wallets has each wallet that the events so far have created. Its value is nil until a payment counts.
 	wallets map[string]*policy.Totals
 	// scoped has the wallets with a rotation or a payment with a scope. lastRotation is the latest one with a new key.
@@ -145,7 +146,7 @@ func (c *businessCheck) countFinalPayment(p *state.Payment, sequence uint64, eve
 	}
 	c.isLowerBound = c.isLowerBound || r.IsRefundedSeal()
 	if r.Signers != 0 {
-		c.countScopedSeal(r)
+		c.countScopedSeal(p)
 	}
 	switch {
 	case r.Status == api.StatusRefused || !r.UsesBudget():
@@ -227,7 +228,8 @@ func (c *businessCheck) checkBusinessTotal() error {
 	if len(c.wallets) > 0 {
 		return fmt.Errorf("%d wallets that its changes created are missing", len(c.wallets))
 	}
-	return compareTotal("total of the day", c.business.Signed.Get(c.meta.Head.Time), c.businessTotals.Day, c.isLowerBound)
+	return cmp.Or(compareTotal("total of the day", c.business.Signed.Get(c.meta.Head.Time), c.businessTotals.Day, c.isLowerBound),
+		compareTotal("total of the day's fees", c.business.GetDayFees(c.meta.Head.Time), c.businessFees, c.isLowerBound))
 }
 
 func compareTotal[T ~uint64](name string, stored, expected T, isLowerBound bool) error {

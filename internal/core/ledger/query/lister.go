@@ -147,8 +147,7 @@ func (r *Lister) ListAllWallets(prefix, search, cursor string, limit int) (page 
 		}
 		return len(ids) <= limit
 	})
-	var reservations map[string]policy.Reservations
-	reservations, b.Reserved = r.sumReservations(b)
+	reservations := r.sumReservations(b)
 	payeeBudget := max(limit*payeesPerPageItem, minPagePayeeBudget)
 	for i, id := range ids {
 		if r.isPageFull(i, limit) {
@@ -190,20 +189,23 @@ func (r *Lister) scanWalletIDs(b *state.Business, prefix, start string, visit fu
 	r.store.Scan(keyPrefix, []byte(strings.TrimPrefix(start, prefix)), false, func(key, _ []byte) bool { return visit(string(key[idOffset:])) })
 }
 
-// sumReservations returns the reserved amount and fees of each wallet of b, and the amount of all together.
-func (r *Lister) sumReservations(b *state.Business) (byWallet map[string]policy.Reservations, total api.Amount) {
-	byWallet = make(map[string]policy.Reservations)
+// sumReservations returns the reserved amount and fees of each wallet of b, and sets those of b.
+func (r *Lister) sumReservations(b *state.Business) map[string]policy.Reservations {
+	byWallet := make(map[string]policy.Reservations)
+	b.Reserved, b.ReservedFees = 0, 0
 	r.store.Scan(r.store.MakeBusinessKey(state.PrefixOpenPayment, b.Number), nil, false, func(key, value []byte) bool {
 		var record record.OpenPayment
 		if r.store.DecodeValue(key, value, record.Read) && record.Phase.IsReserved() && record.UsesBudget() {
-			sum := byWallet[record.Wallet]
+			sum, scope, fee := byWallet[record.Wallet], record.GetScope(), policy.ConvertFee(record.Fee, record.Intent.Payee.Chain)
 			sum.Total, sum.Fees = sum.Total+record.Intent.Amount, sum.Fees+record.Fee
-			sum.AddScoped(record.GetScope(), record.Agent, record.Intent.Amount)
-			byWallet[record.Wallet], total = sum, total+record.Intent.Amount
+			sum.AddScoped(scope, record.Agent, record.Intent.Amount)
+			sum.AddScopedFee(scope, record.Agent, fee)
+			byWallet[record.Wallet] = sum
+			b.Reserved, b.ReservedFees = b.Reserved+record.Intent.Amount, b.ReservedFees+scope.SelectFee(policy.ScopeBusinessFees, fee)
 		}
 		return r.store.Err == nil
 	})
-	return byWallet, total
+	return byWallet
 }
 
 // ListChanges lists for admins and readers the changes that wait for a quorum, oldest first.

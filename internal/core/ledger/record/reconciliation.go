@@ -92,7 +92,12 @@ type Charge struct {
 	Agent         api.Key
 	// IsBusinessOnly says that the wallet did not exist.
 	IsBusinessOnly bool
+	// The rotations after WalletVersion of the wallet's policy pass the charge on. It is zero before rule.RotationOverlap.
+	WalletVersion uint64
 }
+
+// hasVersionFlag is added to a Charge's stored Scope if its WalletVersion follows.
+const hasVersionFlag = 1 << 7
 
 // ListedTransaction merges the lines that name one transaction. Its ID is empty for those without one.
 type ListedTransaction struct {
@@ -151,7 +156,11 @@ func (r *LostRequest) Append(data []byte) []byte {
 	for _, charge := range r.Charges {
 		data = codec.AppendAddress(codec.AppendUvarints(data, charge.Amount, charge.Fee), charge.Payee)
 		data = appendFlagPair(codec.AppendUvarints(data, uint64(charge.Time)), charge.HasPayeeTotal, charge.IsBusinessOnly)
-		data = append(append(data, byte(charge.Scope)), charge.Agent[:]...)
+		if data = append(data, byte(charge.Scope)); charge.WalletVersion != 0 {
+			data[len(data)-1] |= hasVersionFlag
+			data = codec.AppendUvarints(data, charge.WalletVersion)
+		}
+		data = append(data, charge.Agent[:]...)
 	}
 	for _, listed := range r.Listed {
 		data = codec.AppendAddress(codec.AppendUvarints(codec.AppendBytes(data, listed.ID), listed.Amount, listed.Fee), listed.Payee)
@@ -177,7 +186,9 @@ func (r *LostRequest) Read(d *codec.Decoder) {
 	for range d.ReadCount(minChargeSize) {
 		charge := Charge{Cost: Cost{d.ReadUvarint(), d.ReadUvarint()}, Payee: d.ReadAddress(), Time: int64(d.ReadUvarint())}
 		charge.HasPayeeTotal, charge.IsBusinessOnly = readFlagPair(d)
-		charge.Scope = policy.Scope(d.ReadUint8())
+		if charge.Scope = policy.Scope(d.ReadUint8()); charge.Scope.Has(hasVersionFlag) {
+			charge.Scope, charge.WalletVersion = charge.Scope&^hasVersionFlag, d.ReadUvarint()
+		}
 		d.ReadFixed(charge.Agent[:])
 		r.Charges = append(r.Charges, charge)
 	}

@@ -23,7 +23,7 @@ func (s *Store) LoadFreezeID(b *Business, walletID string) (id api.Hash, isRepea
 // DescribeBusinessPolicy returns b's policy as a read shows it. The result is immutable.
 func (s *Store) DescribeBusinessPolicy(b *Business) *api.BusinessPolicy {
 	document := *b.Policy.BusinessPolicy
-	if document.Frozen {
+	if document.BaseVersion = record.ReadEditors(b.Fields).Version; document.Frozen {
 		id, _ := s.LoadFreezeID(b, "")
 		document.FreezeID = &id
 	}
@@ -33,9 +33,15 @@ func (s *Store) DescribeBusinessPolicy(b *Business) *api.BusinessPolicy {
 // DescribeWalletPolicy returns w's policy as a read shows it. The result is immutable.
 func (s *Store) DescribeWalletPolicy(b *Business, w *Wallet) api.WalletPolicy {
 	document := w.Policy.WalletPolicy
-	if document.Frozen {
+	if document.BaseVersion = record.ReadEditors(w.Fields).Version; document.Frozen {
 		id, _ := s.LoadFreezeID(b, w.ID)
 		document.FreezeID = &id
 	}
 	return document
+}
+
+// CountFreezes returns api.Wallet.FreezeCount, and the log time of the latest of those freezes.
+func (w *Wallet) CountFreezes(b *Business) (count uint64, latestTime int64) {
+	return b.Fields.GetUint(record.TagFreezeCount) + w.CounterFields.GetUint(record.TagFreezeCount),
+		int64(max(b.Fields.GetUint(record.TagFreezeTime), w.CounterFields.GetUint(record.TagFreezeTime)))
 }

@@ -58,19 +58,25 @@ func (s *Store) ComputeAgentBudget(w *Wallet, agent api.Key, now int64) api.Agen
 }
 
 // DescribeWalletTo is DescribeWallet with the budgets of the agents. An agent with limits gets only its own, which also
-// bounds api.Budget.Remaining.
+// bounds what the wallet and its fees have left.
 func (s *Store) DescribeWalletTo(caller api.Key, b *Business, w *Wallet, now int64) api.Wallet {
 	description := s.DescribeWallet(b, w, now)
+	describeAgent := func(agent api.Key) (api.AgentBudget, policy.FeeCheck) {
+		budget, fees := s.ComputeAgentBudget(w, agent, now), s.NewFeeCheck(b, w, policy.ScopeAgentFees, agent, now)
+		budget.FeesRemaining = fees.ComputeLargestFee()
+		return budget, fees
+	}
 	switch budget := &description.Budget; {
 	case IsLimitedAgent(caller, FullReadRoles, b, w):
-		own := s.ComputeAgentBudget(w, caller, now)
+		own, fees := describeAgent(caller)
+		fees.LimitBudget(budget.Fees)
 		if budget.Agents = map[api.Key]api.AgentBudget{caller: own}; own.Remaining <= *budget.Remaining {
 			budget.Remaining, budget.LimitedBy = &own.Remaining, own.LimitedBy
 		}
 	case len(w.Policy.AgentLimits) > 0:
 		budget.Agents = make(map[api.Key]api.AgentBudget, len(w.Policy.AgentLimits))
 		for agent := range w.Policy.AgentLimits {
-			budget.Agents[agent] = s.ComputeAgentBudget(w, agent, now)
+			budget.Agents[agent], _ = describeAgent(agent)
 		}
 	}
 	return description

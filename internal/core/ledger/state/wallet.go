@@ -229,13 +229,16 @@ func (s *Store) DescribeWallet(b *Business, w *Wallet, now int64) api.Wallet {
 	tightestCap, remaining := policy.FindTightestCap(b.Policy, w.Policy, w.GetUsage(b, now), now)
 	description := s.DescribeWalletRecord(w.ID, &w.WalletRecord)
 	description.Policy = s.DescribeWalletPolicy(b, w)
+	description.FreezeCount, _ = w.CountFreezes(b)
 	description.Budget = api.Budget{
 		Day: policy.FormatDay(now), DailyCap: &w.Policy.DailyCap,
 		Signed: w.Spending.GetDayTotal(now), Reserved: w.Reservations.Total, IsBusinessFrozen: b.Policy.Frozen, IsBusinessSuspended: b.Suspension.IsSuspended,
 		Remaining: &remaining, LimitedBy: tightestCap, Fees: new(w.ComputeFeeBudget(b, now)),
 	}
+	s.NewFeeCheck(b, w, policy.SelectCappedFeeScope(b.Policy, w.Policy, 0), api.Key{}, now).LimitBudget(description.Budget.Fees)
 	if w.Policy.UnlistedPayees != nil {
 		description.Budget.Unlisted = new(w.ComputeUnlistedBudget(now))
+		description.Budget.Unlisted.FeesRemaining = s.NewFeeCheck(b, w, policy.ScopeUnlistedFees, api.Key{}, now).ComputeLargestFee()
 	}
 	return description
 }

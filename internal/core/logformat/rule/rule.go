@@ -192,6 +192,12 @@ const (
 	NamedBases Rule = 5
 	// A vote for a withdrawal that may predate an admin's freeze must name the number of such freezes.
 	FreezeCounts Rule = 5
+	// A payment that payments_per_minute allows at its own timestamp, but not at log time, gets 429 and keeps its request ID.
+	LaggingRateLimits Rule = 5
+	// A wallet whose key is abandoned takes no payment or withdrawal.
+	AbandonedWallets Rule = 5
+	// If a rejection of a key without a role is not stored, a key that gains a role executes no request from before that rejection.
+	RejectionWatermarks Rule = 5
 	// A dropped seal without an ID is a request that may have been signed, unless this log has decided its request ID.
 	DroppedRequests Rule = 5
 )

@@ -1,0 +1,113 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
+	"github.com/cuvane/cuvane/internal/core/policy"
+)
+
+// This file holds rule.RotationOverlap. A key's totals sum a set of payments, and a rotation adds the old key's set to the new key's.
+
+// rotateAgentSpending must precede the change of w's policy.
+func (l *Ledger) rotateAgentSpending(w *state.Wallet, oldKey, newKey api.Key) {
+	load, empty, now := l.store.NewAgentLoader(w), policy.AgentSpending{}, l.meta.Head.Time
+	if !w.Policy.HasAgentLimits(oldKey) && !w.Policy.HasAgentLimits(newKey) && load(oldKey) == empty && load(newKey) == empty {
+		return
+	}
+	previous, next := load.ComputeRotation(oldKey, newKey, now)
+	if l.hasRule(rule.RotationOverlap) {
+		rotation := policy.Rotation{OldKey: oldKey, NewKey: newKey, Version: w.Policy.Version + 1, LogIndex: l.meta.Head.Index}
+		previous, next = load.ComputeExactRotation(&rotation, l.store.ListRotations(w), now)
+		l.store.AppendRotation(w, &rotation)
+		l.markWalletDirty(w)
+	}
+	l.store.SaveAgentSpending(w, oldKey, previous)
+	//guard:effect I4 TestAgentLimitsAndTotalsFollowRotations
+	l.store.SaveAgentSpending(w, newKey, next)
+}
+
+// addLostAgentCharge adds charge to the totals of its agent and of the keys that may have inherited it, and sets its WalletVersion.
+func (l *Ledger) addLostAgentCharge(b *state.Business, w *state.Wallet, charge *record.Charge) {
+	amount, fee := api.Amount(charge.Amount), charge.Scope.SelectFee(policy.ScopeAgentFees, policy.ConvertFee(charge.Fee, w.ChainID))
+	if !l.hasRule(rule.RotationOverlap) {
+		l.chargeSuccessors(w, charge)
+		return
+	}
+	charge.WalletVersion = l.findLostChargeVersion(b, w, charge.Agent)
+	l.adjustAgentTotals(w, charge, func(totals *policy.AgentTotals) { totals.Add(amount, fee, charge.Time) })
+}
+
+// findLostChargeVersion returns the earliest version of w's policy that a lost payment of agent counts under. The payment may
+// have preceded the rotations since the latest recovery, and those since the agent's last seal.
+func (l *Ledger) findLostChargeVersion(b *state.Business, w *state.Wallet, agent api.Key) uint64 {
+	version, recoveryIndex := w.Policy.Version, b.Fields.GetUint(record.TagRecoveryIndex)
+	switch spending := l.store.LoadAgentSpending(w, agent); {
+	case spending.HasUnstoredRotation():
+		return 0
+	case spending.RotatedVersion != 0:
+		version = spending.RotatedVersion - 1
+	}
+	for rotation := range l.store.ListRotations(w) {
+		if recoveryIndex == 0 || rotation.LogIndex < recoveryIndex {
+			break
+		}
+		version = min(version, rotation.Version-1)
+	}
+	return version
+}
+
+func (l *Ledger) refundAgentCharge(w *state.Wallet, charge *record.Charge, amount, fee api.Amount) {
+	if !l.hasRule(rule.RotationOverlap) {
+		l.refundSuccessors(w, charge, amount)
+		return
+	}
+	l.adjustAgentTotals(w, charge, func(totals *policy.AgentTotals) { totals.Refund(amount, fee, charge.Time) })
+}
+
+// listFirstOwners returns agent, and its successors by rotations that w has not stored.
+func (l *Ledger) listFirstOwners(w *state.Wallet, agent api.Key) []api.Key {
+	load := l.store.NewAgentLoader(w)
+	keys, isListed := []api.Key{agent}, map[api.Key]bool{agent: true} // Only a forged copy of a state has a cycle.
+	for spending := load(agent); spending.HasUnstoredRotation() && !isListed[spending.Successor]; spending = load(spending.Successor) {
+		keys, isListed[spending.Successor] = append(keys, spending.Successor), true
+	}
+	return keys
+}
+
+// adjustAgentTotals calls adjust for each sum that would have charge, had it been sealed under charge.WalletVersion.
+func (l *Ledger) adjustAgentTotals(w *state.Wallet, charge *record.Charge, adjust func(*policy.AgentTotals)) {
+	isOwner := make(map[api.Key]bool) // It has an entry for each key with the charge.
+	adjustKey := func(key api.Key, isInherited bool) {
+		spending := l.store.LoadAgentSpending(w, key)
+		if adjust(&spending.AgentTotals); isInherited {
+			adjust(&spending.Inherited)
+		}
+		l.store.SaveAgentSpending(w, key, spending)
+		isOwner[key] = !isInherited
+	}
+	for _, key := range l.listFirstOwners(w, charge.Agent) {
+		adjustKey(key, false)
+	}
+	var laterRotations []policy.Rotation
+	for rotation := range l.store.ListRotations(w) {
+		if rotation.Version <= charge.WalletVersion {
+			break
+		}
+		laterRotations = append(laterRotations, rotation)
+	}
+	for age, rotation := range slices.Backward(laterRotations) {
+		isFromOwner, hasCharge := isOwner[rotation.OldKey]
+		if isFromOwner {
+			adjust(&rotation.Own)
+			l.store.ReplaceRotation(w, age, &rotation)
+		}
+		if _, isAdjusted := isOwner[rotation.NewKey]; hasCharge && !isAdjusted {
+			//guard:effect I4 TestLostPaymentCountsForEveryKeyOfALongChain
+			adjustKey(rotation.NewKey, true)
+		}
+	}
+}
