@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,8 +37,13 @@ const (
 // ErrNoResult means that the server answered with a JSON-RPC error, a lasting rate limit, or null for a required result.
 var ErrNoResult = errors.New("the RPC server gave no result")
 
-// ErrServerFault matches an ErrNoResult that does not depend on the call's parameters: a rate limit, or a server that is behind.
+// ErrServerFault matches an ErrNoResult that does not depend on the call's parameters: a rate limit, a server that is behind,
+// or one that fails a Solana transaction without a verdict on it.
 var ErrServerFault = fmt.Errorf("%w", ErrNoResult)
+
+// transactionVerdictCodes are Solana's errors for a failed simulation, an invalid signature, a failed precompile, a wrong
+// number of signatures, an unsupported version and undecodable bytes.
+var transactionVerdictCodes = []int{-32002, -32003, -32006, -32013, -32015, -32602}
 
 var errRateLimited = fmt.Errorf("%w: HTTP status %d", ErrServerFault, http.StatusTooManyRequests)
 
@@ -109,7 +115,7 @@ func CallOptional[T any](ctx context.Context, c *Client, method string, paramete
 		c.exhaustedMethods.Delete(method)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", method, convertError(err))
+		return nil, fmt.Errorf("%s: %w", method, convertError(method, err))
 	}
 	return result, nil
 }
@@ -163,13 +169,13 @@ func isTransient(err error) bool {
 	return isFailure && !failure.Timeout() && !isRateLimited(err)
 }
 
-func convertError(err error) error {
+func convertError(method string, err error) error {
 	if errors.Is(err, errRateLimited) {
 		return errRateLimited
 	}
 	if answer, ok := errors.AsType[*jsonrpc.RPCError](err); ok {
 		kind := ErrNoResult
-		if answer.Code == nodeUnhealthyCode || isRateLimited(err) {
+		if answer.Code == nodeUnhealthyCode || isRateLimited(err) || method == "sendTransaction" && !slices.Contains(transactionVerdictCodes, answer.Code) {
 			kind = ErrServerFault
 		}
 		return fmt.Errorf("%w: error %d: %.200s", kind, answer.Code, answer.Message)

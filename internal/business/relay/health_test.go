@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -137,5 +138,23 @@ func TestPriorityFeeIgnoresTheRelaysOwnBids(t *testing.T) {
 	})
 	if price := must(f.requestPreflight("order", 1)).ComputeUnitPrice; price != minComputeUnitPrice {
 		t.Errorf("the price is %d, expected %d", price, minComputeUnitPrice)
+	}
+}
+
+func TestOnlyAVerdictOnASolanaTransactionIsNoOutage(t *testing.T) {
+	for code, isOutage := range map[int]bool{-32603: true, -32601: true, -32002: false, -32602: false} {
+		t.Run(fmt.Sprint(code), func(t *testing.T) {
+			f := newFixture(t, api.ChainSolana)
+			f.interceptCalls(func(method string, _ []any) any {
+				return map[string]any{"sendTransaction": rpcError{code, "injected"}}[method]
+			})
+			f.acceptPayments(1)
+			f.tryAdvancing(1)
+			f.outage.startedAt = f.outage.startedAt.Add(-minOutageDuration)
+			f.tryAdvancing(1)
+			if _, err := f.requestPreflight("next", 1); (err != nil) != isOutage {
+				t.Errorf("the preflight gives %v, expected a failure: %t", err, isOutage)
+			}
+		})
 	}
 }

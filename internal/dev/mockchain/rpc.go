@@ -80,7 +80,7 @@ func newReadMethod[T any](c *Chain, read func(T) any) rpcMethod {
 }
 
 func newRPCHandler(methods map[string]rpcMethod) http.Handler {
-	const serverErrorCode = -32000
+	const serverErrorCode, simulationFailureCode = -32000, -32002
 	return http.MaxBytesHandler(endpoint(func(request *http.Request) (any, error) {
 		var call struct {
 			ID     json.RawMessage
@@ -95,7 +95,11 @@ func newRPCHandler(methods map[string]rpcMethod) http.Handler {
 			result, err = method(call.Params)
 		}
 		if err != nil {
-			return object{"jsonrpc": "2.0", "id": call.ID, "error": object{"code": serverErrorCode, "message": fmt.Sprint(err)}}, nil
+			code := serverErrorCode
+			if call.Method == "sendTransaction" {
+				code = simulationFailureCode
+			}
+			return object{"jsonrpc": "2.0", "id": call.ID, "error": object{"code": code, "message": fmt.Sprint(err)}}, nil
 		}
 		return object{"jsonrpc": "2.0", "id": call.ID, "result": result}, nil
 	}), maxRPCBodySize)
