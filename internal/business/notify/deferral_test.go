@@ -35,3 +35,23 @@ func TestSteadyAlertsDoNotProlongADeferral(t *testing.T) {
 	startService(t, settings, source)
 	waitUntil(t, "the cursor passes the outage", func() bool { return readSavedSequence(settings, "acme") >= outageEventCount })
 }
+
+func TestEndOfADeferralRepeatsNoDeliveredMessage(t *testing.T) {
+	const eventCount = 4 * (maxRunningDeliveries + maxFailedDeliveries)
+	var isRepaired atomic.Bool
+	r := startReceiver(t, func(message *Message) int {
+		if message.Data.Sequence%2 == 1 && !isRepaired.Load() {
+			return http.StatusTooManyRequests
+		}
+		return http.StatusOK
+	})
+	settings := writeConfig(t, formatEndpoint("acme", r.URL))
+	startService(t, settings, fakeSource{eventCount: eventCount})
+	waitUntil(t, "every second message is delivered", func() bool { return r.distinctCount.Load() == eventCount/2 })
+	isRepaired.Store(true)
+	waitUntil(t, "the cursor is at the end", func() bool { return readSavedSequence(settings, "acme") == eventCount })
+	// A restart interrupts the running retries, of which the endpoint may have accepted some.
+	if distinctCount, count := r.distinctCount.Load(), r.acceptedCount.Load(); distinctCount != eventCount || count > eventCount+2*maxRunningRetries {
+		t.Errorf("got %d distinct IDs in %d messages, expected %d and few repetitions", distinctCount, count, eventCount)
+	}
+}

@@ -76,10 +76,11 @@ func (s *Service) runSubscriptions(ctx context.Context, store *cursorStore) erro
 
 func (s *Service) runSubscription(ctx context.Context, endpoint *Endpoint, store *cursorStore) {
 	id, maxConnections := endpoint.getID(), min(max(s.MaxConnections/len(s.Config.Endpoints), 1), s.MaxConnections)
+	replays := new(replayFilter)
 	for needsRestart := true; needsRestart; {
 		cursor, _ := store.getCursor(id)
 		needsRestart = (&subscription{
-			Service: s, endpoint: endpoint, logger: s.Logger.With("endpoint", id), transport: newTransport(endpoint, maxConnections),
+			Service: s, endpoint: endpoint, replays: replays, logger: s.Logger.With("endpoint", id), transport: newTransport(endpoint, maxConnections),
 			progress:     progressTracker{setCursor: func(cursor api.EventCursor) { store.setCursor(id, cursor) }},
 			pollWarnings: rate.Sometimes{Interval: warningInterval}, deliveryWarnings: rate.Sometimes{Interval: warningInterval},
 		}).run(ctx, cursor)

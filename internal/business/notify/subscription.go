@@ -54,6 +54,7 @@ type subscription struct {
 	logger    *slog.Logger
 	transport httppool.Transport
 	progress  progressTracker
+	replays   *replayFilter
 	// Each element of these is a message in that state.
 	running, failed, retrying chan struct{}
 	// throttledCount counts the running messages that wait for a Retry-After.
@@ -76,7 +77,7 @@ func (s *subscription) run(ctx context.Context, cursor api.EventCursor) (needsRe
 		startedAt := time.Now()
 		page, next, err := s.Source.GetAlertPage(ctx, s.endpoint.Business, cursor, pollWait)
 		if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Code == api.ProblemVersionConflict && cursor.After != 0 {
-			cursor = api.EventCursor{Since: cursor.Since.Add(-recoveryOverlap)}
+			cursor, s.replays.lastSequence = api.EventCursor{Since: cursor.Since.Add(-recoveryOverlap)}, 0
 			s.logger.Warn("a recovery renumbered the events, so recent ones are sent again with their previous IDs", "since", cursor.Since)
 			continue
 		}
@@ -93,7 +94,8 @@ func (s *subscription) run(ctx context.Context, cursor api.EventCursor) (needsRe
 		}
 		for i := range page.Items {
 			event := &page.Items[i]
-			s.startDeliveries(ctx, deliveries, listMessages(s.ClusterID, s.endpoint, event, page.SequenceOffset))
+			s.startDeliveries(ctx, deliveries, event.Sequence, listMessages(s.ClusterID, s.endpoint, event, page.SequenceOffset))
+			s.replays.lastSequence = max(s.replays.lastSequence, event.Sequence)
 			cursor = api.EventCursor{After: event.Sequence, Since: event.Time}
 			s.progress.advanceCursor(cursor)
 		}
@@ -130,16 +132,19 @@ func (s *subscription) waitForDeferralEnd(ctx context.Context) bool {
 }
 
 // startDeliveries blocks while maxRunningDeliveries are running.
-func (s *subscription) startDeliveries(ctx context.Context, deliveries *errgroup.Group, messages []Message) {
+func (s *subscription) startDeliveries(ctx context.Context, deliveries *errgroup.Group, sequence uint64, messages []Message) {
 	for _, message := range messages {
-		if s.endpoint.Types != nil && !slices.Contains(s.endpoint.Types, message.Type) {
+		id := message.computeID()
+		if s.endpoint.Types != nil && !slices.Contains(s.endpoint.Types, message.Type) || s.replays.isDelivered(sequence, id) {
 			continue
 		}
+		s.replays.undeliveredIDs.Store(id, true)
 		confirmDelivery := s.progress.startDelivery()
 		s.running <- struct{}{}
 		deliveries.Go(func() error {
 			isDelivered, err := s.deliverMessage(ctx, &message)
 			if isDelivered {
+				s.replays.undeliveredIDs.Delete(id)
 				confirmDelivery()
 			}
 			return err
@@ -189,7 +194,7 @@ func (s *subscription) deliverMessage(ctx context.Context, message *Message) (is
 
 func (s *subscription) deferMessage() {
 	if s.deferredAt.CompareAndSwap(nil, new(time.Now())) {
-		s.logger.Warn("many webhooks wait for a retry, so further failed ones will be read again later, with the events after them", "count", maxFailedDeliveries)
+		s.logger.Warn("many webhooks wait for a retry, so further failed ones will be read again later", "count", maxFailedDeliveries)
 	}
 }
 
