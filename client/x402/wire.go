@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 
@@ -53,6 +54,9 @@ func decodeHeader(value string, target any) error {
 	return json.Unmarshal(encoding, target)
 }
 
+// errOfferInterrupted is a network error, so it says nothing about the offers.
+var errOfferInterrupted = errors.New("read the response with HTTP status 402")
+
 // readPaymentRequired consumes response. Version 2 puts the offers in a header, and version 1 in the body.
 func readPaymentRequired(response *http.Response) (*paymentRequired, error) {
 	defer response.Body.Close()
@@ -63,7 +67,12 @@ func readPaymentRequired(response *http.Response) (*paymentRequired, error) {
 		}
 		return &required, nil
 	}
-	err := json.UnmarshalRead(http.MaxBytesReader(nil, response.Body, maxBodySize), &required)
+	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBodySize))
+	if err == nil {
+		err = json.Unmarshal(body, &required)
+	} else if !hasType[*http.MaxBytesError](err) {
+		return nil, fmt.Errorf("%w: %w", errOfferInterrupted, err)
+	}
 	if err == nil && required.Version != 1 {
 		err = fmt.Errorf("x402Version is %d", required.Version)
 	}

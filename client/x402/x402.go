@@ -114,7 +114,9 @@ func (e *exchange) completePurchase(ctx context.Context) (*http.Response, *api.P
 // createPaymentHeader consumes a response with status 402. It returns no header if the payment is still open.
 func (e *exchange) createPaymentHeader(ctx context.Context, response *http.Response) (http.Header, error) {
 	required, err := readPaymentRequired(response)
-	if err != nil {
+	if errors.Is(err, errOfferInterrupted) {
+		return nil, cmp.Or(ctx.Err(), err)
+	} else if err != nil {
 		return nil, cmp.Or[error](ctx.Err(), &NoPayableOfferError{Reasons: []string{err.Error()}})
 	}
 	offers, err := parseOffers(e.adapter, e.purchase, required)

@@ -15,9 +15,18 @@ async function readChunks({ body }: Response, addChunk: (chunk: Uint8Array) => v
   }
 }
 
+/** A network error, which says nothing about the body's content. Its `cause` is that of `fetch`. */
+export class InterruptedBodyError extends TypeError {
+  constructor(cause: unknown) {
+    super("the connection to the seller failed inside its response", { cause });
+  }
+}
+
 export async function readJsonBody(response: Response): Promise<unknown> {
   const chunks: Uint8Array[] = [];
-  await readChunks(response, (chunk) => chunks.push(chunk));
+  await readChunks(response, (chunk) => chunks.push(chunk)).catch((error: unknown) => {
+    throw error instanceof RangeError ? error : new InterruptedBodyError(error);
+  });
   return new Response(Buffer.concat(chunks)).json();
 }
 

@@ -46,3 +46,16 @@ test("a server that is behind does not make a rejected payment unusable", async 
   lagSeconds = 600;
   await assert.rejects(retry(), { name: "OutcomeUnknownError" });
 });
+
+test("an offer that is cut off does not make a signed payment unusable", async (context) => {
+  const market = await createBaseMarket(context);
+  await buyReport(market, ORDER);
+  const host = await startServer(context, createServer(), (_request, response) => {
+    response.writeHead(402, { "Content-Length": 1000 }).write('{"x402Version":1,', () => response.socket?.end());
+    return Promise.resolve();
+  });
+  await assert.rejects(fetchPurchase(market.createScheme(ORDER), `http://${host}`), {
+    name: "TypeError",
+    message: /inside its response/,
+  });
+});

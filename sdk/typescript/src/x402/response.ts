@@ -4,7 +4,7 @@ import type { PaymentRequired } from "@x402/core/types";
 import type { x402HTTPClient } from "@x402/fetch";
 
 import { formatValue, getErrorMessage, NoPayableOfferError } from "../errors.js";
-import { readJsonBody } from "../sellerbody.js";
+import { InterruptedBodyError, readJsonBody } from "../sellerbody.js";
 
 const OFFER_HEADER = "Payment-Required";
 
@@ -26,6 +26,9 @@ export async function readPaymentRequired(
     return required;
   } catch (error) {
     signal.throwIfAborted();
+    if (error instanceof InterruptedBodyError) {
+      throw error;
+    }
     const defect = hasHeader
       ? `an invalid header ${OFFER_HEADER}`
       : `neither the header ${OFFER_HEADER} of x402 version 2 nor a body of version 1`;
