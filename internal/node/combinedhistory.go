@@ -7,13 +7,13 @@ import (
 
 // OpenCombinedHistory is OpenOfflineHistory, but reads a segment that url lacks from the first of fallbackURLs that has it.
 func OpenCombinedHistory(manifest *cluster.Manifest, url string, fallbackURLs []string) (*history.Service, error) {
-	primary, err := openSegmentStore(url)
+	primary, err := openOfflineSegmentStore(url)
 	if err != nil {
 		return nil, err
 	}
 	var combined history.Store = primary
 	for _, fallbackURL := range fallbackURLs {
-		fallback, err := openSegmentStore(fallbackURL)
+		fallback, err := openOfflineSegmentStore(fallbackURL)
 		if err != nil {
 			return nil, err
 		}

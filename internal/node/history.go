@@ -114,7 +114,7 @@ func (segmentRunner) WaitUntilClosed(done <-chan struct{}) {
 
 // OpenOfflineHistory returns the service with which a tool reads the segments at url, a value of history_url.
 func OpenOfflineHistory(manifest *cluster.Manifest, url string) (*history.Service, error) {
-	segments, err := openSegmentStore(url)
+	segments, err := openOfflineSegmentStore(url)
 	if err != nil {
 		return nil, err
 	}

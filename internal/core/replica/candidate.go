@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
@@ -61,11 +62,35 @@ func (r *Replica) findQuorum() (quorum []grant) {
 			//guard:reject I8 TestVoteExpiresWhileAnotherIsPending
 			return g.receivedAt > at || r.isVoteExpired(&g.message, at)
 		})
-		if at >= formedAt && hasQuorum(valid, r.membership.voters) && hasQuorum(valid, r.membership.getNextVoters()) {
+		if at >= formedAt && hasQuorum(valid, r.membership.voters) && r.hasNextQuorum(valid) {
 			quorum, formedAt = valid, at
 		}
 	}
 	return quorum
+}
+
+// hasNextQuorum requires that grants are a quorum of the current voters, so the log has every committed entry. Unless one of its
+// entries can end the joint configuration, the next voters have never acted alone, and their marked votes count too.
+func (r *Replica) hasNextQuorum(grants []grant) bool {
+	next := r.membership.getNextVoters()
+	if hasQuorum(grants, next) {
+		return true
+	}
+	count := len(slices.DeleteFunc(slices.Clone(grants), func(g grant) bool { return !next.contains(g.from) }))
+	//guard:require I8 TestMarkedVoteOfTheNextVotersCountsOnlyBeforeTheirChange only=hasUnappliedChange
+	return count >= getMajority(next.count()) && !r.hasUnappliedChange()
+}
+
+// hasUnappliedChange is also true if the entries cannot be read.
+func (r *Replica) hasUnappliedChange() bool {
+	for index := r.applied + 1; index <= r.log.lastIndex; {
+		entries, err := r.log.Entries(index, r.log.lastIndex+1, maxAppendBytes)
+		if err != nil || slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }) {
+			return true
+		}
+		index += uint64(len(entries))
+	}
+	return false
 }
 
 func (r *Replica) tickCandidate() {

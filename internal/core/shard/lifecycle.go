@@ -121,11 +121,13 @@ func (s *Shard) handleLifecycleMessage(now time.Duration, link peers.Link, messa
 
 // newFetcher returns a fetcher of a checkpoint with an index above after. A new replica needs the signatures of
 // three other operators, because a move discards its sibling's log. If only two others held those entries and
-// lost their disks, the remaining two could obtain neither the entries nor a checkpoint.
+// lost their disks, the remaining two could obtain neither the entries nor a checkpoint. The sibling counts only if a
+// replay has failed and no third is up. The replica then retains the checkpoint for the absent two.
 func (s *Shard) newFetcher(now time.Duration, after uint64, choice [8]byte, installation disk.Installation) *checkpoint.Fetcher {
 	reported, operator := s.set.Peers.GetView().GetShard(s.id), s.set.config.Self.Operator()
 	fetcher := checkpoint.NewFetcher(now, s.getCheckpointEnvironment(), max(after, reported.Applied), binary.LittleEndian.Uint64(choice[:]), installation)
-	if s.member == nil || s.member.status.LastIndex == 0 {
+	isReplayImpossible := s.member != nil && s.member.status.NeedsRebuild && reported.CaughtUp.Without(operator).Len() < cluster.Threshold
+	if (s.member == nil || s.member.status.LastIndex == 0) && !isReplayImpossible {
 		// The sibling may have caused the previous failure too.
 		fetcher.UncountedOperator, fetcher.UsesSibling = operator, reported.CaughtUp.Contains(operator) && !s.omitsLog
 	}

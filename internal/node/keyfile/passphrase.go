@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -50,7 +52,10 @@ func ReadPassphrase(path string, command []string) (string, error) {
 
 // runPassphraseCommand omits the arguments from its error, because they may hold a token.
 func runPassphraseCommand(arguments []string) ([]byte, error) {
-	ctx, cancel := context.WithTimeoutCause(context.Background(), passphraseCommandTimeout, fmt.Errorf("it did not exit within %v", passphraseCommandTimeout))
+	// The program catches these signals too, and would otherwise act on them only after the timeout.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	ctx, cancel := context.WithTimeoutCause(ctx, passphraseCommandTimeout, fmt.Errorf("it did not exit within %v", passphraseCommandTimeout))
 	defer cancel()
 	var output boundedOutput
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -149,7 +148,7 @@ func TestLossOfTheNewNodeDuringItsPromotionBesideAReboot(t *testing.T) {
 		leader.cutPower()
 		leader.start()
 		s.runFor(5 * time.Second)
-		knownbug.ExpectFailure(t, s.checkPaymentIsSigned(s.wallet))
+		mustSucceed(s.checkPaymentIsSigned(s.wallet))
 
 		s.nodes[4].start()
 		s.runFor(5 * time.Second)
@@ -174,11 +173,7 @@ func TestDrainWithTwoOperatorsDownAndNoLeaderWithTheWholeLog(t *testing.T) {
 		target.setDraining(false)
 		source.setDraining(true)
 		s.runFor(45 * time.Second)
-		var violation error
-		if source.getStatus(0).IsHosted {
-			violation = errors.New("the draining node still holds its replica after 45 s")
-		}
-		knownbug.ExpectFailure(t, violation)
+		s.require(!source.getStatus(0).IsHosted, "the draining node still holds its replica after 45 s")
 		s.pay(s.newValidPayment(), api.StatusSigned)
 
 		s.nodes[3].start()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -71,4 +72,30 @@ func TestLaggingOperatorCatchesUpAfterTheRetainedCheckpointsAreUseless(t *testin
 			})
 		})
 	}
+}
+
+// The moved replica's sibling has signed its checkpoint, and the other two signers then lose their disks.
+func TestAbsentOperatorsCatchUpFromAMoveAmongThree(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		s := newScenarioWithSiblings(w, cluster.NewOperatorSet(1))
+		laggingIndex := s.nodes[4].getStatus(0).LastIndex
+		s.nodes[3].kill()
+		s.nodes[4].kill()
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		for _, n := range s.nodes[:3] {
+			s.archiveBeyond(n, laggingIndex)
+		}
+		s.nodes[0].setDraining(true)
+		s.waitUntil(time.Minute, "the replica has moved", func() bool { return !s.nodes[0].getStatus(0).IsHosted })
+		s.monitor.damaged = cluster.NewOperatorSet(2, 3)
+		for _, n := range s.nodes[1:3] {
+			n.kill()
+			n.storage.wipe()
+		}
+		s.nodes[3].start()
+		s.nodes[4].start()
+		s.runFor(10 * time.Second)
+		mustSucceed(s.checkPaymentIsSigned(s.wallet))
+	})
 }
