@@ -14,4 +14,4 @@ With only three operators, a leader whose log starts after a replica's applied i
 **Cost.** One transfer for each such shard, and uneven leadership until the drain ends. A drain still waits for a fourth operator if no voter with the whole log is fit to lead.
 
 **Tests.** `sim.TestDrainWithTwoOperatorsDownAfterTheLeadersCheckpoint`, `placement.TestDrainTransfersEachBlockedShardOnce`.
-`sim.TestDrainWithTwoOperatorsDownAndNoLeaderWithTheWholeLog` is expected to fail. No fix of that case was tried.
+[A later fix](bug-drain-among-three-needs-the-whole-log.md) covers that case.

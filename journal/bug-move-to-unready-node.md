@@ -22,4 +22,4 @@ the loss of that node is a third failure. To defer the move keeps that risk for 
 
 **The loss of the new node** during its promotion counts as its operator's failure too, although the old node runs. Seed 930052 of `sim.TestRandomFaultsInSlowClusters` added a wiped
 and a restored operator, and elected no leader: the next configuration had three voters, and a marked vote needs four. Three would be safe only until the entry that ends the joint
-configuration is appended, one tick later, so that was not built. `sim.TestLossOfTheNewNodeDuringItsPromotionBesideAReboot` is expected to fail.
+configuration is appended, one tick later. [A later fix](bug-joint-configuration-elects-no-leader.md) allows that.
