@@ -6,8 +6,8 @@
 
 **Cause.** Connections were bounded only for each endpoint.
 
-**Fix.** The endpoints get equal parts of the descriptor limit.
+**Fix.** The endpoints get equal parts of half the descriptor limit.
 
-**Cost.** Many endpoints under a low limit send fewer webhooks at once, and `notify` needs a limit of 256.
+**Cost.** Many endpoints under a low limit send fewer webhooks at once.
 
 **Test.** `notify.TestHangingEndpointsKeepWithinTheirConnections`.

@@ -2,13 +2,15 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/cuvane/cuvane/internal/business/notify"
-	"github.com/cuvane/cuvane/internal/node/connlimit"
 )
 
 func newNotifyCommand() *cobra.Command {
@@ -40,13 +42,13 @@ one of the readers of each business. Each webhook is delivered at least once, al
 			return err
 		}
 		defer s.client.Close()
-		descriptors, err := connlimit.ReadBudget()
-		if err != nil {
-			return err
+		var descriptors unix.Rlimit
+		if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors); err != nil {
+			return fmt.Errorf("read the limit on open files: %w", err)
 		}
 		service := &notify.Service{
 			Config: settings, ClusterID: s.profile.ClusterID, Source: s.client, StartedAt: startedAt, Logger: slog.New(slog.NewTextHandler(s.messages, nil)),
-			MaxConnections: descriptors.APIConnections,
+			MaxConnections: int(min(descriptors.Cur, math.MaxInt32) / 2),
 		}
 		return service.Run(s.ctx)
 	})
