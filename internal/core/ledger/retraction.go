@@ -16,6 +16,9 @@ func (l *Ledger) retractApproval(p *Payment, request *logformat.Request) {
 		r.RetractedApprovals = keepLatestCall(r.RetractedApprovals, r.Approvals[index])
 		r.Approvals = slices.Delete(r.Approvals, index, index+1)
 	}
+	if l.hasRule(rule.RetractionDropsRemovedKeys) { // One may be the caller's former passkey, which an edit could restore.
+		r.Approvals = slices.DeleteFunc(r.Approvals, func(call logformat.SignedCall) bool { return !p.Business.Policy.IsApprover(call.Key) })
+	}
 	r.Retractions = keepLatestCall(r.Retractions, request.GetSignedCall())
 	if l.hasRule(rule.BoundedRetractions) {
 		//guard:effect I7 TestRetractionsDoNotGrowAPaymentsRecord

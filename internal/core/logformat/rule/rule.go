@@ -180,6 +180,8 @@ const (
 	CurrentApprovals Rule = 5
 	// An edit of the approvers or the tiers returns the payments that it leaves without enough approvals to pending_approval.
 	LapsedApprovals Rule = 5
+	// A retraction also drops the approvals of keys that are no longer approvers.
+	RetractionDropsRemovedKeys Rule = 5
 	// Expired bytes cost no request ID, whatever the request's timestamp.
 	AllExpiredBytes Rule = 5
 	// A step of the wait for fresh bytes that ends late restarts that wait.
