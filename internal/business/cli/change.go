@@ -134,6 +134,9 @@ func (s *session) signChange(id string, options *unfreezeOptions) error {
 		if err := s.warnOfRecovery(); err != nil {
 			return err
 		}
+		if err := s.warnOfCompetitors(change); err != nil {
+			return err
+		}
 		err = s.confirmAndSendChange(change, baseHash, options)
 	} else {
 		err = s.checkNotReplaced(change)
@@ -146,6 +149,19 @@ func (s *session) signChange(id string, options *unfreezeOptions) error {
 		defer s.printMessage("%s", advice)
 	}
 	return s.printOutcome(err, map[string]api.Hash{"id": change.ID}, "Change %s took effect.", abbreviateID(change.ID))
+}
+
+// warnOfCompetitors names the pending edits that the cluster discards if change takes effect.
+func (s *session) warnOfCompetitors(change *api.Change) error {
+	for pending, err := range s.client.ListChanges(s.business).All(s.ctx) {
+		if err != nil {
+			return fmt.Errorf("read the pending changes: %w", err)
+		}
+		if review.DiscardsEdit(change, &pending) {
+			s.printMessage("Warning: if this change takes effect, pending change %s (%s) is discarded, and must be made again.", abbreviateID(pending.ID), review.Summarize(&pending))
+		}
+	}
+	return nil
 }
 
 func (s *session) confirmAndSendChange(change *api.Change, baseHash api.Hash, options *unfreezeOptions) error {

@@ -28,21 +28,6 @@ type competitor struct {
 	Diff string `json:"diff"`
 }
 
-// discardsEdit reports whether the cluster discards pending when change takes effect.
-func discardsEdit(change, pending *api.Change) bool {
-	switch {
-	case pending.ID == change.ID:
-		return false
-	case pending.BusinessPolicy != nil:
-		return change.BusinessPolicy != nil
-	case pending.WalletPolicy == nil:
-		return false
-	case change.Rotation != nil:
-		return slices.Contains(change.Rotation.Wallets, pending.Wallet)
-	}
-	return change.Wallet == pending.Wallet && (change.WalletPolicy != nil || change.Kind == api.ChangeCloseWallet)
-}
-
 // addCompetitors adds to result the pending changes that d would discard, and a warning.
 func (c *caller) addCompetitors(ctx context.Context, d *draft, result *draftReview) error {
 	ctx, cancel := context.WithTimeout(ctx, competitorTimeout)
@@ -55,7 +40,7 @@ func (c *caller) addCompetitors(ctx context.Context, d *draft, result *draftRevi
 		} else if err != nil {
 			return err
 		}
-		if !discardsEdit(d.change, &pending) {
+		if !review.DiscardsEdit(d.change, &pending) {
 			continue
 		}
 		if competitorCount++; competitorCount > maxCompetitorCount {
