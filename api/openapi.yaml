@@ -295,6 +295,36 @@ paths:
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
         4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/people-history:
+    parameters: [$ref: "#/components/parameters/business"]
+    get:
+      operationId: listPeopleHistory
+      tags: [businesses]
+      summary: List the people of each version of the business's policy, newest first (admins, approvers and readers)
+      parameters: [$ref: "#/components/parameters/cursor", $ref: "#/components/parameters/limit"]
+      responses:
+        "200":
+          description: A page of versions.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [items]
+                properties:
+                  items:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [version]
+                      properties:
+                        version: {type: integer}
+                        people: {type: object, description: The person of each key., additionalProperties: {type: string}}
+                  next_cursor: {$ref: "#/components/schemas/Cursor"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
   /v1/businesses/{business}/passkey:
     parameters: [$ref: "#/components/parameters/business"]
     get:

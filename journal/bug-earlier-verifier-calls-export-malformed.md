@@ -7,6 +7,7 @@
 **Fix.** A record that cannot be decoded now gives "cannot be verified", and names a later release as a cause. It still fails. Released
 verifiers cannot change, so the manual tells auditors to use the cluster's release. A new format name was rejected, because those verifiers
 would then reject the exports that they can check.
+Naming only the exports with a suspension anew fails in the same way: the verifier of c04f5ebe accepts them today, and only that of 6de847a does not.
 
 **Cost.** None.
 

@@ -90,7 +90,7 @@ test("the history, the payments and the export name the person of a removed pass
   assert.match(readFileSync(await (await download).path(), "utf8"), /,approved,.*,treasurer$/m);
 });
 
-test("an approver's export names the person of a removed passkey", { todo: "an approver may not read earlier policies" }, async () => {
+test("an approver's export names the person of a removed passkey", async () => {
   await openConsole("approver");
   await page.getByRole("link", { name: "Export" }).click();
   const download = page.waitForEvent("download");

@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 // formerPeople has the latest person of each key in the business's policies up to Version, so it also names removed keys.
@@ -17,19 +16,18 @@ type formerPeople struct {
 }
 
 // fetchFormerPeople reads the policies after knownVersion, newest first, and returns what it has read even with an error.
-// The result has no people for a caller that may not read the history.
+// The result has no people for a caller without a role.
 func (c *caller) fetchFormerPeople(ctx context.Context, knownVersion uint64) (formerPeople, error) {
 	result := formerPeople{knownVersion, map[api.Key]string{}}
-	for change, err := range c.Client.ListHistoryOfKind(c.Business, api.ChangeBusinessPolicy).All(ctx) {
+	for document, err := range c.Client.ListPeopleHistory(c.Business).All(ctx) {
 		if err != nil && !isForbidden(err) {
 			return result, err
 		}
-		document := change.BusinessPolicy
-		if document == nil || document.Version <= knownVersion {
+		if err != nil || document.Version <= knownVersion {
 			break
 		}
 		result.Version = max(result.Version, document.Version)
-		for key, name := range policy.NewBusiness(document).DescribeDirectory(api.Key{}).People {
+		for key, name := range document.People {
 			if _, isNamed := result.People[key]; !isNamed {
 				result.People[key] = name
 			}

@@ -68,5 +68,7 @@ func (f *fixture) exercisePeople() {
 	policy.PayeeNames = map[api.Address]string{payee: "Supplier"}
 	f.expect(200, f.PlatformKey, "PUT", path, policy)
 	f.expect(200, approver, "GET", path+"/directory", nil, `"roles":["approver"]`, "owner", "Supplier")
+	f.expect(200, approver, "GET", path+"/people-history", nil, `"version":1`, "owner")
+	f.expect(403, unauthorized, "GET", path+"/people-history", nil)
 	f.expect(200, unauthorized, "GET", path+"/passkey?credential_id="+base64.RawURLEncoding.EncodeToString(phone.CredentialID), nil, passkeytest.Origin)
 }

@@ -69,6 +69,7 @@ var routes = [...]route{
 	{method: "GET", path: businessesPath, prepareRead: prepareListBusinesses, isList: true},
 	{method: "GET", path: businessPath, prepareRead: prepareGetBusiness},
 	{method: "GET", path: businessPath + "/directory", prepareRead: prepareGetDirectory},
+	{method: "GET", path: businessPath + "/people-history", prepareRead: prepareListPeopleHistory, isList: true},
 	{method: "GET", path: businessPath + "/passkey", prepareRead: prepareFindPasskey},
 	{method: "GET", path: shardPath + "/denied-payees", prepareRead: prepareGetDeniedPayees, isList: true},
 	{method: "GET", path: shardPath + "/usage", prepareRead: prepareListUsage, isList: true, readsAllPayments: true},

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 // A changeList is a position in a linked list of changes.
@@ -26,6 +27,27 @@ func (r *Lister) ListHistory(walletID string, kind api.ChangeKind, cursor string
 	if err != nil {
 		return page, err
 	}
+	return r.readHistory(b, w, walletID, kind, cursor, limit)
+}
+
+// ListPeopleHistory lists for admins, approvers and readers the people of each business policy, newest first.
+func (r *Lister) ListPeopleHistory(cursor string, limit int) (page api.Page[api.PolicyPeople], err error) {
+	b, _, err := r.startPage(state.FullReadRoles|state.RoleApprover, "")
+	if err != nil {
+		return page, err
+	}
+	changes, err := r.readHistory(b, nil, "", api.ChangeBusinessPolicy, cursor, limit)
+	for _, change := range changes.Items {
+		if document := change.BusinessPolicy; document != nil {
+			page.Items = append(page.Items, api.PolicyPeople{Version: document.Version, People: policy.NewBusiness(document).DescribeDirectory(api.Key{}).People})
+		}
+	}
+	page.NextCursor = changes.NextCursor
+	return page, err
+}
+
+// readHistory is ListHistory for an authorized caller.
+func (r *Lister) readHistory(b *state.Business, w *state.Wallet, walletID string, kind api.ChangeKind, cursor string, limit int) (page api.Page[api.Change], _ error) {
 	lists, err := selectHistory(b, w, kind)
 	if err != nil {
 		return page, err
