@@ -6,12 +6,12 @@
 
 **Cause.** A version is predictable, so it does not show that the sender has seen the policy before it. Only the command line and the console sent `base_hash`.
 
-**Fix.** From entry version 5 a policy stores the version of its latest edit and the keys that sent it. A read returns that version as `base_version`, and so every client that edits what it has read sends it back. An edit needs that value, `base_hash`, or a key that sent the latest edit. A rotation's policy and an edit with `base_hash` have no such key. The TypeScript SDK also takes `baseHash`.
+**Fix.** From entry version 5 a policy stores the version of its latest edit and the keys that sent it. A read returns that version as `base_version`, and so every client that edits what it has read sends it back. An edit needs that value, `base_hash`, or a key that sent the latest edit. An edit with `base_hash` has no such key, and a rotation keeps only the keys that sent it. The TypeScript SDK also takes `baseHash`.
 
 **Rejected.** Requiring `base_hash` would stop every existing program, and each client would need the policy's binary encoding.
 
 **What remains.** Two programs with one key, neither of which sends `base_hash`, look like one program that pipelines.
 
-**Cost.** A program that builds policies from its own copy, or uses an earlier Go SDK, gets 409 after another key's edit or a rotation. About 12 stored bytes for each edited policy.
+**Cost.** A program that builds policies from its own copy, or uses an earlier Go SDK, gets 409 after another key's edit or rotation. About 12 stored bytes for each edited policy.
 
-**Test.** `ledger.TestPipelinedEditUndoesNoOtherEdit`, `ledger.TestPipelinedEditUndoesNoRotationOrHashedEditOfItsOwnKey`, and TypeScript's `seenstate.test.ts`.
+**Test.** `ledger.TestPipelinedEditUndoesNoOtherEdit`, `ledger.TestPipelinedEditUndoesNoRotationOrHashedEdit`, and TypeScript's `seenstate.test.ts`.

@@ -48,13 +48,13 @@ func (l *Ledger) checkEditBase(b *state.Business, request *logformat.Request, fi
 }
 
 // startEditors must precede a new version of w's policy, or of b's if w is nil, that is not a freeze.
-func (l *Ledger) startEditors(b *state.Business, w *state.Wallet, votes []logformat.SignedCall) {
+func (l *Ledger) startEditors(b *state.Business, w *state.Wallet, keys []api.Key) {
 	editors := record.Editors{Version: b.Policy.Version + 1}
 	if w != nil {
 		editors.Version = w.Policy.Version + 1
 	}
-	for i := range votes {
-		editors.Add(votes[i].Key)
+	for _, key := range keys {
+		editors.Add(key)
 	}
 	l.saveEditors(b, w, &editors)
 }
@@ -74,13 +74,19 @@ func (l *Ledger) saveEditors(b *state.Business, w *state.Wallet, editors *record
 // recordEdit takes the change that request completes. A client that sends base_hash does so in every edit, so a later edit by
 // the same key that names no base is another program's.
 func (l *Ledger) recordEdit(b *state.Business, c *record.Change, request *logformat.Request) {
-	votes := c.Calls
-	if hasBaseHash(request) {
-		votes = nil
+	var keys []api.Key
+	for i := 0; i < len(c.Calls) && !hasBaseHash(request); i++ {
+		keys = append(keys, c.Calls[i].Key)
 	}
 	if isEdit(request) {
-		l.startEditors(b, l.store.LoadWallet(b, c.Wallet), votes)
+		l.startEditors(b, l.store.LoadWallet(b, c.Wallet), keys)
 	}
+}
+
+// recordRotation takes the keys that sent a rotation in w. Only those that knew the previous policy know its result.
+func (l *Ledger) recordRotation(b *state.Business, w *state.Wallet, senders []api.Key) {
+	previous := record.ReadEditors(w.Fields)
+	l.startEditors(b, w, slices.DeleteFunc(slices.Clone(senders), func(key api.Key) bool { return previous.Version != 0 && !previous.Has(key) }))
 }
 
 // recordRepeatedEdit adds an admin who has sent the policy in force to its editors.

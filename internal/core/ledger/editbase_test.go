@@ -52,14 +52,18 @@ func TestPipelinedEditUndoesNoOtherEdit(t *testing.T) {
 	}
 }
 
-func TestPipelinedEditUndoesNoRotationOrHashedEditOfItsOwnKey(t *testing.T) {
+func TestPipelinedEditUndoesNoRotationOrHashedEdit(t *testing.T) {
 	f := newFixture(t)
 	edit := f.listEdits()[0]
 	f.expect(edit(admin1, 2, 0, "?base_hash="+policy.HashWallet(new(newWalletPolicy())).String()), "ok")
 	f.expect(edit(admin1, 3, 1, ""), "version_conflict")
 	f.expect(edit(admin1, 3, 2, ""), "ok")
 	f.rotateKey(agent1, unauthorized)
-	f.expect(edit(admin1, 5, 2, ""), "version_conflict")
+	f.expect(edit(admin2, 5, 3, ""), "version_conflict")
+	f.expect(edit(admin1, 5, 2, ""), "ok")
+	f.expect(edit(admin2, 6, 5, ""), "ok")
+	f.rotateKey(agent1, unauthorized)
+	f.expect(edit(admin1, 8, 5, ""), "version_conflict")
 }
 
 func TestVoteForAPendingEditNeedsNoBase(t *testing.T) {

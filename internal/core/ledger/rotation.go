@@ -66,7 +66,7 @@ func (l *Ledger) rotateAgent(b *state.Business, change *api.Change) {
 			if newKey := change.Rotation.NewKey; newKey != nil {
 				l.rotateAgentSpending(w, change.Rotation.OldKey, *newKey)
 			}
-			l.startEditors(b, w, nil) // Nobody has sent this policy.
+			l.recordRotation(b, w, change.SentBy)
 			l.storeChange(b, c)
 			isRotated[id], wallets[w] = true, true
 		}
