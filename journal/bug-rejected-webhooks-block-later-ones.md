@@ -6,7 +6,7 @@
 
 **Cause.** A message kept one of the endpoint's 64 slots while it waited for a retry.
 
-**Fix.** A failed message gives its slot up, unless the answer has `Retry-After`. Up to 256 wait in memory. Further ones hold the cursor back, and the endpoint starts again from there once half as many wait, or after an hour.
+**Fix.** A failed message gives its slot up. A first fix excepted answers with `Retry-After`, and a model that tested it found that 64 of those blocked a freeze's webhook too (`notify.TestRetryAfterBlocksNoLaterMessage`). So a throttling endpoint gets every first attempt, and the end of a deferral does not wait for a `Retry-After`. Up to 256 wait in memory. Further ones hold the cursor back, and the endpoint starts again from there once half as many wait, or after an hour.
 
 **Cost.** That new start repeats the messages that were accepted since the cursor, under their IDs. An endpoint that is down gets one attempt for each event.
 

@@ -2,6 +2,7 @@ package notify
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 )
@@ -23,4 +24,17 @@ func TestNoNumberOfRejectedMessagesBlocksALaterOne(t *testing.T) {
 	if count := r.distinctCount.Load(); count != eventCount {
 		t.Errorf("got %d distinct IDs, expected %d", count, eventCount)
 	}
+}
+
+func TestRetryAfterBlocksNoLaterMessage(t *testing.T) {
+	const eventCount = 2 * maxRunningDeliveries
+	var attemptCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		attemptCount.Add(1)
+		writer.Header().Set("Retry-After", "3600")
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer server.Close()
+	startService(t, writeConfig(t, formatEndpoint("acme", server.URL)), fakeSource{eventCount: eventCount})
+	waitUntil(t, "each message has had one attempt", func() bool { return attemptCount.Load() == eventCount })
 }

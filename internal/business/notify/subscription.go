@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxRunningDeliveries bounds the messages of one endpoint that are in their first attempt or a Retry-After. Later
+	// maxRunningDeliveries bounds the messages of one endpoint that are in their first attempt. Later
 	// ones stay in the cluster.
 	maxRunningDeliveries = 64
 	// maxFailedDeliveries bounds the messages that wait in memory for a retry. Further failed ones are deferred: they hold
@@ -57,8 +57,6 @@ type subscription struct {
 	replays   *replayFilter
 	// Each element of these is a message in that state.
 	running, failed, retrying chan struct{}
-	// throttledCount counts the running messages that wait for a Retry-After.
-	throttledCount atomic.Int64
 	// deferredAt is when the first message was deferred, or nil.
 	deferredAt atomic.Pointer[time.Time]
 
@@ -114,21 +112,14 @@ func (s *subscription) run(ctx context.Context, cursor api.EventCursor) (needsRe
 }
 
 // waitForDeferralEnd reports whether the deferred messages are due. If so it waits for the first attempts, so that the
-// restart interrupts none. A Retry-After prolongs the deferral up to maxDeferral.
+// restart interrupts none.
 func (s *subscription) waitForDeferralEnd(ctx context.Context) bool {
 	deferredAt := s.deferredAt.Load()
-	if deferredAt == nil {
-		return false
+	isDue := deferredAt != nil && (len(s.failed) <= maxFailedDeliveries/2 || time.Since(*deferredAt) > maxDeferral)
+	for isDue && len(s.running) > 0 {
+		isDue = ctxtime.Sleep(ctx, minPollInterval) == nil
 	}
-	for {
-		throttledCount := int(s.throttledCount.Load())
-		switch isDue := throttledCount == 0 && len(s.failed) <= maxFailedDeliveries/2 || time.Since(*deferredAt) > maxDeferral; {
-		case !isDue || len(s.running) <= throttledCount:
-			return isDue
-		case ctxtime.Sleep(ctx, minPollInterval) != nil:
-			return false
-		}
-	}
+	return isDue
 }
 
 // startDeliveries blocks while maxRunningDeliveries are running.
@@ -171,7 +162,7 @@ func (s *subscription) deliverMessage(ctx context.Context, message *Message) (is
 		s.deliveryWarnings.Do(func() {
 			s.logger.Warn("cannot deliver a webhook, and will retry", "id", message.computeID(), "event_time", message.Timestamp, "error", err)
 		})
-		if state == s.running && retryAfter <= 0 {
+		if state == s.running {
 			select {
 			case s.failed <- struct{}{}:
 				<-state
@@ -181,13 +172,7 @@ func (s *subscription) deliverMessage(ctx context.Context, message *Message) (is
 				return false, nil
 			}
 		}
-		if state == s.running {
-			s.throttledCount.Add(1)
-		}
 		_ = ctxtime.Sleep(ctx, max(retryAfter, computeRetryDelay(failureCount, maxDeliveryRetryDelay)))
-		if state == s.running {
-			s.throttledCount.Add(-1)
-		}
 	}
 	return false, ctx.Err()
 }
