@@ -30,6 +30,8 @@ type pendingWrite struct {
 	lastIndex    uint64
 	cost         int
 	hasMetadata  bool
+	// revision is that of the incarnations in the write, or zero.
+	revision uint64
 	// previousCommit is the commit index of the write before this one.
 	previousCommit uint64
 	// responses are delivered once the write is durable.
@@ -62,6 +64,7 @@ func (r *Replica) Advance() (more bool, err error) {
 
 func (r *Replica) advance() (more bool) {
 	defer r.recoverPanic()
+	r.answerDeferredPolls()
 	r.persistMetadata()
 	r.deliverResponses(r.durableResponses)
 	clear(r.durableResponses)
@@ -153,6 +156,9 @@ func (r *Replica) persist(write disk.LogWrite) {
 	r.writes = append(r.writes, pendingWrite{
 		queuedAtTick: r.tickCount, lastIndex: r.log.lastIndex, hasMetadata: write.Metadata != nil, previousCommit: r.savedCommit,
 	})
+	if write.Metadata != nil {
+		r.writes[len(r.writes)-1].revision = r.revision
+	}
 	r.savedCommit, r.commitSavedAtTick = write.HardState.Commit, r.tickCount
 	for i := range write.Entries {
 		r.chargeLastWrite(len(write.Entries[i].Data) + objectOverheadBytes)
@@ -203,7 +209,7 @@ func (r *Replica) HandlePersisted(count int) {
 		r.writeTicks, r.persistedAtTick = r.writeTicks*7/8, r.tickCount
 	}
 	for _, write := range r.writes[:count] {
-		r.durableIndex = write.lastIndex
+		r.durableIndex, r.durableRevision = write.lastIndex, max(r.durableRevision, write.revision)
 		r.writeBytes -= write.cost
 		r.writeTicks = max(min(r.tickCount-write.queuedAtTick, maxWriteTicks), r.writeTicks)
 		if write.change != nil {

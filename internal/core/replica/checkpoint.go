@@ -19,9 +19,10 @@ func (r *Replica) ExportMembership() (encoded []byte, term uint64, ok bool) {
 
 // Predecessor is what a replica passes on when a checkpoint replaces its log. The zero value means none.
 type Predecessor struct {
-	id         ID
-	term, vote uint64
-	hostState  string
+	id           ID
+	term, vote   uint64
+	hostState    string
+	incarnations incarnations
 }
 
 // ExportPredecessor returns the replica's ID, vote and host state. The host must not use the replica afterwards,
@@ -30,7 +31,7 @@ func (r *Replica) ExportPredecessor() Predecessor {
 	if !r.isActive() {
 		return Predecessor{}
 	}
-	return Predecessor{id: r.id, term: r.log.hardState.Term, vote: r.log.hardState.Vote, hostState: r.hostState}
+	return Predecessor{id: r.id, term: r.log.hardState.Term, vote: r.log.hardState.Vote, hostState: r.hostState, incarnations: r.incarnations}
 }
 
 // BuildCheckpointWrite returns the first write of a log whose base is a checkpoint at the given
@@ -44,7 +45,8 @@ func BuildCheckpointWrite(encoded []byte, index, term uint64, predecessor Predec
 	if at := decoded.changedAt; decoded.voters.count() == 0 || at.index > index || at.term > term {
 		return disk.LogWrite{}, fmt.Errorf("membership of index %d and term %d does not fit a checkpoint of index %d and term %d", at.index, at.term, index, term)
 	}
-	stored, hardState := metadata{membership: decoded, hostState: predecessor.hostState}, disk.HardState{Term: term, Commit: index}
+	stored := metadata{membership: decoded, hostState: predecessor.hostState, incarnations: predecessor.incarnations}
+	hardState := disk.HardState{Term: term, Commit: index}
 	if predecessor.id != 0 && decoded.hasMember(predecessor.id) {
 		if stored.id = predecessor.id; predecessor.term >= term {
 			hardState.Term, hardState.Vote = predecessor.term, predecessor.vote

@@ -164,7 +164,8 @@ type metadata struct {
 	isReplaced bool
 	membership membership
 	// hostState is the argument of SaveHostState. It follows the other fields, and may be empty.
-	hostState string
+	hostState    string
+	incarnations incarnations
 }
 
 func (m metadata) encodeMetadata() []byte {
@@ -172,10 +173,14 @@ func (m metadata) encodeMetadata() []byte {
 	if m.isReplaced {
 		isReplaced = 1
 	}
-	return append(appendWords(m.membership.encode(), uint64(m.id), isReplaced), m.hostState...)
+	return append(appendWords(append(m.incarnations.appendTo(nil), m.membership.encode()...), uint64(m.id), isReplaced), m.hostState...)
 }
 
 func decodeMetadata(data []byte) (metadata, error) {
+	stored, data, err := cutIncarnations(data)
+	if err != nil {
+		return metadata{}, err
+	}
 	membershipSize := getMembershipSize(data)
 	size := membershipSize + 16
 	if len(data) < size {
@@ -183,7 +188,7 @@ func decodeMetadata(data []byte) (metadata, error) {
 	}
 	decoded, err := decodeMembership(data[:membershipSize])
 	words := data[membershipSize:]
-	return metadata{id: ID(getWord(words, 0)), isReplaced: getWord(words, 1) != 0, membership: decoded, hostState: string(data[size:])}, err
+	return metadata{id: ID(getWord(words, 0)), isReplaced: getWord(words, 1) != 0, membership: decoded, hostState: string(data[size:]), incarnations: stored}, err
 }
 
 // DecodeMembershipIndex returns the index of the last membership change that a log's metadata includes, or zero if it is invalid.

@@ -40,10 +40,10 @@ const (
 	// kindReadIndex and its response: token is the requester's nonce, hint its request ID.
 	kindReadIndex
 	kindReadIndexResponse
-	// kindPoll asks whichever replica is on the node for a report: token is the sender's nonce.
+	// kindPoll asks whichever replica is on the node for a report: token is the sender's nonce, and (index, hint) its incarnation.
 	kindPoll
 	// kindReport: (index, logTerm) is the last entry; token is the poll's; payload is the
-	// membership.
+	// membership; (commit, hint) is the latest incarnation of the receiver.
 	kindReport
 	// kindPromote asks the leader to make the sender a voter: payload is its operator's signature
 	// for the generation in index.

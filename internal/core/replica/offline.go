@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -65,24 +64,21 @@ func isRecoveryBetween(earlierTerm, laterTerm uint64) bool {
 // LacksTermOf reports whether other has the term of a recovery of which this log has no entry.
 func (s Survivor) LacksTermOf(other Survivor) bool { return isRecoveryBetween(s.LastTerm, other.Term) }
 
-// GetIDOnNode returns the ID under which the log can be a recovery's source on node. A log that was copied
-// from another node, or has been prepared to rejoin, has no stored ID there, and derives one.
-func (s Survivor) GetIDOnNode(node cluster.NodeID) ID {
-	if s.ID.Node() == node {
-		return s.ID
-	}
-	return s.DeriveID(node)
-}
+// saltBits is the number of bits of a derived ID's suffix that do not depend on the log.
+const saltBits = suffixBits / 2
 
-// DeriveID returns an ID on node that depends only on the log's end. A restored log is a recovery's source under
-// that ID, because its original may return with the stored one.
-func (s Survivor) DeriveID(node cluster.NodeID) ID {
-	return newRandomID(node, rand.New(rand.NewChaCha8(sha256.Sum256(appendWords(nil, s.LastTerm, s.LastIndex)))))
+// DeriveID returns an ID on node under which a log can be a recovery's source, if it was restored, was copied from another node, or
+// has been prepared to rejoin. Its original may return with the stored ID, and the source of another recovery from the same
+// backup with a derived one, so each recovery needs its own salt.
+func (s Survivor) DeriveID(node cluster.NodeID, salt uint64) ID {
+	hash := sha256.Sum256(appendWords(nil, s.LastTerm, s.LastIndex))
+	const saltMask, topBit = 1<<saltBits - 1, 1 << (suffixBits - 1)
+	return newID(node, getWord(hash[:], 0)>>(64-suffixBits)&^saltMask|topBit|salt&saltMask)
 }
 
 // IsSource reports whether source, which a plan names, is an ID of this log on node.
 func (s Survivor) IsSource(node cluster.NodeID, source ID) bool {
-	return source == s.GetIDOnNode(node) || source == s.DeriveID(node)
+	return source.Node() == node && source == s.ID || source == s.DeriveID(node, uint64(source))
 }
 
 // ListStableVoters returns the voters of the stored membership that no change after the index applied replaces.
@@ -224,7 +220,7 @@ func BuildRecoveryWrite(scope Scope, self cluster.NodeID, log disk.Log, plan Rec
 	case store.lastIndex+1 != plan.Index:
 		return disk.LogWrite{}, fmt.Errorf("log ends at index %d, but the plan expects %d", store.lastIndex, plan.Index-1)
 	}
-	return buildCommittedChange(metadata{id: plan.Source, membership: recovered}, change), nil
+	return buildCommittedChange(metadata{id: plan.Source, membership: recovered, incarnations: stored.incarnations}, change), nil
 }
 
 // BuildRejoinWrite returns the write after which a replica keeps its log and joins as a learner under a new ID.

@@ -80,6 +80,13 @@ import (
 // empty, nobody is elected until an offline recovery, which freezes the businesses. If two are restored and all voters
 // report, the other three cast unmarked votes: waiting adds neither a report nor a fourth vote.
 //
+// # Images
+//
+// A copy that has its anchor equals a rebooted disk, so it keeps the ID. Its original may return later, with an anchor that proves
+// it. So each start under a stored ID has an incarnation, with a rising number. The polls carry it, and a peer stores it before it
+// reports. A report counts only if it echoes that incarnation (acceptEcho). The copy needs three reports, and the original two before
+// it votes, so one of those has the copy's number, which is at least the original's. The original then counts as unproven.
+//
 // # Data from before an offline recovery
 //
 // The voters that a recovery has replaced are still a quorum of their own log. So a replica that lacks the recovery
@@ -98,8 +105,8 @@ import (
 //
 // The argument assumes true reports; package fork deals with dishonest operators. Two simultaneous rollbacks
 // that their anchors miss can lose an entry whose third holder is unreachable. So can one rollback of a disk
-// that counts as proven, while the entry's other two holders are unreachable. A copy that has its anchor or a statement of its
-// operator keeps the ID, so a proven original that returns after it has run is such a rollback.
+// that counts as proven, while the entry's other two holders are unreachable. A copy for which its operator has vouched may
+// start with two reports, so a proven original that returns to the other two operators is such a rollback.
 type recoveryState struct {
 	// nonce ties reports and read responses to this start.
 	nonce                 uint64
@@ -108,6 +115,8 @@ type recoveryState struct {
 	reports [cluster.OperatorCount]report
 	// heardUntil holds the expiry of each other operator's latest report, a learner's included.
 	heardUntil [cluster.OperatorCount]time.Duration
+	// echoingOperators have reported the current incarnation.
+	echoingOperators cluster.OperatorSet
 	// promotionRequests holds each operator's latest request to the only voter.
 	promotionRequests [cluster.OperatorCount]promotionRequest
 
@@ -157,7 +166,9 @@ func (r *Replica) isRestored() bool {
 	return r.mayBeRolledBack && (r.config.Trust == disk.TrustRestored || r.lacksAppliedRecovery(&r.membership))
 }
 
-func (r *Replica) isProven() bool { return r.config.Trust == disk.TrustProven && !r.isRestored() }
+func (r *Replica) isProven() bool {
+	return r.config.Trust == disk.TrustProven && !r.isRestored() && !r.incarnations.isSuperseded
+}
 
 func (r *Replica) startRecovery(isNewID bool) {
 	r.recoveryState = recoveryState{
@@ -180,11 +191,12 @@ func (r *Replica) startRecovery(isNewID bool) {
 // pollPeers asks for reports while the replica is recovering, joining or without a leader.
 func (r *Replica) pollPeers() {
 	isMember := r.membership.hasMember(r.id)
-	if r.now < r.nextPollAt || !r.isActive() || r.role == raft.StateLeader || r.hasCaughtUp && isMember && r.leader != 0 {
+	if r.now < r.nextPollAt || r.durableRevision < r.ownRevision || !r.isActive() || r.role == raft.StateLeader || r.hasCaughtUp && isMember && r.leader != 0 {
 		return
 	}
 	r.nextPollAt = max(r.nextPollAt+pollInterval, r.now+pollInterval/2)
-	poll := message{kind: kindPoll, token: r.nonce}
+	announced := r.getAnnouncement()
+	poll := message{kind: kindPoll, token: r.nonce, index: announced.number, hint: announced.token}
 	isJoining := !isMember && !r.isReplaced
 	poll.setFlag(flagJoin, isJoining && r.hasAdoptedTerm)
 	for _, node := range r.listPeerNodes() {
@@ -231,9 +243,13 @@ func (r *Replica) handlePoll(m *message) {
 	}
 	// A leader never polls, so one that does has stepped down or restarted.
 	r.CampaignIfLeader(m.from.Node())
+	latest, isDurable := r.recordIncarnation(m)
+	if !isDurable {
+		return
+	}
 	last := r.log.getLastPosition()
 	answer := message{
-		kind: kindReport, to: m.from, token: m.token,
+		kind: kindReport, to: m.from, token: m.token, commit: latest.number, hint: latest.token,
 		term: r.term, index: last.index, logTerm: last.term, payload: r.membership.encode(),
 	}
 	answer.setFlag(flagLeader, r.role == raft.StateLeader && last.term == r.term)
@@ -245,7 +261,7 @@ func (r *Replica) handlePoll(m *message) {
 
 func (r *Replica) handleReport(m *message) error {
 	reported, err := decodeMembership(m.payload)
-	if err != nil || m.token != r.nonce {
+	if err != nil || m.token != r.nonce || !r.acceptEcho(m) {
 		return err
 	}
 	received := report{
@@ -393,7 +409,7 @@ func (r *Replica) supportsCandidate(last position) bool {
 		return false
 	}
 	if r.usesRaftRules() {
-		return true
+		return !r.mayBeRolledBack || r.echoingOperators.Len() >= getMajority(r.membership.voters.count())-1
 	}
 	isBehind := false
 	r.visitCurrentReports(func(p *report) { isBehind = isBehind || !p.isAbstaining && last.isBehind(p.last) })
@@ -503,5 +519,8 @@ func (r *Replica) updateCaughtUp() {
 	if r.isEstablishedLeader() || target.index != 0 && r.applied >= target.index && r.appliedTerm >= target.term {
 		r.hasCaughtUp, r.mayBeRolledBack = true, false
 		r.nextPollAt = r.now
+		if r.incarnations.isSuperseded {
+			r.incarnations.isSuperseded, r.isMetadataDirty = false, true
+		}
 	}
 }

@@ -167,6 +167,7 @@ type Replica struct {
 	leaderState
 	electionState
 	recoveryState
+	incarnationWrites
 
 	encodeBuffer []byte
 }
@@ -258,6 +259,7 @@ func (r *Replica) startNode() {
 	r.refreshRole()
 	r.resetElectionTimer()
 	r.startRecovery(isNewID)
+	r.startIncarnation()
 }
 
 // recoverPanic stops the replica after a panic, which is how the library reports storage errors.

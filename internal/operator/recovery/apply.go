@@ -153,6 +153,9 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *appro
 		return func() error { return nil }, nil
 	case !isSource && plan.GetSourceNode() == p.node:
 		return nil, fmt.Errorf("this node is the source, but its log is no longer that of replica %v: run inspect again on all nodes", replica.ID(plan.Source))
+	//guard:reject I8 sim.TestCopyCannotBeTheSourceUnderItsOriginalsID
+	case isSource && stored.ID == replica.ID(plan.Source) && store.Trust() == disk.TrustRestored:
+		return nil, fmt.Errorf("the plan names replica %v, whose report had an anchor, but this data has none and may be a copy: run inspect again on all nodes", stored.ID)
 	case !isSource && plan.Fork != nil:
 		return p.prepareForkedShard(store, plan.Plan, result)
 	case !isSource && stored.Term >= plan.Term && appliedIndex < plan.Index:

@@ -181,12 +181,12 @@ func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Lo
 		return Log{}, err
 	}
 	described := Log{
-		Shard: shard, Replica: uint64(stored.GetIDOnNode(p.node)), IsMember: stored.IsMember && stored.ID.Node() == p.node, Term: stored.Term,
+		Shard: shard, Replica: uint64(stored.ID), IsMember: stored.IsMember && stored.ID.Node() == p.node, Term: stored.Term,
 		BaseIndex: stored.BaseIndex, LastIndex: stored.LastIndex, LastTerm: stored.LastTerm, RecoveryIndex: stored.RecoveryIndex, RecoveryTime: stored.RecoveryTime,
 		IsRecoveryUnfinished: stored.IsRecoveryUnfinished, IsIncomplete: stored.IsIncomplete,
 	}
-	if store.Trust() == disk.TrustRestored {
-		described.Replica = uint64(stored.DeriveID(p.node))
+	if store.Trust() == disk.TrustRestored || stored.ID.Node() != p.node {
+		described.Replica = uint64(stored.DeriveID(p.node, uint64(p.now().UnixMilli())))
 	}
 	voters, err := replica.ListStableVoters(p.getScope(shard), log, appliedIndex)
 	if err != nil {

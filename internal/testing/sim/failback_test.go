@@ -2,12 +2,12 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // A stoppedMachine is the data of a node, and what its anchor proves.
@@ -72,14 +72,7 @@ func TestOriginalOfAnImageWithItsAnchorElectsNoLeader(t *testing.T) {
 		s.startInOrder(s.nodes[1:]...)
 		original := s.nodes[0].switchMachine(stoppedMachine{s.nodes[0].storage.disks.clone(), disk.TrustUnproven})
 		s.healAll()
-		p := s.payOnFirstThreeNodes()
-		s.nodes[0].switchMachine(original)
-		s.runFor(recoveryTimeout)
-		var violation error
-		if s.findLeader(0) != nil {
-			violation = s.checkSignatureIsStored(p)
-		}
-		knownbug.ExpectFailure(t, violation)
+		s.expectNoLeaderAfterFailback(original)
 	})
 }
 
@@ -122,5 +115,29 @@ func TestRandomRollbacksWithFailbacks(t *testing.T) {
 		w.waitForCompletion()
 		w.healAll()
 		w.finishRun()
+	})
+}
+
+func TestCopyCannotBeTheSourceUnderItsOriginalsID(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.payOnAllNodes()
+		s.killAll()
+		source := s.nodes[0]
+		approvals := s.approvePlans(s.inspectNodes(nil)[:1])
+		source.storage.trust = disk.TrustRestored
+		_, err := source.newParticipant().ApplyToStore(stoppedStore{source.storage}, nil, approvals)
+		s.require(err != nil && strings.Contains(err.Error(), "may be a copy"), "apply returned %v, expected a refusal of the copy", err)
+	})
+}
+
+func TestRecoveriesFromOneBackupHaveDifferentSources(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.payOnAllNodes()
+		s.killAll()
+		s.nodes[0].storage.trust = disk.TrustRestored
+		first := s.approvePlans(s.inspectNodes(nil)[:1])[0].Plans[0]
+		s.runFor(time.Second)
+		second := s.approvePlans(s.inspectNodes(nil)[:1])[0].Plans[0]
+		s.require(first.Source != second.Source, "both recoveries have source %x", first.Source)
 	})
 }
