@@ -87,11 +87,27 @@ func ListStableVoters(scope Scope, log disk.Log, applied uint64) ([]ID, error) {
 	if err != nil {
 		return nil, err
 	}
-	last := stored.membership
-	for index := max(applied, last.changedAt.index) + 1; index <= store.lastIndex; {
-		entries, err := store.Entries(index, store.lastIndex+1, maxApplyBytes)
+	last, err := applyLaterChanges(scope, store, stored.membership, applied, store.lastIndex)
+	return slices.DeleteFunc(stored.membership.voters[:], func(voter ID) bool { return !last.getNextVoters().contains(voter) }), err
+}
+
+// FindCommittedRecovery returns the index and time of the latest recovery in log. A learner can have committed that entry
+// without having applied it.
+func FindCommittedRecovery(scope Scope, log disk.Log, applied uint64) (index, recoveryTime uint64, _ error) {
+	store, stored, err := openLog(log)
+	if err != nil {
+		return 0, 0, err
+	}
+	last, err := applyLaterChanges(scope, store, stored.membership, applied, min(store.hardState.Commit, store.lastIndex))
+	return last.recoveryIndex, last.recoveryTime, err
+}
+
+// applyLaterChanges returns last after the valid changes that follow the index applied, up to lastIndex.
+func applyLaterChanges(scope Scope, store *logStore, last membership, applied, lastIndex uint64) (membership, error) {
+	for index := max(applied, last.changedAt.index) + 1; index <= lastIndex; {
+		entries, err := store.Entries(index, lastIndex+1, maxApplyBytes)
 		if err != nil {
-			return nil, err
+			return last, err
 		}
 		for _, entry := range entries {
 			if entry.GetType() == raftpb.EntryNormal {
@@ -103,7 +119,7 @@ func ListStableVoters(scope Scope, log disk.Log, applied uint64) ([]ID, error) {
 		}
 		index += uint64(len(entries))
 	}
-	return slices.DeleteFunc(stored.membership.voters[:], func(voter ID) bool { return !last.getNextVoters().contains(voter) }), nil
+	return last, nil
 }
 
 // openSurvivingLog is openLog without a trailing placeholder of BuildTruncatingRejoinWrite, whose term would

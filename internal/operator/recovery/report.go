@@ -182,11 +182,14 @@ func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Lo
 	}
 	described := Log{
 		Shard: shard, Replica: uint64(stored.ID), IsMember: stored.IsMember && stored.ID.Node() == p.node, Term: stored.Term,
-		BaseIndex: stored.BaseIndex, LastIndex: stored.LastIndex, LastTerm: stored.LastTerm, RecoveryIndex: stored.RecoveryIndex, RecoveryTime: stored.RecoveryTime,
+		BaseIndex: stored.BaseIndex, LastIndex: stored.LastIndex, LastTerm: stored.LastTerm,
 		IsRecoveryUnfinished: stored.IsRecoveryUnfinished, IsIncomplete: stored.IsIncomplete,
 	}
 	if store.Trust() == disk.TrustRestored || stored.ID.Node() != p.node {
 		described.Replica = uint64(stored.DeriveID(p.node, uint64(p.now().UnixMilli())))
+	}
+	if described.RecoveryIndex, described.RecoveryTime, err = replica.FindCommittedRecovery(p.getScope(shard), log, appliedIndex); err != nil {
+		return Log{}, err
 	}
 	voters, err := replica.ListStableVoters(p.getScope(shard), log, appliedIndex)
 	if err != nil {
