@@ -282,6 +282,9 @@ func (s *Shard) Run() error {
 	delay := now - s.scheduledAt
 	s.set.meter.input.addSample(delay)
 	s.set.InputLatency.Record(delay)
+	if status.IsCaughtUp && !s.status.IsCaughtUp { // A joining node replays the whole log unless it has heard of three such replicas.
+		s.set.isStatusStale.Store(true)
+	}
 	s.status, s.isScheduled = status, false
 	if hasMore || s.hasInput {
 		s.unlockAndSchedule()
