@@ -23,3 +23,14 @@ type RecoveryProof struct {
 func HashRecoveryLeaf(recoveryTime uint64) Hash {
 	return sha256.Sum256(fmt.Appendf(nil, "\x00recovery\n%d", recoveryTime))
 }
+
+// NewBusinessParameter with the value "true" states that the business of a creation has never existed. In a shard that a recovery
+// has frozen, any other creation may be that of a lost business, which must reconcile before it pays.
+const NewBusinessParameter = "new"
+
+// AllowMissingTransactionsParameter with the value "true" lets a Reconciliation have payments for which
+// LostPayment.LacksTransaction holds.
+const AllowMissingTransactionsParameter = "allow_missing_transactions"
+
+// LacksTransaction reports whether another request ID could have the bytes of p signed and counted again.
+func (p *LostPayment) LacksTransaction() bool { return p.PayloadHash == Hash{} && p.Amount != 0 }

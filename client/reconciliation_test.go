@@ -40,9 +40,13 @@ func TestRefusalBeforeARecoveryIsAnUnknownOutcome(t *testing.T) {
 func TestListedRequestIDFailsEveryCall(t *testing.T) {
 	f, intent := newFixture(t), newIntent(1)
 	policy := *must(f.admin.FreezeBusiness(t.Context(), "acme"))
-	changeID := must(f.admin.Reconcile(t.Context(), "acme", api.Reconciliation{
+	list := api.Reconciliation{
 		PolicyVersion: policy.Version, Payments: []api.LostPayment{{Wallet: "travel", RequestID: "order", Payee: intent.Payee, Amount: intent.Amount}},
-	}))
+	}
+	if _, err := f.admin.Reconcile(t.Context(), "acme", list); err == nil || !strings.Contains(err.Error(), `invalid_request: payments[0]: request ID "order" lacks payload_hash`) {
+		t.Fatalf("a line without bytes got %v, expected a rejection", err)
+	}
+	changeID := must(f.admin.ReconcileWithMissingTransactions(t.Context(), "acme", list))
 	if latest := must(f.admin.ListHistory("acme", "").GetPage(t.Context(), "", 1)).Items[0]; latest.ID != changeID {
 		t.Errorf("the latest change is %+v, expected ID %s", latest, changeID)
 	}

@@ -48,12 +48,18 @@ func openOfflineLedger(manifest *cluster.Manifest, id cluster.Shard, stored disk
 
 // isStateOfLog reports whether state's last timestamp is the last one in log up to the applied index. An entry and its
 // replacement are an election apart, so their timestamps differ. The stored hashes cover verdicts, so they would need a replay.
-// Before entry version 3, the result is also false while timestamps are behind log time or are all archived.
+// Before entry version 3, timestamps also differ while they are behind log time or are all archived. Such a state matches if its
+// entries are known to be committed, because those are never replaced.
 func isStateOfLog(state disk.Reader, log disk.Log) (bool, error) {
 	appliedIndex, appliedTimestamp, stateErr := inspect.ReadLastApplied(state)
 	stored, err := log.Load()
 	if err := cmp.Or(stateErr, err); err != nil {
 		return false, err
+	}
+	if appliedIndex <= stored.HardState.Commit {
+		if hasTracking, err := inspect.TracksTimestamps(state); !hasTracking || err != nil {
+			return err == nil, err
+		}
 	}
 	timestamp, err := readLatestTimestamp(log, stored.BaseIndex, appliedIndex)
 	if err != nil || timestamp != 0 || appliedTimestamp == 0 || appliedIndex <= stored.BaseIndex {

@@ -90,3 +90,26 @@ func TestStateMatchesALogWhoseTimestampsAreArchived(t *testing.T) {
 		}
 	}
 }
+
+func TestCommittedStateOfEntryVersion2MatchesItsLogBehindLogTime(t *testing.T) {
+	memory := memorydisk.New()
+	applied, err := ledger.Open(ledger.Config{
+		Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(0),
+	})
+	var entries []disk.Entry
+	for i, timestamp := range []int64{900, 500} {
+		entries = append(entries, disk.Entry{Index: uint64(i + 1), Term: 1, Data: logformat.EncodeEntry(timestamp, nil)})
+		entries[i].Data[0] = byte(logformat.EntryVersion2)
+		err = errors.Join(err, applied.Apply(entries[i].Index, entries[i].Data))
+	}
+	if err := errors.Join(err, applied.Flush()); err != nil {
+		t.Fatal(err)
+	}
+	for _, commitIndex := range []uint64{1, 2} {
+		memory.Log().Append(disk.LogWrite{Entries: entries[commitIndex-1:], HardState: disk.HardState{Term: 1, Commit: commitIndex}}, func(error) {})
+		memory.Sync()
+		if actual, err := isStateOfLog(memory.State(), memory.Log()); actual != (commitIndex == 2) || err != nil {
+			t.Errorf("commit index %d: isStateOfLog = %t, error = %v", commitIndex, actual, err)
+		}
+	}
+}

@@ -13,8 +13,8 @@ func TestVerifyRejectsASealOfAListedRequestID(t *testing.T) {
 	list := api.Reconciliation{PolicyVersion: document.Version, Payments: []api.LostPayment{
 		{Wallet: walletID, RequestID: "lost", Payee: payee, Amount: 1}, {Wallet: walletID, RequestID: "other", Payee: payee, Amount: 1},
 	}}
-	_, _ = f.admin.Reconcile(ctx, business, list)
-	must(f.secondAdmin.Reconcile(ctx, business, list))
+	_, _ = f.admin.ReconcileWithMissingTransactions(ctx, business, list)
+	must(f.secondAdmin.ReconcileWithMissingTransactions(ctx, business, list))
 	document.Version, document.Frozen = document.Version+1, false
 	_, _ = f.admin.PutBusiness(ctx, business, document)
 	must(f.secondAdmin.PutBusiness(ctx, business, document))

@@ -16,6 +16,7 @@ type businessOptions struct {
 	file                       string
 	admins, approvers, readers []string
 	policy                     api.BusinessPolicy
+	isNew                      bool
 }
 
 func newBusinessCommand() *cobra.Command {
@@ -35,6 +36,7 @@ another. That key can afterwards only list the business and stop its payments.`,
 	flags.StringSliceVar(&options.readers, "reader", nil, "a `key` that reads everything and changes nothing; repeatable")
 	flags.IntVar(&options.policy.AdminQuorum, "admin-quorum", 1, "the `number` of admins that must send each change")
 	addOptionalAmountFlag(create, &options.policy.DailyCap, "daily-cap", "the cap on all wallets together, in `dollars`")
+	flags.BoolVar(&options.isNew, "new", false, "state that the business has never existed, so that it need not reconcile in a recovered shard")
 	create.MarkFlagsOneRequired("file", "admin")
 	excludeFlags(create, "file", "admin", "approver", "reader", "admin-quorum", "daily-cap")
 	definePlatform(create, func(s *session, arguments []string) error { return s.createBusiness(arguments[0], &options) })
@@ -48,7 +50,11 @@ func (s *session) createBusiness(id string, options *businessOptions) error {
 		return err
 	}
 	policy.Version = 1
-	created, err := s.client.PutBusiness(s.ctx, id, *policy)
+	create := s.client.PutBusiness
+	if options.isNew {
+		create = s.client.CreateNewBusiness
+	}
+	created, err := create(s.ctx, id, *policy)
 	return s.printOutcome(err, created, "Business %s exists.", id)
 }
 

@@ -79,7 +79,7 @@ func newConfirmRestrictionsCommand() *cobra.Command {
 so a recovered shard takes no payment until this command. It fails while the shards' denied payees differ.
 
 First create again any business that the recovery has lost. One that is created before this command
-must reconcile its payments, while a later one counts as new, and signs its lost request IDs again.`,
+must reconcile its payments, and so must a later one, unless it is created with --new.`,
 	}
 	addYesFlag(command, &isConfirmed)
 	return definePlatform(command, func(s *session, _ []string) error {

@@ -86,7 +86,7 @@ func (s *session) reconcileBusiness(paths []string, options reconcileOptions) er
 func checkTransactionsGiven(payments []api.LostPayment) error {
 	for _, payment := range payments {
 		switch {
-		case payment.PayloadHash != api.Hash{} || payment.Amount == 0:
+		case !payment.LacksTransaction():
 		case payment.IsDropped:
 			return fmt.Errorf("an earlier release wrote the operators' line of request ID %q, so it may count a signed payment again: "+
 				"replace it with a line that has transaction, or pass --allow-missing-transactions", payment.RequestID)
@@ -139,9 +139,9 @@ func (s *session) sendReconciliation(list api.Reconciliation) error {
 }
 
 // sendPart sends a part that a later list has replaced again, as the successor of the latest list. A part must not skip a
-// predecessor that is pending.
+// predecessor that is pending. reconcileBusiness has checked the transactions.
 func (s *session) sendPart(part api.Reconciliation, isPreviousPending bool) (api.Hash, error) {
-	id, err := s.client.Reconcile(s.ctx, s.business, part)
+	id, err := s.client.ReconcileWithMissingTransactions(s.ctx, s.business, part)
 	if problem, isProblem := errors.AsType[*api.Problem](err); !isProblem || problem.Code != api.ProblemVersionConflict || isPreviousPending {
 		return id, err
 	}
@@ -150,7 +150,7 @@ func (s *session) sendPart(part api.Reconciliation, isPreviousPending bool) (api
 		return id, cmp.Or(historyErr, err)
 	}
 	part.Previous = history.Items[0].ID
-	return s.client.Reconcile(s.ctx, s.business, part)
+	return s.client.ReconcileWithMissingTransactions(s.ctx, s.business, part)
 }
 
 // countLinesOfPart keeps the lines of a request ID in one part if they fit, because a later part replaces a transaction's

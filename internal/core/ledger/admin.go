@@ -94,7 +94,7 @@ func (l *Ledger) createBusiness(request *logformat.Request) *state.Business {
 	c.Required, c.Calls = 1, []logformat.SignedCall{request.GetSignedCall()}
 	l.commitChange(b, c)
 	//guard:effect I3 TestDroppedSealOfALostBusinessIsConsumedAtItsCreation
-	l.consumeSealsOfLostBusiness(b)
+	l.consumeSealsOfLostBusiness(b, request)
 	return b
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
@@ -40,9 +41,11 @@ func (l *Ledger) saveSealsOfLostBusinesses(seals []logformat.DroppedSeal) {
 }
 
 // consumeSealsOfLostBusiness takes a new business. It signs nothing until a reconciliation has charged or waived the seals.
-// A business that no reported log had has none, so each creation counts as a repeated one until the platform's confirmation.
-func (l *Ledger) consumeSealsOfLostBusiness(b *state.Business) {
-	if l.hasRule(rule.PlatformConfirmations) && l.AwaitsPlatform() {
+// A business that no reported log had has none, so each creation counts as a repeated one until the platform's confirmation, and
+// afterwards unless it has api.NewBusinessParameter.
+func (l *Ledger) consumeSealsOfLostBusiness(b *state.Business, creation *logformat.Request) {
+	isNew := len(l.meta.Losses) == 0 || slices.Contains(creation.ListQueryValues(api.NewBusinessParameter), "true")
+	if l.hasRule(rule.PlatformConfirmations) && (l.AwaitsPlatform() || !isNew) {
 		//guard:effect I3 TestBusinessThatIsCreatedBeforeTheConfirmationMustReconcile
 		l.setBusinessField(b, record.TagMayBeLost, 1)
 	}

@@ -78,7 +78,7 @@ func TestBusinessThatIsCreatedBeforeTheConfirmationMustReconcile(t *testing.T) {
 		if f.recoverShard(logformat.Recovery{}); isConfirmedFirst {
 			f.expect(f.submit(f.signConfirmation(platform)), "ok")
 		}
-		f.expect(f.call(platform, "PUT", "", newBusinessPolicy()), "ok")
+		f.expect(f.call(platform, "PUT", "?new=true", newBusinessPolicy()), "ok")
 		f.createWallets(newWalletPolicy(), "w")
 		if f.expect(f.submit(f.signConfirmation(platform)), "ok"); !isConfirmedFirst {
 			f.expect(f.reserve("lost", 1), reconciliationRequired)

@@ -27,6 +27,8 @@ const (
 // Call is a client's command that this node has sent to the leader. Its signature may be invalid.
 type Call struct {
 	Request *logformat.Request
+	// PacingDelay is how long a working leader may hold the command back after its latest entry.
+	PacingDelay time.Duration
 	// Relay sends a copy to each of followers, which forward and offer it too. It must not block. It is nil in such a copy.
 	Relay func(followers []cluster.NodeID)
 
@@ -78,7 +80,11 @@ func (t *CallTracker) Tick(w *Watchdog, host CallHost, offered *Call, allowance 
 	if t.call == nil && offered != nil && !offered.isFinished.Load() {
 		t.adoptCall(host, offered)
 	}
-	w.Track(WorkAppend, t.call != nil && t.stage == stageNotAppended, t.servedCount+host.GetAppliedIndex(), appendTimeout+allowance)
+	timeout := appendTimeout + allowance
+	if t.call != nil {
+		timeout += t.call.PacingDelay
+	}
+	w.Track(WorkAppend, t.call != nil && t.stage == stageNotAppended, t.servedCount+host.GetAppliedIndex(), timeout)
 	w.Track(WorkAnswer, t.call != nil, t.servedCount, answerTimeout+4*allowance) // A payment has four steps.
 }
 

@@ -160,6 +160,9 @@ func (s *Server) submit(ctx context.Context, c *call) response {
 	if err != nil {
 		return s.newErrorResponse(c, err)
 	}
+	if problem := checkListedTransactions(request); problem != nil {
+		return newProblemResponse(problem)
+	}
 	outcome, err := s.submitPaced(ctx, c, request)
 	if err != nil {
 		return s.newErrorResponse(c, err)

@@ -22,14 +22,22 @@ const (
 	addressesPerFreezeCost = 512
 )
 
-// submitPaced passes request to the backend. A costly admin change first waits for its business's turn.
-func (s *Server) submitPaced(ctx context.Context, c *call, request *logformat.Request) (ledger.Outcome, error) {
+// isPacedChange reports whether request may wait for the penalty of its business's previous change.
+func isPacedChange(request *logformat.Request) bool {
 	switch request.Kind {
 	case logformat.PutBusiness, logformat.PutWalletPolicy, logformat.CreateWallets, logformat.PutWithdrawal, logformat.CloseWallet, logformat.RotateAgent,
 		logformat.ReconcileBusiness:
-	case logformat.FreezeBusiness, logformat.FreezeWallet:
+		return true
+	}
+	return false
+}
+
+// submitPaced passes request to the backend. A costly admin change first waits for its business's turn.
+func (s *Server) submitPaced(ctx context.Context, c *call, request *logformat.Request) (ledger.Outcome, error) {
+	if request.Kind == logformat.FreezeBusiness || request.Kind == logformat.FreezeWallet {
 		return s.submitFreeze(ctx, c, request)
-	default:
+	}
+	if !isPacedChange(request) {
 		return s.runCommand(ctx, c, request)
 	}
 	result, err := s.readLedger(ctx, c, ledger.ChangeCostQuery{Change: request, MaxCost: intake.Rotations.GetShare()}, false)

@@ -32,6 +32,9 @@ func (l *leaderSearch) offerCall(now time.Time) {
 			return
 		}
 		l.offered = &watchdog.Call{Request: request}
+		if isPacedChange(request) {
+			l.offered.PacingDelay = maxRotationPenalty
+		}
 		if c.source.Node == s.config.Self {
 			l.offered.Relay = func(followers []cluster.NodeID) { go l.relayToAll(followers) }
 		}

@@ -30,8 +30,8 @@ func (s *Store) lacksClusterID() bool {
 	return s.logs.Catalog.ClusterID == cluster.ID{} && s.options.ClusterID != cluster.ID{}
 }
 
-// checkOrigin returns ErrOtherCluster if a shard shows another cluster, and none shows this one. It also refuses a
-// restored backup whose origin cannot be checked, except to the commands that may need it as a shard's last copy.
+// checkOrigin returns ErrOtherCluster if a shard shows another cluster, and none shows this one. A restored backup whose
+// origin cannot be checked has no business, so a node quarantines it. Only the commands that may need a shard's last copy accept it.
 func (s *Store) checkOrigin(hasAnchor bool) (result error) {
 	for generation, log := range s.logs.Catalog.Logs {
 		var origin disk.Origin
@@ -45,8 +45,10 @@ func (s *Store) checkOrigin(hasAnchor bool) (result error) {
 		case origin == disk.OriginOtherCluster:
 			result = fmt.Errorf("%w: the signatures of shard %d are invalid for cluster ID %s", ErrOtherCluster, log.Shard, s.options.ClusterID)
 		case result == nil && log.BaseIndex > 0 && !hasAnchor && s.options.Mode != OpenExisting && s.options.Mode != OpenAndRepair:
-			result = fmt.Errorf("%w, or does not show its cluster: it has no anchor and no business, and the log of shard %d starts after index %d; empty the directory",
-				ErrOtherCluster, log.Shard, log.BaseIndex)
+			cause := fmt.Sprintf("it has no anchor and no business, and the log of shard %d starts after index %d", log.Shard, log.BaseIndex)
+			if result = fmt.Errorf("%w, or does not show its cluster: %s; empty the directory", ErrOtherCluster, cause); s.options.Mode == OpenOrReplace {
+				result = storefs.NewCorruptionError("the data does not show its cluster: %s", cause)
+			}
 		}
 	}
 	return result

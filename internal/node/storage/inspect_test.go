@@ -82,13 +82,15 @@ func TestStoreWithoutClusterIDRecordsIt(t *testing.T) {
 	}
 }
 
-func TestArchivedBackupOfUnknownOriginIsRefused(t *testing.T) {
-	fileSystem := vfs.NewMem()
-	mustSucceed(t, errors.Join(useAsCluster(t, fileSystem, 0), fileSystem.Remove(testOptions.AnchorFile)))
-	if err := useAsCluster(t, fileSystem, 1, disk.OriginUnknown, disk.OriginUnknown); !errors.Is(err, ErrOtherCluster) {
-		t.Errorf("error = %v, expected ErrOtherCluster", err)
+func TestArchivedBackupOfUnknownOriginIsQuarantined(t *testing.T) {
+	for origin, expectedCount := range map[disk.Origin]int{disk.OriginUnknown: 1, disk.OriginThisCluster: 0} {
+		fileSystem := vfs.NewMem()
+		mustSucceed(t, errors.Join(useAsCluster(t, fileSystem, 0), fileSystem.Remove(testOptions.AnchorFile)))
+		mustSucceed(t, useAsCluster(t, fileSystem, 1, disk.OriginUnknown, origin))
+		if paths := listMatches(t, fileSystem, testOptions.DataDir, "set-aside-store"); len(paths) != expectedCount {
+			t.Errorf("origin %d: the quarantined stores are %v, expected %d", origin, paths, expectedCount)
+		}
 	}
-	mustSucceed(t, useAsCluster(t, fileSystem, 1, disk.OriginUnknown, disk.OriginThisCluster))
 }
 
 func TestStoreWithoutClusterIDIsQuarantinedIfABlobFileIsDamaged(t *testing.T) {

@@ -233,7 +233,7 @@ func Send(ctx context.Context, c *client.Client, business string, change *api.Ch
 	case change.Kind == api.ChangeRotateAgent:
 		err = c.RotateAgent(ctx, business, *change.Rotation)
 	case change.Kind == api.ChangeReconciliation:
-		_, err = c.Reconcile(ctx, business, *change.Reconciliation)
+		_, err = c.ReconcileWithMissingTransactions(ctx, business, *change.Reconciliation) // The first vote has allowed them.
 	case change.BusinessPolicy != nil:
 		policy := *change.BusinessPolicy
 		policy.FreezeID = freezeID

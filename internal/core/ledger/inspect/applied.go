@@ -3,6 +3,7 @@ package inspect
 import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // ReadAppliedIndex returns the log index that a flushed state reflects.
@@ -25,4 +26,11 @@ func ReadEntriesSinceTimestamp(reader disk.Reader) (uint64, error) {
 	s := state.NewStore(reader, state.Environment{}, nil)
 	count := s.LoadNumber(s.MakeKey(state.PrefixEntriesSinceTimestamp))
 	return count, s.Err
+}
+
+// TracksTimestamps reports whether a flushed state has rule.TimestampTracking.
+func TracksTimestamps(reader disk.Reader) (bool, error) {
+	s := state.NewStore(reader, state.Environment{}, nil)
+	version := s.LoadMetadata().Version
+	return version.Has(rule.TimestampTracking), s.Err
 }
