@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/config"
@@ -35,12 +37,16 @@ func UploadAppliedApproval(settings *config.Node, manifest *cluster.Manifest, su
 // DownloadAppliedApprovals writes the applied approvals that only history_url has beside key_file. It skips invalid ones,
 // which would keep the node from starting, and then returns an error.
 func DownloadAppliedApprovals(settings *config.Node, manifest *cluster.Manifest) error {
+	return downloadAppliedApprovals(context.Background(), settings, manifest, segmentWriteTimeout)
+}
+
+func downloadAppliedApprovals(ctx context.Context, settings *config.Node, manifest *cluster.Manifest, listTimeout time.Duration) error {
 	store, err := openSegmentStore(settings.GetHistoryURL())
 	if err != nil {
 		return err
 	}
 	sizes := make(map[string]int64)
-	ctx, cancel := context.WithTimeout(context.Background(), segmentReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	if err := store.objects.List(ctx, formatApprovalPrefix(manifest), func(name string, size int64) error {
 		sizes[name] = size
@@ -57,7 +63,7 @@ func DownloadAppliedApprovals(settings *config.Node, manifest *cluster.Manifest)
 		}) {
 			continue
 		}
-		data, err := store.ReadRange(name, 0, int(min(max(size, 1), MaxRecoveryFileSize)))
+		data, err := store.ReadBulkRange(name, 0, int(min(max(size, 1), MaxRecoveryFileSize)))
 		if err == nil {
 			_, err = parseStoredApproval(data, manifest)
 		}
@@ -69,4 +75,25 @@ func DownloadAppliedApprovals(settings *config.Node, manifest *cluster.Manifest)
 		}
 	}
 	return cmp.Or(errs...)
+}
+
+// newApprovalsTask repeats a download that failed at the start, and stops the node if that reveals a recovery which a replica lacks.
+func (n *Node) newApprovalsTask() *task {
+	isDownloaded := n.recoveries.isDownloaded
+	return &task{name: "approvals", interval: time.Second, getStall: reportNoStall, run: func(ctx context.Context) error {
+		if isDownloaded {
+			return nil
+		}
+		downloadErr := downloadAppliedApprovals(ctx, n.settings, n.manifest, segmentWriteTimeout)
+		applied, err := readAppliedRecoveries(n.settings, n.manifest, slog.New(slog.DiscardHandler))
+		for id, recoveryTime := range applied.times {
+			if status := n.set.GetShards()[id].GetStatus(); recoveryTime > n.recoveries.times[id] && status.IsHosted && status.RecoveryTime < recoveryTime {
+				n.fail(fmt.Errorf("history_url has the approval of a recovery that shard %d lacks: it is now beside key_file, so start the node again", id))
+			}
+		}
+		if isDownloaded = downloadErr == nil && err == nil; downloadErr != nil {
+			return fmt.Errorf("read the applied approvals in history_url: %w", downloadErr)
+		}
+		return err
+	}}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/json"
@@ -43,12 +44,21 @@ type StoredApproval struct {
 type appliedRecoveries struct {
 	times      map[cluster.Shard]uint64
 	lostShards []cluster.Shard
+	// isDownloaded says that they include those in history_url.
+	isDownloaded bool
 }
 
 func loadAppliedRecoveries(settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger) (appliedRecoveries, error) {
-	if err := DownloadAppliedApprovals(settings, manifest); err != nil { // A node must start while its bucket is down.
-		logger.Warn("cannot read the applied approvals in history_url, so only those beside key_file and anchor_file count", "error", err)
+	downloadErr := downloadAppliedApprovals(context.Background(), settings, manifest, segmentReadTimeout)
+	if downloadErr != nil { // A node must start while its bucket is down.
+		logger.Warn("cannot read the applied approvals in history_url yet, so only those beside key_file and anchor_file count", "error", downloadErr)
 	}
+	applied, err := readAppliedRecoveries(settings, manifest, logger)
+	applied.isDownloaded = downloadErr == nil
+	return applied, err
+}
+
+func readAppliedRecoveries(settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger) (appliedRecoveries, error) {
 	applied, latestTime := appliedRecoveries{times: make(map[cluster.Shard]uint64)}, uint64(0)
 	for _, file := range ListSideFilePrefixes(settings.KeyFile, settings.AnchorFile) {
 		paths, ignoredPaths, err := ListApprovalFiles(file, AppliedApprovalInfix)

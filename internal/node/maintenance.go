@@ -44,6 +44,7 @@ func (n *Node) listTasks() []*task {
 		verifyRequest.newTask(n.settings.AnchorFile, n.scrubber.buildReport),
 		n.newBackupTask(),
 		n.newConfigTask(),
+		n.newApprovalsTask(),
 	}
 	tasks = append(tasks, n.scrubber.listTasks()...)
 	if directory := n.settings.ArchiveDir; directory != "" {

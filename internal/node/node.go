@@ -73,12 +73,14 @@ type Node struct {
 	bans       *peers.Bans
 	reloadable reloadable
 	// isDraining says that the drain marker exists.
-	isDraining     atomic.Bool
-	status         cache[*api.NodeStatus]
-	diskBytes      diskUsage
-	certificate    atomic.Pointer[tls.Certificate]
-	tasks          []*task
-	retirements    *retirements
+	isDraining  atomic.Bool
+	status      cache[*api.NodeStatus]
+	diskBytes   diskUsage
+	certificate atomic.Pointer[tls.Certificate]
+	tasks       []*task
+	retirements *retirements
+	// recoveries holds the applied approvals that were known at the start.
+	recoveries     appliedRecoveries
 	scrubber       *scrubber
 	checkpointRate transferRate
 	segmentRate    transferRate
@@ -166,6 +168,7 @@ func (n *Node) buildCore(options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	n.recoveries = recoveries
 	segments, err := openSegmentStore(n.settings.GetHistoryURL())
 	if err != nil {
 		return err

@@ -36,3 +36,11 @@ func (s fallbackStore) ReadRange(name string, offset, length int) ([]byte, error
 	}
 	return data, err
 }
+
+// listCopies returns the stores that AddFallback has combined into store, or only store.
+func listCopies(store Store) []Store {
+	if combined, isCombined := store.(fallbackStore); isCombined {
+		return append(listCopies(combined.Store), listCopies(combined.fallback)...)
+	}
+	return []Store{store}
+}

@@ -85,7 +85,7 @@ func (s *Service) findPartData(shard cluster.Shard, segment Segment, index int) 
 // readRequestedRange caches a part, because a large one takes several requests.
 func (s source) readRequestedRange(request *peerproto.SegmentRequest) ([]byte, error) {
 	if request.Part == objectPart {
-		return s.readOwnRange(int(request.Offset), int(request.Length))
+		return s.readOwnRange(s.config.Store, int(request.Offset), int(request.Length))
 	}
 	s.mutex.Lock()
 	directory, _ := s.cache.Get(partID{s.segment.Root, headerIndex})

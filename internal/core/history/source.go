@@ -45,10 +45,23 @@ func (s source) readPart(index int, directory *part, done func(*part, error)) {
 	}
 }
 
-// readOwnPart is readPart for ownStore. directory may be nil.
+// readOwnPart is readPart for ownStore. directory may be nil. The copies of AddFallback have their own offsets, so each is
+// read with its own header if the first object is damaged.
 func (s source) readOwnPart(index int, directory *part) (*part, error) {
+	loaded, err := s.readStoredPart(s.config.Store, index, directory)
+	if copies := listCopies(s.config.Store); isObjectError(err) && len(copies) > 1 {
+		for _, store := range copies {
+			if loaded, err := s.readStoredPart(store, index, nil); err == nil {
+				return loaded, nil
+			}
+		}
+	}
+	return loaded, err
+}
+
+func (s source) readStoredPart(store Store, index int, directory *part) (*part, error) {
 	if directory == nil || !directory.hasOffsets {
-		data, err := s.readOwnRange(0, s.segment.getHeaderSize())
+		data, err := s.readOwnRange(store, 0, s.segment.getHeaderSize())
 		if err != nil {
 			return nil, err
 		}
@@ -65,7 +78,7 @@ func (s source) readOwnPart(index int, directory *part) (*part, error) {
 		return nil, fmt.Errorf("the segment has %d pages, expected more than %d", len(directory.header), index)
 	}
 	entry := &directory.header[index]
-	page, err := s.readOwnRange(entry.offset, entry.endOffset-entry.offset)
+	page, err := s.readOwnRange(store, entry.offset, entry.endOffset-entry.offset)
 	if err == nil {
 		page, err = entry.decompressPage(page)
 	}
@@ -75,8 +88,8 @@ func (s source) readOwnPart(index int, directory *part) (*part, error) {
 	return entry.decodePage(page)
 }
 
-func (s source) readOwnRange(offset, length int) ([]byte, error) {
-	data, err := s.config.Store.ReadRange(s.segment.formatName(s.prefix), offset, length)
+func (s source) readOwnRange(store Store, offset, length int) ([]byte, error) {
+	data, err := store.ReadRange(s.segment.formatName(s.prefix), offset, length)
 	s.recordReadResult(err)
 	return data, err
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -63,8 +64,9 @@ func (l *Ledger) ListOpenSeals() (ids []api.Hash) {
 
 // ListSealedPayments flushes, and returns every payment that was sealed after the entry at index, oldest
 // first. A seal records its time and not its index, so the list can start with a few earlier payments.
-// It stops once it has more than maxCount that were evaluated after index.
-func (l *Ledger) ListSealedPayments(index uint64, maxCount int) ([]SealedPayment, error) {
+// It stops once it has more than maxCount that were evaluated after index. With disk.ErrNotLoaded, the list lacks what
+// follows a business's first unreadable event, and the ledger stays usable.
+func (l *Ledger) ListSealedPayments(index uint64, maxCount int) (_ []SealedPayment, unreadErr error) {
 	if err := l.Flush(); err != nil {
 		return nil, err
 	}
@@ -101,16 +103,19 @@ func (l *Ledger) ListSealedPayments(index uint64, maxCount int) ([]SealedPayment
 			}
 			return true
 		})
+		unreadErr = cmp.Or(unreadErr, l.store.Err)
+		l.store.ClearPendingRead()
 	}
 	payments = slices.DeleteFunc(payments, func(p SealedPayment) bool { return p.SealedAt.UnixMilli() < startTime })
 	slices.SortStableFunc(payments, func(a, b SealedPayment) int { return a.SealedAt.Compare(b.SealedAt) })
-	return payments, l.store.Err
+	return payments, cmp.Or(l.store.Err, unreadErr)
 }
 
 // FindLastSignedIndex returns the highest evaluation index among each business's latest signed payment, or
-// zero. A log that lacks that entry lacks a payment whose signature exists.
+// zero. A log that lacks that entry lacks a payment whose signature exists. The ledger stays usable after disk.ErrNotLoaded.
 func (l *Ledger) FindLastSignedIndex() (index uint64, err error) {
-	for number := uint32(1); number <= l.meta.BusinessCount; number++ {
+	defer l.store.ClearPendingRead()
+	for number := uint32(1); number <= l.meta.BusinessCount && l.store.Err == nil; number++ {
 		l.TrimCaches()
 		b := l.store.LoadBusinessByNumber(number)
 		if b == nil {
@@ -129,6 +134,7 @@ func (l *Ledger) FindLastSignedIndex() (index uint64, err error) {
 // FindLastEvaluationTime returns the latest log time at which an event's payment was evaluated in an entry up to
 // index, or zero. It is a lower bound on the log time at index that needs no log. GetError reports a failed read.
 func (l *Ledger) FindLastEvaluationTime(index uint64) (logTime int64) {
+	defer l.store.ClearPendingRead() // An unreadable history segment only lowers the result.
 	for number := uint32(1); number <= l.meta.BusinessCount && index > 0; number++ {
 		l.TrimCaches()
 		b := l.store.LoadBusinessByNumber(number)

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/node"
 )
@@ -45,6 +47,10 @@ func (p *Participant) prepareForkedShard(store Store, plan Plan, result *Result)
 // writeDroppedPayments lists the payments that dropped has sealed since the last of the source's heads that it shares.
 func (p *Participant) writeDroppedPayments(dropped *appliedLog, plan Plan) error {
 	payments, err := dropped.ListSealedPayments(dropped.findCommonIndex(plan.Fork.Heads), math.MaxInt)
+	if errors.Is(err, disk.ErrNotLoaded) {
+		p.logger.Warn("the list of dropped payments may lack those in a history segment", "shard", plan.Shard, "error", err)
+		err = nil
+	}
 	if err := cmp.Or(dropped.err, err); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"sort"
 
@@ -82,11 +83,33 @@ type appliedLog struct {
 	log    disk.Log
 	stored disk.LogState
 	err    error
+	// firstReadableIndex follows the latest index whose hash is in a history segment that cannot be read. A report must not
+	// need one, so the earlier hashes count as absent, and a fork's plan then assumes a loss.
+	firstReadableIndex uint64
+}
+
+// loadHash returns nil if the ledger has no readable hash of index.
+func (a *appliedLog) loadHash(index uint64) []byte {
+	if index >= a.firstReadableIndex && !a.LoadHash(index) {
+		a.firstReadableIndex = index + 1
+	}
+	if index < a.firstReadableIndex {
+		return nil
+	}
+	return a.GetStoredHash(index)
+}
+
+// readHeadOrLast is readHead for a head that bounds what the replica has released. The last one is a safe substitute.
+func (a *appliedLog) readHeadOrLast(index uint64) Head {
+	if head := a.readHead(index); index == 0 || index >= a.firstReadableIndex {
+		return head
+	}
+	return a.readHead(a.GetHead().Index)
 }
 
 // readHead returns the zero Head if the ledger has no hash of index.
 func (a *appliedLog) readHead(index uint64) Head {
-	head := Head{Index: index, Hash: bytes.Clone(a.GetStoredHash(index))}
+	head := Head{Index: index, Hash: bytes.Clone(a.loadHash(index))}
 	// Under logformat.EntryVersion1 only the last hash is stored. A ledger without a time has applied no command.
 	if last := a.GetHead(); head.Hash == nil && index == last.Index && last.Time != 0 {
 		head.Hash = last.Hash[:]
@@ -108,7 +131,9 @@ func (a *appliedLog) readHead(index uint64) Head {
 func (a *appliedLog) compareHead(head Head) ComparedHead {
 	own := a.readHead(head.Index)
 	hasSameTerm := own.Term == head.Term || own.Term == 0 || head.Term == 0
-	return ComparedHead{Head: head, IsOnLog: own.Index != 0 && bytes.Equal(own.Hash, head.Hash) && hasSameTerm, IsIncomparable: own.Index == 0}
+	return ComparedHead{
+		Head: head, IsOnLog: own.Index != 0 && bytes.Equal(own.Hash, head.Hash) && hasSameTerm, IsIncomparable: own.Index == 0 && head.Index >= a.firstReadableIndex,
+	}
 }
 
 // readPayload returns the ledger's part of the stored entry at index, or nil.
@@ -148,7 +173,7 @@ func (a *appliedLog) findCommonIndex(heads []Head) (index uint64) {
 
 // findFirstHashedIndex returns the lowest index for which readHead can succeed.
 func (a *appliedLog) findFirstHashedIndex() uint64 {
-	return uint64(sort.Search(int(a.GetHead().Index), func(index int) bool { return a.GetStoredHash(uint64(index)) != nil }))
+	return uint64(sort.Search(int(a.GetHead().Index), func(index int) bool { return a.loadHash(uint64(index)) != nil }))
 }
 
 // openLedger returns a stopped replica's ledger, after all entries that the replica may have applied.
@@ -191,12 +216,14 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 		return err
 	}
 	signedIndex, err := applied.FindLastSignedIndex()
-	if err != nil {
+	if errors.Is(err, disk.ErrNotLoaded) {
+		signedIndex, err = applied.GetHead().Index, nil
+	} else if err != nil {
 		return err
 	}
 	// Under logformat.EntryVersion1 a seal opened without a certificate.
-	described.Certified = applied.readHead(max(certifiedIndex, applied.findFirstHashedIndex()))
-	described.IsBlocked, described.Signed = isBlocked, applied.readHead(signedIndex)
+	described.Certified = applied.readHeadOrLast(max(certifiedIndex, applied.findFirstHashedIndex()))
+	described.IsBlocked, described.Signed = isBlocked, applied.readHeadOrLast(signedIndex)
 	last := applied.GetHead().Index
 	described.CommitIndex, described.CommitTime, described.OpenSeals = last, uint64(applied.GetHead().Time), applied.ListOpenSeals()
 	described.LastTime, described.OldestKeyEpoch, described.KeyEpoch = described.CommitTime, applied.GetEpochStatus().OldestEpoch, applied.GetManifest().Epoch

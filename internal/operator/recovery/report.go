@@ -100,7 +100,9 @@ type Log struct {
 	ForkTime         uint64                  `json:"fork_time,omitempty"`
 	ForkSeals        []logformat.DroppedSeal `json:"fork_seals,omitempty"`
 	HasMoreForkSeals bool                    `json:"more_fork_seals,omitempty"`
-	Truncated        TruncatedEntries        `json:"truncated,omitzero"`
+	// HasUnreadForkSeals says that others may be in a history segment that cannot be read.
+	HasUnreadForkSeals bool             `json:"unread_fork_seals,omitempty"`
+	Truncated          TruncatedEntries `json:"truncated,omitzero"`
 
 	// isRestored is that of the log's report.
 	isRestored bool

@@ -2,11 +2,13 @@ package recovery
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -30,6 +32,9 @@ func (a *appliedLog) inspectForkSeals(described *Log, commonIndex uint64, maxCou
 		described.ForkSeals = append(described.ForkSeals, payment.MakeDroppedSeal())
 	}
 	described.HasMoreForkSeals = len(payments) > maxCount
+	if described.HasUnreadForkSeals = errors.Is(err, disk.ErrNotLoaded); described.HasUnreadForkSeals {
+		return nil
+	}
 	return err
 }
 
@@ -132,7 +137,7 @@ func collectDroppedSeals(dropped []Log, missed []PreviousPlan) (seals []logforma
 // listsEverySealBeyond reports whether l.ForkSeals holds all seals of l that source lacks.
 func (l *Log) listsEverySealBeyond(source *Log) bool {
 	compared := l.findComparison(source.getHead())
-	return compared != nil && !compared.IsOnLog
+	return compared != nil && !compared.IsOnLog && !l.HasUnreadForkSeals
 }
 
 // hasOpenedAll reports whether the log that p recovered had each of the seals ids, and opened it at once.
