@@ -44,7 +44,7 @@ func (l *Ledger) saveSealsOfLostBusinesses(seals []logformat.DroppedSeal) {
 // A business that no reported log had has none, so each creation counts as a repeated one until the platform's confirmation, and
 // afterwards unless it has api.NewBusinessParameter.
 func (l *Ledger) consumeSealsOfLostBusiness(b *state.Business, creation *logformat.Request) {
-	isNew := len(l.meta.Losses) == 0 || slices.Contains(creation.ListQueryValues(api.NewBusinessParameter), "true")
+	isNew := l.meta.Fields.GetUint(record.TagMayHaveLostBusinesses) == 0 || slices.Contains(creation.ListQueryValues(api.NewBusinessParameter), "true")
 	if l.hasRule(rule.PlatformConfirmations) && (l.AwaitsPlatform() || !isNew) {
 		//guard:effect I3 TestBusinessThatIsCreatedBeforeTheConfirmationMustReconcile
 		l.setBusinessField(b, record.TagMayBeLost, 1)

@@ -112,6 +112,9 @@ func (l *Ledger) requirePlatformConfirmation() {
 		b := l.store.LoadBusinessByNumber(number)
 		usesRestrictions = b != nil && b.Suspension.Revision != api.Hash{}
 	}
+	if l.hasRule(rule.PlatformConfirmations) {
+		l.meta.Fields = l.meta.Fields.WithUint(record.TagMayHaveLostBusinesses, 1)
+	}
 	if usesRestrictions {
 		//guard:effect I5 TestRecoveryStopsPaymentsUntilThePlatformConfirms
 		l.meta.Fields = l.meta.Fields.WithUint(record.TagUnconfirmedRecovery, max(l.meta.SequenceOffset, 1))

@@ -62,6 +62,16 @@ export interface CreationOptions extends CallOptions {
   allowUnconfirmedAddresses?: boolean;
 }
 
+export interface BusinessOptions extends EditOptions {
+  /** States that the business has never existed. In a recovered shard, any other must reconcile before it pays. */
+  isNew?: boolean;
+}
+
+export interface ReconciliationOptions extends CallOptions {
+  /** Accepts payments without `payload_hash`, whose bytes another request ID may then have signed and counted again. */
+  allowMissingTransactions?: boolean;
+}
+
 function isUnconfirmed(wallet: CreatedWallet): boolean {
   return (wallet.unconfirmed_operators?.length ?? 0) > 1;
 }
@@ -127,11 +137,15 @@ export class Client {
   }
 
   /** Creates a business, with version 1 and a platform key, or replaces its policy. */
-  putBusiness(business: string, policy: BusinessPolicy, options?: EditOptions): Promise<BusinessPolicy> {
+  putBusiness(business: string, policy: BusinessPolicy, options?: BusinessOptions): Promise<BusinessPolicy> {
     return this.#connection.request("PUT", [business], {
       ...options,
       body: policy,
-      query: { policy_schema: POLICY_SCHEMA_VERSION, base_hash: options?.baseHash },
+      query: {
+        policy_schema: POLICY_SCHEMA_VERSION,
+        base_hash: options?.baseHash,
+        new: options?.isNew ? "true" : undefined,
+      },
     });
   }
 
@@ -248,10 +262,15 @@ export class Client {
    * Adds the caller's vote for a list of the payments that a recovery has lost, and returns its change ID. Once it
    * resolves, they count against the caps, and none of their request IDs is signed again. The business must be frozen.
    */
-  reconcile(business: string, reconciliation: Reconciliation, options?: CallOptions): Promise<{ id: string }> {
+  reconcile(
+    business: string,
+    reconciliation: Reconciliation,
+    options?: ReconciliationOptions,
+  ): Promise<{ id: string }> {
     return this.#connection.request("POST", [business], {
       ...options,
       suffix: "/reconciliations",
+      query: { allow_missing_transactions: options?.allowMissingTransactions ? "true" : undefined },
       body: reconciliation,
     });
   }

@@ -1,7 +1,15 @@
 export { formatAmount, parseAmount } from "./amount.js";
 export { createAuthorizationBuilder, getSignedAuthorization, type Authorization } from "./authorization.js";
 export type { TokenDomain } from "./builder.js";
-export { connect, type Client, type CreationOptions, type EditOptions, type PaymentFilter } from "./client.js";
+export {
+  connect,
+  type Client,
+  type BusinessOptions,
+  type ReconciliationOptions,
+  type CreationOptions,
+  type EditOptions,
+  type PaymentFilter,
+} from "./client.js";
 export type { CallOptions, Config, WaitOptions } from "./connection.js";
 export {
   AlreadySignedError,

@@ -134,7 +134,9 @@ test("a request ID that a reconciliation lists is a failure with an unknown outc
   const { admin, business, wallet } = await createFixture(cluster, "solana");
   const policy = await admin.freezeBusiness(business);
   const payments = [{ wallet: wallet.id, request_id: "order", payee: INTENT.payee, amount: "1", fee: 5000 }];
-  assert.match((await admin.reconcile(business, { policy_version: policy.version, payments })).id, /^[0-9a-f]{64}$/);
+  const list = { policy_version: policy.version, payments };
+  await assert.rejects(admin.reconcile(business, list), /lacks payload_hash/);
+  assert.match((await admin.reconcile(business, list, { allowMissingTransactions: true })).id, /^[0-9a-f]{64}$/);
   await admin.putBusiness(business, { ...policy, version: policy.version + 1, frozen: false });
   await assert.rejects(wallet.pay("order", INTENT, build), isLostOutcome);
 });

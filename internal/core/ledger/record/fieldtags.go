@@ -65,6 +65,8 @@ const (
 	// TagFreezeCount is, in a wallet's or a business's counters, the number of the admins' freezes, and TagFreezeTime the log time of the latest.
 	TagFreezeCount
 	TagFreezeTime
+	// TagMayHaveLostBusinesses is 1 in the metadata from the first recovery that freezes the shard under rule.PlatformConfirmations.
+	TagMayHaveLostBusinesses
 
 	// TagLimit exceeds every tag.
 	TagLimit
