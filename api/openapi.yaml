@@ -134,7 +134,10 @@ paths:
       description: >
         A platform key sends version 1, and admins send each later one. The version must be the
         current one plus one; sending the current policy again is a 200.
-      parameters: [$ref: "#/components/parameters/policySchema", $ref: "#/components/parameters/baseHash"]
+      parameters:
+        - $ref: "#/components/parameters/policySchema"
+        - $ref: "#/components/parameters/baseHash"
+        - {name: new, in: query, description: "States that the business has never existed. In a recovered shard, any other creation must reconcile before it pays.", schema: {type: boolean}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/BusinessPolicy"}}}
@@ -625,6 +628,8 @@ paths:
         The business must be frozen. Each payment counts against the caps, once for each `transaction_id`, and its request ID
         is never signed again. A recovery's freeze can be lifted once a list without `has_more` has taken effect.
         A line replaces the earlier one of its transaction. An earlier list whose lines were replaced gets 409 `version_conflict`.
+      parameters:
+        - {name: allow_missing_transactions, in: query, description: "Without `true`, a line with an amount and no `payload_hash` gets 400.", schema: {type: boolean}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Reconciliation"}}}

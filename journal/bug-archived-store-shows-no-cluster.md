@@ -4,11 +4,11 @@
 
 **Cause.** A store of an earlier release records no cluster ID. Without a business and without its first log entries, it holds no signature or hash that can be checked, and it was accepted.
 
-**Fix.** The node and `init` refuse such a store if it has no anchor, as a wrong backup has none.
+**Fix.** If such a store has no anchor, as a wrong backup has none, `init` refuses it, and the node sets it aside and rebuilds.
 
 **Still open.** With its own anchor, it cannot be told from this node's data at an upgrade. Refusing it or setting it aside would destroy shards that have no business yet.
 `vouch` and `recover` accept it too, because it may be a shard's last copy.
 
-**Cost.** A node's own backup of that kind must be emptied instead of started.
+**Cost.** A node's own backup of that kind is rebuilt instead of used.
 
-**Tests.** `storage.TestArchivedBackupOfUnknownOriginIsRefused`. `node.TestOriginOfAnArchivedShardWithoutBusinesses` is expected to fail.
+**Tests.** `storage.TestArchivedBackupOfUnknownOriginIsQuarantined`.

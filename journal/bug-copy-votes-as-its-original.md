@@ -18,7 +18,7 @@ new ID. The source of a recovery gets a new ID too if it was restored.
 | **Keep the ID on the disk, and abstain** | Three rebooted voters beside two copies would lack their fourth vote, so a flag in the copies' reports lets them cast unmarked votes. |
 
 **Cost.** Each restore takes a membership change in every shard. A copy that has its anchor, or a `vouch`, keeps the ID, because it cannot be told
-from the original. That original must then not return with its own anchor.
+from the original. [Incarnations](bug-original-returns-after-its-image.md) protect against that original.
 
 **Tests.** `replica.TestOriginalReturnsAfterItsCopyHasRun`, `TestRandomRestoresAndFailbacksKeepCommittedEntries`,
 `sim.TestOriginalOfARestoredBackupElectsNoLeader`, `TestOriginalOfARecoverySourceElectsNoLeader` and `TestRandomRollbacksWithFailbacks`.

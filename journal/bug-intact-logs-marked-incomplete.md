@@ -10,6 +10,6 @@
 
 **Rejected, by reading.** Skipping the check if there is an anchor, which a power loss can leave stale. Accepting any earlier stamp, which is what a replaced entry has.
 
-**Cost and limits.** One state key while the two differ. A state of entry version 2 lacks it.
+**Cost and limits.** One state key while the two differ. A state of entry version 2 lacks it, and matches if the log has committed all its entries, as after any stop or 100 ms without a write.
 
-**Tests.** `node.TestStampsBehindLogTimeShowWhetherAStateHasAppliedALog`. `node.TestStampsBehindLogTimeOfEntryVersion2` is expected to fail.
+**Tests.** `node.TestStampsBehindLogTimeShowWhetherAStateHasAppliedALog`. `node.TestCommittedStateOfEntryVersion2MatchesItsLogBehindLogTime`.

@@ -6,7 +6,7 @@
 
 **Cause.** `transaction` was optional, and nothing told the admins what its absence allows.
 
-**Fix.** `business reconcile` rejects such a line unless `--allow-missing-transactions` is given. The API still accepts it, because the bytes may be lost.
+**Fix.** `business reconcile` rejects such a line unless `--allow-missing-transactions` is given. [So does the API now](bug-api-accepts-line-without-bytes.md).
 
 **Cost.** Scripts that send such lines need the flag.
 

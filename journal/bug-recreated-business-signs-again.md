@@ -6,7 +6,7 @@
 
 **Cause.** Its creation equals that of a new business.
 
-**Fix.** A business that is created while its shard awaits the platform's confirmation gets 409 until it has reconciled. The runbook and the command's question put lost businesses before the confirmation. One that is created later still counts as new.
+**Fix.** A business that is created while its shard awaits the platform's confirmation gets 409 until it has reconciled. The runbook and the command's question put lost businesses before the confirmation. [A later fix](bug-late-lost-business-counts-as-new.md) covers one that is created afterwards.
 
 **Rejected.** A required field in every later creation of a recovered shard: a platform that does not know of the loss would state "new" anyway.
 

@@ -50,7 +50,7 @@ const (
 	TagMonthFees
 	// TagBusinessFees holds, in a business's counters, the policy.DayTotal of the fees with policy.ScopeBusinessFees, in micro-dollars.
 	TagBusinessFees
-	// TagMayBeLost is 1 in a business that was created before the platform had confirmed a recovery, until its first complete list.
+	// TagMayBeLost is 1 in a business that may have been created again after a recovery, until its first complete list.
 	TagMayBeLost
 	// TagQueueMode says, in a business, whether a list has told the ledger to charge or to waive its doubtful requests.
 	// TagSettlingBusinesses holds, in the metadata, the four-byte numbers of the businesses for which that needs more steps.

@@ -152,7 +152,7 @@ const (
 	// A FreezeAll or a Renumbering is a no-op unless the next command is a Recovery that three operators have signed for that entry.
 	ApprovedRecoveryFreezes Rule = 5
 	// Each recovery that freezes a shard stops its payments until the platform confirms its restrictions. A business that is
-	// created before then needs a reconciliation.
+	// created before then needs a reconciliation, and so does a later one that is not stated to be new.
 	PlatformConfirmations Rule = 5
 	// A failed seal of a request with an invalid signature is a refusal, and counts against no cap.
 	ForgedRequestRefunds Rule = 5
