@@ -12,8 +12,13 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 )
 
-// refillTimeout is the time without a delivery after which requested commitments count as lost.
-const refillTimeout = 500 * time.Millisecond
+const (
+	// refillTimeout is the time without a delivery after which requested commitments count as lost.
+	refillTimeout = 500 * time.Millisecond
+	// initialRequestWindow bounds the pending commitments of a new connection, so that they fit TCP's initial window of
+	// 14 KB. A whole pool would hold the votes and appends behind it for three round trips of slow start.
+	initialRequestWindow = (8 << 10) / len(frost.Commitment{})
+)
 
 type pooledCommitment struct {
 	nonceID    uint64
@@ -35,6 +40,8 @@ type source struct {
 	deadline       time.Duration
 	// requestedTotal is the number of commitments requested on this connection.
 	requestedTotal uint64
+	// requestWindow bounds requestedCount until it reaches Pool.size. It doubles in each round trip, as TCP's window does.
+	requestWindow int
 	// missCount is the number of payments that have found no commitment since the last tick.
 	missCount int
 }
@@ -69,7 +76,7 @@ func (p *Pool) HandleConnect(link peers.Link) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.sources = slices.DeleteFunc(p.sources, func(s *source) bool { return s.link.Peer == link.Peer })
-	p.sources = append(p.sources, &source{link: link})
+	p.sources = append(p.sources, &source{link: link, requestWindow: initialRequestWindow})
 	p.refill(p.sources[len(p.sources)-1])
 }
 
@@ -104,6 +111,10 @@ func (p *Pool) HandleCommitments(link peers.Link, message *peerproto.Commitments
 	// stayed in requestedCount, every refill would ask for too few commitments.
 	source.requestedCount = int(min(uint64(source.requestedCount), source.requestedTotal-message.Total))
 	source.deadline = p.clock.GetMonotonicTime() + refillTimeout
+	if source.requestWindow < p.size {
+		source.requestWindow += len(message.Commitments)
+		p.refill(source)
+	}
 }
 
 // Tick repeats the requests that got no answer.
@@ -134,7 +145,11 @@ func (p *Pool) GetSizes() map[cluster.NodeID]int {
 // It adds one for each waiting payment, or else a backlog would drain at one pool per round trip.
 func (p *Pool) refill(source *source) {
 	batchSize := min(signer.MaxNoncesPerRequest, (p.size+1)/2)
-	for len(source.commitments)+source.requestedCount+batchSize <= p.size+min(source.missCount, signer.MaxNonceBurst) {
+	maxRequestedCount := p.size + min(source.missCount, signer.MaxNonceBurst) - len(source.commitments)
+	if source.requestWindow < p.size {
+		maxRequestedCount = min(maxRequestedCount, source.requestWindow)
+	}
+	for source.requestedCount+batchSize <= maxRequestedCount {
 		if source.requestedCount == 0 {
 			source.deadline = p.clock.GetMonotonicTime() + refillTimeout
 		}
