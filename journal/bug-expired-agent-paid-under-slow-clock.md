@@ -8,6 +8,6 @@
 
 **Fix.** A signer also abstains if the agent has expired by its own clock. Each quorum of three then needs three slow clocks.
 
-**Cost.** With only three operators, one fast clock stops an agent up to 5 minutes early. Its payments wait, and end as `agent_revoked`.
+**Cost.** With only three operators that have [never agreed on the time](bug-fast-clock-stops-an-unexpired-agent.md), one fast clock stops an agent up to 5 minutes early. Its payments wait, and end as `agent_revoked`.
 
 **Test.** `sim.TestSignerAbstainsIfTheAgentHasExpiredByItsClock`.

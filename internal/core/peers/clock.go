@@ -35,6 +35,8 @@ type clusterClock struct {
 	steadyOperators cluster.OperatorSet
 	// stepStartedAt is when the clocks stepped away from steadyOffset, or zero.
 	stepStartedAt time.Duration
+	// confirmedOffset is the latest offset that three operators' clocks had at once, to within MaxClockJitter, or zero.
+	confirmedOffset int64
 }
 
 // IsClockNear reports whether two Unix times in milliseconds differ by at most api.MaxClockSkew.
@@ -78,6 +80,17 @@ func (t *Table) GetClusterTimes() (now, steady int64, hasQuorum bool) {
 	return clock.offset + elapsed, steady, true
 }
 
+// GetConfirmedTime returns the cluster's time if three clocks have agreed on it, and otherwise this node's own. Three
+// operators that have never agreed follow their slowest clock.
+func (t *Table) GetConfirmedTime() int64 {
+	clock := &t.GetView().clock
+	//guard:require I5 sim.TestSignerAbstainsIfTheAgentHasExpiredByItsClock only=confirmedOffset
+	if clock.hasQuorum && computeDistance(clock.offset, clock.confirmedOffset) <= MaxClockJitter {
+		return clock.offset + t.clock.GetMonotonicTime().Milliseconds()
+	}
+	return t.clock.GetWallTime()
+}
+
 // update returns the successor of c for the peers' latest statuses.
 func (c clusterClock) update(now time.Duration, self cluster.Operator, peers []Peer) clusterClock {
 	// The time that two other operators have reached restores what this node forgot in a restart or missed in a suspension.
@@ -86,13 +99,16 @@ func (c clusterClock) update(now time.Duration, self cluster.Operator, peers []P
 	if len(reports) >= minReportCount {
 		reported = reports[len(reports)-minReportCount]
 	}
-	next := clusterClock{steadyOffset: cmp.Or(c.steadyOffset, reported), steadyOperators: c.steadyOperators}
+	next := clusterClock{steadyOffset: cmp.Or(c.steadyOffset, reported), steadyOperators: c.steadyOperators, confirmedOffset: c.confirmedOffset}
 	preferred := next.steadyOffset
 	if reported > preferred+reportMargin {
 		preferred = reported
 	}
 	if next.offset, next.hasQuorum = computeMedianOffset(peers, preferred, next.steadyOffset); !next.hasQuorum {
-		return clusterClock{steadyOffset: c.steadyOffset, steadyOperators: c.steadyOperators}
+		return clusterClock{steadyOffset: c.steadyOffset, steadyOperators: c.steadyOperators, confirmedOffset: c.confirmedOffset}
+	}
+	if findOperators(peers, func(offset int64) bool { return computeDistance(offset, next.offset) <= MaxClockJitter }).Len() >= cluster.Threshold {
+		next.confirmedOffset = next.offset
 	}
 	stepStartedAt := cmp.Or(c.stepStartedAt, now)
 	agreeing := slices.DeleteFunc(reports, func(offset int64) bool { return !SupportsTime(offset, next.offset, next.steadyOffset) })

@@ -102,7 +102,7 @@ func (s *ShardSigner) findKeyFile() *secrets.KeyFile {
 
 // decideRound passes to the Signer only the members for which this replica holds a reservation (I1).
 func (s *ShardSigner) decideRound(round *Round) error {
-	request, wallTime := round.Request, s.signer.config.Clock.GetWallTime()
+	request, wallTime, confirmedTime := round.Request, s.signer.config.Clock.GetWallTime(), s.signer.config.GetConfirmedTime()
 	round.manifest, round.approved = s.ledger.GetManifest(), make([]approvedMember, 0, len(request.Members))
 	tagged := s.reserved.MatchTags(request)
 	s.ledger.PrefetchKeyBatches(tagged[:len(request.Members)])
@@ -116,9 +116,9 @@ func (s *ShardSigner) decideRound(round *Round) error {
 			!peers.IsClockNear(payment.Evaluation.Time, wallTime) {
 			continue
 		}
-		// Log time follows the slowest clock of three operators, so an agent can have expired before it.
-		//guard:reject I5 sim.TestSignerAbstainsIfTheAgentHasExpiredByItsClock
-		if ledger.HasExpiredAgent(payment, wallTime) {
+		// Log time follows the leader, and the slowest clock of three operators, so an agent can have expired before it.
+		//guard:reject I5 sim.TestSignerAbstainsIfTheAgentHasExpiredByItsClock sim.TestSignerAbstainsIfTheAgentHasExpiredByTheConfirmedTime
+		if ledger.HasExpiredAgent(payment, confirmedTime) {
 			continue
 		}
 		if err := s.decideMember(round, position, payment); err != nil {

@@ -47,6 +47,8 @@ type Config struct {
 	Rules    Rules
 	Clock    peers.Clock
 	Network  peers.Network
+	// GetConfirmedTime is that of peers.Table.
+	GetConfirmedTime func() int64
 	// Random is a cryptographic source that is safe for concurrent use.
 	Random io.Reader
 	Alarms *alarm.List
