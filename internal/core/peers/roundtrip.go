@@ -1,11 +1,35 @@
 package peers
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
+
+func (p *Peer) recordRoundTrip(sample time.Duration) {
+	p.lastingRoundTrip = followMinimum(p.lastingRoundTrip, min(sample, maxLastingRoundTrip))
+	sample = min(sample, maxRoundTrip)
+	p.RoundTrip = followMinimum(cmp.Or(p.RoundTrip, sample), sample)
+	p.meanRoundTrip = cmp.Or(p.meanRoundTrip, sample)
+	p.meanRoundTrip += (sample - p.meanRoundTrip) / 4
+	p.latestRoundTrips = [2]time.Duration{p.latestRoundTrips[1], sample}
+}
+
+// followMinimum returns the next estimate. Queueing only adds delay, so it falls at once and rises slowly.
+func followMinimum(estimate, sample time.Duration) time.Duration {
+	return min(estimate+(sample-estimate)/16, sample)
+}
+
+// getRecentRoundTrip is the mean, unless two samples in a row exceed it. A link that has become slow thus shows in two
+// statuses. Those prove nothing if working links may stall for longer than silenceTimeout.
+func (v *View) getRecentRoundTrip(p *Peer) time.Duration {
+	if v.getMaxSilence() > silenceTimeout {
+		return p.meanRoundTrip
+	}
+	return max(p.meanRoundTrip, slices.Min(p.latestRoundTrips[:]))
+}
 
 // roundTrips holds one round trip for each operator. maxRoundTrip stands for an unknown one.
 type roundTrips [cluster.OperatorCount]time.Duration
@@ -31,18 +55,19 @@ func (r roundTrips) getQuorum(self cluster.Operator) time.Duration {
 
 // computePeakRoundTrip returns View.PeakRoundTrip. It assumes that samples reach as far above their mean as below it.
 func computePeakRoundTrip(peers []Peer, self cluster.Operator) time.Duration {
-	peaks := newRoundTrips()
+	peaks, lasting := newRoundTrips(), roundTrips(slices.Repeat([]time.Duration{maxLastingRoundTrip}, cluster.OperatorCount))
 	var operators cluster.OperatorSet
 	for _, peer := range peers {
 		if peer.IsResponsive {
 			peaks.add(peer.ID.Operator(), max(peer.RoundTrip, 2*peer.meanRoundTrip-peer.RoundTrip))
+			lasting.add(peer.ID.Operator(), peer.lastingRoundTrip)
 			operators = operators.With(peer.ID.Operator())
 		}
 	}
 	if operators.With(self).Len() < cluster.Threshold {
 		return 0
 	}
-	return peaks.getQuorum(self)
+	return max(peaks.getQuorum(self), lasting.getQuorum(self))
 }
 
 // ComputeMeanQuorumRoundTrip returns the round trip from self to a quorum, with queueing and retransmissions,
@@ -60,7 +85,7 @@ func (v *View) ComputeMeanQuorumRoundTrip(self cluster.NodeID) (_ time.Duration,
 		}
 		for _, status := range peer.Status.Shards {
 			if int(status.Shard) < len(shards) {
-				shards[status.Shard].add(peer.ID.Operator(), peer.meanRoundTrip)
+				shards[status.Shard].add(peer.ID.Operator(), v.getRecentRoundTrip(&peer))
 			}
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	silenceTimeout = 4 * StatusInterval
 	// maxRoundTrip bounds a round trip sample, which the peer can falsify.
 	maxRoundTrip = time.Second
+	// maxLastingRoundTrip replaces it in Peer.lastingRoundTrip, which counts only if a whole quorum is that slow.
+	maxLastingRoundTrip = 4 * time.Second
 )
 
 // Peer is a connected node, or this node itself.
@@ -30,6 +32,10 @@ type Peer struct {
 	IsResponsive bool
 
 	receivedAt, meanRoundTrip, meanLateness time.Duration
+	// latestRoundTrips holds the last two samples.
+	latestRoundTrips [2]time.Duration
+	// lastingRoundTrip is RoundTrip for samples up to maxLastingRoundTrip. It starts at zero, so it takes seconds to exceed that.
+	lastingRoundTrip time.Duration
 }
 
 func (p *Peer) isResponsiveAt(now, expectedSilence time.Duration) bool {
@@ -95,14 +101,7 @@ func (t *Table) HandleStatus(id cluster.NodeID, status *peerproto.NodeStatus) {
 	peer.recordStatusGap(now - cmp.Or(peer.receivedAt, now))
 	peer.Status, peer.receivedAt = status, now
 	if status.Echo > 0 && status.Echo <= peer.receivedAt && id != t.self {
-		// Queueing only adds delay, so the estimate falls at once and rises slowly.
-		sample := min(peer.receivedAt-status.Echo, maxRoundTrip)
-		if peer.RoundTrip == 0 || sample < peer.RoundTrip {
-			peer.RoundTrip = sample
-		}
-		peer.RoundTrip += (sample - peer.RoundTrip) / 16
-		peer.meanRoundTrip = cmp.Or(peer.meanRoundTrip, sample)
-		peer.meanRoundTrip += (sample - peer.meanRoundTrip) / 4
+		peer.recordRoundTrip(peer.receivedAt - status.Echo)
 	}
 }
 

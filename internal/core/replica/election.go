@@ -28,6 +28,8 @@ type electionState struct {
 	pausedFor cluster.OperatorSet
 	// rivals is indexed by slot.
 	rivals [cluster.OperatorCount]rivalState
+	// voteExpectedUntil is set by recordPreVoteGrant, and holds for the current term.
+	voteExpectedUntil time.Duration
 	// unstableTicks counts down the time in which the replica lets others campaign first.
 	unstableTicks int
 	grants        []grant
@@ -88,6 +90,15 @@ func (r *Replica) resetElectionTimer() {
 	}
 }
 
+// getSlowStartTicks returns the time for which a leader that ends an outage checks no quorum. Its followers' answers may
+// wait behind the outage's backlog, on connections that are new.
+func (r *Replica) getSlowStartTicks() int {
+	if r.leaderlessTicks <= lastResortTicks {
+		return 0
+	}
+	return min(slowStartRoundTripCount*r.getRoundTripTicks(cluster.Threshold-1), lastResortTicks)
+}
+
 // refreshRole updates the mirror of the library's term, role and leader.
 func (r *Replica) refreshRole() {
 	status := r.node.BasicStatus()
@@ -96,13 +107,16 @@ func (r *Replica) refreshRole() {
 	if isNewRole && r.role == raft.StateLeader {
 		r.MarkUnstable()
 	}
+	if term != r.term {
+		r.voteExpectedUntil = 0
+	}
 	if term != r.term || isNewLeader {
 		r.hasYielded, r.pausedFor = false, 0
 	}
 	r.term, r.role, r.leader = term, role, leader
 	if isNewRole {
 		r.grants, r.askedAt = r.grants[:0], r.now
-		r.leaderState = leaderState{graceTicks: r.getExcessRoundTripTicks()}
+		r.leaderState = leaderState{graceTicks: r.getExcessRoundTripTicks() + r.getSlowStartTicks()}
 		r.refreshFollowers()
 	}
 	if isNewLeader {
@@ -201,6 +215,11 @@ func (r *Replica) getCampaignRank() int {
 	return r.getPriority(r.id)
 }
 
+// getYieldTicks returns the time from a rival's pre-vote request until its vote request, if it can win.
+func (r *Replica) getYieldTicks() int {
+	return max(yieldTicks, r.getRoundTripTicks(cluster.Threshold-1)+2)
+}
+
 // yieldToCandidate avoids split votes, which are common once a round trip takes a good part of the
 // election timeout. In a term, a replica postpones its timeout once, and pauses a campaign once for each
 // operator. That bounds the delay by peers that cannot win, however often they ask.
@@ -211,7 +230,7 @@ func (r *Replica) yieldToCandidate(preVote *message) {
 	if r.leader != 0 || preVote.term != r.term+1 || r.role == raft.StateCandidate || isOwnPreferred {
 		return
 	}
-	waitTicks := max(yieldTicks, r.getRoundTripTicks(cluster.Threshold-1)+2)
+	waitTicks := r.getYieldTicks()
 	if rival := preVote.from.Node().Operator(); r.role == raft.StatePreCandidate && !r.hasPaused && !r.pausedFor.Contains(rival) {
 		// Without its own vote, the pre-vote cannot succeed until it is repeated. If the peer's succeeds, its
 		// vote request follows after a round trip.

@@ -52,6 +52,9 @@ const (
 	catchUpLifetime = time.Second
 )
 
+// slowStartRoundTripCount is about the round trips that TCP needs from its initial window to a backlog of several megabytes.
+const slowStartRoundTripCount = 10
+
 // maxCandidacyDuration bounds how long a candidate waits for votes that are pending.
 const maxCandidacyDuration = 2 * time.Second
 

@@ -100,9 +100,7 @@ func (r *Replica) stepRaft(m *message) error {
 	case kindVotePending:
 		r.handleVotePending(m)
 	case kindTimeoutNow:
-		if m.term == r.term && m.from == r.leader && r.canCampaign() {
-			r.stepLibrary(m)
-		}
+		r.handleTimeoutNow(m)
 	case kindReadIndex:
 		if m.term == r.term && r.isEstablishedLeader() {
 			r.stepLibrary(m)
@@ -244,6 +242,7 @@ func (r *Replica) send(m *message, bulk bool) {
 		return
 	}
 	m.from = r.id
+	r.recordPreVoteGrant(m)
 	r.encodeBuffer = m.encode(r.encodeBuffer[:0])
 	r.host.Send(m.to.Node(), r.encodeBuffer, bulk)
 	if cap(r.encodeBuffer) > minBulkBytes {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -107,6 +108,27 @@ func (r *Replica) sendEarlyTimeoutNow(f *follower) {
 			r.send(&message{kind: kindTimeoutNow, to: f.id, term: r.term}, false)
 		}
 	})
+}
+
+// handleTimeoutNow campaigns without a pre-vote, unless the replica has just granted one. The request of a leader with a bad
+// link can arrive after another follower's timeout, and two candidates would split the vote.
+func (r *Replica) handleTimeoutNow(m *message) {
+	if m.term != r.term || m.from != r.leader || !r.canCampaign() {
+		return
+	}
+	if r.now >= r.voteExpectedUntil {
+		r.stepLibrary(m)
+		return
+	}
+	r.campaignTicks = 1 + int((r.voteExpectedUntil-r.now)/TickInterval)
+	r.forgetLeader()
+}
+
+// recordPreVoteGrant takes any message that this replica sends to a peer.
+func (r *Replica) recordPreVoteGrant(m *message) {
+	if m.kind == kindPreVoteResponse && !m.hasFlag(flagReject) && m.term > r.term {
+		r.voteExpectedUntil = r.now + time.Duration(r.getYieldTicks())*TickInterval
+	}
 }
 
 // AbandonLeadership makes a leader a follower without a successor, even if it has committed nothing.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // slowDown sets all round trips, and makes each write take from one to two times syncDuration, as it does
@@ -155,6 +154,7 @@ func TestThreeVotersElectALeaderWhileRoundTripsVary(t *testing.T) {
 
 func TestElectionWhileRoundTripsExceedASecond(t *testing.T) {
 	runScript(t, func(s *scenario) {
+		s.wallet = s.addWallet(1000 * paymentAmount)
 		s.setLatency(750 * time.Millisecond)
 		s.nodes[0].kill()
 		violation := errors.New("four operators elected no leader in 30 s at a round trip of 1.5 s")
@@ -163,6 +163,10 @@ func TestElectionWhileRoundTripsExceedASecond(t *testing.T) {
 				violation = nil
 			}
 		}
-		knownbug.ExpectFailure(t, violation)
+		mustSucceed(violation)
+		s.requireSigning(5*time.Second, 30*time.Second)
+		term := s.findLeader(0).getStatus(0).Term
+		s.runFor(30 * time.Second)
+		s.require(s.findLeader(0) != nil && s.findLeader(0).getStatus(0).Term == term, "the leader of term %d did not stay", term)
 	})
 }
