@@ -18,6 +18,8 @@ const (
 	maxHashLoads = cluster.OperatorCount
 	// loadRetention is how long a failed load, or a record load, answers further reads.
 	loadRetention = 100 * time.Millisecond
+	// urgentHedgeDelay is how long an urgent load waits before it asks all peers at once. The shard's log waits for it.
+	urgentHedgeDelay = 150 * time.Millisecond
 )
 
 // A loader brings the parts of one shard's segments into the cache.
@@ -50,6 +52,8 @@ type load struct {
 	isUrgent  atomic.Bool
 	callbacks []func(error)
 	expiresAt time.Duration
+	// hedgeAt is set once the load of a part has become urgent.
+	hedgeAt time.Duration
 
 	// result and err are set before done is closed.
 	done   chan struct{}
@@ -78,6 +82,9 @@ func (l *loader) startLoad(segment Segment, index int, directory *part, isUrgent
 		if l.loads[id], l.queued = started, append(l.queued, started); isHashLoad {
 			l.hashCount++
 		}
+	}
+	if isUrgent && started.hedgeAt == 0 && !started.isDone() {
+		started.hedgeAt, l.unhedgedLoads = l.now+urgentHedgeDelay, append(l.unhedgedLoads, started)
 	}
 	if isUrgent || l.runningCount < maxRunningLoads {
 		l.runQueuedLoad(slices.Index(l.queued, started))
@@ -109,6 +116,23 @@ func (l *load) run() {
 	}, l.finish)
 }
 
+// hedgeIfDue requires the mutex. The leader has each part that an entry needs in its cache, however slow the stores are.
+func (l *load) hedgeIfDue() (isDue bool) {
+	if l.now < l.hedgeAt {
+		return false
+	}
+	l.config.Runner.StartTask(func() {
+		for _, node := range l.listPeers(l.segment) {
+			source{l.loader, l.segment, node}.readPart(l.id.index, l.directory, func(loaded *part, err error) {
+				if err == nil {
+					l.finish(loaded, nil)
+				}
+			})
+		}
+	})
+	return true
+}
+
 // addSuspect also drops the cached header, because a sibling may have replaced the object by one with other offsets.
 func (l *loader) addSuspect(segment Segment) {
 	l.mutex.Lock()
@@ -122,8 +146,13 @@ func (l *loader) addSuspect(segment Segment) {
 	}
 }
 
+// finish ignores all but the first result of a hedged load.
 func (l *load) finish(result *part, err error) {
-	l.mutex.Lock()
+	if l.mutex.Lock(); l.isDone() {
+		l.mutex.Unlock()
+		return
+	}
+	l.unhedgedLoads = slices.DeleteFunc(l.unhedgedLoads, func(other *load) bool { return other == l })
 	if l.err = err; err == nil {
 		l.result = result
 	}

@@ -71,6 +71,8 @@ type Service struct {
 	cache *partCache
 	// retainedLoads holds the finished loads that stay for loadRetention.
 	retainedLoads []*load
+	// unhedgedLoads holds the running urgent loads until their hedgeAt.
+	unhedgedLoads []*load
 	// readErr and writeErr are the errors of the store's latest read and write. readErr expires at storeRetryAt.
 	readErr, writeErr error
 	storeRetryAt      time.Duration
@@ -108,6 +110,7 @@ func (s *Service) Tick(now time.Duration) {
 		s.spaceErr = nil
 	}
 	s.retainedLoads = slices.DeleteFunc(s.retainedLoads, (*load).removeIfExpired)
+	s.unhedgedLoads = slices.DeleteFunc(s.unhedgedLoads, (*load).hedgeIfDue)
 	maps.DeleteFunc(s.exports, func(_ cluster.Shard, exports *shardExports) bool { return now >= exports.expiresAt })
 	s.expireRequests()
 }

@@ -138,6 +138,21 @@ func (l *Ledger) PinHistory(entry *PreparedEntry) error {
 	return p.finish(pinned)
 }
 
+// PrefetchHistory starts the loads that PinHistory will probably need for the payments of a later prepared entry, and
+// returns their number. It pins nothing.
+func (l *Ledger) PrefetchHistory(entry *PreparedEntry) (loadCount int) {
+	defer ignoreDefect()
+	p := pinning{ledger: l}
+	for _, command := range entry.commands {
+		if payment, isPayment := command.(*preparedPayment); isPayment {
+			for i := range payment.lookupCount {
+				p.pinLookup(payment.Request.Business, new(payment.lookups[i]))
+			}
+		}
+	}
+	return p.loadCount
+}
+
 // checkHistory returns a disk.PendingRead unless this replica could apply r now. A leader proposes no other request,
 // because all replicas, and so all payments, might have to wait for it.
 func (l *Ledger) checkHistory(r *PreparedRequest) error {

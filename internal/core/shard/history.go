@@ -11,6 +11,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peers"
 )
 
+// maxPrefetchedLoads is the number of history loads for unapplied entries from which a replica starts no more.
+const maxPrefetchedLoads = 32
+
 func (s *Set) newHistoryService() *history.Service {
 	config := &s.config
 	return history.NewService(history.Config{
@@ -90,4 +93,18 @@ func (m *member) pinHistory(entry *ledger.PreparedEntry) bool {
 		})
 	}
 	return !m.isAwaitingHistory
+}
+
+// prefetchHistory starts the loads of the entries from index on, so that their waits overlap that of the next entry.
+func (m *member) prefetchHistory(index uint64) {
+	for loadCount := 0; loadCount < maxPrefetchedLoads; index++ {
+		p := m.preparations.byIndex[index]
+		if p == nil || p.jobs.remainingCount.Load() > 0 {
+			return
+		}
+		if !p.isHistoryPrefetched {
+			p.historyLoadCount, p.isHistoryPrefetched = m.ledger.PrefetchHistory(p.entry), true
+		}
+		loadCount += p.historyLoadCount
+	}
 }

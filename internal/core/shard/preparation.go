@@ -119,6 +119,9 @@ type entryPreparation struct {
 	jobs  jobGroup
 	// isAwaited says that the replica would apply the entry if it were prepared.
 	isAwaited atomic.Bool
+	// historyLoadCount is the result of ledger.PrefetchHistory, if isHistoryPrefetched is set.
+	historyLoadCount    int
+	isHistoryPrefetched bool
 }
 
 // entryPreparations holds a replica's entryPreparations by index.
@@ -173,12 +176,22 @@ func (m *member) prepareAppended(entries []disk.Entry) {
 	}
 }
 
-func (h host) Prepare(index uint64, data []byte) (isReady bool) {
-	p, isNext := h.startPreparation(index, data), index == h.ledger.GetHead().Index+1
-	if isNext && h.ledger.IsOutdated(p.entry, h.set.config.Tuning.History.MinAge) {
-		h.preparations.remove(index)
-		p = h.startPreparation(index, data)
+// renewOutdatedPreparations starts those from index on again, so that they are prepared together and not one in each pass.
+func (m *member) renewOutdatedPreparations(index uint64) {
+	for ; m.preparations.byIndex[index] != nil; index++ {
+		if !m.ledger.IsOutdated(m.preparations.byIndex[index].entry, m.set.config.Tuning.History.MinAge) {
+			return
+		}
+		m.startPreparation(index, m.preparations.remove(index).data)
 	}
+}
+
+func (h host) Prepare(index uint64, data []byte) (isReady bool) {
+	isNext := index == h.ledger.GetHead().Index+1
+	if isNext {
+		h.renewOutdatedPreparations(index)
+	}
+	p := h.startPreparation(index, data)
 	p.isAwaited.Store(true)
 	if p.jobs.remainingCount.Load() > 0 {
 		return false
@@ -189,5 +202,8 @@ func (h host) Prepare(index uint64, data []byte) (isReady bool) {
 		h.set.preparations.addJob(&p.jobs, maxLookupsPerJob, assemble)
 		return false
 	}
-	return h.pinHistory(p.entry)
+	if isReady = h.pinHistory(p.entry); !isReady {
+		h.prefetchHistory(index + 1)
+	}
+	return isReady
 }

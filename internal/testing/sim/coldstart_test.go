@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func (s *scenario) createKeyBatches(count int) {
@@ -52,7 +50,6 @@ func TestRestartedNodeIsReadyOnlyWithItsKeyShares(t *testing.T) {
 
 // The state of the backup is older than the entries' preparations may be, and each pass of its replica takes 300 ms.
 func TestReplayPreparesOutdatedEntriesTogether(t *testing.T) {
-	var violation error
 	runScript(t, func(s *scenario) {
 		lagging := s.nodes[4]
 		for range 2000 {
@@ -66,10 +63,6 @@ func TestReplayPreparesOutdatedEntriesTogether(t *testing.T) {
 		lagging.storage.disks, lagging.passDelay = backup, 300*time.Millisecond
 		lagging.start()
 		s.runFor(recoveryTimeout / 2)
-		if lagging.getStatus(0).Applied < applied {
-			violation = errors.New("the replay applies one entry in each pass")
-		}
-		s.waitUntil(recoveryTimeout, "the replay has ended", func() bool { return lagging.getStatus(0).Applied >= applied })
+		s.require(lagging.getStatus(0).Applied >= applied, "the replay applies one entry in each pass")
 	})
-	knownbug.ExpectFailure(t, violation)
 }
