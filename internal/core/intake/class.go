@@ -36,6 +36,8 @@ type class struct {
 	serviceTime time.Duration
 	// recoveryEnd is the serviceTime until which a backlog is that of an outage, which ends by itself.
 	recoveryEnd time.Duration
+	// contendedSince is the serviceTime from which more than BusinessesPerWindow tenants have waited at each tick.
+	contendedSince time.Duration
 }
 
 func (in *Intake) findClass(request *logformat.Request) *class {
@@ -76,7 +78,22 @@ func (c *class) shouldShed(path Path, now time.Duration) bool {
 	tenant, tenantCount, totalCount := c.queue.countAhead(path)
 	isOverloaded := c.isOverloaded(now) || c.serviceTime-c.queue.root.backlogStart > maxBurstDuration ||
 		c.serviceTime >= c.recoveryEnd && c.exceedsMaxWait(waitingCount)
-	return isOverloaded && tenantCount > 0 && c.exceedsStandingDelay(tenant, tenantCount) || c.exceedsMaxWait(totalCount)
+	return isOverloaded && tenantCount > 0 && (c.exceedsStandingDelay(tenant, tenantCount) || c.exceedsFairShare(tenant, tenantCount)) ||
+		c.exceedsMaxWait(totalCount)
+}
+
+func (c *class) updateContention() {
+	if c.queue.countWaitingTenants() <= BusinessesPerWindow {
+		c.contendedSince = c.serviceTime
+	}
+}
+
+// exceedsFairShare reports whether count calls of tenant and a new one take standingDelay while all other tenants stay busy.
+// That holds in a lasting overload by many, where a tenant's own rate is known only after it has queued too many calls.
+func (c *class) exceedsFairShare(tenant *flow[*submission], count int) bool {
+	turnCount := (count + 1) * tenant.parent.ringSize * c.queue.root.ringSize
+	return c.serviceTime-c.contendedSince > maxBurstDuration &&
+		float64(turnCount)*c.window.latency.Seconds() > float64(c.getWindowSize())*standingDelay.Seconds()
 }
 
 // exceedsMaxWait reports whether count calls take that long. While the latency is below its target, the window will grow by their ratio.

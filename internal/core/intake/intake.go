@@ -208,6 +208,7 @@ func (in *Intake) Tick(delays Delays) {
 			c.window.update(delays, runningCount)
 			paymentCount += runningCount
 		}
+		c.updateContention()
 		c.releaseAbandoned(now)
 		late = append(late, c.removeLate(now)...)
 	}

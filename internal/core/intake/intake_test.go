@@ -35,7 +35,7 @@ func TestOverloadKeepsTheRateAndEndsAtOnce(t *testing.T) {
 			onset, settled, _, after := m.runLoad(percent, 5), m.runLoad(percent, 3), m.runLoad(50, 2), m.runLoad(50, 1)
 			m.runFor(2 * time.Second)
 			if onset.timeoutCount+settled.timeoutCount > 0 || len(settled.latencies) < 3*m.capacity*95/100 ||
-				settled.lateShedCount > settled.shedCount/4 || settled.getPercentile(50) > 500*time.Millisecond || settled.getPercentile(99) > 900*time.Millisecond {
+				settled.lateShedCount > settled.shedCount/100 || settled.getPercentile(50) > 400*time.Millisecond || settled.getPercentile(99) > 600*time.Millisecond {
 				t.Errorf("at %d%%, the onset has %v, and the next 3 s %v", percent, onset, settled)
 			}
 			expectServed(t, "2 s after the overload", after, 50*time.Millisecond)

@@ -8,7 +8,7 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
-// The estimate on arrival admits some calls of a busy business that then wait for up to half of class.getMaxWait.
+// A first call of each business is always admitted, so a round of turns can grow after a call's wait was estimated.
 func TestSettledOverloadAnswersOrShedsAtOnce(t *testing.T) {
 	m := newModel(2600, localDelay)
 	m.runLoad(25, 1)

@@ -228,8 +228,9 @@ func (f *flow[T]) appendWaiting(items []*Item[T], matches func(T) bool) []*Item[
 	return items
 }
 
-// countAhead returns how many items of cost 1 start before a new one with path, if no other arrives: those of
+// countAhead returns how many items of cost 1 start before a new one with path: those of
 // its tenant, which is nil if it has no item, and those of the whole queue.
+// tenantCount assumes that the tenant's other members stay busy, and totalCount that no other item arrives.
 func (q *Queue[T]) countAhead(path Path) (tenant *flow[T], tenantCount, totalCount int) {
 	group := q.flows[flowKey[T]{&q.root, path[0]}]
 	if tenant = q.flows[flowKey[T]{group, path[1]}]; tenant != nil {
@@ -237,8 +238,19 @@ func (q *Queue[T]) countAhead(path Path) (tenant *flow[T], tenantCount, totalCou
 			tenantCount = member.waitingCost
 		}
 	}
-	tenantCount = tenant.countAhead(tenantCount)
-	return tenant, tenantCount, q.root.countAhead(group.countAhead(tenantCount))
+	totalCount = q.root.countAhead(group.countAhead(tenant.countAhead(tenantCount)))
+	if tenant != nil {
+		tenantCount = (tenantCount + 1) * tenant.ringSize
+	}
+	return tenant, tenantCount, totalCount
+}
+
+// countWaitingTenants returns the number of tenants that have a waiting item.
+func (q *Queue[T]) countWaitingTenants() (count int) {
+	for i, group := 0, q.root.nextChild; i < q.root.ringSize; i, group = i+1, group.next {
+		count += group.ringSize
+	}
+	return count
 }
 
 // countAhead returns how many of f's items start before one that has childCount items ahead of it in a child of f.
