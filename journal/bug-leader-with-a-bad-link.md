@@ -13,4 +13,4 @@
 
 **Cost.** If the rival does not win, such a transfer takes 0.16 s and a pre-vote longer.
 
-**Test.** `sim.TestLeaderWithABadLinkResignsInTimeWhileAnotherOperatorIsDown`. [Two such leaders in a row](bug-two-slow-leaders.md) are still late.
+**Test.** `sim.TestLeaderWithABadLinkResignsInTimeWhileAnotherOperatorIsDown` allows 3 late seeds of 150. [Two such leaders in a row](bug-two-slow-leaders.md) are still late.
