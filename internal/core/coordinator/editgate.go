@@ -70,7 +70,7 @@ func (c *Coordinator) closeGate(key scope) *editGate {
 	timeout := max(gateRoundTripCount*roundTrip, minGateTimeout)
 	held := &editGate{scope: key, deadline: c.now + min(timeout, maxGateTimeout)}
 	if held.extendedDeadline = held.deadline; timeout > maxGateTimeout {
-		held.extendedDeadline = c.now + min(timeout+roundTrip, maxExtendedGateTimeout) // The overtaking edit takes one round trip.
+		held.extendedDeadline = c.now + min(2*timeout, maxExtendedGateTimeout) // This allows for the overtaking edit, and for a second round.
 	}
 	for submission := range c.intake.proposed.All() {
 		if submission.mayStartRound() && key.contains(submission.Request) {
