@@ -985,7 +985,7 @@ components:
               items: {type: array, items: {$ref: "#/components/schemas/Change"}}
               next_cursor: {$ref: "#/components/schemas/Cursor"}
     Problem:
-      description: The call was rejected with 400, 401, 403, 404, 409 or 413, and never takes effect. An earlier copy may have, if the problem has `executed` or is a 401 for an expired timestamp. An admin's rejected change can still confirm its key. After 408 or 431, another copy can still take effect.
+      description: The call was rejected with 400, 401, 403, 404, 409 or 413, and never takes effect. An earlier copy may have, if the problem has `executed` or is a 401 for an expired timestamp without `unexecuted`. An admin's rejected change can still confirm its key. After 408 or 431, another copy can still take effect.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     RetryLater:
       description: The node is overloaded or a quota is used up (429), or the node reached no quorum (503). The outcome is unknown.
@@ -1028,6 +1028,7 @@ components:
             time: {type: integer, format: int64}
             receipt: {$ref: "#/components/schemas/Receipt"}
         executed: {type: boolean, description: An earlier copy of this signed request was executed. The problem describes only this copy.}
+        unexecuted: {type: boolean, description: "The timestamp has expired, and no copy of this signed request was executed."}
         reason: {$ref: "#/components/schemas/Reason"}
         limits: {$ref: "#/components/schemas/TransactionLimits"}
     TransactionLimits:

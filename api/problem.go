@@ -60,6 +60,8 @@ type Problem struct {
 	ClusterTime int64 `json:"cluster_time,omitzero"`
 	// IsExecuted says that an earlier copy of the signed request was executed, so the problem does not deny its effect.
 	IsExecuted bool `json:"executed,omitzero"`
+	// IsUnexecuted accompanies an expired timestamp if no copy of the signed request was executed, and none can be.
+	IsUnexecuted bool `json:"unexecuted,omitzero"`
 	// Reason and Limits accompany ProblemTransactionRejected, as ClusterTime does, unless the request fails
 	// only because it was rejected before.
 	Reason *Reason            `json:"reason,omitzero"`

@@ -176,8 +176,9 @@ func isNodeFailure(status int) bool {
 	return status >= http.StatusInternalServerError || status == http.StatusRequestTimeout || status == http.StatusRequestHeaderFieldsTooLarge
 }
 
+// hasExpiredTimestamp reports whether problem leaves open that a copy was executed before its timestamp expired.
 func hasExpiredTimestamp(problem *api.Problem) bool {
-	return problem.Code == api.ProblemUnauthenticated && problem.ClusterTime != 0
+	return problem.Code == api.ProblemUnauthenticated && problem.ClusterTime != 0 && !problem.IsUnexecuted
 }
 
 // isRejectionAmbiguous reports whether the rejection could hide the effect of another attempt. One that the log

@@ -11,3 +11,5 @@
 **Cost.** One optional query parameter. A passkey signs once, so its freeze still expires.
 
 **Test.** `ledger.TestFreezeWithACallIDTakesEffectOnce`, `client.TestFreezeIsSignedAgainUnderItsCallID`, and the TypeScript SDK's test of calls that are signed again.
+
+**Still open for passkeys.** Another signature needs another gesture of the person, so only a longer validity of the first could help. That would let a console's host keep a freeze and send it after an unfreeze, and each rejection would have to be stored for as long. It was not built. The console gives up after 4 s and says so. `ledger.TestPasskeysFreezeOutlastsAnOutage` is expected to fail.

@@ -6,11 +6,8 @@
 
 **Cause.** The first node rejects an expired timestamp without asking the leader.
 
-**Fix.** That 401 has `cluster_time`. The SDKs report an unknown outcome if the timestamp was valid when their attempt began. A look-up in the ledger would miss a copy that is not applied yet.
+**Fix.** That 401 has `cluster_time`, and the SDKs report an unknown outcome for it. That alone hid the cause from every client with a slow clock. So an expired command now goes to its leader, which waits until log time has passed the timestamp's validity, and then looks for an executed copy. Without one the 401 has `unexecuted`, and is a definite rejection.
 
-**Cost.** The SDKs allow for a forward step of the cluster's time by 305 s between the copies, at first by only 5 s. So a clock that is 300 to 605 s slow also gives an unknown outcome, whose text has the 401. Reads still get the 401.
+**Cost.** An expired command takes a read barrier, and an empty entry in an idle shard. The outcome stays unknown for a key without a role, for a request ID that has a payment, and for a timestamp up to 10 minutes after a recovery.
 
-**Open.** A larger step hides the effect. Its answer equals that to a slower clock, so a client could cover it only by calling every expired timestamp unknown.
-
-**Tests.** `server.TestExpiredTimestampIsReportedWithTheClusterTime`, `client.TestTimestampThatExpiresDuringACallIsAnUnknownOutcome`, and TypeScript's `execution.test.ts`.
-`client.TestClockStepBetweenResentCopiesIsAnUnknownOutcome` has a step of a minute, and `client.TestLargeClockStepBetweenResentCopiesIsAnUnknownOutcome` is expected to fail.
+**Tests.** `server.TestExpiredCommandThatNeverRanGetsADefiniteRejection`, `ledger.TestExpiredRequestIsUnexecutedOnlyOnceLogTimeHasPassedIt`, `client.TestExpiredTimestampIsAnUnknownOutcome`, `client.TestExpiredTimestampWithoutAnExecutedCopyIsARejection`, and TypeScript's `execution.test.ts`.

@@ -14,9 +14,14 @@ fresh one, and a stranger can make more of them than any bounded memory holds.
 | A Bloom filter | A flood saturates it, and valid requests are rejected. |
 | Void all of a new key's timestamps up to the highest rejected one | A stranger keeps that 5 minutes ahead, which locks out each new key for as long. |
 
-**What the argument leaves.** The last row would work for 403 if every client signed again with a timestamp that the error names. That changes the API, and lets a stranger stop
-the valid payments of existing clients in order to improve the error of invalid ones. It was not tried. It cannot cover the 401, whose timestamps have no bound.
+**The attempt.** A prototype answered 403 without storing the request, if its timestamp was at most 1 s past log time, and stored only that bound. A key that gained a role afterwards got 429 for every timestamp up to the bound. The 403 was then right under any flood, and no rejected request took effect. But a new agent that had never been rejected could not pay:
 
-**Two more designs, neither built.** Voiding only timestamps up to the log time of the overflow keeps a stranger from reaching into the future. But it still refuses the valid payments of a new key with a slow clock, and a client whose clock is a millisecond fast still gets the 429. A signed policy version would make the 403 permanent without memory, but a revoked agent cannot read the version, and a stranger can name a future one.
+| Its clock is slow by | Its first payment succeeded after |
+| --- | --- |
+| 0 s | 1.1 s |
+| 30 s | 31.1 s |
+| 4 min | 241.1 s |
+
+A stranger could thus delay valid payments, which is worse than the wrong error, so the prototype was dropped. Any bounded memory has that fault, because it must reject some requests that it has never seen. It also needs a record for each key that gains a role, and cannot cover the 401, whose timestamps have no bound. A signed policy version fails too: a revoked agent cannot read the version, and a stranger can name a future one.
 
 **Test.** `ledger.TestKeyWithoutARoleGetsForbiddenAfterAStrangersRequests` is expected to fail.

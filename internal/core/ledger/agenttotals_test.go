@@ -62,6 +62,8 @@ func TestRotationsOfEntryVersion4CountNothingTwice(t *testing.T) {
 	f.limitAgent(agent1, 100, 100)
 	f.expect(f.finish(f.pay(agent1, "first", 0, 60)), "signed")
 	f.rotateKey(agent1, admin2)
+	f.limitAgent(agent1, 100, 100)
+	f.rotateKey(agent1, admin2)
 	f.entryVersion = 0
 	f.expect(f.finish(f.pay(admin2, "second", 0, 5)), "signed")
 	f.rotateKey(admin2, admin3)

@@ -42,3 +42,11 @@ func TestDiscardedSealCountsOnceForItsAgent(t *testing.T) {
 	f.reconcileAndUnfreeze()
 	knownbug.ExpectFailure(t, compareSummary(f.reserve("rest", 50), "signing"))
 }
+
+func TestPasskeysFreezeOutlastsAnOutage(t *testing.T) {
+	f := newPasskeyFixture(t, admin1, 1)
+	f.expect(f.call(phone1, "POST", "/wallets/w/freeze", nil), "ok")
+	freeze := f.sign(phone1, "POST", "/freeze", nil)
+	f.advance(api.MaxClockSkew + time.Minute)
+	knownbug.ExpectFailure(t, compareSummary(f.submit(freeze), "ok"))
+}

@@ -80,6 +80,8 @@ type Ledger struct {
 
 	// clusterTime is the cluster's time while a request is checked outside Apply, and otherwise zero.
 	clusterTime int64
+	// awaitedTime is a log time that an ExpiredRequestQuery waits for. It is no part of the state.
+	awaitedTime int64
 	// TimestampLag is the value under PrefixTimestampLag, or zero.
 	timestampLag int64
 	// entriesSinceTimestamp is the value under PrefixEntriesSinceTimestamp, or zero.

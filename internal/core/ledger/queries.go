@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -38,7 +39,8 @@ type (
 	FullReadQuery Target
 	// ListerQuery is OpenLister after CheckAnyRole.
 	ListerQuery Target
-	// ChangeSenderQuery reports whether CheckChangeSender succeeds.
+	// ChangeSenderQuery has the string that names whose share of a node's resources Caller's changes use. It is empty unless
+	// CheckChangeSender succeeds.
 	ChangeSenderQuery Target
 	// PasskeyQuery is FindPasskey.
 	PasskeyQuery struct {
@@ -71,7 +73,7 @@ type (
 	}
 	// ChangeCost describes an admin change before its precheck.
 	ChangeCost struct {
-		// IsAllowed says that the sender may send admin changes to the business.
+		// IsAllowed says that the sender is an admin of the business.
 		IsAllowed bool
 		// Cost has the unit of EstimateRotationCost. It is zero if the size of the body accounts for the work.
 		Cost int
@@ -115,7 +117,13 @@ func (q ListerQuery) execute(l *Ledger, now int64) (any, error) {
 }
 
 func (q ChangeSenderQuery) execute(l *Ledger, _ int64) (any, error) { //nolint:unparam // Query fixes the results.
-	return l.CheckChangeSender(q.Caller, q.Business) == nil, nil
+	switch {
+	case l.CheckChangeSender(q.Caller, q.Business) != nil:
+		return "", nil
+	case l.store.LoadBusiness(q.Business).HasRole(q.Caller, state.RoleAdmin):
+		return q.Business, nil
+	}
+	return "/" + q.Caller.String(), nil // No business ID has a slash.
 }
 
 func (q PasskeyQuery) execute(l *Ledger, now int64) (any, error) {
@@ -153,5 +161,5 @@ func (q ChangeCostQuery) execute(l *Ledger, _ int64) (any, error) { //nolint:unp
 	} else if cost > 0 {
 		cost += len(change.GetSignedCall().Body) / bodyBytesPerCostUnit
 	}
-	return ChangeCost{l.CheckChangeSender(change.Key, change.Business) == nil, min(cost, q.MaxCost)}, nil
+	return ChangeCost{l.store.LoadBusiness(change.Business).HasRole(change.Key, state.RoleAdmin), min(cost, q.MaxCost)}, nil
 }

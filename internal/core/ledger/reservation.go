@@ -96,7 +96,11 @@ func (l *Ledger) GetNextExpiry() int64 {
 	if l.meta.Supersession.BusinessCount > 0 || l.hasSettlementSteps() {
 		return l.meta.Head.Time
 	}
-	return selectEarlier(l.deadlines.getLowerBound(), l.rejections.nextExpiry)
+	expiry := selectEarlier(l.deadlines.getLowerBound(), l.rejections.nextExpiry)
+	if l.awaitedTime > l.meta.Head.Time {
+		return selectEarlier(expiry, l.awaitedTime)
+	}
+	return expiry
 }
 
 // getRevocationTime returns the first time at which the agent or the submitter of p is no longer an agent

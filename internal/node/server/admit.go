@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -16,7 +17,7 @@ type ticket struct {
 // acquire makes claim for c, and waits for its turn at most until deadline.
 func (s *Server) acquire(c *call, claim intake.Claim, deadline time.Time) (_ ticket, isAcquired bool) {
 	queue, turn := s.config.Backend.GetIntake(), make(chan bool, 1)
-	claim.Key, claim.Business, claim.Cost, claim.Timeout = c.key, c.business, max(claim.Cost, 1), time.Until(deadline)
+	claim.Key, claim.Business, claim.Cost, claim.Timeout = c.key, cmp.Or(claim.Business, c.business), max(claim.Cost, 1), time.Until(deadline)
 	claim.HandleTurn = func(hasStarted bool) { turn <- hasStarted }
 	queue.Acquire(&claim)
 	return ticket{queue, &claim}, <-turn

@@ -146,3 +146,7 @@ func TestForwardedBurstShedsNoOtherConnection(t *testing.T) {
 		t.Errorf("%d bytes are charged after the answers, expected 0", size)
 	}
 }
+
+func (*electingBackend) GetClusterTime() (int64, bool) { return 0, true }
+
+func (*holdingBackend) GetClusterTime() (int64, bool) { return 0, true }

@@ -24,6 +24,8 @@ type call struct {
 	isVerified bool
 	// hasSignedBodyHash says that a key with a role has signed the value of api.HeaderBodyHash.
 	hasSignedBodyHash bool
+	// bodyOwner is the result of ledger.ChangeSenderQuery, so that only a business's admins use its share for large bodies.
+	bodyOwner string
 	// payment is the parsed form of a call of paymentRoute.
 	payment *logformat.Request
 	source  intake.Source

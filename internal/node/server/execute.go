@@ -19,7 +19,7 @@ const minChangeTime = callTimeout / 3
 // startAsLeader starts a call for a shard that this node leads, and has r called later. It does not block or change c.
 // A rejection replaces that call of r.
 func (s *Server) startAsLeader(c *call, r responder) (rejection *response) {
-	if c.routeIndex != paymentRoute {
+	if c.routeIndex != paymentRoute || s.hasExpiredTimestamp(c) {
 		s.startOtherCall(new(*c), r)
 	} else if s.hasOtherRecoveryTime(c) {
 		go func() { r.respond(s.markAsOwn(s.rejectRecoveryTime(c))) }()
@@ -51,7 +51,7 @@ func (s *Server) checkRunnable(c *call) error {
 	return nil
 }
 
-// executeAsLeader runs a call that is not a payment, for a shard that this node leads.
+// executeAsLeader runs a call that is not a valid payment, for a shard that this node leads.
 func (s *Server) executeAsLeader(c *call) response {
 	switch err := s.verifyCall(c, func() error { return s.checkRunnable(c) }); {
 	case err != nil:
@@ -63,6 +63,9 @@ func (s *Server) executeAsLeader(c *call) response {
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
 	defer cancel()
+	if c.routeIndex == paymentRoute || s.hasExpiredTimestamp(c) { // startAsLeader passes only an expired payment.
+		return s.markAsOwn(s.rejectExpiredCommand(ctx, c))
+	}
 	return s.markAsOwn(s.submit(ctx, c))
 }
 
@@ -120,7 +123,7 @@ func (s *Server) parseCommand(ctx context.Context, c *call) (*logformat.Request,
 		if !hasRole { // The ledger gives the answer, as it does to a small body.
 			return c.addAssertion(logformat.NewUnparsedRequest(s.clusterID, c.method, c.target, c.key, c.timestamp, c.signature, c.body))
 		}
-		ticket, isAdmitted := s.acquire(c, intake.Claim{Resource: intake.LargeBodies}, c.getPacingDeadline())
+		ticket, isAdmitted := s.acquire(c, intake.Claim{Resource: intake.LargeBodies, Business: c.bodyOwner}, c.getPacingDeadline())
 		if !isAdmitted {
 			return nil, newPacingProblem(c, "large changes")
 		}

@@ -92,8 +92,9 @@ func newPacingProblem(c *call, description string) *api.Problem {
 	return api.NewProblem(api.ProblemOverloaded, "business %q has too many %s in progress: retry later", c.business, description)
 }
 
-// isChangeSender reports whether the caller's key may send admin changes to the business.
+// isChangeSender reports whether the caller's key may send admin changes to the business, and sets c.bodyOwner.
 func (s *Server) isChangeSender(ctx context.Context, c *call, needsBarrier bool) (bool, error) {
-	isSender, err := s.readLedger(ctx, c, ledger.ChangeSenderQuery(c.getTarget()), needsBarrier)
-	return err == nil && isSender.(bool), err
+	owner, err := s.readLedger(ctx, c, ledger.ChangeSenderQuery(c.getTarget()), needsBarrier)
+	c.bodyOwner, _ = owner.(string)
+	return err == nil && c.bodyOwner != "", err
 }

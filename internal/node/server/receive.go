@@ -140,8 +140,9 @@ func (s *Server) checkTimestamp(c *call) *api.Problem {
 				"header %s %d is more than %v from this node's clock, and it hears no three clocks that agree",
 				api.HeaderTimestamp, c.timestamp, api.MaxClockSkew)
 		}
-		if c.timestamp > now && c.getRoute().prepareRead == nil {
-			return nil // The command would become valid later, so its leader must record the rejection.
+		// The leader must record the rejection of a command that would become valid later, and knows whether an expired one was executed.
+		if route := c.getRoute(); route.prepareRead == nil && (c.timestamp > now || route.serve == nil) {
+			return nil
 		}
 		return ledger.NewTimestampProblem(c.timestamp, now)
 	}
@@ -207,7 +208,7 @@ func (s *Server) reserveBody(c *call, request *httpRequest, size int) bool {
 		}
 		connlimit.MarkAuthenticated(request.connection)
 	}
-	return c.reserveMemory(&s.memory.signedBodies, c.business, size)
+	return c.reserveMemory(&s.memory.signedBodies, c.bodyOwner, size)
 }
 
 // isSignedByChangeSender checks a call's signature and role before its body has arrived. It does not set

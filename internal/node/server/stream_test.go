@@ -46,9 +46,14 @@ func (f *fixture) openStream(transport http.RoundTripper, baseURL string) *testS
 }
 
 func (s *testStream) signItem(id uint64, target, body string) *api.StreamRequest {
-	item := &api.StreamRequest{ID: id, Timestamp: time.Now().UnixMilli(), Key: listPublicKeys(agent)[0], Target: []byte(target), Body: []byte(body)}
-	item.Signature = [64]byte(ed25519.Sign(agent, api.AppendSigningText(nil, s.ID, "PUT", target, item.Timestamp, item.Body)))
+	item := &api.StreamRequest{ID: id, Key: listPublicKeys(agent)[0], Target: []byte(target), Body: []byte(body)}
+	s.signItemAt(item, time.Now().UnixMilli())
 	return item
+}
+
+func (s *testStream) signItemAt(item *api.StreamRequest, timestamp int64) {
+	item.Timestamp = timestamp
+	item.Signature = [64]byte(ed25519.Sign(agent, api.AppendSigningText(nil, s.ID, "PUT", string(item.Target), timestamp, item.Body)))
 }
 
 func (s *testStream) signPayment(id uint64, amount api.Amount) *api.StreamRequest {
@@ -126,7 +131,8 @@ func TestBadItemFailsAlone(t *testing.T) {
 		fragment string
 	}{
 		{func(item *api.StreamRequest) { item.Signature[0]++ }, 401, "is not the signature"},
-		{func(item *api.StreamRequest) { item.Timestamp = 1 }, 401, "cluster_time"},
+		{func(item *api.StreamRequest) { item.Timestamp = 1 }, 401, "is not the signature"},
+		{func(item *api.StreamRequest) { s.signItemAt(item, 1) }, 401, "cluster_time"},
 		{func(item *api.StreamRequest) { item.Body = []byte("{") }, 401, "is not the signature"},
 		{func(item *api.StreamRequest) { *item = *s.signItem(item.ID, string(item.Target), "{") }, 400, "JSON"},
 		{func(item *api.StreamRequest) { *item = *s.signItem(item.ID, walletPath+"/payments/-", "{}") }, 400, "request_id"},

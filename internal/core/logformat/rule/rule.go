@@ -198,8 +198,6 @@ const (
 	LaggingRateLimits Rule = 5
 	// A wallet whose key is abandoned takes no payment or withdrawal.
 	AbandonedWallets Rule = 5
-	// If a rejection of a key without a role is not stored, a key that gains a role executes no request from before that rejection.
-	RejectionWatermarks Rule = 5
 	// A dropped seal without an ID is a request that may have been signed, unless this log has decided its request ID.
 	DroppedRequests Rule = 5
 )
