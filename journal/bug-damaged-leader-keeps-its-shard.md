@@ -10,7 +10,3 @@ damaged, the leader stays.
 **Cost.** One byte for each replica in a status of peer protocol 11, and one transfer of leadership for each damage.
 
 **Test.** `sim.TestDamagedLeaderHandsItsShardToAnIntactVoter`.
-
-**Still open.** Three damaged states without their own archives wait until someone copies archives to one of them. Fetching them from a peer was not built. One
-peer's log proves nothing, so the replay would have to end at a head that three operators signed, and a replica with an unreadable state has none of its own.
-`sim.TestThreeDamagedStatesWithoutArchivesAreRepairedFromTheOthers` shows it.

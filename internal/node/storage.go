@@ -41,8 +41,8 @@ func (s coreStorage) RepairShard(shard cluster.Shard, done func(error)) {
 }
 
 // ReadArchives has a goroutine of its own for the same reason.
-func (s coreStorage) ReadArchives(shard cluster.Shard, use func(iter.Seq2[disk.Entry, error])) {
-	go func() { use(s.Store.ReadArchives(shard)) }()
+func (s coreStorage) ReadArchives(shard cluster.Shard, firstIndex uint64, use func(iter.Seq2[disk.Entry, error])) {
+	go func() { use(s.ReadArchivesFrom(shard, firstIndex)) }()
 }
 
 // locateLocalArchives returns the directory for the logs of leaving and damaged replicas that archive_dir does not take.

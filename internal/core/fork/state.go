@@ -45,6 +45,9 @@ func (r *Releaser) SaveCertificate() {
 	}
 }
 
+// SaveHead passes the latest signed head to the store, for InspectHead.
+func (r *Releaser) SaveHead() { r.saveState() }
+
 func (r *Releaser) saveState() {
 	var data []byte
 	if r.attachment != "" {
@@ -88,6 +91,12 @@ func decodeState(data []byte) (stored state, err error) {
 func InspectState(data []byte) (certifiedIndex uint64, isBlocked bool, err error) {
 	stored, err := decodeState(data)
 	return stored.certificate.GetLowestHead().Index, stored.isBlocked, err
+}
+
+// InspectHead returns the operator's latest signed head in a stored state. Its index is zero if there is none.
+func InspectHead(data []byte) (peerproto.SignedHead, error) {
+	stored, err := decodeState(data)
+	return stored.own.SignedHead, err
 }
 
 // NeedsAdmission reports whether a voter with this stored state releases nothing until three other operators

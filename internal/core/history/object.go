@@ -154,6 +154,9 @@ func (l *loader) verifyOwnObject(segment Segment, collected *partialObject) (err
 // writeObject stores a segment's object, reads it back and verifies it. It blocks.
 func (l *loader) writeObject(segment Segment, object []byte) error {
 	name := segment.formatName(l.prefix)
+	l.mutex.Lock()
+	l.runningWriteCount++
+	l.mutex.Unlock()
 	err := l.config.Store.Put(name, object)
 	if err == nil {
 		//guard:effect I8 TestNothingIsEvictedBeforeItIsReadBack
@@ -164,6 +167,7 @@ func (l *loader) writeObject(segment Segment, object []byte) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.writeErr = err
+	l.runningWriteCount--
+	l.writeErr, l.writeErrExpiresAt = err, l.now+max(l.config.Limits.MinAge, storeRetryDelay)
 	return err
 }

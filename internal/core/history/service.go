@@ -76,6 +76,9 @@ type Service struct {
 	// readErr and writeErr are the errors of the store's latest read and write. readErr expires at storeRetryAt.
 	readErr, writeErr error
 	storeRetryAt      time.Duration
+	// writeErr expires at writeErrExpiresAt unless a write is running. A segment that is still unwritten is tried again before then.
+	writeErrExpiresAt time.Duration
+	runningWriteCount int
 	// spaceErr is the latest error of Store.CheckFreeSpace. It expires at spaceErrExpiresAt, unless a copy fails again.
 	spaceErr          error
 	spaceErrExpiresAt time.Duration
@@ -106,6 +109,9 @@ func (s *Service) Tick(now time.Duration) {
 	if s.now = now; now >= s.storeRetryAt {
 		s.readErr = nil
 	}
+	if now >= s.writeErrExpiresAt && s.runningWriteCount == 0 {
+		s.writeErr = nil
+	}
 	if now >= s.spaceErrExpiresAt {
 		s.spaceErr = nil
 	}
@@ -121,7 +127,7 @@ func (s *Service) cachePart(id partID, loaded *part) {
 	s.cache.addPart(id, loaded)
 }
 
-// GetStoreError returns the error of the store's latest write or of a recent read, or the lack of space for a copy, or nil.
+// GetStoreError returns the error of the store's latest write or read, if that is recent, or the lack of space for a copy, or nil.
 func (s *Service) GetStoreError() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -54,6 +54,8 @@ const (
 	kindSegmentRequest
 	kindSegmentReply
 	kindCheckpointCertificate
+	kindLogRequest
+	kindLogReply
 )
 
 func newMessage(kind messageKind) Message {
@@ -98,6 +100,10 @@ func newMessage(kind messageKind) Message {
 		return new(CheckpointOffer)
 	case kindCheckpointCertificate:
 		return new(CheckpointCertificate)
+	case kindLogRequest:
+		return new(LogRequest)
+	case kindLogReply:
+		return new(LogReply)
 	case kindChunkRequest:
 		return new(ChunkRequest)
 	case kindECDSA:
@@ -155,7 +161,7 @@ func IsBulk(message Message) bool {
 		return message.IsBulk
 	case *ECDSAMessage:
 		return message.IsBulk
-	case *KeyProposal, *ForwardedDealing, *Chunk, *SegmentReply:
+	case *KeyProposal, *ForwardedDealing, *Chunk, *LogReply, *SegmentReply:
 		return true
 	}
 	return false

@@ -60,6 +60,8 @@ func listSampleMessages() []Message {
 		&ReceiptReply{Root: [32]byte{1}, Level: "cleared", Epoch: 3, Signature: [64]byte{2}},
 		&CheckpointRequest{After: 1, OmitsLog: true},
 		&CheckpointCertificate{Offer: CheckpointOffer{Index: 1, Membership: data}, Signers: 0b101, Signatures: [cluster.OperatorCount][64]byte{{1}, {}, {3}}},
+		&LogRequest{Index: 1},
+		&LogReply{Index: 1, Payloads: [][]byte{data, data}},
 		&CheckpointOffer{Index: 1, Term: 2, BaseIndex: 7, BaseTerm: 8, Membership: data, Size: 3, MaxFieldSize: 6, Digest: [32]byte{4}, IsSigned: true, Signature: [64]byte{5}},
 		&ChunkRequest{Index: 1, Offset: 2, IsRenewal: true},
 		&Chunk{Index: 1, Offset: 2, Data: data, IsMissing: true},
@@ -105,7 +107,7 @@ func TestBlocksHaveOneToMaxBlockSizeMembers(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "29182354d21f4622"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "7f55eb8833545afc"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

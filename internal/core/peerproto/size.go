@@ -35,6 +35,12 @@ func MeasurePayload(message Message) int {
 		return len(message.Membership)
 	case *CheckpointCertificate:
 		return len(message.Offer.Membership)
+	case *LogReply:
+		size := len(message.Payloads) * memberSize
+		for _, payload := range message.Payloads {
+			size += len(payload)
+		}
+		return size
 	case *Chunk:
 		return len(message.Data)
 	}

@@ -26,6 +26,9 @@ func (s *Shard) ReleaseLog(index uint64, done func(index uint64)) {
 			done(0)
 			return
 		}
+		if index > s.member.status.BaseIndex {
+			s.member.releaser.SaveHead() // A logDownload needs one after the log's base.
+		}
 		done(s.member.replica.ReleaseLog(s.member.checkpoints.LimitArchiving(s.member.now, index)))
 	})
 }

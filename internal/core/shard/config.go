@@ -39,8 +39,8 @@ type Storage interface {
 	RepairShard(shard cluster.Shard, done func(error))
 	// StageState starts to build a replacement of a replica's state. An error, such as a lack of space, may be temporary.
 	StageState(cluster.Shard) (disk.StagedState, error)
-	// ReadArchives passes the shard's archived entries from index 1 to use. It returns at once, and calls use from any goroutine.
-	ReadArchives(shard cluster.Shard, use func(iter.Seq2[disk.Entry, error]))
+	// ReadArchives passes the shard's archived entries from firstIndex to use. It returns at once, and calls use from any goroutine.
+	ReadArchives(shard cluster.Shard, firstIndex uint64, use func(iter.Seq2[disk.Entry, error]))
 	// RetireShard removes the disk of a replica that another node has replaced. It returns at once, and
 	// calls done from any goroutine.
 	RetireShard(shard cluster.Shard, done func(error))

@@ -71,6 +71,7 @@ type lifecycle struct {
 	err      error
 	// stoppedCheckpoints holds the snapshots of a stopped replica, or is nil.
 	stoppedCheckpoints *checkpoint.Source
+	logUploads         [cluster.OperatorCount]logUpload
 	// isAbandoned says that a defect has stopped the replica.
 	isAbandoned atomic.Bool
 }
@@ -104,6 +105,10 @@ func (s *Shard) handleLifecycleMessage(now time.Duration, link peers.Link, messa
 		if s.fetcher != nil {
 			s.fetcher.HandleCertificate(link.Peer, message)
 		}
+	case *peerproto.LogReply:
+		if s.rebuild != nil && s.rebuild.download != nil {
+			s.rebuild.download.handleReply(link.Peer, message)
+		}
 	case *peerproto.ChunkRequest:
 		if s.member != nil {
 			return false
@@ -136,6 +141,7 @@ func (s *Shard) newFetcher(now time.Duration, after uint64, choice [8]byte, inst
 
 // advanceLifecycle opens, rebuilds or removes the node's replica.
 func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
+	s.expireLogUploads(now)
 	switch m := s.member; {
 	case s.isAbandoned.Load():
 		return s.stoppedCheckpoints.Tick(now)

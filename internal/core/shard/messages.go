@@ -40,6 +40,8 @@ func (m *member) handleMessage(link peers.Link, message peerproto.Message) {
 		m.recordError(m.keygen.HandleComplaint(message.KeyMessage))
 	case *peerproto.CheckpointRequest:
 		m.handleCheckpointRequest(link.Peer, message)
+	case *peerproto.LogRequest:
+		m.handleLogRequest(link.Peer, message)
 	case *peerproto.ChunkRequest:
 		m.checkpoints.HandleChunkRequest(m.now, link.Peer, message)
 	}

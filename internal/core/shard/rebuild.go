@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -24,7 +25,8 @@ var (
 )
 
 // A stateRebuild is one attempt to replace a damaged state, beside the running replica. It takes a checkpoint that three
-// operators signed, or replays the replica's own archives and log. Attempts alternate between the two.
+// operators signed, or replays the replica's own archives and log. Attempts alternate between the two. A logDownload
+// replaces the archives in each second replay, while no checkpoint is possible.
 type stateRebuild struct {
 	state disk.StagedState
 	// history is state with the records of its segments.
@@ -32,6 +34,8 @@ type stateRebuild struct {
 	// ownHead is a head that the new state must have had.
 	ownHead    record.Head
 	isCanceled atomic.Bool
+	// download is nil unless the rebuild is replaying the entries of peers.
+	download *logDownload
 
 	// isWorking says that a background task owns state. When that ends, either err or head is set.
 	isWorking, isFinished bool
@@ -61,10 +65,10 @@ func (s *Shard) startRebuild(now time.Duration) error {
 		return nil
 	}
 	s.rebuild = &stateRebuild{state: state, history: s.set.History.OpenBlocking(s.id, state), ownHead: s.ownHead}
-	running, log := s.getReplica()
+	running, _ := s.getReplica()
 	minIndex := max(running.GetStatus().Applied, s.ownHead.Index)
 	if s.hasFetchedLast = !s.hasFetchedLast; !s.hasFetchedLast {
-		s.startReplay(log, minIndex)
+		s.startReplay(now, minIndex, binary.LittleEndian.Uint64(choice[:]))
 		return nil
 	}
 	installation := &stagedInstallation{storage: s.set.config.Storage, shard: s.id, state: state, batch: state.NewBatch()}
@@ -79,6 +83,8 @@ func (s *Shard) advanceRebuild(now time.Duration) {
 		r.isCanceled.Store(true)
 	}
 	switch {
+	case r.download != nil:
+		r.download.tick(now)
 	case r.isWorking:
 	case r.unchecked != nil:
 		s.resumeRebuildCheck(now)

@@ -40,6 +40,8 @@ type repairState struct {
 	nextRebuildAt, rebuildDelay   time.Duration
 	// hasFetchedLast says that the latest rebuild used a checkpoint.
 	hasFetchedLast bool
+	// hasReadArchivesLast says that the latest replay used the node's own archives.
+	hasReadArchivesLast bool
 }
 
 func (m *member) recordOwnHead() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -20,7 +21,8 @@ type replay struct {
 	minIndex uint64
 }
 
-func (s *Shard) startReplay(log disk.Log, minIndex uint64) {
+func (s *Shard) startReplay(now time.Duration, minIndex, choice uint64) {
+	running, log := s.getReplica()
 	s.rebuild.isWorking = true
 	stored, loadErr := log.Load()
 	replayed, err := s.openDetachedLedger(s.rebuild.history)
@@ -29,7 +31,14 @@ func (s *Shard) startReplay(log disk.Log, minIndex uint64) {
 		r.continueWithLog(err)
 		return
 	}
-	s.set.config.Storage.ReadArchives(s.id, func(entries iter.Seq2[disk.Entry, error]) {
+	if head := findHeadAfterBase(s.ownHead, running.GetHostState(), stored.BaseIndex); s.hasReadArchivesLast && head.Index != 0 && len(s.listIntactNodes()) > 0 {
+		s.hasReadArchivesLast, r.ownHead, r.minIndex = false, head, max(minIndex, head.Index)
+		r.download = &logDownload{replay: r, baseIndex: stored.BaseIndex, choice: choice, nextIndex: 1}
+		r.download.requestEntries(now)
+		return
+	}
+	s.hasReadArchivesLast = true
+	s.set.config.Storage.ReadArchives(s.id, 1, func(entries iter.Seq2[disk.Entry, error]) {
 		r.continueWithLog(ReplayArchives(replayed, func(yield func(disk.Entry, error) bool) {
 			r.history.EvictBetween(entries)(func(entry disk.Entry, err error) bool { return yield(entry, cmp.Or(err, r.checkCanceled())) })
 		}, stored))
@@ -62,7 +71,11 @@ func ReplayArchives(replayed *ledger.Ledger, entries iter.Seq2[disk.Entry, error
 }
 
 func applyEntry(replayed *ledger.Ledger, entry disk.Entry) error {
-	if err := replayed.Apply(entry.Index, replica.GetPayload(entry)); err != nil || replayed.GetDirtyCount() < flushDirtyCount {
+	return applyPayload(replayed, entry.Index, replica.GetPayload(entry))
+}
+
+func applyPayload(replayed *ledger.Ledger, index uint64, payload []byte) error {
+	if err := replayed.Apply(index, payload); err != nil || replayed.GetDirtyCount() < flushDirtyCount {
 		return err
 	}
 	return replayed.Flush()

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // The damaged replica has no archives, and its last head is in a segment that only its peers have.
@@ -61,11 +59,7 @@ func TestThreeDamagedStatesWithoutArchivesAreRepairedFromTheOthers(t *testing.T)
 			n.damageState(allKeys)
 		}
 		s.runFor(time.Minute)
-		var violation error
-		if slices.ContainsFunc(damaged, func(n *node) bool { return n.getStatus(0).IsDamaged }) {
-			violation = errors.New("three states stay damaged, although two operators have the whole log")
-		}
-		knownbug.ExpectFailure(t, violation)
+		s.require(!slices.ContainsFunc(damaged, func(n *node) bool { return n.getStatus(0).IsDamaged }), "three states stay damaged, although two operators have the whole log")
 	})
 }
 

@@ -195,8 +195,8 @@ func (s *storage) StageState(id cluster.Shard) (disk.StagedState, error) {
 	return s.disks[id].StageState(), nil
 }
 
-func (s *storage) ReadArchives(id cluster.Shard, use func(iter.Seq2[disk.Entry, error])) {
+func (s *storage) ReadArchives(id cluster.Shard, firstIndex uint64, use func(iter.Seq2[disk.Entry, error])) {
 	use(func(yield func(disk.Entry, error) bool) {
-		slices.Values(s.disks[id].ListArchivedEntries())(func(entry disk.Entry) bool { return yield(entry, nil) })
+		slices.Values(s.disks[id].ListArchivedEntries())(func(entry disk.Entry) bool { return entry.Index < firstIndex || yield(entry, nil) })
 	})
 }

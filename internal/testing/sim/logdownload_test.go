@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
+)
+
+// rebuildThreeNodes leaves only operators 4 and 5 with the start of the log, in their archives.
+func (s *scenario) rebuildThreeNodes() (rebuilt []*node, first *payment) {
+	s.wallet = s.addWallet(100 * paymentAmount)
+	first = s.newValidPayment()
+	s.pay(first, api.StatusSigned)
+	for _, n := range s.nodes[:3] {
+		s.rebuildFromCheckpoint(n)
+	}
+	s.pay(s.newValidPayment(), api.StatusSigned)
+	s.runFor(10 * time.Second)
+	for _, n := range s.nodes[3:] {
+		s.archiveBeyond(n, s.nodes[0].getStatus(0).BaseIndex)
+	}
+	return s.nodes[:3], first
+}
+
+func isDamaged(n *node) bool { return n.getStatus(0).IsDamaged }
+
+func TestThreeRestartedNodesReplayTheArchivesOfAnHonestPeer(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, limitUnderRace(8), func(w *world) {
+		s := newScenarioWithSiblings(w, 0)
+		damaged, first := s.rebuildThreeNodes()
+		if s.drawPercent(50) {
+			s.pay(s.newValidPayment(), api.StatusSigned)
+			for _, n := range damaged {
+				s.archiveBeyond(n, n.getStatus(0).BaseIndex)
+			}
+		}
+		start := s.getTime()
+		omitEntries := rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.LogReply) { clear(reply.Payloads) })
+		s.nodes[3].rewrite, s.nodes[4].rewrite = omitEntries, omitEntries
+		for _, n := range damaged {
+			n.stopCleanly()
+			n.storage.disks[0].DamageState(allKeys)
+		}
+		for _, n := range damaged {
+			n.start()
+		}
+		s.runFor(20 * time.Second)
+		s.require(!slices.ContainsFunc(damaged, func(n *node) bool { return !isDamaged(n) }), "a state was computed from false entries")
+		s.nodes[4].rewrite = nil
+		s.waitUntil(10*time.Minute, "no state is damaged", func() bool { return !slices.ContainsFunc(damaged, isDamaged) })
+		s.waitUntil(recoveryTimeout, "all replicas have converged", s.hasConverged)
+		s.endOutage(cluster.AllOperators, start)
+		s.requireSameSignature(first)
+		s.finish()
+	})
+}
