@@ -61,7 +61,7 @@ func (h *history) checkStatus(request *call, answer *attempt) {
 			h.addViolation("P3.payment_lost", request, "got 404 after it was %s", views[0].value.Status)
 		}
 	case answer.Status == http.StatusConflict && request.Kind == decidePayment:
-		if p := h.getPayment(request); !p.hasSentRetraction(request.Key, answer.End) && !p.hasSentOtherApproval(request, answer.End) || request.Query != "" {
+		if !h.getPayment(request).mayHaveOtherDecision(request, answer.End) {
 			h.addViolation("P3.wrong_conflict", request, "its key had sent no other decision: %s", answer.Body)
 		}
 	case answer.Status == http.StatusConflict:

@@ -46,10 +46,14 @@ func (p *paymentHistory) hasSentRetraction(approver string, at time.Duration) bo
 	return slices.ContainsFunc(p.retractions, func(c *call) bool { return c.Key == approver && c.getSendTime() <= at })
 }
 
-// hasSentOtherApproval reports whether the key of decision had sent a differently signed approval by time at.
-func (p *paymentHistory) hasSentOtherApproval(decision *call, at time.Duration) bool {
-	return slices.ContainsFunc(p.approvals, func(c *call) bool {
-		return c.Key == decision.Key && c.Signature != decision.Signature && c.getSendTime() <= at
+// mayHaveOtherDecision reports whether, by time at, the key of decision can have had a decision that its query does not name.
+func (p *paymentHistory) mayHaveOtherDecision(decision *call, at time.Duration) bool {
+	if decision.Query != "" { // Only a retraction follows a named approval.
+		return slices.Contains(p.approvals, decision) && p.hasSentRetraction(decision.Key, at)
+	}
+	mayHaveTakenEffect := func(a *attempt) bool { return a.Start <= at && a.Status != http.StatusConflict }
+	return p.hasSentRetraction(decision.Key, at) || slices.ContainsFunc(p.approvals, func(c *call) bool {
+		return c.Key == decision.Key && c.Signature != decision.Signature && slices.ContainsFunc(c.Attempts, mayHaveTakenEffect)
 	})
 }
 

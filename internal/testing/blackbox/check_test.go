@@ -234,6 +234,10 @@ func listCorruptions() []corruption {
 			editBody(getLastAnswer(f.findApproved()), func(p *payment) { p.ApprovedBy = p.ApprovedBy[1:] })
 		}},
 		{"P3.wrong_conflict", "same content", func(f *fixture) { f.findSigned(chainSolana).views[0].Status = 409 }},
+		{"P3.wrong_conflict", "two approvals that exclude each other", func(f *fixture) {
+			first, second := f.findApproved().approvals[0].Attempts[0], f.findApproved().approvals[1].Attempts[0]
+			first.Status, first.End, second.Status = 409, second.End, 409
+		}},
 		{"P3.wrong_conflict", "first decision", func(f *fixture) { f.findApproved().approvals[0].Attempts[0].Status = 409 }},
 		{"P3.missed_conflict", "other content", editAnswer(putPayment, 409, func(a *attempt) { a.Status = 200 })},
 		{"P3.conflict_without_payment", "never shown", func(f *fixture) {

@@ -186,6 +186,7 @@ func (t *task) payWithApproval() {
 	}
 	approval, approved := sendDecision(0, "approve", "")
 	sendDecision(0, "approve", "")
+	_, approved = sendDecision(0, "approve", approved.DecisionIDs[approval.Key]) // This one takes effect, and must not count twice.
 	renewed := t.buildPayment(transfer, "renewed")
 	switch t.random.IntN(8) {
 	case 0:

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"math/bits"
@@ -14,6 +15,8 @@ type Answer struct {
 	Sent, Received Time
 	Payment        *api.Payment
 	Problem        *api.Problem
+	// SignedAt is when a PUT was signed, if that preceded Sent.
+	SignedAt Time
 	// ValidUntil is the api.ValidUntilParameter of a PUT, or zero.
 	ValidUntil Time
 }
@@ -38,7 +41,7 @@ func (h *History) RecordAnswer(id PaymentID, answer Answer) {
 	default:
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		h.problems = append(h.problems, problem{id, interval{answer.Sent, answer.Received}, answer.ValidUntil, *answer.Problem})
+		h.problems = append(h.problems, problem{id, interval{answer.Sent, answer.Received}, cmp.Or(answer.SignedAt, answer.Sent), answer.ValidUntil, *answer.Problem})
 	}
 }
 
@@ -71,6 +74,7 @@ func (h *History) RecordAbsence(id PaymentID) {
 type problem struct {
 	payment    PaymentID
 	call       interval
+	signedAt   Time
 	validUntil Time
 	api.Problem
 }

@@ -336,6 +336,8 @@ func TestRequestsComplete(t *testing.T) {
 		{"a 403 in the interval of many others", "P5", "403", nil, func(f *fixture) { f.rejectReturningAgent(101, 4*time.Second) }},
 		{"a 403 in the interval of few others", "P5", "403", nil, func(f *fixture) { f.rejectReturningAgent(100, 4*time.Second) }},
 		{"a 403 after the interval of many others", "P5", "403", nil, func(f *fixture) { f.rejectReturningAgent(101, 5*time.Second) }},
+		{"a 403 for a copy that a removed agent signed", "", "", nil, func(f *fixture) { f.rejectRepeatedPayment(true) }},
+		{"a 403 for a retry that a restored agent signed", "P5", "403", nil, func(f *fixture) { f.rejectRepeatedPayment(false) }},
 		{"a 403 for a removed agent", "", "", nil, func(f *fixture) {
 			f.editWallet(func(p *api.WalletPolicy) { p.Agents = nil })
 			f.RecordAnswer(f.send(Request{Amount: 1}), f.buildProblem(api.ProblemForbidden))
@@ -352,6 +354,40 @@ func (f *fixture) rejectReturningAgent(rejectionCount int, delay time.Duration) 
 	f.editWallet(func(p *api.WalletPolicy) { p.Agents = []api.Key{agentKey} })
 	f.advance(delay)
 	f.RecordAnswer(f.send(Request{Amount: 1}), f.buildProblem(api.ProblemForbidden))
+}
+
+// rejectRepeatedPayment rejects a removed agent's payment, and again after the agent has its role back.
+func (f *fixture) rejectRepeatedPayment(hasSameSignature bool) {
+	f.editWallet(func(p *api.WalletPolicy) { p.Agents = nil })
+	id, first := f.send(Request{Amount: 1}), f.buildProblem(api.ProblemForbidden)
+	f.RecordAnswer(id, first)
+	f.editWallet(func(p *api.WalletPolicy) { p.Agents = []api.Key{agentKey} })
+	second := f.buildProblem(api.ProblemForbidden)
+	if hasSameSignature {
+		second.SignedAt = first.Sent
+	}
+	f.RecordAnswer(id, second)
+}
+
+func TestRateCountsReservationsThatNoOutageInterrupted(t *testing.T) {
+	limitRate := func(_ *api.BusinessPolicy, w *api.WalletPolicy) { w.PaymentsPerMinute = new(uint32(1)) }
+	// The second payment is reserved beside the first, which is signed after delay.
+	reserveTwice := func(delay time.Duration) func(*fixture) {
+		return func(f *fixture) {
+			start := f.now
+			first := f.answer(f.send(Request{Amount: 1}), api.StatusSigning, "")
+			second := f.answer(f.send(Request{Amount: 1}), api.StatusSigning, "")
+			f.RecordCancellation(second, f.tick())
+			f.answer(second, api.StatusRefused, api.ReasonCanceled)
+			f.advance(delay)
+			f.answer(first, api.StatusSigned, "")
+			f.RecordOutage(start, f.now)
+		}
+	}
+	runScenarios(t, []scenario{
+		{"too short for an interruption", "P2", "was reserved", limitRate, reserveTwice(0)},
+		{"long enough for an interruption", "", "", limitRate, reserveTwice(MaxWait)},
+	})
 }
 
 func TestViolationsAreCountedBeyondTheList(t *testing.T) {

@@ -122,7 +122,7 @@ func (c *checker) checkReservations(l *limit, payments []*record) {
 		} else if r.state == StateOpen {
 			end = instant{max(r.createdAt, c.getEarliestLogTime(r.awaitingAt)), r.awaitingAt}
 		}
-		if l.reason == api.ReasonRateLimitExceeded && (c.mayNeedApproval(r) || c.overlapsOutage(r.sent, r.finalizedBy)) {
+		if l.reason == api.ReasonRateLimitExceeded && (c.mayNeedApproval(r) || c.mayHaveBeenInterrupted(r)) {
 			start = instant{cmp.Or(r.decidedAt, never), r.finalizedBy} // A rate ignores payments that wait.
 		}
 		if start.compare(end) < 0 {

@@ -17,10 +17,15 @@ const (
 	blockhashLifetime = 45 * time.Second
 )
 
+// mayHaveBeenInterrupted reports whether an outage can have made the payment approved. All bytes are valid for longer than MaxWait.
+func (c *checker) mayHaveBeenInterrupted(r *record) bool {
+	return c.overlapsOutage(r.sent, r.finalizedBy) && r.finalizedBy > r.sent.Add(MaxWait-c.options.ClockError)
+}
+
 // checkVerdict checks one payment against the rules that do not depend on other payments. It returns
 // false if the answer names a policy version that does not exist, which later checks could not look up.
 func (c *checker) checkVerdict(r *record) bool {
-	if (r.wasPending || r.wasApproved && !c.overlapsOutage(r.sent, r.finalizedBy)) && !c.mayNeedApproval(r) {
+	if (r.wasPending || r.wasApproved && !c.mayHaveBeenInterrupted(r)) && !c.mayNeedApproval(r) {
 		c.report(P5, r, "waited for approvals, which no policy version requires")
 	}
 	if !r.state.IsFinal() {
@@ -203,7 +208,7 @@ func (c *checker) checkProblems() {
 func (c *checker) isProblemJustified(r *record, p *problem) bool {
 	switch p.Code {
 	case api.ProblemForbidden:
-		return c.mayHaveLackedRole(r, r.sent, p.call.End) // The log remembers the rejection of an earlier copy.
+		return c.mayHaveLackedRole(r, p.signedAt, p.call.End) // The log remembers the rejection of an earlier copy.
 	case api.ProblemTransactionRejected:
 		return p.validUntil != 0 && (r.defect != 0 || p.call.End.Add(c.options.ClockError) >= p.validUntil)
 	case api.ProblemInvalidRequest:

@@ -91,7 +91,7 @@ func (w *world) putPayment(p *payment, next func()) {
 			w.getPayment(p) // The conflict may be with its own other bytes.
 		} else {
 			recorded := w.noteAnswer(p, answer)
-			recorded.ValidUntil = history.ConvertMilliseconds(sent.validUntil)
+			recorded.SignedAt, recorded.ValidUntil = start, history.ConvertMilliseconds(sent.validUntil)
 			w.history.RecordAnswer(p.id, recorded)
 		}
 		if !answer.isFirst {

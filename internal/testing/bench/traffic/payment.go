@@ -131,7 +131,7 @@ func buildIntent(request history.Request) api.Intent {
 func (g *Generator) newPutCall(id history.PaymentID) loadclient.Call {
 	request := g.History.GetRequest(id)
 	w := &g.wallets[request.Wallet]
-	builtAt := g.replacements.getBuildTime(id, request.Sent)
+	signedAt, builtAt := g.getTime(), g.replacements.getBuildTime(id, request.Sent)
 	requestID, transaction := g.buildTransaction(id, request, builtAt)
 	var query string
 	var validUntil history.Time
@@ -165,7 +165,7 @@ func (g *Generator) newPutCall(id history.PaymentID) loadclient.Call {
 			if response.Status == http.StatusConflict && g.replacements.getBuildTime(id, 0) != 0 {
 				return // The conflict may be with its own other bytes, so Resolve reads the payment.
 			}
-			answer.ValidUntil = validUntil
+			answer.SignedAt, answer.ValidUntil = signedAt, validUntil
 			g.History.RecordAnswer(id, answer)
 		},
 	}
