@@ -45,6 +45,7 @@ func TestStatusCommand(t *testing.T) {
 	f.runCommand(2, "operator 5 has no caught-up voter in 4 shards", "status", "--dev", devFile)
 	f.check(errors.Join(f.Kill(4), f.Kill(3)))
 	f.runCommand(3, "is unavailable", "status", "--dev", devFile)
+	f.runCommand(3, "is unavailable", "status", "--config", f.nodes[0].ConfigFile, "--ca-file", f.Description().CAFile)
 	f.runCommand(1, "state is unknown", "status", "--config", f.nodes[4].ConfigFile)
 }
 

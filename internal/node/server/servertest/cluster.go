@@ -70,6 +70,8 @@ type Node struct {
 	QueuedBytes atomic.Int64
 	// OwnReplica, if set, replaces the shared ledger in reads without a barrier.
 	OwnReplica atomic.Pointer[ledger.Ledger]
+	// ReadError, if set, is the result of each read with a barrier.
+	ReadError atomic.Pointer[error]
 	// FixedClusterTime, unless zero, is the result of GetClusterTime, in Unix milliseconds.
 	FixedClusterTime atomic.Int64
 	// RecoveryTime is the result of GetRecoveryTime.
@@ -265,6 +267,8 @@ func (n *Node) Read(_ context.Context, read server.Read) (result any, err error)
 		}
 	} else if n.LocateLeader(read.Shard) != n.ID {
 		return nil, coordinator.ErrNotLeader
+	} else if injected := n.ReadError.Load(); injected != nil {
+		return nil, *injected
 	}
 	n.cluster.UseLedger(func(l *ledger.Ledger) { result, err = l.Execute(read.Query, read.ClusterTime) })
 	return result, err
