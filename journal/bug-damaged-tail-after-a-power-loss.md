@@ -1,6 +1,6 @@
 # Damage in the log's last 10 s cost a rebooted node all its replicas
 
-The threat model listed it as inherent, and a model that collected the known bugs disputed that.
+**Found by** a model that collected the known bugs, which disputed the threat model's claim that it is inherent.
 
 **How it showed.** Three machines lose power, and each has one bad record that the saved catalog does not cover. Each set all its replicas aside, or took the record for an
 interrupted write and dropped all later ones. Payments that only those three held were lost.

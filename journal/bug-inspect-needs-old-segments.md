@@ -2,15 +2,14 @@
 
 **Found by** a model that tested the operator's tools.
 
-**How it showed.** A survivor lacked an old segment, or its bucket was down. `inspect` failed for all shards, and the manual's advice dropped its intact log. Separately, a damaged segment in one `--copy-from` hid the intact one in another.
+**How it showed.** A survivor lacked an old segment, or its bucket was down. `inspect` failed for all shards, and the manual's advice dropped its intact log.
 
-**Cause.** A report has each business's last signed payment and the log's oldest hashes, which are in segments. The fallback between copies covered only an absent object.
+**Cause.** A report has each business's last signed payment and the log's oldest hashes, which are in segments.
 
 **Fix.** An unreadable hash counts as absent, and the log's last head replaces each bound that cannot be read, so a fork's plan assumes a loss. A list of dropped seals that meets an unreadable event is marked as partial.
-A damaged page is read from each other copy, with that copy's own offsets.
 
 **What remains.** `inspect` still needs a segment that one of the unflushed entries reads.
 
 **Cost.** Without its segments, a fork that lost nothing freezes the businesses.
 
-**Tests.** `sim.TestInspectionNeedsNoSegment` and `TestDamagedSegmentOfOneCopyIsReadFromAnother`.
+**Test.** `sim.TestInspectionNeedsNoSegment`.

@@ -12,4 +12,4 @@
 
 **Cost and limits.** One state key while the two differ. A state of entry version 2 lacks it, and matches if the log has committed all its entries, as after any stop or 100 ms without a write.
 
-**Tests.** `node.TestStampsBehindLogTimeShowWhetherAStateHasAppliedALog`. `node.TestCommittedStateOfEntryVersion2MatchesItsLogBehindLogTime`.
+**Tests.** `node.TestTimestampsBehindLogTimeShowWhetherAStateHasAppliedALog`. `node.TestCommittedStateOfEntryVersion2MatchesItsLogBehindLogTime`.

@@ -10,6 +10,6 @@ for each connection, so they never counted the node as synchronized.
 
 **Fix.** The signer gets a bulk link only once the node's own proof is queued on it. A peer's first message can arrive during that step, and waits for it. **Cost.** None.
 
-A dishonest peer could still withhold its inventory, so the correlations that wait for one now count toward the target.
+The endless OT had [its own cause](bug-missing-inventory-causes-endless-ot.md).
 
-**Tests.** `sim.TestKeyFileThatArrivesJustAfterTheActivationSignsOnBase`, `dkls.TestPeerWithoutAnInventoryCausesNoFurtherOT`.
+**Test.** `sim.TestKeyFileThatArrivesJustAfterTheActivationSignsOnBase`.

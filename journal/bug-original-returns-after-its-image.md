@@ -9,8 +9,6 @@
 **Fix.** Each start under a stored ID has an incarnation with a rising number. Peers store it before they report, and a report counts only if it echoes it. An image needs three reports and an original two, so the original
 meets the image's number. It then counts as rebooted until it has caught up. A disk that has not announced its number keeps it, or restarts without peers would overtake the image.
 
-Two recoveries from one backup also gave their sources one ID, which now has a salt from the time of `inspect`. `apply` refuses data without an anchor as the source under an ID that a report with one had named.
-
 **Rejected design.** A new ID at every reboot. It needs a leader, so it does not cover a power loss of all five.
 
 **What remains.** A copy that is vouched for may start with two reports. If its original returns to exactly the other two operators, no running disk has seen the copy, and the three see the same as in an outage in which they must sign.
@@ -18,8 +16,5 @@ A peer whose replica was rebuilt or moved since the image started has no record 
 
 **Cost.** Two more syncs in series before a start's first report. Replica metadata has format 4, so a node that has started this release cannot go back.
 
-The later election showed two more bugs in the simulation. A replica did not tell its peers at once that it had caught up, so a node that joined just after a restart replayed the whole log
-(`sim.TestMoveTakesItsCheckpointFromTheSibling`). And `inspect` omitted a recovery that a learner had committed but not applied (seed 33 of `sim.TestRandomRecoveries`).
-
-**Tests.** `sim.TestOriginalOfAnImageWithItsAnchorElectsNoLeader`, `TestRecoveriesFromOneBackupHaveDifferentSources`, `TestCopyCannotBeTheSourceUnderItsOriginalsID`, `replica.TestOriginalReturnsAfterItsImageHasRun` and
+**Tests.** `sim.TestOriginalOfAnImageWithItsAnchorElectsNoLeader`, `replica.TestOriginalReturnsAfterItsImageHasRun` and
 `TestOriginalThatRestartsAloneStaysBehindItsImage`.

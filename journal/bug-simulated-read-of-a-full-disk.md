@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** That seed no longer reaches the case under entry version 5, so no test shows it.
+**Test.** `server.TestDiskErrorOfTheLeaderIsRetryable` shows the 503 that a real client gets. The seed no longer reaches the case under entry version 5.

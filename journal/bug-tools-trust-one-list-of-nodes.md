@@ -13,5 +13,4 @@ themselves. So each node's URL is the one that most other operators give.
 
 **Test.** `client.TestSurveyOutvotesAnIncompleteOrOutdatedList`.
 
-**Regression.** Until its successor started, only a departed operator listed its slot, so `status` counted its node as a voter and did not ask for the newcomer.
-That slot's own word no longer counts. `e2e.TestReplaceARunningOperatorUnderLoad` shows it.
+The fix caused [a regression](bug-survey-lists-departed-node.md).

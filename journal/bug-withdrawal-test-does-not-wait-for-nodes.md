@@ -5,3 +5,5 @@
 **Cause.** It restarted all five nodes, and ran the command at once. The command does not retry its first connection.
 
 **Fix.** The test waits until the nodes are ready. The other tests that call `Restart` poll afterwards.
+
+**Test.** The same one.

@@ -13,4 +13,4 @@
 
 **Cost and limits.** While stamps were behind log time, [intact data failed the check](bug-intact-logs-marked-incomplete.md). It misses a replacement only if clocks that went back give the same millisecond.
 
-**Tests.** `storage.TestZeroedEndRevivesNoReplacedEntry`, `node.TestStampsShowWhetherAStateHasAppliedALog`.
+**Tests.** `storage.TestZeroedEndRevivesNoReplacedEntry`, `node.TestTimestampsShowWhetherAStateHasAppliedALog`.

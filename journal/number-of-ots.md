@@ -24,4 +24,14 @@ For ξ = 416, the original number, the same bound gives `2^-50` in expectation. 
 **What this does not cover.** It takes from the protocol that a passed check reveals only single bits. It says nothing about the OT extension, the summed check or the supply, which
 still need an outside audit.
 
+**Review.** A model that did not write the bound checked it, and accepts it. It too had only the abstract of 2026/654 and other projects' notes on 2026/976.
+
+- It derived steps 1 to 4 again, with the same figures. The condition that those notes quote is sufficient, and names no attack.
+- `vole.go` meets the premises. The gadget is a constant from a hash, and `θ` binds `ã` and the OT transcript. Alice sends one hash of all check values, and value `j` depends only on `β_j`, so a passed check fixes single bits.
+- The extension's check hashes `β` with a block of discarded OTs, which hides it.
+- The bound is for one VOLE, and the gadget is the same in all. Each attempt with a guess fails with a probability of at least 1/2, which ends the channel and its whole batch, so the attempts before one failure sum to at most twice the bound.
+  A VOLE without a guess has a distance of about `2^-129`.
+
+The level is 80 bits, as in the original paper, and not 128. A model's review does not replace an outside audit.
+
 **Test.** `dkls.TestOTCountBoundsASelectiveFailure` evaluates step 4.

@@ -124,3 +124,49 @@ The verdicts are model-labelled, and come from reading the changes and running t
 | `TestBusinessAndShardBoundPendingPayments` | Exact for the new rule, which is weaker by design: each business may hold 100 payments beyond the shard's limit. |
 | `TestRandomCallsRespectTheWindowAndLeaveNoState` | As strict. A window of 39 instead of 40 removes a rounding error from the tenant's bound. |
 | `TestOverloadKeepsTheRateAndEndsAtOnce` | **Weaker.** 75% of the shed calls must be answered at once, not 99%, because waiting calls are now shed too. The others had no bound, and now have one of 200 ms. |
+
+# Independent check of the tests that changed after c04f5ebe
+
+A model that did not write the changes read the diff of every test, checker and fixture that c04f5ebe had. No file in `workloads` changed.
+Changes that are not listed only follow a new signature, send a newly required field or flag, add assertions, or turn an expected failure into a plain test.
+
+## Weaker, and now supplemented
+
+The system passed each of these tests without a change.
+
+| Change | What it lost | Now |
+| --- | --- | --- |
+| `ledger.TestFreezeAll` runs at entry version 4. | A forged or repeated `FreezeAll` at the current version | `TestApprovedFreezeAllNeedsItsOperatorsSignatureAndANewNonce`. Writing it exposed [a source that omits the freeze](bug-recovery-source-omits-the-freeze.md). |
+| The simulation's client retries after a full disk. | Any check of what a client gets | `server.TestDiskErrorOfTheLeaderIsRetryable`: 503 with `Retry-After`, at the leader and at a follower. The error is injected at the server's backend. |
+| `sim.TestShardServesAfterAStartWithClocksAhead` keeps the clocks wrong for a minute. | The case of 3 s | `TestShardServesAfterAShortStartWithClocksAhead` |
+| `ledger.TestLedgerMatchesModel` lifts no freeze in the entry that starts it. | That sequence | `TestUnfreezeInTheEntryOfItsFreeze`, with and without the ID |
+| `ledger.TestStolenKeyCannotVoidItsRemoval` uses new withdrawal IDs. | A repeated vote | `TestRepeatedWithdrawalVoteCannotVoidARemoval` |
+| The property test of rotations moved to `ComputeExactRotation`. | All coverage of that property for version 4 | `policy.TestRandomRotationsCountEveryPayment` is back, with its seeds. |
+| `e2e.TestStatusCommand` expects "unknown" from a stopped node. | Exit code 3 with `--config` | It also asks a running node during the outage. |
+| The black-box checker accepts 409 for a repeated approval. | The 409 is right. But no second approval of one key took effect any more, so a double count would pass. Two approvals could also excuse each other's 409. | The recorder adds an approval with `previous`. Only an approval that may have taken effect excuses a 409. |
+| The history checker's 403 (a293adcf) | The allowance for intervals was already gone. But a role that was missing at a payment's first call still excused every later call. | Only the time since that call's signature counts. |
+| The history checker's rate limit (0c9adad3) | No reservation counted if it overlapped an outage, and some simulations declare one for the whole run. | That holds only for a payment that was open long enough to be interrupted. The check of seals never changed. |
+
+## Accepted
+
+| Change | Reason |
+| --- | --- |
+| `healAll` | Its deadline equals the one before 4997852. |
+| `repeatRecoveryTool` | Stricter: it fails unless `approve` asks for a second `inspect` exactly when the reports show the need. |
+| The benchmark's editor waits for a freeze's answer. | No client can name the ID earlier. The schedule is unchanged, and the wait counts in `edit_latency_ms`. `ledger.TestPipelinedEditLiftsNoFreeze` has the old sequence. |
+| Tests remove the log's mirrors before they damage it. | The assertions are unchanged, and would otherwise not be reached. `TestDamagedTailAfterAPowerLossCostsNothing` has the same damage beside a mirror. |
+| The generator gives up after 60 s, not 35 (7b1053ee). | The checker reports any wait of over 2 s outside an outage, whatever that timeout. Only the count `unanswered` is not comparable with earlier runs. |
+| The black-box checker accepts a 400 for a duplicate (0c9adad3). | It requires another payment with the same bytes, as it did for the refusal. |
+| `ledger.TestRandomRecoveriesLeaveAnImportableState` draws more values. | Its seeds give other histories, but every earlier kind of line remains, and the check is stricter. |
+| The ledger's model, and `TestRetractionVoidsEveryEarlierApproval`, `TestBytesThatExpireInTransitKeepANewRequestID`, `TestBusyRevokedAgentKeepsGettingForbidden` and `TestLoweredLineLeavesOtherPaymentsCounted` | Each is as exact as before, for an outcome that a fix changed. The model no longer covers version 4. |
+| `storage.TestArchivedBackupOfUnknownOriginIsQuarantined` | It replaces a refusal, and still requires that such a store is not used. |
+| Fixtures accept addresses with three holders, and lines without bytes. | Separate tests require both defaults. |
+| The web test of a passkey's withdrawal no longer reaches the cluster. | `ledger.TestPasskeysCannotMoveMoneyOrReplaceKeyFiles` has the rejection. |
+
+## Three decisions
+
+| Decision | Verdict |
+| --- | --- |
+| A survey ignores a replaced slot's own word. | Accepted, [with one cost](bug-survey-lists-departed-node.md). It now has a unit test. |
+| A retry beside a dead leader gets 503, not 409. | Accepted. The node cannot know that its other copy had no effect, and 503 says so. On five processes, 12 of 24 such calls got it within 0.8 s. After `Retry-After`, all had the 409 with `executed` within 1.8 s of their start, which leaves little room on long links. |
+| 512 OTs | [Accepted](number-of-ots.md), without the papers' texts. |
