@@ -158,3 +158,15 @@ func TestOnlyAVerdictOnASolanaTransactionIsNoOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestServerFaultEndsNoHold(t *testing.T) {
+	f := newFixture(t, api.ChainSolana)
+	f.interceptCalls(func(method string, _ []any) any {
+		return map[string]any{"sendTransaction": rpcError{-32005, "Node is unhealthy"}}[method]
+	})
+	must(f.acceptDelivery(f.signPayment("first", 60*api.Dollar)))
+	f.tryAdvancing(2 * minRejectionCount)
+	f.restoreServer()
+	f.reportOutage(nil)
+	f.expectCode(api.ProblemOverloaded, getProblemCode(f.requestPreflight("second", 60*api.Dollar)))
+}

@@ -134,8 +134,10 @@ func (b *solanaBroadcaster) sendTransaction(ctx context.Context, d *delivery) er
 	fault := selectServerFault(err)
 	b.reportOutage(fault)
 	b.updateDeliveries([]*delivery{d}, nil, func(int, *delivery) {
-		if err == nil || errors.Is(err, chainrpc.ErrNoResult) {
+		if fault == nil {
 			d.recordAttempt(err)
+		} else if errors.Is(err, chainrpc.ErrNoResult) { // The error is no verdict, so it neither ends the hold nor raises the delay.
+			d.nextSendAt = time.Now().Add(minRetryDelay)
 		} else {
 			d.nextSendAt = time.Now() // The server may have the transaction, so its status is read from now on.
 		}
