@@ -41,6 +41,9 @@ func joinSDNRemarks(files []DenialFile) ([]DenialFile, error) {
 				truncated = append(truncated, r)
 			case len(r.cells) == 2:
 				continuations[r.cells[0]] = r
+			case strings.Contains(line, sdnNullValue) && slices.ContainsFunc(r.cells, isTruncatedRemark):
+				return nil, fmt.Errorf("%s: line %d: the remarks are truncated at %d characters, and the row has %d columns, expected %d: "+
+					"pass OFAC's unchanged sdn.csv and sdn_comments.csv", file.Name, lineIndex+1, sdnRemarksLength, len(r.cells), sdnColumnCount)
 			}
 		}
 	}
@@ -58,8 +61,7 @@ func joinSDNRemarks(files []DenialFile) ([]DenialFile, error) {
 		isCommentsFile[continuation.fileIndex] = true
 	}
 	for _, r := range unmatched {
-		// Complete remarks, which end with a period, can have exactly that length.
-		if remarks := r.cells[sdnColumnCount-1]; len(isCommentsFile) == 0 || !strings.HasSuffix(remarks, ".") || strings.HasSuffix(remarks, " alt.") {
+		if len(isCommentsFile) == 0 || isTruncatedRemark(r.cells[sdnColumnCount-1]) {
 			return nil, fmt.Errorf("%s: line %d: the remarks of entity %s are truncated at %d characters, so addresses may be missing: pass the same edition's sdn_comments.csv with another --file",
 				files[r.fileIndex].Name, r.lineIndex+1, r.cells[0], sdnRemarksLength)
 		}
@@ -74,6 +76,11 @@ func joinSDNRemarks(files []DenialFile) ([]DenialFile, error) {
 		joined[index].Text = strings.Join(lines[index], "")
 	}
 	return joined, nil
+}
+
+// isTruncatedRemark excepts complete remarks of the greatest length, which end with a period.
+func isTruncatedRemark(cell string) bool {
+	return utf8.RuneCountInString(cell) == sdnRemarksLength && (!strings.HasSuffix(cell, ".") || strings.HasSuffix(cell, " alt."))
 }
 
 // startsWithNumber reports whether any line of text starts with a digit, quoted or not.
