@@ -1,13 +1,11 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // The leader keeps a silent learner's progress for longer than these waits.
@@ -76,9 +74,7 @@ func TestReportsLeaveMostOfTwoMegabitsToAReplay(t *testing.T) {
 		}
 		return data
 	}
-	var err error
 	if c.runFor(time.Second); bitsPerSecond > maxBitsPerSecond {
-		err = fmt.Errorf("the reports for %d shards take %d bit/s, expected at most %d", shardCount, bitsPerSecond, maxBitsPerSecond)
+		t.Errorf("the reports for %d shards take %d bit/s, expected at most %d", shardCount, bitsPerSecond, maxBitsPerSecond)
 	}
-	knownbug.ExpectFailure(t, err)
 }

@@ -55,6 +55,9 @@ const (
 // slowStartRoundTripCount is about the round trips that TCP needs from its initial window to a backlog of several megabytes.
 const slowStartRoundTripCount = 10
 
+// replayPollDelay extends pollInterval while a learner lacks more than maxCatchUpEntries entries.
+const replayPollDelay = catchUpLifetime / 2
+
 // maxCandidacyDuration bounds how long a candidate waits for votes that are pending.
 const maxCandidacyDuration = 2 * time.Second
 

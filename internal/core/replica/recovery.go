@@ -194,6 +194,11 @@ func (r *Replica) pollPeers() {
 	if r.now < r.nextPollAt || r.durableRevision < r.ownRevision || !r.isActive() || r.role == raft.StateLeader || r.hasCaughtUp && isMember && r.leader != 0 {
 		return
 	}
+	// A learner needs no reports to vote, and on a slow link they would displace the entries that it replays.
+	isReplaying := !isMember && r.leader != 0 && r.catchUpTarget.index > r.log.lastIndex+maxCatchUpEntries
+	if isReplaying && r.now < r.nextPollAt+replayPollDelay {
+		return
+	}
 	r.nextPollAt = max(r.nextPollAt+pollInterval, r.now+pollInterval/2)
 	announced := r.getAnnouncement()
 	poll := message{kind: kindPoll, token: r.nonce, index: announced.number, hint: announced.token}
