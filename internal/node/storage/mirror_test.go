@@ -103,11 +103,3 @@ func TestUnreadableTailAfterAPowerLossKeepsTheStore(t *testing.T) {
 	f.readLog(0)
 	mustSucceed(t, f.store.Close())
 }
-
-func TestOnlyUnsavedSegmentsKeepTheirMirrors(t *testing.T) {
-	fileSystem := vfs.NewMem()
-	writeEntries(t, fileSystem, 1, 60)
-	if paths := listMatches(t, fileSystem, testLogDirectory, mirrorSuffix); len(paths) != 1 {
-		t.Errorf("the mirrors are %v, expected only the newest segment's", paths)
-	}
-}

@@ -140,6 +140,7 @@ func TestBadDataIsQuarantinedAtOpen(t *testing.T) {
 			mustSucceed(t, fileSystem.Remove(testOptions.AnchorFile))
 		},
 		"missing segment": func(t *testing.T, fileSystem vfs.FS) {
+			removeMirrors(t, fileSystem)
 			mustSucceed(t, fileSystem.Remove(findLast(t, fileSystem, testLogDirectory, segmentSuffix)))
 		},
 		"two damaged catalogs": func(t *testing.T, fileSystem vfs.FS) {

@@ -55,6 +55,7 @@ func TestRebuiltIndexRevivesNoReplacedEntry(t *testing.T) {
 	mustSucceed(t, errors.Join(f.store.Close(), f.openStore(OpenOrReplace)))
 	f.appendEntry(0, disk.Entry{Index: 1, Term: 2}, 1)
 	mustSucceed(t, f.store.Close())
+	removeMirrors(t, f.fileSystem)
 	editFile(t, f.fileSystem, findLast(t, f.fileSystem, testLogDirectory, segmentSuffix), flipBitAt(recordHeaderSize))
 	mustSucceed(t, errors.Join(f.fileSystem.Remove(findLast(t, f.fileSystem, testLogDirectory, indexSuffix)), f.openStore(OpenOrReplace)))
 	expectDamage(t, f.store, PartLog)

@@ -29,8 +29,9 @@ func expectDamage(t *testing.T, store *Store, parts ...string) {
 	}
 }
 
-// damageEntry flips a bit in the first stored entry that has index.
+// damageEntry leaves no intact copy of the first stored entry that has index.
 func damageEntry(t *testing.T, fileSystem vfs.FS, index uint64) {
+	removeMirrors(t, fileSystem)
 	for _, path := range listMatches(t, fileSystem, testLogDirectory, segmentSuffix) {
 		data, err := storefs.ReadFile(fileSystem, path)
 		mustSucceed(t, err)
@@ -136,6 +137,7 @@ func TestDamageThatAReadFindsFailsNoWrite(t *testing.T) {
 				fileSystem := vfs.NewMem()
 				writeEntries(t, fileSystem, 1, 60)
 				writeEntries(t, fileSystem, 61, 61)
+				removeMirrors(t, fileSystem)
 				if path := listMatches(t, fileSystem, directory, suffix)[0]; damage == nil {
 					mustSucceed(t, fileSystem.Remove(path))
 				} else {
@@ -157,8 +159,7 @@ func TestDamageThatAReadFindsFailsNoWrite(t *testing.T) {
 
 // damageAndRestart flips a bit at position, and restarts and repairs shard 0 as a running node does.
 func (f *repairFixture) damageAndRestart(position uint64) {
-	mustSucceed(f, f.store.Close())
-	editFile(f.T, f.fileSystem, listMatches(f.T, f.fileSystem, testLogDirectory, segmentSuffix)[0], flipBitAt(position+recordHeaderSize))
+	f.stopAndDamage(false, flipBitAt(position+recordHeaderSize))
 	mustSucceed(f, f.openStore(OpenOrReplace))
 	expectDamage(f.T, f.store, PartLog)
 	mustSucceed(f, errors.Join(f.store.RepairShard(0), f.store.Close(), f.openStore(OpenOrReplace)))
@@ -209,6 +210,7 @@ func TestDroppedRangesAreTheIntactCommittedEntries(t *testing.T) {
 		f.appendEntry(0, newEntry(26), 25)
 		positions[27] = f.appendEntry(0, newEntry(27), 25)
 		mustSucceed(t, f.store.Close())
+		removeMirrors(t, f.fileSystem)
 		for _, index := range test.damagedIndexes {
 			editFile(t, f.fileSystem, listMatches(t, f.fileSystem, testLogDirectory, segmentSuffix)[0], flipBitAt(positions[index]+recordHeaderSize))
 		}
@@ -286,6 +288,7 @@ func TestCatalogCoversARecordSoonAfterItsAppend(t *testing.T) {
 func TestAppendsLeaveASegmentThatWasLost(t *testing.T) {
 	f := newRepairFixture(t)
 	f.writeLogs(25)
+	removeMirrors(t, f.fileSystem)
 	mustSucceed(t, f.fileSystem.Remove(findLast(t, f.fileSystem, testLogDirectory, segmentSuffix)))
 	_, err := f.store.VerifyShards(unpacedPass)
 	mustSucceed(t, errors.Join(err, f.store.RepairShard(0), f.store.RepairShard(1)))

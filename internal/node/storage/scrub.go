@@ -68,6 +68,9 @@ func (s *Store) VerifyShards(pass storefs.Pass) (found []Damage, err error) {
 			found = append(found, Damage{shards[i], PartLog, cause})
 		}
 	}
+	if cause := s.logs.TakeMirroredDamage(); cause != nil {
+		s.options.Logger.Error("reading a damaged log segment from its mirror; check the disk", "error", cause)
+	}
 	if cause := s.logs.VerifyCatalog(); cause != nil {
 		s.options.Logger.Error("replacing a damaged catalog; check the disk", "error", cause)
 		found = append(found, Damage{Part: PartCatalog, Cause: cause})

@@ -264,6 +264,12 @@ func (s *Store) replaceGeneration(shard cluster.Shard, change wal.Record, state 
 
 func (s *Store) registerShard(shard cluster.Shard, g wal.Generation, state *statedb.State) {
 	s.shards[shard] = &openedShard{s.logs.NewLog(g), state}
+	if s.options.ReadAppliedIndex != nil {
+		s.logs.TrackState(g, func() uint64 {
+			index, _ := s.options.ReadAppliedIndex(state.NewDurableReader()) // A state that cannot be read may need every entry.
+			return index
+		})
+	}
 }
 
 // Close completes the queued appends, makes the states durable and releases the store. If the store has failed,

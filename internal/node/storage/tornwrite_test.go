@@ -59,6 +59,7 @@ func TestTornAppendIsAtomicAndKeepsEarlierRecords(t *testing.T) {
 func TestRecordsThatRevertedToPaddingAreFound(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	writeEntries(t, fileSystem, 1, 60)
+	removeMirrors(t, fileSystem)
 	path, data := readLastSegment(t, fileSystem)
 	keptSize := len(bytes.TrimRight(data, "\x00")) / 2
 	editFile(t, fileSystem, path, func(data []byte) []byte { return slices.Concat(data[:keptSize], make([]byte, len(data)-keptSize)) })

@@ -50,6 +50,8 @@ type committer struct {
 	// buffer holds the records of a group, and outlines their outlines.
 	buffer, outlines []byte
 	saveSignal       chan struct{}
+	// stopped is closed after the last group.
+	stopped chan struct{}
 	// needsSegment makes the next group start a segment.
 	needsSegment atomic.Bool
 	goroutines   sync.WaitGroup
@@ -61,7 +63,7 @@ func (l *Store) Start(anchorPath string, initial Anchor, isWithheld bool) error 
 	if err != nil {
 		return err
 	}
-	c := &committer{logs: l, anchor: anchor, saveSignal: make(chan struct{}, 1)}
+	c := &committer{logs: l, anchor: anchor, saveSignal: make(chan struct{}, 1), stopped: make(chan struct{})}
 	c.hasWork.L = &c.mutex
 	if err := c.startSegment(); err != nil {
 		return errors.Join(err, anchor.file.Close())
@@ -69,11 +71,12 @@ func (l *Store) Start(anchorPath string, initial Anchor, isWithheld bool) error 
 	l.committer = c
 	c.goroutines.Go(c.commitQueue)
 	c.goroutines.Go(c.runCatalogSaver)
+	c.goroutines.Go(func() { l.runMirrorRemover(c.stopped) })
 	return nil
 }
 
 // runCatalogSaver saves the catalog on request, when appends pause, and after maxUnsavedTicks. A record that
-// the catalog covers needs neither its mirror nor its outline.
+// the catalog covers needs no outline.
 func (c *committer) runCatalogSaver() {
 	const tickInterval, maxUnsavedTicks = time.Second, 10
 	for ticks, unsavedTicks := time.Tick(tickInterval), 0; ; {
@@ -167,6 +170,7 @@ func (c *committer) Close() error {
 
 func (c *committer) commitQueue() {
 	defer close(c.saveSignal)
+	defer close(c.stopped)
 	var requests []request
 	for {
 		if requests = c.swapQueue(requests); len(requests) == 0 {

@@ -156,11 +156,8 @@ func (l *Store) readEntries(g Generation, low uint64, positions []uint64, maxByt
 		return nil, storefs.NewCorruptionError("no segment in %s holds position %d", l.directory, positions[0])
 	}
 	path := l.formatPath(starts[segment], segmentSuffix)
-	reader, err := OpenRecordReader(l.fileSystem, path, starts[segment])
-	if err != nil {
-		return nil, err
-	}
-	defer reader.File.Close()
+	reader := l.newMirroredReader(starts[segment])
+	defer reader.closeFiles()
 
 	var entries []disk.Entry
 	var current Record
@@ -170,14 +167,14 @@ func (l *Store) readEntries(g Generation, low uint64, positions []uint64, maxByt
 			break
 		}
 		if lastPosition := positions[len(positions)-1]; position+maxReadAhead/2 >= readAheadEnd && max(position, readAheadEnd) < lastPosition {
-			// Appends bypass the page cache, so each record would take a disk read of its own. An error
-			// of this hint does not matter.
+			// Appends bypass the page cache, so each record would take a disk read of its own.
 			start := max(position, readAheadEnd)
 			readAheadEnd = min(lastPosition, position+maxReadAhead)
-			_ = reader.File.Prefetch(int64(start-reader.start), int64(readAheadEnd-start))
+			reader.prefetchRange(start, readAheadEnd)
 		}
 		if i == 0 || position != positions[i-1] {
-			if current, _, err = reader.ReadRecord(position); err != nil {
+			var err error
+			if current, _, err = reader.readRecord(position); err != nil {
 				return entries, err
 			}
 		}

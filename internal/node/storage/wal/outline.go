@@ -55,11 +55,11 @@ func (r *outlineReader) findRecord(position uint64) (Record, int) {
 	return Record{}, 0
 }
 
-// removeReplayFiles removes the outline files or the mirrors of the segments before the one that holds savedPosition.
-func (l *Store) removeReplayFiles(suffix string, savedPosition uint64) error {
-	starts, err := l.listFiles(suffix)
+// removeOutlines removes the outline files of the segments before the one that holds savedPosition.
+func (l *Store) removeOutlines(savedPosition uint64) error {
+	starts, err := l.listFiles(outlineSuffix)
 	for _, start := range starts[:max(findSegment(starts, savedPosition), 0)] {
-		if removeErr := l.fileSystem.Remove(l.formatPath(start, suffix)); !errors.Is(removeErr, fs.ErrNotExist) {
+		if removeErr := l.fileSystem.Remove(l.formatPath(start, outlineSuffix)); !errors.Is(removeErr, fs.ErrNotExist) {
 			err = errors.Join(err, removeErr)
 		}
 	}

@@ -74,13 +74,10 @@ func (l *Log) writePositions(state disk.LogState, spans []recordSpan) (uint64, e
 
 // listSpans returns the log's records with entries in the segment that covers the positions [start, end).
 func (l *Log) listSpans(start, end uint64) (spans []recordSpan, err error) {
-	reader, err := OpenRecordReader(l.logs.fileSystem, l.logs.formatPath(start, segmentSuffix), start)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.File.Close()
+	reader := l.logs.newMirroredReader(start)
+	defer reader.closeFiles()
 	for position := start; position < end; {
-		record, next, err := reader.ReadRecord(position)
+		record, next, err := reader.readRecord(position)
 		if err != nil {
 			return nil, err
 		}

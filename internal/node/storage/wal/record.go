@@ -137,6 +137,15 @@ func decodeRecord(data []byte, position uint64) (r Record, size int) {
 	return r, size
 }
 
+// probeRecord is decodeRecord for a position at which no record need start. It checks the kind first, because a checksum may
+// cover all of data.
+func probeRecord(data []byte, position uint64) (r Record, size int) {
+	if len(data) <= recordHeaderSize || RecordKind(data[recordHeaderSize]) < RecordAppend || RecordKind(data[recordHeaderSize]) > RecordPrepare {
+		return Record{}, 0
+	}
+	return decodeRecord(data, position)
+}
+
 // A payloadDecoder consumes a payload. After a fault it is empty and returns zeros.
 type payloadDecoder struct {
 	rest      []byte

@@ -48,15 +48,12 @@ func (r *damagedReplay) skipTo(position uint64) {
 func (r *damagedReplay) replayValidRecords(data []byte, start uint64) {
 	damagedEnd := uint64(0)
 	for offset := r.Catalog.EndPosition - start; offset+recordHeaderSize < uint64(len(data)); {
-		// The kind is checked first, because a checksum may cover the rest of the segment.
-		if kind := RecordKind(data[offset+recordHeaderSize]); kind >= RecordAppend && kind <= RecordPrepare {
-			if next, size := decodeRecord(data[offset:], start+offset); size > 0 {
-				r.skipTo(start + offset)
-				r.applyRecord(&next)
-				offset += uint64(size)
-				r.Catalog.EndPosition = start + offset
-				continue
-			}
+		if next, size := probeRecord(data[offset:], start+offset); size > 0 {
+			r.skipTo(start + offset)
+			r.applyRecord(&next)
+			offset += uint64(size)
+			r.Catalog.EndPosition = start + offset
+			continue
 		}
 		if offset++; data[offset-1] != 0 {
 			damagedEnd = start + offset

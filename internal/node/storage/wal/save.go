@@ -46,12 +46,13 @@ func (l *Store) storeCatalog(saved *Catalog) error {
 		return err
 	}
 	l.mutex.Lock()
+	l.savedPosition = saved.EndPosition
 	for _, log := range l.Catalog.Logs {
 		savedCount, _ := slices.BinarySearch(log.recentPositions, saved.EndPosition)
 		log.recentPositions = slices.Delete(log.recentPositions, 0, savedCount)
 	}
 	l.mutex.Unlock()
-	return errors.Join(l.removeUnusedFiles(saved), l.removeReplayFiles(outlineSuffix, saved.EndPosition), l.removeReplayFiles(mirrorSuffix, saved.EndPosition))
+	return errors.Join(l.removeUnusedFiles(saved), l.removeOutlines(saved.EndPosition))
 }
 
 func (l *Store) writeIndexFile(g Generation, log *CatalogLog) error {
@@ -113,8 +114,10 @@ func (l *Store) removeUnusedFiles(saved *Catalog) error {
 	l.segmentStarts = l.segmentStarts[unusedCount:]
 	l.mutex.Unlock()
 	for _, start := range unusedStarts {
-		if err := l.fileSystem.Remove(l.formatPath(start, segmentSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		for _, suffix := range []string{mirrorSuffix, segmentSuffix} {
+			if err := l.fileSystem.Remove(l.formatPath(start, suffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
 		}
 	}
 
@@ -169,7 +172,7 @@ func (l *Store) CloneLogs(directory string, isSelected func(Generation) bool) er
 	}
 	for _, start := range l.getSegmentStarts() {
 		if start < saved.EndPosition {
-			names = append(names, filepath.Base(l.formatPath(start, segmentSuffix)))
+			names = append(names, filepath.Base(l.formatPath(start, segmentSuffix)), filepath.Base(l.formatPath(start, mirrorSuffix)))
 		}
 	}
 	if err := l.copyNamedFiles(names, directory); err != nil {

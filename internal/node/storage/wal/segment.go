@@ -38,7 +38,7 @@ func (w *segmentWriter) appendRecords(records []byte) error {
 	if offset+int64(filledSize) > w.fileSize && len(records) <= w.paddingSize/4 {
 		writeSize += w.paddingSize
 	}
-	writeSize += -writeSize & (directBlockSize - 1)
+	writeSize = roundUpToBlock(writeSize)
 	if writeSize > cap(w.buffer) || cap(w.buffer) > 4*maxGroupSize {
 		w.buffer = append(allocateAligned(writeSize+w.paddingSize), w.buffer...)
 	}

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"maps"
 	"path/filepath"
@@ -55,10 +54,18 @@ type Store struct {
 	*committer
 	failure *storefs.FailureLatch
 
-	// mutex guards Catalog and segmentStarts. It is never held during I/O. Other packages use Catalog only before Start.
+	// mutex guards the next four fields. It is never held during I/O. Other packages use Catalog only before Start.
 	mutex         sync.Mutex
 	Catalog       *Catalog
 	segmentStarts []uint64
+	// savedPosition is the EndPosition of the catalog file.
+	savedPosition uint64
+	// durableIndexReaders holds the arguments of TrackState.
+	durableIndexReaders map[Generation]func() uint64
+	// mirroredDamage is the result of TakeMirroredDamage, or nil.
+	mirroredDamage atomic.Pointer[error]
+	// damagedSegments has the start of each segment that keeps its mirror for good, as a key.
+	damagedSegments sync.Map
 	// isCatalogChanged says that Catalog has changed since runCatalogSaver last read this field.
 	isCatalogChanged atomic.Bool
 
@@ -79,7 +86,7 @@ type Sizes struct {
 
 // NewStore returns the logs in directory. The caller calls Create or Load, and then Start.
 func NewStore(fileSystem vfs.FS, directory string, sizes Sizes, failure *storefs.FailureLatch) *Store {
-	return &Store{fileSystem: fileSystem, directory: directory, sizes: sizes, failure: failure}
+	return &Store{fileSystem: fileSystem, directory: directory, sizes: sizes, failure: failure, durableIndexReaders: map[Generation]func() uint64{}}
 }
 
 func (l *Store) formatPath(number uint64, suffix string) string {
@@ -102,7 +109,7 @@ func (l *Store) listFiles(suffix string) ([]uint64, error) {
 
 // Create writes the catalog of an empty store.
 func (l *Store) Create(clusterID cluster.ID) error {
-	l.segmentStarts = nil
+	l.segmentStarts, l.savedPosition = nil, 0
 	l.Catalog = &Catalog{Version: FormatVersion, ClusterID: clusterID, Logs: map[Generation]*CatalogLog{}}
 	_, _ = rand.Read(l.Catalog.StoreID[:]) // it never fails
 	if err := storefs.CreateDirectory(l.fileSystem, l.directory); err != nil {
@@ -111,7 +118,7 @@ func (l *Store) Create(clusterID cluster.ID) error {
 	return l.writeCatalogFile(l.Catalog)
 }
 
-// Load reads the catalog file and replays the records after it. It writes only the records that it restores from a mirror.
+// Load reads the catalog file and replays the records after it. It writes only what a segment or its mirror lacks and the other has.
 func (l *Store) Load() (err error) {
 	copied, copyErr := l.readCatalogFile(catalogCopyName)
 	switch l.Catalog, err = l.readCatalogFile(catalogFileName); {
@@ -123,22 +130,26 @@ func (l *Store) Load() (err error) {
 	if err != nil {
 		return err
 	}
-	if l.segmentStarts, err = l.listFiles(segmentSuffix); err != nil {
+	l.savedPosition = l.Catalog.EndPosition
+	if err := l.restoreMissingSegments(); err != nil {
 		return err
 	}
 	firstSegment := findSegment(l.segmentStarts, l.Catalog.EndPosition)
 	if firstSegment < 0 && (l.Catalog.EndPosition > 0 || len(l.segmentStarts) > 0) {
 		return storefs.NewCorruptionError("no segment in %s holds position %d", l.directory, l.Catalog.EndPosition)
 	}
+	// ReplayPastDamage also reads the segments after the one at which this replay fails.
+	isEndKnown := make([]bool, len(l.segmentStarts))
+	for i := max(firstSegment, 0); i < len(l.segmentStarts); i++ {
+		if isEndKnown[i], err = l.mergeCopies(i); err != nil {
+			return err
+		}
+	}
 	for i := max(firstSegment, 0); i < len(l.segmentStarts); i++ {
 		if start := l.segmentStarts[i]; i > firstSegment && start != l.Catalog.EndPosition {
 			return storefs.NewCorruptionError("%w: those in %s end at position %d, but the next segment starts at %d", ErrLostRecords, l.directory, l.Catalog.EndPosition, start)
 		}
-		isEndKnown, err := l.restoreFromMirror(i)
-		if err != nil {
-			return err
-		}
-		if err := l.replaySegment(l.segmentStarts[i], isEndKnown); err != nil {
+		if err := l.replaySegment(l.segmentStarts[i], isEndKnown[i]); err != nil {
 			return err
 		}
 	}
@@ -259,20 +270,24 @@ func (l *Store) SyncTail(syncedPosition uint64) error {
 		return nil
 	}
 	start := l.segmentStarts[len(l.segmentStarts)-1]
-	position := max(syncedPosition, start)
-	if position == l.Catalog.EndPosition {
+	position := max(syncedPosition, start, l.savedPosition)
+	if position >= l.Catalog.EndPosition {
 		return nil
 	}
-	file, err := l.fileSystem.OpenReadWrite(l.formatPath(start, segmentSuffix), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+	for _, suffix := range []string{segmentSuffix, mirrorSuffix} {
+		path := l.formatPath(start, suffix)
+		tail, _, err := l.readSegmentTail(path, int64(position-start))
+		if suffix == mirrorSuffix && storefs.IsDamage(err) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		// ReplayPastDamage accepts a truncated segment.
+		if err := l.overwriteSegment(path, tail[:min(uint64(len(tail)), l.Catalog.EndPosition-position)], int64(position-start)); err != nil {
+			return err
+		}
 	}
-	tail := make([]byte, l.Catalog.EndPosition-position)
-	size, err := file.ReadAt(tail, int64(position-start))
-	if err == nil || errors.Is(err, io.EOF) { // ReplayPastDamage accepts a truncated segment.
-		_, err = file.WriteAt(tail[:size], int64(position-start))
-	}
-	return errors.Join(err, file.Sync(), file.Close())
+	return nil
 }
 
 // createSegment starts a segment, its mirror and its outline file at the catalog's end. It replaces those that hold no valid record.
