@@ -1472,6 +1472,9 @@ components:
         agent:
           $ref: "#/components/schemas/Key"
           description: The key that made the payment. A wallet with `agent_limits` requires it, unless `amount` is zero.
+        unlisted_payee:
+          type: boolean
+          description: Whether the payment counted in the cap of `unlisted_payees`. By default it counts there unless the wallet's policies have listed `payee` ever since the recovery.
         transaction_id: {$ref: "#/components/schemas/TransactionID"}
         payload_hash:
           $ref: "#/components/schemas/Hash"

@@ -46,6 +46,9 @@ type LostPayment struct {
 	Payee     Address `json:"payee"`
 	// Agent is the key that made the payment. A wallet with agent_limits requires it, unless Amount is zero.
 	Agent Key `json:"agent,omitzero"`
+	// IsUnlistedPayee says whether the payment counted in the cap of unlisted_payees. If it is nil, the payment counts there
+	// unless the wallet's policies have listed Payee ever since the recovery.
+	IsUnlistedPayee *bool `json:"unlisted_payee,omitzero"`
 	// Amount and Fee count against the caps, so both are zero for a withdrawal. Fee is in lamports or wei.
 	Amount Amount `json:"amount"`
 	Fee    uint64 `json:"fee,omitzero"`
@@ -67,7 +70,29 @@ func (p *LostPayment) Validate() error {
 func CompareLostPayments(a, b LostPayment) int {
 	return cmp.Or(strings.Compare(a.Wallet, b.Wallet), strings.Compare(a.RequestID, b.RequestID), bytes.Compare(a.TransactionID, b.TransactionID),
 		cmp.Compare(b.Amount, a.Amount), cmp.Compare(b.Fee, a.Fee), bytes.Compare(a.PayloadHash[:], b.PayloadHash[:]), cmp.Compare(a.getSourceRank(), b.getSourceRank()),
-		cmp.Compare(a.Payee.Chain, b.Payee.Chain), bytes.Compare(a.Payee.Bytes[:], b.Payee.Bytes[:]), bytes.Compare(b.Agent[:], a.Agent[:]))
+		cmp.Compare(a.Payee.Chain, b.Payee.Chain), bytes.Compare(a.Payee.Bytes[:], b.Payee.Bytes[:]), bytes.Compare(b.Agent[:], a.Agent[:]),
+		cmp.Compare(b.GetPayeeClass(), a.GetPayeeClass()))
+}
+
+// PayeeClass is LostPayment.IsUnlistedPayee as a comparable value.
+type PayeeClass uint8
+
+// The values of PayeeClass, which are stored.
+const (
+	PayeeUnstated PayeeClass = iota
+	PayeeListed
+	PayeeUnlisted
+)
+
+// GetPayeeClass converts IsUnlistedPayee.
+func (p *LostPayment) GetPayeeClass() PayeeClass {
+	switch {
+	case p.IsUnlistedPayee == nil:
+		return PayeeUnstated
+	case *p.IsUnlistedPayee:
+		return PayeeUnlisted
+	}
+	return PayeeListed
 }
 
 func (p *LostPayment) getSourceRank() int {

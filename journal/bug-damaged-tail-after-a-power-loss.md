@@ -12,7 +12,7 @@ interrupted write and dropped all later ones. Payments that only those three hel
 | Sync the outlines with their records | Not built. A plain power loss could keep the outline of a torn record, which would look like damage on all five nodes. |
 | Sync them after their records | Not built. It puts a second sync in series, and a damaged uncommitted entry still costs its replica. |
 | Repeat each group's outlines in the next group | Not built. It leaves out the last group, which is the case that cannot be told from a torn write. |
-| **Write each group to a mirror too, and sync both files at once** | A start copies each record that only the mirror has. One that neither file has was never acknowledged. The mirror is removed with the outlines. |
+| **Write each group to a mirror too, and sync both files at once** | A start copies each record that only the mirror has. One that neither file has was never acknowledged. |
 
 **Cost.** The log is written twice, with twice the syncs, and takes up to 128 MiB more. `BenchmarkNode` at 20,000 payments a second on two busy cores, in two alternating pairs:
 

@@ -65,15 +65,17 @@ func (l *Ledger) storeChange(b *state.Business, c *record.Change) {
 			}
 		}
 		b.Senders = l.selectSenders(b, change)
+		l.recordListEdit(b, change.BusinessPolicy)
 		b.SetPolicy(policy.NewBusiness(change.BusinessPolicy))
 		l.store.SetShared(l.store.MakeBusinessKey(state.PrefixBusinessPolicy, b.Number), c.Content)
 		l.store.Businesses.Put(b, len(c.Content))
 	case api.ChangeWalletPolicy:
 		w := l.store.LoadWallet(b, c.Wallet)
 		countDependencies(&b.AdminState, w.Policy, -1)
-		previousAgents := w.Policy.Agents
+		previous := w.Policy
 		w.SetPolicy(policy.NewWallet(l.store.DescribeChange(c, l.meta.Head.Time).WalletPolicy))
-		l.reportRemovedKeys(b.ID, c.Wallet, previousAgents, l.listUnexpiredAgents(w))
+		l.recordPayeeEdit(b, w, previous)
+		l.reportRemovedKeys(b.ID, c.Wallet, previous.Agents, l.listUnexpiredAgents(w))
 		countDependencies(&b.AdminState, w.Policy, 1)
 		links.InWallet, w.LastChange = w.LastChange, sequence
 		l.store.SetShared(l.store.MakeWalletKey(state.PrefixWalletPolicy, w.WalletKey), c.Content)

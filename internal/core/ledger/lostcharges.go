@@ -23,15 +23,18 @@ func (l *Ledger) replaceLine(r *lostRequest, line *api.LostPayment, countsOnlyLi
 	known := r.findListed(line)
 	isFirstInList := known == nil || known.ListSequence != listSequence
 	var knownAgent api.Key
+	var knownClass api.PayeeClass
 	if known != nil {
-		knownAgent = known.Agent
+		if knownAgent = known.Agent; known.Payee == line.Payee || !isFirstInList {
+			knownClass = known.PayeeClass
+		}
 	}
 	r.addLine(line)
-	// The first line of a transaction in a list has its largest amount. A line without an agent leaves the known one.
+	// The first line of a transaction in a list has its largest amount. A line without an agent or a payee class leaves the known one.
 	if listed := r.findListed(line); listed != nil && isFirstInList {
-		listed.Payee, listed.Agent = line.Payee, cmp.Or(line.Agent, knownAgent)
+		listed.Payee, listed.Agent, listed.PayeeClass = line.Payee, cmp.Or(line.Agent, knownAgent), cmp.Or(line.GetPayeeClass(), knownClass)
 	} else if listed != nil {
-		listed.Agent = cmp.Or(knownAgent, line.Agent)
+		listed.Agent, listed.PayeeClass = cmp.Or(knownAgent, line.Agent), cmp.Or(knownClass, line.GetPayeeClass())
 	}
 	if !line.IsDropped {
 		r.ReplaceDroppedSeals(line, listSequence, countsOnlyListed)
@@ -52,7 +55,7 @@ func (l *Ledger) settleLostRequest(r *lostRequest) {
 	}
 	r.Charges = slices.DeleteFunc(r.Charges, func(charge record.Charge) bool { return charge.Cost == record.Cost{} })
 	for _, added := range plan.Added {
-		r.payee, r.agent = added.Payee, added.Agent
+		r.payee, r.agent, r.payeeClass = added.Payee, added.Agent, added.PayeeClass
 		r.Charges, r.Charged = append(r.Charges, l.addLostCharge(r, added.Cost)), r.Charged.Add(added.Cost)
 	}
 	r.SealedAt = 0
@@ -72,7 +75,7 @@ func (l *Ledger) chargeSealInWindows(r *lostRequest) {
 // addLostCharge adds cost to the totals of r's business, wallet, payee and agent.
 func (l *Ledger) addLostCharge(r *lostRequest, cost record.Cost) record.Charge {
 	b, w, now := r.business, r.wallet, l.meta.Head.Time
-	charge := record.Charge{Cost: cost, Payee: r.payee, Agent: r.agent, Time: now, IsBusinessOnly: w == nil}
+	charge := record.Charge{Cost: cost, Payee: r.payee, Agent: r.agent, Time: now, IsBusinessOnly: w == nil, PayeeClass: r.payeeClass}
 	if w == nil {
 		//guard:effect I4 TestDroppedSealOfAMissingWalletCountsAndStaysConsumed
 		b.Signed.Add(api.Amount(cost.Amount), now)
@@ -83,7 +86,7 @@ func (l *Ledger) addLostCharge(r *lostRequest, cost record.Cost) record.Charge {
 	p.Record.Intent, p.Fee = api.Intent{Payee: r.payee, Amount: api.Amount(cost.Amount)}, cost.Fee
 	charge.HasPayeeTotal = w.Spending.NeedsPayeeTotal(w.Policy, &r.payee, now)
 	//guard:effect I4 TestLostPaymentsCountInScopedCaps
-	charge.Scope = l.findLostScope(r, cost)
+	charge.Scope = l.findLostScope(r, cost, l.classifyLostCharge(b, w, &charge))
 	if p.Record.SetScope(charge.Scope &^ policy.ScopeAgentCaps); charge.Scope.Has(policy.ScopeAgentCaps) {
 		//guard:effect I4 TestLostPaymentCountsForItsKeyAndAllSuccessors
 		l.addLostAgentCharge(b, w, &charge)
@@ -96,6 +99,7 @@ func (l *Ledger) addLostCharge(r *lostRequest, cost record.Cost) record.Charge {
 func (l *Ledger) refundLostCharge(r *lostRequest, charge *record.Charge, refund record.Cost) {
 	if refund != (record.Cost{}) {
 		l.refundCharge(r.business, r.wallet, charge, refund)
+		l.refundLostChargeSums(r.business, r.wallet, charge, refund)
 		charge.Cost, r.Charged = charge.Subtract(refund), r.Charged.Subtract(refund)
 	}
 }

@@ -22,7 +22,8 @@ type lostRequest struct {
 	requestID       string
 	payee           api.Address
 	// agent is zero if it is not known.
-	agent api.Key
+	agent      api.Key
+	payeeClass api.PayeeClass
 	// wallet and payment are nil if this log lacks them.
 	wallet  *state.Wallet
 	payment *Payment

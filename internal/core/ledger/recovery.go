@@ -32,6 +32,7 @@ func (l *Ledger) mayHaveLostPayments(b *state.Business) bool {
 
 // updateDataLoss takes a change of b's policy to next, before it is in force.
 func (l *Ledger) updateDataLoss(b *state.Business, c *record.Change, next *api.BusinessPolicy) {
+	l.updateLostChargeFields(b, c, next)
 	if c.FreezeAll != nil && l.hasRule(rule.UnknownOutcomes) {
 		l.store.Set(l.store.MakeBusinessKey(state.PrefixDataLoss, b.Number), nil)
 		//guard:effect I3 TestEachRecoveryNeedsItsOwnReconciliation

@@ -26,7 +26,7 @@ func (l *Ledger) checkScopedCaps(c *candidate, fee uint64, now int64) (scope pol
 		return scope, nil
 	}
 	limits, feeScope := w.Policy.UnlistedPayees, l.selectFeeScope(c, policy.ScopeUnlistedCap, fee)&policy.ScopeUnlistedFees
-	switch refusal := cmp.Or(policy.CheckUnlistedLimits(limits, amount, w.ComputeUnlistedBudget(now).Remaining), l.checkScopedFee(c, feeScope, fee, now)); {
+	switch refusal := cmp.Or(policy.CheckUnlistedLimits(limits, amount, l.store.ComputeUnlistedBudget(c.business, w, now).Remaining), l.checkScopedFee(c, feeScope, fee, now)); {
 	// A payment that went to the approvers stays outside the cap, even if the cap has room again.
 	case limits.RequiredApprovals > 0 && (refusal != nil || c.previousScope.Has(policy.ScopeUnlistedApprovals)):
 		return scope | policy.ScopeUnlistedApprovals, nil
@@ -77,8 +77,8 @@ func (l *Ledger) refundScopedCaps(b *state.Business, w *state.Wallet, charge *re
 
 // findLostScope returns the scope of r's charge of cost. It does not depend on the presence of the limits, because the lost log
 // may have added them.
-func (l *Ledger) findLostScope(r *lostRequest, cost record.Cost) (scope policy.Scope) {
-	if !r.wallet.Policy.ListsPayee(r.business.Policy, r.payee) {
+func (l *Ledger) findLostScope(r *lostRequest, cost record.Cost, isUnlisted bool) (scope policy.Scope) {
+	if isUnlisted {
 		scope = policy.ScopeUnlistedCap
 	}
 	if r.agent != (api.Key{}) {

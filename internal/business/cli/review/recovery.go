@@ -84,6 +84,9 @@ func FormatReconciliation(reconciliation *api.Reconciliation) string {
 		if p.Agent != (api.Key{}) {
 			line += " agent " + p.Agent.String()
 		}
+		if p.IsUnlistedPayee != nil {
+			line += fmt.Sprint(" unlisted_payee ", *p.IsUnlistedPayee)
+		}
 		if p.PayloadHash != (api.Hash{}) {
 			line += " payload_hash " + p.PayloadHash.String()
 		}

@@ -52,16 +52,21 @@ func (r *LostRequest) ReplaceDroppedSeals(line *api.LostPayment, listSequence ui
 type ChargePlan struct {
 	// Kept holds the part of each of Charges that stays. The rest is refunded.
 	Kept []Cost
-	// Added holds the cost, payee and agent of each new charge.
+	// Added holds the cost, payee, payee class and agent of each new charge.
 	Added []Charge
 }
 
-func (p *ChargePlan) addCharge(cost Cost, payee api.Address, agent api.Key) {
-	index := slices.IndexFunc(p.Added, func(added Charge) bool { return added.Payee == payee && added.Agent == agent })
+func (c *Charge) hasOwnerOf(other *Charge) bool {
+	return c.Payee == other.Payee && c.Agent == other.Agent && c.PayeeClass == other.PayeeClass
+}
+
+// addCharge adds cost for the payee, payee class and agent of owner.
+func (p *ChargePlan) addCharge(cost Cost, owner *Charge) {
+	index := slices.IndexFunc(p.Added, func(added Charge) bool { return added.hasOwnerOf(owner) })
 	if index >= 0 {
 		p.Added[index].Cost = p.Added[index].Add(cost)
 	} else if cost != (Cost{}) {
-		p.Added = append(p.Added, Charge{Cost: cost, Payee: payee, Agent: agent})
+		p.Added = append(p.Added, Charge{Cost: cost, Payee: owner.Payee, Agent: owner.Agent, PayeeClass: owner.PayeeClass})
 	}
 }
 
@@ -84,19 +89,21 @@ func (r *LostRequest) PlanCharges(payee api.Address, agent api.Key, hasWallet bo
 	for _, isDropped := range [...]bool{false, true} { // If both kinds describe a transaction, the admins' line decides.
 		for _, listed := range r.Listed {
 			if cost := listed.Min(unassigned); listed.IsDropped == isDropped {
-				cost = plan.keepCharges(r.Charges, cost, func(c *Charge) bool { return c.Payee == listed.Payee && c.Agent == listed.Agent })
-				shares, unassigned = append(shares, Charge{Cost: cost, Payee: listed.Payee, Agent: listed.Agent}), unassigned.Subtract(listed.Cost)
+				share := Charge{Payee: listed.Payee, Agent: listed.Agent, PayeeClass: listed.PayeeClass}
+				share.Cost = plan.keepCharges(r.Charges, cost, share.hasOwnerOf)
+				shares, unassigned = append(shares, share), unassigned.Subtract(listed.Cost)
 			}
 		}
 	}
 	for _, share := range shares {
 		lacksAgent := share.Agent == api.Key{}
-		plan.addCharge(plan.keepCharges(r.Charges, share.Cost, func(c *Charge) bool { return lacksAgent && c.Payee == share.Payee }), share.Payee, share.Agent)
+		matches := func(c *Charge) bool { return lacksAgent && c.Payee == share.Payee && c.PayeeClass == share.PayeeClass }
+		plan.addCharge(plan.keepCharges(r.Charges, share.Cost, matches), &share)
 	}
-	plan.addCharge(plan.keepCharges(r.Charges, unassigned, func(*Charge) bool { return true }), payee, agent)
+	plan.addCharge(plan.keepCharges(r.Charges, unassigned, func(*Charge) bool { return true }), &Charge{Payee: payee, Agent: agent})
 	for i, charge := range r.Charges {
 		if charge.IsBusinessOnly && hasWallet || len(r.Charges) > maxKeptCharges {
-			plan.addCharge(plan.Kept[i], charge.Payee, charge.Agent)
+			plan.addCharge(plan.Kept[i], &charge)
 			plan.Kept[i] = Cost{}
 		}
 	}

@@ -67,6 +67,10 @@ const (
 	TagFreezeTime
 	// TagMayHaveLostBusinesses is 1 in the metadata from the first recovery that freezes the shard under rule.PlatformConfirmations.
 	TagMayHaveLostBusinesses
+	// TagPayeeBaseline is, in a business, the log index of the recovery or lost charge from which it stores when each payee was listed.
+	TagPayeeBaseline
+	// TagFirstLostCharge is, in a business, the log index of the first lost charge of its current freeze.
+	TagFirstLostCharge
 
 	// TagLimit exceeds every tag.
 	TagLimit

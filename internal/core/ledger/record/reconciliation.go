@@ -17,7 +17,7 @@ func NewReconciliationChange(businessID string, r *api.Reconciliation) *Change {
 	for _, p := range slices.SortedFunc(slices.Values(r.Payments), api.CompareLostPayments) {
 		content = codec.AppendAddress(codec.AppendBytes(codec.AppendBytes(content, p.Wallet), p.RequestID), p.Payee)
 		content = codec.AppendBytes(codec.AppendUvarints(content, uint64(p.Amount), p.Fee), p.TransactionID)
-		content = append(append(codec.AppendBool(content, p.IsDropped), p.PayloadHash[:]...), p.Agent[:]...)
+		content = append(append(appendFlags(content, p.IsDropped, false, p.GetPayeeClass()), p.PayloadHash[:]...), p.Agent[:]...)
 	}
 	return NewChange(api.ChangeReconciliation, businessID, "", content)
 }
@@ -31,7 +31,13 @@ func readReconciliation(d *codec.Decoder) *api.Reconciliation {
 	for i := range r.Payments {
 		r.Payments[i] = api.LostPayment{
 			Wallet: d.ReadString(), RequestID: d.ReadString(), Payee: d.ReadAddress(),
-			Amount: api.Amount(d.ReadUvarint()), Fee: d.ReadUvarint(), TransactionID: d.ReadBytes(), IsDropped: d.ReadBool(),
+			Amount: api.Amount(d.ReadUvarint()), Fee: d.ReadUvarint(), TransactionID: d.ReadBytes(),
+		}
+		isDropped, isUnknownFlagSet, class := readFlags(d)
+		if r.Payments[i].IsDropped = isDropped; isUnknownFlagSet || class > api.PayeeUnlisted {
+			d.Fail("a lost payment has unknown flags")
+		} else if class != api.PayeeUnstated {
+			r.Payments[i].IsUnlistedPayee = new(class == api.PayeeUnlisted)
 		}
 		d.ReadFixed(r.Payments[i].PayloadHash[:])
 		d.ReadFixed(r.Payments[i].Agent[:])
@@ -94,7 +100,13 @@ type Charge struct {
 	IsBusinessOnly bool
 	// The rotations after WalletVersion of the wallet's policy pass the charge on. It is zero before rule.RotationOverlap.
 	WalletVersion uint64
+	// PayeeClass is that of its line. IsProvisional says that LostChargeSums.Provisional had it, and implies api.PayeeUnstated.
+	PayeeClass    api.PayeeClass
+	IsProvisional bool
 }
+
+// provisionalClass is the stored PayeeClass of a Charge with IsProvisional.
+const provisionalClass = api.PayeeUnlisted + 1
 
 // hasVersionFlag is added to a Charge's stored Scope if its WalletVersion follows.
 const hasVersionFlag = 1 << 7
@@ -109,7 +121,8 @@ type ListedTransaction struct {
 	// IsDropped says that one of them has api.LostPayment.IsDropped.
 	IsDropped bool
 	// Agent is zero if no line under rule.ReplacingLists has named one.
-	Agent api.Key
+	Agent      api.Key
+	PayeeClass api.PayeeClass
 }
 
 // HasID reports whether id equals t.ID, or one of them is a signature and the other the ID of its seal.
@@ -155,7 +168,10 @@ func (r *LostRequest) Append(data []byte) []byte {
 	data = codec.AppendUvarints(data, uint64(len(r.Charges)))
 	for _, charge := range r.Charges {
 		data = codec.AppendAddress(codec.AppendUvarints(data, charge.Amount, charge.Fee), charge.Payee)
-		data = appendFlagPair(codec.AppendUvarints(data, uint64(charge.Time)), charge.HasPayeeTotal, charge.IsBusinessOnly)
+		if charge.IsProvisional {
+			charge.PayeeClass = provisionalClass
+		}
+		data = appendFlags(codec.AppendUvarints(data, uint64(charge.Time)), charge.HasPayeeTotal, charge.IsBusinessOnly, charge.PayeeClass)
 		if data = append(data, byte(charge.Scope)); charge.WalletVersion != 0 {
 			data[len(data)-1] |= hasVersionFlag
 			data = codec.AppendUvarints(data, charge.WalletVersion)
@@ -165,7 +181,7 @@ func (r *LostRequest) Append(data []byte) []byte {
 	for _, listed := range r.Listed {
 		data = codec.AppendAddress(codec.AppendUvarints(codec.AppendBytes(data, listed.ID), listed.Amount, listed.Fee), listed.Payee)
 		hasAgent := listed.Agent != api.Key{}
-		if data = appendFlagPair(codec.AppendUvarints(data, listed.ListSequence), listed.IsDropped, hasAgent); hasAgent {
+		if data = appendFlags(codec.AppendUvarints(data, listed.ListSequence), listed.IsDropped, hasAgent, listed.PayeeClass); hasAgent {
 			data = append(data, listed.Agent[:]...)
 		}
 	}
@@ -185,7 +201,9 @@ func (r *LostRequest) Read(d *codec.Decoder) {
 	const minChargeSize = 24
 	for range d.ReadCount(minChargeSize) {
 		charge := Charge{Cost: Cost{d.ReadUvarint(), d.ReadUvarint()}, Payee: d.ReadAddress(), Time: int64(d.ReadUvarint())}
-		charge.HasPayeeTotal, charge.IsBusinessOnly = readFlagPair(d)
+		if charge.HasPayeeTotal, charge.IsBusinessOnly, charge.PayeeClass = readFlags(d); charge.PayeeClass == provisionalClass {
+			charge.PayeeClass, charge.IsProvisional = api.PayeeUnstated, true
+		}
 		if charge.Scope = policy.Scope(d.ReadUint8()); charge.Scope.Has(hasVersionFlag) {
 			charge.Scope, charge.WalletVersion = charge.Scope&^hasVersionFlag, d.ReadUvarint()
 		}
@@ -195,25 +213,26 @@ func (r *LostRequest) Read(d *codec.Decoder) {
 	for d.Len() > 0 {
 		listed := ListedTransaction{ID: slices.Clone(d.ReadAliasedBytes()), Cost: Cost{d.ReadUvarint(), d.ReadUvarint()}, Payee: d.ReadAddress(), ListSequence: d.ReadUvarint()}
 		var hasAgent bool
-		if listed.IsDropped, hasAgent = readFlagPair(d); hasAgent {
+		if listed.IsDropped, hasAgent, listed.PayeeClass = readFlags(d); hasAgent {
 			d.ReadFixed(listed.Agent[:])
 		}
 		r.Listed = append(r.Listed, listed)
 	}
 }
 
-// appendFlagPair appends one byte, which equals that of codec.AppendBool unless second is set.
-func appendFlagPair(data []byte, first, second bool) []byte {
+// appendFlags appends one byte, which equals that of codec.AppendBool unless second or class is set.
+func appendFlags(data []byte, first, second bool, class api.PayeeClass) []byte {
 	if data = codec.AppendBool(data, first); second {
 		data[len(data)-1] |= 2
 	}
+	data[len(data)-1] |= byte(class) << 2
 	return data
 }
 
-func readFlagPair(d *codec.Decoder) (first, second bool) {
+func readFlags(d *codec.Decoder) (first, second bool, class api.PayeeClass) {
 	flags := d.ReadUint8()
-	if flags > 3 {
-		d.Fail("a pair of flags is above 3")
+	if flags > 15 {
+		d.Fail("a byte of flags is above 15")
 	}
-	return flags&1 != 0, flags&2 != 0
+	return flags&1 != 0, flags&2 != 0, api.PayeeClass(flags >> 2)
 }

@@ -68,6 +68,8 @@ const (
 	PrefixDoubtfulRequest = 'q' // business, serial: wallet ID, request ID, payee and agent that the next reconciliation charges
 	PrefixLostTransaction = 'w' // hash of wallet and of a payload's hash or a reference: request ID (lostbytes.go)
 	prefixLostRequest     = 'x' // hash of wallet and request ID: LostRequest
+	prefixLostCharges     = 'p' // business, wallet ID: record.LostChargeSums
+	prefixPayeeListing    = 't' // hash of business and PayeeListing: log index of the edit that added it
 
 	PrefixKeyBatch    = 'K' // batch ID: KeyBatch without its dealings
 	prefixDealing     = 'D' // batch ID, dealer: dealing

@@ -21,8 +21,10 @@ func (w *Wallet) SetUnlistedTotal(total policy.DayTotal[api.Amount]) {
 }
 
 // ComputeUnlistedBudget requires a policy with unlisted_payees.
-func (w *Wallet) ComputeUnlistedBudget(now int64) api.UnlistedBudget {
+func (s *Store) ComputeUnlistedBudget(b *Business, w *Wallet, now int64) api.UnlistedBudget {
 	total := w.GetUnlistedTotal()
+	//guard:effect I4 ledger.TestLostPaymentCountsAsUnlistedInEitherOrder
+	total.Add(api.Amount(s.sumDelistedCharges(b, w, now).Amount), now)
 	return policy.ComputeUnlistedBudget(w.Policy.UnlistedPayees, total.Get(now), w.Reservations.Unlisted)
 }
 

@@ -80,7 +80,8 @@ func (b *Business) GetDayFees(now int64) api.Amount {
 func (s *Store) NewFeeCheck(b *Business, w *Wallet, feeScope policy.Scope, agent api.Key, now int64) policy.FeeCheck {
 	check := policy.NewFeeCheck(b.Policy, w.Policy, w.ChainID)
 	if feeScope.Has(policy.ScopeUnlistedFees) {
-		check.AddCap(api.CapUnlistedDaily, &w.Policy.UnlistedPayees.DailyCap, w.GetUnlistedFees(now), w.Reservations.UnlistedFees)
+		fees := s.sumDelistedCharges(b, w, now).Add(record.Cost{Fee: uint64(w.GetUnlistedFees(now))}).Fee
+		check.AddCap(api.CapUnlistedDaily, &w.Policy.UnlistedPayees.DailyCap, api.Amount(fees), w.Reservations.UnlistedFees)
 	}
 	if feeScope.Has(policy.ScopeAgentFees) {
 		limits, sealed, reserved := w.Policy.AgentLimits[agent], s.LoadAgentSpending(w, agent).Fees, w.Reservations.AgentFees[agent]

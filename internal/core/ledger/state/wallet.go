@@ -237,7 +237,7 @@ func (s *Store) DescribeWallet(b *Business, w *Wallet, now int64) api.Wallet {
 	}
 	s.NewFeeCheck(b, w, policy.SelectCappedFeeScope(b.Policy, w.Policy, 0), api.Key{}, now).LimitBudget(description.Budget.Fees)
 	if w.Policy.UnlistedPayees != nil {
-		description.Budget.Unlisted = new(w.ComputeUnlistedBudget(now))
+		description.Budget.Unlisted = new(s.ComputeUnlistedBudget(b, w, now))
 		description.Budget.Unlisted.FeesRemaining = s.NewFeeCheck(b, w, policy.ScopeUnlistedFees, api.Key{}, now).ComputeLargestFee()
 	}
 	return description

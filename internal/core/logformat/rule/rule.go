@@ -196,6 +196,9 @@ const (
 	FreezeCounts Rule = 5
 	// A payment that payments_per_minute allows at its own timestamp, but not at log time, gets 429 and keeps its request ID.
 	LaggingRateLimits Rule = 5
+	// A lost payment counts for unlisted_payees as its line says, or else unless its payee has been listed ever since the recovery.
+	// Until the unfreeze, a wallet with a lost payment of no agent cannot gain agent_limits.
+	LostPolicyEdits Rule = 5
 	// A wallet whose key is abandoned takes no payment or withdrawal.
 	AbandonedWallets Rule = 5
 	// A dropped seal without an ID is a request that may have been signed, unless this log has decided its request ID.
