@@ -60,6 +60,8 @@ type NodeStatus struct {
 	// IsSiblingMissingHistory says that, for a shard that this node does not hold, no other node of the operator reports
 	// all history segments now.
 	IsSiblingMissingHistory bool `json:"sibling_missing_history,omitzero"`
+	// LostShards lists the shards of which the node's latest applied recovery found no log, and that no node has shown since.
+	LostShards []int `json:"lost_shards,omitempty"`
 	// IdentityKeys lists those of the key files that the node has loaded.
 	IdentityKeys []Key `json:"identity_keys,omitempty"`
 }

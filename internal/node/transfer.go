@@ -46,5 +46,6 @@ func (n *Node) describeTransfers(status *api.NodeStatus) {
 	segments := n.set.GetHistoryStatus()
 	status.MissingCheckpoints = n.checkpointRate.describeTransfer(n.set.EstimateDownloads())
 	status.MissingHistory = n.segmentRate.describeTransfer(segments.MissingCount, uint64(segments.MissingSize))
+	status.LostShards = n.set.ListLostShards()
 	status.IsSiblingMissingHistory = n.set.IsSiblingMissingHistory()
 }

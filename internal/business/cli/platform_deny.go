@@ -164,9 +164,9 @@ func (s *session) replaceAfterConfirmation(payees []api.Address) error {
 }
 
 func (s *session) listDeniedPayees([]string) error {
-	list, err := s.client.GetDeniedPayees(s.ctx)
-	if err != nil {
-		return err
+	list, readErr := s.client.GetDeniedPayees(s.ctx)
+	if list == nil {
+		return readErr
 	}
 	if len(list.IncompleteShards) > 0 {
 		s.printMessage("Warning: shards %v do not deny all of these addresses. Repeat the last change, or pass the intended list to `set`.", list.IncompleteShards)
@@ -175,5 +175,8 @@ func (s *session) listDeniedPayees([]string) error {
 	for _, payee := range list.Payees {
 		fmt.Fprintln(&text, payee)
 	}
-	return s.printResult(list, text.String())
+	if err := s.printResult(list, text.String()); err != nil || readErr == nil {
+		return err
+	}
+	return fmt.Errorf("the list is only that of the shards that answered: %w", readErr)
 }

@@ -50,6 +50,16 @@ func (s *Set) HasAllReplicas() bool {
 	})
 }
 
+// ListLostShards returns api.NodeStatus.LostShards.
+func (s *Set) ListLostShards() (shards []int) {
+	for _, id := range s.config.LostShards {
+		if s.isLost(id) {
+			shards = append(shards, int(id))
+		}
+	}
+	return shards
+}
+
 // isLost reports whether a recovery has found no log of a shard, and no node has shown one since. Nothing may wait for it.
 func (s *Set) isLost(id cluster.Shard) bool {
 	return slices.Contains(s.config.LostShards, id) && !s.shards[id].GetStatus().IsHosted &&

@@ -23,7 +23,9 @@ type EraseOptions struct {
 	OwnNode
 	// DataBackups holds results of `cuvane operator backup`, which together have every shard.
 	DataBackups []string
-	Logger      *slog.Logger
+	// AbandonsLostShards accepts that a backup of a lost shard, if one is found later, no longer opens its wallets.
+	AbandonsLostShards bool
+	Logger             *slog.Logger
 }
 
 // Erase deletes one node's key files of earlier epochs, unless a replica or a backup still needs them (K8).
@@ -52,7 +54,11 @@ func Erase(ctx context.Context, options *EraseOptions, output io.Writer) error {
 	if err := checkReplicas(report, manifests.GetNewest().Epoch); err != nil {
 		return fmt.Errorf("nothing was erased: %w", err)
 	}
-	walletCount, err := options.checkBackups(ctx, keyring)
+	if len(report.LostShards) > 0 && !options.AbandonsLostShards {
+		return fmt.Errorf("nothing was erased: a recovery has found no log of shards %v, and a backup of them would need the earlier keys: "+
+			"recover them, or give up their wallets with --abandon-lost-shards", report.LostShards)
+	}
+	walletCount, err := options.checkBackups(ctx, keyring, report.LostShards)
 	if err != nil {
 		return fmt.Errorf("nothing was erased: %w", err)
 	}
@@ -72,7 +78,7 @@ func checkReplicas(report *health.Report, epoch api.KeyEpoch) error {
 	}
 	for shard, operators := range report.ListRefreshedOperators(epoch) {
 		//guard:reject K8 TestErasureNeedsFiveRefreshedVotersOfEveryShard
-		if missing := operators.ListMissingNumbers(); missing != nil {
+		if missing := operators.ListMissingNumbers(); missing != nil && !report.IsLost(shard) {
 			return explainMissingVoters(report, fmt.Errorf(
 				"in shard %d, operators %v have no caught-up voter, or one that still needs a key from before epoch %d: see `cuvane status`", shard, missing, epoch))
 		}
@@ -81,7 +87,7 @@ func checkReplicas(report *health.Report, epoch api.KeyEpoch) error {
 }
 
 // checkBackups returns the number of wallets whose shares the backups give without any other file.
-func (o *EraseOptions) checkBackups(ctx context.Context, keyring *config.Keyring) (walletCount int, _ error) {
+func (o *EraseOptions) checkBackups(ctx context.Context, keyring *config.Keyring, lostShards []int) (walletCount int, _ error) {
 	manifests := keyring.Credentials.Manifests
 	keys, err := o.loadKeyBackup(keyring, manifests.GetNewest())
 	if err != nil {
@@ -104,12 +110,15 @@ func (o *EraseOptions) checkBackups(ctx context.Context, keyring *config.Keyring
 		}
 		verified = append(verified, shards...)
 	}
-	return countRestorableWallets(verified, manifests.GetNewest())
+	return countRestorableWallets(verified, manifests.GetNewest(), lostShards)
 }
 
-// countRestorableWallets requires a copy of each shard of current that needs no earlier key.
-func countRestorableWallets(verified []node.VerifiedShard, current *cluster.Manifest) (walletCount int, _ error) {
+// countRestorableWallets requires a copy of each shard of current that needs no earlier key, except of lostShards.
+func countRestorableWallets(verified []node.VerifiedShard, current *cluster.Manifest, lostShards []int) (walletCount int, _ error) {
 	for shard := range cluster.Shard(current.ShardCount) {
+		if slices.Contains(lostShards, int(shard)) {
+			continue
+		}
 		index := slices.IndexFunc(verified, func(v node.VerifiedShard) bool {
 			//guard:require K8 TestErasureNeedsABackupOfEveryShardFromAfterTheRefresh
 			return v.Shard == shard && v.NeededEpoch == current.Epoch

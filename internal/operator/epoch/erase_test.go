@@ -44,7 +44,7 @@ func TestErasureNeedsABackupOfEveryShardFromAfterTheRefresh(t *testing.T) {
 		"no --backup has shard 0": {{Shard: 1, NeededEpoch: 1}},
 		"no --backup has shard 1": {{Shard: 1}, {Shard: 0, NeededEpoch: 1}},
 	} {
-		_, err := countRestorableWallets(verified, current)
+		_, err := countRestorableWallets(verified, current, nil)
 		expectError(t, err, expected)
 	}
 }

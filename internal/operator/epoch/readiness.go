@@ -32,6 +32,9 @@ func (o *ApproveOptions) checkCluster(ctx context.Context, keyring *config.Keyri
 	defer caller.CloseIdleConnections()
 	var all api.EndangeredWallets
 	for shard, nodeURL := range ownURLs {
+		if report.IsLost(shard) {
+			continue
+		}
 		var found api.EndangeredWallets
 		target := fmt.Sprintf("%s?shard=%d&departing=%d", api.EndangeredWalletsPath, shard, max(o.Replaced, o.Vacated))
 		if err := caller.callNode(ctx, "GET", nodeURL, target, nil, &found); err != nil {
@@ -75,6 +78,9 @@ func checkNodes(report *health.Report, operator cluster.Operator, successor *clu
 		}
 	}
 	for shard, operators := range voters {
+		if shard > 0 && report.IsLost(shard) { // Shard 0 selects the successor.
+			continue
+		}
 		//guard:reject K7 TestApprovalNeedsThreeContinuingVotersInTheCurrentEpoch
 		if continuing := operators & successor.SelectSlots(cluster.SlotRotated, cluster.SlotCarried); continuing.Len() < cluster.Threshold || ownURLs[shard] == "" {
 			return nil, explainMissingVoters(report, fmt.Errorf(

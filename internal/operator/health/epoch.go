@@ -46,6 +46,9 @@ func (r *Report) listShardProgress() (progress []api.ReplicaStatus, votersOfAll 
 	}
 	progress, votersOfAll = make([]api.ReplicaStatus, r.ShardCount), cluster.AllOperators
 	for shard, byOperator := range byShard {
+		if r.IsLost(shard) {
+			continue
+		}
 		var voters []api.ReplicaStatus
 		for operator := range cluster.AllOperators.All() {
 			if replica, isVoter := byOperator[int(operator)]; isVoter {
@@ -88,9 +91,9 @@ func (r *Report) AddEpochProgress(manifests *cluster.ManifestChain) {
 			p.SelectedManifest, newest.Epoch+1)
 	case newest.Epoch == 0:
 		return
-	case p.SwitchedShardCount < r.ShardCount:
+	case p.SwitchedShardCount < r.ShardCount-len(r.LostShards):
 		p.NextStep = "wait: a shard switches once three continuing operators run it with their old and new key files"
-	case p.RetiredShardCount == r.ShardCount:
+	case p.RetiredShardCount == r.ShardCount-len(r.LostShards):
 		p.NextStep = r.describeErasure(manifests)
 	case absent&newest.SelectSlots(cluster.SlotReplaced) != 0:
 		p.NextStep = fmt.Sprintf("the new operator %d starts its node with chain.json beside its key file and an empty data_dir, and waits until it is ready",
@@ -169,8 +172,10 @@ func (r *Report) describeErasure(manifests *cluster.ManifestChain) string {
 		}
 	}
 	refreshed := cluster.AllOperators
-	for _, operators := range r.ListRefreshedOperators(manifests.GetNewest().Epoch) {
-		refreshed &= operators
+	for shard, operators := range r.ListRefreshedOperators(manifests.GetNewest().Epoch) {
+		if !r.IsLost(shard) {
+			refreshed &= operators
+		}
 	}
 	switch reconciliation := r.DescribeUnreconciledSeals(); {
 	case names == nil:

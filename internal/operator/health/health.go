@@ -43,6 +43,8 @@ type Report struct {
 	Nodes      []Node   `json:"nodes"`
 	// UnavailableShards lists the shards that cannot sign.
 	UnavailableShards []int `json:"unavailable_shards,omitempty"`
+	// LostShards lists those of them that a recovery has found no log of. A key epoch does not wait for them.
+	LostShards []int `json:"lost_shards,omitempty"`
 	// KeyEpoch is nil until the cluster selects a successor of its first manifest.
 	KeyEpoch *EpochProgress `json:"key_epoch,omitempty"`
 }
@@ -100,6 +102,7 @@ func CollectFrom(ctx context.Context, c *client.Client, description *api.Cluster
 func NewReport(clusterID api.Hash, shardCount int, nodes []Node) *Report {
 	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Or(a.Operator-b.Operator, a.Number-b.Number) })
 	report := &Report{ClusterID: clusterID, ShardCount: shardCount, State: Healthy, Problems: []string{}, Nodes: nodes}
+	report.LostShards = report.listLostShards()
 	report.checkShards()
 	report.checkHistoryCopies()
 	report.checkDuplicates()
