@@ -9,7 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
-func TestDelayedRecordOfEntryVersion2IsInThePeriodOfItsEvent(t *testing.T) {
+func TestUntilFindsADelayedRecordOfEntryVersion2(t *testing.T) {
 	f := newFixture(t)
 	f.mirror, f.meta.Version = nil, logformat.EntryVersion2
 	applyInVersion2 := func(commands []byte) {
@@ -22,10 +22,13 @@ func TestDelayedRecordOfEntryVersion2IsInThePeriodOfItsEvent(t *testing.T) {
 	applyInVersion2(logformat.AppendSeal(nil, seal))
 	f.now += time.Minute.Milliseconds()
 	applyInVersion2(logformat.AppendRecord(nil, newRecord(seal)))
-	lister := f.openLister(admin1.key)
-	for logTime, expectedEarlierCount := range map[int64]int{sealedAt + 1: 0, f.now + 1: 1} {
-		bound := record.ConvertTime(logTime)
-		expectEqual(t, "payments until the bound", len(must(lister.ListPayments(api.PaymentFilter{Until: bound}, "", 9)).Items), expectedEarlierCount)
-		expectEqual(t, "payments since the bound", len(must(lister.ListPayments(api.PaymentFilter{Since: bound}, "", 9)).Items), 1-expectedEarlierCount)
+	for range 2 { // The second time follows the upgrade.
+		lister := f.openLister(admin1.key)
+		for logTime, expectedEarlierCount := range map[int64]int{sealedAt - 1: 0, sealedAt + 1: 1, f.now + 1: 1} {
+			bound := record.ConvertTime(logTime)
+			expectEqual(t, "payments until the bound", len(must(lister.ListPayments(api.PaymentFilter{Until: bound}, "", 9)).Items), expectedEarlierCount)
+			expectEqual(t, "payments since the bound", len(must(lister.ListPayments(api.PaymentFilter{Since: bound}, "", 9)).Items), 1-expectedEarlierCount)
+		}
+		f.apply(nil)
 	}
 }

@@ -144,7 +144,7 @@ func (q *paymentQuery) addIfMatching(record *record.Payment, logTime int64) {
 
 func (q *paymentQuery) addFinalIfMatching(sequence uint64, event *record.Event) {
 	index := len(q.page.Items)
-	if q.addIfMatching(event.Payment, q.getFilterTime(q.business, event)); index < len(q.page.Items) {
+	if q.addIfMatching(event.Payment, event.Payment.DecidedAt); index < len(q.page.Items) {
 		q.describeLosses(q.business, sequence, event, &q.page.Items[index])
 	}
 }
@@ -214,7 +214,8 @@ func (q *paymentQuery) findLastEvent() uint64 {
 	if q.filter.Until.IsZero() {
 		return q.business.EventCount
 	}
-	return countEventsUntil(&q.store, q.business, findLastRecordTime(&q.store, q.business, q.filter.Until.UnixMilli()))
+	lastUnindexed := q.store.FindLastUnverifiedEvent(q.business, q.meta.Version)
+	return max(lastUnindexed, countEventsUntil(&q.store, q.business, findLastRecordTime(&q.store, q.business, q.filter.Until.UnixMilli())))
 }
 
 // scanFinal reads the business's events backwards from start, or from the result of findLastEvent.

@@ -11,19 +11,7 @@ import (
 // The time filters of a list apply to a payment's DecidedAt, but events are ordered by the time at which its
 // signature was recorded. That is less than MaxUnindexedDelay later, unless an outage fell between the two. For
 // each minute with such a payment, the ledger stores the time of the last record, so a list knows where to start.
-
-// getFilterTime returns the time of a final payment's event for the filters. A delayed payment from before entry version 3
-// is not in that index, so it keeps the event's time. Adjacent periods then still hold it once.
-func (q *paymentQuery) getFilterTime(b *state.Business, event *record.Event) int64 {
-	decidedAt := event.Payment.DecidedAt
-	if !event.IsDelayedPayment() || q.isTooOld(decidedAt) == q.isTooOld(event.Time) && q.isTooNew(decidedAt) == q.isTooNew(event.Time) {
-		return decidedAt
-	}
-	if _, isIndexed := q.store.Get(q.store.MakeDelayKey(b, event.Payment)); isIndexed {
-		return decidedAt
-	}
-	return event.Time
-}
+// The events from before entry version 3 have no such index, so a list starts no earlier than at the last of them.
 
 // countEventsUntil returns the number of b's events whose time is at most logTime.
 func countEventsUntil(s *state.Store, b *state.Business, logTime int64) uint64 {
