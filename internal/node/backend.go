@@ -28,6 +28,8 @@ func (b backend) GetRecoveryTime(id cluster.Shard) uint64 {
 	return b.node.set.GetShards()[id].GetRecoveryTime()
 }
 
+func (b backend) ListLostShards() []int { return b.node.set.ListLostShards() }
+
 func (b backend) IsRefusingCalls() bool { return b.node.set.IsRefusingCalls() }
 
 func (b backend) OfferCall(id cluster.Shard, call *watchdog.Call) {

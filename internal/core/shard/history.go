@@ -70,7 +70,7 @@ func (s *Set) GetHistoryStatus() (total history.Status) {
 func (s *Set) IsSiblingMissingHistory() bool {
 	view, self := s.Peers.GetView(), s.config.Self
 	return slices.ContainsFunc(s.shards, func(shard *Shard) bool {
-		return !shard.GetStatus().IsHosted && !slices.ContainsFunc(view.Peers, func(peer peers.Peer) bool {
+		return !shard.GetStatus().IsHosted && !s.isLost(shard.id) && !slices.ContainsFunc(view.Peers, func(peer peers.Peer) bool {
 			if peer.ID == self || peer.ID.Operator() != self.Operator() {
 				return false
 			}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -27,15 +28,28 @@ func (c *call) resolveListedShard(manifest *cluster.Manifest) error {
 	return nil
 }
 
+func (c *call) formatNextShardCursor() string {
+	if c.isLastShard {
+		return ""
+	}
+	return fmt.Sprintf("%d:", c.shard+1)
+}
+
+// listsLostShard reports whether a platform key asks for the businesses of a lost shard, which has no leader to say that it has none.
+func (s *Server) listsLostShard(c *call) bool {
+	return c.getRoute().path == businessesPath && slices.Contains(s.config.Backend.ListLostShards(), int(c.shard)) &&
+		slices.Contains(s.config.Backend.GetManifests().GetNewest().PlatformKeys, [32]byte(c.key)) && s.verifyCall(c, nil) == nil
+}
+
 func prepareListBusinesses(c *call, q *queryParser) (reader, error) {
 	_, cursor, _ := strings.Cut(q.takeText("cursor"), ":")
-	shard, isLastShard, limit := c.shard, c.isLastShard, q.takeLimit()
+	shard, nextShardCursor, limit := c.shard, c.formatNextShardCursor(), q.takeLimit()
 	return reader{list: func(l *query.Lister) (any, error) {
 		page, err := l.ListBusinesses(cursor, limit)
 		if page.NextCursor != "" {
 			page.NextCursor = fmt.Sprintf("%d:%s", shard, page.NextCursor)
-		} else if !isLastShard {
-			page.NextCursor = fmt.Sprintf("%d:", shard+1)
+		} else {
+			page.NextCursor = nextShardCursor
 		}
 		return page, err
 	}}, nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"strconv"
 	"time"
 
@@ -81,6 +82,8 @@ func (s *Server) answerRequest(c *call, request *httpRequest) response {
 	switch err := s.validateCall(c, idErr); {
 	case err != nil:
 		return s.newErrorResponse(c, cmp.Or(s.verifyCall(c, nil), err)) // 401 precedes 400.
+	case s.listsLostShard(c):
+		return s.newJSONResponse(http.StatusOK, api.Page[api.BusinessSummary]{Items: []api.BusinessSummary{}, NextCursor: c.formatNextShardCursor()})
 	case c.getRoute().isLocal:
 		return s.readOwnReplica(c)
 	case c.getRoute().prepareRead != nil:

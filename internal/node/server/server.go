@@ -32,6 +32,8 @@ type Backend interface {
 	LocateLeader(cluster.Shard) cluster.NodeID
 	// GetRecoveryTime is shard.Shard.GetRecoveryTime.
 	GetRecoveryTime(cluster.Shard) uint64
+	// ListLostShards is shard.Set.ListLostShards.
+	ListLostShards() []int
 	// IsRefusingCalls is shard.Set.IsRefusingCalls.
 	IsRefusingCalls() bool
 	// OfferCall is shard.Shard.OfferCall.

@@ -54,6 +54,9 @@ func (p *Participant) writeDroppedPayments(dropped *appliedLog, plan Plan) error
 	if err := cmp.Or(dropped.err, err); err != nil {
 		return err
 	}
+	if len(payments) == 0 { // The command line rejects an empty file.
+		return nil
+	}
 	var lines []byte
 	for _, payment := range payments {
 		line, err := json.Marshal(payment)

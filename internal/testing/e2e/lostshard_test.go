@@ -36,6 +36,7 @@ func TestKeyEpochFinishesBesideALostShard(t *testing.T) {
 	f.startNodes(all...)
 
 	f.runCommand(0, "", "profile", "set", "test", "--dev", f.getPath("dev.json"))
+	f.runCommand(0, f.businesses[2], "business", "list", "--profile", "test")
 	f.runCommand(5, "shards [1] of", "platform", "deny-payees", "add", payee.String(), "--profile", "test", "--timeout", "3s")
 	if output := f.runCommand(9, "shards [1] of", "platform", "deny-payees", "list", "--profile", "test", "--timeout", "3s"); !strings.Contains(output, payee.String()) {
 		t.Errorf("the list lacks the other shards' payee: %s", output)

@@ -22,6 +22,7 @@ func TestNodeDoesNotWaitForALostShard(t *testing.T) {
 		for _, n := range s.nodes {
 			s.waitUntil(2*recoveryTimeout, "the node has all its replicas", n.process.set.HasAllReplicas)
 			s.waitUntil(2*recoveryTimeout, "the node is ready", n.process.set.IsReady)
+			s.require(!n.process.set.IsSiblingMissingHistory(), "a drain of node %v would wait for the lost shard's segments", n.id)
 		}
 	})
 }

@@ -35,3 +35,6 @@ func (n *Node) signReceipt(id cluster.Shard, verdict receipt.VerdictLeaf) (*api.
 
 // GetRecoveryTime implements server.Backend.
 func (n *Node) GetRecoveryTime(cluster.Shard) uint64 { return n.RecoveryTime.Load() }
+
+// ListLostShards implements server.Backend.
+func (*Node) ListLostShards() []int { return nil }
