@@ -1114,6 +1114,7 @@ components:
         damaged_archive_count: {type: integer, description: Archive files that failed their latest check.}
         missing_checkpoints: {$ref: "#/components/schemas/Transfer"}
         missing_history: {$ref: "#/components/schemas/Transfer"}
+        lost_shards: {type: array, items: {type: integer}, description: "The latest applied recovery found no log of these shards, and no node has shown one since."}
         sibling_missing_history: {type: boolean, description: "For a shard that this node does not hold, no other node of the operator reports all history segments now."}
         identity_keys: {type: array, items: {$ref: "#/components/schemas/Key"}, description: Those of the key files that the node has loaded.}
     EpochProposal:

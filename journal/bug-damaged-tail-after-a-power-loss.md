@@ -24,4 +24,7 @@ interrupted write and dropped all later ones. Payments that only those three hel
 
 The cluster's throughput was not measured again. The same record damaged in both files is handled as before.
 
+**Why that rest has no fix.** A record whose every copy is gone may have been any shard's vote or acknowledgement, and the disk then equals one that never wrote it. Storing its shard once more is a third copy, and the same case
+returns when that is damaged too. So each further copy makes the case rarer, and none removes it. `storage.TestRecordThatIsLostInBothCopiesCostsOnlyItsShard` is expected to fail.
+
 **Tests.** `storage.TestDamagedTailAfterAPowerLossCostsNothing`, `TestUnreadableTailAfterAPowerLossKeepsTheStore` and `e2e.TestThreeRebootedNodesWithDamagedTailsLoseNothing`.

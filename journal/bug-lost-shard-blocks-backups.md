@@ -6,7 +6,7 @@
 
 **Cause.** Nodes waited for a replica of every shard.
 
-**Fix.** Approvals must agree on the lost shards, and a node takes them from its latest applied one. It does not wait for such a shard unless some node shows a voter of it. A key epoch still cannot finish without that shard.
+**Fix.** Approvals must agree on the lost shards, and a node takes them from its latest applied one. It does not wait for such a shard unless some node shows a voter of it. [Key epochs and drains](bug-lost-shard-blocks-epochs-and-drains.md) followed.
 
 **Rejected.** Starting the shard empty: a backup that is found later could then no longer restore its wallets.
 

@@ -24,6 +24,8 @@ that is older than the approval it replaces, and needs one from the last hour. S
 
 **Still open.** They can be misordered if no reporter or approver has the first one's log or a stored approval. Only the clocks can then order them.
 Letting each approver sign its own time was rejected: a dishonest source could then give one plan two epochs.
+So the time must follow from the reports alone. With every stored approval lost, a second recovery from the same reports has the inputs of the first, and one with a slow reporter has those of a recovery that came before it. No function of those inputs can order them.
+A client of the first log [refuses a log with an earlier time](bug-earlier-log-serves-recovered-clients.md), also one that got no plan.
 
 **Tests.** `sim.TestReplicaOfALostRecoveryStopsNoPayment`, `recovery.TestPlanTimeFollowsReportsAndEarlierRecoveries`, `recovery.TestApproveRejectsOldAndReusedReports`.
 For the last case, `recovery.TestSecondRecoveryWithinAnHourGetsALaterTime` and `sim.TestReplicaOfALostRecoveryWithTheSameReportsStopsNoPayment`.

@@ -10,6 +10,10 @@
 
 **Rejected.** Returning the wallet with a zero address: Go prints that as a valid Solana address, which burns the funds.
 
+**Failed attempt.** The node omitted the address and its proof from a read of a wallet with three holders. The SDK then took each answer for a faulty node's, and could not open the wallet at all. An agent needs the address to build a payment,
+and an admin to build a withdrawal. Those must work with three operators, above all when a funded wallet has lost a holder. Every existing program would need a new parameter for that, and one that always sends it is as unsafe as today.
+`client.TestReadWithholdsAnAddressWithThreeHolders` is expected to fail.
+
 **Cost.** With two operators down, a program gets no new address by default.
 
 **Tests.** `client.TestCreationWithholdsAnAddressWithThreeHolders`, and its twin in TypeScript.

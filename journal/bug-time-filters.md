@@ -10,12 +10,8 @@ ms earlier, or a whole outage.
 **Fix.** The filters use `decided_at`, and the scan starts 30 s after `until`. From entry version 3, a longer delay is indexed by the minute
 of the seal, and moves that start.
 
-Earlier entries have no index. An outage is a gap in the events, so the 30 s skip up to three gaps.
+Earlier entries have no index. The state marks each business's last event from before version 3, so the scan starts no earlier than there.
 
-**Cost.** A list with `until` reads 30 s of events more, and makes four binary searches.
+**Cost.** A list with `until` reads 30 s of events more. If `until` precedes the upgrade to version 3, it reads all events up to that upgrade, in bounded pages.
 
-**Still open.** If an earlier release delayed a record for longer while the business had other events, the payment is filtered by the time of
-its record. Nothing before that record points to it, so finding it would take a scan of all later events for each list.
-
-**Tests.** `ledger.TestTimeFiltersApplyToDecidedAt` and `TestUntilFindsADelayedRecordOfAnEarlierEntryVersion`.
-`TestUntilFindsAnUnindexedRecordThatWasDelayedWithoutAnOutage` is expected to fail.
+**Tests.** `ledger.TestTimeFiltersApplyToDecidedAt` and `TestUntilFindsADelayedRecordOfEntryVersion2`.
