@@ -939,7 +939,7 @@ components:
     Receipt:
       description: >
         The proof of a verdict. It is set on the 200 of every admin change, on every answer about one
-        payment that is `refused` without `before_recovery`, and on the answer to a GET of one `signed` payment.
+        payment that is `refused` or `failed`, and on the answer to a GET of one `signed` payment.
         Without a valid one the outcome is unknown. docs/api.md says how to check it.
       content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
 

@@ -84,6 +84,12 @@ func HashSealLeaf(business string, payment *Payment) Hash {
 		units, sha256.Sum256(payment.Transaction)))
 }
 
+// HashFailureLeaf returns the Merkle leaf of a payment that is failed, or refused before a recovery. It says that the log will
+// never return a signature for its request ID, although one may exist.
+func HashFailureLeaf(business string, payment *Payment) Hash {
+	return sha256.Sum256(fmt.Appendf(nil, "\x00failure\n%s\n%s\n%s", business, payment.Wallet, payment.RequestID))
+}
+
 // HashAcknowledgementLeaf returns the Merkle leaf of an admin request that has taken effect. The
 // request's signature covers its path, body and timestamp, so the receipt of an earlier freeze does
 // not fit a later one.

@@ -12,7 +12,7 @@ import (
 // errInvalidReceipt marks a verdict that rests on one node's word.
 var errInvalidReceipt = errors.New("the answer has no valid receipt")
 
-// verifyReceipt returns an error if result, the decoded answer to request, is a refusal, a stored transaction or
+// verifyReceipt returns an error if result, the decoded answer to request, is a refusal, a failure, a stored transaction or
 // an admin acknowledgement that a quorum of operators has not signed. Every call that changes state and does not
 // return a payment counts as an admin change.
 func (c *Client) verifyReceipt(request *call, answer *response, result any) (err error) {
@@ -20,6 +20,10 @@ func (c *Client) verifyReceipt(request *call, answer *response, result any) (err
 	case isPayment && payment.Status == api.StatusRefused && payment.IsBeforeRecovery:
 		//guard:effect I1 TestRefusalBeforeARecoveryIsAnUnknownOutcome
 		convertRefusalBeforeRecovery(payment)
+		fallthrough
+	case isPayment && payment.Status == api.StatusFailed:
+		//guard:effect I1 TestForgedFailureIsNoVerdict
+		err = c.verifyPaymentLeaf(request, answer, payment, api.HashFailureLeaf)
 	case isPayment && payment.Status == api.StatusRefused:
 		err = c.verifyPaymentLeaf(request, answer, payment, api.HashRefusalLeaf)
 	case isPayment && payment.Status == api.StatusSigned && request.needsSealReceipt:

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strings"
@@ -17,23 +18,41 @@ func expectLostOutcome(t *testing.T, name string, err error) {
 	}
 }
 
-// One node can set the flag, so the refusal must not reach the caller even with its receipt.
+// failRequestID makes requestID a lost payment.
+func (f *fixture) failRequestID(t *testing.T, requestID string) {
+	policy := *must(f.admin.FreezeBusiness(t.Context(), "acme"))
+	must(f.admin.ReconcileWithMissingTransactions(t.Context(), "acme", api.Reconciliation{
+		PolicyVersion: policy.Version, Payments: []api.LostPayment{{Wallet: "travel", RequestID: requestID, Payee: payee, Amount: 1}},
+	}))
+	policy.Version, policy.Frozen = policy.Version+1, false
+	must(f.admin.PutBusiness(t.Context(), "acme", policy))
+}
+
+// Such a refusal has the receipt of a failure.
 func TestRefusalBeforeARecoveryIsAnUnknownOutcome(t *testing.T) {
 	f := newFixture(t)
-	for _, hasReceipt := range []bool{true, false} {
-		f.intercept(func(_ int, _ *http.Request, forward func() reply) reply {
+	f.failRequestID(t, "order")
+	f.intercept(func(_ int, _ *http.Request, forward func() reply) reply {
+		answer := forward()
+		answer.body = strings.Replace(answer.body, `"status":"failed"`, `"status":"refused","before_recovery":true`, 1)
+		return answer
+	})
+	_, err := f.wallet.Pay(t.Context(), "order", newIntent(1), transfer)
+	expectLostOutcome(t, "Pay", err)
+	if payment := must(f.admin.GetPayment(t.Context(), "acme", "travel", "order", 0)); payment.Status != api.StatusFailed {
+		t.Errorf("the payment has status %s, expected %s", payment.Status, api.StatusFailed)
+	}
+}
+
+func TestForgedFailureIsNoVerdict(t *testing.T) {
+	f := newFixture(t)
+	must(f.wallet.Pay(t.Context(), "order", newIntent(1), transfer))
+	for _, status := range []string{`"status":"failed"`, `"status":"refused","before_recovery":true`} {
+		f.expectUnknownOutcome(t, status, func(forward func() reply) reply {
 			answer := forward()
-			answer.body = strings.Replace(answer.body, "{", `{"before_recovery":true,`, 1)
-			if !hasReceipt {
-				answer.header.Del(api.HeaderReceipt)
-			}
+			answer.body = strings.Replace(answer.body, `"status":"signed"`, status, 1)
 			return answer
-		})
-		_, err := f.wallet.Pay(t.Context(), "order", newIntent(501), transfer)
-		expectLostOutcome(t, "Pay", err)
-		if payment := must(f.admin.GetPayment(t.Context(), "acme", "travel", "order", 0)); payment.Status != api.StatusFailed {
-			t.Errorf("the payment has status %s, expected %s", payment.Status, api.StatusFailed)
-		}
+		}, func(ctx context.Context) (any, error) { return f.admin.GetPayment(ctx, "acme", "travel", "order", 0) })
 	}
 }
 

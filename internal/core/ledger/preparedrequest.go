@@ -54,6 +54,8 @@ type PreparedRequest struct {
 	split *logformat.SplitCommand
 	// pinned is set by Ledger.checkHistory.
 	pinned *pinnedLookups
+	// seeksFailure is the peerproto.VerdictKey.IsFailure of PrepareVerdict.
+	seeksFailure bool
 }
 
 // A transactionCheck holds the results of checking a transaction that makes the intent of a request.

@@ -9,7 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
-// LookUpVerdict returns the Merkle leaf of a refusal, of a seal or of an admin request that has taken effect.
+// LookUpVerdict returns the Merkle leaf of a refusal, of a failure, of a seal or of an admin request that has taken effect.
 // Only a recovery changes one, so all replicas that have the verdict return the same leaf, whatever their heads.
 func (l *Ledger) LookUpVerdict(key *peerproto.VerdictKey) (leaf api.Hash, found bool, err error) {
 	if key.Business == "" {
@@ -17,7 +17,7 @@ func (l *Ledger) LookUpVerdict(key *peerproto.VerdictKey) (leaf api.Hash, found 
 	}
 	l.TrimCaches()
 	defer l.store.ClearPendingRead()
-	return l.findVerdict(&logformat.Request{Business: key.Business, Wallet: key.Wallet, RequestID: key.RequestID})
+	return l.findVerdict(&logformat.Request{Business: key.Business, Wallet: key.Wallet, RequestID: key.RequestID}, key.IsFailure)
 }
 
 // HasVerdictInMemory reports whether key names an admin request, or a payment that LookUpVerdict finds without a read of the disk.
@@ -35,21 +35,26 @@ func (l *Ledger) HasVerdictInMemory(key *peerproto.VerdictKey) bool {
 func (p *Preparer) PrepareVerdict(key *peerproto.VerdictKey) *PreparedRequest {
 	r := &PreparedRequest{Request: &logformat.Request{Business: key.Business, Wallet: key.Wallet, RequestID: key.RequestID}}
 	p.preparePaymentRead(r)
+	r.seeksFailure = key.IsFailure
 	return r
 }
 
 // LookUpPreparedVerdict is LookUpVerdict for a result of Preparer.PrepareVerdict.
 func (l *Ledger) LookUpPreparedVerdict(prepared *PreparedRequest) (leaf api.Hash, found bool, err error) {
+	seeksFailure := prepared.seeksFailure // startCheck may reset prepared.
 	defer l.startCheck(prepared, 0)()
-	return l.findVerdict(prepared.Request)
+	return l.findVerdict(prepared.Request, seeksFailure)
 }
 
-func (l *Ledger) findVerdict(request *logformat.Request) (leaf api.Hash, found bool, err error) {
+func (l *Ledger) findVerdict(request *logformat.Request, seeksFailure bool) (leaf api.Hash, found bool, err error) {
 	b, w := l.loadWallet(request)
 	if w == nil {
 		return leaf, false, l.store.Err
 	}
 	key := l.makeRequestKey(w, request)
+	if seeksFailure {
+		return l.findFailure(b, l.findPayment(b, w, key))
+	}
 	p := l.index.getByKey(key)
 	if p == nil {
 		stored, sequence := l.findFinalRecord(b, key)
@@ -69,6 +74,25 @@ func (l *Ledger) findVerdict(request *logformat.Request) (leaf api.Hash, found b
 		return leaf, false, l.store.Err
 	}
 	return api.HashSealLeaf(b.ID, p.Describe()), true, nil
+}
+
+// findFailure accepts a nil payment.
+func (l *Ledger) findFailure(b *state.Business, p *Payment) (leaf api.Hash, found bool, err error) {
+	if p == nil || l.store.Err != nil {
+		return leaf, false, l.store.Err
+	}
+	outcome := l.describeOutcome(p)
+	return api.HashFailureLeaf(b.ID, outcome.Payment), outcome.IsFailure(), l.store.Err
+}
+
+// IsFailure reports whether the outcome is a final payment for which a signature may exist that the log does not return.
+func (o *Outcome) IsFailure() bool {
+	payment := o.Payment
+	if o.Verifier != nil {
+		payment, _ = o.Verifier.Verify(payment)
+	}
+	//guard:require I1 TestOnlyAFailureHasAFailureVerdict
+	return payment != nil && (payment.Status == api.StatusFailed || payment.Status == api.StatusRefused && payment.IsBeforeRecovery)
 }
 
 // hashRefusalLeaf needs neither the transaction nor the message of a refusal, which take longer than the rest.

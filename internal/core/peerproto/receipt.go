@@ -17,6 +17,8 @@ type VerdictKey struct {
 	Business, Wallet, RequestID string
 	// Holders is set only for an address: the operators that the sender's ledger shows as holders of its shares.
 	Holders cluster.OperatorSet
+	// IsFailure is set only for a payment, and asks for its api.HashFailureLeaf.
+	IsFailure bool
 	// Acknowledgement is set if Business is empty. It is the api.HashAcknowledgementLeaf of an admin request.
 	Acknowledgement api.Hash
 }
@@ -45,6 +47,8 @@ func (m *ReceiptRequest) appendTo(data []byte) []byte {
 		}
 		if key.IsAddress() {
 			data = append(data, byte(key.Holders))
+		} else if key.Business != "" {
+			data = codec.AppendBool(data, key.IsFailure)
 		}
 	}
 	return data
@@ -67,6 +71,8 @@ func (m *ReceiptRequest) readFrom(decoder *codec.Decoder) {
 		}
 		if key.IsAddress() {
 			key.Holders = cluster.OperatorSet(decoder.ReadUint8())
+		} else if key.Business != "" {
+			key.IsFailure = decoder.ReadBool()
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package receipt proves refusals, seals and admin acknowledgements to clients, so that no operator can report
+// Package receipt proves refusals, failures, seals and admin acknowledgements to clients, so that no operator can report
 // a signed payment as refused, one payment's transaction as another's, or a freeze that did not happen.
 //
 // The node that answers a client gives the verdict to its shard's [Collector], which sends the
@@ -46,6 +46,14 @@ func NewSealLeaf(business string, payment *api.Payment) VerdictLeaf {
 	return VerdictLeaf{
 		Key:  peerproto.VerdictKey{Business: business, Wallet: payment.Wallet, RequestID: payment.RequestID},
 		Leaf: api.HashSealLeaf(business, payment),
+	}
+}
+
+// NewFailureLeaf returns the VerdictLeaf of a business's payment that is failed, or refused before a recovery.
+func NewFailureLeaf(business string, payment *api.Payment) VerdictLeaf {
+	return VerdictLeaf{
+		Key:  peerproto.VerdictKey{Business: business, Wallet: payment.Wallet, RequestID: payment.RequestID, IsFailure: true},
+		Leaf: api.HashFailureLeaf(business, payment),
 	}
 }
 

@@ -13,10 +13,12 @@ import (
 // maxReceiptSize bounds the JSON of a receipt. One with the longest path has about 1,100 bytes.
 const maxReceiptSize = 2048
 
-// findVerdict returns what the receipt must prove for a refusal, a stored transaction or an admin acknowledgement.
+// findVerdict returns what the receipt must prove for a refusal, a failure, a stored transaction or an admin acknowledgement.
 func findVerdict(c *call, outcome *ledger.Outcome, status int) (_ receipt.VerdictLeaf, isRequired bool) {
 	switch {
-	case outcome.Payment != nil && outcome.Payment.Status == api.StatusRefused && !outcome.Payment.IsBeforeRecovery:
+	case outcome.IsFailure():
+		return receipt.NewFailureLeaf(c.business, outcome.Payment), true
+	case outcome.Payment != nil && outcome.Payment.Status == api.StatusRefused:
 		return receipt.NewRefusalLeaf(c.business, outcome.Payment), true
 	case outcome.Payment != nil && outcome.Payment.Status == api.StatusSigned && (c.method == http.MethodGet || c.requiresReceipt):
 		return receipt.NewSealLeaf(c.business, outcome.Payment), true

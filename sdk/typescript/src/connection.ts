@@ -11,7 +11,7 @@ import { createSession, executeCall, type Session } from "./execution.js";
 import { getPublicKey } from "./key.js";
 import type { Manifest } from "./manifest.js";
 import type { HttpRequest } from "./message.js";
-import { hashAcknowledgementLeaf, hashRefusalLeaf, hashSealLeaf, verifyReceipt } from "./receipt.js";
+import { hashAcknowledgementLeaf, hashFailureLeaf, hashRefusalLeaf, hashSealLeaf, verifyReceipt } from "./receipt.js";
 import { convertRefusalBeforeRecovery, decodeWithRecovery, type RecoveryTimes } from "./recovery.js";
 import { NO_SHARD } from "./retry/call.js";
 import { Transport } from "./transport.js";
@@ -217,6 +217,8 @@ export class Connection {
         }
         if (isPayment && (answer as Payment).status === "refused") {
           verifyReceipt(this.manifest, shard, response.receipt, () => hashRefusalLeaf(resource, answer as Payment));
+        } else if (isPayment && (answer as Payment).status === "failed") {
+          verifyReceipt(this.manifest, shard, response.receipt, () => hashFailureLeaf(resource, answer as Payment));
         } else if (options.needsSealReceipt && (answer as Payment).status === "signed") {
           verifyReceipt(this.manifest, shard, response.receipt, () => hashSealLeaf(resource, answer as Payment));
         } else if (!isPayment && isMutation) {

@@ -150,6 +150,7 @@ export class ProblemError extends Error implements Problem {
   readonly detail: string;
   readonly cluster_time?: number;
   readonly executed?: boolean;
+  readonly unexecuted?: boolean;
   readonly reason?: Reason;
   readonly limits?: TransactionLimits;
   readonly recovery?: Problem["recovery"];
@@ -161,6 +162,7 @@ export class ProblemError extends Error implements Problem {
     this.detail = problem.detail;
     this.cluster_time = problem.cluster_time;
     this.executed = problem.executed;
+    this.unexecuted = problem.unexecuted;
     this.reason = problem.reason;
     this.limits = problem.limits;
     this.recovery = problem.recovery;

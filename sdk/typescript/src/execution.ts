@@ -74,8 +74,9 @@ export interface Call<T> extends HttpRequest {
   accept: (response: HttpResponse, requestHeaders: Record<string, string>, nodeUrl: string) => T;
 }
 
+/** Reports whether a copy may have been executed before its timestamp expired. */
 function hasExpiredTimestamp(problem: ProblemError): boolean {
-  return problem.code === "unauthenticated" && problem.cluster_time !== undefined;
+  return problem.code === "unauthenticated" && problem.cluster_time !== undefined && !problem.unexecuted;
 }
 
 /** Sends a call until it accepts an answer, the cluster rejects it, or time runs out. */

@@ -90,6 +90,11 @@ export function hashSealLeaf(ids: (string | undefined)[], payment: Payment): Uin
   );
 }
 
+/** Returns the Merkle leaf of a payment that is failed, or refused before a recovery. */
+export function hashFailureLeaf(ids: (string | undefined)[], payment: Payment): Uint8Array {
+  return sha256(["\x00failure", ...listPaymentLines(ids, payment).slice(0, 3)].join("\n"));
+}
+
 /** Returns the Merkle leaf of an admin request that has taken effect. `signature` is the request's, in hex. */
 export function hashAcknowledgementLeaf(key: PublicKey, signature: string): Uint8Array {
   return sha256(`\x00acknowledgement\n${key}\n${signature}`);

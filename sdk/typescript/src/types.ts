@@ -454,6 +454,8 @@ export interface Problem {
   cluster_time?: number;
   /** An earlier copy of the signed request was executed, so the problem does not deny its effect. */
   executed?: boolean;
+  /** The timestamp has expired, and no copy of the signed request was executed. */
+  unexecuted?: boolean;
   /** Accompanies `transaction_rejected`, as `limits` and `cluster_time` do, unless the request was only rejected before. */
   reason?: Reason;
   limits?: TransactionLimits;

@@ -223,6 +223,11 @@ test("an expired timestamp throws OutcomeUnknownError, however old it is", async
   }
 });
 
+test("an expired timestamp without an executed copy throws ProblemError", async () => {
+  const problem = { status: 401, code: "unauthenticated", cluster_time: 1_360_000, unexecuted: true } as const;
+  await assert.rejects(executeWithProblems([problem]), { name: "ProblemError" });
+});
+
 test("over HTTP/1.1, long polls leave a failed node without a burst of connections", async (context) => {
   let [runningCount, maxRunningCount] = [0, 0];
   const send: Transport["send"] = async (_url, { target }) => {

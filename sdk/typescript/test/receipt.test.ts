@@ -120,11 +120,18 @@ function isLostOutcome(error: unknown): boolean {
   return error instanceof FailedError && error.payment.reason?.code === "outcome_unknown";
 }
 
-test("a refusal from before a recovery needs no receipt, and is a failure with an unknown outcome", async (context) => {
+test("a refusal from before a recovery has a failure's receipt, and an unknown outcome", async (context) => {
   const { admin, business, wallet, proxies } = await createProxiedFixture(context);
+  const policy = await admin.freezeBusiness(business);
+  const line = { wallet: wallet.id, request_id: "order", payee: REFUSED_INTENT.payee, amount: "1" };
+  await admin.reconcile(
+    business,
+    { policy_version: policy.version, payments: [line] },
+    { allowMissingTransactions: true },
+  );
   proxies.intercept = async ({ forward }) => {
     const reply = await forward();
-    return { ...reply, headers: {}, body: reply.body.replace("{", '{"before_recovery":true,') };
+    return { ...reply, body: reply.body.replace('"status":"failed"', '"status":"refused","before_recovery":true') };
   };
   await assert.rejects(wallet.pay("order", REFUSED_INTENT, build), isLostOutcome);
   assert.equal((await admin.getPayment(business, wallet.id, "order")).status, "failed");

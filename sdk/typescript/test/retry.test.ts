@@ -7,7 +7,6 @@ import { getBase58Decoder, type Blockhash } from "@solana/kit";
 import {
   connect,
   createAuthorizationBuilder,
-  FailedError,
   OutcomeUnknownError,
   TimeoutError,
   UnconfirmedWalletError,
@@ -185,14 +184,12 @@ test("a payment that fails a check is that node's failure", async (context) => {
     { request_id: "order-2" },
     { intent: { ...INTENT, amount: "2.000000" } },
     { status: "refused" },
+    { status: "failed", reason: { code: "bad_share", message: "injected" } },
+    { status: "refused", before_recovery: true },
   ];
   proxies.intercept = (request) => forwardAndEdit<Payment>(request, () => edits[proxies.requests.length - 1] ?? {});
   await wallet.pay("order-1", INTENT, builder);
   assert.equal(proxies.requests.length, edits.length + 1);
-
-  proxies.intercept = (request) =>
-    forwardAndEdit<Payment>(request, () => ({ status: "failed", reason: { code: "bad_share", message: "injected" } }));
-  await assert.rejects(wallet.pay("order-2", INTENT, builder), FailedError);
 });
 
 test("a node cannot pass off an earlier payment's transaction, even for the same intent", async (context) => {
