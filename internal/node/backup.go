@@ -65,7 +65,7 @@ func UseStoreClone(ctx context.Context, settings *config.Node, logger *slog.Logg
 		if err != nil {
 			return nil, err
 		}
-		report := cloneStore(store, settings, newHistoryGetter(store, segments))
+		report := cloneStore(store, settings, newHistoryGetter(store, segments), false)
 		return report, store.Close()
 	}); err != nil {
 		return err
@@ -73,11 +73,13 @@ func UseStoreClone(ctx context.Context, settings *config.Node, logger *slog.Logg
 	return use(directory)
 }
 
-func cloneStore(store *storage.Store, settings *config.Node, getHistory historyGetter) *requestReport {
+// cloneStore takes the result of shard.Set.HasAllReplicas, which is false for a stopped node.
+func cloneStore(store *storage.Store, settings *config.Node, getHistory historyGetter, hasAllReplicas bool) *requestReport {
 	shards := store.ListShards()
-	// The backup of a drained node is empty, so that it supersedes those with keys and data that the node has given up.
-	if _, err := os.Stat(locateDrainMarker(settings)); len(shards) == 0 && err != nil {
-		return &requestReport{Error: fmt.Sprintf("data_dir = %q holds no replica to back up", settings.DataDir)}
+	// The backup of a node that is drained, or whose siblings hold all voters, is empty. It thus supersedes those with keys and
+	// data that the node has given up.
+	if _, err := os.Stat(locateDrainMarker(settings)); len(shards) == 0 && err != nil && !hasAllReplicas {
+		return &requestReport{Error: fmt.Sprintf("data_dir = %q holds no replica to back up, and no other node of this operator is known to hold them all", settings.DataDir)}
 	}
 	// It would count as the newest backup, and supersede later data.
 	if store.IsRestored() {
@@ -118,7 +120,7 @@ func checkSegmentsStored(shards []cluster.Shard, getHistory historyGetter) error
 
 func (n *Node) newBackupTask() *task {
 	backups := cloneRequest.newTask(n.settings.AnchorFile, func(context.Context) *requestReport {
-		return cloneStore(n.store, n.settings, n.getHistory)
+		return cloneStore(n.store, n.settings, n.getHistory, n.set.HasAllReplicas())
 	})
 	answerRequests := backups.run
 	backups.run = func(ctx context.Context) error {

@@ -40,7 +40,7 @@ func TestStoppedNodeRefusesABackupUntilItsRebuildHasFinished(t *testing.T) {
 			storagetest.MustSucceed(t, errors.Join(step.change(store), store.Close()))
 			store, err = storage.Open(options)
 			storagetest.MustSucceed(t, err)
-			if report := cloneStore(store, settings, newHistoryGetter(store, newTestSegments(new(historytest.Store)))); strings.Contains(report.Error, "lacks replicas") != step.isRefused {
+			if report := cloneStore(store, settings, newHistoryGetter(store, newTestSegments(new(historytest.Store))), false); strings.Contains(report.Error, "lacks replicas") != step.isRefused {
 				t.Errorf("%s, step %d: error = %q, expected isRefused = %t", name, i, report.Error, step.isRefused)
 			}
 			storagetest.MustSucceed(t, store.Close())

@@ -53,11 +53,11 @@ func TestRestoredStoreGivesNoBackupUntilItIsTrusted(t *testing.T) {
 	store, err = storage.Open(storage.Options{DataDir: settings.DataDir, AnchorFile: filepath.Join(t.TempDir(), "anchor")})
 	storagetest.MustSucceed(t, err)
 	getHistory := newHistoryGetter(store, newTestSegments(new(historytest.Store)))
-	if report := cloneStore(store, settings, getHistory); !strings.Contains(report.Error, "counts as a restored backup") {
+	if report := cloneStore(store, settings, getHistory, false); !strings.Contains(report.Error, "counts as a restored backup") {
 		t.Errorf("error = %q, expected a refusal", report.Error)
 	}
 	storagetest.MustSucceed(t, store.ConfirmTrust())
-	if report := cloneStore(store, settings, getHistory); report.Error != "" {
+	if report := cloneStore(store, settings, getHistory, false); report.Error != "" {
 		t.Errorf("after ConfirmTrust, error = %q", report.Error)
 	}
 	storagetest.MustSucceed(t, store.Close())

@@ -69,16 +69,16 @@ func (f *segmentFixture) addSegments(t *testing.T, shard cluster.Shard, count in
 
 func TestBackupRequiresEverySegment(t *testing.T) {
 	f := newSegmentFixture(t, 3)
-	if report := cloneStore(f.store, f.settings, f.getHistory); report.Error != "" {
+	if report := cloneStore(f.store, f.settings, f.getHistory, false); report.Error != "" {
 		t.Fatalf("with all segments, the error is %q", report.Error)
 	}
 	f.objects.ReadErr = errStoreDown
-	if report := cloneStore(f.store, f.settings, f.getHistory); !strings.Contains(report.Error, errStoreDown.Error()) {
+	if report := cloneStore(f.store, f.settings, f.getHistory, false); !strings.Contains(report.Error, errStoreDown.Error()) {
 		t.Errorf("with a store that is down, the error is %q", report.Error)
 	}
 	f.objects.ReadErr = nil
 	f.objects.DeleteAll()
-	if report := cloneStore(f.store, f.settings, f.getHistory); !strings.Contains(report.Error, "3 history segments of shard 0 are missing") {
+	if report := cloneStore(f.store, f.settings, f.getHistory, false); !strings.Contains(report.Error, "3 history segments of shard 0 are missing") {
 		t.Errorf("without the segments, the error is %q", report.Error)
 	}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -72,7 +73,7 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 	case p.Phase == record.PhaseApproved && p.Record.Withdrawal != nil:
 		return s, answer{isPermanent: true, problem: api.NewProblem(api.ProblemRequestIDConflict, "request ID %q belongs to a withdrawal", request.RequestID)}, true
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed
-	case (!isApproved || request.Timestamp <= p.ConflictTimestamp) && !bytes.Equal(p.Transaction, request.Transaction):
+	case (!isApproved || request.Timestamp <= p.ConflictTimestamp) && !hasAcceptedBytes(p, request.Transaction):
 		hasConflictTimestamp := l.hasRule(rule.ConflictTimestamps)
 		if hasConflictTimestamp && p.Phase.IsReserved() && p.IsUnanswered(request) {
 			s.conflicting = p
@@ -97,6 +98,12 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 	}
 	s.approved = p
 	return s, answer{}, false
+}
+
+// hasAcceptedBytes reports whether a PUT with transaction repeats one that p has accepted, and has not replaced since.
+func hasAcceptedBytes(p *Payment, transaction []byte) bool {
+	deferredHash := p.Record.Fields.Get(record.TagDeferredBytes)
+	return bytes.Equal(p.Transaction, transaction) || len(deferredHash) == sha256.Size && [sha256.Size]byte(deferredHash) == sha256.Sum256(transaction)
 }
 
 // checkPayable returns a problem if intent is not one that w can be asked to pay.
@@ -205,7 +212,7 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 }
 
 // resumePayment evaluates an awaiting payment with the bytes of request. One that lacks approvals under the current policies
-// is not refused, because its agent only polls. It then keeps its bytes.
+// is not refused, because its agent only polls. It then keeps its bytes, and the hash of any others in request.
 func (l *Ledger) resumePayment(p *Payment, request *logformat.Request, compactTransaction []byte) {
 	isPending := l.hasRule(rule.CurrentApprovals) && !p.IsApproved()
 	l.detachPayment(p)
@@ -213,10 +220,15 @@ func (l *Ledger) resumePayment(p *Payment, request *logformat.Request, compactTr
 	if isPending && l.evaluate(makeOpenCandidate(p, request.Transaction, request.Key), l.meta.Head.Time).refusal != nil {
 		//guard:effect I1 TestFreezeRefusesNoPaymentThatReadsPending
 		p.ConflictTimestamp = request.Timestamp
+		if !bytes.Equal(p.Transaction, request.Transaction) {
+			deferredHash := sha256.Sum256(request.Transaction)
+			p.Record.Fields = p.Record.Fields.With(record.TagDeferredBytes, deferredHash[:])
+		}
 		p.RecountApprovals(p.CountRequiredApprovals())
 		l.awaitApprovals(p)
 		return
 	}
+	p.Record.Fields = p.Record.Fields.With(record.TagDeferredBytes, nil)
 	l.setRequest(p, request, compactTransaction)
 	l.reevaluatePayment(p, request)
 }

@@ -37,6 +37,11 @@ type clusterClock struct {
 	stepStartedAt time.Duration
 	// confirmedOffset is the latest offset that three operators' clocks had at once, to within MaxClockJitter, or zero.
 	confirmedOffset int64
+	// ceilingOffset is the highest median that the clocks behind steadyOffset leave possible. The median can rise to it when
+	// operators connect, without a step of any clock.
+	ceilingOffset int64
+	// stepOffset is the latest offset of a step by at most api.MaxClockSkew that has not been accepted yet, or zero.
+	stepOffset int64
 }
 
 // IsClockNear reports whether two Unix times in milliseconds differ by at most api.MaxClockSkew.
@@ -99,13 +104,15 @@ func (c clusterClock) update(now time.Duration, self cluster.Operator, peers []P
 	if len(reports) >= minReportCount {
 		reported = reports[len(reports)-minReportCount]
 	}
-	next := clusterClock{steadyOffset: cmp.Or(c.steadyOffset, reported), steadyOperators: c.steadyOperators, confirmedOffset: c.confirmedOffset}
-	preferred := next.steadyOffset
+	next := clusterClock{steadyOffset: cmp.Or(c.steadyOffset, reported), steadyOperators: c.steadyOperators, confirmedOffset: c.confirmedOffset, ceilingOffset: c.ceilingOffset}
+	preferred := cmp.Or(c.stepOffset, next.steadyOffset) // Log time may have followed the step.
 	if reported > preferred+reportMargin {
 		preferred = reported
 	}
-	if next.offset, next.hasQuorum = computeMedianOffset(peers, preferred, next.steadyOffset); !next.hasQuorum {
-		return clusterClock{steadyOffset: c.steadyOffset, steadyOperators: c.steadyOperators, confirmedOffset: c.confirmedOffset}
+	var highest int64
+	if next.offset, highest, next.hasQuorum = computeMedianOffset(peers, preferred, next.steadyOffset); !next.hasQuorum {
+		c.offset, c.hasQuorum, c.stepStartedAt = 0, false, 0
+		return c
 	}
 	if findOperators(peers, func(offset int64) bool { return computeDistance(offset, next.offset) <= MaxClockJitter }).Len() >= cluster.Threshold {
 		next.confirmedOffset = next.offset
@@ -118,18 +125,24 @@ func (c clusterClock) update(now time.Duration, self cluster.Operator, peers []P
 		if !IsClockNear(next.offset, next.steadyOffset) {
 			next.steadyOperators = 0
 		}
+		if next.steadyOffset != 0 { // The ceiling never widens, so the loss of clocks hides no later step.
+			highest = min(highest, c.ceilingOffset)
+		}
+		next.ceilingOffset = max(next.offset, highest)
 		next.steadyOffset, next.steadyOperators = next.offset, next.steadyOperators|majority
 		return next
 	}
-	next.stepStartedAt = stepStartedAt
+	if next.stepStartedAt = stepStartedAt; IsClockNear(next.offset, next.steadyOffset) {
+		next.stepOffset = next.offset
+	}
 	//guard:effect I9 TestStepOfThreeClocksIsAcceptedOnlyIfItLasts
 	next.hasQuorum = IsClockNear(next.offset, next.steadyOffset) || next.findContradictingOperators(peers) == 0 || next.isCorrection(majority)
 	return next
 }
 
-// hasStepped reports whether offset is far from steadyOffset, or more than MaxClockJitter ahead of it.
+// hasStepped reports whether offset is far from steadyOffset, or more than MaxClockJitter ahead of it and of ceilingOffset.
 func (c clusterClock) hasStepped() bool {
-	return !IsClockNear(c.offset, c.steadyOffset) || c.offset > c.steadyOffset+MaxClockJitter
+	return !IsClockNear(c.offset, c.steadyOffset) || c.offset > max(c.steadyOffset, c.ceilingOffset)+MaxClockJitter
 }
 
 // findContradictingOperators returns the operators that have a node whose own clock supports steadyOffset against offset.
@@ -160,20 +173,20 @@ func (v *View) CheckClockStep() error {
 // computeMedianOffset returns an offset that the median of all five clocks can have, given those that are connected.
 // It chooses the one nearest to preferred, or else to previous, so that the loss of a clock never moves the time.
 // Without those it chooses the lowest, so two fast clocks never move log time, which cannot go back.
-// It reports whether three clocks are near the result, so that at least one honest clock is.
-func computeMedianOffset(peers []Peer, preferred, previous int64) (median int64, hasQuorum bool) {
+// It reports whether three clocks are near the result, so that at least one honest clock is. highest is the highest such offset.
+func computeMedianOffset(peers []Peer, preferred, previous int64) (median, highest int64, hasQuorum bool) {
 	offsets := listOffsets(peers, 0, func(peer *Peer) int64 { return peer.Status.WallTime })
 	if len(offsets) < cluster.Threshold {
-		return 0, false
+		return 0, 0, false
 	}
 	lowest, highest := offsets[len(offsets)-cluster.Threshold], offsets[cluster.Threshold-1]
 	for _, candidate := range [...]int64{preferred, previous, lowest} {
 		//guard:require I9 TestTwoWrongClocksCannotMoveClusterTime
 		if median = min(max(candidate, lowest), highest); findOperatorsNear(peers, median).Len() >= cluster.Threshold {
-			return median, true
+			return median, highest, true
 		}
 	}
-	return 0, false
+	return 0, 0, false
 }
 
 // computeOffset takes a Unix time from the peer's latest status.

@@ -113,7 +113,7 @@ func (s *ShardSigner) decideRound(round *Round) error {
 		}
 		//guard:reject I1 sim.TestSignerApprovesOnlyItsOwnReservation sim.TestSignerAbstainsIfItsClockIsFarFromTheEvaluation
 		if payment == nil || payment.Phase != record.PhaseSigning || payment.Evaluation.Index != request.Index ||
-			!peers.IsClockNear(payment.Evaluation.Time, wallTime) {
+			!isEvaluationNear(payment.Evaluation.Time, wallTime) {
 			continue
 		}
 		// Log time follows the leader, and the slowest clock of three operators, so an agent can have expired before it.
@@ -132,6 +132,11 @@ func (s *ShardSigner) decideRound(round *Round) error {
 		s.signer.sendReply(round)
 	}
 	return nil
+}
+
+// isEvaluationNear reports whether wallTime is near any time at which a payment that was evaluated at evaluationTime is signing.
+func isEvaluationNear(evaluationTime, wallTime int64) bool {
+	return peers.IsClockNear(min(max(wallTime, evaluationTime), evaluationTime+ledger.SigningTimeout), wallTime)
 }
 
 // decideMember approves a reserved payment, unless a local rule denies it or the request names unusable keys.

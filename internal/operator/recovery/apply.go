@@ -108,7 +108,7 @@ func (p *Participant) ApplyWithCopies(store Store, copies []Store, approvals []*
 			return result, err
 		}
 	}
-	result.DroppedPaymentFiles, err = p.listDroppedPaymentFiles()
+	result.DroppedPaymentFiles, err = p.listDroppedPaymentFiles(approvals[0].Plans)
 	return result, err
 }
 

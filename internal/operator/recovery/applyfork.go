@@ -65,11 +65,20 @@ func (p *Participant) writeDroppedPayments(dropped *appliedLog, plan Plan) error
 		}
 		lines = append(append(lines, line...), '\n')
 	}
-	name := fmt.Sprintf("%s%d-%d.jsonl", droppedPaymentsPrefix, plan.Shard, plan.Index)
-	return renameio.WriteFile(filepath.Join(p.settings.DataDir, name), lines, 0o600)
+	if len(lines) == 0 { // `business reconcile` takes an empty file for a failed export.
+		return nil
+	}
+	return renameio.WriteFile(p.locateDroppedPayments(plan), lines, 0o600)
 }
 
-// listDroppedPaymentFiles includes the files of earlier runs, which may have ended before their output.
-func (p *Participant) listDroppedPaymentFiles() ([]string, error) {
-	return node.ListFilesWithPrefix(p.settings.DataDir, droppedPaymentsPrefix)
+func (p *Participant) locateDroppedPayments(plan Plan) string {
+	return filepath.Join(p.settings.DataDir, fmt.Sprintf("%s%d-%d.jsonl", droppedPaymentsPrefix, plan.Shard, plan.Index))
+}
+
+// listDroppedPaymentFiles includes the files of earlier runs with plans, which may have ended before their output.
+func (p *Participant) listDroppedPaymentFiles(plans []Plan) ([]string, error) {
+	paths, err := node.ListFilesWithPrefix(p.settings.DataDir, droppedPaymentsPrefix)
+	return slices.DeleteFunc(paths, func(path string) bool {
+		return !slices.ContainsFunc(plans, func(plan Plan) bool { return p.locateDroppedPayments(plan) == path })
+	}), err
 }

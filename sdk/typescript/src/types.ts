@@ -46,6 +46,8 @@ export interface LostPayment {
   amount: Amount;
   /** The key that made the payment. A wallet with `agent_limits` requires it, unless `amount` is zero. */
   agent?: PublicKey;
+  /** Whether it counted for `unlisted_payees`. By default it does, unless its payee has been listed ever since the recovery. */
+  unlisted_payee?: boolean;
   /** In lamports or wei. */
   fee?: Uint64;
   /** The chain's ID of the transaction, or the wallet's signature in the chain's notation. Each counts once. */

@@ -71,6 +71,8 @@ const (
 	TagPayeeBaseline
 	// TagFirstLostCharge is, in a business, the log index of the first lost charge of its current freeze.
 	TagFirstLostCharge
+	// TagDeferredBytes is, in an unsealed payment, the SHA-256 of fresh bytes that got 202 without replacing its own.
+	TagDeferredBytes
 
 	// TagLimit exceeds every tag.
 	TagLimit
