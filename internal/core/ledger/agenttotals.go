@@ -78,6 +78,17 @@ func (l *Ledger) listFirstOwners(w *state.Wallet, agent api.Key) []api.Key {
 	return keys
 }
 
+// listLaterRotations returns w's stored rotations after version, newest first.
+func (l *Ledger) listLaterRotations(w *state.Wallet, version uint64) (rotations []policy.Rotation) {
+	for rotation := range l.store.ListRotations(w) {
+		if rotation.Version <= version {
+			break
+		}
+		rotations = append(rotations, rotation)
+	}
+	return rotations
+}
+
 // adjustAgentTotals calls adjust for each sum that would have charge, had it been sealed under charge.WalletVersion.
 func (l *Ledger) adjustAgentTotals(w *state.Wallet, charge *record.Charge, adjust func(*policy.AgentTotals)) {
 	isOwner := make(map[api.Key]bool) // It has an entry for each key with the charge.
@@ -92,14 +103,7 @@ func (l *Ledger) adjustAgentTotals(w *state.Wallet, charge *record.Charge, adjus
 	for _, key := range l.listFirstOwners(w, charge.Agent) {
 		adjustKey(key, false)
 	}
-	var laterRotations []policy.Rotation
-	for rotation := range l.store.ListRotations(w) {
-		if rotation.Version <= charge.WalletVersion {
-			break
-		}
-		laterRotations = append(laterRotations, rotation)
-	}
-	for age, rotation := range slices.Backward(laterRotations) {
+	for age, rotation := range slices.Backward(l.listLaterRotations(w, charge.WalletVersion)) {
 		isFromOwner, hasCharge := isOwner[rotation.OldKey]
 		if isFromOwner {
 			adjust(&rotation.Own)

@@ -117,8 +117,8 @@ func (q ListerQuery) execute(l *Ledger, now int64) (any, error) {
 }
 
 func (q ChangeSenderQuery) execute(l *Ledger, _ int64) (any, error) { //nolint:unparam // Query fixes the results.
-	switch {
-	case l.CheckChangeSender(q.Caller, q.Business) != nil:
+	switch isSender := l.CheckChangeSender(q.Caller, q.Business) == nil; {
+	case !isSender:
 		return "", nil
 	case l.store.LoadBusiness(q.Business).HasRole(q.Caller, state.RoleAdmin):
 		return q.Business, nil

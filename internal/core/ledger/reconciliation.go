@@ -94,7 +94,7 @@ func (l *Ledger) checkListedWallets(b *state.Business, payments []api.LostPaymen
 				i, p.RequestID, p.Wallet)
 		}
 	}
-	return nil
+	return l.checkListReads(b, payments)
 }
 
 // reconcileBusiness puts a list into effect.

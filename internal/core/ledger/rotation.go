@@ -29,6 +29,9 @@ func (l *Ledger) checkRotation(request *logformat.Request) state.ChangeCheck {
 				"wallets[%d]: old_key expires in wallet %q, and new_key is an agent of it without an expiry: first give new_key an agent_expiry, or remove that of old_key", i, id)}
 		}
 	}
+	if problem := l.checkRotationReads(b, rotation); problem != nil {
+		return state.ChangeCheck{Problem: problem}
+	}
 	return check
 }
 

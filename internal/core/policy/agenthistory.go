@@ -51,7 +51,10 @@ func (h *AgentHistory) AddRotation(rotation *api.AgentRotation, version uint64, 
 func (h *AgentHistory) Replay(visit func(AgentPeriod, AgentSpending)) (_ map[api.Key]AgentSpending, isLowerBound bool) {
 	var stored []Rotation
 	listStored := func(yield func(Rotation) bool) {
-		for index := len(stored) - 1; index >= 0 && yield(stored[index]); index-- {
+		for _, rotation := range slices.Backward(stored) {
+			if !yield(rotation) {
+				return
+			}
 		}
 	}
 	agents, rotations := make(map[api.Key]AgentSpending), h.rotations

@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
+	"github.com/cuvane/cuvane/internal/core/policy"
+)
+
+// MaxRotationReads bounds the stored rotations that one change may cross, which keeps its entry below an election timeout. A
+// change of one wallet or one line may exceed it, so that splitting always helps.
+const MaxRotationReads = 20_000
+
+// checkRotationReads returns a problem if rotation may cross too many earlier ones. Only a new key with totals crosses any.
+func (l *Ledger) checkRotationReads(b *state.Business, rotation *api.AgentRotation) *api.Problem {
+	if rotation.NewKey == nil || len(rotation.Wallets) == 1 {
+		return nil
+	}
+	var readCount uint64
+	for i, id := range rotation.Wallets {
+		w := l.store.LoadWallet(b, id)
+		if w.CountRotations() == 0 {
+			continue
+		}
+		if spending := l.store.LoadAgentSpending(w, *rotation.NewKey); spending.Total > 0 || spending.Fees.Total > 0 {
+			readCount += w.CountRotations()
+		}
+		//guard:reject I7 TestChangeCrossesABoundedNumberOfRotations
+		if readCount > MaxRotationReads {
+			return api.NewProblem(api.ProblemInvalidRequest,
+				"wallets[%d]: new_key has paid before, and the wallets up to %q have had over %d rotations: rotate fewer wallets at once, or use a new key", i, id, MaxRotationReads)
+		}
+	}
+	return nil
+}
+
+// checkListReads returns a problem if the charges and the refunds of lines would cross too many rotations. All their wallets must exist.
+func (l *Ledger) checkListReads(b *state.Business, lines []api.LostPayment) *api.Problem {
+	if len(lines) == 1 || !l.hasRule(rule.RotationOverlap) {
+		return nil
+	}
+	readCount := 0
+	countReads := func(w *state.Wallet, agent api.Key, version uint64) {
+		readCount += len(l.listFirstOwners(w, agent)) - 1 + len(l.listLaterRotations(w, version))
+	}
+	for i, line := range lines {
+		w := l.store.LoadWallet(b, line.Wallet)
+		if line.Agent != (api.Key{}) {
+			countReads(w, line.Agent, l.findLostChargeVersion(b, w, line.Agent))
+		}
+		earlier, _ := l.store.LoadLostRequest(w.WalletKey, line.RequestID)
+		for _, charge := range earlier.Charges {
+			if charge.Scope.Has(policy.ScopeAgentCaps) {
+				countReads(w, charge.Agent, charge.WalletVersion)
+			}
+		}
+		//guard:reject I7 TestChangeCrossesABoundedNumberOfRotations
+		if readCount > MaxRotationReads {
+			return api.NewProblem(api.ProblemInvalidRequest,
+				"payments[%d]: the agents of the lines up to request ID %q have had over %d later rotations in all: send fewer lines in one list", i, line.RequestID, MaxRotationReads)
+		}
+	}
+	return nil
+}
