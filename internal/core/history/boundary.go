@@ -169,7 +169,7 @@ func (l *LiveState) planHashes() ([]extent, error) {
 		return nil, err
 	}
 	start, count := l.skipClosed(first.key), uint64(1+l.limits.SegmentSize/hashSizeDivisor/len(first.value))
-	if start+count+count/hashSizeDivisor > state.ReadSerial(last.key) {
+	if start+count+count/hashSizeDivisor > min(state.ReadSerial(last.key), l.hashSerialLimit-1) {
 		return nil, nil
 	}
 	return []extent{{firstKey: makeSeriesKey(series, start), lastKey: makeSeriesKey(series, start+count-1)}}, nil

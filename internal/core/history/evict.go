@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"iter"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -21,20 +22,28 @@ const (
 type evictor struct {
 	isEvicting, hasEvictionFailed       bool
 	nextEvictionAt, nextEarlyEvictionAt time.Duration
-	// evictedIndex is an applied index at which no segment was left to evict. Only EvictSegment uses it.
-	evictedIndex uint64
+	// evictedIndex is an applied index at which no segment was left to evict under searchedHashLimit. Only EvictSegment uses them.
+	evictedIndex, searchedHashLimit uint64
 	// evictionLag is the log time for which the latest evicted segment had been closed.
 	evictionLag time.Duration
 	// open spares a slowly filling shard the repeated reads of its events. Only EvictSegment uses it too. It omits the
 	// search that follows an eviction, because a busy shard closes a segment before the next.
 	open *openSegment
+	// hashSerialLimit is the argument of KeepHashes plus one, or zero. hasMissedSegment overrides it until no closed segment is left.
+	hashSerialLimit  atomic.Uint64
+	hasMissedSegment atomic.Bool
 }
+
+// KeepHashes makes the state keep the entry hashes that it had when its latest block had serial. Every replica must compare
+// the heads of an operator that has only come so far, also while the stores are down. A peer that lacks a segment ends that.
+func (s *State) KeepHashes(serial uint64) { s.hashSerialLimit.Store(serial + 1) }
 
 // scheduleEarlyEviction reports whether it has done so. It serves a peer that has lost a segment which only that peer had
 // evicted. Such requests can at most double the searches. It requires the mutex.
 func (s *State) scheduleEarlyEviction() bool {
 	isDue := s.hasMissedRequest[s.shard] && s.now >= s.nextEarlyEvictionAt
 	if delete(s.hasMissedRequest, s.shard); isDue {
+		s.hasMissedSegment.Store(true)
 		s.nextEvictionAt, s.nextEarlyEvictionAt = s.now+flushDelay, s.now+s.getPollInterval()
 	}
 	return isDue
@@ -73,16 +82,21 @@ func (s *State) getEvictionShare() float64 {
 func (s *State) EvictSegment() (size int, err error) {
 	snapshot := s.State.NewSnapshot()
 	live := NewLiveState(snapshot, s.config.Limits)
-	live.open = s.open
+	hasMissedSegment := s.hasMissedSegment.Load()
+	if live.open = s.open; !hasMissedSegment {
+		live.hashSerialLimit = s.hashSerialLimit.Load()
+	}
 	var closed *closedSegment
 	index, err := inspect.ReadAppliedIndex(snapshot)
-	if err == nil && index != s.evictedIndex {
+	if err == nil && (index != s.evictedIndex || live.hashSerialLimit != s.searchedHashLimit) {
 		closed, err = live.closeSegment()
 	}
 	if err := errors.Join(err, snapshot.Close()); err != nil {
 		return 0, err
 	}
 	if closed == nil {
+		s.hasMissedSegment.CompareAndSwap(hasMissedSegment, false)
+		s.searchedHashLimit = live.hashSerialLimit
 		s.evictedIndex, s.open = index, cmp.Or(s.open, &openSegment{endSerials: map[string]uint64{}})
 		return 0, nil
 	}

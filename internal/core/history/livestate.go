@@ -18,6 +18,8 @@ type LiveState struct {
 	limits Limits
 	// open, if set, is shared with the earlier searches since the latest eviction.
 	open *openSegment
+	// hashSerialLimit, unless it is zero, hides the blocks of hashes from that serial on. Only an eviction sets it.
+	hashSerialLimit uint64
 	// The other fields describe the segments that are closed but not evicted. endSerials holds the end of each series' part.
 	catalog       sortedRecords
 	endSerials    map[string]uint64

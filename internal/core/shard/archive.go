@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 )
 
 // GetArchivableIndex returns the index up to which every replica of shard that this node hears has applied
@@ -38,6 +39,16 @@ func (m *member) recordReportedIndexes() {
 	for operator := range cluster.AllOperators.All() {
 		m.reportedIndexes[operator-1] = max(m.reportedIndexes[operator-1], reported.GetAppliedIndex(operator))
 	}
+	m.history.KeepHashes(ledger.GetHashBlockSerial(m.findReplayedIndex()))
+}
+
+// findReplayedIndex returns the lowest index from which another operator may replay this replica's log.
+func (m *member) findReplayedIndex() uint64 {
+	index := m.status.Applied
+	for operator := range m.shard.listOtherOperators().All() {
+		index = min(index, m.reportedIndexes[operator-1])
+	}
+	return max(index, m.status.BaseIndex)
 }
 
 // chooseBaseIndex returns the index after which a checkpoint for requester includes the log. Like archiving, it keeps

@@ -167,11 +167,16 @@ func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 	return cmp.Or(err, s.err)
 }
 
+// listOtherOperators leaves out a vacant slot.
+func (s *Shard) listOtherOperators() cluster.OperatorSet {
+	vacant := s.set.GetCredentials().Manifests.GetNewest().SelectSlots(cluster.SlotVacant)
+	return (cluster.AllOperators &^ vacant).Without(s.set.config.Self.Operator())
+}
+
 // findLaggingIndex returns the lowest index that another operator has applied. It is zero unless each has a caught-up replica now.
 func (s *Shard) findLaggingIndex() uint64 {
-	reported, vacant := s.set.Peers.GetView().GetShard(s.id), s.set.GetCredentials().Manifests.GetNewest().SelectSlots(cluster.SlotVacant)
-	index := uint64(math.MaxUint64)
-	for operator := range (cluster.AllOperators &^ vacant).Without(s.set.config.Self.Operator()).All() {
+	reported, index := s.set.Peers.GetView().GetShard(s.id), uint64(math.MaxUint64)
+	for operator := range s.listOtherOperators().All() {
 		index = min(index, reported.GetAppliedIndex(operator))
 	}
 	return index
