@@ -16,6 +16,7 @@ import (
 const (
 	cursorOpen   = 'o' // a payment ID
 	cursorFinal  = 'f' // an event's sequence
+	cursorSearch = 's' // the next probe of searchLastEvent
 	cursorWallet = 'w' // a wallet's ID, in a search of all wallets for a request ID
 )
 
@@ -32,6 +33,8 @@ type paymentQuery struct {
 	lastUnverified uint64
 	// isLimited is the result of state.IsLimitedAgent for the caller.
 	isLimited bool
+	// lastEvent is nil until searchLastEvent has finished.
+	lastEvent *uint64
 	// currentKeys caches findCurrentKey.
 	currentKeys map[api.Key]api.Key
 }
@@ -58,11 +61,14 @@ func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int
 		q.findFinalByRequestID(start)
 		return q.page, r.store.Err
 	}
-	kind, position, err := parseCursor(cursor, string([]byte{cursorOpen, cursorFinal}))
-	if err != nil || kind == cursorFinal && position > b.EventCount {
+	kind, position, err := parseCursor(cursor, string([]byte{cursorOpen, cursorFinal, cursorSearch}))
+	if err != nil || kind != cursorOpen && position > b.EventCount || kind == cursorSearch && filter.Until.IsZero() {
 		return q.page, newInvalidCursor(cursor)
 	}
-	if kind != cursorFinal {
+	var probe uint64
+	if kind == cursorSearch {
+		probe, position = position, 0
+	} else if kind != cursorFinal {
 		if !filter.Status.IsFinal() {
 			q.listOpen(position)
 		}
@@ -72,6 +78,7 @@ func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int
 	case q.page.NextCursor != "" || filter.Status != "" && !filter.Status.IsFinal():
 	case filter.RequestID != "":
 		q.findFinalByRequestID("")
+	case position == 0 && !filter.Until.IsZero() && q.endPageInSearch(probe):
 	case w == nil && !q.selectsUnsigned() || position != 0 && position <= q.lastUnverified:
 		q.scanFinal(position)
 	case !q.followFinal(position):
@@ -214,8 +221,19 @@ func (q *paymentQuery) findLastEvent() uint64 {
 	if q.filter.Until.IsZero() {
 		return q.business.EventCount
 	}
+	if q.lastEvent == nil {
+		q.searchLastEvent(0, func() bool { return false })
+	}
 	lastUnindexed := q.store.FindLastUnverifiedEvent(q.business, q.meta.Version)
-	return max(lastUnindexed, countEventsUntil(&q.store, q.business, findLastRecordTime(&q.store, q.business, q.filter.Until.UnixMilli())))
+	return max(lastUnindexed, *q.lastEvent)
+}
+
+// endPageInSearch runs searchLastEvent, and sets the cursor to its progress if the call has no time for more loads.
+func (q *paymentQuery) endPageInSearch(probe uint64) bool {
+	if next := q.searchLastEvent(probe, q.isPageLate); next != 0 {
+		q.page.NextCursor = formatCursor(cursorSearch, next)
+	}
+	return q.page.NextCursor != ""
 }
 
 // scanFinal reads the business's events backwards from start, or from the result of findLastEvent.

@@ -1,7 +1,8 @@
 package query
 
 import (
-	"sort"
+	"cmp"
+	"math/bits"
 
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
@@ -13,12 +14,27 @@ import (
 // each minute with such a payment, the ledger stores the time of the last record, so a list knows where to start.
 // The events from before entry version 3 have no such index, so a list starts no earlier than at the last of them.
 
-// countEventsUntil returns the number of b's events whose time is at most logTime.
-func countEventsUntil(s *state.Store, b *state.Business, logTime int64) uint64 {
-	return uint64(sort.Search(int(b.EventCount), func(index int) bool {
-		event, _ := s.LoadEvent(b, uint64(index+1))
-		return event == nil || event.Time > logTime
-	}))
+// searchLastEvent sets q.lastEvent to the last event that can hold a payment from before Until. It decides one bit of that
+// sequence in each step, so the next probe alone describes its progress. It starts at probe unless that is zero. If isLate
+// becomes true, it returns the next probe instead.
+func (q *paymentQuery) searchLastEvent(probe uint64, isLate func() bool) (nextProbe uint64) {
+	b, logTime := q.business, findLastRecordTime(&q.store, q.business, q.filter.Until.UnixMilli())
+	step := cmp.Or(probe&-probe, 1<<bits.Len64(b.EventCount))
+	count := probe &^ step
+	for hasProbed := false; step > 0; step >>= 1 {
+		if count+step > b.EventCount {
+			continue
+		}
+		if hasProbed && isLate() {
+			return count + step
+		}
+		if event, _ := q.store.LoadEvent(b, count+step); event != nil && event.Time <= logTime {
+			count += step
+		}
+		hasProbed = true
+	}
+	q.lastEvent = &count
+	return 0
 }
 
 // findLastRecordTime returns an upper bound on the event times of b's payments whose filter time is at most until.
