@@ -10,6 +10,8 @@
 
 **Cost.** Pages from a slow store are shorter.
 
-**Limit.** The search for the start of a period is not divided. In a very long history it can exceed the call's time. The retry then finds its pages in the cache.
+**The search** for `until` could still exceed the call's time in a long history. It now decides one bit of the sequence in each step, so a cursor holds its progress, and it ends a late page too.
 
-**Test.** `ledger.TestLatePageOfEvictedEventsEndsEarlyAndMakesProgress`.
+**Limit.** One payment takes two reads in a row, so a store at nearly 1 s a read can still give 503. The retry then finds its pages in the cache.
+
+**Tests.** `ledger.TestLatePageOfEvictedEventsEndsEarlyAndMakesProgress`, `ledger.TestLateSearchForUntilContinuesOnTheNextPage`.
