@@ -17,6 +17,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/node/config"
 )
 
@@ -33,16 +34,17 @@ type StoredApproval struct {
 	Operator  cluster.Operator `json:"operator"`
 	Plans     []struct {
 		Shard cluster.Shard `json:"shard"`
-		Time  uint64        `json:"time"`
+		shard.RequiredFreeze
 	} `json:"plans"`
 	LostShards []cluster.Shard `json:"lost_shards"`
 	Successors [][]byte        `json:"successors"`
 	Signature  []byte          `json:"signature"`
 }
 
-// appliedRecoveries holds shard.Config.AppliedRecoveryTimes and shard.Config.LostShards.
+// appliedRecoveries holds shard.Config.AppliedRecoveryTimes, shard.Config.RequiredFreezes and shard.Config.LostShards.
 type appliedRecoveries struct {
 	times      map[cluster.Shard]uint64
+	freezes    map[cluster.Shard]shard.RequiredFreeze
 	lostShards []cluster.Shard
 	// isDownloaded says that they include those in history_url.
 	isDownloaded bool
@@ -59,7 +61,7 @@ func loadAppliedRecoveries(settings *config.Node, manifest *cluster.Manifest, lo
 }
 
 func readAppliedRecoveries(settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger) (appliedRecoveries, error) {
-	applied, latestTime := appliedRecoveries{times: make(map[cluster.Shard]uint64)}, uint64(0)
+	applied, latestTime := appliedRecoveries{times: make(map[cluster.Shard]uint64), freezes: make(map[cluster.Shard]shard.RequiredFreeze)}, uint64(0)
 	for _, file := range ListSideFilePrefixes(settings.KeyFile, settings.AnchorFile) {
 		paths, ignoredPaths, err := ListApprovalFiles(file, AppliedApprovalInfix)
 		// Earlier releases need no read permission for these directories.
@@ -77,6 +79,9 @@ func readAppliedRecoveries(settings *config.Node, manifest *cluster.Manifest, lo
 				return applied, fmt.Errorf("applied approval %s: %w; any operator's approval of that recovery can replace it", path, err)
 			}
 			for _, plan := range approval.Plans {
+				if plan.Time > applied.times[plan.Shard] {
+					applied.freezes[plan.Shard] = plan.RequiredFreeze
+				}
 				if applied.times[plan.Shard] = max(applied.times[plan.Shard], plan.Time); plan.Time > latestTime {
 					latestTime, applied.lostShards = plan.Time, approval.LostShards
 				}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/keyfile/keyfiletest"
 )
@@ -34,13 +35,15 @@ func TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster(t *testing.T) {
 		}
 	}
 	checksumPath := settings.KeyFile + ".applied-1.json.sha256"
-	writeFile(settings.KeyFile+".2.applied-1.json", signApproval(own, `{"shard":0,"time":20}`))
+	writeFile(settings.KeyFile+".2.applied-1.json", signApproval(own, `{"shard":0,"index":5,"term":6,"time":20,"freeze_entry_count":2}`))
 	writeFile(settings.AnchorFile+".applied-2.json", signApproval(own, `{"shard":0,"time":10},{"shard":2,"time":11}`))
 	writeFile(settings.KeyFile+".approved-4.json", signApproval(own, `{"shard":0,"time":40}`))
 	writeFile(checksumPath, []byte("checksum"))
 	expected := map[cluster.Shard]uint64{0: 20, 2: 11}
 	if actual, err := loadAppliedRecoveries(settings, manifest, logger); err != nil || !maps.Equal(actual.times, expected) {
 		t.Errorf("loadAppliedRecoveries = %v, %v, expected %v", actual, err, expected)
+	} else if expected := (shard.RequiredFreeze{Index: 5, Term: 6, Time: 20, EntryCount: 2}); actual.freezes[0] != expected {
+		t.Errorf("the required freeze is %+v, expected %+v", actual.freezes[0], expected)
 	}
 	for _, path := range []string{checksumPath} {
 		if err := os.Remove(path); err != nil || !strings.Contains(output.String(), path) {

@@ -187,7 +187,8 @@ func (n *Node) buildCore(options Options) (err error) {
 	n.scrubber = newScrubber(n.store, n.settings, n.logger, n.getHistory)
 	n.scheduler = newScheduler(n.flushOutput, n.fail)
 	n.set = shard.NewSet(shard.Config{
-		Self: n.id, Rules: &n.reloadable, Bans: n.bans, Tuning: tuning, AppliedRecoveryTimes: recoveries.times, LostShards: recoveries.lostShards,
+		Self: n.id, Rules: &n.reloadable, Bans: n.bans, Tuning: tuning, AppliedRecoveryTimes: recoveries.times,
+		RequiredFreezes: recoveries.freezes, LostShards: recoveries.lostShards,
 		KeyFiles: n.keyring.Store, Manifests: n.keyring.Credentials.Manifests, SaveManifests: n.saveManifests, Attestations: n.settings,
 		Chains: NewChains(n.manifest),
 		Clock:  n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},

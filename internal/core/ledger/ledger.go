@@ -103,6 +103,8 @@ type Ledger struct {
 	proposedLookups  []state.KeyLookup
 	hasSharedLookups bool
 	hasForgedRecord  bool
+	// recoveryEffects holds those of the latest entry.
+	recoveryEffects RecoveryEffects
 }
 
 // Open loads a ledger from config.State, which may be empty.
@@ -163,7 +165,7 @@ func (l *Ledger) ApplyPrepared(prepared *PreparedEntry) (err error) {
 	}
 	l.TrimCaches()
 	l.dropSharedLookups()
-	l.meta.Head.Index, l.verdicts, l.isApplying, l.hasForgedRecord = index, l.verdicts[:0], true, false
+	l.meta.Head.Index, l.verdicts, l.isApplying, l.hasForgedRecord, l.recoveryEffects = index, l.verdicts[:0], true, false, 0
 	entryTimestamp, hasTimestamp := logformat.ReadEntryTimestamp(entry)
 	l.updateEntriesSinceTimestamp(hasTimestamp)
 	if hasTimestamp {
@@ -187,6 +189,7 @@ func (l *Ledger) ApplyPrepared(prepared *PreparedEntry) (err error) {
 	l.isApplying = false
 	//guard:effect I8 TestEntryThatMissesASegmentStopsTheLedger
 	l.store.KeepPendingRead()
+	l.checkRecoveryEffects(prepared)
 
 	l.buffer = binary.BigEndian.AppendUint64(append(l.buffer[:0], l.meta.Head.Hash[:]...), index)
 	l.buffer = binary.BigEndian.AppendUint64(l.buffer, uint64(len(entry)))

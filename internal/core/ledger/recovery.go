@@ -126,6 +126,7 @@ func (l *Ledger) applyRecovery(recovery *logformat.Recovery) {
 	if !l.isApprovedRecovery(recovery) {
 		return
 	}
+	l.recoveryEffects |= EffectRecovery
 	if !recovery.IsContinuation {
 		l.beginRecovery(recovery)
 	}

@@ -104,6 +104,8 @@ type Config struct {
 	Tuning        Tuning
 	// AppliedRecoveryTimes holds, for each shard, the time of the latest recovery that the node has stored as applied.
 	AppliedRecoveryTimes map[cluster.Shard]uint64
+	// RequiredFreezes holds the plan of each of those recoveries.
+	RequiredFreezes map[cluster.Shard]RequiredFreeze
 	// LostShards lists the shards of which the latest of those recoveries found no log.
 	LostShards []cluster.Shard
 

@@ -37,6 +37,7 @@ type node struct {
 	isDraining bool
 	// appliedRecoveryTimes stands for the applied approvals beside the key file. If it is nil, the node stores none.
 	appliedRecoveryTimes map[cluster.Shard]uint64
+	requiredFreezes      map[cluster.Shard]shard.RequiredFreeze
 	lostShards           []cluster.Shard
 	// denyRule, if set, names a local rule that denies every payment.
 	denyRule string
@@ -112,6 +113,7 @@ func (n *node) start() {
 		Chains: p.chains, Bans: n.loadBans(), Tuning: w.tuning,
 		Clock: p, Network: p, Storage: n.storage, Driver: p, Random: w.source, Logger: w.logger.With("node", n.id),
 		Segments: &n.storage.segments, SegmentRunner: p, AppliedRecoveryTimes: n.appliedRecoveryTimes, LostShards: n.lostShards,
+		RequiredFreezes: n.requiredFreezes,
 	})
 	p.set.SetDraining(n.isDraining)
 	p.program = p.set

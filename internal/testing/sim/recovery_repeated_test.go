@@ -145,6 +145,7 @@ func (r *repeatedRecoveryRun) applyPlan() (plan recovery.Plan, source *node) {
 	plan, r.appliedApprovals = approvals[0].Plans[0], append(r.appliedApprovals, approvals[0])
 	for _, n := range r.nodes {
 		must(n.newParticipantAt(r.dataDirectory).ApplyToStore(stoppedStore{n.storage}, nil, approvals))
+		n.storeRequiredFreezes(approvals[0])
 		if n.id == plan.GetSourceNode() {
 			source = n
 		}

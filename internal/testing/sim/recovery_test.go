@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/operator/recovery"
 	"github.com/cuvane/cuvane/internal/testing/history"
@@ -73,7 +75,18 @@ func (w *world) enableStoredApprovals() {
 	}
 }
 
+// storeRequiredFreezes reads the plans from their JSON, as a node does.
+func (n *node) storeRequiredFreezes(applied *recovery.SignedPlan) {
+	n.requiredFreezes = map[cluster.Shard]shard.RequiredFreeze{}
+	for _, plan := range applied.Plans {
+		var required shard.RequiredFreeze
+		mustSucceed(json.Unmarshal(must(json.Marshal(plan)), &required))
+		n.requiredFreezes[plan.Shard] = required
+	}
+}
+
 func (n *node) storeApproval(applied *recovery.SignedPlan) {
+	n.storeRequiredFreezes(applied)
 	if n.appliedRecoveryTimes == nil {
 		return
 	}
