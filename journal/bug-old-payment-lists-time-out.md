@@ -12,6 +12,9 @@
 
 **The search** for `until` could still exceed the call's time in a long history. It now decides one bit of the sequence in each step, so a cursor holds its progress, and it ends a late page too.
 
-**Limit.** One payment takes two reads in a row, so a store at nearly 1 s a read can still give 503. The retry then finds its pages in the cache.
+**A slow store** that stayed below its timeout gave 503 too, because one payment takes two reads in a row. Any load now asks all peers after 400 ms, which costs them a read each
+(`history.TestCallsLoadAsksPeersWhileTheOwnStoreIsSlow`).
+
+**Limit.** If every store takes nearly 1 s a read, a call can still get 503. The retry then finds its pages in the cache.
 
 **Tests.** `ledger.TestLatePageOfEvictedEventsEndsEarlyAndMakesProgress`, `ledger.TestLateSearchForUntilContinuesOnTheNextPage`.

@@ -20,6 +20,8 @@ const (
 	loadRetention = 100 * time.Millisecond
 	// urgentHedgeDelay is how long an urgent load waits before it asks all peers at once. The shard's log waits for it.
 	urgentHedgeDelay = 150 * time.Millisecond
+	// hedgeDelay is the same for any other load that has left the queue. A call needs a header and a page within its 2 s.
+	hedgeDelay = 400 * time.Millisecond
 )
 
 // A loader brings the parts of one shard's segments into the cache.
@@ -52,7 +54,7 @@ type load struct {
 	isUrgent  atomic.Bool
 	callbacks []func(error)
 	expiresAt time.Duration
-	// hedgeAt is set once the load of a part has become urgent.
+	// hedgeAt is set once the load of a part runs or has become urgent.
 	hedgeAt time.Duration
 
 	// result and err are set before done is closed.
@@ -83,8 +85,8 @@ func (l *loader) startLoad(segment Segment, index int, directory *part, isUrgent
 			l.hashCount++
 		}
 	}
-	if isUrgent && started.hedgeAt == 0 && !started.isDone() {
-		started.hedgeAt, l.unhedgedLoads = l.now+urgentHedgeDelay, append(l.unhedgedLoads, started)
+	if isUrgent && !started.isDone() {
+		started.scheduleHedge(urgentHedgeDelay)
 	}
 	if isUrgent || l.runningCount < maxRunningLoads {
 		l.runQueuedLoad(slices.Index(l.queued, started))
@@ -95,6 +97,7 @@ func (l *loader) startLoad(segment Segment, index int, directory *part, isUrgent
 // runQueuedLoad requires the mutex. It ignores a negative index.
 func (l *loader) runQueuedLoad(index int) {
 	if index >= 0 {
+		l.queued[index].scheduleHedge(hedgeDelay)
 		l.config.Runner.StartTask(l.queued[index].run)
 		l.queued, l.runningCount = slices.Delete(l.queued, index, index+1), l.runningCount+1
 	}
@@ -114,6 +117,14 @@ func (l *load) run() {
 			done(loaded, err)
 		})
 	}, l.finish)
+}
+
+// scheduleHedge requires the mutex. A load is hedged once, at the earliest of its times.
+func (l *load) scheduleHedge(delay time.Duration) {
+	if l.hedgeAt == 0 {
+		l.hedgeAt, l.unhedgedLoads = l.now+delay, append(l.unhedgedLoads, l)
+	}
+	l.hedgeAt = min(l.hedgeAt, l.now+delay)
 }
 
 // hedgeIfDue requires the mutex. The leader has each part that an entry needs in its cache, however slow the stores are.

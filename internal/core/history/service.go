@@ -71,7 +71,7 @@ type Service struct {
 	cache *partCache
 	// retainedLoads holds the finished loads that stay for loadRetention.
 	retainedLoads []*load
-	// unhedgedLoads holds the running urgent loads until their hedgeAt.
+	// unhedgedLoads holds the running loads until their hedgeAt.
 	unhedgedLoads []*load
 	// readErr and writeErr are the errors of the store's latest read and write. readErr expires at storeRetryAt.
 	readErr, writeErr error
