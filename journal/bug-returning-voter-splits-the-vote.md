@@ -14,4 +14,4 @@
 
 **Test.** `replica.TestReturningThirdVoterSplitsNoVote`.
 
-**What remains.** On real processes, the longest wait after such an outage at peak load is still 2.4 s in two runs, against 2.6 to 3.2 s. The rest is the backlog, whose rate is not explained.
+**What remains** is [the backlog](bug-backlog-after-an-outage.md).
