@@ -2,7 +2,7 @@
 
 **Found by** a model that recorded random faults under load. **It is open.**
 
-**How it shows.** Two operators are down, and the third returns after 3.5 s, at 3,000 payments a second and round trips of 70 ms. On eight cores of a busy machine, the longest wait was 2.18, 2.21 and 3.13 s after [the fixes of the election](bug-nonce-pool-delays-votes.md), and 2.25 and 2.97 s before. Through the Go SDK, whose two cores were saturated, it was 1.89, 2.12 and 2.26 s, against 2.17, 2.18 and 2.27 s in alternating runs. So those fixes show no clear gain in the longest wait.
+**How it shows.** Two operators are down, and the third returns after 3.5 s, at 3,000 payments a second and round trips of 70 ms. On eight cores of a busy machine, the longest wait was 2.18, 2.21, 2.31, 2.49 and 3.13 s after [the fixes of the election](bug-nonce-pool-delays-votes.md), and 2.25 and 2.97 s before. Through the Go SDK, whose two cores were saturated, it was 1.89, 2.12 and 2.26 s, against 2.17, 2.18 and 2.27 s in alternating runs. So those fixes show no clear gain in the longest wait.
 
 **Cause.** Samples of the nodes' metrics, 200 ms apart, give this sequence:
 

@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | Two restarts with an operator down, 2,000 Base payments a second on five cores | 14.2 and 14.8 s | The nodes used 4.5 to 5.0 cores. Each of 104,594 attempts that a node answered had its response within 1.71 s. |
 | `base-outages.json` on eight cores | 52,670 calls reached the SDK's 30 s | The nodes and the generator took 3.05 ms for a payment, so 3,000 a second need over nine cores. |
-| Two nodes return from a tenth of their speed, on five cores | 1.45 and 3.5 s | Their replay took half of the cores. |
+| Two nodes return from a tenth of their speed, on five cores | 1.45, 2.07 and 3.5 s | Their replay took half of the cores. |
 | A reboot of all five, 40,000 wallets, 3,000 a second through the Go SDK on six cores | 1.06 s from readiness, which took 4 to 5 s | The earlier 8.5 s had HTTP/1.1 clients on the nodes' cores, and was not repeated. |
 | [An operator's replacement](bug-replacement-drops-the-correlation-pool.md) | 4.3 s | Not repeated |
 
