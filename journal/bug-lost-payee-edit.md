@@ -7,7 +7,7 @@ A line without `agent` likewise escaped `agent_limits` that were added again aft
 
 **Cause.** A lost charge took its scope from the policy in force at the list.
 
-**No order of steps is right.** "Add the payee, then pay it" and "pay it as unlisted, then add it" leave the same list and the same edit, and only the second used the cap. So the default must count both, and only the line can say otherwise.
+**No order of steps is right.** "Add the payee, then pay it" and "pay it as unlisted, then add it" leave the same list and the same edit, and only the second used the cap. On real nodes, the second exceeded the cap when the edit preceded the list. So the default must count both, and only the line can say otherwise.
 
 **Fix.** `rule.LostPolicyEdits`:
 

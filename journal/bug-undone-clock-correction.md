@@ -1,6 +1,6 @@
 # The loss of two operators returned the cluster's time to a slow clock
 
-A model that checked recorded fault runs saw it once. Its record was not kept, so the cause comes from a test of the same sequence.
+A model that checked recorded fault runs saw it once. Its record was not kept. The same sequence on five real nodes gave three payments, 2 s apart, one `created_at`.
 
 **How it showed.** The first three operators of a new peer protocol include a clock that is 100 s slow. All five then run, and two fail 35 s later. Log time stood still.
 

@@ -14,6 +14,11 @@ import (
 // This file holds rule.LostPolicyEdits. A lost payment was signed under the surviving policy or under any lost one, and the
 // admins repeat the lost edits before or after their list. Both orders must give the same totals, and none that is too low.
 
+// statesPayeeClass reports whether a line of list, which may be nil, has the key unlisted_payee.
+func statesPayeeClass(list *api.Reconciliation) bool {
+	return list != nil && slices.ContainsFunc(list.Payments, func(line api.LostPayment) bool { return line.IsUnlistedPayee != nil })
+}
+
 // updateLostChargeFields takes a change of b's policy to next, before it is in force.
 func (l *Ledger) updateLostChargeFields(b *state.Business, c *record.Change, next *api.BusinessPolicy) {
 	if c.FreezeAll != nil && l.hasRule(rule.LostPolicyEdits) && (!l.mayHaveLostPayments(b) || b.Fields.GetUint(record.TagPayeeBaseline) == 0) {

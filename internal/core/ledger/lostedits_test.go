@@ -114,3 +114,12 @@ func TestAgentLimitsWaitForTheAgentsOfLostPayments(t *testing.T) {
 		f.expectAgentBudget(agent1, expected, expected, 0)
 	}
 }
+
+func TestLineWithUnlistedPayeeIsMalformedInEntryVersion4(t *testing.T) {
+	compareVersions(t, "no outcome", "ok", func(f *fixture, expected string) {
+		f.recoverShard(logformat.Recovery{})
+		lost := newLostPayment("lost", 1)
+		lost.IsUnlistedPayee = new(false)
+		f.expect(f.reconcile(lost), expected)
+	})
+}

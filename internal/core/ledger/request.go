@@ -237,7 +237,7 @@ func (l *Ledger) usesLaterSyntax(request *logformat.Request) bool {
 		!l.hasRule(rule.Passkeys) && (namesPeopleOrPayees(request) || hasWalletPolicy(request, policy.NamesApprovers)) ||
 		!l.hasRule(rule.FreezeIDs) && hasFreezeID(request) ||
 		!l.hasRule(rule.NamedBases) && hasBaseVersion(request) ||
-		!l.hasRule(rule.LostPolicyEdits) && request.Reconciliation != nil && request.HasPaymentKey("unlisted_payee") ||
+		!l.hasRule(rule.LostPolicyEdits) && statesPayeeClass(request.Reconciliation) ||
 		!l.hasRule(rule.Retractions) && request.Decision == api.DecisionRetract
 }
 
