@@ -17,7 +17,7 @@ func TestOverloadedAnswerWaitsForNoSealedPayment(t *testing.T) {
 		owner, edited := *s.wallet.business.policy, *s.wallet.policy
 		owner.Admins, edited.Version = []api.Key{s.credentials.admin.key, s.credentials.approver.key}, edited.Version+1
 		for i, sender := range []actor{s.credentials.admin, s.credentials.approver} {
-			owner.Version, owner.AdminQuorum = owner.Version+1, i+1
+			owner.BaseVersion, owner.Version, owner.AdminQuorum = owner.Version, owner.Version+1, i+1
 			s.submitChange(sender, "PUT", s.wallet.business.getPath(), &owner, func(response) {})
 			s.waitForCalls(setupTimeout)
 		}
