@@ -42,7 +42,7 @@ func (c *Coordinator) updateEntryClock() {
 	if now <= steady {
 		clock.clientOffset = 0
 	} else if !c.isConfirmedByClient(now, steady) {
-		//guard:effect I9 sim.TestBriefStepOfTheClocksLeavesLogTime
+		//guard:effect I9 sim.TestSmallStepOfAllClocksLeavesLogTime
 		now = steady
 	}
 	offset, deadline := now-c.now.Milliseconds(), cmp.Or(clock.drainDeadline, c.now+drainTimeout)
