@@ -14,12 +14,14 @@ import (
 )
 
 func TestOutageDoesNotRenewFixedBytes(t *testing.T) {
+	const lifetime = 1100 * time.Millisecond
 	f := newFixture(t)
-	f.agent.SetTransactionLifetime(1100 * time.Millisecond)
+	f.agent.SetTransactionLifetime(lifetime)
 	var outageEnd atomic.Pointer[time.Time]
 	f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
 		if request.Method == http.MethodPut {
-			outageEnd.CompareAndSwap(nil, new(parseTime(request.URL.Query().Get(api.ValidUntilParameter))))
+			// valid_until can be earlier than the lifetime's end, because the client's estimate of the time lags.
+			outageEnd.CompareAndSwap(nil, new(time.Now().Add(lifetime)))
 			if time.Now().Before(*outageEnd.Load()) {
 				return newProblemReply(api.ProblemUnavailable)
 			}
