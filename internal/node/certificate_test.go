@@ -278,7 +278,7 @@ func TestExpiredIntermediateIsReportedIfClientsNeedIt(t *testing.T) {
 		f.lifetime = time.Hour
 		chain := f.makeChain(issuer, expiring)
 		n := f.startNode(chain)
-		f.checkRenewal(n, chain, true, "")
+		f.checkRenewal(n, chain, true, "unknown authority")
 		checkGauge(t, n, "cuvane_certificate_expiry_timestamp_seconds", expiring.NotAfter.Unix())
 		checkGauge(t, n, "cuvane_certificate_intermediate_expired", 0)
 		time.Sleep(2 * time.Minute)
