@@ -77,7 +77,12 @@ func TestOriginalOfAnImageWithItsAnchorElectsNoLeader(t *testing.T) {
 }
 
 // Each round starts one node on a backup, or on a machine that has run before. Then the third holder of recent entries is cut off.
-func TestRandomRollbacksWithFailbacks(t *testing.T) {
+func TestRandomRollbacksWithFailbacks(t *testing.T) { runRandomFailbacks(t, disk.TrustRestored) }
+
+// Each backup is an image with its anchor.
+func TestRandomImagesWithFailbacks(t *testing.T) { runRandomFailbacks(t, disk.TrustUnproven) }
+
+func runRandomFailbacks(t *testing.T, backupTrust disk.Trust) {
 	runSeeds(t, *focusedSeedCount, func(w *world) {
 		w.createCluster(w.drawSettings())
 		traffic, f, start := w.startWorkload(), w.newInjector(cluster.AllOperators), w.getTime()
@@ -87,7 +92,7 @@ func TestRandomRollbacksWithFailbacks(t *testing.T) {
 		var minority cluster.OperatorSet
 		for range 4 {
 			target.kill()
-			machines = append(machines, stoppedMachine{target.storage.disks.clone(), disk.TrustRestored})
+			machines = append(machines, stoppedMachine{target.storage.disks.clone(), backupTrust})
 			if leader := w.findLeader(0); leader != nil && w.drawPercent(70) {
 				leader.kill()
 				leader.start()
