@@ -6,12 +6,15 @@
 
 **Cause.** After 5 minutes, or for any entry but an expiry, the operators' clocks alone moved log time, which never goes back.
 
-**Fix.** Their clocks alone move it by at most 5 minutes. Beyond that, a leader stamps entries with log time plus the monotonic time since, until a command, a read or an epoch's approvals agree with
-the clocks. That replaces the wait for expiries after a start. An idle shard still appends its checkpoints, resharings and expiries.
+**Fix.** Their clocks alone move it by at most 5 minutes. Beyond that, a leader stamps entries with log time plus the monotonic time since, until a command or a read agrees with
+the clocks. An epoch's approvals advance it to their own time. That replaces the wait for expiries after a start. An idle shard still appends its checkpoints, resharings and expiries.
 
 **Cost.** After an outage or a change of leader, a shard that no client calls has a late log time. It expires a reservation up to its lifetime later, and can archive its own new entries early.
 
-**What remains.** A client whose clock is ahead by the same amount still locks the shard. Log time cannot be set back then: the ledger has dropped the day's totals and the remembered
+**Two flaws of the first version,** which a model found on real processes: approvals confirmed the cluster's time although they last 24 hours, and the first read of an idle shard
+preceded the expiries that it made due. That read now waits for them (`sim.TestEpochWithCorrectApprovalsTakesNoWrongClusterTime`, `TestFirstReadOfAnIdleShardFollowsItsDueExpiries`).
+
+**What remains.** A new cluster has no log time to compare with, so wrong clocks at its first start lock it, before it holds funds. A client whose clock is ahead by the same amount still locks the shard. Log time cannot be set back then: the ledger has dropped the day's totals and the remembered
 rejections, so that would reopen spent caps and expired requests. `sim.TestShardServesAfterAClientsClockWasAheadToo` is an expected failure.
 
 **Tests.** `sim.TestShardServesAfterClocksThatStayedAhead`, `TestShardServesAfterALastingStepOfTheClocksAndARebuild`, `TestReservationExpiresAfterARestartWithoutAClient`, `TestIdleClusterStartsAnEpoch`.

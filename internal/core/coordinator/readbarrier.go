@@ -58,7 +58,7 @@ func (b *barriers) awaitsRecords() bool {
 // any client had received before this call, or with ErrNotLeader. Of the answers to payments, that holds for those of business,
 // which may also be AllBusinesses or empty.
 func (c *Coordinator) Read(business string, read func(error)) {
-	c.ConfirmClusterTime() // The node has checked the caller's timestamp.
+	c.entryClock.hasAgreeingClient = true // The node has checked the caller's timestamp.
 	c.queueRead(business, read)
 }
 
@@ -76,7 +76,7 @@ func (c *Coordinator) requestBarriers() {
 	// A barrier that has its index does not count, or a read would wait for slow openings twice.
 	if oldest := len(b.pending) - maxReadIndexRequests; len(b.next) > 0 && (oldest < 0 || b.pending[oldest].hasIndex) {
 		c.lastID++
-		b.pending, b.next = append(b.pending, &barrier{id: c.lastID, reads: b.next}), nil
+		b.pending, b.next = append(b.pending, &barrier{id: c.lastID, index: c.scheduleLateExpiries(), reads: b.next}), nil
 	}
 	if len(b.pending) == 0 {
 		return
@@ -95,7 +95,7 @@ func (c *Coordinator) HandleReadIndex(id, index uint64) {
 	}
 	for _, barrier := range pending {
 		if barrier.id <= id && !barrier.hasIndex {
-			barrier.index, barrier.hasIndex = index, true
+			barrier.index, barrier.hasIndex = max(barrier.index, index), true
 		}
 	}
 }

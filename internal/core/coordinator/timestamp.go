@@ -26,7 +26,7 @@ type entryClock struct {
 	clientOffset int64
 	// confirmedOffset is like offset, for the latest time that log time or a client's timestamp has supported. It needs no wall clock.
 	confirmedOffset int64
-	// hasAgreeingClient says that ConfirmClusterTime was called after confirmedOffset was last set.
+	// hasAgreeingClient says that a read has arrived after confirmedOffset was last set.
 	hasAgreeingClient bool
 }
 
@@ -56,8 +56,20 @@ func (c *Coordinator) updateEntryClock() {
 	}
 }
 
-// ConfirmClusterTime takes note of a client's timestamp that the caller has found near the cluster's time.
-func (c *Coordinator) ConfirmClusterTime() { c.entryClock.hasAgreeingClient = true }
+// ConfirmTime lets log time advance to unixMilli, which a client has signed.
+func (c *Coordinator) ConfirmTime(unixMilli int64) {
+	c.entryClock.confirmedOffset = max(c.entryClock.confirmedOffset, unixMilli-c.now.Milliseconds())
+}
+
+// scheduleLateExpiries returns the index of the entry that will expire what became due while no client confirmed the time, or zero.
+func (c *Coordinator) scheduleLateExpiries() uint64 {
+	timestamp, expiry := c.getEntryTimestamp(), c.config.Ledger.GetNextExpiry()
+	if !c.entryClock.hasQuorum || expiry == 0 || timestamp <= expiry || !peers.IsFarAhead(timestamp, c.config.Ledger.GetHead().Time) {
+		return 0
+	}
+	c.ProposeCommands(nil)
+	return c.status.LastIndex + 1
+}
 
 // getEntryTimestamp lets the operators' clocks alone move log time by at most api.MaxClockSkew. Beyond that, log time follows
 // the monotonic clock until a client agrees, because three wrong clocks would otherwise lock the shard.

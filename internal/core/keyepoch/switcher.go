@@ -39,8 +39,8 @@ type Host interface {
 	Broadcast(message peerproto.Message)
 	// ReleaseAfterForkCheck calls release once index has passed the fork check. It may never call it.
 	ReleaseAfterForkCheck(index uint64, release func())
-	// ConfirmClusterTime, ProposeCommands and ProposeKeyEpoch do nothing unless the replica leads.
-	ConfirmClusterTime()
+	// ConfirmTime, ProposeCommands and ProposeKeyEpoch do nothing unless the replica leads.
+	ConfirmTime(unixMilli int64)
 	ProposeCommands(commands []byte)
 	ProposeKeyEpoch(manifests *cluster.ManifestChain)
 }
@@ -87,6 +87,8 @@ type Switcher struct {
 	proposalChain    *cluster.ManifestChain
 	proposal         []byte
 	proposalDeadline time.Duration
+	// approvalTime is that of the latest valid approval.
+	approvalTime int64
 
 	// dueStep is repeated at nextRetry, and at once under another leader. stepCount counts its changes.
 	dueStep   step
@@ -105,6 +107,11 @@ func (s *Switcher) AddProposal(now time.Duration, data []byte) {
 	}
 	if s.config.Ledger.CheckProposal(data, s.config.Clock.GetWallTime()) == nil {
 		s.proposal, s.proposalChain, s.proposalDeadline, s.nextRetry = data, s.config.Ledger.GetManifests(), now+proposalLifetime, now
+		if candidate, err := cluster.ParseCandidate(data); err == nil { // A certificate needs no log time.
+			for _, approval := range candidate.Proposal.Approvals {
+				s.approvalTime = max(s.approvalTime, approval.Time)
+			}
+		}
 	}
 }
 
@@ -153,7 +160,7 @@ func (s *Switcher) proposeDueStep() {
 	case stepSelect:
 		host.Broadcast(&peerproto.EpochProposal{Data: s.proposal})
 		//guard:effect I9 sim.TestIdleClusterStartsAnEpoch
-		host.ConfirmClusterTime() // The ledger compares the times of the approvals with log time.
+		host.ConfirmTime(s.approvalTime) // The ledger compares the times of the approvals with log time.
 		host.ProposeCommands(logformat.AppendProposeEpoch(nil, logformat.ProposeEpoch{Data: s.proposal}))
 	case stepCertificate:
 		certificate := host.GetCredentials().Manifests.GetCertificate(inForce.GetNewest().Epoch + 1)

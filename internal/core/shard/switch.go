@@ -52,9 +52,9 @@ func (h host) ProposeCommands(commands []byte) {
 	}
 }
 
-func (h host) ConfirmClusterTime() {
+func (h host) ConfirmTime(unixMilli int64) {
 	if h.coordinator != nil {
-		h.coordinator.ConfirmClusterTime()
+		h.coordinator.ConfirmTime(unixMilli)
 	}
 }
 
