@@ -88,11 +88,14 @@ func (l *Ledger) findFailure(b *state.Business, p *Payment) (leaf api.Hash, foun
 // IsFailure reports whether the outcome is a final payment for which a signature may exist that the log does not return.
 func (o *Outcome) IsFailure() bool {
 	payment := o.Payment
+	if payment == nil {
+		return false
+	}
 	if o.Verifier != nil {
 		payment, _ = o.Verifier.Verify(payment)
 	}
 	//guard:require I1 TestOnlyAFailureHasAFailureVerdict
-	return payment != nil && (payment.Status == api.StatusFailed || payment.Status == api.StatusRefused && payment.IsBeforeRecovery)
+	return payment.Status == api.StatusFailed || payment.Status == api.StatusRefused && payment.IsBeforeRecovery
 }
 
 // hashRefusalLeaf needs neither the transaction nor the message of a refusal, which take longer than the rest.
