@@ -65,9 +65,6 @@ func (p *Participant) writeDroppedPayments(dropped *appliedLog, plan Plan) error
 		}
 		lines = append(append(lines, line...), '\n')
 	}
-	if len(lines) == 0 { // `business reconcile` takes an empty file for a failed export.
-		return nil
-	}
 	return renameio.WriteFile(p.locateDroppedPayments(plan), lines, 0o600)
 }
 
