@@ -13,6 +13,7 @@ the clocks. An epoch's approvals advance it to their own time. That replaces the
 
 **Two flaws of the first version,** which a model found on real processes: approvals confirmed the cluster's time although they last 24 hours, and the first read of an idle shard
 preceded the expiries that it made due. That read now waits for them (`sim.TestEpochWithCorrectApprovalsTakesNoWrongClusterTime`, `TestFirstReadOfAnIdleShardFollowsItsDueExpiries`).
+The rerun showed a third: the read that explains an expired timestamp confirmed the wrong clocks too. It now confirms only that timestamp's expiry (`TestCallThatWrongClocksTakeForExpiredLocksNoShard`).
 
 **What remains.** A new cluster has no log time to compare with, so wrong clocks at its first start lock it, before it holds funds. A client whose clock is ahead by the same amount still locks the shard. Log time cannot be set back then: the ledger has dropped the day's totals and the remembered
 rejections, so that would reopen spent caps and expired requests. `sim.TestShardServesAfterAClientsClockWasAheadToo` is an expected failure.

@@ -49,7 +49,9 @@ func (b backend) CollectReceipt(id cluster.Shard, verdict receipt.VerdictLeaf, d
 func (b backend) Read(ctx context.Context, read server.Read) (any, error) {
 	schedule := b.node.set.GetShards()[read.Shard].ReadReplica
 	if read.NeedsBarrier {
-		schedule = func(done func(*ledger.Ledger, error)) { b.node.set.GetShards()[read.Shard].Read(read.Business, done) }
+		schedule = func(done func(*ledger.Ledger, error)) {
+			b.node.set.GetShards()[read.Shard].ReadAfterExpiry(read.Business, read.ExpiredAt, done)
+		}
 	}
 	return awaitRead(ctx, schedule, func(state *ledger.Ledger) (any, error) {
 		result, err := state.Execute(read.Query, read.ClusterTime)

@@ -62,6 +62,13 @@ func (c *Coordinator) Read(business string, read func(error)) {
 	c.queueRead(business, read)
 }
 
+// ReadAfterExpiry is Read for a call whose timestamp has expired at expiredAt by the cluster's time. The clocks may be the ones
+// that are wrong, so it confirms no later time.
+func (c *Coordinator) ReadAfterExpiry(business string, expiredAt int64, read func(error)) {
+	c.ConfirmTime(expiredAt)
+	c.queueRead(business, read)
+}
+
 func (c *Coordinator) queueRead(business string, read func(error)) {
 	//guard:reject I7 TestCoordinatorBoundsWaitingCalls
 	if c.barriers.readCount >= maxWaitingSubmissions {

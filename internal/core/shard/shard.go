@@ -201,13 +201,22 @@ func (s *Shard) postToMember(function func(*member)) {
 // has received so far, or with coordinator.ErrNotLeader. read must be quick and must not keep the ledger.
 // business is that of coordinator.Coordinator.Read.
 func (s *Shard) Read(business string, read func(*ledger.Ledger, error)) {
+	s.ReadAfterExpiry(business, 0, read)
+}
+
+// ReadAfterExpiry is Read for a call whose timestamp has expired at the Unix time expiredAt, unless that is zero.
+func (s *Shard) ReadAfterExpiry(business string, expiredAt int64, read func(*ledger.Ledger, error)) {
 	s.post(func() {
 		m := s.member
 		if m == nil || m.coordinator == nil {
 			read(nil, coordinator.ErrNotLeader)
 			return
 		}
-		m.coordinator.Read(business, func(err error) { read(m.ledger, err) })
+		if done := func(err error) { read(m.ledger, err) }; expiredAt == 0 {
+			m.coordinator.Read(business, done)
+		} else {
+			m.coordinator.ReadAfterExpiry(business, expiredAt, done)
+		}
 	})
 }
 

@@ -235,7 +235,11 @@ func (s *Server) readLedger(ctx context.Context, c *call, get ledger.Query, need
 	if c.getRoute().readsAllPayments {
 		business = coordinator.AllBusinesses
 	}
-	return s.config.Backend.Read(ctx, Read{Shard: c.shard, Business: business, Query: get, ClusterTime: now, NeedsBarrier: needsBarrier})
+	read := Read{Shard: c.shard, Business: business, Query: get, ClusterTime: now, NeedsBarrier: needsBarrier}
+	if s.hasExpiredTimestamp(c) {
+		read.ExpiredAt = max(c.timestamp, 0) + api.MaxClockSkew.Milliseconds() + 1
+	}
+	return s.config.Backend.Read(ctx, read)
 }
 
 func prepareGetBusiness(c *call, _ *queryParser) (reader, error) {

@@ -77,6 +77,8 @@ type Read struct {
 	ClusterTime int64
 	// NeedsBarrier makes the read linearizable, which only the leader can. Otherwise it needs a caught-up replica on this node.
 	NeedsBarrier bool
+	// ExpiredAt is the Unix time at which the call's timestamp has expired, in milliseconds, or zero if it is valid.
+	ExpiredAt int64
 }
 
 // Peers is the link that carries forwarded calls.

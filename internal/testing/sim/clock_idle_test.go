@@ -30,3 +30,15 @@ func TestFirstReadOfAnIdleShardFollowsItsDueExpiries(t *testing.T) {
 		s.waitForCalls(completionTimeout)
 	})
 }
+
+func TestCallThatWrongClocksTakeForExpiredLocksNoShard(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.reserveUntilApproval()
+		setClockOffsets(s.nodes, 48*time.Hour)
+		s.restartAfterOutage(s.nodes)
+		expiredAt := s.getUnixMilli() + api.MaxClockSkew.Milliseconds() + 1
+		s.findLeader(0).process.set.GetShards()[0].ReadAfterExpiry("", expiredAt, func(*ledger.Ledger, error) {})
+		s.runFor(time.Second)
+		s.require(s.getLogTimeError() <= api.MaxClockSkew, "log time is ahead by %v", s.getLogTimeError())
+	})
+}
