@@ -11,9 +11,7 @@ the clocks. An epoch's approvals advance it to their own time. That replaces the
 
 **Cost.** After an outage or a change of leader, a shard that no client calls has a late log time. It expires a reservation up to its lifetime later, and can archive its own new entries early.
 
-**Two flaws of the first version,** which a model found on real processes: approvals confirmed the cluster's time although they last 24 hours, and the first read of an idle shard
-preceded the expiries that it made due. That read now waits for them (`sim.TestEpochWithCorrectApprovalsTakesNoWrongClusterTime`, `TestFirstReadOfAnIdleShardFollowsItsDueExpiries`).
-The rerun showed a third: the read that explains an expired timestamp confirmed the wrong clocks too. It now confirms only that timestamp's expiry (`TestCallThatWrongClocksTakeForExpiredLocksNoShard`).
+The first version had three flaws: [approvals](bug-epoch-approvals-confirm-wrong-clocks.md), [the first read](bug-idle-read-precedes-expiries.md) and [expired calls](bug-expired-call-confirms-wrong-clocks.md).
 
 **What remains.** A new cluster has no log time to compare with, so wrong clocks at its first start lock it, before it holds funds. A client whose clock is ahead by the same amount still locks the shard. Log time cannot be set back then: the ledger has dropped the day's totals and the remembered
 rejections, so that would reopen spent caps and expired requests. `sim.TestShardServesAfterAClientsClockWasAheadToo` is an expected failure.

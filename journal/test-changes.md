@@ -132,7 +132,7 @@ Changes that are not listed only follow a new signature, send a newly required f
 
 ## Weaker, and now supplemented
 
-The system passed each of these tests without a change.
+The system passed each of these tests without a change. The last three rows change checkers, and each new case fails with the earlier checker.
 
 | Change | What it lost | Now |
 | --- | --- | --- |
@@ -143,6 +143,7 @@ The system passed each of these tests without a change.
 | `ledger.TestStolenKeyCannotVoidItsRemoval` uses new withdrawal IDs. | A repeated vote | `TestRepeatedWithdrawalVoteCannotVoidARemoval` |
 | The property test of rotations moved to `ComputeExactRotation`. | All coverage of that property for version 4 | `policy.TestRandomRotationsCountEveryPayment` is back, with its seeds. |
 | `e2e.TestStatusCommand` expects "unknown" from a stopped node. | Exit code 3 with `--config` | It also asks a running node during the outage. |
+| A node quarantines a store of unknown origin, and its test follows. | The refusal by `init` | `storage.TestInitRefusesAnArchivedBackupOfUnknownOrigin` |
 | The black-box checker accepts 409 for a repeated approval. | The 409 is right. But no second approval of one key took effect any more, so a double count would pass. Two approvals could also excuse each other's 409. | The recorder adds an approval with `previous`. Only an approval that may have taken effect excuses a 409. |
 | The history checker's 403 (a293adcf) | The allowance for intervals was already gone. But a role that was missing at a payment's first call still excused every later call. | Only the time since that call's signature counts. |
 | The history checker's rate limit (0c9adad3) | No reservation counted if it overlapped an outage, and some simulations declare one for the whole run. | That holds only for a payment that was open long enough to be interrupted. The check of seals never changed. |
@@ -159,9 +160,15 @@ The system passed each of these tests without a change.
 | The black-box checker accepts a 400 for a duplicate (0c9adad3). | It requires another payment with the same bytes, as it did for the refusal. |
 | `ledger.TestRandomRecoveriesLeaveAnImportableState` draws more values. | Its seeds give other histories, but every earlier kind of line remains, and the check is stricter. |
 | The ledger's model, and `TestRetractionVoidsEveryEarlierApproval`, `TestBytesThatExpireInTransitKeepANewRequestID`, `TestBusyRevokedAgentKeepsGettingForbidden` and `TestLoweredLineLeavesOtherPaymentsCounted` | Each is as exact as before, for an outcome that a fix changed. The model no longer covers version 4. |
-| `storage.TestArchivedBackupOfUnknownOriginIsQuarantined` | It replaces a refusal, and still requires that such a store is not used. |
+| `sim.TestSignerAbstainsIfTheAgentHasExpiredByItsClock` | It required that one fast clock among five abstains, which was [a bug](bug-fast-clock-stops-an-unexpired-agent.md). Both safe cases remain: operators that never agreed, and a leader that holds log time back. |
+| `retry.TestCallBeyondItsLanesRateEndsWithinTwoSeconds` | It keeps the load of twice the rate and the 2 s, and now times every call. |
+| A `failed` payment needs a receipt in the SDKs' tests. | Stricter: a forged one is skipped, and a real one is still reported. |
+| `client.TestOutageDoesNotRenewFixedBytes` ends its outage later. | Its outage could end while the bytes were still valid. The assertions are unchanged. |
+| `TestOnlyUnsavedSegmentsKeepTheirMirrors` is gone. | Mirrors now stay longer by design, which `storage.TestMirrorsRemainUntilTheStateIsDurable` covers. |
 | Fixtures accept addresses with three holders, and lines without bytes. | Separate tests require both defaults. |
 | The web test of a passkey's withdrawal no longer reaches the cluster. | `ledger.TestPasskeysCannotMoveMoneyOrReplaceKeyFiles` has the rejection. |
+
+The new `sim.TestLeaderWithABadLinkResignsInTimeWhileAnotherOperatorIsDown` allows 3 late seeds of 150, and the old code had 5. It bounds a rate, and does not show that P5 holds.
 
 ## Three decisions
 
