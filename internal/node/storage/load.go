@@ -22,7 +22,9 @@ func (s *Store) loadShards(found *wal.Anchor) error {
 		err = s.load(found)
 	}
 	if err == nil && s.options.Mode == OpenAndRepair {
-		err = s.repairLogs()
+		if err = s.repairLogs(); err == nil {
+			err = s.clearUnreplacedCopies()
+		}
 	}
 	if err == nil && s.options.Mode == OpenOrReplace {
 		//guard:effect I8 TestRepairKeepsTheIntactPartOfALog

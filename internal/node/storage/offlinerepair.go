@@ -13,9 +13,15 @@ import (
 
 // This file implements OpenAndRepair.
 
+var unpacedPass = storefs.Pass{Pace: func(int) error { return nil }}
+
 // repairLogs reads all logs and states. Before it stores a change, it keeps a copy of the store.
 func (s *Store) repairLogs() error {
-	isChanged := s.hasLostRecords
+	isRestored, err := s.restoreQuarantinedShards()
+	if err != nil {
+		return err
+	}
+	isChanged := s.hasLostRecords || isRestored
 	var truncated []*wal.CatalogLog
 	replayedBases := make(map[cluster.Shard]disk.LogState)
 	for _, log := range s.logs.Catalog.Logs {
@@ -101,7 +107,7 @@ func (s *Store) replayPastDamage(shard cluster.Shard, appliedIndex uint64) (repl
 // repairLog returns the result of replayPastDamage.
 func (s *Store) repairLog(log *wal.CatalogLog) (replayed disk.LogState, _ error) {
 	opened, previousBase := s.shards[log.Shard], log.BaseIndex
-	verifyErr := opened.state.Verify(storefs.Pass{Pace: func(int) error { return nil }})
+	verifyErr := opened.state.Verify(unpacedPass)
 	appliedIndex, err := s.readAppliedIndex(opened.state)
 	log.UndoTruncation()
 	if err = cmp.Or(verifyErr, err); err == nil {

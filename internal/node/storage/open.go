@@ -42,8 +42,8 @@ const (
 	OpenOrCreate
 	// OpenExisting never does.
 	OpenExisting
-	// OpenAndRepair is OpenExisting for a recovery. It reads all logs, and reduces each damaged one to the intact entries
-	// that continue its state (see disk.LogState.IsIncomplete). It needs Options.ReadAppliedIndex and Options.ReplayArchives.
+	// OpenAndRepair is OpenExisting for a recovery. It restores quarantined data that nothing has replaced, reads all logs, and reduces
+	// each damaged one to the intact entries that continue its state (see disk.LogState.IsIncomplete). It needs Options.ReadAppliedIndex and Options.ReplayArchives.
 	OpenAndRepair
 )
 
@@ -202,6 +202,11 @@ func describeLockFailure(dataDirectory string, cause error) error {
 
 // loadOrCreate opens the existing data if it is sound, and an empty store otherwise.
 func (s *Store) loadOrCreate() error {
+	if s.options.Mode == OpenAndRepair {
+		if err := s.restoreQuarantinedStore(); err != nil {
+			return err
+		}
+	}
 	found, err := wal.ReadAnchor(s.fileSystem, s.options.AnchorFile)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
+
+const quarantinePrefix = "set-aside-"
 
 func (s *Store) quarantineStore(cause error) error {
 	target := s.formatQuarantinePath("store")
@@ -22,17 +25,27 @@ func (s *Store) quarantineStore(cause error) error {
 
 func (s *Store) formatQuarantinePath(subject string) string {
 	timestamp := time.Now().UTC().Format("20060102T150405.000000000Z")
-	return filepath.Join(s.options.DataDir, "set-aside-"+subject+"-"+timestamp)
+	return filepath.Join(s.options.DataDir, quarantinePrefix+subject+"-"+timestamp)
 }
 
 // QuarantineShard is DeleteShard, except that it first keeps a store with only this shard in a "set-aside"
 // directory in DataDir. That consists of hard links, so it takes space only as the store changes,
 // and it must be copied elsewhere before it is opened.
 func (s *Store) QuarantineShard(shard cluster.Shard) error {
-	return s.runExclusive(func() error { return s.quarantineShard(shard) })
+	return s.runExclusive(func() error { return s.quarantineShard(shard, func(string) error { return nil }) })
 }
 
-func (s *Store) quarantineShard(shard cluster.Shard) error {
+// QuarantineDamagedShard is QuarantineShard for a replica that is not obsolete. Until FinishRebuild, OpenAndRepair restores it.
+func (s *Store) QuarantineDamagedShard(shard cluster.Shard) error {
+	return s.runExclusive(func() error { return s.quarantineDamagedShard(shard) })
+}
+
+func (s *Store) quarantineDamagedShard(shard cluster.Shard) error {
+	return s.quarantineShard(shard, s.addUnreplacedCopy)
+}
+
+// quarantineShard passes the copy's directory to recordCopy before it deletes the shard.
+func (s *Store) quarantineShard(shard cluster.Shard, recordCopy func(directory string) error) error {
 	if s.shards[shard] == nil {
 		return nil
 	}
@@ -43,8 +56,23 @@ func (s *Store) quarantineShard(shard cluster.Shard) error {
 	if err != nil {
 		return err
 	}
+	if err := recordCopy(directory); err != nil {
+		return err
+	}
 	s.options.Logger.Warn("set a shard aside", "shard", shard, "directory", directory)
 	return s.deleteShard(shard)
+}
+
+// quarantineState moves the closed state in directory out of the store, if it exists.
+func (s *Store) quarantineState(shard cluster.Shard, directory string) error {
+	target := s.formatQuarantinePath(fmt.Sprintf("state-%d", shard))
+	if err := s.moveDirectory(directory, target); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s.options.Logger.Warn("set a damaged state aside", "shard", shard, "directory", target)
+	return nil
 }
 
 // closeAndCopyShard closes the shard's state, and returns the directory of the copy.

@@ -1,13 +1,15 @@
 package storage
 
 import (
-	"io"
+	"errors"
+	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 )
 
-// rebuildMarkerName is an empty file in the store directory.
+// rebuildMarkerName is a file in the store directory. Its lines are the result of listUnreplacedCopies.
 const rebuildMarkerName = "rebuilding"
 
 // IsRebuilding reports whether the store may lack a replica of its node: since FinishRebuild, it has quarantined a shard or
@@ -37,5 +39,34 @@ func (s *Store) markRebuilding() error {
 	if isRebuilding, err := s.IsRebuilding(); isRebuilding || err != nil {
 		return err
 	}
-	return storefs.ReplaceFile(s.fileSystem, filepath.Join(s.directory, rebuildMarkerName), func(io.Writer) error { return nil })
+	return s.writeRebuildMarker(nil)
+}
+
+func (s *Store) writeRebuildMarker(unreplacedCopies []string) error {
+	return storefs.WriteFile(s.fileSystem, filepath.Join(s.directory, rebuildMarkerName), []byte(strings.Join(unreplacedCopies, "\n")))
+}
+
+// listUnreplacedCopies returns the names of the directories that QuarantineDamagedShard has created since FinishRebuild or OpenAndRepair.
+func (s *Store) listUnreplacedCopies() ([]string, error) {
+	data, err := storefs.ReadFile(s.fileSystem, filepath.Join(s.directory, rebuildMarkerName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return strings.Fields(string(data)), err
+}
+
+func (s *Store) addUnreplacedCopy(directory string) error {
+	names, err := s.listUnreplacedCopies()
+	if err != nil {
+		return err
+	}
+	return s.writeRebuildMarker(append(names, filepath.Base(directory)))
+}
+
+// clearUnreplacedCopies keeps a replica that a recovery drops from being restored again.
+func (s *Store) clearUnreplacedCopies() error {
+	if names, err := s.listUnreplacedCopies(); len(names) == 0 {
+		return err
+	}
+	return s.writeRebuildMarker(nil)
 }

@@ -21,7 +21,7 @@ func (s *Store) RepairShard(shard cluster.Shard) error {
 		case err != nil:
 			return err
 		case !plan.keepsReplica:
-			return s.quarantineShard(shard)
+			return s.quarantineDamagedShard(shard)
 		case plan.baseIndex > plan.stored.BaseIndex:
 			s.options.Logger.Warn(discardedStartMessage, "shard", shard, "first_index", plan.stored.BaseIndex+1, "last_index", plan.baseIndex)
 			return s.discardEntries(shard, plan.baseIndex, plan.baseTerm, plan.appliedIndex)
@@ -121,12 +121,11 @@ func (s *Store) discardEntries(shard cluster.Shard, baseIndex, baseTerm, applied
 	if err := opened.log.MoveBase(baseIndex, baseTerm); err != nil {
 		return err
 	}
-	return s.reopenShard(shard, baseIndex)
+	return s.reopenGeneration(shard, opened.log.Generation, baseIndex)
 }
 
-// reopenShard requires that the shard's state is closed.
-func (s *Store) reopenShard(shard cluster.Shard, baseIndex uint64) error {
-	g := s.shards[shard].log.Generation
+// reopenGeneration requires that the shard's state is closed.
+func (s *Store) reopenGeneration(shard cluster.Shard, g wal.Generation, baseIndex uint64) error {
 	state, err := s.engine.Open(locateState(s.directory, shard, g), baseIndex)
 	if err == nil {
 		s.registerShard(shard, g, state)

@@ -16,8 +16,6 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
-var unpacedPass = storefs.Pass{Pace: func(int) error { return nil }}
-
 // expectDamage requires that VerifyShards finds damage in exactly these parts, all of shard 0.
 func expectDamage(t *testing.T, store *Store, parts ...string) {
 	t.Helper()

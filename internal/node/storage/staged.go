@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"sync/atomic"
 
@@ -94,13 +93,10 @@ func (t *stagedState) Commit(appliedIndex uint64) error {
 		if err != nil || appliedIndex < stored.BaseIndex || appliedIndex > stored.LastIndex {
 			return fmt.Errorf("%w: the log of shard %d does not continue after index %d", disk.ErrOutOfRange, t.shard, appliedIndex)
 		}
-		current, kept := locateState(s.directory, t.shard, t.generation).Directory, s.formatQuarantinePath(fmt.Sprintf("state-%d", t.shard))
 		if err := s.shards[t.shard].state.Close(); err != nil {
 			return err
 		}
-		if err := s.moveDirectory(current, kept); err == nil {
-			s.options.Logger.Warn("set a damaged state aside", "shard", t.shard, "directory", kept)
-		} else if !errors.Is(err, fs.ErrNotExist) {
+		if err := s.quarantineState(t.shard, locateState(s.directory, t.shard, t.generation).Directory); err != nil {
 			return err
 		}
 		state, err := t.publish(stored.BaseIndex)

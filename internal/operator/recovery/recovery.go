@@ -75,6 +75,7 @@ type Store interface {
 	ListShards() []cluster.Shard
 	OpenShard(cluster.Shard) (disk.Log, disk.State, error)
 	QuarantineShard(cluster.Shard) error
+	QuarantineDamagedShard(cluster.Shard) error
 	InstallShard(cluster.Shard) (disk.Installation, error)
 	VisitTruncatedEntries(cluster.Shard, func(disk.Entry)) error
 	// InspectSegments reports whether history_url has a segment of a shard, and how many of its replica's it lacks.

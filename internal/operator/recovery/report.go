@@ -158,7 +158,7 @@ func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*S
 		// The other shards' recovery must not wait for this one, which then has no log here.
 		if errors.Is(err, disk.ErrCorrupt) {
 			p.logger.Warn("a damaged replica cannot be described", "shard", shard, "error", err)
-			described, err = Log{}, store.QuarantineShard(shard)
+			described, err = Log{}, store.QuarantineDamagedShard(shard)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("shard %d: %w", shard, err)

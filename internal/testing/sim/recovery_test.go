@@ -41,6 +41,8 @@ func (s stoppedStore) OpenShard(id cluster.Shard) (disk.Log, disk.State, error) 
 // VisitTruncatedEntries finds none, because a simulated disk keeps nothing after its damage.
 func (stoppedStore) VisitTruncatedEntries(cluster.Shard, func(disk.Entry)) error { return nil }
 
+func (s stoppedStore) QuarantineDamagedShard(id cluster.Shard) error { return s.QuarantineShard(id) }
+
 func (s stoppedStore) InspectSegments(id cluster.Shard) (hasSegments bool, missingCount int, err error) {
 	service := s.openSegments(&s.segments)
 	if s.disks[id] != nil {

@@ -1,0 +1,60 @@
+package wal
+
+import (
+	"cmp"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+)
+
+// RestoreLog reverts a log to its base in cloned, the catalog that CloneLogs of this store has written to directory. A log
+// that has been deleted since replaces its shard's current one, and is incomplete. It must precede Start, and does not save the catalog.
+func (l *Store) RestoreLog(directory string, cloned *Catalog, g Generation) error {
+	if err := l.linkEarlierSegments(directory, cloned.EndPosition); err != nil {
+		return err
+	}
+	earlier := cloned.Logs[g]
+	if log := l.Catalog.Logs[g]; log != nil {
+		log.BaseIndex, log.BaseTerm = earlier.BaseIndex, earlier.BaseTerm
+		log.staged = log.LogState
+		return nil
+	}
+	path := l.formatPath(uint64(g), indexSuffix)
+	if err := vfs.Copy(l.fileSystem, filepath.Join(directory, filepath.Base(path)), path); err != nil && !storefs.IsDamage(err) {
+		return err
+	}
+	//guard:effect I8 storage.TestRepairRestoresAQuarantinedReplica
+	earlier.MarkIncomplete() // The shard may have replaced its replica.
+	delete(l.Catalog.Logs, l.Catalog.findGeneration(earlier.Shard))
+	l.Catalog.Logs[g] = earlier
+	return nil
+}
+
+// linkEarlierSegments adds the segments in directory that start before endPosition and before all of this store's.
+func (l *Store) linkEarlierSegments(directory string, endPosition uint64) error {
+	source := &Store{fileSystem: l.fileSystem, directory: directory}
+	starts, err := source.listFiles(segmentSuffix)
+	if len(l.segmentStarts) > 0 {
+		endPosition = min(endPosition, l.segmentStarts[0])
+	}
+	count, _ := slices.BinarySearch(starts, endPosition)
+	var names []string
+	for _, start := range starts[:count] {
+		names = append(names, filepath.Base(l.formatPath(start, segmentSuffix)), filepath.Base(l.formatPath(start, mirrorSuffix)))
+	}
+	l.segmentStarts = slices.Concat(starts[:count], l.segmentStarts)
+	return cmp.Or(err, source.copyNamedFiles(names, l.directory))
+}
+
+// ReadCatalog returns the stored catalog of the logs in directory, without the records after it.
+func ReadCatalog(fileSystem vfs.FS, directory string) (*Catalog, error) {
+	source := &Store{fileSystem: fileSystem, directory: directory}
+	catalog, err := source.readCatalogFile(catalogFileName)
+	if err != nil {
+		return source.readCatalogFile(catalogCopyName)
+	}
+	return catalog, nil
+}
