@@ -22,12 +22,23 @@ func (l *Ledger) rotateAgentSpending(w *state.Wallet, oldKey, newKey api.Key) {
 	if l.hasRule(rule.RotationOverlap) {
 		rotation := policy.Rotation{OldKey: oldKey, NewKey: newKey, Version: w.Policy.Version + 1, LogIndex: l.meta.Head.Index}
 		previous, next = load.ComputeExactRotation(&rotation, l.store.ListRotations(w), now)
+		l.markUnstoredSuccessors(w, oldKey)
 		l.store.AppendRotation(w, &rotation)
 		l.markWalletDirty(w)
 	}
 	l.store.SaveAgentSpending(w, oldKey, previous)
 	//guard:effect I4 TestAgentLimitsAndTotalsFollowRotations
 	l.store.SaveAgentSpending(w, newKey, next)
+}
+
+// markUnstoredSuccessors sets MayOverlap for the keys that entry version 4 has given payments of oldKey.
+func (l *Ledger) markUnstoredSuccessors(w *state.Wallet, oldKey api.Key) {
+	successors, _ := l.store.NewAgentLoader(w).ListUnstoredSuccessors(oldKey)
+	for _, key := range successors {
+		spending := l.store.LoadAgentSpending(w, key)
+		spending.MayOverlap = true
+		l.store.SaveAgentSpending(w, key, spending)
+	}
 }
 
 // addLostAgentCharge adds charge to the totals of its agent and of the keys that may have inherited it, and sets its WalletVersion.

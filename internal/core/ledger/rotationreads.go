@@ -11,24 +11,29 @@ import (
 // change of one wallet or one line may exceed it, so that splitting always helps.
 const MaxRotationReads = 20_000
 
-// checkRotationReads returns a problem if rotation may cross too many earlier ones. Only a new key with totals crosses any.
+// checkRotationReads returns a problem if rotation would cross too many earlier ones. A key that no rotation has involved crosses none.
 func (l *Ledger) checkRotationReads(b *state.Business, rotation *api.AgentRotation) *api.Problem {
 	if rotation.NewKey == nil || len(rotation.Wallets) == 1 {
 		return nil
 	}
-	var readCount uint64
+	readCount := 0
 	for i, id := range rotation.Wallets {
 		w := l.store.LoadWallet(b, id)
 		if w.CountRotations() == 0 {
 			continue
 		}
-		if spending := l.store.LoadAgentSpending(w, *rotation.NewKey); spending.Total > 0 || spending.Fees.Total > 0 {
-			readCount += w.CountRotations()
+		countReads := func(yield func(policy.Rotation) bool) {
+			for earlier := range l.store.ListRotations(w) {
+				if readCount++; readCount > MaxRotationReads || !yield(earlier) {
+					return
+				}
+			}
 		}
+		l.store.NewAgentLoader(w).ComputeExactRotation(&policy.Rotation{OldKey: rotation.OldKey, NewKey: *rotation.NewKey}, countReads, l.meta.Head.Time)
 		//guard:reject I7 TestChangeCrossesABoundedNumberOfRotations
 		if readCount > MaxRotationReads {
 			return api.NewProblem(api.ProblemInvalidRequest,
-				"wallets[%d]: new_key has paid before, and the wallets up to %q have had over %d rotations: rotate fewer wallets at once, or use a new key", i, id, MaxRotationReads)
+				"wallets[%d]: new_key is an earlier agent, and the wallets up to %q have had over %d rotations since: use a new key, or rotate fewer wallets at once, as with --prefix", i, id, MaxRotationReads)
 		}
 	}
 	return nil

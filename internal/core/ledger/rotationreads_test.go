@@ -30,4 +30,18 @@ func TestChangeCrossesABoundedNumberOfRotations(t *testing.T) {
 	f.expect(f.reconcile(lines[half:]...), "ok")
 	f.expect(rotate(agent1, ids), "invalid_request")
 	f.expect(rotate(agent1, ids[:half]), "ok")
+
+	// A new key that has paid crosses no rotation, nor does a return to an unused previous key.
+	previous, added, rest := current, newActor("added"), ids[half:]
+	for index := range lines {
+		lines[index].RequestID, lines[index].Agent = "second", added.key
+	}
+	f.expect(f.reconcile(lines...), "ok")
+	current = agent1
+	f.expect(rotate(previous, ids[:half]), "ok")
+	current = previous
+	f.expect(rotate(added, ids), "ok")
+	current = added
+	f.expect(rotate(previous, ids), "ok")
+	expectEqual(t, "total", f.store.LoadAgentSpending(f.store.LoadWallet(f.store.LoadBusiness("acme"), rest[0]), previous.key).Total, 2)
 }

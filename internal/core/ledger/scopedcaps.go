@@ -51,6 +51,9 @@ func (l *Ledger) chargeScopedCaps(p *Payment, warnings []api.CapWarning) []api.C
 	}
 	if r.GetScope().Has(policy.ScopeAgentCaps) {
 		spending, limits := l.store.LoadAgentSpending(w, r.Agent), w.Policy.AgentLimits[r.Agent]
+		if l.hasRule(rule.RotationOverlap) {
+			spending.KeepUnstoredRotation()
+		}
 		spending.Charge(amount, r.GetScope().SelectFee(policy.ScopeAgentFees, policy.ConvertFee(p.Fee, w.ChainID)), now)
 		//guard:effect I4 TestAgentCapsCountSignedAndReservedAmounts
 		l.store.SaveAgentSpending(w, r.Agent, spending)

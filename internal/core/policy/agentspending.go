@@ -45,6 +45,8 @@ func subtractSaturating(a, b api.Amount) api.Amount { return a - min(a, b) }
 
 func selectSmaller(a, b api.Amount) api.Amount { return min(a, b) }
 
+func selectLarger(a, b api.Amount) api.Amount { return max(a, b) }
+
 func (s *AgentSums) append(data []byte) []byte {
 	return codec.AppendUvarints(s.Day.Append(data), uint64(s.Total))
 }
@@ -99,6 +101,10 @@ type AgentSpending struct {
 	RotatedVersion uint64
 	// Inherited is the part of the sums that a Rotation has added. The rest is the key's own.
 	Inherited AgentTotals
+	// MayOverlap is set once a Rotation names this key or passes on payments that it has. It is never cleared.
+	MayOverlap bool
+	// Unstored is the result of KeepUnstoredRotation, or zero.
+	Unstored UnstoredRotation
 }
 
 // HasUnstoredRotation reports whether Successor is from entry version 4, which stores no Rotation.
@@ -139,6 +145,11 @@ func (load AgentLoader) hasSuccessor(key, successor api.Key) bool {
 	return slices.Contains(slices.Collect(load.listSuccessors(key)), successor)
 }
 
+// areLinked reports whether one key is a successor of the other.
+func (load AgentLoader) areLinked(a, b api.Key) bool {
+	return load.hasSuccessor(a, b) || load.hasSuccessor(b, a)
+}
+
 // FindCurrentKey returns the first of key and its successors that wallet lists in agents, or else the last of them.
 func (load AgentLoader) FindCurrentKey(wallet *Wallet, key api.Key) api.Key {
 	for successor := range load.listSuccessors(key) {
@@ -156,7 +167,7 @@ func (load AgentLoader) FindCurrentKey(wallet *Wallet, key api.Key) api.Key {
 func (load AgentLoader) boundInheritance(oldKey, newKey api.Key, now int64) AgentTotals {
 	previous, next := load(oldKey).AgentTotals, load(newKey).AgentTotals
 	//guard:reject I4 ledger.TestRotationsOfEntryVersion4CountNothingTwice
-	if load.hasSuccessor(oldKey, newKey) || load.hasSuccessor(newKey, oldKey) {
+	if load.areLinked(oldKey, newKey) {
 		return previous.combine(next, subtractSaturating, now)
 	}
 	return previous
@@ -205,7 +216,7 @@ func CheckAgentBudget(budget api.AgentBudget, amount api.Amount) *Refusal {
 
 // Append appends the stored form of s. Entry version 4 has only the fields up to Successor.
 func (s *AgentSpending) Append(data []byte) []byte {
-	hasRotations := s.RotatedVersion != 0 || s.Inherited != AgentTotals{}
+	hasRotations := s.MayOverlap || s.RotatedVersion != 0 || s.Inherited != AgentTotals{}
 	hasFees := hasRotations || s.Fees != AgentSums{}
 	if data = s.append(data); hasFees || s.Successor != (api.Key{}) {
 		data = append(data, s.Successor[:]...)
@@ -215,6 +226,9 @@ func (s *AgentSpending) Append(data []byte) []byte {
 	}
 	if hasRotations {
 		data = s.Inherited.appendTotals(codec.AppendUvarints(data, s.RotatedVersion))
+	}
+	if s.Unstored.NewKey != (api.Key{}) {
+		data = s.Unstored.Passed.appendTotals(append(data, s.Unstored.NewKey[:]...))
 	}
 	return data
 }
@@ -228,7 +242,11 @@ func (s *AgentSpending) Read(d *codec.Decoder) {
 		s.Fees.read(d)
 	}
 	if d.Len() > 0 {
-		s.RotatedVersion = d.ReadUvarint()
+		s.MayOverlap, s.RotatedVersion = true, d.ReadUvarint()
 		s.Inherited.readTotals(d)
+	}
+	if d.Len() > 0 {
+		d.ReadFixed(s.Unstored.NewKey[:])
+		s.Unstored.Passed.readTotals(d)
 	}
 }

@@ -35,15 +35,16 @@ func (s *AgentSpending) computeOwnTotals(now int64) AgentTotals {
 	return s.combine(s.Inherited, subtractSaturating, now)
 }
 
+func hasKey(side map[api.Key]AgentTotals, key api.Key) bool {
+	_, found := side[key]
+	return found
+}
+
 // sumMissingPayments returns the sums that r.OldKey has and r.NewKey lacks. newOwn is the latter's own part. It reads earlier,
 // newest first, until both keys have inherited from each key that r.OldKey has.
-func sumMissingPayments(r *Rotation, newOwn AgentTotals, earlier iter.Seq[Rotation], now int64) (missing AgentTotals) {
+func (load AgentLoader) sumMissingPayments(r *Rotation, newOwn AgentTotals, earlier iter.Seq[Rotation], now int64) (missing AgentTotals) {
 	// Each map gives, for a key, how much of its own payments one side has.
 	oldSide, newSide := map[api.Key]AgentTotals{r.OldKey: r.Own}, map[api.Key]AgentTotals{r.NewKey: newOwn}
-	hasKey := func(side map[api.Key]AgentTotals, key api.Key) bool {
-		_, found := side[key]
-		return found
-	}
 	exclusiveCount := 1 // the keys that only oldSide has
 	for rotation := range earlier {
 		source := rotation.OldKey
@@ -60,6 +61,7 @@ func sumMissingPayments(r *Rotation, newOwn AgentTotals, earlier iter.Seq[Rotati
 			break
 		}
 	}
+	newSide = load.addUnstoredOverlaps(oldSide, newSide, now)
 	for key, own := range oldSide { // The sum does not depend on the order.
 		missing = missing.combine(own.combine(newSide[key], subtractSaturating, now), addSaturating, now)
 	}
@@ -72,10 +74,15 @@ func (load AgentLoader) ComputeExactRotation(r *Rotation, earlier iter.Seq[Rotat
 	r.Own = previous.computeOwnTotals(now)
 	// The rotations of entry version 4 are not in earlier, so boundInheritance can give the smaller result.
 	inheritance := load.boundInheritance(r.OldKey, r.NewKey, now)
-	if next.Total > 0 || next.Fees.Total > 0 {
-		inheritance = inheritance.combine(sumMissingPayments(r, next.computeOwnTotals(now), earlier, now), selectSmaller, now)
+	previous.KeepUnstoredRotation()
+	next.KeepUnstoredRotation()
+	previousUnstored, nextUnstored := previous.Unstored, next.Unstored
+	mayOverlap := (next.MayOverlap || previousUnstored != UnstoredRotation{}) && (next.Total > 0 || next.Fees.Total > 0)
+	if mayOverlap && !load.areLinked(r.OldKey, r.NewKey) { // The bound is exact otherwise.
+		inheritance = inheritance.combine(load.sumMissingPayments(r, next.computeOwnTotals(now), earlier, now), selectSmaller, now)
 	}
 	previous, next = load.passTotals(r.OldKey, r.NewKey, inheritance, now)
 	previous.RotatedVersion, next.Inherited = cmp.Or(previous.RotatedVersion, r.Version), next.Inherited.combine(inheritance, addSaturating, now)
+	previous.MayOverlap, previous.Unstored, next.MayOverlap, next.Unstored = true, previousUnstored, true, nextUnstored
 	return previous, next
 }
