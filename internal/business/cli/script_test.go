@@ -19,6 +19,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
+	"github.com/cuvane/cuvane/internal/dev/devcluster/ports"
 	"github.com/cuvane/cuvane/internal/testing/clocktest"
 )
 
@@ -37,8 +38,12 @@ func TestScripts(t *testing.T) {
 	})
 	rpcServer := httptest.NewServer(http.HandlerFunc(serveSolanaRPC))
 	t.Cleanup(rpcServer.Close)
-	closedServer := httptest.NewTLSServer(nil)
-	closedServer.Close()
+	var reservations ports.Reservations
+	t.Cleanup(reservations.Release)
+	closedAddress, err := reservations.ReserveFreeAddress()
+	if err != nil {
+		t.Fatal(err)
+	}
 
 	clocktest.AvoidMidnight()
 	testscript.Run(t, testscript.Params{
@@ -49,7 +54,7 @@ func TestScripts(t *testing.T) {
 			env.Setenv("DEV", filepath.Join(directory, "dev.json"))
 			env.Setenv("MANIFEST", cluster.Description().ManifestFile)
 			env.Setenv("RPC_URL", rpcServer.URL)
-			env.Setenv("CLOSED_URL", closedServer.URL)
+			env.Setenv("CLOSED_URL", "https://"+closedAddress)
 			env.Setenv("PAYEE", "9xQeWvG816bUx9EPjHmaT23yvVM2ZWbrrpZb9PusVFin")
 			env.Setenv("OTHER_PAYEE", "4Nd1mBQtrMJVYVfKf2PJy9NZUZdTAsp7D4xWLs4gDB4T")
 			env.Setenv("HOSTILE_TEXT", "=1+1\x1b[2J\u202e\u009b\nx")

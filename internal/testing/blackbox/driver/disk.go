@@ -24,6 +24,7 @@ const (
 	imageSize = "32G"
 	// EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH of <linux/ext4.h>.
 	ext4Shutdown, ext4NoLogFlush = 0x8004587d, 2
+	detachTimeout                = 10 * time.Second
 )
 
 // A diskImage is an ext4 file system on a loop device, which holds one node's data directory, anchor and key files.
@@ -173,9 +174,20 @@ func (d *diskImage) close() (err error) {
 		err = errors.Join(err, d.device.Close())
 	}
 	if d.server != nil {
-		err = errors.Join(err, d.server.Unmount(), d.cache.image.Close())
+		err = errors.Join(err, d.stopServer(), d.cache.image.Close())
 	}
 	return err
+}
+
+// stopServer waits for the loop device, which can hold the image for a moment after its last user has closed it.
+func (d *diskImage) stopServer() error {
+	deadline := time.Now().Add(detachTimeout)
+	for {
+		// Unmount itself sleeps between its attempts.
+		if err := d.server.Unmount(); !errors.Is(err, unix.EBUSY) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 type limitedFileSystem struct {
