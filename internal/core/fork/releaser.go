@@ -146,7 +146,7 @@ func (r *Releaser) IsBlocked() bool { return r.isBlocked }
 
 // canRelease reports whether an item that is due may be released, given its commit index.
 func (r *Releaser) canRelease(commit uint64) bool {
-	//guard:reject I10 sim.TestCrashForgetsNoEntryOfAReleasedShareOrReceipt
+	//guard:reject I10 TestItemWaitsForADurableCommitIndex sim.TestCrashForgetsNoEntryOfAReleasedShareOrReceipt
 	if commit > r.config.Store.GetDurableCommit() {
 		return false
 	}

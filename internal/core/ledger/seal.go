@@ -29,7 +29,7 @@ func (l *Ledger) applySeal(seal *logformat.Seal) {
 	}
 	//guard:reject I5 sim.TestRandomFaults only=IsCurrent expect=stale seal
 	//guard:reject I5 TestStaleSealEvaluatesAgain only=IsCurrent
-	//guard:reject I5 sim.TestRestrictionsHoldUnderRandomFaults only=isRestricted expect=restricted seal
+	//guard:reject I5 sim.TestRestrictionsHoldUnderRandomFaults only=isRestricted expect=restricted seal|a recovery would refuse
 	//guard:reject I5 TestSealAfterARestrictionIsInvalid only=isRestricted
 	if !l.IsCurrent(p) || l.isRestricted(p) {
 		l.detachPayment(p)

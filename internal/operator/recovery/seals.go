@@ -76,7 +76,7 @@ func (p *Plan) addSeals(source *Log, logs []Log, previous []PreviousPlan, hasUnk
 	}
 	p.Seals.Committed = collectCommittedSeals(source, logs, missed)
 	p.Seals.Dropped = collectDroppedSeals(dropped, source.selectUnappliedPlans(previous))
-	//guard:effect I3 e2e.TestRecoveryKnowsTheRequestIDsAfterADamagedEntry
+	//guard:effect I3 TestPlanConsumesTruncatedRequestsThatItsSourceLacks
 	p.Seals.Dropped = append(p.Seals.Dropped, collectTruncatedRequests(source, logs, dropped)...)
 	if slices.ContainsFunc(dropped, func(log Log) bool { return !log.listsEverySealBeyond(source) }) ||
 		p.Fork != nil && slices.ContainsFunc(logs, func(log Log) bool { return log.IsIncomplete }) {
