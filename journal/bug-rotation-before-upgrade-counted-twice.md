@@ -15,3 +15,5 @@
 **Cost.** About 40 bytes for a key that is used again, and one read for each key that a rotation's search meets.
 
 **Test.** `ledger.TestRotationBeforeTheUpgradeCountsNothingTwice`.
+
+`ledger.TestRollbackBeforeTheUpgradeCountsNothingTwice` expects the failure of the remainder.

@@ -13,7 +13,6 @@ import type { Manifest } from "./manifest.js";
 import type { HttpRequest } from "./message.js";
 import { hashAcknowledgementLeaf, hashFailureLeaf, hashRefusalLeaf, hashSealLeaf, verifyReceipt } from "./receipt.js";
 import { convertRefusalBeforeRecovery, decodeWithRecovery, type RecoveryTimes } from "./recovery.js";
-import { NO_SHARD } from "./retry/call.js";
 import { Transport } from "./transport.js";
 import type { Change, Payment, PublicKey } from "./types.js";
 import { checkId, checkInteger } from "./validation.js";
@@ -38,6 +37,8 @@ export interface Config {
   manifestHash?: string;
   /** An earlier value of `client.recoveryTimes`. The client accepts no answer from a log that lacks those recoveries. */
   recoveryTimes?: RecoveryTimes;
+  /** Should store the next `recoveryTimes` synchronously. The client uses no answer of a recovered log before it returns. */
+  onRecovery?: (recoveryTimes: RecoveryTimes) => void;
   /** The Ed25519 private key that signs requests. */
   key: KeyObject;
   /** PEM certificates that verify the nodes; Node's default roots if absent. */
@@ -108,6 +109,7 @@ export class Connection {
     for (const [shard, time] of Object.entries(config.recoveryTimes ?? {})) {
       session.recoveryTimes[Number(shard)] = checkInteger(`recoveryTimes[${shard}]`, time, 0, Number.MAX_SAFE_INTEGER);
     }
+    session.onRecovery = config.onRecovery;
     const discovery = new NodeDiscovery(session, config.urls, clusterId, pinnedHash);
     const connection = new Connection(session, discovery, await discovery.refreshCluster(signal), config.key);
     void discovery.discoverOperators();
@@ -182,7 +184,9 @@ export class Connection {
     });
     const isPayment = resource.length === 3;
     const isMutation = options.isMutation ?? method !== "GET";
-    const shard = options.shard ?? (resource.length === 0 ? NO_SHARD : this.manifest.locateShard(resource[0]));
+    const shard =
+      options.shard ??
+      (resource.length === 0 ? parseCursorShard(options.query?.cursor) : this.manifest.locateShard(resource[0]));
     const prefix = options.shard === undefined ? formatPath(resource, options.collection) : `/v1/shards/${shard}`;
     const path = prefix + (options.suffix ?? "");
     this.discovery.refreshNodes();
@@ -205,7 +209,8 @@ export class Connection {
         signRequest: (request) => this.#signRequest(request, options),
       },
       accept: this.discovery.followEpochs((response, { "Cuvane-Signature": signature = "" }) => {
-        const answer = decodeWithRecovery(response, this.manifest, shard, this.session.recoveryTimes);
+        const { recoveryTimes, onRecovery } = this.session;
+        const answer = decodeWithRecovery(response, this.manifest, shard, recoveryTimes, onRecovery);
         if (response.status === 202 && !isPayment) {
           return new PendingChangeError(answer as Change);
         }
@@ -293,4 +298,9 @@ function encodeBody(value: object | undefined): string {
     throw new RangeError(`the body has ${Buffer.byteLength(body)} bytes, and the maximum is ${MAX_BODY_SIZE}`);
   }
   return body;
+}
+
+/** The cursor of the list of businesses starts with its shard and a colon. The cluster rejects a malformed one. */
+function parseCursorShard(cursor: unknown): number {
+  return Number(/^\d{1,5}(?=:)/.exec(String(cursor))?.[0] ?? 0);
 }

@@ -31,6 +31,7 @@ export interface Session {
   timeoutMs: number;
   clock: ClusterClock;
   recoveryTimes: RecoveryTimes;
+  onRecovery?: ((recoveryTimes: RecoveryTimes) => void) | undefined;
 }
 
 export function createSession(

@@ -14,6 +14,7 @@ export function decodeWithRecovery(
   manifest: Manifest,
   shard: number,
   times: RecoveryTimes,
+  onRecovery?: (recoveryTimes: RecoveryTimes) => void,
 ): object {
   try {
     return decodeResponse(response);
@@ -21,6 +22,7 @@ export function decodeWithRecovery(
     const proof = error instanceof ProblemError ? error.recovery : undefined;
     if (proof && Number.isSafeInteger(proof.time) && proof.time > (times[shard] ?? 0)) {
       verifyReceipt(manifest, shard, JSON.stringify(proof.receipt), () => hashRecoveryLeaf(proof.time));
+      onRecovery?.({ ...times, [shard]: proof.time });
       times[shard] = proof.time;
     }
     throw error;

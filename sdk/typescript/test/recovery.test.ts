@@ -35,7 +35,9 @@ test("a client adopts only a proven recovery, and gets no signature from a log w
   await cluster.restart(recoverAllShards);
 
   const proxies = await startProxies(context, cluster);
-  const agent = await connect({ ...agentConfig, urls: proxies.urls.slice(0, 1), hedgeDelayMs: 60_000 });
+  const reportedTimes: object[] = [];
+  const onRecovery = (times: object): number => reportedTimes.push(times);
+  const agent = await connect({ ...agentConfig, urls: proxies.urls.slice(0, 1), hedgeDelayMs: 60_000, onRecovery });
   let forgedCount = 0;
   proxies.intercept = async ({ forward }) => {
     const reply = await forward();
@@ -51,6 +53,13 @@ test("a client adopts only a proven recovery, and gets no signature from a log w
   }
   const [[shard, time]] = Object.entries(agent.recoveryTimes) as [[string, number]];
   assert.ok(time <= Date.now());
+  assert.deepEqual(reportedTimes, [agent.recoveryTimes]);
+
+  const platform = await connect(cluster.config);
+  for await (const { id } of platform.listBusinesses()) {
+    assert.equal(id, business);
+  }
+  assert.equal(platform.recoveryTimes[Number(shard)], time);
 
   const later = await connect({ ...agentConfig, recoveryTimes: { [shard]: time + 1 }, timeoutMs: 2000 });
   await assert.rejects(later.cancelPayment(business, wallet.id, "order"), OutcomeUnknownError);
