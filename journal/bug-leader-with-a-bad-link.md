@@ -13,4 +13,6 @@
 
 **Cost.** If the rival does not win, such a transfer takes 0.16 s and a pre-vote longer.
 
-**Test.** `sim.TestLeaderWithABadLinkResignsInTimeWhileAnotherOperatorIsDown` allows 3 late seeds of 150. [Two such leaders in a row](bug-two-slow-leaders.md) are still late.
+**What remains.** A later run of 600 seeds had 7 late ones, by at most 83 ms.
+
+**Tests.** `sim.TestLeaderWithABadLinkDelaysPaymentsInAtMostThreeOf150Seeds` bounds the rate, and `sim.TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit` is an expected failure. [Two such leaders in a row](bug-two-slow-leaders.md) are still late.

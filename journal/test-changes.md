@@ -168,7 +168,7 @@ The system passed each of these tests without a change. The last three rows chan
 | Fixtures accept addresses with three holders, and lines without bytes. | Separate tests require both defaults. |
 | The web test of a passkey's withdrawal no longer reaches the cluster. | `ledger.TestPasskeysCannotMoveMoneyOrReplaceKeyFiles` has the rejection. |
 
-The new `sim.TestLeaderWithABadLinkResignsInTimeWhileAnotherOperatorIsDown` allows 3 late seeds of 150, and the old code had 5. It bounds a rate, and does not show that P5 holds.
+The new `sim.TestLeaderWithABadLinkDelaysPaymentsInAtMostThreeOf150Seeds` bounds a rate, which the old code exceeded with 5. It does not show that P5 holds, and `sim.TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit` is the expected failure for that.
 
 ## Three decisions
 
@@ -177,3 +177,29 @@ The new `sim.TestLeaderWithABadLinkResignsInTimeWhileAnotherOperatorIsDown` allo
 | A survey ignores a replaced slot's own word. | Accepted, [with one cost](bug-survey-lists-departed-node.md). It now has a unit test. |
 | A retry beside a dead leader gets 503, not 409. | Accepted. The node cannot know that its other copy had no effect, and 503 says so. On five processes, 12 of 24 such calls got it within 0.8 s. After `Retry-After`, all had the 409 with `executed` within 1.8 s of their start, which leaves little room on long links. |
 | 512 OTs | [Accepted](number-of-ots.md), without the papers' texts. |
+
+# Independent check of the checkers' changes, and of tests without a verdict of their own
+
+A further model, which wrote none of these changes, read their diffs. Its verdicts come from reading alone.
+
+| Change | Verdict |
+| --- | --- |
+| The history checker's 403, rate limit and `approved` (b4fed6ea) | Stricter. Each allowance has a shorter interval or one more condition. |
+| The black-box checker's 409 and the recorder's further approval (b4fed6ea) | Stricter: an approval that got 409 excuses no other. The one new allowance, a named approval after its key's retraction, covers only the added call. |
+| `node.TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster`, `e2e.TestRecoveryReplacesTheOperatorThatForkedAllShards` | Stricter, by one assertion each. Simulated nodes that store a plan's required freeze can only stop more often. |
+| `sim.advanceLogTime` adds a client with the wrong time. | As strict. Its users need a log time that is ahead, and `TestShardServesAfterClocksThatStayedAhead` keeps the case of the clocks alone, with its duration. |
+| The tests of retained checkpoints, damaged states and drains that were expected failures | As strict: the same conditions are now required. |
+| `sim.TestOriginalOfAnImageWithItsAnchorElectsNoLeader` | Stricter: no leader at all, and the signature is read afterwards. |
+| `e2e.TestRecoveryKnowsTheRequestIDsAfterADamagedEntry` | Stricter: it repeats the payment, and checks the total and a backup. |
+| `ledger.TestUntilFindsADelayedRecordOfEntryVersion2` | Stricter than both tests that it replaces: three bounds, before and after the upgrade. |
+| The two tests of a business that is created after a recovery | As strict. The default, `new=false` and `new=true` each have an exact outcome. |
+| `client.TestListedRequestIDFailsEveryCall`, `audit.TestVerifyRejectsASealOfAListedRequestID` | As strict. The first also requires the rejection without the opt-in. |
+| `epoch.TestDraftNamesAWrongOrStaleFile`, `FuzzParsePublicPart` | As strict. Only their keys changed. |
+| `freeze_count` and `base_version` in `ledger.TestWithdrawalAuthorizationEnds` and `TestChangesHaveADailyQuota` | As strict. The expected outcomes are unchanged. |
+| `server.TestBadItemFailsAlone` | Stricter: the earlier expectation remains for a correctly signed item, beside a new case. |
+| `client.TestOutageLeadsToAFreshBlockhash` | As strict. It selects the requests by the parameter that it already parsed. |
+| `policy.TestRandomRotationsCountEveryPaymentOnce` | Stricter: equality of four sums, with more keys and steps. |
+| `client.TestBuilderRaisesAGasLimitThatUSDCExceeds` | Accepted. It requires exact limits in the bytes, where the expected failure required any error. |
+| `node.TestUnknownRootNeitherStopsNorHidesARenewal` | Accepted, but the initial chain and its renewal now give the same report, so that step no longer shows that the renewal causes it. |
+| `settlement.TestGapWhoseTransfersSumToZeroDoesNotProveExpiry` | Accepted, with a narrower fault: the server also omits the slots from `getBlocks`. A server that lists blocks whose transactions its history lacks is not covered by this test. |
+| `cli.TestMCPAndSettlementOnTestnet`, `offers.test.ts` | Stricter: both outcomes are required, and the expired payment settles without a mock. |

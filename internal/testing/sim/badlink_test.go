@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // measureWaitBehindABadLink returns the longest wait while one operator is down. The leader's link is too good for an
@@ -38,8 +40,8 @@ func measureWaitBehindABadLink(w *world) (longest time.Duration) {
 	return longest
 }
 
-// Retransmissions in a row still make about one seed in 300 late. TestTwoSlowLeadersInARowDelayNoPaymentBeyondTheLimit shows that bug.
-func TestLeaderWithABadLinkResignsInTimeWhileAnotherOperatorIsDown(t *testing.T) {
+// This bounds only the rate of late seeds. TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit requires the limit for each.
+func TestLeaderWithABadLinkDelaysPaymentsInAtMostThreeOf150Seeds(t *testing.T) {
 	t.Parallel()
 	const maxLateCount = 3
 	var lateWaits []time.Duration
@@ -53,4 +55,18 @@ func TestLeaderWithABadLinkResignsInTimeWhileAnotherOperatorIsDown(t *testing.T)
 	if len(lateWaits) > maxLateCount {
 		t.Errorf("%d seeds had the late answers %v, expected at most %d", len(lateWaits), lateWaits, maxLateCount)
 	}
+}
+
+// Retransmissions in a row make one or two seeds in 100 late. The test ends at the first, because any change of the protocol moves them.
+func TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := uint64(0); seed < 600 && violation == nil; seed++ {
+		runScenario(t, seed, func(w *world) {
+			if longest := measureWaitBehindABadLink(w); longest > history.MaxWait {
+				violation = fmt.Errorf("a payment of seed %d waited %v, expected at most %v", seed, longest, history.MaxWait)
+			}
+		})
+	}
+	knownbug.ExpectFailure(t, violation)
 }
