@@ -1,13 +1,11 @@
-# A runaway agent's calls waited in its own SDK
+# A runaway agent's calls wait in its own SDK
 
 **Found by** a model that measured flow control. Calls waited 8 s.
 
-**Cause.** The SDKs queue up to 65,536 calls for a shard, and retry each 429. A wallet that kept sending more than its shard signs thus built a queue that only the timeout bounded.
+**Cause.** The SDKs queue up to 65,536 calls for a shard, and retry each 429. A wallet that keeps sending more than its shard signs thus builds a queue that only the timeout bounds.
 
-**Fix.** Both SDKs measure the queue of a wallet's calls beyond its first 512. If that has grown by over a tenth of the answers in each of two seconds, it is limited to one second of answers until it is empty, and further calls fail at once. A burst, a pool of workers and an outage's backlog do not meet that condition.
+**Failed attempt.** Both SDKs measured the queue of a wallet's calls beyond its first 512. Once that had grown for two seconds, they limited it to one second of answers, and failed further calls at once. That passed on a fake clock. A model that tested flow control on real processes then lost 20 to 60% of a payroll of 20,000 to 60,000 payments, all of which c04f5ebe signs within 10 s. The SDK itself spreads such a batch over more than two seconds, because it builds and signs each call first. Another business's burst through the same client failed too. The fix was undone, because failing allowed payments is worse than answering late.
 
-**Rejected.** A limit on the wait of every queued call would fail a payroll that is submitted at once.
+**Why it is hard.** Until a batch ends it looks like a runaway, and its last call cannot be answered within 2 s either. Only the caller knows which it prefers, and it says so with its timeout.
 
-**Cost.** Such a program now gets errors where it got late answers. What it queued in the first two seconds still waits: for 2 s at twice the shard's rate, and longer at higher rates. Many wallets that overload a shard together are not limited.
-
-**Tests.** `retry.TestCallBeyondItsLanesRateEndsWithinTwoSeconds`, `retry.TestBacklogThatStopsGrowingFailsNoCall`, and a vector that both SDKs pass.
+**Still open.** `retry.TestCallBeyondItsLanesRateEndsWithinTwoSeconds` expects the failure.

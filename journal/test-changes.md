@@ -161,7 +161,6 @@ The system passed each of these tests without a change. The last three rows chan
 | `ledger.TestRandomRecoveriesLeaveAnImportableState` draws more values. | Its seeds give other histories, but every earlier kind of line remains, and the check is stricter. |
 | The ledger's model, and `TestRetractionVoidsEveryEarlierApproval`, `TestBytesThatExpireInTransitKeepANewRequestID`, `TestBusyRevokedAgentKeepsGettingForbidden` and `TestLoweredLineLeavesOtherPaymentsCounted` | Each is as exact as before, for an outcome that a fix changed. The model no longer covers version 4. |
 | `sim.TestSignerAbstainsIfTheAgentHasExpiredByItsClock` | It required that one fast clock among five abstains, which was [a bug](bug-fast-clock-stops-an-unexpired-agent.md). Both safe cases remain: operators that never agreed, and a leader that holds log time back. |
-| `retry.TestCallBeyondItsLanesRateEndsWithinTwoSeconds` | It keeps the load of twice the rate and the 2 s, and now times every call. |
 | A `failed` payment needs a receipt in the SDKs' tests. | Stricter: a forged one is skipped, and a real one is still reported. |
 | `client.TestOutageDoesNotRenewFixedBytes` ends its outage later. | Its outage could end while the bytes were still valid. The assertions are unchanged. |
 | `TestOnlyUnsavedSegmentsKeepTheirMirrors` is gone. | Mirrors now stay longer by design, which `storage.TestMirrorsRemainUntilTheStateIsDurable` covers. |

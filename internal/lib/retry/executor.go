@@ -22,7 +22,7 @@ const (
 )
 
 // ErrQueueFull describes OutcomeQueueFull.
-var ErrQueueFull = fmt.Errorf("the client already holds %d waiting calls to this shard, or keeps sending more of one wallet than the shard answers", maxQueued)
+var ErrQueueFull = fmt.Errorf("the client already holds %d waiting calls to this shard", maxQueued)
 
 // Sender makes the attempts of one call.
 type Sender interface {

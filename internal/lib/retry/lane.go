@@ -25,11 +25,7 @@ type lane struct {
 	resumeAt         Time
 	// These count the retries since the last answer. Those after StatusUnavailable must not delay a failover.
 	failoverCount, unavailableCount int
-	// backlog limits only a lane of excess calls.
-	backlog backlogMeter
 }
-
-func (l *lane) countWaitingCalls() int { return len(l.ready) + len(l.suspended) }
 
 // callQueue is sorted by age.
 type callQueue []*Call
@@ -62,7 +58,7 @@ func (s *Scheduler) getLane(key laneKey) *lane {
 // enqueue moves call to one of its lane's queues, or ends it if they are full.
 func (s *Scheduler) enqueue(call *Call, queue *callQueue) {
 	call.leaveQueue()
-	if l := call.lane; len(call.running) == 0 && l.countWaitingCalls() >= s.config.MaxQueued {
+	if l := call.lane; len(call.running) == 0 && len(l.ready)+len(l.suspended) >= s.config.MaxQueued {
 		s.endCall(call, OutcomeQueueFull)
 		return
 	}
@@ -118,7 +114,6 @@ func (s *Scheduler) suspendCall(call *Call, delay time.Duration) {
 
 // resumeOldestCalls follows an answer, which shows that the shard works and has room for another call.
 func (s *Scheduler) resumeOldestCalls(l *lane) {
-	l.backlog.answerCount++
 	for l.failoverCount, l.unavailableCount = 0, 0; l.failoverCount < s.config.RetriesPerAnswer && len(l.suspended) > 0; {
 		oldest, cost := l.suspended[0], 1
 		if oldest.isShed { // Two for each answer find spare capacity quickly, and cause at most one 429.

@@ -30,7 +30,7 @@ type Config struct {
 	HedgeDelay time.Duration
 	// MaxInFlight and MaxQueued apply to each lane.
 	MaxInFlight, MaxQueued int
-	// MaxCallsPerWallet keeps a runaway agent from filling its lane. Further calls get another one, which has a backlogMeter.
+	// MaxCallsPerWallet keeps a runaway agent from filling its lane. Further calls get another one.
 	MaxCallsPerWallet int
 	// RetriesPerAnswer is the number of retries and hedges that a lane starts at once after each answer. It is even.
 	RetriesPerAnswer int
@@ -83,15 +83,10 @@ func (s *Scheduler) Submit(call *Call, now Time) {
 	if call.Wallet != [2]string{} {
 		s.walletCallCounts[call.Wallet]++
 	}
-	isExcess := s.walletCallCounts[call.Wallet] > s.config.MaxCallsPerWallet
-	call.lane = s.getLane(laneKey{call.Shard, call.Class, isExcess})
+	call.lane = s.getLane(laneKey{call.Shard, call.Class, s.walletCallCounts[call.Wallet] > s.config.MaxCallsPerWallet})
 	call.sequence, call.index, call.deadline = s.lastSequence, len(s.calls), now+call.Timeout
 	s.calls, s.wakeAt = append(s.calls, call), min(s.wakeAt, call.deadline)
-	if isExcess && !call.lane.backlog.admitCall(call.lane.countWaitingCalls(), now) {
-		s.endCall(call, OutcomeQueueFull)
-	} else {
-		s.startOrEnqueue(call)
-	}
+	s.startOrEnqueue(call)
 }
 
 // Cancel ends a call with OutcomeCanceled, unless it has ended.

@@ -271,10 +271,7 @@ class Execution<T> implements CallOutput {
         return new Error(`no node gave a valid answer ${suffix}`);
       case "queue_full":
         return this.#convertAbandonment(
-          new TimeoutError(
-            `the client already holds ${LANE_LIMITS.maxQueued} waiting calls to this shard, ` +
-              `or keeps sending more of one wallet than the shard answers ${suffix}`,
-          ),
+          new TimeoutError(`the client already holds ${LANE_LIMITS.maxQueued} waiting calls to this shard ${suffix}`),
         );
       case "timed_out":
         return this.#convertAbandonment(

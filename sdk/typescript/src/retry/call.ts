@@ -1,6 +1,5 @@
 // Times are milliseconds on a monotonic clock, and a node is its URL.
 
-import { BacklogMeter } from "./backlog.js";
 import { DownloadSet } from "./download.js";
 
 /** When the caller must end an attempt, beyond its allowance. A node answers or says 503 within 2 s. */
@@ -67,14 +66,8 @@ export class Lane {
   /** The retries since the last answer, by cause. Those after a 503 must not delay a failover. */
   retryCounts = { failed: 0, unavailable: 0 };
   resumeAt = Infinity;
-  /** Limits only a lane of excess calls. */
-  readonly backlog = new BacklogMeter();
 
   constructor(readonly maxInFlight: number) {}
-
-  countWaitingCalls(): number {
-    return this.ready.length + this.suspended.length;
-  }
 }
 
 export class CallState {

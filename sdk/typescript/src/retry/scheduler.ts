@@ -42,16 +42,11 @@ export class Scheduler {
 
   submit(request: CallRequest, output: CallOutput, now: number): CallState {
     this.#now = now;
-    const isExcess = this.#addWalletCalls(request, 1) > this.config.maxCallsPerWallet;
-    const lane = this.#getLane(request, isExcess);
+    const lane = this.#getLane(request, this.#addWalletCalls(request, 1) > this.config.maxCallsPerWallet);
     const call = new CallState(request, output, lane, ++this.#lastSequence, now + request.timeoutMs);
     this.#calls.add(call);
     this.#wakeBy(call.deadline);
-    if (isExcess && !lane.backlog.admitCall(lane.countWaitingCalls(), now)) {
-      this.#endCall(call, "queue_full");
-    } else {
-      this.#startOrEnqueue(call);
-    }
+    this.#startOrEnqueue(call);
     return call;
   }
 
@@ -230,7 +225,6 @@ export class Scheduler {
   /** Follows an answer, which shows that the shard works. It resumes only two calls that got a 429. */
   #resumeOldestCalls(lane: Lane): void {
     const { retriesPerAnswer } = this.config;
-    lane.backlog.answerCount++;
     lane.retryCounts = { failed: 0, unavailable: 0 };
     while (lane.retryCounts.failed < retriesPerAnswer && lane.suspended[0] !== undefined) {
       const oldest = lane.suspended[0];
@@ -279,7 +273,7 @@ export class Scheduler {
 
   #enqueue(call: CallState, queue: CallState[]): void {
     call.leaveQueue();
-    if (call.running.size === 0 && call.lane.countWaitingCalls() >= this.config.maxQueued) {
+    if (call.running.size === 0 && call.lane.ready.length + call.lane.suspended.length >= this.config.maxQueued) {
       this.#endCall(call, "queue_full");
     } else {
       call.checkAt = Infinity;
