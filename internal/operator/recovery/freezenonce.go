@@ -1,8 +1,7 @@
 package recovery
 
 import (
-	"bytes"
-
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
@@ -22,11 +21,21 @@ func (p *Participant) chooseFreezeNonce(applied *appliedLog, shard cluster.Shard
 			case *logformat.Renumbering:
 				logged, statement = logformat.FreezeAll(*command), command.AppendStatement(nil, p.clusterID, shard)
 			}
-			// Ed25519 is deterministic, so the comparison excludes a nonce that another operator has forged.
-			if logged.Nonce >= nonce && bytes.Equal(logged.Signature[:], p.signStatement(statement)) {
+			if logged.Nonce >= nonce && p.hasSignedSince(applied.GetManifest().Epoch, statement, logged.Signature) {
 				nonce = logged.Nonce + 1
 			}
 		}
 	}
 	return nonce, applied.err
+}
+
+// hasSignedSince reports whether signature is this operator's, and of firstEpoch or a later key epoch. Earlier keys may have leaked.
+func (p *Participant) hasSignedSince(firstEpoch api.KeyEpoch, statement []byte, signature [64]byte) bool {
+	manifests, operator := p.credentials.Manifests, p.node.Operator()
+	for manifest := range manifests.All() {
+		if manifest.Epoch >= firstEpoch && !manifests.HasDeparted(operator, manifest.Epoch) && manifest.VerifyStatement(operator, statement, signature) {
+			return true
+		}
+	}
+	return false
 }
