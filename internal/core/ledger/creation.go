@@ -90,6 +90,7 @@ func (l *Ledger) createWallets(b *state.Business, wallets []record.CreatedWallet
 		l.store.SaveWalletRecord(key, created.WalletRecord)
 		l.store.SetShared(l.store.MakeWalletKey(state.PrefixWalletPolicy, key), w.Content)
 		l.store.Wallets.Put(created, len(w.Content))
+		l.recordWalletCreation(b, w.ID)
 		countDependencies(&b.AdminState, created.Policy, 1)
 		batch.Wallets = append(batch.Wallets, w.ID)
 	}

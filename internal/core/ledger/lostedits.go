@@ -58,6 +58,18 @@ func (l *Ledger) recordPayeeEdit(b *state.Business, w *state.Wallet, previous *p
 	recordListings(l, b, previous.PayeeLists, w.Policy.PayeeLists, func(name string) state.PayeeListing { return state.PayeeListing{Wallet: w.ID, List: name} })
 }
 
+// recordWalletCreation takes a new wallet. It may repeat a lost one, under any of that wallet's policies.
+func (l *Ledger) recordWalletCreation(b *state.Business, walletID string) {
+	if b.Fields.GetUint(record.TagPayeeBaseline) != 0 {
+		//guard:effect I4 TestLostPaymentOfARecreatedWalletCountsAsUnlisted
+		l.recordListing(b, state.PayeeListing{Wallet: walletID})
+	}
+}
+
+func (l *Ledger) recordListing(b *state.Business, listing state.PayeeListing) {
+	l.store.SetShared(l.store.MakePayeeListingKey(b, listing), binary.AppendUvarint(nil, l.meta.Head.Index))
+}
+
 // recordListings stores the current log index for each item that only next has, and deletes that of each that only previous has.
 func recordListings[T comparable](l *Ledger, b *state.Business, previous, next []T, makeListing func(T) state.PayeeListing) {
 	if slices.Equal(previous, next) {
@@ -72,7 +84,7 @@ func recordListings[T comparable](l *Ledger, b *state.Business, previous, next [
 			isKept[item] = true
 		} else {
 			//guard:effect I4 TestLostPaymentCountsAsUnlistedInEitherOrder
-			l.store.SetShared(l.store.MakePayeeListingKey(b, makeListing(item)), binary.AppendUvarint(nil, l.meta.Head.Index))
+			l.recordListing(b, makeListing(item))
 		}
 	}
 	for _, item := range previous {
@@ -97,8 +109,9 @@ func (l *Ledger) classifyLostCharge(b *state.Business, w *state.Wallet, charge *
 	if charge.Agent == (api.Key{}) {
 		sums.AgentlessAmount = record.Cost{Amount: sums.AgentlessAmount}.Add(charge.Cost).Amount
 	}
-	charge.IsProvisional = charge.PayeeClass == api.PayeeUnstated && l.store.HasListedSince(b, w, charge.Payee, b.Fields.GetUint(record.TagPayeeBaseline)) &&
-		sums.AddProvisional(charge.Payee, convertCost(charge.Cost, w))
+	baseline := b.Fields.GetUint(record.TagPayeeBaseline)
+	charge.IsProvisional = charge.PayeeClass == api.PayeeUnstated && l.store.HasListedSince(b, w, charge.Payee, baseline) &&
+		sums.AddProvisional(record.PayeeCost{Payee: charge.Payee, Baseline: baseline, Cost: convertCost(charge.Cost, w)})
 	l.store.SaveLostChargeSums(w, &sums)
 	return charge.PayeeClass != api.PayeeListed && !charge.IsProvisional
 }

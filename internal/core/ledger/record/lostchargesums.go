@@ -13,10 +13,9 @@ const maxProvisionalPayees = 256
 // LostChargeSums holds those lost charges of a wallet that a later edit of its policies can affect.
 type LostChargeSums struct {
 	// Provisional sums, by payee, the charges on the UTC day of ProvisionalTime that count for unlisted_payees once their payee
-	// has been unlisted at any point after the log index Baseline. Its fees are in micro-dollars.
+	// has been unlisted at any point after its Baseline. Its fees are in micro-dollars.
 	Provisional     []PayeeCost
 	ProvisionalTime int64
-	Baseline        uint64
 	// AgentlessAmount sums the charges without an agent from AgentlessTime on, while TagFirstLostCharge is FirstChargeIndex.
 	AgentlessAmount  uint64
 	AgentlessTime    int64
@@ -26,6 +25,8 @@ type LostChargeSums struct {
 // PayeeCost is an item of LostChargeSums.Provisional.
 type PayeeCost struct {
 	Payee api.Address
+	// Baseline is the value of TagPayeeBaseline at the first of the payee's charges.
+	Baseline uint64
 	Cost
 }
 
@@ -37,13 +38,13 @@ func (s *LostChargeSums) FindProvisional(payee api.Address) *Cost {
 	return nil
 }
 
-// AddProvisional returns false if Provisional has no capacity for payee.
-func (s *LostChargeSums) AddProvisional(payee api.Address, cost Cost) bool {
-	switch sum := s.FindProvisional(payee); {
+// AddProvisional returns false if Provisional has no capacity for the payee of charge.
+func (s *LostChargeSums) AddProvisional(charge PayeeCost) bool {
+	switch sum := s.FindProvisional(charge.Payee); {
 	case sum != nil:
-		*sum = sum.Add(cost)
+		*sum = sum.Add(charge.Cost)
 	case len(s.Provisional) < maxProvisionalPayees:
-		s.Provisional = append(s.Provisional, PayeeCost{payee, cost})
+		s.Provisional = append(s.Provisional, charge)
 	default:
 		return false
 	}
@@ -52,17 +53,17 @@ func (s *LostChargeSums) AddProvisional(payee api.Address, cost Cost) bool {
 
 // Append appends the stored form of s.
 func (s *LostChargeSums) Append(data []byte) []byte {
-	data = codec.AppendUvarints(data, uint64(s.ProvisionalTime), s.Baseline, s.AgentlessAmount, uint64(s.AgentlessTime), s.FirstChargeIndex)
+	data = codec.AppendUvarints(data, uint64(s.ProvisionalTime), s.AgentlessAmount, uint64(s.AgentlessTime), s.FirstChargeIndex)
 	for _, sum := range s.Provisional {
-		data = codec.AppendUvarints(codec.AppendAddress(data, sum.Payee), sum.Amount, sum.Fee)
+		data = codec.AppendUvarints(codec.AppendAddress(data, sum.Payee), sum.Baseline, sum.Amount, sum.Fee)
 	}
 	return data
 }
 
 func (s *LostChargeSums) Read(d *codec.Decoder) {
-	s.ProvisionalTime, s.Baseline = int64(d.ReadUvarint()), d.ReadUvarint()
+	s.ProvisionalTime = int64(d.ReadUvarint())
 	s.AgentlessAmount, s.AgentlessTime, s.FirstChargeIndex = d.ReadUvarint(), int64(d.ReadUvarint()), d.ReadUvarint()
 	for d.Len() > 0 {
-		s.Provisional = append(s.Provisional, PayeeCost{d.ReadAddress(), Cost{d.ReadUvarint(), d.ReadUvarint()}})
+		s.Provisional = append(s.Provisional, PayeeCost{d.ReadAddress(), d.ReadUvarint(), Cost{d.ReadUvarint(), d.ReadUvarint()}})
 	}
 }
