@@ -6,6 +6,8 @@ const TOKEN_KEY = "token";
 /** Exceeds the 4 s after which the server ends its own calls. */
 const REQUEST_TIMEOUT_MS = 7000;
 const STATUS_ASSERTION_REQUIRED = 428;
+/** The cluster accepts a timestamp for 5 minutes. The rest covers one call and the offset of the server's clock. */
+const ASSERTION_LIFETIME_MS = 270_000;
 
 /** The window gets this event when the server rejects the token or the passkey's session. */
 export const TOKEN_REJECTED_EVENT = "tokenrejected";
@@ -122,23 +124,31 @@ export const fetchFile = async (path, parameters, timeoutMs) => (await sendReque
 export const postResource = async (path, parameters, body) => (await sendRequest(path, parameters, { body })).json().catch(throwConnectionError);
 
 /**
- * Sends a call that changes state. A hosted console first answers with the challenge that the passkey must sign.
+ * Prepares a call that changes state. A hosted console first answers with the challenge that the passkey must sign.
  * @param {string} path
  * @param {Record<string, string>} parameters
  * @param {unknown} body
- * @returns {Promise<unknown>}
+ * @returns {() => Promise<unknown>} Sends the call. A repetition prompts for the passkey only after ASSERTION_LIFETIME_MS.
  */
-export async function sendCommand(path, parameters, body) {
+export function createCommandSender(path, parameters, body) {
   /** @param {Record<string, string>} headers */
   const sendWithDeadline = (headers) => sendRequest(path, { deadline: String(getServerTime() + REQUEST_TIMEOUT_MS), ...parameters }, { body, headers });
-  let response = await sendWithDeadline({});
-  if (response.status === STATUS_ASSERTION_REQUIRED) {
-    const { challenge, timestamp } = await response.json().catch(throwConnectionError);
-    const assertion = await signChallenge(decodeBase64(challenge), (await loadSession(getHostedBusiness()))?.credentialId);
-    response = await sendWithDeadline({ "Cuvane-Console-Assertion": JSON.stringify({ ...assertion, timestamp }) });
-  }
-  return response.json().catch(throwConnectionError);
+  let signed = { headers: {}, expiresAt: 0 };
+  return async () => {
+    const startedAt = Date.now();
+    let response = await sendWithDeadline(startedAt < signed.expiresAt ? signed.headers : {});
+    if (response.status === STATUS_ASSERTION_REQUIRED) {
+      const { challenge, timestamp } = await response.json().catch(throwConnectionError);
+      const assertion = await signChallenge(decodeBase64(challenge), (await loadSession(getHostedBusiness()))?.credentialId);
+      signed = { headers: { "Cuvane-Console-Assertion": JSON.stringify({ ...assertion, timestamp }) }, expiresAt: startedAt + ASSERTION_LIFETIME_MS };
+      response = await sendWithDeadline(signed.headers);
+    }
+    return response.json().catch(throwConnectionError);
+  };
 }
+
+/** @type {(path: string, parameters: Record<string, string>, body: unknown) => Promise<unknown>} Sends a call that changes state once. */
+export const sendCommand = (path, parameters, body) => createCommandSender(path, parameters, body)();
 
 /**
  * Sends a decision on exactly the intent in payment. The cluster rejects it if that is not the payment's, or if

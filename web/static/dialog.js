@@ -16,7 +16,8 @@ import { PromptError } from "./passkey.js";
  * @param {string} options.subject "decision" or "change"
  * @param {string} options.confirmation The label of the button that sends.
  * @param {boolean} [options.isDestructive]
- * @param {() => Promise<Outcome>} options.send
+ * @param {(reportRetry: (text: string) => void, stopSignal: AbortSignal) => Promise<Outcome>} options.send If it repeats its call, it
+ *   calls reportRetry, which shows a button that aborts stopSignal.
  * @param {(wasSuccessful: boolean) => unknown} options.handleClose
  */
 export function openSigningDialog({ heading, subheading, details, hint, subject, confirmation, isDestructive, send, handleClose }) {
@@ -24,9 +25,11 @@ export function openSigningDialog({ heading, subheading, details, hint, subject,
   const message = createElement("div", "message", hint);
   const closeButton = createGuardedButton({ autofocus: true, onclick: () => dialog.close() }, "Cancel");
   const confirmButton = createGuardedButton({ className: isDestructive ? "primary bad" : "primary", onclick: sendAndReport }, confirmation);
+  let retries = new AbortController();
+  const stopButton = createGuardedButton({ hidden: true, onclick: () => retries.abort() }, "Stop trying");
   details.classList.add("details");
   const dialog = createElement("dialog", { className: "card", ariaLabel: heading },
-    createElement("header", {}, createElement("h1", {}, heading), subheading), details, message, createElement("div", "row end", closeButton, confirmButton));
+    createElement("header", {}, createElement("h1", {}, heading), subheading), details, message, createElement("div", "row end", closeButton, confirmButton, stopButton));
   dialog.onclose = () => {
     if (closeButton.disabled) return dialog.showModal(); // Browsers let Escape close any dialog.
     dialog.remove();
@@ -42,13 +45,22 @@ export function openSigningDialog({ heading, subheading, details, hint, subject,
     window.onbeforeunload = isSending ? (event) => event.preventDefault() : null;
   }
 
+  /** @param {string} text */
+  function reportRetry(text) {
+    if (!stopButton.hidden) return; // Each change of the page disables the guarded buttons for a moment.
+    message.replaceChildren(createNotice(text, "bad"));
+    [confirmButton.hidden, stopButton.hidden] = [true, false];
+  }
+
   async function sendAndReport() {
+    retries = new AbortController();
     setSending(true);
     closeButton.textContent = "Close";
     message.replaceChildren(createNotice(isHosted()
       ? `Confirm with your passkey. Your ${subject} is then sent, and cannot be canceled.`
       : `Your ${subject} is sent and cannot be canceled. Waiting for the cluster…`, ""));
-    const outcome = await send();
+    const outcome = await send(reportRetry, retries.signal);
+    stopButton.hidden = true;
     setSending(false);
     if (outcome.isSuccess) {
       wasSuccessful = true;
@@ -62,13 +74,20 @@ export function openSigningDialog({ heading, subheading, details, hint, subject,
   }
 }
 
+/** @type {(error: unknown) => boolean} Whether the attempt had no effect. */
+export const isRejection = (error) => error instanceof PromptError || (error instanceof ProblemError && error.code !== "outcome_unknown");
+
+/** @type {(error: unknown) => boolean} Whether the cluster or the console's server gave no verdict. */
+export const isTransientError = (error) =>
+  error instanceof ProblemError ? ["outcome_unknown", "unavailable", "overloaded"].includes(error.code) : !(error instanceof PromptError);
+
 /**
  * @param {unknown} error
  * @param {string} subject
+ * @param {boolean} mayBeRecorded Whether an earlier attempt has an unknown outcome.
  * @returns {Outcome}
  */
-export function describeSendFailure(error, subject) {
-  const isRejected = error instanceof PromptError || (error instanceof ProblemError && error.code !== "outcome_unknown");
-  const effect = isRejected ? "This attempt had no effect." : `Your ${subject} may or may not have been recorded. It is safe to send it again.`;
+export function describeSendFailure(error, subject, mayBeRecorded = false) {
+  const effect = isRejection(error) && !mayBeRecorded ? "This attempt had no effect." : `Your ${subject} may or may not have been recorded. It is safe to send it again.`;
   return { text: `${effect} ${describeError(error)}`, canRetry: true };
 }

@@ -1,10 +1,12 @@
 // The dialogs in which an admin reviews a change as a diff and signs it, or freezes a policy.
 /** @import { Draft, DraftReview } from "./types.js" */
-import { fetchResource, getSignerName, isHosted, postResource, sendCommand } from "./api.js";
+import { createCommandSender, fetchResource, getSignerName, isHosted, postResource, sendCommand } from "./api.js";
 import { createElement, createNotice } from "./components.js";
-import { describeSendFailure, openSigningDialog } from "./dialog.js";
+import { describeSendFailure, isRejection, isTransientError, openSigningDialog } from "./dialog.js";
 import { createDiff, selectChangedLines } from "./diff.js";
 import { expireNames } from "./names.js";
+
+const FREEZE_RETRY_DELAY_MS = 500;
 
 /**
  * @param {string} wallet "" for the business
@@ -96,11 +98,30 @@ export async function openReviewDialog(heading, drafts, reload) {
  */
 export function openFreezeDialog(wallet, reload) {
   const target = wallet ? `wallet ${wallet}` : "the whole business";
+  const parameters = { wallet, call_id: crypto.randomUUID() }; // All signatures with one call_id take effect once.
+  let mayBeRecorded = false;
+  /** @type {Parameters<typeof openSigningDialog>[0]["send"]} */
+  const sendUntilAnswered = async (reportRetry, stopSignal) => {
+    const sendFreeze = createCommandSender("freeze", parameters, {});
+    for (;;) {
+      try {
+        await sendFreeze();
+        return { text: `You froze ${target}.`, isSuccess: true };
+      } catch (error) {
+        const outcome = describeSendFailure(error, "freeze", mayBeRecorded);
+        mayBeRecorded ||= !isRejection(error);
+        if (!isTransientError(error)) return outcome;
+        reportRetry(`Your freeze is not confirmed, so payments may continue. Keep this page open: it keeps trying${isHosted() ? ", and asks for your passkey again every few minutes" : ""}.`);
+        await new Promise((resolve) => setTimeout(resolve, FREEZE_RETRY_DELAY_MS));
+        if (stopSignal.aborted) return outcome;
+      }
+    }
+  };
   openSigningDialog({
     heading: `Freeze ${target}?`, subheading: "", subject: "freeze", confirmation: "Freeze now", isDestructive: true,
     details: createElement("p", {}, "Its payments are refused from then on, its authorized withdrawals are canceled, and pending edits of its policy are discarded."),
     hint: createElement("p", "muted", "One admin can freeze. Lifting the freeze takes the admin quorum."),
-    send: () => sendCommand("freeze", { wallet }, {}).then(() => ({ text: `You froze ${target}.`, isSuccess: true }), (error) => describeSendFailure(error, "freeze")),
+    send: sendUntilAnswered,
     handleClose: (wasSuccessful) => wasSuccessful && reload(),
   });
 }

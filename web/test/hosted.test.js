@@ -233,6 +233,37 @@ test("one admin freezes a wallet, and two lift the freeze", async () => {
   sendPayment("purchasing", "after-freeze", "5", "");
 });
 
+test("a passkey's freeze outlasts an outage and the lifetime of its assertion", async () => {
+  const phone = controller;
+  await phone.openLink("#policy?wallet=vendors");
+  await phone.tapButton("Freeze");
+  const { promptCount } = phone;
+  const callIds = new Set();
+  phone.page.on("request", (request) => request.url().includes("/api/freeze") && callIds.add(new URL(request.url()).searchParams.get("call_id")));
+  const waitForUnavailableResponse = () => phone.page.waitForResponse((response) => response.url().includes("/api/freeze") && response.status() === 503);
+  fixture.signalNodes("SIGSTOP", 0, 1, 2);
+  try {
+    await phone.tapButton("Freeze now");
+    await phone.waitForText("Your freeze is not confirmed");
+    await phone.checkLayout("freeze-retry");
+    await phone.tapButton("Stop trying");
+    await phone.waitForText("Your freeze may or may not have been recorded.");
+    await phone.tapButton("Freeze now");
+    await waitForUnavailableResponse();
+    await waitForUnavailableResponse();
+    assert.equal(phone.promptCount, promptCount + 2);
+    await phone.page.evaluate(() => {
+      const getTime = Date.now;
+      Date.now = () => getTime() + 270_000;
+    });
+    while (phone.promptCount < promptCount + 3) await waitForUnavailableResponse();
+  } finally {
+    fixture.signalNodes("SIGCONT", 0, 1, 2);
+  }
+  await phone.waitForText("This wallet is frozen");
+  assert.deepEqual([callIds.size, JSON.parse(fixture.run("wallet show vendors --json")).freeze_count], [1, 1]);
+});
+
 test("a tier that an admin edits counts only the people whom it names", async () => {
   await owner.openLink("#policy?wallet=purchasing");
   await owner.tapButton("Add a tier");

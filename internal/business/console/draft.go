@@ -233,12 +233,13 @@ func signDraft(buildDraft draftBuilder) handler {
 
 func (c *caller) freezePolicy(request *http.Request) (any, error) {
 	wallet, err := getWalletFilter(request)
+	sender := c.Client.WithFreezeCallID(request.URL.Query().Get(api.CallIDParameter))
 	switch {
 	case err != nil:
 	case wallet == "":
-		_, err = c.Client.FreezeBusiness(request.Context(), c.Business)
+		_, err = sender.FreezeBusiness(request.Context(), c.Business)
 	default:
-		_, err = c.Client.FreezeWallet(request.Context(), c.Business, wallet)
+		_, err = sender.FreezeWallet(request.Context(), c.Business, wallet)
 	}
 	return voteResult{}, err
 }
