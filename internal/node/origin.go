@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -14,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/node/storage"
+	"github.com/cuvane/cuvane/internal/node/storage/archive"
 )
 
 // OpenClusterStore is storage.Open for a store that holds the ledgers of manifest's cluster, with their segments at historyURL.
@@ -21,7 +23,7 @@ func OpenClusterStore(manifest *cluster.Manifest, historyURL string, options sto
 	options.ClusterID, options.ReadAppliedIndex, options.IsStateOfLog = manifest.ComputeClusterID(), inspect.ReadAppliedIndex, isStateOfLog
 	options.ShardCount, options.DecodeMembershipIndex = manifest.ShardCount, replica.DecodeMembershipIndex
 	options.FindOrigin = func(shard cluster.Shard, log disk.Log, state disk.Reader) (disk.Origin, error) {
-		return findOrigin(manifest, shard, log, state)
+		return findOrigin(manifest, shard, archive.ReadEntries(vfs.Default, shard, 1, options.ArchiveDirectories...), log, state)
 	}
 	options.ReadFreeSpace = func() (uint64, uint64, error) { return readFreeSpace(unix.Statfs, options.DataDir) }
 	options.ReplayArchives = func(id cluster.Shard, staged disk.State, entries iter.Seq2[disk.Entry, error], stored disk.LogState) error {
@@ -70,9 +72,9 @@ func isStateOfLog(state disk.Reader, log disk.Log) (bool, error) {
 	return entriesSinceTimestamp >= appliedIndex-stored.BaseIndex, err
 }
 
-// findOrigin tells from a replica's content whether manifest's cluster wrote it. It reads the log only if
-// the state has no business, so that the log is short.
-func findOrigin(manifest *cluster.Manifest, shard cluster.Shard, log disk.Log, diskState disk.Reader) (disk.Origin, error) {
+// findOrigin tells from a replica's content whether manifest's cluster wrote it. It reads the log and the archives only if
+// the state has no business, so that they are short.
+func findOrigin(manifest *cluster.Manifest, shard cluster.Shard, archives iter.Seq2[disk.Entry, error], log disk.Log, diskState disk.Reader) (disk.Origin, error) {
 	if int(shard) >= manifest.ShardCount {
 		return disk.OriginOtherCluster, nil
 	}
@@ -92,5 +94,8 @@ func findOrigin(manifest *cluster.Manifest, shard cluster.Shard, log disk.Log, d
 		}
 		origin = max(origin, inspect.FindEntryOrigin(clusterID, replica.GetPayload(entries[0])))
 	}
-	return origin, nil
+	if origin != disk.OriginUnknown {
+		return origin, nil
+	}
+	return findOriginByReplay(manifest, shard, readCommittedEntries(archives, log, stored), diskState)
 }
