@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -33,17 +32,8 @@ func TestPipelinedEditsOfTwoProgramsWithOneKeyConflict(t *testing.T) {
 	knownbug.ExpectFailure(t, compareSummary(f.submit(pipelined), "version_conflict"))
 }
 
-func TestDiscardedSealCountsOnceForItsAgent(t *testing.T) {
-	f := newFixture(t)
-	f.limitAgent(agent1, 1000, 150)
-	f.sealPayment("uncommitted", 100)
-	f.recoverShard(logformat.Recovery{})
-	f.advance(time.Hour) // The fixture starts shortly before midnight.
-	f.reconcileAndUnfreeze()
-	knownbug.ExpectFailure(t, compareSummary(f.reserve("rest", 50), "signing"))
-}
-
-func TestPasskeysFreezeOutlastsAnOutage(t *testing.T) {
+// The console asks for another assertion, which needs the admin.
+func TestUnattendedPasskeysFreezeOutlastsAnOutage(t *testing.T) {
 	f := newPasskeyFixture(t, admin1, 1)
 	f.expect(f.call(phone1, "POST", "/wallets/w/freeze", nil), "ok")
 	freeze := f.sign(phone1, "POST", "/freeze", nil)

@@ -49,6 +49,7 @@ func (l *Ledger) replaceLine(r *lostRequest, line *api.LostPayment, countsOnlyLi
 // and ignores all limits, because the other log may have signed at any time before the recovery, and under any policy.
 func (l *Ledger) settleLostRequest(r *lostRequest) {
 	l.chargeSealInWindows(r)
+	l.moveSealToCurrentDay(r)
 	plan := r.PlanCharges(r.payee, r.agent, r.wallet != nil)
 	for i, kept := range plan.Kept {
 		l.refundLostCharge(r, &r.Charges[i], r.Charges[i].Subtract(kept))
@@ -58,7 +59,7 @@ func (l *Ledger) settleLostRequest(r *lostRequest) {
 		r.payee, r.agent, r.payeeClass = added.Payee, added.Agent, added.PayeeClass
 		r.Charges, r.Charged = append(r.Charges, l.addLostCharge(r, added.Cost)), r.Charged.Add(added.Cost)
 	}
-	r.SealedAt = 0
+	r.SealedAt, r.SealCharge = 0, nil
 	l.saveLostRequest(r)
 }
 
@@ -70,6 +71,30 @@ func (l *Ledger) chargeSealInWindows(r *lostRequest) {
 		l.markWalletDirty(w)
 		r.Charged = r.Open
 	}
+}
+
+// moveSealToCurrentDay charges an uncommitted seal of an earlier day again, and refunds its first charge in the totals that then have
+// both. A line with another payee or agent describes another payment, which PlanCharges adds to the seal.
+func (l *Ledger) moveSealToCurrentDay(r *lostRequest) {
+	seal := r.SealCharge
+	if seal == nil || policy.GetNextMidnight(r.SealedAt) > l.meta.Head.Time || r.wallet == nil || r.Open == (record.Cost{}) {
+		return
+	}
+	isOtherOwner := func(payee api.Address, agent api.Key) bool {
+		return payee != seal.Payee || cmp.Or(agent, seal.Agent) != seal.Agent
+	}
+	if isOtherOwner(r.payee, r.agent) || slices.ContainsFunc(r.Listed, func(listed record.ListedTransaction) bool { return isOtherOwner(listed.Payee, listed.Agent) }) {
+		return
+	}
+	if r.agent = seal.Agent; len(r.Listed) > 0 {
+		r.payeeClass = r.Listed[0].PayeeClass
+	}
+	added := l.addLostCharge(r, r.Open)
+	l.refundCharge(r.business, r.wallet, &record.Charge{
+		Cost: r.Open, Payee: r.payee, Agent: r.agent, Time: r.SealedAt,
+		Scope: added.Scope & seal.Scope, WalletVersion: max(added.WalletVersion, seal.WalletVersion),
+	}, r.Open)
+	r.Charged = r.Open
 }
 
 // addLostCharge adds cost to the totals of r's business, wallet, payee and agent.

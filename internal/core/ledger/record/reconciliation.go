@@ -79,6 +79,8 @@ type LostRequest struct {
 	Overflow Cost
 	// SealedAt is the time of the uncommitted seal that charged Open, until the next charge.
 	SealedAt int64
+	// SealCharge has the payee, agent, scope and wallet version of that seal. It is nil without SealedAt, and before rule.MovedSeals.
+	SealCharge *Charge
 	// OwnSealID is that of a committed seal that this log has charged and then ended.
 	OwnSealID api.Hash
 	SealIDs   []api.Hash
@@ -110,6 +112,9 @@ const provisionalClass = api.PayeeUnlisted + 1
 
 // hasVersionFlag is added to a Charge's stored Scope if its WalletVersion follows.
 const hasVersionFlag = 1 << 7
+
+// hasSealChargeFlag is added to the stored SealedAt if SealCharge follows.
+const hasSealChargeFlag = 1 << 63
 
 // ListedTransaction merges the lines that name one transaction. Its ID is empty for those without one.
 type ListedTransaction struct {
@@ -161,22 +166,18 @@ func (r *LostRequest) Append(data []byte) []byte {
 	for _, cost := range [...]Cost{r.Open, r.Dropped, r.Overflow, r.Charged} {
 		data = codec.AppendUvarints(data, cost.Amount, cost.Fee)
 	}
-	data = codec.AppendUvarints(append(data, r.OwnSealID[:]...), uint64(r.SealedAt), uint64(len(r.SealIDs)))
+	if data = append(data, r.OwnSealID[:]...); r.SealCharge == nil {
+		data = codec.AppendUvarints(data, uint64(r.SealedAt))
+	} else {
+		data = appendCharge(codec.AppendUvarints(data, uint64(r.SealedAt)|hasSealChargeFlag), *r.SealCharge)
+	}
+	data = codec.AppendUvarints(data, uint64(len(r.SealIDs)))
 	for _, id := range r.SealIDs {
 		data = append(data, id[:]...)
 	}
 	data = codec.AppendUvarints(data, uint64(len(r.Charges)))
 	for _, charge := range r.Charges {
-		data = codec.AppendAddress(codec.AppendUvarints(data, charge.Amount, charge.Fee), charge.Payee)
-		if charge.IsProvisional {
-			charge.PayeeClass = provisionalClass
-		}
-		data = appendFlags(codec.AppendUvarints(data, uint64(charge.Time)), charge.HasPayeeTotal, charge.IsBusinessOnly, charge.PayeeClass)
-		if data = append(data, byte(charge.Scope)); charge.WalletVersion != 0 {
-			data[len(data)-1] |= hasVersionFlag
-			data = codec.AppendUvarints(data, charge.WalletVersion)
-		}
-		data = append(data, charge.Agent[:]...)
+		data = appendCharge(data, charge)
 	}
 	for _, listed := range r.Listed {
 		data = codec.AppendAddress(codec.AppendUvarints(codec.AppendBytes(data, listed.ID), listed.Amount, listed.Fee), listed.Payee)
@@ -193,22 +194,17 @@ func (r *LostRequest) Read(d *codec.Decoder) {
 		*cost = Cost{d.ReadUvarint(), d.ReadUvarint()}
 	}
 	d.ReadFixed(r.OwnSealID[:])
-	r.SealedAt = int64(d.ReadUvarint())
+	sealedAt := d.ReadUvarint()
+	if r.SealedAt, r.SealCharge = int64(sealedAt&^hasSealChargeFlag), nil; sealedAt&hasSealChargeFlag != 0 {
+		r.SealCharge = new(readCharge(d))
+	}
 	r.SealIDs = make([]api.Hash, d.ReadCount(len(api.Hash{})))
 	for i := range r.SealIDs {
 		d.ReadFixed(r.SealIDs[i][:])
 	}
 	const minChargeSize = 24
 	for range d.ReadCount(minChargeSize) {
-		charge := Charge{Cost: Cost{d.ReadUvarint(), d.ReadUvarint()}, Payee: d.ReadAddress(), Time: int64(d.ReadUvarint())}
-		if charge.HasPayeeTotal, charge.IsBusinessOnly, charge.PayeeClass = readFlags(d); charge.PayeeClass == provisionalClass {
-			charge.PayeeClass, charge.IsProvisional = api.PayeeUnstated, true
-		}
-		if charge.Scope = policy.Scope(d.ReadUint8()); charge.Scope.Has(hasVersionFlag) {
-			charge.Scope, charge.WalletVersion = charge.Scope&^hasVersionFlag, d.ReadUvarint()
-		}
-		d.ReadFixed(charge.Agent[:])
-		r.Charges = append(r.Charges, charge)
+		r.Charges = append(r.Charges, readCharge(d))
 	}
 	for d.Len() > 0 {
 		listed := ListedTransaction{ID: slices.Clone(d.ReadAliasedBytes()), Cost: Cost{d.ReadUvarint(), d.ReadUvarint()}, Payee: d.ReadAddress(), ListSequence: d.ReadUvarint()}
@@ -218,6 +214,31 @@ func (r *LostRequest) Read(d *codec.Decoder) {
 		}
 		r.Listed = append(r.Listed, listed)
 	}
+}
+
+func appendCharge(data []byte, charge Charge) []byte {
+	data = codec.AppendAddress(codec.AppendUvarints(data, charge.Amount, charge.Fee), charge.Payee)
+	if charge.IsProvisional {
+		charge.PayeeClass = provisionalClass
+	}
+	data = appendFlags(codec.AppendUvarints(data, uint64(charge.Time)), charge.HasPayeeTotal, charge.IsBusinessOnly, charge.PayeeClass)
+	if data = append(data, byte(charge.Scope)); charge.WalletVersion != 0 {
+		data[len(data)-1] |= hasVersionFlag
+		data = codec.AppendUvarints(data, charge.WalletVersion)
+	}
+	return append(data, charge.Agent[:]...)
+}
+
+func readCharge(d *codec.Decoder) Charge {
+	charge := Charge{Cost: Cost{d.ReadUvarint(), d.ReadUvarint()}, Payee: d.ReadAddress(), Time: int64(d.ReadUvarint())}
+	if charge.HasPayeeTotal, charge.IsBusinessOnly, charge.PayeeClass = readFlags(d); charge.PayeeClass == provisionalClass {
+		charge.PayeeClass, charge.IsProvisional = api.PayeeUnstated, true
+	}
+	if charge.Scope = policy.Scope(d.ReadUint8()); charge.Scope.Has(hasVersionFlag) {
+		charge.Scope, charge.WalletVersion = charge.Scope&^hasVersionFlag, d.ReadUvarint()
+	}
+	d.ReadFixed(charge.Agent[:])
+	return charge
 }
 
 // appendFlags appends one byte, which equals that of codec.AppendBool unless second or class is set.

@@ -203,4 +203,6 @@ const (
 	AbandonedWallets Rule = 5
 	// A dropped seal without an ID is a request that may have been signed, unless this log has decided its request ID.
 	DroppedRequests Rule = 5
+	// A discarded seal that is reconciled on a later day counts once in the totals of its month and its agent.
+	MovedSeals Rule = 5
 )
