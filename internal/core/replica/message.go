@@ -43,7 +43,7 @@ const (
 	// kindPoll asks whichever replica is on the node for a report: token is the sender's nonce, and (index, hint) its incarnation.
 	kindPoll
 	// kindReport: (index, logTerm) is the last entry; token is the poll's; payload is the
-	// membership; (commit, hint) is the latest incarnation of the receiver.
+	// membership, after the known incarnations if the poll has flagJoin; (commit, hint) is the latest incarnation of the receiver.
 	kindReport
 	// kindPromote asks the leader to make the sender a voter: payload is its operator's signature
 	// for the generation in index.

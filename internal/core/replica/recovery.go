@@ -86,6 +86,7 @@ import (
 // it. So each start under a stored ID has an incarnation, with a rising number. The polls carry it, and a peer stores it before it
 // reports. A report counts only if it echoes that incarnation (acceptEcho). The copy needs three reports, and the original two before
 // it votes, so one of those has the copy's number, which is at least the original's. The original then counts as unproven.
+// A rebuilt or moved peer would lack that number, so each report to a joining replica holds all that its sender knows (inheritIncarnations).
 //
 // # Data from before an offline recovery
 //
@@ -257,6 +258,9 @@ func (r *Replica) handlePoll(m *message) {
 		kind: kindReport, to: m.from, token: m.token, commit: latest.number, hint: latest.token,
 		term: r.term, index: last.index, logTerm: last.term, payload: r.membership.encode(),
 	}
+	if m.hasFlag(flagJoin) {
+		answer.payload = append(r.encodeKnownIncarnations(), answer.payload...)
+	}
 	answer.setFlag(flagLeader, r.role == raft.StateLeader && last.term == r.term)
 	//guard:effect I8 TestReportOfACopyIsNotOneOfThree
 	answer.setFlag(flagRestored, r.isRestored())
@@ -265,9 +269,16 @@ func (r *Replica) handlePoll(m *message) {
 }
 
 func (r *Replica) handleReport(m *message) error {
-	reported, err := decodeMembership(m.payload)
+	known, payload, err := cutIncarnations(m.payload)
+	if err != nil {
+		return err
+	}
+	reported, err := decodeMembership(payload)
 	if err != nil || m.token != r.nonce || !r.acceptEcho(m) {
 		return err
+	}
+	if !r.membership.hasVoter(r.id) {
+		r.inheritIncarnations(&known, &reported)
 	}
 	received := report{
 		from: m.from, receivedAt: r.now, term: m.term, last: position{m.logTerm, m.index}, membership: reported,
