@@ -56,6 +56,11 @@ type Address struct {
 	Bytes [32]byte
 }
 
+// WithheldAddress replaces the address of a wallet that must not be funded yet. It is on no chain, and its text is no valid address.
+var WithheldAddress = Address{Chain: chainWithheld}
+
+const chainWithheld Chain = 0xff
+
 // ParseAddress parses a base58 Solana address or a 0x-prefixed Base address. The base58 alphabet has
 // no zero, so the text determines the chain. Mixed-case hex must carry a correct EIP-55 checksum.
 func ParseAddress(text string) (Address, error) {
@@ -89,6 +94,9 @@ func (a Address) String() string {
 
 // AppendText implements encoding.TextAppender. It appends what String returns.
 func (a Address) AppendText(text []byte) ([]byte, error) {
+	if a.Chain == chainWithheld {
+		return append(text, "(withheld)"...), nil
+	}
 	if a.Chain != ChainBase {
 		return appendBase58Key(text, &a.Bytes), nil
 	}

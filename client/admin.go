@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -47,11 +49,24 @@ func (c *Client) GetBusiness(ctx context.Context, business string) (*api.Busines
 	return fetch[api.BusinessPolicy](ctx, c, c.newCall(http.MethodGet, businessPath, business), nil)
 }
 
-// newFreeze returns a call that can be signed again, and so outlasts an outage as a payment does. A passkey signs only once.
+// WithFreezeCallID returns a client whose freezes have id as their [api.CallIDParameter], so that all its freezes of one target
+// take effect once.
+func (c *Client) WithFreezeCallID(id string) *Client {
+	copied := *c
+	copied.freezeCallID = id
+	return &copied
+}
+
+// newFreeze returns a call that can be signed again, and so outlasts an outage as a payment does. A passkey signs once for
+// each call, so its caller repeats the call under WithFreezeCallID.
 func (c *Client) newFreeze(pattern string, ids ...string) *call {
 	request := c.newCall(http.MethodPost, pattern+"/freeze", ids...)
+	callID := c.freezeCallID
 	if !c.isPasskey {
-		request.target, request.hasCallID = request.target+"?"+api.CallIDParameter+"="+rand.Text(), true
+		callID, request.hasCallID = cmp.Or(callID, rand.Text()), true
+	}
+	if callID != "" {
+		request.target += "?" + api.CallIDParameter + "=" + url.QueryEscape(callID)
 	}
 	return request
 }
@@ -89,14 +104,15 @@ func (c *Client) sendCreation(ctx context.Context, business string, wallets []ap
 	return created.Wallets, nil
 }
 
-// GetWallet returns a wallet with its policy, its budget and its confirmed address.
+// GetWallet returns a wallet with its policy, its budget and its confirmed address. Without MinFundingConfirmations,
+// the address is [api.WithheldAddress].
 func (c *Client) GetWallet(ctx context.Context, business, wallet string) (*api.Wallet, error) {
 	return fetch(ctx, c, c.newCall(http.MethodGet, walletPath, business, wallet), func(actual *api.Wallet) error {
 		if actual.ID != wallet {
 			return fmt.Errorf("the answer is wallet %q, expected %q", actual.ID, wallet)
 		}
 		wallets := []api.Wallet{*actual}
-		err := c.confirmAddresses(business, wallets...)
+		err := c.confirmReadAddresses(business, wallets...)
 		*actual = wallets[0]
 		return err
 	})

@@ -74,6 +74,7 @@ type Client struct {
 	isPasskey                  bool
 	baseHash                   api.Hash
 	freezeCount                *uint64
+	freezeCallID               string
 }
 
 // session is the state that clients with different keys share.

@@ -155,7 +155,7 @@ func TestListsSpanPages(t *testing.T) {
 		wallets = append(wallets, api.NewWallet{ID: fmt.Sprintf("agent-%03d", i), Chain: api.ChainSolana, Policy: f.newPolicy(1)})
 	}
 	created := must(f.admin.WithUnconfirmedAddresses().CreateWallets(ctx, "acme", wallets))
-	listed := collect(f.admin.ListWallets("acme", "agent-").All(ctx))
+	listed := collect(f.admin.WithUnconfirmedAddresses().ListWallets("acme", "agent-").All(ctx))
 	if !slices.EqualFunc(listed, created, func(a, b api.Wallet) bool { return a.ID == b.ID && a.Address == b.Address }) {
 		t.Errorf("ListWallets has %d wallets that differ from the %d created", len(listed), len(created))
 	}

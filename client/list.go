@@ -88,7 +88,7 @@ func (c *Client) ListBusinesses() *List[api.BusinessSummary] {
 	return &List[api.BusinessSummary]{client: c, request: request}
 }
 
-// ListWallets lists the wallets whose IDs start with prefix, by ID, with confirmed addresses.
+// ListWallets lists the wallets whose IDs start with prefix, by ID, with the addresses that [Client.GetWallet] returns.
 func (c *Client) ListWallets(business, prefix string) *List[api.Wallet] {
 	return c.newWalletList(business, url.Values{"prefix": {prefix}})
 }
@@ -101,7 +101,7 @@ func (c *Client) SearchWallets(business, text string) *List[api.Wallet] {
 func (c *Client) newWalletList(business string, query url.Values) *List[api.Wallet] {
 	return &List[api.Wallet]{
 		client: c, request: c.newCall(http.MethodGet, businessPath+"/wallets", business), query: query,
-		verify: func(page *api.Page[api.Wallet]) error { return c.confirmAddresses(business, page.Items...) },
+		verify: func(page *api.Page[api.Wallet]) error { return c.confirmReadAddresses(business, page.Items...) },
 	}
 }
 

@@ -156,7 +156,7 @@ func TestWalletThatIsNotResharedHasAProofOfTheNewestEpoch(t *testing.T) {
 
 func TestAddressProofNeedsQuorumOfNewestEpoch(t *testing.T) {
 	f := newFixture(t)
-	first, authentic := f.nodes.GetFirstEpoch(), *must(f.admin.GetWallet(t.Context(), "acme", "travel"))
+	first, authentic := f.nodes.GetFirstEpoch(), *must(f.admin.WithUnconfirmedAddresses().GetWallet(t.Context(), "acme", "travel"))
 	second := first.DraftSuccessor("rrrcn")
 	f.nodes.SetEpoch(second)
 	// makeReply returns the wallet with address, signed by oldSigners in the first epoch and by newSigners in the second.
@@ -178,7 +178,7 @@ func TestAddressProofNeedsQuorumOfNewestEpoch(t *testing.T) {
 			}
 			return valid
 		})
-		if wallet := must(f.admin.GetWallet(t.Context(), "acme", "travel")); wallet.Address != authentic.Address || !slices.Equal(wallet.UnconfirmedOperators, []int{2, 3}) {
+		if wallet := must(f.admin.WithUnconfirmedAddresses().GetWallet(t.Context(), "acme", "travel")); wallet.Address != authentic.Address || !slices.Equal(wallet.UnconfirmedOperators, []int{2, 3}) {
 			t.Errorf("case %d: address %s lacks operators %v, expected %s without 2 and 3", i, wallet.Address, wallet.UnconfirmedOperators, authentic.Address)
 		}
 	}
@@ -267,7 +267,7 @@ func TestRenewedAddressProofNamesItsHolders(t *testing.T) {
 	f := newFixture(t)
 	second := f.nodes.GetFirstEpoch().DraftSuccessor("rrrrn")
 	f.nodes.SetEpoch(second)
-	renewed := *must(f.admin.GetWallet(t.Context(), "acme", "travel"))
+	renewed := *must(f.admin.WithUnconfirmedAddresses().GetWallet(t.Context(), "acme", "travel"))
 	root := renewed.Proof.ComputeRoot(api.HashWalletLeaf("acme", "travel", renewed.Address))
 	renewed.Proof.Signatures = second.SignStatement(api.AppendWalletsStatement(nil, f.nodes.ID, root), 1, 2, 3, 4, 5)
 	for _, holders := range [][]int{renewed.Proof.Holders, nil, {1, 2, 3, 4, 5}} {

@@ -26,11 +26,28 @@ const (
 // another operator is up.
 var ErrUnconfirmedWallet = errors.New("too few operators have confirmed a wallet")
 
-// WithUnconfirmedAddresses returns a client whose CreateWallets does not wait for MinFundingConfirmations.
+// WithUnconfirmedAddresses returns a client whose creations and reads return addresses without MinFundingConfirmations.
 func (c *Client) WithUnconfirmedAddresses() *Client {
 	derived := *c
 	derived.allowsUnconfirmedAddresses = true
 	return &derived
+}
+
+func isUnconfirmed(wallet api.Wallet) bool {
+	return cluster.OperatorCount-len(wallet.UnconfirmedOperators) < MinFundingConfirmations
+}
+
+// confirmReadAddresses is confirmAddresses for a read, which withholds each address without MinFundingConfirmations.
+func (c *Client) confirmReadAddresses(business string, wallets ...api.Wallet) error {
+	if err := c.confirmAddresses(business, wallets...); err != nil || c.allowsUnconfirmedAddresses {
+		return err
+	}
+	for i := range wallets {
+		if isUnconfirmed(wallets[i]) {
+			wallets[i].Address = api.WithheldAddress
+		}
+	}
+	return nil
 }
 
 // CreateWallets creates up to api.MaxWalletsPerRequest wallets, all or none, and returns them in order with confirmed
@@ -38,9 +55,6 @@ func (c *Client) WithUnconfirmedAddresses() *Client {
 // MinFundingConfirmations for 5 s.
 func (c *Client) CreateWallets(ctx context.Context, business string, wallets []api.NewWallet) ([]api.Wallet, error) {
 	created, err := c.sendCreation(ctx, business, wallets)
-	isUnconfirmed := func(w api.Wallet) bool {
-		return cluster.OperatorCount-len(w.UnconfirmedOperators) < MinFundingConfirmations
-	}
 	if err != nil || c.allowsUnconfirmedAddresses {
 		return created, err
 	}

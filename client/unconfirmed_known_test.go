@@ -9,11 +9,10 @@ import (
 )
 
 // The fixture's wallet has three holders.
-func TestReadWithholdsAnAddressWithThreeHolders(t *testing.T) {
-	f := newFixture(t)
+func TestOpenedWalletWithholdsAnAddressWithThreeHolders(t *testing.T) {
 	var violation error
-	if wallet, err := f.admin.GetWallet(t.Context(), "acme", "travel"); err == nil && wallet.Address != (api.Address{}) {
-		violation = fmt.Errorf("the read returned the address, although operators %v lack the key", wallet.UnconfirmedOperators)
+	if address := newFixture(t).wallet.Address(); address != api.WithheldAddress {
+		violation = fmt.Errorf("the opened wallet returned the address %s", address)
 	}
 	knownbug.ExpectFailure(t, violation)
 }

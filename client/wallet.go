@@ -43,7 +43,7 @@ func (t PrebuiltTransaction) BuildTransaction(context.Context, api.Address, stri
 
 // OpenWallet fetches a wallet and confirms its address.
 func (c *Client) OpenWallet(ctx context.Context, business, wallet string) (*Wallet, error) {
-	confirmed, err := c.GetWallet(ctx, business, wallet)
+	confirmed, err := c.WithUnconfirmedAddresses().GetWallet(ctx, business, wallet)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,8 @@ func (c *Client) OpenWallet(ctx context.Context, business, wallet string) (*Wall
 	return &Wallet{client: c, business: business, id: wallet, address: confirmed.Address, validityHint: hint}, nil
 }
 
-// Address returns the wallet's confirmed address.
+// Address returns the payer of the wallet's transactions, even if only three operators hold its key. Take an address for
+// funding from [Client.GetWallet].
 func (w *Wallet) Address() api.Address { return w.address }
 
 // Pay builds a transaction and returns the signed payment, with that transaction and its signature.

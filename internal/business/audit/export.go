@@ -74,7 +74,7 @@ func Export(ctx context.Context, c *client.Client, business string, destination 
 		return nil, err
 	}
 	// A wallet has an address before its first payment, so this list covers every payment up to the head.
-	for wallet, err := range c.ListWallets(business, "").All(ctx) {
+	for wallet, err := range c.WithUnconfirmedAddresses().ListWallets(business, "").All(ctx) {
 		if err == nil && wallet.Proof.Epoch != epoch {
 			err = errEpochChanged
 		}

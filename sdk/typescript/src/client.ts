@@ -57,10 +57,12 @@ export interface EditOptions extends CallOptions {
 const CONFIRMATION_POLL_MS = 250;
 const MAX_CONFIRMATION_POLLS = 20;
 
-export interface CreationOptions extends CallOptions {
+export interface AddressOptions {
   /** Returns an address although only three operators hold its key, so that one of them could block its funds. */
   allowUnconfirmedAddresses?: boolean;
 }
+
+export interface CreationOptions extends CallOptions, AddressOptions {}
 
 export interface BusinessOptions extends EditOptions {
   /** States that the business has never existed. In a recovered shard, any other must reconcile before it pays. */
@@ -74,6 +76,18 @@ export interface ReconciliationOptions extends CallOptions {
 
 function isUnconfirmed(wallet: CreatedWallet): boolean {
   return (wallet.unconfirmed_operators?.length ?? 0) > 1;
+}
+
+/** Makes the `address` of each wallet that only three operators hold throw. Copies and JSON then omit it. */
+function withholdUnconfirmedAddresses(wallets: WalletDetails[]): void {
+  for (const wallet of wallets.filter(isUnconfirmed)) {
+    Object.defineProperty(wallet, "address", {
+      enumerable: false,
+      get: () => {
+        throw new UnconfirmedWalletError(wallet.id, wallet.unconfirmed_operators ?? []);
+      },
+    });
+  }
 }
 
 /** Selects payments. `since` is inclusive and `until` is exclusive. */
@@ -133,7 +147,8 @@ export class Client {
 
   /** Fetches a wallet, confirms its address, and returns the agent's handle on it. */
   async openWallet(business: string, wallet: string, options?: CallOptions): Promise<Wallet> {
-    return new Wallet(this, this.#connection, business, await this.getWallet(business, wallet, options));
+    const details = await this.getWallet(business, wallet, { ...options, allowUnconfirmedAddresses: true });
+    return new Wallet(this, this.#connection, business, details);
   }
 
   /** Creates a business, with version 1 and a platform key, or replaces its policy. */
@@ -211,15 +226,19 @@ export class Client {
     return created.wallets;
   }
 
-  /** Returns a wallet with its policy, its budget and its confirmed address. */
-  getWallet(business: string, wallet: string, options?: CallOptions): Promise<WalletDetails> {
+  /**
+   * Returns a wallet with its policy, its budget and its confirmed address. If only three operators hold its key,
+   * reading `address` throws {@link UnconfirmedWalletError}.
+   */
+  getWallet(business: string, wallet: string, read: CallOptions & AddressOptions = {}): Promise<WalletDetails> {
+    const { allowUnconfirmedAddresses, ...options } = read;
     return this.#connection.request<WalletDetails>("GET", [business, wallet], {
       ...options,
       verify: (answer) => {
         if (answer.id !== wallet) {
           throw new Error(`the answer is wallet ${formatValue(answer.id)}, expected "${wallet}"`);
         }
-        this.#connection.manifest.confirmAddresses(business, [answer]);
+        this.#confirmReadAddresses(business, [answer], { allowUnconfirmedAddresses });
       },
     });
   }
@@ -391,10 +410,9 @@ export class Client {
     return fetchUsage(this.#connection, filter, options);
   }
 
-  /** Lists the wallets whose IDs start with `prefix`, by ID, with confirmed addresses. */
-  listWallets(business: string, prefix?: string): List<WalletDetails> {
-    const verify = (page: Page<WalletDetails>): void =>
-      this.#connection.manifest.confirmAddresses(business, page.items);
+  /** Lists the wallets whose IDs start with `prefix`, by ID, with the addresses that `getWallet` returns. */
+  listWallets(business: string, prefix?: string, options: AddressOptions = {}): List<WalletDetails> {
+    const verify = (page: Page<WalletDetails>): void => this.#confirmReadAddresses(business, page.items, options);
     return this.#createList([business], { suffix: "/wallets", query: { prefix }, verify });
   }
 
@@ -452,6 +470,13 @@ export class Client {
         }
         limit = DEFAULT_PAGE_SIZE;
       }
+    }
+  }
+
+  #confirmReadAddresses(business: string, wallets: WalletDetails[], options: AddressOptions): void {
+    this.#connection.manifest.confirmAddresses(business, wallets);
+    if (!options.allowUnconfirmedAddresses) {
+      withholdUnconfirmedAddresses(wallets);
     }
   }
 

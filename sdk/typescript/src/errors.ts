@@ -269,7 +269,7 @@ export function formatValue(value: unknown): string {
   return inspect(value, { maxStringLength: 160, depth: 1, breakLength: Infinity });
 }
 
-/** The wallets exist, but must not be funded yet. Repeat the creation once another operator is up. */
+/** The wallets exist, but must not be funded yet. Repeat the call once another operator is up. */
 export class UnconfirmedWalletError extends Error {
   override readonly name = "UnconfirmedWalletError";
 

@@ -6,6 +6,7 @@ export {
   type Client,
   type BusinessOptions,
   type ReconciliationOptions,
+  type AddressOptions,
   type CreationOptions,
   type EditOptions,
   type PaymentFilter,

@@ -356,6 +356,33 @@ test("a creation withholds an address that only three operators hold", async (co
   assert.equal(created?.unconfirmed_operators?.length, 2);
 });
 
+test("a read withholds an address that only three operators hold, and the wallet still pays", async (context) => {
+  const { agent, adminKey, business, wallet, proxies } = await createProxiedFixture(context);
+  const admin = agent.withKey(adminKey);
+  const dropHolders = ({ address_proof: { path, signatures } }: WalletDetails): Partial<WalletDetails> => ({
+    address_proof: { path, signatures: signatures.slice(0, 3) },
+  });
+  proxies.intercept = (request) =>
+    forwardAndEdit<Partial<WalletDetails> & { items?: WalletDetails[] }>(request, (answer) => {
+      if (answer.items) {
+        return { items: answer.items.map((item) => ({ ...item, ...dropHolders(item) })) };
+      }
+      return answer.address_proof ? dropHolders(answer as WalletDetails) : {};
+    });
+  const [listed] = (await admin.listWallets(business).getPage()).items;
+  for (const details of [await admin.getWallet(business, wallet.id), listed]) {
+    assert.throws(() => details?.address, UnconfirmedWalletError);
+    assert.equal(details?.policy.version, 1);
+    assert.ok(!JSON.stringify(details).includes(wallet.address));
+  }
+  const options = { allowUnconfirmedAddresses: true };
+  assert.equal((await admin.getWallet(business, wallet.id, options)).address, wallet.address);
+  assert.equal((await admin.listWallets(business, "", options).getPage()).items[0]?.address, wallet.address);
+  const opened = await agent.openWallet(business, wallet.id);
+  proxies.intercept = ({ forward }) => forward();
+  assert.equal((await opened.pay("order", INTENT, builder)).status, "signed");
+});
+
 test("payments complete, each once, while two nodes are killed", async () => {
   const fixture = await createFixture(cluster, "solana");
   const payments = Array.from({ length: 40 }, (_, index) => fixture.wallet.pay(`order-${index}`, INTENT, builder));

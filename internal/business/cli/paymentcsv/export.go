@@ -58,7 +58,7 @@ func (e *Export) WriteHeader(destination io.Writer, hasByteOrderMark bool) error
 func (e *Export) WriteRows(ctx context.Context, destination io.Writer, reportProgress func(rowCount int)) error {
 	writer := csv.NewWriter(destination)
 	cache := newAddressCache(func(ctx context.Context, walletID string) (*api.Wallet, error) {
-		return e.Client.GetWallet(ctx, e.Business, walletID)
+		return e.Client.WithUnconfirmedAddresses().GetWallet(ctx, e.Business, walletID)
 	})
 	rowCount := 0
 	for batch, err := range e.readBatches {
