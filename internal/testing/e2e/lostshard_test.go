@@ -1,15 +1,18 @@
 package e2e
 
 import (
+	"context"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/node"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
 	"github.com/cuvane/cuvane/internal/operator/health"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func TestKeyEpochFinishesBesideALostShard(t *testing.T) {
@@ -41,6 +44,9 @@ func TestKeyEpochFinishesBesideALostShard(t *testing.T) {
 	if output := f.runCommand(9, "shards [1] of", "platform", "deny-payees", "list", "--profile", "test", "--timeout", "3s"); !strings.Contains(output, payee.String()) {
 		t.Errorf("the list lacks the other shards' payee: %s", output)
 	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	knownbug.ExpectFailure(t, f.platform.ConfirmRestrictions(ctx)) // It takes effect in the other shards.
 
 	e := f.beginEpoch()
 	e.rotateKeys(all...)

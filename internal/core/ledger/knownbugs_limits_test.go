@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+func TestFreezeStopsTheWithdrawalOfAnotherAdminWithQuorumOne(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
+	var violation error
+	if summarize(f.call(admin1, "PUT", withdrawalPath+"?freeze_count=1", testWithdrawal)) == "ok" {
+		violation = fmt.Errorf("key %s alone has authorized a withdrawal from a frozen business", admin1.key)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestRateLimitFollowsThePaymentsTimestampWhileLogTimeLags(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.editWallet(func(p *api.WalletPolicy) { p.PaymentsPerMinute = new(uint32(1)) }), "ok")
+	f.expect(f.finish(f.reserve("first", 1)), "signed")
+	f.timestamp = f.now + (70 * time.Second).Milliseconds()
+	knownbug.ExpectFailure(t, compareSummary(f.reserve("later", 1), "signing"))
+}
+
+func TestLostPaymentOfAKeyThatWasAddedAgainCountsForNoSuccessor(t *testing.T) {
+	f, lost := newFixture(t), newLostPayment("lost", 90)
+	f.limitAgent(agent1, 100, 100)
+	f.rotateKey(agent1, admin2)
+	f.limitAgent(agent1, 100, 100)
+	f.recoverShard(logformat.Recovery{})
+	lost.Agent = agent1.key
+	f.reconcileAndUnfreeze(lost)
+	f.limitAgent(admin2, 100, 100)
+	knownbug.ExpectFailure(t, compareSummary(f.pay(admin2, "successor", 0, 100), "signing"))
+}
