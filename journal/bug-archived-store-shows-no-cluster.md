@@ -6,10 +6,12 @@
 
 **Fix.** If such a store has no anchor, as a wrong backup has none, `init` refuses it, and the node sets it aside and rebuilds.
 
-**Still open.** With its own anchor, it cannot be told from this node's data at an upgrade. Refusing it or setting it aside would destroy shards that have no business yet.
-Only its head hash depends on the cluster, and that can be checked only by replaying the archived entries, which the node need not have. A replay where it has them was not built.
+The hash chain starts from the cluster ID. So the node also replays the first committed entries, from its log or its archives, up to the first index whose hash the state has, and compares the two. That shows the origin with or without an anchor.
+
+**Still open.** With its own anchor and without those entries, it cannot be told from this node's data at an upgrade. Refusing it or setting it aside would destroy shards that have no business yet.
+Only its hashes depend on the cluster. The peers' logs were not tried: the store opens before the node has links.
 `vouch` and `recover` accept it too, because it may be a shard's last copy.
 
-**Cost.** A node's own backup of that kind is rebuilt instead of used.
+**Cost.** A node's own backup of that kind is rebuilt instead of used, unless it has those entries. If `archive_dir` holds an earlier cluster's archives, the node refuses its own store of that kind, and changes nothing.
 
-**Tests.** `storage.TestArchivedBackupOfUnknownOriginIsQuarantined`. `storage.TestAnchoredStoreOfAnotherClusterWithoutBusinessesIsRefused` is expected to fail.
+**Tests.** `node.TestReplayShowsTheOriginOfAStoreWithoutBusinesses` and `storage.TestArchivedBackupOfUnknownOriginIsQuarantined`. `storage.TestAnchoredStoreOfAnotherClusterWithoutBusinessesIsRefused` is expected to fail.

@@ -8,7 +8,7 @@
 
 **Fix.** An unreadable hash counts as absent, and the log's last head replaces each bound that cannot be read, so a fork's plan assumes a loss. A list of dropped seals that meets an unreadable event is marked as partial.
 
-**What remains.** `inspect` still needs a segment that one of the unflushed entries reads.
+**What remains.** `inspect` still needs a segment that one of the unflushed entries reads. `sim.TestInspectionNeedsNoSegmentThatAnUnflushedEntryReads` is expected to fail.
 
 **Cost.** Without its segments, a fork that lost nothing freezes the businesses.
 

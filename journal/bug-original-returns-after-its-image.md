@@ -12,7 +12,7 @@ meets the image's number. It then counts as rebooted until it has caught up. A d
 **Rejected design.** A new ID at every reboot. It needs a leader, so it does not cover a power loss of all five.
 
 **What remains.** A copy that is vouched for may start with two reports. If its original returns to exactly the other two operators, no running disk has seen the copy, and the three see the same as in an outage in which they must sign.
-A peer whose replica was rebuilt or moved since the image started has no record of it either.
+A peer whose replica is rebuilt or moved [inherits the numbers](bug-rebuilt-peer-forgot-an-image.md).
 
 **Cost.** Two more syncs in series before a start's first report. Replica metadata has format 4, so a node that has started this release cannot go back.
 

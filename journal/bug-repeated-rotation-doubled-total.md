@@ -10,7 +10,7 @@
 
 **Rejected.** Keeping only the last successor's share counted too much after rollbacks to two keys. One total for all linked keys would make a key that is added again share its successor's budget. A vector of all ancestors in each key grows with the square of the rotations.
 
-**What remains.** The ledger cannot order a lost payment and a rotation, so the payment counts for the successors of a key that has sealed nothing since its rotation. A seal that a recovery discards, and that is reconciled on a later day, counts twice in the totals of its agent and its month. Keys whose link a charge cleared before the upgrade can still count a payment twice.
+**What remains.** The ledger cannot order a lost payment and a rotation, so the payment counts for the successors of a key that has sealed nothing since its rotation. Keys whose link a charge cleared before the upgrade can still count a payment twice.
 
 **Cost.** About 100 stored bytes for each rotation in a wallet with agent limits. A rotation to an earlier key and a reconciliation's line read one record for each rotation that they cross. A key that no rotation has involved crosses none. A change of several wallets or lines that would cross over 20,000 gets 400, and must be split. The check of a copied state takes a wallet's agent totals as lower bounds if entry version 4 would have counted too much.
 

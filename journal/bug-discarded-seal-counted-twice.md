@@ -1,0 +1,15 @@
+# A discarded seal counted twice for its agent and its month
+
+**Found by** the model that fixed [repeated rotations](bug-repeated-rotation-doubled-total.md), by reading.
+
+**How it showed.** A recovery discarded a seal of $100, and the admins reconciled after midnight. With a `total_cap` or a `monthly_cap` of $150, a payment of $50 was refused.
+
+**Cause.** The other log may have signed on the later day, so the reconciliation charged the amount again. The totals that had not restarted still had the seal's own charge.
+
+**Fix.** The recovery stores the seal's payee, agent, scope and policy version. The reconciliation charges the current day, and refunds the first charge in each total that has both (rule `MovedSeals`). As on the seal's own day, no later line refunds it. If a line names another payee or agent, it describes another payment, and both count.
+
+**Failed attempt.** Reading those values from the payment's event. The queue of unlisted payments reads no event, since that may be in a history segment.
+
+**Cost.** About 70 bytes for each discarded seal until its reconciliation. A seal that an earlier release discarded still counts twice.
+
+**Tests.** `ledger.TestDiscardedSealCountsOnceForItsAgent` and `ledger.TestDiscardedSealCountsOnceInItsMonth`.
