@@ -79,7 +79,7 @@ func (l *Ledger) refundScopedCaps(b *state.Business, w *state.Wallet, charge *re
 }
 
 // findLostScope returns the scope of r's charge of cost. It does not depend on the presence of the limits, because the lost log
-// may have added them.
+// may have added them, nor on an explicit fee cap, which it may have removed.
 func (l *Ledger) findLostScope(r *lostRequest, cost record.Cost, isUnlisted bool) (scope policy.Scope) {
 	if isUnlisted {
 		scope = policy.ScopeUnlistedCap
@@ -89,6 +89,10 @@ func (l *Ledger) findLostScope(r *lostRequest, cost record.Cost, isUnlisted bool
 	}
 	if cost.Fee > 0 && l.hasRule(rule.ScopedFeeCaps) {
 		scope |= policy.SelectFeeScope(r.wallet.Policy, scope)
+		if l.hasRule(rule.LostFeeScopes) {
+			//guard:effect I4 TestLostFeeCountsWheneverTheRemovalOfAFeeCapIsRepeated
+			scope |= policy.ScopeMonthFees | policy.ScopeBusinessFees
+		}
 	}
 	return scope
 }

@@ -199,6 +199,8 @@ const (
 	// A lost payment counts for unlisted_payees as its line says, or else unless its payee has been listed ever since the recovery.
 	// Until the unfreeze, a wallet with a lost payment of no agent cannot gain agent_limits.
 	LostPolicyEdits Rule = 5
+	// The fee of a lost payment counts for its month and its business even if its wallet has an explicit daily fee cap.
+	LostFeeScopes Rule = 5
 	// A wallet whose key is abandoned takes no payment or withdrawal.
 	AbandonedWallets Rule = 5
 	// A dropped seal without an ID is a request that may have been signed, unless this log has decided its request ID.
