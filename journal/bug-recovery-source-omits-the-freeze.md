@@ -6,11 +6,12 @@
 
 **Cause.** Only the source writes the entries with the freeze and the dropped seals, and no other replica required them.
 
-**Fix.** A plan states the number of those entries, and each node reads it from its applied approval. A replica stops, before it flushes, unless the freeze and the approved commands take effect in them. No verdict changes.
+**Fix.** A plan identifies those entries, and each node reads it from its applied approval. A replica stops, before it flushes, unless the freeze and the approved commands take effect in them. No verdict changes.
 
 **What remains.** A node without that approval at its start checks nothing, so the source and two such operators can still sign. The same holds for an earlier release's approval.
-Any command that three operators have signed for that index passes, so a source could substitute that of an abandoned plan, with the freeze but with fewer dropped seals.
+No fix was built. It needs the requirement in the recovery's own signed entry, and then a replica cannot simply stop: one that replays the log would never reach the later recovery that repairs it.
 
 **Cost.** One field in a plan. Such a source stops the shard until another recovery.
 
-**Tests.** `sim.TestSourceOfARecoveryCannotOmitTheFreeze`, for the first entry. No test omits a later one. Every simulated recovery runs with the check.
+**Tests.** `sim.TestSourceOfARecoveryCannotOmitTheFreeze`, `sim.TestSourceOfARecoveryCannotOmitDroppedSeals` and `sim.TestRecoveryWithSeveralEntriesStopsNoReplica`. Every simulated recovery runs with the check.
+`sim.TestNodesWithoutTheApprovalSignNothingWithoutTheFreeze` is an expected failure.

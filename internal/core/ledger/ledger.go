@@ -165,7 +165,7 @@ func (l *Ledger) ApplyPrepared(prepared *PreparedEntry) (err error) {
 	}
 	l.TrimCaches()
 	l.dropSharedLookups()
-	l.meta.Head.Index, l.verdicts, l.isApplying, l.hasForgedRecord, l.recoveryEffects = index, l.verdicts[:0], true, false, 0
+	l.meta.Head.Index, l.verdicts, l.isApplying, l.hasForgedRecord, l.recoveryEffects = index, l.verdicts[:0], true, false, RecoveryEffects{}
 	entryTimestamp, hasTimestamp := logformat.ReadEntryTimestamp(entry)
 	l.updateEntriesSinceTimestamp(hasTimestamp)
 	if hasTimestamp {

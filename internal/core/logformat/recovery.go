@@ -1,6 +1,7 @@
 package logformat
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/cuvane/cuvane/api"
@@ -73,6 +74,9 @@ func (r *Recovery) AppendStatement(statement []byte, clusterID cluster.ID, shard
 	statement = append(append(statement, "cuvane-recovery-seals-v1\n"...), clusterID[:]...)
 	return r.appendSignedFields(binary.BigEndian.AppendUint16(statement, uint16(shard)))
 }
+
+// ComputeHash identifies all fields of r except Signatures.
+func (r *Recovery) ComputeHash() api.Hash { return sha256.Sum256(r.appendSignedFields(nil)) }
 
 func (r *Recovery) appendSignedFields(data []byte) []byte {
 	data = codec.AppendUvarints(codec.AppendBool(codec.AppendBool(data, r.IsContinuation), r.HoldsSeals), r.Index, r.LossTime, uint64(len(r.CommittedSeals)))

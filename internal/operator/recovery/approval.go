@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
@@ -64,8 +65,8 @@ type Plan struct {
 	LossTime   uint64 `json:"loss_time,omitempty"`
 	HoldsSeals bool   `json:"hold_seals,omitempty"`
 	Seals      Seals  `json:"seals,omitzero"`
-	// FreezeEntryCount is shard.RequiredFreeze.EntryCount. It is zero without a freeze, and in the plans of earlier releases.
-	FreezeEntryCount uint64 `json:"freeze_entry_count,omitempty"`
+	// CommandHashes is that of shard.RequiredFreeze. It is empty without a freeze, and in the plans of earlier releases.
+	CommandHashes []api.Hash `json:"command_hashes,omitempty"`
 	// HasUnlistedSeals says that Seals.Dropped may lack seals of a reported log, which is damaged or was not compared.
 	HasUnlistedSeals bool `json:"unlisted_seals,omitempty"`
 	// BaseIndex is that of the source's log. A node that lacks the entries up to it needs a copy, because
@@ -326,7 +327,9 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 		if err := plan.addSeals(source, logs, previous, hasUnknownLog); err != nil {
 			return Plan{}, err
 		}
-		plan.FreezeEntryCount = uint64(len(plan.buildCommands()))
+		for _, command := range plan.buildCommands() {
+			plan.CommandHashes = append(plan.CommandHashes, command.ComputeHash())
+		}
 	}
 	for _, log := range logs {
 		if plan.canSupplyCopy(log) {

@@ -73,11 +73,15 @@ func (l *Log) selectMissedPlans(previous []PreviousPlan) (missed []PreviousPlan)
 	return missed
 }
 
-// selectUnappliedPlans adds to selectMissedPlans the plan of an unfinished recovery, whose later entries l may lack.
+// selectUnappliedPlans adds to selectMissedPlans the plan of an unfinished recovery, whose later entries l may lack: its source was
+// lost before it had replicated them all, or has omitted one. A replica applies its next voters only after those entries. The ledger
+// skips a dropped seal that it has.
 func (l *Log) selectUnappliedPlans(previous []PreviousPlan) []PreviousPlan {
 	plans := l.selectMissedPlans(previous)
+	mayLackEntries := l.IsRecoveryUnfinished || len(l.Voters) < cluster.Threshold
 	for _, plan := range previous {
-		if plan.Shard == l.Shard && plan.Time == l.RecoveryTime && l.IsRecoveryUnfinished {
+		if plan.Shard == l.Shard && plan.Time == l.RecoveryTime && mayLackEntries {
+			//guard:effect I3 sim.TestRecoveryKeepsTheDroppedSealsOfAPartlyReplicatedOne
 			plans = append(plans, plan)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -41,13 +40,8 @@ func TestSourceOfARecoveryCannotOmitTheFreeze(t *testing.T) {
 				s.monitor.references, source.isDishonest = nil, true
 				run := &repeatedRecoveryRun{scenario: s, dataDirectory: t.TempDir()}
 				plan, _ := run.applyPlan()
-				source.requiredFreezes = nil
-
-				stored := source.storage.disks[0]
-				entry := must(stored.Log().Entries(plan.Index+1, plan.Index+2, 1))[0]
-				commands := must(new(logformat.CommandDecoder).DecodeCommands(entry.Data))
-				entry.Data = logformat.EncodeEntry(0, rewrite(s, *commands[0].(*logformat.FreezeAll), commands[1].(*logformat.Recovery)))
-				synchronousLog{stored.Log(), stored}.Append(disk.LogWrite{Entries: []disk.Entry{entry}, HardState: must(stored.Log().Load()).HardState}, mustSucceed)
+				commands := source.readCommands(plan.Index + 1)
+				source.replaceEntry(plan.Index+1, rewrite(s, *commands[0].(*logformat.FreezeAll), commands[1].(*logformat.Recovery)))
 
 				for _, n := range honest {
 					n.expectsDefect = true
