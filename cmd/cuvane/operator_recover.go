@@ -65,7 +65,7 @@ func newRecoverInspectCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := recovery.WriteFile(*outputFile, report); err != nil {
+		if err := participant.WriteReport(*outputFile, report); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s with %d logs. Keep the node stopped until apply.\n", *outputFile, len(report.Logs))
@@ -82,6 +82,7 @@ func newRecoverApproveCommand() *cobra.Command {
 	bannedNumbers := command.Flags().IntSlice("ban", nil, "the `operator` that forked the log; its reports must be left out")
 	previousFiles := command.Flags().StringArray("previous", nil, "an approval `file` of an earlier recovery that no report shows; repeatable")
 	allowedFiles := command.Flags().StringArray("allow-out-of-range", nil, "a report `file` whose term above 2^32 or future recovery time is true; repeatable")
+	allowsMissingReports := command.Flags().Bool("allow-missing-reports", false, "leave shards with three intact voters unfrozen, although nodes that are gone have no report")
 	requireFlags(command, "output")
 	return defineRecoveryStep(command, func(participant *recovery.Participant, paths []string) error {
 		var banned cluster.OperatorSet
@@ -108,6 +109,11 @@ func newRecoverApproveCommand() *cobra.Command {
 		}
 		if missing := participant.ListSiblingsWithoutReport(reports); len(missing) > 0 {
 			fmt.Fprintf(command.OutOrStdout(), "Nodes %v have no report, and may be the only ones that know of an earlier recovery. Unless they are gone, run inspect on them and approve again.\n", missing)
+		}
+		if !*allowsMissingReports {
+			if err := participant.CheckUnplannedShards(reports, banned, previous); err != nil {
+				return err
+			}
 		}
 		approval, err := participant.WriteApproval(*outputFile, reports, banned, previous)
 		if err != nil {

@@ -139,6 +139,9 @@ func (p *Participant) WriteApproval(outputPath string, reports []*Report, banned
 	if approveErr != nil {
 		return nil, approveErr
 	}
+	if err := p.checkOwnReport(reports); err != nil {
+		return nil, err
+	}
 	if err := cmp.Or(p.storeApprovals(appliedInfix, previous...), p.storeApprovals(approvedInfix, approval)); err != nil {
 		return nil, err
 	}

@@ -52,6 +52,7 @@ func TestSecondRecoveryWithinAnHourGetsALaterTime(t *testing.T) {
 		if hasSlowClock {
 			p[0].now = func() time.Time { return time.Now().Add(-maxNewestReportAge / 2) }
 			reports[0] = newReport(p[0], 9)
+			reports = append(reports, newReport(p[1]))
 		}
 		expectIgnoredApproval(t, p[1], p[1].settings.KeyFile+approvedInfix, reports...)
 		if second := writeApproval(t, p[1], reports, first).Plans[0]; second.Time <= first.Plans[0].Time || second.Term <= first.Plans[0].Term {
@@ -60,12 +61,13 @@ func TestSecondRecoveryWithinAnHourGetsALaterTime(t *testing.T) {
 	}
 }
 
-func TestSecondRecoveryWithoutStoredApprovalsGetsALaterTime(t *testing.T) {
-	p := newParticipants()
-	first := approve(t, p[1], newReport(p[0], 9)).Plans[0]
-	p[0].now = func() time.Time { return time.Now().Add(-maxNewestReportAge / 2) }
+func TestRecoveryAfterAFastClockWithoutStoredApprovalsGetsALaterTime(t *testing.T) {
+	p := newParticipantsWithDirectories(t)
+	p[0].now = func() time.Time { return time.Now().Add(4 * time.Minute) }
+	first := approve(t, p[1], newReport(p[0], 9)).Plans[0] // Approve stores nothing.
+	p[0].now = time.Now
 	var violation error
-	if second := approve(t, p[1], newReport(p[0], 9)).Plans[0]; second.Time <= first.Time {
+	if second := writeApproval(t, p[1], []*Report{newReport(p[0], 9), newReport(p[1])}).Plans[0]; second.Time <= first.Time {
 		violation = fmt.Errorf("the second plan has time %d, expected more than %d", second.Time, first.Time)
 	}
 	knownbug.ExpectFailure(t, violation)
