@@ -166,7 +166,17 @@ func TestDamagedLogIsNoVoterAndIsRebuilt(t *testing.T) {
 	f.check(f.Kill(4))
 	f.wipeNode(2)
 	f.damageLogEntry(5, fmt.Sprint("order-", shardCount))
-	approvals := f.approveRecovery("continue from the log of node", 3, 4, 5)
+	var reports, approvals []string
+	for index := 3; index <= 5; index++ {
+		reports = append(reports, f.getPath(fmt.Sprintf("report-%d.json", index)))
+		f.runRecoveryStep(0, fmt.Sprintf("with %d logs", shardCount), "inspect", index, "--output", reports[index-3])
+	}
+	for index := 1; index <= 3; index++ {
+		approvals = append(approvals, f.getPath(fmt.Sprintf("approval-%d.json", index)))
+		arguments := append([]string{"--output", approvals[index-1]}, reports...)
+		f.runRecoveryStep(1, "operators [1 2] and nodes [] have no report", "approve", index, arguments...)
+		f.runRecoveryStep(0, "continue from the log of node", "approve", index, append(arguments, "--allow-missing-reports")...)
+	}
 	f.runRecoveryStep(0, "0 were set aside", "apply", 3, approvals...)
 	f.runRecoveryStep(0, "0 were set aside", "apply", 4, approvals...)
 	f.runRecoveryStep(0, "3 are unchanged, 1 were set aside", "apply", 5, approvals...)
