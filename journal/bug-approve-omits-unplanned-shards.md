@@ -6,8 +6,8 @@
 
 **Cause.** It printed only planned shards, and took one node's report for its whole operator's.
 
-**Fix.** It names the shards without a plan, and each known node without a report.
+**Fix.** It names the shards without a plan, and each known node without a report. If there are both, it signs nothing without `--allow-missing-reports`.
 
-**Still open.** Operators who start the nodes anyway get the [same result](bug-recovery-ignores-lost-recovery.md). Requiring every report would block a recovery for as long as any node is gone.
+**Still open.** Operators who pass that flag, or start three intact voters without a recovery, get the [same result](bug-recovery-ignores-lost-recovery.md). Requiring every report would block a recovery for as long as any node is gone.
 
-**Test.** `recovery.TestApproveNamesUnplannedShardsAndSiblingsWithoutAReport`.
+**Test.** `recovery.TestApproveNamesUnplannedShardsAndSiblingsWithoutAReport` and `recovery.TestUnplannedShardNeedsAllReports`.

@@ -22,11 +22,13 @@ that is older than the approval it replaces, and needs one from the last hour. S
 
 **Within that hour,** two recoveries could still get one time and term. A plan now exceeds both values of each [stored approval](bug-recovery-ignores-lost-recovery.md) that its source lacks.
 
-**Still open.** They can be misordered if no reporter or approver has the first one's log or a stored approval. Only the clocks can then order them.
+**Without any stored approval,** only the clocks can order them. An approver therefore needs its own latest report, which `inspect` records beside the key file, or one from the last minute of its own clock. Two quorums share an operator, so a slow reporter or reused reports no longer lower the time. Requiring the own report always would have stopped recoveries that a script runs on the survivors alone.
+
+**Still open.** A reporter's clock may be 5 minutes ahead, and another's report a minute old, so recoveries within 6 minutes can be misordered.
 Letting each approver sign its own time was rejected: a dishonest source could then give one plan two epochs.
-So the time must follow from the reports alone. With every stored approval lost, a second recovery from the same reports has the inputs of the first, and one with a slow reporter has those of a recovery that came before it. No function of those inputs can order them.
+So the time must follow from the reports alone.
 A client of the first log [refuses a log with an earlier time](bug-earlier-log-serves-recovered-clients.md), also one that got no plan.
 
 **Tests.** `sim.TestReplicaOfALostRecoveryStopsNoPayment`, `recovery.TestPlanTimeFollowsReportsAndEarlierRecoveries`, `recovery.TestApproveRejectsOldAndReusedReports`.
 For the last case, `recovery.TestSecondRecoveryWithinAnHourGetsALaterTime` and `sim.TestReplicaOfALostRecoveryWithTheSameReportsStopsNoPayment`.
-`recovery.TestSecondRecoveryWithoutStoredApprovalsGetsALaterTime` is expected to fail.
+Without stored approvals, `recovery.TestSecondRecoveryWithoutStoredApprovalsGetsALaterTime`. `recovery.TestRecoveryAfterAFastClockWithoutStoredApprovalsGetsALaterTime` is expected to fail.
