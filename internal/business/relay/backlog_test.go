@@ -60,13 +60,15 @@ func TestRenewalExtendsOnlyAHoldThatHasNotEnded(t *testing.T) {
 		return getProblemCode(f.relay.handlePreflight(f.Context(), &api.PreflightRequest{Wallet: f.wallet, RequestID: requestID, Intent: intent, RenewsHold: true}))
 	}
 	must(f.requestPreflight("first", 60*api.Dollar))
-	holds, key := f.accounts["acme"].holds, holdKey{f.wallet.Address, "first"}
-	releaseTime := holds[key].releaseTime
+	holds, key := f.holds, holdKey{f.wallet.Address, "first"}
+	releaseTime := holds.getHold(key).releaseTime
 	f.expectCode(api.ProblemOverloaded, renewHold("second"))
 	f.backlog.sendDelay = 2 * maxSendDelay
-	if f.expectCode("", renewHold("first")); !holds[key].releaseTime.After(releaseTime) {
+	if f.expectCode("", renewHold("first")); !holds.getHold(key).releaseTime.After(releaseTime) {
 		t.Error("the renewal has not extended the hold")
 	}
-	holds[key] = hold{amount: holds[key].amount, releaseTime: time.Now().Add(-time.Second)}
+	held := holds.getHold(key)
+	held.releaseTime = time.Now().Add(-time.Second)
+	holds.setHold(key, held)
 	f.expectCode(api.ProblemOverloaded, renewHold("first"))
 }

@@ -23,7 +23,9 @@ type gasAccount struct {
 	spent, reserved uint64
 	// claimed sums the gas claims of the openCount deliveries.
 	claimed, openCount uint64
-	holds              map[holdKey]hold
+	// holds is the queue's table, and heldFees sums the fees of this account's active holds in it.
+	holds    *holdTable
+	heldFees uint64
 }
 
 func getCurrentDay() int64 { return time.Now().Unix() / int64(dayLength/time.Second) }
@@ -42,7 +44,7 @@ func (a *gasAccount) getSpent() uint64 {
 // loadAccount requires mutex.
 func (q *queue) loadAccount(business string) (*gasAccount, error) {
 	if q.accounts[business] == nil {
-		account := &gasAccount{business: business, day: getCurrentDay(), holds: make(map[holdKey]hold)}
+		account := &gasAccount{business: business, day: getCurrentDay(), holds: q.holds}
 		if _, err := q.store.readValue(q.formatDayKey(account.day, "fee/"+business), &account.spent); err != nil {
 			return nil, err
 		}

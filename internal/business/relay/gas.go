@@ -25,24 +25,10 @@ func isWithinShare(ownUse, totalUse, added, capacity uint64) bool {
 	return ownUse/maxShareRatio <= free && (free >= capacity/reserveDivisor || ownUse <= free/reserveShareDivisor)
 }
 
-// sumHeldFees returns the fees that preflights other than key's hold, for account and for all businesses. It requires mutex.
-func (q *queue) sumHeldFees(account *gasAccount, key holdKey) (ownFees, totalFees uint64) {
-	now := time.Now()
-	for otherKey, holder := range q.feeHolders {
-		if other := holder.holds[otherKey]; other.fee == 0 || other.releaseTime.Before(now) {
-			q.forgetHold(otherKey)
-		} else if otherKey != key {
-			if totalFees += other.fee; holder == account {
-				ownFees += other.fee
-			}
-		}
-	}
-	return ownFees, totalFees
-}
-
 // checkGasShare returns an error unless account may claim fee of gasBalance for the payment key. It requires mutex.
 func (q *queue) checkGasShare(account *gasAccount, key holdKey, fee, gasBalance uint64) error {
-	ownFees, totalFees := q.sumHeldFees(account, key)
+	q.holds.expireHolds(time.Now())
+	ownFees, totalFees := q.holds.sumOtherFees(account, key)
 	if !isWithinShare(account.claimed+ownFees, q.reservedFees+totalFees, fee, gasBalance) {
 		return api.NewProblem(api.ProblemOverloaded, "payments in progress use up the part of the relay's gas balance of %d that business %q may hold",
 			gasBalance, account.business)

@@ -20,20 +20,6 @@ const (
 
 var nativeCoin = &chain.Asset{}
 
-type holdKey struct {
-	wallet    api.Address
-	requestID string
-}
-
-// A hold keeps concurrent preflights from counting on the same funds. It is subtracted from each balance that was
-// read before releaseTime.
-type hold struct {
-	// rent is what the wallet pays for the payee's token account.
-	amount, fee, rent uint64
-	releaseTime       time.Time
-	isDelivered       bool
-}
-
 // runPreflight returns an error if the payment could not be delivered now, so that no signature is wasted on it.
 // Its hold survives a crash.
 func (q *queue) runPreflight(ctx context.Context, request *api.PreflightRequest) (api.PreflightResult, error) {
@@ -83,10 +69,11 @@ func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightReq
 		return result, err
 	}
 	key := holdKey{wallet, request.RequestID}
-	heldAmount, heldRent := account.sumOtherHolds(key, readAt)
-	heldFees, _ := q.sumHeldFees(account, key)
+	q.holds.expireHolds(time.Now())
+	heldAmount, heldRent := q.holds.sumOtherFunds(key, readAt)
+	heldFees, _ := q.holds.sumOtherFees(account, key)
 	switch err := q.checkBudget(account, fee, heldFees); {
-	case account.holds[key].isDelivered: // The client repeats a payment that is already signed.
+	case q.holds.getHold(key).isDelivered: // The client repeats a payment that is already signed.
 		return result, nil
 	case err != nil:
 		return result, err
@@ -103,30 +90,20 @@ func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightReq
 	return result, err
 }
 
-// sumOtherHolds returns the amounts and the rents that a balance of key.wallet from readAt may omit.
-func (a *gasAccount) sumOtherHolds(key holdKey, readAt time.Time) (amount, rent uint64) {
-	oldestReadAt := time.Now().Add(-maxBalanceAge)
-	for otherKey, other := range a.holds {
-		if other.releaseTime.Before(oldestReadAt) {
-			delete(a.holds, otherKey)
-		} else if otherKey != key && otherKey.wallet == key.wallet && !other.releaseTime.Before(readAt) {
-			amount, rent = amount+other.amount, rent+other.rent
-		}
-	}
-	return amount, rent
-}
-
 func (d *delivery) getHoldKey() holdKey { return holdKey{d.Wallet, d.Payment.RequestID} }
 
 // holdAmountUntil requires the queue's mutex.
 func (d *delivery) holdAmountUntil(releaseTime time.Time) {
 	key := d.getHoldKey()
-	d.account.holds[key] = hold{amount: uint64(d.Payment.Intent.Amount), rent: d.account.holds[key].rent, releaseTime: releaseTime, isDelivered: true}
+	previous := d.account.holds.getHold(key)
+	d.account.holds.setHold(key, hold{
+		account: d.account, amount: uint64(d.Payment.Intent.Amount), rent: previous.rent, releaseTime: releaseTime, isDelivered: true, isStored: previous.isStored,
+	})
 }
 
 // releaseAmount requires the queue's mutex.
 func (d *delivery) releaseAmount() {
-	if now := time.Now(); d.account.holds[d.getHoldKey()].releaseTime.After(now) {
+	if now := time.Now(); d.account.holds.getHold(d.getHoldKey()).releaseTime.After(now) {
 		d.holdAmountUntil(now)
 	}
 }

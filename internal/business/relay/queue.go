@@ -89,8 +89,7 @@ type queue struct {
 	accounts   map[string]*gasAccount
 	// reservedFees sums the gas claims of all deliveries.
 	reservedFees uint64
-	// feeHolders has the accounts of the holds that may have a fee.
-	feeHolders map[holdKey]*gasAccount
+	holds        *holdTable
 	// checkedGroups has the keys of the groups whose settlements are being checked.
 	checkedGroups map[string]bool
 	outage        outage
@@ -103,9 +102,10 @@ func loadQueue(chain api.Chain, settings ChainConfig, manifest *cluster.Manifest
 	q := &queue{
 		chain: chain, settings: settings, manifest: manifest, store: store,
 		rpc: chainrpc.NewWithTimeout(settings.RPCURL, callTimeout), historyRPC: chainrpc.New(settings.RPCURL),
-		feeHolders: make(map[holdKey]*gasAccount), checkedGroups: make(map[string]bool),
-		balances: newReadCache[api.Address, uint64](), deliveries: make(map[api.Hash]*delivery), accounts: make(map[string]*gasAccount),
+		checkedGroups: make(map[string]bool),
+		balances:      newReadCache[api.Address, uint64](), deliveries: make(map[api.Hash]*delivery), accounts: make(map[string]*gasAccount),
 	}
+	q.holds = newHoldTable(q.deleteHoldRecord)
 	if err := q.loadHolds(); err != nil {
 		return nil, err
 	}
@@ -133,7 +133,7 @@ func (q *queue) addDelivery(record deliveryRecord, account *gasAccount) *deliver
 	q.deliveries[d.ID], d.ReservedFee = d, 0
 	q.setReservedFee(d, record.ReservedFee)
 	account.openCount++
-	if held := account.holds[d.getHoldKey()]; held.fee >= d.ReservedFee && held.releaseTime.After(time.Now()) {
+	if held := q.holds.getHold(d.getHoldKey()); held.fee >= d.ReservedFee && held.releaseTime.After(time.Now()) {
 		q.setGasClaim(d, d.ReservedFee)
 	}
 	if d.TransactionID == "" {
@@ -223,7 +223,7 @@ func (q *queue) findOrAddDelivery(record deliveryRecord, rejection error) (*deli
 	}
 	d := q.addDelivery(record, account)
 	q.store.applyChanges(changeSet{q.formatDeliveryKey(d): &d.deliveryRecord})
-	q.forgetHold(d.getHoldKey())
+	q.holds.forgetRecord(d.getHoldKey())
 	return d, nil
 }
 

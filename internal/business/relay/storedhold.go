@@ -24,31 +24,27 @@ func (q *queue) formatHoldKey(key holdKey) string {
 // addHold requires mutex.
 func (q *queue) addHold(record holdRecord, account *gasAccount) {
 	key := holdKey{record.Wallet, record.RequestID}
-	account.holds[key] = hold{amount: record.Amount, fee: record.Fee, rent: record.Rent, releaseTime: time.Now().Add(preflightHoldDuration)}
-	q.feeHolders[key] = account
+	q.holds.setHold(key, hold{
+		account: account, amount: record.Amount, fee: record.Fee, rent: record.Rent, releaseTime: time.Now().Add(preflightHoldDuration), isStored: true,
+	})
 }
 
-// extendHold reports whether request had a hold that has not ended. Its cost does not grow with the number of holds.
+// extendHold reports whether request had a hold that has not ended.
 func (q *queue) extendHold(request *api.PreflightRequest) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	key, now := holdKey{request.Wallet.Address, request.RequestID}, time.Now()
-	account := q.feeHolders[key]
-	if account == nil {
-		return false
-	}
-	held := account.holds[key]
+	held := q.holds.getHold(key)
 	if held.isDelivered || held.amount != uint64(request.Intent.Amount) || held.releaseTime.Before(now) {
 		return false
 	}
 	held.releaseTime = now.Add(preflightHoldDuration)
-	account.holds[key] = held
+	q.holds.setHold(key, held)
 	return true
 }
 
-// forgetHold deletes the record of a hold that has ended, or that a delivery has replaced. It requires mutex.
-func (q *queue) forgetHold(key holdKey) {
-	delete(q.feeHolders, key)
+// deleteHoldRecord deletes the record of a hold that has ended, or that a delivery has replaced. It requires mutex.
+func (q *queue) deleteHoldRecord(key holdKey) {
 	q.store.applyChanges(changeSet{q.formatHoldKey(key): nil})
 }
 

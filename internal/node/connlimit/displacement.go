@@ -72,16 +72,27 @@ func (l *boundedListener) recordHandshake(c *connection) {
 	}
 }
 
-// findLongestIdleLocked moves the active connections that it passes to the back, so that the next search skips them.
+// findLongestIdleLocked removes the active connections that it passes from idle, so that no later search visits them.
 func (l *boundedListener) findLongestIdleLocked() *connection {
-	for range l.authenticated.Len() {
-		c := l.authenticated.Front().Value.(*connection)
-		if c.isIdle.Load() && !c.hasUnreadInput() && c.isIdle.Load() { // The server may have read the input meanwhile.
+	for range l.idle.Len() {
+		c := l.idle.Front().Value.(*connection)
+		switch {
+		case !c.isIdle.Load():
+			l.removeIdleLocked(c)
+		case !c.hasUnreadInput() && c.isIdle.Load(): // The server may have read the input meanwhile.
 			return c
+		default:
+			l.idle.MoveToBack(c.idleElement)
 		}
-		l.authenticated.MoveToBack(c.element)
 	}
 	return nil
+}
+
+func (l *boundedListener) removeIdleLocked(c *connection) {
+	if c.idleElement != nil {
+		l.idle.Remove(c.idleElement)
+		c.idleElement = nil
+	}
 }
 
 // hasUnreadInput finds a request that has arrived while the server had no CPU to read it.
@@ -101,8 +112,9 @@ func SetIdle(accepted net.Conn, isIdle bool) {
 	if c, isLimited := accepted.(*connection); isLimited && c.isIdle.Swap(isIdle) != isIdle && isIdle {
 		c.listener.mutex.Lock()
 		defer c.listener.mutex.Unlock()
-		if c.element != nil {
-			c.listener.authenticated.MoveToBack(c.element) // It ignores an element of another list.
+		if c.element != nil && c.isAuthenticated.Load() {
+			c.listener.removeIdleLocked(c)
+			c.idleElement = c.listener.idle.PushBack(c)
 		}
 	}
 }
@@ -117,7 +129,7 @@ func MarkAuthenticated(accepted net.Conn) {
 			c.listener.unauthenticated.Remove(c.element)
 			c.listener.preHandshake.Remove(c.preHandshakeElement)
 			c.listener.groups.removeConnection(c)
-			c.element = c.listener.authenticated.PushBack(c)
+			c.element, c.idleElement = c.listener.authenticated.PushBack(c), c.listener.idle.PushBack(c)
 		}
 	}
 }

@@ -76,10 +76,11 @@ type boundedListener struct {
 	handshakeSlots chan struct{}
 
 	mutex sync.Mutex // Guards the fields below.
-	// Each open *connection is in one list. unauthenticated is in order of age, and the idle
-	// connections in authenticated are in the order in which they became idle.
+	// Each open *connection is in one list. unauthenticated is in order of age.
 	unauthenticated, authenticated list.List
-	groups                         groupSet
+	// idle holds the idle connections of authenticated in the order in which they became idle, and some that are active again.
+	idle   list.List
+	groups groupSet
 	// preHandshake holds the connections of unauthenticated that have begun no handshake, in order of age.
 	preHandshake list.List
 }
@@ -110,6 +111,8 @@ type connection struct {
 	acceptedAt time.Time
 	// preHandshakeElement stays set after its removal from the listener's preHandshake, so a second removal has no effect.
 	preHandshakeElement *list.Element
+	// idleElement is nil unless the connection is in the listener's idle. The listener's mutex guards it.
+	idleElement *list.Element
 	// The listener's mutex guards group and groupElement. They are nil unless the connection is open and unauthenticated.
 	group            *group
 	groupElement     *list.Element
@@ -137,6 +140,7 @@ func (c *connection) Close() error {
 		c.listener.authenticated.Remove(c.element)
 		c.listener.preHandshake.Remove(c.preHandshakeElement)
 		c.listener.groups.removeConnection(c)
+		c.listener.removeIdleLocked(c)
 		c.element = nil
 	}
 	c.listener.mutex.Unlock()
