@@ -4,12 +4,15 @@
 package notify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/cuvane/cuvane/api"
@@ -81,6 +84,7 @@ func (s *Service) runSubscription(ctx context.Context, endpoint *Endpoint, store
 		cursor, _ := store.getCursor(id)
 		needsRestart = (&subscription{
 			Service: s, endpoint: endpoint, replays: replays, logger: s.Logger.With("endpoint", id), transport: newTransport(endpoint, maxConnections),
+			connections:  semaphore.NewWeighted(int64(cmp.Or(maxConnections, math.MaxInt))),
 			progress:     progressTracker{setCursor: func(cursor api.EventCursor) { store.setCursor(id, cursor) }},
 			pollWarnings: rate.Sometimes{Interval: warningInterval}, deliveryWarnings: rate.Sometimes{Interval: warningInterval},
 		}).run(ctx, cursor)

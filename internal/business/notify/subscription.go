@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/cuvane/cuvane/api"
@@ -55,6 +56,8 @@ type subscription struct {
 	transport httppool.Transport
 	progress  progressTracker
 	replays   *replayFilter
+	// connections has one unit for each connection that transport may open.
+	connections *semaphore.Weighted
 	// Each element of these is a message in that state.
 	running, failed, retrying chan struct{}
 	// deferredAt is when the first message was deferred, or nil.
@@ -152,7 +155,7 @@ func (s *subscription) deliverMessage(ctx context.Context, message *Message) (is
 		if state == s.failed {
 			s.retrying <- struct{}{}
 		}
-		retryAfter, err := sendMessage(ctx, s.transport, s.endpoint, message)
+		retryAfter, err := s.attemptDelivery(ctx, message)
 		if state == s.failed {
 			<-s.retrying
 		}
@@ -175,6 +178,15 @@ func (s *subscription) deliverMessage(ctx context.Context, message *Message) (is
 		_ = ctxtime.Sleep(ctx, max(retryAfter, computeRetryDelay(failureCount, maxDeliveryRetryDelay)))
 	}
 	return false, ctx.Err()
+}
+
+// attemptDelivery waits for a free connection before the attempt's requestTimeout starts.
+func (s *subscription) attemptDelivery(ctx context.Context, message *Message) (retryAfter time.Duration, _ error) {
+	if err := s.connections.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer s.connections.Release(1)
+	return sendMessage(ctx, s.transport, s.endpoint, message)
 }
 
 func (s *subscription) deferMessage() {
