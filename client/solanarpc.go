@@ -84,12 +84,12 @@ func (s solanaServer) postCall(ctx context.Context, call, answer any) error {
 	return json.UnmarshalRead(io.LimitReader(response.Body, maxRPCResponseSize), answer)
 }
 
-// fetchAccount returns nil if address has no account, and at most tokenOwnerEnd bytes of data.
+// fetchAccount returns nil if address has no account, and at most solana.PayeeDataLength bytes of data.
 func (s solanaServer) fetchAccount(ctx context.Context, address [32]byte) (*solanaAccount, error) {
 	result, err := callRPC[struct {
 		Value *solanaAccount `json:"value"`
 	}](ctx, s, "getAccountInfo", api.Address{Chain: api.ChainSolana, Bytes: address},
-		map[string]any{"encoding": "base64", "commitment": "confirmed", "dataSlice": map[string]int{"offset": 0, "length": tokenOwnerEnd}})
+		map[string]any{"encoding": "base64", "commitment": "confirmed", "dataSlice": map[string]int{"offset": 0, "length": solana.PayeeDataLength}})
 	return result.Value, err
 }
 
@@ -97,7 +97,10 @@ func (s solanaServer) fetchAccount(ctx context.Context, address [32]byte) (*sola
 func (s solanaServer) checkPayee(ctx context.Context, network cluster.SolanaNetwork, transfer chain.Transfer) error {
 	account, err := s.fetchAccount(ctx, transfer.Payee.Bytes)
 	if account != nil {
-		err = solana.CheckPayeeProgram(transfer.Payee, account.Program.Bytes)
+		var data []byte
+		if data, err = base64.StdEncoding.DecodeString(account.Data[0]); err == nil {
+			err = solana.CheckPayeeProgram(transfer.Payee, account.Program.Bytes, data)
+		}
 	}
 	if err != nil || transfer.Asset.IsNative() {
 		return err

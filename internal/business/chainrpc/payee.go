@@ -14,23 +14,23 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
+type accountInfo struct {
+	Owner solana.PublicKey
+	Data  solana.Data
+}
+
 // CheckSolanaPayee returns an error if payee is a token account or a mint.
 func (c *Client) CheckSolanaPayee(ctx context.Context, payee api.Address) error {
-	type account struct{ Owner solana.PublicKey }
-	result, err := Call[struct{ Value *account }](ctx, c, "getAccountInfo", payee.String(),
-		map[string]any{"encoding": "base64", "commitment": "confirmed", "dataSlice": map[string]int{"offset": 0, "length": 0}})
+	result, err := Call[struct{ Value *accountInfo }](ctx, c, "getAccountInfo", payee.String(),
+		map[string]any{"encoding": "base64", "commitment": "confirmed", "dataSlice": map[string]int{"offset": 0, "length": solanachain.PayeeDataLength}})
 	if err == nil && result.Value != nil {
-		return solanachain.CheckPayeeProgram(payee, result.Value.Owner)
+		return solanachain.CheckPayeeProgram(payee, result.Value.Owner, result.Value.Data.Content)
 	}
 	return err
 }
 
 // FetchTokenAccount returns the zero value if no token account is at address.
 func (c *Client) FetchTokenAccount(ctx context.Context, address chain.Account) (account token.Account, _ error) {
-	type accountInfo struct {
-		Owner solana.PublicKey
-		Data  solana.Data
-	}
 	info, err := Call[struct{ Value *accountInfo }](ctx, c, "getAccountInfo", solana.PublicKey(address), map[string]any{"encoding": "base64", "commitment": "confirmed"})
 	if err != nil || info.Value == nil || info.Value.Owner != solana.TokenProgramID {
 		return account, err

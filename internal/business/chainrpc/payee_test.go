@@ -1,6 +1,7 @@
 package chainrpc
 
 import (
+	"encoding/base64"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -11,11 +12,17 @@ import (
 )
 
 func TestTokenAccountIsNoPayee(t *testing.T) {
+	formatAccount := func(program string, size int) string {
+		return fmt.Sprintf(`{"owner":%q,"data":[%q,"base64"]}`, program, base64.StdEncoding.EncodeToString(make([]byte, size)))
+	}
 	for account, isValid := range map[string]bool{
 		`null`: true,
-		`{"owner":"11111111111111111111111111111111"}`:            true,
-		`{"owner":"TokenkegQfeZyiNwAJbNbGKPFXCWuBvf9Ss623VQ5DA"}`: false,
-		`{"owner":"TokenzQdBNbLqP5VEhdkAS6EPFLC1PHnBqCXEpPxuEb"}`: false,
+		formatAccount("TokenkegQfeZyiNwAJbNbGKPFXCWuBvf9Ss623VQ5DA", 355): true,
+		formatAccount("TokenkegQfeZyiNwAJbNbGKPFXCWuBvf9Ss623VQ5DA", 165): false,
+		formatAccount("TokenzQdBNbLqP5VEhdkAS6EPFLC1PHnBqCXEpPxuEb", 355): false,
+		`{"owner":"11111111111111111111111111111111"}`:                    true,
+		`{"owner":"TokenkegQfeZyiNwAJbNbGKPFXCWuBvf9Ss623VQ5DA"}`:         false,
+		`{"owner":"TokenzQdBNbLqP5VEhdkAS6EPFLC1PHnBqCXEpPxuEb"}`:         false,
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			_, _ = fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":1,"result":{"context":{"slot":1},"value":%s}}`, account)

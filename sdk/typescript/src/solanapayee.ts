@@ -1,7 +1,7 @@
 // Reads of the chain that keep a Solana transfer from losing its funds.
 
 import { base64 } from "@scure/base";
-import { getTokenDecoder, getTokenSize, TOKEN_PROGRAM_ADDRESS } from "@solana-program/token";
+import { getMultisigSize, getTokenDecoder, getTokenSize, TOKEN_PROGRAM_ADDRESS } from "@solana-program/token";
 import type { Address, GetAccountInfoApi, GetGenesisHashApi, Rpc } from "@solana/kit";
 
 import type { SolanaNetwork } from "./builder.js";
@@ -29,7 +29,8 @@ async function fetchTokenOwner(
     return undefined;
   }
   const data = base64.decode(value.data[0]);
-  return data.length < getTokenSize() ? undefined : getTokenDecoder().decode(data).owner;
+  const isMultisig = value.owner === TOKEN_PROGRAM_ADDRESS && data.length === getMultisigSize();
+  return isMultisig || data.length < getTokenSize() ? undefined : getTokenDecoder().decode(data).owner;
 }
 
 /**
@@ -43,10 +44,9 @@ export async function findPayeeObstacle(
   tokenAccount?: Address,
   abortSignal?: AbortSignal,
 ): Promise<string | undefined> {
-  const [genesisHash, payeeOwner, accountOwner = payee] = await Promise.all([
+  const [genesisHash, payeeOwner] = await Promise.all([
     rpc.getGenesisHash().send({ abortSignal }),
     fetchTokenOwner(rpc, payee, abortSignal),
-    tokenAccount && fetchTokenOwner(rpc, tokenAccount, abortSignal),
   ]);
   const serverNetwork = NETWORKS_BY_GENESIS_HASH.get(genesisHash) ?? network;
   if (serverNetwork !== network) {
@@ -55,6 +55,8 @@ export async function findPayeeObstacle(
   if (payeeOwner !== undefined) {
     return `payee ${payee} is a token account, and funds sent to it would be lost: expected the owner's address`;
   }
+  // The development chain learns a token account's owner from the read of the payee, so this read must follow that one.
+  const accountOwner = (tokenAccount && (await fetchTokenOwner(rpc, tokenAccount, abortSignal))) ?? payee;
   return accountOwner === payee
     ? undefined
     : `the token account ${tokenAccount} of payee ${payee} now belongs to ${accountOwner}, and funds sent to it would be lost`;

@@ -11,12 +11,18 @@ import (
 // ErrPayeeIsNoOwner matches the errors of CheckPayeeProgram and CheckAccountOwner.
 var ErrPayeeIsNoOwner = errors.New("funds sent to it would be lost")
 
+// multisigSize is the size of the Token program's multisig account, which can own token accounts of that program.
+const multisigSize = 355
+
+// PayeeDataLength is how many bytes of an account's data CheckPayeeProgram needs.
+const PayeeDataLength = multisigSize + 1
+
 var token2022Program = mustParseKey("TokenzQdBNbLqP5VEhdkAS6EPFLC1PHnBqCXEpPxuEb")
 
 // CheckPayeeProgram returns an error if program, which owns payee's own account, makes that a token account or a mint.
 // A transfer to such an owner succeeds, but usually no key can spend it.
-func CheckPayeeProgram(payee api.Address, program [keySize]byte) error {
-	if program == tokenProgram || program == token2022Program {
+func CheckPayeeProgram(payee api.Address, program [keySize]byte, data []byte) error {
+	if program == tokenProgram && len(data) != multisigSize || program == token2022Program {
 		return fmt.Errorf("payee %s is a token account or a mint, and %w: expected the owner's address", payee, ErrPayeeIsNoOwner)
 	}
 	return nil
