@@ -159,6 +159,9 @@ func (d *denialChange) sendToAllShards(ctx context.Context) error {
 	if d.target != nil {
 		d.downloads.Store(d.target.ComputeHash(), &listDownload{list: d.target})
 	}
+	if err := d.checkRemovalOnAllShards(ctx); err != nil {
+		return err
+	}
 	err := d.client.runOnAllShards(func(shard cluster.Shard) (err error) {
 		for range maxDenialAttempts {
 			if err = d.sendToShard(ctx, shard); getProblemCode(err) != api.ProblemVersionConflict {

@@ -25,13 +25,14 @@ func TestDenialCommandsStateTheirEffect(t *testing.T) {
 	runCommand(0, "profile set dev", "--url", proxyURL, "--ca-file", caFile)
 
 	// Shard 1 answers no call. The status is final, so that the test need not wait for a timeout.
-	forge.Store(new(forgery(func(response *http.Response, body string) string {
+	failShard := new(forgery(func(response *http.Response, body string) string {
 		if !strings.HasPrefix(response.Request.URL.Path, "/v1/shards/1/") {
 			return body
 		}
 		response.StatusCode = http.StatusBadRequest
 		return string(must(api.Encode(api.Problem{Status: response.StatusCode, Code: api.ProblemUnavailable, Detail: "injected"})))
-	})))
+	}))
+	forge.Store(failShard)
 	runCommand(5, "platform deny-payees set", solanaPayee)
 	forge.Store(nil)
 	expectMatch(t, runCommand(0, "platform deny-payees list --json"), solanaPayee+`"\],"incomplete_shards":\[1\]`)
@@ -41,5 +42,11 @@ func TestDenialCommandsStateTheirEffect(t *testing.T) {
 	for _, payee := range []string{solanaPayee, account} {
 		expectMatch(t, runCommand(1, "platform deny-payees remove", payee), account+" is the USDC account of "+solanaPayee)
 	}
+
+	// Only shard 1 keeps the owner. Its rejection must precede the removal on shard 0, which would give exit code 5.
+	forge.Store(failShard)
+	runCommand(5, "platform deny-payees set --yes", account)
+	forge.Store(nil)
+	expectMatch(t, runCommand(1, "platform deny-payees remove", account), "pass both")
 	runCommand(0, "platform deny-payees remove", solanaPayee, account)
 }

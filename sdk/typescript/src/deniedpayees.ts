@@ -11,6 +11,8 @@ import { findSplitPair } from "./usdcaccount.js";
 
 const MAX_DENIED_PAYEES = 100_000;
 const MAX_PAYEES_PER_CHANGE = 2000;
+/** Bounds how long a shard that is down delays a removal on the others. */
+const REMOVAL_CHECK_TIMEOUT_MS = 2000;
 /** Bounds how often a shard's change starts again because another change came first. */
 const MAX_ATTEMPTS = 20;
 
@@ -109,12 +111,18 @@ export class DenialOperation {
     const [addedSet, removedSet] = [createAddressSet(added), createAddressSet(removed)];
     const update = { add: subtractSet(addedSet), remove: subtractSet(removedSet, addedSet) };
     const removedOnSolana = selectSolanaAddresses(update.remove);
-    const getTarget = (current: AddressSet): AddressSet => {
+    const getTarget = async (current: AddressSet): Promise<AddressSet> => {
       const target = new Map([...[...current].filter(([entry]) => !removedSet.has(entry)), ...addedSet]);
       const remaining = selectSolanaAddresses(subtractSet(target, addedSet));
-      const [owner, account] = findSplitPair(removedOnSolana, remaining, this.connection.manifest.solanaNetwork) ?? [];
+      const [owner, account] =
+        (await findSplitPair(
+          removedOnSolana,
+          remaining,
+          this.connection.manifest.solanaNetwork,
+          this.options?.signal,
+        )) ?? [];
       if (owner !== undefined) {
-        const detail = `${account} is the USDC account of ${owner}, and either denies the other, so nothing was removed: pass both`;
+        const detail = `${account} is the USDC account of ${owner}, and either denies the other: pass both`;
         throw new ProblemError({ status: 400, code: "invalid_request", detail });
       }
       return target;
@@ -154,12 +162,15 @@ export class DenialOperation {
    * says that `getTarget` may reject that list.
    */
   async #changeLists(
-    getTarget: (current: AddressSet) => AddressSet,
+    getTarget: (current: AddressSet) => AddressSet | Promise<AddressSet>,
     update?: ListChange,
     needsCheck = false,
   ): Promise<void> {
     const fetchPlan = (shard: number, summary: ShardList): Promise<ListChange> =>
-      this.#fetchPlan(shard, summary, (current) => planReplacement(current, getTarget(current)));
+      this.#fetchPlan(shard, summary, async (current) => planReplacement(current, await getTarget(current)));
+    if (needsCheck) {
+      await this.#checkAllShards(fetchPlan);
+    }
     await this.#changeAllShards(async (shard, summary) => {
       if (update === undefined || summary.count + update.add.length > MAX_DENIED_PAYEES) {
         return fetchPlan(shard, summary);
@@ -168,6 +179,24 @@ export class DenialOperation {
         await fetchPlan(shard, summary);
       }
       return update;
+    });
+  }
+
+  /**
+   * Lets any shard's list reject a removal before another shard applies it. A shard that gives no answer here is checked
+   * before its own change.
+   */
+  async #checkAllShards(checkList: (shard: number, summary: ShardList) => Promise<unknown>): Promise<void> {
+    const timeout = AbortSignal.timeout(REMOVAL_CHECK_TIMEOUT_MS);
+    const signal = AbortSignal.any([timeout, this.options?.signal ?? timeout]);
+    await runOnAllShards(this.connection, async (shard) => {
+      try {
+        await checkList(shard, await this.#callShard(shard, { signal }));
+      } catch (error) {
+        if (error instanceof ProblemError && error.code === "invalid_request") {
+          throw error;
+        }
+      }
     });
   }
 
@@ -205,7 +234,11 @@ export class DenialOperation {
   }
 
   /** Downloads the list that `summary` describes only if no other shard has supplied it. */
-  async #fetchPlan(shard: number, summary: ShardList, plan: (current: AddressSet) => ListChange): Promise<ListChange> {
+  async #fetchPlan(
+    shard: number,
+    summary: ShardList,
+    plan: (current: AddressSet) => ListChange | Promise<ListChange>,
+  ): Promise<ListChange> {
     const earlier = this.#plans.get(summary.hash);
     const result = (async (): Promise<Plan> => {
       const shared = await earlier?.catch(() => undefined);
@@ -213,7 +246,7 @@ export class DenialOperation {
         return shared;
       }
       const current = createAddressSet((await this.#callShard(shard, { query: { include: "payees" } })).payees ?? []);
-      return { ...plan(current), sourceHash: hashSet(current) };
+      return { ...(await plan(current)), sourceHash: hashSet(current) };
     })();
     this.#plans.set(summary.hash, result);
     return result;

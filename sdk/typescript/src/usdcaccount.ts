@@ -1,6 +1,7 @@
 // A Solana address and its USDC account, derived without the optional Solana packages.
 
 import { hash } from "node:crypto";
+import { setImmediate } from "node:timers/promises";
 
 import { ed25519 } from "@noble/curves/ed25519";
 import { base58 } from "@scure/base";
@@ -40,14 +41,30 @@ function deriveUsdcAccount(owner: string, network: SolanaNetwork): string {
   }
 }
 
+/** Lets the event loop run before each address, because a test for a curve point takes about 0.25 ms. */
+async function* iterateAsync(addresses: Iterable<string>, signal?: AbortSignal): AsyncGenerator<string> {
+  for (const address of addresses) {
+    await setImmediate();
+    signal?.throwIfAborted();
+    yield address;
+  }
+}
+
 /** Returns an owner and its USDC account of which one is in `removed` and the other in `remaining`. */
-export function findSplitPair(
+export async function findSplitPair(
   removed: Set<string>,
   remaining: Set<string>,
   network: SolanaNetwork,
-): [owner: string, account: string] | undefined {
-  const mayRemoveAccount = [...removed].some((address) => !isOnCurve(base58.decode(address)));
-  for (const owner of remaining.size === 0 ? [] : [...removed, ...(mayRemoveAccount ? remaining : [])]) {
+  signal?: AbortSignal,
+): Promise<[owner: string, account: string] | undefined> {
+  if (remaining.size === 0) {
+    return undefined;
+  }
+  let mayRemoveAccount = false;
+  for await (const address of iterateAsync(removed, signal)) {
+    mayRemoveAccount ||= !isOnCurve(base58.decode(address));
+  }
+  for await (const owner of iterateAsync([...removed, ...(mayRemoveAccount ? remaining : [])], signal)) {
     const account = deriveUsdcAccount(owner, network);
     if ((removed.has(owner) ? remaining : removed).has(account)) {
       return [owner, account];
