@@ -32,6 +32,8 @@ type call struct {
 	shard          cluster.Shard
 	// ids are the business, wallet and request ID in target, as far as it has them.
 	ids []string
+	// hasShardCursor marks a list whose cursor starts with its shard and a colon.
+	hasShardCursor bool
 	// isPublic marks an unsigned call, which each node gets at most once.
 	isPublic bool
 	// isMutation marks a call whose outcome is unknown if no answer arrives.

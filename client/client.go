@@ -53,6 +53,9 @@ type Config struct {
 	ManifestHash api.Hash
 	// RecoveryTimes is an earlier result of [Client.GetRecoveryTimes], or nil.
 	RecoveryTimes map[int]uint64
+	// OnRecovery, if set, should store its argument as the next RecoveryTimes. The client calls it once for each recovery that it
+	// verifies, one call at a time, and uses no answer of the recovered log before it returns. It must not call the cluster.
+	OnRecovery func(recoveryTimes map[int]uint64)
 	// RootCAs verifies the nodes' TLS certificates; nil selects the system's roots.
 	RootCAs *x509.CertPool
 	// Key signs requests. It may be nil if each caller uses [Client.WithKey].
@@ -129,7 +132,7 @@ func newClient(config Config) (*Client, error) {
 	if c.router, err = newRouter(config.URLs, config.RootCAs, retry.NewExecutor(c.hedgeDelay, c.probeNode)); err != nil {
 		return nil, err
 	}
-	c.manifests.pinnedHash = config.ManifestHash
+	c.manifests.pinnedHash, c.recoveryTimes.onRecovery = config.ManifestHash, config.OnRecovery
 	for shard, recoveryTime := range config.RecoveryTimes {
 		c.recoveryTimes.raiseTime(shard, recoveryTime)
 	}

@@ -9,10 +9,12 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
 // List is a query whose results arrive in pages. Making one sends nothing.
@@ -33,6 +35,11 @@ func (l *List[T]) GetPage(ctx context.Context, cursor string, limit int) (*api.P
 	}
 	maps.DeleteFunc(query, func(_ string, values []string) bool { return values[0] == "" })
 	request := *l.request
+	if request.hasShardCursor && cursor != "" {
+		number, _, _ := strings.Cut(cursor, ":")
+		shard, _ := strconv.ParseUint(number, 10, 16) // The cluster rejects a malformed cursor.
+		request.shard = cluster.Shard(int(shard) % l.client.manifest.ShardCount)
+	}
 	if len(query) > 0 {
 		request.target += "?" + query.Encode()
 	}
@@ -81,7 +88,7 @@ func (s *pageSizer) recordPage(itemCount int, startedAt time.Time) {
 
 // ListBusinesses lists all businesses for a platform key, shard by shard.
 func (c *Client) ListBusinesses() *List[api.BusinessSummary] {
-	request := &call{method: http.MethodGet, target: "/v1/businesses"}
+	request := &call{method: http.MethodGet, target: "/v1/businesses", hasShardCursor: true}
 	if c.signCall == nil {
 		request.err = errNoKey
 	}

@@ -76,7 +76,6 @@ func defineLocal(command *cobra.Command, run runFunc) *cobra.Command {
 		s := &session{printer: p, ctx: command.Context(), store: store}
 		if err = run(s, arguments); s.client != nil {
 			s.storeManifestHash()
-			s.storeRecoveryTimes()
 		}
 		if err = newExitError(cmp.Or(err, p.output.Flush())); s.client != nil && s.client.MayHaveChangedState() {
 			return adjustExitAfterEffect(err)
@@ -177,7 +176,7 @@ func (s *session) connectWithPrivateKey(command *cobra.Command, key client.Priva
 	if timeout <= 0 {
 		return fmt.Errorf("--timeout is %s, expected a positive duration", timeout)
 	}
-	if s.client, err = s.profile.Connect(s.ctx, key, timeout); errors.Is(err, profile.ErrInvalidSettings) {
+	if s.client, err = s.profile.Connect(s.ctx, key, timeout, s.storeRecoveryTimes); errors.Is(err, profile.ErrInvalidSettings) {
 		return &exitError{exitInvalid, err}
 	} else if err != nil {
 		return &exitError{exitUnavailable, fmt.Errorf("connect to the cluster: %w", err)}
@@ -194,10 +193,10 @@ func (s *session) storeManifestHash() {
 	}
 }
 
-// storeRecoveryTimes only warns of a failure, as storeManifestHash does.
-func (s *session) storeRecoveryTimes() {
-	if err := s.store.AdvanceRecoveryTimes(s.profileName, s.profile, s.client.GetRecoveryTimes()); err != nil {
-		s.printMessage("Warning: the operators have recovered a shard, and profile %s could not store recovery_times: %v", s.profileName, err)
+// storeRecoveryTimes only warns of a failure, as storeManifestHash does. It runs beside the command, so it must not flush s.output.
+func (s *session) storeRecoveryTimes(times map[int]uint64) {
+	if err := s.store.AdvanceRecoveryTimes(s.profileName, s.profile, times); err != nil {
+		s.writeMessage("Warning: the operators have recovered a shard, and profile %s could not store recovery_times: %v", s.profileName, err)
 	}
 }
 

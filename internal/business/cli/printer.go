@@ -78,6 +78,10 @@ func (p *printer) printContext(text string) {
 
 func (p *printer) printMessage(format string, arguments ...any) {
 	_ = p.output.Flush()
+	p.writeMessage(format, arguments...)
+}
+
+func (p *printer) writeMessage(format string, arguments ...any) {
 	fmt.Fprintln(p.messages, display.EscapeLine(fmt.Sprintf(format, arguments...)))
 }
 

@@ -72,9 +72,11 @@ func (p *Profile) Validate() error {
 // ErrInvalidSettings matches the errors of Connect that no retry corrects.
 var ErrInvalidSettings = errors.New("check the profile's --url, --ca-file and --cluster-id")
 
-// Connect returns a client whose calls key signs. A zero timeout selects the client's default.
-func (p *Profile) Connect(ctx context.Context, key client.PrivateKey, timeout time.Duration) (_ *client.Client, err error) {
-	config := client.Config{URLs: p.URLs, ClusterID: p.ClusterID, ManifestHash: p.ManifestHash, RecoveryTimes: p.RecoveryTimes, Key: key, Timeout: timeout}
+// Connect returns a client whose calls key signs. A zero timeout selects the client's default. onRecovery is client.Config.OnRecovery.
+func (p *Profile) Connect(ctx context.Context, key client.PrivateKey, timeout time.Duration, onRecovery func(map[int]uint64)) (_ *client.Client, err error) {
+	config := client.Config{
+		URLs: p.URLs, ClusterID: p.ClusterID, ManifestHash: p.ManifestHash, RecoveryTimes: p.RecoveryTimes, OnRecovery: onRecovery, Key: key, Timeout: timeout,
+	}
 	if err = p.Validate(); err == nil && p.CAFile != "" {
 		config.RootCAs, err = client.LoadRootCAs(p.CAFile)
 	}

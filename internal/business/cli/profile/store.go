@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
 	"github.com/cuvane/cuvane/api"
@@ -93,27 +93,37 @@ func (s *Store) AdvanceManifestHash(name string, loaded *Profile, hash api.Hash)
 	if hash == cmp.Or(loaded.ManifestHash, loaded.ClusterID) {
 		return nil
 	}
-	current, err := s.Load(name)
-	if err != nil || current.ClusterID != loaded.ClusterID || current.ManifestHash != loaded.ManifestHash {
-		return err
-	}
-	current.ManifestHash, loaded.ManifestHash = hash, hash
-	return s.Save(name, current)
+	return s.updateProfile(name, func(current *Profile) bool {
+		if current.ClusterID != loaded.ClusterID || current.ManifestHash != loaded.ManifestHash {
+			return false
+		}
+		current.ManifestHash, loaded.ManifestHash = hash, hash
+		return true
+	})
 }
 
 // AdvanceRecoveryTimes stores those of times in the named profile that are later than its own. loaded is an earlier result of Load.
 func (s *Store) AdvanceRecoveryTimes(name string, loaded *Profile, times map[int]uint64) error {
-	if maps.Equal(times, loaded.RecoveryTimes) {
-		return nil
-	}
-	current, err := s.Load(name)
-	if err != nil || current.ClusterID != loaded.ClusterID {
+	return s.updateProfile(name, func(current *Profile) bool {
+		for shard, storedTime := range current.RecoveryTimes {
+			times[shard] = max(times[shard], storedTime)
+		}
+		current.RecoveryTimes = times
+		return current.ClusterID == loaded.ClusterID
+	})
+}
+
+// updateProfile saves the named profile if update returns true. It excludes the updates of other processes.
+func (s *Store) updateProfile(name string, update func(*Profile) bool) error {
+	lock := flock.New(s.directory, flock.SetFlag(os.O_RDONLY))
+	if err := lock.Lock(); err != nil {
 		return err
 	}
-	for shard, storedTime := range current.RecoveryTimes {
-		times[shard] = max(times[shard], storedTime)
+	defer lock.Close()
+	current, err := s.Load(name)
+	if err != nil || !update(current) {
+		return err
 	}
-	current.RecoveryTimes = times
 	return s.Save(name, current)
 }
 
