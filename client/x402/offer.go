@@ -142,6 +142,12 @@ func selectOffer(ctx context.Context, wallet *client.Wallet, requestID string, o
 	} else if !hasType[*api.Problem](err) {
 		return nil, err
 	}
+	allowed, err := findAllowedOffer(ctx, wallet, offers)
+	return cmp.Or(allowed, offers[0]), err
+}
+
+// findAllowedOffer returns the first offer that the policy allows, or nil.
+func findAllowedOffer(ctx context.Context, wallet *client.Wallet, offers []*offer) (*offer, error) {
 	for _, offer := range offers[:min(len(offers), maxOfferCount)] {
 		result, err := wallet.CheckPayment(ctx, api.CheckRequest{Intent: offer.intent})
 		if err == nil && result.Allowed {
@@ -150,7 +156,7 @@ func selectOffer(ctx context.Context, wallet *client.Wallet, requestID string, o
 			return nil, err
 		}
 	}
-	return offers[0], nil
+	return nil, nil
 }
 
 // findStoredOffer returns an offer with the intent of stored, if possible one whose terms stored meets, or nil.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -123,14 +124,8 @@ func (e *exchange) createPaymentHeader(ctx context.Context, response *http.Respo
 	if err != nil {
 		return nil, err
 	}
-	offer, err := selectOffer(ctx, e.Wallet, e.purchase.ID, offers)
+	offer, payment, err := e.payCheapestOffer(ctx, offers)
 	if err != nil {
-		return nil, fmt.Errorf("%w: select an offer: %w", client.ErrOutcomeUnknown, err)
-	}
-	payment, err := e.Wallet.StartPayment(ctx, e.purchase.ID, offer.intent, offer.builder)
-	if errors.Is(err, client.ErrPayeeIsNoOwner) {
-		return nil, &NoPayableOfferError{Reasons: []string{err.Error()}}
-	} else if err != nil {
 		return nil, err
 	}
 	if e.payment = payment; payment.Status != api.StatusSigned {
@@ -141,6 +136,25 @@ func (e *exchange) createPaymentHeader(ctx context.Context, response *http.Respo
 		return nil, &UnusablePaymentError{Payment: payment, Detail: err.Error()}
 	}
 	return encodePaymentHeader(required, offer, payment, payload)
+}
+
+// payCheapestOffer tries the next allowed offer if a payee could not spend what it receives.
+func (e *exchange) payCheapestOffer(ctx context.Context, offers []*offer) (*offer, *api.Payment, error) {
+	var reasons []string
+	selected, selectionError := selectOffer(ctx, e.Wallet, e.purchase.ID, offers)
+	for offers = offers[:min(len(offers), maxOfferCount)]; selectionError == nil; {
+		if selected == nil {
+			return nil, nil, &NoPayableOfferError{Reasons: reasons}
+		}
+		payment, err := e.Wallet.StartPayment(ctx, e.purchase.ID, selected.intent, selected.builder)
+		if !errors.Is(err, client.ErrPayeeIsNoOwner) {
+			return selected, payment, err
+		}
+		reasons = append(reasons, err.Error())
+		offers = slices.DeleteFunc(offers, func(other *offer) bool { return other.intent.Payee == selected.intent.Payee })
+		selected, selectionError = findAllowedOffer(ctx, e.Wallet, offers)
+	}
+	return nil, nil, fmt.Errorf("%w: select an offer: %w", client.ErrOutcomeUnknown, selectionError)
 }
 
 func (e *exchange) waitForApproval(ctx context.Context) error {

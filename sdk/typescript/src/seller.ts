@@ -52,6 +52,8 @@ export interface Terms {
   build: TransactionBuilder;
   /** Describes a term that a stored transaction, in base64, does not meet. */
   findMismatch?: (transaction: string) => string | undefined;
+  /** Describes why the payee could not spend what it receives. */
+  findObstacle?: (signal: AbortSignal) => Promise<string | undefined>;
 }
 
 /** A request, and the seller's answer with status 402. */
@@ -238,7 +240,10 @@ export async function findPayableOffer<Offer extends Terms & { intent: Intent }>
   }
   for (const offer of offers.slice(0, MAX_OFFER_COUNT)) {
     if ((await ignoreProblem(wallet.checkPayment({ intent: offer.intent }, { signal })))?.allowed) {
-      return offer;
+      // The builder repeats a failed read, and reports its error.
+      if ((await offer.findObstacle?.(signal).catch(() => undefined)) === undefined) {
+        return offer;
+      }
     }
   }
   return undefined;

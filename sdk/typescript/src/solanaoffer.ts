@@ -2,6 +2,7 @@
 
 import { address } from "@solana/kit";
 
+import type { SolanaNetwork } from "./builder.js";
 import { ignoreProblem, NoPayableOfferError } from "./errors.js";
 import { findUsdcAccount } from "./solana.js";
 import { findPayeeObstacle, type PayeeRpc } from "./solanapayee.js";
@@ -18,11 +19,19 @@ export async function rejectUnsignedPurchase(
   }
 }
 
+/** Describes why `payee` could not spend the USDC. */
+export async function findOfferObstacle(
+  rpc: PayeeRpc,
+  network: SolanaNetwork,
+  payee: string,
+  signal?: AbortSignal,
+): Promise<string | undefined> {
+  return findPayeeObstacle(rpc, network, address(payee), await findUsdcAccount(payee, network), signal);
+}
+
 /** Rejects an unsigned purchase whose payee could not spend the USDC. */
 export async function checkOfferPayee(rpc: PayeeRpc, request: BuildRequest, signal?: AbortSignal): Promise<void> {
-  const [{ solanaNetwork }, { payee }] = [request.wallet, request.intent];
-  const tokenAccount = await findUsdcAccount(payee, solanaNetwork);
-  const obstacle = await findPayeeObstacle(rpc, solanaNetwork, address(payee), tokenAccount, signal);
+  const obstacle = await findOfferObstacle(rpc, request.wallet.solanaNetwork, request.intent.payee, signal);
   if (obstacle !== undefined) {
     await rejectUnsignedPurchase(request, obstacle, signal);
   }

@@ -36,6 +36,14 @@ test("a token account that its payee no longer owns is not paid, and a signed pa
   assert.equal(await getSignedTotal(market), "1.012345");
 });
 
+test("x402 skips a cheaper offer whose payee no longer owns its token account", async (context) => {
+  const market = await createSolanaMarket(context);
+  await market.solana?.setUsdcBalance(SECOND_PAYEES.solana, 0n, PAYEES.solana);
+  market.seller.otherOffers = [{ ...market.seller.offer, payTo: SECOND_PAYEES.solana, amount: "1" }];
+  await buyReport(market, { purchaseId: "report" });
+  assert.equal(await getSignedTotal(market), "0.012345");
+});
+
 test("a server of another network supplies no blockhash", async (context) => {
   const { wallet } = await createFixture(cluster, "solana");
   const host = await startServer(context, createServer(), async (request, response) => {

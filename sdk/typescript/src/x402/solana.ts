@@ -18,7 +18,7 @@ import { formatValue } from "../errors.js";
 import { checkPurchase } from "../purchase.js";
 import type { Terms } from "../seller.js";
 import { getSignedTransaction, USDC_MINTS } from "../solana.js";
-import { checkOfferPayee } from "../solanaoffer.js";
+import { checkOfferPayee, findOfferObstacle } from "../solanaoffer.js";
 import type { PayeeRpc } from "../solanapayee.js";
 import { decodeMessage, deriveReference, findBlockhashExpiry, findMismatch, MEMO_PROGRAM } from "../solanaterms.js";
 import type { BuildRequest, Wallet } from "../wallet.js";
@@ -87,6 +87,7 @@ function parseTerms(
       const hasRandomMemo = memo === "" && x402Version === 2;
       return Uint8Array.from(hasRandomMemo ? messageBytes : adaptToSellerMemo(messageBytes, request, memo));
     },
+    findObstacle: (signal) => findOfferObstacle(rpc, wallet.solanaNetwork, requirements.payTo, signal),
     findMismatch: (transaction) =>
       findMismatch(transaction, ["extra.feePayer", feePayer], memo === "" ? undefined : ["extra.memo", memo]),
   };
