@@ -26,10 +26,10 @@ export function openSigningDialog({ heading, subheading, details, hint, subject,
   const closeButton = createGuardedButton({ autofocus: true, onclick: () => dialog.close() }, "Cancel");
   const confirmButton = createGuardedButton({ className: isDestructive ? "primary bad" : "primary", onclick: sendAndReport }, confirmation);
   let retries = new AbortController();
-  const stopButton = createGuardedButton({ hidden: true, onclick: () => retries.abort() }, "Stop trying");
+  const stopButton = createGuardedButton({ onclick: () => retries.abort() }, "Stop trying");
   details.classList.add("details");
   const dialog = createElement("dialog", { className: "card", ariaLabel: heading },
-    createElement("header", {}, createElement("h1", {}, heading), subheading), details, message, createElement("div", "row end", closeButton, confirmButton, stopButton));
+    createElement("header", {}, createElement("h1", {}, heading), subheading), details, message, createElement("div", "row end", closeButton, confirmButton));
   dialog.onclose = () => {
     if (closeButton.disabled) return dialog.showModal(); // Browsers let Escape close any dialog.
     dialog.remove();
@@ -47,9 +47,10 @@ export function openSigningDialog({ heading, subheading, details, hint, subject,
 
   /** @param {string} text */
   function reportRetry(text) {
-    if (!stopButton.hidden) return; // Each change of the page disables the guarded buttons for a moment.
+    if (stopButton.isConnected) return; // Each change of the page disables the guarded buttons for a moment.
     message.replaceChildren(createNotice(text, "bad"));
-    [confirmButton.hidden, stopButton.hidden] = [true, false];
+    confirmButton.hidden = true;
+    confirmButton.after(stopButton);
   }
 
   async function sendAndReport() {
@@ -60,7 +61,7 @@ export function openSigningDialog({ heading, subheading, details, hint, subject,
       ? `Confirm with your passkey. Your ${subject} is then sent, and cannot be canceled.`
       : `Your ${subject} is sent and cannot be canceled. Waiting for the cluster…`, ""));
     const outcome = await send(reportRetry, retries.signal);
-    stopButton.hidden = true;
+    stopButton.remove();
     setSending(false);
     if (outcome.isSuccess) {
       wasSuccessful = true;
