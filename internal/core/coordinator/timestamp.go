@@ -36,6 +36,10 @@ func (c *Coordinator) updateEntryClock() {
 	now, steady, hasQuorum := c.service.config.Peers.GetClusterTimes()
 	if clock.hasQuorum = hasQuorum; !hasQuorum {
 		clock.drainDeadline = 0
+		// These requests wait in the proposer, and their entry must not precede their timestamps.
+		for _, submission := range c.intake.unchecked {
+			c.ConfirmTime(submission.Request.Timestamp)
+		}
 		return
 	}
 	c.rejectRequestsBehindLogTime(now)
@@ -75,9 +79,6 @@ func (c *Coordinator) scheduleLateExpiries() uint64 {
 // the monotonic clock until a client agrees, because three wrong clocks would otherwise lock the shard.
 func (c *Coordinator) getEntryTimestamp() int64 {
 	clock, elapsed, logTime := &c.entryClock, c.now.Milliseconds(), c.config.Ledger.GetHead().Time
-	if logTime == 0 {
-		return clock.offset + elapsed
-	}
 	clock.confirmedOffset = max(clock.confirmedOffset, logTime-elapsed)
 	//guard:reject I9 sim.TestShardServesAfterClocksThatStayedAhead
 	if peers.IsFarAhead(clock.offset, clock.confirmedOffset) {
