@@ -61,7 +61,7 @@ its key_file. All approvers pass the same files, --replace, --vacate, --platform
 	flags.Uint8Var((*uint8)(&options.Replaced), "replace", 0, "give the slot of the operator with this `number` to a newcomer")
 	flags.Uint8Var((*uint8)(&options.Vacated), "vacate", 0, "remove the operator with this `number`, and leave its slot empty")
 	flags.StringSliceVar(&platformKeys, "platform-key", nil, "a platform key of the new epoch, in `hex`; repeatable, and replaces all current ones")
-	flags.BoolVar(&options.AbandonsUnconfirmed, "abandon-unconfirmed", false, "accept the loss of wallets that never had five holders, of signatures that no three continuing operators can open and, with --offline, of history segments that this node lacks")
+	flags.BoolVar(&options.AbandonsUnconfirmed, "abandon-unconfirmed", false, "accept the loss of wallets that never had five holders, of signatures that no three continuing operators can open, and of history segments that only the departing operator may have")
 	flags.BoolVar(&options.IsOffline, "offline", false, "approve on a stopped node, so that a recovery of shard 0 can start the epoch")
 	flags.StringVar(&options.OutputFile, "output", "", "the `file` to write (default \"epoch-approval-N.json\")")
 	command.MarkFlagsMutuallyExclusive("replace", "vacate")

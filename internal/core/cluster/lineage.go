@@ -48,7 +48,12 @@ func (l *Lineage) SelectSlots(states ...SlotState) (operators OperatorSet) {
 
 // RemovesOperatorOf reports whether m replaces an operator of its predecessor, or vacates its slot.
 func (m *Manifest) RemovesOperatorOf(predecessor *Manifest) bool {
-	return m.SelectSlots(SlotReplaced, SlotVacant)&^predecessor.SelectSlots(SlotVacant) != 0
+	return m.SelectDepartingOperators(predecessor) != 0
+}
+
+// SelectDepartingOperators returns the operators of predecessor whose slots m replaces or vacates.
+func (m *Manifest) SelectDepartingOperators(predecessor *Manifest) OperatorSet {
+	return m.SelectSlots(SlotReplaced, SlotVacant) &^ predecessor.SelectSlots(SlotVacant)
 }
 
 // DeriveVacantKeys returns public keys that are hashes, so that nobody has their private keys.

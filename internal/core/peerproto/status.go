@@ -66,6 +66,8 @@ type NodeStatus struct {
 	FirstKeyEpoch api.KeyEpoch
 	// ReadySuccessors holds the hashes of the proposed manifests that the sender has a key file of, and that its voters have checked.
 	ReadySuccessors []api.Hash
+	// LostShards is the sender's api.NodeStatus.LostShards.
+	LostShards []cluster.Shard
 	// LowCorrelationPools lists the nodes for which the sender's pool of ECDSA correlations is exhausted, or is not replaced as it is used.
 	LowCorrelationPools []LowCorrelationPool
 	// Shards is ordered by shard.
@@ -91,6 +93,8 @@ type ShardStatus struct {
 	IsReplaced bool
 	// IsDamaged says that the replica has damage that is not repaired yet, so some reads would fail under its leadership.
 	IsDamaged bool
+	// IsMissingSegments says that the sender is known to lack history segments of the shard.
+	IsMissingSegments bool
 	// Accused holds the operators that, as leaders, have let work become overdue: see package watchdog.
 	Accused cluster.OperatorSet
 	// Load is the number of requests per second that the sender coordinates in the shard.
@@ -126,13 +130,17 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 		data = append(data, hash[:]...)
 	}
 	data = codec.AppendBool(data, m.IsMissingHistory)
+	data = binary.AppendUvarint(data, uint64(len(m.LostShards)))
+	for _, id := range m.LostShards {
+		data = binary.AppendUvarint(data, uint64(id))
+	}
 	data = binary.AppendUvarint(data, uint64(len(m.Shards)))
 	for _, shard := range m.Shards {
 		for _, value := range [...]uint64{uint64(shard.Shard), shard.Term, uint64(shard.Leader), shard.Load, shard.Applied, shard.BaseIndex, shard.WalletCount} {
 			data = binary.AppendUvarint(data, value)
 		}
 		data = append(codec.AppendBool(codec.AppendBool(data, shard.IsCaughtUp), shard.IsReplaced), shard.VoterNumbers[:]...)
-		data = codec.AppendBool(append(data, byte(shard.Accused)), shard.IsDamaged)
+		data = codec.AppendBool(codec.AppendBool(append(data, byte(shard.Accused)), shard.IsDamaged), shard.IsMissingSegments)
 	}
 	return data
 }
@@ -169,6 +177,12 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 		}
 	}
 	m.IsMissingHistory = decoder.ReadBool()
+	for range decoder.ReadCount(1) {
+		if m.LostShards = append(m.LostShards, readUint16[cluster.Shard](decoder)); len(m.LostShards) > cluster.MaxShardCount {
+			decoder.Fail("too many lost shards")
+			return
+		}
+	}
 	count := decoder.ReadCount(minShardStatusSize)
 	if count > cluster.MaxShardCount {
 		decoder.Fail("too many shards")
@@ -187,6 +201,7 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 		shard.IsCaughtUp, shard.IsReplaced = decoder.ReadBool(), decoder.ReadBool()
 		decoder.ReadFixed(shard.VoterNumbers[:])
 		shard.Accused, shard.IsDamaged = cluster.OperatorSet(decoder.ReadUint8()), decoder.ReadBool()
+		shard.IsMissingSegments = decoder.ReadBool()
 	}
 }
 

@@ -52,9 +52,9 @@ func (s *Set) HasAllReplicas() bool {
 
 // ListLostShards returns api.NodeStatus.LostShards.
 func (s *Set) ListLostShards() (shards []int) {
-	for _, id := range s.config.LostShards {
-		if s.isLost(id) {
-			shards = append(shards, int(id))
+	for _, shard := range s.shards {
+		if s.isLost(shard.id) {
+			shards = append(shards, int(shard.id))
 		}
 	}
 	return shards
@@ -62,6 +62,16 @@ func (s *Set) ListLostShards() (shards []int) {
 
 // isLost reports whether a recovery has found no log of a shard, and no node has shown one since. Nothing may wait for it.
 func (s *Set) isLost(id cluster.Shard) bool {
-	return slices.Contains(s.config.LostShards, id) && !s.shards[id].GetStatus().IsHosted &&
-		s.Peers.GetView().GetShard(id).Voters == [cluster.OperatorCount]cluster.NodeID{}
+	view := s.Peers.GetView()
+	if s.shards[id].GetStatus().IsHosted || view.GetShard(id).Voters != [cluster.OperatorCount]cluster.NodeID{} {
+		return false
+	}
+	// A node that was added or rebuilt after the recovery has no approval. Two operators cannot exempt a shard that is only down.
+	var reporters cluster.OperatorSet
+	for i := range view.Peers {
+		if peer := &view.Peers[i]; peer.IsResponsive && peer.ID != s.config.Self && slices.Contains(peer.Status.LostShards, id) {
+			reporters = reporters.With(peer.ID.Operator())
+		}
+	}
+	return slices.Contains(s.config.LostShards, id) || reporters.Len() >= cluster.Threshold
 }

@@ -187,6 +187,9 @@ func (s *Set) broadcastStatus() {
 	own.Banned, own.BanEpoch = s.config.Bans.GetWithEpoch()
 	own.FirstKeyEpoch, own.ReadySuccessors = s.GetCredentials().FindFirstKeyEpoch(), s.listReadySuccessors()
 	own.LowCorrelationPools = s.listLowCorrelationPools()
+	for _, id := range s.ListLostShards() {
+		own.LostShards = append(own.LostShards, cluster.Shard(id))
+	}
 	for _, shard := range s.shards {
 		status := shard.GetStatus()
 		if !status.IsHosted || status.IsRemoved {
@@ -196,6 +199,7 @@ func (s *Set) broadcastStatus() {
 		reported := peerproto.ShardStatus{
 			Shard: shard.id, Term: status.Term, Leader: status.Leader, IsCaughtUp: status.IsTrusted(), Accused: status.Accused,
 			IsReplaced: status.IsReplaced, IsDamaged: status.IsDamaged, Load: status.Load, Applied: status.Applied, BaseIndex: status.BaseIndex, WalletCount: status.WalletCount,
+			IsMissingSegments: status.History.MissingCount > 0,
 		}
 		for i, voter := range status.Voters {
 			reported.VoterNumbers[i] = voter.Number()

@@ -143,20 +143,29 @@ func (s *Set) checkOwnVoters(hash api.Hash, successor *cluster.Manifest) error {
 		if err := s.successors.getResult(hash, id); err != nil {
 			return fmt.Errorf("shard %d: %w", id, err)
 		}
-		if !status.History.IsComplete() && successor.RemovesOperatorOf(s.GetCredentials().Manifests.GetNewest()) {
-			return s.checkNoPeerHasHistory(id)
+		if departing := successor.SelectDepartingOperators(s.GetCredentials().Manifests.GetNewest()); departing != 0 && !status.History.IsComplete() {
+			return s.checkNoPeerHasHistory(id, departing, successor.AbandonsUnconfirmed)
 		}
 		return nil
 	})
 }
 
 // checkNoPeerHasHistory returns an error if this node could still copy the segments of shard id. One that no node has prevents no epoch.
-func (s *Set) checkNoPeerHasHistory(id cluster.Shard) error {
+// Unless abandonsUnconfirmed, each of departing counts as a holder until it reports that it lacks segments too.
+func (s *Set) checkNoPeerHasHistory(id cluster.Shard, departing cluster.OperatorSet, abandonsUnconfirmed bool) error {
 	view := s.Peers.GetView()
 	for _, node := range view.ListReplicaNodes(id) {
-		if node != s.config.Self && view.FindShardStatus(node, id).IsCaughtUp && !view.GetPeer(node).Status.IsMissingHistory {
+		replica := view.FindShardStatus(node, id)
+		if replica.IsCaughtUp && replica.IsMissingSegments {
+			departing = departing.Without(node.Operator())
+		}
+		if node != s.config.Self && replica.IsCaughtUp && !view.GetPeer(node).Status.IsMissingHistory {
 			return fmt.Errorf("shard %d: node %s may lack history segments that node %s has: wait until it has copied them, or check its history_url", id, s.config.Self, node)
 		}
+	}
+	if departing != 0 && !abandonsUnconfirmed {
+		return fmt.Errorf("shard %d: node %s may lack history segments of which operators %v may have the last copy: "+
+			"start their nodes and check each history_url, or have all approvers accept the loss with --abandon-unconfirmed", id, s.config.Self, departing.ListNumbers())
 	}
 	return nil
 }

@@ -28,6 +28,12 @@ func (o *ApproveOptions) checkCluster(ctx context.Context, keyring *config.Keyri
 	if err != nil {
 		return err
 	}
+	if !o.AbandonsUnconfirmed {
+		departing := successor.SelectDepartingOperators(keyring.Credentials.Manifests.GetNewest())
+		if err := report.CheckDepartingHistoryKnown(successor.SelectSlots(cluster.SlotRotated, cluster.SlotCarried), departing); err != nil {
+			return err
+		}
+	}
 	caller := newNodeCaller(&o.Client, keyring.Credentials.Identity, walletCheckTimeout)
 	defer caller.CloseIdleConnections()
 	var all api.EndangeredWallets

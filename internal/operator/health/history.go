@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -52,4 +53,26 @@ func (r *Report) CheckHistoryKept(continuing cluster.OperatorSet) error {
 	}
 	return fmt.Errorf("the departing operator has the history segments of %s, but fewer than %d continuing operators do: wait until they have copied them; see `cuvane status`",
 		formatShards(shards), cluster.Threshold)
+}
+
+// CheckDepartingHistoryKnown returns an error if fewer than three of continuing have a shard's history segments, and one of departing
+// has not reported whether it has them.
+func (r *Report) CheckDepartingHistoryKnown(continuing, departing cluster.OperatorSet) error {
+	_, holders := r.listHistoryHolders()
+	reporters := slices.Clone(holders)
+	for _, node := range r.Nodes {
+		for _, replica := range node.ListVoters(r.ShardCount) {
+			if replica.History == api.HistoryIncomplete {
+				reporters[replica.Shard] = reporters[replica.Shard].With(cluster.Operator(node.Operator))
+			}
+		}
+	}
+	shards := r.selectShards(func(id int) bool {
+		return !r.IsLost(id) && departing&^reporters[id] != 0 && (holders[id]&continuing).Len() < cluster.Threshold
+	})
+	if len(shards) == 0 {
+		return nil
+	}
+	return fmt.Errorf("fewer than %d continuing operators have all history segments of %s, and the departing operator may have the last copy: "+
+		"start its nodes and check each history_url, or have all approvers accept the loss with --abandon-unconfirmed", cluster.Threshold, formatShards(shards))
 }
