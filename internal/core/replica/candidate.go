@@ -29,6 +29,8 @@ type grant struct {
 	message
 	// receivedAt is the arrival of the first one that the voter has sent since its start.
 	receivedAt time.Duration
+	// incarnations are those that the voter had stored.
+	incarnations incarnations
 }
 
 // getVoteToken returns the token for the current time. The nonce voids the tokens of earlier starts.
@@ -42,7 +44,11 @@ func (r *Replica) isVoteExpired(vote *message, at time.Duration) bool {
 }
 
 func (r *Replica) recordGrant(vote *message) {
-	added := grant{*vote, r.now}
+	known, _, err := cutIncarnations(vote.payload)
+	if err != nil {
+		return
+	}
+	added := grant{*vote, r.now, known}
 	if i := slices.IndexFunc(r.grants, func(g grant) bool { return g.from == vote.from }); i >= 0 {
 		//guard:require I8 TestRepeatedVoteOfARestartedVoterConfirmsNoEarlierOne
 		if r.grants[i].hint == vote.hint {
@@ -62,6 +68,7 @@ func (r *Replica) findQuorum() (quorum []grant) {
 			//guard:reject I8 TestVoteExpiresWhileAnotherIsPending
 			return g.receivedAt > at || r.isVoteExpired(&g.message, at)
 		})
+		markSupersededGrants(valid)
 		if at >= formedAt && hasQuorum(valid, r.membership.voters) && r.hasNextQuorum(valid) {
 			quorum, formedAt = valid, at
 		}

@@ -108,22 +108,24 @@ func (r *Replica) reviseIncarnations() uint64 {
 	return r.revision
 }
 
-// startIncarnation follows startRecovery. A proven disk keeps an incarnation that it has not announced: otherwise restarts
-// without peers would raise its number past that of an image.
+// startIncarnation follows startRecovery. A disk keeps an incarnation that it has not announced: otherwise restarts without peers
+// would raise its number past that of an image. An unproven disk may be an image itself, so acceptEcho then raises it once more.
 func (r *Replica) startIncarnation() {
 	switch s := &r.incarnations; {
 	case !r.mayBeRolledBack:
 		s.own, s.isAnnounced, s.isSuperseded = incarnation{}, false, false
 	case r.hasCopiedID():
 	//guard:require I8 TestOriginalThatRestartsAloneStaysBehindItsImage only=isAnnounced
-	case s.own.number == 0 || s.isAnnounced || r.config.Trust != disk.TrustProven:
+	case s.own.number == 0 || s.isAnnounced:
 		r.raiseIncarnation(s.own.number)
+	case r.config.Trust != disk.TrustProven:
+		r.mayShareIncarnation = true
 	}
 }
 
 func (r *Replica) raiseIncarnation(previousNumber uint64) {
 	r.incarnations.own, r.incarnations.isAnnounced = incarnation{min(previousNumber+1, maxIncarnationNumber), r.nonce}, false
-	r.ownRevision = r.reviseIncarnations()
+	r.ownRevision, r.mayShareIncarnation = r.reviseIncarnations(), false
 }
 
 // getAnnouncement returns the incarnation that a poll carries. A copied ID casts no vote, so its original may still be trusted.
@@ -138,7 +140,7 @@ func (r *Replica) getAnnouncement() incarnation {
 // answerDeferredPolls repeats the poll.
 func (r *Replica) recordIncarnation(poll *message) (latest incarnation, isDurable bool) {
 	if poll.index == 0 {
-		return incarnation{}, true
+		return r.incarnations.findPeer(poll.from), true
 	}
 	index := r.incarnations.selectPeerIndex(poll.from, &r.membership)
 	peer, deferred := &r.incarnations.peers[index], &r.deferredPolls[index]
@@ -189,25 +191,40 @@ func (r *Replica) answerDeferredPolls() {
 func (r *Replica) acceptEcho(m *message) bool {
 	own, echo := r.getAnnouncement(), incarnation{m.commit, m.hint}
 	if own.number == 0 {
-		return true
+		return !r.restartIfSuperseded(m)
 	}
 	if echo.number < own.number {
 		return false
 	}
-	if echo != own && own.number < maxIncarnationNumber {
-		r.logger.Warn("another disk has run under this replica's ID, so the replica needs the reports of three operators", "id", r.id, "peer", m.from)
-		//guard:effect I8 TestOriginalReturnsAfterItsImageHasRun
-		r.incarnations.isSuperseded = true
-		r.raiseIncarnation(echo.number)
-		r.reports, r.heardUntil, r.echoingOperators = [cluster.OperatorCount]report{}, [cluster.OperatorCount]time.Duration{}, 0
-		r.nextPollAt = r.now + voteLifetime
+	if echo.supersedes(own) {
+		r.markSuperseded(m.from, echo)
 		return false
 	}
 	if m.from.getSlot() != r.id.getSlot() {
 		r.echoingOperators = r.echoingOperators.With(m.from.Node().Operator())
 	}
+	if r.mayShareIncarnation && r.echoingOperators.Len() >= cluster.Threshold-1 {
+		r.replaceIncarnation(own.number)
+		r.nextPollAt = r.now
+		return false
+	}
 	if !r.incarnations.isAnnounced && r.echoingOperators.Len() >= cluster.Threshold-1 {
 		r.incarnations.isAnnounced, r.isMetadataDirty = true, true
 	}
 	return true
+}
+
+// markSuperseded discards the reports, and announces a higher number than echo, which peer has stored.
+func (r *Replica) markSuperseded(peer ID, echo incarnation) {
+	r.logger.Warn("another disk has run under this replica's ID, so the replica needs the reports of three operators", "id", r.id, "peer", peer)
+	//guard:effect I8 TestOriginalReturnsAfterItsImageHasRun
+	r.incarnations.isSuperseded = true
+	r.replaceIncarnation(echo.number)
+	r.nextPollAt = r.now + voteLifetime
+}
+
+// replaceIncarnation raises the incarnation, and discards the reports that echoed the previous one.
+func (r *Replica) replaceIncarnation(previousNumber uint64) {
+	r.raiseIncarnation(previousNumber)
+	r.reports, r.heardUntil, r.echoingOperators = [cluster.OperatorCount]report{}, [cluster.OperatorCount]time.Duration{}, 0
 }

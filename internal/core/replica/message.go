@@ -31,7 +31,8 @@ const (
 	// kindHeartbeatResponse: token is the heartbeat's.
 	kindHeartbeatResponse
 	// kindPreVote and kindVote: (index, logTerm) is the candidate's last entry. A granted vote echoes the token
-	// of the latest kindVote (see getVoteToken), and its hint is the voter's nonce.
+	// of the latest kindVote (see getVoteToken), and its hint is the voter's nonce. The payload of a granted vote or
+	// pre-vote is the voter's incarnations.
 	kindPreVote
 	kindPreVoteResponse
 	kindVote
@@ -175,7 +176,7 @@ func (m *message) decode(data []byte, from, to cluster.NodeID) error {
 	switch m.kind {
 	case kindAppend:
 		return m.decodeEntries(fields)
-	case kindReport, kindPromote:
+	case kindReport, kindPromote, kindPreVoteResponse, kindVoteResponse:
 		m.payload = fields.data
 	default:
 		if len(fields.data) != 0 {

@@ -88,6 +88,13 @@ import (
 // it votes, so one of those has the copy's number, which is at least the original's. The original then counts as unproven.
 // A rebuilt or moved peer would lack that number, so each report to a joining replica holds all that its sender knows (inheritIncarnations).
 //
+// # Originals that still run
+//
+// An original whose process has survived announces nothing before it votes. So each vote carries the incarnations of its voter and of
+// that voter's peers. A quorum of three with the original includes one of the image's three reporters, so the candidate counts the
+// original's vote as marked (markSupersededGrants). Once two operators report the image's incarnation, the original recovers as after
+// a start (restartIfSuperseded). Acknowledgements carry no incarnation, so a leader from before the image's start still counts them.
+//
 // # Data from before an offline recovery
 //
 // The voters that a recovery has replaced are still a quorum of their own log. So a replica that lacks the recovery
@@ -118,6 +125,10 @@ type recoveryState struct {
 	heardUntil [cluster.OperatorCount]time.Duration
 	// echoingOperators have reported the current incarnation.
 	echoingOperators cluster.OperatorSet
+	// mayShareIncarnation says that an unproven disk has kept its stored incarnation, which its original may have too.
+	mayShareIncarnation bool
+	// supersedingOperators have reported another disk's incarnation since the replica has caught up.
+	supersedingOperators cluster.OperatorSet
 	// promotionRequests holds each operator's latest request to the only voter.
 	promotionRequests [cluster.OperatorCount]promotionRequest
 
