@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // commitWithImage commits entries with an image of nodes[0] and nodes[1:3], and stops all five. It restores the original's disk.
@@ -29,6 +31,19 @@ func (c *testCluster) commitWithImage(nodes []*testNode, informedCount int) {
 	nodes[0].disk = original
 }
 
+// resumeProcess continues the process of suspended, which is an earlier copy of n.
+func (n *testNode) resumeProcess(suspended testNode) {
+	*n = suspended
+	var tick func()
+	tick = func() {
+		n.call(func(r *Replica) {
+			r.Tick(n.cluster.now)
+			n.cluster.schedule(TickInterval, tick)
+		})
+	}
+	tick()
+}
+
 func TestRunningOriginalElectsNoLeaderAfterItsImageHasRun(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		for informedCount := 1; informedCount <= 2; informedCount++ {
@@ -40,13 +55,7 @@ func TestRunningOriginalElectsNoLeaderAfterItsImageHasRun(t *testing.T) {
 			original.replica, original.status = nil, Status{}
 			c.commitWithImage(nodes, informedCount)
 
-			*original = suspended
-			var tick func()
-			tick = func() {
-				original.call(func(r *Replica) { r.Tick(c.now) })
-				c.schedule(TickInterval, tick)
-			}
-			tick()
+			original.resumeProcess(suspended)
 			nodes[3].start(disk.TrustProven)
 			nodes[4].start(disk.TrustProven)
 			c.waitUntil(time.Second, "the original does not lead", func() bool { return c.findLeader() == nil })
@@ -95,4 +104,35 @@ func TestImageOfAnUnannouncedIncarnationTakesAnother(t *testing.T) {
 		c.waitForConvergence()
 		c.runFor(100 * time.Millisecond)
 	})
+}
+
+func TestPausedLeaderCountsNoAcknowledgementOfASupersededOriginal(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	c.runFor(time.Second)
+	leader := c.waitForLeader()
+	nodes := slices.DeleteFunc(slices.Clone(c.nodes[:5]), func(n *testNode) bool { return n == leader })
+	original, suspendedOriginal := nodes[0], *nodes[0]
+	original.disk = original.disk.Clone()
+	original.start(disk.TrustUnproven)
+	c.runFor(time.Second)
+	c.waitForConvergence()
+
+	suspendedLeader := *leader
+	leader.replica, leader.status = nil, Status{}
+	c.partition(nodes[3])
+	c.commitEntries(2, 8)
+	for _, n := range nodes[:3] {
+		n.crash(true)
+	}
+
+	c.hasDishonestPeers = true // The cluster then tolerates two logs.
+	clear(c.isCut)
+	original.resumeProcess(suspendedOriginal)
+	leader.resumeProcess(suspendedLeader)
+	c.propose(leader, 8)
+	var violation error
+	if c.runUntil(3*time.Second, func() bool { return leader.status.Commit > suspendedLeader.status.Commit }) {
+		violation = errors.New("the deposed leader has committed an entry")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
