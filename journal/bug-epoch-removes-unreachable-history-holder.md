@@ -8,7 +8,8 @@
 
 **Fix.** Without three complete continuing operators, the departing one counts as a holder until it reports missing segments of that shard. `--abandon-unconfirmed` overrides that, for an operator that is gone.
 
-**What remains.** Operators report whether they lack segments, not which. A departing operator that lacks one segment may still have the last copy of another.
+**What remains.** Operators report whether they lack segments, not which. A departing operator that lacks one segment may still have the last copy of another. No fix was tried yet, and
+`sim.TestReplacementWaitsForTheLastCopyAtAnIncompleteOperator` expects the failure.
 
 **Cost.** One byte for each shard in a peer's status.
 
