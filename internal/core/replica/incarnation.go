@@ -48,9 +48,9 @@ type incarnationWrites struct {
 	}
 }
 
-func (s *incarnations) appendTo(buffer []byte) []byte {
+func (s *incarnations) encode() []byte {
 	if *s == (incarnations{}) {
-		return buffer
+		return nil
 	}
 	var flags byte
 	if s.isAnnounced {
@@ -59,8 +59,8 @@ func (s *incarnations) appendTo(buffer []byte) []byte {
 	if s.isSuperseded {
 		flags |= 2
 	}
-	countOffset := len(buffer) + 2
-	buffer = appendWords(append(buffer, formatVersionWithIncarnations, flags, 0), s.own.number, s.own.token)
+	const countOffset = 2
+	buffer := appendWords([]byte{formatVersionWithIncarnations, flags, 0}, s.own.number, s.own.token)
 	for _, peer := range s.peers {
 		if peer.id != 0 {
 			buffer = appendWords(buffer, uint64(peer.id), peer.number, peer.token)
@@ -70,7 +70,7 @@ func (s *incarnations) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// cutIncarnations inverts incarnations.appendTo.
+// cutIncarnations inverts incarnations.encode.
 func cutIncarnations(data []byte) (s incarnations, remainder []byte, err error) {
 	const headerSize, ownSize, peerSize = 3, 16, 24
 	if len(data) < headerSize || data[0] != formatVersionWithIncarnations {
@@ -160,7 +160,7 @@ func (r *Replica) encodeKnownIncarnations() []byte {
 	if own := r.incarnations.own; own.number != 0 && r.id.isValid() && r.durableRevision >= r.ownRevision {
 		known.peers[known.selectPeerIndex(r.id, &r.membership)] = peerIncarnation{r.id, own}
 	}
-	return known.appendTo(nil)
+	return known.encode()
 }
 
 // inheritIncarnations stores those of known that a joining replica's predecessor may have echoed. m is the membership of their reporter.

@@ -99,7 +99,7 @@ func TestImageOfAnUnannouncedIncarnationTakesAnother(t *testing.T) {
 	c.partition(c.nodes[0])
 	c.nodes[0].start(disk.TrustProven)
 	c.runFor(100 * time.Millisecond)
-	c.failBack(disk.TrustUnproven, func(original *testNode) {
+	c.failBack(disk.TrustUnproven, func(*testNode) {
 		clear(c.isCut)
 		c.waitForConvergence()
 		c.runFor(100 * time.Millisecond)

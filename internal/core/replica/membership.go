@@ -173,7 +173,7 @@ func (m metadata) encodeMetadata() []byte {
 	if m.isReplaced {
 		isReplaced = 1
 	}
-	return append(appendWords(append(m.incarnations.appendTo(nil), m.membership.encode()...), uint64(m.id), isReplaced), m.hostState...)
+	return append(appendWords(append(m.incarnations.encode(), m.membership.encode()...), uint64(m.id), isReplaced), m.hostState...)
 }
 
 func decodeMetadata(data []byte) (metadata, error) {
