@@ -13,7 +13,7 @@ the clocks. An epoch's approvals advance it to their own time. That replaces the
 
 The first version had three flaws: [approvals](bug-epoch-approvals-confirm-wrong-clocks.md), [the first read](bug-idle-read-precedes-expiries.md) and [expired calls](bug-expired-call-confirms-wrong-clocks.md).
 
-**What remains.** A new cluster has no log time to compare with, so wrong clocks at its first start lock it, before it holds funds. A client whose clock is ahead by the same amount still locks the shard. Log time cannot be set back then: the ledger has dropped the day's totals and the remembered
+**What remains.** A client whose clock is ahead by the same amount still locks the shard. Log time cannot be set back then: the ledger has dropped the day's totals and the remembered
 rejections, so that would reopen spent caps and expired requests. `sim.TestShardServesAfterAClientsClockWasAheadToo` is an expected failure.
 
 **Tests.** `sim.TestShardServesAfterClocksThatStayedAhead`, `TestShardServesAfterALastingStepOfTheClocksAndARebuild`, `TestReservationExpiresAfterARestartWithoutAClient`, `TestIdleClusterStartsAnEpoch`.
