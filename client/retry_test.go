@@ -220,6 +220,8 @@ func TestConnectChecksConfig(t *testing.T) {
 func TestOutageCostsFewAttemptsAndEndsForAllCalls(t *testing.T) {
 	const callCount, savedAttemptCount, probeInterval = 200, 32, 100 * time.Millisecond
 	f := newFixture(t)
+	// Signing 200 payments takes as long as the CPUs need. A test in package retry bounds the SDK's own wait.
+	f.agent.SetTimeout(5 * time.Minute)
 	var attemptCount atomic.Int32
 	f.intercept(func(int, *http.Request, func() reply) reply {
 		attemptCount.Add(1)
