@@ -246,5 +246,14 @@ func TestOutageCostsFewAttemptsAndEndsForAllCalls(t *testing.T) {
 	if actual, limit := attemptCount.Load(), callCount+savedAttemptCount+int32(time.Since(start)/probeInterval); actual > limit {
 		t.Errorf("%d calls made %d attempts, expected at most %d", callCount, actual, limit)
 	}
-	f.intercept(func(_ int, _ *http.Request, forward func() reply) reply { return forward() })
+	outageEnd := time.Now()
+	checkFirstRetry := sync.OnceFunc(func() {
+		if actual, limit := time.Since(outageEnd), 29*time.Second; actual > limit {
+			t.Errorf("the first retry came %v after the outage, expected at most %v", actual, limit)
+		}
+	})
+	f.intercept(func(_ int, _ *http.Request, forward func() reply) reply {
+		checkFirstRetry()
+		return forward()
+	})
 }

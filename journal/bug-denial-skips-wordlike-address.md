@@ -12,3 +12,5 @@ Pieces of unequal length are still judged by their changes of case, because any 
 **Cost.** A remark such as "sent... then" is an error.
 
 **Test.** `policyfile.TestEveryAbbreviatedOrGroupedSolanaAddressIsAnError`.
+
+`policyfile.TestShortPrefixInARemarkIsAnError` is an expected failure for what remains open.

@@ -11,3 +11,5 @@
 **Cost.** Up to three more rejected submissions. A builder whose blockhash never changes cannot resume a payment after 35 s.
 
 **Tests.** `client.TestOutageDoesNotRenewFixedBytes`, `client.TestNewCallDoesNotRenewFixedBytes`, `retry.test.ts` and `unsettleable.test.ts`.
+
+`client.TestAnotherProcessDoesNotRenewFixedBytes` is an expected failure for what remains open.

@@ -13,3 +13,5 @@
 **Cost.** A stopped withdrawal needs a new request ID. A stolen admin key can stop withdrawals until it is removed, as it could stop authorized ones.
 
 **Test.** `ledger.TestFreezeDiscardsPendingWithdrawals`, `ledger.TestDelayedVotesDoNotReviveAFrozenWithdrawal` and `ledger.TestPlatformFreezeKeepsPendingWithdrawals`.
+
+`ledger.TestFreezeStopsTheWithdrawalOfAnotherAdminWithQuorumOne` is an expected failure for what remains open.

@@ -11,3 +11,5 @@
 **Cost.** The raised limit counts toward `max_fee_wei` and the fee caps.
 
 **Tests.** `client.TestBuilderRaisesAGasLimitThatUSDCExceeds` and `unsettleable.test.ts`.
+
+`client.TestOwnBytesWithAGasLimitThatUSDCExceedsAreInvalid` is an expected failure for what remains open.

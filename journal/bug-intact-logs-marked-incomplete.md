@@ -13,3 +13,5 @@
 **Cost and limits.** One state key while the two differ. A state of entry version 2 lacks it, and matches if the log has committed all its entries, as after any stop or 100 ms without a write.
 
 **Tests.** `node.TestTimestampsBehindLogTimeShowWhetherAStateHasAppliedALog`. `node.TestCommittedStateOfEntryVersion2MatchesItsLogBehindLogTime`.
+
+**Still open.** A state of entry version 2 with uncommitted entries behind log time counts as incomplete. `node.TestUncommittedStateOfEntryVersion2MatchesItsLogBehindLogTime` is an expected failure.

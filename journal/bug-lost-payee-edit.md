@@ -22,3 +22,5 @@ Counting every lost payment as unlisted would be simpler, but would use up that 
 After a recovery, a payment to an unlisted payee reads one more key, and on the day of the list up to two more for each provisional payee.
 
 **Tests.** `ledger.TestLostPaymentCountsAsUnlistedInEitherOrder`, `TestRepeatedRemovalOfAPayeeUsesTheUnlistedCaps` and `TestAgentLimitsWaitForTheAgentsOfLostPayments`.
+
+**Still open.** The default of a line without that key can refuse an allowed payment. "Add the payee, then pay" and "pay, then add" give the same list and edit, so no default is right for both. `ledger.TestLostPaymentToAPayeeOfALostEditUsesNoUnlistedCap` is an expected failure.

@@ -7,3 +7,5 @@
 **Why it is open.** Take two lost histories: A pays and is rotated to B; or A is rotated to B, returns and pays. An admin who repeats the changes before the list sends the same requests for both, and B must inherit the payment in the first. So no rule is exact on these inputs, and the ledger takes the side on which no cap is exceeded. A line would have to name its position among the lost rotations, which agents' records and the chain do not hold. That was not built.
 
 **Test.** `ledger.TestLostPaymentAfterARollbackCountsOnlyForItsAgent` expects the failure.
+
+`ledger.TestLostPaymentOfAKeyThatWasAddedAgainCountsForNoSuccessor` is an expected failure for what remains open.

@@ -13,3 +13,5 @@
 **Cost.** One more round trip for such an answer, and one byte for each payment in a request for receipts. A new client gets an unknown outcome for it from earlier nodes.
 
 **Test.** `client.TestForgedFailureIsNoVerdict`, `ledger.TestOnlyAFailureHasAFailureVerdict`, and TypeScript's `retry.test.ts`.
+
+`client.TestOneNodeCannotHideAFreezeFromARead` is an expected failure for what remains open.

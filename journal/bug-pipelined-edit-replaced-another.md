@@ -15,3 +15,5 @@
 **Cost.** A program that builds policies from its own copy, or uses an earlier Go SDK, gets 409 after another key's edit or rotation. About 12 stored bytes for each edited policy.
 
 **Test.** `ledger.TestPipelinedEditUndoesNoOtherEdit`, `ledger.TestPipelinedEditUndoesNoRotationOrHashedEdit`, and TypeScript's `seenstate.test.ts`.
+
+`ledger.TestPipelinedEditsOfTwoProgramsWithOneKeyConflict` is an expected failure for what remains open.

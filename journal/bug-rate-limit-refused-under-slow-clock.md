@@ -13,3 +13,5 @@
 **Cost.** A client with a fast clock gets 429 for a payment that would be refused. Each such answer counts toward the wallet's daily refusals.
 
 **Test.** `ledger.TestRateLimitRefusesNothingForGoodWhileLogTimeLags`.
+
+**Still open.** While log time lags, an allowed payment gets 429 until the window slides. `ledger.TestRateLimitFollowsThePaymentsTimestampWhileLogTimeLags` is an expected failure.

@@ -11,3 +11,5 @@
 **Cost.** One more RPC call a second for each payee in the relay, and two for each payment of the command line, and three for each of an SDK.
 
 **Tests.** `relay.TestPayeeMustOwnItsTokenAccount`, `client.TestBuilderPaysOnlyAnAccountThatThePayeeOwns`, `x402.TestOfferWhosePayeeLostItsAccountIsNotPayable` and `unsettleable.test.ts`.
+
+`client.TestBuilderWithOnlyBlockhashesPaysNoReassignedAccount` is an expected failure for what remains open.

@@ -15,3 +15,5 @@ help, because an image contains it too. It takes a counter that cannot be restor
 - A false `vouch` is the second run above.
 
 **Tests.** `sim.TestThreeOperatorsSignAfterAReboot` and `sim.TestUndetectedRollbacksLoseNoPayment` are expected to fail. The second shows the loss that trusting a rebooted disk would allow.
+
+`sim.TestUndetectedRollbacksLoseOnlyPaymentsAfterTheImage` is an expected failure for what remains open.

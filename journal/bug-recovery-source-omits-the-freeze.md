@@ -15,3 +15,5 @@ No fix was built. It needs the requirement in the recovery's own signed entry, a
 
 **Tests.** `sim.TestSourceOfARecoveryCannotOmitTheFreeze`, `sim.TestSourceOfARecoveryCannotOmitDroppedSeals` and `sim.TestRecoveryWithSeveralEntriesStopsNoReplica`. Every simulated recovery runs with the check.
 `sim.TestNodesWithoutTheApprovalSignNothingWithoutTheFreeze` is an expected failure.
+
+**Also open, by reading.** A replica checks only the latest recovery of its log. A source that holds an approved but unapplied plan with a later time can use that plan, which turns the check off. It was not reproduced.

@@ -17,3 +17,5 @@
 **Cost.** `inspect` verifies a state twice if its shard has such a copy. The rebuild marker is no longer empty.
 
 **Tests.** `storage.TestRepairRestoresTheEntriesBeforeADiscardedOne`, `storage.TestRepairRestoresAQuarantinedReplica`, `storage.TestRepairRestoresADamagedReplicaOnlyOnce` and `storage.TestRepairRestoresAQuarantinedStoreUnlessItIsReplaced`.
+
+`storage.TestRepairRestoresTheShardsThatOnlyAQuarantinedStoreHas` expects the first remainder.

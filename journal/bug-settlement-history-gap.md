@@ -13,3 +13,5 @@ The range starts an hour before the payment, and ends 300 blocks after a block t
 **Cost.** Up to 1,000 downloads for a wallet with an expired payment, and about 40 calls for the blocks, which the payments of a run share. A server that lists transactions without serving them no longer proves an expiry.
 
 **Tests.** `settlement.TestGapInTheHistoryDoesNotProveExpiry`, `settlement.TestGapWhoseTransfersSumToZeroDoesNotProveExpiry`, `settlement.TestMissingBlockOfABusyWalletDoesNotProveExpiry` and `settlement.TestOnlyMissingBlocksNearAPaymentPreventExpiry`.
+
+`settlement.TestBlocksOfAnotherBackendDoNotProveExpiry` is an expected failure for what remains open.

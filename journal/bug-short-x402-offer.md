@@ -13,3 +13,5 @@
 **Cost.** An authorization can outlast its offer by 6 s. A seller with such an offer has only 1 to 2 s to settle, and a slower one still rejects a counted payment.
 
 **Tests.** `x402.TestShortOfferIsSignedWithTheValidityThatFacilitatorsNeed` and `sellers.test.ts`.
+
+`x402.TestSellerWithAShortOfferHasAllOfItToSettle` is an expected failure for what remains open.

@@ -11,3 +11,5 @@
 **Still open.** A lone certificate at the start only logs a warning. Development clusters have one, and it looks the same as one that lacks all its intermediates.
 
 **Test.** `node.TestRenewalWithoutItsUpperIntermediateIsHeldWithoutACAFile` and `node.TestIncompleteChainIsReportedAfterARestartWithoutACAFile`.
+
+`node.TestLoneCertificateWithoutItsIntermediateIsReported` is an expected failure for what remains open.

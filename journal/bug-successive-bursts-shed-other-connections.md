@@ -9,3 +9,5 @@
 **Cost.** None: the budget's size is the same.
 
 **Test.** `server.TestSuccessiveBurstsOfManyConnectionsShedNoOther`.
+
+**Still open.** Bursts on several hundred connections fill the reserve too. `server.TestBurstsOfAThousandConnectionsShedNoOther` is an expected failure.

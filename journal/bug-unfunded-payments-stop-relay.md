@@ -11,3 +11,5 @@
 **Cost.** One business can use four fifths of the gas balance at a time.
 
 **Tests.** `relay.TestOneBusinessLeavesGasForOthers` and `relay.TestSeveralBusinessesLeaveGasForOthers`.
+
+`relay.TestThousandBusinessesLeaveRoomForAnother` is an expected failure for what remains open.

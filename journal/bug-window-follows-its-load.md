@@ -39,3 +39,5 @@ All ran on eight cores, without the bound. Each figure is one run.
 | All five restart, two of them far behind | 6,415 and 4,785 late calls; none with S, C and the bound | The first leader comes 0.8 s after the start. One node that caught up took about two cores and a leader 0.6, whose window stayed near 130. Mask shares took up to 430 ms. |
 | Base without a pool, at 100 Mbit/s, 70 ms and 200/s | 4.4 s including the restart, and at most 1.8 s from 3 s later | The limit began at up to 49 and settled at 26. Nothing was shed on arrival for 3 s. |
 | Two nodes at a tenth of their CPU, on Base | 1.68 s | The fork check waits 400 ms repeatedly. Both nodes reported a recovery at CPU delays of 2 s, and two healthy nodes lost all their shards to the third. d752e942 addresses those two. |
+
+`intake.TestShortOutageNearTheCapacityShedsNoLaterCall` is an expected failure for what remains open.

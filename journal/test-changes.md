@@ -202,3 +202,34 @@ A further model, which wrote none of these changes, read their diffs. Its verdic
 | `node.TestUnknownRootNeitherStopsNorHidesARenewal` | Accepted, but the initial chain and its renewal now give the same report, so that step no longer shows that the renewal causes it. |
 | `settlement.TestGapWhoseTransfersSumToZeroDoesNotProveExpiry` | Accepted, with a narrower fault: the server also omits the slots from `getBlocks`. A server that lists blocks whose transactions its history lacks is not covered by this test. |
 | `cli.TestMCPAndSettlementOnTestnet`, `offers.test.ts` | Stricter: both outcomes are required, and the expired payment settles without a mock. |
+
+# Independent check of the tests that changed after c67f8f72, and of removed tests
+
+A further model, which wrote none of these changes, read their diffs up to ee24f0ca. It ran the three tests that it repaired, which pass without a change of the system.
+
+| Change | Verdict |
+| --- | --- |
+| `recovery.TestSecondRecoveryWithinAnHourGetsALaterTime` adds the approver's report. | **Weaker.** That report had the correct time, so the slow clock no longer put the reports before the stored plan. Both reporters are now slow. |
+| `client.TestOutageCostsFewAttemptsAndEndsForAllCalls` has a timeout of 5 minutes, not 30 s. | **Slightly weaker.** The new test in `retry` bounds all 200 calls by 130 ms, but not a pause that package `client` adds. The first retry must now come within 29 s. No test bounds the CPU time of those 200 payments, which was the intent. |
+| `policyfile.TestParseWalletIDsAcceptsUUIDsWithoutAFlag` is gone. | A first ID needs a declaration by design, but **no test of that parser had UUIDs any more.** `TestParseWalletIDsKeepsUUIDsOnceTheHeaderIsKnown` has them. |
+| `client.TestReadWithholdsAnAddressWithThreeHolders`, `ledger.TestDiscardedSealCountsOnceForItsAgent`, `recovery.TestSecondRecoveryWithoutStoredApprovalsGetsALaterTime` are plain tests. | Stricter: lists and searches, both sides of the cap, and the refusal before the later time. The first and the last have an expected failure for their remainder. |
+| Three tests in `client` opt in to unconfirmed addresses. | As strict. Their assertions need the address, and the default has its own test. |
+| `e2e.TestDamagedLogIsNoVoterAndIsRebuilt` passes `--allow-missing-reports`. | Stricter: it first requires the refusal. It no longer reverses the reports, which the other users of `approveRecovery` still do. |
+| `e2e.TestKeyEpochFinishesBesideALostShard` contains an expected failure. | As strict. Every later step still runs. |
+| `relay.TestRenewalExtendsOnlyAHoldThatHasNotEnded`, `sim.TestSourceOfARecoveryCannotOmitTheFreeze`, `node.TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster` | As strict. They follow new helpers and a new field, with the same expectations. |
+| `cli.TestDenialCommandsStateTheirEffect`, `chainrpc.TestTokenAccountIsNoPayee`, `ledger.TestChangeCrossesABoundedNumberOfRotations`, `recovery.test.ts`, `unsettleable.test.ts` | Stricter: every earlier case remains. |
+| The samples and the digest of peer protocol 11 | As strict. The samples have the two new fields, and the released digests are unchanged. |
+| `ledger.TestUnattendedPasskeysFreezeOutlastsAnOutage` | Only its name changed. |
+| `retry.TestCallBeyondItsLanesRateEndsWithinTwoSeconds` is an expected failure again, and `TestBacklogThatStopsGrowingFailsNoCall` is gone. | Accepted. Both followed a fix that [was undone](bug-runaway-waits-in-its-sdk.md). |
+
+Seven other tests of c04f5ebe no longer exist under their names.
+
+| Removed | Replacement | Verdict |
+| --- | --- | --- |
+| `ledger.TestOnlyARepeatedFreezeNeedsItsID` | `TestEveryUnfreezeNeedsTheFreezeID` | Stricter |
+| `ledger.TestEditWithAnEarlierStartDoesNotLiftARepeatedFreeze` | `TestEditWithAnEarlierStartLiftsNoFreeze` | Stricter |
+| `ledger.TestFirstRestrictionMustBeRepeatedBeforeTheUnfreeze` | `TestRecoveryAwaitsThePlatformEvenBeforeItsFirstRestriction` | Stricter |
+| `ledger.TestDelayedRecordOfEntryVersion2IsInThePeriodOfItsEvent` | `TestUntilFindsADelayedRecordOfEntryVersion2` | Stricter, as above |
+| `storage.TestArchivedBackupOfUnknownOriginIsRefused` | `TestArchivedBackupOfUnknownOriginIsQuarantined`, `TestInitRefusesAnArchivedBackupOfUnknownOrigin` | As strict, as above |
+| `receipt.test.ts`, a refusal from before a recovery needs no receipt | The same refusal with a failure's receipt | Stricter |
+| `accuracy.test.js`, any approver completes a payment after its tier is lowered | The payment is approved at once, and is signed | As exact, for an outcome that a fix changed |

@@ -51,8 +51,8 @@ func TestSecondRecoveryWithinAnHourGetsALaterTime(t *testing.T) {
 		first := writeApproval(t, p[1], reports)
 		if hasSlowClock {
 			p[0].now = func() time.Time { return time.Now().Add(-maxNewestReportAge / 2) }
-			reports[0] = newReport(p[0], 9)
-			reports = append(reports, newReport(p[1]))
+			p[1].now = p[0].now // A report with the correct time would give a later plan without the stored approval.
+			reports = []*Report{newReport(p[0], 9), newReport(p[1])}
 		}
 		expectIgnoredApproval(t, p[1], p[1].settings.KeyFile+approvedInfix, reports...)
 		if second := writeApproval(t, p[1], reports, first).Plans[0]; second.Time <= first.Plans[0].Time || second.Term <= first.Plans[0].Term {
