@@ -14,6 +14,6 @@ help, because an image contains it too. It takes a counter that cannot be restor
   take all five operators after every power loss, and still miss three restored machines.
 - A false `vouch` is the second run above.
 
-**Tests.** `sim.TestThreeOperatorsSignAfterAReboot` and `sim.TestUndetectedRollbacksLoseNoPayment` are expected to fail. The second shows the loss that trusting a rebooted disk would allow.
+**Tests.** `sim.TestThreeOperatorsSignAfterAReboot` and `sim.TestUndetectedRollbacksLoseOnlyPaymentsAfterTheImage` are expected to fail. The second shows the loss that trusting a rebooted disk would allow.
 
 `sim.TestUndetectedRollbacksLoseOnlyPaymentsAfterTheImage` is an expected failure for what remains open.
