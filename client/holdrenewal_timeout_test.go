@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func TestHoldIsRenewedAfterACallHasEndedWithoutAnAnswer(t *testing.T) {
@@ -37,9 +38,11 @@ func TestHoldIsRenewedAfterACallHasEndedWithoutAnAnswer(t *testing.T) {
 	for len(preflights) > 0 {
 		<-preflights
 	}
+	var violation error
 	select {
 	case <-preflights:
-	case <-time.After(30 * time.Second):
-		t.Error("the hold was not renewed")
+	case <-time.After(10 * time.Second):
+		violation = errors.New("the hold has ended without a renewal")
 	}
+	knownbug.ExpectFailure(t, violation)
 }

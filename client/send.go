@@ -13,6 +13,10 @@ import (
 // preflightLifetime is how long after a preflight its payment may be signed. The relay holds the funds for 10 s.
 const preflightLifetime = 8 * time.Second
 
+// holdRenewalInterval paces further preflights while a submission has no answer. A payment that is sealed in time can
+// be signed after an outage, so its funds must stay held until then.
+const holdRenewalInterval = 3 * time.Second
+
 // SettledPayment is a payment that a finalized block has executed.
 type SettledPayment struct {
 	*api.Payment
@@ -55,7 +59,6 @@ func (w *Wallet) Send(ctx context.Context, requestID string, intent api.Intent, 
 // Deliver gives a signed payment or withdrawal of USDC to relay, and waits until a finalized block decides it. Every
 // error is an [*UnsettledError]. The relay continues after ctx has ended.
 func (w *Wallet) Deliver(ctx context.Context, payment *api.Payment, relay *Relay) (*SettledPayment, error) {
-	w.stopHoldRenewal(payment.RequestID)
 	request := &api.DeliveryRequest{Payment: *payment, HonorsRetryAfter: true}
 	request.Payment.Intent.Description, request.Payment.Withdrawal = "", nil // The relay needs no description.
 	for last := (api.Settlement{Detail: "the relay has reported no block yet"}); ; {
@@ -124,6 +127,20 @@ func (b relayBuilder) BuildTransaction(ctx context.Context, address api.Address,
 		FeePayer:     plan.FeePayer, ComputeUnitLimit: plan.ComputeUnitLimit, ComputeUnitPrice: plan.ComputeUnitPrice,
 		CreatePayeeAccount: plan.CreatePayeeAccount && b.relay.CreatePayeeAccount, WalletPaysRent: true,
 	}.BuildTransaction(ctx, address, requestID, intent)
+}
+
+// startHoldRenewal calls renewHold, which may be nil, every holdRenewalInterval until stop is called.
+func startHoldRenewal(ctx context.Context, renewHold func(context.Context)) (stop context.CancelFunc) {
+	if renewHold == nil {
+		return func() {}
+	}
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for ctxtime.Sleep(ctx, holdRenewalInterval) == nil {
+			renewHold(ctx)
+		}
+	}()
+	return stop
 }
 
 // findStoredTransaction lets a retry pass a failed preflight, which the payment's own effect on the balance can cause.

@@ -34,7 +34,7 @@ var unsignedBuilds, _ = lru.New[string, time.Time](4096) // Only a size below 1 
 type buildTerms struct {
 	// maxLifetime shortens the time in which they may be signed.
 	maxLifetime time.Duration
-	// renewHold, unless it is nil, is called every holdRenewalInterval until the cluster has answered or the bytes have expired.
+	// renewHold, unless it is nil, is called every holdRenewalInterval until the cluster has answered.
 	renewHold func(ctx context.Context)
 }
 
@@ -135,13 +135,9 @@ func (w *Wallet) submitFreshTransactions(ctx context.Context, s submission, buil
 		}
 		lifetime := max(min(w.computeLifetime(s.Transaction, builtAt)-startedAt.Sub(firstBuiltAt), terms.maxLifetime), 0)
 		s.validUntil, s.latestTimestamp = builtAt.Add(lifetime).UnixMilli(), latestTimestamp
-		stopRenewal := w.startHoldRenewal(s.requestID, terms.renewHold)
+		stopRenewal := startHoldRenewal(ctx, terms.renewHold)
 		payment, err := w.submitOrResume(ctx, s)
-		if terms.renewHold != nil && errors.Is(err, ErrOutcomeUnknown) {
-			time.AfterFunc(w.computeValidity(s.Transaction, builtAt, maxBlockhashValidity)-time.Since(startedAt), stopRenewal)
-		} else {
-			stopRenewal()
-		}
+		stopRenewal()
 		rejection, _ := errors.AsType[*api.Problem](err)
 		if rejection == nil || rejection.Code != api.ProblemTransactionRejected {
 			return payment, noRepetition, err
@@ -168,23 +164,18 @@ func (w *Wallet) submitFreshTransactions(ctx context.Context, s submission, buil
 // computeLifetime returns how long after builtAt, in the cluster's time, transaction is worth signing.
 func (w *Wallet) computeLifetime(transaction []byte, builtAt time.Time) time.Duration {
 	lifetime := w.client.transactionLifetime
-	validity := w.computeValidity(transaction, builtAt, lifetime+2*expiryMargin)
+	if w.address.Chain != api.ChainBase {
+		return lifetime
+	}
+	terms, err := evm.DecodeReplayTerms(transaction)
+	if err != nil || terms.Authorization == nil {
+		return lifetime
+	}
+	validity := time.Unix(int64(terms.Authorization.ValidBefore), 0).Sub(builtAt)
 	if validity > 2*expiryMargin {
 		validity -= expiryMargin
 	}
 	return min(max(validity, 0), lifetime)
-}
-
-// computeValidity returns how long after builtAt an authorization is valid, and defaultValidity for any other transaction.
-func (w *Wallet) computeValidity(transaction []byte, builtAt time.Time, defaultValidity time.Duration) time.Duration {
-	if w.address.Chain != api.ChainBase {
-		return defaultValidity
-	}
-	terms, err := evm.DecodeReplayTerms(transaction)
-	if err != nil || terms.Authorization == nil {
-		return defaultValidity
-	}
-	return time.Unix(int64(terms.Authorization.ValidBefore), 0).Sub(builtAt)
 }
 
 func (w *Wallet) buildTransaction(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) ([]byte, error) {

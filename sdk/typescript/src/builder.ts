@@ -39,7 +39,7 @@ export interface TransferRequest {
   maxValiditySeconds?: number;
   /** Shortens the time after this build in which its bytes may be signed. */
   limitLifetime?: (milliseconds: number) => void;
-  /** Has `renewHold` called every few seconds until the cluster has answered for these bytes, or they expire. */
+  /** Has `renewHold` called every few seconds until the cluster has answered the submission of these bytes. */
   setHoldRenewal?: (renewHold: HoldRenewal) => void;
 }
 

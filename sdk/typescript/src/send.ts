@@ -15,7 +15,6 @@ import {
   RelayError,
   wrapErrorAfterEffect,
 } from "./errors.js";
-import { stopHoldRenewal } from "./holdrenewal.js";
 import type { List } from "./list.js";
 import { postToRelay, type Relay } from "./relay.js";
 import type { TransferOptions } from "./solanatransfer.js";
@@ -102,7 +101,6 @@ export class PaymentSender {
   }
 
   async deliverPayment(payment: SignedPayment, relay: Relay, signal?: AbortSignal): Promise<SettledPayment> {
-    stopHoldRenewal(this.wallet.address, payment.request_id);
     // The relay needs no description.
     const body = {
       payment: { ...payment, intent: { ...payment.intent, description: undefined }, withdrawal: undefined },

@@ -1,5 +1,7 @@
 // When to submit a payment again, with a later timestamp or fresh bytes.
 
+import { setTimeout as sleep } from "node:timers/promises";
+
 import { runUntilAborted, runWithSignals } from "./abort.js";
 import { findExpiryTime } from "./authorization.js";
 import type { HoldRenewal, TransferRequest } from "./builder.js";
@@ -12,7 +14,6 @@ import {
   withUnknownOutcome,
   wrapErrorAfterEffect,
 } from "./errors.js";
-import { MAX_BLOCKHASH_VALIDITY_MS, startHoldRenewal } from "./holdrenewal.js";
 import type { Payment } from "./types.js";
 
 /**
@@ -31,6 +32,8 @@ const CLOCK_MARGIN_SECONDS = 5;
  * valid for about a minute, of which finalization has taken 13 s.
  */
 const TRANSACTION_LIFETIME_MS = 35_000;
+/** A payment that is sealed in time can be signed after an outage, so a relay must hold its funds until then. */
+const HOLD_RENEWAL_INTERVAL_MS = 3000;
 
 /** Maps Solana bytes that a call has left unsigned to their first build, so that a later call keeps their age. */
 const unsignedBuilds = new BoundedCache<number>(4096);
@@ -138,14 +141,10 @@ export class TransactionSubmitter<Request extends TransferRequest> {
     const fullLifetimeMs = computeLifetimeMs(isBase ? findExpiryTime(bytes) - builtAt : Infinity);
     const lifetimeMs = Math.max(Math.min(fullLifetimeMs - ageMs, maxLifetimeMs), 0);
     const validUntil = builtAt + lifetimeMs;
-    const stopRenewal = renewHold && startHoldRenewal(request.wallet.address, request.requestId, renewHold);
-    let renewalEndsAt = 0;
+    const stopRenewal = renewHold && startHoldRenewal(renewHold);
     try {
       return { payment: await this.send({ bytes, validUntil, latestTimestamp: this.#latestTimestamp, signal }) };
     } catch (rejection) {
-      if (!(rejection instanceof ProblemError)) {
-        renewalEndsAt = startedAt + (isBase ? findExpiryTime(bytes) - builtAt : MAX_BLOCKHASH_VALIDITY_MS);
-      }
       if (!(rejection instanceof ProblemError) || rejection.code !== "transaction_rejected") {
         throw rejection;
       }
@@ -164,13 +163,27 @@ export class TransactionSubmitter<Request extends TransferRequest> {
       }
       throw error;
     } finally {
-      stopRenewal?.(renewalEndsAt - performance.now());
+      stopRenewal?.();
     }
   }
 }
 
 function formatBuildKey(bytes: Uint8Array): string {
   return Buffer.from(bytes).toString("latin1");
+}
+
+/** Calls `renewHold` at intervals until the result is called. A failed renewal does not end the submission. */
+function startHoldRenewal(renewHold: HoldRenewal): () => void {
+  const controller = new AbortController();
+  const { signal } = controller;
+  void (async () => {
+    while (!signal.aborted) {
+      await sleep(HOLD_RENEWAL_INTERVAL_MS, undefined, { signal })
+        .then(() => renewHold(signal))
+        .catch(() => undefined);
+    }
+  })();
+  return () => controller.abort();
 }
 
 /** Returns how long bytes that expire after `validityMs` are worth signing. */

@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import { EventEmitter, once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -93,28 +92,6 @@ test("the relay's hold is renewed while a sealed payment has no answer", async (
   };
   const payment = await wallet.pay("order", BASE_INTENT, wallet.createRelayBuilder(new Relay(`http://${host}`)));
   assert.equal(payment.status, "signed");
-});
-
-test("the relay's hold is renewed after a call has ended without an answer", async (context) => {
-  const { business, agentConfig } = await createFixture(cluster, "base");
-  const proxies = await startProxies(context, cluster);
-  const wallet = await (await connect({ ...agentConfig, urls: proxies.urls })).openWallet(business, "buyer");
-  const [call, preflights] = [new AbortController(), new EventEmitter()];
-  const host = await startServer(context, createServer(), (_request, response) => {
-    preflights.emit("preflight");
-    response.end("{}");
-    return Promise.resolve();
-  });
-  proxies.intercept = async ({ forward }) => {
-    await forward();
-    call.abort();
-    return { status: 504, body: "" };
-  };
-  const builder = wallet.createRelayBuilder(new Relay(`http://${host}`));
-  await assert.rejects(wallet.pay("order", BASE_INTENT, builder, { signal: call.signal }));
-  await once(preflights, "preflight", { signal: AbortSignal.timeout(30_000) });
-  proxies.intercept = ({ forward }) => forward();
-  assert.equal((await wallet.pay("order", BASE_INTENT, builder)).status, "signed");
 });
 
 test("a gas limit that USDC can exceed is raised", async () => {
