@@ -55,7 +55,7 @@ type Config struct {
 	RecoveryTimes map[int]uint64
 	// OnRecovery, if set, should store its argument as the next RecoveryTimes. The client calls it once for each recovery that it
 	// verifies, one call at a time, and uses no answer of the recovered log before it returns. It must not call the cluster.
-	OnRecovery func(recoveryTimes map[int]uint64)
+	OnRecovery func(recoveryTimes map[int]uint64) `json:"-"`
 	// RootCAs verifies the nodes' TLS certificates; nil selects the system's roots.
 	RootCAs *x509.CertPool
 	// Key signs requests. It may be nil if each caller uses [Client.WithKey].
