@@ -12,6 +12,6 @@ ready. `approve --offline` lists the node's own store, and refuses a missing seg
 
 **Cost.** A replacement waits while the stores of two continuing operators are down. `approve --offline` needs the bucket's credentials.
 
-**Limit.** Peers report missing segments for a whole node, so a segment that is lost everywhere disables the online check for that node's other shards too.
+**Limit.** Peers report completeness for a whole node. With `--abandon-unconfirmed`, a segment that is lost everywhere therefore disables the online check for that node's other shards too.
 
 **Tests.** `sim.TestReplacementWaitsForThreeContinuingCopiesOfTheHistory`, `sim.TestSegmentThatNoOperatorHasPreventsNoReplacement`, `e2e.TestOfflineReplacementNeedsTheApproversHistorySegments`.

@@ -6,11 +6,16 @@
 
 **Cause.** The [checks of the history](bug-epoch-removes-last-history-holder.md) refused only if the departing operator was a known holder.
 
-**Fix.** Without three complete continuing operators, the departing one counts as a holder until it reports missing segments of that shard. `--abandon-unconfirmed` overrides that, for an operator that is gone.
+**Fix.** Without three complete continuing operators, the departing one counts as a holder until it reports that it lacks exactly the segments that the continuing node lacks.
+`--abandon-unconfirmed` overrides that, for an operator that is gone.
 
-**What remains.** Operators report whether they lack segments, not which. A departing operator that lacks one segment may still have the last copy of another. No fix was tried yet, and
-`sim.TestReplacementWaitsForTheLastCopyAtAnIncompleteOperator` expects the failure.
+| Attempt | Result |
+| --- | --- |
+| Report whether a replica lacks any segment | A departing operator that lacked one segment was removed with the last copy of another. |
+| Report the list of missing segments | Not built. A rebuilt node lacks millions, and the status is sent many times a second. |
+| Report a digest of that set | Kept. Replicas copy from each other until both lack only what neither has, so equality is enough. The departing operator's digest leaves out damaged objects, whose other pages may be the last. |
 
-**Cost.** One byte for each shard in a peer's status.
+**Cost.** One to ten bytes for each shard in a peer's status. If a segment is lost everywhere, a replacement also waits until the departing operator has copied what it lacks.
 
-**Tests.** `sim.TestReplacementWaitsForAStoppedOperatorThatHasTheLastSegments` and `health.TestDepartingOperatorWithUnknownHistoryCountsAsAHolder`.
+**Tests.** `sim.TestReplacementWaitsForAStoppedOperatorThatHasTheLastSegments`, `sim.TestReplacementWaitsForTheLastCopyAtAnIncompleteOperator`,
+`history.TestDigestsShowWhetherAnotherReplicaHasAMissingSegment` and `health.TestDepartingOperatorWithUnknownHistoryCountsAsAHolder`.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,10 +21,12 @@ const (
 type restorer struct {
 	isListing, isListed     bool
 	listedAt, nextListingAt time.Duration
-	// missing holds the segments in waiting, and those that are being copied.
+	// missing holds the segments in waiting, and those that are being copied. The value is true once a listing has found no object.
 	missing     map[Segment]bool
 	missingSize int
-	waiting     []waitingCopy
+	// missingDigest covers the keys of missing, and absentDigest those whose value is true.
+	missingDigest, absentDigest SetDigest
+	waiting                     []waitingCopy
 	// nextCopyAt delays all copies after a failure of the store.
 	nextCopyAt time.Duration
 }
@@ -34,26 +37,53 @@ type waitingCopy struct {
 	startAt time.Duration
 }
 
-func (r *restorer) addMissing(segments []Segment) {
+// A SetDigest identifies a set of segments, as the XOR of the first 64 bits of their roots. That of the empty set is zero.
+type SetDigest uint64
+
+// toggle adds segment to the set, or removes it.
+func (d *SetDigest) toggle(segment Segment) {
+	*d ^= SetDigest(binary.BigEndian.Uint64(segment.Root[:]))
+}
+
+func (r *restorer) isMissing(segment Segment) bool {
+	_, isMissing := r.missing[segment]
+	return isMissing
+}
+
+func (r *restorer) addMissing(segments []Segment, areAbsent bool) {
 	if len(segments) > 0 && len(r.missing) == 0 {
 		r.missing = map[Segment]bool{}
 	}
 	for _, segment := range segments {
-		if !r.missing[segment] {
-			r.missing[segment], r.missingSize, r.waiting = true, r.missingSize+segment.Size, append(r.waiting, waitingCopy{Segment: segment})
+		if !r.isMissing(segment) {
+			r.missing[segment], r.missingSize, r.waiting = false, r.missingSize+segment.Size, append(r.waiting, waitingCopy{Segment: segment})
+			r.missingDigest.toggle(segment)
+		}
+		if areAbsent && !r.missing[segment] {
+			r.missing[segment] = true
+			r.absentDigest.toggle(segment)
 		}
 	}
 }
 
+func (r *restorer) removeMissing(segment Segment) {
+	if r.missing[segment] {
+		r.absentDigest.toggle(segment)
+	}
+	r.missingDigest.toggle(segment)
+	r.missingSize -= segment.Size
+	delete(r.missing, segment)
+}
+
 // startListing requires the mutex. One lost object suggests more, so it makes a listing of every shard due.
 func (s *State) startListing() {
-	if slices.ContainsFunc(s.suspects, func(segment Segment) bool { return !s.missing[segment] }) {
+	if slices.ContainsFunc(s.suspects, func(segment Segment) bool { return !s.isMissing(segment) }) {
 		s.lastLossAt = s.now
 	}
 	if s.lastLossAt > s.listedAt {
 		s.nextListingAt = min(s.nextListingAt, s.listedAt+s.getRetryDelay())
 	}
-	s.addMissing(s.suspects)
+	s.addMissing(s.suspects, false)
 	s.suspects = nil
 	if s.isListing || s.now < s.nextListingAt || !s.listings.tryAcquire(s.now) {
 		return
@@ -69,7 +99,7 @@ func (s *State) startListing() {
 		} else if len(absent) > len(s.missing) {
 			s.config.Logger.Info("copying history segments from other nodes", "shard", s.shard, "count", len(absent))
 		}
-		s.addMissing(absent)
+		s.addMissing(absent, true)
 	})
 }
 
@@ -162,8 +192,7 @@ func (s *State) finishCopy(segment Segment, err error) {
 		return
 	}
 	s.suspects = slices.DeleteFunc(s.suspects, func(suspect Segment) bool { return suspect == segment })
-	delete(s.missing, segment)
-	s.missingSize -= segment.Size
+	s.removeMissing(segment)
 	s.CopiedBytes.Add(uint64(segment.Size))
 }
 

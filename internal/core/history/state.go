@@ -68,12 +68,20 @@ type Status struct {
 	IsListed bool
 	// MissingCount is the number of segments that the store lacks, and MissingSize their uncompressed size.
 	MissingCount, MissingSize int
+	// MissingDigest covers those segments. AbsentDigest leaves out the ones with a damaged object, which may have intact pages.
+	MissingDigest, AbsentDigest SetDigest
 	// NeedsFlush asks the caller to write its applied entries to the state at once, for the next eviction or export.
 	NeedsFlush bool
 }
 
 // IsComplete reports whether the store is known to have every segment.
 func (s Status) IsComplete() bool { return s.IsListed && s.MissingCount == 0 }
+
+// HasAllSegmentsOf reports whether the store is known to have every segment that another replica has, given that one's AbsentDigest.
+// It is false while the two lack different segments. Their copies from each other end that.
+func (s Status) HasAllSegmentsOf(absent SetDigest) bool {
+	return s.IsComplete() || s.IsListed && s.MissingDigest == absent
+}
 
 // GetState returns the summary that operators see.
 func (s Status) GetState() api.HistoryState {
@@ -97,7 +105,7 @@ func (s *State) Maintain(mayCopy bool) Status {
 	if mayCopy {
 		s.startCopies()
 	}
-	return Status{s.isListed, len(s.missing), s.missingSize, needsFlush}
+	return Status{s.isListed, len(s.missing), s.missingSize, s.missingDigest, s.absentDigest, needsFlush}
 }
 
 // getPollInterval returns the time between two searches for a closed segment.

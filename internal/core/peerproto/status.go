@@ -93,8 +93,8 @@ type ShardStatus struct {
 	IsReplaced bool
 	// IsDamaged says that the replica has damage that is not repaired yet, so some reads would fail under its leadership.
 	IsDamaged bool
-	// IsMissingSegments says that the sender is known to lack history segments of the shard.
-	IsMissingSegments bool
+	// AbsentSegments is the sender's history.Status.AbsentDigest.
+	AbsentSegments uint64
 	// Accused holds the operators that, as leaders, have let work become overdue: see package watchdog.
 	Accused cluster.OperatorSet
 	// Load is the number of requests per second that the sender coordinates in the shard.
@@ -140,7 +140,7 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 			data = binary.AppendUvarint(data, value)
 		}
 		data = append(codec.AppendBool(codec.AppendBool(data, shard.IsCaughtUp), shard.IsReplaced), shard.VoterNumbers[:]...)
-		data = codec.AppendBool(codec.AppendBool(append(data, byte(shard.Accused)), shard.IsDamaged), shard.IsMissingSegments)
+		data = binary.AppendUvarint(codec.AppendBool(append(data, byte(shard.Accused)), shard.IsDamaged), shard.AbsentSegments)
 	}
 	return data
 }
@@ -201,7 +201,7 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 		shard.IsCaughtUp, shard.IsReplaced = decoder.ReadBool(), decoder.ReadBool()
 		decoder.ReadFixed(shard.VoterNumbers[:])
 		shard.Accused, shard.IsDamaged = cluster.OperatorSet(decoder.ReadUint8()), decoder.ReadBool()
-		shard.IsMissingSegments = decoder.ReadBool()
+		shard.AbsentSegments = decoder.ReadUvarint()
 	}
 }
 

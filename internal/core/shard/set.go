@@ -199,7 +199,7 @@ func (s *Set) broadcastStatus() {
 		reported := peerproto.ShardStatus{
 			Shard: shard.id, Term: status.Term, Leader: status.Leader, IsCaughtUp: status.IsTrusted(), Accused: status.Accused,
 			IsReplaced: status.IsReplaced, IsDamaged: status.IsDamaged, Load: status.Load, Applied: status.Applied, BaseIndex: status.BaseIndex, WalletCount: status.WalletCount,
-			IsMissingSegments: status.History.MissingCount > 0,
+			AbsentSegments: uint64(status.History.AbsentDigest),
 		}
 		for i, voter := range status.Voters {
 			reported.VoterNumbers[i] = voter.Number()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
@@ -144,19 +145,19 @@ func (s *Set) checkOwnVoters(hash api.Hash, successor *cluster.Manifest) error {
 			return fmt.Errorf("shard %d: %w", id, err)
 		}
 		if departing := successor.SelectDepartingOperators(s.GetCredentials().Manifests.GetNewest()); departing != 0 && !status.History.IsComplete() {
-			return s.checkNoPeerHasHistory(id, departing, successor.AbandonsUnconfirmed)
+			return s.checkNoPeerHasHistory(id, status.History, departing, successor.AbandonsUnconfirmed)
 		}
 		return nil
 	})
 }
 
 // checkNoPeerHasHistory returns an error if this node could still copy the segments of shard id. One that no node has prevents no epoch.
-// Unless abandonsUnconfirmed, each of departing counts as a holder until it reports that it lacks segments too.
-func (s *Set) checkNoPeerHasHistory(id cluster.Shard, departing cluster.OperatorSet, abandonsUnconfirmed bool) error {
+// Unless abandonsUnconfirmed, each of departing counts as a holder until it reports that it lacks the same segments as own.
+func (s *Set) checkNoPeerHasHistory(id cluster.Shard, own history.Status, departing cluster.OperatorSet, abandonsUnconfirmed bool) error {
 	view := s.Peers.GetView()
 	for _, node := range view.ListReplicaNodes(id) {
 		replica := view.FindShardStatus(node, id)
-		if replica.IsCaughtUp && replica.IsMissingSegments {
+		if replica.IsCaughtUp && own.HasAllSegmentsOf(history.SetDigest(replica.AbsentSegments)) {
 			departing = departing.Without(node.Operator())
 		}
 		if node != s.config.Self && replica.IsCaughtUp && !view.GetPeer(node).Status.IsMissingHistory {
@@ -165,7 +166,7 @@ func (s *Set) checkNoPeerHasHistory(id cluster.Shard, departing cluster.Operator
 	}
 	if departing != 0 && !abandonsUnconfirmed {
 		return fmt.Errorf("shard %d: node %s may lack history segments of which operators %v may have the last copy: "+
-			"start their nodes and check each history_url, or have all approvers accept the loss with --abandon-unconfirmed", id, s.config.Self, departing.ListNumbers())
+			"start their nodes, check each history_url and wait for the copies, or have all approvers accept the loss with --abandon-unconfirmed", id, s.config.Self, departing.ListNumbers())
 	}
 	return nil
 }

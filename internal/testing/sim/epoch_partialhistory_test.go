@@ -1,13 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cuvane/cuvane/internal/core/peerproto"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func TestReplacementWaitsForTheLastCopyAtAnIncompleteOperator(t *testing.T) {
@@ -31,12 +28,13 @@ func TestReplacementWaitsForTheLastCopyAtAnIncompleteOperator(t *testing.T) {
 		for _, n := range s.nodes {
 			s.waitUntil(recoveryTimeout, "the node is ready", n.process.set.IsReady)
 		}
-		s.submitProposal(s.draftProposal(s.findNewestChain().GetNewest(), "rrrrn"))
-		s.runFor(3 * time.Second)
-		var violation error
-		if s.findNewestChain().GetNewest().Epoch != 0 && !slices.Contains(s.nodes[0].storage.segments.ListNames(), name) {
-			violation = errors.New("the epoch has removed the only holder of a segment")
+		s.requireNoCertificate("rrrrn")
+		for _, n := range s.nodes[:3] {
+			n.rewrite = nil
 		}
-		knownbug.ExpectFailure(t, violation)
+		s.waitForSwitch(1)
+		for _, n := range s.nodes[:3] {
+			s.require(slices.Contains(n.storage.segments.ListNames(), name), "node %v lacks the segment that only the departing operator had", n.id)
+		}
 	})
 }
