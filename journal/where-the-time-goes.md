@@ -55,7 +55,7 @@ Here a lone synchronous 4 KiB write took 0.31 ms and a loopback exchange 0.09 ms
 | `wide-area` | Every logged slow payment was in the first two seconds, just after the delay began. Most later seconds have a p99 of 250 to 300 ms. |
 | `one-business` | More work: one node led the shard for 74% of the payments. It used 1.44 cores, and the others 1.07 to 1.2. |
 | 18,000/s | One slower node, with a p99 of 426 ms. It signed half as much as the others, and all three logged slow payments were its own, two of them after 320 ms in its queue. |
-| 24,000/s | The queue: `verify` was the longest phase in 44 of 76 logged payments. 30,086 calls were late. The generator's two cores were also short, and it sent up to 1.6 s late, so this column does not show whether the nodes alone miss the 2 s. |
+| 24,000/s | The queue: `verify` was the longest phase in 44 of 75 logged payments. 30,086 calls were late. The generator's two cores were also short, and it sent up to 1.6 s late, so this column does not show whether the nodes alone miss the 2 s. |
 
 ## What stands in the way
 
