@@ -60,6 +60,9 @@ func TestLeaderWithABadLinkDelaysPaymentsInAtMostThreeOf150Seeds(t *testing.T) {
 // Retransmissions in a row make one or two seeds in 100 late. The test ends at the first, because any change of the protocol moves them.
 func TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit(t *testing.T) {
 	t.Parallel()
+	if isRaceBuild {
+		t.Skip("the search takes over 10 minutes under the race detector, which checks this scenario in the test above")
+	}
 	var violation error
 	for seed := uint64(0); seed < 600 && violation == nil; seed++ {
 		runScenario(t, seed, func(w *world) {
