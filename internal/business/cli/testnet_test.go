@@ -146,7 +146,7 @@ func startTestnetRPC(t *testing.T, transactionID string, tokenAccount solana.Pub
 		var slots [2]int64
 		switch _ = json.Unmarshal(call.Params, &slots); {
 		case call.Method == "getBlock":
-			results[call.Method] = fmt.Sprintf(`{"blockHeight":%d,"blockTime":%[1]d}`, slots[0])
+			results[call.Method] = fmt.Sprintf(`{"blockHeight":%d,"blockTime":%[1]d,"blockhash":%q,"signatures":[],"transactions":[]}`, slots[0], tokenAccount)
 		case call.Method == "getBlocks":
 			var blocks []string
 			for slot := slots[0]; slot <= slots[1]; slot++ {

@@ -102,21 +102,20 @@ type mockSolana struct {
 	hiddenCount atomic.Int32
 	// missingSlots has the blocks that the server lacks.
 	missingSlots slotRange
+	// blockhashSlot is the block that has the zero blockhash, and executionSlot the one that has all transactions.
+	blockhashSlot, executionSlot int64
 }
 
 func newMockSolana(wallet api.Address) *mockSolana {
 	account, _, _ := solana.FindAssociatedTokenAddress(wallet.Bytes, solana.MPK("EPjFWdd5AufqSSqeM2qN1xzybapC8G4wEGGkZwyTDt1v"))
-	m := &mockSolana{account: account.String(), history: []object{}, transactions: map[any]any{}}
+	m := &mockSolana{account: account.String(), history: []object{}, transactions: map[any]any{}, blockhashSlot: signedAt - 1, executionSlot: signedAt + 1}
 	m.methods = methods{
 		"getGenesisHash": "5eykt4UsFv8P8NJdTREpY1vzqKqZKvdpKuc147dw2N9d", "getSlot": finalizedAt, "getFirstAvailableBlock": 0,
 		"getBlockTime":     func(p []any) any { return int64(p[0].(float64)) },
 		"getTransaction":   func(p []any) any { return m.transactions[p[0]] },
 		"isBlockhashValid": newValidity(finalizedAt, false),
 		"getBlocks":        m.listBlocks,
-		"getBlock": func(p []any) any {
-			slot := int64(p[0].(float64))
-			return object{"blockTime": slot, "blockHeight": slot - (slot+skipPeriod-skippedRemainder)/skipPeriod}
-		},
+		"getBlock":         m.getBlock,
 		"getSignaturesForAddress": func(p []any) any {
 			if p[0] != m.account {
 				return errors.New("unexpected account")
@@ -154,6 +153,24 @@ func (m *mockSolana) listBlocks(p []any) any {
 		}
 	}
 	return slots
+}
+
+func (m *mockSolana) getBlock(p []any) any {
+	slot := int64(p[0].(float64))
+	var blockhash solana.Hash
+	binary.BigEndian.PutUint64(blockhash[24:], uint64(slot-m.blockhashSlot))
+	block := object{"blockTime": slot, "blockHeight": slot - (slot+skipPeriod-skippedRemainder)/skipPeriod, "blockhash": blockhash}
+	ids, transactions := []any{}, []any{}
+	if slot == m.executionSlot {
+		ids, transactions = slices.AppendSeq(ids, maps.Keys(m.transactions)), slices.AppendSeq(transactions, maps.Values(m.transactions))
+	}
+	switch p[1].(object)["transactionDetails"] {
+	case "signatures":
+		block["signatures"] = ids
+	case "full":
+		block["transactions"] = transactions
+	}
+	return block
 }
 
 func newValidity(slot int, isValid any) object {

@@ -19,6 +19,9 @@ import (
 // because Solana's block times are estimates that can fall behind.
 const historyMargin = time.Hour
 
+// maxTransactionVersion is the latest format that the server may return.
+const maxTransactionVersion = 1
+
 func getSearchStart(transfer *Transfer) int64 {
 	return transfer.Payment.CreatedAt.Add(-historyMargin).Unix()
 }
@@ -41,7 +44,8 @@ type solanaChecker struct {
 	mutex     sync.Mutex
 	histories map[chain.Account]*accountHistory
 	// spans maps a slotRange to its blockSpan.
-	spans sync.Map
+	spans   sync.Map
+	scanner *blockScanner
 }
 
 func newSolanaChecker(ctx context.Context, rpc *chainrpc.Client, network cluster.SolanaNetwork) (*solanaChecker, error) {
@@ -49,7 +53,7 @@ func newSolanaChecker(ctx context.Context, rpc *chainrpc.Client, network cluster
 	if err != nil {
 		return nil, err
 	}
-	c := &solanaChecker{rpc: rpc, chain: solanachain.NewForNetwork(network), histories: make(map[chain.Account]*accountHistory)}
+	c := &solanaChecker{rpc: rpc, chain: solanachain.NewForNetwork(network), histories: make(map[chain.Account]*accountHistory), scanner: newBlockScanner(rpc)}
 	if c.startSlot, err = chainrpc.Call[uint64](ctx, rpc, "getSlot", solanaOptions{Commitment: "finalized"}); err != nil {
 		return nil, err
 	}
@@ -124,5 +128,5 @@ func (c *solanaChecker) confirmAbsence(ctx context.Context, transfer *Transfer, 
 	if isConnected, err := history.hasConnectedBalances(ctx, transfer); err != nil || !isConnected {
 		return newResult(Unknown, "the server's transactions do not explain the balances of account %s, so its history has a gap", history.account), err
 	}
-	return c.confirmBlocksAreAvailable(ctx, transfer, finalizedSlot)
+	return c.confirmAbsenceFromBlocks(ctx, transfer, finalizedSlot)
 }

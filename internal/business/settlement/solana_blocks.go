@@ -2,7 +2,6 @@ package settlement
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
 )
@@ -18,7 +17,8 @@ type slotRange struct{ first, last uint64 }
 
 // blockSpan describes the blocks that the server has in one slotRange. It is zero if there is none.
 type blockSpan struct {
-	blockCount, lastSlot, lastHeight uint64
+	slots                []uint64
+	lastSlot, lastHeight uint64
 	// lastTime is zero if the server does not know it.
 	lastTime int64
 }
@@ -36,17 +36,11 @@ func (c *solanaChecker) fetchSpan(ctx context.Context, index, finalizedSlot uint
 		return blockSpan{}, err
 	}
 	lastSlot := slots[len(slots)-1]
-	block, err := chainrpc.Call[struct {
-		BlockHeight *uint64
-		BlockTime   int64
-	}](ctx, c.rpc, "getBlock", lastSlot, map[string]any{"commitment": "finalized", "transactionDetails": "none", "rewards": false})
+	header, err := c.scanner.loadHeader(ctx, lastSlot)
 	if err != nil {
 		return blockSpan{}, err
 	}
-	if block.BlockHeight == nil {
-		return blockSpan{}, fmt.Errorf("getBlock returned no blockHeight for slot %d: %w", lastSlot, chainrpc.ErrNoResult)
-	}
-	span := blockSpan{uint64(len(slots)), lastSlot, *block.BlockHeight, block.BlockTime}
+	span := blockSpan{slots, lastSlot, *header.BlockHeight, header.BlockTime}
 	c.spans.Store(bounds, span)
 	return span, nil
 }
@@ -85,32 +79,42 @@ func (c *solanaChecker) findSpanBefore(ctx context.Context, unixTime int64, fina
 	return low, true, nil
 }
 
-// confirmBlocksAreAvailable returns Expired if the server has every block that could hold transfer, whose blockhash is
-// invalid at finalizedSlot. A server reports a block that it lacks as a skipped slot, but only a block raises the height.
-func (c *solanaChecker) confirmBlocksAreAvailable(ctx context.Context, transfer *Transfer, finalizedSlot uint64) (Result, error) {
+// confirmAbsenceFromBlocks returns Expired if the server has every block that could hold transfer, whose blockhash is
+// invalid at finalizedSlot, and none has it. A server reports a block that it lacks as a skipped slot, but only a block raises the height.
+func (c *solanaChecker) confirmAbsenceFromBlocks(ctx context.Context, transfer *Transfer, finalizedSlot uint64) (Result, error) {
 	since, signedBefore := getSearchStart(transfer), transfer.Payment.DecidedAt.Add(clockMargin).Unix()
 	index, isFound, err := c.findSpanBefore(ctx, since, finalizedSlot)
 	if err != nil || !isFound {
 		return newResult(Unknown, "the server shows no history from before the payment; use an archive server"), err
 	}
 	var previous blockSpan
+	var slots []uint64 // It lists consecutive blocks.
 	// laterBlockCount counts blocks that follow the signature, and so the blockhash.
 	for laterBlockCount := uint64(0); laterBlockCount <= maxBlockhashAge && previous.lastSlot != finalizedSlot; index++ {
 		if index > finalizedSlot/spanSlotCount {
 			return newResult(Unknown, "the server lacks the blocks after slot %d", previous.lastSlot), nil
 		}
 		span, err := c.fetchSpan(ctx, index, finalizedSlot)
-		switch {
+		switch blockCount := uint64(len(span.slots)); {
 		case err != nil:
 			return Result{}, err
-		case span.blockCount == 0:
+		case blockCount == 0:
 			continue
-		case !span.endsBefore(since) && (previous.blockCount == 0 || span.lastHeight != previous.lastHeight+span.blockCount):
+		case slots == nil && span.endsBefore(since):
+			previous = span
+			continue
+		case previous.slots == nil || span.lastHeight != previous.lastHeight+blockCount:
 			return newResult(Unknown, "the server lacks blocks between slots %d and %d", previous.lastSlot, span.lastSlot), nil
 		case previous.lastTime >= signedBefore:
-			laterBlockCount += span.blockCount
+			laterBlockCount += blockCount
 		}
-		previous = span
+		previous, slots = span, append(slots, span.slots...)
+	}
+	if slots == nil {
+		return newResult(Unknown, "the server shows no blocks from after the payment"), nil
+	}
+	if slot, isFound, err := c.scanner.findTransfer(ctx, transfer, slots); err != nil || isFound {
+		return newResult(Unknown, "the block of slot %d has the transaction, but the server's history of the account omits it", slot), err
 	}
 	return newResult(Expired, "blockhash %s expired unused by slot %d", transfer.blockhash, finalizedSlot), nil
 }

@@ -158,7 +158,7 @@ func (h *accountHistory) listNewerEntries(ctx context.Context, slot uint64) erro
 
 // fetchTransaction also fills metaByID.
 func (h *accountHistory) fetchTransaction(ctx context.Context, id string) (*solana.Transaction, error) {
-	options := map[string]any{"commitment": "finalized", "encoding": "base64", "maxSupportedTransactionVersion": 1}
+	options := map[string]any{"commitment": "finalized", "encoding": "base64", "maxSupportedTransactionVersion": maxTransactionVersion}
 	answer, err := chainrpc.Call[struct {
 		Transaction solana.Data
 		Meta        transactionMeta

@@ -27,6 +27,10 @@ var genesisHashes = map[solanaNetwork]string{
 	solanaDevnet:  "EtWTRABZaYq6iMfeYKouRu166VU2xqa1wcaWoxPkrZBG",
 }
 
+func deriveBlockhash(slot int64) solana.Hash {
+	return solana.Hash(binary.BigEndian.AppendUint64([]byte(blockhashPrefix), uint64(slot)))
+}
+
 func hasBlockhashExpired(blockhash solana.Hash) bool {
 	slot, isIssued := bytes.CutPrefix(blockhash[:], []byte(blockhashPrefix))
 	return isIssued && getCurrentBlock()-int64(binary.BigEndian.Uint64(slot)) > blockhashLifetime
@@ -47,10 +51,9 @@ func (c *Chain) listSolanaMethods() map[string]rpcMethod {
 		"isBlockhashValid":            newReadMethod(c, func(blockhash solana.Hash) any { return addContext(!hasBlockhashExpired(blockhash)) }),
 		"getLatestBlockhash": newReadMethod(c, func(any) any {
 			slot := getCurrentBlock()
-			blockhash := solana.Hash(binary.BigEndian.AppendUint64([]byte(blockhashPrefix), uint64(slot)))
-			return addContext(object{"blockhash": blockhash, "lastValidBlockHeight": slot + blockhashLifetime})
+			return addContext(object{"blockhash": deriveBlockhash(slot), "lastValidBlockHeight": slot + blockhashLifetime})
 		}),
-		"getBlock":                newReadMethod(c, func(slot int64) any { return object{"blockHeight": slot, "blockTime": slot} }),
+		"getBlock":                c.getSolanaBlock,
 		"getBlocks":               listBlocks,
 		"getAccountInfo":          c.getAccountInfo,
 		"getSignatureStatuses":    newReadMethod(c, c.getSignatureStatuses),
@@ -131,14 +134,49 @@ func (c *Chain) getSolanaTransaction(p parameters) (any, error) {
 	if executed == nil {
 		return nil, err
 	}
+	return executed.describeTransaction()
+}
+
+func (c *Chain) getSolanaBlock(p parameters) (any, error) {
+	var slot int64
+	var options struct{ TransactionDetails string }
+	if err := p.decodeInto(&slot, &options); err != nil {
+		return nil, err
+	}
+	block := object{"blockHeight": slot, "blockTime": slot, "blockhash": deriveBlockhash(slot)}
+	if options.TransactionDetails == "none" {
+		return block, nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	ids, transactions := []solana.Signature{}, []object{}
+	for id, executed := range c.history.solanaByID {
+		if executed.slot != slot {
+			continue
+		}
+		transaction, err := executed.describeTransaction()
+		if err != nil {
+			return nil, err
+		}
+		ids, transactions = append(ids, id), append(transactions, transaction)
+	}
+	if options.TransactionDetails == "signatures" {
+		block["signatures"] = ids
+	} else {
+		block["transactions"] = transactions
+	}
+	return block, nil
+}
+
+func (t *solanaTransaction) describeTransaction() (object, error) {
 	var transaction solana.Transaction
-	if err := transaction.Message.UnmarshalWithDecoder(bin.NewBinDecoder(executed.message)); err != nil {
+	if err := transaction.Message.UnmarshalWithDecoder(bin.NewBinDecoder(t.message)); err != nil {
 		return nil, err
 	}
 	transaction.Signatures = make([]solana.Signature, transaction.Message.Header.NumRequiredSignatures)
-	copy(transaction.Signatures, executed.signatures)
+	copy(transaction.Signatures, t.signatures)
 	encoded, err := transaction.ToBase64()
-	return object{"slot": executed.slot, "transaction": []string{encoded, "base64"}, "meta": executed.describeBalances(transaction.Message.AccountKeys)}, err
+	return object{"slot": t.slot, "transaction": []string{encoded, "base64"}, "meta": t.describeBalances(transaction.Message.AccountKeys)}, err
 }
 
 func (c *Chain) sendSolanaTransaction(p parameters) (any, error) {

@@ -1,6 +1,9 @@
+import { createHash } from "node:crypto";
+
 import { getTokenDecoder } from "@solana-program/token";
 import {
   address,
+  getBase58Decoder,
   getCompiledTransactionMessageDecoder,
   getSignatureFromTransaction,
   lamports,
@@ -40,6 +43,10 @@ function getBlockTime(slot: number): number {
   return Math.floor((slot * SLOT_MS) / 1000);
 }
 
+function deriveBlockhash(slot: number): string {
+  return getBase58Decoder().decode(createHash("sha256").update(String(slot)).digest());
+}
+
 /** Adds slots, finality, a history and the expiry of blockhashes to LiteSVM, which executes the transactions. */
 class Validator {
   readonly solana = new LocalSolana();
@@ -59,7 +66,8 @@ class Validator {
     getRecentPrioritizationFees: () => [{ slot: this.#getSlot(), prioritizationFee: 50_000 }],
     getSlot: () => this.#getFinalizedSlot(),
     getBlockTime,
-    getBlock: (slot: number) => ({ blockHeight: slot, blockTime: getBlockTime(slot) }),
+    getBlock: (slot: number, options: { transactionDetails: string }) =>
+      this.#getBlock(slot, options.transactionDetails),
     getBlocks: (firstSlot: number, lastSlot: number) =>
       Array.from({ length: Math.min(lastSlot, this.#getFinalizedSlot()) - firstSlot + 1 }, (_, i) => firstSlot + i),
     getLatestBlockhash: () => this.#addContext(this.#issueBlockhash()),
@@ -94,10 +102,17 @@ class Validator {
   }
 
   #issueBlockhash(): object {
-    this.solana.svm.expireBlockhash();
-    const blockhash = this.solana.svm.latestBlockhash();
-    this.#slotByBlockhash.set(blockhash, this.#getSlot());
-    return { blockhash, lastValidBlockHeight: this.#getSlot() + BLOCKHASH_LIFETIME_SLOTS };
+    const slot = this.#getSlot();
+    this.#slotByBlockhash.set(deriveBlockhash(slot), slot);
+    return { blockhash: deriveBlockhash(slot), lastValidBlockHeight: slot + BLOCKHASH_LIFETIME_SLOTS };
+  }
+
+  #getBlock(slot: number, details: string): object {
+    const header = { blockHeight: slot, blockTime: getBlockTime(slot), blockhash: deriveBlockhash(slot) };
+    if (details === "none") return header;
+    const executions = [...this.#transactions].filter(([, executed]) => executed.slot === slot);
+    if (details === "signatures") return { ...header, signatures: executions.map(([id]) => id) };
+    return { ...header, transactions: executions.map(([, { encoded }]) => ({ transaction: [encoded, "base64"] })) };
   }
 
   #isBlockhashValid(blockhash: string, slot: number): boolean {
