@@ -1,6 +1,7 @@
 package policyfile
 
 import (
+	"cmp"
 	"fmt"
 	"html"
 	"iter"
@@ -19,7 +20,9 @@ const (
 	// minCandidateLength is that of the longer part of a Solana address that is split once.
 	minCandidateLength = 22
 	maxSolanaLength    = 44
-	baseDigitCount     = 40
+	// minPrefixLength is that of the shortest start of a Solana address that is recognized beside other text.
+	minPrefixLength = 8
+	baseDigitCount  = 40
 	// contextLength bounds the text beside a word that is examined, because a JSON file may be one line.
 	contextLength = 64
 	hexDigits     = "0123456789abcdefABCDEF"
@@ -37,8 +40,14 @@ var (
 	otherChainLabel = regexp.MustCompile(`(?i)(^|[^a-z0-9])(xbt|btc|bitcoin( cash)?|bch|bsv|btg|ltc|litecoin|doge(coin)?|dash|zec|zcash|xvg|xmr|monero|trx|tron|` +
 		`xrp|ripple|xlm|stellar|atom|cosmos|dot|polkadot|ton|ada|cardano|xtz|tezos|algo(rand)?)[^a-z0-9]*$`)
 	transactionLabel = regexp.MustCompile(`(?i)(tx|txn|txid|transaction|signature|hash)([ _-]?id)?s?[^a-z0-9]*$`)
-	base64Prefix     = regexp.MustCompile(`[\w-]*$`)
-	base64Suffix     = regexp.MustCompile(`^[\w-]*`)
+	// addressLabel matches the end of a column's header, a JSON key or an XML tag that announces an address.
+	addressLabel = regexp.MustCompile(`(?i)(address(es)?|wallets?|payees?|solana|\bsol)[^a-z]*$`)
+	// fieldName matches a text that ends with a JSON key or an XML tag.
+	fieldName = regexp.MustCompile(`":\s*"$|>$`)
+	// proseContext matches the text around "\x00" for a word of a sentence, but not for a part of a URL, a name or encoded data.
+	proseContext = regexp.MustCompile(`(^|[\s(\["'>,;:|])\x00[.:!?]?($|[\s)\]"'<,;|])`)
+	base64Prefix = regexp.MustCompile(`[\w-]*$`)
+	base64Suffix = regexp.MustCompile(`^[\w-]*`)
 )
 
 // A candidate is a run of ASCII letters and digits that may be an address or a damaged one.
@@ -90,6 +99,11 @@ func countTransitions(word string) (caseCount, digitCount int) {
 	return caseCount, digitCount
 }
 
+func hasRandomTransitions(word string) bool {
+	caseCount, digitCount := countTransitions(word)
+	return caseCount > 0 && caseCount+digitCount >= 3
+}
+
 // scanWords yields the bounds of each run of ASCII letters and digits.
 func scanWords(line string) iter.Seq2[int, int] {
 	return func(yield func(start, end int) bool) {
@@ -123,7 +137,7 @@ func scanCandidates(text string) iter.Seq[candidate] {
 					c.damage = "ends an address that spaces or line breaks split"
 				}
 				digits, hasPrefix := cutHexPrefix(c.text)
-				isCandidate := c.damage != "" || len(c.text) >= minCandidateLength || hasPrefix && len(digits) >= 8 && isHex(digits[:8])
+				isCandidate := c.damage != "" || c.mayBePrefix() || len(c.text) >= minCandidateLength || hasPrefix && len(digits) >= 8 && isHex(digits[:8])
 				if isCandidate && !yield(c) {
 					return
 				}
@@ -150,12 +164,22 @@ func (c candidate) findDamage() string {
 	endsFile := c.after == "" // Any other line ends with LF.
 	startsLine := strings.TrimSpace(c.before) == ""
 	if endsFile || startsLine && strings.TrimSpace(c.after) == "" {
-		caseCount, digitCount := countTransitions(c.text)
-		if startsLine && (isBasePrefix || endsFile) || len(c.text) >= 6 && caseCount > 0 && caseCount+digitCount >= 3 {
+		if startsLine && (isBasePrefix || endsFile) || len(c.text) >= 6 && hasRandomTransitions(c.text) {
 			return "may be a truncated address"
 		}
 	}
 	return ""
+}
+
+// mayBePrefix reports whether the candidate is a short word that reads like the start of a Solana address.
+func (c candidate) mayBePrefix() bool {
+	return len(c.text) >= minPrefixLength && len(c.text) < minCandidateLength && hasRandomTransitions(c.text) && isBase58(c.text) &&
+		!naturalWord.MatchString(c.text) && proseContext.MatchString(c.before+"\x00"+c.after) && !nameContext.MatchString(c.before+"\x00"+c.after)
+}
+
+// isOtherField reports whether the candidate fills a cell, a JSON string or an XML element that has no address's label, as a record's ID does.
+func (c candidate) isOtherField(columnHeader string) bool {
+	return c.isWholeValue() && (columnHeader != "" || fieldName.MatchString(c.before)) && !addressLabel.MatchString(cmp.Or(columnHeader, c.before))
 }
 
 // A fragmentWindow holds the latest short words that only spaces, hyphens or non-ASCII characters separate.
@@ -235,6 +259,10 @@ func (c candidate) classify(columnHeader, rowChain string) (api.Address, Omissio
 		return api.Address{}, OmissionChecksum, nil
 	case c.damage != "":
 		err = fmt.Errorf("%q %s, expected a whole address", c.text, c.damage)
+	case c.mayBePrefix() && c.isOtherField(columnHeader):
+		return api.Address{}, OmissionLabel, nil
+	case c.mayBePrefix():
+		err = fmt.Errorf("%q may be the start of a Solana address: complete it, or delete it", c.text)
 	case !c.resemblesAddress(isSingleCase):
 		return api.Address{}, OmissionFormat, nil
 	case c.hasOtherLabel(columnHeader, rowChain):

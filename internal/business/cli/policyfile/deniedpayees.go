@@ -38,7 +38,7 @@ const (
 	OmissionSelection OmissionReason = "selection"
 	// OmissionChecksum is for a word with the valid checksum of another chain's address.
 	OmissionChecksum OmissionReason = "checksum"
-	// OmissionLabel is for an invalid address that the file labels as another chain's, or as a transaction.
+	// OmissionLabel is for an invalid address that the file labels as another chain's, as a transaction, or as another field.
 	OmissionLabel OmissionReason = "label"
 	// OmissionFormat is for a long word whose alphabet and length rule out an address, and a part of one.
 	OmissionFormat OmissionReason = "format"

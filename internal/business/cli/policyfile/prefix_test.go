@@ -2,14 +2,49 @@ package policyfile
 
 import (
 	"errors"
+	"math/rand/v2"
+	"strings"
 	"testing"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func TestShortPrefixInARemarkIsAnError(t *testing.T) {
+	for text, isError := range map[string]bool{
+		"$B\nthe wallet $P is listed too\n": true, "$B\nfunds went to $P.\n": true, "$B (also $P)\n": true, "$B\n$P,a remark\n": true,
+		"Name,Address\nA,$B\nB,$P\n": true, "Name,Address,Note\nA,$B,see $P\n": true, `[{"address": "$B"}, {"address": "$P"}]`: true,
+		"<wallet>$B</wallet><wallet>$P</wallet>": true, `["$B", "$P"]`: true,
+		"ID,Address\n$P,$B\n": false, `[{"id": "$P", "address": "$B"}]`: false, "<uid>$P</uid><wallet>$B</wallet>": false,
+		"$B https://example.com/$P and @$P or $P@example.com\n": false, "$B by LockBitSupp of TradeNetSwapHub via Web3Auth, HRB123456X\n": false,
+	} {
+		_, err := parseDenialText(expandDeniedAddresses(strings.ReplaceAll(text, "$P", deniedSolana[:12])), DenialSelection{})
+		if isError && (err == nil || !strings.Contains(err.Error(), deniedSolana[:12])) || !isError && err != nil {
+			t.Errorf("%q gives %v, expected an error that names the prefix: %t", text, err, isError)
+		}
+	}
+}
+
+func TestMostRandomPrefixesAreErrors(t *testing.T) {
+	const sampleCount = 1000
+	random := rand.New(rand.NewPCG(5, 6))
+	for length, expectedCount := range map[int]int{12: 800, 16: 930, 21: 980} {
+		errorCount := 0
+		for range sampleCount {
+			if _, err := parseDenialText(deniedBase+"\nseen at "+generateAddress(random, api.ChainSolana)[:length]+" in May\n", DenialSelection{}); err != nil {
+				errorCount++
+			}
+		}
+		if errorCount < expectedCount {
+			t.Errorf("%d of %d prefixes of %d characters are errors, expected at least %d", errorCount, sampleCount, length, expectedCount)
+		}
+	}
+}
+
+// Some addresses start with any word of base58 letters.
+func TestPrefixThatReadsAsAWordIsAnError(t *testing.T) {
 	var failure error
-	if _, err := parseDenialText(deniedBase+"\nthe wallet "+deniedSolana[:12]+" is listed too\n", DenialSelection{}); err == nil {
+	if _, err := parseDenialText(deniedBase+"\nthe wallet Headquarters is listed too\n", DenialSelection{}); err == nil {
 		failure = errors.New("the prefix of a Solana address is skipped, expected an error")
 	}
 	knownbug.ExpectFailure(t, failure)
