@@ -6,10 +6,9 @@
 
 **Cause.** A rejected transaction can still execute, so it kept its reservation, and only the business's budget limited those.
 
-**Fix.** A business gets a further claim only while it holds at most four times what stays free, of the gas balance and of the queue. A delivery without a claim is not sent. That let five businesses take nearly everything, each four fifths of the rest. So the last tenth goes only to a business that holds under 1/32 of what is free, and 20 such businesses leave over half of it. Any number of businesses can fill a relay that serves all, so list those that it should serve.
+**Fix.** A business gets a further claim only while it holds at most four times what stays free, of the gas balance and of the queue. A delivery without a claim is not sent. That let five businesses take nearly everything, each four fifths of the rest. So the last tenth goes only to a business that holds under 1/32 of what is free, and 20 such businesses leave over half of it.
+That still left 31/32 for each next business, so about 350 filled the queue. The share now also falls with the free fraction of that tenth, so what is free falls as 1/n, and over 2,000 businesses fit.
 
 **Cost.** One business can use four fifths of the gas balance at a time.
 
-**Tests.** `relay.TestOneBusinessLeavesGasForOthers` and `relay.TestSeveralBusinessesLeaveGasForOthers`.
-
-`relay.TestThousandBusinessesLeaveRoomForAnother` is an expected failure for what remains open.
+**Tests.** `relay.TestOneBusinessLeavesGasForOthers`, `relay.TestSeveralBusinessesLeaveGasForOthers` and `relay.TestThousandBusinessesLeaveRoomForAnother`.

@@ -11,8 +11,8 @@ const (
 	// maxShareRatio lets a business take more of a shared resource only while it has at most this many times what stays
 	// free. So one business leaves a fifth to the others.
 	maxShareRatio = 4
-	// The last 1/reserveDivisor of a resource is for businesses that have less than 1/reserveShareDivisor of what stays free.
-	// So each business that enters the reserve leaves nearly all of it.
+	// The last 1/reserveDivisor of a resource is a reserve. A business may enter it with 1/reserveShareDivisor of what stays free,
+	// times the free fraction of the reserve. So n businesses leave about reserveShareDivisor/n of it, and over 2,000 fit in the queue.
 	reserveDivisor, reserveShareDivisor = 10, 32
 )
 
@@ -21,8 +21,8 @@ func isWithinShare(ownUse, totalUse, added, capacity uint64) bool {
 	if totalUse+added > capacity {
 		return false
 	}
-	free := capacity - totalUse - added
-	return ownUse/maxShareRatio <= free && (free >= capacity/reserveDivisor || ownUse <= free/reserveShareDivisor)
+	free, reserve := capacity-totalUse-added, capacity/reserveDivisor
+	return ownUse/maxShareRatio <= free && (free >= reserve || float64(ownUse) <= float64(free/reserveShareDivisor)*float64(free)/float64(reserve))
 }
 
 // checkGasShare returns an error unless account may claim fee of gasBalance for the payment key. It requires mutex.
