@@ -70,12 +70,9 @@ func (n *Node) runCertificateTask(context.Context) error {
 			return fmt.Errorf("tls_cert_file = %q: the previous certificate stays in use: %w", n.settings.TLSCertFile, errors.Join(hostErr, defect))
 		}
 		n.certificate.Store(chain)
-		n.isCertificateRenewed = true
 		n.logger.Info("loaded a new certificate", "not_after", findChainExpiry(chain))
 	}
-	// Without tls_ca_file, an initial certificate that a private root has issued directly is no failure. A chain of
-	// intermediates is, because only its root shows that none is missing.
-	if defect == nil || rank == rankUnknownIssuer && n.settings.TLSCAFile == "" && !n.isCertificateRenewed {
+	if defect == nil {
 		return nil
 	}
 	return fmt.Errorf("tls_cert_file = %q is in use, but does not verify: %w", n.settings.TLSCertFile, defect)

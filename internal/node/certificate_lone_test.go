@@ -1,18 +1,13 @@
 package node
 
-import (
-	"errors"
-	"testing"
-
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
-)
+import "testing"
 
 func TestLoneCertificateWithoutItsIntermediateIsReported(t *testing.T) {
 	f := newCertificateFactory(t)
-	issuer := f.issueCertificate("issuer", nil, f.issueCertificate("root", nil, nil))
-	var failure error
-	if f.startNode(f.makeChain(issuer)).runCertificateTask(t.Context()) == nil {
-		failure = errors.New("the certificate task succeeds, although the chain lacks its intermediate")
-	}
-	knownbug.ExpectFailure(t, failure)
+	root := f.issueCertificate("root", nil, nil)
+	incomplete := f.makeChain(f.issueCertificate("issuer", nil, root))
+	f.checkRenewal(f.startNode(incomplete), incomplete, true, "needs every intermediate")
+	lone, withRoot := f.makeChain(root), f.makeChain(root, root)
+	f.checkRenewal(f.startNode(lone, root), lone, true, "")
+	f.checkRenewal(f.startNode(withRoot), withRoot, true, "")
 }

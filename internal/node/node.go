@@ -84,8 +84,6 @@ type Node struct {
 	scrubber       *scrubber
 	checkpointRate transferRate
 	segmentRate    transferRate
-	// isCertificateRenewed is set once the node has replaced its initial certificate. Only runCertificateTask uses it.
-	isCertificateRenewed bool
 	// baseIndexes holds each shard's disk.LogState.BaseIndex after the latest archive run.
 	baseIndexes []atomic.Uint64
 	// archiveSpace describes the file system of archive_dir as of its latest check, or is nil.

@@ -35,10 +35,11 @@ func createCertificateAuthority(certificateFile string) (*certificateAuthority, 
 	if err != nil {
 		return nil, err
 	}
-	return &certificateAuthority{certificate, key}, writePEM(certificateFile, "CERTIFICATE", encoded, 0o644)
+	return &certificateAuthority{certificate, key}, writePEM(certificateFile, "CERTIFICATE", 0o644, encoded)
 }
 
-// issueCertificate writes a server certificate for host and for the loopback interface.
+// issueCertificate writes a server certificate for host and for the loopback interface. The root follows it, so that
+// the node can verify the chain.
 func (ca *certificateAuthority) issueCertificate(host, certificateFile, keyFile string) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
@@ -61,10 +62,10 @@ func (ca *certificateAuthority) issueCertificate(host, certificateFile, keyFile 
 	if err != nil {
 		return err
 	}
-	if err := writePEM(keyFile, "PRIVATE KEY", encodedKey, 0o600); err != nil {
+	if err := writePEM(keyFile, "PRIVATE KEY", 0o600, encodedKey); err != nil {
 		return err
 	}
-	return writePEM(certificateFile, "CERTIFICATE", certificate, 0o644)
+	return writePEM(certificateFile, "CERTIFICATE", 0o644, certificate, ca.certificate.Raw)
 }
 
 func newCertificateTemplate(commonName string) *x509.Certificate {
@@ -76,6 +77,10 @@ func newCertificateTemplate(commonName string) *x509.Certificate {
 	}
 }
 
-func writePEM(path, blockType string, data []byte, mode os.FileMode) error {
-	return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data}), mode)
+func writePEM(path, blockType string, mode os.FileMode, blocks ...[]byte) error {
+	var text []byte
+	for _, data := range blocks {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data})...)
+	}
+	return os.WriteFile(path, text, mode)
 }
