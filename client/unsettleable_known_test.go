@@ -12,13 +12,13 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
-func TestOwnBytesWithAGasLimitThatUSDCExceedsAreInvalid(t *testing.T) {
+func TestOwnBytesWithTooLittleGasForANewPayeeAreInvalid(t *testing.T) {
 	network := evm.New(cluster.NewDefaultBaseSettings())
 	payment := chain.Transfer{Wallet: api.Address{Chain: api.ChainBase, Bytes: [32]byte{1}}, Payee: api.Address{Chain: api.ChainBase, Bytes: [32]byte{2}}, Amount: 1}
-	transaction := must(network.BuildTransaction(payment, evm.TransactionOptions{GasLimit: 34_000, MaxFeePerGas: 1}))
+	transaction := must(network.BuildTransaction(payment, evm.TransactionOptions{GasLimit: 46_000, MaxFeePerGas: 1}))
 	var violation error
-	if _, reason := network.Check(transaction, payment, chain.Limits{MaxFeeWei: 1e9, Now: time.Now().UnixMilli()}); reason == nil {
-		violation = errors.New("the cluster accepts a gas limit of 34,000")
+	if _, reason := network.Check(transaction, payment, chain.Limits{MaxFeeWei: 1e9, HasUSDCGasFloor: true, Now: time.Now().UnixMilli()}); reason == nil {
+		violation = errors.New("the cluster accepts a gas limit of 46,000")
 	}
 	knownbug.ExpectFailure(t, violation)
 }

@@ -35,6 +35,8 @@ type Limits struct {
 	AllowsUnexecutable bool
 	// AllowsUnexecutableSOL skips only those for a transfer of SOL, which entry version 3 added.
 	AllowsUnexecutableSOL bool
+	// HasUSDCGasFloor adds the one for the gas that USDC needs beyond any other token, which entry version 5 added.
+	HasUSDCGasFloor bool
 }
 
 // GetWidestLimits accepts each executable transaction that any policy can have accepted at now.

@@ -85,6 +85,7 @@ type evaluationPoint struct {
 func getChainLimits(wallet *policy.Wallet, now int64, version logformat.EntryVersion) chain.Limits {
 	limits := wallet.GetChainLimits(now)
 	limits.AllowsUnexecutable = !version.Has(rule.ExecutableTransactions)
+	limits.HasUSDCGasFloor = version.Has(rule.USDCGasFloor)
 	return limits
 }
 

@@ -37,6 +37,7 @@ func (l *Ledger) selectChange(b *state.Business, request *logformat.Request) *re
 func (l *Ledger) getWithdrawalLimits(withdrawal *api.Withdrawal, now int64) chain.Limits {
 	limits := policy.GetWithdrawalLimits(withdrawal, now)
 	limits.AllowsUnexecutableSOL = !l.hasRule(rule.ExecutableSOLTransfers)
+	limits.HasUSDCGasFloor = l.hasRule(rule.USDCGasFloor)
 	return limits
 }
 

@@ -61,7 +61,7 @@ type document interface {
 	// check returns nil if the document makes transfer on c, within limits.
 	check(c *Chain, transfer chain.Transfer, limits chain.Limits) *api.Reason
 	// checkExecutable returns a reason if the document fails in every state of the chain.
-	checkExecutable() *api.Reason
+	checkExecutable(hasUSDCGasFloor bool) *api.Reason
 	// describeTerms returns the fee and the validity of a document that check accepted.
 	describeTerms() chain.Accepted
 	// appendCompact appends the compact form that expands to this document if it is a standard one.
@@ -109,7 +109,7 @@ func (c *Chain) Check(transaction []byte, transfer chain.Transfer, limits chain.
 		reason = decoded.check(c, transfer, limits)
 	}
 	if reason == nil && !limits.AllowsUnexecutable {
-		reason = cmp.Or(c.checkReceivable(transfer.Payee), decoded.checkExecutable())
+		reason = cmp.Or(c.checkReceivable(transfer.Payee), decoded.checkExecutable(limits.HasUSDCGasFloor && transfer.Asset == nil))
 	}
 	if reason != nil {
 		return chain.Accepted{}, reason

@@ -207,4 +207,6 @@ const (
 	DroppedRequests Rule = 5
 	// A discarded seal that is reconciled on a later day counts once in the totals of its month and its agent.
 	MovedSeals Rule = 5
+	// A USDC transfer on Base is refused if its gas limit does not cover the storage accesses of that contract and its proxy.
+	USDCGasFloor Rule = 5
 )
