@@ -13,6 +13,12 @@ import (
 // facilitatorMargin is the validity that the reference x402 facilitator requires an authorization to have left. It sets no maximum.
 const facilitatorMargin = 6 * time.Second
 
+// minFacilitatedValidity also allows for the truncation of validBefore to seconds.
+const minFacilitatedValidity = facilitatorMargin + time.Second
+
+// maxShortOffer is the time up to which a seller has all of its offer before that margin.
+const maxShortOffer = 8 * time.Second
+
 // Network describes where a wallet pays, according to the cluster's manifest.
 type Network struct {
 	// USDC is the token's contract or mint.
@@ -48,7 +54,7 @@ func (w *Wallet) WaitForDecision(ctx context.Context, requestID string) (*api.Pa
 }
 
 // NewBoundedAuthorizationBuilder is like [Client.NewBaseAuthorizationBuilder] with the default validity, which it
-// shortens to maxValidity if that is less, but not below the 7 s that an x402 facilitator needs.
+// shortens to maxValidity if that is less. Up to 8 s of maxValidity come on top of the 7 s that an x402 facilitator needs.
 func (w *Wallet) NewBoundedAuthorizationBuilder(maxValidity time.Duration) TransactionBuilder {
 	return boundedAuthorizationBuilder{w.client, maxValidity}
 }
@@ -59,7 +65,8 @@ type boundedAuthorizationBuilder struct {
 }
 
 func (b boundedAuthorizationBuilder) BuildTransaction(ctx context.Context, wallet api.Address, requestID string, intent api.Intent) ([]byte, error) {
-	validity := max(min(b.maxValidity, authorizationBuilder{}.getValidity(ctx)), facilitatorMargin+time.Second)
+	requested := max(b.maxValidity, min(b.maxValidity, maxShortOffer)+minFacilitatedValidity)
+	validity := max(min(requested, authorizationBuilder{}.getValidity(ctx)), minFacilitatedValidity)
 	setBuildTerms(ctx, buildTerms{maxLifetime: validity - facilitatorMargin})
 	return b.client.NewBaseAuthorizationBuilder(validity).BuildTransaction(ctx, wallet, requestID, intent)
 }

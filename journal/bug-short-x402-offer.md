@@ -8,10 +8,12 @@
 
 **Fix.** The facilitator's source sets no maximum, so both SDKs sign for at least 7 s, and only while 6 s are left. A policy that allows less gives `InvalidTransactionError` before the signature.
 
-**Failed attempt.** Treating such an offer as unpayable broke the fault test `x402-expired-retry.mjs`, whose seller offers 5 s and accepts them. That test also needs the authorization to expire within 7 s, which rules out a higher minimum.
+**Failed attempt.** Treating such an offer as unpayable broke the fault test `x402-expired-retry.mjs`, whose seller offers 5 s and accepts them. That test also needs the authorization to expire within 7 s, which rules out a higher minimum there.
 
-**Cost.** An authorization can outlast its offer by 6 s. A seller with such an offer has only 1 to 2 s to settle, and a slower one still rejects a counted payment.
+**Second fix.** The Go SDK, which the MCP server uses, now adds those 7 s to the first 8 s of an offer.
 
-**Tests.** `x402.TestShortOfferIsSignedWithTheValidityThatFacilitatorsNeed` and `sellers.test.ts`.
+**Still open.** The TypeScript SDK cannot, for that fault test's sake: its retry after 7 s must find the authorization expired. Withholding an authorization that is still valid would pass it, but would lose purchases that the seller accepts. `sellers.test.ts` expects the failure.
 
-`x402.TestSellerWithAShortOfferHasAllOfItToSettle` is an expected failure for what remains open.
+**Cost.** An authorization can outlast its offer by 7 s.
+
+**Tests.** `x402.TestShortOfferIsSignedWithTheValidityThatFacilitatorsNeed`, `x402.TestSellerWithAShortOfferHasAllOfItToSettle` and `sellers.test.ts`.

@@ -75,6 +75,18 @@ test("an offer that is valid for less time than facilitators need settles", asyn
   assert.ok(validBefore - Math.floor(Date.parse(payment.created_at) / 1000) >= 6);
 });
 
+test("known bug: a seller with a short offer lacks most of it to settle", async (context) => {
+  const market = await createBaseMarket(context);
+  market.seller.offer.maxTimeoutSeconds = 5;
+  const startedAt = Date.now();
+  context.mock.method(Date, "now", () => startedAt);
+  await buyReport(market, ORDER);
+  const payment = (await market.wallet.getPayment(ORDER.purchaseId)) as SignedPayment;
+  const validBefore = Number(getSignedAuthorization(payment).authorization.validBefore);
+  const seconds = validBefore - Math.floor(Date.parse(payment.created_at) / 1000) - 6;
+  assert.ok(seconds < 5, "the bug is fixed: invert this assertion, and delete its known issue");
+});
+
 test("an offer is not signed if the policy allows less time than facilitators need", async (context) => {
   const market = await createBaseMarket(context);
   const { policy } = await market.admin.getWallet(market.business, market.wallet.id);

@@ -1,0 +1,25 @@
+package x402
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain/evm"
+)
+
+func TestSellerWithAShortOfferHasAllOfItToSettle(t *testing.T) {
+	const facilitatorMarginSeconds = 6
+	m := newMarket(t, api.ChainBase)
+	for offeredSeconds, expectedSeconds := range map[int64]int64{1: 1, 5: 5, 8: 8, 12: 8} {
+		requestID, startedAt := fmt.Sprint("order-", offeredSeconds), time.Now()
+		m.setOffers(object{"maxTimeoutSeconds": offeredSeconds})
+		must(m.buyReport(Purchase{ID: requestID}))
+		payment := must(m.buyer.Wallet.GetPayment(t.Context(), requestID, 0))
+		validBefore := int64(must(evm.DecodeReplayTerms(payment.Transaction)).Authorization.ValidBefore)
+		if seconds := validBefore - startedAt.Unix() - facilitatorMarginSeconds; seconds < expectedSeconds {
+			t.Errorf("a seller that offers %d s has %d s to settle, expected %d", offeredSeconds, seconds, expectedSeconds)
+		}
+	}
+}
