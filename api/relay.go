@@ -8,7 +8,7 @@ type RelayWallet struct {
 	Proof    AddressProof `json:"address_proof"`
 }
 
-// PreflightRequest is the body of a relay's POST /v1/preflight.
+// PreflightRequest is the body of a relay's POST /v1/preflight and POST /v1/holds.
 type PreflightRequest struct {
 	Wallet    RelayWallet `json:"wallet"`
 	RequestID string      `json:"request_id"`

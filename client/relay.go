@@ -40,7 +40,8 @@ type Relay struct {
 	url  *url.URL
 	http http.Client
 	// proofs maps a wallet's address to its api.AddressProof.
-	proofs sync.Map
+	proofs         sync.Map
+	abandonedHolds abandonedHolds
 }
 
 // NewRelay returns a client of the relay at relayURL. It sends no request.
@@ -50,7 +51,10 @@ func NewRelay(relayURL string) (*Relay, error) {
 		return nil, errors.New("the relay URL must start with http:// or https:// and name a host")
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxIdleRelayConnections, IdleConnTimeout: time.Minute}
-	return &Relay{url: parsed, http: http.Client{Transport: httppool.NewTransport(transport)}}, nil
+	return &Relay{
+		url: parsed, http: http.Client{Transport: httppool.NewTransport(transport)},
+		abandonedHolds: abandonedHolds{stopByKey: make(map[holdKey]*context.CancelFunc)},
+	}, nil
 }
 
 // RelayError reports that a relay cannot deliver a payment now, so this call had nothing signed. Remove the cause,

@@ -13,10 +13,6 @@ import (
 // preflightLifetime is how long after a preflight its payment may be signed. The relay holds the funds for 10 s.
 const preflightLifetime = 8 * time.Second
 
-// holdRenewalInterval paces further preflights while a submission has no answer. A payment that is sealed in time can
-// be signed after an outage, so its funds must stay held until then.
-const holdRenewalInterval = 3 * time.Second
-
 // SettledPayment is a payment that a finalized block has executed.
 type SettledPayment struct {
 	*api.Payment
@@ -115,10 +111,15 @@ func (b relayBuilder) BuildTransaction(ctx context.Context, address api.Address,
 	if err := b.wallet.callRelay(ctx, b.relay, "v1/preflight", &request.Wallet, request, &plan); err != nil {
 		return b.wallet.findStoredTransaction(ctx, requestID, err)
 	}
-	setBuildTerms(ctx, buildTerms{maxLifetime: preflightLifetime, renewHold: func(ctx context.Context) {
-		request.RenewsHold = true
-		_ = b.wallet.callRelay(ctx, b.relay, "v1/preflight", &request.Wallet, request, new(api.PreflightResult))
-	}})
+	setBuildTerms(ctx, buildTerms{
+		maxLifetime: preflightLifetime,
+		renewHold: func(ctx context.Context) {
+			renewal := *request
+			renewal.RenewsHold = true
+			_ = b.wallet.callRelay(ctx, b.relay, "v1/preflight", &renewal.Wallet, &renewal, new(api.PreflightResult))
+		},
+		keepFundsHeld: func() { b.wallet.keepFundsHeld(b.relay, *request) },
+	})
 	if address.Chain == api.ChainBase {
 		return b.wallet.client.NewBaseAuthorizationBuilder(0).BuildTransaction(ctx, address, requestID, intent)
 	}
@@ -127,20 +128,6 @@ func (b relayBuilder) BuildTransaction(ctx context.Context, address api.Address,
 		FeePayer:     plan.FeePayer, ComputeUnitLimit: plan.ComputeUnitLimit, ComputeUnitPrice: plan.ComputeUnitPrice,
 		CreatePayeeAccount: plan.CreatePayeeAccount && b.relay.CreatePayeeAccount, WalletPaysRent: true,
 	}.BuildTransaction(ctx, address, requestID, intent)
-}
-
-// startHoldRenewal calls renewHold, which may be nil, every holdRenewalInterval until stop is called.
-func startHoldRenewal(ctx context.Context, renewHold func(context.Context)) (stop context.CancelFunc) {
-	if renewHold == nil {
-		return func() {}
-	}
-	ctx, stop = context.WithCancel(ctx)
-	go func() {
-		for ctxtime.Sleep(ctx, holdRenewalInterval) == nil {
-			renewHold(ctx)
-		}
-	}()
-	return stop
 }
 
 // findStoredTransaction lets a retry pass a failed preflight, which the payment's own effect on the balance can cause.

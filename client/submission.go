@@ -36,6 +36,8 @@ type buildTerms struct {
 	maxLifetime time.Duration
 	// renewHold, unless it is nil, is called every holdRenewalInterval until the cluster has answered.
 	renewHold func(ctx context.Context)
+	// keepFundsHeld, unless it is nil, is called if the bytes may still be signed when their submission ends.
+	keepFundsHeld func()
 }
 
 // buildTermsKey is the context key of a *buildTerms.
@@ -138,6 +140,9 @@ func (w *Wallet) submitFreshTransactions(ctx context.Context, s submission, buil
 		stopRenewal := startHoldRenewal(ctx, terms.renewHold)
 		payment, err := w.submitOrResume(ctx, s)
 		stopRenewal()
+		if terms.keepFundsHeld != nil && (errors.Is(err, ErrOutcomeUnknown) || err == nil && payment.Status == api.StatusSigning) {
+			terms.keepFundsHeld()
+		}
 		rejection, _ := errors.AsType[*api.Problem](err)
 		if rejection == nil || rejection.Code != api.ProblemTransactionRejected {
 			return payment, noRepetition, err

@@ -20,6 +20,8 @@ type hold struct {
 	// rent is what the wallet pays for the payee's token account.
 	amount, fee, rent uint64
 	releaseTime       time.Time
+	// feeReleaseTime is the releaseTime of the latest renewal by a call that still waited for its payment.
+	feeReleaseTime time.Time
 	// isStored says that the store has a holdRecord for it.
 	isDelivered, isStored bool
 }

@@ -23,7 +23,7 @@ var nativeCoin = &chain.Asset{}
 // runPreflight returns an error if the payment could not be delivered now, so that no signature is wasted on it.
 // Its hold survives a crash.
 func (q *queue) runPreflight(ctx context.Context, request *api.PreflightRequest) (api.PreflightResult, error) {
-	if request.RenewsHold && q.extendHold(request) {
+	if request.RenewsHold && q.extendHold(request, false) {
 		return api.PreflightResult{}, nil
 	}
 	result, err := q.checkAndHoldFunds(ctx, request)

@@ -17,6 +17,7 @@ const maxBodySize = 32 << 10
 func (r *Relay) NewHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST /v1/preflight", newEndpoint(r.handlePreflight))
+	mux.Handle("POST /v1/holds", newEndpoint(r.handleAbandonedHold))
 	mux.Handle("POST /v1/deliveries", newEndpoint(r.handleDelivery))
 	mux.HandleFunc("GET /v1/status", func(writer http.ResponseWriter, request *http.Request) {
 		status, err := r.fetchStatus(request.Context())
@@ -61,6 +62,14 @@ func (r *Relay) handlePreflight(ctx context.Context, request *api.PreflightReque
 		return api.PreflightResult{}, err
 	}
 	return q.runPreflight(ctx, request)
+}
+
+func (r *Relay) handleAbandonedHold(ctx context.Context, request *api.PreflightRequest) (struct{}, error) {
+	q, err := r.authenticateWallet(ctx, &request.Wallet, request.RequestID, &request.Intent)
+	if err == nil && !q.extendHold(request, true) {
+		err = api.NewProblem(api.ProblemNotFound, "payment %q has been delivered, or its hold has ended", request.RequestID)
+	}
+	return struct{}{}, err
 }
 
 func (r *Relay) handleDelivery(ctx context.Context, request *api.DeliveryRequest) (api.Settlement, error) {

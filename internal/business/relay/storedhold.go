@@ -23,14 +23,15 @@ func (q *queue) formatHoldKey(key holdKey) string {
 
 // addHold requires mutex.
 func (q *queue) addHold(record holdRecord, account *gasAccount) {
-	key := holdKey{record.Wallet, record.RequestID}
+	key, releaseTime := holdKey{record.Wallet, record.RequestID}, time.Now().Add(preflightHoldDuration)
 	q.holds.setHold(key, hold{
-		account: account, amount: record.Amount, fee: record.Fee, rent: record.Rent, releaseTime: time.Now().Add(preflightHoldDuration), isStored: true,
+		account: account, amount: record.Amount, fee: record.Fee, rent: record.Rent, releaseTime: releaseTime, feeReleaseTime: releaseTime, isStored: true,
 	})
 }
 
-// extendHold reports whether request had a hold that has not ended.
-func (q *queue) extendHold(request *api.PreflightRequest) bool {
+// extendHold reports whether request had a hold that has not ended. If isAbandoned, no call waits for the payment, so the
+// hold gives up its fee in time: the abandoned calls of an outage would otherwise take all of their business's gas.
+func (q *queue) extendHold(request *api.PreflightRequest, isAbandoned bool) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	key, now := holdKey{request.Wallet.Address, request.RequestID}, time.Now()
@@ -38,7 +39,11 @@ func (q *queue) extendHold(request *api.PreflightRequest) bool {
 	if held.isDelivered || held.amount != uint64(request.Intent.Amount) || held.releaseTime.Before(now) {
 		return false
 	}
-	held.releaseTime = now.Add(preflightHoldDuration)
+	if held.releaseTime = now.Add(preflightHoldDuration); !isAbandoned {
+		held.feeReleaseTime = held.releaseTime
+	} else if held.feeReleaseTime.Before(now) {
+		held.fee = 0
+	}
 	q.holds.setHold(key, held)
 	return true
 }

@@ -39,8 +39,11 @@ export interface TransferRequest {
   maxValiditySeconds?: number;
   /** Shortens the time after this build in which its bytes may be signed. */
   limitLifetime?: (milliseconds: number) => void;
-  /** Has `renewHold` called every few seconds until the cluster has answered the submission of these bytes. */
-  setHoldRenewal?: (renewHold: HoldRenewal) => void;
+  /**
+   * Has `renewHold` called every few seconds until the cluster has answered the submission of these bytes, and
+   * `keepFundsHeld` if they may still be signed when it ends.
+   */
+  setHoldRenewal?: (renewHold: HoldRenewal, keepFundsHeld?: () => void) => void;
 }
 
 /** A `TransactionBuilder` that calls no method of its wallet. */

@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { runWithChildSignal } from "./abort.js";
-import { createAuthorizationBuilder } from "./authorization.js";
+import { createAuthorizationBuilder, DEFAULT_VALIDITY_SECONDS } from "./authorization.js";
 import type { TransferRequest, WalletIdentity } from "./builder.js";
 import type { CallOptions } from "./connection.js";
 import {
@@ -15,6 +15,7 @@ import {
   RelayError,
   wrapErrorAfterEffect,
 } from "./errors.js";
+import { keepFundsHeld } from "./holdrenewal.js";
 import type { List } from "./list.js";
 import { postToRelay, type Relay } from "./relay.js";
 import type { TransferOptions } from "./solanatransfer.js";
@@ -22,6 +23,10 @@ import type { AddressProof, Payment, SignedPayment, WalletDetails } from "./type
 
 /** How long after a preflight its payment may be signed. The relay holds the funds for 10 s. */
 const PREFLIGHT_LIFETIME_MS = 8000;
+/** Allows for an error in the estimate of the cluster's time. */
+const SEAL_MARGIN_MS = 2000;
+/** Exceeds the time in which Solana accepts a blockhash. */
+const MAX_BLOCKHASH_LIFETIME_MS = 90_000;
 
 /** A payment that a finalized block has executed. */
 export interface SettledPayment {
@@ -85,7 +90,10 @@ export class PaymentSender {
     }
     request.limitLifetime?.(PREFLIGHT_LIFETIME_MS);
     const renewal = { ...body, renews_hold: true };
-    request.setHoldRenewal?.((renewalSignal) => this.#callRelay(relay, "/v1/preflight", renewal, renewalSignal));
+    request.setHoldRenewal?.(
+      (renewalSignal) => this.#callRelay(relay, "/v1/preflight", renewal, renewalSignal),
+      () => this.#keepFundsHeld(relay, request.requestId, body),
+    );
     if (this.wallet.chain === "base") {
       return createAuthorizationBuilder()(request);
     }
@@ -98,6 +106,17 @@ export class PaymentSender {
       createPayeeAccount: relay.createPayeeAccount && plan.create_payee_account,
       walletPaysRent: true,
     })(request);
+  }
+
+  #keepFundsHeld(relay: Relay, requestId: string, body: object): void {
+    const { wallet } = this;
+    void keepFundsHeld(`${relay.url} ${wallet.address} ${requestId}`, {
+      renewHold: (signal) => this.#callRelay(relay, "/v1/holds", body, signal),
+      getPayment: (signal) => wallet.getPayment(requestId, { signal }),
+      sealDeadline: performance.now() + PREFLIGHT_LIFETIME_MS + SEAL_MARGIN_MS,
+      expiresAt:
+        performance.now() + (wallet.chain === "solana" ? MAX_BLOCKHASH_LIFETIME_MS : 1000 * DEFAULT_VALIDITY_SECONDS),
+    });
   }
 
   async deliverPayment(payment: SignedPayment, relay: Relay, signal?: AbortSignal): Promise<SettledPayment> {

@@ -1,7 +1,5 @@
 // When to submit a payment again, with a later timestamp or fresh bytes.
 
-import { setTimeout as sleep } from "node:timers/promises";
-
 import { runUntilAborted, runWithSignals } from "./abort.js";
 import { findExpiryTime } from "./authorization.js";
 import type { HoldRenewal, TransferRequest } from "./builder.js";
@@ -9,11 +7,13 @@ import { BoundedCache } from "./cache.js";
 import type { Connection } from "./connection.js";
 import {
   InvalidTransactionError,
+  OutcomeUnknownError,
   ProblemError,
   TimeoutError,
   withUnknownOutcome,
   wrapErrorAfterEffect,
 } from "./errors.js";
+import { startHoldRenewal } from "./holdrenewal.js";
 import type { Payment } from "./types.js";
 
 /**
@@ -32,8 +32,6 @@ const CLOCK_MARGIN_SECONDS = 5;
  * valid for about a minute, of which finalization has taken 13 s.
  */
 const TRANSACTION_LIFETIME_MS = 35_000;
-/** A payment that is sealed in time can be signed after an outage, so a relay must hold its funds until then. */
-const HOLD_RENEWAL_INTERVAL_MS = 3000;
 
 /** Maps Solana bytes that a call has left unsigned to their first build, so that a later call keeps their age. */
 const unsignedBuilds = new BoundedCache<number>(4096);
@@ -126,7 +124,8 @@ export class TransactionSubmitter<Request extends TransferRequest> {
     let maxLifetimeMs = Infinity;
     const limitLifetime = (milliseconds: number): void => void (maxLifetimeMs = milliseconds);
     let renewHold: HoldRenewal | undefined;
-    const setHoldRenewal = (renewal: HoldRenewal): void => void (renewHold = renewal);
+    let keepFundsHeld: (() => void) | undefined;
+    const setHoldRenewal: TransferRequest["setHoldRenewal"] = (...hooks) => void ([renewHold, keepFundsHeld] = hooks);
     const bytes = await runUntilAborted(
       () => build({ ...request, clusterTime: clock.estimateTime(), maxValiditySeconds, limitLifetime, setHoldRenewal }),
       signal,
@@ -143,8 +142,15 @@ export class TransactionSubmitter<Request extends TransferRequest> {
     const validUntil = builtAt + lifetimeMs;
     const stopRenewal = renewHold && startHoldRenewal(renewHold);
     try {
-      return { payment: await this.send({ bytes, validUntil, latestTimestamp: this.#latestTimestamp, signal }) };
+      const payment = await this.send({ bytes, validUntil, latestTimestamp: this.#latestTimestamp, signal });
+      if (payment.status === "signing") {
+        keepFundsHeld?.();
+      }
+      return { payment };
     } catch (rejection) {
+      if (rejection instanceof OutcomeUnknownError) {
+        keepFundsHeld?.();
+      }
       if (!(rejection instanceof ProblemError) || rejection.code !== "transaction_rejected") {
         throw rejection;
       }
@@ -170,20 +176,6 @@ export class TransactionSubmitter<Request extends TransferRequest> {
 
 function formatBuildKey(bytes: Uint8Array): string {
   return Buffer.from(bytes).toString("latin1");
-}
-
-/** Calls `renewHold` at intervals until the result is called. A failed renewal does not end the submission. */
-function startHoldRenewal(renewHold: HoldRenewal): () => void {
-  const controller = new AbortController();
-  const { signal } = controller;
-  void (async () => {
-    while (!signal.aborted) {
-      await sleep(HOLD_RENEWAL_INTERVAL_MS, undefined, { signal })
-        .then(() => renewHold(signal))
-        .catch(() => undefined);
-    }
-  })();
-  return () => controller.abort();
 }
 
 /** Returns how long bytes that expire after `validityMs` are worth signing. */

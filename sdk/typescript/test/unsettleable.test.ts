@@ -94,6 +94,43 @@ test("the relay's hold is renewed while a sealed payment has no answer", async (
   assert.equal(payment.status, "signed");
 });
 
+for (const isSealed of [true, false]) {
+  test(`the relay's hold outlasts a call until its payment is ${isSealed ? "delivered" : "known to be absent"}`, async (context) => {
+    const { business, agentConfig } = await createFixture(cluster, "base");
+    const proxies = await startProxies(context, cluster);
+    const wallet = await (await connect({ ...agentConfig, urls: proxies.urls })).openWallet(business, "buyer");
+    const state = { renewalCount: 0, isOutage: false, isDelivered: false };
+    const host = await startServer(context, createServer(), (request, response) => {
+      state.renewalCount += Number(request.url === "/v1/holds");
+      response.writeHead(state.isDelivered ? 404 : 200).end("{}");
+      return Promise.resolve();
+    });
+    const controller = new AbortController();
+    proxies.intercept = async ({ path, forward }) => {
+      if (path?.includes("valid_until")) {
+        await (isSealed ? forward() : Promise.resolve());
+        state.isOutage = true;
+        controller.abort();
+      }
+      return state.isOutage ? { status: 504, body: "" } : forward();
+    };
+    const builder = wallet.createRelayBuilder(new Relay(`http://${host}`));
+    await assert.rejects(wallet.pay("order", BASE_INTENT, builder, { signal: controller.signal }));
+    const isRenewedWithin = async (timeoutMs: number): Promise<boolean> => {
+      const [count, deadline] = [state.renewalCount, performance.now() + timeoutMs];
+      while (state.renewalCount === count && performance.now() < deadline) await sleep(20);
+      return state.renewalCount > count;
+    };
+    // Four renewals outlast the time in which the cluster can seal the payment.
+    for (let count = 0; count < (isSealed ? 6 : 4); count++) {
+      assert.ok(await isRenewedWithin(30_000), `the hold has ended after ${count} renewals`);
+      state.isOutage = count < 3;
+    }
+    state.isDelivered = isSealed;
+    for (let count = 0; await isRenewedWithin(4000); count++) assert.ok(count < 10, "the hold is still renewed");
+  });
+}
+
 test("a gas limit that USDC can exceed is raised", async () => {
   const { wallet } = await createFixture(cluster, "base");
   const fees = { nonce: 0, gas: 34_000n, maxFeePerGas: 1n, maxPriorityFeePerGas: 1n };
