@@ -71,7 +71,7 @@ func TestAbandonedBytesAreNotSignedAfterAPause(t *testing.T) {
 		cancel()
 		return reply{status: http.StatusGatewayTimeout}
 	})
-	body := api.PaymentRequest{Intent: newIntent(1), Transaction: must(transfer.BuildTransaction(ctx, f.wallet.Address(), "order", newIntent(1)))}
+	body := api.PaymentRequest{Intent: newIntent(1), Transaction: must(transfer.BuildTransaction(ctx, f.wallet.PayerAddress(), "order", newIntent(1)))}
 	if _, err := f.wallet.Pay(ctx, "order", body.Intent, client.PrebuiltTransaction(body.Transaction)); !errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Fatalf("Pay = %v, expected ErrOutcomeUnknown", err)
 	}

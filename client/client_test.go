@@ -55,7 +55,7 @@ func TestPay(t *testing.T) {
 			return submit(ctx, request)
 		}
 	})
-	intent, address := newIntent(12), f.wallet.Address()
+	intent, address := newIntent(12), f.wallet.PayerAddress()
 	intent.Description = "tickets <&> café"
 	first := must(f.wallet.Pay(ctx, "order-17", intent, transfer))
 	if !ed25519.Verify(address.Bytes[:], first.Transaction, first.Signature) || !bytes.HasSuffix(first.Transaction, []byte("order-17\x00")) {

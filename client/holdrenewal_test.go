@@ -41,7 +41,7 @@ func TestNewCallDoesNotRenewFixedBytes(t *testing.T) {
 		cancel()
 		return newProblemReply(api.ProblemUnavailable)
 	})
-	transaction := client.PrebuiltTransaction(must(transfer.BuildTransaction(ctx, f.wallet.Address(), "order", newIntent(1))))
+	transaction := client.PrebuiltTransaction(must(transfer.BuildTransaction(ctx, f.wallet.PayerAddress(), "order", newIntent(1))))
 	if _, err := f.wallet.Pay(ctx, "order", newIntent(1), transaction); err == nil {
 		t.Fatal("Pay succeeded during an outage")
 	}

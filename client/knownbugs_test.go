@@ -50,7 +50,7 @@ func TestBuilderWithOnlyBlockhashesPaysNoReassignedAccount(t *testing.T) {
 // The first call's valid_until bounds the bytes' real lifetime.
 func TestAnotherProcessDoesNotRenewFixedBytes(t *testing.T) {
 	f := newFixture(t)
-	transaction := client.PrebuiltTransaction(must(transfer.BuildTransaction(t.Context(), f.wallet.Address(), "order", newIntent(1))))
+	transaction := client.PrebuiltTransaction(must(transfer.BuildTransaction(t.Context(), f.wallet.PayerAddress(), "order", newIntent(1))))
 	submitInOutage := func() int64 {
 		var validUntil atomic.Int64
 		ctx, cancel := context.WithCancel(t.Context())

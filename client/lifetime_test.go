@@ -28,7 +28,7 @@ func TestOutageDoesNotRenewFixedBytes(t *testing.T) {
 		}
 		return forward()
 	})
-	transaction := must(transfer.BuildTransaction(t.Context(), f.wallet.Address(), "order", newIntent(1)))
+	transaction := must(transfer.BuildTransaction(t.Context(), f.wallet.PayerAddress(), "order", newIntent(1)))
 	_, err := f.wallet.Pay(t.Context(), "order", newIntent(1), client.PrebuiltTransaction(transaction))
 	if _, isInvalid := errors.AsType[*client.InvalidTransactionError](err); !isInvalid {
 		t.Errorf("Pay = %v, expected an InvalidTransactionError", err)

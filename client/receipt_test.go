@@ -171,7 +171,7 @@ func TestForwardedSubmissionHasReceiptOnlyIfBytesLackRequestID(t *testing.T) {
 			}
 			return answer
 		})
-		transaction := must(transfer.BuildTransaction(t.Context(), f.wallet.Address(), memo, newIntent(1)))
+		transaction := must(transfer.BuildTransaction(t.Context(), f.wallet.PayerAddress(), memo, newIntent(1)))
 		must(f.wallet.SubmitPayment(t.Context(), requestID, api.PaymentRequest{Intent: newIntent(1), Transaction: transaction}))
 	}
 }

@@ -23,7 +23,9 @@ type Wallet struct {
 	client       *Client
 	business, id string
 	address      api.Address
-	validityHint *validityHint
+	// isAddressWithheld says that the wallet had too few holders for funding when it was opened.
+	isAddressWithheld bool
+	validityHint      *validityHint
 }
 
 // TransactionBuilder makes the bytes that carry out an intent on one chain.
@@ -51,12 +53,23 @@ func (c *Client) OpenWallet(ctx context.Context, business, wallet string) (*Wall
 	if seconds := confirmed.Policy.MaxAuthorizationSeconds; seconds != nil {
 		hint.limit = time.Duration(*seconds) * time.Second
 	}
-	return &Wallet{client: c, business: business, id: wallet, address: confirmed.Address, validityHint: hint}, nil
+	return &Wallet{
+		client: c, business: business, id: wallet, address: confirmed.Address, validityHint: hint,
+		isAddressWithheld: isUnconfirmed(*confirmed) && !c.allowsUnconfirmedAddresses,
+	}, nil
 }
 
-// Address returns the payer of the wallet's transactions, even if only three operators hold its key. Take an address for
-// funding from [Client.GetWallet].
-func (w *Wallet) Address() api.Address { return w.address }
+// Address returns the wallet's address, or [api.WithheldAddress] if it lacked [MinFundingConfirmations] when it was opened.
+func (w *Wallet) Address() api.Address {
+	if w.isAddressWithheld {
+		return api.WithheldAddress
+	}
+	return w.address
+}
+
+// PayerAddress returns the address that the wallet's transactions name, even if only three operators hold its key. Fund
+// only [Wallet.Address].
+func (w *Wallet) PayerAddress() api.Address { return w.address }
 
 // Pay builds a transaction and returns the signed payment, with that transaction and its signature.
 // If the payment needs approval, Pay waits for the decision until ctx ends, and then has fresh

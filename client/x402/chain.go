@@ -82,7 +82,7 @@ func parseBaseTerms(wallet *client.Wallet, network client.Network, r *requiremen
 	return terms{
 		builder: wallet.NewBoundedAuthorizationBuilder(time.Duration(seconds) * time.Second),
 		encodePayload: func(payment *api.Payment) (map[string]any, error) {
-			return encodeBasePayload(wallet.Address(), payment)
+			return encodeBasePayload(wallet.PayerAddress(), payment)
 		},
 	}, nil
 }
@@ -109,7 +109,7 @@ func formatInteger(value uint64) string { return strconv.FormatUint(value, 10) }
 // parseSolanaTerms ignores extra.recentBlockhash, which is as old as the offer and may have expired.
 func (c *Client) parseSolanaTerms(r *requirements, version int) (terms, error) {
 	feePayer, err := api.ParseAddress(r.Extra.FeePayer)
-	if err != nil || feePayer.Chain != api.ChainSolana || feePayer == c.Wallet.Address() {
+	if err != nil || feePayer.Chain != api.ChainSolana || feePayer == c.Wallet.PayerAddress() {
 		return terms{}, fmt.Errorf("the seller's extra.feePayer is %q, expected the address of a facilitator, not of the wallet", r.Extra.FeePayer)
 	}
 	memo := r.Extra.Memo

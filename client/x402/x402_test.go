@@ -127,7 +127,7 @@ func newOffer(chain api.Chain, override object) object {
 func (m *market) setOffers(overrides ...object) {
 	var offers []object
 	for _, override := range overrides {
-		offers = append(offers, newOffer(m.buyer.Wallet.Address().Chain, override))
+		offers = append(offers, newOffer(m.buyer.Wallet.PayerAddress().Chain, override))
 	}
 	m.editSeller(func() { m.required["accepts"] = offers })
 }
@@ -201,7 +201,7 @@ func TestUnpayableOfferLeavesTheIDUnused(t *testing.T) {
 			"maximum of 1.000000": {"amount": "1000001"}, "amount 1.5": {"amount": 1.5}, "micro-dollars": {"amount": "18446744073709551617"},
 			"payTo": {"payTo": "nobody"}, "paymentFlow": {"extra": object{"paymentFlow": "other"}}, "invalid": {"extra": 1},
 		}
-		if address := m.buyer.Wallet.Address(); address.Chain == api.ChainBase {
+		if address := m.buyer.Wallet.PayerAddress(); address.Chain == api.ChainBase {
 			cases["assetTransferMethod"] = object{"extra": object{"assetTransferMethod": "permit2"}}
 			cases["extra.name"] = object{"extra": object{"name": "Other", "version": "2"}}
 			cases["extra.chainId"] = object{"extra": object{"name": "USD Coin", "version": "2", "chainId": 1}}

@@ -214,7 +214,7 @@ func TestVerifyChecksHeaderAndWallets(t *testing.T) {
 		}
 	}
 	for expected, walletLine := range map[string][]byte{
-		"address_proof":  bytes.Replace(f.lines[1], []byte(f.wallet.Address().String()), []byte(payee.String()), 1),
+		"address_proof":  bytes.Replace(f.lines[1], []byte(f.wallet.PayerAddress().String()), []byte(payee.String()), 1),
 		"has no address": nil,
 	} {
 		if _, err := f.verify(slices.Replace(slices.Clone(f.lines), 1, 2, walletLine)); err == nil || !strings.Contains(err.Error(), expected) {

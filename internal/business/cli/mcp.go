@@ -53,7 +53,7 @@ get_payment and get_budget for one wallet.`,
 
 // selectSubmitter sets wallet.Relay. Without a relay, a payment goes to the Solana RPC server or to the verifier.
 func (s *session) selectSubmitter(wallet *mcpserver.Wallet, relayURL string) (err error) {
-	hasRPCServer := wallet.Handle.Address().Chain == api.ChainSolana && s.profile.SolanaRPCURL != ""
+	hasRPCServer := wallet.Handle.PayerAddress().Chain == api.ChainSolana && s.profile.SolanaRPCURL != ""
 	if wallet.Relay, err = s.selectRelay(relayURL, hasRPCServer); err != nil || wallet.Relay != nil {
 		return err
 	}

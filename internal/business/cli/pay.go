@@ -87,7 +87,7 @@ func (s *session) pay(walletID, requestID string, options *payOptions) error {
 		return err
 	}
 	if options.funds {
-		if err := fundShortfall(s.ctx, chain, wallet.Address(), options.intent.Amount); err != nil {
+		if err := fundShortfall(s.ctx, chain, wallet.PayerAddress(), options.intent.Amount); err != nil {
 			return err
 		}
 	}

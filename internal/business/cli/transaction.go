@@ -82,7 +82,7 @@ func (s *session) getVerifier() (*chainapi.Client, error) {
 
 // selectBuilder returns the builder for wallet. solana holds the flags for that chain, and relay may be nil.
 func (s *session) selectBuilder(wallet *client.Wallet, solana client.SolanaTransfer, relay *client.Relay) (client.TransactionBuilder, error) {
-	switch chain := wallet.Address().Chain; {
+	switch chain := wallet.PayerAddress().Chain; {
 	case chain == api.ChainBase && !reflect.ValueOf(solana).IsZero():
 		return nil, errors.New("the wallet is on base, and --create-payee-account, --fee-payer and --compute-unit-* are for solana")
 	case relay != nil:

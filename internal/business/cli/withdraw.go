@@ -104,14 +104,14 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 	if err != nil {
 		return err
 	}
-	if payee := options.withdrawal.Payee; payee.Chain != wallet.Address().Chain {
-		return fmt.Errorf("--to %s is an address on %s, and wallet %s is on %s", payee, payee.Chain, walletID, wallet.Address().Chain)
+	if payee := options.withdrawal.Payee; payee.Chain != wallet.PayerAddress().Chain {
+		return fmt.Errorf("--to %s is an address on %s, and wallet %s is on %s", payee, payee.Chain, walletID, wallet.PayerAddress().Chain)
 	}
 	builder, err := s.selectWithdrawalBuilder(wallet, walletID, options, relay)
 	if err != nil {
 		return err
 	}
-	if options.rpcURL != "" && wallet.Address().Chain == api.ChainSolana {
+	if options.rpcURL != "" && wallet.PayerAddress().Chain == api.ChainSolana {
 		manifest, err := s.fetchManifest()
 		if err == nil {
 			_, err = chainrpc.New(options.rpcURL).FetchPayeeAccount(s.ctx, manifest.Solana, options.withdrawal.Payee, chain.NewAsset(&options.withdrawal))
@@ -139,7 +139,7 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 	if err != nil {
 		return s.printOutcome(err, nil, "")
 	}
-	transfer, err := settlement.DecodeTransfer(payment, wallet.Address())
+	transfer, err := settlement.DecodeTransfer(payment, wallet.PayerAddress())
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ func (s *session) resolveAllUnits(wallet *client.Wallet, walletID, requestID str
 	if problem, ok := errors.AsType[*api.Problem](err); err != nil && (!ok || problem.Code != api.ProblemNotFound) {
 		return api.Units{}, err
 	}
-	return s.fetchWithdrawableUnits(walletID, wallet.Address(), options)
+	return s.fetchWithdrawableUnits(walletID, wallet.PayerAddress(), options)
 }
 
 // fetchWithdrawableUnits returns the wallet's balance less the fee, or an error if that is not positive.

@@ -36,7 +36,7 @@ func TestDryRunAppliesDenyRules(t *testing.T) {
 
 	withdrawal := api.Withdrawal{Asset: api.AssetUSDC, Payee: payee, Units: api.NewUnits(uint64(21 * api.Dollar))}
 	f.check(f.admin.AuthorizeWithdrawal(t.Context(), business, walletID, "withdrawal", withdrawal))
-	transaction := must(builder.BuildTransaction(t.Context(), f.wallets[0].Address(), "withdrawal", withdrawal.GetIntent()))
+	transaction := must(builder.BuildTransaction(t.Context(), f.wallets[0].PayerAddress(), "withdrawal", withdrawal.GetIntent()))
 	waitForResult(func() (*api.CheckResult, error) {
 		return f.admin.CheckWithdrawal(t.Context(), business, walletID, "withdrawal", transaction)
 	}, false, 1, 3, 5)

@@ -104,7 +104,7 @@ func (f *fixture) checkProofs() {
 	f.Helper()
 	for shard, business := range f.businesses {
 		reopened, err := f.agent.OpenWallet(f.Context(), business, walletID)
-		if f.check(err); reopened.Address() != f.wallets[shard].Address() {
+		if f.check(err); reopened.PayerAddress() != f.wallets[shard].PayerAddress() {
 			f.Errorf("the address of %s has changed", business)
 		}
 		if _, err := reopened.Pay(f.Context(), rand.Text(), newIntent(501*api.Dollar), builder); err == nil || !strings.Contains(err.Error(), "per_payment_limit") {

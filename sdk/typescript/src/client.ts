@@ -39,6 +39,7 @@ import type {
   WalletPolicy,
   Withdrawal,
 } from "./types.js";
+import { withholdAddress } from "./unconfirmed.js";
 import { checkId, checkInteger, normalizeIntent } from "./validation.js";
 import { Wallet, type WithdrawalOptions } from "./wallet.js";
 
@@ -76,18 +77,6 @@ export interface ReconciliationOptions extends CallOptions {
 
 function isUnconfirmed(wallet: CreatedWallet): boolean {
   return (wallet.unconfirmed_operators?.length ?? 0) > 1;
-}
-
-/** Makes the `address` of each wallet that only three operators hold throw. Copies and JSON then omit it. */
-function withholdUnconfirmedAddresses(wallets: WalletDetails[]): void {
-  for (const wallet of wallets.filter(isUnconfirmed)) {
-    Object.defineProperty(wallet, "address", {
-      enumerable: false,
-      get: () => {
-        throw new UnconfirmedWalletError(wallet.id, wallet.unconfirmed_operators ?? []);
-      },
-    });
-  }
 }
 
 /** Selects payments. `since` is inclusive and `until` is exclusive. */
@@ -146,9 +135,15 @@ export class Client {
   }
 
   /** Fetches a wallet, confirms its address, and returns the agent's handle on it. */
-  async openWallet(business: string, wallet: string, options?: CallOptions): Promise<Wallet> {
+  async openWallet(business: string, wallet: string, options?: CallOptions & AddressOptions): Promise<Wallet> {
     const details = await this.getWallet(business, wallet, { ...options, allowUnconfirmedAddresses: true });
-    return new Wallet(this, this.#connection, business, details);
+    return new Wallet(
+      this,
+      this.#connection,
+      business,
+      details,
+      isUnconfirmed(details) && !options?.allowUnconfirmedAddresses,
+    );
   }
 
   /** Creates a business, with version 1 and a platform key, or replaces its policy. */
@@ -476,7 +471,7 @@ export class Client {
   #confirmReadAddresses(business: string, wallets: WalletDetails[], options: AddressOptions): void {
     this.#connection.manifest.confirmAddresses(business, wallets);
     if (!options.allowUnconfirmedAddresses) {
-      withholdUnconfirmedAddresses(wallets);
+      wallets.filter(isUnconfirmed).forEach((wallet) => withholdAddress(wallet, wallet.unconfirmed_operators));
     }
   }
 

@@ -48,7 +48,7 @@ export type SignedTransaction = Transaction & TransactionWithinSizeLimit & Trans
 export function createPurchaseSigner(wallet: Wallet, purchase: Purchase & Transfer): TransactionModifyingSigner {
   checkPurchase(wallet, "solana", purchase);
   return {
-    address: address(wallet.address),
+    address: address(wallet.payerAddress),
     modifyAndSignTransactions: async (transactions, config) => {
       const [transaction] = transactions;
       if (transaction === undefined || transactions.length > 1) {
@@ -65,7 +65,7 @@ export function createPurchaseSigner(wallet: Wallet, purchase: Purchase & Transf
       }
       const signatures = {
         ...transaction.signatures,
-        [wallet.address]: signatureBytes(base64.decode(payment.signature)),
+        [wallet.payerAddress]: signatureBytes(base64.decode(payment.signature)),
       };
       return [{ ...signed, ...transaction, signatures }];
     },
@@ -87,7 +87,9 @@ export async function getSignedTransaction(wallet: Wallet, payment: SignedPaymen
   const signers = message.staticAccounts.slice(0, message.header.numSignerAccounts);
   const transaction = {
     messageBytes,
-    signatures: Object.fromEntries(signers.map((signer) => [signer, signer === wallet.address ? signature : null])),
+    signatures: Object.fromEntries(
+      signers.map((signer) => [signer, signer === wallet.payerAddress ? signature : null]),
+    ),
     lifetimeConstraint: await getTransactionLifetimeConstraintFromCompiledTransactionMessage(message),
   };
   assertIsTransactionWithinSizeLimit(transaction);

@@ -107,7 +107,7 @@ export function getSignedTransaction(payment: SignedPayment): TransactionSeriali
 export function createPurchaseAccount(wallet: Wallet, purchase: Purchase): LocalAccount {
   checkPurchase(wallet, "base", purchase);
   return toAccount({
-    address: getAddress(wallet.address),
+    address: getAddress(wallet.payerAddress),
     signMessage: () => Promise.reject(new TypeError("a Cuvane wallet signs only USDC payments, not messages")),
     signTransaction: async (transaction) => {
       const transfer = decodeTransfer(wallet.baseToken, transaction);

@@ -39,6 +39,7 @@ import type {
   WalletDetails,
   Withdrawal,
 } from "./types.js";
+import { withholdAddress } from "./unconfirmed.js";
 import { checkId, checkPayeeChain, isSameIntent, normalizeIntent } from "./validation.js";
 import { ValidityHint } from "./validity.js";
 
@@ -80,7 +81,10 @@ interface WalletClient extends SenderClient {
 export class Wallet {
   readonly id: string;
   readonly chain: Chain;
+  /** Throws UnconfirmedWalletError if only three operators held the wallet's key when it was opened. */
   readonly address: string;
+  /** The address that the wallet's transactions name, even if only three operators hold its key. Fund only `address`. */
+  readonly payerAddress: string;
   /** The chain ID and token contract of the cluster's Base wallets, from the pinned manifest. */
   readonly baseToken: TokenDomain;
   /** The network of the cluster's Solana wallets, from the pinned manifest. */
@@ -89,6 +93,8 @@ export class Wallet {
   readonly #connection: Connection;
   readonly #validityHint: ValidityHint;
   readonly #sender: PaymentSender;
+  /** The handle that builders get, whose `address` is never withheld. */
+  readonly #payer: Wallet;
 
   /** Use `Client.openWallet`. */
   constructor(
@@ -96,16 +102,21 @@ export class Wallet {
     connection: Connection,
     readonly business: string,
     details: WalletDetails,
+    withholdsAddress = false,
   ) {
     this.id = details.id;
     this.chain = details.chain;
-    this.address = details.address;
+    this.address = this.payerAddress = details.address;
     this.baseToken = connection.manifest.baseToken;
     this.solanaNetwork = connection.manifest.solanaNetwork;
     this.#client = client;
     this.#connection = connection;
-    this.#sender = new PaymentSender(client, this, details.address_proof, connection.timeoutMs);
+    this.#payer = withholdsAddress ? new Wallet(client, connection, business, details) : this;
+    this.#sender = new PaymentSender(client, this.#payer, details.address_proof, connection.timeoutMs);
     this.#validityHint = new ValidityHint(details.policy.max_authorization_seconds ?? 0, details.policy.version);
+    if (withholdsAddress) {
+      withholdAddress(this, details.unconfirmed_operators);
+    }
   }
 
   /**
@@ -182,7 +193,7 @@ export class Wallet {
     options?: WithdrawalOptions,
   ): Promise<SignedPayment> {
     await this.#client.authorizeWithdrawal(this.business, this.id, requestId, withdrawal, options);
-    const request = { wallet: this, requestId, isWithdrawal: true, ...describeWithdrawal(withdrawal) };
+    const request = { wallet: this.#payer, requestId, isWithdrawal: true, ...describeWithdrawal(withdrawal) };
     const context = `withdrawal "${requestId}" is authorized, and this call has no signature for it: `;
     return this.#signWithdrawal(request, build, options).catch((error: unknown) => {
       throw isProblem(error, "forbidden") ? error : wrapErrorAfterEffect(error, context);
@@ -210,7 +221,11 @@ export class Wallet {
   }
 
   #createRequest(requestId: string, intent: Intent): BuildRequest {
-    const request = { wallet: this, requestId: checkId("requestId", requestId), intent: normalizeIntent(intent) };
+    const request = {
+      wallet: this.#payer,
+      requestId: checkId("requestId", requestId),
+      intent: normalizeIntent(intent),
+    };
     checkPayeeChain(intent.payee, this.chain);
     return request;
   }
@@ -341,8 +356,8 @@ export class Wallet {
     }
     parseAmount(payment.intent.amount); // Throws if the answer has no intent.
     if (status === "signed") {
-      if (!verifySignature(this.address, base64.decode(transaction), base64.decode(signature))) {
-        throw new Error(`signature ${formatValue(signature)} is not valid for address ${this.address}`);
+      if (!verifySignature(this.payerAddress, base64.decode(transaction), base64.decode(signature))) {
+        throw new Error(`signature ${formatValue(signature)} is not valid for address ${this.payerAddress}`);
       }
     } else if (status === "refused" || status === "failed" ? !payment.reason : !OPEN_STATUSES.includes(status)) {
       throw new Error(

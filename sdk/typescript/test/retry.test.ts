@@ -16,7 +16,7 @@ import {
   type Payment,
   type WalletDetails,
 } from "cuvane";
-import { createTransferBuilder } from "cuvane/solana";
+import { createPurchaseSigner, createTransferBuilder } from "cuvane/solana";
 
 import {
   createFixture,
@@ -379,6 +379,10 @@ test("a read withholds an address that only three operators hold, and the wallet
   assert.equal((await admin.getWallet(business, wallet.id, options)).address, wallet.address);
   assert.equal((await admin.listWallets(business, "", options).getPage()).items[0]?.address, wallet.address);
   const opened = await agent.openWallet(business, wallet.id);
+  assert.throws(() => opened.address, UnconfirmedWalletError);
+  assert.equal(opened.payerAddress, wallet.address);
+  assert.equal((await agent.openWallet(business, wallet.id, options)).address, wallet.address);
+  assert.equal(createPurchaseSigner(opened, { purchaseId: "other", ...INTENT }).address, wallet.address);
   proxies.intercept = ({ forward }) => forward();
   assert.equal((await opened.pay("order", INTENT, builder)).status, "signed");
 });

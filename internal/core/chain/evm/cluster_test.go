@@ -183,8 +183,8 @@ func TestClusterPaysOnBase(t *testing.T) {
 
 	authorized := must(wallet.Pay(ctx, "authorization", intent, agent.NewBaseAuthorizationBuilder(0)))
 	key := must(crypto.SigToPub(must(hashWithGeth(authorized.Transaction)), authorized.Signature))
-	if recovered := crypto.PubkeyToAddress(*key); recovered != convertAddress(wallet.Address()) {
-		t.Errorf("go-ethereum recovers %s, expected %s", recovered, wallet.Address())
+	if recovered := crypto.PubkeyToAddress(*key); recovered != convertAddress(wallet.PayerAddress()) {
+		t.Errorf("go-ethereum recovers %s, expected %s", recovered, wallet.PayerAddress())
 	}
 	_, err := wallet.SubmitPayment(ctx, "respelled", api.PaymentRequest{Intent: intent, Transaction: sortAndIndent(string(authorized.Transaction))})
 	if refused, _ := errors.AsType[*client.RefusedError](err); refused == nil || refused.Code != api.ReasonDuplicateTransaction {
@@ -201,13 +201,13 @@ func TestClusterPaysOnBase(t *testing.T) {
 	called := must(wallet.Pay(ctx, "call", intent, agent.NewBaseTransferBuilder(func(context.Context, api.Address) (client.BaseTransactionOptions, error) {
 		return client.BaseTransactionOptions{MaxFeePerGas: params.GWei, MaxPriorityFeePerGas: 1}, nil
 	})))
-	balances := executeInEVM(t, must(client.EncodeBaseTransaction(called)), convertAddress(wallet.Address()), convertAddress(intent.Payee), funds)
+	balances := executeInEVM(t, must(client.EncodeBaseTransaction(called)), convertAddress(wallet.PayerAddress()), convertAddress(intent.Payee), funds)
 	if expected := [...]api.Amount{funds - intent.Amount, intent.Amount}; balances != expected {
 		t.Errorf("the wallet and the payee have %v in the EVM, expected %v", balances, expected)
 	}
 
 	standIn := chainapi.NewClient(nodes.Description().VerifierURL)
-	if err := standIn.Fund(ctx, wallet.Address(), funds); err != nil {
+	if err := standIn.Fund(ctx, wallet.PayerAddress(), funds); err != nil {
 		t.Fatal(err)
 	}
 	for _, payment := range []*api.Payment{authorized, called} {

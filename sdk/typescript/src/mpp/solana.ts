@@ -83,8 +83,11 @@ function checkCurrency({ solanaNetwork }: Wallet, challenge: Challenge.Challenge
 
 function parseSellerTerms(wallet: Wallet, challenge: Challenge.Challenge): SellerTerms {
   const { feePayer: isSponsored, feePayerKey } = getMethodDetails(challenge);
-  const [feePayer, memo] = [isSponsored ? String(feePayerKey) : wallet.address, challenge.request.externalId ?? ""];
-  if (!isAddress(feePayer) || (isSponsored && feePayer === wallet.address)) {
+  const [feePayer, memo] = [
+    isSponsored ? String(feePayerKey) : wallet.payerAddress,
+    challenge.request.externalId ?? "",
+  ];
+  if (!isAddress(feePayer) || (isSponsored && feePayer === wallet.payerAddress)) {
     throw new TypeError(
       `the seller's feePayerKey is ${formatValue(feePayerKey)}, expected an address other than the wallet's`,
     );
@@ -109,7 +112,7 @@ function createBuilder(rpc: Rpc<SolanaRpcApi>, terms: SellerTerms, abortSignal: 
     const { wallet } = request;
     await checkOfferPayee(rpc, request, abortSignal);
     const message = await build(request);
-    const signerCount = terms.feePayer === wallet.address ? 1 : 2;
+    const signerCount = terms.feePayer === wallet.payerAddress ? 1 : 2;
     const unsigned = Buffer.concat([Uint8Array.of(signerCount), new Uint8Array(signerCount * SIGNATURE_SIZE), message]);
     const { value } = await rpc
       .simulateTransaction(base64.encode(unsigned) as Base64EncodedWireTransaction, { encoding: "base64" })

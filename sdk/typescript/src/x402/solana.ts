@@ -43,7 +43,7 @@ export function createSolanaScheme(wallet: Wallet, purchase: SolanaPurchase): Pu
   checkPurchase(wallet, "solana", purchase);
   const { rpcUrl } = purchase;
   const { network, networkV1 } = NETWORKS[wallet.solanaNetwork];
-  const referenceScheme = new ExactSvmScheme(createNoopSigner(address(wallet.address)), { rpcUrl });
+  const referenceScheme = new ExactSvmScheme(createNoopSigner(address(wallet.payerAddress)), { rpcUrl });
   const rpc = createRpcClient(network, rpcUrl);
   return createScheme(wallet, purchase, {
     chain: "solana",
@@ -67,7 +67,7 @@ function parseTerms(
 ): Terms {
   const { feePayer } = requirements.extra;
   const memo = requirements.extra.memo ?? "";
-  if (typeof feePayer !== "string" || !isAddress(feePayer) || feePayer === wallet.address) {
+  if (typeof feePayer !== "string" || !isAddress(feePayer) || feePayer === wallet.payerAddress) {
     throw new TypeError(
       `the seller's extra.feePayer is ${formatValue(feePayer)}, expected the address of a facilitator, not of the wallet`,
     );
