@@ -61,7 +61,6 @@ func (b *baseBroadcaster) reopenBatch(record batchRecord) {
 	b.updateDeliveries(b.findDeliveries(dropped.DeliveryIDs), changes, func(_ int, d *delivery) {
 		if d.TransactionID == dropped.Hash.Hex() {
 			d.forgetInclusion()
-			d.holdAmountUntil(d.ExpiresAt)
 		}
 		spent := d.account.getSpent()
 		d.SignedFee = dropped.FeeShare

@@ -267,12 +267,13 @@ func getRetryDelay(failureCount int) time.Duration {
 	return min(minRetryDelay<<min(failureCount/3, 5), maxRetryDelay)
 }
 
-// recordAttempt schedules the next attempt. rejection is nil if the chain accepts the payment.
+// recordAttempt schedules the next attempt. rejection is nil if the chain accepts the payment. The amount stays held, because
+// a server that lags rejects a payment that can still execute.
 func (d *delivery) recordAttempt(rejection error) {
 	if rejection == nil {
 		d.rejectionCount = 0
-	} else if d.rejection, d.rejectionCount = rejection.Error(), d.rejectionCount+1; d.rejectionCount == minRejectionCount {
-		d.releaseAmount()
+	} else {
+		d.rejection, d.rejectionCount = rejection.Error(), d.rejectionCount+1
 	}
 	d.nextSendAt = time.Now().Add(getRetryDelay(d.rejectionCount))
 }
@@ -284,4 +285,9 @@ func (d *delivery) recordInclusion(transactionID string, block uint64) {
 }
 
 // forgetInclusion has the delivery sent again, because the chain may have dropped its block.
-func (d *delivery) forgetInclusion() { d.TransactionID, d.Block, d.isBlockFinalized = "", 0, false }
+func (d *delivery) forgetInclusion() {
+	if d.TransactionID != "" {
+		d.holdAmountUntil(d.ExpiresAt)
+	}
+	d.TransactionID, d.Block, d.isBlockFinalized = "", 0, false
+}
