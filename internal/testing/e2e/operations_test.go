@@ -141,7 +141,9 @@ func TestStatusReportsAnEmptyCertificateFile(t *testing.T) {
 
 func TestStatusVerifiesTheNodesChainAgainstTheCAFile(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
-	unrelatedFile := must(config.Load(f.nodes[1].ConfigFile)).TLSCertFile
+	unrelatedFile := filepath.Join(t.TempDir(), "leaf.pem")
+	otherLeaf, _ := pem.Decode(must(os.ReadFile(must(config.Load(f.nodes[1].ConfigFile)).TLSCertFile)))
+	f.check(os.WriteFile(unrelatedFile, pem.EncodeToMemory(otherLeaf), 0o600))
 	f.runCommand(1, "state is unknown", "status", "--config", f.nodes[0].ConfigFile, "--ca-file", unrelatedFile)
 
 	// Clients do not trust a root because the node's chain includes it.
