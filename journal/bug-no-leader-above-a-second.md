@@ -10,4 +10,5 @@
 
 **Test.** `sim.TestElectionWhileRoundTripsExceedASecond`, which now also signs payments and keeps its leader at 1.5 s.
 
-**Still open.** This covers links that become slow. By reading, a new connection cannot finish its handshake of 2 s at round trips above 0.66 s. No call is answered in time at such distances.
+**New connections.** TCP's round trip had 1 s, and the two of TLS and the hellos shared 2 s, so a lost link did not return at round trips above 1 s. Each now has 2 s, and so has the wait for the first frame
+(`transport.TestLinkStartsOverARoundTripAboveASecond`). A longer timeout would delay the reconnection after a partition that begins during a handshake. The announced address of a peer whose configured one drops packets is now tried after 2 s instead of 1 s.

@@ -168,7 +168,7 @@ func (t *Transport) connect(ctx context.Context, peer cluster.NodeID) (net.Conn,
 	if address == "" {
 		return nil, errUnknownAddress
 	}
-	dialer := net.Dialer{Timeout: connectTimeout}
+	dialer := net.Dialer{Timeout: handshakeTimeout}
 	tcp, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil && ctx.Err() == nil {
 		t.directory.recordFailure(peer)

@@ -185,22 +185,27 @@ func startProxy(tb testing.TB, target string) *proxy {
 			destination.Close()
 		}
 	}
-	go func() {
-		for {
-			client, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			server, err := net.Dial("tcp", target)
-			if err != nil {
-				client.Close()
-				continue
-			}
-			go forward(client, server)
-			go forward(server, client)
-		}
-	}()
+	go acceptAndForward(listener, target, func(client, server net.Conn) {
+		go forward(client, server)
+		forward(server, client)
+	})
 	return p
+}
+
+// acceptAndForward runs forward for each connection of listener, with a new connection to target.
+func acceptAndForward(listener net.Listener, target string, forward func(client, server net.Conn)) {
+	for {
+		client, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		server, err := net.Dial("tcp", target)
+		if err != nil {
+			client.Close()
+			continue
+		}
+		go forward(client, server)
+	}
 }
 
 type proxyWriter struct {

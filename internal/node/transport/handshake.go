@@ -104,9 +104,15 @@ func (t *Transport) runHandshake(
 	c := connection{socket: &socket{Conn: rawsocket.Wrap(tcp), handshakeBudget: maxHandshakeSize}, epoch: t.epoch.Load()}
 	c.tls = wrap(c.socket, c.epoch.tls)
 	stopClosing := context.AfterFunc(ctx, func() { tcp.Close() })
-	err := tcp.SetDeadline(time.Now().Add(handshakeTimeout))
+	runStep := func(step func() error) error {
+		if err := tcp.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+			return err
+		}
+		return step()
+	}
+	err := runStep(c.tls.Handshake)
 	if err == nil {
-		err = exchange(c)
+		err = runStep(func() error { return exchange(c) })
 	}
 	if !stopClosing() {
 		err = ctx.Err()

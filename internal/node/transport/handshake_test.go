@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -179,4 +180,43 @@ func TestHandshakeLimiter(t *testing.T) {
 	if limiter.release("a"); !limiter.acquire("other") {
 		t.Error("release freed nothing")
 	}
+}
+
+// delayedConn delivers each write after delay, without blocking later ones.
+type delayedConn struct {
+	net.Conn
+	delay time.Duration
+	// previous is closed once the latest write has been delivered.
+	previous chan struct{}
+}
+
+func (c *delayedConn) Write(data []byte) (int, error) {
+	copied, previous, delivered := slices.Clone(data), c.previous, make(chan struct{})
+	c.previous = delivered
+	time.AfterFunc(c.delay, func() {
+		defer close(delivered)
+		if previous != nil {
+			<-previous
+		}
+		_, _ = c.Conn.Write(copied)
+	})
+	return len(data), nil
+}
+
+// The handshake has two round trips after TCP's, and the acceptor waits for a third before the first frame.
+func TestLinkStartsOverARoundTripAboveASecond(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 1400 * time.Millisecond
+	acceptor := startNode(t, acceptorID, nil)
+	listener := listen(t, "127.0.0.1:0")
+	go acceptAndForward(listener, acceptor.config.Self.PeerAddress, func(client, server net.Conn) {
+		defer client.Close()
+		defer server.Close()
+		go func() { _, _ = io.Copy(server, client) }()
+		_, _ = io.Copy(&delayedConn{Conn: client, delay: roundTrip}, server)
+	})
+	dialer := startNode(t, dialerID, func(config *Config) {
+		config.Peers[acceptorID] = PeerAddress{Address: listener.Addr().String(), IsPinned: true}
+	})
+	dialer.waitForLinks(laneCount)
 }

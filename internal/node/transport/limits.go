@@ -32,9 +32,8 @@ const (
 	// A link sends something every keepaliveInterval, and ends after idleTimeout without input.
 	keepaliveInterval = 250 * time.Millisecond
 	idleTimeout       = 1500 * time.Millisecond
-	// handshakeTimeout allows the three round trips of TCP, TLS and hello about 600 ms each.
+	// handshakeTimeout bounds each round trip that starts a link: TCP, TLS, the hellos and the first frame.
 	handshakeTimeout = 2 * time.Second
-	connectTimeout   = time.Second
 	drainTimeout     = 500 * time.Millisecond
 
 	// A lost peer is dialed every fastDialInterval for fastDialDuration, then every slowDialInterval.

@@ -28,7 +28,7 @@ type socket struct {
 // enableBuffering also makes Read fail after idleTimeout without input. From then on, written data
 // may wait for flush. It must not be called concurrently with another method.
 func (s *socket) enableBuffering() {
-	s.reader = bufio.NewReaderSize(idleReader{s.Conn}, socketBufferSize)
+	s.reader = bufio.NewReaderSize(&idleReader{s.Conn, handshakeTimeout + keepaliveInterval}, socketBufferSize)
 	s.writer = bufio.NewWriterSize(s.Conn, socketBufferSize)
 }
 
@@ -63,11 +63,16 @@ func (s *socket) flush() error {
 
 // idleReader times only the wait for input, so neither a slow handler nor a large frame on a slow
 // network ends a link.
-type idleReader struct{ connection net.Conn }
+type idleReader struct {
+	connection net.Conn
+	// timeout is that of the next read. The first one also waits for the peer to receive the hello.
+	timeout time.Duration
+}
 
-func (r idleReader) Read(buffer []byte) (int, error) {
-	if err := r.connection.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
+func (r *idleReader) Read(buffer []byte) (int, error) {
+	if err := r.connection.SetReadDeadline(time.Now().Add(r.timeout)); err != nil {
 		return 0, err
 	}
+	r.timeout = idleTimeout
 	return r.connection.Read(buffer)
 }
