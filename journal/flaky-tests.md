@@ -60,3 +60,4 @@ alive across `umount`. Beside a loop of `unshare --mount` it fails in the same w
 `TestRecoveryOfAForkThatSignedOnOneSide` began to fail once nodes started faster. Its dishonest operator returns to the first log by swapping disks. If node 5 still led the second log,
 its heartbeat showed that replica its rollback, and the replica took a new ID, as an honest one must. The plan then rightly said that the dropped side may have signed.
 With node 5 paused over the swap, 6 of 12 runs failed, each after "log was rolled back". The test now waits until that leader has stepped down, and asserts the same as before.
+`sim.TestForkingOperatorReturnsToItsFirstLogBesideTheSecondsLeader` forces the race instead. Nothing more is signed, the shard halts, and the recovery freezes it and keeps or lists each signed payment.
