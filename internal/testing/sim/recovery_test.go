@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -145,7 +146,8 @@ func mayHaveLeftRecoveredLog(reports []*recovery.Report) bool {
 		for _, log := range report.Logs {
 			for _, other := range reports {
 				if slices.ContainsFunc(other.Logs, func(recovered recovery.Log) bool {
-					return recovered.Shard == log.Shard && recovered.RecoveryTime > log.RecoveryTime && (report.IsRestored || log.CommitIndex >= recovered.RecoveryIndex)
+					return recovered.Shard == log.Shard && recovered.RecoveryTime > log.RecoveryTime && !hasHiddenRecoveryOf(log, recovered) &&
+						(report.IsRestored || log.CommitIndex >= recovered.RecoveryIndex)
 				}) {
 					return true
 				}
@@ -153,6 +155,14 @@ func mayHaveLeftRecoveredLog(reports []*recovery.Report) bool {
 		}
 	}
 	return false
+}
+
+// hasHiddenRecoveryOf reports whether log names no recovery, as after a rejoin, although its last applied entry is one of
+// recovered's since that recovery.
+func hasHiddenRecoveryOf(log, recovered recovery.Log) bool {
+	return log.RecoveryIndex == 0 && len(log.Heads) > 0 && slices.ContainsFunc(recovered.Heads, func(head recovery.Head) bool {
+		return head.Index >= recovered.RecoveryIndex && head.Term != 0 && reflect.DeepEqual(head, log.Heads[0])
+	})
 }
 
 func (w *world) recoverFromReports(reports []*recovery.Report) (sources cluster.OperatorSet) {
