@@ -10,8 +10,16 @@
 
 **Failed attempt.** The sender included its own number before that was durable. After a power loss the number returned with another token, so the replica counted as superseded, and three voters elected nobody (`replica.TestRandomFaultsKeepCommittedEntriesInSlowEnvironments`).
 
-**What remains.** A joining replica may hear only from a leader that never knew the number. A false number in one such report costs an honest replica one start that needs three reports.
+**Second fix.** A joining replica could hear only from a leader that never knew the number. It now asks for its promotion only while a majority of the voters report, which includes one of the image's three reporters.
+A new leader also [learns the numbers](bug-paused-leader-counts-an-original.md) from its votes.
 
-**Cost.** Up to 259 bytes in those reports.
+**What remains.** An image can count the report of a node whose replica has just moved, before that node knows of it. If the image also reaches neither the new node nor the leader, only two of the four other voters have its number.
+Two rules would close this together, and were not built. The new voter would mark its votes until three operators or its predecessor had reported after its promotion. The image would discard the report of a voter that another report shows as
+replaced. But a removed replica answers no poll, so after a move with two operators down the vote could stay marked, and the shard's next election would wait for a fourth operator.
 
-**Test.** `sim.TestOriginalElectsNoLeaderAfterThePeerThatKnewItsImageWasRebuilt`.
+A false number in one such report costs an honest replica one start that needs three reports.
+
+**Cost.** Up to 259 bytes in those reports. A replica with links to fewer than three voters stays a learner.
+
+**Tests.** `sim.TestOriginalElectsNoLeaderAfterThePeerThatKnewItsImageWasRebuilt` and `replica.TestNewVoterInheritsIncarnationsFromAMajority`.
+`replica.TestImageThatHearsOnlyTheOldNodeOfAMoveSupersedesItsOriginal` is an expected failure.

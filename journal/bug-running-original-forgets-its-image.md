@@ -11,10 +11,8 @@ and a replica to which two operators report another disk's recovers as after a s
 
 **Rejected design.** A recovery after one operator's report. It races with the vote, and one dishonest operator could keep all replicas from voting.
 
-**What remains.** Acknowledgements carry no incarnation. A follower's image catches up with the leader of an idle shard, and later elects another with two operators. If the first leader has not stepped down,
-and the original then returns without a restart, they commit with the fifth operator. No fix was tried yet; the leader could drop acknowledgements of an earlier incarnation.
-An original that only one operator reports, or that returns to a leader at once, keeps its marked vote until it restarts or polls without a leader.
+**What remained.** A [paused leader](bug-paused-leader-counts-an-original.md) still counted the original's acknowledgements. An original that only one operator reports keeps its marked vote until it restarts.
 
 **Cost.** Usually about 115 bytes in each granted vote and pre-vote.
 
-**Tests.** `replica.TestRunningOriginalElectsNoLeaderAfterItsImageHasRun`. `TestPausedLeaderCountsNoAcknowledgementOfASupersededOriginal` expects the remaining failure.
+**Tests.** `replica.TestRunningOriginalElectsNoLeaderAfterItsImageHasRun`.

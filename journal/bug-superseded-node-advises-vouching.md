@@ -1,11 +1,11 @@
-# A superseded node advises a `vouch` that cannot help (open)
+# A superseded node advised a `vouch` that could not help
 
 **Found by** a model that tested the operator's tools.
 
-**How it shows.** An original reboots after its image has run, and reaches two other operators. `/readyz` advises `operator vouch`. The replica still needs three operators' reports afterwards, and `/readyz` then says only that it knows no leader.
+**How it showed.** An original rebooted after its image had run, and reached two other operators. `/readyz` advised `operator vouch`. The replica still needed three operators' reports afterwards, and `/readyz` then said only that it knew no leader.
 
-**Cause.** The replica's status does not say that [another disk has run under its ID](bug-original-returns-after-its-image.md), so `describeUnreadyReplica` takes it for a plain reboot. Only the node's log names the cause.
+**Cause.** The replica's status did not say that [another disk had run under its ID](bug-original-returns-after-its-image.md), so `describeUnreadyReplica` took it for a plain reboot.
 
-No fix was tried. The advice costs time and no data, because a superseded replica ignores the `vouch`.
+**Fix.** The status says so, and `/readyz` names the other disk and asks for another operator, with or without a `vouch`.
 
-**Test.** `sim.TestSupersededNodeDoesNotAdviseVouching` is an expected failure.
+**Test.** `sim.TestSupersededNodeDoesNotAdviseVouching`.

@@ -80,6 +80,8 @@ type testCluster struct {
 	intercept func(from, to cluster.NodeID, data []byte) []byte
 	// hasDishonestPeers turns off the checks that hold only if all peers follow the protocol.
 	hasDishonestPeers bool
+	// switchedNode may reject a heartbeat that names what another of its machines has acknowledged.
+	switchedNode *testNode
 
 	committed     []string // entry i at index i-1
 	leaders       map[uint64]ID
@@ -253,7 +255,7 @@ func (c *testCluster) transmit(route link, data []byte) {
 	receiver := c.nodes[int(route.to.Operator()-1)+5*int(route.to.Number()-1)]
 	c.schedule(arrival-c.now, func() {
 		receiver.call(func(r *Replica) {
-			if err := r.Step(c.now, route.from, data); err != nil && !c.hasDishonestPeers {
+			if err := r.Step(c.now, route.from, data); err != nil && !c.hasDishonestPeers && receiver != c.switchedNode {
 				c.fail("node %v rejected a message of node %v: %v", route.to, route.from, err)
 			}
 		})

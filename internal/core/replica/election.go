@@ -312,9 +312,15 @@ func (r *Replica) handleVoteResponse(m *message) {
 	if r.hasGrant(r.id) && r.canCampaign() {
 		// A new role clears r.grants. They stay if the library ignores one because that voter has refused before.
 		quorum := r.findQuorum()
+		//guard:reject I8 TestSupersededOriginalWinsNoElection
+		if findWitnessedIncarnation(quorum, r.id).supersedes(r.incarnations.own) {
+			return
+		}
 		for i := range quorum {
 			r.stepLibrary(&quorum[i].message)
 		}
+		//guard:effect I8 TestLeaderThatNeverHeardAnImageFencesItsOriginal
+		r.inheritFences(quorum)
 	}
 }
 

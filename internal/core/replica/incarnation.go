@@ -81,15 +81,20 @@ func cutIncarnations(data []byte) (s incarnations, remainder []byte, err error) 
 		return s, nil, fmt.Errorf("metadata has %d bytes, expected at least %d", len(data), size)
 	}
 	s.isAnnounced, s.isSuperseded = data[1]&1 != 0, data[1]&2 != 0
-	s.own = incarnation{getWord(data[headerSize:], 0), getWord(data[headerSize:], 1)}
+	s.own = decodeIncarnation(data[headerSize:])
 	for words := range slices.Chunk(data[headerSize+ownSize:size], peerSize) {
 		id := ID(getWord(words, 0))
 		if !id.isValid() {
 			return s, nil, fmt.Errorf("metadata has an incarnation of invalid replica %v", id)
 		}
-		s.peers[s.selectPeerIndex(id, &membership{})] = peerIncarnation{id, incarnation{getWord(words, 1), getWord(words, 2)}}
+		s.peers[s.selectPeerIndex(id, &membership{})] = peerIncarnation{id, decodeIncarnation(words[8:])}
 	}
 	return s, data[size:], nil
+}
+
+// decodeIncarnation saturates the number, because a report could not echo a higher one.
+func decodeIncarnation(words []byte) incarnation {
+	return incarnation{min(getWord(words, 0), maxIncarnationNumber), getWord(words, 1)}
 }
 
 // selectPeerIndex returns the index of id in s.peers, or else that of the element which it replaces.
@@ -163,7 +168,7 @@ func (r *Replica) encodeKnownIncarnations() []byte {
 	return known.encode()
 }
 
-// inheritIncarnations stores those of known that a joining replica's predecessor may have echoed. m is the membership of their reporter.
+// inheritIncarnations stores those of known that are later than the stored ones, and belong to a member of m.
 func (r *Replica) inheritIncarnations(known *incarnations, m *membership) {
 	for _, reported := range known.peers {
 		if reported.id == 0 || reported.id == r.id || !m.hasMember(reported.id) {
@@ -174,6 +179,18 @@ func (r *Replica) inheritIncarnations(known *incarnations, m *membership) {
 			*peer, r.deferredPolls[index].revision = reported, r.reviseIncarnations()
 		}
 	}
+}
+
+// hasInheritedIncarnations reports whether a majority of the voters have sent a joining replica current reports. A restored
+// voter does not count, because it has forgotten incarnations. The leader commits with no fewer voters.
+func (r *Replica) hasInheritedIncarnations() bool {
+	count := 0
+	for i := range r.reports {
+		if p := &r.reports[i]; r.membership.hasVoter(p.from) && r.now-p.receivedAt <= reportLifetime && !p.isRestored {
+			count++
+		}
+	}
+	return count >= getMajority(r.membership.voters.count())
 }
 
 func (r *Replica) answerDeferredPolls() {

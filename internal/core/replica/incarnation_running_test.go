@@ -1,13 +1,11 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // commitWithImage commits entries with an image of nodes[0] and nodes[1:3], and stops all five. It restores the original's disk.
@@ -34,14 +32,37 @@ func (c *testCluster) commitWithImage(nodes []*testNode, informedCount int) {
 // resumeProcess continues the process of suspended, which is an earlier copy of n.
 func (n *testNode) resumeProcess(suspended testNode) {
 	*n = suspended
+	n.isAdvanceScheduled = false
+	n.call(func(r *Replica) { // The completion of a sync is lost while the process is suspended.
+		n.disk.Sync()
+		r.HandlePersisted(len(r.writes))
+		n.isSyncScheduled = false
+	})
 	var tick func()
 	tick = func() {
 		n.call(func(r *Replica) {
-			r.Tick(n.cluster.now)
-			n.cluster.schedule(TickInterval, tick)
+			if r == suspended.replica {
+				r.Tick(n.cluster.now)
+				n.cluster.schedule(TickInterval, tick)
+			}
 		})
 	}
 	tick()
+}
+
+// suspendProcess stops n without closing its links, and returns the argument of resumeProcess.
+func (n *testNode) suspendProcess() testNode {
+	suspended := *n
+	n.replica, n.status = nil, Status{}
+	return suspended
+}
+
+// startImage suspends n, and starts an image of it that has the anchor.
+func (n *testNode) startImage() (original testNode) {
+	original = n.suspendProcess()
+	n.disk = n.disk.Clone()
+	n.start(disk.TrustUnproven)
+	return original
 }
 
 func TestRunningOriginalElectsNoLeaderAfterItsImageHasRun(t *testing.T) {
@@ -130,9 +151,7 @@ func TestPausedLeaderCountsNoAcknowledgementOfASupersededOriginal(t *testing.T) 
 	original.resumeProcess(suspendedOriginal)
 	leader.resumeProcess(suspendedLeader)
 	c.propose(leader, 8)
-	var violation error
 	if c.runUntil(3*time.Second, func() bool { return leader.status.Commit > suspendedLeader.status.Commit }) {
-		violation = errors.New("the deposed leader has committed an entry")
+		c.fail("the deposed leader has committed an entry")
 	}
-	knownbug.ExpectFailure(t, violation)
 }

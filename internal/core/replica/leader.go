@@ -39,6 +39,8 @@ type follower struct {
 	idleTicks int
 	// match mirrors the library's match index.
 	match uint64
+	// minIncarnationNumber is the fence. A disk with a lower number drops the leader's messages.
+	minIncarnationNumber uint64
 	// heartbeatPosition caches the term of match, which may have to be read from disk.
 	heartbeatPosition position
 	// bulkIndex is the end of the last bulk append. Until it is acknowledged all appends use

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	messageVersion = 1
+	messageVersion = 2
 	suffixBytes    = suffixBits / 8
 	headerBytes    = 3 + 2*suffixBytes
 )
@@ -94,21 +94,25 @@ const (
 	flagBackfill = flagJoin
 	// flagAbstaining is set on the report of a replica that will never vote under its ID. It reuses a bit of votes.
 	flagAbstaining = flagMarked
+	// flagAwaitingReports is set on the poll of a replica that steps no Raft message yet. It reuses a bit of votes.
+	flagAwaitingReports = flagMarked
 )
 
 // transferContext is the library's context for a vote request that overrides the leader's lease.
 const transferContext = "CampaignTransfer"
 
 // message is a peer message. Its encoding is the version, kind and flags, the suffixes of from and
-// to, six varints, and then the entries or the payload. The nodes of from and to are those of the
+// to, seven varints, and then the entries or the payload. The nodes of from and to are those of the
 // authenticated link, so a sender cannot claim another node's ID.
 type message struct {
 	kind                                      messageKind
 	flags                                     messageFlags
 	from, to                                  ID
 	term, index, logTerm, commit, hint, token uint64
-	entries                                   []*raftpb.Entry
-	payload                                   []byte
+	// minIncarnationNumber is the receiver's fence in an append or a heartbeat.
+	minIncarnationNumber uint64
+	entries              []*raftpb.Entry
+	payload              []byte
 }
 
 func (m *message) hasFlag(flag messageFlags) bool { return m.flags&flag != 0 }
@@ -124,7 +128,7 @@ func (m *message) encode(buffer []byte) []byte {
 	for _, id := range [...]ID{m.from, m.to} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(id))[:len(buffer)+suffixBytes]
 	}
-	for _, value := range [...]uint64{m.term, m.index, m.logTerm, m.commit, m.hint, m.token} {
+	for _, value := range [...]uint64{m.term, m.index, m.logTerm, m.commit, m.hint, m.token, m.minIncarnationNumber} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	if m.kind != kindAppend {
@@ -167,6 +171,7 @@ func (m *message) decode(data []byte, from, to cluster.NodeID) error {
 	fields := varintReader{data: data[headerBytes:]}
 	m.term, m.index, m.logTerm = fields.read(), fields.read(), fields.read()
 	m.commit, m.hint, m.token = fields.read(), fields.read(), fields.read()
+	m.minIncarnationNumber = fields.read()
 	if fields.isMalformed {
 		return errMalformed
 	}

@@ -87,13 +87,21 @@ import (
 // reports. A report counts only if it echoes that incarnation (acceptEcho). The copy needs three reports, and the original two before
 // it votes, so one of those has the copy's number, which is at least the original's. The original then counts as unproven.
 // A rebuilt or moved peer would lack that number, so each report to a joining replica holds all that its sender knows (inheritIncarnations).
+// That replica asks for its promotion only while a majority of the voters report, which includes one of the copy's reporters.
 //
 // # Originals that still run
 //
 // An original whose process has survived announces nothing before it votes. So each vote carries the incarnations of its voter and of
 // that voter's peers. A quorum of three with the original includes one of the image's three reporters, so the candidate counts the
 // original's vote as marked (markSupersededGrants). Once two operators report the image's incarnation, the original recovers as after
-// a start (restartIfSuperseded). Acknowledgements carry no incarnation, so a leader from before the image's start still counts them.
+// a start (restartIfSuperseded).
+//
+// # Fencing
+//
+// Once the image has caught up, its unmarked vote can depose a leader with which the original still forms a quorum. So a leader's appends
+// and heartbeats name the receiver's latest incarnation, and an earlier one drops them (isFenced). The leader with which the image catches up has
+// its number from the poll, and the image applies all entries that this leader had sent before. Earlier leaders have no quorum, even with the original.
+// A later one has the vote of the image, or those of two of its three reporters (inheritFences). Those two also keep the original from leading.
 //
 // # Data from before an offline recovery
 //
@@ -216,11 +224,13 @@ func (r *Replica) pollPeers() {
 	poll := message{kind: kindPoll, token: r.nonce, index: announced.number, hint: announced.token}
 	isJoining := !isMember && !r.isReplaced
 	poll.setFlag(flagJoin, isJoining && r.hasAdoptedTerm)
+	poll.setFlag(flagAwaitingReports, !r.hasAdoptedTerm)
 	for _, node := range r.listPeerNodes() {
 		poll.to = newID(node, 0)
 		r.send(&poll, false)
 	}
-	if r.hasCaughtUp && isJoining && r.leader != 0 && !r.membership.isJoint() && !r.isPromotionDeferred() {
+	//guard:require I8 TestNewVoterInheritsIncarnationsFromAMajority only=hasInheritedIncarnations
+	if r.hasCaughtUp && isJoining && r.leader != 0 && !r.membership.isJoint() && !r.isPromotionDeferred() && r.hasInheritedIncarnations() {
 		r.requestPromotion()
 	}
 }
@@ -272,7 +282,12 @@ func (r *Replica) handlePoll(m *message) {
 	if m.hasFlag(flagJoin) {
 		answer.payload = append(r.encodeKnownIncarnations(), answer.payload...)
 	}
-	answer.setFlag(flagLeader, r.role == raft.StateLeader && last.term == r.term)
+	// An incarnation that too few operators have stored gets no fence, because they could not tell its original of it. So it must not catch up.
+	isUnconfirmed := m.index != 0 && m.hasFlag(flagAwaitingReports)
+	if !isUnconfirmed {
+		r.raiseFence(m.from, m.index)
+	}
+	answer.setFlag(flagLeader, r.role == raft.StateLeader && last.term == r.term && !isUnconfirmed)
 	//guard:effect I8 TestReportOfACopyIsNotOneOfThree
 	answer.setFlag(flagRestored, r.isRestored())
 	answer.setFlag(flagAbstaining, r.hasCopiedID() && !r.lacksAppliedRecovery(&r.membership))

@@ -92,6 +92,8 @@ type Status struct {
 	IsAwaitingReports bool
 	// IsRestored means that the replica started from data without an anchor, and has not caught up.
 	IsRestored bool
+	// IsSuperseded means that another disk has run under the replica's ID, and that the replica has not caught up since.
+	IsSuperseded bool
 	// IsVoter means that the replica's own membership counts it as a voter, and that no peer has shown otherwise.
 	IsVoter bool
 	// IsReplaced means that the replica knows of its replacement by one on another node.
@@ -353,7 +355,8 @@ func (r *Replica) GetStatus() Status {
 		BaseIndex:     r.log.baseIndex,
 	}
 	status.IsRestored, status.IsRecoveryUnknown = r.isRestored(), r.membership.isRecoveryUnknown()
-	status.IsAwaitingReports = (r.config.Trust == disk.TrustUnproven || status.IsRestored) && r.getVoteMode() == voteWithheld &&
+	status.IsSuperseded = r.incarnations.isSuperseded
+	status.IsAwaitingReports = (r.config.Trust == disk.TrustUnproven || status.IsRestored || status.IsSuperseded) && r.getVoteMode() == voteWithheld &&
 		(!r.hasCopiedID() || !r.hasEnoughReports(cluster.OperatorCount))
 	status.KeyEpoch, status.DepartedVoters = r.membership.keys.Epoch, r.membership.departed
 	for i, voter := range r.membership.voters {

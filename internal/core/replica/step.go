@@ -67,6 +67,8 @@ func (r *Replica) Step(now time.Duration, from cluster.NodeID, encoded []byte) e
 	case m.kind == kindReport:
 		return r.handleReport(&m)
 	case !r.hasAdoptedTerm || r.isDeposedClaim(&m):
+	//guard:reject I8 TestPausedLeaderCountsNoAcknowledgementOfASupersededOriginal
+	case r.isFenced(&m):
 	case m.kind == kindPromote:
 		return r.handlePromote(&m)
 	case m.kind == kindPeerAck:
@@ -242,6 +244,9 @@ func (r *Replica) send(m *message, bulk bool) {
 		return
 	}
 	m.from = r.id
+	if f := r.findFollower(m.to); f != nil && (m.kind == kindAppend || m.kind == kindHeartbeat) {
+		m.minIncarnationNumber = f.minIncarnationNumber
+	}
 	r.recordPreVoteGrant(m)
 	r.encodeBuffer = m.encode(r.encodeBuffer[:0])
 	r.host.Send(m.to.Node(), r.encodeBuffer, bulk)

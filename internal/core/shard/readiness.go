@@ -214,6 +214,9 @@ func describeUnreadyReplica(id cluster.Shard, status *Status, areReportsExpected
 		return fmt.Errorf("data_dir has no anchor_file, so it counts as a restored backup, and the replica of shard %d needs three other "+
 			"operators' voters that were not restored. If fewer exist, all operators run `cuvane operator recover`. "+
 			"If only anchor_file was lost, stop this node, run `cuvane operator vouch --config FILE` and start it again", id)
+	case status.Leader == 0 && status.IsAwaitingReports && status.IsSuperseded:
+		return fmt.Errorf("another disk, such as an image of this machine, has run as the replica of shard %d, so that replica needs three other "+
+			"operators' voters that were not restored, and fewer respond. Start another operator", id)
 	case status.Leader == 0 && status.IsAwaitingReports && !areReportsExpected:
 		return fmt.Errorf("after a reboot, the replica of shard %d needs three other operators' voters that were not restored, and fewer respond. "+
 			"Start another operator or, if data_dir was not restored from a backup or an image, "+

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // The original knows that its image has run, so it needs three other operators even after `operator vouch`.
@@ -18,15 +16,13 @@ func TestSupersededNodeDoesNotAdviseVouching(t *testing.T) {
 		original := s.nodes[0].switchMachine(stoppedMachine{s.nodes[0].storage.disks.clone(), disk.TrustUnproven})
 		s.healAll()
 		s.payOnFirstThreeNodes()
-		s.nodes[0].switchMachine(stoppedMachine{original.disks, disk.TrustUnproven})
-		s.runFor(recoveryTimeout)
-		reason := s.nodes[0].process.set.CheckReady()
-		s.require(reason != nil, "the superseded node is ready")
-		var violation error
-		if strings.Contains(reason.Error(), "operator vouch") {
-			violation = fmt.Errorf("CheckReady of the superseded node returned: %w", reason)
+		for _, trust := range []disk.Trust{disk.TrustUnproven, disk.TrustProven} {
+			s.nodes[0].switchMachine(stoppedMachine{original.disks, trust})
+			s.runFor(recoveryTimeout)
+			reason := s.nodes[0].process.set.CheckReady()
+			s.require(reason != nil && strings.Contains(reason.Error(), "another disk") && !strings.Contains(reason.Error(), "vouch"),
+				"CheckReady of the superseded node with trust %d returned %v, expected the other disk as the cause", trust, reason)
 		}
-		knownbug.ExpectFailure(t, violation)
 		s.startInOrder(s.nodes[1:3]...)
 	})
 }

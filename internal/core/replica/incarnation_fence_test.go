@@ -1,0 +1,230 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+func (c *testCluster) cutLink(a, b *testNode) {
+	c.isCut[link{from: a.id, to: b.id}], c.isCut[link{from: b.id, to: a.id}] = true, true
+}
+
+func (c *testCluster) waitUntilCaughtUp(n *testNode) {
+	c.t.Helper()
+	c.waitUntil(5*time.Second, "the replica is a caught-up voter", func() bool { return n.status.IsCaughtUp })
+}
+
+func (c *testCluster) transferLeadership(to *testNode) {
+	c.t.Helper()
+	c.runFor(100 * time.Millisecond)
+	c.waitForLeader().call(func(r *Replica) { r.TransferLeadership(to.id.Operator()) })
+	c.waitUntil(time.Second, "the successor leads", func() bool { return to.status.IsLeader })
+}
+
+func TestLeaderThatNeverHeardAnImageFencesItsOriginal(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	switched, leader, follower := c.nodes[1], c.nodes[3], c.nodes[4]
+	c.runFor(time.Second)
+	c.cutLink(switched, leader)
+	original := switched.startImage()
+	c.waitUntilCaughtUp(switched)
+	c.transferLeadership(leader)
+	c.runFor(50 * time.Millisecond)
+
+	suspendedLeader := leader.suspendProcess()
+	c.partition(follower)
+	c.commitEntries(2, 8)
+	for _, n := range c.nodes[:3] {
+		n.crash(true)
+	}
+
+	// The original gets no report, which would tell it of the image.
+	c.intercept = func(_, _ cluster.NodeID, data []byte) []byte {
+		if messageKind(data[1]) == kindPoll {
+			return nil
+		}
+		return data
+	}
+	clear(c.isCut)
+	switched.resumeProcess(original)
+	leader.resumeProcess(suspendedLeader)
+	c.propose(leader, 8)
+	c.runFor(time.Second)
+	if commit := max(leader.status.Commit, follower.status.Commit); commit > suspendedLeader.status.Commit {
+		c.fail("the deposed leader has committed index %d", commit)
+	}
+}
+
+// As a leader it would never learn of its image, whose vote is unmarked.
+func TestSupersededOriginalWinsNoElection(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	switched := c.nodes[1]
+	c.runFor(time.Second)
+	original := switched.startImage()
+	c.waitUntilCaughtUp(switched)
+	switched.resumeProcess(original)
+	c.intercept = func(from, _ cluster.NodeID, data []byte) []byte {
+		if kind := messageKind(data[1]); kind == kindPoll || kind == kindPreVote && from != switched.id {
+			return nil
+		}
+		return data
+	}
+	c.nodes[0].crash(true)
+	c.expectNoLeader(3 * time.Second)
+	c.intercept = nil
+	c.nodes[0].start(disk.TrustProven)
+	c.waitForConvergence()
+}
+
+func TestOriginalCatchesUpBesideTheLeaderThatFencesIt(t *testing.T) {
+	for name, imageLinkCount := range map[string]int{"the image caught up": 4, "the image reached only the leader": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := newSettledCluster(t, 1, 2*time.Millisecond)
+			switched := c.nodes[4]
+			c.runFor(time.Second)
+			for _, n := range c.nodes[imageLinkCount:4] {
+				c.cutLink(switched, n)
+			}
+			original := switched.startImage()
+			c.runFor(time.Second)
+			clear(c.isCut)
+			switched.resumeProcess(original)
+			c.commitEntries(2, 8)
+			c.waitForConvergence()
+		})
+	}
+}
+
+func TestOneVoterFencesNoOtherReplica(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	liar := c.nodes[4].replica
+	for _, n := range c.nodes[:4] {
+		liar.incarnations.peers[liar.incarnations.selectPeerIndex(n.status.ID, &liar.membership)] = peerIncarnation{n.status.ID, incarnation{9, 9}}
+	}
+	c.nodes[0].crash(true)
+	c.waitForOtherLeader(c.nodes[0])
+	c.transferLeadership(c.nodes[1])
+	c.nodes[4].crash(true)
+	c.commitEntries(1, 8)
+}
+
+// checkOriginalElectsNoLeader commits entries with the image on nodes[1], nodes[2] and nodes[3]. It then starts the original
+// beside the first leader and successor, and returns an error if they elect a leader.
+func (c *testCluster) checkOriginalElectsNoLeader(original testNode, successor *testNode) error {
+	c.partition(c.nodes[0], successor)
+	c.waitUntil(3*time.Second, "the first leader has stepped down", func() bool { return !c.nodes[0].status.IsLeader })
+	c.commitEntries(2, 8)
+	for _, n := range c.nodes[1:4] {
+		n.crash(true)
+	}
+	clear(c.isCut)
+	c.hasDishonestPeers = true // The cluster then tolerates two logs.
+	c.nodes[1].disk = original.disk
+	c.nodes[1].start(disk.TrustProven)
+	if c.runUntil(5*time.Second, func() bool { return c.findLeader() != nil }) {
+		return errors.New("the original has elected a leader that lacks committed entries")
+	}
+	return nil
+}
+
+// The leader never hears the image, and the rebuilt replica at first hears only the leader.
+func TestNewVoterInheritsIncarnationsFromAMajority(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	switched, rebuilt := c.nodes[1], c.nodes[4]
+	c.runFor(time.Second)
+	c.cutLink(switched, c.nodes[0])
+	original := switched.startImage()
+	c.waitUntil(time.Second, "the image has three reports", func() bool { return switched.replica.hasAdoptedTerm })
+	for _, n := range c.nodes[1:4] {
+		c.cutLink(rebuilt, n)
+	}
+	rebuilt.wipe()
+	rebuilt.start(disk.TrustNone)
+	c.runFor(2 * time.Second)
+	if !rebuilt.status.IsVoter {
+		clear(c.isCut)
+		c.cutLink(switched, c.nodes[0])
+		c.cutLink(switched, rebuilt)
+		c.waitUntilCaughtUp(rebuilt)
+	}
+	c.runFor(100 * time.Millisecond)
+	c.transferLeadership(c.nodes[2])
+	if err := c.checkOriginalElectsNoLeader(original, rebuilt); err != nil {
+		c.fail("%v", err)
+	}
+}
+
+// The old node counts as a voter for the image, whose membership is from before the move.
+func TestImageThatHearsOnlyTheOldNodeOfAMoveSupersedesItsOriginal(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	switched, old, successor := c.nodes[1], c.nodes[4], c.nodes[9]
+	c.runFor(time.Second)
+	image := switched.disk.Clone()
+	successor.start(disk.TrustNone)
+	c.waitUntil(time.Second, "the move has begun", func() bool { return old.replica.membership.isJoint() })
+	c.partition(old)
+	c.waitUntilCaughtUp(successor)
+	c.runFor(time.Second)
+
+	delete(c.isCut, link{from: switched.id, to: old.id})
+	delete(c.isCut, link{from: old.id, to: switched.id})
+	c.cutLink(switched, c.nodes[0])
+	c.cutLink(switched, successor)
+	original := switched.suspendProcess()
+	switched.disk = image
+	switched.start(disk.TrustUnproven)
+	c.runFor(time.Second)
+	c.transferLeadership(c.nodes[2])
+	c.runFor(time.Second)
+	old.wipe()
+	knownbug.ExpectFailure(t, c.checkOriginalElectsNoLeader(original, successor))
+}
+
+// One operator switches among machines that are suspended or stopped, and among images of them. The test cluster checks that no committed entry is lost.
+func TestRandomSwitchesOfMachinesKeepCommittedEntries(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		f := newFaultInjector(t, seed)
+		nodes := f.nodes[:5]
+		switched := nodes[f.random.IntN(5)]
+		f.switchedNode = switched
+		f.runFor(time.Second)
+		var machines []testNode
+		for range 30 {
+			switch f.random.IntN(4) {
+			case 0:
+				machines = append(machines, switched.startImage())
+			case 1:
+				if len(machines) == 0 {
+					break
+				}
+				i := f.random.IntN(len(machines))
+				next := machines[i]
+				machines[i] = switched.suspendProcess()
+				if switched.resumeProcess(next); f.random.IntN(3) == 0 {
+					switched.crash(true)
+					switched.start(switched.trust)
+				}
+			case 2:
+				if leader := f.findLeader(); leader != nil {
+					leader.pausedUntil = f.now + f.drawDuration(3*time.Second)
+				}
+			}
+			clear(f.isCut)
+			side := slices.Clone(nodes)
+			f.random.Shuffle(len(side), func(i, j int) { side[i], side[j] = side[j], side[i] })
+			f.partition(side[:f.random.IntN(3)]...)
+			f.runFor(f.drawDuration(1500 * time.Millisecond))
+			if switched.status.IsCaughtUp {
+				switched.trust = disk.TrustProven
+			}
+		}
+		f.isStopped = true
+		f.heal()
+	})
+}
