@@ -48,9 +48,9 @@ func newCredentials(identity ed25519.PrivateKey) *secrets.Credentials {
 	return &secrets.Credentials{Manifests: manifests, Manifest: manifests.GetFirst(), Identity: identity}
 }
 
-func listen(tb testing.TB, address string) net.Listener {
+func listen(tb testing.TB) net.Listener {
 	tb.Helper()
-	listener, err := net.Listen("tcp", address)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -62,7 +62,7 @@ func listen(tb testing.TB, address string) net.Listener {
 func startNode(tb testing.TB, id cluster.NodeID, edit func(*Config), peers ...*testNode) *testNode {
 	tb.Helper()
 	node := &testNode{tb: tb, openLinks: make(map[Link]uint64), messages: make(map[Link][][]byte)}
-	listener := listen(tb, "127.0.0.1:0")
+	listener := listen(tb)
 	config := Config{
 		Credentials: newCredentials(testKeys[id.Operator()-1].Identity),
 		Epochs:      node,
@@ -177,7 +177,7 @@ type proxy struct {
 }
 
 func startProxy(tb testing.TB, target string) *proxy {
-	listener := listen(tb, "127.0.0.1:0")
+	listener := listen(tb)
 	p := &proxy{address: listener.Addr().String()}
 	forward := func(destination, source net.Conn) {
 		_, _ = io.Copy(proxyWriter{p, destination}, source)

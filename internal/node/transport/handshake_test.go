@@ -39,7 +39,7 @@ func newTestClient() testClient {
 // connect returns the client's end after it has sent its hello, and the server's end.
 func (c testClient) connect(t *testing.T) (client *tls.Conn, server net.Conn) {
 	t.Helper()
-	listener := listen(t, "127.0.0.1:0")
+	listener := listen(t)
 	tlsConfig, configError := newTLSConfig(c.config.Credentials.Identity, c.config.Protocol)
 	payload, encodeError := json.Marshal(c.hello)
 	tcp, dialError := net.Dial("tcp", listener.Addr().String())
@@ -208,7 +208,7 @@ func TestLinkStartsOverARoundTripAboveASecond(t *testing.T) {
 	t.Parallel()
 	const roundTrip = 1400 * time.Millisecond
 	acceptor := startNode(t, acceptorID, nil)
-	listener := listen(t, "127.0.0.1:0")
+	listener := listen(t)
 	go acceptAndForward(listener, acceptor.config.Self.PeerAddress, func(client, server net.Conn) {
 		defer client.Close()
 		defer server.Close()
