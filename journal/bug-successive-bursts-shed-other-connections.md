@@ -10,4 +10,10 @@
 
 **Test.** `server.TestSuccessiveBurstsOfManyConnectionsShedNoOther`.
 
-**Still open.** Bursts on several hundred connections fill the reserve too. `server.TestBurstsOfAThousandConnectionsShedNoOther` is an expected failure.
+## Several hundred connections
+
+Their bursts filled the reserve too. Each of a node's own connections now has room for one payment and one other call in a separate budget. That holds all 32,768 connections' calls of
+an ordinary size, or 7,000 of the largest, and costs up to 128 MiB. A peer gets none of it, because it can name any number of connections. `server.TestBurstsOfAThousandConnectionsShedNoOther` shows it.
+
+**Still open.** One connection gets 429 from 42% of the budget, which is about 30,000 payments (`server.TestOneConnectionMayHoldMostOfAnIdleNodesBacklog`). More would leave a second connection's
+burst no room, unless calls were evicted. An evicted call may already be at a leader, so it would get 503 instead of 429.

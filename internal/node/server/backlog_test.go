@@ -90,6 +90,28 @@ func TestSuccessiveBurstsOfManyConnectionsShedNoOther(t *testing.T) {
 	})
 }
 
+// The connections use up the reserve for those that hold less than reservedConnectionSize.
+func TestBurstsOfAThousandConnectionsShedNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const connectionCount = 1000
+		s, isHeld := newLeaderlessServer(new(electingBackend), new(silentPeers))
+		for _, routeIndex := range []int{paymentRoute, streamRoute + 1} {
+			for connection := uint32(0); connection < connectionCount; {
+				if !isHeld(routeIndex, connection) {
+					connection++
+				}
+			}
+			if !isHeld(routeIndex, connectionCount) || isHeld(routeIndex, connectionCount) {
+				t.Errorf("route %d: expected room for another connection's first call, and none for its second", routeIndex)
+			}
+		}
+		time.Sleep(callTimeout + 2*timerInterval)
+		if m := &s.memory; m.payments.getUsedSize() != 0 || m.otherCalls.getUsedSize() != 0 || m.firstCalls.getUsedSize() != 0 {
+			t.Error("bytes are charged after the timeout")
+		}
+	})
+}
+
 func TestWaitingPaymentStartsAtTheLeaderChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backend := new(electingBackend)

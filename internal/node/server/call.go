@@ -54,6 +54,8 @@ type call struct {
 	holdContext context.Context
 	// ticket is a read's admission on the leader, and holdTicket that of one of a hold's reads.
 	ticket, holdTicket ticket
+	// isInFirstCalls says that the call is charged to memoryBudgets.firstCalls.
+	isInFirstCalls bool
 	// memoryReleases account for a large body and a large response.
 	memoryReleases []func()
 }

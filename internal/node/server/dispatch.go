@@ -100,7 +100,7 @@ func (l *leaderSearch) run(s *Server, c *call, now time.Time) response {
 
 // start makes the search call r once. c must not change any more.
 func (l *leaderSearch) start(s *Server, c *call, r responder, now time.Time) {
-	if !s.memory.reserveCall(c) {
+	if !s.memory.reserveCall(c, s.config.Self) {
 		r.respond(overloadedResponse)
 		return
 	}

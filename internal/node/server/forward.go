@@ -227,7 +227,7 @@ func (s *Server) startPeerCall(from cluster.NodeID, id uint64, c *call, mayRelay
 		(&leaderSearch{fixedPeer: leader}).start(s, c, p, time.Now())
 	case leader != s.config.Self || !s.peerCalls.tryEnter():
 		p.respond(undeliveredResponse)
-	case !s.memory.reserveCall(c):
+	case !s.memory.reserveCall(c, s.config.Self):
 		s.peerCalls.leave()
 		p.respond(s.markAsOwn(overloadedResponse))
 	default:

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
 )
@@ -74,6 +75,8 @@ type memoryBudgets struct {
 	// payments and otherCalls hold the calls that wait for a leader or its answer, by the node that has accepted
 	// them, and then by connection. A node's ID differs from every intake.Source.GetID.
 	payments, otherCalls budget[uint64]
+	// firstCalls holds one payment and one other call for each of this node's connections that have no room in those.
+	firstCalls budget[firstCallOwner]
 	// These hold large bodies by IP address. anonymousBodies serves the connections that have not shown a key with a role.
 	bodies, anonymousBodies budget[string]
 	// signedBodies holds, by business, the large bodies for which those have no room, and whose announced hash has the
@@ -83,6 +86,15 @@ type memoryBudgets struct {
 	responses budget[string]
 }
 
+type firstCallOwner struct {
+	connection uint32
+	isPayment  bool
+}
+
+func (c *call) getFirstCallOwner() firstCallOwner {
+	return firstCallOwner{c.source.Connection, c.routeIndex == paymentRoute}
+}
+
 func (m *memoryBudgets) findCallBudget(c *call) (_ *budget[uint64], size int) {
 	if size = callSize + len(c.target) + min(len(c.body), api.MaxPaymentBodySize); c.routeIndex == paymentRoute {
 		return &m.payments, size
@@ -90,16 +102,24 @@ func (m *memoryBudgets) findCallBudget(c *call) (_ *budget[uint64], size int) {
 	return &m.otherCalls, size
 }
 
-func (m *memoryBudgets) reserveCall(c *call) bool {
+// reserveCall charges c until releaseCall. self is this node, whose number of connections is bounded, unlike those that a peer names.
+func (m *memoryBudgets) reserveCall(c *call, self cluster.NodeID) bool {
 	calls, size := m.findCallBudget(c)
 	node, connection := uint64(c.source.Node), c.source.GetID()
-	return calls.tryReserve(size, memoryWindow, nodeShare, node, connection) ||
+	isReserved := calls.tryReserve(size, memoryWindow, nodeShare, node, connection) ||
 		calls.getOwnedSize(connection) < reservedConnectionSize && calls.tryReserve(size, memoryWindow, reservedNodeShare, node, connection)
+	owner := c.getFirstCallOwner()
+	c.isInFirstCalls = !isReserved && c.source.Node == self && calls.getOwnedSize(connection) == 0 && m.firstCalls.getOwnedSize(owner) == 0 &&
+		m.firstCalls.tryReserve(size, memoryWindow, ownerShare, owner)
+	return isReserved || c.isInFirstCalls
 }
 
 func (m *memoryBudgets) releaseCall(c *call) {
-	calls, size := m.findCallBudget(c)
-	calls.release(size, uint64(c.source.Node), c.source.GetID())
+	if calls, size := m.findCallBudget(c); c.isInFirstCalls {
+		m.firstCalls.release(size, c.getFirstCallOwner())
+	} else {
+		calls.release(size, uint64(c.source.Node), c.source.GetID())
+	}
 }
 
 // reserveBody charges size bytes until c is released, and reports whether there was room.

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -22,24 +21,6 @@ func TestOneConnectionMayHoldMostOfAnIdleNodesBacklog(t *testing.T) {
 		var violation error
 		if heldCount < maxCount*8/10 {
 			violation = fmt.Errorf("the node holds %d payments, expected 80%% of %d", heldCount, maxCount)
-		}
-		knownbug.ExpectFailure(t, violation)
-	})
-}
-
-// The connections use up the reserve for those that hold less than reservedConnectionSize.
-func TestBurstsOfAThousandConnectionsShedNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const connectionCount = 1000
-		_, isHeld := newLeaderlessServer(new(electingBackend), new(silentPeers))
-		for connection := uint32(0); connection < connectionCount; {
-			if !isHeld(paymentRoute, connection) {
-				connection++
-			}
-		}
-		var violation error
-		if !isHeld(paymentRoute, connectionCount) {
-			violation = errors.New("another connection's first payment was shed")
 		}
 		knownbug.ExpectFailure(t, violation)
 	})

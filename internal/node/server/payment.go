@@ -49,7 +49,7 @@ func (p *clientPayment) start(idErr error) {
 // rejectInvalid answers with err only if the signature is valid, because 401 precedes 400.
 func (p *clientPayment) rejectInvalid(err error) {
 	s, c := p.server, &p.call
-	if !s.memory.reserveCall(c) {
+	if !s.memory.reserveCall(c, s.config.Self) {
 		p.respond(overloadedResponse)
 		return
 	}
