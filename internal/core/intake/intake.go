@@ -75,13 +75,15 @@ type Config struct {
 	Seed             uint64
 	GetMonotonicTime func() time.Duration
 	VerifyRequests   func([]*logformat.Request) []bool
+	// HasRole reports whether the shard's ledger gives the key of a request a role. Only workers call it, and it may read the disk.
+	HasRole func(cluster.Shard, *logformat.Request) bool
 	// GetPaymentLimit estimates an upper bound for a chain's window, or returns math.MaxInt.
 	GetPaymentLimit func(api.Chain) int
 	// ScheduleBlock asks for one call of Intake.CutBlock, at the next multiple of interval or at once if that is zero.
 	ScheduleBlock func(interval time.Duration)
 	// SubmitBlock takes one shard's part of a block.
 	SubmitBlock func(cluster.Shard, []*coordinator.SubmittedRequest)
-	// Notify is called when Intake.Verifications stops being empty.
+	// Notify is called when Intake.Verifications or Intake.RoleLookups stops being empty.
 	Notify func()
 }
 
@@ -89,6 +91,8 @@ type Config struct {
 type Intake struct {
 	// Verifications holds the batches of the block that is being verified.
 	Verifications *work.Queue[func()]
+	// RoleLookups holds the commands for which class.needsRoleLookup is true.
+	RoleLookups *work.Queue[roleLookup]
 
 	config Config
 	roles  RoleCache
@@ -110,7 +114,7 @@ type Intake struct {
 
 // New returns an empty Intake.
 func New(config Config) *Intake {
-	return &Intake{
+	in := &Intake{
 		config: config, copyCounts: make(map[uint64]int),
 		roles: RoleCache{Seed: config.Seed}, Verifications: work.NewTaskQueue(maxBlockSize/batchSize, config.Notify),
 		classes: [...]class{
@@ -120,46 +124,62 @@ func New(config Config) *Intake {
 			{chain: api.ChainBase, window: newWindow(80, 150*time.Millisecond), limit: paymentLimit{estimate: math.MaxInt}},
 		},
 	}
+	in.RoleLookups = work.NewQueue(maxRoleLookupCount, config.Notify, in.lookUpRoles)
+	return in
 }
 
 // Submit queues a command, or returns ErrOverloaded and never calls its Receiver.
 func (in *Intake) Submit(command Command) error {
 	request, now := command.Request, in.config.GetMonotonicTime()
-	class := in.findClass(request)
-	caller, path := in.selectPath(&command)
-	sourcePath := Path{uint64(command.Source.Node), uint64(command.Source.Connection), uint64(request.Kind)}
+	caller := in.hashCaller(request)
+	path, isKnown := in.selectPath(&command, caller)
 
 	in.mutex.Lock()
 	defer in.unlockAndSchedule()
+	if !isKnown && in.findClass(request).needsRoleLookup(path, now) && in.RoleLookups.Push(roleLookup{command, caller, now}) {
+		return nil
+	}
+	return in.admitCommand(&command, caller, path, now, now)
+}
+
+// admitCommand queues command for its verification, or sheds it. The caller holds mutex.
+func (in *Intake) admitCommand(command *Command, caller Caller, path Path, arrivedAt, now time.Duration) error {
+	request := command.Request
+	class, sourcePath := in.findClass(request), Path{uint64(command.Source.Node), uint64(command.Source.Connection), uint64(request.Kind)}
 	//guard:reject I7 TestWaitingCommandsAreBounded TestUnverifiedCommandsAreBoundedByConnection
 	if class.shouldShed(path, now) || in.exceedsVerificationShare(sourcePath) {
 		class.overloadedUntil = now + overloadTimeout
 		return ErrOverloaded
 	}
-	s := &submission{intake: in, class: class, receiver: command.Receiver, shard: command.Shard, caller: caller, path: path, deadline: now + command.Timeout}
-	s.Request, s.Receiver, s.StageStartedAt = request, s, now
-	s.receivedAt, s.paymentHash = now-command.Age, caller.Role^xxhash.Sum64(request.Signature[:])
+	s := &submission{intake: in, class: class, receiver: command.Receiver, shard: command.Shard, caller: caller, path: path, deadline: arrivedAt + command.Timeout}
+	s.Request, s.Receiver, s.StageStartedAt = request, s, arrivedAt
+	s.receivedAt, s.paymentHash = arrivedAt-command.Age, caller.Role^xxhash.Sum64(request.Signature[:])
 	s.item = Item[*submission]{Value: s, Path: sourcePath, Cost: 1}
 	in.unverified.Push(&s.item, now)
 	return nil
 }
 
-// selectPath returns the flows that command counts against. The kind separates a freeze from the other commands of its sender.
-func (in *Intake) selectPath(command *Command) (Caller, Path) {
-	request, wallet := command.Request, ""
+func (in *Intake) hashCaller(request *logformat.Request) Caller {
+	wallet := ""
 	if request.Kind == logformat.PutPayment { // An admin's or approver's role holds for all wallets.
 		wallet = request.Wallet
 	}
-	caller, shard, kind := in.roles.HashCaller(request.Key, request.Business, wallet), uint64(command.Shard), uint64(request.Kind)
+	return in.roles.HashCaller(request.Key, request.Business, wallet)
+}
+
+// selectPath returns the flows that command counts against, and whether caller is known to have a role. The kind
+// separates a freeze from the other commands of its sender.
+func (in *Intake) selectPath(command *Command, caller Caller) (_ Path, isKnown bool) {
+	shard, kind := uint64(command.Shard), uint64(command.Request.Kind)
 	switch connection := kind<<48 | command.Source.GetID(); {
 	case in.roles.isDenied(caller): // A removed agent must not delay the first payments of its business's other wallets.
-		return caller, Path{^shard, connection, 0}
+		return Path{^shard, connection, 0}, false
 	case !in.roles.Contains(caller):
-		return caller, Path{^shard, connection, caller.Business}
-	case request.Kind == logformat.PutPayment:
-		return caller, Path{shard, caller.Business, caller.Wallet}
+		return Path{^shard, connection, caller.Business}, false
+	case command.Request.Kind == logformat.PutPayment:
+		return Path{shard, caller.Business, caller.Wallet}, true
 	}
-	return caller, Path{shard, caller.Business, caller.Role + kind}
+	return Path{shard, caller.Business, caller.Role + kind}, true
 }
 
 func (in *Intake) exceedsVerificationShare(path Path) bool {

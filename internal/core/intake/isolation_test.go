@@ -1,13 +1,11 @@
 package intake
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // All commands in this file share one connection, as they do behind a proxy.
@@ -85,9 +83,34 @@ func TestFloodOfUnknownCallersSparesFirstPayments(t *testing.T) {
 	m := newModel(2600, localDelay)
 	m.startFlood(func() Command { return m.drawUnauthorizedCommand(logformat.PutPayment) })
 	payments := m.sendToNewWallets(logformat.PutPayment)
-	var violation error
-	if m.runFor(5 * time.Second); payments.countFailures() > 0 {
-		violation = fmt.Errorf("first payments: %v", payments)
+	m.runFor(5 * time.Second)
+	expectServed(t, "first payments", payments, 400*time.Millisecond)
+}
+
+func TestFloodOfFreezesSparesTheFirstFreezeOfAnAdmin(t *testing.T) {
+	for name, isDenied := range map[string]bool{"unknown callers": false, "callers whose latest call was rejected": true} {
+		m := newModel(2600, localDelay)
+		drawFreeze := func(command Command) Command {
+			if command.Request.Kind = logformat.FreezeWallet; isDenied {
+				m.roles.Update(m.hashCaller(command.Request), false)
+			}
+			return command
+		}
+		m.startFlood(func() Command { return drawFreeze(m.drawUnauthorizedCommand(logformat.FreezeWallet)) })
+		freezes := m.send(20, 3*time.Second, func() Command { return drawFreeze(newPayment(1+modelShardCount*m.random.IntN(10_000), 1)) })
+		m.runFor(5 * time.Second)
+		expectServed(t, name, freezes, 800*time.Millisecond)
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+// The model does not run after the flood's start, so no worker takes a lookup.
+func TestRoleLookupsAreBounded(t *testing.T) {
+	m := newModel(2600, localDelay)
+	m.startFlood(func() Command { return m.drawUnauthorizedCommand(logformat.PutPayment) })
+	for range 2 * maxRoleLookupCount {
+		_ = m.Submit(m.drawUnauthorizedCommand(logformat.PutPayment))
+	}
+	if count := m.RoleLookups.Len(); count != maxRoleLookupCount {
+		t.Errorf("%d lookups wait, expected %d", count, maxRoleLookupCount)
+	}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// The running payments show spare capacity while they take less than standingDelay and probeRoundTripCount round trips.
+	// The running payments show spare capacity while they take less than standingDelay, their log writes and probeRoundTripCount round trips.
 	probeRoundTripCount = 5
 	// probeDecay is the part of paymentLimit.probedSize that outlasts a tick without an estimate.
 	probeDecay = 0.95
@@ -32,7 +32,7 @@ func (l *paymentLimit) update(estimate int, w *window, hasBacklog bool) {
 		return
 	}
 	latency := max(w.latencySum/time.Duration(w.completionCount), maxBlockInterval)
-	target := min(standingDelay+probeRoundTripCount*w.idleRoundTrip, maxLatency)
+	target := min(standingDelay+probeRoundTripCount*w.idleRoundTrip+w.diskTime, maxLatency)
 	// Each completion is replaced by up to two payments.
 	change := float64(w.completionCount) * (min(target.Seconds()/latency.Seconds(), 2) - 1)
 	if change < 0 {

@@ -13,6 +13,14 @@ func TestLowPaymentLimitRisesWhileTheNodeHasCapacity(t *testing.T) {
 	expectServed(t, "60% of the capacity", payments, time.Second)
 }
 
+func TestPaymentLimitRisesBesideSlowDisks(t *testing.T) {
+	m := newModel(2600, 360*time.Millisecond)
+	m.roundTrip, m.writeDelay, m.baseLimit = time.Millisecond, 120*time.Millisecond, 50
+	payments := m.send(8*200, 8*time.Second, m.drawBasePayment)
+	m.runFor(10 * time.Second)
+	expectServed(t, "20% of the capacity", payments, modelTimeout)
+}
+
 // The model's CPU stands for a slow link here: 100 payments a second, which the estimate keeps busy.
 func TestAccuratePaymentLimitDoesNotRise(t *testing.T) {
 	m := newModel(250, localDelay)

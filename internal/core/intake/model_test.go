@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/work"
 )
 
 const (
@@ -41,6 +42,9 @@ type model struct {
 	roundTrip time.Duration
 	// roundTripInputCount is the number of input delays that the measured round trip includes.
 	roundTripInputCount int
+	// A measured log write takes writeDelay and writeInputCount input delays. networkDelay must include its effect.
+	writeDelay      time.Duration
+	writeInputCount int
 	// isShardStuck makes shard 0 complete nothing.
 	isShardStuck bool
 	baseLimit    int
@@ -63,11 +67,14 @@ func newModel(capacity int, networkDelay time.Duration) *model {
 			}
 			return isValid
 		},
+		HasRole:       func(_ cluster.Shard, request *logformat.Request) bool { return request.Key != unauthorizedKey },
 		ScheduleBlock: func(interval time.Duration) { m.schedule(interval-m.now%max(interval, 1), m.CutBlock) },
 		Notify: func() {
 			m.schedule(0, func() {
-				for process, count := m.Verifications.Take(1); count > 0; process, count = m.Verifications.Take(1) {
-					process()
+				for _, queue := range []work.Runner{m.Verifications, m.RoleLookups} {
+					for process, count := queue.Take(1); count > 0; process, count = queue.Take(1) {
+						process()
+					}
 				}
 			})
 		},
@@ -85,7 +92,8 @@ func (m *model) runFor(duration time.Duration) {
 		if m.now%modelTick == 0 {
 			const inputsPerPayment = 20
 			input := max(m.busyUntil-max(m.now, m.stallUntil), 4*time.Millisecond) / inputsPerPayment
-			m.Tick(Delays{RoundTrip: m.roundTrip + time.Duration(m.roundTripInputCount)*input, Input: input})
+			write := SubtractInputDelay(m.writeDelay+time.Duration(m.writeInputCount)*input, input)
+			m.Tick(Delays{RoundTrip: m.roundTrip + time.Duration(m.roundTripInputCount)*input, Input: input, Write: write})
 		}
 		for i := 0; i < len(m.events[m.now]); i++ {
 			m.events[m.now][i]()

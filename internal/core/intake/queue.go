@@ -62,6 +62,14 @@ func (q *Queue[T]) GetCosts() (waitingCost, runningCost int) {
 	return q.root.waitingCost, q.root.runningCost
 }
 
+// getGroupCost returns the cost of the waiting items whose Path starts with groupID.
+func (q *Queue[T]) getGroupCost(groupID uint64) int {
+	if group := q.flows[flowKey[T]{&q.root, groupID}]; group != nil {
+		return group.waitingCost
+	}
+	return 0
+}
+
 // Push adds a waiting item.
 func (q *Queue[T]) Push(item *Item[T], now time.Duration) {
 	member := &q.root

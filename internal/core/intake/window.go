@@ -15,7 +15,9 @@ const (
 	maxRoundTripCount = 10
 	// A payment waits for the CPUs for at most maxInputDelayRatio times Delays.Input.
 	maxInputDelayRatio = 300
-	// A round trip includes at most maxRoundTripInputRatio times Delays.Input.
+	// maxWriteCount has the three log writes of a payment, and a margin for jitter.
+	maxWriteCount = 4
+	// A round trip or a log write includes at most maxRoundTripInputRatio times Delays.Input.
 	maxRoundTripInputRatio = 6
 	// maxGrowth bounds the factor by which a window grows in one latency. Idle CPUs allow about that.
 	maxGrowth = 4
@@ -27,6 +29,13 @@ type Delays struct {
 	Input time.Duration
 	// RoundTrip is the lowest recent one to a quorum. It grows with the load.
 	RoundTrip time.Duration
+	// Write is the time in which a quorum makes a log write durable, after each node's SubtractInputDelay.
+	Write time.Duration
+}
+
+// SubtractInputDelay returns the part of a round trip or a log write that a node's Delays.Input does not explain.
+func SubtractInputDelay(duration, input time.Duration) time.Duration {
+	return max(0, duration-maxRoundTripInputRatio*input)
 }
 
 // window is the number of one chain's payments that may run. By Little's law it is the rate of completions times
@@ -38,6 +47,8 @@ type window struct {
 	// idleRoundTrip follows Delays.RoundTrip, except for a rise that the load explains. Slow CPUs need larger
 	// blocks, so such a rise may add queueingDelay to the target. Beyond that, the load and the target would raise each other.
 	idleRoundTrip time.Duration
+	// diskTime is the part of targetLatency for log writes.
+	diskTime time.Duration
 	// latency is the recent mean. It changes only gradually, so that neither a stall nor a burst of retries decides what is shed.
 	latency time.Duration
 	// These describe the completions since the last update.
@@ -59,9 +70,10 @@ func (w *window) update(delays Delays, runningCount int) {
 		return
 	}
 	count, latency := float64(w.completionCount), max(w.latencySum/time.Duration(w.completionCount), maxBlockInterval)
-	w.idleRoundTrip = min(max(w.idleRoundTrip, delays.RoundTrip-maxRoundTripInputRatio*delays.Input), delays.RoundTrip)
+	w.idleRoundTrip = min(max(w.idleRoundTrip, SubtractInputDelay(delays.RoundTrip, delays.Input)), delays.RoundTrip)
 	networkTime := min(maxRoundTripCount*delays.RoundTrip, maxRoundTripCount*w.idleRoundTrip+w.queueingDelay)
-	w.targetLatency = min(w.queueingDelay+max(networkTime, maxGrowth*(latency-maxInputDelayRatio*delays.Input)), maxLatency)
+	w.diskTime = maxWriteCount * delays.Write
+	w.targetLatency = min(w.queueingDelay+max(networkTime+w.diskTime, maxGrowth*(latency-maxInputDelayRatio*delays.Input)), maxLatency)
 	growth := min(w.targetLatency.Seconds()/latency.Seconds(), maxGrowth) - 1 + minWindow/w.size
 	// A window that the demand does not fill says nothing about the capacity.
 	maxSize := max(w.size, count*w.targetLatency.Seconds()/replica.TickInterval.Seconds())

@@ -159,3 +159,24 @@ func TestRoundTripThatGrowsWithTheLoadDelaysNoFreeze(t *testing.T) {
 	m.runLoad(300, 8)
 	expectServed(t, "freezes", freezes, 500*time.Millisecond)
 }
+
+// A payment's three log writes account for all of its latency.
+func TestLogWriteThatGrowsWithTheLoadDelaysNoFreeze(t *testing.T) {
+	m := newModel(2600, localDelay)
+	m.writeInputCount = 7
+	m.runLoad(25, 1)
+	freezes := m.send(70, 7*time.Second, newFreeze)
+	m.runLoad(300, 8)
+	expectServed(t, "freezes", freezes, 500*time.Millisecond)
+}
+
+// Syncs of 200 ms give such a latency, which exceeds maxLatency.
+func TestPaymentsThatTakeOverASecondAreNotShedBesideIdleCPUs(t *testing.T) {
+	m := newModel(2600, 1200*time.Millisecond)
+	load := m.runLoad(20, 8)
+	var violation error
+	if m.runFor(2 * time.Second); load.countFailures() > 0 {
+		violation = fmt.Errorf("a fifth of the capacity has %v", load)
+	}
+	knownbug.ExpectFailure(t, violation)
+}

@@ -49,7 +49,9 @@ type NodeStatus struct {
 	// Latency is the recent mean time that the sender needs to commit an entry: to process an input, to make a
 	// log write durable, and to hear from a quorum. Packet loss adds to it. It is zero without a quorum.
 	Latency time.Duration
-	Health  Health
+	// WriteDelay is the recent mean time until a log write is durable, less the part that the sender's CPU load explains.
+	WriteDelay time.Duration
+	Health     Health
 	// Weight says how much the sender should lead, relative to the other nodes.
 	Weight uint16
 	// IsStopping says that the sender is about to stop and must not be made a leader.
@@ -111,7 +113,7 @@ type ShardStatus struct {
 func (*NodeStatus) getKind() messageKind { return kindNodeStatus }
 
 func (m *NodeStatus) appendTo(data []byte) []byte {
-	for _, value := range [...]int64{m.WallTime, m.SteadyTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip), int64(m.Latency)} {
+	for _, value := range [...]int64{m.WallTime, m.SteadyTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip), int64(m.Latency), int64(m.WriteDelay)} {
 		data = binary.AppendVarint(data, value)
 	}
 	data = binary.AppendUvarint(append(data, byte(m.Health)), uint64(m.Weight))
@@ -152,6 +154,7 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 	m.Echo = time.Duration(decoder.ReadVarint())
 	m.QuorumRoundTrip = time.Duration(decoder.ReadVarint())
 	m.Latency = time.Duration(decoder.ReadVarint())
+	m.WriteDelay = time.Duration(decoder.ReadVarint())
 	if m.Health = Health(decoder.ReadUint8()); m.Health >= HealthCount {
 		decoder.Fail("unknown health")
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/placement"
@@ -39,7 +40,7 @@ type latencyMeter struct {
 	// inputDelay is the moving average of input over about a second.
 	inputDelay atomic.Int64
 	// Only Set.Tick uses these.
-	latency, latestInput, writeDuration, lastTickAt time.Duration
+	latency, latestInput, writeDuration, idleWriteDelay, lastTickAt time.Duration
 }
 
 func (m *latencyMeter) recordTick(now time.Duration) {
@@ -72,6 +73,7 @@ func (s *Set) updateLatency(now time.Duration) {
 	meanInput, meanWrite := cmp.Or(meter.input.takeMean(), meter.latestInput), meter.takeWriteLatency()
 	meter.inputDelay.Add(int64(min(meanInput, peers.StatusInterval)-s.GetInputDelay()) / 10)
 	meter.latestInput = meanInput
+	meter.idleWriteDelay = intake.SubtractInputDelay(meter.writeDuration, max(s.GetInputDelay(), meanInput))
 	cpuDelay := meter.tickDelay.takeMean() + meanInput
 	s.resharingPacer.ObserveCPUDelay(now, cpuDelay)
 	roundTrip, hasQuorum := view.ComputeMeanQuorumRoundTrip(s.config.Self)

@@ -128,7 +128,7 @@ func NewSet(config Config) *Set {
 	s.Queues = Queues{
 		Foreground: []work.Runner{
 			s.Intake.Verifications, s.signer.Rounds, s.signer.MaskShares, s.signer.NonceRequests, s.Coordinators.Openings, s.Coordinators.DiskReads, s.preparations,
-			s.Coordinators.Answers, s.signer.ECDSASteps, s.signer.ECDSASupply, s.receipts.Signings, s.receipts.Verifications,
+			s.Coordinators.Answers, s.signer.ECDSASteps, s.signer.ECDSASupply, s.receipts.Signings, s.receipts.Verifications, s.Intake.RoleLookups,
 		},
 		Background: s.background,
 	}
@@ -181,7 +181,7 @@ func (s *Set) Tick() {
 
 func (s *Set) broadcastStatus() {
 	own := peerproto.NodeStatus{
-		Latency: s.meter.latency, Health: s.assessor.Health, Weight: s.assessor.Weight,
+		Latency: s.meter.latency, WriteDelay: s.meter.idleWriteDelay, Health: s.assessor.Health, Weight: s.assessor.Weight,
 		IsStopping: s.isStopping.Load(), IsDraining: s.isDraining.Load(),
 	}
 	own.Banned, own.BanEpoch = s.config.Bans.GetWithEpoch()

@@ -20,11 +20,17 @@ func (s *Set) newIntake() *intake.Intake {
 		ScheduleBlock: s.config.Driver.ScheduleBlock, Notify: s.config.Driver.ScheduleWork,
 		VerifyRequests: func(requests []*logformat.Request) []bool { return logformat.VerifyRequests(s.clusterID, requests) },
 		SubmitBlock:    func(id cluster.Shard, block []*coordinator.SubmittedRequest) { s.shards[id].submitBlock(block) },
+		HasRole: func(id cluster.Shard, request *logformat.Request) bool {
+			preparer := s.shards[id].preparer.Load()
+			return preparer != nil && preparer.HasRole(request)
+		},
 	})
 }
 
 func (s *Set) tickIntake() {
-	s.Intake.Tick(intake.Delays{Input: max(s.GetInputDelay(), s.meter.latestInput), RoundTrip: s.GetQuorumRoundTrip()})
+	s.Intake.Tick(intake.Delays{
+		Input: max(s.GetInputDelay(), s.meter.latestInput), RoundTrip: s.GetQuorumRoundTrip(), Write: s.Peers.GetView().ComputeQuorumWriteDelay(),
+	})
 }
 
 // GetQuorumRoundTrip returns the time in which this node can hear from two other operators.

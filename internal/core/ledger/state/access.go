@@ -32,6 +32,9 @@ func (e *Environment) IsPlatformKey(key api.Key) bool {
 	return slices.Contains(e.Manifest.PlatformKeys, [32]byte(key))
 }
 
+// IsPlatformKey is Environment.IsPlatformKey for any goroutine.
+func (l *Loader) IsPlatformKey(key api.Key) bool { return l.environment.Load().IsPlatformKey(key) }
+
 // HasRole checks the roles in a business. It ignores RoleAgent, which belongs to a wallet. b may be nil.
 func (b *Business) HasRole(caller api.Key, allowed RoleSet) bool {
 	return b != nil && (allowed&RoleAdmin != 0 && b.Policy.IsAdmin(caller) ||
