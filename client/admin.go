@@ -1,12 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"net/http"
-	"net/url"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -49,24 +46,23 @@ func (c *Client) GetBusiness(ctx context.Context, business string) (*api.Busines
 	return fetch[api.BusinessPolicy](ctx, c, c.newCall(http.MethodGet, businessPath, business), nil)
 }
 
-// WithFreezeCallID returns a client whose freezes have id as their [api.CallIDParameter], so that all its freezes of one target
-// take effect once.
-func (c *Client) WithFreezeCallID(id string) *Client {
+// WithFreezeCallKey returns a client whose freezes have the public key of key as their [api.CallIDParameter], so that all its
+// freezes of one target take effect once. key must be new and secret: it renews the assertion of a passkey's freeze.
+func (c *Client) WithFreezeCallKey(key PrivateKey) *Client {
 	copied := *c
-	copied.freezeCallID = id
+	copied.freezeCallKey = key
 	return &copied
 }
 
-// newFreeze returns a call that can be signed again, and so outlasts an outage as a payment does. A passkey signs once for
-// each call, so its caller repeats the call under WithFreezeCallID.
+// newFreeze returns a call that can be signed again, and so outlasts an outage as a payment does. A passkey's freeze is one
+// only under WithFreezeCallKey, because its assertion must cover the call ID.
 func (c *Client) newFreeze(pattern string, ids ...string) *call {
 	request := c.newCall(http.MethodPost, pattern+"/freeze", ids...)
-	callID := c.freezeCallID
-	if !c.isPasskey {
-		callID, request.hasCallID = cmp.Or(callID, rand.Text()), true
+	if request.callKey = c.freezeCallKey; request.callKey == nil && !c.isPasskey {
+		request.callKey = GenerateKey()
 	}
-	if callID != "" {
-		request.target += "?" + api.CallIDParameter + "=" + url.QueryEscape(callID)
+	if request.callKey != nil {
+		request.target += "?" + api.CallIDParameter + "=" + request.callKey.Public().String()
 	}
 	return request
 }

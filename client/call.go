@@ -47,8 +47,8 @@ type call struct {
 	// resolvesConflict marks a call whose caller learns the outcome of a request_id_conflict by reading the payment,
 	// and replaces rejected bytes.
 	resolvesConflict bool
-	// hasCallID marks a freeze with api.CallIDParameter.
-	hasCallID bool
+	// callKey is nil unless the call is a freeze whose api.CallIDParameter is its public key.
+	callKey PrivateKey
 	// responseSizeLimit replaces maxResponseSize unless it is zero.
 	responseSizeLimit int64
 	// hold is how long a healthy node may take beyond the usual, as in a long poll.

@@ -77,7 +77,7 @@ type Client struct {
 	isPasskey                  bool
 	baseHash                   api.Hash
 	freezeCount                *uint64
-	freezeCallID               string
+	freezeCallKey              PrivateKey
 }
 
 // session is the state that clients with different keys share.

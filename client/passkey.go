@@ -2,13 +2,18 @@ package client
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
 	"net/http"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/passkey"
 )
+
+// maxAssertionAge is the age from which a freeze's assertion is renewed. It is valid until the next signature.
+const maxAssertionAge = api.MaxClockSkew - 2*resignInterval
 
 // PasskeyCaller is a passkey whose proofs a browser has made.
 type PasskeyCaller struct {
@@ -25,11 +30,16 @@ type PasskeyCaller struct {
 
 // WithPasskey returns a client that relays the calls of caller, and shares c's connections.
 func (c *Client) WithPasskey(caller PasskeyCaller) *Client {
-	signCall := func(request *call, _ time.Time) (signed credentials, err error) {
+	signCall := func(request *call, now time.Time) (signed credentials, err error) {
 		signed = credentials{key: caller.Key, timestamp: caller.ReadTimestamp, bodyHash: sha256.Sum256(request.body), passkeyProof: caller.SessionProof}
 		if request.isMutation {
 			signed.timestamp = caller.CommandTimestamp
 			signed.passkeyProof, err = caller.GetAssertion(c.buildSigningText(request, &signed))
+		}
+		if request.callKey != nil && now.Sub(time.UnixMilli(signed.timestamp)) > maxAssertionAge {
+			signed.timestamp = now.UnixMilli()
+			signature := ed25519.Sign(ed25519.PrivateKey(request.callKey), c.buildSigningText(request, &signed))
+			signed.passkeyProof = passkey.EncodeRenewal(signed.passkeyProof, caller.CommandTimestamp, [64]byte(signature))
 		}
 		signed.signature = api.HashPasskeyProof(signed.passkeyProof)
 		return signed, err

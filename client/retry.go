@@ -70,7 +70,7 @@ func (e *execution) refreshSignature(now time.Time) (err error) {
 // needsSignature reports whether an attempt at now must be signed, if the last signature is from signedAt. Only
 // reads, payments and freezes are signed again. A decision or another change would overtake those made since the call began.
 func (c *call) needsSignature(signedAt, now time.Time) bool {
-	return signedAt.IsZero() || (!c.isMutation || c.resolvesConflict || c.hasCallID) && now.Sub(signedAt) > resignInterval
+	return signedAt.IsZero() || (!c.isMutation || c.resolvesConflict || c.callKey != nil) && now.Sub(signedAt) > resignInterval
 }
 
 // Send implements retry.Sender. An attempt that loses to a hedge runs to its end, because canceling it closes an

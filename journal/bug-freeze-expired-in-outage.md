@@ -12,7 +12,13 @@
 
 **Test.** `ledger.TestFreezeWithACallIDTakesEffectOnce`, `client.TestFreezeIsSignedAgainUnderItsCallID`, and the TypeScript SDK's test of calls that are signed again.
 
-**The console** gave up after 4 s. Its page now chooses the `call_id`, and repeats the freeze until the cluster answers or the admin stops it. It reuses a passkey's assertion for 4.5 minutes, and then asks for another under the same ID. A delayed copy can do no more than before: it expires after 5 minutes, and has no effect if another copy had one.
-The web test "a passkey's freeze outlasts an outage and the lifetime of its assertion" and `ledger.TestPasskeysFreezeThatIsSignedAgainTakesEffectOnce` show that.
+**The console** gave up after 4 s. Later its page repeated the freeze, but only while it was open, and a passkey had to confirm it again every 4.5 minutes.
 
-**Still open.** Each assertion needs the person. A longer validity of the first was not built: a console's host could keep a freeze that long and send it after an unfreeze, and the rejections of forged assertions would have to be stored for as long, which lets a stranger fill their table. `ledger.TestUnattendedPasskeysFreezeOutlastsAnOutage` is expected to fail.
+- The console's server now repeats an unanswered freeze for up to 24 hours. It does so only for keys whose role the cluster has confirmed to it, and for 100 freezes of each, because anyone can make a passkey.
+- The `call_id` is an Ed25519 key, so a passkey's assertion names that key. From entry version 5 the key's signature of a later timestamp renews the assertion (`rule.FreezeRenewalProofs`). The first three minutes use the plain assertion, which entry version 4 accepts too.
+
+**Rejected.** A longer validity of the assertion itself. Rejections would have to be stored for as long, which lets a stranger fill their table. A renewal is an ordinary request of 5 minutes, and nobody who has only seen it can make another.
+
+**Cost.** A console's host can delay a freeze that an admin confirmed by 24 hours, not 5 minutes. "Stop waiting" does not stop the server. The server keeps the freeze in memory, so a restart loses it unless the page is open. An earlier `audit verify` rejects an export with a renewal.
+
+**Tests.** `ledger.TestUnattendedPasskeysFreezeOutlastsAnOutage`, `passkey.TestRenewalRules`, `client.TestPasskeysFreezeIsRenewedWithoutAnotherAssertion`, `console.TestFreezeIsRepeatedAfterItsPageHasClosed` and `console.TestConsoleFreezesAfterTheOnlyCallOfItsPageHasFailed`. The first was an expected failure that sent the expired bytes again. It now requires that those fail, and that a renewal succeeds without the authenticator.

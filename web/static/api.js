@@ -6,8 +6,6 @@ const TOKEN_KEY = "token";
 /** Exceeds the 4 s after which the server ends its own calls. */
 const REQUEST_TIMEOUT_MS = 7000;
 const STATUS_ASSERTION_REQUIRED = 428;
-/** The cluster accepts a timestamp for 5 minutes. The rest covers one call and the offset of the server's clock. */
-const ASSERTION_LIFETIME_MS = 270_000;
 
 /** The window gets this event when the server rejects the token or the passkey's session. */
 export const TOKEN_REJECTED_EVENT = "tokenrejected";
@@ -128,20 +126,20 @@ export const postResource = async (path, parameters, body) => (await sendRequest
  * @param {string} path
  * @param {Record<string, string>} parameters
  * @param {unknown} body
- * @returns {() => Promise<unknown>} Sends the call. A repetition prompts for the passkey only after ASSERTION_LIFETIME_MS.
+ * @returns {() => Promise<unknown>} Sends the call. A repetition reuses the assertion, which the server renews for a freeze.
  */
 export function createCommandSender(path, parameters, body) {
   /** @param {Record<string, string>} headers */
   const sendWithDeadline = (headers) => sendRequest(path, { deadline: String(getServerTime() + REQUEST_TIMEOUT_MS), ...parameters }, { body, headers });
-  let signed = { headers: {}, expiresAt: 0 };
+  /** @type {Record<string, string>} */
+  let signedHeaders = {};
   return async () => {
-    const startedAt = Date.now();
-    let response = await sendWithDeadline(startedAt < signed.expiresAt ? signed.headers : {});
+    let response = await sendWithDeadline(signedHeaders);
     if (response.status === STATUS_ASSERTION_REQUIRED) {
       const { challenge, timestamp } = await response.json().catch(throwConnectionError);
       const assertion = await signChallenge(decodeBase64(challenge), (await loadSession(getHostedBusiness()))?.credentialId);
-      signed = { headers: { "Cuvane-Console-Assertion": JSON.stringify({ ...assertion, timestamp }) }, expiresAt: startedAt + ASSERTION_LIFETIME_MS };
-      response = await sendWithDeadline(signed.headers);
+      signedHeaders = { "Cuvane-Console-Assertion": JSON.stringify({ ...assertion, timestamp }) };
+      response = await sendWithDeadline(signedHeaders);
     }
     return response.json().catch(throwConnectionError);
   };

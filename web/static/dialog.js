@@ -26,7 +26,7 @@ export function openSigningDialog({ heading, subheading, details, hint, subject,
   const closeButton = createGuardedButton({ autofocus: true, onclick: () => dialog.close() }, "Cancel");
   const confirmButton = createGuardedButton({ className: isDestructive ? "primary bad" : "primary", onclick: sendAndReport }, confirmation);
   let retries = new AbortController();
-  const stopButton = createGuardedButton({ onclick: () => retries.abort() }, "Stop trying");
+  const stopButton = createGuardedButton({ onclick: () => retries.abort() }, "Stop waiting");
   details.classList.add("details");
   const dialog = createElement("dialog", { className: "card", ariaLabel: heading },
     createElement("header", {}, createElement("h1", {}, heading), subheading), details, message, createElement("div", "row end", closeButton, confirmButton));
@@ -76,7 +76,7 @@ export function openSigningDialog({ heading, subheading, details, hint, subject,
 }
 
 /** @type {(error: unknown) => boolean} Whether the attempt had no effect. */
-export const isRejection = (error) => error instanceof PromptError || (error instanceof ProblemError && error.code !== "outcome_unknown");
+const isRejection = (error) => error instanceof PromptError || (error instanceof ProblemError && error.code !== "outcome_unknown");
 
 /** @type {(error: unknown) => boolean} Whether the cluster or the console's server gave no verdict. */
 export const isTransientError = (error) =>

@@ -2,7 +2,7 @@
 /** @import { Draft, DraftReview } from "./types.js" */
 import { createCommandSender, fetchResource, getSignerName, isHosted, postResource, sendCommand } from "./api.js";
 import { createElement, createNotice } from "./components.js";
-import { describeSendFailure, isRejection, isTransientError, openSigningDialog } from "./dialog.js";
+import { describeSendFailure, isTransientError, openSigningDialog } from "./dialog.js";
 import { createDiff, selectChangedLines } from "./diff.js";
 import { expireNames } from "./names.js";
 
@@ -108,12 +108,11 @@ export function openFreezeDialog(wallet, reload) {
         await sendFreeze();
         return { text: `You froze ${target}.`, isSuccess: true };
       } catch (error) {
-        const outcome = describeSendFailure(error, "freeze", mayBeRecorded);
-        mayBeRecorded ||= !isRejection(error);
-        if (!isTransientError(error)) return outcome;
-        reportRetry(`Your freeze is not confirmed, so payments may continue. Keep this page open: it keeps trying${isHosted() ? ", and asks for your passkey again every few minutes" : ""}.`);
+        if (!isTransientError(error)) return describeSendFailure(error, "freeze", mayBeRecorded);
+        mayBeRecorded = true; // The server repeats it too.
+        reportRetry("Your freeze is not confirmed, so payments may continue. Keep this page open until it is.");
         await new Promise((resolve) => setTimeout(resolve, FREEZE_RETRY_DELAY_MS));
-        if (stopSignal.aborted) return outcome;
+        if (stopSignal.aborted) return { text: "Your freeze may or may not have been recorded. The console's server may still send it, for up to 24 hours.", canRetry: true };
       }
     }
   };

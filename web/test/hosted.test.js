@@ -233,7 +233,7 @@ test("one admin freezes a wallet, and two lift the freeze", async () => {
   sendPayment("purchasing", "after-freeze", "5", "");
 });
 
-test("a passkey's freeze outlasts an outage and the lifetime of its assertion", async () => {
+test("a passkey's freeze outlasts an outage without another prompt", async () => {
   const phone = controller;
   await phone.openLink("#policy?wallet=vendors");
   await phone.tapButton("Freeze");
@@ -246,17 +246,18 @@ test("a passkey's freeze outlasts an outage and the lifetime of its assertion", 
     await phone.tapButton("Freeze now");
     await phone.waitForText("Your freeze is not confirmed");
     await phone.checkLayout("freeze-retry");
-    await phone.tapButton("Stop trying");
+    await phone.tapButton("Stop waiting");
     await phone.waitForText("Your freeze may or may not have been recorded.");
     await phone.tapButton("Freeze now");
     await waitForUnavailableResponse();
     await waitForUnavailableResponse();
-    assert.equal(phone.promptCount, promptCount + 2);
     await phone.page.evaluate(() => {
       const getTime = Date.now;
       Date.now = () => getTime() + 270_000;
     });
-    while (phone.promptCount < promptCount + 3) await waitForUnavailableResponse();
+    await waitForUnavailableResponse();
+    await waitForUnavailableResponse();
+    assert.equal(phone.promptCount, promptCount + 2);
   } finally {
     fixture.signalNodes("SIGCONT", 0, 1, 2);
   }

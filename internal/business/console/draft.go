@@ -230,16 +230,3 @@ func signDraft(buildDraft draftBuilder) handler {
 		return voteResult{}, err
 	}
 }
-
-func (c *caller) freezePolicy(request *http.Request) (any, error) {
-	wallet, err := getWalletFilter(request)
-	sender := c.Client.WithFreezeCallID(request.URL.Query().Get(api.CallIDParameter))
-	switch {
-	case err != nil:
-	case wallet == "":
-		_, err = sender.FreezeBusiness(request.Context(), c.Business)
-	default:
-		_, err = sender.FreezeWallet(request.Context(), c.Business, wallet)
-	}
-	return voteResult{}, err
-}

@@ -33,7 +33,7 @@ func (c *HostConfig) Validate() error {
 	return err
 }
 
-// Host is a console for the passkeys of all businesses. It keeps no state between calls.
+// Host is a console for the passkeys of all businesses. It stores nothing, and keeps in memory only what its freezeRetrier needs.
 type Host struct {
 	HostConfig
 	listener net.Listener
@@ -55,7 +55,7 @@ func ListenAsHost(config HostConfig) (*Host, error) {
 
 // Serve answers requests until ctx ends.
 func (h *Host) Serve(ctx context.Context) error {
-	router, err := newRouter(pageSettings{ClusterID: h.ClusterID, IsHosted: true}, h.authenticatePasskey)
+	router, err := newRouter(ctx, pageSettings{ClusterID: h.ClusterID, IsHosted: true}, h.authenticatePasskey)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ type caller struct {
 	ClusterID api.Hash
 	Business  string
 	IsPasskey bool
+	freezes   *freezeRetrier
 }
 
 // A handler returns the body of a call: a bodyWriter, or a value to encode as JSON.
@@ -57,12 +58,12 @@ var routes = map[string]handler{
 }
 
 // newRouter serves the page's files and its calls. settings is what the page reads before it has a session.
-func newRouter(settings pageSettings, authenticate func(*http.Request) (*caller, error)) (*http.ServeMux, error) {
+func newRouter(ctx context.Context, settings pageSettings, authenticate func(*http.Request) (*caller, error)) (*http.ServeMux, error) {
 	files, err := fs.Sub(web.Files, "static")
 	if err != nil {
 		return nil, err
 	}
-	mux := http.NewServeMux()
+	mux, freezes := http.NewServeMux(), newFreezeRetrier(ctx)
 	mux.Handle("/", http.FileServerFS(files))
 	mux.HandleFunc("GET /settings.json", func(response http.ResponseWriter, _ *http.Request) { writeResult(response, settings, nil) })
 	for pattern, handle := range routes {
@@ -70,6 +71,7 @@ func newRouter(settings pageSettings, authenticate func(*http.Request) (*caller,
 			var result any
 			c, err := authenticate(request)
 			if err == nil {
+				c.freezes = freezes
 				result, err = handle(c, request)
 				err = c.detectRemovedPasskey(request.Context(), err)
 			}

@@ -80,7 +80,7 @@ func (s *Server) GetToken() string { return s.getToken() }
 
 // Serve answers requests until ctx ends.
 func (s *Server) Serve(ctx context.Context) error {
-	router, err := newRouter(pageSettings{ClusterID: s.ClusterID}, s.checkToken)
+	router, err := newRouter(ctx, pageSettings{ClusterID: s.ClusterID}, s.checkToken)
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ func (c *caller) getSession(request *http.Request) (any, error) {
 		return nil, err
 	default:
 		result.Directory = *directory
+		c.freezes.addCaller(result.Key)
 	}
 	return result, nil
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
@@ -30,13 +29,4 @@ func TestPipelinedEditsOfTwoProgramsWithOneKeyConflict(t *testing.T) {
 	pipelined := f.sign(admin1, "PUT", "/wallets/w/policy", document)
 	f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Agents = listKeys(agent2) }), "ok")
 	knownbug.ExpectFailure(t, compareSummary(f.submit(pipelined), "version_conflict"))
-}
-
-// The console asks for another assertion, which needs the admin.
-func TestUnattendedPasskeysFreezeOutlastsAnOutage(t *testing.T) {
-	f := newPasskeyFixture(t, admin1, 1)
-	f.expect(f.call(phone1, "POST", "/wallets/w/freeze", nil), "ok")
-	freeze := f.sign(phone1, "POST", "/freeze", nil)
-	f.advance(api.MaxClockSkew + time.Minute)
-	knownbug.ExpectFailure(t, compareSummary(f.submit(freeze), "ok"))
 }

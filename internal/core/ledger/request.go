@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
+	"github.com/cuvane/cuvane/internal/core/passkey"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -254,8 +255,8 @@ func (l *Ledger) applyRequest(call *preparedCall) answer {
 	if request.Kind == logformat.PutPayment {
 		return l.applyPayment(request, nil)
 	}
-	//guard:reject I1 TestApplyAuthenticatesRequests
-	if !call.isAuthentic {
+	//guard:reject I1 TestApplyAuthenticatesRequests TestUnattendedPasskeysFreezeOutlastsAnOutage
+	if !call.isAuthentic || !l.hasRule(rule.FreezeRenewalProofs) && passkey.IsRenewal([]byte(request.Assertion)) {
 		return answer{problem: api.NewProblem(api.ProblemUnauthenticated,
 			"%s is not a valid signature by key %s", api.HeaderSignature, request.Key)}
 	}

@@ -65,7 +65,7 @@ func (r *Request) VerifySignature(signingText []byte) bool {
 	}
 	assertion := []byte(r.Assertion)
 	//guard:require I1 ledger.TestForgedPasskeyApprovalsHaveNoEffect
-	return r.Signature == api.HashPasskeyProof(assertion) && passkey.Verify(r.Key, signingText, assertion) == nil
+	return r.Signature == api.HashPasskeyProof(assertion) && passkey.VerifyCommand(r.Key, signingText, assertion) == nil
 }
 
 // IsSamePayment reports whether r and other are the same signed payment, so that verifying one verifies

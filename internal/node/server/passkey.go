@@ -45,7 +45,7 @@ func (s *Server) checkPasskeyProof(c *call, signingText []byte) error {
 	}
 	//guard:reject I1 TestPasskeyProofsOverHTTP
 	if !c.isRead {
-		return passkey.Verify(c.key, signingText, c.passkeyProof)
+		return passkey.VerifyCommand(c.key, signingText, c.passkeyProof)
 	}
 	now, _ := s.config.Backend.GetClusterTime()
 	return passkey.VerifySession(passkey.Read{ClusterID: s.clusterID, Business: c.business, Key: c.key, Timestamp: c.timestamp}, c.passkeyProof, now)

@@ -59,6 +59,12 @@ func TestPasskeyProofsOverHTTP(t *testing.T) {
 		large.Payees = append(large.Payees, api.Address{Chain: api.ChainSolana, Bytes: [32]byte{9, byte(i), byte(i >> 8)}})
 	}
 	must(owner.PutWalletPolicy(ctx, "acme", "travel", large))
+
+	caller.CommandTimestamp = now - time.Hour.Milliseconds()
+	expectProblem(api.ProblemUnauthenticated, api.HeaderTimestamp)(adminClient.WithPasskey(caller).FreezeBusiness(ctx, "acme"))
+	if renewed := must(adminClient.WithPasskey(caller).WithFreezeCallKey(client.GenerateKey()).FreezeBusiness(ctx, "acme")); !renewed.Frozen {
+		t.Error("the renewal of an expired assertion froze nothing")
+	}
 }
 
 func (f *fixture) exercisePeople() {

@@ -209,4 +209,6 @@ const (
 	MovedSeals Rule = 5
 	// A USDC transfer on Base is refused if its gas limit does not cover the storage accesses of that contract and its proxy.
 	USDCGasFloor Rule = 5
+	// The proof of a passkey's freeze may be a renewal, which the key in its call ID has signed.
+	FreezeRenewalProofs Rule = 5
 )

@@ -1,0 +1,79 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/core/passkey"
+	"github.com/cuvane/cuvane/internal/node/server/servertest"
+)
+
+func TestFreezeIsRepeatedAfterItsPageHasClosed(t *testing.T) {
+	admin, stranger := api.Key{1}, api.Key{2}
+	unanswered := fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, context.Canceled)
+	for name, test := range map[string]struct {
+		caller        api.Key
+		outage        time.Duration
+		err           error
+		callCount     int
+		expectedCount int32
+	}{
+		"outage of an hour":    {admin, time.Hour, unanswered, 1, 1},
+		"overloaded cluster":   {admin, time.Minute, api.NewProblem(api.ProblemOverloaded, "busy"), 1, 1},
+		"too many calls":       {admin, time.Minute, unanswered, maxRetriesPerCaller + 1, maxRetriesPerCaller},
+		"outage beyond limit":  {admin, passkey.MaxRenewalAge + time.Minute, unanswered, 1, 0},
+		"rejection":            {admin, time.Minute, api.NewProblem(api.ProblemForbidden, "no role"), 1, 0},
+		"missing assertion":    {admin, time.Minute, &challengeError{}, 1, 0},
+		"key without any role": {stranger, time.Minute, unanswered, 1, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			retrier, outageEnd := newFreezeRetrier(t.Context()), time.Now().Add(test.outage)
+			retrier.addCaller(admin)
+			var executedCount atomic.Int32
+			send := func(ctx context.Context) error {
+				if time.Now().Before(outageEnd) || ctx.Err() != nil {
+					return test.err
+				}
+				executedCount.Add(1)
+				return nil
+			}
+			closedPage, cancel := context.WithCancel(t.Context())
+			cancel()
+			for attempt := range 2 * test.callCount {
+				if retrier.sendFreeze(closedPage, test.caller, freezeCall{id: fmt.Sprint(attempt / 2)}, send) == nil {
+					t.Errorf("%s: an attempt during the outage succeeded", name)
+				}
+			}
+			time.Sleep(test.outage + time.Minute)
+			if count := executedCount.Load(); count != test.expectedCount {
+				t.Errorf("%s: %d freezes followed the outage, expected %d", name, count, test.expectedCount)
+			}
+		})
+	}
+}
+
+func TestConsoleFreezesAfterTheOnlyCallOfItsPageHasFailed(t *testing.T) {
+	nodes, ctx := servertest.Start(t), t.Context()
+	admin := must(client.Connect(ctx, client.Config{URLs: []string{nodes.Nodes[0].URL}, ClusterID: nodes.ID, RootCAs: nodes.RootCAs, Key: client.GenerateKey()}))
+	defer admin.Close()
+	must(admin.WithKey(client.PrivateKey(nodes.PlatformKey)).PutBusiness(ctx, "acme", api.BusinessPolicy{Version: 1, Admins: []api.Key{admin.PublicKey()}}))
+	router := must(newRouter(ctx, pageSettings{}, func(*http.Request) (*caller, error) { return &caller{Client: admin, Business: "acme"}, nil }))
+	router.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/api/session", nil))
+	closedPage, cancel := context.WithCancel(ctx)
+	cancel()
+	target := fmt.Sprint("/api/freeze?call_id=a&deadline=", time.Now().Add(time.Minute).UnixMilli())
+	router.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(closedPage, http.MethodPost, target, nil))
+	for start := time.Now(); !must(admin.GetBusiness(ctx, "acme")).Frozen; time.Sleep(50 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatal("the business is not frozen a minute after the call")
+		}
+	}
+}
