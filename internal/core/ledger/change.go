@@ -15,10 +15,10 @@ func (l *Ledger) commitChange(b *state.Business, c *record.Change) {
 	var w *state.Wallet
 	if c.Wallet != "" {
 		w = l.store.LoadWallet(b, c.Wallet)
-		defer l.handleTierChange(w, w.Policy)
+		defer l.recountApprovedPayments(b, w)
 		defer l.handleAgentChange(w, w.Policy) // Its refusals follow the event of the change.
 	} else if c.Kind == api.ChangeBusinessPolicy && c.FreezeAll == nil {
-		defer l.handleApproverChange(b, b.Policy)
+		defer l.recountApprovedPayments(b, nil)
 	}
 	wasFrozen := isTargetFrozen(b, w, c)
 	if l.storeChange(b, c); isTargetFrozen(b, w, c) {

@@ -4,41 +4,23 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
-	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 // This file has rule.LapsedApprovals. An agent that waits by reading sends no PUT, so only the edit itself can write the event
 // that tells approvers to decide again. Each such event follows a decision or an interruption, which bounds their number.
 
-// handleApproverChange takes the previous policy of b, which is nil at its creation.
-func (l *Ledger) handleApproverChange(b *state.Business, previous *policy.Business) {
-	if b.AwaitingCount > 0 && (!slices.Equal(b.Policy.Approvers, previous.Approvers) || len(b.Policy.People)+len(previous.People) > 0) {
-		l.recountApprovedPayments(func(p *Payment) bool { return p.Business == b })
-	}
-}
-
-// handleTierChange takes the previous policy of w.
-func (l *Ledger) handleTierChange(w *state.Wallet, previous *policy.Wallet) {
-	isSameTier := func(a, b api.ApprovalTier) bool {
-		return a.Above == b.Above && a.Required == b.Required && slices.Equal(a.Approvers, b.Approvers)
-	}
-	if w.AwaitingCount > 0 && (w.Policy.UnlistedPayees != nil || !slices.EqualFunc(w.Policy.Approvals, previous.Approvals, isSameTier)) {
-		l.recountApprovedPayments(func(p *Payment) bool { return p.Wallet == w })
-	}
-}
-
-// recountApprovedPayments returns the matching ones that lack approvals to record.PhasePendingApproval.
-func (l *Ledger) recountApprovedPayments(matches func(*Payment) bool) {
-	if !l.hasRule(rule.LapsedApprovals) {
+// recountApprovedPayments follows a change of w, or of b if w is nil. It returns their approved payments that lack approvals to
+// record.PhasePendingApproval. Approvers, people, tiers and payees all affect that, so it does not compare the policies.
+func (l *Ledger) recountApprovedPayments(b *state.Business, w *state.Wallet) {
+	if !l.hasRule(rule.LapsedApprovals) || b.AwaitingCount == 0 || w != nil && w.AwaitingCount == 0 {
 		return
 	}
 	var lapsed []*Payment
 	for _, entry := range l.deadlines.entries {
-		if p := entry.payment; p.Phase == record.PhaseApproved && matches(p) && !p.IsApproved() {
+		if p := entry.payment; p.Phase == record.PhaseApproved && p.Business == b && (w == nil || p.Wallet == w) && !p.IsApproved() {
 			lapsed = append(lapsed, p)
 		}
 	}

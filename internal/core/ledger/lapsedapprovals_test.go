@@ -31,3 +31,21 @@ func TestEditThatEndsAnApprovalWritesAnEvent(t *testing.T) {
 		})
 	}
 }
+
+func TestEditOfASharedListThatEndsAnApprovalWritesAnEvent(t *testing.T) {
+	f := newFixture(t)
+	setList := func(payee int) {
+		f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.PayeeLists = map[string][]api.Address{"shared": {newPayee(payee)}} }), "ok")
+	}
+	setList(unlistedPayee)
+	f.editScopedCaps(func(p *api.WalletPolicy) {
+		p.PayeeLists, p.UnlistedPayees = []string{"shared"}, &api.UnlistedPayees{PerPaymentLimit: 1, DailyCap: 1, RequiredApprovals: 2}
+	})
+	f.expect(f.pay(agent1, "a", unlistedPayee, 300), "pending_approval")
+	f.expect(f.decide(approver1, "a", api.DecisionApprove), "approved")
+	setList(unlistedPayee + 1)
+	events := must(f.openLister(admin1.key).ListEvents(0, 100)).Items
+	f.expect(Outcome{Payment: events[len(events)-1].Payment}, "pending_approval")
+	f.expect(f.decide(approver2, "a", api.DecisionApprove), "approved")
+	f.expect(f.finish(f.pay(agent1, "a", unlistedPayee, 300)), "signed")
+}

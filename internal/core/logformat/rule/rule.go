@@ -178,7 +178,7 @@ const (
 	DistinctPayees Rule = 5
 	// A PUT of a waiting payment counts its approvals under the current policies, as a read does.
 	CurrentApprovals Rule = 5
-	// An edit of the approvers or the tiers returns the payments that it leaves without enough approvals to pending_approval.
+	// An edit returns the payments that it leaves without enough approvals to pending_approval.
 	LapsedApprovals Rule = 5
 	// A retraction also drops the approvals of keys that are no longer approvers.
 	RetractionDropsRemovedKeys Rule = 5
