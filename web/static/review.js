@@ -98,11 +98,11 @@ export async function openReviewDialog(heading, drafts, reload) {
  */
 export function openFreezeDialog(wallet, reload) {
   const target = wallet ? `wallet ${wallet}` : "the whole business";
-  const parameters = { wallet, call_id: crypto.randomUUID() }; // All signatures with one call_id take effect once.
   let mayBeRecorded = false;
   /** @type {Parameters<typeof openSigningDialog>[0]["send"]} */
   const sendUntilAnswered = async (reportRetry, stopSignal) => {
-    const sendFreeze = createCommandSender("freeze", parameters, {});
+    // All attempts with one call_id take effect once. Each press of the button is a new decision.
+    const sendFreeze = createCommandSender("freeze", { wallet, call_id: crypto.randomUUID() }, {});
     for (;;) {
       try {
         await sendFreeze();

@@ -23,6 +23,9 @@ const (
 	maxRetriesPerCaller = 100
 )
 
+// problemCopyRejected is the console's code for a rejected freeze of which another copy may have taken effect. The page does not repeat it.
+const problemCopyRejected api.ProblemCode = "copy_rejected"
+
 // A freezeRetrier repeats unanswered freezes until ctx ends, whether or not their page stays open.
 type freezeRetrier struct {
 	ctx   context.Context
@@ -66,13 +69,9 @@ func (r *freezeRetrier) repeatFreeze(send func(context.Context) error) {
 	}
 }
 
-// lacksVerdict reports whether a freeze that ended with err was sent, and neither executed nor rejected.
+// lacksVerdict reports whether a call ended with err before the cluster had answered it.
 func lacksVerdict(err error) bool {
-	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
-		return problem.Code == api.ProblemUnavailable || problem.Code == api.ProblemOverloaded
-	}
-	_, needsAssertion := errors.AsType[*challengeError](err)
-	return err != nil && !needsAssertion
+	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, context.Canceled)
 }
 
 // freezePolicy derives the freeze's key from the page's random call_id, so that every attempt and every host has the same one.
@@ -87,7 +86,7 @@ func (c *caller) freezePolicy(request *http.Request) (any, error) {
 	}
 	seed := sha256.Sum256([]byte(call.id))
 	sender := c.Client.WithFreezeCallKey(client.PrivateKey(ed25519.NewKeyFromSeed(seed[:])))
-	return voteResult{}, c.freezes.sendFreeze(request.Context(), sender.PublicKey(), call, func(ctx context.Context) (err error) {
+	err = c.freezes.sendFreeze(request.Context(), sender.PublicKey(), call, func(ctx context.Context) (err error) {
 		if wallet == "" {
 			_, err = sender.FreezeBusiness(ctx, c.Business)
 		} else {
@@ -95,4 +94,9 @@ func (c *caller) freezePolicy(request *http.Request) (any, error) {
 		}
 		return err
 	})
+	if errors.Is(err, client.ErrOutcomeUnknown) && !lacksVerdict(err) {
+		detail := "The cluster rejected a repetition, as it does if the admins have lifted this freeze: " + err.Error()
+		err = &api.Problem{Status: http.StatusConflict, Code: problemCopyRejected, Detail: detail}
+	}
+	return voteResult{}, err
 }

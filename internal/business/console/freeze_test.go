@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -27,7 +28,8 @@ func TestFreezeIsRepeatedAfterItsPageHasClosed(t *testing.T) {
 		expectedCount int32
 	}{
 		"outage of an hour":    {admin, time.Hour, unanswered, 1, 1},
-		"overloaded cluster":   {admin, time.Minute, api.NewProblem(api.ProblemOverloaded, "busy"), 1, 1},
+		"unreachable cluster":  {admin, time.Minute, client.ErrUnavailable, 1, 1},
+		"rejected copy":        {admin, time.Minute, client.ErrOutcomeUnknown, 1, 0},
 		"too many calls":       {admin, time.Minute, unanswered, maxRetriesPerCaller + 1, maxRetriesPerCaller},
 		"outage beyond limit":  {admin, passkey.MaxRenewalAge + time.Minute, unanswered, 1, 0},
 		"rejection":            {admin, time.Minute, api.NewProblem(api.ProblemForbidden, "no role"), 1, 0},
@@ -60,18 +62,41 @@ func TestFreezeIsRepeatedAfterItsPageHasClosed(t *testing.T) {
 	}
 }
 
-func TestConsoleFreezesAfterTheOnlyCallOfItsPageHasFailed(t *testing.T) {
+// startFreezeConsole returns an admin of the business "acme", and a function that sends the page's freeze with a call ID.
+func startFreezeConsole(t *testing.T) (*client.Client, func(context.Context, string) *httptest.ResponseRecorder) {
 	nodes, ctx := servertest.Start(t), t.Context()
 	admin := must(client.Connect(ctx, client.Config{URLs: []string{nodes.Nodes[0].URL}, ClusterID: nodes.ID, RootCAs: nodes.RootCAs, Key: client.GenerateKey()}))
-	defer admin.Close()
+	t.Cleanup(admin.Close)
 	must(admin.WithKey(client.PrivateKey(nodes.PlatformKey)).PutBusiness(ctx, "acme", api.BusinessPolicy{Version: 1, Admins: []api.Key{admin.PublicKey()}}))
 	router := must(newRouter(ctx, pageSettings{}, func(*http.Request) (*caller, error) { return &caller{Client: admin, Business: "acme"}, nil }))
 	router.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/api/session", nil))
-	closedPage, cancel := context.WithCancel(ctx)
+	return admin, func(ctx context.Context, callID string) *httptest.ResponseRecorder {
+		response, target := httptest.NewRecorder(), fmt.Sprintf("/api/freeze?call_id=%s&deadline=%d", callID, time.Now().Add(time.Minute).UnixMilli())
+		router.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodPost, target, nil))
+		return response
+	}
+}
+
+func TestRepetitionOfALiftedFreezeEndsItsDialog(t *testing.T) {
+	admin, sendFreeze := startFreezeConsole(t)
+	sendFreeze(t.Context(), "first")
+	document := must(admin.GetBusiness(t.Context(), "acme"))
+	document.Version, document.Frozen = 3, false
+	must(admin.PutBusiness(t.Context(), "acme", *document))
+	if body := sendFreeze(t.Context(), "first").Body.String(); !strings.Contains(body, string(problemCopyRejected)) || must(admin.GetBusiness(t.Context(), "acme")).Frozen {
+		t.Errorf("the repetition got %s, expected %s and no freeze", body, problemCopyRejected)
+	}
+	if body := sendFreeze(t.Context(), "second").Body.String(); !must(admin.GetBusiness(t.Context(), "acme")).Frozen {
+		t.Errorf("a new call ID got %s, expected a freeze", body)
+	}
+}
+
+func TestConsoleFreezesAfterTheOnlyCallOfItsPageHasFailed(t *testing.T) {
+	admin, sendFreeze := startFreezeConsole(t)
+	closedPage, cancel := context.WithCancel(t.Context())
 	cancel()
-	target := fmt.Sprint("/api/freeze?call_id=a&deadline=", time.Now().Add(time.Minute).UnixMilli())
-	router.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(closedPage, http.MethodPost, target, nil))
-	for start := time.Now(); !must(admin.GetBusiness(ctx, "acme")).Frozen; time.Sleep(50 * time.Millisecond) {
+	sendFreeze(closedPage, "first")
+	for start := time.Now(); !must(admin.GetBusiness(t.Context(), "acme")).Frozen; time.Sleep(50 * time.Millisecond) {
 		if time.Since(start) > time.Minute {
 			t.Fatal("the business is not frozen a minute after the call")
 		}

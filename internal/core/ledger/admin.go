@@ -62,8 +62,8 @@ func (l *Ledger) applyChange(request *logformat.Request, requestKey state.IndexK
 
 func newReplayConflict(request *logformat.Request) *api.Problem {
 	return api.NewProblem(api.ProblemVersionConflict,
-		"the request with %s %d was executed before, and the policy has changed since; sign it again to repeat it",
-		api.HeaderTimestamp, request.Timestamp)
+		"the request with %s %d was executed before, and the policy has changed since; sign it again to repeat it, with a new %s if it has one",
+		api.HeaderTimestamp, request.Timestamp, api.CallIDParameter)
 }
 
 func newChange(request *logformat.Request) *record.Change {

@@ -49,7 +49,7 @@ func VerifyCommand(key api.Key, text, proof []byte) error {
 	timestamp, _ := strconv.ParseUint(string(match[3]), 10, 64) // renewableText bounds its digits.
 	assertedAt := binary.BigEndian.Uint64(suffix)
 	//guard:reject I1 TestRenewalRules
-	if timestamp < assertedAt || timestamp-assertedAt > uint64(MaxRenewalAge.Milliseconds()) {
+	if timestamp-assertedAt > uint64(MaxRenewalAge.Milliseconds()) { // An earlier timestamp wraps around.
 		return fmt.Errorf("the renewal has timestamp %d: expected within %v after its assertion's %d", timestamp, MaxRenewalAge, assertedAt)
 	}
 	//guard:reject I1 TestRenewalRules
