@@ -10,6 +10,8 @@
 
 **Failed attempt.** Reading those values from the payment's event. The queue of unlisted payments reads no event, since that may be in a history segment.
 
-**Cost.** About 70 bytes for each discarded seal until its reconciliation. A seal that an earlier release discarded still counts twice.
+**Cost.** About 70 bytes for each discarded seal until its reconciliation.
+
+**Still open.** A seal that an earlier release discarded counts twice. Only its event says whether its agent's total has it, and a refund without that knowledge could make the total too low. The steps of a settlement run in whatever entry comes next, so no leader has checked that the event can be read, and waiting for a store there would stop the whole shard. `ledger.TestSealThatVersion4DiscardedCountsOnceForItsAgent` is an expected failure.
 
 **Tests.** `ledger.TestDiscardedSealCountsOnceForItsAgent` and `ledger.TestDiscardedSealCountsOnceInItsMonth`.

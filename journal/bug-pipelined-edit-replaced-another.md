@@ -17,3 +17,14 @@
 **Test.** `ledger.TestPipelinedEditUndoesNoOtherEdit`, `ledger.TestPipelinedEditUndoesNoRotationOrHashedEdit`, and TypeScript's `seenstate.test.ts`.
 
 `ledger.TestPipelinedEditsOfTwoProgramsWithOneKeyConflict` is an expected failure for what remains open.
+
+**Why no rule is both safe and compatible.** Let program B's edit take version 2, and let version 3 follow without a base. It is correct if its sender has read version 2 or was B. It is wrong if its sender's own version 2 is delayed or lost. The ledger gets the same entries in all three cases, timestamps included.
+
+| Rule for an edit without a base | Result |
+| --- | --- |
+| Reject it always | Safe. Every program that builds its own policies, or uses the fifth release's Go SDK, fails from its second edit. |
+| Accept it after its own key's edit (in force) | Safe if each key has one program. Those programs fail only after another key's edit. |
+| Accept it if its timestamp follows that edit, by any margin | Unsafe. A program with an old copy can send versions 2 and 3 an hour after B. |
+| Accept it unless its key has lost version 2 | Unsafe if version 3 overtakes version 2. It also blocks the retry of a correct program that lost. |
+
+So the rule in force accepts every edit that is safe with one program for each key, and it stays.

@@ -14,4 +14,4 @@
 
 **Test.** `ledger.TestRateLimitRefusesNothingForGoodWhileLogTimeLags`.
 
-**Still open.** While log time lags, an allowed payment gets 429 until the window slides. `ledger.TestRateLimitFollowsThePaymentsTimestampWhileLogTimeLags` is an expected failure.
+**Still open.** While log time lags, an allowed payment gets 429 until the window slides. No rule of the ledger can avoid that: a slow cluster with a correct client writes the same entries as a correct cluster with an agent that sets its timestamps ahead, and in the second case the payment exceeds the limit. `ledger.TestRateLimitFollowsThePaymentsTimestampWhileLogTimeLags` is an expected failure.

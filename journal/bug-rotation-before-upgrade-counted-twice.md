@@ -10,7 +10,7 @@
 
 **Rejected.** Storing a `Rotation` late, and moving its sums to the successor's inherited part, would contradict the successor's earlier records and could make a total too low.
 
-**Remainder.** Entry version 4 kept one link for each key, and none after a charge. A chain of its links is followed only while they are intact, as a lost payment follows it. Beyond that a total can be too high, never too low.
+**Remainder.** Entry version 4 kept one link for each key, and none after a charge. A chain of its links is followed only while they are intact, as a lost payment follows it. Beyond that a total can be too high, never too low. Once a charge has cleared the link, the two totals equal those of two keys that each paid alone. Only the events differ, and an entry cannot read an unbounded number of them.
 
 **Cost.** About 40 bytes for a key that is used again, and one read for each key that a rotation's search meets.
 

@@ -65,7 +65,10 @@ func (r *freezeRetrier) sendFreeze(ctx context.Context, key api.Key, call freeze
 func (r *freezeRetrier) repeatFreeze(send func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(r.ctx, passkey.MaxRenewalAge)
 	defer cancel()
-	for ctxtime.Sleep(ctx, freezeRetryDelay) == nil && lacksVerdict(send(ctx)) {
+	for ctxtime.Sleep(ctx, freezeRetryDelay) == nil {
+		if !lacksVerdict(send(ctx)) {
+			return
+		}
 	}
 }
 

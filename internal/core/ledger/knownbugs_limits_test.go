@@ -10,14 +10,25 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
+// The stolen key is a quorum, so a fix must also stop it from lifting the freeze and from removing the admin who froze.
 func TestFreezeStopsTheWithdrawalOfAnotherAdminWithQuorumOne(t *testing.T) {
-	f := newFixture(t)
-	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
-	var violation error
-	if summarize(f.call(admin1, "PUT", withdrawalPath+"?freeze_count=1", testWithdrawal)) == "ok" {
-		violation = fmt.Errorf("key %s alone has authorized a withdrawal from a frozen business", admin1.key)
+	for name, edit := range map[string]func(*api.BusinessPolicy){
+		"while frozen":      nil,
+		"after an unfreeze": func(p *api.BusinessPolicy) { p.Frozen = false },
+		"after a removal":   func(p *api.BusinessPolicy) { p.Admins = listKeys(admin1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			if f.expect(f.call(admin2, "POST", "/freeze", nil), "ok"); edit != nil {
+				f.editBusiness(edit)
+			}
+			var violation error
+			if summarize(f.call(admin1, "PUT", withdrawalPath+"?freeze_count=1", testWithdrawal)) == "ok" {
+				violation = fmt.Errorf("key %s alone has authorized a withdrawal after another admin's freeze", admin1.key)
+			}
+			knownbug.ExpectFailure(t, violation)
+		})
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestRateLimitFollowsThePaymentsTimestampWhileLogTimeLags(t *testing.T) {
