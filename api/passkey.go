@@ -3,7 +3,9 @@ package api
 import (
 	"crypto/sha256"
 	"crypto/sha512"
+	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 // HeaderPasskey holds, in base64, the proof of a caller that is a passkey: a WebAuthn assertion for a call that changes
@@ -74,4 +76,10 @@ type Directory struct {
 	// People gives the person of each passkey and named key file.
 	People     map[Key]string     `json:"people,omitempty"`
 	PayeeNames map[Address]string `json:"payee_names,omitempty"`
+}
+
+// EncodePasskeyRenewal returns the proof of a freeze whose assertion has the earlier timestamp assertedAt. signature is that of
+// the key in its [CallIDParameter].
+func EncodePasskeyRenewal(assertion []byte, assertedAt int64, signature [64]byte) []byte {
+	return slices.Concat(assertion, binary.BigEndian.AppendUint64(nil, uint64(assertedAt)), signature[:])
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/passkey"
 )
 
 // maxAssertionAge is the age from which a freeze's assertion is renewed. It is valid until the next signature.
@@ -39,7 +38,7 @@ func (c *Client) WithPasskey(caller PasskeyCaller) *Client {
 		if request.callKey != nil && now.Sub(time.UnixMilli(signed.timestamp)) > maxAssertionAge {
 			signed.timestamp = now.UnixMilli()
 			signature := ed25519.Sign(ed25519.PrivateKey(request.callKey), c.buildSigningText(request, &signed))
-			signed.passkeyProof = passkey.EncodeRenewal(signed.passkeyProof, caller.CommandTimestamp, [64]byte(signature))
+			signed.passkeyProof = api.EncodePasskeyRenewal(signed.passkeyProof, caller.CommandTimestamp, [64]byte(signature))
 		}
 		signed.signature = api.HashPasskeyProof(signed.passkeyProof)
 		return signed, err

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/passkey"
 )
 
 func TestPasskeysFreezeThatIsSignedAgainTakesEffectOnce(t *testing.T) {
@@ -32,7 +31,7 @@ func TestUnattendedPasskeysFreezeOutlastsAnOutage(t *testing.T) {
 		sendRenewal := func(signer actor) Outcome {
 			request := f.sign(signer, "POST", target, nil)
 			request.Key = phone1.key
-			return f.submit(withAssertion(request, passkey.EncodeRenewal([]byte(freeze.Assertion), freeze.Timestamp, request.Signature)))
+			return f.submit(withAssertion(request, api.EncodePasskeyRenewal([]byte(freeze.Assertion), freeze.Timestamp, request.Signature)))
 		}
 		f.advance(time.Hour)
 		f.expect(f.submit(freeze), "unauthenticated")

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"time"
 
@@ -24,12 +23,7 @@ const renewalSuffixSize = 8 + 64
 // renewableText captures the lines before the timestamp, the call ID, the timestamp, and the rest.
 var renewableText = regexp.MustCompile(`^(cuvane-v1\n[0-9a-f]{64}\nPOST\n/v1/businesses/[^/?\n]+(?:/wallets/[^/?\n]+)?/freeze\?call_id=([0-9a-f]{64})\n)([0-9]{1,18})(\n[0-9a-f]{64})$`)
 
-// EncodeRenewal takes the assertion of a freeze with assertedAt, and its call ID's signature of that freeze with a later timestamp.
-func EncodeRenewal(assertion []byte, assertedAt int64, signature [64]byte) []byte {
-	return slices.Concat(assertion, binary.BigEndian.AppendUint64(nil, uint64(assertedAt)), signature[:])
-}
-
-// IsRenewal reports whether proof has the form that EncodeRenewal returns. No encoded Assertion has it.
+// IsRenewal reports whether proof has the form that api.EncodePasskeyRenewal returns. No encoded Assertion has it.
 func IsRenewal(proof []byte) bool {
 	_, err := ParseAssertion(proof[:max(0, len(proof)-renewalSuffixSize)])
 	return err == nil

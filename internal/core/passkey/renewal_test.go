@@ -23,7 +23,7 @@ func buildText(target string, timestamp int64) []byte {
 }
 
 func buildRenewal(assertedTarget string, text []byte, signer ed25519.PrivateKey) []byte {
-	return passkey.EncodeRenewal(phone.SignText(buildText(assertedTarget, assertedAt)), assertedAt, [64]byte(ed25519.Sign(signer, text)))
+	return api.EncodePasskeyRenewal(phone.SignText(buildText(assertedTarget, assertedAt)), assertedAt, [64]byte(ed25519.Sign(signer, text)))
 }
 
 func TestRenewalRules(t *testing.T) {
