@@ -90,7 +90,7 @@ func (i *Installation) PrepareLog(baseIndex, baseTerm uint64) (hasMore bool, err
 }
 
 // Commit durably makes the keys the shard's state, with a log that has the appended entries and takes
-// HardState, Metadata, BaseIndex and BaseTerm from base. If the shard exists, its log and state are
+// all fields but LastIndex from base. If the shard exists, its log and state are
 // deleted and their handles return disk.ErrClosed.
 func (i *Installation) Commit(base disk.LogState) error {
 	defer i.Abort()
@@ -101,6 +101,9 @@ func (i *Installation) Commit(base disk.LogState) error {
 	}
 	for hasMore := true; hasMore && err == nil; {
 		hasMore, err = i.PrepareLog(base.BaseIndex, base.BaseTerm)
+	}
+	if err == nil && base.IsIncomplete {
+		err = i.spool.MarkIncomplete(i.shard, base.BaseIndex, base.BaseTerm)
 	}
 	if err == nil {
 		err = i.state.complete(base.BaseIndex)

@@ -22,9 +22,7 @@ func (s *Store) loadShards(found *wal.Anchor) error {
 		err = s.load(found)
 	}
 	if err == nil && s.options.Mode == OpenAndRepair {
-		if err = s.repairLogs(); err == nil {
-			err = s.clearUnreplacedCopies()
-		}
+		err = s.repairLogs()
 	}
 	if err == nil && s.options.Mode == OpenOrReplace {
 		//guard:effect I8 TestRepairKeepsTheIntactPartOfALog

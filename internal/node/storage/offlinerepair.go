@@ -182,5 +182,8 @@ func (s *Store) VisitTruncatedEntries(shard cluster.Shard, visit func(disk.Entry
 	if err != nil {
 		return err
 	}
+	if source := s.findImportSource(shard); source != nil && s.findCatalogLog(shard).Untruncated == nil {
+		return source.VisitTruncatedEntries(shard, visit)
+	}
 	return opened.log.VisitTruncatedEntries(visit)
 }

@@ -193,6 +193,11 @@ func openStore(options Options, environment environment) (*Store, error) {
 	if err := store.loadOrCreate(); err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", options.DataDir, errors.Join(err, store.closeStates(), store.releaseResources()))
 	}
+	if options.Mode == OpenAndRepair {
+		if err := store.importQuarantinedReplicas(); err != nil {
+			return nil, fmt.Errorf("restore the quarantined data in %s: %w", options.DataDir, errors.Join(err, store.Close()))
+		}
+	}
 	return store, nil
 }
 

@@ -32,7 +32,7 @@ func (s *Store) formatQuarantinePath(subject string) string {
 // directory in DataDir. That consists of hard links, so it takes space only as the store changes,
 // and it must be copied elsewhere before it is opened.
 func (s *Store) QuarantineShard(shard cluster.Shard) error {
-	return s.runExclusive(func() error { return s.quarantineShard(shard, func(string) error { return nil }) })
+	return s.runExclusive(func() error { return s.quarantineShard(shard, s.dropShard) })
 }
 
 // QuarantineDamagedShard is QuarantineShard for a replica that is not obsolete. Until FinishRebuild, OpenAndRepair restores it.
@@ -41,11 +41,10 @@ func (s *Store) QuarantineDamagedShard(shard cluster.Shard) error {
 }
 
 func (s *Store) quarantineDamagedShard(shard cluster.Shard) error {
-	return s.quarantineShard(shard, s.addUnreplacedCopy)
+	return s.quarantineShard(shard, s.deleteShard)
 }
 
-// quarantineShard passes the copy's directory to recordCopy before it deletes the shard.
-func (s *Store) quarantineShard(shard cluster.Shard, recordCopy func(directory string) error) error {
+func (s *Store) quarantineShard(shard cluster.Shard, remove func(cluster.Shard) error) error {
 	if s.shards[shard] == nil {
 		return nil
 	}
@@ -56,11 +55,8 @@ func (s *Store) quarantineShard(shard cluster.Shard, recordCopy func(directory s
 	if err != nil {
 		return err
 	}
-	if err := recordCopy(directory); err != nil {
-		return err
-	}
 	s.options.Logger.Warn("set a shard aside", "shard", shard, "directory", directory)
-	return s.deleteShard(shard)
+	return remove(shard)
 }
 
 // quarantineState moves the closed state in directory out of the store, if it exists.

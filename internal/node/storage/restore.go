@@ -16,45 +16,86 @@ import (
 )
 
 // A running node quarantines damaged data, and expects its peers to replace it. In this file, OpenAndRepair restores
-// the data that they have not replaced, so that a start before a recovery loses nothing.
+// the data that they have not replaced, so that a start before a recovery loses nothing. It takes a quarantined replica
+// if mayNeedReplica and isLogBehind hold.
+
+// The prefixes of the subjects of formatQuarantinePath whose directories have the layout of the store directory.
+const storeCopyPrefix, shardCopyPrefix = "store-", "shard-"
+
+const (
+	unusableCopyMessage = "cannot use a copy that was set aside"
+	restoredCopyMessage = "using the data that the node had set aside"
+)
 
 // A quarantinedCopy is a directory in DataDir with the layout of the store directory.
 type quarantinedCopy struct {
 	directory string
 	catalog   *wal.Catalog
+	replaced  replacedList
 }
 
-// listQuarantinedCopies returns the copies whose subject starts with prefix and whose catalog is readable, the newest of each subject first.
-func (s *Store) listQuarantinedCopies(prefix string) (copies []quarantinedCopy, _ error) {
+func (c quarantinedCopy) isShard() bool {
+	return strings.HasPrefix(filepath.Base(c.directory), quarantinePrefix+shardCopyPrefix)
+}
+
+func (c quarantinedCopy) isReplaced(shard cluster.Shard) bool {
+	return c.replaced.hasReplica(filepath.Base(c.directory), shard)
+}
+
+// listQuarantinedNames returns the names of the copies whose subject starts with one of prefixes, the newest of each subject first.
+func (s *Store) listQuarantinedNames(prefixes ...string) ([]string, error) {
 	names, err := storefs.ListDirectory(s.fileSystem, s.options.DataDir)
 	slices.Sort(names)
-	for _, name := range slices.Backward(names) {
-		if !strings.HasPrefix(name, quarantinePrefix+prefix) {
-			continue
-		}
-		directory := filepath.Join(s.options.DataDir, name)
-		if catalog, err := wal.ReadCatalog(s.fileSystem, filepath.Join(directory, logDirectoryName)); err == nil {
-			copies = append(copies, quarantinedCopy{directory, catalog})
-		} else {
-			s.options.Logger.Warn("cannot use a copy that was set aside", "directory", directory, "error", err)
-		}
-	}
-	return copies, err
+	slices.Reverse(names)
+	return slices.DeleteFunc(names, func(name string) bool {
+		return !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, quarantinePrefix+prefix) })
+	}), err
 }
 
-// restoreQuarantinedStore reverts quarantineStore if the store has received no entry since. It removes the anchor, which
-// is that of the empty store, so the data opens with disk.TrustRestored.
+// listQuarantinedCopies returns those of listQuarantinedNames whose catalog is readable and names no other cluster.
+func (s *Store) listQuarantinedCopies(prefixes ...string) (copies []quarantinedCopy, _ error) {
+	names, listErr := s.listQuarantinedNames(prefixes...)
+	replaced, err := s.readReplacedList()
+	for _, name := range names {
+		directory := filepath.Join(s.options.DataDir, name)
+		if catalog, err := wal.ReadCatalog(s.fileSystem, filepath.Join(directory, logDirectoryName)); err != nil {
+			s.options.Logger.Warn(unusableCopyMessage, "directory", directory, "error", err)
+		} else if catalog.ClusterID == (cluster.ID{}) || catalog.ClusterID == s.options.ClusterID {
+			copies = append(copies, quarantinedCopy{directory, catalog, replaced})
+		}
+	}
+	return copies, cmp.Or(listErr, err)
+}
+
+// mayNeedReplica reports whether the node has neither replaced nor dropped copied's replica of shard.
+// Earlier releases wrote no replacedList, so a finished rebuild shows that too.
+func (s *Store) mayNeedReplica(copied quarantinedCopy, shard cluster.Shard) bool {
+	return !copied.isReplaced(shard) && !s.hadAllReplicas
+}
+
+// isLogBehind reports whether own, which may be nil, lacks entries of the quarantined log copied that may be committed.
+func isLogBehind(own, copied *wal.CatalogLog) bool {
+	if own == nil {
+		return copied.LastIndex > 0
+	}
+	term := max(own.BaseTerm, own.LastTerm)
+	return own.LastIndex < copied.GetCommitIndex() && term <= copied.HardState.Term ||
+		own.LastIndex < copied.LastIndex && term == copied.LastTerm && copied.DamagedIndex == 0
+}
+
+// restoreQuarantinedStore reverts quarantineStore if the store has received no entry since, which needs no space. It removes the
+// anchor, which is that of the empty store, so the data opens with disk.TrustRestored.
 func (s *Store) restoreQuarantinedStore() error {
-	copies, err := s.listQuarantinedCopies("store-")
+	copies, err := s.listQuarantinedCopies(storeCopyPrefix)
 	if err != nil {
 		return err
 	}
 	for _, copied := range copies {
-		if id := copied.catalog.ClusterID; id != (cluster.ID{}) && id != s.options.ClusterID {
+		if slices.ContainsFunc(slices.Collect(maps.Values(copied.catalog.Logs)), func(log *wal.CatalogLog) bool { return copied.isReplaced(log.Shard) }) {
 			continue
 		}
 		exists, err := storefs.CheckExists(s.fileSystem, s.directory)
-		if err != nil || exists && s.mayHaveEntries() {
+		if err != nil || exists && s.mayHaveHadEntries() {
 			return err
 		}
 		if err := s.fileSystem.Remove(s.options.AnchorFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -66,7 +107,7 @@ func (s *Store) restoreQuarantinedStore() error {
 		if err != nil {
 			return err
 		}
-		s.options.Logger.Warn("using the data that the node had set aside", "directory", copied.directory)
+		s.options.Logger.Warn(restoredCopyMessage, "directory", copied.directory)
 		if err := s.moveDirectory(copied.directory, s.directory); err != nil {
 			return err
 		}
@@ -74,25 +115,26 @@ func (s *Store) restoreQuarantinedStore() error {
 	return nil
 }
 
-// mayHaveEntries reports whether the stored logs have an entry, or cannot be loaded.
-func (s *Store) mayHaveEntries() bool {
+// mayHaveHadEntries reports whether the stored logs have an entry, have all been deleted, or cannot be loaded.
+func (s *Store) mayHaveHadEntries() bool {
 	logs := wal.NewStore(s.fileSystem, filepath.Join(s.directory, logDirectoryName), s.sizes.log, s.failure)
-	return logs.Load() != nil || logs.HasDamagedEnd() ||
+	return logs.Load() != nil || logs.HasDamagedEnd() || len(logs.Catalog.Logs) == 0 && logs.Catalog.LastGeneration > 0 ||
 		slices.ContainsFunc(slices.Collect(maps.Values(logs.Catalog.Logs)), func(log *wal.CatalogLog) bool { return log.LastIndex > 0 })
 }
 
 // restoreQuarantinedShards reverts each RepairShard and QuarantineDamagedShard that has left its shard without a usable replica.
 // It does not save the catalog.
 func (s *Store) restoreQuarantinedShards() (isChanged bool, _ error) {
-	copies, listErr := s.listQuarantinedCopies("shard-")
-	unreplaced, err := s.listUnreplacedCopies()
+	copies, listErr := s.listQuarantinedCopies(shardCopyPrefix)
+	isRebuilding, err := s.IsRebuilding()
 	if err := cmp.Or(listErr, err); err != nil {
 		return false, err
 	}
+	s.hadAllReplicas = !isRebuilding && s.logs.Catalog.LastGeneration > 0 && s.trust != disk.TrustRestored
 	for _, copied := range copies {
 		for g, log := range copied.catalog.Logs {
 			isNeeded := copied.catalog.StoreID == s.logs.Catalog.StoreID && (s.needsEarlierBase(g, log) ||
-				slices.Contains(unreplaced, filepath.Base(copied.directory)) && s.isBehindDeletedLog(g, log))
+				s.logs.Catalog.Logs[g] == nil && s.mayNeedReplica(copied, log.Shard) && isLogBehind(s.findCatalogLog(log.Shard), log))
 			if !isNeeded {
 				continue
 			}
@@ -116,20 +158,10 @@ func (s *Store) needsEarlierBase(g wal.Generation, earlier *wal.CatalogLog) bool
 		s.replayState(log.Shard, log.LogState, func(disk.StagedState) error { return nil }) != nil
 }
 
-// isBehindDeletedLog reports whether g is deleted, and its shard's current log, if any, lacks committed entries of deleted.
-func (s *Store) isBehindDeletedLog(g wal.Generation, deleted *wal.CatalogLog) bool {
-	opened := s.shards[deleted.Shard]
-	if opened == nil {
-		return true
-	}
-	log := s.logs.Catalog.Logs[opened.log.Generation]
-	return opened.log.Generation != g && log.LastIndex < deleted.GetCommitIndex() && max(log.BaseTerm, log.LastTerm) <= deleted.HardState.Term
-}
-
 // restoreShard links the files of copied, so it can be repeated after a crash.
 func (s *Store) restoreShard(copied quarantinedCopy, g wal.Generation) error {
 	shard := copied.catalog.Logs[g].Shard
-	s.options.Logger.Warn("using the data that the node had set aside", "shard", shard, "directory", copied.directory)
+	s.options.Logger.Warn(restoredCopyMessage, "shard", shard, "directory", copied.directory)
 	if opened := s.shards[shard]; opened != nil {
 		if err := opened.state.Close(); err != nil {
 			return err

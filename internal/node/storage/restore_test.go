@@ -92,6 +92,7 @@ func TestRepairRestoresAQuarantinedStoreUnlessItIsReplaced(t *testing.T) {
 		expectedLastIndex := uint64(24)
 		if isReplaced {
 			f.appendEntry(0, newEntry(1), 1)
+			f.finishRebuild()
 			expectedLastIndex = 1
 		}
 		f.reopenForRecovery()

@@ -39,6 +39,12 @@ type Store struct {
 	locks     []io.Closer
 	// hasLostRecords says that OpenAndRepair could not replay all synced records.
 	hasLostRecords bool
+	// repairedClones holds the quarantined copies that OpenAndRepair has opened.
+	repairedClones []*Store
+	// hadAllReplicas says that OpenAndRepair has found a store whose rebuild had finished.
+	hadAllReplicas bool
+	// hasMarkedCopies says that FinishRebuild has called markCopiesReplaced since Open.
+	hasMarkedCopies atomic.Bool
 
 	logs   *wal.Store
 	engine *statedb.Engine
@@ -173,7 +179,15 @@ func (s *Store) findLogOwner(log disk.Log) (cluster.Shard, *openedShard, error) 
 // DeleteShard deletes the shard's log and state, if it exists. Their handles return disk.ErrClosed, and
 // the next OpenShard returns an empty shard.
 func (s *Store) DeleteShard(shard cluster.Shard) error {
-	return s.runExclusive(func() error { return s.deleteShard(shard) })
+	return s.runExclusive(func() error { return s.dropShard(shard) })
+}
+
+// dropShard is deleteShard for a replica whose quarantined copies are obsolete too.
+func (s *Store) dropShard(shard cluster.Shard) error {
+	if err := s.markShardReplaced(shard); err != nil {
+		return err
+	}
+	return s.deleteShard(shard)
 }
 
 func (s *Store) deleteShard(shard cluster.Shard) error {
@@ -279,7 +293,7 @@ func (s *Store) Close() error {
 	return s.runExclusive(func() error {
 		s.isClosed = true
 		// With a complete catalog, damage in the newest segment affects only the logs of the damaged records.
-		err := errors.Join(s.logs.Close(), s.closeStates(), s.logs.SaveCatalog(), s.releaseResources())
+		err := errors.Join(s.closeRepairedClones(), s.logs.Close(), s.closeStates(), s.logs.SaveCatalog(), s.releaseResources())
 		return cmp.Or(s.failure.Get(), err)
 	})
 }

@@ -84,6 +84,20 @@ func (s *Spool) PrepareLog(shard cluster.Shard, baseIndex, baseTerm uint64) (has
 	return s.preparedSize < s.size, s.log.logs.Commit(records...)
 }
 
+// MarkIncomplete durably sets IsIncomplete of the prepared log, which no record can. It follows the last PrepareLog.
+func (s *Spool) MarkIncomplete(shard cluster.Shard, baseIndex, baseTerm uint64) error {
+	logs, g := s.log.logs, s.log.Generation
+	if s.size == 0 {
+		if err := logs.Commit(Record{Kind: RecordPrepare, Generation: g, Shard: shard, BaseIndex: baseIndex, BaseTerm: baseTerm}); err != nil {
+			return err
+		}
+	}
+	logs.mutex.Lock()
+	logs.Catalog.Logs[g].IsIncomplete = true
+	logs.mutex.Unlock()
+	return logs.SaveCatalog()
+}
+
 // Remove removes the spool's file, if it has one.
 func (s *Spool) Remove() error {
 	file := s.file

@@ -1,0 +1,123 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
+)
+
+// The log positions of a copy with another store ID mean nothing in this store. So OpenAndRepair repairs a clone of it, and
+// imports the replicas that this store has not replaced.
+
+const (
+	// clonesDirectoryName is in the store's incoming directory, which each Open removes.
+	clonesDirectoryName = "clones"
+	importBatchSize     = 1 << 20
+)
+
+// importQuarantinedReplicas follows start.
+func (s *Store) importQuarantinedReplicas() error {
+	copies, err := s.listQuarantinedCopies(storeCopyPrefix, shardCopyPrefix)
+	if err != nil {
+		return err
+	}
+	for _, copied := range copies {
+		isNeeded := slices.ContainsFunc(slices.Collect(maps.Values(copied.catalog.Logs)), func(log *wal.CatalogLog) bool { return s.mayNeedReplica(copied, log.Shard) })
+		if !isNeeded && len(copied.catalog.Logs) > 0 || copied.isShard() && copied.catalog.StoreID == s.logs.CloneCatalog().StoreID {
+			continue
+		}
+		source, err := s.openRepairedClone(copied)
+		if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, ErrOtherCluster) || errors.Is(err, ErrNoStore) {
+			s.options.Logger.Warn(unusableCopyMessage, "directory", copied.directory, "error", err)
+			continue
+		} else if err != nil {
+			return err
+		}
+		s.repairedClones = append(s.repairedClones, source)
+		for _, shard := range source.ListShards() {
+			if s.mayNeedReplica(copied, shard) && s.lacksEntriesOf(source, shard) {
+				s.options.Logger.Warn(restoredCopyMessage, "shard", shard, "directory", copied.directory)
+				if err := s.importReplica(source, shard); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) openRepairedClone(copied quarantinedCopy) (*Store, error) {
+	options := s.options
+	options.DataDir = filepath.Join(s.directory, incomingDirectoryName, clonesDirectoryName, filepath.Base(copied.directory))
+	options.AnchorFile, options.OnFailure = options.DataDir+".anchor", nil
+	if err := cloneStoredFiles(s.fileSystem, copied.directory, filepath.Join(options.DataDir, storeDirectoryName)); err != nil {
+		return nil, err
+	}
+	return openStore(options, s.environment)
+}
+
+func (s *Store) closeRepairedClones() (err error) {
+	for _, source := range s.repairedClones {
+		err = errors.Join(err, source.Close(), s.fileSystem.RemoveAll(source.options.DataDir))
+	}
+	return err
+}
+
+// findCatalogLog returns nil if the shard is absent.
+func (s *Store) findCatalogLog(shard cluster.Shard) *wal.CatalogLog {
+	logs := slices.Collect(maps.Values(s.logs.CloneCatalog().Logs))
+	if index := slices.IndexFunc(logs, func(log *wal.CatalogLog) bool { return log.Shard == shard }); index >= 0 {
+		return logs[index]
+	}
+	return nil
+}
+
+// lacksEntriesOf reports whether source's replica of shard is intact enough to import, and ahead of this store's.
+func (s *Store) lacksEntriesOf(source *Store, shard cluster.Shard) bool {
+	return source.shards[shard].state.GetDamage() == nil && isLogBehind(s.findCatalogLog(shard), source.findCatalogLog(shard))
+}
+
+// importReplica quarantines this store's replica of shard, and installs source's as an incomplete log.
+func (s *Store) importReplica(source *Store, shard cluster.Shard) error {
+	opened, stored := source.shards[shard], source.findCatalogLog(shard).LogState
+	installation, err := s.InstallShard(shard)
+	if err != nil {
+		return err
+	}
+	defer installation.Abort()
+	// Commit returns the error of a failed Set.
+	err = opened.state.Scan(nil, nil, false, func(key, value []byte) bool { return installation.Set(key, value) == nil })
+	for index := stored.BaseIndex + 1; index <= stored.LastIndex && err == nil; {
+		var entries []disk.Entry
+		entries, err = opened.log.Entries(index, stored.LastIndex+1, importBatchSize)
+		for _, entry := range entries {
+			err, index = cmp.Or(err, installation.AppendEntry(entry)), index+1
+		}
+	}
+	if err := cmp.Or(err, installation.outcome); err != nil {
+		return err
+	}
+	if err := s.QuarantineDamagedShard(shard); err != nil {
+		return err
+	}
+	//guard:effect I8 TestRepairRestoresTheShardsThatOnlyAQuarantinedStoreHas
+	stored.IsIncomplete = true // The shard may have replaced its replica.
+	return installation.Commit(stored)
+}
+
+// findImportSource returns the clone whose log of shard ends where this store's incomplete one does, or nil.
+func (s *Store) findImportSource(shard cluster.Shard) *Store {
+	own := s.findCatalogLog(shard)
+	for _, source := range s.repairedClones {
+		if log := source.findCatalogLog(shard); log != nil && own.IsIncomplete && log.LastIndex == own.LastIndex && log.HardState == own.HardState {
+			return source
+		}
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package storage
+
+import (
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+)
+
+// quarantineWholeStore writes 25 entries of shards 0 and 1, and restarts the node after the last one of shard 0 is lost.
+func (f *repairFixture) quarantineWholeStore() {
+	position := f.writeLogs(20)[25]
+	f.stopAndDamage(true, func(data []byte) []byte { return data[:position] })
+	f.store = mustOpen(f.T, f.fileSystem, "next boot")
+}
+
+// obtainEntries appends the committed entries up to lastIndex to an absent shard.
+func (f *repairFixture) obtainEntries(shard cluster.Shard, lastIndex uint64) {
+	mustOpenShard(f.T, f.store, shard)
+	for index := uint64(1); index <= lastIndex; index++ {
+		f.appendEntry(shard, newEntry(index), index)
+	}
+}
+
+func (f *repairFixture) finishRebuild() {
+	mustSucceed(f, f.store.FinishRebuild(func() bool { return true }))
+}
+
+// convertToEarlierRelease leaves the files that release c04f5ebe has.
+func (f *repairFixture) convertToEarlierRelease() {
+	mustSucceed(f, f.fileSystem.RemoveAll(filepath.Join(testOptions.DataDir, "replaced-copies")))
+	if isRebuilding, _ := f.store.IsRebuilding(); isRebuilding {
+		mustSucceed(f, storefs.WriteFile(f.fileSystem, filepath.Join(f.store.directory, rebuildMarkerName), nil))
+	}
+}
+
+func (f *repairFixture) requireLog(shard cluster.Shard, lastIndex uint64, isIncomplete bool) {
+	f.Helper()
+	if !slices.Contains(f.store.ListShards(), shard) {
+		f.Fatalf("shard %d is absent, expected last index %d", shard, lastIndex)
+	}
+	if log := f.readLog(shard); log.LastIndex != lastIndex || log.IsIncomplete != isIncomplete {
+		f.Errorf("the log of shard %d is %+v, expected last index %d and IsIncomplete = %t", shard, log, lastIndex, isIncomplete)
+	}
+}
+
+func TestRepairRestoresTheShardsThatOnlyAQuarantinedStoreHas(t *testing.T) {
+	f := newRepairFixture(t)
+	f.quarantineWholeStore()
+	f.obtainEntries(0, 27)
+	f.reopenForRecovery()
+	f.requireLog(0, 27, false)
+	f.requireLog(1, 25, true)
+	appliedIndex, err := readAppliedIndex(f.store.shards[1].state)
+	if mustSucceed(t, err); appliedIndex != 20 || f.store.Trust() == disk.TrustRestored {
+		t.Errorf("the applied index is %d and the trust is %v, expected 20 and a store with its anchor", appliedIndex, f.store.Trust())
+	}
+	mustSucceed(t, f.store.Close())
+	if err := f.openStore(OpenOrReplace); !errors.Is(err, ErrIncompleteLogs) {
+		t.Errorf("a start returns %v, expected %v", err, ErrIncompleteLogs)
+	}
+}
+
+func TestRepairReadsTheTruncatedEntriesOfAQuarantinedStore(t *testing.T) {
+	f := newRepairFixture(t)
+	positions := f.writeLogs(5)
+	f.stopAndDamage(true, func(data []byte) []byte {
+		data[positions[10]+12] ^= 1
+		return data
+	})
+	f.removeOutlines()
+	f.store = mustOpen(t, f.fileSystem, "boot")
+	f.obtainEntries(0, 1)
+	f.reopenForRecovery()
+	f.requireLog(0, 9, true)
+	var indexes []uint64
+	mustSucceed(t, f.store.VisitTruncatedEntries(0, func(entry disk.Entry) { indexes = append(indexes, entry.Index) }))
+	if len(indexes) != 15 {
+		t.Errorf("the truncated entries are %v, expected 11 to 25", indexes)
+	}
+	mustSucceed(t, f.store.Close())
+}
+
+// The quarantined store was rebuilt, and a drain has then removed its successor's replicas.
+func TestRepairOfADrainedNodeRestoresNoReplacedStore(t *testing.T) {
+	for _, isEarlierRelease := range []bool{false, true} {
+		f := newRepairFixture(t)
+		f.quarantineWholeStore()
+		f.obtainEntries(0, 1)
+		f.finishRebuild()
+		if mustSucceed(t, f.store.DeleteShard(0)); isEarlierRelease {
+			f.convertToEarlierRelease()
+		}
+		f.reopenForRecovery()
+		if shards := f.store.ListShards(); len(shards) > 0 {
+			t.Errorf("isEarlierRelease = %t: the drained store has shards %v, expected none", isEarlierRelease, shards)
+		}
+		mustSucceed(t, f.store.Close())
+	}
+}
+
+func TestRepairRestoresAReplicaThatAnEarlierReleaseQuarantined(t *testing.T) {
+	f := newRepairFixture(t)
+	f.writeLogs(20)
+	mustSucceed(t, f.store.QuarantineDamagedShard(0))
+	f.convertToEarlierRelease()
+	f.reopenForRecovery()
+	f.requireLog(0, 25, true)
+	mustSucceed(t, f.store.Close())
+}
+
+// `operator vouch` gives the store another ID.
+func TestRepairRestoresAReplicaThatWasQuarantinedBeforeAVouch(t *testing.T) {
+	f := newRepairFixture(t)
+	f.writeLogs(20)
+	mustSucceed(t, errors.Join(f.store.QuarantineDamagedShard(0), f.store.Close()))
+	f.store = mustOpen(t, f.fileSystem, "next boot")
+	mustSucceed(t, f.store.ConfirmTrust())
+	f.reopenForRecovery()
+	f.requireLog(0, 25, true)
+	f.requireLog(1, 25, false)
+	mustSucceed(t, f.store.Close())
+}
+
+// Each shard must end with the longest log that the node has had since it last finished a rebuild or dropped that shard.
+func TestRepairTakesTheLongestUnreplacedLog(t *testing.T) {
+	for seed := range uint64(30) {
+		random, f := rand.New(rand.NewPCG(seed, 0)), newRepairFixture(t)
+		var current, longest [2]uint64
+		for range 8 {
+			shard := cluster.Shard(random.IntN(2))
+			switch random.IntN(7) {
+			case 0:
+				mustSucceed(t, f.store.QuarantineDamagedShard(shard))
+				current[shard] = 0
+			case 1:
+				mustSucceed(t, f.store.QuarantineShard(shard))
+				current[shard], longest[shard] = 0, 0
+			case 2:
+				mustSucceed(t, f.store.quarantineStore(f.store.Close()))
+				mustSucceed(t, f.openStore(OpenOrReplace))
+				current = [2]uint64{}
+			case 3:
+				f.finishRebuild()
+				longest = current
+			default:
+				mustOpenShard(t, f.store, shard)
+				for range 1 + random.IntN(5) {
+					current[shard]++
+					f.appendEntry(shard, newEntry(current[shard]), current[shard])
+				}
+				longest[shard] = max(longest[shard], current[shard])
+			}
+		}
+		f.reopenForRecovery()
+		var actual [2]uint64
+		for _, shard := range f.store.ListShards() {
+			actual[shard] = f.readLog(shard).LastIndex
+		}
+		if actual != longest {
+			t.Errorf("seed %d: the last indexes are %v, expected %v", seed, actual, longest)
+		}
+		mustSucceed(t, f.store.Close())
+	}
+}
