@@ -36,14 +36,14 @@ func TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster(t *testing.T) {
 		}
 	}
 	checksumPath := settings.KeyFile + ".applied-1.json.sha256"
-	writeFile(settings.KeyFile+".2.applied-1.json", signApproval(own, `{"shard":0,"index":5,"term":6,"time":20,"command_hashes":["`+api.Hash{7}.String()+`"]}`))
+	writeFile(settings.KeyFile+".2.applied-1.json", signApproval(own, `{"shard":0,"index":5,"term":6,"time":20,"recovery_hash":"`+api.Hash{7}.String()+`"}`))
 	writeFile(settings.AnchorFile+".applied-2.json", signApproval(own, `{"shard":0,"time":10},{"shard":2,"time":11}`))
 	writeFile(settings.KeyFile+".approved-4.json", signApproval(own, `{"shard":0,"time":40}`))
 	writeFile(checksumPath, []byte("checksum"))
 	expected := map[cluster.Shard]uint64{0: 20, 2: 11}
 	if actual, err := loadAppliedRecoveries(settings, manifest, logger); err != nil || !maps.Equal(actual.times, expected) {
 		t.Errorf("loadAppliedRecoveries = %v, %v, expected %v", actual, err, expected)
-	} else if expected := (shard.RequiredFreeze{Index: 5, Term: 6, Time: 20, CommandHashes: []api.Hash{{7}}}); !reflect.DeepEqual(actual.freezes[0], expected) {
+	} else if expected := (shard.RequiredFreeze{Time: 20, Hash: api.Hash{7}}); !reflect.DeepEqual(actual.freezes[0], expected) {
 		t.Errorf("the required freeze is %+v, expected %+v", actual.freezes[0], expected)
 	}
 	for _, path := range []string{checksumPath} {

@@ -102,7 +102,7 @@ func (l *Ledger) applyFreezeAll(freeze logformat.FreezeAll) {
 	if !l.acceptRecoveryNonce(freeze, freeze.AppendStatement(nil, l.store.ClusterID, l.store.Shard)) {
 		return
 	}
-	l.recoveryEffects.HasFreeze = true
+	l.hasAppliedFreezeAll = true
 	for number := range l.meta.BusinessCount {
 		// A frozen business gets a new version too, which tells its admins and voids a pending unfreeze.
 		if b := l.store.LoadBusinessByNumber(number + 1); b != nil {

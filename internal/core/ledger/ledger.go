@@ -103,8 +103,8 @@ type Ledger struct {
 	proposedLookups  []state.KeyLookup
 	hasSharedLookups bool
 	hasForgedRecord  bool
-	// recoveryEffects holds those of the latest entry.
-	recoveryEffects RecoveryEffects
+	// hasAppliedFreezeAll says that a logformat.FreezeAll of the latest entry has taken effect.
+	hasAppliedFreezeAll bool
 }
 
 // Open loads a ledger from config.State, which may be empty.
@@ -165,7 +165,7 @@ func (l *Ledger) ApplyPrepared(prepared *PreparedEntry) (err error) {
 	}
 	l.TrimCaches()
 	l.dropSharedLookups()
-	l.meta.Head.Index, l.verdicts, l.isApplying, l.hasForgedRecord, l.recoveryEffects = index, l.verdicts[:0], true, false, RecoveryEffects{}
+	l.meta.Head.Index, l.verdicts, l.isApplying, l.hasForgedRecord, l.hasAppliedFreezeAll = index, l.verdicts[:0], true, false, false
 	entryTimestamp, hasTimestamp := logformat.ReadEntryTimestamp(entry)
 	l.updateEntriesSinceTimestamp(hasTimestamp)
 	if hasTimestamp {
@@ -189,7 +189,6 @@ func (l *Ledger) ApplyPrepared(prepared *PreparedEntry) (err error) {
 	l.isApplying = false
 	//guard:effect I8 TestEntryThatMissesASegmentStopsTheLedger
 	l.store.KeepPendingRead()
-	l.checkRecoveryEffects(prepared)
 
 	l.buffer = binary.BigEndian.AppendUint64(append(l.buffer[:0], l.meta.Head.Hash[:]...), index)
 	l.buffer = binary.BigEndian.AppendUint64(l.buffer, uint64(len(entry)))

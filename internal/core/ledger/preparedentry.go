@@ -35,8 +35,6 @@ type PreparedEntry struct {
 	// chunkedChange is the first command, or nil. isAssembled says that Ledger.NewAssembly has looked for its chunks.
 	chunkedChange *logformat.ChunkedChange
 	isAssembled   bool
-	// requiredEffects is the argument of RequireEffects.
-	requiredEffects RecoveryEffects
 }
 
 var entryPool = sync.Pool{New: func() any { return new(PreparedEntry) }}

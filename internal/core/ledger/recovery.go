@@ -129,7 +129,7 @@ func (l *Ledger) applyRecovery(recovery *logformat.Recovery) {
 	if !l.isApprovedRecovery(recovery) {
 		return
 	}
-	l.recoveryEffects.RecoveryHash = recovery.ComputeHash()
+	l.recordRecoveryHash(recovery)
 	if !recovery.IsContinuation {
 		l.beginRecovery(recovery)
 	}

@@ -1,30 +1,28 @@
 package ledger
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
-// ErrIncompleteRecovery reports an entry that lacks what an approved recovery requires of it. It recurs at each start.
-var ErrIncompleteRecovery = errors.New("ledger: the recovery's source has omitted the approved freeze or dropped payments")
-
-// RecoveryEffects describes the commands of a recovery that take effect in one entry.
-type RecoveryEffects struct {
-	// HasFreeze says that one is a logformat.FreezeAll.
-	HasFreeze bool
-	// RecoveryHash is the result of ComputeHash for the last logformat.Recovery.
-	RecoveryHash api.Hash
+// GetRecoveryHash returns the result of logformat.Recovery.ExtendHash for the latest of those commands that has taken effect. It
+// is zero if their first one did not follow a logformat.FreezeAll that took effect in the same entry.
+func (l *Ledger) GetRecoveryHash() (hash api.Hash) {
+	copy(hash[:], l.meta.Fields.Get(record.TagRecoveryHash))
+	return hash
 }
 
-// RequireEffects makes ApplyPrepared stop the ledger, before any flush, unless the entry has exactly effects, or effects is zero.
-// It changes no verdict.
-func (e *PreparedEntry) RequireEffects(effects RecoveryEffects) { e.requiredEffects = effects }
-
-func (l *Ledger) checkRecoveryEffects(entry *PreparedEntry) {
-	//guard:reject I3 sim.TestSourceOfARecoveryCannotOmitTheFreeze only=recoveryEffects
-	if entry.requiredEffects != (RecoveryEffects{}) && entry.requiredEffects != l.recoveryEffects && l.store.Err == nil {
-		l.store.Err = fmt.Errorf("%w at index %d: recover the shard again, and ban that operator", ErrIncompleteRecovery, l.meta.Head.Index)
+// recordRecoveryHash takes an approved command.
+func (l *Ledger) recordRecoveryHash(recovery *logformat.Recovery) {
+	if !l.hasRule(rule.ApprovedRecoveryFreezes) {
+		return
 	}
+	var hash api.Hash
+	//guard:require I3 sim.TestSourceOfARecoveryCannotOmitTheFreeze only=hasAppliedFreezeAll
+	if recovery.IsContinuation || l.hasAppliedFreezeAll {
+		hash = recovery.ExtendHash(l.GetRecoveryHash())
+	}
+	l.meta.Fields = l.meta.Fields.With(record.TagRecoveryHash, hash[:])
 }

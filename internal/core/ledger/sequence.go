@@ -33,15 +33,19 @@ func raiseSequenceOffset(m *record.Metadata, previous, nonce uint64) {
 	}
 }
 
-// acceptRecoveryNonce stores the nonce of signed and returns true, if it is new and its operator has signed statement.
+// acceptRecoveryNonce stores the nonce of signed and returns true, if its operator has signed statement and it is no replay.
+// An approval is valid for one entry only. It replaces the order of the nonces, which the source cannot know before it has
+// applied its uncommitted entries.
 func (l *Ledger) acceptRecoveryNonce(signed logformat.FreezeAll, statement []byte) bool {
 	//guard:reject I1 TestFreezeAll only=l.
-	if !signed.Operator.IsValid() || signed.Nonce <= l.meta.FreezeNonces[signed.Operator-1] ||
+	if !signed.Operator.IsValid() || signed.Nonce <= l.meta.FreezeNonces[signed.Operator-1] && !l.hasRule(rule.ApprovedRecoveryFreezes) ||
 		!l.store.Manifest.VerifyStatement(signed.Operator, statement, signed.Signature) {
 		return false
 	}
-	raiseSequenceOffset(&l.meta, l.meta.FreezeNonces[signed.Operator-1], signed.Nonce)
-	l.meta.FreezeNonces[signed.Operator-1] = signed.Nonce
+	previous := l.meta.FreezeNonces[signed.Operator-1]
+	nonce := max(signed.Nonce, previous+1, previous) // The sum can overflow.
+	raiseSequenceOffset(&l.meta, previous, nonce)
+	l.meta.FreezeNonces[signed.Operator-1] = nonce
 	return true
 }
 

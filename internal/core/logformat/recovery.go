@@ -75,8 +75,13 @@ func (r *Recovery) AppendStatement(statement []byte, clusterID cluster.ID, shard
 	return r.appendSignedFields(binary.BigEndian.AppendUint16(statement, uint16(shard)))
 }
 
-// ComputeHash identifies all fields of r except Signatures.
-func (r *Recovery) ComputeHash() api.Hash { return sha256.Sum256(r.appendSignedFields(nil)) }
+// ExtendHash identifies all fields of r except Signatures, and the commands that r continues. previous is their result.
+func (r *Recovery) ExtendHash(previous api.Hash) api.Hash {
+	if !r.IsContinuation {
+		previous = api.Hash{}
+	}
+	return sha256.Sum256(r.appendSignedFields(previous[:]))
+}
 
 func (r *Recovery) appendSignedFields(data []byte) []byte {
 	data = codec.AppendUvarints(codec.AppendBool(codec.AppendBool(data, r.IsContinuation), r.HoldsSeals), r.Index, r.LossTime, uint64(len(r.CommittedSeals)))

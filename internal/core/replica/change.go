@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
@@ -32,6 +33,8 @@ const (
 	changeExpand
 	// changeKeyEpoch puts a later manifest in force. Its body is all certificates up to that one.
 	changeKeyEpoch
+	// changeRecoverWithHash replaces changeRecover for a plan with a Hash. Its body is that hash and the body of a changeRecover.
+	changeRecoverWithHash
 )
 
 // promotionBytes is the size of the body of a changeEnterJoint.
@@ -81,6 +84,9 @@ func (s Scope) buildStatement(domain string, words ...uint64) []byte {
 // latest recovery, because the logs of two recoveries from one backup have the same indexes and terms.
 func (m *membership) buildPromotion(scope Scope, id ID) []byte {
 	slot := id.getSlot()
+	if m.recoveryHash != (api.Hash{}) {
+		return append(scope.buildStatement("cuvane/replica/promote/v3\x00", uint64(id), uint64(m.voters[slot]), m.generations[slot], m.recoveryTime), m.recoveryHash[:]...)
+	}
 	if m.recoveryTime != 0 {
 		return scope.buildStatement("cuvane/replica/promote/v2\x00", uint64(id), uint64(m.voters[slot]), m.generations[slot], m.recoveryTime)
 	}
@@ -104,13 +110,20 @@ func (m *membership) applyChange(scope Scope, at position, data []byte) (members
 	case changeLeaveJoint:
 		err = next.leaveJoint()
 	case changeRecover:
-		err = next.applyRecovery(scope, body)
+		err = next.applyRecovery(scope, body, api.Hash{})
+	case changeRecoverWithHash:
+		var hash api.Hash
+		size := copy(hash[:], body)
+		err = next.applyRecovery(scope, body[size:], hash)
 	case changeExpand:
 		err = next.applyExpansion(scope, body)
 	case changeKeyEpoch:
 		err = next.applyKeyEpoch(scope, body)
 	default:
 		err = fmt.Errorf("change has unknown kind %d", kind)
+	}
+	if next.voters.count() >= cluster.Threshold { // An honest voter has checked it.
+		next.recoveryHash = api.Hash{}
 	}
 	return next, err
 }

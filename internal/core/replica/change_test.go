@@ -210,6 +210,7 @@ func FuzzApplyChange(f *testing.F) {
 	f.Add(Bootstrap(genesisNodes, genesisNodes[0]).Entries[0].Data, new(membership).encode())
 	f.Add(signPromotion(genesis, scope, newID(0x202, 5), 2), genesis.encode())
 	f.Add(encodeChange(changeRecover, make([]byte, 328)), genesis.encode())
+	f.Add(encodeChange(changeRecoverWithHash, make([]byte, 368)), (&membership{recoveryTime: 1, recoveryHash: [32]byte{1}}).encode())
 	f.Fuzz(func(t *testing.T, change, encoded []byte) {
 		current, err := decodeMembership(encoded)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
@@ -17,6 +18,9 @@ const (
 	formatVersionWithTime = 2
 	// formatVersionWithEpoch replaces both after the first key epoch. The recoveryTime, which may be zero, precedes the epochMembership.
 	formatVersionWithEpoch = 3
+	// formatVersionWithHash and a recoveryHash that is not zero precede a membership of another version.
+	formatVersionWithHash = 5
+	hashPrefixSize        = 1 + len(api.Hash{})
 )
 
 // voterSet has one slot for each operator, so no operator can hold two votes. A slot is empty only
@@ -56,6 +60,8 @@ type membership struct {
 	recoveryIndex uint64
 	// recoveryTime is the Time of that entry's RecoveryPlan.
 	recoveryTime uint64
+	// recoveryHash is that plan's Hash, until there are cluster.Threshold voters.
+	recoveryHash api.Hash
 	voters       voterSet
 	// generations holds the index at which each slot of voters was last assigned.
 	generations [cluster.OperatorCount]uint64
@@ -96,6 +102,18 @@ const membershipBytes = 1 + 8*(4+2*cluster.OperatorCount)
 
 // getMembershipSize returns the size of the encoded membership with which data starts.
 func getMembershipSize(data []byte) int {
+	_, remainder := cutRecoveryHash(data)
+	return len(data) - len(remainder) + getSizeWithoutHash(remainder)
+}
+
+func cutRecoveryHash(data []byte) (hash api.Hash, remainder []byte) {
+	if len(data) < hashPrefixSize || data[0] != formatVersionWithHash || api.Hash(data[1:]) == hash {
+		return hash, data
+	}
+	return api.Hash(data[1:]), data[hashPrefixSize:]
+}
+
+func getSizeWithoutHash(data []byte) int {
 	switch {
 	case len(data) == 0:
 	case data[0] == formatVersionWithTime:
@@ -118,17 +136,22 @@ func (m *membership) encode() []byte {
 		buffer[0] = formatVersionWithTime
 		buffer = appendWords(buffer, m.recoveryTime)
 	}
+	if m.recoveryHash != (api.Hash{}) {
+		return slices.Concat([]byte{formatVersionWithHash}, m.recoveryHash[:], buffer)
+	}
 	return buffer
 }
 
 func decodeMembership(data []byte) (membership, error) {
-	if len(data) != getMembershipSize(data) || data[0] < formatVersion || data[0] > formatVersionWithEpoch {
+	hash, data := cutRecoveryHash(data)
+	if len(data) != getSizeWithoutHash(data) || data[0] < formatVersion || data[0] > formatVersionWithEpoch {
 		return membership{}, fmt.Errorf("membership of %d bytes is not in format version %d to %d", len(data), formatVersion, formatVersionWithEpoch)
 	}
 	words := data[1:]
 	m := membership{
 		changedAt:     position{getWord(words, 0), getWord(words, 1)},
 		recoveryIndex: getWord(words, 2),
+		recoveryHash:  hash,
 		incoming:      ID(getWord(words, 3)),
 	}
 	if data[0] == formatVersionWithTime {

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
@@ -169,6 +170,8 @@ type RecoveryPlan struct {
 	// Time orders recoveries, also those that are not in each other's logs. It is a Unix time in milliseconds,
 	// and zero in the plans of earlier releases.
 	Time uint64
+	// Hash, unless it is zero, identifies the effects that the next entries must have (see ConfirmRecoveryHash).
+	Hash api.Hash
 }
 
 // PlanRecovery chooses the survivor with the most up-to-date log, and of equal ones the first that starts
@@ -199,6 +202,9 @@ func PlanRecovery(survivors []Survivor, minTime uint64) (RecoveryPlan, error) {
 
 // BuildStatement returns the bytes that each approving operator signs with SignStatement of the newest manifest.
 func (p RecoveryPlan) BuildStatement(scope Scope) []byte {
+	if p.Hash != (api.Hash{}) {
+		return append(scope.buildStatement("cuvane/replica/recover/v3\x00", uint64(p.Source), p.Index, p.Term, p.Time), p.Hash[:]...)
+	}
 	if p.Time != 0 {
 		return scope.buildStatement("cuvane/replica/recover/v2\x00", uint64(p.Source), p.Index, p.Term, p.Time)
 	}
@@ -223,6 +229,9 @@ func BuildRecoveryWrite(scope Scope, self cluster.NodeID, log disk.Log, plan Rec
 		body = appendCertificates(appendWords(body, plan.Time), scope.Successors)
 	}
 	change := encodeChange(changeRecover, body)
+	if plan.Hash != (api.Hash{}) {
+		change = encodeChange(changeRecoverWithHash, append(plan.Hash[:], body...))
+	}
 	recovered, err := stored.membership.applyChange(scope, position{plan.Term, plan.Index}, change)
 	survivor := Survivor{ID: stored.id, LastIndex: store.lastIndex, LastTerm: store.getLastTerm()}
 	switch {
@@ -274,12 +283,12 @@ func BuildRejoinBase(log disk.Log, applied, term uint64) (disk.LogState, error) 
 
 // applyRecovery leaves nothing of the earlier membership, because the source computes the result
 // without applying the entries before it.
-func (m *membership) applyRecovery(scope Scope, body []byte) error {
+func (m *membership) applyRecovery(scope Scope, body []byte, hash api.Hash) error {
 	const size = 8 + cluster.OperatorCount*ed25519.SignatureSize
 	if len(body) != size && len(body) < size+8 {
 		return fmt.Errorf("recovery has %d bytes, expected %d or at least %d", len(body), size, size+8)
 	}
-	plan := RecoveryPlan{Source: ID(getWord(body, 0)), Index: m.changedAt.index, Term: m.changedAt.term}
+	plan := RecoveryPlan{Source: ID(getWord(body, 0)), Index: m.changedAt.index, Term: m.changedAt.term, Hash: hash}
 	if len(body) > size {
 		plan.Time = getWord(body[size:], 0)
 	}
@@ -300,7 +309,7 @@ func (m *membership) applyRecovery(scope Scope, body []byte) error {
 	if signerCount < cluster.Threshold {
 		return fmt.Errorf("recovery has %d valid operator signatures, expected at least %d", signerCount, cluster.Threshold)
 	}
-	*m = membership{changedAt: m.changedAt, recoveryIndex: plan.Index, recoveryTime: plan.Time}
+	*m = membership{changedAt: m.changedAt, recoveryIndex: plan.Index, recoveryTime: plan.Time, recoveryHash: hash}
 	if keys.Epoch > 0 {
 		m.keys = keys
 	}

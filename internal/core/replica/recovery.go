@@ -237,7 +237,8 @@ func (r *Replica) pollPeers() {
 
 func (r *Replica) requestPromotion() {
 	scope, current := r.getScope(), &r.membership
-	if identity := r.config.FindIdentity(current.keys.Epoch); identity != nil {
+	//guard:require I3 sim.TestNodesWithoutTheApprovalSignNothingWithoutTheFreeze only=lacksRecoveryEntries
+	if identity := r.config.FindIdentity(current.keys.Epoch); identity != nil && !r.lacksRecoveryEntries() {
 		r.send(&message{
 			kind: kindPromote, to: r.leader, index: current.generations[r.id.getSlot()],
 			payload: ed25519.Sign(identity, current.getKeys(scope).Bind(current.buildPromotion(scope, r.id))),

@@ -145,6 +145,7 @@ type Replica struct {
 
 	metadata
 	isMetadataDirty bool
+	recoveryHashes  recoveryHashes
 
 	// The library's state, mirrored because reading it allocates.
 	term   uint64

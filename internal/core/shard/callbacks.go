@@ -65,9 +65,7 @@ func (h host) Persist(write disk.LogWrite) {
 }
 
 func (h host) Apply(index uint64, _ []byte) error {
-	entry := h.preparations.remove(index).entry
-	entry.RequireEffects(h.getRequiredEffects(index))
-	if err := h.ledger.ApplyPrepared(entry); err != nil {
+	if err := h.ledger.ApplyPrepared(h.preparations.remove(index).entry); err != nil {
 		return err
 	}
 	if h.ledger.HasForgedRecord() {

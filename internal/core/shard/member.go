@@ -101,6 +101,8 @@ type member struct {
 	now       time.Duration
 	status    Status
 	isStopped bool
+	// hasReportedOmission says that checkRecoveryEntries has raised its alarm.
+	hasReportedOmission bool
 	// err is the first disk error that a callback has met.
 	err error
 	// handleAppended is the completion callback of every log write.
@@ -182,6 +184,7 @@ func (s *Shard) newReplica(now time.Duration, log disk.Log, appliedIndex uint64,
 		return nil, err
 	}
 	opened.RequireRecoveryTime(config.AppliedRecoveryTimes[s.id])
+	opened.RequireRecoveryHash(config.RequiredFreezes[s.id].Time, config.RequiredFreezes[s.id].Hash)
 	return opened, nil
 }
 
@@ -258,6 +261,7 @@ func (m *member) tick() {
 	m.tickWatchdog()
 	healthy := m.set.Peers.GetView().GetShard(m.shard.id).SelectHealthier(peerproto.HealthSlow)
 	m.replica.SetReplaceable(m.set.GetHealth() >= peerproto.HealthSlow && healthy.Without(m.set.config.Self.Operator()).Len() >= cluster.Threshold)
+	m.checkRecoveryEntries()
 	m.tickReplica(m.replica, m.now)
 	m.sampleStalledWrite()
 	isHaltedAlone := m.status.IsHalted && m.hasTrustedAlternative()

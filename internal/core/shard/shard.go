@@ -248,7 +248,7 @@ func (s *Shard) Run() error {
 
 	startedAt := s.set.config.Clock.GetMonotonicTime()
 	hasMore, err := s.process(startedAt, &s.taken)
-	if errors.Is(err, ledger.ErrDefect) || errors.Is(err, ledger.ErrIncompleteRecovery) {
+	if errors.Is(err, ledger.ErrDefect) {
 		s.abandonMember(err)
 		rejectSubmissions(s.taken.submissions)
 	} else if errors.Is(err, disk.ErrCorrupt) && s.err == nil {

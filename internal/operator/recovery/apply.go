@@ -217,11 +217,7 @@ func (p *Participant) buildEntries(store Store, plan *approvedPlan) ([]disk.Entr
 	if err != nil {
 		return nil, err
 	}
-	nonce, err := p.chooseFreezeNonce(applied, plan.Shard)
-	if err != nil {
-		return nil, err
-	}
-	freeze := logformat.FreezeAll{Operator: p.node.Operator(), Nonce: nonce}
+	freeze := logformat.FreezeAll{Operator: p.node.Operator(), Nonce: applied.ChooseFreezeNonce(p.node.Operator(), p.now())}
 	var commands []byte
 	if plan.epochCommand.Successors != nil {
 		commands = logformat.AppendRecoverEpochs(nil, plan.epochCommand)

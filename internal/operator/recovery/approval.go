@@ -65,8 +65,8 @@ type Plan struct {
 	LossTime   uint64 `json:"loss_time,omitempty"`
 	HoldsSeals bool   `json:"hold_seals,omitempty"`
 	Seals      Seals  `json:"seals,omitzero"`
-	// CommandHashes is that of shard.RequiredFreeze. It is empty without a freeze, and in the plans of earlier releases.
-	CommandHashes []api.Hash `json:"command_hashes,omitempty"`
+	// Hash is the ledger's recovery hash after the plan's commands. It is zero without a freeze, and in the plans of earlier releases.
+	Hash api.Hash `json:"recovery_hash,omitzero"`
 	// HasUnlistedSeals says that Seals.Dropped may lack seals of a reported log, which is damaged or was not compared.
 	HasUnlistedSeals bool `json:"unlisted_seals,omitempty"`
 	// BaseIndex is that of the source's log. A node that lacks the entries up to it needs a copy, because
@@ -110,7 +110,7 @@ func (p Plan) canSupplyCopy(log Log) bool {
 }
 
 func (p Plan) convert() replica.RecoveryPlan {
-	return replica.RecoveryPlan{Source: replica.ID(p.Source), Index: p.Index, Term: p.Term, Time: p.Time}
+	return replica.RecoveryPlan{Source: replica.ID(p.Source), Index: p.Index, Term: p.Term, Time: p.Time, Hash: p.Hash}
 }
 
 // buildCommands returns the commands without their signatures. Each takes an entry.
@@ -328,7 +328,7 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 			return Plan{}, err
 		}
 		for _, command := range plan.buildCommands() {
-			plan.CommandHashes = append(plan.CommandHashes, command.ComputeHash())
+			plan.Hash = command.ExtendHash(plan.Hash)
 		}
 	}
 	for _, log := range logs {

@@ -13,7 +13,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/query"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/operator/recovery"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // droppedRequestID is that of the last dropped seal of newRunWithDroppedSeals.
@@ -156,12 +155,41 @@ func TestNodesWithoutTheApprovalSignNothingWithoutTheFreeze(t *testing.T) {
 		for _, n := range r.nodes {
 			n.requiredFreezes = nil
 		}
-		r.startInOrder(r.nodes...)
-		r.runFor(2 * recoveryTimeout)
-		var violation error
-		if amount := r.spendWithin(r.nodes, 3*time.Second); amount > 0 {
-			violation = fmt.Errorf("the recovered shard has signed %v without a freeze", amount)
+		r.requireStoppedReplica()
+		r.require(r.spendWithin(r.nodes, 3*time.Second) == 0, "the recovered shard signs without a freeze")
+
+		// Empty nodes replay the incomplete recovery before the one that repairs it.
+		r.killAll()
+		wipeNodes(r.nodes[1:]...)
+		r.applyPlan()
+		for _, n := range r.nodes {
+			n.requiredFreezes = nil
 		}
-		knownbug.ExpectFailure(t, violation)
+		r.requireDroppedSeal()
 	})
+}
+
+// Three operators have approved two plans, and the source applies the one that the others have abandoned.
+func TestSourceOfARecoveryCannotEvadeTheAppliedPlanWithAnAbandonedOne(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"later time without the freeze": time.Second, "same time without the dropped seal": 0} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				r := newRunWithDroppedSeals(s, t.TempDir(), 1)
+				r.appliedApprovals[0].Plans[0].Term = 1 // Both plans get one term.
+				source, applied := r.nodes[4], r.approvePlans(r.inspectNodes(nil, r.appliedApprovals...))
+				r.runFor(delay)
+				abandoned := r.approvePlans(r.inspectNodes(nil))
+				for _, n := range r.nodes[:4] {
+					must(n.newParticipantAt(r.dataDirectory).ApplyToStore(stoppedStore{n.storage}, nil, applied))
+					n.storeApproval(applied[0])
+				}
+				must(source.newParticipantAt(r.dataDirectory).ApplyToStore(stoppedStore{source.storage}, nil, abandoned))
+				if source.isDishonest = true; delay > 0 {
+					source.replaceEntry(abandoned[0].Plans[0].Index+1, nil)
+				}
+				r.requireStoppedReplica()
+				r.require(r.spendWithin(r.nodes, 3*time.Second) == 0, "the recovered shard signs")
+			})
+		})
+	}
 }

@@ -73,6 +73,8 @@ const (
 	TagFirstLostCharge
 	// TagDeferredBytes is, in an unsealed payment, the SHA-256 of fresh bytes that got 202 without replacing its own.
 	TagDeferredBytes
+	// TagRecoveryHash is, in the metadata, the result of ledger.Ledger.GetRecoveryHash.
+	TagRecoveryHash
 
 	// TagLimit exceeds every tag.
 	TagLimit
