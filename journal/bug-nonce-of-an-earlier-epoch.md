@@ -6,10 +6,12 @@
 
 **Cause.** `apply` recognized its own uncommitted freeze by signing it again, with the newest epoch's key.
 
-**Fix.** It verifies the signature under each epoch from the committed one on.
+**First fix.** `apply` verified the signature under each epoch from the committed one on. An uncommitted freeze of the slot's previous holder still had that effect, as a review predicted and the simulation showed.
 
-**What remains.** By reading, an uncommitted freeze of the slot's previous holder has the same effect, if that clock was ahead of the newcomer's. One more recovery ends it.
+**Fix.** From entry version 5, three operators approve a freeze for one index, so it cannot be replayed. The ledger therefore accepts any nonce, and raises one that is too low. `apply` no longer searches the log.
+
+**Rejected, by reading.** Counting departed keys' signatures, which lets a leaked key exhaust the sequence offset. Applying the uncommitted entries first, which can need a history segment.
 
 **Cost.** None.
 
-**Test.** `sim.TestRecoveryAfterAKeyEpochExceedsTheNonceOfAnUncommittedFreeze`.
+**Tests.** `sim.TestRecoveryAfterAKeyEpochExceedsTheNonceOfAnUncommittedFreeze` and `sim.TestNewcomersRecoveryFreezesAfterAnUncommittedFreezeOfItsPredecessor`.

@@ -6,14 +6,15 @@
 
 **Cause.** Only the source writes the entries with the freeze and the dropped seals, and no other replica required them.
 
-**Fix.** A plan identifies those entries, and each node reads it from its applied approval. A replica stops, before it flushes, unless the freeze and the approved commands take effect in them. No verdict changes.
+**First fix.** Each node read the required entries from its applied approval, and stopped its replica without them. That left two ways to sign, both reproduced in the simulation: two operators without the approval, and a source that uses an abandoned plan with a later time.
 
-**What remains.** A node without that approval at its start checks nothing, so the source and two such operators can still sign. The same holds for an earlier release's approval.
-No fix was built. It needs the requirement in the recovery's own signed entry, and then a replica cannot simply stop: one that replays the log would never reach the later recovery that repairs it.
+**Fix.** The recovery's own signed entry has a hash of the required commands, which the membership keeps until it has three voters. The ledger stores the hash of the commands that took effect after a freeze. A learner signs its promotion only if the two are equal, and that signature covers the hash. Only voters sign payments.
+No replica stops, so an empty node can replay such a log up to the recovery that repairs it. A node with the approval also rejects another plan with the same time.
 
-**Cost.** One field in a plan. Such a source stops the shard until another recovery.
+**Rejected, by reading.** Letting the ledger ignore commands until the freeze, which would still open the uncommitted seals.
 
-**Tests.** `sim.TestSourceOfARecoveryCannotOmitTheFreeze`, `sim.TestSourceOfARecoveryCannotOmitDroppedSeals` and `sim.TestRecoveryWithSeveralEntriesStopsNoReplica`. Every simulated recovery runs with the check.
-`sim.TestNodesWithoutTheApprovalSignNothingWithoutTheFreeze` is an expected failure.
+**Limit.** A recovery that an earlier release has applied has no hash in its signed entry.
 
-**Also open, by reading.** A replica checks only the latest recovery of its log. A source that holds an approved but unapplied plan with a later time can use that plan, which turns the check off. It was not reproduced.
+**Cost.** A new kind of membership change, a prefix of the membership during a recovery, and a field in the ledger's metadata from entry version 5. Such a source stops the shard until another recovery.
+
+**Tests.** `sim.TestSourceOfARecoveryCannotOmitTheFreeze`, `sim.TestSourceOfARecoveryCannotOmitDroppedSeals`, `sim.TestNodesWithoutTheApprovalSignNothingWithoutTheFreeze`, `sim.TestSourceOfARecoveryCannotEvadeTheAppliedPlanWithAnAbandonedOne` and `sim.TestRecoveryWithSeveralEntriesStopsNoReplica`.

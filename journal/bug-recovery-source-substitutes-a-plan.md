@@ -6,8 +6,8 @@
 
 **Cause.** Replicas required any command with three signatures.
 
-**Fix.** A plan has the hash of each of its commands, in `command_hashes`, and replicas require those.
+**Fix.** A plan has a hash of its commands, and replicas [require it](bug-recovery-source-omits-the-freeze.md).
 
-**Cost.** One hash for each entry in an approval.
+**Cost.** One hash for each plan.
 
 **Test.** `sim.TestSourceOfARecoveryCannotSubstituteAnAbandonedPlan`.

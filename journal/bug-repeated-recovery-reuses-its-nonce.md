@@ -6,8 +6,8 @@
 
 **Cause.** The nonce was the time, raised only above the nonces of committed entries.
 
-**Fix.** It also exceeds the operator's own nonces in the rest of the log.
+**Fix.** An approved freeze [takes effect with any nonce](bug-nonce-of-an-earlier-epoch.md).
 
-**Cost.** `apply` reads those entries once more.
+**Cost.** None.
 
 **Test.** Seeds 2, 8, 13, 16 and 38 of `sim.TestRandomRecoveries`.

@@ -9,13 +9,15 @@
 **Fix.** `storage.OpenAndRepair` first reverts those steps where nothing has replaced the data:
 
 - A log without a usable state gets the base, the segments and the state of its copy. It keeps its later entries and its vote.
-- A replica that was quarantined for damage returns as an incomplete log, unless its successor has its committed entries. The rebuild marker names those copies, so a replica that a recovery has dropped does not return.
+- A quarantined replica returns as an incomplete log, unless its successor has its entries.
 - A quarantined store replaces one that has no entry, and counts as a restored backup.
 
-**Remainder.** A store that has obtained any entry since its quarantine is kept whole, so the copy's other shards count only if an operator restores it as a backup. A replica that an earlier release has quarantined is not in the marker.
+**Missed cases,** found by a model that reviewed that fix. A store that had obtained any entry since its quarantine was kept whole, so the copy's other shards were lost. So were a replica that an earlier release had quarantined, and one from before `operator vouch`, which changes the store's ID. The fix had listed the copies that count, and had [another rule](bug-inspect-revives-a-replaced-store.md) for whole stores.
 
-**Cost.** `inspect` verifies a state twice if its shard has such a copy. The rebuild marker is no longer empty.
+**One rule.** Every quarantined replica counts until the node finishes a rebuild or drops that shard. `data_dir/replaced-copies` lists the others, so the copies of earlier releases count without a conversion. `inspect` repairs a clone of a copy with another store ID, and imports each log that is ahead. The node's rebuilt replicas stay voters.
 
-**Tests.** `storage.TestRepairRestoresTheEntriesBeforeADiscardedOne`, `storage.TestRepairRestoresAQuarantinedReplica`, `storage.TestRepairRestoresADamagedReplicaOnlyOnce` and `storage.TestRepairRestoresAQuarantinedStoreUnlessItIsReplaced`.
+**Rejected, by reading.** Swapping the old store in and importing from its successor, which would cost the rebuilt replicas their votes.
 
-`storage.TestRepairRestoresTheShardsThatOnlyAQuarantinedStoreHas` expects the first remainder.
+**Cost.** `inspect` verifies each copy that counts, and an import needs the replica's size in free space. If an earlier release's recovery dropped a replica and the node has not obtained that shard since, it is reported like an old backup.
+
+**Tests.** `storage.TestRepairTakesTheLongestUnreplacedLog` is a seeded model of the rule. The cases are in `node/storage/restore_test.go` and `restorecopy_test.go`, such as `storage.TestRepairRestoresTheShardsThatOnlyAQuarantinedStoreHas`.

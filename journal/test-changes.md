@@ -136,7 +136,7 @@ The system passed each of these tests without a change. The last three rows chan
 
 | Change | What it lost | Now |
 | --- | --- | --- |
-| `ledger.TestFreezeAll` runs at entry version 4. | A forged or repeated `FreezeAll` at the current version | `TestApprovedFreezeAllNeedsItsOperatorsSignatureAndANewNonce`. Writing it exposed [a source that omits the freeze](bug-recovery-source-omits-the-freeze.md). |
+| `ledger.TestFreezeAll` runs at entry version 4. | A forged or repeated `FreezeAll` at the current version | `TestApprovedFreezeAllNeedsItsOperatorsSignatureAndANewApproval`. Writing it exposed [a source that omits the freeze](bug-recovery-source-omits-the-freeze.md). |
 | The simulation's client retries after a full disk. | Any check of what a client gets | `server.TestDiskErrorOfTheLeaderIsRetryable`: 503 with `Retry-After`, at the leader and at a follower. The error is injected at the server's backend. |
 | `sim.TestShardServesAfterAStartWithClocksAhead` keeps the clocks wrong for a minute. | The case of 3 s | `TestShardServesAfterAShortStartWithClocksAhead` |
 | `ledger.TestLedgerMatchesModel` lifts no freeze in the entry that starts it. | That sequence | `TestUnfreezeInTheEntryOfItsFreeze`, with and without the ID |

@@ -9,8 +9,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
-// This is TestFreezeAll under the current entry version, in which each command has a valid Recovery beside it.
-func TestApprovedFreezeAllNeedsItsOperatorsSignatureAndANewNonce(t *testing.T) {
+// This is TestFreezeAll under the current entry version, in which a Recovery for the same entry takes the place of a new nonce.
+func TestApprovedFreezeAllNeedsItsOperatorsSignatureAndANewApproval(t *testing.T) {
 	f := newFixture(t)
 	applyAndConfirm := func(signer cluster.Operator) {
 		f.applyApprovedFreeze(signer, 2, 7)
@@ -22,7 +22,13 @@ func TestApprovedFreezeAllNeedsItsOperatorsSignatureAndANewNonce(t *testing.T) {
 	f.expect(f.reserve("b", 1), reconciliationRequired)
 	f.reconcileAndUnfreeze()
 	applyAndConfirm(2)
-	f.expect(f.reserve("c", 1), "signing")
+	f.expect(f.reserve("c", 1), reconciliationRequired)
+	replayed := f.appendApproval(f.signFreezeAll(2, 2, 100))
+	f.apply(replayed)
+	f.expect(f.submit(f.signConfirmation(platform)), "ok")
+	f.reconcileAndUnfreeze()
+	f.apply(replayed)
+	f.expect(f.reserve("d", 1), "signing")
 }
 
 // TestLedgerMatchesModel lifts no freeze in the entry that starts it. Here a second ledger with the same log supplies the freeze_id.

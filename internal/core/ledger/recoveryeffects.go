@@ -9,10 +9,7 @@ import (
 
 // GetRecoveryHash returns the result of logformat.Recovery.ExtendHash for the latest of those commands that has taken effect. It
 // is zero if their first one did not follow a logformat.FreezeAll that took effect in the same entry.
-func (l *Ledger) GetRecoveryHash() (hash api.Hash) {
-	copy(hash[:], l.meta.Fields.Get(record.TagRecoveryHash))
-	return hash
-}
+func (l *Ledger) GetRecoveryHash() api.Hash { return l.meta.GetRecoveryHash() }
 
 // recordRecoveryHash takes an approved command.
 func (l *Ledger) recordRecoveryHash(recovery *logformat.Recovery) {

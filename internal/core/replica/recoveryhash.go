@@ -36,3 +36,8 @@ func (r *Replica) IsRecoveryIncomplete() bool {
 	target := r.catchUpTarget
 	return r.hasCaughtUp && r.applied >= target.index && r.appliedTerm == target.term && target.term >= r.membership.changedAt.term && r.lacksRecoveryEntries()
 }
+
+// IsAloneAfterRecovery reports whether the replica is the source of a plan with a Hash, has applied its entry, and is still the only voter.
+func (r *Replica) IsAloneAfterRecovery() bool {
+	return r.membership.recoveryHash != api.Hash{} && r.isOnlyVoter() && r.applied >= r.membership.recoveryIndex
+}

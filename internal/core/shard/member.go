@@ -367,7 +367,7 @@ func (m *member) stopCoordinator() {
 
 func (m *member) flushLedger() {
 	maxDirtyCount := flushDirtyCount + changesPerSigning*min(m.ledger.CountSigningPayments(), maxFlushDelayCount)
-	if m.status.Applied > m.flushedIndex && (m.now >= m.nextFlush || m.ledger.GetDirtyCount() >= maxDirtyCount) {
+	if m.status.Applied > m.flushedIndex && (m.now >= m.nextFlush || m.ledger.GetDirtyCount() >= maxDirtyCount) && m.mayFlush() {
 		m.recordError(m.ledger.Flush())
 		// The jitter keeps the shards from flushing all at once.
 		m.flushedIndex, m.nextFlush = m.status.Applied, m.now+flushInterval/2+time.Duration(m.random.Int64N(int64(flushInterval)))

@@ -21,3 +21,7 @@ func (m *member) checkRecoveryEntries() {
 			"the recovery's source has omitted the approved freeze or dropped payments: recover the shard again, and ban that operator")
 	}
 }
+
+// mayFlush keeps the stored state of a recovery's source before the freeze, so that other nodes can still import a copy
+// of it. That source accepts no proposal, so its changes are bounded.
+func (m *member) mayFlush() bool { return !m.replica.IsAloneAfterRecovery() }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/core/replica"
 )
 
@@ -76,6 +77,12 @@ func (p *Participant) buildImportBase(copied Store, plan Plan) (base disk.LogSta
 	case plan.Fork == nil && appliedIndex >= plan.Index && stored.LastTerm < plan.Term:
 		return base, false, fmt.Errorf("it has applied index %d, but the plan's log ends at %d: run inspect on it, and approve again", appliedIndex, plan.Index-1)
 	}
+	//guard:reject I3 sim.TestCopyCannotClaimTheRecoverysFreeze only=isClaimed
+	if isClaimed, err := claimsFreeze(copied, plan, stored, appliedIndex); isClaimed || err != nil {
+		p.logger.Warn("skipping a shard of the copy, because its state does not precede the recovery's freeze: "+
+			"use a copy of the source from before the shard had other voters, or start the node if it has them", "shard", plan.Shard, "applied_index", appliedIndex)
+		return base, false, err
+	}
 	if isPlanned, err := p.isCopyOfPlannedLog(copied, plan, stored, appliedIndex); err != nil {
 		return base, false, err
 	} else if !isPlanned {
@@ -87,6 +94,17 @@ func (p *Participant) buildImportBase(copied Store, plan Plan) (base disk.LogSta
 	}
 	base, err = replica.BuildRejoinBase(log, appliedIndex, plan.Term)
 	return base, true, err
+}
+
+// claimsFreeze reports whether a replica that starts from copied's state would not apply the plan's freeze itself. Nothing in a
+// state proves that freeze.
+func claimsFreeze(copied Store, plan Plan, stored replica.Survivor, appliedIndex uint64) (bool, error) {
+	_, state, err := copied.OpenShard(plan.Shard)
+	if err != nil || !plan.MayLosePayments() {
+		return false, err
+	}
+	hash, err := inspect.ReadRecoveryHash(state)
+	return appliedIndex >= plan.Index || stored.RecoveryTime >= plan.Time && stored.RecoveryIndex <= appliedIndex || slices.Contains(plan.computeHashes(), hash), err
 }
 
 func (p *Participant) verifyCopiedState(copied Store, shard cluster.Shard) error {

@@ -128,6 +128,16 @@ func (p Plan) buildCommands() []*logformat.Recovery {
 	return commands
 }
 
+// computeHashes returns the ledger's recovery hash after each result of buildCommands.
+func (p Plan) computeHashes() (hashes []api.Hash) {
+	var hash api.Hash
+	for _, command := range p.buildCommands() {
+		hash = command.ExtendHash(hash)
+		hashes = append(hashes, hash)
+	}
+	return hashes
+}
+
 // listCommandStatements returns those of plan's logformat.Recovery commands and then, after the first key epoch, that of its
 // logformat.RecoverEpochs.
 func (p *Participant) listCommandStatements(plan Plan) (statements [][]byte) {
@@ -327,9 +337,8 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 		if err := plan.addSeals(source, logs, previous, hasUnknownLog); err != nil {
 			return Plan{}, err
 		}
-		for _, command := range plan.buildCommands() {
-			plan.Hash = command.ExtendHash(plan.Hash)
-		}
+		hashes := plan.computeHashes()
+		plan.Hash = hashes[len(hashes)-1]
 	}
 	for _, log := range logs {
 		if plan.canSupplyCopy(log) {

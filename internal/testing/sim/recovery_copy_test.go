@@ -2,14 +2,22 @@ package sim
 
 import (
 	"bytes"
+	"math"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
+	"github.com/cuvane/cuvane/internal/core/replica"
+	realnode "github.com/cuvane/cuvane/internal/node"
+	"github.com/cuvane/cuvane/internal/operator/recovery"
 )
 
 // The only survivor's log starts at a checkpoint, so the others must import its state.
@@ -89,4 +97,70 @@ func TestCopyThatOmitsAPaymentIsImportedWithAFreeze(t *testing.T) {
 		s.require(s.checkSignatureIsStored(omitted) != nil, "the copy has payment %s", omitted.requestID)
 		s.require(s.spend(s.nodes) == 0, "the recovered shard signs before an unfreeze")
 	})
+}
+
+// newRunWithImport returns a recovery that only its source has applied, and that the other nodes can join only with a copy.
+func (s *scenario) newRunWithImport() (source *node, approvals []*recovery.SignedPlan) {
+	source = s.nodes[4]
+	s.rebuildNode(source)
+	s.killAll()
+	wipeNodes(s.nodes[:4]...)
+	s.monitor.references, approvals = nil, s.approvePlans(s.inspectNodes(nil))
+	must(source.newParticipant().ApplyToStore(stoppedStore{source.storage}, nil, approvals))
+	return source, approvals
+}
+
+func (s *scenario) importCopy(copied *node, approvals []*recovery.SignedPlan) (missingCount int) {
+	for _, n := range s.nodes[:4] {
+		missingCount += len(must(n.newParticipant().ApplyToStore(stoppedStore{n.storage}, stoppedStore{copied.storage}, approvals)).MissingShards)
+		n.storeApproval(approvals[0])
+	}
+	return missingCount
+}
+
+func TestCopyOfASourceThatHasRunAloneIsImported(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		source, approvals := s.newRunWithImport()
+		source.start()
+		s.runFor(20 * time.Second)
+		source.kill()
+		s.require(s.importCopy(source, approvals) == 0, "the copy was skipped")
+		s.startInOrder(s.nodes...)
+		s.waitForRecovery(cluster.AllOperators)
+	})
+}
+
+// The source omits the freeze, and its copy has the plan's hash all the same.
+func TestCopyCannotClaimTheRecoverysFreeze(t *testing.T) {
+	for name, isPastRecovery := range map[string]bool{"before the recovery": false, "past the recovery": true} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				source, approvals := s.newRunWithImport()
+				plan, stored := approvals[0].Plans[0], source.storage.disks[0]
+				source.replaceEntry(plan.Index+1, nil)
+				_, tiered, err := stoppedStore{source.storage}.OpenShard(0)
+				mustSucceed(err)
+				if isPastRecovery {
+					applied := must(ledger.Open(ledger.Config{
+						Manifest: s.credentials.manifest, State: tiered, Chains: realnode.NewChains(s.credentials.manifest),
+						Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(1 << 20),
+					}))
+					for _, entry := range must(stored.Log().Entries(applied.GetHead().Index+1, plan.Index+2, math.MaxInt)) {
+						mustSucceed(applied.Apply(entry.Index, replica.GetPayload(entry)))
+					}
+					mustSucceed(applied.Flush())
+				}
+				reader := state.NewStore(tiered, state.Environment{}, nil)
+				meta, batch := reader.LoadMetadata(), tiered.NewBatch()
+				meta.Fields = meta.Fields.With(record.TagRecoveryHash, plan.Hash[:])
+				batch.Set(reader.MakeKey(state.PrefixMetadata), meta.Append(nil))
+				mustSucceed(batch.Commit())
+				missingCount := s.importCopy(source, approvals)
+				s.startInOrder(s.nodes...)
+				s.runFor(2 * recoveryTimeout)
+				s.require(s.spendWithin(s.nodes, 3*time.Second) == 0, "the recovered shard signs without a freeze")
+				s.require(missingCount == 4, "%d nodes have skipped the copy, expected 4", missingCount)
+			})
+		})
+	}
 }

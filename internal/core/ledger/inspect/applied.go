@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
@@ -18,6 +19,13 @@ func ReadLastApplied(reader disk.Reader) (index uint64, entryTimestamp int64, er
 	s := state.NewStore(reader, state.Environment{}, nil)
 	head, lag := s.LoadMetadata().Head, s.LoadNumber(s.MakeKey(state.PrefixTimestampLag))
 	return head.Index, head.Time - int64(lag), s.Err
+}
+
+// ReadRecoveryHash is ledger.Ledger.GetRecoveryHash for a flushed state.
+func ReadRecoveryHash(reader disk.Reader) (api.Hash, error) {
+	s := state.NewStore(reader, state.Environment{}, nil)
+	meta := s.LoadMetadata()
+	return meta.GetRecoveryHash(), s.Err
 }
 
 // ReadEntriesSinceTimestamp returns how many entries a flushed state has applied since the last timestamped one.

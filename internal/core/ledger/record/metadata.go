@@ -1,6 +1,7 @@
 package record
 
 import (
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -39,6 +40,12 @@ type Metadata struct {
 	Losses       []DataLoss
 	Supersession supersessionProgress
 	Fields       codec.Fields
+}
+
+// GetRecoveryHash returns the field TagRecoveryHash, or zero.
+func (m *Metadata) GetRecoveryHash() (hash api.Hash) {
+	copy(hash[:], m.Fields.Get(TagRecoveryHash))
+	return hash
 }
 
 // Append appends the stored form of m.
