@@ -34,7 +34,9 @@ func (s *scenario) recoverFromUncommittedFreeze(epochStates string) {
 	s.waitForRecovery(cluster.AllOperators)
 	s.startEpoch(epochStates)
 	s.waitUntil(epochTimeout, "all nodes know the second key epoch", func() bool {
-		return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.manifests.GetNewest().Epoch == 0 || n.process.set.GetCredentials().HasDeparted() })
+		return !slices.ContainsFunc(s.nodes, func(n *node) bool {
+			return n.manifests.GetNewest().Epoch == 0 || n.process.set.GetCredentials().HasDeparted()
+		})
 	})
 
 	s.loseAllButBackup(backup)
