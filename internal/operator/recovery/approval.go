@@ -179,6 +179,7 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 	}
 	hasConflict := hasManifestConflict(reports)
 	for shard := range cluster.Shard(p.manifest.ShardCount) {
+		confirmRecoveries(logs[shard], reports, listPreviousPlans(previous))
 		isForked := hasConflict && len(logs[shard]) > 0 || detectFork(logs[shard])
 		plan, err := planShard(logs[shard], previousPlans, isForked, banned, reportTime)
 		if isForked && err != nil {

@@ -55,6 +55,8 @@ type side struct {
 	lossRisk int
 	// unreported holds the operators that have no report of their voter on the source's side or on a dropped one.
 	unreported cluster.OperatorSet
+	// supersedingCount counts the logs for which the source's isSupersededBy holds.
+	supersedingCount int
 }
 
 // listUnknownOperators returns the operators whose voter in reference's membership has no log. Another replica of
@@ -83,6 +85,10 @@ func evaluateSide(source *Log, logs []Log, banned cluster.OperatorSet) (side, er
 			return side{}, err
 		}
 		operator := log.getNode().Operator()
+		if source.isSupersededBy(log) {
+			//guard:effect I3 sim.TestSecondRecoveryRevivesNoAbandonedLog
+			result.supersedingCount++
+		}
 		// A recorded signature refutes the reports that deny it.
 		//guard:reject I10 TestForkPlanDistrustsOperatorsThatLostData
 		if !hasSigned {
@@ -110,10 +116,10 @@ func evaluateSide(source *Log, logs []Log, banned cluster.OperatorSet) (side, er
 	return result, nil
 }
 
-// getCosts orders the sides. The best has the lowest lossRisk, drops the fewest operators, has certified the most
-// and has applied the most, in that order.
+// getCosts orders the sides. The best is not superseded, has the lowest lossRisk, drops the fewest operators, has certified
+// the most and has applied the most, in that order.
 func (s side) getCosts() []int64 {
-	return []int64{int64(s.lossRisk), int64(s.droppedHeads.Len()), -int64(s.source.Certified.Index), -int64(s.source.getHead().Index)}
+	return []int64{int64(s.supersedingCount), int64(s.lossRisk), int64(s.droppedHeads.Len()), -int64(s.source.Certified.Index), -int64(s.source.getHead().Index)}
 }
 
 // planFork returns the log that a forked shard continues from. Of equal sides it takes the first.

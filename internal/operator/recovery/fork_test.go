@@ -105,3 +105,36 @@ func TestForkPlanFreezesWithoutReportOfDroppedSide(t *testing.T) {
 		}
 	}
 }
+
+// Operators 2 to 4 have the log from before a recovery at time 100, and operator 5 the recovered one.
+func TestOnlyAConfirmedRecoverySupersedesALog(t *testing.T) {
+	applied := []PreviousPlan{{Time: 100}}
+	for _, test := range []struct {
+		name                            string
+		otherWitnessCount, voterCount   int
+		previous                        []PreviousPlan
+		earlierTime, earlierCommitIndex uint64
+		expectedKept                    string
+	}{
+		{"three operators know of it", 2, 5, nil, 90, 30, "5.1"},
+		{"two may have invented it", 1, 5, nil, 90, 30, "2.1 3.1 4.1"},
+		{"the approver has its approval", 0, 5, applied, 90, 30, "5.1"},
+		{"its log has never served", 3, 1, nil, 90, 30, "2.1 3.1 4.1"},
+		{"the earlier log has run briefly since", 3, 5, nil, 110, 10, "5.1"},
+		{"the earlier log has run for longer since", 3, 5, nil, 110, 30, "2.1 3.1 4.1"},
+	} {
+		logs := newForkedLogs("ax/ ax/ ax/ ayy/")
+		var reports []*Report
+		for i := range logs[:3] {
+			logs[i].CommitTime, logs[i].CommitIndex = test.earlierTime, test.earlierCommitIndex
+			if i < test.otherWitnessCount {
+				reports = append(reports, &Report{Operator: logs[i].getNode().Operator(), AppliedPlans: applied})
+			}
+		}
+		logs[3].RecoveryTime, logs[3].CommitIndex, logs[3].Voters = 100, 20, logs[3].Voters[:test.voterCount]
+		confirmRecoveries(logs, append(reports, &Report{Operator: 5, Logs: logs[3:]}), test.previous)
+		if _, plan, err := planFork(logs, 0); err != nil || strings.Join(plan.Kept, " ") != test.expectedKept {
+			t.Errorf("%s: plan %+v with error %v, expected nodes %s", test.name, plan, err, test.expectedKept)
+		}
+	}
+}

@@ -106,6 +106,8 @@ type Log struct {
 
 	// isRestored is that of the log's report.
 	isRestored bool
+	// isRecoveryConfirmed is set by confirmRecoveries.
+	isRecoveryConfirmed bool
 }
 
 func (r *Report) getNodeID() cluster.NodeID { return cluster.NewNodeID(r.Operator, r.Node) }

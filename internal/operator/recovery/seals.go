@@ -38,12 +38,18 @@ func (a *appliedLog) inspectForkSeals(described *Log, commonIndex uint64, maxCou
 	return err
 }
 
-// mayDropLog reports whether the plan for logs drops that of node, with any number of bans.
+// mayDropLog reports whether the plan for logs drops that of node, with any number of bans, and whether or not it takes their recoveries as confirmed.
 func mayDropLog(node cluster.NodeID, logs []Log) bool {
+	confirmed := slices.Clone(logs)
+	for i := range confirmed {
+		confirmed[i].isRecoveryConfirmed = true
+	}
 	var banned cluster.OperatorSet // planFork uses only its size.
 	for ; len(logs) > 0 && banned.Len() <= maxDishonestOperators; banned = banned.With(cluster.Operator(banned.Len() + 1)) {
-		if _, plan, err := planFork(logs, banned); err == nil && !slices.Contains(plan.Kept, node.String()) {
-			return true
+		for _, candidates := range [][]Log{logs, confirmed} {
+			if _, plan, err := planFork(candidates, banned); err == nil && !slices.Contains(plan.Kept, node.String()) {
+				return true
+			}
 		}
 	}
 	return false

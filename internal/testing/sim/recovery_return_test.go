@@ -249,3 +249,38 @@ func TestMoveAfterARecoverySurvivesARestartOfItsTarget(t *testing.T) {
 		})
 	}
 }
+
+// Operators 3 to 5 lose the recovered log, and restore their data from before the recovery.
+func TestSecondRecoveryRevivesNoAbandonedLog(t *testing.T) {
+	for name, trust := range map[string]disk.Trust{"machines": disk.TrustUnproven, "backups": disk.TrustRestored} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				s.nodes[0].kill()
+				s.nodes[1].kill()
+				s.runFor(2 * time.Second)
+				s.pay(s.newValidPayment(), api.StatusSigned)
+				s.runFor(time.Second)
+				s.killAll()
+				images := map[*node]diskImage{}
+				for _, n := range s.nodes[2:] {
+					images[n] = n.storage.disks.clone()
+				}
+				wipeNodes(s.nodes[2:]...)
+				s.monitor.references = nil
+				r := &repeatedRecoveryRun{scenario: s, dataDirectory: t.TempDir()}
+				first, _ := r.applyPlan()
+				s.startInOrder(s.nodes...)
+				s.waitForRecovery(cluster.AllOperators)
+				s.killAll()
+				for n, image := range images {
+					n.storage.disks, n.storage.trust = image, trust
+				}
+				s.monitor.references = nil
+				second, source := r.applyPlan()
+				s.require(second.Origin.RecoveryTime == first.Time, "the second recovery continues the log of node %v, which lacks the first", source.id)
+				s.startInOrder(s.nodes...)
+				s.waitForRecovery(cluster.AllOperators)
+			})
+		})
+	}
+}
