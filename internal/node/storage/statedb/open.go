@@ -98,7 +98,27 @@ func (e *Engine) inspectState(location Location, inspect func(*State) error) err
 			return errors.Join(storefs.ClassifyReadError(path, err), s.Close())
 		}
 	}
+	//guard:reject I8 TestDamagedManifestHidesNoKeyThatLaterWritesReveal
+	if err := s.checkSequenceNumber(); err != nil {
+		return errors.Join(err, s.Close())
+	}
 	return errors.Join(inspect(s), s.Close())
+}
+
+// checkSequenceNumber detects a manifest that ends after its first record, which lists the tables but not the last sequence
+// number. Pebble then hides their keys, and reveals them as later writes raise that number.
+func (s *State) checkSequenceNumber() error {
+	snapshot := s.database.NewSnapshot()
+	defer snapshot.Close()
+	next, version := s.database.Metrics().Snapshots.EarliestSeqNum, s.database.DebugCurrentVersion()
+	for i := range version.Levels {
+		for table := range version.Levels[i].All() {
+			if table.LargestSeqNum >= next {
+				return storefs.NewCorruptionError("the manifest in %s ends before sequence number %d, but table %s has %d", s.directory, next, table.TableNum, table.LargestSeqNum)
+			}
+		}
+	}
+	return nil
 }
 
 func (s *State) openWritable() error {
