@@ -237,7 +237,9 @@ func (s *Set) Close() (err error) {
 			shard.rebuild.state.Abort()
 		}
 		if m := shard.member; m != nil {
-			err = cmp.Or(err, m.checkpoints.Close(), m.ledger.Flush())
+			if err = cmp.Or(err, m.checkpoints.Close()); m.mayFlush() {
+				err = cmp.Or(err, m.ledger.Flush())
+			}
 		} else if shard.stoppedCheckpoints != nil {
 			err = cmp.Or(err, shard.stoppedCheckpoints.Close())
 		}

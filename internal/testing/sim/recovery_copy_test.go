@@ -123,6 +123,7 @@ func TestCopyOfASourceThatHasRunAloneIsImported(t *testing.T) {
 		source, approvals := s.newRunWithImport()
 		source.start()
 		s.runFor(20 * time.Second)
+		mustSucceed(source.process.set.Close())
 		source.kill()
 		s.require(s.importCopy(source, approvals) == 0, "the copy was skipped")
 		s.startInOrder(s.nodes...)
