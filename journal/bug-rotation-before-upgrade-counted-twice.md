@@ -10,10 +10,19 @@
 
 **Rejected.** Storing a `Rotation` late, and moving its sums to the successor's inherited part, would contradict the successor's earlier records and could make a total too low.
 
-**Remainder.** Entry version 4 kept one link for each key, and none after a charge. A chain of its links is followed only while they are intact, as a lost payment follows it. Beyond that a total can be too high, never too low. Once a charge has cleared the link, the two totals equal those of two keys that each paid alone. Only the events differ, and an entry cannot read an unbounded number of them.
+**Remainder.** Entry version 4 kept one link for each key, and none after a charge. A total can be too high without that link, beyond a chain of 16, or if two keys were rotated to one. Once a charge has cleared the link, the two totals equal those of two keys that each paid alone. Only the events differ, and an entry cannot read an unbounded number of them.
+
+**Chains.** A model that tested the clients found that after A, B and C under the fifth release, a payment of B ended the chain, although B had stored its link. Rotations and lost payments now follow the stored links, and a rotation counts once what two keys of its old side share.
+
+**Totals that were too low.** The seeded tests of that fix found two more faults:
+
+- A line was lowered after its key had stored its link. The refund left `Passed` too high, so the next rotation passed too little. A refund now follows the links that its charge followed, and both adjust `Passed`.
+- A line missed the successor once its key had stored the link. It now follows the link if the key has sealed nothing since, or if the latest recovery preceded entry version 5.
+
+If entry version 4 itself has replaced the link, no record names that successor, and a later line misses it. Only the events have that rotation. `ledger.TestLostPaymentCountsForASuccessorThatVersion4HasForgotten` is an expected failure.
 
 **Cost.** About 40 bytes for a key that is used again, and one read for each key that a rotation's search meets.
 
-**Test.** `ledger.TestRotationBeforeTheUpgradeCountsNothingTwice`.
+**Tests.** `ledger.TestRotationBeforeTheUpgradeCountsNothingTwice`, `TestChainOfRotationsBeforeTheUpgradeCountsNothingTwice`, `TestNoTotalIsTooLowAfterAnUpgradeAndLostPayments`, `TestRefundOfALostPaymentFollowsARotationBeforeTheUpgrade` and `TestLostPaymentCountsForASuccessorFromBeforeTheUpgrade`.
 
 `ledger.TestRollbackBeforeTheUpgradeCountsNothingTwice` expects the failure of the remainder.

@@ -56,8 +56,10 @@ func (l *Ledger) addLostAgentCharge(b *state.Business, w *state.Wallet, charge *
 // have preceded the rotations since the latest recovery, and those since the agent's last seal.
 func (l *Ledger) findLostChargeVersion(b *state.Business, w *state.Wallet, agent api.Key) uint64 {
 	version, recoveryIndex := w.Policy.Version, b.Fields.GetUint(record.TagRecoveryIndex)
+	// An unstored rotation has no log index, so it may follow any recovery before entry version 5.
+	isEarlierRecovery := l.meta.Fields.GetUint(record.TagMayHaveLostBusinesses) == 0
 	switch spending := l.store.LoadAgentSpending(w, agent); {
-	case spending.HasUnstoredRotation():
+	case spending.HasUnstoredRotation() || spending.Unstored.NewKey != api.Key{} && (isEarlierRecovery || !spending.HasSealedSinceUnstoredRotation()):
 		return 0
 	case spending.RotatedVersion != 0:
 		version = spending.RotatedVersion - 1
@@ -79,12 +81,15 @@ func (l *Ledger) refundAgentCharge(w *state.Wallet, charge *record.Charge, amoun
 	l.adjustAgentTotals(w, charge, func(totals *policy.AgentTotals) { totals.Refund(amount, fee, charge.Time) })
 }
 
-// listFirstOwners returns agent, and its successors by rotations that w has not stored.
-func (l *Ledger) listFirstOwners(w *state.Wallet, agent api.Key) []api.Key {
+// listFirstOwners returns agent, and the successors to which rotations that w has not stored pass a charge with version.
+func (l *Ledger) listFirstOwners(w *state.Wallet, agent api.Key, version uint64) []api.Key {
 	load := l.store.NewAgentLoader(w)
-	keys, isListed := []api.Key{agent}, map[api.Key]bool{agent: true} // Only a forged copy of a state has a cycle.
-	for spending := load(agent); spending.HasUnstoredRotation() && !isListed[spending.Successor]; spending = load(spending.Successor) {
-		keys, isListed[spending.Successor] = append(keys, spending.Successor), true
+	keys, isListed := []api.Key{agent}, map[api.Key]bool{agent: true, {}: true} // Only a forged copy of a state has a cycle.
+	if spending := load(agent); version != 0 && !spending.HasUnstoredRotation() {
+		return keys
+	}
+	for key := load(agent).GetUnstoredRotation().NewKey; !isListed[key]; key = load(key).GetUnstoredRotation().NewKey {
+		keys, isListed[key] = append(keys, key), true
 	}
 	return keys
 }
@@ -103,16 +108,20 @@ func (l *Ledger) listLaterRotations(w *state.Wallet, version uint64) (rotations 
 // adjustAgentTotals calls adjust for each sum that would have charge, had it been sealed under charge.WalletVersion.
 func (l *Ledger) adjustAgentTotals(w *state.Wallet, charge *record.Charge, adjust func(*policy.AgentTotals)) {
 	isOwner := make(map[api.Key]bool) // It has an entry for each key with the charge.
-	adjustKey := func(key api.Key, isInherited bool) {
+	adjustKey := func(key api.Key, isInherited, isPassed bool) {
 		spending := l.store.LoadAgentSpending(w, key)
 		if adjust(&spending.AgentTotals); isInherited {
 			adjust(&spending.Inherited)
 		}
+		if isPassed && !spending.HasUnstoredRotation() {
+			adjust(&spending.Unstored.Passed)
+		}
 		l.store.SaveAgentSpending(w, key, spending)
 		isOwner[key] = !isInherited
 	}
-	for _, key := range l.listFirstOwners(w, charge.Agent) {
-		adjustKey(key, false)
+	owners := l.listFirstOwners(w, charge.Agent, charge.WalletVersion)
+	for index, key := range owners {
+		adjustKey(key, false, index+1 < len(owners))
 	}
 	for age, rotation := range slices.Backward(l.listLaterRotations(w, charge.WalletVersion)) {
 		isFromOwner, hasCharge := isOwner[rotation.OldKey]
@@ -122,7 +131,7 @@ func (l *Ledger) adjustAgentTotals(w *state.Wallet, charge *record.Charge, adjus
 		}
 		if _, isAdjusted := isOwner[rotation.NewKey]; hasCharge && !isAdjusted {
 			//guard:effect I4 TestLostPaymentCountsForEveryKeyOfALongChain
-			adjustKey(rotation.NewKey, true)
+			adjustKey(rotation.NewKey, true, false)
 		}
 	}
 }

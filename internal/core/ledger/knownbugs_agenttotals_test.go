@@ -44,3 +44,18 @@ func TestSealThatVersion4DiscardedCountsOnceForItsAgent(t *testing.T) {
 	f.expect(f.reserve("excess", 51), "agent_total_cap_exceeded")
 	knownbug.ExpectFailure(t, compareSummary(f.reserve("rest", 50), "signing"))
 }
+
+// The second rotation replaces the only record of the first.
+func TestLostPaymentCountsForASuccessorThatVersion4HasForgotten(t *testing.T) {
+	f := newFixtureOfVersion(t, logformat.EntryVersion4)
+	f.limitAgent(agent1, 1000, 100)
+	f.recoverShard(logformat.Recovery{})
+	f.rotateKey(agent1, admin2)
+	f.limitAgent(agent1, 1000, 100)
+	f.rotateKey(agent1, admin3)
+	f.entryVersion = 0
+	f.listLostPayment(agent1, "lost", 60)
+	f.limitAgent(admin2, 1000, 100)
+	f.expect(f.unfreezeBusiness(), "ok")
+	knownbug.ExpectFailure(t, compareSummary(f.pay(admin2, "order", 0, 50), "agent_total_cap_exceeded"))
+}

@@ -46,7 +46,7 @@ func (l *Ledger) checkListReads(b *state.Business, lines []api.LostPayment) *api
 	}
 	readCount := 0
 	countReads := func(w *state.Wallet, agent api.Key, version uint64) {
-		readCount += len(l.listFirstOwners(w, agent)) - 1 + len(l.listLaterRotations(w, version))
+		readCount += len(l.listFirstOwners(w, agent, version)) - 1 + len(l.listLaterRotations(w, version))
 	}
 	for i, line := range lines {
 		w := l.store.LoadWallet(b, line.Wallet)
