@@ -13,3 +13,4 @@
 **Tests.** `client.TestOutageDoesNotRenewFixedBytes`, `client.TestNewCallDoesNotRenewFixedBytes`, `retry.test.ts` and `unsettleable.test.ts`.
 
 `client.TestAnotherProcessDoesNotRenewFixedBytes` is an expected failure for what remains open.
+No SDK can fix it: the bytes name no time, the cluster stored nothing during the outage, and a builder of fixed bytes has no server to ask.

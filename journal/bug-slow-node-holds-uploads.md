@@ -15,5 +15,8 @@
 A sender cannot see an upload's progress behind the buffers, so it cannot tell its own slow link from a node's. A fix needs the node to
 report the bytes that it has received.
 
-**Tests.** `client.TestUploadLeavesACongestedNode` is expected to fail. `client.TestTransferIsHedgedOnlyWithoutProgress` and TypeScript's
+**Not tried.** An HTTP/2 ping follows the data of its connection, so it could measure that progress. Two copies without their last byte could then
+race briefly, and only the faster one be completed, so that the other can have no effect. Both SDKs' transports would need that.
+
+**Tests.** `retry.TestUploadLeavesACongestedNode` is expected to fail. `client.TestTransferIsHedgedOnlyWithoutProgress` and TypeScript's
 `execution.test.ts` fail with the attempt.

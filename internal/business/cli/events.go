@@ -49,8 +49,9 @@ func newEventsCommand() *cobra.Command {
 Each event has a sequence number.
 
 --cursor-file records the position after each page is written, so a restart misses no event. After
-a crash it may repeat one page. It refuses to write to a pipe, which loses what its reader has not
-handled. Such a reader stores the last sequence number that it has handled, for --after.`,
+a crash it may repeat one page, after an incomplete line. It refuses to write to a pipe, which loses
+what its reader has not handled. Such a reader stores the last sequence number that it has handled,
+for --after.`,
 		Example: "  cuvane events --follow --json --cursor-file acme.cursor >> events.jsonl",
 		Args:    cobra.NoArgs,
 	}
@@ -75,7 +76,8 @@ handled. Such a reader stores the last sequence number that it has handled, for 
 	})
 }
 
-// inspectOutput sets o.outputFile. It rejects an output that can lose events which the cursor has passed.
+// inspectOutput sets o.outputFile. It rejects an output that can lose events which the cursor has passed, and ends
+// a line that an interrupted run has left incomplete, which would otherwise swallow the repeated event.
 func (o *eventOptions) inspectOutput(output io.Writer) error {
 	file, isFile := output.(*os.File)
 	if o.cursorFile == "" || !isFile {
@@ -89,9 +91,23 @@ func (o *eventOptions) inspectOutput(output io.Writer) error {
 		return errors.New("--cursor-file would skip the events that are still in the pipe when its reader stops: " +
 			"append the output to a file, or have the reader store the last sequence number and pass it to --after")
 	case info.Mode().IsRegular():
-		o.outputFile = file
+		if o.outputFile = file; info.Size() > 0 && !endsWithNewline(file, info.Size()) {
+			_, err = file.WriteString("\n")
+		}
 	}
-	return nil
+	return err
+}
+
+// endsWithNewline opens file again, because it is open only for writing. It returns false if it may not read it.
+func endsWithNewline(file *os.File, size int64) bool {
+	reader, err := os.Open(fmt.Sprint("/dev/fd/", file.Fd()))
+	if err != nil {
+		return false
+	}
+	defer reader.Close()
+	var last [1]byte
+	_, err = reader.ReadAt(last[:], size-1)
+	return err == nil && last[0] == '\n'
 }
 
 func (s *session) streamEvents(options *eventOptions) error {
