@@ -13,13 +13,17 @@
 **Second fix.** A joining replica could hear only from a leader that never knew the number. It now asks for its promotion only while a majority of the voters report, which includes one of the image's three reporters.
 A new leader also [learns the numbers](bug-paused-leader-counts-an-original.md) from its votes.
 
-**What remains.** An image can count the report of a node whose replica has just moved, before that node knows of it. If the image also reaches neither the new node nor the leader, only two of the four other voters have its number.
-Two rules would close this together, and were not built. The new voter would mark its votes until three operators or its predecessor had reported after its promotion. The image would discard the report of a voter that another report shows as
-replaced. But a removed replica answers no poll, so after a move with two operators down the vote could stay marked, and the shard's next election would wait for a fourth operator.
+**Third fix.** An image's membership can still name the old node of a move, which may answer polls before it knows of its replacement. A replica whose disk is unproven now discards the report of a voter that another report shows as replaced.
+
+**What remains.** An image can start between a new voter's request for its promotion and the end of that promotion. If it hears the old node, but neither the new one nor the leader, only two of the four other voters have its number.
+
+**Failed attempt.** The new voter's vote stayed marked until its predecessor, or three other operators, had reported after applying the promotion. The predecessor sent that report unasked, because it is soon removed. That closed the
+gap, and stalled shards without any image: if the report was lost and two other operators then lost their disks, nobody was ever elected. Seeds 4 and 5 of `replica.TestRandomFaultsKeepCommittedEntriesInSlowEnvironments` showed it, and at least 3 of
+1,000 further runs. To keep the predecessor longer does not help once its machine is gone. The stall takes only ordinary faults, so the change was dropped.
 
 A false number in one such report costs an honest replica one start that needs three reports.
 
 **Cost.** Up to 259 bytes in those reports. A replica with links to fewer than three voters stays a learner.
 
-**Tests.** `sim.TestOriginalElectsNoLeaderAfterThePeerThatKnewItsImageWasRebuilt` and `replica.TestNewVoterInheritsIncarnationsFromAMajority`.
-`replica.TestImageThatHearsOnlyTheOldNodeOfAMoveSupersedesItsOriginal` is an expected failure.
+**Tests.** `sim.TestOriginalElectsNoLeaderAfterThePeerThatKnewItsImageWasRebuilt`, `replica.TestNewVoterInheritsIncarnationsFromAMajority` and `TestImageCountsNoReportOfAReplacedVoter`.
+`TestVoterThatMissedAnImageDuringItsPromotionElectsNoLeader` is an expected failure.

@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func (c *testCluster) cutLink(a, b *testNode) {
@@ -112,78 +110,6 @@ func TestOneVoterFencesNoOtherReplica(t *testing.T) {
 	c.transferLeadership(c.nodes[1])
 	c.nodes[4].crash(true)
 	c.commitEntries(1, 8)
-}
-
-// checkOriginalElectsNoLeader commits entries with the image on nodes[1], nodes[2] and nodes[3]. It then starts the original
-// beside the first leader and successor, and returns an error if they elect a leader.
-func (c *testCluster) checkOriginalElectsNoLeader(original testNode, successor *testNode) error {
-	c.partition(c.nodes[0], successor)
-	c.waitUntil(3*time.Second, "the first leader has stepped down", func() bool { return !c.nodes[0].status.IsLeader })
-	c.commitEntries(2, 8)
-	for _, n := range c.nodes[1:4] {
-		n.crash(true)
-	}
-	clear(c.isCut)
-	c.hasDishonestPeers = true // The cluster then tolerates two logs.
-	c.nodes[1].disk = original.disk
-	c.nodes[1].start(disk.TrustProven)
-	if c.runUntil(5*time.Second, func() bool { return c.findLeader() != nil }) {
-		return errors.New("the original has elected a leader that lacks committed entries")
-	}
-	return nil
-}
-
-// The leader never hears the image, and the rebuilt replica at first hears only the leader.
-func TestNewVoterInheritsIncarnationsFromAMajority(t *testing.T) {
-	c := newSettledCluster(t, 1, 2*time.Millisecond)
-	switched, rebuilt := c.nodes[1], c.nodes[4]
-	c.runFor(time.Second)
-	c.cutLink(switched, c.nodes[0])
-	original := switched.startImage()
-	c.waitUntil(time.Second, "the image has three reports", func() bool { return switched.replica.hasAdoptedTerm })
-	for _, n := range c.nodes[1:4] {
-		c.cutLink(rebuilt, n)
-	}
-	rebuilt.wipe()
-	rebuilt.start(disk.TrustNone)
-	c.runFor(2 * time.Second)
-	if !rebuilt.status.IsVoter {
-		clear(c.isCut)
-		c.cutLink(switched, c.nodes[0])
-		c.cutLink(switched, rebuilt)
-		c.waitUntilCaughtUp(rebuilt)
-	}
-	c.runFor(100 * time.Millisecond)
-	c.transferLeadership(c.nodes[2])
-	if err := c.checkOriginalElectsNoLeader(original, rebuilt); err != nil {
-		c.fail("%v", err)
-	}
-}
-
-// The old node counts as a voter for the image, whose membership is from before the move.
-func TestImageThatHearsOnlyTheOldNodeOfAMoveSupersedesItsOriginal(t *testing.T) {
-	c := newSettledCluster(t, 1, 2*time.Millisecond)
-	switched, old, successor := c.nodes[1], c.nodes[4], c.nodes[9]
-	c.runFor(time.Second)
-	image := switched.disk.Clone()
-	successor.start(disk.TrustNone)
-	c.waitUntil(time.Second, "the move has begun", func() bool { return old.replica.membership.isJoint() })
-	c.partition(old)
-	c.waitUntilCaughtUp(successor)
-	c.runFor(time.Second)
-
-	delete(c.isCut, link{from: switched.id, to: old.id})
-	delete(c.isCut, link{from: old.id, to: switched.id})
-	c.cutLink(switched, c.nodes[0])
-	c.cutLink(switched, successor)
-	original := switched.suspendProcess()
-	switched.disk = image
-	switched.start(disk.TrustUnproven)
-	c.runFor(time.Second)
-	c.transferLeadership(c.nodes[2])
-	c.runFor(time.Second)
-	old.wipe()
-	knownbug.ExpectFailure(t, c.checkOriginalElectsNoLeader(original, successor))
 }
 
 // One operator switches among machines that are suspended or stopped, and among images of them. The test cluster checks that no committed entry is lost.

@@ -77,6 +77,27 @@ func TestOriginalThatRestartsAloneStaysBehindItsImage(t *testing.T) {
 	})
 }
 
+// Its disk is slow, so a crash loses the latest writes.
+func TestOriginalThatHasCaughtUpIsTrustedAfterACrash(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := newSettledCluster(t, seed, 2*time.Millisecond)
+		switched := c.nodes[4]
+		c.runFor(time.Second)
+		original := switched.startImage()
+		c.waitUntilCaughtUp(switched)
+		switched.crash(true)
+		switched.disk, c.syncLatency = original.disk, 20*time.Millisecond
+		switched.start(disk.TrustProven)
+		c.waitUntilCaughtUp(switched)
+		for _, n := range c.nodes[2:5] {
+			n.crash(true)
+		}
+		switched.start(disk.TrustProven)
+		c.runFor(time.Second)
+		c.commitEntries(1, 8)
+	})
+}
+
 func FuzzDecodeMetadata(f *testing.F) {
 	stored := metadata{hostState: "x", incarnations: incarnations{own: incarnation{2, 3}, isSuperseded: true}}
 	stored.incarnations.peers[0] = peerIncarnation{newID(cluster.NewNodeID(1, 1), 5), incarnation{4, 5}}

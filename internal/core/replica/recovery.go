@@ -86,8 +86,13 @@ import (
 // it. So each start under a stored ID has an incarnation, with a rising number. The polls carry it, and a peer stores it before it
 // reports. A report counts only if it echoes that incarnation (acceptEcho). The copy needs three reports, and the original two before
 // it votes, so one of those has the copy's number, which is at least the original's. The original then counts as unproven.
+//
+// # New voters
+//
 // A rebuilt or moved peer would lack that number, so each report to a joining replica holds all that its sender knows (inheritIncarnations).
-// That replica asks for its promotion only while a majority of the voters report, which includes one of the copy's reporters.
+// That replica asks for its promotion only while a majority of the voters report, which includes one of the copy's reporters. The copy's
+// membership may still name the predecessor, whose report does not count once another shows its replacement (isReportedAsReplaced).
+// A copy that starts between the request and the promotion, and hears neither the new voter nor the leader, remains unknown to both.
 //
 // # Originals that still run
 //
@@ -426,8 +431,13 @@ func (r *Replica) getVoteMode() voteMode {
 
 // hasEnoughReports implements rule 1 of recoveryState for a configuration of voterCount voters.
 func (r *Replica) hasEnoughReports(voterCount int) bool {
-	unrestoredCount := 0
-	reportCount := r.visitCurrentReports(func(p *report) {
+	unrestoredCount, reportCount := 0, 0
+	r.visitCurrentReports(func(p *report) {
+		//guard:reject I8 TestImageCountsNoReportOfAReplacedVoter
+		if !r.isProven() && r.isReportedAsReplaced(p) {
+			return
+		}
+		reportCount++
 		//guard:reject I8 sim.TestNodesWithAnAppliedRecoveryJoinNoEarlierLog only=lacksAppliedRecovery
 		isRestored := p.isRestored || r.lacksAppliedRecovery(&p.membership)
 		if !isRestored {
@@ -560,10 +570,13 @@ func (r *Replica) updateCaughtUp() {
 	}
 	target := r.catchUpTarget
 	if r.isEstablishedLeader() || target.index != 0 && r.applied >= target.index && r.appliedTerm >= target.term {
-		r.hasCaughtUp, r.mayBeRolledBack = true, false
-		r.nextPollAt = r.now
 		if r.incarnations.isSuperseded {
-			r.incarnations.isSuperseded, r.isMetadataDirty = false, true
+			r.incarnations.isSuperseded, r.ownRevision = false, r.reviseIncarnations()
+		}
+		// A crash must not make a replica superseded again once it counts as recovered.
+		if r.durableRevision >= r.ownRevision {
+			r.hasCaughtUp, r.mayBeRolledBack = true, false
+			r.nextPollAt = r.now
 		}
 	}
 }
