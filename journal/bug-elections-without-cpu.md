@@ -22,4 +22,5 @@ had 63 changes of leader before and 53 after, the balancer's included. The longe
 **Tests.** `sim.TestLeaderStaysWhileAllMessagesArriveInBursts`, `peers.TestOnlyLateStatusesOfThreeOperatorsExtendTimeouts`.
 The former also passes with fixed timeouts, and `sim.TestLeaderStaysWhileBurstsAreUpToASecondLate` does not.
 
-`sim.TestLeaderStaysWhenLateBurstsBeginSuddenly` is expected to fail.
+`sim.TestLeaderStaysWhenLateBurstsBeginSuddenly` is expected to fail. If the first late burst is the leader's, its followers see the same as after its failure. To keep it they would have to wait for over a second
+in every failover, which leaves too little of the 2 s for the election and the payment.
