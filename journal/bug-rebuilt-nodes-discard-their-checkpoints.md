@@ -14,9 +14,12 @@ checkpoint. The holder removes it once all others have passed it, if its log doe
 **Cost.** The state's size again on disk during such an outage, in `store/checkpoints`, and one message in protocol 11. The files are not synced, so a power loss just after the installation can lose them.
 A dishonest operator can replay a certificate from a log that a recovery has dropped, to a replica that missed the recovery. That replica then conflicts with the leader, like any survivor of that log.
 
-**What remains.** The shard still waits for a fourth operator if both nodes have freed the space or archived the later log, since an unbounded copy would fill their disks. It also waits
-if a key epoch followed, because accepting the signatures of an earlier epoch would let three stolen old keys forge a state.
-`sim.TestLaggingOperatorCatchesUpAfterTheRetainedCheckpointsAreUseless` is an expected failure for both.
+**After a key epoch** the retained signatures are void, because three stolen old keys could otherwise forge a state. The holder then downloads a new checkpoint from three other operators, and retains it without installing it
+(`sim.TestRetainedCheckpointIsRenewedAfterAKeyEpoch`, `e2e.TestLaggingOperatorInstallsACheckpointThatWasRenewedAfterAKeyEpoch`). That costs one more download for each such shard and epoch.
+
+**What remains.** The shard still waits for a fourth operator if both nodes have freed the space or archived the later log, or if no fourth ran since the key epoch. No running node then has the entries, or a state with three valid
+signatures. Two signatures cannot suffice, because two dishonest operators could then give the third a forged policy, and sign with it. To keep the copy on a full disk would stop the holder itself.
+`sim.TestLaggingOperatorCatchesUpAfterTheRetainedCheckpointsAreUseless` is an expected failure.
 
 **Tests.** `sim.TestLaggingOperatorCatchesUpAfterOneSignerHasArchived`, `sim.TestThreeUpgradedOperatorsSignAfterMovesDuringTheUpgrade`, `sim.TestRetainedCheckpointOutlastsRestartsAndEndsWithTheOutage`,
 `e2e.TestLaggingOperatorInstallsTheCheckpointThatARebuiltOneRetains`, `checkpoint.TestRetainedCheckpointNeedsThreeSignaturesAndANewerIndex`, `storage.TestRetainedSpoolOutlastsARestartButNoLackOfSpace`.

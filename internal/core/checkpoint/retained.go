@@ -14,11 +14,12 @@ import (
 )
 
 // A replica retains the checkpoint that it has installed, with its three signatures, while another operator lacks the entries
-// before it. That operator may return to only two others, which can sign no new one.
+// before it. That operator may return to only two others, which can sign no new one. After a key epoch, the replica
+// downloads and retains another.
 
 var errRetainedChunkLost = errors.New("a chunk of the retained checkpoint is damaged or was removed to free space")
 
-// RetainSpool keeps the checkpoint for Source.LoadRetained. The state must be Verified, and Install must follow.
+// RetainSpool keeps the checkpoint for Source.LoadRetained. The state must be Verified.
 func (f *Fetcher) RetainSpool() {
 	if f.spool != nil {
 		f.spool.AppendRecord(f.lastChunk)
@@ -43,9 +44,25 @@ func (s *Source) LoadRetained(stored disk.RetainedSpool, log disk.Log) {
 	//guard:reject I8 TestRetainedCheckpointOfAnotherLogIsRemoved only=hasEntry
 	if certificate.Signers == 0 || !hasEntry(log, certificate.Offer.Index, certificate.Offer.Term) {
 		stored.Remove()
+		s.certificate, s.retained = nil, nil
 		return
 	}
 	s.certificate, s.retained = certificate, &snapshot{offer: certificate.Offer, stored: stored, deadline: math.MaxInt64}
+	s.checkedCredentials = nil
+}
+
+// IsRetainedObsolete reports whether a key epoch has voided the signatures of the retained checkpoint.
+func (s *Source) IsRetainedObsolete() bool {
+	if s.certificate == nil {
+		return false
+	}
+	if credentials := s.environment.GetCredentials(); credentials != s.checkedCredentials {
+		operator := slices.Collect(s.certificate.Signers.All())[0]
+		statement := s.certificate.Offer.AppendStatement(nil, s.environment.ClusterID, s.environment.Shard)
+		s.checkedCredentials = credentials
+		s.isObsolete = !credentials.Manifests.GetNewest().VerifyStatement(operator, statement, s.certificate.Signatures[operator-1])
+	}
+	return s.isObsolete
 }
 
 func hasEntry(log disk.Log, index, term uint64) bool {

@@ -81,6 +81,9 @@ type Source struct {
 	// retained and its certificate are nil unless LoadRetained has found one. It needs no lease.
 	retained    *snapshot
 	certificate *peerproto.CheckpointCertificate
+	// isObsolete is the result of IsRetainedObsolete for checkedCredentials.
+	isObsolete         bool
+	checkedCredentials *secrets.Credentials
 	// unreadableIndex is the index of the latest checkpoint whose state could not be read.
 	unreadableIndex uint64
 	err             error

@@ -9,6 +9,9 @@ type DownloadStatus struct {
 }
 
 func (s *Shard) getDownloadStatus() (status DownloadStatus) {
+	if s.isRenewing { // The replica does not wait for it.
+		return DownloadStatus{Size: s.checkpointSize}
+	}
 	if s.fetcher != nil && s.fetcher.HasStartedDownload() {
 		status.WrittenSize, s.checkpointSize = s.fetcher.GetProgress()
 	}

@@ -72,6 +72,7 @@ type lifecycle struct {
 	// stoppedCheckpoints holds the snapshots of a stopped replica, or is nil.
 	stoppedCheckpoints *checkpoint.Source
 	logUploads         [cluster.OperatorCount]logUpload
+	renewal
 	// isAbandoned says that a defect has stopped the replica.
 	isAbandoned atomic.Bool
 }
@@ -148,6 +149,8 @@ func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 	case s.diskTask != nil:
 		s.startDiskTask()
 	case s.err != nil || s.isBusy || !s.isAssigned:
+	case s.isRenewing:
+		s.advanceRenewal(now)
 	case s.fetcher != nil && s.rebuild == nil:
 		return s.advanceFetch(now)
 	case s.needsRepair():
@@ -163,6 +166,8 @@ func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 			return err
 		}
 		s.retireReplica()
+	case m.checkpoints.IsRetainedObsolete():
+		return s.startRenewal(now)
 	}
 	return cmp.Or(err, s.err)
 }

@@ -49,29 +49,36 @@ func TestRetainedCheckpointOutlastsRestartsAndEndsWithTheOutage(t *testing.T) {
 }
 
 func TestLaggingOperatorCatchesUpAfterTheRetainedCheckpointsAreUseless(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.rebuildTwoBeyondALaggingOperator()
+		s.runFor(10 * time.Second) // until no snapshot keeps the log
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		for _, n := range s.nodes[:2] { // as with low disks
+			s.archiveBeyond(n, n.getStatus(0).BaseIndex)
+			n.storage.OpenRetainedSpool(0).Remove()
+		}
+		knownbug.ExpectFailure(t, s.checkLaggingOperatorSignsWithTwoOthers())
+	})
+}
+
+// Each seed restarts one holder at another time of the renewal.
+func TestRetainedCheckpointIsRenewedAfterAKeyEpoch(t *testing.T) {
 	t.Parallel()
-	for name, change := range map[string]func(*scenario){
-		"low disks": func(s *scenario) {
-			s.runFor(10 * time.Second) // until no snapshot keeps the log
-			s.pay(s.newValidPayment(), api.StatusSigned)
-			for _, n := range s.nodes[:2] {
-				s.archiveBeyond(n, n.getStatus(0).BaseIndex)
-				n.storage.OpenRetainedSpool(0).Remove()
-			}
-		},
-		"key epoch": func(s *scenario) {
-			s.startEpoch("rrrrc")
-			s.runFor(5 * time.Second)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScript(t, func(s *scenario) {
-				s.rebuildTwoBeyondALaggingOperator()
-				change(s)
-				knownbug.ExpectFailure(t, s.checkLaggingOperatorSignsWithTwoOthers())
-			})
+	runSeeds(t, limitUnderRace(8), func(w *world) {
+		s := newScenarioWithSiblings(w, 0)
+		s.rebuildTwoBeyondALaggingOperator()
+		s.startEpoch("rrrrc")
+		s.runFor(s.drawDuration(time.Second))
+		s.nodes[0].kill()
+		s.nodes[0].start()
+		s.runFor(5 * time.Second)
+		mustSucceed(s.checkLaggingOperatorSignsWithTwoOthers())
+		s.healAll()
+		s.waitUntil(recoveryTimeout, "no node retains a checkpoint", func() bool {
+			return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.storage.spools[0].Retained != nil })
 		})
-	}
+		s.finish()
+	})
 }
 
 // The moved replica's sibling has signed its checkpoint, and the other two signers then lose their disks.
