@@ -98,7 +98,7 @@ func (e *Engine) inspectState(location Location, inspect func(*State) error) err
 			return errors.Join(storefs.ClassifyReadError(path, err), s.Close())
 		}
 	}
-	//guard:reject I8 TestDamagedManifestHidesNoKeyThatLaterWritesReveal
+	//guard:effect I8 TestDamagedManifestHidesNoKeyThatLaterWritesReveal
 	if err := s.checkSequenceNumber(); err != nil {
 		return errors.Join(err, s.Close())
 	}
