@@ -8,8 +8,10 @@
 
 **Fix.** An unreadable hash counts as absent, and the log's last head replaces each bound that cannot be read, so a fork's plan assumes a loss. A list of dropped seals that meets an unreadable event is marked as partial.
 
-**What remains.** `inspect` still needs a segment that one of the unflushed entries reads. `sim.TestInspectionNeedsNoSegmentThatAnUnflushedEntryReads` is expected to fail.
+**An unflushed entry that reads a segment** failed `inspect` too, as a review found. The replay now stops before that entry. The report takes its commit index, log time and open seals from the later entries without applying them, and the source fetches the segment from a peer once it runs.
+
+**Limit.** A second `inspect`, which compares a fork's heads, still needs that segment: a head covers the verdict on each entry.
 
 **Cost.** Without its segments, a fork that lost nothing freezes the businesses.
 
-**Test.** `sim.TestInspectionNeedsNoSegment`.
+**Tests.** `sim.TestInspectionNeedsNoSegment` and `sim.TestInspectionNeedsNoSegmentThatAnUnflushedEntryReads`.

@@ -11,7 +11,7 @@ new state must contain the replica's own latest signed head, which is stored bes
 
 **Cost.** Two messages in peer protocol 11, and one small write for each run of the archiving, which keeps the stored head after the base. The replay copies and applies the whole history.
 
-**Limit.** If the replica has no head at or after its base, as when an earlier release archived its log, it still needs copied archives.
+**Limit.** If the replica has no head at or after its base, as when an earlier release archived its log, it still needs copied archives. No safe fix exists: nothing of its own then covers the entries before the base, and the two intact operators may both be dishonest. The first archiving of this release ends the case. `sim.TestThreeDamagedStatesWithoutAHeadAfterTheirBaseAreRepaired` is expected to fail.
 
 **Tests.** `sim.TestThreeDamagedStatesWithoutArchivesAreRepairedFromTheOthers`, `sim.TestThreeRestartedNodesReplayTheArchivesOfAnHonestPeer`, `shard.TestPeersLogNeedsAnOwnHeadThatCoversIt`,
 `e2e.TestThreeDamagedStatesAreReplayedFromAnotherOperatorsArchives`.

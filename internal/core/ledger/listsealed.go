@@ -52,16 +52,6 @@ func readFee(p *Payment, logTime int64) uint64 {
 	return 0
 }
 
-// ListOpenSeals returns the IDs of the seals whose signature is not recorded.
-func (l *Ledger) ListOpenSeals() (ids []api.Hash) {
-	for _, p := range l.ListOpenPayments() {
-		if p.Phase.HasSeal() {
-			ids = append(ids, getSealID(p))
-		}
-	}
-	return ids
-}
-
 // ListSealedPayments flushes, and returns every payment that was sealed after the entry at index, oldest
 // first. A seal records its time and not its index, so the list can start with a few earlier payments.
 // It stops once it has more than maxCount that were evaluated after index. With disk.ErrNotLoaded, the list lacks what

@@ -203,9 +203,7 @@ func (l *Ledger) applyDroppedSeal(seal *logformat.DroppedSeal) {
 func getSealID(p *Payment) (id api.Hash) {
 	switch {
 	case p.Seal != nil:
-		// An ECDSA signature lacks the point's first byte.
-		point := scheme.GetByChain(p.Wallet.ChainID).GetNoncePoint(p.Seal.R)
-		copy(id[:], point[max(0, len(point)-len(id)):])
+		id = deriveSealID(scheme.GetByChain(p.Wallet.ChainID), p.Seal.R)
 	case len(p.Record.Signature) > 0:
 		copy(id[:], p.Record.Signature)
 	default:

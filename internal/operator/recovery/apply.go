@@ -213,7 +213,7 @@ func appendDurably(log disk.Log, write disk.LogWrite) error {
 // so the time of each business's freeze is that of the last surviving entry. If no payment can be lost,
 // one entry renumbers the events.
 func (p *Participant) buildEntries(store Store, plan *approvedPlan) ([]disk.Entry, error) {
-	applied, err := p.openLedger(store, plan.Shard)
+	applied, err := p.openReadableLedger(store, plan.Shard)
 	if err != nil {
 		return nil, err
 	}

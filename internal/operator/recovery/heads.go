@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"sort"
 
@@ -178,9 +179,25 @@ func (a *appliedLog) findFirstHashedIndex() uint64 {
 
 // openLedger returns a stopped replica's ledger, after all entries that the replica may have applied.
 func (p *Participant) openLedger(store Store, shard cluster.Shard) (*appliedLog, error) {
+	applied, _, err := p.replayLog(store, shard, math.MaxUint64)
+	return applied, err
+}
+
+// openReadableLedger is openLedger, except that it stops before an entry that needs an unreadable history segment.
+func (p *Participant) openReadableLedger(store Store, shard cluster.Shard) (*appliedLog, error) {
+	applied, failedIndex, err := p.replayLog(store, shard, math.MaxUint64)
+	if errors.Is(err, disk.ErrNotLoaded) && failedIndex != 0 {
+		p.logger.Warn("cannot apply the last entries without a history segment, which the node needs from another operator", "shard", shard, "error", err)
+		applied, _, err = p.replayLog(store, shard, failedIndex-1)
+	}
+	return applied, err
+}
+
+// replayLog applies the committed entries up to maxIndex. failedIndex is that of the entry that has caused the error, or zero.
+func (p *Participant) replayLog(store Store, shard cluster.Shard, maxIndex uint64) (_ *appliedLog, failedIndex uint64, _ error) {
 	log, diskState, err := store.OpenShard(shard)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	stored, loadErr := log.Load()
 	applied, err := ledger.Open(ledger.Config{
@@ -188,18 +205,33 @@ func (p *Participant) openLedger(store Store, shard cluster.Shard) (*appliedLog,
 		CacheBudget: state.NewCacheBudget(ledgerCacheSize),
 	})
 	if err := cmp.Or(loadErr, err); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	for applied.GetHead().Index < stored.HardState.Commit {
-		entries, err := log.Entries(applied.GetHead().Index+1, stored.HardState.Commit+1, replica.MaxEntryBytes)
-		for _, entry := range entries {
-			err = cmp.Or(err, applied.Apply(entry.Index, replica.GetPayload(entry)))
-		}
+	for lastIndex := min(stored.HardState.Commit, maxIndex); applied.GetHead().Index < lastIndex; {
+		entries, err := log.Entries(applied.GetHead().Index+1, lastIndex+1, replica.MaxEntryBytes)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
+		}
+		for _, entry := range entries {
+			if err := applied.Apply(entry.Index, replica.GetPayload(entry)); err != nil {
+				return nil, entry.Index, err
+			}
 		}
 	}
-	return &appliedLog{Ledger: applied, log: log, stored: stored}, nil
+	return &appliedLog{Ledger: applied, log: log, stored: stored}, 0, nil
+}
+
+// inspectCommit completes described with the commit index, the log times and the open seals.
+func (a *appliedLog) inspectCommit(described *Log) {
+	head := a.GetHead()
+	described.CommitIndex, described.CommitTime, described.LastTime = max(head.Index, a.stored.HardState.Commit), uint64(head.Time), uint64(head.Time)
+	var unapplied [][]byte
+	for index := head.Index + 1; index <= a.stored.LastIndex; index++ {
+		if described.LastTime = max(described.LastTime, a.readEntryTimestamp(index)); index <= described.CommitIndex {
+			described.CommitTime, unapplied = described.LastTime, append(unapplied, a.readPayload(index))
+		}
+	}
+	described.OpenSeals = a.ListOpenSeals(unapplied...)
 }
 
 // inspectHeads completes described with the replica's heads, and compares its log with those of others.
@@ -211,7 +243,11 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 	if described.NeedsAdmission, err = fork.NeedsAdmission(hostState); err != nil {
 		return err
 	}
-	applied, err := p.openLedger(store, described.Shard)
+	openLedger := p.openReadableLedger
+	if len(others) > 0 { // The last entries may be those that differ.
+		openLedger = p.openLedger
+	}
+	applied, err := openLedger(store, described.Shard)
 	if err != nil {
 		return err
 	}
@@ -225,11 +261,8 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 	described.Certified = applied.readHeadOrLast(max(certifiedIndex, applied.findFirstHashedIndex()))
 	described.IsBlocked, described.Signed = isBlocked, applied.readHeadOrLast(signedIndex)
 	last := applied.GetHead().Index
-	described.CommitIndex, described.CommitTime, described.OpenSeals = last, uint64(applied.GetHead().Time), applied.ListOpenSeals()
-	described.LastTime, described.OldestKeyEpoch, described.KeyEpoch = described.CommitTime, applied.GetEpochStatus().OldestEpoch, applied.GetManifest().Epoch
-	for index := last + 1; index <= applied.stored.LastIndex; index++ {
-		described.LastTime = max(described.LastTime, applied.readEntryTimestamp(index))
-	}
+	applied.inspectCommit(described)
+	described.OldestKeyEpoch, described.KeyEpoch = applied.GetEpochStatus().OldestEpoch, applied.GetManifest().Epoch
 	for distance := uint64(0); distance < last; distance += max(1, min(distance, last-distance)/headSpacingDivisor) {
 		if head := applied.readHead(last - distance); head.Index != 0 {
 			described.Heads = append(described.Heads, head)

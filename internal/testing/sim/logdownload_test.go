@@ -1,13 +1,17 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // rebuildThreeNodes leaves only operators 4 and 5 with the start of the log, in their archives.
@@ -57,5 +61,28 @@ func TestThreeRestartedNodesReplayTheArchivesOfAnHonestPeer(t *testing.T) {
 		s.endOutage(cluster.AllOperators, start)
 		s.requireSameSignature(first)
 		s.finish()
+	})
+}
+
+// The replicas have no signed head, as after an earlier release's archiving, and are damaged before their first start.
+func TestThreeDamagedStatesWithoutAHeadAfterTheirBaseAreRepaired(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		damaged, _ := s.rebuildThreeNodes()
+		for _, n := range damaged {
+			n.stopCleanly()
+			stored := n.storage.disks[0]
+			metadata, hostState := must(stored.Log().Load()).Metadata, must(replica.InspectLog(stored.Log())).HostState
+			synchronousLog{stored.Log(), stored}.Append(disk.LogWrite{Metadata: metadata[:len(metadata)-len(hostState)]}, mustSucceed)
+			stored.DamageState(allKeys)
+		}
+		for _, n := range damaged {
+			n.start()
+		}
+		s.runFor(2 * time.Minute)
+		var violation error
+		if slices.ContainsFunc(damaged, isDamaged) {
+			violation = errors.New("three states stay damaged, although two operators have the whole log")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
