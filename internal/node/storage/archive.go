@@ -132,12 +132,12 @@ func (s *Store) MeasureArchive(log disk.Log, throughIndex uint64) (uint64, error
 	return archive.MeasureFiles(shard, log, state, min(throughIndex, state.LastIndex))
 }
 
-// ReadArchives is archive.ReadEntries from index 1, for Options.ArchiveDirectories.
+// ReadArchives is archive.ReadLatestEntries from index 1, for Options.ArchiveDirectories.
 func (s *Store) ReadArchives(shard cluster.Shard) iter.Seq2[disk.Entry, error] {
 	return s.ReadArchivesFrom(shard, 1)
 }
 
 // ReadArchivesFrom is ReadArchives from firstIndex.
 func (s *Store) ReadArchivesFrom(shard cluster.Shard, firstIndex uint64) iter.Seq2[disk.Entry, error] {
-	return archive.ReadEntries(s.fileSystem, shard, firstIndex, s.options.ArchiveDirectories...)
+	return archive.ReadLatestEntries(s.fileSystem, shard, firstIndex, s.options.ArchiveDirectories...)
 }

@@ -18,13 +18,23 @@ import (
 // ReadEntries yields the shard's archived entries in directories, which may be buckets, in order, from firstIndex. It ends with an
 // error if an entry is damaged, is missing while a later one is archived, or if two archives are of different logs.
 func ReadEntries(fileSystem vfs.FS, shard cluster.Shard, firstIndex uint64, directories ...string) iter.Seq2[disk.Entry, error] {
+	return readEntries(fileSystem, shard, firstIndex, directories, false)
+}
+
+// ReadLatestEntries is ReadEntries, except that it leaves out the archives of a log that a recovery has replaced. Those have the
+// lower term where the two differ. The caller must check that the result is its own log.
+func ReadLatestEntries(fileSystem vfs.FS, shard cluster.Shard, firstIndex uint64, directories ...string) iter.Seq2[disk.Entry, error] {
+	return readEntries(fileSystem, shard, firstIndex, directories, true)
+}
+
+func readEntries(fileSystem vfs.FS, shard cluster.Shard, firstIndex uint64, directories []string, skipsLostLogs bool) iter.Seq2[disk.Entry, error] {
 	return func(yield func(disk.Entry, error) bool) {
 		cursors, err := listArchives(fileSystem, shard, directories)
 		if err != nil {
 			yield(disk.Entry{}, err)
 			return
 		}
-		merger := fileMerger{unopened: slices.DeleteFunc(cursors, func(cursor *fileCursor) bool {
+		merger := fileMerger{skipsLostLogs: skipsLostLogs, unopened: slices.DeleteFunc(cursors, func(cursor *fileCursor) bool {
 			return cursor.lastIndex < firstIndex
 		})}
 		for index := max(firstIndex, 1); len(merger.unopened)+len(merger.opened) > 0; index++ {
@@ -72,8 +82,9 @@ type fileMerger struct {
 	// unopened is ordered by firstIndex. opened holds the archives that contain the next index.
 	unopened, opened []*fileCursor
 	// previousPath and previousTerm describe the last entry that was read.
-	previousPath string
-	previousTerm uint64
+	previousPath  string
+	previousTerm  uint64
+	skipsLostLogs bool
 }
 
 // readEntry must be called with consecutive indexes.
@@ -89,11 +100,16 @@ func (m *fileMerger) readEntry(index uint64) (entry disk.Entry, err error) {
 			"if a recovery discarded their only copy, the shard cannot be replayed, but its exports can still be verified",
 			index, m.unopened[0].firstIndex-1, m.unopened[0].path)
 	}
-	for i, cursor := range m.opened {
-		held, err := cursor.readEntry(index)
-		switch {
-		case err != nil:
+	for _, cursor := range m.opened {
+		if cursor.current, err = cursor.readEntry(index); err != nil {
 			return disk.Entry{}, err
+		}
+	}
+	if m.skipsLostLogs {
+		m.closeLostLogs()
+	}
+	for i, cursor := range m.opened {
+		switch held := cursor.current; {
 		case i > 0 && (held.Term != entry.Term || held.Type != entry.Type || !bytes.Equal(held.Data, entry.Data)):
 			return disk.Entry{}, newArchiveConflictError(index, m.opened[0].path, entry.Term, cursor.path, held.Term)
 		case index == cursor.firstIndex && min(m.previousTerm, cursor.previousTerm) != 0 && cursor.previousTerm != m.previousTerm:
@@ -101,16 +117,28 @@ func (m *fileMerger) readEntry(index uint64) (entry disk.Entry, err error) {
 		case held.Term < m.previousTerm:
 			return disk.Entry{}, newArchiveConflictError(index, m.previousPath, m.previousTerm, cursor.path, held.Term)
 		}
-		entry = held
+		entry = cursor.current
 	}
 	m.previousPath, m.previousTerm = m.opened[0].path, entry.Term
-	m.opened = slices.DeleteFunc(m.opened, func(cursor *fileCursor) bool {
-		if cursor.lastIndex <= index {
-			cursor.entries = nil
-		}
-		return cursor.lastIndex <= index
-	})
+	m.dropCursors(func(cursor *fileCursor) bool { return cursor.lastIndex <= index })
 	return entry, nil
+}
+
+// dropCursors also releases their entries, which the array of unopened would keep.
+func (m *fileMerger) dropCursors(isDropped func(*fileCursor) bool) {
+	m.opened = slices.DeleteFunc(m.opened, func(cursor *fileCursor) bool {
+		if !isDropped(cursor) {
+			return false
+		}
+		cursor.entries, cursor.current = nil, disk.Entry{}
+		return true
+	})
+}
+
+// closeLostLogs drops the opened archives whose current entry has a lower term than another's.
+func (m *fileMerger) closeLostLogs() {
+	term := slices.MaxFunc(m.opened, func(a, b *fileCursor) int { return cmp.Compare(a.current.Term, b.current.Term) }).current.Term
+	m.dropCursors(func(cursor *fileCursor) bool { return cursor.current.Term < term })
 }
 
 func newArchiveConflictError(index uint64, firstPath string, firstTerm uint64, secondPath string, secondTerm uint64) error {
@@ -128,6 +156,8 @@ type fileCursor struct {
 	position uint64
 	// entries is the unread rest of the record before position.
 	entries []disk.Entry
+	// current is the entry that a fileMerger has read last.
+	current disk.Entry
 }
 
 // ReadAt implements io.ReaderAt.
