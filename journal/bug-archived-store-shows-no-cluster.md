@@ -9,7 +9,7 @@
 The hash chain starts from the cluster ID. So the node also replays the first committed entries, from its log or its archives, up to the first index whose hash the state has, and compares the two. That shows the origin with or without an anchor.
 
 **Still open.** With its own anchor and without those entries, it cannot be told from this node's data at an upgrade. Refusing it or setting it aside would destroy shards that have no business yet.
-Only its hashes depend on the cluster. The peers' logs were not tried: the store opens before the node has links.
+Only its hashes depend on the cluster: release 3908c69 stores no signed head either. The peers' logs were not tried: the store opens before the node has links.
 `vouch` and `recover` accept it too, because it may be a shard's last copy.
 
 **Cost.** A node's own backup of that kind is rebuilt instead of used, unless it has those entries. If `archive_dir` holds an earlier cluster's archives, the node refuses its own store of that kind, and changes nothing.

@@ -24,11 +24,13 @@ that is older than the approval it replaces, and needs one from the last hour. S
 
 **Without any stored approval,** only the clocks can order them. An approver therefore needs its own latest report, which `inspect` records beside the key file, or one from the last minute of its own clock. Two quorums share an operator, so a slow reporter or reused reports no longer lower the time. Requiring the own report always would have stopped recoveries that a script runs on the survivors alone.
 
-**Still open.** A reporter's clock may be 5 minutes ahead, and another's report a minute old, so recoveries within 6 minutes can be misordered.
+**A reporter's clock** may be 5 minutes ahead, which misordered two recoveries within that time. `approve` now waits until its own clock has passed each report's time, so for up to 5 minutes.
+
+**Still open.** Two recoveries are misordered if all three approvers' clocks were ahead at the first and have been set back, or if both are approved within the minute for which another's report counts. No fix exists while every record of the first is lost.
 Letting each approver sign its own time was rejected: a dishonest source could then give one plan two epochs.
 So the time must follow from the reports alone.
 A client of the first log [refuses a log with an earlier time](bug-earlier-log-serves-recovered-clients.md), also one that got no plan.
 
 **Tests.** `sim.TestReplicaOfALostRecoveryStopsNoPayment`, `recovery.TestPlanTimeFollowsReportsAndEarlierRecoveries`, `recovery.TestApproveRejectsOldAndReusedReports`.
 For the last case, `recovery.TestSecondRecoveryWithinAnHourGetsALaterTime` and `sim.TestReplicaOfALostRecoveryWithTheSameReportsStopsNoPayment`.
-Without stored approvals, `recovery.TestSecondRecoveryWithoutStoredApprovalsGetsALaterTime`. `recovery.TestRecoveryAfterAFastClockWithoutStoredApprovalsGetsALaterTime` is expected to fail.
+Without stored approvals, `recovery.TestSecondRecoveryWithoutStoredApprovalsGetsALaterTime` and `recovery.TestRecoveryAfterAFastClockWithoutStoredApprovalsGetsALaterTime`. `recovery.TestRecoveryAfterTheApproversFastClockGetsALaterTime` is expected to fail.

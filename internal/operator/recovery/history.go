@@ -142,6 +142,8 @@ func (p *Participant) WriteApproval(outputPath string, reports []*Report, banned
 	if err := p.checkOwnReport(reports); err != nil {
 		return nil, err
 	}
+	//guard:effect I10 TestRecoveryAfterAFastClockWithoutStoredApprovalsGetsALaterTime
+	p.waitForReportTimes(reports)
 	if err := cmp.Or(p.storeApprovals(appliedInfix, previous...), p.storeApprovals(approvedInfix, approval)); err != nil {
 		return nil, err
 	}

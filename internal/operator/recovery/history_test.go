@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -62,15 +63,29 @@ func TestSecondRecoveryWithinAnHourGetsALaterTime(t *testing.T) {
 }
 
 func TestRecoveryAfterAFastClockWithoutStoredApprovalsGetsALaterTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if err := checkOrderAfterFastClocks(t, 1); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestRecoveryAfterTheApproversFastClockGetsALaterTime(t *testing.T) {
+	knownbug.ExpectFailure(t, checkOrderAfterFastClocks(t, 2))
+}
+
+// checkOrderAfterFastClocks takes a first recovery with fastCount fast clocks: the reporter's, and then the approver's.
+func checkOrderAfterFastClocks(t *testing.T, fastCount int) error {
 	p := newParticipantsWithDirectories(t)
-	p[0].now = func() time.Time { return time.Now().Add(4 * time.Minute) }
-	first := approve(t, p[1], newReport(p[0], 9)).Plans[0] // Approve stores nothing.
-	p[0].now = time.Now
-	var violation error
-	if second := writeApproval(t, p[1], []*Report{newReport(p[0], 9), newReport(p[1])}).Plans[0]; second.Time <= first.Time {
-		violation = fmt.Errorf("the second plan has time %d, expected more than %d", second.Time, first.Time)
+	for _, fast := range p[:fastCount] {
+		fast.now = func() time.Time { return time.Now().Add(4 * time.Minute) }
 	}
-	knownbug.ExpectFailure(t, violation)
+	first := writeApproval(t, p[1], []*Report{newReport(p[0], 9)}).Plans[0]
+	p = newParticipantsWithDirectories(t)
+	if second := writeApproval(t, p[1], []*Report{newReport(p[0], 9), newReport(p[1])}).Plans[0]; second.Time <= first.Time {
+		return fmt.Errorf("the second plan has time %d, expected more than %d", second.Time, first.Time)
+	}
+	return nil
 }
 
 // The key file's directory is not writable.

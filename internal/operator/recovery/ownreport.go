@@ -12,8 +12,8 @@ import (
 )
 
 // A plan's time is that of its newest report. Two quorums of approvers share an operator, so two plans are in order if each approver
-// knows that time to be no earlier than a reading of its own clock since its previous approval. That holds without stored approvals,
-// because the file that identifies an approver's latest report is lost with them.
+// waits for that time, and knows it to be no earlier than a reading of its own clock since its previous approval.
+// That holds without stored approvals, because the file that identifies an approver's latest report is lost with them.
 
 const (
 	// inspectionSuffix names the file beside key_file or anchor_file that holds the signature of the node's latest report.
@@ -46,6 +46,18 @@ func (p *Participant) checkOwnReport(reports []*Report) error {
 	}
 	return fmt.Errorf("the reports lack the latest one of node %s, and all are over %s old by this machine's clock, so the plan could get an earlier time than a lost recovery: "+
 		"run inspect on this node, with or without data, and have all operators remove their unapplied approvals and approve with that report", p.node, maxOtherReportAge)
+}
+
+// waitForReportTimes returns once this machine's clock has passed the time of each report, so that the node's next report is later.
+// checkReport bounds that wait.
+func (p *Participant) waitForReportTimes(reports []*Report) {
+	for _, report := range reports {
+		delay := time.UnixMilli(int64(report.Time + 1)).Sub(p.now())
+		if delay > time.Second {
+			p.logger.Warn("waiting, because a report's time is ahead of this machine's clock", "node", report.getNodeID(), "delay", delay.Round(time.Second))
+		}
+		time.Sleep(delay)
+	}
 }
 
 // CheckUnplannedShards returns an error if the plan for reports leaves a shard to its voters, although a node without a report may
