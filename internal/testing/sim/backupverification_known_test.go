@@ -36,7 +36,8 @@ func TestVerificationOfALaterBackupSkipsTheVerifiedPayments(t *testing.T) {
 		s.wallet = s.addWallet(paymentCount * paymentAmount)
 		countReads := func() int {
 			s.runFor(10 * time.Second) // The ledger is flushed.
-			counter := &recordCounter{Reader: s.nodes[0].storage.disks[0].State()}
+			_, state, err := stoppedStore{s.nodes[0].storage}.OpenShard(0)
+			counter := &recordCounter{Reader: must(state, err)}
 			mustSucceed(audit.VerifyState(s.credentials.manifest, 0, counter))
 			return counter.count
 		}
