@@ -52,6 +52,7 @@ type Service struct {
 	// chunkDelayEnd is the monotonic time until which GetChunkDelay is positive.
 	chunkDelayEnd atomic.Int64
 	slowLog       slowLog
+	unmaskMeter   unmaskMeter
 }
 
 // NewService returns a node's Service.

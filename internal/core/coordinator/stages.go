@@ -1,6 +1,10 @@
 package coordinator
 
-import "time"
+import (
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/fork"
+)
 
 // Stage is one timed step of a payment in its coordinator. Each stage starts when the previous one ends.
 type Stage uint8
@@ -19,6 +23,24 @@ const (
 // String returns the stage's label in metrics.
 func (s Stage) String() string {
 	return [StageCount]string{"verify", "reserve", "sign", "seal", "unmask", "open"}[s]
+}
+
+// unmaskMeter holds the state of Service.MeasureUnmaskDelay.
+type unmaskMeter struct {
+	count      uint64
+	sumSeconds float64
+	delay      time.Duration
+}
+
+// MeasureUnmaskDelay returns by how much the latest payments' StageUnmask has exceeded plainShareDelay. Unless four
+// operators are fast, that is the fork check's wait for a slow one. Only one goroutine may call it.
+func (s *Service) MeasureUnmaskDelay() time.Duration {
+	meter, latest := &s.unmaskMeter, s.StageLatencies[StageUnmask].GetSnapshot()
+	if latest.Count > meter.count {
+		mean := time.Duration((latest.Sum - meter.sumSeconds) / float64(latest.Count-meter.count) * float64(time.Second))
+		*meter = unmaskMeter{count: latest.Count, sumSeconds: latest.Sum, delay: min(max(0, mean-plainShareDelay), fork.Timeout)}
+	}
+	return meter.delay
 }
 
 // stageRun holds consecutive equal durations of one stage, as the members of a block have.

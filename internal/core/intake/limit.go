@@ -32,7 +32,7 @@ func (l *paymentLimit) update(estimate int, w *window, hasBacklog bool) {
 		return
 	}
 	latency := max(w.latencySum/time.Duration(w.completionCount), maxBlockInterval)
-	target := min(standingDelay+probeRoundTripCount*w.idleRoundTrip+w.diskTime, maxLatency)
+	target := min(standingDelay+max(probeRoundTripCount*w.idleRoundTrip+w.diskTime, w.unmaskTime), maxLatency)
 	// Each completion is replaced by up to two payments.
 	change := float64(w.completionCount) * (min(target.Seconds()/latency.Seconds(), 2) - 1)
 	if change < 0 {

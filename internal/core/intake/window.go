@@ -17,6 +17,8 @@ const (
 	maxInputDelayRatio = 300
 	// maxWriteCount has the three log writes of a payment, and a margin for jitter.
 	maxWriteCount = 4
+	// maxUnmaskRatio leaves a margin for jitter. In an overload, Delays.Unmask is under a third of the latency.
+	maxUnmaskRatio = 2
 	// A round trip or a log write includes at most maxRoundTripInputRatio times Delays.Input.
 	maxRoundTripInputRatio = 6
 	// maxGrowth bounds the factor by which a window grows in one latency. Idle CPUs allow about that.
@@ -31,6 +33,8 @@ type Delays struct {
 	RoundTrip time.Duration
 	// Write is the time in which a quorum makes a log write durable, after each node's SubtractInputDelay.
 	Write time.Duration
+	// Unmask is the result of coordinator.Service.MeasureUnmaskDelay.
+	Unmask time.Duration
 }
 
 // SubtractInputDelay returns the part of a round trip or a log write that a node's Delays.Input does not explain.
@@ -47,8 +51,8 @@ type window struct {
 	// idleRoundTrip follows Delays.RoundTrip, except for a rise that the load explains. Slow CPUs need larger
 	// blocks, so such a rise may add queueingDelay to the target. Beyond that, the load and the target would raise each other.
 	idleRoundTrip time.Duration
-	// diskTime is the part of targetLatency for log writes.
-	diskTime time.Duration
+	// diskTime is what targetLatency allows for log writes, and unmaskTime for a slow operator. The latter includes a write and a round trip.
+	diskTime, unmaskTime time.Duration
 	// latency is the recent mean. It changes only gradually, so that neither a stall nor a burst of retries decides what is shed.
 	latency time.Duration
 	// These describe the completions since the last update.
@@ -72,8 +76,8 @@ func (w *window) update(delays Delays, runningCount int) {
 	count, latency := float64(w.completionCount), max(w.latencySum/time.Duration(w.completionCount), maxBlockInterval)
 	w.idleRoundTrip = min(max(w.idleRoundTrip, SubtractInputDelay(delays.RoundTrip, delays.Input)), delays.RoundTrip)
 	networkTime := min(maxRoundTripCount*delays.RoundTrip, maxRoundTripCount*w.idleRoundTrip+w.queueingDelay)
-	w.diskTime = maxWriteCount * delays.Write
-	w.targetLatency = min(w.queueingDelay+max(networkTime+w.diskTime, maxGrowth*(latency-maxInputDelayRatio*delays.Input)), maxLatency)
+	w.diskTime, w.unmaskTime = maxWriteCount*delays.Write, maxUnmaskRatio*delays.Unmask
+	w.targetLatency = min(w.queueingDelay+max(networkTime+w.diskTime, w.unmaskTime, maxGrowth*(latency-maxInputDelayRatio*delays.Input)), maxLatency)
 	growth := min(w.targetLatency.Seconds()/latency.Seconds(), maxGrowth) - 1 + minWindow/w.size
 	// A window that the demand does not fill says nothing about the capacity.
 	maxSize := max(w.size, count*w.targetLatency.Seconds()/replica.TickInterval.Seconds())
