@@ -118,7 +118,7 @@ export function openFreezeDialog(wallet, reload) {
   };
   openSigningDialog({
     heading: `Freeze ${target}?`, subheading: "", subject: "freeze", confirmation: "Freeze now", isDestructive: true,
-    details: createElement("p", {}, "Its payments are refused from then on, its authorized withdrawals are canceled, and pending edits of its policy are discarded."),
+    details: createElement("p", {}, "Its payments are refused from then on, its unsigned withdrawals are canceled, and pending edits of its policy are discarded."),
     hint: createElement("p", "muted", "One admin can freeze. Lifting the freeze takes the admin quorum."),
     send: sendUntilAnswered,
     handleClose: (wasSuccessful) => wasSuccessful && reload(),

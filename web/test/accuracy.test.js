@@ -275,6 +275,17 @@ test("a rotation that a closure has overtaken is not offered for signing, and th
   await saveScreenshot("phone-history");
 });
 
+test("an admin stops a withdrawal from a closed wallet", async () => {
+  signChange(fixture.run(`withdraw exit stopped --to ${PAYEE} --amount 1 --sign-only --yes --json`, EXIT_PENDING));
+  await loadPage("#policy?wallet=exit");
+  await clickButton("Freeze again");
+  await clickButton("Freeze now");
+  await page.getByText("You froze wallet exit.").waitFor();
+  assert.equal(await page.getByRole("button", { name: "Unfreeze" }).count(), 0);
+  await loadPage("#changes?wallet=exit");
+  await findSummary("Withdraw").first().getByText("Authorization ended, never signed").waitFor();
+});
+
 test("the health view counts no operator whose replica cannot sign, and reports a shard without signers", async () => {
   await page.route("**/api/health?*", async (route) => {
     const json = await (await route.fetch()).json();

@@ -35,13 +35,13 @@ export function renderPolicy({ session, parameters: { wallet = "" } }) {
     const freeze = JSON.stringify([business.frozen, policy.frozen, policy.version]);
     if (freeze !== renderedFreeze) {
       freezeArea.replaceChildren(
-        wallet && business.frozen ? createNotice("The whole business is frozen, so this wallet pays nothing.", "bad") : "", createFreezeControl(wallet, policy, isAdmin));
+        wallet && business.frozen ? createNotice("The whole business is frozen, so this wallet pays nothing.", "bad") : "", createFreezeControl(wallet, policy, isAdmin, target?.closed));
     }
     renderedFreeze = freeze;
     return { isClosed: target?.closed, business: selectSettings(business), walletPolicy: target?.wallet_policy && selectSettings(target.wallet_policy) };
   };
   const content = createLoadedContent(fetchSettings, ({ isClosed, business, walletPolicy }) =>
-    isClosed ? [createNotice("This wallet is closed, and its policy cannot change.", "")] : [freezeArea, ...createEditor(wallet, business, walletPolicy, isAdmin)]);
+    isClosed ? [createNotice("This wallet is closed, and its policy cannot change.", ""), freezeArea] : [freezeArea, ...createEditor(wallet, business, walletPolicy, isAdmin)]);
   const subtitle = isAdmin ? "Nothing changes until you review the diff and the admin quorum signs it." : "Only admins can change this policy.";
   return createView(wallet ? `Wallet ${wallet}` : "Business policy", subtitle, "", createElement("div", "narrow", content));
 }
@@ -173,15 +173,19 @@ function createAmountField(target, key, label, isRequired, isEditable) {
  * @param {string} wallet
  * @param {{ version: number, frozen: boolean }} policy
  * @param {boolean} isEditable
+ * @param {boolean} [isClosed]
  * @returns {HTMLElement}
  */
-function createFreezeControl(wallet, { version, frozen }, isEditable) {
+function createFreezeControl(wallet, { version, frozen }, isEditable, isClosed) {
   const [status, target] = [createStatus(), wallet ? "wallet" : "business"];
-  const button = frozen
-    ? createActionButton("Unfreeze", {}, status, () => openReviewDialog(`Let this ${target} pay again?`, draftEdit(wallet, version, { frozen: false }), reloadView))
-    : createElement("button", { className: "primary bad", onclick: () => openFreezeDialog(wallet, reloadView) }, "Freeze");
+  // A freeze of a frozen target stops its withdrawals and the votes to lift it.
+  const buttons = createElement("div", "row",
+    createElement("button", { className: frozen ? "" : "primary bad", onclick: () => openFreezeDialog(wallet, reloadView) }, frozen ? "Freeze again" : "Freeze"),
+    frozen && !isClosed
+      ? createActionButton("Unfreeze", {}, status, () => openReviewDialog(`Let this ${target} pay again?`, draftEdit(wallet, version, { frozen: false }), reloadView)) : "");
+  const effect = `${isClosed ? "" : "Its payments are refused until the admin quorum lifts the freeze. "}Freezing again stops its unsigned withdrawals.`;
   const description = createElement("div", {},
     createElement("h2", frozen ? "toned bad" : "", frozen ? `This ${target} is frozen` : `This ${target} is not frozen`),
-    createElement("p", "muted", frozen ? "Its payments are refused until the admin quorum lifts the freeze." : "A freeze stops its payments at once."));
-  return createElement("section", "card padded stack", createElement("div", "row fill", description, isEditable ? button : ""), status);
+    createElement("p", "muted", frozen ? effect : "A freeze stops its payments at once."));
+  return createElement("section", "card padded stack", createElement("div", "row fill", description, isEditable ? buttons : ""), status);
 }

@@ -94,7 +94,7 @@ function createWalletTable(wallets) {
       render: (wallet) => [
         createElement("div", "row", createWalletLink(wallet.id), createBadge(formatCode(wallet.chain), ""),
           wallet.frozen ? createBadge(wallet.closed ? "Closed" : "Frozen", "bad") : "",
-          wallet.closed ? "" : createElement("a", { className: "button", href: `#policy?${new URLSearchParams({ wallet: wallet.id })}`, title: `Freeze ${wallet.id}, or edit its limits and payees` }, "Manage")),
+          createElement("a", { className: "button", href: `#policy?${new URLSearchParams({ wallet: wallet.id })}`, title: `Freeze ${wallet.id}, or edit its limits and payees` }, "Manage")),
         wallet.address ? createAddress(wallet.id, wallet.address) : createElement("p", "muted small", "The address appears once four operators have confirmed it."),
         wallet.address_may_have_changed
           ? createElement("p", "small", createBadge("Created across a recovery", "warning"), " If its creation returned another address, send nothing to that one.")
