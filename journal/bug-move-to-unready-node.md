@@ -9,11 +9,14 @@
 **Fix.** A node replaces a working voter only if its clock is as good, and it has links to that voter and to every voter that this one hears. The old node checks that before
 it starts a move, and the new one before it asks for its promotion, because a copy can take minutes. A rebuild on the same node never waits.
 
-**What remains.** If the old node is lost in the moment between the promotion and its handover, its successor needs the heads of three other operators. With two down, it waits
+**A late handover.** The old node passed on its right to release only after it had applied the end of the promotion. If it was lost just then, three operators had a voter and signed nothing. It now hands over once it has applied the
+start of the promotion, which cannot be withdrawn, and so usually before it acknowledges the end (`sim.TestLossOfTheOldNodeRightAfterAMoveWithTwoOperatorsDown`). Its operator releases nothing for about one more round trip.
+
+**What remains.** If the handover is lost or late and the old node is then lost too, its successor needs the heads of three other operators. With two down, it waits
 for one of them or for the old node. Admitting it sooner would let its operator count on both sides of a fork.
 
 No order of the steps avoids this. One node of the operator holds the right to release at any time, and its sibling cannot tell its crash from a partition. With two operators down,
-the loss of that node is a third failure. To defer the move keeps that risk for as long as they are down, and to hand over before the promotion only moves it to the successor.
+the loss of that node is a third failure. A promotion that waited for the handover would stall in the same way, because it needs the old node's acknowledgement.
 `sim.TestLossOfTheOldNodeBeforeItsHandoverWithTwoOperatorsDown` is expected to fail. It also shows that the return of either the old node or a fourth operator ends the stall.
 
 **Cost.** A drain waits while a link is missing, also if another operator refuses it on purpose.

@@ -18,7 +18,7 @@ const (
 	roleJoining
 	// roleInheriting has received a handover, and is admitted once it is a voter and has reached that head.
 	roleInheriting
-	// roleRetired was admitted until a replica on another node replaced it, and sends that one a handover.
+	// roleRetired was admitted until a replica on another node began to replace it, and sends that one a handover.
 	roleRetired
 )
 
@@ -63,10 +63,11 @@ func (r *Releaser) followReplica(status *replica.Status) {
 	if r.recoveryCheckedIndex = 0; !status.IsRecoveryUnknown {
 		r.recoveryCheckedIndex = status.Applied
 	}
-	switch {
-	case r.role == roleAdmitted && status.IsReplaced:
+	// The handover starts before the end of the replacement, which with two operators down is the last step that needs this node.
+	switch isLeaving := status.IsReplaced || status.IsOutgoing; {
+	case r.role == roleAdmitted && isLeaving:
 		r.setRole(roleRetired)
-	case r.role == roleAdmitted && !status.IsVoter, r.role == roleRetired && !status.IsReplaced && (!status.IsVoter || status.IsCaughtUp):
+	case r.role == roleAdmitted && !status.IsVoter, r.role == roleRetired && !isLeaving && (!status.IsVoter || status.IsCaughtUp):
 		r.setRole(roleJoining)
 	}
 }

@@ -98,6 +98,8 @@ type Status struct {
 	IsVoter bool
 	// IsReplaced means that the replica knows of its replacement by one on another node.
 	IsReplaced bool
+	// IsOutgoing means that the replica has applied the start of such a replacement, which cannot be withdrawn.
+	IsOutgoing bool
 	// RecoveryIndex is the index of the latest offline recovery in the replica's membership, or zero.
 	RecoveryIndex uint64
 	// RecoveryTime is the Time of that recovery's RecoveryPlan.
@@ -356,6 +358,8 @@ func (r *Replica) GetStatus() Status {
 		BaseIndex:     r.log.baseIndex,
 	}
 	status.IsRestored, status.IsRecoveryUnknown = r.isRestored(), r.membership.isRecoveryUnknown()
+	incoming := r.membership.incoming
+	status.IsOutgoing = status.IsVoter && r.isOnOtherNode(incoming) && incoming.getSlot() == r.id.getSlot()
 	status.IsSuperseded = r.incarnations.isSuperseded
 	status.IsAwaitingReports = (r.config.Trust == disk.TrustUnproven || status.IsRestored || status.IsSuperseded) && r.getVoteMode() == voteWithheld &&
 		(!r.hasCopiedID() || !r.hasEnoughReports(cluster.OperatorCount))

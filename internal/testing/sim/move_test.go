@@ -102,6 +102,29 @@ func TestReplicaStaysUntilItsSuccessorCanServe(t *testing.T) {
 	}
 }
 
+// killOldNodeOfAMove stops operators 4 and 5, drains holder, and kills it as soon as successor is a voter.
+func (s *scenario) killOldNodeOfAMove(holder, successor *node) {
+	s.nodes[3].kill()
+	s.nodes[4].kill()
+	s.runFor(time.Second + s.drawDuration(time.Second))
+	holder.setDraining(true)
+	for deadline := s.now + recoveryTimeout; !successor.getStatus(0).IsVoter; s.runFor(20 * time.Microsecond) {
+		s.require(s.now < deadline, "node %v was not promoted", successor.id)
+	}
+	holder.kill()
+	s.runFor(5 * time.Second)
+	s.require(s.findLeader(0) != nil && successor.getStatus(0).IsCaughtUp, "expected a leader, and node %v to be caught up", successor.id)
+}
+
+func TestLossOfTheOldNodeRightAfterAMoveWithTwoOperatorsDown(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, limitUnderRace(12), func(w *world) {
+		s := newScenarioWithSiblings(w, cluster.NewOperatorSet(2))
+		s.killOldNodeOfAMove(s.nodes[1], s.nodes[5])
+		mustSucceed(s.checkPaymentIsSigned(s.wallet))
+	})
+}
+
 // Three operators have a connected voter, but the successor lacks both a handover and the heads of three others.
 func TestLossOfTheOldNodeBeforeItsHandoverWithTwoOperatorsDown(t *testing.T) {
 	t.Parallel()
@@ -111,16 +134,14 @@ func TestLossOfTheOldNodeBeforeItsHandoverWithTwoOperatorsDown(t *testing.T) {
 			runScenario(t, 1, func(w *world) {
 				s := newScenarioWithSiblings(w, cluster.NewOperatorSet(2))
 				holder, successor := s.nodes[1], s.nodes[5]
-				s.nodes[3].kill()
-				s.nodes[4].kill()
-				s.runFor(time.Second)
-				holder.setDraining(true)
-				for deadline := s.now + recoveryTimeout; !successor.getStatus(0).IsVoter; s.runFor(20 * time.Microsecond) {
-					s.require(s.now < deadline, "node %v was not promoted", successor.id)
+				holder.rewrite = func(sent *packet) []*packet {
+					if sent.to == successor.id {
+						return dropMessages[*peerproto.Heads](sent)
+					}
+					return []*packet{sent}
 				}
-				holder.kill()
-				s.runFor(5 * time.Second)
-				s.require(s.findLeader(0) != nil && successor.getStatus(0).IsCaughtUp, "expected a leader, and node %v to be caught up", successor.id)
+				s.killOldNodeOfAMove(holder, successor)
+				holder.rewrite = nil
 				knownbug.ExpectFailure(t, s.checkPaymentIsSigned(s.wallet))
 
 				s.nodes[returning].start()
