@@ -10,9 +10,14 @@ import { EXIT_PENDING, PAYEE } from "./fixture.js";
 
 const TAP_INTERVAL_MS = 80;
 
+/** @type {Set<import("playwright-core").Request>} */
+const pendingRequests = new Set();
+
 registerHooks(async () => {
   createWallets("phone", "12000");
   await page.clock.install();
+  page.on("request", (request) => request.url().includes("/api/") && pendingRequests.add(request));
+  page.on("requestfinished", (request) => pendingRequests.delete(request)).on("requestfailed", (request) => pendingRequests.delete(request));
   await openConsole("approver");
 }, { viewport: PHONE_SIZE, hasTouch: true, isMobile: true });
 
@@ -31,8 +36,13 @@ async function showPendingPayments(...requestIds) {
  */
 async function runWithPausedClock(locator, action) {
   await locator.waitFor();
+  pendingRequests.clear();
   await page.clock.pauseAt(await page.evaluate(() => Date.now()) + 60_000);
   try {
+    // The jump starts a poll. Its answer can change the page, which disables locator until a timer fires.
+    for (let isEnabled = false; !isEnabled || pendingRequests.size > 0; isEnabled = await locator.isEnabled()) {
+      await (pendingRequests.size > 0 ? page.waitForTimeout(20) : page.clock.runFor(TAP_INTERVAL_MS));
+    }
     await locator.tap({ trial: true });
     await action();
   } finally {
