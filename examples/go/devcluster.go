@@ -12,8 +12,8 @@ import (
 	"github.com/cuvane/cuvane/client"
 )
 
-// devChain is the URL of a development cluster's verifier. In production, its two methods are the
-// Solana RPC calls getLatestBlockhash and sendTransaction.
+// devChain is the URL of a development cluster's verifier. In production, a Solana RPC server replaces it, and
+// submitPayment calls sendTransaction.
 type devChain string
 
 // loadDevCluster reads dev.json. In production, the operators publish the URLs and the cluster ID.
@@ -37,12 +37,6 @@ func loadDevCluster(path string) (config client.Config, chain devChain, err erro
 	}
 	config.RootCAs, err = client.LoadRootCAs(description.CAFile)
 	return config, description.VerifierURL, err
-}
-
-func (c devChain) getBlockhash(ctx context.Context) ([32]byte, error) {
-	var result struct{ Blockhash api.Address } // Both are 32 bytes in base58.
-	err := c.sendRequest(ctx, http.MethodGet, "/v1/blockhash", nil, &result)
-	return result.Blockhash.Bytes, err
 }
 
 // submitPayment returns "executed", or "duplicate" if an earlier run submitted the payment.

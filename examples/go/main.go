@@ -87,7 +87,7 @@ func runAgent(ctx context.Context, o options, output io.Writer) error {
 
 func (a *agent) makePurchase(ctx context.Context, p purchase) error {
 	intent := api.Intent{Asset: api.AssetUSDC, Payee: a.payee, Amount: p.amount, Description: p.description}
-	builder := client.SolanaTransfer{GetBlockhash: a.chain.getBlockhash}
+	builder := client.SolanaTransfer{RPCURL: string(a.chain) + "/solana"}
 
 	payment, err := a.wallet.StartPayment(ctx, p.id, intent, builder)
 	if err == nil && payment.Status != api.StatusSigned {

@@ -8,7 +8,6 @@ import { randomUUID } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { createInterface } from "node:readline";
 
-import { blockhash, type Blockhash } from "@solana/kit";
 import { connect, generateKey, loadKey, OutcomeUnknownError, RefusedError, type Client, type Wallet } from "cuvane";
 import { createTransferBuilder } from "cuvane/solana";
 
@@ -67,13 +66,11 @@ async function createBusiness(): Promise<{ wallet: Wallet; approver: Client }> {
 
 /** The agent. The order's ID is the request ID, so it is safe to call this again after any error or crash. */
 async function payOrder(wallet: Wallet, orderId: string, amount: string, description: string): Promise<void> {
-  const getBlockhash = async (): Promise<Blockhash> =>
-    blockhash((await callVerifier<{ blockhash: string }>("/v1/blockhash")).blockhash);
   try {
     const payment = await wallet.pay(
       orderId,
       { asset: "USDC", payee: SUPPLIER, amount, description },
-      createTransferBuilder({ getBlockhash }),
+      createTransferBuilder({ rpcUrl: `${cluster.verifier_url}/solana` }),
     );
     const receipt = await callVerifier<{ status: string }>("/v1/transactions", {
       message: payment.transaction,
