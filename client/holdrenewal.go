@@ -84,22 +84,26 @@ func (w *Wallet) keepFundsHeld(relay *Relay, request api.PreflightRequest) {
 				stop()
 			}
 		})
-		if ctxtime.Sleep(ctx, time.Until(sealDeadline)) == nil && w.waitForSignature(ctx, request.RequestID) {
-			<-ctx.Done()
+		if ctxtime.Sleep(ctx, time.Until(sealDeadline)) != nil {
+			return
+		}
+		// The call may have repeated a payment that was signed long before.
+		if payment := w.waitForVerdict(ctx, request.RequestID); payment != nil && payment.Status == api.StatusSigned {
+			_ = ctxtime.Sleep(ctx, payment.DecidedAt.Add(timeout).Sub(w.client.clusterClock.estimateTime()))
 		}
 	})
 }
 
-// waitForSignature reads a payment through any outage until it is not signing, and reports whether it is signed.
-func (w *Wallet) waitForSignature(ctx context.Context, requestID string) bool {
+// waitForVerdict reads a payment through any outage until it is not signing. It returns nil if there is none, or if ctx ends.
+func (w *Wallet) waitForVerdict(ctx context.Context, requestID string) *api.Payment {
 	for {
 		switch payment, err := w.GetPayment(ctx, requestID, 0); {
 		case getProblemCode(err) == api.ProblemNotFound, getProblemCode(err) == api.ProblemForbidden:
-			return false
+			return nil
 		case err == nil && payment.Status != api.StatusSigning:
-			return payment.Status == api.StatusSigned
+			return payment
 		case ctxtime.Sleep(ctx, holdRenewalInterval) != nil:
-			return false
+			return nil
 		}
 	}
 }

@@ -6,8 +6,10 @@
 
 **Cause.** After three rejections the relay released the hold, although it went on sending the payment. Only one of the three paths that notice a dropped block restored the hold.
 
-**Fix.** The amount is held whenever the relay still sends the payment, up to its expiry, as it already was after a restart. No error text decides that.
+**Fix.** A payment that has passed its preflight stays held while the relay sends it, unless USDC reports its authorization as used.
 
-**Cost.** A payment that cannot execute, or that another sender has executed, holds its amount until it expires or its outcome is final. A wallet whose balance is short gets 429 meanwhile.
+**Failed attempt.** Every delivery stayed held. A model that tested this found that an unfunded one, or one that another sender had executed, then blocked its wallet for 10 minutes.
 
-**Test.** `relay.TestAmountIsHeldWhileItsPaymentIsSent`.
+**Cost.** A payment whose funds were withdrawn after its preflight holds its amount until it expires. One that arrives without a hold, or that a restart has loaded, is still released after three rejections.
+
+**Tests.** `relay.TestAmountIsHeldWhileItsPaymentIsSent`, `relay.TestUnfundedDeliveryBlocksNoOtherPayment` and `relay.TestUsedAuthorizationBlocksNoOtherPayment`.

@@ -11,6 +11,7 @@
 **Failed attempt.** Both SDKs went on renewing until the bytes expired. A model that tested the change paused three nodes for 45 s, at 20 payments a second. The holds of about 200 abandoned calls then filled the business's share of the gas, and all its relayed Base payments got 429 for as long as those authorizations were valid. That was worse, so it was undone.
 
 **Second fix.** After a call has ended without a verdict, the SDKs renew through `POST /v1/holds`, which differs from that attempt in four ways. It holds only the wallet's funds, not gas. It ends once the cluster, after `valid_until`, has no sealed record of the payment. It ends at the delivery, by any process. And it covers only the earliest 256 payments, because a call that began during the outage cannot have been sealed.
+A model that tested this found that the repetition of an executed payment held its amount again, for 10 minutes. The relay now holds nothing for a payment that it is delivering, a repeated delivery ends the hold, and the SDKs count the bytes' lifetime from the signature (`relay.TestRepetitionOfAnExecutedPaymentHoldsNothing`).
 
 **Still open.** A process that exits renews nothing, as after `cuvane pay`. The relay cannot take over, because it may not read the cluster, and holding every unanswered preflight until its bytes expire would block a wallet for 10 minutes after each crash. `relay.TestHoldOutlastsItsClient` expects that failure.
 

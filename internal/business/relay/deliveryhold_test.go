@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 )
@@ -21,6 +22,7 @@ func TestAmountIsHeldWhileItsPaymentIsSent(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnBothChains(t, func(f *fixture) {
+				must(f.requestPreflight("first", 60*api.Dollar))
 				applyFault(must(f.acceptDelivery(f.signPayment("first", 60*api.Dollar))))
 				f.expectCode(api.ProblemOverloaded, getProblemCode(f.requestPreflight("second", 60*api.Dollar)))
 				f.advanceUntilIdle()
@@ -28,4 +30,47 @@ func TestAmountIsHeldWhileItsPaymentIsSent(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUnfundedDeliveryBlocksNoOtherPayment(t *testing.T) {
+	runOnBothChains(t, func(f *fixture) {
+		must(f.acceptDelivery(f.signPayment("unfunded", 500*api.Dollar)))
+		f.tryAdvancing(minRejectionCount)
+		f.expectCode("", getProblemCode(f.requestPreflight("small", api.Dollar)))
+	})
+}
+
+func TestUsedAuthorizationBlocksNoOtherPayment(t *testing.T) {
+	f := newFixture(t, api.ChainBase)
+	must(f.requestPreflight("executed", 60*api.Dollar))
+	d := must(f.acceptDelivery(f.signPayment("executed", 60*api.Dollar)))
+	for range minRejectionCount {
+		d.recordAttempt(errors.New(`the token reverts with "FiatTokenV2: authorization is used or canceled"`))
+	}
+	if releaseTime := f.holds.getHold(d.getHoldKey()).releaseTime; releaseTime.After(time.Now()) {
+		t.Errorf("the amount is held until %s, expected its release", releaseTime)
+	}
+}
+
+func TestRepetitionOfAnExecutedPaymentHoldsNothing(t *testing.T) {
+	runOnBothChains(t, func(f *fixture) {
+		request, key := f.signPayment("first", 30*api.Dollar), holdKey{f.wallet.Address, "first"}
+		repeatPreflight := func() {
+			f.holds.expireHolds(time.Now().Add(time.Minute))
+			must(f.requestPreflight("first", 30*api.Dollar))
+		}
+		expectNoHold := func(stage string) {
+			if f.holds.expireHolds(time.Now()); f.holds.getActiveHold(key).amount != 0 {
+				f.Errorf("the amount is held again %s", stage)
+			}
+		}
+		d := must(f.acceptDelivery(request))
+		d.recordInclusion("included", 1)
+		repeatPreflight()
+		expectNoHold("before finality")
+		f.expireDelivery(d)
+		repeatPreflight()
+		must(f.acceptDelivery(request))
+		expectNoHold("after the final outcome")
+	})
 }

@@ -73,7 +73,7 @@ func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightReq
 	heldAmount, heldRent := q.holds.sumOtherFunds(key, readAt)
 	heldFees, _ := q.holds.sumOtherFees(account, key)
 	switch err := q.checkBudget(account, fee, heldFees); {
-	case q.holds.getHold(key).isDelivered: // The client repeats a payment that is already signed.
+	case q.openHoldKeys[key] || q.holds.getHold(key).isDelivered: // The client repeats a payment that is already signed.
 		return result, nil
 	case err != nil:
 		return result, err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ const (
 	callTimeout   = 5 * time.Second
 	minRetryDelay = time.Second
 	maxRetryDelay = 30 * time.Second
+	// usedAuthorizationReason is a part of USDC's reason for reverting a transfer that has already executed.
+	usedAuthorizationReason = "authorization is used"
 )
 
 // deliveryRecord is the stored part of a delivery. The fields up to ExpiresAt never change.
@@ -33,6 +36,8 @@ type deliveryRecord struct {
 	Wallet   api.Address `json:"wallet"`
 	// Payment has the time of its acceptance as DecidedAt.
 	Payment api.Payment `json:"payment"`
+	// SentDecidedAt is the time of the signature according to the first sender.
+	SentDecidedAt time.Time `json:"sent_decided_at,omitzero"`
 	// FeePayerSignature is the first signature of a Solana transaction.
 	FeePayerSignature []byte `json:"fee_payer_signature,omitzero"`
 	// ExpiresAt is an estimate. It only schedules checks of the settlement.
@@ -68,6 +73,8 @@ type delivery struct {
 	checkCount, unknownCount    int
 	nextSendAt, nextCheckAt     time.Time
 	isInBatch, isBlockFinalized bool
+	// hasPassedPreflight says that its amount was held when it arrived, so the wallet had the funds for it.
+	hasPassedPreflight bool
 	// These are set while a call for a Solana delivery runs.
 	isSending, isReadingStatus bool
 }
@@ -86,7 +93,9 @@ type queue struct {
 
 	mutex      sync.Mutex
 	deliveries map[api.Hash]*delivery
-	accounts   map[string]*gasAccount
+	// openHoldKeys has the payments of deliveries, for which a repeated preflight holds nothing.
+	openHoldKeys map[holdKey]bool
+	accounts     map[string]*gasAccount
 	// reservedFees sums the gas claims of all deliveries.
 	reservedFees uint64
 	holds        *holdTable
@@ -102,8 +111,8 @@ func loadQueue(chain api.Chain, settings ChainConfig, manifest *cluster.Manifest
 	q := &queue{
 		chain: chain, settings: settings, manifest: manifest, store: store,
 		rpc: chainrpc.NewWithTimeout(settings.RPCURL, callTimeout), historyRPC: chainrpc.New(settings.RPCURL),
-		checkedGroups: make(map[string]bool),
-		balances:      newReadCache[api.Address, uint64](), deliveries: make(map[api.Hash]*delivery), accounts: make(map[string]*gasAccount),
+		checkedGroups: make(map[string]bool), openHoldKeys: make(map[holdKey]bool),
+		balances: newReadCache[api.Address, uint64](), deliveries: make(map[api.Hash]*delivery), accounts: make(map[string]*gasAccount),
 	}
 	q.holds = newHoldTable(q.deleteHoldRecord)
 	if err := q.loadHolds(); err != nil {
@@ -133,7 +142,9 @@ func (q *queue) addDelivery(record deliveryRecord, account *gasAccount) *deliver
 	q.deliveries[d.ID], d.ReservedFee = d, 0
 	q.setReservedFee(d, record.ReservedFee)
 	account.openCount++
-	if held := q.holds.getHold(d.getHoldKey()); held.fee >= d.ReservedFee && held.releaseTime.After(time.Now()) {
+	held := q.holds.getHold(d.getHoldKey())
+	d.hasPassedPreflight, q.openHoldKeys[d.getHoldKey()] = held.releaseTime.After(time.Now()), true
+	if d.hasPassedPreflight && held.fee >= d.ReservedFee {
 		q.setGasClaim(d, d.ReservedFee)
 	}
 	if d.TransactionID == "" {
@@ -155,7 +166,7 @@ func (q *queue) acceptDelivery(request *api.DeliveryRequest) (*delivery, error) 
 		CreatedAt: slices.MinFunc([]time.Time{sent.CreatedAt, now}, time.Time.Compare),
 		// A time that is too early could give a false expiry, so the later of the two clocks counts.
 		DecidedAt: now.Add(min(max(sent.DecidedAt.Sub(now), 0), dayLength)),
-	}}
+	}, SentDecidedAt: sent.DecidedAt}
 	// A result is deleted after retentionDays, and the fee of its payment would then be charged again.
 	rejection := q.broadcaster.checkPayment(&record)
 	if rejection == nil && record.SignedFee > 0 && min(now.Sub(sent.CreatedAt), now.Sub(sent.DecidedAt)) > retentionDays*dayLength {
@@ -206,6 +217,7 @@ func (q *queue) findOrAddDelivery(record deliveryRecord, rejection error) (*deli
 	for day := today; day >= today-retentionDays; day-- {
 		if isFound, err := q.store.readValue(q.formatDayKey(day, "result/"+record.ID.String()), &stored); isFound || err != nil {
 			record.Payment.CreatedAt = stored.CreatedAt
+			q.endPreflightHold(holdKey{record.Wallet, record.Payment.RequestID})
 			return &delivery{deliveryRecord: record, result: stored.Result}, err
 		}
 	}
@@ -267,13 +279,16 @@ func getRetryDelay(failureCount int) time.Duration {
 	return min(minRetryDelay<<min(failureCount/3, 5), maxRetryDelay)
 }
 
-// recordAttempt schedules the next attempt. rejection is nil if the chain accepts the payment. The amount stays held, because
-// a server that lags rejects a payment that can still execute.
+// recordAttempt schedules the next attempt. rejection is nil if the chain accepts the payment. Rejections release the amount, except
+// that of a payment which had its funds and has not executed: a server that lags rejects such a payment too.
 func (d *delivery) recordAttempt(rejection error) {
 	if rejection == nil {
 		d.rejectionCount = 0
 	} else {
 		d.rejection, d.rejectionCount = rejection.Error(), d.rejectionCount+1
+	}
+	if d.rejectionCount >= minRejectionCount && (!d.hasPassedPreflight || strings.Contains(d.rejection, usedAuthorizationReason)) {
+		d.releaseAmount()
 	}
 	d.nextSendAt = time.Now().Add(getRetryDelay(d.rejectionCount))
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -97,6 +98,7 @@ func (q *queue) checkSettlement(ctx context.Context, checker *settlement.Checker
 	if err != nil {
 		return err
 	}
+	transfer.ProbableSignatureTime = cmp.Or(d.SentDecidedAt, d.Payment.CreatedAt)
 	if transfer.TransactionID = includedID; q.chain == api.ChainSolana {
 		transfer.TransactionID = getSolanaTransactionID(d)
 	}
@@ -135,5 +137,6 @@ func (q *queue) recordResult(d *delivery, result api.Settlement, changes changeS
 	d.releaseAmount()
 	d.account.openCount--
 	delete(q.deliveries, d.ID)
+	delete(q.openHoldKeys, d.getHoldKey())
 	changes[q.formatDeliveryKey(d)] = nil
 }

@@ -48,6 +48,13 @@ func (q *queue) extendHold(request *api.PreflightRequest, isAbandoned bool) bool
 	return true
 }
 
+// endPreflightHold releases what the repetition of a payment with a final outcome has held. It requires mutex.
+func (q *queue) endPreflightHold(key holdKey) {
+	if held := q.holds.getActiveHold(key); held.account != nil && !held.isDelivered {
+		q.holds.setHold(key, hold{account: held.account, releaseTime: time.Now(), isDelivered: true, isStored: held.isStored})
+	}
+}
+
 // deleteHoldRecord deletes the record of a hold that has ended, or that a delivery has replaced. It requires mutex.
 func (q *queue) deleteHoldRecord(key holdKey) {
 	q.store.applyChanges(changeSet{q.formatHoldKey(key): nil})

@@ -19,8 +19,10 @@ import (
 const (
 	// concurrentBlockCount bounds the blocks that a scan downloads at once. A full block has several megabytes.
 	concurrentBlockCount = 8
-	maxCachedHeaderCount = 1 << 16
-	maxCachedBlockCount  = 4096
+	// maxSearchedHeaderCount covers the blocks of over two hours.
+	maxSearchedHeaderCount = 20_000
+	maxCachedHeaderCount   = 1 << 16
+	maxCachedBlockCount    = 4096
 )
 
 // The values of getBlock's transactionDetails.
@@ -142,19 +144,21 @@ func (s *blockScanner) selectValidSlots(ctx context.Context, transfer *Transfer,
 	signedSlot := slots[sort.Search(len(slots)-1, func(i int) bool {
 		header, headerError := s.loadHeader(ctx, slots[i])
 		err = cmp.Or(err, headerError)
-		return header.BlockTime >= transfer.Payment.DecidedAt.Unix()
+		return header.BlockTime >= cmp.Or(transfer.ProbableSignatureTime, transfer.Payment.DecidedAt).Unix()
 	})]
 	if err != nil {
 		return nil, err
 	}
 	getDistance := func(slot uint64) uint64 { return max(slot, signedSlot) - min(slot, signedSlot) }
 	byDistance := slices.SortedFunc(slices.Values(slots), func(a, b uint64) int { return cmp.Compare(getDistance(a), getDistance(b)) })
-	blockhashSlot, isFound, err := findSlot(ctx, byDistance, func(ctx context.Context, slot uint64) (bool, error) {
+	blockhashSlot, isFound, err := findSlot(ctx, byDistance[:min(len(slots), maxSearchedHeaderCount)], func(ctx context.Context, slot uint64) (bool, error) {
 		header, err := s.loadHeader(ctx, slot)
 		return err == nil && *header.Blockhash == transfer.blockhash, err
 	})
 	if isFound {
 		slots = slots[slices.Index(slots, blockhashSlot)+1:]
+	} else if err == nil && len(slots) > maxSearchedHeaderCount {
+		err = fmt.Errorf("none of the %d blocks nearest to the signature has blockhash %s: %w", maxSearchedHeaderCount, transfer.blockhash, chainrpc.ErrNoResult)
 	}
 	return slots[:min(len(slots), maxBlockhashAge)], err
 }

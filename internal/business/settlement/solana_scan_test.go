@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	solanachain "github.com/cuvane/cuvane/internal/core/chain/solana"
@@ -59,5 +61,21 @@ func TestUnreadableBlockDoesNotProveExpiry(t *testing.T) {
 				expectOutcome(t, must(NewChecker(t.Context(), manifest, startServer(t, m.methods), "", nil)), payment, solanaTransfer.Wallet, Unknown)
 			})
 		}
+	}
+}
+
+// A relay takes the time of a delivery as DecidedAt.
+func TestLateDeliveryReadsFewBlocks(t *testing.T) {
+	m, payment := newMockSolana(solanaTransfer.Wallet), newPayment(solanaTransfer, must(solanachain.BuildTransfer(solanaTransfer, solanachain.BuildOptions{})), 64)
+	var callCount atomic.Int64
+	m.methods["getBlock"] = func(p []any) any {
+		callCount.Add(1)
+		return m.getBlock(p)
+	}
+	transfer := must(DecodeTransfer(payment, solanaTransfer.Wallet))
+	transfer.ProbableSignatureTime, payment.DecidedAt = payment.DecidedAt, payment.DecidedAt.Add(12*time.Hour)
+	result := must(must(NewChecker(t.Context(), manifest, startServer(t, m.methods), "", nil)).CheckTransfer(t.Context(), transfer))
+	if result.Outcome != Expired || callCount.Load() > 2*maxBlockhashAge {
+		t.Errorf("the result is %+v after %d calls of getBlock, expected expired after at most %d", result, callCount.Load(), 2*maxBlockhashAge)
 	}
 }

@@ -3,6 +3,7 @@ package settlement
 import (
 	"fmt"
 	"iter"
+	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
 	bin "github.com/gagliardetto/binary"
@@ -18,6 +19,8 @@ type Transfer struct {
 	Wallet  api.Address
 	// TransactionID is set if the payment is signed and the wallet pays its fee. A relay sets it to its own transaction.
 	TransactionID string
+	// ProbableSignatureTime, unless it is zero, replaces Payment.DecidedAt as the start of a search. No outcome depends on it.
+	ProbableSignatureTime time.Time
 	// Base is set if the payment is on Base and may have a signature.
 	Base      *evm.ReplayTerms
 	blockhash solana.Hash

@@ -13,13 +13,14 @@ const ABANDONED_CALL_TIMEOUT_MS = 2000;
 /** The earliest holds stay, because a call that began during an outage cannot have been sealed. */
 const MAX_ABANDONED_HOLDS = 256;
 
-/** The hold of a payment whose call has ended before the cluster's verdict. The times are those of `performance.now`. */
+/** The hold of a payment whose call has ended before the cluster's verdict.  */
 export interface AbandonedHold {
   renewHold: HoldRenewal;
   getPayment: (signal: AbortSignal) => Promise<Payment>;
-  /** The cluster seals nothing for the call after this time. */
+  /** The cluster seals nothing for the call after this time of `performance.now`. */
   sealDeadline: number;
-  expiresAt: number;
+  /** How long after their signature the bytes can execute, at most. */
+  lifetimeMs: number;
 }
 
 const abandonedHolds = new Map<string, AbandonedHold>();
@@ -47,18 +48,23 @@ export async function keepFundsHeld(key: string, hold: AbandonedHold): Promise<v
     return;
   }
   abandonedHolds.set(key, hold);
+  let expiresAt = Date.now() + hold.lifetimeMs;
   let status: Payment["status"] | "absent" = "signing";
   for (let hasEnded = false; !hasEnded && (status === "signing" || status === "signed");) {
     // All holds are renewed at the same instants.
     await sleep(HOLD_RENEWAL_INTERVAL_MS - (performance.now() % HOLD_RENEWAL_INTERVAL_MS), undefined, { ref: false });
-    if (abandonedHolds.get(key) !== hold || performance.now() > hold.expiresAt) {
+    if (abandonedHolds.get(key) !== hold || Date.now() > expiresAt) {
       break;
     }
     const signal = AbortSignal.timeout(ABANDONED_CALL_TIMEOUT_MS);
     const renewal = hold.renewHold(signal).then(() => false, isRelayRejection);
     if (status === "signing" && performance.now() > hold.sealDeadline) {
       status = await hold.getPayment(signal).then(
-        (payment) => payment.status,
+        (payment) => {
+          // The call may have repeated a payment that was signed long before.
+          expiresAt = Math.min(expiresAt, Date.parse(payment.decided_at ?? "") + hold.lifetimeMs || Infinity);
+          return payment.status;
+        },
         (error: unknown) => (isProblem(error, "not_found") || isProblem(error, "forbidden") ? "absent" : "signing"),
       );
     }

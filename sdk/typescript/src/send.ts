@@ -115,8 +115,7 @@ export class PaymentSender {
       renewHold: (signal) => this.#callRelay(relay, "/v1/holds", body, signal),
       getPayment: (signal) => wallet.getPayment(requestId, { signal }),
       sealDeadline: performance.now() + PREFLIGHT_LIFETIME_MS + SEAL_MARGIN_MS,
-      expiresAt:
-        performance.now() + (wallet.chain === "solana" ? MAX_BLOCKHASH_LIFETIME_MS : 1000 * DEFAULT_VALIDITY_SECONDS),
+      lifetimeMs: wallet.chain === "solana" ? MAX_BLOCKHASH_LIFETIME_MS : 1000 * DEFAULT_VALIDITY_SECONDS,
     });
   }
 
