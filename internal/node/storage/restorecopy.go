@@ -106,7 +106,7 @@ func (s *Store) importReplica(source *Store, shard cluster.Shard) error {
 	if err := s.QuarantineDamagedShard(shard); err != nil {
 		return err
 	}
-	//guard:effect I8 TestRepairRestoresTheShardsThatOnlyAQuarantinedStoreHas
+	//guard:effect I8 TestRepairRestoresAReplicaThatWasQuarantinedBeforeAVouch
 	stored.IsIncomplete = true // The shard may have replaced its replica.
 	return installation.Commit(stored)
 }
