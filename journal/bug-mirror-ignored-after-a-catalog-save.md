@@ -16,7 +16,7 @@ A model that checked recorded fault runs found it.
 | A mirror is removed | Only after the catalog and the durable state of each log cover its entries, and after a read of the whole segment. A damaged segment keeps its mirror. |
 | A backup or a quarantined copy | It links the mirrors too. |
 
-Repairing old segments in place was not built. Backups share them by hard links, and a write would race with the appends to the newest one.
+Repairing old segments in place was not built. Backups share them by hard links, and a write would race with the appends to the newest one. A scrub [replaces them](bug-mirrored-damage-is-not-reported.md) instead.
 
 **Cost.** Each segment is read once more. Mirrors hold about the last 40 s of the log, and one more segment of 64 MiB for each shard with older unapplied entries. A backup grows by as much. The throughput was not measured again.
 

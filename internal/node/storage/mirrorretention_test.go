@@ -96,6 +96,9 @@ func runMirrorSchedule(t *testing.T, seed uint64) {
 	}
 	replica.checkConsistent(t)
 	crashStore()
+	if found, err := store.VerifyShards(unpacedPass); err != nil || len(found) > 1 || len(found) == 1 && found[0].Part != PartSegment {
+		t.Fatalf("VerifyShards returned %v and error %v, expected at most a replaced segment", found, err)
+	}
 	expectDamage(t, store)
 }
 
@@ -139,4 +142,31 @@ func TestCloneReadsADamagedRecordFromTheMirror(t *testing.T) {
 		t.Errorf("the clone's log is %+v, expected last index 25", state)
 	}
 	mustSucceed(t, clone.Close())
+}
+
+// The first entry is in a full segment, and the second in the one that receives the appends.
+func TestVerifyReportsAndRepairsASegmentThatItsMirrorCovers(t *testing.T) {
+	for _, damagedIndex := range []uint64{2, 80} {
+		fileSystem := vfs.NewMem()
+		store := mustOpen(t, fileSystem, "boot")
+		replica := openReplica(t, store, 0)
+		for index := range uint64(80) {
+			mustSucceed(t, replica.appendEntry(index+1))
+		}
+		for _, path := range listMatches(t, fileSystem, testLogDirectory, segmentSuffix) {
+			data, err := storefs.ReadFile(fileSystem, path)
+			if offset := bytes.Index(data, newEntry(damagedIndex).Data); err == nil && offset >= 0 {
+				editFile(t, fileSystem, path, flipBitAt(uint64(offset)))
+			}
+		}
+		expectDamage(t, store, PartSegment)
+		mustSucceed(t, errors.Join(replica.appendEntry(81), store.Close()))
+		removeMirrors(t, fileSystem)
+		store = mustOpen(t, fileSystem, "boot")
+		expectDamage(t, store)
+		if state := openReplica(t, store, 0).checkConsistent(t); state.BaseIndex != 0 || state.LastIndex != 81 {
+			t.Errorf("damage at index %d: the log is %+v, expected entries 1 to 81", damagedIndex, state)
+		}
+		mustSucceed(t, store.Close())
+	}
 }

@@ -19,8 +19,9 @@ const (
 	PartState   = "state"
 	PartArchive = "archive"
 	PartHistory = "history"
-	// PartCatalog belongs to no shard.
+	// PartCatalog and PartSegment belong to no shard, and have a second copy.
 	PartCatalog = "catalog"
+	PartSegment = "log segment"
 )
 
 // Damage describes a damaged part of one shard's data.
@@ -31,7 +32,7 @@ type Damage struct {
 }
 
 func (d Damage) String() string {
-	if d.Part == PartCatalog {
+	if d.Part == PartCatalog || d.Part == PartSegment {
 		return fmt.Sprintf("%s, now replaced: %v", d.Part, d.Cause)
 	}
 	return fmt.Sprintf("shard %d, %s: %v", d.Shard, d.Part, d.Cause)
@@ -68,14 +69,16 @@ func (s *Store) VerifyShards(pass storefs.Pass) (found []Damage, err error) {
 			found = append(found, Damage{shards[i], PartLog, cause})
 		}
 	}
-	if cause := s.logs.TakeMirroredDamage(); cause != nil {
-		s.options.Logger.Error("reading a damaged log segment from its mirror; check the disk", "error", cause)
+	causes, repairErr := s.logs.RepairMirroredDamage(func(size uint64) error { return s.checkFreeSpace(size, size) })
+	for _, cause := range causes {
+		s.options.Logger.Error("replacing a damaged log segment from its mirror; check the disk", "error", cause)
+		found = append(found, Damage{Part: PartSegment, Cause: cause})
 	}
 	if cause := s.logs.VerifyCatalog(); cause != nil {
 		s.options.Logger.Error("replacing a damaged catalog; check the disk", "error", cause)
 		found = append(found, Damage{Part: PartCatalog, Cause: cause})
 	}
-	return found, cmp.Or(err, s.runExclusive(s.logs.SaveCatalog))
+	return found, cmp.Or(err, repairErr, s.runExclusive(s.logs.SaveCatalog))
 }
 
 // VerifyArchives is VerifyShards for the archives in Options.ArchiveDirectories. It continues after one that cannot be read.

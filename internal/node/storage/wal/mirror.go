@@ -72,7 +72,7 @@ func (r *mirroredReader) readRecord(position uint64) (Record, uint64, error) {
 	if errors.Is(mirrorErr, disk.ErrCorrupt) {
 		return Record{}, 0, err
 	}
-	r.logs.mirroredDamage.Store(&err)
+	r.logs.mirroredDamage.Store(r.start, err)
 	return record, next, mirrorErr
 }
 
@@ -87,14 +87,6 @@ func (r *mirroredReader) closeFiles() {
 	for _, reader := range r.readers {
 		_ = reader.File.Close() // The file was only read.
 	}
-}
-
-// TakeMirroredDamage returns the latest damage of a segment that a read has passed by using its mirror, once.
-func (l *Store) TakeMirroredDamage() error {
-	if damage := l.mirroredDamage.Swap(nil); damage != nil {
-		return *damage
-	}
-	return nil
 }
 
 // restoreMissingSegments links each mirror that has no segment to that segment's name, and sets segmentStarts.

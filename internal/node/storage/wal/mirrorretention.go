@@ -32,7 +32,7 @@ func (l *Store) runMirrorRemover(stopped <-chan struct{}) {
 }
 
 // RemoveUnneededMirrors removes the mirror of each full segment that is intact, and that the saved catalog and all durable states
-// cover. A damaged segment keeps its mirror for as long as it exists.
+// cover. A damaged segment keeps its mirror until RepairMirroredDamage replaces it.
 func (l *Store) RemoveUnneededMirrors() error {
 	l.mutex.Lock()
 	starts := l.segmentStarts[:findSegment(l.segmentStarts, l.savedPosition)+1]

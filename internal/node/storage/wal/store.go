@@ -62,9 +62,9 @@ type Store struct {
 	savedPosition uint64
 	// durableIndexReaders holds the arguments of TrackState.
 	durableIndexReaders map[Generation]func() uint64
-	// mirroredDamage is the result of TakeMirroredDamage, or nil.
-	mirroredDamage atomic.Pointer[error]
-	// damagedSegments has the start of each segment that keeps its mirror for good, as a key.
+	// mirroredDamage maps the start of each segment in which a read has needed the mirror to that error.
+	mirroredDamage sync.Map
+	// damagedSegments has the start of each segment that keeps its mirror until it is replaced, as a key.
 	damagedSegments sync.Map
 	// isCatalogChanged says that Catalog has changed since runCatalogSaver last read this field.
 	isCatalogChanged atomic.Bool
