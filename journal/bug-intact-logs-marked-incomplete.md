@@ -14,4 +14,4 @@
 
 **Tests.** `node.TestTimestampsBehindLogTimeShowWhetherAStateHasAppliedALog`. `node.TestCommittedStateOfEntryVersion2MatchesItsLogBehindLogTime`.
 
-**Still open.** A state of entry version 2 with uncommitted entries behind log time counts as incomplete. `node.TestUncommittedStateOfEntryVersion2MatchesItsLogBehindLogTime` is an expected failure.
+**Still open.** A state of entry version 2 with uncommitted entries behind log time counts as incomplete. Only a replay from index 1 could tell, because the stored hashes are truncated and cover verdicts. That was not built. `node.TestUncommittedStateOfEntryVersion2MatchesItsLogBehindLogTime` is an expected failure.
