@@ -322,7 +322,7 @@ test("an address needs the signatures of three different operators", async (cont
       request,
       edits[proxies.requests.length - 1] ?? ((answer) => selectSignatures(answer, [2, 0, 1])),
     );
-  assert.equal((await agent.openWallet(business, wallet.id)).address, wallet.address);
+  assert.equal((await agent.openWallet(business, wallet.id)).payerAddress, wallet.address);
   assert.equal(proxies.requests.length, edits.length + 1);
 });
 
