@@ -71,3 +71,34 @@ func TestHoldIsRenewedAfterACallHasEndedWithoutAnAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestHoldIsRenewedAfterAFailedDelivery(t *testing.T) {
+	f := newFixture(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	renewals := make(chan api.PreflightRequest, 100)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch request.URL.Path {
+		case "/v1/deliveries":
+			cancel()
+			writer.WriteHeader(http.StatusBadGateway)
+		case "/v1/holds":
+			var renewal api.PreflightRequest
+			_ = api.Decode(must(io.ReadAll(request.Body)), &renewal)
+			renewals <- renewal
+			writer.WriteHeader(http.StatusNotFound)
+		}
+		_, _ = io.WriteString(writer, "{}")
+	}))
+	defer server.Close()
+	if _, err := f.wallet.Send(ctx, "order", newIntent(7), must(client.NewRelay(server.URL))); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatalf("Send = %v, expected ErrOutcomeUnknown", err)
+	}
+	select {
+	case renewal := <-renewals:
+		if renewal.RequestID != "order" || renewal.Intent.Amount != newIntent(7).Amount {
+			t.Errorf("the renewal is %+v, expected the payment's request ID and amount", renewal)
+		}
+	case <-time.After(30 * time.Second):
+		t.Error("the hold has ended without a renewal")
+	}
+}

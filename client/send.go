@@ -61,6 +61,9 @@ func (w *Wallet) Deliver(ctx context.Context, payment *api.Payment, relay *Relay
 		var state api.Settlement
 		switch err := w.callRelay(ctx, relay, "v1/deliveries", &request.Wallet, request, &state); {
 		case err != nil:
+			if last.Outcome == "" { // The relay may not have the payment, and then has only its preflight's hold.
+				w.keepFundsHeld(relay, api.PreflightRequest{RequestID: payment.RequestID, Intent: request.Payment.Intent})
+			}
 			if last.Outcome = api.OutcomeUnknown; ctx.Err() == nil {
 				last.Detail = err.Error()
 			}

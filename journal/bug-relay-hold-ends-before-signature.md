@@ -12,6 +12,7 @@
 
 **Second fix.** After a call has ended without a verdict, the SDKs renew through `POST /v1/holds`, which differs from that attempt in four ways. It holds only the wallet's funds, not gas. It ends once the cluster, after `valid_until`, has no sealed record of the payment. It ends at the delivery, by any process. And it covers only the earliest 256 payments, because a call that began during the outage cannot have been sealed.
 A model that tested this found that the repetition of an executed payment held its amount again, for 10 minutes. The relay now holds nothing for a payment that it is delivering, a repeated delivery ends the hold, and the SDKs count the bytes' lifetime from the signature (`relay.TestRepetitionOfAnExecutedPaymentHoldsNothing`).
+It also found that a call which ended between the signature and the delivery renewed nothing, so a failed delivery now starts the renewals too (`client.TestHoldIsRenewedAfterAFailedDelivery`).
 
 **Still open.** A process that exits renews nothing, as after `cuvane pay`. The relay cannot take over, because it may not read the cluster, and holding every unanswered preflight until its bytes expire would block a wallet for 10 minutes after each crash. `relay.TestHoldOutlastsItsClient` expects that failure.
 

@@ -129,8 +129,15 @@ export class PaymentSender {
     const throwUnknown = (error: unknown): never => {
       throw new OutcomeUnknownError(error, context + getErrorMessage(error));
     };
-    for (;;) {
-      const state = await this.#callRelay<Settlement>(relay, "/v1/deliveries", body, signal).catch(throwUnknown);
+    for (let isAccepted = false; ; isAccepted = true) {
+      const state = await this.#callRelay<Settlement>(relay, "/v1/deliveries", body, signal).catch((error: unknown) => {
+        if (!isAccepted) {
+          // The relay may not have the payment, and then has only its preflight's hold.
+          const { request_id: requestId, intent } = body.payment;
+          this.#keepFundsHeld(relay, requestId, { request_id: requestId, intent });
+        }
+        return throwUnknown(error);
+      });
       switch (state.outcome) {
         case "open": {
           const delayMs = 1000 * (state.retry_after_seconds ?? 0);
