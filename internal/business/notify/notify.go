@@ -85,6 +85,7 @@ func (s *Service) runSubscription(ctx context.Context, endpoint *Endpoint, store
 		needsRestart = (&subscription{
 			Service: s, endpoint: endpoint, replays: replays, logger: s.Logger.With("endpoint", id), transport: newTransport(endpoint, maxConnections),
 			connections:  semaphore.NewWeighted(int64(cmp.Or(maxConnections, math.MaxInt))),
+			retrying:     make(chan struct{}, min(maxRunningRetries, max(cmp.Or(maxConnections, math.MaxInt)/2, 1))),
 			progress:     progressTracker{setCursor: func(cursor api.EventCursor) { store.setCursor(id, cursor) }},
 			pollWarnings: rate.Sometimes{Interval: warningInterval}, deliveryWarnings: rate.Sometimes{Interval: warningInterval},
 		}).run(ctx, cursor)

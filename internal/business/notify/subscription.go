@@ -58,7 +58,7 @@ type subscription struct {
 	replays   *replayFilter
 	// connections has one unit for each connection that transport may open.
 	connections *semaphore.Weighted
-	// Each element of these is a message in that state.
+	// Each element of these is a message in that state. retrying leaves half of connections to first attempts.
 	running, failed, retrying chan struct{}
 	// deferredAt is when the first message was deferred, or nil.
 	deferredAt atomic.Pointer[time.Time]
@@ -69,7 +69,7 @@ type subscription struct {
 // run returns when ctx ends, the endpoint is gone, or the deferred messages are due, which it reports.
 func (s *subscription) run(ctx context.Context, cursor api.EventCursor) (needsRestart bool) {
 	defer s.transport.CloseIdleConnections()
-	s.running, s.failed, s.retrying = make(chan struct{}, maxRunningDeliveries), make(chan struct{}, maxFailedDeliveries), make(chan struct{}, maxRunningRetries)
+	s.running, s.failed = make(chan struct{}, maxRunningDeliveries), make(chan struct{}, maxFailedDeliveries)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	deliveries, ctx := errgroup.WithContext(ctx)
