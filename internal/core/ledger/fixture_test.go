@@ -163,10 +163,16 @@ func verifyFakeSignatures(signatures []*state.RecordedSignature) {
 	}
 }
 
+// RecordLog, unless it is nil, gets each fixture's entries at the end of its test.
+var RecordLog func(t *testing.T, manifest *cluster.Manifest, entries [][]byte)
+
 func newEmptyFixture(t testing.TB, seed uint64) *fixture {
 	f := &fixture{t: t, mirrorDisk: memorydisk.New(), random: rand.New(rand.NewPCG(seed, 0)), now: startTime}
 	f.Ledger, f.mirror = openLedger(memorydisk.New().State(), &f.recorder, 0), openLedger(f.mirrorDisk.State(), &recorder{}, 1)
 	t.Cleanup(func() {
+		if test, isTest := t.(*testing.T); isTest && RecordLog != nil {
+			RecordLog(test, testManifest, f.entries)
+		}
 		if f.mirror != nil && !reflect.DeepEqual(dumpState(f.Ledger), dumpState(f.mirror)) {
 			t.Error("the replicas' stored states differ")
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // storedLog is one line of testdata/version-N-logs.jsonl.zst, which testdata/README.md describes.
@@ -48,7 +49,16 @@ func TestVersion4LogsGiveTheirStates(t *testing.T) {
 	replayStoredLogs(t, "testdata/version-4-logs.jsonl.zst", 265)
 }
 
-func replayStoredLogs(t *testing.T, path string, expectedCount int) {
+// If this test fails, logs of entry version 5 would replay to another state than their replicas have. Until that version is
+// released, an intended change needs new logs: see testdata/README.md.
+func TestVersion5LogsGiveTheirStates(t *testing.T) {
+	if *recordsLogs && logformat.CurrentEntryVersion == logformat.EntryVersion5 {
+		t.Skip("-record-logs replaces these logs")
+	}
+	replayStoredLogs(t, "testdata/version-5-logs.jsonl.zst", 400)
+}
+
+func replayStoredLogs(t *testing.T, path string, minCount int) {
 	file, err := os.Open(path)
 	checkError(t, err)
 	defer file.Close()
@@ -65,19 +75,14 @@ func replayStoredLogs(t *testing.T, path string, expectedCount int) {
 			replayStoredLog(t, &log, true)
 		})
 	}
-	if logCount != expectedCount {
-		t.Errorf("%s has %d logs, expected %d", path, logCount, expectedCount)
+	if logCount < minCount {
+		t.Errorf("%s has %d logs, expected at least %d", path, logCount, minCount)
 	}
 }
 
 // replayStoredLog checks each of log.StateHashes. If restarts is set, it opens the ledger again after each.
 func replayStoredLog(t *testing.T, log *storedLog, restarts bool) {
-	manifest, err := cluster.ParseManifest(log.Manifest)
-	checkError(t, err)
-	config := ledger.Config{
-		Manifest: manifest, Shard: log.Shard, State: memorydisk.New().State(), Observer: ledger.NoObserver{},
-		Chains: map[api.Chain]chain.Chain{api.ChainSolana: solana.New(), api.ChainBase: evm.New(manifest.Base)},
-	}
+	config := log.newConfig(t)
 	replica := log.openReplica(t, config)
 	for i, entry := range log.Entries {
 		index := uint64(i + 1)
@@ -102,10 +107,19 @@ func replayStoredLog(t *testing.T, log *storedLog, restarts bool) {
 		if restarts {
 			replica = log.openReplica(t, config)
 		} else if !log.HasFakeSignatures {
-			if err := audit.VerifyState(manifest, log.Shard, config.State); err != nil {
+			if err := audit.VerifyState(config.Manifest, log.Shard, config.State); err != nil {
 				t.Fatalf("the state after index %d: %v", index, err)
 			}
 		}
+	}
+}
+
+func (log *storedLog) newConfig(t *testing.T) ledger.Config {
+	manifest, err := cluster.ParseManifest(log.Manifest)
+	checkError(t, err)
+	return ledger.Config{
+		Manifest: manifest, Shard: log.Shard, State: memorydisk.New().State(), Observer: ledger.NoObserver{},
+		Chains: map[api.Chain]chain.Chain{api.ChainSolana: solana.New(), api.ChainBase: evm.New(manifest.Base)},
 	}
 }
 
