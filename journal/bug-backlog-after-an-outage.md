@@ -17,4 +17,7 @@ No call waited in a leader's queue, and the leaders held nearly all of the clien
 
 **On local links,** a pause of three nodes for 5 s gave waits of 2.5 to 2.8 s through the Go SDK, with five cores for all nodes. There 10,000 calls did wait in the leaders' queues, beside 4.1 to 4.3 busy cores after the first second.
 
+**In the simulation,** the leader is elected 310 ms after the outage, and each of six payments in a row takes about 300 ms: 77 to reserve, 36 to sign, 76 to seal and 77 for the fork check. No step waits for a timer.
+Ending within 2 s would take one round trip less for each payment, which only the fork check could give.
+
 **Test.** `sim.TestBacklogOfAClientEndsInTimeAfterADistantOperatorReturns` is expected to fail.

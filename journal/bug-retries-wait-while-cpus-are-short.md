@@ -12,6 +12,9 @@
 | A reboot of all five, 40,000 wallets, 3,000 a second through the Go SDK on six cores | 1.06 s from readiness, which took 4 to 5 s | The earlier 8.5 s had HTTP/1.1 clients on the nodes' cores, and was not repeated. |
 | [An operator's replacement](bug-replacement-drops-the-correlation-pool.md) | 4.3 s | Not repeated |
 
-No fix was tried. Serving retries by age would only move the wait to other businesses' new payments.
+Two causes of such waits were not a lack of CPU, and are fixed: [slow disks](bug-late-answers-after-cuts-in-a-row.md) and [a slow fourth operator](bug-slow-fourth-operator-shrinks-the-window.md) shrank the window.
+
+For a real shortage, no fix was tried. The test's deficit is 3,200 payments, or 2 s of work, so only nearly first-in, first-out service of all businesses could pass it. One runaway business would then delay all others by
+1.6 s, which `intake.TestOverloadKeepsTheRateAndEndsAtOnce` forbids at nearly the same load. Serving retries by age would only move the wait to other businesses' new payments.
 
 **Test.** `intake.TestRetriedPaymentIsAnsweredInTimeWhileCPUsAreShort` is expected to fail. It models the shortage, not its sources.

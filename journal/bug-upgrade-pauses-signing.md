@@ -18,5 +18,5 @@ That is no gain, so the procedure stays. Only a node that speaks both protocols 
 On real processes, a drain after the first or the second upgrade, with and without archiving, gave longest waits of 0.5 to 1.3 s. By argument, moves at both the second and the
 third operator still stall an upgrade from 6bd499d. This release's checkpoints [include the missing entries](bug-three-voters-cannot-catch-up.md).
 
-**Test.** `sim.TestUpgradeOfThePeerProtocolDelaysNoPaymentBeyondTheLimit` is expected to fail. It has a restart of 1.5 s and a round trip of 70 ms.
+**Test.** `sim.TestUpgradeOfThePeerProtocolDelaysNoPaymentBeyondTheLimit` is expected to fail. It has a restart of 1.5 s and a round trip of 70 ms. Its payment is answered 1.03 s after the third operator starts, so the rest of its wait has no quorum.
 `sim.TestThreeUpgradedOperatorsSignAfterMovesDuringTheUpgrade` has the two moves, and is expected to fail if the first operator lacks over 1 MiB.
