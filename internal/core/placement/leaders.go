@@ -340,8 +340,21 @@ func (s *ledShard) canTransferTo(view *peers.View, next *voter) bool {
 	// A leader with a bad link keeps timing out at its followers, which then report no leader. They must still
 	// qualify as its successors.
 	isFollowing := status.Leader == s.leader.ID || status.Leader == 0 && s.leader.isTooSlow
-	isHealthy := next.Status.Health <= min(s.leader.Status.Health, peerproto.HealthRecovering)
+	// A recovering successor is better than a good leader whose commits wait for a slow voter.
+	isHealthy := next.Status.Health <= peerproto.HealthRecovering && (next.Status.Health <= s.leader.Status.Health ||
+		!reachesFastQuorum(view, s.leader.Peer, s.id) && reachesFastQuorum(view, next.Peer, s.id))
 	return isFollowing && (isHealthy && !next.load.isDeposed || s.leader.cannotCoordinate())
+}
+
+// reachesFastQuorum reports whether peer hears three voters of shard that are neither slow nor behind.
+func reachesFastQuorum(view *peers.View, peer *peers.Peer, shard cluster.Shard) bool {
+	var count int
+	for _, node := range view.GetShard(shard).Voters {
+		if other := view.GetPeer(node); peer.IsConnectedTo(node) && (other == nil || other.Status.Health < peerproto.HealthSlow) {
+			count++
+		}
+	}
+	return count >= cluster.Threshold
 }
 
 // countReachableVoters omits a starved voter. It falls behind under any leader, and each node hears it at other times.
