@@ -34,3 +34,12 @@ In the others, both commits signed all of `peak` and `base`. At `capacity`, 6bd4
 | | ed6c659 | 2,920 | 17.7, 17.6, 17.4 | 33, 33, 32 | 7,290, 7,360, 7,340 |
 
 The median CPU time of a payment rose by 10 to 13%. `capacity` now overloads this host: ed6c659 shed 32,204, 21,787 and 9,579 calls, and had 256, 54 and 15 violations of P5, with waits of up to 3.0 s. 6bd499d had none of either.
+
+## Entry version 5
+
+c04f5ebe and ac442370 ran alternately, three times each. These are the medians.
+
+| Workload | p99, ms | CPU a payment, µs | Disk bytes a payment |
+| --- | --- | --- | --- |
+| `peak` | 20.0 to 22.0 | 2,662 to 2,772 | 714 to 1,155 |
+| `base` | 21.3 to 23.5 | 6,652 to 7,033 | 964 to 1,462 |
