@@ -11,11 +11,11 @@ import (
 
 func ExampleWallet_Pay() {
 	var (
-		wallet *client.Wallet // from Client.OpenWallet
-		rpcURL string         // of a Solana server
+		wallet       *client.Wallet                          // from Client.OpenWallet
+		getBlockhash func(context.Context) ([32]byte, error) // from a Solana RPC client
 	)
 	intent := api.Intent{Asset: api.AssetUSDC, Payee: payee, Amount: 12*api.Dollar + api.Dollar/2}
-	payment, err := wallet.Pay(context.Background(), "order-17", intent, client.SolanaTransfer{RPCURL: rpcURL})
+	payment, err := wallet.Pay(context.Background(), "order-17", intent, client.SolanaTransfer{GetBlockhash: getBlockhash})
 
 	var refusal *client.RefusedError
 	switch {

@@ -21,7 +21,7 @@ import (
 var payee = must(api.ParseAddress("9xQeWvG816bUx9EPjHmaT23yvVM2ZWbrrpZb9PusVFin"))
 
 // transfer builds different bytes each time, as a new blockhash does.
-var transfer = client.SolanaTransfer{SkipsPayeeCheck: true, GetBlockhash: func(context.Context) (blockhash [32]byte, err error) {
+var transfer = client.SolanaTransfer{GetBlockhash: func(context.Context) (blockhash [32]byte, err error) {
 	_, err = rand.Read(blockhash[:])
 	return blockhash, err
 }}

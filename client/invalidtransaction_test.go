@@ -12,7 +12,7 @@ import (
 	"github.com/cuvane/cuvane/client"
 )
 
-var expensiveTransfer = client.SolanaTransfer{SkipsPayeeCheck: true, GetBlockhash: transfer.GetBlockhash, CreatePayeeAccount: true}
+var expensiveTransfer = client.SolanaTransfer{GetBlockhash: transfer.GetBlockhash, CreatePayeeAccount: true}
 
 func expectInvalidTransaction(t *testing.T, err error, code api.ReasonCode) {
 	t.Helper()
@@ -76,7 +76,7 @@ func TestRevokedAgentRetriesItsOwnBytes(t *testing.T) {
 func TestCancellationDuringBuildSubmitsNothing(t *testing.T) {
 	f := newFixture(t)
 	ctx, cancel := context.WithCancel(t.Context())
-	builder := client.SolanaTransfer{SkipsPayeeCheck: true, GetBlockhash: func(context.Context) ([32]byte, error) {
+	builder := client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) {
 		cancel()
 		return [32]byte{1}, nil
 	}}

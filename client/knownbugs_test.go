@@ -34,6 +34,19 @@ func TestOneNodeCannotHideAFreezeFromARead(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
+func TestBuilderWithOnlyBlockhashesPaysNoReassignedAccount(t *testing.T) {
+	f := newFixture(t)
+	checking := startSolanaServer(t, mainnetGenesisHash, nil, newTokenAccount([32]byte{9}))
+	if _, err := f.wallet.Pay(t.Context(), "order", newIntent(1), checking); !errors.Is(err, client.ErrPayeeIsNoOwner) {
+		t.Fatalf("Pay = %v, expected ErrPayeeIsNoOwner", err)
+	}
+	var violation error
+	if _, err := f.wallet.Pay(t.Context(), "order", newIntent(1), transfer); err == nil {
+		violation = errors.New("the payment to the reassigned account was signed")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
 // The first call's valid_until bounds the bytes' real lifetime.
 func TestAnotherProcessDoesNotRenewFixedBytes(t *testing.T) {
 	f := newFixture(t)

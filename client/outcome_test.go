@@ -15,7 +15,7 @@ import (
 	"github.com/cuvane/cuvane/client"
 )
 
-var failingTransfer = client.SolanaTransfer{SkipsPayeeCheck: true, GetBlockhash: func(context.Context) ([32]byte, error) {
+var failingTransfer = client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) {
 	return [32]byte{}, context.DeadlineExceeded
 }}
 
@@ -147,7 +147,7 @@ func TestWithdrawalReportsItsStoredVerdictInsteadOfInvalidBytes(t *testing.T) {
 	f := newFixture(t)
 	wallet := must(f.admin.OpenWallet(t.Context(), "acme", "travel"))
 	withdrawal := api.Withdrawal{Asset: api.AssetUSDC, Payee: payee, Units: api.NewUnits(1)}
-	builder := client.SolanaTransfer{ComputeUnitLimit: 1 << 20, ComputeUnitPrice: 1 << 40, SkipsPayeeCheck: true, GetBlockhash: func(ctx context.Context) ([32]byte, error) {
+	builder := client.SolanaTransfer{ComputeUnitLimit: 1 << 20, ComputeUnitPrice: 1 << 40, GetBlockhash: func(ctx context.Context) ([32]byte, error) {
 		_, err := wallet.Withdraw(ctx, "exit", withdrawal, transfer) // An earlier submission ends during the build.
 		return [32]byte{1}, err
 	}}

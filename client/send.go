@@ -127,9 +127,8 @@ func (b relayBuilder) BuildTransaction(ctx context.Context, address api.Address,
 		return b.wallet.client.NewBaseAuthorizationBuilder(0).BuildTransaction(ctx, address, requestID, intent)
 	}
 	return SolanaTransfer{
-		GetBlockhash:    func(context.Context) ([32]byte, error) { return plan.Blockhash.Bytes, nil },
-		SkipsPayeeCheck: true, // The preflight has made it.
-		FeePayer:        plan.FeePayer, ComputeUnitLimit: plan.ComputeUnitLimit, ComputeUnitPrice: plan.ComputeUnitPrice,
+		GetBlockhash: func(context.Context) ([32]byte, error) { return plan.Blockhash.Bytes, nil },
+		FeePayer:     plan.FeePayer, ComputeUnitLimit: plan.ComputeUnitLimit, ComputeUnitPrice: plan.ComputeUnitPrice,
 		CreatePayeeAccount: plan.CreatePayeeAccount && b.relay.CreatePayeeAccount, WalletPaysRent: true,
 	}.BuildTransaction(ctx, address, requestID, intent)
 }

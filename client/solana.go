@@ -17,10 +17,8 @@ import (
 type SolanaTransfer struct {
 	// RPCURL names the Solana server that supplies blockhashes, and shows that the payee still owns its token account.
 	RPCURL string
-	// GetBlockhash replaces that server's blockhashes.
+	// GetBlockhash replaces that server's blockhashes. Without RPCURL the builder reads no chain, so the caller checks the payee.
 	GetBlockhash func(ctx context.Context) ([32]byte, error)
-	// SkipsPayeeCheck states that the caller has checked the payee's token account. With GetBlockhash, RPCURL may then be empty.
-	SkipsPayeeCheck bool
 	// FeePayer pays the fee and any rent, and must also sign. The zero value means the wallet.
 	FeePayer api.Address
 	// CreatePayeeAccount creates the payee's USDC account unless it exists. Its rent of 2,039,280
@@ -50,10 +48,7 @@ func (t SolanaTransfer) BuildTransaction(ctx context.Context, wallet api.Address
 	if t.RPCURL == "" && t.GetBlockhash == nil {
 		return nil, errors.New("SolanaTransfer.RPCURL is empty and GetBlockhash is nil")
 	}
-	if !t.SkipsPayeeCheck {
-		if t.RPCURL == "" {
-			return nil, errors.New("RPCURL is empty, so the payee may no longer own the token account that this would pay: set RPCURL, or SkipsPayeeCheck")
-		}
+	if t.RPCURL != "" {
 		if err := server.checkPayee(ctx, network, transfer); err != nil {
 			return nil, err
 		}

@@ -72,14 +72,3 @@ func TestBuilderRejectsAnUnusableServer(t *testing.T) {
 		}
 	}
 }
-
-func TestBuilderWithOnlyBlockhashesPaysNoReassignedAccount(t *testing.T) {
-	f := newFixture(t)
-	_, err := f.wallet.Pay(t.Context(), "order", newIntent(1), client.SolanaTransfer{GetBlockhash: transfer.GetBlockhash})
-	if err == nil || !strings.Contains(err.Error(), "set RPCURL, or SkipsPayeeCheck") || errors.Is(err, client.ErrOutcomeUnknown) {
-		t.Errorf("Pay = %v, expected an error that names RPCURL", err)
-	}
-	if payment, err := f.wallet.GetPayment(t.Context(), "order", 0); err == nil {
-		t.Errorf("the payment is %s, expected none", payment.Status)
-	}
-}

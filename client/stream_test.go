@@ -126,7 +126,7 @@ func TestStreamPassesThroughAReverseProxy(t *testing.T) {
 	if _, isRefused := errors.AsType[*client.RefusedError](err); !isRefused {
 		t.Errorf("Pay = %v, expected a RefusedError", err)
 	}
-	must(p.wallet.Pay(t.Context(), "other-memo", newIntent(1), client.SolanaTransfer{SkipsPayeeCheck: true, GetBlockhash: transfer.GetBlockhash, Memo: "invoice"}))
+	must(p.wallet.Pay(t.Context(), "other-memo", newIntent(1), client.SolanaTransfer{GetBlockhash: transfer.GetBlockhash, Memo: "invoice"}))
 	if count := p.singleCallCount.Load() - singleCallCount; count != 0 {
 		t.Errorf("%d payments were single calls although the stream was open", count)
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestCanceledWithdrawalIsNoUnknownOutcome(t *testing.T) {
 	f := newFixture(t)
-	freezingTransfer := client.SolanaTransfer{SkipsPayeeCheck: true, GetBlockhash: func(ctx context.Context) ([32]byte, error) {
+	freezingTransfer := client.SolanaTransfer{GetBlockhash: func(ctx context.Context) ([32]byte, error) {
 		_, err := f.admin.FreezeWallet(ctx, "acme", "travel")
 		return [32]byte{1}, err
 	}}

@@ -118,8 +118,7 @@ func (c *Client) parseSolanaTerms(r *requirements, version int) (terms, error) {
 	}
 	return terms{
 		builder: client.SolanaTransfer{
-			RPCURL: c.RPCURL, GetBlockhash: c.GetBlockhash, SkipsPayeeCheck: c.SkipsPayeeCheck,
-			FeePayer: feePayer, ComputeUnitLimit: computeUnitLimit, ComputeUnitPrice: computeUnitPrice,
+			RPCURL: c.RPCURL, GetBlockhash: c.GetBlockhash, FeePayer: feePayer, ComputeUnitLimit: computeUnitLimit, ComputeUnitPrice: computeUnitPrice,
 			Memo:      cmp.Or(memo, rand.Text()),  // A random memo keeps the purchase's ID from the seller.
 			OmitsMemo: version == 1 && memo == "", // The facilitator of the package x402 accepts exactly three instructions.
 		},

@@ -23,7 +23,7 @@ func TestOfferWithAnUnusablePayeeIsSkipped(t *testing.T) {
 		fmt.Fprintf(writer, `{"result":{"value":%s}}`, account)
 	}))
 	defer server.Close()
-	m.buyer.RPCURL, m.buyer.SkipsPayeeCheck = server.URL, false
+	m.buyer.RPCURL = server.URL
 	policy := must(m.admin.GetWallet(t.Context(), "acme", "buyer")).Policy
 	policy.Version, policy.Payees = policy.Version+1, append(policy.Payees, must(api.ParseAddress(otherSolanaAddress)))
 	must(m.admin.PutWalletPolicy(t.Context(), "acme", "buyer", policy))

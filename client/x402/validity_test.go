@@ -32,7 +32,7 @@ func TestOfferWhosePayeeLostItsAccountIsNotPayable(t *testing.T) {
 		fmt.Fprintf(writer, `{"result":{"value":{"owner":%q,"data":[%q,"base64"]}}}`, otherSolanaAddress, base64.StdEncoding.EncodeToString(slices.Repeat([]byte{9}, 64)))
 	}))
 	defer server.Close()
-	m.buyer.RPCURL, m.buyer.SkipsPayeeCheck = server.URL, false
+	m.buyer.RPCURL = server.URL
 	if _, err := m.buyReport(Purchase{ID: "order"}); !hasType[*NoPayableOfferError](err) || len(m.payments) > 0 {
 		t.Errorf("Fetch = %v after %d payments, expected a NoPayableOfferError after none", err, len(m.payments))
 	}

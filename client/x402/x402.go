@@ -25,10 +25,9 @@ type Client struct {
 	Wallet *client.Wallet
 	// HTTPClient sends the requests to sellers. Nil means [http.DefaultClient].
 	HTTPClient *http.Client
-	// RPCURL, GetBlockhash and SkipsPayeeCheck are those of [client.SolanaTransfer]. A Solana wallet requires RPCURL, or both others.
-	RPCURL          string
-	GetBlockhash    func(ctx context.Context) ([32]byte, error)
-	SkipsPayeeCheck bool
+	// RPCURL and GetBlockhash are those of [client.SolanaTransfer]. A Solana wallet requires one of them.
+	RPCURL       string
+	GetBlockhash func(ctx context.Context) ([32]byte, error)
 }
 
 // Purchase describes one purchase. Every retry must repeat its ID and Description.

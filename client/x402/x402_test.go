@@ -82,7 +82,7 @@ func newMarket(t testing.TB, chain api.Chain) *market {
 		Version: 1, Agents: []api.Key{agent.PublicKey()}, Payees: []api.Address{must(api.ParseAddress(defaultOffers[chain]["payTo"].(string)))},
 		PerPaymentLimit: 500 * api.Dollar, DailyCap: 1000 * api.Dollar, Approvals: []api.ApprovalTier{{Above: 100 * api.Dollar, Required: 1}},
 	}}}))
-	m.buyer = &Client{Wallet: must(agent.OpenWallet(ctx, "acme", "buyer")), SkipsPayeeCheck: true, GetBlockhash: func(context.Context) (blockhash [32]byte, err error) {
+	m.buyer = &Client{Wallet: must(agent.OpenWallet(ctx, "acme", "buyer")), GetBlockhash: func(context.Context) (blockhash [32]byte, err error) {
 		_, err = rand.Read(blockhash[:])
 		return blockhash, err
 	}}

@@ -22,7 +22,7 @@ const business, walletID = "acme", "travel"
 
 var (
 	payee   = api.Address{Chain: api.ChainSolana, Bytes: client.GenerateKey().Public()}
-	builder = client.SolanaTransfer{SkipsPayeeCheck: true, GetBlockhash: func(context.Context) ([32]byte, error) { return [32]byte{1}, nil }}
+	builder = client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) { return [32]byte{1}, nil }}
 )
 
 func must[T any](value T, err error) T {

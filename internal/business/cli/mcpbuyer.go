@@ -25,9 +25,5 @@ func (s *session) newBuyer(wallet *client.Wallet, privateSellers []string) (*x40
 	if err != nil {
 		getBlockhash = func(context.Context) ([32]byte, error) { return [32]byte{}, err }
 	}
-	rpcURL := s.getRPCURL(api.ChainSolana)
-	return &x402.Client{
-		Wallet: wallet, HTTPClient: mcpserver.NewSellerClient(addresses), RPCURL: rpcURL, GetBlockhash: getBlockhash,
-		SkipsPayeeCheck: rpcURL == "", // Only a development cluster's verifier then has blockhashes.
-	}, nil
+	return &x402.Client{Wallet: wallet, HTTPClient: mcpserver.NewSellerClient(addresses), RPCURL: s.getRPCURL(api.ChainSolana), GetBlockhash: getBlockhash}, nil
 }

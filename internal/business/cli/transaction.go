@@ -91,7 +91,6 @@ func (s *session) selectBuilder(wallet *client.Wallet, solana client.SolanaTrans
 		return s.client.NewBaseAuthorizationBuilder(0), nil
 	}
 	getBlockhash, err := s.selectBlockhashSource()
-	solana.SkipsPayeeCheck = true // payeeCheckingBuilder makes it, except on a development cluster's verifier.
 	if solana.GetBlockhash = getBlockhash; err != nil || s.profile.SolanaRPCURL == "" {
 		return solana, err
 	}

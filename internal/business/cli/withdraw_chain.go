@@ -61,7 +61,6 @@ func (s *session) newServerBuilder(server *chainrpc.Client, walletID string, opt
 	}
 	withdrawal := &options.withdrawal
 	if withdrawal.Payee.Chain == api.ChainSolana {
-		options.solana.SkipsPayeeCheck = true // The command makes it before the vote.
 		options.solana.GetBlockhash = func(ctx context.Context) ([32]byte, error) {
 			if err := s.waitForSolanaWithdrawal(ctx, server, walletID, options); err != nil {
 				return [32]byte{}, err

@@ -32,7 +32,7 @@ func TestWithdrawalWaitsOnlyForAnotherRequestID(t *testing.T) {
 	wallet, err := admin.OpenWallet(ctx, "acme", "travel")
 	checkResult(wallet, err)
 	withdrawal := api.Withdrawal{Asset: api.AssetUSDC, Payee: api.Address{Chain: api.ChainSolana, Bytes: [32]byte{9}}, Units: api.NewUnits(1)}
-	checkResult(wallet.Withdraw(ctx, "first", withdrawal, client.SolanaTransfer{SkipsPayeeCheck: true, GetBlockhash: func(context.Context) ([32]byte, error) { return [32]byte{1}, nil }}))
+	checkResult(wallet.Withdraw(ctx, "first", withdrawal, client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) { return [32]byte{1}, nil }}))
 
 	var pollCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
@@ -54,7 +54,7 @@ func TestWithdrawalWaitsOnlyForAnotherRequestID(t *testing.T) {
 	// Another withdrawal is signed between the two searches of one command.
 	options := &withdrawOptions{requestID: "first"}
 	checkResult(nil, s.waitForSolanaWithdrawal(ctx, chainrpc.New(server.URL), "travel", options))
-	checkResult(wallet.Withdraw(ctx, "third", withdrawal, client.SolanaTransfer{SkipsPayeeCheck: true, GetBlockhash: func(context.Context) ([32]byte, error) { return [32]byte{2}, nil }}))
+	checkResult(wallet.Withdraw(ctx, "third", withdrawal, client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) { return [32]byte{2}, nil }}))
 	checkResult(nil, s.waitForSolanaWithdrawal(ctx, chainrpc.New(server.URL), "travel", options))
 	if count := pollCount.Load(); count != 1 {
 		t.Errorf("the second search made %d polls, expected 1", count)

@@ -85,7 +85,7 @@ func Run(ctx context.Context, binary string, output io.Writer) (err error) {
 func (d *demo) connect(ctx context.Context) (*client.Client, error) {
 	description := d.cluster.Description()
 	d.verifier = chainapi.NewClient(description.VerifierURL)
-	d.builder = client.SolanaTransfer{SkipsPayeeCheck: true, GetBlockhash: d.verifier.GetBlockhash}
+	d.builder = client.SolanaTransfer{GetBlockhash: d.verifier.GetBlockhash}
 	rootCAs, err := client.LoadRootCAs(description.CAFile)
 	if err != nil {
 		return nil, err

@@ -19,7 +19,7 @@ func TestPasskeyProofsOverHTTP(t *testing.T) {
 	defer adminClient.Close()
 	wallet := must(adminClient.WithKey(client.PrivateKey(agent)).OpenWallet(ctx, "acme", "travel"))
 	intent := api.Intent{Asset: api.AssetUSDC, Payee: payee, Amount: 200 * api.Dollar}
-	builder := client.SolanaTransfer{SkipsPayeeCheck: true, GetBlockhash: func(context.Context) ([32]byte, error) { return [32]byte{1}, nil }}
+	builder := client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) { return [32]byte{1}, nil }}
 	expectProblem := func(code api.ProblemCode, detail string) func(any, error) {
 		return func(_ any, err error) {
 			t.Helper()

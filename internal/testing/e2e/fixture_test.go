@@ -36,7 +36,7 @@ const (
 
 var (
 	payee   = api.Address{Chain: api.ChainSolana, Bytes: client.GenerateKey().Public()}
-	builder = client.SolanaTransfer{SkipsPayeeCheck: true, GetBlockhash: func(context.Context) (blockhash [32]byte, err error) {
+	builder = client.SolanaTransfer{GetBlockhash: func(context.Context) (blockhash [32]byte, err error) {
 		_, err = rand.Read(blockhash[:])
 		return blockhash, err
 	}}

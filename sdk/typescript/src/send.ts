@@ -100,7 +100,6 @@ export class PaymentSender {
     const { createTransferBuilder } = await import("./solanatransfer.js"); // Its dependencies are optional.
     return createTransferBuilder({
       getBlockhash: () => plan.blockhash,
-      skipPayeeCheck: true, // The preflight has made it.
       feePayer: plan.fee_payer,
       computeUnitLimit: plan.compute_unit_limit,
       computeUnitPrice: BigInt(plan.compute_unit_price ?? 0),

@@ -54,10 +54,8 @@ const tokenAccounts = new BoundedCache<Promise<ProgramDerivedAddress>>(16_384);
 export interface TransferOptions {
   /** The Solana server that supplies blockhashes, and shows that the payee still owns its token account. */
   rpcUrl?: string;
-  /** Replaces that server's blockhashes. */
+  /** Replaces that server's blockhashes. Without `rpcUrl` the builder reads no chain, so the caller checks the payee. */
   getBlockhash?: () => Blockhash | Promise<Blockhash>;
-  /** States that the caller has checked the payee's token account. With `getBlockhash`, `rpcUrl` may then be absent. */
-  skipPayeeCheck?: boolean;
   /** Pays the fee and any rent, and must also sign; the wallet if absent. */
   feePayer?: Address;
   /** Creates the payee's USDC account unless it exists. Its rent counts toward `max_fee_lamports`. */
@@ -81,7 +79,6 @@ export interface TransferOptions {
 export function createTransferBuilder({
   rpcUrl,
   getBlockhash,
-  skipPayeeCheck = false,
   feePayer,
   createPayeeAccount,
   walletPaysRent,
@@ -98,11 +95,6 @@ export function createTransferBuilder({
   if (fetchBlockhash === undefined) {
     throw new TypeError("rpcUrl and getBlockhash are absent, expected at least one");
   }
-  if (rpc === undefined && !skipPayeeCheck) {
-    throw new TypeError(
-      "rpcUrl is absent, so a payee may no longer own the token account that this would pay: set rpcUrl, or skipPayeeCheck",
-    );
-  }
   return async ({ wallet, requestId, intent, otherAsset }) => {
     const authority = createNoopSigner(address(wallet.address));
     const payer = feePayer === undefined || feePayer === authority.address ? authority : createNoopSigner(feePayer);
@@ -111,7 +103,7 @@ export function createTransferBuilder({
       token: USDC_MINTS[wallet.solanaNetwork],
       units: parseAmount(intent.amount),
     };
-    if (rpc !== undefined && !skipPayeeCheck) {
+    if (rpc !== undefined) {
       const tokenAccount = token === undefined ? undefined : await findTokenAccount(payee, address(token));
       const obstacle = await findPayeeObstacle(
         rpc,

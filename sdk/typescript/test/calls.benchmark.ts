@@ -11,7 +11,7 @@ import { createFixture, PAYEES, SECOND_PAYEES, startCluster } from "./support/cl
 
 const DURATION_MS = 700;
 const builders = {
-  solana: createTransferBuilder({ skipPayeeCheck: true, getBlockhash: () => SECOND_PAYEES.solana as Blockhash }),
+  solana: createTransferBuilder({ getBlockhash: () => SECOND_PAYEES.solana as Blockhash }),
   base: createAuthorizationBuilder(),
 };
 const cluster = await startCluster();

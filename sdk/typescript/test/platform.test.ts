@@ -18,7 +18,7 @@ test("a suspension refuses payments until the platform resumes the business, and
   await platform.suspendBusiness(business, "unpaid");
   await assert.rejects(admin.resumeBusiness(business), { code: "forbidden" });
   assert.equal((await admin.getSuspension(business)).reason, "unpaid");
-  const build = createTransferBuilder({ skipPayeeCheck: true, getBlockhash: () => blockhash(PAYEES.solana) });
+  const build = createTransferBuilder({ getBlockhash: () => blockhash(PAYEES.solana) });
   await assert.rejects(wallet.pay("order-1", intent, build), /business_suspended/);
   await platform.resumeBusiness(business);
   assert.equal((await admin.checkPayment(business, "buyer", { intent })).allowed, true);

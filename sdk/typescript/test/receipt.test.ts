@@ -10,7 +10,7 @@ import { startProxies, type Interceptor, type Proxies, type Reply } from "./supp
 
 const INTENT = { asset: "USDC", payee: PAYEES.solana, amount: "1", description: "two\nlines, ünïcode 💶" } as const;
 const REFUSED_INTENT = { ...INTENT, amount: "1000000" };
-const build = createTransferBuilder({ skipPayeeCheck: true, getBlockhash: () => blockhash(PAYEES.solana) });
+const build = createTransferBuilder({ getBlockhash: () => blockhash(PAYEES.solana) });
 const cluster = await startCluster();
 
 async function createProxiedFixture(context: TestContext): Promise<Fixture & { proxies: Proxies }> {

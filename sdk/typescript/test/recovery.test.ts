@@ -12,7 +12,7 @@ import { createFixture, PACKAGE_DIRECTORY, PAYEES, startCluster } from "./suppor
 import { startProxies } from "./support/proxy.js";
 
 const INTENT = { asset: "USDC", payee: PAYEES.solana, amount: "1" } as const;
-const build = createTransferBuilder({ skipPayeeCheck: true, getBlockhash: () => blockhash(PAYEES.solana) });
+const build = createTransferBuilder({ getBlockhash: () => blockhash(PAYEES.solana) });
 const cluster = await startCluster();
 
 function recoverAllShards(): void {

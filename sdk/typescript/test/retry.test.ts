@@ -30,10 +30,7 @@ import {
 import { startProxies, type ProxiedRequest, type Proxies, type Reply } from "./support/proxy.js";
 
 const INTENT = { asset: "USDC", payee: PAYEES.solana, amount: "1" } as const;
-const builder = createTransferBuilder({
-  skipPayeeCheck: true,
-  getBlockhash: () => getBase58Decoder().decode(randomBytes(32)) as Blockhash,
-});
+const builder = createTransferBuilder({ getBlockhash: () => getBase58Decoder().decode(randomBytes(32)) as Blockhash });
 const cluster = await startCluster();
 
 /** Hedging is off unless `config` sets it, so the order of attempts does not depend on timing. */

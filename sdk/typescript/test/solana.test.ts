@@ -134,7 +134,7 @@ test("after an approval, the signer has a transaction with a fresh blockhash sig
 test("the builder creates a payee's token account if the policy or a fee payer covers the rent", async () => {
   const { solana, wallet } = await createFundedFixture();
   const intent = { asset: "USDC", payee: SECOND_PAYEES.solana, amount: "3" } as const;
-  const options = { skipPayeeCheck: true, getBlockhash: () => solana.svm.latestBlockhash(), createPayeeAccount: true };
+  const options = { getBlockhash: () => solana.svm.latestBlockhash(), createPayeeAccount: true };
   await assert.rejects(
     wallet.pay("order-1", intent, createTransferBuilder(options)),
     /rejects the transaction of payment "[^"]+": fee_limit_exceeded/,
@@ -155,7 +155,6 @@ test("the builder creates a payee's token account if the policy or a fee payer c
   const other = await createFundedFixture({ max_fee_lamports: 2_100_000 });
   const builder = createTransferBuilder({
     ...options,
-    skipPayeeCheck: true,
     getBlockhash: () => other.solana.svm.latestBlockhash(),
     feePayer: address(other.wallet.address),
   });
@@ -182,10 +181,7 @@ test("a foreign mint and another purchase's bytes are named in the error, and le
 test("an abort ends the wait for a builder, and nothing is submitted", { timeout: 30_000 }, async () => {
   const { wallet } = await createFundedFixture();
   const controller = new AbortController();
-  const builder = createTransferBuilder({
-    skipPayeeCheck: true,
-    getBlockhash: () => new Promise(() => controller.abort()),
-  });
+  const builder = createTransferBuilder({ getBlockhash: () => new Promise(() => controller.abort()) });
   await assert.rejects(
     wallet.pay("order-1", { asset: "USDC", payee, amount: "1" }, builder, { signal: controller.signal }),
     { name: "AbortError" },

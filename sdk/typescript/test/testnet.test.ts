@@ -20,7 +20,7 @@ test("a testnet cluster pays on Solana devnet, and not on mainnet", async (conte
   const solana = new LocalSolana("devnet");
   await solana.fundAccount(wallet.address, 5_000_000n);
   await solana.fundAccount(PAYEES.solana, 0n);
-  const builder = createTransferBuilder({ skipPayeeCheck: true, getBlockhash: () => solana.svm.latestBlockhash() });
+  const builder = createTransferBuilder({ getBlockhash: () => solana.svm.latestBlockhash() });
   const payment = await wallet.pay("order-1", { asset: "USDC", payee: PAYEES.solana, amount: "1" }, builder);
   solana.executeTransaction(await getSignedTransaction(wallet, payment));
 

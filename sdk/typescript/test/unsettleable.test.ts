@@ -3,7 +3,7 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { blockhash, type Blockhash } from "@solana/kit";
+import { blockhash } from "@solana/kit";
 import { connect, Relay } from "cuvane";
 import { createTransferBuilder, findUsdcAccount } from "cuvane/solana";
 import * as viem from "cuvane/viem";
@@ -56,16 +56,11 @@ test("a server of another network supplies no blockhash", async (context) => {
   );
 });
 
-test("a builder that cannot check its payees needs skipPayeeCheck", () => {
-  const getBlockhash = (): Blockhash => blockhash(PAYEES.solana);
-  assert.throws(() => createTransferBuilder({ getBlockhash }), { name: "TypeError", message: /set rpcUrl/ });
-});
-
 test("a new call keeps the age of bytes that an earlier call left unsigned", async (context) => {
   const { business, agentConfig } = await createFixture(cluster, "solana");
   const proxies = await startProxies(context, cluster);
   const wallet = await (await connect({ ...agentConfig, urls: proxies.urls })).openWallet(business, "buyer");
-  const builder = createTransferBuilder({ skipPayeeCheck: true, getBlockhash: () => blockhash(SECOND_PAYEES.solana) });
+  const builder = createTransferBuilder({ getBlockhash: () => blockhash(SECOND_PAYEES.solana) });
   const controller = new AbortController();
   proxies.intercept = () => {
     controller.abort();

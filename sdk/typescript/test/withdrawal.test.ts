@@ -50,7 +50,7 @@ for (const [network, token] of [
     const solana = new LocalSolana(network);
     await solana.fundAccount(wallet.address, TOKEN_UNITS);
     await solana.fundAccount(payee, 0n);
-    const build = createTransferBuilder({ skipPayeeCheck: true, getBlockhash: () => solana.svm.latestBlockhash() });
+    const build = createTransferBuilder({ getBlockhash: () => solana.svm.latestBlockhash() });
     for (const [asset, units] of [
       [token, TOKEN_UNITS],
       ["SOL", LAMPORTS],
@@ -143,7 +143,6 @@ test("a builder's error names the authorization, and a withdrawal is no payment 
   );
   const solana = new LocalSolana();
   const build = createTransferBuilder({
-    skipPayeeCheck: true,
     getBlockhash: () => (solana.svm.expireBlockhash(), solana.svm.latestBlockhash()),
   });
   await wallet.withdraw("exit", withdrawal, build);
@@ -156,7 +155,6 @@ test("a freeze that cancels a running withdrawal is no unknown outcome", async (
   const { admin, business } = await createFixture(cluster, "solana");
   const wallet = await admin.openWallet(business, "buyer");
   const build = createTransferBuilder({
-    skipPayeeCheck: true,
     getBlockhash: async () => {
       await admin.freezeWallet(business, "buyer");
       return new LocalSolana().svm.latestBlockhash();
@@ -173,11 +171,7 @@ test("a withdrawal reports its stored verdict instead of invalid bytes", async (
   const wallet = await fixture.admin.openWallet(fixture.business, "buyer");
   const withdrawal = { asset: "USDC", payee, units: "1" };
   const payment = await wallet.withdraw("exit", withdrawal, async () => {
-    await wallet.withdraw(
-      "exit",
-      withdrawal,
-      createTransferBuilder({ skipPayeeCheck: true, getBlockhash: () => blockhash(payee) }),
-    );
+    await wallet.withdraw("exit", withdrawal, createTransferBuilder({ getBlockhash: () => blockhash(payee) }));
     return new Uint8Array([1]);
   });
   assert.equal(payment.status, "signed");

@@ -105,7 +105,6 @@ function createBuilder(rpc: Rpc<SolanaRpcApi>, terms: SellerTerms, abortSignal: 
   const build = createTransferBuilder({
     ...terms,
     getBlockhash: async () => (await rpc.getLatestBlockhash().send({ abortSignal })).value.blockhash,
-    skipPayeeCheck: true, // checkOfferPayee makes it.
     computeUnitLimit: COMPUTE_UNIT_LIMIT,
     computeUnitPrice: 1n,
   });
