@@ -10,6 +10,8 @@
 
 **Rejected, by reading.** Ranking by the reported recovery time alone, with which one dishonest operator could make its own log the source. Three operators' reports must show the recovery, or `--previous` must name it, which an approver with the stored approval demands.
 
-**Cost.** None.
+**Missed cases,** found by a model that tested this fix. Once the source had applied a further recovery, its log no longer showed that it had served, so a plan now records that time. And with only two witnesses the abandoned log still won, so `approve` now refuses until the operators pass `--previous` or leave those reports out.
 
-**Tests.** `sim.TestSecondRecoveryRevivesNoAbandonedLog` and `recovery.TestOnlyAConfirmedRecoverySupersedesALog`.
+**Cost.** One field in a plan. A false report can make `approve` refuse until it is left out.
+
+**Tests.** `sim.TestSecondRecoveryRevivesNoAbandonedLog`, `sim.TestRestartedRecoveryRevivesNoAbandonedLog`, `sim.TestApproveDropsNoRecoveredLogThatOnlyTwoOperatorsKnow` and `recovery.TestOnlyAConfirmedRecoverySupersedesALog`.

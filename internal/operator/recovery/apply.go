@@ -142,9 +142,12 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *appro
 	switch {
 	case stored.IsIncomplete && plan != nil && !isPending:
 		return nil, errors.New("the log is damaged, and the plan is an earlier recovery's: run inspect again on all nodes, and approve the new reports")
-	case isCopy && plan == nil, isUnverifiable, (stored.IsIncomplete || mayMismatchBase) && !p.isLogNeeded(plan):
+	case isCopy && plan == nil, isUnverifiable:
 		result.QuarantinedCount++
 		return func() error { return store.QuarantineShard(shard) }, nil
+	case (stored.IsIncomplete || mayMismatchBase) && !p.isLogNeeded(plan): // It may be the last copy if the source is lost.
+		result.QuarantinedCount++
+		return func() error { return store.QuarantineDamagedShard(shard) }, nil
 	case !isPending && (isCopy || store.Trust() == disk.TrustRestored && !isUnstartedSource):
 		result.LearnerCount++
 		write, err = replica.BuildRejoinWrite(log)

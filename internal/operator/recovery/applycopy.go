@@ -41,7 +41,7 @@ func (p *Participant) prepareImport(store Store, copies []Store, plan Plan, resu
 		}
 		if isStored {
 			result.QuarantinedCount++
-			if err := store.QuarantineShard(plan.Shard); err != nil {
+			if err := store.QuarantineDamagedShard(plan.Shard); err != nil {
 				return err
 			}
 		} else {

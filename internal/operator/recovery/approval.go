@@ -302,6 +302,9 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 		if source, plan.Fork, err = planFork(logs, banned); err != nil {
 			return Plan{}, err
 		}
+		if err := source.checkNotSuperseded(logs); err != nil {
+			return Plan{}, err
+		}
 	}
 	survivors := make([]replica.Survivor, len(logs))
 	for i := range logs {
@@ -325,7 +328,7 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 	}
 	plan.Term, plan.Time, plan.BaseIndex = chosen.Term, chosen.Time, source.BaseIndex
 	plan.HasInexactBaseTerm = !isForked && source.IsIncomplete && source.BaseIndex > 0
-	plan.Origin, plan.HasMissedRecovery = Origin{source.RecoveryTime}, len(missed) > 0
+	plan.Origin, plan.HasMissedRecovery = Origin{source.RecoveryTime, source.servedRecoveryTime}, len(missed) > 0
 	if isForked && plan.HasMissedRecovery {
 		plan.Fork.MayLosePayments = true
 	}

@@ -55,7 +55,7 @@ type side struct {
 	lossRisk int
 	// unreported holds the operators that have no report of their voter on the source's side or on a dropped one.
 	unreported cluster.OperatorSet
-	// supersedingCount counts the logs for which the source's isSupersededBy holds.
+	// supersedingCount counts the confirmed logs for which the source's isSupersededBy holds.
 	supersedingCount int
 }
 
@@ -85,7 +85,7 @@ func evaluateSide(source *Log, logs []Log, banned cluster.OperatorSet) (side, er
 			return side{}, err
 		}
 		operator := log.getNode().Operator()
-		if source.isSupersededBy(log) {
+		if log.isRecoveryConfirmed && source.isSupersededBy(log) {
 			//guard:effect I3 sim.TestSecondRecoveryRevivesNoAbandonedLog
 			result.supersedingCount++
 		}

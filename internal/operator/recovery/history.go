@@ -41,6 +41,8 @@ type PreviousPlan struct {
 // Origin describes the log that a plan continues.
 type Origin struct {
 	RecoveryTime uint64 `json:"epoch_time,omitempty"`
+	// ServedRecoveryTime is the result of findServedRecoveryTime.
+	ServedRecoveryTime uint64 `json:"served_time,omitempty"`
 }
 
 func listReportedPlans(reports []*Report) (plans []PreviousPlan) {

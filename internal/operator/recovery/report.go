@@ -106,7 +106,8 @@ type Log struct {
 
 	// isRestored is that of the log's report.
 	isRestored bool
-	// isRecoveryConfirmed is set by confirmRecoveries.
+	// These are set by confirmRecoveries.
+	servedRecoveryTime  uint64
 	isRecoveryConfirmed bool
 }
 
@@ -153,7 +154,7 @@ func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*S
 	sealBudget := maxForkSealsPerReport
 	for _, shard := range store.ListShards() {
 		maxSealCount := min(max(sealBudget, 0), maxForkSealsPerLog)
-		if mayDropLog(p.node, others[shard]) {
+		if confirmRecoveries(others[shard], earlier, nil); mayDropLog(p.node, others[shard]) {
 			maxSealCount = math.MaxInt
 		}
 		described, err := p.inspectShard(store, shard, others[shard], maxSealCount)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -9,12 +10,14 @@ import (
 // A recovery abandons the other logs of its shard, and their copies may outnumber those of the recovered log by the time of the
 // next one. So the number of operators does not decide between the two.
 
-// confirmRecoveries sets isRecoveryConfirmed of each log whose latest recovery does not rest on the word of dishonest operators.
-// previous holds the plans of the approvals that the approver has passed.
+// confirmRecoveries sets servedRecoveryTime of each log, and isRecoveryConfirmed if that recovery does not rest on the word of
+// dishonest operators. previous holds the plans of the approvals that the approver has passed.
 func confirmRecoveries(logs []Log, reports []*Report, previous []PreviousPlan) {
+	known := append(listReportedPlans(reports), previous...)
 	for i := range logs {
 		log := &logs[i]
-		isItsPlan := func(plan PreviousPlan) bool { return plan.Shard == log.Shard && plan.Time == log.RecoveryTime }
+		log.servedRecoveryTime = log.findServedRecoveryTime(known)
+		isItsPlan := func(plan PreviousPlan) bool { return plan.Shard == log.Shard && plan.Time == log.servedRecoveryTime }
 		var witnesses cluster.OperatorSet
 		for _, report := range reports {
 			if slices.ContainsFunc(report.AppliedPlans, isItsPlan) ||
@@ -27,9 +30,34 @@ func confirmRecoveries(logs []Log, reports []*Report, previous []PreviousPlan) {
 	}
 }
 
+// findServedRecoveryTime returns the time of the latest recovery after which l has had cluster.Threshold voters, or zero.
+func (l *Log) findServedRecoveryTime(plans []PreviousPlan) (servedTime uint64) {
+	if len(l.Voters) >= cluster.Threshold {
+		return l.RecoveryTime
+	}
+	for _, plan := range plans {
+		if plan.Shard == l.Shard && plan.Time == l.RecoveryTime {
+			servedTime = max(servedTime, plan.Origin.ServedRecoveryTime)
+		}
+	}
+	return servedTime
+}
+
 // isSupersededBy reports whether other has served after a recovery that l lacks. Machines that did not know of that recovery
 // may have continued l, which then counts unless other is longer.
 func (l *Log) isSupersededBy(other Log) bool {
-	return other.isRecoveryConfirmed && other.RecoveryTime > l.RecoveryTime && len(other.Voters) >= cluster.Threshold &&
-		(l.CommitTime <= other.RecoveryTime || l.CommitIndex < other.CommitIndex)
+	return other.servedRecoveryTime > l.RecoveryTime && (l.CommitTime <= other.servedRecoveryTime || l.CommitIndex < other.CommitIndex)
+}
+
+// checkNotSuperseded returns an error if the log that a fork's plan keeps may be an abandoned one. Only the operators can tell
+// a recovery that few reports show from an invented one.
+func (l *Log) checkNotSuperseded(logs []Log) error {
+	for _, other := range logs {
+		if !other.isRecoveryConfirmed && l.isSupersededBy(other) {
+			return fmt.Errorf("the plan of shard %d would drop the log of node %s, which claims a recovery at time %d that fewer than three reports show: "+
+				"if operators have applied it, pass its approval with --previous FILE; if that node has invented it, leave its report out",
+				l.Shard, other.getNode(), other.servedRecoveryTime)
+		}
+	}
+	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/operator/recovery"
 )
 
 // recoverWithoutSigners lets operators 3 to 5 sign a payment and refuse refusalCount more, and recovers the
@@ -250,32 +251,37 @@ func TestMoveAfterARecoverySurvivesARestartOfItsTarget(t *testing.T) {
 	}
 }
 
-// Operators 3 to 5 lose the recovered log, and restore their data from before the recovery.
+// restoreAbandonedLogs recovers the shard without a payment of operators 3 to 5, who then restore their data from before that.
+func (r *repeatedRecoveryRun) restoreAbandonedLogs(trust disk.Trust) (first recovery.Plan) {
+	r.nodes[0].kill()
+	r.nodes[1].kill()
+	r.runFor(2 * time.Second)
+	r.pay(r.newValidPayment(), api.StatusSigned)
+	r.runFor(time.Second)
+	r.killAll()
+	images := map[*node]diskImage{}
+	for _, n := range r.nodes[2:] {
+		images[n] = n.storage.disks.clone()
+	}
+	wipeNodes(r.nodes[2:]...)
+	r.monitor.references = nil
+	first, _ = r.applyPlan()
+	r.startInOrder(r.nodes...)
+	r.waitForRecovery(cluster.AllOperators)
+	r.killAll()
+	for n, image := range images {
+		n.storage.disks, n.storage.trust = image, trust
+	}
+	r.monitor.references = nil
+	return first
+}
+
 func TestSecondRecoveryRevivesNoAbandonedLog(t *testing.T) {
 	for name, trust := range map[string]disk.Trust{"machines": disk.TrustUnproven, "backups": disk.TrustRestored} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *scenario) {
-				s.nodes[0].kill()
-				s.nodes[1].kill()
-				s.runFor(2 * time.Second)
-				s.pay(s.newValidPayment(), api.StatusSigned)
-				s.runFor(time.Second)
-				s.killAll()
-				images := map[*node]diskImage{}
-				for _, n := range s.nodes[2:] {
-					images[n] = n.storage.disks.clone()
-				}
-				wipeNodes(s.nodes[2:]...)
-				s.monitor.references = nil
 				r := &repeatedRecoveryRun{scenario: s, dataDirectory: t.TempDir()}
-				first, _ := r.applyPlan()
-				s.startInOrder(s.nodes...)
-				s.waitForRecovery(cluster.AllOperators)
-				s.killAll()
-				for n, image := range images {
-					n.storage.disks, n.storage.trust = image, trust
-				}
-				s.monitor.references = nil
+				first := r.restoreAbandonedLogs(trust)
 				second, source := r.applyPlan()
 				s.require(second.Origin.RecoveryTime == first.Time, "the second recovery continues the log of node %v, which lacks the first", source.id)
 				s.startInOrder(s.nodes...)
@@ -283,4 +289,64 @@ func TestSecondRecoveryRevivesNoAbandonedLog(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only the source applies the second recovery and the third, and the other recovered log is lost.
+func TestRestartedRecoveryRevivesNoAbandonedLog(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		r := &repeatedRecoveryRun{scenario: s, dataDirectory: t.TempDir()}
+		r.restoreAbandonedLogs(disk.TrustRestored)
+		source := s.nodes[0]
+		wipeNodes(s.nodes[1])
+		for range 2 {
+			s.runFor(time.Second)
+			approvals := s.approvePlans(s.inspectNodes(s.inspectNodes(nil), r.appliedApprovals...))
+			must(source.newParticipantAt(r.dataDirectory).ApplyToStore(stoppedStore{source.storage}, nil, approvals))
+			r.appliedApprovals = append(r.appliedApprovals, approvals[0])
+			s.require(approvals[0].Plans[0].GetSourceNode() == source.id, "the plan continues the log of node %v", approvals[0].Plans[0].GetSourceNode())
+		}
+		_, lastSource := r.applyPlan()
+		s.require(lastSource == source, "the last plan continues an abandoned log")
+		s.startInOrder(s.nodes...)
+		s.waitForRecovery(cluster.AllOperators)
+	})
+}
+
+// Operators 3 to 5 have restored their key directories too, so only two reports show the recovery.
+func TestApproveDropsNoRecoveredLogThatOnlyTwoOperatorsKnow(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		r := &repeatedRecoveryRun{scenario: s, dataDirectory: t.TempDir()}
+		first := r.restoreAbandonedLogs(disk.TrustUnproven)
+		reports := s.inspectNodes(s.inspectNodes(nil))
+		_, err := s.nodes[2].newParticipant().Approve(reports, 0)
+		s.require(strings.Contains(fmt.Sprint(err), "--previous"), "Approve = %v, expected a request for the approval", err)
+		second := s.approvePlans(reports, r.appliedApprovals...)[0].Plans[0]
+		s.require(second.Origin.RecoveryTime == first.Time, "the plan continues the log of node %v, which lacks the first recovery", second.GetSourceNode())
+	})
+}
+
+// quarantineRecorder counts the replicas that are quarantined as obsolete.
+type quarantineRecorder struct {
+	stoppedStore
+	droppedCount *int
+}
+
+func (q quarantineRecorder) QuarantineShard(id cluster.Shard) error {
+	*q.droppedCount++
+	return q.stoppedStore.QuarantineShard(id)
+}
+
+func TestApplyKeepsAReplacedReplicaForALaterRecovery(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		lagging, source := s.nodes[0], s.nodes[4]
+		image := lagging.storage.disks.clone()
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		s.rebuildNode(source)
+		s.killAll()
+		wipeNodes(s.nodes[:4]...)
+		lagging.storage.disks, lagging.storage.trust, s.monitor.references = image, disk.TrustRestored, nil
+		store := quarantineRecorder{stoppedStore{lagging.storage}, new(int)}
+		result := must(lagging.newParticipant().ApplyToStore(store, stoppedStore{source.storage}, s.approvePlans(s.inspectNodes(nil))))
+		s.require(result.QuarantinedCount == 1 && *store.droppedCount == 0, "the result is %+v with %d obsolete replicas, expected one that inspect can restore", result, *store.droppedCount)
+	})
 }
