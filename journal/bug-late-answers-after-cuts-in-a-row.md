@@ -27,3 +27,19 @@ a disk that limits the rate would drive the latency to it, and calls would get 5
 
 **Tests.** `sim.TestSlowDisksDoNotShrinkTheWindow`, `intake.TestPaymentLimitRisesBesideSlowDisks`, `intake.TestLogWriteThatGrowsWithTheLoadDelaysNoFreeze` and `peers.TestQuorumWriteDelayIsThatOfTheThirdFastestOperator`.
 `intake.TestPaymentsThatTakeOverASecondAreNotShedBesideIdleCPUs` is expected to fail.
+
+## Later runs
+
+Each had random faults on two operators at a time, 40,800 wallets and 3,000 payments a second, with the nodes and the generator on eight cores of a busy machine. None broke another promise.
+
+| Build | Faults | Longest wait | Late calls | Cause |
+| --- | --- | --- | --- | --- |
+| This fix | Cuts, pauses; restarts at round trips of 70 ms | 1.2; 1.9 s | 0 | |
+| | Wipes and restarts | 4.2 s | 2,223 | [A slow fourth operator](bug-slow-fourth-operator-shrinks-the-window.md) in one of three episodes. Later ones had CPUs 93 to 96% busy. |
+| With that fix | Cuts; wipes; loss at 20 ms; 800 a second on Base | 1.0; 0.7; 1.3; 1.1 s | 0 | |
+| | Slow and hung disks, cuts, restarts | 3.4 s | 414 | [A leader kept a slow quorum](bug-leader-keeps-a-slow-quorum.md). |
+| With that too | Cuts; wipes; 800 a second on Base | 1.1; 0.9; 0.7 s | 0 | |
+| | Pauses and loss at 20 ms | 2.1 s | 4 | A leader lost 30% of its packets while one node was paused and another was catching up after its pause. |
+| | Slow and hung disks, cuts, restarts | 2.8 s | 430 | A disk hung while one node replayed and another was catching up after a cut. Only two were caught up for 1.3 s, and the backlog got 429 with a retry after 1 s. |
+
+The last two are the known issues of faults in a row, and of a backlog after an outage.
