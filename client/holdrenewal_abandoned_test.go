@@ -16,7 +16,7 @@ import (
 
 func TestHoldIsRenewedAfterACallHasEndedWithoutAnAnswer(t *testing.T) {
 	// Four renewals outlast the time in which the cluster can seal the payment.
-	const renewalCount, timeout = 4, time.Minute
+	const renewalCount, holdDuration, timeout = 4, 10 * time.Second, time.Minute
 	for name, isSealed := range map[string]bool{"sealed": true, "never received": false} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -53,7 +53,7 @@ func TestHoldIsRenewedAfterACallHasEndedWithoutAnAnswer(t *testing.T) {
 				for index := range count {
 					select {
 					case <-renewals:
-					case <-time.After(timeout):
+					case <-time.After(holdDuration):
 						t.Fatalf("the hold has ended after %d of %d renewals", index, count)
 					}
 				}

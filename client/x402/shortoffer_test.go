@@ -18,7 +18,9 @@ func TestSellerWithAShortOfferHasAllOfItToSettle(t *testing.T) {
 		must(m.buyReport(Purchase{ID: requestID}))
 		payment := must(m.buyer.Wallet.GetPayment(t.Context(), requestID, 0))
 		validBefore := int64(must(evm.DecodeReplayTerms(payment.Transaction)).Authorization.ValidBefore)
-		if seconds := validBefore - startedAt.Unix() - facilitatorMarginSeconds; seconds < expectedSeconds {
+		// The validity allows one second for the signing. Further seconds depend on the machine's load.
+		signedAt := payment.CreatedAt.Add(-payment.CreatedAt.Sub(startedAt).Truncate(time.Second))
+		if seconds := validBefore - signedAt.Unix() - facilitatorMarginSeconds; seconds < expectedSeconds {
 			t.Errorf("a seller that offers %d s has %d s to settle, expected %d", offeredSeconds, seconds, expectedSeconds)
 		}
 	}

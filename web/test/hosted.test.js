@@ -263,7 +263,10 @@ test("a passkey's freeze outlasts an outage without another prompt", async () =>
   }
   await phone.waitForText("This wallet is frozen");
   assert.equal(callIds.size, 2, "each press of the button has one call ID");
-  assert.ok(JSON.parse(fixture.run("wallet show vendors --json")).freeze_count <= callIds.size);
+  const readFreezeCount = () => JSON.parse(fixture.run("wallet show vendors --json")).freeze_count;
+  // The console's server still repeats the first press.
+  for (const deadline = Date.now() + 60_000; readFreezeCount() < callIds.size && Date.now() < deadline;) await phone.page.waitForTimeout(200);
+  assert.equal(readFreezeCount(), callIds.size);
 });
 
 test("a tier that an admin edits counts only the people whom it names", async () => {

@@ -41,12 +41,12 @@ type storedLog struct {
 
 // If this test fails, logs of entry version 3 would replay to another state than their replicas have.
 func TestVersion3LogsGiveTheirStates(t *testing.T) {
-	replayStoredLogs(t, "testdata/version-3-logs.jsonl.zst", 502)
+	replayReleasedLogs(t, "testdata/version-3-logs.jsonl.zst", 502)
 }
 
 // If this test fails, logs of entry version 4 would replay to another state than their replicas have.
 func TestVersion4LogsGiveTheirStates(t *testing.T) {
-	replayStoredLogs(t, "testdata/version-4-logs.jsonl.zst", 265)
+	replayReleasedLogs(t, "testdata/version-4-logs.jsonl.zst", 265)
 }
 
 // If this test fails, logs of entry version 5 would replay to another state than their replicas have. Until that version is
@@ -55,10 +55,19 @@ func TestVersion5LogsGiveTheirStates(t *testing.T) {
 	if *recordsLogs && logformat.CurrentEntryVersion == logformat.EntryVersion5 {
 		t.Skip("-record-logs replaces these logs")
 	}
-	replayStoredLogs(t, "testdata/version-5-logs.jsonl.zst", 400)
+	if logCount, minCount := replayStoredLogs(t, "testdata/version-5-logs.jsonl.zst"), 590; logCount < minCount {
+		t.Errorf("entry version 5 has %d logs, expected at least %d", logCount, minCount)
+	}
 }
 
-func replayStoredLogs(t *testing.T, path string, minCount int) {
+func replayReleasedLogs(t *testing.T, path string, expectedCount int) {
+	if logCount := replayStoredLogs(t, path); logCount != expectedCount {
+		t.Errorf("%s has %d logs, expected %d", path, logCount, expectedCount)
+	}
+}
+
+// replayStoredLogs returns the number of logs in path.
+func replayStoredLogs(t *testing.T, path string) int {
 	file, err := os.Open(path)
 	checkError(t, err)
 	defer file.Close()
@@ -75,9 +84,7 @@ func replayStoredLogs(t *testing.T, path string, minCount int) {
 			replayStoredLog(t, &log, true)
 		})
 	}
-	if logCount < minCount {
-		t.Errorf("%s has %d logs, expected at least %d", path, logCount, minCount)
-	}
+	return logCount
 }
 
 // replayStoredLog checks each of log.StateHashes. If restarts is set, it opens the ledger again after each.

@@ -8,6 +8,7 @@ import (
 	"hash/fnv"
 	"math/rand/v2"
 	"sync"
+	"strings"
 	"testing"
 	"time"
 
@@ -255,7 +256,9 @@ func (c *testCluster) transmit(route link, data []byte) {
 	receiver := c.nodes[int(route.to.Operator()-1)+5*int(route.to.Number()-1)]
 	c.schedule(arrival-c.now, func() {
 		receiver.call(func(r *Replica) {
-			if err := r.Step(c.now, route.from, data); err != nil && !c.hasDishonestPeers && receiver != c.switchedNode {
+			err := r.Step(c.now, route.from, data)
+			isExpected := receiver == c.switchedNode && strings.Contains(fmt.Sprint(err), "was acknowledged, but it was not")
+			if err != nil && !c.hasDishonestPeers && !isExpected {
 				c.fail("node %v rejected a message of node %v: %v", route.to, route.from, err)
 			}
 		})

@@ -96,7 +96,7 @@ func runMirrorSchedule(t *testing.T, seed uint64) {
 	}
 	replica.checkConsistent(t)
 	crashStore()
-	if found, err := store.VerifyShards(unpacedPass); err != nil || len(found) > 1 || len(found) == 1 && found[0].Part != PartSegment {
+	if found, err := store.VerifyShards(unpacedPass); err != nil || len(found) > 1 || len(found) == 1 && (found[0].Part != PartSegment || !isDamaged) {
 		t.Fatalf("VerifyShards returned %v and error %v, expected at most a replaced segment", found, err)
 	}
 	expectDamage(t, store)

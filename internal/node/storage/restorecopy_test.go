@@ -78,6 +78,9 @@ func TestRepairReadsTheTruncatedEntriesOfAQuarantinedStore(t *testing.T) {
 	f.obtainEntries(0, 1)
 	f.reopenForRecovery()
 	f.requireLog(0, 9, true)
+	if !slices.Contains(f.store.ListShards(), 1) {
+		t.Error("shard 1 is absent, although the quarantined store has it")
+	}
 	var indexes []uint64
 	mustSucceed(t, f.store.VisitTruncatedEntries(0, func(entry disk.Entry) { indexes = append(indexes, entry.Index) }))
 	if len(indexes) != 15 {

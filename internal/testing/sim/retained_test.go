@@ -61,6 +61,16 @@ func TestLaggingOperatorCatchesUpAfterTheRetainedCheckpointsAreUseless(t *testin
 	})
 }
 
+// Operators 3 and 4 stop before a retained checkpoint is renewed.
+func TestLaggingOperatorCatchesUpRightAfterAKeyEpoch(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.rebuildTwoBeyondALaggingOperator()
+		s.submitProposal(s.draftProposal(s.findNewestChain().GetNewest(), "rrrrc"))
+		s.waitForSwitch(1)
+		knownbug.ExpectFailure(t, s.checkLaggingOperatorSignsWithTwoOthers())
+	})
+}
+
 // Each seed restarts one holder at another time of the renewal.
 func TestRetainedCheckpointIsRenewedAfterAKeyEpoch(t *testing.T) {
 	t.Parallel()

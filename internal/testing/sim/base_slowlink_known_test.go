@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+// checkBaseBurstOverSlowLinks sends a burst that the leader's limit admits, over links of 40 Mbit/s.
+func (w *world) checkBaseBurstOverSlowLinks(losesPool bool) error {
+	const burstSize, timePerByte = 400, 200 * time.Nanosecond
+	leader, followers := w.startThreeBaseSigners()
+	if losesPool {
+		followers[0].kill()
+		followers[0].start()
+	}
+	for _, n := range append(followers, leader) {
+		w.limitBandwidth(n, timePerByte)
+	}
+	w.runFor(3 * time.Second)
+	for range min(burstSize, leader.process.set.GetPaymentLimit(api.ChainBase)) {
+		w.completePayment(w.newPayment(w.wallets[0], history.Request{Payee: w.wallets[0].payees[0], Amount: 1}))
+	}
+	if w.runFor(history.MaxWait); !w.arePaymentsFinal() {
+		return errors.New("admitted payments have no answer after 2 s")
+	}
+	return nil
+}
+
+func TestAdmittedBaseBurstIsSignedInTimeOverSlowLinks(t *testing.T) {
+	if isRaceBuild {
+		t.Skip("the burst takes minutes under the race detector")
+	}
+	t.Parallel()
+	t.Run("with a pool", func(t *testing.T) {
+		runScenario(t, 1, func(w *world) { mustSucceed(w.checkBaseBurstOverSlowLinks(false)) })
+	})
+	t.Run("without a pool", func(t *testing.T) {
+		runScenario(t, 1, func(w *world) { knownbug.ExpectFailure(t, w.checkBaseBurstOverSlowLinks(true)) })
+	})
+}
