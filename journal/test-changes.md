@@ -233,3 +233,37 @@ Seven other tests of c04f5ebe no longer exist under their names.
 | `storage.TestArchivedBackupOfUnknownOriginIsRefused` | `TestArchivedBackupOfUnknownOriginIsQuarantined`, `TestInitRefusesAnArchivedBackupOfUnknownOrigin` | As strict, as above |
 | `receipt.test.ts`, a refusal from before a recovery needs no receipt | The same refusal with a failure's receipt | Stricter |
 | `accuracy.test.js`, any approver completes a payment after its tier is lowered | The payment is approved at once, and is signed | As exact, for an outcome that a fix changed |
+
+# Independent check of the tests that changed after ac442370
+
+A further model, which wrote none of these changes, read their diffs. The repaired tests pass without a change of the system.
+
+| Weaker | Repair |
+| --- | --- |
+| `client.TestHoldIsRenewedAfterACallHasEndedWithoutAnAnswer` waited a minute for a renewal, although a hold ends after 10 s. | Each renewal has the earlier 10 s again. |
+| `x402.TestSellerWithAShortOfferHasAllOfItToSettle` measured from before the purchase, so it did not need the second that covers the signing. | It measures from the signature, less the whole seconds that a busy machine took. |
+| The counts of stored logs became minimums, 400 for the 596 logs of entry version 5. | Released versions have exact counts again, and version 5 needs 590. |
+| The replica tests accepted every rejected message at a node that switches machines. | They accept only the heartbeat that names another machine's acknowledgement. |
+| `hosted.test.js` accepted any `freeze_count` up to 2. | It requires one freeze for each press. The second `call_id` follows [a fix](bug-console-freeze-never-ends.md). |
+| `storage.TestMirrorsRemainUntilTheStateIsDurable` accepted a report of damage without any. | It accepts one only after the test has damaged a copy. |
+| `storage.TestRepairRestoresTheShardsThatOnlyAQuarantinedStoreHas` gives the new store 27 entries, not one. | `TestRepairReadsTheTruncatedEntriesOfAQuarantinedStore` requires the other shard after one entry. |
+| The case "key epoch" of the retained checkpoints became a plain test, which left its remainder without one. | `sim.TestLaggingOperatorCatchesUpRightAfterAKeyEpoch` expects that failure. |
+
+| Change | Verdict |
+| --- | --- |
+| The random recoveries expect no comparison for a log whose recovery is hidden (2a1474e7). | Accepted: the model was wrong. In seed 14 at 785cf71a, operator 4 reports no recovery, but its last entry is that recovery's own, with the hash and term that operator 3 has there. |
+| `sim.TestLossOfTheOldNodeBeforeItsHandoverWithTwoOperatorsDown` drops the handover. | Accepted. Its earlier fault is a plain test with 12 seeds and a random delay. It also passed with the earlier fixed delay. |
+| `ledger.TestFreezeStopsTheWithdrawalOfAnotherAdminWithQuorumOne` has three cases. | Stricter: the first is the earlier test. |
+| The expected failures of the relay's share, the intake's flood, the server's bursts, the lone certificate, the paused leader, the superseded node, Solana's backends, the omitted freeze and the missing segments are plain tests. | As strict or stricter, with the same faults. A comparison of heads still needs the segment, which its test requires. |
+| The expected failures of the gas limit, the unconfirmed address, the denied prefix and the fast clock cover less. | Accepted. Each earlier case is a plain test. |
+| `ledger.TestUnattendedPasskeysFreezeOutlastsAnOutage` sends a renewal. | Accepted. It also requires that the expired bytes and a stranger's renewal fail. |
+| `ledger.TestApprovedFreezeAllNeedsItsOperatorsSignatureAndANewApproval` | As strict: a new approval freezes with an old nonce, and a replay still does not. |
+| `e2e.TestStatusVerifiesTheNodesChainAgainstTheCAFile` | As strict. The other node's file now has the root, so only its leaf is unrelated. |
+| `touch.test.js` waits for an enabled button. | As strict: the taps and assertions are unchanged. |
+| `sim.TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit` is skipped under the race detector. | Accepted. CI also runs it unchanged without the detector. |
+| `storage.TestRepairRestoresAQuarantinedStoreUnlessItIsReplaced` finishes the rebuild. | As strict, for a rule that a fix changed. A seeded test covers unfinished rebuilds. |
+| `PayerAddress`, the mock chains' blocks, and the digest of peer protocol 11 | As strict. The released digests are unchanged. |
+| The three repairs of 9e83a91d, and the timeout of ee24f0ca | Accepted. The slow clock, the first retry's limit and the UUIDs are required again. |
+
+The fix 9ba8255f was read too. Equal digests mean that the departing replica lacks every segment that the continuing one lacks, and a damaged object never counts as absent.
+One case was not run: a single matching replica clears its operator, although during a move that operator's other node can have more segments in a local store.
