@@ -9,7 +9,7 @@
 **Fix.** A node's status names them, and the tools take the word of three operators. An epoch, a drain and the list of businesses skip them. `erase` needs `--abandon-lost-shards`, because a backup that is found later needs the old keys.
 `deny-payees list` prints the other shards' list, and then fails with the missing shards.
 
-**What remains.** Shard 0 selects each epoch, so none can start online without it. The platform's changes and its confirmation take effect in the other shards, wait for their timeout, and report the lost one.
+**What remains.** Shard 0 selects each epoch, so none can start online without it (`sim.TestKeyEpochStartsAfterTheLossOfShardZero` expects that failure). The platform's changes and its confirmation take effect in the other shards, wait for their timeout, and report the lost one.
 
 **Cost.** One field in a node's status.
 

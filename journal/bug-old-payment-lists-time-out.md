@@ -15,6 +15,6 @@
 **A slow store** that stayed below its timeout gave 503 too, because one payment takes two reads in a row. Any load now asks all peers after 400 ms, which costs them a read each
 (`history.TestCallsLoadAsksPeersWhileTheOwnStoreIsSlow`).
 
-**Limit.** If every store takes nearly 1 s a read, a call can still get 503. The retry then finds its pages in the cache.
+**Limit.** If every store takes nearly 1 s a read, a call can still get 503. The retry then finds its pages in the cache. `sim.TestOldPaymentIsAnsweredInTimeWhileAllStoresAreSlow` expects that failure.
 
 **Tests.** `ledger.TestLatePageOfEvictedEventsEndsEarlyAndMakesProgress`, `ledger.TestLateSearchForUntilContinuesOnTheNextPage`.

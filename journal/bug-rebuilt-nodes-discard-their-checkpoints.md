@@ -19,7 +19,7 @@ A dishonest operator can replay a certificate from a log that a recovery has dro
 
 **What remains.** The shard still waits for a fourth operator if both nodes have freed the space or archived the later log, or if no fourth ran since the key epoch. No running node then has the entries, or a state with three valid
 signatures. Two signatures cannot suffice, because two dishonest operators could then give the third a forged policy, and sign with it. To keep the copy on a full disk would stop the holder itself.
-`sim.TestLaggingOperatorCatchesUpAfterTheRetainedCheckpointsAreUseless` is an expected failure.
+`sim.TestLaggingOperatorCatchesUpAfterTheRetainedCheckpointsAreUseless` and `sim.TestLaggingOperatorCatchesUpRightAfterAKeyEpoch` are expected failures.
 
 **Tests.** `sim.TestLaggingOperatorCatchesUpAfterOneSignerHasArchived`, `sim.TestThreeUpgradedOperatorsSignAfterMovesDuringTheUpgrade`, `sim.TestRetainedCheckpointOutlastsRestartsAndEndsWithTheOutage`,
 `e2e.TestLaggingOperatorInstallsTheCheckpointThatARebuiltOneRetains`, `checkpoint.TestRetainedCheckpointNeedsThreeSignaturesAndANewerIndex`, `storage.TestRetainedSpoolOutlastsARestartButNoLackOfSpace`.

@@ -245,7 +245,7 @@ A further model, which wrote none of these changes, read their diffs. The repair
 | The counts of stored logs became minimums, 400 for the 596 logs of entry version 5. | Released versions have exact counts again, and version 5 needs 590. |
 | The replica tests accepted every rejected message at a node that switches machines. | They accept only the heartbeat that names another machine's acknowledgement. |
 | `hosted.test.js` accepted any `freeze_count` up to 2. | It requires one freeze for each press. The second `call_id` follows [a fix](bug-console-freeze-never-ends.md). |
-| `storage.TestMirrorsRemainUntilTheStateIsDurable` accepted a report of damage without any. | It accepts one only after the test has damaged a copy. |
+| `storage.TestDamageInOneCopyAtAnyMomentCostsNothing` accepted a report of damage without any. | It accepts one only after the test has damaged a copy. |
 | `storage.TestRepairRestoresTheShardsThatOnlyAQuarantinedStoreHas` gives the new store 27 entries, not one. | `TestRepairReadsTheTruncatedEntriesOfAQuarantinedStore` requires the other shard after one entry. |
 | The case "key epoch" of the retained checkpoints became a plain test, which left its remainder without one. | `sim.TestLaggingOperatorCatchesUpRightAfterAKeyEpoch` expects that failure. |
 
