@@ -54,6 +54,31 @@ func (c *Client) fetchBaseTokenBalance(ctx context.Context, wallet, token api.Ad
 	if err != nil {
 		return balance, err
 	}
+	return decodeTokenBalance(token, result)
+}
+
+// FetchBaseUSDCBalance returns wallet's balance with the number of the block that it is from. It needs Multicall3.
+func (c *Client) FetchBaseUSDCBalance(ctx context.Context, manifest *cluster.Manifest, wallet api.Address) (balance api.Units, block uint64, _ error) {
+	data, err := ContractABI.Pack("aggregate", []ContractCall{{Target: manifest.Base.Token, CallData: slices.Concat(balanceOfSelector, encodeAddress(wallet))}})
+	if err != nil {
+		return balance, 0, err
+	}
+	output, err := Call[hexutil.Bytes](ctx, c, "eth_call", map[string]any{"to": MulticallAddress, "data": hexutil.Bytes(data)}, "latest")
+	if err != nil {
+		return balance, 0, err
+	}
+	var result struct {
+		BlockNumber uint64
+		ReturnData  [][]byte
+	}
+	if err := ContractABI.UnpackIntoInterface(&result, "aggregate", output); err != nil {
+		return balance, 0, fmt.Errorf("decode the result of aggregate: %.200w", err)
+	}
+	balance, err = decodeTokenBalance(evm.New(manifest.Base).GetUSDCAddress(), slices.Concat(result.ReturnData...))
+	return balance, result.BlockNumber, err
+}
+
+func decodeTokenBalance(token api.Address, result []byte) (balance api.Units, _ error) {
 	if len(result) != common.HashLength {
 		return balance, fmt.Errorf("%s is not a token: balanceOf returned %d bytes, expected %d", token, len(result), common.HashLength)
 	}

@@ -11,8 +11,11 @@ import (
 // MulticallAddress is that of Multicall3, which the OP Stack preinstalls.
 var MulticallAddress = common.HexToAddress("0xcA11bde05977b3631167028862bE2a173976CA11")
 
-// ContractABI has the functions of Multicall3 and USDC that submit a batch of authorizations.
+// ContractABI has the functions of Multicall3 and USDC that submit a batch of authorizations, or read at a known block.
 var ContractABI, _ = abi.JSON(strings.NewReader(`[
+	{"type": "function", "name": "aggregate",
+		"inputs": [{"type": "tuple[]", "components": [{"name": "target", "type": "address"}, {"name": "callData", "type": "bytes"}]}],
+		"outputs": [{"name": "blockNumber", "type": "uint64"}, {"name": "returnData", "type": "bytes[]"}]},
 	{"type": "function", "name": "aggregate3",
 		"inputs": [{"type": "tuple[]", "components": [
 			{"name": "target", "type": "address"}, {"name": "allowFailure", "type": "bool"}, {"name": "callData", "type": "bytes"}]}],
@@ -21,7 +24,7 @@ var ContractABI, _ = abi.JSON(strings.NewReader(`[
 		{"type": "address"}, {"type": "address"}, {"type": "uint256"}, {"type": "uint256"}, {"type": "uint256"},
 		{"type": "bytes32"}, {"type": "uint8"}, {"type": "bytes32"}, {"type": "bytes32"}]}]`))
 
-// ContractCall is an argument of aggregate3.
+// ContractCall is an argument of aggregate3, or of aggregate, which ignores AllowFailure.
 type ContractCall struct {
 	Target       common.Address
 	AllowFailure bool

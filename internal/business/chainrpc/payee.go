@@ -29,16 +29,19 @@ func (c *Client) CheckSolanaPayee(ctx context.Context, payee api.Address) error 
 	return err
 }
 
-// FetchTokenAccount returns the zero value if no token account is at address.
-func (c *Client) FetchTokenAccount(ctx context.Context, address chain.Account) (account token.Account, _ error) {
-	info, err := Call[struct{ Value *accountInfo }](ctx, c, "getAccountInfo", solana.PublicKey(address), map[string]any{"encoding": "base64", "commitment": "confirmed"})
+// FetchTokenAccount returns the zero value if no token account is at address. slot is that of the server's answer.
+func (c *Client) FetchTokenAccount(ctx context.Context, address chain.Account) (account token.Account, slot uint64, _ error) {
+	info, err := Call[struct {
+		Context struct{ Slot uint64 }
+		Value   *accountInfo
+	}](ctx, c, "getAccountInfo", solana.PublicKey(address), map[string]any{"encoding": "base64", "commitment": "confirmed"})
 	if err != nil || info.Value == nil || info.Value.Owner != solana.TokenProgramID {
-		return account, err
+		return account, info.Context.Slot, err
 	}
 	if err := account.UnmarshalWithDecoder(bin.NewBinDecoder(info.Value.Data.Content)); err != nil {
-		return token.Account{}, fmt.Errorf("decode token account %s: %w", solana.PublicKey(address), err)
+		return token.Account{}, 0, fmt.Errorf("decode token account %s: %w", solana.PublicKey(address), err)
 	}
-	return account, nil
+	return account, info.Context.Slot, nil
 }
 
 // FetchPayeeAccount is FetchTokenAccount for payee's account of asset, or of USDC if asset is nil. It returns an error unless
@@ -48,7 +51,7 @@ func (c *Client) FetchPayeeAccount(ctx context.Context, network cluster.SolanaNe
 		return token.Account{}, err
 	}
 	address := solanachain.NewForNetwork(network).DeriveAssetAccount(payee, asset)
-	account, err := c.FetchTokenAccount(ctx, address)
+	account, _, err := c.FetchTokenAccount(ctx, address)
 	if account.State != token.Uninitialized {
 		err = solanachain.CheckAccountOwner(payee, address, account.Owner)
 	}

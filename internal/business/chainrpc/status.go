@@ -13,6 +13,7 @@ const MaxConfirmationAge = 90*time.Second + inclusionTimeout
 
 // SignatureStatus describes a Solana transaction that is in a block. Err is nil if it succeeded.
 type SignatureStatus struct {
+	Slot               uint64
 	Err                any
 	ConfirmationStatus string
 }

@@ -78,8 +78,9 @@ func (b *baseBroadcaster) checkNetwork(ctx context.Context) error {
 	return err
 }
 
-func (b *baseBroadcaster) fetchUSDCBalance(ctx context.Context, wallet api.Address) (uint64, error) {
-	return b.fetchSpendableBalance(ctx, wallet, nil)
+func (b *baseBroadcaster) fetchUSDCBalance(ctx context.Context, wallet api.Address) (blockBalance, error) {
+	units, block, err := b.rpc.FetchBaseUSDCBalance(ctx, b.manifest, wallet)
+	return blockBalance{saturateUnits(units), block}, err
 }
 
 func (b *baseBroadcaster) fetchTerms(ctx context.Context) (baseTerms, error) {

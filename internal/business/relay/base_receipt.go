@@ -92,7 +92,7 @@ func (b *baseBroadcaster) finishBatch(ctx context.Context, mined *batch) error {
 	b.minedBatches[mined.Nonce], changes[mined.formatKey()] = &batch{batchRecord: mined.batchRecord}, &mined.batchRecord
 	b.updateDeliveries(b.findDeliveries(content.DeliveryIDs), changes, func(_ int, d *delivery) {
 		if b.chargeFee(d, feeShare, changes); receipt.hasUsedNonce(b.manifest.Base.Token, d) {
-			d.recordInclusion(receipt.TransactionHash.Hex(), uint64(receipt.BlockNumber))
+			b.recordInclusion(d, receipt.TransactionHash.Hex(), uint64(receipt.BlockNumber))
 		}
 	})
 	b.updateDeliveries(mined.deliveries, nil, func(_ int, d *delivery) { d.isInBatch = false })

@@ -9,21 +9,21 @@ import (
 )
 
 func TestAmountIsHeldWhileItsPaymentIsSent(t *testing.T) {
-	for name, applyFault := range map[string]func(d *delivery){
-		"a lagging server rejects it": func(d *delivery) {
+	for name, applyFault := range map[string]func(f *fixture, d *delivery){
+		"a lagging server rejects it": func(_ *fixture, d *delivery) {
 			for range 2 * minRejectionCount {
 				d.recordAttempt(errors.New("Blockhash not found"))
 			}
 		},
-		"its block is dropped": func(d *delivery) {
-			d.recordInclusion("dropped", 1)
+		"its block is dropped": func(f *fixture, d *delivery) {
+			f.recordInclusion(d, "dropped", 1)
 			d.forgetInclusion()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnBothChains(t, func(f *fixture) {
 				must(f.requestPreflight("first", 60*api.Dollar))
-				applyFault(must(f.acceptDelivery(f.signPayment("first", 60*api.Dollar))))
+				applyFault(f, must(f.acceptDelivery(f.signPayment("first", 60*api.Dollar))))
 				f.expectCode(api.ProblemOverloaded, getProblemCode(f.requestPreflight("second", 60*api.Dollar)))
 				f.advanceUntilIdle()
 				f.expectCode("", getProblemCode(f.requestPreflight("third", 40*api.Dollar)))
@@ -65,7 +65,7 @@ func TestRepetitionOfAnExecutedPaymentHoldsNothing(t *testing.T) {
 			}
 		}
 		d := must(f.acceptDelivery(request))
-		d.recordInclusion("included", 1)
+		f.recordInclusion(d, "included", 1)
 		repeatPreflight()
 		expectNoHold("before finality")
 		f.expireDelivery(d)

@@ -35,11 +35,12 @@ func (q *queue) runPreflight(ctx context.Context, request *api.PreflightRequest)
 
 func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightRequest) (result api.PreflightResult, _ error) {
 	wallet, amount := request.Wallet.Address, uint64(request.Intent.Amount)
-	balance, readAt, err := q.balances.getValue(wallet, func(balance uint64) bool { return balance >= amount },
-		func() (uint64, error) { return q.broadcaster.fetchUSDCBalance(ctx, wallet) })
+	read, readAt, err := q.usdcBalances.getValue(wallet, func(read blockBalance) bool { return read.units >= amount },
+		func() (blockBalance, error) { return q.broadcaster.fetchUSDCBalance(ctx, wallet) })
 	if err != nil {
 		return result, err
 	}
+	balance := read.units
 	if balance < amount {
 		return result, newRejection(api.ProblemInsufficientFunds, "wallet %s has %s USDC, and the amount is %s", wallet, api.Amount(balance), request.Intent.Amount)
 	}
@@ -70,6 +71,7 @@ func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightReq
 	}
 	key := holdKey{wallet, request.RequestID}
 	q.holds.expireHolds(time.Now())
+	readAt = q.inclusions.backdateRead(wallet, read.block, readAt)
 	heldAmount, heldRent := q.holds.sumOtherFunds(key, readAt)
 	heldFees, _ := q.holds.sumOtherFees(account, key)
 	switch err := q.checkBudget(account, fee, heldFees); {
@@ -108,13 +110,17 @@ func (d *delivery) releaseAmount() {
 	}
 }
 
+func saturateUnits(units api.Units) uint64 {
+	if !units.Int().IsUint64() {
+		return math.MaxUint64
+	}
+	return units.Int().Uint64()
+}
+
 // fetchSpendableBalance saturates at 64 bits.
 func (q *queue) fetchSpendableBalance(ctx context.Context, owner api.Address, asset *chain.Asset) (uint64, error) {
 	units, err := q.rpc.FetchBalance(ctx, q.manifest, owner, asset)
-	balance, overflows := units.Int().Uint64WithOverflow()
-	if overflows {
-		balance = math.MaxUint64
-	}
+	balance := saturateUnits(units)
 	if owner.Chain == api.ChainSolana && asset.IsNative() {
 		balance -= min(balance, systemAccountRent)
 	}

@@ -45,7 +45,7 @@ type deliveryRecord struct {
 	// ReservedFee counts against the budget. SignedFee is the part of it that the gas key's signatures can cost.
 	ReservedFee uint64 `json:"reserved_fee"`
 	SignedFee   uint64 `json:"signed_fee"`
-	// TransactionID is set while a block, which may not be finalized, has the payment. Block is its number on Base.
+	// TransactionID is set while a block, which may not be finalized, has the payment. Block is its number or slot.
 	TransactionID string `json:"transaction_id,omitzero"`
 	Block         uint64 `json:"block,omitzero"`
 }
@@ -88,8 +88,9 @@ type queue struct {
 	// historyRPC has connections of its own and a longer timeout, for the checks of settlements.
 	rpc, historyRPC *chainrpc.Client
 	broadcaster     broadcaster
-	// balances has the USDC of wallets, and the native coin of the gas account.
-	balances readCache[api.Address, uint64]
+	// balances has the native coin of the gas account.
+	balances     readCache[api.Address, uint64]
+	usdcBalances readCache[api.Address, blockBalance]
 
 	mutex      sync.Mutex
 	deliveries map[api.Hash]*delivery
@@ -99,6 +100,7 @@ type queue struct {
 	// reservedFees sums the gas claims of all deliveries.
 	reservedFees uint64
 	holds        *holdTable
+	inclusions   inclusionLog
 	// checkedGroups has the keys of the groups whose settlements are being checked.
 	checkedGroups map[string]bool
 	outage        outage
@@ -112,6 +114,7 @@ func loadQueue(chain api.Chain, settings ChainConfig, manifest *cluster.Manifest
 		chain: chain, settings: settings, manifest: manifest, store: store,
 		rpc: chainrpc.NewWithTimeout(settings.RPCURL, callTimeout), historyRPC: chainrpc.New(settings.RPCURL),
 		checkedGroups: make(map[string]bool), openHoldKeys: make(map[holdKey]bool),
+		usdcBalances: newReadCache[api.Address, blockBalance](), inclusions: newInclusionLog(),
 		balances: newReadCache[api.Address, uint64](), deliveries: make(map[api.Hash]*delivery), accounts: make(map[string]*gasAccount),
 	}
 	q.holds = newHoldTable(q.deleteHoldRecord)
@@ -149,6 +152,8 @@ func (q *queue) addDelivery(record deliveryRecord, account *gasAccount) *deliver
 	}
 	if d.TransactionID == "" {
 		d.holdAmountUntil(d.ExpiresAt)
+	} else { // Its hold has ended with an earlier process, so no balance from before its block can be corrected.
+		q.inclusions.addInclusion(d.Wallet, d.Block, time.Now().Add(-maxBalanceAge))
 	}
 	return d
 }
@@ -293,7 +298,8 @@ func (d *delivery) recordAttempt(rejection error) {
 	d.nextSendAt = time.Now().Add(getRetryDelay(d.rejectionCount))
 }
 
-func (d *delivery) recordInclusion(transactionID string, block uint64) {
+func (q *queue) recordInclusion(d *delivery, transactionID string, block uint64) {
+	q.inclusions.addInclusion(d.Wallet, block, time.Now())
 	d.TransactionID, d.Block, d.rejectionCount, d.unknownCount, d.nextCheckAt = transactionID, block, 0, 0, time.Time{}
 	d.releaseAmount()
 	d.notifyWaiters()

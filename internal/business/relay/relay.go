@@ -44,7 +44,7 @@ type broadcaster interface {
 	getGasAddress() api.Address
 	// checkNetwork returns an error unless the RPC server serves the cluster's network.
 	checkNetwork(ctx context.Context) error
-	fetchUSDCBalance(ctx context.Context, wallet api.Address) (uint64, error)
+	fetchUSDCBalance(ctx context.Context, wallet api.Address) (blockBalance, error)
 	// planTransfer checks the payee and the fee level. It returns how to build the payment, and the most that it costs.
 	planTransfer(ctx context.Context, request *api.PreflightRequest) (_ api.PreflightResult, fee uint64, _ error)
 	// checkPayment returns an error unless the gas key may pay for record. It sets the record's fees and expiry.

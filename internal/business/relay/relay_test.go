@@ -174,7 +174,7 @@ func TestReorganizationLeavesNoNonceGap(t *testing.T) {
 	delete(base.batches, 0)
 	first.isInBatch = false
 	f.chargeFee(first, 0, changeSet{})
-	first.recordInclusion(f.readDroppedBatch().Hash().Hex(), 1)
+	f.recordInclusion(first, f.readDroppedBatch().Hash().Hex(), 1)
 
 	f.isDropping.Store(false)
 	f.advanceNow()

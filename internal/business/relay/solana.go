@@ -163,9 +163,10 @@ func (b *solanaBroadcaster) readStatuses(ctx context.Context, deliveries []*deli
 		case status == nil:
 			d.forgetInclusion()
 		case status.ConfirmationStatus == "finalized":
+			b.inclusions.addInclusion(d.Wallet, status.Slot, time.Now())
 			b.recordResult(d, settlement.NewExecutionResult(ids[i], status.Err == nil), changes)
 		case status.ConfirmationStatus == "confirmed" && d.TransactionID == "":
-			d.recordInclusion(ids[i], 0)
+			b.recordInclusion(d, ids[i], status.Slot)
 			b.chargeFee(d, d.SignedFee, changes)
 		}
 	})

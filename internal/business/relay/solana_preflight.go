@@ -44,9 +44,9 @@ func checkTokenAccount(owner api.Address, account token.Account, err error) erro
 	return err
 }
 
-func (b *solanaBroadcaster) fetchUSDCBalance(ctx context.Context, wallet api.Address) (uint64, error) {
-	account, err := b.rpc.FetchTokenAccount(ctx, b.network.DeriveAccount(wallet))
-	return account.Amount, checkTokenAccount(wallet, account, err)
+func (b *solanaBroadcaster) fetchUSDCBalance(ctx context.Context, wallet api.Address) (blockBalance, error) {
+	account, slot, err := b.rpc.FetchTokenAccount(ctx, b.network.DeriveAccount(wallet))
+	return blockBalance{account.Amount, slot}, checkTokenAccount(wallet, account, err)
 }
 
 func (b *solanaBroadcaster) hasPayeeAccount(ctx context.Context, payee api.Address) (bool, error) {

@@ -30,11 +30,18 @@ var contractABI, _ = abi.JSON(strings.NewReader(`[
 	{"type": "function", "name": "authorizationState", "inputs": [{"type": "address"}, {"type": "bytes32"}], "outputs": [{"type": "bool"}]},
 	{"type": "function", "name": "transferWithAuthorization", "inputs": [{"type": "address"}, {"type": "address"}, {"type": "uint256"},
 		{"type": "uint256"}, {"type": "uint256"}, {"type": "bytes32"}, {"type": "uint8"}, {"type": "bytes32"}, {"type": "bytes32"}]},
+	{"type": "function", "name": "aggregate",
+		"inputs": [{"type": "tuple[]", "components": [{"name": "target", "type": "address"}, {"name": "input", "type": "bytes"}]}],
+		"outputs": [{"type": "int64"}, {"type": "bytes[]"}]},
 	{"type": "function", "name": "aggregate3",
 		"inputs": [{"type": "tuple[]", "components": [{"name": "target", "type": "address"}, {"name": "mayFail", "type": "bool"}, {"name": "input", "type": "bytes"}]}],
 		"outputs": [{"type": "tuple[]", "components": [{"name": "hasSucceeded", "type": "bool"}, {"name": "output", "type": "bytes"}]}]}]`))
 
 type (
+	aggregatedCall struct {
+		Target common.Address
+		Input  []byte
+	}
 	batchedCall struct {
 		Target  common.Address
 		MayFail bool
@@ -51,7 +58,7 @@ func (n baseNetwork) decodeCall(contract common.Address, input []byte) (*abi.Met
 	if err != nil {
 		return nil, nil, err
 	}
-	if isBatch := method.Name == "aggregate3"; isBatch && contract != multicallAddress || !isBatch && contract != n.token {
+	if isBatch := strings.HasPrefix(method.Name, "aggregate"); isBatch && contract != multicallAddress || !isBatch && contract != n.token {
 		return nil, nil, fmt.Errorf("contract %s has no function %s", contract, method.Name)
 	}
 	arguments, err := method.Inputs.Unpack(input[len(method.ID):])
@@ -92,27 +99,42 @@ func (c *Chain) callContract(p parameters) (any, error) {
 	if call.To == gasPriceOracle {
 		return common.Hash{}, nil
 	}
-	method, arguments, err := c.networks.base.decodeCall(call.To, call.Data)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	output, err := c.simulateCall(call.From, call.To, call.Data)
+	return hexutil.Bytes(output), err
+}
+
+// simulateCall requires mutex.
+func (c *Chain) simulateCall(sender, contract common.Address, input []byte) ([]byte, error) {
+	method, arguments, err := c.networks.base.decodeCall(contract, input)
 	if err != nil {
 		return nil, err
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	var result any
 	switch owner, _ := arguments[0].(common.Address); method.Name {
+	case "aggregate":
+		var outputs [][]byte
+		for _, call := range *abi.ConvertType(arguments[0], new([]aggregatedCall)).(*[]aggregatedCall) {
+			output, err := c.simulateCall(contract, call.Target, call.Input)
+			if err != nil {
+				return nil, err
+			}
+			outputs = append(outputs, output)
+		}
+		return method.Outputs.Pack(getCurrentBlock(), outputs)
 	case "balanceOf":
 		result = uint64(c.balances[convertBaseAddress(owner)])
 	case "transfer":
-		result = arguments[1].(*big.Int).Cmp(new(big.Int).SetUint64(uint64(c.balances[convertBaseAddress(call.From)]))) <= 0
+		result = arguments[1].(*big.Int).Cmp(new(big.Int).SetUint64(uint64(c.balances[convertBaseAddress(sender)]))) <= 0
 	case "authorizationState":
 		result = c.spentNonces[spentNonce{convertBaseAddress(owner), formatAuthorizationNonce(arguments[1].([32]byte))}]
 	default:
-		if result, err = c.simulateBatch(call.To, call.Data); err != nil {
+		if result, err = c.simulateBatch(contract, input); err != nil {
 			return nil, err
 		}
 	}
-	output, err := method.Outputs.Pack(result)
-	return hexutil.Bytes(output), err
+	return method.Outputs.Pack(result)
 }
 
 // simulateBatch checks each authorization by itself, and not its signature. It requires mutex.
