@@ -32,6 +32,47 @@ func TestAmountIsHeldWhileItsPaymentIsSent(t *testing.T) {
 	}
 }
 
+func (d *delivery) recordRejections(reason string) {
+	for range minRejectionCount {
+		d.recordAttempt(errors.New(reason))
+	}
+}
+
+func TestRejectedAmountStaysHeldAfterARestart(t *testing.T) {
+	runOnBothChains(t, func(f *fixture) {
+		must(f.requestPreflight("first", 60*api.Dollar))
+		id := must(f.acceptDelivery(f.signPayment("first", 60*api.Dollar))).ID
+		f.losePower()
+		f.deliveries[id].recordRejections("transfer amount exceeds balance")
+		f.expectCode(api.ProblemOverloaded, getProblemCode(f.requestPreflight("second", 60*api.Dollar)))
+	})
+}
+
+func TestAmountIsHeldAgainOnceItsPaymentIsAccepted(t *testing.T) {
+	runOnBothChains(t, func(f *fixture) {
+		d := must(f.acceptDelivery(f.signPayment("first", 60*api.Dollar)))
+		d.recordRejections("transfer amount exceeds balance")
+		d.recordAttempt(nil)
+		f.expectCode(api.ProblemOverloaded, getProblemCode(f.requestPreflight("second", 60*api.Dollar)))
+	})
+}
+
+func TestUnknownBlockhashKeepsTheHoldOfARecentPaymentWithoutAPreflight(t *testing.T) {
+	f := newFixture(t, api.ChainSolana)
+	must(f.acceptDelivery(f.signPayment("first", 60*api.Dollar))).recordRejections("Transaction simulation failed: Blockhash not found")
+	f.expectCode(api.ProblemOverloaded, getProblemCode(f.requestPreflight("second", 60*api.Dollar)))
+}
+
+func TestRepetitionOfAnExpiredPaymentBlocksNoOtherPayment(t *testing.T) {
+	f := newFixture(t, api.ChainSolana)
+	must(f.requestPreflight("first", 60*api.Dollar))
+	request := f.signPayment("first", 60*api.Dollar)
+	request.Payment.DecidedAt = time.Now().Add(-time.Hour)
+	must(f.acceptDelivery(request)).recordRejections("Transaction simulation failed: Blockhash not found")
+	f.usdcBalances.entries.Purge()
+	f.expectCode("", getProblemCode(f.requestPreflight("second", 60*api.Dollar)))
+}
+
 func TestUnfundedDeliveryBlocksNoOtherPayment(t *testing.T) {
 	runOnBothChains(t, func(f *fixture) {
 		must(f.acceptDelivery(f.signPayment("unfunded", 500*api.Dollar)))

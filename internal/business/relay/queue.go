@@ -14,6 +14,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
+	"github.com/cuvane/cuvane/internal/business/settlement"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
@@ -27,6 +28,8 @@ const (
 	maxRetryDelay = 30 * time.Second
 	// usedAuthorizationReason is a part of USDC's reason for reverting a transfer that has already executed.
 	usedAuthorizationReason = "authorization is used"
+	// unknownBlockhashReason is a part of a Solana server's reason if a blockhash has expired, or is too new for it.
+	unknownBlockhashReason = "Blockhash not found"
 )
 
 // deliveryRecord is the stored part of a delivery. The fields up to ExpiresAt never change.
@@ -38,6 +41,8 @@ type deliveryRecord struct {
 	Payment api.Payment `json:"payment"`
 	// SentDecidedAt is the time of the signature according to the first sender.
 	SentDecidedAt time.Time `json:"sent_decided_at,omitzero"`
+	// HasPassedPreflight says that its amount was held when it arrived, so the wallet had the funds for it.
+	HasPassedPreflight bool `json:"has_passed_preflight,omitzero"`
 	// FeePayerSignature is the first signature of a Solana transaction.
 	FeePayerSignature []byte `json:"fee_payer_signature,omitzero"`
 	// ExpiresAt is an estimate. It only schedules checks of the settlement.
@@ -73,8 +78,6 @@ type delivery struct {
 	checkCount, unknownCount    int
 	nextSendAt, nextCheckAt     time.Time
 	isInBatch, isBlockFinalized bool
-	// hasPassedPreflight says that its amount was held when it arrived, so the wallet had the funds for it.
-	hasPassedPreflight bool
 	// These are set while a call for a Solana delivery runs.
 	isSending, isReadingStatus bool
 }
@@ -87,6 +90,7 @@ type queue struct {
 	store    *store
 	// historyRPC has connections of its own and a longer timeout, for the checks of settlements.
 	rpc, historyRPC *chainrpc.Client
+	blockCache      *settlement.BlockCache
 	broadcaster     broadcaster
 	// balances has the native coin of the gas account.
 	balances     readCache[api.Address, uint64]
@@ -114,7 +118,7 @@ func loadQueue(chain api.Chain, settings ChainConfig, manifest *cluster.Manifest
 		chain: chain, settings: settings, manifest: manifest, store: store,
 		rpc: chainrpc.NewWithTimeout(settings.RPCURL, callTimeout), historyRPC: chainrpc.New(settings.RPCURL),
 		checkedGroups: make(map[string]bool), openHoldKeys: make(map[holdKey]bool),
-		usdcBalances: newReadCache[api.Address, blockBalance](), inclusions: newInclusionLog(),
+		usdcBalances: newReadCache[api.Address, blockBalance](), inclusions: newInclusionLog(), blockCache: settlement.NewBlockCache(),
 		balances: newReadCache[api.Address, uint64](), deliveries: make(map[api.Hash]*delivery), accounts: make(map[string]*gasAccount),
 	}
 	q.holds = newHoldTable(q.deleteHoldRecord)
@@ -146,8 +150,9 @@ func (q *queue) addDelivery(record deliveryRecord, account *gasAccount) *deliver
 	q.setReservedFee(d, record.ReservedFee)
 	account.openCount++
 	held := q.holds.getHold(d.getHoldKey())
-	d.hasPassedPreflight, q.openHoldKeys[d.getHoldKey()] = held.releaseTime.After(time.Now()), true
-	if d.hasPassedPreflight && held.fee >= d.ReservedFee {
+	isHeld := held.releaseTime.After(time.Now())
+	d.HasPassedPreflight, q.openHoldKeys[d.getHoldKey()] = d.HasPassedPreflight || isHeld, true
+	if isHeld && held.fee >= d.ReservedFee {
 		q.setGasClaim(d, d.ReservedFee)
 	}
 	if d.TransactionID == "" {
@@ -284,18 +289,28 @@ func getRetryDelay(failureCount int) time.Duration {
 	return min(minRetryDelay<<min(failureCount/3, 5), maxRetryDelay)
 }
 
-// recordAttempt schedules the next attempt. rejection is nil if the chain accepts the payment. Rejections release the amount, except
-// that of a payment which had its funds and has not executed: a server that lags rejects such a payment too.
+// recordAttempt schedules the next attempt. rejection is nil if the chain accepts the payment.
 func (d *delivery) recordAttempt(rejection error) {
 	if rejection == nil {
+		if d.rejectionCount >= minRejectionCount && d.TransactionID == "" {
+			d.holdAmountUntil(d.ExpiresAt)
+		}
 		d.rejectionCount = 0
 	} else {
 		d.rejection, d.rejectionCount = rejection.Error(), d.rejectionCount+1
 	}
-	if d.rejectionCount >= minRejectionCount && (!d.hasPassedPreflight || strings.Contains(d.rejection, usedAuthorizationReason)) {
+	if d.rejectionCount >= minRejectionCount && !d.mayBeRejectedForLag() {
 		d.releaseAmount()
 	}
 	d.nextSendAt = time.Now().Add(getRetryDelay(d.rejectionCount))
+}
+
+// mayBeRejectedForLag reports whether a server that is current could accept what the latest one has rejected.
+func (d *delivery) mayBeRejectedForLag() bool {
+	if strings.Contains(d.rejection, unknownBlockhashReason) {
+		return time.Since(cmp.Or(d.SentDecidedAt, d.Payment.DecidedAt)) < chainrpc.MaxConfirmationAge
+	}
+	return d.HasPassedPreflight && !strings.Contains(d.rejection, usedAuthorizationReason)
 }
 
 func (q *queue) recordInclusion(d *delivery, transactionID string, block uint64) {

@@ -60,7 +60,7 @@ func (q *queue) checkSettlements(ctx context.Context) error {
 		key := formatGroupKey(d, transactionIDs[d])
 		groups[key] = append(groups[key], d)
 	}
-	checker, checkerError := settlement.NewChainChecker(ctx, q.manifest, q.chain, q.historyRPC)
+	checker, checkerError := settlement.NewChainChecker(ctx, q.manifest, q.chain, q.historyRPC, q.blockCache)
 	var workers errgroup.Group
 	workers.SetLimit(chainrpc.MaxConcurrentCalls / 2)
 	for key, group := range groups {

@@ -8,12 +8,12 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
-// NewChainChecker is like [NewChecker] for one chain, and shares the connections and the rate limit of rpc.
+// NewChainChecker is like [NewChecker] for one chain, and shares the connections and the rate limit of rpc, and the blocks in cache.
 // The result must not get an EIP-1559 transaction.
-func NewChainChecker(ctx context.Context, manifest *cluster.Manifest, chain api.Chain, rpc *chainrpc.Client) (_ *Checker, err error) {
+func NewChainChecker(ctx context.Context, manifest *cluster.Manifest, chain api.Chain, rpc *chainrpc.Client, cache *BlockCache) (_ *Checker, err error) {
 	var checker chainChecker
 	if chain == api.ChainSolana {
-		checker, err = newSolanaChecker(ctx, rpc, manifest.Solana)
+		checker, err = newSolanaChecker(ctx, rpc, manifest.Solana, cache)
 	} else {
 		checker, err = newBaseChecker(ctx, rpc, manifest.Base, nil)
 	}

@@ -63,7 +63,7 @@ type PaymentLister func(walletID string) iter.Seq2[api.Payment, error]
 func NewChecker(ctx context.Context, manifest *cluster.Manifest, solanaURL, baseURL string, listPayments PaymentLister) (_ *Checker, err error) {
 	chains := make(map[api.Chain]chainChecker)
 	if solanaURL != "" {
-		if chains[api.ChainSolana], err = newSolanaChecker(ctx, chainrpc.New(solanaURL), manifest.Solana); err != nil {
+		if chains[api.ChainSolana], err = newSolanaChecker(ctx, chainrpc.New(solanaURL), manifest.Solana, NewBlockCache()); err != nil {
 			return nil, fmt.Errorf("the Solana RPC server: %w", err)
 		}
 	}

@@ -48,12 +48,12 @@ type solanaChecker struct {
 	scanner *blockScanner
 }
 
-func newSolanaChecker(ctx context.Context, rpc *chainrpc.Client, network cluster.SolanaNetwork) (*solanaChecker, error) {
+func newSolanaChecker(ctx context.Context, rpc *chainrpc.Client, network cluster.SolanaNetwork, cache *BlockCache) (*solanaChecker, error) {
 	err := rpc.CheckGenesisHash(ctx, network)
 	if err != nil {
 		return nil, err
 	}
-	c := &solanaChecker{rpc: rpc, chain: solanachain.NewForNetwork(network), histories: make(map[chain.Account]*accountHistory), scanner: newBlockScanner(rpc)}
+	c := &solanaChecker{rpc: rpc, chain: solanachain.NewForNetwork(network), histories: make(map[chain.Account]*accountHistory), scanner: &blockScanner{rpc: rpc, BlockCache: cache}}
 	if c.startSlot, err = chainrpc.Call[uint64](ctx, rpc, "getSlot", solanaOptions{Commitment: "finalized"}); err != nil {
 		return nil, err
 	}

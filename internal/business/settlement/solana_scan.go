@@ -47,19 +47,26 @@ type blockKey struct {
 // blockScanner reads the transactions of blocks. An index by account or by ID can omit a block without a sign, and behind
 // a load balancer no other call shows which blocks that backend has. A block's own answer is complete or an error.
 type blockScanner struct {
-	rpc     *chainrpc.Client
-	headers *lru.Cache[uint64, blockHeader]
+	*BlockCache
+	rpc *chainrpc.Client
 	// mutex is held during a scan, so that the next one finds the blocks that they share in digests.
 	mutex sync.Mutex
+}
+
+// BlockCache has finalized Solana blocks of one network. Checkers may share it, so that a check that follows a failed call
+// reads only the remaining blocks.
+type BlockCache struct {
+	headers *lru.Cache[uint64, blockHeader]
 	// digests has a hash of each transaction's ID or message. A collision only prevents the outcome Expired.
 	digests *lru.Cache[blockKey, []uint64]
 	seed    maphash.Seed
 }
 
-func newBlockScanner(rpc *chainrpc.Client) *blockScanner {
+// NewBlockCache returns an empty cache.
+func NewBlockCache() *BlockCache {
 	headers, _ := lru.New[uint64, blockHeader](maxCachedHeaderCount) // Only a size below 1 is an error.
 	digests, _ := lru.New[blockKey, []uint64](maxCachedBlockCount)
-	return &blockScanner{rpc: rpc, headers: headers, digests: digests, seed: maphash.MakeSeed()}
+	return &BlockCache{headers: headers, digests: digests, seed: maphash.MakeSeed()}
 }
 
 func fetchBlock[T any](ctx context.Context, rpc *chainrpc.Client, key blockKey) (T, error) {
@@ -79,7 +86,9 @@ func (s *blockScanner) loadHeader(ctx context.Context, slot uint64) (blockHeader
 	if header.BlockHeight == nil || header.Blockhash == nil {
 		return header, fmt.Errorf("getBlock returned no blockHeight or no blockhash for slot %d: %w", slot, chainrpc.ErrNoResult)
 	}
-	s.headers.Add(slot, header)
+	if header.BlockTime != 0 { // Another backend may know the time.
+		s.headers.Add(slot, header)
+	}
 	return header, nil
 }
 

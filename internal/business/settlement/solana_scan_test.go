@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/chainrpc"
 	solanachain "github.com/cuvane/cuvane/internal/core/chain/solana"
 )
 
@@ -62,6 +63,25 @@ func TestUnreadableBlockDoesNotProveExpiry(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestScanContinuesAfterAFailedCall(t *testing.T) {
+	m, payment := newMockSolana(solanaTransfer.Wallet), newPayment(solanaTransfer, must(solanachain.BuildTransfer(solanaTransfer, solanachain.BuildOptions{})), 64)
+	const failureInterval = 100
+	var callCount atomic.Int64
+	m.methods["getBlock"] = func(p []any) any {
+		if callCount.Add(1)%failureInterval == 0 {
+			return errors.New("internal error")
+		}
+		return m.getBlock(p)
+	}
+	rpc, cache, transfer := chainrpc.New(startServer(t, m.methods)), NewBlockCache(), must(DecodeTransfer(payment, solanaTransfer.Wallet))
+	for range 4 * maxBlockhashAge / failureInterval {
+		if must(must(NewChainChecker(t.Context(), manifest, api.ChainSolana, rpc, cache)).CheckTransfer(t.Context(), transfer)).Outcome == Expired {
+			return
+		}
+	}
+	t.Errorf("no check gave expired in %d calls of getBlock", callCount.Load())
 }
 
 // A relay takes the time of a delivery as DecidedAt.
