@@ -14,7 +14,7 @@
 
 **The console** gave up after 4 s. Later its page repeated the freeze, but only while it was open, and a passkey had to confirm it again every 4.5 minutes.
 
-- The console's server now repeats an unanswered freeze for up to 24 hours. It does so only for keys whose role the cluster has confirmed to it, and for 100 freezes of each, because anyone can make a passkey.
+- The console's server now repeats an unanswered freeze for up to 24 hours. It does so for 100 freezes of each key whose role the cluster has confirmed to it. All other keys share 100, because anyone can make a passkey. At first they had none, so a server that had restarted during an outage repeated nothing, as a model found by reading (`console.TestKeysOfUnknownRoleShareTheirRetries`).
 - The `call_id` is an Ed25519 key, so a passkey's assertion names that key. From entry version 5 the key's signature of a later timestamp renews the assertion (`rule.FreezeRenewalProofs`). The first three minutes use the plain assertion, which entry version 4 accepts too.
 
 **Rejected.** A longer validity of the assertion itself. Rejections would have to be stored for as long, which lets a stranger fill their table. A renewal is an ordinary request of 5 minutes, and nobody who has only seen it can make another.

@@ -32,13 +32,15 @@ type freezeRetrier struct {
 	mutex sync.Mutex
 	// activeByCaller has only keys whose role the cluster has confirmed, because anyone can make a passkey.
 	activeByCaller *lru.Cache[api.Key, map[freezeCall]bool]
+	// activeOfUnknownCallers is shared by all other keys. After a restart during an outage, no role can be confirmed.
+	activeOfUnknownCallers map[freezeCall]bool
 }
 
 type freezeCall struct{ business, wallet, id string }
 
 func newFreezeRetrier(ctx context.Context) *freezeRetrier {
 	cache, _ := lru.New[api.Key, map[freezeCall]bool](maxKnownCallers) // It fails only without a positive size.
-	return &freezeRetrier{ctx: ctx, activeByCaller: cache}
+	return &freezeRetrier{ctx: ctx, activeByCaller: cache, activeOfUnknownCallers: make(map[freezeCall]bool)}
 }
 
 func (r *freezeRetrier) addCaller(key api.Key) {
@@ -50,7 +52,11 @@ func (r *freezeRetrier) sendFreeze(ctx context.Context, key api.Key, call freeze
 	err := send(ctx)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if active, isKnown := r.activeByCaller.Get(key); isKnown && lacksVerdict(err) && !active[call] && len(active) < maxRetriesPerCaller {
+	active, isKnown := r.activeByCaller.Get(key)
+	if !isKnown {
+		active = r.activeOfUnknownCallers
+	}
+	if lacksVerdict(err) && !active[call] && len(active) < maxRetriesPerCaller {
 		active[call] = true
 		go func() {
 			r.repeatFreeze(send)

@@ -34,7 +34,7 @@ func TestFreezeIsRepeatedAfterItsPageHasClosed(t *testing.T) {
 		"outage beyond limit":  {admin, passkey.MaxRenewalAge + time.Minute, unanswered, 1, 0},
 		"rejection":            {admin, time.Minute, api.NewProblem(api.ProblemForbidden, "no role"), 1, 0},
 		"missing assertion":    {admin, time.Minute, &challengeError{}, 1, 0},
-		"key without any role": {stranger, time.Minute, unanswered, 1, 0},
+		"keys of unknown role": {stranger, time.Minute, unanswered, maxRetriesPerCaller + 1, maxRetriesPerCaller},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			retrier, outageEnd := newFreezeRetrier(t.Context()), time.Now().Add(test.outage)
@@ -60,6 +60,29 @@ func TestFreezeIsRepeatedAfterItsPageHasClosed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKeysOfUnknownRoleShareTheirRetries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		retrier, admin, outageEnd := newFreezeRetrier(t.Context()), api.Key{255, 255}, time.Now().Add(time.Minute)
+		retrier.addCaller(admin)
+		var executedCount atomic.Int32
+		send := func(context.Context) error {
+			if time.Now().Before(outageEnd) {
+				return client.ErrUnavailable
+			}
+			executedCount.Add(1)
+			return nil
+		}
+		for i := range 2 * maxRetriesPerCaller {
+			_ = retrier.sendFreeze(t.Context(), api.Key{byte(i)}, freezeCall{id: fmt.Sprint(i)}, send)
+		}
+		_ = retrier.sendFreeze(t.Context(), admin, freezeCall{id: "admin"}, send)
+		time.Sleep(2 * time.Minute)
+		if count := executedCount.Load(); count != maxRetriesPerCaller+1 {
+			t.Errorf("%d freezes followed the outage, expected %d and the admin's", count, maxRetriesPerCaller)
+		}
+	})
 }
 
 // startFreezeConsole returns an admin of the business "acme", and a function that sends the page's freeze with a call ID.
