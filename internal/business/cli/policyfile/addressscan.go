@@ -31,8 +31,8 @@ const (
 var (
 	jsonEscape  = regexp.MustCompile(`\\(u[[:xdigit:]]{4}|[bfnrt\\])`)
 	baseAddress = regexp.MustCompile(`0[xX][[:xdigit:]]{40}`)
-	// naturalWord matches a word of a language, or several in camel case.
-	naturalWord = regexp.MustCompile(`^([A-Z]?[a-z]{2,})+$|^[A-Za-z]{0,15}[IOl][A-Za-z]{0,15}$`)
+	// naturalWord matches a word of a language, or several in camel case, each with an optional version.
+	naturalWord = regexp.MustCompile(`^([A-Z]?[a-z]{2,}(V\d)?)+$|^[A-Za-z]{0,15}[IOl][A-Za-z]{0,15}$`)
 	plainWord   = regexp.MustCompile(`^([A-Z]?[a-z]+|[A-Z]+|\d+)$`)
 	// nameContext matches the text around "\x00" in an XML name, a JSON key, an email address, a CAIP-10 chain and an OpenSanctions ID.
 	nameContext = regexp.MustCompile(`(</?|@|\bNK-)\x00|\x00(@|=|":)|solana:\x00:`)
@@ -44,6 +44,8 @@ var (
 	addressLabel = regexp.MustCompile(`(?i)(address(es)?|wallets?|payees?|solana|\bsol)[^a-z]*$`)
 	// fieldName matches a text that ends with a JSON key or an XML tag.
 	fieldName = regexp.MustCompile(`":\s*"$|>$`)
+	// fieldLabel matches that key or tag.
+	fieldLabel = regexp.MustCompile(`"[^"]*":\s*"$|<[^<]*>$`)
 	// proseContext matches the text around "\x00" for a word of a sentence, but not for a part of a URL, a name or encoded data.
 	proseContext = regexp.MustCompile(`(^|[\s(\["'>,;:|])\x00[.:!?]?($|[\s)\]"'<,;|])`)
 	base64Prefix = regexp.MustCompile(`[\w-]*$`)
@@ -182,6 +184,18 @@ func (c candidate) isOtherField(columnHeader string) bool {
 	return c.isWholeValue() && (columnHeader != "" || fieldName.MatchString(c.before)) && !addressLabel.MatchString(cmp.Or(columnHeader, c.before))
 }
 
+// getField returns the header, the JSON key or the XML tag of the value that the candidate fills, or "".
+func (c candidate) getField(columnHeader string) string {
+	if !c.isWholeValue() {
+		return ""
+	}
+	return cmp.Or(columnHeader, fieldLabel.FindString(c.before))
+}
+
+func (c candidate) newPrefixError() error {
+	return fmt.Errorf("%q may be the start of a Solana address: complete it, or delete it", c.text)
+}
+
 // A fragmentWindow holds the latest short words that only spaces, hyphens or non-ASCII characters separate.
 type fragmentWindow struct {
 	// hexLength is the length of the words since one that starts with 0x, or 0 if any is not hexadecimal.
@@ -262,7 +276,7 @@ func (c candidate) classify(columnHeader, rowChain string) (api.Address, Omissio
 	case c.mayBePrefix() && c.isOtherField(columnHeader):
 		return api.Address{}, OmissionLabel, nil
 	case c.mayBePrefix():
-		err = fmt.Errorf("%q may be the start of a Solana address: complete it, or delete it", c.text)
+		err = c.newPrefixError()
 	case !c.resemblesAddress(isSingleCase):
 		return api.Address{}, OmissionFormat, nil
 	case c.hasOtherLabel(columnHeader, rowChain):

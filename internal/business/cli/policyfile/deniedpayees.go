@@ -113,10 +113,23 @@ func (p *denialParser) addFile(file DenialFile) error {
 		return err
 	}
 	commentLines := listCommentLines(file.Text, table)
+	// A short ID is a cut address if its column is selected, or if a whole address fills the same field.
+	addressFields, firstIDByField := make(map[string]bool), make(map[string]candidate)
 	for c := range scanCandidates(file.Text) {
 		r := table.findRow(c.line)
-		address, reason, err := c.classify(table.getLabels(r, c.text))
-		switch isSelected := table.isSelected(r, c.text); {
+		columnHeader, rowChain := table.getLabels(r, c.text)
+		address, reason, err := c.classify(columnHeader, rowChain)
+		isSelected := table.isSelected(r, c.text)
+		if field := c.getField(columnHeader); field != "" && isSelected {
+			if _, hasID := firstIDByField[field]; !hasID && reason == OmissionLabel && c.mayBePrefix() {
+				firstIDByField[field] = c
+			}
+			addressFields[field] = addressFields[field] || len(table.columns) > 0 || address != (api.Address{})
+			if id, hasID := firstIDByField[field]; hasID && addressFields[field] {
+				return fmt.Errorf("line %d: %w", id.line, id.newPrefixError())
+			}
+		}
+		switch {
 		case reason != "":
 		case !isSelected:
 			reason, err = OmissionSelection, table.checkAlignment(r, c.text)

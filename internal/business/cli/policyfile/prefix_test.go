@@ -15,6 +15,8 @@ func TestShortPrefixInARemarkIsAnError(t *testing.T) {
 		"$B\nthe wallet $P is listed too\n": true, "$B\nfunds went to $P.\n": true, "$B (also $P)\n": true, "$B\n$P,a remark\n": true,
 		"Name,Address\nA,$B\nB,$P\n": true, "Name,Address,Note\nA,$B,see $P\n": true, `[{"address": "$B"}, {"address": "$P"}]`: true,
 		"<wallet>$B</wallet><wallet>$P</wallet>": true, `["$B", "$P"]`: true,
+		"Name,Account\nA,$B\nB,$P\n": true, "Name,Account\nB,$P\nA,$B\n": true, `[{"pubkey": "$P"}, {"pubkey": "$B"}]`: true,
+		"Address,Label\n$B,Exploiter of PancakeSwapV3 and of a UniswapV2Pair\n": false,
 		"ID,Address\n$P,$B\n": false, `[{"id": "$P", "address": "$B"}]`: false, "<uid>$P</uid><wallet>$B</wallet>": false,
 		"$B https://example.com/$P and @$P or $P@example.com\n": false, "$B by LockBitSupp of TradeNetSwapHub via Web3Auth, HRB123456X\n": false,
 	} {
@@ -22,6 +24,16 @@ func TestShortPrefixInARemarkIsAnError(t *testing.T) {
 		if isError && (err == nil || !strings.Contains(err.Error(), deniedSolana[:12])) || !isError && err != nil {
 			t.Errorf("%q gives %v, expected an error that names the prefix: %t", text, err, isError)
 		}
+	}
+}
+
+func TestShortPrefixInASelectedColumnIsAnError(t *testing.T) {
+	text := "ID,Account,Backup\n" + deniedSolana[1:13] + "," + deniedBase + "," + deniedSolana[:12] + "\n"
+	if _, err := parseDenialText(text, DenialSelection{Columns: []string{"Account"}}); err != nil {
+		t.Errorf("the IDs of other columns give %v, expected no error", err)
+	}
+	if _, err := parseDenialText(text, DenialSelection{Columns: []string{"Account", "Backup"}}); err == nil || !strings.Contains(err.Error(), deniedSolana[:12]) {
+		t.Errorf("the error is %v, expected one that names the prefix", err)
 	}
 }
 
