@@ -14,7 +14,6 @@ import (
 	"github.com/cuvane/cuvane/internal/business/cli/display"
 	"github.com/cuvane/cuvane/internal/business/cli/review"
 	"github.com/cuvane/cuvane/internal/business/settlement"
-	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
@@ -111,12 +110,13 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 	if err != nil {
 		return err
 	}
-	if options.rpcURL != "" && wallet.PayerAddress().Chain == api.ChainSolana {
-		manifest, err := s.fetchManifest()
-		if err == nil {
-			_, err = chainrpc.New(options.rpcURL).FetchPayeeAccount(s.ctx, manifest.Solana, options.withdrawal.Payee, chain.NewAsset(&options.withdrawal))
-		}
-		if err != nil {
+	// A failed check stops the sending of a withdrawal that already has its bytes, but not the report of its verdict.
+	checkError := s.checkWithdrawalServer(options)
+	if checkError != nil {
+		stored, err := wallet.GetPayment(s.ctx, requestID, 0)
+		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.ProblemNotFound || err == nil && stored.Status == api.StatusApproved {
+			return checkError
+		} else if err != nil {
 			return err
 		}
 	}
@@ -144,6 +144,9 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 		return err
 	}
 	verdict := getVerdict(payment)
+	if verdict == nil && checkError != nil && !options.signsOnly {
+		verdict = newUnsentWithdrawalError(requestID, checkError)
+	}
 	if verdict == nil && relay != nil {
 		return s.deliverPayment(wallet, payment, relay, options.relay.settlementWait)
 	}
@@ -151,12 +154,16 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 		_, verdict = submitPayment(s.ctx, chainapi.NewClient(s.profile.VerifierURL), payment)
 	} else if verdict == nil && !options.signsOnly {
 		if err := chainrpc.New(options.rpcURL).SendPayment(s.ctx, payment); err != nil {
-			verdict = &exitError{exitNotExecuted, fmt.Errorf("withdrawal %s is signed, but sending it failed. It may have been executed "+
-				"already, so run `cuvane settlement` before you use another request ID: %w", requestID, err)}
+			verdict = newUnsentWithdrawalError(requestID, err)
 		}
 	}
 	result := paymentResult{Payment: payment, TransactionID: transfer.TransactionID}
 	return cmp.Or(s.printResult(result, formatPayment(payment)+formatFields(field{"Chain tx ID", result.TransactionID})), verdict)
+}
+
+func newUnsentWithdrawalError(requestID string, cause error) error {
+	return &exitError{exitNotExecuted, fmt.Errorf("withdrawal %s is signed, but sending it failed. It may have been executed "+
+		"already, so run `cuvane settlement` before you use another request ID: %w", requestID, cause)}
 }
 
 // describeFailedCheck returns why the cluster or the relay rejects a transfer until a person acts, or "" for any other err.

@@ -53,7 +53,27 @@ func (s *session) selectWithdrawalBuilder(wallet *client.Wallet, walletID string
 	return s.selectBuilder(wallet, options.solana, relay)
 }
 
-// newServerBuilder rejects a server of another network, whose balances, blockhashes and nonces do not apply.
+// checkWithdrawalServer rejects a server of another network, whose balances, blockhashes and nonces do not apply, and a
+// Solana payee that could not spend the funds.
+func (s *session) checkWithdrawalServer(options *withdrawOptions) error {
+	if options.rpcURL == "" {
+		return nil
+	}
+	manifest, err := s.fetchManifest()
+	if err != nil {
+		return err
+	}
+	server, withdrawal := chainrpc.New(options.rpcURL), &options.withdrawal
+	if withdrawal.Payee.Chain == api.ChainBase {
+		return server.CheckChainID(s.ctx, manifest.Base.ChainID)
+	}
+	if err = server.CheckBlockhashSource(s.ctx, manifest.Solana); err == nil {
+		_, err = server.FetchPayeeAccount(s.ctx, manifest.Solana, withdrawal.Payee, chain.NewAsset(withdrawal))
+	}
+	return err
+}
+
+// newServerBuilder must build nothing unless checkWithdrawalServer passes.
 func (s *session) newServerBuilder(server *chainrpc.Client, walletID string, options *withdrawOptions) (simulatingBuilder, error) {
 	manifest, err := s.fetchManifest()
 	if err != nil {
@@ -67,7 +87,7 @@ func (s *session) newServerBuilder(server *chainrpc.Client, walletID string, opt
 			}
 			return fetchBlockhash(ctx, options.rpcURL)
 		}
-		return simulatingBuilder{options.solana, server}, server.CheckBlockhashSource(s.ctx, manifest.Solana)
+		return simulatingBuilder{options.solana, server}, nil
 	}
 	builder := s.client.NewBaseTransferBuilder(func(ctx context.Context, wallet api.Address) (client.BaseTransactionOptions, error) {
 		nonce, err := s.waitForNextNonce(ctx, server, walletID, wallet)
@@ -78,7 +98,7 @@ func (s *session) newServerBuilder(server *chainrpc.Client, walletID string, opt
 		terms.Nonce = nonce
 		return terms, err
 	})
-	return simulatingBuilder{builder, server}, server.CheckChainID(s.ctx, manifest.Base.ChainID)
+	return simulatingBuilder{builder, server}, nil
 }
 
 // waitForNextNonce returns the wallet's next account nonce once all earlier transactions are in a block.

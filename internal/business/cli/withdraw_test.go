@@ -82,6 +82,10 @@ func TestWithdrawSignsOnlyWhatCanExecute(t *testing.T) {
 		expectMatch(t, withdraw(1, "first"+tokenFlags, overrides), cause+".*need a new request ID")
 	}
 	withdraw(0, "first"+tokenFlags, map[string]any{"eth_call": "0x"})
+	failedCheck := map[string]any{"eth_chainId": nil}
+	expectMatch(t, withdraw(11, "first"+tokenFlags, failedCheck), "is signed, but sending it failed.*eth_chainId")
+	withdraw(0, "first --sign-only"+tokenFlags, failedCheck)
+	expectMatch(t, withdraw(1, "second"+tokenFlags, failedCheck), "eth_chainId")
 
 	expectMatch(t, withdraw(1, "second"+tokenFlags, nil), "duplicate_transaction")
 	withdraw(0, "second"+tokenFlags, map[string]any{"eth_getTransactionByHash": struct{}{}, "eth_getTransactionCount": func(parameters string) any {
