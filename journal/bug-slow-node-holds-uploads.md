@@ -15,8 +15,17 @@
 A sender cannot see an upload's progress behind the buffers, so it cannot tell its own slow link from a node's. A fix needs the node to
 report the bytes that it has received.
 
-**Not tried.** An HTTP/2 ping follows the data of its connection, so it could measure that progress. Two copies without their last byte could then
-race briefly, and only the faster one be completed, so that the other can have no effect. Both SDKs' transports would need that.
+**Prototype, in neither SDK.** An HTTP/2 ping follows the data of its connection, so it measures that progress. A script sent copies of a 230 KB
+edit without their last byte to real nodes, the second after 1 s, and completed only the copy whose ping returned first. Slow links had 16 KiB/s.
+
+| Second copy | One congested node | Slow uplink |
+| --- | --- | --- |
+| None | 14.2 s | |
+| Whole | 1.1 s | Never completed |
+| From 16 KiB, doubled while each ping takes under 0.4 s | 1.2 s | 15.2 s |
+
+The last variant works, and its loser can have no effect. It needs a ping on an attempt's own connection in both SDKs' transports, and a new
+state in their schedulers. It cannot help over HTTP/1.1, or behind a proxy that answers pings itself. The 0.4 s were not tried at a distance.
 
 **Tests.** `retry.TestUploadLeavesACongestedNode` is expected to fail. `client.TestTransferIsHedgedOnlyWithoutProgress` and TypeScript's
 `execution.test.ts` fail with the attempt.
