@@ -170,6 +170,16 @@ func TestPredecessorsKeyFileOnlyDeals(t *testing.T) {
 	}
 }
 
+func TestNewcomerThatIsAskedToReshareRaisesNoAlarm(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.running = 0b10011
+	s.startEpoch("rrrrn")
+	s.runFor(10 * time.Second)
+	if raised := s.replicas[4].participant.config.Alarms.GetAll(); len(raised) != 0 {
+		t.Errorf("the newcomer raised %v, expected no alarm", raised)
+	}
+}
+
 func TestResendBackoffRestartsWithANewLeader(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.runFor(time.Second)

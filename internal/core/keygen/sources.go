@@ -51,6 +51,17 @@ func (c *Config) lacksShares(loaded source) bool {
 	return isDealerError || err != nil && loaded.precedesOperator
 }
 
+// needsPredecessorsKeyFile reports whether one of sources was dealt to a predecessor that has not handed over its key file.
+// That is normal for a newcomer, which a leader asks to deal whenever fewer than three holders respond.
+func (c *Config) needsPredecessorsKeyFile(sources map[logformat.KeyBatchID]source) bool {
+	for _, loaded := range sources {
+		if loaded.precedesOperator && c.Keyring.findKeyFile(loaded.batch) == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // makeDealing runs on a background worker.
 func (c *Config) makeDealing(batch *keybatch.State, sources map[logformat.KeyBatchID]source) (_ []byte, err error) {
 	if batch.Batch.Purpose != dkg.PurposeResharing {

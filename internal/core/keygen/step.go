@@ -94,7 +94,7 @@ func (c sender) computeMessages(batch *keybatch.State, next step, sources map[lo
 	if !batch.IsDealt() {
 		if batch.TakesMissingShare(c.Self) && c.lacksShares(sources[batch.Members[0].Source.Batch]) {
 			add(logformat.KeyMissingShare, nil, nil)
-		} else if next.kind == logformat.KeyDealing {
+		} else if next.kind == logformat.KeyDealing && !c.needsPredecessorsKeyFile(sources) {
 			dealing, err := c.makeDealing(batch, sources)
 			add(logformat.KeyDealing, dealing, err)
 		}
