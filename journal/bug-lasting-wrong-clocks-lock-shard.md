@@ -16,4 +16,10 @@ The first version had three flaws: [approvals](bug-epoch-approvals-confirm-wrong
 **What remains.** A client whose clock is ahead by the same amount still locks the shard. Log time cannot be set back then: the ledger has dropped the day's totals and the remembered
 rejections, so that would reopen spent caps and expired requests. `sim.TestShardServesAfterAClientsClockWasAheadToo` is an expected failure.
 
+**Failed attempt.** The leader passed such requests to the ledger, with log time standing still. The ledger rejected them as expired, with 401 instead of 503.
+
+**Why no fix exists.** Up to the correction, each node sees the same as if two days had really passed. It must then treat a request with the earlier timestamp as expired (I1), and has forgotten whether it rejected that request.
+After the correction, it sees the same as if three clocks and a client's had been set back by two days, and a new request equals a replay from that day. To serve one is to serve the other. If clients signed with log time
+instead, one node's false 503 would get it requests that become valid later.
+
 **Tests.** `sim.TestShardServesAfterClocksThatStayedAhead`, `TestShardServesAfterALastingStepOfTheClocksAndARebuild`, `TestReservationExpiresAfterARestartWithoutAClient`, `TestIdleClusterStartsAnEpoch`.
