@@ -6,10 +6,10 @@
 
 **Cause.** The reader failed at two entries with one index.
 
-**Fix.** A repair drops an archive whose entry has a lower term than another's, because a recovery raises the term. Its result is still compared with the replica's base or head. `audit replay` has no such check, and still refuses two logs.
+**First fix.** A repair dropped an archive whose entry had a lower term than another's. That failed if a second recovery had returned to the earlier log.
 
-**Limit.** If the lost log has the higher term, as when a second recovery has returned to the earlier log, the repair fails until its archives are moved.
+**Fix.** At the first conflict, the reader follows the archives back from the replica's base, by each file's previous term, and keeps that log. It prefers the higher term only where that chain has a gap, and ends at the base. Its result is still compared with the replica's base or head. `audit replay` has no such check, and still refuses two logs.
 
-**Cost.** None.
+**Cost.** The archives after a conflict are read twice.
 
-**Test.** `archive.TestLatestEntriesAreThoseOfTheRecoveredLog`, with random files.
+**Tests.** `archive.TestLatestEntriesAreThoseOfTheRecoveredLog` and `archive.TestEntriesOfALogAreThoseBeforeItsBase`, with random files.

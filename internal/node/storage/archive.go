@@ -132,12 +132,20 @@ func (s *Store) MeasureArchive(log disk.Log, throughIndex uint64) (uint64, error
 	return archive.MeasureFiles(shard, log, state, min(throughIndex, state.LastIndex))
 }
 
-// ReadArchives is archive.ReadLatestEntries from index 1, for Options.ArchiveDirectories.
+// ReadArchives is ReadArchivesFrom from index 1.
 func (s *Store) ReadArchives(shard cluster.Shard) iter.Seq2[disk.Entry, error] {
 	return s.ReadArchivesFrom(shard, 1)
 }
 
-// ReadArchivesFrom is ReadArchives from firstIndex.
+// ReadArchivesFrom is archive.ReadEntriesOfLog for the shard's log and Options.ArchiveDirectories.
 func (s *Store) ReadArchivesFrom(shard cluster.Shard, firstIndex uint64) iter.Seq2[disk.Entry, error] {
-	return archive.ReadLatestEntries(s.fileSystem, shard, firstIndex, s.options.ArchiveDirectories...)
+	var log disk.LogState
+	if stored := s.findCatalogLog(shard); stored != nil {
+		log = stored.LogState
+	}
+	return s.readArchivesOfLog(shard, log, firstIndex)
+}
+
+func (s *Store) readArchivesOfLog(shard cluster.Shard, log disk.LogState, firstIndex uint64) iter.Seq2[disk.Entry, error] {
+	return archive.ReadEntriesOfLog(s.fileSystem, shard, log, firstIndex, s.options.ArchiveDirectories...)
 }

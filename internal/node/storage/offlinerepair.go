@@ -150,7 +150,7 @@ func (s *Store) replayState(shard cluster.Shard, log disk.LogState, use func(dis
 	}
 	defer staged.Abort()
 	if log.BaseIndex > 0 {
-		if err := s.options.ReplayArchives(shard, staged, s.ReadArchives(shard), log); err != nil {
+		if err := s.options.ReplayArchives(shard, staged, s.readArchivesOfLog(shard, log, 1), log); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,26 +19,30 @@ import (
 // ReadEntries yields the shard's archived entries in directories, which may be buckets, in order, from firstIndex. It ends with an
 // error if an entry is damaged, is missing while a later one is archived, or if two archives are of different logs.
 func ReadEntries(fileSystem vfs.FS, shard cluster.Shard, firstIndex uint64, directories ...string) iter.Seq2[disk.Entry, error] {
-	return readEntries(fileSystem, shard, firstIndex, directories, false)
+	return readEntries(fileSystem, shard, firstIndex, directories, nil)
 }
 
-// ReadLatestEntries is ReadEntries, except that it leaves out the archives of a log that a recovery has replaced. Those have the
-// lower term where the two differ. The caller must check that the result is its own log.
-func ReadLatestEntries(fileSystem vfs.FS, shard cluster.Shard, firstIndex uint64, directories ...string) iter.Seq2[disk.Entry, error] {
-	return readEntries(fileSystem, shard, firstIndex, directories, true)
+// ReadEntriesOfLog is ReadEntries, except that it leaves out the archives of a log that a recovery has replaced, and ends at the base
+// of log. log is zero if the node has no replica. The caller must check that the result is its own log.
+func ReadEntriesOfLog(fileSystem vfs.FS, shard cluster.Shard, log disk.LogState, firstIndex uint64, directories ...string) iter.Seq2[disk.Entry, error] {
+	return readEntries(fileSystem, shard, firstIndex, directories, &log)
 }
 
-func readEntries(fileSystem vfs.FS, shard cluster.Shard, firstIndex uint64, directories []string, skipsLostLogs bool) iter.Seq2[disk.Entry, error] {
+func readEntries(fileSystem vfs.FS, shard cluster.Shard, firstIndex uint64, directories []string, log *disk.LogState) iter.Seq2[disk.Entry, error] {
 	return func(yield func(disk.Entry, error) bool) {
 		cursors, err := listArchives(fileSystem, shard, directories)
 		if err != nil {
 			yield(disk.Entry{}, err)
 			return
 		}
-		merger := fileMerger{skipsLostLogs: skipsLostLogs, unopened: slices.DeleteFunc(cursors, func(cursor *fileCursor) bool {
+		merger := fileMerger{unopened: slices.DeleteFunc(cursors, func(cursor *fileCursor) bool {
 			return cursor.lastIndex < firstIndex
 		})}
-		for index := max(firstIndex, 1); len(merger.unopened)+len(merger.opened) > 0; index++ {
+		lastIndex := uint64(math.MaxUint64)
+		if log != nil {
+			merger.filter, lastIndex = &lostLogFilter{log: *log, cursors: slices.Clone(merger.unopened)}, cmp.Or(log.BaseIndex, lastIndex)
+		}
+		for index := max(firstIndex, 1); index <= lastIndex && len(merger.unopened)+len(merger.opened) > 0; index++ {
 			if entry, err := merger.readEntry(index); !yield(entry, err) || err != nil {
 				return
 			}
@@ -82,9 +87,10 @@ type fileMerger struct {
 	// unopened is ordered by firstIndex. opened holds the archives that contain the next index.
 	unopened, opened []*fileCursor
 	// previousPath and previousTerm describe the last entry that was read.
-	previousPath  string
-	previousTerm  uint64
-	skipsLostLogs bool
+	previousPath string
+	previousTerm uint64
+	// filter is nil if the archives of two logs are an error.
+	filter *lostLogFilter
 }
 
 // readEntry must be called with consecutive indexes.
@@ -105,8 +111,9 @@ func (m *fileMerger) readEntry(index uint64) (entry disk.Entry, err error) {
 			return disk.Entry{}, err
 		}
 	}
-	if m.skipsLostLogs {
-		m.closeLostLogs()
+	if m.filter != nil {
+		term := m.filter.selectTerm(m.opened, index)
+		m.dropCursors(func(cursor *fileCursor) bool { return cursor.current.Term != term })
 	}
 	for i, cursor := range m.opened {
 		switch held := cursor.current; {
@@ -133,12 +140,6 @@ func (m *fileMerger) dropCursors(isDropped func(*fileCursor) bool) {
 		cursor.entries, cursor.current = nil, disk.Entry{}
 		return true
 	})
-}
-
-// closeLostLogs drops the opened archives whose current entry has a lower term than another's.
-func (m *fileMerger) closeLostLogs() {
-	term := slices.MaxFunc(m.opened, func(a, b *fileCursor) int { return cmp.Compare(a.current.Term, b.current.Term) }).current.Term
-	m.dropCursors(func(cursor *fileCursor) bool { return cursor.current.Term < term })
 }
 
 func newArchiveConflictError(index uint64, firstPath string, firstTerm uint64, secondPath string, secondTerm uint64) error {
