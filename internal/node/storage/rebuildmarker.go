@@ -3,6 +3,7 @@ package storage
 import (
 	"path/filepath"
 
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 )
 
@@ -15,9 +16,9 @@ func (s *Store) IsRebuilding() (bool, error) {
 	return storefs.CheckExists(s.fileSystem, filepath.Join(s.directory, rebuildMarkerName))
 }
 
-// FinishRebuild resets IsRebuilding if hasAllReplicas returns true, and takes the quarantined copies as replaced. The set of
-// shards does not change during that call.
-func (s *Store) FinishRebuild(hasAllReplicas func() bool) error {
+// FinishRebuild resets IsRebuilding if hasAllReplicas returns true, and takes the quarantined copies as replaced, except for
+// their replicas of lostShards, which hasAllReplicas does not wait for. The set of shards does not change during that call.
+func (s *Store) FinishRebuild(lostShards []cluster.Shard, hasAllReplicas func() bool) error {
 	isRebuilding, err := s.IsRebuilding()
 	if err != nil || !isRebuilding && s.hasMarkedCopies.Load() {
 		return err
@@ -28,7 +29,7 @@ func (s *Store) FinishRebuild(hasAllReplicas func() bool) error {
 		}
 		// A backup may be older than the copies.
 		if !s.IsRestored() {
-			if err := s.markCopiesReplaced(); err != nil {
+			if err := s.markCopiesReplaced(lostShards); err != nil {
 				return err
 			}
 		}

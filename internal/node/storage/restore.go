@@ -68,9 +68,9 @@ func (s *Store) listQuarantinedCopies(prefixes ...string) (copies []quarantinedC
 }
 
 // mayNeedReplica reports whether the node has neither replaced nor dropped copied's replica of shard.
-// Earlier releases wrote no replacedList, so a finished rebuild shows that too.
+// Earlier releases wrote no replacedList, so a finished rebuild shows that too for a copy that it does not name.
 func (s *Store) mayNeedReplica(copied quarantinedCopy, shard cluster.Shard) bool {
-	return !copied.isReplaced(shard) && !s.hadAllReplicas
+	return !copied.isReplaced(shard) && (!s.hadAllReplicas || copied.replaced.hasAnyReplica(filepath.Base(copied.directory)))
 }
 
 // isLogBehind reports whether own, which may be nil, lacks entries of the quarantined log copied that may be committed.
@@ -147,10 +147,15 @@ func (s *Store) restoreQuarantinedShards() (isChanged bool, _ error) {
 	return isChanged, nil
 }
 
+// hasMovedBase reports whether log, which may be nil, is earlier's with a later base.
+func hasMovedBase(log, earlier *wal.CatalogLog) bool {
+	return log != nil && log.Shard == earlier.Shard && log.BaseIndex > earlier.BaseIndex && log.BaseIndex <= earlier.LastIndex
+}
+
 // needsEarlierBase reports whether the log of g has moved its base within earlier, and has no state that continues with it.
 func (s *Store) needsEarlierBase(g wal.Generation, earlier *wal.CatalogLog) bool {
 	log := s.logs.Catalog.Logs[g]
-	if log == nil || log.BaseIndex <= earlier.BaseIndex || log.BaseIndex > earlier.LastIndex {
+	if !hasMovedBase(log, earlier) {
 		return false
 	}
 	state := s.shards[log.Shard].state

@@ -28,7 +28,7 @@ func (s *Store) importQuarantinedReplicas() error {
 		return err
 	}
 	for _, copied := range copies {
-		isNeeded := slices.ContainsFunc(slices.Collect(maps.Values(copied.catalog.Logs)), func(log *wal.CatalogLog) bool { return s.mayNeedReplica(copied, log.Shard) })
+		isNeeded := slices.ContainsFunc(slices.Collect(maps.Values(copied.catalog.Logs)), func(log *wal.CatalogLog) bool { return s.mayImportReplica(copied, log.Shard) })
 		if !isNeeded && len(copied.catalog.Logs) > 0 || copied.isShard() && copied.catalog.StoreID == s.logs.CloneCatalog().StoreID {
 			continue
 		}
@@ -41,7 +41,7 @@ func (s *Store) importQuarantinedReplicas() error {
 		}
 		s.repairedClones = append(s.repairedClones, source)
 		for _, shard := range source.ListShards() {
-			if s.mayNeedReplica(copied, shard) && s.lacksEntriesOf(source, shard) {
+			if s.mayImportReplica(copied, shard) && s.lacksEntriesOf(source, shard) {
 				s.options.Logger.Warn(restoredCopyMessage, "shard", shard, "directory", copied.directory)
 				if err := s.importReplica(source, shard); err != nil {
 					return err
@@ -50,6 +50,23 @@ func (s *Store) importQuarantinedReplicas() error {
 		}
 	}
 	return nil
+}
+
+// mayImportReplica adds to mayNeedReplica the counterpart of needsEarlierBase. Such a replica stays a voter without a state, so
+// a finished rebuild does not show that its copy is replaced.
+func (s *Store) mayImportReplica(copied quarantinedCopy, shard cluster.Shard) bool {
+	own := s.logs.CloneCatalog().Logs
+	for g, log := range copied.catalog.Logs {
+		if log.Shard == shard && copied.isShard() && hasMovedBase(own[g], log) && s.lacksState(shard) {
+			return true
+		}
+	}
+	return s.mayNeedReplica(copied, shard)
+}
+
+// lacksState reports whether the store has a log of shard, and repairLogs has left it without a readable state.
+func (s *Store) lacksState(shard cluster.Shard) bool {
+	return s.shards[shard] != nil && !s.shards[shard].state.IsReadable()
 }
 
 func (s *Store) openRepairedClone(copied quarantinedCopy) (*Store, error) {
@@ -78,9 +95,14 @@ func (s *Store) findCatalogLog(shard cluster.Shard) *wal.CatalogLog {
 	return nil
 }
 
-// lacksEntriesOf reports whether source's replica of shard is intact enough to import, and ahead of this store's.
+// lacksEntriesOf reports whether source's replica of shard is intact enough to import, and ahead of this store's. A log
+// without a readable state counts as absent.
 func (s *Store) lacksEntriesOf(source *Store, shard cluster.Shard) bool {
-	return source.shards[shard].state.GetDamage() == nil && isLogBehind(s.findCatalogLog(shard), source.findCatalogLog(shard))
+	own := s.findCatalogLog(shard)
+	if s.lacksState(shard) {
+		own = nil
+	}
+	return source.shards[shard].state.GetDamage() == nil && isLogBehind(own, source.findCatalogLog(shard))
 }
 
 // importReplica quarantines this store's replica of shard, and installs source's as an incomplete log.

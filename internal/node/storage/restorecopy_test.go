@@ -28,7 +28,7 @@ func (f *repairFixture) obtainEntries(shard cluster.Shard, lastIndex uint64) {
 }
 
 func (f *repairFixture) finishRebuild() {
-	mustSucceed(f, f.store.FinishRebuild(func() bool { return true }))
+	mustSucceed(f, f.store.FinishRebuild(nil, func() bool { return true }))
 }
 
 // convertToEarlierRelease leaves the files that release c04f5ebe has.
@@ -130,9 +130,53 @@ func TestRepairRestoresAReplicaThatWasQuarantinedBeforeAVouch(t *testing.T) {
 	mustSucceed(t, f.store.Close())
 }
 
-// Each shard must end with the longest log that the node has had since it last finished a rebuild or dropped that shard.
+// The node has moved its log's base past a damaged entry, and has obtained no state for that base.
+func TestRepairRestoresTheEntriesBeforeADiscardedOneAfterAVouch(t *testing.T) {
+	for _, isRebuilding := range []bool{false, true} {
+		f := newRepairFixture(t)
+		f.damageAndRestart(f.writeLogs(5)[10])
+		if f.finishRebuild(); isRebuilding {
+			mustSucceed(t, f.store.markRebuilding())
+		}
+		mustSucceed(t, f.store.Close())
+		f.store = mustOpen(t, f.fileSystem, "next boot")
+		mustSucceed(t, f.store.ConfirmTrust())
+		f.reopenForRecovery()
+		f.requireLog(0, 9, true)
+		f.requireLog(1, 25, false)
+		truncatedCount := 0
+		if mustSucceed(t, f.store.VisitTruncatedEntries(0, func(disk.Entry) { truncatedCount++ })); truncatedCount != 15 {
+			t.Errorf("isRebuilding = %t: %d entries are truncated, expected 15", isRebuilding, truncatedCount)
+		}
+		mustSucceed(t, f.store.Close())
+	}
+}
+
+// The node has obtained shard 0, and does not wait for shard 1, of which a recovery found no log.
+func TestRepairRestoresTheReplicaOfALostShard(t *testing.T) {
+	for name, quarantine := range map[string]func(*repairFixture){
+		"store": (*repairFixture).quarantineWholeStore,
+		"shards": func(f *repairFixture) {
+			f.writeLogs(20)
+			mustSucceed(f, errors.Join(f.store.QuarantineDamagedShard(0), f.store.QuarantineDamagedShard(1)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRepairFixture(t)
+			quarantine(f)
+			f.obtainEntries(0, 1)
+			mustSucceed(t, f.store.FinishRebuild([]cluster.Shard{1}, func() bool { return true }))
+			f.reopenForRecovery()
+			f.requireLog(0, 1, false)
+			f.requireLog(1, 25, true)
+			mustSucceed(t, f.store.Close())
+		})
+	}
+}
+
+// Each shard must end with the longest log that the node has had since it last finished a rebuild of it or dropped that shard.
 func TestRepairTakesTheLongestUnreplacedLog(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(60) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newRepairFixture(t)
 		var current, longest [2]uint64
 		for range 8 {
@@ -142,15 +186,22 @@ func TestRepairTakesTheLongestUnreplacedLog(t *testing.T) {
 				mustSucceed(t, f.store.QuarantineDamagedShard(shard))
 				current[shard] = 0
 			case 1:
+				if slices.Contains(f.store.ListShards(), shard) { // Otherwise there is no replica to drop.
+					current[shard], longest[shard] = 0, 0
+				}
 				mustSucceed(t, f.store.QuarantineShard(shard))
-				current[shard], longest[shard] = 0, 0
 			case 2:
 				mustSucceed(t, f.store.quarantineStore(f.store.Close()))
 				mustSucceed(t, f.openStore(OpenOrReplace))
 				current = [2]uint64{}
 			case 3:
-				f.finishRebuild()
-				longest = current
+				if random.IntN(2) == 0 || slices.Contains(f.store.ListShards(), shard) {
+					f.finishRebuild()
+					longest = current
+					break
+				}
+				mustSucceed(t, f.store.FinishRebuild([]cluster.Shard{shard}, func() bool { return true }))
+				longest[1-shard] = current[1-shard]
 			default:
 				mustOpenShard(t, f.store, shard)
 				for range 1 + random.IntN(5) {
