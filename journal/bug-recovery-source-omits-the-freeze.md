@@ -13,6 +13,11 @@ No replica stops, so an empty node can replay such a log up to the recovery that
 
 **Rejected, by reading.** Letting the ledger ignore commands until the freeze, which would still open the uncommitted seals.
 
+**A copy as `data_dir`.** `--copy-from` skips a state that claims the freeze, but `apply` also accepts another node's copy as the whole `data_dir`, and that signed without a freeze in the simulation. It now quarantines such a replica (`sim.TestCopyAsDataDirectoryCannotClaimTheRecoverysFreeze`). The source's own state misleads nobody (`sim.TestSourcesOwnStateCannotClaimTheRecoverysFreeze`).
+
+**Still open.** The forger also writes the copy's replica ID and membership. Without an ID it equals the node's own backup, which `apply` does not verify. No guide uses a copy in that way.
+Checking all data without an anchor was built, and passed the simulation's tests of copies and recoveries. It was dropped: every recovery from backups would verify every payment, which can take days and needs all segments, and an earlier approval would quarantine each later backup. `sim.TestCopyThatPassesAsABackupCannotClaimTheRecoverysFreeze` is an expected failure.
+
 **Limit.** A recovery that an earlier release has applied has no hash in its signed entry.
 
 **Cost.** A new kind of membership change, a prefix of the membership during a recovery, and a field in the ledger's metadata from entry version 5. Such a source stops the shard until another recovery.

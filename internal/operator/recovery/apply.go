@@ -137,6 +137,14 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *appro
 		if isUnverifiable = errors.Is(err, disk.ErrNotLoaded) && !p.isLogNeeded(plan); err != nil && !isUnverifiable {
 			return nil, err
 		}
+		isClaimed, err := claimsFreeze(store, plan.Plan, stored, appliedIndex)
+		if err != nil {
+			return nil, err
+		}
+		// A source applies the freeze itself, and a dropped side of a fork is quarantined below.
+		if isClaimed && (!isPending || !p.isLogNeeded(plan)) {
+			isUnverifiable = true
+		}
 	}
 	var write disk.LogWrite
 	switch {

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -18,6 +20,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/replica"
 	realnode "github.com/cuvane/cuvane/internal/node"
 	"github.com/cuvane/cuvane/internal/operator/recovery"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // The only survivor's log starts at a checkpoint, so the others must import its state.
@@ -131,31 +134,35 @@ func TestCopyOfASourceThatHasRunAloneIsImported(t *testing.T) {
 	})
 }
 
-// The source omits the freeze, and its copy has the plan's hash all the same.
+// forgeFreeze omits the freeze from source's log, and gives its state the plan's hash all the same.
+func (s *scenario) forgeFreeze(source *node, plan recovery.Plan, isPastRecovery bool) {
+	stored := source.storage.disks[0]
+	source.replaceEntry(plan.Index+1, nil)
+	_, tiered, err := stoppedStore{source.storage}.OpenShard(0)
+	mustSucceed(err)
+	if isPastRecovery {
+		applied := must(ledger.Open(ledger.Config{
+			Manifest: s.credentials.manifest, State: tiered, Chains: realnode.NewChains(s.credentials.manifest),
+			Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(1 << 20),
+		}))
+		for _, entry := range must(stored.Log().Entries(applied.GetHead().Index+1, plan.Index+2, math.MaxInt)) {
+			mustSucceed(applied.Apply(entry.Index, replica.GetPayload(entry)))
+		}
+		mustSucceed(applied.Flush())
+	}
+	reader := state.NewStore(tiered, state.Environment{}, nil)
+	meta, batch := reader.LoadMetadata(), tiered.NewBatch()
+	meta.Fields = meta.Fields.With(record.TagRecoveryHash, plan.Hash[:])
+	batch.Set(reader.MakeKey(state.PrefixMetadata), meta.Append(nil))
+	mustSucceed(batch.Commit())
+}
+
 func TestCopyCannotClaimTheRecoverysFreeze(t *testing.T) {
 	for name, isPastRecovery := range map[string]bool{"before the recovery": false, "past the recovery": true} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *scenario) {
 				source, approvals := s.newRunWithImport()
-				plan, stored := approvals[0].Plans[0], source.storage.disks[0]
-				source.replaceEntry(plan.Index+1, nil)
-				_, tiered, err := stoppedStore{source.storage}.OpenShard(0)
-				mustSucceed(err)
-				if isPastRecovery {
-					applied := must(ledger.Open(ledger.Config{
-						Manifest: s.credentials.manifest, State: tiered, Chains: realnode.NewChains(s.credentials.manifest),
-						Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(1 << 20),
-					}))
-					for _, entry := range must(stored.Log().Entries(applied.GetHead().Index+1, plan.Index+2, math.MaxInt)) {
-						mustSucceed(applied.Apply(entry.Index, replica.GetPayload(entry)))
-					}
-					mustSucceed(applied.Flush())
-				}
-				reader := state.NewStore(tiered, state.Environment{}, nil)
-				meta, batch := reader.LoadMetadata(), tiered.NewBatch()
-				meta.Fields = meta.Fields.With(record.TagRecoveryHash, plan.Hash[:])
-				batch.Set(reader.MakeKey(state.PrefixMetadata), meta.Append(nil))
-				mustSucceed(batch.Commit())
+				s.forgeFreeze(source, approvals[0].Plans[0], isPastRecovery)
 				missingCount := s.importCopy(source, approvals)
 				s.startInOrder(s.nodes...)
 				s.runFor(2 * recoveryTimeout)
@@ -164,4 +171,74 @@ func TestCopyCannotClaimTheRecoverysFreeze(t *testing.T) {
 			})
 		})
 	}
+}
+
+// applyToCopy gives four nodes a copy of source as their data_dir. If isRelabeled, it has no replica ID, like a node's own backup can.
+func (s *scenario) applyToCopy(source *node, approvals []*recovery.SignedPlan, isRelabeled bool) {
+	for _, n := range s.nodes[:4] {
+		n.storage.disks, n.storage.trust = source.storage.disks.clone(), disk.TrustRestored
+		if log, _, err := (stoppedStore{n.storage}).OpenShard(0); isRelabeled {
+			log.Append(must(replica.BuildRejoinWrite(must(log, err))), mustSucceed)
+		}
+		must(n.newParticipant().ApplyToStore(stoppedStore{n.storage}, nil, approvals))
+		n.storeApproval(approvals[0])
+	}
+}
+
+func TestCopyAsDataDirectoryJoinsTheSource(t *testing.T) {
+	for _, isRelabeled := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRelabeled=%t", isRelabeled), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				source, approvals := s.newRunWithImport()
+				s.applyToCopy(source, approvals, isRelabeled)
+				s.startInOrder(s.nodes...)
+				s.waitForRecovery(cluster.AllOperators)
+			})
+		})
+	}
+}
+
+// checkForgedDataDirectories returns an error if nodes sign whose data_dir is a copy that claims the freeze.
+func (s *scenario) checkForgedDataDirectories(isPastRecovery, isRelabeled bool) error {
+	source, approvals := s.newRunWithImport()
+	s.forgeFreeze(source, approvals[0].Plans[0], isPastRecovery)
+	s.applyToCopy(source, approvals, isRelabeled)
+	s.startInOrder(s.nodes...)
+	if s.runFor(2 * recoveryTimeout); s.spendWithin(s.nodes, 3*time.Second) > 0 {
+		return errors.New("the recovered shard signs without a freeze")
+	}
+	return nil
+}
+
+func TestCopyAsDataDirectoryCannotClaimTheRecoverysFreeze(t *testing.T) {
+	for _, isPastRecovery := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isPastRecovery=%t", isPastRecovery), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				err := s.checkForgedDataDirectories(isPastRecovery, false)
+				s.require(err == nil, "%v", err)
+			})
+		})
+	}
+}
+
+func TestCopyThatPassesAsABackupCannotClaimTheRecoverysFreeze(t *testing.T) {
+	var violation error
+	runScript(t, func(s *scenario) { violation = s.checkForgedDataDirectories(true, true) })
+	knownbug.ExpectFailure(t, violation)
+}
+
+// The other nodes replay the source's log from index 1, and get no copy.
+func TestSourcesOwnStateCannotClaimTheRecoverysFreeze(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		source := s.nodes[4]
+		s.killAll()
+		wipeNodes(s.nodes[:4]...)
+		s.monitor.references = nil
+		approvals := s.approvePlans(s.inspectNodes(nil))
+		must(source.newParticipant().ApplyToStore(stoppedStore{source.storage}, nil, approvals))
+		s.forgeFreeze(source, approvals[0].Plans[0], true)
+		s.startInOrder(s.nodes...)
+		s.runFor(2 * recoveryTimeout)
+		s.require(s.spendWithin(s.nodes, 3*time.Second) == 0, "the recovered shard signs without a freeze")
+	})
 }
