@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -135,6 +136,30 @@ func TestOnlyAConfirmedRecoverySupersedesALog(t *testing.T) {
 		confirmRecoveries(logs, append(reports, &Report{Operator: 5, Logs: logs[3:]}), test.previous)
 		if _, plan, err := planFork(logs, 0); err != nil || strings.Join(plan.Kept, " ") != test.expectedKept {
 			t.Errorf("%s: plan %+v with error %v, expected nodes %s", test.name, plan, err, test.expectedKept)
+		}
+	}
+}
+
+// The log has had no voters since its recoveries at times 300 and 400. It had served after the one at time 100.
+func TestUnservedLogLacksOnlyTheRecoveriesThatItsPlansSkip(t *testing.T) {
+	plans := []Plan{{Time: 100}, {Time: 300, Origin: Origin{100, 100}}, {Time: 400, Origin: Origin{300, 100}}}
+	released := &SignedPlan{header: header{Format: releasedApprovalFormat}, Plans: []Plan{{Time: 100}, {Time: 400, Origin: Origin{RecoveryTime: 100}}}}
+	for name, test := range map[string]struct {
+		approval *SignedPlan
+		expected []uint64
+	}{
+		"all plans":       {&SignedPlan{Plans: plans}, []uint64{200, 350, 500}},
+		"the last plan":   {&SignedPlan{Plans: plans[2:]}, []uint64{350, 500}},
+		"no plan":         {&SignedPlan{}, []uint64{500}},
+		"earlier release": {released, []uint64{200, 300, 350, 500}},
+	} {
+		logs := []Log{{RecoveryTime: 400}}
+		confirmRecoveries(logs, nil, listPreviousPlans([]*SignedPlan{test.approval}))
+		actual := slices.DeleteFunc([]uint64{50, 100, 200, 300, 350, 400, 500}, func(servedTime uint64) bool {
+			return !logs[0].isSupersededBy(Log{servedRecoveryTime: servedTime})
+		})
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: the recoveries at times %v supersede the log, expected %v", name, actual, test.expected)
 		}
 	}
 }

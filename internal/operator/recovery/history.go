@@ -55,6 +55,9 @@ func listReportedPlans(reports []*Report) (plans []PreviousPlan) {
 func listPreviousPlans(approvals []*SignedPlan) (plans []PreviousPlan) {
 	for _, approval := range approvals {
 		for _, plan := range approval.Plans {
+			if approval.Format == releasedApprovalFormat { // It does not say whether its origin has served.
+				plan.Origin.ServedRecoveryTime = plan.Origin.RecoveryTime
+			}
 			plans = append(plans, PreviousPlan{
 				plan.Shard, plan.Term, plan.Time, plan.LossTime, plan.Origin, plan.Seals, plan.HoldsSeals, approval.Spared, api.KeyEpoch(len(approval.Successors)),
 			})
@@ -166,7 +169,7 @@ func (p *Participant) storeApprovals(infix string, approvals ...*SignedPlan) err
 			continue
 		}
 		if err := node.UploadAppliedApproval(p.settings, p.manifest, suffix, data); err != nil {
-			p.logger.Warn("history_url has no copy of the applied approval, so back up the one beside key_file", "error", err)
+			p.logger.Warn("history_url has no copy of the applied approval until the node runs, so back up the one beside key_file", "error", err)
 		}
 	}
 	return nil

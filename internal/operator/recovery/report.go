@@ -107,8 +107,9 @@ type Log struct {
 	// isRestored is that of the log's report.
 	isRestored bool
 	// These are set by confirmRecoveries.
-	servedRecoveryTime  uint64
-	isRecoveryConfirmed bool
+	servedRecoveryTime   uint64
+	earlierRecoveryTimes []uint64
+	isRecoveryConfirmed  bool
 }
 
 func (r *Report) getNodeID() cluster.NodeID { return cluster.NewNodeID(r.Operator, r.Node) }

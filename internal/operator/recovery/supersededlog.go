@@ -10,13 +10,14 @@ import (
 // A recovery abandons the other logs of its shard, and their copies may outnumber those of the recovered log by the time of the
 // next one. So the number of operators does not decide between the two.
 
-// confirmRecoveries sets servedRecoveryTime of each log, and isRecoveryConfirmed if that recovery does not rest on the word of
-// dishonest operators. previous holds the plans of the approvals that the approver has passed.
+// confirmRecoveries sets servedRecoveryTime and earlierRecoveryTimes of each log, and isRecoveryConfirmed if the former does not
+// rest on the word of dishonest operators. previous holds the plans of the approvals that the approver has passed.
 func confirmRecoveries(logs []Log, reports []*Report, previous []PreviousPlan) {
 	known := append(listReportedPlans(reports), previous...)
 	for i := range logs {
 		log := &logs[i]
 		log.servedRecoveryTime = log.findServedRecoveryTime(known)
+		log.earlierRecoveryTimes = log.listEarlierRecoveryTimes(known)
 		isItsPlan := func(plan PreviousPlan) bool { return plan.Shard == log.Shard && plan.Time == log.servedRecoveryTime }
 		var witnesses cluster.OperatorSet
 		for _, report := range reports {
@@ -43,10 +44,35 @@ func (l *Log) findServedRecoveryTime(plans []PreviousPlan) (servedTime uint64) {
 	return servedTime
 }
 
+// listEarlierRecoveryTimes returns the times of the recoveries that precede l's latest one on its log, the latest first. It ends
+// at servedRecoveryTime, or at a recovery that plans lack. Zero stands for the log's start.
+func (l *Log) listEarlierRecoveryTimes(plans []PreviousPlan) (times []uint64) {
+	for current := l.RecoveryTime; current > l.servedRecoveryTime; {
+		var origins []uint64
+		for _, plan := range plans {
+			if plan.Shard == l.Shard && plan.Time == current && plan.Origin.RecoveryTime < current {
+				origins = append(origins, plan.Origin.RecoveryTime)
+			}
+		}
+		if len(origins) == 0 {
+			break
+		}
+		current = max(slices.Max(origins), l.servedRecoveryTime)
+		times = append(times, current)
+	}
+	return times
+}
+
+// lacksRecovery reports whether l has neither the recovery at recoveryTime, nor served after a later one.
+func (l *Log) lacksRecovery(recoveryTime uint64) bool {
+	times := append([]uint64{l.RecoveryTime}, l.earlierRecoveryTimes...)
+	return recoveryTime > slices.Min(times) && !slices.Contains(times, recoveryTime)
+}
+
 // isSupersededBy reports whether other has served after a recovery that l lacks. Machines that did not know of that recovery
 // may have continued l, which then counts unless other is longer.
 func (l *Log) isSupersededBy(other Log) bool {
-	return other.servedRecoveryTime > l.RecoveryTime && (l.CommitTime <= other.servedRecoveryTime || l.CommitIndex < other.CommitIndex)
+	return l.lacksRecovery(other.servedRecoveryTime) && (l.CommitTime <= other.servedRecoveryTime || l.CommitIndex < other.CommitIndex)
 }
 
 // checkNotSuperseded returns an error if the log that a fork's plan keeps may be an abandoned one. Only the operators can tell

@@ -312,6 +312,31 @@ func TestRestartedRecoveryRevivesNoAbandonedLog(t *testing.T) {
 	})
 }
 
+// Operators 3 to 5 apply plans without the two voters of the recovered log, and cannot serve. Then those return.
+func TestUnservedRecoveryRevivesNoAbandonedLog(t *testing.T) {
+	for _, planCount := range []int{1, 2} {
+		for _, isStarted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("planCount=%d,isStarted=%t", planCount, isStarted), func(t *testing.T) {
+				runScript(t, func(s *scenario) {
+					r := &repeatedRecoveryRun{scenario: s, dataDirectory: t.TempDir()}
+					first, allNodes := r.restoreAbandonedLogs(disk.TrustRestored), s.nodes
+					s.nodes = allNodes[2:]
+					for range planCount {
+						if r.applyPlan(); isStarted {
+							s.startInOrder(s.nodes...)
+						}
+					}
+					s.nodes = allNodes
+					last, source := r.applyPlan()
+					s.require(last.Origin.RecoveryTime == first.Time, "the plan continues the log of node %v, which lacks the first recovery", source.id)
+					s.startInOrder(s.nodes...)
+					s.waitForRecovery(cluster.AllOperators)
+				})
+			})
+		}
+	}
+}
+
 // Operators 3 to 5 have restored their key directories too, so only two reports show the recovery.
 func TestApproveDropsNoRecoveredLogThatOnlyTwoOperatorsKnow(t *testing.T) {
 	runScript(t, func(s *scenario) {
