@@ -19,11 +19,11 @@ func (f *repairFixture) quarantineWholeStore() {
 	f.store = mustOpen(f.T, f.fileSystem, "next boot")
 }
 
-// obtainEntries appends the committed entries up to lastIndex to an absent shard.
-func (f *repairFixture) obtainEntries(shard cluster.Shard, lastIndex uint64) {
-	mustOpenShard(f.T, f.store, shard)
+// obtainEntries appends the committed entries up to lastIndex to shard 0, which is absent.
+func (f *repairFixture) obtainEntries(lastIndex uint64) {
+	mustOpenShard(f.T, f.store, 0)
 	for index := uint64(1); index <= lastIndex; index++ {
-		f.appendEntry(shard, newEntry(index), index)
+		f.appendEntry(0, newEntry(index), index)
 	}
 }
 
@@ -52,7 +52,7 @@ func (f *repairFixture) requireLog(shard cluster.Shard, lastIndex uint64, isInco
 func TestRepairRestoresTheShardsThatOnlyAQuarantinedStoreHas(t *testing.T) {
 	f := newRepairFixture(t)
 	f.quarantineWholeStore()
-	f.obtainEntries(0, 27)
+	f.obtainEntries(27)
 	f.reopenForRecovery()
 	f.requireLog(0, 27, false)
 	f.requireLog(1, 25, true)
@@ -75,7 +75,7 @@ func TestRepairReadsTheTruncatedEntriesOfAQuarantinedStore(t *testing.T) {
 	})
 	f.removeOutlines()
 	f.store = mustOpen(t, f.fileSystem, "boot")
-	f.obtainEntries(0, 1)
+	f.obtainEntries(1)
 	f.reopenForRecovery()
 	f.requireLog(0, 9, true)
 	if !slices.Contains(f.store.ListShards(), 1) {
@@ -94,7 +94,7 @@ func TestRepairOfADrainedNodeRestoresNoReplacedStore(t *testing.T) {
 	for _, isEarlierRelease := range []bool{false, true} {
 		f := newRepairFixture(t)
 		f.quarantineWholeStore()
-		f.obtainEntries(0, 1)
+		f.obtainEntries(1)
 		f.finishRebuild()
 		if mustSucceed(t, f.store.DeleteShard(0)); isEarlierRelease {
 			f.convertToEarlierRelease()
@@ -164,7 +164,7 @@ func TestRepairRestoresTheReplicaOfALostShard(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newRepairFixture(t)
 			quarantine(f)
-			f.obtainEntries(0, 1)
+			f.obtainEntries(1)
 			mustSucceed(t, f.store.FinishRebuild([]cluster.Shard{1}, func() bool { return true }))
 			f.reopenForRecovery()
 			f.requireLog(0, 1, false)
