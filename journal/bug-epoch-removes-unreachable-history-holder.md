@@ -15,6 +15,9 @@
 | Report the list of missing segments | Not built. A rebuilt node lacks millions, and the status is sent many times a second. |
 | Report a digest of that set | Kept. Replicas copy from each other until both lack only what neither has, so equality is enough. The departing operator's digest leaves out damaged objects, whose other pages may be the last. |
 
+**What remains.** Only replicas report a digest, and one equal digest clears its operator. A drained node with a local store can still have the last copy. A model that reviewed this fix found that, and
+`sim.TestReplacementWaitsForTheLastCopyAtADrainedNode` expects the failure. No fix was tried.
+
 **Cost.** One to ten bytes for each shard in a peer's status. If a segment is lost everywhere, a replacement also waits until the departing operator has copied what it lacks.
 
 **Tests.** `sim.TestReplacementWaitsForAStoppedOperatorThatHasTheLastSegments`, `sim.TestReplacementWaitsForTheLastCopyAtAnIncompleteOperator`,

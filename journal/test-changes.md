@@ -262,8 +262,9 @@ A further model, which wrote none of these changes, read their diffs. The repair
 | `touch.test.js` waits for an enabled button. | As strict: the taps and assertions are unchanged. |
 | `sim.TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit` is skipped under the race detector. | Accepted. CI also runs it unchanged without the detector. |
 | `storage.TestRepairRestoresAQuarantinedStoreUnlessItIsReplaced` finishes the rebuild. | As strict, for a rule that a fix changed. A seeded test covers unfinished rebuilds. |
+| `console.TestFreezeIsRepeatedAfterItsPageHasClosed` expects repetitions for keys of unknown role. | As exact, for an outcome that a fix changed. A new test bounds them together. |
 | `PayerAddress`, the mock chains' blocks, and the digest of peer protocol 11 | As strict. The released digests are unchanged. |
 | The three repairs of 9e83a91d, and the timeout of ee24f0ca | Accepted. The slow clock, the first retry's limit and the UUIDs are required again. |
 
 The fix 9ba8255f was read too. Equal digests mean that the departing replica lacks every segment that the continuing one lacks, and a damaged object never counts as absent.
-One case was not run: a single matching replica clears its operator, although during a move that operator's other node can have more segments in a local store.
+It [misses a drained node](bug-epoch-removes-unreachable-history-holder.md) that has the last copy.
