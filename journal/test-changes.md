@@ -251,7 +251,7 @@ A further model, which wrote none of these changes, read their diffs. The repair
 
 | Change | Verdict |
 | --- | --- |
-| The random recoveries expect no comparison for a log whose recovery is hidden (2a1474e7). | Accepted: the model was wrong. In seed 14 at 785cf71a, operator 4 reports no recovery, but its last entry is that recovery's own, with the hash and term that operator 3 has there. |
+| The random recoveries expect no comparison for a log whose recovery is hidden (2a1474e7). | Accepted: the model was wrong. In seed 14 at 785cf71a, operator 4 reports no recovery, but its last entry is that recovery's own, with the hash and term that operator 3 has there. The test now also requires that a comparison which `approve` does not ask for would change no plan. |
 | `sim.TestLossOfTheOldNodeBeforeItsHandoverWithTwoOperatorsDown` drops the handover. | Accepted. Its earlier fault is a plain test with 12 seeds and a random delay. It also passed with the earlier fixed delay. |
 | `ledger.TestFreezeStopsTheWithdrawalOfAnotherAdminWithQuorumOne` has three cases. | Stricter: the first is the earlier test. |
 | The expected failures of the relay's share, the intake's flood, the server's bursts, the lone certificate, the paused leader, the superseded node, Solana's backends, the omitted freeze and the missing segments are plain tests. | As strict or stricter, with the same faults. A comparison of heads still needs the segment, which its test requires. |
@@ -263,6 +263,7 @@ A further model, which wrote none of these changes, read their diffs. The repair
 | `sim.TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit` is skipped under the race detector. | Accepted. CI also runs it unchanged without the detector. |
 | `storage.TestRepairRestoresAQuarantinedStoreUnlessItIsReplaced` finishes the rebuild. | As strict, for a rule that a fix changed. A seeded test covers unfinished rebuilds. |
 | `console.TestFreezeIsRepeatedAfterItsPageHasClosed` expects repetitions for keys of unknown role. | As exact, for an outcome that a fix changed. A new test bounds them together. |
+| `storage.TestRepairTakesTheLongestUnreplacedLog` drops only a replica that exists. | As exact. It expects that more is kept, and has lost shards and twice the seeds. |
 | `PayerAddress`, the mock chains' blocks, and the digest of peer protocol 11 | As strict. The released digests are unchanged. |
 | The three repairs of 9e83a91d, and the timeout of ee24f0ca | Accepted. The slow clock, the first retry's limit and the UUIDs are required again. |
 

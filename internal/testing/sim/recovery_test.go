@@ -134,8 +134,10 @@ func (w *world) repeatRecoveryTool() (sources cluster.OperatorSet) {
 	if expected := mayHaveLeftRecoveredLog(reports); needsComparison != expected {
 		w.fail("approve returned %v, but whether a log may have left the recovered one is %t", err, expected)
 	}
-	if needsComparison {
-		reports = w.inspectNodes(reports)
+	if compared := w.inspectNodes(reports); needsComparison {
+		reports = compared
+	} else if actual, expected := w.approvePlans(reports)[0].Plans, w.approvePlans(compared)[0].Plans; !reflect.DeepEqual(actual, expected) {
+		w.fail("the plans are %+v without a comparison, but %+v with one", actual, expected)
 	}
 	return w.recoverFromReports(reports)
 }
