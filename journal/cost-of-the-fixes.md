@@ -43,3 +43,16 @@ c04f5ebe and ac442370 ran alternately, three times each. These are the medians.
 | --- | --- | --- | --- |
 | `peak` | 20.0 to 22.0 | 2,662 to 2,772 | 714 to 1,155 |
 | `base` | 21.3 to 23.5 | 6,652 to 7,033 | 964 to 1,462 |
+
+c04f5ebe and ebe3e566 then ran in the same way for 15 s, on an idle machine with 32 cores and no IFMA. `sustained` used `--rate 45000 --clients 32 --transport stream`.
+
+| Workload | Commit | Signed a second | p50, ms | p99, ms | CPU a payment, µs | Disk bytes a payment |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak` | c04f5ebe | 3,180 | 13.3, 14.0, 12.0 | 21.8, 20.9, 19.6 | 2,821, 2,575, 2,489 | 737 |
+| | ebe3e566 | 3,180 | 15.0, 15.2, 14.6 | 23.0, 22.9, 21.8 | 3,041, 2,690, 2,524 | 1,160 |
+| `base` | c04f5ebe | 1,476 | 14.5, 15.6, 13.8 | 22.6, 24.2, 22.5 | 6,614, 7,373, 6,494 | 1,258 |
+| | ebe3e566 | 1,475 | 17.2, 16.2, 14.7 | 27.2, 25.0, 23.7 | 7,572, 7,258, 7,076 | 1,757 |
+| `sustained` | c04f5ebe | 42,169, 43,551, 43,739 | 188, 76, 42 | 1,380, 298, 111 | 571, 541, 526 | 568 |
+| | ebe3e566 | 43,673, 43,712, 43,636 | 76, 54, 66 | 189, 142, 232 | 543, 522, 534 | 940 |
+
+At the brief's load the median p99 is 10% higher, and a payment takes 4 to 10% more CPU. Near saturation the runs vary by more than the commits differ: only c04f5ebe's first run shed calls, 25,029 of them. No run had a violation.
