@@ -15,10 +15,10 @@
 | Report the list of missing segments | Not built. A rebuilt node lacks millions, and the status is sent many times a second. |
 | Report a digest of that set | Kept. Replicas copy from each other until both lack only what neither has, so equality is enough. The departing operator's digest leaves out damaged objects, whose other pages may be the last. |
 
-**What remains.** Only replicas report a digest, and one equal digest clears its operator. A drained node with a local store can still have the last copy. A model that reviewed this fix found that, and
-`sim.TestReplacementWaitsForTheLastCopyAtADrainedNode` expects the failure. No fix was tried.
+**Second fix.** One equal digest cleared its operator, although a drained node with a local store could still have the last copy. A model that reviewed the first fix found that.
+Now every node of the departing operator must report an equal digest. So if a segment is lost everywhere, removing an operator with several nodes needs `--abandon-unconfirmed`.
 
 **Cost.** One to ten bytes for each shard in a peer's status. If a segment is lost everywhere, a replacement also waits until the departing operator has copied what it lacks.
 
 **Tests.** `sim.TestReplacementWaitsForAStoppedOperatorThatHasTheLastSegments`, `sim.TestReplacementWaitsForTheLastCopyAtAnIncompleteOperator`,
-`history.TestDigestsShowWhetherAnotherReplicaHasAMissingSegment` and `health.TestDepartingOperatorWithUnknownHistoryCountsAsAHolder`.
+`sim.TestReplacementWaitsForTheLastCopyAtADrainedNode`, `history.TestDigestsShowWhetherAnotherReplicaHasAMissingSegment` and `health.TestDepartingOperatorWithUnknownHistoryCountsAsAHolder`.

@@ -152,19 +152,24 @@ func (s *Set) checkOwnVoters(hash api.Hash, successor *cluster.Manifest) error {
 }
 
 // checkNoPeerHasHistory returns an error if this node could still copy the segments of shard id. One that no node has prevents no epoch.
-// Unless abandonsUnconfirmed, each of departing counts as a holder until it reports that it lacks the same segments as own.
+// Unless abandonsUnconfirmed, each of departing counts as a holder until all its nodes report that they lack the same segments as own.
+// A node without the replica reports nothing, and may still have segments from before a move.
 func (s *Set) checkNoPeerHasHistory(id cluster.Shard, own history.Status, departing cluster.OperatorSet, abandonsUnconfirmed bool) error {
 	view := s.Peers.GetView()
-	for _, node := range view.ListReplicaNodes(id) {
-		replica := view.FindShardStatus(node, id)
-		if replica.IsCaughtUp && own.HasAllSegmentsOf(history.SetDigest(replica.AbsentSegments)) {
-			departing = departing.Without(node.Operator())
+	var matching, differing cluster.OperatorSet
+	for _, peer := range view.Peers {
+		replica := view.FindShardStatus(peer.ID, id)
+		isCaughtUp := replica != nil && replica.IsCaughtUp
+		if isCaughtUp && peer.ID != s.config.Self && !peer.Status.IsMissingHistory {
+			return fmt.Errorf("shard %d: node %s may lack history segments that node %s has: wait until it has copied them, or check its history_url", id, s.config.Self, peer.ID)
 		}
-		if node != s.config.Self && replica.IsCaughtUp && !view.GetPeer(node).Status.IsMissingHistory {
-			return fmt.Errorf("shard %d: node %s may lack history segments that node %s has: wait until it has copied them, or check its history_url", id, s.config.Self, node)
+		if isCaughtUp && own.HasAllSegmentsOf(history.SetDigest(replica.AbsentSegments)) {
+			matching = matching.With(peer.ID.Operator())
+		} else {
+			differing = differing.With(peer.ID.Operator())
 		}
 	}
-	if departing != 0 && !abandonsUnconfirmed {
+	if departing &^= matching &^ differing; departing != 0 && !abandonsUnconfirmed {
 		return fmt.Errorf("shard %d: node %s may lack history segments of which operators %v may have the last copy: "+
 			"start their nodes, check each history_url and wait for the copies, or have all approvers accept the loss with --abandon-unconfirmed", id, s.config.Self, departing.ListNumbers())
 	}
