@@ -6,8 +6,8 @@
 
 **Cause.** A rebuild does not wait for a lost shard, but its end marked whole copies as replaced.
 
-**Fix.** While a shard is lost, `replaced-copies` names only the other shards of each copy. The absence of the rebuild marker hides only a copy that the list does not name.
+**Fix.** While a shard is lost, `replaced-copies` names only the other shards of each copy. The node extends the list when the lost shards change. The absence of the rebuild marker hides only a copy that the list does not name.
 
 **Cost.** One line for each shard of such a copy.
 
-**Tests.** `storage.TestRepairRestoresTheReplicaOfALostShard`, and the model in `storage.TestRepairTakesTheLongestUnreplacedLog`. With more seeds, that model also proved wrong: it took the quarantine of an absent shard, which does nothing, for a dropped replica.
+**Tests.** `storage.TestRepairRestoresTheReplicaOfALostShard`, `storage.TestRepairRestoresNoReplicaOfAShardThatIsNoLongerLost`, and the model in `storage.TestRepairTakesTheLongestUnreplacedLog`. With more seeds, that model also proved wrong: it took the quarantine of an absent shard, which does nothing, for a dropped replica.

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"path/filepath"
+	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
@@ -20,7 +21,7 @@ func (s *Store) IsRebuilding() (bool, error) {
 // their replicas of lostShards, which hasAllReplicas does not wait for. The set of shards does not change during that call.
 func (s *Store) FinishRebuild(lostShards []cluster.Shard, hasAllReplicas func() bool) error {
 	isRebuilding, err := s.IsRebuilding()
-	if err != nil || !isRebuilding && s.hasMarkedCopies.Load() {
+	if marked := s.markedLostShards.Load(); err != nil || !isRebuilding && marked != nil && slices.Equal(*marked, lostShards) {
 		return err
 	}
 	return s.runExclusive(func() error {
@@ -32,8 +33,9 @@ func (s *Store) FinishRebuild(lostShards []cluster.Shard, hasAllReplicas func() 
 			if err := s.markCopiesReplaced(lostShards); err != nil {
 				return err
 			}
+			s.markedLostShards.Store(&lostShards)
 		}
-		if s.hasMarkedCopies.Store(!s.IsRestored()); !isRebuilding {
+		if !isRebuilding {
 			return nil
 		}
 		if err := s.fileSystem.Remove(filepath.Join(s.directory, rebuildMarkerName)); err != nil {

@@ -131,6 +131,8 @@ func (s *Store) restoreQuarantinedShards() (isChanged bool, _ error) {
 		return false, err
 	}
 	s.hadAllReplicas = !isRebuilding && s.logs.Catalog.LastGeneration > 0 && s.trust != disk.TrustRestored
+	// RestoreLog adds only segments before the store's first, so an older copy would keep a later one's out.
+	slices.SortStableFunc(copies, func(a, b quarantinedCopy) int { return cmp.Compare(b.catalog.EndPosition, a.catalog.EndPosition) })
 	for _, copied := range copies {
 		for g, log := range copied.catalog.Logs {
 			isNeeded := copied.catalog.StoreID == s.logs.Catalog.StoreID && (s.needsEarlierBase(g, log) ||

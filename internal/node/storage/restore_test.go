@@ -102,3 +102,20 @@ func TestRepairRestoresAQuarantinedStoreUnlessItIsReplaced(t *testing.T) {
 		mustSucceed(t, f.store.Close())
 	}
 }
+
+// Each quarantine starts a log segment, and the store deletes those that no log needs.
+func TestRepairRestoresReplicasThatWereQuarantinedInAnyOrder(t *testing.T) {
+	for _, shards := range [][]cluster.Shard{{0, 1}, {1, 0}} {
+		f := newRepairFixture(t)
+		for _, shard := range shards {
+			for index := uint64(1); index <= 5; index++ {
+				f.appendEntry(shard, newEntry(index), index)
+			}
+			mustSucceed(t, f.store.QuarantineDamagedShard(shard))
+		}
+		f.reopenForRecovery()
+		f.requireLog(0, 5, true)
+		f.requireLog(1, 5, true)
+		mustSucceed(t, f.store.Close())
+	}
+}

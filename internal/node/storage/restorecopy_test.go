@@ -174,6 +174,20 @@ func TestRepairRestoresTheReplicaOfALostShard(t *testing.T) {
 	}
 }
 
+// The operator's other node has obtained the lost shard since.
+func TestRepairRestoresNoReplicaOfAShardThatIsNoLongerLost(t *testing.T) {
+	f := newRepairFixture(t)
+	f.quarantineWholeStore()
+	f.obtainEntries(1)
+	mustSucceed(t, f.store.FinishRebuild([]cluster.Shard{1}, func() bool { return true }))
+	f.finishRebuild()
+	f.reopenForRecovery()
+	if shards := f.store.ListShards(); !slices.Equal(shards, []cluster.Shard{0}) {
+		t.Errorf("the store has shards %v, expected [0]", shards)
+	}
+	mustSucceed(t, f.store.Close())
+}
+
 // Each shard must end with the longest log that the node has had since it last finished a rebuild of it or dropped that shard.
 func TestRepairTakesTheLongestUnreplacedLog(t *testing.T) {
 	for seed := range uint64(60) {

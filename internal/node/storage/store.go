@@ -43,8 +43,8 @@ type Store struct {
 	repairedClones []*Store
 	// hadAllReplicas says that OpenAndRepair has found a store whose rebuild had finished.
 	hadAllReplicas bool
-	// hasMarkedCopies says that FinishRebuild has called markCopiesReplaced since Open.
-	hasMarkedCopies atomic.Bool
+	// markedLostShards is the argument of FinishRebuild's latest markCopiesReplaced since Open, or nil if there was none.
+	markedLostShards atomic.Pointer[[]cluster.Shard]
 
 	logs   *wal.Store
 	engine *statedb.Engine
