@@ -1,4 +1,4 @@
-# An incarnation that one operator had stored voided a vote for good
+# An incarnation that one operator had stored voids a vote (open)
 
 **Found by** a model that checked a record of clients' requests.
 
@@ -7,7 +7,7 @@ An image that was tried, reached one or two operators and was abandoned did the 
 
 **Cause.** One voter's word [marks a vote](bug-running-original-forgets-its-image.md), but the replica took a new incarnation only on the word of two, and only while it had no leader.
 
-**Fix.** Every 5 s, a caught-up voter asks its peers for the incarnation that they have stored. If one supersedes its own, it raises its number by one, and again only after two voters have echoed that.
+**Attempt, undone** (e01fdccd). Every 5 s, a caught-up voter asks its peers for the incarnation that they have stored. If one supersedes its own, it raises its number by one, and again only after two voters have echoed that.
 Those echoes exclude an image that has voted. Until they arrive, fences apply to the previous number. The report to a replica without a leader starts the same renewal.
 
 | Rejected design | Why |
@@ -16,8 +16,11 @@ Those echoes exclude an image that has voted. Until they arrive, fences apply to
 | Announce a number above the witness's at once. | It would overwrite the incarnation of an image that has voted. |
 | Ignore an equal number in a vote. | An abandoned image has a higher one. |
 
-**Cost.** Eight small messages for each replica in 5 s. A dishonest operator can make each replica renew once a second, which costs a few metadata writes. An abandoned image still marks its original's vote until two other operators
-have answered a check. Without them, it cannot be told from one that has voted.
+**Why it was undone.** A model that tested this attempt on real processes lost 89 to 119 answered payments in each of five runs, in two ways. A stop is the smaller harm.
 
-**Tests.** `replica.TestImageVotesBesideTheOnlyWitnessOfItsOriginalsRestart` and `TestOriginalVotesBesideTheWitnessesOfAnAbandonedImage` failed before the fix. `TestOriginalRenewsItsIncarnationOnlyOnceBesideItsImagesReporter`,
-`TestEchoOfALearnerFinishesNoRenewal`, `TestRenewingOriginalStaysFenced` and `TestFalseEchoesOfOneVoterStartNoRecovery` check its safety.
+| Case | Cause | Lead |
+| --- | --- | --- |
+| A move's old node restarts beside the suspended original. | It still took itself for a voter, so its echo was one of the two. The original renewed again, above its image's number. | Count no echo of a voter that any report shows as replaced. |
+| A voter is rebuilt after the original has renewed once. | It kept the first of two incarnations with one number, the original's, so the image had only two reporters left. | For two tokens of one number, store one that equals neither. |
+
+**Tests.** `replica.TestImageVotesBesideTheOnlyWitnessOfItsOriginalsRestart` and `TestOriginalVotesBesideTheWitnessesOfAnAbandonedImage` expect the failure.

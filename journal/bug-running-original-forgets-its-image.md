@@ -11,7 +11,7 @@ and a replica to which two operators report another disk's recovers as after a s
 
 **Rejected design.** A recovery after one operator's report. It races with the vote, and one dishonest operator could keep all replicas from voting.
 
-**What remained.** A [paused leader](bug-paused-leader-counts-an-original.md) still counted the original's acknowledgements. An original that only one operator reported [kept its marked vote](bug-one-witness-voids-a-vote.md).
+**What remained.** A [paused leader](bug-paused-leader-counts-an-original.md) still counted the original's acknowledgements. An original that only one operator reports [keeps its marked vote](bug-one-witness-voids-a-vote.md).
 
 **Cost.** Usually about 115 bytes in each granted vote and pre-vote.
 

@@ -236,7 +236,7 @@ func (r *Replica) deliverResponses(responses []*raftpb.Message) {
 		case m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp:
 			vote := fromLibrary(m)
 			vote.setFlag(flagMarked, r.getVoteMode() != voteUnmarked)
-			vote.payload = r.encodeVoteIncarnations()
+			vote.payload = r.incarnations.encode()
 			r.handleVoteResponse(&vote)
 		default:
 			// The only possible error is an acknowledgement from a leader that has been removed.
@@ -266,7 +266,7 @@ func (r *Replica) sendLibraryMessage(source *raftpb.Message) {
 	case kindPreVoteResponse, kindVoteResponse:
 		m.setFlag(flagMarked, r.getVoteMode() != voteUnmarked)
 		if !m.hasFlag(flagReject) {
-			m.payload = r.encodeVoteIncarnations()
+			m.payload = r.incarnations.encode()
 		}
 		if m.kind == kindVoteResponse && !m.hasFlag(flagReject) {
 			m.token, m.hint = r.voteToken, r.nonce

@@ -313,7 +313,7 @@ func (r *Replica) handleVoteResponse(m *message) {
 		// A new role clears r.grants. They stay if the library ignores one because that voter has refused before.
 		quorum := r.findQuorum()
 		//guard:reject I8 TestSupersededOriginalWinsNoElection
-		if r.isSupersededByQuorum(quorum) {
+		if findWitnessedIncarnation(quorum, r.id).supersedes(r.incarnations.own) {
 			return
 		}
 		for i := range quorum {

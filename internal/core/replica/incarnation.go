@@ -173,7 +173,7 @@ func (r *Replica) answerDeferredPolls() {
 func (r *Replica) acceptEcho(m *message) bool {
 	own, echo := r.getAnnouncement(), incarnation{m.commit, m.hint}
 	if own.number == 0 {
-		return !r.handleEcho(m)
+		return !r.restartIfSuperseded(m)
 	}
 	if echo.number < own.number {
 		return false

@@ -18,10 +18,6 @@ func (r *Replica) raiseFence(id ID, number uint64) {
 
 // isFenced reports whether m is a leader's message for a later incarnation than this disk's.
 func (r *Replica) isFenced(m *message) bool {
-	//guard:reject I8 TestRenewingOriginalStaysFenced
-	if r.isRenewing {
-		return m.minIncarnationNumber > r.previousIncarnation.number
-	}
 	return m.minIncarnationNumber > r.incarnations.own.number
 }
 

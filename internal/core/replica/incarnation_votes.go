@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
@@ -32,13 +34,17 @@ func markSupersededGrants(grants []grant) {
 	}
 }
 
-// isSupersededByQuorum reports whether two other operators in quorum have stored another disk's incarnation for the replica.
-func (r *Replica) isSupersededByQuorum(quorum []grant) bool {
-	var witnesses cluster.OperatorSet
-	for i := range quorum {
-		if voter := quorum[i].from; voter.getSlot() != r.id.getSlot() && quorum[i].incarnations.findPeer(r.id).supersedes(r.incarnations.own) {
-			witnesses = witnesses.With(voter.Node().Operator())
-		}
+// restartIfSuperseded takes a report to a replica that has caught up, and reports whether that has begun to recover as after a start.
+// It needs two operators, so that one cannot keep the replica from voting.
+func (r *Replica) restartIfSuperseded(m *message) bool {
+	echo := incarnation{m.commit, m.hint}
+	if r.mayBeRolledBack || r.role == raft.StateLeader || m.from.getSlot() == r.id.getSlot() || !echo.supersedes(r.incarnations.own) {
+		return false
 	}
-	return witnesses.Len() >= cluster.Threshold-1
+	if r.supersedingOperators = r.supersedingOperators.With(m.from.Node().Operator()); r.supersedingOperators.Len() < cluster.Threshold-1 {
+		return false
+	}
+	r.startRecovery(false)
+	r.markSuperseded(m.from, echo)
+	return true
 }

@@ -92,13 +92,10 @@ const (
 	allFlags = flagRestored<<1 - 1
 	// flagBackfill is set on an append that answers a kindBackfill. It reuses a bit of polls.
 	flagBackfill = flagJoin
-	// flagAbstaining is set on the report of a replica that will never vote under its ID, and with flagIncarnationOnly
-	// on that of a learner or a restored voter. It reuses a bit of votes.
+	// flagAbstaining is set on the report of a replica that will never vote under its ID. It reuses a bit of votes.
 	flagAbstaining = flagMarked
 	// flagAwaitingReports is set on the poll of a replica that steps no Raft message yet. It reuses a bit of votes.
 	flagAwaitingReports = flagMarked
-	// flagIncarnationOnly is set on the poll of checkIncarnation, and on its report, which has only the echo. It reuses a bit of responses.
-	flagIncarnationOnly = flagReject
 )
 
 // transferContext is the library's context for a vote request that overrides the leader's lease.

@@ -99,15 +99,7 @@ import (
 // An original whose process has survived announces nothing before it votes. So each vote carries the incarnations of its voter and of
 // that voter's peers. A quorum of three with the original includes one of the image's three reporters, so the candidate counts the
 // original's vote as marked (markSupersededGrants). Once two operators report the image's incarnation, the original recovers as after
-// a start (handleEcho).
-//
-// # Renewal
-//
-// An incarnation that only one or two operators have stored never voted, but it would mark the running disk's votes for good. So a
-// caught-up voter asks for its stored incarnations periodically (checkIncarnation). If one supersedes its own, it raises its number by one,
-// as a proven disk does at a start, and again only after two voters have echoed that. An image that has had three reports since the last
-// such echoes has at least the new number, so its reporters keep its incarnation, and two echoes show that there is no such image. Until
-// they arrive, fences apply to the previous number. The replica stays proven, so a false report costs only writes.
+// a start (restartIfSuperseded).
 //
 // # Fencing
 //
@@ -148,9 +140,8 @@ type recoveryState struct {
 	echoingOperators cluster.OperatorSet
 	// mayShareIncarnation says that an unproven disk has kept its stored incarnation, which its original may have too.
 	mayShareIncarnation bool
-	// supersedingOperators have reported another disk's incarnation since the replica has caught up, or has begun its latest renewal.
+	// supersedingOperators have reported another disk's incarnation since the replica has caught up.
 	supersedingOperators cluster.OperatorSet
-	renewalState
 	// promotionRequests holds each operator's latest request to the only voter.
 	promotionRequests [cluster.OperatorCount]promotionRequest
 
@@ -209,7 +200,6 @@ func (r *Replica) startRecovery(isNewID bool) {
 		nonce:           r.random.Uint64(),
 		startedAt:       r.now,
 		nextPollAt:      r.now,
-		renewalState:    renewalState{lastCheckAt: r.now},
 		minRecoveryTime: r.minRecoveryTime,
 		mayBeRolledBack: !isNewID,
 		hasAdoptedTerm:  isNewID,
@@ -240,17 +230,13 @@ func (r *Replica) pollPeers() {
 	isJoining := !isMember && !r.isReplaced
 	poll.setFlag(flagJoin, isJoining && r.hasAdoptedTerm)
 	poll.setFlag(flagAwaitingReports, !r.hasAdoptedTerm)
-	r.broadcastPoll(&poll)
+	for _, node := range r.listPeerNodes() {
+		poll.to = newID(node, 0)
+		r.send(&poll, false)
+	}
 	//guard:require I8 TestNewVoterInheritsIncarnationsFromAMajority only=hasInheritedIncarnations
 	if r.hasCaughtUp && isJoining && r.leader != 0 && !r.membership.isJoint() && !r.isPromotionDeferred() && r.hasInheritedIncarnations() {
 		r.requestPromotion()
-	}
-}
-
-func (r *Replica) broadcastPoll(poll *message) {
-	for _, node := range r.listPeerNodes() {
-		poll.to = newID(node, 0)
-		r.send(poll, false)
 	}
 }
 
@@ -288,24 +274,17 @@ func (r *Replica) handlePoll(m *message) {
 	if m.hasFlag(flagJoin) {
 		r.admitLearner(m.from)
 	}
-	// A leader sends no other poll, so one that does has stepped down or restarted.
-	if !m.hasFlag(flagIncarnationOnly) {
-		r.CampaignIfLeader(m.from.Node())
-	}
+	// A leader never polls, so one that does has stepped down or restarted.
+	r.CampaignIfLeader(m.from.Node())
 	latest, isDurable := r.recordIncarnation(m)
 	if !isDurable {
 		return
 	}
-	answer := message{kind: kindReport, to: m.from, token: m.token, commit: latest.number, hint: latest.token}
-	if m.hasFlag(flagIncarnationOnly) {
-		answer.flags = flagIncarnationOnly
-		// A learner or a restored voter may have forgotten an image.
-		answer.setFlag(flagAbstaining, !r.membership.hasVoter(r.id) || r.isRestored())
-		r.send(&answer, false)
-		return
-	}
 	last := r.log.getLastPosition()
-	answer.term, answer.index, answer.logTerm, answer.payload = r.term, last.index, last.term, r.membership.encode()
+	answer := message{
+		kind: kindReport, to: m.from, token: m.token, commit: latest.number, hint: latest.token,
+		term: r.term, index: last.index, logTerm: last.term, payload: r.membership.encode(),
+	}
 	if m.hasFlag(flagJoin) {
 		answer.payload = append(r.encodeKnownIncarnations(), answer.payload...)
 	}
@@ -322,12 +301,6 @@ func (r *Replica) handlePoll(m *message) {
 }
 
 func (r *Replica) handleReport(m *message) error {
-	if m.hasFlag(flagIncarnationOnly) {
-		if m.token == r.nonce {
-			r.handleEcho(m)
-		}
-		return nil
-	}
 	known, payload, err := cutIncarnations(m.payload)
 	if err != nil {
 		return err

@@ -301,7 +301,6 @@ func (r *Replica) Tick(now time.Duration) {
 		r.tickElection()
 	}
 	r.pollPeers()
-	r.checkIncarnation()
 }
 
 // Propose appends a copy of data, of 1 to MaxEntryBytes bytes, to the leader's log. The entry may
