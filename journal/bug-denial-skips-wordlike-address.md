@@ -8,11 +8,12 @@
 
 **Fix.** Two base58 pieces around an ellipsis are always an error, and so are equal groups with an address's length and both cases. A prefix without a tail is an error unless it is a plain word.
 Pieces of unequal length are still judged by their changes of case, because any sentence without I, O, l and 0 has that form.
-A word of 8 to 21 base58 characters whose cases and digits alternate is an error in a sentence, and in a field with an address's label. As the whole value of another field it is an ID, and is listed as an omission.
-A model that tested this found a cut address skipped under the header `account`, and the name `PancakeSwapV3` rejected. A field now holds addresses if `--column` selects it or a whole address fills it elsewhere, and a word may have a version.
+A word of 8 to 21 base58 characters whose cases and digits alternate is an error if it has an address's label, or fills a cell that `--column` selects. Elsewhere it is listed as an omission.
 
-**No complete fix.** Any word of base58 letters, such as "Headquarters", starts some addresses, so no reader can tell such a prefix from prose. `policyfile.TestPrefixThatReadsAsAWordIsAnError` expects that failure.
+**Failed attempt.** Such a word was an error in any sentence, and in any field that held a whole address elsewhere. That [rejected OFAC's files](bug-denial-rejects-ofac-national-id.md).
 
-**Cost.** A remark such as "sent... then", or with a handle such as "xMrDarkNet", is an error.
+**No complete fix.** Any word of base58 letters, such as "Headquarters", starts some addresses, so no reader can tell such a prefix from prose. `policyfile.TestPrefixThatReadsAsAWordIsAnError` expects that failure. A prefix without a label has the form of an ID, and `policyfile.TestShortPrefixWithoutAnAddressLabelIsAnError` expects that one.
 
-**Tests.** `policyfile.TestEveryAbbreviatedOrGroupedSolanaAddressIsAnError`, `policyfile.TestShortPrefixInARemarkIsAnError`, `policyfile.TestShortPrefixInASelectedColumnIsAnError` and `policyfile.TestMostRandomPrefixesAreErrors`.
+**Cost.** A remark such as "sent... then", or "wallet xMrDarkNet", is an error.
+
+**Tests.** `policyfile.TestEveryAbbreviatedOrGroupedSolanaAddressIsAnError`, `policyfile.TestShortPrefixWithAnAddressLabelIsAnError`, `policyfile.TestShortPrefixInASelectedColumnIsAnError` and `policyfile.TestMostRandomPrefixesWithALabelAreErrors`.

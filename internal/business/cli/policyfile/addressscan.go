@@ -1,7 +1,6 @@
 package policyfile
 
 import (
-	"cmp"
 	"fmt"
 	"html"
 	"iter"
@@ -40,12 +39,8 @@ var (
 	otherChainLabel = regexp.MustCompile(`(?i)(^|[^a-z0-9])(xbt|btc|bitcoin( cash)?|bch|bsv|btg|ltc|litecoin|doge(coin)?|dash|zec|zcash|xvg|xmr|monero|trx|tron|` +
 		`xrp|ripple|xlm|stellar|atom|cosmos|dot|polkadot|ton|ada|cardano|xtz|tezos|algo(rand)?)[^a-z0-9]*$`)
 	transactionLabel = regexp.MustCompile(`(?i)(tx|txn|txid|transaction|signature|hash)([ _-]?id)?s?[^a-z0-9]*$`)
-	// addressLabel matches the end of a column's header, a JSON key or an XML tag that announces an address.
+	// addressLabel matches the end of a column's header, a JSON key, an XML tag or a phrase that announces an address.
 	addressLabel = regexp.MustCompile(`(?i)(address(es)?|wallets?|payees?|solana|\bsol)[^a-z]*$`)
-	// fieldName matches a text that ends with a JSON key or an XML tag.
-	fieldName = regexp.MustCompile(`":\s*"$|>$`)
-	// fieldLabel matches that key or tag.
-	fieldLabel = regexp.MustCompile(`"[^"]*":\s*"$|<[^<]*>$`)
 	// proseContext matches the text around "\x00" for a word of a sentence, but not for a part of a URL, a name or encoded data.
 	proseContext = regexp.MustCompile(`(^|[\s(\["'>,;:|])\x00[.:!?]?($|[\s)\]"'<,;|])`)
 	base64Prefix = regexp.MustCompile(`[\w-]*$`)
@@ -179,21 +174,12 @@ func (c candidate) mayBePrefix() bool {
 		!naturalWord.MatchString(c.text) && proseContext.MatchString(c.before+"\x00"+c.after) && !nameContext.MatchString(c.before+"\x00"+c.after)
 }
 
-// isOtherField reports whether the candidate fills a cell, a JSON string or an XML element that has no address's label, as a record's ID does.
-func (c candidate) isOtherField(columnHeader string) bool {
-	return c.isWholeValue() && (columnHeader != "" || fieldName.MatchString(c.before)) && !addressLabel.MatchString(cmp.Or(columnHeader, c.before))
-}
-
-// getField returns the header, the JSON key or the XML tag of the value that the candidate fills, or "".
-func (c candidate) getField(columnHeader string) string {
-	if !c.isWholeValue() {
-		return ""
+// hasAddressLabel reports whether the header of the cell that the candidate fills, or else the text before it, announces an address.
+func (c candidate) hasAddressLabel(columnHeader string) bool {
+	if columnHeader != "" && c.isWholeValue() {
+		return addressLabel.MatchString(columnHeader)
 	}
-	return cmp.Or(columnHeader, fieldLabel.FindString(c.before))
-}
-
-func (c candidate) newPrefixError() error {
-	return fmt.Errorf("%q may be the start of a Solana address: complete it, or delete it", c.text)
+	return addressLabel.MatchString(c.before)
 }
 
 // A fragmentWindow holds the latest short words that only spaces, hyphens or non-ASCII characters separate.
@@ -261,8 +247,8 @@ func (w *fragmentWindow) endsWithEqualGroups() bool {
 }
 
 // classify returns either the candidate's address, or the reason to omit it, or an error if it may be a damaged address.
-// columnHeader and rowChain are its labels in a table.
-func (c candidate) classify(columnHeader, rowChain string) (api.Address, OmissionReason, error) {
+// columnHeader and rowChain are its labels in a table, and isColumnSelected says that DenialSelection.Columns names its column.
+func (c candidate) classify(columnHeader, rowChain string, isColumnSelected bool) (api.Address, OmissionReason, error) {
 	address, err := api.ParseAddress(c.text)
 	_, hasPrefix := cutHexPrefix(c.text)
 	isSingleCase := c.text == strings.ToLower(c.text) || c.text == strings.ToUpper(c.text)
@@ -273,10 +259,10 @@ func (c candidate) classify(columnHeader, rowChain string) (api.Address, Omissio
 		return api.Address{}, OmissionChecksum, nil
 	case c.damage != "":
 		err = fmt.Errorf("%q %s, expected a whole address", c.text, c.damage)
-	case c.mayBePrefix() && c.isOtherField(columnHeader):
-		return api.Address{}, OmissionLabel, nil
-	case c.mayBePrefix():
-		err = c.newPrefixError()
+	case c.mayBePrefix() && (c.hasAddressLabel(columnHeader) || isColumnSelected && c.isWholeValue()):
+		err = fmt.Errorf("%q may be the start of a Solana address: complete it, or delete it", c.text)
+	case c.mayBePrefix(): // An ID, such as a passport's number, has the same form.
+		return api.Address{}, OmissionFormat, nil
 	case !c.resemblesAddress(isSingleCase):
 		return api.Address{}, OmissionFormat, nil
 	case c.hasOtherLabel(columnHeader, rowChain):

@@ -38,9 +38,9 @@ const (
 	OmissionSelection OmissionReason = "selection"
 	// OmissionChecksum is for a word with the valid checksum of another chain's address.
 	OmissionChecksum OmissionReason = "checksum"
-	// OmissionLabel is for an invalid address that the file labels as another chain's, as a transaction, or as another field.
+	// OmissionLabel is for an invalid address that the file labels as another chain's, or as a transaction.
 	OmissionLabel OmissionReason = "label"
-	// OmissionFormat is for a long word whose alphabet and length rule out an address, and a part of one.
+	// OmissionFormat is for a long word whose alphabet and length rule out an address, and a part of one, and for a short ID.
 	OmissionFormat OmissionReason = "format"
 )
 
@@ -113,22 +113,11 @@ func (p *denialParser) addFile(file DenialFile) error {
 		return err
 	}
 	commentLines := listCommentLines(file.Text, table)
-	// A short ID is a cut address if its column is selected, or if a whole address fills the same field.
-	addressFields, firstIDByField := make(map[string]bool), make(map[string]candidate)
 	for c := range scanCandidates(file.Text) {
 		r := table.findRow(c.line)
 		columnHeader, rowChain := table.getLabels(r, c.text)
-		address, reason, err := c.classify(columnHeader, rowChain)
 		isSelected := table.isSelected(r, c.text)
-		if field := c.getField(columnHeader); field != "" && isSelected {
-			if _, hasID := firstIDByField[field]; !hasID && reason == OmissionLabel && c.mayBePrefix() {
-				firstIDByField[field] = c
-			}
-			addressFields[field] = addressFields[field] || len(table.columns) > 0 || address != (api.Address{})
-			if id, hasID := firstIDByField[field]; hasID && addressFields[field] {
-				return fmt.Errorf("line %d: %w", id.line, id.newPrefixError())
-			}
-		}
+		address, reason, err := c.classify(columnHeader, rowChain, isSelected && len(table.columns) > 0)
 		switch {
 		case reason != "":
 		case !isSelected:
