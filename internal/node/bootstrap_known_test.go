@@ -1,0 +1,39 @@
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"testing"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/node/storage"
+	"github.com/cuvane/cuvane/internal/node/storage/storagetest"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+func TestRepairRestoresADiscardedReplicaThatWasNotRebuilt(t *testing.T) {
+	settings := &config.Node{DataDir: t.TempDir(), AnchorFile: filepath.Join(t.TempDir(), "anchor")}
+	manifest, logger := &cluster.Manifest{ShardCount: 1}, slog.New(slog.DiscardHandler)
+	store, err := openStore(settings, manifest, logger, nil)
+	storagetest.MustSucceed(t, err)
+	installation, err := store.InstallShard(0)
+	storagetest.MustSucceed(t, err)
+	storagetest.MustSucceed(t, installation.AppendEntry(disk.Entry{Index: 1, Term: 1, Data: logformat.EncodeEntry(1, nil)}))
+	storagetest.MustSucceed(t, installation.Commit(disk.LogState{HardState: disk.HardState{Term: 1, Commit: 1}, IsIncomplete: true}))
+	storagetest.MustSucceed(t, store.Close())
+
+	storagetest.MustSucceed(t, discardIncompleteShards(settings, manifest, logger))
+
+	store, err = openConfiguredStore(settings, manifest, storage.Options{Mode: storage.OpenAndRepair, Logger: logger})
+	storagetest.MustSucceed(t, err)
+	var violation error
+	if len(store.ListShards()) == 0 {
+		violation = errors.New("the repaired store lacks shard 0, whose only replica is quarantined")
+	}
+	storagetest.MustSucceed(t, store.Close())
+	knownbug.ExpectFailure(t, violation)
+}
