@@ -264,6 +264,7 @@ A further model, which wrote none of these changes, read their diffs. The repair
 | `storage.TestRepairRestoresAQuarantinedStoreUnlessItIsReplaced` finishes the rebuild. | As strict, for a rule that a fix changed. A seeded test covers unfinished rebuilds. |
 | `console.TestFreezeIsRepeatedAfterItsPageHasClosed` expects repetitions for keys of unknown role. | As exact, for an outcome that a fix changed. A new test bounds them together. |
 | `storage.TestRepairTakesTheLongestUnreplacedLog` drops only a replica that exists. | As exact. It expects that more is kept, and has lost shards and twice the seeds. |
+| The tests of denied prefixes require an address's label, and the tests of renewed incarnations are gone. | Accepted. Both follow fixes that were narrowed or undone, and the cases that fail again are expected failures. |
 | `PayerAddress`, the mock chains' blocks, and the digest of peer protocol 11 | As strict. The released digests are unchanged. |
 | The three repairs of 9e83a91d, and the timeout of ee24f0ca | Accepted. The slow clock, the first retry's limit and the UUIDs are required again. |
 
