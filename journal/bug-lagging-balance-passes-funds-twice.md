@@ -8,6 +8,6 @@
 
 **Fix.** A balance comes with its block: Solana's context slot, or the number that Multicall3's `aggregate` returns. The relay remembers when it saw each block with a wallet's payments. A balance that lacks one counts as read at that time, so the holds since then are subtracted, and one that is over 10 s old passes no preflight.
 
-**Cost.** A preflight that meets such a backend can get `overloaded`, which the SDKs repeat. A lag of over two minutes is not detected here, and neither is one in the SOL that pays rent, or behind a transfer that another sender made.
+**Cost.** A preflight that meets such a backend can get `overloaded`, which the SDKs repeat. A lag of over two minutes is not detected here, and neither is one behind a transfer that the relay was not given.
 
 **Tests.** `relay.TestBalanceOfALaggingBackendPassesNoFundsTwice`, and the others in its file.

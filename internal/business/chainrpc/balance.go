@@ -32,14 +32,22 @@ func (c *Client) FetchBalance(ctx context.Context, manifest *cluster.Manifest, w
 	return c.fetchBaseTokenBalance(ctx, wallet, asset.Token)
 }
 
+// FetchLamports returns account's balance with the slot that it is from.
+func (c *Client) FetchLamports(ctx context.Context, account api.Address) (lamports, slot uint64, _ error) {
+	result, err := Call[struct {
+		Context struct{ Slot uint64 }
+		Value   uint64
+	}](ctx, c, "getBalance", account.String(), map[string]any{"commitment": "confirmed"})
+	return result.Value, result.Context.Slot, err
+}
+
 func (c *Client) fetchSolanaBalance(ctx context.Context, account api.Address, isNative bool) (api.Units, error) {
-	options := map[string]any{"commitment": "confirmed"}
 	if isNative {
-		result, err := Call[struct{ Value uint64 }](ctx, c, "getBalance", account.String(), options)
-		return api.NewUnits(result.Value), err
+		lamports, _, err := c.FetchLamports(ctx, account)
+		return api.NewUnits(lamports), err
 	}
 	type tokenAmount struct{ Amount api.Units }
-	result, err := Call[struct{ Value tokenAmount }](ctx, c, "getTokenAccountBalance", account.String(), options)
+	result, err := Call[struct{ Value tokenAmount }](ctx, c, "getTokenAccountBalance", account.String(), map[string]any{"commitment": "confirmed"})
 	return result.Value.Amount, err
 }
 
@@ -59,23 +67,12 @@ func (c *Client) fetchBaseTokenBalance(ctx context.Context, wallet, token api.Ad
 
 // FetchBaseUSDCBalance returns wallet's balance with the number of the block that it is from. It needs Multicall3.
 func (c *Client) FetchBaseUSDCBalance(ctx context.Context, manifest *cluster.Manifest, wallet api.Address) (balance api.Units, block uint64, _ error) {
-	data, err := ContractABI.Pack("aggregate", []ContractCall{{Target: manifest.Base.Token, CallData: slices.Concat(balanceOfSelector, encodeAddress(wallet))}})
+	result, block, err := c.CallContractWithBlock(ctx, manifest.Base.Token, slices.Concat(balanceOfSelector, encodeAddress(wallet)))
 	if err != nil {
 		return balance, 0, err
 	}
-	output, err := Call[hexutil.Bytes](ctx, c, "eth_call", map[string]any{"to": MulticallAddress, "data": hexutil.Bytes(data)}, "latest")
-	if err != nil {
-		return balance, 0, err
-	}
-	var result struct {
-		BlockNumber uint64
-		ReturnData  [][]byte
-	}
-	if err := ContractABI.UnpackIntoInterface(&result, "aggregate", output); err != nil {
-		return balance, 0, fmt.Errorf("decode the result of aggregate: %.200w", err)
-	}
-	balance, err = decodeTokenBalance(evm.New(manifest.Base).GetUSDCAddress(), slices.Concat(result.ReturnData...))
-	return balance, result.BlockNumber, err
+	balance, err = decodeTokenBalance(evm.New(manifest.Base).GetUSDCAddress(), result)
+	return balance, block, err
 }
 
 func decodeTokenBalance(token api.Address, result []byte) (balance api.Units, _ error) {

@@ -2,10 +2,14 @@ package chainrpc
 
 import (
 	"bytes"
+	"context"
+	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 )
 
 // MulticallAddress is that of Multicall3, which the OP Stack preinstalls.
@@ -29,6 +33,26 @@ type ContractCall struct {
 	Target       common.Address
 	AllowFailure bool
 	CallData     []byte
+}
+
+// CallContractWithBlock returns the output of a call that Multicall3 makes in the server's latest block, and that block's number.
+func (c *Client) CallContractWithBlock(ctx context.Context, contract common.Address, input []byte) (_ []byte, block uint64, _ error) {
+	data, err := ContractABI.Pack("aggregate", []ContractCall{{Target: contract, CallData: input}})
+	if err != nil {
+		return nil, 0, err
+	}
+	output, err := Call[hexutil.Bytes](ctx, c, "eth_call", map[string]any{"to": MulticallAddress, "data": hexutil.Bytes(data)}, "latest")
+	if err != nil {
+		return nil, 0, err
+	}
+	var result struct {
+		BlockNumber uint64
+		ReturnData  [][]byte
+	}
+	if err := ContractABI.UnpackIntoInterface(&result, "aggregate", output); err != nil {
+		return nil, 0, fmt.Errorf("decode the result of aggregate: %.200w", err)
+	}
+	return slices.Concat(result.ReturnData...), result.BlockNumber, nil
 }
 
 // DecodeBatch returns the calls in a transaction's input, or nil unless that calls aggregate3.

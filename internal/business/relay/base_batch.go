@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -232,7 +233,7 @@ func (b *baseBroadcaster) selectExecutable(ctx context.Context, deliveries []*de
 	if err != nil {
 		return nil, err
 	}
-	output, err := chainrpc.Call[hexutil.Bytes](ctx, b.rpc, "eth_call", map[string]any{"to": chainrpc.MulticallAddress, "data": hexutil.Bytes(data)}, "latest")
+	output, block, err := b.rpc.CallContractWithBlock(ctx, chainrpc.MulticallAddress, data)
 	if err != nil {
 		return nil, err
 	}
@@ -245,6 +246,9 @@ func (b *baseBroadcaster) selectExecutable(ctx context.Context, deliveries []*de
 		return nil, err
 	}
 	b.updateDeliveries(deliveries, nil, func(i int, d *delivery) {
+		if failures[i] != nil && strings.Contains(failures[i].Error(), usedAuthorizationReason) && d.isAmountHeld() {
+			b.inclusions.addInclusion(d.Wallet, block, time.Now()) // The payment is in this block or an earlier one.
+		}
 		if failures[i] == nil && d.ReservedFee < b.settings.MaxFee {
 			failures[i] = b.checkBudget(d.account, b.settings.MaxFee-d.ReservedFee, 0)
 		}

@@ -13,15 +13,22 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
+	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/dev/mockchain"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
+
+// isCallOf reports whether an eth_call has the selector of function, at any depth.
+func isCallOf(function, method string, parameters []any) bool {
+	return method == "eth_call" && strings.Contains(parameters[0].(object)["data"].(string), common.Bytes2Hex(chainrpc.ContractABI.Methods[function].ID))
+}
 
 // serveInitialBalance answers reads of the wallet's USDC as a backend does that has stopped at block 1.
 func (f *fixture) serveInitialBalance() {
 	aggregate, account := chainrpc.ContractABI.Methods["aggregate"], ""
 	var answer struct{ Result object }
-	if solana, isSolana := f.broadcaster.(*solanaBroadcaster); isSolana {
-		account = api.Address{Chain: api.ChainSolana, Bytes: solana.network.DeriveAccount(f.wallet.Address)}.String()
+	if broadcaster, isSolana := f.broadcaster.(*solanaBroadcaster); isSolana {
+		account = api.Address{Chain: api.ChainSolana, Bytes: broadcaster.network.DeriveAccount(f.wallet.Address)}.String()
 		response, body := httptest.NewRecorder(), must(json.Marshal(object{"jsonrpc": "2.0", "id": 1, "method": "getAccountInfo", "params": []string{account}}))
 		mockchain.NewHandler(f.verifier).ServeHTTP(response, httptest.NewRequestWithContext(f.Context(), "POST", "/solana", bytes.NewReader(body)))
 		must(0, json.Unmarshal(response.Body.Bytes(), &answer))
@@ -31,7 +38,7 @@ func (f *fixture) serveInitialBalance() {
 		switch {
 		case method == "getAccountInfo" && parameters[0] == account:
 			return answer.Result
-		case method == "eth_call" && strings.HasPrefix(parameters[0].(object)["data"].(string), hexutil.Encode(aggregate.ID)):
+		case isCallOf("aggregate", method, parameters) && !isCallOf("aggregate3", method, parameters):
 			balance := api.NewUnits(uint64(100 * api.Dollar))
 			return hexutil.Bytes(must(aggregate.Outputs.Pack(uint64(1), [][]byte{common.LeftPadBytes(balance.Int().Bytes(), common.HashLength)})))
 		}
@@ -67,6 +74,47 @@ func TestBalanceOfALaggingBackendPassesNoFundsTwiceAfterARestart(t *testing.T) {
 	f.restoreServer()
 	f.usdcBalances.entries.Purge()
 	f.expectCode("", getProblemCode(f.requestPreflight("third", 40*api.Dollar)))
+}
+
+func TestBalanceOfALaggingBackendPassesNoFundsTwiceAfterAUsedAuthorization(t *testing.T) {
+	f := newFixture(t, api.ChainBase)
+	must(f.requestPreflight("first", 60*api.Dollar))
+	request := f.signPayment("first", 60*api.Dollar)
+	d := must(f.acceptDelivery(request))
+	f.verifier.Submit(chainapi.SignedTransaction{Chain: api.ChainBase, Message: request.Payment.Transaction, Signature: request.Payment.Signature})
+	f.expectPayeeBalance(60 * api.Dollar)
+	f.serveInitialBalance()
+	for range minRejectionCount {
+		must(f.broadcaster.(*baseBroadcaster).selectExecutable(f.Context(), []*delivery{d}))
+	}
+	f.usdcBalances.entries.Purge()
+	f.expectCode(api.ProblemOverloaded, getProblemCode(f.requestPreflight("second", 60*api.Dollar)))
+	f.restoreServer()
+	f.usdcBalances.entries.Purge()
+	f.expectCode("", getProblemCode(f.requestPreflight("third", 40*api.Dollar)))
+}
+
+func TestBalanceOfALaggingBackendPassesNoRentTwice(t *testing.T) {
+	f := newFixture(t, api.ChainSolana)
+	walletAccount := api.Address{Chain: api.ChainSolana, Bytes: solana.NewForNetwork(f.manifest.Solana).DeriveAccount(f.wallet.Address)}
+	requestPreflight := func(requestID string, balanceSlot uint64) api.ProblemCode {
+		f.interceptCalls(func(method string, parameters []any) any {
+			switch {
+			case method == "getAccountInfo" && parameters[0] != walletAccount.String():
+				return object{"value": nil}
+			case method == "getBalance" && parameters[0] == f.wallet.Address.String():
+				return object{"context": object{"slot": balanceSlot}, "value": systemAccountRent + solana.TokenAccountRent}
+			}
+			return nil
+		})
+		f.usdcBalances.entries.Purge()
+		intent := api.Intent{Asset: api.AssetUSDC, Payee: f.payee, Amount: 1}
+		return getProblemCode(f.relay.handlePreflight(f.Context(), &api.PreflightRequest{Wallet: f.wallet, RequestID: requestID, Intent: intent, CreatePayeeAccount: true}))
+	}
+	f.expectCode("", requestPreflight("first", 1))
+	f.recordInclusion(must(f.acceptDelivery(f.signPayment("first", 1))), "included", 2)
+	f.expectCode(api.ProblemOverloaded, requestPreflight("second", 1))
+	f.expectCode("", requestPreflight("third", 2))
 }
 
 func TestReadIsBackdatedToTheFirstInclusionThatItLacks(t *testing.T) {

@@ -49,11 +49,13 @@ func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightReq
 		return result, err
 	}
 	var rent, coinBalance uint64
+	oldestBlock := read.block
 	if result.CreatePayeeAccount {
-		rent = solana.TokenAccountRent
-		if coinBalance, err = q.fetchRentBalance(ctx, wallet); err != nil {
+		coinRead, err := q.fetchRentBalance(ctx, wallet)
+		if err != nil {
 			return result, err
 		}
+		rent, coinBalance, oldestBlock = solana.TokenAccountRent, coinRead.units, min(read.block, coinRead.block)
 	}
 	gasBalance, err := q.fetchGasBalance(ctx, fee)
 	if err != nil {
@@ -71,7 +73,7 @@ func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightReq
 	}
 	key := holdKey{wallet, request.RequestID}
 	q.holds.expireHolds(time.Now())
-	readAt = q.inclusions.backdateRead(wallet, read.block, readAt)
+	readAt = q.inclusions.backdateRead(wallet, oldestBlock, readAt)
 	heldAmount, heldRent := q.holds.sumOtherFunds(key, readAt)
 	heldFees, _ := q.holds.sumOtherFees(account, key)
 	switch err := q.checkBudget(account, fee, heldFees); {
@@ -103,10 +105,15 @@ func (d *delivery) holdAmountUntil(releaseTime time.Time) {
 	})
 }
 
+// isAmountHeld requires the queue's mutex.
+func (d *delivery) isAmountHeld() bool {
+	return d.account.holds.getHold(d.getHoldKey()).releaseTime.After(time.Now())
+}
+
 // releaseAmount requires the queue's mutex.
 func (d *delivery) releaseAmount() {
-	if now := time.Now(); d.account.holds.getHold(d.getHoldKey()).releaseTime.After(now) {
-		d.holdAmountUntil(now)
+	if d.isAmountHeld() {
+		d.holdAmountUntil(time.Now())
 	}
 }
 

@@ -107,11 +107,12 @@ func (b *solanaBroadcaster) planTransfer(ctx context.Context, request *api.Prefl
 
 // fetchRentBalance returns the lamports that wallet can spend, or an error if they do not pay for one token account.
 // A payee can close its account and keep the rent, so the gas key never pays it.
-func (q *queue) fetchRentBalance(ctx context.Context, wallet api.Address) (uint64, error) {
-	balance, err := q.fetchSpendableBalance(ctx, wallet, nativeCoin)
+func (q *queue) fetchRentBalance(ctx context.Context, wallet api.Address) (blockBalance, error) {
+	lamports, slot, err := q.rpc.FetchLamports(ctx, wallet)
+	balance := lamports - min(lamports, systemAccountRent)
 	if err == nil && balance < solana.TokenAccountRent {
 		err = newRejection(api.ProblemInsufficientFunds, "wallet %s needs a balance of %d lamports to pay the rent of the payee's USDC account",
 			wallet, solana.TokenAccountRent+systemAccountRent)
 	}
-	return balance, err
+	return blockBalance{balance, slot}, err
 }

@@ -143,7 +143,9 @@ func (c *Chain) simulateBatch(contract common.Address, input []byte) ([]batchedR
 	results := make([]batchedResult, len(submissions))
 	for i, submission := range submissions {
 		decoded, failure := c.networks.base.decodeTransfer(submission.Message, submission.Signature)
-		if failure == nil {
+		if failure == nil && c.spentNonces[spentNonce{decoded.wallet, decoded.nonce}] {
+			failure = errors.New("FiatTokenV2: authorization is used or canceled")
+		} else if failure == nil {
 			failure = c.checkFunds(decoded)
 		}
 		if results[i].HasSucceeded = failure == nil; failure != nil {
