@@ -64,3 +64,14 @@ Here a lone synchronous 4 KiB write took 0.31 ms and a loopback exchange 0.09 ms
   A shorter interval would cost CPU: a payment already takes four times as much as in full blocks. Twice the limit is out of reach without fewer syncs in a row.
 - **At high load the nodes compute.** The ledger, Raft and the rounds take 44 to 48%, and cryptography a quarter.
 - **Over long links the design is at its limit** of three round trips.
+
+## The overload again, with a generator that keeps up
+
+At fd64cfae the other cores were quieter, so that one Ed25519 verification took 57 µs instead of 70. The generator had six cores, and each node three threads on its two. One run each:
+
+| `sustained` | Signed a second | Half / 90% / 99% / last, ms | CPU for a payment, µs | Shed | Late |
+| --- | --- | --- | --- | --- | --- |
+| 24,000/s | 23,436 | 43 / 86 / 184 / 363 | 352 | 0 | 0 |
+| 36,000/s | 30,305 | 226 / 564 / 1,170 / 2,100 | 287 | 14% | 7, with a generator up to 0.3 s late |
+
+So the last column above shows the setup more than the nodes, and the other columns are probably high too. The highest rate is within a factor of 1.3 of the roofline's 38,000.
