@@ -1,11 +1,11 @@
-# After a killed `inspect`, the next one omits segments of a quarantined log
+# After a killed `inspect`, the next one omitted segments of a quarantined log
 
 **Found by** a model that tested the operator's tools.
 
 **How it showed.** `inspect` got SIGKILL while it linked a quarantined replica's log segments into the store. The next run took the missing ones as damage, and discarded the first 50 entries, which an audit replay needs. The state had applied them, so no payment was lost. In the test, whose state has not, the log is truncated at the gap.
 
-**Cause.** `linkEarlierSegments` links from the earliest segment on, and only those before the store's first. After one link, no segment precedes the first.
+**Cause.** `linkEarlierSegments` linked from the earliest segment on, and only those before the store's first. After one link, no segment precedes the first.
 
-**Open.** With the links in reverse order, the test no longer shows the bug. No other test has run with that change, and a power loss may reorder unsynced links.
+**Fix.** It links from the latest segment to the earliest, and syncs after each, because a power loss may reorder unsynced links. That costs one sync for each restored segment.
 
-**Test.** `storage.TestRepairRestoresAllSegmentsAfterAnInterruption` expects the failure.
+**Test.** `storage.TestRepairRestoresAllSegmentsAfterAnInterruption`.

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"cmp"
 	"path/filepath"
 	"slices"
 
@@ -34,19 +33,25 @@ func (l *Store) RestoreLog(directory string, cloned *Catalog, g Generation) erro
 }
 
 // linkEarlierSegments adds the segments in directory that start before endPosition and before all of this store's.
+// It syncs each one before the preceding one, so that an interruption leaves no gap.
 func (l *Store) linkEarlierSegments(directory string, endPosition uint64) error {
 	source := &Store{fileSystem: l.fileSystem, directory: directory}
 	starts, err := source.listFiles(segmentSuffix)
+	if err != nil {
+		return err
+	}
 	if len(l.segmentStarts) > 0 {
 		endPosition = min(endPosition, l.segmentStarts[0])
 	}
 	count, _ := slices.BinarySearch(starts, endPosition)
-	var names []string
-	for _, start := range starts[:count] {
-		names = append(names, filepath.Base(l.formatPath(start, segmentSuffix)), filepath.Base(l.formatPath(start, mirrorSuffix)))
+	for _, start := range slices.Backward(starts[:count]) {
+		names := []string{filepath.Base(l.formatPath(start, segmentSuffix)), filepath.Base(l.formatPath(start, mirrorSuffix))}
+		if err := source.copyNamedFiles(names, l.directory); err != nil {
+			return err
+		}
 	}
 	l.segmentStarts = slices.Concat(starts[:count], l.segmentStarts)
-	return cmp.Or(err, source.copyNamedFiles(names, l.directory))
+	return nil
 }
 
 // ReadCatalog returns the stored catalog of the logs in directory, without the records after it.

@@ -45,12 +45,10 @@ func TestRepairRestoresAllSegmentsAfterAnInterruption(t *testing.T) {
 		t.Fatalf("the first repair returns %v, expected %v", err, errInterruptedLink)
 	}
 	mustSucceed(t, f.openStore(OpenAndRepair))
-	var violation error
 	if log := f.readLog(0); log.BaseIndex != 0 || log.LastIndex != lastIndex {
-		violation = fmt.Errorf("the log has base index %d and last index %d, expected 0 and %d", log.BaseIndex, log.LastIndex, lastIndex)
+		t.Errorf("the log has base index %d and last index %d, expected 0 and %d", log.BaseIndex, log.LastIndex, lastIndex)
 	}
 	mustSucceed(t, f.store.Close())
-	knownbug.ExpectFailure(t, violation)
 }
 
 // The operator has replaced the store directory with a backup of it, and has kept the quarantined copy.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"log/slog"
 	"path/filepath"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
 	"github.com/cuvane/cuvane/internal/node/storage/storagetest"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func TestRepairRestoresADiscardedReplicaThatWasNotRebuilt(t *testing.T) {
@@ -30,10 +28,8 @@ func TestRepairRestoresADiscardedReplicaThatWasNotRebuilt(t *testing.T) {
 
 	store, err = openConfiguredStore(settings, manifest, storage.Options{Mode: storage.OpenAndRepair, Logger: logger})
 	storagetest.MustSucceed(t, err)
-	var violation error
 	if len(store.ListShards()) == 0 {
-		violation = errors.New("the repaired store lacks shard 0, whose only replica is quarantined")
+		t.Error("the repaired store lacks shard 0, whose only replica is quarantined")
 	}
 	storagetest.MustSucceed(t, store.Close())
-	knownbug.ExpectFailure(t, violation)
 }
