@@ -76,6 +76,21 @@ func TestBalanceOfALaggingBackendPassesNoFundsTwiceAfterARestart(t *testing.T) {
 	f.expectCode("", getProblemCode(f.requestPreflight("third", 40*api.Dollar)))
 }
 
+func TestBalanceOfALaggingBackendPassesNoFundsTwiceAfterFinalityAndARestart(t *testing.T) {
+	runOnBothChains(t, func(f *fixture) {
+		must(f.requestPreflight("first", 60*api.Dollar))
+		f.serveInitialBalance()
+		must(f.acceptDelivery(f.signPayment("first", 60*api.Dollar)))
+		f.advanceUntilIdle()
+		must(0, f.store.syncChanges())
+		f.losePower()
+		f.expectCode(api.ProblemOverloaded, getProblemCode(f.requestPreflight("second", 60*api.Dollar)))
+		f.restoreServer()
+		f.usdcBalances.entries.Purge()
+		f.expectCode("", getProblemCode(f.requestPreflight("third", 40*api.Dollar)))
+	})
+}
+
 func TestBalanceOfALaggingBackendPassesNoFundsTwiceAfterAUsedAuthorization(t *testing.T) {
 	f := newFixture(t, api.ChainBase)
 	must(f.requestPreflight("first", 60*api.Dollar))
@@ -115,6 +130,18 @@ func TestBalanceOfALaggingBackendPassesNoRentTwice(t *testing.T) {
 	f.recordInclusion(must(f.acceptDelivery(f.signPayment("first", 1))), "included", 2)
 	f.expectCode(api.ProblemOverloaded, requestPreflight("second", 1))
 	f.expectCode("", requestPreflight("third", 2))
+}
+
+func TestStoredBlockThatTheChainNeverReachesExpires(t *testing.T) {
+	f := newFixture(t, api.ChainSolana)
+	f.store.applyChanges(changeSet{f.formatFinalBlockKey(): finalBlockRecord{1 << 60, time.Now().Add(-maxInclusionAge - time.Second)}})
+	must(0, f.store.syncChanges())
+	f.losePower()
+	f.expectCode("", getProblemCode(f.requestPreflight("first", api.Dollar)))
+	f.recordFinalBlock(7, changeSet{})
+	if f.recordFinalBlock(6, changeSet{}); f.finalBlock.Block != 7 {
+		t.Errorf("the final block is %d, expected 7", f.finalBlock.Block)
+	}
 }
 
 func TestReadIsBackdatedToTheFirstInclusionThatItLacks(t *testing.T) {

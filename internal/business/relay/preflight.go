@@ -81,7 +81,8 @@ func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightReq
 		return result, nil
 	case err != nil:
 		return result, err
-	case heldAmount > balance-amount || rent > 0 && heldRent > coinBalance-rent || time.Since(readAt) > maxBalanceAge:
+	case heldAmount > balance-amount || rent > 0 && heldRent > coinBalance-rent || time.Since(readAt) > maxBalanceAge,
+		q.finalBlockAtStart.isRecentAndAfter(oldestBlock):
 		return result, api.NewProblem(api.ProblemOverloaded, "payments in progress may need the balance of wallet %s", wallet)
 	}
 	// A part of the queue stays free for the payments that have passed this check.

@@ -109,6 +109,8 @@ type queue struct {
 	checkedGroups map[string]bool
 	outage        outage
 	backlog       backlog
+	// finalBlockAtStart is the value of finalBlock that an earlier process has stored.
+	finalBlock, finalBlockAtStart finalBlockRecord
 	// finalizedBlock is the latest known one on Base.
 	finalizedBlock uint64
 }
@@ -125,6 +127,10 @@ func loadQueue(chain api.Chain, settings ChainConfig, manifest *cluster.Manifest
 	if err := q.loadHolds(); err != nil {
 		return nil, err
 	}
+	if _, err := store.readValue(q.formatFinalBlockKey(), &q.finalBlock); err != nil {
+		return nil, err
+	}
+	q.finalBlockAtStart = q.finalBlock
 	records, err := readValues[deliveryRecord](store, chain.String()+"/delivery/")
 	if err != nil {
 		return nil, err

@@ -126,6 +126,7 @@ func (q *queue) recordResult(d *delivery, result api.Settlement, changes changeS
 		d.notifyWaiters()
 	}
 	if result.Outcome.IsFinal() {
+		q.recordFinalBlock(d.Block, changes)
 		changes[q.formatDayKey(getCurrentDay(), "result/"+d.ID.String())] = resultRecord{result, d.Payment.CreatedAt}
 	} else if d.unknownCount < minUnknownCount || time.Since(d.ExpiresAt) < dayLength {
 		return

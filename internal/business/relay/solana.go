@@ -163,7 +163,8 @@ func (b *solanaBroadcaster) readStatuses(ctx context.Context, deliveries []*deli
 		case status == nil:
 			d.forgetInclusion()
 		case status.ConfirmationStatus == "finalized":
-			b.inclusions.addInclusion(d.Wallet, status.Slot, time.Now())
+			d.Block = status.Slot
+			b.inclusions.addInclusion(d.Wallet, d.Block, time.Now())
 			b.recordResult(d, settlement.NewExecutionResult(ids[i], status.Err == nil), changes)
 		case status.ConfirmationStatus == "confirmed" && d.TransactionID == "":
 			b.recordInclusion(d, ids[i], status.Slot)

@@ -16,6 +16,7 @@ import (
 //	cluster                    api.Cluster
 //	keys                       gasKeys
 //	CHAIN/delivery/ID          deliveryRecord
+//	CHAIN/final-block          finalBlockRecord
 //	CHAIN/hold/WALLET/REQUEST  holdRecord
 //	CHAIN/day/DAY/result/ID    resultRecord
 //	CHAIN/day/DAY/fee/BUSINESS the fees that the business has spent
