@@ -1,10 +1,11 @@
 package replica
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -13,14 +14,41 @@ func TestNewVoterInheritsAnImageWithItsOriginalsNumber(t *testing.T) {
 	c := newSettledCluster(t, 1, 2*time.Millisecond)
 	r, id := c.nodes[4].replica, c.nodes[1].status.ID
 	original, image := peerIncarnation{id, incarnation{9, 1}}, peerIncarnation{id, incarnation{9, 2}}
-	for _, reported := range []peerIncarnation{original, image} {
+	for i, reported := range []peerIncarnation{original, original, image, original} {
 		var known incarnations
 		known.peers[0] = reported
 		r.inheritIncarnations(&known, &r.membership)
+		if stored, expected := r.incarnations.findPeer(id), i >= 2; stored.supersedes(original.incarnation) != expected {
+			t.Errorf("after report %d the new voter has stored %v, which supersedes the original: %t", i, stored, !expected)
+		}
 	}
+}
+
+// The two peers that hear the original's first restart may include a replaced voter, so they prove nothing about an image.
+func TestOriginalKeepsItsNumberUntilItHasCaughtUp(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	original, old, successor := c.nodes[1], c.nodes[4], c.nodes[9]
+	c.runFor(time.Second)
+	original.crash(true)
+	successor.start(disk.TrustNone)
+	c.waitUntil(time.Second, "the move has begun", func() bool { return old.replica.membership.isJoint() })
+	c.partition(old)
+	c.waitUntilCaughtUp(successor)
+	c.runFor(time.Second)
+
+	clear(c.isCut)
+	c.partition(original, old, c.nodes[3])
+	original.start(disk.TrustProven)
+	c.runFor(time.Second)
+	expected := original.replica.incarnations.own
+	if count := original.replica.echoingOperators.Len(); count != 2 {
+		c.fail("%d operators have echoed the original, expected 2", count)
+	}
+	original.crash(true)
+	original.start(disk.TrustProven)
 	var violation error
-	if r.incarnations.peers[r.incarnations.selectPeerIndex(id, &r.membership)] == original {
-		violation = errors.New("the new voter has stored only the original's incarnation")
+	if actual := original.replica.incarnations.own; actual != expected {
+		violation = fmt.Errorf("the second restart has incarnation %v, expected %v", actual, expected)
 	}
 	knownbug.ExpectFailure(t, violation)
 }

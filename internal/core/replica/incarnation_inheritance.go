@@ -4,6 +4,9 @@ import "slices"
 
 // This file implements "New voters" of recoveryState.
 
+// conflictToken stands for two disks that have taken one number. It supersedes both, because either may have voted.
+const conflictToken = 0
+
 // encodeKnownIncarnations returns the incarnations of the replica and its peers, for the report to a joining replica.
 func (r *Replica) encodeKnownIncarnations() []byte {
 	known := incarnations{peers: r.incarnations.peers}
@@ -21,7 +24,12 @@ func (r *Replica) inheritIncarnations(known *incarnations, m *membership) {
 			continue
 		}
 		index := r.incarnations.selectPeerIndex(reported.id, m)
-		if peer := &r.incarnations.peers[index]; peer.id != reported.id || reported.number > peer.number {
+		peer := &r.incarnations.peers[index]
+		isConflict := peer.id == reported.id && reported.number == peer.number && reported.token != peer.token && peer.token != conflictToken
+		if isConflict {
+			reported.token = conflictToken
+		}
+		if isConflict || peer.id != reported.id || reported.number > peer.number {
 			*peer, r.deferredPolls[index].revision = reported, r.reviseIncarnations()
 		}
 	}

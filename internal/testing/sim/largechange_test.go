@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // limitBandwidth makes each of sender's connections take timePerByte for each byte.
@@ -237,20 +239,35 @@ func TestLargeEditSurvivesAStallOfItsFirstChunk(t *testing.T) {
 	}
 }
 
-func TestLeaderWithStalledBulkConnectionsIsReplaced(t *testing.T) {
-	runScript(t, func(s *scenario) {
-		s.nodes[0].rewrite = func(sent *packet) []*packet {
-			if sent.isBulk {
-				return nil
-			}
-			return []*packet{sent}
+func editBehindStalledBulkConnections(s *scenario) {
+	s.nodes[0].rewrite = func(sent *packet) []*packet {
+		if sent.isBulk {
+			return nil
 		}
-		s.wallet = s.addWallet(1_000_000 * api.Dollar)
-		s.requireSigning(2*time.Second, 2*time.Second)
-		s.startLargeEdit()
-		s.requireSigning(4*time.Second, 2*time.Second)
-		s.require(s.findLeader(0) != s.nodes[0] && !s.wallet.isEditing, "the edit did not complete under another leader")
-	})
+		return []*packet{sent}
+	}
+	s.wallet = s.addWallet(1_000_000 * api.Dollar)
+	s.requireSigning(2*time.Second, 2*time.Second)
+	s.startLargeEdit()
+	s.requireSigning(4*time.Second, 2*time.Second)
+	s.require(s.findLeader(0) != s.nodes[0] && !s.wallet.isEditing, "the edit did not complete under another leader")
+}
+
+func TestLeaderWithStalledBulkConnectionsIsReplaced(t *testing.T) {
+	runScript(t, editBehindStalledBulkConnections)
+}
+
+// About one seed in five is late.
+func TestLeaderWithStalledBulkConnectionsDelaysNoPaymentBeyondTheLimit(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := uint64(1); seed <= 60 && violation == nil; seed++ {
+		_, violation = simulate(seed, nil, func(w *world) { editBehindStalledBulkConnections(newScenario(w)) })
+	}
+	if violation != nil && !strings.Contains(violation.Error(), "payment is signed after") {
+		t.Fatal(violation)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestDealingsOfALargeCreationUseTheBulkConnection(t *testing.T) {

@@ -1,0 +1,9 @@
+# A leader with stalled bulk connections is deposed late (open)
+
+**Found by** a model that ran a scripted simulation with other seeds.
+
+**How it shows.** The leader's bulk connections drop everything during a large edit. In 6 of 30 seeds, the followers depose it only after 3.4 s, and payments wait that long.
+
+**Cause.** Not traced. The wait is close to the watchdog's 3.2 s for a leader that still appends. No fix was tried.
+
+**Test.** `sim.TestLeaderWithStalledBulkConnectionsDelaysNoPaymentBeyondTheLimit` expects the failure.
