@@ -4,6 +4,6 @@
 
 **How it shows.** The leader's bulk connections drop everything during a large edit. In 6 of 30 seeds, the followers depose it only after 3.4 s, and payments wait that long.
 
-**Cause.** Not traced. The wait is close to the watchdog's 3.2 s for a leader that still appends. No fix was tried.
+**Cause.** By reading: a follower's `CallTracker` follows one call at a time. If that payment is reserved already, no append is owed, and only the 3 s of `answerTimeout` apply. No fix was tried.
 
 **Test.** `sim.TestLeaderWithStalledBulkConnectionsDelaysNoPaymentBeyondTheLimit` expects the failure.
