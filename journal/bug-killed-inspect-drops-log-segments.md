@@ -9,3 +9,5 @@
 **Fix.** It links from the latest segment to the earliest, and syncs after each, because a power loss may reorder unsynced links. That costs one sync for each restored segment.
 
 **Test.** `storage.TestRepairRestoresAllSegmentsAfterAnInterruption`.
+
+**What remains.** A kill between the links of a segment and of its mirror leaves that segment in one copy. No loss was shown.

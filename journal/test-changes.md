@@ -270,3 +270,5 @@ A further model, which wrote none of these changes, read their diffs. The repair
 
 The fix 9ba8255f was read too. Equal digests mean that the departing replica lacks every segment that the continuing one lacks, and a damaged object never counts as absent.
 It [misses a drained node](bug-epoch-removes-unreachable-history-holder.md) that has the last copy.
+
+After 34a82bfc, nodes upload applied approvals to `history_url`. The e2e helper `listSegments` took those for segments, which failed two tests. It now lists only `*.segment`.

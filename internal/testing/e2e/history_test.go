@@ -39,11 +39,13 @@ func (f *fixture) fillSegment(shard cluster.Shard) (appendEntry func()) {
 	return func() { editPolicy([]api.Address{payee}) }
 }
 
-// listSegments returns a node's object store and its content.
+// listSegments returns a node's object store and its segments. The store also holds the applied approvals of recoveries.
 func (f *fixture) listSegments(index int) (store objectstore.Store, names []string) {
 	store = must(objectstore.Open(must(config.Load(f.nodes[index-1].ConfigFile)).GetHistoryURL()))
 	f.check(store.List(f.Context(), "", func(name string, _ int64) error {
-		names = append(names, name)
+		if filepath.Ext(name) == ".segment" {
+			names = append(names, name)
+		}
 		return nil
 	}))
 	slices.Sort(names)
