@@ -61,3 +61,7 @@ alive across `umount`. Beside a loop of `unshare --mount` it fails in the same w
 its heartbeat showed that replica its rollback, and the replica took a new ID, as an honest one must. The plan then rightly said that the dropped side may have signed.
 With node 5 paused over the swap, 6 of 12 runs failed, each after "log was rolled back". The test now waits until that leader has stepped down, and asserts the same as before.
 `sim.TestForkingOperatorReturnsToItsFirstLogBesideTheSecondsLeader` forces the race instead. Nothing more is signed, the shard halts, and the recovery freezes it and keeps or lists each signed payment.
+
+## A request ID's prefix
+
+`e2e.TestFiveOperatorsWithDamageLoseNothing` failed once, with damage in shard 1 instead of shard 2. Its fixture searched the log for `order-50`. By reading, `order-5`, which is in shard 1, matches that whenever the byte after it is `0`. The search now includes the ID's length prefix.

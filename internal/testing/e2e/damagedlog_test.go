@@ -28,13 +28,14 @@ func (f *fixture) damageLogEntry(index int, requestID string) {
 	f.damageSegment(index, requestID)
 }
 
-// damageSegment flips a bit of the first entry with requestID in a stopped node's segments.
+// damageSegment flips a bit of the first entry with requestID in a stopped node's segments. It searches with the
+// ID's length prefix, because "order-5" and the byte after it can spell "order-50".
 func (f *fixture) damageSegment(index int, requestID string) {
 	f.Helper()
 	for _, path := range must(filepath.Glob(filepath.Join(f.nodes[index-1].DataDir, "store", "log", "*.segment"))) {
 		data := must(os.ReadFile(path))
-		if offset := bytes.Index(data, []byte(requestID)); offset >= 0 {
-			data[offset] ^= 1
+		if offset := bytes.Index(data, append([]byte{byte(len(requestID))}, requestID...)); offset >= 0 {
+			data[offset+1] ^= 1
 			f.check(os.WriteFile(path, data, 0o600))
 			return
 		}
