@@ -12,8 +12,10 @@ A word of 8 to 21 base58 characters whose cases and digits alternate is an error
 
 **Failed attempt.** Such a word was an error in any sentence, and in any field that held a whole address elsewhere. That [rejected OFAC's files](bug-denial-rejects-ofac-national-id.md).
 
+**Second failed attempt.** Such a word was an error unless a label called it an ID or a number. That caught every unlabeled prefix of the test, and OFAC's `sdn.csv` and `sdn.xml` still gave their 82 and 131 addresses. But the US Consolidated Screening List was rejected, so none of its 67 addresses was denied. It has three transliterated names, such as "YuJingHuaCheng", with that form and no label.
+
 **No complete fix.** Any word of base58 letters, such as "Headquarters", starts some addresses, so no reader can tell such a prefix from prose. `policyfile.TestPrefixThatReadsAsAWordIsAnError` expects that failure. A prefix without a label has the form of an ID, and `policyfile.TestShortPrefixWithoutAnAddressLabelIsAnError` expects that one.
 
 **Cost.** A remark such as "sent... then", or "wallet xMrDarkNet", is an error.
 
-**Tests.** `policyfile.TestEveryAbbreviatedOrGroupedSolanaAddressIsAnError`, `policyfile.TestShortPrefixWithAnAddressLabelIsAnError`, `policyfile.TestShortPrefixInASelectedColumnIsAnError` and `policyfile.TestMostRandomPrefixesWithALabelAreErrors`.
+**Tests.** `policyfile.TestEveryAbbreviatedOrGroupedSolanaAddressIsAnError`, `policyfile.TestShortPrefixWithAnAddressLabelIsAnError`, `policyfile.TestShortPrefixInASelectedColumnIsAnError`, `policyfile.TestTransliteratedNameWithTheFormOfAPrefixIsAccepted` and `policyfile.TestMostRandomPrefixesWithALabelAreErrors`.

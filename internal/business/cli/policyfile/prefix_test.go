@@ -53,6 +53,19 @@ func TestMostRandomPrefixesWithALabelAreErrors(t *testing.T) {
 	}
 }
 
+// The US Consolidated Screening List has such names beside its addresses, without a label.
+func TestTransliteratedNameWithTheFormOfAPrefixIsAccepted(t *testing.T) {
+	const name = "BaoFengYuanDa"
+	text := "Names,Street,Remarks\nBeijing " + name + " Trading," + name + " South Road,\nGroup A,," + deniedBase + "\n"
+	list, err := ParseDeniedPayees([]DenialFile{{Text: text}}, DenialSelection{})
+	if err != nil {
+		t.Fatalf("the error is %v, expected none", err)
+	}
+	if len(list.Payees) != 1 || len(list.Omissions) != 1 || list.Omissions[0].Text != name {
+		t.Errorf("the list is %+v, expected one payee and the omission %s", list, name)
+	}
+}
+
 // An ID, such as a passport's number, has the form of a prefix, and may share its field with addresses.
 func TestShortPrefixWithoutAnAddressLabelIsAnError(t *testing.T) {
 	for _, text := range []string{
