@@ -12,6 +12,8 @@
 
 **Cost.** About 70 bytes for each discarded seal until its reconciliation.
 
-**Still open.** A seal that an earlier release discarded counts twice. Only its event says whether its agent's total has it, and a refund without that knowledge could make the total too low. The steps of a settlement run in whatever entry comes next, so no leader has checked that the event can be read, and waiting for a store there would stop the whole shard. `ledger.TestSealThatVersion4DiscardedCountsOnceForItsAgent` is an expected failure.
+**Seals that an earlier release discarded** have none of those values, and counted twice in the month too, as a model that read the fix found. Every seal is in its wallet's month and rolling window, so those are now refunded. If a line names the seal, its event is loaded for that line and gives the rest.
 
-**Tests.** `ledger.TestDiscardedSealCountsOnceForItsAgent` and `ledger.TestDiscardedSealCountsOnceInItsMonth`.
+**Still open.** Without a line, such a seal counts twice for its agent. Only its event says whether its agent's total has it, and a refund without that knowledge could make the total too low. The steps of a settlement run in whatever entry comes next, so no leader has checked that the event can be read, and waiting for a store there would stop the whole shard. `ledger.TestSealThatVersion4DiscardedCountsOnceForItsAgent` is an expected failure.
+
+**Tests.** `ledger.TestDiscardedSealCountsOnceForItsAgent`, `ledger.TestListedSealThatVersion4DiscardedCountsOnceForItsAgent` and `ledger.TestDiscardedSealCountsOnceInItsMonth`.

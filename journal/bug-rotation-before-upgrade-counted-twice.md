@@ -21,6 +21,10 @@
 
 If entry version 4 itself has replaced the link, no record names that successor, and a later line misses it. Only the events have that rotation. `ledger.TestLostPaymentCountsForASuccessorThatVersion4HasForgotten` is an expected failure.
 
+**Failed attempt at that.** If the business had a rotation after an earlier release's recovery, a line counted for every key of its wallet. In 400 seeded runs with four keys, the totals that lacked the line fell from 207 to none. But after one ordinary rotation it also counted for all 200 unrelated agents, where today no total is wrong. The stored totals cannot narrow that condition, because a key with one rotation has the same record as a key with two.
+
+Reading the rotations' events would be exact, and was not built. They form a linked list that may lie in history segments, so every replica would load them one after another while the shard's payments wait.
+
 **Cost.** About 40 bytes for a key that is used again, and one read for each key that a rotation's search meets.
 
 **Tests.** `ledger.TestRotationBeforeTheUpgradeCountsNothingTwice`, `TestChainOfRotationsBeforeTheUpgradeCountsNothingTwice`, `TestNoTotalIsTooLowAfterAnUpgradeAndLostPayments`, `TestRefundOfALostPaymentFollowsARotationBeforeTheUpgrade` and `TestLostPaymentCountsForASuccessorFromBeforeTheUpgrade`.

@@ -76,10 +76,10 @@ func (l *Ledger) chargeSealInWindows(r *lostRequest) {
 // moveSealToCurrentDay charges an uncommitted seal of an earlier day again, and refunds its first charge in the totals that then have
 // both. A line with another payee or agent describes another payment, which PlanCharges adds to the seal.
 func (l *Ledger) moveSealToCurrentDay(r *lostRequest) {
-	seal := r.SealCharge
-	if seal == nil || policy.GetNextMidnight(r.SealedAt) > l.meta.Head.Time || r.wallet == nil || r.Open == (record.Cost{}) {
+	if r.SealedAt == 0 || policy.GetNextMidnight(r.SealedAt) > l.meta.Head.Time || r.wallet == nil || r.Open == (record.Cost{}) {
 		return
 	}
+	seal := r.getSealCharge()
 	isOtherOwner := func(payee api.Address, agent api.Key) bool {
 		return payee != seal.Payee || cmp.Or(agent, seal.Agent) != seal.Agent
 	}
@@ -95,6 +95,22 @@ func (l *Ledger) moveSealToCurrentDay(r *lostRequest) {
 		Scope: added.Scope & seal.Scope, WalletVersion: max(added.WalletVersion, seal.WalletVersion),
 	}, r.Open)
 	r.Charged = r.Open
+}
+
+func newSealCharge(sealed *record.Payment) *record.Charge {
+	return &record.Charge{Payee: sealed.Intent.Payee, Agent: sealed.Agent, Scope: sealed.GetScope(), WalletVersion: sealed.PolicyVersion.Wallet}
+}
+
+// getSealCharge requires SealedAt. Entry version 4 stored no SealCharge, and a step of a settlement reads no payment. The scope
+// is then empty, which selects only the totals that have every seal.
+func (r *lostRequest) getSealCharge() *record.Charge {
+	switch {
+	case r.SealCharge != nil:
+		return r.SealCharge
+	case r.payment != nil:
+		return newSealCharge(&r.payment.Record)
+	}
+	return &record.Charge{Payee: r.payee, Agent: r.agent}
 }
 
 // addLostCharge adds cost to the totals of r's business, wallet, payee and agent.

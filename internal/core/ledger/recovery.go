@@ -105,7 +105,7 @@ func (l *Ledger) endDoubtfulPayment(p *Payment) {
 	if p.Record.UsesBudget() {
 		r.Open, r.SealedAt = record.Cost{Amount: uint64(p.Record.Intent.Amount), Fee: p.Fee}, p.Record.DecidedAt
 		if p.Phase == record.PhaseSealed && l.hasRule(rule.MovedSeals) {
-			r.SealCharge = &record.Charge{Payee: r.payee, Agent: r.agent, Scope: p.Record.GetScope(), WalletVersion: p.Record.PolicyVersion.Wallet}
+			r.SealCharge = newSealCharge(&p.Record)
 		}
 		//guard:effect I4 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
 		l.saveDoubtfulRequest(r, 0)
