@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -246,9 +245,6 @@ func (b *baseBroadcaster) selectExecutable(ctx context.Context, deliveries []*de
 		return nil, err
 	}
 	b.updateDeliveries(deliveries, nil, func(i int, d *delivery) {
-		if failures[i] != nil && strings.Contains(failures[i].Error(), usedAuthorizationReason) && d.isAmountHeld() {
-			b.inclusions.addInclusion(d.Wallet, block, time.Now()) // The payment is in this block or an earlier one.
-		}
 		if failures[i] == nil && d.ReservedFee < b.settings.MaxFee {
 			failures[i] = b.checkBudget(d.account, b.settings.MaxFee-d.ReservedFee, 0)
 		}
@@ -260,6 +256,9 @@ func (b *baseBroadcaster) selectExecutable(ctx context.Context, deliveries []*de
 			d.isInBatch, executable = true, append(executable, d)
 		} else {
 			b.setReservedFee(d, 0) // Otherwise unfunded authorizations would hold the gas balance against all businesses.
+		}
+		if d.hasFinalRejection() && d.isAmountHeld() {
+			b.releaseHold(d, block)
 		}
 	})
 	return executable, nil

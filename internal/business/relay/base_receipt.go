@@ -60,7 +60,7 @@ func (b *baseBroadcaster) reopenBatch(record batchRecord) {
 	record.Inclusion = nil
 	b.updateDeliveries(b.findDeliveries(dropped.DeliveryIDs), changes, func(_ int, d *delivery) {
 		if d.TransactionID == dropped.Hash.Hex() {
-			d.forgetInclusion()
+			b.forgetInclusion(d, changes)
 		}
 		spent := d.account.getSpent()
 		d.SignedFee = dropped.FeeShare

@@ -15,9 +15,9 @@ func (r finalBlockRecord) isRecentAndAfter(block uint64) bool {
 
 func (q *queue) formatFinalBlockKey() string { return q.chain.String() + "/final-block" }
 
-// recordFinalBlock requires mutex. block is 0 for a payment that is in no known block.
+// recordFinalBlock requires mutex.
 func (q *queue) recordFinalBlock(block uint64, changes changeSet) {
-	if block > 0 && !q.finalBlock.isRecentAndAfter(block) {
+	if block != noBlock && !q.finalBlock.isRecentAndAfter(block) {
 		q.finalBlock = finalBlockRecord{block, time.Now()}
 		changes[q.formatFinalBlockKey()] = q.finalBlock
 	}

@@ -63,6 +63,15 @@ func runOnBothChains(t *testing.T, test func(*fixture)) {
 func newFixture(t *testing.T, chain api.Chain) *fixture {
 	t.Parallel()
 	clocktest.AvoidMidnight()
+	return newFixtureWithServer(t, chain, func(handler http.Handler) string {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		return server.URL
+	})
+}
+
+// newFixtureWithServer takes a function that serves the RPC handler, and returns its URL.
+func newFixtureWithServer(t *testing.T, chain api.Chain, startServer func(http.Handler) string) *fixture {
 	f := &fixture{T: t, fileSystem: vfs.NewCrashableMem(), epoch: clustertest.NewFirstEpoch(), verifier: mockchain.New(), dropped: make(chan []byte, 1000)}
 	address := api.Address{Chain: chain}
 	if f.walletKey, address.Bytes = clustertest.DeriveKey("wallet"); chain == api.ChainBase {
@@ -72,7 +81,7 @@ func newFixture(t *testing.T, chain api.Chain) *fixture {
 	must(f.verifier.Fund(address, 100*api.Dollar))
 
 	handler := mockchain.NewHandler(f.verifier)
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	serverURL := startServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body := must(io.ReadAll(request.Body))
 		if f.answerCall(writer, body) {
 			return
@@ -85,8 +94,7 @@ func newFixture(t *testing.T, chain api.Chain) *fixture {
 		request.Body = io.NopCloser(bytes.NewReader(body))
 		handler.ServeHTTP(writer, request)
 	}))
-	t.Cleanup(server.Close)
-	newTable := func(path string) *ChainConfig { return &ChainConfig{RPCURL: server.URL + path, DailyBudget: 1e18} }
+	newTable := func(path string) *ChainConfig { return &ChainConfig{RPCURL: serverURL + path, DailyBudget: 1e18} }
 	f.config = &Config{ClusterID: api.Hash(f.epoch.Manifest.ComputeClusterID()), DataDir: "/relay/data", Solana: newTable("/solana"), Base: newTable("/base")}
 
 	seeded := must(openStore(f.fileSystem, f.config.DataDir))
@@ -120,17 +128,27 @@ func (f *fixture) requestPreflight(requestID string, amount api.Amount) (api.Pre
 
 // signPayment makes no preflight. On Solana its fee is solanaSignatureFee.
 func (f *fixture) signPayment(requestID string, amount api.Amount) *api.DeliveryRequest {
+	return f.signPaymentWithOptions(requestID, amount, time.Hour, solana.BuildOptions{})
+}
+
+// signPaymentWithOptions uses validity on Base, and solanaOptions on Solana.
+func (f *fixture) signPaymentWithOptions(requestID string, amount api.Amount, validity time.Duration, solanaOptions solana.BuildOptions) *api.DeliveryRequest {
 	transfer := chain.Transfer{Wallet: f.wallet.Address, Payee: f.payee, Amount: amount}
 	payment := api.Payment{RequestID: requestID, Intent: api.Intent{Asset: api.AssetUSDC, Payee: f.payee, Amount: amount}, CreatedAt: time.Now()}
 	if network := evm.New(f.manifest.Base); f.chain == api.ChainBase {
-		options := evm.AuthorizationOptions{ValidBefore: uint64(time.Now().Add(time.Hour).Unix()), Nonce: evm.DeriveNonce(requestID)}
+		options := evm.AuthorizationOptions{ValidBefore: uint64(time.Now().Add(validity).Unix()), Nonce: evm.DeriveNonce(requestID)}
 		payment.Transaction = must(network.BuildAuthorization(transfer, options))
 		payment.Signature = must(crypto.Sign(must(network.DerivePayload(payment.Transaction)), must(crypto.ToECDSA(f.walletKey.Seed()))))
 	} else {
-		payment.Transaction = must(solana.BuildTransfer(transfer, solana.BuildOptions{Memo: requestID, FeePayer: f.broadcaster.getGasAddress()}))
+		solanaOptions.Memo, solanaOptions.FeePayer, solanaOptions.WalletPaysRent = requestID, f.broadcaster.getGasAddress(), true
+		payment.Transaction = must(solana.BuildTransfer(transfer, solanaOptions))
 		payment.Signature = ed25519.Sign(f.walletKey, payment.Transaction)
 	}
 	return &api.DeliveryRequest{Wallet: f.wallet, Payment: payment}
+}
+
+func (f *fixture) signAccountCreation(requestID string) *api.DeliveryRequest {
+	return f.signPaymentWithOptions(requestID, 1, 0, solana.BuildOptions{CreatePayeeAccount: true})
 }
 
 func (f *fixture) makeRetriesDue() {

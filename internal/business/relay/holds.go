@@ -1,8 +1,10 @@
 package relay
 
 import (
+	"cmp"
 	"container/heap"
 	"container/list"
+	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -22,9 +24,14 @@ type hold struct {
 	releaseTime       time.Time
 	// feeReleaseTime is the releaseTime of the latest renewal by a call that still waited for its payment.
 	feeReleaseTime time.Time
+	// mayBeUnfunded says that the chain rejects the payment, and that it has passed no preflight. It then counts only against
+	// a balance that covers amount, so that it blocks no smaller payment.
+	mayBeUnfunded bool
 	// isStored says that the store has a holdRecord for it.
 	isDelivered, isStored bool
 }
+
+func (h *hold) countsAgainst(balance uint64) bool { return !h.mayBeUnfunded || h.amount <= balance }
 
 // A holdEntry is in the heap of active holds until it gets a releasedElement, at releasedAt.
 type holdEntry struct {
@@ -67,13 +74,17 @@ type holdTable struct {
 	// released has the *holdEntry values that became inactive within maxBalanceAge, in order of releasedAt.
 	released    list.List
 	walletFunds map[api.Address]heldFunds
-	totalFees   uint64
+	// unfunded has each wallet's active holds with mayBeUnfunded, in order of amount. walletFunds omits them.
+	unfunded  map[api.Address][]*holdEntry
+	totalFees uint64
 	// deleteRecord removes a hold's record from the store.
 	deleteRecord func(holdKey)
 }
 
 func newHoldTable(deleteRecord func(holdKey)) *holdTable {
-	return &holdTable{entries: make(map[holdKey]*holdEntry), walletFunds: make(map[api.Address]heldFunds), deleteRecord: deleteRecord}
+	return &holdTable{
+		entries: make(map[holdKey]*holdEntry), walletFunds: make(map[api.Address]heldFunds), unfunded: make(map[api.Address][]*holdEntry), deleteRecord: deleteRecord,
+	}
 }
 
 // getHold returns the zero value if key has no hold.
@@ -93,17 +104,35 @@ func (t *holdTable) setHold(key holdKey, held hold) {
 	entry, funds := &holdEntry{hold: held, key: key}, t.walletFunds[key.wallet]
 	t.entries[key] = entry
 	heap.Push(&t.active, entry)
-	t.walletFunds[key.wallet] = heldFunds{funds.amount + held.amount, funds.rent + held.rent}
+	if held.mayBeUnfunded {
+		t.unfunded[key.wallet] = slices.Insert(t.unfunded[key.wallet], t.findUnfundedIndex(entry), entry)
+	} else {
+		t.walletFunds[key.wallet] = heldFunds{funds.amount + held.amount, funds.rent + held.rent}
+	}
 	t.totalFees += held.fee
 	held.account.heldFees += held.fee
 }
 
+// findUnfundedIndex returns the index that entry has, or gets, in the unfunded holds of its wallet.
+func (t *holdTable) findUnfundedIndex(entry *holdEntry) int {
+	index, _ := slices.BinarySearchFunc(t.unfunded[entry.key.wallet], entry, func(a, b *holdEntry) int {
+		return cmp.Or(cmp.Compare(a.amount, b.amount), cmp.Compare(a.key.requestID, b.key.requestID))
+	})
+	return index
+}
+
 func (t *holdTable) deactivateEntry(entry *holdEntry) {
 	heap.Remove(&t.active, entry.heapIndex)
-	wallet := entry.key.wallet
-	funds := heldFunds{t.walletFunds[wallet].amount - entry.amount, t.walletFunds[wallet].rent - entry.rent}
-	if t.walletFunds[wallet] = funds; funds == (heldFunds{}) {
-		delete(t.walletFunds, wallet)
+	if wallet := entry.key.wallet; entry.mayBeUnfunded {
+		index := t.findUnfundedIndex(entry)
+		if t.unfunded[wallet] = slices.Delete(t.unfunded[wallet], index, index+1); len(t.unfunded[wallet]) == 0 {
+			delete(t.unfunded, wallet)
+		}
+	} else {
+		funds := heldFunds{t.walletFunds[wallet].amount - entry.amount, t.walletFunds[wallet].rent - entry.rent}
+		if t.walletFunds[wallet] = funds; funds == (heldFunds{}) {
+			delete(t.walletFunds, wallet)
+		}
 	}
 	t.totalFees -= entry.fee
 	entry.account.heldFees -= entry.fee
@@ -150,16 +179,26 @@ func (t *holdTable) getActiveHold(key holdKey) hold {
 	return hold{}
 }
 
-// sumOtherFunds returns the amounts and the rents, other than key's, that a balance of key.wallet from readAt may omit.
-func (t *holdTable) sumOtherFunds(key holdKey, readAt time.Time) (amount, rent uint64) {
-	funds, own := t.walletFunds[key.wallet], t.getActiveHold(key)
-	amount, rent = funds.amount-own.amount, funds.rent-own.rent
+// sumOtherFunds returns the amounts and the rents, other than key's, that balance, which is key.wallet's from readAt, may omit.
+func (t *holdTable) sumOtherFunds(key holdKey, balance uint64, readAt time.Time) (amount, rent uint64) {
+	amount, rent = t.walletFunds[key.wallet].amount, t.walletFunds[key.wallet].rent
+	if own := t.getActiveHold(key); !own.mayBeUnfunded {
+		amount, rent = amount-own.amount, rent-own.rent
+	}
+	for _, other := range t.unfunded[key.wallet] {
+		if !other.countsAgainst(balance) {
+			break
+		}
+		if other.key != key {
+			amount, rent = amount+other.amount, rent+other.rent
+		}
+	}
 	for element := t.released.Back(); element != nil; element = element.Prev() {
 		other := element.Value.(*holdEntry)
 		if other.releasedAt.Before(readAt) {
 			break
 		}
-		if !other.releaseTime.Before(readAt) && other.key.wallet == key.wallet && other.key != key {
+		if !other.releaseTime.Before(readAt) && other.key.wallet == key.wallet && other.key != key && other.countsAgainst(balance) {
 			amount, rent = amount+other.amount, rent+other.rent
 		}
 	}

@@ -21,7 +21,7 @@ func TestRunningSumsEqualASumOverAllHolds(t *testing.T) {
 		key := generateKey()
 		model[key], storedKeys[key] = hold{
 			account: accounts[random.IntN(2)], amount: random.Uint64N(100), fee: random.Uint64N(3), rent: random.Uint64N(2),
-			releaseTime: now.Add(generateDuration(40) - 15*time.Second), isStored: true,
+			releaseTime: now.Add(generateDuration(40) - 15*time.Second), isStored: true, mayBeUnfunded: random.IntN(3) == 0,
 		}, true
 		if table.setHold(key, model[key]); random.IntN(2) == 0 {
 			continue
@@ -30,10 +30,11 @@ func TestRunningSumsEqualASumOverAllHolds(t *testing.T) {
 		table.expireHolds(now)
 		key, account, readAt := generateKey(), accounts[random.IntN(2)], now.Add(-generateDuration(10))
 		var actual, expected struct{ amount, rent, ownFees, totalFees uint64 }
-		actual.amount, actual.rent = table.sumOtherFunds(key, readAt)
+		balance := random.Uint64N(100)
+		actual.amount, actual.rent = table.sumOtherFunds(key, balance, readAt)
 		actual.ownFees, actual.totalFees = table.sumOtherFees(account, key)
 		for otherKey, other := range model {
-			if otherKey != key && otherKey.wallet == key.wallet && !other.releaseTime.Before(readAt) {
+			if otherKey != key && otherKey.wallet == key.wallet && !other.releaseTime.Before(readAt) && (!other.mayBeUnfunded || other.amount <= balance) {
 				expected.amount, expected.rent = expected.amount+other.amount, expected.rent+other.rent
 			}
 			if otherKey != key && !other.releaseTime.Before(now) {
@@ -46,7 +47,7 @@ func TestRunningSumsEqualASumOverAllHolds(t *testing.T) {
 			t.Fatalf("step %d: the sums are %+v, expected %+v", step, actual, expected)
 		}
 	}
-	if table.expireHolds(now.Add(time.Hour)); len(table.entries)+len(table.walletFunds)+len(storedKeys) > 0 {
+	if table.expireHolds(now.Add(time.Hour)); len(table.entries)+len(table.walletFunds)+len(table.unfunded)+len(storedKeys) > 0 {
 		t.Errorf("%d holds, %d sums and %d records remain, expected none", len(table.entries), len(table.walletFunds), len(storedKeys))
 	}
 }

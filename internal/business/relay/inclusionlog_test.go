@@ -27,8 +27,8 @@ func isCallOf(function, method string, parameters []any) bool {
 func (f *fixture) serveInitialBalance() {
 	aggregate, account := chainrpc.ContractABI.Methods["aggregate"], ""
 	var answer struct{ Result object }
-	if broadcaster, isSolana := f.broadcaster.(*solanaBroadcaster); isSolana {
-		account = api.Address{Chain: api.ChainSolana, Bytes: broadcaster.network.DeriveAccount(f.wallet.Address)}.String()
+	if f.chain == api.ChainSolana {
+		account = api.Address{Chain: api.ChainSolana, Bytes: f.solanaNetwork.DeriveAccount(f.wallet.Address)}.String()
 		response, body := httptest.NewRecorder(), must(json.Marshal(object{"jsonrpc": "2.0", "id": 1, "method": "getAccountInfo", "params": []string{account}}))
 		mockchain.NewHandler(f.verifier).ServeHTTP(response, httptest.NewRequestWithContext(f.Context(), "POST", "/solana", bytes.NewReader(body)))
 		must(0, json.Unmarshal(response.Body.Bytes(), &answer))
@@ -109,6 +109,33 @@ func TestBalanceOfALaggingBackendPassesNoFundsTwiceAfterAUsedAuthorization(t *te
 	f.expectCode("", getProblemCode(f.requestPreflight("third", 40*api.Dollar)))
 }
 
+func TestBalanceOfALaggingBackendPassesNoFundsTwiceAfterASettlementCheck(t *testing.T) {
+	f := newFixture(t, api.ChainSolana)
+	must(f.requestPreflight("first", 60*api.Dollar))
+	f.serveInitialBalance()
+	serveBalance := *f.interceptor.Load()
+	f.interceptCalls(func(method string, parameters []any) any {
+		if method == "getSlot" { // The history then comes from a later slot than the check's start.
+			return 1
+		}
+		return serveBalance(method, parameters)
+	})
+	d := must(f.acceptDelivery(f.signPayment("first", 60*api.Dollar)))
+	f.tryAdvancing(1)
+	d.recordRejections("This transaction has already been processed")
+	if must(0, f.checkSettlements(f.Context())); d.result.Outcome != api.OutcomeSettled {
+		t.Fatalf("the result is %+v, expected settled", d.result)
+	}
+	f.usdcBalances.entries.Purge()
+	f.expectCode(api.ProblemOverloaded, getProblemCode(f.requestPreflight("second", 60*api.Dollar)))
+	must(0, f.store.syncChanges())
+	f.losePower()
+	f.expectCode(api.ProblemOverloaded, getProblemCode(f.requestPreflight("second", 60*api.Dollar)))
+	f.restoreServer()
+	f.usdcBalances.entries.Purge()
+	f.expectCode("", getProblemCode(f.requestPreflight("third", 40*api.Dollar)))
+}
+
 func TestBalanceOfALaggingBackendPassesNoRentTwice(t *testing.T) {
 	f := newFixture(t, api.ChainSolana)
 	walletAccount := api.Address{Chain: api.ChainSolana, Bytes: solana.NewForNetwork(f.manifest.Solana).DeriveAccount(f.wallet.Address)}
@@ -127,7 +154,7 @@ func TestBalanceOfALaggingBackendPassesNoRentTwice(t *testing.T) {
 		return getProblemCode(f.relay.handlePreflight(f.Context(), &api.PreflightRequest{Wallet: f.wallet, RequestID: requestID, Intent: intent, CreatePayeeAccount: true}))
 	}
 	f.expectCode("", requestPreflight("first", 1))
-	f.recordInclusion(must(f.acceptDelivery(f.signPayment("first", 1))), "included", 2)
+	f.recordInclusion(must(f.acceptDelivery(f.signAccountCreation("first"))), "included", 2)
 	f.expectCode(api.ProblemOverloaded, requestPreflight("second", 1))
 	f.expectCode("", requestPreflight("third", 2))
 }

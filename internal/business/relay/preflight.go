@@ -74,7 +74,7 @@ func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightReq
 	key := holdKey{wallet, request.RequestID}
 	q.holds.expireHolds(time.Now())
 	readAt = q.inclusions.backdateRead(wallet, oldestBlock, readAt)
-	heldAmount, heldRent := q.holds.sumOtherFunds(key, readAt)
+	heldAmount, heldRent := q.holds.sumOtherFunds(key, balance, readAt)
 	heldFees, _ := q.holds.sumOtherFees(account, key)
 	switch err := q.checkBudget(account, fee, heldFees); {
 	case q.openHoldKeys[key] || q.holds.getHold(key).isDelivered: // The client repeats a payment that is already signed.
@@ -93,29 +93,6 @@ func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightReq
 		q.store.applyChanges(changeSet{q.formatHoldKey(key): record})
 	}
 	return result, err
-}
-
-func (d *delivery) getHoldKey() holdKey { return holdKey{d.Wallet, d.Payment.RequestID} }
-
-// holdAmountUntil requires the queue's mutex.
-func (d *delivery) holdAmountUntil(releaseTime time.Time) {
-	key := d.getHoldKey()
-	previous := d.account.holds.getHold(key)
-	d.account.holds.setHold(key, hold{
-		account: d.account, amount: uint64(d.Payment.Intent.Amount), rent: previous.rent, releaseTime: releaseTime, isDelivered: true, isStored: previous.isStored,
-	})
-}
-
-// isAmountHeld requires the queue's mutex.
-func (d *delivery) isAmountHeld() bool {
-	return d.account.holds.getHold(d.getHoldKey()).releaseTime.After(time.Now())
-}
-
-// releaseAmount requires the queue's mutex.
-func (d *delivery) releaseAmount() {
-	if d.isAmountHeld() {
-		d.holdAmountUntil(time.Now())
-	}
 }
 
 func saturateUnits(units api.Units) uint64 {

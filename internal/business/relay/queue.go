@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
 	"github.com/cuvane/cuvane/internal/business/settlement"
 	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
@@ -26,10 +26,6 @@ const (
 	callTimeout   = 5 * time.Second
 	minRetryDelay = time.Second
 	maxRetryDelay = 30 * time.Second
-	// usedAuthorizationReason is a part of USDC's reason for reverting a transfer that has already executed.
-	usedAuthorizationReason = "authorization is used"
-	// unknownBlockhashReason is a part of a Solana server's reason if a blockhash has expired, or is too new for it.
-	unknownBlockhashReason = "Blockhash not found"
 )
 
 // deliveryRecord is the stored part of a delivery. The fields up to ExpiresAt never change.
@@ -45,7 +41,7 @@ type deliveryRecord struct {
 	HasPassedPreflight bool `json:"has_passed_preflight,omitzero"`
 	// FeePayerSignature is the first signature of a Solana transaction.
 	FeePayerSignature []byte `json:"fee_payer_signature,omitzero"`
-	// ExpiresAt is an estimate. It only schedules checks of the settlement.
+	// ExpiresAt is an estimate. It schedules checks of the settlement and bounds the hold, and no outcome depends on it.
 	ExpiresAt time.Time `json:"expires_at"`
 	// ReservedFee counts against the budget. SignedFee is the part of it that the gas key's signatures can cost.
 	ReservedFee uint64 `json:"reserved_fee"`
@@ -53,6 +49,8 @@ type deliveryRecord struct {
 	// TransactionID is set while a block, which may not be finalized, has the payment. Block is its number or slot.
 	TransactionID string `json:"transaction_id,omitzero"`
 	Block         uint64 `json:"block,omitzero"`
+	// rent is the result of deriveRent, and is not stored.
+	rent uint64
 }
 
 func (r *deliveryRecord) getTransfer() chain.Transfer {
@@ -88,6 +86,8 @@ type queue struct {
 	settings ChainConfig
 	manifest *cluster.Manifest
 	store    *store
+	// solanaNetwork is nil on Base.
+	solanaNetwork *solana.Chain
 	// historyRPC has connections of its own and a longer timeout, for the checks of settlements.
 	rpc, historyRPC *chainrpc.Client
 	blockCache      *settlement.BlockCache
@@ -123,7 +123,9 @@ func loadQueue(chain api.Chain, settings ChainConfig, manifest *cluster.Manifest
 		usdcBalances: newReadCache[api.Address, blockBalance](), inclusions: newInclusionLog(), blockCache: settlement.NewBlockCache(),
 		balances: newReadCache[api.Address, uint64](), deliveries: make(map[api.Hash]*delivery), accounts: make(map[string]*gasAccount),
 	}
-	q.holds = newHoldTable(q.deleteHoldRecord)
+	if q.holds = newHoldTable(q.deleteHoldRecord); chain == api.ChainSolana {
+		q.solanaNetwork = solana.NewForNetwork(manifest.Solana)
+	}
 	if err := q.loadHolds(); err != nil {
 		return nil, err
 	}
@@ -140,6 +142,7 @@ func loadQueue(chain api.Chain, settings ChainConfig, manifest *cluster.Manifest
 		if err != nil {
 			return nil, err
 		}
+		record.rent = q.deriveRent(&record)
 		q.addDelivery(record, account)
 	}
 	return q, nil
@@ -161,9 +164,7 @@ func (q *queue) addDelivery(record deliveryRecord, account *gasAccount) *deliver
 	if isHeld && held.fee >= d.ReservedFee {
 		q.setGasClaim(d, d.ReservedFee)
 	}
-	if d.TransactionID == "" {
-		d.holdAmountUntil(d.ExpiresAt)
-	} else { // Its hold has ended with an earlier process, so no balance from before its block can be corrected.
+	if d.updateHold(); d.Block != noBlock { // Its hold has ended with an earlier process, so no balance from before its block can be corrected.
 		q.inclusions.addInclusion(d.Wallet, d.Block, time.Now().Add(-maxBalanceAge))
 	}
 	return d
@@ -183,6 +184,7 @@ func (q *queue) acceptDelivery(request *api.DeliveryRequest) (*delivery, error) 
 		// A time that is too early could give a false expiry, so the later of the two clocks counts.
 		DecidedAt: now.Add(min(max(sent.DecidedAt.Sub(now), 0), dayLength)),
 	}, SentDecidedAt: sent.DecidedAt}
+	record.rent = q.deriveRent(&record)
 	// A result is deleted after retentionDays, and the fee of its payment would then be charged again.
 	rejection := q.broadcaster.checkPayment(&record)
 	if rejection == nil && record.SignedFee > 0 && min(now.Sub(sent.CreatedAt), now.Sub(sent.DecidedAt)) > retentionDays*dayLength {
@@ -298,38 +300,25 @@ func getRetryDelay(failureCount int) time.Duration {
 // recordAttempt schedules the next attempt. rejection is nil if the chain accepts the payment.
 func (d *delivery) recordAttempt(rejection error) {
 	if rejection == nil {
-		if d.rejectionCount >= minRejectionCount && d.TransactionID == "" {
-			d.holdAmountUntil(d.ExpiresAt)
-		}
 		d.rejectionCount = 0
 	} else {
 		d.rejection, d.rejectionCount = rejection.Error(), d.rejectionCount+1
 	}
-	if d.rejectionCount >= minRejectionCount && !d.mayBeRejectedForLag() {
-		d.releaseAmount()
-	}
+	d.updateHold()
 	d.nextSendAt = time.Now().Add(getRetryDelay(d.rejectionCount))
 }
 
-// mayBeRejectedForLag reports whether a server that is current could accept what the latest one has rejected.
-func (d *delivery) mayBeRejectedForLag() bool {
-	if strings.Contains(d.rejection, unknownBlockhashReason) {
-		return time.Since(cmp.Or(d.SentDecidedAt, d.Payment.DecidedAt)) < chainrpc.MaxConfirmationAge
-	}
-	return d.HasPassedPreflight && !strings.Contains(d.rejection, usedAuthorizationReason)
-}
-
 func (q *queue) recordInclusion(d *delivery, transactionID string, block uint64) {
-	q.inclusions.addInclusion(d.Wallet, block, time.Now())
 	d.TransactionID, d.Block, d.rejectionCount, d.unknownCount, d.nextCheckAt = transactionID, block, 0, 0, time.Time{}
-	d.releaseAmount()
+	q.releaseHold(d, block)
 	d.notifyWaiters()
 }
 
 // forgetInclusion has the delivery sent again, because the chain may have dropped its block.
-func (d *delivery) forgetInclusion() {
+func (q *queue) forgetInclusion(d *delivery, changes changeSet) {
 	if d.TransactionID != "" {
-		d.holdAmountUntil(d.ExpiresAt)
+		d.TransactionID, d.Block, d.isBlockFinalized = "", noBlock, false
+		d.updateHold()
+		changes[q.formatDeliveryKey(d)] = &d.deliveryRecord
 	}
-	d.TransactionID, d.Block, d.isBlockFinalized = "", 0, false
 }

@@ -106,18 +106,19 @@ func (q *queue) checkSettlement(ctx context.Context, checker *settlement.Checker
 	if err != nil {
 		return err
 	}
-	changes := changeSet{}
+	changes, block := changeSet{}, checker.GetEvidenceBlock(transfer)
 	q.updateDeliveries([]*delivery{d}, changes, func(int, *delivery) {
 		if includedID != "" && result.Outcome == api.OutcomeOpen {
-			d.forgetInclusion()
+			q.forgetInclusion(d, changes)
 		}
-		q.recordResult(d, result, changes)
+		q.recordResult(d, result, block, changes)
 	})
 	return nil
 }
 
-// recordResult ends a delivery whose result is final, or still unknown a day after its expiry. It requires mutex.
-func (q *queue) recordResult(d *delivery, result api.Settlement, changes changeSet) {
+// recordResult ends a delivery whose result is final, or still unknown a day after its expiry. It is the only function that
+// ends one. block is no earlier than the transaction of result, and is noBlock only if result has none. It requires mutex.
+func (q *queue) recordResult(d *delivery, result api.Settlement, block uint64, changes changeSet) {
 	d.result, d.checkCount, d.nextCheckAt = result, d.checkCount+1, time.Now().Add(getRetryDelay(d.checkCount))
 	if d.unknownCount++; result.Outcome != api.OutcomeUnknown {
 		d.unknownCount = 0
@@ -126,7 +127,6 @@ func (q *queue) recordResult(d *delivery, result api.Settlement, changes changeS
 		d.notifyWaiters()
 	}
 	if result.Outcome.IsFinal() {
-		q.recordFinalBlock(d.Block, changes)
 		changes[q.formatDayKey(getCurrentDay(), "result/"+d.ID.String())] = resultRecord{result, d.Payment.CreatedAt}
 	} else if d.unknownCount < minUnknownCount || time.Since(d.ExpiresAt) < dayLength {
 		return
@@ -135,7 +135,8 @@ func (q *queue) recordResult(d *delivery, result api.Settlement, changes changeS
 		d.SignedFee = 0
 	}
 	q.chargeFee(d, d.SignedFee, changes)
-	d.releaseAmount()
+	q.releaseHold(d, block)
+	q.recordFinalBlock(block, changes)
 	d.account.openCount--
 	delete(q.deliveries, d.ID)
 	delete(q.openHoldKeys, d.getHoldKey())

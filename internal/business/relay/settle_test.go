@@ -9,7 +9,7 @@ import (
 
 func (f *fixture) expireDelivery(d *delivery) {
 	changes := changeSet{}
-	f.updateDeliveries([]*delivery{d}, changes, func(int, *delivery) { f.recordResult(d, api.Settlement{Outcome: api.OutcomeExpired}, changes) })
+	f.updateDeliveries([]*delivery{d}, changes, func(int, *delivery) { f.recordResult(d, api.Settlement{Outcome: api.OutcomeExpired}, noBlock, changes) })
 }
 
 func TestExpiredPaymentUsesNoBudget(t *testing.T) {

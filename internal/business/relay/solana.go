@@ -15,7 +15,6 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
 	"github.com/cuvane/cuvane/internal/business/settlement"
-	"github.com/cuvane/cuvane/internal/core/chain/solana"
 )
 
 // maxStatusCount is the limit of getSignatureStatuses.
@@ -25,9 +24,8 @@ const maxStatusCount = 256
 // chosen in the preflight.
 type solanaBroadcaster struct {
 	*queue
-	network *solana.Chain
-	gasKey  ed25519.PrivateKey
-	terms   readCache[struct{}, solanaTerms]
+	gasKey ed25519.PrivateKey
+	terms  readCache[struct{}, solanaTerms]
 	// head belongs to the reads of terms.
 	head headTracker
 	// payeeAccounts says whether a payee has a USDC account.
@@ -36,7 +34,7 @@ type solanaBroadcaster struct {
 
 func newSolanaBroadcaster(q *queue, seed [32]byte) *solanaBroadcaster {
 	return &solanaBroadcaster{
-		queue: q, network: solana.NewForNetwork(q.manifest.Solana), gasKey: ed25519.NewKeyFromSeed(seed[:]),
+		queue: q, gasKey: ed25519.NewKeyFromSeed(seed[:]),
 		terms: newReadCache[struct{}, solanaTerms](), payeeAccounts: newReadCache[api.Address, bool](),
 	}
 }
@@ -53,10 +51,10 @@ func (b *solanaBroadcaster) checkNetwork(ctx context.Context) error {
 func (b *solanaBroadcaster) checkPayment(record *deliveryRecord) error {
 	payment := &record.Payment
 	//guard:reject R1 TestServesOnlyPaymentsThatTheClusterSigned
-	if !b.network.VerifySignature(record.Wallet, payment.Transaction, payment.Signature) {
+	if !b.solanaNetwork.VerifySignature(record.Wallet, payment.Transaction, payment.Signature) {
 		return errInvalidSignature
 	}
-	fee, err := b.network.CheckSponsorship(payment.Transaction, record.getTransfer(), b.getGasAddress(), b.settings.MaxFee)
+	fee, err := b.solanaNetwork.CheckSponsorship(payment.Transaction, record.getTransfer(), b.getGasAddress(), b.settings.MaxFee)
 	if err != nil {
 		return err
 	}
@@ -161,12 +159,10 @@ func (b *solanaBroadcaster) readStatuses(ctx context.Context, deliveries []*deli
 	b.updateDeliveries(deliveries, changes, func(i int, d *delivery) {
 		switch status := statuses.Value[i]; {
 		case status == nil:
-			d.forgetInclusion()
+			b.forgetInclusion(d, changes)
 		case status.ConfirmationStatus == "finalized":
-			d.Block = status.Slot
-			b.inclusions.addInclusion(d.Wallet, d.Block, time.Now())
-			b.recordResult(d, settlement.NewExecutionResult(ids[i], status.Err == nil), changes)
-		case status.ConfirmationStatus == "confirmed" && d.TransactionID == "":
+			b.recordResult(d, settlement.NewExecutionResult(ids[i], status.Err == nil), status.Slot, changes)
+		case status.ConfirmationStatus == "confirmed" && d.Block != status.Slot:
 			b.recordInclusion(d, ids[i], status.Slot)
 			b.chargeFee(d, d.SignedFee, changes)
 		}

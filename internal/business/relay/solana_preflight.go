@@ -45,7 +45,7 @@ func checkTokenAccount(owner api.Address, account token.Account, err error) erro
 }
 
 func (b *solanaBroadcaster) fetchUSDCBalance(ctx context.Context, wallet api.Address) (blockBalance, error) {
-	account, slot, err := b.rpc.FetchTokenAccount(ctx, b.network.DeriveAccount(wallet))
+	account, slot, err := b.rpc.FetchTokenAccount(ctx, b.solanaNetwork.DeriveAccount(wallet))
 	return blockBalance{account.Amount, slot}, checkTokenAccount(wallet, account, err)
 }
 

@@ -46,7 +46,9 @@ func TestConcurrentPaymentsShareTheRent(t *testing.T) {
 		intent := api.Intent{Asset: api.AssetUSDC, Payee: api.Address{Chain: api.ChainSolana, Bytes: [32]byte{9, byte(index)}}, Amount: 1}
 		request := &api.PreflightRequest{Wallet: f.wallet, RequestID: fmt.Sprint(index), Intent: intent, CreatePayeeAccount: true}
 		if f.expectCode(expected, getProblemCode(f.relay.handlePreflight(f.Context(), request))); index == 0 {
-			must(f.acceptDelivery(f.signPayment(request.RequestID, 1)))
+			f.payee = intent.Payee
+			must(f.acceptDelivery(f.signAccountCreation(request.RequestID)))
+			f.losePower()
 		}
 	}
 }

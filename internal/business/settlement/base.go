@@ -77,6 +77,8 @@ func (c *baseChecker) checkTransfer(ctx context.Context, transfer *Transfer) (Re
 	return c.checkTransaction(ctx, transfer)
 }
 
+func (c *baseChecker) getEvidenceBlock(*Transfer) uint64 { return uint64(c.finalized.Number) }
+
 // readState calls method on the state of the finalized block or, if the server has pruned that, of its latest block.
 // A nonce that is unused there is unused in the finalized block too. The hash keeps a lagging replica from answering.
 func readState[T any](ctx context.Context, c *baseChecker, method string, argument any) (_ T, isFinalized bool, _ error) {

@@ -19,3 +19,9 @@ func NewChainChecker(ctx context.Context, manifest *cluster.Manifest, chain api.
 	}
 	return &Checker{map[api.Chain]chainChecker{chain: checker}}, err
 }
+
+// GetEvidenceBlock follows CheckTransfer. It returns a finalized block or slot that is no earlier than that of the
+// transaction in a final result.
+func (c *Checker) GetEvidenceBlock(transfer *Transfer) uint64 {
+	return c.chains[transfer.Wallet.Chain].getEvidenceBlock(transfer)
+}

@@ -173,6 +173,8 @@ func (constantChecker) isTransactionSettled(context.Context, api.TransactionID) 
 	return true, nil
 }
 
+func (constantChecker) getEvidenceBlock(*Transfer) uint64 { return 0 }
+
 func TestPaymentThatMayHaveAnotherSignatureIsSettledOrUnknown(t *testing.T) {
 	payment := newPayment(solanaTransfer, must(solanachain.BuildTransfer(solanaTransfer, solanachain.BuildOptions{})), 0)
 	payment.MayHaveOtherSignature = true

@@ -50,6 +50,7 @@ type chainChecker interface {
 	checkTransfer(ctx context.Context, transfer *Transfer) (Result, error)
 	// isTransactionSettled reports whether the transaction id has succeeded in a finalized block.
 	isTransactionSettled(ctx context.Context, id api.TransactionID) (bool, error)
+	getEvidenceBlock(transfer *Transfer) uint64
 }
 
 // Checker holds the caches of one run. Payments with different [GroupKey] values may be checked concurrently.

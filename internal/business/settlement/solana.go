@@ -63,7 +63,8 @@ func newSolanaChecker(ctx context.Context, rpc *chainrpc.Client, network cluster
 	return c, err
 }
 
-func (c *solanaChecker) getHistory(account chain.Account) *accountHistory {
+func (c *solanaChecker) getHistory(transfer *Transfer) *accountHistory {
+	account := c.chain.DeriveAssetAccount(transfer.Wallet, chain.NewAsset(transfer.Payment.Withdrawal))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.histories[account] == nil {
@@ -75,8 +76,12 @@ func (c *solanaChecker) getHistory(account chain.Account) *accountHistory {
 	return c.histories[account]
 }
 
+func (c *solanaChecker) getEvidenceBlock(transfer *Transfer) uint64 {
+	return max(c.startSlot, c.getHistory(transfer).highestSlot)
+}
+
 func (c *solanaChecker) checkTransfer(ctx context.Context, transfer *Transfer) (Result, error) {
-	history := c.getHistory(c.chain.DeriveAssetAccount(transfer.Wallet, chain.NewAsset(transfer.Payment.Withdrawal)))
+	history := c.getHistory(transfer)
 	finalizedSlot := max(c.startSlot, history.listedSlot)
 	if result, err := history.findTransfer(ctx, transfer, finalizedSlot); err != nil || result != (Result{}) {
 		return result, err
@@ -117,6 +122,7 @@ func (c *solanaChecker) confirmAbsence(ctx context.Context, transfer *Transfer, 
 		case err != nil:
 			return Result{}, err
 		case status != nil && status.ConfirmationStatus == "finalized":
+			history.highestSlot = max(history.highestSlot, status.Slot)
 			return NewExecutionResult(transfer.TransactionID, status.Err == nil), nil
 		case status != nil:
 			return newResult(Open, "the transaction's block is not finalized"), nil

@@ -36,6 +36,8 @@ type accountHistory struct {
 	entries    []historyEntry
 	oldest     historyEntry
 	listedSlot uint64
+	// highestSlot is that of the newest transaction with a result. A server can answer from a later slot than listedSlot.
+	highestSlot uint64
 	// creationID names a listed transaction before which the account did not exist.
 	creationID string
 	// A listed transaction is either in unread, newest first, or in resultByMessage.
@@ -114,6 +116,7 @@ func (h *accountHistory) fetchPage(ctx context.Context, before string, slot uint
 func (h *accountHistory) addResults(entries []historyEntry) {
 	for _, entry := range entries {
 		h.resultByID[entry.Signature] = NewExecutionResult(entry.Signature, entry.Err == nil)
+		h.highestSlot = max(h.highestSlot, entry.Slot)
 	}
 }
 

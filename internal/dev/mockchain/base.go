@@ -92,8 +92,10 @@ func (n baseNetwork) decodeTransfer(message, signature []byte) (transfer, error)
 		return transfer{}, fmt.Errorf("amount %s exceeds 64 bits", decoded.amount)
 	case decoded.sender == nil:
 		wallet, _ = recoverSigner(decoded.hash, signature) // verifySignature reports the failure
-	case now.Cmp(decoded.validAfter) <= 0 || now.Cmp(decoded.validBefore) >= 0:
-		return transfer{}, fmt.Errorf("authorization is valid between Unix times %s and %s, and it is %s", decoded.validAfter, decoded.validBefore, now)
+	case now.Cmp(decoded.validAfter) <= 0:
+		return transfer{}, fmt.Errorf("authorization is not yet valid: validAfter is %s, and the Unix time is %s", decoded.validAfter, now)
+	case now.Cmp(decoded.validBefore) >= 0:
+		return transfer{}, fmt.Errorf("authorization is expired: validBefore is %s, and the Unix time is %s", decoded.validBefore, now)
 	default:
 		wallet = convertBaseAddress(*decoded.sender)
 	}
