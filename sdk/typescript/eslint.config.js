@@ -8,6 +8,10 @@ export default defineConfig({ ignores: ["dist", "build"] }, js.configs.recommend
   languageOptions: { parserOptions: { project: ["tsconfig.build.json", "tsconfig.json"] } },
   rules: {
     eqeqeq: "error",
+    "no-restricted-properties": [
+      "error",
+      { object: "AbortSignal", property: "any", message: "It refers to its sources weakly: use src/abort.ts." },
+    ],
     "@typescript-eslint/explicit-function-return-type": ["error", { allowExpressions: true }],
     "@typescript-eslint/no-confusing-void-expression": ["error", { ignoreArrowShorthand: true }],
     "@typescript-eslint/no-floating-promises": [

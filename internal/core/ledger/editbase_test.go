@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,6 +88,16 @@ func TestVoteFromBeforeAFreezeAuthorizesNothing(t *testing.T) {
 				f.expect(f.submit(delayed), expected)
 			})
 		}
+	}
+}
+
+func TestRememberedConflictOfAVoteNamesTheFreeze(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.call(admin2, "POST", freezePaths[0], nil), "ok")
+	vote := f.sign(admin1, "PUT", withdrawalPath, testWithdrawal)
+	f.expect(f.submit(vote), "version_conflict")
+	if detail := f.describeRejection(vote).Detail; !strings.Contains(detail, "ask the other admins") {
+		t.Errorf("the detail for another copy is %q, expected the advice to ask the other admins", detail)
 	}
 }
 

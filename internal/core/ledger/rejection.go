@@ -179,6 +179,8 @@ func (l *Ledger) describeRejection(request *logformat.Request) *api.Problem {
 		api.HeaderTimestamp, request.Timestamp)
 	if _, coversInterval := l.rejections.byKey[makeIntervalRejectionKey(request)]; coversInterval {
 		problem.Detail += ", but at least 5 s later: the key sent many requests without a role, so that interval is rejected as a whole"
+	} else if request.Kind == logformat.PutWithdrawal && r.code == api.ProblemVersionConflict {
+		problem.Detail += ", but first ask the other admins: this vote may predate an admin's freeze"
 	}
 	if !isDefinite(problem) && r.group != futureGroup { // The leader chose the code.
 		return api.NewProblem(api.ProblemForbidden, "%s", problem.Detail)

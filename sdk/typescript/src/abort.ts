@@ -58,6 +58,25 @@ export async function runWithSignals<T>(
   }
 }
 
+/**
+ * Runs `operation` with a signal that aborts after `delayMs`, or with `signal`. An `AbortSignal.timeout` that only a
+ * combined signal refers to can be collected, and then never fires.
+ */
+export async function runWithTimeout<T>(
+  operation: (signal: AbortSignal) => Promise<T>,
+  delayMs: number,
+  createReason: () => Error,
+  signal?: AbortSignal,
+): Promise<T> {
+  const controller = new AbortController();
+  const timer = setTimeout(() => controller.abort(createReason()), Math.max(delayMs, 0));
+  try {
+    return await (signal ? runWithSignals([signal, controller.signal], operation) : operation(controller.signal));
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
 /** Runs an operation that adds its own event listeners, with a signal that follows `signal` until it settles. */
 export function runWithChildSignal<T>(
   operation: (signal?: AbortSignal) => Promise<T>,

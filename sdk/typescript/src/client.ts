@@ -3,6 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { base64 } from "@scure/base";
 
+import { runWithTimeout } from "./abort.js";
 import {
   Connection,
   POLL_WAIT_MS,
@@ -305,9 +306,12 @@ export class Client {
 
   /** Returns undefined if the read fails. The cluster then rejects the vote after any recent freeze. */
   #readFreezeCount(business: string, wallet: string, signal?: AbortSignal): Promise<number | undefined> {
-    const timeout = AbortSignal.timeout(FREEZE_COUNT_TIMEOUT_MS);
-    const options = { signal: signal ? AbortSignal.any([signal, timeout]) : timeout };
-    return this.#connection.request<WalletDetails>("GET", [business, wallet], options).then(
+    return runWithTimeout(
+      (limited) => this.#connection.request<WalletDetails>("GET", [business, wallet], { signal: limited }),
+      FREEZE_COUNT_TIMEOUT_MS,
+      () => new Error(`the read of freeze_count took over ${FREEZE_COUNT_TIMEOUT_MS} ms`),
+      signal,
+    ).then(
       (details) => details.freeze_count ?? 0,
       () => undefined,
     );

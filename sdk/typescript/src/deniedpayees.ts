@@ -2,6 +2,7 @@ import { createHash, hash } from "node:crypto";
 
 import { base58 } from "@scure/base";
 
+import { runWithTimeout } from "./abort.js";
 import { parseAddress } from "./address.js";
 import type { CallOptions, Connection, RequestOptions } from "./connection.js";
 import { OutcomeUnknownError, ProblemError } from "./errors.js";
@@ -187,11 +188,15 @@ export class DenialOperation {
    * before its own change.
    */
   async #checkAllShards(checkList: (shard: number, summary: ShardList) => Promise<unknown>): Promise<void> {
-    const timeout = AbortSignal.timeout(REMOVAL_CHECK_TIMEOUT_MS);
-    const signal = AbortSignal.any([timeout, this.options?.signal ?? timeout]);
     await runOnAllShards(this.connection, async (shard) => {
       try {
-        await checkList(shard, await this.#callShard(shard, { signal }));
+        const summary = await runWithTimeout(
+          (signal) => this.#callShard(shard, { signal }),
+          REMOVAL_CHECK_TIMEOUT_MS,
+          () => new Error(`the read of shard ${shard} took over ${REMOVAL_CHECK_TIMEOUT_MS} ms`),
+          this.options?.signal,
+        );
+        await checkList(shard, summary);
       } catch (error) {
         if (error instanceof ProblemError && error.code === "invalid_request") {
           throw error;

@@ -1,6 +1,6 @@
 // When to submit a payment again, with a later timestamp or fresh bytes.
 
-import { runUntilAborted, runWithSignals } from "./abort.js";
+import { runUntilAborted, runWithTimeout } from "./abort.js";
 import { findExpiryTime } from "./authorization.js";
 import type { HoldRenewal, TransferRequest } from "./builder.js";
 import { BoundedCache } from "./cache.js";
@@ -182,19 +182,4 @@ function formatBuildKey(bytes: Uint8Array): string {
 function computeLifetimeMs(validityMs: number): number {
   const marginMs = validityMs > 2 * EXPIRY_MARGIN_MS ? EXPIRY_MARGIN_MS : 0;
   return Math.min(Math.max(validityMs - marginMs, 0), TRANSACTION_LIFETIME_MS);
-}
-
-async function runWithTimeout<T>(
-  operation: (signal: AbortSignal) => Promise<T>,
-  delayMs: number,
-  createReason: () => Error,
-  signal?: AbortSignal,
-): Promise<T> {
-  const controller = new AbortController();
-  const timer = setTimeout(() => controller.abort(createReason()), Math.max(delayMs, 0));
-  try {
-    return await (signal ? runWithSignals([signal, controller.signal], operation) : operation(controller.signal));
-  } finally {
-    clearTimeout(timer);
-  }
 }

@@ -1,14 +1,12 @@
 import assert from "node:assert/strict";
 import { createServer } from "node:http";
 import { test } from "node:test";
-import { setImmediate as yieldToEventLoop } from "node:timers/promises";
-import { setFlagsFromString } from "node:v8";
-import { runInNewContext } from "node:vm";
 
 import { NoPayableOfferError, OutcomeUnknownError } from "cuvane";
 import { fetchPurchase, type PurchaseScheme } from "cuvane/x402";
 
 import { decideNextPayment, getSignedTotal } from "./support/cluster.js";
+import { collectGarbage } from "./support/garbage.js";
 import { buyReport, createBaseMarket } from "./support/market.js";
 import { startServer } from "./support/server.js";
 
@@ -70,12 +68,7 @@ test("the request's signal survives a garbage collection, and ends the read of t
     return [response.text(), new WeakRef(signal)];
   };
   const [text, reference] = await startDownload();
-  setFlagsFromString("--expose-gc");
-  // A Request's finalizer holds the signal until a later collection.
-  for (let count = 0; count < 10; count++) {
-    await yieldToEventLoop();
-    (runInNewContext("gc") as () => void)();
-  }
+  await collectGarbage();
   const signal = reference.deref();
   assert(signal !== undefined, "the signal was collected");
   controllers.get(signal)?.abort();
