@@ -62,8 +62,13 @@ type CallHost interface {
 	ListOtherFollowers() []cluster.NodeID
 }
 
-// CallTracker derives WorkAppend and WorkAnswer from one call at a time, so its cost does not grow with the load.
+// CallTracker derives WorkAppend and WorkAnswer from at most two calls at a time, so its cost does not grow with the load.
 type CallTracker struct {
+	// first is the call that the leader must answer. Once that is appended, next is one that is not, and later takes its position.
+	first, next trackedCall
+}
+
+type trackedCall struct {
 	// call is nil while none is tracked.
 	call         *Call
 	stage        callStage
@@ -74,26 +79,41 @@ type CallTracker struct {
 
 // Tick tracks the calls of a follower in w. offered is the latest call since the last Tick, or nil. allowance extends the timeouts.
 func (t *CallTracker) Tick(w *Watchdog, host CallHost, offered *Call, allowance time.Duration) {
-	if t.call != nil {
-		t.updateCall(w.now, host)
+	first, next := &t.first, &t.next
+	first.updateCall(w.now, host)
+	next.updateCall(w.now, host)
+	if first.call == nil {
+		first.call, first.stage, next.call = next.call, next.stage, nil
+	} else if !next.isAwaitingAppend() {
+		next.call = nil
 	}
-	if t.call == nil && offered != nil && !offered.isFinished.Load() {
-		t.adoptCall(host, offered)
+	if offered != nil && offered != first.call && !offered.isFinished.Load() {
+		if first.call == nil {
+			first.adoptCall(host, offered, stageDecided)
+		} else if next.call == nil && !first.isAwaitingAppend() {
+			next.adoptCall(host, offered, stageNotAppended)
+		}
 	}
-	timeout := appendTimeout + allowance
-	if t.call != nil {
-		timeout += t.call.PacingDelay
+	latest, timeout := first, appendTimeout+allowance
+	if next.call != nil {
+		latest = next
 	}
-	w.Track(WorkAppend, t.call != nil && t.stage == stageNotAppended, t.servedCount+host.GetAppliedIndex(), timeout)
-	w.Track(WorkAnswer, t.call != nil, t.servedCount, answerTimeout+4*allowance) // A payment has four steps.
+	if latest.call != nil {
+		timeout += latest.call.PacingDelay
+	}
+	w.Track(WorkAppend, latest.isAwaitingAppend(), first.servedCount+next.servedCount+host.GetAppliedIndex(), timeout)
+	w.Track(WorkAnswer, first.call != nil, first.servedCount, answerTimeout+4*allowance) // A payment has four steps.
 }
 
-func (t *CallTracker) adoptCall(host CallHost, call *Call) {
+func (t *trackedCall) isAwaitingAppend() bool { return t.call != nil && t.stage == stageNotAppended }
+
+// adoptCall tracks call if work is owed for it, and it has not passed maxStage.
+func (t *trackedCall) adoptCall(host CallHost, call *Call, maxStage callStage) {
 	//guard:reject I7 sim.TestDishonestFollowersDeposeNoLeader
 	if !host.IsAuthentic(call.Request) {
 		return
 	}
-	if t.stage = findStage(host, call.Request); t.stage == stageNotOwed {
+	if t.stage = findStage(host, call.Request); t.stage == stageNotOwed || t.stage > maxStage {
 		return
 	}
 	if t.call = call; call.Relay != nil {
@@ -102,7 +122,10 @@ func (t *CallTracker) adoptCall(host CallHost, call *Call) {
 }
 
 // updateCall keeps a reserved payment after its call has timed out, because the leader still owes its signature.
-func (t *CallTracker) updateCall(now time.Duration, host CallHost) {
+func (t *trackedCall) updateCall(now time.Duration, host CallHost) {
+	if t.call == nil {
+		return
+	}
 	isFinished, previous := t.call.isFinished.Load(), t.stage
 	if now >= t.nextPrecheck {
 		t.stage, t.nextPrecheck = findStage(host, t.call.Request), now+precheckInterval

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // limitBandwidth makes each of sender's connections take timePerByte for each byte.
@@ -257,17 +255,12 @@ func TestLeaderWithStalledBulkConnectionsIsReplaced(t *testing.T) {
 	runScript(t, editBehindStalledBulkConnections)
 }
 
-// About one seed in five is late.
+// In about one seed of five, the first call that the followers track is a payment that is already reserved.
 func TestLeaderWithStalledBulkConnectionsDelaysNoPaymentBeyondTheLimit(t *testing.T) {
 	t.Parallel()
-	var violation error
-	for seed := uint64(1); seed <= 60 && violation == nil; seed++ {
-		_, violation = simulate(seed, nil, func(w *world) { editBehindStalledBulkConnections(newScenario(w)) })
+	for seed := uint64(1); seed <= 60; seed++ {
+		runScenario(t, seed, func(w *world) { editBehindStalledBulkConnections(newScenario(w)) })
 	}
-	if violation != nil && !strings.Contains(violation.Error(), "payment is signed after") {
-		t.Fatal(violation)
-	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestDealingsOfALargeCreationUseTheBulkConnection(t *testing.T) {
