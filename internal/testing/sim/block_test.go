@@ -89,21 +89,42 @@ func TestEachStepOfABlockTakesOneMessage(t *testing.T) {
 		const count = peerproto.MaxBlockSize + 6
 		w.signBlock(leader, 3*count, func(int) history.Request { return history.Request{Payee: w.wallets[0].payees[0], Amount: 1} }) // This enlarges the intake's window.
 		w.runFor(time.Second)
-		sizeCounts := map[int]int{}
-		for _, n := range followers {
-			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
-				if reply, isReply := message.(*peerproto.SignReply); isReply {
-					sizeCounts[len(reply.Members)]++
-				} else if shares, areShares := message.(*peerproto.MaskShares); areShares {
-					sizeCounts[len(shares.Members)]++
+		type step struct {
+			kind     string
+			follower cluster.Operator
+			size     int
+		}
+		actual, signersBySize := map[step]int{}, map[int]cluster.OperatorSet{}
+		for _, n := range w.nodes {
+			n.rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
+				switch message := message.(type) {
+				case *peerproto.SignRequest:
+					actual[step{"request", to.Operator(), len(message.Members)}]++
+					signersBySize[len(message.Members)] = message.Signers
+				case *peerproto.SignReply:
+					actual[step{"reply", n.id.Operator(), len(message.Members)}]++
+				case *peerproto.MaskShares:
+					actual[step{"mask shares", n.id.Operator(), len(message.Members)}]++
 				}
 			})
 		}
 		statusCounts := w.signBlock(leader, count, func(int) history.Request { return history.Request{Payee: w.wallets[0].payees[0], Amount: 1} })
 		w.runFor(time.Second)
-		// Each block has two replies and four messages with mask shares.
-		if statusCounts[api.StatusSigned] != count || !maps.Equal(sizeCounts, map[int]int{peerproto.MaxBlockSize: 6, 6: 6}) {
-			w.fail("the statuses are %v, and the numbers of messages by size %v", statusCounts, sizeCounts)
+		// Each block has one round. The leader is one of its three signers unless its own nonces have run out.
+		expected := map[step]int{}
+		for _, size := range []int{peerproto.MaxBlockSize, count - peerproto.MaxBlockSize} {
+			if signers := signersBySize[size]; signers.Len() != cluster.Threshold {
+				w.fail("the block of %d has the signers %v, expected three", size, signers.ListNumbers())
+			}
+			for _, n := range followers {
+				operator := n.id.Operator()
+				if expected[step{"mask shares", operator, size}] = 1; signersBySize[size].Contains(operator) {
+					expected[step{"request", operator, size}], expected[step{"reply", operator, size}] = 1, 1
+				}
+			}
+		}
+		if statusCounts[api.StatusSigned] != count || !maps.Equal(actual, expected) {
+			w.fail("the statuses are %v, and the numbers of messages %v, expected %v", statusCounts, actual, expected)
 		}
 	})
 }

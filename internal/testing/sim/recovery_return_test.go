@@ -34,6 +34,7 @@ func (s *scenario) recoverWithoutSigners(refusalCount int) (lost *payment) {
 	kept := s.nodes[4].storage.disks.clone()
 	s.recoverFromLoss(1, s.nodes[2:]...)
 	s.nodes[4].storage.restore(kept)
+	s.nodes[4].storage.segments.restoreBackup()
 	s.startInOrder(s.nodes[:4]...)
 	s.waitForRecovery(cluster.AllOperators.Without(5))
 	return lost
