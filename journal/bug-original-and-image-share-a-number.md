@@ -10,16 +10,18 @@
 **Fix of the first.** A replica that inherits two tokens for one number stores one that supersedes both. The finder's script then held in two runs, beside a failing one without the fix.
 A new voter can now become a second witness against a healthy disk, which [can stop three operators](bug-one-witness-voids-a-vote.md).
 
-**Attempt on the second, which is open.** Moving the write of `isAnnounced` from `acceptEcho` to the end of `updateCaughtUp` makes a start take a higher number only if the previous one had a current leader.
-The finder's script then held in two runs. But the write's new time shifts every simulation, and these tests then failed:
+**Fix of the second.** A start takes a higher number only if the previous one has caught up with a leader (`markAnnounced`).
+Asking the peers before raising the number would add a round trip to every start, and filtering the echoes by membership fails if neither peer knows of the move.
+
+The write's new time shifted every simulation, and these tests then failed:
 
 | Test | Finding |
 | --- | --- |
 | `sim.TestLeaderWithStalledBulkConnectionsIsReplaced` | [A bug](bug-stalled-bulk-leader-is-deposed-late.md) that its one seed had missed. |
-| `sim.TestReplicaFromBeforeARecoveryHaltsAndListsItsPayments` | 11 of 30 other seeds fail without the change too. The list lacks a payment in a history segment, with a warning. By reading, the fixture wipes the segments of the operator that should keep its data. |
-| `sim.TestEachStepOfABlockTakesOneMessage` | One more message. Not traced. |
-| 2 of 600 seeds of `replica.TestRandomFaultsKeepCommittedEntries` | [A stop](bug-rebooted-voter-misses-a-promotion.md) that 1 of 4,000 shows without the change. |
+| 2 of 600 seeds of `replica.TestRandomFaultsKeepCommittedEntries` | [Another bug](bug-rebooted-voter-misses-a-promotion.md). |
+| `sim.TestReplicaFromBeforeARecoveryHaltsAndListsItsPayments` | The fixture deleted the history segments of the operator that should keep its data, which failed 11 of 30 seeds. With the segments, all 30 pass. |
+| `sim.TestEachStepOfABlockTakesOneMessage` | It assumed that the leader signs in each round, but in 8 of 12 seeds a round has three other signers: in the traced one, the leader's nonces had run out. It now requires exactly one message for each step and follower, requests included. |
 
-The change can land once those are resolved. Asking the peers before raising the number would add a round trip to every start, and filtering the echoes by membership fails if neither peer knows of the move.
+**Cost.** An image that is taken between a start and its catch-up shares that start's incarnation. An unproven image raises it, but one for which its operator vouches does not.
 
-**Tests.** `replica.TestNewVoterInheritsAnImageWithItsOriginalsNumber`. `TestOriginalKeepsItsNumberUntilItHasCaughtUp` expects the second failure.
+**Tests.** `replica.TestNewVoterInheritsAnImageWithItsOriginalsNumber` and `TestOriginalKeepsItsNumberUntilItHasCaughtUp`.

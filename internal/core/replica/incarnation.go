@@ -29,7 +29,7 @@ type peerIncarnation struct {
 // incarnations is the part of the metadata that detects two disks with one ID.
 type incarnations struct {
 	own incarnation
-	// isAnnounced says that two other operators have stored own.
+	// isAnnounced says that two other operators have stored own, and that the replica has then caught up.
 	isAnnounced bool
 	// isSuperseded says that another disk has run under this ID, and that the replica has not caught up since.
 	isSuperseded bool
@@ -190,10 +190,15 @@ func (r *Replica) acceptEcho(m *message) bool {
 		r.nextPollAt = r.now
 		return false
 	}
+	return true
+}
+
+// markAnnounced lets the next start take a higher number. It follows the catch-up, because the echoes alone may include a replaced
+// voter's, and then need not include one of an image's reporters.
+func (r *Replica) markAnnounced() {
 	if !r.incarnations.isAnnounced && r.echoingOperators.Len() >= cluster.Threshold-1 {
 		r.incarnations.isAnnounced, r.isMetadataDirty = true, true
 	}
-	return true
 }
 
 // markSuperseded discards the reports, and announces a higher number than echo, which peer has stored.

@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // An original's restart and its image have taken one number, and the report of the restart arrives first.
@@ -46,9 +44,7 @@ func TestOriginalKeepsItsNumberUntilItHasCaughtUp(t *testing.T) {
 	}
 	original.crash(true)
 	original.start(disk.TrustProven)
-	var violation error
 	if actual := original.replica.incarnations.own; actual != expected {
-		violation = fmt.Errorf("the second restart has incarnation %v, expected %v", actual, expected)
+		c.fail("the second restart has incarnation %v, expected %v", actual, expected)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

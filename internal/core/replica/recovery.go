@@ -356,11 +356,24 @@ func (r *Replica) isLearnerBeforeRecovery(reported *membership) bool {
 }
 
 // isFromVoter reports whether the sender is its operator's voter, or has replaced the voter that
-// this replica knows. A learner's report says nothing about earlier quorums.
+// this replica knows. A learner's report says nothing about earlier quorums. If the sender has missed its own
+// promotion, a third operator's report must show it: that log then holds the entries before the promotion, which the sender's may lack.
 func (r *Replica) isFromVoter(p *report) bool {
 	slot := p.from.getSlot()
-	return r.membership.hasVoter(p.from) ||
-		p.membership.hasVoter(p.from) && p.membership.generations[slot] > r.membership.generations[slot]
+	showsPromotion := func(m *membership) bool {
+		return m.hasVoter(p.from) && m.generations[slot] > r.membership.generations[slot]
+	}
+	if r.membership.hasVoter(p.from) || showsPromotion(&p.membership) {
+		return true
+	}
+	for i := range r.reports {
+		witness := &r.reports[i]
+		isCounted := i != r.id.getSlot() && !witness.isRestored && r.now-witness.receivedAt <= reportLifetime
+		if isCounted && i != slot && witness.membership.recoveryTime == r.membership.recoveryTime && showsPromotion(&witness.membership) {
+			return true
+		}
+	}
+	return false
 }
 
 // visitCurrentReports calls visit for the unexpired reports of other operators, and counts them.
@@ -575,6 +588,7 @@ func (r *Replica) updateCaughtUp() {
 		}
 		// A crash must not make a replica superseded again once it counts as recovered.
 		if r.durableRevision >= r.ownRevision {
+			r.markAnnounced()
 			r.hasCaughtUp, r.mayBeRolledBack = true, false
 			r.nextPollAt = r.now
 		}

@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // Neither rebooted replica has applied the end of a move, and a third operator is down.
@@ -27,9 +25,6 @@ func TestRebootedVoterCountsAVoterThatMissedItsOwnPromotion(t *testing.T) {
 	c.runFor(time.Second)
 	rebooted.start(disk.TrustUnproven)
 	successor.start(disk.TrustUnproven)
-	var violation error
-	if !c.runUntil(10*time.Second, func() bool { return c.findLeader() != nil }) {
-		violation = errors.New("four voters with their data elect no leader")
-	}
-	knownbug.ExpectFailure(t, violation)
+	c.waitUntil(10*time.Second, "four voters with their data elect a leader", func() bool { return c.findLeader() != nil })
+	c.commitEntries(1, 8)
 }
