@@ -142,13 +142,17 @@ func (r *Replica) getAnnouncement() incarnation {
 }
 
 // recordIncarnation takes a poll, and returns the latest incarnation of its sender. Unless that is durable,
-// answerDeferredPolls repeats the poll.
+// answerDeferredPolls or the sender repeats the poll.
 func (r *Replica) recordIncarnation(poll *message) (latest incarnation, isDurable bool) {
 	if poll.index == 0 {
 		return r.incarnations.findPeer(poll.from), true
 	}
 	index := r.incarnations.selectPeerIndex(poll.from, &r.membership)
 	peer, deferred := &r.incarnations.peers[index], &r.deferredPolls[index]
+	// Two learners of one operator could otherwise displace each other before every sync, and one would never get a report.
+	if peer.id != poll.from && deferred.poll.from != 0 && !r.membership.hasMember(poll.from) {
+		return incarnation{}, false
+	}
 	if peer.id != poll.from || poll.index > peer.number {
 		*peer, deferred.revision = peerIncarnation{poll.from, incarnation{poll.index, poll.hint}}, r.reviseIncarnations()
 	}

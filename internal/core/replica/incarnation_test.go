@@ -110,3 +110,33 @@ func FuzzDecodeMetadata(f *testing.F) {
 		}
 	})
 }
+
+// Two restarted learners of one operator share an element of incarnations.peers, and their polls arrive within one sync.
+func TestTwoRestartedLearnersOfOneOperatorBothGetReports(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	c.runFor(time.Second)
+	c.nodes[1].crash(true)
+	c.nodes[1].start(disk.TrustProven) // The voter's incarnation takes the other element.
+	c.waitForConvergence()
+	reporter, reportCounts := c.nodes[2], map[cluster.NodeID]int{}
+	learnerNodes := []cluster.NodeID{cluster.NewNodeID(2, 2), cluster.NewNodeID(2, 3)}
+	c.intercept = func(_, to cluster.NodeID, data []byte) []byte {
+		if messageKind(data[1]) == kindReport {
+			reportCounts[to]++
+		}
+		return data
+	}
+	for range 3 {
+		reporter.call(func(r *Replica) {
+			for _, node := range learnerNodes {
+				r.handlePoll(&message{kind: kindPoll, from: newID(node, 7), to: r.id, token: 1, index: 1, hint: 1})
+			}
+		})
+		c.runFor(pollInterval)
+	}
+	for _, node := range learnerNodes {
+		if reportCounts[node] == 0 {
+			c.fail("node %v got no report, and the counts are %v", node, reportCounts)
+		}
+	}
+}
