@@ -134,7 +134,7 @@ func (f *fixture) printLogs() {
 // createBusiness returns the agent's handle on the new business's only wallet.
 func (f *fixture) createBusiness(business string) *client.Wallet {
 	policy := api.BusinessPolicy{Version: 1, Admins: []api.Key{f.admin.PublicKey()}, Approvers: []api.Key{f.approver.PublicKey()}}
-	_, err := f.platform.PutBusiness(f.Context(), business, policy)
+	_, err := f.platform.CreateNewBusiness(f.Context(), business, policy)
 	f.check(err)
 	_, err = f.admin.WithUnconfirmedAddresses().CreateWallets(f.Context(), business, []api.NewWallet{{ID: walletID, Chain: api.ChainSolana, Policy: f.newWalletPolicy(1)}})
 	f.check(err)

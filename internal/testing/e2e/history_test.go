@@ -24,7 +24,7 @@ func (f *fixture) fillSegment(shard cluster.Shard) (appendEntry func()) {
 		business += "x"
 	}
 	policy := api.BusinessPolicy{Version: 1, Admins: []api.Key{f.adminKey.Public()}, AdminQuorum: 1}
-	must(f.platform.PutBusiness(f.Context(), business, policy))
+	must(f.platform.CreateNewBusiness(f.Context(), business, policy))
 	editPolicy := func(payees []api.Address) {
 		policy.Version, policy.PayeeLists = policy.Version+1, map[string][]api.Address{"padding": payees}
 		must(f.admin.PutBusiness(f.Context(), business, policy))
@@ -69,7 +69,7 @@ func (f *fixture) waitForSegments(appendEntry func()) {
 	}
 }
 
-// checkLossOfSegments deletes the store of one node, and all data of another. Both must get their segments back.
+// checkLossOfSegments deletes the segments of one node, and all data of another. Both must get their segments back.
 func (f *fixture) checkLossOfSegments(checkAnswers func()) {
 	store, names := f.listSegments(2)
 	for _, name := range names {

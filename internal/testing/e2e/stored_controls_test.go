@@ -41,7 +41,7 @@ func makeSequentialPayees(count int) (payees []api.Address) {
 func (f *fixture) populateControls() {
 	ctx, readerKey, previousAgent := f.Context(), client.GenerateKey(), f.platform.WithKey(client.GenerateKey())
 	f.check(readerKey.Save(f.getPath(readerKeyName)))
-	must(f.platform.PutBusiness(ctx, cappedBusinessID, api.BusinessPolicy{
+	must(f.platform.CreateNewBusiness(ctx, cappedBusinessID, api.BusinessPolicy{
 		Version: 1, Admins: []api.Key{f.admin.PublicKey()}, Readers: []api.Key{readerKey.Public()},
 		People:     map[string]api.Person{"Approver": {Roles: []api.Role{api.RoleApprover}, Passkeys: []api.Passkey{storedPasskey.Passkey}}},
 		PayeeNames: map[api.Address]string{listedPayees[0]: "Vendor"},

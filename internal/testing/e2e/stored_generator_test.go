@@ -66,6 +66,7 @@ func TestGenerateStoredCluster(t *testing.T) {
 	}
 	f.populateFrozenBusiness()
 	f.populateControls()
+	f.populateRepeatedFreeze()
 	businesses := []storedBusiness{f.readBusiness(frozenBusinessID), f.readBusiness(cappedBusinessID), f.readBusiness(suspendedBusinessID)}
 	for pair := range slices.Chunk(wallets, 2) {
 		businesses = append(businesses, f.readBusiness(pair[0].Business))
@@ -97,7 +98,7 @@ func TestGenerateStoredCluster(t *testing.T) {
 // moveEventsToSegment fills shard's first segment with a request's white space, which compresses well.
 func (f *fixture) moveEventsToSegment(shard cluster.Shard) {
 	business, policy := f.findBusinessID("public-test-padding-", shard), api.BusinessPolicy{Version: 1, Admins: []api.Key{f.admin.PublicKey()}}
-	must(f.platform.PutBusiness(f.Context(), business, policy))
+	must(f.platform.CreateNewBusiness(f.Context(), business, policy))
 	editPolicy := func(paddingSize int) {
 		policy.Version++
 		f.putBody(f.adminKey, "/v1/businesses/"+business, append(must(api.Encode(policy)), bytes.Repeat([]byte(" "), paddingSize)...))
@@ -121,7 +122,7 @@ func makePathsRelative(settings *config.Node) {
 
 // populateBusiness creates a business, and returns its two wallets, one on each chain. A third is closed.
 func (f *fixture) populateBusiness(business string) []storedWallet {
-	must(f.platform.PutBusiness(f.Context(), business,
+	must(f.platform.CreateNewBusiness(f.Context(), business,
 		api.BusinessPolicy{Version: 1, Admins: []api.Key{f.admin.PublicKey()}, Approvers: []api.Key{f.approver.PublicKey()}}))
 	f.populateClosedWallet(business)
 	return []storedWallet{
@@ -204,8 +205,10 @@ func (f *fixture) populateClosedWallet(business string) {
 // populateFrozenBusiness creates a business that the platform has frozen, and whose next policy waits for a second admin.
 func (f *fixture) populateFrozenBusiness() {
 	document := api.BusinessPolicy{Version: 1, Admins: []api.Key{f.admin.PublicKey(), f.approver.PublicKey()}, AdminQuorum: 2}
-	must(f.platform.PutBusiness(f.Context(), frozenBusinessID, document))
-	document.Version = must(f.platform.FreezeBusiness(f.Context(), frozenBusinessID)).Version + 1
+	must(f.platform.CreateNewBusiness(f.Context(), frozenBusinessID, document))
+	must(f.platform.FreezeBusiness(f.Context(), frozenBusinessID))
+	frozen := must(f.admin.GetBusiness(f.Context(), frozenBusinessID))
+	document.Version, document.FreezeID = frozen.Version+1, frozen.FreezeID
 	_, err := f.admin.PutBusiness(f.Context(), frozenBusinessID, document)
 	if _, isPending := errors.AsType[*client.PendingChangeError](err); !isPending {
 		f.Fatalf("the first of two votes returned %v, expected a pending change", err)

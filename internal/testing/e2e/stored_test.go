@@ -76,6 +76,9 @@ func checkStoredCluster(t *testing.T, path string) {
 		for _, stored := range businesses {
 			actual := f.readBusiness(stored.ID)
 			actual.Events = actual.Events[:min(len(actual.Events), len(stored.Events))] // Later ones are expiries.
+			if !f.isStoredAtEntryVersion5() {
+				actual.clearFieldsOfEntryVersion5()
+			}
 			if !reflect.DeepEqual(actual, stored) {
 				f.Errorf("the business is %s, expected %s", must(api.Encode(actual)), must(api.Encode(stored)))
 			}
@@ -84,6 +87,9 @@ func checkStoredCluster(t *testing.T, path string) {
 
 	if f.isStoredAtEntryVersion4() {
 		f.checkStoredControls()
+	}
+	if f.isStoredAtEntryVersion5() {
+		f.checkStoredFreeze()
 	}
 	f.liftStoredFreezes(wallets)
 
@@ -162,19 +168,28 @@ func (f *fixture) readBusiness(id string) storedBusiness {
 	stored := storedBusiness{ID: id, Wallets: []api.Wallet{}}
 	for wallet, err := range f.admin.ListWallets(id, "").All(f.Context()) {
 		f.check(err)
-		wallet.Budget, wallet.Policy.FreezeID = api.Budget{}, nil // Earlier releases returned no freeze_id.
+		wallet.Budget = api.Budget{}
 		stored.Wallets = append(stored.Wallets, wallet)
 	}
 	var err error
 	stored.Events, _, err = f.admin.WithPendingChanges().GetEvents(f.Context(), id, 0, 0)
 	f.check(err)
-	for i, event := range stored.Events {
-		stored.Events[i].RecoveryID = 0 // The releases before the sixth lack it.
+	for _, event := range stored.Events {
 		if event.Payment != nil && event.Payment.Reason != nil {
 			event.Payment.Reason.Message = ""
 		}
 	}
 	return stored
+}
+
+// clearFieldsOfEntryVersion5 leaves what the releases before the sixth returned.
+func (b storedBusiness) clearFieldsOfEntryVersion5() {
+	for i := range b.Wallets {
+		b.Wallets[i].Policy.FreezeID = nil
+	}
+	for i := range b.Events {
+		b.Events[i].RecoveryID = 0
+	}
 }
 
 // checkStoredWallet expects the stored answers, and a valid signature for the payment newRequestID.
@@ -224,7 +239,9 @@ func (f *fixture) checkStoredWallet(stored storedWallet, newRequestID string) {
 		}
 	}
 	history := must(f.admin.ListHistory(stored.Business, expected.ID).GetPage(ctx, "", 0)).Items
-	if !slices.ContainsFunc(history, func(c api.Change) bool { return reflect.DeepEqual(c.WalletPolicy, &expected.Policy) }) {
-		f.Errorf("the history %+v lacks the edit that led to %+v", history, expected.Policy)
+	edit := expected.Policy
+	edit.BaseVersion = 0 // Only a read of the wallet sets it.
+	if !slices.ContainsFunc(history, func(c api.Change) bool { return reflect.DeepEqual(c.WalletPolicy, &edit) }) {
+		f.Errorf("the history %+v lacks the edit that led to %+v", history, edit)
 	}
 }
