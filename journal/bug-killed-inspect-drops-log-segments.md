@@ -8,6 +8,6 @@
 
 **Fix.** It links from the latest segment to the earliest, and syncs after each, because a power loss may reorder unsynced links. That costs one sync for each restored segment.
 
-**Test.** `storage.TestRepairRestoresAllSegmentsAfterAnInterruption`.
+**The mirror,** found by the same model, by reading. A kill between the links of a segment and of its mirror left that segment in one copy. If only the mirror was intact, the next `inspect` truncated the log there. It now also links the mirror of the store's first segment, and syncs after each file.
 
-**What remains.** A kill between the links of a segment and of its mirror leaves that segment in one copy. No loss was shown.
+**Tests.** `storage.TestRepairRestoresAllSegmentsAfterAnInterruption` and `storage.TestRepairRestoresBothCopiesOfEachSegmentAfterAnInterruption`.

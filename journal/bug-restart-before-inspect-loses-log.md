@@ -14,7 +14,7 @@
 
 **Missed cases,** found by a model that reviewed that fix. A store that had obtained any entry since its quarantine was kept whole, so the copy's other shards were lost. So were a replica that an earlier release had quarantined, and one from before `operator vouch`, which changes the store's ID. The fix had listed the copies that count, and had [another rule](bug-inspect-revives-a-replaced-store.md) for whole stores.
 
-**One rule.** Every quarantined replica counts until the node finishes a rebuild or drops that shard. `data_dir/replaced-copies` lists the others, so the copies of earlier releases count without a conversion. `inspect` repairs a clone of a copy with another store ID, and imports each log that is ahead. The node's rebuilt replicas stay voters.
+**One rule.** Every quarantined replica counts until the node finishes a rebuild or drops that shard. `replaced-copies` [lists the others](bug-backup-hides-a-longer-copy.md), so the copies of earlier releases count without a conversion. `inspect` repairs a clone of a copy with another store ID, and imports each log that is ahead. The node's rebuilt replicas stay voters.
 
 **Rejected, by reading.** Swapping the old store in and importing from its successor, which would cost the rebuilt replicas their votes.
 

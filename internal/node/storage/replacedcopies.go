@@ -13,9 +13,11 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 )
 
-// replacedListName is a file in DataDir, so it outlives a store. Each line is the name of a quarantined copy that the node has
-// replaced, or that name and a shard that the node has dropped or replaced since. Any other quarantined replica may be its
-// shard's last one.
+// replacedListName is a file with a line for each quarantined copy that a recovery does not need, or with that name and a shard.
+// Any other quarantined replica may be its shard's last one.
+//
+// The file in a store directory lists what that store has replaced, so a backup lists only what it replaces itself. The file in
+// DataDir outlives a store, and lists the replicas that the node has dropped.
 const replacedListName = "replaced-copies"
 
 type replacedList []string
@@ -33,17 +35,27 @@ func (r replacedList) hasAnyReplica(copyName string) bool {
 	return slices.ContainsFunc(r, func(line string) bool { return strings.HasPrefix(line, copyName+"/") })
 }
 
-func (s *Store) readReplacedList() (replacedList, error) {
-	data, err := storefs.ReadFile(s.fileSystem, filepath.Join(s.options.DataDir, replacedListName))
+// readReplacedLists joins the lists of DataDir, the store and the quarantined stores.
+func (s *Store) readReplacedLists() (joined replacedList, _ error) {
+	names, err := s.listQuarantinedNames(storeCopyPrefix, emptyStoreSubject)
+	for _, name := range append(names, storeDirectoryName, ".") {
+		lines, readErr := s.readReplacedList(filepath.Join(s.options.DataDir, name))
+		joined, err = append(joined, lines...), errors.Join(err, readErr)
+	}
+	return joined, err
+}
+
+func (s *Store) readReplacedList(directory string) (replacedList, error) {
+	data, err := storefs.ReadFile(s.fileSystem, filepath.Join(directory, replacedListName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	return strings.Fields(string(data)), err
 }
 
-// markShardsReplaced covers the shards' replicas in each existing copy.
-func (s *Store) markShardsReplaced(shards ...cluster.Shard) error {
-	return s.extendReplacedList(func(copyName string) (lines []string) {
+// markShardsReplaced adds the shards' replicas in each existing copy to the list in directory.
+func (s *Store) markShardsReplaced(directory string, shards ...cluster.Shard) error {
+	return s.extendReplacedList(directory, func(copyName string) (lines []string) {
 		for _, shard := range shards {
 			lines = append(lines, formatReplacedLine(copyName, shard))
 		}
@@ -54,7 +66,7 @@ func (s *Store) markShardsReplaced(shards ...cluster.Shard) error {
 // markCopiesReplaced covers all replicas in each existing copy, except those of lostShards.
 func (s *Store) markCopiesReplaced(lostShards []cluster.Shard) error {
 	if len(lostShards) == 0 {
-		return s.extendReplacedList(func(copyName string) []string { return []string{copyName} })
+		return s.extendReplacedList(s.directory, func(copyName string) []string { return []string{copyName} })
 	}
 	var shards []cluster.Shard
 	for shard := range cluster.Shard(cmp.Or(s.options.ShardCount, defaultShardCount)) {
@@ -62,12 +74,12 @@ func (s *Store) markCopiesReplaced(lostShards []cluster.Shard) error {
 			shards = append(shards, shard)
 		}
 	}
-	return s.markShardsReplaced(shards...)
+	return s.markShardsReplaced(s.directory, shards...)
 }
 
-func (s *Store) extendReplacedList(formatLines func(copyName string) []string) error {
+func (s *Store) extendReplacedList(directory string, formatLines func(copyName string) []string) error {
 	names, listErr := s.listQuarantinedNames(storeCopyPrefix, shardCopyPrefix)
-	lines, err := s.readReplacedList()
+	lines, err := s.readReplacedList(directory)
 	if err := errors.Join(listErr, err); err != nil {
 		return err
 	}
@@ -82,5 +94,5 @@ func (s *Store) extendReplacedList(formatLines func(copyName string) []string) e
 	if len(lines) == previousCount {
 		return nil
 	}
-	return storefs.WriteFile(s.fileSystem, filepath.Join(s.options.DataDir, replacedListName), []byte(strings.Join(lines, "\n")))
+	return storefs.WriteFile(s.fileSystem, filepath.Join(directory, replacedListName), []byte(strings.Join(lines, "\n")))
 }

@@ -22,6 +22,9 @@ import (
 // The prefixes of the subjects of formatQuarantinePath whose directories have the layout of the store directory.
 const storeCopyPrefix, shardCopyPrefix = "store-", "shard-"
 
+// emptyStoreSubject is the subject of a store that restoreQuarantinedStore has replaced.
+const emptyStoreSubject = "empty"
+
 const (
 	unusableCopyMessage = "cannot use a copy that was set aside"
 	restoredCopyMessage = "using the data that the node had set aside"
@@ -55,7 +58,7 @@ func (s *Store) listQuarantinedNames(prefixes ...string) ([]string, error) {
 // listQuarantinedCopies returns those of listQuarantinedNames whose catalog is readable and names no other cluster.
 func (s *Store) listQuarantinedCopies(prefixes ...string) (copies []quarantinedCopy, _ error) {
 	names, listErr := s.listQuarantinedNames(prefixes...)
-	replaced, err := s.readReplacedList()
+	replaced, err := s.readReplacedLists()
 	for _, name := range names {
 		directory := filepath.Join(s.options.DataDir, name)
 		if catalog, err := wal.ReadCatalog(s.fileSystem, filepath.Join(directory, logDirectoryName)); err != nil {
@@ -102,7 +105,7 @@ func (s *Store) restoreQuarantinedStore() error {
 			return err
 		}
 		if exists {
-			err = s.moveDirectory(s.directory, s.formatQuarantinePath("empty"))
+			err = s.moveDirectory(s.directory, s.formatQuarantinePath(emptyStoreSubject))
 		}
 		if err != nil {
 			return err
@@ -135,8 +138,8 @@ func (s *Store) restoreQuarantinedShards() (isChanged bool, _ error) {
 	slices.SortStableFunc(copies, func(a, b quarantinedCopy) int { return cmp.Compare(b.catalog.EndPosition, a.catalog.EndPosition) })
 	for _, copied := range copies {
 		for g, log := range copied.catalog.Logs {
-			isNeeded := copied.catalog.StoreID == s.logs.Catalog.StoreID && (s.needsEarlierBase(g, log) ||
-				s.logs.Catalog.Logs[g] == nil && s.mayNeedReplica(copied, log.Shard) && isLogBehind(s.findCatalogLog(log.Shard), log))
+			isNeeded := copied.catalog.StoreID == s.logs.Catalog.StoreID && s.needsEarlierBase(g, log) ||
+				s.isSuccessorOf(copied) && s.logs.Catalog.Logs[g] == nil && s.mayNeedReplica(copied, log.Shard) && isLogBehind(s.findCatalogLog(log.Shard), log)
 			if !isNeeded {
 				continue
 			}
@@ -147,6 +150,12 @@ func (s *Store) restoreQuarantinedShards() (isChanged bool, _ error) {
 		}
 	}
 	return isChanged, nil
+}
+
+// isSuccessorOf reports whether the store is known to continue the log positions and generations of copied. A backup has the store ID
+// of the copies that were made after it.
+func (s *Store) isSuccessorOf(copied quarantinedCopy) bool {
+	return copied.catalog.StoreID == s.logs.CloneCatalog().StoreID && s.trust != disk.TrustRestored
 }
 
 // hasMovedBase reports whether log, which may be nil, is earlier's with a later base.

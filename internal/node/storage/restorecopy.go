@@ -12,7 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
-// The log positions of a copy with another store ID mean nothing in this store. So OpenAndRepair repairs a clone of it, and
+// The log positions of a copy mean nothing in this store unless isSuccessorOf holds. So OpenAndRepair repairs a clone of it, and
 // imports the replicas that this store has not replaced.
 
 const (
@@ -29,7 +29,7 @@ func (s *Store) importQuarantinedReplicas() error {
 	}
 	for _, copied := range copies {
 		isNeeded := slices.ContainsFunc(slices.Collect(maps.Values(copied.catalog.Logs)), func(log *wal.CatalogLog) bool { return s.mayImportReplica(copied, log.Shard) })
-		if !isNeeded && len(copied.catalog.Logs) > 0 || copied.isShard() && copied.catalog.StoreID == s.logs.CloneCatalog().StoreID {
+		if !isNeeded && len(copied.catalog.Logs) > 0 || copied.isShard() && s.isSuccessorOf(copied) {
 			continue
 		}
 		source, err := s.openRepairedClone(copied)

@@ -33,7 +33,9 @@ func (f *repairFixture) finishRebuild() {
 
 // convertToEarlierRelease leaves the files that release c04f5ebe has.
 func (f *repairFixture) convertToEarlierRelease() {
-	mustSucceed(f, f.fileSystem.RemoveAll(filepath.Join(testOptions.DataDir, "replaced-copies")))
+	for _, directory := range []string{testOptions.DataDir, f.store.directory} {
+		mustSucceed(f, f.fileSystem.RemoveAll(filepath.Join(directory, replacedListName)))
+	}
 	if isRebuilding, _ := f.store.IsRebuilding(); isRebuilding {
 		mustSucceed(f, storefs.WriteFile(f.fileSystem, filepath.Join(f.store.directory, rebuildMarkerName), nil))
 	}

@@ -2,25 +2,24 @@ package storage
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 var errInterruptedLink = errors.New("interrupted before the link")
 
-// An interruptingFS links only remainingCount segments into the store's log directory, like a process that is then killed.
+// An interruptingFS links only remainingCount files with suffixes into the store's log directory, like a process that is then killed.
 type interruptingFS struct {
 	vfs.FS
 	remainingCount int
+	suffixes       []string
 }
 
 func (f *interruptingFS) Link(source, target string) error {
-	if filepath.Dir(target) == testLogDirectory && filepath.Ext(target) == segmentSuffix {
+	if filepath.Dir(target) == testLogDirectory && slices.Contains(f.suffixes, filepath.Ext(target)) {
 		if f.remainingCount == 0 {
 			return errInterruptedLink
 		}
@@ -29,21 +28,30 @@ func (f *interruptingFS) Link(source, target string) error {
 	return f.FS.Link(source, target)
 }
 
+// quarantineSegments gives each entry of shard 0 a segment that only its quarantined copy has, and closes the store.
+func (f *repairFixture) quarantineSegments(lastIndex uint64) {
+	mustSucceed(f, f.store.DeleteShard(1))
+	for index := uint64(1); index <= lastIndex; index++ { // Each start begins a segment.
+		f.appendEntry(0, newEntry(index), index)
+		mustSucceed(f, f.store.Close())
+		mustSucceed(f, f.openStore(OpenOrReplace))
+	}
+	mustSucceed(f, errors.Join(f.store.QuarantineDamagedShard(0), f.store.Close()))
+}
+
+func (f *repairFixture) interruptRepair(linkCount int, suffixes ...string) {
+	options := testOptions
+	options.Mode = OpenAndRepair
+	if _, err := openStore(options, environment{&interruptingFS{f.fileSystem, linkCount, suffixes}, "boot", testSizes}); !errors.Is(err, errInterruptedLink) {
+		f.Fatalf("the first repair returns %v, expected %v", err, errInterruptedLink)
+	}
+}
+
 func TestRepairRestoresAllSegmentsAfterAnInterruption(t *testing.T) {
 	const lastIndex = 4
 	f := newRepairFixture(t)
-	mustSucceed(t, f.store.DeleteShard(1))
-	for index := uint64(1); index <= lastIndex; index++ { // Each start begins a segment.
-		f.appendEntry(0, newEntry(index), index)
-		mustSucceed(t, f.store.Close())
-		mustSucceed(t, f.openStore(OpenOrReplace))
-	}
-	mustSucceed(t, errors.Join(f.store.QuarantineDamagedShard(0), f.store.Close()))
-	options := testOptions
-	options.Mode = OpenAndRepair
-	if _, err := openStore(options, environment{&interruptingFS{f.fileSystem, 1}, "boot", testSizes}); !errors.Is(err, errInterruptedLink) {
-		t.Fatalf("the first repair returns %v, expected %v", err, errInterruptedLink)
-	}
+	f.quarantineSegments(lastIndex)
+	f.interruptRepair(1, segmentSuffix)
 	mustSucceed(t, f.openStore(OpenAndRepair))
 	if log := f.readLog(0); log.BaseIndex != 0 || log.LastIndex != lastIndex {
 		t.Errorf("the log has base index %d and last index %d, expected 0 and %d", log.BaseIndex, log.LastIndex, lastIndex)
@@ -51,21 +59,23 @@ func TestRepairRestoresAllSegmentsAfterAnInterruption(t *testing.T) {
 	mustSucceed(t, f.store.Close())
 }
 
-// The operator has replaced the store directory with a backup of it, and has kept the quarantined copy.
-func TestRepairPrefersAQuarantinedReplicaToAnOlderBackupOfIt(t *testing.T) {
-	const backupDirectory = "/backup"
-	f := newRepairFixture(t)
-	f.appendEntry(0, newEntry(1), 1)
-	mustSucceed(t, f.store.Clone(backupDirectory))
-	f.appendEntry(0, newEntry(2), 2)
-	mustSucceed(t, errors.Join(f.store.QuarantineDamagedShard(0), f.store.Close()))
-	mustSucceed(t, errors.Join(f.fileSystem.RemoveAll(f.store.directory), f.fileSystem.Remove(testOptions.AnchorFile)))
-	mustSucceed(t, f.fileSystem.Rename(filepath.Join(backupDirectory, storeDirectoryName), f.store.directory))
-	mustSucceed(t, f.openStore(OpenAndRepair))
-	var violation error
-	if log := f.readLog(0); log.LastIndex != 2 {
-		violation = fmt.Errorf("the last index is %d, expected the quarantined replica's 2", log.LastIndex)
+// The quarantined copy has each entry only in its segment, or only in that segment's mirror.
+func TestRepairRestoresBothCopiesOfEachSegmentAfterAnInterruption(t *testing.T) {
+	const lastIndex = 3
+	for linkCount := range 2 * lastIndex {
+		for _, damagedSuffix := range []string{segmentSuffix, mirrorSuffix} {
+			f := newRepairFixture(t)
+			f.quarantineSegments(lastIndex)
+			copyDirectory := filepath.Join(listMatches(t, f.fileSystem, testOptions.DataDir, "set-aside-shard-0")[0], logDirectoryName)
+			for _, path := range listMatches(t, f.fileSystem, copyDirectory, damagedSuffix)[:lastIndex] {
+				editFile(t, f.fileSystem, path, func(data []byte) []byte { return make([]byte, len(data)) })
+			}
+			f.interruptRepair(linkCount, segmentSuffix, mirrorSuffix)
+			mustSucceed(t, f.openStore(OpenAndRepair))
+			if log := f.readLog(0); log.BaseIndex != 0 || log.LastIndex != lastIndex {
+				t.Errorf("%d links, damage in each %s: the log is %+v, expected entries 1 to %d", linkCount, damagedSuffix, log, lastIndex)
+			}
+			mustSucceed(t, f.store.Close())
+		}
 	}
-	mustSucceed(t, f.store.Close())
-	knownbug.ExpectFailure(t, violation)
 }

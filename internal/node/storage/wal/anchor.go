@@ -150,15 +150,18 @@ func (l *Store) RenewStoreID() error {
 	if err := l.anchor.setStoreID(StoreID{}); err != nil {
 		return err
 	}
-	var id StoreID
-	_, _ = rand.Read(id[:]) // it never fails
-	l.mutex.Lock()
-	l.Catalog.StoreID = id
-	l.mutex.Unlock()
-	if err := l.SaveCatalog(); err != nil {
+	if err := l.SaveNewStoreID(); err != nil {
 		return err
 	}
-	return l.anchor.setStoreID(id)
+	return l.anchor.setStoreID(l.CloneCatalog().StoreID)
+}
+
+// SaveNewStoreID is RenewStoreID for a store whose anchor is missing or has no store ID. It may precede Start.
+func (l *Store) SaveNewStoreID() error {
+	l.mutex.Lock()
+	_, _ = rand.Read(l.Catalog.StoreID[:]) // it never fails
+	l.mutex.Unlock()
+	return l.SaveCatalog()
 }
 
 func (f *anchorFile) setProvenBoot(boot [sha256.Size]byte) error {

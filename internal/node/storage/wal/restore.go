@@ -1,6 +1,8 @@
 package wal
 
 import (
+	"errors"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -32,8 +34,8 @@ func (l *Store) RestoreLog(directory string, cloned *Catalog, g Generation) erro
 	return nil
 }
 
-// linkEarlierSegments adds the segments in directory that start before endPosition and before all of this store's.
-// It syncs each one before the preceding one, so that an interruption leaves no gap.
+// linkEarlierSegments adds the segments in directory that start before endPosition and before all of this store's. It syncs each
+// segment, then its mirror, and then the preceding segment. So an interruption leaves no gap, and only the first mirror missing.
 func (l *Store) linkEarlierSegments(directory string, endPosition uint64) error {
 	source := &Store{fileSystem: l.fileSystem, directory: directory}
 	starts, err := source.listFiles(segmentSuffix)
@@ -41,16 +43,17 @@ func (l *Store) linkEarlierSegments(directory string, endPosition uint64) error 
 		return err
 	}
 	if len(l.segmentStarts) > 0 {
-		endPosition = min(endPosition, l.segmentStarts[0])
+		endPosition = min(endPosition, l.segmentStarts[0]+1)
 	}
 	count, _ := slices.BinarySearch(starts, endPosition)
 	for _, start := range slices.Backward(starts[:count]) {
-		names := []string{filepath.Base(l.formatPath(start, segmentSuffix)), filepath.Base(l.formatPath(start, mirrorSuffix))}
-		if err := source.copyNamedFiles(names, l.directory); err != nil {
-			return err
+		for _, suffix := range []string{segmentSuffix, mirrorSuffix} {
+			if err := source.copyNamedFiles([]string{filepath.Base(l.formatPath(start, suffix))}, l.directory); err != nil && !errors.Is(err, fs.ErrExist) {
+				return err
+			}
 		}
 	}
-	l.segmentStarts = slices.Concat(starts[:count], l.segmentStarts)
+	l.segmentStarts = slices.Compact(slices.Concat(starts[:count], l.segmentStarts))
 	return nil
 }
 

@@ -1,0 +1,117 @@
+package storage
+
+import (
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+)
+
+const backupDirectory = "/backup"
+
+// createBackup copies the clone, as `operator backup` does.
+func (f *repairFixture) createBackup() {
+	mustSucceed(f, errors.Join(f.fileSystem.RemoveAll("/clone"), f.fileSystem.RemoveAll(backupDirectory), f.store.Clone("/clone")))
+	_, err := vfs.Clone(f.fileSystem, f.fileSystem, "/clone", backupDirectory)
+	mustSucceed(f, err)
+}
+
+// restoreBackup replaces only the store directory, removes the anchor, and opens the store.
+func (f *repairFixture) restoreBackup(mode OpenMode) {
+	mustSucceed(f, errors.Join(f.store.Close(), f.fileSystem.RemoveAll(f.store.directory), f.fileSystem.Remove(testOptions.AnchorFile)))
+	mustSucceed(f, f.fileSystem.Rename(filepath.Join(backupDirectory, storeDirectoryName), f.store.directory))
+	mustSucceed(f, f.openStore(mode))
+}
+
+// rebootAndVouch gives the store another ID.
+func (f *repairFixture) rebootAndVouch() {
+	mustSucceed(f, f.store.Close())
+	f.store = mustOpen(f.T, f.fileSystem, "next boot")
+	mustSucceed(f, errors.Join(f.store.ConfirmTrust(), f.store.Close()))
+	mustSucceed(f, f.openStore(OpenOrReplace))
+}
+
+func TestRepairPrefersAQuarantinedReplicaToAnOlderBackupOfIt(t *testing.T) {
+	f := newRepairFixture(t)
+	f.appendEntry(0, newEntry(1), 1)
+	f.createBackup()
+	f.appendEntry(0, newEntry(2), 2)
+	mustSucceed(t, f.store.QuarantineDamagedShard(0))
+	f.restoreBackup(OpenAndRepair)
+	f.requireLog(0, 2, true)
+	mustSucceed(t, f.store.Close())
+}
+
+// A voter without a state finishes its rebuild, so the lost store had listed the copy as replaced.
+func TestRepairPrefersTheEntriesBeforeADiscardedOneToAnOlderBackup(t *testing.T) {
+	f := newRepairFixture(t)
+	_, err := vfs.Clone(f.fileSystem, f.fileSystem, testOptions.DataDir, backupDirectory) // A snapshot starts no segment.
+	mustSucceed(t, err)
+	f.damageAndRestart(f.writeLogs(5)[10])
+	f.finishRebuild()
+	f.restoreBackup(OpenAndRepair)
+	f.reopenForRecovery()
+	f.requireLog(0, 9, true)
+	truncatedCount := 0
+	if mustSucceed(t, f.store.VisitTruncatedEntries(0, func(disk.Entry) { truncatedCount++ })); truncatedCount != 15 {
+		t.Errorf("%d entries are truncated, expected 15", truncatedCount)
+	}
+	mustSucceed(t, f.store.Close())
+}
+
+// Each shard must end with the longest of the backup's log and the copies that the node has not dropped, and had not replaced
+// at the time of the backup. A rebuilt log may be shorter than its copy, as after a recovery.
+func TestRepairOfABackupTakesTheLongestLogThatItHasNotReplaced(t *testing.T) {
+	for seed := range uint64(60) {
+		random, f := rand.New(rand.NewPCG(seed, 0)), newRepairFixture(t)
+		var current, backedUp, longestCopy [2]uint64
+		backupStep := random.IntN(8)
+		for step := range 10 {
+			if step == backupStep {
+				f.createBackup()
+				backedUp = current
+			}
+			switch shard := cluster.Shard(random.IntN(2)); random.IntN(10) {
+			case 0, 1:
+				mustSucceed(t, f.store.QuarantineDamagedShard(shard))
+				current[shard], longestCopy[shard] = 0, max(longestCopy[shard], current[shard])
+			case 2:
+				mustSucceed(t, f.store.DeleteShard(shard))
+				current[shard], longestCopy[shard] = 0, 0
+			case 3:
+				if f.finishRebuild(); step < backupStep {
+					longestCopy = [2]uint64{}
+				}
+			case 4:
+				f.rebootAndVouch()
+			default:
+				mustOpenShard(t, f.store, shard)
+				for range 1 + random.IntN(5) {
+					current[shard]++
+					f.appendEntry(shard, newEntry(current[shard]), current[shard])
+				}
+			}
+		}
+		if f.restoreBackup(OpenOrReplace); random.IntN(2) == 0 { // The backup gets other records at the copies' positions.
+			mustOpenShard(t, f.store, 1)
+			for range 20 {
+				backedUp[1]++
+				f.appendEntry(1, newEntry(backedUp[1]), backedUp[1])
+			}
+		}
+		f.reopenForRecovery()
+		var actual [2]uint64
+		for _, shard := range f.store.ListShards() {
+			actual[shard] = f.readLog(shard).LastIndex
+		}
+		if expected := [2]uint64{max(backedUp[0], longestCopy[0]), max(backedUp[1], longestCopy[1])}; actual != expected {
+			t.Errorf("seed %d: the last indexes are %v, expected %v", seed, actual, expected)
+		}
+		mustSucceed(t, f.store.Close())
+	}
+}
