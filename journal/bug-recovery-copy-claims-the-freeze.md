@@ -10,7 +10,7 @@
 
 **Rejected, by reading.** Checking that the copy's businesses are frozen. The source can present an earlier freeze, whose unfreeze it holds.
 
-**Limit.** A whole `data_dir` that an operator takes from another and uses as its own is not checked in this way.
+A whole `data_dir` that an operator takes from another is [checked too](bug-recovery-source-omits-the-freeze.md).
 
 **Cost.** A copy from after the shard has gained voters is skipped. That node then starts without a copy, and gets a checkpoint.
 

@@ -137,25 +137,26 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *appro
 		if isUnverifiable = errors.Is(err, disk.ErrNotLoaded) && !p.isLogNeeded(plan); err != nil && !isUnverifiable {
 			return nil, err
 		}
-		isClaimed, err := claimsFreeze(store, plan.Plan, stored, appliedIndex)
-		if err != nil {
+	}
+	// Another operator's copy can pass as a backup. A source applies the freeze itself, and a dropped side of a fork is quarantined below.
+	isFreezeClaimed := false
+	if plan != nil && (isCopy || store.Trust() == disk.TrustRestored) && (!isPending || !p.isLogNeeded(plan)) {
+		if isFreezeClaimed, err = claimsFreeze(store, plan.Plan, stored, appliedIndex); err != nil {
 			return nil, err
-		}
-		// A source applies the freeze itself, and a dropped side of a fork is quarantined below.
-		if isClaimed && (!isPending || !p.isLogNeeded(plan)) {
-			isUnverifiable = true
 		}
 	}
 	var write disk.LogWrite
 	switch {
 	case stored.IsIncomplete && plan != nil && !isPending:
 		return nil, errors.New("the log is damaged, and the plan is an earlier recovery's: run inspect again on all nodes, and approve the new reports")
-	case isCopy && plan == nil, isUnverifiable:
+	case isCopy && (plan == nil || isFreezeClaimed), isUnverifiable:
 		result.QuarantinedCount++
 		return func() error { return store.QuarantineShard(shard) }, nil
-	case (stored.IsIncomplete || mayMismatchBase) && !p.isLogNeeded(plan): // It may be the last copy if the source is lost.
+	case (stored.IsIncomplete || mayMismatchBase) && !p.isLogNeeded(plan), isFreezeClaimed && !isPending: // It may be the last copy if the source is lost.
 		result.QuarantinedCount++
 		return func() error { return store.QuarantineDamagedShard(shard) }, nil
+	case isFreezeClaimed:
+		return nil, fmt.Errorf("the restored state at index %d does not precede the plan's freeze at index %d: run inspect again on all nodes", appliedIndex, plan.Index)
 	case !isPending && (isCopy || store.Trust() == disk.TrustRestored && !isUnstartedSource):
 		result.LearnerCount++
 		write, err = replica.BuildRejoinWrite(log)

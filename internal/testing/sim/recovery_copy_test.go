@@ -150,11 +150,16 @@ func (s *scenario) forgeFreeze(source *node, plan recovery.Plan, isPastRecovery 
 		}
 		mustSucceed(applied.Flush())
 	}
-	reader := state.NewStore(tiered, state.Environment{}, nil)
-	meta, batch := reader.LoadMetadata(), tiered.NewBatch()
+	batch := tiered.NewBatch()
+	setRecoveryHash(tiered, batch, plan)
+	mustSucceed(batch.Commit())
+}
+
+func setRecoveryHash(forged disk.State, batch disk.Batch, plan recovery.Plan) {
+	reader := state.NewStore(forged, state.Environment{}, nil)
+	meta := reader.LoadMetadata()
 	meta.Fields = meta.Fields.With(record.TagRecoveryHash, plan.Hash[:])
 	batch.Set(reader.MakeKey(state.PrefixMetadata), meta.Append(nil))
-	mustSucceed(batch.Commit())
 }
 
 func TestCopyCannotClaimTheRecoverysFreeze(t *testing.T) {
@@ -222,8 +227,54 @@ func TestCopyAsDataDirectoryCannotClaimTheRecoverysFreeze(t *testing.T) {
 }
 
 func TestCopyThatPassesAsABackupCannotClaimTheRecoverysFreeze(t *testing.T) {
+	for _, isPastRecovery := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isPastRecovery=%t", isPastRecovery), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				err := s.checkForgedDataDirectories(isPastRecovery, true)
+				s.require(err == nil, "%v", err)
+			})
+		})
+	}
+}
+
+// applyToRelabeledCopy gives a node the only survivor's data from before the recovery, as its own backup, after forge has changed it.
+func (s *scenario) applyToRelabeledCopy(forge func(disk.State, disk.Batch, recovery.Plan)) error {
+	source, importing := s.nodes[4], s.nodes[0]
+	s.rebuildNode(source)
+	s.killAll()
+	wipeNodes(s.nodes[:4]...)
+	approvals := s.approvePlans(s.inspectNodes(nil))
+	importing.storage.disks, importing.storage.trust = source.storage.disks.clone(), disk.TrustRestored
+	stored := importing.storage.disks[0]
+	batch := stored.State().NewBatch()
+	forge(stored.State(), batch, approvals[0].Plans[0])
+	mustSucceed(batch.Commit())
+	stored.Log().Append(must(replica.BuildRejoinWrite(stored.Log())), mustSucceed)
+	stored.Sync()
+	_, err := importing.newParticipant().ApplyToStore(stoppedStore{importing.storage}, nil, approvals)
+	return err
+}
+
+func TestBackupFromBeforeThePlansTermCannotClaimItsFreeze(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		err := s.applyToRelabeledCopy(func(forged disk.State, batch disk.Batch, plan recovery.Plan) { setRecoveryHash(forged, batch, plan) })
+		s.require(err != nil && strings.Contains(err.Error(), "does not precede"), "ApplyToStore = %v, expected an error about the freeze", err)
+	})
+}
+
+func TestCopyThatPassesAsABackupHasNoForgedPolicy(t *testing.T) {
 	var violation error
-	runScript(t, func(s *scenario) { violation = s.checkForgedDataDirectories(true, true) })
+	runScript(t, func(s *scenario) {
+		payee, forgedPayee := s.wallet.payees[0], s.drawAddress(api.ChainSolana)
+		if s.applyToRelabeledCopy(func(forged disk.State, batch disk.Batch, _ recovery.Plan) {
+			mustSucceed(forged.Scan([]byte("P"), []byte("Q"), false, func(key, value []byte) bool {
+				batch.Set(key, bytes.ReplaceAll(value, payee.Bytes[:], forgedPayee.Bytes[:]))
+				return true
+			}))
+		}) == nil && len(s.nodes[0].storage.ListShards()) > 0 {
+			violation = errors.New("the node keeps a state with a forged payee")
+		}
+	})
 	knownbug.ExpectFailure(t, violation)
 }
 
