@@ -14,4 +14,4 @@
 
 **Tests.** `node.TestTimestampsBehindLogTimeShowWhetherAStateHasAppliedALog`. `node.TestCommittedStateOfEntryVersion2MatchesItsLogBehindLogTime`.
 
-**Still open.** A state of entry version 2 with uncommitted entries behind log time counts as incomplete. Only a replay from index 1 could tell, because the stored hashes are truncated and cover verdicts. That was not built. `node.TestUncommittedStateOfEntryVersion2MatchesItsLogBehindLogTime` is an expected failure.
+**Uncommitted entries of version 2.** The stored hashes are truncated and cover verdicts, so only a replay from index 1 can compare such a state with its log. If the stamps differ, `inspect` now replays the archives and the log into a temporary state, and compares its hash and log time. That takes the time of the whole log and the state's size in free space. Without the archives or the space, the log still counts as incomplete, which is the safe side. The test is `node.TestUncommittedStateOfEntryVersion2MatchesItsLogBehindLogTime`.

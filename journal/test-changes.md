@@ -272,3 +272,11 @@ The fix 9ba8255f was read too. Equal digests mean that the departing replica lac
 It [misses a drained node](bug-epoch-removes-unreachable-history-holder.md) that has the last copy.
 
 After 34a82bfc, nodes upload applied approvals to `history_url`. The e2e helper `listSegments` took those for segments, which failed two tests. It now lists only `*.segment`.
+
+## The model of quarantined replicas
+
+A second reader, who did not write `storage.TestRepairTakesTheLongestUnreplacedLog`, has checked it. **Accepted.**
+
+- **Its rule is right.** It is computed from the operations alone. The quarantine of an absent shard returns before it lists anything, so it drops no replica. A rebuild with a lost shard replaces only the other shard's copies.
+- **It can fail.** Its 60 seeds detect six of eight mutations: a drop that lists nothing, a damaged replica that is listed, a rebuild that lists nothing, one that lists a lost shard, no import, and no comparison of the logs. The order of the copies and the list of an empty store have tests of their own. It also passed 3,000 seeds.
+- **It omits** backups, renewed store IDs, damage and conflicting terms. `storage.TestRepairOfABackupTakesTheLongestLogThatItHasNotReplaced` has the first two.

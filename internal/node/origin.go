@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"encoding/binary"
 	"iter"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,7 +22,7 @@ import (
 // OpenClusterStore is storage.Open for a store that holds the ledgers of manifest's cluster, with their segments at historyURL.
 func OpenClusterStore(manifest *cluster.Manifest, historyURL string, options storage.Options) (*storage.Store, error) {
 	options.ClusterID, options.ReadAppliedIndex, options.IsStateOfLog = manifest.ComputeClusterID(), inspect.ReadAppliedIndex, isStateOfLog
-	options.ShardCount, options.DecodeMembershipIndex = manifest.ShardCount, replica.DecodeMembershipIndex
+	options.ShardCount, options.DecodeMembershipIndex, options.ReadAmbiguousHead = manifest.ShardCount, replica.DecodeMembershipIndex, readAmbiguousHead
 	options.FindOrigin = func(shard cluster.Shard, log disk.Log, state disk.Reader) (disk.Origin, error) {
 		return findOrigin(manifest, shard, archive.ReadEntries(vfs.Default, shard, 1, options.ArchiveDirectories...), log, state)
 	}
@@ -72,6 +73,16 @@ func isStateOfLog(state disk.Reader, log disk.Log) (bool, error) {
 	return entriesSinceTimestamp >= appliedIndex-stored.BaseIndex, err
 }
 
+// readAmbiguousHead returns the hash and the log time of a state from before entry version 3, and nil for a later one.
+func readAmbiguousHead(state disk.Reader) ([]byte, error) {
+	if hasTracking, err := inspect.TracksTimestamps(state); hasTracking || err != nil {
+		return nil, err
+	}
+	appliedIndex, logTime, readErr := inspect.ReadLastApplied(state)
+	hash, err := ledger.ReadStoredHash(state, appliedIndex)
+	return binary.BigEndian.AppendUint64(hash, uint64(logTime)), cmp.Or(readErr, err)
+}
+
 // findOrigin tells from a replica's content whether manifest's cluster wrote it. It reads the log and the archives only if
 // the state has no business, so that they are short.
 func findOrigin(manifest *cluster.Manifest, shard cluster.Shard, archives iter.Seq2[disk.Entry, error], log disk.Log, diskState disk.Reader) (disk.Origin, error) {
@@ -97,5 +108,6 @@ func findOrigin(manifest *cluster.Manifest, shard cluster.Shard, archives iter.S
 	if origin != disk.OriginUnknown {
 		return origin, nil
 	}
-	return findOriginByReplay(manifest, shard, readCommittedEntries(archives, log, stored), diskState)
+	committed := storage.ReadEntriesFromStart(archives, log, stored.BaseIndex, min(stored.HardState.Commit, stored.LastIndex))
+	return findOriginByReplay(manifest, shard, committed, diskState)
 }

@@ -45,29 +45,3 @@ func findOriginByReplay(manifest *cluster.Manifest, shard cluster.Shard, entries
 	}
 	return disk.OriginUnknown, nil
 }
-
-// readCommittedEntries yields the entries of archives up to the base of log, and then the committed ones of log.
-func readCommittedEntries(archives iter.Seq2[disk.Entry, error], log disk.Log, stored disk.LogState) iter.Seq2[disk.Entry, error] {
-	return func(yield func(disk.Entry, error) bool) {
-		if stored.BaseIndex > 0 {
-			for entry, err := range archives {
-				if !yield(entry, err) || err != nil {
-					return
-				}
-				if entry.Index == stored.BaseIndex {
-					break
-				}
-			}
-		}
-		for index := stored.BaseIndex + 1; index <= min(stored.HardState.Commit, stored.LastIndex); index++ {
-			entries, err := log.Entries(index, index+1, replica.MaxEntryBytes)
-			if err != nil {
-				yield(disk.Entry{}, err)
-				return
-			}
-			if !yield(entries[0], nil) {
-				return
-			}
-		}
-	}
-}

@@ -96,8 +96,8 @@ func (s *Store) checkUncommittedEntries(log *wal.CatalogLog, opened *openedShard
 		return nil
 	case err != nil:
 		return err
-	//guard:reject I8 TestZeroedEndRevivesNoReplacedEntry
-	case !isMatch:
+	//guard:reject I8 TestZeroedEndRevivesNoReplacedEntry only=isMatch
+	case !isMatch && !s.isStateOfReplay(log, opened):
 		return storefs.NewCorruptionError("%w: state of shard %d does not match its log after commit index %d", wal.ErrLostRecords, log.Shard, log.GetCommitIndex())
 	}
 	return nil

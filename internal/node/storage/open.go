@@ -100,6 +100,8 @@ type Options struct {
 	DecodeMembershipIndex func(metadata []byte) uint64
 	// IsStateOfLog, if set, reports whether a state has applied the log's entries, rather than others at their indexes.
 	IsStateOfLog func(disk.Reader, disk.Log) (bool, error)
+	// ReadAmbiguousHead, if set, identifies what a state has applied. It returns nil unless IsStateOfLog can reject that state with its own log.
+	ReadAmbiguousHead func(disk.Reader) ([]byte, error)
 	// ReplayArchives lets OpenAndRepair compute a damaged state again. It brings an empty state to the base of a log.
 	ReplayArchives func(cluster.Shard, disk.State, iter.Seq2[disk.Entry, error], disk.LogState) error
 }

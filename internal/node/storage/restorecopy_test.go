@@ -238,3 +238,19 @@ func TestRepairTakesTheLongestUnreplacedLog(t *testing.T) {
 		mustSucceed(t, f.store.Close())
 	}
 }
+
+// The repair moves the store, which has the list, aside for the later copy, which has no replica to be listed.
+func TestRepairKeepsTheListOfAnEmptyStore(t *testing.T) {
+	f := newRepairFixture(t)
+	f.writeLogs(20)
+	for range 2 {
+		mustSucceed(t, f.store.quarantineStore(f.store.Close()))
+		mustSucceed(t, f.openStore(OpenOrReplace))
+	}
+	f.finishRebuild()
+	f.reopenForRecovery()
+	if shards := f.store.ListShards(); len(shards) > 0 {
+		t.Errorf("the store has shards %v, expected none", shards)
+	}
+	mustSucceed(t, f.store.Close())
+}
