@@ -108,6 +108,6 @@ func findOrigin(manifest *cluster.Manifest, shard cluster.Shard, archives iter.S
 	if origin != disk.OriginUnknown {
 		return origin, nil
 	}
-	committed := storage.ReadEntriesFromStart(archives, log, stored.BaseIndex, min(stored.HardState.Commit, stored.LastIndex))
-	return findOriginByReplay(manifest, shard, committed, diskState)
+	entries := storage.ReadEntriesFromStart(archives, log, stored.BaseIndex, stored.LastIndex)
+	return findOriginByReplay(manifest, shard, entries, max(stored.HardState.Commit, stored.BaseIndex), diskState)
 }

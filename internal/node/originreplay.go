@@ -18,9 +18,11 @@ func (emptyState) Get([]byte) ([]byte, bool, error)                         { re
 func (emptyState) Scan(_, _ []byte, _ bool, _ func(_, _ []byte) bool) error { return nil }
 func (emptyState) Prefetch([]byte)                                          {}
 
-// findOriginByReplay uses that a ledger's hash chain starts from the cluster ID. It replays committed entries up to the first
+// findOriginByReplay uses that a ledger's hash chain starts from the cluster ID. It replays entries up to the first
 // index whose hash diskState has, and compares the two. Without those entries, the origin is unknown.
-func findOriginByReplay(manifest *cluster.Manifest, shard cluster.Shard, entries iter.Seq2[disk.Entry, error], diskState disk.Reader) (disk.Origin, error) {
+func findOriginByReplay(
+	manifest *cluster.Manifest, shard cluster.Shard, entries iter.Seq2[disk.Entry, error], commitIndex uint64, diskState disk.Reader,
+) (disk.Origin, error) {
 	appliedIndex, err := inspect.ReadAppliedIndex(diskState)
 	if err != nil {
 		return disk.OriginUnknown, err
@@ -39,6 +41,8 @@ func findOriginByReplay(manifest *cluster.Manifest, shard cluster.Shard, entries
 		case stored == nil:
 		case bytes.HasPrefix(new(replayed.GetHead()).Hash[:], stored):
 			return disk.OriginThisCluster, nil
+		case entry.Index > commitIndex: // A lost record may have replaced the entry.
+			return disk.OriginUnknown, nil
 		default:
 			return disk.OriginOtherCluster, nil
 		}

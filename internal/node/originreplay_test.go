@@ -57,3 +57,20 @@ func TestReplayShowsTheOriginOfAStoreWithoutBusinesses(t *testing.T) {
 		}
 	}
 }
+
+// A state of entry version 1 has only the hash of its head, and a stop can precede the write of the commit index.
+func TestReplayOfUncommittedEntriesShowsOnlyThisCluster(t *testing.T) {
+	writer, other := &cluster.Manifest{ShardCount: 1}, &cluster.Manifest{ShardCount: 2}
+	memory, entries := memorydisk.New(), []disk.Entry{{Index: 1, Term: 1}, {Index: 2, Term: 2}}
+	applied, err := openOfflineLedger(writer, 0, memory.State())
+	if err := errors.Join(err, applied.Apply(1, nil), applied.Apply(2, nil), applied.Flush()); err != nil {
+		t.Fatal(err)
+	}
+	memory.Log().Append(disk.LogWrite{Entries: entries, HardState: disk.HardState{Term: 2, Commit: 1}}, func(error) {})
+	memory.Sync()
+	for manifest, expected := range map[*cluster.Manifest]disk.Origin{writer: disk.OriginThisCluster, other: disk.OriginUnknown} {
+		if actual, err := findOrigin(manifest, 0, nil, memory.Log(), memory.State()); actual != expected || err != nil {
+			t.Errorf("%d shards: origin = %d, error = %v, expected %d", manifest.ShardCount, actual, err, expected)
+		}
+	}
+}
