@@ -11,6 +11,6 @@ any majority of them suffices.
 
 **Cost.** None.
 
-**Limit.** Once the entry that ends the joint configuration is appended, three voters remain, and [a reboot among three](bug-reboot-looks-like-restore.md) needs a fourth or `vouch`.
+**Limit.** Once the entry that ends the joint configuration is appended, three voters remain, and [a reboot among three](bug-reboot-looks-like-restore.md) needs a fourth or `vouch`. The old node's vote cannot count. The leader, the new node and the absent operator may have committed later entries alone, which a restored leader would lack. A model that ran the scripted simulations with other seeds met this limit in 13 of 199. `sim.TestLossOfTheNewNodeAtTheEndOfItsMoveBesideAReboot` is an expected failure.
 
 **Tests.** `sim.TestLossOfTheNewNodeDuringItsPromotionBesideAReboot`, `replica.TestMarkedVoteOfTheNextVotersCountsOnlyBeforeTheirChange`.

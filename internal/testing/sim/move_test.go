@@ -152,20 +152,27 @@ func TestLossOfTheOldNodeBeforeItsHandoverWithTwoOperatorsDown(t *testing.T) {
 	}
 }
 
+// killNewNodeDuringPromotion moves operator 2's replica while operator 5 is down, and returns the index of the committed promotion.
+func (s *scenario) killNewNodeDuringPromotion() uint64 {
+	leader, successor := s.nodes[0], s.nodes[5]
+	s.nodes[4].kill()
+	s.runFor(time.Second)
+	s.nodes[1].setDraining(true)
+	s.waitUntil(recoveryTimeout, "the checkpoint is installed", func() bool { return successor.getStatus(0).Applied > 0 })
+	lastIndex := leader.getStatus(0).LastIndex
+	s.waitUntil(recoveryTimeout, "the promotion is proposed", func() bool { return leader.getStatus(0).LastIndex > lastIndex })
+	successor.kill()
+	s.waitUntil(time.Second, "the promotion is committed", func() bool { return leader.getStatus(0).Commit > lastIndex })
+	return lastIndex + 1
+}
+
 // Four operators have a running voter. The next configuration has only three, and one of their votes is marked.
 func TestLossOfTheNewNodeDuringItsPromotionBesideAReboot(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		s := newScenarioWithSiblings(w, cluster.NewOperatorSet(2))
-		leader, successor := s.nodes[0], s.nodes[5]
-		s.nodes[4].kill()
-		s.runFor(time.Second)
-		s.nodes[1].setDraining(true)
-		s.waitUntil(recoveryTimeout, "the checkpoint is installed", func() bool { return successor.getStatus(0).Applied > 0 })
-		lastIndex := leader.getStatus(0).LastIndex
-		s.waitUntil(recoveryTimeout, "the promotion is proposed", func() bool { return leader.getStatus(0).LastIndex > lastIndex })
-		successor.kill()
-		s.waitUntil(time.Second, "the promotion is committed", func() bool { return leader.getStatus(0).Commit > lastIndex })
+		leader := s.nodes[0]
+		s.killNewNodeDuringPromotion()
 		leader.cutPower()
 		leader.start()
 		s.runFor(5 * time.Second)
@@ -175,6 +182,33 @@ func TestLossOfTheNewNodeDuringItsPromotionBesideAReboot(t *testing.T) {
 		s.runFor(5 * time.Second)
 		s.pay(s.newValidPayment(), api.StatusSigned)
 	})
+}
+
+// The entry that ends the joint configuration may be committed, so the old node's vote no longer suffices.
+func TestLossOfTheNewNodeAtTheEndOfItsMoveBesideAReboot(t *testing.T) {
+	t.Parallel()
+	for name, repair := range map[string]func(*scenario){
+		"the new node returns":       func(s *scenario) { s.nodes[5].start() },
+		"the fifth operator returns": func(s *scenario) { s.nodes[4].start() },
+		"the operator vouches":       func(s *scenario) { s.healOperators(cluster.NewOperatorSet(1)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, 1, func(w *world) {
+				s := newScenarioWithSiblings(w, cluster.NewOperatorSet(2))
+				leader, promotionIndex := s.nodes[0], s.killNewNodeDuringPromotion()
+				s.waitUntil(time.Second, "a follower has the end of the move", func() bool { return s.nodes[2].getStatus(0).LastIndex > promotionIndex })
+				leader.cutPower()
+				leader.start()
+				s.runFor(5 * time.Second)
+				knownbug.ExpectFailure(t, s.checkPaymentIsSigned(s.wallet))
+
+				repair(s)
+				s.runFor(5 * time.Second)
+				s.pay(s.newValidPayment(), api.StatusSigned)
+			})
+		})
+	}
 }
 
 // No possible leader has the whole log, and two operators cannot sign a checkpoint for the learner.
