@@ -21,6 +21,9 @@ A new leader also [learns the numbers](bug-paused-leader-counts-an-original.md) 
 gap, and stalled shards without any image: if the report was lost and two other operators then lost their disks, nobody was ever elected. Seeds 4 and 5 of `replica.TestRandomFaultsKeepCommittedEntriesInSlowEnvironments` showed it, and at least 3 of
 1,000 further runs. To keep the predecessor longer does not help once its machine is gone. The stall takes only ordinary faults, so the change was dropped.
 
+**Untried lead.** The leader could store two other voters' incarnations after they have applied the joint configuration, and only then end it, while an unproven replica discards the report of an outgoing voter.
+That needs a new exchange in each move, and a rebooted replica would stay out if the new node and another operator are down.
+
 A false number in one such report costs an honest replica one start that needs three reports.
 
 **Cost.** Up to 259 bytes in those reports. A replica with links to fewer than three voters stays a learner.
