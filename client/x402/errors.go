@@ -89,14 +89,38 @@ func (e *exchange) addStoredPayment(ctx context.Context, err error) error {
 	return err
 }
 
-// describeFailure replaces an error that would deny the payment that this call has submitted.
-func (e *exchange) describeFailure(err error) error {
+// loadEarlierPayment sets payment to that of an earlier call, which the seller may have settled, unless this call has one.
+// Its error matches [client.ErrOutcomeUnknown].
+func (e *exchange) loadEarlierPayment(ctx context.Context) error {
+	if e.payment != nil {
+		return nil
+	}
+	switch stored, err := e.Wallet.GetPayment(ctx, e.purchase.ID, 0); {
+	case hasType[*api.Problem](err):
+	case err != nil:
+		return fmt.Errorf("%w: the read of payment %q failed: %w", client.ErrOutcomeUnknown, e.purchase.ID, err)
+	case stored.Status != api.StatusRefused:
+		e.payment = stored
+	}
+	return nil
+}
+
+// describeFailure replaces an error that would deny the payment of this call or of an earlier one.
+func (e *exchange) describeFailure(ctx context.Context, err error) error {
 	if noOffer, isNoOffer := errors.AsType[*NoPayableOfferError](err); isNoOffer {
 		noOffer.Payment = e.payment
 		return noOffer
 	}
-	if e.payment == nil || errors.Is(err, client.ErrOutcomeUnknown) || hasType[*client.RefusedError](err) || hasType[*client.FailedError](err) ||
+	if errors.Is(err, client.ErrOutcomeUnknown) || hasType[*client.RefusedError](err) || hasType[*client.FailedError](err) ||
 		hasType[*client.InvalidTransactionError](err) || hasType[*UnusablePaymentError](err) || hasType[*PendingApprovalError](err) {
+		return err
+	}
+	if !hasType[*api.Problem](err) { // The cluster knows of earlier calls.
+		if readError := e.loadEarlierPayment(ctx); readError != nil {
+			return fmt.Errorf("%w, after: %w", readError, err)
+		}
+	}
+	if e.payment == nil {
 		return err
 	}
 	outcome := client.ErrOutcomeUnknown

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
 )
 
 func TestInterruptedOfferLeavesAPaymentUsable(t *testing.T) {
@@ -22,5 +23,32 @@ func TestInterruptedOfferLeavesAPaymentUsable(t *testing.T) {
 	m.url = server.URL
 	if _, err := m.buyReport(Purchase{ID: "order"}); !errors.Is(err, io.ErrUnexpectedEOF) || hasType[*UnusablePaymentError](err) {
 		t.Errorf("Fetch = %v, expected a network error", err)
+	}
+}
+
+func TestRetryAtASellerThatIsDownHasAnUnknownOutcome(t *testing.T) {
+	for fault, handle := range map[string]http.HandlerFunc{
+		"status 502":          func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) },
+		"a closed connection": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"a partial offer": func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Length", "1000")
+			writer.WriteHeader(http.StatusPaymentRequired)
+		},
+	} {
+		t.Run(fault, func(t *testing.T) {
+			m := newMarket(t, api.ChainBase)
+			must(m.buyReport(Purchase{ID: "paid"}))
+			server := httptest.NewServer(handle)
+			defer server.Close()
+			for id, expected := range map[string]bool{"paid": true, "unused": false} {
+				response, _, err := m.buyer.Fetch(must(http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)), Purchase{ID: id})
+				if err == nil {
+					must(0, response.Body.Close())
+				}
+				if errors.Is(err, client.ErrOutcomeUnknown) != expected {
+					t.Errorf("Fetch of %q = %v, expected an unknown outcome only for the paid purchase", id, err)
+				}
+			}
+		})
 	}
 }

@@ -45,8 +45,9 @@ type Purchase struct {
 // Fetch sends request, and pays the cheapest payable offer if the seller answers 402. The payment is the one that
 // was sent, or nil if the seller asked for none. The request's context ends every wait, also that for approvers.
 //
-// Its errors are those of [client.Wallet.Pay] and of this package. Once the seller may hold the payment, a network
-// error or a [*StatusError] matches [client.ErrOutcomeUnknown]. A retry with the same ID sends the same payment.
+// Its errors are those of [client.Wallet.Pay] and of this package. Once the seller may hold the payment, also from an
+// earlier call, a network error or a [*StatusError] matches [client.ErrOutcomeUnknown]. A retry with the same ID sends
+// the same payment.
 func (c *Client) Fetch(request *http.Request, purchase Purchase) (*http.Response, *api.Payment, error) {
 	// A seller can answer 402 before a streamed body ends, and a payment cannot be sent with a body that has failed.
 	body, err := readRequestBody(request)
@@ -92,24 +93,35 @@ func (e *exchange) completePurchase(ctx context.Context) (*http.Response, *api.P
 		response, offerTarget, err := e.target.sendRequest(*httpClient)
 		switch {
 		case err != nil:
-			return nil, nil, e.describeFailure(err)
+			return nil, nil, e.describeFailure(ctx, err)
 		case response.StatusCode == http.StatusPaymentRequired:
-		case e.payment == nil || response.StatusCode < http.StatusMultipleChoices:
+		case response.StatusCode < http.StatusMultipleChoices || e.payment == nil && response.StatusCode < http.StatusBadRequest:
 			return response, nil, nil
 		default:
-			return nil, nil, e.describeFailure(readStatusError(response))
+			return e.reportUnpaidFailure(ctx, response)
 		}
 		header, err := e.createPaymentHeader(ctx, response)
 		if err != nil {
-			return nil, nil, e.describeFailure(e.addStoredPayment(ctx, err))
+			return nil, nil, e.describeFailure(ctx, e.addStoredPayment(ctx, err))
 		}
 		if header != nil {
 			return e.sendPayment(ctx, *httpClient, offerTarget, header)
 		}
 		if err := e.waitForApproval(ctx); err != nil {
-			return nil, nil, e.describeFailure(err)
+			return nil, nil, e.describeFailure(ctx, err)
 		}
 	}
+}
+
+// reportUnpaidFailure returns a response to the unpaid request as it is, unless the purchase has a payment.
+func (e *exchange) reportUnpaidFailure(ctx context.Context, response *http.Response) (*http.Response, *api.Payment, error) {
+	if err := e.loadEarlierPayment(ctx); err != nil {
+		return nil, nil, fmt.Errorf("%w, after: %w", err, readStatusError(response))
+	}
+	if e.payment == nil {
+		return response, nil, nil
+	}
+	return nil, nil, e.describeFailure(ctx, readStatusError(response))
 }
 
 // createPaymentHeader consumes a response with status 402. It returns no header if the payment is still open.
@@ -175,7 +187,7 @@ func (e *exchange) sendPayment(ctx context.Context, httpClient http.Client, offe
 	httpClient.Transport = paymentTransport{cmp.Or(httpClient.Transport, http.DefaultTransport), offerTarget.request.URL, header}
 	response, _, err := offerTarget.sendRequest(httpClient)
 	if err != nil {
-		return nil, nil, e.describeFailure(err)
+		return nil, nil, e.describeFailure(ctx, err)
 	}
 	if response.StatusCode < http.StatusBadRequest { // The reference seller settles for any such status.
 		return response, e.payment, nil
@@ -187,5 +199,5 @@ func (e *exchange) sendPayment(ctx context.Context, httpClient http.Client, offe
 			return nil, nil, &UnusablePaymentError{Payment: stored, Detail: fmt.Sprintf("it has expired and %v, so do not retry", rejection)}
 		}
 	}
-	return nil, nil, e.describeFailure(rejection)
+	return nil, nil, e.describeFailure(ctx, rejection)
 }

@@ -82,12 +82,6 @@ func (w *Wallet) fetchPaid(ctx context.Context, input fetchInput) (any, error) {
 		return nil, addFetchNextStep(err)
 	}
 	defer response.Body.Close()
-	if payment == nil && response.StatusCode >= http.StatusBadRequest {
-		if stored, err := w.Handle.GetPayment(ctx, input.RequestID, 0); err == nil && stored.Status == api.StatusSigned {
-			failure := &x402.StatusError{StatusCode: response.StatusCode}
-			return nil, addFetchNextStep(fmt.Errorf("%w: payment %q of an earlier call is signed: %w", client.ErrOutcomeUnknown, input.RequestID, failure))
-		}
-	}
 	output, err := readResource(response)
 	if err != nil && payment != nil {
 		err = addFetchNextStep(fmt.Errorf("%w: payment %q was sent: %w", client.ErrOutcomeUnknown, input.RequestID, err))

@@ -13,6 +13,7 @@ import {
   NoPayableOfferError,
   OutcomeUnknownError,
   PendingApprovalError,
+  ProblemError,
   UnusablePaymentError,
   withUnknownOutcome,
   wrapErrorAfterEffect,
@@ -42,7 +43,7 @@ const signalRegistry = new FinalizationRegistry<() => void>((release) => release
 
 /** What one call of runPurchase has done in the cluster so far. */
 export interface PurchaseEffect {
-  /** The latest state of a payment that had to wait for approvers. */
+  /** The latest state of a payment that had to wait for approvers, or that an earlier call has made. */
   payment?: Payment;
   isSigned: boolean;
 }
@@ -131,6 +132,9 @@ async function completePurchase(
     try {
       const [response, target] = await sendRequest(first);
       if (response.status !== 402) {
+        if (response.status >= 400) {
+          await loadEarlierPayment(protocol, `the seller answered with HTTP status ${response.status}`, effect, signal);
+        }
         if (response.ok || effect.payment === undefined) {
           return response;
         }
@@ -186,16 +190,36 @@ async function deliverPayment(
   throw new OutcomeUnknownError(getResponse(), rejection);
 }
 
+/** Sets `effect.payment` to that of an earlier call, which the seller may have settled, unless this call has an effect. */
+async function loadEarlierPayment(
+  { wallet, purchase: { purchaseId } }: PaymentProtocol,
+  failure: string,
+  effect: PurchaseEffect,
+  signal: AbortSignal,
+): Promise<void> {
+  if (effect.payment === undefined && !effect.isSigned) {
+    const read = ignoreProblem(wallet.getPayment(purchaseId, { signal }));
+    const stored = await withUnknownOutcome(read, `${failure}, and the read of payment "${purchaseId}" failed: `);
+    effect.payment = stored?.status === "refused" ? undefined : stored;
+  }
+}
+
 /** Replaces an error that says that no current offer fits, if an earlier call may have paid another. */
 async function addStoredPayment(
-  { wallet, purchase: { purchaseId } }: PaymentProtocol,
+  protocol: PaymentProtocol,
   error: unknown,
   effect: PurchaseEffect,
   signal: AbortSignal,
 ): Promise<unknown> {
   if (!(error instanceof NoPayableOfferError || isProblem(error, "request_id_conflict"))) {
+    // The cluster's answers, and errors that state an outcome, already cover earlier calls.
+    if (!(error instanceof ProblemError) && wrapErrorAfterEffect(error) !== error) {
+      await loadEarlierPayment(protocol, getErrorMessage(error), effect, signal);
+    }
     return error;
   }
+  const { wallet, purchase } = protocol;
+  const { purchaseId } = purchase;
   const detail =
     error instanceof NoPayableOfferError
       ? `no offer is payable now: ${error.reasons.join("; ")}`

@@ -36,6 +36,16 @@ for (const [fault, respond] of [
       decideNextPayment(market, "approve", () => context.mock.method(globalThis, "fetch", respond)),
     ]);
   });
+
+  test(`${fault} of the seller is an unknown outcome only if an earlier call has paid`, async (context) => {
+    const market = await createBaseMarket(context);
+    await buyReport(market, ORDER);
+    context.mock.method(globalThis, "fetch", respond);
+    await assert.rejects(fetchPurchase(market.createScheme(ORDER), market.seller.url), OutcomeUnknownError);
+    const unpaid = fetchPurchase(market.createScheme({ purchaseId: "unused" }), market.seller.url);
+    const result = await unpaid.catch((error: unknown) => error);
+    assert.ok(result instanceof Response || result instanceof TypeError, String(result));
+  });
 }
 
 test("a header that cannot be encoded after signing is an unknown outcome", async (context) => {

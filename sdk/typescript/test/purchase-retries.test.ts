@@ -55,7 +55,7 @@ test("an offer that is cut off does not make a signed payment unusable", async (
     return Promise.resolve();
   });
   await assert.rejects(fetchPurchase(market.createScheme(ORDER), `http://${host}`), {
-    name: "TypeError",
+    name: "OutcomeUnknownError",
     message: /inside its response/,
   });
 });
