@@ -77,6 +77,7 @@ type Client struct {
 	isPasskey                  bool
 	baseHash                   api.Hash
 	freezeCount                *uint64
+	isFreezeCountPinned        bool
 	freezeCallKey              PrivateKey
 }
 

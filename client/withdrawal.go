@@ -12,8 +12,8 @@ import (
 
 const withdrawalPath = walletPath + "/withdrawals/{request_id}"
 
-// freezeCountTimeout keeps a read that waits through an outage from showing a freeze that was sent during the call.
-const freezeCountTimeout = 2 * time.Second
+// FreezeCountTimeout keeps a read that waits through an outage from showing a freeze that was sent during the call.
+const FreezeCountTimeout = 2 * time.Second
 
 // AuthorizeWithdrawal adds the caller's vote for a withdrawal. A nil error means that the admin quorum
 // has sent it. Any admin can then call [Wallet.Withdraw], within api.WithdrawalLifetime and until the
@@ -34,16 +34,24 @@ func (c *Client) AuthorizeWithdrawal(ctx context.Context, business, wallet, requ
 // WithFreezeCount returns a client whose votes for withdrawals name count, the [api.Wallet.FreezeCount] that the caller has read.
 func (c *Client) WithFreezeCount(count uint64) *Client {
 	copied := *c
-	copied.freezeCount = &count
+	copied.freezeCount, copied.isFreezeCountPinned = &count, true
+	return &copied
+}
+
+// WithoutFreezeCount is for a caller whose read took over [FreezeCountTimeout]. The cluster rejects the votes of the
+// returned client for [api.MaxClockSkew] after an admin's freeze.
+func (c *Client) WithoutFreezeCount() *Client {
+	copied := *c
+	copied.freezeCount, copied.isFreezeCountPinned = nil, true
 	return &copied
 }
 
 // resolveFreezeCount returns nil if the read fails. The cluster then rejects the vote after any recent freeze.
 func (c *Client) resolveFreezeCount(ctx context.Context, business, wallet string) *uint64 {
-	if c.freezeCount != nil {
+	if c.isFreezeCountPinned {
 		return c.freezeCount
 	}
-	ctx, cancel := context.WithTimeout(ctx, freezeCountTimeout)
+	ctx, cancel := context.WithTimeout(ctx, FreezeCountTimeout)
 	defer cancel()
 	current, err := fetch[api.Wallet](ctx, c, c.newCall(http.MethodGet, walletPath, business, wallet), nil)
 	if err != nil {

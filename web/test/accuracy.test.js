@@ -12,7 +12,7 @@ const CHANGE_PAGE_SIZE = 20;
 registerHooks(() => openConsole("admin"), { viewport: PHONE_SIZE });
 
 /** @type {(pendingChange: string) => string} */
-const signChange = (pendingChange) => fixture.run(`change sign ${JSON.parse(pendingChange).id} --key second-admin --yes`);
+const signChange = (pendingChange) => fixture.run(`change sign ${JSON.parse(pendingChange).id} --key second-admin`);
 
 /** @type {(required: number) => Record<string, unknown>} */
 const createTiers = (required) => ({ approvals: [{ above: "1", required }] });
@@ -242,7 +242,7 @@ test("a change that another admin completes moves to the history", async () => {
 });
 
 test("a wallet's history tells a signed withdrawal from one that waits or that a freeze canceled", async () => {
-  const command = `withdraw exit coins --to ${UNLISTED_PAYEE} --amount 7 --sign-only --yes --json`;
+  const command = `withdraw exit coins --to ${UNLISTED_PAYEE} --amount 7 --sign-only --json`;
   const listStatuses = async () => {
     await loadPage("#changes?wallet=exit");
     await findSummary("Create wallet exit").waitFor();
@@ -276,7 +276,7 @@ test("a rotation that a closure has overtaken is not offered for signing, and th
 });
 
 test("an admin stops a withdrawal from a closed wallet", async () => {
-  signChange(fixture.run(`withdraw exit stopped --to ${PAYEE} --amount 1 --sign-only --yes --json`, EXIT_PENDING));
+  signChange(fixture.run(`withdraw exit stopped --to ${PAYEE} --amount 1 --sign-only --json`, EXIT_PENDING));
   await loadPage("#policy?wallet=exit");
   await clickButton("Freeze again");
   await clickButton("Freeze now");

@@ -78,12 +78,12 @@ export class Fixture {
   }
 
   /**
-   * Runs cuvane and returns its standard output.
+   * Runs cuvane, answers any prompt with yes, and returns its standard output.
    * @param {string | string[]} command A string is split at spaces.
    * @returns {string}
    */
   run(command, expectedExitCode = 0) {
-    const result = spawnSync(this.#binary, Array.isArray(command) ? command : command.split(" "), { ...this.#options, encoding: "utf8" });
+    const result = spawnSync(this.#binary, Array.isArray(command) ? command : command.split(" "), { ...this.#options, encoding: "utf8", input: "y\n" });
     if (result.status !== expectedExitCode) throw new Error(`cuvane ${command} exited with ${result.status}: ${result.stderr}`);
     return result.stdout;
   }

@@ -291,7 +291,7 @@ test("a tier that an admin edits counts only the people whom it names", async ()
 });
 
 test("a passkey cannot co-sign a withdrawal", async () => {
-  fixture.run(`withdraw purchasing exit --to ${PAYEE} --amount 7 --sign-only --yes`, EXIT_PENDING);
+  fixture.run(`withdraw purchasing exit --to ${PAYEE} --amount 7 --sign-only`, EXIT_PENDING);
   await controller.openLink("#changes");
   await controller.page.locator("summary", { hasText: "Withdraw" }).tap();
   await controller.waitForText("Only a key file can co-sign this change.");

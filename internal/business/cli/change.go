@@ -170,7 +170,7 @@ func (s *session) confirmAndSendChange(change *api.Change, baseHash api.Hash, op
 		return review.Send(s.ctx, s.client.WithBaseHash(baseHash), s.business, change, freezeID)
 	}
 	if change.Kind == api.ChangeWithdrawal {
-		if err := s.pinFreezeCount(change.Wallet); err != nil {
+		if err := s.pinFreezeCount(change.Wallet, options.isConfirmed); err != nil {
 			return err
 		}
 	}

@@ -53,8 +53,9 @@ func newParentCommand(name, summary string, children ...*cobra.Command) *cobra.C
 // session is the state of one run of a command.
 type session struct {
 	*printer
-	ctx   context.Context
-	store *profile.Store
+	ctx       context.Context
+	startedAt time.Time
+	store     *profile.Store
 	// These are set only for a command that calls the cluster.
 	profileName string
 	profile     *profile.Profile
@@ -73,7 +74,7 @@ func defineLocal(command *cobra.Command, run runFunc) *cobra.Command {
 			return err
 		}
 		p := &printer{input: command.InOrStdin(), output: bufio.NewWriter(command.OutOrStdout()), messages: command.ErrOrStderr(), isJSON: *isJSON}
-		s := &session{printer: p, ctx: command.Context(), store: store}
+		s := &session{printer: p, ctx: command.Context(), startedAt: time.Now(), store: store}
 		if err = run(s, arguments); s.client != nil {
 			s.storeManifestHash()
 		}

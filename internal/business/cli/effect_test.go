@@ -12,8 +12,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
 )
@@ -75,6 +77,35 @@ func TestFailedReadAfterAVoteIsAnUnknownOutcome(t *testing.T) {
 	})))
 	runCommand(9, "show travel exit")
 	runCommand(5, "change sign --yes", changeID)
+}
+
+// The command cannot tell a freeze from before its start from one that was sent while its read waited.
+func TestWithdrawalAdoptsNoFreezeFromALateRead(t *testing.T) {
+	binary, directory := devclustertest.BuildBinary(t), t.TempDir()
+	cluster := must(devcluster.Start(t.Context(), devcluster.Options{Directory: directory, Binary: binary, ShardCount: 1}))
+	defer cluster.Close()
+	var forge atomic.Pointer[forgery]
+	proxyURL, caFile := startForgingProxy(t, cluster, &forge)
+	runCommand := newCommandRunner(t, binary)
+	runCommand(0, "key generate admin agent")
+	runCommand(0, "profile set dev --key admin --business acme --dev", filepath.Join(directory, "dev.json"))
+	runCommand(0, "profile set dev", "--url", proxyURL, "--ca-file", caFile)
+	runCommand(0, "business create acme --admin admin")
+	runCommand(0, "wallet create travel --agent agent --per-payment-limit 5 --daily-cap 10")
+	runWithLateRead := func(expectedCode int, command string) {
+		delayRead := sync.OnceFunc(func() { time.Sleep(client.FreezeCountTimeout) })
+		forge.Store(new(forgery(func(response *http.Response, body string) string {
+			if strings.HasSuffix(response.Request.URL.Path, "/wallets/travel") {
+				delayRead()
+			}
+			return body
+		})))
+		runCommand(expectedCode, command)
+	}
+	const withdraw = "withdraw travel --amount 1 --yes --sign-only --to " + solanaPayee
+	runWithLateRead(0, withdraw+" first")
+	runCommand(0, "freeze travel")
+	runWithLateRead(6, withdraw+" second")
 }
 
 // startPendingUnfreeze starts a cluster behind a forging proxy, with a frozen business whose unfreeze has one of two votes.

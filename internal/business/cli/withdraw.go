@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -77,13 +78,23 @@ func (o *withdrawOptions) completeWithdrawal() (err error) {
 	return cmp.Or(err, o.withdrawal.Validate())
 }
 
-// pinFreezeCount makes an admin's freeze during the rest of the command, such as at its prompt, void its vote for a withdrawal.
-func (s *session) pinFreezeCount(walletID string) error {
+// pinFreezeCount makes an admin's freeze during the command, such as at its prompt, void its vote for a withdrawal. A late
+// read can show such a freeze, so only a person at the prompt can accept its count.
+func (s *session) pinFreezeCount(walletID string, isConfirmed bool) error {
 	wallet, err := s.client.GetWallet(s.ctx, s.business, walletID)
-	if err == nil {
-		s.client = s.client.WithFreezeCount(wallet.FreezeCount)
+	if err != nil {
+		return err
 	}
-	return err
+	s.client = s.client.WithFreezeCount(wallet.FreezeCount)
+	switch delay := time.Since(s.startedAt); {
+	case wallet.FreezeCount == 0 || delay < client.FreezeCountTimeout:
+	case isConfirmed:
+		s.client = s.client.WithoutFreezeCount()
+	default:
+		s.printMessage("Warning: an admin may have frozen wallet %s or its business in the %s since this command started. "+
+			"That freeze does not stop a withdrawal that you confirm now, so ask the other admins first.", walletID, delay.Round(time.Second))
+	}
+	return nil
 }
 
 func (s *session) withdraw(walletID, requestID string, options *withdrawOptions) error {
@@ -96,7 +107,7 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 		return err
 	}
 	options.rpcURL = cmp.Or(options.rpcURL, s.getRPCURL(options.withdrawal.Payee.Chain))
-	if err := s.pinFreezeCount(walletID); err != nil {
+	if err := s.pinFreezeCount(walletID, options.isConfirmed); err != nil {
 		return err
 	}
 	wallet, err := s.client.OpenWallet(s.ctx, s.business, walletID)
