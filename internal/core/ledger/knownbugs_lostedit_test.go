@@ -18,3 +18,46 @@ func TestLostPaymentToAPayeeOfALostEditUsesNoUnlistedCap(t *testing.T) {
 	f.reconcileAndUnfreeze(lost)
 	knownbug.ExpectFailure(t, compareSummary(f.pay(agent1, "allowed", unlistedPayee, 1), "signing"))
 }
+
+func newFixtureWithWaitingUnlistedPayment(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.setUnlistedPayees(&api.UnlistedPayees{PerPaymentLimit: 10, DailyCap: 100, RequiredApprovals: 1})
+	f.expect(f.pay(agent1, "waiting", unlistedPayee, 100), "pending_approval")
+	return f
+}
+
+func TestWaitingPaymentUsesNoUnlistedCapAfterARecovery(t *testing.T) {
+	f := newFixtureWithWaitingUnlistedPayment(t)
+	f.recoverShard(logformat.Recovery{})
+	f.reconcileAndUnfreeze()
+	knownbug.ExpectFailure(t, compareSummary(f.pay(agent1, "allowed", unlistedPayee, 1), "signing"))
+}
+
+func TestAdminsKeepAWaitingPaymentOutOfTheUnlistedCap(t *testing.T) {
+	line := newLostPayment("waiting", 100)
+	line.Payee, line.IsUnlistedPayee = newPayee(unlistedPayee), new(false)
+	for _, lines := range [][]api.LostPayment{nil, {line}} {
+		f := newFixtureWithWaitingUnlistedPayment(t)
+		f.recoverShard(logformat.Recovery{})
+		list := f.newReconciliation(lines...)
+		list.CountsOnlyListed = len(lines) == 0
+		f.expect(f.call(admin1, "POST", "/reconciliations", list), "ok")
+		f.expect(f.unfreezeBusiness(), "ok")
+		f.expectUnlistedBudget(0, 0)
+	}
+}
+
+// A recovery that loses the approval, the edit and the seal has the state of newFixtureWithWaitingUnlistedPayment.
+func TestWaitingPaymentThatALostEditMayHaveAllowedUsesTheUnlistedCap(t *testing.T) {
+	limits := &api.UnlistedPayees{PerPaymentLimit: 100, DailyCap: 100}
+	lost, recovered := newFixtureWithWaitingUnlistedPayment(t), newFixtureWithWaitingUnlistedPayment(t)
+	lost.expect(lost.decide(approver1, "waiting", api.DecisionApprove), "approved")
+	lost.setUnlistedPayees(limits)
+	lost.expect(lost.finish(lost.pay(agent1, "waiting", unlistedPayee, 100)), "signed")
+	lost.expectUnlistedBudget(100, 0)
+
+	recovered.recoverShard(logformat.Recovery{})
+	recovered.reconcileAndUnfreeze()
+	recovered.setUnlistedPayees(limits)
+	recovered.expect(recovered.pay(agent1, "excess", unlistedPayee, 1), "unlisted_cap_exceeded")
+}
