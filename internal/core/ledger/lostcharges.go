@@ -29,7 +29,7 @@ func (l *Ledger) replaceLine(r *lostRequest, line *api.LostPayment, countsOnlyLi
 			knownClass = known.PayeeClass
 		}
 	}
-	r.addLine(line)
+	l.addLine(r, line)
 	// The first line of a transaction in a list has its largest amount. A line without an agent or a payee class leaves the known one.
 	if listed := r.findListed(line); listed != nil && isFirstInList {
 		listed.Payee, listed.Agent, listed.PayeeClass = line.Payee, cmp.Or(line.Agent, knownAgent), cmp.Or(line.GetPayeeClass(), knownClass)

@@ -56,18 +56,12 @@ func (r *lostRequest) isOwnTransaction(id api.TransactionID) bool {
 		bytes.Equal(id, p.Wallet.Chain.DeriveTransactionID(p.Transaction, p.Record.Signature))
 }
 
-// hasOwnBytes reports whether line has the bytes that this log has sealed and charged, and shows no other signature of them.
-func (r *lostRequest) hasOwnBytes(line *api.LostPayment) bool {
-	p := r.payment
-	return p != nil && p.Record.Signers != 0 && !line.IsDropped && len(line.TransactionID) <= len(api.Hash{}) && line.PayloadHash == hashPayload(p)
-}
-
 // addLine keeps each transaction's first payee, its longest ID, and its largest cost in the latest list that names it.
-func (r *lostRequest) addLine(line *api.LostPayment) {
+func (l *Ledger) addLine(r *lostRequest, line *api.LostPayment) {
 	added := record.ListedTransaction{
 		ID: line.TransactionID, Payee: line.Payee, ListSequence: r.business.GetLastChange(api.ChangeReconciliation), IsDropped: line.IsDropped,
 	}
-	if !r.hasOwnBytes(line) {
+	if !l.hasOwnBytes(r.payment, line) {
 		added.Cost = record.GetLineCost(line)
 	}
 	switch known := r.findListed(line); {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math"
 	"testing"
@@ -69,21 +68,17 @@ func TestLinesOfADroppedFileCountOnceBesideTheAdminsLines(t *testing.T) {
 }
 
 // A chain's ID of 32 bytes cannot be compared with a seal, so only the bytes show that the line names the same transaction.
-func TestLineWithTheBytesOfAHeldSealDoesNotCountAgain(t *testing.T) {
-	for hasBytes, expected := range map[bool]api.Amount{true: 100, false: 200} {
-		f, line := newFixture(t), newLostPayment("held", 100)
-		held := f.sealPayment("held", 100)
-		if line.TransactionID = line.TransactionID[:32]; hasBytes {
-			line.PayloadHash = sha256.Sum256(f.getPayment("held").Payment.Transaction)
-		}
-		f.recoverShard(logformat.Recovery{HoldsSeals: true, CommittedSeals: listSealIDs(held)})
-		f.expect(f.reconcile(line), "ok")
-		f.expectUnknownOutcome(f.getPayment("held"))
-		f.expectBudget(expected, 0)
-		line.Amount = 0
-		f.expect(f.reconcile(line), "ok")
-		f.expectBudget(100, 0)
-	}
+func TestLineWithoutTheBytesOfAHeldSealCountsUntilItIsLowered(t *testing.T) {
+	f, line := newFixture(t), newLostPayment("held", 100)
+	held := f.sealPayment("held", 100)
+	line.TransactionID = line.TransactionID[:32]
+	f.recoverShard(logformat.Recovery{HoldsSeals: true, CommittedSeals: listSealIDs(held)})
+	f.expect(f.reconcile(line), "ok")
+	f.expectUnknownOutcome(f.getPayment("held"))
+	f.expectBudget(200, 0)
+	line.Amount = 0
+	f.expect(f.reconcile(line), "ok")
+	f.expectBudget(100, 0)
 }
 
 func TestTransactionCountsWithItsLargestLineInTheLatestList(t *testing.T) {

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
@@ -94,7 +96,7 @@ func (l *Ledger) checkListedWallets(b *state.Business, payments []api.LostPaymen
 				i, p.RequestID, p.Wallet)
 		}
 	}
-	return l.checkListReads(b, payments)
+	return cmp.Or(l.checkHeldSeals(b, payments), l.checkListReads(b, payments))
 }
 
 // reconcileBusiness puts a list into effect.

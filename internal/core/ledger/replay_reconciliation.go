@@ -13,7 +13,7 @@ import (
 // addLineIncrementally charges or refunds only the difference that line makes.
 func (l *Ledger) addLineIncrementally(r *lostRequest, line *api.LostPayment) {
 	previousCost := r.ComputeCost()
-	r.addLine(line)
+	l.addLine(r, line)
 	excess := previousCost.Subtract(r.ComputeCost())
 	for i, charge := range slices.Backward(r.Charges) {
 		if refund := excess.Min(charge.Cost); charge.Payee == r.payee {
