@@ -58,7 +58,8 @@ func (p *Participant) Apply(approvals []*SignedPlan, copyDirectories ...string) 
 	if manifests.GetNewest().Epoch > 0 {
 		err = p.settings.SaveManifestChain(manifests)
 	}
-	return result, errors.Join(err, node.AddBans(p.settings.KeyFile, p.settings.AnchorFile, manifests, banned), p.storeApprovals(appliedInfix, approvals[0]))
+	return result, errors.Join(err, node.AddBans(p.settings.KeyFile, p.settings.AnchorFile, manifests, banned), p.storeApprovals(appliedInfix, approvals[0]),
+		p.writeSourceMarkers(approvals[0].Plans))
 }
 
 // ApplyToStore is ApplyWithCopies with at most one copy. copied may be nil.
@@ -168,6 +169,9 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *appro
 	//guard:reject I8 sim.TestCopyCannotBeTheSourceUnderItsOriginalsID
 	case isSource && stored.ID == replica.ID(plan.Source) && store.Trust() == disk.TrustRestored:
 		return nil, fmt.Errorf("the plan names replica %v, whose report had an anchor, but this data has none and may be a copy: run inspect again on all nodes", stored.ID)
+	case isSource && p.hasSourceMarker(plan.Plan):
+		return nil, errors.New("this node has already applied the plan as its source, to other data: " +
+			"if the recovery has finished, start the node without apply, and otherwise run inspect again on all nodes")
 	case !isSource && plan.Fork != nil:
 		return p.prepareForkedShard(store, plan.Plan, result)
 	case !isSource && stored.Term >= plan.Term && appliedIndex < plan.Index:
