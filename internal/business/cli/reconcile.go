@@ -36,7 +36,7 @@ the payee, the payment counts for unlisted_payees unless its line has "unlisted_
 	}
 	addYesFlag(command, &options.isConfirmed)
 	command.Flags().BoolVar(&options.countsOnlyListed, "count-only-listed", false,
-		"do not count the unlisted payments that were open at the recovery, or that operators reported")
+		"in the first list, do not count the unlisted payments that were open at the recovery, or that operators reported")
 	command.Flags().BoolVar(&options.allowsMissingTransactions, "allow-missing-transactions", false,
 		"accept lines without transaction, whose bytes another request ID may then have signed again")
 	return defineRemote(command, func(s *session, paths []string) error { return s.reconcileBusiness(paths, options) })
@@ -57,6 +57,11 @@ func (s *session) reconcileBusiness(paths []string, options reconcileOptions) er
 	budget, err := s.client.GetBusinessBudget(s.ctx, s.business)
 	if err != nil {
 		return err
+	}
+	if budget.Unreconciled == nil && options.countsOnlyListed {
+		if err := s.checkLateWaiver(len(payments)); err != nil {
+			return err
+		}
 	}
 	if budget.Unreconciled == nil && len(payments) == 0 {
 		return s.printOutcome(nil, current, "Business %s needs no reconciliation.", s.business)
@@ -81,6 +86,24 @@ func (s *session) reconcileBusiness(paths []string, options reconcileOptions) er
 	}
 	return s.printOutcome(s.sendReconciliation(list), current,
 		"Business %s is reconciled and still frozen. Repeat the latest policy changes, and then run `cuvane unfreeze --all`.", s.business)
+}
+
+// checkLateWaiver handles --count-only-listed for a business that has reconciled. The flag then affects only the request IDs of
+// the lineCount lines. A repeat of a command that had the flag is no error.
+func (s *session) checkLateWaiver(lineCount int) error {
+	history, err := s.client.ListHistoryOfKind(s.business, api.ChangeReconciliation).GetPage(s.ctx, "", 1)
+	if err != nil {
+		return err
+	}
+	if len(history.Items) == 0 || history.Items[0].Reconciliation != nil && history.Items[0].Reconciliation.CountsOnlyListed {
+		return nil
+	}
+	const message = `--count-only-listed waives no payment that an earlier list has counted: give each such payment a line with the amount "0"`
+	if lineCount == 0 {
+		return errors.New(message)
+	}
+	s.printContext("WARNING: " + message + ".\n\n")
+	return nil
 }
 
 // checkTransactionsGiven exempts lines without an amount.
