@@ -11,7 +11,7 @@ had archived, nothing was signed until a fourth operator started.
 `CheckpointCertificate`. A replica with data takes one after 2 s without three new signatures. It verifies the signatures, the digest, and that the state extends its own log, as for any
 checkpoint. The holder removes it once all others have passed it, if its log does not continue it, or when any task lacks disk space.
 
-**Cost.** The state's size again on disk during such an outage, in `store/checkpoints`, and one message in protocol 11. The files are not synced, so a power loss just after the installation can lose them.
+**Cost.** The state's size again on disk during such an outage, in `store/checkpoints`, and one message in protocol 11.
 A dishonest operator can replay a certificate from a log that a recovery has dropped, to a replica that missed the recovery. That replica then conflicts with the leader, like any survivor of that log.
 
 **After a key epoch** the retained signatures are void, because three stolen old keys could otherwise forge a state. The holder then downloads a new checkpoint from three other operators, and retains it without installing it

@@ -9,7 +9,7 @@ type Spool interface {
 	AppendRecord(record []byte)
 	// Clear removes all records.
 	Clear()
-	// Retain moves all records to the shard's RetainedSpool, and removes its earlier ones.
+	// Retain durably moves all records to the shard's RetainedSpool, and removes its earlier ones.
 	Retain()
 }
 

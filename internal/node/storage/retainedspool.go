@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -32,11 +33,31 @@ func (s *Store) locateRetainedSpool(shard cluster.Shard) string {
 }
 
 func (s *spool) Retain() {
-	fileSystem, directory := s.store.fileSystem, s.store.locateRetainedSpool(s.shard)
-	if !s.hasFailed && fileSystem.RemoveAll(directory) == nil && fileSystem.MkdirAll(filepath.Dir(directory), 0o700) == nil {
-		_ = fileSystem.Rename(s.directory, directory) // A disk.RetainedSpool may lose its records.
+	if !s.hasFailed {
+		if err := s.moveDurably(s.store.locateRetainedSpool(s.shard)); err != nil {
+			s.store.options.Logger.Warn("could not keep a checkpoint for a lagging operator", "directory", s.directory, "reason", err)
+		}
 	}
 	s.Clear()
+}
+
+// moveDurably replaces targetDirectory with the spool's records.
+func (s *spool) moveDurably(targetDirectory string) error {
+	fileSystem, parent := s.store.fileSystem, filepath.Dir(targetDirectory)
+	for index := range s.recordCount {
+		file, err := fileSystem.Open(filepath.Join(s.directory, strconv.Itoa(index)))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	err := errors.Join(storefs.SyncDirectory(fileSystem, s.directory), fileSystem.RemoveAll(targetDirectory), storefs.CreateDirectory(fileSystem, parent))
+	if err != nil {
+		return err
+	}
+	return errors.Join(fileSystem.Rename(s.directory, targetDirectory), storefs.SyncDirectory(fileSystem, parent))
 }
 
 func (r retainedSpool) ReadRecordAt(index int) []byte {

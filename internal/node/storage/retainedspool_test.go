@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cuvane/cuvane/internal/node/storage/storagetest"
 )
 
@@ -52,4 +54,20 @@ func TestRetainedSpoolOutlastsARestartButNoLackOfSpace(t *testing.T) {
 	storagetest.MustSucceed(t, store.checkFreeSpace(2*reservedSize, 0))
 	expectRecords("")
 	storagetest.MustSucceed(t, store.Close())
+}
+
+func TestRetainedSpoolOutlastsAPowerLoss(t *testing.T) {
+	fileSystem, records := vfs.NewCrashableMem(), []string{"a", "b", "c"}
+	store := mustOpen(t, fileSystem, "boot")
+	spool := store.OpenSpool(3)
+	for _, record := range records {
+		spool.AppendRecord([]byte(record))
+	}
+	spool.Retain()
+	retained := mustOpen(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), "next boot").OpenRetainedSpool(3)
+	for index, expected := range records {
+		if actual := retained.ReadRecordAt(index); string(actual) != expected {
+			t.Errorf("record %d is %q, expected %q", index, actual, expected)
+		}
+	}
 }
