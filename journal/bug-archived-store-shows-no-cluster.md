@@ -1,4 +1,4 @@
-# A node adopted another cluster's store that had no businesses
+# A node adopted another cluster's store that had no businesses (partly open)
 
 **Found by** a model that fixed the adoption of other clusters' data, by reading.
 
@@ -8,11 +8,13 @@
 
 The hash chain starts from the cluster ID. So the node also replays the first committed entries, from its log or its archives, up to the first index whose hash the state has, and compares the two. That shows the origin with or without an anchor.
 
-**With its anchor and without those entries,** it cannot be told from this node's data at an upgrade. Only its hashes depend on the cluster, and release 3908c69 stores no signed head. On real processes, such a store of a higher term won the election, and the whole shard stopped serving.
-A node now refuses it and changes nothing. `vouch` accepts it and records the cluster ID, so no shard without a business is destroyed. `recover` and a stopped node's `backup` accept it too, because it may be a shard's last copy.
+The replay includes uncommitted entries, where only a match counts, because a stopped node of release 3908c69 can have a state past its stored commit index.
 
-**First attempt.** It also refused the own, complete logs of three stopped nodes of release 3908c69, whose states were past the stored commit index. The replay now includes uncommitted entries, where only a match counts.
+**Still open.** With its anchor and without those entries, it cannot be told from this node's data at an upgrade. Only its hashes depend on the cluster, and release 3908c69 stores no signed head. On real processes, such a store of a higher term won the election, and the whole shard stopped serving.
+`vouch` and `recover` accept it too, because it may be a shard's last copy. The peers' logs were not tried: the store opens before the node has links.
 
-**Cost.** A node's own backup of that kind is rebuilt instead of used, unless it has those entries, and its own store needs one `vouch`. If `archive_dir` holds an earlier cluster's archives, the node refuses its own store of that kind, and changes nothing.
+**Failed attempt.** 58b51dec refused every such store until `operator vouch`. A node's own data of a released format then no longer opened at an upgrade, which needs no mistake, while the bug needs another cluster's data and its anchor. The refusal was undone.
 
-**Tests.** `node.TestReplayShowsTheOriginOfAStoreWithoutBusinesses`, `node.TestReplayOfUncommittedEntriesShowsOnlyThisCluster`, `storage.TestArchivedBackupOfUnknownOriginIsQuarantined` and `storage.TestAnchoredStoreOfAnotherClusterWithoutBusinessesIsRefused`. One case of `storage.TestStoreWithoutClusterIDRecordsIt` had the last test's input and expected the adoption. One of its shards now shows this cluster.
+**Cost.** A node's own backup of that kind is rebuilt instead of used, unless it has those entries. If `archive_dir` holds an earlier cluster's archives, the node refuses its own store of that kind, and changes nothing.
+
+**Tests.** `node.TestReplayShowsTheOriginOfAStoreWithoutBusinesses`, `node.TestReplayOfUncommittedEntriesShowsOnlyThisCluster` and `storage.TestArchivedBackupOfUnknownOriginIsQuarantined`. `storage.TestAnchoredStoreOfAnotherClusterWithoutBusinessesIsRefused` is expected to fail.

@@ -8,6 +8,7 @@
 verifiers cannot change, so the manual tells auditors to use the cluster's release. A new format name was rejected, because those verifiers
 would then reject the exports that they can check.
 Naming only the exports with a suspension anew fails in the same way: the verifier of c04f5ebe accepts them today, and only that of 6de847a does not.
+A model that tested the clients later saw the verifier of c04f5ebe reject an edit with `base_version`. The changelog names that case too.
 
 **Cost.** None.
 

@@ -30,9 +30,8 @@ func (s *Store) lacksClusterID() bool {
 	return s.logs.Catalog.ClusterID == cluster.ID{} && s.options.ClusterID != cluster.ID{}
 }
 
-// checkOrigin returns ErrOtherCluster if a shard shows another cluster, and none shows this one. Data whose origin cannot be
-// checked has no business. A node quarantines it if it is a restored backup. With an anchor it could win an election, so a node
-// refuses it. Only the operator's commands that need existing data accept it.
+// checkOrigin returns ErrOtherCluster if a shard shows another cluster, and none shows this one. A restored backup whose
+// origin cannot be checked has no business, so a node quarantines it. Only the commands that may need a shard's last copy accept it.
 func (s *Store) checkOrigin(hasAnchor bool) (result error) {
 	for generation, log := range s.logs.Catalog.Logs {
 		var origin disk.Origin
@@ -45,11 +44,7 @@ func (s *Store) checkOrigin(hasAnchor bool) (result error) {
 		//guard:reject I8 TestDataOfAnotherClusterIsRefusedUnchanged
 		case origin == disk.OriginOtherCluster:
 			result = fmt.Errorf("%w: the signatures of shard %d are invalid for cluster ID %s", ErrOtherCluster, log.Shard, s.options.ClusterID)
-		case result != nil || s.options.Mode == OpenExisting || s.options.Mode == OpenAndRepair:
-		case hasAnchor && log.LastIndex > 1: // The first entry is the same in every cluster.
-			result = fmt.Errorf("%w, or does not show its cluster: it has no business, and shard %d cannot be replayed from index 1; "+
-				"if it is this node's own data, run `cuvane operator vouch`, and otherwise empty the directory", ErrOtherCluster, log.Shard)
-		case !hasAnchor && log.BaseIndex > 0:
+		case result == nil && log.BaseIndex > 0 && !hasAnchor && s.options.Mode != OpenExisting && s.options.Mode != OpenAndRepair:
 			cause := fmt.Sprintf("it has no anchor and no business, and the log of shard %d starts after index %d", log.Shard, log.BaseIndex)
 			if result = fmt.Errorf("%w, or does not show its cluster: %s; empty the directory", ErrOtherCluster, cause); s.options.Mode == OpenOrReplace {
 				result = storefs.NewCorruptionError("the data does not show its cluster: %s", cause)

@@ -73,7 +73,7 @@ func TestDataOfAnotherClusterIsRefusedUnchanged(t *testing.T) {
 }
 
 func TestStoreWithoutClusterIDRecordsIt(t *testing.T) {
-	for _, origins := range [][]disk.Origin{{disk.OriginUnknown, disk.OriginThisCluster}, {disk.OriginOtherCluster, disk.OriginThisCluster}} {
+	for _, origins := range [][]disk.Origin{{disk.OriginUnknown, disk.OriginUnknown}, {disk.OriginOtherCluster, disk.OriginThisCluster}} {
 		fileSystem := vfs.NewMem()
 		mustSucceed(t, errors.Join(useAsCluster(t, fileSystem, 0), useAsCluster(t, fileSystem, 1, origins...), useAsCluster(t, fileSystem, 1)))
 		if err := useAsCluster(t, fileSystem, 2, origins...); !errors.Is(err, ErrOtherCluster) {

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -17,5 +20,16 @@ func TestRecordThatIsLostInBothCopiesCostsOnlyItsShard(t *testing.T) {
 		violation = errors.New("the store has quarantined the other shard too")
 	}
 	mustSucceed(t, store.Close())
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestAnchoredStoreOfAnotherClusterWithoutBusinessesIsRefused(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	mustSucceed(t, useAsCluster(t, fileSystem, 0))
+	var violation error
+	if err := useAsCluster(t, fileSystem, 1, disk.OriginUnknown, disk.OriginUnknown); !errors.Is(err, ErrOtherCluster) {
+		mustSucceed(t, err)
+		violation = errors.New("the store was adopted")
+	}
 	knownbug.ExpectFailure(t, violation)
 }

@@ -24,26 +24,3 @@ func TestInitRefusesAnArchivedBackupOfUnknownOrigin(t *testing.T) {
 		t.Error("a file has changed")
 	}
 }
-
-// `operator vouch` opens the store with OpenExisting.
-func TestAnchoredStoreOfAnotherClusterWithoutBusinessesIsRefused(t *testing.T) {
-	for name, write := range map[string]func(vfs.FS){
-		"archived log": func(fileSystem vfs.FS) { mustSucceed(t, useAsCluster(t, fileSystem, 0)) },
-		"whole log":    func(fileSystem vfs.FS) { writeEntries(t, fileSystem, 1, 2) },
-	} {
-		fileSystem, options := vfs.NewMem(), testOptions
-		write(fileSystem)
-		expected := readTree(t, fileSystem, "/node")
-		if err := useAsCluster(t, fileSystem, 1, disk.OriginUnknown, disk.OriginUnknown); !errors.Is(err, ErrOtherCluster) {
-			t.Errorf("%s: error = %v, expected ErrOtherCluster", name, err)
-		}
-		if !maps.Equal(readTree(t, fileSystem, "/node"), expected) {
-			t.Errorf("%s: a file has changed", name)
-		}
-		options.Mode, options.ClusterID = OpenExisting, cluster.ID{1}
-		options.FindOrigin = func(cluster.Shard, disk.Log, disk.Reader) (disk.Origin, error) { return disk.OriginUnknown, nil }
-		store, err := openStore(options, environment{fileSystem, "boot", testSizes})
-		mustSucceed(t, err)
-		mustSucceed(t, errors.Join(store.ConfirmTrust(), store.Close(), useAsCluster(t, fileSystem, 1)))
-	}
-}
