@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"os"
 	"slices"
@@ -117,7 +118,7 @@ func VerifyFile(manifest *cluster.Manifest, path string, visit Visitor) (*Summar
 	}
 	defer file.Close()
 	summary, err := Verify(manifest, file, visit)
-	if errors.Is(err, errUnknownRecord) {
+	if _, isFileError := errors.AsType[*fs.PathError](err); isFileError || errors.Is(err, errUnknownRecord) {
 		return nil, fmt.Errorf("%s cannot be verified: %w", path, err)
 	} else if err != nil {
 		return nil, fmt.Errorf("%s is not valid: %w", path, err)
