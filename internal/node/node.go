@@ -261,7 +261,7 @@ func (n *Node) serve(ctx context.Context) error {
 }
 
 // waitForStop returns nil when ctx ends, or the node's first fatal error. Meanwhile it tells the store
-// when every replica has caught up.
+// when no replica can have been rolled back.
 func (n *Node) waitForStop(ctx context.Context) error {
 	ticker := time.NewTicker(shard.TickInterval)
 	defer ticker.Stop()
@@ -272,7 +272,7 @@ func (n *Node) waitForStop(ctx context.Context) error {
 		case <-n.failure.Done():
 			return context.Cause(n.failure)
 		case now := <-ticker.C:
-			if reason := n.set.CheckCaughtUp(); reason != nil {
+			if reason := n.set.CheckRecovered(); reason != nil {
 				if now.After(nextLog) {
 					nextLog = now.Add(unreadyLogInterval)
 					n.logger.Warn("not ready yet", "reason", n.explainUnreadiness(reason))

@@ -94,6 +94,8 @@ type Status struct {
 	IsRestored bool
 	// IsSuperseded means that another disk has run under the replica's ID, and that the replica has not caught up since.
 	IsSuperseded bool
+	// IsRecoveredLearner means that the replica is no voter, and has caught up or stored a new ID since its start. No rollback affects it.
+	IsRecoveredLearner bool
 	// IsVoter means that the replica's own membership counts it as a voter, and that no peer has shown otherwise.
 	IsVoter bool
 	// IsReplaced means that the replica knows of its replacement by one on another node.
@@ -361,6 +363,7 @@ func (r *Replica) GetStatus() Status {
 	incoming := r.membership.incoming
 	status.IsOutgoing = status.IsVoter && r.isOnOtherNode(incoming) && incoming.getSlot() == r.id.getSlot()
 	status.IsSuperseded = r.incarnations.isSuperseded
+	status.IsRecoveredLearner = !status.IsVoter && !r.mayBeRolledBack && r.isActive() && r.IsHostStateDurable()
 	status.IsAwaitingReports = (r.config.Trust == disk.TrustUnproven || status.IsRestored || status.IsSuperseded) && r.getVoteMode() == voteWithheld &&
 		(!r.hasCopiedID() || !r.hasEnoughReports(cluster.OperatorCount))
 	status.KeyEpoch, status.DepartedVoters = r.membership.keys.Epoch, r.membership.departed

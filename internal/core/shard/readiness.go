@@ -124,6 +124,17 @@ func (s *Set) CheckCaughtUp() error {
 	return s.checkShards(func(id cluster.Shard) error { return s.checkReplica(id, conditionCaughtUp) })
 }
 
+// CheckRecovered is nil once no rollback before the node's start can affect a replica. It is CheckCaughtUp, but accepts a replica
+// that is arriving from a sibling, unless that has an ID from before the start and has not caught up: it may have been a voter.
+func (s *Set) CheckRecovered() error {
+	return s.checkShards(func(id cluster.Shard) error {
+		if shard := s.shards[id]; shard.wasStoredAtStart && !shard.GetStatus().IsRecoveredLearner {
+			return s.checkReplica(id, conditionCaughtUp)
+		}
+		return s.checkReplica(id, conditionArriving)
+	})
+}
+
 // replicaHealth is this node's part in one shard.
 type replicaHealth struct {
 	Status

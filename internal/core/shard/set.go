@@ -139,6 +139,7 @@ func NewSet(config Config) *Set {
 	for _, id := range config.Storage.ListShards() {
 		if int(id) < len(s.shards) {
 			s.shards[id].isAssigned, s.shards[id].isStored, s.shards[id].status.IsHosted = true, true, true
+			s.shards[id].wasStoredAtStart = true
 		}
 	}
 	s.leaderPlacement, s.replicaPlacement = placement.NewLeaders(config.Self), placement.NewReplicas(config.Self, len(s.shards))

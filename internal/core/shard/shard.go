@@ -115,9 +115,11 @@ func (i *inbox) reset() {
 
 // Shard is one shard's event loop on one node. Any goroutine may add input; only Run processes it.
 type Shard struct {
-	set    *Set
-	id     cluster.Shard
-	leader atomic.Uint32
+	set *Set
+	id  cluster.Shard
+	// wasStoredAtStart does not change after NewSet.
+	wasStoredAtStart bool
+	leader           atomic.Uint32
 	// recoveryTime is stored before leader.
 	recoveryTime atomic.Uint64
 	// preparer and history are those of member, or nil.

@@ -210,7 +210,7 @@ func (p *process) runDeferred() {
 
 func (p *process) tick() {
 	p.program.Tick()
-	if p.storage.trust != disk.TrustProven && p.set != nil && p.set.CheckCaughtUp() == nil {
+	if p.storage.trust != disk.TrustProven && p.set != nil && p.set.CheckRecovered() == nil {
 		p.storage.trust = disk.TrustProven
 	}
 	p.schedule(shard.TickInterval, p.tick)
