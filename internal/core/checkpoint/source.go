@@ -209,12 +209,17 @@ func (s *Source) signOffer(signed *snapshot) {
 	}
 }
 
+// OfferRetained sends the certificate of the retained checkpoint, if there is one.
+func (s *Source) OfferRetained(to cluster.NodeID) {
+	if s.certificate != nil {
+		s.environment.Network.Send(to, s.environment.Shard, s.certificate)
+	}
+}
+
 // HandleRequest offers the oldest checkpoint that suits the request, and reports whether there is one. One with an
 // unreadable state counts, because the other replicas have it, and this one could not read a newer one either.
 func (s *Source) HandleRequest(now time.Duration, from cluster.NodeID, request *peerproto.CheckpointRequest) bool {
-	if s.certificate != nil {
-		s.environment.Network.Send(from, s.environment.Shard, s.certificate)
-	}
+	s.OfferRetained(from)
 	for _, offered := range s.snapshots {
 		if offered.offer.Index > request.After && offered.deadline != 0 {
 			offered.deadline = now + leaseDuration

@@ -64,6 +64,10 @@ func (m *member) handleDisconnect(node cluster.NodeID) {
 }
 
 func (m *member) handleCheckpointRequest(from cluster.NodeID, request *peerproto.CheckpointRequest) {
+	// A restarted replica may need the sender to catch up. It signs nothing here: the certificate has three signatures already.
+	if status := &m.status; !status.IsCaughtUp && !status.IsHalted && !status.IsRestored && status.Leader != 0 {
+		m.checkpoints.OfferRetained(from)
+	}
 	//guard:reject I10 sim.TestDivergedReplicaOffersNoCheckpoint only=IsTrusted group=offer
 	if !m.status.IsTrusted() || m.checkpoints.HandleRequest(m.now, from, request) {
 		return
