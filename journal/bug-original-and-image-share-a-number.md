@@ -22,6 +22,14 @@ The write's new time shifted every simulation, and these tests then failed:
 | `sim.TestReplicaFromBeforeARecoveryHaltsAndListsItsPayments` | The fixture deleted the history segments of the operator that should keep its data, which failed 11 of 30 seeds. With the segments, all 30 pass. |
 | `sim.TestEachStepOfABlockTakesOneMessage` | It assumed that the leader signs in each round, but in 8 of 12 seeds a round has three other signers: in the traced one, the leader's nonces had run out. It now requires exactly one message for each step and follower, requests included. |
 
+**Two more cases.** A model that tested that fix on real processes lost payments in two further ways:
+
+| Case | Fix |
+| --- | --- |
+| The original catches up beside only the leader and a replaced voter, whose echo still counted. | `markAnnounced` counts only the voters of the membership at the catch-up. |
+| A rebuilt replica counts an image's report toward its majority, and so misses the original's number. | The report of an unproven replica that still awaits reports has `flagMayBeImage`, and does not count there. |
+
 **Cost.** An image that is taken between a start and its catch-up shares that start's incarnation. An unproven image raises it, but one for which its operator vouches does not.
 
-**Tests.** `replica.TestNewVoterInheritsAnImageWithItsOriginalsNumber` and `TestOriginalKeepsItsNumberUntilItHasCaughtUp`.
+**Tests.** `replica.TestNewVoterInheritsAnImageWithItsOriginalsNumber`, `TestOriginalKeepsItsNumberUntilItHasCaughtUp`,
+`TestOriginalKeepsItsNumberAfterCatchingUpBesideAReplacedVoter` and `TestNewVoterCountsNoReportOfAPossibleImage`.

@@ -29,7 +29,7 @@ type peerIncarnation struct {
 // incarnations is the part of the metadata that detects two disks with one ID.
 type incarnations struct {
 	own incarnation
-	// isAnnounced says that two other operators have stored own, and that the replica has then caught up.
+	// isAnnounced says that two other voters have stored own, and that the replica has then caught up.
 	isAnnounced bool
 	// isSuperseded says that another disk has run under this ID, and that the replica has not caught up since.
 	isSuperseded bool
@@ -197,10 +197,16 @@ func (r *Replica) acceptEcho(m *message) bool {
 	return true
 }
 
-// markAnnounced lets the next start take a higher number. It follows the catch-up, because the echoes alone may include a replaced
-// voter's, and then need not include one of an image's reporters.
+// markAnnounced lets the next start take a higher number. It follows the catch-up, and counts only the voters of the membership at
+// that time: two echoes that include a replaced voter's need not include one of an image's reporters.
 func (r *Replica) markAnnounced() {
-	if !r.incarnations.isAnnounced && r.echoingOperators.Len() >= cluster.Threshold-1 {
+	voterCount := 0
+	for slot := range r.reports {
+		if slot != r.id.getSlot() && r.membership.hasVoter(r.reports[slot].from) {
+			voterCount++
+		}
+	}
+	if !r.incarnations.isAnnounced && r.mayBeRolledBack && voterCount >= cluster.Threshold-1 {
 		r.incarnations.isAnnounced, r.isMetadataDirty = true, true
 	}
 }

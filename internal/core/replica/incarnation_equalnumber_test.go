@@ -48,3 +48,49 @@ func TestOriginalKeepsItsNumberUntilItHasCaughtUp(t *testing.T) {
 		c.fail("the second restart has incarnation %v, expected %v", actual, expected)
 	}
 }
+
+// Only one current voter hears the restart, so an image can take the same number from the other three.
+func TestOriginalKeepsItsNumberAfterCatchingUpBesideAReplacedVoter(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	original, old, successor := c.nodes[1], c.nodes[4], c.nodes[9]
+	c.runFor(time.Second)
+	original.crash(true)
+	successor.start(disk.TrustNone)
+	c.waitUntil(time.Second, "the move has begun", func() bool { return old.replica.membership.isJoint() })
+	c.partition(old)
+	c.waitUntilCaughtUp(successor)
+	c.runFor(time.Second)
+
+	delete(c.isCut, link{from: original.id, to: old.id})
+	delete(c.isCut, link{from: old.id, to: original.id})
+	for _, n := range []*testNode{c.nodes[2], c.nodes[3], successor} {
+		c.cutLink(original, n)
+	}
+	original.start(disk.TrustProven)
+	c.waitUntilCaughtUp(original)
+	c.runFor(time.Second)
+	expected := original.replica.incarnations.own
+	original.crash(true)
+	original.start(disk.TrustProven)
+	if actual := original.replica.incarnations.own; actual != expected {
+		c.fail("the second restart has incarnation %v, expected %v", actual, expected)
+	}
+}
+
+// Neither the image nor the rebuilt replica hears nodes[3], the only remaining holder of the original's number.
+func TestNewVoterCountsNoReportOfAPossibleImage(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	rebuilt, witness, switched := c.nodes[2], c.nodes[3], c.nodes[4]
+	c.runFor(time.Second)
+	c.cutLink(witness, rebuilt)
+	c.cutLink(witness, switched)
+	rebuilt.wipe()
+	switched.startImage()
+	rebuilt.start(disk.TrustNone)
+	c.runFor(2 * time.Second)
+	if rebuilt.status.IsVoter {
+		c.fail("the rebuilt replica has become a voter with the reports of two voters and an image")
+	}
+	clear(c.isCut)
+	c.waitForConvergence()
+}

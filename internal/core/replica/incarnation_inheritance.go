@@ -36,11 +36,11 @@ func (r *Replica) inheritIncarnations(known *incarnations, m *membership) {
 }
 
 // hasInheritedIncarnations reports whether a majority of the voters have sent a joining replica current reports. A restored
-// voter does not count, because it has forgotten incarnations. The leader commits with no fewer voters.
+// voter or a possible image does not count, because it has forgotten incarnations. The leader commits with no fewer voters.
 func (r *Replica) hasInheritedIncarnations() bool {
 	count := 0
 	for i := range r.reports {
-		if p := &r.reports[i]; r.membership.hasVoter(p.from) && r.now-p.receivedAt <= reportLifetime && !p.isRestored {
+		if p := &r.reports[i]; r.membership.hasVoter(p.from) && r.now-p.receivedAt <= reportLifetime && !p.isRestored && !p.mayBeImage {
 			count++
 		}
 	}

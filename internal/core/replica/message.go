@@ -96,6 +96,8 @@ const (
 	flagAbstaining = flagMarked
 	// flagAwaitingReports is set on the poll of a replica that steps no Raft message yet. It reuses a bit of votes.
 	flagAwaitingReports = flagMarked
+	// flagMayBeImage is set on a report to a joining replica, if its unproven sender steps no Raft message yet. It reuses a bit of votes.
+	flagMayBeImage = flagTransfer
 )
 
 // transferContext is the library's context for a vote request that overrides the leader's lease.

@@ -179,6 +179,8 @@ type report struct {
 	isRestored bool
 	// isAbstaining says that the sender neither votes nor campaigns.
 	isAbstaining bool
+	// mayBeImage says that the sender's disk is unproven, and that it lacks the reports that would show it a later incarnation.
+	mayBeImage bool
 }
 
 // RequireRecoveryTime says that a recovery with this RecoveryPlan.Time has been applied. The host calls it right after New.
@@ -287,6 +289,7 @@ func (r *Replica) handlePoll(m *message) {
 	}
 	if m.hasFlag(flagJoin) {
 		answer.payload = append(r.encodeKnownIncarnations(), answer.payload...)
+		answer.setFlag(flagMayBeImage, !r.hasAdoptedTerm && !r.isProven())
 	}
 	// An incarnation that too few operators have stored gets no fence, because they could not tell its original of it. So it must not catch up.
 	isUnconfirmed := m.index != 0 && m.hasFlag(flagAwaitingReports)
@@ -314,7 +317,7 @@ func (r *Replica) handleReport(m *message) error {
 	}
 	received := report{
 		from: m.from, receivedAt: r.now, term: m.term, last: position{m.logTerm, m.index}, membership: reported,
-		isRestored: m.hasFlag(flagRestored), isAbstaining: m.hasFlag(flagAbstaining),
+		isRestored: m.hasFlag(flagRestored), isAbstaining: m.hasFlag(flagAbstaining), mayBeImage: m.hasFlag(flagMayBeImage),
 	}
 	if m.hasFlag(flagLeader) && m.from == r.leader && m.term == r.term &&
 		(r.catchUpTarget.term != m.term || r.now-r.catchUpTargetAt > catchUpLifetime) {
