@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 const (
@@ -20,6 +21,9 @@ const (
 	// reportMargin, in milliseconds, exceeds the error of a peer's reported time. Without it, nodes that adopt each
 	// other's time would add up those errors.
 	reportMargin = int64(2 * maxRoundTrip / time.Millisecond)
+	// maxClockSampleAge bounds the round trip of a status whose times count. One that has waited in a socket, as during a pause
+	// of this node, would set the cluster's time back by that wait.
+	maxClockSampleAge = MaxClockJitter * time.Millisecond
 )
 
 // clusterClock derives the cluster's time from the operators' clocks (I9). Each offset converts this node's
@@ -192,6 +196,16 @@ func computeMedianOffset(peers []Peer, preferred, previous int64) (median, highe
 // computeOffset takes a Unix time from the peer's latest status.
 func (p *Peer) computeOffset(reportedTime int64) int64 {
 	return reportedTime + (p.RoundTrip/2 - p.receivedAt).Milliseconds()
+}
+
+// extrapolateClocks returns status with the times that the peer's latest status implies for now.
+func (p *Peer) extrapolateClocks(status peerproto.NodeStatus, now time.Duration) *peerproto.NodeStatus {
+	elapsed := now.Milliseconds() - p.receivedAt.Milliseconds()
+	status.WallTime, status.SteadyTime = p.Status.WallTime+elapsed, 0
+	if p.Status.SteadyTime != 0 {
+		status.SteadyTime = p.Status.SteadyTime + elapsed
+	}
+	return &status
 }
 
 // listOffsets returns, in ascending order, the highest offset among the nodes of each operator but excluded.

@@ -99,6 +99,9 @@ func (t *Table) HandleStatus(id cluster.NodeID, status *peerproto.NodeStatus) {
 	t.silentTicks[id.Operator()-1] = 0
 	now := t.clock.GetMonotonicTime()
 	peer.recordStatusGap(now - cmp.Or(peer.receivedAt, now))
+	if status.Echo > 0 && now-status.Echo > maxClockSampleAge && peer.receivedAt != 0 {
+		status = peer.extrapolateClocks(*status, now)
+	}
 	peer.Status, peer.receivedAt = status, now
 	if status.Echo > 0 && status.Echo <= peer.receivedAt && id != t.self {
 		peer.recordRoundTrip(peer.receivedAt - status.Echo)
