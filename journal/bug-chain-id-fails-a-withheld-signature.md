@@ -1,4 +1,4 @@
-# A line with the chain's ID failed a withheld signature, and counted it twice (partly open)
+# A line with the chain's ID failed a withheld signature, and counted it twice
 
 **Found by** a model that tested the operator's tools.
 
@@ -12,6 +12,8 @@
 
 **Cost.** One verification for each line that has sealed bytes and another ID. Such a list must be corrected and sent again.
 
-**Still open.** The fee payer's signature counts beside a dropped log's seal of the same payment. The log has only the hash of those bytes, so it cannot verify the ID. Equal hashes do not decide it, because both sides of a fork can sign the same bytes, and each signature counts. No fix was tried: the line would need its bytes, or a mark for the kind of its ID.
+**Beside a dropped seal,** the fee payer's signature still counted again. The log has only the hash of those bytes, so it cannot verify the ID. It now stores the payload hash of each dropped seal and line. A Solana ID beside a dropped seal's hash counts like a Base transaction's hash, which cannot be compared with a seal either. So one further signature of the same message is not counted, but that message executes only once.
 
-**Tests.** `ledger.TestLineWithTheBytesOfAHeldSealNeedsASignature` replaces the case of an earlier test that expected the failed payment. `ledger.TestLineWithTheBytesOfASealDoesNotCountAgain` has that case's total. `ledger.TestFeePayersSignatureOfADroppedSealCountsOnce` is an expected failure.
+**Rejected, by reading.** A mark for the kind of a line's ID, which callers of the API would have to know.
+
+**Tests.** `ledger.TestLineWithTheBytesOfAHeldSealNeedsASignature` replaces the case of an earlier test that expected the failed payment. `ledger.TestLineWithTheBytesOfASealDoesNotCountAgain` has that case's total. The dropped seal has `ledger.TestFeePayersSignatureOfADroppedSealCountsOnce` and `ledger.TestFeePayersSignatureFromBeforeTheForkCountsOnce`.

@@ -29,8 +29,9 @@ A FILE is an operator's dropped-payments file, or has one JSON object for each t
   {"wallet": "travel", "request_id": "order-17", "payee": "ADDRESS", "amount": "12.50", "fee": 5000, "transaction_id": "ID", "transaction": "BASE64"}
 
 fee, in lamports or wei, and transaction_id are optional. transaction holds the bytes that the agent sent,
-which no other request ID can then have. The amount of a withdrawal is "0". If a lost edit added or removed
-the payee, the payment counts for unlisted_payees unless its line has "unlisted_payee": false.`,
+which no other request ID can then have. They must pay amount to payee, unless that is "0", as for a
+withdrawal. If a lost edit added or removed the payee, the payment counts for unlisted_payees unless its
+line has "unlisted_payee": false.`,
 		Example: "  cuvane business reconcile lost.jsonl dropped-payments-3-1200.jsonl",
 		Args:    cobra.ArbitraryArgs,
 	}

@@ -122,18 +122,36 @@ func decodeAdminLine(object []byte, members map[string]jsontext.Value) (*api.Los
 	if err := cmp.Or(err, api.Decode(object, payment)); err != nil {
 		return nil, err
 	}
-	if payment.PayloadHash, err = hashPayload(payment.Payee.Chain, encoded); err != nil {
+	var transaction []byte
+	if err = json.Unmarshal(encoded, &transaction); err == nil {
+		payment.PayloadHash, err = hashPayload(payment.Payee.Chain, transaction)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("transaction: expected the unsigned bytes that the agent sent, in base64: %w", err)
 	}
-	return payment, nil
+	return payment, checkPayeeAndAmount(payment, transaction)
 }
 
-// hashPayload returns the api.LostPayment.PayloadHash of a transaction in JSON.
-func hashPayload(chainID api.Chain, encoded jsontext.Value) (api.Hash, error) {
-	var transaction []byte
-	if err := json.Unmarshal(encoded, &transaction); err != nil {
-		return api.Hash{}, err
+// checkPayeeAndAmount compares a line with its transaction. It exempts the amount 0, which withdrawals and withdrawn lines have.
+func checkPayeeAndAmount(payment *api.LostPayment, transaction []byte) error {
+	if payment.Amount == 0 {
+		return nil
 	}
+	decodeAmount := solana.DecodeAmount
+	if payment.Payee.Chain == api.ChainBase {
+		decodeAmount = evm.DecodeAmount
+	}
+	switch amount, err := decodeAmount(transaction, payment.Payee); {
+	case err != nil:
+		return fmt.Errorf("transaction: %w", err)
+	case amount != payment.Amount:
+		return fmt.Errorf("amount is %s, but transaction pays %s", payment.Amount, amount)
+	}
+	return nil
+}
+
+// hashPayload returns the api.LostPayment.PayloadHash of transaction.
+func hashPayload(chainID api.Chain, transaction []byte) (api.Hash, error) {
 	if chainID == api.ChainBase { // The transaction states its network, so the settings do not affect its payload.
 		payload, err := evm.New(cluster.NewDefaultBaseSettings()).DerivePayload(transaction)
 		return sha256.Sum256(payload), err

@@ -79,7 +79,7 @@ func TestDroppedPaymentsFileGivesThePlansSeals(t *testing.T) {
 func TestTransactionOfALineGivesItsPayloadHash(t *testing.T) {
 	base := evm.New(cluster.NewDefaultBaseSettings())
 	for _, chainID := range []api.Chain{api.ChainSolana, api.ChainBase} {
-		transfer := chain.Transfer{Wallet: api.Address{Chain: chainID, Bytes: [32]byte{1}}, Payee: api.Address{Chain: chainID, Bytes: [32]byte{2}}, Amount: 1}
+		transfer := chain.Transfer{Wallet: api.Address{Chain: chainID, Bytes: [32]byte{1}}, Payee: api.Address{Chain: chainID, Bytes: [32]byte{2}}, Amount: 1_000_000}
 		transaction, err := solana.BuildTransfer(transfer, solana.BuildOptions{})
 		payload := transaction
 		if chainID == api.ChainBase {
@@ -122,6 +122,68 @@ func FuzzLostPayments(f *testing.F) {
 		encoded, _ := api.Encode(payments)
 		if decoded, _, err := parseLostPayments("acme", encoded); err != nil || !reflect.DeepEqual(decoded, payments) {
 			t.Errorf("%s gives %+v and error %v, expected %+v", encoded, decoded, err, payments)
+		}
+	})
+}
+
+// buildLostTransactions returns each kind of transaction that pays 12.50 to its chain's address with the first byte 2.
+func buildLostTransactions(t testing.TB) map[api.Chain][][]byte {
+	newTransfer := func(chainID api.Chain) chain.Transfer {
+		return chain.Transfer{Wallet: api.Address{Chain: chainID, Bytes: [32]byte{1}}, Payee: api.Address{Chain: chainID, Bytes: [32]byte{2}}, Amount: 12_500_000}
+	}
+	requireBuilt := func(transaction []byte, err error) []byte {
+		if err != nil {
+			t.Fatal(err)
+		}
+		return transaction
+	}
+	base, onSolana, onBase := evm.New(cluster.NewDefaultBaseSettings()), newTransfer(api.ChainSolana), newTransfer(api.ChainBase)
+	return map[api.Chain][][]byte{
+		api.ChainSolana: {
+			requireBuilt(solana.BuildTransfer(onSolana, solana.BuildOptions{})),
+			requireBuilt(solana.BuildTransfer(onSolana, solana.BuildOptions{Network: cluster.SolanaDevnet, CreatePayeeAccount: true})),
+		},
+		api.ChainBase: {
+			requireBuilt(base.BuildAuthorization(onBase, evm.AuthorizationOptions{ValidBefore: 1})),
+			requireBuilt(base.BuildTransaction(onBase, evm.TransactionOptions{})),
+		},
+	}
+}
+
+func parseLineWithTransaction(payee api.Address, amount string, transaction []byte) error {
+	_, _, err := parseLostPayments("acme", fmt.Appendf(nil, `{"wallet": "w", "request_id": "order", "payee": "%s", "amount": %q, "transaction": %q}`,
+		payee, amount, base64.StdEncoding.EncodeToString(transaction)))
+	return err
+}
+
+func TestLineMustHaveThePayeeAndAmountOfItsTransaction(t *testing.T) {
+	for chainID, transactions := range buildLostTransactions(t) {
+		for index, transaction := range transactions {
+			for _, test := range []struct {
+				payee            byte
+				amount, expected string
+			}{
+				{2, "12.50", "<nil>"}, {2, "0", "<nil>"}, {3, "0", "<nil>"}, {2, "12.49", "amount is 12.49"}, {2, "125", "pays 12.5"}, {3, "12.50", "payee"},
+			} {
+				err := parseLineWithTransaction(api.Address{Chain: chainID, Bytes: [32]byte{test.payee}}, test.amount, transaction)
+				if !strings.Contains(fmt.Sprint(err), test.expected) {
+					t.Errorf("%s transaction %d with %+v gives error %v", chainID, index, test, err)
+				}
+			}
+		}
+	}
+}
+
+func FuzzTransactionOfALine(f *testing.F) {
+	for chainID, transactions := range buildLostTransactions(f) {
+		for _, transaction := range transactions {
+			f.Add(chainID == api.ChainBase, transaction)
+		}
+	}
+	f.Fuzz(func(t *testing.T, isBase bool, transaction []byte) {
+		payee := api.Address{Chain: map[bool]api.Chain{false: api.ChainSolana, true: api.ChainBase}[isBase], Bytes: [32]byte{2}}
+		if parseLineWithTransaction(payee, "12.50", transaction) == nil && parseLineWithTransaction(payee, "12.49", transaction) == nil {
+			t.Errorf("transaction %x is accepted with two amounts, expected at most one", transaction)
 		}
 	})
 }

@@ -163,10 +163,11 @@ func (l *Ledger) refundCharge(b *state.Business, w *state.Wallet, charge *record
 	l.markWalletDirty(w)
 }
 
-// findListed returns the transaction that line names, or nil.
+// findListed returns the transaction that line names, or nil. Without an ID, a line names none that has another payload.
 func (r *lostRequest) findListed(line *api.LostPayment) *record.ListedTransaction {
 	for i := range r.Listed {
-		if listed := &r.Listed[i]; listed.HasID(line.TransactionID) && (len(line.TransactionID) > 0 || listed.IsDropped == line.IsDropped) {
+		listed := &r.Listed[i]
+		if listed.HasID(line.TransactionID) && (len(line.TransactionID) > 0 || listed.IsDropped == line.IsDropped && !listed.HasOtherPayload(line.PayloadHash)) {
 			return listed
 		}
 	}

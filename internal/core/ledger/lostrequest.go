@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -64,6 +66,10 @@ func (l *Ledger) addLine(r *lostRequest, line *api.LostPayment) {
 	if !l.hasOwnBytes(r.payment, line) {
 		added.Cost = record.GetLineCost(line)
 	}
+	// The dropped requests of a request ID have no seal's ID, and count as one payment whatever their payloads are.
+	if l.hasRule(rule.ListedPayloads) && (!line.IsDropped || len(line.TransactionID) > 0) {
+		added.PayloadHash = line.PayloadHash
+	}
 	switch known := r.findListed(line); {
 	case known != nil:
 		if known.ListSequence == added.ListSequence {
@@ -73,6 +79,7 @@ func (l *Ledger) addLine(r *lostRequest, line *api.LostPayment) {
 			added.ID = known.ID
 		}
 		added.Payee, added.IsDropped = known.Payee, added.IsDropped || known.IsDropped
+		added.PayloadHash = cmp.Or(added.PayloadHash, known.PayloadHash)
 		*known, r.payee = added, added.Payee
 	case len(r.Listed) < maxIDsPerLostRequest:
 		r.Listed = append(r.Listed, added)

@@ -3,14 +3,12 @@ package ledger
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"errors"
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // listIDsWithoutASignature returns no ID, a transaction's hash, and the signature of another fee payer.
@@ -60,20 +58,4 @@ func TestOnlyTheWalletsSignatureShowsAnotherOne(t *testing.T) {
 	p.Wallet.ChainID = api.ChainBase
 	expectEqual(t, "a signature on Base", isWalletSignature(p, make([]byte, 65)), true)
 	expectEqual(t, "a hash on Base", isWalletSignature(p, make([]byte, 32)), false)
-}
-
-// The log has only the hash of a dropped seal's bytes, so it cannot verify the line's ID.
-func TestFeePayersSignatureOfADroppedSealCountsOnce(t *testing.T) {
-	f, seal, line := newFixture(t), newDroppedSeal("order", 100), newLostPayment("order", 100)
-	seal.PayloadHash = sha256.Sum256([]byte("message"))
-	dropped := line
-	dropped.TransactionID, dropped.PayloadHash, dropped.IsDropped = seal.ID[:], seal.PayloadHash, true
-	line.TransactionID, line.PayloadHash = newTransactionID("fee payer"), seal.PayloadHash
-	f.recoverShard(logformat.Recovery{DroppedSeals: []logformat.DroppedSeal{seal}})
-	f.expect(f.reconcile(dropped, line), "ok")
-	var violation error
-	if f.getWallet("w").Budget.Signed != 100 {
-		violation = errors.New("the payment counts twice")
-	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -16,15 +16,20 @@ import (
 type recoveryHistory struct {
 	*fixture
 	*rand.Rand
+	hasPayloadHashes bool
 }
 
 func (h recoveryHistory) drawLine() api.LostPayment {
 	id := newTransactionID(fmt.Sprint(h.IntN(3)))
-	return api.LostPayment{
+	line := api.LostPayment{
 		Agent:  listKeys(agent1, agent2, actor{})[h.IntN(3)],
 		Wallet: fmt.Sprint("w", h.IntN(2)), RequestID: fmt.Sprint("r", h.IntN(4)+len(h.entries)/8), Payee: newPayee(h.IntN(2)),
 		Amount: api.Amount(100 * h.IntN(4)), Fee: 5000 * h.Uint64N(3), TransactionID: id,
 	}
+	if h.hasPayloadHashes {
+		line.PayloadHash[0] = byte(h.IntN(3))
+	}
+	return line
 }
 
 func (h recoveryHistory) applyRandomRecovery() {
@@ -38,7 +43,7 @@ func (h recoveryHistory) applyRandomRecovery() {
 		line := h.drawLine()
 		recovery.DroppedSeals = append(recovery.DroppedSeals, logformat.DroppedSeal{
 			ID: api.Hash(line.TransactionID), Business: "acme", Wallet: line.Wallet, RequestID: line.RequestID, Payee: line.Payee, Amount: line.Amount, Fee: line.Fee,
-			Agent: line.Agent,
+			Agent: line.Agent, PayloadHash: line.PayloadHash,
 		})
 	}
 	h.recoverShard(recovery)
@@ -52,6 +57,9 @@ func (h recoveryHistory) sendRandomList() {
 		line.TransactionID = line.TransactionID[:32*h.IntN(3)]
 		line.IsDropped = len(line.TransactionID) < 64 && h.IntN(3) == 0
 		line.Agent = cmp.Or(line.Agent, map[bool]api.Key{true: admin1.key}[line.Wallet == "w0"])
+		if h.hasPayloadHashes && len(line.TransactionID) == 0 {
+			line.PayloadHash[0] = max(line.PayloadHash[0], 1) // Otherwise the line may be ambiguous.
+		}
 		list.Payments = append(list.Payments, line)
 	}
 	list.HasMore = h.IntN(5) == 0
@@ -88,11 +96,11 @@ func (h recoveryHistory) sendRandomPayment() {
 
 // A recovery imports a copy only if its totals follow from its events, so every honest state must pass that check.
 func TestRandomRecoveriesLeaveAnImportableState(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(300) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			h := recoveryHistory{newEmptyFixture(t, seed), rand.New(rand.NewPCG(seed, 1))}
-			if seed >= 100 {
+			h := recoveryHistory{newEmptyFixture(t, seed), rand.New(rand.NewPCG(seed, 1)), seed >= 200}
+			if seed >= 100 && seed < 250 {
 				h.entryVersion = logformat.EntryVersion4
 			}
 			for range h.IntN(3) {

@@ -94,9 +94,21 @@ func (l *Ledger) checkListedWallets(b *state.Business, payments []api.LostPaymen
 			return api.NewProblem(api.ProblemInvalidRequest,
 				"payments[%d]: request ID %q lacks agent, and wallet %q has agent_limits: give the key that made the payment, or an admin's to charge no agent",
 				i, p.RequestID, p.Wallet)
+		//guard:reject I4 TestLineThatCouldReplaceSeveralTransactionsIsRejected
+		case l.isAmbiguousLine(w, &p):
+			return api.NewProblem(api.ProblemInvalidRequest,
+				"payments[%d]: request ID %q has several listed transactions without transaction_id: give the bytes of the one that this line replaces", i, p.RequestID)
 		}
 	}
 	return cmp.Or(l.checkHeldSeals(b, payments), l.checkListReads(b, payments))
+}
+
+func (l *Ledger) isAmbiguousLine(w *state.Wallet, line *api.LostPayment) bool {
+	if !l.hasRule(rule.ListedPayloads) {
+		return false
+	}
+	earlier, _ := l.store.LoadLostRequest(w.WalletKey, line.RequestID)
+	return earlier.IsAmbiguous(line)
 }
 
 // reconcileBusiness puts a list into effect.

@@ -195,6 +195,9 @@ func (l *Ledger) applyDroppedSeal(seal *logformat.DroppedSeal) {
 	l.reserveLostBytes(r, seal.PayloadHash)
 	previousAmount := r.ComputeUncharged().Amount
 	r.Dropped, r.SealIDs = r.Dropped.Add(record.Cost{Amount: uint64(seal.Amount), Fee: seal.Fee}), appendWithinLimit(r.SealIDs, seal.ID)
+	if l.hasRule(rule.ListedPayloads) && seal.PayloadHash != (api.Hash{}) {
+		r.SealPayloadHashes = appendWithinLimit(r.SealPayloadHashes, seal.PayloadHash)
+	}
 	l.saveDoubtfulRequest(r, previousAmount)
 }
 

@@ -66,12 +66,17 @@ func (c *call) encode() []byte {
 
 func (c *call) computeHash() word { return computeKeccak(c.encode()) }
 
-func (c *call) check(network *Chain, transfer chain.Transfer, limits chain.Limits) *api.Reason {
-	token, payee, amount := api.Address{}, convertAddress(c.To[:]), &c.Value
-	if !c.isNative() {
-		arguments := c.Data[len(transferPrefix):]
-		token, payee, amount = payee, convertAddress(arguments[:addressSize]), new(uint256.Int).SetBytes(arguments[addressSize:])
+// decodeTransfer returns a zero token for a transfer of ETH.
+func (c *call) decodeTransfer() (token, payee api.Address, amount *uint256.Int) {
+	if c.isNative() {
+		return api.Address{}, convertAddress(c.To[:]), &c.Value
 	}
+	arguments := c.Data[len(transferPrefix):]
+	return convertAddress(c.To[:]), convertAddress(arguments[:addressSize]), new(uint256.Int).SetBytes(arguments[addressSize:])
+}
+
+func (c *call) check(network *Chain, transfer chain.Transfer, limits chain.Limits) *api.Reason {
+	token, payee, amount := c.decodeTransfer()
 	if reason := network.checkTransfer(&c.ChainID, token, payee, amount, transfer); reason != nil {
 		return reason
 	}

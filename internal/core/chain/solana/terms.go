@@ -1,7 +1,9 @@
 package solana
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/cuvane/cuvane/api"
 )
@@ -31,4 +33,33 @@ func DecodeTerms(transaction []byte) (Terms, error) {
 		}
 	}
 	return terms, nil
+}
+
+// DecodeAmount returns what the first token transfer of a message pays to payee, in the USDC of any network.
+func DecodeAmount(transaction []byte, payee api.Address) (api.Amount, error) {
+	var m message
+	if reason := m.decode(transaction); reason != nil {
+		return 0, errors.New(reason.Message)
+	}
+	for _, instruction := range m.instructions[:m.instructionCount] {
+		data, indexes := instruction.data, instruction.accountIndexes
+		var destination key
+		switch {
+		case m.getKey(instruction.programIndex) != tokenProgram || len(indexes) < 3:
+			continue
+		case len(data) == 9 && data[0] == tagTransfer:
+			destination = m.getKey(indexes[1])
+		case len(data) == 10 && data[0] == tagTransferChecked:
+			destination = m.getKey(indexes[2])
+		default:
+			continue
+		}
+		for _, mint := range [...]key{usdcMint, devnetUSDCMint} {
+			if destination == (&Chain{mint: mint}).deriveTokenAccount(payee.Bytes) {
+				return api.Amount(binary.LittleEndian.Uint64(data[1:])), nil
+			}
+		}
+		return 0, fmt.Errorf("it pays the account %s, expected the USDC account of payee %s", destination, payee)
+	}
+	return 0, errors.New("it transfers no USDC")
 }

@@ -24,7 +24,7 @@ func (r *LostRequest) ComputeUnrefundable() Cost {
 }
 
 // ReplaceDroppedSeals takes an admin's line of the list at listSequence. The line replaces the operators' report of the
-// request ID's only seal, unless its signature is another one. Of several seals, each needs a line with its ID.
+// request ID's only seal, unless its signature or payload is another one. Of several seals, each needs a line with its ID.
 func (r *LostRequest) ReplaceDroppedSeals(line *api.LostPayment, listSequence uint64, countsOnlyListed bool) {
 	isReportedSeal := func(listed ListedTransaction) bool { return listed.IsDropped && len(listed.ID) <= len(api.Hash{}) }
 	isUnlisted := func(id api.Hash) bool {
@@ -36,7 +36,7 @@ func (r *LostRequest) ReplaceDroppedSeals(line *api.LostPayment, listSequence ui
 			reportedCount++
 		}
 	}
-	replacesAll := countsOnlyListed || max(len(r.SealIDs), reportedCount) <= 1 && len(line.TransactionID) <= len(api.Hash{})
+	replacesAll := countsOnlyListed || max(len(r.SealIDs), reportedCount) <= 1 && r.mayDescribeSeal(line)
 	if replacesAll || !slices.ContainsFunc(r.SealIDs, isUnlisted) {
 		r.Dropped = Cost{}
 	}

@@ -84,6 +84,8 @@ type LostRequest struct {
 	// OwnSealID is that of a committed seal that this log has charged and then ended.
 	OwnSealID api.Hash
 	SealIDs   []api.Hash
+	// SealPayloadHashes holds the payload hashes of SealIDs. It lacks those from before rule.ListedPayloads.
+	SealPayloadHashes []api.Hash
 	// Charges holds the parts of Charged that a lowered line can refund.
 	Charges []Charge
 	Listed  []ListedTransaction
@@ -116,6 +118,9 @@ const hasVersionFlag = 1 << 7
 // hasSealChargeFlag is added to the stored SealedAt if SealCharge follows.
 const hasSealChargeFlag = 1 << 63
 
+// hasPayloadHashFlag is added to the stored SealedAt if SealPayloadHashes follows, and to a ListSequence if PayloadHash does.
+const hasPayloadHashFlag = 1 << 62
+
 // ListedTransaction merges the lines that name one transaction. Its ID is empty for those without one.
 type ListedTransaction struct {
 	ID api.TransactionID
@@ -128,6 +133,8 @@ type ListedTransaction struct {
 	// Agent is zero if no line under rule.ReplacingLists has named one.
 	Agent      api.Key
 	PayeeClass api.PayeeClass
+	// PayloadHash is zero if no line under rule.ListedPayloads has given one, and for a seal without an ID.
+	PayloadHash api.Hash
 }
 
 // HasID reports whether id equals t.ID, or one of them is a signature and the other the ID of its seal.
@@ -138,21 +145,23 @@ func (t *ListedTransaction) HasID(id api.TransactionID) bool {
 
 // sumListed counts only the larger of two sums that may describe the same transactions: that of the seals, and that of
 // the IDs which cannot be compared with a seal's, such as a Base transaction's hash. A seal without an ID may be any of them.
+// Transactions with different payloads always add up.
 func (r *LostRequest) sumListed() Cost {
 	var signatures, seals, others, unidentifiedSeal Cost
 	for _, listed := range r.Listed {
+		isSeal := listed.IsDropped || slices.ContainsFunc(r.SealIDs, func(id api.Hash) bool { return listed.HasID(id[:]) })
 		switch {
-		case len(listed.ID) > len(api.Hash{}):
+		case len(listed.ID) > len(api.Hash{}) && (isSeal || !r.mayBeChainIDOfSeal(listed.Payee.Chain, listed.PayloadHash)):
 			signatures = signatures.Add(listed.Cost)
 		case listed.IsDropped && len(listed.ID) == 0:
 			unidentifiedSeal = listed.Cost
-		case listed.IsDropped || slices.ContainsFunc(r.SealIDs, func(id api.Hash) bool { return listed.HasID(id[:]) }):
+		case isSeal:
 			seals = seals.Add(listed.Cost)
 		default:
 			others = others.Add(listed.Cost)
 		}
 	}
-	return signatures.Add(seals.Max(others)).Add(r.Overflow).Max(unidentifiedSeal)
+	return signatures.Add(seals.Max(others)).Max(r.sumDistinctPayloads()).Add(r.Overflow).Max(unidentifiedSeal)
 }
 
 // ComputeCost returns what the request ID counts.
@@ -166,23 +175,31 @@ func (r *LostRequest) Append(data []byte) []byte {
 	for _, cost := range [...]Cost{r.Open, r.Dropped, r.Overflow, r.Charged} {
 		data = codec.AppendUvarints(data, cost.Amount, cost.Fee)
 	}
+	sealedAt := uint64(r.SealedAt)
+	if len(r.SealPayloadHashes) > 0 {
+		sealedAt |= hasPayloadHashFlag
+	}
 	if data = append(data, r.OwnSealID[:]...); r.SealCharge == nil {
-		data = codec.AppendUvarints(data, uint64(r.SealedAt))
+		data = codec.AppendUvarints(data, sealedAt)
 	} else {
-		data = appendCharge(codec.AppendUvarints(data, uint64(r.SealedAt)|hasSealChargeFlag), *r.SealCharge)
+		data = appendCharge(codec.AppendUvarints(data, sealedAt|hasSealChargeFlag), *r.SealCharge)
 	}
-	data = codec.AppendUvarints(data, uint64(len(r.SealIDs)))
-	for _, id := range r.SealIDs {
-		data = append(data, id[:]...)
+	if len(r.SealPayloadHashes) > 0 {
+		data = appendHashes(data, r.SealPayloadHashes)
 	}
-	data = codec.AppendUvarints(data, uint64(len(r.Charges)))
+	data = codec.AppendUvarints(appendHashes(data, r.SealIDs), uint64(len(r.Charges)))
 	for _, charge := range r.Charges {
 		data = appendCharge(data, charge)
 	}
 	for _, listed := range r.Listed {
 		data = codec.AppendAddress(codec.AppendUvarints(codec.AppendBytes(data, listed.ID), listed.Amount, listed.Fee), listed.Payee)
+		if listed.PayloadHash == (api.Hash{}) {
+			data = codec.AppendUvarints(data, listed.ListSequence)
+		} else {
+			data = append(codec.AppendUvarints(data, listed.ListSequence|hasPayloadHashFlag), listed.PayloadHash[:]...)
+		}
 		hasAgent := listed.Agent != api.Key{}
-		if data = appendFlags(codec.AppendUvarints(data, listed.ListSequence), listed.IsDropped, hasAgent, listed.PayeeClass); hasAgent {
+		if data = appendFlags(data, listed.IsDropped, hasAgent, listed.PayeeClass); hasAgent {
 			data = append(data, listed.Agent[:]...)
 		}
 	}
@@ -195,25 +212,45 @@ func (r *LostRequest) Read(d *codec.Decoder) {
 	}
 	d.ReadFixed(r.OwnSealID[:])
 	sealedAt := d.ReadUvarint()
-	if r.SealedAt, r.SealCharge = int64(sealedAt&^hasSealChargeFlag), nil; sealedAt&hasSealChargeFlag != 0 {
+	if r.SealedAt, r.SealCharge = int64(sealedAt&^(hasSealChargeFlag|hasPayloadHashFlag)), nil; sealedAt&hasSealChargeFlag != 0 {
 		r.SealCharge = new(readCharge(d))
 	}
-	r.SealIDs = make([]api.Hash, d.ReadCount(len(api.Hash{})))
-	for i := range r.SealIDs {
-		d.ReadFixed(r.SealIDs[i][:])
+	if r.SealPayloadHashes = nil; sealedAt&hasPayloadHashFlag != 0 {
+		r.SealPayloadHashes = readHashes(d)
 	}
+	r.SealIDs = readHashes(d)
 	const minChargeSize = 24
 	for range d.ReadCount(minChargeSize) {
 		r.Charges = append(r.Charges, readCharge(d))
 	}
 	for d.Len() > 0 {
 		listed := ListedTransaction{ID: slices.Clone(d.ReadAliasedBytes()), Cost: Cost{d.ReadUvarint(), d.ReadUvarint()}, Payee: d.ReadAddress(), ListSequence: d.ReadUvarint()}
+		if listed.ListSequence&hasPayloadHashFlag != 0 {
+			listed.ListSequence &^= hasPayloadHashFlag
+			d.ReadFixed(listed.PayloadHash[:])
+		}
 		var hasAgent bool
 		if listed.IsDropped, hasAgent, listed.PayeeClass = readFlags(d); hasAgent {
 			d.ReadFixed(listed.Agent[:])
 		}
 		r.Listed = append(r.Listed, listed)
 	}
+}
+
+func appendHashes(data []byte, hashes []api.Hash) []byte {
+	data = codec.AppendUvarints(data, uint64(len(hashes)))
+	for _, hash := range hashes {
+		data = append(data, hash[:]...)
+	}
+	return data
+}
+
+func readHashes(d *codec.Decoder) []api.Hash {
+	hashes := make([]api.Hash, d.ReadCount(len(api.Hash{})))
+	for i := range hashes {
+		d.ReadFixed(hashes[i][:])
+	}
+	return hashes
 }
 
 func appendCharge(data []byte, charge Charge) []byte {

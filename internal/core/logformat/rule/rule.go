@@ -209,6 +209,8 @@ const (
 	MovedSeals Rule = 5
 	// A line with the bytes of a held seal is rejected without a signature of the wallet. A fee payer's signature is none.
 	ListedSignatures Rule = 5
+	// The payload hashes of a request ID's lines and dropped seals decide which of them describe one transaction.
+	ListedPayloads Rule = 5
 	// A USDC transfer on Base is refused if its gas limit does not cover the storage accesses of that contract and its proxy.
 	USDCGasFloor Rule = 5
 	// The proof of a passkey's freeze may be a renewal, which the key in its call ID has signed.
