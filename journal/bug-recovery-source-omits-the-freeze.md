@@ -18,7 +18,8 @@ No replica stops, so an empty node can replay such a log up to the recovery that
 **A copy that passes as a backup.** The forger also writes the copy's replica ID and membership, and without an ID it equals the node's own backup. `apply` now checks the freeze in all data without an anchor, which reads only the state's metadata. It refuses such a state from before the plan's term, which may be an honest backup that no report describes. It quarantines a later one, and the next `inspect` restores that unless the node has rebuilt it. So an earlier approval that is applied to a later backup loses nothing. The tests are `sim.TestCopyThatPassesAsABackupCannotClaimTheRecoverysFreeze` and `sim.TestBackupFromBeforeThePlansTermCannotClaimItsFreeze`.
 
 **Still open.** Such a copy's policies and payments are not verified. No guide uses a copy in that way.
-Verifying all data without an anchor was built, and passed the simulation's tests of copies and recoveries. It was dropped as worse than the bug: every recovery from backups would verify every payment, which can take days and needs all segments. A mark that only the node can write would not help, because snapshots and the backups of earlier releases lack it. `sim.TestCopyThatPassesAsABackupHasNoForgedPolicy` is an expected failure.
+Verifying all data without an anchor was built, and passed the simulation's tests of copies and recoveries. It was dropped as worse than the bug: every recovery from backups would verify every payment, which can take days and needs all segments. A mark that only the node can write would not help, because snapshots and the backups of earlier releases lack it.
+Two narrower checks were rejected by reading. Verifying only the policies still needs every segment, because they follow from the chain of all events. Skipping a state whose segments are missing lets the forger name a missing one. `sim.TestCopyThatPassesAsABackupHasNoForgedPolicy` is an expected failure.
 
 **Limit.** A recovery that an earlier release has applied has no hash in its signed entry.
 

@@ -245,6 +245,8 @@ func (s *Store) loadOrCreate() error {
 			return err
 		}
 	case mayCreate:
+	case found == nil && s.options.Mode == OpenAndRepair:
+		return s.createForImport()
 	case found == nil:
 		return ErrNoStore
 	default:

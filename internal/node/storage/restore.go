@@ -45,6 +45,11 @@ func (c quarantinedCopy) isReplaced(shard cluster.Shard) bool {
 	return c.replaced.hasReplica(filepath.Base(c.directory), shard)
 }
 
+// hasAnyShard reports whether matches holds for a shard of which c has a replica.
+func (c quarantinedCopy) hasAnyShard(matches func(quarantinedCopy, cluster.Shard) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(c.catalog.Logs)), func(log *wal.CatalogLog) bool { return matches(c, log.Shard) })
+}
+
 // listQuarantinedNames returns the names of the copies whose subject starts with one of prefixes, the newest of each subject first.
 func (s *Store) listQuarantinedNames(prefixes ...string) ([]string, error) {
 	names, err := storefs.ListDirectory(s.fileSystem, s.options.DataDir)
@@ -76,14 +81,33 @@ func (s *Store) mayNeedReplica(copied quarantinedCopy, shard cluster.Shard) bool
 	return !copied.isReplaced(shard) && (!s.hadAllReplicas || copied.replaced.hasAnyReplica(filepath.Base(copied.directory)))
 }
 
-// isLogBehind reports whether own, which may be nil, lacks entries of the quarantined log copied that may be committed.
+// isLogBehind reports whether own, which may be nil, lacks entries of the quarantined log copied that may be committed. As in
+// a recovery's plan, the term of the last entry precedes the length, because a log that a recovery has abandoned can be longer.
 func isLogBehind(own, copied *wal.CatalogLog) bool {
 	if own == nil {
 		return copied.LastIndex > 0
 	}
 	term := max(own.BaseTerm, own.LastTerm)
+	switch {
+	//guard:reject I8 TestRepairPrefersARecoveredLogToAQuarantinedAbandonedOne
+	case term > getMaxLastTerm(copied):
+		return false
+	case max(copied.BaseTerm, copied.LastTerm) > getMaxLastTerm(own) && copied.DamagedIndex == 0:
+		return true
+	}
 	return own.LastIndex < copied.GetCommitIndex() && term <= copied.HardState.Term ||
 		own.LastIndex < copied.LastIndex && term == copied.LastTerm && copied.DamagedIndex == 0
+}
+
+// getMaxLastTerm returns the term of log's last entry, or an upper bound. The BaseTerm of an incomplete log may be too low.
+func getMaxLastTerm(log *wal.CatalogLog) uint64 {
+	switch {
+	case log.LastIndex > log.BaseIndex && log.LastTerm != 0:
+		return log.LastTerm
+	case log.LastIndex == log.BaseIndex && !log.IsIncomplete:
+		return log.BaseTerm
+	}
+	return max(log.BaseTerm, log.HardState.Term)
 }
 
 // restoreQuarantinedStore reverts quarantineStore if the store has received no entry since, which needs no space. It removes the
@@ -94,7 +118,7 @@ func (s *Store) restoreQuarantinedStore() error {
 		return err
 	}
 	for _, copied := range copies {
-		if slices.ContainsFunc(slices.Collect(maps.Values(copied.catalog.Logs)), func(log *wal.CatalogLog) bool { return copied.isReplaced(log.Shard) }) {
+		if copied.hasAnyShard(quarantinedCopy.isReplaced) {
 			continue
 		}
 		exists, err := storefs.CheckExists(s.fileSystem, s.directory)

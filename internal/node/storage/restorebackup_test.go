@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
 const backupDirectory = "/backup"
@@ -21,9 +22,14 @@ func (f *repairFixture) createBackup() {
 	mustSucceed(f, err)
 }
 
-// restoreBackup replaces only the store directory, removes the anchor, and opens the store.
-func (f *repairFixture) restoreBackup(mode OpenMode) {
+// removeStore removes only the store directory and the anchor.
+func (f *repairFixture) removeStore() {
 	mustSucceed(f, errors.Join(f.store.Close(), f.fileSystem.RemoveAll(f.store.directory), f.fileSystem.Remove(testOptions.AnchorFile)))
+}
+
+// restoreBackup replaces the store, and opens it.
+func (f *repairFixture) restoreBackup(mode OpenMode) {
+	f.removeStore()
 	mustSucceed(f, f.fileSystem.Rename(filepath.Join(backupDirectory, storeDirectoryName), f.store.directory))
 	mustSucceed(f, f.openStore(mode))
 }
@@ -113,5 +119,91 @@ func TestRepairOfABackupTakesTheLongestLogThatItHasNotReplaced(t *testing.T) {
 			t.Errorf("seed %d: the last indexes are %v, expected %v", seed, actual, expected)
 		}
 		mustSucceed(t, f.store.Close())
+	}
+}
+
+// appendInTerms gives shard 0 a committed entry for each of terms after its last one.
+func (f *repairFixture) appendInTerms(terms ...uint64) {
+	mustOpenShard(f.T, f.store, 0)
+	for _, term := range terms {
+		entry := newEntry(f.store.findCatalogLog(0).LastIndex + 1)
+		if entry.Term = term; term == 1 {
+			entry.Data = []byte("an entry that damageEntry does not find")
+		}
+		f.appendEntry(0, entry, entry.Index)
+	}
+}
+
+func (f *repairFixture) requireLastIndex(expected uint64) {
+	f.Helper()
+	if log := f.store.findCatalogLog(0); log == nil || log.LastIndex != expected {
+		f.Errorf("the log of shard 0 is %+v, expected last index %d", log, expected)
+	}
+}
+
+const recoveredTerm = 1<<20 + 1
+
+func TestRepairPrefersAQuarantinedReplicaToABackupOfAnAbandonedLog(t *testing.T) {
+	for damagedIndex, expected := range map[uint64]uint64{0: 5, 4: 3} {
+		f := newRepairFixture(t)
+		f.appendInTerms(1, 1, 1, 1, 1, 1, 1, 1)
+		f.createBackup()
+		mustSucceed(t, f.store.DeleteShard(0))
+		f.appendInTerms(1, recoveredTerm, recoveredTerm, recoveredTerm, recoveredTerm)
+		if damagedIndex != 0 {
+			mustSucceed(t, f.store.Close())
+			damageEntry(t, f.fileSystem, damagedIndex)
+			mustSucceed(t, f.openStore(OpenOrReplace))
+		}
+		mustSucceed(t, f.store.QuarantineDamagedShard(0))
+		f.restoreBackup(OpenAndRepair)
+		f.requireLastIndex(expected)
+		f.reopenForRecovery()
+		f.requireLastIndex(expected)
+		mustSucceed(t, f.store.Close())
+	}
+}
+
+// The abandoned replica has heard of the recovery's term.
+func TestRepairPrefersARecoveredLogToAQuarantinedAbandonedOne(t *testing.T) {
+	for _, isBackup := range []bool{false, true} {
+		f := newRepairFixture(t)
+		f.appendInTerms(1, 1, 1, 1, 1, 1, 1, 1)
+		mustSucceed(t, f.store.logs.Commit(wal.Record{
+			Kind: wal.RecordAppend, Generation: f.store.shards[0].log.Generation, Write: disk.LogWrite{HardState: disk.HardState{Term: recoveredTerm, Commit: 8}},
+		}))
+		mustSucceed(t, f.store.QuarantineDamagedShard(0))
+		if f.appendInTerms(1, recoveredTerm, recoveredTerm); isBackup {
+			f.createBackup()
+			f.restoreBackup(OpenAndRepair)
+		}
+		f.reopenForRecovery()
+		f.requireLastIndex(3)
+		mustSucceed(t, f.store.Close())
+	}
+}
+
+func TestRepairWithoutAStoreRestoresAQuarantinedReplica(t *testing.T) {
+	f := newRepairFixture(t)
+	f.writeLogs(5)
+	mustSucceed(t, errors.Join(f.store.QuarantineDamagedShard(0), f.store.QuarantineShard(1)))
+	f.removeStore()
+	for range 2 {
+		mustSucceed(t, f.openStore(OpenAndRepair))
+		f.requireLog(0, 25, true)
+		if shards, trust := f.store.ListShards(), f.store.Trust(); len(shards) != 1 || trust != disk.TrustRestored {
+			t.Errorf("the store has shards %v and trust %v, expected only shard 0 and TrustRestored", shards, trust)
+		}
+		mustSucceed(t, f.store.Close())
+	}
+}
+
+func TestRepairWithoutAStoreCreatesNoneForDroppedReplicas(t *testing.T) {
+	f := newRepairFixture(t)
+	f.writeLogs(5)
+	mustSucceed(t, f.store.QuarantineShard(0))
+	f.removeStore()
+	if err := f.openStore(OpenAndRepair); !errors.Is(err, ErrNoStore) {
+		t.Errorf("openStore = %v, expected ErrNoStore", err)
 	}
 }

@@ -21,6 +21,25 @@ const (
 	importBatchSize     = 1 << 20
 )
 
+// createForImport starts an empty store for importQuarantinedReplicas, or returns ErrNoStore if no copy has a replica for it. The
+// lost store may have continued those replicas, so this one has disk.TrustRestored.
+func (s *Store) createForImport() error {
+	copies, err := s.listQuarantinedCopies(storeCopyPrefix, shardCopyPrefix)
+	isNeeded := func(copied quarantinedCopy) bool { return copied.hasAnyShard(s.mayNeedReplica) }
+	if err != nil || !slices.ContainsFunc(copies, isNeeded) {
+		return cmp.Or(err, ErrNoStore)
+	}
+	if err := s.create(); err != nil {
+		return err
+	}
+	//guard:effect I8 TestRepairWithoutAStoreRestoresAQuarantinedReplica
+	s.trust = disk.TrustRestored
+	if err := s.markRebuilding(); err != nil {
+		return err
+	}
+	return s.start()
+}
+
 // importQuarantinedReplicas follows start.
 func (s *Store) importQuarantinedReplicas() error {
 	copies, err := s.listQuarantinedCopies(storeCopyPrefix, shardCopyPrefix)
@@ -28,8 +47,7 @@ func (s *Store) importQuarantinedReplicas() error {
 		return err
 	}
 	for _, copied := range copies {
-		isNeeded := slices.ContainsFunc(slices.Collect(maps.Values(copied.catalog.Logs)), func(log *wal.CatalogLog) bool { return s.mayImportReplica(copied, log.Shard) })
-		if !isNeeded && len(copied.catalog.Logs) > 0 || copied.isShard() && s.isSuccessorOf(copied) {
+		if !copied.hasAnyShard(s.mayImportReplica) && len(copied.catalog.Logs) > 0 || copied.isShard() && s.isSuccessorOf(copied) {
 			continue
 		}
 		source, err := s.openRepairedClone(copied)
@@ -98,11 +116,26 @@ func (s *Store) findCatalogLog(shard cluster.Shard) *wal.CatalogLog {
 // lacksEntriesOf reports whether source's replica of shard is intact enough to import, and ahead of this store's. A log
 // without a readable state counts as absent.
 func (s *Store) lacksEntriesOf(source *Store, shard cluster.Shard) bool {
-	own := s.findCatalogLog(shard)
+	own := s.describeRepairedLog(shard)
 	if s.lacksState(shard) {
 		own = nil
 	}
-	return source.shards[shard].state.GetDamage() == nil && isLogBehind(own, source.findCatalogLog(shard))
+	return source.shards[shard].state.GetDamage() == nil && isLogBehind(own, source.describeRepairedLog(shard))
+}
+
+// describeRepairedLog is findCatalogLog after repairLogs, which leaves no damaged entry, and no LastTerm in a truncated log.
+func (s *Store) describeRepairedLog(shard cluster.Shard) *wal.CatalogLog {
+	log := s.findCatalogLog(shard)
+	if log == nil {
+		return nil
+	}
+	if log.DamagedIndex = 0; log.LastIndex == log.BaseIndex {
+		return log
+	}
+	if entries, err := s.shards[shard].log.TryEntries(log.LastIndex, log.LastIndex+1, 0); err == nil {
+		log.LastTerm = entries[0].Term
+	}
+	return log
 }
 
 // importReplica quarantines this store's replica of shard, and installs source's as an incomplete log.
