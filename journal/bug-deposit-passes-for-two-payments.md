@@ -8,8 +8,6 @@
 
 **Fix.** It keeps its hold, which counts only against a balance that covers its amount.
 
-**Cost.** An unchecked payment that the wallet can afford, and that the chain rejects for another reason, such as a blocked payee, holds its amount until it expires, as a checked one does.
-
-**Not covered.** If the deposit follows the second check, or the server's balance lacks it, that check is right for what it can see. The wallet can then pay only one of two signed payments, and the chain takes the first to arrive.
+**Cost.** That fix caused two bugs, and did not cover a deposit after the second check. See [unchecked deliveries](bug-unchecked-delivery-takes-held-funds.md).
 
 **Tests.** `relay.TestDepositIsHeldForAnUnfundedDelivery`, `relay.TestUnfundedDeliveryBlocksNoOtherPayment` and `relay.TestPreflightsNeverPassForMoreThanTheWalletCanPay`.

@@ -13,7 +13,8 @@ import (
 )
 
 // An open delivery in no known block has a hold, which updateHold derives from its record and its latest attempts. That hold
-// ends only through releaseHold, or maxInclusionAge after the payment could last execute. The queue's mutex guards both.
+// ends through releaseHold, or maxInclusionAge after the payment could last execute. An unchecked, blocked delivery has none.
+// The queue's mutex guards both.
 
 const (
 	// noBlock says that no block has executed a payment.
@@ -43,18 +44,22 @@ func (d *delivery) hasFinalRejection() bool {
 		(strings.Contains(d.rejection, usedAuthorizationReason) || strings.Contains(d.rejection, expiredAuthorizationReason))
 }
 
-// updateHold must follow each change of d.Block and of d.rejectionCount. It never ends a hold that a balance may need.
+// updateHold must follow each change of d.Block, d.rejectionCount and d.HasPassedPreflight. It never ends a hold that a balance may need.
 func (d *delivery) updateHold() {
 	if d.Block != noBlock || d.hasFinalRejection() {
 		return
 	}
-	expiresAt, isRejected := d.ExpiresAt, d.rejectionCount >= minRejectionCount
-	hasUnknownBlockhash := isRejected && strings.Contains(d.rejection, unknownBlockhashReason)
-	if hasUnknownBlockhash { // ExpiresAt counts from the payment's arrival, which can be long after its signature.
+	if d.isBlocked && !d.HasPassedPreflight { // The relay has not sent it, so no balance needs its hold.
+		d.setHold(time.Time{}, true)
+		return
+	}
+	expiresAt := d.ExpiresAt
+	if d.rejectionCount >= minRejectionCount && strings.Contains(d.rejection, unknownBlockhashReason) {
+		// ExpiresAt counts from the payment's arrival, which can be long after its signature.
 		signedAt := cmp.Or(d.SentDecidedAt, d.Payment.DecidedAt)
 		expiresAt = slices.MinFunc([]time.Time{expiresAt, signedAt.Add(chainrpc.MaxConfirmationAge)}, time.Time.Compare)
 	}
-	d.setHold(expiresAt.Add(maxInclusionAge), isRejected && !hasUnknownBlockhash && !d.HasPassedPreflight)
+	d.setHold(expiresAt.Add(maxInclusionAge), !d.HasPassedPreflight)
 }
 
 // releaseHold takes a block that is no earlier than any that has executed d, or noBlock.
@@ -63,7 +68,7 @@ func (q *queue) releaseHold(d *delivery, block uint64) {
 		q.inclusions.addInclusion(d.Wallet, block, time.Now())
 	}
 	if d.isAmountHeld() {
-		d.setHold(time.Now(), false)
+		d.setHold(time.Now(), !d.HasPassedPreflight)
 	}
 }
 

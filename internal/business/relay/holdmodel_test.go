@@ -193,7 +193,21 @@ func (m *holdModel) checkInvariant(needsRent bool) {
 	}
 }
 
+// checkCoverage follows each step of the relay, which must send nothing with the funds of a checked payment.
+func (m *holdModel) checkCoverage() {
+	var owed uint64
+	for _, payment := range m.payments {
+		if payment.isChecked && time.Now().Before(payment.expiresAt) && !m.isExecuted(payment) {
+			owed += uint64(payment.request.Payment.Intent.Amount)
+		}
+	}
+	if balance := m.getFunds().amount; owed > balance {
+		m.Fatalf("block %d: the checked payments need %d, and the wallet has %d", len(m.fundsByBlock), owed, balance)
+	}
+}
+
 func (m *holdModel) advanceRelay() {
+	defer m.checkCoverage()
 	for _, payment := range m.payments {
 		if !payment.isDelivered && !payment.deliverAt.After(time.Now()) {
 			must(m.acceptDelivery(payment.request))
@@ -232,7 +246,7 @@ func (m *holdModel) applyRandomEvent() {
 			m.submitPayment(m.payments[index])
 		}
 	case event < 25:
-		m.addPayment(amount, false, false)
+		m.addPayment(amount+api.Amount(m.random.IntN(2))*api.Amount(m.getFunds().amount), false, false)
 	case event < 28 && len(m.payments) > 0: // A client repeats a delivery.
 		if payment := m.payments[m.random.IntN(len(m.payments))]; payment.isDelivered {
 			must(m.acceptDelivery(payment.request))
@@ -267,8 +281,23 @@ func runHoldModel(t *testing.T, chain api.Chain, seed uint64) (passedCount int) 
 	// Without faults, no hold outlasts its payment.
 	m.usdcLag, m.areStatusesLost = 0, false
 	m.isDropping.Store(false)
-	must(m.verifier.Fund(m.wallet.Address, 1))
-	for range (chainrpc.MaxConfirmationAge + maxInclusionAge + time.Minute) / maxBalanceAge {
+	must(m.verifier.Fund(m.wallet.Address, api.Dollar))
+	const drainStepCount = (chainrpc.MaxConfirmationAge + maxInclusionAge + time.Minute) / maxBalanceAge
+	for range drainStepCount {
+		m.advanceRelay()
+		m.endBlocks(int(maxBalanceAge / time.Second))
+	}
+	// A funded payment passes beside an unfunded, unchecked one, from its arrival until after its expiry.
+	m.addPayment(api.Amount(m.getFunds().amount)+1, false, false)
+	for step := range drainStepCount {
+		if m.advanceRelay(); !m.addPayment(1, true, false) {
+			t.Fatalf("a funded preflight fails %s after an unfunded delivery", step*maxBalanceAge)
+		}
+		m.endBlocks(int(maxBalanceAge/time.Second) / 2)
+		m.advanceRelay()
+		m.endBlocks(int(maxBalanceAge/time.Second) / 2)
+	}
+	for range 3 {
 		m.advanceRelay()
 		m.endBlocks(int(maxBalanceAge / time.Second))
 	}

@@ -37,7 +37,8 @@ type deliveryRecord struct {
 	Payment api.Payment `json:"payment"`
 	// SentDecidedAt is the time of the signature according to the first sender.
 	SentDecidedAt time.Time `json:"sent_decided_at,omitzero"`
-	// HasPassedPreflight says that its amount was held when it arrived, so the wallet had the funds for it.
+	// HasPassedPreflight says that the wallet had the funds for it: its amount was held when it arrived, or it has passed
+	// checkFunds and may have reached the chain.
 	HasPassedPreflight bool `json:"has_passed_preflight,omitzero"`
 	// FeePayerSignature is the first signature of a Solana transaction.
 	FeePayerSignature []byte `json:"fee_payer_signature,omitzero"`
@@ -76,6 +77,8 @@ type delivery struct {
 	checkCount, unknownCount    int
 	nextSendAt, nextCheckAt     time.Time
 	isInBatch, isBlockFinalized bool
+	// isBlocked says that the chain has rejected it for a reason that outlasts a deposit.
+	isBlocked bool
 	// These are set while a call for a Solana delivery runs.
 	isSending, isReadingStatus bool
 }
@@ -300,9 +303,11 @@ func getRetryDelay(failureCount int) time.Duration {
 // recordAttempt schedules the next attempt. rejection is nil if the chain accepts the payment.
 func (d *delivery) recordAttempt(rejection error) {
 	if rejection == nil {
-		d.rejectionCount = 0
+		d.rejectionCount, d.HasPassedPreflight = 0, true
 	} else {
 		d.rejection, d.rejectionCount = rejection.Error(), d.rejectionCount+1
+		_, isOwnRejection := errors.AsType[*api.Problem](rejection)
+		d.isBlocked = d.isBlocked || !isOwnRejection && !unblockedReasonPattern.MatchString(d.rejection)
 	}
 	d.updateHold()
 	d.nextSendAt = time.Now().Add(getRetryDelay(d.rejectionCount))
@@ -310,6 +315,7 @@ func (d *delivery) recordAttempt(rejection error) {
 
 func (q *queue) recordInclusion(d *delivery, transactionID string, block uint64) {
 	d.TransactionID, d.Block, d.rejectionCount, d.unknownCount, d.nextCheckAt = transactionID, block, 0, 0, time.Time{}
+	d.HasPassedPreflight = true
 	q.releaseHold(d, block)
 	d.notifyWaiters()
 }
