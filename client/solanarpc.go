@@ -25,7 +25,11 @@ const (
 	maxRPCResponseSize = 64 << 10
 	// A token account starts with its mint and its owner.
 	tokenOwnerStart, tokenOwnerEnd = 32, 64
+	// nodeUnhealthyCode is the JSON-RPC error of a Solana server that is behind its cluster.
+	nodeUnhealthyCode = -32005
 )
+
+var errServerIsBehind = errors.New("the server reports that it is unhealthy")
 
 // ErrPayeeIsNoOwner matches the error of a builder that finds that a Solana payee could not spend what it receives. The
 // call has had nothing signed.
@@ -47,6 +51,7 @@ func callRPC[T any](ctx context.Context, server solanaServer, method string, par
 	var answer struct {
 		Result *T `json:"result"`
 		Error  struct {
+			Code    int    `json:"code"`
 			Message string `json:"message"`
 		} `json:"error"`
 	}
@@ -57,6 +62,8 @@ func callRPC[T any](ctx context.Context, server solanaServer, method string, par
 	switch {
 	case err != nil:
 		return *new(T), fmt.Errorf("call %s at RPCURL: %w", method, err)
+	case answer.Error.Code == nodeUnhealthyCode:
+		return *new(T), fmt.Errorf("call %s at RPCURL: %w: %.200q", method, errServerIsBehind, answer.Error.Message)
 	case answer.Result == nil:
 		return *new(T), fmt.Errorf("call %s at RPCURL: no result, and error %.200q", method, answer.Error.Message)
 	}
@@ -116,13 +123,17 @@ func (s solanaServer) checkPayee(ctx context.Context, network cluster.SolanaNetw
 	return solana.CheckAccountOwner(transfer.Payee, destination, [32]byte(data[tokenOwnerStart:]))
 }
 
-// fetchBlockhash returns an error if the server has another public network, whose blockhash could never execute.
+// fetchBlockhash returns an error if the server has another public network or says that it is behind, because its blockhash
+// may never execute.
 func (s solanaServer) fetchBlockhash(ctx context.Context, network cluster.SolanaNetwork) ([32]byte, error) {
 	genesisHash, err := callRPC[string](ctx, s, "getGenesisHash")
 	if err == nil {
 		err = solana.CheckGenesisHash(network, genesisHash, true)
 	}
 	if err != nil {
+		return [32]byte{}, err
+	}
+	if _, err := callRPC[string](ctx, s, "getHealth"); errors.Is(err, errServerIsBehind) { // Some providers lack the method.
 		return [32]byte{}, err
 	}
 	result, err := callRPC[struct {

@@ -19,12 +19,21 @@ const mainnetGenesisHash = "5eykt4UsFv8P8NJdTREpY1vzqKqZKvdpKuc147dw2N9d"
 
 // startSolanaServer gives the payee's own address payeeAccount, and every other address tokenAccount.
 func startSolanaServer(t *testing.T, genesisHash string, payeeAccount, tokenAccount any) client.SolanaTransfer {
+	const methodNotFoundCode = -32601
+	return startSolanaServerWithHealth(t, genesisHash, payeeAccount, tokenAccount, methodNotFoundCode)
+}
+
+func startSolanaServerWithHealth(t *testing.T, genesisHash string, payeeAccount, tokenAccount any, healthErrorCode int) client.SolanaTransfer {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var call struct {
 			Method string `json:"method"`
 			Params []any  `json:"params"`
 		}
 		must(0, json.UnmarshalRead(request.Body, &call))
+		if call.Method == "getHealth" {
+			must(0, json.MarshalWrite(writer, map[string]any{"error": map[string]any{"code": healthErrorCode}}))
+			return
+		}
 		account := tokenAccount
 		if len(call.Params) > 0 && call.Params[0] == payee.String() {
 			account = payeeAccount
@@ -64,6 +73,7 @@ func TestBuilderRejectsAnUnusableServer(t *testing.T) {
 	for expected, builder := range map[string]client.SolanaTransfer{
 		"another network": startSolanaServer(t, "EtWTRABZaYq6iMfeYKouRu166VU2xqa1wcaWoxPkrZBG", nil, nil),
 		"getAccountInfo":  startSolanaServer(t, mainnetGenesisHash, nil, "no account"),
+		"unhealthy":       startSolanaServerWithHealth(t, mainnetGenesisHash, nil, nil, -32005),
 		"protocol scheme": {RPCURL: "host/secret"},
 	} {
 		_, err := builder.BuildTransaction(t.Context(), api.Address{Chain: api.ChainSolana, Bytes: [32]byte{1}}, "order", newIntent(1))

@@ -8,6 +8,8 @@
 
 **Fix.** Before a call without a payment reports a status of 400 or more, or a failure that is not the cluster's, it reads the purchase's stored payment. The outcome is unknown if that exists and is not refused, or if the read fails. The MCP server's own check is gone.
 
+**Failed attempt.** Every problem of that read counted as "no payment". A model that tested the fix found that the retry of a removed agent still looked unpaid. Only `not_found` counts now.
+
 **Cost.** One read after each such failure. A call that is aborted before it has paid cannot make that read, so its outcome is unknown too.
 
-**Tests.** `x402.TestRetryAtASellerThatIsDownHasAnUnknownOutcome` and `purchase-errors.test.ts`.
+**Tests.** `x402.TestRetryAtASellerThatIsDownHasAnUnknownOutcome`, `x402.TestRetryOfARemovedAgentHasAnUnknownOutcome` and `purchase-errors.test.ts`.

@@ -73,10 +73,10 @@ func (e *exchange) addStoredPayment(ctx context.Context, err error) error {
 	} else {
 		return err
 	}
-	switch stored, readError := e.Wallet.GetPayment(ctx, e.purchase.ID, 0); {
-	case hasType[*api.Problem](readError):
+	switch stored, readError := e.readStoredPayment(ctx); {
 	case readError != nil:
-		return fmt.Errorf("%w: %s, and the read of payment %q failed: %w", client.ErrOutcomeUnknown, detail, e.purchase.ID, readError)
+		return fmt.Errorf("%w, after: %s", readError, detail)
+	case stored == nil:
 	case stored.Status == api.StatusSigned:
 		return &UnusablePaymentError{Payment: stored, Detail: detail}
 	case stored.Status == api.StatusFailed:
@@ -95,14 +95,30 @@ func (e *exchange) loadEarlierPayment(ctx context.Context) error {
 	if e.payment != nil {
 		return nil
 	}
-	switch stored, err := e.Wallet.GetPayment(ctx, e.purchase.ID, 0); {
-	case hasType[*api.Problem](err):
-	case err != nil:
-		return fmt.Errorf("%w: the read of payment %q failed: %w", client.ErrOutcomeUnknown, e.purchase.ID, err)
-	case stored.Status != api.StatusRefused:
+	stored, err := e.readStoredPayment(ctx)
+	if stored != nil && stored.Status != api.StatusRefused {
 		e.payment = stored
 	}
-	return nil
+	return err
+}
+
+// readStoredPayment returns nil if the cluster says that the purchase has no payment. Its error matches [client.ErrOutcomeUnknown].
+func (e *exchange) readStoredPayment(ctx context.Context) (*api.Payment, error) {
+	stored, err := e.Wallet.GetPayment(ctx, e.purchase.ID, 0)
+	if err == nil {
+		return stored, nil
+	}
+	outcome := client.ErrOutcomeUnknown
+	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
+		switch problem.Code {
+		case api.ProblemNotFound:
+			return nil, nil
+		case api.ProblemForbidden:
+			outcome = client.ErrAccessRevoked
+		}
+		err = errors.New(err.Error()) // A problem would say that no call has changed anything.
+	}
+	return nil, fmt.Errorf("%w: the read of payment %q failed: %w", outcome, e.purchase.ID, err)
 }
 
 // describeFailure replaces an error that would deny the payment of this call or of an earlier one.

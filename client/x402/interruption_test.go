@@ -52,3 +52,20 @@ func TestRetryAtASellerThatIsDownHasAnUnknownOutcome(t *testing.T) {
 		})
 	}
 }
+
+func TestRetryOfARemovedAgentHasAnUnknownOutcome(t *testing.T) {
+	m := newMarket(t, api.ChainBase)
+	must(m.buyReport(Purchase{ID: "paid"}))
+	policy := must(m.admin.GetWallet(t.Context(), "acme", "buyer")).Policy
+	policy.Version, policy.Agents = 2, []api.Key{client.GenerateKey().Public()}
+	must(m.admin.PutWalletPolicy(t.Context(), "acme", "buyer", policy))
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) }))
+	defer server.Close()
+	response, _, err := m.buyer.Fetch(must(http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)), Purchase{ID: "paid"})
+	if err == nil {
+		must(0, response.Body.Close())
+	}
+	if !errors.Is(err, client.ErrAccessRevoked) || hasType[*api.Problem](err) {
+		t.Errorf("Fetch = %v, expected ErrAccessRevoked without a problem", err)
+	}
+}

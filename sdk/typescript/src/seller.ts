@@ -33,6 +33,9 @@ export const DEFAULT_MAX_AMOUNT = "1";
 export const MAX_OFFER_COUNT = 100;
 /** The statuses with which sellers reject a payment. After any other, a retry may still succeed. */
 const REJECTION_STATUSES = [400, 402];
+/** Bounds the requests for an offer that no other purchase has. Their random delays double from `REUSE_DELAY_MS`. */
+const MAX_REUSE_COUNT = 8;
+const REUSE_DELAY_MS = 10;
 /**
  * Keeps a purchase's signals reachable for as long as a response's body is. A combined signal and a Request's
  * signal refer to their sources weakly, and an `AbortSignal.timeout` that has been collected never fires.
@@ -119,6 +122,9 @@ export async function runPurchase(
   return runWithSignals(signals, (signal) => completePurchase(protocol, request, first, sendRequest, signal));
 }
 
+/** Another purchase has the offer, which only one payment can answer. The seller is asked for a new one. */
+export class ReusedOfferError extends NoPayableOfferError {}
+
 async function completePurchase(
   protocol: PaymentProtocol,
   request: Request,
@@ -128,6 +134,7 @@ async function completePurchase(
 ): Promise<Response> {
   const effect: PurchaseEffect = { isSigned: false };
   let offer: { target: Target; headers: Record<string, string> } | undefined;
+  let reuseCount = 0;
   while (offer === undefined) {
     try {
       const [response, target] = await sendRequest(first);
@@ -146,6 +153,11 @@ async function completePurchase(
       }
       offer = { target, headers: await protocol.createHeaders({ request, response, signal, effect }) };
     } catch (error) {
+      if (error instanceof ReusedOfferError && ++reuseCount < MAX_REUSE_COUNT) {
+        // The random delay separates the purchases that shared the offer. The next request reports an abort.
+        await sleep(Math.random() * REUSE_DELAY_MS * 2 ** reuseCount, undefined, { signal }).catch(() => undefined);
+        continue;
+      }
       if (!(error instanceof PendingApprovalError)) {
         throw describeFailure(await addStoredPayment(protocol, error, effect, signal), effect);
       }
@@ -190,16 +202,30 @@ async function deliverPayment(
   throw new OutcomeUnknownError(getResponse(), rejection);
 }
 
+/** Returns undefined if the cluster says that the purchase has no payment. Every other failure is an unknown outcome. */
+function readStoredPayment(
+  { wallet, purchase: { purchaseId } }: PaymentProtocol,
+  failure: string,
+  signal: AbortSignal,
+): Promise<Payment | undefined> {
+  const read = wallet.getPayment(purchaseId, { signal }).catch((error: unknown) => {
+    if (!isProblem(error, "not_found")) {
+      throw error;
+    }
+    return undefined;
+  });
+  return withUnknownOutcome(read, `${failure}, and the read of payment "${purchaseId}" failed: `);
+}
+
 /** Sets `effect.payment` to that of an earlier call, which the seller may have settled, unless this call has an effect. */
 async function loadEarlierPayment(
-  { wallet, purchase: { purchaseId } }: PaymentProtocol,
+  protocol: PaymentProtocol,
   failure: string,
   effect: PurchaseEffect,
   signal: AbortSignal,
 ): Promise<void> {
   if (effect.payment === undefined && !effect.isSigned) {
-    const read = ignoreProblem(wallet.getPayment(purchaseId, { signal }));
-    const stored = await withUnknownOutcome(read, `${failure}, and the read of payment "${purchaseId}" failed: `);
+    const stored = await readStoredPayment(protocol, failure, signal);
     effect.payment = stored?.status === "refused" ? undefined : stored;
   }
 }
@@ -218,14 +244,12 @@ async function addStoredPayment(
     }
     return error;
   }
-  const { wallet, purchase } = protocol;
-  const { purchaseId } = purchase;
+  const { purchaseId } = protocol.purchase;
   const detail =
     error instanceof NoPayableOfferError
       ? `no offer is payable now: ${error.reasons.join("; ")}`
       : "the offer's price or payee, or the purchase's description, has changed";
-  const read = ignoreProblem(wallet.getPayment(purchaseId, { signal }));
-  const stored = await withUnknownOutcome(read, `${detail}, and the read of payment "${purchaseId}" failed: `);
+  const stored = await readStoredPayment(protocol, detail, signal);
   if (stored?.status === "signed") {
     return new UnusablePaymentError(stored as SignedPayment, detail);
   } else if (stored?.status === "signing") {

@@ -30,6 +30,7 @@ import { parseAmount, USDC_DECIMALS } from "./amount.js";
 import type { SolanaNetwork, TransferBuilder } from "./builder.js";
 import { BoundedCache } from "./cache.js";
 import { PayeeIsNoOwnerError } from "./payeeerror.js";
+import { fetchCurrentBlockhash } from "./solanahealth.js";
 import { findPayeeObstacle } from "./solanapayee.js";
 import { deriveReference, MEMO_PROGRAM } from "./solanaterms.js";
 import { USDC_MINT_ADDRESSES } from "./usdcaccount.js";
@@ -88,10 +89,7 @@ export function createTransferBuilder({
 }: TransferOptions): TransferBuilder {
   const rpc = rpcUrl === undefined ? undefined : createSolanaRpc(rpcUrl);
   const fetchBlockhash =
-    getBlockhash ??
-    (rpc &&
-      (async () =>
-        (await rpc.getLatestBlockhash().send({ abortSignal: AbortSignal.timeout(RPC_TIMEOUT_MS) })).value.blockhash));
+    getBlockhash ?? (rpc && (() => fetchCurrentBlockhash(rpc, AbortSignal.timeout(RPC_TIMEOUT_MS))));
   if (fetchBlockhash === undefined) {
     throw new TypeError("rpcUrl and getBlockhash are absent, expected at least one");
   }

@@ -9,6 +9,7 @@ import { getSignedAuthorization, type SignedPayment, type WalletPolicy } from "c
 import { fetchMppPurchase } from "cuvane/mpp";
 import { createBaseCharge, createDirectoryStore, type BaseMppPurchase } from "cuvane/mpp/base";
 import { Challenge } from "mppx";
+import { challengeHash } from "mppx/evm";
 import { evm, Mppx } from "mppx/server";
 
 import {
@@ -181,4 +182,60 @@ test("the policy shortens the validity, and a retry after it is told to stop", a
     name: "UnusablePaymentError",
     message: /validBefore.*status 402 and reason/,
   });
+});
+
+/** Makes the seller answer `count` requests with its first challenge. */
+function repeatChallenge(market: Market, count: number): void {
+  let [first, remainingCount] = [undefined as Challenge.Challenge | undefined, count];
+  market.editChallenge = (challenge) => [remainingCount-- > 0 ? (first ??= challenge) : challenge];
+}
+
+test("concurrent purchases with equal challenges get distinct nonces", async (context) => {
+  const market = await createMarket(context);
+  repeatChallenge(market, 3);
+  await Promise.all(["a", "b", "c"].map((purchaseId) => market.buyReport({ purchaseId })));
+  assert.deepEqual([market.nonces.size, await getSignedTotal(market)], [3, "0.750000"]);
+});
+
+test("a challenge that another purchase has answered is never signed, and stops no retry", async (context) => {
+  const market = await createMarket(context);
+  await market.buyReport({ purchaseId: "earlier" });
+  repeatChallenge(market, Infinity);
+  await market.buyReport({ purchaseId: "owner" });
+  await assert.rejects(market.buyReport({ purchaseId: "later" }), { name: "NoPayableOfferError" });
+  assert.equal(await market.buyReport({ purchaseId: "earlier" }), "the report");
+  assert.deepEqual([market.nonces.size, await getSignedTotal(market)], [2, "0.500000"]);
+});
+
+test("stores of one directory give a key to one purchase", async (context) => {
+  const directory = await mkdtemp(join(tmpdir(), "cuvane-claims-"));
+  context.after(() => rm(directory, { recursive: true }));
+  const claimKey = async (id: string): Promise<unknown> => createDirectoryStore(directory).claim?.("key", id);
+  const ids = ["a", "b", "c", "d"];
+  const owners = await Promise.all(ids.map(claimKey));
+  const winners = ids.filter((id, index) => owners[index] === id);
+  assert.deepEqual(winners, [await claimKey("later")]);
+});
+
+test("a purchase honors the claim of another process", async (context) => {
+  const market = await createMarket(context);
+  const claimed: string[] = [];
+  const claim = (key: string, purchaseId: string): string => (claimed.push(key) === 1 ? "other" : purchaseId);
+  await market.buyReport({ challengeStore: Object.assign(new Map<string, string>(), { claim }) });
+  assert.ok(claimed.length > 1 && !claimed[0]?.startsWith(String([...market.nonces][0])));
+  await assertPaidOnce(market);
+});
+
+test("known bug: a store without claim lets a purchase repeat the nonce of another process", async (context) => {
+  const market = await createMarket(context);
+  const challengeStore = new Map<string, string>();
+  market.editChallenge = (challenge) => {
+    if (challengeStore.size === 0) {
+      challengeStore.set(challengeHash(challenge), Challenge.serialize(challenge)); // The other process's write.
+    }
+    return [challenge];
+  };
+  await market.buyReport({ challengeStore });
+  const isRepeated = market.nonces.has(String([...challengeStore.keys()][0]));
+  assert.ok(isRepeated, "the bug is fixed: invert this assertion, and delete its known issue");
 });

@@ -3,11 +3,12 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 
 import { NoPayableOfferError, OutcomeUnknownError } from "cuvane";
+import { createTransferBuilder } from "cuvane/solana";
 import { fetchPurchase, type PurchaseScheme } from "cuvane/x402";
 
-import { decideNextPayment, getSignedTotal } from "./support/cluster.js";
+import { decideNextPayment, getSignedTotal, PAYEES } from "./support/cluster.js";
 import { collectGarbage } from "./support/garbage.js";
-import { buyReport, createBaseMarket } from "./support/market.js";
+import { buyReport, createBaseMarket, createSolanaMarket } from "./support/market.js";
 import { startServer } from "./support/server.js";
 
 const ORDER = { purchaseId: "order-1", maxAmount: "250" };
@@ -46,6 +47,15 @@ for (const [fault, respond] of [
     const result = await unpaid.catch((error: unknown) => error);
     assert.ok(result instanceof Response || result instanceof TypeError, String(result));
   });
+
+  test(`${fault} of the seller is an unknown outcome if the key may no longer read its payment`, async (context) => {
+    const market = await createBaseMarket(context);
+    const { admin, business, policy, wallet } = market;
+    await buyReport(market, ORDER);
+    await admin.putWalletPolicy(business, wallet.id, { ...policy, version: 2, agents: [admin.publicKey] });
+    context.mock.method(globalThis, "fetch", respond);
+    await assert.rejects(fetchPurchase(market.createScheme(ORDER), market.seller.url), { isAccessRevoked: true });
+  });
 }
 
 test("a header that cannot be encoded after signing is an unknown outcome", async (context) => {
@@ -83,4 +93,16 @@ test("the request's signal survives a garbage collection, and ends the read of t
   assert(signal !== undefined, "the signal was collected");
   controllers.get(signal)?.abort();
   await assert.rejects(text, { name: "AbortError" });
+});
+
+test("no blockhash of a server that is behind is signed", async (context) => {
+  const market = await createSolanaMarket(context);
+  assert.ok(market.solana);
+  market.solana.isBehind = true;
+  const intent = { asset: "USDC", payee: PAYEES.solana, amount: "1" } as const;
+  await assert.rejects(market.wallet.pay("own", intent, createTransferBuilder({ rpcUrl: market.rpcUrl })), /unhealthy/);
+  await assert.rejects(buyReport(market, ORDER), /unhealthy/);
+  assert.equal(await getSignedTotal(market), "0.000000");
+  market.solana.isBehind = false;
+  await buyReport(market, ORDER);
 });

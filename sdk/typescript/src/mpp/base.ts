@@ -7,12 +7,13 @@ import {
   findAuthorizationExpiry,
   getSignedAuthorization,
 } from "../authorization.js";
-import { formatValue, UnusablePaymentError } from "../errors.js";
+import { formatValue, ignoreProblem, UnusablePaymentError } from "../errors.js";
 import { checkPurchase } from "../purchase.js";
+import { ReusedOfferError } from "../seller.js";
 import type { SignedPayment } from "../types.js";
 import type { TransactionBuilder, Wallet } from "../wallet.js";
 import { getMethodDetails, getRemainingSeconds, type Charge, type MppPurchase } from "./offer.js";
-import type { ChallengeStore } from "./store.js";
+import { claimNonce, type ChallengeStore } from "./store.js";
 
 export { createDirectoryStore, type ChallengeStore } from "./store.js";
 
@@ -57,8 +58,15 @@ function checkTerms({ baseToken }: Wallet, challenge: Challenge.Challenge): void
 /** The builder stores the challenge before it returns, so no signature exists without it. */
 function createBuilder(challenge: Challenge.Challenge, store: ChallengeStore): TransactionBuilder {
   const [nonce, serialized] = [challengeHash(challenge), Challenge.serialize(challenge)];
-  return async ({ wallet, intent, clusterTime = Date.now(), maxValiditySeconds = Infinity }) => {
+  return async ({ wallet, requestId, intent, clusterTime = Date.now(), maxValiditySeconds = Infinity }) => {
     const seconds = Math.min(getRemainingSeconds(challenge, clusterTime), maxValiditySeconds, DEFAULT_VALIDITY_SECONDS);
+    // A signed purchase keeps its stored bytes, whatever this builder returns.
+    if (
+      !(await claimNonce(store, `${nonce}-${wallet.address}`, requestId)) &&
+      (await ignoreProblem(wallet.getPayment(requestId)))?.status !== "signed"
+    ) {
+      throw new ReusedOfferError([`another purchase has answered the challenge ${formatValue(challenge.id)}`]);
+    }
     await store.set(nonce, serialized);
     return buildAuthorization(wallet, intent, Math.floor(clusterTime / 1000) + seconds, nonce);
   };

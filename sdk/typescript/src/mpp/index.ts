@@ -14,6 +14,7 @@ import {
   DEFAULT_MAX_AMOUNT,
   findPayableOffer,
   MAX_OFFER_COUNT,
+  ReusedOfferError,
   runPurchase,
   type PaymentDemand,
   type PaymentProtocol,
@@ -81,7 +82,7 @@ async function payCheapestOffer(charge: Charge, demand: PaymentDemand): Promise<
     try {
       return [offer, await wallet.startPayment(purchase.purchaseId, offer.intent, offer.build, { signal })];
     } catch (error) {
-      if (!(error instanceof NoPayableOfferError)) {
+      if (!(error instanceof NoPayableOfferError) || error instanceof ReusedOfferError) {
         throw error;
       }
       reasons.push(...error.reasons);

@@ -14,6 +14,7 @@ import { USDC_DECIMALS } from "../amount.js";
 import { formatValue } from "../errors.js";
 import { checkPurchase } from "../purchase.js";
 import { createTransferBuilder, getSignedTransaction, USDC_MINTS, type TransferOptions } from "../solana.js";
+import { fetchCurrentBlockhash } from "../solanahealth.js";
 import { checkOfferPayee, rejectUnsignedPurchase } from "../solanaoffer.js";
 import { findBlockhashExpiry, findMismatch } from "../solanaterms.js";
 import type { TransactionBuilder, Wallet } from "../wallet.js";
@@ -104,7 +105,7 @@ function parseSellerTerms(wallet: Wallet, challenge: Challenge.Challenge): Selle
 function createBuilder(rpc: Rpc<SolanaRpcApi>, terms: SellerTerms, abortSignal: AbortSignal): TransactionBuilder {
   const build = createTransferBuilder({
     ...terms,
-    getBlockhash: async () => (await rpc.getLatestBlockhash().send({ abortSignal })).value.blockhash,
+    getBlockhash: () => fetchCurrentBlockhash(rpc, abortSignal),
     computeUnitLimit: COMPUTE_UNIT_LIMIT,
     computeUnitPrice: 1n,
   });

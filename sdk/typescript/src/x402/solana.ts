@@ -18,6 +18,7 @@ import { formatValue } from "../errors.js";
 import { checkPurchase } from "../purchase.js";
 import type { Terms } from "../seller.js";
 import { getSignedTransaction, USDC_MINTS } from "../solana.js";
+import { checkHealth, type HealthRpc } from "../solanahealth.js";
 import { checkOfferPayee, findOfferObstacle } from "../solanaoffer.js";
 import type { PayeeRpc } from "../solanapayee.js";
 import { decodeMessage, deriveReference, findBlockhashExpiry, findMismatch, MEMO_PROGRAM } from "../solanaterms.js";
@@ -60,7 +61,7 @@ export function createSolanaScheme(wallet: Wallet, purchase: SolanaPurchase): Pu
 
 function parseTerms(
   wallet: Wallet,
-  rpc: PayeeRpc,
+  rpc: PayeeRpc & HealthRpc,
   referenceScheme: ExactSvmScheme,
   requirements: PaymentRequirements,
   x402Version: 1 | 2,
@@ -80,6 +81,7 @@ function parseTerms(
   return {
     build: async (request) => {
       await checkOfferPayee(rpc, request);
+      await checkHealth(rpc);
       // The seller's extra.recentBlockhash is omitted, because it is as old as the offer and may have expired.
       const { payload } = await referenceScheme.createPaymentPayload(2, { ...requirements, extra: { feePayer, memo } });
       const { messageBytes } = getTransactionDecoder().decode(base64.decode(payload.transaction as string));

@@ -68,6 +68,9 @@ export class LocalSolana {
     }
   }
 
+  /** Makes the RPC server answer `getHealth` with an error. */
+  isBehind = false;
+
   /** Maps the RPC methods that read an account to their values. */
   readonly accountMethods: Record<string, (key: string) => unknown> = {
     getAccountInfo: (key) => this.#getAccountInfo(address(key)),
@@ -94,6 +97,11 @@ export class LocalSolana {
     };
     const host = await startServer(context, createServer(), async (request, response) => {
       const { id, method, params } = (await json(request)) as { id: unknown; method: string; params: [string] };
+      if (method === "getHealth" && this.isBehind) {
+        const error = { code: -32005, message: "Node is behind by 750 slots", data: { numSlotsBehind: 750 } };
+        response.end(JSON.stringify({ jsonrpc: "2.0", id, error }));
+        return;
+      }
       const value = methods[method]?.(params[0]);
       // A local validator's genesis hash is that of no public network.
       const bareResults: Record<string, string> = { sendTransaction: "sent", getGenesisHash: "1".repeat(32) };
