@@ -280,3 +280,28 @@ A second reader, who did not write `storage.TestRepairTakesTheLongestUnreplacedL
 - **Its rule is right.** It is computed from the operations alone. The quarantine of an absent shard returns before it lists anything, so it drops no replica. A rebuild with a lost shard replaces only the other shard's copies.
 - **It can fail.** Its 60 seeds detect six of eight mutations: a drop that lists nothing, a damaged replica that is listed, a rebuild that lists nothing, one that lists a lost shard, no import, and no comparison of the logs. The order of the copies and the list of an empty store have tests of their own. It also passed 3,000 seeds.
 - **It omits** backups, renewed store IDs, damage and conflicting terms. `storage.TestRepairOfABackupTakesTheLongestLogThatItHasNotReplaced` has the first two.
+
+# Independent check of the tests that changed after 5d0a6de1
+
+A model that wrote none of these changes read their diffs, and broke the product where it was in doubt.
+
+| Weaker | Repair |
+| --- | --- |
+| `recurring-change.txtar` and the console's tests answer a prompt instead of passing `--yes`. No test then failed if `--yes` never named the count of freezes. | `cli.TestWithdrawalAdoptsNoFreezeFromALateRead` also requires that a timely `--yes` withdraws from a frozen wallet. |
+| `sim.TestEachStepOfABlockTakesOneMessage` counts each follower's messages exactly, but passes if the leader never signs. | `sim.TestIdleLeaderRequestsOnlyTwoShares` fails then. |
+
+| Change | Verdict |
+| --- | --- |
+| `damageSegment` searches with the ID's length prefix (f9bffc1e). | Stricter: it flips the same bit, only of the named request. |
+| `recoverWithoutSigners` restores operator 5's segments (ac85d4a1). | As strict. That operator is meant to keep its data, and the assertions are unchanged. |
+| The stored clusters | As strict. The same fields are cleared for the same releases, and a later one must have them. Only reads have `base_version`. |
+| The e2e fixtures create businesses with `--new`. | As strict: none of them is created again after a loss. |
+| The case with bytes of `ledger.TestLineWithTheBytesOfAHeldSealDoesNotCountAgain` is gone. | Accepted, for a rule that a fix changed. `TestVersion4LogsGiveTheirStates` fails without the earlier rule. |
+| The relay's tests sign real account creations, and `TestConcurrentPaymentsShareTheRent` restarts the relay. | As strict. `TestBalanceOfALaggingBackendPassesNoRentTwice` fails if only a restart derives the rent. |
+| `relay.TestDepositIsHeldForAnUnfundedDelivery` deposits more than the exact amount. | As strict. `TestRunningSumsEqualASumOverAllHolds` detects a wrong boundary. |
+| `relay.TestUsedAuthorizationBlocksNoOtherPayment`, the relay's model, the random recoveries, and the mock chain's reasons | Stricter. The first executes the payment, and the models have more checks and seeds. |
+| `node.TestUncommittedStateOfEntryVersion2MatchesItsLogBehindLogTime` opens a store as `inspect` does. | Accepted: the bug was that of a recovery. A start from such a backup still rebuilds its replica. |
+| The expected failures of the second restart, the missed promotion, the stalled leader, the older backup, the relabeled copy and the fee payer's signature are plain tests. | As strict or stricter, with the same faults. |
+| A cut-off offer after a signature gives `OutcomeUnknownError`. | As exact, for an outcome that a fix changed. |
+
+The new simulations, and three whose fixtures fit only some seeds, each wrote the same log in every run of a seed, also under the race detector.

@@ -2,10 +2,12 @@ package cli_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -106,6 +108,20 @@ func TestWithdrawalAdoptsNoFreezeFromALateRead(t *testing.T) {
 	runWithLateRead(0, withdraw+" first")
 	runCommand(0, "freeze travel")
 	runWithLateRead(6, withdraw+" second")
+
+	// A timely read does adopt the freeze. A busy machine can delay any read, so a command that took that long is repeated.
+	forge.Store(nil)
+	const maxAttemptCount = 20
+	for attempt := 1; ; attempt++ {
+		startTime := time.Now()
+		output, err := exec.CommandContext(t.Context(), binary, strings.Fields(fmt.Sprint(withdraw, " timely-", attempt))...).CombinedOutput()
+		if err == nil {
+			break
+		}
+		if duration := time.Since(startTime); duration < client.FreezeCountTimeout || attempt == maxAttemptCount {
+			t.Fatalf("attempt %d without a delay ended after %v with %v, expected a signed withdrawal: %s", attempt, duration, err, output)
+		}
+	}
 }
 
 // startPendingUnfreeze starts a cluster behind a forging proxy, with a frozen business whose unfreeze has one of two votes.

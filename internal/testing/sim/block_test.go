@@ -84,6 +84,19 @@ func runOnBothChains(t *testing.T, script func(w *world, leader *node, followers
 	}
 }
 
+// The leader's own share needs no message.
+func TestIdleLeaderRequestsOnlyTwoShares(t *testing.T) {
+	runOnBothChains(t, func(w *world, leader *node, _ []*node) {
+		w.runFor(time.Second)
+		requestCount := 0
+		leader.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *peerproto.SignRequest) { requestCount++ })
+		statusCounts := w.signBlock(leader, 1, func(int) history.Request { return history.Request{Payee: w.wallets[0].payees[0], Amount: 1} })
+		if statusCounts[api.StatusSigned] != 1 || requestCount != cluster.Threshold-1 {
+			w.fail("the statuses are %v after %d requests, expected one signature and two requests", statusCounts, requestCount)
+		}
+	})
+}
+
 func TestEachStepOfABlockTakesOneMessage(t *testing.T) {
 	runOnBothChains(t, func(w *world, leader *node, followers []*node) {
 		const count = peerproto.MaxBlockSize + 6
