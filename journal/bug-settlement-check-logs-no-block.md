@@ -10,6 +10,6 @@
 
 **Cost.** An expired Solana payment holds its amount for four minutes after its signature, not two. Its outcome takes five.
 
-**Not covered.** A balance that is read between a block's loss and the relay's notice of it, and a transfer that the relay was not given.
+**Not covered.** A balance that is read between a block's loss and the relay's notice of it, and a transfer that the relay was not given. `relay.TestAmountOfADroppedBlockIsHeldBeforeTheNextStatusRead` expects the first failure.
 
 **Tests.** `relay.TestPreflightsNeverPassForMoreThanTheWalletCanPay` is a seeded model with lagging balances, lost statuses, dropped transactions, other senders, deposits and power losses. It failed for 21 of 40 seeds before the fix, and for none of 300 after it. `relay.TestBalanceOfALaggingBackendPassesNoFundsTwiceAfterASettlementCheck` has the finder's case, and `deliveryhold_test.go` the others.
