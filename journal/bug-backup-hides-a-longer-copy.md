@@ -9,7 +9,7 @@
 - The backup has the copy's store ID, so it counted as the copy's successor. Its log was never compared with the copy's. If it lacked that generation, it got the copy's log without its segments.
 - `data_dir/replaced-copies` said that the copy had been replaced, although the replacement was gone.
 
-**Fix.** A store without an anchor imports from a repaired clone of each copy, as one with another store ID does. The list of the copies that a rebuild has replaced is in the store directory, and so in its backups. `data_dir/replaced-copies` keeps only the dropped replicas, which never return.
+**Fix.** A store without an anchor imports from a repaired clone of each copy, as one with another store ID does. The list of the copies that a rebuild has replaced is in the store directory, and so in its backups. Each copy [lists its own dropped replicas](bug-dropped-replica-displaces-a-backup.md), which never return.
 A seeded model then found that a backup without replicas does not count as restored. It now gets a new store ID and the rebuild marker when it opens.
 
 **Failed attempt.** Reading only the lists of the store and of `set-aside-store-*`. With 3,000 seeds, `storage.TestRepairTakesTheLongestUnreplacedLog` revived replaced copies, because `inspect` had moved their list to `set-aside-empty-*`.

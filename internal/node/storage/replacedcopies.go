@@ -17,7 +17,7 @@ import (
 // Any other quarantined replica may be its shard's last one.
 //
 // The file in a store directory lists what that store has replaced, so a backup lists only what it replaces itself. The file in
-// DataDir outlives a store, and lists the replicas that the node has dropped.
+// a copy also lists those of its own replicas that the node has dropped, and so outlives a store and DataDir.
 const replacedListName = "replaced-copies"
 
 type replacedList []string
@@ -35,10 +35,10 @@ func (r replacedList) hasAnyReplica(copyName string) bool {
 	return slices.ContainsFunc(r, func(line string) bool { return strings.HasPrefix(line, copyName+"/") })
 }
 
-// readReplacedLists joins the lists of DataDir, the store and the quarantined stores.
+// readReplacedLists joins the lists of the store and the quarantined stores.
 func (s *Store) readReplacedLists() (joined replacedList, _ error) {
 	names, err := s.listQuarantinedNames(storeCopyPrefix, emptyStoreSubject)
-	for _, name := range append(names, storeDirectoryName, ".") {
+	for _, name := range append(names, storeDirectoryName) {
 		lines, readErr := s.readReplacedList(filepath.Join(s.options.DataDir, name))
 		joined, err = append(joined, lines...), errors.Join(err, readErr)
 	}
@@ -53,20 +53,24 @@ func (s *Store) readReplacedList(directory string) (replacedList, error) {
 	return strings.Fields(string(data)), err
 }
 
-// markShardsReplaced adds the shards' replicas in each existing copy to the list in directory.
-func (s *Store) markShardsReplaced(directory string, shards ...cluster.Shard) error {
-	return s.extendReplacedList(directory, func(copyName string) (lines []string) {
-		for _, shard := range shards {
-			lines = append(lines, formatReplacedLine(copyName, shard))
-		}
-		return lines
-	})
+// markShardDropped adds shard to the own list of each usable copy. A copy's catalog may lack its latest logs.
+func (s *Store) markShardDropped(shard cluster.Shard) error {
+	copies, err := s.listQuarantinedCopies(storeCopyPrefix, shardCopyPrefix)
+	formatLines := func(copyName string) []string { return []string{formatReplacedLine(copyName, shard)} }
+	for _, copied := range copies {
+		err = errors.Join(err, s.extendReplacedList(copied.directory, []string{filepath.Base(copied.directory)}, formatLines))
+	}
+	return err
 }
 
 // markCopiesReplaced covers all replicas in each existing copy, except those of lostShards.
 func (s *Store) markCopiesReplaced(lostShards []cluster.Shard) error {
+	names, err := s.listQuarantinedNames(storeCopyPrefix, shardCopyPrefix)
+	if err != nil {
+		return err
+	}
 	if len(lostShards) == 0 {
-		return s.extendReplacedList(s.directory, func(copyName string) []string { return []string{copyName} })
+		return s.extendReplacedList(s.directory, names, func(copyName string) []string { return []string{copyName} })
 	}
 	var shards []cluster.Shard
 	for shard := range cluster.Shard(cmp.Or(s.options.ShardCount, defaultShardCount)) {
@@ -74,13 +78,17 @@ func (s *Store) markCopiesReplaced(lostShards []cluster.Shard) error {
 			shards = append(shards, shard)
 		}
 	}
-	return s.markShardsReplaced(s.directory, shards...)
+	return s.extendReplacedList(s.directory, names, func(copyName string) (lines []string) {
+		for _, shard := range shards {
+			lines = append(lines, formatReplacedLine(copyName, shard))
+		}
+		return lines
+	})
 }
 
-func (s *Store) extendReplacedList(directory string, formatLines func(copyName string) []string) error {
-	names, listErr := s.listQuarantinedNames(storeCopyPrefix, shardCopyPrefix)
+func (s *Store) extendReplacedList(directory string, names []string, formatLines func(copyName string) []string) error {
 	lines, err := s.readReplacedList(directory)
-	if err := errors.Join(listErr, err); err != nil {
+	if err != nil {
 		return err
 	}
 	previousCount := len(lines)

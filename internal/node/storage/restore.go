@@ -69,7 +69,8 @@ func (s *Store) listQuarantinedCopies(prefixes ...string) (copies []quarantinedC
 		if catalog, err := wal.ReadCatalog(s.fileSystem, filepath.Join(directory, logDirectoryName)); err != nil {
 			s.options.Logger.Warn(unusableCopyMessage, "directory", directory, "error", err)
 		} else if catalog.ClusterID == (cluster.ID{}) || catalog.ClusterID == s.options.ClusterID {
-			copies = append(copies, quarantinedCopy{directory, catalog, replaced})
+			dropped, readErr := s.readReplacedList(directory)
+			copies, listErr = append(copies, quarantinedCopy{directory, catalog, slices.Concat(replaced, dropped)}), cmp.Or(listErr, readErr)
 		}
 	}
 	return copies, cmp.Or(listErr, err)

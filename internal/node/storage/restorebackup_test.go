@@ -207,3 +207,16 @@ func TestRepairWithoutAStoreCreatesNoneForDroppedReplicas(t *testing.T) {
 		t.Errorf("openStore = %v, expected ErrNoStore", err)
 	}
 }
+
+// The operator keeps only the quarantined copies. The dropped replica has the backup's term, so only its list rules it out.
+func TestRepairRestoresNoDroppedReplicaInAnotherDataDirectory(t *testing.T) {
+	f := newRepairFixture(t)
+	f.appendInTerms(1, 1)
+	f.createBackup()
+	f.appendInTerms(1, 1)
+	mustSucceed(t, f.store.QuarantineShard(0))
+	mustSucceed(t, f.fileSystem.RemoveAll(filepath.Join(testOptions.DataDir, replacedListName)))
+	f.restoreBackup(OpenAndRepair)
+	f.requireLastIndex(2)
+	mustSucceed(t, f.store.Close())
+}

@@ -33,7 +33,7 @@ func (f *repairFixture) finishRebuild() {
 
 // convertToEarlierRelease leaves the files that release c04f5ebe has.
 func (f *repairFixture) convertToEarlierRelease() {
-	for _, directory := range []string{testOptions.DataDir, f.store.directory} {
+	for _, directory := range append(listMatches(f.T, f.fileSystem, testOptions.DataDir, quarantinePrefix), f.store.directory) {
 		mustSucceed(f, f.fileSystem.RemoveAll(filepath.Join(directory, replacedListName)))
 	}
 	if isRebuilding, _ := f.store.IsRebuilding(); isRebuilding {

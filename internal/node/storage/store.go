@@ -184,7 +184,7 @@ func (s *Store) DeleteShard(shard cluster.Shard) error {
 
 // dropShard is deleteShard for a replica whose quarantined copies are obsolete too.
 func (s *Store) dropShard(shard cluster.Shard) error {
-	if err := s.markShardsReplaced(s.options.DataDir, shard); err != nil {
+	if err := s.markShardDropped(shard); err != nil {
 		return err
 	}
 	return s.deleteShard(shard)
