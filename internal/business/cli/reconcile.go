@@ -44,7 +44,8 @@ line has "unlisted_payee": false.`,
 }
 
 func (s *session) reconcileBusiness(paths []string, options reconcileOptions) error {
-	payments, otherCount, err := readLostPayments(s.business, paths)
+	signers := make(signersByPayload)
+	payments, otherCount, err := readLostPayments(s.business, paths, signers)
 	if err != nil {
 		return err
 	}
@@ -67,7 +68,7 @@ func (s *session) reconcileBusiness(paths []string, options reconcileOptions) er
 	if budget.Unreconciled == nil && len(payments) == 0 {
 		return s.printOutcome(nil, current, "Business %s needs no reconciliation.", s.business)
 	}
-	if err := s.checkWalletsExist(payments); err != nil {
+	if err := s.checkWallets(payments, signers); err != nil {
 		return err
 	}
 	list := api.Reconciliation{PolicyVersion: current.Version, Payments: payments, CountsOnlyListed: options.countsOnlyListed}
@@ -123,19 +124,22 @@ func checkTransactionsGiven(payments []api.LostPayment) error {
 	return nil
 }
 
-// checkWalletsExist fails before any part of a list takes effect. The nodes check only one part at a time.
-func (s *session) checkWalletsExist(payments []api.LostPayment) error {
-	exists := make(map[string]bool)
+// checkWallets fails before any part of a list takes effect. The nodes check only one part at a time.
+func (s *session) checkWallets(payments []api.LostPayment, signers signersByPayload) error {
+	exists, walletIDs := make(map[string]bool), make(map[api.Address]string)
 	for wallet, err := range s.client.ListWallets(s.business, "").All(s.ctx) {
 		if err != nil {
 			return err
 		}
-		exists[wallet.ID] = true
+		exists[wallet.ID], walletIDs[wallet.Address] = true, wallet.ID
 	}
 	for _, payment := range payments {
 		if !exists[payment.Wallet] {
 			return fmt.Errorf("business %s has no wallet %q, which the line of request ID %q names: "+
 				"correct the ID, or create the lost wallet again", s.business, payment.Wallet, payment.RequestID)
+		}
+		if err := checkSigners(&payment, signers[payment.PayloadHash], walletIDs); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -41,8 +41,11 @@ type droppedPaymentLine struct {
 	IsWithdrawal bool      `json:"withdrawal,omitzero"`
 }
 
-// readLostPayments returns the payments of business in the files at paths, and the number of lines of other businesses.
-func readLostPayments(business string, paths []string) (payments []api.LostPayment, otherCount int, _ error) {
+// signersByPayload holds, by api.LostPayment.PayloadHash, the addresses that a line's transaction names as its signers.
+type signersByPayload map[api.Hash][]api.Address
+
+// readLostPayments returns the payments of business in the files at paths, and the number of lines of other businesses. It fills signers.
+func readLostPayments(business string, paths []string, signers signersByPayload) (payments []api.LostPayment, otherCount int, _ error) {
 	for _, path := range paths {
 		text, err := policyfile.ReadTextWithLimit(path, maxLostPaymentsFileSize)
 		if err != nil {
@@ -51,7 +54,7 @@ func readLostPayments(business string, paths []string) (payments []api.LostPayme
 		if len(bytes.TrimSpace(text)) == 0 { // A failed export must not read as a list without payments.
 			return nil, 0, fmt.Errorf("%s is empty: leave it out if it stands for no payments", path)
 		}
-		parsed, skippedCount, err := parseLostPayments(business, text)
+		parsed, skippedCount, err := parseLostPayments(business, text, signers)
 		if err != nil {
 			return nil, 0, fmt.Errorf("%s: %w", path, err)
 		}
@@ -61,7 +64,7 @@ func readLostPayments(business string, paths []string) (payments []api.LostPayme
 }
 
 // parseLostPayments reads a sequence of JSON objects, or of arrays of them.
-func parseLostPayments(business string, text []byte) (payments []api.LostPayment, otherCount int, _ error) {
+func parseLostPayments(business string, text []byte, signers signersByPayload) (payments []api.LostPayment, otherCount int, _ error) {
 	for tokens := jsontext.NewDecoder(bytes.NewBuffer(text)); ; {
 		if kind := tokens.PeekKind(); kind == '[' && tokens.StackDepth() == 0 || kind == ']' && tokens.StackDepth() == 1 {
 			if _, err := tokens.ReadToken(); err == nil {
@@ -76,7 +79,7 @@ func parseLostPayments(business string, text []byte) (payments []api.LostPayment
 		} else if err != nil {
 			err = fmt.Errorf("expected a JSON object for each payment: %w", err)
 		} else {
-			payment, err = decodeLostPayment(business, object)
+			payment, err = decodeLostPayment(business, object, signers)
 		}
 		switch {
 		case err != nil:
@@ -90,10 +93,10 @@ func parseLostPayments(business string, text []byte) (payments []api.LostPayment
 }
 
 // decodeLostPayment returns nil for a droppedPaymentLine of another business.
-func decodeLostPayment(business string, object []byte) (*api.LostPayment, error) {
+func decodeLostPayment(business string, object []byte, signers signersByPayload) (*api.LostPayment, error) {
 	var members map[string]jsontext.Value
 	if json.Unmarshal(object, &members) != nil || members["intent"] == nil {
-		return decodeAdminLine(object, members)
+		return decodeAdminLine(object, members, signers)
 	}
 	var line droppedPaymentLine
 	if err := api.Decode(object, &line); err != nil || line.Business != business {
@@ -110,7 +113,7 @@ func decodeLostPayment(business string, object []byte) (*api.LostPayment, error)
 }
 
 // decodeAdminLine reads an api.LostPayment, which may have a transaction in place of its payload_hash.
-func decodeAdminLine(object []byte, members map[string]jsontext.Value) (*api.LostPayment, error) {
+func decodeAdminLine(object []byte, members map[string]jsontext.Value, signers signersByPayload) (*api.LostPayment, error) {
 	payment, encoded := new(api.LostPayment), members["transaction"]
 	if encoded == nil {
 		return payment, api.Decode(object, payment)
@@ -129,7 +132,33 @@ func decodeAdminLine(object []byte, members map[string]jsontext.Value) (*api.Los
 	if err != nil {
 		return nil, fmt.Errorf("transaction: expected the unsigned bytes that the agent sent, in base64: %w", err)
 	}
+	signers[payment.PayloadHash] = listSigners(payment.Payee.Chain, transaction)
 	return payment, checkPayeeAndAmount(payment, transaction)
+}
+
+// listSigners takes a transaction that hashPayload has accepted. An EIP-1559 transaction names no signer.
+func listSigners(chainID api.Chain, transaction []byte) []api.Address {
+	if chainID == api.ChainBase {
+		return evm.ListSigners(transaction)
+	}
+	terms, _ := solana.DecodeTerms(transaction)
+	return terms.Signers
+}
+
+// checkSigners returns an error if the transaction of payment is that of another wallet in walletIDs. A wallet that was created
+// again has a new address, so an unknown signer proves nothing.
+func checkSigners(payment *api.LostPayment, signers []api.Address, walletIDs map[api.Address]string) error {
+	var otherID string
+	for _, signer := range signers {
+		if walletIDs[signer] == payment.Wallet {
+			return nil
+		}
+		otherID = cmp.Or(walletIDs[signer], otherID)
+	}
+	if otherID == "" {
+		return nil
+	}
+	return fmt.Errorf("the line of request ID %q has wallet %q, but its transaction is one of wallet %q", payment.RequestID, payment.Wallet, otherID)
 }
 
 // checkPayeeAndAmount compares a line with its transaction. It exempts the amount 0, which withdrawals and withdrawn lines have.

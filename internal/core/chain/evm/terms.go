@@ -54,3 +54,12 @@ func DecodeAmount(transaction []byte, payee api.Address) (api.Amount, error) {
 	}
 	return api.Amount(amount.Uint64()), nil
 }
+
+// ListSigners returns the sender of an authorization, and nothing for any other bytes.
+func ListSigners(transaction []byte) []api.Address {
+	decoded, err := decodeDocument(transaction)
+	if d, isAuthorization := decoded.(*authorization); isAuthorization && err == nil {
+		return []api.Address{d.from}
+	}
+	return nil
+}
