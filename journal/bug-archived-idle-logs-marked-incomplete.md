@@ -13,3 +13,5 @@
 **Cost and limits.** One state key while the last entry has no stamp. A state of entry version 2 lacks it.
 
 **Tests.** `node.TestStateMatchesALogWhoseStampsAreArchived`. `node.TestArchivedStampsOfEntryVersion2` is expected to fail.
+
+**Later.** c880c1cc removed `TestArchivedStampsOfEntryVersion2`. The [known issues](../README.md#known-issues) list what is open.

@@ -26,3 +26,5 @@ That generator needs three of the five cores and also carries the peer links. Wh
 The window is whole again about a second after the overload.
 
 **Tests.** Those of `node/server/isolation_test.go`. `TestOnsetOfABaseOverloadSparesSolanaOnStarvedCPUs` is expected to fail.
+
+**Later.** d6d1f4d0 removed `TestOnsetOfABaseOverloadSparesSolanaOnStarvedCPUs`. The [known issues](../README.md#known-issues) list what is open.

@@ -13,3 +13,5 @@
 **Cost.** At most one more save of the catalog for each new replica.
 
 **Tests.** `storage.TestShardSurvivesDamageInTheRecordOfItsCreation`. `storage.TestShardThatTheCatalogLacksSurvivesDamageInTheRecordOfItsCreation` is expected to fail.
+
+**Later.** 5d2f7ab3 removed `TestShardThatTheCatalogLacksSurvivesDamageInTheRecordOfItsCreation`. The [known issues](../README.md#known-issues) list what is open.

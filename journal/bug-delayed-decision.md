@@ -15,3 +15,5 @@ takes the one that pays nothing: `ledger.TestDelayedRejectionFromAFastClockUndoe
 **Cost.** Entry version 3. A caller with a wrong clock may need a second call.
 
 **Tests.** `ledger.TestDecisionsOfOneClockTakeEffectInTheirOrder` delivers seeded decisions in a random order, with repetitions.
+
+**Later.** `TestDelayedRejectionFromAFastClockUndoesNoApproval` is now an ordinary test. The [known issues](../README.md#known-issues) list what is open.

@@ -16,3 +16,5 @@ The leader [now tries other signers](bug-stalled-opening-blames-nobody.md) after
 **Cost.** Judging a bad seal takes one more round trip. A cheater avoids the ban by not signing, as it could by sending a wrong mask share.
 
 **Test.** `coordinator.TestDiagnosisBansOnlyWithProof`.
+
+**Later.** ed670892 removed `TestPaymentWithAWrongMaskShareEndsAmongFour`. The [known issues](../README.md#known-issues) list what is open.

@@ -19,3 +19,5 @@ with a copy of operator 1. Operators 2 and 3 receive the same messages in both, 
 **Test.** `sim.TestForkedLogMultipliesCapByAtMostForkCount` is expected to fail on the cap, and requires the bounds of two and three times the cap.
 
 `sim.TestForkedLogSignsARequestIDOnceAndObeysAFreeze` and `sim.TestRestoredBackupsKeepTheBoundOnForks` are expected to fail too.
+
+**Later.** `TestForkedLogMultipliesCapByAtMostForkCount` is now an ordinary test. ed670892 removed `TestForkedLogSignsARequestIDOnceAndObeysAFreeze` and `TestRestoredBackupsKeepTheBoundOnForks`. The [known issues](../README.md#known-issues) list what is open.

@@ -18,3 +18,5 @@ A key for the hash would break programs that send the output of `--json` to the 
 
 **Tests.** `cli.TestScripts/stale-policy`, `policyfile.TestContentShowsTheBaseOfAnEdit`.
 `TestContentShowsTheBaseOfAnEditOfTheSameValue` is expected to fail.
+
+**Later.** 580733ea removed `TestContentShowsTheBaseOfAnEditOfTheSameValue`. The [known issues](../README.md#known-issues) list what is open.

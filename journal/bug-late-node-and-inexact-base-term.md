@@ -14,3 +14,5 @@
 A checkpoint must be past the replica's last index, so a deposed leader with a longer log waits for the shard's next entries. No fix of that was tried.
 
 **Tests.** `replica.TestInexactBaseTermNeitherCommitsNorBlocksAFollower`. `replica.TestReplacedEntriesDoNotDelayARebuild` is expected to fail.
+
+**Later.** `TestReplacedEntriesDoNotDelayARebuild` is now an ordinary test. The [known issues](../README.md#known-issues) list what is open.

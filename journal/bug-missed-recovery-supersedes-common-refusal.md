@@ -15,3 +15,5 @@
 **Tests.** `sim.TestReportedMissedRecoveryKeepsTheLastCommonRefusal`, `sim.TestForkRecoveryThatChangesSidesKeepsTheLastCommonRefusal`,
 `recovery.TestMissedPlanExcludesRefusalsOnlyIfItsOriginIsOnTheLog`, `recovery.TestDroppedLogKeepsItsRefusalBoundOnlyWithTheSameHead`.
 `sim.TestUnreportedMissedRecoveryKeepsTheLastCommonRefusal` is expected to fail.
+
+**Later.** `TestUnreportedMissedRecoveryKeepsTheLastCommonRefusal` is now an ordinary test. The [known issues](../README.md#known-issues) list what is open.

@@ -28,3 +28,5 @@ leaders that rotate on a schedule that followers enforce.
 **Tests.** `sim.TestEveryReplicaCountsALeadersAborts`. `sim.TestLeaderThatIgnoresRequestsIsReplaced` is expected to fail.
 
 `sim.TestLeaderCannotAbortAnAllowedPayment` is expected to fail too.
+
+**Later.** `TestLeaderThatIgnoresRequestsIsReplaced` is now an ordinary test. ed670892 removed `TestLeaderCannotAbortAnAllowedPayment`. The [known issues](../README.md#known-issues) list what is open.

@@ -19,3 +19,5 @@ come back expired too. No fix is possible for those, because a request ID has on
 deadline, which a slow clock misses only once". `client.TestAbandonedBytesFromAFastClockAreNotSignedAfterAPause` is expected to fail.
 
 `client.TestAbandonedBytesWithoutADeadlineAreNotSignedAfterAPause` and `client.TestPaymentThatWasSealedBeforeAPauseHasAFreshBlockhash` are expected to fail too.
+
+**Later.** 7b1053ee removed `TestAbandonedBytesFromAFastClockAreNotSignedAfterAPause`, `TestAbandonedBytesWithoutADeadlineAreNotSignedAfterAPause` and `TestPaymentThatWasSealedBeforeAPauseHasAFreshBlockhash`. The [known issues](../README.md#known-issues) list what is open.

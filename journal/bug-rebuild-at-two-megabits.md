@@ -29,3 +29,5 @@ Polling every 500 ms during a replay gave 73 and 185 s, in one run each. That ch
 **Cost.** A lost probe costs one more round trip. With two operators down, a move in a node's first second waits for its end. Two sources that withhold chunks delay a fetch by 4 minutes instead of 2.
 
 **Tests.** `replica.TestProbesOfASlowFollowerDoNotRepeatTheirEntries`, `sim.TestRebuildWaitsForLateSignersInsteadOfReplayingTheLog`, `checkpoint.TestQueuedChunkIsNotSentAgain`.
+
+**Later.** `TestReportsLeaveMostOfTwoMegabitsToAReplay` is now an ordinary test. The [known issues](../README.md#known-issues) list what is open.

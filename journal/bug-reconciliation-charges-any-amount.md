@@ -14,3 +14,5 @@ admins can raise or remove the business's cap for that day.
 **Test.** `ledger.TestUnknownOutcomeLeavesTheBusinessCapToOtherWallets` is expected to fail.
 
 `ledger.TestSupersededRefusalLeavesTheBusinessCapToOtherWallets` is expected to fail too.
+
+**Later.** feba2200 removed `TestUnknownOutcomeLeavesTheBusinessCapToOtherWallets` and `TestSupersededRefusalLeavesTheBusinessCapToOtherWallets`. The [known issues](../README.md#known-issues) list what is open.

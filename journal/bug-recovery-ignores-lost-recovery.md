@@ -29,3 +29,5 @@ A fork recovery that is begun again from a log without the first attempt always 
 `recovery.TestLossStartsAtTheFirstMissedRecovery`. `sim.TestRecoveryWithoutStoredApprovalsRefusesNoSignedPayment` is expected to fail.
 
 `sim.TestLostSinceWithoutStoredApprovalsPrecedesTheLostPayments` and `sim.TestThreeVotersWithoutStoredApprovalsGetAPlan` are expected to fail too.
+
+**Later.** `TestRecoveryWithoutStoredApprovalsRefusesNoSignedPayment` is now an ordinary test. d550c113 removed `TestLostSinceWithoutStoredApprovalsPrecedesTheLostPayments` and `TestThreeVotersWithoutStoredApprovalsGetAPlan`. The [known issues](../README.md#known-issues) list what is open.

@@ -15,3 +15,5 @@ and the chain can tell a lost ID from a new one.
 **Test.** `sim.TestRecoveryKeepsEveryReturnedSignature` is expected to fail.
 
 `sim.TestRecoveryKeepsTheLatestChangesAndRequestIDs` and, for a damaged log, `storage.TestRepairKeepsTheCommittedEntriesAfterADamagedOne` are expected to fail too.
+
+**Later.** `TestRepairKeepsTheCommittedEntriesAfterADamagedOne` is now an ordinary test. ed670892 removed `TestRecoveryKeepsEveryReturnedSignature`. d550c113 removed `TestRecoveryKeepsTheLatestChangesAndRequestIDs`. The [known issues](../README.md#known-issues) list what is open.

@@ -18,3 +18,5 @@ stops nothing, because a reporter becomes the source by claiming the longest log
 **Tests.** `recovery.TestApproveRejectsReportedTermsAndTimesOutOfRange`. `recovery.TestFalseReportLeavesAShardRecoverable` is expected to fail.
 
 `recovery.TestInventedPlanInAReportSupersedesNoEarlierRefusal` is expected to fail too.
+
+**Later.** feba2200 removed `TestFalseReportLeavesAShardRecoverable` and `TestInventedPlanInAReportSupersedesNoEarlierRefusal`. The [known issues](../README.md#known-issues) list what is open.

@@ -18,3 +18,5 @@ The manual has the admins lower the caps.
 **Test.** `ledger.TestEveryResentPaymentCountsOnTheDayOfTheRecovery` is expected to fail.
 
 `ledger.TestResentPaymentOfAMissingWalletCounts` is expected to fail too.
+
+**Later.** feba2200 removed `TestEveryResentPaymentCountsOnTheDayOfTheRecovery` and `TestResentPaymentOfAMissingWalletCounts`. The [known issues](../README.md#known-issues) list what is open.

@@ -18,3 +18,5 @@ A model that tested this fix found that a valid, shorter chain of another privat
 The file does not show whether its absent issuer is a root or an intermediate. An attempt left rollover certificates out of the
 comparison of lengths. It silenced 8 complete chains and 24 that clients reject, so it was reverted.
 `TestShorterChainAfterARolloverCertificateIsAccepted` is expected to fail for that chain and for a lone leaf.
+
+**Later.** 4d745556 removed `TestLostRolloverCertificateIsReportedWithoutKeyIDs` and `TestShorterChainAfterARolloverCertificateIsAccepted`. The [known issues](../README.md#known-issues) list what is open.

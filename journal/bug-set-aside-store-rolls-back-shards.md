@@ -11,3 +11,5 @@
 **Rejected, by reading.** Refusing to start with an incomplete log, which stops a node that needs no recovery. Merging two stores was not tried.
 
 **Test.** `storage.TestCopyOfAStartingNodeRollsBackNoCompleteLog` is expected to fail.
+
+**Later.** 5d2f7ab3 removed `TestCopyOfAStartingNodeRollsBackNoCompleteLog`. The [known issues](../README.md#known-issues) list what is open.

@@ -15,3 +15,5 @@ is over 2 s old and within 5 minutes of its local expiry. That trusts no node's 
 with a mocked answer that was 60 s ahead, a correct client's approved payment was refused for good with `fee_limit_exceeded`. One node must not cause that, so it was left out.
 
 **Tests.** `client.TestAuthorizationThatExpiresByTheClusterClockIsRebuilt`, and the tests of a slow clock in `offers.test.ts`, one of which is an expected failure.
+
+**Later.** 7b1053ee removed `TestAuthorizationThatExpiresByTheClusterClockIsRebuilt`. The [known issues](../README.md#known-issues) list what is open.

@@ -22,3 +22,5 @@ that stamp until log time moves again: `ledger.TestFrozenVersionHasAnAgeWhileLog
 `ledger.TestFrozenVersionHasAnAgeAfterALaterStepBack` is expected to fail.
 
 **Tests.** `ledger.TestUnfreezeWithAZeroFreezeIDGetsTheAgeOfTheLatestFreeze`, `client/unfreeze_test.go`, and TypeScript's "startedAt covers a freeze that made a version".
+
+**Later.** a86c658b removed `TestFrozenVersionHasAnAgeAfterALaterStepBack`. The [known issues](../README.md#known-issues) list what is open.

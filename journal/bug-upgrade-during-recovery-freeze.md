@@ -17,3 +17,5 @@ the fork's start, so the only sound bound would supersede every refusal of the b
 **Test.** `ledger.TestRecoveryFreezeOfEntryVersion2SignsNoLostPayment`.
 
 `ledger.TestUpgradeCoversTheSealsBeforeTheFreezeOfAnEarlierRecovery` is expected to fail for the seals and `lost_since`.
+
+**Later.** d550c113 removed `TestUpgradeSupersedesTheUncommittedRefusalsOfAnEarlierRecovery` and `TestUpgradeCoversTheSealsBeforeTheFreezeOfAnEarlierRecovery`. The [known issues](../README.md#known-issues) list what is open.
