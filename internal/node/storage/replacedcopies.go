@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
 // replacedListName is a file with a line for each quarantined copy that a recovery does not need, or with that name and a shard.
@@ -35,14 +36,22 @@ func (r replacedList) hasAnyReplica(copyName string) bool {
 	return slices.ContainsFunc(r, func(line string) bool { return strings.HasPrefix(line, copyName+"/") })
 }
 
-// readReplacedLists joins the lists of the store and the quarantined stores.
+// readReplacedLists joins the lists of the store and the quarantined stores. An unusable one replaces nothing.
 func (s *Store) readReplacedLists() (joined replacedList, _ error) {
 	names, err := s.listQuarantinedNames(storeCopyPrefix, emptyStoreSubject)
-	for _, name := range append(names, storeDirectoryName) {
+	for _, name := range append(slices.DeleteFunc(names, s.isUnusableStoreCopy), storeDirectoryName) {
 		lines, readErr := s.readReplacedList(filepath.Join(s.options.DataDir, name))
 		joined, err = append(joined, lines...), errors.Join(err, readErr)
 	}
 	return joined, err
+}
+
+func (s *Store) isUnusableStoreCopy(name string) bool {
+	if !strings.HasPrefix(name, quarantinePrefix+storeCopyPrefix) {
+		return false
+	}
+	_, err := wal.ReadCatalog(s.fileSystem, filepath.Join(s.options.DataDir, name, logDirectoryName))
+	return err != nil || slices.Contains(s.unusableCopyNames, name)
 }
 
 func (s *Store) readReplacedList(directory string) (replacedList, error) {

@@ -220,3 +220,25 @@ func TestRepairRestoresNoDroppedReplicaInAnotherDataDirectory(t *testing.T) {
 	f.requireLastIndex(2)
 	mustSucceed(t, f.store.Close())
 }
+
+// The store that had replaced the copy is quarantined too, and has lost either its catalogs or its log segments.
+func TestRepairIgnoresTheListOfAnUnusableStore(t *testing.T) {
+	for _, pattern := range []string{"catalog", segmentSuffix} {
+		f := newRepairFixture(t)
+		f.appendInTerms(1)
+		f.createBackup()
+		f.appendInTerms(1, 1)
+		mustSucceed(t, f.store.QuarantineDamagedShard(0))
+		f.appendInTerms(1, 1, 1, 1)
+		f.finishRebuild()
+		mustSucceed(t, f.store.Close())
+		for _, path := range listMatches(t, f.fileSystem, testLogDirectory, pattern) {
+			mustSucceed(t, f.fileSystem.Remove(path))
+		}
+		removeMirrors(t, f.fileSystem)
+		mustSucceed(t, f.openStore(OpenOrReplace))
+		f.restoreBackup(OpenAndRepair)
+		f.requireLastIndex(3)
+		mustSucceed(t, f.store.Close())
+	}
+}

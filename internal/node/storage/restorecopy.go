@@ -46,13 +46,20 @@ func (s *Store) importQuarantinedReplicas() error {
 	if err != nil {
 		return err
 	}
-	for _, copied := range copies {
+	// A store precedes the copies that it can have replaced.
+	for index := 0; index < len(copies); index++ {
+		copied := copies[index]
 		if !copied.hasAnyShard(s.mayImportReplica) && len(copied.catalog.Logs) > 0 || copied.isShard() && s.isSuccessorOf(copied) {
 			continue
 		}
 		source, err := s.openRepairedClone(copied)
 		if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, ErrOtherCluster) || errors.Is(err, ErrNoStore) {
 			s.options.Logger.Warn(unusableCopyMessage, "directory", copied.directory, "error", err)
+			s.unusableCopyNames = append(s.unusableCopyNames, filepath.Base(copied.directory))
+			if copies, err = s.listQuarantinedCopies(storeCopyPrefix, shardCopyPrefix); err != nil {
+				return err
+			}
+			index = slices.IndexFunc(copies, func(other quarantinedCopy) bool { return other.directory == copied.directory })
 			continue
 		} else if err != nil {
 			return err

@@ -41,6 +41,8 @@ type Store struct {
 	hasLostRecords bool
 	// repairedClones holds the quarantined copies that OpenAndRepair has opened.
 	repairedClones []*Store
+	// unusableCopyNames holds those that it could not open.
+	unusableCopyNames []string
 	// hadAllReplicas says that OpenAndRepair has found a store whose rebuild had finished.
 	hadAllReplicas bool
 	// markedLostShards is the argument of FinishRebuild's latest markCopiesReplaced since Open, or nil if there was none.
