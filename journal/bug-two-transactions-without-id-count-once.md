@@ -8,8 +8,10 @@
 
 **Fix.** From entry version 5, the ledger stores the payload hashes of lines and dropped seals. Different payloads always add up. A line with neither an ID nor bytes is rejected if it could replace several transactions.
 
+**A missed case,** found by the same model. A seal in the plan and a line with other bytes counted only the larger amount, unless the admins sent the operator's file. They now add up (`ledger.TestLineWithOtherBytesCountsBesideASealOfThePlan`). A further seal can then lower what is left to count, so that difference stops at zero (`ledger.TestSealWithTheBytesOfALineLeavesABoundedUnreconciledAmount`).
+
 **Cost.** About 40 bytes for each stored line and seal. A line with wrong bytes and no ID is withdrawn with the amount `"0"`, because a line with other bytes no longer replaces it.
 
-**Limit.** A line that an earlier release has applied has no stored hash, so the next line without an ID replaces it.
+**Limit.** A line that an earlier release has applied has no stored hash, so the next line without an ID replaces it. A seal that it has applied has none either, and adds to another transaction only with its line.
 
 **Tests.** `ledger.TestLinesWithoutAnIDCountOnceForEachPayload`, `ledger.TestLineWithOtherBytesCountsBesideADroppedSeal`, `ledger.TestLineThatCouldReplaceSeveralTransactionsIsRejected`, and the seeded `ledger.TestRandomLinesCountEachPayloadOnce`.

@@ -66,7 +66,7 @@ func (l *Ledger) settleDoubtfulRequests(b *state.Business) (isDone bool) {
 		r := &lostRequest{business: b, walletID: walletID, requestID: requestID, payee: payee, agent: agent, wallet: l.store.LoadWallet(b, walletID)}
 		r.LostRequest, r.key = l.store.LoadLostRequest(state.WalletKey{BusinessNumber: b.Number, ID: walletID}, requestID)
 		if amount -= min(amount, r.ComputeUncharged().Amount); mode == queueWaiving {
-			r.Open, r.Dropped = r.Open.Min(r.Charged), r.Dropped.Min(r.Charged)
+			r.WaiveUncharged()
 		}
 		l.settleLostRequest(r)
 	}

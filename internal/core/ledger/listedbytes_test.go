@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -153,4 +154,38 @@ func TestLineOfOneSealLeavesAnotherSealCounted(t *testing.T) {
 	f.expect(f.reconcile(second), "ok")
 	f.expect(f.reconcile(newLineWithBytes("first", newTransactionID("fee payer"), 100)), "ok")
 	f.expectBudget(200, 0)
+}
+
+// The admins do not send the operator's file. The line follows the plan's recovery, or precedes it.
+func TestLineWithOtherBytesCountsBesideASealOfThePlan(t *testing.T) {
+	seal, _ := newSealWithBytes("sealed")
+	for _, id := range listIDsWithoutASignature() {
+		for _, test := range []struct {
+			isListedFirst, countsOnlyListed bool
+			expected                        api.Amount
+		}{{false, false, 130}, {true, false, 130}, {false, true, 30}, {true, true, 30}} {
+			f, lines := newFixture(t), []api.LostPayment{newLineWithBytes("other", id, 30)}
+			if test.isListedFirst {
+				f.recoverWithSeals()
+				f.reconcileAndUnfreeze(lines...)
+				lines = nil
+			}
+			f.recoverWithSeals(seal)
+			list := f.newReconciliation()
+			list.Payments, list.CountsOnlyListed = append(list.Payments, lines...), test.countsOnlyListed
+			f.sendListLikeTheCLI(list)
+			f.expectBudget(test.expected, 0)
+		}
+	}
+}
+
+// The second seal shows that the line is no further transaction, which lowers what the reconciliation has left to count.
+func TestSealWithTheBytesOfALineLeavesABoundedUnreconciledAmount(t *testing.T) {
+	f := newFixture(t)
+	first, _ := newSealWithBytes("first")
+	second, _ := newSealWithBytes("second")
+	f.recoverWithSeals()
+	f.reconcileAndUnfreeze(newLineWithBytes("second", nil, 150))
+	f.recoverWithSeals(first, second)
+	expectEqual(t, "the unreconciled amount", f.store.LoadBusiness("acme").Fields.GetUint(record.TagDoubtfulAmount) <= 100, true)
 }

@@ -136,7 +136,7 @@ func (l *Ledger) saveDoubtfulRequest(r *lostRequest, previousAmount uint64) {
 	l.store.SetShared(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, count),
 		append(codec.AppendAddress(codec.AppendBytes(codec.AppendBytes(nil, r.walletID), r.requestID), r.payee), r.agent[:]...))
 	l.setBusinessField(b, record.TagDoubtfulCount, count+1)
-	l.setBusinessField(b, record.TagDoubtfulAmount, total.Add(record.Cost{Amount: r.ComputeUncharged().Amount - previousAmount}).Amount)
+	l.setBusinessField(b, record.TagDoubtfulAmount, total.Add(r.ComputeUncharged().Subtract(record.Cost{Amount: previousAmount})).Amount)
 }
 
 func (l *Ledger) loadDoubtfulRequest(b *state.Business, serial uint64) (walletID, requestID string, payee api.Address, agent api.Key) {

@@ -53,10 +53,20 @@ func (r *LostRequest) IsAmbiguous(line *api.LostPayment) bool {
 	return count > 1
 }
 
+// sumUnsealedPayloads adds the listed transactions that are known to be none of the seals in Dropped.
+func (r *LostRequest) sumUnsealedPayloads() Cost {
+	if len(r.SealIDs) == 0 || len(r.SealPayloadHashes) < len(r.SealIDs) {
+		return Cost{}
+	}
+	return sumDistinctPayloads(slices.DeleteFunc(slices.Clone(r.Listed), func(listed ListedTransaction) bool {
+		return slices.Contains(r.SealPayloadHashes, listed.PayloadHash) || slices.ContainsFunc(r.SealIDs, func(id api.Hash) bool { return listed.HasID(id[:]) })
+	}))
+}
+
 // sumDistinctPayloads adds the largest cost of each known payload.
-func (r *LostRequest) sumDistinctPayloads() (sum Cost) {
+func sumDistinctPayloads(transactions []ListedTransaction) (sum Cost) {
 	largest := make(map[api.Hash]Cost)
-	for _, listed := range r.Listed {
+	for _, listed := range transactions {
 		if listed.PayloadHash != (api.Hash{}) {
 			largest[listed.PayloadHash] = largest[listed.PayloadHash].Max(listed.Cost)
 		}

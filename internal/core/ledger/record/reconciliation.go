@@ -71,7 +71,7 @@ func (c Cost) Max(other Cost) Cost { return Cost{max(c.Amount, other.Amount), ma
 // LostRequest is what recoveries and reconciliations have shown of one request ID's payments in other logs.
 type LostRequest struct {
 	// Open is the cost of the payment that a recovery ended, and Dropped sums those of SealIDs. Both may describe the
-	// same transactions as Listed, so only the largest of the three counts.
+	// same transactions as Listed, so only the largest of the three counts, unless their payloads differ.
 	Open, Dropped Cost
 	// Charged is the part of that which the totals have had.
 	Charged Cost
@@ -161,11 +161,18 @@ func (r *LostRequest) sumListed() Cost {
 			others = others.Add(listed.Cost)
 		}
 	}
-	return signatures.Add(seals.Max(others)).Max(r.sumDistinctPayloads()).Add(r.Overflow).Max(unidentifiedSeal)
+	return signatures.Add(seals.Max(others)).Max(sumDistinctPayloads(r.Listed)).Add(r.Overflow).Max(unidentifiedSeal)
 }
 
 // ComputeCost returns what the request ID counts.
-func (r *LostRequest) ComputeCost() Cost { return r.Open.Max(r.Dropped).Max(r.sumListed()) }
+func (r *LostRequest) ComputeCost() Cost {
+	return r.Open.Max(r.Dropped.Add(r.sumUnsealedPayloads())).Max(r.sumListed())
+}
+
+// WaiveUncharged lowers Open and Dropped to what the totals have had.
+func (r *LostRequest) WaiveUncharged() {
+	r.Open, r.Dropped = r.Open.Min(r.Charged), r.Dropped.Min(r.Charged.Subtract(r.sumUnsealedPayloads()))
+}
 
 // ComputeUncharged returns what the totals lack.
 func (r *LostRequest) ComputeUncharged() Cost { return r.ComputeCost().Subtract(r.Charged) }
