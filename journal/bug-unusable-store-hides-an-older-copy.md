@@ -6,8 +6,8 @@
 
 **Cause.** `readReplacedLists` joined the lists of all quarantined stores.
 
-**Fix.** It omits a store whose catalog cannot be read, or whose clone cannot be repaired.
+**Fix.** It omits a store whose catalog cannot be read, or whose clone cannot be repaired or lacks a state.
 
-**Limit.** A store that opens keeps its list, even if damage has left one of its logs shorter than the copy that it replaced.
+**Limit.** A store with all its states keeps its list, even if damage has left one of its logs shorter than the copy that it replaced.
 
-**Test.** `storage.TestRepairIgnoresTheListOfAnUnusableStore`.
+**Tests.** `storage.TestRepairIgnoresTheListOfAnUnusableStore` and `storage.TestRepairIgnoresTheListOfAStoreWithoutAState`.

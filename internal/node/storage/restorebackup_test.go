@@ -242,3 +242,18 @@ func TestRepairIgnoresTheListOfAnUnusableStore(t *testing.T) {
 		mustSucceed(t, f.store.Close())
 	}
 }
+
+// The quarantined store opens, but its log starts after index 1 and has no state.
+func TestRepairIgnoresTheListOfAStoreWithoutAState(t *testing.T) {
+	f := newRepairFixture(t)
+	f.damageAndRestart(f.writeLogs(20)[19])
+	f.finishRebuild()
+	stateDirectory := locateState(f.store.directory, 0, f.store.shards[0].log.Generation).Directory
+	mustSucceed(t, f.store.Close())
+	mustSucceed(t, f.fileSystem.Remove(findLast(t, f.fileSystem, stateDirectory, "marker.format-version")))
+	mustSucceed(t, errors.Join(f.store.quarantineStore(disk.ErrCorrupt), f.openStore(OpenOrReplace)))
+	f.obtainEntries(1)
+	f.reopenForRecovery()
+	f.requireLastIndex(25)
+	mustSucceed(t, f.store.Close())
+}

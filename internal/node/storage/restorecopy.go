@@ -52,29 +52,44 @@ func (s *Store) importQuarantinedReplicas() error {
 		if !copied.hasAnyShard(s.mayImportReplica) && len(copied.catalog.Logs) > 0 || copied.isShard() && s.isSuccessorOf(copied) {
 			continue
 		}
-		source, err := s.openRepairedClone(copied)
-		if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, ErrOtherCluster) || errors.Is(err, ErrNoStore) {
-			s.options.Logger.Warn(unusableCopyMessage, "directory", copied.directory, "error", err)
-			s.unusableCopyNames = append(s.unusableCopyNames, filepath.Base(copied.directory))
-			if copies, err = s.listQuarantinedCopies(storeCopyPrefix, shardCopyPrefix); err != nil {
-				return err
-			}
-			index = slices.IndexFunc(copies, func(other quarantinedCopy) bool { return other.directory == copied.directory })
-			continue
-		} else if err != nil {
+		isUsable, err := s.importCopy(copied)
+		if err != nil {
 			return err
 		}
-		s.repairedClones = append(s.repairedClones, source)
-		for _, shard := range source.ListShards() {
-			if s.mayImportReplica(copied, shard) && s.lacksEntriesOf(source, shard) {
-				s.options.Logger.Warn(restoredCopyMessage, "shard", shard, "directory", copied.directory)
-				if err := s.importReplica(source, shard); err != nil {
-					return err
-				}
+		if isUsable || copied.isShard() {
+			continue
+		}
+		s.unusableCopyNames = append(s.unusableCopyNames, filepath.Base(copied.directory))
+		if copies, err = s.listQuarantinedCopies(storeCopyPrefix, shardCopyPrefix); err != nil {
+			return err
+		}
+		index = slices.IndexFunc(copies, func(other quarantinedCopy) bool { return other.directory == copied.directory })
+	}
+	return nil
+}
+
+// importCopy imports the replicas that this store needs. isUsable is false if copied does not open, or one of those has no state.
+func (s *Store) importCopy(copied quarantinedCopy) (isUsable bool, _ error) {
+	source, err := s.openRepairedClone(copied)
+	if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, ErrOtherCluster) || errors.Is(err, ErrNoStore) {
+		s.options.Logger.Warn(unusableCopyMessage, "directory", copied.directory, "error", err)
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	s.repairedClones, isUsable = append(s.repairedClones, source), true
+	for _, shard := range source.ListShards() {
+		if !s.mayImportReplica(copied, shard) {
+			continue
+		}
+		if isUsable = isUsable && source.shards[shard].state.GetDamage() == nil; s.lacksEntriesOf(source, shard) {
+			s.options.Logger.Warn(restoredCopyMessage, "shard", shard, "directory", copied.directory)
+			if err := s.importReplica(source, shard); err != nil {
+				return false, err
 			}
 		}
 	}
-	return nil
+	return isUsable, nil
 }
 
 // mayImportReplica adds to mayNeedReplica the counterpart of needsEarlierBase. Such a replica stays a voter without a state, so

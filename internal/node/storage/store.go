@@ -41,7 +41,7 @@ type Store struct {
 	hasLostRecords bool
 	// repairedClones holds the quarantined copies that OpenAndRepair has opened.
 	repairedClones []*Store
-	// unusableCopyNames holds those that it could not open.
+	// unusableCopyNames holds the quarantined stores that it could not open, or that lack a state.
 	unusableCopyNames []string
 	// hadAllReplicas says that OpenAndRepair has found a store whose rebuild had finished.
 	hadAllReplicas bool
