@@ -69,6 +69,21 @@ func TestBuilderPaysOnlyAnAccountThatThePayeeOwns(t *testing.T) {
 	}
 }
 
+func TestRetryReturnsTheSignedPaymentDespiteAnUnhealthyServer(t *testing.T) {
+	f := newFixture(t)
+	unhealthy := startSolanaServerWithHealth(t, mainnetGenesisHash, nil, nil, -32005)
+	if _, err := f.wallet.Pay(t.Context(), "order", newIntent(1), unhealthy); err == nil || !strings.Contains(err.Error(), "unhealthy") {
+		t.Fatalf("Pay = %v, expected an error with \"unhealthy\"", err)
+	}
+	signed := must(f.wallet.Pay(t.Context(), "order", newIntent(1), startSolanaServer(t, mainnetGenesisHash, nil, nil)))
+	if retried, err := f.wallet.Pay(t.Context(), "order", newIntent(1), unhealthy); err != nil || !bytes.Equal(retried.Signature, signed.Signature) {
+		t.Errorf("the retry returns %+v and %v, expected the signed payment", retried, err)
+	}
+	if _, err := f.wallet.Pay(t.Context(), "order", newIntent(2), unhealthy); err == nil {
+		t.Error("a retry with another amount succeeds, expected an error")
+	}
+}
+
 func TestBuilderRejectsAnUnusableServer(t *testing.T) {
 	for expected, builder := range map[string]client.SolanaTransfer{
 		"another network": startSolanaServer(t, "EtWTRABZaYq6iMfeYKouRu166VU2xqa1wcaWoxPkrZBG", nil, nil),

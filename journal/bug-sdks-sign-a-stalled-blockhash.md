@@ -8,6 +8,8 @@
 
 **Fix.** Every builder that reads a blockhash from a server, also for x402 and MPP, fails first if that answers `getHealth` with error -32005. Any other answer passes, because some providers lack the method.
 
+**Regression.** A model that tested this fix found that the retry of a signed payment failed with that error. Both SDKs now read the stored payment first, as they do if the payee has lost its account.
+
 **Cost.** One more RPC call for each build.
 
-**Tests.** `client.TestBuilderRejectsAnUnusableServer` and `purchase-errors.test.ts`.
+**Tests.** `client.TestBuilderRejectsAnUnusableServer`, `client.TestRetryReturnsTheSignedPaymentDespiteAnUnhealthyServer` and `purchase-errors.test.ts`.

@@ -9,6 +9,8 @@ import {
   type Rpc,
 } from "@solana/kit";
 
+import { UnhealthyServerError } from "./healtherror.js";
+
 export type HealthRpc = Rpc<GetHealthApi>;
 
 /** Throws if the server says that it is behind. Every other failure passes, because some providers lack `getHealth`. */
@@ -17,7 +19,7 @@ export async function checkHealth(rpc: HealthRpc, abortSignal?: AbortSignal): Pr
     await rpc.getHealth().send({ abortSignal });
   } catch (error) {
     if (isSolanaError(error, SOLANA_ERROR__JSON_RPC__SERVER_ERROR_NODE_UNHEALTHY)) {
-      throw new Error("the RPC server reports that it is unhealthy, so its blockhash may have expired", {
+      throw new UnhealthyServerError("the RPC server reports that it is unhealthy, so its blockhash may have expired", {
         cause: error,
       });
     }

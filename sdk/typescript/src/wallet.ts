@@ -24,6 +24,7 @@ import {
   withUnknownOutcome,
   wrapErrorAfterEffect,
 } from "./errors.js";
+import { UnhealthyServerError } from "./healtherror.js";
 import { PayeeIsNoOwnerError } from "./payeeerror.js";
 import type { Relay } from "./relay.js";
 import { PaymentSender, type SenderClient, type SettledPayment } from "./send.js";
@@ -262,7 +263,7 @@ export class Wallet {
       try {
         return await build(buildRequest);
       } catch (error) {
-        if (!(error instanceof PayeeIsNoOwnerError)) {
+        if (!(error instanceof PayeeIsNoOwnerError || error instanceof UnhealthyServerError)) {
           throw error;
         }
         return this.#sender.findStoredTransaction(request.requestId, error, options?.signal);

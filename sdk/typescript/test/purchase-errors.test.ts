@@ -106,3 +106,17 @@ test("no blockhash of a server that is behind is signed", async (context) => {
   market.solana.isBehind = false;
   await buyReport(market, ORDER);
 });
+
+test("the retry of a signed payment returns it although the server is behind", async (context) => {
+  const market = await createSolanaMarket(context);
+  assert.ok(market.solana);
+  const intent = { asset: "USDC", payee: PAYEES.solana, amount: "1" } as const;
+  const builder = createTransferBuilder({ rpcUrl: market.rpcUrl });
+  const signed = await market.wallet.pay("own", intent, builder);
+  await buyReport(market, ORDER);
+  market.solana.isBehind = true;
+  assert.equal((await market.wallet.pay("own", intent, builder)).signature, signed.signature);
+  await assert.rejects(market.wallet.pay("own", { ...intent, amount: "2" }, builder));
+  await buyReport(market, ORDER);
+  assert.equal(await getSignedTotal(market), "1.012345");
+});
