@@ -6,8 +6,8 @@
 
 **Cause.** The relay released the first payment's hold so that it blocked no smaller one, and went on sending it.
 
-**Fix.** It keeps its hold, which counts only against a balance that covers its amount.
+**Fix.** While the chain rejects it for a lack of funds, it keeps its hold, which counts only against a balance that covers its amount.
 
-**Cost.** That fix caused two bugs, and did not cover a deposit after the second check. See [unchecked deliveries](bug-unchecked-delivery-takes-held-funds.md).
+**Cost.** Its first version caused two bugs, and it does not cover a deposit after the second check. See [unchecked deliveries](bug-unchecked-delivery-takes-held-funds.md).
 
 **Tests.** `relay.TestDepositIsHeldForAnUnfundedDelivery`, `relay.TestUnfundedDeliveryBlocksNoOtherPayment` and `relay.TestPreflightsNeverPassForMoreThanTheWalletCanPay`.

@@ -10,6 +10,6 @@
 
 **Failed attempt.** Every delivery stayed held. A model that tested this found that an unfunded one, or one that another sender had executed, then blocked its wallet for 10 minutes. A model that reviewed the next version found that the retry of an expired Solana payment blocked its wallet until the relay's own estimate of the expiry, and that a restart forgot the preflight.
 
-**Cost.** A payment whose funds were withdrawn after its preflight holds its amount until it expires. One that arrives without a hold counts, until it is sent, [only against a balance that covers it](bug-deposit-passes-for-two-payments.md).
+**Cost.** A payment whose funds were withdrawn after its preflight holds its amount until it expires. One that arrives without a hold counts, after three rejections for a lack of funds, [only against a balance that covers it](bug-deposit-passes-for-two-payments.md).
 
 **Tests.** `relay.TestAmountIsHeldWhileItsPaymentIsSent`, and the others in its file.

@@ -97,8 +97,7 @@ func (b *baseBroadcaster) restoreBatch(record batchRecord) {
 		if !d.isInBatch && d.TransactionID == "" {
 			b.setReservedFee(d, max(d.ReservedFee, b.settings.MaxFee))
 			b.setGasClaim(d, d.ReservedFee)
-			d.isInBatch, d.HasPassedPreflight, restored.deliveries = true, true, append(restored.deliveries, d)
-			d.updateHold()
+			d.isInBatch, restored.deliveries = true, append(restored.deliveries, d)
 		}
 	})
 	b.batches[record.Nonce] = restored
@@ -229,15 +228,6 @@ func (b *baseBroadcaster) fetchMarketFees(ctx context.Context) (_ gasFees, maxFe
 
 // selectExecutable returns the deliveries that succeed in a simulation and have a reserved fee, within the budget and the gas balance.
 func (b *baseBroadcaster) selectExecutable(ctx context.Context, deliveries []*delivery) (executable []*delivery, _ error) {
-	var checked, unchecked []*delivery // An unchecked delivery must not take a checked one's funds in the simulation.
-	b.updateDeliveries(deliveries, nil, func(_ int, d *delivery) {
-		if d.HasPassedPreflight {
-			checked = append(checked, d)
-		} else {
-			unchecked = append(unchecked, d)
-		}
-	})
-	deliveries = append(checked, unchecked...)
 	data, err := encodeBatch(b.manifest.Base.Token, deliveries)
 	if err != nil {
 		return nil, err
@@ -254,11 +244,7 @@ func (b *baseBroadcaster) selectExecutable(ctx context.Context, deliveries []*de
 	if err != nil {
 		return nil, err
 	}
-	reads := b.fetchFunds(ctx, deliveries, func(i int) bool { return failures[i] == nil })
 	b.updateDeliveries(deliveries, nil, func(i int, d *delivery) {
-		if reads[i] != nil {
-			failures[i] = b.checkFunds(d, reads[i])
-		}
 		if failures[i] == nil && d.ReservedFee < b.settings.MaxFee {
 			failures[i] = b.checkBudget(d.account, b.settings.MaxFee-d.ReservedFee, 0)
 		}

@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -13,8 +14,8 @@ import (
 )
 
 // An open delivery in no known block has a hold, which updateHold derives from its record and its latest attempts. That hold
-// ends through releaseHold, or maxInclusionAge after the payment could last execute. An unchecked, blocked delivery has none.
-// The queue's mutex guards both.
+// ends through releaseHold, or maxInclusionAge after the payment could last execute. The hold of an unchecked delivery, which
+// lacks HasPassedPreflight, also ends with rejections that no deposit can end. The queue's mutex guards both.
 
 const (
 	// noBlock says that no block has executed a payment.
@@ -24,7 +25,12 @@ const (
 	expiredAuthorizationReason = "authorization is expired"
 	// unknownBlockhashReason is a part of a Solana server's reason if a blockhash has expired, or is too new for it.
 	unknownBlockhashReason = "Blockhash not found"
+	// processedReason is a part of a Solana server's reason if a block already has the transaction.
+	processedReason = "already been processed"
 )
+
+// insufficientFundsPattern matches the reasons that name a balance, and error 0x1 of Solana's token and system programs.
+var insufficientFundsPattern = regexp.MustCompile(`balance|custom program error: 0x1\b`)
 
 func (d *delivery) getHoldKey() holdKey { return holdKey{d.Wallet, d.Payment.RequestID} }
 
@@ -44,22 +50,27 @@ func (d *delivery) hasFinalRejection() bool {
 		(strings.Contains(d.rejection, usedAuthorizationReason) || strings.Contains(d.rejection, expiredAuthorizationReason))
 }
 
-// updateHold must follow each change of d.Block, d.rejectionCount and d.HasPassedPreflight. It never ends a hold that a balance may need.
+// updateHold must follow each change of d.Block and of d.rejectionCount.
 func (d *delivery) updateHold() {
 	if d.Block != noBlock || d.hasFinalRejection() {
 		return
 	}
-	if d.isBlocked && !d.HasPassedPreflight { // The relay has not sent it, so no balance needs its hold.
-		d.setHold(time.Time{}, true)
-		return
-	}
-	expiresAt := d.ExpiresAt
-	if d.rejectionCount >= minRejectionCount && strings.Contains(d.rejection, unknownBlockhashReason) {
-		// ExpiresAt counts from the payment's arrival, which can be long after its signature.
+	expiresAt, isRejected := d.ExpiresAt, d.rejectionCount >= minRejectionCount
+	hasUnknownBlockhash := isRejected && strings.Contains(d.rejection, unknownBlockhashReason)
+	if hasUnknownBlockhash { // ExpiresAt counts from the payment's arrival, which can be long after its signature.
 		signedAt := cmp.Or(d.SentDecidedAt, d.Payment.DecidedAt)
 		expiresAt = slices.MinFunc([]time.Time{expiresAt, signedAt.Add(chainrpc.MaxConfirmationAge)}, time.Time.Compare)
 	}
-	d.setHold(expiresAt.Add(maxInclusionAge), !d.HasPassedPreflight)
+	switch releaseTime := expiresAt.Add(maxInclusionAge); {
+	case d.HasPassedPreflight || !isRejected:
+		d.setHold(releaseTime, false)
+	case hasUnknownBlockhash && d.definiteRejection == "": // Until expiresAt, the blockhash may be too new for the server.
+		d.setHold(releaseTime, time.Now().After(expiresAt))
+	case insufficientFundsPattern.MatchString(d.rejection) || strings.Contains(d.definiteRejection, processedReason):
+		d.setHold(releaseTime, true)
+	default:
+		d.endHold()
+	}
 }
 
 // releaseHold takes a block that is no earlier than any that has executed d, or noBlock.
@@ -67,8 +78,14 @@ func (q *queue) releaseHold(d *delivery, block uint64) {
 	if block != noBlock {
 		q.inclusions.addInclusion(d.Wallet, block, time.Now())
 	}
+	d.endHold()
+}
+
+// endHold leaves the hold to count against the balances that were read before now, and in full if a block has executed d.
+func (d *delivery) endHold() {
 	if d.isAmountHeld() {
-		d.setHold(time.Now(), !d.HasPassedPreflight)
+		isProcessed := strings.Contains(d.definiteRejection, processedReason)
+		d.setHold(time.Now(), d.account.holds.getHold(d.getHoldKey()).mayBeUnfunded && !isProcessed)
 	}
 }
 

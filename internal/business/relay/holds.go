@@ -24,7 +24,7 @@ type hold struct {
 	releaseTime       time.Time
 	// feeReleaseTime is the releaseTime of the latest renewal by a call that still waited for its payment.
 	feeReleaseTime time.Time
-	// mayBeUnfunded says that the payment is unchecked, and so waits for checkFunds. It then counts only against
+	// mayBeUnfunded says that the chain rejects the payment, and that it has passed no preflight. It then counts only against
 	// a balance that covers amount, so that it blocks no smaller payment.
 	mayBeUnfunded bool
 	// isStored says that the store has a holdRecord for it.

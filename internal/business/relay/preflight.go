@@ -35,7 +35,8 @@ func (q *queue) runPreflight(ctx context.Context, request *api.PreflightRequest)
 
 func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightRequest) (result api.PreflightResult, _ error) {
 	wallet, amount := request.Wallet.Address, uint64(request.Intent.Amount)
-	read, readAt, err := q.fetchCachedBalance(ctx, wallet, amount)
+	read, readAt, err := q.usdcBalances.getValue(wallet, func(read blockBalance) bool { return read.units >= amount },
+		func() (blockBalance, error) { return q.broadcaster.fetchUSDCBalance(ctx, wallet) })
 	if err != nil {
 		return result, err
 	}
@@ -80,7 +81,8 @@ func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightReq
 		return result, nil
 	case err != nil:
 		return result, err
-	case heldAmount > balance-amount || rent > 0 && heldRent > coinBalance-rent || q.isReadOutdated(oldestBlock, readAt):
+	case heldAmount > balance-amount || rent > 0 && heldRent > coinBalance-rent || time.Since(readAt) > maxBalanceAge,
+		q.finalBlockAtStart.isRecentAndAfter(oldestBlock):
 		return result, api.NewProblem(api.ProblemOverloaded, "payments in progress may need the balance of wallet %s", wallet)
 	}
 	// A part of the queue stays free for the payments that have passed this check.
@@ -91,17 +93,6 @@ func (q *queue) checkAndHoldFunds(ctx context.Context, request *api.PreflightReq
 		q.store.applyChanges(changeSet{q.formatHoldKey(key): record})
 	}
 	return result, err
-}
-
-// fetchCachedBalance returns wallet's USDC, and the start time of its read. The result is fresh if it is below amount.
-func (q *queue) fetchCachedBalance(ctx context.Context, wallet api.Address, amount uint64) (blockBalance, time.Time, error) {
-	return q.usdcBalances.getValue(wallet, func(read blockBalance) bool { return read.units >= amount },
-		func() (blockBalance, error) { return q.broadcaster.fetchUSDCBalance(ctx, wallet) })
-}
-
-// isReadOutdated reports whether a balance from block and readAt may omit a payment whose hold is deleted.
-func (q *queue) isReadOutdated(block uint64, readAt time.Time) bool {
-	return time.Since(readAt) > maxBalanceAge || q.finalBlockAtStart.isRecentAndAfter(block)
 }
 
 func saturateUnits(units api.Units) uint64 {

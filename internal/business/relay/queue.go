@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,8 +38,7 @@ type deliveryRecord struct {
 	Payment api.Payment `json:"payment"`
 	// SentDecidedAt is the time of the signature according to the first sender.
 	SentDecidedAt time.Time `json:"sent_decided_at,omitzero"`
-	// HasPassedPreflight says that the wallet had the funds for it: its amount was held when it arrived, or it has passed
-	// checkFunds and may have reached the chain.
+	// HasPassedPreflight says that its amount was held when it arrived, so the wallet had the funds for it.
 	HasPassedPreflight bool `json:"has_passed_preflight,omitzero"`
 	// FeePayerSignature is the first signature of a Solana transaction.
 	FeePayerSignature []byte `json:"fee_payer_signature,omitzero"`
@@ -77,8 +77,8 @@ type delivery struct {
 	checkCount, unknownCount    int
 	nextSendAt, nextCheckAt     time.Time
 	isInBatch, isBlockFinalized bool
-	// isBlocked says that the chain has rejected it for a reason that outlasts a deposit.
-	isBlocked bool
+	// definiteRejection is the latest rejection, from the minRejectionCount-th in a row on, that is not for an unknown blockhash.
+	definiteRejection string
 	// These are set while a call for a Solana delivery runs.
 	isSending, isReadingStatus bool
 }
@@ -303,11 +303,14 @@ func getRetryDelay(failureCount int) time.Duration {
 // recordAttempt schedules the next attempt. rejection is nil if the chain accepts the payment.
 func (d *delivery) recordAttempt(rejection error) {
 	if rejection == nil {
-		d.rejectionCount, d.HasPassedPreflight = 0, true
+		d.rejectionCount = 0
 	} else {
 		d.rejection, d.rejectionCount = rejection.Error(), d.rejectionCount+1
-		_, isOwnRejection := errors.AsType[*api.Problem](rejection)
-		d.isBlocked = d.isBlocked || !isOwnRejection && !unblockedReasonPattern.MatchString(d.rejection)
+	}
+	if d.rejectionCount < minRejectionCount {
+		d.definiteRejection = ""
+	} else if !strings.Contains(d.rejection, unknownBlockhashReason) {
+		d.definiteRejection = d.rejection
 	}
 	d.updateHold()
 	d.nextSendAt = time.Now().Add(getRetryDelay(d.rejectionCount))
@@ -315,7 +318,6 @@ func (d *delivery) recordAttempt(rejection error) {
 
 func (q *queue) recordInclusion(d *delivery, transactionID string, block uint64) {
 	d.TransactionID, d.Block, d.rejectionCount, d.unknownCount, d.nextCheckAt = transactionID, block, 0, 0, time.Time{}
-	d.HasPassedPreflight = true
 	q.releaseHold(d, block)
 	d.notifyWaiters()
 }

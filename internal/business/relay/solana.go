@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -123,44 +122,17 @@ func (b *solanaBroadcaster) claimFee(ctx context.Context, d *delivery) (isClaime
 	return isClaimed, nil
 }
 
-// claimFunds reports whether d is open and may be sent. If isNewClaim, it was unchecked, and its full hold survives a crash.
-func (b *solanaBroadcaster) claimFunds(ctx context.Context, d *delivery) (isClaimed, isNewClaim bool, _ error) {
-	read := b.fetchFunds(ctx, []*delivery{d}, func(int) bool { return true })[0]
-	if read == nil {
-		return true, false, nil
-	}
-	b.updateDeliveries([]*delivery{d}, nil, func(int, *delivery) {
-		rejection := b.checkFunds(d, read)
-		if isClaimed = rejection == nil; isClaimed {
-			b.setChecked(d, true)
-		} else {
-			d.recordAttempt(rejection)
-		}
-	})
-	if !isClaimed {
-		return false, false, nil
-	}
-	return true, true, b.store.syncChanges()
-}
-
 // sendTransaction lets the server simulate the transaction, because one that fails in a block costs its fee.
 func (b *solanaBroadcaster) sendTransaction(ctx context.Context, d *delivery) error {
 	if isClaimed, err := b.claimFee(ctx, d); !isClaimed {
 		return err
 	}
-	isClaimed, isNewClaim, err := b.claimFunds(ctx, d)
-	if !isClaimed || err != nil {
-		return err
-	}
 	signatures := slices.CompactFunc([][]byte{d.FeePayerSignature, d.Payment.Signature}, slices.Equal)
-	err = b.rpc.SendSolanaTransaction(ctx, d.Payment.Transaction, signatures...)
+	err := b.rpc.SendSolanaTransaction(ctx, d.Payment.Transaction, signatures...)
 	fault := selectServerFault(err)
 	b.reportOutage(fault)
 	b.updateDeliveries([]*delivery{d}, nil, func(int, *delivery) {
 		if fault == nil {
-			if isNewClaim && err != nil && !strings.Contains(err.Error(), processedReason) {
-				b.setChecked(d, false)
-			}
 			d.recordAttempt(err)
 		} else if errors.Is(err, chainrpc.ErrNoResult) { // The error is no verdict, so it neither ends the hold nor raises the delay.
 			d.nextSendAt = time.Now().Add(minRetryDelay)
