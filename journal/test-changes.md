@@ -302,6 +302,7 @@ A model that wrote none of these changes read their diffs, and broke the product
 | `relay.TestUsedAuthorizationBlocksNoOtherPayment`, the relay's model, the random recoveries, and the mock chain's reasons | Stricter. The first executes the payment, and the models have more checks and seeds. |
 | `node.TestUncommittedStateOfEntryVersion2MatchesItsLogBehindLogTime` opens a store as `inspect` does. | Accepted: the bug was that of a recovery. A start from such a backup still rebuilds its replica. |
 | The expected failures of the second restart, the missed promotion, the stalled leader, the older backup, the relabeled copy and the fee payer's signature are plain tests. | As strict or stricter, with the same faults. |
+| The relay's model loses its check of each send, exempts one case, and waits for three rejections. `TestUncheckedDeliveryLeavesTheFundsOfACheckedPayment` is an expected failure. | Weaker, and accepted by reading: they follow a fix that [was undone](bug-unchecked-delivery-takes-held-funds.md), whose bug is a known issue again. |
 | A cut-off offer after a signature gives `OutcomeUnknownError`. | As exact, for an outcome that a fix changed. |
 
 The new simulations, and three whose fixtures fit only some seeds, each wrote the same log in every run of a seed, also under the race detector.
