@@ -29,7 +29,18 @@ The write's new time shifted every simulation, and these tests then failed:
 | The original catches up beside only the leader and a replaced voter, whose echo still counted. | `markAnnounced` counts only the voters of the membership at the catch-up. |
 | A rebuilt replica counts an image's report toward its majority, and so misses the original's number. | The report of an unproven replica that still awaits reports has `flagMayBeImage`, and does not count there. |
 
-**Cost.** An image that is taken between a start and its catch-up shares that start's incarnation. An unproven image raises it, but one for which its operator vouches does not.
+**The invariant.** A disk leaves an incarnation only after voters that must include a reporter of any image have echoed it, or while it stores that it is superseded.
+The same model broke it once more, and lost about 85 payments. A check of every place that raises a number found two further cases, which only the package's simulation has shown.
+
+| Place | Case | Fix |
+| --- | --- | --- |
+| An unproven disk that has kept its incarnation | A rebooted original restarted beside a voter that had missed the image and a restored copy. Any two echoes raised its number, and a permitted `vouch` then let it vote. | `adoptReportedTerm` raises it, after the three reports of rule 1. |
+| A start after `markAnnounced` | One of the two echoes was a restored copy's. | It does not count. |
+| The same | One was from a move's old voter, whose successor had already inherited the incarnations and asked for its promotion. | A learner at the leader (`flagHasLearner`) or a joint configuration requires three echoes. Excluding only a joint configuration's old voter missed the time before it. |
+| `markSuperseded` | One echo raises the number. | None: the same write stores `isSuperseded`, and the disk needs three reports until it has caught up. |
+
+**Cost.** An image that is taken between a start and its catch-up shares that start's incarnation. An unproven image raises it after three reports, but one for which its operator vouches does not.
+If a catch-up had too few echoes, that holds until the next start's catch-up.
 
 **Tests.** `replica.TestNewVoterInheritsAnImageWithItsOriginalsNumber`, `TestOriginalKeepsItsNumberUntilItHasCaughtUp`,
-`TestOriginalKeepsItsNumberAfterCatchingUpBesideAReplacedVoter` and `TestNewVoterCountsNoReportOfAPossibleImage`.
+`TestOriginalKeepsItsNumberAfterCatchingUpBesideAReplacedVoter`, `TestNewVoterCountsNoReportOfAPossibleImage`, and those in `incarnation_overtaking_test.go`.

@@ -6,7 +6,7 @@
 
 **Cause.** An unproven disk raised its [incarnation](bug-original-returns-after-its-image.md) at every start, so the peers replaced the image's with it.
 
-**Fix.** Every disk keeps an incarnation that it has not announced. An unproven one may share that with its original, so it raises it once two operators have echoed it, and collects its reports again.
+**Fix.** Every disk keeps an incarnation that it has not announced. An unproven one may share that with its original, so it raises it once three voters have echoed it ([two were too few](bug-original-and-image-share-a-number.md)), and collects its reports again.
 
 **Failed attempt.** The same number with a new token. A replica then took its own earlier token for another disk's, and the random fault tests ended without a leader.
 

@@ -114,7 +114,7 @@ func (r *Replica) reviseIncarnations() uint64 {
 }
 
 // startIncarnation follows startRecovery. A disk keeps an incarnation that it has not announced: otherwise restarts without peers
-// would raise its number past that of an image. An unproven disk may be an image itself, so acceptEcho then raises it once more.
+// would raise its number past that of an image. An unproven disk may be an image itself, so adoptReportedTerm then raises it once more.
 func (r *Replica) startIncarnation() {
 	switch s := &r.incarnations; {
 	case !r.mayBeRolledBack:
@@ -189,24 +189,23 @@ func (r *Replica) acceptEcho(m *message) bool {
 	if m.from.getSlot() != r.id.getSlot() {
 		r.echoingOperators = r.echoingOperators.With(m.from.Node().Operator())
 	}
-	if r.mayShareIncarnation && r.echoingOperators.Len() >= cluster.Threshold-1 {
-		r.replaceIncarnation(own.number)
-		r.nextPollAt = r.now
-		return false
-	}
 	return true
 }
 
 // markAnnounced lets the next start take a higher number. It follows the catch-up, and counts only the voters of the membership at
-// that time: two echoes that include a replaced voter's need not include one of an image's reporters.
+// that time: two echoes need not include one of an image's reporters if one is from a restored copy or a replaced voter.
+// A pending promotion needs one more, because its successor may have inherited the incarnations before its predecessor's echo.
 func (r *Replica) markAnnounced() {
-	voterCount := 0
+	voterCount, requiredCount := 0, cluster.Threshold-1
+	if r.hasHeardOfLearner || r.hasLearner() || r.membership.isJoint() {
+		requiredCount++
+	}
 	for slot := range r.reports {
-		if slot != r.id.getSlot() && r.membership.hasVoter(r.reports[slot].from) {
+		if p := &r.reports[slot]; slot != r.id.getSlot() && r.membership.hasVoter(p.from) && !p.isRestored {
 			voterCount++
 		}
 	}
-	if !r.incarnations.isAnnounced && r.mayBeRolledBack && voterCount >= cluster.Threshold-1 {
+	if !r.incarnations.isAnnounced && r.mayBeRolledBack && voterCount >= requiredCount {
 		r.incarnations.isAnnounced, r.isMetadataDirty = true, true
 	}
 }

@@ -98,6 +98,8 @@ const (
 	flagAwaitingReports = flagMarked
 	// flagMayBeImage is set on a report to a joining replica, if its unproven sender steps no Raft message yet. It reuses a bit of votes.
 	flagMayBeImage = flagTransfer
+	// flagHasLearner is set on the report of a leader that replicates to a learner. It reuses a bit of appends.
+	flagHasLearner = flagCommitOnly
 )
 
 // transferContext is the library's context for a vote request that overrides the leader's lease.

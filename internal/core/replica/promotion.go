@@ -27,6 +27,10 @@ func (r *Replica) changeLearner(changeType raftpb.ConfChangeType, id ID) {
 	r.refreshFollowers()
 }
 
+func (r *Replica) hasLearner() bool {
+	return r.role == raft.StateLeader && slices.ContainsFunc(r.followers, func(f follower) bool { return f.isLearner })
+}
+
 func (r *Replica) handlePromote(m *message) error {
 	f := r.findFollower(m.from)
 	if f == nil || !f.isLearner || r.isChangePending || r.membership.isJoint() || m.index != r.membership.generations[m.from.getSlot()] {

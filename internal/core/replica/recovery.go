@@ -87,6 +87,9 @@ import (
 // reports. A report counts only if it echoes that incarnation (acceptEcho). The copy needs three reports, and the original two before
 // it votes, so one of those has the copy's number, which is at least the original's. The original then counts as unproven.
 //
+// The original must not overtake that number unnoticed. So a disk leaves an incarnation only after voters that must include a reporter of
+// any image have echoed it (markAnnounced, adoptReportedTerm), or while it stores that it is superseded (markSuperseded).
+//
 // # New voters
 //
 // A rebuilt or moved peer would lack that number, so each report to a joining replica holds all that its sender knows (inheritIncarnations).
@@ -140,6 +143,8 @@ type recoveryState struct {
 	echoingOperators cluster.OperatorSet
 	// mayShareIncarnation says that an unproven disk has kept its stored incarnation, which its original may have too.
 	mayShareIncarnation bool
+	// hasHeardOfLearner says that a report had flagHasLearner.
+	hasHeardOfLearner bool
 	// supersedingOperators have reported another disk's incarnation since the replica has caught up.
 	supersedingOperators cluster.OperatorSet
 	// promotionRequests holds each operator's latest request to the only voter.
@@ -300,6 +305,7 @@ func (r *Replica) handlePoll(m *message) {
 	//guard:effect I8 TestReportOfACopyIsNotOneOfThree
 	answer.setFlag(flagRestored, r.isRestored())
 	answer.setFlag(flagAbstaining, r.hasCopiedID() && !r.lacksAppliedRecovery(&r.membership))
+	answer.setFlag(flagHasLearner, r.hasLearner())
 	r.send(&answer, false)
 }
 
@@ -323,6 +329,7 @@ func (r *Replica) handleReport(m *message) error {
 		(r.catchUpTarget.term != m.term || r.now-r.catchUpTargetAt > catchUpLifetime) {
 		r.catchUpTarget, r.catchUpTargetAt = received.last, r.now
 	}
+	r.hasHeardOfLearner = r.hasHeardOfLearner || m.hasFlag(flagHasLearner)
 	if r.hasAdoptedTerm && r.leader == 0 {
 		r.commitReportedChange(&received)
 	}
@@ -488,6 +495,13 @@ func (r *Replica) supportsCandidate(last position) bool {
 // adoptReportedTerm starts to step Raft messages once enough reports are current.
 func (r *Replica) adoptReportedTerm() {
 	if r.getVoteMode() == voteWithheld {
+		return
+	}
+	// The reports of rule 1 include one of an image's reporters, and all have echoed this incarnation, so a higher number overtakes no image.
+	// The voters of an unfinished offline recovery may need no report, which proves nothing.
+	if r.mayShareIncarnation && r.echoingOperators.Len() >= cluster.Threshold-1 {
+		r.replaceIncarnation(r.incarnations.own.number)
+		r.nextPollAt = r.now
 		return
 	}
 	term := r.term
