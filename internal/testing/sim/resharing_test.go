@@ -72,21 +72,27 @@ func TestObjectionOutlivesASwitch(t *testing.T) {
 	})
 }
 
+// Only some delays of the switch leave a payment with signed shares of the previous epoch.
 func TestFailureOutlivesASwitch(t *testing.T) {
 	t.Parallel()
-	runScenario(t, 1, func(w *world) {
-		leader, followers := w.startBaseCluster(api.ChainBase)
-		for _, n := range followers { // Every seal is bad, and on Base nobody can be banned for that.
-			n.isDishonest, n.rewrite = true, rewriteMemberReplies(func(reply *peerproto.MemberReply) { reply.Masked[16] ^= 1 << n.id.Operator() })
-		}
-		payments := w.schedulePayments(w.wallets[0], api.ReasonBadShare)
-		w.runFor(200 * time.Millisecond)
-		w.startEpoch("rrrrr")
-		w.requireStatuses(payments, api.StatusFailed)
-		if (&scenario{world: w}).hasAlarm(alarm.ForgedRecord, leader) {
-			w.fail("a failure from before the switch raised an alarm")
-		}
-	})
+	for delay := time.Duration(0); delay <= 300*time.Millisecond; delay += 50 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, 1, func(w *world) {
+				leader, followers := w.startBaseCluster(api.ChainBase)
+				for _, n := range followers { // Every seal is bad, and on Base nobody can be banned for that.
+					n.isDishonest, n.rewrite = true, rewriteMemberReplies(func(reply *peerproto.MemberReply) { reply.Masked[16] ^= 1 << n.id.Operator() })
+				}
+				payments := w.schedulePayments(w.wallets[0], api.ReasonBadShare)
+				w.runFor(delay)
+				w.startEpoch("rrrrr")
+				w.requireStatuses(payments, api.StatusFailed)
+				if (&scenario{world: w}).hasAlarm(alarm.ForgedRecord, leader) {
+					w.fail("a failure from before the switch raised an alarm")
+				}
+			})
+		})
+	}
 }
 
 func TestSealOfARetiredEpochOpensOrFails(t *testing.T) {
