@@ -56,3 +56,20 @@ c04f5ebe and ebe3e566 then ran in the same way for 15 s, on an idle machine with
 | | ebe3e566 | 43,673, 43,712, 43,636 | 76, 54, 66 | 189, 142, 232 | 543, 522, 534 | 940 |
 
 At the brief's load the median p99 is 10% higher, and a payment takes 4 to 10% more CPU. Near saturation the runs vary by more than the commits differ: only c04f5ebe's first run shed calls, 25,029 of them. No run had a violation.
+
+c04f5ebe and f7720cfe ran in the same way. `sustained` had `--rate 36000` and `base-sustained` `--rate 14000`, both with `--clients 32 --transport stream`. No run shed a call or had a violation.
+
+| Workload | Commit | p99, ms | CPU a payment, µs | Disk bytes a payment, median |
+| --- | --- | --- | --- | --- |
+| `peak` | c04f5ebe | 21.9, 21.0, 20.5 | 2,597, 2,790, 2,680 | 737 |
+| | f7720cfe | 22.3, 23.1, 21.8 | 2,720, 2,754, 2,591 | 1,162 |
+| `base` | c04f5ebe | 22.7, 23.9, 22.9 | 7,262, 7,253, 7,090 | 1,271 |
+| | f7720cfe | 24.7, 26.4, 22.8 | 7,449, 7,299, 7,046 | 1,764 |
+| `wide-area` | c04f5ebe | 301, 300, 300 | 2,359, 2,347, 2,372 | 750 |
+| | f7720cfe | 301, 301, 297 | 2,551, 2,563, 2,388 | 1,144 |
+| `sustained` | c04f5ebe | 186, 118, 77 | 622, 591, 611 | 569 |
+| | f7720cfe | 76, 99, 64 | 610, 611, 604 | 943 |
+| `base-sustained` | c04f5ebe | 49, 71, 48 | 1,464, 1,403, 1,461 | 718 |
+| | f7720cfe | 81, 49, 41 | 1,455, 1,467, 1,454 | 1,168 |
+
+The manual's table for one machine now has these runs (K61). Its other figures were not measured again, and it says which release they are from.
