@@ -14,4 +14,4 @@
 
 **Tests.** `node.TestStateMatchesALogWhoseStampsAreArchived`. `node.TestArchivedStampsOfEntryVersion2` is expected to fail.
 
-**Later.** c880c1cc removed `TestArchivedStampsOfEntryVersion2`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** c880c1cc removed `TestArchivedStampsOfEntryVersion2`. e9988cdd fixed the case by replaying the archives (`node.TestUncommittedStateOfEntryVersion2MatchesItsLogBehindLogTime`).

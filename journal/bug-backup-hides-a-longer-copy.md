@@ -21,3 +21,5 @@ A seeded model then found that a backup without replicas does not count as resto
 **Limit.** An older store that is restored together with its anchor still counts as the copy's successor. The anchor must never be restored.
 
 **Tests.** `storage.TestRepairPrefersAQuarantinedReplicaToAnOlderBackupOfIt`, `storage.TestRepairPrefersTheEntriesBeforeADiscardedOneToAnOlderBackup`, and the model `storage.TestRepairOfABackupTakesTheLongestLogThatItHasNotReplaced`, which also passed 3,000 seeds.
+
+**Later.** `storage.TestRepairPrefersAQuarantinedReplicaToAnOlderStoreWithItsAnchor` is an expected failure for that limit.

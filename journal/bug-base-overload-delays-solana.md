@@ -27,4 +27,4 @@ The window is whole again about a second after the overload.
 
 **Tests.** Those of `node/server/isolation_test.go`. `TestOnsetOfABaseOverloadSparesSolanaOnStarvedCPUs` is expected to fail.
 
-**Later.** d6d1f4d0 removed `TestOnsetOfABaseOverloadSparesSolanaOnStarvedCPUs`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** d6d1f4d0 removed `TestOnsetOfABaseOverloadSparesSolanaOnStarvedCPUs`. Its successor is `intake.TestBaseOverloadSparesSolanaOnStarvedCPUs`.

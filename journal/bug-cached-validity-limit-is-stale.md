@@ -13,3 +13,5 @@
 **Open.** A handle that skips dry runs has its first payments refused after the limit falls below 600; a fix would add a round trip to every Base payment, and was not tried. A slow local clock [shortens the validity](bug-slow-clock-shortens-authorization.md) by its error.
 
 **Tests.** `evm.TestDefaultValidityFollowsThePolicy`, and the tests of `max_authorization_seconds` and of a slow clock in `offers.test.ts`. The open cases are expected failures.
+
+**Later.** 7b1053ee fixed both open cases: the SDKs cache no policy, and invalid bytes get a rejection that keeps the request ID (`ledger.TestRejectedBytesLeaveTheRequestIDUnused`, `client.TestAuthorizationFollowsTheClusterClock`).

@@ -14,3 +14,5 @@ node logs it. `recover` calls the same function before it skips a file. The chec
 **Cost.** A node rejects an approval whose keys were reordered. White space and a byte order mark do not matter.
 
 **Tests.** `node.TestAppliedEpochTimesAreTheLatestOfTheOwnCluster` and `recovery.TestInspectRejectsAStoredApprovalWithADamagedHeader`.
+
+**Later.** That is fixed: `node.ReadStoredApproval` returns an error for any other `cluster_id`.

@@ -14,4 +14,4 @@
 
 **Tests.** `storage.TestShardSurvivesDamageInTheRecordOfItsCreation`. `storage.TestShardThatTheCatalogLacksSurvivesDamageInTheRecordOfItsCreation` is expected to fail.
 
-**Later.** 5d2f7ab3 removed `TestShardThatTheCatalogLacksSurvivesDamageInTheRecordOfItsCreation`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** 5d2f7ab3 removed `TestShardThatTheCatalogLacksSurvivesDamageInTheRecordOfItsCreation`. It saves the catalog before a new replica's first acknowledgement, which `storage.TestShardSurvivesDamageInTheRecordOfItsCreation` checks.

@@ -17,4 +17,4 @@ The leader [now tries other signers](bug-stalled-opening-blames-nobody.md) after
 
 **Test.** `coordinator.TestDiagnosisBansOnlyWithProof`.
 
-**Later.** ed670892 removed `TestPaymentWithAWrongMaskShareEndsAmongFour`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** ed670892 removed `TestPaymentWithAWrongMaskShareEndsAmongFour`. The case is an [inherent limit](../docs/threat-model.md#outside-the-promises), with `sim.TestPaymentWithAWrongMaskShareEndsOnceTheFifthOperatorReturns`.

@@ -20,4 +20,4 @@ with a copy of operator 1. Operators 2 and 3 receive the same messages in both, 
 
 `sim.TestForkedLogSignsARequestIDOnceAndObeysAFreeze` and `sim.TestRestoredBackupsKeepTheBoundOnForks` are expected to fail too.
 
-**Later.** `TestForkedLogMultipliesCapByAtMostForkCount` is now an ordinary test. ed670892 removed `TestForkedLogSignsARequestIDOnceAndObeysAFreeze` and `TestRestoredBackupsKeepTheBoundOnForks`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** `TestForkedLogMultipliesCapByAtMostForkCount` is now an ordinary test. ed670892 removed `TestForkedLogSignsARequestIDOnceAndObeysAFreeze` and `TestRestoredBackupsKeepTheBoundOnForks`. Their successors are `sim.TestEachForkSignsARequestIDOnceAndObeysItsOwnFreeze` and `sim.TestForgottenForkAddsOneCap`, for an [inherent limit](../docs/threat-model.md#a-dishonest-operator).

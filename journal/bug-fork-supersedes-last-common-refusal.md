@@ -27,4 +27,4 @@ Three tests required `RefusalTime` to equal the fork's time, which was the bug. 
 A model that tested this fix found that nothing then checked `RefusalTime` after a long fork. `recovery.TestForkTimeIsKnownAfterALongFork` now fails if it is too early.
 Its logs have no refusals, so `sim.TestForkRefusalTimeIsKnownAfterALongFork` covers a time that is too late.
 
-**Later.** `TestLongForkRecoveryKeepsTheLastCommonRefusal` is now an ordinary test. feba2200 removed `TestFirstRefusalTimeExcludesAnEarlierRejection`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** `TestLongForkRecoveryKeepsTheLastCommonRefusal` is now an ordinary test. feba2200 removed `TestFirstRefusalTimeExcludesAnEarlierRejection`. Since then a recovery supersedes no refusal, and only withholds its receipt (`ledger.TestRefusalBeforeARecoveryIsNoProof`).

@@ -19,4 +19,4 @@ A key for the hash would break programs that send the output of `--json` to the 
 **Tests.** `cli.TestScripts/stale-policy`, `policyfile.TestContentShowsTheBaseOfAnEdit`.
 `TestContentShowsTheBaseOfAnEditOfTheSameValue` is expected to fail.
 
-**Later.** 580733ea removed `TestContentShowsTheBaseOfAnEditOfTheSameValue`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** 580733ea removed `TestContentShowsTheBaseOfAnEditOfTheSameValue`. That commit fixed the bug: `policy apply` requires a base (`stale-policy.txtar`).

@@ -11,3 +11,5 @@
 **Limit.** An EIP-1559 transaction names no sender, and a lost wallet's address is unknown, so their `wallet` is not compared. The API takes only the hash, so it counts what the admin quorum states.
 
 **Tests.** `cli.TestLineMustHaveThePayeeAndAmountOfItsTransaction`, `cli.TestLineMustNotHaveTheTransactionOfAnotherWallet` and `cli.FuzzTransactionOfALine`.
+
+**Later.** `cli.TestLineMustNotHaveTheEIP1559TransactionOfAnotherWallet` is an expected failure for that limit.

@@ -15,4 +15,4 @@ admins can raise or remove the business's cap for that day.
 
 `ledger.TestSupersededRefusalLeavesTheBusinessCapToOtherWallets` is expected to fail too.
 
-**Later.** feba2200 removed `TestUnknownOutcomeLeavesTheBusinessCapToOtherWallets` and `TestSupersededRefusalLeavesTheBusinessCapToOtherWallets`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** feba2200 removed `TestUnknownOutcomeLeavesTheBusinessCapToOtherWallets` and `TestSupersededRefusalLeavesTheBusinessCapToOtherWallets`. A resent payment or a refusal is no longer charged, and the admin quorum lists the amounts (`ledger.TestListedPaymentsCountAgainstEveryCap`).

@@ -30,4 +30,4 @@ A fork recovery that is begun again from a log without the first attempt always 
 
 `sim.TestLostSinceWithoutStoredApprovalsPrecedesTheLostPayments` and `sim.TestThreeVotersWithoutStoredApprovalsGetAPlan` are expected to fail too.
 
-**Later.** `TestRecoveryWithoutStoredApprovalsRefusesNoSignedPayment` is now an ordinary test. d550c113 removed `TestLostSinceWithoutStoredApprovalsPrecedesTheLostPayments` and `TestThreeVotersWithoutStoredApprovalsGetAPlan`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** `TestRecoveryWithoutStoredApprovalsRefusesNoSignedPayment` is now an ordinary test. d550c113 removed `TestLostSinceWithoutStoredApprovalsPrecedesTheLostPayments` and `TestThreeVotersWithoutStoredApprovalsGetAPlan`. That case is an [inherent limit](../docs/threat-model.md#lost-data), which names their successors.

@@ -16,4 +16,4 @@ and the chain can tell a lost ID from a new one.
 
 `sim.TestRecoveryKeepsTheLatestChangesAndRequestIDs` and, for a damaged log, `storage.TestRepairKeepsTheCommittedEntriesAfterADamagedOne` are expected to fail too.
 
-**Later.** `TestRepairKeepsTheCommittedEntriesAfterADamagedOne` is now an ordinary test. ed670892 removed `TestRecoveryKeepsEveryReturnedSignature`. d550c113 removed `TestRecoveryKeepsTheLatestChangesAndRequestIDs`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** `TestRepairKeepsTheCommittedEntriesAfterADamagedOne` is now an ordinary test. ed670892 removed `TestRecoveryKeepsEveryReturnedSignature`. d550c113 removed `TestRecoveryKeepsTheLatestChangesAndRequestIDs`. Those cases are [inherent limits](../docs/threat-model.md#lost-data), which name their successors.

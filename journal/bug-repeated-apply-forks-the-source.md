@@ -15,3 +15,5 @@
 **Limit.** It needs that file, so it does not cover a machine that has lost it too, or a plan that an earlier release applied.
 
 **Test.** `e2e.TestSourceRefusesToApplyAPlanToItsBackupAgain`.
+
+**Later.** The last step of that test is an expected failure for the limit.

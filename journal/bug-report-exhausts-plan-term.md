@@ -19,4 +19,4 @@ stops nothing, because a reporter becomes the source by claiming the longest log
 
 `recovery.TestInventedPlanInAReportSupersedesNoEarlierRefusal` is expected to fail too.
 
-**Later.** feba2200 removed `TestFalseReportLeavesAShardRecoverable` and `TestInventedPlanInAReportSupersedesNoEarlierRefusal`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** feba2200 removed `TestFalseReportLeavesAShardRecoverable` and `TestInventedPlanInAReportSupersedesNoEarlierRefusal`. `approve` rejects implausible terms (`recovery.TestApproveRejectsReportedTermsAndTimesOutOfRange`), and a recovery supersedes no refusal.

@@ -19,4 +19,4 @@ The manual has the admins lower the caps.
 
 `ledger.TestResentPaymentOfAMissingWalletCounts` is expected to fail too.
 
-**Later.** feba2200 removed `TestEveryResentPaymentCountsOnTheDayOfTheRecovery` and `TestResentPaymentOfAMissingWalletCounts`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** feba2200 removed `TestEveryResentPaymentCountsOnTheDayOfTheRecovery` and `TestResentPaymentOfAMissingWalletCounts`. Its lists fixed both cases (`ledger.TestListedPaymentCountsWhateverTheLogHasForItsRequestID`, `ledger.TestListedPaymentOfAMissingWalletCountsAndStaysConsumed`).

@@ -27,4 +27,4 @@ The ratio overshot in the first seconds, in which little is signed. Without the 
 **Tests.** `admission.TestRetriesDoNotSustainTheBacklogOfAnOutage`, `server.TestRetryAfterOfAPaymentGrowsWithTheShedCalls`.
 `admission.TestBacklogOfAnOutageIsServedWithinTwoSeconds` is expected to fail.
 
-**Later.** d6d1f4d0 removed `TestBacklogOfAnOutageIsServedWithinTwoSeconds`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** d6d1f4d0 removed `TestBacklogOfAnOutageIsServedWithinTwoSeconds`. Its successors are `intake.TestBacklogOfAnOutageIsServedAtFullRate` and the expected failure `intake.TestShortOutageNearTheCapacityShedsNoLaterCall`.

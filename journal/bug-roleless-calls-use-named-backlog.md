@@ -26,4 +26,4 @@ turns to other businesses. The named wallet then gets 429 until those calls end.
 
 **Tests.** `TestRolelessCallsUseNoBacklogOfTheNamedWallet`. `TestFloodOnASharedConnectionShedsNoPaymentOfTheNamedWallet` and `TestFloodThatChangesItsTargetsShedsNoPaymentOfTheNamedWallet` are expected to fail.
 
-**Later.** d6d1f4d0 removed `TestFloodOnASharedConnectionShedsNoPaymentOfTheNamedWallet` and `TestFloodThatChangesItsTargetsShedsNoPaymentOfTheNamedWallet`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** d6d1f4d0 removed `TestFloodOnASharedConnectionShedsNoPaymentOfTheNamedWallet` and `TestFloodThatChangesItsTargetsShedsNoPaymentOfTheNamedWallet`. `intake.TestFloodSparesOtherWalletsAndFreezes` has both floods.

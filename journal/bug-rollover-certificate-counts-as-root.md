@@ -19,4 +19,4 @@ The file does not show whether its absent issuer is a root or an intermediate. A
 comparison of lengths. It silenced 8 complete chains and 24 that clients reject, so it was reverted.
 `TestShorterChainAfterARolloverCertificateIsAccepted` is expected to fail for that chain and for a lone leaf.
 
-**Later.** 4d745556 removed `TestLostRolloverCertificateIsReportedWithoutKeyIDs` and `TestShorterChainAfterARolloverCertificateIsAccepted`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** 4d745556 removed `TestLostRolloverCertificateIsReportedWithoutKeyIDs` and `TestShorterChainAfterARolloverCertificateIsAccepted`. That commit fixed both cases by verifying against `tls_ca_file` (`node.TestDefectiveChainDoesNotReplaceAGoodOne`).

@@ -7,3 +7,4 @@
 - **What remains:** a payee with lost payments in both recoveries, which was removed and added again between them, keeps the first index. Both payments then count, unless the second's line has `"unlisted_payee": false`.
 - **Cost:** a few bytes for each such payee.
 - **Test:** `ledger.TestPayeeThatWasListedBetweenTwoRecoveriesCountsAsListedInTheSecond`.
+- **Later:** `ledger.TestPayeeThatWasAddedAgainBetweenTwoRecoveriesCountsAsListedInTheSecond` is an expected failure for what remains.

@@ -12,4 +12,4 @@
 
 **Test.** `storage.TestCopyOfAStartingNodeRollsBackNoCompleteLog` is expected to fail.
 
-**Later.** 5d2f7ab3 removed `TestCopyOfAStartingNodeRollsBackNoCompleteLog`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** 5d2f7ab3 removed `TestCopyOfAStartingNodeRollsBackNoCompleteLog`. Its successor is `storage.TestNodeDoesNotStartWithAnIncompleteLog`.

@@ -24,4 +24,4 @@ A removed key that served 15 or more businesses can still lift the bound until t
 The second fix had raised the denials in `TestDeniedFloodOfManyBusinessesShedsNoOtherSender` from 16 to 1,000. It has 16 again, chosen to set every bit.
 Its original case, 16 denials for one business, no longer holds: `TestFloodWithSixteenDenialsShedsNoOtherSender` is expected to fail.
 
-**Later.** d6d1f4d0 removed `TestUndeniedFloodOfManyBusinessesShedsNoOtherSender`, `TestDeniedFloodOfEightBusinessesShedsNoOtherSender` and `TestBurstAfterDenialsOfManyBusinessesShedsNoLightBusiness`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** d6d1f4d0 removed `TestUndeniedFloodOfManyBusinessesShedsNoOtherSender`, `TestDeniedFloodOfEightBusinessesShedsNoOtherSender` and `TestBurstAfterDenialsOfManyBusinessesShedsNoLightBusiness`. It removed the charge to a sender too, and `intake.TestFloodSparesOtherWalletsAndFreezes` has floods on a shared connection.

@@ -16,4 +16,4 @@ with a mocked answer that was 60 s ahead, a correct client's approved payment wa
 
 **Tests.** `client.TestAuthorizationThatExpiresByTheClusterClockIsRebuilt`, and the tests of a slow clock in `offers.test.ts`, one of which is an expected failure.
 
-**Later.** 7b1053ee removed `TestAuthorizationThatExpiresByTheClusterClockIsRebuilt`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** 7b1053ee removed `TestAuthorizationThatExpiresByTheClusterClockIsRebuilt`. That commit fixed the bug (`client.TestAuthorizationFollowsTheClusterClock`).

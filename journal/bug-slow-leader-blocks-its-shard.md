@@ -44,4 +44,4 @@ that required the only slow node to stay the leader. The two expected failures n
 `sim.TestFirstLargeEditKeepsItsLeader` is expected to fail too. In a real run, the leader changed five times during the first edit of 8 MiB.
 The test gives that effect by delaying each connection's first large message, as TCP's slow start would. That cause is not confirmed, and no fix was tried.
 
-**Later.** `TestFirstLargeEditKeepsItsLeader` is now an ordinary test. 9da4e71a removed `TestRetryOfAFailedLargeEditDoesNotWaitForItsPenalty`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** `TestFirstLargeEditKeepsItsLeader` is now an ordinary test. 9da4e71a removed `TestRetryOfAFailedLargeEditDoesNotWaitForItsPenalty`. Its successor is `server.TestRetryOfAFailedLargeEditIsNotShed`.

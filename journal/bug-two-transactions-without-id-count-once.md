@@ -15,3 +15,5 @@
 **Limit.** A line that an earlier release has applied has no stored hash, so the next line without an ID replaces it. A seal that it has applied has none either, and adds to another transaction only with its line.
 
 **Tests.** `ledger.TestLinesWithoutAnIDCountOnceForEachPayload`, `ledger.TestLineWithOtherBytesCountsBesideADroppedSeal`, `ledger.TestLineThatCouldReplaceSeveralTransactionsIsRejected`, and the seeded `ledger.TestRandomLinesCountEachPayloadOnce`.
+
+**Later.** `ledger.TestLineWithOtherBytesCountsBesideALineOfVersion4` is an expected failure for the limit of a line.

@@ -24,3 +24,5 @@ Its `day` is that of the last surviving entry. An export holds both events, and 
 **Not covered, by reading.** A second recovery from a replica that had committed part of the tail, but had not received the first recovery's freeze.
 
 **Tests.** `sim.TestUncommittedEntryRefusesNoSignedPayment`, `ledger.TestUncommittedRefusalsEndWithAnUnknownOutcome`, `ledger.TestDivergenceNeedsThreeSignaturesAndItsIndex`, `audit.TestOnlyAnUnknownOutcomeSupersedesARefusal`.
+
+**Later.** Since feba2200 each recovery marks all earlier refusals and withholds their receipts, whatever its source had committed, which covers that case (`ledger.TestRefusalBeforeARecoveryIsNoProof`).

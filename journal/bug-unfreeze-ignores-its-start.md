@@ -23,4 +23,4 @@ that stamp until log time moves again: `ledger.TestFrozenVersionHasAnAgeWhileLog
 
 **Tests.** `ledger.TestUnfreezeWithAZeroFreezeIDGetsTheAgeOfTheLatestFreeze`, `client/unfreeze_test.go`, and TypeScript's "startedAt covers a freeze that made a version".
 
-**Later.** a86c658b removed `TestFrozenVersionHasAnAgeAfterALaterStepBack`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** a86c658b removed `TestFrozenVersionHasAnAgeAfterALaterStepBack`. That commit fixed the bug: an unfreeze names the freeze that it has read, and no age decides (`client.TestEditLiftsOnlyTheFreezeThatWasRead`).

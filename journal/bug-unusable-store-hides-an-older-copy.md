@@ -11,3 +11,5 @@
 **Limit.** A store with all its states keeps its list, even if damage has left one of its logs shorter than the copy that it replaced.
 
 **Tests.** `storage.TestRepairIgnoresTheListOfAnUnusableStore` and `storage.TestRepairIgnoresTheListOfAStoreWithoutAState`.
+
+**Later.** `storage.TestRepairPrefersAReplacedCopyToATruncatedLog` is an expected failure for that limit. It shows the same in a store that is not quarantined, even before its rebuild has finished. No fix was tried.

@@ -18,4 +18,4 @@ the fork's start, so the only sound bound would supersede every refusal of the b
 
 `ledger.TestUpgradeCoversTheSealsBeforeTheFreezeOfAnEarlierRecovery` is expected to fail for the seals and `lost_since`.
 
-**Later.** d550c113 removed `TestUpgradeSupersedesTheUncommittedRefusalsOfAnEarlierRecovery` and `TestUpgradeCoversTheSealsBeforeTheFreezeOfAnEarlierRecovery`. The [known issues](../README.md#known-issues) list what is open.
+**Later.** d550c113 removed `TestUpgradeSupersedesTheUncommittedRefusalsOfAnEarlierRecovery` and `TestUpgradeCoversTheSealsBeforeTheFreezeOfAnEarlierRecovery`. The bug is still open, and `ledger.TestPaymentsBeforeARecoveryOfVersion2AreMarked` is an expected failure for the refusals and seals.

@@ -26,3 +26,5 @@ that of some earlier time, and to win later equals winning then and pausing. A v
 **Cost.** A vote has one more field, in protocol 9. A candidate whose own links are slow waits longer for its votes.
 
 **Tests.** `sim.TestThreeVotersElectALeaderWhileRoundTripsVary`, `sim.TestSlowClusterKeepsItsLeaderAndSigns` at 500 and 900 ms, `replica.TestRepeatedVoteOfARestartedVoterConfirmsNoEarlierOne`.
+
+**Later.** [That is fixed](bug-no-leader-above-a-second.md), and the test is an ordinary one.

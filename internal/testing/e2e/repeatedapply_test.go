@@ -3,9 +3,14 @@ package e2e
 import (
 	"errors"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
+	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // The source would lead the recovery's term a second time, beside the shard that it has started.
@@ -28,4 +33,19 @@ func TestSourceRefusesToApplyAPlanToItsBackupAgain(t *testing.T) {
 	}
 	restoreBackup()
 	f.runRecoveryStep(1, "has already applied the plan", "apply", 1, approvals...)
+
+	// An earlier release writes no marker, and a lost key directory has none.
+	markers := must(filepath.Glob(must(config.Load(source.ConfigFile)).KeyFile + ".source-*"))
+	if len(markers) != 1 {
+		t.Fatalf("the source has the markers %q, expected one", markers)
+	}
+	f.check(os.Remove(markers[0]))
+	output, err := exec.CommandContext(t.Context(), f.binary, append([]string{"operator", "recover", "apply", "--config", source.ConfigFile}, approvals...)...).CombinedOutput()
+	var violation error
+	if err == nil {
+		violation = errors.New("without its marker, the source applies the plan to its backup again")
+	} else if !strings.Contains(string(output), "has already applied the plan") {
+		t.Fatalf("apply failed with %v:\n%s", err, output)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
