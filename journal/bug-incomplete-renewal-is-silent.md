@@ -24,3 +24,5 @@ the one and adopt the other unless the node is told its clients' roots.
 
 **Tests.** `node.TestShorterChainOfAnUnknownIssuerIsReported`, `e2e.TestStatusVerifiesTheNodesChainAgainstTheCAFile` and
 `node.TestChainIsCheckedAlongItsSignatures`, whose subtest for new names expects the adoption as a failure.
+
+**Later.** Since 4d745556 the node is told those roots with `tls_ca_file` (`node.TestDefectiveChainDoesNotReplaceAGoodOne`).

@@ -22,3 +22,5 @@ refused for a cap. Forgetting it would turn a payment that a client has seen int
 `ledger.TestOutageWhileSigningKeepsTheApprovals`, `ledger.TestBytesThatExpireInTransitKeepANewRequestID`, and TypeScript's `retry.test.ts`.
 `ledger.TestReservedPaymentTakesFreshBytesAfterItsAuthorizationEnds` covers a reserved payment, and `ledger.TestOutageBeyondTheSigningTimeoutRefusesNoPayment` shows the open case.
 `client.TestDryRunIsSkippedOnlyIfNoAllowedClockErrorMatters` and TypeScript's `timing.test.ts` cover the dry run's margin.
+
+**Later.** Since 7b1053ee a signing timeout leaves the payment `approved` (`sim.TestOutageRefusesNoPayment`).

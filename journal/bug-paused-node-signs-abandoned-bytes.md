@@ -20,4 +20,4 @@ deadline, which a slow clock misses only once". `client.TestAbandonedBytesFromAF
 
 `client.TestAbandonedBytesWithoutADeadlineAreNotSignedAfterAPause` and `client.TestPaymentThatWasSealedBeforeAPauseHasAFreshBlockhash` are expected to fail too.
 
-**Later.** 7b1053ee removed `TestAbandonedBytesFromAFastClockAreNotSignedAfterAPause`, `TestAbandonedBytesWithoutADeadlineAreNotSignedAfterAPause` and `TestPaymentThatWasSealedBeforeAPauseHasAFreshBlockhash`. Their successors are `TestAbandonedBytesAreNotSignedAfterAPause` and `TestPaymentThatWasSealedBeforeAPauseKeepsItsBytes`.
+**Later.** 7b1053ee removed `TestAbandonedBytesFromAFastClockAreNotSignedAfterAPause`, `TestAbandonedBytesWithoutADeadlineAreNotSignedAfterAPause` and `TestPaymentThatWasSealedBeforeAPauseHasAFreshBlockhash`. Their successors are `client.TestAbandonedBytesAreNotSignedAfterAPause` and `client.TestPaymentThatWasSealedBeforeAPauseKeepsItsBytes`.

@@ -19,4 +19,4 @@ The manual has the admins lower the caps.
 
 `ledger.TestResentPaymentOfAMissingWalletCounts` is expected to fail too.
 
-**Later.** feba2200 removed `TestEveryResentPaymentCountsOnTheDayOfTheRecovery` and `TestResentPaymentOfAMissingWalletCounts`. Its lists fixed both cases (`ledger.TestListedPaymentCountsWhateverTheLogHasForItsRequestID`, `ledger.TestListedPaymentOfAMissingWalletCountsAndStaysConsumed`).
+**Later.** feba2200 removed `TestEveryResentPaymentCountsOnTheDayOfTheRecovery` and `TestResentPaymentOfAMissingWalletCounts`. Its lists fixed both cases (`ledger.TestListedPaymentCountsWhateverTheLogHasForItsRequestID`, `ledger.TestDroppedSealOfAMissingWalletCountsAndStaysConsumed`, `ledger.TestListWithAMissingWalletIsRejected`).
