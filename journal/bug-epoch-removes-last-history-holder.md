@@ -15,3 +15,5 @@ ready. `approve --offline` lists the node's own store, and refuses a missing seg
 **Limit.** Peers report completeness for a whole node. With `--abandon-unconfirmed`, a segment that is lost everywhere therefore disables the online check for that node's other shards too.
 
 **Tests.** `sim.TestReplacementWaitsForThreeContinuingCopiesOfTheHistory`, `sim.TestSegmentThatNoOperatorHasPreventsNoReplacement`, `e2e.TestOfflineReplacementNeedsTheApproversHistorySegments`.
+
+**Later.** `sim.TestLostSegmentOfAnotherShardSkipsNoCheckOfTheHistory` is an expected failure for that limit.

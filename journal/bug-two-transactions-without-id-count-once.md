@@ -16,4 +16,4 @@
 
 **Tests.** `ledger.TestLinesWithoutAnIDCountOnceForEachPayload`, `ledger.TestLineWithOtherBytesCountsBesideADroppedSeal`, `ledger.TestLineThatCouldReplaceSeveralTransactionsIsRejected`, and the seeded `ledger.TestRandomLinesCountEachPayloadOnce`.
 
-**Later.** `ledger.TestLineWithOtherBytesCountsBesideALineOfVersion4` is an expected failure for the limit of a line.
+**Later.** `ledger.TestLineWithOtherBytesCountsBesideALineOfVersion4` and `ledger.TestLineWithOtherBytesCountsBesideASealOfVersion4` are expected failures for those limits.

@@ -30,6 +30,16 @@ func TestLineWithOtherBytesCountsBesideALineOfVersion4(t *testing.T) {
 	knownbug.ExpectFailure(t, f.compareSignedAmount(130))
 }
 
+// Entry version 4 stores no payload hash of a plan's seal, so the line replaces it.
+func TestLineWithOtherBytesCountsBesideASealOfVersion4(t *testing.T) {
+	f := newFixtureOfVersion(t, logformat.EntryVersion4)
+	seal, _ := newSealWithBytes("sealed")
+	f.recoverWithSeals(seal)
+	f.entryVersion = 0
+	f.reconcileAndUnfreeze(newLineWithBytes("other", nil, 30))
+	knownbug.ExpectFailure(t, f.compareSignedAmount(130))
+}
+
 // The payee's provisional sum keeps the log index of the first recovery, which precedes its second addition.
 func TestPayeeThatWasAddedAgainBetweenTwoRecoveriesCountsAsListedInTheSecond(t *testing.T) {
 	f := newFixture(t)
