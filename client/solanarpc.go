@@ -29,7 +29,8 @@ const (
 	nodeUnhealthyCode = -32005
 )
 
-var errServerIsBehind = errors.New("the server reports that it is unhealthy")
+// ErrServerIsBehind matches the error of a builder whose RPC server has no current blockhash. A retry then still returns a stored payment.
+var ErrServerIsBehind = errors.New("the server reports that it is unhealthy")
 
 // ErrPayeeIsNoOwner matches the error of a builder that finds that a Solana payee could not spend what it receives. The
 // call has had nothing signed.
@@ -63,7 +64,7 @@ func callRPC[T any](ctx context.Context, server solanaServer, method string, par
 	case err != nil:
 		return *new(T), fmt.Errorf("call %s at RPCURL: %w", method, err)
 	case answer.Error.Code == nodeUnhealthyCode:
-		return *new(T), fmt.Errorf("call %s at RPCURL: %w: %.200q", method, errServerIsBehind, answer.Error.Message)
+		return *new(T), fmt.Errorf("call %s at RPCURL: %w: %.200q", method, ErrServerIsBehind, answer.Error.Message)
 	case answer.Result == nil:
 		return *new(T), fmt.Errorf("call %s at RPCURL: no result, and error %.200q", method, answer.Error.Message)
 	}
@@ -133,7 +134,7 @@ func (s solanaServer) fetchBlockhash(ctx context.Context, network cluster.Solana
 	if err != nil {
 		return [32]byte{}, err
 	}
-	if _, err := callRPC[string](ctx, s, "getHealth"); errors.Is(err, errServerIsBehind) { // Some providers lack the method.
+	if _, err := callRPC[string](ctx, s, "getHealth"); errors.Is(err, ErrServerIsBehind) { // Some providers lack the method.
 		return [32]byte{}, err
 	}
 	result, err := callRPC[struct {

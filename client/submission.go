@@ -185,7 +185,7 @@ func (w *Wallet) computeLifetime(transaction []byte, builtAt time.Time) time.Dur
 
 func (w *Wallet) buildTransaction(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) ([]byte, error) {
 	transaction, err := builder.BuildTransaction(context.WithValue(ctx, solanaNetworkKey{}, w.client.manifest.Solana), w.address, requestID, intent)
-	if errors.Is(err, ErrPayeeIsNoOwner) || errors.Is(err, errServerIsBehind) {
+	if errors.Is(err, ErrPayeeIsNoOwner) || errors.Is(err, ErrServerIsBehind) {
 		transaction, err = w.findStoredTransaction(ctx, requestID, err)
 	}
 	if err != nil {

@@ -9,6 +9,7 @@
 **Fix.** Every builder that reads a blockhash from a server, also for x402 and MPP, fails first if that answers `getHealth` with error -32005. Any other answer passes, because some providers lack the method.
 
 **Regression.** A model that tested this fix found that the retry of a signed payment failed with that error. Both SDKs now read the stored payment first, as they do if the payee has lost its account.
+Another found the same in `cuvane pay`, which exited with 1. The command now marks its error with `client.ErrServerIsBehind` (`cli.TestUnhealthyServerLetsARetryReadItsStoredPayment`).
 
 **Cost.** One more RPC call for each build.
 

@@ -152,6 +152,9 @@ func fetchBlockhash(ctx context.Context, rpcURL string) ([32]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
 	defer cancel()
 	blockhash, err := chainrpc.New(rpcURL).FetchBlockhash(ctx)
+	if errors.Is(err, chainrpc.ErrServerFault) {
+		err = fmt.Errorf("%w: %w", client.ErrServerIsBehind, err)
+	}
 	if err != nil {
 		err = fmt.Errorf("the Solana RPC URL: %w", err)
 	}
