@@ -20,7 +20,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
-	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // storedLog is one line of testdata/version-N-logs.jsonl.zst, which testdata/README.md describes.
@@ -49,15 +48,9 @@ func TestVersion4LogsGiveTheirStates(t *testing.T) {
 	replayReleasedLogs(t, "testdata/version-4-logs.jsonl.zst", 265)
 }
 
-// If this test fails, logs of entry version 5 would replay to another state than their replicas have. Until that version is
-// released, an intended change needs new logs: see testdata/README.md.
+// If this test fails, logs of entry version 5 would replay to another state than their replicas have.
 func TestVersion5LogsGiveTheirStates(t *testing.T) {
-	if *recordsLogs && logformat.CurrentEntryVersion == logformat.EntryVersion5 {
-		t.Skip("-record-logs replaces these logs")
-	}
-	if logCount, minCount := replayStoredLogs(t, "testdata/version-5-logs.jsonl.zst"), 590; logCount < minCount {
-		t.Errorf("entry version 5 has %d logs, expected at least %d", logCount, minCount)
-	}
+	replayReleasedLogs(t, "testdata/version-5-logs.jsonl.zst", 637)
 }
 
 func replayReleasedLogs(t *testing.T, path string, expectedCount int) {

@@ -21,9 +21,10 @@ const (
 	EntryVersion3
 	EntryVersion4
 	EntryVersion5
+	EntryVersion6
 
 	// CurrentEntryVersion is the version that this release writes.
-	CurrentEntryVersion = EntryVersion5
+	CurrentEntryVersion = EntryVersion6
 )
 
 // Has reports whether r applies under version v.

@@ -15,7 +15,7 @@ import (
 // Version is the version of the encodings of all messages, those of packages replica and server
 // included. Nodes connect only if theirs are equal, so every change of an encoding must raise it. So must a new
 // logformat.CurrentEntryVersion, because a node exits on an entry of a later version.
-const Version = 11
+const Version = 12
 
 // Message is a message from one node to another. The link's handshake carries Version.
 type Message interface {

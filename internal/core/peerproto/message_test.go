@@ -107,7 +107,7 @@ func TestBlocksHaveOneToMaxBlockSizeMembers(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "2273058b25229669"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)
@@ -120,7 +120,7 @@ func TestPeerVersionPinsTheEncodings(t *testing.T) {
 
 // A leader always writes logformat.CurrentEntryVersion, so it must not connect to a node that cannot apply that version.
 func TestPeerVersionPinsTheEntryVersion(t *testing.T) {
-	pinnedEntryVersions := map[int]logformat.EntryVersion{7: 1, 8: 2, 9: 3, 10: 4, 11: 5}
+	pinnedEntryVersions := map[int]logformat.EntryVersion{7: 1, 8: 2, 9: 3, 10: 4, 11: 5, 12: 6}
 	if expected := pinnedEntryVersions[Version]; logformat.CurrentEntryVersion != expected {
 		t.Errorf("CurrentEntryVersion is %d, expected %d for Version %d: raise Version and add the pair",
 			logformat.CurrentEntryVersion, expected, Version)
