@@ -57,4 +57,4 @@ Such a burst on new connections can shed other new connections' payments, and on
 A model that tested admission saw light wallets of a bursting business get 429 beside two other bursts. No fix was tried.
 `server.TestSeveralBurstsShedNoLightWalletInTheShareOfTheFirst` is expected to fail, also for new connections.
 
-**Later.** d6d1f4d0 removed `TestSeveralBurstsShedNoLightWalletInTheShareOfTheFirst`. It replaced admission: `intake.TestCommandDoesNotStartAfterItsTimeout` covers late starts, and the [known issues](../README.md#known-issues) have the waits that remain.
+**Later.** d6d1f4d0 removed `TestSeveralBurstsShedNoLightWalletInTheShareOfTheFirst`. It replaced admission: `intake.TestCommandDoesNotStartAfterItsTimeout` covers late starts, and the [known issues](../docs/known-issues.md) have the waits that remain.

@@ -16,4 +16,4 @@ takes the one that pays nothing: `ledger.TestDelayedRejectionFromAFastClockUndoe
 
 **Tests.** `ledger.TestDecisionsOfOneClockTakeEffectInTheirOrder` delivers seeded decisions in a random order, with repetitions.
 
-**Later.** `TestDelayedRejectionFromAFastClockUndoesNoApproval` is now an ordinary test. The [known issues](../README.md#known-issues) list what is open.
+**Later.** `TestDelayedRejectionFromAFastClockUndoesNoApproval` is now an ordinary test. The [known issues](../docs/known-issues.md) list what is open.

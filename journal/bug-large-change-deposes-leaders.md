@@ -34,4 +34,4 @@ A slow leader is replaced up to 10 s later, and a large call gets its 503 as muc
 `sim.TestOverloadedAnswerWaitsForNoSealedPayment` drew its 429 with copies of an edit in effect, and now uses a pending vote.
 `sim.TestLargeEditOnALossyUplinkKeepsItsLeader` models the lost packets as stalls, and is expected to fail.
 
-**Later.** `TestLargeEditOnALossyUplinkKeepsItsLeader` is now an ordinary test. The [known issues](../README.md#known-issues) list what is open.
+**Later.** `TestLargeEditOnALossyUplinkKeepsItsLeader` is now an ordinary test. The [known issues](../docs/known-issues.md) list what is open.

@@ -15,4 +15,4 @@ A checkpoint must be past the replica's last index, so a deposed leader with a l
 
 **Tests.** `replica.TestInexactBaseTermNeitherCommitsNorBlocksAFollower`. `replica.TestReplacedEntriesDoNotDelayARebuild` is expected to fail.
 
-**Later.** `TestReplacedEntriesDoNotDelayARebuild` is now an ordinary test. The [known issues](../README.md#known-issues) list what is open.
+**Later.** `TestReplacedEntriesDoNotDelayARebuild` is now an ordinary test. The [known issues](../docs/known-issues.md) list what is open.

@@ -16,4 +16,4 @@
 `recovery.TestMissedPlanExcludesRefusalsOnlyIfItsOriginIsOnTheLog`, `recovery.TestDroppedLogKeepsItsRefusalBoundOnlyWithTheSameHead`.
 `sim.TestUnreportedMissedRecoveryKeepsTheLastCommonRefusal` is expected to fail.
 
-**Later.** `TestUnreportedMissedRecoveryKeepsTheLastCommonRefusal` is now an ordinary test. The [known issues](../README.md#known-issues) list what is open.
+**Later.** `TestUnreportedMissedRecoveryKeepsTheLastCommonRefusal` is now an ordinary test. The [known issues](../docs/known-issues.md) list what is open.

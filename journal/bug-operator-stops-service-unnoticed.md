@@ -29,4 +29,4 @@ leaders that rotate on a schedule that followers enforce.
 
 `sim.TestLeaderCannotAbortAnAllowedPayment` is expected to fail too.
 
-**Later.** `TestLeaderThatIgnoresRequestsIsReplaced` is now an ordinary test. ed670892 removed `TestLeaderCannotAbortAnAllowedPayment`. Its successor is `sim.TestLeaderThatAbortsAnAllowedPaymentHoldsNoSignature`, and the [known issues](../README.md#known-issues) have a leader that omits one kind of work.
+**Later.** `TestLeaderThatIgnoresRequestsIsReplaced` is now an ordinary test. ed670892 removed `TestLeaderCannotAbortAnAllowedPayment`. Its successor is `sim.TestLeaderThatAbortsAnAllowedPaymentHoldsNoSignature`, and the [known issues](../docs/known-issues.md) have a leader that omits one kind of work.

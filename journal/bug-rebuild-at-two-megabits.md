@@ -30,4 +30,4 @@ Polling every 500 ms during a replay gave 73 and 185 s, in one run each. That ch
 
 **Tests.** `replica.TestProbesOfASlowFollowerDoNotRepeatTheirEntries`, `sim.TestRebuildWaitsForLateSignersInsteadOfReplayingTheLog`, `checkpoint.TestQueuedChunkIsNotSentAgain`.
 
-**Later.** `TestReportsLeaveMostOfTwoMegabitsToAReplay` is now an ordinary test. The [known issues](../README.md#known-issues) list what is open.
+**Later.** `TestReportsLeaveMostOfTwoMegabitsToAReplay` is now an ordinary test. The [known issues](../docs/known-issues.md) list what is open.

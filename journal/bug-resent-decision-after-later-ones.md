@@ -22,4 +22,4 @@ executed if its timestamp is old enough for it to have been displaced. Keeping e
 **Failed attempt.** A decision on a final payment counted as executed if it preceded any stored retraction. That test passed, but an approval by a key that never had
 a role counted too, which is wrong and reveals the payment. It was left out. A filter of the dropped keys would change the payment's stored record, and was not built.
 
-**Later.** `TestTrimmedDecisionOfAFinalPaymentCountsAsExecuted` is now an ordinary test. The [known issues](../README.md#known-issues) list what is open.
+**Later.** `TestTrimmedDecisionOfAFinalPaymentCountsAsExecuted` is now an ordinary test. The [known issues](../docs/known-issues.md) list what is open.

@@ -21,4 +21,4 @@ third operator still stall an upgrade from 6bd499d. This release's checkpoints [
 **Test.** `sim.TestUpgradeOfThePeerProtocolDelaysNoPaymentBeyondTheLimit` is expected to fail. It has a restart of 1.5 s and a round trip of 70 ms. Its payment is answered 1.03 s after the third operator starts, so the rest of its wait has no quorum.
 `sim.TestThreeUpgradedOperatorsSignAfterMovesDuringTheUpgrade` has the two moves, and is expected to fail if the first operator lacks over 1 MiB.
 
-**Later.** `TestThreeUpgradedOperatorsSignAfterMovesDuringTheUpgrade` is now an ordinary test. The [known issues](../README.md#known-issues) list what is open.
+**Later.** `TestThreeUpgradedOperatorsSignAfterMovesDuringTheUpgrade` is now an ordinary test. The [known issues](../docs/known-issues.md) list what is open.

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of the README's known issues as expected to fail.
+// Package knownbug marks the tests of docs/known-issues.md as expected to fail.
 package knownbug
 
 import "testing"
@@ -9,7 +9,7 @@ import "testing"
 func ExpectFailure(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Error("the known bug no longer shows: make this an ordinary test, and remove the bug from the README's known issues")
+		t.Error("the known bug no longer shows: make this an ordinary test, and remove the bug from docs/known-issues.md")
 		return
 	}
 	t.Logf("expected failure: %v", violation)
