@@ -12,7 +12,7 @@ The first two need five nodes and two generators, at 56 µs a payment. The third
 
 ## Answers
 
-[The manual](../docs/performance.md) has each run. Set A ran 19144f6a, set B and the twenty machines c0bbf3d3, and set C b8055a1e. All predate [the bound on the window's target](bug-window-follows-its-load.md).
+[The manual](../docs/performance.md) has each run. Set A ran 19144f6a, set B and the twenty machines c0bbf3d3, and set C b8055a1e. All predate [the bound on the window's target](bugs/admission-and-retries/window-follows-its-load.md).
 
 1. **Base nearly held its rate: 31,950 a second at 88 ms. Solana signed 79,990 at 163 ms, and missed.** Each is one run. The nodes were 20 to 28% idle, and the profile was as flat as on one machine.
    Slow seconds had no period, so evictions were not the cause. The hosts took 3 to 14% of the CPU in that run, and up to 47% in others. A round waits for its slowest signer, so steal is my guess, but no run had dedicated hosts,

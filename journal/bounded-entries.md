@@ -1,7 +1,7 @@
 # Bounded log entries
 
 **Problem.** One entry held a whole admin request of up to 8 MiB. The log is ordered, so the shard committed nothing until that had reached a quorum: 5 s for 2 MB at 20 Mbit/s.
-[Its fixes](bug-large-change-deposes-leaders.md) had become a timer with four constants and a heartbeat flag in the replica, exceptions in placement and readiness, a quadratic penalty, and an order of shed keys that repaired the penalty. Four tests were still expected to fail.
+[Its fixes](bugs/elections/large-change-deposes-leaders.md) had become a timer with four constants and a heartbeat flag in the replica, exceptions in placement and readiness, a quadratic penalty, and an order of shed keys that repaired the penalty. Four tests were still expected to fail.
 
 ## Decision
 

@@ -21,4 +21,4 @@ The open question was a private CA without the setting, which is every such oper
 
 ## Cost
 Without a known root, a renewal that lacks an upper intermediate is held if it is shorter than the served chain, and otherwise adopted and reported; the release completed it from the previous chain if the names were the same.
-That report [outlasts a restart](bug-shorter-certificate-chain-adopted.md).
+That report [outlasts a restart](bugs/certificates/shorter-certificate-chain-adopted.md).

@@ -41,5 +41,5 @@ last cent and against restrictions. The machine's load average was 50 to 170 on 
 | Merged keys | All 32 bytes are compared, an index is below 128, and each item keeps its own weight. |
 | Segment repair | Each page is verified against a verified directory before it is kept. |
 
-One suspicion [has since been addressed](bug-paced-change-counts-against-the-leader.md). A rotation's penalty and the watchdog's `appendTimeout` are both up to 500 ms, so a business might get the leader
+One suspicion [has since been addressed](bugs/elections/paced-change-counts-against-the-leader.md). A rotation's penalty and the watchdog's `appendTimeout` are both up to 500 ms, so a business might get the leader
 of an otherwise idle shard deposed. That needs rotations of over 100 ms each. 2,488 rotations of the largest allowed policies deposed nobody.

@@ -36,7 +36,7 @@ longest waits of 3.7 and 2.2 s, and eight below 2 s. A short run with write cach
 
 | Miss | Trace |
 | --- | --- |
-| 3.7 s in a random schedule | [A newcomer was ready without its shares](bug-newcomer-ready-without-shares.md). Fixed. |
+| 3.7 s in a random schedule | [A newcomer was ready without its shares](bugs/key-epochs/newcomer-ready-without-shares.md). Fixed. |
 | 2.2 s in another | The final reads, while the whole run got under one core. |
 | 2.1 s in `B`, three calls | The backlog of a 5 s outage, with the cores full. The recorder's own delay reached 1.4 s. |
 | 6.2 s in `eviction`, 4,613 calls | Nearly all follow the two power losses of all five, at 1,750 Solana payments a second on two shards. After the first, each leader signed 300 to 650 a second for 4.5 s, in rounds of up to 1 s, and shed the rest. Whether cold nodes on full cores or the leader's window limited that is not established. **Open.** 46 more calls waited up to 2.3 s at a partition. |

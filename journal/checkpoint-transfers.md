@@ -16,7 +16,7 @@ A request carried the cursor from the previous reply, so no second one could be 
 | Larger chunks | Not built. At 2 Mbit/s one already takes 40 s. |
 | **The source keeps each chunk's cursor from hashing, and a request has only an offset** | About 60 bytes for each MiB. The cursor left the protocol. |
 
-A fixed window of four would quadruple the queues that [once stalled a slow link](bug-rebuild-at-two-megabits.md). So it grows only while chunks take under 400 ms.
+A fixed window of four would quadruple the queues that [once stalled a slow link](bugs/moves-and-rebuilds/rebuild-at-two-megabits.md). So it grows only while chunks take under 400 ms.
 Reading the code also showed that a request for a snapshot that was still being hashed read a map that the hashing wrote. Such a request is now ignored.
 
 ## Resuming

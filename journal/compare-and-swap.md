@@ -6,7 +6,7 @@ A signed request is valid for 5 minutes, and arrives in any order and any number
 decisions and a repeated freeze had none, so timestamps, ages and the lag of log time stood in for one. Three wrong answers remained after
 about ten fixes:
 
-- A rejection from a clock that was 3 s ahead, delayed by 3 s, [undid a later approval](bug-delayed-decision.md). A fresh rejection from a correct clock
+- A rejection from a clock that was 3 s ahead, delayed by 3 s, [undid a later approval](bugs/admin-calls/delayed-decision.md). A fresh rejection from a correct clock
   has the same bytes at the same time, so no rule on timestamps can answer both rightly.
 - `unfreeze` lifted a freeze from after its start, if the cluster's time then stepped back.
 - A change of leader with a clock step overstated a freeze's age. This one was found by reading; the first two had tests that were expected to fail.

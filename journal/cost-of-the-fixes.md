@@ -16,10 +16,10 @@ bin/cuvane-bench run workloads/NAME.json --rate R --seconds 20 --json
 | | 9bd9b94 | 15.6, 14.3, 15.1 | 30, 28, 29 | 6,660, 6,510, 6,590 |
 
 Both signed the same number of payments a second, and shed none. Below saturation a payment takes about 1 ms longer, which fits
-[the third sync](bug-crash-forgets-released-entries.md). `capacity` nearly saturates this host, and its runs vary by more than the commits differ.
+[the third sync](bugs/rollback-detection/crash-forgets-released-entries.md). `capacity` nearly saturates this host, and its runs vary by more than the commits differ.
 The figures from separate machines were not measured again.
 
-df41ea4 also [verifies each recorded signature](bug-leader-records-signed-payment-as-failed.md). In the same comparison, the host withheld CPU time from three of the six runs.
+df41ea4 also [verifies each recorded signature](bugs/forks/leader-records-signed-payment-as-failed.md). In the same comparison, the host withheld CPU time from three of the six runs.
 In the others, both commits signed all of `peak` and `base`. At `capacity`, 6bd499d signed 19,600 a second (one run), and df41ea4 18,000 and 17,300, and shed the rest.
 
 6bd499d and ed6c659 then ran in the same way, on a host without IFMA. Later commits change only rejections, clients and certificates.

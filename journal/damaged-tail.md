@@ -9,7 +9,7 @@ Without outlines, `e2e.TestThreeCrashedNodesWithDamagedTailsLoseNothing` times o
 | --- | --- |
 | Chain each log's records | Not built. A log without a record after the gap cannot show that it had none in it. |
 | Keep the logs, and trust them as a restored backup | Not built. Three such nodes still need a recovery of every shard. |
-| Sync a second copy, or the catalog, with each group | A second sync on every payment's path. [A later fix](bug-damaged-tail-after-a-power-loss.md) pays that. |
+| Sync a second copy, or the catalog, with each group | A second sync on every payment's path. [A later fix](bugs/storage/damaged-tail-after-a-power-loss.md) pays that. |
 | **An unsynced outline of each record** | One buffered write for each group. The replay applies the outline, so votes, membership and the last index stay exact, and the existing repair takes the entries. |
 
 An outline is as durable as the anchor: complete within one boot. After a reboot, damage that reaches the last known record may hide further ones, so that still costs the whole store.

@@ -8,7 +8,7 @@ the hint for files that `apply` refused.
 ## Options
 | Option | Result |
 | --- | --- |
-| A better guess | [None is exact](bug-incremented-policy-version.md): a current file can have the bytes of a stale one. |
+| A better guess | [None is exact](bugs/admin-calls/incremented-policy-version.md): a current file can have the bytes of a stale one. |
 | A `base_hash` key in JSON | Breaks programs that send the output of `--json` to the API. |
 | Require the hash or `--base-version` | Chosen. It deletes about 85 lines and a read of the history. Scripts that edit JSON add one flag. |
 

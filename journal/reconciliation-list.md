@@ -3,7 +3,7 @@
 ## Problem
 
 The planner computed when two logs had diverged. The ledger then rewrote and charged every refusal since that time, and discarded every open seal.
-The `bug-fork-*` and `bug-recovery-*` files have many corrections of that bound. Both directions were wrong:
+The bugs of [forks](bugs/forks) and [recoveries](bugs/recovery) have many corrections of that bound. Both directions were wrong:
 
 | Bound | Effect |
 | --- | --- |
@@ -22,7 +22,7 @@ The nodes hold the same bytes whether or not the lost log signed a request ID, s
 - **Until the unfreeze, a new request ID gets 409,** in `Apply` too. So `lost_since` decides nothing.
 
 A request ID is charged the largest of three sums: its open payment, its dropped seals and its listed lines. They can describe the same transactions under IDs that
-cannot be compared: a facilitator's transaction ID does not follow from the wallet's signature. Adding them would charge each payment of a fork twice. The first version still did that [within a list](bug-reconciliation-counts-dropped-payments-twice.md).
+cannot be compared: a facilitator's transaction ID does not follow from the wallet's signature. Adding them would charge each payment of a fork twice. The first version still did that [within a list](bugs/reconciliation/reconciliation-counts-dropped-payments-twice.md).
 
 ## Options
 
@@ -60,7 +60,7 @@ tools took 11 s. Two admins then sent the dropped file too, in 11 parts and 22 s
 - A lost payment that no log and no list has counts nowhere, and can be signed again.
 - All earlier refusals lose their receipts, however old. `settlement` calls them, and earlier signatures that never settled, `unknown`.
 - If a request ID was signed in two other logs, and the admins list only the one that no report has, it counts once.
-- A business that only a dropped log had gets those request IDs consumed when it is created again. Nothing forces it to [reconcile](bug-copy-with-a-recreated-business.md), and they count only from then on.
+- A business that only a dropped log had gets those request IDs consumed when it is created again. Nothing forces it to [reconcile](bugs/recovery/copy-with-a-recreated-business.md), and they count only from then on.
 - An event's payment now differs after a recovery if it is a refusal, so a consumer sees it again.
 
 [Several of these limits](reconciliation-gaps.md) were removed later.

@@ -6,7 +6,7 @@
 stopped then, the recovery discarded the seal because it followed the fork's start. The retry got `outcome_unknown`, although the other side had never seen that request ID.
 Killing the nodes right after the answer showed it on real processes.
 
-Opening every seal is wrong too: that [gave 5 to 23 second signatures a run](bug-recovery-opens-uncommitted-seal.md).
+Opening every seal is wrong too: that [gave 5 to 23 second signatures a run](bugs/recovery/recovery-opens-uncommitted-seal.md).
 
 ## Design
 

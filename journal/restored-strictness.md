@@ -4,7 +4,7 @@
 
 | Gap | Now |
 | --- | --- |
-| Shedding at 1.2 times the capacity was bounded at p95. | p99, after [a fix](bug-late-shedding.md). |
+| Shedding at 1.2 times the capacity was bounded at p95. | p99, after [a fix](bugs/admission-and-retries/late-shedding.md). |
 | The wipe case of `TestStuckBaseRoundsAreReplacedInTime` killed no mutant. | Its rounds are replaced at the disconnect, and otherwise by free hedges. Without stock it now allows no hedge, and fails if `abandonRound` does nothing. |
 | The mixed black-box run could sign nothing. | It must sign on both chains. Its plan has a `last_cent` on each, whose business no freeze reaches. |
 | Five healed operators had no bound on catching up. | 10 s from the heal. |

@@ -9,7 +9,7 @@ The seeds ran at 19144f6a and 4d4c02f7. None broke P1 to P4.
 | A damaged state is never replaced. | `TestRandomDamage` 4000525, 4001499 | **Still failing.** The rebuild blocks on a segment that is not loaded. By reading, a node waits for a peer there, and the simulation's `WaitUntilClosed` cannot. |
 | A node has 9 of 449 segments after 10 s. | `TestRandomFaultsWithScopedCaps` 4000508 | **Still failing.** |
 | A read gets the error of a full disk. | `TestRandomFaultsAcrossEpochs` 4001717 | **Still failing.** The read met a failed flush, and the simulated client accepts no such error. |
-| A payment waits 2.05 to 2.84 s. | At least 14, most of them of `TestRandomFaultsSoonAfterRepairs` | One is [fixed](bug-edits-starve-distant-payments.md). In 4000025 a leader got a bad link beside a second fault. The others were not traced. |
+| A payment waits 2.05 to 2.84 s. | At least 14, most of them of `TestRandomFaultsSoonAfterRepairs` | One is [fixed](bugs/admission-and-retries/edits-starve-distant-payments.md). In 4000025 a leader got a bad link beside a second fault. The others were not traced. |
 
 ## Two bad links
 
@@ -21,7 +21,7 @@ The seeds ran at 19144f6a and 4d4c02f7. None broke P1 to P4.
 | A voter that reports itself slow does not count toward the fast quorum (not kept) | 188 | 24 | 2.63 s |
 
 The 16 longest all have a bad link, and only five have two. In eight traced runs, the leader needed 0.7 to 2.5 s to judge itself slow, or never did: at 5% loss its mean round trip stays near the threshold.
-The transfer then took 0.3 to 1.2 s, and the fork check up to 0.6 s more. Faster detection was not tried, because an overload already makes health flap. [The bug stays open](bug-two-slow-leaders.md).
+The transfer then took 0.3 to 1.2 s, and the fork check up to 0.6 s more. Faster detection was not tried, because an overload already makes health flap. [The bug stays open](bugs/elections/two-slow-leaders.md).
 
 ## `sim.TestRestartedReplicaReplaysItsLogBeforeAFetch`
 

@@ -136,7 +136,7 @@ The system passed each of these tests without a change. The last three rows chan
 
 | Change | What it lost | Now |
 | --- | --- | --- |
-| `ledger.TestFreezeAll` runs at entry version 4. | A forged or repeated `FreezeAll` at the current version | `TestApprovedFreezeAllNeedsItsOperatorsSignatureAndANewApproval`. Writing it exposed [a source that omits the freeze](bug-recovery-source-omits-the-freeze.md). |
+| `ledger.TestFreezeAll` runs at entry version 4. | A forged or repeated `FreezeAll` at the current version | `TestApprovedFreezeAllNeedsItsOperatorsSignatureAndANewApproval`. Writing it exposed [a source that omits the freeze](bugs/recovery/recovery-source-omits-the-freeze.md). |
 | The simulation's client retries after a full disk. | Any check of what a client gets | `server.TestDiskErrorOfTheLeaderIsRetryable`: 503 with `Retry-After`, at the leader and at a follower. The error is injected at the server's backend. |
 | `sim.TestShardServesAfterAStartWithClocksAhead` keeps the clocks wrong for a minute. | The case of 3 s | `TestShardServesAfterAShortStartWithClocksAhead` |
 | `ledger.TestLedgerMatchesModel` lifts no freeze in the entry that starts it. | That sequence | `TestUnfreezeInTheEntryOfItsFreeze`, with and without the ID |
@@ -160,7 +160,7 @@ The system passed each of these tests without a change. The last three rows chan
 | The black-box checker accepts a 400 for a duplicate (0c9adad3). | It requires another payment with the same bytes, as it did for the refusal. |
 | `ledger.TestRandomRecoveriesLeaveAnImportableState` draws more values. | Its seeds give other histories, but every earlier kind of line remains, and the check is stricter. |
 | The ledger's model, and `TestRetractionVoidsEveryEarlierApproval`, `TestBytesThatExpireInTransitKeepANewRequestID`, `TestBusyRevokedAgentKeepsGettingForbidden` and `TestLoweredLineLeavesOtherPaymentsCounted` | Each is as exact as before, for an outcome that a fix changed. The model no longer covers version 4. |
-| `sim.TestSignerAbstainsIfTheAgentHasExpiredByItsClock` | It required that one fast clock among five abstains, which was [a bug](bug-fast-clock-stops-an-unexpired-agent.md). Both safe cases remain: operators that never agreed, and a leader that holds log time back. |
+| `sim.TestSignerAbstainsIfTheAgentHasExpiredByItsClock` | It required that one fast clock among five abstains, which was [a bug](bugs/clocks/fast-clock-stops-an-unexpired-agent.md). Both safe cases remain: operators that never agreed, and a leader that holds log time back. |
 | A `failed` payment needs a receipt in the SDKs' tests. | Stricter: a forged one is skipped, and a real one is still reported. |
 | `client.TestOutageDoesNotRenewFixedBytes` ends its outage later. | Its outage could end while the bytes were still valid. The assertions are unchanged. |
 | `TestOnlyUnsavedSegmentsKeepTheirMirrors` is gone. | Mirrors now stay longer by design, which `storage.TestMirrorsRemainUntilTheStateIsDurable` covers. |
@@ -173,7 +173,7 @@ The new `sim.TestLeaderWithABadLinkDelaysPaymentsInAtMostThreeOf150Seeds` bounds
 
 | Decision | Verdict |
 | --- | --- |
-| A survey ignores a replaced slot's own word. | Accepted, [with one cost](bug-survey-lists-departed-node.md). It now has a unit test. |
+| A survey ignores a replaced slot's own word. | Accepted, [with one cost](bugs/key-epochs/survey-lists-departed-node.md). It now has a unit test. |
 | A retry beside a dead leader gets 503, not 409. | Accepted. The node cannot know that its other copy had no effect, and 503 says so. On five processes, 12 of 24 such calls got it within 0.8 s. After `Retry-After`, all had the 409 with `executed` within 1.8 s of their start, which leaves little room on long links. |
 | 512 OTs | [Accepted](number-of-ots.md), without the papers' texts. |
 
@@ -220,7 +220,7 @@ A further model, which wrote none of these changes, read their diffs up to ee24f
 | `cli.TestDenialCommandsStateTheirEffect`, `chainrpc.TestTokenAccountIsNoPayee`, `ledger.TestChangeCrossesABoundedNumberOfRotations`, `recovery.test.ts`, `unsettleable.test.ts` | Stricter: every earlier case remains. |
 | The samples and the digest of peer protocol 11 | As strict. The samples have the two new fields, and the released digests are unchanged. |
 | `ledger.TestUnattendedPasskeysFreezeOutlastsAnOutage` | Only its name changed. |
-| `retry.TestCallBeyondItsLanesRateEndsWithinTwoSeconds` is an expected failure again, and `TestBacklogThatStopsGrowingFailsNoCall` is gone. | Accepted. Both followed a fix that [was undone](bug-runaway-waits-in-its-sdk.md). |
+| `retry.TestCallBeyondItsLanesRateEndsWithinTwoSeconds` is an expected failure again, and `TestBacklogThatStopsGrowingFailsNoCall` is gone. | Accepted. Both followed a fix that [was undone](bugs/admission-and-retries/runaway-waits-in-its-sdk.md). |
 
 Seven other tests of c04f5ebe no longer exist under their names.
 
@@ -244,7 +244,7 @@ A further model, which wrote none of these changes, read their diffs. The repair
 | `x402.TestSellerWithAShortOfferHasAllOfItToSettle` measured from before the purchase, so it did not need the second that covers the signing. | It measures from the signature, less the whole seconds that a busy machine took. |
 | The counts of stored logs became minimums, 400 for the 596 logs of entry version 5. | Released versions have exact counts again, and version 5 needs 590. |
 | The replica tests accepted every rejected message at a node that switches machines. | They accept only the heartbeat that names another machine's acknowledgement. |
-| `hosted.test.js` accepted any `freeze_count` up to 2. | It requires one freeze for each press. The second `call_id` follows [a fix](bug-console-freeze-never-ends.md). |
+| `hosted.test.js` accepted any `freeze_count` up to 2. | It requires one freeze for each press. The second `call_id` follows [a fix](bugs/console/console-freeze-never-ends.md). |
 | `storage.TestDamageInOneCopyAtAnyMomentCostsNothing` accepted a report of damage without any. | It accepts one only after the test has damaged a copy. |
 | `storage.TestRepairRestoresTheShardsThatOnlyAQuarantinedStoreHas` gives the new store 27 entries, not one. | `TestRepairReadsTheTruncatedEntriesOfAQuarantinedStore` requires the other shard after one entry. |
 | The case "key epoch" of the retained checkpoints became a plain test, which left its remainder without one. | `sim.TestLaggingOperatorCatchesUpRightAfterAKeyEpoch` expects that failure. |
@@ -269,7 +269,7 @@ A further model, which wrote none of these changes, read their diffs. The repair
 | The three repairs of 9e83a91d, and the timeout of ee24f0ca | Accepted. The slow clock, the first retry's limit and the UUIDs are required again. |
 
 The fix 9ba8255f was read too. Equal digests mean that the departing replica lacks every segment that the continuing one lacks, and a damaged object never counts as absent.
-It [misses a drained node](bug-epoch-removes-unreachable-history-holder.md) that has the last copy.
+It [misses a drained node](bugs/key-epochs/epoch-removes-unreachable-history-holder.md) that has the last copy.
 
 After 34a82bfc, nodes upload applied approvals to `history_url`. The e2e helper `listSegments` took those for segments, which failed two tests. It now lists only `*.segment`.
 
@@ -302,7 +302,7 @@ A model that wrote none of these changes read their diffs, and broke the product
 | `relay.TestUsedAuthorizationBlocksNoOtherPayment`, the relay's model, the random recoveries, and the mock chain's reasons | Stricter. The first executes the payment, and the models have more checks and seeds. |
 | `node.TestUncommittedStateOfEntryVersion2MatchesItsLogBehindLogTime` opens a store as `inspect` does. | Accepted: the bug was that of a recovery. A start from such a backup still rebuilds its replica. |
 | The expected failures of the second restart, the missed promotion, the stalled leader, the older backup, the relabeled copy and the fee payer's signature are plain tests. | As strict or stricter, with the same faults. |
-| The relay's model loses its check of each send, exempts one case, and waits for three rejections. `TestUncheckedDeliveryLeavesTheFundsOfACheckedPayment` is an expected failure. | Weaker, and accepted by reading: they follow a fix that [was undone](bug-unchecked-delivery-takes-held-funds.md), whose bug is a known issue again. |
+| The relay's model loses its check of each send, exempts one case, and waits for three rejections. `TestUncheckedDeliveryLeavesTheFundsOfACheckedPayment` is an expected failure. | Weaker, and accepted by reading: they follow a fix that [was undone](bugs/relay/unchecked-delivery-takes-held-funds.md), whose bug is a known issue again. |
 | A cut-off offer after a signature gives `OutcomeUnknownError`. | As exact, for an outcome that a fix changed. |
 
 The new simulations, and three whose fixtures fit only some seeds, each wrote the same log in every run of a seed, also under the race detector.

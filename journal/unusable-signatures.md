@@ -40,7 +40,7 @@ An expired payment is no longer sent. This gives up a second delivery by a selle
 its expiry. The test of a lost response relied on that; it now changes the blockhash while the old one stays valid, and
 another test covers expiry.
 
-An offer with `maxTimeoutSeconds` below 6 [is signed for 7 s](bug-short-x402-offer.md).
+An offer with `maxTimeoutSeconds` below 6 [is signed for 7 s](bugs/purchases/short-x402-offer.md).
 
 ## The bounds
 

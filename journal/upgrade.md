@@ -75,4 +75,4 @@ records. Approvals waited 20 s, so some spanned the switch. Other jobs kept the 
 The earlier checker also reported the documented new field `freeze_id`.
 
 The earlier release's own tests of its command line and TypeScript SDK then ran against new nodes. Four failures were steps of the changelog: a retraction, twice, and
-two cases of lifting a freeze. One was [a bug](bug-earlier-sdk-lifts-a-later-freeze.md). In the last, `withdraw` exits with 1 instead of 3 under a deny rule, which a dry run now applies.
+two cases of lifting a freeze. One was [a bug](bugs/admin-calls/earlier-sdk-lifts-a-later-freeze.md). In the last, `withdraw` exits with 1 instead of 3 under a deny rule, which a dry run now applies.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-`recover apply --copy-from` [verified only what admins had signed](bug-recovery-imports-forged-state.md). In the simulation, an honest node
+`recover apply --copy-from` [verified only what admins had signed](bugs/recovery/recovery-imports-forged-state.md). In the simulation, an honest node
 imported a copy whose operator had deleted a wallet's totals. Invented signatures, freed request IDs and a payment moved past its approvers passed too.
 
 ## Options

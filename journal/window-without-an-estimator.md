@@ -26,7 +26,7 @@ For the model's tests, a call may now wait 1.6 s less the latency and the queuei
 **Round trips of 70 ms on cores that other jobs oversubscribed about nine times.** Of 26,000 calls at 3,000/s, the estimator shed 0, 0, 459, 0 and 0. With six round trips, as in the table, the new rule
 shed 0, 956, 1,085 and 2,355 in alternating runs. With ten it shed none in three runs, but one of them had a p99 of 2.8 s, against at most 1.6 s for the estimator. This needs a repeat on a quiet machine.
 
-**Weakness.** Slow disks on busy CPUs matched neither term, so the target [now allows for log writes](bug-late-answers-after-cuts-in-a-row.md).
+**Weakness.** Slow disks on busy CPUs matched neither term, so the target [now allows for log writes](bugs/elections/late-answers-after-cuts-in-a-row.md).
 
 ## Against the goals
 

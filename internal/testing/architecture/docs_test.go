@@ -50,7 +50,7 @@ func hasAnchor(page, anchor string) bool {
 }
 
 func TestRelativeLinksResolve(t *testing.T) {
-	for _, page := range append(listManualPages(), must(fs.Glob(repository, "journal/*.md"))...) {
+	for _, page := range slices.Concat(listManualPages(), must(fs.Glob(repository, "journal/*.md")), must(fs.Glob(repository, "journal/bugs/*/*.md"))) {
 		for _, link := range findInFile(page, linkPattern) {
 			file, anchor, _ := strings.Cut(link, "#")
 			target := page
@@ -60,6 +60,15 @@ func TestRelativeLinksResolve(t *testing.T) {
 			if !isInRepository(target) || anchor != "" && !hasAnchor(target, anchor) {
 				t.Errorf("%s links to %s, which does not exist", page, link)
 			}
+		}
+	}
+}
+
+func TestJournalIndexListsEveryEntry(t *testing.T) {
+	listed := append(findInFile("journal/README.md", linkPattern), "README.md", "bugs")
+	for _, entry := range append(must(fs.Glob(repository, "journal/*")), must(fs.Glob(repository, "journal/bugs/*"))...) {
+		if !slices.Contains(listed, strings.TrimPrefix(entry, "journal/")) {
+			t.Errorf("journal/README.md does not link to %s", entry)
 		}
 	}
 }
