@@ -2,86 +2,118 @@ package node
 
 import (
 	"context"
+	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/lib/hugepage"
+	"github.com/cuvane/cuvane/internal/node/config"
 )
 
 const (
-	// softMemoryLimit keeps a node with a million wallets under 4 GiB, besides its correlation pool for Base payments.
-	// GOMEMLIMIT overrides it.
-	softMemoryLimit = 3 << 30
-	// regionSize is the part of the heap that gets huge pages.
-	regionSize = 4 << 30
-
-	// A node allocates a few kilobytes for each payment, and each garbage collection slows it for about
-	// 70 ms. The heap may therefore grow by collectionInterval's worth of allocations, within these bounds.
-	collectionInterval           = 4 * time.Second
-	minHeapGrowth, maxHeapGrowth = 256 << 20, 1 << 30
+	// While the garbage collector marks, every stage of a payment takes about three times as long. The heap therefore grows
+	// by the allocations of an interval in which one collection takes targetMarkingFraction of the time (journal/heap.md).
+	targetMarkingFraction                        = 0.003
+	minCollectionInterval, maxCollectionInterval = 4 * time.Second, 30 * time.Second
+	minHeapGrowth                                = 256 << 20
+	// rateAveragingTime is the time constant of the rate of allocations.
+	rateAveragingTime = 4 * time.Second
 	// heapShrinkTime is the time constant with which the heap shrinks after a peak of load.
 	heapShrinkTime = 10 * time.Minute
 
 	heapTuningInterval = 250 * time.Millisecond
 	// conversionTime is how long one tuning step converts pages. A new huge page can take 8 ms in a virtual machine, so the
-	// heap grows into small ones. Otherwise the onset of a load would lose a third of the CPUs (journal/heap.md).
+	// heap grows into small ones. Otherwise the onset of a load would lose a third of the CPUs.
 	conversionTime = 5 * time.Millisecond
 	// fragmentationFactor is the address space that the heap takes for each byte of its objects.
 	fragmentationFactor = 1.125
+	// markingCoreFraction is the part of the cores that the runtime reserves while it marks.
+	markingCoreFraction = 0.25
+	// cacheFraction is the part of the memory limit that the ledgers' caches may fill. 1 GiB holds half a million small wallets.
+	cacheFraction = 1.0 / 3
 )
 
-// prepareHeap reserves the heap's address space, once for all nodes of a process.
-var prepareHeap = sync.OnceValue(func() *hugepage.Region { return hugepage.ReserveRegion(regionSize) })
-
-// A heapPlan sizes the heap from the rate of allocations. Sizes are in bytes.
-type heapPlan struct {
-	// recentSize was allocated in about the last collectionInterval, and peakSize is its decaying maximum.
-	recentSize, peakSize float64
-	// hugeSize is the part of the heap that should have huge pages.
-	hugeSize float64
+// setMemoryLimit sets the runtime's soft limit, unless GOMEMLIMIT has set it, and returns it in bytes.
+func setMemoryLimit(settings *config.Node) int64 {
+	limit := config.ComputeHeapLimit(settings.GetMemoryBytes())
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(limit)
+	} else if override := debug.SetMemoryLimit(-1); override != math.MaxInt64 {
+		return override
+	}
+	return limit
 }
 
-// update takes the size that was allocated in the last heapTuningInterval, and returns the value of GOGC.
-// liveSize includes correlationPoolSize, which has no pointers, and so gives no reason to collect less often.
-func (p *heapPlan) update(liveSize, correlationPoolSize, allocatedSize, memoryLimit float64) (gcPercent int) {
-	const minLiveSize = 32 << 20
-	p.recentSize += allocatedSize - p.recentSize*float64(heapTuningInterval)/float64(collectionInterval)
-	p.peakSize = max(min(p.recentSize, maxHeapGrowth), p.peakSize-p.peakSize*float64(heapTuningInterval)/float64(heapShrinkTime))
-	p.hugeSize = min((liveSize+max(liveSize-correlationPoolSize, p.peakSize))*fragmentationFactor, memoryLimit/fragmentationFactor)
-	growth := max(p.hugeSize/fragmentationFactor-liveSize, liveSize-correlationPoolSize, minHeapGrowth)
-	return int(100 * growth / max(liveSize, minLiveSize))
+// A heapSample holds the runtime's counters. Sizes are in bytes.
+type heapSample struct {
+	// usedSize also has the garbage since the last collection.
+	liveSize, usedSize float64
+	// These only grow.
+	allocatedSize, collectionCount, markingSeconds float64
 }
 
-// newHeapTuner returns a function to call every heapTuningInterval. If GOGC is set, it only sets the memory limit.
-func (n *Node) newHeapTuner() func(context.Context) error {
-	region, samples := prepareHeap(), []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
+func readHeapSample() heapSample {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/mark/dedicated:cpu-seconds"},
+	}
 	metrics.Read(samples)
-	var plan heapPlan
+	getCount := func(index int) float64 { return float64(samples[index].Value.Uint64()) }
+	return heapSample{
+		liveSize: getCount(0), usedSize: getCount(1), allocatedSize: getCount(2), collectionCount: getCount(3),
+		markingSeconds: samples[4].Value.Float64() / (markingCoreFraction * float64(runtime.GOMAXPROCS(0))),
+	}
+}
+
+// A heapPlan sizes the heap from the rate of allocations and the duration of a collection. Sizes are in bytes.
+type heapPlan struct {
+	memoryLimit float64
+	previous    heapSample
+	// allocationRate is in bytes a second, and markingSeconds is the duration of the latest collection.
+	allocationRate, markingSeconds float64
+	// peakSize is the decaying maximum of heapSample.usedSize.
+	peakSize float64
+}
+
+// update takes a sample every heapTuningInterval, and returns the value of GOGC.
+// The live size includes correlationPoolSize, which has no pointers, and so gives no reason to collect less often.
+func (p *heapPlan) update(sample heapSample, correlationPoolSize float64) (gcPercent int) {
+	const minLiveSize, step = 32 << 20, float64(heapTuningInterval)
+	p.allocationRate += ((sample.allocatedSize-p.previous.allocatedSize)/heapTuningInterval.Seconds() - p.allocationRate) * step / float64(rateAveragingTime)
+	if count := sample.collectionCount - p.previous.collectionCount; count > 0 {
+		p.markingSeconds = (sample.markingSeconds - p.previous.markingSeconds) / count
+	}
+	p.peakSize, p.previous = max(sample.usedSize, p.peakSize-p.peakSize*step/float64(heapShrinkTime)), sample
+
+	interval := min(max(p.markingSeconds/targetMarkingFraction, minCollectionInterval.Seconds()), maxCollectionInterval.Seconds())
+	// Half of the limit stays for live objects, and for the page cache while they do not need it.
+	growth := min(max(p.allocationRate*interval, p.peakSize-sample.liveSize), p.memoryLimit/2, p.memoryLimit/fragmentationFactor-sample.liveSize)
+	growth = max(growth, sample.liveSize-correlationPoolSize, minHeapGrowth)
+	return int(100 * growth / max(sample.liveSize, minLiveSize))
+}
+
+// newHeapTuner returns a function to call every heapTuningInterval. It does nothing if GOGC is set.
+func (n *Node) newHeapTuner() func(context.Context) error {
+	plan := heapPlan{memoryLimit: float64(n.memoryLimit), previous: readHeapSample()}
 	var currentPercent int
 	var convertedSize int64
 	return func(context.Context) error {
-		previousTotal := samples[1].Value.Uint64()
-		metrics.Read(samples)
-		var correlationPoolSize int64
-		if correlationPool := n.set.GetCorrelationPoolStatus(); correlationPool != nil {
-			correlationPoolSize = int64(correlationPool.Bytes)
-		}
-		// SetMemoryLimit and SetGCPercent stop the world, so small changes are not worth it.
-		limit := int64(samples[2].Value.Uint64())
-		if expected := softMemoryLimit + correlationPoolSize + n.settings.GetIndexFilterBytes(); os.Getenv("GOMEMLIMIT") == "" && max(limit-expected, expected-limit) > expected/32 {
-			debug.SetMemoryLimit(expected)
-		}
 		if os.Getenv("GOGC") != "" {
 			return nil
 		}
-		percent := plan.update(float64(samples[0].Value.Uint64()), float64(correlationPoolSize), float64(samples[1].Value.Uint64()-previousTotal), float64(limit))
-		for start := time.Now(); convertedSize < min(int64(plan.hugeSize), regionSize) && time.Since(start) < conversionTime; {
-			convertedSize = region.Convert(convertedSize)
+		var correlationPoolSize float64
+		if correlationPool := n.set.GetCorrelationPoolStatus(); correlationPool != nil {
+			correlationPoolSize = float64(correlationPool.Bytes)
 		}
-		if max(percent-currentPercent, currentPercent-percent) > currentPercent/16 {
+		percent := plan.update(readHeapSample(), correlationPoolSize)
+		for start := time.Now(); convertedSize+hugepage.Size <= int64(plan.peakSize) && time.Since(start) < conversionTime; convertedSize += hugepage.Size {
+			hugepage.ConvertHeap(convertedSize)
+		}
+		// SetGCPercent stops the world, so small changes are not worth it.
+		if max(percent-currentPercent, currentPercent-percent) > currentPercent/8 {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
 		}

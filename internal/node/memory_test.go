@@ -1,37 +1,70 @@
 package node
 
 import (
+	"runtime"
 	"testing"
 	"time"
 )
 
-func TestHeapFollowsTheRateOfAllocations(t *testing.T) {
-	const mebibyte = 1 << 20
-	var plan heapPlan
-	for _, phase := range []struct {
-		name                                  string
-		duration                              time.Duration
-		live, correlationPool, allocationRate float64 // in MiB and MiB/s
-		minPercent, maxPercent                int
-		minHugeSize, maxHugeSize              float64
+const mebibyte = 1 << 20
+
+// A heapLoad describes a phase in MiB and MiB/s.
+type heapLoad struct {
+	duration                              time.Duration
+	live, correlationPool, allocationRate float64
+	markingTime                           time.Duration
+}
+
+// simulateHeap collects whenever the heap reaches the plan's goal. It returns the fraction of time spent marking, and the
+// largest heap in the phase's second half.
+func simulateHeap(plan *heapPlan, load heapLoad) (markingFraction, largestMiB float64) {
+	sample, stepCount := plan.previous, int(load.duration/heapTuningInterval)
+	sample.liveSize = load.live * mebibyte
+	for step := range stepCount {
+		allocatedSize := load.allocationRate * mebibyte * heapTuningInterval.Seconds()
+		sample.usedSize, sample.allocatedSize = max(sample.usedSize, sample.liveSize)+allocatedSize, sample.allocatedSize+allocatedSize
+		if step >= stepCount/2 {
+			largestMiB = max(largestMiB, sample.usedSize/mebibyte)
+		}
+		if percent := plan.update(sample, load.correlationPool*mebibyte); sample.usedSize >= sample.liveSize*float64(100+percent)/100 {
+			sample.usedSize, sample.collectionCount = sample.liveSize, sample.collectionCount+1
+			sample.markingSeconds += load.markingTime.Seconds()
+			markingFraction += load.markingTime.Seconds() / load.duration.Seconds()
+		}
+	}
+	return markingFraction, largestMiB
+}
+
+func TestHeapFollowsTheLoadWithinTheLimit(t *testing.T) {
+	high, light := heapLoad{10 * time.Minute, 300, 0, 400, 80 * time.Millisecond}, heapLoad{2 * time.Hour, 150, 0, 20, 30 * time.Millisecond}
+	for _, test := range []struct {
+		name                string
+		limitMiB            float64
+		loads               []heapLoad
+		maxFraction, maxMiB float64
 	}{
-		{"before the first collection", time.Second, 0, 0, 0, 800, 800, 0, 0},
-		{"idle", time.Minute, 8, 0, 0, 800, 800, 0, 32},
-		{"start of load", time.Second, 128, 0, 128, 200, 250, 256, 512},
-		{"load", time.Minute, 128, 0, 128, 390, 400, 640, 768},
-		{"short pause", 30 * time.Second, 128, 0, 0, 370, 400, 640, 768},
-		{"peak", time.Minute, 256, 0, 2000, 399, 400, 1280, 1536},
-		{"long pause", time.Hour, 128, 0, 0, 200, 200, 256, 320},
-		{"full correlation pool", time.Minute, 1280, 1024, 0, 20, 20, 1536, 1792},
-		{"many wallets", time.Minute, 2048, 0, 2000, 100, 100, 2560, 3072},
+		{"idle", 28 << 10, []heapLoad{{time.Hour, 40, 0, 1, 5 * time.Millisecond}}, 0.001, 320},
+		{"light load", 28 << 10, []heapLoad{light}, 0.004, 512},
+		{"high load", 28 << 10, []heapLoad{high}, 0.004, 12 << 10},
+		{"light load long after a high one", 28 << 10, []heapLoad{high, light}, 0.004, 1024},
+		{"high load in 4 GiB", 3 << 10, []heapLoad{high}, 0.025, 2 << 10},
+		{"full correlation pool", 28 << 10, []heapLoad{{time.Hour, 1124, 1024, 1, 5 * time.Millisecond}}, 0.001, 1400},
 	} {
-		var percent int
-		for range phase.duration / heapTuningInterval {
-			percent = plan.update(phase.live*mebibyte, phase.correlationPool*mebibyte, phase.allocationRate*mebibyte*heapTuningInterval.Seconds(), softMemoryLimit)
+		plan := heapPlan{memoryLimit: test.limitMiB * mebibyte}
+		var fraction, largestMiB float64
+		for _, load := range test.loads {
+			fraction, largestMiB = simulateHeap(&plan, load)
 		}
-		if hugeSize := plan.hugeSize / mebibyte; percent < phase.minPercent || percent > phase.maxPercent ||
-			hugeSize < phase.minHugeSize || hugeSize > phase.maxHugeSize {
-			t.Errorf("%+v: percent is %d, and %.0f MiB get huge pages", phase, percent, hugeSize)
+		if fraction > test.maxFraction || largestMiB > test.maxMiB {
+			t.Errorf("%s: marking takes %.4f of the time in %.0f MiB, expected at most %.4f in %.0f MiB", test.name, fraction, largestMiB, test.maxFraction, test.maxMiB)
 		}
+	}
+}
+
+func TestHeapSampleCountsACollection(t *testing.T) {
+	before := readHeapSample()
+	runtime.GC()
+	if after := readHeapSample(); after.collectionCount <= before.collectionCount || after.liveSize == 0 || after.markingSeconds < before.markingSeconds {
+		t.Errorf("a collection changed the sample from %+v to %+v", before, after)
 	}
 }

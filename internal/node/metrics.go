@@ -114,6 +114,8 @@ func (c collector) collectNode(s sink, status *api.NodeStatus) {
 	}
 	s.addGauge("cuvane_certificate_expiry_timestamp_seconds", "When the API's certificate or a still valid intermediate expires.", float64(findChainExpiry(c.certificate.Load()).Unix()))
 	s.addFlag("cuvane_certificate_intermediate_expired", "Whether an intermediate of the API's certificate has expired.", hasExpiredIntermediate(c.certificate.Load()))
+	s.add(prometheus.CounterValue, "cuvane_gc_marking_seconds_total", "The estimated time during which the garbage collector has marked.", readHeapSample().markingSeconds, nil)
+	s.addGauge("cuvane_memory_limit_bytes", "The soft limit of the Go runtime's memory.", float64(c.memoryLimit))
 	for _, repeated := range c.tasks {
 		s.addFlag("cuvane_task_failing", "Whether the latest run of a periodic task failed.", repeated.isFailing.Load(), "task", repeated.name)
 	}

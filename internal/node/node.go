@@ -45,7 +45,6 @@ var defaultTuning = shard.Tuning{
 	CheckpointThreshold: 4096,
 	ChunkSize:           1 << 20,
 	History:             history.StandardLimits,
-	CacheSize:           1 << 30, // half a million small wallets
 }
 
 // Options holds what a configuration file cannot set.
@@ -65,6 +64,8 @@ type Node struct {
 	keyring     *config.Keyring
 	logger      *slog.Logger
 	descriptors connlimit.Budget
+	// memoryLimit is the result of setMemoryLimit.
+	memoryLimit int64
 	// failure ends with the first error that the node cannot continue after, which is passed to fail.
 	failure context.Context
 	fail    func(error)
@@ -144,7 +145,7 @@ func (n *Node) run(ctx context.Context, options Options) (err error) {
 			return err
 		}
 	}
-	prepareHeap()
+	n.memoryLimit = setMemoryLimit(settings)
 	if n.store, err = openStore(settings, n.manifest, n.logger, n.fail); err != nil {
 		return err
 	}
@@ -175,6 +176,7 @@ func (n *Node) buildCore(options Options) (err error) {
 		return fmt.Errorf("archive_dir: %w", err)
 	}
 	tuning := defaultTuning
+	tuning.CacheSize = int(cacheFraction * float64(n.memoryLimit))
 	tuning.HistoryCacheSize = n.settings.GetHistoryCacheBytes()
 	tuning.MaxCorrelationPoolBytes = n.settings.GetCorrelationPoolBytes()
 	if options.Now == nil {
@@ -241,7 +243,8 @@ func (n *Node) serve(ctx context.Context) error {
 	n.scheduler.start(n.set.Tick)
 	go func() { n.fail(n.server.Serve(listener, n.newTLSConfig())) }()
 	stopTasks := n.startTasks()
-	n.logger.Info("started", "cluster", api.Hash(n.clusterID), "url", n.settings.APIURL, "arithmetic_backend", simd.Active.String())
+	n.logger.Info("started", "cluster", api.Hash(n.clusterID), "url", n.settings.APIURL, "arithmetic_backend", simd.Active.String(),
+		"memory_limit_mib", n.memoryLimit>>20)
 
 	if err = n.waitForStop(ctx); err == nil {
 		n.handOverLeadership()

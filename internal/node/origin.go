@@ -19,6 +19,9 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage/archive"
 )
 
+// replayCacheSize is the number of bytes that a ledger may cache while it replays a log outside a running shard.
+const replayCacheSize = 1 << 30
+
 // OpenClusterStore is storage.Open for a store that holds the ledgers of manifest's cluster, with their segments at historyURL.
 func OpenClusterStore(manifest *cluster.Manifest, historyURL string, options storage.Options) (*storage.Store, error) {
 	options.ClusterID, options.ReadAppliedIndex, options.IsStateOfLog = manifest.ComputeClusterID(), inspect.ReadAppliedIndex, isStateOfLog
@@ -45,7 +48,7 @@ func OpenClusterStore(manifest *cluster.Manifest, historyURL string, options sto
 func openOfflineLedger(manifest *cluster.Manifest, id cluster.Shard, stored disk.State) (*ledger.Ledger, error) {
 	return ledger.Open(ledger.Config{
 		Manifest: manifest, Shard: id, State: stored, Chains: NewChains(manifest),
-		Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(defaultTuning.CacheSize),
+		Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(replayCacheSize),
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/node/config"
 )
 
 const (
@@ -38,7 +39,7 @@ func startProcess(name, logFile string, arguments ...string) (*process, error) {
 	defer log.Close()
 	p := &process{name: name, logFile: logFile, command: exec.Command(arguments[0], arguments[1:]...), exited: make(chan struct{})}
 	// A later entry wins, so the caller's own setting stays in force.
-	p.command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(getCoresPerProcess())}, os.Environ()...)
+	p.command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(getCoresPerProcess()), fmt.Sprint("GOMEMLIMIT=", getMemoryPerProcess())}, os.Environ()...)
 	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = log, log, newChildAttributes()
 	started := make(chan error)
 	go func() {
@@ -133,3 +134,9 @@ func (p *process) readLogTail() string {
 // getCoresPerProcess divides the machine between the five operators. A Go process that believes it
 // has every core spends the idle ones on spinning and garbage collection, at its neighbors' expense.
 func getCoresPerProcess() int { return max(2, runtime.NumCPU()/cluster.OperatorCount) }
+
+// getMemoryPerProcess divides the machine's memory between the five operators and their clients. A limit below a node's live
+// objects would make it collect garbage without a pause, hence the floor.
+func getMemoryPerProcess() int64 {
+	return max(2<<30, config.ComputeHeapLimit(config.DetectMemorySize()/(cluster.OperatorCount+1)))
+}

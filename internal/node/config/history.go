@@ -45,7 +45,7 @@ func parseSize(text string) float64 {
 		return 0
 	}
 	number, _ := strconv.ParseFloat(match[1], 64) // It is infinite if it overflows.
-	return min(number, 2*maxMemorySize) * sizeUnits[match[2]]
+	return min(number, 2*maxNodeMemorySize) * sizeUnits[match[2]]
 }
 
 func checkMemorySize(text string) error {

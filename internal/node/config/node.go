@@ -56,6 +56,8 @@ type Node struct {
 	LogRetention string `toml:"log_retention,omitempty"`
 	// HistoryURL is the directory or the S3 bucket for history segments, or empty for a directory in DataDir.
 	HistoryURL string `toml:"history_url,omitempty"`
+	// MemorySize is the memory that the node may use, in the form of HistoryCacheSize. If it is empty, that is all of its machine or cgroup.
+	MemorySize string `toml:"memory_size,omitempty"`
 	// HistoryCacheSize bounds the memory for pages of those segments. It is a size such as "16MiB", or empty for the default.
 	HistoryCacheSize string `toml:"history_cache_size,omitempty"`
 	// IndexFilterSize bounds the memory for the filters of the request index, in the form of HistoryCacheSize.

@@ -64,6 +64,9 @@ func (n *Node) validate() error {
 	if n.HistoryURL != "" {
 		problems = append(problems, checkText("history_url", n.HistoryURL, checkStoreLocation))
 	}
+	if n.MemorySize != "" {
+		problems = append(problems, checkText("memory_size", n.MemorySize, checkNodeMemorySize))
+	}
 	if n.HistoryCacheSize != "" {
 		problems = append(problems, checkText("history_cache_size", n.HistoryCacheSize, checkMemorySize))
 	}

@@ -20,6 +20,9 @@ var nodeModules = []string{
 	"github.com/go-json-experiment/json", "github.com/google/renameio/v2", "github.com/hashicorp/golang-lru/v2",
 	"github.com/pelletier/go-toml/v2", "golang.org/x/sync", "golang.org/x/sys", "golang.org/x/text",
 
+	// The memory of the machine and of the cgroup
+	"github.com/KimMachineGun/automemlimit", "github.com/pbnjay/memory",
+
 	// HTTP/2 framing
 	"golang.org/x/net",
 
