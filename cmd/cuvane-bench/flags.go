@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -16,20 +17,37 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/testing/bench"
+	"github.com/cuvane/cuvane/internal/testing/bench/faults"
 	"github.com/cuvane/cuvane/internal/testing/workload"
 )
 
 const (
 	nodeBinaryName        = "cuvane"
 	skewedNodeCommandName = "skewed-node"
+	networkCommandName    = "network"
 )
 
 // workloadFlags override a workload file.
-type workloadFlags struct{ rate, seconds float64 }
+type workloadFlags struct {
+	rate, seconds float64
+	// network holds the keys that flags have set.
+	network workload.Network
+}
 
 func (f *workloadFlags) register(command *cobra.Command) {
 	command.Flags().Float64Var(&f.rate, "rate", 0, "background payments per second in the first phase; later phases keep their ratio to it")
 	command.Flags().Float64Var(&f.seconds, "seconds", 0, "total length of the phases; phases and fault times keep their shares")
+	command.Flags().Func("round-trip", "the same round trip between all nodes, a `DURATION` such as 30ms", func(text string) error {
+		duration, err := time.ParseDuration(text)
+		f.network.RoundTripsMS = [][]workload.Milliseconds{{workload.ConvertDuration(duration)}}
+		return err
+	})
+	command.Flags().Func("client-round-trip", "the same round trip between clients and all nodes, a `DURATION` such as 15ms", func(text string) error {
+		duration, err := time.ParseDuration(text)
+		f.network.ClientRoundTripsMS = []workload.Milliseconds{workload.ConvertDuration(duration)}
+		return err
+	})
+	command.Flags().Float64Var(&f.network.LinkMbitPerSecond, "link-mbit", 0, "Mbit/s that each node can send to each other node")
 }
 
 func (f *workloadFlags) load(path string) (*workload.Workload, error) {
@@ -40,6 +58,7 @@ func (f *workloadFlags) load(path string) (*workload.Workload, error) {
 	defer file.Close()
 	w, err := workload.Read(file)
 	if err == nil {
+		w.Network.Override(f.network)
 		err = w.Rescale(f.rate, workload.Seconds(f.seconds))
 	}
 	if err != nil {
@@ -63,12 +82,14 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags.IntVar(&options.ShardCount, "shards", 0, fmt.Sprintf("shard count of the local cluster (default %d)", cluster.DefaultShardCount))
 	flags.StringVar(&options.ParentDirectory, "dir", "", "create the local cluster under `DIR` instead of the temporary directory")
 	flags.BoolVar(&options.KeepFiles, "keep", false, "keep the local cluster's logs and data after a successful run too")
+	flags.StringVar(&options.NodeBinary, "node-binary", "", "create and run the local cluster with the cuvane executable `FILE` of another build")
+	flags.IntVar(&options.CoresPerNode, "node-cores", 0, "give each node `N` of this process's cores for itself; the generator keeps the rest")
 	options.Transport = bench.TransportHTTP1
 	flags.Var(&options.Transport, "transport", "send calls over http1 or http2, or payments on a multiplexed stream or through the Go sdk")
 	flags.IntVar(&options.ClientCount, "clients", 1, "number of clients with their own connections, up to one for each business")
 	flags.IntVar(&options.MaxConnections, "connections", 4096, "most HTTP/1.1 connections from each client to each node")
 	flags.DurationVar(&options.HedgeDelay, "hedge-delay", 400*time.Millisecond, "wait for one node before also asking another")
-	for _, localFlag := range []string{"shards", "dir", "keep"} {
+	for _, localFlag := range []string{"shards", "dir", "keep", "node-binary", "node-cores"} {
 		command.MarkFlagsMutuallyExclusive("cluster", localFlag)
 	}
 }
@@ -90,9 +111,18 @@ func (f *runFlags) buildOptions(command *cobra.Command, workloadPath string) (op
 	if err != nil {
 		return options, err
 	}
-	options.SkewedNodeCommand = []string{self, skewedNodeCommandName}
-	options.NodeBinary, err = findNodeBinary(filepath.Dir(self))
-	return options, err
+	options.Commands = faults.Commands{SkewedNode: []string{self, skewedNodeCommandName}, Network: []string{self, networkCommandName}}
+	if options.NodeBinary == "" {
+		options.NodeBinary, err = findNodeBinary(filepath.Dir(self))
+		return options, err
+	}
+	if slices.ContainsFunc(options.Workload.Faults, func(f workload.Fault) bool { return f.Action == workload.ActionSkewClock }) {
+		return options, fmt.Errorf("action %q runs this build's node, so it cannot be combined with --node-binary", workload.ActionSkewClock)
+	}
+	if options.NodeBinary, err = exec.LookPath(options.NodeBinary); err != nil {
+		return options, fmt.Errorf("--node-binary: %w", err)
+	}
+	return options, nil
 }
 
 func findNodeBinary(ownDirectory string) (string, error) {

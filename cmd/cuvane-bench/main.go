@@ -42,6 +42,6 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newSearchCommand(), newPlanCommand(), newMergeCommand(), newSkewedNodeCommand())
+	root.AddCommand(newRunCommand(), newSearchCommand(), newPlanCommand(), newMergeCommand(), newSkewedNodeCommand(), newNetworkCommand())
 	return root
 }

@@ -36,6 +36,7 @@ func printResult(output io.Writer, r *bench.Result, asJSON bool) error {
 	}
 	fmt.Fprintf(table, "generator\t%s µs of CPU per request, %d hedges, %d failed attempts; lag %s\n",
 		formatOptional(r.Generator.CPUMicrosPerOffered), r.Generator.HedgeCount, r.Generator.FailureCount, formatPercentiles(r.Generator.LagMS))
+	printConditions(table, &r.Conditions)
 	if len(r.Violations) == 0 {
 		fmt.Fprintln(table, "violations\tnone")
 	}
@@ -46,6 +47,21 @@ func printResult(output io.Writer, r *bench.Result, asJSON bool) error {
 		fmt.Fprintln(table, violation)
 	}
 	return table.Flush()
+}
+
+func printConditions(table io.Writer, c *bench.Conditions) {
+	if c.NodeCores != nil {
+		fmt.Fprintf(table, "cores\tnodes %v, generator %v\n", c.NodeCores, c.GeneratorCores)
+	}
+	if c.RoundTripsMS != nil {
+		fmt.Fprintf(table, "round trips\t%.1f ms, as the idle nodes measured them\n", c.RoundTripsMS)
+	}
+	if c.ClientRoundTripsMS != nil {
+		fmt.Fprintf(table, "client round trips\t%.1f ms\n", c.ClientRoundTripsMS)
+	}
+	if c.ProxyLatenessMS != nil {
+		fmt.Fprintf(table, "proxies\tlate by %s; %g Mbit/s on the busiest link\n", formatPercentiles(*c.ProxyLatenessMS), c.MaxLinkMbitPerSecond)
+	}
 }
 
 func formatPercentiles(p traffic.Percentiles) string {

@@ -14,9 +14,9 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/bench"
 )
 
-// TestMain lets the test executable stand in for cuvane-bench when a run starts a skewed node.
+// TestMain lets the test executable stand in for cuvane-bench when a run starts a helper process.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == skewedNodeCommandName {
+	if len(os.Args) > 1 && (os.Args[1] == skewedNodeCommandName || os.Args[1] == networkCommandName) {
 		main()
 		return
 	}
@@ -29,6 +29,7 @@ const everyFaultWorkload = `{
   "mix": {"retry": 0.1, "concurrent_duplicate": 0.05, "conflict": 0.05, "forged_payee": 0.05, "unlisted_payee": 0.05,
           "over_limit": 0.05, "needs_approval": 0.05},
   "approval_delay_seconds": 0.1, "phases": [{"seconds": 3, "rate": 40}],
+  "network": {"round_trips_ms": [[4]], "client_round_trips_ms": [1, 2, 3, 4, 9], "link_mbit_per_second": 1000},
   "faults": [
     {"at_seconds": 0.0, "action": "delay", "nodes": [1], "value_ms": 5},
     {"at_seconds": 0.1, "action": "skew_clock", "nodes": [2], "value_ms": 1000},
@@ -88,6 +89,10 @@ func TestRunAppliesEveryFault(t *testing.T) {
 		t.Errorf("result = %s, expected signatures, refusals, edits, a disk figure and an answer to each request", output)
 	}
 
+	if c := result.Conditions; len(c.RoundTripsMS) != 5 || c.RoundTripsMS[0][1] < 3.6 || c.ClientRoundTripsMS[4] < 9 || c.ProxyLatenessMS == nil {
+		t.Errorf("conditions = %+v, expected measurements of the workload's network", c)
+	}
+
 	var report bench.Report
 	data, _ := os.ReadFile(reportPath)
 	if err := json.Unmarshal(data, &report); err != nil || len(report.Seconds) != 3 || len(report.HotWallets) != 1 {
@@ -109,6 +114,8 @@ func TestBadArgumentsAreNamed(t *testing.T) {
 	path := writeWorkload(t, everyFaultWorkload)
 	for arguments, expected := range map[string]string{
 		"--rate -1":                    "rate is -1",
+		"--round-trip -1ms":            "round_trips_ms[0][0] is -1",
+		"--round-trip 30":              "missing unit",
 		"--part 3/2":                   `part is "3/2"`,
 		"--start-at 1000":              `--start-at is "1000"`,
 		"--connections 0":              "--connections is 0",

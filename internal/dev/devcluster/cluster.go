@@ -88,7 +88,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	c.nodes = make([]*process, len(c.description.Nodes))
 	for i := range c.nodes {
-		if err := c.startNode(&c.description.Nodes[i], &c.nodes[i]); err != nil {
+		if err := c.startNode(i + 1); err != nil {
 			return err
 		}
 	}
@@ -116,21 +116,26 @@ func (c *Cluster) startVerifier(directory directory, address string) error {
 	if manifest.Solana == cluster.SolanaDevnet {
 		arguments = append(arguments, "--testnet")
 	}
-	c.verifier, err = startProcess("the verifier", directory.getPath(verifierLogName), arguments...)
+	c.verifier, err = startProcess("the verifier", directory.getPath(verifierLogName), nil, arguments...)
 	return err
 }
 
-// startNode stores the new process in slot and its PID in node.
-func (c *Cluster) startNode(node *Node, slot **process) error {
+// startNode stores the new process in nodes and its PID in description.
+func (c *Cluster) startNode(index int) error {
+	node := &c.description.Nodes[index-1]
 	id, arguments := node.GetID(), []string{c.options.Binary, "node"}
 	if c.options.NodeCommand != nil {
 		arguments = slices.Clone(c.options.NodeCommand(id))
 	}
-	child, err := startProcess("node "+id.String(), node.LogFile, append(arguments, "--config", node.ConfigFile)...)
+	var cores []int
+	if c.options.NodeCores != nil {
+		cores = c.options.NodeCores[index-1]
+	}
+	child, err := startProcess("node "+id.String(), node.LogFile, cores, append(arguments, "--config", node.ConfigFile)...)
 	if err != nil {
 		return err
 	}
-	*slot, node.PID = child, child.command.Process.Pid
+	c.nodes[index-1], node.PID = child, child.command.Process.Pid
 	if c.options.HandleExit != nil {
 		go func() {
 			if <-child.exited; !c.isClosed.Load() {
@@ -175,7 +180,7 @@ func (c *Cluster) Restart(index int) error {
 	if err := c.nodes[index-1].kill(); err != nil {
 		return err
 	}
-	if err := c.startNode(&c.description.Nodes[index-1], &c.nodes[index-1]); err != nil {
+	if err := c.startNode(index); err != nil {
 		return err
 	}
 	return writeJSON(c.workspace.directory.getPath(descriptionName), c.description)

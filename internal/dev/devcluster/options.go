@@ -31,6 +31,8 @@ type Options struct {
 	EditConfig func(cluster.NodeID, *config.Node)
 	// NodeCommand replaces {Binary, "node"}. The arguments "--config FILE" are appended.
 	NodeCommand func(cluster.NodeID) []string
+	// NodeCores, unless nil, holds the cores that each node is restricted to, in the order of Description.Nodes.
+	NodeCores [][]int
 	// HandleExit is called, on its own goroutine, when a node ends before Close for any reason.
 	// The error quotes the end of the node's log.
 	HandleExit func(cluster.NodeID, error)
@@ -51,6 +53,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("nodes per operator = %d: expected 1 to %d", nodesPerOperator, cluster.MaxNodeNumber)
 	case hostCount != 0 && hostCount != cluster.OperatorCount && hostCount != nodesPerOperator*cluster.OperatorCount:
 		return fmt.Errorf("host count = %d: expected one host for each of the %d operators or for each node", hostCount, cluster.OperatorCount)
+	case o.NodeCores != nil && len(o.NodeCores) != nodesPerOperator*cluster.OperatorCount:
+		return fmt.Errorf("cores are given for %d nodes: expected %d", len(o.NodeCores), nodesPerOperator*cluster.OperatorCount)
 	}
 	for _, host := range o.Hosts {
 		if transport.CheckPeerAddress(net.JoinHostPort(host, "1")) != nil {

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/dev/devcluster/affinity"
 	"github.com/cuvane/cuvane/internal/node/config"
 )
 
@@ -31,7 +33,8 @@ type process struct {
 	exitError error
 }
 
-func startProcess(name, logFile string, arguments ...string) (*process, error) {
+// startProcess restricts the child to cores, unless that is nil.
+func startProcess(name, logFile string, cores []int, arguments ...string) (*process, error) {
 	log, err := os.OpenFile(logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -39,14 +42,20 @@ func startProcess(name, logFile string, arguments ...string) (*process, error) {
 	defer log.Close()
 	p := &process{name: name, logFile: logFile, command: exec.Command(arguments[0], arguments[1:]...), exited: make(chan struct{})}
 	// A later entry wins, so the caller's own setting stays in force.
-	p.command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(getCoresPerProcess()), fmt.Sprint("GOMEMLIMIT=", getMemoryPerProcess())}, os.Environ()...)
+	p.command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(cmp.Or(len(cores), getCoresPerProcess())), fmt.Sprint("GOMEMLIMIT=", getMemoryPerProcess())}, os.Environ()...)
 	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = log, log, newChildAttributes()
 	started := make(chan error)
 	go func() {
 		// Linux sends the parent-death signal when the thread that started the child ends.
+		// The child inherits the thread's affinity. The thread stays locked, so no other goroutine does.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		err := p.command.Start()
+		var err error
+		if cores != nil {
+			err = affinity.SetThread(0, cores)
+		}
+		if err == nil {
+			err = p.command.Start()
+		}
 		if started <- err; err == nil {
 			p.exitError = p.command.Wait()
 			close(p.exited)
@@ -60,7 +69,7 @@ func startProcess(name, logFile string, arguments ...string) (*process, error) {
 
 // runProcess runs a child to its end. It kills the child if ctx ends first.
 func runProcess(ctx context.Context, name, logFile string, arguments ...string) error {
-	p, err := startProcess(name, logFile, arguments...)
+	p, err := startProcess(name, logFile, nil, arguments...)
 	if err != nil {
 		return err
 	}

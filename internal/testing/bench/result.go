@@ -46,6 +46,7 @@ type Result struct {
 	SetupSeconds  float64                `json:"setup_seconds"`
 	OutageSeconds float64                `json:"outage_seconds"`
 	Generator     GeneratorFigures       `json:"generator"`
+	Conditions    Conditions             `json:"conditions,omitzero"`
 
 	// ViolationCounts is keyed by promise, and by "cluster" for a crash or a malformed response.
 	ViolationCounts map[string]int `json:"violation_counts"`
@@ -63,6 +64,7 @@ type measurements struct {
 	setupDuration, outageDuration, verifyDuration time.Duration
 	nodes, generator                              usage.Totals
 	client                                        loadclient.Statistics
+	conditions                                    Conditions
 	initialDisks                                  []*int64
 	diskGrowth                                    *int64
 	poolGrowth                                    *float64
@@ -89,6 +91,7 @@ func (r *run) buildResult(verdict history.Result) Result {
 		Refusals:            verdict.RefusalCounts,
 		SetupSeconds:        round(m.setupDuration.Seconds()),
 		OutageSeconds:       round(m.outageDuration.Seconds()),
+		Conditions:          m.conditions,
 		ViolationCounts:     map[string]int{},
 	}
 	result.Signed = verdict.StateCounts[history.StateSigned]

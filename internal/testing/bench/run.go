@@ -47,9 +47,10 @@ type Options struct {
 	// which the remaining fields configure.
 	ClusterFile string
 	NodeBinary  string
-	// SkewedNodeCommand is explained at faults.Start.
-	SkewedNodeCommand []string
-	ShardCount        int
+	Commands    faults.Commands
+	ShardCount  int
+	// CoresPerNode, unless 0, gives each node that many cores of its own. The generator keeps the rest.
+	CoresPerNode int
 	// ParentDirectory holds the cluster's temporary directory, which is kept after a failure or with KeepFiles.
 	ParentDirectory string
 	KeepFiles       bool
@@ -65,6 +66,7 @@ type Outcome struct {
 // run is the state of one call of Run.
 type run struct {
 	Options
+	cores        coreAssignment
 	target       *target
 	generator    *traffic.Generator
 	availability *faults.Availability
@@ -75,10 +77,16 @@ type run struct {
 
 // Run runs a workload. An error means that there is no result; a broken promise is in the result.
 func Run(ctx context.Context, options Options) (outcome *Outcome, err error) {
+	cores, err := assignCores(options.CoresPerNode, options.Workload.CountNodes())
+	if err != nil {
+		return nil, err
+	}
 	var directory string
 	switch {
 	case options.ClusterFile != "" && len(options.Workload.Faults) > 0:
 		return nil, errors.New("the workload has faults, which need a local cluster: remove them, or leave out --cluster")
+	case options.ClusterFile != "" && (options.Workload.Network.HasPeerLinks() || options.Workload.Network.HasClientLinks()):
+		return nil, errors.New("the workload has a network, which needs a local cluster: remove it, or leave out --cluster")
 	case options.ClusterFile == "":
 		if directory, err = createDirectory(options.ParentDirectory); err != nil {
 			return nil, err
@@ -93,8 +101,12 @@ func Run(ctx context.Context, options Options) (outcome *Outcome, err error) {
 	}
 	population := workload.NewPopulation(options.Workload, options.Part)
 	options.ClientCount = min(options.ClientCount, len(population.Businesses))
-	r := &run{Options: options}
-	if r.target, err = openTarget(ctx, options, directory); err != nil {
+	r := &run{Options: options, cores: cores}
+	if err := cores.restrictGenerator(); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, cores.releaseGenerator()) }()
+	if r.target, err = openTarget(ctx, options, directory, cores); err != nil {
 		return nil, err
 	}
 	if err := r.makeCalls(ctx, population); err != nil {
@@ -104,6 +116,9 @@ func Run(ctx context.Context, options Options) (outcome *Outcome, err error) {
 	running := r.target.measureDisks()
 	if err := r.target.close(); err != nil {
 		r.problems = append(r.problems, err)
+	}
+	if err := cores.releaseGenerator(); err != nil {
+		return nil, err
 	}
 	var stopped []*int64
 	if r.target.injector != nil {
@@ -131,6 +146,9 @@ func (r *run) makeCalls(ctx context.Context, population *workload.Population) (e
 		if err := faults.SleepUntil(ctx, time.Now().Add(setupFlushTime)); err != nil {
 			return err
 		}
+	}
+	if err := r.verifyConditions(ctx); err != nil {
+		return err
 	}
 	countConnections := func(rate float64) int { return int(rate * warmLatency.Seconds()) }
 	backgroundRate, hotRate := population.GetInitialRates()
@@ -179,10 +197,12 @@ func (r *run) runPhases(ctx context.Context, start time.Time) error {
 		middlePool <- r.target.samplePool()
 	})
 
+	r.target.takeNetworkStatistics()
 	faultsDone := make(chan error, 1)
 	go func() { faultsDone <- r.injectFaults(ctx, start, meter) }()
 	err := r.generator.Run(ctx, start)
 	r.measurements.nodes, r.measurements.generator = meter.GetTotals(), ownMeter.GetTotals()
+	r.measurements.conditions.recordNetwork(r.target.takeNetworkStatistics(), time.Since(start), r.Logger)
 	if err == nil {
 		r.measurements.poolGrowth = computeMinPoolGrowth(<-middlePool, r.target.samplePool())
 	}

@@ -43,7 +43,7 @@ type target struct {
 }
 
 // openTarget starts a local cluster in directory, unless options.ClusterFile is set.
-func openTarget(ctx context.Context, options Options, directory string) (*target, error) {
+func openTarget(ctx context.Context, options Options, directory string, cores coreAssignment) (*target, error) {
 	t := new(target)
 	var err error
 	if options.ClusterFile != "" {
@@ -52,7 +52,8 @@ func openTarget(ctx context.Context, options Options, directory string) (*target
 		options.Logger.Info("starting a local cluster", "directory", directory)
 		t.injector, err = faults.Start(ctx, options.Workload, devcluster.Options{
 			Directory: directory, Binary: options.NodeBinary, ShardCount: options.ShardCount, NodesPerOperator: options.Workload.NodesPerOperator,
-		}, options.SkewedNodeCommand)
+			NodeCores: cores.nodes,
+		}, options.Commands)
 	}
 	if err != nil {
 		return nil, err
@@ -142,6 +143,13 @@ func (t *target) newBusinessSuffix(runID string) string {
 		return ""
 	}
 	return "." + cmp.Or(runID, strings.ToLower(rand.Text()[:6]))
+}
+
+func (t *target) takeNetworkStatistics() faults.NetworkStatistics {
+	if t.injector == nil {
+		return faults.NetworkStatistics{}
+	}
+	return t.injector.TakeNetworkStatistics()
 }
 
 func (t *target) getClockError() time.Duration {

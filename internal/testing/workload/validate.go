@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
 const (
@@ -60,6 +59,7 @@ func (w *Workload) Validate() error {
 		checkRange("resend_count", w.ResendCount, 1, 1e9),
 		w.Amount.validate("amount"),
 		w.Mix.validate(),
+		w.Network.validate(w.CountNodes()),
 		w.validateEditKinds(),
 		w.validateRates(),
 		w.validateFaults(),
@@ -142,7 +142,7 @@ func (w *Workload) validateFaults() error {
 	hasSnapshot := map[int]bool{}
 	for _, i := range w.OrderFaults() {
 		fault, key := w.Faults[i], fmt.Sprintf("faults[%d]", i)
-		if err := fault.validate(key, cluster.OperatorCount*w.NodesPerOperator); err != nil {
+		if err := fault.validate(key, w.CountNodes()); err != nil {
 			return err
 		}
 		for _, node := range fault.Nodes {

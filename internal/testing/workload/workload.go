@@ -17,6 +17,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
 // MaxFileSize is the greatest size of a workload file in bytes.
@@ -46,6 +47,8 @@ type Workload struct {
 	PolicyEditsPerSecond float64    `json:"policy_edits_per_second"`
 	EditKinds            []EditKind `json:"edit_kinds"`
 	ResendCount          int        `json:"resend_count"`
+
+	Network Network `json:"network"`
 
 	Phases []Phase `json:"phases"`
 	Faults []Fault `json:"faults"`
@@ -159,6 +162,9 @@ const (
 	ActionSkewClock     Action = "skew_clock"
 	ActionDelay         Action = "delay"
 )
+
+// CountNodes returns the number of nodes of a local cluster.
+func (w *Workload) CountNodes() int { return cluster.OperatorCount * w.NodesPerOperator }
 
 // GetDuration returns the total length of the phases.
 func (w *Workload) GetDuration() (total time.Duration) {

@@ -51,21 +51,27 @@ func TestShippedWorkloadsAreValid(t *testing.T) {
 
 func TestErrorsNameTheKey(t *testing.T) {
 	for keys, expected := range map[string]string{
-		`"daily_cap": null`:                             `"/daily_cap": null is not a value`,
-		`"daily_cap": 100`:                              `"/daily_cap" is invalid: JSON value must be string`,
-		`"daily_cap": "1,000"`:                          `"/daily_cap" is invalid: amount "1,000"`,
-		`"dailycap": "1"`:                               `unknown key "/dailycap"`,
-		`"seed": 2`:                                     `duplicate`,
-		`"payees_per_wallet": 1.5`:                      `"/payees_per_wallet" is 1.5, expected an integer`,
-		`"chain": "bitcoin"`:                            `chain "bitcoin"`,
-		`"wallet_zipf": -1`:                             `wallet_zipf is -1`,
-		`"amount": {"min": "2", "max": "1"}`:            `amount.max is 1.000000`,
-		`"mix": {"retry": 0.6, "conflict": 0.6}`:        `add up to 1.2`,
-		`"hot_wallets": [{"rate": -3}]`:                 `hot_wallets[0].rate is -3`,
-		`"edit_kinds": ["payee_list"]`:                  `needs rules.shared_payees`,
-		`"faults": [{"action": "crash", "nodes": [1]}]`: `faults[0].action is "crash"`,
-		`"faults": [{"action": "kill", "nodes": [6]}]`:  `faults[0].nodes[0] is 6`,
-		`"faults": [{"action": "delay", "nodes": [1]}]`: `faults[0].value_ms is required`,
+		`"daily_cap": null`:                         `"/daily_cap": null is not a value`,
+		`"daily_cap": 100`:                          `"/daily_cap" is invalid: JSON value must be string`,
+		`"daily_cap": "1,000"`:                      `"/daily_cap" is invalid: amount "1,000"`,
+		`"dailycap": "1"`:                           `unknown key "/dailycap"`,
+		`"seed": 2`:                                 `duplicate`,
+		`"payees_per_wallet": 1.5`:                  `"/payees_per_wallet" is 1.5, expected an integer`,
+		`"chain": "bitcoin"`:                        `chain "bitcoin"`,
+		`"wallet_zipf": -1`:                         `wallet_zipf is -1`,
+		`"amount": {"min": "2", "max": "1"}`:        `amount.max is 1.000000`,
+		`"mix": {"retry": 0.6, "conflict": 0.6}`:    `add up to 1.2`,
+		`"hot_wallets": [{"rate": -3}]`:             `hot_wallets[0].rate is -3`,
+		`"edit_kinds": ["payee_list"]`:              `needs rules.shared_payees`,
+		`"network": {"round_trips_ms": [[1], [1]]}`: `round_trips_ms has 2 elements`,
+		`"network": {"round_trips_ms": [[1, 2]]}`:   `round_trips_ms[0] has 2 elements`,
+		`"network": {"round_trips_ms": [[-1]]}`:     `round_trips_ms[0][0] is -1`,
+		`"network": {"round_trips_ms": [[0, 1, 1, 1, 1], [2, 0, 1, 1, 1], [], [], []]}`:                                    `round_trips_ms[1][0] is 2, expected the 1`,
+		`"network": {"client_round_trips_ms": [1e9]}`:                                                                      `client_round_trips_ms[0] is 1e+09`,
+		`"network": {"link_mbit_per_second": -5}`:                                                                          `link_mbit_per_second is -5`,
+		`"faults": [{"action": "crash", "nodes": [1]}]`:                                                                    `faults[0].action is "crash"`,
+		`"faults": [{"action": "kill", "nodes": [6]}]`:                                                                     `faults[0].nodes[0] is 6`,
+		`"faults": [{"action": "delay", "nodes": [1]}]`:                                                                    `faults[0].value_ms is required`,
 		`"faults": [{"at_seconds": 2, "action": "snapshot_disk", "nodes": [1]}, {"action": "restore_disk", "nodes": [1]}]`: `no earlier snapshot_disk`,
 	} {
 		if _, err := Read(strings.NewReader("{" + minimalKeys + "," + keys + "}")); err == nil || !strings.Contains(err.Error(), expected) {
@@ -216,5 +222,14 @@ func TestSyntaxErrorNamesItsLine(t *testing.T) {
 	_, err := Read(strings.NewReader("{\n\"name\": \"a\",\n// comment\n\"seed\": 1}"))
 	if err == nil || !strings.HasPrefix(err.Error(), "line 3: invalid JSON") {
 		t.Errorf("error = %v, expected one for line 3", err)
+	}
+}
+
+func TestRoundTripsByOperatorApplyToAllItsNodes(t *testing.T) {
+	network := readWith(t, `"nodes_per_operator": 2, "network": {"client_round_trips_ms": [7],
+		"round_trips_ms": [[1, 2, 3, 4, 5], [2, 6, 7, 8, 9], [3, 7, 10, 11, 12], [4, 8, 11, 13, 14], [5, 9, 12, 14, 15]]}`).Network
+	actual := []time.Duration{network.GetRoundTrip(2, 5), network.GetRoundTrip(10, 7), network.GetRoundTrip(3, 8), network.GetClientRoundTrip(9)}
+	if expected := []time.Duration{9e6, 9e6, 10e6, 7e6}; !slices.Equal(actual, expected) {
+		t.Errorf("round trips = %v, expected %v", actual, expected)
 	}
 }

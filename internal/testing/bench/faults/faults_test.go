@@ -27,11 +27,17 @@ func must[T any](value T, err error) T {
 
 // connectNodes returns both ends of a connection from firstNode to secondNode.
 func connectNodes(t *testing.T) (network *Network, first, second net.Conn) {
+	return connectEnds(t, firstNode, Link{})
+}
+
+// connectEnds returns both ends of a connection to secondNode.
+func connectEnds(t *testing.T, from cluster.NodeID, link Link) (network *Network, first, second net.Conn) {
 	network = NewNetwork()
+	network.SetLink(from, secondNode, link)
 	t.Cleanup(network.Close)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	first = must(net.Dial("tcp", must(network.AddProxy(firstNode, secondNode, listener.Addr().String()))))
+	first = must(net.Dial("tcp", must(network.AddProxy(from, secondNode, listener.Addr().String()))))
 	second = must(listener.Accept())
 	t.Cleanup(func() { _, _ = first.Close(), second.Close() })
 	return network, first, second

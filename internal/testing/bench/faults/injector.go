@@ -33,7 +33,7 @@ type Injector struct {
 	*devcluster.Cluster
 	directory string
 	faults    []workload.Fault // by time
-	network   *Network
+	network   networkControl
 
 	mutex  sync.Mutex
 	isDown map[int]bool
@@ -44,24 +44,38 @@ type Injector struct {
 	hasBadClock   map[int]bool
 }
 
-// Start starts a cluster with proxies and adjustable clocks only where the workload's faults need
-// them. A node with an adjustable clock runs as skewedNodeCommand plus "--clock-file FILE"; see WatchClock.
-// If options.NodeCommand is set, it chooses all commands instead, and must pass GetClockPath as that FILE.
-func Start(ctx context.Context, w *workload.Workload, options devcluster.Options, skewedNodeCommand []string) (*Injector, error) {
+// Commands start the helper processes of an Injector.
+type Commands struct {
+	// SkewedNode, plus "--clock-file FILE", runs a node with an adjustable clock; see WatchClock.
+	SkewedNode []string
+	// Network runs ServeNetwork. If it is nil, the proxies run in this process.
+	Network []string
+}
+
+// Start starts a cluster with proxies and adjustable clocks only where the workload needs them.
+// If options.NodeCommand is set, it chooses all nodes' commands, and must pass GetClockPath as a clock's file.
+func Start(ctx context.Context, w *workload.Workload, options devcluster.Options, commands Commands) (*Injector, error) {
 	i := &Injector{
-		directory: options.Directory, network: NewNetwork(), expectedExits: map[cluster.NodeID]int{},
+		directory: options.Directory, expectedExits: map[cluster.NodeID]int{},
 		isDown: map[int]bool{}, isPaused: map[int]bool{}, hasBadClock: map[int]bool{},
 	}
 	for _, index := range w.OrderFaults() {
 		i.faults = append(i.faults, w.Faults[index])
 	}
-	var proxyError error
-	if len(i.listNodes(workload.ActionPartition, workload.ActionDelay)) > 0 {
-		editConfig := options.EditConfig
+	hasPeerProxies := w.Network.HasPeerLinks() || len(i.listNodes(workload.ActionPartition, workload.ActionDelay)) > 0
+	var err, proxyError error
+	if commands.Network == nil || !hasPeerProxies && !w.Network.HasClientLinks() {
+		i.network = NewNetwork()
+	} else if i.network, err = startNetworkProcess(commands.Network, i.recordCrash); err != nil {
+		return nil, err
+	}
+	if editConfig := options.EditConfig; hasPeerProxies || w.Network.HasClientLinks() {
 		options.EditConfig = func(id cluster.NodeID, node *config.Node) {
-			for j, peer := range node.Peers {
-				address, err := i.network.AddProxy(id, peer.GetID(), peer.Address)
-				node.Peers[j].Address, node.Peers[j].IsPinned, proxyError = address, true, errors.Join(proxyError, err)
+			if hasPeerProxies {
+				proxyError = errors.Join(proxyError, i.addPeerProxies(w.Network, id, node))
+			}
+			if w.Network.HasClientLinks() {
+				proxyError = errors.Join(proxyError, i.addClientProxy(w.Network, id, node))
 			}
 			if editConfig != nil {
 				editConfig(id, node)
@@ -71,18 +85,39 @@ func Start(ctx context.Context, w *workload.Workload, options devcluster.Options
 	if skewedNodes := i.listNodes(workload.ActionSkewClock); options.NodeCommand == nil {
 		options.NodeCommand = func(id cluster.NodeID) []string {
 			if node := GetNodeNumber(id); slices.Contains(skewedNodes, node) {
-				return append(slices.Clone(skewedNodeCommand), "--clock-file", GetClockPath(i.directory, node))
+				return append(slices.Clone(commands.SkewedNode), "--clock-file", GetClockPath(i.directory, node))
 			}
 			return []string{options.Binary, "node"}
 		}
 	}
 	options.HandleExit = i.handleExit
-	var err error
 	if i.Cluster, err = devcluster.Start(ctx, options); err != nil {
 		i.network.Close()
 		return nil, errors.Join(proxyError, err)
 	}
 	return i, nil
+}
+
+func (i *Injector) addPeerProxies(settings workload.Network, id cluster.NodeID, node *config.Node) error {
+	for j, peer := range node.Peers {
+		i.network.SetLink(id, peer.GetID(), Link{
+			RoundTrip: settings.GetRoundTrip(GetNodeNumber(id), GetNodeNumber(peer.GetID())), BytesPerSecond: settings.GetLinkBytesPerSecond(),
+		})
+		address, err := i.network.AddProxy(id, peer.GetID(), peer.Address)
+		if err != nil {
+			return err
+		}
+		node.Peers[j].Address, node.Peers[j].IsPinned = address, true
+	}
+	return nil
+}
+
+// addClientProxy makes the node announce the proxy, so that clients also reach it there when it is named as a leader.
+func (i *Injector) addClientProxy(settings workload.Network, id cluster.NodeID, node *config.Node) error {
+	i.network.SetLink(Clients, id, Link{RoundTrip: settings.GetClientRoundTrip(GetNodeNumber(id))})
+	address, err := i.network.AddProxy(Clients, id, node.APIListen)
+	node.APIURL = "https://" + address
+	return err
 }
 
 // GetNodeNumber returns a node's position in devcluster.Description.Nodes, from 1.
@@ -128,7 +163,13 @@ func (i *Injector) handleExit(id cluster.NodeID, err error) {
 	i.crashes = append(i.crashes, err)
 }
 
-// ListCrashes describes each node process that ended without a fault's doing.
+func (i *Injector) recordCrash(err error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.crashes = append(i.crashes, err)
+}
+
+// ListCrashes describes each process that ended without a fault's doing.
 func (i *Injector) ListCrashes() []error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -197,8 +238,12 @@ func (i *Injector) Recover(ctx context.Context, observers Observers) error {
 	return nil
 }
 
-// GetNetwork returns the proxies, which exist only if the workload has a partition or a delay.
-func (i *Injector) GetNetwork() *Network { return i.network }
+// GetNetwork returns the proxies, which exist only if the workload has a partition, a delay or a network.
+// It requires that Commands.Network was nil.
+func (i *Injector) GetNetwork() *Network { return i.network.(*Network) }
+
+// TakeNetworkStatistics is like Network.TakeStatistics.
+func (i *Injector) TakeNetworkStatistics() NetworkStatistics { return i.network.TakeStatistics() }
 
 // ApplyFault applies one fault now, for a caller that has its own schedule and tracks no availability.
 func (i *Injector) ApplyFault(ctx context.Context, fault workload.Fault) error {

@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -10,25 +9,41 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
 )
 
 const (
-	readSize = 64 << 10
-	// maxQueuedBytes and maxQueuedChunks bound each direction of a connection, like a TCP window.
-	maxQueuedBytes  = 16 << 20
-	maxQueuedChunks = 16 << 10
-
 	packetSize = 1448
 	// retransmissionTimeout is Linux's minimum. It doubles with each further loss of a packet.
 	retransmissionTimeout  = 200 * time.Millisecond
 	maxRetransmissionDelay = 2 * time.Minute
 )
 
-// Network carries the connections between nodes through one TCP proxy for each ordered pair.
+// Clients stands for all clients at one end of a link. No fault applies to their links.
+const Clients cluster.NodeID = 0
+
+// Link holds the constant properties of the path between two ends.
+type Link struct {
+	RoundTrip time.Duration
+	// BytesPerSecond limits each direction, over all its connections. 0 means no limit.
+	BytesPerSecond float64
+}
+
+// route is one direction of a link.
+type route struct{ from, to cluster.NodeID }
+
+func (r route) isBetweenNodes() bool { return r.from != Clients && r.to != Clients }
+
+// routeState is guarded by Network.mutex.
+type routeState struct {
+	Link
+	// idleAt is when the link has transmitted all that it has accepted.
+	idleAt    time.Time
+	byteCount int64
+}
+
+// Network carries connections through one TCP proxy for each ordered pair of ends.
 //
 // A partition is silent, as one between machines is: nothing arrives, not even the end of a
 // connection, and whatever TCP would still retransmit arrives once the partition heals.
@@ -42,6 +57,8 @@ type Network struct {
 	lossRates map[cluster.NodeID]float64
 	delays    map[cluster.NodeID]time.Duration
 	changed   chan struct{} // closed and replaced when isCut changes
+	routes    map[route]*routeState
+	lateness  map[uint64]int
 }
 
 // NewNetwork returns a network without proxies, partition or delay.
@@ -50,6 +67,7 @@ func NewNetwork() *Network {
 	return &Network{
 		ctx: ctx, cancel: cancel, isCut: func(_, _ cluster.NodeID) bool { return false }, changed: make(chan struct{}),
 		lossRates: map[cluster.NodeID]float64{}, delays: map[cluster.NodeID]time.Duration{},
+		routes: map[route]*routeState{}, lateness: map[uint64]int{},
 	}
 }
 
@@ -88,39 +106,107 @@ func (n *Network) SetLossRate(node cluster.NodeID, rate float64) {
 	n.lossRates[node] = rate
 }
 
-// drawDelay returns the time until all packets of size bytes from node have arrived.
-func (n *Network) drawDelay(node cluster.NodeID, size int) time.Duration {
+// SetLink applies to both directions between two ends. It must precede their first connection.
+func (n *Network) SetLink(first, second cluster.NodeID, link Link) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	var longest time.Duration
-	for ; size > 0 && n.lossRates[node] > 0; size -= packetSize {
+	n.getRoute(route{first, second}).Link, n.getRoute(route{second, first}).Link = link, link
+}
+
+func (n *Network) getLink(r route) Link {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.getRoute(r).Link
+}
+
+// getRoute requires mutex.
+func (n *Network) getRoute(r route) *routeState {
+	if n.routes[r] == nil {
+		n.routes[r] = new(routeState)
+	}
+	return n.routes[r]
+}
+
+// scheduleTransfer accepts size bytes, and returns when their transmission starts and when all have arrived.
+func (n *Network) scheduleTransfer(r route, size int) (start, arrival time.Time) {
+	start = time.Now()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	state := n.getRoute(r)
+	state.byteCount += int64(size)
+	if arrival = start; state.BytesPerSecond > 0 {
+		if state.idleAt.After(start) {
+			start = state.idleAt
+		}
+		arrival = start.Add(time.Duration(float64(size) / state.BytesPerSecond * float64(time.Second)))
+		state.idleAt = arrival
+	}
+	if r.isBetweenNodes() {
+		arrival = arrival.Add(n.delays[r.from] + drawRetransmissionDelay(size, n.lossRates[r.from]))
+	}
+	return start, arrival.Add(state.RoundTrip / 2)
+}
+
+// drawRetransmissionDelay returns the extra time until all packets of size bytes have arrived.
+func drawRetransmissionDelay(size int, lossRate float64) (longest time.Duration) {
+	for ; size > 0 && lossRate > 0; size -= packetSize {
 		var delay time.Duration
-		for delay < maxRetransmissionDelay && rand.Float64() < n.lossRates[node] {
+		for delay < maxRetransmissionDelay && rand.Float64() < lossRate {
 			delay = 2*delay + retransmissionTimeout
 		}
 		longest = max(longest, delay)
 	}
-	return n.delays[node] + longest
+	return longest
 }
 
-// waitUntilConnected returns false if ctx ends first.
-func (n *Network) waitUntilConnected(ctx context.Context, from, to cluster.NodeID) bool {
-	for {
+// NetworkStatistics show how well a Network kept its schedule.
+type NetworkStatistics struct {
+	// Lateness counts the deliveries by how many microseconds, rounded up, the proxy added to their delay.
+	Lateness map[uint64]int
+	// MaxLinkBytes is the most that one node sent to one other.
+	MaxLinkBytes int64
+}
+
+// TakeStatistics returns the statistics since its last call.
+func (n *Network) TakeStatistics() NetworkStatistics {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	statistics := NetworkStatistics{Lateness: n.lateness}
+	n.lateness = map[uint64]int{}
+	for r, state := range n.routes {
+		if r.isBetweenNodes() {
+			statistics.MaxLinkBytes = max(statistics.MaxLinkBytes, state.byteCount)
+		}
+		state.byteCount = 0
+	}
+	return statistics
+}
+
+func (n *Network) recordLateness(lateness time.Duration) {
+	const resolution = 10 * time.Microsecond
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.lateness[uint64((lateness.Truncate(resolution)+resolution).Microseconds())]++
+}
+
+// waitUntilConnected returns once r is not cut, or ctx has ended.
+func (n *Network) waitUntilConnected(ctx context.Context, r route) (hasWaited, isConnected bool) {
+	for ; ; hasWaited = true {
 		n.mutex.Lock()
-		isConnected, changed := !n.isCut(from, to), n.changed
+		isConnected, changed := !r.isBetweenNodes() || !n.isCut(r.from, r.to), n.changed
 		n.mutex.Unlock()
 		if isConnected {
-			return true
+			return hasWaited, true
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return false
+			return true, false
 		}
 	}
 }
 
-// AddProxy returns the loopback address that node from must dial to reach node to at targetAddress.
+// AddProxy returns the loopback address that from must dial to reach to at targetAddress.
 func (n *Network) AddProxy(from, to cluster.NodeID, targetAddress string) (string, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -140,62 +226,7 @@ func (n *Network) startProxy(tcp net.Listener, from, to cluster.NodeID, targetAd
 			if err != nil {
 				return
 			}
-			n.workers.Go(func() { n.serve(conn, from, to, targetAddress) })
+			n.workers.Go(func() { n.serve(conn, route{from, to}, targetAddress) })
 		}
 	})
-}
-
-func (n *Network) serve(source net.Conn, from, to cluster.NodeID, targetAddress string) {
-	ctx, cancel := context.WithCancel(n.ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { _ = source.Close() })
-	if !n.waitUntilConnected(ctx, from, to) || !n.waitUntilConnected(ctx, to, from) {
-		return
-	}
-	target, err := new(net.Dialer).DialContext(ctx, "tcp", targetAddress)
-	if err != nil {
-		return
-	}
-	context.AfterFunc(ctx, func() { _ = target.Close() })
-	n.workers.Go(func() {
-		defer cancel()
-		n.relay(ctx, source, target, to, from)
-	})
-	n.relay(ctx, target, source, from, to)
-}
-
-// chunk is data in transit. One without data is the end of the stream.
-type chunk struct {
-	data    []byte
-	arrival time.Time
-}
-
-// relay copies one direction of a connection, until the end of the stream has arrived.
-func (n *Network) relay(ctx context.Context, destination, source net.Conn, from, to cluster.NodeID) {
-	chunks := make(chan chunk, maxQueuedChunks)
-	window := semaphore.NewWeighted(maxQueuedBytes)
-	n.workers.Go(func() {
-		defer close(chunks)
-		buffer := make([]byte, readSize)
-		for size := 1; size > 0; {
-			size, _ = source.Read(buffer) // A TCP read returns data or an error, never both.
-			if window.Acquire(ctx, int64(size)) != nil {
-				return
-			}
-			select {
-			case chunks <- chunk{bytes.Clone(buffer[:size]), time.Now().Add(n.drawDelay(from, size))}:
-			case <-ctx.Done():
-				return
-			}
-		}
-	})
-	for next := range chunks {
-		if SleepUntil(ctx, next.arrival) != nil || !n.waitUntilConnected(ctx, from, to) || len(next.data) == 0 {
-			return
-		}
-		if _, err := destination.Write(next.data); err != nil {
-			return
-		}
-		window.Release(int64(len(next.data)))
-	}
 }

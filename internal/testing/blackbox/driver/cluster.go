@@ -74,7 +74,7 @@ func startCluster(ctx context.Context, s *schedule, o options) (*testCluster, er
 			c.keyFiles[node] = settings.KeyFile
 			setPeersPinned(settings, !slices.Contains(c.previousReleaseNodes, node))
 		},
-	}, nil)
+	}, faults.Commands{})
 	if diskError != nil {
 		err = fmt.Errorf("power_loss and limit_disk need Linux, root, loop devices and /dev/fuse: %w", diskError)
 	}
