@@ -9,12 +9,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/testing/bench"
 	"github.com/cuvane/cuvane/internal/testing/bench/faults"
@@ -30,6 +32,7 @@ const (
 // workloadFlags override a workload file.
 type workloadFlags struct {
 	rate, seconds float64
+	baseShare     *float64
 	// network holds the keys that flags have set.
 	network workload.Network
 }
@@ -37,6 +40,11 @@ type workloadFlags struct {
 func (f *workloadFlags) register(command *cobra.Command) {
 	command.Flags().Float64Var(&f.rate, "rate", 0, "background payments per second in the first phase; later phases keep their ratio to it")
 	command.Flags().Float64Var(&f.seconds, "seconds", 0, "total length of the phases; phases and fault times keep their shares")
+	command.Flags().Func("base-share", "put this `FRACTION` of the wallets on Base, and the others on Solana", func(text string) error {
+		share, err := strconv.ParseFloat(text, 64)
+		f.baseShare = &share
+		return err
+	})
 	command.Flags().Func("round-trip", "the same round trip between all nodes, a `DURATION` such as 30ms", func(text string) error {
 		duration, err := time.ParseDuration(text)
 		f.network.RoundTripsMS = [][]workload.Milliseconds{{workload.ConvertDuration(duration)}}
@@ -59,6 +67,9 @@ func (f *workloadFlags) load(path string) (*workload.Workload, error) {
 	w, err := workload.Read(file)
 	if err == nil {
 		w.Network.Override(f.network)
+		if f.baseShare != nil {
+			w.Chain, w.BaseShare = api.ChainSolana, *f.baseShare
+		}
 		err = w.Rescale(f.rate, workload.Seconds(f.seconds))
 	}
 	if err != nil {

@@ -26,7 +26,21 @@ func printResult(output io.Writer, r *bench.Result, asJSON bool) error {
 	}
 	fmt.Fprintf(table, "other answers\t%d repeated, %d conflicts, %d rejected\n", r.Repeated, r.Conflicts, r.Rejected)
 	fmt.Fprintf(table, "not answered\t%d shed, %d unanswered; %g s of outage\n", r.Shed, r.Unanswered, r.OutageSeconds)
+	for _, cause := range slices.Sorted(maps.Keys(r.UnknownOutcomes)) {
+		fmt.Fprintf(table, "\t%d %s\n", r.UnknownOutcomes[cause], cause)
+	}
 	fmt.Fprintf(table, "latency\t%s\n", formatPercentiles(r.LatencyMS))
+	for _, chain := range slices.Sorted(maps.Keys(r.Chains)) {
+		fmt.Fprintf(table, "  %s\t%s; %d signed, %d shed\n", chain, formatPercentiles(r.Chains[chain].LatencyMS), r.Chains[chain].Signed, r.Chains[chain].Shed)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.StagesMS)) {
+		stage := r.StagesMS[name]
+		fmt.Fprintf(table, "  %s\tmean %.1f, p50 %.1f, p90 %.1f, p99 %.1f, p99.9 %.1f ms\n", name, stage.Mean, stage.P50, stage.P90, stage.P99, stage.P999)
+	}
+	if p := r.Placement; p != nil {
+		fmt.Fprintf(table, "placement\t%d changes of leader in %d new terms, at most %d in one shard; %d replica moves\n",
+			p.LeaderChangeCount, p.TermCount, p.MaxShardLeaderChangeCount, p.ReplicaMoveCount)
+	}
 	fmt.Fprintf(table, "policy edits\t%d; %s\n", r.Edits, formatPercentiles(r.EditLatencyMS))
 	fmt.Fprintf(table, "node CPU\t%s µs per signed payment; ed25519.Verify takes %g µs\n", formatOptional(r.NodeCPUMicrosPerSigned), r.Ed25519VerifyMicros)
 	fmt.Fprintf(table, "arithmetic\t%s backend on this machine\n", r.ArithmeticBackend)

@@ -67,7 +67,7 @@ func newRunCommand() *cobra.Command {
 	command.Flags().StringVar(&part, "part", "1/1", "run part `K/N` of the businesses and their traffic, on one of N machines")
 	command.Flags().StringVar(&runID, "run-id", "", "let the parts share large businesses; give all of them the same `ID`, which is new to the cluster")
 	command.Flags().StringVar(&startAt, "start-at", "", "begin the phases at `TIME`, in Unix seconds or RFC 3339")
-	command.Flags().StringVar(&reportPath, "report", "", "write the figures of each second and each hot wallet to `FILE`")
+	command.Flags().StringVar(&reportPath, "report", "", "write the figures of each second, hot wallet and node, and each change of leader, to `FILE`")
 	command.Flags().StringVar(&historyPath, "history", "", "write the record of all policies and payments to `FILE`, as JSON lines")
 	// Only the black-box driver runs a cluster whose clocks are all offset.
 	command.Flags().DurationVar(&clockOffset, "clock-offset", 0, "how far the nodes' clocks are ahead of this machine's")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
 	"github.com/cuvane/cuvane/internal/testing/bench"
 )
@@ -24,7 +25,7 @@ func TestMain(m *testing.M) {
 }
 
 const everyFaultWorkload = `{
-  "name": "every-fault", "seed": 1, "businesses": 3, "wallets": 12,
+  "name": "every-fault", "seed": 1, "businesses": 3, "wallets": 12, "base_share": 0.4, "rules": {"shared_payees": 4},
   "hot_wallets": [{"rate": 40, "daily_cap": "40", "amount": {"min": "0.5", "max": "2"}, "policy_edits_per_second": 3}],
   "mix": {"retry": 0.1, "concurrent_duplicate": 0.05, "conflict": 0.05, "forged_payee": 0.05, "unlisted_payee": 0.05,
           "over_limit": 0.05, "needs_approval": 0.05},
@@ -97,6 +98,12 @@ func TestRunAppliesEveryFault(t *testing.T) {
 	data, _ := os.ReadFile(reportPath)
 	if err := json.Unmarshal(data, &report); err != nil || len(report.Seconds) != 3 || len(report.HotWallets) != 1 {
 		t.Fatalf("report = %s with error %v, expected 3 seconds and 1 hot wallet", data, err)
+	}
+	if len(report.Nodes[0].Timeline) == 0 || result.StagesMS["payment"].Count == 0 || len(result.StagesMS) < 4 || result.Placement == nil {
+		t.Errorf("stages = %v and placement = %v, expected both, and a timeline", result.StagesMS, result.Placement)
+	}
+	if solana, base := result.Chains[api.ChainSolana], result.Chains[api.ChainBase]; solana.Signed == 0 || base.Signed == 0 {
+		t.Errorf("chains = %+v, expected signatures on both", result.Chains)
 	}
 	if offered := report.Background.Offered + report.HotWallets[0].Offered; offered != result.Offered {
 		t.Errorf("the report has %d requests, expected %d", offered, result.Offered)

@@ -18,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/node/usage"
 	"github.com/cuvane/cuvane/internal/testing/bench/faults"
 	"github.com/cuvane/cuvane/internal/testing/bench/loadclient"
+	"github.com/cuvane/cuvane/internal/testing/bench/monitor"
 	"github.com/cuvane/cuvane/internal/testing/bench/traffic"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/workload"
@@ -48,6 +49,12 @@ type Result struct {
 	Generator     GeneratorFigures       `json:"generator"`
 	Conditions    Conditions             `json:"conditions,omitzero"`
 
+	monitor.Summary
+	// Chains has the figures of each chain, if the workload has both.
+	Chains map[api.Chain]traffic.Figures `json:"chains,omitempty"`
+	// UnknownOutcomes counts the unanswered arrivals by cause.
+	UnknownOutcomes map[string]int `json:"unknown_outcomes,omitempty"`
+
 	// ViolationCounts is keyed by promise, and by "cluster" for a crash or a malformed response.
 	ViolationCounts map[string]int `json:"violation_counts"`
 	Violations      []string       `json:"violations"`
@@ -65,6 +72,8 @@ type measurements struct {
 	nodes, generator                              usage.Totals
 	client                                        loadclient.Statistics
 	conditions                                    Conditions
+	cluster                                       monitor.Summary
+	details                                       monitor.Details
 	initialDisks                                  []*int64
 	diskGrowth                                    *int64
 	poolGrowth                                    *float64
@@ -92,6 +101,8 @@ func (r *run) buildResult(verdict history.Result) Result {
 		SetupSeconds:        round(m.setupDuration.Seconds()),
 		OutageSeconds:       round(m.outageDuration.Seconds()),
 		Conditions:          m.conditions,
+		Summary:             m.cluster,
+		UnknownOutcomes:     r.generator.CountUnknownOutcomes(),
 		ViolationCounts:     map[string]int{},
 	}
 	result.Signed = verdict.StateCounts[history.StateSigned]
@@ -100,6 +111,12 @@ func (r *run) buildResult(verdict history.Result) Result {
 	if r.Part == workload.Whole { // Otherwise the nodes also worked for the other parts.
 		result.NodeCPUMicrosPerSigned = divide(m.nodes.CPUSeconds, float64(result.Signed)*microsecond)
 		result.DiskBytesPerSigned = divide(m.diskGrowth, float64(result.Signed))
+	}
+	if chains := r.Workload.ListChains(); len(chains) > 1 {
+		result.Chains = map[api.Chain]traffic.Figures{}
+		for _, chain := range chains {
+			result.Chains[chain] = samples.SummarizeChain(chain)
+		}
 	}
 	result.Edits, result.EditLatencyMS = samples.SummarizeEdits()
 	result.Generator.LagMS, result.ShedLatencyMS = samples.SummarizeDelays()
@@ -162,6 +179,7 @@ type Report struct {
 	Background       TrafficFigures         `json:"background"`
 	HotWallets       []TrafficFigures       `json:"hot_wallets"`
 	SharedBudgets    []traffic.SharedBudget `json:"shared_budgets,omitempty"`
+	monitor.Details
 }
 
 // SecondFigures covers the arrivals that were scheduled in one second, counted from 0.
@@ -188,7 +206,7 @@ func (o *Outcome) BuildReport() Report {
 		}
 		return seconds
 	}
-	report := Report{Result: o.Result, Seconds: listSeconds(traffic.AllTraffic), Background: TrafficFigures{0, samples.Summarize(0), listSeconds(0)}}
+	report := Report{Result: o.Result, Details: o.details, Seconds: listSeconds(traffic.AllTraffic), Background: TrafficFigures{0, samples.Summarize(0), listSeconds(0)}}
 	report.Part, report.LatencyHistogram = fmt.Sprintf("%d/%d", o.part.Number, o.part.Count), samples.BuildHistogram()
 	report.SharedBudgets = o.generator.ListSharedBudgets()
 	for second := range report.Seconds {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/node/usage"
 	"github.com/cuvane/cuvane/internal/testing/bench/faults"
+	"github.com/cuvane/cuvane/internal/testing/bench/monitor"
 	"github.com/cuvane/cuvane/internal/testing/bench/traffic"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/workload"
@@ -20,6 +21,9 @@ import (
 
 // warmLatency is the latency for which connections are opened before the first phase.
 const warmLatency = 150 * time.Millisecond
+
+// monitorLeadTime is how long before Options.StartAt the monitor reads the initial state, which takes at most its timeouts.
+const monitorLeadTime = 3 * time.Second
 
 // A node keeps new state in memory for up to 6 s in the ledger and 2 s in the store. A local run with
 // at least minFlushedWallets waits setupFlushTime, so that its wallets do not count as its payments' bytes.
@@ -61,6 +65,7 @@ type Outcome struct {
 	Result    Result
 	part      workload.Part
 	generator *traffic.Generator
+	details   monitor.Details
 }
 
 // run is the state of one call of Run.
@@ -70,6 +75,7 @@ type run struct {
 	target       *target
 	generator    *traffic.Generator
 	availability *faults.Availability
+	monitor      *monitor.Monitor
 	measurements measurements
 	// problems are failures of the cluster that the history cannot express.
 	problems []error
@@ -125,7 +131,7 @@ func Run(ctx context.Context, options Options) (outcome *Outcome, err error) {
 		stopped = r.target.measureDisks()
 	}
 	r.measurements.diskGrowth = computeMaxGrowth(r.measurements.initialDisks, running, stopped)
-	return &Outcome{Result: r.buildResult(r.check()), part: r.Part, generator: r.generator}, nil
+	return &Outcome{Result: r.buildResult(r.check()), part: r.Part, generator: r.generator, details: r.measurements.details}, nil
 }
 
 // makeCalls makes all calls of the run.
@@ -158,12 +164,16 @@ func (r *run) makeCalls(ctx context.Context, population *workload.Population) (e
 	r.measurements.initialDisks = r.target.measureDisks()
 	defer paceCollections(backgroundRate + hotRate)()
 
+	if r.StartAt.After(time.Now()) {
+		r.Logger.Info("waiting for the start", "remaining", time.Until(r.StartAt).Round(time.Second))
+		_ = faults.SleepUntil(ctx, r.StartAt.Add(-monitorLeadTime)) // The next sleep returns the error.
+	}
+	r.monitor = r.target.newMonitor(ctx)
 	start := time.Now()
 	if !r.StartAt.IsZero() {
 		if start.After(r.StartAt) {
 			return fmt.Errorf("the set-up ended %s after --start-at: choose a later time", start.Sub(r.StartAt).Round(time.Millisecond))
 		}
-		r.Logger.Info("waiting for the start", "remaining", time.Until(r.StartAt).Round(time.Second))
 		start = start.Add(r.StartAt.Sub(start)) // This keeps the monotonic reading.
 		if err := faults.SleepUntil(ctx, start); err != nil {
 			return err
@@ -172,6 +182,7 @@ func (r *run) makeCalls(ctx context.Context, population *workload.Population) (e
 	if err := r.runPhases(ctx, start); err != nil {
 		return err
 	}
+	r.measurements.cluster, r.measurements.details = r.monitor.Summarize()
 	if err := r.generator.Resolve(ctx); err != nil {
 		r.problems = append(r.problems, err)
 	}
@@ -191,6 +202,10 @@ func (r *run) runPhases(ctx context.Context, start time.Time) error {
 	watchers.Go(func() { r.availability.Watch(watchContext, r.target.injector == nil) })
 	watchers.Go(func() { meter.Watch(watchContext) })
 	watchers.Go(func() { r.measurements.verifyDuration = measureVerification(watchContext) })
+	// The monitor ends with the traffic, and so before most of the final recovery.
+	monitorContext, stopMonitor := context.WithCancel(ctx)
+	defer stopMonitor()
+	watchers.Go(func() { r.monitor.Watch(monitorContext, start) })
 	middlePool := make(chan poolSample, 1)
 	watchers.Go(func() {
 		_ = faults.SleepUntil(watchContext, start.Add(r.Workload.GetDuration()/2)) // An interrupted run has no result.
@@ -203,6 +218,7 @@ func (r *run) runPhases(ctx context.Context, start time.Time) error {
 	err := r.generator.Run(ctx, start)
 	r.measurements.nodes, r.measurements.generator = meter.GetTotals(), ownMeter.GetTotals()
 	r.measurements.conditions.recordNetwork(r.target.takeNetworkStatistics(), time.Since(start), r.Logger)
+	stopMonitor()
 	if err == nil {
 		r.measurements.poolGrowth = computeMinPoolGrowth(<-middlePool, r.target.samplePool())
 	}

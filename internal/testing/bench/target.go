@@ -22,12 +22,13 @@ import (
 	"github.com/cuvane/cuvane/internal/node/usage"
 	"github.com/cuvane/cuvane/internal/testing/bench/faults"
 	"github.com/cuvane/cuvane/internal/testing/bench/loadclient"
+	"github.com/cuvane/cuvane/internal/testing/bench/monitor"
 )
 
 const (
 	probeTimeout = 500 * time.Millisecond
-	// probeConnectionCount covers one readiness probe and two readings of usage.
-	probeConnectionCount = 3
+	// probeConnectionCount covers one readiness probe, the monitor and two readings of usage.
+	probeConnectionCount = 4
 	// localClockError allows for the nodes' estimates of each other's clocks on one machine.
 	localClockError = 2 * time.Second
 )
@@ -165,6 +166,20 @@ func (t *target) newAvailability() *faults.Availability {
 		operators = append(operators, node.Operator)
 	}
 	return faults.NewAvailability(operators, func(node int) error { return t.probes.GetPublic(node-1, "/readyz", probeTimeout, nil) })
+}
+
+func (t *target) newMonitor(ctx context.Context) *monitor.Monitor {
+	var sources []monitor.Source
+	for index, node := range t.describe().Nodes {
+		source := monitor.Source{ReadStatus: func(status *api.NodeStatus) error {
+			return t.probes.GetPublic(index, "/v1/status", probeTimeout, status)
+		}}
+		if isLocal(node) { // Another machine's metrics listen on its own loopback interface.
+			source.MetricsURL = node.MetricsURL
+		}
+		sources = append(sources, source)
+	}
+	return monitor.New(ctx, sources)
 }
 
 // isLocal reports whether a node's process ID and data directory refer to this machine.

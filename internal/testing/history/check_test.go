@@ -1,6 +1,7 @@
 package history
 
 import (
+	"io"
 	"testing"
 	"time"
 	"unsafe"
@@ -252,6 +253,12 @@ func TestRequestsComplete(t *testing.T) {
 			f.RecordWait(f.AddPayment(Request{Amount: 1, Sent: f.now}), f.now, f.now.Add(length))
 		}
 	}
+	giveUpAtOnce := func(outageStart time.Duration) func(*fixture) {
+		return func(f *fixture) {
+			f.RecordOutage(f.now.Add(outageStart), f.now.Add(time.Hour))
+			f.RecordUnknownOutcome(f.AddPayment(Request{Amount: 1, Sent: f.now}), f.now, f.now.Add(time.Second), io.EOF)
+		}
+	}
 	refuseFor := func(reason api.ReasonCode) func(*fixture) {
 		return func(f *fixture) { f.refuse(Request{Amount: 1}, reason) }
 	}
@@ -304,6 +311,8 @@ func TestRequestsComplete(t *testing.T) {
 		{"an unknown outcome after a recovery", "", "", nil, endAsUnknown(api.StatusFailed, api.ReasonOutcomeUnknown)},
 		{"an unknown outcome without a recovery", "P5", "outcome_unknown", nil, endAsUnknown(api.StatusFailed, "")},
 		{"an unknown outcome as a refusal", "P5", "outcome_unknown", nil, endAsUnknown(api.StatusRefused, api.ReasonOutcomeUnknown)},
+		{"an early unknown outcome", "P5", "had an unknown outcome after 1s", nil, giveUpAtOnce(2 * time.Second)},
+		{"an unknown outcome in an outage", "", "", nil, giveUpAtOnce(time.Millisecond)},
 		{"exactly 2 s", "", "", nil, waitWithOutage(MaxWait, -2, -1)},
 		{"above 2 s", "P5", "without an outage", nil, waitWithOutage(MaxWait+1, -2, -1)},
 		{"2 s on each side of an outage", "", "", nil, waitWithOutage(10*time.Second, 2*time.Second, 8*time.Second)},

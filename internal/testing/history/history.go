@@ -51,11 +51,11 @@ type History struct {
 	reasons    internTable[api.ReasonCode]
 	violations violationList
 
-	mutex     sync.Mutex // guards the fields below, and the policies and budgets of businesses and wallets
-	decisions map[PaymentID][]decision
-	problems  []problem
-	longWaits []wait
-	outages   []interval
+	mutex        sync.Mutex // guards the fields below, and the policies and budgets of businesses and wallets
+	decisions    map[PaymentID][]decision
+	problems     []problem
+	suspectWaits []wait
+	outages      []interval
 
 	restrictions     map[Restriction]policyLog[bool]
 	restrictionOrder []Restriction

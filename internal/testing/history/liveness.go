@@ -17,6 +17,8 @@ type interval struct {
 type wait struct {
 	payment PaymentID
 	interval
+	// cause is nil unless the wait ended with an unknown outcome.
+	cause error
 }
 
 // RecordWait records that a client waited for a payment from start to end, retries included. A wait
@@ -25,9 +27,18 @@ func (h *History) RecordWait(id PaymentID, start, end Time) {
 	if end.Sub(start) <= MaxWait {
 		return
 	}
+	h.addWait(wait{id, interval{start, end}, nil})
+}
+
+// RecordUnknownOutcome is like RecordWait for a client that gave up for cause, however soon.
+func (h *History) RecordUnknownOutcome(id PaymentID, start, end Time, cause error) {
+	h.addWait(wait{id, interval{start, end}, cause})
+}
+
+func (h *History) addWait(w wait) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.longWaits = append(h.longWaits, wait{id, interval{start, end}})
+	h.suspectWaits = append(h.suspectWaits, w)
 }
 
 // RecordOutage records a period in which the cluster did not have three connected, caught-up
@@ -40,10 +51,13 @@ func (h *History) RecordOutage(start, end Time) {
 }
 
 // checkWaits reports each wait that contains more than MaxWait without an outage. So a request that
-// began during an outage must be answered within MaxWait of the outage's end.
+// began during an outage must be answered within MaxWait of the outage's end. Only an outage
+// excuses an unknown outcome.
 func (c *checker) checkWaits() {
-	for _, w := range c.longWaits {
-		if longest := slices.Max(c.listAvailablePeriods(w.Start, w.End)); longest > MaxWait {
+	for _, w := range c.suspectWaits {
+		if w.cause != nil && !c.overlapsOutage(w.Start, w.End) {
+			c.report(P5, c.payments.get(w.payment), "had an unknown outcome after %s from %s, without an outage: %v", w.End.Sub(w.Start), w.Start, w.cause)
+		} else if longest := slices.Max(c.listAvailablePeriods(w.Start, w.End)); longest > MaxWait {
 			c.report(P5, c.payments.get(w.payment), "waited from %s for %s, of which %s without an outage",
 				w.Start, w.End.Sub(w.Start), longest)
 		}

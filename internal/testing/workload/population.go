@@ -222,6 +222,14 @@ func (p *Population) getHotWallet(wallet int) HotWallet {
 	return HotWallet{}
 }
 
+// GetChain returns the chain of the wallet at an index. It is the same in every part, and leaves the schedule alone.
+func (p *Population) GetChain(wallet int) api.Chain {
+	if rand.New(rand.NewPCG(uint64(p.Wallets[wallet].Number), uint64(p.Workload.Seed))).Float64() < p.Workload.BaseShare {
+		return api.ChainBase
+	}
+	return p.Workload.Chain
+}
+
 // GetDailyCap returns the daily cap of the wallet at an index.
 func (p *Population) GetDailyCap(wallet int) api.Amount {
 	return *cmp.Or(p.getHotWallet(wallet).DailyCap, &p.Workload.DailyCap)

@@ -47,6 +47,7 @@ func checkRange[T cmp.Ordered](key string, value, low, high T) error {
 func (w *Workload) Validate() error {
 	problems := []error{
 		checkRange("nodes_per_operator", w.NodesPerOperator, 1, maxNodesPerOperator),
+		checkRange("base_share", w.BaseShare, 0, 1),
 		checkRange("businesses", w.Businesses, 1, maxWalletCount),
 		checkRange("wallets", w.Wallets, max(w.Businesses, 1), maxWalletCount),
 		checkRange("business_size_zipf", w.BusinessSizeZipf, 0, maxZipfExponent),
@@ -69,6 +70,9 @@ func (w *Workload) Validate() error {
 	}
 	if limits := w.Rules.AgentLimits; limits != nil && *limits == (api.AgentLimits{}) {
 		problems = append(problems, errors.New("rules.agent_limits is empty, expected daily_cap, total_cap or both"))
+	}
+	if w.BaseShare > 0 && w.Chain != api.ChainSolana {
+		problems = append(problems, fmt.Errorf("base_share is %g and chain is %q, expected only one of them", w.BaseShare, w.Chain))
 	}
 	if w.Name == "" {
 		problems = append(problems, errors.New("name is empty"))

@@ -25,10 +25,12 @@ const MaxFileSize = 1 << 20
 
 // Workload is the content of a workload file; docs/contributing/benchmarking.md describes each key.
 type Workload struct {
-	Name             string    `json:"name"`
-	Seed             int64     `json:"seed"`
-	Chain            api.Chain `json:"chain"`
-	NodesPerOperator int       `json:"nodes_per_operator"`
+	Name  string    `json:"name"`
+	Seed  int64     `json:"seed"`
+	Chain api.Chain `json:"chain"`
+	// BaseShare is the fraction of the wallets that are on Base instead of Solana.
+	BaseShare        float64 `json:"base_share"`
+	NodesPerOperator int     `json:"nodes_per_operator"`
 
 	Businesses       int     `json:"businesses"`
 	Wallets          int     `json:"wallets"`
@@ -162,6 +164,14 @@ const (
 	ActionSkewClock     Action = "skew_clock"
 	ActionDelay         Action = "delay"
 )
+
+// ListChains returns the chains that wallets can be on.
+func (w *Workload) ListChains() []api.Chain {
+	if w.BaseShare > 0 {
+		return []api.Chain{api.ChainSolana, api.ChainBase}
+	}
+	return []api.Chain{w.Chain}
+}
 
 // CountNodes returns the number of nodes of a local cluster.
 func (w *Workload) CountNodes() int { return cluster.OperatorCount * w.NodesPerOperator }

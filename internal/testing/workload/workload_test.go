@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/cuvane/cuvane/api"
 )
 
 const minimalKeys = `"name": "test", "seed": 1, "businesses": 20, "wallets": 500, "phases": [{"seconds": 10, "rate": 2000}]`
@@ -58,6 +60,8 @@ func TestErrorsNameTheKey(t *testing.T) {
 		`"seed": 2`:                                 `duplicate`,
 		`"payees_per_wallet": 1.5`:                  `"/payees_per_wallet" is 1.5, expected an integer`,
 		`"chain": "bitcoin"`:                        `chain "bitcoin"`,
+		`"base_share": 2`:                           `base_share is 2`,
+		`"base_share": 0.5, "chain": "base"`:        `only one of them`,
 		`"wallet_zipf": -1`:                         `wallet_zipf is -1`,
 		`"amount": {"min": "2", "max": "1"}`:        `amount.max is 1.000000`,
 		`"mix": {"retry": 0.6, "conflict": 0.6}`:    `add up to 1.2`,
@@ -231,5 +235,19 @@ func TestRoundTripsByOperatorApplyToAllItsNodes(t *testing.T) {
 	actual := []time.Duration{network.GetRoundTrip(2, 5), network.GetRoundTrip(10, 7), network.GetRoundTrip(3, 8), network.GetClientRoundTrip(9)}
 	if expected := []time.Duration{9e6, 9e6, 10e6, 7e6}; !slices.Equal(actual, expected) {
 		t.Errorf("round trips = %v, expected %v", actual, expected)
+	}
+}
+
+func TestBaseShareMovesWalletsAndKeepsTheSchedule(t *testing.T) {
+	mixed, single := NewPopulation(readWith(t, `"base_share": 0.3`), Whole), NewPopulation(readWith(t, `"base_share": 0`), Whole)
+	baseCount := 0
+	for wallet := range mixed.Wallets {
+		if mixed.GetChain(wallet) == api.ChainBase {
+			baseCount++
+		}
+	}
+	requireNear(t, "wallets on Base", baseCount, 0.3*float64(len(mixed.Wallets)))
+	if !slices.Equal(slices.Collect(mixed.Schedule()), slices.Collect(single.Schedule())) {
+		t.Error("base_share changes the schedule")
 	}
 }

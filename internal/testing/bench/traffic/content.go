@@ -64,16 +64,16 @@ func deriveBytes(seed int64, purpose domain, owner, index uint64) [32]byte {
 	return sha256.Sum256(input[:])
 }
 
-func (g *Generator) deriveAddress(purpose domain, owner, index int) api.Address {
-	address, random := api.Address{Chain: g.workload.Chain}, deriveBytes(g.workload.Seed, purpose, uint64(owner), uint64(index))
+func (g *Generator) deriveAddress(network api.Chain, purpose domain, owner, index int) api.Address {
+	address, random := api.Address{Chain: network}, deriveBytes(g.workload.Seed, purpose, uint64(owner), uint64(index))
 	copy(address.Bytes[:], random[:address.Chain.AddressSize()])
 	return address
 }
 
-func (g *Generator) deriveAddresses(purpose domain, owner, count int) []api.Address {
+func (g *Generator) deriveAddresses(network api.Chain, purpose domain, owner, count int) []api.Address {
 	addresses := make([]api.Address, count)
 	for i := range addresses {
-		addresses[i] = g.deriveAddress(purpose, owner, i)
+		addresses[i] = g.deriveAddress(network, purpose, owner, i)
 	}
 	return addresses
 }
@@ -92,7 +92,7 @@ func (w *wallet) deriveTokenAccounts() {
 
 // deriveUnlistedPayee returns an address that no policy of the wallet lists.
 func (g *Generator) deriveUnlistedPayee(wallet history.WalletID) api.Address {
-	return g.deriveAddress(domainUnlistedPayee, g.Population.Wallets[wallet].Number, 0)
+	return g.deriveAddress(g.Population.GetChain(int(wallet)), domainUnlistedPayee, g.Population.Wallets[wallet].Number, 0)
 }
 
 // formatRequestID returns an ID such as "ord-9e3779b97f". Multiplying by an odd number modulo 2^40 is a
@@ -119,7 +119,7 @@ func (g *Generator) buildTransaction(id history.PaymentID, request history.Reque
 	if index := slices.Index(w.firstPolicy.Payees[:len(w.payeeAccounts)], transfer.Payee); index >= 0 {
 		transfer.Destination = w.payeeAccounts[index]
 	}
-	transaction, err := g.chain(transfer, requestID, g.workload.Seed, builtAt)
+	transaction, err := chainAdapters[w.address.Chain](transfer, requestID, g.workload.Seed, builtAt)
 	if err != nil {
 		g.reportError(err)
 	}

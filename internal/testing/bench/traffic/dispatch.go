@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -106,14 +107,16 @@ func (g *Generator) logProgress(start time.Time, inFlightCount int) {
 
 func (d *dispatcher) dispatchPayment(ctx context.Context, arrival workload.Arrival) {
 	hotNumber := d.Population.Wallets[arrival.Wallet].HotNumber
-	task := &paymentTask{Generator: d.Generator, start: d.start, offset: arrival.Offset, hotNumber: hotNumber}
+	task := &paymentTask{Generator: d.Generator, start: d.start, offset: arrival.Offset, hotNumber: hotNumber, chain: d.wallets[arrival.Wallet].address.Chain}
 	if due := d.start.Add(arrival.Offset); time.Since(due) > callTimeout {
 		task.lag = time.Since(due)
+		d.countUnknownOutcome("the generator was too far behind to send it")
 		task.finish(outcomeUnanswered, due)
 		return
 	}
 	d.inFlight <- struct{}{}
-	switch earlier := d.drawEarlier(hotNumber, arrival); {
+	earlier := d.drawEarlier(hotNumber, arrival)
+	switch {
 	case earlier != 0 && arrival.Kind == workload.KindRetry:
 		task.id, task.route, task.isRetry = earlier, loadclient.RouteAnyNode, true
 	case earlier != 0:
@@ -127,6 +130,9 @@ func (d *dispatcher) dispatchPayment(ctx context.Context, arrival workload.Arriv
 		if arrival.Kind == workload.KindConcurrentDuplicate {
 			task.route = loadclient.RouteTwoNodes
 		}
+	}
+	if earlier != 0 {
+		task.chain = d.wallets[d.History.GetRequest(earlier).Wallet].address.Chain
 	}
 	d.due = append(d.due, func() {
 		task.run(ctx)
@@ -195,7 +201,8 @@ func (d *dispatcher) buildRequest(arrival workload.Arrival) history.Request {
 	if index := int(arrival.Draw % uint64(len(own)+d.workload.Rules.SharedPayees)); index < len(own) {
 		request.Payee = own[index]
 	} else {
-		request.Payee = w.business.firstPolicy.PayeeLists[sharedListName][index-len(own)]
+		chainStart := slices.Index(d.workload.ListChains(), w.address.Chain) * d.workload.Rules.SharedPayees
+		request.Payee = w.business.firstPolicy.PayeeLists[sharedListName][chainStart+index-len(own)]
 	}
 	switch arrival.Kind {
 	case workload.KindForgedPayee:

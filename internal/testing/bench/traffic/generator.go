@@ -55,7 +55,6 @@ type Generator struct {
 	Samples *Samples
 
 	workload *workload.Workload
-	chain    chainAdapter
 	baseTime time.Time
 	// The indexes of businesses and wallets are those of the Population and of the History.
 	businesses []business
@@ -66,8 +65,10 @@ type Generator struct {
 	shed         paymentSet
 	replacements replacementTable
 
-	errorMutex sync.Mutex
+	errorMutex sync.Mutex // Guards the fields below.
 	errors     []error
+	// unknownOutcomes counts by cause.
+	unknownOutcomes map[string]int
 }
 
 type business struct {
@@ -98,11 +99,10 @@ type wallet struct {
 // New returns a generator, or an error if it cannot build payments for the workload's chain.
 func New(config Config) (*Generator, error) {
 	w := config.Population.Workload
-	chain, isSupported := chainAdapters[w.Chain]
-	if !isSupported {
+	if chainAdapters[w.Chain] == nil {
 		return nil, fmt.Errorf("chain is %q, which the load generator does not support", w.Chain)
 	}
-	return &Generator{Config: config, History: history.New(), workload: w, chain: chain, baseTime: time.Now()}, nil
+	return &Generator{Config: config, History: history.New(), workload: w, baseTime: time.Now(), unknownOutcomes: map[string]int{}}, nil
 }
 
 // ConvertTime returns the history's client time for t. Unlike the wall clock, it never steps.

@@ -21,6 +21,7 @@ type paymentTask struct {
 	route     loadclient.Route
 	isRetry   bool
 	hotNumber int
+	chain     api.Chain
 	start     time.Time
 	offset    time.Duration
 	// lag is how long after its scheduled arrival the task began.
@@ -57,11 +58,15 @@ func (t *paymentTask) putPayment(ctx context.Context, route loadclient.Route, is
 	}
 }
 
-// await makes a call that P5 covers, and returns its HTTP status, or 0 if it timed out.
+// await makes a call that P5 covers, and returns its HTTP status, or 0 if its outcome is unknown.
 func (t *paymentTask) await(ctx context.Context, call loadclient.Call) int {
 	started := t.getTime()
-	response, _ := t.Client.Do(ctx, call)
-	t.History.RecordWait(t.id, started, t.getTime())
+	response, err := t.Client.Do(ctx, call)
+	if err != nil {
+		t.recordUnknownOutcome(started, err)
+	} else {
+		t.History.RecordWait(t.id, started, t.getTime())
+	}
 	return response.Status
 }
 
@@ -115,7 +120,7 @@ func (t *paymentTask) classify(status int) outcome {
 
 func (t *paymentTask) finish(result outcome, latencyStart time.Time) {
 	t.Samples.record(t.offset, sample{
-		latency: toMicroseconds(time.Since(latencyStart)), lag: toMicroseconds(t.lag), hotNumber: uint32(t.hotNumber), outcome: result,
+		latency: toMicroseconds(time.Since(latencyStart)), lag: toMicroseconds(t.lag), hotNumber: uint32(t.hotNumber), outcome: result, chain: t.chain,
 	})
 }
 

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cuvane/cuvane/api"
 )
 
 // outcome is how an arrival ended.
@@ -27,6 +29,7 @@ type sample struct {
 	latency, lag uint32
 	hotNumber    uint32
 	outcome      outcome
+	chain        api.Chain
 }
 
 func toMicroseconds(duration time.Duration) uint32 {
@@ -130,23 +133,34 @@ func computePercentiles(microseconds []uint32) Percentiles {
 const AllTraffic = -1
 
 // Summarize returns the figures of the whole run for AllTraffic, or for one hot wallet's number.
-func (s *Samples) Summarize(hotNumber int) Figures { return summarize(s.seconds, hotNumber) }
+func (s *Samples) Summarize(hotNumber int) Figures {
+	return summarize(s.seconds, selectTraffic(hotNumber))
+}
+
+// SummarizeChain returns the figures of all traffic on one chain.
+func (s *Samples) SummarizeChain(chain api.Chain) Figures {
+	return summarize(s.seconds, func(arrival sample) bool { return arrival.chain == chain })
+}
+
+func selectTraffic(hotNumber int) func(sample) bool {
+	return func(arrival sample) bool { return hotNumber == AllTraffic || int(arrival.hotNumber) == hotNumber }
+}
 
 // SummarizeSeconds is like Summarize for each second.
 func (s *Samples) SummarizeSeconds(hotNumber int) []Figures {
 	figures := make([]Figures, len(s.seconds))
 	for i := range figures {
-		figures[i] = summarize(s.seconds[i:i+1], hotNumber)
+		figures[i] = summarize(s.seconds[i:i+1], selectTraffic(hotNumber))
 	}
 	return figures
 }
 
-func summarize(seconds [][]sample, hotNumber int) Figures {
+func summarize(seconds [][]sample, isSelected func(sample) bool) Figures {
 	var counts [outcomeCount]int
 	var latencies []uint32
 	for _, second := range seconds {
 		for _, arrival := range second {
-			if hotNumber != AllTraffic && int(arrival.hotNumber) != hotNumber {
+			if !isSelected(arrival) {
 				continue
 			}
 			if counts[arrival.outcome]++; arrival.outcome != outcomeShed {

@@ -29,6 +29,10 @@ func (t *paymentTask) submitWithSDK(ctx context.Context) int {
 	sent := t.getTime()
 	payment, err := t.wallets[request.Wallet].sdkWallet.SubmitPayment(ctx, requestID, api.PaymentRequest{Intent: buildIntent(request), Transaction: transaction})
 	answer := history.Answer{Sent: sent, Received: t.getTime(), Payment: payment}
+	if errors.Is(err, client.ErrOutcomeUnknown) && !errors.Is(err, client.ErrAccessRevoked) {
+		t.recordUnknownOutcome(sent, err)
+		return 0
+	}
 	t.History.RecordWait(t.id, answer.Sent, answer.Received)
 	var refused *client.RefusedError
 	var failed *client.FailedError
@@ -40,9 +44,11 @@ func (t *paymentTask) submitWithSDK(ctx context.Context) int {
 	case errors.As(err, &answer.Problem):
 		t.History.RecordAnswer(t.id, answer)
 		return answer.Problem.Status
-	case errors.Is(err, client.ErrOutcomeUnknown):
+	case errors.Is(err, client.ErrAccessRevoked): // The cluster has answered, after an edit of the agent's role.
+		t.countUnknownOutcome(err.Error())
 		return 0
 	case err != nil:
+		t.countUnknownOutcome(err.Error())
 		t.reportError(err)
 		return 0
 	}

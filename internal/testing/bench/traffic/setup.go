@@ -91,7 +91,11 @@ func (g *Generator) createBusiness(ctx context.Context, index int) error {
 		Version: 1, Admins: []api.Key{b.admin.Public}, Approvers: []api.Key{b.approver.Public}, DailyCap: rules.BusinessDailyCap,
 	}
 	if rules.SharedPayees > 0 {
-		b.firstPolicy.PayeeLists = map[string][]api.Address{sharedListName: g.deriveAddresses(domainSharedPayee, number, rules.SharedPayees)}
+		var payees []api.Address
+		for _, chain := range g.workload.ListChains() {
+			payees = append(payees, g.deriveAddresses(chain, domainSharedPayee, number, rules.SharedPayees)...)
+		}
+		b.firstPolicy.PayeeLists = map[string][]api.Address{sharedListName: payees}
 	}
 	call := b.newAdminCall(http.MethodPut, b.getPath())
 	call.Key = g.PlatformKey
@@ -110,7 +114,7 @@ func (g *Generator) createWallets(ctx context.Context, start, end int) error {
 		}
 		w.business, w.path, w.agent = owner, owner.getPath()+"/wallets/"+w.name, generateKey()
 		w.firstPolicy = g.buildWalletPolicy(index)
-		request.Wallets = append(request.Wallets, api.NewWallet{ID: w.name, Chain: g.workload.Chain, Policy: *w.firstPolicy})
+		request.Wallets = append(request.Wallets, api.NewWallet{ID: w.name, Chain: g.Population.GetChain(index), Policy: *w.firstPolicy})
 	}
 	var response struct {
 		Wallets []struct {
@@ -124,9 +128,9 @@ func (g *Generator) createWallets(ctx context.Context, start, end int) error {
 		return err
 	}
 	for i := range end - start {
-		w := &g.wallets[start+i]
-		if i >= len(response.Wallets) || response.Wallets[i].ID != w.name || response.Wallets[i].Address.Chain != g.workload.Chain {
-			return fmt.Errorf("POST %s: wallets[%d] of the response is not wallet %q on %s", call.Target, i, w.name, g.workload.Chain)
+		w, chain := &g.wallets[start+i], request.Wallets[i].Chain
+		if i >= len(response.Wallets) || response.Wallets[i].ID != w.name || response.Wallets[i].Address.Chain != chain {
+			return fmt.Errorf("POST %s: wallets[%d] of the response is not wallet %q on %s", call.Target, i, w.name, chain)
 		}
 		w.address = response.Wallets[i].Address
 		w.deriveTokenAccounts()
@@ -139,7 +143,7 @@ func (g *Generator) buildWalletPolicy(index int) *api.WalletPolicy {
 	policy := &api.WalletPolicy{
 		Version:           1,
 		Agents:            []api.Key{g.wallets[index].agent.Public},
-		Payees:            g.deriveAddresses(domainWalletPayee, g.Population.Wallets[index].Number, g.workload.PayeesPerWallet),
+		Payees:            g.deriveAddresses(g.Population.GetChain(index), domainWalletPayee, g.Population.Wallets[index].Number, g.workload.PayeesPerWallet),
 		PerPaymentLimit:   g.workload.PerPaymentLimit,
 		DailyCap:          g.Population.GetDailyCap(index),
 		PayeeDailyCap:     rules.PayeeDailyCap,

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"strings"
@@ -89,5 +90,18 @@ func TestPipelinedEditsSurviveReordering(t *testing.T) {
 	}
 	if violations := g.History.Check(history.CheckOptions{}).Violations; len(violations) > 0 {
 		t.Error(violations)
+	}
+}
+
+func TestUnknownOutcomesAreGroupedByCause(t *testing.T) {
+	g := &Generator{Config: Config{Logger: slog.New(slog.DiscardHandler)}, unknownOutcomes: map[string]int{}}
+	for id := range history.PaymentID(3) {
+		g.countUnknownOutcome(fmt.Sprintf("PUT /v1/payments/%s: 127.0.0.1:%d: reset", formatRequestID(id), 40000+id))
+	}
+	for index := range 2 * maxCauseCount {
+		g.countUnknownOutcome(fmt.Sprint("cause ", index))
+	}
+	if counts := g.CountUnknownOutcomes(); counts["PUT …: 127.0.0.1:…: reset"] != 3 || counts[otherCause] != maxCauseCount+1 {
+		t.Errorf("counts = %v, expected one cause for three resets, and a bounded number of others", counts)
 	}
 }
