@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/testing/bench/faults"
+	"github.com/cuvane/cuvane/internal/testing/bench/subprocess"
 	"github.com/cuvane/cuvane/internal/testing/workload"
 )
 
@@ -34,7 +35,7 @@ var actions = map[string]action{
 	"partition_one_way": (*testCluster).setPartition,
 	"heal":              (*testCluster).setPartition,
 	"offset_clock":      (*testCluster).offsetClocks,
-	"limit_disk":        newSettingAction(func(c *testCluster, node, value int) { c.disks[node].setLimit(value) }),
+	"limit_disk":        newSettingAction(func(c *testCluster, node, value int) { c.disks[node].SetLimit(value) }),
 	"drop_packets": newSettingAction(func(c *testCluster, node, value int) {
 		c.GetNetwork().SetLossRate(c.getNode(node).GetID(), float64(value)/100)
 	}),
@@ -88,7 +89,7 @@ func newDataLossAction(name workload.Action, changeAnchor func(path string) erro
 }
 
 func keepAnchor(string) error         { return nil }
-func restoreAnchor(path string) error { return runCommand("cp", path+anchorCopySuffix, path) }
+func restoreAnchor(path string) error { return subprocess.Run("cp", path+anchorCopySuffix, path) }
 
 func runForEachNode(nodes []int, run func(node int) error) error {
 	var group errgroup.Group
@@ -107,7 +108,7 @@ func (c *testCluster) applyAction(ctx context.Context, name workload.Action, nod
 // syncDisk keeps a later power loss from undoing the driver's changes to a node's files.
 func (c *testCluster) syncDisk(node int) error {
 	if image := c.disks[node]; image != nil {
-		return image.sync()
+		return image.Sync()
 	}
 	return nil
 }
@@ -117,7 +118,7 @@ func (c *testCluster) takeSnapshot(ctx context.Context, node int) error {
 	return errors.Join(
 		c.applyAction(ctx, workload.ActionPause, node),
 		c.applyAction(ctx, workload.ActionSnapshotDisk, node),
-		runCommand("cp", anchorFile, anchorFile+anchorCopySuffix),
+		subprocess.Run("cp", anchorFile, anchorFile+anchorCopySuffix),
 		c.applyAction(ctx, workload.ActionResume, node),
 		c.syncDisk(node))
 }
@@ -127,7 +128,7 @@ func (c *testCluster) cutPower(ctx context.Context, s step) error {
 	c.unpoweredNodes = append(c.unpoweredNodes, s.Nodes...)
 	c.updateRoutes()
 	return runForEachNode(s.Nodes, func(node int) error {
-		return errors.Join(c.applyAction(ctx, workload.ActionKill, node), c.disks[node].dropUnsyncedWrites(), c.disks[node].changeBootID())
+		return errors.Join(c.applyAction(ctx, workload.ActionKill, node), c.disks[node].DropUnsyncedWrites(), c.disks[node].ChangeBootID())
 	})
 }
 

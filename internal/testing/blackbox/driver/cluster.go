@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/testing/bench/diskimage"
 	"github.com/cuvane/cuvane/internal/testing/bench/faults"
 	"github.com/cuvane/cuvane/internal/testing/workload"
 )
@@ -32,7 +33,7 @@ type testCluster struct {
 	epoch      int
 	epochStart errgroup.Group
 	// disks has the nodes that lose power or get a disk limit.
-	disks map[int]*diskImage
+	disks map[int]*diskimage.Image
 	// clockOffset is that of a correct clock.
 	clockOffset time.Duration
 	// partition is the latest partition or heal.
@@ -41,7 +42,7 @@ type testCluster struct {
 }
 
 func startCluster(ctx context.Context, s *schedule, o options) (*testCluster, error) {
-	c := &testCluster{options: o, disks: map[int]*diskImage{}, keyFiles: map[int]string{}, clockNodes: s.listNodes("offset_clock")}
+	c := &testCluster{options: o, disks: map[int]*diskimage.Image{}, keyFiles: map[int]string{}, clockNodes: s.listNodes("offset_clock")}
 	if s.MidnightAt > 0 {
 		c.clockNodes = s.listAllNodes()
 	}
@@ -66,9 +67,9 @@ func startCluster(ctx context.Context, s *schedule, o options) (*testCluster, er
 			}
 			node := faults.GetNodeNumber(id)
 			if hasLimit := slices.Contains(s.listNodes("limit_disk"), node); hasLimit || slices.Contains(s.listNodes("power_loss"), node) {
-				c.disks[node] = &diskImage{directory: filepath.Join(o.outputDirectory, fmt.Sprintf("disk-%d", node))}
+				c.disks[node] = diskimage.New(o.outputDirectory, node)
 				if diskError == nil {
-					diskError = c.disks[node].createForNode(settings, hasLimit || o.hasWriteCaches)
+					diskError = c.disks[node].CreateForNode(settings, hasLimit || o.hasWriteCaches)
 				}
 			}
 			c.keyFiles[node] = settings.KeyFile
@@ -90,7 +91,7 @@ func (c *testCluster) close() (err error) {
 		err = errors.Join(append(c.ListCrashes(), c.Close())...)
 	}
 	for _, image := range c.disks {
-		err = errors.Join(err, image.close())
+		err = errors.Join(err, image.Close())
 	}
 	return err
 }

@@ -4,10 +4,7 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -16,16 +13,9 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/workload"
 )
 
-// bootIDScript runs its arguments with the boot ID in the disk's directory $0, in its own mount namespace.
-// It unmounts the other disks there, because their file systems would otherwise outlive a power loss.
-const bootIDScript = `for disk in "${0%-*}"-*; do [ "$disk" = "$0" ] || umount --quiet "$disk/mount" "$disk/limited"; done
-mount --bind "$0/` + bootIDFileName + `" /proc/sys/kernel/random/boot_id && exec "$@"`
-
-const bootIDFileName = "boot-id"
-
 func (c *testCluster) buildNodeCommand(node int) (command []string) {
-	if image := c.disks[node]; image != nil && image.hasBootID {
-		command = []string{"unshare", "--mount", "sh", "-c", bootIDScript, image.directory}
+	if image := c.disks[node]; image != nil {
+		command = image.GetCommandPrefix()
 	}
 	switch {
 	case slices.Contains(c.previousReleaseNodes, node):
@@ -35,14 +25,6 @@ func (c *testCluster) buildNodeCommand(node int) (command []string) {
 		return append(command, filepath.Join(c.binaryDirectory, "cuvane-bench"), "skewed-node", "--clock-file", clockFile)
 	}
 	return append(command, filepath.Join(c.binaryDirectory, "cuvane"), "node")
-}
-
-// changeBootID makes the node's next start look like one after a reboot.
-func (d *diskImage) changeBootID() error {
-	var id [16]byte
-	_, _ = rand.Read(id[:]) // It never returns an error.
-	d.hasBootID = true
-	return os.WriteFile(filepath.Join(d.directory, bootIDFileName), fmt.Appendf(nil, "%x-%x-%x-%x-%x\n", id[:4], id[4:6], id[6:8], id[8:10], id[10:]), 0o600)
 }
 
 // upgradeNodes stops the nodes, and starts them with the current build.

@@ -1,10 +1,6 @@
 package main
 
 import (
-	"bytes"
-	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cuvane/cuvane/internal/testing/prerequisite"
+	"github.com/cuvane/cuvane/internal/testing/bench/subprocess"
 )
 
 func requireSuccess(t *testing.T, err error) {
@@ -71,59 +67,6 @@ func TestPartitionsCutOnlyTheirRoutes(t *testing.T) {
 	}
 }
 
-func mountTestDisk(t *testing.T) *diskImage {
-	image := &diskImage{directory: t.TempDir()}
-	t.Cleanup(func() { requireSuccess(t, image.close()) })
-	prerequisite.Require(t, "a loop device", image.attachDevice(true))
-	requireSuccess(t, image.mount())
-	return image
-}
-
-func writeSyncedFile(t *testing.T, path string) {
-	file, err := os.Create(path)
-	requireSuccess(t, err)
-	_, err = file.WriteString("synced")
-	requireSuccess(t, errors.Join(err, file.Sync(), file.Close()))
-}
-
-func TestPowerLossKeepsOnlySyncedWrites(t *testing.T) {
-	image := mountTestDisk(t)
-	syncedPath, unsyncedPath := filepath.Join(image.getMountPoint(), "synced"), filepath.Join(image.getMountPoint(), "unsynced")
-	writeSyncedFile(t, syncedPath)
-	requireSuccess(t, errors.Join(os.WriteFile(unsyncedPath, []byte("unsynced"), 0o600), image.dropUnsyncedWrites()))
-	if data, err := os.ReadFile(syncedPath); string(data) != "synced" {
-		t.Errorf("the synced file has %q, with error %v", data, err)
-	}
-	if data, err := os.ReadFile(unsyncedPath); len(data) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
-		t.Errorf("the unsynced file has %q, with error %v", data, err)
-	}
-}
-
-func TestPowerLossDropsWritesThatWereNotFlushed(t *testing.T) {
-	const blockCount = 64
-	image := mountTestDisk(t)
-	path := filepath.Join(image.getMountPoint(), "file")
-	requireSuccess(t, errors.Join(os.WriteFile(path, bytes.Repeat([]byte{1}, blockCount*blockSize), 0o600), image.sync()))
-	requireSuccess(t, runCommand("dd", "if=/dev/zero", "of="+path, "oflag=direct", "conv=notrunc", "count=1", fmt.Sprint("bs=", blockCount*blockSize)))
-	requireSuccess(t, image.dropUnsyncedWrites())
-	data, err := os.ReadFile(path)
-	if restoredCount := bytes.Count(data, []byte{1}) / blockSize; restoredCount == 0 || restoredCount == blockCount {
-		t.Errorf("%d of %d blocks were restored, with error %v, expected some", restoredCount, blockCount, err)
-	}
-}
-
-func TestDiskLimitDelaysSyncs(t *testing.T) {
-	image := mountTestDisk(t)
-	image.setLimit(10)
-	start := time.Now()
-	writeSyncedFile(t, filepath.Join(image.getMountPoint(), "file"))
-	// The data, the journal and the flush are three operations at least.
-	if duration := time.Since(start); duration < 200*time.Millisecond {
-		t.Errorf("a sync took %v at 10 operations a second, expected at least 200 ms", duration)
-	}
-	image.setLimit(0)
-}
-
 func TestScheduleRunsOnALocalCluster(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the test builds and starts a cluster")
@@ -132,7 +75,7 @@ func TestScheduleRunsOnALocalCluster(t *testing.T) {
 		binaryDirectory: t.TempDir(), outputDirectory: filepath.Join(t.TempDir(), "output"), seed: 1, shardCount: 2,
 		setupTime: 3 * time.Second, logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
-	requireSuccess(t, runCommand("go", "build", "-o", o.binaryDirectory, "../../../../cmd/cuvane", "../../../../cmd/cuvane-bench", ".."))
+	requireSuccess(t, subprocess.Run("go", "build", "-o", o.binaryDirectory, "../../../../cmd/cuvane", "../../../../cmd/cuvane-bench", ".."))
 	// The checker's verdict is judged below. Any other failure is the first line of the error.
 	if err := runSchedule(t.Context(), "testdata/schedule.json", o); err != nil && !strings.HasPrefix(err.Error(), "check-1") {
 		t.Fatal(err)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/testing/bench/faults"
+	"github.com/cuvane/cuvane/internal/testing/bench/subprocess"
 	"github.com/cuvane/cuvane/internal/testing/workload"
 )
 
@@ -30,7 +31,7 @@ func (c *testCluster) getKeyBackupPath(node int) string { return c.getEpochPath(
 
 func (c *testCluster) runOperatorCommand(ctx context.Context, arguments ...string) error {
 	return retryUntilSuccess(ctx, func() error {
-		return runCommand(filepath.Join(c.binaryDirectory, "cuvane"), append([]string{"operator"}, arguments...)...)
+		return subprocess.Run(filepath.Join(c.binaryDirectory, "cuvane"), append([]string{"operator"}, arguments...)...)
 	})
 }
 
@@ -70,7 +71,7 @@ func (c *testCluster) approveEpoch(ctx context.Context, s step) error {
 	for _, node := range s.Nodes {
 		keyFiles := c.listKeyFiles(node)
 		err = errors.Join(err, generateKey(node, "--previous", keyFiles[len(keyFiles)-1]),
-			runCommand("cp", c.getKeyBackupPath(node), fmt.Sprint(keyFiles[0], ".", c.epoch+1)), c.syncDisk(node))
+			subprocess.Run("cp", c.getKeyBackupPath(node), fmt.Sprint(keyFiles[0], ".", c.epoch+1)), c.syncDisk(node))
 	}
 	if s.Value != 0 {
 		err = errors.Join(err, generateKey(s.Value))
@@ -108,9 +109,9 @@ func (c *testCluster) replaceOperator(ctx context.Context, node int) error {
 	}
 	return errors.Join(
 		c.applyAction(ctx, workload.ActionWipe, node),
-		runCommand("rm", append(c.listKeyFiles(node), c.getNode(node).AnchorFile)...),
-		runCommand("cp", c.getKeyBackupPath(node), c.keyFiles[node]),
-		runCommand("cp", c.getEpochPath(chainFileName), filepath.Dir(c.keyFiles[node])),
+		subprocess.Run("rm", append(c.listKeyFiles(node), c.getNode(node).AnchorFile)...),
+		subprocess.Run("cp", c.getKeyBackupPath(node), c.keyFiles[node]),
+		subprocess.Run("cp", c.getEpochPath(chainFileName), filepath.Dir(c.keyFiles[node])),
 		c.syncDisk(node),
 		c.applyAction(ctx, workload.ActionRestart, node))
 }
@@ -120,8 +121,8 @@ func (c *testCluster) eraseKeys(ctx context.Context, node int) error {
 	binary, configFlag := filepath.Join(c.binaryDirectory, "cuvane"), "--config="+c.getNode(node).ConfigFile
 	backupDirectory := c.getEpochPath("backup-%d", node)
 	return errors.Join(retryUntilSuccess(ctx, func() error {
-		return errors.Join(runCommand(binary, "operator", "backup", configFlag, backupDirectory),
-			runCommand(binary, "operator", "epoch", "erase", configFlag, "--ca-file", c.Description().CAFile,
+		return errors.Join(subprocess.Run(binary, "operator", "backup", configFlag, backupDirectory),
+			subprocess.Run(binary, "operator", "epoch", "erase", configFlag, "--ca-file", c.Description().CAFile,
 				"--key-backup", c.getKeyBackupPath(node), "--backup", backupDirectory))
 	}), os.RemoveAll(backupDirectory))
 }

@@ -1,12 +1,11 @@
-package main
+// Package diskimage gives a node a disk of its own, which can be slow or lose power. It needs Linux, root, loop devices and /dev/fuse.
+package diskimage
 
 import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/testing/bench/subprocess"
 )
 
 const (
@@ -27,8 +27,8 @@ const (
 	detachTimeout                = 10 * time.Second
 )
 
-// A diskImage is an ext4 file system on a loop device, which holds one node's data directory, anchor and key files.
-type diskImage struct {
+// An Image is an ext4 file system on a loop device, which holds one node's data directory, anchor and key files.
+type Image struct {
 	directory string
 	// device keeps the loop device attached. The kernel detaches it once it is neither open nor mounted.
 	device               *os.File
@@ -39,24 +39,15 @@ type diskImage struct {
 	cache   *writeCache
 }
 
-func runCommand(name string, arguments ...string) error {
-	_, err := readCommandOutput(name, arguments...)
-	return err
+// New returns the disk of a node, in a subdirectory of parentDirectory that CreateForNode creates.
+func New(parentDirectory string, node int) *Image {
+	return &Image{directory: filepath.Join(parentDirectory, fmt.Sprintf("disk-%d", node))}
 }
 
-func readCommandOutput(name string, arguments ...string) (string, error) {
-	command := exec.Command(name, arguments...)
-	output, err := command.CombinedOutput()
-	if err != nil {
-		return "", fmt.Errorf("%v: %w: %s", command, err, output)
-	}
-	return strings.TrimSpace(string(output)), nil
-}
+func (d *Image) getMountPoint() string { return filepath.Join(d.directory, "mount") }
 
-func (d *diskImage) getMountPoint() string { return filepath.Join(d.directory, "mount") }
-
-// createForNode mounts a new disk, moves the node's data directory and anchor to it, copies its key file, and updates settings.
-func (d *diskImage) createForNode(settings *config.Node, usesFUSE bool) error {
+// CreateForNode mounts a new disk, moves the node's data directory and anchor to it, copies its key file, and updates settings.
+func (d *Image) CreateForNode(settings *config.Node, usesFUSE bool) error {
 	if err := d.attachDevice(usesFUSE); err != nil {
 		return err
 	}
@@ -66,25 +57,25 @@ func (d *diskImage) createForNode(settings *config.Node, usesFUSE bool) error {
 	for _, path := range []*string{&settings.DataDir, &settings.AnchorFile} {
 		// Only an operator's first node has these before its first start.
 		if _, err := os.Stat(*path); !errors.Is(err, os.ErrNotExist) {
-			if err := runCommand("mv", *path, d.getMountPoint()); err != nil {
+			if err := subprocess.Run("mv", *path, d.getMountPoint()); err != nil {
 				return err
 			}
 		}
 		*path = filepath.Join(d.getMountPoint(), filepath.Base(*path))
 	}
-	err := runCommand("cp", settings.KeyFile, d.getMountPoint())
+	err := subprocess.Run("cp", settings.KeyFile, d.getMountPoint())
 	settings.KeyFile = filepath.Join(d.getMountPoint(), filepath.Base(settings.KeyFile))
-	return errors.Join(err, d.sync())
+	return errors.Join(err, d.Sync())
 }
 
-func (d *diskImage) attachDevice(usesFUSE bool) error {
+func (d *Image) attachDevice(usesFUSE bool) error {
 	imageDirectory, limitedDirectory := filepath.Join(d.directory, "image"), filepath.Join(d.directory, "limited")
 	for _, path := range []string{imageDirectory, limitedDirectory, d.getMountPoint()} {
 		if err := os.MkdirAll(path, 0o700); err != nil {
 			return err
 		}
 	}
-	if err := runCommand("mkfs.ext4", "-q", "-T", "largefile", "-E", "lazy_itable_init=0,lazy_journal_init=1", filepath.Join(imageDirectory, imageName), imageSize); err != nil {
+	if err := subprocess.Run("mkfs.ext4", "-q", "-T", "largefile", "-E", "lazy_itable_init=0,lazy_journal_init=1", filepath.Join(imageDirectory, imageName), imageSize); err != nil {
 		return err
 	}
 	if usesFUSE {
@@ -94,16 +85,16 @@ func (d *diskImage) attachDevice(usesFUSE bool) error {
 		imageDirectory = limitedDirectory
 	}
 	// With direct I/O, each request to the device is one operation on the image.
-	path, err := readCommandOutput("losetup", "--find", "--show", "--direct-io=on", filepath.Join(imageDirectory, imageName))
+	path, err := subprocess.ReadOutput("losetup", "--find", "--show", "--direct-io=on", filepath.Join(imageDirectory, imageName))
 	if err != nil {
 		return err
 	}
 	d.device, err = os.Open(path)
-	return errors.Join(err, runCommand("losetup", "--detach", path))
+	return errors.Join(err, subprocess.Run("losetup", "--detach", path))
 }
 
 // serveWithLimit shows the files of source at mountPoint, where d.limiter paces their reads, writes and syncs.
-func (d *diskImage) serveWithLimit(source, mountPoint string) error {
+func (d *Image) serveWithLimit(source, mountPoint string) error {
 	root, err := fs.NewLoopbackRoot(source)
 	if err != nil {
 		return err
@@ -122,8 +113,8 @@ func (d *diskImage) serveWithLimit(source, mountPoint string) error {
 	return d.server.WaitMount()
 }
 
-// setLimit allows operationRate operations a second, or any number if it is 0.
-func (d *diskImage) setLimit(operationRate int) {
+// SetLimit allows operationRate operations a second, or any number if it is 0.
+func (d *Image) SetLimit(operationRate int) {
 	limit := rate.Inf
 	if operationRate > 0 {
 		limit = rate.Limit(operationRate)
@@ -131,22 +122,23 @@ func (d *diskImage) setLimit(operationRate int) {
 	d.limiter.SetLimit(limit)
 }
 
-func (d *diskImage) mount() error {
-	err := runCommand("mount", "-t", "ext4", d.device.Name(), d.getMountPoint())
+func (d *Image) mount() error {
+	err := subprocess.Run("mount", "-t", "ext4", d.device.Name(), d.getMountPoint())
 	d.isMounted = err == nil
 	return err
 }
 
-func (d *diskImage) unmount() error {
-	err := runCommand("umount", d.getMountPoint())
+func (d *Image) unmount() error {
+	err := subprocess.Run("umount", d.getMountPoint())
 	d.isMounted = err != nil
 	return err
 }
 
-func (d *diskImage) sync() error { return runCommand("sync", "--file-system", d.getMountPoint()) }
+// Sync makes all files durable.
+func (d *Image) Sync() error { return subprocess.Run("sync", "--file-system", d.getMountPoint()) }
 
-// dropUnsyncedWrites stops the file system without writing its cached data or its journal, and mounts it again.
-func (d *diskImage) dropUnsyncedWrites() error {
+// DropUnsyncedWrites stops the file system without writing its cached data or its journal, and mounts it again.
+func (d *Image) DropUnsyncedWrites() error {
 	unmount := func() error { return errors.Join(d.shutDown(), d.unmount()) }
 	if d.cache != nil {
 		return errors.Join(d.cache.cutPower(unmount), d.mount())
@@ -154,7 +146,7 @@ func (d *diskImage) dropUnsyncedWrites() error {
 	return errors.Join(unmount(), d.mount())
 }
 
-func (d *diskImage) shutDown() error {
+func (d *Image) shutDown() error {
 	// A child process that inherited the descriptor would keep the mount busy until its exec.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
@@ -165,8 +157,8 @@ func (d *diskImage) shutDown() error {
 	return errors.Join(unix.IoctlSetPointerInt(int(root.Fd()), ext4Shutdown, ext4NoLogFlush), root.Close())
 }
 
-// close keeps the image's file.
-func (d *diskImage) close() (err error) {
+// Close keeps the image's file.
+func (d *Image) Close() (err error) {
 	if d.isMounted {
 		err = d.unmount()
 	}
@@ -180,7 +172,7 @@ func (d *diskImage) close() (err error) {
 }
 
 // stopServer waits for the loop device, which can hold the image for a moment after its last user has closed it.
-func (d *diskImage) stopServer() error {
+func (d *Image) stopServer() error {
 	deadline := time.Now().Add(detachTimeout)
 	for {
 		// Unmount itself sleeps between its attempts.
