@@ -31,8 +31,9 @@ const (
 
 // workloadFlags override a workload file.
 type workloadFlags struct {
-	rate, seconds float64
-	baseShare     *float64
+	rate, seconds, stolenShare float64
+	stealBurst, syncDelay      time.Duration
+	baseShare                  *float64
 	// network holds the keys that flags have set.
 	network workload.Network
 }
@@ -40,6 +41,9 @@ type workloadFlags struct {
 func (f *workloadFlags) register(command *cobra.Command) {
 	command.Flags().Float64Var(&f.rate, "rate", 0, "background payments per second in the first phase; later phases keep their ratio to it")
 	command.Flags().Float64Var(&f.seconds, "seconds", 0, "total length of the phases; phases and fault times keep their shares")
+	command.Flags().Float64Var(&f.stolenShare, "steal", 0, "stop each node for this `FRACTION` of the time, from the start")
+	command.Flags().DurationVar(&f.stealBurst, "steal-burst", 10*time.Millisecond, "the mean length of one stop of --steal")
+	command.Flags().DurationVar(&f.syncDelay, "sync-delay", 0, "the least duration of each node's syncs, from the start")
 	command.Flags().Func("base-share", "put this `FRACTION` of the wallets on Base, and the others on Solana", func(text string) error {
 		share, err := strconv.ParseFloat(text, 64)
 		f.baseShare = &share
@@ -66,16 +70,34 @@ func (f *workloadFlags) load(path string) (*workload.Workload, error) {
 	defer file.Close()
 	w, err := workload.Read(file)
 	if err == nil {
-		w.Network.Override(f.network)
-		if f.baseShare != nil {
-			w.Chain, w.BaseShare = api.ChainSolana, *f.baseShare
-		}
+		f.override(w)
 		err = w.Rescale(f.rate, workload.Seconds(f.seconds))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return w, nil
+}
+
+func (f *workloadFlags) override(w *workload.Workload) {
+	w.Network.Override(f.network)
+	if f.baseShare != nil {
+		w.Chain, w.BaseShare = api.ChainSolana, *f.baseShare
+	}
+	// The file's own faults come later, and so replace these on their nodes.
+	prependFault := func(action workload.Action, value time.Duration, share *float64) {
+		fault := workload.Fault{Action: action, ValueMS: new(float64(workload.ConvertDuration(value))), Share: share}
+		for node := range w.CountNodes() {
+			fault.Nodes = append(fault.Nodes, node+1)
+		}
+		w.Faults = slices.Insert(w.Faults, 0, fault)
+	}
+	if f.stolenShare != 0 {
+		prependFault(workload.ActionStealCPU, f.stealBurst, &f.stolenShare)
+	}
+	if f.syncDelay != 0 {
+		prependFault(workload.ActionSlowSync, f.syncDelay, nil)
+	}
 }
 
 // runFlags are shared by run and search.

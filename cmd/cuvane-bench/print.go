@@ -76,6 +76,13 @@ func printConditions(table io.Writer, c *bench.Conditions) {
 	if c.ProxyLatenessMS != nil {
 		fmt.Fprintf(table, "proxies\tlate by %s; %g Mbit/s on the busiest link\n", formatPercentiles(*c.ProxyLatenessMS), c.MaxLinkMbitPerSecond)
 	}
+	for _, effect := range c.Effects {
+		if effect.SyncMS > 0 {
+			fmt.Fprintf(table, "node %d\tneeded %.2f ms for its fastest sync\n", effect.Node, effect.SyncMS)
+		} else {
+			fmt.Fprintf(table, "node %d\tlost %.1f%% of its CPU\n", effect.Node, 100*effect.StolenShare)
+		}
+	}
 }
 
 func formatPercentiles(p traffic.Percentiles) string {

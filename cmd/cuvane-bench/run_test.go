@@ -33,6 +33,7 @@ const everyFaultWorkload = `{
   "network": {"round_trips_ms": [[4]], "client_round_trips_ms": [1, 2, 3, 4, 9], "link_mbit_per_second": 1000},
   "faults": [
     {"at_seconds": 0.0, "action": "delay", "nodes": [1], "value_ms": 5},
+    {"at_seconds": 0.0, "action": "steal_cpu", "nodes": [3, 4], "share": 0.3, "value_ms": 60},
     {"at_seconds": 0.1, "action": "skew_clock", "nodes": [2], "value_ms": 1000},
     {"at_seconds": 0.2, "action": "snapshot_disk", "nodes": [3]},
     {"at_seconds": 0.4, "action": "pause", "nodes": [4]},
@@ -92,6 +93,10 @@ func TestRunAppliesEveryFault(t *testing.T) {
 
 	if c := result.Conditions; len(c.RoundTripsMS) != 5 || c.RoundTripsMS[0][1] < 3.6 || c.ClientRoundTripsMS[4] < 9 || c.ProxyLatenessMS == nil {
 		t.Errorf("conditions = %+v, expected measurements of the workload's network", c)
+	}
+
+	if effects := result.Conditions.Effects; len(effects) != 2 || effects[1].Node != 4 || effects[1].StolenShare == 0 {
+		t.Errorf("effects = %+v, expected the lost CPU of nodes 3 and 4", effects)
 	}
 
 	var report bench.Report

@@ -36,6 +36,7 @@ type Conditions struct {
 	// ProxyLatenessMS is what the proxies added to the delay of each direction, during the phases.
 	ProxyLatenessMS      *traffic.Percentiles `json:"proxy_lateness_ms,omitempty"`
 	MaxLinkMbitPerSecond float64              `json:"max_link_mbit_per_second,omitzero"`
+	Effects              []faults.Effect      `json:"effects,omitempty"`
 }
 
 // verifyConditions measures the conditions that hold from the start, and fails if one is not in effect.

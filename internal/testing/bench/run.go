@@ -225,6 +225,9 @@ func (r *run) runPhases(ctx context.Context, start time.Time) error {
 	if faultError := <-faultsDone; faultError != nil {
 		r.problems = append(r.problems, faultError)
 	}
+	if r.target.injector != nil {
+		r.measurements.conditions.Effects = r.target.injector.ListEffects()
+	}
 	r.generator.Drain()
 	r.measurements.client = r.target.client.GetStatistics()
 	return err

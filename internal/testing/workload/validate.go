@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	maxEditRate         = 10_000
 	maxSeconds          = 7 * 24 * 60 * 60
 	maxDelayMS          = 60_000
+	maxBurstMS          = 1000
+	maxStolenShare      = 0.9
 	maxSkewMS           = 366 * 24 * 60 * 60 * 1000
 	// maxArrivalCount keeps payment numbers within 32 bits.
 	maxArrivalCount = 4_000_000_000
@@ -29,6 +32,7 @@ var (
 	actions = []Action{
 		ActionKill, ActionStop, ActionRestart, ActionWaitReady, ActionPause, ActionResume, ActionPartition,
 		ActionHeal, ActionWipe, ActionDeleteHistory, ActionSnapshotDisk, ActionRestoreDisk, ActionSkewClock, ActionDelay,
+		ActionStealCPU, ActionSlowSync, ActionPowerLoss, ActionDrain,
 	}
 	editKinds = []EditKind{
 		EditPayee, EditPerPaymentLimit, EditDailyCap, EditFreeze, EditAgentExpiry,
@@ -170,15 +174,19 @@ func (w *Workload) OrderFaults() []int {
 }
 
 func (f Fault) validate(key string, nodeCount int) error {
-	needsValue := f.Action == ActionDelay || f.Action == ActionSkewClock
+	needsValue := f.Action == ActionDelay || f.Action == ActionSkewClock || f.Action == ActionSlowSync || f.GetShare() != 0
 	switch {
 	case !slices.Contains(actions, f.Action):
 		return fmt.Errorf("%s.action is %.80q, expected one of %q", key, f.Action, actions)
 	case len(f.Nodes) == 0 && f.Action != ActionHeal:
 		return fmt.Errorf("%s.nodes is empty, expected at least one node", key)
+	case (f.Action == ActionStealCPU) != (f.Share != nil):
+		return fmt.Errorf("%s.share is required for action %q, and only for that", key, ActionStealCPU)
+	case f.Action == ActionDrain && nodeCount == cluster.OperatorCount:
+		return fmt.Errorf("%s.action is %q, which needs nodes_per_operator above 1", key, f.Action)
 	case needsValue && f.ValueMS == nil:
 		return fmt.Errorf("%s.value_ms is required for action %q", key, f.Action)
-	case !needsValue && f.GetValue() != 0:
+	case !needsValue && f.Action != ActionStealCPU && f.GetValue() != 0:
 		return fmt.Errorf("%s.value_ms is %v, but action %q takes no value", key, *f.ValueMS, f.Action)
 	}
 	problems := []error{checkRange(key+".at_seconds", f.AtSeconds, 0, maxSeconds)}
@@ -186,7 +194,11 @@ func (f Fault) validate(key string, nodeCount int) error {
 		problems = append(problems, checkRange(fmt.Sprintf("%s.nodes[%d]", key, i), node, 1, nodeCount))
 	}
 	switch f.Action {
-	case ActionDelay:
+	case ActionStealCPU:
+		if needsValue {
+			problems = append(problems, checkRange(key+".share", *f.Share, 0.01, maxStolenShare), checkRange(key+".value_ms", *f.ValueMS, 1, maxBurstMS))
+		}
+	case ActionDelay, ActionSlowSync:
 		problems = append(problems, checkRange(key+".value_ms", *f.ValueMS, 0, maxDelayMS))
 	case ActionSkewClock:
 		problems = append(problems, checkRange(key+".value_ms", *f.ValueMS, -maxSkewMS, maxSkewMS))

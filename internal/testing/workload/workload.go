@@ -4,6 +4,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -134,7 +135,12 @@ type Fault struct {
 	Action    Action   `json:"action"`
 	Nodes     []int    `json:"nodes"`
 	ValueMS   *float64 `json:"value_ms"`
+	// Share is the fraction of the time that ActionStealCPU takes.
+	Share *float64 `json:"share,omitempty"`
 }
+
+// GetShare returns Share, or 0 if the action has none.
+func (f Fault) GetShare() float64 { return *cmp.Or(f.Share, new(0.0)) }
 
 // GetValue returns ValueMS as a duration, or 0 if the action has none.
 func (f Fault) GetValue() time.Duration {
@@ -163,6 +169,10 @@ const (
 	ActionRestoreDisk   Action = "restore_disk"
 	ActionSkewClock     Action = "skew_clock"
 	ActionDelay         Action = "delay"
+	ActionStealCPU      Action = "steal_cpu"
+	ActionSlowSync      Action = "slow_sync"
+	ActionPowerLoss     Action = "power_loss"
+	ActionDrain         Action = "drain"
 )
 
 // ListChains returns the chains that wallets can be on.

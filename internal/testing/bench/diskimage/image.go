@@ -27,16 +27,29 @@ const (
 	detachTimeout                = 10 * time.Second
 )
 
+// Mode says which faults a disk supports beside DropUnsyncedWrites.
+type Mode uint8
+
+// The modes.
+const (
+	ModePlain Mode = iota
+	// ModeWriteCache supports SetLimit, and also loses writes that were completed but not flushed.
+	ModeWriteCache
+	// ModeSyncDelay supports SetSyncDelay. Since Linux 6.9, reads and writes do not pass through this process.
+	ModeSyncDelay
+)
+
 // An Image is an ext4 file system on a loop device, which holds one node's data directory, anchor and key files.
 type Image struct {
 	directory string
 	// device keeps the loop device attached. The kernel detaches it once it is neither open nor mounted.
 	device               *os.File
 	isMounted, hasBootID bool
-	// With a limit or a write cache, the loop device reaches the image through server.
+	// Except in ModePlain, the loop device reaches the image through server.
 	server  *fuse.Server
 	limiter *rate.Limiter
 	cache   *writeCache
+	delayer *syncDelayer
 }
 
 // New returns the disk of a node, in a subdirectory of parentDirectory that CreateForNode creates.
@@ -47,8 +60,8 @@ func New(parentDirectory string, node int) *Image {
 func (d *Image) getMountPoint() string { return filepath.Join(d.directory, "mount") }
 
 // CreateForNode mounts a new disk, moves the node's data directory and anchor to it, copies its key file, and updates settings.
-func (d *Image) CreateForNode(settings *config.Node, usesFUSE bool) error {
-	if err := d.attachDevice(usesFUSE); err != nil {
+func (d *Image) CreateForNode(settings *config.Node, mode Mode) error {
+	if err := d.attachDevice(mode); err != nil {
 		return err
 	}
 	if err := d.mount(); err != nil {
@@ -68,7 +81,7 @@ func (d *Image) CreateForNode(settings *config.Node, usesFUSE bool) error {
 	return errors.Join(err, d.Sync())
 }
 
-func (d *Image) attachDevice(usesFUSE bool) error {
+func (d *Image) attachDevice(mode Mode) error {
 	imageDirectory, limitedDirectory := filepath.Join(d.directory, "image"), filepath.Join(d.directory, "limited")
 	for _, path := range []string{imageDirectory, limitedDirectory, d.getMountPoint()} {
 		if err := os.MkdirAll(path, 0o700); err != nil {
@@ -78,8 +91,8 @@ func (d *Image) attachDevice(usesFUSE bool) error {
 	if err := subprocess.Run("mkfs.ext4", "-q", "-T", "largefile", "-E", "lazy_itable_init=0,lazy_journal_init=1", filepath.Join(imageDirectory, imageName), imageSize); err != nil {
 		return err
 	}
-	if usesFUSE {
-		if err := d.serveWithLimit(imageDirectory, limitedDirectory); err != nil {
+	if mode != ModePlain {
+		if err := d.serve(imageDirectory, limitedDirectory, mode); err != nil {
 			return err
 		}
 		imageDirectory = limitedDirectory
@@ -93,20 +106,26 @@ func (d *Image) attachDevice(usesFUSE bool) error {
 	return errors.Join(err, subprocess.Run("losetup", "--detach", path))
 }
 
-// serveWithLimit shows the files of source at mountPoint, where d.limiter paces their reads, writes and syncs.
-func (d *Image) serveWithLimit(source, mountPoint string) error {
+// serve shows the files of source at mountPoint, where d.limiter or d.delayer slows their operations.
+func (d *Image) serve(source, mountPoint string, mode Mode) error {
 	root, err := fs.NewLoopbackRoot(source)
 	if err != nil {
 		return err
 	}
-	image, err := os.OpenFile(filepath.Join(source, imageName), os.O_RDWR, 0)
-	if err != nil {
-		return err
+	fileSystem := fs.NewNodeFS(root, &fs.Options{})
+	mountOptions := fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, DisableSplice: true}
+	if mode == ModeSyncDelay {
+		d.delayer = &syncDelayer{RawFileSystem: fileSystem}
+		fileSystem = d.delayer
+	} else {
+		image, err := os.OpenFile(filepath.Join(source, imageName), os.O_RDWR, 0)
+		if err != nil {
+			return err
+		}
+		d.cache, d.limiter = &writeCache{RawFileSystem: fileSystem, image: image, flushedBlocks: map[int64][]byte{}}, rate.NewLimiter(rate.Inf, 1)
+		fileSystem, mountOptions.DisabledCapabilities = limitedFileSystem{d.cache, d.limiter}, fuse.CAP_PASSTHROUGH
 	}
-	d.cache = &writeCache{RawFileSystem: fs.NewNodeFS(root, &fs.Options{}), image: image, flushedBlocks: map[int64][]byte{}}
-	d.limiter = rate.NewLimiter(rate.Inf, 1)
-	mountOptions := fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, DisableSplice: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH}
-	if d.server, err = fuse.NewServer(limitedFileSystem{d.cache, d.limiter}, mountPoint, &mountOptions); err != nil {
+	if d.server, err = fuse.NewServer(fileSystem, mountPoint, &mountOptions); err != nil {
 		return err
 	}
 	go d.server.Serve()
@@ -157,7 +176,7 @@ func (d *Image) shutDown() error {
 	return errors.Join(unix.IoctlSetPointerInt(int(root.Fd()), ext4Shutdown, ext4NoLogFlush), root.Close())
 }
 
-// Close keeps the image's file.
+// Close keeps the image's file. It may be called again.
 func (d *Image) Close() (err error) {
 	if d.isMounted {
 		err = d.unmount()
@@ -166,8 +185,12 @@ func (d *Image) Close() (err error) {
 		err = errors.Join(err, d.device.Close())
 	}
 	if d.server != nil {
-		err = errors.Join(err, d.stopServer(), d.cache.image.Close())
+		err = errors.Join(err, d.stopServer())
 	}
+	if d.cache != nil {
+		err = errors.Join(err, d.cache.image.Close())
+	}
+	d.device, d.server, d.cache = nil, nil, nil
 	return err
 }
 

@@ -21,10 +21,10 @@ func requireSuccess(t *testing.T, err error) {
 	}
 }
 
-func mountTestDisk(t *testing.T) *Image {
+func mountTestDisk(t *testing.T, mode Mode) *Image {
 	image := &Image{directory: t.TempDir()}
 	t.Cleanup(func() { requireSuccess(t, image.Close()) })
-	prerequisite.Require(t, "a loop device", image.attachDevice(true))
+	prerequisite.Require(t, "a loop device", image.attachDevice(mode))
 	requireSuccess(t, image.mount())
 	return image
 }
@@ -37,7 +37,7 @@ func writeSyncedFile(t *testing.T, path string) {
 }
 
 func TestPowerLossKeepsOnlySyncedWrites(t *testing.T) {
-	image := mountTestDisk(t)
+	image := mountTestDisk(t, ModeWriteCache)
 	syncedPath, unsyncedPath := filepath.Join(image.getMountPoint(), "synced"), filepath.Join(image.getMountPoint(), "unsynced")
 	writeSyncedFile(t, syncedPath)
 	requireSuccess(t, errors.Join(os.WriteFile(unsyncedPath, []byte("unsynced"), 0o600), image.DropUnsyncedWrites()))
@@ -51,7 +51,7 @@ func TestPowerLossKeepsOnlySyncedWrites(t *testing.T) {
 
 func TestPowerLossDropsWritesThatWereNotFlushed(t *testing.T) {
 	const blockCount = 64
-	image := mountTestDisk(t)
+	image := mountTestDisk(t, ModeWriteCache)
 	path := filepath.Join(image.getMountPoint(), "file")
 	requireSuccess(t, errors.Join(os.WriteFile(path, bytes.Repeat([]byte{1}, blockCount*blockSize), 0o600), image.Sync()))
 	requireSuccess(t, subprocess.Run("dd", "if=/dev/zero", "of="+path, "oflag=direct", "conv=notrunc", "count=1", fmt.Sprint("bs=", blockCount*blockSize)))
@@ -63,7 +63,7 @@ func TestPowerLossDropsWritesThatWereNotFlushed(t *testing.T) {
 }
 
 func TestDiskLimitDelaysSyncs(t *testing.T) {
-	image := mountTestDisk(t)
+	image := mountTestDisk(t, ModeWriteCache)
 	image.SetLimit(10)
 	start := time.Now()
 	writeSyncedFile(t, filepath.Join(image.getMountPoint(), "file"))
@@ -72,4 +72,20 @@ func TestDiskLimitDelaysSyncs(t *testing.T) {
 		t.Errorf("a sync took %v at 10 operations a second, expected at least 200 ms", duration)
 	}
 	image.SetLimit(0)
+}
+
+func TestSyncDelayCoversDirectDurableWrites(t *testing.T) {
+	const delay = 40 * time.Millisecond
+	image := mountTestDisk(t, ModeSyncDelay)
+	writeBlocks := func() {
+		path := filepath.Join(image.getMountPoint(), "file")
+		requireSuccess(t, subprocess.Run("dd", "if=/dev/zero", "of="+path, "oflag=direct,dsync", "conv=notrunc", "count=5", "bs=4096"))
+	}
+	writeBlocks() // An overwrite needs no commit of the journal.
+	_, err := image.SetSyncDelay(delay)
+	requireSuccess(t, err)
+	start := time.Now()
+	if writeBlocks(); time.Since(start) < 5*delay {
+		t.Errorf("five durable writes took %s, expected at least %s each", time.Since(start), delay)
+	}
 }

@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/testing/bench/diskimage"
+	"github.com/cuvane/cuvane/internal/testing/bench/subprocess"
 	"github.com/cuvane/cuvane/internal/testing/workload"
 )
 
@@ -34,14 +37,37 @@ type Injector struct {
 	directory string
 	faults    []workload.Fault // by time
 	network   networkControl
+	seed      int64
+	binary    string
+	// controls is indexed by node, from 0.
+	controls []nodeControl
 
 	mutex  sync.Mutex
 	isDown map[int]bool
 	// expectedExits counts the processes of each node that the injector ended and HandleExit has not seen.
 	expectedExits map[cluster.NodeID]int
 	crashes       []error
+	effects       []Effect
 	isPaused      map[int]bool
 	hasBadClock   map[int]bool
+}
+
+// nodeControl holds what the faults of one node need.
+type nodeControl struct {
+	// process is held while a fault or a burst of steal acts on the node's process.
+	process sync.Mutex
+	stealer *stealer
+	// disk is nil unless a fault needs it.
+	disk *diskimage.Image
+}
+
+// An Effect is the measurement of a fault whose strength depends on the machine.
+type Effect struct {
+	Node int `json:"node"`
+	// StolenShare is the fraction of a steal's time in which the process was seen to be stopped.
+	StolenShare float64 `json:"stolen_share,omitzero"`
+	// SyncMS is the fastest durable write after the start of a slow_sync.
+	SyncMS workload.Milliseconds `json:"sync_ms,omitzero"`
 }
 
 // Commands start the helper processes of an Injector.
@@ -52,10 +78,11 @@ type Commands struct {
 	Network []string
 }
 
-// Start starts a cluster with proxies and adjustable clocks only where the workload needs them.
+// Start starts a cluster with proxies, disk images and adjustable clocks only where the workload needs them.
 // If options.NodeCommand is set, it chooses all nodes' commands, and must pass GetClockPath as a clock's file.
 func Start(ctx context.Context, w *workload.Workload, options devcluster.Options, commands Commands) (*Injector, error) {
 	i := &Injector{
+		seed: w.Seed, binary: options.Binary, controls: make([]nodeControl, cluster.OperatorCount*max(options.NodesPerOperator, 1)),
 		directory: options.Directory, expectedExits: map[cluster.NodeID]int{},
 		isDown: map[int]bool{}, isPaused: map[int]bool{}, hasBadClock: map[int]bool{},
 	}
@@ -63,39 +90,69 @@ func Start(ctx context.Context, w *workload.Workload, options devcluster.Options
 		i.faults = append(i.faults, w.Faults[index])
 	}
 	hasPeerProxies := w.Network.HasPeerLinks() || len(i.listNodes(workload.ActionPartition, workload.ActionDelay)) > 0
-	var err, proxyError error
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var err, editError error
 	if commands.Network == nil || !hasPeerProxies && !w.Network.HasClientLinks() {
 		i.network = NewNetwork()
 	} else if i.network, err = startNetworkProcess(commands.Network, i.recordCrash); err != nil {
 		return nil, err
 	}
-	if editConfig := options.EditConfig; hasPeerProxies || w.Network.HasClientLinks() {
+	if editConfig := options.EditConfig; hasPeerProxies || w.Network.HasClientLinks() || len(i.listNodes(diskActions...)) > 0 {
 		options.EditConfig = func(id cluster.NodeID, node *config.Node) {
 			if hasPeerProxies {
-				proxyError = errors.Join(proxyError, i.addPeerProxies(w.Network, id, node))
+				editError = errors.Join(editError, i.addPeerProxies(w.Network, id, node))
 			}
 			if w.Network.HasClientLinks() {
-				proxyError = errors.Join(proxyError, i.addClientProxy(w.Network, id, node))
+				editError = errors.Join(editError, i.addClientProxy(w.Network, id, node))
+			}
+			if editError == nil {
+				editError = i.addDisk(GetNodeNumber(id), node)
 			}
 			if editConfig != nil {
 				editConfig(id, node)
 			}
+			if editError != nil {
+				cancel()
+			}
 		}
 	}
-	if skewedNodes := i.listNodes(workload.ActionSkewClock); options.NodeCommand == nil {
-		options.NodeCommand = func(id cluster.NodeID) []string {
-			if node := GetNodeNumber(id); slices.Contains(skewedNodes, node) {
-				return append(slices.Clone(commands.SkewedNode), "--clock-file", GetClockPath(i.directory, node))
-			}
-			return []string{options.Binary, "node"}
-		}
+	if options.NodeCommand == nil {
+		options.NodeCommand = func(id cluster.NodeID) []string { return i.buildNodeCommand(GetNodeNumber(id), commands) }
 	}
 	options.HandleExit = i.handleExit
-	if i.Cluster, err = devcluster.Start(ctx, options); err != nil {
-		i.network.Close()
-		return nil, errors.Join(proxyError, err)
+	if i.Cluster, err = devcluster.Start(ctx, options); err != nil || editError != nil {
+		return nil, errors.Join(cmp.Or(editError, err), i.Close())
 	}
 	return i, nil
+}
+
+func (i *Injector) buildNodeCommand(node int, commands Commands) []string {
+	command := []string{i.binary, "node"}
+	if slices.Contains(i.listNodes(workload.ActionSkewClock), node) {
+		command = slices.Concat(commands.SkewedNode, []string{"--clock-file", GetClockPath(i.directory, node)})
+	}
+	if disk := i.controls[node-1].disk; disk != nil {
+		return append(disk.GetCommandPrefix(), command...)
+	}
+	return command
+}
+
+var diskActions = []workload.Action{workload.ActionSlowSync, workload.ActionPowerLoss}
+
+// addDisk moves a node's files to a disk image, if one of diskActions names it.
+func (i *Injector) addDisk(node int, settings *config.Node) error {
+	if !slices.Contains(i.listNodes(diskActions...), node) {
+		return nil
+	}
+	disk, mode := diskimage.New(i.directory, node), diskimage.ModePlain
+	if i.controls[node-1].disk = disk; slices.Contains(i.listNodes(workload.ActionSlowSync), node) {
+		mode = diskimage.ModeSyncDelay
+	}
+	if err := disk.CreateForNode(settings, mode); err != nil {
+		return fmt.Errorf("the actions %q need Linux, root, loop devices and /dev/fuse: %w", diskActions, err)
+	}
+	return nil
 }
 
 func (i *Injector) addPeerProxies(settings workload.Network, id cluster.NodeID, node *config.Node) error {
@@ -176,10 +233,34 @@ func (i *Injector) ListCrashes() []error {
 	return slices.Clone(i.crashes)
 }
 
-// Close stops the cluster gracefully and closes the proxies. It may be called again.
-func (i *Injector) Close() error {
+func (i *Injector) recordEffect(effect Effect) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.effects = append(i.effects, effect)
+}
+
+// ListEffects is complete once Recover has returned.
+func (i *Injector) ListEffects() []Effect {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return slices.SortedStableFunc(slices.Values(i.effects), func(a, b Effect) int { return a.Node - b.Node })
+}
+
+// Close stops the cluster gracefully, and closes the proxies and disks. It may be called again.
+func (i *Injector) Close() (err error) {
 	defer i.network.Close()
-	return i.Cluster.Close()
+	for index := range i.controls {
+		err = errors.Join(err, i.endSteal(index+1))
+	}
+	if i.Cluster != nil {
+		err = errors.Join(err, i.Cluster.Close())
+	}
+	for index := range i.controls {
+		if disk := i.controls[index].disk; disk != nil {
+			err = errors.Join(err, disk.Close())
+		}
+	}
+	return err
 }
 
 // Observers are told about the faults.
@@ -215,6 +296,7 @@ func (i *Injector) Run(ctx context.Context, start, end time.Time, observers Obse
 func (i *Injector) Recover(ctx context.Context, observers Observers) error {
 	faults := []workload.Fault{
 		{Action: workload.ActionHeal},
+		{Action: workload.ActionStealCPU, Nodes: i.listNodes(workload.ActionStealCPU)},
 		{Action: workload.ActionResume, Nodes: i.listNodes(workload.ActionPause)},
 		{Action: workload.ActionSkewClock, Nodes: i.listNodes(workload.ActionSkewClock)},
 	}
@@ -292,14 +374,36 @@ func (i *Injector) applyToNode(ctx context.Context, fault workload.Fault, node i
 		ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 		defer cancel()
 		return i.WaitReady(ctx, node)
+	case workload.ActionStealCPU:
+		return i.setSteal(ctx, node, fault)
+	case workload.ActionSlowSync:
+		measured, err := i.controls[node-1].disk.SetSyncDelay(fault.GetValue())
+		if err == nil {
+			i.recordEffect(Effect{Node: node, SyncMS: workload.ConvertDuration(measured.Round(time.Microsecond))})
+		}
+		return err
+	case workload.ActionDrain:
+		ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+		defer cancel()
+		return subprocess.RunContext(ctx, i.binary, "operator", "drain", "--config", description.ConfigFile, "--ca-file", i.Description().CAFile)
+	case workload.ActionDeleteHistory:
+		return deleteFiles(config.LocateDefaultHistory(description.DataDir))
+	}
+	return i.applyToProcess(ctx, fault, node, observers)
+}
+
+// applyToProcess applies the actions that stop, continue or end a node's process.
+func (i *Injector) applyToProcess(ctx context.Context, fault workload.Fault, node int, observers Observers) error {
+	description, control := i.getNode(node), &i.controls[node-1]
+	control.process.Lock()
+	defer control.process.Unlock()
+	switch fault.Action {
 	case workload.ActionResume:
 		i.writeFlag(i.isPaused, node, false)
 		return i.Signal(node, syscall.SIGCONT)
 	case workload.ActionPause:
 		i.writeFlag(i.isPaused, node, true)
 		return i.Signal(node, syscall.SIGSTOP)
-	case workload.ActionDeleteHistory:
-		return deleteFiles(config.LocateDefaultHistory(description.DataDir))
 	case workload.ActionSnapshotDisk:
 		observers.Availability.setFault(node, true)
 		return i.snapshotDisk(ctx, node, description)
@@ -319,6 +423,8 @@ func (i *Injector) applyToNode(ctx context.Context, fault workload.Fault, node i
 	case workload.ActionRestart:
 		i.writeFlag(i.isDown, node, false)
 		return i.Restart(node)
+	case workload.ActionPowerLoss:
+		return errors.Join(control.disk.DropUnsyncedWrites(), control.disk.ChangeBootID())
 	case workload.ActionWipe:
 		return errors.Join(os.RemoveAll(description.DataDir), os.Mkdir(description.DataDir, 0o700))
 	case workload.ActionRestoreDisk:

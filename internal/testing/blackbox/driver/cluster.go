@@ -68,8 +68,12 @@ func startCluster(ctx context.Context, s *schedule, o options) (*testCluster, er
 			node := faults.GetNodeNumber(id)
 			if hasLimit := slices.Contains(s.listNodes("limit_disk"), node); hasLimit || slices.Contains(s.listNodes("power_loss"), node) {
 				c.disks[node] = diskimage.New(o.outputDirectory, node)
+				mode := diskimage.ModePlain
+				if hasLimit || o.hasWriteCaches {
+					mode = diskimage.ModeWriteCache
+				}
 				if diskError == nil {
-					diskError = c.disks[node].CreateForNode(settings, hasLimit || o.hasWriteCaches)
+					diskError = c.disks[node].CreateForNode(settings, mode)
 				}
 			}
 			c.keyFiles[node] = settings.KeyFile
