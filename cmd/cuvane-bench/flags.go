@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -31,15 +32,17 @@ const (
 
 // workloadFlags override a workload file.
 type workloadFlags struct {
-	rate, seconds, stolenShare float64
-	stealBurst, syncDelay      time.Duration
-	baseShare                  *float64
+	rate, loadFraction, seconds, stolenShare float64
+	stealBurst, syncDelay                    time.Duration
+	baseShare                                *float64
 	// network holds the keys that flags have set.
 	network workload.Network
 }
 
 func (f *workloadFlags) register(command *cobra.Command) {
 	command.Flags().Float64Var(&f.rate, "rate", 0, "background payments per second in the first phase; later phases keep their ratio to it")
+	command.Flags().Float64Var(&f.loadFraction, "load", 0, "like --rate, as a `FRACTION` of the saturation rate")
+	command.MarkFlagsMutuallyExclusive("rate", "load")
 	command.Flags().Float64Var(&f.seconds, "seconds", 0, "total length of the phases; phases and fault times keep their shares")
 	command.Flags().Float64Var(&f.stolenShare, "steal", 0, "stop each node for this `FRACTION` of the time, from the start")
 	command.Flags().DurationVar(&f.stealBurst, "steal-burst", 10*time.Millisecond, "the mean length of one stop of --steal")
@@ -81,6 +84,7 @@ func (f *workloadFlags) load(path string) (*workload.Workload, error) {
 
 func (f *workloadFlags) override(w *workload.Workload) {
 	w.Network.Override(f.network)
+	w.Load = cmp.Or(f.loadFraction, w.Load)
 	if f.baseShare != nil {
 		w.Chain, w.BaseShare = api.ChainSolana, *f.baseShare
 	}
@@ -117,6 +121,8 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags.BoolVar(&options.KeepFiles, "keep", false, "keep the local cluster's logs and data after a successful run too")
 	flags.StringVar(&options.NodeBinary, "node-binary", "", "create and run the local cluster with the cuvane executable `FILE` of another build")
 	flags.IntVar(&options.CoresPerNode, "node-cores", 0, "give each node `N` of this process's cores for itself; the generator keeps the rest")
+	flags.Float64Var(&options.Saturation.Rate, "saturation", 0, "the saturation `RATE` of an earlier run, instead of measuring it")
+	flags.Float64Var(&options.Saturation.QuorumRate, "quorum-saturation", 0, "the same `RATE` with two operators down")
 	options.Transport = bench.TransportHTTP1
 	flags.Var(&options.Transport, "transport", "send calls over http1 or http2, or payments on a multiplexed stream or through the Go sdk")
 	flags.IntVar(&options.ClientCount, "clients", 1, "number of clients with their own connections, up to one for each business")
@@ -132,6 +138,9 @@ func (f *runFlags) buildOptions(command *cobra.Command, workloadPath string) (op
 	if options.ClientCount < 1 || options.MaxConnections < 1 || options.HedgeDelay <= 0 {
 		return options, fmt.Errorf("--clients is %d, --connections is %d and --hedge-delay is %s, expected each above 0",
 			options.ClientCount, options.MaxConnections, options.HedgeDelay)
+	}
+	if s := options.Saturation; !(s.Rate >= 0 && s.QuorumRate >= 0) {
+		return options, fmt.Errorf("--saturation is %g and --quorum-saturation is %g, expected each above 0", s.Rate, s.QuorumRate)
 	}
 	if options.Workload, err = f.load(workloadPath); err != nil {
 		return options, err

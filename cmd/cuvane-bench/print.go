@@ -37,6 +37,9 @@ func printResult(output io.Writer, r *bench.Result, asJSON bool) error {
 		stage := r.StagesMS[name]
 		fmt.Fprintf(table, "  %s\tmean %.1f, p50 %.1f, p90 %.1f, p99 %.1f, p99.9 %.1f ms\n", name, stage.Mean, stage.P50, stage.P90, stage.P99, stage.P999)
 	}
+	if r.Shed > 0 {
+		fmt.Fprintf(table, "latency of 429s\t%s\n", formatPercentiles(r.ShedLatencyMS))
+	}
 	if p := r.Placement; p != nil {
 		fmt.Fprintf(table, "placement\t%d changes of leader in %d new terms, at most %d in one shard; %d replica moves\n",
 			p.LeaderChangeCount, p.TermCount, p.MaxShardLeaderChangeCount, p.ReplicaMoveCount)
@@ -51,6 +54,14 @@ func printResult(output io.Writer, r *bench.Result, asJSON bool) error {
 	fmt.Fprintf(table, "generator\t%s µs of CPU per request, %d hedges, %d failed attempts; lag %s\n",
 		formatOptional(r.Generator.CPUMicrosPerOffered), r.Generator.HedgeCount, r.Generator.FailureCount, formatPercentiles(r.Generator.LagMS))
 	printConditions(table, &r.Conditions)
+	if s := r.Saturation; s != (bench.Saturation{}) {
+		fmt.Fprintf(table, "saturation\t--saturation %g --quorum-saturation %g\n", s.Rate, s.QuorumRate)
+	}
+	for _, target := range r.Targets {
+		if target.IsMet { // The others are violations.
+			fmt.Fprintf(table, "met\t%s\n", target)
+		}
+	}
 	if len(r.Violations) == 0 {
 		fmt.Fprintln(table, "violations\tnone")
 	}

@@ -54,8 +54,10 @@ type Result struct {
 	Chains map[api.Chain]traffic.Figures `json:"chains,omitempty"`
 	// UnknownOutcomes counts the unanswered arrivals by cause.
 	UnknownOutcomes map[string]int `json:"unknown_outcomes,omitempty"`
+	Saturation      Saturation     `json:"saturation,omitzero"`
+	Targets         []TargetResult `json:"targets,omitempty"`
 
-	// ViolationCounts is keyed by promise, and by "cluster" for a crash or a malformed response.
+	// ViolationCounts is keyed by promise, by "target", and by "cluster" for a crash or a malformed response.
 	ViolationCounts map[string]int `json:"violation_counts"`
 	Violations      []string       `json:"violations"`
 }
@@ -87,9 +89,10 @@ const (
 
 func (r *run) buildResult(verdict history.Result) Result {
 	samples, m := r.generator.Samples, r.measurements
+	whole := samples.SummarizeWindow(nil)
 	result := Result{
 		Workload:            r.Workload.Name,
-		Figures:             samples.Summarize(traffic.AllTraffic),
+		Figures:             whole.Figures,
 		WronglyRefused:      verdict.WronglyRefused,
 		Ed25519VerifyMicros: round(m.verifyDuration.Seconds() / microsecond),
 		ArithmeticBackend:   simd.Active.String(),
@@ -103,6 +106,7 @@ func (r *run) buildResult(verdict history.Result) Result {
 		Conditions:          m.conditions,
 		Summary:             m.cluster,
 		UnknownOutcomes:     r.generator.CountUnknownOutcomes(),
+		Saturation:          r.Saturation,
 		ViolationCounts:     map[string]int{},
 	}
 	result.Signed = verdict.StateCounts[history.StateSigned]
@@ -119,7 +123,7 @@ func (r *run) buildResult(verdict history.Result) Result {
 		}
 	}
 	result.Edits, result.EditLatencyMS = samples.SummarizeEdits()
-	result.Generator.LagMS, result.ShedLatencyMS = samples.SummarizeDelays()
+	result.Generator.LagMS, result.ShedLatencyMS = whole.LagMS, whole.ShedLatencyMS
 	result.Generator.CPUMicrosPerOffered = divide(m.generator.CPUSeconds, float64(result.Offered)*microsecond)
 	result.Generator.Statistics = m.client
 
@@ -131,12 +135,27 @@ func (r *run) buildResult(verdict history.Result) Result {
 		result.Violations = append(result.Violations, clusterViolation+": "+problem.Error())
 		result.ViolationCounts[clusterViolation]++
 	}
+	checker := targetChecker{samples.SummarizeWindow, result.Placement, r.Saturation}
+	for _, target := range r.Workload.Targets {
+		checked := checker.check(target)
+		if result.Targets = append(result.Targets, checked); !checked.IsMet {
+			result.Violations = append(result.Violations, targetViolation+": "+checked.String())
+			result.ViolationCounts[targetViolation]++
+		}
+	}
 	return result
+}
+
+// needsFiles reports whether the run has a violation that the nodes' logs and data may explain.
+func (r *Result) needsFiles(expectsLateCalls bool) bool {
+	return r.hasSafetyViolation() || r.ViolationCounts[clusterViolation] > 0 || !expectsLateCalls && r.ViolationCounts[history.P5.String()] > 0
 }
 
 // hasSafetyViolation reports whether the run has a violation that load alone cannot explain.
 func (r *Result) hasSafetyViolation() bool {
-	isSafetyPromise := func(key string) bool { return key != history.P5.String() && key != clusterViolation }
+	isSafetyPromise := func(key string) bool {
+		return key != history.P5.String() && key != clusterViolation && key != targetViolation
+	}
 	return slices.ContainsFunc(slices.Collect(maps.Keys(r.ViolationCounts)), isSafetyPromise)
 }
 
@@ -188,6 +207,8 @@ type SecondFigures struct {
 	traffic.Figures
 	// AnsweredBySecond is when the last of them had its first answer. Only Report.Seconds has it.
 	AnsweredBySecond float64 `json:"answered_by_second,omitzero"`
+	// Completed counts the signatures that arrived in this second. Only Report.Seconds has it.
+	Completed int `json:"completed,omitzero"`
 }
 
 // TrafficFigures covers one hot wallet, counted from 1, or the background traffic.
@@ -211,6 +232,7 @@ func (o *Outcome) BuildReport() Report {
 	report.SharedBudgets = o.generator.ListSharedBudgets()
 	for second := range report.Seconds {
 		report.Seconds[second].AnsweredBySecond = round(samples.GetAnswerOffset(second).Seconds())
+		report.Seconds[second].Completed = samples.ListCompletions()[second]
 	}
 	for _, wallet := range population.HotWallets {
 		number := population.Wallets[wallet].HotNumber

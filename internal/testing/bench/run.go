@@ -45,7 +45,11 @@ type Options struct {
 	HedgeDelay     time.Duration
 	// ClockOffset is how far the clocks of ClusterFile's nodes are ahead of this machine's. TransportSDK ignores it.
 	ClockOffset time.Duration
-	Logger      *slog.Logger
+	// Saturation holds the rates that are known. Run measures the others that the workload needs.
+	Saturation Saturation
+	Logger     *slog.Logger
+	// isRamp marks a run that overloads the cluster on purpose.
+	isRamp bool
 
 	// ClusterFile names running nodes, in the form of dev.json. Without it, Run starts a local cluster,
 	// which the remaining fields configure.
@@ -83,6 +87,9 @@ type run struct {
 
 // Run runs a workload. An error means that there is no result; a broken promise is in the result.
 func Run(ctx context.Context, options Options) (outcome *Outcome, err error) {
+	if err := applyLoad(ctx, &options); err != nil {
+		return nil, err
+	}
 	cores, err := assignCores(options.CoresPerNode, options.Workload.CountNodes())
 	if err != nil {
 		return nil, err
@@ -98,7 +105,7 @@ func Run(ctx context.Context, options Options) (outcome *Outcome, err error) {
 			return nil, err
 		}
 		defer func() {
-			if hasFailed := ctx.Err() == nil && (err != nil || len(outcome.Result.Violations) > 0); hasFailed || options.KeepFiles {
+			if hasFailed := ctx.Err() == nil && (err != nil || outcome.Result.needsFiles(options.isRamp)); hasFailed || options.KeepFiles {
 				options.Logger.Warn("kept the nodes' logs and data", "directory", directory)
 			} else {
 				err = errors.Join(err, os.RemoveAll(directory))

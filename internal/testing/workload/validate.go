@@ -16,6 +16,7 @@ const (
 	maxNodesPerOperator = 16
 	maxZipfExponent     = 10
 	maxRate             = 10_000_000
+	maxLoad             = 10
 	maxEditRate         = 10_000
 	maxSeconds          = 7 * 24 * 60 * 60
 	maxDelayMS          = 60_000
@@ -68,6 +69,8 @@ func (w *Workload) Validate() error {
 		w.validateEditKinds(),
 		w.validateRates(),
 		w.validateFaults(),
+		w.validateTargets(),
+		checkRange("load", w.Load, 0, maxLoad),
 	}
 	if unlisted := w.Rules.UnlistedPayees; unlisted != nil {
 		problems = append(problems, checkRange("rules.unlisted_payees.required_approvals", unlisted.RequiredApprovals, 0, 1))
@@ -133,6 +136,9 @@ func (w *Workload) validateRates() error {
 	}
 	if len(w.Phases) == 0 {
 		problems = append(problems, errors.New("phases is empty, expected at least one phase"))
+	}
+	if w.Load > 0 && len(w.Phases) > 0 && w.Phases[0].Rate == 0 {
+		problems = append(problems, errors.New("phases[0].rate is 0, expected a rate that load can scale"))
 	}
 	var totalSeconds Seconds
 	for i, phase := range w.Phases {
@@ -207,17 +213,18 @@ func (f Fault) validate(key string, nodeCount int) error {
 }
 
 // Rescale changes the phases in proportion, so that the first phase has the given rate and all
-// phases together last the given seconds. Fault times keep their share of the run. A zero argument
+// phases together last the given seconds. Faults and targets keep their share of the run, and a rate replaces Load. A zero argument
 // changes nothing.
 func (w *Workload) Rescale(rate float64, seconds Seconds) error {
 	if err := cmp.Or(checkRange("rate", rate, 0, maxRate), checkRange("seconds", seconds, 0, maxSeconds)); err != nil {
 		return err
 	}
-	w.Phases, w.Faults = slices.Clone(w.Phases), slices.Clone(w.Faults)
+	w.Phases, w.Faults, w.Targets = slices.Clone(w.Phases), slices.Clone(w.Faults), slices.Clone(w.Targets)
 	if firstRate := w.Phases[0].Rate; rate > 0 {
 		if firstRate == 0 {
 			return fmt.Errorf("cannot scale to rate %g, because phases[0].rate is 0", rate)
 		}
+		w.Load = 0
 		for i := range w.Phases {
 			w.Phases[i].Rate = w.Phases[i].Rate / firstRate * rate
 		}
@@ -229,6 +236,9 @@ func (w *Workload) Rescale(rate float64, seconds Seconds) error {
 		}
 		for i := range w.Faults {
 			w.Faults[i].AtSeconds = w.Faults[i].AtSeconds / total * seconds
+		}
+		for i, target := range w.Targets {
+			w.Targets[i].Seconds, w.Targets[i].BaselineSeconds = target.Seconds.scale(seconds/total), target.BaselineSeconds.scale(seconds/total)
 		}
 	}
 	return w.Validate()

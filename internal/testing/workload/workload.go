@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"slices"
 	"strconv"
 	"time"
 
@@ -53,8 +54,12 @@ type Workload struct {
 
 	Network Network `json:"network"`
 
-	Phases []Phase `json:"phases"`
-	Faults []Fault `json:"faults"`
+	// Load, unless 0, is the first phase's rate as a fraction of the saturation rate. The phases' rates then only
+	// give their ratios, and a first estimate.
+	Load    float64  `json:"load"`
+	Phases  []Phase  `json:"phases"`
+	Faults  []Fault  `json:"faults"`
+	Targets []Target `json:"targets"`
 }
 
 // Seconds is a duration in seconds.
@@ -181,6 +186,13 @@ func (w *Workload) ListChains() []api.Chain {
 		return []api.Chain{api.ChainSolana, api.ChainBase}
 	}
 	return []api.Chain{w.Chain}
+}
+
+// ListConditions returns the faults that slow nodes from the start.
+func (w *Workload) ListConditions() []Fault {
+	return slices.DeleteFunc(slices.Clone(w.Faults), func(f Fault) bool {
+		return f.AtSeconds > 0 || f.Action != ActionDelay && f.Action != ActionStealCPU && f.Action != ActionSlowSync
+	})
 }
 
 // CountNodes returns the number of nodes of a local cluster.

@@ -29,7 +29,8 @@ func readWith(t *testing.T, keys string) *Workload {
 
 func listWorkloadFiles(t testing.TB) (files [][]byte) {
 	paths, _ := filepath.Glob("../../../workloads/*.json")
-	if len(paths) == 0 {
+	stressPaths, _ := filepath.Glob("../../../workloads/*/*.json")
+	if paths = append(paths, stressPaths...); len(paths) == 0 {
 		t.Fatal("found no workload files")
 	}
 	for _, path := range paths {
@@ -67,6 +68,12 @@ func TestErrorsNameTheKey(t *testing.T) {
 		`"faults": [{"action": "steal_cpu", "nodes": [1], "share": 0.5}]`:              `faults[0].value_ms is required`,
 		`"faults": [{"action": "steal_cpu", "nodes": [1], "share": 1, "value_ms": 5}]`: `faults[0].share is 1`,
 		`"faults": [{"action": "drain", "nodes": [1]}]`:                                `needs nodes_per_operator above 1`,
+		`"load": -1`: `load is -1`,
+		`"targets": [{"figure": "speed", "at_most": 1}]`:                            `targets[0].figure is "speed"`,
+		`"targets": [{"figure": "shed"}]`:                                           `either at_most or at_least`,
+		`"targets": [{"figure": "shed", "at_most": 1, "times": "baseline"}]`:        `baseline_seconds is required`,
+		`"targets": [{"figure": "shed", "at_most": 1, "seconds": [1, 900]}]`:        `targets[0].seconds is [1 900]`,
+		`"targets": [{"figure": "replica_moves", "at_most": 1, "seconds": [0, 1]}]`: `takes no seconds`,
 		`"wallet_zipf": -1`:                                                             `wallet_zipf is -1`,
 		`"amount": {"min": "2", "max": "1"}`:                                            `amount.max is 1.000000`,
 		`"mix": {"retry": 0.6, "conflict": 0.6}`:                                        `add up to 1.2`,

@@ -119,7 +119,7 @@ func (t *paymentTask) classify(status int) outcome {
 }
 
 func (t *paymentTask) finish(result outcome, latencyStart time.Time) {
-	t.Samples.record(t.offset, sample{
+	t.Samples.record(t.offset, time.Since(t.start), sample{
 		latency: toMicroseconds(time.Since(latencyStart)), lag: toMicroseconds(t.lag), hotNumber: uint32(t.hotNumber), outcome: result, chain: t.chain,
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/workload"
 )
 
 // outcome is how an arrival ended.
@@ -45,18 +46,21 @@ type Samples struct {
 	seconds       [][]sample
 	counts        [outcomeCount]int
 	editLatencies []uint32
+	// completions counts the signatures by the second of the phases in which they arrived.
+	completions []int
 }
 
 func newSamples(duration time.Duration) *Samples {
 	secondCount := int(math.Ceil(duration.Seconds()))
-	return &Samples{seconds: make([][]sample, secondCount), answeredBy: make([]atomic.Int64, secondCount)}
+	return &Samples{seconds: make([][]sample, secondCount), answeredBy: make([]atomic.Int64, secondCount), completions: make([]int, secondCount)}
 }
 
 func (s *Samples) locateSecond(offset time.Duration) int {
 	return min(int(offset/time.Second), len(s.answeredBy)-1)
 }
 
-func (s *Samples) record(offset time.Duration, arrival sample) {
+// record takes the offsets of the arrival and of its final answer from the start.
+func (s *Samples) record(offset, answerOffset time.Duration, arrival sample) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	second := s.locateSecond(offset)
@@ -65,6 +69,9 @@ func (s *Samples) record(offset time.Duration, arrival sample) {
 	}
 	s.seconds[second] = append(s.seconds[second], arrival)
 	s.counts[arrival.outcome]++
+	if answerSecond := int(answerOffset / time.Second); arrival.outcome == outcomeSigned && answerSecond < len(s.completions) {
+		s.completions[answerSecond]++
+	}
 }
 
 func (s *Samples) recordEdit(latency time.Duration) {
@@ -175,17 +182,38 @@ func summarize(seconds [][]sample, isSelected func(sample) bool) Figures {
 	}
 }
 
-// SummarizeDelays returns how late the generator began its arrivals, and how long a 429 took.
-func (s *Samples) SummarizeDelays() (lag, shedLatency Percentiles) {
+// ListCompletions returns the number of signatures that arrived in each second.
+func (s *Samples) ListCompletions() []int { return s.completions }
+
+// WindowFigures describes the arrivals of some seconds.
+type WindowFigures struct {
+	Figures
+	// LagMS is how late the generator began them, and ShedLatencyMS how long a 429 took.
+	LagMS, ShedLatencyMS Percentiles
+	// CompletionRate counts the signatures that arrived in those seconds, whenever they were requested.
+	CompletionRate float64
+}
+
+// SummarizeWindow covers all seconds if window is nil.
+func (s *Samples) SummarizeWindow(window *workload.Window) WindowFigures {
+	start, end := 0, len(s.seconds)
+	if window != nil {
+		start, end = window.GetBounds()
+	}
 	var lags, shedLatencies []uint32
-	for _, second := range s.seconds {
+	var completionCount int
+	for index, second := range s.seconds[start:end] {
+		completionCount += s.completions[start+index]
 		for _, arrival := range second {
 			if lags = append(lags, arrival.lag); arrival.outcome == outcomeShed {
 				shedLatencies = append(shedLatencies, arrival.latency)
 			}
 		}
 	}
-	return computePercentiles(lags), computePercentiles(shedLatencies)
+	return WindowFigures{
+		Figures: summarize(s.seconds[start:end], selectTraffic(AllTraffic)), LagMS: computePercentiles(lags),
+		ShedLatencyMS: computePercentiles(shedLatencies), CompletionRate: float64(completionCount) / float64(end-start),
+	}
 }
 
 // SummarizeEdits returns the number of acknowledged policy edits, and their latency from their schedule.

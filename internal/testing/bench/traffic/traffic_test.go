@@ -32,12 +32,15 @@ func TestRequestIDsAreValidAndDistinct(t *testing.T) {
 func TestSamplesAreSummarized(t *testing.T) {
 	samples := newSamples(1500 * time.Millisecond)
 	for i := 1; i <= 1000; i++ {
-		samples.record(time.Duration(i)*time.Millisecond, sample{latency: uint32(i * 1000), hotNumber: uint32(i % 2), outcome: outcomeSigned})
+		samples.record(time.Duration(i)*time.Millisecond, time.Duration(3*i)*time.Millisecond, sample{latency: uint32(i * 1000), hotNumber: uint32(i % 2), outcome: outcomeSigned})
 	}
-	samples.record(0, sample{latency: 9_000_000, outcome: outcomeShed})
+	samples.record(0, 0, sample{latency: 9_000_000, outcome: outcomeShed})
 	expected := Figures{Offered: 1001, Signed: 1000, Shed: 1, LatencyMS: Percentiles{P50: 500, P99: 990, P999: 999, Max: 1000}}
 	if figures := samples.Summarize(AllTraffic); figures != expected {
 		t.Errorf("figures = %+v, expected %+v", figures, expected)
+	}
+	if window := samples.SummarizeWindow(&workload.Window{1, 2}); window.Offered != 1 || window.CompletionRate != 333 || window.ShedLatencyMS.Max != 0 {
+		t.Errorf("the last second has %+v, expected 1 arrival and 333 signatures", window)
 	}
 	if seconds := samples.SummarizeSeconds(1); len(seconds) != 2 || seconds[0].Signed != 500 || seconds[1].Offered != 0 {
 		t.Errorf("the hot wallet's seconds are %+v, expected 500 payments and then none", seconds)

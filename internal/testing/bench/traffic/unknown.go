@@ -11,8 +11,8 @@ const (
 	otherCause    = "other causes"
 )
 
-// variableTextPattern matches the paths, IDs, ports and times that differ between calls with one cause.
-var variableTextPattern = regexp.MustCompile(`/v1/[^\s:]+|"ord-\w+"|\d{4,}`)
+// variableTextPattern matches the paths, IDs, amounts, addresses, ports and times that differ between calls with one cause.
+var variableTextPattern = regexp.MustCompile(`/v1/[^\s:]+|"[^"]*"|\d+\.\d{6}|\w{32,}|\d{4,}`)
 
 // recordUnknownOutcome records a call that began at started and has just ended without an answer.
 func (t *paymentTask) recordUnknownOutcome(started history.Time, cause error) {
