@@ -1,0 +1,118 @@
+// Package model states the rules of direct rounds, and checks them by an exhaustive search of small scenarios.
+//
+// The product does not run direct rounds yet, and this package shares no code with it. journal/direct-rounds.md has the
+// reasons for the rules, and the plan for building them.
+//
+// An ordinary round takes six one-way delays: the log reserves the payment, three signers answer, the log seals their
+// sum, and replicas release the mask. A direct round takes three, or four on Base. The request's own entry names the round,
+// the signers send their masked shares to all five replicas, and four replicas' disks take the place of the Seal.
+// A sum is R with the three masked shares added up. Items, their levels, certificates and the fork check are those of package fork.
+//
+// # Rules
+//
+//  1. Round. With four operators up, the leader adds a round to an entry with requests: the signers, the keys, the members in
+//     order, and a hash of those and of the signers' nonce commitments. A member's mask derives from its digest, that hash and
+//     its position, and not from R. A signer answers only if the hash covers its unused commitment at that position, and
+//     sends the share to all voters. On Base the commitment is the ID of DKLs23's first exchange, which runs ahead of time. That ID
+//     hashes fresh randomness of each signer. A signer fixes the wallet, the message and the mask before it reveals its
+//     nonce, and compares them with the other signers' before its share.
+//  2. Early share. A signer may answer on the append, after all of today's checks. It evaluates on its applied state, at the latest
+//     appended timestamp, and counts the unapplied payments of the business. It waits for the apply instead if it would refuse or
+//     object, or if another unapplied call concerns the business. The digest also covers the agent's signed request.
+//  3. Pin. If the entry reserves a member at its request ID's first evaluation, with no approval required, and the round's keys are of
+//     the epoch in force, the ledger pins that reservation to the round. The round is then open. It is undecided until a Record, a Seal
+//     of its sum, or a Void. Meanwhile no edit, expiry, Abort or other round affects the payment, and it has no receipt.
+//     That Record or Seal charges the day of the entry, whatever the policy is by then.
+//  4. Vote. A replica votes by storing the sum. Its own ledger must have the round open, and all three shares must
+//     carry that ledger's digest. It keeps the vote until a durable commit index covers the payment's end.
+//  5. Release. Once the vote is durable, the replica's fast share is an item of the applied level. It is bound to the head after
+//     the entry and to the sum. When package fork lets it leave, the round must still be open. Four open the signature.
+//  6. Void by four. After a timeout, an objection or an election, a leader without a vote appends Close, which ends the open state.
+//     It also starts one ordinary round, and no other before the Void. A replica that has applied Close reports its sum to the
+//     leader or, without a vote, signs the Void, as an item of the applied level.
+//     Four signatures remove the pin, and leave an ordinary reservation.
+//  7. Void by three. Three signatures suffice if each is an item of the cleared level, for which its signer has also queried
+//     the other four operators after the fork check. It waits for them as that check does, and signs unless two may have voted.
+//     Otherwise it forwards their sums to the leader. A replica answers from memory, but not during its replay. It may have voted if it
+//     has a vote, synced or not, or if its ledger has the round decided.
+//  8. After a Void by three, the reservation stays pinned, and keeps its bytes and its evaluation. An ordinary Seal charges it
+//     on that Seal's day, whatever the policy is by then. An Abort fails it, with its amount counted, unless the request is forged.
+//     Its signers compare their clocks with their log's time instead of the evaluation's, and object where they would
+//     abstain for ever, as for an expired agent.
+//  9. Seal. A leader with a vote seals that sum if the fast shares are late. It seals a reported sum once two operators
+//     have reported, or once one has and no three others can sign the Void. That Seal opens as any other, but the leader tries every
+//     sum that it has heard of. A signed mask share also names its sender's sum, and a Failure is valid only if none of those opens.
+//  10. Objection. An objection is stored and sent as today, and allows no further round: the leader voids, and then aborts.
+//     A signer of an ordinary round holds its objection back while the direct round is undecided.
+//  11. New voters. The leader proposes a promotion only while no round is undecided, and opens none while a promotion or a key epoch
+//     waits. The ledger switches its epoch only while none is undecided. For a round from before its promotion, a replica neither votes nor
+//     signs the Void, and answers that it may have voted. A learner answers no query. A replaced voter answers for the earlier
+//     rounds until it is deleted.
+//  12. Offline recovery. A pinned payment ends with an unknown outcome, as every reservation does. No vote is used.
+//
+// # Safety
+//
+// One mask hides at most one signature: a round has an honest signer, whose nonce the hash and the position determine, and which
+// uses it once. That mask opens only for a reservation in the applied log of honest replicas, under the digest that
+// three signers approved. So every edit that was acknowledged before the request binds it, and no prediction matters (P1, P4).
+// An honest signer that objects gives no share. Other signers object only when the round is void, so no objection competes with votes.
+//
+// An honest replica never both releases a fast share and signs the Void. If it releases first, its vote is on its disk. If it signs
+// first, Close is within its durable commit index, and the round is never open for it again.
+//
+// Four fast shares and four signatures have three operators in common. One of those is honest, so a round that is void by four
+// never opens, on any network. Four and three have two in common, which suffices against one operator that is dishonest, or whose
+// disk was restored unnoticed. Against two, one honest operator has signed, and the other two have released. If they answer its query in
+// time, each had voted before it answered, or else its share became due while it held a certificate for Close, and so
+// waited until the round was closed. So that signer has heard of two votes, and has not signed (P3).
+//
+// A pinned amount is reserved from the entry until it is charged, on every day between, and nothing is ever refunded (P2). A
+// past day is charged only for a round whose signers' clocks were on that day.
+//
+// Fast shares and signatures of a Void are items, so the argument of package fork covers them.
+//
+// One bound is weaker than today's. Two dishonest operators can open the round with two honest ones, and void it with the third
+// if that is cut off. The request then has a second signature on one log, and so four instead of three on three forks, and no replica halts.
+// By rule 8, both are of the same bytes, the amount counts, and the payment is not refused. The bound on caps is unchanged.
+//
+// # Liveness
+//
+// Take any three honest voters. By rule 11, each was a voter when an undecided round opened. If one has a vote, the leader seals that. If two
+// others answer with votes, it gets their sums. Otherwise all three sign the Void, and sign the payment in an ordinary round. A returned
+// signature has its sum on four disks, so only the first case can follow it.
+//
+// A dishonest operator that neither leads nor signs can invent a sum, but one report neither blocks a Void nor is sealed while three honest
+// operators lack a vote. It fails a payment only if the leader seals that sum, and every voter goes down before the opening.
+//
+// # The search
+//
+// A scenario bounds the commands, the faults and the dishonest operators, and the search takes every order of their steps.
+// Each defect switches off one clause, and the tests require a counterexample for each.
+//
+//	mask.go        rule 1, as a system of its own
+//	signer.go      rule 2, and the signers' part of rules 8 and 10
+//	ledger.go      rules 3 and 12, and the ledger's part of rules 6, 8 and 11
+//	replica.go     rules 4 and 5, and the signed mask shares of rule 9
+//	void.go        rules 6 and 7, and the replica's part of rule 11
+//	leader.go      the leader's part of rules 9 to 11
+//	fork.go        the rules of package fork
+//	adversary.go   what dishonest operators can compute
+//	faults.go      crashes, lost and restored disks, moves and recoveries
+//	completion.go  the end of the faults, for liveness
+//	properties.go  what every state must keep
+//
+// The flag -deep adds the scenarios that take minutes:
+//
+//	go test ./internal/testing/model -deep -v -timeout 0
+//
+// The model leaves out:
+//
+//   - Cryptography and Raft, which it takes as correct, and so the messages of DKLs23, and wrong mask shares.
+//   - Time. Liveness is the absence of deadlocks, and says nothing about P5's two seconds. A link is timely always or never.
+//   - Blocks, except in mask.go. There is one payment with one direct round, and rivals whose rounds are one step.
+//   - Approvals, agents' expiry, the refusal of a forged request that would fail, checkpoints,
+//     reads, and all limits but a daily cap and a rate.
+//   - Keys. A key epoch is the replacement of one voter, and a move never has two running replicas.
+//   - Concurrent queries, and the messages of the fork checks for seals. Either all honest operators have timely links, or none.
+//   - The recovery of a fork, and one whose survivors lack the request.
+package model
