@@ -93,6 +93,7 @@ func (k *State) Read(d *codec.Decoder) {
 			k.PublicKeys = append(k.PublicKeys, d.ReadBytes())
 			d.ReadFixed(leaves[i][:])
 		}
+		k.joinLists()
 		k.buildTree(leaves)
 	}
 	for operator := range k.Confirmed.All() {

@@ -218,6 +218,7 @@ func (k *State) addDealing(e *Environment, dealing dkg.Dealing) bool {
 		leaves[i] = api.HashWalletLeaf(k.Business, k.Wallets[i], address)
 	}
 	k.PublicKeys = publicKeys
+	k.joinLists()
 	k.buildTree(leaves)
 	return true
 }

@@ -19,6 +19,7 @@ package keybatch
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -107,6 +108,19 @@ func (k *State) AwaitsConfirmations() bool { return k.Accepted&^k.Confirmed != 0
 func (k *State) buildTree(leaves []api.Hash) {
 	k.tree = merkle.NewTree(leaves)
 	k.Root = k.tree.GetRoot()
+}
+
+// joinLists moves the items of Wallets to one allocation, and those of PublicKeys to another. The garbage collector
+// then has two cache misses for a batch, instead of two for each wallet.
+func (k *State) joinLists() {
+	ids, keys := strings.Join(k.Wallets, ""), slices.Concat(k.PublicKeys...)
+	k.Wallets, k.PublicKeys = slices.Clone(k.Wallets), slices.Clone(k.PublicKeys)
+	for i, id := range k.Wallets {
+		k.Wallets[i], ids = ids[:len(id)], ids[len(id):]
+	}
+	for i, key := range k.PublicKeys {
+		k.PublicKeys[i], keys = keys[:len(key):len(key)], keys[len(key):]
+	}
 }
 
 // MakeProof returns the proof of the address of the key at keyIndex.

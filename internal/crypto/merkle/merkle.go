@@ -2,6 +2,7 @@
 package merkle
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
@@ -12,9 +13,10 @@ type Tree [][]api.Hash
 
 // NewTree retains leaves, which must not be empty. An odd node moves up unchanged.
 func NewTree(leaves []api.Hash) Tree {
-	tree := Tree{leaves}
+	height := bits.Len(uint(len(leaves) - 1))
+	tree, nodes := append(make(Tree, 0, 1+height), leaves), make([]api.Hash, 0, len(leaves)-1+height)
 	for level := leaves; len(level) > 1; level = tree[len(tree)-1] {
-		parents := make([]api.Hash, 0, (len(level)+1)/2)
+		parents := nodes
 		for pair := range slices.Chunk(level, 2) {
 			parent := pair[0]
 			if len(pair) == 2 {
@@ -22,7 +24,7 @@ func NewTree(leaves []api.Hash) Tree {
 			}
 			parents = append(parents, parent)
 		}
-		tree = append(tree, parents)
+		tree, nodes = append(tree, slices.Clip(parents)), parents[len(parents):]
 	}
 	return tree
 }

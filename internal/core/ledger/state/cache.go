@@ -11,6 +11,10 @@ import (
 // CacheUnitSize is the number of bytes of a small wallet or business.
 const CacheUnitSize = 2048
 
+// maxWalletObjectCount is the number of a node's wallets beyond which the others are packed although the budget has room.
+// A garbage collection takes 2 µs for each wallet that is an object, and none for a packed one (journal/heap.md).
+const maxWalletObjectCount = 1 << 16
+
 // A cacheClass is a kind of cached values.
 type cacheClass uint8
 
@@ -31,11 +35,14 @@ var reservedEighths = [classCount]int64{classWallets: 1, classPackedWallets: 5, 
 type CacheBudget struct {
 	capacity int64
 	costs    [classCount]atomic.Int64
+	// valueCounts and insertionCounts count the objects in the caches, now and ever.
+	valueCounts, insertionCounts [classCount]atomic.Int64
+	maxWalletObjectCount         int64
 }
 
 // NewCacheBudget returns a budget of about size bytes.
 func NewCacheBudget(size int) *CacheBudget {
-	return &CacheBudget{capacity: int64(size)}
+	return &CacheBudget{capacity: int64(size), maxWalletObjectCount: maxWalletObjectCount}
 }
 
 // getExcessFraction returns the part of its values that each cache of a class should evict.
@@ -63,7 +70,7 @@ type caches struct {
 	Wallets    cache[WalletKey, *Wallet]
 	KeyBatches cache[logformat.KeyBatchID, *cachedKeyBatch]
 	// packedWallets holds no wallet that Wallets has.
-	packedWallets cache[WalletKey, *packedWallet]
+	packedWallets packedCache
 	values        preloadTable[string, storedValue]
 }
 
@@ -72,7 +79,7 @@ func newCaches(budget *CacheBudget) *caches {
 		Businesses:    cache[string, *Business]{budget: budget, class: classShared, minCost: CacheUnitSize},
 		Wallets:       cache[WalletKey, *Wallet]{budget: budget, class: classWallets, minCost: CacheUnitSize},
 		KeyBatches:    cache[logformat.KeyBatchID, *cachedKeyBatch]{budget: budget, class: classShared, minCost: CacheUnitSize},
-		packedWallets: cache[WalletKey, *packedWallet]{budget: budget, class: classPackedWallets},
+		packedWallets: packedCache{budget: budget, chunks: make(map[uint32]*packedChunk)},
 	}
 	c.Wallets.handleEviction = c.packWallet
 	return c
@@ -123,6 +130,8 @@ type cache[K comparable, V cacheable[K]] struct {
 	handleEviction func(V)
 	// excessCost is the cost that Trim has yet to evict. It is negative after a large eviction.
 	excessCost float64
+	// seenInsertionCount is that of the budget at the last Trim.
+	seenInsertionCount int64
 }
 
 func (c *cache[K, V]) setCost(value V, cost int) {
@@ -176,6 +185,8 @@ func (c *cache[K, V]) Put(value V, size int) {
 		*previous, c.values[index], value.getCacheEntry().index = value, value, index
 	} else {
 		c.entries.Insert(hashtable.HashKey(key), value)
+		c.budget.valueCounts[c.class].Add(1)
+		c.budget.insertionCounts[c.class].Add(1)
 		value.getCacheEntry().index, c.values = int32(len(c.values)), append(c.values, value)
 		//guard:effect I9 ledger.TestStalePreparationGivesTheSameHeads
 		delete(c.preloads, key)
@@ -183,11 +194,24 @@ func (c *cache[K, V]) Put(value V, size int) {
 	c.setCost(value, max(size, c.minCost))
 }
 
+// takeCountExcessFraction is CacheBudget.getExcessFraction for maxWalletObjectCount. The unflushed wallets alone can
+// exceed that number, so the result is bounded by the insertions since the last call, and not only by the excess.
+func (c *cache[K, V]) takeCountExcessFraction() float64 {
+	const evictionsPerInsertion = 2
+	if c.class != classWallets {
+		return 0
+	}
+	valueCount, insertionCount := c.budget.valueCounts[c.class].Load(), c.budget.insertionCounts[c.class].Load()
+	excess := min(valueCount-c.budget.maxWalletObjectCount, evictionsPerInsertion*(insertionCount-c.seenInsertionCount))
+	c.seenInsertionCount = insertionCount
+	return float64(max(excess, 0)) / float64(max(valueCount, 1))
+}
+
 // Trim evicts this cache's share of the budget's excess. Its work is proportional to that share, even if
 // all values are pinned.
 func (c *cache[K, V]) Trim() {
 	const stepsPerValue = 4
-	fraction := c.budget.getExcessFraction(c.class)
+	fraction := max(c.budget.getExcessFraction(c.class), c.takeCountExcessFraction())
 	if fraction == 0 || c.cost == 0 {
 		return
 	}
@@ -214,6 +238,7 @@ func (c *cache[K, V]) Trim() {
 // evict requires c.mutex.
 func (c *cache[K, V]) evict(value V) {
 	c.setCost(value, 0)
+	c.budget.valueCounts[c.class].Add(-1)
 	c.entries.Remove(hashtable.HashKey(value.getCacheKey()), func(other V) bool { return other == value })
 	index, lastIndex := value.getCacheEntry().index, len(c.values)-1
 	c.values[index] = c.values[lastIndex]
@@ -221,16 +246,11 @@ func (c *cache[K, V]) evict(value V) {
 	c.values = slices.Delete(c.values, lastIndex, lastIndex+1)
 }
 
-func (c *cache[K, V]) remove(key K) {
-	if value, found := c.find(key); found {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.evict(value)
-	}
-}
-
 // release returns the cache's cost to the budget.
-func (c *cache[K, V]) release() { c.budget.costs[c.class].Add(-int64(c.cost)) }
+func (c *cache[K, V]) release() {
+	c.budget.costs[c.class].Add(-int64(c.cost))
+	c.budget.valueCounts[c.class].Add(-int64(len(c.values)))
+}
 
 // peek is Get for any goroutine. It does not count as a use.
 func (c *cache[K, V]) peek(key K) (value V, found bool) {

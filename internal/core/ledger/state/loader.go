@@ -51,14 +51,14 @@ func (l *Loader) FindWallet(b *Business, id string) *Wallet {
 	}
 	key := WalletKey{b.Number, strings.Clone(id)}
 	return l.Wallets.load(l, key, func(s *Store) (*Wallet, int) {
-		packed, isPacked := l.packedWallets.peek(key)
-		if !isPacked {
+		packed := l.packedWallets.peek(key)
+		if packed == nil {
 			return s.readWallet(key)
 		}
 		// Only its record can change while a wallet is packed.
 		//guard:effect I9 TestChangedRecordInvalidatesAnUnpackedWallet
 		s.Reader.(*readSet).addKey(s.MakeWalletKey(PrefixWallet, key))
-		return s.unpackWallet(packed)
+		return s.unpackWallet(key, packed)
 	})
 }
 

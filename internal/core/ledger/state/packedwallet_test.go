@@ -70,3 +70,26 @@ func TestChangedRecordInvalidatesAnUnpackedWallet(t *testing.T) {
 		t.Error("LoadWallet returned the record from before SaveWalletRecord")
 	}
 }
+
+func TestWalletsBeyondTheObjectCountArePacked(t *testing.T) {
+	const maxObjectCount, walletCount, busyCount = 100, 1000, 20
+	s, b := newStoreWithCache(1<<30), &Business{Number: 1}
+	s.Wallets.budget.maxWalletObjectCount = maxObjectCount
+	for number := range walletCount {
+		s.Wallets.Put(newUsedWallet(s, number), 0)
+		s.Wallets.Get(WalletKey{1, fmt.Sprint(number % busyCount)})
+		s.TrimCaches()
+	}
+	if count := s.Wallets.entries.Len(); count < maxObjectCount || count > maxObjectCount*11/10 {
+		t.Errorf("%d wallets are objects, expected about %d", count, maxObjectCount)
+	}
+	for number := range walletCount { // The disk has none of them.
+		id := fmt.Sprint(number)
+		if _, isObject := s.Wallets.peek(WalletKey{1, id}); !isObject && number < busyCount {
+			t.Errorf("the busy wallet %s is packed", id)
+		}
+		if w := s.LoadWallet(b, id); w == nil || w.Policy.DailyCap != api.Amount(number) {
+			t.Fatalf("wallet %s is %+v", id, w)
+		}
+	}
+}

@@ -85,10 +85,11 @@ func (s *Store) LoadWallet(b *Business, id string) *Wallet {
 	}
 	defer s.packedWallets.remove(key)
 	return s.Wallets.fill(key, func() (*Wallet, int) {
-		if packed, isPacked := s.packedWallets.find(key); isPacked {
-			return s.unpackWallet(packed)
+		key := WalletKey{b.Number, strings.Clone(id)} // id may be part of a longer string
+		if packed := s.packedWallets.peek(key); packed != nil {
+			return s.unpackWallet(key, packed)
 		}
-		return s.readWallet(WalletKey{b.Number, strings.Clone(id)}) // id may be part of a longer string
+		return s.readWallet(key)
 	})
 }
 
