@@ -68,7 +68,7 @@ func (d *domain) computeSeparator() word {
 
 // authorization is an EIP-3009 TransferWithAuthorization with its domain.
 type authorization struct {
-	domain
+	*domain
 
 	from, to api.Address
 	value    uint256.Int
@@ -80,7 +80,7 @@ type authorization struct {
 }
 
 func decodeAuthorization(data []byte) (*authorization, error) {
-	a := new(authorization)
+	a := &authorization{domain: new(domain)}
 	readDomainDefinition := func(tokens *jsontext.Decoder) error {
 		a.definesDomain = true
 		return domainType.readDefinition(tokens)

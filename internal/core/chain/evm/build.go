@@ -38,7 +38,7 @@ func (c *Chain) BuildAuthorization(transfer chain.Transfer, options Authorizatio
 	if err := checkAddresses(transfer); err != nil {
 		return nil, err
 	}
-	return c.spelling.encodeAuthorization(c.newAuthorization(transfer, options)), nil
+	return c.spelling.encodeAuthorization(new(c.makeAuthorization(transfer, options))), nil
 }
 
 // BuildTransaction returns an unsigned EIP-1559 transaction that makes transfer.
@@ -46,7 +46,7 @@ func (c *Chain) BuildTransaction(transfer chain.Transfer, options TransactionOpt
 	if err := checkAddresses(transfer); err != nil {
 		return nil, err
 	}
-	transaction := c.newCall(transfer, options).encode()
+	transaction := c.encodeCall(transfer, options)
 	if _, err := decodeCall(transaction); err != nil {
 		return nil, err
 	}
@@ -75,15 +75,15 @@ func checkAddresses(transfer chain.Transfer) error {
 	return nil
 }
 
-func (c *Chain) newAuthorization(transfer chain.Transfer, options AuthorizationOptions) *authorization {
-	return &authorization{
+func (c *Chain) makeAuthorization(transfer chain.Transfer, options AuthorizationOptions) authorization {
+	return authorization{
 		domain: c.spelling.domain, from: transfer.Wallet, to: transfer.Payee, value: *uint256.NewInt(uint64(transfer.Amount)),
 		validAfter: *uint256.NewInt(options.ValidAfter), validBefore: *uint256.NewInt(options.ValidBefore), nonce: options.Nonce,
 	}
 }
 
-func (c *Chain) newCall(transfer chain.Transfer, options TransactionOptions) *call {
-	built := &call{
+func (c *Chain) encodeCall(transfer chain.Transfer, options TransactionOptions) []byte {
+	built := call{
 		ChainID: *uint256.NewInt(c.settings.ChainID), Nonce: options.Nonce, GasLimit: options.GasLimit,
 		MaxPriorityFeePerGas: *uint256.NewInt(options.MaxPriorityFeePerGas), MaxFeePerGas: *uint256.NewInt(options.MaxFeePerGas),
 	}
@@ -91,7 +91,8 @@ func (c *Chain) newCall(transfer chain.Transfer, options TransactionOptions) *ca
 	if transfer.Asset.IsNative() {
 		built.To, built.Value = [addressSize]byte(payee), *units
 	} else {
-		built.To, built.Data = [addressSize]byte(token.Bytes[:]), slices.Concat(transferPrefix, payee, units.PaddedBytes(wordSize))
+		amount, data := units.Bytes32(), make([]byte, 0, transferDataSize)
+		built.To, built.Data = [addressSize]byte(token.Bytes[:]), append(append(append(data, transferPrefix...), payee...), amount[:]...)
 	}
-	return built
+	return built.encode()
 }

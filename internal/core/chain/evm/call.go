@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
@@ -56,12 +55,23 @@ func decodeCall(transaction []byte) (*call, error) {
 	return c, nil
 }
 
+// encode requires an empty AccessList.
 func (c *call) encode() []byte {
-	encoding, err := rlp.EncodeToBytes(c)
-	if err != nil {
-		panic(err) // Every value of the type has an encoding.
-	}
-	return slices.Concat([]byte{typeDynamicFee}, encoding)
+	buffer := rlp.NewEncoderBuffer(nil)
+	defer buffer.Flush() //nolint:errcheck // Without a writer, it only returns the buffer to its pool.
+	fields := buffer.List()
+	buffer.WriteUint256(&c.ChainID)
+	buffer.WriteUint64(c.Nonce)
+	buffer.WriteUint256(&c.MaxPriorityFeePerGas)
+	buffer.WriteUint256(&c.MaxFeePerGas)
+	buffer.WriteUint64(c.GasLimit)
+	buffer.WriteBytes(c.To[:])
+	buffer.WriteUint256(&c.Value)
+	buffer.WriteBytes(c.Data)
+	buffer.ListEnd(buffer.List())
+	buffer.ListEnd(fields)
+	const usualSize = 128
+	return buffer.AppendToBytes(append(make([]byte, 0, usualSize), typeDynamicFee))
 }
 
 func (c *call) computeHash() word { return computeKeccak(c.encode()) }

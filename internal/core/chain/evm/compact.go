@@ -64,16 +64,16 @@ func (c *Chain) Expand(compact []byte, transfer chain.Transfer, requestID string
 		return bytes.Clone(compact[1:]), nil
 	case formatAuthorization:
 		definesDomain := d.ReadBool()
-		a := c.newAuthorization(transfer, AuthorizationOptions{ValidAfter: d.ReadUvarint(), ValidBefore: d.ReadUvarint(), Nonce: DeriveNonce(requestID)})
+		a := c.makeAuthorization(transfer, AuthorizationOptions{ValidAfter: d.ReadUvarint(), ValidBefore: d.ReadUvarint(), Nonce: DeriveNonce(requestID)})
 		if d.ReadBool() {
 			d.ReadFixed(a.nonce[:])
 		}
 		a.definesDomain = definesDomain
-		transaction = c.spelling.encodeAuthorization(a)
+		transaction = c.spelling.encodeAuthorization(&a)
 	case formatCall:
-		transaction = c.newCall(transfer, TransactionOptions{
+		transaction = c.encodeCall(transfer, TransactionOptions{
 			Nonce: d.ReadUvarint(), GasLimit: d.ReadUvarint(), MaxFeePerGas: d.ReadUvarint(), MaxPriorityFeePerGas: d.ReadUvarint(),
-		}).encode()
+		})
 	default:
 		return nil, fmt.Errorf("compact transaction has format %d, expected 0 to %d", compact[0], formatCall)
 	}

@@ -16,6 +16,7 @@ import (
 
 const (
 	jsonWhitespace = " \t\r\n"
+	zeroDigits     = "0000000000000000000000000000000000000000000000000000000000000000"
 	// maxJSONInteger is the largest integer that every JSON parser reads exactly.
 	maxJSONInteger = 1<<53 - 1
 )
@@ -178,8 +179,11 @@ func readInteger(destination *uint256.Int) valueReader {
 func parseInteger(destination *uint256.Int, text string) bool {
 	digits, isHex := strings.CutPrefix(text, "0x")
 	if isHex && digits != "" && len(digits) <= 2*wordSize {
-		encoding, err := hex.DecodeString(strings.Repeat("0", len(digits)%2) + digits)
-		destination.SetBytes(encoding)
+		var encoding word
+		padded := [2 * wordSize]byte([]byte(zeroDigits))
+		copy(padded[len(padded)-len(digits):], digits)
+		_, err := hex.Decode(encoding[:], padded[:])
+		destination.SetBytes32(encoding[:])
 		return err == nil
 	}
 	if text == "" || strings.Trim(text, "0123456789") != "" || text[0] == '0' && text != "0" {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unsafe"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/holiman/uint256"
@@ -16,7 +17,7 @@ import (
 // standardSpelling encodes and decodes the JSON that BuildAuthorization and Expand produce for one
 // domain. Compact forms depend on that spelling, so it must never change.
 type standardSpelling struct {
-	domain domain
+	domain *domain
 	// prefixes holds the text up to the first value of the message, without and with a definition of
 	// the domain in "types".
 	prefixes [2][]byte
@@ -30,7 +31,7 @@ const maxValuesSize = 280
 
 func newStandardSpelling(d domain) standardSpelling {
 	d.separator = d.computeSeparator()
-	s := standardSpelling{domain: d}
+	s := standardSpelling{domain: &d}
 	// Both strings come from a validated manifest, so they are valid UTF-8.
 	name, _ := jsontext.AppendQuote(nil, d.tokenName)
 	version, _ := jsontext.AppendQuote(nil, d.tokenVersion)
@@ -66,7 +67,7 @@ func (s *standardSpelling) encodeAuthorization(a *authorization) []byte {
 func (s *standardSpelling) decodeDocument(transaction []byte) (document, error) {
 	for i, prefix := range s.prefixes {
 		if values, hasPrefix := bytes.CutPrefix(transaction, prefix); hasPrefix && len(transaction) <= MaxTransactionSize {
-			if a := (&authorization{domain: s.domain, definesDomain: i == 1}); a.parseValues(string(values)) {
+			if a := (&authorization{domain: s.domain, definesDomain: i == 1}); a.parseValues(unsafe.String(unsafe.SliceData(values), len(values))) {
 				return a, nil
 			}
 		}
@@ -76,7 +77,7 @@ func (s *standardSpelling) decodeDocument(transaction []byte) (document, error) 
 
 // parseValues reports whether text is the values of a message with their suffixes. It uses the value
 // parsers of decodeAuthorization, and none of those accepts a character that is special in a JSON
-// string. So it accepts only what decodeAuthorization does, with the same result.
+// string. So it accepts only what decodeAuthorization does, with the same result. It does not retain text.
 func (a *authorization) parseValues(text string) bool {
 	var values [len(valueSuffixes)]string
 	for i, suffix := range valueSuffixes {

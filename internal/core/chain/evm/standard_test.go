@@ -14,9 +14,9 @@ import (
 func TestStandardSpellingDecodesLikeTheGeneralParser(t *testing.T) {
 	c := New(cluster.NewDefaultBaseSettings())
 	nonce := DeriveNonce("order-17")
-	a := c.newAuthorization(
+	a := new(c.makeAuthorization(
 		chain.Transfer{Wallet: convertAddress(nonce[:]), Payee: convertAddress(nonce[12:]), Amount: 12_500_000},
-		AuthorizationOptions{ValidBefore: math.MaxUint64, Nonce: nonce})
+		AuthorizationOptions{ValidBefore: math.MaxUint64, Nonce: nonce}))
 	for _, a.definesDomain = range []bool{false, true} {
 		standard := c.spelling.encodeAuthorization(a)
 		if decoded, err := c.spelling.decodeDocument(standard); err != nil || !reflect.DeepEqual(decoded, a) {
