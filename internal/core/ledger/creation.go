@@ -82,11 +82,10 @@ func (l *Ledger) createWallets(b *state.Business, wallets []record.CreatedWallet
 			batch = &KeyBatch{ID: l.meta.LastKeyBatch, KeyEpoch: l.store.Manifest.Epoch, Business: b.ID, Chain: w.Chain, CreationVersion: l.meta.Version}
 			batches, fillingBatches[w.Chain] = append(batches, batch), batch
 		}
-		stored := codec.NewDecoder(w.Content) // The cached policy must equal what a restart would load.
-		created := &state.Wallet{WalletKey: key, Policy: policy.NewWallet(policy.ReadWallet(&stored)), WalletRecord: state.WalletRecord{
+		created := state.NewWallet(key, state.WalletRecord{
 			ChainID: w.Chain, Chain: l.store.Chains[w.Chain], Key: state.KeyRef{Batch: batch.ID, Index: len(batch.Wallets)},
 			FirstPolicyHash: w.Hash, LastChange: b.EventCount, HasNoPayloadKeys: l.hasRule(rule.MemoIndex),
-		}}
+		}, w.Content) // The cached policy must equal what a restart would load.
 		l.store.SaveWalletRecord(key, created.WalletRecord)
 		l.store.SetShared(l.store.MakeWalletKey(state.PrefixWalletPolicy, key), w.Content)
 		l.store.Wallets.Put(created, len(w.Content))

@@ -86,7 +86,7 @@ func ReadBusiness(d *codec.Decoder) *api.BusinessPolicy {
 		document.PayeeLists = make(map[string][]api.Address, listCount)
 		for range listCount {
 			name := d.ReadString()
-			document.PayeeLists[name] = readAddresses(d)
+			document.PayeeLists[name] = readAddresses(d, nil)
 		}
 	}
 	document.Frozen = d.ReadBool()
@@ -167,40 +167,46 @@ func decodeWalletFields(d *codec.Decoder, fields codec.Fields, document *api.Wal
 }
 
 // ReadWallet reads what AppendWallet wrote.
-func ReadWallet(d *codec.Decoder) *api.WalletPolicy {
+func ReadWallet(d *codec.Decoder) *api.WalletPolicy { return &new(WalletBuffer).Read(d).WalletPolicy }
+
+// Read is NewWallet of ReadWallet, in the memory of b.
+func (b *WalletBuffer) Read(d *codec.Decoder) *Wallet {
 	var feeCapLamports, feeCapWei *uint64
 	var fields codec.Fields
 	switch d.ReadVersion(walletFieldsVersion) {
 	case walletFieldsVersion:
-		if fields, feeCapLamports, feeCapWei = d.ReadSizedFields(walletTagLimit), readOptional[uint64](d), readOptional[uint64](d); fields == "" {
+		if fields, feeCapLamports, feeCapWei = d.ReadSizedFields(walletTagLimit), readOptionalInto(d, &b.fees[0]), readOptionalInto(d, &b.fees[1]); fields == "" {
 			d.Fail("wallet policy of format version 3 has no tagged field")
 		}
 	case feeCapFormatVersion:
-		if feeCapLamports, feeCapWei = readOptional[uint64](d), readOptional[uint64](d); feeCapLamports == nil && feeCapWei == nil {
+		if feeCapLamports, feeCapWei = readOptionalInto(d, &b.fees[0]), readOptionalInto(d, &b.fees[1]); feeCapLamports == nil && feeCapWei == nil {
 			d.Fail("wallet policy of format version 2 has no fee cap")
 		}
 	}
-	document := &api.WalletPolicy{
+	document := &b.wallet.WalletPolicy
+	*document = api.WalletPolicy{
 		DailyFeeCapLamports:     feeCapLamports,
 		DailyFeeCapWei:          feeCapWei,
 		Version:                 d.ReadUvarint(),
-		Agents:                  d.ReadKeys(),
-		Payees:                  readAddresses(d),
+		Agents:                  readKeys(d, b.agents[:]),
+		Payees:                  readAddresses(d, b.payees[:]),
 		PerPaymentLimit:         api.Amount(d.ReadUvarint()),
 		DailyCap:                api.Amount(d.ReadUvarint()),
 		Frozen:                  d.ReadBool(),
-		PayeeDailyCap:           readOptional[api.Amount](d),
-		MonthlyCap:              readOptional[api.Amount](d),
-		Rolling24HourCap:        readOptional[api.Amount](d),
-		PaymentsPerMinute:       readOptional[uint32](d),
-		ApprovalTimeoutSeconds:  readOptional[uint32](d),
-		MaxFeeLamports:          readOptional[uint64](d),
-		MaxFeeWei:               readOptional[uint64](d),
-		MaxAuthorizationSeconds: readOptional[uint32](d),
+		PayeeDailyCap:           readOptionalInto(d, &b.amounts[0]),
+		MonthlyCap:              readOptionalInto(d, &b.amounts[1]),
+		Rolling24HourCap:        readOptionalInto(d, &b.amounts[2]),
+		PaymentsPerMinute:       readOptionalInto(d, &b.counts[0]),
+		ApprovalTimeoutSeconds:  readOptionalInto(d, &b.counts[1]),
+		MaxFeeLamports:          readOptionalInto(d, &b.fees[2]),
+		MaxFeeWei:               readOptionalInto(d, &b.fees[3]),
+		MaxAuthorizationSeconds: readOptionalInto(d, &b.counts[2]),
 	}
-	for range d.ReadCount(2) {
-		tier := api.ApprovalTier{Above: api.Amount(d.ReadUvarint()), Required: int(d.ReadUvarint())}
-		document.Approvals = append(document.Approvals, tier)
+	if tierCount := d.ReadCount(2); tierCount > 0 {
+		document.Approvals = slices.Clip(resizeList(b.tiers[:], tierCount))
+	}
+	for i := range document.Approvals {
+		document.Approvals[i] = api.ApprovalTier{Above: api.Amount(d.ReadUvarint()), Required: int(d.ReadUvarint())}
 	}
 	for range d.ReadCount(1) {
 		document.PayeeLists = append(document.PayeeLists, d.ReadString())
@@ -216,7 +222,8 @@ func ReadWallet(d *codec.Decoder) *api.WalletPolicy {
 	if fields != "" {
 		decodeWalletFields(d, fields, document)
 	}
-	return document
+	b.wallet.payees.addresses = document.Payees
+	return &b.wallet
 }
 
 // HashBusiness identifies a policy by value: an absent field equals its default.
@@ -264,12 +271,7 @@ func appendOptional[T ~uint32 | ~uint64](data []byte, value *T) []byte {
 	return data
 }
 
-func readOptional[T ~uint32 | ~uint64](d *codec.Decoder) *T {
-	if !d.ReadBool() {
-		return nil
-	}
-	return new(T(d.ReadUvarint()))
-}
+func readOptional[T ~uint32 | ~uint64](d *codec.Decoder) *T { return readOptionalInto(d, new(T)) }
 
 func appendAddresses(data []byte, addresses []api.Address) []byte {
 	data = binary.AppendUvarint(slices.Grow(data, binary.MaxVarintLen32+len(addresses)*maxAddressSize), uint64(len(addresses)))
@@ -279,8 +281,26 @@ func appendAddresses(data []byte, addresses []api.Address) []byte {
 	return data
 }
 
-func readAddresses(d *codec.Decoder) []api.Address {
-	addresses := make([]api.Address, d.ReadCount(api.ChainBase.AddressSize()))
+// readOptionalInto returns value or nil.
+func readOptionalInto[T ~uint32 | ~uint64](d *codec.Decoder, value *T) *T {
+	if !d.ReadBool() {
+		return nil
+	}
+	*value = T(d.ReadUvarint())
+	return value
+}
+
+// readKeys is codec.Decoder.ReadKeys with the argument buffer of resizeList.
+func readKeys(d *codec.Decoder, buffer []api.Key) []api.Key {
+	keys := slices.Clip(resizeList(buffer, d.ReadCount(len(api.Key{}))))
+	for i := range keys {
+		d.ReadFixed(keys[i][:])
+	}
+	return keys
+}
+
+func readAddresses(d *codec.Decoder, buffer []api.Address) []api.Address {
+	addresses := slices.Clip(resizeList(buffer, d.ReadCount(api.ChainBase.AddressSize())))
 	for i := range addresses {
 		addresses[i] = d.ReadAddress()
 	}

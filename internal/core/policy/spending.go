@@ -226,7 +226,7 @@ func (s *Spending) Append(data []byte) []byte {
 	return s.countWindow.append(s.amountWindow.append(data, s.lastTime), s.lastTime)
 }
 
-// Read replaces s with what Append wrote.
+// Read replaces s with what Append wrote, and reuses its memory.
 func (s *Spending) Read(d *codec.Decoder) {
 	s.lastTime = d.ReadVarint()
 	s.dayTotal, s.monthTotal = api.Amount(d.ReadUvarint()), api.Amount(d.ReadUvarint())
@@ -237,7 +237,7 @@ func (s *Spending) Read(d *codec.Decoder) {
 		d.Fail("too many payee totals")
 		return
 	}
-	s.payeeTotals = make([]payeeTotal, count)
+	s.payeeTotals = resizeList(s.payeeTotals, int(count))
 	for i := range s.payeeTotals {
 		var fingerprint [4]byte
 		d.ReadFixed(fingerprint[:])
@@ -246,7 +246,7 @@ func (s *Spending) Read(d *codec.Decoder) {
 			d.ReadFixed(s.payeeTotals[i].digest[:])
 		}
 	}
-	s.amountWindow, s.countWindow = readWindow(d, s.lastTime), readWindow(d, s.lastTime)
+	s.amountWindow, s.countWindow = readWindow(d, s.amountWindow, s.lastTime), readWindow(d, s.countWindow, s.lastTime)
 }
 
 // A window is a sliding sum, oldest bucket first. A bucket leaves the window when its latest value
@@ -282,8 +282,8 @@ func (w window) append(data []byte, baseTime int64) []byte {
 	return data
 }
 
-func readWindow(d *codec.Decoder, baseTime int64) window {
-	w := make(window, d.ReadCount(2))
+func readWindow(d *codec.Decoder, buffer window, baseTime int64) window {
+	w := resizeList(buffer, d.ReadCount(2))
 	for i := range w {
 		w[i] = bucket{baseTime - int64(d.ReadUvarint()), d.ReadUvarint()}
 	}

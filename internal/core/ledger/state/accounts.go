@@ -37,7 +37,9 @@ func (w *Wallet) makeTransfer(intent *api.Intent) chain.Transfer {
 		if w.Accounts.own == (chain.Account{}) {
 			w.Accounts.own = w.Chain.DeriveAccount(w.Address)
 		}
-		transfer.Source, transfer.Destination = w.Accounts.own, w.findPayeeAccount(intent.Payee)
+		if transfer.Source = w.Accounts.own; transfer.Source != (chain.Account{}) { // Otherwise the chain has no accounts.
+			transfer.Destination = w.findPayeeAccount(intent.Payee)
+		}
 	}
 	return transfer
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // CacheUnitSize is the number of bytes of a small wallet or business.
-const CacheUnitSize = 2048
+const CacheUnitSize = 2304
 
 // maxWalletObjectCount is the number of a node's wallets beyond which the others are packed although the budget has room.
 // A garbage collection takes 2 µs for each wallet that is an object, and none for a packed one (journal/heap.md).

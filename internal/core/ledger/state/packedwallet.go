@@ -1,6 +1,8 @@
 package state
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
@@ -27,17 +29,29 @@ func (c *caches) packWallet(w *Wallet) {
 	c.packedWallets.put(w.WalletKey, data)
 }
 
-func (s *Store) unpackWallet(walletKey WalletKey, packed []byte) (_ *Wallet, size int) {
-	w, key := &Wallet{WalletKey: walletKey}, []byte{PrefixWallet}
-	s.DecodeValue(key, packed, func(d *codec.Decoder) {
-		s.DecodeValue(key, d.ReadBytes(), w.readRecord)
-		s.DecodeValue(key, d.ReadBytes(), w.readCounters)
-		w.Chain, w.Policy = s.Chains[w.ChainID], policy.NewWallet(policy.ReadWallet(d))
-		for d.ReadFixed(w.Accounts.own[:]); d.Len() > 0; {
-			payee := payeeAccount{owner: w.Policy.Payees[d.ReadUint8()].Bytes}
-			d.ReadFixed(payee.account[:])
-			w.Accounts.Payees = append(w.Accounts.Payees, payee)
-		}
-	})
+// replacePackedRecord does nothing unless the wallet is packed.
+func (c *caches) replacePackedRecord(key WalletKey, storedRecord []byte) {
+	if packed := c.packedWallets.peek(key); packed != nil {
+		d := codec.NewDecoder(packed)
+		d.ReadBytes()
+		c.packedWallets.put(key, append(codec.AppendBytes(nil, storedRecord), packed[len(packed)-d.Len():]...))
+	}
+}
+
+func (s *Store) unpackWallet(key WalletKey, packed []byte) (_ *Wallet, size int) {
+	buffer, d := newWalletBuffer(key), codec.NewDecoder(packed)
+	w, recordDecoder, counterDecoder := &buffer.wallet, codec.NewDecoder(d.ReadBytes()), codec.NewDecoder(d.ReadBytes())
+	w.readRecord(&recordDecoder)
+	w.readCounters(&counterDecoder)
+	buffer.readPolicy(&d)
+	w.Chain = s.Chains[w.ChainID]
+	for d.ReadFixed(w.Accounts.own[:]); d.Len() > 0; {
+		payee := payeeAccount{owner: w.Policy.Payees[d.ReadUint8()].Bytes}
+		d.ReadFixed(payee.account[:])
+		w.Accounts.Payees = append(w.Accounts.Payees, payee)
+	}
+	if err := errors.Join(recordDecoder.Finish(), counterDecoder.Finish(), d.Finish()); err != nil {
+		s.Fail(fmt.Errorf("unpack wallet %q: %w", w.ID, err))
+	}
 	return w, len(packed)
 }

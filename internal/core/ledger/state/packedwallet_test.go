@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
+	"unsafe"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
@@ -22,9 +23,10 @@ func newUsedWallet(s *Store, number int) *Wallet {
 	for i := range byte(8) {
 		document.Payees = append(document.Payees, api.Address{Chain: api.ChainSolana, Bytes: [32]byte{i, byte(number)}})
 	}
-	w := &Wallet{WalletKey: WalletKey{1, fmt.Sprint(number)}, Policy: policy.NewWallet(document), LastPayment: 7, WalletRecord: WalletRecord{
+	w := NewWallet(WalletKey{1, fmt.Sprint(number)}, WalletRecord{
 		ChainID: api.ChainSolana, Chain: s.Chains[api.ChainSolana], Key: KeyRef{Batch: 2, Index: 5}, Address: api.Address{Chain: api.ChainSolana},
-	}}
+	}, policy.AppendWallet(nil, document))
+	w.LastPayment = 7
 	for _, payee := range []int{6, 1} {
 		intent := &api.Intent{Payee: document.Payees[payee], Amount: 5}
 		w.MakeTransfer(intent)
@@ -91,5 +93,22 @@ func TestWalletsBeyondTheObjectCountArePacked(t *testing.T) {
 		if w := s.LoadWallet(b, id); w == nil || w.Policy.DailyCap != api.Amount(number) {
 			t.Fatalf("wallet %s is %+v", id, w)
 		}
+	}
+}
+
+func TestSmallWalletIsOneAllocationOfACacheUnit(t *testing.T) {
+	s := newStoreWithCache(1 << 20)
+	used := newUsedWallet(s, 1)
+	s.packWallet(used)
+	packed, intent := s.packedWallets.peek(used.WalletKey), &api.Intent{Payee: used.Policy.Payees[3], Amount: 5}
+	count := testing.AllocsPerRun(10, func() {
+		w, _ := s.unpackWallet(used.WalletKey, packed)
+		w.MakeTransfer(intent)
+		w.Reservations.Add(intent)
+		w.Spending.Charge(w.Policy, intent, 1<<40+1)
+	})
+	const allocationHeaderSize = 8
+	if size := unsafe.Sizeof(walletBuffer{}) + allocationHeaderSize; count != 1 || size > CacheUnitSize {
+		t.Errorf("a wallet takes %.0f allocations and %d bytes, expected 1 and at most %d", count, size, CacheUnitSize)
 	}
 }

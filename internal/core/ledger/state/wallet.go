@@ -3,7 +3,6 @@ package state
 import (
 	"fmt"
 	"math"
-	"strings"
 	"sync"
 
 	"github.com/cuvane/cuvane/api"
@@ -85,7 +84,6 @@ func (s *Store) LoadWallet(b *Business, id string) *Wallet {
 	}
 	defer s.packedWallets.remove(key)
 	return s.Wallets.fill(key, func() (*Wallet, int) {
-		key := WalletKey{b.Number, strings.Clone(id)} // id may be part of a longer string
 		if packed := s.packedWallets.peek(key); packed != nil {
 			return s.unpackWallet(key, packed)
 		}
@@ -98,8 +96,13 @@ func (s *Store) readWallet(key WalletKey) (_ *Wallet, policySize int) {
 	if !found {
 		return nil, 0
 	}
-	w := &Wallet{WalletKey: key, WalletRecord: record}
-	readPolicy := func(d *codec.Decoder) { policySize, w.Policy = d.Len(), policy.NewWallet(policy.ReadWallet(d)) }
+	buffer := newWalletBuffer(key)
+	w := &buffer.wallet
+	w.WalletRecord = record
+	readPolicy := func(d *codec.Decoder) {
+		policySize = d.Len()
+		buffer.readPolicy(d)
+	}
 	s.Decode(s.MakeWalletKey(PrefixWalletCounters, key), w.readCounters)
 	if !s.DecodeRequired(s.MakeWalletKey(PrefixWalletPolicy, key), readPolicy) {
 		return nil, 0
@@ -167,9 +170,10 @@ func (s *Store) SaveWalletRecord(key WalletKey, r WalletRecord) {
 		w.WalletRecord = r
 		w.mutex.Unlock()
 	}
+	stored := r.appendRecord(make([]byte, 0, 128))
 	//guard:effect I9 TestChangedRecordInvalidatesAnUnpackedWallet
-	s.packedWallets.remove(key)
-	s.Set(s.MakeWalletKey(PrefixWallet, key), r.appendRecord(make([]byte, 0, 128)))
+	s.replacePackedRecord(key, stored)
+	s.Set(s.MakeWalletKey(PrefixWallet, key), stored)
 }
 
 func (r *WalletRecord) appendRecord(data []byte) []byte {
