@@ -81,11 +81,15 @@ func (h *cursorHeap) Pop() any {
 // listEventCursors returns a cursor at the first event after the closed segments, for each business with stored events.
 func (l *LiveState) listEventCursors() (cursors []*eventCursor, err error) {
 	for lower := []byte{byte(KindEvents)}; ; {
-		first, err := findFirstRecord(l.stored, lower, []byte{byte(KindEvents) + 1}, false)
-		if first.key == nil || err != nil {
+		var firstKey []byte // Its value, a creation of wallets, can be large.
+		err := l.stored.Scan(lower, []byte{byte(KindEvents) + 1}, false, func(key, _ []byte) bool {
+			firstKey = bytes.Clone(key)
+			return false
+		})
+		if firstKey == nil || err != nil {
 			return cursors, err
 		}
-		series, serial := getSeries(first.key), l.skipClosed(first.key)
+		series, serial := getSeries(firstKey), l.skipClosed(firstKey)
 		cursors, lower = append(cursors, &eventCursor{series: series, firstSerial: serial, nextSerial: serial}), append(makeSeriesKey(series, math.MaxUint64), 0)
 	}
 }

@@ -106,7 +106,7 @@ func FuzzCombineCopies(f *testing.F) {
 			return
 		}
 		for i, entry := range must(decodeDirectory(segment, repaired.directory)) {
-			if _, err := entry.decompressPage(repaired.compressedPages[i]); err != nil {
+			if _, err := entry.decompressPage(repaired.compressedPages[i], make([]byte, entry.size)); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -101,7 +101,11 @@ func (s *State) EvictSegment() (size int, err error) {
 		return 0, nil
 	}
 	s.open = nil
-	if err := s.writeObject(closed.Segment, encodeObject(closed.Segment, closed.directory, closed.pages)); err != nil {
+	object := encodeObject(closed.Segment, closed.directory, closed.pages)
+	for _, page := range closed.pages {
+		pagePool.Release(page)
+	}
+	if err := s.writeObject(closed.Segment, object); err != nil {
 		return 0, err
 	}
 	batch := s.NewBatch()

@@ -38,7 +38,9 @@ func (o *partialObject) addHeader(segment Segment, data []byte) (header, error) 
 // addPage keeps stored if it is the page at index of h, and that is still missing. It returns an error if it stays missing.
 func (o *partialObject) addPage(h header, index int, stored []byte) (err error) {
 	if o.compressedPages[index] == nil {
-		if _, err = h[index].decompressPage(stored); err == nil {
+		buffer := pagePool.Acquire(h[index].size)
+		defer pagePool.Release(buffer)
+		if _, err = h[index].decompressPage(stored, buffer); err == nil {
 			o.compressedPages[index] = stored
 		}
 	}

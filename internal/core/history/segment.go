@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/lib/bufferpool"
 )
 
 // A segment's object holds, in this order:
@@ -40,6 +41,9 @@ var (
 
 type keyValue struct{ key, value []byte }
 
+// pagePool holds the memory of pages that have been compressed or only verified.
+var pagePool bufferpool.SlicePool[byte]
+
 // A builder divides ascending records into pages. A record larger than pageSize gets a page of its own.
 type builder struct {
 	pageSize int
@@ -49,7 +53,7 @@ type builder struct {
 func (b *builder) addRecord(key, value []byte) {
 	size := len(key) + binary.MaxVarintLen32 + len(value)
 	if len(b.pages) == 0 || len(b.pages[len(b.pages)-1])+size > b.pageSize {
-		b.pages = append(b.pages, make([]byte, 0, max(b.pageSize, size)))
+		b.pages = append(b.pages, pagePool.Acquire(max(b.pageSize, size))[:0])
 	}
 	page := &b.pages[len(b.pages)-1]
 	*page = codec.AppendBytes(append(*page, key...), value)
@@ -155,9 +159,9 @@ func (e *pageEntry) verifyPage(page []byte) error {
 	return nil
 }
 
-// decompressPage returns errDamaged unless stored is the compressed page that e describes.
-func (e *pageEntry) decompressPage(stored []byte) ([]byte, error) {
-	page, err := decompressor.DecodeAll(stored, make([]byte, 0, e.size))
+// decompressPage returns errDamaged unless stored is the compressed page that e describes. It overwrites e.size bytes of buffer.
+func (e *pageEntry) decompressPage(stored, buffer []byte) ([]byte, error) {
+	page, err := decompressor.DecodeAll(stored, buffer[:0:e.size])
 	if err != nil {
 		return nil, fmt.Errorf("%w: the page at offset %d: %v", errDamaged, e.offset, err) //nolint:errorlint // It is no error of a store.
 	}

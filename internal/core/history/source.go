@@ -80,7 +80,7 @@ func (s source) readStoredPart(store Store, index int, directory *part) (*part, 
 	entry := &directory.header[index]
 	page, err := s.readOwnRange(store, entry.offset, entry.endOffset-entry.offset)
 	if err == nil {
-		page, err = entry.decompressPage(page)
+		page, err = entry.decompressPage(page, make([]byte, entry.size))
 	}
 	if err != nil {
 		return nil, err

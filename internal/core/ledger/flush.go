@@ -36,7 +36,7 @@ func (l *Ledger) Flush() error {
 		return l.store.Err
 	}
 	l.dirtyPayments, l.dirtyWallets = truncate(l.dirtyPayments), truncate(l.dirtyWallets)
-	l.dirtyBusinesses, l.store.EventArena = truncate(l.dirtyBusinesses), l.store.EventArena[:0]
+	l.dirtyBusinesses = truncate(l.dirtyBusinesses)
 	l.flushedIndex, l.hasBatchWrites = l.meta.Head.Index, false
 	return nil
 }

@@ -164,11 +164,11 @@ func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Com
 		return &c.seals[len(c.seals)-1]
 	case tagSealBlock:
 		if version.Has(rule.SigningBlocks) {
-			return readSealBlock(d)
+			return c.readSealBlock(d)
 		}
 	case tagRecordBlock:
 		if version.Has(rule.SigningBlocks) {
-			return readRecordBlock(d)
+			return c.readRecordBlock(d)
 		}
 	case tagAbort:
 		return ReadAbort(d, false)

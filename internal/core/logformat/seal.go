@@ -133,9 +133,9 @@ func AppendSealBlock(commands []byte, block SealBlock) []byte {
 	return commands
 }
 
-func readSealBlock(d *codec.Decoder) SealBlock {
+func (c *CommandDecoder) readSealBlock(d *codec.Decoder) SealBlock {
 	signers, seeds := cluster.OperatorSet(d.ReadUint8()), ReadMaskSeeds(d)
-	block := make(SealBlock, readMemberCount(d, len(Seal{}.Digest)+len(Seal{}.Masked)))
+	block := extendList(&c.seals, readMemberCount(d, len(Seal{}.Digest)+len(Seal{}.Masked)))
 	var previous PaymentID
 	for i := range block {
 		seal := &block[i]
@@ -161,8 +161,8 @@ func AppendRecordBlock(commands []byte, block RecordBlock) []byte {
 	return commands
 }
 
-func readRecordBlock(d *codec.Decoder) RecordBlock {
-	block := make(RecordBlock, readMemberCount(d, minRecordedSize))
+func (c *CommandDecoder) readRecordBlock(d *codec.Decoder) RecordBlock {
+	block := extendList(&c.records, readMemberCount(d, minRecordedSize))
 	var previous PaymentID
 	for i := range block {
 		block[i] = Record{Payment: ReadPaymentID(d, &previous), Signature: d.ReadBytes(), OmitsR: d.ReadBool()}
@@ -171,6 +171,12 @@ func readRecordBlock(d *codec.Decoder) RecordBlock {
 		}
 	}
 	return block
+}
+
+// extendList appends count zero values to *list, and returns them.
+func extendList[Member any](list *[]Member, count int) []Member {
+	*list = append(*list, make([]Member, count)...)
+	return (*list)[len(*list)-count:]
 }
 
 // appendMembers appends a pointer to each member of block.

@@ -178,11 +178,11 @@ func TestNonceIsRevealedOnlyAfterAllSignersCommit(t *testing.T) {
 	}
 	r := n.startSigners(n.newRound(firstThree), 0b00011)
 	n.runUntilIdle()
-	s := n.engines[1].sessions[r.requests[1].SessionID]
+	members := n.engines[1].sessions[r.requests[1].SessionID].members
 	n.advancePastTimeout()
 	n.assertFailed(r, 1, ErrTimeout)
 	n.assertFailed(r, 2, ErrTimeout)
-	if s.members[0].inputs[nonceInput].Encode() != (group.Scalar{}) {
+	if members[0].inputs[nonceInput].Encode() != (group.Scalar{}) {
 		t.Error("the timeout left a nonce")
 	}
 

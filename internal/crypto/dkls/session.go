@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 	"github.com/cuvane/cuvane/internal/crypto/party"
+	"github.com/cuvane/cuvane/internal/lib/bufferpool"
 )
 
 // Session schedules the rounds of up to MaxMembers independent signings, which share their messages.
@@ -29,6 +30,8 @@ type Session struct {
 
 	isBusy, hasRevealed, isClosed bool
 }
+
+var memberPool bufferpool.SlicePool[signing]
 
 // exchange is the state of a session's messages to and from one other signer.
 type exchange struct {
@@ -53,10 +56,10 @@ func NewSession(self party.NodeID, request *Request, random io.Reader) (*Session
 	if _, err := io.ReadFull(random, batch.random.key[:]); err != nil {
 		return nil, fmt.Errorf("dkls: read randomness: %w", err)
 	}
-	s := &Session{id: request.SessionID, seeds: request.Seeds, members: make([]signing, len(request.Members))}
+	s := &Session{id: request.SessionID, seeds: request.Seeds, members: memberPool.Acquire(len(request.Members))}
 	for i := range s.members {
 		if err := s.members[i].initialize(&batch.random, self, request, &request.Members[i]); err != nil {
-			clear(s.members)
+			s.eraseMembers()
 			return nil, err
 		}
 	}
@@ -74,7 +77,7 @@ func NewSession(self party.NodeID, request *Request, random io.Reader) (*Session
 // delays the session and does not fail it.
 func (e *Engine) Start(s *Session) error {
 	if err := e.admitSession(s); err != nil {
-		clear(s.members)
+		s.eraseMembers()
 		return err
 	}
 	e.sessions[s.id], s.startTick = s, e.tickCount
@@ -253,8 +256,13 @@ func (e *Engine) closeSession(s *Session, results []MemberResult) {
 }
 
 func (e *Engine) eraseSession(s *Session) {
-	clear(s.members)
 	e.memberCount -= len(s.members)
+	s.eraseMembers()
+}
+
+func (s *Session) eraseMembers() {
+	memberPool.Release(s.members)
+	s.members = nil // Another session gets their memory.
 }
 
 // failSessions fails the selected sessions in the order of their IDs.

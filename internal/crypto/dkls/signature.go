@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/modq"
 	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/secp"
+	"github.com/cuvane/cuvane/internal/lib/bufferpool"
 )
 
 // Share is one signer's output, or the sum of three. The signature is s = w/u, so a Share reveals
@@ -67,9 +68,20 @@ func (a *assemblyScalars) decodeScalars() error {
 	return nil
 }
 
+var (
+	assemblyPool bufferpool.SlicePool[Assembly]
+	scalarsPool  bufferpool.SlicePool[assemblyScalars]
+	encodingPool bufferpool.SlicePool[secp.Compressed]
+	pointPool    bufferpool.SlicePool[secp.Point]
+	equationPool bufferpool.SlicePool[secp.Equation]
+)
+
 // AssembleSignatures sets Signature and Err of each assembly. No result depends on another assembly.
 func AssembleSignatures(assemblies []Assembly) {
-	decoded, encodings := make([]assemblyScalars, 0, len(assemblies)), make([]secp.Compressed, 0, 2*len(assemblies))
+	decoded, encodings := scalarsPool.Acquire(len(assemblies)), encodingPool.Acquire(2*len(assemblies))
+	defer scalarsPool.Release(decoded)
+	defer encodingPool.Release(encodings)
+	decoded, encodings = decoded[:0], encodings[:0]
 	product := modq.ConvertInteger(1)
 	for i := range assemblies {
 		a := assemblyScalars{Assembly: &assemblies[i], prefix: product}
@@ -78,11 +90,13 @@ func AssembleSignatures(assemblies []Assembly) {
 			decoded, encodings = append(decoded, a), append(encodings, a.PublicKey, a.R)
 		}
 	}
-	points := make([]secp.Point, len(encodings))
+	points := pointPool.Acquire(len(encodings))
+	defer pointPool.Release(points)
 	secp.Decompress(points, encodings)
 
 	// By Montgomery's method, one inversion gives every 1/(u·w), and with it s = w/u and 1/s.
-	inverse, equations := group.ImportResidue(product).Invert().ExportResidue(), make([]secp.Equation, len(decoded))
+	inverse, equations := group.ImportResidue(product).Invert().ExportResidue(), equationPool.Acquire(len(decoded))
+	defer equationPool.Release(equations)
 	for i := len(decoded) - 1; i >= 0; i-- {
 		a := &decoded[i]
 		productInverse := inverse.Multiply(a.prefix)

@@ -17,7 +17,8 @@ type SignedHash struct {
 // recovery ID. That holds exactly if assembling it from u = 1 and w = s gives the same bytes.
 func VerifySignatures(items []SignedHash) []bool {
 	const evenPointPrefix = 2
-	assemblies, isValid := make([]Assembly, len(items)), make([]bool, len(items))
+	assemblies, isValid := assemblyPool.Acquire(len(items)), make([]bool, len(items))
+	defer assemblyPool.Release(assemblies)
 	for i, item := range items {
 		if a := &assemblies[i]; len(item.Signature) == len(a.Signature) {
 			r, s, recoveryID := item.Signature[:32], item.Signature[32:64], item.Signature[64]

@@ -1,4 +1,4 @@
-// Package bufferpool reuses large buffers that hold secrets.
+// Package bufferpool reuses buffers, and erases them because they may hold secrets.
 package bufferpool
 
 import (

@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
+	"github.com/cuvane/cuvane/internal/lib/bufferpool"
 )
 
 // RecordedSignature is a signature of Payload that the log attributes to PublicKey.
@@ -38,6 +39,9 @@ func VerifyRecordedSignatures(signatures []*RecordedSignature) {
 	for _, recorded := range signatures {
 		if recorded.PublicKey != nil {
 			id := scheme.GetByChain(recorded.Chain)
+			if batches[id] == nil {
+				batches[id] = make([]*RecordedSignature, 0, len(signatures))
+			}
 			batches[id] = append(batches[id], recorded)
 		}
 	}
@@ -50,8 +54,14 @@ func VerifyRecordedSignatures(signatures []*RecordedSignature) {
 	}
 }
 
+var (
+	ed25519ItemPool bufferpool.SlicePool[zip215.Item]
+	ecdsaItemPool   bufferpool.SlicePool[dkls.SignedHash]
+)
+
 func verifyEd25519Signatures(batch []*RecordedSignature) []bool {
-	items, isValid := make([]zip215.Item, len(batch)), make([]bool, len(batch))
+	items, isValid := ed25519ItemPool.Acquire(len(batch)), make([]bool, len(batch))
+	defer ed25519ItemPool.Release(items)
 	for i, recorded := range batch {
 		if len(recorded.Signature) == ed25519.SignatureSize { // Otherwise the item stays zero, which is invalid.
 			items[i] = zip215.Item{
@@ -64,7 +74,8 @@ func verifyEd25519Signatures(batch []*RecordedSignature) []bool {
 }
 
 func verifyECDSASignatures(batch []*RecordedSignature) []bool {
-	items := make([]dkls.SignedHash, len(batch))
+	items := ecdsaItemPool.Acquire(len(batch))
+	defer ecdsaItemPool.Release(items)
 	for i, recorded := range batch {
 		items[i] = dkls.SignedHash{PublicKey: [33]byte(recorded.PublicKey), Hash: [32]byte(recorded.Payload), Signature: recorded.Signature}
 	}

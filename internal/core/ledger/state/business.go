@@ -42,7 +42,7 @@ type Business struct {
 	OpenCount, AwaitingCount int
 	DecisionSize             int
 	IsDirty                  bool
-	// UnflushedEvents are the last events, as slices of store.EventArena.
+	// UnflushedEvents are the last events, as results of Store.CopyToArena.
 	UnflushedEvents [][]byte
 }
 

@@ -8,22 +8,34 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
+	"github.com/cuvane/cuvane/internal/lib/bufferpool"
 )
 
 // MaxArenaEventSize is the size above which an event has its own memory, which is never reused.
 const MaxArenaEventSize = 16 << 10
 
-// CopyToArena returns a copy of event that is valid until the next Flush, which reuses the memory.
+// eventChunkPool lets a shard reuse the memory that another has flushed.
+var eventChunkPool bufferpool.SlicePool[byte]
+
+// CopyToArena returns a copy of event that is valid until the next CommitWrites, which reuses the memory.
 func (s *Store) CopyToArena(event []byte) []byte {
-	const minChunkSize, maxChunkSize = 128 << 10, 512 << 10
+	const chunkSize = 4 * MaxArenaEventSize
 	if len(event) > MaxArenaEventSize {
 		return bytes.Clone(event)
 	}
-	if len(event) > cap(s.EventArena)-len(s.EventArena) {
-		s.EventArena = make([]byte, 0, min(cap(s.EventArena)+minChunkSize, maxChunkSize))
+	if count := len(s.eventChunks); count == 0 || len(s.eventChunks[count-1])+len(event) > chunkSize {
+		s.eventChunks = append(s.eventChunks, eventChunkPool.Acquire(chunkSize)[:0])
 	}
-	s.EventArena = append(s.EventArena, event...)
-	return s.EventArena[len(s.EventArena)-len(event):]
+	chunk := &s.eventChunks[len(s.eventChunks)-1]
+	*chunk = append(*chunk, event...)
+	return (*chunk)[len(*chunk)-len(event):]
+}
+
+func (s *Store) releaseEventChunks() {
+	for _, chunk := range s.eventChunks {
+		eventChunkPool.Release(chunk)
+	}
+	s.eventChunks = nil
 }
 
 // GetFlushedEventCount returns the number of b's events that the disk has.

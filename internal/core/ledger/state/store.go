@@ -53,8 +53,8 @@ type Store struct {
 	generation *Generation
 	WriteCost  int
 	KeyBuffer  []byte
-	// EventArena holds the unflushed events, which bypass writes to avoid its allocations.
-	EventArena []byte
+	// eventChunks holds the unflushed events, which bypass writes to avoid its allocations.
+	eventChunks [][]byte
 
 	Loader *Loader
 	*caches
@@ -199,6 +199,7 @@ func (s *Store) CommitWrites(batch disk.Batch) error {
 	if err := batch.Commit(); err != nil {
 		return err
 	}
+	s.releaseEventChunks()
 	flushed.next = &Generation{number: flushed.number + 1, writes: make(map[string][]byte)}
 	flushed.next.finalKeys.Grow(flushed.finalKeys.Len())
 	s.generation, s.WriteCost = flushed.next, 0
