@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // An earlier release did not bound a payment's record, and an audit page holds at least one whole record.
 func TestAuditPageWithARecordAbove192MiB(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(writer, `{"records":["`)
 		encoder, mebibyte := base64.NewEncoder(base64.StdEncoding, writer), make([]byte, 1<<20)

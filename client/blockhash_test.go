@@ -13,6 +13,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // countingBuilder uses staleBlockhash in its first transaction, and a random one in each later one.
@@ -34,6 +35,7 @@ func parseTime(unixMilliseconds string) time.Time {
 
 // Each of four outages outlasts the bytes, which is more often than a call corrects them.
 func TestOutageLeadsToAFreshBlockhash(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	withdrawal := api.Withdrawal{Asset: api.AssetUSDC, Payee: payee, Units: api.NewUnits(1)}
 	for name, sign := range map[string]func(context.Context, *fixture, client.TransactionBuilder) (*api.Payment, error){
 		"payment": func(ctx context.Context, f *fixture, builder client.TransactionBuilder) (*api.Payment, error) {
@@ -61,6 +63,7 @@ func TestOutageLeadsToAFreshBlockhash(t *testing.T) {
 }
 
 func TestAbandonedBytesAreNotSignedAfterAPause(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.agent.SetClusterTime(time.Now().Add(time.Minute)) // The local clock is fast.
 	must(f.agent.GetCluster(t.Context()))               // Connect makes the same call.

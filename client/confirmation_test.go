@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // Only operators 1 to 3 confirm the fixture's wallets.
@@ -32,6 +33,7 @@ func TestNodeCannotHideUnconfirmedOperators(t *testing.T) {
 
 // The fixture's wallets have three holders.
 func TestCreationWithholdsAnAddressWithThreeHolders(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	wallets := []api.NewWallet{{ID: "new", Chain: api.ChainSolana, Policy: f.newPolicy(1)}}
 	if created, err := f.admin.CreateWallets(t.Context(), "acme", wallets); created != nil || !errors.Is(err, client.ErrUnconfirmedWallet) {

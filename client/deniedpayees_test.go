@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/core/policy/denylist"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func (f *fixture) getPlatform() *client.Client {
@@ -61,6 +62,7 @@ func TestRestrictionsNeedReceipts(t *testing.T) {
 }
 
 func TestInterruptedReplacementOfAFullListResumes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	platform, next := f.getPlatform(), newSortedAddresses(3*api.MaxDeniedPayeesPerChange, api.MaxDeniedPayees)
 	must(0, platform.ReplaceDeniedPayees(t.Context(), newSortedAddresses(0, api.MaxDeniedPayees)))

@@ -12,9 +12,11 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestHoldIsRenewedAfterACallHasEndedWithoutAnAnswer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// Four renewals outlast the time in which the cluster can seal the payment.
 	const renewalCount, holdDuration, timeout = 4, 10 * time.Second, time.Minute
 	for name, isSealed := range map[string]bool{"sealed": true, "never received": false} {
@@ -73,6 +75,7 @@ func TestHoldIsRenewedAfterACallHasEndedWithoutAnAnswer(t *testing.T) {
 }
 
 func TestHoldIsRenewedAfterAFailedDelivery(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	renewals := make(chan api.PreflightRequest, 100)

@@ -12,9 +12,11 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestHoldIsRenewedWhileASealedPaymentHasNoAnswer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	var preflightCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
@@ -33,6 +35,7 @@ func TestHoldIsRenewedWhileASealedPaymentHasNoAnswer(t *testing.T) {
 }
 
 func TestNewCallDoesNotRenewFixedBytes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const lifetime = 1100 * time.Millisecond
 	f := newFixture(t)
 	f.agent.SetTransactionLifetime(lifetime)

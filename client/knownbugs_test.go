@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestOneNodeCannotHideAFreezeFromARead(t *testing.T) {
@@ -49,6 +50,7 @@ func TestBuilderWithOnlyBlockhashesPaysNoReassignedAccount(t *testing.T) {
 
 // The first call's valid_until bounds the bytes' real lifetime.
 func TestAnotherProcessDoesNotRenewFixedBytes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	transaction := client.PrebuiltTransaction(must(transfer.BuildTransaction(t.Context(), f.wallet.PayerAddress(), "order", newIntent(1))))
 	submitInOutage := func() int64 {

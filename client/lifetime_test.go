@@ -11,9 +11,11 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestOutageDoesNotRenewFixedBytes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const lifetime = 1100 * time.Millisecond
 	f := newFixture(t)
 	f.agent.SetTransactionLifetime(lifetime)

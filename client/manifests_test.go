@@ -20,6 +20,7 @@ import (
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/core/cluster/clustertest"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // startNodes returns a cluster, and a Config with the URL of only its first node.
@@ -210,6 +211,7 @@ func TestAttestationsAreOfOneEpoch(t *testing.T) {
 }
 
 func TestHungNodeDoesNotExhaustConnectDeadline(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	manifest := clustertest.NewFirstEpoch().Manifest
 	config := client.Config{ClusterID: manifest.ComputeHash(), RootCAs: x509.NewCertPool(), HedgeDelay: time.Hour}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var failingTransfer = client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) {
@@ -103,6 +104,7 @@ func TestRecordedRejectionAfterLostAnswerIsDefiniteUnlessExecuted(t *testing.T) 
 }
 
 func TestExhaustedReadIsUnavailable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.config.Timeout = 2 * time.Second
 	admin := must(client.Connect(t.Context(), f.config))
@@ -131,6 +133,7 @@ func TestBuilderErrorAfterEffectIsUnknownOutcome(t *testing.T) {
 }
 
 func TestRejectionAfterPacingIsDefinite(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	var requestCount atomic.Int32
 	f.intercept(func(_ int, request *http.Request, forward func() reply) reply {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // recorder collects the nodes that got requests, and the requests' signatures.
@@ -89,6 +90,7 @@ func TestHedgesPastHungNodesAndAvoidsThem(t *testing.T) {
 }
 
 func TestHonorsRetryAfter(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	var retryAt atomic.Pointer[time.Time]
 	f.intercept(func(_ int, _ *http.Request, forward func() reply) reply {
@@ -105,6 +107,7 @@ func TestHonorsRetryAfter(t *testing.T) {
 
 // The first node hangs until a hedge has been shed, and then fails.
 func TestFailureDoesNotShortenRetryAfter(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.config.HedgeDelay = 100 * time.Millisecond
 	wallet := must(must(client.Connect(t.Context(), f.config)).WithKey(f.agentKey).OpenWallet(t.Context(), "acme", "travel"))
@@ -218,6 +221,7 @@ func TestConnectChecksConfig(t *testing.T) {
 
 // The nodes ask for a long pause, which the SDK must not take literally after a 503.
 func TestOutageCostsFewAttemptsAndEndsForAllCalls(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const callCount, savedAttemptCount, probeInterval = 200, 32, 100 * time.Millisecond
 	f := newFixture(t)
 	// Signing 200 payments takes as long as the CPUs need. A test in package retry bounds the SDK's own wait.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func editReply[T any](answer reply, edit func(*T)) reply {
@@ -48,6 +49,7 @@ func TestQuotaEndsCallWithoutRetry(t *testing.T) {
 }
 
 func TestFailoverPassesOtherWaitingCalls(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const callCount = 500
 	for name, test := range map[string]struct {
 		answer reply
@@ -89,6 +91,7 @@ func TestFailoverPassesOtherWaitingCalls(t *testing.T) {
 }
 
 func TestLongPollLeavesHungNodeAndKeepsWaiting(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.config.HedgeDelay = 0
 	wallet := must(must(client.Connect(t.Context(), f.config)).WithKey(f.agentKey).OpenWallet(t.Context(), "acme", "travel"))
@@ -115,6 +118,7 @@ func TestLongPollLeavesHungNodeAndKeepsWaiting(t *testing.T) {
 }
 
 func TestSlowResponseIsNotCutOff(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.paddingCount.Store(60)
 	if _, err := f.admin.GetBusiness(t.Context(), "acme"); err != nil {
@@ -159,6 +163,7 @@ func TestApprovedPaymentFollowsClockThatIsAhead(t *testing.T) {
 
 // The first signed request meets an outage that outlasts its authorization.
 func TestOutageDoesNotResendExpiredBytes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f, ctx := newFixture(t), t.Context()
 	intent := newIntent(200)
 	intent.Payee = must(api.ParseAddress("0x" + strings.Repeat("22", 20)))
@@ -220,6 +225,7 @@ func TestEventAndAuditPagesStartSmall(t *testing.T) {
 }
 
 func TestListSizesEachPageByThePreviousDuration(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	var secondLimit atomic.Int64
 	f.intercept(func(_ int, request *http.Request, forward func() reply) reply {

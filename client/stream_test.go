@@ -19,6 +19,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // reverseProxy is in front of the leader. The client knows no other node.
@@ -138,6 +139,7 @@ func readWholeBody(body io.Reader) io.Reader {
 }
 
 func TestPaymentsAreSingleCallsWhereNoStreamWorks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, configure := range map[string]func(*reverseProxy){
 		"buffered request":     func(p *reverseProxy) { p.editStreamRequest = readWholeBody },
 		"buffered response":    func(p *reverseProxy) { p.editStreamResponse = readWholeBody },
@@ -158,6 +160,7 @@ type readerFunc func([]byte) (int, error)
 func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
 
 func TestPaymentIsRetriedAfterADamagedAnswerOnTheStream(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	signatureKey := []byte(`"signature":"`)
 	for name, damage := range map[string]func(frames []byte) error{
 		"forged signature": func(frames []byte) error {

@@ -7,6 +7,8 @@ import (
 	"net"
 	"strings"
 	"testing"
+
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // chainShape is a leaf with none, some or all of its ancestors.
@@ -72,6 +74,7 @@ type bufferedConnection struct {
 func (c *bufferedConnection) Read(data []byte) (int, error) { return c.reader.Read(data) }
 
 func TestRenewalVerdictsMatchAClient(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, hasRolloverKeyIDs := range []bool{false, true} {
 		f := newCertificateFactory(t)
 		f.hasRolloverKeyIDs = hasRolloverKeyIDs

@@ -4,9 +4,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestProfilesShowNoArguments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	routes := http.NewServeMux()
 	addProfileRoutes(routes)
 	for path, expected := range map[string]int{

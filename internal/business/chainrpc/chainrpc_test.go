@@ -17,6 +17,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestCallRetriesAfterRateLimit(t *testing.T) {
@@ -59,6 +60,7 @@ func TestLastingRateLimitIsAwaitedOnce(t *testing.T) {
 }
 
 func TestErrorsOmitURL(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	server, closed := httptest.NewServer(http.NotFoundHandler()), httptest.NewServer(nil)
 	defer server.Close()
 	closed.Close()

@@ -6,9 +6,12 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestCallOutlastsTransientErrors(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	var callCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		switch callCount.Add(1) {

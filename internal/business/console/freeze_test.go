@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/core/passkey"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestFreezeIsRepeatedAfterItsPageHasClosed(t *testing.T) {
@@ -115,6 +116,7 @@ func TestRepetitionOfALiftedFreezeEndsItsDialog(t *testing.T) {
 }
 
 func TestConsoleFreezesAfterTheOnlyCallOfItsPageHasFailed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	admin, sendFreeze := startFreezeConsole(t)
 	closedPage, cancel := context.WithCancel(t.Context())
 	cancel()

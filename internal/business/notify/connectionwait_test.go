@@ -6,9 +6,12 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestWaitForAConnectionUsesNoneOfTheTimeout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const eventCount = 8
 	slow := startReceiver(t, func(*Message) int {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // busySource has one more event at each poll.
@@ -18,6 +19,7 @@ func (s busySource) GetAlertPage(ctx context.Context, business string, cursor ap
 }
 
 func TestSteadyAlertsDoNotProlongADeferral(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const outageEventCount = 2 * (maxRunningDeliveries + maxFailedDeliveries)
 	var isRepaired atomic.Bool
 	r := startReceiver(t, func(message *Message) int {
@@ -37,6 +39,7 @@ func TestSteadyAlertsDoNotProlongADeferral(t *testing.T) {
 }
 
 func TestEndOfADeferralRepeatsNoDeliveredMessage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const eventCount = 4 * (maxRunningDeliveries + maxFailedDeliveries)
 	var isRepaired atomic.Bool
 	r := startReceiver(t, func(message *Message) int {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 type growingSource struct{ eventCount atomic.Uint64 }
@@ -50,6 +51,7 @@ func isDelayedByHangingAttempts(t *testing.T, isFirstAttemptRejected bool) bool 
 }
 
 func TestHangingRetriesDelayNoLaterMessage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	if isDelayedByHangingAttempts(t, true) {
 		t.Error("the retries use all connections")
@@ -57,6 +59,7 @@ func TestHangingRetriesDelayNoLaterMessage(t *testing.T) {
 }
 
 func TestHangingFirstAttemptsDelayNoLaterMessage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var violation error
 	if isDelayedByHangingAttempts(t, false) {

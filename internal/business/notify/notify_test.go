@@ -21,6 +21,7 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var testSecret, otherSecret = "whsec_" + strings.Repeat("abcd", 8), "whsec_" + strings.Repeat("efgh", 8)
@@ -133,6 +134,7 @@ func readSavedSequence(settings *Config, endpointID string) uint64 {
 }
 
 func TestRejectedMessageHoldsOnlyTheCursor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	var isRepaired atomic.Bool
 	r := startReceiver(t, func(message *Message) int {
 		if message.Data.Payment.RequestID == "7" && !isRepaired.Load() {
@@ -153,6 +155,7 @@ func TestRejectedMessageHoldsOnlyTheCursor(t *testing.T) {
 }
 
 func TestHungEndpointDelaysNoOther(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	release := make(chan struct{})
 	defer close(release)
 	hung, live := startReceiver(t, func(*Message) int { <-release; return http.StatusOK }), startReceiver(t, acceptAll)
@@ -165,6 +168,7 @@ func TestHungEndpointDelaysNoOther(t *testing.T) {
 }
 
 func TestRecoveryRepeatsMessagesUnderTheirIDs(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, editEvent := range map[string]func(*api.Event){
 		"refusals": nil,
 		"one payment waits repeatedly in one millisecond": func(event *api.Event) {
@@ -193,6 +197,7 @@ func TestRecoveryRepeatsMessagesUnderTheirIDs(t *testing.T) {
 }
 
 func TestFailedAttemptIsRetriedAndFilterApplies(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	var hasFailed atomic.Bool
 	retried := startReceiver(t, func(*Message) int {
 		if hasFailed.Swap(true) {

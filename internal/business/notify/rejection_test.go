@@ -5,9 +5,12 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestNoNumberOfRejectedMessagesBlocksALaterOne(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const eventCount = 2 * (maxRunningDeliveries + maxFailedDeliveries)
 	var isRepaired atomic.Bool
 	r := startReceiver(t, func(message *Message) int {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // approverSource omits all events from its first page, as for a key that becomes a reader afterwards.
@@ -21,6 +22,7 @@ func (s *approverSource) GetAlertPage(ctx context.Context, business string, curs
 }
 
 func TestPageOfAnApproverAdvancesOnlyACursorOfPayments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for filter, expectedCount := range map[string]int64{"": 3, `events = ["payment.refused", "cap.warning"]`: 3, `events = ["payment.refused"]`: 0} {
 		r := startReceiver(t, acceptAll)
 		settings := writeConfig(t, formatEndpoint("acme", r.URL)+filter)

@@ -26,6 +26,7 @@ import (
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var modelSeedCount = flag.Uint64("model-seeds", 6, "the number of seeds of TestPreflightsNeverPassForMoreThanTheWalletCanPay on each chain")
@@ -317,6 +318,7 @@ func clearSyncPools() {
 }
 
 func TestPreflightsNeverPassForMoreThanTheWalletCanPay(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	defer clearSyncPools()
 	for _, chain := range []api.Chain{api.ChainSolana, api.ChainBase} {
 		for seed := range *modelSeedCount {

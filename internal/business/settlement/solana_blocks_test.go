@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	solanachain "github.com/cuvane/cuvane/internal/core/chain/solana"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestMissingBlockOfABusyWalletDoesNotProveExpiry(t *testing.T) {
@@ -21,6 +22,7 @@ func TestMissingBlockOfABusyWalletDoesNotProveExpiry(t *testing.T) {
 }
 
 func TestOnlyMissingBlocksNearAPaymentPreventExpiry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	payment := newPayment(solanaTransfer, must(solanachain.BuildTransfer(solanaTransfer, solanachain.BuildOptions{})), 64)
 	const firstRelevantSlot, lastRelevantSlot = signedAt - 3600, signedAt + 300 + maxBlockhashAge
 	random := rand.New(rand.NewPCG(1, 2))

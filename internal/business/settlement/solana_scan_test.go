@@ -12,12 +12,14 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
 	solanachain "github.com/cuvane/cuvane/internal/core/chain/solana"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var scannedFeePayers = []api.Address{{}, {Chain: api.ChainSolana, Bytes: [32]byte{9}}}
 
 // One backend lacks the blocks of a deposit and of the payment that spent it, and another lists all blocks.
 func TestBlocksOfAnotherBackendDoNotProveExpiry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	// The second blockhash is older than the blocks that the check lists.
 	slotPairs := [][2]int64{{signedAt - 1, signedAt}, {signedAt - 4001, signedAt - 3900}, {signedAt - 1, signedAt + maxBlockhashAge - 1}}

@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // scanCounter counts the scans of a snapshot.
@@ -27,6 +28,7 @@ func (c *scanCounter) Scan(lower, upper []byte, descending bool, visit func(key,
 }
 
 func TestOversizedRecordIsTransferredWithFewReads(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	state := memorydisk.New().State()
 	batch := state.NewBatch()
 	batch.SetShared([]byte("key"), make([]byte, 65<<20))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var switchSeedCount = flag.Uint64("switch-seeds", 150, "number of random forks across a switch")
@@ -176,6 +177,7 @@ func (m *switchModel) countOpenLogs() (count int) {
 }
 
 func TestRandomForksAcrossASwitchOpenOneLog(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var counts [3]int
 	for seed := range *switchSeedCount {
@@ -189,6 +191,7 @@ func TestRandomForksAcrossASwitchOpenOneLog(t *testing.T) {
 }
 
 func TestEachVariantOfTheSwitchOpensTwoLogs(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, changed := range []variant{admitsNewcomerByHeads, disconnectsDeparted, switchesAfterForkCheck, changesKeyAtSwitch} {
 		t.Run(string(changed), func(t *testing.T) {
 			t.Parallel()

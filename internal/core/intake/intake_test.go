@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 const localDelay, wideAreaDelay = 10 * time.Millisecond, 280 * time.Millisecond
@@ -29,6 +30,7 @@ func expectServed(t *testing.T, name string, r *results, maxLatency time.Duratio
 }
 
 func TestOverloadKeepsTheRateAndEndsAtOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, percent := range []int{120, 300} {
 		runOnEachCapacity(t, localDelay, func(t *testing.T, m *model) {
 			m.runLoad(25, 1)
@@ -44,6 +46,7 @@ func TestOverloadKeepsTheRateAndEndsAtOnce(t *testing.T) {
 }
 
 func TestNothingIsShedBelowCapacity(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, networkDelay := range []time.Duration{localDelay, wideAreaDelay} {
 		runOnEachCapacity(t, networkDelay, func(t *testing.T, m *model) {
 			coldStart := m.runLoad(min(90, 100*3000/m.capacity), 2)
@@ -88,6 +91,7 @@ func TestStoredRetriesDoNotLowerTheBaseLatency(t *testing.T) {
 }
 
 func TestPeriodicBurstsAreServedAfterAnOverload(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEachCapacity(t, localDelay, func(t *testing.T, m *model) {
 		m.runLoad(300, 3)
 		m.runFor(time.Second)
@@ -118,6 +122,7 @@ func TestWalletsPaymentsStartInTheOrderOfTheirTimestamps(t *testing.T) {
 
 // Each flood has three times the capacity, and shares its connection with wallet 1 of business 1.
 func TestFloodSparesOtherWalletsAndFreezes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, draw := range map[string]func(m *model) Command{
 		"a sibling wallet":         func(*model) Command { return newPayment(1, 2) },
 		"a business of that shard": func(m *model) Command { return newPayment(1+modelShardCount, m.random.IntN(1000)) },
@@ -163,6 +168,7 @@ func newFreeze() Command {
 }
 
 func TestFreezePassesTheOverloadOfItsBusiness(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEachCapacity(t, localDelay, func(t *testing.T, m *model) {
 		m.runLoad(25, 1)
 		freezes := m.send(40, 4*time.Second, newFreeze)
@@ -204,6 +210,7 @@ func TestPaymentLimitBoundsOnlyItsChain(t *testing.T) {
 }
 
 func TestWaitingCommandsAreBounded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	m := newModel(2600, time.Hour)
 	r := m.send(maxWaitingCount*5/4, time.Second, m.drawPayment)
 	m.runFor(time.Second)

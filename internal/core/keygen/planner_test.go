@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/dkg/dkgtest"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func (s *testShard) expectNewBatchCount(minimum, maximum logformat.KeyBatchID) {
@@ -74,6 +75,7 @@ func TestRefreshSurvivesARestartAtEveryStep(t *testing.T) {
 }
 
 func TestRandomFaultsDuringEpochs(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range byte(8) {
 		s := newTestShard(t, seed, 2, 1, 1)
 		random := rand.New(s.random)

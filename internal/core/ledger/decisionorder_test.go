@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // signDecisionWithOffset signs a decision on payment "a" with a clock that is ahead by offset.
@@ -82,6 +83,7 @@ func TestDelayedStopDuringSigningHasNoEffect(t *testing.T) {
 
 // The approver reads and signs at random times and with random clocks. Its calls are delayed and repeated.
 func TestOnlyTheSuccessorOfTheLatestDecisionTakesEffect(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	statuses := map[api.Decision]string{api.DecisionApprove: "approved", api.DecisionRetract: "pending_approval", api.DecisionReject: "approval_rejected"}
 	decisions := append(slices.Repeat([]api.Decision{api.DecisionApprove, api.DecisionRetract}, 4), api.DecisionReject)
 	for seed := range uint64(60) {

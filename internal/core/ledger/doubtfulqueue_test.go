@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func newFixtureWithDroppedSeals(t *testing.T, count int) *fixture {
@@ -18,6 +19,7 @@ func newFixtureWithDroppedSeals(t *testing.T, count int) *fixture {
 }
 
 func TestReconciliationChargesDroppedSealsInBoundedSteps(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const count = 3*maxDoubtfulPerStep + 1
 	f := newFixtureWithDroppedSeals(t, count)
 	f.expect(f.reconcile(), "ok")
@@ -35,6 +37,7 @@ func TestReconciliationChargesDroppedSealsInBoundedSteps(t *testing.T) {
 
 // The waiver must not cover what the second recovery reports, and the rest of the queue waits with that.
 func TestRecoveryEndsTheStepsOfAReconciliation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, isWaived := range []bool{false, true} {
 		f := newFixtureWithDroppedSeals(t, maxDoubtfulPerStep+5)
 		list := f.newReconciliation()

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // newLineWithBytes returns a line of the request ID "order".
@@ -104,6 +105,7 @@ func TestLineWithOtherBytesCountsBesideADroppedSeal(t *testing.T) {
 
 // Each transaction has a dropped seal, an admin's line with any kind of ID, or both. The lines arrive in random lists.
 func TestRandomLinesCountEachPayloadOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			f, random := newFixture(t), rand.New(rand.NewPCG(seed, 2))

@@ -9,10 +9,12 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // The admins edit the wallet's payees, its use of a list and that list, and send and correct lines, in random orders.
 func TestLostPaymentCountsAsUnlistedInEitherOrder(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const payeeCount = 3
 	for seed := range uint64(60) {
 		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/policy"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestPendingChangesOfABusinessAreBounded(t *testing.T) {
@@ -26,6 +27,7 @@ func TestPendingChangesOfABusinessAreBounded(t *testing.T) {
 }
 
 func TestStoredBodiesOfOneChangeAreBounded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const fittingCount = record.MaxProposalSize/api.MaxBodySize - 1
 	f, admins := newFixture(t), []actor{admin1}
 	for i := range fittingCount + 1 {

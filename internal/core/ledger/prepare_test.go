@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var errUnreadable = errors.New("the key is unreadable")
@@ -95,6 +96,7 @@ func (f *fixture) checkStalePreparation(random *rand.Rand) {
 }
 
 func TestStalePreparationGivesTheSameHeads(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(8) {
 		s := newSimulation(t, seed)
 		s.run(150)

@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var modelWallets = []string{"w", "v"}
@@ -267,6 +268,7 @@ func (s *simulation) checkLists() {
 }
 
 func TestLedgerMatchesModel(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	seenStates := make(map[string]int)
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // dishonestOperators accept shares that they lack, and operator 2 also deals wrong ones.
@@ -124,6 +125,7 @@ func (r *randomEpochRun) checkInvariants() {
 }
 
 func TestRandomEpochCommandsLeaveThreeHonestHolders(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	retirementCount := 0
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

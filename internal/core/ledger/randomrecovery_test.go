@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // recoveryHistory draws payments, recoveries and lists from few names, so that they collide.
@@ -96,6 +97,7 @@ func (h recoveryHistory) sendRandomPayment() {
 
 // A recovery imports a copy only if its totals follow from its events, so every honest state must pass that check.
 func TestRandomRecoveriesLeaveAnImportableState(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(300) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

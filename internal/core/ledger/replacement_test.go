@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 const signingTimeout = SigningTimeout * time.Millisecond
@@ -75,6 +76,7 @@ func TestRejectedBytesNeverTakeEffect(t *testing.T) {
 }
 
 func TestRejectedBytesBeyondTheRefusalQuotaStayOutOfTheLog(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.mirror = nil
 	request := f.signReplaceable(agent1, "/wallets/w/payments/a", api.PaymentRequest{Intent: f.newPayment("w", "a", 0, 1).Intent, Transaction: []byte{1}}, time.Minute)

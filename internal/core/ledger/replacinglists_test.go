@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // sendListLikeTheCLI names the latest list if an equal one was replaced.
@@ -63,6 +64,7 @@ func TestLineOfOneSealLeavesTheOthersCounted(t *testing.T) {
 
 // The model is a map from each request ID to its latest line, or else to what the recovery knew of it.
 func TestRandomListsCountTheLatestLineOfEachRequestID(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func (f *fixture) applyDivergenceEntry(divergence logformat.Divergence, signers ...cluster.Operator) {
@@ -115,6 +116,7 @@ func TestSupersededRefusalsChargeTheBusinessInFull(t *testing.T) {
 }
 
 func TestRefusalsAreSupersededInBoundedSteps(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const refusalCount, maxEventsPerEntry = 6000, 2500
 	f := newVersion3Fixture(t)
 	f.expect(f.call(admin1, "POST", "/freeze", nil), "ok")

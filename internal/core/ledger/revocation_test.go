@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func (f *fixture) setAgentExpiry(agent actor, delay time.Duration) {
@@ -84,6 +85,7 @@ func TestExpiredAuthorizationIsNotSealed(t *testing.T) {
 }
 
 func TestAnyNumberOfReservationsEndsInOneEntry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const count = 2*maxExpiriesPerEntry + 1
 	for name, endReservations := range map[string]func(*fixture){
 		"removal":  func(f *fixture) { f.setAgents(agent2) },

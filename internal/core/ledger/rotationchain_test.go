@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var rotationSeedCount = flag.Uint64("rotation-seeds", 25, "seeds of the tests of rotations across the upgrade")
@@ -83,6 +84,7 @@ func runRotationSeeds(t *testing.T, test func(*rotationModel)) {
 }
 
 func TestChainOfRotationsBeforeTheUpgradeCountsNothingTwice(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runRotationSeeds(t, func(m *rotationModel) {
 		m.runForwardRotations()
 		m.entryVersion = 0
@@ -95,6 +97,7 @@ func TestChainOfRotationsBeforeTheUpgradeCountsNothingTwice(t *testing.T) {
 
 // The model counts a lost payment from its first line on, which is the latest time at which it can have been signed.
 func TestNoTotalIsTooLowAfterAnUpgradeAndLostPayments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runRotationSeeds(t, func(m *rotationModel) {
 		m.runForwardRotations()
 		for range m.random.IntN(3) * m.random.IntN(3) {

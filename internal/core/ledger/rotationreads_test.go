@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestChangeCrossesABoundedNumberOfRotations(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const rotationCount = 101
 	f, document, ids := newFixture(t), newWalletPolicy(), listIDs("limited", MaxRotationReads/(rotationCount-1))
 	f.mirror, document.AgentLimits = nil, map[api.Key]api.AgentLimits{agent1.key: {TotalCap: new(api.Dollar)}}

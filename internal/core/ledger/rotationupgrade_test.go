@@ -8,10 +8,12 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // The model holds each key's set of payments. One rotation precedes the upgrade.
 func TestRotationBeforeTheUpgradeCountsNothingTwice(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(40) {
 		f, random := newFixtureOfVersion(t, logformat.EntryVersion4), rand.New(rand.NewPCG(seed, 5))
 		agents := []actor{agent1, admin2, admin3, newActor("agent4")}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 const (
@@ -117,6 +118,7 @@ func (m *scopedModel) runStep(requestID string) (outcome Outcome) {
 }
 
 func TestScopedCapsHoldThroughRotationsApprovalsAndRestrictions(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	outcomeCounts := make(map[string]int)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

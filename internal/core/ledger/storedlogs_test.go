@@ -20,6 +20,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // storedLog is one line of testdata/version-N-logs.jsonl.zst, which testdata/README.md describes.
@@ -40,16 +41,19 @@ type storedLog struct {
 
 // If this test fails, logs of entry version 3 would replay to another state than their replicas have.
 func TestVersion3LogsGiveTheirStates(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	replayReleasedLogs(t, "testdata/version-3-logs.jsonl.zst", 502)
 }
 
 // If this test fails, logs of entry version 4 would replay to another state than their replicas have.
 func TestVersion4LogsGiveTheirStates(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	replayReleasedLogs(t, "testdata/version-4-logs.jsonl.zst", 265)
 }
 
 // If this test fails, logs of entry version 5 would replay to another state than their replicas have.
 func TestVersion5LogsGiveTheirStates(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	replayReleasedLogs(t, "testdata/version-5-logs.jsonl.zst", 637)
 }
 

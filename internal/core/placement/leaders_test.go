@@ -8,9 +8,11 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestLeadersConvergeToEvenLoadsAndStay(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(20) {
 		m := newModel(seed, 1)
 		m.runFor(2 * time.Second)
@@ -26,6 +28,7 @@ func TestLeadersConvergeToEvenLoadsAndStay(t *testing.T) {
 }
 
 func TestLeadersConvergeOnUnequalNodes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(40) {
 		m := newModel(seed, 1)
 		for _, node := range m.nodes {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // computeExpectedLoads returns each shard's load, plus the cost of leading what exceeds one node's even share.
@@ -23,6 +24,7 @@ func (m *model) computeExpectedLoads(activeCount int) (loads []float64) {
 }
 
 func TestReplicasConvergeToEvenLoads(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(20) {
 		nodeCount := 2 + int(seed%4)
 		m := newModel(seed, nodeCount)
@@ -53,6 +55,7 @@ func TestReplicasConvergeToEvenLoads(t *testing.T) {
 
 // The largest of 30,000 businesses has 9% of the requests, as in workloads/scale-out.json.
 func TestLargeClusterSettlesSoonAfterTheLoadStarts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(6) {
 		m := newModel(seed, 4<<(seed%2))
 		clear(m.requests[:])
@@ -111,6 +114,7 @@ func TestOneSiblingTakesOverEachReplicaOfALostNode(t *testing.T) {
 }
 
 func TestOperatorsWithEqualNodesConvergeToOnePlacement(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(6) {
 		nodeCount := 2 + int(seed%3)
 		m := newModel(seed, nodeCount)

@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func getGenesisMembership(t testing.TB) membership {
@@ -151,6 +152,7 @@ func TestFollowerBehindBaseJoinsFromCheckpoint(t *testing.T) {
 }
 
 func TestOfflineRecoveryOfThreeLostVoters(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newSettledCluster(t, seed, 2*time.Millisecond)
 		c.nodes[8].start(disk.TrustProven)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func (c *testCluster) cutLink(a, b *testNode) {
@@ -114,6 +115,7 @@ func TestOneVoterFencesNoOtherReplica(t *testing.T) {
 
 // One operator switches among machines that are suspended or stopped, and among images of them. The test cluster checks that no committed entry is lost.
 func TestRandomSwitchesOfMachinesKeepCommittedEntries(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		f := newFaultInjector(t, seed)
 		nodes := f.nodes[:5]

@@ -6,10 +6,12 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // The rebooted original restarts beside a voter that has missed its image and a restored copy of a reporter. Its operator then vouches.
 func TestRebootedOriginalThatRestartsBesideARestoredCopyStaysBehindItsImage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newSettledCluster(t, seed, 2*time.Millisecond)
 		switched, reporter, restored, absent := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[4]

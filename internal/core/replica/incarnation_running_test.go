@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // commitWithImage commits entries with an image of nodes[0] and nodes[1:3], and stops all five. It restores the original's disk.
@@ -66,6 +67,7 @@ func (n *testNode) startImage() (original testNode) {
 }
 
 func TestRunningOriginalElectsNoLeaderAfterItsImageHasRun(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		for informedCount := 1; informedCount <= 2; informedCount++ {
 			c := newSettledCluster(t, seed, 2*time.Millisecond)
@@ -97,6 +99,7 @@ func TestRunningOriginalElectsNoLeaderAfterItsImageHasRun(t *testing.T) {
 }
 
 func TestRebootedOriginalThatRestartsAloneStaysBehindItsImage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newSettledCluster(t, seed, 2*time.Millisecond)
 		nodes := c.nodes[:5]

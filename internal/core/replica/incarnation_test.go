@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // failBack commits entries with an image of node 1, and then starts the original beside the two operators that lack them.
@@ -50,6 +51,7 @@ func (c *testCluster) failBack(imageTrust disk.Trust, afterImage func(original *
 }
 
 func TestOriginalReturnsAfterItsImageHasRun(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		for _, imageTrust := range []disk.Trust{disk.TrustUnproven, disk.TrustProven} {
 			c := newSettledCluster(t, seed, 2*time.Millisecond)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // slowEnvironment is a network and disks at or within the limits at which leaders must stay.
@@ -71,6 +72,7 @@ func (c *testCluster) waitForSuccessor(previous *testNode) time.Duration {
 }
 
 func TestLeaderStaysInSlowEnvironments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSlowEnvironments(t, 1500*time.Millisecond, func(c *testCluster, leader *testNode) time.Duration {
 		if c.runUntil(10*time.Second, func() bool { return !leader.status.IsLeader }) {
 			c.fail("node %v lost the leadership", leader.id)
@@ -82,6 +84,7 @@ func TestLeaderStaysInSlowEnvironments(t *testing.T) {
 }
 
 func TestThreeOperatorsElectALeaderInSlowEnvironments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSlowEnvironments(t, 10*time.Second, func(c *testCluster, leader *testNode) time.Duration {
 		closesLinks := c.random.IntN(2) == 0
 		leader.crash(closesLinks)
@@ -91,6 +94,7 @@ func TestThreeOperatorsElectALeaderInSlowEnvironments(t *testing.T) {
 }
 
 func TestFourOperatorsElectALeaderInSlowEnvironments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSlowEnvironments(t, 10*time.Second, func(c *testCluster, leader *testNode) time.Duration {
 		leader.crash(c.random.IntN(2) == 0)
 		return c.waitForSuccessor(leader)
@@ -98,6 +102,7 @@ func TestFourOperatorsElectALeaderInSlowEnvironments(t *testing.T) {
 }
 
 func TestLeadershipMovesUnderLoadInSlowEnvironments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSlowEnvironments(t, 5*time.Second, func(c *testCluster, leader *testNode) time.Duration {
 		leader.call(func(r *Replica) { r.TransferLeadership(1 + leader.id.Operator()%2) })
 		return c.waitForSuccessor(leader)
@@ -105,6 +110,7 @@ func TestLeadershipMovesUnderLoadInSlowEnvironments(t *testing.T) {
 }
 
 func TestLeadersReplicaMovesUnderLoadInSlowEnvironments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSlowEnvironments(t, 30*time.Second, func(c *testCluster, leader *testNode) time.Duration {
 		sibling := c.nodes[int(leader.id.Operator())+4]
 		sibling.start(disk.TrustProven)
@@ -113,6 +119,7 @@ func TestLeadersReplicaMovesUnderLoadInSlowEnvironments(t *testing.T) {
 }
 
 func TestClusterRestartsInSlowEnvironments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSlowEnvironments(t, 15*time.Second, func(c *testCluster, _ *testNode) time.Duration {
 		for _, n := range c.nodes[:5] {
 			n.crash(false)

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // The append exceeds both the cache and maxTermRuns, and the heartbeats name its entries before they are durable.
@@ -35,6 +37,7 @@ func TestAppendOfManyTermsDoesNotStopReplica(t *testing.T) {
 
 // Unlike a mutated message, each of these fits the receiver's log, and several arrive before one Advance or sync.
 func TestForgedMessageSequencesDoNotStopReplicas(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newSettledCluster(t, seed, 2*time.Millisecond)
 		c.hasDishonestPeers, c.syncLatency = true, c.drawDuration(100*time.Millisecond)

@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestTwoReportsSufficeOnlyForProvenDisk(t *testing.T) {
@@ -244,6 +245,7 @@ func TestRestartedReplicaCampaignsAtOnceIfNoOtherCanWin(t *testing.T) {
 // Of the 4^5 mixes of disks, only those with three intact ones may elect a leader. The test cluster fails on a
 // leader that lacks the last entries, which only nodes 0 to 2 held.
 func TestRestoredVotersElectNoLeader(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	trusts := []disk.Trust{disk.TrustNone, disk.TrustUnproven, disk.TrustProven, disk.TrustRestored}
 	for mix := range uint64(1 << (2 * cluster.OperatorCount)) {
 		c := newSettledCluster(t, mix, 2*time.Millisecond)

@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // restartOthers changes the leader, so that none remembers an acknowledgement of a stopped node.
@@ -22,6 +23,7 @@ func (c *testCluster) restartOthers(nodes []*testNode) {
 
 // The test cluster fails if the original elects a leader that lacks the entries which its copy has acknowledged.
 func TestOriginalReturnsAfterItsCopyHasRun(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newSettledCluster(t, seed, 2*time.Millisecond)
 		nodes := c.nodes[:5]
@@ -114,6 +116,7 @@ func TestCopyOfAMovedReplicaIsRemoved(t *testing.T) {
 
 // Each round starts a backup or a disk that has run before, while some others restart and up to two are cut off.
 func TestRandomRestoresAndFailbacksKeepCommittedEntries(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		f := newFaultInjector(t, seed)
 		type machine struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var (
@@ -196,6 +197,7 @@ func (f *faultInjector) heal() {
 }
 
 func TestRandomFaultsKeepCommittedEntries(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		f := newFaultInjector(t, seed)
 		f.injectFaults(15 * time.Second)
@@ -209,6 +211,7 @@ func TestRandomFaultsKeepCommittedEntries(t *testing.T) {
 
 // Elections take seconds here, so the faults come in bursts. Convergence is checked on a fast network.
 func TestRandomFaultsKeepCommittedEntriesInSlowEnvironments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		f := newFaultInjector(t, seed)
 		for range 8 {
@@ -269,6 +272,7 @@ func (f *faultInjector) mutateMessage(from, to cluster.NodeID, data []byte) []by
 // Dishonest peers can fork the log or stop service. They must not stop a replica, or make it apply
 // an index twice or before it is durable, which testNode checks.
 func TestInvalidMessagesDoNotStopReplicas(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		f := newFaultInjector(t, seed)
 		f.waitForLeader()

@@ -13,6 +13,7 @@ import (
 	"unsafe"
 
 	"github.com/cuvane/cuvane/internal/crypto/curve/curvetest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // The library subtracts by adding 2p, so a limb above that of 2p would underflow, although it is
@@ -79,6 +80,7 @@ func usePoisonedWorkspaces(t *testing.T, value byte) (listWorkspaces func() []*w
 
 // The lanes that a batch does not fill hold what earlier calls left.
 func TestUnusedLanesDoNotAffectResults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	curvetest.RunVectorBackends(t, func(t *testing.T) {
 		for size := 1; size <= 2*laneCount+1; size++ {
 			expected := computeEveryOperation(portableBackend{}, 0, size)

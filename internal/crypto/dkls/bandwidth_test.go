@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // limitedNetwork gives each direction of each bulk connection a quarter of a node's uplink.
@@ -72,6 +73,7 @@ func (n *limitedNetwork) countDepletedPairs() (count int) {
 }
 
 func TestOTDoesNotStarveTheSupply(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for uplinkMbit, limit := range map[int]time.Duration{20: 5 * time.Second, 100: 1500 * time.Millisecond} {
 		t.Run(fmt.Sprint(uplinkMbit, " Mbit"), func(t *testing.T) {
 			t.Parallel()
@@ -116,6 +118,7 @@ func TestOTReachesItsLargestWindowWithoutTheSupply(t *testing.T) {
 
 // The channels deliver at different ticks, so each serves other sessions if the oldest ones keep timing out.
 func TestOverloadedOTStillFinishesSessions(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const correlationsPerSecond = 24
 	n := newLimitedNetwork(t, firstThree, 40)

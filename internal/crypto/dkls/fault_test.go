@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/party"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // In these tests, operator 2 misbehaves toward operator 1.
@@ -44,6 +45,7 @@ func (n *network) assertBanned(cause error) {
 }
 
 func TestPrecomputationChecksBanThePeer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		kind     messageKind
 		offset   int

@@ -10,6 +10,7 @@ import (
 	"gitlab.com/yawning/secp256k1-voi/secec"
 
 	"github.com/cuvane/cuvane/internal/crypto/curve/curvetest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // signReferenceHashes returns signatures by an independent implementation, and the twin of each with a high s.
@@ -56,6 +57,7 @@ func TestVerifySignaturesAcceptsOnlyTheExactBytes(t *testing.T) {
 // Replicas differ in their processors and batch sizes (I9). The sizes cross the start of package secp's weighted sum,
 // at 32, in its first and second chunk of 256.
 func TestVerdictsDependOnNeitherBackendNorBatchSize(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	valid, _ := signReferenceHashes(t, 289)
 	curvetest.RunBackends(t, func(t *testing.T) {
 		for size := 1; size <= len(valid); size++ {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/crypto/curve"
 	"github.com/cuvane/cuvane/internal/crypto/curve/curvetest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestSignBatchMatchesStandardLibrary(t *testing.T) {
@@ -46,7 +47,10 @@ func signWithTorsion(source *rand.ChaCha8, message []byte, keyTorsion, commitmen
 	return publicKey, append(commitment, nonce.MultiplyAdd(challenge, secret, nonce).Bytes()...)
 }
 
-func TestVerifyMatchesStandardLibrary(t *testing.T) { curvetest.RunBackends(t, checkVerdicts) }
+func TestVerifyMatchesStandardLibrary(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	curvetest.RunBackends(t, checkVerdicts)
+}
 
 func checkVerdicts(t *testing.T) {
 	source, message, validCount := rand.NewChaCha8([32]byte{2}), []byte("transfer"), 0

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/crypto/curve/curvetest"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // listLaneValues returns the integer in one lane of each vector, and checks the bound of its limbs.
@@ -87,6 +88,7 @@ func doubleIntegerPoint(p []*big.Int) []*big.Int {
 
 // The point formulas are polynomials, so they can be checked on coordinates that are not on the curve.
 func TestKernelsAtLimbBounds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	curvetest.RunVectorBackends(t, func(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 1))
 		for range 1000 {

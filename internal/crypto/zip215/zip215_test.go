@@ -12,6 +12,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/crypto/curve"
 	"github.com/cuvane/cuvane/internal/crypto/curve/curvetest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func computeChallenge(item *Item) *curve.Scalar {
@@ -111,6 +112,7 @@ func TestVerdictsMatchReferences(t *testing.T) {
 
 // The fallback would hide a weighted sum that fails for valid items, so this test calls it directly.
 func TestWeightedSumMatchesEquations(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	curvetest.RunBackends(t, func(t *testing.T) {
 		random, w := rand.NewChaCha8([32]byte{6}), new(workspace)
 		var passing, failing []Item // by the weighted sum, which ignores malformed items

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // serverStream is the node's end of a stream. The response ends when ended is closed.
@@ -96,6 +97,7 @@ func TestOnePaymentOpensNoStream(t *testing.T) {
 }
 
 func TestHTTP1ConnectionGetsNoStream(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newStreamFixture(t, false)
 	for delay := time.Duration(0); delay < 2*minReopenDelay; _, delay = f.getState() {
 		if time.Sleep(time.Millisecond); f.TrySend(new(api.StreamRequest), f) || len(f.streams) > 0 {
@@ -105,6 +107,7 @@ func TestHTTP1ConnectionGetsNoStream(t *testing.T) {
 }
 
 func TestClosingStreamAnswersItsItemsAndIsReplaced(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newStreamFixture(t, true)
 	first := f.sendFirstItem(t)
 	first.writeFrame(0, api.StreamClosing)
@@ -137,6 +140,7 @@ func TestOnlyCompletedPaymentsShowActivity(t *testing.T) {
 }
 
 func TestKeepAliveFramesDoNotProlongAnItem(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newStreamFixture(t, true)
 	for s := f.sendFirstItem(t); len(f.statuses) == 0; time.Sleep(api.StreamKeepAliveInterval) {
 		s.writeFrame(1, api.StreamKeepAlive)
@@ -145,6 +149,7 @@ func TestKeepAliveFramesDoNotProlongAnItem(t *testing.T) {
 }
 
 func TestSilentOrClosedStreamLeavesNoConnection(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, isAnswered := range map[string]bool{"silent": false, "closed": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newStreamFixture(t, true)

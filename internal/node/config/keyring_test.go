@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/node/keyfile"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestKeyFileIsLoadedAgainAfterAWrongPassphrase(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		d, keyring := newKeyDirectory(t, map[string]string{"key": "current"})
 		d.node.PassphraseFile = "passphrase"

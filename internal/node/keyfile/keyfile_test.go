@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func init() { scryptWorkFactor = 4 }
@@ -165,6 +166,7 @@ func TestPassphraseCommand(t *testing.T) {
 
 // The background process stands for an agent that the command starts. It ends when the test's directory is removed.
 func TestPassphraseCommandMayLeaveAProcessRunning(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	command := []string{"sh", "-c", `while [ -d "$0" ]; do sleep 1; done 2>/dev/null & printf 'secret\r\n'`, t.TempDir()}
 	if actual, err := ReadPassphrase("", command); actual != "secret" || err != nil {
 		t.Errorf("passphrase = %q, error = %v", actual, err)

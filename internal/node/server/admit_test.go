@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestShedPaymentGets429(t *testing.T) {
@@ -40,6 +41,7 @@ func TestShedPaymentGets429(t *testing.T) {
 
 // A call that waited in the full queue would get a 429.
 func TestForgedReadIsRejected(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t, 0)
 	defer f.entry.Server.FillReads()()
 	var group sync.WaitGroup
@@ -72,6 +74,7 @@ func stallPayment(f *fixture, requestID string) *atomic.Int64 {
 }
 
 func TestLeaderThatAnswersOtherCallsGetsOneCopy(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t, 1)
 	count := stallPayment(f, "slow")
 	var isFinished atomic.Bool

@@ -15,9 +15,11 @@ import (
 	"github.com/cuvane/cuvane/internal/node/server"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 	"github.com/cuvane/cuvane/internal/node/transport"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestCallThatTookEffectGetsNoRejection(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, entryIndex := range map[string]int{"on the old leader": 0, "on a follower": 1, "on the new leader": 4} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, entryIndex)
@@ -81,6 +83,7 @@ func newLargeWalletPolicy(version uint64) api.WalletPolicy {
 
 // The leader answers only after the follower has relayed a second copy.
 func TestFollowerPassesOnASlowRejection(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, code := range []api.ProblemCode{api.ProblemForbidden, api.ProblemVersionConflict, api.ProblemQuotaExceeded} {
 		t.Run(string(code), func(t *testing.T) {
 			f, problem := newFixture(t, 1), api.NewProblem(code, "injected")

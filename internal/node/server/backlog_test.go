@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // electingBackend knows no leader until a test sets one, and sheds every command.
@@ -92,6 +93,7 @@ func TestSuccessiveBurstsOfManyConnectionsShedNoOther(t *testing.T) {
 
 // The connections use up the reserve for those that hold less than reservedConnectionSize.
 func TestBurstsOfAThousandConnectionsShedNoOther(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		const connectionCount = 1000
 		s, isHeld := newLeaderlessServer(new(electingBackend), new(silentPeers))

@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestPlatformKeyUsesNoTurnOfABusinessForLargeBodies(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t, 0)
 	body := string(must(api.Encode(newBusinessPolicy(1)))) + strings.Repeat(" ", 1<<16)
 	defer f.entry.Server.HoldLargeBodyTurns("acme")()

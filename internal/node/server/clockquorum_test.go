@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/core/passkey/passkeytest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func (f *fixture) loseClockQuorum(clockError time.Duration) {
@@ -36,6 +37,7 @@ func TestTransactionDoesNotExpireByOneClock(t *testing.T) {
 }
 
 func TestSessionDoesNotExpireByOneClock(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f, phone, now := newFixture(t, 1), passkeytest.NewES256("phone"), time.Now().UnixMilli()
 	connected := must(client.Connect(t.Context(), client.Config{URLs: []string{f.entry.URL}, ClusterID: f.ID, RootCAs: f.RootCAs, Timeout: time.Second}))
 	defer connected.Close()

@@ -15,10 +15,12 @@ import (
 	"github.com/cuvane/cuvane/internal/core/watchdog"
 	"github.com/cuvane/cuvane/internal/node/server"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // A call gives up after 1.8 s, so each 200 below also shows that the fault took less than that.
 func TestForwardingSurvivesFaults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const entryIndex = 1
 	changeLeaderSoon := func(f *fixture, leader *servertest.Node) {
 		time.AfterFunc(200*time.Millisecond, func() { f.SetLeader(leader) })
@@ -93,6 +95,7 @@ func TestUnansweredCommandIsOfferedAtEveryFollower(t *testing.T) {
 }
 
 func TestUnavailableWithoutQuorum(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t, 1)
 	f.WrapSubmit(func(servertest.SubmitFunc) servertest.SubmitFunc {
 		return func(ctx context.Context, _ *logformat.Request) (ledger.Outcome, error) {
@@ -119,6 +122,7 @@ func TestIsolatedNodeEndsWaitingAndNewCalls(t *testing.T) {
 }
 
 func TestNoFinalAnswerRestsOnOneClock(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t, 1)
 	f.expect(200, admin, "GET", businessPath+"/budget", nil)
 	for _, node := range f.Nodes {
@@ -132,6 +136,7 @@ func TestNoFinalAnswerRestsOnOneClock(t *testing.T) {
 }
 
 func TestWalletCreationOutlastsCallTimeout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t, 1)
 	f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
 		return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {
@@ -148,6 +153,7 @@ func TestWalletCreationOutlastsCallTimeout(t *testing.T) {
 }
 
 func TestLongPoll(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		entryIndex  int
 		injectFault func(f *fixture)

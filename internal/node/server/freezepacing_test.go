@@ -6,9 +6,11 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestFreezesOfALargePolicyTakeTurns(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newSerialFixture(t, 0)
 	putLargeBusinessPolicy(f, api.MaxListedPayees)
 	const freezeCount, maxRunningCount = 10, 3

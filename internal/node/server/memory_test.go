@@ -12,6 +12,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/node/server"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // rawConnections holds connections on which a test reads nothing.
@@ -84,6 +85,7 @@ func putLargeBusinessPolicy(f *fixture, payeeCount int) {
 }
 
 func TestUnreadResponsesAreBounded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newSerialFixture(t, 0)
 	putLargeBusinessPolicy(f, api.MaxListedPayees)
 	var connections rawConnections

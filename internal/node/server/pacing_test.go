@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 const otherBusinessPath = "/v1/businesses/other"
@@ -62,6 +63,7 @@ func TestRevocationPrecedesItsSendersWaitingRotations(t *testing.T) {
 }
 
 func TestBusinessRunsOneLargeRotationAtATime(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t, 0)
 	f.expect(200, f.PlatformKey, "PUT", otherBusinessPath, newBusinessPolicy(1))
 	f.expect(200, admin, "POST", otherBusinessPath+"/wallets", newSingleCreation("travel", newWalletPolicy(1)))
@@ -82,6 +84,7 @@ func TestBusinessRunsOneLargeRotationAtATime(t *testing.T) {
 }
 
 func TestBusinessHasBoundedUnfinishedCreations(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t, 0)
 	f.expect(200, f.PlatformKey, "PUT", otherBusinessPath, newBusinessPolicy(1))
 	runningCount, resume := blockSubmissions(f, func(request *logformat.Request) bool { return request.Key == listPublicKeys(secondAdmin)[0] })
@@ -101,6 +104,7 @@ func TestBusinessHasBoundedUnfinishedCreations(t *testing.T) {
 }
 
 func TestLargeAnswerToARepeatedCreationCountsAsAPage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t, 0)
 	policy := newWalletPolicy(2)
 	for i := range 400 {
@@ -115,6 +119,7 @@ func TestLargeAnswerToARepeatedCreationCountsAsAPage(t *testing.T) {
 }
 
 func TestHeldPollOfEventsIsAdmittedForEachRead(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t, 0)
 	var poll sync.WaitGroup
 	poll.Go(func() { f.expect(429, admin, "GET", businessPath+"/events?after=99&wait=9s", nil) })
@@ -140,6 +145,7 @@ func TestHeldPollOfEventsPassesTheBarrierBeforeAdmission(t *testing.T) {
 
 // A stream's next call must not hold the lists' window during its barrier either. Only the barrier's read gives the 403.
 func TestFirstReadOfEventsPassesTheBarrierBeforeAdmission(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t, 0)
 	defer f.entry.Server.FillLists()()
 	f.expect(403, agent, "GET", businessPath+"/events?wait=9s", nil)
@@ -147,6 +153,7 @@ func TestFirstReadOfEventsPassesTheBarrierBeforeAdmission(t *testing.T) {
 }
 
 func TestRemovalOfAKeyWakesOnlyItsPollsOfPayments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t, 0)
 	keys := listPublicKeys(secondAdmin, approver, agent, admin)
 	var isWoken []func() bool

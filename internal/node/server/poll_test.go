@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestCanceledPollEnds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, usesHTTP2 := range []bool{false, true} {
 		for _, path := range []string{"leader", "follower", "relay"} {
 			t.Run(fmt.Sprintf("%s/usesHTTP2=%v", path, usesHTTP2), func(t *testing.T) {

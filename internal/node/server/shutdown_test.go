@@ -12,9 +12,11 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestShutdownOutlastsEverySnapshot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for entryIndex, name := range []string{"own list", "forwarded list"} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, entryIndex)

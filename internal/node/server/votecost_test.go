@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestSmallVoteIsChargedForItsLargePendingChange(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFixture(t, 0)
 	f.expect(200, secondAdmin, "PUT", businessPath, newBusinessPolicy(1))
 	policy := newBusinessPolicy(2)

@@ -16,6 +16,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func (f *repairFixture) loadLogs() (states []disk.LogState) {
@@ -29,6 +30,7 @@ func (f *repairFixture) loadLogs() (states []disk.LogState) {
 
 // Shard 0 has the last records, among them a vote and metadata. The saved catalog covers none of them in odd seeds.
 func TestDamagedTailCostsOnlyItsShard(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			f, random := newRepairFixture(t), rand.New(rand.NewPCG(seed, 0))

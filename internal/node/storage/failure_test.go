@@ -15,6 +15,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // finalIndex is the last entry of shard 0 after a complete workload.
@@ -109,6 +110,7 @@ func wrapWrites(fileSystem vfs.FS, inject func(number int64) error) vfs.FS {
 }
 
 func TestPowerLossAtAnyWrite(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	type crash struct {
 		acknowledged [2]uint64
 		fileSystem   *vfs.MemFS
@@ -136,6 +138,7 @@ var writeStride = flag.Int("stride", 7, "average number of file operations betwe
 
 // TestDiskErrorAtAnyWrite fails one write, or all from one on, as a full disk does.
 func TestDiskErrorAtAnyWrite(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(2, 2))
 	for first, isLast := int64(1), false; !isLast; first += 1 + random.Int64N(int64(2**writeStride-1)) {
 		isPersistent := random.IntN(2) == 0
@@ -185,6 +188,7 @@ func TestFullDiskFailsStalledCommit(t *testing.T) {
 
 // TestReadErrorAtOpenIsNotCorruption fails each read of Open in turn.
 func TestReadErrorAtOpenIsNotCorruption(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	original := vfs.NewCrashableMem()
 	var w workload
 	mustSucceed(t, w.run(original))

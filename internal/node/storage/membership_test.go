@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // In tests, the length of the metadata is the index of its membership change.
@@ -77,6 +78,7 @@ func TestUpgradedLogMayHoldAMembershipChangeAnywhere(t *testing.T) {
 }
 
 func TestCrashInAnOfflineRepairLeavesNoVoterPastAMembershipChange(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	other, f := newRepairFixture(t), newRepairFixture(t)
 	other.damageAndRepair(false, flipBitAt(other.writeLogsWithChange(27)[30]))
 	mustSucceed(t, other.store.Close())

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func removeMirrors(t *testing.T, fileSystem vfs.FS) {
@@ -32,6 +33,7 @@ func (f *repairFixture) losePower() {
 }
 
 func TestDamagedTailAfterAPowerLossCostsNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(120) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			f, random := newRepairFixture(t), rand.New(rand.NewPCG(seed, 0))

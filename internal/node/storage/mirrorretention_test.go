@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // damageOneCopy damages the entry with index in its segment or in that segment's mirror, without replacing an open file.
@@ -46,6 +47,7 @@ func damageOneCopy(t *testing.T, fileSystem vfs.FS, index uint64, isRequired boo
 
 // The damaged entry is any that still has a mirror, or that a start would have to apply again.
 func TestDamageInOneCopyAtAnyMomentCostsNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { runMirrorSchedule(t, seed) }) })
 	}

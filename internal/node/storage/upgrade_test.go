@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 const upgradedLastIndex = 20
@@ -49,6 +50,7 @@ func checkUpgraded(t *testing.T, store *Store, shard cluster.Shard) {
 }
 
 func TestPowerLossDuringUpgrade(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fileSystem, listCrashes := collectCrashes(createVersion1Store(t))
 	mustSucceed(t, mustOpen(t, fileSystem, "boot").Close())
 	for _, crashed := range listCrashes() {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/keyfile/keyfiletest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // testClient describes a connection that a test makes by hand. newTestClient returns a valid one.
@@ -153,6 +154,7 @@ func TestUnauthenticatedInputIsBounded(t *testing.T) {
 }
 
 func TestSilentClientIsDisconnected(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	client, err := net.Dial("tcp", startNode(t, acceptorID, nil).config.Self.PeerAddress)
 	if err != nil {
@@ -205,6 +207,7 @@ func (c *delayedConn) Write(data []byte) (int, error) {
 
 // The handshake has two round trips after TCP's, and the acceptor waits for a third before the first frame.
 func TestLinkStartsOverARoundTripAboveASecond(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const roundTrip = 1400 * time.Millisecond
 	acceptor := startNode(t, acceptorID, nil)

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/cluster/clustertest"
 	"github.com/cuvane/cuvane/internal/core/secrets"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func (n *testNode) NeedsDeparted() bool { return n.needsDeparted.Load() }
@@ -83,6 +84,7 @@ func TestLinksMoveToTheNextEpochInPlace(t *testing.T) {
 }
 
 func TestHandshakeGivesALaggingNodeTheChain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	second := draftSuccessor("rrrcc")
 	third := second.DraftSuccessor("rrrrr")
@@ -104,6 +106,7 @@ func TestCompetingSuccessorsDoNotConnect(t *testing.T) {
 }
 
 func TestObsoleteKeysCannotConnect(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	acceptor, dialer := startPair(t, nil)
 	dialer.Close()
@@ -152,6 +155,7 @@ func TestProofCountsOnItsConnectionOnly(t *testing.T) {
 }
 
 func TestDepartedOperatorKeepsOneLinkBesideItsSuccessor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// In the first case the continuing node dials, at an address that is still the departed node's.
 	for states, id := range map[string]cluster.NodeID{"rrrnr": cluster.NewNodeID(4, 1), "rrrrn": cluster.NewNodeID(5, 1)} {

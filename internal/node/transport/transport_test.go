@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestMessagesArriveInOrderOnEachLane(t *testing.T) {
@@ -134,6 +135,7 @@ func TestCloseDeliversQueuedMessages(t *testing.T) {
 }
 
 func TestSilentLinkClosesAndHeals(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	acceptor := startNode(t, acceptorID, nil)
 	network := startProxy(t, acceptor.config.Self.PeerAddress)
@@ -155,6 +157,7 @@ func TestSilentLinkClosesAndHeals(t *testing.T) {
 }
 
 func TestKeepalivesPreserveIdleLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	acceptor, _ := startPair(t, nil)
 	connectionID := acceptor.getConnectionID(dialerID, LaneForward)

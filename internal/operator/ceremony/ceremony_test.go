@@ -18,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
 	"github.com/cuvane/cuvane/internal/node/keyfile/keyfiletest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 type testOperator struct {
@@ -124,6 +125,7 @@ func TestClusterIsCreatedOnlyOnce(t *testing.T) {
 }
 
 func TestInterruptedRunCanBeRepeated(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	operators := newOperators(t)
 	others := startOperators(t, operators[:3])
 	// Operator 4 has sent its contributions, but cannot finish without operator 5.

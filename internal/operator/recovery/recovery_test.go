@@ -16,6 +16,7 @@ import (
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
 	"github.com/cuvane/cuvane/internal/node/keyfile/keyfiletest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func newParticipants() (participants []*Participant) {
@@ -158,6 +159,7 @@ func TestWriteFileDoesNotReplaceAKeyFile(t *testing.T) {
 }
 
 func TestReportOfManyShardsCanBeReadAndReplaced(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	report, path := newReport(newParticipants()[0]), filepath.Join(t.TempDir(), "report.json")
 	report.Logs = slices.Repeat([]Log{{Heads: slices.Repeat([]Head{{Index: 1, Hash: make([]byte, 32)}}, 40)}}, cluster.MaxShardCount)
 	for range 2 {

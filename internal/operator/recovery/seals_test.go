@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func newDroppedSeal(requestID string) logformat.DroppedSeal {
@@ -124,6 +125,7 @@ func TestPlanNeedsEverySealOfADroppedLog(t *testing.T) {
 }
 
 func TestLargePlanPutsEverySealIntoSignedEntries(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	p := newParticipants()
 	reports := inspectFork(t, p)
 	log := &reports[4].Logs[0]

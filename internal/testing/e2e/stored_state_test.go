@@ -11,10 +11,12 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/node"
 	"github.com/cuvane/cuvane/internal/node/storage"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // Such a store can be the last copy of a shard.
 func TestRecoveryAcceptsTheStatesOfStoredClusters(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, path := range must(filepath.Glob("testdata/*.zip")) {
 		f, indexSum := &fixture{TB: t, directory: t.TempDir()}, uint64(0)
 		f.extractFiles(path)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // bug is a defect planted in the model cluster.
@@ -277,6 +278,7 @@ func (m *modelCluster) findReason(p *modelPayment) api.ReasonCode {
 const modelSeedCount = 150
 
 func TestCorrectClusterRaisesNoAlarm(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	reasons := map[api.ReasonCode]bool{}
 	for seed := range uint64(modelSeedCount) {
 		result := runModel(seed, bugNone)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"testing/fstest"
+
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // This finds a misplaced marker or a renamed test without building any mutant.
@@ -43,6 +45,7 @@ import "testing"
 )
 
 func TestRunFailsUnlessEveryMutantIsKilled(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, c := range []struct{ first, second, last, expectedError string }{
 		{first: "reject I1 TestAccept only=9", second: "require I1 sample.TestAccept only=5"},
 		{second: "effect I1 TestAccept expect=wrong verdict"},

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var archiveSeedCount = flag.Uint64("archive-seeds", limitUnderRace(12), "number of seeds of TestRandomFaultsWithArchiving")
@@ -42,6 +43,7 @@ func (w *world) archiveContinuously(maxInterval time.Duration) {
 }
 
 func TestRandomFaultsWithArchiving(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, *archiveSeedCount, func(w *world) {
 		w.createCluster(w.drawSettings())
 		w.archiveContinuously(drawItem(w, 20*time.Millisecond, 500*time.Millisecond))

@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // measureWaitBehindABadLink returns the longest wait while one operator is down. The leader's link is too good for an
@@ -42,6 +43,7 @@ func measureWaitBehindABadLink(w *world) (longest time.Duration) {
 
 // This bounds only the rate of late seeds. TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit requires the limit for each.
 func TestLeaderWithABadLinkDelaysPaymentsInAtMostThreeOf150Seeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const maxLateCount = 3
 	var lateWaits []time.Duration
@@ -59,6 +61,7 @@ func TestLeaderWithABadLinkDelaysPaymentsInAtMostThreeOf150Seeds(t *testing.T) {
 
 // Retransmissions in a row make one or two seeds in 100 late. The test ends at the first, because any change of the protocol moves them.
 func TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	if isRaceBuild {
 		t.Skip("the search takes over 10 minutes under the race detector, which checks this scenario in the test above")

@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // banOperator restarts each of nodes in turn with a ban of operator.
@@ -22,6 +23,7 @@ func (s *scenario) banOperator(operator cluster.Operator, nodes []*node) {
 }
 
 func TestShardSignsAfterItsLeaderIsBanned(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for banCount := 1; banCount <= 4; banCount++ {
 		t.Run(fmt.Sprint("by ", banCount), func(t *testing.T) {
@@ -53,6 +55,7 @@ func TestNoRoundJoinsSignersOfWhichOneHasBannedAnother(t *testing.T) {
 
 // Two followers report bans of all others, so a hedge could only repeat the round's own signers.
 func TestSlowBaseRoundIsNotHedgedIfPeersBansLeaveNoOtherSigner(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		const paymentCount = 8

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func (w *world) startThreeBaseSigners() (leader *node, followers []*node) {
@@ -21,6 +22,7 @@ func (w *world) startThreeBaseSigners() (leader *node, followers []*node) {
 // The only two followers cannot reach each other, so they abstain from every round, while the leader opens
 // a session for each. The payments' retries add up to more rounds than a signer has room for.
 func TestBaseBacklogIsSignedAfterAbstentions(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	if isRaceBuild {
 		t.Skip("the backlog takes minutes under the race detector")
 	}
@@ -39,6 +41,7 @@ func TestBaseBacklogIsSignedAfterAbstentions(t *testing.T) {
 }
 
 func TestSlowBaseRoundIsNotHedgedWithItsOwnSigners(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		const paymentCount = 8
@@ -53,6 +56,7 @@ func TestSlowBaseRoundIsNotHedgedWithItsOwnSigners(t *testing.T) {
 }
 
 func TestLostBaseRoundIsRepeatedWithItsOwnSigners(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		_, followers := w.startThreeBaseSigners()

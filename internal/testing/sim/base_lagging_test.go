@@ -7,10 +7,12 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // A signer that lacks the payment's entry holds up the other two, so none of the three replies.
 func TestBaseRoundsAvoidSignersWhoseLogIsStuck(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, limitUnderRace(8), func(w *world) {
 		leader, followers := w.startBaseCluster(api.ChainBase)
 		if w.drawPercent(50) {

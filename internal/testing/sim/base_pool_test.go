@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // blockOT leaves the correlation pool as the only supplier.
@@ -36,6 +37,7 @@ func (w *world) blockPrecomputation(isBlocked func(data []byte) bool) {
 
 // Each fault strikes while payments are being signed from the correlation pool. The monitor checks every use.
 func TestNoCorrelationServesTwice(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*baseSeedCount; seed++ {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
@@ -71,6 +73,7 @@ func TestNoCorrelationServesTwice(t *testing.T) {
 }
 
 func TestCorrelationPoolOutlastsARollingRestartAndThenTwoOutages(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		w.startBaseCluster(api.ChainBase)
@@ -90,6 +93,7 @@ func TestCorrelationPoolOutlastsARollingRestartAndThenTwoOutages(t *testing.T) {
 }
 
 func TestEmptyCorrelationPoolLimitsOnlyBasePayments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	if isRaceBuild {
 		t.Skip("using up the correlation pool takes a minute under the race detector")
 	}
@@ -112,6 +116,7 @@ func TestEmptyCorrelationPoolLimitsOnlyBasePayments(t *testing.T) {
 
 // With one operator down, and too little memory for a batch from OT, a node that restarts gets no new pooled correlations.
 func TestCoordinatorAvoidsTheSignerWithAnEmptyPool(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, followers := w.startBaseCluster(api.ChainBase)
@@ -133,6 +138,7 @@ func TestCoordinatorAvoidsTheSignerWithAnEmptyPool(t *testing.T) {
 
 // Each round uses pooled correlations, which three operators cannot replace.
 func TestSignersThatCannotFinishGetFewRounds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const paymentCount, faultSeconds = 40, 5
 	for name, test := range map[string]struct {

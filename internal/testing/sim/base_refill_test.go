@@ -8,9 +8,11 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestThreeOperatorsRefillTheirCorrelationPoolAfterARestart(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		_, followers := w.startClusterWithPool(api.ChainBase, 16*supply.BatchBytes)
@@ -29,6 +31,7 @@ func TestThreeOperatorsRefillTheirCorrelationPoolAfterARestart(t *testing.T) {
 }
 
 func TestRoundTripDoesNotLimitTheBaseRateWithAnEmptyPool(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const rate, burstSize, duration, roundTrip = 300, 15, 4 * time.Second, 140 * time.Millisecond
 	runScenario(t, 1, func(w *world) {

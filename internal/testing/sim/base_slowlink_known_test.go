@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // checkBaseBurstOverSlowLinks sends a burst that the leader's limit admits, over links of 40 Mbit/s.
@@ -32,6 +33,7 @@ func (w *world) checkBaseBurstOverSlowLinks(losesPool bool) error {
 }
 
 func TestAdmittedBaseBurstIsSignedInTimeOverSlowLinks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	if isRaceBuild {
 		t.Skip("the burst takes minutes under the race detector")
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var baseSeedCount = flag.Uint64("base-seeds", 2, "number of seeds of TestRandomFaultsOnBase")
@@ -26,6 +27,7 @@ func runRandomFaultsOnBase(w *world) {
 
 // To reproduce a failure: go test ./internal/testing/sim -run TestRandomFaultsOnBase -first-seed N -base-seeds 1 -log
 func TestRandomFaultsOnBase(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	if isRaceBuild {
 		t.Skip("one seed takes over 100 s under the race detector")
 	}
@@ -71,6 +73,7 @@ func (w *world) signPayments(count int) {
 }
 
 func TestBaseSeedReproducesRun(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	scenario := func(w *world) {
 		w.startBaseCluster(api.ChainBase)
@@ -99,6 +102,7 @@ func TestSolanaPaymentsCauseNoECDSAMessages(t *testing.T) {
 
 // The signers get an early round, but at first no follower gets its log entry, so no replica can apply it.
 func TestEarlyBaseRoundSendsNothingBeforeTheReservation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, _ := w.startBaseCluster(api.ChainBase)
@@ -140,6 +144,7 @@ func TestEarlyBaseRoundSendsNothingBeforeTheReservation(t *testing.T) {
 
 // The correlation pool is empty and a new OT pool holds 16 correlations, so each burst exceeds what is precomputed.
 func TestBaseSignsWithTwoNodesDown(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, followers := w.startClusterWithPool(api.ChainBase, 0)
@@ -156,6 +161,7 @@ func TestBaseSignsWithTwoNodesDown(t *testing.T) {
 
 // All five nodes reach the leader, but only two followers reach each other.
 func TestBaseFindsSignersThatReachEachOther(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(2) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
@@ -172,6 +178,7 @@ func TestBaseFindsSignersThatReachEachOther(t *testing.T) {
 }
 
 func TestStuckBaseRoundsAreReplacedInTime(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, injectFault := range map[string]func(w *world, signer *node){
 		"power loss": func(_ *world, signer *node) { signer.cutPower() },
 		"wipe": func(_ *world, signer *node) {
@@ -233,6 +240,7 @@ func checkStuckRounds(t *testing.T, poolBytes int, allowsHedges bool, injectFaul
 }
 
 func TestFailedECDSACheckBansThePeerDurably(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Run("OT", func(t *testing.T) {
 		checkDurableBan(t, 0, func(message *peerproto.ECDSAMessage) {
 			if len(message.Data) > 500_000 { // a batch of VOLE messages

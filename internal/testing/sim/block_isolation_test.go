@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // dropSelectedMessages is dropMessages for the messages that isDropped selects.
@@ -72,6 +73,7 @@ func TestUnsignableMemberDelaysNoMemberWithOtherHolders(t *testing.T) {
 
 // After two failed rounds with the same signers, a Base round is a probe of one member.
 func TestUnsignableMemberDoesNotFailEveryProbe(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, followers := w.startBaseCluster(api.ChainBase)
@@ -87,6 +89,7 @@ func TestUnsignableMemberDoesNotFailEveryProbe(t *testing.T) {
 
 // Each round seals one member, so each would be followed by another at once.
 func TestSignerOfUnusableRepliesIsAvoided(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnBothChains(t, func(w *world, leader *node, followers []*node) {
 		const count = 16
 		w.network.impair(followers[2:], w.nodes, impairment{delay: 10 * time.Millisecond})
@@ -149,6 +152,7 @@ func TestSignerObjectsOnlyToTheForgedMembersOfABlock(t *testing.T) {
 
 // The other signers' sessions fail without proof, and their replies arrive first.
 func TestSignerThatFailsOtherSignersSessionsIsAvoided(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const commitSize, requestHashOffset, correlationIDOffset = 163, 35, 99
 	for _, offset := range []int{correlationIDOffset, requestHashOffset} {
@@ -172,6 +176,7 @@ func TestSignerThatFailsOtherSignersSessionsIsAvoided(t *testing.T) {
 
 // The leader's session then waits for the third signer.
 func TestSignerThatSendsSessionMessagesOnlyToTheLeaderIsAvoided(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, followers := w.startBaseCluster(api.ChainBase)

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func appendSeal(commands []byte, seal logformat.Seal) []byte {
@@ -86,6 +87,7 @@ func runOnBothChains(t *testing.T, script func(w *world, leader *node, followers
 
 // The leader's own share needs no message.
 func TestIdleLeaderRequestsOnlyTwoShares(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnBothChains(t, func(w *world, leader *node, _ []*node) {
 		w.runFor(time.Second)
 		requestCount := 0
@@ -98,6 +100,7 @@ func TestIdleLeaderRequestsOnlyTwoShares(t *testing.T) {
 }
 
 func TestEachStepOfABlockTakesOneMessage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnBothChains(t, func(w *world, leader *node, followers []*node) {
 		const count = peerproto.MaxBlockSize + 6
 		w.signBlock(leader, 3*count, func(int) history.Request { return history.Request{Payee: w.wallets[0].payees[0], Amount: 1} }) // This enlarges the intake's window.
@@ -143,6 +146,7 @@ func TestEachStepOfABlockTakesOneMessage(t *testing.T) {
 }
 
 func TestMembersDropOutOfABlockAlone(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnBothChains(t, func(w *world, leader *node, followers []*node) {
 		const refused, abstained, objected, unusable, count = 1, 2, 4, 5, 7
 		followers[2].kill()

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // With fixed timeouts, the gaps between these bursts end the leader's term.
 func TestLeaderStaysWhileBurstsAreUpToASecondLate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runSeeds(t, limitUnderRace(4), func(w *world) {
 		s := newScenario(w)

@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func setClockOffsets(nodes []*node, offset time.Duration) {
@@ -146,6 +147,7 @@ func TestCorrectionOfTwoOfThreeWrongClocksCausesNoPause(t *testing.T) {
 }
 
 func TestSmallStepOfThreeClocksMovesLogTimeOnlyIfItLasts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		const step = 4 * time.Minute
 		for _, offset := range []time.Duration{step, 0} {
@@ -227,6 +229,7 @@ func (s *scenario) advanceLogTime() {
 }
 
 func TestLogTimeThatIsAheadIsReported(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		s.advanceLogTime()
 		const expected = "ahead of the cluster's time"
@@ -247,6 +250,7 @@ func TestShardServesAfterAStartWithClocksAhead(t *testing.T) {
 }
 
 func TestClientEndsTheWaitForExpiriesAfterAStart(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, call := range map[string]func(*scenario, *payment){
 		"retry": func(s *scenario, p *payment) { s.submitTo(s.findLeader(0), s.signPayment(p)) },
 		"read":  func(s *scenario, p *payment) { _ = s.checkSignatureIsStored(p) },
@@ -269,6 +273,7 @@ func TestClientEndsTheWaitForExpiriesAfterAStart(t *testing.T) {
 }
 
 func TestShardServesAfterClocksThatStayedAhead(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		s.runWithClocksAhead(peers.ClockStepTimeout)
 		s.pay(s.newValidPayment(), api.StatusPendingApproval)
@@ -276,6 +281,7 @@ func TestShardServesAfterClocksThatStayedAhead(t *testing.T) {
 }
 
 func TestShardServesAfterALastingStepOfTheClocksAndARebuild(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		setClockOffsets(s.nodes, 48*time.Hour)
 		s.runFor(peers.ClockStepTimeout + time.Second)

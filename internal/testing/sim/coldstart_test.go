@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func (s *scenario) createKeyBatches(count int) {
@@ -32,6 +33,7 @@ func TestKeySharesLoadBeforeTheFirstElection(t *testing.T) {
 }
 
 func TestRestartedNodeIsReadyOnlyWithItsKeyShares(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		s.createKeyBatches(60)
 		restarted := s.nodes[4]

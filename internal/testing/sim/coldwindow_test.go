@@ -9,10 +9,12 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // One wallet gets a third of the intake's initial window, so the rest of its first burst waits for those payments.
 func TestFirstBurstOfAWalletFillsABlock(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnBothChains(t, func(w *world, leader *node, _ []*node) {
 		const count = peerproto.MaxBlockSize + 6
 		largestSize := 0

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/watchdog"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func ignoreAllRequests(*logformat.Request) bool { return true }
@@ -64,6 +65,7 @@ func TestLeaderThatReservesButDoesNotSignIsReplaced(t *testing.T) {
 }
 
 func TestDeposedLeaderGetsNoShardBack(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		s := newScenarioWithShards(w, 0, 10)
@@ -114,6 +116,7 @@ func TestUnopenableSealDeposesNoLeader(t *testing.T) {
 
 // With two dishonest followers, one honest accusation would suffice.
 func TestOverloadDeposesNoLeader(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		const signingTime = 10 * time.Millisecond
 		s.wallet = s.addWallet(1000 * paymentAmount)

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func (s *scenario) getUnconfirmedOperators() []int {
@@ -19,6 +20,7 @@ func (s *scenario) getUnconfirmedOperators() []int {
 }
 
 func TestHonestOperatorsSignWithoutTheDishonestDealers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, chain := range []api.Chain{api.ChainSolana, api.ChainBase} {
 		for _, dealers := range []cluster.OperatorSet{cluster.NewOperatorSet(2), cluster.NewOperatorSet(2, 3)} {

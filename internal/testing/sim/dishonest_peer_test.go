@@ -17,6 +17,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var mutationSeedCount = flag.Uint64("mutation-seeds", limitUnderRace(6), "number of seeds of TestMutatedMessagesStopNoNode")
@@ -150,6 +151,7 @@ func (w *world) mutatePacket(original *packet) *packet {
 // Mutated messages can fork the log and stop service, so this requires only that no honest node panics or
 // stops with an error, both of which end a run.
 func TestMutatedMessagesStopNoNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*mutationSeedCount; seed++ {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()

@@ -11,10 +11,12 @@ import (
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // Before it starts, the only survivor replaces the entry with the recovery's freeze.
 func TestSourceOfARecoveryCannotOmitTheFreeze(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, rewrite := range map[string]func(*scenario, logformat.FreezeAll, *logformat.Recovery) []byte{
 		"no command": func(*scenario, logformat.FreezeAll, *logformat.Recovery) []byte { return nil },
 		"no freeze": func(_ *scenario, _ logformat.FreezeAll, approved *logformat.Recovery) []byte {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestSilentLeaderDelaysNoPaymentBeyondTheLimitAtLongRoundTrips(t *testing.T) {
@@ -25,6 +26,7 @@ func TestSilentLeaderDelaysNoPaymentBeyondTheLimitAtLongRoundTrips(t *testing.T)
 
 // The leader fails just before it would propose the seal.
 func TestSilentLeaderDelaysNoBasePaymentBeyondTheLimitAtLongRoundTrips(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var delay error
 	for seed := uint64(1); seed <= 8 && delay == nil; seed++ { // The election's timeouts are random.

@@ -7,10 +7,12 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // At this round trip, a Base payment needs over 500 ms from its proposal to that of its seal.
 func TestFrequentEditsDoNotStarveABasePaymentAtLongRoundTrips(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		w.startBaseCluster(api.ChainBase)
@@ -26,6 +28,7 @@ func TestFrequentEditsDoNotStarveABasePaymentAtLongRoundTrips(t *testing.T) {
 
 // Above a round trip of 330 ms, a Base payment needs over 1 s from one seal to the next.
 func TestFrequentEditsDoNotStarveABasePaymentAtVeryLongRoundTrips(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{400 * time.Millisecond, 600 * time.Millisecond} {
 		runScenario(t, 1, func(w *world) {

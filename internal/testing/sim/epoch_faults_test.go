@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var epochSeedCount = flag.Uint64("epoch-seeds", limitUnderRace(16), "number of seeds of each run with faults across key epochs")
@@ -133,5 +134,6 @@ func (a *twins) startNewcomer(manifests *cluster.ManifestChain) {
 
 // To reproduce a failure: go test ./internal/testing/sim -run TestTwinNodesAcross -first-seed N -fork-seeds 1 -log
 func TestTwinNodesAcrossEpochs(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runForkSeeds(t, runTwinsAcrossEpochs, "a forked shard switched", "a newcomer ran beside its predecessor", "one side of a fork signed")
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // draftAbandoningProposal is draftProposal with AbandonsUnconfirmed.
@@ -46,6 +47,7 @@ func (n *node) deleteSegments(id cluster.Shard) {
 // Operators 1 and 2 cannot copy the segments of shard 0, so only two continuing operators have them. A node reports
 // IsMissingHistory for all its shards together.
 func TestLostSegmentOfAnotherShardSkipsNoCheckOfTheHistory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, isOtherShardLost := range []bool{false, true} {
 		runScenario(t, 1, func(w *world) {

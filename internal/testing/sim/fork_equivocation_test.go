@@ -18,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/scheme"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // paddingEntryCount is far more than the hashes that a replica has in memory.
@@ -218,6 +219,7 @@ func runEquivocation(s *forkScenario) {
 
 // To reproduce a failure: go test ./internal/testing/sim -run TestEquivocatingLeader -first-seed N -fork-seeds 1 -log
 func TestEquivocatingLeaderOpensOneLog(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runForkSeeds(t, runEquivocation, "one side opened with fast shares",
 		"a padded fork blocked a replica", "a fork on Base blocked a replica", "a second node followed another side")
 }

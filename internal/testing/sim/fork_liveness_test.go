@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/fork"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var historySeedCount = flag.Uint64("history-seeds", limitUnderRace(4), "number of seeds of TestRandomFaultsAfterUpgradeAndRecovery")
@@ -74,6 +75,7 @@ func (w *world) recoverShards() {
 
 // To reproduce a failure: go test ./internal/testing/sim -run TestRandomFaultsAfter -first-seed N -history-seeds 1 -log
 func TestRandomFaultsAfterUpgradeAndRecovery(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*historySeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

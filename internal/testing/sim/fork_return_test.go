@@ -13,10 +13,12 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // The second log's leader shows the returning replicas their rollback, so they take new IDs. The sides are down in turns, so both have signed.
 func TestForkingOperatorReturnsToItsFirstLogBesideTheSecondsLeader(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, hasEqualTerms := range map[string]bool{"equal terms": true, "a later term": false} {
 		t.Run(name, func(t *testing.T) {

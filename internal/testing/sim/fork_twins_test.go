@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // twins is an attack in which each dishonest operator runs one copy of its node for each side. The copies
@@ -141,6 +142,7 @@ func (a *twins) runAttack() {
 
 // To reproduce a failure: go test ./internal/testing/sim -run TestTwinNodes -first-seed N -fork-seeds 1 -log
 func TestTwinNodesKeepCapsSignaturesAndFreezes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runForkSeeds(t, runTwins, "two nodes led one term", "one side of a fork signed")
 }
 
@@ -187,6 +189,7 @@ func (s *forkScenario) swapSuffix(victims []*node, useFirstSide func(side []*nod
 }
 
 func TestSwappedSuffixOpensNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, useFirstSide := range map[string]func(s *forkScenario, side []*node){
 		"cap": func(s *forkScenario, side []*node) {

@@ -9,9 +9,11 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestPredecessorsKeyFileLetsThreeOperatorsReshare(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const honest cluster.OperatorSet = 0b11001
 	runScript(t, func(s *scenario) {
 		for _, n := range s.nodes[1:3] {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // The damaged replica has no archives, and its last head is in a segment that only its peers have.
@@ -65,6 +66,7 @@ func TestThreeDamagedStatesWithoutArchivesAreRepairedFromTheOthers(t *testing.T)
 
 // These seeds have exceeded their limits in a repair or in a copy of hundreds of segments.
 func TestSeedsWithSlowRepairsAndCopies(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed, run := range map[uint64]func(*world){
 		4000508: runFaultsWithScopedCaps, 4000525: runRandomDamage, 4001499: runRandomDamage,
 		4001930: func(w *world) { w.runFaultsAfterUpgrade(true) },

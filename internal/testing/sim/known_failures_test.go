@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestConcurrentDuplicatesGetOneSignature(t *testing.T) {
@@ -38,6 +39,7 @@ func TestConcurrentDuplicatesGetOneSignature(t *testing.T) {
 }
 
 func TestPaymentSurvivesLeaderCrashAtEveryMessage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for sentCount := range int(limitUnderRace(28)) {
 		t.Run(fmt.Sprint(sentCount), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // rebuildWithoutLog is rebuildNode for a node that then archives its whole log, as it may with a low disk.
@@ -21,6 +22,7 @@ func (s *scenario) rebuildWithoutLog(n *node) {
 
 // Operator 5 is down while operators 1 and 2 take checkpoints, and returns to only those two.
 func TestLaggingOperatorCatchesUpFromTwoRebuiltOnes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for variant := range 16 {
 		isArchived, isRestarted, isMoved, isWiped := variant&1 != 0, variant&2 != 0, variant&4 != 0, variant&8 != 0

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // limitBandwidth makes each of sender's connections take timePerByte for each byte.
@@ -82,6 +83,7 @@ func (s *scenario) submitToLeader(request *logformat.Request) (isAcknowledged *b
 }
 
 func TestPaymentsAndFreezesKeepTheirLatencyDuringTheLargestEdit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, test := range []struct {
 		nodeCount            int
@@ -141,6 +143,7 @@ func TestStagedChunksSurviveACheckpointAndALeaderChange(t *testing.T) {
 
 // The timeout of other calls is 15 s.
 func TestLargeEditKeepsItsCallerAndLetsASmallerOnePass(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		large, small := s.signPaddedEdit(6<<20), s.signPaddedEdit(64<<10)
 		for _, n := range s.nodes {
@@ -172,6 +175,7 @@ func TestRetryReplacesTheChunksOfADishonestLeader(t *testing.T) {
 }
 
 func TestLargeEditOnOneSlowUplinkDelaysNoPayment(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		for range 2 {
 			leader := s.findLeader(0)
@@ -189,6 +193,7 @@ func TestLargeEditOnOneSlowUplinkDelaysNoPayment(t *testing.T) {
 }
 
 func TestLargeEditCompletesIfAllLinksAreSlow(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, test := range []struct {
 		nodeCount                int
@@ -257,6 +262,7 @@ func TestLeaderWithStalledBulkConnectionsIsReplaced(t *testing.T) {
 
 // In about one seed of five, the first call that the followers track is a payment that is already reserved.
 func TestLeaderWithStalledBulkConnectionsDelaysNoPaymentBeyondTheLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := uint64(1); seed <= 60; seed++ {
 		runScenario(t, seed, func(w *world) { editBehindStalledBulkConnections(newScenario(w)) })
@@ -300,6 +306,7 @@ func TestLargeEditOnALossyUplinkKeepsItsLeader(t *testing.T) {
 
 // Each bulk connection starts with 10 segments in a round trip, and doubles that in each, as TCP does.
 func TestFirstLargeEditKeepsItsLeader(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		request, leader, sentSizes := s.signPaddedEdit(2<<20), s.nodes[0], map[*node]float64{}
 		s.wallet, s.latency = s.addWallet(1_000_000*api.Dollar), 100*time.Millisecond

@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/query"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/operator/recovery"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // droppedRequestID is that of the last dropped seal of newRunWithDroppedSeals.
@@ -75,6 +76,7 @@ func (r *repeatedRecoveryRun) requireStoppedReplica() {
 }
 
 func TestRecoveryWithSeveralEntriesStopsNoReplica(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		r := newRunWithDroppedSeals(s, t.TempDir(), 3)
 		plan, source := r.applyPlan()
@@ -88,6 +90,7 @@ func TestRecoveryWithSeveralEntriesStopsNoReplica(t *testing.T) {
 
 // The source is lost after the others have received only the first of its two entries.
 func TestRecoveryKeepsTheDroppedSealsOfAPartlyReplicatedOne(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		r := newRunWithDroppedSeals(s, t.TempDir(), 2)
 		plan, source := r.applyPlan()
@@ -112,6 +115,7 @@ func TestRecoveryKeepsTheDroppedSealsOfAPartlyReplicatedOne(t *testing.T) {
 
 // The recovery that the alarm asks for must restore the seals that the first source has omitted.
 func TestSourceOfARecoveryCannotOmitDroppedSeals(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for entryCount := 1; entryCount <= 2; entryCount++ {
 		t.Run(fmt.Sprint(entryCount), func(t *testing.T) {
 			runScript(t, func(s *scenario) {

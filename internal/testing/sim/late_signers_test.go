@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/shard"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // Operator 5 is down. Operator 4 has a connection at least every few seconds, but signs no checkpoint.
@@ -37,6 +38,7 @@ func TestDrainFinishesWhileTheThirdSignerIsFlapping(t *testing.T) {
 
 // Eight shards are downloading when the statuses become late, and the other eight wait for their turn.
 func TestQueuedShardsDoNotReplayWhileDownloadsDelayTheStatuses(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const shardCount = 16
 	runScenario(t, 1, func(w *world) {

@@ -6,9 +6,11 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/secrets"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestKeyFileThatArrivesJustAfterTheActivationSignsOnBase(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		w.startBaseCluster(api.ChainBase)

@@ -10,9 +10,11 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func TestLargestRequestFitsALogEntry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		policy, admin, target, timestamp := *s.wallet.policy, s.credentials.admin, s.wallet.getPath()+"/policy", s.getUnixMilli()
 		policy.Version++

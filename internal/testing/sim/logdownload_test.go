@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // rebuildThreeNodes leaves only operators 4 and 5 with the start of the log, in their archives.
@@ -66,6 +67,7 @@ func TestThreeRestartedNodesReplayTheArchivesOfAnHonestPeer(t *testing.T) {
 
 // The replicas have no signed head, as after an earlier release's archiving, and are damaged before their first start.
 func TestThreeDamagedStatesWithoutAHeadAfterTheirBaseAreRepaired(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		damaged, _ := s.rebuildThreeNodes()
 		for _, n := range damaged {

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // The follower hears the objection, and all nodes crash before a second disk has the abort.
 func TestObjectionOutlivesARestartOfAllNodes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, outage := range map[string]time.Duration{"short outage": 0, "signing timeout": time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			runWithDenyRule(t, func(s *objectionScenario) {

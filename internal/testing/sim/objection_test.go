@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // signAbort returns an abort that names objector and has the dishonest leader's own signature.
@@ -139,6 +140,7 @@ func (s *objectionScenario) replaceObjector() {
 }
 
 func TestObjectionAfterAnAbstentionRefusesPayment(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithDenyRule(t, func(s *objectionScenario) {
 		s.network.impair([]*node{s.objector}, s.nodes, impairment{delay: 40 * time.Millisecond})
 		s.leader.rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, request *peerproto.SignRequest) {
@@ -154,6 +156,7 @@ func TestObjectionAfterAnAbstentionRefusesPayment(t *testing.T) {
 
 // Only the leader hears the objection, and it crashes before another disk has the abort.
 func TestObjectionOutlivesItsLeaderAndItsObjector(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithDenyRule(t, func(s *objectionScenario) {
 		s.waitForObjection(func(sent *packet) bool {
 			s.leader.rewrite = dropMessages[*peerproto.ReplicaMessage]
@@ -166,6 +169,7 @@ func TestObjectionOutlivesItsLeaderAndItsObjector(t *testing.T) {
 }
 
 func TestLostObjectionIsRepeated(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithDenyRule(t, func(s *objectionScenario) {
 		s.waitForObjection(func(*packet) bool { return false })
 		s.leader.rewrite = dropMessages[*peerproto.SignRequest]

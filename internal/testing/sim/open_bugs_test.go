@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // checkPaymentIsSigned sends a valid payment, and returns an error unless it is signed within the time of P5.
@@ -42,6 +43,7 @@ func TestThreeOperatorsSignAfterAReboot(t *testing.T) {
 }
 
 func TestSignerOfBadECDSASharesIsBanned(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, followers := w.startBaseCluster(api.ChainBase)
@@ -56,6 +58,7 @@ func TestSignerOfBadECDSASharesIsBanned(t *testing.T) {
 }
 
 func TestSignerOfBadECDSASharesFailsOnlyOnePayment(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		_, followers := w.startBaseCluster(api.ChainBase)

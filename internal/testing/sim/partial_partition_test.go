@@ -5,10 +5,13 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // The leader loses its links to two operators, and the links of a third become slow. Three operators stay well connected.
 func TestPartialPartitionOfTheLeaderDelaysNoPaymentBeyondTheLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const seedCount = 60
 	var violation error

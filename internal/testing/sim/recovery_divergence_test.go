@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/operator/recovery"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // The isolated leader has appended two payments, of which the daily cap allows one. The others sign the second, and are then lost.
@@ -46,6 +47,7 @@ func TestUncommittedEntryRefusesNoSignedPayment(t *testing.T) {
 
 // Operator 5 returns with a certificate of the first recovery's log, which the second recovery knows nothing of.
 func TestReplicaOfALostRecoveryStopsNoPayment(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, usesOlderBackup := range []bool{false, true} {
 		for _, paymentCount := range []int{1, 20} {

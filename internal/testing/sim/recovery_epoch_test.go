@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/secrets"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func (s *scenario) backUpSecondNode() diskImage {
@@ -104,6 +105,7 @@ func TestRecoveryLearnsTheEpochFromTheLog(t *testing.T) {
 }
 
 func TestRecoveryFromABackupAtEachStepOfAnEpoch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for entryCount := range uint64(26) {
 		t.Run(fmt.Sprint(entryCount), func(t *testing.T) {
 			runScript(t, func(s *scenario) {

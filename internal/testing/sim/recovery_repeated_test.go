@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/query"
 	"github.com/cuvane/cuvane/internal/operator/recovery"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // readList runs list as the admin of the first business.
@@ -274,6 +275,7 @@ func (r *repeatedRecoveryRun) run() {
 
 // To reproduce a failure: go test ./internal/testing/sim -run TestRandomRepeatedRecoveries -first-seed N -recovery-seeds 1 -log
 func TestRandomRepeatedRecoveries(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*recoverySeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -512,6 +514,7 @@ func (r *repeatedRecoveryRun) recoverLongFork() (early, last *payment) {
 }
 
 func TestLongForkRecoveryKeepsTheLastCommonRefusal(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		r := newRepeatedRecoveryRun(s, t.TempDir())
 		early, last := r.recoverLongFork()

@@ -8,10 +8,12 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // Operator 5 takes part in the recoveries with a new node. Its first machine then returns, with or without a payment that they lost.
 func TestReplicaFromBeforeARecoveryIsNotRetired(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, test := range []struct {
 		recoveryCount  int

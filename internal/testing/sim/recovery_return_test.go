@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/operator/recovery"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // recoverWithoutSigners lets operators 3 to 5 sign a payment and refuse refusalCount more, and recovers the
@@ -226,6 +227,7 @@ func TestMachinesFromBeforeARecoverySignWithinTheirCap(t *testing.T) {
 
 // Operators 4 and 5 are down, so the target of the move never gets the reports of three other operators.
 func TestMoveAfterARecoverySurvivesARestartOfItsTarget(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for delay := time.Duration(0); delay <= 200*time.Millisecond; delay += 10 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // submitAndWait returns at the first answer, so before the log has recorded a signature.
@@ -50,6 +51,7 @@ func (r *repeatedRecoveryRun) requireSignedTotal(expected api.Amount) {
 }
 
 func TestForkRecoveryKeepsAnUnrecordedSignature(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, chain := range []api.Chain{api.ChainSolana, api.ChainBase} {
 		for _, listed := range []string{"not held", "nothing", "its signature", "another transaction"} {

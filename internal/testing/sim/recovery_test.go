@@ -20,6 +20,7 @@ import (
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/operator/recovery"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var recoverySeedCount = flag.Uint64("recovery-seeds", limitUnderRace(40), "number of seeds of TestRandomRecoveries")
@@ -356,9 +357,15 @@ func (r *recoveryRun) run() {
 }
 
 // To reproduce a failure: go test ./internal/testing/sim -run TestRandomRecoveries -first-seed N -recovery-seeds 1 -log
-func TestRandomRecoveries(t *testing.T) { runRandomRecoveries(t, false) }
+func TestRandomRecoveries(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runRandomRecoveries(t, false)
+}
 
-func TestStoredApprovalsBlockNoRandomRecovery(t *testing.T) { runRandomRecoveries(t, true) }
+func TestStoredApprovalsBlockNoRandomRecovery(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runRandomRecoveries(t, true)
+}
 
 func runRandomRecoveries(t *testing.T, hasStoredApprovals bool) {
 	for seed := *firstSeed; seed < *firstSeed+*recoverySeedCount; seed++ {

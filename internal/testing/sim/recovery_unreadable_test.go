@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/operator/recovery"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // evictOldRecords leaves the last signed payment and the first hashes only in segments, and stops all nodes.
@@ -23,6 +24,7 @@ func (s *scenario) evictOldRecords() {
 }
 
 func TestInspectionNeedsNoSegment(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		s.evictOldRecords()
 		complete := s.inspectNodes(nil)[4].Logs[0]

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func (w *world) findNode(operator cluster.Operator) *node {
@@ -43,6 +44,7 @@ func (s *scenario) requireSignature(p *payment, expected []byte) {
 
 // Operator 4 never returns. Each of the other first operators is killed with an unrecorded signature, and is then replaced.
 func TestReturnedSignaturesSurviveReplacementsWithAnOperatorDown(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, chain := range []api.Chain{api.ChainBase, api.ChainSolana} {
 		t.Run(chain.String(), func(t *testing.T) {
 			runSeeds(t, min(*epochSeedCount, 2), func(w *world) {
@@ -143,6 +145,7 @@ func TestEpochWaitsForThreeContinuingVotersOfEveryShard(t *testing.T) {
 }
 
 func TestNodeWithOnlyItsNewestKeyFileSigns(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, chain := range []api.Chain{api.ChainBase, api.ChainSolana} {
 		t.Run(chain.String(), func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // schedulePayments sends a payment every 4 ms for 400 ms, so that some are at each step when a switch is applied.
@@ -34,6 +35,7 @@ func (w *world) requireStatuses(payments []*payment, expected ...api.Status) {
 }
 
 func TestPaymentsAreSignedThroughoutARefresh(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, id := range []api.Chain{api.ChainSolana, api.ChainBase} {
 		t.Run(id.String(), func(t *testing.T) {
@@ -52,6 +54,7 @@ func TestPaymentsAreSignedThroughoutARefresh(t *testing.T) {
 }
 
 func TestObjectionOutlivesASwitch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Run("lost", func(t *testing.T) {
 		runWithDenyRule(t, func(s *objectionScenario) {
 			s.waitForObjection(func(*packet) bool { return false })
@@ -74,6 +77,7 @@ func TestObjectionOutlivesASwitch(t *testing.T) {
 
 // Only some delays of the switch leave a payment with signed shares of the previous epoch.
 func TestFailureOutlivesASwitch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for delay := time.Duration(0); delay <= 300*time.Millisecond; delay += 50 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
@@ -127,6 +131,7 @@ func TestSealOfARetiredEpochOpensOrFails(t *testing.T) {
 
 // Without contributions, any correlation pool that remains is from before the epoch.
 func TestCorrelationPoolEndsWithItsKeyEpoch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, _ := w.startClusterWithPool(api.ChainBase, 64*supply.BatchBytes)
@@ -145,6 +150,7 @@ func TestCorrelationPoolEndsWithItsKeyEpoch(t *testing.T) {
 }
 
 func TestCorrelationPoolServesUntilTheNewcomerStarts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, _ := w.startClusterWithPool(api.ChainBase, 64*supply.BatchBytes)

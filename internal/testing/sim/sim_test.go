@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var (
@@ -41,8 +43,11 @@ func runScenario(t *testing.T, seed uint64, scenario func(*world)) *world {
 // To reproduce a failure: go test ./internal/testing/sim -run TestRandomFaults -first-seed N -seeds 1 -log
 func TestRandomFaults(t *testing.T) { runSeeds(t, *seedCount, runRandomFaults) }
 
-// runSeeds runs scenario with count seeds, and logs the sum of their coverage.
+// runSeeds runs scenario with count seeds, or one with -short, and logs the sum of their coverage.
 func runSeeds(t *testing.T, count uint64, scenario func(*world)) {
+	if testing.Short() {
+		count = 1
+	}
 	var mutex sync.Mutex
 	coverage := map[string]int{}
 	t.Cleanup(func() {
@@ -64,6 +69,7 @@ func runSeeds(t *testing.T, count uint64, scenario func(*world)) {
 }
 
 func TestSeedReproducesRun(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var previous uint64
 	for seed := range limitUnderRace(3) {

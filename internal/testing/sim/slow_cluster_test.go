@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // slowDown sets all round trips, and makes each write take from one to two times syncDuration, as it does
@@ -41,6 +42,7 @@ func (s *scenario) requireSigning(duration, limit time.Duration) (termCount uint
 }
 
 func TestSlowClusterKeepsItsLeaderAndSigns(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, test := range []struct{ roundTrip, syncDuration, maxWait time.Duration }{
 		{300 * time.Millisecond, time.Millisecond, 2 * time.Second},
@@ -71,6 +73,7 @@ func TestSlowClusterKeepsItsLeaderAndSigns(t *testing.T) {
 
 // No call can finish within the time of P5 here, so the whole run counts as an outage.
 func TestRandomFaultsInSlowClusters(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+(*seedCount+3)/4; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -100,6 +103,7 @@ func TestRandomFaultsInSlowClusters(t *testing.T) {
 
 // Without enough CPU, the goroutines that read from peers wait long for their turn, while the ticks go on.
 func TestLeaderStaysWhileAllMessagesArriveInBursts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		s.wallet = s.addWallet(1000 * paymentAmount)
 		var termCount uint64
@@ -113,6 +117,7 @@ func TestLeaderStaysWhileAllMessagesArriveInBursts(t *testing.T) {
 
 // Every 10 s, TCP BBR sends nothing until the data in flight is acknowledged, and then four packets in a round trip.
 func TestLeaderStaysWhileLinksStallForTwoRoundTrips(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, 900 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
@@ -153,6 +158,7 @@ func TestThreeVotersElectALeaderWhileRoundTripsVary(t *testing.T) {
 }
 
 func TestElectionWhileRoundTripsExceedASecond(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		s.wallet = s.addWallet(1000 * paymentAmount)
 		s.setLatency(750 * time.Millisecond)

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // measureLongestWait sends 20 payments a second for duration, and returns the longest time to an answer.
@@ -64,6 +65,7 @@ func TestPausedSignerIsHedgedAndThenSkipped(t *testing.T) {
 }
 
 func TestDegradedOperatorsNeitherLeadNorSign(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const healthyWait = 70 * time.Millisecond
 	for name, test := range map[string]struct {

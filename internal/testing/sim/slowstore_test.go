@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // Each duplicate is an entry that reads another old payment, and every quorum needs the follower with the slow store.
 func TestDuplicatesOfOldPaymentsDelayNoOtherPaymentBesideASlowStore(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		s.wallet = s.addWallet(1000 * dailyCap)
 		oldPayments := make([]*payment, 100)

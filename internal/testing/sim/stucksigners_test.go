@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // dropMessagesToPair returns a rewrite that applies drop only to the packets for first and second.
@@ -36,6 +37,7 @@ func (w *world) signBesideTwoStuckSigners(delay time.Duration, drop func(*packet
 }
 
 func TestBaseRoundsAvoidTwoSilentSigners(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, delay := range []time.Duration{0, 70 * time.Millisecond} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			runSeeds(t, limitUnderRace(4), func(w *world) { w.signBesideTwoStuckSigners(delay, dropMessages[*peerproto.SignRequest]) })
@@ -44,12 +46,14 @@ func TestBaseRoundsAvoidTwoSilentSigners(t *testing.T) {
 }
 
 func TestBaseRoundsAvoidTwoDistantSignersWhoseLogIsStuck(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, limitUnderRace(6), func(w *world) {
 		w.signBesideTwoStuckSigners(70*time.Millisecond, dropMessages[*peerproto.ReplicaMessage])
 	})
 }
 
 func TestECDSASuspectsReplaceTwoDistantSilentSignersInTime(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, preferred := w.startClusterWithSuspects()

@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // failPaymentWithBadShare makes followers[0] send wrong shares, and delays followers[2:] so that the leader chooses it.
@@ -39,6 +40,7 @@ func (w *world) startClusterWithSuspects() (leader *node, preferred []*node) {
 }
 
 func TestECDSASuspectsSignOnSolanaWhenAnotherSignerSuppliesNoNonces(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		_, preferred := w.startClusterWithSuspects()
@@ -52,6 +54,7 @@ func TestECDSASuspectsSignOnSolanaWhenAnotherSignerSuppliesNoNonces(t *testing.T
 }
 
 func TestECDSASuspectsReplaceStuckSignersInTheSecondRound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for stuckCount := 1; stuckCount <= 2; stuckCount++ {
 		t.Run(fmt.Sprint(stuckCount, " stuck"), func(t *testing.T) {
@@ -76,6 +79,7 @@ func TestECDSASuspectsReplaceStuckSignersInTheSecondRound(t *testing.T) {
 }
 
 func TestECDSASuspectsSignOnlyIfTheOthersLackCorrelations(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, preferred := w.startClusterWithSuspects()
@@ -106,6 +110,7 @@ func TestECDSASuspectsSignOnlyIfTheOthersLackCorrelations(t *testing.T) {
 
 // The round timeout has adapted to the suspects' links, so the distant signers' first rounds are hedged.
 func TestECDSASuspectsDoNotReplaceDistantSigners(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, limitUnderRace(3), func(w *world) {
 		_, followers := w.startBaseCluster(api.ChainBase)
 		w.failPaymentWithBadShare(followers, 40*time.Millisecond)
@@ -140,6 +145,7 @@ func (w *world) countFailuresBesideSlowSigners(link impairment) (failureCount in
 }
 
 func TestECDSASuspectsDoNotReplaceSignersThatSlowDown(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		if count := w.countFailuresBesideSlowSigners(impairment{delay: 100 * time.Millisecond}); count > 0 {
@@ -150,6 +156,7 @@ func TestECDSASuspectsDoNotReplaceSignersThatSlowDown(t *testing.T) {
 
 // The leader cannot tell which suspect is faulty, so it asks them when the other signers are overdue.
 func TestECDSASuspectFailsPaymentsOnlyWhileOtherSignersHaveJitter(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		w.countFailuresBesideSlowSigners(impairment{orderedJitter: 200 * time.Millisecond})
@@ -169,6 +176,7 @@ func TestECDSASuspectFailsPaymentsOnlyWhileOtherSignersHaveJitter(t *testing.T) 
 }
 
 func TestECDSASuspectSignsIfOnlyThreeSignersWork(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, preferred := w.startClusterWithSuspects()

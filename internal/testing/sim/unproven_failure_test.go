@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // checkBadSignerIsAvoided stops one operator. Another sends wrong signature shares, and editShare keeps its mask
@@ -61,6 +62,7 @@ func TestPaymentWithAWrongMaskShareEndsOnceTheFifthOperatorReturns(t *testing.T)
 }
 
 func TestSignerThatStallsOpeningsIsAvoidedAmongFour(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, test := range []struct {
 		chain           api.Chain
 		dropsMaskShares bool

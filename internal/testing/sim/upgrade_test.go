@@ -8,11 +8,13 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // Nodes of different peer protocols do not connect, so a partition stands for them. The third operator's
 // upgrade leaves a quorum of which two must first copy all that they have missed.
 func TestUpgradeOfThePeerProtocolDelaysNoPaymentBeyondTheLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		s.wallet = s.addWallet(10_000 * paymentAmount)
 		s.setLatency(35 * time.Millisecond)
@@ -31,6 +33,7 @@ func TestUpgradeOfThePeerProtocolDelaysNoPaymentBeyondTheLimit(t *testing.T) {
 // Operators 2 and 3 move their replicas after operator 1 has upgraded, and then upgrade too. Their checkpoints include
 // the entries that operator 1 lacks only up to 1 MiB, which four of these edits exceed.
 func TestThreeUpgradedOperatorsSignAfterMovesDuringTheUpgrade(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, editCount := range []int{1, 4} {
 		t.Run(fmt.Sprint(editCount, " edits"), func(t *testing.T) {

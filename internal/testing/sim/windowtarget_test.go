@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // requireSigningAtPeakInputDelay sends rate payments a second for 5 s. The shards of nodes get the input delay of peak load, which
@@ -23,6 +25,7 @@ func (s *scenario) requireSigningAtPeakInputDelay(nodes []*node, rate int) {
 }
 
 func TestSlowDisksDoNotShrinkTheWindow(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, test := range map[string]struct{ runningCount, fastCount int }{"all five": {5, 0}, "one of three": {3, 2}} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *scenario) {
@@ -42,6 +45,7 @@ func TestSlowDisksDoNotShrinkTheWindow(t *testing.T) {
 
 // The fourth operator is as slow as one that replays the log, and each fork check waits for its answer.
 func TestSlowFourthOperatorDoesNotShrinkTheWindow(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScript(t, func(s *scenario) {
 		s.wallet = s.addWallet(10_000 * paymentAmount)
 		s.nodes[4].kill()

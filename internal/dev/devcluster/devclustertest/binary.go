@@ -11,12 +11,15 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // BuildBinary returns the path of a cuvane executable built from the current source. It builds once
-// for each test process into bin/test, where the go command finds it up to date for the next one.
+// for each test process into bin/test, where the go command finds it up to date for the next one. With -short, it skips the test.
 func BuildBinary(tb testing.TB) string {
 	tb.Helper()
+	slowtest.SkipIfShort(tb)
 	path, err := buildOnce()
 	if err != nil {
 		tb.Fatalf("build cuvane: %v", err)

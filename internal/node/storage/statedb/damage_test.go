@@ -12,6 +12,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/disktest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // createFiles returns a closed state with files of every kind, and its content.
@@ -45,6 +46,7 @@ func drawDamage(random *rand.Rand) func([]byte) []byte {
 
 // A read returns the stored value or disk.ErrCorrupt, and Verify finds all damage that a read can meet.
 func TestRandomDamageChangesNoResult(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	original, expected := createFiles(t)
 	foundCount := 0
 	for seed := range uint64(400) {
@@ -86,6 +88,7 @@ func TestRandomDamageChangesNoResult(t *testing.T) {
 
 // The cache holds every block, so no read meets the damage.
 func TestVerifyFindsDamageOfAnOpenStateAndARestartRemembersIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, kind := range []string{tableSuffix, blobSuffix, runSuffix, "/MANIFEST"} {
 		fileSystem, _ := createFiles(t)
 		state := mustOpen(t, fileSystem)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/testing/bench/subprocess"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 func requireSuccess(t *testing.T, err error) {
@@ -68,9 +69,7 @@ func TestPartitionsCutOnlyTheirRoutes(t *testing.T) {
 }
 
 func TestScheduleRunsOnALocalCluster(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test builds and starts a cluster")
-	}
+	slowtest.SkipIfShort(t)
 	o := options{
 		binaryDirectory: t.TempDir(), outputDirectory: filepath.Join(t.TempDir(), "output"), seed: 1, shardCount: 2,
 		setupTime: 3 * time.Second, logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
