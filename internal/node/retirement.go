@@ -80,12 +80,8 @@ func (r *retirements) retireShard(shard cluster.Shard) error {
 		}
 		return size, err
 	}
-	archiveLog := func(directory string) error {
-		_, err := r.store.ArchiveLog(log, math.MaxUint64, directory, inspect.ReadAppliedIndex)
-		return err
-	}
 	for ; ; time.Sleep(retirementRetryInterval) {
-		removeShard, err := r.store.DeleteShard, r.writeToAnyDirectory(shard, archiveLog, measureArchive)
+		removeShard, err := r.store.DeleteShard, r.archiveWholeLog(shard, log, measureArchive)
 		if errors.Is(err, disk.ErrCorrupt) {
 			removeShard, err = r.store.QuarantineShard, r.archiveRanges(shard, r.store.ListCommittedRanges)
 		}
@@ -98,6 +94,14 @@ func (r *retirements) retireShard(shard cluster.Shard) error {
 			r.failures.Store(shard, fmt.Errorf("archive the log of shard %d, which has left this node: %w", shard, err))
 		}
 	}
+}
+
+// archiveWholeLog makes one attempt to archive the applied entries of a stopped replica.
+func (r *retirements) archiveWholeLog(shard cluster.Shard, log disk.Log, measureArchive func() (uint64, error)) error {
+	return r.writeToAnyDirectory(shard, func(directory string) error {
+		_, err := r.store.ArchiveLog(log, math.MaxUint64, directory, inspect.ReadAppliedIndex)
+		return err
+	}, measureArchive)
 }
 
 // archiveRanges archives the entries that listRanges selects from a damaged replica's log.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"iter"
+	"math"
 	"path/filepath"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -28,6 +29,17 @@ func (s coreStorage) QuarantineShard(shard cluster.Shard) error {
 // RetireShard has a goroutine of its own, because archive_dir may be slow or hang.
 func (s coreStorage) RetireShard(shard cluster.Shard, done func(error)) {
 	go func() { done(s.retirements.retireShard(shard)) }()
+}
+
+// ArchiveShard has a goroutine of its own for the same reason.
+func (s coreStorage) ArchiveShard(shard cluster.Shard, done func(error)) {
+	go func() {
+		log, err := s.GetLog(shard)
+		if err == nil {
+			err = s.retirements.archiveWholeLog(shard, log, func() (uint64, error) { return s.MeasureArchive(log, math.MaxUint64) })
+		}
+		done(err)
+	}()
 }
 
 // RepairShard has a goroutine of its own for the same reason. The replica's vote matters more than its archive,

@@ -83,6 +83,10 @@ func (r *Replica) advance() (more bool) {
 		r.updateCaughtUp()
 		r.pollPeers()
 	}
+	if r.isNewCopy && r.hasCaughtUp && r.membership.hasVoter(r.id) {
+		r.isNewCopy, r.isMetadataDirty = false, true
+	}
+	r.advanceArchiveDownload()
 	more = more || r.node.HasReady()
 	if r.needsNewID && !more && len(r.writes) == 0 && r.stagedChange == nil && len(r.applyQueue) == 0 && r.failure == nil {
 		r.id, r.isReplaced = 0, false

@@ -123,7 +123,7 @@ func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) bool {
 }
 
 func (r *Replica) stageChange(entry *raftpb.Entry, next membership) {
-	result := metadata{id: r.id, isReplaced: r.isReplaced, membership: next, hostState: r.hostState, incarnations: r.incarnations}
+	result := metadata{id: r.id, isReplaced: r.isReplaced, isNewCopy: r.isNewCopy, membership: next, hostState: r.hostState, incarnations: r.incarnations}
 	if r.membership.hasVoter(r.id) && !next.hasVoter(r.id) {
 		if result.isReplaced = r.isRemoved || r.isOnOtherNode(next.voters[r.id.getSlot()]); !result.isReplaced {
 			result.id = 0

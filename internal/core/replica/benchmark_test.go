@@ -41,12 +41,13 @@ func (h *benchmarkHost) Send(to cluster.NodeID, data []byte, _ bool) {
 func (h *benchmarkHost) Persist(disk.LogWrite)              { h.writeCount++ }
 func (h *benchmarkHost) ListReplicaNodes() []cluster.NodeID { return nil }
 
-func (h *benchmarkHost) StartRead(_, _ func())                     {}
-func (h *benchmarkHost) GetRoundTrip(cluster.NodeID) time.Duration { return 0 }
-func (h *benchmarkHost) CheckEntry([]byte) bool                    { return true }
-func (h *benchmarkHost) Prepare(uint64, []byte) bool               { return true }
-func (h *benchmarkHost) Apply(uint64, []byte) error                { return nil }
-func (h *benchmarkHost) HandleReadIndex(_, _ uint64)               {}
+func (h *benchmarkHost) ReadAppliedEntries(cluster.NodeID, uint64, uint64, int, func([]disk.Entry)) {}
+func (h *benchmarkHost) StartRead(_, _ func())                                                      {}
+func (h *benchmarkHost) GetRoundTrip(cluster.NodeID) time.Duration                                  { return 0 }
+func (h *benchmarkHost) CheckEntry([]byte) bool                                                     { return true }
+func (h *benchmarkHost) Prepare(uint64, []byte) bool                                                { return true }
+func (h *benchmarkHost) Apply(uint64, []byte) error                                                 { return nil }
+func (h *benchmarkHost) HandleReadIndex(_, _ uint64)                                                {}
 
 // advance completes each write at once, which is the worst case for batching.
 func (h *benchmarkHost) advance() {

@@ -45,7 +45,7 @@ func BuildCheckpointWrite(encoded []byte, index, term uint64, predecessor Predec
 	if at := decoded.changedAt; decoded.voters.count() == 0 || at.index > index || at.term > term {
 		return disk.LogWrite{}, fmt.Errorf("membership of index %d and term %d does not fit a checkpoint of index %d and term %d", at.index, at.term, index, term)
 	}
-	stored := metadata{membership: decoded, hostState: predecessor.hostState, incarnations: predecessor.incarnations}
+	stored := metadata{membership: decoded, hostState: predecessor.hostState, incarnations: predecessor.incarnations, isNewCopy: true}
 	hardState := disk.HardState{Term: term, Commit: index}
 	if predecessor.id != 0 && decoded.hasMember(predecessor.id) {
 		if stored.id = predecessor.id; predecessor.term >= term {

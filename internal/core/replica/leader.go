@@ -52,6 +52,9 @@ type follower struct {
 	isAwaitingRead bool
 	// isBehindBase says that the follower's log ends before the leader's begins.
 	isBehindBase bool
+	// downloadDeadlineTick is the tick until which such a follower counts as downloading the leader's archives.
+	downloadDeadlineTick uint64
+	hasRequestedArchives bool
 	// needsAck is set if the next append must be acknowledged even if it is empty: it then probes
 	// the log, or recovers from a lost acknowledgement.
 	needsAck bool
@@ -227,6 +230,9 @@ func (r *Replica) sendHeartbeat(source *raftpb.Message) {
 				m.hint = r.log.baseIndex
 			}
 		})
+	}
+	if !f.isBehindBase {
+		f.downloadDeadlineTick, f.hasRequestedArchives = r.tickCount+firstRequestTicks, false
 	}
 	f.isBehindBase = m.hint != 0
 	r.readPosition = max(r.readPosition, m.token)

@@ -40,7 +40,7 @@ func openLog(log disk.Log) (*logStore, metadata, error) {
 	if err != nil {
 		return nil, metadata{}, err
 	}
-	var stored metadata
+	stored := metadata{isNewCopy: true}
 	if len(state.Metadata) != 0 || state.LastIndex != 0 {
 		if stored, err = decodeMetadata(state.Metadata); err != nil {
 			return nil, metadata{}, err

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	// formatVersionWithHash and a recoveryHash that is not zero precede a membership of another version.
 	formatVersionWithHash = 5
 	hashPrefixSize        = 1 + len(api.Hash{})
+	// formatPrefixOfNewCopy precedes metadata that has isNewCopy.
+	formatPrefixOfNewCopy = 6
 )
 
 // voterSet has one slot for each operator, so no operator can hold two votes. A slot is empty only
@@ -185,6 +188,8 @@ type metadata struct {
 	id ID
 	// isReplaced means that the replica has applied its replacement by one on another node.
 	isReplaced bool
+	// isNewCopy means that the log began empty or as a checkpoint, and that the replica has not been a caught-up voter since.
+	isNewCopy  bool
 	membership membership
 	// hostState is the argument of SaveHostState. It follows the other fields, and may be empty.
 	hostState    string
@@ -196,10 +201,15 @@ func (m metadata) encodeMetadata() []byte {
 	if m.isReplaced {
 		isReplaced = 1
 	}
-	return append(appendWords(append(m.incarnations.encode(), m.membership.encode()...), uint64(m.id), isReplaced), m.hostState...)
+	var prefix []byte
+	if m.isNewCopy {
+		prefix = []byte{formatPrefixOfNewCopy}
+	}
+	return append(appendWords(slices.Concat(prefix, m.incarnations.encode(), m.membership.encode()), uint64(m.id), isReplaced), m.hostState...)
 }
 
 func decodeMetadata(data []byte) (metadata, error) {
+	data, isNewCopy := bytes.CutPrefix(data, []byte{formatPrefixOfNewCopy})
 	stored, data, err := cutIncarnations(data)
 	if err != nil {
 		return metadata{}, err
@@ -211,7 +221,9 @@ func decodeMetadata(data []byte) (metadata, error) {
 	}
 	decoded, err := decodeMembership(data[:membershipSize])
 	words := data[membershipSize:]
-	return metadata{id: ID(getWord(words, 0)), isReplaced: getWord(words, 1) != 0, membership: decoded, hostState: string(data[size:]), incarnations: stored}, err
+	return metadata{
+		id: ID(getWord(words, 0)), isReplaced: getWord(words, 1) != 0, isNewCopy: isNewCopy, membership: decoded, hostState: string(data[size:]), incarnations: stored,
+	}, err
 }
 
 // DecodeMembershipIndex returns the index of the last membership change that a log's metadata includes, or zero if it is invalid.

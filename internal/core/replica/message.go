@@ -55,6 +55,10 @@ const (
 	kindVotePending
 	// kindBackfill asks a voter for the entries after commit. The answer is a kindAppend with flagBackfill.
 	kindBackfill
+	// kindArchiveRequest asks whichever replica is on the node for its applied entries in (commit, index], of about hint bytes.
+	kindArchiveRequest
+	// kindArchiveResponse: entries follow index.
+	kindArchiveResponse
 	kindCount
 )
 
@@ -135,7 +139,7 @@ func (m *message) encode(buffer []byte) []byte {
 	for _, value := range [...]uint64{m.term, m.index, m.logTerm, m.commit, m.hint, m.token, m.minIncarnationNumber} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
-	if m.kind != kindAppend {
+	if m.kind != kindAppend && m.kind != kindArchiveResponse {
 		return append(buffer, m.payload...)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(m.entries)))
@@ -183,7 +187,7 @@ func (m *message) decode(data []byte, from, to cluster.NodeID) error {
 		return fmt.Errorf("message has term %d, log term %d, index %d or commit index %d out of range", m.term, m.logTerm, m.index, m.commit)
 	}
 	switch m.kind {
-	case kindAppend:
+	case kindAppend, kindArchiveResponse:
 		return m.decodeEntries(fields)
 	case kindReport, kindPromote, kindPreVoteResponse, kindVoteResponse:
 		m.payload = fields.data

@@ -214,6 +214,11 @@ func (n *testNode) StartRead(read, finish func()) {
 	})
 }
 
+func (n *testNode) ReadAppliedEntries(_ cluster.NodeID, firstIndex, lastIndex uint64, maxBytes int, finish func([]disk.Entry)) {
+	var entries []disk.Entry
+	n.StartRead(func() { entries, _ = n.disk.Log().TryEntries(firstIndex, lastIndex+1, maxBytes) }, func() { finish(entries) })
+}
+
 func (n *testNode) ListReplicaNodes() []cluster.NodeID {
 	var nodes []cluster.NodeID
 	for _, peer := range n.cluster.nodes {

@@ -34,6 +34,9 @@ type Host interface {
 	Persist(write disk.LogWrite)
 	// StartRead calls read from any goroutine, where it may wait for the disk, and later finish as an input of the Replica.
 	StartRead(read, finish func())
+	// ReadAppliedEntries reads consecutive entries from firstIndex, archived or not, up to lastIndex or about maxBytes. It later calls finish
+	// as an input of the Replica, with none if it cannot read the first. It may drop the call while another for requester's operator is running.
+	ReadAppliedEntries(requester cluster.NodeID, firstIndex, lastIndex uint64, maxBytes int, finish func([]disk.Entry))
 	// ListReplicaNodes returns the nodes that say they hold this shard. It is only a hint.
 	ListReplicaNodes() []cluster.NodeID
 	// GetRoundTrip returns the round trip to node without queueing, or zero if it is unknown.
@@ -111,7 +114,9 @@ type Status struct {
 	// IsRemoved means that another node of this operator has taken over, that three operators have recorded it, and
 	// that the replica has applied the entries up to then or cannot obtain them. The host may then delete the data.
 	IsRemoved bool
-	// NeedsRebuild means that the leader's log starts after this replica's log ends, or cannot be matched with it.
+	// IsNewCopy means that all entries and state have come from peers, and that the replica has not been a caught-up voter since.
+	IsNewCopy bool
+	// NeedsRebuild means that the leader's log starts after this replica's log ends and no archiveDownload can close the gap, or that the logs cannot be matched.
 	// The host obtains a checkpoint, quarantines the data and calls New again. The flag is one peer's word,
 	// so the host keeps the data until it has verified the checkpoint.
 	NeedsRebuild               bool
@@ -168,6 +173,8 @@ type Replica struct {
 	tickCount       uint64
 
 	removedVoters [cluster.OperatorCount]removedVoter
+	// lacksSigners is the argument of SetLacksSigners.
+	lacksSigners bool
 
 	writeQueue
 	followerState
@@ -352,7 +359,8 @@ func (r *Replica) GetStatus() Status {
 		RecoveryIndex: r.membership.recoveryIndex,
 		RecoveryTime:  r.membership.recoveryTime,
 		IsRemoved:     r.isRemoved && !r.isBackfilling(),
-		NeedsRebuild:  r.leaderBaseIndex > r.log.hardState.Commit || r.mismatchedCommit != 0 && r.mismatchedCommit == r.log.hardState.Commit,
+		NeedsRebuild:  r.needsCheckpoint(),
+		IsNewCopy:     r.isNewCopy,
 		Commit:        r.log.hardState.Commit,
 		Applied:       r.applied,
 		LastIndex:     r.log.lastIndex,

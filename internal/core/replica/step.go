@@ -25,9 +25,10 @@ type followerState struct {
 	mismatchedCommit uint64
 	// peerAcks holds the latest acknowledgement of each operator's voter, and highestPeerAck is an
 	// upper bound of their indexes.
-	peerAcks       [cluster.OperatorCount]peerAck
-	highestPeerAck uint64
-	refusedAppend  refusedAppend
+	peerAcks        [cluster.OperatorCount]peerAck
+	highestPeerAck  uint64
+	refusedAppend   refusedAppend
+	archiveDownload archiveDownload
 }
 
 // refusedAppend is the latest append with an entry for which Host.CheckEntry returned false.
@@ -63,7 +64,11 @@ func (r *Replica) Step(now time.Duration, from cluster.NodeID, encoded []byte) e
 		r.handlePoll(&m)
 	case m.kind == kindBackfill:
 		r.handleBackfillRequest(&m)
+	case m.kind == kindArchiveRequest:
+		r.handleArchiveRequest(&m)
 	case m.to != r.id: // Addressed to an earlier replica on this node.
+	case m.kind == kindArchiveResponse:
+		r.handleArchiveResponse(&m)
 	case m.kind == kindReport:
 		return r.handleReport(&m)
 	case !r.hasAdoptedTerm || r.isDeposedClaim(&m):
@@ -187,8 +192,8 @@ func (r *Replica) handleAppend(m *message) error {
 	} else if len(m.entries) == 0 && m.term == r.term && m.from == r.leader && r.log.contains(last) {
 		return nil
 	}
-	// The library must know that one membership change is committed before it holds the next.
-	if !hasChange {
+	// The library must know that one membership change is committed before it holds the next. No heartbeat tells it of archived entries.
+	if !hasChange && m.index >= r.leaderBaseIndex {
 		m.commit = 0
 	}
 	r.stepLeaderMessage(m)

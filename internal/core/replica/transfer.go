@@ -85,11 +85,11 @@ func (r *Replica) resignOnDiskStall() {
 }
 
 // resignOnShortLog gives up leadership if every quorum needs a voter whose log ends before this one
-// begins. That voter waits for a checkpoint, which cannot be committed without it.
+// begins, and that does not download the archives. That voter waits for a checkpoint, which cannot be committed without it.
 func (r *Replica) resignOnShortLog() {
 	var reachableCount, behindCount int
 	for i := range r.followers {
-		if f := &r.followers[i]; r.canSucceed(f) && f.isBehindBase {
+		if f := &r.followers[i]; r.canSucceed(f) && f.isBehindBase && r.tickCount >= f.downloadDeadlineTick {
 			behindCount++
 		} else if r.canSucceed(f) {
 			reachableCount++

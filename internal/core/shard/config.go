@@ -41,6 +41,8 @@ type Storage interface {
 	StageState(cluster.Shard) (disk.StagedState, error)
 	// ReadArchives passes the shard's archived entries from firstIndex to use. It returns at once, and calls use from any goroutine.
 	ReadArchives(shard cluster.Shard, firstIndex uint64, use func(iter.Seq2[disk.Entry, error]))
+	// ArchiveShard makes one attempt to archive all applied entries of a stopped replica. It returns at once, and calls done from any goroutine.
+	ArchiveShard(shard cluster.Shard, done func(error))
 	// RetireShard removes the disk of a replica that another node has replaced. It returns at once, and
 	// calls done from any goroutine.
 	RetireShard(shard cluster.Shard, done func(error))

@@ -16,7 +16,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/replica"
 )
 
 const (
@@ -345,41 +344,7 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 			fetcher.GetIndex(), s.extensionIndex))
 		return nil
 	}
-	var predecessor replica.Predecessor
-	if m != nil {
-		m.releaser.SaveCertificate()
-		predecessor, s.hasCaughtUp = m.replica.ExportPredecessor(), s.hasCaughtUp || m.status.IsCaughtUp
-	}
-	// A new replica that tried to replay an archived log has nothing to keep or to report.
-	hasEntries := m != nil && m.status.LastIndex > 0
-	if hasEntries {
-		s.set.Alarms.Raise(alarm.ReplicaRebuilt, s.id, fmt.Sprintf(
-			"the log ends at index %d, before the leader's begins; replaced by the checkpoint at index %d", m.status.LastIndex, fetcher.GetIndex()))
-	}
-	isRetained := s.findLaggingIndex() < fetcher.GetBaseIndex()
-	var install func(done func(error))
-	install = func(done func(error)) {
-		hasMore, err := fetcher.PrepareLog()
-		if err == nil && hasMore {
-			s.set.throttle.addTask(func() { install(done) })
-			return
-		}
-		if err == nil && hasEntries {
-			err = s.set.config.Storage.QuarantineShard(s.id)
-		}
-		if err == nil && isRetained {
-			fetcher.RetainSpool()
-		}
-		if err == nil {
-			err = fetcher.Install(predecessor)
-		}
-		done(err)
-	}
-	s.replaceDisk(install, func() {
-		s.isStored = true
-		s.set.config.Logger.Info("installed a checkpoint", "shard", s.id, "index", fetcher.GetIndex())
-	})
-	return nil
+	return s.installCheckpoint(fetcher)
 }
 
 func (s *Shard) stopMember() {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"bytes"
+	"errors"
 	"iter"
 	"time"
 
@@ -13,7 +15,7 @@ import (
 // logUploadLifetime is how long an archive stays open after a request.
 const logUploadLifetime = time.Minute
 
-// A logUpload serves the log and the archives to one operator's logDownload. A background task owns it while isReading is set.
+// A logUpload serves the log and the archives to one operator, which repairs a state or follows a checkpoint. A background task owns it while isReading is set.
 type logUpload struct {
 	isReading bool
 	expiresAt time.Duration
@@ -30,55 +32,72 @@ func (u *logUpload) closeArchives() {
 	}
 }
 
-// addPayloads stops at a gap, an error or the size of a batch.
-func addPayloads(reply *peerproto.LogReply, next func() (disk.Entry, error, bool)) (isFull bool) {
-	for size := 0; size < rebuildBatchSize && len(reply.Payloads) < peerproto.MaxLogReplyCount; {
-		entry, err, exists := next()
-		if !exists || err != nil || entry.Index != reply.Index+uint64(len(reply.Payloads)) {
-			return false
+// continueArchives reads from the open archives, and closes them at a gap, an error or their end.
+func (u *logUpload) continueArchives(lastIndex uint64, maxBytes int) (entries []disk.Entry) {
+	for size := 0; u.stop != nil && u.nextIndex <= lastIndex && (size < maxBytes || entries == nil); u.nextIndex++ {
+		entry, err, exists := u.nextArchived()
+		if !exists || err != nil || entry.Index != u.nextIndex {
+			u.closeArchives()
+			break
 		}
-		reply.Payloads, size = append(reply.Payloads, append([]byte(nil), replica.GetPayload(entry)...)), size+len(entry.Data)
+		entry.Data = bytes.Clone(entry.Data)
+		entries, size = append(entries, entry), size+len(entry.Data)
 	}
-	return true
+	return entries
 }
 
-func (m *member) handleLogRequest(from cluster.NodeID, request *peerproto.LogRequest) {
-	s, log, appliedIndex := m.shard, m.log, m.status.Applied
-	u, reply := &s.logUploads[from.Operator()-1], &peerproto.LogReply{Index: request.Index}
+// readArchives opens archived unless the open archives have the entry at firstIndex next. They lack what was archived after their opening.
+func (u *logUpload) readArchives(archived iter.Seq2[disk.Entry, error], firstIndex, lastIndex uint64, maxBytes int) []disk.Entry {
+	if u.nextIndex == firstIndex {
+		if entries := u.continueArchives(lastIndex, maxBytes); entries != nil {
+			return entries
+		}
+	}
+	u.closeArchives()
+	u.nextArchived, u.stop = iter.Pull2(archived)
+	u.nextIndex = firstIndex
+	return u.continueArchives(lastIndex, maxBytes)
+}
+
+// ReadAppliedEntries implements replica.Host. It tries the log first, which keeps released entries until their archive is written.
+func (h replicaNetwork) ReadAppliedEntries(requester cluster.NodeID, firstIndex, lastIndex uint64, maxBytes int, finish func([]disk.Entry)) {
+	s, config := h.set.shards[h.id], &h.set.config
+	u := &s.logUploads[requester.Operator()-1]
 	if u.isReading {
 		return
 	}
-	u.isReading, u.expiresAt = true, m.now+logUploadLifetime
-	sendReply := func() {
+	u.isReading, u.expiresAt = true, config.Clock.GetMonotonicTime()+logUploadLifetime
+	postEntries := func(entries []disk.Entry) {
 		s.post(func() {
 			u.isReading = false
-			s.set.network.Send(from, s.id, reply)
+			finish(entries)
 		})
 	}
-	switch {
-	case request.Index == 0 || request.Index > appliedIndex:
-		sendReply()
-	case request.Index > m.status.BaseIndex:
-		s.set.config.SegmentRunner.StartTask(func() {
-			entries, _ := log.TryEntries(request.Index, min(appliedIndex+1, request.Index+peerproto.MaxLogReplyCount), rebuildBatchSize) // Another peer may have them.
-			for _, entry := range entries {
-				reply.Payloads = append(reply.Payloads, replica.GetPayload(entry))
-			}
-			sendReply()
-		})
-	default:
-		s.set.config.Storage.ReadArchives(s.id, request.Index, func(entries iter.Seq2[disk.Entry, error]) {
-			if u.stop == nil || u.nextIndex != request.Index {
-				u.closeArchives()
-				u.nextArchived, u.stop = iter.Pull2(entries)
-			}
-			if !addPayloads(reply, u.nextArchived) {
-				u.closeArchives()
-			}
-			u.nextIndex = reply.Index + uint64(len(reply.Payloads))
-			sendReply()
-		})
+	if firstIndex == 0 || firstIndex > lastIndex {
+		postEntries(nil)
+		return
 	}
+	_, log := s.getReplica()
+	lastIndex = min(lastIndex, firstIndex+peerproto.MaxLogReplyCount-1)
+	config.SegmentRunner.StartTask(func() {
+		if entries, err := log.TryEntries(firstIndex, lastIndex+1, maxBytes); !errors.Is(err, disk.ErrOutOfRange) {
+			postEntries(entries) // After an error, another peer may have them.
+			return
+		}
+		config.Storage.ReadArchives(s.id, firstIndex, func(archived iter.Seq2[disk.Entry, error]) {
+			postEntries(u.readArchives(archived, firstIndex, lastIndex, maxBytes))
+		})
+	})
+}
+
+func (m *member) handleLogRequest(from cluster.NodeID, request *peerproto.LogRequest) {
+	m.ReadAppliedEntries(from, request.Index, m.status.Applied, rebuildBatchSize, func(entries []disk.Entry) {
+		reply := &peerproto.LogReply{Index: request.Index}
+		for _, entry := range entries {
+			reply.Payloads = append(reply.Payloads, replica.GetPayload(entry))
+		}
+		m.set.network.Send(from, m.shard.id, reply)
+	})
 }
 
 // expireLogUploads closes archives in the background, because their directory may hang.

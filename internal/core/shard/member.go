@@ -254,6 +254,7 @@ func (h replicaNetwork) tickReplica(ticked *replica.Replica, now time.Duration) 
 	ticked.SetExpectedSilence(view.ExpectedSilence)
 	ticked.SetExpectedStall(view.ExpectedStall)
 	ticked.SetPeakRoundTrip(view.PeakRoundTrip)
+	ticked.SetLacksSigners(view.GetShard(h.id).CaughtUp.Without(h.set.config.Self.Operator()).Len() < cluster.Threshold)
 	ticked.Tick(now)
 }
 

@@ -31,15 +31,18 @@ func (n *node) archiveLog(id cluster.Shard, index uint64) {
 }
 
 // archiveContinuously lets all nodes archive with a log_retention of zero, at random intervals up to maxInterval.
-func (w *world) archiveContinuously(maxInterval time.Duration) {
+func (w *world) archiveContinuously(maxInterval time.Duration) { w.archiveOnDisks(maxInterval, false) }
+
+// archiveOnDisks is archiveContinuously with the argument of shard.Set.GetArchivableIndex.
+func (w *world) archiveOnDisks(maxInterval time.Duration, isDiskLow bool) {
 	for _, n := range w.nodes {
 		for id := range cluster.Shard(w.shardCount) {
 			if status := n.getStatus(id); status.IsTrusted() && n.isResponsive() {
-				n.archiveLog(id, min(status.Applied, n.process.set.GetArchivableIndex(id, false)))
+				n.archiveLog(id, min(status.Applied, n.process.set.GetArchivableIndex(id, isDiskLow)))
 			}
 		}
 	}
-	w.schedule(w.drawDuration(maxInterval), func() { w.archiveContinuously(maxInterval) })
+	w.schedule(w.drawDuration(maxInterval), func() { w.archiveOnDisks(maxInterval, isDiskLow) })
 }
 
 func TestRandomFaultsWithArchiving(t *testing.T) {
@@ -47,6 +50,14 @@ func TestRandomFaultsWithArchiving(t *testing.T) {
 	runSeeds(t, *archiveSeedCount, func(w *world) {
 		w.createCluster(w.drawSettings())
 		w.archiveContinuously(drawItem(w, 20*time.Millisecond, 500*time.Millisecond))
+		w.runFaultsToCompletion(w.startWorkload())
+	})
+}
+
+func TestRandomFaultsWithArchivingOnLowDisks(t *testing.T) {
+	runSeeds(t, *archiveSeedCount, func(w *world) {
+		w.createCluster(w.drawSettings())
+		w.archiveOnDisks(drawItem(w, 20*time.Millisecond, 500*time.Millisecond), true)
 		w.runFaultsToCompletion(w.startWorkload())
 	})
 }

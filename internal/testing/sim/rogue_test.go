@@ -69,6 +69,8 @@ func (r *rogue) Prepare(uint64, []byte) bool               { return true }
 func (r *rogue) Apply(uint64, []byte) error                { return nil }
 func (r *rogue) HandleReadIndex(_, _ uint64)               {}
 
+func (r *rogue) ReadAppliedEntries(cluster.NodeID, uint64, uint64, int, func([]disk.Entry)) {}
+
 func (r *rogue) StartRead(read, finish func()) {
 	r.process.schedule(0, func() {
 		read()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -32,6 +33,8 @@ func (image diskImage) clone() diskImage {
 type storage struct {
 	// tryEntriesErr, if set, is the result of each Log.TryEntries.
 	tryEntriesErr error
+	// archiveErr, if set, is the result of each ArchiveShard and ReadArchives.
+	archiveErr error
 	// lacksSpaceForCopies makes new installations return disk.ErrNoSpace.
 	lacksSpaceForCopies bool
 
@@ -170,6 +173,14 @@ func (s *storage) QuarantineShard(id cluster.Shard) error {
 	return nil
 }
 
+func (s *storage) ArchiveShard(id cluster.Shard, done func(error)) {
+	if s.archiveErr == nil {
+		appliedIndex, _ := inspect.ReadAppliedIndex(s.disks[id].State()) // zero if it is damaged
+		s.disks[id].ArchiveLog(appliedIndex)
+	}
+	done(s.archiveErr)
+}
+
 func (s *storage) RetireShard(id cluster.Shard, done func(error)) {
 	s.node.world.coverage["replica moved"]++
 	s.disks[id] = nil
@@ -197,6 +208,10 @@ func (s *storage) StageState(id cluster.Shard) (disk.StagedState, error) {
 
 func (s *storage) ReadArchives(id cluster.Shard, firstIndex uint64, use func(iter.Seq2[disk.Entry, error])) {
 	use(func(yield func(disk.Entry, error) bool) {
+		if s.archiveErr != nil || s.disks[id] == nil {
+			yield(disk.Entry{}, cmp.Or(s.archiveErr, disk.ErrClosed))
+			return
+		}
 		slices.Values(s.disks[id].ListArchivedEntries())(func(entry disk.Entry) bool { return entry.Index < firstIndex || yield(entry, nil) })
 	})
 }
