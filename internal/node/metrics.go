@@ -149,6 +149,8 @@ func (c collector) collectRequests(s sink, status *api.NodeStatus) {
 	s.addCounter("cuvane_signatures_total", "Signatures that the node coordinated.", status.Signatures)
 	s.addCounter("cuvane_rounds_total", "Signing rounds that the node started, once for each payment in them.", status.Rounds)
 	s.addCounter("cuvane_hedged_rounds_total", "Rounds started because another was slow, once for each payment in them.", status.HedgedRounds)
+	s.addCounter("cuvane_shares_total", "Signature shares that the node sent.", status.Shares)
+	s.addCounter("cuvane_early_shares_total", "Signature shares that the node computed before it applied their requests.", c.set.CountEarlyShares())
 	s.addCounter("cuvane_abstentions_total", "Payments from which a signer abstained in a round.", status.Abstentions)
 	if pool := status.BaseStock; pool != nil {
 		s.addGauge("cuvane_base_stock_bytes", "Memory of the stock for Base payments.", float64(pool.Bytes))

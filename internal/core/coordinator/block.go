@@ -33,6 +33,8 @@ type block struct {
 	// abandonedSigners are those of the latest round if that was abandoned, at abandonedAt.
 	abandonedSigners cluster.OperatorSet
 	abandonedAt      time.Duration
+	// repeatedSigners, unless it is empty, are the first choice for the next round. One of them has predicted another digest.
+	repeatedSigners cluster.OperatorSet
 	// lacksHolders says that, at the latest attempt, no three available operators had the keys.
 	lacksHolders bool
 	// failureCounts holds, up to maxFailureCount, the rounds in which each operator withheld a share.
@@ -61,7 +63,7 @@ func (b *block) removeMember(p *payment) {
 // splitBlock moves members of b to a new block, so that they do not wait for the rounds of the others.
 func (c *Coordinator) splitBlock(b *block, members []*payment) {
 	split := c.newBlock(b.scheme, b.index)
-	split.createdAt, split.failureCounts = b.createdAt, b.failureCounts
+	split.createdAt, split.failureCounts, split.repeatedSigners = b.createdAt, b.failureCounts, b.repeatedSigners
 	for _, p := range members {
 		b.removeMember(p)
 		split.addMember(p)

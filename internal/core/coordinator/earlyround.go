@@ -3,6 +3,8 @@ package coordinator
 import (
 	"slices"
 
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/scheme"
@@ -12,15 +14,14 @@ import (
 // maxEarlyRounds bounds the rounds whose entries are not applied yet.
 const maxEarlyRounds = 1 << 12
 
-// earlyRounds holds the rounds that were requested together with their payments' log entry. The signers
-// learn of the entry's commit when the leader does, so they can then sign without waiting half a
-// round trip for a request. As in any round, each signs only reservations that its own replica has
-// applied (I1). A member for which the entry makes none costs only its nonces.
+// earlyRounds holds the rounds that were requested together with their payments' log entry. A signer
+// answers such a round when it appends the entry, or else when it applies it (package signer has the rules). A member
+// for which the entry makes no reservation costs only its nonces.
 type earlyRounds struct {
 	// pending holds the rounds that have no block yet, in the order of their entries.
 	pending []*round
 	// reserved holds the payments that were reserved since the last Process.
-	reserved signer.Reservations
+	reserved signer.Reservations[ledger.Payment]
 }
 
 // startEarlyRounds starts the rounds for requests, which the entry at index holds in that order. It overwrites requests.
@@ -35,7 +36,7 @@ func (c *Coordinator) startEarlyRounds(index uint64, requests []*logformat.Reque
 			return draft.tryAddMember(peerproto.RoundMember{Tag: peerproto.GetRequestTag(request)}, request, keys, holders)
 		})
 		early := &round{members: make([]*payment, len(draft.request.Members))}
-		if signers, isReady := c.prepareRound(&signerCriteria{scheme: scheme.GetByChain(chain), confirmed: draft.holders}, early); isReady {
+		if signers, isReady := c.prepareRound(&signerCriteria{scheme: scheme.GetByChain(chain), confirmed: draft.holders}, cluster.AllOperators, early); isReady {
 			c.sendRound(early, signers, draft.request)
 			c.early.pending = append(c.early.pending, early)
 		}
@@ -66,10 +67,14 @@ func (c *Coordinator) adoptEarlyRound(early *round) {
 	}
 	c.addRound(b, early)
 	buffered := early.replies
+	if slices.ContainsFunc(buffered[:], func(reply *peerproto.SignReply) bool { return reply != nil && reply.IsEarly }) {
+		// The requests have arrived. The timeout still allows for a signer that waits for the apply, as an objector does.
+		b.roundTimer.start(c.now, c.computeRoundTimeout(b)-c.getQuorumRoundTrip()/2)
+	}
 	clear(early.replies[:])
 	for rank, reply := range buffered {
-		if reply != nil {
-			c.HandleSignReply(early.signers[rank], reply)
+		if reply != nil && c.rounds[request.Round] != nil {
+			c.takeReply(early, rank, reply)
 		}
 	}
 }

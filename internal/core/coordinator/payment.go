@@ -136,7 +136,7 @@ func (c *Coordinator) HandlePayment(open *ledger.Payment) {
 	case record.PhaseSigning:
 		p := c.track(open)
 		p.evaluation = open.Evaluation
-		c.early.reserved.Add(open)
+		c.early.reserved.Add(open.Evaluation, open)
 		c.unassign(p)
 		c.setPhase(p, phaseSigning)
 	case record.PhaseSealed:

@@ -26,8 +26,9 @@ const (
 // pendingEntry is the content of an entry that has not been proposed.
 type pendingEntry struct {
 	commands []byte
-	// payments holds the payment requests among commands, in order.
-	payments []*logformat.Request
+	// payments holds the payment requests among commands, in order. Those for approved payments are in resumedPayments instead,
+	// and get rounds of their own, because their signers wait for the apply.
+	payments, resumedPayments []*logformat.Request
 	// upload is the one that the first command executes, or nil.
 	upload *upload
 }
@@ -106,8 +107,11 @@ func (c *Coordinator) proposeEntry(timestamp int64, entry *pendingEntry) bool {
 	if c.status.LastIndex++; entry.upload != nil {
 		entry.upload.lastIndex, entry.upload.hasProposedHash, entry.upload = c.status.LastIndex, true, nil
 	}
-	c.startEarlyRounds(c.status.LastIndex, entry.payments)
-	entry.commands, entry.payments = entry.commands[:0], slices.Delete(entry.payments, 0, len(entry.payments))
+	for _, requests := range [...]*[]*logformat.Request{&entry.payments, &entry.resumedPayments} {
+		c.startEarlyRounds(c.status.LastIndex, *requests)
+		*requests = slices.Delete(*requests, 0, len(*requests))
+	}
+	entry.commands = entry.commands[:0]
 	return true
 }
 

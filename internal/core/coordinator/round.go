@@ -24,8 +24,9 @@ type round struct {
 	// block is nil in an early round whose entry is not applied yet.
 	block *block
 	// members is parallel to the requests' Members. It has nil for one that was not reserved, or has dropped out.
-	members   []*payment
-	startedAt time.Duration
+	members []*payment
+	// startedAt is when the round got its block, and repliedAt when its latest reply arrived.
+	sentAt, startedAt, repliedAt time.Duration
 	// failed holds the signers that are counted in the block's failureCounts for this round.
 	failed cluster.OperatorSet
 	// hasSlowSigner says that a signer was chosen although it was slow, for lack of a better one.
@@ -45,6 +46,13 @@ func (r *round) listLiveMembers() iter.Seq2[int, *payment] {
 			}
 		}
 	}
+}
+
+// isEarlyReply reports whether reply may be a prediction. No round that names payments by their IDs has one.
+func (r *round) isEarlyReply(reply *peerproto.SignReply) bool {
+	//guard:require I1 sim.TestSignerThatDiffersEarlyAndAfterTheApplyAbortsThePayment only=Payment
+	//guard:require I1 sim.TestOtherDigestAfterTheApplyAbortsAnEarlyRound only=IsEarly
+	return reply.IsEarly && r.requests[0].Members[0].Payment == 0
 }
 
 // startRound starts a block's first round, or hedges its latest one.
@@ -86,7 +94,10 @@ func (c *Coordinator) startRound(b *block) {
 	criteria := signerCriteria{
 		scheme: b.scheme, confirmed: draft.holders, failureCounts: b.failureCounts, evaluationAge: c.now - b.createdAt, evaluationIndex: b.index,
 	}
-	signers, isReady := c.prepareRound(&criteria, next)
+	signers, isReady := c.prepareRound(&criteria, b.repeatedSigners, next)
+	if b.repeatedSigners = 0; !isReady {
+		signers, isReady = c.prepareRound(&criteria, cluster.AllOperators, next)
+	}
 	// The first retry is not limited, because an early round often fails only for being early.
 	isRepeated := b.scheme.UsesCorrelationPool() && signers == b.abandonedSigners && b.roundTimer.attemptCount > 1
 	if !isReady || isRepeated && !budget.allowRetry(signers, b.abandonedAt, c.now) {
@@ -123,7 +134,7 @@ func (c *Coordinator) addRound(b *block, next *round) {
 func (c *Coordinator) sendRound(next *round, signers cluster.OperatorSet, common peerproto.SignRequest) {
 	c.service.Counters.Rounds.Add(uint64(len(next.members)))
 	c.lastID++
-	c.rounds[c.lastID], common.Signers = next, signers
+	c.rounds[c.lastID], common.Signers, next.sentAt = next, signers, c.now
 	for i, node := range next.signers {
 		request := &next.requests[i]
 		common.Round, common.NonceIDs, common.Parameters = c.lastID, request.NonceIDs, request.Parameters

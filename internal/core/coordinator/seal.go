@@ -37,13 +37,20 @@ func (c *Coordinator) HandleSignReply(from cluster.NodeID, reply *peerproto.Sign
 	if rank < 0 || r.replies[rank] != nil || len(reply.Members) != len(r.members) {
 		return
 	}
-	if r.replies[rank] = reply; r.block == nil {
-		return // adoptEarlyRound takes the reply.
+	if r.repliedAt = c.now; r.block == nil {
+		r.replies[rank] = reply // adoptEarlyRound takes it.
+	} else {
+		c.takeReply(r, rank, reply)
 	}
+}
+
+// takeReply requires a round with a block.
+func (c *Coordinator) takeReply(r *round, rank int, reply *peerproto.SignReply) {
+	r.replies[rank] = reply
 	prefetchPayments(r.members)
-	hasMember := false
+	from, hasMember := r.signers[rank].Operator(), false
 	for position, p := range r.listLiveMembers() {
-		if c.acceptMemberReply(r, p, from.Operator(), &reply.Members[position]) {
+		if c.acceptMemberReply(r, p, from, &reply.Members[position], r.isEarlyReply(reply)) {
 			hasMember = true
 		} else {
 			r.members[position] = nil
@@ -59,11 +66,16 @@ func (c *Coordinator) HandleSignReply(from cluster.NodeID, reply *peerproto.Sign
 
 // acceptMemberReply reports whether from has approved p. A disagreement aborts the payment: no other signers are
 // asked. An abstention only leaves it to the block's next round.
-func (c *Coordinator) acceptMemberReply(r *round, p *payment, from cluster.Operator, reply *peerproto.MemberReply) bool {
+func (c *Coordinator) acceptMemberReply(r *round, p *payment, from cluster.Operator, reply *peerproto.MemberReply, isEarly bool) bool {
 	switch {
 	//guard:reject I7 sim.TestUnusableReplyIsNotSealed
 	case reply.Verdict == peerproto.VerdictAbstain:
 		c.recordAbstention(r, from)
+	//guard:reject I7 sim.TestOtherEarlyDigestIsAskedAgain only=isEarly
+	case isEarly && reply.Digest != p.evaluation.Digest:
+		c.recordAbstention(r, from)
+		//guard:effect I1 sim.TestSignerThatDiffersEarlyAndAfterTheApplyAbortsThePayment
+		r.block.repeatedSigners = r.requests[0].Signers
 	//guard:reject I1 sim.TestOtherDigestIsTheCoordinatorsOwnObjection
 	case reply.Digest != p.evaluation.Digest:
 		c.proposeOwnAbort(p, fmt.Sprintf("the approval digest of operator %d is %x, not %x", from, reply.Digest, p.evaluation.Digest))
@@ -122,7 +134,7 @@ func (c *Coordinator) proposeSeals(r *round) bool {
 // finishRound ends a round that has sealed members. The others get a new round at once, unless a later one is running.
 func (c *Coordinator) finishRound(r *round) {
 	b := r.block
-	c.roundTimes[b.scheme].addSample(c.now, c.now-r.startedAt)
+	c.roundTimes[b.scheme].addSample(c.now, c.measureRound(r))
 	c.service.hedgeBudgets[b.scheme].recordFinishedRound(r, c.now)
 	if r == b.rounds[len(b.rounds)-1] {
 		b.roundTimer.deadline = c.now

@@ -38,10 +38,10 @@ type signerCriteria struct {
 	evaluationIndex uint64
 }
 
-// prepareRound picks the best three signers that have precomputed material. It prefers to wait for that
+// prepareRound picks the best three of candidates that have precomputed material. It prefers to wait for that
 // material over turning to signers with a higher penalty, which may well be down.
-func (c *Coordinator) prepareRound(criteria *signerCriteria, next *round) (_ cluster.OperatorSet, isReady bool) {
-	eligible, maxPenalty := cluster.AllOperators&^c.service.config.Bans.Get(), uint32(math.MaxUint32)
+func (c *Coordinator) prepareRound(criteria *signerCriteria, candidates cluster.OperatorSet, next *round) (_ cluster.OperatorSet, isReady bool) {
+	eligible, maxPenalty := candidates&^c.service.config.Bans.Get(), uint32(math.MaxUint32)
 	for {
 		signers, penalty := c.chooseSigners(criteria, eligible)
 		if !signers.IsQuorum() || penalty > maxPenalty {

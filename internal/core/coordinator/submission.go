@@ -223,7 +223,12 @@ func (c *Coordinator) proposeRequest(submission *SubmittedRequest) {
 	}
 	if request.Kind == logformat.PutPayment {
 		c.gates.countUnsealed(request, 1)
-		c.proposer.payments = append(c.proposer.payments, request)
+		requests := &c.proposer.payments
+		if submission.prepared.ResumesPayment {
+			//guard:effect I7 sim.TestApprovedPaymentDelaysNoOtherPaymentOfItsEntry
+			requests = &c.proposer.resumedPayments
+		}
+		*requests = append(*requests, request)
 	}
 	c.proposer.add(c.config.Ledger.AppendPrepared(c.proposer.commands, submission.GetPrepared()))
 }

@@ -2,9 +2,11 @@ package coordinator
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/fork"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 const (
@@ -41,13 +43,25 @@ func (t *roundTimeEstimator) getUpperBound() time.Duration {
 	return t.mean + 4*t.deviation
 }
 
+// measureRound returns the sample of a finished round. If all its replies are early, that is the time that they would have
+// taken after the apply, without the request's way to the signers. So the timeout also fits a round whose signers wait for the apply.
+func (c *Coordinator) measureRound(r *round) time.Duration {
+	if slices.ContainsFunc(r.replies[:], func(reply *peerproto.SignReply) bool { return !r.isEarlyReply(reply) }) {
+		return c.now - r.startedAt
+	}
+	return max(0, r.repliedAt-r.sentAt-c.getQuorumRoundTrip()/2)
+}
+
+func (c *Coordinator) getQuorumRoundTrip() time.Duration {
+	if own := c.service.config.Peers.GetView().GetPeer(c.service.config.Self); own != nil {
+		return own.Status.QuorumRoundTrip
+	}
+	return 0
+}
+
 // computeRoundTimeout returns how long to wait for a block's first round.
 func (c *Coordinator) computeRoundTimeout(b *block) time.Duration {
-	timeout := minTimeout + c.roundTimes[b.scheme].getUpperBound()
-	if own := c.service.config.Peers.GetView().GetPeer(c.service.config.Self); own != nil {
-		timeout += own.Status.QuorumRoundTrip
-	}
-	return timeout
+	return minTimeout + c.roundTimes[b.scheme].getUpperBound() + c.getQuorumRoundTrip()
 }
 
 // retryTimer is the deadline of one of a block's steps.

@@ -251,10 +251,10 @@ func (l *Ledger) applyVerdict(p *Payment, request *logformat.Request, v *verdict
 	}
 	//guard:effect I3 TestBytesAreNotSealedFromValidUntil
 	p.ValidUntil = selectEarlier(p.ValidUntil, l.getValidUntil(request))
-	if l.prepared.hasDigest(p, request) {
-		p.SetEvaluation(request, v.payload, l.prepared.check.digest)
+	if l.prepared.hasDigests(p, request, l.meta.Version) {
+		p.SetEvaluation(request, v.payload, l.prepared.check.digests)
 	} else {
-		l.store.SetEvaluation(p, request, v.payload)
+		l.store.SetEvaluation(p, request, v.payload, l.hasRule(rule.RequestDigests))
 	}
 	if p.RecountApprovals(v.approvalsRequired) {
 		r.Status, r.ExpiresAt = api.StatusSigning, now+SigningTimeout

@@ -66,7 +66,7 @@ func TestFailureNeedsFourSignedMaskSharesThatAgree(t *testing.T) {
 
 // The fixture's signatures are all invalid for a Lister, so the filter returns exactly those that it verifies.
 func TestFailedFilterVerifiesOnlyRecordsFromBeforeEntryVersion3(t *testing.T) {
-	recording, f := newFixture(t), newEmptyFixture(t, 1)
+	recording, f := newFixtureOfVersion(t, logformat.EntryVersion5), newEmptyFixture(t, 1)
 	for _, id := range []string{"old1", "old2", "old3"} {
 		recording.finish(recording.reserve(id, 1))
 		recording.reserve(id+"-refused", 501)
@@ -98,7 +98,7 @@ func TestFailedFilterVerifiesOnlyRecordsFromBeforeEntryVersion3(t *testing.T) {
 
 func TestFailedFilterVerifiesBoundedPagesThatAdvance(t *testing.T) {
 	const maxVerifications = query.PageBudget / query.SignatureCost
-	recording, f := newFixture(t), newEmptyFixture(t, 1)
+	recording, f := newFixtureOfVersion(t, logformat.EntryVersion5), newEmptyFixture(t, 1)
 	recording.expect(recording.editWallet(func(p *api.WalletPolicy) { p.DailyCap = 10_000 * api.Dollar }), "ok")
 	for i := range maxVerifications + 100 {
 		recording.finish(recording.reserve(fmt.Sprint("old", i), 1))

@@ -35,6 +35,7 @@ func (l *Ledger) flushPayment(batch disk.Batch, p *Payment) {
 	p.DirtyPosition = 0
 	stored := record.OpenPayment{
 		Payment: p.Record, TransactionTerms: p.TransactionTerms, CallOrder: p.CallOrder, Phase: p.Phase, ApprovalDeadline: p.ApprovalDeadline,
+		HasRequestDigest: p.Evaluation.CoversRequest(),
 	}
 	if p.Seal != nil {
 		stored.Seal = *p.Seal
@@ -84,7 +85,7 @@ func (l *Ledger) reopenPayment(b *state.Business, id logformat.PaymentID, stored
 		ApprovalDeadline: stored.ApprovalDeadline, IsStored: true, TransactionTerms: stored.TransactionTerms, CallOrder: stored.CallOrder,
 		RequestKey: state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, stored.RequestID),
 	}
-	l.store.SetEvaluation(p, request, payload)
+	l.store.SetEvaluation(p, request, payload, stored.HasRequestDigest)
 	if stored.Phase.HasSeal() {
 		p.Seal = &logformat.Seal{
 			Payment: id, Digest: p.Evaluation.Digest, Signers: stored.Signers, Keys: stored.Seal.Keys, R: stored.Seal.R, Masked: stored.Seal.Masked,

@@ -139,6 +139,9 @@ func (l *Ledger) precheckPayment(request *logformat.Request) (answer, bool) {
 			return answer{problem: problem}, true // It is not permanent, because log time may stay behind now.
 		}
 	}
+	if l.prepared != nil {
+		l.prepared.ResumesPayment = s.approved != nil
+	}
 	if s.approved != nil || l.hasAllQuotas(s.business, s.wallet, now) {
 		return answer{}, false
 	}

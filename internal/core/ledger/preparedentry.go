@@ -32,6 +32,7 @@ type PreparedEntry struct {
 	payments []preparedPayment
 	records  []preparedRecord
 	pinned   pinnedLookups
+	demands  demandTable
 	// chunkedChange is the first command, or nil. isAssembled says that Ledger.NewAssembly has looked for its chunks.
 	chunkedChange *logformat.ChunkedChange
 	isAssembled   bool
@@ -86,9 +87,15 @@ func (l *Ledger) NewEntry(index uint64, data []byte) *PreparedEntry {
 	return e
 }
 
+// Follow takes the unapplied entry before e, before e is prepared. Log time does not follow a timestamp that falls.
+func (e *PreparedEntry) Follow(previous *PreparedEntry) {
+	e.point.time = max(e.point.time, previous.point.time)
+}
+
 func (e *PreparedEntry) recycle() {
 	e.decoder.Reset()
-	*e = PreparedEntry{decoder: e.decoder, payments: truncate(e.payments), records: truncate(e.records)}
+	clear(e.demands.byKey)
+	*e = PreparedEntry{decoder: e.decoder, payments: truncate(e.payments), records: truncate(e.records), demands: demandTable{byKey: e.demands.byKey}}
 	entryPool.Put(e)
 }
 

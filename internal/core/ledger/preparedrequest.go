@@ -36,6 +36,8 @@ func (l *Ledger) GetPreparer() *Preparer { return l.preparer }
 // too. Only one goroutine at a time may use it.
 type PreparedRequest struct {
 	Request *logformat.Request
+	// ResumesPayment is set by Ledger.PrecheckPrepared if the request would complete an approved payment. No signer predicts that.
+	ResumesPayment bool
 
 	preparer *Preparer
 	business *state.Business
@@ -61,18 +63,18 @@ type PreparedRequest struct {
 // A transactionCheck holds the results of checking a transaction that makes the intent of a request.
 type transactionCheck struct {
 	isComplete bool
-	// The inputs. The digest also depends on index and policyVersion.
+	// The inputs. The digests also depend on point and policyVersion.
 	address       api.Address
 	transaction   []byte
 	limits        chain.Limits
-	index         uint64
+	point         evaluationPoint
 	policyVersion api.PolicyVersion
 
 	accepted     chain.Accepted
 	payeeAccount chain.Account
 	// reasonCode is empty if the transaction was accepted.
 	reasonCode api.ReasonCode
-	digest     [32]byte
+	digests    state.Digests
 }
 
 // An evaluationPoint predicts where in the log a request is evaluated.
@@ -182,7 +184,7 @@ func (p *Preparer) prepareEvaluation(r *PreparedRequest, view *state.WalletView,
 	p.preloadDataLoss(r.business, businessPolicy)
 	*c = transactionCheck{
 		address: view.Transfer.Wallet, transaction: request.Transaction, limits: getChainLimits(view.Policy, point.time, point.version),
-		index: point.index, policyVersion: api.PolicyVersion{Business: businessPolicy.Version, Wallet: view.Policy.Version},
+		point: point, policyVersion: api.PolicyVersion{Business: businessPolicy.Version, Wallet: view.Policy.Version},
 		payeeAccount: view.Transfer.Destination,
 	}
 	if c.accepted, c.reasonCode = checkChain(view.Chain, c.transaction, view.Transfer, c.limits); c.reasonCode != "" {
@@ -193,9 +195,9 @@ func (p *Preparer) prepareEvaluation(r *PreparedRequest, view *state.WalletView,
 	}
 	statement := logformat.SigningStatement{
 		ClusterID: p.clusterID, Shard: p.shard, Business: request.Business, Wallet: request.Wallet, RequestID: request.RequestID,
-		Intent: request.Intent, Transaction: c.transaction, PolicyVersion: c.policyVersion, Index: c.index, Time: c.limits.Now,
+		Intent: request.Intent, Transaction: c.transaction, PolicyVersion: c.policyVersion, Index: point.index, Time: point.time,
 	}
-	c.digest, c.isComplete = statement.ComputeDigest(), true
+	c.digests, c.isComplete = state.ComputeDigests(&statement, request, point.version.Has(rule.RequestDigests)), true
 
 	p.lookUpDuplicates(r, view, &c.accepted, point.version)
 	p.preloadLostKeys(r.business, w.WalletKey, &c.accepted)
@@ -278,14 +280,14 @@ func (r *PreparedRequest) findPayeeAccount(payee api.Address) chain.Account {
 	return r.check.payeeAccount
 }
 
-// hasDigest reports whether r.check.digest is that of evaluating p for request, as p.Record describes. r may be nil.
-func (r *PreparedRequest) hasDigest(p *Payment, request *logformat.Request) bool {
+// hasDigests reports whether r.check.digests are those of evaluating p for request under version, as p.Record describes. r may be nil.
+func (r *PreparedRequest) hasDigests(p *Payment, request *logformat.Request, version logformat.EntryVersion) bool {
 	if r == nil || r.Request != request || !r.check.isComplete || r.check.reasonCode != "" {
 		return false
 	}
 	c := &r.check
 	//guard:require I5 TestStalePreparationGivesTheSameHeads only=olicyVersion
-	return c.policyVersion == p.Record.PolicyVersion && c.index == p.Record.EvaluationIndex && c.limits.Now == p.Record.EvaluatedAt &&
+	return c.policyVersion == p.Record.PolicyVersion && c.point == evaluationPoint{p.Record.EvaluationIndex, p.Record.EvaluatedAt, version} &&
 		bytes.Equal(c.transaction, p.Transaction)
 }
 

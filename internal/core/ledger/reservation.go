@@ -17,6 +17,55 @@ import (
 // stay reserved until later entries, or until a command refers to them.
 const maxExpiriesPerEntry = 1000
 
+// A reservation is what one or more unsealed payments add to the sums of a wallet and its business.
+type reservation struct {
+	business *state.Business
+	wallet   *state.Wallet
+	intent   *api.Intent
+	agent    *api.Key
+	scope    policy.Scope
+	fee      uint64
+	// convertedFee is the result of policy.ConvertFee.
+	convertedFee api.Amount
+}
+
+func makeReservation(p *Payment) reservation {
+	return reservation{p.Business, p.Wallet, &p.Record.Intent, &p.Record.Agent, p.Record.GetScope(), p.Fee, policy.ConvertFee(p.Fee, p.Wallet.ChainID)}
+}
+
+func (r reservation) add() {
+	sums := &r.wallet.Reservations
+	//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
+	sums.Add(r.intent)
+	//guard:effect I4 TestFeeCap
+	sums.Fees += r.fee
+	//guard:effect I4 TestAgentCapsBoundFees
+	r.addScopedFee(r.convertedFee)
+	//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
+	r.business.Reserved += r.intent.Amount
+	if r.scope != 0 {
+		//guard:effect I4 TestUnlistedCapCountsSignedAndReservedAmounts
+		sums.AddScoped(r.scope, *r.agent, r.intent.Amount)
+	}
+}
+
+// remove undoes add.
+func (r reservation) remove() {
+	sums := &r.wallet.Reservations
+	sums.Remove(r.intent)
+	sums.Fees -= r.fee
+	r.addScopedFee(-r.convertedFee)
+	if r.business.Reserved -= r.intent.Amount; r.scope != 0 {
+		sums.RemoveScoped(r.scope, *r.agent, r.intent.Amount)
+	}
+}
+
+// addScopedFee adds fee, which is r.convertedFee or its negation, to the sums that r.scope selects.
+func (r reservation) addScopedFee(fee api.Amount) {
+	r.business.ReservedFees += r.scope.SelectFee(policy.ScopeBusinessFees, fee)
+	r.wallet.Reservations.AddScopedFee(r.scope, *r.agent, fee)
+}
+
 // attachPayment adds p to the index of open payments and, as phase requires, to the counts, the reserved
 // sums and the deadlines. A payment that is in none of those is called detached, and p must be. No
 // other function adds a payment to them, so they always agree.
@@ -32,18 +81,7 @@ func (l *Ledger) attachPayment(p *Payment, phase record.Phase) {
 	l.countPayment(p, 1)
 	l.updateDecisionSize(p)
 	if phase.IsReserved() && p.Record.UsesBudget() {
-		//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
-		p.Wallet.Reservations.Add(&p.Record.Intent)
-		//guard:effect I4 TestFeeCap
-		p.Wallet.Reservations.Fees += p.Fee
-		//guard:effect I4 TestAgentCapsBoundFees
-		addReservedFee(p, policy.ConvertFee(p.Fee, p.Wallet.ChainID))
-		//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
-		p.Business.Reserved += p.Record.Intent.Amount
-		if scope := p.Record.GetScope(); scope != 0 {
-			//guard:effect I4 TestUnlistedCapCountsSignedAndReservedAmounts
-			p.Wallet.Reservations.AddScoped(scope, p.Record.Agent, p.Record.Intent.Amount)
-		}
+		makeReservation(p).add()
 	}
 	if phase.IsReserved() {
 		p.Deadline = l.computeDeadline(p)
@@ -64,13 +102,7 @@ func (l *Ledger) releasePayment(p *Payment) {
 	l.countPayment(p, -1)
 	l.setDecisionSize(p, 0)
 	if p.Phase.IsReserved() && p.Record.UsesBudget() {
-		p.Wallet.Reservations.Remove(&p.Record.Intent)
-		p.Wallet.Reservations.Fees -= p.Fee
-		addReservedFee(p, -policy.ConvertFee(p.Fee, p.Wallet.ChainID))
-		p.Business.Reserved -= p.Record.Intent.Amount
-		if scope := p.Record.GetScope(); scope != 0 {
-			p.Wallet.Reservations.RemoveScoped(scope, p.Record.Agent, p.Record.Intent.Amount)
-		}
+		makeReservation(p).remove()
 	}
 	if p.Phase.IsReserved() {
 		l.deadlines.remove(p)

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
@@ -22,11 +21,4 @@ func (l *Ledger) checkScopedFee(c *candidate, feeScope policy.Scope, fee uint64,
 		return nil
 	}
 	return l.store.NewFeeCheck(c.business, c.wallet, feeScope, c.agent, now).CheckFee(fee)
-}
-
-// addReservedFee adds fee, which is that of p or its negation, to the reserved sums that p's scope selects.
-func addReservedFee(p *Payment, fee api.Amount) {
-	scope := p.Record.GetScope()
-	p.Business.ReservedFees += scope.SelectFee(policy.ScopeBusinessFees, fee)
-	p.Wallet.Reservations.AddScopedFee(scope, p.Record.Agent, fee)
 }

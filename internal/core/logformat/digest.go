@@ -22,7 +22,7 @@ type SigningStatement struct {
 	Time  int64
 }
 
-// ComputeDigest returns the approval digest: SHA-256 over an injective encoding of all fields.
+// ComputeDigest returns the digest of the statement: SHA-256 over an injective encoding of all fields.
 func (a *SigningStatement) ComputeDigest() [32]byte {
 	var buffer [1024]byte
 	data := append(append(buffer[:0], "cuvane-approval-v1\n"...), a.ClusterID[:]...)
@@ -33,6 +33,19 @@ func (a *SigningStatement) ComputeDigest() [32]byte {
 	data = binary.AppendUvarint(binary.AppendUvarint(data, a.PolicyVersion.Business), a.PolicyVersion.Wallet)
 	data = binary.AppendVarint(binary.AppendUvarint(data, a.Index), a.Time)
 	return sha256.Sum256(data)
+}
+
+// ExtendDigest returns the approval digest under rule.RequestDigests. statementDigest is that of a SigningStatement with the
+// IDs, the intent and the transaction of r. The result also covers all else that r's key has signed, and the signature.
+//
+// A ledger does not verify that signature. Without this digest, a leader could collect early shares for an authentic request,
+// replace its entry, and seal them for a forged one: of another agent, or one whose failure is refunded.
+func (r *Request) ExtendDigest(statementDigest *[32]byte) [32]byte {
+	var buffer [256]byte
+	data := append(append(buffer[:0], "cuvane-request-v1\n"...), statementDigest[:]...)
+	data = append(append(append(data, r.Key[:]...), r.Signature[:]...), r.amountDecimals)
+	data = binary.AppendVarint(binary.AppendVarint(data, r.Timestamp), r.ValidUntil)
+	return sha256.Sum256(codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(data, r.Assertion), r.target), r.body))
 }
 
 // AppendIntent appends the payee, amount and description of a USDC intent.

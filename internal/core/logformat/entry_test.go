@@ -64,6 +64,20 @@ func newTestPayment(t testing.TB) *Request {
 }
 
 // FuzzDecodeCommands checks that whatever is accepted encodes to the same bytes again.
+// checkStoredDigest requires a compact payment to keep its approval digest when a ledger stores and loads it.
+func checkStoredDigest(t *testing.T, command Command) {
+	payment, isPayment := command.(*CompactPayment)
+	if !isPayment {
+		return
+	}
+	request := payment.Request
+	request.Transaction = []byte{1}
+	call, statementDigest := request.GetSignedCall(), new([32]byte)
+	if loaded, err := call.Parse(); err != nil || loaded.ExtendDigest(statementDigest) != request.ExtendDigest(statementDigest) {
+		t.Fatalf("%+v is loaded as %+v with error %v, expected the same digest", request, loaded, err)
+	}
+}
+
 func FuzzDecodeCommands(f *testing.F) {
 	seal := Seal{Payment: 300, Digest: [32]byte{1}, Signers: 7, R: []byte("R"), Masked: [32]byte{2}}
 	seals, records := newTestBlocks()
@@ -102,6 +116,7 @@ func FuzzDecodeCommands(f *testing.F) {
 			if command := decoder.readCommand(&d, CurrentEntryVersion); d.Err() == nil {
 				decoder.commands = append(decoder.commands, command)
 				encoded = append(encoded, encodeCommands([]Command{command})...)
+				checkStoredDigest(t, command)
 			}
 		}
 		if !bytes.HasPrefix(commands, encoded) || (err == nil) != (len(encoded) == len(commands)) {

@@ -26,3 +26,27 @@ func TestSamePaymentComparesEverySignedField(t *testing.T) {
 		}
 	}
 }
+
+func TestApprovalDigestCoversEverySignedField(t *testing.T) {
+	digests := map[[32]byte]int{}
+	for i, change := range []func(*Request, *[32]byte){
+		func(*Request, *[32]byte) {},
+		func(_ *Request, statementDigest *[32]byte) { statementDigest[31]++ },
+		func(r *Request, _ *[32]byte) { r.Signature[63]++ },
+		func(r *Request, _ *[32]byte) { r.Key[0]++ },
+		func(r *Request, _ *[32]byte) { r.Timestamp++ },
+		func(r *Request, _ *[32]byte) { r.ValidUntil++ },
+		func(r *Request, _ *[32]byte) { r.amountDecimals++ },
+		func(r *Request, _ *[32]byte) { r.Assertion = "x" },
+		func(r *Request, _ *[32]byte) { r.target = "x" },
+		func(r *Request, _ *[32]byte) { r.body = []byte("x") },
+	} {
+		request, statementDigest := new(Request), new([32]byte)
+		change(request, statementDigest)
+		digest := request.ExtendDigest(statementDigest)
+		if other, found := digests[digest]; found {
+			t.Errorf("changes %d and %d give the same digest", other, i)
+		}
+		digests[digest] = i
+	}
+}

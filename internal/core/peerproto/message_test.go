@@ -34,7 +34,7 @@ func listSampleMessages() []Message {
 			Index: 2, Round: 3, Signers: 0b10101, Seeds: logformat.MaskSeeds{Epoch: 5, SeedBatch: 6},
 			Members: []RoundMember{{Tag: RequestTag{1}, KeyBatch: 7}, {Payment: 8}}, NonceIDs: []uint64{1 << 40, 4}, Parameters: data,
 		},
-		&SignReply{Round: 2, Members: []MemberReply{
+		&SignReply{Round: 2, IsEarly: true, Members: []MemberReply{
 			{Verdict: VerdictApprove, Digest: [32]byte{3}, R: data, Masked: group.Scalar{4}},
 			{Verdict: VerdictObject, Digest: [32]byte{3}, Objection: "objection", Signature: &[64]byte{4}},
 			{Verdict: VerdictAbstain},
@@ -107,7 +107,7 @@ func TestBlocksHaveOneToMaxBlockSizeMembers(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "2273058b25229669"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "2228e5a87344ca2a"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

@@ -187,6 +187,8 @@ const MaxObjectionSize = 256
 // SignReply answers a SignRequest.
 type SignReply struct {
 	Round uint64
+	// IsEarly says that the signer has predicted the evaluations, and has not applied their entry.
+	IsEarly bool
 	// Members is parallel to SignRequest.Members.
 	Members []MemberReply
 }
@@ -207,7 +209,7 @@ type MemberReply struct {
 func (*SignReply) getKind() messageKind { return kindSignReply }
 
 func (m *SignReply) appendTo(data []byte) []byte {
-	data = codec.AppendUvarints(data, m.Round, uint64(len(m.Members)))
+	data = codec.AppendUvarints(codec.AppendBool(data, m.IsEarly), m.Round, uint64(len(m.Members)))
 	for i := range m.Members {
 		data = m.Members[i].appendTo(data)
 	}
@@ -229,7 +231,7 @@ func (m *MemberReply) appendTo(data []byte) []byte {
 }
 
 func (m *SignReply) readFrom(decoder *codec.Decoder) {
-	m.Round, m.Members = decoder.ReadUvarint(), readBlock[MemberReply](decoder)
+	m.IsEarly, m.Round, m.Members = decoder.ReadBool(), decoder.ReadUvarint(), readBlock[MemberReply](decoder)
 	nonceData := make([]byte, 0, decoder.Len()/2)
 	for i := range m.Members {
 		member := &m.Members[i]

@@ -19,29 +19,29 @@ type maskShareState struct {
 	// requestedPayment is the highest payment for which the current leader has asked for a plain share,
 	// or may have. The request may arrive before the seal.
 	requestedPayment logformat.PaymentID
-	// earlyShares holds each operator's shares that arrived between this node's election and the start of its coordinator.
-	earlyShares [cluster.OperatorCount][]*peerproto.MaskShares
+	// unclaimedShares holds each operator's shares that arrived between this node's election and the start of its coordinator.
+	unclaimedShares [cluster.OperatorCount][]*peerproto.MaskShares
 }
 
-// maxEarlyShareBlocks bounds each element of earlyShares.
-const maxEarlyShareBlocks = 1 << 10
+// maxUnclaimedShareBlocks bounds each element of unclaimedShares.
+const maxUnclaimedShareBlocks = 1 << 10
 
 func (m *member) handleMaskShares(from cluster.Operator, shares *peerproto.MaskShares) {
 	if m.coordinator != nil {
 		m.coordinator.HandleMaskShares(from, shares)
-	} else if early := &m.earlyShares[from-1]; m.status.Leader == m.set.config.Self && len(*early) < maxEarlyShareBlocks {
-		*early = append(*early, shares)
+	} else if unclaimed := &m.unclaimedShares[from-1]; m.status.Leader == m.set.config.Self && len(*unclaimed) < maxUnclaimedShareBlocks {
+		*unclaimed = append(*unclaimed, shares)
 	}
 }
 
-// deliverEarlyShares saves a new coordinator the round trip of asking for them again.
-func (m *member) deliverEarlyShares() {
+// deliverUnclaimedShares saves a new coordinator the round trip of asking for them again.
+func (m *member) deliverUnclaimedShares() {
 	for from := range cluster.AllOperators.All() {
-		for _, shares := range m.earlyShares[from-1] {
+		for _, shares := range m.unclaimedShares[from-1] {
 			m.coordinator.HandleMaskShares(from, shares)
 		}
 	}
-	clear(m.earlyShares[:])
+	clear(m.unclaimedShares[:])
 }
 
 func (m *member) openReleaser() (err error) {

@@ -161,7 +161,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 	m.checkpoints.LoadRetained(config.Storage.OpenRetainedSpool(shard.id), m.log)
 	m.switcher = keyepoch.NewSwitcher(keyepoch.Config{Ledger: m.ledger, KeyFiles: config.KeyFiles, Attestations: config.Attestations, Clock: config.Clock, Host: host{m}})
 	m.witness, m.collector = set.receipts.NewWitness(shard.id, receiptHost{m}), set.receipts.NewCollector(shard.id, receiptHost{m})
-	m.shardSigner = set.signer.NewShardSigner(shard.id, m.ledger)
+	m.shardSigner = set.signer.NewShardSigner(shard.id, m.ledger, host{m})
 	m.keygen, err = keygen.NewParticipant(keygen.Config{
 		Self: config.Self.Operator(), Shard: shard.id, ReleaseWhenApplied: m.releaseWhenApplied, GetCredentials: set.GetCredentials,
 		Keyring: set.signer.Keyring, Ledger: m.ledger, Network: set.network, Random: config.Random, Alarms: set.Alarms,
@@ -327,7 +327,7 @@ func (m *member) advance() (hasMore bool, err error) {
 		// After a fork, these lines show who led each side and who voted for it.
 		m.logger.Info("new leader", "term", m.status.Term, "leader", m.status.Leader, "vote", m.replica.GetVote(), "voters", m.status.Voters)
 		m.requestedPayment, m.nextObjectionRetry = 0, 0
-		clear(m.earlyShares[:])
+		clear(m.unclaimedShares[:])
 	}
 	if previousLeader != 0 && m.status.Leader != previousLeader {
 		m.releaser.QueryAll() // The wait for a late operator then overlaps the election.
@@ -350,7 +350,7 @@ func (m *member) advance() (hasMore bool, err error) {
 			Ledger: m.ledger, Pacer: &m.set.resharingPacer, ProposeCommands: m.coordinator.ProposeCommands,
 			GetResponsiveOperators: func() cluster.OperatorSet { return m.getResponsiveHolders().With(m.set.config.Self.Operator()) },
 		})
-		m.deliverEarlyShares()
+		m.deliverUnclaimedShares()
 		m.coordinatorTerm, m.requestCount, m.nextLoad = m.status.Term, 0, m.now+loadInterval
 		m.status.Load = m.set.Peers.GetView().GetShard(m.shard.id).Load // until this term has measured its own
 		m.logger.Debug("leading", "term", m.status.Term)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -21,6 +22,8 @@ const (
 	paymentBytes = 256
 	// maxLookupsPerJob lets several workers wait for the disk on behalf of one block.
 	maxLookupsPerJob = 64
+	// maxPredictedEntries bounds the unapplied entries that a signer looks through for each payment.
+	maxPredictedEntries = 64
 )
 
 // A preparationJob is work of a ledger.Preparer.
@@ -116,18 +119,28 @@ func (s *Shard) submitBlock(block []*coordinator.SubmittedRequest) {
 type entryPreparation struct {
 	entry *ledger.PreparedEntry
 	data  []byte
-	jobs  jobGroup
-	// isAwaited says that the replica would apply the entry if it were prepared.
+	// term is the one in which the entry was appended, or zero if it was read from the disk.
+	term uint64
+	jobs jobGroup
+	// isAwaited says that the replica would apply or predict the entry if it were prepared.
 	isAwaited atomic.Bool
 	// historyLoadCount is the result of ledger.PrefetchHistory, if isHistoryPrefetched is set.
 	historyLoadCount    int
 	isHistoryPrefetched bool
 }
 
+// await reports whether the preparation is complete. Otherwise a pass of the event loop follows its completion.
+func (p *entryPreparation) await() (isComplete bool) {
+	p.isAwaited.Store(true)
+	return p.jobs.remainingCount.Load() == 0
+}
+
 // entryPreparations holds a replica's entryPreparations by index.
 type entryPreparations struct {
 	byIndex   map[uint64]*entryPreparation
 	byteCount int
+	// unapplied backs the result of ListUnapplied.
+	unapplied []*ledger.PreparedEntry
 }
 
 func (p *entryPreparations) remove(index uint64) *entryPreparation {
@@ -148,6 +161,10 @@ func (m *member) startPreparation(index uint64, data []byte) *entryPreparation {
 	m.preparations.remove(index)
 	p, queue := &entryPreparation{entry: m.ledger.NewEntry(index, data), data: data}, m.set.preparations
 	m.preparations.byIndex[index], m.preparations.byteCount = p, m.preparations.byteCount+paymentBytes+len(data)
+	if previous := m.preparations.byIndex[index-1]; previous != nil {
+		//guard:effect I9 sim.TestEarlyShareFollowsAFallingTimestamp
+		p.entry.Follow(previous.entry)
+	}
 	if data == nil {
 		return p
 	}
@@ -171,9 +188,30 @@ func (m *member) prepareAppended(entries []disk.Entry) {
 	for _, entry := range entries {
 		isNext := entry.Index == m.ledger.GetHead().Index+1 || m.preparations.byIndex[entry.Index-1] != nil
 		if isNext && m.preparations.byteCount < maxPreparedBytes {
-			m.startPreparation(entry.Index, replica.GetPayload(entry))
+			m.startPreparation(entry.Index, replica.GetPayload(entry)).term = entry.Term
+		} else {
+			m.preparations.remove(entry.Index) // It would be that of a replaced entry.
 		}
 	}
+}
+
+// ListUnapplied implements signer.UnappliedLog.
+func (h host) ListUnapplied(leader cluster.NodeID, index uint64) []*ledger.PreparedEntry {
+	preparations, next := &h.preparations, h.ledger.GetHead().Index+1
+	// A leader's request can overtake its entry, while the log still has that of an earlier leader.
+	//guard:reject I7 sim.TestSignerPredictsNoEntryOfAnEarlierLeader only=Leader
+	//guard:reject I7 sim.TestSignerPredictsNoEntryOfAnEarlierLeader only=term
+	if last := preparations.byIndex[index]; last == nil || leader != h.status.Leader || last.term != h.status.Term || index-next >= maxPredictedEntries {
+		return nil
+	}
+	for preparations.unapplied = preparations.unapplied[:0]; next <= index; next++ {
+		p := preparations.byIndex[next]
+		if p == nil || !p.await() {
+			return nil
+		}
+		preparations.unapplied = append(preparations.unapplied, p.entry)
+	}
+	return preparations.unapplied
 }
 
 // renewOutdatedPreparations starts those from index on again, so that they are prepared together and not one in each pass.
@@ -192,8 +230,7 @@ func (h host) Prepare(index uint64, data []byte) (isReady bool) {
 		h.renewOutdatedPreparations(index)
 	}
 	p := h.startPreparation(index, data)
-	p.isAwaited.Store(true)
-	if p.jobs.remainingCount.Load() > 0 {
+	if !p.await() {
 		return false
 	} else if !isNext {
 		return true

@@ -34,7 +34,7 @@ func newStalledSigner() (*Signer, *abstentionCounter) {
 func TestShardSignerBoundsWaitingRounds(t *testing.T) {
 	for _, size := range []int{1, peerproto.MaxBlockSize} {
 		signer, abstentions := newStalledSigner()
-		shardSigner, request := signer.NewShardSigner(0, nil), &peerproto.SignRequest{Members: make([]peerproto.RoundMember, size), Signers: cluster.NewOperatorSet(1, 2, 3)}
+		shardSigner, request := signer.NewShardSigner(0, nil, nil), &peerproto.SignRequest{Members: make([]peerproto.RoundMember, size), Signers: cluster.NewOperatorSet(1, 2, 3)}
 		for range maxWaitingPayments/size + 1 {
 			shardSigner.HandleSignRequest(0, testLink, request)
 		}
@@ -46,7 +46,7 @@ func TestShardSignerBoundsWaitingRounds(t *testing.T) {
 
 func TestShardSignerAbstainsFromARoundOfOtherSigners(t *testing.T) {
 	signer, abstentions := newStalledSigner()
-	signer.NewShardSigner(0, nil).HandleSignRequest(0, testLink, &peerproto.SignRequest{Members: make([]peerproto.RoundMember, 1), Signers: cluster.NewOperatorSet(2, 3, 4)})
+	signer.NewShardSigner(0, nil, nil).HandleSignRequest(0, testLink, &peerproto.SignRequest{Members: make([]peerproto.RoundMember, 1), Signers: cluster.NewOperatorSet(2, 3, 4)})
 	if abstentions.count != 1 {
 		t.Errorf("the signer sent %d abstentions, expected 1", abstentions.count)
 	}
@@ -86,7 +86,7 @@ func TestOneOperatorsNonceRequestsDisplaceNoneOfAnother(t *testing.T) {
 
 func TestOneOperatorsWaitingRoundsDisplaceNoneOfAnother(t *testing.T) {
 	signer, abstentions := newStalledSigner()
-	shardSigner, request := signer.NewShardSigner(0, nil), &peerproto.SignRequest{Members: make([]peerproto.RoundMember, 1), Signers: cluster.NewOperatorSet(1, 2, 3)}
+	shardSigner, request := signer.NewShardSigner(0, nil, nil), &peerproto.SignRequest{Members: make([]peerproto.RoundMember, 1), Signers: cluster.NewOperatorSet(1, 2, 3)}
 	for range maxWaitingPayments {
 		shardSigner.HandleSignRequest(0, peers.Link{Peer: cluster.NewNodeID(2, 1)}, request)
 	}

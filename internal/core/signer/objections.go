@@ -64,15 +64,10 @@ func (s *ShardSigner) acceptObjection(objection *peerproto.Objection) {
 	}
 }
 
-// applyRules returns this operator's objection to the payment, or nil if no rule matches.
-func (s *ShardSigner) applyRules(payment *ledger.Payment) *peerproto.Objection {
-	evaluation := payment.Evaluation
-	rule := s.signer.config.Rules.FindMatch(evaluation.Request.Business, evaluation.Request.Wallet, &evaluation.Intent)
-	if rule == "" {
-		return nil
-	}
+// makeObjection returns this operator's objection to a payment that its local rule denies, and holds it.
+func (s *ShardSigner) makeObjection(payment *ledger.Payment, rule string) *peerproto.Objection {
 	abort := s.signer.signObjection(s.ledger.GetManifest(), payment.ID, s.ledger.ComputeObjectionDigest(payment), "its local rule "+rule+" denies the payment")
-	objection := &peerproto.Objection{Index: evaluation.Index, Abort: abort}
+	objection := &peerproto.Objection{Index: payment.Evaluation.Index, Abort: abort}
 	//guard:effect I1 sim.TestObjectionAfterAnAbstentionRefusesPayment
 	s.objections.add(objection)
 	return objection

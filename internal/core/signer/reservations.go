@@ -10,24 +10,24 @@ import (
 // Reservations lists the payments that the latest entries have reserved, for the rounds that were requested ahead of
 // those entries. An agent can give two of its payments one tag. The coordinator and the signers then still select the
 // same one, because all of them search the same sequence in the same way.
-type Reservations struct{ items []reservation }
+type Reservations[P ledger.Payment | ledger.Prediction] struct{ items []reservation[P] }
 
-type reservation struct {
+type reservation[P any] struct {
 	tag     peerproto.RequestTag
 	index   uint64
-	payment *ledger.Payment
+	payment *P
 }
 
-// Add takes a payment that the ledger has reported in PhaseSigning.
-func (r *Reservations) Add(payment *ledger.Payment) {
-	r.items = append(r.items, reservation{peerproto.GetRequestTag(payment.Evaluation.Request), payment.Evaluation.Index, payment})
+// Add takes a payment that the ledger has reported in PhaseSigning, or has predicted, with its evaluation.
+func (r *Reservations[P]) Add(evaluation *ledger.Evaluation, payment *P) {
+	r.items = append(r.items, reservation[P]{peerproto.GetRequestTag(evaluation.Request), evaluation.Index, payment})
 }
 
 // Reset empties the list.
-func (r *Reservations) Reset() { r.items = slices.Delete(r.items, 0, len(r.items)) }
+func (r *Reservations[P]) Reset() { r.items = slices.Delete(r.items, 0, len(r.items)) }
 
 // MatchTags returns, at the position of each member of request that has a tag, its payment, or nil.
-func (r *Reservations) MatchTags(request *peerproto.SignRequest) (payments [peerproto.MaxBlockSize]*ledger.Payment) {
+func (r *Reservations[P]) MatchTags(request *peerproto.SignRequest) (payments [peerproto.MaxBlockSize]*P) {
 	// The members are in the order of the entry, so each search starts after the previous match.
 	next := 0
 	for position, member := range request.Members {

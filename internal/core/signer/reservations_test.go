@@ -24,11 +24,12 @@ func TestTagsSelectThePaymentsOfTheirEntry(t *testing.T) {
 		{"aaa", "a", []logformat.PaymentID{2}},
 		{"a", "aa", []logformat.PaymentID{2, 2}},
 	} {
-		var reservations Reservations
+		var reservations Reservations[ledger.Payment]
 		for i, tag := range []byte("a" + test.reserved + "a") { // The first payment is of the previous entry, and the last of the next.
-			reservations.Add(&ledger.Payment{ID: logformat.PaymentID(i + 1), Evaluation: &ledger.Evaluation{
+			payment := &ledger.Payment{ID: logformat.PaymentID(i + 1), Evaluation: &ledger.Evaluation{
 				Index: roundIndex - 1 + uint64(min(i, 1)+max(0, i-len(test.reserved))), Request: &logformat.Request{Signature: [64]byte{tag}},
-			}})
+			}}
+			reservations.Add(payment.Evaluation, payment)
 		}
 		request := &peerproto.SignRequest{Index: roundIndex}
 		for _, tag := range []byte(test.requested) {

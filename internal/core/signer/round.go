@@ -22,6 +22,10 @@ type Round struct {
 	// manifest is the one in force in the shard.
 	manifest *cluster.Manifest
 	seeds    *mask.Seeds
+	// wallTime and confirmedTime are this node's at the checks.
+	wallTime, confirmedTime int64
+	// isEarly says that the evaluations are predictions.
+	isEarly bool
 	// approved holds the members that have passed all checks so far, in order.
 	approved []approvedMember
 	// replies is parallel to Request.Members.
@@ -30,7 +34,7 @@ type Round struct {
 	nonceData []byte
 }
 
-// approvedMember is a payment that this operator's replica has reserved.
+// approvedMember is a payment that this operator's replica has reserved, or predicts that it will.
 type approvedMember struct {
 	// position is the index in Request.Members.
 	position   int

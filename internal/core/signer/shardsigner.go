@@ -24,6 +24,8 @@ type waitingRequest struct {
 	*peerproto.SignRequest
 	link     peers.Link
 	deadline time.Duration
+	// awaitsApply says that the round has been considered for early shares.
+	awaitsApply bool
 }
 
 // ShardSigner answers the signing and opening requests of one shard from that shard's own replica.
@@ -32,17 +34,19 @@ type ShardSigner struct {
 	signer  *Signer
 	shard   cluster.Shard
 	ledger  *ledger.Ledger
+	log     UnappliedLog
 	waiting []waitingRequest
 	// waitingCounts holds the number of members of the waiting rounds that each operator coordinates.
 	waitingCounts [cluster.OperatorCount]int
 	// reserved holds the payments that were reserved since the last Process, while a request was waiting.
-	reserved   Reservations
+	reserved   Reservations[ledger.Payment]
+	predicted  predictedEntry
 	objections objectionStore
 }
 
-// NewShardSigner returns the ShardSigner for a replica's ledger.
-func (s *Signer) NewShardSigner(shard cluster.Shard, state *ledger.Ledger) *ShardSigner {
-	return &ShardSigner{signer: s, shard: shard, ledger: state, objections: objectionStore{byPayment: make(map[logformat.PaymentID]*peerproto.Objection)}}
+// NewShardSigner returns the ShardSigner for a replica's ledger and log.
+func (s *Signer) NewShardSigner(shard cluster.Shard, state *ledger.Ledger, log UnappliedLog) *ShardSigner {
+	return &ShardSigner{signer: s, shard: shard, ledger: state, log: log, objections: objectionStore{byPayment: make(map[logformat.PaymentID]*peerproto.Objection)}}
 }
 
 // HandleSignRequest queues a request for the next call to Process. It abstains from a round that a
@@ -58,41 +62,55 @@ func (s *ShardSigner) HandleSignRequest(now time.Duration, link peers.Link, requ
 		return
 	}
 	*waitingCount += len(request.Members)
-	s.waiting = append(s.waiting, waitingRequest{request, link, now + applyTimeout})
+	s.waiting = append(s.waiting, waitingRequest{SignRequest: request, link: link, deadline: now + applyTimeout})
 }
 
 // HandlePayment takes a payment that the ledger has changed.
 func (s *ShardSigner) HandlePayment(payment *ledger.Payment) {
 	s.updateObjection(payment)
 	if len(s.waiting) > 0 && payment.Phase == record.PhaseSigning {
-		s.reserved.Add(payment)
+		s.reserved.Add(payment.Evaluation, payment)
 	}
 }
 
-// Process decides the requests whose evaluations the replica has applied. It abstains from all
+// Process decides the requests whose evaluations the replica has applied or can predict. It abstains from all
 // unless isTrusted, which says that the replica has caught up (I8) and has not diverged (I10).
 func (s *ShardSigner) Process(now time.Duration, isTrusted bool) (err error) {
 	s.refreshObjections()
 	s.processWaitingObjections(now)
-	applied := s.ledger.GetHead().Index
 	isTrusted = isTrusted && s.findKeyFile() != nil
-	s.waiting = slices.DeleteFunc(s.waiting, func(waiting waitingRequest) bool {
-		switch {
-		case err != nil:
-			return false
-		//guard:require I8 sim.TestReplicaThatHasNotCaughtUpServesNothing only=isTrusted
-		case isTrusted && waiting.Index <= applied:
-			err = s.decideRound(newRound(waiting.link, s.shard, waiting.SignRequest))
-		case isTrusted && now < waiting.deadline:
-			return false
-		default:
-			s.signer.sendReply(newRound(waiting.link, s.shard, waiting.SignRequest))
+	remaining := s.waiting[:0]
+	for i := range s.waiting {
+		waiting, isDecided := &s.waiting[i], false
+		if err == nil {
+			isDecided, err = s.decideRequest(waiting, now, isTrusted)
 		}
-		s.waitingCounts[waiting.link.Peer.Operator()-1] -= len(waiting.Members)
-		return true
-	})
+		if isDecided {
+			s.waitingCounts[waiting.link.Peer.Operator()-1] -= len(waiting.Members)
+		} else {
+			remaining = append(remaining, *waiting)
+		}
+	}
+	s.waiting = slices.Delete(s.waiting, len(remaining), len(s.waiting))
 	s.reserved.Reset()
+	s.predicted.reset()
 	return err
+}
+
+// decideRequest reports false if the request must wait.
+func (s *ShardSigner) decideRequest(waiting *waitingRequest, now time.Duration, isTrusted bool) (isDecided bool, err error) {
+	//guard:require I8 sim.TestReplicaThatHasNotCaughtUpServesNothing
+	//guard:require I8 sim.TestUntrustedReplicaSendsNoEarlyShare
+	if isTrusted {
+		if waiting.Index <= s.ledger.GetHead().Index {
+			return true, s.decideRound(s.newCheckedRound(waiting))
+		}
+		if isDecided, err = s.tryEarlyRound(waiting); isDecided || err != nil || now < waiting.deadline {
+			return isDecided, err
+		}
+	}
+	s.signer.sendReply(newRound(waiting.link, s.shard, waiting.SignRequest))
+	return true, nil
 }
 
 // findKeyFile returns the key file of the manifest in force, or nil.
@@ -100,10 +118,18 @@ func (s *ShardSigner) findKeyFile() *secrets.KeyFile {
 	return s.signer.config.KeyFiles.FindKeyFile(s.ledger.GetManifest())
 }
 
-// decideRound passes to the Signer only the members for which this replica holds a reservation (I1).
+// newCheckedRound returns a round with all that approveMember needs.
+func (s *ShardSigner) newCheckedRound(waiting *waitingRequest) *Round {
+	round, config := newRound(waiting.link, s.shard, waiting.SignRequest), &s.signer.config
+	round.manifest, round.approved = s.ledger.GetManifest(), make([]approvedMember, 0, len(waiting.Members))
+	round.wallTime, round.confirmedTime = config.Clock.GetWallTime(), config.GetConfirmedTime()
+	return round
+}
+
+// decideRound takes a round whose entry is applied. It passes to the Signer only the members for which this replica holds a
+// reservation (I1).
 func (s *ShardSigner) decideRound(round *Round) error {
-	request, wallTime, confirmedTime := round.Request, s.signer.config.Clock.GetWallTime(), s.signer.config.GetConfirmedTime()
-	round.manifest, round.approved = s.ledger.GetManifest(), make([]approvedMember, 0, len(request.Members))
+	request := round.Request
 	tagged := s.reserved.MatchTags(request)
 	s.ledger.PrefetchKeyBatches(tagged[:len(request.Members)])
 	for position, member := range request.Members {
@@ -111,27 +137,40 @@ func (s *ShardSigner) decideRound(round *Round) error {
 		if member.Payment != 0 {
 			payment = s.ledger.GetOpenPayment(member.Payment)
 		}
-		//guard:reject I1 sim.TestSignerApprovesOnlyItsOwnReservation sim.TestSignerAbstainsIfItsClockIsFarFromTheEvaluation
-		if payment == nil || payment.Phase != record.PhaseSigning || payment.Evaluation.Index != request.Index ||
-			!isEvaluationNear(payment.Evaluation.Time, wallTime) {
+		//guard:reject I1 sim.TestSignerApprovesOnlyItsOwnReservation
+		if payment == nil || payment.Phase != record.PhaseSigning || payment.Evaluation.Index != request.Index {
 			continue
 		}
-		// Log time follows the leader, and the slowest clock of three operators, so an agent can have expired before it.
-		//guard:reject I5 sim.TestSignerAbstainsIfTheAgentHasExpiredByItsClock sim.TestSignerAbstainsIfTheAgentHasExpiredByTheConfirmedTime
-		if ledger.HasExpiredAgent(payment, confirmedTime) {
-			continue
-		}
-		if err := s.decideMember(round, position, payment); err != nil {
+		_, denyRule, err := s.approveMember(round, position, payment.Evaluation, ledger.HasExpiredAgent(payment, round.confirmedTime))
+		if err != nil {
 			return err
 		}
+		if denyRule != "" {
+			round.replies[position] = s.signer.makeObjectingReply(round.manifest, payment.Evaluation, s.makeObjection(payment, denyRule).Message)
+		}
 	}
-	if len(round.approved) > 0 {
-		round.seeds = s.signer.Keyring.FindSeeds(s.ledger, request.Seeds)
-	}
-	if round.seeds == nil || request.Seeds.Epoch > s.signer.getEpoch() || !s.signer.Rounds.Push(round.Link.Peer.Operator(), round) {
+	if s.findSeeds(round) {
+		s.startRound(round)
+	} else {
 		s.signer.sendReply(round)
 	}
 	return nil
+}
+
+// findSeeds reports whether this operator can mask the shares of the approved members.
+func (s *ShardSigner) findSeeds(round *Round) bool {
+	if len(round.approved) == 0 {
+		return true
+	}
+	round.seeds = s.signer.Keyring.FindSeeds(s.ledger, round.Request.Seeds)
+	return round.seeds != nil && round.Request.Seeds.Epoch <= s.signer.getEpoch()
+}
+
+// startRound passes round to the Signer, or answers it if it has no approved member or the queue is full.
+func (s *ShardSigner) startRound(round *Round) {
+	if len(round.approved) == 0 || !s.signer.Rounds.Push(round.Link.Peer.Operator(), round) {
+		s.signer.sendReply(round)
+	}
 }
 
 // isEvaluationNear reports whether wallTime is near any time at which a payment that was evaluated at evaluationTime is signing.
@@ -139,28 +178,33 @@ func isEvaluationNear(evaluationTime, wallTime int64) bool {
 	return peers.IsClockNear(min(max(wallTime, evaluationTime), evaluationTime+ledger.SigningTimeout), wallTime)
 }
 
-// decideMember approves a reserved payment, unless a local rule denies it or the request names unusable keys.
-func (s *ShardSigner) decideMember(round *Round, position int, payment *ledger.Payment) (err error) {
-	evaluation := payment.Evaluation
+// approveMember adds an evaluation to round.approved if it passes this operator's own checks, and the request names usable
+// keys. denyRule is the name of a local rule that denies it, or "".
+func (s *ShardSigner) approveMember(round *Round, position int, evaluation *ledger.Evaluation, hasExpiredAgent bool) (isApproved bool, denyRule string, err error) {
+	// Log time follows the leader, and the slowest clock of three operators, so an agent can have expired before it.
+	//guard:reject I5 sim.TestSignerAbstainsIfTheAgentHasExpiredByItsClock sim.TestSignerAbstainsIfTheAgentHasExpiredByTheConfirmedTime only=hasExpiredAgent
+	//guard:reject I1 sim.TestSignerAbstainsIfItsClockIsFarFromTheEvaluation only=isEvaluationNear
+	if hasExpiredAgent || !isEvaluationNear(evaluation.Time, round.wallTime) {
+		return false, "", nil
+	}
 	//guard:reject I1 sim.TestSignerSendsNoShareAgainstItsDenyRule
-	if objection := s.applyRules(payment); objection != nil {
-		round.replies[position] = s.signer.makeObjectingReply(round.manifest, evaluation, objection.Message)
-		return nil
+	if denyRule = s.signer.config.Rules.FindMatch(evaluation.Request.Business, evaluation.Request.Wallet, &evaluation.Intent); denyRule != "" {
+		return false, denyRule, nil
 	}
 	key, isUsable := s.ledger.LocateKey(evaluation, round.Request.GetKeys(position))
 	//guard:reject K4 sim.TestSignerUsesOnlyTheNamedKeysAndScheme
 	if !isUsable || scheme.GetByChain(evaluation.Chain) != round.Request.GetScheme() {
-		return nil
+		return false, "", nil
 	}
 	member := approvedMember{position: position, evaluation: evaluation, keyIndex: key.Index}
 	if member.keys, err = s.ledger.GetKeySummary(key.Batch); err != nil {
-		return err
+		return false, "", err
 	}
 	if member.shares = s.signer.Keyring.GetCachedShares(member.keys); member.shares == nil {
 		if member.keys, err = s.ledger.GetKeyBatch(key.Batch); err != nil {
-			return err
+			return false, "", err
 		}
 	}
 	round.approved = append(round.approved, member)
-	return nil
+	return true, "", nil
 }

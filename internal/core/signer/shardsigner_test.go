@@ -11,7 +11,7 @@ import (
 func TestMaskShareNeedsTheSealedPhase(t *testing.T) {
 	signer, _ := newStalledSigner()
 	for _, phase := range []record.Phase{record.PhaseApproved, record.PhaseSigning, record.PhaseFinal, record.PhaseHeld} {
-		if share := signer.NewShardSigner(0, nil).PrepareFastShares(0, []*ledger.Payment{{Phase: phase}}, [32]byte{}); share != nil {
+		if share := signer.NewShardSigner(0, nil, nil).PrepareFastShares(0, []*ledger.Payment{{Phase: phase}}, [32]byte{}); share != nil {
 			t.Errorf("a payment in phase %v has a fast share", phase)
 		}
 	}

@@ -1,7 +1,3 @@
-// Package signer holds an operator's secrets and decides when to use them.
-//
-// A [ShardSigner] runs on each shard's event loop and checks requests against its own replica. The
-// node's one [Signer] turns the approved rounds of all shards into masked shares, in batches.
 package signer
 
 import (
@@ -82,8 +78,8 @@ type Signer struct {
 	Keyring *keygen.Keyring
 	// ObjectionCounts holds, at index i-1, the aborts of operator i that the node's caught-up replicas have applied.
 	ObjectionCounts [cluster.OperatorCount]atomic.Uint64
-	// ShareCount counts the signature shares sent.
-	ShareCount atomic.Uint64
+	// ShareCount counts the signature shares sent, and EarlyShareCount those of them for an unapplied entry.
+	ShareCount, EarlyShareCount atomic.Uint64
 
 	// epoch is the key epoch in which the nonces and the ECDSA correlation pool are made.
 	epoch     atomic.Uint32
@@ -210,6 +206,8 @@ func (s *Signer) sendReply(round *Round) {
 			shareCount++
 		}
 	}
-	s.ShareCount.Add(shareCount)
-	s.config.Network.Send(round.Link.Peer, round.Shard, &peerproto.SignReply{Round: round.Request.Round, Members: round.replies})
+	if s.ShareCount.Add(shareCount); round.isEarly {
+		s.EarlyShareCount.Add(shareCount)
+	}
+	s.config.Network.Send(round.Link.Peer, round.Shard, &peerproto.SignReply{Round: round.Request.Round, IsEarly: round.isEarly, Members: round.replies})
 }

@@ -100,8 +100,8 @@ func TestSolanaPaymentsCauseNoECDSAMessages(t *testing.T) {
 	})
 }
 
-// The signers get an early round, but at first no follower gets its log entry, so no replica can apply it.
-func TestEarlyBaseRoundSendsNothingBeforeTheReservation(t *testing.T) {
+// The signers get an early round, but at first no follower gets its log entry, so only the leader can evaluate it.
+func TestEarlyBaseRoundSendsNothingBeforeItsEntry(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
@@ -131,8 +131,8 @@ func TestEarlyBaseRoundSendsNothingBeforeTheReservation(t *testing.T) {
 		}
 		w.schedule(100*time.Millisecond, func() {
 			isReplicationBlocked = false
-			if applied := leader.getStatus(0).Applied; entryIndex <= applied || senders != 0 {
-				w.fail("the early round has index %d and operators %b sent session messages, expected an index above %d and none", entryIndex, senders, applied)
+			if applied := leader.getStatus(0).Applied; entryIndex <= applied || senders.Without(leader.id.Operator()) != 0 {
+				w.fail("the early round has index %d and operators %b sent session messages, expected an index above %d and no follower", entryIndex, senders, applied)
 			}
 		})
 		w.signPayments(1)

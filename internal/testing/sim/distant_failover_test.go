@@ -34,7 +34,7 @@ func TestSilentLeaderDelaysNoBasePaymentBeyondTheLimitAtLongRoundTrips(t *testin
 			w.startBaseCluster(api.ChainBase)
 			w.slowDown(210*time.Millisecond, time.Millisecond)
 			w.runFor(10 * time.Second)
-			w.schedule(550*time.Millisecond, w.findLeader(0).cutPower)
+			w.schedule(450*time.Millisecond, w.findLeader(0).cutPower)
 			delay = w.checkPaymentIsSigned(w.wallets[0])
 			w.waitForCalls(time.Second)
 		})

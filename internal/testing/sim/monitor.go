@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -98,7 +99,7 @@ func (m *monitor) noteSend(from *node, to cluster.NodeID, id cluster.Shard, mess
 	case *peerproto.SignReply:
 		for position, reply := range message.Members {
 			if reply.Verdict == peerproto.VerdictApprove {
-				m.checkShare(roundKey{to, from.id, id, message.Round, position}, &reply)
+				m.checkShare(roundKey{to, from.id, id, message.Round, position}, &reply, message.IsEarly)
 			}
 		}
 	case *peerproto.MaskShares:
@@ -109,31 +110,43 @@ func (m *monitor) noteSend(from *node, to cluster.NodeID, id cluster.Shard, mess
 	}
 }
 
-// checkShare requires a share to be for a committed evaluation that the agent signed (I1), and to
-// use a nonce that no other share has used (I6).
-func (m *monitor) checkShare(key roundKey, reply *peerproto.MemberReply) {
-	w, evaluation := m.world, m.references[key.shard].evaluations[reply.Digest]
-	if evaluation == nil {
+// checkShare requires a share to be early or for a committed evaluation (I1), and to use a nonce that no other
+// share has used (I6). checkUnsealedRounds checks an early one once the log is complete.
+func (m *monitor) checkShare(key roundKey, reply *peerproto.MemberReply, isEarly bool) {
+	w := m.world
+	if evaluation := m.references[key.shard].evaluations[reply.Digest]; evaluation != nil {
+		m.checkAuthentic(key.signer.Operator(), evaluation)
+	} else if !isEarly {
 		w.fail("node %v sent a share for digest %x, which no committed evaluation has", key.signer, reply.Digest)
 	}
-	if request := evaluation.Request; !evaluation.isAuthentic {
-		evaluation.isAuthentic = ed25519.Verify(request.Key[:], request.AppendSigningText(nil, w.credentials.clusterID), request.Signature[:])
-		if !evaluation.isAuthentic {
-			w.fail("node %v sent a share for payment %q, which its agent did not sign", key.signer, request.RequestID)
-		}
+	if isEarly {
+		w.coverage["early share"]++
 	}
 	for i, request := range m.requests[key] {
-		share := &sentShare{key.signer.Operator(), key.coordinator.Operator(), key.shard, request, key.position, *reply}
+		share, model := &sentShare{key.signer.Operator(), key.coordinator.Operator(), key.shard, request, key.position, *reply}, chainModels[api.ChainSolana]
 		if !request.Signers.Contains(share.signer) {
 			continue
 		}
-		if nonce := chainModels[evaluation.Chain].identifyNonce(share); !m.usedNonces[nonce] {
+		if len(reply.R) > len(frost.Task{}.R) {
+			model = chainModels[api.ChainBase]
+		}
+		if nonce := model.identifyNonce(share); !m.usedNonces[nonce] {
 			m.usedNonces[nonce], m.shares = true, append(m.shares, share)
 			m.requests[key] = slices.Delete(m.requests[key], i, i+1)
 			return
 		}
 	}
-	w.fail("nonce reuse: node %v sent a second share from one nonce, for payment %q", key.signer, evaluation.Request.RequestID)
+	w.fail("nonce reuse: node %v sent a second share from one nonce, for digest %x", key.signer, reply.Digest)
+}
+
+// checkAuthentic requires the agent to have signed the request of an evaluation for which signer has sent a share (I1).
+func (m *monitor) checkAuthentic(signer cluster.Operator, evaluation *trackedEvaluation) {
+	if request := evaluation.Request; !evaluation.isAuthentic {
+		evaluation.isAuthentic = ed25519.Verify(request.Key[:], request.AppendSigningText(nil, m.world.credentials.clusterID), request.Signature[:])
+		if !evaluation.isAuthentic {
+			m.world.fail("operator %d sent a share for payment %q, which its agent did not sign", signer, request.RequestID)
+		}
+	}
 }
 
 // inspectReplicas runs after each pass of an event loop.
@@ -228,6 +241,11 @@ func (m *monitor) checkUnsealedRounds() {
 	for _, share := range m.shares {
 		committed := m.references[share.shard]
 		evaluation := committed.evaluations[share.reply.Digest]
+		if evaluation == nil {
+			m.checkUnreservedShare(share)
+			continue
+		}
+		m.checkAuthentic(share.signer, evaluation)
 		seal := committed.seals[evaluation.payment]
 		if share.position > 0 {
 			m.world.coverage["share of a later member"]++

@@ -178,6 +178,13 @@ func TestLostObjectionIsRepeated(t *testing.T) {
 	})
 }
 
+// waitForHeldReply also waits for the reservation, which an early share precedes.
+func (s *scenario) waitForHeldReply(timeout time.Duration) {
+	s.waitUntil(timeout, "a signer has replied for a reserved payment", func() bool {
+		return s.coverage["held message"] > 0 && len(s.monitor.references[0].ledger.ListOpenPayments()) > 0
+	})
+}
+
 func TestUnaskedObjectionNeedsAnUnbannedOperatorsSignatureOnTheDigest(t *testing.T) {
 	t.Parallel()
 	for name, expected := range map[string]api.Status{
@@ -194,7 +201,7 @@ func TestUnaskedObjectionNeedsAnUnbannedOperatorsSignatureOnTheDigest(t *testing
 				}
 				release := holdMessages[*peerproto.SignReply](s)
 				s.putPayment(p, nil)
-				s.waitUntil(setupTimeout, "a signer has replied", func() bool { return s.coverage["held message"] > 0 })
+				s.waitForHeldReply(setupTimeout)
 				open := s.monitor.references[0].ledger.ListOpenPayments()[0]
 				digest := s.monitor.references[0].ledger.ComputeObjectionDigest(open)
 				abort, identity := logformat.Abort{Payment: open.ID, Digest: digest, Objector: 5}, s.credentials.secrets[4].Identity
@@ -221,7 +228,7 @@ func TestObjectionBindsALaterEvaluation(t *testing.T) {
 		leader, p, policy := s.nodes[0], s.newValidPayment(), *s.wallet.policy
 		release := holdMessages[*peerproto.SignReply](s)
 		s.putPayment(p, nil)
-		s.waitUntil(time.Second, "a signer has replied", func() bool { return s.coverage["held message"] > 0 })
+		s.waitForHeldReply(time.Second)
 		open := s.monitor.references[0].ledger.ListOpenPayments()[0]
 		objection := &peerproto.Objection{Abort: logformat.Abort{Payment: open.ID, Digest: s.monitor.references[0].ledger.ComputeObjectionDigest(open), Objector: 5}}
 		objection.Signature = logformat.SignObjection(s.credentials.manifest, s.credentials.secrets[4].Identity, objection.Digest, "")

@@ -9,8 +9,8 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
-// The client's backlog is six times its limit of calls in flight, as with 4,096 after 8 s at peak load.
-// With three operators, each payment takes four round trips.
+// The client's backlog is seven times its limit of calls in flight, as with 4,096 after 9 s at peak load.
+// With three operators, each payment takes seven one-way delays.
 func TestBacklogOfAClientEndsInTimeAfterADistantOperatorReturns(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		s.wallet = s.addWallet(1000 * paymentAmount)
@@ -21,7 +21,7 @@ func TestBacklogOfAClientEndsInTimeAfterADistantOperatorReturns(t *testing.T) {
 		s.runFor(8 * time.Second)
 		s.network.heal()
 		healedAt := s.now
-		for range 6 {
+		for range 7 {
 			s.putPayment(s.newValidPayment(), nil)
 			s.waitForCalls(completionTimeout)
 		}

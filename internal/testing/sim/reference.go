@@ -35,6 +35,9 @@ type reference struct {
 	// sharings holds each batch with its dealings as it was when it became final, because the ledger removes them.
 	sharings map[logformat.KeyBatchID]*ledger.KeyBatch
 	seeds    [cluster.OperatorCount]map[logformat.KeyBatchID]*mask.Seeds
+	// appendedTerms and copies are set by noteAppend and HandleOutcome.
+	appendedTerms map[uint64][]uint64
+	copies        map[requestPosition]bool
 }
 
 func newReference(w *world, id cluster.Shard) *reference {
@@ -42,7 +45,7 @@ func newReference(w *world, id cluster.Shard) *reference {
 		world: w, shard: id, state: memorydisk.New().State(), evaluations: map[[32]byte]*trackedEvaluation{},
 		seals: map[logformat.PaymentID]*logformat.Seal{}, sealHeads: map[logformat.PaymentID][32]byte{}, batches: map[logformat.KeyBatchID]*ledger.KeyBatch{},
 	}
-	r.sharings = map[logformat.KeyBatchID]*ledger.KeyBatch{}
+	r.sharings, r.appendedTerms, r.copies = map[logformat.KeyBatchID]*ledger.KeyBatch{}, map[uint64][]uint64{}, map[requestPosition]bool{}
 	for i, file := range w.credentials.secrets {
 		r.seeds[i] = map[logformat.KeyBatchID]*mask.Seeds{0: file.Seeds}
 	}
@@ -180,8 +183,6 @@ func (r *reference) HandleKeyBatch(batch *ledger.KeyBatch) {
 	}
 }
 
-func (*reference) AwaitsRequest(*[64]byte) bool            { return false }
-func (*reference) HandleOutcome(*[64]byte, ledger.Outcome) {}
-func (*reference) HandleEvent(string)                      {}
-func (*reference) HandleTopic(ledger.Topic)                {}
-func (*reference) HandleCheckpoint(logformat.Checkpoint)   {}
+func (*reference) HandleEvent(string)                    {}
+func (*reference) HandleTopic(ledger.Topic)              {}
+func (*reference) HandleCheckpoint(logformat.Checkpoint) {}

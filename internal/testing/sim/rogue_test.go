@@ -43,7 +43,7 @@ func (s *scenario) startRogue(dishonest []*node) *rogue {
 	for _, accomplice := range dishonest {
 		r.dishonest = r.dishonest.With(accomplice.id.Operator())
 	}
-	r.process.program, r.log = r, syncingLog{n.storage.disks[0].Log(), n.storage}
+	r.process.program, r.log = r, syncingLog{n.storage.disks[0].Log(), n.storage, 0}
 	r.replica = must(replica.New(replica.Config{
 		Cluster: c.clusterID, Self: n.id, Manifest: c.manifest, FindIdentity: n.keyFiles.SelectCredentials(n.manifests).FindIdentity,
 		Log: r.log, Trust: disk.TrustProven, Random: s.source, Host: r,
@@ -156,12 +156,16 @@ func (r *rogue) prepareRound() *rogueRound {
 }
 
 // requestShares returns the approving replies of the round's honest signers.
-func (r *rogue) requestShares(round *rogueRound, id logformat.PaymentID, index uint64) (approvals []peerproto.MemberReply) {
+func (r *rogue) requestShares(round *rogueRound, id logformat.PaymentID, index uint64) []peerproto.MemberReply {
+	return r.requestMemberShares(round, peerproto.RoundMember{Payment: id}, index)
+}
+
+func (r *rogue) requestMemberShares(round *rogueRound, member peerproto.RoundMember, index uint64) (approvals []peerproto.MemberReply) {
 	r.roundCount++
 	parameters := slices.Concat(round.commitments[0][:], round.commitments[1][:], round.commitments[2][:])
 	for operator := range (round.signers &^ r.dishonest).All() {
 		request := &peerproto.SignRequest{
-			Index: index, Round: r.roundCount, Signers: round.signers, Members: []peerproto.RoundMember{{Payment: id}},
+			Index: index, Round: r.roundCount, Signers: round.signers, Members: []peerproto.RoundMember{member},
 			NonceIDs: []uint64{round.nonceIDs[round.signers.Rank(operator)]}, Parameters: parameters,
 		}
 		if reply := r.ask(operator, request).(*peerproto.SignReply).Members[0]; reply.Verdict == peerproto.VerdictApprove {
@@ -178,7 +182,12 @@ func (r *rogue) runRound(open *ledger.Payment) *logformat.Seal {
 	if len(approvals) < cluster.Threshold-r.dishonest.Len() {
 		return nil
 	}
-	seal := &logformat.Seal{Payment: open.ID, Digest: evaluation.Digest, Signers: round.signers, R: approvals[0].R}
+	return r.completeRound(round, open.ID, evaluation, approvals)
+}
+
+// completeRound adds the shares of the dishonest operators to approvals.
+func (r *rogue) completeRound(round *rogueRound, id logformat.PaymentID, evaluation *ledger.Evaluation, approvals []peerproto.MemberReply) *logformat.Seal {
+	seal := &logformat.Seal{Payment: id, Digest: evaluation.Digest, Signers: round.signers, R: approvals[0].R}
 	for _, approval := range approvals {
 		seal.Masked = must(group.Ed25519.Add(seal.Masked, approval.Masked))
 	}
@@ -200,6 +209,11 @@ func (r *rogue) runRound(open *ledger.Payment) *logformat.Seal {
 // canOpen asks the honest operators for mask shares, and reports whether any three shares that the
 // rogue then has turn seal into a valid signature. A withheld share counts as zero.
 func (r *rogue) canOpen(seal *logformat.Seal) bool {
+	return r.canOpenAs(seal, r.committed.evaluations[seal.Digest].Evaluation)
+}
+
+// canOpenAs is canOpen for the shares of an evaluation that need not be committed.
+func (r *rogue) canOpenAs(seal *logformat.Seal, evaluation *ledger.Evaluation) bool {
 	var shares [cluster.OperatorCount]group.Scalar
 	for operator := range cluster.AllOperators.All() {
 		if r.dishonest.Contains(operator) {
@@ -208,7 +222,6 @@ func (r *rogue) canOpen(seal *logformat.Seal) bool {
 			shares[operator-1] = share.Members[0].Share
 		}
 	}
-	evaluation := r.committed.evaluations[seal.Digest]
 	for openers := range cluster.AllOperators {
 		if opened, err := mask.Open(group.Ed25519, seal.Masked, openers, &shares); err == nil &&
 			ed25519.Verify(evaluation.Address.Bytes[:], evaluation.Payload, slices.Concat(seal.R, opened[:])) {

@@ -105,6 +105,7 @@ func (s *storage) scheduleSync() {
 type syncingLog struct {
 	disk.Log
 	storage *storage
+	shard   cluster.Shard
 }
 
 func (l syncingLog) TryEntries(low, high uint64, maxBytes int) ([]disk.Entry, error) {
@@ -115,6 +116,7 @@ func (l syncingLog) TryEntries(low, high uint64, maxBytes int) ([]disk.Entry, er
 }
 
 func (l syncingLog) Append(write disk.LogWrite, done func(error)) {
+	l.storage.node.world.monitor.noteAppend(l.shard, write.Entries)
 	l.Log.Append(write, done)
 	l.storage.scheduleSync()
 }
@@ -125,7 +127,7 @@ func (s *storage) OpenShard(id cluster.Shard) (disk.Log, disk.State, error) {
 	if s.disks[id] == nil {
 		s.disks[id] = memorydisk.New()
 	}
-	return syncingLog{s.disks[id].DamageableLog(), s}, s.disks[id].State(), nil
+	return syncingLog{s.disks[id].DamageableLog(), s, id}, s.disks[id].State(), nil
 }
 
 func (s *storage) ListShards() (ids []cluster.Shard) {

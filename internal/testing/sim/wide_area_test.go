@@ -31,14 +31,14 @@ func (s *scenario) measureSigning() time.Duration {
 	return elapsed
 }
 
-func TestDistantOperatorsSignInThreeRoundTrips(t *testing.T) {
+func TestDistantOperatorsSignInFiveOneWayDelays(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		s.setLatency(35 * time.Millisecond)
 		counters := &s.findLeader(0).process.set.Coordinators.Counters
 		for range capPaymentCount {
 			// The network adds up to an eighth to each delay.
 			delayCount := s.measureSigning() / s.latency
-			s.require(delayCount == 6, "signing took %d one-way delays, expected 6", delayCount)
+			s.require(delayCount == 5, "signing took %d one-way delays, expected 5", delayCount)
 		}
 		s.require(counters.Rounds.Load() == capPaymentCount, "leader ran %d rounds, expected %d", counters.Rounds.Load(), capPaymentCount)
 		s.finish()

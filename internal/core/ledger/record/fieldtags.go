@@ -75,6 +75,8 @@ const (
 	TagDeferredBytes
 	// TagRecoveryHash is, in the metadata, the result of ledger.Ledger.GetRecoveryHash.
 	TagRecoveryHash
+	// TagHasRequestDigest is 1 in an open payment with OpenPayment.HasRequestDigest.
+	TagHasRequestDigest
 
 	// TagLimit exceeds every tag.
 	TagLimit

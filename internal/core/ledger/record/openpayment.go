@@ -16,6 +16,8 @@ type OpenPayment struct {
 	ApprovalDeadline int64
 	Request          logformat.SignedCall
 	Seal             logformat.Seal // only Keys, R and Masked
+	// HasRequestDigest says that the last evaluation was under rule.RequestDigests.
+	HasRequestDigest bool
 }
 
 // Append appends the stored form of r, with request instead of r.Request, whose body would need an allocation.
@@ -25,6 +27,9 @@ func (r *OpenPayment) Append(data []byte, request *logformat.Request) []byte {
 	payment := r.Payment
 	if r.Seal.Keys != (logformat.SigningKeys{}) {
 		payment.Fields = payment.Fields.With(TagSigningKeys, r.Seal.Keys.Append(nil))
+	}
+	if r.HasRequestDigest {
+		payment.Fields = payment.Fields.WithUint(TagHasRequestDigest, 1)
 	}
 	data = request.AppendSignedCall(payment.Append(data, baseTime))
 	if r.Phase.HasSeal() {
@@ -43,6 +48,7 @@ func (r *OpenPayment) Read(d *codec.Decoder) {
 	r.Phase, r.ApprovalDeadline = Phase(d.ReadUint8()), int64(d.ReadUvarint())
 	r.read(d, int64(d.ReadUvarint()))
 	r.Request = logformat.ReadSignedCall(d)
+	r.HasRequestDigest, r.Fields = r.Fields.GetUint(TagHasRequestDigest) != 0, r.Fields.With(TagHasRequestDigest, nil)
 	if r.Phase.HasSeal() {
 		r.Seal.R = d.ReadBytes()
 		d.ReadFixed(r.Seal.Masked[:])

@@ -106,6 +106,7 @@ func (g generator) drawMetadata() *Metadata {
 
 func (g generator) drawOpenPayment(request logformat.SignedCall) *OpenPayment {
 	p := &OpenPayment{Payment: *g.drawPayment(), Phase: Phase(1 + g.IntN(int(PhaseSealed))), ApprovalDeadline: int64(g.drawNumber()), Request: request}
+	p.Fields, p.HasRequestDigest = p.Fields.With(TagHasRequestDigest, nil), g.drawBool()
 	if p.Phase == PhaseSealed {
 		p.Seal.R, p.Seal.Masked[0] = g.drawBytes(), 1
 		p.Fields = p.Fields.With(TagSigningKeys, nil)

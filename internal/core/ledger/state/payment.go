@@ -13,12 +13,33 @@ import (
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
+// Digests identify an Evaluation.
+type Digests struct {
+	// Digest is what signers approve and a seal names. From rule.RequestDigests on, it covers the request too.
+	Digest [32]byte
+	// StatementDigest is that of the logformat.SigningStatement. The API shows it, because a final record has no request.
+	StatementDigest [32]byte
+}
+
+// ComputeDigests returns the digests of statement. request is read only if coversRequest is set.
+func ComputeDigests(statement *logformat.SigningStatement, request *logformat.Request, coversRequest bool) (d Digests) {
+	d.StatementDigest = statement.ComputeDigest()
+	if d.Digest = d.StatementDigest; coversRequest {
+		//guard:effect I1 sim.TestLeaderCannotSealEarlySharesForAForgedRequest
+		d.Digest = request.ExtendDigest(&d.StatementDigest)
+	}
+	return d
+}
+
+// CoversRequest returns that argument of ComputeDigests.
+func (d *Digests) CoversRequest() bool { return d.Digest != d.StatementDigest }
+
 // Evaluation is the result of checking a payment against its policies at one point of the log. It
 // is immutable; a payment that is evaluated again gets a new one.
 type Evaluation struct {
-	Index  uint64
-	Time   int64
-	Digest [32]byte
+	Index uint64
+	Time  int64
+	Digests
 	// Request is the agent's request, whose signature the ledger has not verified.
 	Request *logformat.Request
 	Intent  api.Intent
@@ -179,34 +200,35 @@ func (p *Payment) describeWithStatus(status api.Status, signature []byte) *api.P
 		description.Day = policy.FormatDay(r.DecidedAt)
 	}
 	if r.Signers != 0 {
-		description.ApprovalDigest, description.Signers = p.Evaluation.Digest, r.Signers.ListNumbers()
+		description.ApprovalDigest, description.Signers = p.Evaluation.StatementDigest, r.Signers.ListNumbers()
 	}
 	return description
 }
 
-// SetEvaluation derives p.Evaluation from p's record.
-func (s *Store) SetEvaluation(p *Payment, request *logformat.Request, payload []byte) {
+// SetEvaluation derives p.Evaluation from p's record. coversRequest is that of ComputeDigests.
+func (s *Store) SetEvaluation(p *Payment, request *logformat.Request, payload []byte, coversRequest bool) {
 	r := &p.Record
 	approval := logformat.SigningStatement{
 		ClusterID: s.ClusterID, Shard: s.Shard, Business: p.Business.ID, Wallet: r.Wallet, RequestID: r.RequestID,
 		Intent: r.Intent, Transaction: p.Transaction, PolicyVersion: r.PolicyVersion,
 		Index: r.EvaluationIndex, Time: r.EvaluatedAt,
 	}
-	p.SetEvaluation(request, payload, approval.ComputeDigest())
+	p.SetEvaluation(request, payload, ComputeDigests(&approval, request, coversRequest))
 }
 
-// SetEvaluation is Store.SetEvaluation for a caller that has the digest.
-func (p *Payment) SetEvaluation(request *logformat.Request, payload []byte, digest [32]byte) {
-	r, w := &p.Record, p.Wallet
+// SetEvaluation is Store.SetEvaluation for a caller that has the digests.
+func (p *Payment) SetEvaluation(request *logformat.Request, payload []byte, digests Digests) {
 	if p.Evaluation == nil {
 		p.Evaluation = &p.firstEvaluation
 	} else {
 		p.Evaluation = new(Evaluation)
 	}
-	*p.Evaluation = Evaluation{
-		Index: r.EvaluationIndex, Time: r.EvaluatedAt, Digest: digest, Request: request,
-		Intent: r.Intent, Chain: w.ChainID, Address: w.Address, Payload: payload, Key: w.Key,
-	}
+	p.Evaluation.Set(p.Wallet, request, &p.Record.Intent, payload, p.Record.EvaluationIndex, p.Record.EvaluatedAt, digests)
+}
+
+// Set initializes e for a payment from w.
+func (e *Evaluation) Set(w *Wallet, request *logformat.Request, intent *api.Intent, payload []byte, index uint64, logTime int64, digests Digests) {
+	*e = Evaluation{Index: index, Time: logTime, Digests: digests, Request: request, Intent: *intent, Chain: w.ChainID, Address: w.Address, Payload: payload, Key: w.Key}
 }
 
 // RestorePayment rebuilds a final payment from its stored record, with enough fields for Describe and for
@@ -222,7 +244,7 @@ func (s *Store) RestorePayment(b *Business, w *Wallet, decoded *record.Payment) 
 		s.Fail(fmt.Errorf("expand the transaction of payment %q: %w", decoded.RequestID, err))
 	}
 	if p.Transaction = transaction; decoded.Signers != 0 {
-		s.SetEvaluation(p, nil, nil)
+		s.SetEvaluation(p, nil, nil, false)
 	}
 	return p
 }

@@ -216,3 +216,9 @@ const (
 	// The proof of a passkey's freeze may be a renewal, which the key in its call ID has signed.
 	FreezeRenewalProofs Rule = 5
 )
+
+// The rules of entry version 6.
+const (
+	// The digest that signers approve and a seal names also covers the agent's signed request.
+	RequestDigests Rule = 6
+)

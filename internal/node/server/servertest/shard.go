@@ -1,6 +1,7 @@
 package servertest
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -145,6 +146,9 @@ func (s *shard) sign(payment *ledger.Payment) {
 	}
 	// Corrupt records need an entry version that has no blocks.
 	s.apply(logformat.AppendRecord(logformat.AppendSeal(nil, seal), logformat.NewRecord(&seal, signature)))
+	// The digests of that version, under which CorruptRecords replays the entries, do not cover the request.
+	last := &s.entries[len(s.entries)-1]
+	*last = bytes.Replace(*last, evaluation.Digest[:], evaluation.StatementDigest[:], 1)
 }
 
 func (s *shard) read(read func(*ledger.Ledger)) {

@@ -1,0 +1,68 @@
+package signer
+
+import (
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+)
+
+// UnappliedLog is the part of a replica's log that its ledger has not applied.
+type UnappliedLog interface {
+	// ListUnapplied returns the argument of ledger.Ledger.PredictReservations for the entry at index. It returns nil
+	// unless leader has appended that entry in the current term, and all entries are prepared. Process follows a preparation
+	// that it has found incomplete. The result is valid until the next call.
+	ListUnapplied(leader cluster.NodeID, index uint64) []*ledger.PreparedEntry
+}
+
+// predictedEntry holds the predictions for one entry, during one Process.
+type predictedEntry struct {
+	// index is zero if there are none.
+	index         uint64
+	isPredictable bool
+	reserved      Reservations[ledger.Prediction]
+}
+
+func (e *predictedEntry) reset() {
+	e.index = 0
+	e.reserved.Reset()
+}
+
+// tryEarlyRound starts the round of a request whose entry is not applied, and reports whether it has (rule 3).
+func (s *ShardSigner) tryEarlyRound(waiting *waitingRequest) (isStarted bool, err error) {
+	if waiting.awaitsApply {
+		return false, nil
+	}
+	entries, predicted := s.log.ListUnapplied(waiting.link.Peer, waiting.Index), &s.predicted
+	if entries == nil {
+		return false, nil
+	}
+	if predicted.index != waiting.Index {
+		predicted.reset()
+		predictions, isPredictable := s.ledger.PredictReservations(entries)
+		predicted.index, predicted.isPredictable = waiting.Index, isPredictable
+		for i := range predictions {
+			predicted.reserved.Add(&predictions[i].Evaluation, &predictions[i])
+		}
+	}
+	if waiting.awaitsApply = true; !predicted.isPredictable {
+		return false, nil
+	}
+	round, predictions := s.newCheckedRound(waiting), predicted.reserved.MatchTags(waiting.SignRequest)
+	for position, prediction := range predictions[:len(waiting.Members)] {
+		if prediction == nil && waiting.Members[position].Payment == 0 {
+			continue
+		}
+		if prediction == nil || prediction.IsInDoubt {
+			return false, nil
+		}
+		isApproved, _, err := s.approveMember(round, position, &prediction.Evaluation, prediction.HasExpiredAgent(round.confirmedTime))
+		//guard:reject I1 sim.TestObjectorWaitsForTheApply only=isApproved
+		if !isApproved || err != nil {
+			return false, err
+		}
+	}
+	if round.isEarly = true; !s.findSeeds(round) {
+		return false, nil
+	}
+	s.startRound(round)
+	return true, nil
+}

@@ -1,0 +1,79 @@
+# Early shares
+
+## The problem
+
+Between regions a payment is mostly waiting. With a one-way delay *d*, a signer had the request at d, learned of its commit at 2d and a sync, and only then computed its share. The leader had the shares at 3d, a delay after it could have used them. On Base, both exchanges of DKLs23 followed the commit too.
+
+A share is masked, and worth nothing until the log seals its round. So a signer need not wait for the commit, if a seal can match only what it has checked. This is the first step of [direct rounds](direct-rounds.md). `core/signer/doc.go` has the rules and the argument.
+
+| | Before | With early shares |
+| --- | --- | --- |
+| Solana | 6d | 5d |
+| Base | 8d | 7d |
+
+## Measurements
+
+One run each of `sustained.json` at 5,000 payments a second and 30 ms, on 8 shared cores: the median fell from 136 to 116 ms, and the p99 from 186 to 160.
+
+## What the digest covers
+
+The ledger does not verify an agent's signature; only the signers do. A leader can replace an entry for which it has early shares. So the digest must cover all that makes a request authentic, or the shares would fit a forged request with the same intent:
+
+- With another agent's key, the payment would count against that agent's limits.
+- With any invalid signature, the leader could spoil the seal, open the right sum for itself, and have the ledger refund the amount as that of a forged request. It could repeat that without limit.
+
+The design named the key, the timestamp and the signature. That is too little: another `valid_until`, one more decimal in the amount, or a space in the body also makes the signature invalid, and earns the same refund. `Request.ExtendDigest` covers each.
+
+| Where the request's part is kept | Result |
+| --- | --- |
+| In one digest, which the API shows | A final record has no request, so each would grow by a hash. |
+| The digest itself, in the open payment | A forged copy of a state could name the digest of an unsealed round, and honest replicas would open that. |
+| **A second digest, derived from the stored request** | Chosen. An open payment stores one flag. `approval_digest` stays the statement's digest, and final records do not change. It costs one more SHA-256 of three blocks, outside the serial step. |
+
+Without the flag, a payment that entry versions 1 to 5 evaluated keeps its digest, so its stored seal still opens.
+
+## The prediction
+
+| Option | Result |
+| --- | --- |
+| Evaluate on the applied state alone, as the prototype did | An honest leader receives shares of payments beyond a cap whenever requests race for it. |
+| Wait whenever the business has an unapplied request | A hot wallet or a busy business always has one, and gains nothing. |
+| Apply the unapplied entries to a copy of the state | Exact, but every replica applies each entry twice, and needs a ledger that rewinds. |
+| **Two bounds** | Chosen |
+
+`evaluate` runs on top of all unapplied requests of the wallet and the business, as if each were allowed and went to the same payee from the same agent. If it allows the request, so will the log. Otherwise it runs again without any reservation. If that still refuses, or needs approvers, the log will reserve nothing to sign, and the signer abstains for that member at once. Between the bounds, the round waits for the apply. There is one `evaluate`: the bounds change the sums that it reads, and restore them.
+
+The second bound matters because a round is a block. About 1% of the standard workloads' requests are refused, so waiting for each refusal would delay a tenth of the blocks of ten.
+
+Each entry keeps its own sums by wallet and business. A prediction adds up those of the unapplied entries, so a truncation needs no undoing. An unapplied edit puts only its wallet in doubt, or its business if it is the business's. The chain's check and the digest come from the entry's preparation, which workers have done already.
+
+A signer does not compare unapplied requests with each other. A retry or a duplicate within one commit's time can get an early share that no seal can name.
+
+The request that completes an approved payment is always in doubt, because that payment can have objections. The leader gives such requests a round of their own, so that they delay no other.
+
+## The leader
+
+**Another early digest** can come from an entry that was replaced, so it is an abstention. But if other signers then signed, a signer that really differs would never be heard. The next round therefore has the same signers, and names the payment by its ID. A signer predicts only an entry of its current leader and term, so honest operators almost never get here.
+
+**Timeouts.** The estimate of a round ran from the leader's apply to the third share, which is now about zero. Rounds that wait for the apply, an objector's among them, would then be hedged. A round of early replies therefore reports what it would have taken after the apply. If an early reply has arrived at the apply, the timeout is half a round trip shorter. Without that, a paused signer cost 87 ms against a healthy 43, and `TestPausedSignerIsHedgedAndThenSkipped` failed.
+
+## Wrong guesses
+
+- The preparation's time seemed to be the entry's. It was the maximum of the applied time and the entry's own timestamp, which is too early after an unapplied entry with a later one. `PreparedEntry.Follow` carries the running maximum.
+- A wallet's first payment seemed predictable. Workers find a new wallet only in the cache or after the next flush, so for a few seconds that payment waits for the apply.
+- Two expected failures passed with one delay less, but their bugs remain. `TestSilentLeaderDelaysNoBasePaymentBeyondTheLimitAtLongRoundTrips` now cuts the power one delay earlier, still just before the seal. `TestBacklogOfAClientEndsInTimeAfterADistantOperatorReturns` has a backlog of seven windows instead of six.
+
+## Checks
+
+The simulation's monitor required each share to have a committed evaluation. It now requires that of an early share at the end of the run, unless its entry was replaced or its request was a copy. So every random run checks that no prediction had another digest or missed a refusal.
+
+## For direct rounds
+
+- `ShardSigner.tryEarlyRound` and `decideRound` both call `approveMember` and end in `startRound`. A direct round needs another mask and other recipients in `Round`, and no change to either path.
+- `Ledger.PredictReservations` returns the entry's requests in order, without those that it will not sign. Rounds select among them by tag. `OpenRound` has ordinals, so add the ordinal to `Prediction`, and add `OpenRound`, `CloseRound` and `VoidRound` to the commands that `sumDemands` passes. Any command that it does not list puts all later requests in doubt.
+- A signer abstains early only for a member that the entry cannot pin, so that costs no Void. The model's rule 2 waits there instead. An objection, an expired agent, a far clock and missing keys all wait for the apply. After the apply, `decideRound` requires `PhaseSigning`, which a pin keeps.
+- A voter must not treat another digest in a reply with `IsEarly` as a disagreement.
+- A round that waits for the apply takes a delay and a sync more, for all its members. `cuvane_early_shares_total` against `cuvane_shares_total` gives their share, which must stay below 1% for the p99 to gain. The remaining causes are edits, caps that are nearly used up, and new wallets.
+- The prediction needs the entry's preparation, so a signer's share leaves a worker's pass after the append, and two passes of the event loop.
+- `Evaluation.Digest` covers the request. `StatementDigest` is only for the API, and must never enter a mask.
+- The leader sends its `SignRequest` before the append. It arrives first, and waits in `ShardSigner.waiting`.
