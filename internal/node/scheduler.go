@@ -93,6 +93,9 @@ func computeDelayToMultiple(interval time.Duration) time.Duration {
 	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 
+// MeasureUtilization implements shard.Driver.
+func (s *scheduler) MeasureUtilization() float64 { return s.workers.measureUtilization(time.Now()) }
+
 // HandleLeaderChange implements shard.Driver.
 func (s *scheduler) HandleLeaderChange() { s.routeCalls() }
 

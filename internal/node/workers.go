@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxQueueDelay is how long the oldest task waits before another worker is woken. Waking a thread and
-	// refilling its core's caches takes about as long, so doing it sooner would only cost CPU.
+	// maxQueueDelay is how long the oldest task waits for another worker once half of the cores have one. Waking a
+	// thread and refilling its core's caches takes about as long, which only a node with idle cores can afford.
 	maxQueueDelay = 300 * time.Microsecond
 	// A task that has run for blockedTaskDuration is taken to wait for the disk, and so to use no core.
 	// Up to maxBlockedWorkers further workers replace those of such tasks.
@@ -30,11 +30,12 @@ type worker struct {
 	hasLastCore bool
 }
 
-// workerPool runs tasks in order of arrival, on as few goroutines as keep their wait below maxQueueDelay.
-// The goroutines are long-lived and keep their grown stacks.
+// workerPool runs tasks in order of arrival, at once on half of the cores, and on as many further ones as keep their wait
+// below maxQueueDelay. The goroutines are long-lived and keep their grown stacks.
 type workerPool struct {
 	coreCount int
 	running   sync.WaitGroup
+	poller    networkPoller
 
 	// mutex guards the fields below, and those of the workers.
 	mutex   sync.Mutex
@@ -47,6 +48,9 @@ type workerPool struct {
 	// timer calls adjustWorkers while tasks are queued, in case no task starts or arrives.
 	timer                 *time.Timer
 	isTimerSet, isStarted bool
+	// busyTime is the sum of the times from measuredAt to accountedAt in which a core had a worker that was not idle.
+	busyTime                time.Duration
+	measuredAt, accountedAt time.Time
 }
 
 func newWorkerPool(coreCount int) *workerPool {
@@ -66,8 +70,30 @@ func newWorkerPool(coreCount int) *workerPool {
 func (p *workerPool) start() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isStarted = true
-	p.adjustWorkers(time.Now())
+	p.poller.openPipe()
+	p.isStarted, p.measuredAt = true, time.Now()
+	p.adjustWorkers(p.measuredAt)
+}
+
+func (p *workerPool) countActiveWorkers() int { return len(p.workers) - len(p.idle) }
+
+// accountBusyTime precedes each change of countActiveWorkers. The caller holds mutex.
+func (p *workerPool) accountBusyTime(now time.Time) {
+	if now.After(p.accountedAt) {
+		p.busyTime += now.Sub(p.accountedAt) * time.Duration(min(p.countActiveWorkers(), p.coreCount))
+		p.accountedAt = now
+	}
+}
+
+// measureUtilization returns the mean fraction of the cores that had an active worker since the last call. Unlike the CPU time
+// of the process, it includes waiting for a core that another process has, and excludes work that only fills idle cores.
+func (p *workerPool) measureUtilization(now time.Time) float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.accountBusyTime(now)
+	utilization := float64(p.busyTime) / float64(max(p.accountedAt.Sub(p.measuredAt), 1)) / float64(p.coreCount)
+	p.busyTime, p.measuredAt = 0, p.accountedAt
+	return utilization
 }
 
 // push queues run behind all other tasks.
@@ -94,7 +120,8 @@ func (p *workerPool) adjustWorkers(now time.Time) {
 		return
 	}
 	isOverdue := now.Sub(p.tasks[0].queuedAt) >= maxQueueDelay
-	if len(p.idle) == len(p.workers) || isOverdue && p.countBusyCores(now) < p.coreCount {
+	if 2*p.countActiveWorkers() < p.coreCount || isOverdue && p.countBusyCores(now) < p.coreCount {
+		p.accountBusyTime(now)
 		p.wakeWorker()
 	} else if !p.isTimerSet {
 		p.isTimerSet = true
@@ -122,13 +149,14 @@ func (p *workerPool) wakeWorker() {
 	}
 }
 
-// runTasks yields between tasks while all cores have one. The writers of links and of the log would otherwise wait
+// runTasks yields between tasks while all cores have one. The goroutines of sockets and of the log would otherwise wait
 // for a preemption. A yield that takes long is not repeated for as long, so that other goroutines cannot starve w.
 func (p *workerPool) runTasks(w *worker) {
 	var nextYieldAt time.Time
 	for run := p.takeTask(w); run != nil; run = p.takeTask(w) {
 		run()
 		if now := time.Now(); w.hasLastCore && now.After(nextYieldAt) {
+			p.poller.pollIfDue(now)
 			runtime.Gosched()
 			nextYieldAt = now.Add(2 * time.Since(now))
 		}
@@ -147,9 +175,10 @@ func (p *workerPool) takeTask(w *worker) func() {
 			run := p.tasks[0].run
 			p.tasks, w.taskStartedAt = slices.Delete(p.tasks, 0, 1), time.Now()
 			p.adjustWorkers(w.taskStartedAt)
-			w.hasLastCore = len(p.workers)-len(p.idle) >= p.coreCount
+			w.hasLastCore = p.countActiveWorkers() >= p.coreCount
 			return run
 		}
+		p.accountBusyTime(time.Now())
 		p.idle, w.taskStartedAt = append(p.idle, w), time.Time{}
 		p.mutex.Unlock()
 		<-w.wakeup
@@ -168,4 +197,5 @@ func (p *workerPool) stop() {
 	p.idle = nil
 	p.mutex.Unlock()
 	p.running.Wait()
+	p.poller.closePipe()
 }

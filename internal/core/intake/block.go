@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -18,31 +17,8 @@ const (
 	// batchSize is the number of signatures from which a larger batch is no cheaper for each.
 	batchSize = 64
 	// maxFreeCopies bounds what a sender can make a coordinator hold for each running payment.
-	maxFreeCopies    = 64
-	maxBlockInterval = 10 * time.Millisecond
+	maxFreeCopies = 64
 )
-
-// pacer derives the interval between blocks from the utilization of the pipeline.
-type pacer struct {
-	// utilization is the moving average of the number of running payments.
-	utilization float64
-}
-
-func (p *pacer) update(runningCount int) {
-	p.utilization += (min(float64(runningCount), 8) - p.utilization) / 32
-}
-
-// getInterval returns zero while payments rarely overlap, since waiting would then join none. Each interval divides the
-// longer ones, so that the blocks of all nodes coincide.
-func (p *pacer) getInterval() time.Duration {
-	switch {
-	case p.utilization <= 1:
-		return 0
-	case p.utilization <= 1.5:
-		return maxBlockInterval / 2
-	}
-	return maxBlockInterval
-}
 
 // unlockAndSchedule ends a change, and asks for a block if one could have a command.
 func (in *Intake) unlockAndSchedule() {
@@ -50,12 +26,14 @@ func (in *Intake) unlockAndSchedule() {
 	for i := 0; i < len(in.classes) && in.hasChanged && count == 0; i++ {
 		count, _ = in.classes[i].queue.GetCosts()
 	}
-	isDue, interval := count > 0 && !in.isBlockPending, in.pacer.getInterval()
-	in.isBlockPending = in.isBlockPending || isDue
-	in.mutex.Unlock()
-	if isDue {
-		in.config.ScheduleBlock(interval)
+	if count == 0 || in.isBlockPending {
+		in.mutex.Unlock()
+		return
 	}
+	in.isBlockPending = true
+	interval := in.pacer.getNextInterval(in.config.GetMonotonicTime())
+	in.mutex.Unlock()
+	in.config.ScheduleBlock(interval)
 }
 
 // CutBlock verifies the commands that have arrived, and then submits all that the windows allow.
@@ -149,7 +127,7 @@ func (in *Intake) takeBlock(arrivals []*submission) (block, expired []*submissio
 			}
 		}
 	}
-	in.hasChanged = len(block) == maxBlockSize
+	in.hasChanged, in.pacer.lastBlockAt = len(block) == maxBlockSize, now
 	return block, expired
 }
 

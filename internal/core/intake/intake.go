@@ -218,7 +218,7 @@ func mayDenyRole(code api.ProblemCode) bool {
 func (in *Intake) Tick(delays Delays) {
 	now := in.config.GetMonotonicTime()
 	var late []*Item[*submission]
-	var paymentCount int
+	var hasBacklog bool
 	in.mutex.Lock()
 	for i := range in.classes {
 		c := &in.classes[i]
@@ -226,14 +226,14 @@ func (in *Intake) Tick(delays Delays) {
 			waitingCount, runningCount := c.queue.GetCosts()
 			c.limit.update(in.config.GetPaymentLimit(c.chain), &c.window, waitingCount > 0)
 			c.window.update(delays, runningCount)
-			paymentCount += runningCount
+			hasBacklog = hasBacklog || waitingCount > 0
 		}
 		c.updateContention()
 		c.releaseAbandoned(now)
 		late = append(late, c.removeLate(now)...)
 	}
 	in.tickClaims(now)
-	in.pacer.update(paymentCount)
+	in.pacer.update(delays, hasBacklog)
 	in.hasChanged = true
 	in.unlockAndSchedule()
 	for _, item := range late {

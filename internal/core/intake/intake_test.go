@@ -228,20 +228,6 @@ func TestCommandDoesNotStartAfterItsTimeout(t *testing.T) {
 	}
 }
 
-func TestBlockIntervalFollowsUtilization(t *testing.T) {
-	m := newModel(15_000, localDelay)
-	m.runLoad(50, 1)
-	m.blocks = nil
-	m.runLoad(50, 1)
-	if count, limit := len(m.blocks), modelShardCount*int(time.Second/maxBlockInterval+1); count > limit {
-		t.Errorf("the shards got %d parts of blocks in 1 s, expected at most %d", count, limit)
-	}
-	m.runFor(3 * time.Second)
-	idle := m.send(10, time.Second, m.drawPayment)
-	m.runFor(2 * time.Second)
-	expectServed(t, "an idle node", idle, localDelay)
-}
-
 func TestStuckPaymentsAndTheirCopiesDoNotBlockTheirWallet(t *testing.T) {
 	m := newModel(2600, time.Hour)
 	m.send(200, time.Second, func() Command {

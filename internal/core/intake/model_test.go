@@ -45,6 +45,8 @@ type model struct {
 	// A measured log write takes writeDelay and writeInputCount input delays. networkDelay must include its effect.
 	writeDelay      time.Duration
 	writeInputCount int
+	// workerUtilization is what the nodes report. It does not follow the load.
+	workerUtilization float64
 	// isShardStuck makes shard 0 complete nothing.
 	isShardStuck bool
 	baseLimit    int
@@ -93,7 +95,7 @@ func (m *model) runFor(duration time.Duration) {
 			const inputsPerPayment = 20
 			input := max(m.busyUntil-max(m.now, m.stallUntil), 4*time.Millisecond) / inputsPerPayment
 			write := SubtractInputDelay(m.writeDelay+time.Duration(m.writeInputCount)*input, input)
-			m.Tick(Delays{RoundTrip: m.roundTrip + time.Duration(m.roundTripInputCount)*input, Input: input, Write: write})
+			m.Tick(Delays{RoundTrip: m.roundTrip + time.Duration(m.roundTripInputCount)*input, Input: input, Write: write, WorkerUtilization: m.workerUtilization})
 		}
 		for i := 0; i < len(m.events[m.now]); i++ {
 			m.events[m.now][i]()

@@ -35,6 +35,8 @@ type Delays struct {
 	Write time.Duration
 	// Unmask is the result of coordinator.Service.MeasureUnmaskDelay.
 	Unmask time.Duration
+	// WorkerUtilization is the result of peers.View.ComputeWorkerUtilization.
+	WorkerUtilization float64
 }
 
 // SubtractInputDelay returns the part of a round trip or a log write that a node's Delays.Input does not explain.

@@ -51,7 +51,9 @@ type NodeStatus struct {
 	Latency time.Duration
 	// WriteDelay is the recent mean time until a log write is durable, less the part that the sender's CPU load explains.
 	WriteDelay time.Duration
-	Health     Health
+	// BusyPercent is the recent utilization of the sender's workers.
+	BusyPercent uint8
+	Health      Health
 	// Weight says how much the sender should lead, relative to the other nodes.
 	Weight uint16
 	// IsStopping says that the sender is about to stop and must not be made a leader.
@@ -116,7 +118,7 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 	for _, value := range [...]int64{m.WallTime, m.SteadyTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip), int64(m.Latency), int64(m.WriteDelay)} {
 		data = binary.AppendVarint(data, value)
 	}
-	data = binary.AppendUvarint(append(data, byte(m.Health)), uint64(m.Weight))
+	data = binary.AppendUvarint(append(data, m.BusyPercent, byte(m.Health)), uint64(m.Weight))
 	data = binary.AppendUvarint(data, uint64(len(m.Responsive)))
 	for _, node := range m.Responsive {
 		data = binary.AppendUvarint(data, uint64(node))
@@ -154,7 +156,7 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 	m.Echo = time.Duration(decoder.ReadVarint())
 	m.QuorumRoundTrip = time.Duration(decoder.ReadVarint())
 	m.Latency = time.Duration(decoder.ReadVarint())
-	m.WriteDelay = time.Duration(decoder.ReadVarint())
+	m.WriteDelay, m.BusyPercent = time.Duration(decoder.ReadVarint()), decoder.ReadUint8()
 	if m.Health = Health(decoder.ReadUint8()); m.Health >= HealthCount {
 		decoder.Fail("unknown health")
 	}

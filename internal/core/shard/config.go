@@ -70,6 +70,8 @@ type Driver interface {
 	ScheduleWork()
 	// ScheduleBlock is intake.Config.ScheduleBlock. The multiples are those of the wall clock, so that the nodes' blocks coincide.
 	ScheduleBlock(interval time.Duration)
+	// MeasureUtilization returns the fraction of the node's cores for which it has had tasks since the last call.
+	MeasureUtilization() float64
 	// HandleLeaderChange follows each change of Set.LocateLeader, or of Set.IsRefusingCalls.
 	HandleLeaderChange()
 }

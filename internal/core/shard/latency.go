@@ -41,6 +41,7 @@ type latencyMeter struct {
 	inputDelay atomic.Int64
 	// Only Set.Tick uses these.
 	latency, latestInput, writeDuration, idleWriteDelay, lastTickAt time.Duration
+	busyPercent                                                     uint8
 }
 
 func (m *latencyMeter) recordTick(now time.Duration) {
@@ -72,7 +73,7 @@ func (s *Set) updateLatency(now time.Duration) {
 	// Each tick is an input, so an interval without a sample is one in which no shard got to run.
 	meanInput, meanWrite := cmp.Or(meter.input.takeMean(), meter.latestInput), meter.takeWriteLatency()
 	meter.inputDelay.Add(int64(min(meanInput, peers.StatusInterval)-s.GetInputDelay()) / 10)
-	meter.latestInput = meanInput
+	meter.latestInput, meter.busyPercent = meanInput, uint8(100*s.config.Driver.MeasureUtilization())
 	meter.idleWriteDelay = intake.SubtractInputDelay(meter.writeDuration, max(s.GetInputDelay(), meanInput))
 	cpuDelay := meter.tickDelay.takeMean() + meanInput
 	s.resharingPacer.ObserveCPUDelay(now, cpuDelay)

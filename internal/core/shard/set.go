@@ -182,7 +182,7 @@ func (s *Set) Tick() {
 
 func (s *Set) broadcastStatus() {
 	own := peerproto.NodeStatus{
-		Latency: s.meter.latency, WriteDelay: s.meter.idleWriteDelay, Health: s.assessor.Health, Weight: s.assessor.Weight,
+		Latency: s.meter.latency, WriteDelay: s.meter.idleWriteDelay, BusyPercent: s.meter.busyPercent, Health: s.assessor.Health, Weight: s.assessor.Weight,
 		IsStopping: s.isStopping.Load(), IsDraining: s.isDraining.Load(),
 	}
 	own.Banned, own.BanEpoch = s.config.Bans.GetWithEpoch()

@@ -30,7 +30,7 @@ func (s *Set) newIntake() *intake.Intake {
 func (s *Set) tickIntake() {
 	s.Intake.Tick(intake.Delays{
 		Input: max(s.GetInputDelay(), s.meter.latestInput), RoundTrip: s.GetQuorumRoundTrip(), Write: s.Peers.GetView().ComputeQuorumWriteDelay(),
-		Unmask: s.Coordinators.MeasureUnmaskDelay(),
+		Unmask: s.Coordinators.MeasureUnmaskDelay(), WorkerUtilization: s.Peers.GetView().ComputeWorkerUtilization(),
 	})
 }
 

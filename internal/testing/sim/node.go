@@ -278,6 +278,11 @@ func (p *process) ScheduleBlock(interval time.Duration) {
 	p.schedule(delay, p.set.Intake.CutBlock)
 }
 
+// MeasureUtilization implements shard.Driver. Simulated tasks take no time, so only a passDelay stands for busy cores.
+func (p *process) MeasureUtilization() float64 {
+	return min(p.passDelay.Seconds()/time.Millisecond.Seconds(), 1)
+}
+
 // HandleLeaderChange implements shard.Driver. A simulated client routes its own calls.
 func (p *process) HandleLeaderChange() {}
 
