@@ -26,7 +26,7 @@ type request struct {
 	err      error
 }
 
-// A committer writes the queued records of all shards with one write and one sync of the segment and of its mirror,
+// A committer writes the queued records of all shards with one durable write to the segment and its mirror,
 // then updates the anchor, then calls their done functions. Records that arrive meanwhile form the next group.
 //
 // The queue holds references to memory that each caller keeps until done is called, so the callers'
@@ -45,7 +45,8 @@ type committer struct {
 	isClosing   bool
 	hasStopped  bool
 
-	segment     *mirroredWriter
+	segment     *segmentWriter
+	asyncQueue  *asyncQueue
 	outlineFile vfs.File
 	// buffer holds the records of a group, and outlines their outlines.
 	buffer, outlines []byte
@@ -63,9 +64,10 @@ func (l *Store) Start(anchorPath string, initial Anchor, isWithheld bool) error 
 	if err != nil {
 		return err
 	}
-	c := &committer{logs: l, anchor: anchor, saveSignal: make(chan struct{}, 1), stopped: make(chan struct{})}
+	c := &committer{logs: l, anchor: anchor, asyncQueue: openAsyncQueue(), saveSignal: make(chan struct{}, 1), stopped: make(chan struct{})}
 	c.hasWork.L = &c.mutex
 	if err := c.startSegment(); err != nil {
+		c.asyncQueue.release()
 		return errors.Join(err, anchor.file.Close())
 	}
 	l.committer = c
@@ -165,6 +167,7 @@ func (c *committer) Close() error {
 	c.mutex.Unlock()
 	c.hasWork.Signal()
 	c.goroutines.Wait()
+	c.asyncQueue.release()
 	return errors.Join(c.segment.closeFiles(), c.outlineFile.Close(), c.anchor.file.Close())
 }
 
@@ -232,7 +235,7 @@ func (c *committer) encodeGroup(requests []request) int {
 }
 
 func (c *committer) writeGroup(group []request) error {
-	if c.needsSegment.Swap(false) || uint64(c.segment.original.recordsSize) >= c.logs.sizes.Segment {
+	if c.needsSegment.Swap(false) || uint64(c.segment.recordsSize) >= c.logs.sizes.Segment {
 		if err := c.startSegment(); err != nil {
 			return err
 		}
@@ -261,11 +264,13 @@ func (c *committer) writeGroup(group []request) error {
 
 // startSegment continues in a new segment, and has the catalog saved in the background.
 func (c *committer) startSegment() error {
-	segment, outlineFile, err := c.logs.createSegment()
+	files, outlineFile, err := c.logs.createSegment()
 	if err != nil {
 		return fmt.Errorf("create a log segment: %w", err)
 	}
+	segment := newSegmentWriter(files, c.asyncQueue, c.logs.sizes.Padding)
 	if c.segment != nil {
+		segment.meanAppendSize = c.segment.meanAppendSize
 		err = errors.Join(c.segment.closeFiles(), c.outlineFile.Close())
 	}
 	c.segment, c.outlineFile = segment, outlineFile

@@ -17,20 +17,6 @@ import (
 // Every later read takes a record from either too, until RemoveUnneededMirrors removes the mirror.
 const mirrorSuffix = ".mirror"
 
-// A mirroredWriter appends to a segment and its mirror at the same time.
-type mirroredWriter struct{ original, mirror *segmentWriter }
-
-// appendRecords returns once records are durable in both files. After an error w must not be used.
-func (w *mirroredWriter) appendRecords(records []byte) error {
-	mirrorResult := make(chan error, 1)
-	go func() { mirrorResult <- w.mirror.appendRecords(records) }()
-	return errors.Join(w.original.appendRecords(records), <-mirrorResult)
-}
-
-func (w *mirroredWriter) closeFiles() error {
-	return errors.Join(w.original.file.Close(), w.mirror.file.Close())
-}
-
 // A mirroredReader reads records from a segment, and those that are damaged there from its mirror.
 type mirroredReader struct {
 	logs  *Store
@@ -141,8 +127,6 @@ func (l *Store) mergeCopies(segmentIndex int) (isEndKnown bool, err error) {
 	}
 	return end <= len(mirrored) && damageEnd <= blockOffset+int64(end), err
 }
-
-func roundUpToBlock(size int) int { return size + -size&(directBlockSize-1) }
 
 // mergeRecords gives both copies, which have one length and begin at the position start, each record from offset on that is valid in either.
 // It returns the first offset without such a record, and for each copy the offset after its last change.

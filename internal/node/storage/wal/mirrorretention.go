@@ -1,14 +1,20 @@
 package wal
 
 import (
+	"bufio"
 	"errors"
+	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 )
+
+const segmentReadSize = 256 << 10
 
 // A positionRange holds the positions [first, last].
 type positionRange struct{ first, last uint64 }
@@ -83,12 +89,39 @@ func (l *Log) findRangeAfter(index uint64) (_ positionRange, isFound bool, _ err
 	return positionRange{first[0], last[0]}, true, nil
 }
 
-func (l *Store) removeMirrorIfIntact(segment positionRange) (err error) {
-	reader := l.newMirroredReader(segment.first)
-	defer reader.closeFiles()
-	for position := segment.first; position <= segment.last && err == nil; {
-		_, position, err = reader.readCopy(segmentSuffix, position)
+// verifySegment reads all records of the segment, without its mirror.
+func (l *Store) verifySegment(segment positionRange) error {
+	path := l.formatPath(segment.first, segmentSuffix)
+	file, err := l.fileSystem.Open(path)
+	if err != nil {
+		return storefs.ClassifyReadError(path, err)
 	}
+	defer file.Close()
+	position, scanner := segment.first, bufio.NewScanner(io.NewSectionReader(file, 0, int64(segment.last+1-segment.first)))
+	scanner.Buffer(make([]byte, segmentReadSize), math.MaxInt)
+	scanner.Split(func(data []byte, _ bool) (int, []byte, error) {
+		if len(data) < recordHeaderSize || len(data) < decodeRecordSize(data) {
+			return 0, nil, nil
+		}
+		return decodeRecordSize(data), data[:decodeRecordSize(data)], nil
+	})
+	for scanner.Scan() {
+		_, size := decodeRecord(scanner.Bytes(), position)
+		if size == 0 {
+			break
+		}
+		position += uint64(size)
+	}
+	if err := scanner.Err(); err != nil {
+		return storefs.ClassifyReadError(path, err)
+	} else if position <= segment.last {
+		return storefs.NewCorruptionError("%s has no valid record at position %d", path, position)
+	}
+	return nil
+}
+
+func (l *Store) removeMirrorIfIntact(segment positionRange) error {
+	err := l.verifySegment(segment)
 	if errors.Is(err, disk.ErrCorrupt) {
 		l.damagedSegments.Store(segment.first, nil)
 		return nil

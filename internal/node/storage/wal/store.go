@@ -80,7 +80,7 @@ type Store struct {
 // Sizes holds the sizes, in bytes, that tests shrink.
 type Sizes struct {
 	Segment uint64
-	// Padding is how far a small append extends a segment beyond its records.
+	// Padding is how far small appends extend a segment beyond its records.
 	Padding int
 }
 
@@ -291,7 +291,7 @@ func (l *Store) SyncTail(syncedPosition uint64) error {
 }
 
 // createSegment starts a segment, its mirror and its outline file at the catalog's end. It replaces those that hold no valid record.
-func (l *Store) createSegment() (segment *mirroredWriter, outlines vfs.File, err error) {
+func (l *Store) createSegment() (segment filePair, outlines vfs.File, err error) {
 	start := l.Catalog.EndPosition
 	var files []vfs.File
 	for _, suffix := range []string{segmentSuffix, mirrorSuffix, outlineSuffix} {
@@ -308,14 +308,14 @@ func (l *Store) createSegment() (segment *mirroredWriter, outlines vfs.File, err
 		for _, file := range files {
 			err = errors.Join(err, file.Close())
 		}
-		return nil, nil, err
+		return filePair{}, nil, err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !slices.Contains(l.segmentStarts, start) {
 		l.segmentStarts = append(l.segmentStarts, start)
 	}
-	return &mirroredWriter{newSegmentWriter(files[0], l.sizes.Padding), newSegmentWriter(files[1], l.sizes.Padding)}, files[2], nil
+	return filePair(files), files[2], nil
 }
 
 // CloneCatalog returns the catalog of the durable records.
