@@ -66,6 +66,7 @@ Each entry records one design decision: the problem, the options with their numb
 ## Storage
 
 - [Storage](storage.md)
+- [One submission and one flush for both copies of the log](log-writes.md)
 - [Flushes of the shards' databases](state-flush-phase.md)
 - [Hashed keys and event pages](hashed-keys.md)
 - [The request index at ten billion keys](request-index.md)
@@ -113,6 +114,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [Scheduling: how a node spends its cores](scheduling.md)
 - [One queue of tasks instead of paced passes](task-queue.md)
+- [The block interval follows utilization](block-interval.md)
 - [The heap](heap.md)
 - [Cache misses on the payment path](cache-misses.md)
 - [What limits one business](serial-step.md)
