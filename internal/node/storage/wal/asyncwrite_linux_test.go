@@ -66,7 +66,7 @@ func TestAsyncAppendsSurviveAPowerLossInBothCopies(t *testing.T) {
 func TestAsyncAppendReportsAFullDisk(t *testing.T) {
 	_, directory := mountTestDisk(t)
 	writer, _ := openAsyncSegment(t, directory, 0)
-	defer writer.closeFiles()
+	defer func() { storagetest.MustSucceed(t, writer.closeFiles()) }()
 	_ = subprocess.Run("fallocate", "--length", "1T", filepath.Join(directory, "filler")) // It fails once it has filled the disk.
 	var err error
 	for i := 0; i < 64 && err == nil; i++ {
@@ -81,7 +81,7 @@ func TestAsyncAppendReportsAFullDisk(t *testing.T) {
 func TestBufferedMirrorIsNotWrittenAsynchronously(t *testing.T) {
 	_, directory := mountTestDisk(t)
 	writer, async := openAsyncSegment(t, directory, 0)
-	defer writer.closeFiles()
+	defer func() { storagetest.MustSucceed(t, writer.closeFiles()) }()
 	_, err := unix.FcntlInt(writer.filePair[1].Fd(), unix.F_SETFL, 0)
 	storagetest.MustSucceed(t, err)
 	if _, isAsync := selectCopyWriter(writer.filePair, async.queue).(*asyncWriter); isAsync {
