@@ -45,6 +45,14 @@ func newUnknownOutcomeError(cause error) error {
 	return fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)
 }
 
+// ambiguousConflictError is an unknown outcome in which one copy of a request got conflict, and another may have taken effect.
+type ambiguousConflictError struct {
+	error
+	conflict *api.Problem
+}
+
+func (e ambiguousConflictError) Unwrap() error { return e.error }
+
 // opaqueError has the text of cause, and hides it from errors.As.
 type opaqueError struct{ cause error }
 

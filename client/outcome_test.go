@@ -194,3 +194,25 @@ func TestExpiredTimestampIsAnUnknownOutcome(t *testing.T) {
 		}
 	}
 }
+
+func TestSubmitPaymentResolvesAConflictAfterALostAnswer(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	must(f.wallet.Pay(ctx, "taken", newIntent(2), transfer))
+	submitWithLostAnswer := func(requestID string) error {
+		var hasLostAnswer atomic.Bool
+		f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
+			if answer := forward(); request.Method != http.MethodPut {
+				return answer
+			}
+			if hasLostAnswer.Swap(true) {
+				return newProblemReply(api.ProblemRequestIDConflict)
+			}
+			return reply{status: http.StatusBadGateway}
+		})
+		transaction := must(transfer.BuildTransaction(ctx, f.wallet.PayerAddress(), requestID, newIntent(1)))
+		_, err := f.wallet.SubmitPayment(ctx, requestID, api.PaymentRequest{Intent: newIntent(1), Transaction: transaction})
+		return err
+	}
+	expectOnlyUnknownOutcome(t, "a false conflict after a signature", submitWithLostAnswer("new"))
+	expectProblem(t, submitWithLostAnswer("taken"), api.ProblemRequestIDConflict)
+}

@@ -208,6 +208,9 @@ func (e *execution) convertOutcome(outcome retry.Outcome) error {
 		if hasExpiredTimestamp(e.rejection) {
 			cause = fmt.Errorf("%w; correct the client's clock if it is slow", cause)
 		}
+		if e.rejection.Code == api.ProblemRequestIDConflict {
+			return ambiguousConflictError{newUnknownOutcomeError(cause), e.rejection}
+		}
 		return newUnknownOutcomeError(cause)
 	case retry.OutcomeExhausted:
 		return fmt.Errorf("%w: %w", ErrUnavailable, e.lastErr)

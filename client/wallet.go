@@ -158,8 +158,21 @@ func (w *Wallet) SubmitPayment(ctx context.Context, requestID string, request ap
 	return reportVerdict(w.repeatSubmission(ctx, func(ctx context.Context, latestTimestamp int64) (*api.Payment, repetition, error) {
 		s.latestTimestamp = latestTimestamp
 		payment, err := w.submit(ctx, s)
-		return payment, noRepetition, err
+		return payment, noRepetition, w.confirmConflict(ctx, &s, err)
 	}))
+}
+
+// confirmConflict turns an ambiguous conflict into a definite one if the request ID belongs to another transfer,
+// so that no copy of s can take effect.
+func (w *Wallet) confirmConflict(ctx context.Context, s *submission, err error) error {
+	ambiguous, isAmbiguous := errors.AsType[ambiguousConflictError](err)
+	if !isAmbiguous {
+		return err
+	}
+	if stored, readErr := w.GetPayment(ctx, s.requestID, 0); readErr != nil || s.matchesPayment(stored) {
+		return err
+	}
+	return ambiguous.conflict
 }
 
 // GetPayment is like [Client.GetPayment], and verifies the signature of a signed payment.
