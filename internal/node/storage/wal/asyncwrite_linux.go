@@ -136,6 +136,7 @@ func hasDirectWrites(file vfs.File) bool {
 }
 
 func (w *asyncWriter) writeDurably(blocks []byte, offset int64, isOverwrite bool) error {
+	//guard:require I8 TestOnlyAnOverwriteOnExt4SharesAFlush
 	if isOverwrite && w.sharesFlush {
 		// Both writes have reached the device, and changed no metadata that a read needs. So one flush makes both durable.
 		if err := w.queue.writeBoth(w.files, blocks, offset, 0); err != nil {

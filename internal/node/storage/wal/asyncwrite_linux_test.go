@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/cuvane/cuvane/internal/node/config"
@@ -16,13 +17,12 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/bench/diskimage"
 	"github.com/cuvane/cuvane/internal/testing/bench/subprocess"
 	"github.com/cuvane/cuvane/internal/testing/prerequisite"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // mountTestDisk returns an ext4 file system on a device with a volatile write cache.
 func mountTestDisk(t *testing.T) (_ *diskimage.Image, mountPoint string) {
-	if testing.Short() {
-		t.Skip("mounts a file system")
-	}
+	slowtest.SkipIfShort(t)
 	directory := t.TempDir()
 	settings := &config.Node{DataDir: filepath.Join(directory, "data"), AnchorFile: filepath.Join(directory, "anchor"), KeyFile: os.DevNull}
 	image := diskimage.New(directory, 1)
@@ -87,4 +87,33 @@ func TestBufferedMirrorIsNotWrittenAsynchronously(t *testing.T) {
 	if _, isAsync := selectCopyWriter(writer.filePair, async.queue).(*asyncWriter); isAsync {
 		t.Error("the writes are asynchronous, expected a sync of each copy")
 	}
+}
+
+type syncCountingFile struct {
+	vfs.File
+	syncCount int
+}
+
+func (f *syncCountingFile) SyncData() error {
+	f.syncCount++
+	return f.File.SyncData()
+}
+
+// A power loss cannot show this on the test's disk, whose journal commits the metadata of both files together.
+func TestOnlyAnOverwriteOnExt4SharesAFlush(t *testing.T) {
+	_, directory := mountTestDisk(t)
+	writer, async := openAsyncSegment(t, directory, 0)
+	segment := &syncCountingFile{File: async.files[0]}
+	async.files[0] = segment
+	for i, test := range []struct {
+		size              int
+		sharesFlush       bool
+		expectedSyncCount int
+	}{{1, true, 0}, {1, true, 1}, {1, false, 0}, {directBlockSize, true, 0}} {
+		async.sharesFlush, segment.syncCount = test.sharesFlush, 0
+		if err := writer.appendRecords(make([]byte, test.size)); err != nil || segment.syncCount != test.expectedSyncCount {
+			t.Errorf("append %d has error %v and %d shared flushes, expected %d", i, err, segment.syncCount, test.expectedSyncCount)
+		}
+	}
+	storagetest.MustSucceed(t, writer.closeFiles())
 }

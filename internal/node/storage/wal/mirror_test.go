@@ -55,6 +55,10 @@ func FuzzMirroredSegment(f *testing.F) {
 		storagetest.MustSucceed(t, errors.Join(store.SaveCatalog(),
 			storefs.WriteFile(fileSystem, store.formatPath(0, segmentSuffix), original),
 			storefs.WriteFile(fileSystem, store.formatPath(0, mirrorSuffix), mirrored)))
+		hasAllRecords := bytes.HasPrefix(original, data)
+		if err := store.verifySegment(positionRange{0, uint64(len(data)) - 1}); hasAllRecords && err != nil || !hasAllRecords && !errors.Is(err, disk.ErrCorrupt) {
+			t.Fatalf("the verification has error %v, and hasAllRecords is %t", err, hasAllRecords)
+		}
 		isIntact := func(index uint64) bool {
 			start, end := bounds[index], bounds[index+1]
 			return len(original) >= end && bytes.Equal(original[start:end], data[start:end]) ||
