@@ -12,6 +12,9 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
@@ -24,6 +27,9 @@ const (
 	computeUnitLimit = 20_000
 	computeUnitPrice = 1
 	maxMemoSize      = 256
+	// These describe USDC on Solana.
+	tokenProgram = "TokenkegQfeZyiNwAJbNbGKPFXCWuBvf9Ss623VQ5DA"
+	usdcDecimals = "6"
 	// recoveryIDOffset is what a token contract expects to be added to a signature's recovery ID.
 	recoveryIDOffset = 27
 )
@@ -36,7 +42,7 @@ type chainAdapter struct {
 	network, networkV1 string
 	usdc               api.Address
 	// parseTerms returns an error if the wallet cannot meet an offer's terms.
-	parseTerms func(r *requirements, version int) (terms, error)
+	parseTerms func(r *requirements, extra jsonObject, version int) (terms, error)
 }
 
 // terms is what an offer requires of a transaction, besides the payee and the amount.
@@ -49,7 +55,9 @@ type terms struct {
 func (c *Client) newAdapter(network client.Network) chainAdapter {
 	if network.USDC.Chain == api.ChainBase {
 		id := fmt.Sprintf("eip155:%d", network.ChainID)
-		parseTerms := func(r *requirements, _ int) (terms, error) { return parseBaseTerms(c.Wallet, network, r) }
+		parseTerms := func(r *requirements, extra jsonObject, _ int) (terms, error) {
+			return parseBaseTerms(c.Wallet, network, r, extra)
+		}
 		return chainAdapter{id, cmp.Or(baseNetworksV1[network.ChainID], id), network.USDC, parseTerms}
 	}
 	if network.IsSolanaDevnet {
@@ -58,22 +66,29 @@ func (c *Client) newAdapter(network client.Network) chainAdapter {
 	return chainAdapter{"solana:5eykt4UsFv8P8NJdTREpY1vzqKqZKvdp", "solana", network.USDC, c.parseSolanaTerms}
 }
 
-// parseBaseTerms requires the token's EIP-712 domain in extra, because the seller verifies the signature under that.
-func parseBaseTerms(wallet *client.Wallet, network client.Network, r *requirements) (terms, error) {
-	chainID := network.ChainID
-	if r.Extra.ChainID != nil {
-		chainID = parseInteger(*r.Extra.ChainID)
-	}
-	for _, field := range []struct{ name, actual, expected string }{
-		{"assetTransferMethod", cmp.Or(r.Extra.AssetTransferMethod, "eip3009"), "eip3009"},
-		{"name", r.Extra.Name, network.TokenName},
-		{"version", r.Extra.Version, network.TokenVersion},
-		{"chainId", formatInteger(chainID), formatInteger(network.ChainID)},
-		{"verifyingContract", strings.ToLower(cmp.Or(r.Extra.VerifyingContract, r.Asset)), strings.ToLower(r.Asset)},
-	} {
+// field is a member of an offer's extra that changes what must be signed.
+type field struct{ name, actual, expected string }
+
+func checkFields(purpose string, fields []field) error {
+	for _, field := range fields {
 		if field.actual != field.expected {
-			return terms{}, fmt.Errorf("the seller's extra.%s is %q, expected %q for EIP-3009 under USDC's EIP-712 domain", field.name, field.actual, field.expected)
+			return fmt.Errorf("the seller's extra.%s is %q, expected %q %s", field.name, field.actual, field.expected, purpose)
 		}
+	}
+	return nil
+}
+
+// parseBaseTerms requires the token's EIP-712 domain in extra, because the seller verifies the signature under that.
+func parseBaseTerms(wallet *client.Wallet, network client.Network, r *requirements, extra jsonObject) (terms, error) {
+	chainID, contract := formatInteger(network.ChainID), strings.ToLower(r.Asset)
+	if err := checkFields("for EIP-3009 under USDC's EIP-712 domain", []field{
+		{"assetTransferMethod", extra.getText("assetTransferMethod", "eip3009"), "eip3009"},
+		{"name", extra.getText("name", ""), network.TokenName},
+		{"version", extra.getText("version", ""), network.TokenVersion},
+		{"chainId", extra.getText("chainId", chainID), chainID},
+		{"verifyingContract", strings.ToLower(extra.getText("verifyingContract", contract)), contract},
+	}); err != nil {
+		return terms{}, err
 	}
 	seconds := min(parseInteger(r.MaxTimeoutSeconds), math.MaxInt32)
 	if seconds == 0 {
@@ -106,13 +121,36 @@ func encodeBasePayload(wallet api.Address, payment *api.Payment) (map[string]any
 
 func formatInteger(value uint64) string { return strconv.FormatUint(value, 10) }
 
-// parseSolanaTerms ignores extra.recentBlockhash, which is as old as the offer and may have expired.
-func (c *Client) parseSolanaTerms(r *requirements, version int) (terms, error) {
-	feePayer, err := api.ParseAddress(r.Extra.FeePayer)
-	if err != nil || feePayer.Chain != api.ChainSolana || feePayer == c.Wallet.PayerAddress() {
-		return terms{}, fmt.Errorf("the seller's extra.feePayer is %q, expected the address of a facilitator, not of the wallet", r.Extra.FeePayer)
+// checkSolanaMessage returns an error unless the seller accepts a v0 message whose only effect is one transfer of USDC.
+func checkSolanaMessage(extra jsonObject) error {
+	if encoding := extra["transactionVersions"]; encoding != nil {
+		var versions []any
+		isUnknown := func(version any) bool { return version != 0.0 && version != 1.0 }
+		if json.Unmarshal(encoding, &versions) != nil || slices.ContainsFunc(versions, isUnknown) || !slices.Contains(versions, 0.0) {
+			return fmt.Errorf("the seller's extra.transactionVersions is %q, expected an array with 0 and at most also 1", encoding)
+		}
 	}
-	memo := r.Extra.Memo
+	return checkFields("for one transfer of USDC", []field{
+		{"assetTransferMethod", extra.getText("assetTransferMethod", "default"), "default"},
+		{"ataCreationRequired", extra.getText("ataCreationRequired", "false"), "false"},
+		{"tokenProgram", extra.getText("tokenProgram", tokenProgram), tokenProgram},
+		{"decimals", extra.getText("decimals", usdcDecimals), usdcDecimals},
+	})
+}
+
+// parseSolanaTerms ignores extra.recentBlockhash, which is as old as the offer and may have expired.
+func (c *Client) parseSolanaTerms(_ *requirements, extra jsonObject, version int) (terms, error) {
+	if err := checkSolanaMessage(extra); err != nil {
+		return terms{}, err
+	}
+	feePayerText, memo := extra.getText("feePayer", ""), extra.getText("memo", "")
+	feePayer, err := api.ParseAddress(feePayerText)
+	if err != nil || feePayer.Chain != api.ChainSolana || feePayer == c.Wallet.PayerAddress() {
+		return terms{}, fmt.Errorf("the seller's extra.feePayer is %q, expected the address of a facilitator, not of the wallet", feePayerText)
+	}
+	if extra.hasValue("memo") && extra["memo"].Kind() != '"' || strings.ContainsRune(memo, utf8.RuneError) {
+		return terms{}, fmt.Errorf("the seller's extra.memo is %q, expected a string of valid Unicode", memo)
+	}
 	if len(memo) > maxMemoSize {
 		return terms{}, fmt.Errorf("the seller's extra.memo has %d bytes, expected at most %d", len(memo), maxMemoSize)
 	}

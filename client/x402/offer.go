@@ -3,9 +3,9 @@ package x402
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -34,16 +34,7 @@ type requirements struct {
 	Amount            jsontext.Value `json:"amount"`
 	AmountV1          jsontext.Value `json:"maxAmountRequired"`
 	MaxTimeoutSeconds jsontext.Value `json:"maxTimeoutSeconds"`
-	Extra             struct {
-		PaymentFlow         string          `json:"paymentFlow"`
-		AssetTransferMethod string          `json:"assetTransferMethod"`
-		Name                string          `json:"name"`
-		Version             string          `json:"version"`
-		ChainID             *jsontext.Value `json:"chainId"`
-		VerifyingContract   string          `json:"verifyingContract"`
-		FeePayer            string          `json:"feePayer"`
-		Memo                string          `json:"memo"`
-	} `json:"extra"`
+	Extra             jsontext.Value `json:"extra"`
 }
 
 // offer is one that the wallet can pay if its policy allows intent.
@@ -64,7 +55,7 @@ func parseOffers(adapter chainAdapter, purchase Purchase, required *paymentRequi
 	var offers []*offer
 	var reasons []string
 	for _, encoding := range required.Accepts {
-		if parsed, err := parseOffer(adapter, purchase, required.Version, encoding); err == nil {
+		if parsed, err := parseOffer(adapter, purchase, required.getVersion(), encoding); err == nil {
 			offers = append(offers, parsed)
 		} else if len(reasons) < maxOfferCount {
 			reasons = append(reasons, fmt.Sprintf("%.*s", maxReasonLength, err.Error()))
@@ -81,23 +72,28 @@ func parseOffers(adapter chainAdapter, purchase Purchase, required *paymentRequi
 
 func parseOffer(adapter chainAdapter, purchase Purchase, version int, encoding jsontext.Value) (*offer, error) {
 	var r requirements
-	if err := json.Unmarshal(encoding, &r); err != nil {
+	if err := json.Unmarshal(encoding, &r, sellerJSON); err != nil {
 		return nil, fmt.Errorf("the seller's offer is invalid: %w", err)
 	}
+	if kind := r.Extra.Kind(); r.Extra != nil && kind != '{' && kind != 'n' {
+		return nil, errors.New("the seller's offer is invalid: extra is no object")
+	}
+	extra := parseObject(r.Extra)
+	flow := extra.getText("paymentFlow", paymentFlows[0])
 	network, price := adapter.network, r.Amount
 	if version == 1 {
 		network, price = adapter.networkV1, r.AmountV1
 	}
 	asset, _ := parseAddress(r.Asset)
 	payee, payeeErr := parseAddress(r.PayTo)
-	amount, flowIndex := api.Amount(parseInteger(price)), slices.Index(paymentFlows, cmp.Or(r.Extra.PaymentFlow, paymentFlows[0]))
+	amount, flowIndex := api.Amount(parseInteger(price)), slices.Index(paymentFlows, flow)
 	switch {
 	case r.Scheme != schemeExact:
 		return nil, fmt.Errorf("the seller's scheme is %q, expected %q", r.Scheme, schemeExact)
 	case r.Network != network || asset != adapter.usdc:
 		return nil, fmt.Errorf("the seller asks for asset %q on %q, expected USDC on %s", r.Asset, r.Network, network)
 	case flowIndex < 0:
-		return nil, fmt.Errorf("the seller's extra.paymentFlow is %q, expected one of %q", r.Extra.PaymentFlow, paymentFlows)
+		return nil, fmt.Errorf("the seller's extra.paymentFlow is %q, expected one of %q", flow, paymentFlows)
 	case amount == 0:
 		return nil, fmt.Errorf("the seller's amount %s must be a positive decimal integer of micro-dollars", price)
 	case payeeErr != nil || payee.Chain != asset.Chain:
@@ -105,21 +101,21 @@ func parseOffer(adapter chainAdapter, purchase Purchase, version int, encoding j
 	case amount > purchase.MaxAmount:
 		return nil, fmt.Errorf("the seller's price %s exceeds the purchase's maximum of %s", amount, purchase.MaxAmount)
 	}
-	terms, err := adapter.parseTerms(&r, version)
-	if err != nil {
+	terms, err := adapter.parseTerms(&r, extra, version)
+	if err = cmp.Or(checkSinglePayee(extra), err); err != nil {
 		return nil, err
 	}
 	intent := api.Intent{Asset: api.AssetUSDC, Payee: payee, Amount: amount, Description: purchase.Description}
 	return &offer{terms: terms, encoding: encoding, network: network, intent: intent, flowIndex: flowIndex}, intent.Validate()
 }
 
-// parseInteger returns zero unless value is a decimal integer, with or without quotation marks.
-func parseInteger(value jsontext.Value) uint64 {
-	integer, err := strconv.ParseUint(strings.Trim(string(value), `"`), 10, 64)
-	if err != nil {
-		return 0
+// checkSinglePayee rejects splits, which need a transfer to each of several payees.
+func checkSinglePayee(extra jsonObject) error {
+	var splits []jsontext.Value
+	if extra.hasValue("splits") && (json.Unmarshal(extra["splits"], &splits, sellerJSON) != nil || len(splits) > 0) {
+		return errors.New("the seller asks for extra.splits, and a payment has one payee")
 	}
-	return integer
+	return nil
 }
 
 // parseAddress ignores the EIP-55 checksum, as x402 clients and facilitators do.

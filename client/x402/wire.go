@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"strings"
 
@@ -28,12 +29,14 @@ var paymentHeaders = map[int]string{1: "X-Payment", 2: "Payment-Signature"}
 
 // paymentRequired is the content of a response with status 402.
 type paymentRequired struct {
-	Version    int              `json:"x402Version"`
-	Error      any              `json:"error"`
+	Version    jsontext.Value   `json:"x402Version"`
+	Error      jsontext.Value   `json:"error"`
 	Resource   jsontext.Value   `json:"resource"`
 	Accepts    []jsontext.Value `json:"accepts"`
-	Extensions map[string]any   `json:"extensions"`
+	Extensions jsontext.Value   `json:"extensions"`
 }
+
+func (r *paymentRequired) getVersion() int { return int(min(parseInteger(r.Version), math.MaxInt32)) }
 
 // paymentPayload is the content of a payment's header. Version 1 has Scheme and Network, and version 2 the later fields.
 type paymentPayload struct {
@@ -43,7 +46,7 @@ type paymentPayload struct {
 	Network    string         `json:"network,omitzero"`
 	Resource   jsontext.Value `json:"resource,omitzero"`
 	Accepted   jsontext.Value `json:"accepted,omitzero"`
-	Extensions map[string]any `json:"extensions,omitzero"`
+	Extensions jsonObject     `json:"extensions,omitempty"`
 }
 
 func decodeHeader(value string, target any) error {
@@ -51,7 +54,7 @@ func decodeHeader(value string, target any) error {
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(encoding, target)
+	return json.Unmarshal(encoding, target, sellerJSON)
 }
 
 // errOfferInterrupted is a network error, so it says nothing about the offers.
@@ -69,12 +72,12 @@ func readPaymentRequired(response *http.Response) (*paymentRequired, error) {
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBodySize))
 	if err == nil {
-		err = json.Unmarshal(body, &required)
+		err = json.Unmarshal(body, &required, sellerJSON)
 	} else if !hasType[*http.MaxBytesError](err) {
 		return nil, fmt.Errorf("%w: %w", errOfferInterrupted, err)
 	}
-	if err == nil && required.Version != 1 {
-		err = fmt.Errorf("x402Version is %d", required.Version)
+	if err == nil && required.getVersion() != 1 {
+		err = fmt.Errorf("x402Version is %d", required.getVersion())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the response with HTTP status 402 has neither the header %s of x402 version 2 nor a body of version 1 with at most %d bytes: %.*s",
@@ -92,30 +95,22 @@ func readStatusError(response *http.Response) *StatusError {
 	err := decodeHeader(cmp.Or(response.Header.Get("Payment-Response"), response.Header.Get("X-Payment-Response")), &settlement)
 	if err != nil && response.StatusCode == http.StatusPaymentRequired {
 		if required, err := readPaymentRequired(response); err == nil {
-			settlement.ErrorReason, _ = required.Error.(string)
+			_ = json.Unmarshal(required.Error, &settlement.ErrorReason, sellerJSON) // Only a string is a reason.
 		}
 	}
 	return &StatusError{StatusCode: response.StatusCode, Header: response.Header, Reason: settlement.ErrorReason}
 }
 
-// getObject returns the JSON object parent[name], or a new one if that is absent or no object.
-func getObject(parent map[string]any, name string) map[string]any {
-	if object, isObject := parent[name].(map[string]any); isObject {
-		return object
-	}
-	return map[string]any{}
-}
-
 // validate returns an error if the seller would reject every payment of this package.
 func (r *paymentRequired) validate() error {
-	if paymentHeaders[r.Version] == "" {
-		return fmt.Errorf("x402Version is %d, expected 1 or 2", r.Version)
+	if paymentHeaders[r.getVersion()] == "" {
+		return fmt.Errorf("x402Version is %d, expected 1 or 2", r.getVersion())
 	}
 	if len(r.Accepts) == 0 {
 		return errors.New("the seller's accepts must be an array of at least one offer")
 	}
-	for name := range r.Extensions {
-		if name != paymentIdentifier && getObject(getObject(r.Extensions, name), "info")["required"] == true {
+	for name, extension := range parseObject(r.Extensions) {
+		if name != paymentIdentifier && parseObject(parseObject(extension)["info"])["required"].Kind() == 't' {
 			return fmt.Errorf("the seller requires the extension %.80q, and only %q is supported", name, paymentIdentifier)
 		}
 	}
@@ -124,27 +119,33 @@ func (r *paymentRequired) validate() error {
 
 // setPaymentIdentifier completes that extension if the seller declares it. The identifier derives from the signature,
 // so every retry has the same one, and nobody can predict it and use it first.
-func setPaymentIdentifier(extensions map[string]any, payment *api.Payment) {
-	if extensions[paymentIdentifier] == nil {
-		return
+func setPaymentIdentifier(extensions jsonObject, payment *api.Payment) (err error) {
+	if !extensions.hasValue(paymentIdentifier) {
+		return nil
 	}
 	hash := sha256.Sum256(fmt.Appendf(nil, "cuvane-payment-identifier-v1\n%s\n%s", payment.RequestID, base64.StdEncoding.EncodeToString(payment.Signature)))
-	extension := getObject(extensions, paymentIdentifier)
-	info := getObject(extension, "info")
-	info["id"], extension["info"], extensions[paymentIdentifier] = fmt.Sprintf("pay_%x", hash[:16]), info, extension
+	extension := parseObject(extensions[paymentIdentifier])
+	info := parseObject(extension["info"])
+	info["id"] = fmt.Appendf(nil, `"pay_%x"`, hash[:16])
+	if extension["info"], err = json.Marshal(info, sellerJSON); err == nil {
+		extensions[paymentIdentifier], err = json.Marshal(extension, sellerJSON)
+	}
+	return err
 }
 
 func encodePaymentHeader(required *paymentRequired, offer *offer, payment *api.Payment, payload map[string]any) (http.Header, error) {
-	content := paymentPayload{Version: required.Version, Payload: payload}
-	if required.Version == 1 {
+	content := paymentPayload{Version: required.getVersion(), Payload: payload}
+	if content.Version == 1 {
 		content.Scheme, content.Network = schemeExact, offer.network
 	} else {
-		content.Resource, content.Accepted, content.Extensions = required.Resource, offer.encoding, required.Extensions
-		setPaymentIdentifier(content.Extensions, payment)
+		content.Resource, content.Accepted, content.Extensions = required.Resource, offer.encoding, parseObject(required.Extensions)
+		if err := setPaymentIdentifier(content.Extensions, payment); err != nil {
+			return nil, err
+		}
 	}
-	encoding, err := json.Marshal(content, json.Deterministic(true))
+	encoding, err := json.Marshal(content, sellerJSON)
 	if err != nil {
 		return nil, err
 	}
-	return http.Header{paymentHeaders[required.Version]: {base64.StdEncoding.EncodeToString(encoding)}}, nil
+	return http.Header{paymentHeaders[content.Version]: {base64.StdEncoding.EncodeToString(encoding)}}, nil
 }

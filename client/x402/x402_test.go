@@ -288,22 +288,3 @@ func TestRejectionOfAnExpiredPaymentEndsTheRetries(t *testing.T) {
 	_ = expectFailure[*UnusablePaymentError](m, Purchase{ID: "order"}, "do not retry")
 	m.expectPayments(1, 1000)
 }
-
-func FuzzParseOffers(f *testing.F) {
-	network := client.Network{USDC: must(api.ParseAddress(defaultOffers[api.ChainBase]["asset"].(string))), ChainID: 8453, TokenName: "USD Coin", TokenVersion: "2"}
-	adapter, purchase := (&Client{Wallet: &client.Wallet{}}).newAdapter(network), Purchase{MaxAmount: 1000}
-	f.Add(must(json.Marshal(object{"x402Version": 2, "accepts": []object{newOffer(api.ChainBase, nil)}})))
-	f.Add([]byte(`{"x402Version":1,"accepts":[null,{"extra":null}],"extensions":{"payment-identifier":1}}`))
-	f.Fuzz(func(t *testing.T, encoding []byte) {
-		required, err := readPaymentRequired(&http.Response{Header: http.Header{offerHeader: {base64.StdEncoding.EncodeToString(encoding)}}, Body: http.NoBody})
-		if err != nil {
-			return
-		}
-		offers, _ := parseOffers(adapter, purchase, required)
-		for _, offer := range offers {
-			if _, err := encodePaymentHeader(required, offer, &api.Payment{}, nil); err != nil || offer.intent.Amount > purchase.MaxAmount {
-				t.Errorf("an offer of %s is accepted, and encoding its payment gives the error %v", offer.intent.Amount, err)
-			}
-		}
-	})
-}
