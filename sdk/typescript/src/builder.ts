@@ -37,7 +37,7 @@ export interface TransferRequest {
   clusterTime?: number;
   /** The longest validity of an authorization that the cluster is expected to accept. */
   maxValiditySeconds?: number;
-  /** Shortens the time after this build in which its bytes may be signed. */
+  /** Lets this build's bytes be signed for at most that long from now. */
   limitLifetime?: (milliseconds: number) => void;
   /**
    * Has `renewHold` called every few seconds until the cluster has answered the submission of these bytes, and

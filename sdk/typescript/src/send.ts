@@ -18,6 +18,7 @@ import {
 import { keepFundsHeld } from "./holdrenewal.js";
 import type { List } from "./list.js";
 import { postToRelay, type Relay } from "./relay.js";
+import { limitBlockhashAge } from "./slottime.js";
 import type { TransferOptions } from "./solanatransfer.js";
 import type { AddressProof, Payment, SignedPayment, WalletDetails } from "./types.js";
 
@@ -25,7 +26,7 @@ import type { AddressProof, Payment, SignedPayment, WalletDetails } from "./type
 const PREFLIGHT_LIFETIME_MS = 8000;
 /** Allows for an error in the estimate of the cluster's time. */
 const SEAL_MARGIN_MS = 2000;
-/** Exceeds the time in which Solana accepts a blockhash. */
+/** Exceeds the time in which Solana accepts a blockhash, even at 600 ms a block. */
 const MAX_BLOCKHASH_LIFETIME_MS = 90_000;
 
 /** A payment that a finalized block has executed. */
@@ -47,6 +48,7 @@ interface SolanaPlan {
   compute_unit_limit: number;
   compute_unit_price?: number;
   create_payee_account?: boolean;
+  slot_duration_ms?: number;
 }
 
 /** The payment is signed and stays counted, but it can never execute. */
@@ -97,6 +99,7 @@ export class PaymentSender {
     if (this.wallet.chain === "base") {
       return createAuthorizationBuilder()(request);
     }
+    limitBlockhashAge(request, plan.slot_duration_ms);
     const { createTransferBuilder } = await import("./solanatransfer.js"); // Its dependencies are optional.
     return createTransferBuilder({
       getBlockhash: () => plan.blockhash,

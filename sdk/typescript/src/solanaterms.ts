@@ -36,6 +36,26 @@ export function deriveReference({ wallet, requestId }: Pick<TransferRequest, "wa
   return { address: getAddressDecoder().decode(hash), role: AccountRole.READONLY };
 }
 
+/** Throws unless the seller accepts v0 messages. `field` names the seller's `versions`. */
+export function checkTransactionVersions(field: string, versions: unknown = [0]): void {
+  if (!Array.isArray(versions) || !versions.includes(0) || versions.some((version) => version !== 0 && version !== 1)) {
+    throw new TypeError(
+      `the seller's ${field} is ${formatValue(versions)}, expected an array with 0 and at most also 1`,
+    );
+  }
+}
+
+/** Returns the seller's memo, or "" for none. Text that is no valid Unicode has no bytes that the seller is sure to expect. */
+export function parseMemo(field: string, value: unknown, maxSize: number): string {
+  const memo = value ?? "";
+  if (typeof memo !== "string" || Buffer.byteLength(memo) > maxSize || Buffer.from(memo).includes("\uFFFD")) {
+    throw new TypeError(
+      `the seller's ${field} ${formatValue(memo)} must be a string of at most ${maxSize} bytes of valid Unicode`,
+    );
+  }
+  return memo;
+}
+
 /** Describes a term that a transaction, in base64, does not meet. An empty `memo` forbids memos, and an absent one allows any. */
 export function findMismatch(transaction: string, feePayer: Term, memo?: Term): string | undefined {
   const message = decodeMessage(base64.decode(transaction));

@@ -27,9 +27,10 @@ import {
 } from "@solana/kit";
 
 import { parseAmount, USDC_DECIMALS } from "./amount.js";
-import type { SolanaNetwork, TransferBuilder } from "./builder.js";
+import type { SolanaNetwork, TransferBuilder, TransferRequest } from "./builder.js";
 import { BoundedCache } from "./cache.js";
 import { PayeeIsNoOwnerError } from "./payeeerror.js";
+import { limitBlockhashAge, measureSlotMs } from "./slottime.js";
 import { fetchCurrentBlockhash } from "./solanahealth.js";
 import { findPayeeObstacle } from "./solanapayee.js";
 import { deriveReference, MEMO_PROGRAM } from "./solanaterms.js";
@@ -71,6 +72,8 @@ export interface TransferOptions {
    * one more read-only account, which derives from the request ID and keeps the bytes of two payments distinct.
    */
   memo?: string;
+  /** Leaves that account out. The caller then makes the bytes distinct, such as with the compute budget. */
+  omitsReference?: boolean;
 }
 
 /**
@@ -86,14 +89,21 @@ export function createTransferBuilder({
   computeUnitLimit,
   computeUnitPrice,
   memo,
+  omitsReference,
 }: TransferOptions): TransferBuilder {
   const rpc = rpcUrl === undefined ? undefined : createSolanaRpc(rpcUrl);
-  const fetchBlockhash =
-    getBlockhash ?? (rpc && (() => fetchCurrentBlockhash(rpc, AbortSignal.timeout(RPC_TIMEOUT_MS))));
+  const fetchBlockhash = getBlockhash
+    ? () => getBlockhash()
+    : rpc &&
+      (async (request: TransferRequest): Promise<Blockhash> => {
+        limitBlockhashAge(request, await measureSlotMs(rpc, rpcUrl));
+        return fetchCurrentBlockhash(rpc, AbortSignal.timeout(RPC_TIMEOUT_MS));
+      });
   if (fetchBlockhash === undefined) {
     throw new TypeError("rpcUrl and getBlockhash are absent, expected at least one");
   }
-  return async ({ wallet, requestId, intent, otherAsset }) => {
+  return async (request) => {
+    const { wallet, requestId, intent, otherAsset } = request;
     const authority = createNoopSigner(address(wallet.address));
     const payer = feePayer === undefined || feePayer === authority.address ? authority : createNoopSigner(feePayer);
     const payee = address(intent.payee);
@@ -138,13 +148,13 @@ export function createTransferBuilder({
       const instruction = otherAsset
         ? getTransferInstruction(transfer)
         : getTransferCheckedInstruction({ ...transfer, mint, decimals: USDC_DECIMALS });
-      const references = memo === undefined ? [] : [deriveReference({ wallet, requestId })];
+      const references = memo === undefined || omitsReference ? [] : [deriveReference({ wallet, requestId })];
       instructions.push({ ...instruction, accounts: [...instruction.accounts, ...references] });
     }
     if (memo !== "") {
       instructions.push({ programAddress: MEMO_PROGRAM, data: Buffer.from(memo ?? requestId) });
     }
-    const lifetime = { blockhash: await fetchBlockhash(), lastValidBlockHeight: 0n }; // The height is not part of the bytes.
+    const lifetime = { blockhash: await fetchBlockhash(request), lastValidBlockHeight: 0n }; // The height is not part of the bytes.
     const message = pipe(
       createTransactionMessage({ version: 0 }),
       (draft) => setTransactionMessageFeePayer(payer.address, draft),

@@ -14,6 +14,7 @@ import {
   wrapErrorAfterEffect,
 } from "./errors.js";
 import { startHoldRenewal } from "./holdrenewal.js";
+import { MAX_SOLANA_LIFETIME_MS } from "./slottime.js";
 import type { Payment } from "./types.js";
 
 /**
@@ -27,10 +28,7 @@ export const RESUBMIT_DELAY_MS = 1000;
 const EXPIRY_MARGIN_MS = 2000;
 /** Allows for an estimate that is ahead of the cluster's time. */
 const CLOCK_MARGIN_SECONDS = 5;
-/**
- * How long after their build bytes may be signed. It leaves time to send a Solana transaction, whose blockhash is
- * valid for about a minute, of which finalization has taken 13 s.
- */
+/** How long after their build Base bytes may be signed. */
 const TRANSACTION_LIFETIME_MS = 35_000;
 
 /** Maps Solana bytes that a call has left unsigned to their first build, so that a later call keeps their age. */
@@ -121,8 +119,9 @@ export class TransactionSubmitter<Request extends TransferRequest> {
       limitSeconds,
     } = this;
     const maxValiditySeconds = limitSeconds - Math.min(CLOCK_MARGIN_SECONDS, Math.floor(limitSeconds / 10)) || Infinity;
-    let maxLifetimeMs = Infinity;
-    const limitLifetime = (milliseconds: number): void => void (maxLifetimeMs = milliseconds);
+    let deadline = Infinity;
+    const limitLifetime = (milliseconds: number): void =>
+      void (deadline = Math.min(deadline, performance.now() + milliseconds));
     let renewHold: HoldRenewal | undefined;
     let keepFundsHeld: (() => void) | undefined;
     const setHoldRenewal: TransferRequest["setHoldRenewal"] = (...hooks) => void ([renewHold, keepFundsHeld] = hooks);
@@ -137,8 +136,8 @@ export class TransactionSubmitter<Request extends TransferRequest> {
       this.#latestBuild = { bytes, startedAt: unsignedBuilds.getValue(formatBuildKey(bytes)) ?? startedAt };
     }
     const ageMs = Math.floor(startedAt - this.#latestBuild.startedAt);
-    const fullLifetimeMs = computeLifetimeMs(isBase ? findExpiryTime(bytes) - builtAt : Infinity);
-    const lifetimeMs = Math.max(Math.min(fullLifetimeMs - ageMs, maxLifetimeMs), 0);
+    const fullLifetimeMs = isBase ? computeLifetimeMs(findExpiryTime(bytes) - builtAt) : MAX_SOLANA_LIFETIME_MS;
+    const lifetimeMs = Math.max(Math.min(fullLifetimeMs - ageMs, Math.floor(deadline - startedAt)), 0);
     const validUntil = builtAt + lifetimeMs;
     const stopRenewal = renewHold && startHoldRenewal(renewHold);
     try {

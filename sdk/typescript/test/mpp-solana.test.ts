@@ -18,6 +18,7 @@ import { createSolanaCharge } from "cuvane/mpp/solana";
 import { USDC_MINT } from "cuvane/solana";
 import { Challenge } from "mppx";
 
+import { decodeMessage } from "../src/solanaterms.js";
 import { createFixture, getSignedTotal, PAYEES, SECOND_PAYEES, startCluster, type Fixture } from "./support/cluster.js";
 import { startServer } from "./support/server.js";
 import { decodeTransaction, LocalSolana } from "./support/svm.js";
@@ -201,4 +202,29 @@ test("a wallet without SOL pays the sponsored challenge beside a cheaper one", a
   const purchase = { purchaseId: "order-1", rpcUrl: await market.solana.startRpcServer(context) };
   await fetchMppPurchase(createSolanaCharge(market.wallet, purchase), `http://${host}`);
   assert.equal(await getSignedTotal(market), "0.000002");
+});
+
+test("many equal purchases under one blockhash have four accounts and distinct bytes", async (context) => {
+  const market = await createMarket(context);
+  await market.solana.fundAccount(market.wallet.address, 250_000n);
+  const request = { amount: "1", currency: USDC_MINT, recipient: PAYEES.solana, externalId: "m".repeat(400) };
+  const challenge = Challenge.serialize({ id: "1", realm: "seller.test", method: "solana", intent: "charge", request });
+  const host = await startServer(context, createServer(), ({ headers }, response) => {
+    response.writeHead(headers.authorization ? 200 : 402, { "WWW-Authenticate": challenge }).end();
+    return Promise.resolve();
+  });
+  const rpcUrl = await market.solana.startRpcServer(context);
+  const purchaseIds = Array.from({ length: 50 }, (_, index) => `order-${index}`);
+  await Promise.all(
+    purchaseIds.map(async (purchaseId) => {
+      await fetchMppPurchase(createSolanaCharge(market.wallet, { purchaseId, rpcUrl }), `http://${host}`);
+      const { transaction = "" } = await market.wallet.getPayment(purchaseId);
+      const instructions: readonly Instruction[] = decodeMessage(Buffer.from(transaction, "base64")).instructions;
+      assert.deepEqual(
+        instructions.map(({ accounts = [] }) => accounts.length),
+        [0, 0, 4, 0],
+      );
+    }),
+  );
+  assert.equal(await getSignedTotal(market), "0.000050");
 });

@@ -4,6 +4,7 @@ import { Challenge, type Credential } from "mppx";
 
 import { formatAmount, parseAmount } from "../amount.js";
 import { formatValue, getErrorMessage, NoPayableOfferError } from "../errors.js";
+import { checkSinglePayee } from "../offerterms.js";
 import type { Purchase } from "../purchase.js";
 import { collectOffers, DEFAULT_MAX_AMOUNT, type PaymentDemand, type Terms } from "../seller.js";
 import type { Amount, Intent, SignedPayment } from "../types.js";
@@ -60,14 +61,11 @@ export function getMethodDetails({ request }: Challenge.Challenge): Record<strin
 function parseIntent({ wallet, purchase, method }: Charge, challenge: Challenge.Challenge): Intent {
   const { maxAmount = DEFAULT_MAX_AMOUNT, description } = purchase;
   const { amount, recipient } = challenge.request;
-  const { splits } = getMethodDetails(challenge);
   const kind = `${challenge.method}/${challenge.intent}`;
   if (kind !== `${method}/charge`) {
     throw new TypeError(`the seller's method and intent are ${formatValue(kind)}, expected "${method}/charge"`);
   }
-  if (Object.keys(splits ?? []).length > 0) {
-    throw new TypeError("the seller asks for splits, and a payment has one payee");
-  }
+  checkSinglePayee(getMethodDetails(challenge).splits);
   if (typeof amount !== "string" || !/^[1-9][0-9]{0,19}$/.test(amount)) {
     throw new TypeError(
       `the seller's amount ${formatValue(amount)} must be a positive decimal integer of micro-dollars`,

@@ -1,3 +1,5 @@
+import { randomInt } from "node:crypto";
+
 import { base64 } from "@scure/base";
 import { TOKEN_PROGRAM_ADDRESS } from "@solana-program/token";
 import {
@@ -5,6 +7,7 @@ import {
   getBase64EncodedWireTransaction,
   isAddress,
   type Base64EncodedWireTransaction,
+  type Blockhash,
   type Rpc,
   type SolanaRpcApi,
 } from "@solana/kit";
@@ -12,22 +15,29 @@ import type { Challenge } from "mppx";
 
 import { USDC_DECIMALS } from "../amount.js";
 import { formatValue } from "../errors.js";
+import { checkOptionalTerms } from "../offerterms.js";
 import { checkPurchase } from "../purchase.js";
+import { limitBlockhashAge, measureSlotMs } from "../slottime.js";
 import { createTransferBuilder, getSignedTransaction, USDC_MINTS, type TransferOptions } from "../solana.js";
 import { fetchCurrentBlockhash } from "../solanahealth.js";
 import { checkOfferPayee, rejectUnsignedPurchase } from "../solanaoffer.js";
-import { findBlockhashExpiry, findMismatch } from "../solanaterms.js";
+import { checkTransactionVersions, findBlockhashExpiry, findMismatch, parseMemo } from "../solanaterms.js";
 import type { TransactionBuilder, Wallet } from "../wallet.js";
 import { getMethodDetails, type Charge, type MppPurchase } from "./offer.js";
 
 /** The reference seller's limits. */
 const MAX_MEMO_SIZE = 566;
-const COMPUTE_UNIT_LIMIT = 200_000;
+const MAX_COMPUTE_UNIT_LIMIT = 200_000;
+/** The numbers of compute unit limits and prices that purchases use. */
+const LIMIT_COUNT = 2048;
+const PRICE_COUNT = 128;
 const SIGNATURE_SIZE = 64;
 const NETWORK_NAMES: Record<string, unknown[]> = {
   mainnet: [undefined, "mainnet", "mainnet-beta"],
   devnet: ["devnet"],
 };
+
+let budgetIndex = randomInt(LIMIT_COUNT * PRICE_COUNT);
 
 export interface SolanaMppPurchase extends MppPurchase {
   /** The Solana RPC server that supplies blockhashes and simulates the transaction. */
@@ -51,7 +61,7 @@ export function createSolanaCharge(wallet: Wallet, { rpcUrl, ...purchase }: Sola
       checkCurrency(wallet, challenge);
       const terms = parseSellerTerms(wallet, challenge);
       return {
-        build: createBuilder(rpc, terms, signal),
+        build: createBuilder(rpc, rpcUrl, terms, signal),
         findMismatch: (transaction) =>
           findMismatch(transaction, ["fee payer", terms.feePayer], ["externalId", terms.memo]),
         createCredential: async (payment) => {
@@ -83,36 +93,50 @@ function checkCurrency({ solanaNetwork }: Wallet, challenge: Challenge.Challenge
 }
 
 function parseSellerTerms(wallet: Wallet, challenge: Challenge.Challenge): SellerTerms {
-  const { feePayer: isSponsored, feePayerKey } = getMethodDetails(challenge);
-  const [feePayer, memo] = [
-    isSponsored ? String(feePayerKey) : wallet.payerAddress,
-    challenge.request.externalId ?? "",
-  ];
+  const details = getMethodDetails(challenge);
+  const { feePayer: isSponsored, feePayerKey } = details;
+  checkTransactionVersions("methodDetails.transactionVersions", details.transactionVersions);
+  checkOptionalTerms("methodDetails", details, { confidential: false, channelCharge: undefined });
+  const feePayer = isSponsored ? String(feePayerKey) : wallet.payerAddress;
   if (!isAddress(feePayer) || (isSponsored && feePayer === wallet.payerAddress)) {
     throw new TypeError(
       `the seller's feePayerKey is ${formatValue(feePayerKey)}, expected an address other than the wallet's`,
     );
   }
-  if (typeof memo !== "string" || Buffer.byteLength(memo) > MAX_MEMO_SIZE) {
-    throw new TypeError(
-      `the seller's externalId ${formatValue(memo)} must be a string of at most ${MAX_MEMO_SIZE} bytes`,
-    );
-  }
-  return { feePayer, memo };
+  return { feePayer, memo: parseMemo("externalId", challenge.request.externalId, MAX_MEMO_SIZE) };
+}
+
+/**
+ * Sellers accept no further account or memo, so only the compute budget can make the bytes of equal purchases under
+ * one blockhash distinct. It adds at most 26 lamports to the fee. If another process has chosen the same budget, the
+ * cluster rejects the bytes, and the purchase ID stays unused.
+ */
+function selectComputeBudget(): Pick<TransferOptions, "computeUnitLimit" | "computeUnitPrice"> {
+  budgetIndex = (budgetIndex + 1) % (LIMIT_COUNT * PRICE_COUNT);
+  return {
+    computeUnitLimit: MAX_COMPUTE_UNIT_LIMIT - (budgetIndex % LIMIT_COUNT),
+    computeUnitPrice: BigInt(1 + Math.floor(budgetIndex / LIMIT_COUNT)),
+  };
 }
 
 /** The builder throws if a simulation fails, unless the purchase is signed: its own payment may have spent the funds. */
-function createBuilder(rpc: Rpc<SolanaRpcApi>, terms: SellerTerms, abortSignal: AbortSignal): TransactionBuilder {
-  const build = createTransferBuilder({
-    ...terms,
-    getBlockhash: () => fetchCurrentBlockhash(rpc, abortSignal),
-    computeUnitLimit: COMPUTE_UNIT_LIMIT,
-    computeUnitPrice: 1n,
-  });
+function createBuilder(
+  rpc: Rpc<SolanaRpcApi>,
+  rpcUrl: string,
+  terms: SellerTerms,
+  abortSignal: AbortSignal,
+): TransactionBuilder {
+  const getBlockhash = (): Promise<Blockhash> => fetchCurrentBlockhash(rpc, abortSignal);
   return async (request) => {
     const { wallet } = request;
     await checkOfferPayee(rpc, request, abortSignal);
-    const message = await build(request);
+    limitBlockhashAge(request, await measureSlotMs(rpc, rpcUrl));
+    const message = await createTransferBuilder({
+      ...terms,
+      ...selectComputeBudget(),
+      getBlockhash,
+      omitsReference: true,
+    })(request);
     const signerCount = terms.feePayer === wallet.payerAddress ? 1 : 2;
     const unsigned = Buffer.concat([Uint8Array.of(signerCount), new Uint8Array(signerCount * SIGNATURE_SIZE), message]);
     const { value } = await rpc

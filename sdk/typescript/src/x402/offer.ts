@@ -4,6 +4,7 @@ import type { Network, PaymentRequired, PaymentRequirements } from "@x402/core/t
 
 import { formatAmount, parseAmount } from "../amount.js";
 import { formatValue, NoPayableOfferError } from "../errors.js";
+import { checkSinglePayee } from "../offerterms.js";
 import type { Purchase } from "../purchase.js";
 import { collectOffers, type Terms } from "../seller.js";
 import type { Amount, Chain, Intent, SignedPayment } from "../types.js";
@@ -84,6 +85,7 @@ function parseOffer(
       `the seller's extra.paymentFlow is ${formatValue(extra.paymentFlow)}, expected one of ${formatValue(PAYMENT_FLOWS)}`,
     );
   }
+  checkSinglePayee(extra.splits);
   const amount = Number.isSafeInteger(price) ? String(price) : price;
   if (typeof amount !== "string" || !/^[0-9]{1,20}$/.test(amount)) {
     throw new TypeError(`the seller's amount ${formatValue(amount)} must be a decimal integer of micro-dollars`);

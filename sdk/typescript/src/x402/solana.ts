@@ -14,14 +14,25 @@ import type { PaymentRequirements } from "@x402/core/types";
 import { createRpcClient, MAX_MEMO_BYTES, SOLANA_DEVNET_CAIP2, SOLANA_MAINNET_CAIP2 } from "@x402/svm";
 import { ExactSvmScheme } from "@x402/svm/exact/client";
 
+import { USDC_DECIMALS } from "../amount.js";
 import { formatValue } from "../errors.js";
+import { checkOptionalTerms } from "../offerterms.js";
 import { checkPurchase } from "../purchase.js";
 import type { Terms } from "../seller.js";
+import { limitBlockhashAge, measureSlotMs, type SampleRpc } from "../slottime.js";
 import { getSignedTransaction, USDC_MINTS } from "../solana.js";
 import { checkHealth, type HealthRpc } from "../solanahealth.js";
 import { checkOfferPayee, findOfferObstacle } from "../solanaoffer.js";
 import type { PayeeRpc } from "../solanapayee.js";
-import { decodeMessage, deriveReference, findBlockhashExpiry, findMismatch, MEMO_PROGRAM } from "../solanaterms.js";
+import {
+  checkTransactionVersions,
+  decodeMessage,
+  deriveReference,
+  findBlockhashExpiry,
+  findMismatch,
+  MEMO_PROGRAM,
+  parseMemo,
+} from "../solanaterms.js";
 import type { BuildRequest, Wallet } from "../wallet.js";
 import type { X402Purchase } from "./offer.js";
 import { createScheme, type PurchaseScheme } from "./scheme.js";
@@ -30,6 +41,12 @@ const NETWORKS = {
   mainnet: { network: SOLANA_MAINNET_CAIP2, networkV1: "solana" },
   devnet: { network: SOLANA_DEVNET_CAIP2, networkV1: "solana-devnet" },
 } as const;
+const SUPPORTED_TERMS = {
+  assetTransferMethod: "default",
+  ataCreationRequired: false,
+  tokenProgram: TOKEN_PROGRAM_ADDRESS,
+  decimals: USDC_DECIMALS,
+};
 
 export interface SolanaPurchase extends X402Purchase {
   /** The Solana RPC server that supplies the mint, the payee's token account and blockhashes; the public one if absent. */
@@ -51,7 +68,8 @@ export function createSolanaScheme(wallet: Wallet, purchase: SolanaPurchase): Pu
     network,
     networkV1,
     isUsdc: (asset) => asset === USDC_MINTS[wallet.solanaNetwork],
-    parseTerms: (requirements, x402Version) => parseTerms(wallet, rpc, referenceScheme, requirements, x402Version),
+    parseTerms: (requirements, x402Version) =>
+      parseTerms(wallet, rpc, rpcUrl ?? network, referenceScheme, requirements, x402Version),
     encodePayload: async (payment) => ({
       transaction: getBase64EncodedWireTransaction(await getSignedTransaction(wallet, payment)),
     }),
@@ -61,27 +79,27 @@ export function createSolanaScheme(wallet: Wallet, purchase: SolanaPurchase): Pu
 
 function parseTerms(
   wallet: Wallet,
-  rpc: PayeeRpc & HealthRpc,
+  rpc: PayeeRpc & HealthRpc & SampleRpc,
+  rpcUrl: string,
   referenceScheme: ExactSvmScheme,
   requirements: PaymentRequirements,
   x402Version: 1 | 2,
 ): Terms {
-  const { feePayer } = requirements.extra;
-  const memo = requirements.extra.memo ?? "";
+  const { extra } = requirements;
+  const { feePayer } = extra;
+  checkTransactionVersions("extra.transactionVersions", extra.transactionVersions);
+  checkOptionalTerms("extra", extra, SUPPORTED_TERMS);
+  const memo = parseMemo("extra.memo", extra.memo, MAX_MEMO_BYTES);
   if (typeof feePayer !== "string" || !isAddress(feePayer) || feePayer === wallet.payerAddress) {
     throw new TypeError(
       `the seller's extra.feePayer is ${formatValue(feePayer)}, expected the address of a facilitator, not of the wallet`,
-    );
-  }
-  if (typeof memo !== "string" || Buffer.byteLength(memo) > MAX_MEMO_BYTES) {
-    throw new TypeError(
-      `the seller's extra.memo ${formatValue(memo)} must be a string of at most ${MAX_MEMO_BYTES} bytes`,
     );
   }
   return {
     build: async (request) => {
       await checkOfferPayee(rpc, request);
       await checkHealth(rpc);
+      limitBlockhashAge(request, await measureSlotMs(rpc, rpcUrl));
       // The seller's extra.recentBlockhash is omitted, because it is as old as the offer and may have expired.
       const { payload } = await referenceScheme.createPaymentPayload(2, { ...requirements, extra: { feePayer, memo } });
       const { messageBytes } = getTransactionDecoder().decode(base64.decode(payload.transaction as string));

@@ -15,7 +15,7 @@ import { FailedTransactionMetadata } from "litesvm";
 import { decodeTransaction, LocalSolana } from "../support/svm.js";
 import { startRpcServer, type LocalChain } from "./chain.js";
 
-const SLOT_MS = 400;
+const SLOT_MS = 200;
 const BLOCKHASH_LIFETIME_SLOTS = 150;
 const MAINNET_GENESIS_HASH = "5eykt4UsFv8P8NJdTREpY1vzqKqZKvdpKuc147dw2N9d";
 /** One signature, one key and no instruction. It stands for a change of a balance by the test. */
@@ -64,6 +64,7 @@ class Validator {
     getGenesisHash: () => MAINNET_GENESIS_HASH,
     getFirstAvailableBlock: () => 0,
     getRecentPrioritizationFees: () => [{ slot: this.#getSlot(), prioritizationFee: 50_000 }],
+    getRecentPerformanceSamples: () => [{ numSlots: 60_000 / SLOT_MS, samplePeriodSecs: 60 }],
     getSlot: () => this.#getFinalizedSlot(),
     getBlockTime,
     getBlock: (slot: number, options: { transactionDetails: string }) =>

@@ -29,6 +29,7 @@ export function decodeTransaction(encoded: string): Transaction {
 
 /** The Solana runtime, with signature and blockhash checks, and a USDC mint. */
 export class LocalSolana {
+  slotDurationMs?: number;
   readonly svm = new LiteSVM().withSigverify(true).withBlockhashCheck(true);
 
   constructor(readonly network: SolanaNetwork = "mainnet") {
@@ -104,7 +105,13 @@ export class LocalSolana {
       }
       const value = methods[method]?.(params[0]);
       // A local validator's genesis hash is that of no public network.
-      const bareResults: Record<string, string> = { sendTransaction: "sent", getGenesisHash: "1".repeat(32) };
+      const bareResults: Record<string, unknown> = {
+        getRecentPerformanceSamples: this.slotDurationMs && [
+          { numSlots: 60_000 / this.slotDurationMs, samplePeriodSecs: 60 },
+        ],
+        sendTransaction: "sent",
+        getGenesisHash: "1".repeat(32),
+      };
       const result = bareResults[method] ?? { context: { slot: 0 }, value };
       response.end(JSON.stringify({ jsonrpc: "2.0", id, result }));
     });
