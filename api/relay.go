@@ -26,6 +26,8 @@ type PreflightResult struct {
 	Blockhash        Address `json:"blockhash,omitzero"`
 	ComputeUnitLimit uint32  `json:"compute_unit_limit,omitzero"`
 	ComputeUnitPrice uint64  `json:"compute_unit_price,omitzero"`
+	// SlotDurationMilliseconds is what the relay has measured. A blockhash lasts for at least 150 slots.
+	SlotDurationMilliseconds uint32 `json:"slot_duration_ms,omitzero"`
 	// CreatePayeeAccount says that the transaction must create the payee's token account, with the wallet as its funder.
 	CreatePayeeAccount bool `json:"create_payee_account,omitzero"`
 }

@@ -18,7 +18,7 @@ const (
 	maxAbandonedHolds = 256
 	// sealMargin allows for an error in the estimate of the cluster's time.
 	sealMargin = 2 * time.Second
-	// maxBlockhashLifetime exceeds the time in which Solana accepts a blockhash.
+	// maxBlockhashLifetime exceeds the time in which Solana accepts a blockhash, even at 600 ms a block.
 	maxBlockhashLifetime = 90 * time.Second
 )
 

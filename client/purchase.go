@@ -67,6 +67,6 @@ type boundedAuthorizationBuilder struct {
 func (b boundedAuthorizationBuilder) BuildTransaction(ctx context.Context, wallet api.Address, requestID string, intent api.Intent) ([]byte, error) {
 	requested := max(b.maxValidity, min(b.maxValidity, maxShortOffer)+minFacilitatedValidity)
 	validity := max(min(requested, authorizationBuilder{}.getValidity(ctx)), minFacilitatedValidity)
-	setBuildTerms(ctx, buildTerms{maxLifetime: validity - facilitatorMargin})
+	getBuildTerms(ctx).limitLifetime(validity - facilitatorMargin)
 	return b.client.NewBaseAuthorizationBuilder(validity).BuildTransaction(ctx, wallet, requestID, intent)
 }

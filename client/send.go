@@ -114,18 +114,18 @@ func (b relayBuilder) BuildTransaction(ctx context.Context, address api.Address,
 	if err := b.wallet.callRelay(ctx, b.relay, "v1/preflight", &request.Wallet, request, &plan); err != nil {
 		return b.wallet.findStoredTransaction(ctx, requestID, err)
 	}
-	setBuildTerms(ctx, buildTerms{
-		maxLifetime: preflightLifetime,
-		renewHold: func(ctx context.Context) {
-			renewal := *request
-			renewal.RenewsHold = true
-			_ = b.wallet.callRelay(ctx, b.relay, "v1/preflight", &renewal.Wallet, &renewal, new(api.PreflightResult))
-		},
-		keepFundsHeld: func() { b.wallet.keepFundsHeld(b.relay, *request) },
-	})
+	terms := getBuildTerms(ctx)
+	terms.limitLifetime(preflightLifetime)
+	terms.renewHold = func(ctx context.Context) {
+		renewal := *request
+		renewal.RenewsHold = true
+		_ = b.wallet.callRelay(ctx, b.relay, "v1/preflight", &renewal.Wallet, &renewal, new(api.PreflightResult))
+	}
+	terms.keepFundsHeld = func() { b.wallet.keepFundsHeld(b.relay, *request) }
 	if address.Chain == api.ChainBase {
 		return b.wallet.client.NewBaseAuthorizationBuilder(0).BuildTransaction(ctx, address, requestID, intent)
 	}
+	LimitBlockhashAge(ctx, time.Duration(plan.SlotDurationMilliseconds)*time.Millisecond)
 	return SolanaTransfer{
 		GetBlockhash: func(context.Context) ([32]byte, error) { return plan.Blockhash.Bytes, nil },
 		FeePayer:     plan.FeePayer, ComputeUnitLimit: plan.ComputeUnitLimit, ComputeUnitPrice: plan.ComputeUnitPrice,

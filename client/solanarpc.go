@@ -18,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/lib/httppool"
+	"github.com/cuvane/cuvane/internal/lib/slottime"
 )
 
 const (
@@ -137,6 +138,9 @@ func (s solanaServer) fetchBlockhash(ctx context.Context, network cluster.Solana
 	if _, err := callRPC[string](ctx, s, "getHealth"); errors.Is(err, ErrServerIsBehind) { // Some providers lack the method.
 		return [32]byte{}, err
 	}
+	LimitBlockhashAge(ctx, slottime.MeasureDuration(ctx, string(s), func(ctx context.Context) ([]slottime.Sample, error) {
+		return callRPC[[]slottime.Sample](ctx, s, slottime.Method, 1)
+	}))
 	result, err := callRPC[struct {
 		Value struct {
 			Blockhash api.Address `json:"blockhash"`

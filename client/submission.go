@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
+	"github.com/cuvane/cuvane/internal/lib/slottime"
 )
 
 // maxSubmissionCount bounds the submissions of one call that end without a result. It lets the call pass two
@@ -23,17 +25,20 @@ const maxSubmissionCount = 3
 // expiryMargin is the least validity that a signed authorization has left, unless it never had twice that.
 const expiryMargin = 2 * time.Second
 
-// defaultTransactionLifetime is how long after their build bytes may be signed. It leaves time to send a Solana
-// transaction, whose blockhash is valid for about a minute, of which finalization has taken 13 s.
-const defaultTransactionLifetime = 35 * time.Second
+const (
+	// defaultTransactionLifetime is how long after their build bytes may be signed.
+	defaultTransactionLifetime = 35 * time.Second
+	// maxSigningSlots is how many slots after its request a blockhash may be signed. The rest of its lifetime is for sending.
+	maxSigningSlots = slottime.BlockhashLifetime / 3
+)
 
 // unsignedBuilds maps Solana bytes that a call has left unsigned to their first build, so that a later call keeps their age.
 var unsignedBuilds, _ = lru.New[string, time.Time](4096) // Only a size below 1 is an error.
 
 // buildTerms is what a builder requires of the submission of its bytes.
 type buildTerms struct {
-	// maxLifetime shortens the time in which they may be signed.
-	maxLifetime time.Duration
+	// deadline, unless it is zero, shortens the time in which they may be signed.
+	deadline time.Time
 	// renewHold, unless it is nil, is called every holdRenewalInterval until the cluster has answered.
 	renewHold func(ctx context.Context)
 	// keepFundsHeld, unless it is nil, is called if the bytes may still be signed when their submission ends.
@@ -43,10 +48,23 @@ type buildTerms struct {
 // buildTermsKey is the context key of a *buildTerms.
 type buildTermsKey struct{}
 
-func setBuildTerms(ctx context.Context, terms buildTerms) {
-	if target, isSubmission := ctx.Value(buildTermsKey{}).(*buildTerms); isSubmission {
-		*target = terms
+// getBuildTerms returns terms without effect if ctx is not that of a submission's build.
+func getBuildTerms(ctx context.Context) *buildTerms {
+	terms, _ := ctx.Value(buildTermsKey{}).(*buildTerms)
+	return cmp.Or(terms, new(buildTerms))
+}
+
+// limitLifetime lets the bytes be signed for at most lifetime from now.
+func (t *buildTerms) limitLifetime(lifetime time.Duration) {
+	if deadline := time.Now().Add(lifetime); t.deadline.IsZero() || deadline.Before(t.deadline) {
+		t.deadline = deadline
 	}
+}
+
+// LimitBlockhashAge lets the bytes that a [TransactionBuilder] is building with ctx be signed for 50 slots from now, and at most
+// 10 s. Call it before requesting a blockhash from a source of your own, with the recent duration of a slot, or zero if that is unknown.
+func LimitBlockhashAge(ctx context.Context, slotDuration time.Duration) {
+	getBuildTerms(ctx).limitLifetime(maxSigningSlots * min(cmp.Or(slotDuration, slottime.Default), slottime.Default))
 }
 
 // submission is one PUT of a payment's or a withdrawal's transaction.
@@ -123,7 +141,7 @@ func (w *Wallet) buildAndSubmit(ctx context.Context, requestID string, intent ap
 func (w *Wallet) submitFreshTransactions(ctx context.Context, s submission, builder TransactionBuilder, validityLimit *time.Duration) (*api.Payment, error) {
 	var firstBuiltAt time.Time
 	payment, err := w.repeatSubmission(ctx, func(ctx context.Context, latestTimestamp int64) (_ *api.Payment, next repetition, err error) {
-		previous, terms := s.Transaction, buildTerms{maxLifetime: w.client.transactionLifetime}
+		previous, terms := s.Transaction, buildTerms{}
 		buildContext := context.WithValue(context.WithValue(ctx, maxValidityKey{}, *validityLimit), buildTermsKey{}, &terms)
 		if s.Transaction, err = w.buildTransaction(buildContext, s.requestID, s.Intent, builder); err != nil {
 			return nil, noRepetition, err
@@ -135,7 +153,8 @@ func (w *Wallet) submitFreshTransactions(ctx context.Context, s submission, buil
 				firstBuiltAt = earlierBuiltAt
 			}
 		}
-		lifetime := max(min(w.computeLifetime(s.Transaction, builtAt)-startedAt.Sub(firstBuiltAt), terms.maxLifetime), 0)
+		terms.limitLifetime(w.computeLifetime(s.Transaction, builtAt) - time.Since(firstBuiltAt))
+		lifetime := max(terms.deadline.Sub(startedAt), 0)
 		s.validUntil, s.latestTimestamp = builtAt.Add(lifetime).UnixMilli(), latestTimestamp
 		stopRenewal := startHoldRenewal(ctx, terms.renewHold)
 		payment, err := w.submitOrResume(ctx, s)
@@ -170,7 +189,7 @@ func (w *Wallet) submitFreshTransactions(ctx context.Context, s submission, buil
 func (w *Wallet) computeLifetime(transaction []byte, builtAt time.Time) time.Duration {
 	lifetime := w.client.transactionLifetime
 	if w.address.Chain != api.ChainBase {
-		return lifetime
+		return min(lifetime, maxSigningSlots*slottime.Default)
 	}
 	terms, err := evm.DecodeReplayTerms(transaction)
 	if err != nil || terms.Authorization == nil {

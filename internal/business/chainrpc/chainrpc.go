@@ -58,6 +58,7 @@ type Client struct {
 	timeout time.Duration
 	// retryMutex is held by a call that retries after a rate limit. New calls wait for it, so they cannot starve it.
 	retryMutex sync.Mutex
+	serverURL  string
 	// exhaustedMethods holds the methods whose rate limit outlasted the retries. They get no retries until the
 	// limit ends, so that a spent quota does not cost the timeout for each payment.
 	exhaustedMethods sync.Map
@@ -81,7 +82,7 @@ func New(serverURL string) *Client { return NewWithTimeout(serverURL, 0) }
 func NewWithTimeout(serverURL string, timeout time.Duration) *Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost, transport.MaxConnsPerHost = MaxConcurrentCalls, maxConnections
-	return &Client{timeout: timeout, rpc: jsonrpc.NewClientWithOpts(serverURL, &jsonrpc.RPCClientOpts{HTTPClient: &httpClient{http.Client{Transport: httppool.NewTransport(transport)}}})}
+	return &Client{serverURL: serverURL, timeout: timeout, rpc: jsonrpc.NewClientWithOpts(serverURL, &jsonrpc.RPCClientOpts{HTTPClient: &httpClient{http.Client{Transport: httppool.NewTransport(transport)}}})}
 }
 
 func (c *Client) getTimeout() time.Duration { return cmp.Or(c.timeout, callTimeout) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/lib/slottime"
 )
 
 // ErrCannotExecute matches the error of a transaction that, by the server's answers, would not execute now.
@@ -41,6 +43,13 @@ func (c *Client) SendPayment(ctx context.Context, payment *api.Payment) error {
 		return c.sendSolanaPayment(ctx, payment)
 	}
 	return c.sendBasePayment(ctx, payment)
+}
+
+// MeasureSlotDuration is [slottime.MeasureDuration] for this server.
+func (c *Client) MeasureSlotDuration(ctx context.Context) time.Duration {
+	return slottime.MeasureDuration(ctx, c.serverURL, func(ctx context.Context) ([]slottime.Sample, error) {
+		return Call[[]slottime.Sample](ctx, c, slottime.Method, 1)
+	})
 }
 
 // FetchBlockhash returns the blockhash of the latest confirmed Solana block.

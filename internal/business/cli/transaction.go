@@ -151,7 +151,9 @@ func newBlockhashSource(rpcURL string, network cluster.SolanaNetwork) func(conte
 func fetchBlockhash(ctx context.Context, rpcURL string) ([32]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
 	defer cancel()
-	blockhash, err := chainrpc.New(rpcURL).FetchBlockhash(ctx)
+	server := chainrpc.New(rpcURL)
+	client.LimitBlockhashAge(ctx, server.MeasureSlotDuration(ctx))
+	blockhash, err := server.FetchBlockhash(ctx)
 	if errors.Is(err, chainrpc.ErrServerFault) {
 		err = fmt.Errorf("%w: %w", client.ErrServerIsBehind, err)
 	}

@@ -93,7 +93,7 @@ func (b *baseBroadcaster) fetchTerms(ctx context.Context) (baseTerms, error) {
 		if l1Reserve.LtUint64(b.settings.MaxFee) {
 			terms.maxFeePerGas = (b.settings.MaxFee - l1Reserve.Uint64()) / (gasPerBatch + gasPerAuthorization)
 		}
-		terms.baseFee, terms.obstacle = uint64(block.BaseFeePerGas), b.head.checkHead(time.Unix(int64(block.Timestamp), 0))
+		terms.baseFee, terms.obstacle = uint64(block.BaseFeePerGas), b.head.checkHead(time.Unix(int64(block.Timestamp), 0), maxBaseHeadAge)
 		if terms.baseFee > terms.maxFeePerGas {
 			terms.obstacle = newRejection(api.ProblemGasUnavailable, "the base fee is %d wei, and the relay's max_fee allows %d after %s wei for the L1 data fee",
 				terms.baseFee, terms.maxFeePerGas, l1Reserve)

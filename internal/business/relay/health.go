@@ -13,8 +13,8 @@ const (
 	minOutageDuration = 3 * time.Second
 	// maxOutageSilence ends an outage during which nothing is left to send.
 	maxOutageSilence = 30 * time.Second
-	// maxHeadAge is half the lifetime of a Solana blockhash.
-	maxHeadAge = 30 * time.Second
+	// maxBaseHeadAge is how long Base may go without a block.
+	maxBaseHeadAge = 30 * time.Second
 )
 
 // An outage is a period in which the relay can send no payment, whichever business it belongs to.
@@ -54,8 +54,8 @@ func (o *outage) checkOutage() error {
 // be ahead, and a sequencer that catches up makes blocks with times in the past. It is not safe for concurrent use.
 type headTracker struct{ newestBlockTime, readAt, advancedAt time.Time }
 
-// checkHead takes the time of the server's latest block.
-func (t *headTracker) checkHead(blockTime time.Time) error {
+// checkHead takes the time of the server's latest block, and how old that may be.
+func (t *headTracker) checkHead(blockTime time.Time, maxHeadAge time.Duration) error {
 	now := time.Now()
 	if now.Sub(t.readAt) > maxHeadAge {
 		t.newestBlockTime, t.readAt = blockTime, now

@@ -75,10 +75,10 @@ func TestOldBlockPassesOnlyWhileTheChainAdvances(t *testing.T) {
 			isAccepted       bool
 		}{
 			{0, 0, false}, {time.Second, time.Minute, true}, {time.Second, 0, false}, {time.Second, time.Minute, true},
-			{maxHeadAge, time.Minute, false}, {time.Hour, 2 * time.Minute, false},
+			{maxBaseHeadAge, time.Minute, false}, {time.Hour, 2 * time.Minute, false},
 		} {
 			time.Sleep(step.delay)
-			if err := tracker.checkHead(start.Add(step.blockTime)); (err == nil) != step.isAccepted {
+			if err := tracker.checkHead(start.Add(step.blockTime), maxBaseHeadAge); (err == nil) != step.isAccepted {
 				t.Errorf("step %d gives %v, expected isAccepted = %t", index, err, step.isAccepted)
 			}
 		}

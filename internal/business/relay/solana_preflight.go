@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
+	"github.com/cuvane/cuvane/internal/lib/slottime"
 )
 
 const (
@@ -29,8 +30,9 @@ const (
 )
 
 type solanaTerms struct {
-	blockhash [32]byte
-	unitPrice uint64
+	blockhash    [32]byte
+	unitPrice    uint64
+	slotDuration time.Duration
 }
 
 // checkTokenAccount turns the result of a read of owner's USDC account into the relay's rejections.
@@ -69,19 +71,21 @@ func (b *solanaBroadcaster) fetchTerms(ctx context.Context) (solanaTerms, error)
 		prices = append(prices, sample.PrioritizationFee)
 	}
 	slices.Sort(prices)
+	slotDuration := b.rpc.MeasureSlotDuration(ctx)
 	blockhash, slot, err := b.rpc.FetchBlockhashWithSlot(ctx)
 	if err == nil {
-		err = b.checkSlot(ctx, slot)
+		err = b.checkSlot(ctx, slot, slotDuration)
 	}
-	return solanaTerms{blockhash, max(prices[len(prices)*3/4], minComputeUnitPrice)}, err
+	return solanaTerms{blockhash, max(prices[len(prices)*3/4], minComputeUnitPrice), slotDuration}, err
 }
 
-// checkSlot returns an error if the server has stopped at slot. A server may lack the time of its newest block.
-func (b *solanaBroadcaster) checkSlot(ctx context.Context, slot uint64) error {
+// checkSlot returns an error if the server has stayed at slot for half the lifetime of its blockhash.
+// A server may lack the time of its newest block.
+func (b *solanaBroadcaster) checkSlot(ctx context.Context, slot uint64, slotDuration time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, blockTimeTimeout)
 	defer cancel()
 	if blockTime, err := chainrpc.Call[int64](ctx, b.rpc, "getBlockTime", slot); err == nil {
-		return b.head.checkHead(time.Unix(blockTime, 0))
+		return b.head.checkHead(time.Unix(blockTime, 0), slottime.BlockhashLifetime/2*slotDuration)
 	}
 	return nil
 }
@@ -101,6 +105,7 @@ func (b *solanaBroadcaster) planTransfer(ctx context.Context, request *api.Prefl
 	const microLamportsPerLamport = 1_000_000
 	maxPriorityFee := min(b.settings.MaxFee-solanaSignatureFee, solanago.LAMPORTS_PER_SOL)
 	plan.FeePayer, plan.Blockhash = b.getGasAddress(), api.Address{Chain: api.ChainSolana, Bytes: terms.blockhash}
+	plan.SlotDurationMilliseconds = uint32(terms.slotDuration.Milliseconds())
 	plan.ComputeUnitLimit, plan.ComputeUnitPrice = uint32(units), min(terms.unitPrice, maxPriorityFee*microLamportsPerLamport/units)
 	return plan, solanaSignatureFee + (plan.ComputeUnitPrice*units+microLamportsPerLamport-1)/microLamportsPerLamport, err
 }

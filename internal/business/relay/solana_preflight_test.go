@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	bin "github.com/gagliardetto/binary"
 	solanago "github.com/gagliardetto/solana-go"
@@ -50,5 +51,19 @@ func TestConcurrentPaymentsShareTheRent(t *testing.T) {
 			must(f.acceptDelivery(f.signAccountCreation(request.RequestID)))
 			f.losePower()
 		}
+	}
+}
+
+func TestPreflightFollowsTheSlotDuration(t *testing.T) {
+	for headAge, isAccepted := range map[time.Duration]bool{0: true, 10 * time.Second: false} {
+		t.Run(headAge.String(), func(t *testing.T) {
+			f := newFixture(t, api.ChainSolana)
+			f.interceptCalls(func(method string, _ []any) any {
+				return object{"getRecentPerformanceSamples": []object{{"numSlots": 600, "samplePeriodSecs": 60}}, "getBlockTime": time.Now().Add(-headAge).Unix()}[method]
+			})
+			if plan, err := f.requestPreflight("order", api.Dollar); (err == nil) != isAccepted || isAccepted && plan.SlotDurationMilliseconds != 100 {
+				t.Errorf("the preflight gives %+v and %v, expected isAccepted = %t with slots of 100 ms", plan, err, isAccepted)
+			}
+		})
 	}
 }

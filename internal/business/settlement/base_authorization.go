@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -20,8 +21,8 @@ import (
 const (
 	// logRangeSize is the number of blocks in one eth_getLogs call, which providers limit.
 	logRangeSize = 500
-	// maxBackdatedBlocks is the sequencing window of 12 hours. After an outage, the times of new blocks are up to that old.
-	maxBackdatedBlocks = 21_600
+	// sequencingWindow is how old the times of new blocks can be after an outage.
+	sequencingWindow = 12 * time.Hour
 )
 
 var (
@@ -64,30 +65,44 @@ func (c *baseChecker) findAuthorizationUse(ctx context.Context, transfer *Transf
 	if err != nil {
 		return Result{}, err
 	}
-	var starts []hexutil.Uint64
-	for start := first; start <= last; start += logRangeSize {
-		starts = append(starts, start)
-	}
+	id, err := c.findUsingTransaction(ctx, transfer, first, last)
 	mayBeUnfinalized := !isFinalized && uint64(c.finalized.Timestamp) < terms.ValidBefore
-	for start := first; start > 0 && first-start < maxBackdatedBlocks && !mayBeUnfinalized; start -= logRangeSize {
-		starts = append(starts, start-logRangeSize)
-	}
-	for _, start := range starts {
-		logs, err := chainrpc.Call[[]baseLog](ctx, c.rpc, "eth_getLogs", map[string]any{
-			"address": c.token, "topics": []common.Hash{AuthorizationUsedTopic, encodeAddress(transfer.Wallet), terms.Nonce},
-			"fromBlock": start, "toBlock": min(start+logRangeSize-1, c.finalized.Number),
-		})
-		if err != nil {
-			return Result{}, err
-		}
-		if len(logs) > 0 {
-			return c.identifyAuthorization(ctx, transfer, logs[0].TransactionHash.Hex())
+	if id == "" && err == nil && !mayBeUnfinalized && first > 0 {
+		var earliest hexutil.Uint64
+		if earliest, err = c.findLogRange(ctx, uint64(transfer.Payment.CreatedAt.Add(-clockMargin-sequencingWindow).Unix())); err == nil {
+			id, err = c.findUsingTransaction(ctx, transfer, first-logRangeSize, min(earliest, first-logRangeSize))
 		}
 	}
-	if mayBeUnfinalized {
+	switch {
+	case err != nil:
+		return Result{}, err
+	case id != "":
+		return c.identifyAuthorization(ctx, transfer, id)
+	case mayBeUnfinalized:
 		return newResult(Open, "the nonce is used, and no finalized block shows that yet"), nil
 	}
 	return newResult(Unknown, "the nonce is used, and the server has no log of that while the authorization was valid"), nil
+}
+
+// findUsingTransaction returns the ID of the transaction that used the nonce of transfer, or "". It searches the ranges
+// that start at first to last, in that order, which may be backward.
+func (c *baseChecker) findUsingTransaction(ctx context.Context, transfer *Transfer, first, last hexutil.Uint64) (string, error) {
+	for start := first; ; {
+		logs, err := chainrpc.Call[[]baseLog](ctx, c.rpc, "eth_getLogs", map[string]any{
+			"address": c.token, "topics": []common.Hash{AuthorizationUsedTopic, encodeAddress(transfer.Wallet), transfer.Base.Authorization.Nonce},
+			"fromBlock": start, "toBlock": min(start+logRangeSize-1, c.finalized.Number),
+		})
+		switch {
+		case len(logs) > 0:
+			return logs[0].TransactionHash.Hex(), nil
+		case err != nil || start == last:
+			return "", err
+		case start < last:
+			start += logRangeSize
+		default:
+			start -= logRangeSize
+		}
+	}
 }
 
 // identifyAuthorization tells whether transaction id executed transfer or another authorization with the same

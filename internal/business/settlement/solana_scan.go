@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/gagliardetto/solana-go"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -19,10 +20,10 @@ import (
 const (
 	// concurrentBlockCount bounds the blocks that a scan downloads at once. A full block has several megabytes.
 	concurrentBlockCount = 8
-	// maxSearchedHeaderCount covers the blocks of over two hours.
-	maxSearchedHeaderCount = 20_000
-	maxCachedHeaderCount   = 1 << 16
-	maxCachedBlockCount    = 4096
+	// maxSearchDistance bounds the time between a signature and the blocks that are searched for its blockhash.
+	maxSearchDistance    = 2 * time.Hour
+	maxCachedHeaderCount = 1 << 16
+	maxCachedBlockCount  = 4096
 )
 
 // The values of getBlock's transactionDetails.
@@ -149,25 +150,28 @@ func findSlot(ctx context.Context, slots []uint64, isMatch func(context.Context,
 // selectValidSlots returns those of slots, which are consecutive blocks, in which the blockhash of transfer can be valid.
 // A blockhash that none of them has is older, or of no finalized block.
 func (s *blockScanner) selectValidSlots(ctx context.Context, transfer *Transfer, slots []uint64) (_ []uint64, err error) {
+	findIndex := func(offset time.Duration) int {
+		return sort.Search(len(slots)-1, func(i int) bool {
+			header, headerError := s.loadHeader(ctx, slots[i])
+			err = cmp.Or(err, headerError)
+			return header.BlockTime >= cmp.Or(transfer.ProbableSignatureTime, transfer.Payment.DecidedAt).Add(offset).Unix()
+		})
+	}
 	// The blockhash is probably just older than the signature, so the search starts there.
-	signedSlot := slots[sort.Search(len(slots)-1, func(i int) bool {
-		header, headerError := s.loadHeader(ctx, slots[i])
-		err = cmp.Or(err, headerError)
-		return header.BlockTime >= cmp.Or(transfer.ProbableSignatureTime, transfer.Payment.DecidedAt).Unix()
-	})]
+	first, signedSlot, last := findIndex(-maxSearchDistance), slots[findIndex(0)], findIndex(maxSearchDistance)
 	if err != nil {
 		return nil, err
 	}
 	getDistance := func(slot uint64) uint64 { return max(slot, signedSlot) - min(slot, signedSlot) }
-	byDistance := slices.SortedFunc(slices.Values(slots), func(a, b uint64) int { return cmp.Compare(getDistance(a), getDistance(b)) })
-	blockhashSlot, isFound, err := findSlot(ctx, byDistance[:min(len(slots), maxSearchedHeaderCount)], func(ctx context.Context, slot uint64) (bool, error) {
+	byDistance := slices.SortedFunc(slices.Values(slots[first:max(first, last)+1]), func(a, b uint64) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+	blockhashSlot, isFound, err := findSlot(ctx, byDistance, func(ctx context.Context, slot uint64) (bool, error) {
 		header, err := s.loadHeader(ctx, slot)
 		return err == nil && *header.Blockhash == transfer.blockhash, err
 	})
 	if isFound {
 		slots = slots[slices.Index(slots, blockhashSlot)+1:]
-	} else if err == nil && len(slots) > maxSearchedHeaderCount {
-		err = fmt.Errorf("none of the %d blocks nearest to the signature has blockhash %s: %w", maxSearchedHeaderCount, transfer.blockhash, chainrpc.ErrNoResult)
+	} else if err == nil && len(slots) > len(byDistance) {
+		err = fmt.Errorf("none of the %d blocks nearest to the signature has blockhash %s: %w", len(byDistance), transfer.blockhash, chainrpc.ErrNoResult)
 	}
 	return slots[:min(len(slots), maxBlockhashAge)], err
 }
