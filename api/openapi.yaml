@@ -1758,7 +1758,7 @@ components:
           type: object
           description: For an open payment, outside events. The ID of each current approver's latest decision, by its key.
           additionalProperties: {$ref: "#/components/schemas/Hash"}
-        before_recovery: {type: boolean, description: "On a refusal. A log that a later recovery lost may have signed this request ID, so it has no receipt. Treat it like `failed`."}
+        before_recovery: {type: boolean, description: "On a refusal. A log that a later recovery lost may have signed this request ID, so its receipt is that of a `failed` payment, which does not prove that no signature exists. Treat it like `failed`."}
         lost_transaction_ids:
           type: array
           description: Only in lists of payments. What reconciliations have listed for this request ID.

@@ -18,6 +18,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [False reports of a payment's outcome](false-reports.md)
 - [Solana messages in the log](solana.md)
 - [Replaceable bytes and outages no longer use up a request ID](replaceable-bytes.md)
+- [Block times and offers that changed outside the project](changing-chains-and-sellers.md)
 - [Signatures that cannot settle, and request IDs lost to bad bytes](unusable-signatures.md)
 
 ## Base

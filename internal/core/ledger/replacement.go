@@ -27,8 +27,8 @@ const (
 	// 250 ms. It restarts all steps, until maxReplacementWait after the payment's evaluation.
 	maxStepDelay       = 500
 	maxReplacementWait = 24 * 60 * 60 * 1000
-	// blockhashLifetime is how long a finalized Solana blockhash is certain to stay valid.
-	blockhashLifetime = 45_000
+	// maxBlockhashAgeBeforeVersion6 assumed blocks of 400 ms.
+	maxBlockhashAgeBeforeVersion6 = 45_000
 )
 
 // getValidUntil returns zero if request sets no end for its bytes.
@@ -45,7 +45,7 @@ func (l *Ledger) isLate(request *logformat.Request, now int64) bool {
 
 // checkReplaceableBytes returns an answer with a problem if the caller must send other bytes. It changes no state.
 func (l *Ledger) checkReplaceableBytes(s *resolvedRequest, request *logformat.Request, now int64) answer {
-	reason := checkBlockhashAge(s.approved, request, now)
+	reason := l.checkBlockhashAge(s.approved, request, now)
 	if l.getValidUntil(request) == 0 {
 		if reason == nil {
 			return answer{}
@@ -109,12 +109,17 @@ func (l *Ledger) explainEarlierRejection(request *logformat.Request) *api.Proble
 }
 
 // checkBlockhashAge returns a reason if request repeats Solana bytes that p has had for too long. p may be nil.
-func checkBlockhashAge(p *Payment, request *logformat.Request, now int64) *api.Reason {
+// The ledger cannot see the chain, so it only keeps a repetition from extending the first signing. ValidUntil is the exact bound.
+func (l *Ledger) checkBlockhashAge(p *Payment, request *logformat.Request, now int64) *api.Reason {
 	if p == nil || p.GetInterruptionTime() == 0 || p.Wallet.ChainID != api.ChainSolana {
 		return nil
 	}
+	maxAge := int64(maxBlockhashAgeBeforeVersion6)
+	if l.hasRule(rule.ShortBlockhashes) {
+		maxAge = SigningTimeout
+	}
 	//guard:reject I3 TestCopyRestartsTheSigningWhileItsBlockhashIsValid
-	if age := now - p.GetInterruptionTime(); age >= blockhashLifetime && bytes.Equal(p.Transaction, request.Transaction) {
+	if age := now - p.GetInterruptionTime(); age >= maxAge && bytes.Equal(p.Transaction, request.Transaction) {
 		return &api.Reason{Code: api.ReasonTransactionInvalid, Message: fmt.Sprintf("the transaction's blockhash is at least %d ms old", age)}
 	}
 	return nil

@@ -117,7 +117,7 @@ func TestBytesAreNotSealedFromValidUntil(t *testing.T) {
 }
 
 func TestCopyRestartsTheSigningWhileItsBlockhashIsValid(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureOfVersion(t, logformat.EntryVersion5) // Later versions sign no copy after signingTimeout.
 	request := f.signPayment(agent1, "a", "stale", 1)
 	firstSeal := newSeal(f.submit(request).Open)
 	f.advance(signingTimeout)
@@ -217,7 +217,7 @@ func TestInterruptedWithdrawalEndsWithItsAuthorization(t *testing.T) {
 
 // Two processes of one agent can sign different bytes in the same millisecond.
 func TestRejectedBytesWithTheSameTimestampAreNoCopy(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureOfVersion(t, logformat.EntryVersion5) // Later versions sign no copy after signingTimeout.
 	first := f.signPayment(agent1, "a", "first", 1)
 	f.timestamp = first.Timestamp - 1
 	second := f.signPayment(agent1, "a", "second", 1)

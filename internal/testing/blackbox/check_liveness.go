@@ -16,7 +16,7 @@ const (
 	maxRecoveryTime      = 10 * time.Second // How long after an outage's end time can still be excused.
 	signingExpiry        = 30 * time.Second
 	minReplacementTime   = 15 * time.Second // The least time outside outages in which a client can replace unsigned bytes.
-	blockhashLifetime    = 45 * time.Second
+	blockhashLifetime    = 30 * time.Second
 )
 
 type interval struct{ start, end time.Duration }

@@ -14,7 +14,7 @@ const (
 	// The cluster allows 30 s, and each outage can take 5 s of that.
 	minReplacementTime = 15 * time.Second
 	// blockhashLifetime is the time after which the cluster no longer signs Solana bytes that it once failed to sign.
-	blockhashLifetime = 45 * time.Second
+	blockhashLifetime = signingTimeout
 )
 
 // mayHaveBeenInterrupted reports whether an outage can have made the payment approved. All bytes are valid for longer than MaxWait.

@@ -6,7 +6,7 @@ import { startAnvil } from "./anvil.js";
 import { startRpcServer } from "./chain.js";
 import { startLiteSvm } from "./litesvm.js";
 
-const [base, solana] = await Promise.all([startAnvil(2), startLiteSvm(32)]);
+const [base, solana] = await Promise.all([startAnvil(0.2), startLiteSvm(32)]);
 const faucet = await startRpcServer(async ({ method, params }) => {
   try {
     const [owner = "", dollars = "0"] = params as string[];

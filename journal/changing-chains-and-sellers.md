@@ -1,0 +1,44 @@
+# Block times and offers that changed outside the project
+
+Three kinds of payment were signed and counted under default settings, and could not settle. Each came from a fact about the outside that had been true, and had become a constant.
+
+## Block times
+
+Solana's slots went from 400 ms to 200 ms (SIMD-0525), so a blockhash lasts 30 s. The SDKs let bytes be signed for 35 s. After a pause of three nodes for 31 s, both returned a transaction that was 156 slots old. Base's blocks went from 2 s to 200 ms.
+
+| Place | It assumed | Now |
+| --- | --- | --- |
+| Both SDKs | 35 s to sign | 50 measured slots from the request for the blockhash, and at most 10 s |
+| The relay's check for a stopped server | 30 s is half a blockhash's lifetime | 75 measured slots |
+| The ledger's limit on repeated bytes | 45 s | One signing timeout, from entry version 6 |
+| Settlement's search for a backdated Base block | 21,600 blocks are 12 hours; they were 72 minutes | 12 hours by the blocks' times |
+| Settlement's search for a blockhash | 20,000 blocks are over two hours; they were 67 minutes | Two hours by the blocks' times |
+
+The limits of 90 s and 3 minutes, after which a transaction counts as expired or a hold ends, stay. They are upper bounds, which faster blocks only make more cautious. The test chains have blocks of 200 ms. The mock chain of `cuvane dev` keeps blocks of 1 s and a lifetime of 60, so it accepts bytes for twice as long as mainnet.
+
+Options for the SDKs:
+
+- **A smaller constant.** It breaks again at the next change.
+- **`lastValidBlockHeight`.** The cluster cannot see the chain, and `valid_until` is a time, so a height needs a rate anyway.
+- **The heights of successive answers.** A command makes one payment, and has no earlier answer.
+- **`getRecentPerformanceSamples`,** chosen. It costs one call a minute for each server. It counts slots, of which there are at least as many as blocks, so it errs on the short side. A slow measurement extends nothing, because slots can speed up within one lifetime. Where the method is missing, or the builder has no server, 10 s applies, which leaves a margin down to slots of about 70 ms.
+
+The cost is that an outage of 10 to 35 s now takes a rejection and a second build for each waiting Solana payment, and that prebuilt bytes fail after it. Relayed payments already worked so at 8 s.
+
+The ledger cannot measure. Bytes without `valid_until` can still be sealed 30 s after their evaluation, and the manual says so.
+
+## MPP's fifth account
+
+MPP allows only the seller's memo, so equal purchases under one blockhash had a further read-only account in the transfer. The Rust seller of pay-kit requires exactly four. Only the compute budget is left to vary. pay-kit's sellers allow a limit of 200,000 and, when they pay the fee, a price of 10,000.
+
+- **A wide range of limits** leaves too few units for a long memo.
+- **A hash of the request ID** into 262,144 budgets makes two of 100 simultaneous purchases collide with a probability of 2%.
+- **A counter with a random start,** chosen, over 2,048 limits and 128 prices. One process does not collide with itself, and two purchases of different processes do once in 262,144. The cluster then rejects the second's bytes, and its ID stays unused. The fee rises by at most 26 lamports.
+
+x402 keeps the account: `@x402/svm` and pay-kit's Rust verifier accept it.
+
+## Terms of an offer
+
+An allowlist of `extra`'s keys would reject every seller that puts an order number there, and neither protocol marks a field as critical. So the clients know the fields that change the bytes, from the MPP drafts, pay-kit and `@x402/svm` 2.33: `splits`, `transactionVersions`, `ataCreationRequired`, `assetTransferMethod`, `tokenProgram`, `decimals`, `confidential` and `channelCharge`. A future field of that kind needs a new case in `client/x402/testdata/offers.json`, which all SDKs' tests read.
+
+The Go client had the opposite fault: it decoded everything strictly, and rejected a description in Latin-1. It now decodes a value only if the payment depends on it, and repeats the rest byte for byte, because the seller compares it. A memo that is no valid Unicode is not payable, since its bytes are signed.
