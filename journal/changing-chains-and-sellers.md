@@ -10,6 +10,7 @@ Solana's slots went from 400 ms to 200 ms (SIMD-0525), so a blockhash lasts 30 s
 | --- | --- | --- |
 | Both SDKs | 35 s to sign | 50 measured slots from the request for the blockhash, and at most 10 s |
 | The relay's check for a stopped server | 30 s is half a blockhash's lifetime | 75 measured slots |
+| The relay's `retry_after_seconds` on Base | A block takes 2 s, so clients slept up to five times the remaining wait | The finalized block's time |
 | The ledger's limit on repeated bytes | 45 s | One signing timeout, from entry version 6 |
 | Settlement's search for a backdated Base block | 21,600 blocks are 12 hours; they were 72 minutes | 12 hours by the blocks' times |
 | Settlement's search for a blockhash | 20,000 blocks are over two hours; they were 67 minutes | Two hours by the blocks' times |

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/cuvane/cuvane/api"
 )
 
@@ -71,4 +73,23 @@ func TestRenewalExtendsOnlyAHoldThatHasNotEnded(t *testing.T) {
 	held.releaseTime = time.Now().Add(-time.Second)
 	holds.setHold(key, held)
 	f.expectCode(api.ProblemOverloaded, renewHold("first"))
+}
+
+func TestPollDelayIsHalfTheTimeToFinality(t *testing.T) {
+	const lagSeconds, blocksPerSecond = 60, 5
+	f := newFixture(t, api.ChainBase)
+	f.interceptCalls(func(method string, parameters []any) any {
+		if now := uint64(time.Now().Unix()); method == "eth_getBlockByNumber" && parameters[0] == "finalized" {
+			return object{"number": hexutil.Uint64(now - lagSeconds*blocksPerSecond), "timestamp": hexutil.Uint64(now - lagSeconds)}
+		}
+		return nil
+	})
+	request := f.signPayment("order", 1)
+	request.HonorsRetryAfter = true
+	must(f.acceptDelivery(request))
+	f.advanceNow()
+	f.advanceNow()
+	if state := must(f.handleRequest(request)); state.RetryAfterSeconds < lagSeconds/4 || state.RetryAfterSeconds > lagSeconds/2 {
+		t.Errorf("the state is %+v, expected a delay of %d s", state, lagSeconds/2)
+	}
 }

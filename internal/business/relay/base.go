@@ -161,15 +161,16 @@ func (b *baseBroadcaster) markFinalizedDeliveries(ctx context.Context) error {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.finalizedBlock = uint64(finalized.Number)
+	finalizedBlock := uint64(finalized.Number)
+	b.finalizedBlockTime = time.Unix(int64(finalized.Timestamp), 0)
 	for nonce, mined := range b.minedBatches {
-		if mined.Inclusion.Block <= b.finalizedBlock {
+		if mined.Inclusion.Block <= finalizedBlock {
 			b.store.applyChanges(changeSet{mined.formatKey(): nil})
 			delete(b.minedBatches, nonce)
 		}
 	}
 	for _, d := range b.deliveries {
-		d.isBlockFinalized = d.TransactionID != "" && d.Block <= b.finalizedBlock
+		d.isBlockFinalized = d.TransactionID != "" && d.Block <= finalizedBlock
 	}
 	return nil
 }

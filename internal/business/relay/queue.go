@@ -114,8 +114,8 @@ type queue struct {
 	backlog       backlog
 	// finalBlockAtStart is the value of finalBlock that an earlier process has stored.
 	finalBlock, finalBlockAtStart finalBlockRecord
-	// finalizedBlock is the latest known one on Base.
-	finalizedBlock uint64
+	// finalizedBlockTime is that of the latest known one on Base.
+	finalizedBlockTime time.Time
 }
 
 func loadQueue(chain api.Chain, settings ChainConfig, manifest *cluster.Manifest, store *store) (*queue, error) {

@@ -19,10 +19,10 @@ const (
 // reportState answers at once if the client will ask again by itself, and either the outcome is not imminent or many requests wait.
 func (r *Relay) reportState(ctx context.Context, q *queue, d *delivery, honorsRetryAfter bool) api.Settlement {
 	if honorsRetryAfter {
-		state, blockCount, backlogSeconds := q.describeProgress(d)
-		if blockCount > minRetryAfterSeconds || !r.waitingRequests.TryAcquire(1) {
-			if state.Outcome == api.OutcomeOpen { // A block takes 2 s, so this is half the remaining time.
-				state.RetryAfterSeconds = uint32(min(max(blockCount, backlogSeconds, minRetryAfterSeconds), maxRetryAfterSeconds))
+		state, finalitySeconds, backlogSeconds := q.describeProgress(d)
+		if finalitySeconds > minRetryAfterSeconds || !r.waitingRequests.TryAcquire(1) {
+			if state.Outcome == api.OutcomeOpen {
+				state.RetryAfterSeconds = uint32(min(max(finalitySeconds, backlogSeconds, minRetryAfterSeconds), maxRetryAfterSeconds))
 			}
 			return state
 		}
@@ -33,17 +33,17 @@ func (r *Relay) reportState(ctx context.Context, q *queue, d *delivery, honorsRe
 	return q.waitForChange(ctx, d)
 }
 
-// describeProgress also returns how many Base blocks must still be finalized before that of d is and, if d is in no
+// describeProgress also returns half the time until Base finalizes the block of d and, if d is in no
 // block, the interval that keeps the backlog's polls within maxPollRate.
-func (q *queue) describeProgress(d *delivery) (_ api.Settlement, blockCount, backlogSeconds uint64) {
+func (q *queue) describeProgress(d *delivery) (_ api.Settlement, finalitySeconds, backlogSeconds uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if d.TransactionID == "" {
 		backlogSeconds = q.backlog.count / maxPollRate
-	} else if q.finalizedBlock > 0 {
-		blockCount = d.Block - min(d.Block, q.finalizedBlock)
+	} else if !d.isBlockFinalized && !q.finalizedBlockTime.IsZero() { // The block is no older than the delivery.
+		finalitySeconds = uint64(max(d.Payment.DecidedAt.Sub(q.finalizedBlockTime), 0) / 2 / time.Second)
 	}
-	return d.describeState(), blockCount, backlogSeconds
+	return d.describeState(), finalitySeconds, backlogSeconds
 }
 
 // waitForChange returns the delivery's state once that is not open, has changed, or ctx has ended.

@@ -26,7 +26,7 @@ export function measureSlotMs(rpc: SampleRpc, rpcUrl = ""): Promise<number | und
     measurement.slotMs = rpc
       .getRecentPerformanceSamples(1)
       .send({ abortSignal: AbortSignal.timeout(FETCH_TIMEOUT_MS) })
-      .then(([sample]) => sample && (1000 * Number(sample.samplePeriodSecs)) / Number(sample.numSlots))
+      .then(([sample]) => sample && (1000 * sample.samplePeriodSecs) / Number(sample.numSlots))
       .catch(() => undefined);
   }
   return measurement.slotMs;
