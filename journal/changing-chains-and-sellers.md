@@ -11,7 +11,7 @@ Solana's slots went from 400 ms to 200 ms (SIMD-0525), so a blockhash lasts 30 s
 | Both SDKs | 35 s to sign | 50 measured slots from the request for the blockhash, and at most 10 s |
 | The relay's check for a stopped server | 30 s is half a blockhash's lifetime | 75 measured slots |
 | The relay's `retry_after_seconds` on Base | A block takes 2 s, so clients slept up to five times the remaining wait | The finalized block's time |
-| The ledger's limit on repeated bytes | 45 s | One signing timeout, from entry version 6 |
+| The ledger's limit on repeated bytes | 45 s | Without `valid_until`, one signing timeout, from entry version 6 |
 | Settlement's search for a backdated Base block | 21,600 blocks are 12 hours; they were 72 minutes | 12 hours by the blocks' times |
 | Settlement's search for a blockhash | 20,000 blocks are over two hours; they were 67 minutes | Two hours by the blocks' times |
 
@@ -26,7 +26,7 @@ Options for the SDKs:
 
 The cost is that an outage of 10 to 35 s now takes a rejection and a second build for each waiting Solana payment, and that prebuilt bytes fail after it. Relayed payments already worked so at 8 s.
 
-The ledger cannot measure. Bytes without `valid_until` can still be sealed 30 s after their evaluation, and the manual says so.
+The ledger cannot measure. Bytes without `valid_until` can still be sealed 30 s after their evaluation, and the manual says so. The first version of the rule also applied 30 s to bytes with a `valid_until`. The simulation showed that this overrides a caller's own deadline, and leaves a client that trusts it without an answer. So such bytes keep the limit of 45 s, and a caller that repeats them with a later `valid_until` vouches for them.
 
 ## MPP's fifth account
 

@@ -235,7 +235,8 @@ func (m *model) isDuplicate(r *logformat.Request) bool {
 func (m *model) applyPut(r *logformat.Request) string {
 	p := m.findPayment(r.Wallet, r.RequestID)
 	isApproved := p != nil && (p.state == "approved" || p.state == "pending_approval" && p.isLapsed || m.readsAsApproved(p))
-	isStale := isApproved && p.interruptedAt != 0 && m.now >= p.interruptedAt+30_000 && slices.Equal(p.request.Transaction, r.Transaction)
+	isStale := isApproved && p.interruptedAt != 0 && (m.now >= p.interruptedAt+45_000 || r.ValidUntil == 0 && m.now >= p.interruptedAt+30_000) &&
+		slices.Equal(p.request.Transaction, r.Transaction)
 	switch {
 	case !slices.Contains(m.wallets[r.Wallet].Agents, r.Key) && (p == nil || r.Key != p.agent && r.Key != p.request.Key):
 		return "forbidden"

@@ -27,8 +27,8 @@ const (
 	// 250 ms. It restarts all steps, until maxReplacementWait after the payment's evaluation.
 	maxStepDelay       = 500
 	maxReplacementWait = 24 * 60 * 60 * 1000
-	// maxBlockhashAgeBeforeVersion6 assumed blocks of 400 ms.
-	maxBlockhashAgeBeforeVersion6 = 45_000
+	// maxRepetitionAge ends the repetitions of Solana bytes whatever their ValidUntil.
+	maxRepetitionAge = 45_000
 )
 
 // getValidUntil returns zero if request sets no end for its bytes.
@@ -109,13 +109,13 @@ func (l *Ledger) explainEarlierRejection(request *logformat.Request) *api.Proble
 }
 
 // checkBlockhashAge returns a reason if request repeats Solana bytes that p has had for too long. p may be nil.
-// The ledger cannot see the chain, so it only keeps a repetition from extending the first signing. ValidUntil is the exact bound.
+// The ledger cannot see the chain, so it follows ValidUntil, and without one lets no repetition extend the first signing.
 func (l *Ledger) checkBlockhashAge(p *Payment, request *logformat.Request, now int64) *api.Reason {
 	if p == nil || p.GetInterruptionTime() == 0 || p.Wallet.ChainID != api.ChainSolana {
 		return nil
 	}
-	maxAge := int64(maxBlockhashAgeBeforeVersion6)
-	if l.hasRule(rule.ShortBlockhashes) {
+	maxAge := int64(maxRepetitionAge)
+	if l.hasRule(rule.ShortBlockhashes) && request.ValidUntil == 0 {
 		maxAge = SigningTimeout
 	}
 	//guard:reject I3 TestCopyRestartsTheSigningWhileItsBlockhashIsValid

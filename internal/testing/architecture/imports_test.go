@@ -29,7 +29,7 @@ var layers = []layer{
 	{"lib", nil},
 	{"crypto", []string{"api", "lib"}},
 	{"core", []string{"api", "lib", "crypto"}},
-	{"client", []string{"api", "lib/ctxtime", "lib/httppool", "lib/retry", "crypto/eddsa", "crypto/zip215", "core/cluster", "core/chain", "core/policy"}},
+	{"client", []string{"api", "lib/ctxtime", "lib/httppool", "lib/retry", "lib/slottime", "crypto/eddsa", "crypto/zip215", "core/cluster", "core/chain", "core/policy"}},
 	{"examples", []string{"api", "client"}},
 	{"node", []string{"api", "lib", "crypto", "core"}},
 	{"operator", []string{"api", "lib", "crypto", "core", "client", "node"}},

@@ -336,7 +336,7 @@ func TestRequestsComplete(t *testing.T) {
 		{"bytes rejected after valid_until", "", "", nil, rejectAfter(api.ProblemTransactionRejected, signingTimeout)},
 		{"bytes rejected before valid_until", "P5", "transaction_rejected", nil, rejectAfter(api.ProblemTransactionRejected, MaxWait)},
 		{"an old blockhash rejected", "", "", nil, rejectAfter(api.ProblemInvalidRequest, blockhashLifetime)},
-		{"a recent blockhash rejected", "P5", "invalid_request", nil, rejectAfter(api.ProblemInvalidRequest, blockhashLifetime-time.Second)},
+		{"a recent blockhash rejected", "P5", "invalid_request", nil, rejectAfter(api.ProblemInvalidRequest, blockhashLifetime-2*time.Second)},
 		{"an approval that no tier requires", "P5", "waited for approvals", nil, func(f *fixture) { f.hold(Request{Amount: 1}) }},
 		{"a conflict without a rival", "P5", "no other content", nil, func(f *fixture) {
 			f.RecordAnswer(f.send(Request{Amount: 1}), f.buildProblem(api.ProblemRequestIDConflict))

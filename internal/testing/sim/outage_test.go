@@ -18,7 +18,7 @@ func TestOutageRefusesNoPayment(t *testing.T) {
 		outage                    time.Duration
 		hasValidUntil, isReplaced bool
 	}{
-		{32 * time.Second, false, false},
+		{32 * time.Second, false, true}, // A blockhash lasts 30 s.
 		{32 * time.Second, true, false},
 		{40 * time.Second, true, true},
 		{70 * time.Second, false, true},

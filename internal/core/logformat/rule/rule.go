@@ -215,7 +215,7 @@ const (
 	USDCGasFloor Rule = 5
 	// The proof of a passkey's freeze may be a renewal, which the key in its call ID has signed.
 	FreezeRenewalProofs Rule = 5
-	// Solana bytes are not signed again from one signing timeout after their first evaluation.
+	// Solana bytes without a valid_until are not signed again from one signing timeout after their first evaluation.
 	ShortBlockhashes Rule = 6
 )
 
