@@ -28,6 +28,8 @@ type Client struct {
 	// RPCURL and GetBlockhash are those of [client.SolanaTransfer]. A Solana wallet requires one of them.
 	RPCURL       string
 	GetBlockhash func(ctx context.Context) ([32]byte, error)
+	// CheckFunds, unless it is nil, is called before a payment is signed. Its error becomes a [*NoPayableOfferError].
+	CheckFunds func(ctx context.Context, requestID string, intent api.Intent) error
 }
 
 // Purchase describes one purchase. Every retry must repeat its ID and Description.
@@ -158,6 +160,9 @@ func (e *exchange) payCheapestOffer(ctx context.Context, offers []*offer) (*offe
 		if selected == nil {
 			return nil, nil, &NoPayableOfferError{Reasons: reasons}
 		}
+		if err := e.checkFunds(ctx, selected.intent); err != nil {
+			return nil, nil, err
+		}
 		payment, err := e.Wallet.StartPayment(ctx, e.purchase.ID, selected.intent, selected.builder)
 		if !errors.Is(err, client.ErrPayeeIsNoOwner) {
 			return selected, payment, err
@@ -167,6 +172,21 @@ func (e *exchange) payCheapestOffer(ctx context.Context, offers []*offer) (*offe
 		selected, selectionError = findAllowedOffer(ctx, e.Wallet, offers)
 	}
 	return nil, nil, fmt.Errorf("%w: select an offer: %w", client.ErrOutcomeUnknown, selectionError)
+}
+
+// checkFunds passes a purchase that is already sealed, whose own payment may have spent the funds.
+func (e *exchange) checkFunds(ctx context.Context, intent api.Intent) error {
+	if e.CheckFunds == nil {
+		return nil
+	}
+	shortage := e.CheckFunds(ctx, e.purchase.ID, intent)
+	if shortage == nil {
+		return nil
+	}
+	if stored, err := e.readStoredPayment(ctx); err != nil || stored != nil && (stored.Status.IsFinal() || stored.Status == api.StatusSigning) {
+		return err
+	}
+	return &NoPayableOfferError{Reasons: []string{shortage.Error()}}
 }
 
 func (e *exchange) waitForApproval(ctx context.Context) error {

@@ -3,6 +3,9 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/spf13/cobra"
@@ -24,12 +27,21 @@ get_payment and get_budget for one wallet.`,
 	}
 	submits := command.Flags().Bool("submit", false, "send payments through a relay or, without one, to the profile's Solana RPC server")
 	privateSellers := command.Flags().StringArray("private-seller", nil, "let fetch_paid reach this private `IP:PORT` (repeatable)")
+	outputDirectory := command.Flags().String("output-directory", "", "store large and binary responses of fetch_paid in this `directory`")
 	var relayURL string
 	addRelayURLFlag(command, &relayURL)
 	return defineRemote(command, func(s *session, arguments []string) (err error) {
 		wallet := &mcpserver.Wallet{Client: s.client, Business: s.business, ID: arguments[0]}
 		if wallet.Handle, err = s.client.OpenWallet(s.ctx, s.business, wallet.ID); err != nil {
 			return err
+		}
+		if *outputDirectory != "" {
+			if wallet.OutputDirectory, err = filepath.Abs(*outputDirectory); err == nil {
+				err = os.MkdirAll(wallet.OutputDirectory, 0o700)
+			}
+			if err != nil {
+				return fmt.Errorf("--output-directory: %w", err)
+			}
 		}
 		if *submits {
 			if err := s.selectSubmitter(wallet, relayURL); err != nil {
@@ -41,7 +53,7 @@ get_payment and get_budget for one wallet.`,
 		if wallet.Builder, err = s.selectBuilder(wallet.Handle, client.SolanaTransfer{}, wallet.Relay); err != nil {
 			return err
 		}
-		if wallet.Buyer, err = s.newBuyer(wallet.Handle, *privateSellers); err != nil {
+		if wallet.Buyer, err = s.newBuyer(wallet.Handle, wallet.Relay, *privateSellers); err != nil {
 			return err
 		}
 		if err := mcpserver.New(s.ctx, wallet).Run(s.ctx, &mcp.StdioTransport{}); !errors.Is(err, context.Canceled) {

@@ -2,18 +2,24 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
+	"strings"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/client/x402"
+	"github.com/cuvane/cuvane/internal/business/chainrpc"
 	"github.com/cuvane/cuvane/internal/business/mcpserver"
 )
 
+const fundsCheckTimeout = 1500 * time.Millisecond
+
 // newBuyer returns the client of fetch_paid. Only that tool fails without a source of blockhashes, because
 // pay can take them from a relay.
-func (s *session) newBuyer(wallet *client.Wallet, privateSellers []string) (*x402.Client, error) {
+func (s *session) newBuyer(wallet *client.Wallet, relay *client.Relay, privateSellers []string) (*x402.Client, error) {
 	addresses := make([]netip.AddrPort, len(privateSellers))
 	for i, text := range privateSellers {
 		var err error
@@ -25,5 +31,49 @@ func (s *session) newBuyer(wallet *client.Wallet, privateSellers []string) (*x40
 	if err != nil {
 		getBlockhash = func(context.Context) ([32]byte, error) { return [32]byte{}, err }
 	}
-	return &x402.Client{Wallet: wallet, HTTPClient: mcpserver.NewSellerClient(addresses), RPCURL: s.getRPCURL(api.ChainSolana), GetBlockhash: getBlockhash}, nil
+	checkFunds, err := s.newFundsCheck(wallet, relay)
+	return &x402.Client{
+		Wallet: wallet, HTTPClient: mcpserver.NewSellerClient(addresses), RPCURL: s.getRPCURL(api.ChainSolana), GetBlockhash: getBlockhash, CheckFunds: checkFunds,
+	}, err
+}
+
+type fundsCheck = func(ctx context.Context, requestID string, intent api.Intent) error
+
+// newFundsCheck asks the RPC server of wallet's chain or else relay, and returns nil if neither is known. The check
+// fails only for a balance that is known to be too low, because a purchase needs neither server.
+func (s *session) newFundsCheck(wallet *client.Wallet, relay *client.Relay) (fundsCheck, error) {
+	address := wallet.PayerAddress()
+	rpcURL := s.getRPCURL(address.Chain)
+	if rpcURL == "" {
+		return newRelayFundsCheck(wallet, relay), nil
+	}
+	server := chainrpc.New(rpcURL)
+	manifest, err := s.fetchManifest()
+	return func(ctx context.Context, _ string, intent api.Intent) error {
+		ctx, cancel := context.WithTimeout(ctx, fundsCheckTimeout)
+		defer cancel()
+		balance, err := server.FetchBalance(ctx, manifest, address, nil)
+		isKnown := err == nil || strings.Contains(err.Error(), "could not find account") // A new Solana wallet has no token account.
+		if !isKnown || !balance.Int().LtUint64(uint64(intent.Amount)) ||
+			address.Chain == api.ChainSolana && server.CheckBlockhashSource(ctx, manifest.Solana) != nil ||
+			address.Chain == api.ChainBase && server.CheckChainID(ctx, manifest.Base.ChainID) != nil {
+			return nil
+		}
+		return fmt.Errorf("%s: wallet %s has %s USDC, and the amount is %s", api.ProblemInsufficientFunds, address, api.Amount(balance.Int().Uint64()), intent.Amount)
+	}, err
+}
+
+func newRelayFundsCheck(wallet *client.Wallet, relay *client.Relay) fundsCheck {
+	if relay == nil {
+		return nil
+	}
+	return func(ctx context.Context, requestID string, intent api.Intent) error {
+		ctx, cancel := context.WithTimeout(ctx, fundsCheckTimeout)
+		defer cancel()
+		_, err := wallet.NewRelayBuilder(relay).BuildTransaction(ctx, wallet.PayerAddress(), requestID, intent)
+		if rejection, isRejected := errors.AsType[*client.RelayError](err); isRejected && rejection.Code == api.ProblemInsufficientFunds {
+			return err
+		}
+		return nil
+	}
 }

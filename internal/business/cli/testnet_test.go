@@ -60,16 +60,16 @@ func TestMCPAndSettlementOnTestnet(t *testing.T) {
 		runCommand(0, "wallet create --agent agent --per-payment-limit 500 --daily-cap 1000 --approval-above 250", chain, "--chain", chain, "--payee", payee)
 		session := connectMCP(t, binary, chain)
 		newOrder := func(id string, amount any) map[string]any {
-			return map[string]any{"request_id": id, "payee": payee, "amount": amount}
+			return map[string]any{"request_id": id, "payee": payee, "amount": amount, "wait_seconds": 30}
 		}
 		expectToolResult(t, session, "pay", newOrder("small", "12.50"), `^error: .*insufficient_funds`)
 		expectMatch(t, runCommand(1, "withdraw --yes --amount 1 --to", payee, chain, "unfunded"), "is authorized.*insufficient_funds")
 		runCommand(0, "wallet fund", chain, "600")
 		for range 2 {
-			expectToolResult(t, session, "pay", newOrder("small", "12.50"), `"settlement":"settled"`)
+			expectToolResult(t, session, "pay", newOrder("small", 12.5), `"settlement":"settled"`)
 		}
 		expectToolResult(t, session, "pay", newOrder("small", "13"), `^error: .*request_id_conflict`)
-		expectToolResult(t, session, "pay", newOrder("number", 13), `^error: .*amount`)
+		expectToolResult(t, session, "pay", newOrder("number", 0.1+1e-9), `^error: .*amount`)
 		expectToolResult(t, session, "pay", newOrder("excessive", "501"), `^error: .*per_payment_limit_exceeded`)
 		expectToolResult(t, session, "pay", newOrder("large", "300"), `"status":"pending_approval"`)
 		runCommand(0, "approve --key approver --yes --amount 300 --to", payee, chain, "large")

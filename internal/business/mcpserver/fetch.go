@@ -1,114 +1,142 @@
 package mcpserver
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
+	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"net/http"
-	"net/netip"
 	"slices"
-	"syscall"
+	"strings"
 	"time"
-	"unicode/utf8"
 
 	"code.dny.dev/ssrf"
+	"github.com/go-json-experiment/json/jsontext"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/client/x402"
-	"github.com/cuvane/cuvane/internal/lib/httppool"
 )
 
 const (
 	// fetchTimeout is below the 60 seconds that the reference MCP client allows a tool call.
-	fetchTimeout  = 50 * time.Second
-	maxBodySize   = 1 << 20
-	maxHeaderSize = 256 << 10
-	// maxEncodedBodySize bounds a text as JSON. A result has it twice, once escaped again, and the reference MCP client
-	// disconnects at a message of 10 MiB.
-	maxEncodedBodySize = 3 << 20
+	fetchTimeout = 50 * time.Second
+	// maxDescribedURLSize and maxDescriptionSize keep a purchase's description within api.MaxDescriptionSize.
+	maxDescribedURLSize, maxDescriptionSize = 400, 500
+	keptResponseCount                       = 32
 )
 
+var fetchMethods = []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete}
+
 type fetchInput struct {
-	RequestID string `json:"request_id" jsonschema:"The purchase's own ID. Use the same one for every attempt, and another one for each other purchase."`
-	URL       string `json:"url" jsonschema:"The http or https URL to get."`
-	MaxAmount string `json:"max_amount" jsonschema:"The highest price to accept, in US dollars with at most six decimals, such as 0.05."`
+	RequestID   string `json:"request_id" jsonschema:"The purchase's own ID. Use the same one for every attempt, and another one for each other purchase."`
+	URL         string `json:"url" jsonschema:"The http or https URL."`
+	MaxAmount   string `json:"max_amount" jsonschema:"The highest price to accept, in US dollars with at most six decimals, such as 0.05."`
+	Method      string `json:"method,omitempty" jsonschema:"GET, POST, PUT, PATCH or DELETE. The default is POST with a body, and otherwise GET."`
+	Body        string `json:"body,omitempty" jsonschema:"The request's body, such as JSON text."`
+	ContentType string `json:"content_type,omitempty" jsonschema:"The body's media type. The default is application/json for JSON, and otherwise text/plain."`
+	Description string `json:"description,omitempty" jsonschema:"What is bought and why. Approvers read it beside the URL."`
 }
 
-type fetchOutput struct {
-	// Payment is nil if the seller asked for none.
-	Payment     *api.Payment `json:"payment,omitempty"`
-	HTTPStatus  int          `json:"http_status"`
-	ContentType string       `json:"content_type,omitempty"`
-	IsTruncated bool         `json:"truncated,omitempty"`
-	Body        string       `json:"body,omitempty"`
-	// BinaryBody replaces a body that is not UTF-8, or that exceeds maxEncodedBodySize.
-	BinaryBody []byte `json:"body_base64,omitempty"`
-}
-
-// NewSellerClient returns an HTTP client that connects only to public addresses and to privateSellers. The check applies
-// to each connection, so neither a DNS answer nor a redirect evades it. The client uses no proxy, which would hide the address.
-func NewSellerClient(privateSellers []netip.AddrPort) *http.Client {
-	guard := ssrf.New(ssrf.WithAnyPort())
-	dialer := &net.Dialer{Control: func(network, address string, connection syscall.RawConn) error {
-		if target, err := netip.ParseAddrPort(address); err == nil && slices.Contains(privateSellers, target) {
-			return nil
+func (i fetchInput) newRequest(ctx context.Context) (*http.Request, error) {
+	defaultMethod, defaultType := http.MethodGet, ""
+	if i.Body != "" {
+		if defaultMethod, defaultType = http.MethodPost, "text/plain; charset=utf-8"; jsontext.Value(i.Body).IsValid() {
+			defaultType = "application/json"
 		}
-		return guard.Safe(network, address, connection)
-	}}
-	return &http.Client{Transport: httppool.NewTransport(&http.Transport{
-		DialContext: dialer.DialContext, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxHeaderSize,
-	})}
+	}
+	method := cmp.Or(strings.ToUpper(i.Method), defaultMethod)
+	switch {
+	case !slices.Contains(fetchMethods, method):
+		return nil, fmt.Errorf("method is %.80q, expected one of %q", i.Method, fetchMethods)
+	case method == http.MethodGet && i.Body != "":
+		return nil, errors.New("method is GET and the request has a body, expected another method or no body")
+	case len(i.Description) > maxDescriptionSize:
+		return nil, fmt.Errorf("description has %d bytes, expected at most %d", len(i.Description), maxDescriptionSize)
+	}
+	request, err := http.NewRequestWithContext(ctx, method, i.URL, strings.NewReader(i.Body))
+	if contentType := cmp.Or(i.ContentType, defaultType); err == nil && contentType != "" {
+		request.Header.Set("Content-Type", contentType)
+	}
+	return request, err
 }
 
-func (w *Wallet) fetchPaid(ctx context.Context, input fetchInput) (any, error) {
+// describePurchase starts with what the model cannot misstate. It omits the query and the URL's credentials, and ends
+// with a hash of the whole request, so that the cluster answers another request under the same ID with a conflict.
+func (i fetchInput) describePurchase(request *http.Request) string {
+	location := request.URL.Scheme + "://" + request.URL.Host + request.URL.EscapedPath()
+	description := request.Method + " " + strings.ToValidUTF8(location[:min(len(location), maxDescribedURLSize)], "")
+	if i.Description != "" {
+		description += ": " + i.Description
+	}
+	hash := sha256.Sum256(fmt.Appendf(nil, "%s\n%s\n%s\n%s", request.Method, i.URL, request.Header.Get("Content-Type"), i.Body))
+	return fmt.Sprintf("%s #%x", description, hash[:16])
+}
+
+// fetcher completes a purchase even if the host abandons its call, and keeps the response for the retry. Some hosts allow
+// a call only 5 s, and a seller that is paid may not deliver again.
+type fetcher struct {
+	*Wallet
+	serverContext context.Context
+	purchases     singleflight.Group
+	responses     *lru.Cache[string, fetchOutput]
+}
+
+func newFetcher(serverContext context.Context, wallet *Wallet) *fetcher {
+	responses, _ := lru.New[string, fetchOutput](keptResponseCount) // Only a size below 1 is an error.
+	return &fetcher{Wallet: wallet, serverContext: serverContext, responses: responses}
+}
+
+func (f *fetcher) fetchPaid(ctx context.Context, input fetchInput) (any, error) {
 	maxAmount, err := api.ParseAmount(input.MaxAmount)
 	if err != nil || maxAmount == 0 {
 		return nil, fmt.Errorf("max_amount is %.80q, expected a positive number of dollars with at most six decimals, such as 0.05", input.MaxAmount)
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, input.URL, nil)
+	request, err := input.newRequest(f.serverContext)
 	if err != nil {
 		return nil, err
 	}
-	response, payment, err := w.Buyer.Fetch(request, x402.Purchase{ID: input.RequestID, MaxAmount: maxAmount, SkipsApprovalWait: true})
+	purchase := x402.Purchase{ID: input.RequestID, Description: input.describePurchase(request), MaxAmount: maxAmount, SkipsApprovalWait: true}
+	key := purchase.ID + " " + purchase.Description
+	select {
+	case result := <-f.purchases.DoChan(key, func() (any, error) { return f.buyResource(request, purchase, key) }):
+		return result.Val, result.Err
+	case <-ctx.Done():
+		return nil, addNextStep(fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, ctx.Err()), "fetch_paid")
+	}
+}
+
+func (f *fetcher) buyResource(request *http.Request, purchase x402.Purchase, key string) (any, error) {
+	if output, isKept := f.responses.Get(key); isKept {
+		return output, nil
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), fetchTimeout)
+	defer cancel()
+	// The cluster would find the conflict too, but only after the seller has got the request.
+	if stored, err := f.Handle.GetPayment(ctx, purchase.ID, 0); err == nil && !stored.HasUnknownOutcome() && stored.Intent.Description != purchase.Description {
+		return nil, fmt.Errorf("%s: request_id %q belongs to a payment with status %s and description %q. Continue that purchase with its "+
+			"own tool and arguments, and use a new request_id only for another purchase", api.ProblemRequestIDConflict, purchase.ID, stored.Status, stored.Intent.Description)
+	}
+	response, payment, err := f.Buyer.Fetch(request.WithContext(ctx), purchase)
 	if pending, isPending := errors.AsType[*x402.PendingApprovalError](err); isPending {
 		return paymentOutput{pending.Payment, "This call sent no payment. Wait with get_payment while the status is pending_approval, then repeat fetch_paid, not pay, with the same arguments."}, nil
 	} else if err != nil {
 		return nil, addFetchNextStep(err)
 	}
 	defer response.Body.Close()
-	output, err := readResource(response)
-	if err != nil && payment != nil {
-		err = addFetchNextStep(fmt.Errorf("%w: payment %q was sent: %w", client.ErrOutcomeUnknown, input.RequestID, err))
+	output, err := readResource(response, f.OutputDirectory)
+	switch {
+	case payment == nil:
+	case err != nil:
+		err = addFetchNextStep(fmt.Errorf("%w: payment %q was sent: %w", client.ErrOutcomeUnknown, purchase.ID, err))
+	default:
+		output.Payment = &paymentSummary{payment.RequestID, payment.Status, payment.Intent}
+		f.responses.Add(key, output)
 	}
-	output.Payment = payment
 	return output, err
-}
-
-func readResource(response *http.Response) (fetchOutput, error) {
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxBodySize+1))
-	if err != nil {
-		return fetchOutput{}, fmt.Errorf("read the seller's response: %w", err)
-	}
-	output := fetchOutput{HTTPStatus: response.StatusCode, ContentType: response.Header.Get("Content-Type"), IsTruncated: len(body) > maxBodySize}
-	if output.IsTruncated {
-		size := maxBodySize
-		for size > maxBodySize-utf8.UTFMax && !utf8.RuneStart(body[size]) {
-			size--
-		}
-		body = body[:size]
-	}
-	if encoded, _ := json.Marshal(string(body)); utf8.Valid(body) && len(encoded) <= maxEncodedBodySize {
-		output.Body = string(body)
-	} else {
-		output.BinaryBody = body
-	}
-	return output, nil
 }
 
 func addFetchNextStep(err error) error {

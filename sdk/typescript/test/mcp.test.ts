@@ -1,12 +1,13 @@
 // The tool fetch_paid of `cuvane mcp`, and so the Go SDK's x402 client, between the reference MCP client and reference x402 sellers.
 
 import assert from "node:assert/strict";
-import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer, type RequestListener } from "node:http";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { Readable } from "node:stream";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Client } from "@modelcontextprotocol/sdk/client/index.js";
 import { StdioClientTransport } from "@modelcontextprotocol/sdk/client/stdio.js";
@@ -22,22 +23,43 @@ import { ExactSvmScheme } from "@x402/svm/exact/server";
 import express from "express";
 
 import { decideNextPayment, PACKAGE_DIRECTORY } from "./support/cluster.js";
-import { assertCharged, buyReport, cluster, createBaseMarket, MARKETS, type Market } from "./support/market.js";
+import {
+  assertCharged,
+  buyReport,
+  cluster,
+  createBaseMarket,
+  createSolanaMarket,
+  MARKETS,
+  type Market,
+} from "./support/market.js";
 import { runProgram } from "./support/process.js";
 import { startServer } from "./support/server.js";
 
 interface FetchResult {
   payment?: { status: string };
+  file?: string;
+  settlement?: string;
   http_status?: number;
   body?: string;
   body_base64?: string;
   truncated?: boolean;
 }
 
+type CallTool = (name: string, input: Record<string, unknown>, timeoutMs?: number) => Promise<FetchResult>;
 type FetchPaid = (url: string, maxAmount?: string, requestId?: string) => Promise<FetchResult>;
+
+function allowSeller(url: string): string {
+  return `--private-seller=${new URL(url).host}`;
+}
 
 /** Starts `cuvane mcp`, allows it the loopback `sellerUrls`, and returns a call that throws the tool's errors. */
 async function connectAgent(context: TestContext, market: Market, ...sellerUrls: string[]): Promise<FetchPaid> {
+  const callTool = await connectHost(context, market, sellerUrls.map(allowSeller));
+  return (url, maxAmount = "0.05", requestId = "order-1") =>
+    callTool("fetch_paid", { request_id: requestId, url, max_amount: maxAmount });
+}
+
+async function connectHost(context: TestContext, market: Market, flags: string[]): Promise<CallTool> {
   const directory = await mkdtemp(join(tmpdir(), "cuvane-mcp-"));
   context.after(() => rm(directory, { recursive: true }));
   const [command, keyFile] = [join(PACKAGE_DIRECTORY, "build/cuvane"), join(directory, "agent.pem")];
@@ -50,14 +72,11 @@ async function connectAgent(context: TestContext, market: Market, ...sellerUrls:
     { env },
   );
   const client = new Client({ name: "test", version: "1" });
-  const args = ["mcp", market.wallet.id, ...sellerUrls.map((url) => `--private-seller=${new URL(url).host}`)];
+  const args = ["mcp", market.wallet.id, ...flags];
   await client.connect(new StdioClientTransport({ command, args, env }));
   context.after(() => client.close());
-  return async (url, maxAmount = "0.05", requestId = "order-1") => {
-    const result = await client.callTool({
-      name: "fetch_paid",
-      arguments: { request_id: requestId, url, max_amount: maxAmount },
-    });
+  return async (name, input, timeout) => {
+    const result = await client.callTool({ name, arguments: input }, undefined, { timeout });
     if (result.isError) {
       throw new Error(JSON.stringify(result.content));
     }
@@ -98,8 +117,9 @@ async function startReferenceSeller(
       response.set("Connection", "close"); // Otherwise Go's transport repeats a GET whose connection breaks.
       next();
     })
-    .use(paymentMiddleware({ "GET /report": route }, server))
-    .get("/report", (_request, response) => void (paidResponse = response).send("the report"));
+    .use(paymentMiddleware({ "GET /report": route, "POST /report": route }, server))
+    .get("/report", (_request, response) => void (paidResponse = response).send("the report"))
+    .post("/report", express.json(), (request, response) => void (paidResponse = response).json(request.body));
   return { url: await startListener(context, (request, response) => void application(request, response)), payments };
 }
 
@@ -121,8 +141,9 @@ for (const [chain, createMarket] of MARKETS) {
     await assert.rejects((await connectAgent(context, market, url))(url), /outcome unknown.*Repeat fetch_paid/);
     // This seller keeps no responses, so it rejects a payment that it has settled.
     await assert.rejects((await connectAgent(context, market, url))(url), /status 402.*cuvane settlement/);
+    const { description } = (await market.wallet.getPayment("order-1")).intent;
     await assert.rejects(
-      buyReport({ ...market, seller: { ...market.seller, url } }, { purchaseId: "order-1" }),
+      buyReport({ ...market, seller: { ...market.seller, url } }, { purchaseId: "order-1", description }),
       /status 402/,
     );
     const [first, ...retries] = payments.map((payment) => ({
@@ -217,4 +238,111 @@ test("fetch_paid truncates an endless body between characters, and encodes a bin
   const { body, truncated } = await fetchPaid(textUrl);
   assert.deepEqual([body?.length, truncated], [Math.floor(2 ** 20 / 3), true]);
   assert.deepEqual(await fetchPaid(binaryUrl), { http_status: 200, body_base64: "/w==" });
+});
+
+for (const [chain, createMarket] of MARKETS) {
+  test(`${chain}: fetch_paid buys a POST resource, which approvers see, and its ID fits no other request`, async (context) => {
+    const market = await createMarket(context);
+    const { url, payments } = await startReferenceSeller(context, market);
+    const callTool = await connectHost(context, market, [allowSeller(url)]);
+    const input = {
+      request_id: "order-1",
+      url: `${url}?key=secret`,
+      max_amount: 0.05,
+      method: "post",
+      body: { q: "rain" },
+      description: "Forecast",
+    };
+    const result = await callTool("fetch_paid", input);
+    assert.equal(result.body, '{"q":"rain"}');
+    assert.ok(JSON.stringify(result).length < 400);
+    const { description = "" } = (await market.wallet.getPayment("order-1")).intent;
+    assert.equal(description.replace(/[0-9a-f]{32}$/, ""), `POST ${url}: Forecast #`);
+    for (const change of [
+      { body: '{"q":"snow"}' },
+      { url },
+      { method: "PUT" },
+      { content_type: "text/plain" },
+      { description: "" },
+    ]) {
+      await assert.rejects(callTool("fetch_paid", { ...input, ...change }), /request_id_conflict/);
+    }
+    await assert.rejects(callTool("fetch_paid", { ...input, method: "CONNECT" }), /method is/);
+    await assert.rejects(callTool("fetch_paid", { ...input, method: "GET" }), /has a body/);
+    assert.equal(payments.length, 1);
+    await assertCharged(market, "0.012345");
+  });
+
+  test(`${chain}: fetch_paid signs nothing that the wallet's balance does not cover`, async (context) => {
+    const market = await createMarket(context);
+    const { url, offer } = market.seller;
+    const callTool = await connectHost(context, market, [allowSeller(url), "--submit"]);
+    const input = { request_id: "order-1", url, max_amount: "2000" };
+    offer.amount = "1000000001";
+    await assert.rejects(callTool("fetch_paid", input), /insufficient_funds.* has 1000.000000 USDC/);
+    await assert.rejects(market.wallet.getPayment("order-1"), { code: "not_found" });
+  });
+}
+
+test("a signed purchase is sent again although it has emptied the wallet", async (context) => {
+  const market = await createSolanaMarket(context);
+  await market.solana?.setUsdcBalance(market.wallet.address, 12345n);
+  const buyResource = async (): Promise<FetchResult> =>
+    (await connectAgent(context, market, market.seller.url))(market.seller.url);
+  assert.deepEqual([(await buyResource()).body, (await buyResource()).body], ["the report", "the report"]);
+});
+
+test("a retry gets the response of a purchase that outlasted the host's timeout", async (context) => {
+  const market = await createBaseMarket(context);
+  const { facilitator } = market.seller;
+  const settle = facilitator.settle.bind(facilitator);
+  const timeout = new AbortController();
+  facilitator.settle = async (...parameters) => {
+    await sleep(60_000, undefined, timeout).catch(() => undefined);
+    return settle(...parameters);
+  };
+  const { url, payments } = await startReferenceSeller(context, market);
+  const callTool = await connectHost(context, market, [allowSeller(url)]);
+  const input = { request_id: "order-1", url, max_amount: "0.05" };
+  await assert.rejects(callTool("fetch_paid", input, 1500), /timed out/);
+  timeout.abort();
+  assert.equal((await callTool("fetch_paid", input)).body, "the report");
+  assert.equal(payments.length, 1);
+});
+
+test("fetch_paid stores a large response whole in the output directory", async (context) => {
+  const content = Buffer.alloc(3 << 20, "€");
+  const url = await startListener(context, (request, response) =>
+    response.end(request.url?.endsWith("?small") ? "a" : content),
+  );
+  const directory = await mkdtemp(join(tmpdir(), "cuvane-output-"));
+  context.after(() => rm(directory, { recursive: true }));
+  const callTool = await connectHost(context, await createBaseMarket(context), [
+    allowSeller(url),
+    `--output-directory=${directory}`,
+  ]);
+  const { file = "", body, truncated } = await callTool("fetch_paid", { request_id: "order-1", url, max_amount: "1" });
+  assert.deepEqual([dirname(file), body, truncated], [directory, undefined, undefined]);
+  assert.ok(content.equals(await readFile(file)));
+  assert.equal(
+    (await callTool("fetch_paid", { request_id: "order-2", url: `${url}?small`, max_amount: "1" })).body,
+    "a",
+  );
+});
+
+test("pay answers before finality, and delivers the payment", async (context) => {
+  const market = await createBaseMarket(context);
+  let deliveryCount = 0;
+  const relayUrl = await startListener(context, (request, response) => {
+    deliveryCount += Number(request.url?.endsWith("deliveries"));
+    response.end(JSON.stringify({ outcome: "open", detail: "not finalized", retry_after_seconds: 120 }));
+  });
+  const callTool = await connectHost(context, market, ["--submit", `--relay-url=${relayUrl}`]);
+  // A wait for finality would take 30 s. The OpenAI Agents SDK allows 5 s, which a loaded machine can exceed.
+  const result = await callTool(
+    "pay",
+    { request_id: "order-1", payee: market.seller.offer.payTo, amount: "1" },
+    15_000,
+  );
+  assert.deepEqual([result.payment?.status, result.settlement, deliveryCount], ["signed", "unknown", 1]);
 });
