@@ -19,6 +19,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Solana messages in the log](solana.md)
 - [Replaceable bytes and outages no longer use up a request ID](replaceable-bytes.md)
 - [Block times and offers that changed outside the project](changing-chains-and-sellers.md)
+- [MCP hosts, proxies and saved files](hosts-proxies-and-files.md)
 - [Signatures that cannot settle, and request IDs lost to bad bytes](unusable-signatures.md)
 
 ## Base

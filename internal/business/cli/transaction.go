@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
@@ -59,14 +61,16 @@ func (o *transactionOptions) read(input io.Reader) ([]byte, error) {
 	return data, nil
 }
 
+// decodeTransaction takes text with a byte-order mark, line breaks or enclosing quotes, and either alphabet of base64.
 func decodeTransaction(data []byte, encoding string) ([]byte, error) {
-	switch text := strings.Join(strings.Fields(string(data)), ""); {
+	decoded, _, _ := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data) // It replaces invalid bytes.
+	switch text := strings.Trim(strings.Join(strings.Fields(string(decoded)), ""), `"'`); {
 	case len(data) > api.MaxPaymentBodySize:
 		return nil, fmt.Errorf("the file has more than %d bytes", api.MaxPaymentBodySize)
 	case encoding == "base64":
-		return base64.StdEncoding.DecodeString(text)
+		return base64.RawStdEncoding.DecodeString(strings.NewReplacer("-", "+", "_", "/").Replace(strings.TrimRight(text, "=")))
 	case encoding == "hex":
-		return hex.DecodeString(strings.TrimPrefix(text, "0x"))
+		return hex.DecodeString(strings.TrimPrefix(strings.ToLower(text), "0x"))
 	case encoding == "raw":
 		return data, nil
 	}

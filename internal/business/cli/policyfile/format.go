@@ -17,17 +17,17 @@ func Format(value any) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	var document yaml.Node
-	if err := yaml.Unmarshal(encoded, &document); err != nil {
+	root, err := parseJSON(encoded)
+	if err != nil {
 		return "", err
 	}
-	removeKey(document.Content[0], "freeze_id") // A read adds these two.
-	removeKey(document.Content[0], "base_version")
-	simplifyNode(&document, "")
+	removeKey(root, "freeze_id") // A read adds these two.
+	removeKey(root, "base_version")
+	simplifyNode(root, "")
 	var text strings.Builder
 	encoder := yaml.NewEncoder(&text)
 	encoder.SetIndent(2)
-	if err := encoder.Encode(&document); err != nil {
+	if err := encoder.Encode(root); err != nil {
 		return "", err
 	}
 	err = encoder.Close()

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	partyWords = `vendor|supplier|payee|recipient|beneficiary|merchant|company|business|organi[sz]ation|` +
+	partyWords = `vendor|supplier|payee|recipient|receiver|beneficiary|merchant|company|business|organi[sz]ation|` +
 		`lieferant|firma|empfänger|fournisseur|société|proveedor|empresa|fornitore|fornecedor|leverancier`
 	labelWords   = `name|label|id|number|no\.?|e-?mail|address|chain|network|nom|nombre|nome|naam`
 	addressWords = `ad+resse?|wallet|account|solana|sol|base|evm|usdc|crypto|blockchain|pub(lic)?|key|pay(ment|out)?|to|deposit|receiving|destination`
@@ -22,7 +22,7 @@ var ErrAmbiguousColumn = errors.New("the payees' column is ambiguous")
 var (
 	// addressHeader matches the header of any column of addresses, and payeeHeader one that can
 	// only mean the payees.
-	addressHeader = regexp.MustCompile(`(?i)ad+ress|payee|wallet|account|recipient`)
+	addressHeader = regexp.MustCompile(`(?i)ad+ress|payee|wallet|account|recipient|receiver`)
 	payeeHeader   = regexp.MustCompile(`(?i)^(payee|address|payee[ _-]?address)$`)
 	// unqualifiedAddressHeader matches "USDC wallet" or "Pay to", and not "Previous address".
 	unqualifiedAddressHeader = regexp.MustCompile(`(?i)^((` + partyWords + `|` + addressWords + `)s?\PL*)+$`)
@@ -72,6 +72,15 @@ func (t *table) selectColumn(name string) (int, error) {
 	if len(columns) == 0 {
 		return 0, errors.New("no cell holds a valid address, expected CSV text with one payee in each row")
 	}
+	if firstColumn := columns[0]; name == "" {
+		others := slices.DeleteFunc(slices.Clone(columns), t.isTokenColumn)
+		if len(others) == 1 && unqualifiedAddressHeader.MatchString(t.getHeader(others[0])) {
+			columns = others
+		} else if len(others) == 0 {
+			return 0, fmt.Errorf("column %d holds a token's contract according to its header, and no other has a valid address without a prefix, so %w",
+				firstColumn+1, ErrAmbiguousColumn)
+		}
+	}
 	var named []int
 	for _, r := range t.rows[:slices.Min(slices.Collect(maps.Values(t.firstRows)))] {
 		for _, column := range columns {
@@ -99,7 +108,7 @@ func (p *payeeRows) checkAddressColumn() error {
 	for column, name := range p.header.cells {
 		namesPayees := payeeHeader.MatchString(name)
 		isUnqualified := unqualifiedAddressHeader.MatchString(name) && (namesPayees || !labelHeader.MatchString(name))
-		if column == p.addressColumn || !isUnqualified && !addressHeader.MatchString(name) || payeeHeader.MatchString(selectedName) && !namesPayees {
+		if column == p.addressColumn || isTokenHeader(name) || !isUnqualified && !addressHeader.MatchString(name) || payeeHeader.MatchString(selectedName) && !namesPayees {
 			continue
 		}
 		holdsLabels := namesPayees && !labelHeader.MatchString(selectedName) && p.hasOtherText(column)

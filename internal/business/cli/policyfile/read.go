@@ -25,6 +25,7 @@ const nonBreakingSpace = "\u00a0"
 
 var (
 	slashComment = regexp.MustCompile(`(?m)^[ \t]*//`)
+	commentLine  = regexp.MustCompile(`(?m)^[ \t]*(//|#)[^\r\n]*`)
 	tabIndent    = regexp.MustCompile(`(?m)^ *\t`)
 	codeFence    = regexp.MustCompile("(?m)^```[a-z]*")
 )
@@ -64,12 +65,8 @@ func ReadWithBaseHash[P Policy](path string, printNote NotePrinter) (_ *P, baseH
 // Parse parses one YAML or JSON document. It calls readPayees where a file name replaces a list of
 // addresses. Amounts keep their source text, quoted or not, so none passes through a float.
 func Parse[P Policy](text []byte, readPayees PayeeReader) (*P, error) {
-	text = slashComment.ReplaceAll(bytes.ReplaceAll(text, []byte(nonBreakingSpace), []byte(" ")), []byte("#"))
-	root, err := parseDocument(text)
+	root, err := parseText(text)
 	if err != nil {
-		if location := tabIndent.FindIndex(text); location != nil && !bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
-			return nil, fmt.Errorf("%w; line %d is indented with a tab, and YAML needs spaces", err, 1+bytes.Count(text[:location[0]], []byte("\n")))
-		}
 		return nil, err
 	}
 	c := converter{readPayees: readPayees}
@@ -86,6 +83,22 @@ func Parse[P Policy](text []byte, readPayees PayeeReader) (*P, error) {
 	}
 	policy := new(P)
 	return policy, api.Decode(encoded, policy)
+}
+
+// parseText allows JSON the comment lines and the spaces that it allows YAML.
+func parseText(text []byte) (*yaml.Node, error) {
+	spaced := bytes.ReplaceAll(text, []byte(nonBreakingSpace), []byte(" "))
+	for _, candidate := range [][]byte{text, spaced} {
+		if candidate = commentLine.ReplaceAll(candidate, nil); bytes.HasPrefix(bytes.TrimSpace(candidate), []byte("{")) && isJSON(candidate) {
+			return parseJSON(candidate)
+		}
+	}
+	text = slashComment.ReplaceAll(spaced, []byte("#"))
+	root, err := parseDocument(text)
+	if location := tabIndent.FindIndex(text); err != nil && location != nil && !bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
+		return nil, fmt.Errorf("%w; line %d is indented with a tab, and YAML needs spaces", err, 1+bytes.Count(text[:location[0]], []byte("\n")))
+	}
+	return root, err
 }
 
 // parseDocument ignores empty documents, which a stray "---" makes.

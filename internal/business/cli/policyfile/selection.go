@@ -53,7 +53,8 @@ func (p *payeeRows) selectPayees(selection RowSelection) (payees []api.Address, 
 	if err != nil {
 		return nil, nil, err
 	}
-	err = cmp.Or(p.checkLeadingDelimiters(selected), p.checkSkippedRows(skipped, selected, conditions), p.checkRowAlignment(selected, conditions))
+	err = cmp.Or(checkNoUSDCAddress(payees), p.checkLeadingDelimiters(selected),
+		p.checkSkippedRows(skipped, selected, conditions), p.checkRowAlignment(selected, conditions))
 	if err == nil && !selection.AcceptsAll {
 		err = p.checkUnambiguous(selected, skipped, conditions)
 	}
