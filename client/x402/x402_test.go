@@ -54,6 +54,7 @@ type market struct {
 	buyer           *Client
 	admin, approver *client.Client
 	url             string
+	config          client.Config
 
 	mutex    sync.Mutex
 	required object
@@ -68,12 +69,13 @@ func newMarket(t testing.TB, chain api.Chain) *market {
 	nodes := must(devcluster.Start(ctx, devcluster.Options{Directory: t.TempDir(), Binary: devclustertest.BuildBinary(t), ShardCount: 1}))
 	t.Cleanup(func() { must(0, nodes.Close()) })
 	description := nodes.Description()
-	admin := must(client.Connect(ctx, client.Config{
+	config := client.Config{
 		URLs: []string{description.Nodes[0].URL}, ClusterID: description.ClusterID, RootCAs: must(client.LoadRootCAs(description.CAFile)),
 		Key: must(client.LoadKey(description.PlatformKeyFile)), Timeout: 2 * time.Minute,
-	}))
+	}
+	admin := must(client.Connect(ctx, config))
 	t.Cleanup(admin.Close)
-	m := &market{TB: t, admin: admin, approver: admin.WithKey(client.GenerateKey()), paidStatus: http.StatusOK, payments: map[string]bool{}}
+	m := &market{TB: t, config: config, admin: admin, approver: admin.WithKey(client.GenerateKey()), paidStatus: http.StatusOK, payments: map[string]bool{}}
 	agent := admin.WithKey(client.GenerateKey())
 	must(admin.PutBusiness(ctx, "acme", api.BusinessPolicy{
 		Version: 1, Admins: []api.Key{admin.PublicKey()}, Approvers: []api.Key{m.approver.PublicKey()},
