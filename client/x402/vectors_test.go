@@ -61,7 +61,7 @@ func TestOfferVectors(t *testing.T) {
 			if vector.Reason == "" {
 				expectedTotal += 1000
 			}
-			if (err == nil) != (vector.Reason == "") || err != nil && !(hasType[*NoPayableOfferError](err) && strings.Contains(err.Error(), vector.Reason)) {
+			if (err == nil) != (vector.Reason == "") || err != nil && (!hasType[*NoPayableOfferError](err) || !strings.Contains(err.Error(), vector.Reason)) {
 				m.Errorf("%s: err = %v, expected the reason %q", vector.Name, err, vector.Reason)
 			}
 		}
