@@ -4,6 +4,8 @@ import { getDefaultAutoSelectFamilyAttemptTimeout, isIP } from "node:net";
 import { connect as connectTls, type SecureContext, type TLSSocket } from "node:tls";
 import { urlToHttpOptions } from "node:url";
 
+import { findProxy, openTunnel } from "./proxy.js";
+
 /** Is short because the kernel repeats a lost SYN after 1 s, and then only after 3 s. */
 const CONNECT_TIMEOUT_MS = 2000;
 /** Node abandons each address of a name but the last after this time. Its default of 250 ms excludes distant nodes. */
@@ -18,6 +20,11 @@ const WINDOW_SIZE = 16 << 20;
 const MAX_SESSION_MEMORY_MB = 1024;
 /** Stream IDs end at 2^31, and Node keeps such a session open although each new stream fails. */
 const MAX_STREAM_ID = 2 ** 30;
+
+/** TLS forbids an IP address or a final dot in the name that a client sends. */
+export function getServerName(host: string): string {
+  return isIP(host) === 0 ? host.replace(/\.$/, "") : "";
+}
 
 /** Keeps the HTTP/2 connections to one node. It opens one at a time, and only when all others are full. */
 export class Http2Pool {
@@ -50,13 +57,18 @@ export class Http2Pool {
   }
 
   async #openConnection(): Promise<void> {
-    const { hostname, port } = urlToHttpOptions(new URL(this.nodeUrl));
+    const { signal } = this.#closing;
+    const url = new URL(this.nodeUrl);
+    const proxy = findProxy(url);
+    const tunnel = proxy && (await openTunnel(proxy, url, signal));
+    const { hostname, port } = urlToHttpOptions(url);
     const host = hostname ?? "";
     // The timers of the waiting calls keep the process alive, so no socket has to.
     const socket = connectTls({
+      socket: tunnel,
       host,
       port: Number(port ?? 443),
-      servername: isIP(host) === 0 ? host : undefined,
+      servername: getServerName(host),
       ...{ autoSelectFamilyAttemptTimeout: ADDRESS_TIMEOUT_MS }, // The type lacks the options of `socket.connect`.
       secureContext: this.secureContext,
       session: this.#tlsSession,
@@ -64,13 +76,12 @@ export class Http2Pool {
     }).unref();
     const failAfter = (timeoutMs: number, step: string): NodeJS.Timeout =>
       setTimeout(() => socket.destroy(new Error(`no ${step} within ${timeoutMs} ms`)), timeoutMs).unref();
-    let timer = failAfter(CONNECT_TIMEOUT_MS, "connection");
+    let timer = tunnel ? failAfter(HANDSHAKE_TIMEOUT_MS, "handshake") : failAfter(CONNECT_TIMEOUT_MS, "connection");
     socket.on("session", (session: Buffer) => (this.#tlsSession = session));
     socket.once("connect", () => {
       clearTimeout(timer);
       timer = failAfter(HANDSHAKE_TIMEOUT_MS, "handshake");
     });
-    const { signal } = this.#closing;
     try {
       await once(socket, "secureConnect", { signal });
       this.isSupported = socket.alpnProtocol === "h2";

@@ -1,5 +1,7 @@
 // `fetch` copies a payment's header to every origin in a chain of redirects, and whoever holds a payment can redeem it.
 
+import { findProxyOption } from "./proxy.js";
+
 /** The limit and the lists are those of `fetch` in Node.js. */
 const MAX_REDIRECT_COUNT = 20;
 const REDIRECT_STATUSES = [301, 302, 303, 307, 308];
@@ -35,7 +37,14 @@ export async function fetchTarget(
       Object.entries(paymentHeaders).forEach(([name, value]) => headers.set(name, value));
     }
     const isRedirected = first.isRedirected || redirectCount > 0;
-    const response = await fetch(isRedirected ? url : request, { ...init, method, body, headers, redirect });
+    const response = await fetch(isRedirected ? url : request, {
+      ...(await findProxyOption(url)),
+      ...init,
+      method,
+      body,
+      headers,
+      redirect,
+    });
     const [status, location] = [response.status, response.headers.get("Location")];
     if (!isFollowing || location === null || !REDIRECT_STATUSES.includes(status)) {
       Object.defineProperty(response, "redirected", { value: isRedirected });

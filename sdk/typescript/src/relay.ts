@@ -4,6 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { runWithChildSignal, runWithSignals } from "./abort.js";
 import { getErrorMessage, isRelayRejection, RelayError } from "./errors.js";
+import { findProxyOption } from "./proxy.js";
 
 /** Exceeds the 10 s for which a relay holds a request. */
 const ATTEMPT_TIMEOUT_MS = 20_000;
@@ -53,7 +54,13 @@ export async function postToRelay<T>(url: string, body: object, timeoutMs: numbe
 
 async function postOnce<T>(url: string, body: object, signal: AbortSignal): Promise<T> {
   const headers = { "content-type": "application/json" };
-  const response = await fetch(url, { method: "POST", headers, body: JSON.stringify(body), signal });
+  const response = await fetch(url, {
+    ...(await findProxyOption(url)),
+    method: "POST",
+    headers,
+    body: JSON.stringify(body),
+    signal,
+  });
   if (response.ok) {
     return (await response.json()) as T;
   }

@@ -14,7 +14,7 @@ const MAX_MEASUREMENT_AGE_MS = 60_000;
 /** How long after their first build any Solana bytes may be signed. */
 export const MAX_SOLANA_LIFETIME_MS = MAX_SIGNING_SLOTS * DEFAULT_SLOT_MS;
 
-export type SampleRpc = Rpc<GetRecentPerformanceSamplesApi>;
+type SampleRpc = Rpc<GetRecentPerformanceSamplesApi>;
 
 const measurements = new BoundedCache<{ madeAt: number; slotMs?: Promise<number | undefined> }>(256);
 

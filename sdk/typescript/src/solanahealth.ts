@@ -11,10 +11,10 @@ import {
 
 import { UnhealthyServerError } from "./healtherror.js";
 
-export type HealthRpc = Rpc<GetHealthApi>;
+export const RPC_TIMEOUT_MS = 10_000;
 
 /** Throws if the server says that it is behind. Every other failure passes, because some providers lack `getHealth`. */
-export async function checkHealth(rpc: HealthRpc, abortSignal?: AbortSignal): Promise<void> {
+async function checkHealth(rpc: Rpc<GetHealthApi>, abortSignal?: AbortSignal): Promise<void> {
   try {
     await rpc.getHealth().send({ abortSignal });
   } catch (error) {

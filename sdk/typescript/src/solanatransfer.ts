@@ -13,7 +13,6 @@ import {
   appendTransactionMessageInstructions,
   compileTransaction,
   createNoopSigner,
-  createSolanaRpc,
   createTransactionMessage,
   getU32Encoder,
   getU64Encoder,
@@ -31,8 +30,9 @@ import type { SolanaNetwork, TransferBuilder, TransferRequest } from "./builder.
 import { BoundedCache } from "./cache.js";
 import { PayeeIsNoOwnerError } from "./payeeerror.js";
 import { limitBlockhashAge, measureSlotMs } from "./slottime.js";
-import { fetchCurrentBlockhash } from "./solanahealth.js";
+import { fetchCurrentBlockhash, RPC_TIMEOUT_MS } from "./solanahealth.js";
 import { findPayeeObstacle } from "./solanapayee.js";
+import { createRpcClient } from "./solanarpc.js";
 import { deriveReference, MEMO_PROGRAM } from "./solanaterms.js";
 import { USDC_MINT_ADDRESSES } from "./usdcaccount.js";
 
@@ -45,7 +45,6 @@ export const USDC_MINTS: Readonly<Record<SolanaNetwork, Address>> = {
 };
 const SYSTEM_PROGRAM = address("11111111111111111111111111111111");
 const COMPUTE_BUDGET_PROGRAM = address("ComputeBudget111111111111111111111111111111");
-const RPC_TIMEOUT_MS = 10_000;
 const COMPUTE_LIMIT_TAG = 2;
 const COMPUTE_PRICE_TAG = 3;
 const SYSTEM_TRANSFER_TAG = [2, 0, 0, 0];
@@ -91,7 +90,7 @@ export function createTransferBuilder({
   memo,
   omitsReference,
 }: TransferOptions): TransferBuilder {
-  const rpc = rpcUrl === undefined ? undefined : createSolanaRpc(rpcUrl);
+  const rpc = rpcUrl === undefined ? undefined : createRpcClient(rpcUrl);
   const fetchBlockhash = getBlockhash
     ? () => getBlockhash()
     : rpc &&

@@ -1,15 +1,18 @@
 import type { ClientRequest, IncomingHttpHeaders, IncomingMessage } from "node:http";
 import type { ClientHttp2Stream } from "node:http2";
-import { Agent, request as sendRequest } from "node:https";
+import { Agent, request as sendRequest, type RequestOptions } from "node:https";
+import { isIPv6 } from "node:net";
+import type { Duplex } from "node:stream";
 import { createSecureContext, type SecureContext } from "node:tls";
 
 import { isSafeNumber, parse } from "lossless-json";
 
 import { runWithChildSignal } from "./abort.js";
 import { formatValue, getErrorMessage, ProblemError, QuotaError } from "./errors.js";
-import { ADDRESS_TIMEOUT_MS, Http2Pool, IDLE_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./http2.js";
+import { ADDRESS_TIMEOUT_MS, getServerName, Http2Pool, IDLE_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./http2.js";
 import type { HttpRequest, HttpResponse } from "./message.js";
 import { Multiplexer } from "./multiplexer.js";
+import { findProxy, openTunnel } from "./proxy.js";
 import { ATTEMPT_TIMEOUT_MS } from "./retry/call.js";
 import type { Problem } from "./types.js";
 
@@ -43,6 +46,26 @@ export function getAllowanceMs(request: HttpRequest): number {
 /** An attempt failed before any byte of its request was sent. */
 class ConnectError extends Error {}
 
+/** Opens HTTP/1.1 connections, through the environment's proxy if there is one. */
+class TunnelingAgent extends Agent {
+  override createConnection(
+    options: RequestOptions,
+    done?: (error: Error | null, socket: Duplex) => void,
+  ): Duplex | null | undefined {
+    const host = options.host ?? "";
+    const url = new URL(`https://${isIPv6(host) ? `[${host}]` : host}:${options.port}`);
+    const proxy = findProxy(url);
+    options.servername = getServerName(host);
+    if (proxy === undefined) {
+      return super.createConnection(options, done);
+    }
+    openTunnel(proxy, url)
+      .then((socket) => done?.(null, super.createConnection({ ...options, socket } as RequestOptions) as Duplex))
+      .catch((cause: unknown) => done?.(new ConnectError(getErrorMessage(cause), { cause }), undefined as never));
+    return undefined;
+  }
+}
+
 /** Makes single attempts, over HTTP/2 unless a node or its proxy declines that. */
 export class Transport {
   readonly #secureContext: SecureContext;
@@ -57,7 +80,7 @@ export class Transport {
 
   constructor(ca: string | Buffer | undefined) {
     this.#secureContext = createSecureContext({ ca });
-    this.#agent = new Agent({
+    this.#agent = new TunnelingAgent({
       secureContext: this.#secureContext,
       autoSelectFamilyAttemptTimeout: ADDRESS_TIMEOUT_MS,
       keepAlive: true,

@@ -49,7 +49,7 @@ test("a clean checkout installs, and its packed module pays in an empty project 
   const archive = (await runProgram("npm", ["pack", "--silent"], { cwd: checkout })).trim();
   await installInNewProject(project, join(checkout, archive));
   const installed = (await readdir(join(project, "node_modules"))).filter((name) => !name.startsWith("."));
-  assert.deepEqual(installed, ["@noble", "@scure", "cuvane", "lossless-json"]);
+  assert.deepEqual(installed, ["@noble", "@scure", "cuvane", "lossless-json", "undici"]);
 
   await writeFile(join(project, "main.ts"), FIRST_PAYMENT);
   const compilerOptions = [

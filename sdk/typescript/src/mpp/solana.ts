@@ -3,7 +3,6 @@ import { randomInt } from "node:crypto";
 import { base64 } from "@scure/base";
 import { TOKEN_PROGRAM_ADDRESS } from "@solana-program/token";
 import {
-  createSolanaRpc,
   getBase64EncodedWireTransaction,
   isAddress,
   type Base64EncodedWireTransaction,
@@ -21,6 +20,7 @@ import { limitBlockhashAge, measureSlotMs } from "../slottime.js";
 import { createTransferBuilder, getSignedTransaction, USDC_MINTS, type TransferOptions } from "../solana.js";
 import { fetchCurrentBlockhash } from "../solanahealth.js";
 import { checkOfferPayee, rejectUnsignedPurchase } from "../solanaoffer.js";
+import { createRpcClient } from "../solanarpc.js";
 import { checkTransactionVersions, findBlockhashExpiry, findMismatch, parseMemo } from "../solanaterms.js";
 import type { TransactionBuilder, Wallet } from "../wallet.js";
 import { getMethodDetails, type Charge, type MppPurchase } from "./offer.js";
@@ -52,7 +52,7 @@ type SellerTerms = Required<Pick<TransferOptions, "feePayer" | "memo">>;
  */
 export function createSolanaCharge(wallet: Wallet, { rpcUrl, ...purchase }: SolanaMppPurchase): Charge {
   checkPurchase(wallet, "solana", purchase);
-  const rpc = createSolanaRpc(rpcUrl);
+  const rpc = createRpcClient(rpcUrl);
   return {
     wallet,
     purchase,

@@ -1,45 +1,36 @@
-import { base64 } from "@scure/base";
+import { randomBytes } from "node:crypto";
+
 import { TOKEN_PROGRAM_ADDRESS } from "@solana-program/token";
-import {
-  address,
-  compileTransaction,
-  createNoopSigner,
-  getBase64EncodedWireTransaction,
-  getTransactionDecoder,
-  isAddress,
-  type Instruction,
-  type ReadonlyUint8Array,
-} from "@solana/kit";
+import { getBase64EncodedWireTransaction, isAddress, type Rpc, type SolanaRpcApi } from "@solana/kit";
 import type { PaymentRequirements } from "@x402/core/types";
-import { createRpcClient, MAX_MEMO_BYTES, SOLANA_DEVNET_CAIP2, SOLANA_MAINNET_CAIP2 } from "@x402/svm";
-import { ExactSvmScheme } from "@x402/svm/exact/client";
+import {
+  DEFAULT_COMPUTE_UNIT_LIMIT,
+  DEFAULT_COMPUTE_UNIT_PRICE_MICROLAMPORTS,
+  DEVNET_RPC_URL,
+  MAINNET_RPC_URL,
+  MAX_MEMO_BYTES,
+  SOLANA_DEVNET_CAIP2,
+  SOLANA_MAINNET_CAIP2,
+} from "@x402/svm";
 
 import { USDC_DECIMALS } from "../amount.js";
 import { formatValue } from "../errors.js";
 import { checkOptionalTerms } from "../offerterms.js";
 import { checkPurchase } from "../purchase.js";
 import type { Terms } from "../seller.js";
-import { limitBlockhashAge, measureSlotMs, type SampleRpc } from "../slottime.js";
-import { getSignedTransaction, USDC_MINTS } from "../solana.js";
-import { checkHealth, type HealthRpc } from "../solanahealth.js";
+import { limitBlockhashAge, measureSlotMs } from "../slottime.js";
+import { createTransferBuilder, getSignedTransaction, USDC_MINTS } from "../solana.js";
+import { fetchCurrentBlockhash, RPC_TIMEOUT_MS } from "../solanahealth.js";
 import { checkOfferPayee, findOfferObstacle } from "../solanaoffer.js";
-import type { PayeeRpc } from "../solanapayee.js";
-import {
-  checkTransactionVersions,
-  decodeMessage,
-  deriveReference,
-  findBlockhashExpiry,
-  findMismatch,
-  MEMO_PROGRAM,
-  parseMemo,
-} from "../solanaterms.js";
-import type { BuildRequest, Wallet } from "../wallet.js";
+import { createRpcClient } from "../solanarpc.js";
+import { checkTransactionVersions, findBlockhashExpiry, findMismatch, parseMemo } from "../solanaterms.js";
+import type { Wallet } from "../wallet.js";
 import type { X402Purchase } from "./offer.js";
 import { createScheme, type PurchaseScheme } from "./scheme.js";
 
 const NETWORKS = {
-  mainnet: { network: SOLANA_MAINNET_CAIP2, networkV1: "solana" },
-  devnet: { network: SOLANA_DEVNET_CAIP2, networkV1: "solana-devnet" },
+  mainnet: { network: SOLANA_MAINNET_CAIP2, networkV1: "solana", publicRpcUrl: MAINNET_RPC_URL },
+  devnet: { network: SOLANA_DEVNET_CAIP2, networkV1: "solana-devnet", publicRpcUrl: DEVNET_RPC_URL },
 } as const;
 const SUPPORTED_TERMS = {
   assetTransferMethod: "default",
@@ -49,27 +40,25 @@ const SUPPORTED_TERMS = {
 };
 
 export interface SolanaPurchase extends X402Purchase {
-  /** The Solana RPC server that supplies the mint, the payee's token account and blockhashes; the public one if absent. */
+  /** The Solana RPC server that supplies the payee's token account and blockhashes; the public one if absent. */
   rpcUrl?: string;
 }
 
 /**
- * Returns the x402 scheme that pays for one purchase on Solana. The reference scheme builds the
- * transaction. The payload always holds the one transaction that is signed for the purchase ID.
+ * Returns the x402 scheme that pays for one purchase on Solana. Its transaction has the reference
+ * scheme's form. The payload always holds the one transaction that is signed for the purchase ID.
  */
 export function createSolanaScheme(wallet: Wallet, purchase: SolanaPurchase): PurchaseScheme {
   checkPurchase(wallet, "solana", purchase);
-  const { rpcUrl } = purchase;
-  const { network, networkV1 } = NETWORKS[wallet.solanaNetwork];
-  const referenceScheme = new ExactSvmScheme(createNoopSigner(address(wallet.payerAddress)), { rpcUrl });
-  const rpc = createRpcClient(network, rpcUrl);
+  const { network, networkV1, publicRpcUrl } = NETWORKS[wallet.solanaNetwork];
+  const rpcUrl = purchase.rpcUrl || publicRpcUrl;
+  const rpc = createRpcClient(rpcUrl);
   return createScheme(wallet, purchase, {
     chain: "solana",
     network,
     networkV1,
     isUsdc: (asset) => asset === USDC_MINTS[wallet.solanaNetwork],
-    parseTerms: (requirements, x402Version) =>
-      parseTerms(wallet, rpc, rpcUrl ?? network, referenceScheme, requirements, x402Version),
+    parseTerms: (requirements, x402Version) => parseTerms(wallet, rpc, rpcUrl, requirements, x402Version),
     encodePayload: async (payment) => ({
       transaction: getBase64EncodedWireTransaction(await getSignedTransaction(wallet, payment)),
     }),
@@ -79,9 +68,8 @@ export function createSolanaScheme(wallet: Wallet, purchase: SolanaPurchase): Pu
 
 function parseTerms(
   wallet: Wallet,
-  rpc: PayeeRpc & HealthRpc & SampleRpc,
+  rpc: Rpc<SolanaRpcApi>,
   rpcUrl: string,
-  referenceScheme: ExactSvmScheme,
   requirements: PaymentRequirements,
   x402Version: 1 | 2,
 ): Terms {
@@ -98,31 +86,21 @@ function parseTerms(
   return {
     build: async (request) => {
       await checkOfferPayee(rpc, request);
-      await checkHealth(rpc);
       limitBlockhashAge(request, await measureSlotMs(rpc, rpcUrl));
-      // The seller's extra.recentBlockhash is omitted, because it is as old as the offer and may have expired.
-      const { payload } = await referenceScheme.createPaymentPayload(2, { ...requirements, extra: { feePayer, memo } });
-      const { messageBytes } = getTransactionDecoder().decode(base64.decode(payload.transaction as string));
       // The facilitator of the version 1 package `x402` accepts exactly three instructions, so no random memo.
       const hasRandomMemo = memo === "" && x402Version === 2;
-      return Uint8Array.from(hasRandomMemo ? messageBytes : adaptToSellerMemo(messageBytes, request, memo));
+      return createTransferBuilder({
+        // The seller's extra.recentBlockhash is as old as the offer, and may have expired.
+        getBlockhash: () => fetchCurrentBlockhash(rpc, AbortSignal.timeout(RPC_TIMEOUT_MS)),
+        feePayer,
+        computeUnitLimit: DEFAULT_COMPUTE_UNIT_LIMIT,
+        computeUnitPrice: BigInt(DEFAULT_COMPUTE_UNIT_PRICE_MICROLAMPORTS),
+        memo: hasRandomMemo ? randomBytes(16).toString("hex") : memo,
+        omitsReference: hasRandomMemo,
+      })(request);
     },
     findObstacle: (signal) => findOfferObstacle(rpc, wallet.solanaNetwork, requirements.payTo, signal),
     findMismatch: (transaction) =>
       findMismatch(transaction, ["extra.feePayer", feePayer], memo === "" ? undefined : ["extra.memo", memo]),
   };
-}
-
-/** A seller's memo, which may be none, replaces the random one, so the transfer needs a reference. */
-function adaptToSellerMemo(messageBytes: ReadonlyUint8Array, request: BuildRequest, memo: string): ReadonlyUint8Array {
-  const reference = deriveReference(request);
-  const message = decodeMessage(messageBytes);
-  const instructions = (message.instructions as readonly Instruction[])
-    .filter(({ programAddress }) => memo !== "" || programAddress !== MEMO_PROGRAM)
-    .map((instruction) =>
-      instruction.programAddress === TOKEN_PROGRAM_ADDRESS
-        ? { ...instruction, accounts: [...(instruction.accounts ?? []), reference] }
-        : instruction,
-    );
-  return compileTransaction({ ...message, instructions } as typeof message).messageBytes;
 }

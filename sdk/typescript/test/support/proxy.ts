@@ -51,7 +51,7 @@ export async function startProxies(context: TestContext, cluster: DevCluster): P
         const body = await buffer(incoming);
         const forward = async (): Promise<Reply> => {
           const [answer] = (await once(
-            sendRequest(node.url, { method, path, headers, ca: cluster.config.ca }).end(body),
+            sendRequest(node.url, { method, path, headers, servername: "", ca: cluster.config.ca }).end(body),
             "response",
           )) as [IncomingMessage];
           const receipt = answer.headers["cuvane-receipt"];
