@@ -21,6 +21,8 @@ func (p *protocol) hasEvidence(s *state, l *ledger, c command) bool {
 		return l.seal.round != directRound || p.hasSharesFor(s, l)
 	case commandFailure:
 		return p.dishonestCount+s.countReplicas(func(r *replica) bool { return r.sent.hasFailureShare }) >= fastThreshold
+	case commandListWithSignature:
+		return p.findFastOpening(s, validSum) != nil || p.logs[s.lostLog].seal.round == directRound
 	case commandPromotion, commandSwitchEpoch:
 		return s.lostDiskCount+s.moveCount > 0
 	default:

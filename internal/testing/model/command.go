@@ -25,6 +25,9 @@ const (
 	commandRecord
 	commandFailure
 	commandAbort
+	// These are the admins' list after a recovery. The second names the signature of the direct round.
+	commandEmptyList
+	commandListWithSignature
 
 	// Each of these evaluates, signs and seals another rival.
 	commandRival1
@@ -32,13 +35,18 @@ const (
 	commandRival3
 	commandEdit
 	commandFreeze
+	// commandRotation gives the agent's limits and totals to a new key, which sends the later rivals.
+	commandRotation
 	// commandMidnight has the first timestamp of the second day. commandOutage has one from long after the evaluation.
 	commandMidnight
 	commandOutage
 
 	commandPromotion
 	commandSwitchEpoch
+	// A recovery ends with one of these. Only commandRecovery freezes. commandHoldVotes is its part for a round with a reported vote.
 	commandRecovery
+	commandRenumbering
+	commandHoldVotes
 
 	commandCount
 )
@@ -50,7 +58,9 @@ var commandNames = [commandCount]string{
 	commandSealValidSum: "Seal of the valid sum", commandSealWrongSum: "Seal of a wrong sum",
 	commandSealRound1: "Seal of round 1", commandSealRound2: "Seal of round 2", commandSealRound3: "Seal of round 3",
 	commandRecord: "Record", commandFailure: "Failure", commandAbort: "Abort",
+	commandEmptyList: "empty list", commandListWithSignature: "list with a signature",
 	commandRival1: "rival 1", commandRival2: "rival 2", commandRival3: "rival 3",
-	commandEdit: "edit", commandFreeze: "freeze", commandMidnight: "midnight", commandOutage: "outage",
-	commandPromotion: "promotion", commandSwitchEpoch: "SwitchEpoch", commandRecovery: "Recovery",
+	commandEdit: "edit", commandFreeze: "freeze", commandRotation: "rotation", commandMidnight: "midnight", commandOutage: "outage",
+	commandPromotion: "promotion", commandSwitchEpoch: "SwitchEpoch",
+	commandRecovery: "Recovery", commandRenumbering: "Renumbering", commandHoldVotes: "Recovery with votes",
 }

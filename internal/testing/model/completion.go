@@ -44,7 +44,7 @@ func (p *protocol) startCompletion(s *state, up uint, areOthersStalled bool) {
 }
 
 // isCompletingCommand reports whether c advances the payment, and is no fault or other traffic.
-func isCompletingCommand(c command) bool { return c <= commandAbort }
+func isCompletingCommand(c command) bool { return c <= commandListWithSignature }
 
 // visitCompletingQuery is rule 7's query in one step. Dishonest operators answer with invented sums.
 func (p *protocol) visitCompletingQuery(s *state, i int) {

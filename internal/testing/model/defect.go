@@ -23,7 +23,10 @@ const (
 	abortEndsOpenRound
 	otherRoundSealsWithoutVoid
 	directSealChecksPolicy
-	recordChargesCurrentDay
+	recordChargesEntryDay
+	midnightDuringOpenRound
+	expiringAgentIsPinned
+	rotationIgnoresPin
 	entryHasSealVerdict
 	// With entryChargesPayment, a Void by four refunds the amount and restores the reservation. voidEvaluatesAgain
 	// then omits the rate from the refund, and evaluates the payment.
@@ -39,6 +42,7 @@ const (
 
 	// Rule 5.
 	releaseBeforeVoteIsDurable
+	releaseBeforeCommitIsDurable
 	releaseAfterClose
 	releaseDuringReplay
 	releaseIgnoresCertificates
@@ -50,6 +54,7 @@ const (
 	voterSignsVoid
 	voidBeforeCloseIsDurable
 	threeSignaturesUnpin
+	unpinnedSealIgnoresEdits
 
 	// Rule 7.
 	noVoidByThree
@@ -69,22 +74,26 @@ const (
 
 	// Rule 9.
 	leaderSealsSingleReport
+	sealHasOneSum
+	forwardedSumsAreReports
 	failureOmitsVotes
 
 	// Rule 10.
 	objectionBeforeVoid
 	leaderIgnoresObjection
+	anyoneObjectsToPinnedPayment
 
 	// Rule 11.
 	promotionDuringOpenRound
 	switchDuringOpenRound
 	newVoterSignsVoid
-	newVoterDeniesVote
+	handoverOmitsVotes
 	learnerAnswersQueries
 
 	// Rule 12.
 	recoveryKeepsPinnedPayment
-	recoverySealsVote
+	recoveryIgnoresVotes
+	unlistedVoteOpens
 
 	allDefects defect = 1<<iota - 1
 )

@@ -10,45 +10,53 @@
 //
 // # Rules
 //
-//  1. Round. With four operators up, the leader adds a round to an entry with requests: the signers, the keys, the members in
+//  1. Round. With four holders of the mask seeds up, the leader adds a round to an entry with requests: the signers, the keys, the members in
 //     order, and a hash of those and of the signers' nonce commitments. A member's mask derives from its digest, that hash and
 //     its position, and not from R. A signer answers only if the hash covers its unused commitment at that position, and
-//     sends the share to all voters. On Base the commitment is the ID of DKLs23's first exchange, which runs ahead of time. That ID
-//     hashes fresh randomness of each signer. A signer fixes the wallet, the message and the mask before it reveals its
+//     sends the share to all voters. On Base the commitment is the ID of DKLs23's first exchange, which runs ahead of time, with the index of
+//     one nonce in it. That ID hashes fresh randomness of each signer. A signer fixes the wallet, the message and the mask before it reveals its
 //     nonce, and compares them with the other signers' before its share.
 //  2. Early share. A signer may answer on the append, after all of today's checks. It evaluates on its applied state, at the latest
 //     appended timestamp, and counts the unapplied payments of the business. It waits for the apply instead if it would refuse or
 //     object, or if another unapplied call concerns the business. The digest also covers the agent's signed request.
-//  3. Pin. If the entry reserves a member at its request ID's first evaluation, with no approval required, and the round's keys are of
-//     the epoch in force, the ledger pins that reservation to the round. The round is then open. It is undecided until a Record, a Seal
-//     of its sum, or a Void. Meanwhile no edit, expiry, Abort or other round affects the payment, and it has no receipt.
-//     That Record or Seal charges the day of the entry, whatever the policy is by then.
+//  3. Pin. The ledger pins a member's reservation to the round if the entry makes it at its request ID's first evaluation, it is no withdrawal
+//     and needs no approval, its agent has no expiry, and the round's keys are of the epoch in force. The round is then open. It is undecided
+//     until a Record, a Seal of its sums, or a Void. Meanwhile no edit, expiry, Abort or other round affects the payment, and it has no receipt.
+//     That Record or Seal charges it, whatever the policy is by then: at the entry's time or, on a later day, at the current time.
+//     The leader's timestamps pass neither midnight nor the signing timeout of an undecided round, and requests wait for that.
+//     A rotation to a new key has no effect while the old key has a pinned payment, and is repeated.
 //  4. Vote. A replica votes by storing the sum. Its own ledger must have the round open, and all three shares must
 //     carry that ledger's digest. It keeps the vote until a durable commit index covers the payment's end.
 //  5. Release. Once the vote is durable, the replica's fast share is an item of the applied level. It is bound to the head after
 //     the entry and to the sum. When package fork lets it leave, the round must still be open. Four open the signature.
 //  6. Void by four. After a timeout, an objection or an election, a leader without a vote appends Close, which ends the open state.
-//     It also starts one ordinary round, and no other before the Void. A replica that has applied Close reports its sum to the
-//     leader or, without a vote, signs the Void, as an item of the applied level.
+//     Close names the signers of the only ordinary round before the Void, who answer once they have applied it. A replica that has applied
+//     Close reports its sum to the leader or, without a vote, signs the Void, as an item of the applied level.
 //     Four signatures remove the pin, and leave an ordinary reservation.
 //  7. Void by three. Three signatures suffice if each is an item of the cleared level, for which its signer has also queried
 //     the other four operators after the fork check. It waits for them as that check does, and signs unless two may have voted.
-//     Otherwise it forwards their sums to the leader. A replica answers from memory, but not during its replay. It may have voted if it
-//     has a vote, synced or not, or if its ledger has the round decided.
+//     Otherwise it reports those two sums to the leader. A replica answers from memory, but not during its replay. It may have voted if it
+//     has a vote, synced or not, or if it has applied the round's index and the round is not undecided in its ledger.
 //  8. After a Void by three, the reservation stays pinned, and keeps its bytes and its evaluation. An ordinary Seal charges it
-//     on that Seal's day, whatever the policy is by then. An Abort fails it, with its amount counted, unless the request is forged.
-//     Its signers compare their clocks with their log's time instead of the evaluation's, and object where they would
-//     abstain for ever, as for an expired agent.
-//  9. Seal. A leader with a vote seals that sum if the fast shares are late. It seals a reported sum once two operators
-//     have reported, or once one has and no three others can sign the Void. That Seal opens as any other, but the leader tries every
-//     sum that it has heard of. A signed mask share also names its sender's sum, and a Failure is valid only if none of those opens.
+//     at that Seal's time, whatever the policy is by then. An Abort fails it, with its amount counted, unless the request is forged.
+//     Its signers compare their clocks with their log's time instead of the evaluation's. A further Close names any other signers.
+//  9. Seal. A leader with a vote seals that sum if the fast shares are late. Otherwise it seals all sums of two operators' reports.
+//     It seals a single report only once two other operators are silent, or have missed the timeout for signing the Void.
+//     A report counts for its sender alone, whoever has voted for its sums.
+//     The Seal opens as any other, but the leader tries each of its sums. A signed mask share also names its sender's sum, which the leader
+//     tries too, and a Failure is valid only if none of all those opens.
 //  10. Objection. An objection is stored and sent as today, and allows no further round: the leader voids, and then aborts.
+//     To a pinned payment, only a signer that the round or a Close names can object.
 //     A signer of an ordinary round holds its objection back while the direct round is undecided.
 //  11. New voters. The leader proposes a promotion only while no round is undecided, and opens none while a promotion or a key epoch
-//     waits. The ledger switches its epoch only while none is undecided. For a round from before its promotion, a replica neither votes nor
-//     signs the Void, and answers that it may have voted. A learner answers no query. A replaced voter answers for the earlier
-//     rounds until it is deleted.
-//  12. Offline recovery. A pinned payment ends with an unknown outcome, as every reservation does. No vote is used.
+//     waits. The ledger switches its epoch only while no payment is pinned. A move's handover carries the votes. The old voter votes no more once it
+//     has sent that, and answers queries until it is deleted. The new one stores the votes before it releases or answers anything.
+//     A voter without a handover signs no Void of a round from before its promotion. A learner answers no query.
+//  12. Offline recovery. Each report lists its replica's votes. The Recovery seals each undecided payment with all reported sums, or voids it
+//     by three if there is none. If it freezes, a voided payment ends as every reservation does, and every such Seal, or direct Seal that is not
+//     known to be committed, is held. It opens only if the admins' list names its signature, and otherwise ends with an unknown outcome.
+//
+// For the promises, a payment is sealed from its pin until a Void by four, and its votes are its seal's copies on the disks.
 //
 // # Safety
 //
@@ -66,8 +74,8 @@
 // time, each had voted before it answered, or else its share became due while it held a certificate for Close, and so
 // waited until the round was closed. So that signer has heard of two votes, and has not signed (P3).
 //
-// A pinned amount is reserved from the entry until it is charged, on every day between, and nothing is ever refunded (P2). A
-// past day is charged only for a round whose signers' clocks were on that day.
+// A pinned amount is reserved from the entry until it is charged, and nothing is ever refunded (P2). No past day is charged. Under
+// honest leaders, the Record is on the day of the entry, so the payment counts only on the day that its answer names.
 //
 // Fast shares and signatures of a Void are items, so the argument of package fork covers them.
 //
@@ -81,8 +89,11 @@
 // others answer with votes, it gets their sums. Otherwise all three sign the Void, and sign the payment in an ordinary round. A returned
 // signature has its sum on four disks, so only the first case can follow it.
 //
-// A dishonest operator that neither leads nor signs can invent a sum, but one report neither blocks a Void nor is sealed while three honest
-// operators lack a vote. It fails a payment only if the leader seals that sum, and every voter goes down before the opening.
+// A dishonest operator that neither leads nor signs fails no payment. It can invent a sum, but one report blocks no Void, and one of
+// two reports has an honest operator's sum. A single report is sealed only where any other round would need its sender.
+//
+// A returned signature has a vote at one of any two survivors. Their disks do not show whether a lost log has opened that round or voided
+// it, so rule 12 lets the admins' list decide, and never opens a signature that did not exist.
 //
 // # The search
 //
@@ -91,13 +102,14 @@
 //
 //	mask.go        rule 1, as a system of its own
 //	signer.go      rule 2, and the signers' part of rules 8 and 10
-//	ledger.go      rules 3 and 12, and the ledger's part of rules 6, 8 and 11
+//	ledger.go      rule 3, and the ledger's part of rules 6, 8 and 11
 //	replica.go     rules 4 and 5, and the signed mask shares of rule 9
 //	void.go        rules 6 and 7, and the replica's part of rule 11
-//	leader.go      the leader's part of rules 9 to 11
+//	leader.go      the leader's part of rules 3 and 9 to 11
+//	recovery.go    rule 12
 //	fork.go        the rules of package fork
 //	adversary.go   what dishonest operators can compute
-//	faults.go      crashes, lost and restored disks, moves and recoveries
+//	faults.go      crashes, lost and restored disks, and moves
 //	completion.go  the end of the faults, for liveness
 //	properties.go  what every state must keep
 //
@@ -110,9 +122,11 @@
 //   - Cryptography and Raft, which it takes as correct, and so the messages of DKLs23, and wrong mask shares.
 //   - Time. Liveness is the absence of deadlocks, and says nothing about P5's two seconds. A link is timely always or never.
 //   - Blocks, except in mask.go. There is one payment with one direct round, and rivals whose rounds are one step.
-//   - Approvals, agents' expiry, the refusal of a forged request that would fail, checkpoints,
-//     reads, and all limits but a daily cap and a rate.
+//   - Approvals, the refusal of a forged request that would fail, checkpoints, reads, the audit, the times of charges within
+//     a day, and all limits but a daily cap and a rate.
+//   - The names of signers. An objection is of an honest signer, or of a dishonest operator that is none.
+//   - The leader's messages and memory. Rule 9 is a condition on the votes that exist, and a Seal either has the valid sum or not.
 //   - Keys. A key epoch is the replacement of one voter, and a move never has two running replicas.
 //   - Concurrent queries, and the messages of the fork checks for seals. Either all honest operators have timely links, or none.
-//   - The recovery of a fork, and one whose survivors lack the request.
+//   - The dropped side of a fork in a recovery, false reports, and survivors that lack the request.
 package model

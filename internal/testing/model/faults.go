@@ -34,7 +34,8 @@ func (p *protocol) visitFaults(s *state) {
 		}
 	}
 	if p.hasRecovery && !p.logs[s.committed].isRecovered {
-		p.visitRecoveries(s)
+		p.visitRecoveriesAfterLoss(s)
+		p.visitRecoveriesWithoutLoss(s)
 	}
 }
 
@@ -57,26 +58,4 @@ func (s *state) replaceDisk(r *replica, next role) {
 		s.dropQuery()
 	}
 	*r = replica{role: next, sent: r.sent}
-}
-
-// visitRecoveries continues from the log of any one survivor that has the request. All replicas are rebuilt under new IDs.
-func (p *protocol) visitRecoveries(s *state) {
-	for i, survivor := range s.replicas {
-		log := survivor.applied
-		if p.logs[log].phase == phaseAbsent {
-			continue
-		}
-		if survivor.vote != noSum && p.defects.has(recoverySealsVote) {
-			log = p.logs.extendLog(log, commandSealValidSum, &p.scenario)
-		}
-		log = p.logs.extendLog(log, commandRecovery, &p.scenario)
-		p.takeStep(s, i, "be the source of a recovery", func(s *state, _ *replica) {
-			s.lostLog, s.committed = s.committed, log
-			for j := range s.replicas {
-				r := &s.replicas[j]
-				*r = replica{role: roleVoter, applied: log, durable: log, sent: r.sent, isNewVoter: true}
-				r.sent.void = levelNone
-			}
-		})
-	}
 }

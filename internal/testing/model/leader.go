@@ -44,7 +44,10 @@ func (p *protocol) isHonestProposal(s *state, l *ledger, c command) bool {
 	case commandSealRound1, commandSealRound2, commandSealRound3:
 		return !s.hasObjection || p.defects.has(leaderIgnoresObjection) // Rule 10.
 	case commandAbort:
-		return s.hasObjection
+		// The signers of a voided payment would object to an agent that has expired in the outage.
+		return s.hasObjection || s.hasUnaskedObjection || p.hasExpiringAgent && l.isStale && l.pin == pinVoided
+	case commandMidnight:
+		return !l.pin.isUndecided() || p.defects.has(midnightDuringOpenRound) // Rule 3.
 	case commandRecord:
 		if l.phase != phaseSealed {
 			return !s.isCompleting // The leader that had the fast shares may be down.
@@ -63,13 +66,18 @@ func (p *protocol) knowsValidSum(s *state) bool {
 	return s.isSumForwarded || s.countReplicas(func(r *replica) bool { return r.vote == validSum }) > 0
 }
 
-// maySealWrongSum is the leader's choice in rule 9. It cannot tell a wrong sum from the valid one, and dishonest operators may
-// invent theirs. It seals after two reports, or after one if too few operators are left for a Void.
+// maySealWrongSum reports whether rule 9 lets the leader seal reports of which none has the valid sum. Dishonest operators invent
+// theirs. A single report is sealed only where its sender is one of three operators, and so would have to sign any other round.
 func (p *protocol) maySealWrongSum(s *state) bool {
-	if p.dishonestCount == 0 && s.countReplicas(func(r *replica) bool { return r.vote == wrongSum }) == 0 {
+	wrongCount := p.dishonestCount + s.countReplicas(func(r *replica) bool { return r.vote == wrongSum })
+	reportCount := wrongCount
+	switch {
+	case wrongCount == 0:
 		return false
+	case p.defects.has(sealHasOneSum): // The leader cannot tell which report is right.
+		reportCount += s.countReplicas(func(r *replica) bool { return r.vote == validSum })
+	case p.defects.has(forwardedSumsAreReports): // A dishonest operator claims to have heard its sum from two others.
+		reportCount += 2 * p.dishonestCount
 	}
-	reportCount := p.dishonestCount + s.countReplicas(func(r *replica) bool { return r.vote != noSum })
-	withoutVoteCount := s.countReplicas(func(r *replica) bool { return r.isVoter() && r.vote == noSum })
-	return reportCount >= 2 || s.isSumForwarded || withoutVoteCount < threshold || p.defects.has(leaderSealsSingleReport)
+	return reportCount >= 2 || s.countReplicas((*replica).isVoter) < threshold || p.defects.has(leaderSealsSingleReport)
 }

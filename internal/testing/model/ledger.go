@@ -37,15 +37,13 @@ func (l *ledger) applyCommand(c command, config *scenario) {
 			l.refusePayment(defects)
 		}
 	case commandRival1, commandRival2, commandRival3:
-		if l.rival == (signature{}) && l.allowsPayment(l.countReservations(), config) {
-			l.rival = signature{round: uint8(c-commandRival1) + 1, day: l.day}
-			l.chargedCounts[l.day]++
-			l.rateCount++
-		}
+		l.applyRival(uint8(c-commandRival1)+1, config)
 	case commandEdit:
 		l.policyVersion = max(l.policyVersion, 1)
 	case commandFreeze:
-		l.policyVersion, l.isFrozen = 2, true
+		l.policyVersion, l.isFrozen = frozenVersion, true
+	case commandRotation:
+		l.applyRotation(defects)
 	case commandMidnight:
 		l.day = 1
 	case commandOutage:
@@ -57,11 +55,40 @@ func (l *ledger) applyCommand(c command, config *scenario) {
 		l.hasNewVoter = true
 	case commandSwitchEpoch:
 		// Rule 11.
-		l.hasNewVoter = l.hasNewVoter || !l.pin.isUndecided() || defects.has(switchDuringOpenRound)
-	case commandRecovery:
-		l.applyRecovery(defects)
+		l.hasNewVoter = l.hasNewVoter || l.pin == pinNone || defects.has(switchDuringOpenRound)
+	case commandRecovery, commandRenumbering, commandHoldVotes, commandEmptyList, commandListWithSignature:
+		l.applyRecoveryCommand(c, defects)
+	}
+	if l.pin == pinNone && l.phase < phaseSealed {
+		l.bindingVersion = l.policyVersion
 	}
 	l.hadSealVerdict = l.hadSealVerdict || l.seal != signature{} || l.pin != pinNone && defects.has(entryHasSealVerdict)
+}
+
+func (l *ledger) applyRival(round uint8, config *scenario) {
+	reservedCount := l.countReservations()
+	if l.isRotated { // A reservation counts only for its own key.
+		reservedCount = 0
+	}
+	switch {
+	case l.rival != signature{}:
+	case l.allowsPayment(reservedCount, config):
+		l.rival = signature{round: round, day: l.day}
+		l.chargedCounts[l.day]++
+		l.rateCount++
+	case l.day == 1 && l.allowsPayment(0, config):
+		l.hasRefusedRival = true
+	}
+}
+
+// applyRotation refuses the old key's reservation, or waits if that is pinned (rule 3).
+func (l *ledger) applyRotation(defects defect) {
+	if l.phase == phaseAbsent || l.pin != pinNone && !defects.has(rotationIgnoresPin) {
+		return
+	}
+	if l.isRotated = true; l.phase.isReserved() && l.pin == pinNone {
+		l.refusePayment(defects)
+	}
 }
 
 func (l *ledger) countReservations() int8 {
@@ -91,7 +118,7 @@ func (l *ledger) applyRequest(isDirect bool, config *scenario) {
 	if l.evaluatePayment(config); !isDirect {
 		return
 	}
-	if l.hasRound, l.roundDigest = true, l.evaluation; l.phase == phaseSigning {
+	if l.hasRound, l.roundDigest = true, l.evaluation; l.phase == phaseSigning && (!config.hasExpiringAgent || config.defects.has(expiringAgentIsPinned)) {
 		if l.pin = pinOpen; config.defects.has(entryChargesPayment) {
 			l.chargePayment(l.day)
 		}
@@ -139,21 +166,21 @@ func (l *ledger) applyDirectSeal(sealed sum, config *scenario) {
 	}
 }
 
-// chooseDirectRound charges the day of the entry, which the answer has named.
+// chooseDirectRound charges the current day. The answer has named that of the entry.
 func (l *ledger) chooseDirectRound(defects defect) {
-	day := l.roundDigest.day
-	l.phase, l.pin, l.seal = phaseSealed, pinNone, signature{directRound, l.roundDigest.bytes, day}
-	if defects.has(recordChargesCurrentDay) {
-		day = l.day
+	l.phase, l.pin, l.seal = phaseSealed, pinNone, signature{directRound, l.roundDigest.bytes, l.roundDigest.day}
+	if defects.has(recordChargesEntryDay) {
+		l.chargePayment(l.roundDigest.day)
+	} else {
+		l.chargePayment(l.day)
 	}
-	l.chargePayment(day)
 }
 
 func (l *ledger) applyOrdinarySeal(round uint8, config *scenario) {
 	switch {
 	case l.phase != phaseSigning:
 	case l.pin.isUndecided() && !config.defects.has(otherRoundSealsWithoutVoid):
-	case l.pin == pinNone && l.evaluation.policyVersion != l.policyVersion:
+	case l.pin == pinNone && l.evaluation.policyVersion != l.policyVersion && !config.defects.has(unpinnedSealIgnoresEdits):
 		l.evaluatePayment(config)
 	default:
 		l.phase, l.pin, l.seal, l.sealedSum = phaseSealed, pinNone, signature{round, l.evaluation.bytes, config.getRealDay(l)}, validSum
@@ -167,15 +194,6 @@ func (l *ledger) applyRecord(defects defect) {
 	}
 	if l.phase == phaseSealed {
 		l.phase = phaseSigned
-	}
-}
-
-// applyRecovery is rule 12. As today, it freezes the business, and ends every reservation.
-func (l *ledger) applyRecovery(defects defect) {
-	l.isRecovered, l.isFrozen = true, true
-	if l.phase.isReserved() && (l.pin == pinNone || !defects.has(recoveryKeepsPinnedPayment)) {
-		l.phase, l.pin = phaseOutcomeUnknown, pinNone
-		l.chargePayment(l.day)
 	}
 }
 

@@ -8,6 +8,8 @@ const (
 	phaseSigning
 	phaseAwaitingBytes
 	phaseSealed
+	// phaseHeld is a seal that opens only after the admins' list.
+	phaseHeld
 	// The rest are final.
 	phaseSigned
 	phaseRefused
@@ -50,13 +52,16 @@ type digest struct {
 // A signature names a signing round, with the bytes and the real day of its shares. The zero value is none.
 type signature struct{ round, bytes, day uint8 }
 
+// frozenVersion is the policy version of a freeze. An edit has the version before it.
+const frozenVersion = 2
+
 // directRound follows the numbers of the ordinary rounds, which start at 1.
 const directRound = 4
 
 // A ledger is the state machine of a wallet that may pay once a day or, in scenarios that limit the rate, once in all.
 type ledger struct {
-	day, policyVersion uint8
-	isFrozen           bool
+	day, policyVersion  uint8
+	isFrozen, isRotated bool
 	// chargedCounts holds each day's charged payments, and rateCount those in the rate's window.
 	chargedCounts [2]int8
 	rateCount     int8
@@ -80,4 +85,8 @@ type ledger struct {
 
 	// These are history, for the properties: an evaluation has allowed the payment, and a receipt could attest its seal.
 	wasAllowed, hadSealVerdict bool
+	// hasRefusedRival says that only the payment's reservation has refused a rival on the second day.
+	hasRefusedRival bool
+	// bindingVersion is the latest policy version that was in force while the payment was neither pinned nor sealed.
+	bindingVersion uint8
 }

@@ -17,8 +17,10 @@ const (
 	propertyOneOutcome
 	propertyPolicyVersion
 	propertyReturnedSignature
+	propertyRecoveredSignature
 	propertyAllowedPayment
 	propertyCountedOnce
+	propertyAllowedRival
 	propertyPrediction
 	propertyCompletion
 
@@ -33,10 +35,12 @@ var propertyTexts = []string{
 	"P3: a request has one signature",
 	"P3: on one log, all signatures of a request are of the same bytes",
 	"P3: a refusal's receipt excludes a signature and a seal's receipt",
-	"P4: no request is signed under a version that was replaced before its submission",
+	"P4: no request is signed under a freeze, or under a version that was replaced while it was not pinned",
 	"P3: with at most one dishonest operator, a payment whose signature an honest leader has opened never fails",
+	"a recovery from two survivors keeps a signature that an honest leader has opened, for the admins' list",
 	"P5: under an honest leader and signers, an allowed payment is neither refused nor failed",
 	"P5: a payment counts once, on the day that its answer names, and not after a refusal",
+	"P5: a payment of one day causes no refusal on the next",
 	"I1: an early share is for a payment that the appended log allows, under its digest",
 	"P5: any three operators make the payment final",
 }
@@ -66,6 +70,8 @@ type outcomes struct {
 	hasRefusalReceipt, hasSealReceipt bool
 	// hasForgedSignature says that a signature exists for a ledger's forged request.
 	hasForgedSignature bool
+	// hasStaleSignature says that one exists for an evaluation that an edit or a freeze binds.
+	hasStaleSignature bool
 }
 
 func appendDistinct(signatures []signature, added signature) []signature {
@@ -80,6 +86,8 @@ func (p *protocol) collectOutcomes(s *state) (o outcomes) {
 		if added.round != directRound || p.hasSharesFor(s, l) || l.phase == phaseAbsent {
 			o.signatures = appendDistinct(o.signatures, added)
 			o.hasForgedSignature = o.hasForgedSignature || added != signature{} && l.evaluation.isForged
+			version := l.evaluation.policyVersion
+			o.hasStaleSignature = o.hasStaleSignature || added != signature{} && (version < l.bindingVersion || version == frozenVersion)
 		}
 	}
 	if l := p.findFastOpening(s, anySum); l != nil {
@@ -115,7 +123,8 @@ func (p *protocol) findViolations(s *state, isTerminal bool) property {
 	hasOtherBytes := slices.ContainsFunc(o.signatures, func(signed signature) bool { return signed.bytes != o.signatures[0].bytes })
 	// Each fork has its own outcome outside the condition of package fork.
 	fitsOneLog := !p.hasForks || p.hasTimelyLinks
-	isAllowed := l.wasAllowed && !l.isFrozen && !s.hasObjection && !p.hasDishonestLeader && !p.hasDishonestSigner
+	isAllowed := l.wasAllowed && !l.isFrozen && !l.isRotated && !s.hasObjection && !p.hasDishonestLeader && !p.hasDishonestSigner
+	isReturned := p.findFastOpening(s, validSum) != nil
 
 	return violateIf(o.hasForgedSignature, propertyApproval) |
 		violateIf(isSigned && s.hasObjection && !p.hasDishonestLeader, propertyDisagreement) |
@@ -123,23 +132,27 @@ func (p *protocol) findViolations(s *state, isTerminal bool) property {
 		violateIf(len(o.signatures) > max(p.maxSignatures, 1), propertySingleSignature) |
 		violateIf(fitsOneLog && hasOtherBytes, propertySameBytes) |
 		violateIf(fitsOneLog && o.hasRefusalReceipt && (isSigned || o.hasSealReceipt), propertyOneOutcome) |
-		violateIf(hasDirectSignature && s.sharesDigest.policyVersion < s.acknowledgedVersion, propertyPolicyVersion) |
-		violateIf(p.dishonestCount <= 1 && l.phase == phaseFailed && p.findFastOpening(s, validSum) != nil, propertyReturnedSignature) |
-		violateIf(isAllowed && (l.phase == phaseRefused || l.phase == phaseFailed), propertyAllowedPayment) |
-		violateIf(!l.isCountedOnce(), propertyCountedOnce) |
+		violateIf(o.hasStaleSignature || hasDirectSignature && s.sharesDigest.policyVersion < s.acknowledgedVersion, propertyPolicyVersion) |
+		violateIf(p.dishonestCount <= 1 && l.phase == phaseFailed && isReturned, propertyReturnedSignature) |
+		violateIf(l.phase == phaseOutcomeUnknown && l.sealedSum == noSum && isReturned, propertyRecoveredSignature) |
+		violateIf(isAllowed && (l.phase == phaseRefused && !s.hasUnaskedObjection || l.phase == phaseFailed), propertyAllowedPayment) |
+		violateIf(!l.isCountedOnce(p.hasDishonestLeader), propertyCountedOnce) |
+		violateIf(l.hasRefusedRival && l.isCharged && l.chargedDay == 0, propertyAllowedRival) |
 		violateIf(s.hasWrongPrediction, propertyPrediction) |
 		violateIf(s.isCompleting && isTerminal && !l.phase.isFinal() && l.phase != phaseAwaitingBytes, propertyCompletion)
 }
 
 // isCountedOnce compares the counters of l with those that its payments' outcomes imply.
-func (l *ledger) isCountedOnce() bool {
+// With mayChargeLaterDay, a dishonest leader may have passed midnight before the Record.
+func (l *ledger) isCountedOnce(mayChargeLaterDay bool) bool {
 	var expected [2]int8
 	if l.rival != (signature{}) {
 		expected[l.rival.day]++
 	}
-	if l.seal != (signature{}) {
+	switch {
+	case l.seal != signature{} && (!mayChargeLaterDay || l.chargedDay < l.seal.day):
 		expected[l.seal.day]++
-	} else if l.phase == phaseFailed || l.phase == phaseOutcomeUnknown {
+	case l.phase >= phaseSealed && l.phase != phaseRefused:
 		expected[l.chargedDay]++
 	}
 	return l.chargedCounts == expected && l.rateCount == expected[0]+expected[1]

@@ -37,9 +37,14 @@ func (p *protocol) applyEntry(r *replica, log logID) {
 	previous, l := p.logs[r.applied], p.logs[log]
 	r.applied = log
 	if l.hasNewVoter && !previous.hasNewVoter && r.role != roleVoter {
-		// A handover carries the head and the certificate, but no vote.
-		r.role, r.isNewVoter = roleVoter, l.pin.isUndecided()
-		r.deleteVote()
+		// Rule 11: a handover carries the head, the certificate and the votes, which the new voter stores first.
+		if r.role == roleMoving && l.last == commandPromotion && !p.defects.has(handoverOmitsVotes) {
+			r.isVoteDurable, r.share = r.vote != noSum, shareNone
+		} else {
+			r.isNewVoter = l.pin.isUndecided()
+			r.deleteVote()
+		}
+		r.role = roleVoter
 		p.saveCommit(r, log)
 	}
 	// Rule 4: the vote stays until a durable commit index covers the payment's end.
@@ -70,7 +75,7 @@ func (p *protocol) isRoundOpen(l *ledger) bool {
 // visitVotes is rule 4.
 func (p *protocol) visitVotes(s *state, i int) {
 	l := &p.logs[s.replicas[i].applied].ledger
-	if !s.hasShares || s.replicas[i].vote != noSum || s.replicas[i].isNewVoter || !p.isRoundOpen(l) {
+	if !s.hasShares || s.replicas[i].vote != noSum || !p.isRoundOpen(l) {
 		return
 	}
 	vote := func(action string, voted sum) {
@@ -98,7 +103,9 @@ func (p *protocol) visitFastShare(s *state, i int) {
 		p.takeStep(s, i, "reach the known heads", func(_ *state, r *replica) { r.share = shareDue })
 	case r.share == shareDue && (p.isRoundOpen(&l.ledger) || l.pin == pinClosed && p.defects.has(releaseAfterClose)):
 		p.takeStep(s, i, "release the fast share", func(_ *state, r *replica) {
-			p.saveCommit(r, l.roundLog)
+			if !p.defects.has(releaseBeforeCommitIsDurable) {
+				p.saveCommit(r, l.roundLog)
+			}
 			r.share, r.isVoteDurable = shareNone, !p.defects.has(releaseBeforeVoteIsDurable)
 			r.sent.roundLog, r.sent.sum = l.roundLog, r.vote
 		})

@@ -20,8 +20,10 @@ type scenario struct {
 	// hasCrashes allows any number of crashes, and hasRecovery one offline recovery. A move is also a key epoch's newcomer.
 	hasCrashes, hasRecovery             bool
 	maxRestores, maxLostDisks, maxMoves uint8
-	// hasObjections lets any honest signer object.
+	// hasObjections lets any honest signer object, and any dishonest operator.
 	hasObjections bool
+	// hasExpiringAgent makes the payment's agent expire during commandOutage.
+	hasExpiringAgent bool
 	// hasEarlyShares lets the signers answer before the request commits. With hasWrongPredictions, they ignore all unapplied entries.
 	hasEarlyShares, hasWrongPredictions bool
 	// limitsRate allows one payment in all.

@@ -38,6 +38,11 @@ var scenarios = []namedScenario{
 	}},
 	{"midnight with three", tierShort, scenario{commands: listCommands(commandRival1, commandMidnight), downCount: 2, hasLockstepReplicas: true, checksLiveness: true}},
 	{"rate", tierShort, scenario{commands: listCommands(commandRival1, commandEdit), limitsRate: true, hasLockstepReplicas: true, checksLiveness: true}},
+	{"rotation", tierShort, scenario{commands: listCommands(commandRotation, commandRival1), hasLockstepReplicas: true, checksLiveness: true}},
+	{"expiring agent", tierShort, scenario{
+		commands:         []command{commandDirectRequest, commandClose, commandVoidByThree, commandSealRound1, commandRecord, commandAbort, commandOutage},
+		hasExpiringAgent: true, hasLockstepReplicas: true, checksLiveness: true,
+	}},
 	{"objections", tierShort, scenario{
 		commands:      listCommands(commandRequest, commandAbort, commandOutage, commandDirectRetry),
 		hasObjections: true, hasLockstepReplicas: true, checksLiveness: true,
@@ -56,15 +61,34 @@ var scenarios = []namedScenario{
 	{"two lost disks", tierDefault, scenario{commands: listCommands(commandPromotion), maxLostDisks: 2, hasLockstepReplicas: true, checksLiveness: true}},
 	{"move", tierShort, scenario{commands: listCommands(commandPromotion), maxMoves: 1, hasLockstepReplicas: true, checksLiveness: true}},
 	{"key epoch", tierShort, scenario{commands: listCommands(commandSwitchEpoch), maxMoves: 1, hasLockstepReplicas: true, checksLiveness: true}},
-	{"recovery", tierDefault, scenario{commands: listCommands(), hasRecovery: true, checksLiveness: true}},
+	{"recovery", tierDefault, scenario{commands: listCommands(commandEmptyList, commandListWithSignature), hasRecovery: true, checksLiveness: true}},
+	{"recovery and objections", tierDefault, scenario{
+		commands:    []command{commandDirectRequest, commandClose, commandVoidByFour, commandAbort, commandEmptyList, commandListWithSignature},
+		hasRecovery: true, hasObjections: true,
+	}},
 
 	// One dishonest operator, on any network.
-	{"invented sums", tierShort, scenario{commands: listCommands(commandSealWrongSum, commandFailure), dishonestCount: 1, downCount: 1, checksLiveness: true}},
+	{"invented sums", tierDefault, scenario{commands: listCommands(commandSealWrongSum, commandFailure), dishonestCount: 1, checksLiveness: true}},
+	{"invented sums with four", tierShort, scenario{commands: listCommands(commandSealWrongSum, commandFailure), dishonestCount: 1, downCount: 1, checksLiveness: true}},
+	{"invented sums with three", tierShort, scenario{commands: listCommands(commandSealWrongSum, commandFailure), dishonestCount: 1, downCount: 2}},
+	{"unasked objections", tierShort, scenario{
+		commands: listCommands(commandAbort), dishonestCount: 1, downCount: 1, hasObjections: true, hasLockstepReplicas: true, checksLiveness: true,
+	}},
 	{"wrong sums", tierDefault, scenario{
 		commands: listCommands(commandSealWrongSum, commandFailure), dishonestCount: 1, hasDishonestLeader: true, hasDishonestSigner: true,
 	}},
+	{"wrong sums and two moves", tierDefault, scenario{
+		commands:       []command{commandDirectRequest, commandSealWrongSum, commandFailure, commandPromotion},
+		dishonestCount: 1, hasDishonestLeader: true, maxMoves: 2,
+	}},
 	{"one dishonest", tierDefault, scenario{commands: listCommands(commandAbort), dishonestCount: 1, hasDishonestLeader: true, hasCrashes: true}},
 	{"one dishonest and a move", tierDefault, scenario{commands: listCommands(commandPromotion), dishonestCount: 1, hasDishonestLeader: true, maxMoves: 1}},
+	{"one dishonest and a lost disk", tierDefault, scenario{
+		commands: listCommands(commandPromotion), dishonestCount: 1, hasDishonestLeader: true, maxLostDisks: 1, hasLockstepReplicas: true,
+	}},
+	{"early midnight", tierShort, scenario{
+		commands: listCommands(commandRival1, commandMidnight, commandEdit), dishonestCount: 1, hasDishonestLeader: true, hasLockstepReplicas: true,
+	}},
 	{"replaced entries", tierShort, scenario{
 		commands:       listCommands(commandForgedRequest, commandAbort, commandRival1, commandFreeze),
 		dishonestCount: 1, hasDishonestLeader: true, hasEarlyShares: true, hasWrongPredictions: true, hasLockstepReplicas: true,
@@ -97,6 +121,10 @@ var scenarios = []namedScenario{
 		commands:       listForkCommands(commandRecord),
 		dishonestCount: 2, hasDishonestLeader: true, hasForks: true, hasTimelyLinks: true, hasCrashes: true,
 	}},
+	{"forks with a rival and crashes", tierShort, scenario{
+		commands:       []command{commandDirectRequest, commandRival1},
+		dishonestCount: 2, hasDishonestLeader: true, hasForks: true, hasTimelyLinks: true, hasCrashes: true,
+	}},
 	{"forks of one and a partition", tierDefault, scenario{
 		commands:       listForkCommands(commandSealRound2, commandRival1, commandRival2),
 		dishonestCount: 1, hasDishonestLeader: true, hasForks: true, maxSignatures: 2, maxCaps: 2,
@@ -112,6 +140,10 @@ var scenarios = []namedScenario{
 		commands: listCommands(commandAbort, commandOutage, commandRetry), hasCrashes: true, hasObjections: true, checksLiveness: true,
 	}},
 	{"crashes and midnight", tierDeep, scenario{commands: listCommands(commandRival1, commandMidnight), hasCrashes: true, checksLiveness: true}},
+	{"recovery and crashes", tierDeep, scenario{commands: listCommands(commandEmptyList, commandListWithSignature), hasRecovery: true, hasCrashes: true}},
+	{"one dishonest and lagging replicas with a lost disk", tierDeep, scenario{
+		commands: listCommands(commandPromotion), dishonestCount: 1, hasDishonestLeader: true, maxLostDisks: 1,
+	}},
 	{"one dishonest and a restore", tierDeep, scenario{commands: listCommands(), dishonestCount: 1, hasDishonestLeader: true, hasTimelyLinks: true, maxRestores: 1}},
 	{"wrong sums and crashes", tierDeep, scenario{
 		commands:       listCommands(commandSealWrongSum, commandFailure, commandAbort),
@@ -135,7 +167,10 @@ var scenarios = []namedScenario{
 var impossibleCommands = map[string][]command{
 	"midnight with three":      {commandVoidByFour},
 	"wrong predictions":        {commandSealWrongSum, commandFailure},
-	"invented sums":            {commandFailure},
+	"expiring agent":           {commandClose, commandVoidByThree, commandAbort},
+	"invented sums":            {commandSealWrongSum, commandFailure},
+	"invented sums with four":  {commandSealWrongSum, commandFailure},
+	"invented sums with three": {commandVoidByFour, commandFailure},
 	"late log time with three": {commandVoidByFour},
 }
 

@@ -19,6 +19,9 @@ func (p *protocol) visitSignerSteps(s *state) {
 	if l.pin.isUndecided() && !s.hasShares {
 		p.takeStep(s, noActor, "a direct signer objects", func(s *state, _ *replica) { s.hasObjection, s.hasDirectObjection = true, true })
 	}
+	if p.dishonestCount > 0 && l.phase == phaseSigning && (l.pin == pinNone || p.defects.has(anyoneObjectsToPinnedPayment)) {
+		p.takeStep(s, noActor, "a dishonest operator objects unasked", func(s *state, _ *replica) { s.hasUnaskedObjection = true })
+	}
 	// Rule 10: an ordinary round starts with Close, but its signers object only after the Void.
 	if l.phase == phaseSigning && (!l.pin.isUndecided() || l.pin == pinClosed && p.defects.has(objectionBeforeVoid)) {
 		p.takeStep(s, noActor, "an ordinary signer objects", func(s *state, _ *replica) { s.hasObjection = true })

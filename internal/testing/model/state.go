@@ -11,7 +11,7 @@ type role uint8
 const (
 	roleDown role = iota
 	roleVoter
-	// roleMoving acts as a voter until it applies its replacement, which has none of its votes.
+	// roleMoving acts as a voter until it applies its replacement: a sibling that gets its votes, or a key epoch's newcomer.
 	roleMoving
 	// roleLearner has lost its disk, and does nothing but apply entries until its promotion.
 	roleLearner
@@ -48,7 +48,7 @@ type replica struct {
 	vote          sum
 	isVoteDurable bool
 	share         shareStage
-	// isNewVoter says that it was promoted while the direct round was undecided.
+	// isNewVoter says that it was promoted without a handover while the direct round was undecided.
 	isNewVoter bool
 	// isQuerying and hasAnswered are its part in the running query.
 	isQuerying, hasAnswered bool
@@ -87,6 +87,8 @@ type sharedState struct {
 	hasWrongPrediction bool
 	// hasObjection says that an honest signer has objected, and hasDirectObjection that one of the direct round has.
 	hasObjection, hasDirectObjection bool
+	// hasUnaskedObjection says that the leader holds one of a dishonest operator that is no signer.
+	hasUnaskedObjection bool
 
 	restoreCount, lostDiskCount, moveCount uint8
 

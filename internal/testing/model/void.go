@@ -42,8 +42,7 @@ func (p *protocol) signVoid(r *replica, signed level) {
 func (p *protocol) answersWithVote(r *replica) bool {
 	l := p.logs[r.applied]
 	return r.vote != noSum && (r.isVoteDurable || !p.defects.has(answerOmitsUnsyncedVote)) ||
-		l.hasRound && !l.pin.isUndecided() && !p.defects.has(answerDeniesDeletedVote) ||
-		r.isNewVoter && !p.defects.has(newVoterDeniesVote)
+		l.hasRound && !l.pin.isUndecided() && !p.defects.has(answerDeniesDeletedVote)
 }
 
 // visitQueryProgress runs a query over timely links. Dishonest operators answer that they have no vote.
