@@ -90,7 +90,9 @@ type Ledger struct {
 	isApplying bool
 	hasher     hash.Hash
 	verdicts   []byte // those of the entry being applied
-	buffer     []byte
+	// refusals holds the new payments that the latest entry has refused.
+	refusals []*Payment
+	buffer   []byte
 	// compactBuffer is separate from buffer, because an Observer may call AppendRequest while Apply uses
 	// buffer.
 	compactBuffer []byte
@@ -165,6 +167,7 @@ func (l *Ledger) ApplyPrepared(prepared *PreparedEntry) (err error) {
 	}
 	l.TrimCaches()
 	l.dropSharedLookups()
+	l.refusals = truncate(l.refusals)
 	l.meta.Head.Index, l.verdicts, l.isApplying, l.hasForgedRecord, l.hasAppliedFreezeAll = index, l.verdicts[:0], true, false, false
 	entryTimestamp, hasTimestamp := logformat.ReadEntryTimestamp(entry)
 	l.updateEntriesSinceTimestamp(hasTimestamp)

@@ -211,6 +211,10 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 	}}
 	l.setRequest(p, request, compactTransaction)
 	l.applyVerdict(p, request, &v)
+	//guard:require I1 TestEntryListsOnlyItsRefusals
+	if p.Record.Status == api.StatusRefused {
+		l.refusals = append(l.refusals, p)
+	}
 	return answer{payment: p}
 }
 

@@ -20,6 +20,15 @@ func (l *Ledger) LookUpVerdict(key *peerproto.VerdictKey) (leaf api.Hash, found 
 	return l.findVerdict(&logformat.Request{Business: key.Business, Wallet: key.Wallet, RequestID: key.RequestID}, key.IsFailure)
 }
 
+// ListRefusals returns the keys and the leaves of the new payments that the latest entry has refused, in its order.
+func (l *Ledger) ListRefusals() (keys []peerproto.VerdictKey, leaves []api.Hash) {
+	for _, p := range l.refusals {
+		keys = append(keys, peerproto.VerdictKey{Business: p.Business.ID, Wallet: p.Record.Wallet, RequestID: p.Record.RequestID})
+		leaves = append(leaves, hashRefusalLeaf(p.Business, &p.Record))
+	}
+	return keys, leaves
+}
+
 // HasVerdictInMemory reports whether key names an admin request, or a payment that LookUpVerdict finds without a read of the disk.
 func (l *Ledger) HasVerdictInMemory(key *peerproto.VerdictKey) bool {
 	b, isCached := l.store.Businesses.Get(key.Business)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -93,4 +94,16 @@ func TestAcknowledgementIsStoredUnderItsWholeLeaf(t *testing.T) {
 	leaf := api.HashAcknowledgementLeaf(request.Key, request.Signature)
 	_, found := f.store.Get(append([]byte{state.PrefixAcknowledgement}, leaf[:]...))
 	expectEqual(t, "found", found, true)
+}
+
+func TestEntryListsOnlyItsRefusals(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.reserve("earlier", 501), "per_payment_limit_exceeded")
+	f.apply(slices.Concat(f.encodePayment("signing", 1), f.encodePayment("a", 501), f.encodePayment("pending", 300), f.encodePayment("earlier", 501), f.encodePayment("b", 502)))
+	keys, leaves := f.ListRefusals()
+	expectEqual(t, "keys", keys, []peerproto.VerdictKey{{Business: "acme", Wallet: "w", RequestID: "a"}, {Business: "acme", Wallet: "w", RequestID: "b"}})
+	for i := range keys {
+		leaf, _, _ := f.LookUpVerdict(&keys[i])
+		expectEqual(t, "leaf", leaves[i], leaf)
+	}
 }

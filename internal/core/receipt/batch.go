@@ -39,6 +39,10 @@ type batch struct {
 	// index is the applied index of this node's replica when the batch started.
 	index   uint64
 	waiters []*waiter
+	// expectedLeaves is set if the replicas sign the batch unasked. Its waiters join it later, if ever.
+	expectedLeaves []api.Hash
+	// signed is the result, once isEnded is set.
+	signed *api.Receipt
 
 	firstLevel                    api.ReceiptLevel
 	attemptCount                  int

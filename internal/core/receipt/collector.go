@@ -54,13 +54,14 @@ type Collector struct {
 	byRoot  map[api.Hash]*batch
 	// waiterCount is the number of waiters in unbatched and batches.
 	waiterCount int
+	unasked     unaskedBatches
 	// latency is the moving average of the time from a batch's first request to a quorum of replies.
 	latency time.Duration
 }
 
 // NewCollector returns the Collector of a replica.
 func (s *Service) NewCollector(shard cluster.Shard, host Host) *Collector {
-	return &Collector{service: s, shard: shard, host: host, byRoot: make(map[api.Hash]*batch)}
+	return &Collector{service: s, shard: shard, host: host, byRoot: make(map[api.Hash]*batch), unasked: unaskedBatches{byLeaf: make(map[api.Hash]expectedVerdict)}}
 }
 
 // AddVerdict queues a verdict for the next call to Process. done is called exactly once, from any goroutine,
@@ -70,8 +71,9 @@ func (c *Collector) AddVerdict(verdict VerdictLeaf, done func(*api.Receipt, erro
 		done(nil, ErrUnavailable)
 		return
 	}
-	c.waiterCount++
-	c.unbatched = append(c.unbatched, &waiter{VerdictLeaf: verdict, done: done})
+	if w := (&waiter{VerdictLeaf: verdict, done: done}); !c.joinUnaskedBatch(w) {
+		c.waiterCount, c.unbatched = c.waiterCount+1, append(c.unbatched, w)
+	}
 }
 
 // Process requests signatures for the verdicts since the last call.
@@ -100,15 +102,17 @@ func (c *Collector) startBatch(now time.Duration, waiters []*waiter) {
 		b.waiters, b.expiresAt = append(b.waiters, waiters...), now+collectionTimeout
 		return
 	}
-	b := &batch{
-		root: tree.GetRoot(), keys: keys, index: c.host.GetAppliedIndex(), waiters: waiters, firstLevel: api.LevelCleared,
-		startedAt: now, expiresAt: now + collectionTimeout,
+	b := c.addBatch(now, tree.GetRoot(), keys)
+	if b.waiters = waiters; !c.host.HasFastQuorum() {
+		b.firstLevel = api.LevelCleared
 	}
-	if c.host.HasFastQuorum() {
-		b.firstLevel = api.LevelApplied
-	}
-	c.batches, c.byRoot[b.root] = append(c.batches, b), b
 	c.sendRequests(now, b, b.firstLevel)
+}
+
+func (c *Collector) addBatch(now time.Duration, root api.Hash, keys []peerproto.VerdictKey) *batch {
+	b := &batch{root: root, keys: keys, index: c.host.GetAppliedIndex(), firstLevel: api.LevelApplied, startedAt: now, expiresAt: now + collectionTimeout}
+	c.batches, c.byRoot[root] = append(c.batches, b), b
+	return b
 }
 
 // sendRequests asks the operators that have not replied at level, and starts the timeout.
@@ -119,6 +123,10 @@ func (c *Collector) sendRequests(now time.Duration, b *batch, level api.ReceiptL
 			c.service.config.Network.Send(node, c.shard, request)
 		}
 	}
+	c.startTimeout(now, b)
+}
+
+func (c *Collector) startTimeout(now time.Duration, b *batch) {
 	b.attemptCount++
 	timeout := minRetryTimeout + 3*c.latency + c.host.GetQuorumRoundTrip()
 	b.retryAt = now + min(timeout*time.Duration(b.attemptCount), maxRetryTimeout)
@@ -132,12 +140,13 @@ func (c *Collector) Tick(now time.Duration) {
 		case b.isEnded:
 		case now >= b.expiresAt:
 			c.endBatch(b, nil)
-		case now >= b.retryAt:
+		case now >= b.retryAt && len(b.waiters) > 0:
 			c.sendRequests(now, b, api.LevelCleared)
 			c.verifyQuorum(b, api.LevelCleared) // in case the queue was full
 		}
 		return b.isEnded
 	})
+	c.unasked.expire(now)
 }
 
 // followKeyEpoch drops b's signatures once the node has moved to a later key epoch. It returns nil while a worker still has them.
@@ -157,8 +166,12 @@ func (c *Collector) followKeyEpoch(b *batch) *secrets.Credentials {
 // HandleReply takes a witness's signature. Only an operator's first one at each level counts.
 func (c *Collector) HandleReply(now time.Duration, from cluster.NodeID, reply *peerproto.ReceiptReply) {
 	b, operator := c.byRoot[reply.Root], from.Operator()
+	if b == nil {
+		c.unasked.keepReply(from, reply)
+		return
+	}
 	//guard:reject K3 TestCollectionContinuesInTheNextKeyEpoch only=reply.Epoch
-	if b == nil || c.followKeyEpoch(b) == nil || reply.Epoch != b.epoch || b.getTally(reply.Level).received.Contains(operator) {
+	if c.followKeyEpoch(b) == nil || reply.Epoch != b.epoch || b.getTally(reply.Level).received.Contains(operator) {
 		return
 	}
 	t := b.getTally(reply.Level)
@@ -205,7 +218,7 @@ func (c *Collector) verifyQuorum(b *batch, level api.ReceiptLevel) {
 func (c *Collector) endBatch(b *batch, signed *api.Receipt) {
 	if !b.isEnded {
 		finishWaiters(b.waiters, signed)
-		b.isEnded, c.waiterCount = true, c.waiterCount-len(b.waiters)
+		b.isEnded, b.signed, c.waiterCount = true, signed, c.waiterCount-len(b.waiters)
 		delete(c.byRoot, b.root)
 	}
 }

@@ -6,6 +6,8 @@
 // and has their Merkle root signed. The node's one [Service] signs and verifies for all shards, outside
 // their event loops. A client checks the result with [cluster.ManifestChain.VerifyReceipt]. No receipt is
 // stored: a retry gets a new one. The same exchange proves the address of a wallet that is not reshared yet.
+//
+// The refusals of one entry need no request: each replica signs their root when it applies the entry, and sends that to the leader.
 package receipt
 
 import (

@@ -127,8 +127,12 @@ type result struct {
 	callCount int
 }
 
+func newTestVerdict(number int) VerdictLeaf {
+	return NewAcknowledgementLeaf(api.Key{byte(number), byte(number >> 8)}, [64]byte{})
+}
+
 func (f *fixture) addVerdict(number int) *result {
-	r := &result{VerdictLeaf: NewAcknowledgementLeaf(api.Key{byte(number), byte(number >> 8)}, [64]byte{})}
+	r := &result{VerdictLeaf: newTestVerdict(number)}
 	f.collector.AddVerdict(r.VerdictLeaf, func(collected *api.Receipt, err error) { r.receipt, r.err, r.callCount = collected, err, r.callCount+1 })
 	return r
 }
@@ -302,4 +306,45 @@ func TestAddressesOfDifferentBusinessesShareNoRoot(t *testing.T) {
 	if f.expectReceipt(t, r, api.LevelApplied); proofCount != 2*cluster.OperatorCount {
 		t.Errorf("%d addresses have a proof of their own, expected all", proofCount)
 	}
+}
+
+func TestUnaskedRepliesServeWaitersInAnyOrder(t *testing.T) {
+	for _, order := range []string{"ewr", "erw", "rew"} { // The leader expects, the waiters arrive, and the replicas reply.
+		f := newFixture()
+		var keys []peerproto.VerdictKey
+		var leaves []api.Hash
+		for number := range 3 {
+			verdict := newTestVerdict(number)
+			keys, leaves = append(keys, verdict.Key), append(leaves, verdict.Leaf)
+		}
+		var results []*result
+		for _, step := range order {
+			switch step {
+			case 'e':
+				f.collector.ExpectReplies(f.now, keys, leaves)
+			case 'w':
+				results = append(results, f.addVerdict(2), f.addVerdict(0))
+			case 'r':
+				for _, n := range f.nodes {
+					n.witness.ConfirmUnasked(f.nodes[0].id, leaves)
+					n.isBlocked = true // No request is answered.
+				}
+			}
+			f.runFor(3 * stepDuration)
+		}
+		for _, r := range results {
+			f.expectReceipt(t, r, api.LevelApplied)
+		}
+		if f.runFor(joinTimeout); f.collector.waiterCount+len(f.collector.unasked.byLeaf)+len(f.collector.unasked.joinable) > 0 {
+			t.Errorf("order %s leaves %d waiters and %+v", order, f.collector.waiterCount, f.collector.unasked)
+		}
+	}
+}
+
+func TestLostUnaskedReplyIsRequested(t *testing.T) {
+	f, verdict := newFixture(), newTestVerdict(0)
+	f.collector.ExpectReplies(f.now, []peerproto.VerdictKey{verdict.Key}, []api.Hash{verdict.Leaf})
+	r := f.addVerdict(0)
+	f.runFor(2 * minRetryTimeout)
+	f.expectReceipt(t, r, api.LevelCleared)
 }

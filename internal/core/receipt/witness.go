@@ -78,11 +78,17 @@ func (w *Witness) Process(now time.Duration) {
 
 // finishRequest signs the root of leaves, if there are any.
 func (w *Witness) finishRequest(request waitingRequest, leaves []api.Hash) {
-	requester := request.from.Operator()
-	if w.keyCounts[requester-1] -= len(request.Keys); leaves == nil {
-		return
+	if w.keyCounts[request.from.Operator()-1] -= len(request.Keys); leaves != nil {
+		w.signLeaves(request.from, request.Level, leaves, request.Keys[0].IsAddress())
 	}
-	reply := &peerproto.ReceiptReply{Root: merkle.NewTree(leaves).GetRoot(), Level: request.Level}
-	job := signing{to: request.from, shard: w.shard, reply: reply, isAddress: request.Keys[0].IsAddress()}
-	w.replica.ScheduleRelease(requester, request.Level, func() { w.service.Signings.Push(requester, job) })
+}
+
+// ConfirmUnasked answers as if leader had asked at api.LevelApplied for leaves, which the replica has just derived.
+func (w *Witness) ConfirmUnasked(leader cluster.NodeID, leaves []api.Hash) {
+	w.signLeaves(leader, api.LevelApplied, leaves, false)
+}
+
+func (w *Witness) signLeaves(to cluster.NodeID, level api.ReceiptLevel, leaves []api.Hash, isAddress bool) {
+	job := signing{to: to, shard: w.shard, reply: &peerproto.ReceiptReply{Root: merkle.NewTree(leaves).GetRoot(), Level: level}, isAddress: isAddress}
+	w.replica.ScheduleRelease(to.Operator(), level, func() { w.service.Signings.Push(to.Operator(), job) })
 }

@@ -72,6 +72,7 @@ func (h host) Apply(index uint64, _ []byte) error {
 		h.set.Alarms.Raise(alarm.ForgedRecord, h.shard.id, fmt.Sprintf("the entry at log index %d has an invalid signature or an unproven failure", index))
 	}
 	h.releaseSealedShares()
+	h.confirmRefusals()
 	if h.dueCheckpoint == nil {
 		return nil
 	}

@@ -27,6 +27,20 @@ func (s *Shard) CollectReceipt(verdict receipt.VerdictLeaf, done func(*api.Recei
 // GetRecoveryTime returns the replica.Status.RecoveryTime of this node. It is safe for concurrent use.
 func (s *Shard) GetRecoveryTime() uint64 { return s.recoveryTime.Load() }
 
+// confirmRefusals sends the leader this replica's signature on the refusals of the entry that has just been applied. Sending it
+// unasked saves half a round trip.
+func (m *member) confirmRefusals() {
+	if !m.status.IsTrusted() || m.status.Leader == 0 {
+		return
+	}
+	for keys, leaves := m.ledger.ListRefusals(); len(keys) > 0; {
+		count := min(len(keys), peerproto.MaxReceiptKeys)
+		m.collector.ExpectReplies(m.now, keys[:count], leaves[:count])
+		m.witness.ConfirmUnasked(m.status.Leader, leaves[:count])
+		keys, leaves = keys[count:], leaves[count:]
+	}
+}
+
 // receiptHost is a member as its receipt.Witness and receipt.Collector see it.
 type receiptHost struct{ *member }
 

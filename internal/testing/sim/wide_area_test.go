@@ -6,7 +6,9 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
 // setLatency sets the one-way delay between all nodes, and lets them measure it.
@@ -62,5 +64,34 @@ func TestEarlyRoundOfARefusedPaymentYieldsNoShare(t *testing.T) {
 		s.runFor(time.Second)
 		s.require(replyCount == cluster.Threshold-1, "%d remote signers answered, expected %d", replyCount, cluster.Threshold-1)
 		s.finish()
+	})
+}
+
+// measureRefusal returns the virtual time from the append of a payment that the policy refuses to its receipt.
+func (s *scenario) measureRefusal() time.Duration {
+	leader, isAnswered := s.findLeader(0), false
+	lastIndex, request := leader.getStatus(0).LastIndex, s.signPayment(s.newPayment(s.wallet, history.Request{Payee: s.wallet.payees[0], Amount: paymentAmount + 1}))
+	s.submitWithReceipt(leader.process.set, request, func(outcome ledger.Outcome, _ error) { isAnswered = outcome.Payment != nil })
+	s.waitUntil(time.Second, "the leader appends the request", func() bool { return leader.getStatus(0).LastIndex > lastIndex })
+	start := s.now
+	s.waitUntil(time.Second, "the refusal has its receipt", func() bool { return isAnswered })
+	return s.now - start
+}
+
+func TestDistantOperatorsRefuseInThreeOneWayDelays(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.setLatency(35 * time.Millisecond)
+		delayCount := s.measureRefusal() / s.latency
+		s.require(delayCount == 3, "the refusal took %d one-way delays, expected 3", delayCount)
+	})
+}
+
+func TestRefusalWaitsForNoUnaskedReplyOfThreeOperators(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.nodes[3].kill()
+		s.nodes[4].kill()
+		s.setLatency(35 * time.Millisecond)
+		delayCount := s.measureRefusal() / s.latency
+		s.require(delayCount <= 6, "the refusal took %d one-way delays, expected at most 6", delayCount)
 	})
 }
