@@ -23,6 +23,8 @@ import (
 // entriesPerFlush and paymentsPerEntry give one flush for each 1,024 payments.
 const entriesPerFlush, paymentsPerEntry = 64, 16
 
+var predicts = flag.Bool("predict", false, "let BenchmarkPayments predict each entry, as a signer does")
+
 var deniedPayeeCount = flag.Int("denied-payees", 0, "the length of the platform's list in the benchmarks of payments")
 
 func openPebble(b *testing.B) disk.State {
@@ -118,6 +120,9 @@ func BenchmarkPayments(b *testing.B) {
 			entries <- prepared
 			prepareTime += <-durations
 			start := time.Now()
+			if *predicts {
+				l.PredictReservations([]*PreparedEntry{prepared})
+			}
 			if must(0, l.ApplyPrepared(prepared)); l.GetDirtyCount() >= flushDirtyCount {
 				must(0, l.Flush())
 			}
