@@ -57,6 +57,14 @@ The request that completes an approved payment is always in doubt, because that 
 
 **Timeouts.** The estimate of a round ran from the leader's apply to the third share, which is now about zero. Rounds that wait for the apply, an objector's among them, would then be hedged. A round of early replies therefore reports what it would have taken after the apply. If an early reply has arrived at the apply, the timeout is half a round trip shorter. Without that, a paused signer cost 87 ms against a healthy 43, and `TestPausedSignerIsHedgedAndThenSkipped` failed.
 
+**Objections.** Early shares wait for no disk, so the timeout no longer covers the jitter of a sync. An objector does wait for one, and a hedge could overtake it sooner than before.
+
+| Option | Result |
+| --- | --- |
+| Object on the append | That objection has no payment ID, so no replica stores it. It would be lost with the leader's term. |
+| Lengthen all timeouts by the voters' sync times | Every stalled signer costs that much more, and a slow sync still loses. |
+| **A notice that an objection will follow** | Chosen. The block waits up to 600 ms for that signer, so a slow objector is overtaken less than before. A dishonest signer can delay a block once in each round, but it could abort its payments anyway. |
+
 ## Wrong guesses
 
 - The preparation's time seemed to be the entry's. It was the maximum of the applied time and the entry's own timestamp, which is too early after an unapplied entry with a later one. `PreparedEntry.Follow` carries the running maximum.

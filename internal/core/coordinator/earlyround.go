@@ -67,8 +67,10 @@ func (c *Coordinator) adoptEarlyRound(early *round) {
 	}
 	c.addRound(b, early)
 	buffered := early.replies
-	if slices.ContainsFunc(buffered[:], func(reply *peerproto.SignReply) bool { return reply != nil && reply.IsEarly }) {
-		// The requests have arrived. The timeout still allows for a signer that waits for the apply, as an objector does.
+	if early.awaitsObjection() {
+		c.startObjectionTimeout(b)
+	} else if slices.ContainsFunc(buffered[:], func(reply *peerproto.SignReply) bool { return reply != nil && reply.IsEarly }) {
+		// The requests have arrived. The timeout still allows for a signer that waits for the apply.
 		b.roundTimer.start(c.now, c.computeRoundTimeout(b)-c.getQuorumRoundTrip()/2)
 	}
 	clear(early.replies[:])

@@ -1,7 +1,11 @@
 package coordinator
 
 import (
+	"slices"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // HandleObjection says that Config.FindObjection has an objection to a payment.
@@ -9,6 +13,30 @@ func (c *Coordinator) HandleObjection(id logformat.PaymentID) {
 	if p := c.findPayment(id); p != nil {
 		c.abortIfObjected(p)
 	}
+}
+
+// HandleObjectionNotice keeps a hedge from overtaking a signer that waits for the apply in order to object. The timeouts follow
+// early shares, which wait for no disk.
+func (c *Coordinator) HandleObjectionNotice(from cluster.NodeID, notice *peerproto.ObjectionNotice) {
+	r := c.rounds[notice.Round]
+	//guard:reject I7 sim.TestOnlyASignersFirstNoticeDelaysAHedge only=objector
+	//guard:reject I7 sim.TestOnlyASignersFirstNoticeDelaysAHedge only=Contains
+	if r == nil || r.objector != 0 || !slices.Contains(r.signers[:], from) {
+		return
+	}
+	if r.objector = from; r.block != nil {
+		c.startObjectionTimeout(r.block)
+	}
+}
+
+func (c *Coordinator) startObjectionTimeout(b *block) {
+	//guard:effect I1 sim.TestSlowObjectorIsNotHedged
+	b.roundTimer.start(c.now, maxTimeout)
+}
+
+// awaitsObjection reports whether r.objector is set, and has not replied.
+func (r *round) awaitsObjection() bool {
+	return r.objector != 0 && r.replies[slices.Index(r.signers[:], r.objector)] == nil
 }
 
 // abortIfObjected aborts a payment that is being signed, if any operator has objected to it in any round or term.

@@ -29,6 +29,8 @@ type round struct {
 	sentAt, startedAt, repliedAt time.Duration
 	// failed holds the signers that are counted in the block's failureCounts for this round.
 	failed cluster.OperatorSet
+	// objector is the first signer that has sent a peerproto.ObjectionNotice, or zero.
+	objector cluster.NodeID
 	// hasSlowSigner says that a signer was chosen although it was slow, for lack of a better one.
 	hasSlowSigner bool
 	// The arrays are in ascending order of operator.
@@ -157,7 +159,7 @@ func (c *Coordinator) HandleDisconnect(node cluster.NodeID) {
 }
 
 // abandonRound drops a round that cannot seal another member. If it was the block's latest, the unsealed members
-// get another at once.
+// get another at once, unless it awaits an objection.
 func (c *Coordinator) abandonRound(r *round) {
 	b := r.block
 	isLatest := r == b.rounds[len(b.rounds)-1]
@@ -165,7 +167,8 @@ func (c *Coordinator) abandonRound(r *round) {
 		return
 	}
 	b.abandonedSigners, b.abandonedAt = r.requests[0].Signers, c.now
-	if b.roundTimer.attemptCount < immediateRetryLimit {
+	//guard:require I1 sim.TestSlowObjectorIsNotHedged only=awaitsObjection
+	if b.roundTimer.attemptCount < immediateRetryLimit && !r.awaitsObjection() {
 		b.roundTimer.deadline = c.now
 		c.markChanged(b)
 	}

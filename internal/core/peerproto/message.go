@@ -56,6 +56,7 @@ const (
 	kindCheckpointCertificate
 	kindLogRequest
 	kindLogReply
+	kindObjectionNotice
 )
 
 func newMessage(kind messageKind) Message {
@@ -74,6 +75,8 @@ func newMessage(kind messageKind) Message {
 		return new(SignReply)
 	case kindObjection:
 		return new(Objection)
+	case kindObjectionNotice:
+		return new(ObjectionNotice)
 	case kindCancelRequest:
 		return new(CancelRequest)
 	case kindReceiptRequest:

@@ -44,6 +44,7 @@ func listSampleMessages() []Message {
 		&EpochAttestations{Statement: logformat.SwitchStatement{Shard: 1, Index: 2}, Attesters: 1, Signatures: [5][64]byte{{3}}},
 		&Objection{Index: 1, Abort: logformat.Abort{Payment: 2, Digest: [32]byte{3}, Objector: 4, Message: "objection", Signature: [64]byte{5}}},
 		&CancelRequest{Index: 2, Round: 3},
+		&ObjectionNotice{Round: 300},
 		&OpenRequest{Payments: []logformat.PaymentID{300, 1}, NeedsSignatures: true},
 		&MaskShares{IsFast: true, Members: []MaskShare{{Payment: 1, Share: group.Scalar{2}}, {Payment: 4, Share: group.Scalar{5}, Signature: &[64]byte{3}}}},
 		&KeyProposal{logformat.KeyMessage{Kind: logformat.KeyRepair, Batch: 2, Operator: 3, Data: data, Signature: [64]byte{4}}},
@@ -107,7 +108,7 @@ func TestBlocksHaveOneToMaxBlockSizeMembers(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "53b03f015499943a"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "2f1da0787442bbce"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

@@ -286,6 +286,16 @@ func (m *Objection) readFrom(decoder *codec.Decoder) {
 	}
 }
 
+// ObjectionNotice tells a coordinator that the sender expects to object in a round, once it has applied the round's entry.
+// It is no objection.
+type ObjectionNotice struct{ Round uint64 }
+
+func (*ObjectionNotice) getKind() messageKind { return kindObjectionNotice }
+
+func (m *ObjectionNotice) appendTo(data []byte) []byte { return binary.AppendUvarint(data, m.Round) }
+
+func (m *ObjectionNotice) readFrom(decoder *codec.Decoder) { m.Round = decoder.ReadUvarint() }
+
 // CancelRequest withdraws the sender's SignRequest with the same fields. It is sent only for ECDSA, whose
 // signers keep a session for each round.
 type CancelRequest struct{ Index, Round uint64 }

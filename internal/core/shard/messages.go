@@ -51,6 +51,8 @@ func (m *member) handleMessage(link peers.Link, message peerproto.Message) {
 	switch message := message.(type) {
 	case *peerproto.SignReply:
 		m.coordinator.HandleSignReply(link.Peer, message)
+	case *peerproto.ObjectionNotice:
+		m.coordinator.HandleObjectionNotice(link.Peer, message)
 	case *peerproto.KeyProposal:
 		m.coordinator.HandleKeyProposal(link.Peer.Operator(), message.KeyMessage)
 	}

@@ -1,8 +1,11 @@
 package signer
 
 import (
+	"slices"
+
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // UnappliedLog is the part of a replica's log that its ledger has not applied.
@@ -46,9 +49,21 @@ func (s *ShardSigner) tryEarlyRound(waiting *waitingRequest) (isStarted bool, er
 	if waiting.awaitsApply = true; !predicted.isPredictable {
 		return false, nil
 	}
-	round, predictions := s.newCheckedRound(waiting), predicted.reserved.MatchTags(waiting.SignRequest)
-	for position, prediction := range predictions[:len(waiting.Members)] {
-		if prediction == nil && waiting.Members[position].Payment == 0 {
+	round, matches := s.newCheckedRound(waiting), predicted.reserved.MatchTags(waiting.SignRequest)
+	predictions := matches[:len(waiting.Members)]
+	if round.isEarly, err = s.approvePredictions(round, predictions); round.isEarly {
+		s.startRound(round)
+	} else if slices.ContainsFunc(predictions, s.isDenied) {
+		//guard:effect I1 sim.TestSlowObjectorIsNotHedged
+		s.signer.config.Network.Send(waiting.link.Peer, s.shard, &peerproto.ObjectionNotice{Round: waiting.Round})
+	}
+	return round.isEarly, err
+}
+
+// approvePredictions reports whether each member of round is approved, or will not be reserved.
+func (s *ShardSigner) approvePredictions(round *Round, predictions []*ledger.Prediction) (isDecided bool, err error) {
+	for position, prediction := range predictions {
+		if prediction == nil && round.Request.Members[position].Payment == 0 {
 			continue
 		}
 		if prediction == nil || prediction.IsInDoubt {
@@ -60,9 +75,14 @@ func (s *ShardSigner) tryEarlyRound(waiting *waitingRequest) (isStarted bool, er
 			return false, err
 		}
 	}
-	if round.isEarly = true; !s.findSeeds(round) {
-		return false, nil
+	return s.findSeeds(round), nil
+}
+
+// isDenied accepts a nil prediction, and one in doubt.
+func (s *ShardSigner) isDenied(prediction *ledger.Prediction) bool {
+	if prediction == nil {
+		return false
 	}
-	s.startRound(round)
-	return true, nil
+	request := prediction.Evaluation.Request
+	return s.signer.config.Rules.FindMatch(request.Business, request.Wallet, &request.Intent) != ""
 }

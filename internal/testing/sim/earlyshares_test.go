@@ -273,6 +273,63 @@ func TestEarlySharesOutrunNoObjection(t *testing.T) {
 	}
 }
 
+// selectFirstSigners calls prepare with the two remote signers of the next round, before they get its request.
+func (s *scenario) selectFirstSigners(prepare func(rank int, signer *node, request *peerproto.SignRequest)) {
+	count := 0
+	s.nodes[0].rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, request *peerproto.SignRequest) {
+		if count++; count <= 2 {
+			prepare(count-1, s.nodes[to.Operator()-1], request)
+		}
+	})
+}
+
+func TestSlowObjectorIsNotHedged(t *testing.T) {
+	t.Parallel()
+	for _, hasAbstention := range []bool{false, true} {
+		t.Run(fmt.Sprint("abstention ", hasAbstention), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				s.wallet = s.addWallet(1000 * paymentAmount)
+				s.measureLongestWait(time.Second)
+				s.selectFirstSigners(func(rank int, signer *node, request *peerproto.SignRequest) {
+					if rank == 0 {
+						signer.denyRule, signer.storage.stalledUntil = "deny.payees", s.now+100*time.Millisecond
+					} else if hasAbstention {
+						request.NonceIDs[0] = 0
+					}
+				})
+				s.pay(s.newValidPayment(), api.StatusRefused)
+			})
+		})
+	}
+}
+
+func TestOnlyASignersFirstNoticeDelaysAHedge(t *testing.T) {
+	t.Parallel()
+	for isSigner, maxWait := range map[bool]time.Duration{false: 200 * time.Millisecond, true: 1500 * time.Millisecond} {
+		t.Run(fmt.Sprint("signer ", isSigner), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				s.pay(s.newValidPayment(), api.StatusSigned)
+				s.selectFirstSigners(func(rank int, signer *node, request *peerproto.SignRequest) {
+					if rank > 0 {
+						return
+					}
+					signer.rewrite = dropMessages[*peerproto.SignReply]
+					sender := signer
+					if !isSigner {
+						sender = s.listNodes(cluster.AllOperators &^ request.Signers)[0]
+					}
+					for i := range time.Duration(200) {
+						sender.process.schedule(i*10*time.Millisecond, func() { sender.process.Send(s.nodes[0].id, 0, &peerproto.ObjectionNotice{Round: request.Round}) })
+					}
+				})
+				start := s.now
+				s.pay(s.newValidPayment(), api.StatusSigned)
+				s.require(s.now-start <= maxWait, "the payment took %v, expected at most %v", s.now-start, maxWait)
+			})
+		})
+	}
+}
+
 func TestUntrustedReplicaSendsNoEarlyShare(t *testing.T) {
 	runWithholdingRogue(t, func(r *withholdingRogue) {
 		r.follower.stopCleanly()
