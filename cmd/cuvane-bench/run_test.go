@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
 	"github.com/cuvane/cuvane/internal/testing/bench"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // TestMain lets the test executable stand in for cuvane-bench when a run starts a helper process.
@@ -119,6 +120,21 @@ func TestRunAppliesEveryFault(t *testing.T) {
 	data, _ = os.ReadFile(historyPath)
 	if count := bytes.Count(data, []byte(`"status":"signed"`)); count != result.Signed {
 		t.Errorf("the history has %d signed payments, expected %d", count, result.Signed)
+	}
+}
+
+func TestMissedTargetFailsARunAtAShareOfSaturation(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Setenv("PATH", filepath.Dir(devclustertest.BuildBinary(t)))
+	path := writeWorkload(t, `{"name": "targets", "seed": 1, "businesses": 2, "wallets": 4, "load": 0.5, "phases": [{"seconds": 2, "rate": 9000}],
+		"targets": [{"figure": "signed_per_second", "at_least": 0.9, "times": "saturation"}, {"figure": "replica_moves", "at_most": 0}]}`)
+	output, err := executeCommand(t, "run", path, "--json", "--shards", "2", "--dir", t.TempDir(), "--saturation", "100")
+	var result bench.Result
+	if !errors.Is(err, errViolation) || json.Unmarshal(output, &result) != nil {
+		t.Fatalf("output = %s with error %v, expected a result with a violation", output, err)
+	}
+	if result.Offered < 70 || result.Offered > 130 || result.Targets[0].Bound != 90 || result.Targets[0].IsMet || !result.Targets[1].IsMet {
+		t.Errorf("result = %s, expected about 100 requests, and only the first target missed", output)
 	}
 }
 
