@@ -10,12 +10,11 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/testing/bench/diskimage"
+	"github.com/cuvane/cuvane/internal/testing/bench/epochs"
 	"github.com/cuvane/cuvane/internal/testing/bench/faults"
 	"github.com/cuvane/cuvane/internal/testing/workload"
 )
@@ -28,10 +27,7 @@ type testCluster struct {
 	options
 	// clockNodes have an adjustable clock, and previousReleaseNodes still run previousBinary.
 	clockNodes, previousReleaseNodes []int
-	keyFiles                         map[int]string
-	// epoch is the latest key epoch that was approved, and epochStart runs the command that starts it.
-	epoch      int
-	epochStart errgroup.Group
+	ceremony                         *epochs.Ceremony
 	// disks has the nodes that lose power or get a disk limit.
 	disks map[int]*diskimage.Image
 	// clockOffset is that of a correct clock.
@@ -42,7 +38,7 @@ type testCluster struct {
 }
 
 func startCluster(ctx context.Context, s *schedule, o options) (*testCluster, error) {
-	c := &testCluster{options: o, disks: map[int]*diskimage.Image{}, keyFiles: map[int]string{}, clockNodes: s.listNodes("offset_clock")}
+	c := &testCluster{options: o, disks: map[int]*diskimage.Image{}, clockNodes: s.listNodes("offset_clock")}
 	if s.MidnightAt > 0 {
 		c.clockNodes = s.listAllNodes()
 	}
@@ -76,12 +72,14 @@ func startCluster(ctx context.Context, s *schedule, o options) (*testCluster, er
 					diskError = c.disks[node].CreateForNode(settings, mode)
 				}
 			}
-			c.keyFiles[node] = settings.KeyFile
 			setPeersPinned(settings, !slices.Contains(c.previousReleaseNodes, node))
 		},
 	}, faults.Commands{})
 	if diskError != nil {
 		err = fmt.Errorf("power_loss and limit_disk need Linux, root, loop devices and /dev/fuse: %w", diskError)
+	}
+	if err == nil {
+		c.ceremony, err = epochs.NewCeremony(o.outputDirectory, filepath.Join(o.binaryDirectory, "cuvane"), c.Description(), c.syncDisk)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.close())
