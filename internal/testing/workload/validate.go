@@ -33,7 +33,7 @@ var (
 	actions = []Action{
 		ActionKill, ActionStop, ActionRestart, ActionWaitReady, ActionPause, ActionResume, ActionPartition,
 		ActionHeal, ActionWipe, ActionDeleteHistory, ActionSnapshotDisk, ActionRestoreDisk, ActionSkewClock, ActionDelay,
-		ActionStealCPU, ActionSlowSync, ActionPowerLoss, ActionDrain,
+		ActionStealCPU, ActionSlowSync, ActionPowerLoss, ActionDrain, ActionReplace,
 	}
 	editKinds = []EditKind{
 		EditPayee, EditPerPaymentLimit, EditDailyCap, EditFreeze, EditAgentExpiry,
@@ -190,6 +190,8 @@ func (f Fault) validate(key string, nodeCount int) error {
 		return fmt.Errorf("%s.share is required for action %q, and only for that", key, ActionStealCPU)
 	case f.Action == ActionDrain && nodeCount == cluster.OperatorCount:
 		return fmt.Errorf("%s.action is %q, which needs nodes_per_operator above 1", key, f.Action)
+	case f.Action == ActionReplace && (nodeCount != cluster.OperatorCount || len(f.Nodes) != 1):
+		return fmt.Errorf("%s.action is %q, which needs one node, and nodes_per_operator 1", key, f.Action)
 	case needsValue && f.ValueMS == nil:
 		return fmt.Errorf("%s.value_ms is required for action %q", key, f.Action)
 	case !needsValue && f.Action != ActionStealCPU && f.GetValue() != 0:

@@ -178,6 +178,7 @@ const (
 	ActionSlowSync      Action = "slow_sync"
 	ActionPowerLoss     Action = "power_loss"
 	ActionDrain         Action = "drain"
+	ActionReplace       Action = "replace"
 )
 
 // ListChains returns the chains that wallets can be on.

@@ -68,6 +68,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 		`"faults": [{"action": "steal_cpu", "nodes": [1], "share": 0.5}]`:              `faults[0].value_ms is required`,
 		`"faults": [{"action": "steal_cpu", "nodes": [1], "share": 1, "value_ms": 5}]`: `faults[0].share is 1`,
 		`"faults": [{"action": "drain", "nodes": [1]}]`:                                `needs nodes_per_operator above 1`,
+		`"faults": [{"action": "replace", "nodes": [1, 2]}]`:                           `needs one node`,
 		`"load": -1`: `load is -1`,
 		`"targets": [{"figure": "speed", "at_most": 1}]`:                            `targets[0].figure is "speed"`,
 		`"targets": [{"figure": "shed"}]`:                                           `either at_most or at_least`,

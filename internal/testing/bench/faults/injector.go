@@ -20,6 +20,7 @@ import (
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/testing/bench/diskimage"
+	"github.com/cuvane/cuvane/internal/testing/bench/epochs"
 	"github.com/cuvane/cuvane/internal/testing/bench/subprocess"
 	"github.com/cuvane/cuvane/internal/testing/workload"
 )
@@ -40,6 +41,8 @@ type Injector struct {
 	binary    string
 	// controls is indexed by node, from 0.
 	controls []nodeControl
+	// ceremony is nil until an operator is replaced.
+	ceremony *epochs.Ceremony
 
 	mutex  sync.Mutex
 	isDown map[int]bool
@@ -274,6 +277,8 @@ func (i *Injector) applyToNode(ctx context.Context, fault workload.Fault, node i
 			i.recordEffect(Effect{Node: node, SyncMS: workload.ConvertDuration(measured.Round(time.Microsecond))})
 		}
 		return err
+	case workload.ActionReplace:
+		return i.replaceOperator(ctx, node, observers)
 	case workload.ActionDrain:
 		ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 		defer cancel()
