@@ -4,7 +4,7 @@ These parts followed their specifications, and failed with what users run.
 
 ## MCP hosts
 
-No host with a language model was run. The forms below come from the hosts' issue trackers.
+No host with a language model was run. The OpenAI Agents SDK's MCP client got `pay`'s answer after 3.0 s from a relay that took 10 s, and the response of a seller that took 7 s on its retry, for one paid request. The other forms below come from the hosts' issue trackers.
 
 | A host | Before | Now |
 | --- | --- | --- |
@@ -26,7 +26,7 @@ The balance check fails only for a known shortage. A purchase that is already si
 
 ## Proxies
 
-A reading of the code said that neither SDK used `HTTPS_PROXY`. A test showed that the Go SDK did. Node's `fetch`, `http2` and `https` do not, so the TypeScript SDK opens a CONNECT tunnel for the cluster, and gives `fetch` a dispatcher of `undici`, which it loads only then. Like Go, it never uses a proxy for loopback addresses. The reference x402 scheme creates its own RPC client, so the SDK's builder replaced it.
+A reading of the code said that neither SDK used `HTTPS_PROXY`. A test showed that the Go SDK did. Node's `fetch`, `http2` and `https` do not, so the TypeScript SDK opens a CONNECT tunnel for the cluster, and gives `fetch` a dispatcher of `undici`, which it loads only then. The `fetch` of Node 26 rejects a dispatcher of version 6; version 7 works on Node 20 and 26. Like Go, it never uses a proxy for loopback addresses. The reference x402 scheme creates its own RPC client, so the SDK's builder replaced it.
 
 `fetch_paid` checks the address of each connection, which a proxy hides. It now gives the proxy only `https` requests whose host has no private address locally. A private server behind the proxy then still needs a trusted certificate for the name.
 

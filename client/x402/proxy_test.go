@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // proxiedHost is the loopback interface under a name for which net/http uses a proxy.
@@ -38,9 +39,7 @@ func startTunnelProxy(t *testing.T, targets *sync.Map) string {
 
 // net/http reads the environment once, so the test runs in a process of its own.
 func TestEveryServerIsReachedThroughTheProxy(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it builds and starts a cluster")
-	}
+	slowtest.SkipIfShort(t)
 	const childVariable = "CUVANE_TEST_PROXY"
 	if os.Getenv(childVariable) == "" {
 		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
