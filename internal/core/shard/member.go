@@ -12,7 +12,6 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/checkpoint"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/keyepoch"
@@ -25,25 +24,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/signer"
 	"github.com/cuvane/cuvane/internal/core/watchdog"
-)
-
-const (
-	// The ledger is flushed when it has flushDirtyCount changes, or flushInterval after the last flush.
-	// The log holds everything since, so the interval trades restart time for fewer writes.
-	flushDirtyCount = 8192
-	flushInterval   = 4 * time.Second
-	// A flush also writes each payment that is being signed, which the next one deletes. So that this stays a small part of
-	// the work at any rate and latency, each of up to maxFlushDelayCount such payments allows changesPerSigning more changes.
-	changesPerSigning  = 16
-	maxFlushDelayCount = 2048
-	// loadInterval is the period at which a leader updates the moving average of its request rate.
-	loadInterval = 250 * time.Millisecond
-	// clockTimeout is how long a leader stays one while its clock is not known to be correct.
-	clockTimeout = 200 * time.Millisecond
-	// haltedLeaderTimeout is how long a halted leader tries a transfer, which needs a follower on its own log.
-	haltedLeaderTimeout = 400 * time.Millisecond
-	// checkpointInterval is the least time between two checkpoints that a leader proposes.
-	checkpointInterval = 500 * time.Millisecond
 )
 
 // member is a node's replica of one shard, with the components that act on it. It runs on the
@@ -70,16 +50,16 @@ type member struct {
 	switcher    *keyepoch.Switcher
 	watchdog    watchdog.Watchdog
 	calls       watchdog.CallTracker
-	// certified is the last chain of the ledger that the node has activated.
-	certified *cluster.ManifestChain
+
+	// Each of these belongs to the file that declares it.
+	leaderState
 	maskShareState
+	keyState
+	writeState
 	preparations entryPreparations
-	// nextCheckpoint is the earliest time to propose another checkpoint.
-	nextCheckpoint time.Duration
+
 	// nextObjectionRetry is when to repeat the known objections to the leader.
 	nextObjectionRetry time.Duration
-	// nextErasureCheck is when advanceNeededEpoch looks again.
-	nextErasureCheck time.Duration
 	// handoverDeadline is set once the replica is removed.
 	handoverDeadline time.Duration
 	// initialCommit is the stored commit index at start. The replica may have applied that far before.
@@ -88,15 +68,6 @@ type member struct {
 	dueCheckpoint *logformat.Checkpoint
 	// reportedIndexes holds the highest applied index that each operator has reported since this replica was opened.
 	reportedIndexes [cluster.OperatorCount]uint64
-	// coordinator is set while the replica leads in coordinatorTerm.
-	coordinator     *coordinator.Coordinator
-	coordinatorTerm uint64
-	// planner is set together with coordinator.
-	planner *keygen.Planner
-	// resharingObligation checks the planner of another leader.
-	resharingObligation keygen.Obligation
-	shareScan           keygen.ShareScan
-	successorScans      map[api.Hash]*successorScan
 
 	now       time.Duration
 	status    Status
@@ -105,15 +76,6 @@ type member struct {
 	hasReportedOmission bool
 	// err is the first disk error that a callback has met.
 	err error
-	// handleAppended is the completion callback of every log write.
-	handleAppended func(error)
-	// writeTimes holds getIdleTime at the start of each log write that is not durable yet, oldest first.
-	writeTimes []time.Duration
-
-	nextFlush, nextLoad, clockDeadline, haltedLeaderDeadline time.Duration
-	flushedIndex                                             uint64
-	// requestCount is the coordinator's count at the last load measurement.
-	requestCount uint64
 }
 
 func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
@@ -265,15 +227,7 @@ func (m *member) tick() {
 	m.checkRecoveryEntries()
 	m.tickReplica(m.replica, m.now)
 	m.sampleStalledWrite()
-	isHaltedAlone := m.status.IsHalted && m.hasTrustedAlternative()
-	if m.isUnfit() || isHaltedAlone {
-		m.replica.MarkUnstable()
-	}
-	if m.status.Leader != m.set.config.Self || !isHaltedAlone {
-		m.haltedLeaderDeadline = m.now + haltedLeaderTimeout
-	} else if m.now >= m.haltedLeaderDeadline {
-		m.replica.AbandonLeadership()
-	}
+	m.checkFitness()
 	m.releaser.Tick()
 	m.recordEpochProgress()
 	m.advanceNeededEpoch()
@@ -286,29 +240,7 @@ func (m *member) tick() {
 	m.recordError(m.checkpoints.Tick(m.now))
 	m.shard.watchers.tick(m.now)
 	m.collector.Tick(m.now)
-	// Without a quorum of clocks the leader cannot propose, and with a wrong clock it cannot sign (I9).
-	if !m.status.IsLeader || m.set.hasCorrectClock() {
-		m.clockDeadline = m.now + clockTimeout
-	}
-	//guard:reject I9 sim.TestLeaderWithAWrongClockResigns only=clockDeadline
-	if m.status.IsLeader && (m.hasTrustedAlternative() || m.now >= m.clockDeadline) {
-		m.replica.TransferLeadership(cluster.Operator(1 + m.random.IntN(cluster.OperatorCount)))
-	}
-	if m.coordinator == nil {
-		return
-	}
-	m.coordinator.Tick()
-	if m.now >= m.nextLoad {
-		count := m.coordinator.GetRequestCount()
-		rate := (count - m.requestCount) * uint64(time.Second) / uint64(m.now-m.nextLoad+loadInterval)
-		m.status.Load, m.requestCount, m.nextLoad = (3*m.status.Load+rate)/4, count, m.now+loadInterval
-	}
-}
-
-// hasTrustedAlternative reports whether this replica cannot coordinate and another can. After a fork none
-// may be able to, and they would pass the leadership around without end.
-func (m *member) hasTrustedAlternative() bool {
-	return !m.status.IsTrusted() && m.set.Peers.GetView().GetShard(m.shard.id).CaughtUp != 0
+	m.tickLeader()
 }
 
 // advance lets the replica persist, send and apply, and then starts or stops the coordinator.
@@ -337,40 +269,6 @@ func (m *member) advance() (hasMore bool, err error) {
 		m.resumeMaskShares()
 		hasMore = m.advanceReleaser() || hasMore
 	}
-	shouldLead := m.status.IsLeader && m.status.IsTrusted()
-	if !shouldLead || m.status.Term != m.coordinatorTerm {
-		m.stopCoordinator()
-	}
-	if m.coordinator == nil && shouldLead {
-		m.coordinator = m.set.Coordinators.Start(m.now, coordinator.Config{
-			Shard: m.shard.id, Replica: m.replica, Ledger: m.ledger, Random: m.random, Post: m.shard.post,
-			FindObjection: m.shardSigner.FindObjection,
-		})
-		m.planner = keygen.NewPlanner(keygen.PlannerConfig{
-			Ledger: m.ledger, Pacer: &m.set.resharingPacer, ProposeCommands: m.coordinator.ProposeCommands,
-			GetResponsiveOperators: func() cluster.OperatorSet { return m.getResponsiveHolders().With(m.set.config.Self.Operator()) },
-		})
-		m.deliverUnclaimedShares()
-		m.coordinatorTerm, m.requestCount, m.nextLoad = m.status.Term, 0, m.now+loadInterval
-		m.status.Load = m.set.Peers.GetView().GetShard(m.shard.id).Load // until this term has measured its own
-		m.logger.Debug("leading", "term", m.status.Term)
-	}
+	m.updateCoordinator()
 	return hasMore, nil
-}
-
-func (m *member) stopCoordinator() {
-	if m.coordinator != nil {
-		m.coordinator.Stop()
-		m.coordinator, m.planner = nil, nil
-		m.shard.watchers.wakeAll()
-	}
-}
-
-func (m *member) flushLedger() {
-	maxDirtyCount := flushDirtyCount + changesPerSigning*min(m.ledger.CountSigningPayments(), maxFlushDelayCount)
-	if m.status.Applied > m.flushedIndex && (m.now >= m.nextFlush || m.ledger.GetDirtyCount() >= maxDirtyCount) && m.mayFlush() {
-		m.recordError(m.ledger.Flush())
-		// The jitter keeps the shards from flushing all at once.
-		m.flushedIndex, m.nextFlush = m.status.Applied, m.now+flushInterval/2+time.Duration(m.random.Int64N(int64(flushInterval)))
-	}
 }

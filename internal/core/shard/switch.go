@@ -1,11 +1,27 @@
 package shard
 
 import (
+	"time"
+
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/fork"
+	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/secrets"
 )
+
+// keyState is a member's state for key epochs and resharings.
+type keyState struct {
+	// certified is the last chain of the ledger that the node has activated.
+	certified *cluster.ManifestChain
+	// nextErasureCheck is when advanceNeededEpoch looks again.
+	nextErasureCheck time.Duration
+	// resharingObligation checks the planner of another leader.
+	resharingObligation keygen.Obligation
+	shareScan           keygen.ShareScan
+	successorScans      map[api.Hash]*successorScan
+}
 
 // activateLoggedCertificate must precede the releaser's next pass, which signs a head that covers the certificate's entry.
 func (m *member) activateLoggedCertificate() {
