@@ -1088,6 +1088,7 @@ components:
         cpu_seconds: {type: number, description: CPU time since the process started.}
         rss_bytes: {type: integer, format: int64, description: Peak resident memory.}
         disk_bytes: {type: integer, format: int64, description: "The size of the data directory, up to 2 s old."}
+        disk_full_seconds: {type: integer, format: int64, description: "The time until its file system is full at the growth of the last day. Absent unless the free space is falling, and for two hours after a start or a rebuild."}
         shares: {type: integer, format: int64, description: Signature shares that the node has sent since it started.}
         signatures: {type: integer, format: int64, description: Signatures that the node has coordinated since it started.}
         rounds: {type: integer, format: int64}

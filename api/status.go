@@ -26,6 +26,9 @@ type NodeStatus struct {
 	CPUSeconds *float64 `json:"cpu_seconds,omitempty"`
 	RSSBytes   *int64   `json:"rss_bytes,omitempty"`
 	DiskBytes  *int64   `json:"disk_bytes,omitempty"`
+	// DiskFullSeconds is the time until the data directory's file system is full at the growth of the last day. It is nil
+	// unless the free space is falling, and in the two hours after a start or a rebuild.
+	DiskFullSeconds *int64 `json:"disk_full_seconds,omitempty"`
 
 	// Shares counts the signature shares that the node has sent since it started.
 	Shares uint64 `json:"shares"`

@@ -153,6 +153,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Less than 10% of the file system of {{ $labels.directory }} is free."
+      - alert: CuvaneDiskFillingWithinAWeek
+        expr: cuvane_disk_full_seconds < 7 * 24 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "data_dir will be full in {{ $value | humanizeDuration }}. Add space, or move its archives or segments elsewhere."
       - alert: CuvaneDiskFilling
         expr: predict_linear(cuvane_filesystem_available_bytes{directory="data_dir"}[6h], 24 * 3600) < 0
         for: 30m

@@ -78,6 +78,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Checkpoints, archives and offline recovery](checkpoints.md)
 - [Checkpoint transfers](checkpoint-transfers.md)
 - [A rebuild that outlasts the log](catching-up-from-archives.md)
+- [The log's growth](log-growth.md)
 - [Damage costs only what it touches](damage.md)
 - [Damage in the log's tail, and four smaller gaps](damaged-tail.md)
 - [Online backups](backups.md)

@@ -68,6 +68,7 @@ func (n *Node) archiveOldEntries(ctx context.Context) error {
 		return fmt.Errorf("read the free space of data_dir = %q: %w", n.settings.DataDir, err)
 	}
 	isDiskLow := 100*stat.Bavail <= uint64(n.settings.GetMinFreePercent())*stat.Blocks
+	n.retirements.pacer.setRate(n.store.MeasureLogFiles(), n.settings.GetLogRetention(), isDiskLow)
 	return (&archiveRun{
 		retirements: n.retirements, baseIndexes: n.baseIndexes,
 		getArchivableIndex: func(id cluster.Shard) (uint64, bool) {
@@ -143,6 +144,9 @@ func archiveInParts(start, cutoff int64, hasSpace func(cutoff int64) (bool, erro
 
 // hasSpaceForArchives reports whether the archives of all shards up to cutoff leave the reserve of data_dir free.
 func (r *archiveRun) hasSpaceForArchives(ctx context.Context, cutoff int64) (bool, error) {
+	if r.retirements.hasSpaceForWholeLog() {
+		return true, nil
+	}
 	var totalSize uint64
 	measureErr := r.visitOldEntries(ctx, cutoff, func(_ cluster.Shard, log disk.Log, throughIndex uint64) error {
 		size, err := r.retirements.store.MeasureArchive(log, throughIndex)

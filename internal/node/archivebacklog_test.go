@@ -74,6 +74,12 @@ func (s *segmentedStore) GetLog(shard cluster.Shard) (disk.Log, error) {
 
 func (*segmentedStore) GetArchiveStall(string) time.Duration { return 0 }
 
+func (s *segmentedStore) MeasureLogFiles() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return (backlogEntryCount - slices.Min(s.archivedIndexes[:])/segmentEntryCount*segmentEntryCount) * backlogShardCount
+}
+
 func (s *segmentedStore) MeasureArchive(log disk.Log, throughIndex uint64) (uint64, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -41,17 +41,19 @@ func (n *Node) listTasks() []*task {
 		{name: "leaving_replicas", interval: archiveCheckInterval, run: n.retirements.getFailure},
 		{name: "index_merge", interval: mergeCheckInterval, run: func(context.Context) error { return n.store.ResumeMerges() }},
 		{name: "history", interval: historyCheckInterval, run: n.checkHistory},
+		{name: "disk_forecast", interval: forecastInterval, run: n.sampleFreeSpace},
+		{
+			name: "archive", interval: n.settings.GetLogRetention() / archiveRunsPerRetention, run: n.archiveOldEntries,
+			getStall: func() time.Duration { return n.store.GetArchiveStall(n.settings.GetArchiveDir()) },
+		},
 		verifyRequest.newTask(n.settings.AnchorFile, n.scrubber.buildReport),
 		n.newBackupTask(),
 		n.newConfigTask(),
 		n.newApprovalsTask(),
 	}
 	tasks = append(tasks, n.scrubber.listTasks()...)
-	if directory := n.settings.ArchiveDir; directory != "" {
-		tasks = append(tasks, n.newArchiveCheckTask(), &task{
-			name: "archive", interval: n.settings.GetLogRetention() / archiveRunsPerRetention, run: n.archiveOldEntries,
-			getStall: func() time.Duration { return n.store.GetArchiveStall(directory) },
-		})
+	if n.settings.ArchiveDir != "" {
+		tasks = append(tasks, n.newArchiveCheckTask())
 	}
 	return tasks
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -212,6 +213,11 @@ func (c collector) collectStorage(s sink, status *api.NodeStatus) {
 	if status.DiskBytes != nil {
 		s.addGauge("cuvane_data_bytes", "The size of data_dir.", float64(*status.DiskBytes))
 	}
+	fullSeconds := math.Inf(1)
+	if status.DiskFullSeconds != nil {
+		fullSeconds = float64(*status.DiskFullSeconds)
+	}
+	s.addGauge("cuvane_disk_full_seconds", "The time until data_dir is full at the last day's growth, or +Inf.", fullSeconds)
 	dataSpace := new(unix.Statfs_t)
 	if unix.Statfs(c.settings.DataDir, dataSpace) != nil {
 		dataSpace = nil

@@ -86,7 +86,8 @@ type Node struct {
 	checkpointRate transferRate
 	segmentRate    transferRate
 	// baseIndexes holds each shard's disk.LogState.BaseIndex after the latest archive run.
-	baseIndexes []atomic.Uint64
+	baseIndexes  []atomic.Uint64
+	diskForecast diskForecast
 	// archiveSpace describes the file system of archive_dir as of its latest check, or is nil.
 	archiveSpace atomic.Pointer[unix.Statfs_t]
 
@@ -172,7 +173,7 @@ func (n *Node) buildCore(options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := n.store.OpenArchives(n.settings.ArchiveDir); err != nil {
+	if _, err := n.store.OpenArchives(n.settings.GetArchiveDir()); err != nil {
 		return fmt.Errorf("archive_dir: %w", err)
 	}
 	tuning := defaultTuning
@@ -184,6 +185,7 @@ func (n *Node) buildCore(options Options) (err error) {
 	}
 	n.clock = clock{origin: time.Now(), now: options.Now}
 	n.retirements = &retirements{store: n.store, settings: n.settings, logger: n.logger, statfs: unix.Statfs}
+	n.store.SetArchivePacer(n.retirements.pacer.waitForBytes)
 	n.scrubber = newScrubber(n.store, n.settings, n.logger, n.getHistory)
 	n.scheduler = newScheduler(n.flushOutput, n.fail)
 	n.set = shard.NewSet(shard.Config{

@@ -37,6 +37,7 @@ type archivingStore interface {
 	ArchiveRanges(log disk.Log, ranges []wal.EntryRange, directory string) error
 	GetArchiveStall(directory string) time.Duration
 	MeasureArchive(log disk.Log, throughIndex uint64) (uint64, error)
+	MeasureLogFiles() uint64
 	DeleteShard(cluster.Shard) error
 	QuarantineShard(cluster.Shard) error
 }
@@ -48,6 +49,7 @@ type retirements struct {
 	logger   *slog.Logger
 	statfs   func(path string, space *unix.Statfs_t) error
 
+	pacer archivePacer
 	// isArchiveSeparate says that archive_dir is known to be on another file system than data_dir.
 	isArchiveSeparate atomic.Bool
 	// localMutex is held from a check of data_dir's free space to the end of that archive.
@@ -136,7 +138,7 @@ func (r *retirements) writeToArchiveDirectory(write func(directory string) error
 			return err
 		}
 	}
-	directory, err := r.settings.ArchiveDir, errStalled
+	directory, err := r.settings.GetArchiveDir(), errStalled
 	if getStall := func() time.Duration { return r.store.GetArchiveStall(directory) }; getStall() < retirementStallTimeout {
 		err = awaitResult(startOperation(func() error { return write(directory) }), getStall, retirementStallTimeout)
 	}
@@ -148,6 +150,8 @@ func (r *retirements) writeToArchiveDirectory(write func(directory string) error
 
 // writeToAnyDirectory writes to archive_dir or, if that is not set or does not work, to data_dir.
 func (r *retirements) writeToAnyDirectory(shard cluster.Shard, write func(directory string) error, measureArchive func() (uint64, error)) error {
+	r.pacer.urgentCount.Add(1)
+	defer r.pacer.urgentCount.Add(-1)
 	r.backlogMutex.RLock()
 	defer r.backlogMutex.RUnlock()
 	var archiveErr error
@@ -159,7 +163,7 @@ func (r *retirements) writeToAnyDirectory(shard cluster.Shard, write func(direct
 
 	r.localMutex.Lock()
 	defer r.localMutex.Unlock()
-	localDirectory := locateLocalArchives(r.settings)
+	localDirectory := r.settings.GetLocalArchiveDir()
 	err := r.checkLocalSpace(measureArchive)
 	if err == nil {
 		err = write(localDirectory)
@@ -173,7 +177,16 @@ func (r *retirements) writeToAnyDirectory(shard cluster.Shard, write func(direct
 	return nil
 }
 
+// hasSpaceForWholeLog saves the measurement of an archive, which reads all its entries.
+func (r *retirements) hasSpaceForWholeLog() bool {
+	free, reserved, err := readFreeSpace(r.statfs, r.settings.DataDir)
+	return err == nil && r.store.MeasureLogFiles()+reserved <= free
+}
+
 func (r *retirements) checkLocalSpace(measureArchive func() (uint64, error)) error {
+	if r.hasSpaceForWholeLog() {
+		return nil
+	}
 	size, measureErr := measureArchive()
 	free, reserved, err := readFreeSpace(r.statfs, r.settings.DataDir)
 	if err := errors.Join(measureErr, err); err != nil {

@@ -52,6 +52,10 @@ func (s *recordingStore) MeasureArchive(disk.Log, uint64) (uint64, error) {
 	return 100, err
 }
 
+const recordedLogSize = 900
+
+func (*recordingStore) MeasureLogFiles() uint64 { return recordedLogSize }
+
 func (s *recordingStore) DeleteShard(cluster.Shard) error {
 	s.operations = append(s.operations, "delete")
 	return nil

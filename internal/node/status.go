@@ -78,6 +78,7 @@ func (n *Node) buildStatus() *api.NodeStatus {
 		status.DuplicateNodes = append(status.DuplicateNodes, id.String())
 	}
 	n.describeTransfers(status)
+	status.DiskFullSeconds = n.diskForecast.secondsLeft.Load()
 	status.IdentityKeys = n.keyring.Store.ListIdentityKeys()
 	status.DamagedArchiveCount = int(n.scrubber.damagedArchiveCount.Load())
 	for id, loop := range n.set.GetShards() {

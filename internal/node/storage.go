@@ -3,7 +3,6 @@ package node
 import (
 	"iter"
 	"math"
-	"path/filepath"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -62,15 +61,10 @@ func (s coreStorage) ReadArchives(shard cluster.Shard, firstIndex uint64, use fu
 	go func() { use(s.ReadArchivesFrom(shard, firstIndex)) }()
 }
 
-// locateLocalArchives returns the directory for the logs of leaving and damaged replicas that archive_dir does not take.
-func locateLocalArchives(settings *config.Node) string {
-	return filepath.Join(settings.DataDir, "archive")
-}
-
 // ListArchiveDirectories returns the directories to which the node writes archives.
 func ListArchiveDirectories(settings *config.Node) []string {
 	if settings.ArchiveDir == "" {
-		return []string{locateLocalArchives(settings)}
+		return []string{settings.GetLocalArchiveDir()}
 	}
-	return []string{locateLocalArchives(settings), settings.ArchiveDir}
+	return []string{settings.GetLocalArchiveDir(), settings.ArchiveDir}
 }

@@ -75,7 +75,6 @@ func TestErrorsNameKeyAndValue(t *testing.T) {
 		{`manifest_file`, "node_number = 300\nmanifest_file", "`node_number = 300`"},
 		{`manifest_file`, "log_level = \"loud\"\nmanifest_file", `log_level = "loud"`},
 		{`manifest_file`, "log_retention = \"7d\"\nmanifest_file", `log_retention = "7d": expected a duration`},
-		{`manifest_file`, "log_retention = \"6h\"\nmanifest_file", `log_retention = "6h": archive_dir is required`},
 		{`manifest_file`, "history_url = \"s3:/bucket\"\nmanifest_file", `history_url = "s3:/bucket": expected a path, or a URL`},
 		{`manifest_file`, "history_cache_size = \"16\"\nmanifest_file", `history_cache_size = "16": expected a size`},
 		{`manifest_file`, "history_cache_size = \"1,5GiB\"\nmanifest_file", `history_cache_size = "1,5GiB": expected a size`},

@@ -50,7 +50,7 @@ type Node struct {
 	DataDir           string   `toml:"data_dir"`
 	// AnchorFile records how far DataDir has been written, so that a restored DataDir is detected.
 	AnchorFile string `toml:"anchor_file"`
-	// ArchiveDir receives the log entries that are older than LogRetention. If it is empty, they stay in DataDir.
+	// ArchiveDir receives the log entries that are older than LogRetention. If it is empty, GetLocalArchiveDir does.
 	ArchiveDir string `toml:"archive_dir,omitempty"`
 	// LogRetention is in the form of time.ParseDuration, or empty for the default.
 	LogRetention string `toml:"log_retention,omitempty"`
@@ -222,7 +222,13 @@ func (n *Node) GetPeerAddresses() map[cluster.NodeID]transport.PeerAddress {
 	return addresses
 }
 
-// GetLogRetention returns the age at which log entries move to ArchiveDir.
+// GetLocalArchiveDir returns the directory for the archives that ArchiveDir does not take, because it is empty or fails.
+func (n *Node) GetLocalArchiveDir() string { return filepath.Join(n.DataDir, "archive") }
+
+// GetArchiveDir returns ArchiveDir or its default.
+func (n *Node) GetArchiveDir() string { return cmp.Or(n.ArchiveDir, n.GetLocalArchiveDir()) }
+
+// GetLogRetention returns the age at which log entries move to GetArchiveDir.
 func (n *Node) GetLogRetention() time.Duration {
 	if retention, err := time.ParseDuration(n.LogRetention); err == nil {
 		return retention

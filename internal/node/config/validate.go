@@ -56,7 +56,7 @@ func (n *Node) validate() error {
 		problems = append(problems, checkRange("base_stock_mib", *n.BaseStockMiB, maxBaseStockMiB))
 	}
 	if n.LogRetention != "" {
-		problems = append(problems, checkText("log_retention", n.LogRetention, n.checkLogRetention))
+		problems = append(problems, checkText("log_retention", n.LogRetention, checkLogRetention))
 	}
 	if n.ArchiveDir != "" {
 		problems = append(problems, checkText("archive_dir", n.ArchiveDir, checkStoreLocation))
@@ -128,12 +128,9 @@ func (n *Node) validatePeers() error {
 	return nil
 }
 
-func (n *Node) checkLogRetention(text string) error {
+func checkLogRetention(text string) error {
 	if retention, err := time.ParseDuration(text); err != nil || retention < minLogRetention {
 		return fmt.Errorf("expected a duration of at least %v, such as 6h or 30m", minLogRetention)
-	}
-	if n.ArchiveDir == "" {
-		return errors.New("archive_dir is required with it, because log entries are never deleted")
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"iter"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -111,7 +112,37 @@ func (s *Store) writeArchive(directory string, shard cluster.Shard, log disk.Log
 	if err != nil {
 		return 0, err
 	}
-	return location.Write(shard, log, base, lastIndex, s.getArchiveWriter(directory).beginWrite)
+	writer := s.getArchiveWriter(directory)
+	return location.Write(shard, archivedLog{log, writer, s.paceArchive}, base, lastIndex, writer.beginWrite)
+}
+
+// An archivedLog is a log as its archiveWriter reads it. The time between two files is no stall of the directory.
+type archivedLog struct {
+	disk.Log
+	writer *archiveWriter
+	// pace may be nil.
+	pace func(byteCount int)
+}
+
+func (l archivedLog) Entries(low, high uint64, maxBytes int) ([]disk.Entry, error) {
+	l.writer.progressAt.Store(nil)
+	entries, err := l.Log.Entries(low, high, maxBytes)
+	byteCount := 0
+	for _, entry := range entries {
+		byteCount += len(entry.Data)
+	}
+	if l.pace != nil {
+		l.pace(byteCount)
+	}
+	return entries, err
+}
+
+// SetArchivePacer makes each archive call pace, which may wait, with the size of each record. It must precede the first archive.
+func (s *Store) SetArchivePacer(pace func(byteCount int)) { s.paceArchive = pace }
+
+// MeasureLogFiles returns the size of the files of all logs, which bounds that of their archives.
+func (s *Store) MeasureLogFiles() uint64 {
+	return s.measureFiles(filepath.Join(s.directory, logDirectoryName))
 }
 
 // OpenArchives takes a path or an s3:// URL, as every directory of archives may be. Its results share their connections.
@@ -119,7 +150,7 @@ func (s *Store) OpenArchives(directory string) (archive.Location, error) {
 	return s.getArchiveWriter(directory).openLocation()
 }
 
-// MeasureArchive returns the size of an archive of log's entries up to throughIndex, all of which it reads.
+// MeasureArchive returns an upper bound of the size of an archive of log's entries up to throughIndex, all of which it reads.
 func (s *Store) MeasureArchive(log disk.Log, throughIndex uint64) (uint64, error) {
 	shard, _, err := s.findLogOwner(log)
 	if err != nil {

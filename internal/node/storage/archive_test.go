@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
 func TestHungArchiveBlocksNoOtherDirectory(t *testing.T) {
@@ -59,14 +60,40 @@ func TestDelayedArchiveLeavesTheNextReplicaUnchanged(t *testing.T) {
 	mustSucceed(t, store.Close())
 }
 
-func TestMeasureArchiveGivesTheFileSize(t *testing.T) {
+func TestMeasureArchiveGivesTheFileSizeBeforeCompression(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	store := mustOpen(t, fileSystem, "boot")
 	openReplica(t, store, 0).mustExtend(t, 1, 20)
+	entries, entriesErr := store.shards[0].log.Entries(1, 16, 1<<20)
+	plainSize := len(wal.AppendRecord([]byte("cuvane log archive 2\n"), &wal.Record{Kind: wal.RecordAppend, Write: disk.LogWrite{Entries: entries}}, 0))
 	size, measureErr := store.MeasureArchive(store.shards[0].log, 15)
 	_, archiveErr := store.ArchiveLog(store.shards[0].log, 15, testArchiveDirectory, readAppliedIndex)
 	data, readErr := storefs.ReadFile(fileSystem, listMatches(t, fileSystem, testArchiveDirectory, ".archive")[0])
-	if mustSucceed(t, errors.Join(measureErr, archiveErr, readErr, store.Close())); size != uint64(len(data)) {
-		t.Errorf("size is %d, expected %d", size, len(data))
+	if mustSucceed(t, errors.Join(entriesErr, measureErr, archiveErr, readErr, store.Close())); size != uint64(plainSize) || len(data) >= plainSize {
+		t.Errorf("size is %d and the file has %d bytes, expected %d and fewer", size, len(data), plainSize)
+	}
+}
+
+// The log fills two files.
+func TestPacedArchiveIsNoStall(t *testing.T) {
+	store := mustOpen(t, vfs.NewMem(), "boot")
+	openReplica(t, store, 0)
+	log, write, synced := store.shards[0].log, disk.LogWrite{}, make(chan error, 1)
+	stored, err := log.Load()
+	for index := range uint64(34) {
+		write.Entries = append(write.Entries, disk.Entry{Index: stored.LastIndex + 1 + index, Term: 1, Data: make([]byte, 1<<20)})
+	}
+	log.Append(write, func(err error) { synced <- err })
+	mustSucceed(t, errors.Join(err, <-synced))
+	var pacedSize uint64
+	store.SetArchivePacer(func(byteCount int) {
+		if pacedSize += uint64(byteCount); store.GetArchiveStall(testArchiveDirectory) != 0 {
+			t.Errorf("the wait after %d bytes counts toward a stall", pacedSize)
+		}
+	})
+	logSize := store.MeasureLogFiles()
+	mustSucceed(t, store.ArchiveRanges(log, []wal.EntryRange{{FirstIndex: stored.LastIndex + 1, LastIndex: stored.LastIndex + 34}}, testArchiveDirectory))
+	if mustSucceed(t, store.Close()); pacedSize != 34<<20 || logSize < pacedSize {
+		t.Errorf("paced %d bytes of log files with %d, expected %d of at least as many", pacedSize, logSize, 34<<20)
 	}
 }

@@ -51,13 +51,13 @@ func BenchmarkEviction(b *testing.B) {
 				if isContinuous && meta.Head.Index%15 == 0 || meta.Head.Index == eventCount/batchSize {
 					tiered.EvictBacklog()
 					segments.DeleteAll()
-					evictionTime, peakSize = evictionTime+time.Since(startedAt), max(peakSize, store.estimateStateSize(directory))
+					evictionTime, peakSize = evictionTime+time.Since(startedAt), max(peakSize, store.measureFiles(directory))
 				}
 			}
 			time.Sleep(20 * time.Second) // for the compactions
 			b.ReportMetric(float64(evictionTime.Nanoseconds())/eventCount, "eviction-ns/event")
 			b.ReportMetric(float64(peakSize>>20), "peak-MiB")
-			b.ReportMetric(float64(store.estimateStateSize(directory)>>20), "final-MiB")
+			b.ReportMetric(float64(store.measureFiles(directory)>>20), "final-MiB")
 		})
 	}
 }

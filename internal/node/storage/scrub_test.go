@@ -13,7 +13,7 @@ import (
 
 // Each run reads less than the states, the logs or the archives take. The damage is in the last file of each pass.
 func TestInterruptedPassesReachAllFiles(t *testing.T) {
-	const bytesPerRun, maxRunCount, archiveDirectory = 40_000, 50, "/archive"
+	const maxRunCount, archiveDirectory = 50, "/archive"
 	fileSystem := vfs.NewMem()
 	store := mustOpen(t, fileSystem, "boot")
 	for shard := range cluster.Shard(8) {
@@ -26,6 +26,7 @@ func TestInterruptedPassesReachAllFiles(t *testing.T) {
 	mustSucceed(t, store.Close())
 	damageEntry(t, fileSystem, 101)
 	editFile(t, fileSystem, findLast(t, fileSystem, archiveDirectory, ".archive"), flipMiddleBit)
+	bytesPerRun := map[string]int{PartLog: 40_000, PartArchive: int(store.measureFiles(archiveDirectory)) / 3}
 
 	for part, verify := range map[string]func(*Store, storefs.Pass) ([]Damage, error){PartLog: (*Store).VerifyShards, PartArchive: (*Store).VerifyArchives} {
 		for range 2 { // The second pass must read everything again.
@@ -35,7 +36,7 @@ func TestInterruptedPassesReachAllFiles(t *testing.T) {
 				store, byteCount := mustOpen(t, fileSystem, "boot"), 0
 				store.options.ArchiveDirectories = []string{archiveDirectory}
 				err = store.LoadProgress(part).ResumePass(func(count int) error {
-					if byteCount += count; byteCount > bytesPerRun {
+					if byteCount += count; byteCount > bytesPerRun[part] {
 						return context.Canceled
 					}
 					return nil

@@ -36,8 +36,8 @@ func (s *Store) addStagedSize(size, owedSize uint64) error {
 	return s.checkFreeSpace(min(stagedSize, maxUnflushedSize)+owedSize, stagedSize)
 }
 
-// estimateStateSize returns the size of those files in directory that damage or a compaction has not removed.
-func (s *Store) estimateStateSize(directory string) (size uint64) {
+// measureFiles returns the size of those files in directory that damage or a compaction has not removed.
+func (s *Store) measureFiles(directory string) (size uint64) {
 	names, _ := s.fileSystem.List(directory)
 	for _, name := range names {
 		if info, err := s.fileSystem.Stat(filepath.Join(directory, name)); err == nil {

@@ -64,7 +64,7 @@ func (s *Store) StageState(shard cluster.Shard) (disk.StagedState, error) {
 	if err != nil {
 		return nil, err
 	}
-	size := s.estimateStateSize(locateState(s.directory, shard, opened.log.Generation).Directory)
+	size := s.measureFiles(locateState(s.directory, shard, opened.log.Generation).Directory)
 	if err := s.checkFreeSpace(size, size); err != nil {
 		return nil, err
 	}

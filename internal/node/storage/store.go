@@ -53,6 +53,8 @@ type Store struct {
 
 	// archiveWriters maps each directory of ArchiveLog to its *archiveWriter.
 	archiveWriters sync.Map
+	// paceArchive is the argument of SetArchivePacer, or nil.
+	paceArchive func(byteCount int)
 	// stagedSize is the sum of stagedState.size and Installation.checkedSize.
 	stagedSize atomic.Uint64
 

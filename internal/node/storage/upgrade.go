@@ -52,7 +52,7 @@ func (s *Store) migrateStates() error {
 		return err
 	}
 	sharedDirectory := filepath.Join(s.directory, sharedStateDirectoryName)
-	err := s.checkFreeSpace(s.estimateStateSize(sharedDirectory), 0)
+	err := s.checkFreeSpace(s.measureFiles(sharedDirectory), 0)
 	if err == nil {
 		err = s.copySharedStates(statesDirectory)
 	}

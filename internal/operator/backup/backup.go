@@ -96,19 +96,24 @@ func copyData(ctx context.Context, options Options, copier *treeCopier) error {
 	if err := copier.copyFile(filepath.Join(options.Node.DataDir, node.JoiningEpochFile), node.JoiningEpochFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	// A state refers only to segments that were stored before, so they come second.
+	// A state refers only to segments that were stored before, and a log continues only earlier archives, so they come second.
 	segments := options.Node.GetHistoryURL()
-	name, isInside := locateInDataDirectory(options.Node, segments)
+	if name, _ := locateInDataDirectory(options.Node, segments); name == "." {
+		return fmt.Errorf("history_url = %q is data_dir, expected a directory of its own", segments)
+	}
+	return errors.Join(copyFromDataDirectory(ctx, options.Node, copier, segments), copyFromDataDirectory(ctx, options.Node, copier, options.Node.GetLocalArchiveDir()))
+}
+
+// copyFromDataDirectory does nothing unless location is an existing directory inside data_dir.
+func copyFromDataDirectory(ctx context.Context, settings *config.Node, copier *treeCopier, location string) error {
+	name, isInside := locateInDataDirectory(settings, location)
 	if !isInside {
 		return nil
 	}
-	if name == "." {
-		return fmt.Errorf("history_url = %q is data_dir, expected a directory of its own", segments)
-	}
-	if exists, err := storefs.CheckExists(vfs.Default, segments); !exists {
+	if exists, err := storefs.CheckExists(vfs.Default, location); !exists {
 		return err
 	}
-	return copier.copyDirectory(ctx, segments, name)
+	return copier.copyDirectory(ctx, location, name)
 }
 
 // locateInDataDirectory returns the path of location relative to data_dir. A URL is not inside it.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/node"
+	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
@@ -59,7 +60,8 @@ func verifyCopy(ctx context.Context, options Options, keyFiles *secrets.Store, p
 	if name, isInside := locateInDataDirectory(&settings, settings.GetHistoryURL()); isInside {
 		settings.HistoryURL = filepath.Join(path, name)
 	}
-	settings.DataDir, settings.AnchorFile, settings.ArchiveDir = filepath.Join(temporaryDirectory, "data"), filepath.Join(temporaryDirectory, "anchor"), ""
+	settings.ArchiveDir = (&config.Node{DataDir: path}).GetLocalArchiveDir()
+	settings.DataDir, settings.AnchorFile = filepath.Join(temporaryDirectory, "data"), filepath.Join(temporaryDirectory, "anchor")
 	if err := storage.CloneClosedStore(path, settings.DataDir); err != nil {
 		return nil, err
 	}

@@ -21,6 +21,9 @@ import (
 // maxClockOffsetMilliseconds is far below api.MaxClockSkew, at which a node stops signing.
 const maxClockOffsetMilliseconds = 30_000
 
+// minDiskFullSeconds leaves an operator a week to add space.
+const minDiskFullSeconds = 7 * 24 * 3600
+
 // State summarizes a cluster.
 type State string
 
@@ -233,6 +236,9 @@ func (r *Report) checkNode(node *Node) {
 	}
 	if status.DamagedArchiveCount > 0 {
 		r.addProblem("node %s has damaged archive files (count %d): see its log", name, status.DamagedArchiveCount)
+	}
+	if seconds := status.DiskFullSeconds; seconds != nil && *seconds < minDiskFullSeconds {
+		r.addProblem("node %s will fill its data_dir in about %d h, and then stop: add space, or move its archives or segments elsewhere", name, *seconds/3600)
 	}
 	r.addTransfer(name, "checkpoints", status.MissingCheckpoints)
 	r.addTransfer(name, "history segments", status.MissingHistory)

@@ -55,6 +55,7 @@ func TestRandomFaultsWithArchiving(t *testing.T) {
 }
 
 func TestRandomFaultsWithArchivingOnLowDisks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runSeeds(t, *archiveSeedCount, func(w *world) {
 		w.createCluster(w.drawSettings())
 		w.archiveOnDisks(drawItem(w, 20*time.Millisecond, 500*time.Millisecond), true)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // transferTimeout is several times what one checkpoint of a slowTransfer takes.
@@ -89,6 +90,7 @@ func restartNodes(nodes ...*node) {
 }
 
 func TestRebuildOutlastsTheRetentionOfTheLog(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, afterInstallation := range map[string]func(*slowTransfer){
 		"no further fault":          func(*slowTransfer) {},
@@ -139,6 +141,7 @@ func TestRebuildFinishesAfterItsSourcesRestartDuringTheTransfer(t *testing.T) {
 }
 
 func TestStalledLearnerHoldsNoLog(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		s := startSlowRebuild(w)
@@ -155,6 +158,7 @@ func TestStalledLearnerHoldsNoLog(t *testing.T) {
 }
 
 func TestRepeatedCheckpointKeepsOnlyACopyThatCannotBeArchived(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		s := startSlowRebuild(w)
@@ -171,6 +175,7 @@ func TestRepeatedCheckpointKeepsOnlyACopyThatCannotBeArchived(t *testing.T) {
 
 // Its checkpoint has voted since, so the replica is no new copy.
 func TestRebuiltVoterThatFallsBehindIsQuarantined(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		s := startSlowRebuild(w)

@@ -2,25 +2,30 @@
 package archive
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
-// An archive is fileHeader followed by wal.RecordAppend records, whose positions are file offsets.
+// An archive is fileHeader followed by wal.RecordAppend records, whose positions are file offsets. Those after fileHeaderV1 are never compressed.
 // Its name holds the fields of an fileName. Names of version 1 end after the last index.
 const (
-	fileHeader          = "cuvane log archive 1\n"
+	fileHeader          = "cuvane log archive 2\n"
+	fileHeaderV1        = "cuvane log archive 1\n"
 	namePrefix          = "shard-"
 	nameFormat          = namePrefix + "%05d-%020d-%020d-%d-%016x.archive"
 	nameFormatV1        = namePrefix + "%05d-%020d-%020d.archive"
 	maxRecordSize       = 1 << 20
 	maxRecordEntryCount = 1024
-	// A new file ends with the record that takes it to maxFileSize. Those of earlier releases have any size.
+	// minEntrySize is that of an entry without data, in a record.
+	minEntrySize = 3
+	// A new file ends with the record that takes its entries to maxFileSize. Those of earlier releases have any size.
 	maxFileSize = 32 << 20
 )
 
@@ -50,7 +55,7 @@ func parseFileName(text string) (n fileName, ok bool) {
 // Write durably stores log's entries after base up to lastIndex in new files, and returns the term of the last one.
 // It calls beforeFile with the size of each.
 func (l Location) Write(shard cluster.Shard, log disk.Log, base disk.LogState, lastIndex uint64, beforeFile func(size int)) (lastTerm uint64, err error) {
-	return encodeFiles(shard, log, base, lastIndex, func(name fileName, data []byte) error {
+	return encodeFiles(shard, log, base, lastIndex, newCompressingEncoder(), func(name fileName, data []byte) error {
 		hash := sha256.Sum256(data)
 		name.digest = binary.BigEndian.Uint64(hash[:])
 		beforeFile(len(data))
@@ -61,27 +66,32 @@ func (l Location) Write(shard cluster.Shard, log disk.Log, base disk.LogState, l
 	})
 }
 
-// MeasureFiles returns the size of the files of Location.Write.
+// MeasureFiles returns the size of the files of Location.Write without compression, which is their upper bound.
 func MeasureFiles(shard cluster.Shard, log disk.Log, base disk.LogState, lastIndex uint64) (size uint64, err error) {
-	_, err = encodeFiles(shard, log, base, lastIndex, func(_ fileName, data []byte) error {
+	_, err = encodeFiles(shard, log, base, lastIndex, appendPlainRecord, func(_ fileName, data []byte) error {
 		size += uint64(len(data))
 		return nil
 	})
 	return size, err
 }
 
-// encodeFiles passes each file to visit, with a name that lacks the digest.
-func encodeFiles(shard cluster.Shard, log disk.Log, base disk.LogState, lastIndex uint64, visit func(fileName, []byte) error) (lastTerm uint64, err error) {
+// encodeFiles passes each file to visit, with a name that lacks the digest. All nodes archive the same entries at about the same time,
+// so it is paced like a compaction.
+func encodeFiles(shard cluster.Shard, log disk.Log, base disk.LogState, lastIndex uint64, appendRecord recordEncoder, visit func(fileName, []byte) error) (lastTerm uint64, err error) {
 	lastTerm = base.BaseTerm
+	pace := storefs.NewWritePacer(1).StartPacing(context.Background())
 	for index := base.BaseIndex + 1; index <= lastIndex && err == nil; {
 		name, data := fileName{shard: shard, firstIndex: index, previousTerm: lastTerm}, []byte(fileHeader)
-		for index <= lastIndex && len(data) < maxFileSize {
+		for entrySize := 0; index <= lastIndex && entrySize < maxFileSize; pace() {
 			entries, err := log.Entries(index, min(lastIndex+1, index+maxRecordEntryCount), maxRecordSize)
 			if err != nil {
 				return 0, err
 			}
+			for _, entry := range entries {
+				entrySize += minEntrySize + len(entry.Data)
+			}
 			index, lastTerm = index+uint64(len(entries)), entries[len(entries)-1].Term
-			data = wal.AppendRecord(data, &wal.Record{Kind: wal.RecordAppend, Shard: shard, Write: disk.LogWrite{Entries: entries}}, uint64(len(data)))
+			data = appendRecord(data, &wal.Record{Kind: wal.RecordAppend, Shard: shard, Write: disk.LogWrite{Entries: entries}})
 		}
 		name.lastIndex = index - 1
 		err = visit(name, data)

@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -54,8 +55,14 @@ func (a archivedRange) write(t *testing.T, fileSystem vfs.FS) {
 }
 
 func TestVerifyFileFindsEveryFlippedBitAndTruncation(t *testing.T) {
-	fileSystem := vfs.NewMem()
-	archivedRange{0, []uint64{1, 2, 2}}.write(t, fileSystem)
+	plain, compressed := vfs.NewMem(), vfs.NewMem()
+	archivedRange{0, []uint64{1, 2, 2}}.write(t, plain)
+	writeEntries(t, compressed, makeRepetitiveEntries(1, 3))
+	checkEveryFlipAndTruncation(t, plain)
+	checkEveryFlipAndTruncation(t, compressed)
+}
+
+func checkEveryFlipAndTruncation(t *testing.T, fileSystem vfs.FS) {
 	path := storagetest.ListMatches(t, fileSystem, testArchiveDirectory, ".archive")[0]
 	intact, readErr := storefs.ReadFile(fileSystem, path)
 	err := verifyFiles(t, fileSystem)
@@ -112,6 +119,7 @@ func TestArchivesOfDifferentLogsAreKeptAndNotJoined(t *testing.T) {
 func TestLongLogIsSplitIntoBoundedFiles(t *testing.T) {
 	const entryCount = 70
 	stored, fileSystem, data := memorydisk.New(), vfs.NewMem(), make([]byte, maxRecordSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // Compression would shrink the files below their measured size.
 	for i := range uint64(entryCount) {
 		stored.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: i + 1, Term: i + 1, Data: data}}}, func(err error) { storagetest.MustSucceed(t, err) })
 	}

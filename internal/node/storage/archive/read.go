@@ -174,7 +174,7 @@ func (c *fileCursor) open() error {
 	if _, err := c.ReadAt(header, 0); err != nil {
 		return storefs.ClassifyReadError(c.path, err)
 	}
-	if string(header) != fileHeader {
+	if string(header) != fileHeader && string(header) != fileHeaderV1 {
 		return storefs.NewCorruptionError("%s starts with %q, expected %q", c.path, header, fileHeader)
 	}
 	c.reader, c.position = wal.NewRecordReader(c, c.path, uint64(c.size)), uint64(len(header))
@@ -192,6 +192,9 @@ func (c *fileCursor) readEntry(index uint64) (disk.Entry, error) {
 			return entry, nil
 		}
 		archived, next, err := c.reader.ReadRecord(c.position)
+		if err == nil {
+			archived, err = decompressRecord(archived, c.path, c.position)
+		}
 		if err != nil {
 			return disk.Entry{}, err
 		}

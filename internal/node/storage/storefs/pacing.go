@@ -24,24 +24,30 @@ func NewWritePacer(sleeperCount int64) WritePacer {
 	return WritePacer{semaphore.NewWeighted(sleeperCount)}
 }
 
+// StartPacing returns a function that one writer calls between its steps. It stops sleeping when ctx ends.
+func (p WritePacer) StartPacing(ctx context.Context) (pace func()) {
+	sliceStart := time.Now()
+	return func() {
+		if time.Since(sliceStart) >= pacingSlice && p.sleepers.Acquire(ctx, 1) == nil {
+			time.Sleep(pacingSleep)
+			p.sleepers.Release(1)
+			sliceStart = time.Now()
+		}
+	}
+}
+
 // PaceFile paces the writer of file until ctx ends.
 func (p WritePacer) PaceFile(ctx context.Context, file vfs.File) vfs.File {
-	return &pacedFile{File: file, pacer: p, ctx: ctx, sliceStart: time.Now()}
+	return &pacedFile{file, p.StartPacing(ctx)}
 }
 
 type pacedFile struct {
 	vfs.File
-	pacer      WritePacer
-	ctx        context.Context
-	sliceStart time.Time
+	pace func()
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	if time.Since(f.sliceStart) >= pacingSlice && f.pacer.sleepers.Acquire(f.ctx, 1) == nil {
-		time.Sleep(pacingSleep)
-		f.pacer.sleepers.Release(1)
-		f.sliceStart = time.Now()
-	}
+	f.pace()
 	return f.File.Write(data)
 }
 
