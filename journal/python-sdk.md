@@ -1,0 +1,59 @@
+# The Python SDK
+
+## Problem
+
+Most agents are written in Python, and their only integration was an MCP tool that could not POST. A purchase written from the API's manual took 45 lines, and had no failover, receipts or signature check. Without receipts, one node's false refusal can cause a second payment. The SDK had to make every check of the other two, synchronously and asynchronously, on `httpx` and `cryptography`, without a Go program.
+
+Unless stated otherwise, the figures are from eight cores of a busy AMD EPYC host, shared with five nodes, with Python 3.11 and httpx 0.28.
+
+## One implementation for both interfaces
+
+| Option | Verdict |
+| --- | --- |
+| Generate the synchronous code from the asynchronous | Not built. Hedges, a relay's hold renewals and the refresh of manifests run beside the call, so the synchronous side would need threads and locks of its own. |
+| Generators that yield their I/O to two drivers | Not built, for the same reason: both drivers would schedule. |
+| Run the asynchronous client on one background event loop | Chosen. It also works inside a running loop, as in a notebook. A forked process must connect again, and an inherited client says so. |
+
+The scheduler is a third implementation of the [retry state machine](client-flow-control.md), and passes its vectors.
+
+## HTTP/1.1, with one transport for each connection
+
+The first plan was httpx's HTTP/2. Its streams take turns at one read lock, and a stream that holds the lock blocks on the socket although another's response is already buffered. This is the time of one read beside long polls of 3 s, in single runs:
+
+| Long polls | HTTP/2 | HTTP/1.1 |
+| --- | --- | --- |
+| 0 | 4 ms | 4 ms |
+| 1 | 4 ms | 6 ms |
+| 2 | 2,804 ms | 8 ms |
+
+So two payments that wait for approvers would stall all others. Payment streams need a full-duplex request, which httpx lacks. An HTTP/2 client of our own on `h2` would have both, and was not built.
+
+httpx's own pool took 1.3 ms of CPU for a read with one connection, and 1.7 to 1.9 ms with 96. The SDK instead keeps a stack of transports with one connection each. It closes spare ones after 5 s, and reads the other nodes' manifests on connections that it does not keep. A lane has 64 calls in flight instead of 4,096, so that a client stays below the usual limit of 1,024 file descriptors.
+
+## Each change's own gain
+
+| Change | Before | After |
+| --- | --- | --- |
+| A wallet builds at most 128 payments at once. A burst of 15,000 on Solana, one run each: | 5,113 signed and 9,887 unknown after 35 s, in 25,184 attempts | All signed after 19.5 s, in 15,096 attempts |
+| Keccak-256 from OpenSSL 3.2 or later. CPU for a payment on Base, alternating: | 3.61, 2.92, 2.78 ms | 1.53, 1.55, 2.18 ms |
+| `sniffio` is a dependency. CPU for a payment on Solana, one run each, with its absence simulated: | 1.32 ms | 1.03 ms |
+
+The first version built every payment of a burst at once, as the other SDKs do. At Python's rate the bytes then expired in the queue, and were sent, rejected and built again until the calls timed out.
+
+httpx imports `sniffio` about 18 times for a request, and no longer installs it. Python does not cache a failed import.
+
+## What `cryptography` lacks
+
+- **Keccak-256.** An older OpenSSL leaves it to 40 lines of Python, which the tests compare with SHA3-256 under that padding.
+- **Recovery of a secp256k1 key.** A plain ECDSA verification would accept a flipped recovery ID, which the chain rejects. The recovered key is a sum of two products, and OpenSSL computes that sum when it verifies under the signature's commitment as the public key. So one verification checks both, and no scalar multiplication is in Python.
+- **ZIP 215.** OpenSSL decides first, and Python's integers recheck only what it rejects.
+
+`coincurve` and `pycryptodome` have the first two. Each would add a native package to every agent's environment.
+
+## The tools take their purchase ID from the application
+
+A model that chooses the ID can invent a new one after a timeout, and pay twice. `create_tools` therefore binds one ID. The tools return errors as results, because a framework's own text for an exception does not say whether money may have moved.
+
+## What limits the rate
+
+One interpreter thread. In a profile of Solana payments, httpx and its libraries took most of the time, and the two Ed25519 operations under a tenth. A process that needs more should be several processes.

@@ -1,0 +1,1 @@
+"""The transaction formats of Base and Solana."""

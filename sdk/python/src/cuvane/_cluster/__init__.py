@@ -1,0 +1,1 @@
+"""Signed calls to the nodes of a pinned cluster."""

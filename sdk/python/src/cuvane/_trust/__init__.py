@@ -1,0 +1,1 @@
+"""What a client verifies: the chain of manifests, address proofs and receipts."""

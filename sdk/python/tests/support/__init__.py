@@ -1,0 +1,1 @@
+"""Real clusters, and the mock servers around them."""
