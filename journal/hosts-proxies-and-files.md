@@ -20,7 +20,7 @@ A short timeout is worse for `fetch_paid`: the seller is paid, the response is d
 
 ## Binding a purchase to its request
 
-The cluster compares intents, so a hash of the method, URL, content type and body in the description makes another request a conflict in every process, without local state. The description starts with the method and URL, because the model writes the rest. It omits the query, which can hold keys.
+The cluster compares intents, so a hash of the method, URL, content type and body in the description makes another request a conflict in every process, without local state. The description starts with the method and URL, because the model writes the rest. It omits the query, which can hold keys. A stored payment without a description is resumed as before: calling it a conflict would invite a second payment for a purchase that an SDK or the previous release began.
 
 The balance check fails only for a known shortage. A purchase that is already signed skips it, since its own payment may have emptied the wallet. Through a relay the check is a preflight, which holds the amount for 10 s, so an RPC server comes first.
 

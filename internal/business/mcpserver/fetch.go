@@ -115,8 +115,11 @@ func (f *fetcher) buyResource(request *http.Request, purchase x402.Purchase, key
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), fetchTimeout)
 	defer cancel()
-	// The cluster would find the conflict too, but only after the seller has got the request.
-	if stored, err := f.Handle.GetPayment(ctx, purchase.ID, 0); err == nil && !stored.HasUnknownOutcome() && stored.Intent.Description != purchase.Description {
+	switch stored, err := f.Handle.GetPayment(ctx, purchase.ID, 0); {
+	case err != nil || stored.HasUnknownOutcome() || stored.Intent.Description == purchase.Description:
+	case stored.Intent.Description == "": // An SDK began this purchase, and recorded no request to compare.
+		purchase.Description = ""
+	default: // The cluster would find the conflict too, but only after the seller has got the request.
 		return nil, fmt.Errorf("%s: request_id %q belongs to a payment with status %s and description %q. Continue that purchase with its "+
 			"own tool and arguments, and use a new request_id only for another purchase", api.ProblemRequestIDConflict, purchase.ID, stored.Status, stored.Intent.Description)
 	}

@@ -346,3 +346,13 @@ test("pay answers before finality, and delivers the payment", async (context) =>
   );
   assert.deepEqual([result.payment?.status, result.settlement, deliveryCount], ["signed", "unknown", 1]);
 });
+
+test("fetch_paid resumes a purchase that was begun without a description", async (context) => {
+  const market = await createBaseMarket(context);
+  const { url } = market.seller;
+  market.seller.rejectionReason = "busy";
+  await assert.rejects(buyReport(market, { purchaseId: "order-1" }), { name: "OutcomeUnknownError" });
+  market.seller.rejectionReason = undefined;
+  assert.equal((await (await connectAgent(context, market, url))(url)).body, "the report");
+  await assertCharged(market, "0.012345");
+});
