@@ -63,13 +63,23 @@ The request that completes an approved payment is always in doubt, because that 
 | --- | --- |
 | Object on the append | That objection has no payment ID, so no replica stores it. It would be lost with the leader's term. |
 | Lengthen all timeouts by the voters' sync times | Every stalled signer costs that much more, and a slow sync still loses. |
-| **A notice that an objection will follow** | Chosen. The block waits up to 600 ms for that signer, so a slow objector is overtaken less than before. A dishonest signer can delay a block once in each round, but it could abort its payments anyway. |
+| **A notice that an objection will follow** | Chosen. The block waits up to 600 ms for that signer, so a slow objector is overtaken less than before. After a notice that has delayed a block without an objection, the leader ignores that operator's notices for a minute. Avoiding it as a signer instead would let an agent provoke such a notice, and so escape its rules. |
 
 ## Wrong guesses
 
 - The preparation's time seemed to be the entry's. It was the maximum of the applied time and the entry's own timestamp, which is too early after an unapplied entry with a later one. `PreparedEntry.Follow` carries the running maximum.
 - A wallet's first payment seemed predictable. Workers find a new wallet only in the cache or after the next flush, so for a few seconds that payment waits for the apply.
 - Two expected failures passed with one delay less, but their bugs remain. `TestSilentLeaderDelaysNoBasePaymentBeyondTheLimitAtLongRoundTrips` now cuts the power one delay earlier, still just before the seal. `TestBacklogOfAClientEndsInTimeAfterADistantOperatorReturns` has a backlog of seven windows instead of six.
+
+## What a review found
+
+| Flaw in the first version | Repair |
+| --- | --- |
+| A signer had applied neither a payment nor its approval. It took the completing request for a new payment that needs approvers, abstained early, and so never objected. Decisions had seemed only to end reservations. | An unapplied decision puts its request ID in doubt. |
+| A round kept only its first notice, so one signer's notice hid another's. | It keeps a set. |
+| A signer that sent a notice, and its share after 550 ms, delayed 52 of 100 payments. | Its notices are ignored. |
+| After an abstention or a crash the round was dropped, and its block waited all 600 ms. | The round stays until its objectors have replied or disconnected. |
+| 2,000 requests that alternated between two large entries held the event loop for 3.3 s, because only the latest prediction was kept. | Each entry is predicted once, and none above 256 KiB. |
 
 ## Checks
 

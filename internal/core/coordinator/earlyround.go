@@ -67,8 +67,8 @@ func (c *Coordinator) adoptEarlyRound(early *round) {
 	}
 	c.addRound(b, early)
 	buffered := early.replies
-	if early.awaitsObjection() {
-		c.startObjectionTimeout(b)
+	if early.objectors != 0 {
+		early.awaitObjectors()
 	} else if slices.ContainsFunc(buffered[:], func(reply *peerproto.SignReply) bool { return reply != nil && reply.IsEarly }) {
 		// The requests have arrived. The timeout still allows for a signer that waits for the apply.
 		b.roundTimer.start(c.now, c.computeRoundTimeout(b)-c.getQuorumRoundTrip()/2)

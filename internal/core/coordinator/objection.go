@@ -2,11 +2,15 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
+
+// falseNoticePenalty is the duration of ignoreNotices.
+const falseNoticePenalty = time.Minute
 
 // HandleObjection says that Config.FindObjection has an objection to a payment.
 func (c *Coordinator) HandleObjection(id logformat.PaymentID) {
@@ -19,24 +23,40 @@ func (c *Coordinator) HandleObjection(id logformat.PaymentID) {
 // early shares, which wait for no disk.
 func (c *Coordinator) HandleObjectionNotice(from cluster.NodeID, notice *peerproto.ObjectionNotice) {
 	r := c.rounds[notice.Round]
-	//guard:reject I7 sim.TestOnlyASignersFirstNoticeDelaysAHedge only=objector
-	//guard:reject I7 sim.TestOnlyASignersFirstNoticeDelaysAHedge only=Contains
-	if r == nil || r.objector != 0 || !slices.Contains(r.signers[:], from) {
+	//guard:reject I7 sim.TestSignerOfFalseNoticesIsAvoided only=IgnoredUntil
+	if r == nil || c.now < c.noticesIgnoredUntil[from.Operator()-1] {
 		return
 	}
-	if r.objector = from; r.block != nil {
-		c.startObjectionTimeout(r.block)
+	//guard:require I7 sim.TestOnlyASignersFirstNoticeDelaysAHedge only=>=
+	if rank := slices.Index(r.signers[:], from); rank >= 0 && r.replies[rank] == nil {
+		r.objectors = r.objectors.With(from.Operator())
+		r.awaitObjectors()
 	}
 }
 
-func (c *Coordinator) startObjectionTimeout(b *block) {
-	//guard:effect I1 sim.TestSlowObjectorIsNotHedged
-	b.roundTimer.start(c.now, maxTimeout)
+// awaitObjectors extends the timeout of r's block, if it has one.
+func (r *round) awaitObjectors() {
+	if r.block != nil {
+		//guard:effect I1 sim.TestSlowObjectorIsNotHedged
+		r.block.roundTimer.deadline = max(r.block.roundTimer.deadline, r.startedAt+maxTimeout)
+	}
 }
 
-// awaitsObjection reports whether r.objector is set, and has not replied.
-func (r *round) awaitsObjection() bool {
-	return r.objector != 0 && r.replies[slices.Index(r.signers[:], r.objector)] == nil
+// endNotice follows the reply of one of r.objectors, before any seal.
+func (c *Coordinator) endNotice(r *round, from cluster.Operator) {
+	b, timeout := r.block, c.computeRoundTimeout(r.block)
+	if hasAbort := b.phaseCounts[phaseSigning] < len(b.members); !hasAbort && c.now > r.startedAt+timeout {
+		c.ignoreNotices(from)
+	}
+	if r.objectors = r.objectors.Without(from); r.objectors == 0 {
+		b.roundTimer.deadline = min(b.roundTimer.deadline, c.now+timeout)
+	}
+}
+
+// ignoreNotices is for a signer whose notice has delayed a block without an objection. It stays a signer, because an agent could
+// otherwise provoke such a notice in order to avoid the operator's rules.
+func (c *Coordinator) ignoreNotices(from cluster.Operator) {
+	c.noticesIgnoredUntil[from-1] = c.now + falseNoticePenalty
 }
 
 // abortIfObjected aborts a payment that is being signed, if any operator has objected to it in any round or term.

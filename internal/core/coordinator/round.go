@@ -29,8 +29,8 @@ type round struct {
 	sentAt, startedAt, repliedAt time.Duration
 	// failed holds the signers that are counted in the block's failureCounts for this round.
 	failed cluster.OperatorSet
-	// objector is the first signer that has sent a peerproto.ObjectionNotice, or zero.
-	objector cluster.NodeID
+	// objectors holds the signers that have sent a peerproto.ObjectionNotice, until they reply or disconnect.
+	objectors cluster.OperatorSet
 	// hasSlowSigner says that a signer was chosen although it was slow, for lack of a better one.
 	hasSlowSigner bool
 	// The arrays are in ascending order of operator.
@@ -66,6 +66,9 @@ func (c *Coordinator) startRound(b *block) {
 		hedgeCost = c.computeHedgeCost(b.scheme, latest, areSlow)
 		if !budget.canAfford(hedgeCost, c.now) {
 			return // the deadline has passed, so the next tick tries again
+		}
+		for operator := range latest.objectors.All() {
+			c.ignoreNotices(operator)
 		}
 		for operator := range blamed.All() {
 			c.recordSignerFailure(latest, operator)
@@ -152,6 +155,7 @@ func (c *Coordinator) HandleDisconnect(node cluster.NodeID) {
 			latest := b.rounds[len(b.rounds)-1]
 			if rank := slices.Index(latest.signers[:], node); rank >= 0 && latest.replies[rank] == nil {
 				c.recordSignerFailure(latest, node.Operator())
+				latest.objectors = latest.objectors.Without(node.Operator())
 				c.abandonRound(latest)
 			}
 		}
@@ -159,16 +163,19 @@ func (c *Coordinator) HandleDisconnect(node cluster.NodeID) {
 }
 
 // abandonRound drops a round that cannot seal another member. If it was the block's latest, the unsealed members
-// get another at once, unless it awaits an objection.
+// get another at once. A round stays until its objectors have replied.
 func (c *Coordinator) abandonRound(r *round) {
+	//guard:reject I1 sim.TestSlowObjectorIsNotHedged
+	if r.objectors != 0 {
+		return
+	}
 	b := r.block
 	isLatest := r == b.rounds[len(b.rounds)-1]
 	if c.dropRound(r); !isLatest {
 		return
 	}
 	b.abandonedSigners, b.abandonedAt = r.requests[0].Signers, c.now
-	//guard:require I1 sim.TestSlowObjectorIsNotHedged only=awaitsObjection
-	if b.roundTimer.attemptCount < immediateRetryLimit && !r.awaitsObjection() {
+	if b.roundTimer.attemptCount < immediateRetryLimit {
 		b.roundTimer.deadline = c.now
 		c.markChanged(b)
 	}

@@ -56,6 +56,9 @@ func (c *Coordinator) takeReply(r *round, rank int, reply *peerproto.SignReply) 
 			r.members[position] = nil
 		}
 	}
+	if r.objectors.Contains(from) {
+		c.endNotice(r, from)
+	}
 	isComplete := !slices.Contains(r.replies[:], nil)
 	if isComplete && c.proposeSeals(r) {
 		c.finishRound(r)

@@ -49,6 +49,8 @@ type demandTable struct {
 	byKey map[hashtable.Hash]demand
 	// isComplete says that byKey has all commands, and affectsAll that one of them may change any verdict or key.
 	isComplete, affectsAll bool
+	// hasDecisions says that byKey has a result of makePaymentKey.
+	hasDecisions bool
 }
 
 // demandKeys locate the demands that a request belongs to.
@@ -57,6 +59,10 @@ type demandKeys struct{ business, wallet hashtable.Hash }
 func makeDemandKeys(request *logformat.Request) demandKeys {
 	business := hashtable.HashKey(request.Business)
 	return demandKeys{business, 3*business + hashtable.HashKey(request.Wallet)}
+}
+
+func (k demandKeys) makePaymentKey(request *logformat.Request) hashtable.Hash {
+	return 3*k.wallet + hashtable.HashKey(request.RequestID)
 }
 
 func (t *demandTable) add(key hashtable.Hash, added demand) {
@@ -72,7 +78,10 @@ func (t *demandTable) addCall(request *logformat.Request) {
 	switch {
 	case request == nil || request.Business == "":
 		t.affectsAll = true
-	case request.Kind == logformat.DecidePayment || request.Kind == logformat.CancelPayment: // These only end reservations.
+	case request.Kind == logformat.DecidePayment || request.Kind == logformat.CancelPayment:
+		// It can approve a payment that the applied state lacks. For other payments, it can only end a reservation.
+		t.hasDecisions = true
+		t.add(makeDemandKeys(request).makePaymentKey(request), demand{isUnbounded: true})
 	case request.Wallet == "":
 		t.add(makeDemandKeys(request).business, demand{isUnbounded: true})
 	default:
@@ -118,7 +127,8 @@ func (e *PreparedEntry) sumDemands(visit func(*PreparedRequest, demandKeys)) {
 
 // PredictReservations takes all entries from the next one to apply up to the one to predict, with their preparations complete.
 // It returns, in the order of that entry, a Prediction for each payment request, except for those that will reserve
-// nothing to sign. It changes no state, and reports false if it cannot tell.
+// nothing to sign. It changes no state, and reports false if it cannot tell. The result holds until an entry is replaced,
+// so later calls return the same slice.
 func (l *Ledger) PredictReservations(entries []*PreparedEntry) (predictions []Prediction, isPredictable bool) {
 	defer ignoreDefect()
 	// A leader could seal the shares of an earlier version for another request.
@@ -127,6 +137,10 @@ func (l *Ledger) PredictReservations(entries []*PreparedEntry) (predictions []Pr
 		return nil, false
 	}
 	entry := entries[len(entries)-1]
+	//guard:reject I7 TestEntryIsPredictedOnce
+	if entry.isPredicted {
+		return entry.predictions, true
+	}
 	point := evaluationPoint{entry.point.index, l.meta.Head.Time, l.meta.Version}
 	for _, e := range entries {
 		timestamp, _ := logformat.ReadEntryTimestamp(e.data)
@@ -150,15 +164,22 @@ func (l *Ledger) PredictReservations(entries []*PreparedEntry) (predictions []Pr
 			business.add(e.demands.byKey[keys.business])
 			//guard:effect I4 sim.TestSignerCountsUnappliedRequests
 			wallet.add(e.demands.byKey[keys.wallet])
-			business.isUnbounded = business.isUnbounded || e.demands.affectsAll
+			if business.isUnbounded = business.isUnbounded || e.demands.affectsAll; e.demands.hasDecisions {
+				//guard:effect I1 TestRequestAfterAnUnappliedApprovalIsInDoubt
+				wallet.add(e.demands.byKey[keys.makePaymentKey(r.Request)])
+			}
 		}
 		predictions = append(predictions, Prediction{Evaluation: Evaluation{Index: point.index, Request: r.Request}, IsInDoubt: true})
 		if last := len(predictions) - 1; !l.predictReservation(&predictions[last], r, point, business, wallet) {
 			predictions = predictions[:last]
 		}
 	})
+	entry.predictions, entry.isPredicted = predictions, entry.isDecoded
 	return predictions, entry.isDecoded
 }
+
+// ResetPredictions must be called when e is appended again, because other entries may then precede it.
+func (e *PreparedEntry) ResetPredictions() { e.predictions, e.isPredicted = nil, false }
 
 // predictReservation reports whether r may be reserved for signing at point, after the given demands. If it surely is,
 // it completes prediction.

@@ -197,3 +197,23 @@ func TestSealOfEntryVersion5CompletesAfterAnUpgradeAndARestart(t *testing.T) {
 	f.expect(f.getPayment("sealed"), "signed")
 	expectEqual(t, "approval_digest of the final record", f.expect(f.getPayment("later"), "signed").Payment.ApprovalDigest, shown)
 }
+
+func TestRequestAfterAnUnappliedApprovalIsInDoubt(t *testing.T) {
+	f := newPredictingFixture(t)
+	pending := f.encodePayment("a", 300)
+	intent := f.newPayment("w", "a", 0, 300).Intent
+	approval := f.AppendRequest(nil, f.sign(approver1, "POST", "/wallets/w/payments/a/approvals", api.DecisionRequest{Intent: intent, Decision: api.DecisionApprove}))
+	f.expectPrediction("none", pending)
+	f.expectPrediction("doubt", pending, approval, f.encodePayment("a", 300))
+	f.expectPrediction("reserved", pending, approval, f.encodePayment("b", 1))
+}
+
+func TestEntryIsPredictedOnce(t *testing.T) {
+	f := newPredictingFixture(t)
+	entries := f.prepareEntries(logformat.EncodeEntry(f.now, f.encodePayment("a", 1)))
+	first, _ := f.PredictReservations(entries)
+	second, _ := f.PredictReservations(entries)
+	entries[0].ResetPredictions()
+	third, _ := f.PredictReservations(entries)
+	expectEqual(t, "the results are the same, before and after a reset", []bool{&first[0] == &second[0], &first[0] == &third[0]}, []bool{true, false})
+}

@@ -33,6 +33,9 @@ type PreparedEntry struct {
 	records  []preparedRecord
 	pinned   pinnedLookups
 	demands  demandTable
+	// predictions is the result of Ledger.PredictReservations, if isPredicted is set.
+	predictions []Prediction
+	isPredicted bool
 	// chunkedChange is the first command, or nil. isAssembled says that Ledger.NewAssembly has looked for its chunks.
 	chunkedChange *logformat.ChunkedChange
 	isAssembled   bool

@@ -24,6 +24,8 @@ const (
 	maxLookupsPerJob = 64
 	// maxPredictedEntries bounds the unapplied entries that a signer looks through for each payment.
 	maxPredictedEntries = 64
+	// maxPredictedBytes bounds the entry that a signer searches for each member of a round. It is twice a coordinator's target.
+	maxPredictedBytes = 256 << 10
 )
 
 // A preparationJob is work of a ledger.Preparer.
@@ -188,7 +190,9 @@ func (m *member) prepareAppended(entries []disk.Entry) {
 	for _, entry := range entries {
 		isNext := entry.Index == m.ledger.GetHead().Index+1 || m.preparations.byIndex[entry.Index-1] != nil
 		if isNext && m.preparations.byteCount < maxPreparedBytes {
-			m.startPreparation(entry.Index, replica.GetPayload(entry)).term = entry.Term
+			p := m.startPreparation(entry.Index, replica.GetPayload(entry))
+			p.term = entry.Term
+			p.entry.ResetPredictions()
 		} else {
 			m.preparations.remove(entry.Index) // It would be that of a replaced entry.
 		}
@@ -198,10 +202,14 @@ func (m *member) prepareAppended(entries []disk.Entry) {
 // ListUnapplied implements signer.UnappliedLog.
 func (h host) ListUnapplied(leader cluster.NodeID, index uint64) []*ledger.PreparedEntry {
 	preparations, next := &h.preparations, h.ledger.GetHead().Index+1
+	last := preparations.byIndex[index]
 	// A leader's request can overtake its entry, while the log still has that of an earlier leader.
 	//guard:reject I7 sim.TestSignerPredictsNoEntryOfAnEarlierLeader only=Leader
 	//guard:reject I7 sim.TestSignerPredictsNoEntryOfAnEarlierLeader only=term
-	if last := preparations.byIndex[index]; last == nil || leader != h.status.Leader || last.term != h.status.Term || index-next >= maxPredictedEntries {
+	if last == nil || leader != h.status.Leader || last.term != h.status.Term {
+		return nil
+	}
+	if index-next >= maxPredictedEntries || len(last.data) > maxPredictedBytes {
 		return nil
 	}
 	for preparations.unapplied = preparations.unapplied[:0]; next <= index; next++ {

@@ -16,8 +16,8 @@
 //     (ledger/prediction.go). It answers at once if each member of the round either passes rule 1, or cannot be reserved for signing.
 //  4. Doubt. Otherwise the whole round waits for the apply. So an objection names an applied payment, and is stored and
 //     sent to all replicas, and a signer abstains early only where it would abstain after the apply. If a local rule
-//     denies a member, the signer first sends a notice. The coordinator then starts no other round for the block before that
-//     signer's reply, or the longest timeout of a round.
+//     denies a member, the signer first sends a notice. The coordinator then starts no other round for the block before each
+//     such signer's reply, or the longest timeout of a round. After a notice that has only delayed it, it ignores that signer's for a minute.
 //  5. Disagreement. Another digest in a reply after the apply aborts the payment. In an early reply it may be that of a
 //     replaced entry, so the coordinator asks the same signers again, by the payment's ID.
 //

@@ -92,6 +92,6 @@ func TestRefusalWaitsForNoUnaskedReplyOfThreeOperators(t *testing.T) {
 		s.nodes[4].kill()
 		s.setLatency(35 * time.Millisecond)
 		delayCount := s.measureRefusal() / s.latency
-		s.require(delayCount <= 6, "the refusal took %d one-way delays, expected at most 6", delayCount)
+		s.require(delayCount == 5, "the refusal took %d one-way delays, expected 5", delayCount)
 	})
 }
