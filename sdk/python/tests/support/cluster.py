@@ -84,8 +84,10 @@ class Cluster:
         self.process.wait()
 
     def run_command(self, *arguments, **options):
-        environment = os.environ | {"HOME": str(self.directory), "XDG_CONFIG_HOME": str(self.directory / "config")}
-        return run_program(self.executable, *arguments, env=environment, **options)
+        return run_program(self.executable, *arguments, env=self.get_environment(), **options)
+
+    def get_environment(self):
+        return os.environ | {"HOME": str(self.directory), "XDG_CONFIG_HOME": str(self.directory / "config")}
 
     def send_call(self, key, method, path, body=None):
         content, timestamp = b"" if body is None else json.dumps(body).encode(), str(time.time_ns() // 10**6)
@@ -152,6 +154,11 @@ class Business:
         cluster = self.cluster
         settings = {"urls": cluster.urls, "cluster_id": cluster.description["cluster_id"], "ca_file": cluster.ca_file}
         return settings | {"key": self.agent} | overrides
+
+    def create_profile(self):
+        """Its name is the business's ID."""
+        flags = "--dev", self.cluster.dev_file, "--key", self.key_file, "--business", self.id
+        self.cluster.run_command("profile", "set", self.id, *flags)
 
     def get_typescript_settings(self):
         cluster = self.cluster
