@@ -31,7 +31,10 @@ type Session struct {
 	isBusy, hasRevealed, isClosed bool
 }
 
-var memberPool bufferpool.SlicePool[signing]
+var (
+	memberPool bufferpool.SlicePool[signing]
+	revealPool bufferpool.SlicePool[revealBody]
+)
 
 // exchange is the state of a session's messages to and from one other signer.
 type exchange struct {
@@ -219,8 +222,9 @@ func (s *signing) acceptCommit(j int, from *peer, commit *commitBody) error {
 func (e *Engine) handleReveals(from *peer, p packet) {
 	s := e.sessions[SessionID(p.getID())]
 	if j := s.findExchange(from); j >= 0 && s.hasCommits(&s.exchanges[j]) && s.exchanges[j].reveals == nil {
+		bodies := decodeBodies[revealBody](p)
 		s.exchanges[j].reveals = &revealMessage{
-			bodies: slices.Clone(decodeBodies[revealBody](p)), gammas: [...]group.Commitment{*p.getGamma(nonceInput), *p.getGamma(keyInput)},
+			bodies: append(revealPool.Acquire(len(bodies))[:0], bodies...), gammas: [...]group.Commitment{*p.getGamma(nonceInput), *p.getGamma(keyInput)},
 		}
 		e.advanceSession(s)
 	}
@@ -263,6 +267,12 @@ func (e *Engine) eraseSession(s *Session) {
 func (s *Session) eraseMembers() {
 	memberPool.Release(s.members)
 	s.members = nil // Another session gets their memory.
+	for j := range s.exchanges {
+		if x := &s.exchanges[j]; x.reveals != nil {
+			revealPool.Release(x.reveals.bodies)
+			x.reveals = nil
+		}
+	}
 }
 
 // failSessions fails the selected sessions in the order of their IDs.
