@@ -17,7 +17,7 @@ const (
 	// While the garbage collector marks, every stage of a payment takes about three times as long. The heap therefore grows
 	// by the allocations of an interval in which one collection takes targetMarkingFraction of the time (journal/heap.md).
 	targetMarkingFraction                        = 0.003
-	minCollectionInterval, maxCollectionInterval = 4 * time.Second, 30 * time.Second
+	minCollectionInterval, maxCollectionInterval = 4 * time.Second, 40 * time.Second
 	minHeapGrowth                                = 256 << 20
 	// rateAveragingTime is the time constant of the rate of allocations.
 	rateAveragingTime = 4 * time.Second
@@ -30,9 +30,7 @@ const (
 	conversionTime = 5 * time.Millisecond
 	// fragmentationFactor is the address space that the heap takes for each byte of its objects.
 	fragmentationFactor = 1.125
-	// markingCoreFraction is the part of the cores that the runtime reserves while it marks.
-	markingCoreFraction = 0.25
-	// cacheFraction is the part of the memory limit that the ledgers' caches may fill. 1 GiB holds half a million small wallets.
+	// cacheFraction is the part of the memory limit that the ledgers' caches may fill. 1 GiB holds about a million small wallets.
 	cacheFraction = 1.0 / 3
 )
 
@@ -64,8 +62,17 @@ func readHeapSample() heapSample {
 	getCount := func(index int) float64 { return float64(samples[index].Value.Uint64()) }
 	return heapSample{
 		liveSize: getCount(0), usedSize: getCount(1), allocatedSize: getCount(2), collectionCount: getCount(3),
-		markingSeconds: samples[4].Value.Float64() / (markingCoreFraction * float64(runtime.GOMAXPROCS(0))),
+		markingSeconds: samples[4].Value.Float64() / countMarkingCores(runtime.GOMAXPROCS(0)),
 	}
+}
+
+// countMarkingCores returns the cores that the runtime reserves while it marks: a quarter, rounded if that changes it by at most 30%.
+func countMarkingCores(coreCount int) float64 {
+	quarter := float64(coreCount) / 4
+	if rounded := math.Round(quarter); math.Abs(rounded/quarter-1) <= 0.3 {
+		return rounded
+	}
+	return quarter
 }
 
 // A heapPlan sizes the heap from the rate of allocations and the duration of a collection. Sizes are in bytes.

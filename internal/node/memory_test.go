@@ -68,3 +68,11 @@ func TestHeapSampleCountsACollection(t *testing.T) {
 		t.Errorf("a collection changed the sample from %+v to %+v", before, after)
 	}
 }
+
+func TestMarkingCoresFollowTheRuntimesRounding(t *testing.T) {
+	for coreCount, expected := range map[int]float64{1: 0.25, 2: 0.5, 3: 0.75, 5: 1, 6: 1.5, 7: 2, 8: 2, 32: 8} {
+		if actual := countMarkingCores(coreCount); actual != expected {
+			t.Errorf("%d cores give %v, expected %v", coreCount, actual, expected)
+		}
+	}
+}

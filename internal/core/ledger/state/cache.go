@@ -12,7 +12,7 @@ import (
 const CacheUnitSize = 2304
 
 // maxWalletObjectCount is the number of a node's wallets beyond which the others are packed although the budget has room.
-// A garbage collection takes 2 µs for each wallet that is an object, and none for a packed one (journal/heap.md).
+// A garbage collection takes 1 to 2 µs for each wallet that is an object, and none for a packed one (journal/heap.md).
 const maxWalletObjectCount = 1 << 16
 
 // A cacheClass is a kind of cached values.
