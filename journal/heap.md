@@ -75,3 +75,91 @@ and 30% in the 3 s after an outage. A rise in load made each node populate up to
 
 The heap now grows into small pages, whose faults are short. A task converts them for 5 ms in each 250 ms, which was 1 to 2% of the CPU in later profiles. Where a huge page takes 8 ms,
 a gigabyte takes two minutes, so short benchmarks run mostly on small pages. **What huge pages gain in a long run was not measured again.**
+
+# A larger heap, and less to mark
+
+## Problem
+
+The heap grew by 4 s of allocations, and a collection marked for 100 ms or more. So a node marked for 2.6% of the time, in which every stage is slower.
+In an earlier profile of c8d825a9 at 73 to 83% utilization, most of the slowest 1% of payments arrived then. With 400,000 wallets a collection took a second.
+
+**Method.** `cuvane-bench` with streams and `GODEBUG=gctrace=1`. *Marking* is the collections' wall time over that of the run, averaged over the five nodes.
+Percentiles include the first second. µs and KB are per payment, over five nodes. Each run's history was checked. The overloaded runs had waits above 2 s, which violate P5.
+The report lists only 20 violations, and I read some of one run's. The others had none.
+
+- **A:** a 32-core EPYC virtual machine without IFMA, with 5 cores a node and 32 shards.
+- **B:** 8 or 16 cores of one with IFMA, whose other cores ran builds. A cache miss there costs several hundred nanoseconds.
+
+## The changes
+
+| Change | Design |
+| --- | --- |
+| **Size** | The heap grows by the rate of allocations times the interval at which marking takes 0.3%, from 4 to 40 s, up to half of the soft limit. That limit follows `memory_size`, or the machine or cgroup. A light load allocates little and marks on idle cores, so it stays near the floor of 256 MiB. |
+| **Packed wallets** | A node keeps 65,536 wallets as objects. The others are records in chunks of 64 KiB, under an index without pointers. A chunk that is half unused is compacted. A key batch joins its IDs and its public keys. |
+| **One allocation for a wallet** | A small wallet has its policy, totals and token accounts in 2,304 bytes, instead of eleven objects. |
+| **Fewer allocations** | Base transactions are decoded in place. Buffers with one owner are pooled: verifications, unflushed events, blocks of seals, history pages and ECDSA sessions. |
+
+## 40,000 wallets
+
+On A, at 30,000/s for 60 s, about 75% busy. Three alternating rounds. The five nodes together collected 10 to 12 times in each run with the new size.
+
+| Build | p50, ms | p99, ms | p99.9, ms | µs | KB | Marking | CPU of a collection, ms | Largest node, GiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c8d825a9 | †, 28.5, 30.0 | †, 59, 61 | †, 109, 84 | †, 621, 637 | 34.0 | 2.6, 2.8% | 128, 136 | 1.7 |
+| Size, with at most 30 s | †, 28.1, 29.0 | †, 58, 59 | †, 102, 108 | †, 622, 629 | 33.9 | 0.60, 0.63% | 170, 189 | 6.9 |
+| All changes | 29.1, 28.0, 29.5 | 72, 75, 63 | 112, 149, 102 | 621, 623, 633 | 31.5 | 0.60, 0.57, 0.55% | 149, 143, 150 | 6.8 |
+
+† Under 25% steal, both shed a quarter of the load at a p99 of 1.4 s.
+
+**Marking fell to a fifth, and the p99 did not fall.** I expected it to. On this host, at this rate, the collections of c8d825a9 did not set it.
+A collection takes longer in a larger heap, presumably because the live objects lie in more pages.
+## 400,000 wallets
+
+On B, with 3 cores a node, `GOMEMLIMIT=3GiB` as on a machine with 4 GiB, and 25,000/s for 45 s. That is near saturation. One run each.
+
+| Build | p50; p99; p99.9, ms | µs | Marking | CPU of a collection, ms | Live objects | Largest node, MiB |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| Size | 57; 875; 1,503 | 439 | 13.0% | 925 | 5,300,000 | 3,478 |
+| Also packed wallets | 30; 413; 743 | 451 | 5.4% | 370 | 920,000 | 3,111 |
+| Also one allocation for a wallet | 39; 625; 1,335 | 450 | 4.7% | 294 | 310,000 | 3,059 |
+
+About 30% of these payments find their wallet packed. Unpacking it and packing another take 30 µs a payment, and the collector saves 15.
+## What marking costs
+
+Marking waits for cache and TLB misses: about one for each pointer to another span, and one for each line of an object that has pointers.
+That explains why the earlier attempts failed. Each removed some objects, and left a pointer to another one for each wallet.
+
+| 64,000 model wallets among garbage, one thread, three collections each | ms |
+| --- | --- |
+| Eleven objects | 274 to 393 |
+| One object with pointers, and one without | 76 to 139 |
+| One object (**kept**) | 61 to 74 |
+
+A node with 40,000 wallets now has 215,000 live objects. Wallets are 40,000 of them and, by my reading of the profile, half of the time, because each has pointers in 15 cache lines.
+Raft's cached entries are about 55,000 objects, and businesses and key batches about 40,000. Key shares and nonce pools are a few large objects, and open payments number in the thousands.
+Key batches still add ten objects for each 64 wallets, and businesses about as many each.
+
+## Allocations
+
+| | Before, KB | After, KB | µs |
+| --- | --- | --- | --- |
+| Solana, as above | 33.9 | 31.5 | No change |
+| Base on B at 4,000/s, two pairs | 90.1, 89.5 | 71.4, 71.8 | 1,333, 1,229 to 1,330, 1,222 |
+| `Expand` and `Check` of an authorization; of a call | 1.8; 1.4 | 1.0; 0.6 | Too noisy |
+
+**The aim was a third, and this misses it by far.** Each replica allocates a `Payment` of 1,280 bytes, a request of 480, its IDs and a transaction of 288. Over five replicas these alone are 10.5 KB, which is that third.
+Workers read all of them while the ledger may finish the payment, so they stay with the collector, as in the failed attempt above. The leader's API path and intake take 5.5 KB, and the received entries 1.5.
+
+| Not built | Gain, from the fields' sizes or the profile |
+| --- | --- |
+| Move a payment's rare fields behind pointers, and pack its integers | 0.6 KB for the next size class, and 1.3 for the one after, with about 100 changed uses |
+| The same for the admin fields of a request | 0.8 KB |
+| Recycle only the part of a payment that no worker reads | 3 KB, and every holder of a payment would need a proof |
+| Find a segment's boundary from running totals | At most 3 µs of the 17 that evictions take. Planning takes 5.3, of which 2.3 read blocks that the copy would then have to read. Compression takes 7.6. |
+| Shorten one business's serial step in the ledger | The leader's step takes 20 µs on B, of which applying and flushing are 8.6. No function has more than 1.7. |
+
+## Huge pages
+
+A heap of 1.3 GiB that was converted at the start took 398 and 392 µs a payment on B, against 389 and 406 without. A collection took 70 and 70 ms against 76 and 77.
+I did not confirm that the kernel granted the pages. The slow conversion stays, because other hosts may gain more. It takes 2% of a core, and now covers only memory that the heap has used.
+Nothing is populated ahead: an idle node would hold gigabytes, and the table above shows no CPU cost of the growth.
