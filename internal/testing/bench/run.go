@@ -169,7 +169,7 @@ func (r *run) makeCalls(ctx context.Context, population *workload.Population) (e
 	nodeCount, largestRate := float64(len(r.target.describe().Nodes)), population.ComputeLargestBusinessRate()
 	r.target.client.OpenConnections(1+countConnections(max(backgroundRate/nodeCount, largestRate)), countConnections(hotRate/nodeCount))
 	r.measurements.initialDisks = r.target.measureDisks()
-	defer paceCollections(backgroundRate + hotRate)()
+	defer paceCollections(population.GetPeakBackgroundRate() + hotRate)()
 
 	if r.StartAt.After(time.Now()) {
 		r.Logger.Info("waiting for the start", "remaining", time.Until(r.StartAt).Round(time.Second))

@@ -198,6 +198,14 @@ func (p *Population) GetInitialRates() (backgroundRate, hotRate float64) {
 	return p.Workload.Phases[0].Rate * p.getBackgroundShare(), hotRate
 }
 
+// GetPeakBackgroundRate returns this part's background payments per second in the fastest phase.
+func (p *Population) GetPeakBackgroundRate() (rate float64) {
+	for _, phase := range p.Workload.Phases {
+		rate = max(rate, phase.Rate*p.getBackgroundShare())
+	}
+	return rate
+}
+
 // ComputeLargestBusinessRate returns this part's highest background rate of one business in the first phase.
 func (p *Population) ComputeLargestBusinessRate() float64 {
 	var largestShare, previousEnd float64
