@@ -22,7 +22,7 @@ Moving the reads to workers frees the event loop, but saves no CPU.
 | Pack an evicted wallet into one byte string (**kept**) | By the sizes of its fields, 650 to 950 bytes with its token accounts, so 1 GiB holds about 0.7 to 1 million. |
 | Derive token accounts in vector batches | Decoding a point takes 0.4 µs in a batch, against 0.7 for today's test. Not built. |
 
-The budget is divided by floors. Businesses and key batches are not evicted below a quarter of it, and wallets are packed, down to an eighth, before any packed one is dropped. A node whose wallets fit as objects packs none.
+The budget is divided by floors. Businesses and key batches are not evicted below a quarter of it, and wallets are packed, down to an eighth, before any packed one is dropped. A node whose wallets fit as objects packed none, until [the heap](heap.md#the-changes) bounded their number.
 
 ## Result
 

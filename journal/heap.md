@@ -124,6 +124,7 @@ On B, with 3 cores a node, `GOMEMLIMIT=3GiB` as on a machine with 4 GiB, and 25,
 | Also one allocation for a wallet | 39; 625; 1,335 | 450 | 4.7% | 294 | 310,000 | 3,059 |
 
 About 30% of these payments find their wallet packed. Unpacking it and packing another take 30 µs a payment, and the collector saves 15.
+Prefetching the next wallet to evict and each record then took `BenchmarkLoadPackedWallet` from 8.3, 7.5 and 10.5 µs to 6.1, 6.2 and 5.8. No cluster run has that change.
 ## What marking costs
 
 Marking waits for cache and TLB misses: about one for each pointer to another span, and one for each line of an object that has pointers.

@@ -17,6 +17,9 @@ func Value[T any](pointer *T) {
 	}
 }
 
+// Range prefetches size bytes from pointer on, which may extend beyond its object.
+func Range[T any](pointer *T, size uintptr) { prefetchRange(unsafe.Pointer(pointer), size) }
+
 // String prefetches every cache line of text.
 func String(text string) { Slice(unsafe.Slice(unsafe.StringData(text), len(text))) }
 

@@ -81,7 +81,7 @@ func newCaches(budget *CacheBudget) *caches {
 		KeyBatches:    cache[logformat.KeyBatchID, *cachedKeyBatch]{budget: budget, class: classShared, minCost: CacheUnitSize},
 		packedWallets: packedCache{budget: budget, chunks: make(map[uint32]*packedChunk)},
 	}
-	c.Wallets.handleEviction = c.packWallet
+	c.Wallets.handleEviction, c.Wallets.prefetchValue = c.packWallet, prefetchWalletBuffer
 	return c
 }
 
@@ -128,6 +128,8 @@ type cache[K comparable, V cacheable[K]] struct {
 	class         cacheClass
 	// handleEviction, unless it is nil, receives each value that Trim evicts.
 	handleEviction func(V)
+	// prefetchValue, unless it is nil, starts to load what the eviction of a value reads.
+	prefetchValue func(V)
 	// excessCost is the cost that Trim has yet to evict. It is negative after a large eviction.
 	excessCost float64
 	// seenInsertionCount is that of the budget at the last Trim.
@@ -222,7 +224,9 @@ func (c *cache[K, V]) Trim() {
 	for remainingSteps := min(stepsPerValue*int(c.excessCost/meanCost), 2*len(c.values)); remainingSteps > 0 && c.excessCost >= meanCost && len(c.values) > 0; remainingSteps-- {
 		c.nextIndex %= len(c.values)
 		value := c.values[c.nextIndex]
-		c.nextIndex++
+		if c.nextIndex++; c.prefetchValue != nil {
+			c.prefetchValue(c.values[(c.nextIndex+1)%len(c.values)])
+		}
 		if entry := value.getCacheEntry(); entry.wasUsed || value.isPinned() {
 			entry.wasUsed = false
 			continue

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
+	"github.com/cuvane/cuvane/internal/lib/prefetch"
 )
 
 const (
@@ -52,6 +53,8 @@ func (r *packedRecord) hashKey() hashtable.Hash {
 }
 
 func (c *packedChunk) readRecord(offset uint32) packedRecord {
+	const usualSize = 640
+	prefetch.Slice(c.records[offset:min(int(offset)+usualSize, len(c.records))])
 	d := codec.NewDecoder(c.records[offset:])
 	r := packedRecord{businessNumber: uint32(d.ReadUvarint()), id: d.ReadBytes(), value: d.ReadBytes()}
 	r.encoding = c.records[offset : len(c.records)-d.Len()]

@@ -8,11 +8,13 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/policy"
+	"github.com/cuvane/cuvane/internal/lib/hashtable"
 )
 
 // packWallet keeps a wallet that has left the cache of objects. It then takes a third of the memory, and unpacking it is
 // about twenty times as fast as reading the disk (journal/cold-wallets.md). The packed form is never stored.
 func (c *caches) packWallet(w *Wallet) {
+	c.packedWallets.index.Prefetch(hashtable.HashKey(w.WalletKey))
 	w.mutex.Lock() // A preparation may still add to w.Accounts.
 	defer w.mutex.Unlock()
 	var buffer [2048]byte

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 	"unsafe"
@@ -110,5 +111,28 @@ func TestSmallWalletIsOneAllocationOfACacheUnit(t *testing.T) {
 	const allocationHeaderSize = 8
 	if size := unsafe.Sizeof(walletBuffer{}) + allocationHeaderSize; count != 1 || size > CacheUnitSize {
 		t.Errorf("a wallet takes %.0f allocations and %d bytes, expected 1 and at most %d", count, size, CacheUnitSize)
+	}
+}
+
+// BenchmarkLoadPackedWallet measures a miss in the cache of objects, with the eviction that follows.
+func BenchmarkLoadPackedWallet(b *testing.B) {
+	const walletCount = 400_000
+	s, business := newStoreWithCache(1<<30), &Business{Number: 1}
+	template := newUsedWallet(s, 0)
+	storedPolicy, ids := policy.AppendWallet(nil, &template.Policy.WalletPolicy), make([]string, walletCount)
+	for number := range ids {
+		ids[number] = fmt.Sprint(number)
+		w := NewWallet(WalletKey{1, ids[number]}, template.WalletRecord, storedPolicy)
+		w.Accounts.own, w.Accounts.Payees = template.Accounts.own, append(w.Accounts.Payees, template.Accounts.Payees...)
+		s.Wallets.Put(w, 0)
+		s.TrimCaches()
+	}
+	b.ReportAllocs()
+	for random := rand.New(rand.NewPCG(1, 1)); b.Loop(); s.TrimCaches() {
+		id := ids[random.IntN(walletCount)]
+		s.Loader.FindWallet(business, id)
+		if s.LoadWallet(business, id) == nil {
+			b.Fatalf("wallet %s has left the caches", id)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/policy"
+	"github.com/cuvane/cuvane/internal/lib/prefetch"
 )
 
 // A walletBuffer is a small wallet in one allocation. The fields without pointers come last, where marking does not read them.
@@ -33,6 +34,9 @@ func newWalletBuffer(key WalletKey) *walletBuffer {
 
 // readPolicy must be called only once.
 func (b *walletBuffer) readPolicy(d *codec.Decoder) { b.wallet.Policy = b.policy.Read(d) }
+
+// prefetchWalletBuffer loads unrelated memory if w is not in a walletBuffer.
+func prefetchWalletBuffer(w *Wallet) { prefetch.Range(w, unsafe.Sizeof(walletBuffer{})) }
 
 // NewWallet returns a wallet without payments. storedPolicy is a result of policy.AppendWallet.
 func NewWallet(key WalletKey, record WalletRecord, storedPolicy []byte) *Wallet {
