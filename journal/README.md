@@ -12,6 +12,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Signing in blocks](signing-in-blocks.md)
 - [Three round trips between distant operators](wide-area.md)
 - [Early shares](early-shares.md)
+- [Review of early shares](early-shares-review.md)
 - [Direct rounds](direct-rounds.md)
 - [Making a fork open nothing](fork-protection.md)
 - [Receipts and signed objections](receipts.md)
