@@ -50,6 +50,10 @@ func encodeCommands(commands []Command) (encoded []byte) {
 			encoded = AppendRecoverEpochs(encoded, c)
 		case *Checkpoint:
 			encoded = AppendCheckpoint(encoded, *c)
+		case *Rejection:
+			encoded = AppendRejection(encoded, &c.Request, c.Code)
+		case *Recovery:
+			encoded = AppendRecovery(encoded, c)
 		}
 	}
 	return encoded
@@ -96,6 +100,8 @@ func FuzzDecodeCommands(f *testing.F) {
 		AppendReshare(AppendDealSeeds(nil, DealSeeds{7}), &Reshare{7, []ResharingSource{{1, 300}, {2, 2}}}),
 		AppendRecoverEpochs(nil, &RecoverEpochs{Index: 300, Successors: [][]byte{{1}, {2, 3}}}),
 		AppendCheckpoint(nil, Checkpoint{HasLog: true, BaseIndex: 300}),
+		AppendRejection(nil, newTestPayment(f), api.ProblemCode("forbidden")),
+		AppendRecovery(nil, &Recovery{Index: 300, CommittedSeals: []api.Hash{{1}}}),
 	} {
 		if _, err := new(CommandDecoder).DecodeCommands(EncodeEntry(0, commands)); err != nil {
 			f.Fatal(err)
