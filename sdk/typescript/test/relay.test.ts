@@ -8,7 +8,7 @@ import { findUsdcAccount } from "cuvane/solana";
 import { startAnvil, type LocalBase } from "./chains/anvil.js";
 import type { LocalChain } from "./chains/chain.js";
 import { startFaultyRpc, type FaultyRpc } from "./chains/faults.js";
-import { startLiteSvm } from "./chains/litesvm.js";
+import { startServerThread } from "./chains/thread.js";
 import {
   createFixture,
   decideNextPayment,
@@ -21,6 +21,7 @@ import {
 import { RelayProcess } from "./support/relay.js";
 
 const DOLLAR = 1_000_000n;
+const LITESVM_MODULE = new URL("chains/litesvm.js", import.meta.url);
 const cluster = await startCluster();
 
 interface RelayFixture extends Fixture {
@@ -37,7 +38,8 @@ async function createRelayFixture(
   chain: Chain,
   policy?: Partial<WalletPolicy>,
 ): Promise<RelayFixture> {
-  const local = chain === "base" ? await startAnvil(1) : await startLiteSvm(3);
+  const local =
+    chain === "base" ? await startAnvil(1) : await startServerThread<LocalChain>(LITESVM_MODULE, "startLiteSvm", 3);
   const rpc = await startFaultyRpc(local.rpcUrl);
   const relayProcess = new RelayProcess(cluster, chain, rpc.url, 10n ** 18n);
   context.after(async () => {
@@ -64,12 +66,18 @@ for (const chain of ["base", "solana"] as const) {
     const { wallet, local, rpc, relay, relayProcess, createIntent } = fixture;
     Object.assign(rpc.intervals, { drop: 2, rateLimit: 7 });
     const [paymentCount, largeAmount] = [300, 200n * DOLLAR];
+    // After a failure, the calls would otherwise keep the process alive until their timeout.
+    const controller = new AbortController();
+    context.after(() => controller.abort());
+    const options = { signal: controller.signal };
     const sendPayments = (prefix: string): Promise<{ transactionId: string }[]> =>
       Promise.all(
-        Array.from({ length: paymentCount / 2 }, (_, i) => wallet.send(`${prefix}-${i}`, createIntent(DOLLAR), relay)),
+        Array.from({ length: paymentCount / 2 }, (_, i) =>
+          wallet.send(`${prefix}-${i}`, createIntent(DOLLAR), relay, options),
+        ),
       );
 
-    const large = wallet.send("large", createIntent(largeAmount), relay);
+    const large = wallet.send("large", createIntent(largeAmount), relay, options);
     const early = sendPayments("early");
     await waitUntil("a payment is in a block", async () => (await local.getUsdcBalance(PAYEES[chain])) > 0n);
     // The relay dies with some payments in blocks, and others in transactions that no server has.

@@ -269,13 +269,13 @@ test("a repeated submission does not renew the lifetime of fixed bytes", async (
   assert.ok(buildCount > 1 && lifetimeMs <= 36_000, `after ${buildCount} builds the lifetime is ${lifetimeMs} ms`);
 });
 
-test("a blockhash is valid for 35 s of the cluster's time, also with a fast clock", async (context) => {
+test("a blockhash is valid for 10 s of the cluster's time, also with a fast clock", async (context) => {
   const { wallet, proxies } = await createProxiedFixture(context);
   const getTrueTime = Date.now.bind(Date);
   context.mock.method(Date, "now", () => getTrueTime() + 120_000);
   await wallet.pay("order-1", INTENT, builder);
   const validUntil = Number(proxies.requests[0]?.path?.split("?valid_until=")[1]);
-  assert.ok(validUntil <= getTrueTime() + 36_000, `valid_until is ${validUntil}`);
+  assert.ok(validUntil <= getTrueTime() + 11_000, `valid_until is ${validUntil}`);
 });
 
 test("an edit lifts only the freeze that was read", async (context) => {
