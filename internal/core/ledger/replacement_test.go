@@ -116,22 +116,37 @@ func TestBytesAreNotSealedFromValidUntil(t *testing.T) {
 	f.expectBudget(1, 0)
 }
 
+// runForRestartableCopies runs test for each kind of request whose copy may be signed after signingTimeout.
+func runForRestartableCopies(t *testing.T, test func(f *fixture, signBytes func(label string) *logformat.Request, rejectionCode string)) {
+	t.Run("version 5 without valid_until", func(t *testing.T) {
+		f := newFixtureOfVersion(t, logformat.EntryVersion5)
+		test(f, func(label string) *logformat.Request { return f.signPayment(agent1, "a", label, 1) }, "invalid_request")
+	})
+	t.Run("with valid_until", func(t *testing.T) {
+		f := newFixture(t)
+		test(f, func(label string) *logformat.Request {
+			return f.signReplaceable(agent1, "/wallets/w/payments/a", f.newPayment("w", label, 0, 1), time.Hour)
+		}, "transaction_rejected")
+	})
+}
+
 func TestCopyRestartsTheSigningWhileItsBlockhashIsValid(t *testing.T) {
-	f := newFixtureOfVersion(t, logformat.EntryVersion5) // Later versions sign no copy after signingTimeout.
-	request := f.signPayment(agent1, "a", "stale", 1)
-	firstSeal := newSeal(f.submit(request).Open)
-	f.advance(signingTimeout)
-	f.expect(f.submit(request), "signing")
-	f.apply(logformat.AppendSeal(nil, firstSeal))
-	f.advance(signingTimeout)
-	f.expectBudget(0, 1)
-	f.expect(f.submit(request), "invalid_request")
-	f.expect(f.submit(f.signPayment(agent1, "a", "stale", 1)), "invalid_request")
-	fresh := f.signPayment(agent1, "a", "fresh", 1)
-	f.expect(f.submit(fresh), "signing")
-	f.advance(signingTimeout)
-	f.expect(f.submit(request), "approved")
-	f.expect(f.finish(f.submit(fresh)), "signed")
+	runForRestartableCopies(t, func(f *fixture, signBytes func(string) *logformat.Request, rejectionCode string) {
+		request := signBytes("stale")
+		firstSeal := newSeal(f.submit(request).Open)
+		f.advance(signingTimeout)
+		f.expect(f.submit(request), "signing")
+		f.apply(logformat.AppendSeal(nil, firstSeal))
+		f.advance(signingTimeout)
+		f.expectBudget(0, 1)
+		f.expect(f.submit(request), rejectionCode)
+		f.expect(f.submit(signBytes("stale")), rejectionCode)
+		fresh := signBytes("fresh")
+		f.expect(f.submit(fresh), "signing")
+		f.advance(signingTimeout)
+		f.expect(f.submit(request), "approved")
+		f.expect(f.finish(f.submit(fresh)), "signed")
+	})
 }
 
 func TestCopyDoesNotRestartTheSigningAfterOtherBytes(t *testing.T) {
@@ -217,16 +232,17 @@ func TestInterruptedWithdrawalEndsWithItsAuthorization(t *testing.T) {
 
 // Two processes of one agent can sign different bytes in the same millisecond.
 func TestRejectedBytesWithTheSameTimestampAreNoCopy(t *testing.T) {
-	f := newFixtureOfVersion(t, logformat.EntryVersion5) // Later versions sign no copy after signingTimeout.
-	first := f.signPayment(agent1, "a", "first", 1)
-	f.timestamp = first.Timestamp - 1
-	second := f.signPayment(agent1, "a", "second", 1)
-	expectEqual(t, "timestamp", second.Timestamp, first.Timestamp)
-	f.expect(f.submit(first), "signing")
-	f.expect(f.submit(second), "request_id_conflict")
-	f.advance(signingTimeout)
-	expectEqual(t, "latest timestamp", f.expect(f.submit(second), "approved").Payment.LatestTimestamp, first.Timestamp)
-	f.expect(f.finish(f.submit(first)), "signed")
+	runForRestartableCopies(t, func(f *fixture, signBytes func(string) *logformat.Request, _ string) {
+		first := signBytes("first")
+		f.timestamp = first.Timestamp - 1
+		second := signBytes("second")
+		expectEqual(f.t, "timestamp", second.Timestamp, first.Timestamp)
+		f.expect(f.submit(first), "signing")
+		f.expect(f.submit(second), "request_id_conflict")
+		f.advance(signingTimeout)
+		expectEqual(f.t, "latest timestamp", f.expect(f.submit(second), "approved").Payment.LatestTimestamp, first.Timestamp)
+		f.expect(f.finish(f.submit(first)), "signed")
+	})
 }
 
 // The answer to the first copy can be lost, and the client needs the limits to build other bytes.

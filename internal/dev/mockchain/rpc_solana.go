@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// An issued blockhash is blockhashPrefix and its slot. It is valid for blockhashLifetime slots.
+	// An issued blockhash is blockhashPrefix and its slot. A slot takes 1 s here, so blockhashLifetime slots are the 30 s of mainnet.
 	blockhashPrefix   = "cuvane verifier slot no."
-	blockhashLifetime = 60
+	blockhashLifetime = 30
 	signaturePageSize = 1000
 	maxBlockRange     = 500_000
 )

@@ -107,11 +107,13 @@ func (h *history) checkLatency(request *call) {
 }
 
 // checkTransactionRejection requires the bytes that got a 400 to be a duplicate, past their valid_until or,
-// without one, to have been sent a blockhash's lifetime earlier.
+// without one, to be Solana bytes that were sent a blockhash's lifetime earlier.
 func (h *history) checkTransactionRejection(request *call, answer *attempt) {
 	expectedCode, expiry := "invalid_request", h.getPayment(request).sent+blockhashLifetime
 	if request.ValidUntil != 0 {
 		expectedCode, expiry = "transaction_rejected", time.UnixMilli(request.ValidUntil).Sub(h.Start)
+	} else if h.wallets[request.Wallet].chain != chainSolana {
+		expiry = never
 	}
 	rejection, isJustified := decodeBody[problem](h, request, answer.Body), answer.End+clockTolerance >= expiry
 	// Only the first copy of a rejected request gets a reason.

@@ -307,6 +307,12 @@ func listCorruptions() []corruption {
 		}},
 
 		{"P5.wrong_rejection", "400 for fresh bytes", editAnswer(putPayment, 200, func(a *attempt) { a.Status, a.Body = 400, encodeJSON(problem{Code: "invalid_request"}) })},
+		{"P5.wrong_rejection", "Base bytes as an old blockhash", func(f *fixture) {
+			put := f.findSigned("base").submissions[0].call
+			rejection := &attempt{Status: 400, Body: encodeJSON(problem{Code: "invalid_request"})}
+			rejection.Start, rejection.End = put.Attempts[0].Start, put.Attempts[0].End+blockhashLifetime
+			put.ValidUntil, put.Attempts = 0, append([]*attempt{rejection}, put.Attempts...)
+		}},
 		{"P5.wrong_rejection", "unique bytes as a duplicate", func(f *fixture) {
 			put := f.findCall(putPayment, 202)
 			put.ValidUntil, put.Attempts[0].Status = 1, 400

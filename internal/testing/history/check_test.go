@@ -295,6 +295,15 @@ func TestRequestsComplete(t *testing.T) {
 			f.RecordAnswer(id, answer)
 		}
 	}
+	rejectAsInvalid := func(chain api.Chain, age time.Duration) func(*fixture) {
+		return func(f *fixture) {
+			f.wallets[0].address.Chain = chain
+			id := f.send(Request{Amount: 1})
+			f.RecordOutage(f.now, f.now.Add(age))
+			f.advance(age)
+			f.RecordAnswer(id, f.buildProblem(api.ProblemInvalidRequest))
+		}
+	}
 	endAsUnknown := func(status api.Status, tolerated api.ReasonCode) func(*fixture) {
 		return func(f *fixture) {
 			f.answer(f.send(Request{Amount: 1, ToleratedReason: tolerated}), status, api.ReasonOutcomeUnknown)
@@ -335,8 +344,10 @@ func TestRequestsComplete(t *testing.T) {
 		{"approved without an outage", "P5", "waited for approvals", nil, approveAfter(0)},
 		{"bytes rejected after valid_until", "", "", nil, rejectAfter(api.ProblemTransactionRejected, signingTimeout)},
 		{"bytes rejected before valid_until", "P5", "transaction_rejected", nil, rejectAfter(api.ProblemTransactionRejected, MaxWait)},
-		{"an old blockhash rejected", "", "", nil, rejectAfter(api.ProblemInvalidRequest, blockhashLifetime)},
-		{"a recent blockhash rejected", "P5", "invalid_request", nil, rejectAfter(api.ProblemInvalidRequest, blockhashLifetime-2*time.Second)},
+		{"an old blockhash rejected", "", "", nil, rejectAsInvalid(api.ChainSolana, blockhashLifetime)},
+		{"a recent blockhash rejected", "P5", "invalid_request", nil, rejectAsInvalid(api.ChainSolana, blockhashLifetime-2*time.Second)},
+		{"Base bytes rejected like a blockhash", "P5", "invalid_request", nil, rejectAsInvalid(api.ChainBase, blockhashLifetime)},
+		{"a blockhash with valid_until rejected as invalid", "P5", "invalid_request", nil, rejectAfter(api.ProblemInvalidRequest, blockhashLifetime)},
 		{"an approval that no tier requires", "P5", "waited for approvals", nil, func(f *fixture) { f.hold(Request{Amount: 1}) }},
 		{"a conflict without a rival", "P5", "no other content", nil, func(f *fixture) {
 			f.RecordAnswer(f.send(Request{Amount: 1}), f.buildProblem(api.ProblemRequestIDConflict))

@@ -13,7 +13,7 @@ const (
 	// minReplacementTime is the least time without an outage in which a client can replace bytes that were not signed.
 	// The cluster allows 30 s, and each outage can take 5 s of that.
 	minReplacementTime = 15 * time.Second
-	// blockhashLifetime is the time after which the cluster no longer signs Solana bytes that it once failed to sign.
+	// blockhashLifetime is the time after which the cluster no longer signs Solana bytes without a valid_until that it once failed to sign.
 	blockhashLifetime = signingTimeout
 )
 
@@ -212,7 +212,8 @@ func (c *checker) isProblemJustified(r *record, p *problem) bool {
 	case api.ProblemTransactionRejected:
 		return p.validUntil != 0 && (r.defect != 0 || p.call.End.Add(c.options.ClockError) >= p.validUntil)
 	case api.ProblemInvalidRequest:
-		return c.overlapsOutage(r.sent, p.call.End) && p.call.End.Add(c.options.ClockError).Sub(r.sent) >= blockhashLifetime
+		return p.validUntil == 0 && c.wallets[r.wallet].address.Chain == api.ChainSolana &&
+			c.overlapsOutage(r.sent, p.call.End) && p.call.End.Add(c.options.ClockError).Sub(r.sent) >= blockhashLifetime
 	}
 	return false
 }

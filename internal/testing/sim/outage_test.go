@@ -18,6 +18,7 @@ func TestOutageRefusesNoPayment(t *testing.T) {
 		outage                    time.Duration
 		hasValidUntil, isReplaced bool
 	}{
+		{28 * time.Second, false, false},
 		{32 * time.Second, false, true}, // A blockhash lasts 30 s.
 		{32 * time.Second, true, false},
 		{40 * time.Second, true, true},
@@ -36,7 +37,8 @@ func TestOutageRefusesNoPayment(t *testing.T) {
 				s.runFor(c.outage)
 				s.endOutage(cluster.AllOperators, start)
 				s.finish()
-				s.require(len(s.monitor.references[0].evaluations) == 2, "the outage did not interrupt the signing")
+				isInterrupted := len(s.monitor.references[0].evaluations) == 2
+				s.require(isInterrupted || c.outage < ledger.SigningTimeout*time.Millisecond, "the outage did not interrupt the signing")
 				s.require(p.answer.Status == api.StatusSigned && p.replacementCount > 0 == c.isReplaced,
 					"the payment is %s after %d replacements", p.answer.Status, p.replacementCount)
 			})

@@ -14,7 +14,8 @@ import (
 // pollInterval is the time between an agent's PUTs of a payment that waits for approval.
 const pollInterval = 300 * time.Millisecond
 
-// transactionLifetime is the time from the build of a payment's bytes to their valid_until, as in the SDKs.
+// transactionLifetime is the time from the build of a payment's bytes to their valid_until. It is the SDKs' longest,
+// which they use on Base. It exceeds the signing timeout, so an outage can also restart a signing with the same bytes.
 const transactionLifetime = 35 * time.Second
 
 // payment is one content under one request ID.

@@ -7,7 +7,8 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
-// transactionLifetime is the time from the build of a payment's bytes to their valid_until, as in the SDKs.
+// transactionLifetime is the time from the build of a payment's bytes to their valid_until. It is the SDKs' longest,
+// which they use on Base. It exceeds the signing timeout, so an outage can also restart a signing with the same bytes.
 const transactionLifetime = 35 * time.Second
 
 // replacementTable holds the build times of the few payments whose first bytes the cluster rejected as late.
