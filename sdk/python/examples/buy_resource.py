@@ -20,7 +20,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--key", default="agent.pem")
     parser.add_argument("--body", default='{"query": "weather"}', help="the request's JSON")
     parser.add_argument("--max-amount", default="0.05", help="the highest price in dollars")
-    parser.add_argument("--rpc-url", help="the Solana RPC server; by default that of the mock chain")
+    parser.add_argument("--rpc-url", help="an RPC server of the wallet's chain; by default that of the mock chain")
     return parser.parse_args()
 
 
@@ -33,7 +33,8 @@ def buy_resource(arguments: argparse.Namespace) -> cuvane.Purchase:
         key=cuvane.load_key(arguments.key),
         ca_file=cluster["ca_file"],
     ) as client:
-        rpc_url = arguments.rpc_url or cluster["verifier_url"] + "/solana"
+        chain = client.open_wallet(arguments.business, arguments.wallet).chain
+        rpc_url = arguments.rpc_url or f"{cluster['verifier_url']}/{chain}"
         wallet = client.open_wallet(arguments.business, arguments.wallet, rpc_url=rpc_url)
         return wallet.fetch_purchase(arguments.purchase_id, request, max_amount=arguments.max_amount)
 

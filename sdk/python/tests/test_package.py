@@ -60,7 +60,7 @@ def test_example_buys_a_post_resource_from_the_reference_seller(cluster, market,
         "--key",
         business.key_file,
         "--rpc-url",
-        market["solanaUrl"],
+        market[f"{chain}Url"],
     )
     command = sys.executable, example, "buyer", "order", market["sellerUrl"], *options
     assert run_program(*command, cwd=directory) == f"Paid $0.012500 to {business.payee}\n200 results for weather\n"

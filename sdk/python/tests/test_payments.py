@@ -2,6 +2,7 @@ import asyncio
 import base64
 import json
 import multiprocessing
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -226,3 +227,25 @@ def test_forked_process_needs_its_own_client(base_business, open_wallet):
     child.join()
     assert child.exitcode == 0
     assert json.loads(inherited.get_payment("order").transaction)["message"]["value"] == "1000000"
+
+
+@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+def test_exit_in_a_callback_reaches_its_caller_and_stops_no_client(base_business, open_wallet):
+    def pay_in_child():
+        wallet, terms = open_wallet(base_business), {"payee": base_business.payee, "amount": "1"}
+        with pytest.raises(SystemExit):
+            wallet.pay("order", **terms, builder=sys.exit)
+        wallet.pay("order", **terms)
+
+    child = multiprocessing.get_context("fork").Process(target=pay_in_child, daemon=True)
+    child.start()
+    child.join(60)
+    assert child.exitcode == 0
+
+
+def test_on_recovery_that_would_never_run_is_refused(base_business):
+    async def store_times(_times):
+        pass
+
+    with pytest.raises(TypeError, match="on_recovery"):
+        cuvane.connect(**base_business.get_settings(on_recovery=store_times))

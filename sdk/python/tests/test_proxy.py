@@ -8,9 +8,11 @@ from socket import SHUT_RDWR, create_connection
 from socketserver import StreamRequestHandler, ThreadingTCPServer
 
 import httpx
+import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 
+import cuvane
 from cuvane._http import find_proxy
 from support.cluster import generate_key_file
 from support.servers import Seller, run_server
@@ -71,7 +73,16 @@ def test_proxy_carries_the_calls_to_nodes_and_sellers(
 
 def test_hosts_that_bypass_the_proxy(monkeypatch):
     monkeypatch.setenv("HTTPS_PROXY", "proxy.test:3128")
-    monkeypatch.setenv("NO_PROXY", ".internal.test, other.test:8443")
-    for host in "127.0.0.1", "[::1]", "localhost", "node.internal.test:8443", "other.test:8443":
+    monkeypatch.setenv("NO_PROXY", ".internal.test, other.test:8443,*.corp.test,192.0.2.0/24,plain.test:443")
+    excluded = "node.internal.test:8443", "other.test:8443", "a.corp.test", "192.0.2.7:8443", "a.plain.test"
+    for host in "127.0.0.1", "[::1]", "localhost", *excluded:
         assert find_proxy(httpx.URL(f"https://{host}")) is None
-    assert find_proxy(httpx.URL("https://other.test")) == "http://proxy.test:3128"
+    for host in "other.test", "another.test:8443", "internal.test", "198.51.100.7":
+        assert find_proxy(httpx.URL(f"https://{host}")) == "http://proxy.test:3128"
+
+
+def test_invalid_proxy_is_named_without_its_password(base_business, monkeypatch):
+    monkeypatch.setenv("HTTPS_PROXY", "http://agent:secret#1@127.0.0.1:1")
+    with pytest.raises(cuvane.UnavailableError, match="HTTPS_PROXY must") as failure:
+        cuvane.connect(**base_business.get_settings(urls=["https://node.test"]))
+    assert "secret" not in str(failure.value)

@@ -1,9 +1,13 @@
 import asyncio
 import inspect
 import json
+import threading
 import typing
 
+import pytest
+
 import cuvane
+from support.cluster import wait_until
 from support.servers import Reply, Seller
 
 
@@ -50,7 +54,7 @@ def test_fetch_paid_binds_the_payment_to_its_request(base_business, stack):
 
     bought, other = asyncio.run(call_tools())
     assert (bought["status"], bought["truncated"], bought["body"]) == ("signed", True, "{}" * (1 << 19))
-    assert (other["status"], len(seller.payments), len(purchases[0].response.content)) == ("unusable", 1, 2 << 20)
+    assert (other["status"], len(seller.requests), len(purchases[0].response.content)) == ("conflict", 2, 2 << 20)
     assert purchases[0].payment.intent.description.startswith(
         f"POST {seller.url.replace('127.0.0.1', 'localhost')}/search: A report #"
     )
@@ -68,3 +72,74 @@ def test_fetch_paid_connects_to_no_unlisted_private_address(base_business, open_
     for url in unlisted.url, unlisted.url.replace("127.0.0.1", "localhost"), listed.url:
         assert "not public" in tools["fetch_paid"](url, "1")["error"]
     assert (len(listed.requests), unlisted.requests) == (1, [])
+
+
+@pytest.fixture
+def seller(stack):
+    return Seller(stack, "base")
+
+
+def create_fetch_tool(wallet, seller, **options):
+    private_sellers = [seller.url.removeprefix("http://")]
+    return create_named_tools(wallet, "order", private_sellers=private_sellers, **options)["fetch_paid"]
+
+
+def test_retry_gets_the_response_of_a_canceled_call(base_business, seller, stack):
+    release = threading.Event()
+    stack.callback(release.set)
+    seller.answer_paid = lambda _request: (
+        Reply(402) if seller.payments[1:] else release.wait() and Reply(200, b"the report")
+    )
+
+    async def call_tool():
+        async with cuvane.connect_async(**base_business.get_settings()) as client:
+            fetch_paid = create_fetch_tool(await client.open_wallet(base_business.id, "buyer"), seller)
+            abandoned = asyncio.create_task(fetch_paid(seller.url, "1"))
+            await asyncio.to_thread(wait_until, "the seller has the payment", lambda: seller.payments)
+            abandoned.cancel()
+            await asyncio.wait([abandoned])
+            release.set()
+            return [(await fetch_paid(seller.url, "1")).get("body") for _ in range(2)]
+
+    assert asyncio.run(call_tool()) == 2 * ["the report"]
+    assert len(seller.payments) == 1
+
+
+def test_failure_of_on_purchase_hides_no_payment_and_loses_no_response(base_business, open_wallet, seller, tmp_path):
+    path = tmp_path / "output/report"
+    fetch_paid = create_fetch_tool(
+        open_wallet(base_business), seller, on_purchase=lambda purchase: path.write_bytes(purchase.response.content)
+    )
+    result = fetch_paid(seller.url, "1")
+    assert (result["status"], result["body"], "No such file" in result["error"]) == ("signed", "the report", True)
+    path.parent.mkdir()
+    assert "error" not in fetch_paid(seller.url, "1")
+    assert (path.read_text(), len(seller.payments)) == ("the report", 1)
+
+
+def test_fetch_paid_resumes_a_purchase_of_the_sdk(base_business, open_wallet, seller):
+    wallet = open_wallet(base_business)
+    wallet.fetch_purchase("order", seller.url)
+    assert create_fetch_tool(wallet, seller)(seller.url, "1")["body"] == "the report"
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [{"method": "CONNECT"}, {"method": "HEAD"}, {"method": "get", "body": "{}"}, {"description": 501 * "x"}],
+)
+def test_invalid_request_reaches_no_seller(base_business, open_wallet, seller, arguments):
+    result = create_fetch_tool(open_wallet(base_business), seller)(seller.url, "1", **arguments)
+    assert (result["status"], seller.requests) == ("error", [])
+    assert result["error"].startswith(next(iter(arguments)))
+
+
+def test_seller_selects_no_codec(base_business, open_wallet, seller):
+    """Punycode takes quadratic time, during which the event loop stops."""
+    seller.answer_paid = lambda _request: Reply(200, b"bcher-kva", {"Content-Type": "text/plain; charset=punycode"})
+    assert create_fetch_tool(open_wallet(base_business), seller)(seller.url, "1")["body"] == "bcher-kva"
+
+
+def test_truncation_keeps_text_that_it_splits(base_business, open_wallet, seller):
+    seller.answer_paid = lambda _request: Reply(200, ("\u20ac" * (1 << 19)).encode())
+    result = create_fetch_tool(open_wallet(base_business), seller)(seller.url, "1")
+    assert (result["truncated"], result["body"]) == (True, "\u20ac" * ((1 << 20) // 3))

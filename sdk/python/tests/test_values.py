@@ -1,6 +1,7 @@
 import hashlib
 import pickle
 import random
+import traceback
 from decimal import Decimal
 
 import pytest
@@ -162,3 +163,16 @@ def test_public_addresses():
         "fec0::1",
     ]
     assert not any(map(is_public_address, [*private, "::ffff:10.0.0.1", "64:ff9b::a00:1", "2002:a00:1::", "::a00:1"]))
+
+
+def test_key_that_is_given_as_a_path_is_not_quoted(tmp_path):
+    generate_key_file(tmp_path / "agent.pem")
+    pem = (tmp_path / "agent.pem").read_text()
+    for value in pem, pem.encode(), pem.replace("\n", "\\n"):
+        with pytest.raises(ValueError, match="parse_key") as failure:
+            cuvane.load_key(value)
+        assert pem.split("\n")[1] not in "".join(traceback.format_exception(failure.value))
+
+
+def test_relay_shows_no_credentials():
+    assert "secret" not in repr(cuvane.Relay("https://agent:secret@relay.test/secret"))

@@ -2,6 +2,7 @@ import base64
 import gzip
 import json
 import time
+import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
@@ -17,12 +18,15 @@ VECTORS = json.loads((REPOSITORY / "client/x402/testdata/offers.json").read_text
 
 @pytest.fixture
 def seller(stack, business):
+    business.fund_wallet("1000")
     return Seller(stack, business.chain)
 
 
 @pytest.mark.parametrize("chain", CHAINS)
 def test_offers_get_the_verdicts_of_the_shared_vectors(cluster, open_wallet, stack, chain):
-    wallet, seller = open_wallet(cluster.create_business(chain)), Seller(stack, chain)
+    business = cluster.create_business(chain)
+    business.fund_wallet("1")
+    wallet, seller = open_wallet(business), Seller(stack, chain)
     cases = [case for case in VECTORS["cases"] if "x402" in case["protocols"] and chain in case["chains"]]
     for index, case in enumerate(cases):
         text = VECTORS["templates"]["x402"][chain]
@@ -51,6 +55,7 @@ def test_paid_request_repeats_the_method_and_a_streamed_body(wallet, seller, met
 
 
 def test_solana_transfer_has_the_four_accounts_of_the_reference_client(solana_business, open_wallet, stack):
+    solana_business.fund_wallet("1")
     payment = open_wallet(solana_business).fetch_purchase("order", Seller(stack, "solana").url).payment
     assert [len(instruction.accounts) for instruction in decode_message(payment.transaction).instructions] == [
         0,
@@ -76,7 +81,7 @@ def test_version_1(business, wallet, seller):
     assert business.chain == "base" or len(decode_message(payment.transaction).instructions) == 3
 
 
-@pytest.mark.parametrize("failure", [None, Reply(500), Reply(402), Reply(200, b"x" * 101)])
+@pytest.mark.parametrize("failure", [None, Reply(500), Reply(999), Reply(402), Reply(200, b"x" * 101)])
 def test_failure_after_the_payment_is_unknown_and_a_retry_repeats_it(business, wallet, seller, failure):
     answer_paid, seller.answer_paid = seller.answer_paid, lambda _request: failure
     with pytest.raises(cuvane.OutcomeUnknownError):
@@ -110,6 +115,7 @@ def test_changed_offer_does_not_hide_a_signed_payment(wallet, seller, change):
 
 @pytest.mark.parametrize("change", [{"feePayer": SECOND_PAYEES["solana"]}, {"memo": "invoice 2"}])
 def test_changed_solana_terms_make_the_payment_unusable(solana_business, open_wallet, stack, change):
+    solana_business.fund_wallet("1")
     wallet, seller = open_wallet(solana_business), Seller(stack, "solana")
     seller.offer["extra"] = seller.offer["extra"] | {"memo": "invoice 1"}
     assert (
@@ -204,3 +210,41 @@ def test_value_of_any_type_in_an_offer_is_paid_or_named(business, wallet, seller
             except cuvane.NoPayableOfferError:
                 continue
             assert intent == cuvane.Intent(business.payee, "0.001000")
+
+
+@pytest.mark.parametrize("status", [200, 402])
+@pytest.mark.parametrize("layer_count", [1, 2])
+def test_compressed_response_takes_no_more_memory_than_its_limit(
+    base_business, open_wallet, stack, status, layer_count
+):
+    wallet, seller, body = open_wallet(base_business), Seller(stack, "base"), bytes(64 << 20)
+    for _ in range(layer_count):
+        body = gzip.compress(body)
+    seller.answer_unpaid = lambda _request: Reply(status, body, {"Content-Encoding": ",".join(layer_count * ["gzip"])})
+    tracemalloc.start()
+    stack.callback(tracemalloc.stop)
+    if status == 200 and layer_count == 2:
+        response = wallet.fetch_purchase("order", seller.url, max_response_size=1 << 20).response
+        assert (response.content, response.headers["Content-Encoding"]) == (body, "gzip,gzip")
+    else:
+        with pytest.raises(httpx.ReadError if status == 200 else cuvane.NoPayableOfferError):
+            wallet.fetch_purchase("order", seller.url, max_response_size=1 << 20)
+    assert tracemalloc.get_traced_memory()[1] < 16 << 20
+
+
+def test_truncated_gzip_is_not_taken_for_the_resource(base_business, open_wallet, stack):
+    seller = Seller(stack, "base")
+    seller.answer_paid = lambda _request: Reply(200, gzip.compress(b"the report")[:-12], {"Content-Encoding": "gzip"})
+    with pytest.raises(cuvane.OutcomeUnknownError, match="gzip"):
+        open_wallet(base_business).fetch_purchase("order", seller.url)
+
+
+def test_resource_that_became_free_is_not_reported_as_paid(base_business, open_wallet, stack):
+    wallet, seller = open_wallet(base_business), Seller(stack, "base")
+    seller.offer["amount"] = "200000000"
+    with ThreadPoolExecutor() as executor:
+        call = executor.submit(wallet.fetch_purchase, "order", seller.url, max_amount="200")
+        wait_until("the offer is sent", lambda: wallet.get_budget().reserved == "200.000000")
+        seller.answer_unpaid = seller.answer_paid
+        base_business.decide_next_payment("approve")
+        assert (call.result().response.text, call.result().payment) == ("the report", None)

@@ -1,5 +1,6 @@
 """The asynchronous client, which the synchronous one wraps."""
 
+import inspect
 import os
 import ssl
 from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
@@ -53,7 +54,11 @@ class AsyncClient:
     async def open_wallet(
         self, business: str, wallet: str, *, rpc_url: str | None = None, allow_unconfirmed_address: bool = False
     ) -> AsyncWallet:
-        """Reads a wallet and confirms its address. A Solana wallet needs `rpc_url`, unless a relay builds for it."""
+        """Reads a wallet and confirms its address.
+
+        `rpc_url` names an RPC server of the wallet's chain, at which purchases check the balance. A Solana wallet
+        needs it for blockhashes, unless a relay builds for it.
+        """
         details = await fetch_wallet(self._connection, check_id("business", business), check_id("wallet", wallet))
         account = create_account(self._connection.manifest, details["address"])
         api = PaymentApi(self._connection, business, wallet, account)
@@ -100,6 +105,8 @@ async def connect(
     pinned_hash = cluster_id if manifest_hash is None else normalize_hex("manifest_hash", manifest_hash)
     if not (hasattr(key, "public_key") and hasattr(key, "sign")):
         raise TypeError("key must be the result of load_key, or an object with public_key and sign")
+    if inspect.iscoroutinefunction(on_recovery):
+        raise TypeError("on_recovery is a coroutine function, expected a plain one that stores the times and returns")
     session = Session(
         None if ca_file is None else _load_roots(ca_file),
         1000 * check_seconds("hedge_delay", hedge_delay, _MAX_TIMEOUT_SECONDS),

@@ -159,7 +159,7 @@ class RelayError(CuvaneError):
 
 
 class RpcError(CuvaneError):
-    """The Solana RPC server failed, is behind, or has another network. `code` is that of its JSON-RPC error."""
+    """The RPC server failed, is behind, or has another network. `code` is that of its JSON-RPC error."""
 
     def __init__(self, detail: str, code: int | None = None) -> None:
         super().__init__(detail)

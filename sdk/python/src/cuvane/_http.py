@@ -21,6 +21,7 @@ _SPARE_IDLE_TIMEOUT_MS = 5000
 _LAST_IDLE_TIMEOUT_MS = 90_000
 # The least part of a response that counts as progress.
 _PROGRESS_SIZE = 4 << 10
+_LOOPBACK_HOSTS = ("localhost", "127.0.0.0/8", "::1")
 
 CONNECT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.ProxyError)
 
@@ -37,20 +38,31 @@ def load_default_roots() -> ssl.SSLContext:
     return httpx.create_ssl_context()
 
 
-def find_proxy(url: httpx.URL) -> str | None:
-    """Applies HTTPS_PROXY, HTTP_PROXY, ALL_PROXY and NO_PROXY. A proxy cannot reach this machine's loopback."""
+def _matches_exclusion(url: httpx.URL, entry: str) -> bool:
+    """`entry` is *, an address, a range, or a domain with an optional port. A leading dot omits the domain itself."""
     with suppress(ValueError):
-        if url.host == "localhost" or ipaddress.ip_address(url.host).is_loopback:
-            return None
-    proxies = urllib.request.getproxies()
-    proxy = proxies.get(url.scheme) or proxies.get("all")
-    if not proxy or urllib.request.proxy_bypass(url.netloc.decode()) or urllib.request.proxy_bypass(url.host):
+        return ipaddress.ip_address(url.host) in ipaddress.ip_network(entry, strict=False)
+    domain, _, port = entry.removeprefix("*").partition(":")
+    matches_host = url.host == domain or url.host.endswith("." + domain.removeprefix("."))
+    return entry == "*" or (domain != "" and matches_host and port in ("", str(get_port(url))))
+
+
+def get_port(url: httpx.URL) -> int:
+    return url.port or (443 if url.scheme == "https" else 80)
+
+
+def find_proxy(url: httpx.URL) -> httpx.URL | None:
+    """Applies HTTPS_PROXY, HTTP_PROXY and NO_PROXY by Go's rules, so that all SDKs take the same route."""
+    proxies = urllib.request.getproxies_environment()
+    exclusions = (*_LOOPBACK_HOSTS, *proxies.get("no", "").lower().split(","))
+    proxy = proxies.get(url.scheme)
+    if not proxy or any(_matches_exclusion(url, entry.strip()) for entry in exclusions):
         return None
-    return proxy if "://" in proxy else f"http://{proxy}"
+    return parse_http_url(f"{url.scheme.upper()}_PROXY", proxy if "://" in proxy else f"http://{proxy}")
 
 
 def parse_http_url(name: str, text: str) -> httpx.URL:
-    """The error does not quote `text`, because providers put an API key in it."""
+    """The error does not quote `text`, because it may hold an API key or a password."""
     try:
         url = httpx.URL(text)
     except httpx.InvalidURL:

@@ -48,6 +48,8 @@ def parse_key(pem: bytes | str) -> Key:
 
 def load_key(path: str | os.PathLike[str]) -> Key:
     """Reads a file with the content that `parse_key` accepts."""
+    if "PRIVATE KEY-----" in str(path):  # The error of a missing file would quote it.
+        raise ValueError("path is the content of a key, expected the name of a file: use parse_key")
     try:
         return parse_key(Path(path).read_bytes())
     except ValueError as error:

@@ -4,7 +4,7 @@ import asyncio
 import random
 from collections.abc import Coroutine
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from functools import partial
 from math import inf
@@ -43,7 +43,7 @@ _MAX_ABANDONED_HOLD_COUNT = 256
 class Relay:
     """Names a relay, which sends signed payments to their chains and pays their fees."""
 
-    url: str
+    url: str = field(repr=False)  # It may hold credentials.
     # Lets a Solana payment create the payee's missing USDC account. The wallet pays the rent.
     create_payee_account: bool = False
 
@@ -115,6 +115,9 @@ class Sender:
                 self.keep_funds_held(relay, payment.request_id, payment.intent)
         raise UnsettledError(payment, outcome, transaction_id, detail)
 
+    async def run_preflight(self, relay: Relay, request_id: str, intent: Intent) -> Document:
+        return await self.call_relay(relay, "/v1/preflight", _encode_check(relay, request_id, intent))
+
     async def call_relay(self, relay: Relay, path: str, fields: Document) -> Document:
         """Retries for the client's timeout."""
         api, url = self._api, relay.url.rstrip("/") + path
@@ -165,7 +168,7 @@ class Sender:
 
     async def _build_transaction(self, relay: Relay, request: BuildRequest) -> Build:
         account, request_id, intent = self._api.account, request.request_id, request.intent
-        plan = await self.call_relay(relay, "/v1/preflight", _encode_check(relay, request_id, intent))
+        plan = await self.run_preflight(relay, request_id, intent)
         answered_at, hold = read_monotonic_ms(), _RelayHold(self, relay, request_id, intent)
         deadline = answered_at + _PREFLIGHT_LIFETIME_MS
         if not isinstance(account, SolanaAccount):

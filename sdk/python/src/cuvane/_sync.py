@@ -5,6 +5,7 @@ import inspect
 import os
 import threading
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from functools import wraps
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar
 
@@ -18,6 +19,13 @@ P = ParamSpec("P")
 T = TypeVar("T")
 Target = TypeVar("Target")
 Result = TypeVar("Result")
+
+
+def _run_loop(loop: asyncio.AbstractEventLoop) -> None:
+    """A callback's SystemExit or KeyboardInterrupt stops the loop, which must still pass it on to the caller."""
+    while True:
+        with suppress(SystemExit, KeyboardInterrupt):
+            loop.run_forever()
 
 
 class _LoopThread:
@@ -34,7 +42,7 @@ class _LoopThread:
         with self._lock:
             if self._loop is None:
                 self._loop = asyncio.new_event_loop()
-                self._thread = threading.Thread(target=self._loop.run_forever, name="cuvane", daemon=True)
+                self._thread = threading.Thread(target=_run_loop, args=[self._loop], name="cuvane", daemon=True)
                 self._thread.start()
         if threading.current_thread() is self._thread:
             raise RuntimeError(

@@ -1,9 +1,7 @@
 """Plain typed functions that agent frameworks take as tools."""
 
-import hashlib
-import json
+import codecs
 from collections.abc import Awaitable, Callable, Collection
-from contextlib import suppress
 from typing import Any
 
 import httpx
@@ -18,6 +16,7 @@ from cuvane._errors import (
     UnusablePaymentError,
     is_problem,
 )
+from cuvane._fetcher import Fetcher, ToolRequest
 from cuvane._payment import Payment
 from cuvane._relay import Relay
 from cuvane._runtime import call_application
@@ -26,7 +25,6 @@ from cuvane._text import describe_error, encode_base64
 from cuvane._values import check_id
 from cuvane._wallet import AsyncWallet
 from cuvane._x402.purchase import Purchase
-from cuvane._x402.seller import SellerTransport
 
 ToolResult = dict[str, Any]
 
@@ -34,7 +32,6 @@ ToolResult = dict[str, Any]
 _TIMEOUT_SECONDS = 50
 _MAX_WAIT_SECONDS = 30
 _MAX_BODY_SIZE = 1 << 20
-_MAX_URL_LENGTH = 400
 _REPEAT = "Repeat the call with the same arguments."
 _NEXT_STEPS = {
     "pending_approval": "A person must approve it. Call get_payment until it is approved, and then repeat the call.",
@@ -65,11 +62,11 @@ def _describe_purchase(purchase: Purchase) -> ToolResult:
     result |= {"http_status": response.status_code, "content_type": response.headers.get("Content-Type", "")}
     if len(content) > _MAX_BODY_SIZE:
         result["truncated"] = True
-    try:
-        text = content.decode(response.encoding or "utf-8")
-    except (UnicodeError, LookupError):
+    try:  # A seller's charset could name a codec that takes quadratic time.
+        decoder = codecs.getincrementaldecoder("utf-8")()
+        return result | {"body": decoder.decode(content[:_MAX_BODY_SIZE], final=len(content) <= _MAX_BODY_SIZE)}
+    except UnicodeError:
         return result | {"body_base64": encode_base64(content[:_MAX_BODY_SIZE])}
-    return result | {"body": text.encode(errors="replace")[:_MAX_BODY_SIZE].decode(errors="ignore")}
 
 
 async def _report_errors(call: Awaitable[ToolResult]) -> ToolResult:
@@ -87,24 +84,6 @@ async def _report_errors(call: Awaitable[ToolResult]) -> ToolResult:
         return {"status": status, "error": describe_error(error), "next_step": _NEXT_STEPS[status]}
 
 
-def _build_request(method: str, url: str, body: str, content_type: str) -> httpx.Request:
-    if body and not content_type:
-        content_type = "text/plain; charset=utf-8"
-        with suppress(ValueError, RecursionError):
-            json.loads(body)
-            content_type = "application/json"
-    headers = {"Content-Type": content_type} if content_type else {}
-    return httpx.Request(method or ("POST" if body else "GET"), url, headers=headers, content=body)
-
-
-def _describe_request(request: httpx.Request, url: str, description: str) -> str:
-    """Shows approvers what is bought, as `cuvane mcp` does. The hash makes another request under the ID a conflict."""
-    lines = request.method, url, request.headers.get("Content-Type", ""), ""
-    digest = hashlib.sha256("\n".join(lines).encode() + request.content).hexdigest()[:32]
-    location = str(request.url.copy_with(userinfo=b"", query=None, fragment=None))[:_MAX_URL_LENGTH]
-    return f"{request.method} {location}{description and ': '}{description} #{digest}"
-
-
 def create_tools(
     wallet: Wallet | AsyncWallet,
     purchase_id: str,
@@ -120,7 +99,8 @@ def create_tools(
     Args:
         wallet: The wallet that pays.
         purchase_id: The application's own ID of the purchase.
-        relay: Settles what `pay` has signed. Without it, the application submits the transaction.
+        relay: Settles what `pay` has signed. Without it, the application submits the transaction. It also shows
+            `fetch_paid` the balance of a wallet without `rpc_url`.
         private_sellers: The private or loopback addresses, as IP:PORT, to which `fetch_paid` may connect.
         on_purchase: Gets each whole response of `fetch_paid`, of which the model gets only the first MiB.
     """
@@ -128,6 +108,7 @@ def create_tools(
     if isinstance(private_sellers, str):
         raise TypeError(f"private_sellers is the string {private_sellers!r}, expected a list")
     target = wallet._target if isinstance(wallet, Wallet) else wallet
+    fetcher = Fetcher(target, purchase_id, relay, private_sellers, _TIMEOUT_SECONDS)
 
     async def pay(payee: str, amount: str, description: str = "") -> ToolResult:
         """Pay for this purchase in USDC, or resume its payment. Check the result's status, and follow its next_step.
@@ -158,27 +139,23 @@ def create_tools(
         Args:
             url: The http or https URL.
             max_amount: The highest price to accept, in US dollars with at most six decimals, such as 0.05.
-            method: The HTTP method. The default is GET, or POST with a body.
+            method: GET, POST, PUT, PATCH or DELETE. The default is GET, or POST with a body.
             body: The request's body.
             content_type: The media type of the body. The default is JSON or plain text, by its content.
             description: What is bought, for the people who approve payments.
         """
 
         async def run_call() -> ToolResult:
-            request = _build_request(method, url, body, content_type)
-            async with SellerTransport(private_sellers) as transport:
-                purchase = await target.fetch_purchase(
-                    purchase_id,
-                    request,
-                    max_amount=max_amount,
-                    description=_describe_request(request, url, description),
-                    wait_for_approval=False,
-                    transport=transport,
-                    timeout=_TIMEOUT_SECONDS,
-                )
-            if on_purchase:
-                await call_application(on_purchase, purchase)
-            return _describe_purchase(purchase)
+            purchase = await fetcher.fetch_resource(
+                ToolRequest(url, method, body, content_type, description), max_amount
+            )
+            result = _describe_purchase(purchase)
+            try:
+                if on_purchase:
+                    await call_application(on_purchase, purchase)
+            except Exception as error:
+                result["error"] = f"the application did not take the response: {describe_error(error)}"
+            return result
 
         return await _report_errors(run_call())
 

@@ -6,7 +6,8 @@ from decimal import Decimal
 import httpx
 
 from cuvane._builders import BaseAuthorization, Builder, BuildFunction, SolanaTransfer, adapt_function
-from cuvane._chains.rpc import SolanaRpc
+from cuvane._chains.base import BaseAccount
+from cuvane._chains.rpc import BaseRpc, SolanaRpc
 from cuvane._chains.solana import SolanaAccount
 from cuvane._cluster.payments import PaymentApi
 from cuvane._errors import (
@@ -20,6 +21,7 @@ from cuvane._relay import Relay, Sender
 from cuvane._submission import Payer
 from cuvane._text import Document
 from cuvane._values import Chain, check_description, check_id, check_seconds, create_intent, parse_amount
+from cuvane._x402.funds import FundsCheck
 from cuvane._x402.purchase import Buyer, Purchase
 from cuvane._x402.seller import Seller, SellerTransport
 
@@ -49,12 +51,16 @@ class AsyncWallet:
         # The address that transactions name, even if only three operators hold its key. Fund only `address`.
         self.payer_address: str = api.account.address
         self.unconfirmed_operators: list[int] = details["unconfirmed_operators"]
-        account, policy, rpc = api.account, details["policy"], None
+        account, policy, pool = api.account, details["policy"], api.session.service_pool
+        self._rpc: BaseRpc | SolanaRpc | None = None
+        solana_rpc = None
         if rpc_url is not None and isinstance(account, SolanaAccount):
-            rpc = SolanaRpc(api.session.service_pool, rpc_url, account)
+            self._rpc = solana_rpc = SolanaRpc(pool, rpc_url, account)
+        elif rpc_url is not None and isinstance(account, BaseAccount):
+            self._rpc = BaseRpc(pool, rpc_url, account)
         self._api = api
         self._allows_unconfirmed = allows_unconfirmed
-        self._payer = Payer(api, rpc, policy.get("max_authorization_seconds", 0), policy.get("version", 0))
+        self._payer = Payer(api, solana_rpc, policy.get("max_authorization_seconds", 0), policy.get("version", 0))
         self._sender = Sender(api, details["address_proof"])
 
     @property
@@ -135,6 +141,7 @@ class AsyncWallet:
         max_amount: str | Decimal = "1",
         description: str = "",
         wait_for_approval: bool = True,
+        relay: Relay | None = None,
         max_response_size: int = 256 << 20,
         transport: httpx.AsyncBaseTransport | None = None,
         timeout: float | None = None,
@@ -144,6 +151,8 @@ class AsyncWallet:
         `purchase_id` is the payment's request ID, so a retry sends the same payment. Once the seller may hold it, a
         network error or a status of 400 or more is an OutcomeUnknownError. Without `wait_for_approval`, a payment
         that needs approvers raises PendingApprovalError. The default `transport` connects to any address.
+
+        If the wallet's `rpc_url`, or else `relay`, shows too low a balance, it raises NoPayableOfferError.
         """
         terms = check_id("purchase_id", purchase_id), parse_amount(max_amount), check_description(description)
         self._api.session.check_usable()
@@ -151,7 +160,8 @@ class AsyncWallet:
             if transport is None:
                 transport = await stack.enter_async_context(SellerTransport())
             seller = Seller(transport, max_response_size)
-            buyer = Buyer(self._payer, seller, *terms, wait_for_approval)
+            funds = FundsCheck(self.payer_address, self._rpc, self._sender, relay)
+            buyer = Buyer(self._payer, seller, funds, *terms, wait_for_approval)
             return await buyer.fetch_resource(await seller.prepare_request(request))
 
     async def wait_for_decision(self, request_id: str, *, timeout: float | None = None) -> Payment:

@@ -25,8 +25,10 @@ from cuvane._payment import Payment
 from cuvane._runtime import sleep_ms
 from cuvane._submission import RESUBMIT_DELAY_MS, Payer
 from cuvane._text import describe_error
+from cuvane._values import Intent
+from cuvane._x402.funds import FundsCheck
 from cuvane._x402.offer import Offer, parse_offers
-from cuvane._x402.seller import Seller
+from cuvane._x402.seller import Seller, is_failure
 from cuvane._x402.wire import describe_rejection, read_payment_required
 
 # The statuses with which sellers reject a payment. After any other, a retry may still succeed.
@@ -47,6 +49,7 @@ class Buyer:
 
     payer: Payer
     seller: Seller
+    funds: FundsCheck
     purchase_id: str
     max_units: int
     description: str
@@ -76,10 +79,10 @@ class Buyer:
 
     async def _accept_unpaid_response(self, response: httpx.Response) -> Purchase:
         failure = f"the seller answered with HTTP status {response.status_code}"
-        if response.is_error and (payment := await self._load_payment(failure)):
+        if is_failure(response) and (payment := await self._load_payment(failure)):
             detail = f'payment "{self.purchase_id}" is {payment.status}, and {failure}'
             raise OutcomeUnknownError(detail, response=response)
-        return Purchase(response, self._payment)
+        return Purchase(response, None)
 
     async def _sign_payment(self, response: httpx.Response) -> tuple[Payment, dict[str, str]]:
         """Returns the payment, with its headers if it is signed.
@@ -90,6 +93,7 @@ class Buyer:
         offers = parse_offers(account, required, self.max_units, self.description)
         with convert_to_unknown_outcome():
             offer = offers[0] if len(offers) == 1 else await self._select_offer(offers)
+        await self._check_funds(offer.intent)
         try:
             payment = self._payment = await self.payer.start_payment(
                 self.purchase_id, offer.intent, offer.terms.builder
@@ -105,6 +109,14 @@ class Buyer:
         except ValueError as error:
             raise UnusablePaymentError(payment, str(error)) from None
         return payment, required.encode_payment_header(offer.index, payment, payload)
+
+    async def _check_funds(self, intent: Intent) -> None:
+        """Passes a purchase that is already decided, whose own payment may have spent the funds."""
+        if shortage := await self.funds.find_shortage(self.purchase_id, intent):
+            with convert_to_unknown_outcome():
+                stored = await self.payer.api.find_payment(self.purchase_id)
+            if stored is None or stored.status in ("pending_approval", "approved"):
+                raise NoPayableOfferError([shortage])
 
     async def _select_offer(self, offers: list[Offer]) -> Offer:
         """Returns the offer of the stored payment, or else the first that the policy allows.
@@ -130,7 +142,7 @@ class Buyer:
     async def _deliver_payment(self, request: httpx.Request, payment: Payment, headers: dict[str, str]) -> Purchase:
         with convert_to_unknown_outcome(f'payment "{self.purchase_id}" is signed, and the seller may hold it: '):
             response = await self.seller.send_request(request, headers)
-        if not response.is_error:  # The reference seller settles for any status below 400.
+        if not is_failure(response):  # The reference seller settles for any status below 400.
             return Purchase(response, payment)
         rejection = describe_rejection(response)
         if response.status_code in _REJECTION_STATUSES and (expiry := await self._find_expiry()):

@@ -1,14 +1,18 @@
 """HTTP exchanges with a seller."""
 
 import asyncio
+import gzip
+import io
 import ipaddress
 import socket
+import zlib
 from collections.abc import Collection
 from contextlib import aclosing, suppress
+from typing import cast
 
 import httpx
 
-from cuvane._http import find_proxy, load_default_roots
+from cuvane._http import find_proxy, get_port, load_default_roots
 from cuvane._x402.wire import PAYMENT_HEADERS
 
 _MAX_REDIRECT_COUNT = 20
@@ -21,6 +25,23 @@ _TUNNEL_NETWORKS = [ipaddress.ip_network(text) for text in ("::/96", "64:ff9b::/
 
 def _get_origin(url: httpx.URL) -> tuple[str, bytes]:
     return url.scheme, url.netloc
+
+
+def is_failure(response: httpx.Response) -> bool:
+    """Unlike `is_error`, it includes the statuses from 600."""
+    return response.status_code >= 400
+
+
+def _decompress_gzip(encoding: bytes, max_size: int) -> bytes:
+    """Stops soon after `max_size` bytes. The decoders of httpx have no limit."""
+    content = bytearray()
+    try:
+        with gzip.GzipFile(fileobj=io.BytesIO(encoding)) as reader:
+            while len(content) <= max_size and (chunk := reader.read(1 << 16)):
+                content += chunk
+    except (OSError, EOFError, zlib.error) as error:
+        raise httpx.DecodingError(f"the response's gzip encoding is invalid: {error}") from error
+    return bytes(content)
 
 
 def is_public_address(text: str) -> bool:
@@ -69,7 +90,7 @@ class SellerTransport(httpx.AsyncBaseTransport):
 
     @staticmethod
     async def _resolve_host(url: httpx.URL, private_sellers: Collection[str], *, has_proxy: bool) -> list[str]:
-        port = url.port or (443 if url.scheme == "https" else 80)
+        port = get_port(url)
         try:
             records = await asyncio.get_running_loop().getaddrinfo(url.raw_host, port, type=socket.SOCK_STREAM)
         except OSError as error:
@@ -104,6 +125,8 @@ class Seller:
         content = await (request.aread() if is_async else asyncio.to_thread(request.read))
         headers = request.headers.copy()
         headers.pop("Transfer-Encoding", None)
+        if headers.get("Accept-Encoding") != "identity":
+            headers["Accept-Encoding"] = "gzip"
         return self._client.build_request(
             request.method, request.url, headers=headers, content=content, extensions=request.extensions
         )
@@ -123,14 +146,19 @@ class Seller:
         raise httpx.TooManyRedirects(f"the request has more than {_MAX_REDIRECT_COUNT} redirects", request=request)
 
     async def _read_response(self, response: httpx.Response) -> httpx.Response:
-        content = bytearray()
-        async for chunk in response.aiter_bytes():
-            content += chunk
-            if response.is_error and len(content) > _MAX_ERROR_SIZE:
+        """Leaves any encoding but gzip as it is, with its header."""
+        max_size, received = _MAX_ERROR_SIZE if is_failure(response) else self._max_response_size, bytearray()
+        async for chunk in cast(httpx.AsyncByteStream, response.stream):  # A mock transport's response is already read.
+            received += chunk
+            if len(received) > max_size:
                 break
-            if not response.is_error and len(content) > self._max_response_size:
-                raise httpx.ReadError(f"the response exceeds max_response_size {self._max_response_size}")
-        headers = response.headers.copy()
-        if headers.pop("Content-Encoding", None):  # The content is decoded.
-            headers.pop("Content-Length", None)
-        return httpx.Response(response.status_code, headers=headers, content=bytes(content), request=response.request)
+        content, headers = bytes(received), response.headers.copy()
+        if headers.get("Content-Encoding", "").lower() == "gzip" and len(content) <= max_size:
+            content = await asyncio.to_thread(_decompress_gzip, content, max_size)
+            del headers["Content-Encoding"]
+            headers["Content-Length"] = str(len(content))
+        if len(content) > max_size and not is_failure(response):
+            raise httpx.ReadError(f"the response exceeds max_response_size {max_size}")
+        complete = httpx.Response(response.status_code, content=content, request=response.request)
+        complete.headers = headers  # The constructor would decode the content.
+        return complete

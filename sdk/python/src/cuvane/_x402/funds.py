@@ -1,0 +1,48 @@
+"""Finds an empty wallet before a purchase is signed and counted."""
+
+import asyncio
+from contextlib import suppress
+from dataclasses import dataclass
+
+from cuvane._chains.rpc import BaseRpc, SolanaRpc
+from cuvane._errors import CuvaneError, RelayError
+from cuvane._relay import Relay, Sender
+from cuvane._values import Intent, format_amount, parse_amount
+
+_TIMEOUT_SECONDS = 1.5
+_SHORTAGE_CODE = "insufficient_funds"
+
+
+@dataclass(frozen=True)
+class FundsCheck:
+    """Asks the RPC server or else the relay. A purchase needs neither, so their failures block nothing."""
+
+    address: str
+    rpc: BaseRpc | SolanaRpc | None
+    sender: Sender
+    relay: Relay | None
+
+    async def find_shortage(self, request_id: str, intent: Intent) -> str | None:
+        """Describes a balance that is known to be below the amount."""
+        with suppress(CuvaneError, TimeoutError):
+            async with asyncio.timeout(_TIMEOUT_SECONDS):
+                if self.rpc:
+                    return await self._ask_server(self.rpc, intent)
+                if self.relay:
+                    return await self._ask_relay(self.relay, request_id, intent)
+        return None
+
+    async def _ask_server(self, rpc: BaseRpc | SolanaRpc, intent: Intent) -> str | None:
+        if (balance := await rpc.fetch_balance()) >= parse_amount(intent.amount):
+            return None
+        await rpc.check_server()
+        funds = f"wallet {self.address} has {format_amount(balance)} USDC"
+        return f"{_SHORTAGE_CODE}: {funds}, and the amount is {intent.amount}"
+
+    async def _ask_relay(self, relay: Relay, request_id: str, intent: Intent) -> str | None:
+        try:
+            await self.sender.run_preflight(relay, request_id, intent)
+        except RelayError as error:
+            if error.code == _SHORTAGE_CODE:
+                return str(error)
+        return None

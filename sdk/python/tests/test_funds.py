@@ -1,0 +1,66 @@
+import json
+
+import pytest
+
+import cuvane
+from cuvane._chains.solana import GENESIS_HASHES
+from support.cluster import SECOND_PAYEES
+from support.servers import Forwarder, Reply, Seller
+
+
+@pytest.fixture(autouse=True)
+def extend_timeout(monkeypatch):
+    monkeypatch.setattr("cuvane._x402.funds._TIMEOUT_SECONDS", 60)
+
+
+@pytest.fixture
+def rpc(stack, business):
+    return Forwarder(stack, f"{business.cluster.description['verifier_url']}/{business.chain}")
+
+
+def test_shortage_signs_nothing_and_hides_no_payment(business, open_wallet, stack, rpc):
+    wallet, seller = open_wallet(business, rpc_url=rpc.url), Seller(stack, business.chain)
+    for balance, deposit in ("0.000000", "0.000999"), ("0.000999", "0.000001"):
+        with pytest.raises(cuvane.NoPayableOfferError, match=f"submitted nothing: insufficient_funds.* {balance} USDC"):
+            wallet.fetch_purchase("order", seller.url)
+        assert (business.get_signed_total(), seller.payments) == ("0.000000", [])
+        business.fund_wallet(deposit)
+    payment = wallet.fetch_purchase("order", seller.url).payment
+    wallet.send("spend", payee=SECOND_PAYEES[business.chain], amount="0.001", relay=business.cluster.relay)
+    assert wallet.fetch_purchase("order", seller.url).payment == payment
+
+
+def test_tool_asks_the_relay_without_an_rpc_server(base_business, stack, cluster):
+    client, seller = stack.enter_context(cuvane.connect(**base_business.get_settings())), Seller(stack, "base")
+    options = {"relay": cluster.relay, "private_sellers": [seller.url.removeprefix("http://")]}
+    _, fetch_paid, *_ = cuvane.create_tools(client.open_wallet(base_business.id, "buyer"), "order", **options)
+    assert "insufficient_funds" in fetch_paid(seller.url, "1")["error"]
+    assert base_business.get_signed_total() == "0.000000"
+    base_business.fund_wallet("0.001")
+    assert fetch_paid(seller.url, "1")["status"] == "signed"
+
+
+@pytest.mark.parametrize(
+    "answers",
+    [
+        {"eth_call": {"error": {"code": -32601}}},
+        {"eth_call": {"result": "0x"}},
+        {"eth_chainId": {"result": "0x14a34"}},
+    ],
+)
+def test_unknown_balance_blocks_no_purchase(base_business, open_wallet, stack, cluster, answers):
+    rpc = Forwarder(stack, cluster.description["verifier_url"] + "/base")
+
+    def intercept(request, forward):
+        answer = answers.get(json.loads(request.body)["method"])
+        return Reply(200, answer) if answer else forward()
+
+    rpc.intercept = intercept
+    assert open_wallet(base_business, rpc_url=rpc.url).fetch_purchase("order", Seller(stack, "base").url).payment
+
+
+def test_solana_server_of_another_network_is_named_instead_of_a_shortage(solana_business, open_wallet, stack, cluster):
+    rpc, genesis = Forwarder(stack, cluster.rpc_url), Reply(200, {"result": GENESIS_HASHES["devnet"]})
+    rpc.intercept = lambda request, forward: genesis if b"getGenesisHash" in request.body else forward()
+    with pytest.raises(cuvane.RpcError, match="devnet"):
+        open_wallet(solana_business, rpc_url=rpc.url).fetch_purchase("order", Seller(stack, "solana").url)
