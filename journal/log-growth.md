@@ -55,6 +55,17 @@ Each is one run. The guess that a compaction's pace would do was wrong. Both run
 - A run reads at four times the rate at which the log was written, and so takes about a quarter of its interval. That rate is the log's size over `log_retention`, so it needs no counter, and a backlog
   raises it. A low disk or a leaving replica lifts the limit, up to the pace of a compaction.
 
+Six more runs had 10,000 wallets, 17 s of traffic, and a retention that gave 5 to 6 MB/s, a little above the rate for 3,000 payments a second. The first archive run was moved forward to cover the traffic:
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Archiving | no | yes | yes | no | no | yes |
+| p50, ms | 10.3 | 13.4 | 13.2 | 17.6 | 18.9 | 22.7 |
+| p99, ms | 47.0 | 47.8 | 38.3 | 45.9 | 48.9 | 64.6 |
+
+The median p99 is 47.0 ms without archiving and 47.8 with it. The worst run is one with it. The machine slowed throughout, as the p50 shows, so these runs exclude a doubling but not a few milliseconds.
+They ended before any segment was freed, and no higher rate was tried.
+
 ## The warning
 
 A node samples its free space each minute, and extrapolates the last 24 hours, which covers the daily cycle of the traffic and of a cleanup. It forgets the samples while it is being rebuilt.
