@@ -36,3 +36,52 @@ The table gives the loop a gain of about 0.8, so it settles although reports are
 | The time until a shard has processed an input | It grows with the block, so the feedback is positive. |
 | The disk's busy time | A group commit keeps any disk busy. |
 | A fraction of the round trip | Between regions every millisecond counts against 100. |
+
+## Waking workers
+
+| Wait before a further worker; `peak.json` without an interval | p50 | p99 | CPU µs |
+| --- | ---: | ---: | ---: |
+| 300 µs | 7.8 | 10.8 | 4,112 |
+| 30 µs | 6.8 | 9.9 | 4,414 |
+| None | 6.5 | 9.2 | 4,520 |
+
+At 20,000/s a wait of 30 µs cost 4% more CPU and gained nothing. So half of the cores take tasks at once, and the others after 300 µs. That needs no measurement of the load.
+
+## Polling the network
+
+A worker that yields stays runnable, and Go polls sockets only on a processor without a runnable goroutine, or once in 10 ms. A busy worker now waits for a byte from a pipe every 200 µs.
+On a busy host the median fell from 56 to 40 ms with one core a node (4,500/s), and from 34 to 32 with two (11,000/s). The seconds' ranges overlap in both. With six threads it changed nothing:
+64 against 62 ms at 45,000/s.
+
+## Result
+
+`peak.json` for 10 s, with 40,000 wallets and one generator, alternating. The new build also has [the log's changes](log-writes.md) and [early shares](early-shares.md).
+
+| Pair | c8d825a9: p50, p99, CPU µs | New | Ratios |
+| --- | --- | --- | --- |
+| 1, while the host took 3% of the CPU | 17.5, 28.7, 2,785 | 7.6, 18.8, 4,083 | 0.43, 0.65 |
+| 2 | 14.9, 22.2, 2,644 | 6.2, 11.8, 4,286 | 0.41, 0.53 |
+| 3 | 15.0, 22.2, 2,640 | 5.7, 8.7, 4,338 | 0.38, 0.39 |
+
+**The target of 0.4 was met in one pair of three.** Each figure includes 0.8 ms by which the generator sends late. The price is 60% more CPU for a payment at this load, or 2.8 cores a node instead of 1.7.
+
+The next runs used 16 cores of a busy host, so only large differences count.
+
+| Case | c8d825a9: p50, p99 | New |
+| --- | --- | --- |
+| `peak.json`, with each node's writes capped at 3,000 a second | 19.6, 56; 17.7, 57; 16.7, 50 | 13.7, 51; 13.2, 52; 13.1, 59 |
+| From 100/s to 16,000/s: the first second | 43, 87; 35, 74; 73, 149 | 37, 60; 36, 64; 35, 66 |
+| 7,000/s while each node is stopped half of the time; the worst second | 45, 101 | 38, 66 |
+
+After the burst's first second the interval was 8 to 9 ms, and it was zero within a second of its end.
+
+**A capped disk still stalls.** The cap was a cgroup's, which admits 300 writes and then none for the rest of 100 ms. The interval varied from 1 to 10 ms, and hardly matters there:
+even with blocks of 10 ms, some payment needs a sync at almost any moment. Only spacing the syncs themselves could avoid the stalls.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| Writing to peers from the flush, without a hand-off | p50 6.8 against 6.8 ms |
+| Yielding after the flush | 6.7 against 6.8 ms |
+| An interval of 1 ms | 7.5 against 6.8 ms, for 2% less CPU |

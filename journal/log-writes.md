@@ -25,3 +25,29 @@ The last column is another run. A third run without zeroing had 6.8 ms for the c
 One `fdatasync` covers the mirror only if both writes are direct, have completed, overwrite synced blocks in place, and went to the device that it flushes. So the
 node uses it only on ext4, and only if `statx` confirms direct I/O, which takes Linux 6.1. It syncs the segment itself, so a wrong assumption would cost the second copy and never the first.
 The third file was dropped for that reason. Other writes and other file systems with direct I/O use `RWF_DSYNC`, and everything else the two threads. No stored byte changes.
+
+The tests cut the power of a real ext4 on a device with a write cache, and find both copies complete. They fail without the `fdatasync`, or without `RWF_DSYNC`.
+XFS and ext4 with `data=journal` were not tested.
+
+**A killed node's sockets close later.** The kernel destroys the context of asynchronous I/O first. In a test program on a busy host that took 62 to 80 ms, against 0.3 ms without one.
+
+## Where the bytes go
+
+A node's writes for one payment, from `/proc/PID/io`:
+
+| Load | Before | Without zeros | Now |
+| --- | ---: | ---: | ---: |
+| 45,000/s | 1,527 | 1,054 | |
+| 3,000/s | 4,440 | | 6,400 to 7,000 |
+
+Near saturation, two copies of about 360 bytes and the state leave 1,050. **Half of the earlier figure is out of reach with two copies.** Zeros are now written only while the mean group is under 16 KiB,
+where they are cheaper than a sync of the metadata. Larger groups go into allocated blocks, and so do need a commit of the file system's journal.
+
+At 3,000/s a group has under 1 KB, and takes a block of 4 KiB in each copy. There are now twice as many groups, so **a light load writes half as much again**: 21 MB/s a node instead of 14.
+
+| Not built | Why |
+| --- | --- |
+| Recycling segments | They are freed only after `log_retention`, and backups share them by hard links. A repair also tells damage from the log's end by the zeros after it. |
+| Recycling mirrors | It saves one copy's zeros, which large groups no longer have. Stale bytes include clients' data, which could imitate a record, so the checksum would need a secret and a new format. |
+| Zeroing whole segments in the background | It doubles the bytes again, for at most the gain above. Zeros of 1 MiB instead of 256 KiB gave 6.6 against 6.8 ms, and would stall a disk of 125 MB/s for 16 ms. |
+| Writes of 512 bytes | The device's sectors have 4 KiB, so it would write as much. |
