@@ -24,6 +24,8 @@ The cluster compares intents, so a hash of the method, URL, content type and bod
 
 The balance check fails only for a known shortage. A purchase that is already signed skips it, since its own payment may have emptied the wallet. Through a relay the check is a preflight, which holds the amount for 10 s, so an RPC server comes first.
 
+A second review found that a POST which a 301 or 302 turned into a GET was paid for, so the agent got another resource than its approvers had read. The SDKs now pay after such a change only for a 303, which asks for it. The check before signing also ignored a payee without a token account, even when the relay reported it.
+
 ## Proxies
 
 A reading of the code said that neither SDK used `HTTPS_PROXY`. A test showed that the Go SDK did. Node's `fetch`, `http2` and `https` do not, so the TypeScript SDK opens a CONNECT tunnel for the cluster, and gives `fetch` a dispatcher of `undici`, which it loads only then. The `fetch` of Node 26 rejects a dispatcher of version 6; version 7 works on Node 20 and 26. Like Go, it never uses a proxy for loopback addresses. The reference x402 scheme creates its own RPC client, so the SDK's builder replaced it.

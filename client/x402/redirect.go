@@ -43,6 +43,18 @@ func restrictCredentials(base *http.Client) *http.Client {
 type target struct {
 	request *http.Request
 	body    []byte
+	// hasLostMethod says that a redirect other than 303 has made it a GET. That is then not the request that the caller buys.
+	hasLostMethod bool
+}
+
+// checkMethod returns a [*NoPayableOfferError] if a redirect has replaced the caller's request.
+func (t target) checkMethod() error {
+	if !t.hasLostMethod {
+		return nil
+	}
+	location := t.request.URL
+	return &NoPayableOfferError{Reasons: []string{fmt.Sprintf("a redirect turned the request into a GET of %s://%s%s without its body: send the request to that URL",
+		location.Scheme, location.Host, location.EscapedPath())}}
 }
 
 // sendRequest also returns the request that got the response, after any redirects.
@@ -56,6 +68,7 @@ func (t target) sendRequest(httpClient http.Client) (*http.Response, target, err
 	checkRedirect := httpClient.CheckRedirect
 	httpClient.CheckRedirect = func(next *http.Request, via []*http.Request) error {
 		err := checkRedirect(next, via)
+		t.hasLostMethod = t.hasLostMethod || next.Method != t.request.Method && next.Response.StatusCode != http.StatusSeeOther
 		if t.request = next.Clone(t.request.Context()); next.Body == nil {
 			t.body = nil
 		}

@@ -65,7 +65,7 @@ func (c *Client) Fetch(request *http.Request, purchase Purchase) (*http.Response
 		}
 	}
 	purchase.MaxAmount = cmp.Or(purchase.MaxAmount, api.Dollar)
-	e := &exchange{Client: c, purchase: purchase, adapter: c.newAdapter(c.Wallet.GetNetwork()), target: target{request, body}}
+	e := &exchange{Client: c, purchase: purchase, adapter: c.newAdapter(c.Wallet.GetNetwork()), target: target{request: request, body: body}}
 	return e.completePurchase(request.Context())
 }
 
@@ -102,7 +102,7 @@ func (e *exchange) completePurchase(ctx context.Context) (*http.Response, *api.P
 		default:
 			return e.reportUnpaidFailure(ctx, response)
 		}
-		header, err := e.createPaymentHeader(ctx, response)
+		header, err := e.createPaymentHeader(ctx, response, offerTarget)
 		if err != nil {
 			return nil, nil, e.describeFailure(ctx, e.addStoredPayment(ctx, err))
 		}
@@ -127,12 +127,15 @@ func (e *exchange) reportUnpaidFailure(ctx context.Context, response *http.Respo
 }
 
 // createPaymentHeader consumes a response with status 402. It returns no header if the payment is still open.
-func (e *exchange) createPaymentHeader(ctx context.Context, response *http.Response) (http.Header, error) {
+func (e *exchange) createPaymentHeader(ctx context.Context, response *http.Response, offerTarget target) (http.Header, error) {
 	required, err := readPaymentRequired(response)
 	if errors.Is(err, errOfferInterrupted) {
 		return nil, cmp.Or(ctx.Err(), err)
 	} else if err != nil {
 		return nil, cmp.Or[error](ctx.Err(), &NoPayableOfferError{Reasons: []string{err.Error()}})
+	}
+	if err := offerTarget.checkMethod(); err != nil {
+		return nil, err
 	}
 	offers, err := parseOffers(e.adapter, e.purchase, required)
 	if err != nil {

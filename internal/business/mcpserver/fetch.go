@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"code.dny.dev/ssrf"
 	"github.com/go-json-experiment/json/jsontext"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/cuvane/cuvane/api"
@@ -30,6 +33,9 @@ const (
 )
 
 var fetchMethods = []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete}
+
+// unescapedQueryText matches what a browser percent-encodes in a query, and package url sends as it is.
+var unescapedQueryText = regexp.MustCompile(`[ "<>[:^ascii:]]+`)
 
 type fetchInput struct {
 	RequestID   string `json:"request_id" jsonschema:"The purchase's own ID. Use the same one for every attempt, and another one for each other purchase."`
@@ -58,17 +64,25 @@ func (i fetchInput) newRequest(ctx context.Context) (*http.Request, error) {
 		return nil, fmt.Errorf("description has %d bytes, expected at most %d", len(i.Description), maxDescriptionSize)
 	}
 	request, err := http.NewRequestWithContext(ctx, method, i.URL, strings.NewReader(i.Body))
-	if contentType := cmp.Or(i.ContentType, defaultType); err == nil && contentType != "" {
+	if err != nil {
+		return nil, err
+	}
+	request.URL.RawQuery = unescapedQueryText.ReplaceAllStringFunc(request.URL.RawQuery, url.PathEscape)
+	if contentType := cmp.Or(i.ContentType, defaultType); contentType != "" {
 		request.Header.Set("Content-Type", contentType)
 	}
-	return request, err
+	return request, nil
 }
 
 // describePurchase starts with what the model cannot misstate. It omits the query and the URL's credentials, and ends
 // with a hash of the whole request, so that the cluster answers another request under the same ID with a conflict.
 func (i fetchInput) describePurchase(request *http.Request) string {
-	location := request.URL.Scheme + "://" + request.URL.Host + request.URL.EscapedPath()
-	description := request.Method + " " + strings.ToValidUTF8(location[:min(len(location), maxDescribedURLSize)], "")
+	host, _ := httpguts.PunycodeHostPort(request.URL.Host) // A Unicode name can look like another. After an error the request fails too.
+	location := request.URL.Scheme + "://" + host + request.URL.EscapedPath()
+	if len(location) > maxDescribedURLSize {
+		location = location[:maxDescribedURLSize] + "…"
+	}
+	description := request.Method + " " + location
 	if i.Description != "" {
 		description += ": " + i.Description
 	}
@@ -103,6 +117,9 @@ func (f *fetcher) fetchPaid(ctx context.Context, input fetchInput) (any, error) 
 	key := purchase.ID + " " + purchase.Description
 	select {
 	case result := <-f.purchases.DoChan(key, func() (any, error) { return f.buyResource(request, purchase, key) }):
+		if output, isResponse := result.Val.(fetchOutput); isResponse && output.Payment == nil { // A free response is kept only until a call returns it.
+			f.responses.Remove(key)
+		}
 		return result.Val, result.Err
 	case <-ctx.Done():
 		return nil, addNextStep(fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, ctx.Err()), "fetch_paid")
@@ -132,14 +149,15 @@ func (f *fetcher) buyResource(request *http.Request, purchase x402.Purchase, key
 	defer response.Body.Close()
 	output, err := readResource(response, f.OutputDirectory)
 	switch {
-	case payment == nil:
+	case err != nil && payment == nil:
+		return nil, err
 	case err != nil:
-		err = addFetchNextStep(fmt.Errorf("%w: payment %q was sent: %w", client.ErrOutcomeUnknown, purchase.ID, err))
-	default:
+		return nil, addFetchNextStep(fmt.Errorf("%w: payment %q was sent: %w", client.ErrOutcomeUnknown, purchase.ID, err))
+	case payment != nil:
 		output.Payment = &paymentSummary{payment.RequestID, payment.Status, payment.Intent}
-		f.responses.Add(key, output)
 	}
-	return output, err
+	f.responses.Add(key, output)
+	return output, nil
 }
 
 func addFetchNextStep(err error) error {

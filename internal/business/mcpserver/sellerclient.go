@@ -2,15 +2,18 @@ package mcpserver
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"slices"
 	"syscall"
 	"time"
 
 	"code.dny.dev/ssrf"
+	"golang.org/x/net/idna"
 
 	"github.com/cuvane/cuvane/internal/lib/httppool"
 )
@@ -20,6 +23,9 @@ const (
 	// lookupTimeout is short because a sandbox may drop DNS queries.
 	lookupTimeout = time.Second
 )
+
+// numericHost matches a host that inet_aton may read as an address, such as 127.1. Go's resolver does not, but a proxy's may.
+var numericHost = regexp.MustCompile(`(?i)(^|\.)(\d+|0x[\da-f]*)\.?$`)
 
 // sellerTransport reaches only public addresses and privateSellers.
 type sellerTransport struct {
@@ -70,7 +76,14 @@ func (t *sellerTransport) RoundTrip(request *http.Request) (*http.Response, erro
 func (t *sellerTransport) checkHost(ctx context.Context, target *url.URL) error {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	addresses, _ := t.lookUpHost(ctx, "ip", target.Hostname())
+	host := target.Hostname()
+	if encoded, err := idna.Lookup.ToASCII(host); err == nil { // The transport gives the proxy this form.
+		host = encoded
+	}
+	if _, err := netip.ParseAddr(host); err != nil && numericHost.MatchString(host) {
+		return fmt.Errorf("%w: host %q is not in the standard notation of IPv4", ssrf.ErrProhibitedIP, host)
+	}
+	addresses, _ := t.lookUpHost(ctx, "ip", host)
 	for _, address := range addresses {
 		network, port := "tcp6", target.Port()
 		if address = address.Unmap(); address.Is4() {

@@ -8,7 +8,9 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // Three followers pause just before the leader appends the payment, so it commits with an old timestamp.
@@ -44,6 +46,35 @@ func TestOutageRefusesNoPayment(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A seal is final, and its signature needs a quorum once more to open.
+func TestSealBeforeAnOutageGivesNoExpiredSignature(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		const outage = 35 * time.Second
+		for _, n := range s.nodes {
+			n.rewrite = dropMessages[*peerproto.MaskShares]
+		}
+		start, p := s.getTime(), s.newValidPayment()
+		p.validUntil = s.getUnixMilli() + 10_000
+		s.putPayment(p, nil)
+		s.runFor(100 * time.Millisecond)
+		for _, n := range s.nodes[2:] {
+			n.process.pause(outage)
+		}
+		s.runFor(outage)
+		s.require(p.answer == nil, "the payment has an answer during the outage")
+		for _, n := range s.nodes {
+			n.rewrite = nil
+		}
+		s.endOutage(cluster.AllOperators, start)
+		s.finish()
+		var violation error
+		if p.answer.Status == api.StatusSigned && p.replacementCount == 0 {
+			violation = fmt.Errorf("bytes that are over %v old are signed and counted", outage)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
 }
 
 // The backlog is many times the window that a new leader starts with.

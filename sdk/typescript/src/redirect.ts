@@ -15,6 +15,8 @@ export interface Target {
   headers: Headers;
   body: Blob | null;
   isRedirected: boolean;
+  /** Says that a redirect other than 303 has made it a GET. That is then not the request that the caller buys. */
+  hasLostMethod?: boolean;
 }
 
 /**
@@ -30,7 +32,7 @@ export async function fetchTarget(
   const isFollowing = request.redirect === "follow";
   const redirect = isFollowing ? "manual" : request.redirect;
   const callerHeaders = new Headers(first.headers);
-  let { url, method, body } = first;
+  let { url, method, body, hasLostMethod } = first;
   for (let redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
     const headers = new Headers(callerHeaders);
     if (url.origin === first.url.origin) {
@@ -48,11 +50,12 @@ export async function fetchTarget(
     const [status, location] = [response.status, response.headers.get("Location")];
     if (!isFollowing || location === null || !REDIRECT_STATUSES.includes(status)) {
       Object.defineProperty(response, "redirected", { value: isRedirected });
-      return [response, { url, method, headers: callerHeaders, body, isRedirected }];
+      return [response, { url, method, headers: callerHeaders, body, isRedirected, hasLostMethod }];
     }
     await response.body?.cancel();
     if (status === 303 ? method !== "HEAD" : status < 303 && method === "POST") {
       [method, body] = ["GET", null];
+      hasLostMethod ||= status !== 303;
       BODY_HEADERS.forEach((name) => callerHeaders.delete(name));
     }
     const nextUrl = new URL(Buffer.from(location, "latin1").toString(), url);

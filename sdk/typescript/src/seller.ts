@@ -151,6 +151,13 @@ async function completePurchase(
           `payment "${requestId}" is ${status}, and the seller answered with HTTP status ${response.status}`,
         );
       }
+      if (target.hasLostMethod) {
+        await response.body?.cancel();
+        const location = target.url.origin + target.url.pathname;
+        throw new NoPayableOfferError([
+          `a redirect turned the request into a GET of ${location} without its body: send the request to that URL`,
+        ]);
+      }
       offer = { target, headers: await protocol.createHeaders({ request, response, signal, effect }) };
     } catch (error) {
       if (error instanceof ReusedOfferError && ++reuseCount < MAX_REUSE_COUNT) {

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
-import { createServer, type RequestListener } from "node:http";
+import { createServer, type RequestListener, type ServerResponse } from "node:http";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { Readable } from "node:stream";
@@ -20,9 +20,10 @@ import {
   PAYMENT_IDENTIFIER,
 } from "@x402/extensions/payment-identifier";
 import { ExactSvmScheme } from "@x402/svm/exact/server";
+import { fetchPurchase } from "cuvane/x402";
 import express from "express";
 
-import { decideNextPayment, PACKAGE_DIRECTORY } from "./support/cluster.js";
+import { decideNextPayment, getSignedTotal, PACKAGE_DIRECTORY, SECOND_PAYEES, waitUntil } from "./support/cluster.js";
 import {
   assertCharged,
   buyReport,
@@ -355,4 +356,96 @@ test("fetch_paid resumes a purchase that was begun without a description", async
   market.seller.rejectionReason = undefined;
   assert.equal((await (await connectAgent(context, market, url))(url)).body, "the report");
   await assertCharged(market, "0.012345");
+});
+
+test("a POST that a 301 or 302 turns into a GET is not paid for, in either SDK", async (context) => {
+  const market = await createBaseMarket(context);
+  const { url } = await startReferenceSeller(context, market);
+  const linkUrl = await startListener(context, (request, response) =>
+    response.writeHead(Number(request.url?.split("?")[1]), { Location: `${url}?key=secret` }).end(),
+  );
+  const callTool = await connectHost(context, market, [allowSeller(url), allowSeller(linkUrl)]);
+  const body = '{"q":"rain"}';
+  const buyWithTool = (status: number): Promise<FetchResult> =>
+    callTool("fetch_paid", { request_id: `go-${status}`, url: `${linkUrl}?${status}`, max_amount: "1", body });
+  const buyWithSdk = (status: number): Promise<Response> =>
+    fetchPurchase(market.createScheme({ purchaseId: `ts-${status}` }), `${linkUrl}?${status}`, {
+      method: "POST",
+      body,
+    });
+  const message = new RegExp(`no offer is payable.*turned the request into a GET of ${url} without its body`);
+  for (const status of [301, 302]) {
+    await assert.rejects(buyWithTool(status), message);
+    await assert.rejects(buyWithSdk(status), { name: "NoPayableOfferError", message });
+  }
+  await assertCharged(market, "0.000000");
+  assert.deepEqual([(await buyWithTool(303)).body, (await buyWithTool(308)).body], ["the report", body]);
+  assert.equal(await (await buyWithSdk(303)).text(), "the report");
+});
+
+test("fetch_paid signs nothing for a payee without a token account", async (context) => {
+  const market = await createSolanaMarket(context);
+  const { url, offer } = market.seller;
+  offer.payTo = SECOND_PAYEES.solana;
+  const fetchPaid = await connectAgent(context, market, url);
+  await assert.rejects(fetchPaid(url), /payee_account_missing/);
+  await assertCharged(market, "0.000000");
+  await market.solana?.setUsdcBalance(offer.payTo, 0n);
+  assert.equal((await fetchPaid(url)).body, "the report");
+});
+
+test("known bug: the SDKs' x402 clients sign for a payee without a token account", async (context) => {
+  const market = await createSolanaMarket(context);
+  market.seller.offer.payTo = SECOND_PAYEES.solana;
+  await assert.rejects(buyReport(market, { purchaseId: "order-1" }));
+  assert.equal(await getSignedTotal(market), "0.012345", "the bug is fixed: expect 0, and delete its known issue");
+});
+
+test("known bug: a purchase passes the balance check while another has yet to settle", async (context) => {
+  const market = await createSolanaMarket(context);
+  const { url, facilitator, payloads } = market.seller;
+  await market.solana?.setUsdcBalance(market.wallet.address, 12345n);
+  const settle = facilitator.settle.bind(facilitator);
+  let isSettling = false;
+  facilitator.settle = async (...parameters) => {
+    await waitUntil("the second purchase has passed or failed its check", () => isSettling || payloads.length === 2);
+    return settle(...parameters);
+  };
+  const fetchPaid = await connectAgent(context, market, url);
+  await Promise.allSettled(
+    ["order-1", "order-2"].map((id) => fetchPaid(url, "1", id).finally(() => (isSettling = true))),
+  );
+  assert.equal(
+    await getSignedTotal(market),
+    "0.024690",
+    "the bug is fixed: expect 0.012345, and delete its known issue",
+  );
+});
+
+test("a retry gets a free response that outlasted the host's timeout, once", async (context) => {
+  const responses: ServerResponse[] = [];
+  const url = await startListener(
+    context,
+    (_request, response) => responses.push(response) > 1 && response.end("later"),
+  );
+  const callTool = await connectHost(context, await createBaseMarket(context), [allowSeller(url)]);
+  const input = { request_id: "order-1", url, max_amount: "1", body: "query" };
+  await assert.rejects(callTool("fetch_paid", input, 1500), /timed out/);
+  await waitUntil("the seller has the request", () => responses.length > 0);
+  await callTool("get_budget", {}); // The server has then read the cancellation.
+  responses[0]?.end("first");
+  await sleep(200); // An earlier retry joins the call, and gets the same response.
+  assert.equal((await callTool("fetch_paid", input)).body, "first");
+  assert.equal((await callTool("fetch_paid", input)).body, "later");
+});
+
+test("fetch_paid signs nothing if the relay reports a blocked payee", async (context) => {
+  const market = await createBaseMarket(context);
+  const relayUrl = await startListener(context, (_request, response) =>
+    response.writeHead(422).end(JSON.stringify({ code: "transfer_blocked", detail: "the payee is blocked" })),
+  );
+  const { url } = market.seller;
+  const callTool = await connectHost(context, market, [allowSeller(url), "--submit", `--relay-url=${relayUrl}`]);
+  await assert.rejects(callTool("fetch_paid", { request_id: "order-1", url, max_amount: "1" }), /transfer_blocked/);
+  await assertCharged(market, "0.000000");
 });

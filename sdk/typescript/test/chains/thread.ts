@@ -43,9 +43,11 @@ export async function startServerThread<Server extends { stop: () => void }>(
 
 async function serveMethods({ moduleUrl, functionName, parameter }: ThreadData): Promise<void> {
   const exports = (await import(moduleUrl)) as Record<string, Method>;
-  const server = (await exports[functionName]?.(parameter)) as Record<string, Method>;
+  const server = (await exports[functionName]?.(parameter)) as Record<string, unknown>;
   parentPort?.on("message", ({ methodName, parameters, replyPort }: MethodCall) => {
-    void Promise.allSettled([server[methodName]?.(...parameters)]).then(([reply]) => replyPort.postMessage(reply));
+    void Promise.allSettled([(server[methodName] as Method)(...parameters)]).then(([reply]) =>
+      replyPort.postMessage(reply),
+    );
   });
   parentPort?.postMessage(
     Object.entries(server).map(([name, value]) => (typeof value === "function" ? [name] : [name, value])),
