@@ -1,4 +1,6 @@
 import json
+import threading
+from contextlib import suppress
 
 import pytest
 
@@ -64,3 +66,14 @@ def test_solana_server_of_another_network_is_named_instead_of_a_shortage(solana_
     rpc.intercept = lambda request, forward: genesis if b"getGenesisHash" in request.body else forward()
     with pytest.raises(cuvane.RpcError, match="devnet"):
         open_wallet(solana_business, rpc_url=rpc.url).fetch_purchase("order", Seller(stack, "solana").url)
+
+
+@pytest.mark.xfail(reason="known bug: a late answer counts as sufficient funds", raises=AssertionError)
+def test_late_balance_stops_a_purchase(base_business, open_wallet, stack, cluster, monkeypatch):
+    rpc, release = Forwarder(stack, cluster.description["verifier_url"] + "/base"), threading.Event()
+    stack.callback(release.set)
+    rpc.intercept = lambda _request, forward: release.wait() and forward()
+    monkeypatch.setattr("cuvane._x402.funds._TIMEOUT_SECONDS", 0.1)
+    with suppress(cuvane.CuvaneError):
+        open_wallet(base_business, rpc_url=rpc.url).fetch_purchase("order", Seller(stack, "base").url)
+    assert base_business.get_signed_total() == "0.000000"

@@ -1,6 +1,7 @@
 import asyncio
 import inspect
 import json
+import socket
 import threading
 import typing
 
@@ -143,3 +144,18 @@ def test_truncation_keeps_text_that_it_splits(base_business, open_wallet, seller
     seller.answer_paid = lambda _request: Reply(200, ("\u20ac" * (1 << 19)).encode())
     result = create_fetch_tool(open_wallet(base_business), seller)(seller.url, "1")
     assert (result["truncated"], result["body"]) == (True, "\u20ac" * ((1 << 20) // 3))
+
+
+def test_fetch_paid_gives_no_http_request_to_a_proxy(base_business, open_wallet, seller, monkeypatch):
+    """Without a certificate, nothing shows that the host that only the proxy resolves is public."""
+    fetch_paid, resolve_host = create_fetch_tool(open_wallet(base_business), seller), socket.getaddrinfo
+
+    def resolve_public_host(host, *arguments, **options):
+        if host == b"intranet.test":
+            raise socket.gaierror("unknown name")
+        return resolve_host(host, *arguments, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_public_host)
+    monkeypatch.setenv("HTTP_PROXY", seller.url)
+    assert "unknown name" in fetch_paid("http://intranet.test/", "1").get("error", "")
+    assert seller.requests == []

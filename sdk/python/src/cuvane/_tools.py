@@ -43,7 +43,7 @@ _NEXT_STEPS = {
     "failed": "It may be paid. Do not pay again, and ask a person to check the chain.",
     "unusable": "It may be paid. Do not pay again, and ask a person to check the chain.",
     "unsettled": "It is counted, and can never execute. Report that.",
-    "unknown": f"It may be paid. {_REPEAT}",
+    "unknown": f"It may be paid. {_REPEAT} After three failures, ask a person to check the chain.",
     "conflict": "This purchase already has another payment, which may be paid. Call get_payment.",
     "error": "An earlier call may have paid. Remove the cause, and call again.",
 }

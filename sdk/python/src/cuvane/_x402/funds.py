@@ -9,7 +9,8 @@ from cuvane._errors import CuvaneError, RelayError
 from cuvane._relay import Relay, Sender
 from cuvane._values import Intent, format_amount, parse_amount
 
-_TIMEOUT_SECONDS = 1.5
+# Just after a delivery, a relay can take seconds to answer.
+_TIMEOUT_SECONDS = 5
 _SHORTAGE_CODE = "insufficient_funds"
 
 

@@ -19,6 +19,8 @@ _MAX_REDIRECT_COUNT = 20
 # The reference client's limit on a body with offers. It also applies to errors, whose remainder is dropped.
 _MAX_ERROR_SIZE = 1 << 20
 _TIMEOUT = httpx.Timeout(300, connect=10)
+# A sandbox may drop DNS queries.
+_PROXIED_LOOKUP_TIMEOUT_SECONDS = 1
 # These embed an IPv4 address, which a gateway would connect to: IPv4-compatible, NAT64, Teredo and 6to4.
 _TUNNEL_NETWORKS = [ipaddress.ip_network(text) for text in ("::/96", "64:ff9b::/32", "2001::/32", "2002::/16")]
 
@@ -59,7 +61,9 @@ class SellerTransport(httpx.AsyncBaseTransport):
         self._transports: dict[tuple[str, bytes], httpx.AsyncHTTPTransport] = {}
 
     async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
-        url, proxy = request.url, find_proxy(request.url)
+        # A proxy hides the address that it connects to, so only a certificate can show that the host is public.
+        url = request.url
+        proxy = find_proxy(url) if self._private_sellers is None or url.scheme == "https" else None
         if _get_origin(url) not in self._transports:
             self._transports[_get_origin(url)] = httpx.AsyncHTTPTransport(verify=load_default_roots(), proxy=proxy)
         transport = self._transports[_get_origin(url)]
@@ -92,7 +96,8 @@ class SellerTransport(httpx.AsyncBaseTransport):
     async def _resolve_host(url: httpx.URL, private_sellers: Collection[str], *, has_proxy: bool) -> list[str]:
         port = get_port(url)
         try:
-            records = await asyncio.get_running_loop().getaddrinfo(url.raw_host, port, type=socket.SOCK_STREAM)
+            async with asyncio.timeout(_PROXIED_LOOKUP_TIMEOUT_SECONDS if has_proxy else None):
+                records = await asyncio.get_running_loop().getaddrinfo(url.raw_host, port, type=socket.SOCK_STREAM)
         except OSError as error:
             if has_proxy:  # In a sandbox, only the proxy resolves names.
                 return []
