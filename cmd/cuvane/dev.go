@@ -19,8 +19,8 @@ func newDevCommand() *cobra.Command {
 	var isCreateOnly bool
 	command := &cobra.Command{
 		Use:   "dev",
-		Short: "Run a development cluster, the verifier and a relay on this machine",
-		Long: `Run a development cluster, the verifier and a relay on this machine, until SIGTERM or SIGINT.
+		Short: "Run a development cluster, the verifier, a relay and a sample seller on this machine",
+		Long: `Run a development cluster, the verifier, a relay and a sample seller on this machine, until SIGTERM or SIGINT.
 
 Each node is its own process on loopback ports. Once all are ready, DIR/dev.json describes them.
 An existing DIR is reused with its data and ports. A node that dies is not restarted.`,
@@ -84,4 +84,5 @@ func printDevCluster(output io.Writer, description *devcluster.Description) {
 	}
 	fmt.Fprintf(output, "  verifier  %s\n", description.VerifierURL)
 	fmt.Fprintf(output, "  relay     %s\n", description.RelayURL)
+	fmt.Fprintf(output, "  seller    %s\n", description.SellerURL)
 }

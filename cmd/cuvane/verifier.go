@@ -33,7 +33,8 @@ It serves JSON over HTTP, without authentication:
   GET  /v1/blockhash
   POST /v1/transactions        {"message", "signature"}, both in base64
   GET  /v1/violations
-  POST /solana, /base          JSON-RPC, for a relay and for "cuvane settlement"`,
+  POST /solana, /base          JSON-RPC, for a relay and for "cuvane settlement"
+  any  /seller                 a sample x402 seller, for "cuvane fetch"`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			listener, err := net.Listen("tcp", address)

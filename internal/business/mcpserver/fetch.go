@@ -37,7 +37,8 @@ var fetchMethods = []string{http.MethodGet, http.MethodPost, http.MethodPut, htt
 // unescapedQueryText matches what a browser percent-encodes in a query, and package url sends as it is.
 var unescapedQueryText = regexp.MustCompile(`[ "<>[:^ascii:]]+`)
 
-type fetchInput struct {
+// FetchInput holds the arguments of fetch_paid and of `cuvane fetch`.
+type FetchInput struct {
 	RequestID   string `json:"request_id" jsonschema:"The purchase's own ID. Use the same one for every attempt, and another one for each other purchase."`
 	URL         string `json:"url" jsonschema:"The http or https URL."`
 	MaxAmount   string `json:"max_amount" jsonschema:"The highest price to accept, in US dollars with at most six decimals, such as 0.05."`
@@ -47,7 +48,7 @@ type fetchInput struct {
 	Description string `json:"description,omitempty" jsonschema:"What is bought and why. Approvers read it beside the URL."`
 }
 
-func (i fetchInput) newRequest(ctx context.Context) (*http.Request, error) {
+func (i FetchInput) newRequest(ctx context.Context) (*http.Request, error) {
 	defaultMethod, defaultType := http.MethodGet, ""
 	if i.Body != "" {
 		if defaultMethod, defaultType = http.MethodPost, "text/plain; charset=utf-8"; jsontext.Value(i.Body).IsValid() {
@@ -76,7 +77,7 @@ func (i fetchInput) newRequest(ctx context.Context) (*http.Request, error) {
 
 // describePurchase starts with what the model cannot misstate. It omits the query and the URL's credentials, and ends
 // with a hash of the whole request, so that the cluster answers another request under the same ID with a conflict.
-func (i fetchInput) describePurchase(request *http.Request) string {
+func (i FetchInput) describePurchase(request *http.Request) string {
 	host, _ := httpguts.PunycodeHostPort(request.URL.Host) // A Unicode name can look like another. After an error the request fails too.
 	location := request.URL.Scheme + "://" + host + request.URL.EscapedPath()
 	if len(location) > maxDescribedURLSize {
@@ -88,6 +89,32 @@ func (i fetchInput) describePurchase(request *http.Request) string {
 	}
 	hash := sha256.Sum256(fmt.Appendf(nil, "%s\n%s\n%s\n%s", request.Method, i.URL, request.Header.Get("Content-Type"), i.Body))
 	return fmt.Sprintf("%s #%x", description, hash[:16])
+}
+
+// PreparePurchase returns the request, with a purchase that waits for no approver.
+func (i FetchInput) PreparePurchase(ctx context.Context) (*http.Request, x402.Purchase, error) {
+	maxAmount, err := api.ParseAmount(i.MaxAmount)
+	if err != nil || maxAmount == 0 {
+		return nil, x402.Purchase{}, fmt.Errorf("max_amount is %.80q, expected a positive number of dollars with at most six decimals, such as 0.05", i.MaxAmount)
+	}
+	request, err := i.newRequest(ctx)
+	if err != nil {
+		return nil, x402.Purchase{}, err
+	}
+	return request, x402.Purchase{ID: i.RequestID, Description: i.describePurchase(request), MaxAmount: maxAmount, SkipsApprovalWait: true}, nil
+}
+
+// MatchStoredPurchase returns a conflict if the purchase's ID belongs to another request. It may change the description.
+func MatchStoredPurchase(ctx context.Context, wallet *client.Wallet, purchase *x402.Purchase) error {
+	switch stored, err := wallet.GetPayment(ctx, purchase.ID, 0); {
+	case err != nil || stored.HasUnknownOutcome() || stored.Intent.Description == purchase.Description:
+	case stored.Intent.Description == "": // An SDK began this purchase, and recorded no request to compare.
+		purchase.Description = ""
+	default: // The cluster would find the conflict too, but only after the seller has got the request.
+		return api.NewProblem(api.ProblemRequestIDConflict, "request_id %q belongs to a payment with status %s and description %q. Continue that purchase with its "+
+			"own tool and arguments, and use a new request_id only for another purchase", purchase.ID, stored.Status, stored.Intent.Description)
+	}
+	return nil //nolint:nilerr // After a failed read, the cluster still finds the conflict.
 }
 
 // fetcher completes a purchase even if the host abandons its call, and keeps the response for the retry. Some hosts allow
@@ -104,16 +131,11 @@ func newFetcher(serverContext context.Context, wallet *Wallet) *fetcher {
 	return &fetcher{Wallet: wallet, serverContext: serverContext, responses: responses}
 }
 
-func (f *fetcher) fetchPaid(ctx context.Context, input fetchInput) (any, error) {
-	maxAmount, err := api.ParseAmount(input.MaxAmount)
-	if err != nil || maxAmount == 0 {
-		return nil, fmt.Errorf("max_amount is %.80q, expected a positive number of dollars with at most six decimals, such as 0.05", input.MaxAmount)
-	}
-	request, err := input.newRequest(f.serverContext)
+func (f *fetcher) fetchPaid(ctx context.Context, input FetchInput) (any, error) {
+	request, purchase, err := input.PreparePurchase(f.serverContext)
 	if err != nil {
 		return nil, err
 	}
-	purchase := x402.Purchase{ID: input.RequestID, Description: input.describePurchase(request), MaxAmount: maxAmount, SkipsApprovalWait: true}
 	key := purchase.ID + " " + purchase.Description
 	select {
 	case result := <-f.purchases.DoChan(key, func() (any, error) { return f.buyResource(request, purchase, key) }):
@@ -132,13 +154,8 @@ func (f *fetcher) buyResource(request *http.Request, purchase x402.Purchase, key
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), fetchTimeout)
 	defer cancel()
-	switch stored, err := f.Handle.GetPayment(ctx, purchase.ID, 0); {
-	case err != nil || stored.HasUnknownOutcome() || stored.Intent.Description == purchase.Description:
-	case stored.Intent.Description == "": // An SDK began this purchase, and recorded no request to compare.
-		purchase.Description = ""
-	default: // The cluster would find the conflict too, but only after the seller has got the request.
-		return nil, fmt.Errorf("%s: request_id %q belongs to a payment with status %s and description %q. Continue that purchase with its "+
-			"own tool and arguments, and use a new request_id only for another purchase", api.ProblemRequestIDConflict, purchase.ID, stored.Status, stored.Intent.Description)
+	if err := MatchStoredPurchase(ctx, f.Handle, &purchase); err != nil {
+		return nil, err
 	}
 	response, payment, err := f.Buyer.Fetch(request.WithContext(ctx), purchase)
 	if pending, isPending := errors.AsType[*x402.PendingApprovalError](err); isPending {

@@ -28,7 +28,7 @@ func TestResultOfAnyBodyFitsInOneMessage(t *testing.T) {
 }
 
 func TestQueryIsSentAsABrowserEncodesIt(t *testing.T) {
-	request, err := fetchInput{URL: `https://seller.test/a b?q=New York&city=Zürich&s="a%20b+c"&f[]=1,2`}.newRequest(t.Context())
+	request, err := FetchInput{URL: `https://seller.test/a b?q=New York&city=Zürich&s="a%20b+c"&f[]=1,2`}.newRequest(t.Context())
 	const expected = "/a%20b?q=New%20York&city=Z%C3%BCrich&s=%22a%20b+c%22&f[]=1,2"
 	if err != nil || request.URL.RequestURI() != expected {
 		t.Errorf("the target is %q with error %v, expected %q", request.URL.RequestURI(), err, expected)
@@ -44,7 +44,7 @@ func TestApproversSeeTheHostThatIsContactedAndAnyTruncation(t *testing.T) {
 		longPrefix:                                    longPrefix,
 		longPrefix + "/../other":                      longPrefix + "…",
 	} {
-		input := fetchInput{URL: url, Description: strings.Repeat("d", maxDescriptionSize)}
+		input := FetchInput{URL: url, Description: strings.Repeat("d", maxDescriptionSize)}
 		request, err := input.newRequest(t.Context())
 		if err != nil {
 			t.Fatal(err)

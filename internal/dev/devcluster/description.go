@@ -21,6 +21,7 @@ type Description struct {
 	ManifestFile    string   `json:"manifest_file,omitempty"`
 	VerifierURL     string   `json:"verifier_url"`
 	RelayURL        string   `json:"relay_url,omitempty"`
+	SellerURL       string   `json:"seller_url,omitempty"`
 	// Nodes lists node 1 of operators 1 to 5, then node 2 of each, and so on.
 	Nodes []Node `json:"nodes"`
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 	"github.com/cuvane/cuvane/internal/node/config"
 )
 
@@ -76,6 +77,7 @@ func (d directory) describe(layout layout) (*Description, error) {
 		ManifestFile:    d.getPath(manifestName),
 		VerifierURL:     "http://" + layout.VerifierAddress,
 		RelayURL:        "http://" + layout.VerifierAddress + RelayPath,
+		SellerURL:       "http://" + layout.VerifierAddress + chainapi.SellerPath,
 	}
 	for _, id := range layout.listNodeIDs() {
 		node := Node{Operator: id.Operator(), Number: id.Number(), ConfigFile: d.getNodePath(id, ".toml"), LogFile: d.getNodePath(id, ".log")}

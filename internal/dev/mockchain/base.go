@@ -31,11 +31,12 @@ var (
 type baseNetwork struct {
 	chainID         *big.Int
 	token           common.Address
+	tokenName       string
 	domainSeparator []byte
 }
 
 func newBaseNetwork(chainID *big.Int, token common.Address, tokenName string) baseNetwork {
-	return baseNetwork{chainID, token, crypto.Keccak256(
+	return baseNetwork{chainID, token, tokenName, crypto.Keccak256(
 		crypto.Keccak256([]byte("EIP712Domain(string name,string version,uint256 chainId,address verifyingContract)")),
 		crypto.Keccak256([]byte(tokenName)), crypto.Keccak256([]byte("2")), encodeWord(chainID), encodeWord(token.Big()))}
 }

@@ -20,6 +20,7 @@ const maxBodySize = 16 << 10
 //	POST /v1/transactions        {chain?, message, signature}  Receipt
 //	GET  /v1/violations                                        Violations
 //	POST /solana, /base          JSON-RPC, as far as a relay and `cuvane settlement` need it
+//	any  /seller                 a sample x402 seller
 func NewHandler(c *Chain) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST /v1/fund", endpoint(func(request *http.Request) (any, error) {
@@ -51,6 +52,7 @@ func NewHandler(c *Chain) http.Handler {
 		return c.Submit(submission), nil
 	}))
 	mux.Handle("GET /v1/violations", endpoint(func(*http.Request) (any, error) { return c.ListViolations(), nil }))
+	mux.HandleFunc(chainapi.SellerPath, c.serveSampleSeller)
 	root := http.NewServeMux()
 	root.Handle("/", http.MaxBytesHandler(mux, maxBodySize))
 	root.Handle("POST /solana", newRPCHandler(c.listSolanaMethods()))

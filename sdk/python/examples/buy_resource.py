@@ -14,7 +14,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("wallet")
     parser.add_argument("purchase_id")
-    parser.add_argument("url")
+    parser.add_argument("url", nargs="?", help="by default that of the sample seller")
     parser.add_argument("--dev", type=Path, default="dev/dev.json", help="the file that describes the cluster")
     parser.add_argument("--business", default="acme")
     parser.add_argument("--key", default="agent.pem")
@@ -26,7 +26,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def buy_resource(arguments: argparse.Namespace) -> cuvane.Purchase:
     cluster = json.loads(arguments.dev.read_text())
-    request = httpx.Request("POST", arguments.url, headers={"Content-Type": "application/json"}, content=arguments.body)
+    url = arguments.url or cluster["seller_url"]
+    request = httpx.Request("POST", url, headers={"Content-Type": "application/json"}, content=arguments.body)
     with cuvane.connect(
         urls=[node["url"] for node in cluster["nodes"]],
         cluster_id=cluster["cluster_id"],

@@ -248,3 +248,15 @@ def test_resource_that_became_free_is_not_reported_as_paid(base_business, open_w
         seller.answer_unpaid = seller.answer_paid
         base_business.decide_next_payment("approve")
         assert (call.result().response.text, call.result().payment) == ("the report", None)
+
+
+def test_sample_seller_settles_only_its_own_price_and_payee(business, wallet, cluster):
+    url = cluster.description["seller_url"]
+    business.fund_wallet("1")
+    for index, (payee, amount) in enumerate([(business.payee, "0.009999"), (SECOND_PAYEES[business.chain], "0.01")]):
+        payload = wallet.encode_payment(wallet.pay(f"other-{index}", payee=payee, amount=amount))
+        header = base64.b64encode(json.dumps({"payload": payload}).encode())
+        assert "expected 0.010000" in cluster.http.get(url, headers={"Payment-Signature": header}).json()["error"]
+    for _ in range(2):
+        assert wallet.fetch_purchase("order", url).response.json()["report"] == "sunny"
+    assert business.get_balance() == "0.990000"

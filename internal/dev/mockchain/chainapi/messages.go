@@ -8,6 +8,9 @@ import (
 	"github.com/cuvane/cuvane/api"
 )
 
+// SellerPath is where the mock chain serves a sample x402 seller.
+const SellerPath = "/seller"
+
 // Status is the outcome of a submission.
 type Status string
 
