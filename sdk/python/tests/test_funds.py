@@ -5,9 +5,10 @@ from contextlib import suppress
 import pytest
 
 import cuvane
-from cuvane._chains.solana import GENESIS_HASHES
+from cuvane._chains.solana import GENESIS_HASHES, derive_token_account
+from cuvane._crypto.base58 import encode_key
 from support.cluster import SECOND_PAYEES
-from support.servers import Forwarder, Reply, Seller
+from support.servers import OFFERS, Forwarder, Reply, Seller, create_problem, run_server
 
 
 @pytest.fixture(autouse=True)
@@ -77,3 +78,23 @@ def test_late_balance_stops_a_purchase(base_business, open_wallet, stack, cluste
     with suppress(cuvane.CuvaneError):
         open_wallet(base_business, rpc_url=rpc.url).fetch_purchase("order", Seller(stack, "base").url)
     assert base_business.get_signed_total() == "0.000000"
+
+
+def test_solana_payee_without_a_token_account_is_not_paid(solana_business, open_wallet, stack, cluster):
+    solana_business.fund_wallet("1")
+    rpc = Forwarder(stack, cluster.rpc_url)
+    wallet = open_wallet(solana_business, rpc_url=rpc.url)
+    account = encode_key(derive_token_account(solana_business.payee, OFFERS["solana"]["asset"])).encode()
+    missing = Reply(200, {"result": {"value": None}})
+    rpc.intercept = lambda request, forward: missing if account in request.body else forward()
+    with pytest.raises(cuvane.NoPayableOfferError, match="payee_account_missing"):
+        wallet.fetch_purchase("order", Seller(stack, "solana").url)
+
+
+def test_transfer_that_the_relay_finds_blocked_is_not_paid(base_business, stack):
+    client = stack.enter_context(cuvane.connect(**base_business.get_settings()))
+    relay = stack.enter_context(run_server(lambda _request: create_problem(409, "transfer_blocked")))
+    with pytest.raises(cuvane.NoPayableOfferError, match="transfer_blocked"):
+        client.open_wallet(base_business.id, "buyer").fetch_purchase(
+            "order", Seller(stack, "base").url, relay=cuvane.Relay(relay.url)
+        )

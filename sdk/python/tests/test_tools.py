@@ -146,16 +146,27 @@ def test_truncation_keeps_text_that_it_splits(base_business, open_wallet, seller
     assert (result["truncated"], result["body"]) == (True, "\u20ac" * ((1 << 20) // 3))
 
 
-def test_fetch_paid_gives_no_http_request_to_a_proxy(base_business, open_wallet, seller, monkeypatch):
-    """Without a certificate, nothing shows that the host that only the proxy resolves is public."""
+@pytest.mark.parametrize(
+    ("url", "message"), [("http://intranet.test/", "unknown name"), ("https://127.1./", "standard notation")]
+)
+def test_fetch_paid_gives_a_proxy_no_host_that_may_be_private(
+    base_business, open_wallet, seller, monkeypatch, url, message
+):
+    """Without a certificate, nothing shows that a host that only the proxy resolves is public."""
     fetch_paid, resolve_host = create_fetch_tool(open_wallet(base_business), seller), socket.getaddrinfo
 
-    def resolve_public_host(host, *arguments, **options):
-        if host == b"intranet.test":
+    def resolve_other_hosts(host, *arguments, **options):
+        if host == url.split("/")[2].encode():
             raise socket.gaierror("unknown name")
         return resolve_host(host, *arguments, **options)
 
-    monkeypatch.setattr(socket, "getaddrinfo", resolve_public_host)
-    monkeypatch.setenv("HTTP_PROXY", seller.url)
-    assert "unknown name" in fetch_paid("http://intranet.test/", "1").get("error", "")
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_other_hosts)
+    monkeypatch.setenv(url.partition(":")[0].upper() + "_PROXY", seller.url)
+    assert message in fetch_paid(url, "1").get("error", "")
     assert seller.requests == []
+
+
+def test_description_shows_that_its_url_is_truncated(base_business, open_wallet, seller):
+    wallet, url = open_wallet(base_business), f"{seller.url}/{'a' * 400}"
+    create_fetch_tool(wallet, seller)(url, "1")
+    assert wallet.get_payment("order").intent.description.startswith(f"GET {url[:400]}\u2026 #")

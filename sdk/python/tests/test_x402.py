@@ -260,3 +260,17 @@ def test_sample_seller_settles_only_its_own_price_and_payee(business, wallet, cl
     for _ in range(2):
         assert wallet.fetch_purchase("order", url).response.json()["report"] == "sunny"
     assert business.get_balance() == "0.990000"
+
+
+@pytest.mark.parametrize("status", [301, 302, 303])
+def test_request_that_a_redirect_has_replaced_is_not_paid(base_business, open_wallet, stack, status):
+    wallet, entry, seller = open_wallet(base_business), Seller(stack, "base"), Seller(stack, "base")
+    entry.answer_unpaid = lambda _request: Reply(status, headers={"Location": seller.url + "/moved?key=secret"})
+    request = httpx.Request("POST", entry.url, content=b"query")
+    if status == 303:
+        assert wallet.fetch_purchase("order", request).payment
+    else:
+        with pytest.raises(cuvane.NoPayableOfferError, match="/moved without its body"):
+            wallet.fetch_purchase("order", request)
+        assert wallet.fetch_purchase("order", entry.url).payment
+    assert len(seller.payments) == 1

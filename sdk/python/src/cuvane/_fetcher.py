@@ -53,7 +53,9 @@ class ToolRequest(NamedTuple):
             raise ValueError(f"description has {size} bytes, expected at most {_MAX_DESCRIPTION_SIZE}")
         lines = request.method, self.url, request.headers.get("Content-Type", ""), ""
         digest = hashlib.sha256("\n".join(lines).encode() + request.content).hexdigest()[:32]
-        location = str(request.url.copy_with(userinfo=b"", query=None, fragment=None))[:_MAX_URL_LENGTH]
+        location = str(request.url.copy_with(userinfo=b"", query=None, fragment=None))
+        if len(location) > _MAX_URL_LENGTH:
+            location = location[:_MAX_URL_LENGTH] + "\u2026"
         return f"{request.method} {location}{suffix} #{digest}"
 
 

@@ -152,7 +152,7 @@ class AsyncWallet:
         network error or a status of 400 or more is an OutcomeUnknownError. Without `wait_for_approval`, a payment
         that needs approvers raises PendingApprovalError. The default `transport` connects to any address.
 
-        If the wallet's `rpc_url`, or else `relay`, shows too low a balance, it raises NoPayableOfferError.
+        If the wallet's `rpc_url`, or else `relay`, shows that the transfer would fail, it raises NoPayableOfferError.
         """
         terms = check_id("purchase_id", purchase_id), parse_amount(max_amount), check_description(description)
         self._api.session.check_usable()

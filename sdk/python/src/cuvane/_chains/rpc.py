@@ -130,8 +130,8 @@ class SolanaRpc(_RpcClient):
         await self._check_network()
         await self.check_health()
 
-    async def check_payee(self, payee: str) -> None:
-        """Raises PayeeIsNoOwnerError unless `payee` could spend what it receives."""
+    async def check_payee(self, payee: str) -> bool:
+        """Reports whether `payee` has a token account. It raises PayeeIsNoOwnerError if funds for it would be lost."""
         await self._check_network()
         if await self._fetch_account(payee, _parse_token_owner):
             raise PayeeIsNoOwnerError(
@@ -143,6 +143,7 @@ class SolanaRpc(_RpcClient):
                 f"the token account {token_account} of payee {payee} now belongs to {owner}, "
                 "and funds sent to it would be lost"
             )
+        return owner is not None
 
     async def check_health(self) -> None:
         """Raises RpcError if the server says that it is behind. Other failures pass: some providers lack the call."""

@@ -28,7 +28,7 @@ from cuvane._text import describe_error
 from cuvane._values import Intent
 from cuvane._x402.funds import FundsCheck
 from cuvane._x402.offer import Offer, parse_offers
-from cuvane._x402.seller import Seller, is_failure
+from cuvane._x402.seller import Seller, has_lost_method, is_failure
 from cuvane._x402.wire import describe_rejection, read_payment_required
 
 # The statuses with which sellers reject a payment. After any other, a retry may still succeed.
@@ -90,6 +90,10 @@ class Buyer:
         An expired payment is returned too, because a seller that has already settled it may still deliver.
         """
         account, required = self.payer.api.account, read_payment_required(response)
+        if has_lost_method(response):
+            url = response.url.copy_with(userinfo=b"", query=None, fragment=None)
+            reason = f"a redirect turned the request into a GET of {url} without its body: send the request to that URL"
+            raise NoPayableOfferError([reason])
         offers = parse_offers(account, required, self.max_units, self.description)
         with convert_to_unknown_outcome():
             offer = offers[0] if len(offers) == 1 else await self._select_offer(offers)
@@ -112,11 +116,11 @@ class Buyer:
 
     async def _check_funds(self, intent: Intent) -> None:
         """Passes a purchase that is already decided, whose own payment may have spent the funds."""
-        if shortage := await self.funds.find_shortage(self.purchase_id, intent):
+        if obstacle := await self.funds.find_obstacle(self.purchase_id, intent):
             with convert_to_unknown_outcome():
                 stored = await self.payer.api.find_payment(self.purchase_id)
             if stored is None or stored.status in ("pending_approval", "approved"):
-                raise NoPayableOfferError([shortage])
+                raise NoPayableOfferError([obstacle])
 
     async def _select_offer(self, offers: list[Offer]) -> Offer:
         """Returns the offer of the stored payment, or else the first that the policy allows.

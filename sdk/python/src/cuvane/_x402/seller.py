@@ -4,10 +4,12 @@ import asyncio
 import gzip
 import io
 import ipaddress
+import re
 import socket
 import zlib
 from collections.abc import Collection
 from contextlib import aclosing, suppress
+from itertools import pairwise
 from typing import cast
 
 import httpx
@@ -19,6 +21,8 @@ _MAX_REDIRECT_COUNT = 20
 # The reference client's limit on a body with offers. It also applies to errors, whose remainder is dropped.
 _MAX_ERROR_SIZE = 1 << 20
 _TIMEOUT = httpx.Timeout(300, connect=10)
+# A proxy's resolver may read such a host, like 127.1, as an address.
+_NUMERIC_HOST = re.compile(r"(^|\.)(\d+|0x[\da-f]*)\.?$")
 # A sandbox may drop DNS queries.
 _PROXIED_LOOKUP_TIMEOUT_SECONDS = 1
 # These embed an IPv4 address, which a gateway would connect to: IPv4-compatible, NAT64, Teredo and 6to4.
@@ -32,6 +36,14 @@ def _get_origin(url: httpx.URL) -> tuple[str, bytes]:
 def is_failure(response: httpx.Response) -> bool:
     """Unlike `is_error`, it includes the statuses from 600."""
     return response.status_code >= 400
+
+
+def has_lost_method(response: httpx.Response) -> bool:
+    """Reports whether a redirect other than 303 has made the request a GET, which is not what the caller buys."""
+    return any(
+        redirect.status_code != 303 and redirect.request.method != following.request.method
+        for redirect, following in pairwise([*response.history, response])
+    )
 
 
 def _decompress_gzip(encoding: bytes, max_size: int) -> bytes:
@@ -99,6 +111,8 @@ class SellerTransport(httpx.AsyncBaseTransport):
             async with asyncio.timeout(_PROXIED_LOOKUP_TIMEOUT_SECONDS if has_proxy else None):
                 records = await asyncio.get_running_loop().getaddrinfo(url.raw_host, port, type=socket.SOCK_STREAM)
         except OSError as error:
+            if has_proxy and _NUMERIC_HOST.search(url.raw_host.decode()):
+                raise httpx.ConnectError(f"host {url.host} is not in the standard notation of IPv4") from error
             if has_proxy:  # In a sandbox, only the proxy resolves names.
                 return []
             raise httpx.ConnectError(f"resolve {url.host}: {error}") from error
@@ -138,7 +152,7 @@ class Seller:
 
     async def send_request(self, first: httpx.Request, payment_headers: dict[str, str]) -> httpx.Response:
         """Follows redirects. Whoever holds a payment can redeem it, so only the origin of `first` gets it."""
-        request = first
+        request, history = first, list[httpx.Response]()
         for _ in range(_MAX_REDIRECT_COUNT + 1):
             for name, value in payment_headers.items():
                 request.headers.pop(name, None)
@@ -146,7 +160,10 @@ class Seller:
                     request.headers[name] = value
             async with aclosing(await self._client.send(request, stream=True)) as response:
                 if response.next_request is None:
-                    return await self._read_response(response)
+                    complete = await self._read_response(response)
+                    complete.history = history
+                    return complete
+            history.append(response)
             request = response.next_request
         raise httpx.TooManyRedirects(f"the request has more than {_MAX_REDIRECT_COUNT} redirects", request=request)
 
