@@ -84,8 +84,8 @@ The heap grew by 4 s of allocations, and a collection marked for 100 ms or more.
 In an earlier profile of c8d825a9 at 73 to 83% utilization, most of the slowest 1% of payments arrived then. With 400,000 wallets a collection took a second.
 
 **Method.** `cuvane-bench` with streams and `GODEBUG=gctrace=1`. *Marking* is the collections' wall time over that of the run, averaged over the five nodes.
-Percentiles include the first second. µs and KB are per payment, over five nodes. Each run's history was checked. The overloaded runs had waits above 2 s, which violate P5.
-The report lists only 20 violations, and I read some of one run's. The others had none.
+Percentiles include the first second. µs and KB are per payment, over five nodes. Each run's history was checked. Three had violations: the two under steal, and the first with 400,000 wallets.
+Those that I read, of the latter, were waits above 2 s (P5).
 
 - **A:** a 32-core EPYC virtual machine without IFMA, with 5 cores a node and 32 shards.
 - **B:** 8 or 16 cores of one with IFMA, whose other cores ran builds. A cache miss there costs several hundred nanoseconds.
@@ -95,7 +95,7 @@ The report lists only 20 violations, and I read some of one run's. The others ha
 | Change | Design |
 | --- | --- |
 | **Size** | The heap grows by the rate of allocations times the interval at which marking takes 0.3%, from 4 to 40 s, up to half of the soft limit. That limit follows `memory_size`, or the machine or cgroup. A light load allocates little and marks on idle cores, so it stays near the floor of 256 MiB. |
-| **Packed wallets** | A node keeps 65,536 wallets as objects. The others are records in chunks of 64 KiB, under an index without pointers. A chunk that is half unused is compacted. A key batch joins its IDs and its public keys. |
+| **Packed wallets** | A node keeps 65,536 wallets as objects in 4 GiB, and proportionally more in more memory. The others are records in chunks of 64 KiB, under an index without pointers. A chunk that is half unused is compacted. A key batch joins its IDs and its public keys. |
 | **One allocation for a wallet** | A small wallet has its policy, totals and token accounts in 2,304 bytes, instead of eleven objects. |
 | **Fewer allocations** | Base transactions are decoded in place. Buffers with one owner are pooled: verifications, unflushed events, blocks of seals, history pages and ECDSA sessions. |
 
@@ -113,6 +113,18 @@ On A, at 30,000/s for 60 s, about 75% busy. Three alternating rounds. The five n
 
 **Marking fell to a fifth, and the p99 did not fall.** I expected it to. On this host, at this rate, the collections of c8d825a9 did not set it.
 A collection takes longer in a larger heap, presumably because the live objects lie in more pages.
+
+The same at 35,000/s for 50 s, near saturation, on a fresh machine and with an interval of at most 40 s. The nodes collected 9 times in each run, against 60.
+
+| Build | p50, ms | p99, ms | p99.9, ms | µs | Marking | Largest node, GiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| c8d825a9 | 40, 35, 38 | 284, 73, 93 | 463, 112, 167 | 588, 580, 587 | 3.4, 3.3, 3.3% | 1.8 |
+| All changes | 71, 37, 39 | **706**, 94, 92 | 1,316, 175, 140 | 635, 590, 589 | 0.66, 0.60, 0.53% | 8.5 to 9.7 |
+
+**Again no gain, and the first large heap on the machine shed 1.3% of its load.** Each build's first run was its worst. The likely cause is that the host
+had never backed those 45 GiB: that run took 45 µs more. All these runs lie mostly within the heap's first growth, where payments take the page faults.
+The earlier profile's gain came from a heap that was populated before the load. **No run here is long enough to show the steady state,** in which 150 ms in 40 s would be 0.4%.
+Not tried: populating small pages ahead on another thread, and pausing the conversion to huge pages while the heap grows.
 ## 400,000 wallets
 
 On B, with 3 cores a node, `GOMEMLIMIT=3GiB` as on a machine with 4 GiB, and 25,000/s for 45 s. That is near saturation. One run each.
@@ -124,11 +136,20 @@ On B, with 3 cores a node, `GOMEMLIMIT=3GiB` as on a machine with 4 GiB, and 25,
 | Also one allocation for a wallet | 39; 625; 1,335 | 450 | 4.7% | 294 | 310,000 | 3,059 |
 
 About 30% of these payments find their wallet packed. Unpacking it and packing another take 30 µs a payment, and the collector saves 15.
-Prefetching the next wallet to evict and each record then took `BenchmarkLoadPackedWallet` from 8.3, 7.5 and 10.5 µs to 6.1, 6.2 and 5.8. No cluster run has that change.
+Prefetching the next wallet to evict and each record then took `BenchmarkLoadPackedWallet` from 8.3, 7.5 and 10.5 µs to 6.1, 6.2 and 5.8.
+
+On A, with a limit of 18 GiB and 28,000/s for 50 s. One run each, of five collections. The first also touched 12 GiB that were new to the machine.
+
+| Wallets as objects | p50; p99; p99.9, ms | µs | KB | Marking | CPU of a collection, ms |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 65,536 | 33; 104; 244 | 696 | 39.9 | 0.72% | 397 |
+| All | 30; 65; 98 | 678 | 33.6 | 1.06% | 547 |
+
+Neither reaches 0.5%. Packing wins where memory is short and collections are frequent, and loses here. So the number of objects follows the cache's size, and is 400,000 under that limit.
+With ample memory, marking therefore still grows with the wallets. That final rule was not run.
 ## What marking costs
 
 Marking waits for cache and TLB misses: about one for each pointer to another span, and one for each line of an object that has pointers.
-That explains why the earlier attempts failed. Each removed some objects, and left a pointer to another one for each wallet.
 
 | 64,000 model wallets among garbage, one thread, three collections each | ms |
 | --- | --- |
@@ -145,7 +166,7 @@ Key batches still add ten objects for each 64 wallets, and businesses about as m
 | | Before, KB | After, KB | µs |
 | --- | --- | --- | --- |
 | Solana, as above | 33.9 | 31.5 | No change |
-| Base on B at 4,000/s, two pairs | 90.1, 89.5 | 71.4, 71.8 | 1,333, 1,229 to 1,330, 1,222 |
+| Base on B at 4,000/s | 90.1, 89.5, 90.0 | 71.4, 71.8, 72.1 | 1,333, 1,229, 1,302 to 1,330, 1,222, 1,154 |
 | `Expand` and `Check` of an authorization; of a call | 1.8; 1.4 | 1.0; 0.6 | Too noisy |
 
 **The aim was a third, and this misses it by far.** Each replica allocates a `Payment` of 1,280 bytes, a request of 480, its IDs and a transaction of 288. Over five replicas these alone are 10.5 KB, which is that third.
@@ -163,4 +184,4 @@ Workers read all of them while the ledger may finish the payment, so they stay w
 
 A heap of 1.3 GiB that was converted at the start took 398 and 392 µs a payment on B, against 389 and 406 without. A collection took 70 and 70 ms against 76 and 77.
 I did not confirm that the kernel granted the pages. The slow conversion stays, because other hosts may gain more. It takes 2% of a core, and now covers only memory that the heap has used.
-Nothing is populated ahead: an idle node would hold gigabytes, and the table above shows no CPU cost of the growth.
+Nothing is populated ahead, because an idle node would hold gigabytes. An idle node takes 125 MiB.

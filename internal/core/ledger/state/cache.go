@@ -11,9 +11,10 @@ import (
 // CacheUnitSize is the number of bytes of a small wallet or business.
 const CacheUnitSize = 2304
 
-// maxWalletObjectCount is the number of a node's wallets beyond which the others are packed although the budget has room.
-// A garbage collection takes 1 to 2 µs for each wallet that is an object, and none for a packed one (journal/heap.md).
-const maxWalletObjectCount = 1 << 16
+// A node keeps one wallet as an object for each budgetPerWalletObject bytes of its budget, and packs the others although the
+// budget has room. A garbage collection takes 1 to 2 µs for each object and none for a packed wallet, but unpacking one takes
+// about 6 µs. A node with more memory collects less often, and so gains from more objects (journal/heap.md).
+const budgetPerWalletObject, minWalletObjectLimit = 16 << 10, 1 << 16
 
 // A cacheClass is a kind of cached values.
 type cacheClass uint8
@@ -42,7 +43,7 @@ type CacheBudget struct {
 
 // NewCacheBudget returns a budget of about size bytes.
 func NewCacheBudget(size int) *CacheBudget {
-	return &CacheBudget{capacity: int64(size), maxWalletObjectCount: maxWalletObjectCount}
+	return &CacheBudget{capacity: int64(size), maxWalletObjectCount: int64(max(size/budgetPerWalletObject, minWalletObjectLimit))}
 }
 
 // getExcessFraction returns the part of its values that each cache of a class should evict.
