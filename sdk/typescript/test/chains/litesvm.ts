@@ -1,4 +1,5 @@
 import { createHash } from "node:crypto";
+import { existsSync, readFileSync } from "node:fs";
 
 import { getTokenDecoder } from "@solana-program/token";
 import {
@@ -21,6 +22,7 @@ const MAINNET_GENESIS_HASH = "5eykt4UsFv8P8NJdTREpY1vzqKqZKvdpKuc147dw2N9d";
 /** One signature, one key and no instruction. It stands for a change of a balance by the test. */
 const EMPTY_TRANSACTION = Buffer.concat([Buffer.of(1), Buffer.alloc(64), Buffer.of(1, 0, 0, 1), Buffer.alloc(65)]);
 const TOKEN_ACCOUNT_SIZE = 165;
+const SCHEDULER_STATISTICS_FILE = "/proc/self/schedstat";
 
 interface ExecutedTransaction {
   encoded: string;
@@ -43,6 +45,13 @@ function getBlockTime(slot: number): number {
   return Math.floor((slot * SLOT_MS) / 1000);
 }
 
+/** Returns for how many slots the process's main thread has waited for a core, or 0 on another system than Linux. */
+function countRunQueueSlots(): number {
+  if (!existsSync(SCHEDULER_STATISTICS_FILE)) return 0;
+  const waitNs = Number(readFileSync(SCHEDULER_STATISTICS_FILE, "utf8").split(" ")[1]);
+  return Math.floor(waitNs / 1e6 / SLOT_MS);
+}
+
 function deriveBlockhash(slot: number): string {
   return getBase58Decoder().decode(createHash("sha256").update(String(slot)).digest());
 }
@@ -51,6 +60,7 @@ function deriveBlockhash(slot: number): string {
 class Validator {
   readonly solana = new LocalSolana();
   clockOffsetMs = 0;
+  /** A blockhash does not age while the test waits for a core, so that the load of the machine expires no payment. */
   readonly #slotByBlockhash = new Map<string, number>();
   readonly #transactions = new Map<string, ExecutedTransaction>();
 
@@ -104,7 +114,7 @@ class Validator {
 
   #issueBlockhash(): object {
     const slot = this.#getSlot();
-    this.#slotByBlockhash.set(deriveBlockhash(slot), slot);
+    this.#slotByBlockhash.set(deriveBlockhash(slot), slot - countRunQueueSlots());
     return { blockhash: deriveBlockhash(slot), lastValidBlockHeight: slot + BLOCKHASH_LIFETIME_SLOTS };
   }
 
@@ -117,7 +127,7 @@ class Validator {
   }
 
   #isBlockhashValid(blockhash: string, slot: number): boolean {
-    return slot <= (this.#slotByBlockhash.get(blockhash) ?? 0) + BLOCKHASH_LIFETIME_SLOTS;
+    return slot - countRunQueueSlots() <= (this.#slotByBlockhash.get(blockhash) ?? 0) + BLOCKHASH_LIFETIME_SLOTS;
   }
 
   #executeTransaction(encoded: string): string {
