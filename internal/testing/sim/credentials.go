@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
@@ -73,5 +74,7 @@ func (w *world) signRequestAt(timestamp int64, caller actor, method, target stri
 		body = must(api.Encode(value))
 	}
 	text := api.AppendSigningText(nil, api.Hash(w.credentials.clusterID), method, target, timestamp, body)
-	return must(logformat.ParseRequest(method, target, caller.key, timestamp, [64]byte(ed25519.Sign(caller.private, text)), body))
+	request := must(logformat.ParseRequest(method, target, caller.key, timestamp, [64]byte(ed25519.Sign(caller.private, text)), body))
+	w.monitor.signedRequests[peerproto.GetRequestTag(request)] = request
+	return request
 }

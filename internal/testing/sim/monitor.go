@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -34,6 +33,8 @@ type monitor struct {
 	// requests holds the delivered requests that no share has been attributed to.
 	requests map[roundKey][]*peerproto.SignRequest
 	shares   []*sentShare
+	// signedRequests holds all that clients have signed.
+	signedRequests map[peerproto.RequestTag]*logformat.Request
 	// maskShares holds those that were sent since the last call to inspectReplicas.
 	maskShares []sentMaskShare
 }
@@ -53,6 +54,8 @@ type sentShare struct {
 	request             *peerproto.SignRequest
 	position            int
 	reply               peerproto.MemberReply
+	// evaluation is the committed one, or else the one that the signer has predicted.
+	evaluation *ledger.Evaluation
 }
 
 type sentMaskShare struct {
@@ -65,7 +68,7 @@ type sentMaskShare struct {
 func newMonitor(w *world) *monitor {
 	m := &monitor{
 		world: w, commitments: map[frost.Commitment]bool{}, usedNonces: map[string]bool{}, requests: map[roundKey][]*peerproto.SignRequest{},
-		usedCorrelations: map[string]bool{},
+		usedCorrelations: map[string]bool{}, signedRequests: map[peerproto.RequestTag]*logformat.Request{},
 	}
 	for id := range cluster.Shard(w.shardCount) {
 		m.references = append(m.references, newReference(w, id))
@@ -110,33 +113,37 @@ func (m *monitor) noteSend(from *node, to cluster.NodeID, id cluster.Shard, mess
 	}
 }
 
-// checkShare requires a share to be early or for a committed evaluation (I1), and to use a nonce that no other
-// share has used (I6). checkUnsealedRounds checks an early one once the log is complete.
+// checkShare requires a share to be for a request that the agent signed, in an evaluation that is committed or, if the share is
+// early, appended (I1). It must use a nonce that no other share has used (I6).
 func (m *monitor) checkShare(key roundKey, reply *peerproto.MemberReply, isEarly bool) {
-	w := m.world
-	if evaluation := m.references[key.shard].evaluations[reply.Digest]; evaluation != nil {
-		m.checkAuthentic(key.signer.Operator(), evaluation)
-	} else if !isEarly {
-		w.fail("node %v sent a share for digest %x, which no committed evaluation has", key.signer, reply.Digest)
+	w, committed := m.world, m.references[key.shard]
+	var evaluation *ledger.Evaluation
+	if tracked := committed.evaluations[reply.Digest]; tracked != nil {
+		m.checkAuthentic(key.signer.Operator(), tracked)
+		evaluation = tracked.Evaluation
+	}
+	for i := 0; isEarly && evaluation == nil && i < len(m.requests[key]); i++ {
+		request := m.requests[key][i]
+		evaluation = committed.findPrediction(m.signedRequests[request.Members[key.position].Tag], request.Index, reply.Digest)
+	}
+	if evaluation == nil {
+		w.fail("node %v sent a share with isEarly = %t for digest %x, which no evaluation of a signed request has", key.signer, isEarly, reply.Digest)
 	}
 	if isEarly {
 		w.coverage["early share"]++
 	}
 	for i, request := range m.requests[key] {
-		share, model := &sentShare{key.signer.Operator(), key.coordinator.Operator(), key.shard, request, key.position, *reply}, chainModels[api.ChainSolana]
+		share := &sentShare{key.signer.Operator(), key.coordinator.Operator(), key.shard, request, key.position, *reply, evaluation}
 		if !request.Signers.Contains(share.signer) {
 			continue
 		}
-		if len(reply.R) > len(frost.Task{}.R) {
-			model = chainModels[api.ChainBase]
-		}
-		if nonce := model.identifyNonce(share); !m.usedNonces[nonce] {
+		if nonce := chainModels[evaluation.Chain].identifyNonce(share); !m.usedNonces[nonce] {
 			m.usedNonces[nonce], m.shares = true, append(m.shares, share)
 			m.requests[key] = slices.Delete(m.requests[key], i, i+1)
 			return
 		}
 	}
-	w.fail("nonce reuse: node %v sent a second share from one nonce, for digest %x", key.signer, reply.Digest)
+	w.fail("nonce reuse: node %v sent a second share from one nonce, for payment %q", key.signer, evaluation.Request.RequestID)
 }
 
 // checkAuthentic requires the agent to have signed the request of an evaluation for which signer has sent a share (I1).
@@ -240,13 +247,11 @@ func (m *monitor) checkMaskShare(sent sentMaskShare) {
 func (m *monitor) checkUnsealedRounds() {
 	for _, share := range m.shares {
 		committed := m.references[share.shard]
-		evaluation := committed.evaluations[share.reply.Digest]
-		if evaluation == nil {
-			m.checkUnreservedShare(share)
-			continue
+		evaluation := share.evaluation
+		var seal *logformat.Seal
+		if tracked := committed.evaluations[share.reply.Digest]; tracked != nil {
+			seal = committed.seals[tracked.payment]
 		}
-		m.checkAuthentic(share.signer, evaluation)
-		seal := committed.seals[evaluation.payment]
 		if share.position > 0 {
 			m.world.coverage["share of a later member"]++
 		}
@@ -258,7 +263,7 @@ func (m *monitor) checkUnsealedRounds() {
 		}
 		m.world.coverage["share of an unsealed round"]++
 		checker, canCheck := chainModels[evaluation.Chain].(shareChecker)
-		if canCheck && checker.isUnmasked(share, evaluation.Evaluation, committed.findKey(evaluation.Key, share.request.Members[share.position].KeyBatch)) {
+		if canCheck && checker.isUnmasked(share, evaluation, committed.findKey(evaluation.Key, share.request.Members[share.position].KeyBatch)) {
 			m.world.fail("unmasked share: operator %d's share gives operator %d a signature for payment %q that the log did not choose",
 				share.signer, share.coordinator, evaluation.Request.RequestID)
 		}

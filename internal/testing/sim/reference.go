@@ -35,7 +35,8 @@ type reference struct {
 	// sharings holds each batch with its dealings as it was when it became final, because the ledger removes them.
 	sharings map[logformat.KeyBatchID]*ledger.KeyBatch
 	seeds    [cluster.OperatorCount]map[logformat.KeyBatchID]*mask.Seeds
-	// appendedTerms and copies are set by noteAppend and HandleOutcome.
+	// appendedTerms and timestamps are set by noteAppend, and copies by HandleOutcome.
+	timestamps    []int64
 	appendedTerms map[uint64][]uint64
 	copies        map[requestPosition]bool
 }

@@ -102,6 +102,7 @@ func simulate(seed uint64, log io.Writer, scenario func(*world)) (w *world, err 
 		}
 	}()
 	scenario(w)
+	w.monitor.checkPredictions()
 	return w, nil
 }
 
