@@ -142,7 +142,8 @@ func (c *Coordinator) releaseGates() {
 			c.proposeRequest(edit)
 		}
 		for _, payment := range held.payments {
-			c.admit(payment)
+			// It passes any other gate. Those of a wallet and of its business could otherwise hold it in turns, without end.
+			c.proposeRequest(payment)
 		}
 		return true
 	})

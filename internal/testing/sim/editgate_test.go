@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
@@ -43,6 +44,26 @@ func TestFrequentEditsDoNotStarveABasePaymentAtVeryLongRoundTrips(t *testing.T) 
 			w.waitUntil(12*roundTrip, "the payment is signed", func() bool { return p.answer != nil && p.answer.Status == api.StatusSigned })
 		})
 	}
+}
+
+// A round without replies keeps the gates of the wallet and of the business closed until their deadlines, which alternate.
+func TestPaymentWaitsAtOnlyOneEditGate(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		committed, business := s.monitor.references[0].ledger, *s.businesses[0].policy
+		s.nodes[0].rewrite = dropMessages[*peerproto.SignRequest]
+		s.putPayment(s.newValidPayment(), nil)
+		s.runFor(stepDuration)
+		s.editContinuously(s.wallet)
+		for delay := 250 * time.Millisecond; delay < 2*time.Second; delay += 20 * time.Millisecond {
+			s.schedule(delay, func() {
+				business.Version++
+				submitCommand(s.nodes[0].process.set, 0, s.signRequest(s.credentials.admin, "PUT", s.businesses[0].getPath(), &business), func(ledger.Outcome, error) {})
+			})
+		}
+		s.runFor(stepDuration)
+		s.putPayment(s.newValidPayment(), nil)
+		s.waitUntil(600*time.Millisecond, "the second payment is reserved", func() bool { return len(committed.ListOpenPayments()) == 2 })
+	})
 }
 
 // editContinuously sends the leader a new version every 20 ms until completionTimeout.
