@@ -13,7 +13,30 @@ A share is masked, and worth nothing until the log seals its round. So a signer 
 
 ## Measurements
 
-One run each of `sustained.json` at 5,000 payments a second and 30 ms, on 8 shared cores: the median fell from 136 to 116 ms, and the p99 from 186 to 160.
+Each build ran in turn with the commit before it, with 9,000 wallets, 16 clients on streams, and its history checked. Cells give p50/p99 in ms for each run. Five nodes and the generator shared 8 cores of a busy machine, so the tails are noisy.
+
+| Workload | Before | With early shares |
+| --- | --- | --- |
+| `sustained.json`, 5,000 a second, 30 ms | 166/229, 158/217, 153/228 | 141/215, 135/195, 135/200 |
+| `wide-area.json`, 70 ms | 243/640, 253/664, 249/702 | 212/453, 207/410, 218/464 |
+| `peak.json` | 19.7/44.8, 25.0/53.6, 21.7/44.9 | 20.1/43.8, 20.0/46.5, 25.9/58.2 |
+
+In one city the gain is within the noise: the stage `sign` fell from 2.4–3.2 ms to 0.6–0.9.
+
+**The serial step.** `BenchmarkPayments -predict` gives a ledger's serial time for one payment: 5.4, 5.7 and 4.8 µs without the prediction, and 6.2, 6.2 and 7.3 with it. A signer whose entry is committed before it is prepared predicts nothing, so the cost falls when a node is behind.
+
+**In the simulation,** the medians of 30 single payments, in ms, are:
+
+| Round trip | Operators up | Solana | Base | Refusal |
+| --- | --- | --- | --- | --- |
+| 70 ms | 5 | 233 → 198 | 311 → 275 | 159 → 119 |
+| 70 ms | 3 | 276 → 239 | 354 → 317 | 198 → 199 |
+| 1 ms | 5 | 14.3 → 13.9 | 17.3 → 16.7 | 11.5 → 8.7 |
+| 1 ms | 3 | 15.2 → 14.5 | 18.8 → 18.1 | 12.3 → 12.6 |
+
+**Refusals** gain from another change: each replica signs the root of an entry's refusals unasked. With 90% refusals at 2,000 requests a second and 30 ms, that change alone took the median from 84, 84 and 81 ms to 63, 66 and 64. Three operators still ask, for the fork check.
+
+**Allocations** of the signer, the coordinator and the shard are per block already, and about 15% of a node's bytes. The largest are the nonces and their commitments (3%), and the predictions (1.5%). Reusing the nonces' memory would need copies of them, or a count of their users, which 2% does not justify.
 
 ## What the digest covers
 
@@ -83,13 +106,16 @@ The request that completes an approved payment is always in doubt, because that 
 
 ## Checks
 
-The simulation's monitor required each share to have a committed evaluation. It now requires that of an early share at the end of the run, unless its entry was replaced or its request was a copy. So every random run checks that no prediction had another digest or missed a refusal.
+The simulation's monitor required each share to have a committed evaluation. For an early share it now derives the digest from the requests that clients have signed. At the end of each run it requires a committed evaluation, unless the entry was replaced or the request was a copy. So every run checks that no prediction had another digest or missed a refusal.
+
+Of 1,176 new seeds of the random simulations, with dishonest operators among them, two failed. One found [an older flaw of the edit gates](bugs/admission-and-retries/gates-hold-a-payment-in-turns.md). In seed 800018 of `TestRestrictionsHoldUnderRandomFaults`, a rebuilt node copied only 363 of 389 history segments within the run's last 10 s, at round trips of 74 ms. That one is open.
 
 ## For direct rounds
 
 - `ShardSigner.tryEarlyRound` and `decideRound` both call `approveMember` and end in `startRound`. A direct round needs another mask and other recipients in `Round`, and no change to either path.
 - `Ledger.PredictReservations` returns the entry's requests in order, without those that it will not sign. Rounds select among them by tag. `OpenRound` has ordinals, so add the ordinal to `Prediction`, and add `OpenRound`, `CloseRound` and `VoidRound` to the commands that `sumDemands` passes. Any command that it does not list puts all later requests in doubt.
 - A signer abstains early only for a member that the entry cannot pin, so that costs no Void. The model's rule 2 waits there instead. An objection, an expired agent, a far clock and missing keys all wait for the apply. After the apply, `decideRound` requires `PhaseSigning`, which a pin keeps.
+- An objector sends an `ObjectionNotice` on the append. A direct round must not be closed and hedged before that signer's reply either.
 - A voter must not treat another digest in a reply with `IsEarly` as a disagreement.
 - A round that waits for the apply takes a delay and a sync more, for all its members. `cuvane_early_shares_total` against `cuvane_shares_total` gives their share, which must stay below 1% for the p99 to gain. The remaining causes are edits, caps that are nearly used up, and new wallets.
 - The prediction needs the entry's preparation, so a signer's share leaves a worker's pass after the append, and two passes of the event loop.
