@@ -23,6 +23,7 @@ probably because much of their work is a replica's, which every node repeats. Fa
 | Failure | `NAME FLAGS` | Result | Causes |
 | --- | --- | --- | --- |
 | 1. Two killed | `kill-with-slow-survivor`: 40% load, and a survivor with half its CPU | **Not reproduced.** 0.94 s, nothing shed, 36 changes of leader | |
+| | The same, `--load 0.6 --saturation 28666 --steal 0.15` | 1.95 s, 97,126 shed, 60 changes | |
 | | The same, `--node-cores 1 --rate 6000 --steal 0.15 --steal-burst 50ms` | 2.5 s, 25,362 shed, 75 changes | |
 | | The same, `--node-cores 1 --load 0.7 --steal 0.15` | **18.1 s**, 85,422 violations of P5, 235 changes. 2,408 signed a second for 18 s, and least after the return. | A, B, C |
 | | `kill-at-peak` | 2.5 s, 112 changes. The survivors signed 12,937 a second, 53% of what three can. | A, D |

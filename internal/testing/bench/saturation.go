@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -21,6 +22,8 @@ const (
 	// A ramp that did not contain the saturation rate is repeated at rampShiftFactor times higher or lower rates.
 	rampShiftFactor = 2.5
 	maxRampCount    = 5
+	// These only choose the first ramp: the CPU of a Base payment over a Solana one's, and three operators' rate over five's.
+	baseCostRatio, quorumShare = 3, 0.7
 	// maxRampLagMS is the median lag of the generator above which it may have been the limit.
 	maxRampLagMS = 50
 )
@@ -39,8 +42,10 @@ func applyLoad(ctx context.Context, options *Options) (err error) {
 	if (needsRate || needsQuorumRate) && (options.Part != workload.Whole || !options.StartAt.IsZero()) {
 		return fmt.Errorf("workload %q needs saturation rates, which a run with --part or --start-at cannot measure: pass them as flags", w.Name)
 	}
+	// A file's rates are those of its own chain, so they are too high once wallets have moved to Base.
+	estimate := w.Phases[0].Rate / max(w.Load, 0.5) / (1 + (baseCostRatio-1)*w.BaseShare)
 	if needsRate {
-		if saturation.Rate, err = measureSaturation(ctx, *options, w.Phases[0].Rate/max(w.Load, 0.5), nil); err != nil {
+		if saturation.Rate, err = measureSaturation(ctx, *options, estimate, nil); err != nil {
 			return err
 		}
 	}
@@ -49,7 +54,7 @@ func applyLoad(ctx context.Context, options *Options) (err error) {
 		for first := 1; first < w.CountNodes(); first += cluster.OperatorCount {
 			kill.Nodes = append(kill.Nodes, first, first+1)
 		}
-		if saturation.QuorumRate, err = measureSaturation(ctx, *options, 0.6*max(saturation.Rate, w.Phases[0].Rate), []workload.Fault{kill}); err != nil {
+		if saturation.QuorumRate, err = measureSaturation(ctx, *options, quorumShare*cmp.Or(saturation.Rate, estimate), []workload.Fault{kill}); err != nil {
 			return err
 		}
 	}

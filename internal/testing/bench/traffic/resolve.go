@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	resolveWorkerCount  = 128
+	// resolveWorkerCount lets an overload's shed payments be read in seconds, even at round trips of 30 ms.
+	resolveWorkerCount  = 512
 	resolvePollInterval = 100 * time.Millisecond
 	// settleDelay lets requests whose attempts failed leave the nodes' queues, so that a 404 is final.
 	settleDelay = time.Second

@@ -1,6 +1,8 @@
 package traffic
 
 import (
+	"context"
+	"errors"
 	"regexp"
 
 	"github.com/cuvane/cuvane/internal/testing/history"
@@ -16,6 +18,9 @@ var variableTextPattern = regexp.MustCompile(`/v1/[^\s:]+|"[^"]*"|\d+\.\d{6}|\w{
 
 // recordUnknownOutcome records a call that began at started and has just ended without an answer.
 func (t *paymentTask) recordUnknownOutcome(started history.Time, cause error) {
+	if errors.Is(cause, context.Canceled) { // An interrupted run has no result.
+		return
+	}
 	t.History.RecordUnknownOutcome(t.id, started, t.getTime(), cause)
 	t.countUnknownOutcome(cause.Error())
 }
