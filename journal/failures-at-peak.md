@@ -39,6 +39,8 @@ probably because much of their work is a replica's, which every node repeats. Fa
 | | To 18,000 a second after 95 s without calls | 4.1 s, with nothing shed. The generator lagged by up to 3.1 s. | G |
 | 7. Unknown outcome | `pause-then-kill --transport sdk`, with 2% conflicts | 3 unknown outcomes, after 0.5, 0.6 and 1.4 s. None with the fix. | H |
 
+On Base at 30 ms, `kill-at-half --base-share 1 --round-trip 30ms` measured a saturation rate of 9,682. It shed nothing, and its longest wait of 1.12 s missed the target of 1 s.
+
 No run broke P1 to P4. Twenty nodes were **not measured**: six runs with 40,000 wallets and 30,000 payments a second did not finish in the 100 s that they were given. So large checkpoints, and a group that gives away nearly all
 its replicas, remain untested. The runs with one core also meet the known issue of sudden overloads on such nodes, and the two worst rows have no repeat on two cores.
 
