@@ -76,9 +76,48 @@ The next runs used 16 cores of a busy host, so only large differences count.
 After the burst's first second the interval was 8 to 9 ms, and it was zero within a second of its end.
 
 **A capped disk still stalls.** The cap was a cgroup's, which admits 300 writes and then none for the rest of 100 ms. The interval varied from 1 to 10 ms, and hardly matters there:
-even with blocks of 10 ms, some payment needs a sync at almost any moment. Only spacing the syncs themselves could avoid the stalls.
+even with blocks of 10 ms, some payment needs a sync at almost any moment. Spacing the syncs themselves avoids the stalls:
 
-## What failed
+| Least time between two commits, under that cap | p50 | p99 | Operations a second |
+| --- | ---: | ---: | ---: |
+| None | 13.5 | 55 | 3,115 |
+| 1.3 ms | 9.1 | 15 | 2,285 |
+| 1.6 ms | 9.2 | 16 | 2,045 |
+
+**That is not built, and is the next step.** The spacing must come from a setting, or from an estimate of the cap that other causes of stalls do not raise.
+Tying it to the block interval would need lasting stalls to keep that interval up.
+
+At 7,000 Base payments a second the interval was 10 ms. With and without the changes of this entry and of the log, the median was 44 and 54 ms, and a payment took 1,414 and 1,390 µs.
+At 5,000/s over links of 10 Mbit/s and 30 ms, it was 107 and 112 ms. The worst second had a p99 of 309 ms without an interval, against 161.
+
+## Every queue of a hop
+
+A build with a timer on each queue ran 12,000/s at round trips of 2 ms. Each node had two cores of a busy host, and its workers were 79% busy. These are means, in ms.
+
+| Wait | In one commit | Before | After |
+| --- | ---: | ---: | ---: |
+| A shard's input, until it is processed | 3 | 0.53 | 0.53 |
+| The flush, in the task queue | 2 | 0.34 | 0.35 |
+| A link's writer, until it runs | 2 | 0.43 | 0.47 |
+| From that writer to the peer's reader, of which the link takes 1 | 2 | 2.38 | 1.94 |
+| A record, until its group starts; includes another flush | 1 | 1.03 | 0.98 |
+| The group commit | 1 | 1.06 | 0.75 |
+| Sum | | 9.98 | 8.84 |
+| `reserve`, `seal` | | 9.1, 9.2 | 8.0, 8.1 |
+
+**No queue dominates, and the waits are not removed.** A commit is about eleven waits for a core, of half a millisecond each. Each attempt below shortens one, and costs CPU that lengthens the others.
+The seconds' medians range from 29 to 57 ms, so none of the differences is established.
+
+| Attempt | p50 | `reserve` | CPU µs |
+| --- | ---: | ---: | ---: |
+| None | 39 | 8.0 | 731 |
+| Syncs do not wait for the flush | 41 | 8.5 | 742 |
+| A task flushes at once if the last flush is 300 µs old | 39 | 9.0 | 768 |
+| Such a flush goes to the queue's front | 35 | 8.0 | 747 |
+| A worker yields after every task | 37 | 8.1 | 752 |
+| One more thread than workers; two more | 34; 35 | 7.9; 7.3 | 803; 823 |
+
+## What failed at 3,000/s
 
 | Attempt | Result |
 | --- | --- |
