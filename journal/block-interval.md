@@ -46,6 +46,7 @@ The table gives the loop a gain of about 0.8, so it settles although reports are
 | None | 6.5 | 9.2 | 4,520 |
 
 At 20,000/s a wait of 30 µs cost 4% more CPU and gained nothing. So half of the cores take tasks at once, and the others after 300 µs. That needs no measurement of the load.
+By itself it took the median from 6.8 to 5.9 ms, as waking all at once did. An idle node takes 0.16 cores instead of 0.14. All variants of that run had a p99 near 14 ms, which was not traced.
 
 ## Polling the network
 
@@ -65,6 +66,17 @@ On a busy host the median fell from 56 to 40 ms with one core a node (4,500/s), 
 
 **The target of 0.4 was met in one pair of three.** Each figure includes 0.8 ms by which the generator sends late. The price is 60% more CPU for a payment at this load, or 2.8 cores a node instead of 1.7.
 
+With and without this entry's and the log's changes, in one build, with five cores for each node:
+
+| Load | Without: p50, p99, CPU µs | With |
+| --- | --- | --- |
+| 14,000/s, round trips of 2 ms | 26.8, 41, 1,251 | 23.9, 45, 1,396 |
+| 32,000/s, round trips of 2 ms | 58, 89, 713 | 52, 110, 713 |
+| 43,000/s, near saturation | 57, 90, 524 | 44, 80, 517 |
+| Base, 15,000/s | 30.6, 42, 1,311 | 27.0, 45, 1,333 |
+
+At 32,000/s the seconds' medians ranged from 33 to 139 ms. The run at 43,000/s stalled once for 1.5 s, while two dropped variants had their turns.
+
 The next runs used 16 cores of a busy host, so only large differences count.
 
 | Case | c8d825a9: p50, p99 | New |
@@ -78,35 +90,35 @@ After the burst's first second the interval was 8 to 9 ms, and it was zero withi
 **A capped disk still stalls.** The cap was a cgroup's, which admits 300 writes and then none for the rest of 100 ms. The interval varied from 1 to 10 ms, and hardly matters there:
 even with blocks of 10 ms, some payment needs a sync at almost any moment. Spacing the syncs themselves avoids the stalls:
 
-| Least time between two commits, under that cap | p50 | p99 | Operations a second |
+| Least time between two commits, under that cap on the quiet machine | p50 | p99 | Operations a second |
 | --- | ---: | ---: | ---: |
-| None | 13.5 | 55 | 3,115 |
-| 1.3 ms | 9.1 | 15 | 2,285 |
-| 1.6 ms | 9.2 | 16 | 2,045 |
+| None, with blocks of 10 ms and two syncs as before | 16.9 | 52 | 2,974 |
+| None | 14.2 | 57 | 3,071 |
+| 1.3 ms | 7.3 | 9.8 | 2,561 |
+| 1.6 ms | 7.8 | 11.4 | 2,285 |
 
 **That is not built, and is the next step.** The spacing must come from a setting, or from an estimate of the cap that other causes of stalls do not raise.
 Tying it to the block interval would need lasting stalls to keep that interval up.
 
-At 7,000 Base payments a second the interval was 10 ms. With and without the changes of this entry and of the log, the median was 44 and 54 ms, and a payment took 1,414 and 1,390 µs.
-At 5,000/s over links of 10 Mbit/s and 30 ms, it was 107 and 112 ms. The worst second had a p99 of 309 ms without an interval, against 161.
+At 5,000/s over links of 10 Mbit/s and 30 ms, the median was 107 ms with the changes and 112 without. The worst second had a p99 of 309 ms without an interval, against 161.
 
 ## Every queue of a hop
 
-A build with a timer on each queue ran 12,000/s at round trips of 2 ms. Each node had two cores of a busy host, and its workers were 79% busy. These are means, in ms.
+A build with a timer on each queue ran with five cores a node and round trips of 2 ms. These are means in ms, before and after.
 
-| Wait | In one commit | Before | After |
-| --- | ---: | ---: | ---: |
-| A shard's input, until it is processed | 3 | 0.53 | 0.53 |
-| The flush, in the task queue | 2 | 0.34 | 0.35 |
-| A link's writer, until it runs | 2 | 0.43 | 0.47 |
-| From that writer to the peer's reader, of which the link takes 1 | 2 | 2.38 | 1.94 |
-| A record, until its group starts; includes another flush | 1 | 1.03 | 0.98 |
-| The group commit | 1 | 1.06 | 0.75 |
-| Sum | | 9.98 | 8.84 |
-| `reserve`, `seal` | | 9.1, 9.2 | 8.0, 8.1 |
+| Wait | In one commit | 14,000/s | 32,000/s |
+| --- | ---: | --- | --- |
+| A shard's input, until it is processed | 3 | 0.34, 0.24 | 0.84, 0.78 |
+| The flush, in the task queue | 2 | 0.16, 0.11 | 0.41, 0.35 |
+| A link's writer, until it runs | 2 | 0.19, 0.17 | 0.56, 0.55 |
+| From that writer to the peer's reader, of which the link takes 1 | 2 | 1.60, 1.59 | 2.85, 2.30 |
+| A record, until its group starts; includes another flush | 1 | 0.55, 0.51 | 1.79, 1.27 |
+| The group commit | 1 | 0.75, 0.58 | 1.12, 0.81 |
+| Sum | | 6.2, 5.6 | 13.1, 10.8 |
+| `reserve` | | 6.2, 5.4 | 16.4, 12.4 |
 
-**No queue dominates, and the waits are not removed.** A commit is about eleven waits for a core, of half a millisecond each. Each attempt below shortens one, and costs CPU that lengthens the others.
-The seconds' medians range from 29 to 57 ms, so none of the differences is established.
+**No queue dominates, and the waits are not removed.** A commit is about eleven waits for a core, each of which grows with the utilization. Each attempt below shortens one, and costs CPU that lengthens the others.
+They ran at 12,000/s on two cores of a busy host. The seconds' medians range from 29 to 57 ms, so none of the differences is established.
 
 | Attempt | p50 | `reserve` | CPU µs |
 | --- | ---: | ---: | ---: |
@@ -116,6 +128,8 @@ The seconds' medians range from 29 to 57 ms, so none of the differences is estab
 | Such a flush goes to the queue's front | 35 | 8.0 | 747 |
 | A worker yields after every task | 37 | 8.1 | 752 |
 | One more thread than workers; two more | 34; 35 | 7.9; 7.3 | 803; 823 |
+
+One more thread deserves a longer trial. With five cores it gave a median of 21 against 24 ms at 14,000/s, and 44 against 52 at 32,000/s, but 62 against 44 at 43,000/s.
 
 ## What failed at 3,000/s
 

@@ -30,10 +30,10 @@ The tests cut the power of a real ext4 on a device with a write cache, and find 
 XFS and ext4 with `data=journal` were not tested.
 
 **A killed node's sockets close later.** The kernel destroys the context of asynchronous I/O first. In a test program on a busy host that took 62 to 80 ms, against 0.3 ms without one.
-When one of five nodes was killed under load, the p99.9 was 169, 510 and 141 ms with the context, and 81, 108 and 84 without. The slowest call took 337, 522 and 365 ms, against 85, 391 and 345.
-A machine that fails closes no socket either way.
+When one of five nodes was killed at 3,000/s, the p99.9 was 138 and 119 ms with the context, and 52 and 51 without. The slowest call took 412 and 357 ms, against 399 and 359.
+On a busy host the p99.9 was 169, 510 and 141 ms, against 81, 108 and 84. A machine that fails closes no socket either way.
 
-The alternative is a second thread for the mirror's write, and then one `fdatasync`. On that busy host a commit took 0.91 ms, against 0.75 with `io_submit` and 1.20 with two syncs.
+The alternative is a second thread for the mirror's write, and then one `fdatasync`. On `peak.json` its median was 6.2 ms, against 5.9 with `io_submit` and 6.7 with two syncs.
 `io_submit` stays, because every payment gains from it. If failover after a process's crash matters more, that alternative keeps about two thirds of the gain.
 
 ## Where the bytes go
@@ -42,11 +42,13 @@ A node's writes for one payment, from `/proc/PID/io`:
 
 | Load | Before | Never zeros | Now |
 | --- | ---: | ---: | ---: |
-| 45,000/s | 1,527 | 1,054 | Not measured |
+| 45,000/s | 1,527 | 1,054 | |
+| 43,000/s on five cores, in groups of 26 KB | 1,629 | | 1,054 |
+| 32,000/s, in groups of 17 KB | 1,611 | | 1,444 |
 | 12,000/s on two cores, in groups of 6 KB | 2,158 | | 2,167 |
 | 3,000/s | 4,440 | | 6,400 to 7,000 |
 
-Near saturation, two copies of about 360 bytes and the state leave 1,050. **Half of the earlier figure is out of reach with two copies.** Zeros are now written only while the mean group is under 16 KiB,
+Near saturation, the records take 2 × 360 bytes, partly filled blocks 180, and all other files 150. Metadata that a kernel thread writes is not counted. **Half of the earlier figure is out of reach with two copies.** Zeros are now written only while the mean group is under 16 KiB,
 where they are cheaper than a sync of the metadata. Larger groups go into allocated blocks, and so do need a commit of the file system's journal.
 
 At 3,000/s a group has under 1 KB, and takes a block of 4 KiB in each copy. There are now twice as many groups, so **a light load writes half as much again**: 21 MB/s a node instead of 14.
