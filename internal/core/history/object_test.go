@@ -93,3 +93,25 @@ func TestSegmentsThatNoPeerHasEvictedDelayNoOtherCopy(t *testing.T) {
 		t.Errorf("%d of %d segments are missing, expected a copy of the peer's only one", status.MissingCount, count)
 	}
 }
+
+func TestConcurrentCopiesAreBoundedByTheirSize(t *testing.T) {
+	for size, expectedCount := range map[int]int{1 << 10: 32, maxRangeSize / 16: 16, maxRangeSize: 8} {
+		c := newTestCluster(1, 2)
+		r := c.replicas[0]
+		for number := range uint64(100) {
+			r.addMissing([]Segment{{Number: number, Size: size}}, true)
+		}
+		if r.startCopies(); len(c.tasks) != expectedCount {
+			t.Errorf("%d copies of %d bytes have started, expected %d", len(c.tasks), size, expectedCount)
+		}
+	}
+}
+
+func TestFinishedCopiesReleaseTheirSize(t *testing.T) {
+	c := newEvictedCluster(2)
+	r := c.replicas[0]
+	r.store.DeleteAll()
+	if status := c.runTicks(20); !status.IsComplete() || r.CopiedBytes.Load() == 0 || r.runningCopySize != 0 {
+		t.Errorf("the status is %+v after %d bytes, and runningCopySize is %d, expected 0", status, r.CopiedBytes.Load(), r.runningCopySize)
+	}
+}

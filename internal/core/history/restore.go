@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// maxCopies bounds the segments that a node copies from peers at once, and maxListings the shards whose objects it lists.
-	maxCopies   = 8
+	// maxCopies bounds the segments that a node copies from peers at once. Round trips limit the rate of small ones, so up to
+	// maxSmallCopies run while their total size is at most maxRangeSize.
+	maxCopies, maxSmallCopies = 8, maxServedRequests / 2
+	// maxListings bounds the shards whose objects a node lists at once.
 	maxListings = 4
 	// pollsPerListing is the time between two listings of a shard's objects, in units of State.getPollInterval.
 	pollsPerListing = 40
@@ -135,9 +137,12 @@ func (s *State) CheckSegmentsStored() error {
 
 // startCopies requires the mutex.
 func (s *State) startCopies() {
-	for len(s.waiting) > 0 && s.now >= max(s.nextCopyAt, s.waiting[0].startAt) && s.copies.tryAcquire(s.now) {
-		segment := s.waiting[0].Segment
-		s.waiting = s.waiting[1:]
+	for len(s.waiting) > 0 && s.now >= max(s.nextCopyAt, s.waiting[0].startAt) {
+		segment, runningCount := s.waiting[0].Segment, maxSmallCopies-s.copies.freeCount
+		if runningCount >= maxCopies && s.runningCopySize+segment.Size > maxRangeSize || !s.copies.tryAcquire(s.now) {
+			return
+		}
+		s.waiting, s.runningCopySize = s.waiting[1:], s.runningCopySize+segment.Size
 		s.config.Runner.StartTask(func() {
 			s.copySegment(segment, func(err error) { s.finishCopy(segment, err) })
 		})
@@ -155,7 +160,7 @@ func (s *State) copySegment(segment Segment, done func(error)) {
 		done(err)
 		return
 	}
-	if err := s.checkCopySpace(segment); err != nil {
+	if err := s.checkCopySpace(); err != nil {
 		done(err)
 		return
 	}
@@ -167,12 +172,12 @@ func (s *State) copySegment(segment Segment, done func(error)) {
 	})
 }
 
-// checkCopySpace counts every running copy as one of segment's size. A full data_dir would stop all shards.
-func (s *State) checkCopySpace(segment Segment) error {
+// checkCopySpace requires space for all running copies, because a full data_dir would stop all shards.
+func (s *State) checkCopySpace() error {
 	s.mutex.Lock()
-	runningCount, missingSize := maxCopies-s.copies.freeCount, s.missingSize
+	runningSize, missingSize := s.runningCopySize, s.missingSize
 	s.mutex.Unlock()
-	err := s.config.Store.CheckFreeSpace(runningCount*segment.Size, missingSize+int(s.CopiedBytes.Load()))
+	err := s.config.Store.CheckFreeSpace(runningSize, missingSize+int(s.CopiedBytes.Load()))
 	if err != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -185,6 +190,7 @@ func (s *State) checkCopySpace(segment Segment) error {
 func (s *State) finishCopy(segment Segment, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.runningCopySize -= segment.Size
 	if s.copies.release(segment.Size, 1); err != nil {
 		if s.waiting = append(s.waiting, waitingCopy{segment, s.now + s.getRetryDelay()}); !errors.Is(err, errUnavailable) {
 			s.nextCopyAt = s.now + s.getRetryDelay()

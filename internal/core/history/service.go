@@ -86,6 +86,9 @@ type Service struct {
 	// lastLossAt is when a read last found another object absent or damaged.
 	lastLossAt time.Duration
 
+	// runningCopySize is the uncompressed size of the segments that are being copied.
+	runningCopySize int
+
 	evictions, copies, listings, searches taskLimiter
 	peerRequests
 	server
@@ -97,7 +100,7 @@ func NewService(config Config) *Service {
 		config: config, cache: newPartCache(config.CacheSize),
 		peerRequests: peerRequests{timeoutTimes: map[cluster.NodeID]time.Duration{}},
 		server:       server{hasMissedRequest: map[cluster.Shard]bool{}, exports: map[cluster.Shard]*shardExports{}},
-		evictions:    taskLimiter{freeCount: maxEvictions}, copies: taskLimiter{freeCount: maxCopies}, listings: taskLimiter{freeCount: maxListings},
+		evictions:    taskLimiter{freeCount: maxEvictions}, copies: taskLimiter{freeCount: maxSmallCopies}, listings: taskLimiter{freeCount: maxListings},
 		searches: taskLimiter{freeCount: 1},
 	}
 }
