@@ -22,6 +22,10 @@ import (
 // archiveRunsPerRetention is the number of archive files that a busy shard adds in one log_retention.
 const archiveRunsPerRetention = 8
 
+// maxArchivePeriod bounds the log that a run on data_dir's file system archives at a time. A long backlog thus frees its segments as
+// it proceeds, keeps its progress through a restart, and lets a damaged or leaving replica write its own archive in between.
+const maxArchivePeriod = time.Hour
+
 // The check of a bucket has the longer interval, because providers charge for each request.
 const archiveCheckInterval, bucketCheckInterval = time.Second, time.Minute
 
@@ -97,15 +101,24 @@ func (r *archiveRun) isLeaving(log disk.Log) bool {
 }
 
 // archiveEntries archives the entries that were timestamped before cutoff, in Unix milliseconds.
-func (r *archiveRun) archiveEntries(ctx context.Context, cutoff int64) error {
-	archive := func(cutoff int64) error {
-		return r.visitOldEntries(ctx, cutoff, func(id cluster.Shard, log disk.Log, throughIndex uint64) error {
-			return r.archiveShard(ctx, id, log, throughIndex)
-		})
-	}
+func (r *archiveRun) archiveEntries(ctx context.Context, cutoff int64) (err error) {
 	if r.retirements.isArchiveSeparate.Load() {
-		return archive(cutoff)
+		return r.archiveShards(ctx, cutoff)
 	}
+	for start := int64(0); start < cutoff && err == nil && ctx.Err() == nil; {
+		start, err = r.archivePeriod(ctx, start, cutoff)
+	}
+	return err
+}
+
+func (r *archiveRun) archiveShards(ctx context.Context, cutoff int64) error {
+	return r.visitOldEntries(ctx, cutoff, func(id cluster.Shard, log disk.Log, throughIndex uint64) error {
+		return r.archiveShard(ctx, id, log, throughIndex)
+	})
+}
+
+// archivePeriod archives up to maxArchivePeriod of log from start, or from the oldest entry if that is later, and returns its end.
+func (r *archiveRun) archivePeriod(ctx context.Context, start, cutoff int64) (end int64, err error) {
 	r.retirements.backlogMutex.Lock()
 	defer r.retirements.backlogMutex.Unlock()
 	r.includesLeaving = true
@@ -115,9 +128,12 @@ func (r *archiveRun) archiveEntries(ctx context.Context, cutoff int64) error {
 		oldestTimestamp = min(oldestTimestamp, cmp.Or(timestamp, cutoff))
 		return err
 	}); err != nil {
-		return err
+		return 0, err
 	}
-	return archiveInParts(oldestTimestamp, cutoff, func(cutoff int64) (bool, error) { return r.hasSpaceForArchives(ctx, cutoff) }, archive)
+	start = max(start, oldestTimestamp)
+	end = min(cutoff, start+maxArchivePeriod.Milliseconds())
+	return end, archiveInParts(start, end,
+		func(cutoff int64) (bool, error) { return r.hasSpaceForArchives(ctx, cutoff) }, func(cutoff int64) error { return r.archiveShards(ctx, cutoff) })
 }
 
 // archiveInParts calls archive with rising times after start, and last with cutoff. Each earlier time satisfies hasSpace.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -37,10 +38,15 @@ type segmentedLog struct {
 }
 
 func newSegmentedStore(t *testing.T, freeBytes uint64) *segmentedStore {
+	return newSegmentedStoreWithInterval(t, freeBytes, time.Millisecond)
+}
+
+// newSegmentedStoreWithInterval multiplies the timestamps, so that entries are interval apart.
+func newSegmentedStoreWithInterval(t *testing.T, freeBytes uint64, interval time.Duration) *segmentedStore {
 	s := &segmentedStore{t: t, initialFreeBytes: freeBytes, disks: map[cluster.Shard]*memorydisk.Disk{}}
 	var write disk.LogWrite
 	for index := uint64(1); index <= backlogEntryCount; index++ {
-		write.Entries = append(write.Entries, disk.Entry{Index: index, Term: 1, Data: logformat.EncodeEntry(int64(index), nil)})
+		write.Entries = append(write.Entries, disk.Entry{Index: index, Term: 1, Data: logformat.EncodeEntry(int64(index)*interval.Milliseconds(), nil)})
 	}
 	for shard := range cluster.Shard(backlogShardCount) {
 		s.disks[shard] = memorydisk.New()
@@ -163,5 +169,38 @@ func TestBacklogOfRunningAndLeavingReplicasIsArchivedInParts(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// observedContext calls observe at each check for a cancellation.
+type observedContext struct {
+	context.Context
+	observe func()
+}
+
+func (c observedContext) Err() error {
+	c.observe()
+	return nil
+}
+
+// The first run after an upgrade has the whole log as its backlog. A damaged replica does not vote until it has had its turn.
+func TestLongBacklogYieldsToStoppedReplicasAfterEachHourOfLog(t *testing.T) {
+	store := newSegmentedStoreWithInterval(t, 10*backlogEntryCount, time.Minute)
+	run := &archiveRun{
+		retirements: newTestRetirements(store, "", store.getFreeBytes), baseIndexes: make([]atomic.Uint64, backlogShardCount),
+		getArchivableIndex: func(cluster.Shard) (uint64, bool) { return backlogEntryCount, true },
+		releaseLog:         func(_ cluster.Shard, index uint64, done func(uint64)) { done(index) },
+	}
+	var yieldedIndex, maxEntryCount uint64
+	recordYield := func() {
+		if run.retirements.backlogMutex.TryRLock() {
+			defer run.retirements.backlogMutex.RUnlock()
+			index := slices.Min(store.archivedIndexes[:])
+			yieldedIndex, maxEntryCount = index, max(maxEntryCount, index-yieldedIndex)
+		}
+	}
+	err := run.archiveEntries(observedContext{t.Context(), recordYield}, (backlogEntryCount+1)*time.Minute.Milliseconds())
+	if recordYield(); err != nil || yieldedIndex != backlogEntryCount || maxEntryCount > 60 {
+		t.Errorf("archived %d entries with error %v, up to %d at a time, expected %d and at most 60", yieldedIndex, err, maxEntryCount, backlogEntryCount)
 	}
 }
