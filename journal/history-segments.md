@@ -105,3 +105,8 @@ Between the two runs, evictions became paced and stopped reading an open segment
 A file system that drops unsynced writes lost power at a segment's write, sync, rename and directory sync, at an archive's rename, during the migration from 6de847a and while a bucket hung, on one to five nodes. One operator's segments were deleted in each of the three runs.
 All 1.19 million signed payments were then sent again, and returned their first signature. No power loss was timed to hit an eviction's flush or the body of an upload.
 Calls waited up to 4.8 s after all five nodes were upgraded at once. In one run of `history-faults.json`, 46 waited over 2 s after the restart of all five, on a busy machine. Neither was traced.
+
+## Copies of small segments
+
+With 8 copies at once and a round trip of 74 ms, a rebuilt node fetched 363 of 389 small segments in 11 s, and failed seed 800018 of `TestRestrictionsHoldUnderRandomFaults`. Raising the limit for all sizes would
+quadruple the queue on a slow link, whose requests then time out. So up to 32 run only while their total size is at most one range of 256 KiB.

@@ -37,7 +37,11 @@ Compressing the log's own segments would have put a decoder in replication and i
 so it now simply runs by default, into `data_dir/archive`. Two things followed:
 
 - A backup used to hold the whole log. It now includes that directory, and `--verify` checks it.
-- Logs no longer start at index 1, so a recovery more often needs `--copy-from`.
+- Logs no longer start at index 1, so a recovery needs `--copy-from` for each node whose data is older than `log_retention`. After the loss of three disks with 78,000 payments, the sixth release
+  replayed the log and was ready after 7.8 s, with 2.4 s of CPU on an empty node. With copies it took 26 s and 10 s of CPU. Each is one run on a busy machine. Replaying the source's archives would avoid
+  that, but its report would have to show that they are whole and of its own log.
+- The first run after an upgrade has the whole log as its backlog. Taken at once, it freed no segment before its end, and a damaged replica waited for it without voting. A run on `data_dir`'s file system
+  now takes one hour of all shards' log at a time.
 
 ## Latency
 

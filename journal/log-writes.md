@@ -59,3 +59,11 @@ At 3,000/s a group has under 1 KB, and takes a block of 4 KiB in each copy. Ther
 | Recycling mirrors | It saves one copy's zeros, which large groups no longer have. Stale bytes include clients' data, which could imitate a record, so the checksum would need a secret and a new format. |
 | Zeroing whole segments in the background | It doubles the bytes again, for at most the gain above. Zeros of 1 MiB instead of 256 KiB gave 6.6 against 6.8 ms, and would stall a disk of 125 MB/s for 16 ms. |
 | Writes of 512 bytes | The device's sectors have 4 KiB, so it would write as much. |
+
+## Other file systems
+
+A review appended 40 to 140 groups on a loop device, copied its backing file after the last acknowledgement, and mounted the copy. That checks the metadata, and the device's count of flushes was at least one for each group.
+Both copies were whole in 28 runs on default ext4, and in 3 each on XFS, ext3, and ext4 without a journal, with `data=writeback` and with `data=journal`.
+
+With ext4's `fast_commit`, on Linux 7.3, the mirror lacked its last groups in 22 of 25 runs, and the segment in none. The two threads with `fdatasync` of the earlier release lost one copy's end in 15 of 25, and once the image did not mount.
+So the kernel seems to skip one of two concurrent fast commits. Writes that extend their files run in turn, and lost nothing in the 39 of 40 runs whose image mounted.
