@@ -13,17 +13,19 @@ A share is masked, and worth nothing until the log seals its round. So a signer 
 
 ## Measurements
 
-Each build ran in turn with the commit before it, with 9,000 wallets, 16 clients on streams, and its history checked. Cells give p50/p99 in ms for each run. Five nodes and the generator shared 8 cores of a busy machine, so the tails are noisy.
+Each build ran in turn with the commit before it, with 9,000 wallets (2,000 in the last two rows), 16 clients on streams, and its history checked. Cells give p50/p99 in ms for each run. Five nodes and the generator shared 8 cores of a busy machine, so the tails are noisy.
 
 | Workload | Before | With early shares |
 | --- | --- | --- |
 | `sustained.json`, 5,000 a second, 30 ms | 166/229, 158/217, 153/228 | 141/215, 135/195, 135/200 |
 | `wide-area.json`, 70 ms | 243/640, 253/664, 249/702 | 212/453, 207/410, 218/464 |
 | `peak.json` | 19.7/44.8, 25.0/53.6, 21.7/44.9 | 20.1/43.8, 20.0/46.5, 25.9/58.2 |
+| `base-sustained.json`, 1,000 a second, 30 ms | 179/244, 173/229, 174/280 | 157/222, 159/218, 161/216 |
+| `one-business.json`, 6,000 a second, 30 ms | 126/209, 129/211, 125/195 | 112/223, 111/171, 118/174 |
 
 In one city the gain is within the noise: the stage `sign` fell from 2.4–3.2 ms to 0.6–0.9.
 
-**The serial step.** `BenchmarkPayments -predict` gives a ledger's serial time for one payment: 5.4, 5.7 and 4.8 µs without the prediction, and 6.2, 6.2 and 7.3 with it. A signer whose entry is committed before it is prepared predicts nothing, so the cost falls when a node is behind.
+**The serial step.** Offered 30,000 a second, `one-business.json` signed 14,900, 11,800 and 13,100 before, and 14,700, 14,100 and 15,400 with early shares. All six runs were overloaded, and broke only P5. Those 8 cores probably bound the rate before the serial step does, so its limit on a large machine is not measured. `BenchmarkPayments -predict` gives a ledger's serial time for one payment: 5.4, 5.7 and 4.8 µs without the prediction, and 6.2, 6.2 and 7.3 with it. A signer whose entry is committed before it is prepared predicts nothing, so the cost falls when a node is behind.
 
 **In the simulation,** the medians of 30 single payments, in ms, are:
 
