@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	minNodeMemorySize, maxNodeMemorySize = 1 << 30, 1 << 40
+	// Pebble's caches do not shrink with the memory, so a node could exceed a smaller size (journal/check-of-early-shares.md).
+	minNodeMemorySize, maxNodeMemorySize = 4e9, 1 << 40
 	// fallbackMemorySize stands in for the memory of a machine that does not report it.
 	fallbackMemorySize = 4 << 30
 )
@@ -40,7 +41,7 @@ func (n *Node) GetMemoryBytes() int64 {
 
 func checkNodeMemorySize(text string) error {
 	if size := parseSize(text); size < minNodeMemorySize || size > maxNodeMemorySize {
-		return errors.New(`expected a size from 1GiB to 1024GiB with its unit, such as "8GiB"`)
+		return errors.New(`expected a size from 4GB to 1024GiB with its unit, such as "8GiB"`)
 	}
 	return nil
 }
