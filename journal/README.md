@@ -181,6 +181,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [An independent check of chunked changes, resumed transfers and key epochs](check-of-chunks-and-epochs.md)
 - [An independent check with power loss, upgrades and recoveries](check-with-power-loss.md)
 - [The final independent check](final-check.md)
+- [An independent check of early shares, log writes and the packed cache](check-of-early-shares.md)
 - [Seeds from 4,000,000, and two unexplained failures](sweep-of-new-seeds.md)
 - [Tests that failed only sometimes](flaky-tests.md)
 - [Independent check of three changed fault tests](test-changes.md)
