@@ -25,7 +25,7 @@ Each run has both chains, binding caps, edits, freezes and approvals, on four sh
 
 Where it was recorded for these long waits, the shared cores were 94 to 98% busy, mostly with other work. The last column repeats the kind of fault on eight separate cores, in a shorter run.
 
-| Run | Faults | Calls | Signed | IDs retried at the end | Longest wait, s | On separate cores, s |
+| Run | Faults | Calls | Signed | Calls repeated at the end | Longest wait, s | On separate cores, s |
 | --- | --- | --- | --- | --- | --- | --- |
 | 30 ms; kills, pauses and cuts of one or two | 35 | 42,508 | 25,633 | | 5.6 | 1.1 |
 | The same, black-box, with two operators' deny rules | 21 | 62,300 | 9,119 | | 2.9 | |
@@ -51,6 +51,14 @@ Where it was recorded for these long waits, the shared cores were 94 to 98% busy
 - **The sixth release's clients** passed against these nodes: 38 commands with their exit codes, its benchmark with its Go SDK on both transports, and 101 tests of its TypeScript SDK.
 - **The cache.** Both builds had counters, and the first a smaller constant. In the small cache, one node packed 29,617 wallets, unpacked 24,189 and dropped 5,686, while daily caps refused 6,840
   payments. With 120,000 wallets it packed 61,907, unpacked 7,366 and dropped none.
+
+The last pass ran on 1e0aa2e5, with the cores 60 to 68% busy, and had no violation.
+
+| Run | Faults | Calls | Signed | Longest wait, s |
+| --- | --- | --- | --- | --- |
+| 30 ms; kills, pauses and cuts, with another seed | 15 | 15,881 | 9,800 | 1.1 |
+| Power loss, one disk returns: ext4 | 4 | 17,612 | 6,743 | 0.9 |
+| Rolling upgrade by SIGTERM, with all retries and exports | 4 | 15,540 | 5,476 | 0.7 |
 
 ## A power loss of all five does not test the flush
 
