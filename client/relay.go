@@ -101,13 +101,19 @@ func (w *Wallet) callRelay(ctx context.Context, relay *Relay, path string, walle
 
 func (r *Relay) postWithRetries(ctx context.Context, path string, body []byte, result any, timeout time.Duration) *RelayError {
 	deadline := time.Now().Add(timeout)
+	var lastAnswer *RelayError
 	for delay := minRelayRetryDelay; ; delay = min(2*delay, maxRelayRetryDelay) {
 		err := r.postOnce(ctx, path, body, result)
 		if err == nil {
 			return nil
 		}
 		failure, isAnswer := errors.AsType[*RelayError](err)
-		if !isAnswer {
+		switch {
+		case isAnswer:
+			lastAnswer = failure
+		case ctx.Err() != nil && lastAnswer != nil: // An interrupted attempt says nothing about the relay.
+			return lastAnswer
+		default:
 			failure = &RelayError{api.ProblemUnavailable, err.Error()}
 		}
 		isTransient := failure.Code == api.ProblemUnavailable || failure.Code == api.ProblemOverloaded

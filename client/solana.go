@@ -44,12 +44,12 @@ type solanaNetworkKey struct{}
 // from [Wallet.Pay] or [Wallet.StartPayment], and that of mainnet otherwise.
 func (t SolanaTransfer) BuildTransaction(ctx context.Context, wallet api.Address, requestID string, intent api.Intent) ([]byte, error) {
 	network, _ := ctx.Value(solanaNetworkKey{}).(cluster.SolanaNetwork)
-	transfer, server := newTransfer(ctx, wallet, intent), solanaServer(t.RPCURL)
+	transfer, server := newTransfer(ctx, wallet, intent), rpcServer(t.RPCURL)
 	if t.RPCURL == "" && t.GetBlockhash == nil {
 		return nil, errors.New("SolanaTransfer.RPCURL is empty and GetBlockhash is nil")
 	}
 	if t.RPCURL != "" {
-		if err := server.checkPayee(ctx, network, transfer); err != nil {
+		if _, err := server.checkPayee(ctx, network, transfer); err != nil {
 			return nil, err
 		}
 	}

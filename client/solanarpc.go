@@ -39,8 +39,8 @@ var ErrPayeeIsNoOwner = solana.ErrPayeeIsNoOwner
 
 var rpcClient = &http.Client{Timeout: rpcTimeout, Transport: httppool.NewTransport(&http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: time.Minute})}
 
-// solanaServer is the URL of a JSON-RPC server. No error quotes it, because providers put an API key in it.
-type solanaServer string
+// rpcServer is the URL of a JSON-RPC server. No error quotes it, because providers put an API key in it.
+type rpcServer string
 
 type solanaAccount struct {
 	// Program is the program that owns the account.
@@ -49,7 +49,7 @@ type solanaAccount struct {
 	Data [2]string `json:"data"`
 }
 
-func callRPC[T any](ctx context.Context, server solanaServer, method string, parameters ...any) (T, error) {
+func callRPC[T any](ctx context.Context, server rpcServer, method string, parameters ...any) (T, error) {
 	var answer struct {
 		Result *T `json:"result"`
 		Error  struct {
@@ -72,7 +72,7 @@ func callRPC[T any](ctx context.Context, server solanaServer, method string, par
 	return *answer.Result, nil
 }
 
-func (s solanaServer) postCall(ctx context.Context, call, answer any) error {
+func (s rpcServer) postCall(ctx context.Context, call, answer any) error {
 	body, err := json.Marshal(call)
 	if err != nil {
 		return err
@@ -94,7 +94,7 @@ func (s solanaServer) postCall(ctx context.Context, call, answer any) error {
 }
 
 // fetchAccount returns nil if address has no account, and at most solana.PayeeDataLength bytes of data.
-func (s solanaServer) fetchAccount(ctx context.Context, address [32]byte) (*solanaAccount, error) {
+func (s rpcServer) fetchAccount(ctx context.Context, address [32]byte) (*solanaAccount, error) {
 	result, err := callRPC[struct {
 		Value *solanaAccount `json:"value"`
 	}](ctx, s, "getAccountInfo", api.Address{Chain: api.ChainSolana, Bytes: address},
@@ -102,8 +102,9 @@ func (s solanaServer) fetchAccount(ctx context.Context, address [32]byte) (*sola
 	return result.Value, err
 }
 
-// checkPayee returns an error unless the payee of transfer could spend what it receives.
-func (s solanaServer) checkPayee(ctx context.Context, network cluster.SolanaNetwork, transfer chain.Transfer) error {
+// checkPayee returns an error unless the payee of transfer could spend what it receives. That passes a payee without
+// a token account, which a transaction can create.
+func (s rpcServer) checkPayee(ctx context.Context, network cluster.SolanaNetwork, transfer chain.Transfer) (hasAccount bool, _ error) {
 	account, err := s.fetchAccount(ctx, transfer.Payee.Bytes)
 	if account != nil {
 		var data []byte
@@ -112,30 +113,37 @@ func (s solanaServer) checkPayee(ctx context.Context, network cluster.SolanaNetw
 		}
 	}
 	if err != nil || transfer.Asset.IsNative() {
-		return err
+		return false, err
 	}
 	destination := solana.NewForNetwork(network).DeriveAssetAccount(transfer.Payee, transfer.Asset)
 	if account, err = s.fetchAccount(ctx, destination); account == nil {
-		return err
+		return false, err
 	}
 	data, err := base64.StdEncoding.DecodeString(account.Data[0])
 	if err != nil || len(data) < tokenOwnerEnd { // An address that has only received SOL has no data.
-		return err
+		return false, err
 	}
-	return solana.CheckAccountOwner(transfer.Payee, destination, [32]byte(data[tokenOwnerStart:]))
+	return true, solana.CheckAccountOwner(transfer.Payee, destination, [32]byte(data[tokenOwnerStart:]))
 }
 
-// fetchBlockhash returns an error if the server has another public network or says that it is behind, because its blockhash
-// may never execute.
-func (s solanaServer) fetchBlockhash(ctx context.Context, network cluster.SolanaNetwork) ([32]byte, error) {
+// checkSolanaServer returns an error if the server has another public network or says that it is behind.
+func (s rpcServer) checkSolanaServer(ctx context.Context, network cluster.SolanaNetwork) error {
 	genesisHash, err := callRPC[string](ctx, s, "getGenesisHash")
 	if err == nil {
 		err = solana.CheckGenesisHash(network, genesisHash, true)
 	}
 	if err != nil {
-		return [32]byte{}, err
+		return err
 	}
 	if _, err := callRPC[string](ctx, s, "getHealth"); errors.Is(err, ErrServerIsBehind) { // Some providers lack the method.
+		return err
+	}
+	return nil
+}
+
+// fetchBlockhash returns the error of checkSolanaServer, because such a server's blockhash may never execute.
+func (s rpcServer) fetchBlockhash(ctx context.Context, network cluster.SolanaNetwork) ([32]byte, error) {
+	if err := s.checkSolanaServer(ctx, network); err != nil {
 		return [32]byte{}, err
 	}
 	LimitBlockhashAge(ctx, slottime.MeasureDuration(ctx, string(s), func(ctx context.Context) ([]slottime.Sample, error) {

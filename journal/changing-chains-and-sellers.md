@@ -47,3 +47,19 @@ x402 keeps the account: `@x402/svm` and pay-kit's Rust verifier accept it.
 An allowlist of `extra`'s keys would reject every seller that puts an order number there, and neither protocol marks a field as critical. So the clients know the fields that change the bytes, from the MPP drafts, pay-kit and `@x402/svm` 2.33: `splits`, `transactionVersions`, `ataCreationRequired`, `assetTransferMethod`, `tokenProgram`, `decimals`, `confidential` and `channelCharge`. A future field of that kind needs a new case in `client/x402/testdata/offers.json`, which all SDKs' tests read.
 
 The Go client had the opposite fault: it decoded everything strictly, and rejected a description in Latin-1. It now decodes a value only if the payment depends on it, and repeats the rest byte for byte, because the seller compares it. A memo that is no valid Unicode is not payable, since its bytes are signed.
+
+## The check of the funds
+
+The facilitator of `@x402/svm` 2.27 requires two compute budget instructions and then the transfer to the payee's associated account, allows only memos and Lighthouse after it, and simulates the result. So nothing in the transaction can create that account, and a payment to a payee without one cannot settle. Only `fetch_paid` checked that, and the balance. The check is now in the x402 clients. MPP on Solana already simulates its transaction. TypeScript's Base adapters know no server, and check nothing.
+
+On Solana the check runs beside the builder's own reads, so a purchase that passes has no further round trip in a row. On Base it precedes the build, which reads nothing and starts the authorization's validity. A server that gives no balance counts as unable to answer the whole check, whatever it says about the payee. The mock chain of `cuvane dev` has no `getTokenAccountBalance`, so Go and TypeScript check nothing on its Solana side.
+
+Options for concurrent purchases of one client:
+
+- **One purchase at a time.** A slow seller delays all others, even with ample funds.
+- **Subtract the open purchases, and reject.** The balance may already show one that has settled, which then counts twice.
+- **Subtract them, wait and check again,** chosen. A purchase registers its amount before it reads the balance, so each other one is in the sum, is in the balance, or counts this one. It waits only if the balance covers it alone and not the sum. Of 20 simultaneous purchases with funds for five and a half, five are signed.
+
+A relay keeps its own holds, and answers `overloaded` for them. That counted as no answer, and now makes a purchase wait too. The oldest purchase passes if no other has, or a relay that stays overloaded would make them wait for each other until their timeouts.
+
+A hold ends with the seller's answer, or with the call. A seller that settles later, and another process, are not covered.

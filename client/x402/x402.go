@@ -20,16 +20,20 @@ import (
 // resubmitDelay paces the attempts of a payment that stays approved.
 const resubmitDelay = time.Second
 
-// Client pays sellers from one wallet. It is safe for concurrent use.
+// Client pays sellers from one wallet. It is safe for concurrent use, and its concurrent purchases together stay within the balance.
 type Client struct {
 	Wallet *client.Wallet
 	// HTTPClient sends the requests to sellers. Nil means [http.DefaultClient].
 	HTTPClient *http.Client
-	// RPCURL and GetBlockhash are those of [client.SolanaTransfer]. A Solana wallet requires one of them.
+	// RPCURL names a server of the wallet's chain. It and GetBlockhash are those of [client.SolanaTransfer], and a Solana wallet requires one of them.
 	RPCURL       string
 	GetBlockhash func(ctx context.Context) ([32]byte, error)
-	// CheckFunds, unless it is nil, is called before a payment is signed. Its error becomes a [*NoPayableOfferError].
+	// Relay is optional. Without RPCURL, it answers [client.Wallet.CheckFunds] before a payment is signed.
+	Relay *client.Relay
+	// CheckFunds, unless it is nil, replaces that check. Its error makes the offer unpayable.
 	CheckFunds func(ctx context.Context, requestID string, intent api.Intent) error
+
+	holds holdSet
 }
 
 // Purchase describes one purchase. Every retry must repeat its ID and Description.
@@ -66,6 +70,7 @@ func (c *Client) Fetch(request *http.Request, purchase Purchase) (*http.Response
 	}
 	purchase.MaxAmount = cmp.Or(purchase.MaxAmount, api.Dollar)
 	e := &exchange{Client: c, purchase: purchase, adapter: c.newAdapter(c.Wallet.GetNetwork()), target: target{request: request, body: body}}
+	defer func() { c.holds.releaseHold(e.hold) }()
 	return e.completePurchase(request.Context())
 }
 
@@ -86,6 +91,7 @@ type exchange struct {
 	target   target
 	// payment is the latest state of the payment that this call submitted, or nil.
 	payment *api.Payment
+	hold    *hold
 }
 
 // completePurchase repeats the unpaid request after an approval, because the offer can change while approvers decide.
@@ -155,7 +161,7 @@ func (e *exchange) createPaymentHeader(ctx context.Context, response *http.Respo
 	return encodePaymentHeader(required, offer, payment, payload)
 }
 
-// payCheapestOffer tries the next allowed offer if a payee could not spend what it receives.
+// payCheapestOffer tries the next allowed offer if a transfer would fail, or a payee could not spend what it receives.
 func (e *exchange) payCheapestOffer(ctx context.Context, offers []*offer) (*offer, *api.Payment, error) {
 	var reasons []string
 	selected, selectionError := selectOffer(ctx, e.Wallet, e.purchase.ID, offers)
@@ -163,11 +169,10 @@ func (e *exchange) payCheapestOffer(ctx context.Context, offers []*offer) (*offe
 		if selected == nil {
 			return nil, nil, &NoPayableOfferError{Reasons: reasons}
 		}
-		if err := e.checkFunds(ctx, selected.intent); err != nil {
-			return nil, nil, err
-		}
-		payment, err := e.Wallet.StartPayment(ctx, e.purchase.ID, selected.intent, selected.builder)
-		if !errors.Is(err, client.ErrPayeeIsNoOwner) {
+		payment, err := e.startCheckedPayment(ctx, selected)
+		if obstacle, isObstacle := errors.AsType[obstacleError](err); isObstacle {
+			err = obstacle
+		} else if !errors.Is(err, client.ErrPayeeIsNoOwner) {
 			return selected, payment, err
 		}
 		reasons = append(reasons, err.Error())
@@ -175,21 +180,6 @@ func (e *exchange) payCheapestOffer(ctx context.Context, offers []*offer) (*offe
 		selected, selectionError = findAllowedOffer(ctx, e.Wallet, offers)
 	}
 	return nil, nil, fmt.Errorf("%w: select an offer: %w", client.ErrOutcomeUnknown, selectionError)
-}
-
-// checkFunds passes a purchase that is already sealed, whose own payment may have spent the funds.
-func (e *exchange) checkFunds(ctx context.Context, intent api.Intent) error {
-	if e.CheckFunds == nil {
-		return nil
-	}
-	shortage := e.CheckFunds(ctx, e.purchase.ID, intent)
-	if shortage == nil {
-		return nil
-	}
-	if stored, err := e.readStoredPayment(ctx); err != nil || stored != nil && (stored.Status.IsFinal() || stored.Status == api.StatusSigning) {
-		return err
-	}
-	return &NoPayableOfferError{Reasons: []string{shortage.Error()}}
 }
 
 func (e *exchange) waitForApproval(ctx context.Context) error {

@@ -56,7 +56,7 @@ export interface Terms {
   build: TransactionBuilder;
   /** Describes a term that a stored transaction, in base64, does not meet. */
   findMismatch?: (transaction: string) => string | undefined;
-  /** Describes why the payee could not spend what it receives. */
+  /** Describes why the transfer would fail, or the payee could not spend what it receives. */
   findObstacle?: (signal: AbortSignal) => Promise<string | undefined>;
 }
 

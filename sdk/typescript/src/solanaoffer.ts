@@ -1,38 +1,80 @@
 // Whether a seller's Solana offer can be paid now, in either protocol.
 
-import { address } from "@solana/kit";
+import { address, type Rpc, type SolanaRpcApi } from "@solana/kit";
 
-import type { SolanaNetwork } from "./builder.js";
-import { ignoreProblem, NoPayableOfferError } from "./errors.js";
+import { runWithSignals } from "./abort.js";
+import { formatAmount } from "./amount.js";
+import { getErrorMessage, ignoreProblem, NoPayableOfferError } from "./errors.js";
 import { findUsdcAccount } from "./solana.js";
-import { findPayeeObstacle, type PayeeRpc } from "./solanapayee.js";
-import type { BuildRequest } from "./wallet.js";
+import { fetchCurrentBlockhash } from "./solanahealth.js";
+import { fetchPayeeState, type PayeeRpc, type PayeeState } from "./solanapayee.js";
+import type { BuildRequest, Wallet } from "./wallet.js";
 
-/** Throws NoPayableOfferError with `reason`, unless the purchase is signed: its payment may have settled earlier. */
+const FUNDS_CHECK_TIMEOUT_MS = 1500;
+
+/** Throws NoPayableOfferError with `reason`, if there is one, unless the purchase is decided: its payment may have settled earlier. */
 export async function rejectUnsignedPurchase(
   { wallet, requestId }: BuildRequest,
-  reason: string,
+  reason: string | undefined,
   signal?: AbortSignal,
 ): Promise<void> {
-  if ((await ignoreProblem(wallet.getPayment(requestId, { signal })))?.status !== "signed") {
+  if (reason === undefined) {
+    return;
+  }
+  const stored = await ignoreProblem(wallet.getPayment(requestId, { signal }));
+  if (stored === undefined || stored.status === "pending_approval" || stored.status === "approved") {
     throw new NoPayableOfferError([reason]);
   }
 }
 
-/** Describes why `payee` could not spend the USDC. */
-export async function findOfferObstacle(
+export async function fetchOfferPayee(
   rpc: PayeeRpc,
-  network: SolanaNetwork,
+  { solanaNetwork }: Wallet,
   payee: string,
   signal?: AbortSignal,
-): Promise<string | undefined> {
-  return findPayeeObstacle(rpc, network, address(payee), await findUsdcAccount(payee, network), signal);
+): Promise<PayeeState> {
+  return fetchPayeeState(rpc, solanaNetwork, address(payee), await findUsdcAccount(payee, solanaNetwork), signal);
 }
 
-/** Rejects an unsigned purchase whose payee could not spend the USDC. */
-export async function checkOfferPayee(rpc: PayeeRpc, request: BuildRequest, signal?: AbortSignal): Promise<void> {
-  const obstacle = await findOfferObstacle(rpc, request.wallet.solanaNetwork, request.intent.payee, signal);
-  if (obstacle !== undefined) {
-    await rejectUnsignedPurchase(request, obstacle, signal);
+/** Returns undefined if `read` fails or is late, because a purchase does not need the check of its funds. */
+function attemptRead<T>(read: (signal: AbortSignal) => Promise<T>, signal?: AbortSignal): Promise<T | undefined> {
+  return runWithSignals([signal, AbortSignal.timeout(FUNDS_CHECK_TIMEOUT_MS)], read).catch(() => undefined);
+}
+
+async function fetchBalance(rpc: Rpc<SolanaRpcApi>, wallet: Wallet, abortSignal: AbortSignal): Promise<bigint> {
+  const account = await findUsdcAccount(wallet.payerAddress, wallet.solanaNetwork);
+  try {
+    const { value } = await rpc.getTokenAccountBalance(account, { commitment: "confirmed" }).send({ abortSignal });
+    return BigInt(value.amount);
+  } catch (error) {
+    // A new wallet has no token account. A production build of @solana/kit has the server's text only in `context`.
+    const { context } = error as { context?: { __serverMessage?: string } };
+    if ((context?.__serverMessage ?? getErrorMessage(error)).includes("could not find account")) {
+      return 0n;
+    }
+    throw error;
   }
+}
+
+/** Describes why a transfer of `units` would fail or be lost. An x402 transaction never creates the payee's token account. */
+export async function findTransferObstacle(
+  rpc: Rpc<SolanaRpcApi>,
+  wallet: Wallet,
+  payee: string,
+  units: bigint,
+  signal?: AbortSignal,
+): Promise<string | undefined> {
+  const [{ obstacle, hasAccount }, balance] = await Promise.all([
+    fetchOfferPayee(rpc, wallet, payee, signal),
+    attemptRead((limited) => fetchBalance(rpc, wallet, limited), signal),
+  ]);
+  if (obstacle !== undefined || balance === undefined || (balance >= units && hasAccount)) {
+    return obstacle;
+  }
+  if ((await attemptRead((limited) => fetchCurrentBlockhash(rpc, limited), signal)) === undefined) {
+    return undefined; // A server that is behind may lack a deposit.
+  }
+  return balance < units
+    ? `insufficient_funds: wallet ${wallet.payerAddress} has ${formatAmount(balance)} USDC, and the amount is ${formatAmount(units)}`
+    : `payee_account_missing: payee ${payee} has no USDC account, which the seller must create`;
 }

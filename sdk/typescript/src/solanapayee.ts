@@ -33,17 +33,23 @@ async function fetchTokenOwner(
   return isMultisig || data.length < getTokenSize() ? undefined : getTokenDecoder().decode(data).owner;
 }
 
+export interface PayeeState {
+  /** Describes why the payee could not spend what it receives. */
+  obstacle?: string;
+  hasAccount: boolean;
+}
+
 /**
- * Describes why `payee` could not spend what its `tokenAccount` receives, which is absent for SOL. The instruction
- * SetAuthority gives such an account to another key. It throws if the server has another public network.
+ * Reads `payee` and its `tokenAccount`, which is absent for SOL. The instruction SetAuthority gives such an
+ * account to another key. It throws if the server has another public network.
  */
-export async function findPayeeObstacle(
+export async function fetchPayeeState(
   rpc: PayeeRpc,
   network: SolanaNetwork,
   payee: Address,
   tokenAccount?: Address,
   abortSignal?: AbortSignal,
-): Promise<string | undefined> {
+): Promise<PayeeState> {
   const [genesisHash, payeeOwner] = await Promise.all([
     rpc.getGenesisHash().send({ abortSignal }),
     fetchTokenOwner(rpc, payee, abortSignal),
@@ -53,11 +59,14 @@ export async function findPayeeObstacle(
     throw new Error(`the RPC server has another network than the cluster's: ${serverNetwork}, expected ${network}`);
   }
   if (payeeOwner !== undefined) {
-    return `payee ${payee} is a token account, and funds sent to it would be lost: expected the owner's address`;
+    const obstacle = `payee ${payee} is a token account, and funds sent to it would be lost: expected the owner's address`;
+    return { obstacle, hasAccount: false };
   }
   // The development chain learns a token account's owner from the read of the payee, so this read must follow that one.
-  const accountOwner = (tokenAccount && (await fetchTokenOwner(rpc, tokenAccount, abortSignal))) ?? payee;
-  return accountOwner === payee
-    ? undefined
-    : `the token account ${tokenAccount} of payee ${payee} now belongs to ${accountOwner}, and funds sent to it would be lost`;
+  const accountOwner = tokenAccount && (await fetchTokenOwner(rpc, tokenAccount, abortSignal));
+  if (accountOwner === undefined || accountOwner === payee) {
+    return { hasAccount: accountOwner !== undefined };
+  }
+  const obstacle = `the token account ${tokenAccount} of payee ${payee} now belongs to ${accountOwner}, and funds sent to it would be lost`;
+  return { obstacle, hasAccount: true };
 }

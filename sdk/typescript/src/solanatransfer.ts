@@ -31,7 +31,7 @@ import { BoundedCache } from "./cache.js";
 import { PayeeIsNoOwnerError } from "./payeeerror.js";
 import { limitBlockhashAge, measureSlotMs } from "./slottime.js";
 import { fetchCurrentBlockhash, RPC_TIMEOUT_MS } from "./solanahealth.js";
-import { findPayeeObstacle } from "./solanapayee.js";
+import { fetchPayeeState } from "./solanapayee.js";
 import { createRpcClient } from "./solanarpc.js";
 import { deriveReference, MEMO_PROGRAM } from "./solanaterms.js";
 import { USDC_MINT_ADDRESSES } from "./usdcaccount.js";
@@ -112,7 +112,7 @@ export function createTransferBuilder({
     };
     if (rpc !== undefined) {
       const tokenAccount = token === undefined ? undefined : await findTokenAccount(payee, address(token));
-      const obstacle = await findPayeeObstacle(
+      const { obstacle } = await fetchPayeeState(
         rpc,
         wallet.solanaNetwork,
         payee,

@@ -394,32 +394,51 @@ test("fetch_paid signs nothing for a payee without a token account", async (cont
   assert.equal((await fetchPaid(url)).body, "the report");
 });
 
-test("known bug: the SDKs' x402 clients sign for a payee without a token account", async (context) => {
+test("the TypeScript SDK signs nothing for a payee without a token account, or from an empty wallet", async (context) => {
   const market = await createSolanaMarket(context);
+  const buy = (purchaseId = "order-1"): Promise<string> => buyReport(market, { purchaseId });
   market.seller.offer.payTo = SECOND_PAYEES.solana;
-  await assert.rejects(buyReport(market, { purchaseId: "order-1" }));
-  assert.equal(await getSignedTotal(market), "0.012345", "the bug is fixed: expect 0, and delete its known issue");
+  await assert.rejects(buy(), { name: "NoPayableOfferError", message: /payee_account_missing/ });
+  await market.solana?.setUsdcBalance(SECOND_PAYEES.solana, 0n);
+  await market.solana?.setUsdcBalance(market.wallet.address, 12344n);
+  await assert.rejects(buy(), { name: "NoPayableOfferError", message: /insufficient_funds.* 0.012344 USDC/ });
+  assert.equal(await getSignedTotal(market), "0.000000");
+  await market.solana?.setUsdcBalance(market.wallet.address, 12345n);
+  assert.equal(await buy(), "the report");
+  await buy().catch(() => undefined); // The seller decides whether it delivers again.
+  assert.deepEqual(market.seller.payloads[1], market.seller.payloads[0]);
+  await assert.rejects(buy("order-2"), /insufficient_funds/);
+  assert.equal(await getSignedTotal(market), "0.012345");
 });
 
-test("known bug: a purchase passes the balance check while another has yet to settle", async (context) => {
+test("concurrent calls of fetch_paid together stay within the balance", async (context) => {
   const market = await createSolanaMarket(context);
   const { url, facilitator, payloads } = market.seller;
   await market.solana?.setUsdcBalance(market.wallet.address, 12345n);
   const settle = facilitator.settle.bind(facilitator);
-  let isSettling = false;
   facilitator.settle = async (...parameters) => {
-    await waitUntil("the second purchase has passed or failed its check", () => isSettling || payloads.length === 2);
+    await sleep(2000); // The other purchase makes its check meanwhile.
     return settle(...parameters);
   };
   const fetchPaid = await connectAgent(context, market, url);
-  await Promise.allSettled(
-    ["order-1", "order-2"].map((id) => fetchPaid(url, "1", id).finally(() => (isSettling = true))),
+  const results = await Promise.all(
+    ["order-1", "order-2"].map((id) => fetchPaid(url, "1", id).then(({ body }) => body, String)),
   );
-  assert.equal(
-    await getSignedTotal(market),
-    "0.024690",
-    "the bug is fixed: expect 0.012345, and delete its known issue",
-  );
+  assert.match(results.sort().join("\n"), /^Error.*insufficient_funds.*\nthe report$/);
+  assert.deepEqual([await getSignedTotal(market), payloads.length], ["0.012345", 1]);
+});
+
+test("known bug: a TypeScript purchase passes the balance check while another has yet to settle", async (context) => {
+  const market = await createSolanaMarket(context);
+  const { facilitator, payloads } = market.seller;
+  await market.solana?.setUsdcBalance(market.wallet.address, 12345n);
+  const settle = facilitator.settle.bind(facilitator);
+  facilitator.settle = async (...parameters) => {
+    await waitUntil("both purchases are signed, or else the bug is fixed", () => payloads.length === 2);
+    return settle(...parameters);
+  };
+  await Promise.allSettled(["order-1", "order-2"].map((purchaseId) => buyReport(market, { purchaseId })));
+  assert.equal(await getSignedTotal(market), "0.024690", "the bug is fixed: delete its known issue");
 });
 
 test("a retry gets a free response that outlasted the host's timeout, once", async (context) => {

@@ -21,7 +21,7 @@ import type { Terms } from "../seller.js";
 import { limitBlockhashAge, measureSlotMs } from "../slottime.js";
 import { createTransferBuilder, getSignedTransaction, USDC_MINTS } from "../solana.js";
 import { fetchCurrentBlockhash, RPC_TIMEOUT_MS } from "../solanahealth.js";
-import { checkOfferPayee, findOfferObstacle } from "../solanaoffer.js";
+import { findTransferObstacle, rejectUnsignedPurchase } from "../solanaoffer.js";
 import { createRpcClient } from "../solanarpc.js";
 import { checkTransactionVersions, findBlockhashExpiry, findMismatch, parseMemo } from "../solanaterms.js";
 import type { Wallet } from "../wallet.js";
@@ -83,9 +83,11 @@ function parseTerms(
       `the seller's extra.feePayer is ${formatValue(feePayer)}, expected the address of a facilitator, not of the wallet`,
     );
   }
+  const findObstacle = (signal?: AbortSignal): Promise<string | undefined> =>
+    findTransferObstacle(rpc, wallet, requirements.payTo, BigInt(requirements.amount), signal);
   return {
     build: async (request) => {
-      await checkOfferPayee(rpc, request);
+      await rejectUnsignedPurchase(request, await findObstacle());
       limitBlockhashAge(request, await measureSlotMs(rpc, rpcUrl));
       // The facilitator of the version 1 package `x402` accepts exactly three instructions, so no random memo.
       const hasRandomMemo = memo === "" && x402Version === 2;
@@ -99,7 +101,7 @@ function parseTerms(
         omitsReference: hasRandomMemo,
       })(request);
     },
-    findObstacle: (signal) => findOfferObstacle(rpc, wallet.solanaNetwork, requirements.payTo, signal),
+    findObstacle,
     findMismatch: (transaction) =>
       findMismatch(transaction, ["extra.feePayer", feePayer], memo === "" ? undefined : ["extra.memo", memo]),
   };
