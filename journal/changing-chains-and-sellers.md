@@ -54,7 +54,7 @@ The facilitator of `@x402/svm` 2.27 requires two compute budget instructions and
 
 On Solana the check runs beside the builder's own reads, so a purchase that passes has no further round trip in a row. On Base it precedes the build, which reads nothing and starts the authorization's validity. A server that gives no balance counts as unable to answer the whole check, whatever it says about the payee. The mock chain of `cuvane dev` has no `getTokenAccountBalance`, so Go and TypeScript check nothing on its Solana side.
 
-Options for concurrent purchases of one client:
+Options for concurrent purchases of one Go client or one Python wallet:
 
 - **One purchase at a time.** A slow seller delays all others, even with ample funds.
 - **Subtract the open purchases, and reject.** The balance may already show one that has settled, which then counts twice.
@@ -62,4 +62,4 @@ Options for concurrent purchases of one client:
 
 A relay keeps its own holds, and answers `overloaded` for them. That counted as no answer, and now makes a purchase wait too. The oldest purchase passes if no other has, or a relay that stays overloaded would make them wait for each other until their timeouts.
 
-A hold ends with the seller's answer, or with the call. A seller that settles later, and another process, are not covered.
+A hold ends with the seller's answer, or with the call. A seller that settles later, another process, and TypeScript, which keeps no holds, are not covered.

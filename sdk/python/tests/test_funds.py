@@ -1,5 +1,7 @@
 import json
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -87,8 +89,54 @@ def test_solana_payee_without_a_token_account_is_not_paid(solana_business, open_
     account = encode_key(derive_token_account(solana_business.payee, OFFERS["solana"]["asset"])).encode()
     missing = Reply(200, {"result": {"value": None}})
     rpc.intercept = lambda request, forward: missing if account in request.body else forward()
+    seller = Seller(stack, "solana")
     with pytest.raises(cuvane.NoPayableOfferError, match="payee_account_missing"):
-        wallet.fetch_purchase("order", Seller(stack, "solana").url)
+        wallet.fetch_purchase("order", seller.url)
+    seller.other_offers = [seller.offer | {"amount": "2000", "payTo": SECOND_PAYEES["solana"]}]
+    assert wallet.fetch_purchase("order", seller.url).payment.intent.payee == SECOND_PAYEES["solana"]
+
+
+def buy_concurrently(wallet, seller, count, settlement_seconds, settled, **options):
+    def settle(request):
+        time.sleep(settlement_seconds)
+        settled.append(request)
+        return Reply(200, b"the report")
+
+    def buy_report(index):
+        try:
+            return wallet.fetch_purchase(f"order-{index}", seller.url, **options).payment.status
+        except cuvane.NoPayableOfferError as error:
+            return "insufficient_funds" if "insufficient_funds" in str(error) else str(error)
+
+    seller.answer_paid = settle
+    with ThreadPoolExecutor(count) as pool:
+        return sorted(pool.map(buy_report, range(count)))
+
+
+def test_concurrent_purchases_stay_within_the_balance(base_business, open_wallet, stack, cluster):
+    rpc, settled = Forwarder(stack, cluster.description["verifier_url"] + "/base"), []
+    rpc.intercept = lambda request, forward: (
+        Reply(200, {"result": f"0x{max(3500 - 1000 * len(settled), 0):064x}"})
+        if b"eth_call" in request.body
+        else forward()
+    )
+    results = buy_concurrently(open_wallet(base_business, rpc_url=rpc.url), Seller(stack, "base"), 8, 0.5, settled)
+    assert (results, base_business.get_signed_total()) == (5 * ["insufficient_funds"] + 3 * ["signed"], "0.003000")
+
+
+def test_purchase_waits_while_the_relay_holds_the_funds_for_another(base_business, stack, monkeypatch):
+    monkeypatch.setattr("cuvane._x402.funds._TIMEOUT_SECONDS", 3)
+    client, settled, held = stack.enter_context(cuvane.connect(**base_business.get_settings())), [], threading.Lock()
+
+    def answer_preflight(_request):
+        if held.acquire(blocking=False):
+            return Reply(200, {})
+        return create_problem(409, "insufficient_funds") if settled else create_problem(429, "overloaded")
+
+    relay = cuvane.Relay(stack.enter_context(run_server(answer_preflight)).url)
+    wallet = client.open_wallet(base_business.id, "buyer")
+    results = buy_concurrently(wallet, Seller(stack, "base"), 2, 4, settled, relay=relay)
+    assert results == ["insufficient_funds", "signed"]
 
 
 def test_transfer_that_the_relay_finds_blocked_is_not_paid(base_business, stack):

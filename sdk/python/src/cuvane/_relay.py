@@ -115,11 +115,13 @@ class Sender:
                 self.keep_funds_held(relay, payment.request_id, payment.intent)
         raise UnsettledError(payment, outcome, transaction_id, detail)
 
-    async def run_preflight(self, relay: Relay, request_id: str, intent: Intent) -> Document:
-        return await self.call_relay(relay, "/v1/preflight", _encode_check(relay, request_id, intent))
+    async def run_preflight(
+        self, relay: Relay, request_id: str, intent: Intent, codes: set[str] | None = None
+    ) -> Document:
+        return await self.call_relay(relay, "/v1/preflight", _encode_check(relay, request_id, intent), codes)
 
-    async def call_relay(self, relay: Relay, path: str, fields: Document) -> Document:
-        """Retries for the client's timeout."""
+    async def call_relay(self, relay: Relay, path: str, fields: Document, codes: set[str] | None = None) -> Document:
+        """Retries for the client's timeout, and adds the code of each rejection to `codes`."""
         api, url = self._api, relay.url.rstrip("/") + path
         deadline, delay_ms, has_new_proof = read_monotonic_ms() + api.session.timeout_ms, _MIN_RETRY_DELAY_MS, False
         wallet = {"business": api.business, "id": api.wallet, "address": api.account.address}
@@ -129,6 +131,8 @@ class Sender:
                 body = {"wallet": {**wallet, "address_proof": self._address_proof}, **fields}
                 return await _post_once(api.session.service_pool, url, body)
             except RelayError as error:
+                if codes is not None:
+                    codes.add(error.code)
                 if error.code == "forbidden" and not has_new_proof:  # The operators may have replaced their keys.
                     self._address_proof, has_new_proof = (await api.fetch_wallet())["address_proof"], True
                 elif not error.is_transient or read_monotonic_ms() > deadline:

@@ -21,7 +21,7 @@ from cuvane._relay import Relay, Sender
 from cuvane._submission import Payer
 from cuvane._text import Document
 from cuvane._values import Chain, check_description, check_id, check_seconds, create_intent, parse_amount
-from cuvane._x402.funds import FundsCheck
+from cuvane._x402.funds import FundsCheck, FundsHold
 from cuvane._x402.purchase import Buyer, Purchase
 from cuvane._x402.seller import Seller, SellerTransport
 
@@ -59,6 +59,7 @@ class AsyncWallet:
         elif rpc_url is not None and isinstance(account, BaseAccount):
             self._rpc = BaseRpc(pool, rpc_url, account)
         self._api = api
+        self._holds: set[FundsHold] = set()
         self._allows_unconfirmed = allows_unconfirmed
         self._payer = Payer(api, solana_rpc, policy.get("max_authorization_seconds", 0), policy.get("version", 0))
         self._sender = Sender(api, details["address_proof"])
@@ -160,7 +161,8 @@ class AsyncWallet:
             if transport is None:
                 transport = await stack.enter_async_context(SellerTransport())
             seller = Seller(transport, max_response_size)
-            funds = FundsCheck(self.payer_address, self._rpc, self._sender, relay)
+            funds = FundsCheck(self.payer_address, self._rpc, self._sender, relay, self._holds)
+            stack.callback(funds.release_hold)
             buyer = Buyer(self._payer, seller, funds, *terms, wait_for_approval)
             return await buyer.fetch_resource(await seller.prepare_request(request))
 

@@ -1,11 +1,13 @@
 """Sends a request, and sends it again with a payment if the seller answers 402."""
 
+import asyncio
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
 import httpx
 
+from cuvane._builders import Build, Builder, BuildRequest
 from cuvane._chains.base import decode_authorization
 from cuvane._errors import (
     CuvaneError,
@@ -26,7 +28,7 @@ from cuvane._runtime import sleep_ms
 from cuvane._submission import RESUBMIT_DELAY_MS, Payer
 from cuvane._text import describe_error
 from cuvane._values import Intent
-from cuvane._x402.funds import FundsCheck
+from cuvane._x402.funds import FundsCheck, FundsHeldError, FundsHold, ObstacleError
 from cuvane._x402.offer import Offer, parse_offers
 from cuvane._x402.seller import Seller, has_lost_method, is_failure
 from cuvane._x402.wire import describe_rejection, read_payment_required
@@ -95,16 +97,10 @@ class Buyer:
             reason = f"a redirect turned the request into a GET of {url} without its body: send the request to that URL"
             raise NoPayableOfferError([reason])
         offers = parse_offers(account, required, self.max_units, self.description)
-        with convert_to_unknown_outcome():
-            offer = offers[0] if len(offers) == 1 else await self._select_offer(offers)
-        await self._check_funds(offer.intent)
-        try:
-            payment = self._payment = await self.payer.start_payment(
-                self.purchase_id, offer.intent, offer.terms.builder
-            )
-        except PayeeIsNoOwnerError as error:
-            raise NoPayableOfferError([str(error)]) from error
+        offer, payment = await self._pay_cheapest_offer(offers)
+        self._payment = payment
         if payment.status != "signed":
+            self.funds.release_hold()
             return payment, {}
         try:
             if mismatch := offer.terms.find_mismatch(payment.transaction):
@@ -114,26 +110,77 @@ class Buyer:
             raise UnusablePaymentError(payment, str(error)) from None
         return payment, required.encode_payment_header(offer.index, payment, payload)
 
-    async def _check_funds(self, intent: Intent) -> None:
+    async def _pay_cheapest_offer(self, offers: list[Offer]) -> tuple[Offer, Payment]:
+        """Tries the next allowed offer if a transfer would fail."""
+        with convert_to_unknown_outcome():
+            offer: Offer | None = offers[0] if len(offers) == 1 else await self._select_offer(offers)
+        reasons: list[str] = []
+        while offer:
+            builder = self._add_funds_check(offer.terms.builder, self.funds.add_hold(offer.intent))
+            try:
+                return offer, await self.payer.start_payment(self.purchase_id, offer.intent, builder)
+            except PayeeIsNoOwnerError as error:
+                raise NoPayableOfferError([*reasons, str(error)]) from error
+            except FundsHeldError:  # The balance may already show some of the other purchases, and others may fail.
+                self.funds.release_hold()
+                await self.funds.wait_for_other_holds()
+            except ObstacleError as error:
+                self.funds.release_hold()
+                reasons.append(str(error))
+                offers = [other for other in offers if other.intent.payee != offer.intent.payee]
+                with convert_to_unknown_outcome():
+                    offer = await self._find_allowed_offer(offers)
+        raise NoPayableOfferError(reasons)
+
+    def _add_funds_check(self, builder: Builder, hold: FundsHold) -> Builder:
+        """Overlaps the check with a Solana builder's reads. An authorization has none, and ages from its build."""
+
+        async def build_transaction(request: BuildRequest) -> Build:
+            if hold.has_passed_check:
+                return await builder(request)
+            check = self.payer.api.session.tasks.start_task(self._check_funds(request.intent, hold))
+            try:
+                if self.payer.api.account.chain == "base":
+                    await asyncio.wait([check])
+                build = await builder(request)
+                await asyncio.wait([check])
+                if check.cancelled():
+                    raise OutcomeUnknownError("the client was closed")
+                check.result()
+                return build
+            finally:
+                check.cancel()
+
+        return build_transaction
+
+    async def _check_funds(self, intent: Intent, hold: FundsHold) -> None:
         """Passes a purchase that is already decided, whose own payment may have spent the funds."""
-        if obstacle := await self.funds.find_obstacle(self.purchase_id, intent):
+        try:
+            await self.funds.check_transfer(self.purchase_id, intent, hold.earlier_units)
+        except (ObstacleError, FundsHeldError) as error:
             with convert_to_unknown_outcome():
                 stored = await self.payer.api.find_payment(self.purchase_id)
+            if stored and stored.status in ("pending_approval", "approved") and isinstance(error, ObstacleError):
+                raise NoPayableOfferError([str(error)]) from error  # The open payment excludes every other offer.
             if stored is None or stored.status in ("pending_approval", "approved"):
-                raise NoPayableOfferError([obstacle])
+                raise
+        hold.has_passed_check = True
 
     async def _select_offer(self, offers: list[Offer]) -> Offer:
         """Returns the offer of the stored payment, or else the first that the policy allows.
 
         If there is none, or the cluster rejects a read, the answer to the cheapest offer gives the reason.
         """
-        api, rpc = self.payer.api, self.payer.rpc
         with suppress(ProblemError):
-            if stored := await api.find_payment(self.purchase_id):
+            if stored := await self.payer.api.find_payment(self.purchase_id):
                 matching = [offer for offer in offers if offer.intent == stored.intent] or offers
                 if stored.status == "signed":
                     matching.sort(key=lambda offer: offer.terms.find_mismatch(stored.transaction) is not None)
                 return matching[0]
+        return await self._find_allowed_offer(offers) or offers[0]
+
+    async def _find_allowed_offer(self, offers: list[Offer]) -> Offer | None:
+        api, rpc = self.payer.api, self.payer.rpc
         for offer in offers:
             with suppress(ProblemError, PayeeIsNoOwnerError):
                 if (await api.check_intent(offer.intent)).allowed:
@@ -141,7 +188,7 @@ class Buyer:
                         with suppress(RpcError):  # The builder repeats a failed read, and reports its error.
                             await rpc.check_payee(offer.intent.payee)
                     return offer
-        return offers[0]
+        return None
 
     async def _deliver_payment(self, request: httpx.Request, payment: Payment, headers: dict[str, str]) -> Purchase:
         with convert_to_unknown_outcome(f'payment "{self.purchase_id}" is signed, and the seller may hold it: '):
