@@ -26,6 +26,8 @@ Options for the SDKs:
 
 The cost is that an outage of 10 to 35 s now takes a rejection and a second build for each waiting Solana payment, and that prebuilt bytes fail after it. Relayed payments already worked so at 8 s.
 
+A second cost was overlooked: TypeScript built all bytes of a burst before their turn in the client's queue, where they expired, and 6,844 of 25,000 simultaneous payments ended unknown. A `Wallet` now has at most 1,024 payments between build and answer, which by calculation allows 4,096 a second at 250 ms each.
+
 The relay sends a dropped transaction again each second, so it now has 30 attempts instead of 60. In the test that drops every second transaction, rate-limits the server and kills the relay, the slowest of 301 payments executed at an age of 57, 59 and 75 of its 150 slots on two idle cores. Sending every 2.5 slots gave 50, 62 and 64. On a machine with four runnable threads for each core it made things worse, 123 and 134 with one failed run, against 84 to 108, because the server is then the limit. So the interval stays. Under that load one run with the unchanged interval hung. The guess was an expired payment, but the chain and its faulty proxy shared an event loop with 300 SDK calls. With nine busy processes on the test's two cores, the chain got 13 transactions in 12 s, the restarted relay's first call timed out, and the remaining calls kept the process alive. On their own threads under the same load, the slowest payment executed at an age of 77 slots. When the process got only 15% of a core, the relay's restart alone took 20 s, and payments did expire. So the test's blockhashes no longer age while its main thread waits for a core. Two runs under such load then took 86 and 129 s, with ages of 51 and 54 slots, against 58 on cores without added load.
 
 Pauses of three nodes for 5, 12, 28, 35 and 60 s, under 16 sequential payers of both SDKs with slots of 200 and 400 ms, left all 2,586 payments signed, and none sealed more than 5.3 s after its build. One was sealed just before the pause of 35 s and returned after it, which only its 400 ms slots let it survive. No deadline prevents that, so it is a known issue.

@@ -14,6 +14,7 @@ import {
   wrapErrorAfterEffect,
 } from "./errors.js";
 import { startHoldRenewal } from "./holdrenewal.js";
+import type { Semaphore } from "./semaphore.js";
 import { MAX_SOLANA_LIFETIME_MS } from "./slottime.js";
 import type { Payment } from "./types.js";
 
@@ -22,6 +23,11 @@ import type { Payment } from "./types.js";
  * It lets the call pass two nodes that report a conflict falsely.
  */
 export const MAX_SUBMISSION_COUNT = 3;
+/**
+ * Further payments of a wallet wait before they are built, so that the bytes of a burst do not expire in a queue.
+ * At 250 ms for each payment, it allows 4,096 a second.
+ */
+export const MAX_CONCURRENT_SUBMISSIONS = 1024;
 /** Paces the submissions of a payment that stays approved. */
 export const RESUBMIT_DELAY_MS = 1000;
 /** The least validity that a signed authorization has left, unless it never had twice that. */
@@ -58,6 +64,7 @@ export class TransactionSubmitter<Request extends TransferRequest> {
   /** `limitSeconds`, unless zero, shortens the default validity of an authorization. Each rejection updates it. */
   constructor(
     private readonly connection: Connection,
+    private readonly semaphore: Semaphore,
     private readonly request: Request,
     private readonly build: (request: Request) => Uint8Array | Promise<Uint8Array>,
     private readonly send: (submission: Submission) => Promise<Payment>,
@@ -67,7 +74,7 @@ export class TransactionSubmitter<Request extends TransferRequest> {
   async submitUntilDecided(signal?: AbortSignal): Promise<Payment> {
     let status: Payment["status"] | undefined;
     try {
-      const payment = await this.#repeatSubmission(signal);
+      const payment = await this.#submitWithPermit(signal);
       status = payment.status;
       return payment;
     } finally {
@@ -81,6 +88,31 @@ export class TransactionSubmitter<Request extends TransferRequest> {
         unsignedBuilds.getOrCompute(formatBuildKey(build.bytes), () => build.startedAt);
       }
     }
+  }
+
+  /** The wait for a permit counts toward the call's timeout, and is abandoned like a wait in the client's queue. */
+  #submitWithPermit(signal?: AbortSignal): Promise<Payment> {
+    const { semaphore } = this;
+    const { timeoutMs } = this.connection;
+    const submitAndRelease = (limited?: AbortSignal): Promise<Payment> =>
+      this.#repeatSubmission(limited).finally(() => semaphore.release());
+    if (semaphore.tryAcquire()) {
+      return submitAndRelease(signal);
+    }
+    const message = `no answer within ${timeoutMs} ms, including the wait for earlier payments of the wallet`;
+    return runWithTimeout(
+      async (limited) => {
+        try {
+          await semaphore.acquire(limited);
+          return await submitAndRelease(limited);
+        } catch (error) {
+          throw limited.aborted && error === limited.reason ? new OutcomeUnknownError(error) : error;
+        }
+      },
+      timeoutMs,
+      () => new TimeoutError(message),
+      signal,
+    );
   }
 
   /** A payment is approved after a signing timeout, or a request whose timestamp was too old. */

@@ -27,9 +27,16 @@ import {
 import { UnhealthyServerError } from "./healtherror.js";
 import { PayeeIsNoOwnerError } from "./payeeerror.js";
 import type { Relay } from "./relay.js";
+import { Semaphore } from "./semaphore.js";
 import { PaymentSender, type SenderClient, type SettledPayment } from "./send.js";
 import { verifySignature } from "./signature.js";
-import { MAX_SUBMISSION_COUNT, RESUBMIT_DELAY_MS, TransactionSubmitter, type Submission } from "./submission.js";
+import {
+  MAX_CONCURRENT_SUBMISSIONS,
+  MAX_SUBMISSION_COUNT,
+  RESUBMIT_DELAY_MS,
+  TransactionSubmitter,
+  type Submission,
+} from "./submission.js";
 import type {
   Chain,
   CheckResult,
@@ -94,6 +101,7 @@ export class Wallet {
   readonly #connection: Connection;
   readonly #validityHint: ValidityHint;
   readonly #sender: PaymentSender;
+  readonly #semaphore = new Semaphore(MAX_CONCURRENT_SUBMISSIONS);
   /** The handle that builders get, whose `address` is never withheld. */
   readonly #payer: Wallet;
 
@@ -269,7 +277,14 @@ export class Wallet {
         return this.#sender.findStoredTransaction(request.requestId, error, options?.signal);
       }
     };
-    const submitter = new TransactionSubmitter(this.#connection, request, buildOrResume, send, initialLimit);
+    const submitter = new TransactionSubmitter(
+      this.#connection,
+      this.#semaphore,
+      request,
+      buildOrResume,
+      send,
+      initialLimit,
+    );
     let payment: Payment | undefined;
     try {
       return (payment = await submitter.submitUntilDecided(options?.signal));
