@@ -14,10 +14,7 @@ func TestBlockIntervalFollowsUtilization(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := newModel(15_000, localDelay)
 			m.workerUtilization, m.writeDelay = 0.4, time.Millisecond
-			light := m.runLoad(10, 1)
-			if median := light.getPercentile(50); median > localDelay {
-				t.Errorf("the median of a light load is %v, expected %v", median, localDelay)
-			}
+			expectServed(t, "a light load", m.runLoad(10, 1), localDelay)
 			saturate(m)
 			m.runLoad(50, 1)
 			m.blocks = nil
