@@ -16,8 +16,7 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
-// The monitor cannot check an early share whose entry was replaced, or whose request got a problem. So these tests require a
-// signer to run each of its checks before the apply too.
+// These tests require a signer to run each of its checks before the apply too.
 
 func TestNoEarlyShareForAForgedRequest(t *testing.T) {
 	runWithholdingRogue(t, func(r *withholdingRogue) {

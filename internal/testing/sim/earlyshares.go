@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -17,6 +18,20 @@ import (
 type requestPosition struct {
 	index uint64
 	tag   peerproto.RequestTag
+}
+
+// signerClocks holds the Unix milliseconds that a signer compares with an evaluation's time, and with an agent's expiry.
+type signerClocks struct{ wallTime, confirmedTime int64 }
+
+func (p *process) readClocks() signerClocks {
+	return signerClocks{p.GetWallTime(), p.set.Peers.GetConfirmedTime()}
+}
+
+// prediction is an evaluation that is not committed.
+type prediction struct {
+	*ledger.Evaluation
+	// agentExpiry is math.MaxInt64 if the wallet's policy has changed since the predicted version.
+	agentExpiry int64
 }
 
 // noteAppend records which terms each index has had on any disk, and the entries' timestamps.
@@ -36,7 +51,7 @@ func (m *monitor) noteAppend(id cluster.Shard, entries []disk.Entry) {
 
 // findPrediction returns the evaluation of request at index that has digest, or nil. It tries the timestamp of each appended
 // entry, and each committed policy version. request may be nil.
-func (r *reference) findPrediction(request *logformat.Request, index uint64, digest [32]byte) *ledger.Evaluation {
+func (r *reference) findPrediction(request *logformat.Request, index uint64, digest [32]byte) *prediction {
 	if request == nil {
 		return nil
 	}
@@ -53,14 +68,36 @@ func (r *reference) findPrediction(request *logformat.Request, index uint64, dig
 		for version.Business = b.Policy.Version; version.Business > 0; version.Business-- {
 			for version.Wallet = w.Policy.Version; version.Wallet > 0; version.Wallet-- {
 				if digests := state.ComputeDigests(&statement, request, true); digests.Digest == digest {
-					evaluation := new(ledger.Evaluation)
-					evaluation.Set(w, request, &request.Intent, must(w.Chain.DerivePayload(request.Transaction)), index, statement.Time, digests)
-					return evaluation
+					predicted := &prediction{new(ledger.Evaluation), math.MaxInt64}
+					if version.Wallet == w.Policy.Version {
+						predicted.agentExpiry = w.Policy.GetAgentExpiry(request.Key)
+					}
+					predicted.Set(w, request, &request.Intent, must(w.Chain.DerivePayload(request.Transaction)), index, statement.Time, digests)
+					return predicted
 				}
 			}
 		}
 	}
 	return nil
+}
+
+// checkPredictedShare repeats the checks of a signer that need no ledger, because the entry may never be committed. The signer has read
+// its clocks between the request's delivery and the reply, so a time is wrong only if it is wrong at both.
+func (m *monitor) checkPredictedShare(signer cluster.Operator, predicted *prediction, delivered, sent signerClocks) {
+	m.checkAuthentic(signer, &trackedEvaluation{Evaluation: predicted.Evaluation})
+	request, maxSkew := predicted.Request, api.MaxClockSkew.Milliseconds()
+	var defect string
+	switch {
+	case max(request.Timestamp-predicted.Time, predicted.Time-request.Timestamp) > maxSkew:
+		defect = "the request's timestamp is far from that time"
+	case predicted.agentExpiry <= max(predicted.Time, min(delivered.confirmedTime, sent.confirmedTime)):
+		defect = "the agent has expired"
+	case max(delivered.wallTime, sent.wallTime) < predicted.Time-maxSkew, min(delivered.wallTime, sent.wallTime) > predicted.Time+ledger.SigningTimeout+maxSkew:
+		defect = "the signer's clock is far from that time"
+	default:
+		return
+	}
+	m.world.fail("operator %d sent an early share for payment %q, evaluated at %d, although %s", signer, request.RequestID, predicted.Time, defect)
 }
 
 // AwaitsRequest implements ledger.Observer.

@@ -31,7 +31,7 @@ type monitor struct {
 	// usedCorrelations holds a fingerprint of each half of an ECDSA correlation that has been used.
 	usedCorrelations map[string]bool
 	// requests holds the delivered requests that no share has been attributed to.
-	requests map[roundKey][]*peerproto.SignRequest
+	requests map[roundKey][]deliveredRequest
 	shares   []*sentShare
 	// signedRequests holds all that clients have signed.
 	signedRequests map[peerproto.RequestTag]*logformat.Request
@@ -45,6 +45,12 @@ type roundKey struct {
 	shard               cluster.Shard
 	round               uint64
 	position            int
+}
+
+// deliveredRequest is a request with its signer's clocks at the delivery.
+type deliveredRequest struct {
+	*peerproto.SignRequest
+	clocks signerClocks
 }
 
 // sentShare is a signature share that an honest signer sent.
@@ -67,7 +73,7 @@ type sentMaskShare struct {
 
 func newMonitor(w *world) *monitor {
 	m := &monitor{
-		world: w, commitments: map[frost.Commitment]bool{}, usedNonces: map[string]bool{}, requests: map[roundKey][]*peerproto.SignRequest{},
+		world: w, commitments: map[frost.Commitment]bool{}, usedNonces: map[string]bool{}, requests: map[roundKey][]deliveredRequest{},
 		usedCorrelations: map[string]bool{}, signedRequests: map[peerproto.RequestTag]*logformat.Request{},
 	}
 	for id := range cluster.Shard(w.shardCount) {
@@ -76,11 +82,11 @@ func newMonitor(w *world) *monitor {
 	return m
 }
 
-func (m *monitor) noteDelivery(from, to cluster.NodeID, id cluster.Shard, message peerproto.Message) {
-	if request, isRequest := message.(*peerproto.SignRequest); isRequest {
+func (m *monitor) noteDelivery(from cluster.NodeID, to *process, id cluster.Shard, message peerproto.Message) {
+	if request, isRequest := message.(*peerproto.SignRequest); isRequest && to.set != nil {
 		for position := range request.Members {
-			key := roundKey{from, to, id, request.Round, position}
-			m.requests[key] = append(m.requests[key], request)
+			key := roundKey{from, to.id, id, request.Round, position}
+			m.requests[key] = append(m.requests[key], deliveredRequest{request, to.readClocks()})
 		}
 	}
 }
@@ -102,7 +108,7 @@ func (m *monitor) noteSend(from *node, to cluster.NodeID, id cluster.Shard, mess
 	case *peerproto.SignReply:
 		for position, reply := range message.Members {
 			if reply.Verdict == peerproto.VerdictApprove {
-				m.checkShare(roundKey{to, from.id, id, message.Round, position}, &reply, message.IsEarly)
+				m.checkShare(roundKey{to, from.id, id, message.Round, position}, &reply, message.IsEarly, from.process)
 			}
 		}
 	case *peerproto.MaskShares:
@@ -115,7 +121,7 @@ func (m *monitor) noteSend(from *node, to cluster.NodeID, id cluster.Shard, mess
 
 // checkShare requires a share to be for a request that the agent signed, in an evaluation that is committed or, if the share is
 // early, appended (I1). It must use a nonce that no other share has used (I6).
-func (m *monitor) checkShare(key roundKey, reply *peerproto.MemberReply, isEarly bool) {
+func (m *monitor) checkShare(key roundKey, reply *peerproto.MemberReply, isEarly bool, signer *process) {
 	w, committed := m.world, m.references[key.shard]
 	var evaluation *ledger.Evaluation
 	if tracked := committed.evaluations[reply.Digest]; tracked != nil {
@@ -124,7 +130,10 @@ func (m *monitor) checkShare(key roundKey, reply *peerproto.MemberReply, isEarly
 	}
 	for i := 0; isEarly && evaluation == nil && i < len(m.requests[key]); i++ {
 		request := m.requests[key][i]
-		evaluation = committed.findPrediction(m.signedRequests[request.Members[key.position].Tag], request.Index, reply.Digest)
+		if predicted := committed.findPrediction(m.signedRequests[request.Members[key.position].Tag], request.Index, reply.Digest); predicted != nil {
+			m.checkPredictedShare(key.signer.Operator(), predicted, request.clocks, signer.readClocks())
+			evaluation = predicted.Evaluation
+		}
 	}
 	if evaluation == nil {
 		w.fail("node %v sent a share with isEarly = %t for digest %x, which no evaluation of a signed request has", key.signer, isEarly, reply.Digest)
@@ -133,7 +142,7 @@ func (m *monitor) checkShare(key roundKey, reply *peerproto.MemberReply, isEarly
 		w.coverage["early share"]++
 	}
 	for i, request := range m.requests[key] {
-		share := &sentShare{key.signer.Operator(), key.coordinator.Operator(), key.shard, request, key.position, *reply, evaluation}
+		share := &sentShare{key.signer.Operator(), key.coordinator.Operator(), key.shard, request.SignRequest, key.position, *reply, evaluation}
 		if !request.Signers.Contains(share.signer) {
 			continue
 		}
@@ -250,6 +259,7 @@ func (m *monitor) checkUnsealedRounds() {
 		evaluation := share.evaluation
 		var seal *logformat.Seal
 		if tracked := committed.evaluations[share.reply.Digest]; tracked != nil {
+			m.checkAuthentic(share.signer, tracked)
 			seal = committed.seals[tracked.payment]
 		}
 		if share.position > 0 {

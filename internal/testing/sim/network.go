@@ -234,6 +234,6 @@ func (n *network) deliver(receiver *link, received *packet) {
 		}
 		return
 	}
-	w.monitor.noteDelivery(sender.id, received.to, id, message)
+	w.monitor.noteDelivery(sender.id, receiver.owner, id, message)
 	receiver.owner.program.HandleMessage(*receiver.getLane(received.isBulk), id, message)
 }
