@@ -4,6 +4,7 @@ package wal
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"os"
 	"runtime"
@@ -83,7 +84,16 @@ func (q *asyncQueue) writeBoth(files filePair, blocks []byte, offset int64, writ
 			submittedCount += int(count)
 		}
 	}
-	return cmp.Or(q.waitForWrites(submittedCount, len(blocks)), err)
+	err = cmp.Or(q.waitForWrites(submittedCount, len(blocks)), err)
+	if errors.Is(err, io.ErrShortWrite) {
+		// The kernel names the cause, such as a full disk, only for the rest of the write, which WriteAt attempts.
+		for _, file := range files {
+			if _, cause := file.WriteAt(blocks, offset); cause != nil {
+				return cause
+			}
+		}
+	}
+	return err
 }
 
 // waitForWrites returns the first error of pendingCount writes, each of which has size bytes.
