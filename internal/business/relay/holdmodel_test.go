@@ -25,6 +25,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
+	"github.com/cuvane/cuvane/internal/dev/mockchain"
 	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
@@ -33,7 +34,7 @@ var modelSeedCount = flag.Uint64("model-seeds", 6, "the number of seeds of TestP
 
 const (
 	modelStepCount = 300
-	// modelValidity is the lifetime of the verifier's blockhashes, and of the model's authorizations.
+	// modelValidity is the lifetime of the model's authorizations.
 	modelValidity = time.Minute
 )
 
@@ -175,11 +176,11 @@ func (m *holdModel) addPayment(amount api.Amount, isChecked, createsAccount bool
 		m.passedCount++
 		payment.deliverAt = time.Now().Add(time.Duration(m.random.IntN(4)) * time.Second)
 	}
-	options := solana.BuildOptions{CreatePayeeAccount: createsAccount}
+	options, validity := solana.BuildOptions{CreatePayeeAccount: createsAccount}, modelValidity
 	if m.chain == api.ChainSolana {
-		options.Blockhash = must(m.rpc.FetchBlockhash(m.Context()))
+		options.Blockhash, validity = must(m.rpc.FetchBlockhash(m.Context())), mockchain.BlockhashLifetime*time.Second
 	}
-	payment.request, payment.expiresAt = m.signPaymentWithOptions(requestID, amount, modelValidity, options), time.Now().Add(modelValidity)
+	payment.request, payment.expiresAt = m.signPaymentWithOptions(requestID, amount, validity, options), time.Now().Add(validity)
 	if m.payments = append(m.payments, payment); isChecked {
 		m.checkInvariant(createsAccount)
 	}

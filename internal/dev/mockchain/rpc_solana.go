@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// An issued blockhash is blockhashPrefix and its slot. A slot takes 1 s here, so blockhashLifetime slots are the 30 s of mainnet.
-	blockhashPrefix   = "cuvane verifier slot no."
-	blockhashLifetime = 30
+	// An issued blockhash is blockhashPrefix and its slot.
+	blockhashPrefix = "cuvane verifier slot no."
+	// BlockhashLifetime is in slots. One takes 1 s here, so these are the 30 s of mainnet.
+	BlockhashLifetime = 30
 	signaturePageSize = 1000
 	maxBlockRange     = 500_000
 )
@@ -33,7 +34,7 @@ func deriveBlockhash(slot int64) solana.Hash {
 
 func hasBlockhashExpired(blockhash solana.Hash) bool {
 	slot, isIssued := bytes.CutPrefix(blockhash[:], []byte(blockhashPrefix))
-	return isIssued && getCurrentBlock()-int64(binary.BigEndian.Uint64(slot)) > blockhashLifetime
+	return isIssued && getCurrentBlock()-int64(binary.BigEndian.Uint64(slot)) > BlockhashLifetime
 }
 
 func addContext(value any) object {
@@ -51,7 +52,7 @@ func (c *Chain) listSolanaMethods() map[string]rpcMethod {
 		"isBlockhashValid":            newReadMethod(c, func(blockhash solana.Hash) any { return addContext(!hasBlockhashExpired(blockhash)) }),
 		"getLatestBlockhash": newReadMethod(c, func(any) any {
 			slot := getCurrentBlock()
-			return addContext(object{"blockhash": deriveBlockhash(slot), "lastValidBlockHeight": slot + blockhashLifetime})
+			return addContext(object{"blockhash": deriveBlockhash(slot), "lastValidBlockHeight": slot + BlockhashLifetime})
 		}),
 		"getBlock":                c.getSolanaBlock,
 		"getBlocks":               listBlocks,
