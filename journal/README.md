@@ -144,6 +144,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Blocks on many machines](blocks-on-many-machines.md)
 - [What the correctness fixes cost together](cost-of-the-fixes.md)
 - [The limits of c8d825a9 on many machines](limits-on-many-machines.md)
+- [Where the time goes after early shares](time-after-early-shares.md)
 
 ## SDKs and tools
 
