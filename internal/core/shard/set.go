@@ -64,6 +64,8 @@ type Set struct {
 	// DamageCount counts the times that a replica's disk was found damaged.
 	DamageCount atomic.Uint64
 	Checkpoints checkpoint.Counters
+	// SpareCapacity paces all work that no payment waits for.
+	SpareCapacity work.SpareCapacity
 
 	config       Config
 	credentials  atomic.Pointer[secrets.Credentials]
