@@ -20,7 +20,6 @@ const (
 
 // The bounds on the fields of commands that a coordinator chooses.
 const (
-	maxSealRSize        = 128
 	maxSignatureSize    = 128
 	maxAbortMessageSize = 256
 )

@@ -59,7 +59,7 @@ func TestMalformedSealOrRecordHasNoEffect(t *testing.T) {
 	for _, corrupt := range []func(*logformat.Seal){
 		func(seal *logformat.Seal) { seal.Signers = cluster.NewOperatorSet(1, 2) },
 		func(seal *logformat.Seal) { seal.R = nil },
-		func(seal *logformat.Seal) { seal.R = make([]byte, maxSealRSize+1) },
+		func(seal *logformat.Seal) { seal.R = make([]byte, logformat.MaxRSize+1) },
 		func(seal *logformat.Seal) { seal.Digest[0]++ },
 		func(seal *logformat.Seal) { seal.Payment++ },
 	} {

@@ -67,6 +67,7 @@ type Ledger struct {
 
 	index         paymentIndex
 	deadlines     deadlineQueue
+	rounds        roundTable
 	rejections    rejectionTable
 	awaitingCount int // the open payments that are pending approval or approved
 	decisionSize  int // the bytes of the signed decisions that reserved payments hold

@@ -37,7 +37,7 @@ func (l *Ledger) applySeal(seal *logformat.Seal) {
 		return
 	}
 	//guard:reject I3 TestMalformedSealOrRecordHasNoEffect
-	if !seal.Signers.IsQuorum() || len(seal.R) == 0 || len(seal.R) > maxSealRSize {
+	if !seal.Signers.IsQuorum() || len(seal.R) == 0 || len(seal.R) > logformat.MaxRSize {
 		return
 	}
 	//guard:reject K4 TestSealWithUnknownKeysHasNoEffect

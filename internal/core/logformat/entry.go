@@ -64,6 +64,13 @@ const (
 	tagRecoverEpochs
 	tagPasskeyRequest
 	tagRecovery
+	// The tags of EntryVersion6.
+	tagOpenRound
+	tagCloseRound
+	tagVoidRound
+	tagSealRound
+	tagFailureWithVotes
+	tagRecoveryWithVotes
 )
 
 // EncodeEntry returns the log entry for concatenated commands. timestamp is the leader's Unix time in
@@ -99,7 +106,8 @@ func CheckVersion(entry []byte) error {
 }
 
 // Command is a pointer to a SignedCall, CompactPayment, Seal, Abort, Record, Failure, KeyMessage, FreezeAll,
-// Checkpoint, Rejection, Renumbering, Divergence, Recovery, or a command in chunk.go or keyepoch.go. A block is decoded to its members.
+// Checkpoint, Rejection, Renumbering, Divergence, Recovery, or a command in chunk.go, keyepoch.go, directround.go or void.go.
+// A block is decoded to its members.
 type Command any
 
 // CommandDecoder decodes entries, and reuses its memory for the commands that every payment has.
@@ -193,11 +201,16 @@ func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Com
 		}
 	case tagRecovery:
 		if version.Has(rule.Reconciliations) {
-			return readRecovery(d)
+			return readRecovery(d, false)
 		}
 	case tagFailure:
 		if version.Has(rule.VerifiedRecords) {
-			return readFailure(d)
+			return readFailure(d, false)
+		}
+	case tagOpenRound, tagCloseRound, tagVoidRound, tagSealRound, tagFailureWithVotes, tagRecoveryWithVotes:
+		//guard:require I8 TestDirectRoundCommandsNeedEntryVersion6
+		if version.Has(rule.DirectRounds) {
+			return readDirectRoundCommand(d, tag)
 		}
 	case tagCheckpoint:
 		return new(Checkpoint)

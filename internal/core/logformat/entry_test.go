@@ -54,6 +54,14 @@ func encodeCommands(commands []Command) (encoded []byte) {
 			encoded = AppendRejection(encoded, &c.Request, c.Code)
 		case *Recovery:
 			encoded = AppendRecovery(encoded, c)
+		case *OpenRound:
+			encoded = AppendOpenRound(encoded, c)
+		case *CloseRound:
+			encoded = AppendCloseRound(encoded, *c)
+		case *VoidRound:
+			encoded = AppendVoidRound(encoded, c)
+		case *SealRound:
+			encoded = AppendSealRound(encoded, c)
 		}
 	}
 	return encoded
@@ -102,6 +110,7 @@ func FuzzDecodeCommands(f *testing.F) {
 		AppendCheckpoint(nil, Checkpoint{HasLog: true, BaseIndex: 300}),
 		AppendRejection(nil, newTestPayment(f), api.ProblemCode("forbidden")),
 		AppendRecovery(nil, &Recovery{Index: 300, CommittedSeals: []api.Hash{{1}}}),
+		encodeCommands(newDirectRoundCommands()),
 	} {
 		if _, err := new(CommandDecoder).DecodeCommands(EncodeEntry(0, commands)); err != nil {
 			f.Fatal(err)

@@ -30,6 +30,8 @@ type Recovery struct {
 	// CommittedSeals holds the IDs of the seals that are known to have been committed before the recovery.
 	CommittedSeals []api.Hash
 	DroppedSeals   []DroppedSeal
+	// Votes holds the sums that the reporting nodes have stored for direct rounds.
+	Votes []SealRound
 	// Signatures holds operator i's signature at index i-1, or zeros. At least cluster.Threshold must be valid.
 	Signatures [cluster.OperatorCount][64]byte
 }
@@ -92,19 +94,29 @@ func (r *Recovery) appendSignedFields(data []byte) []byte {
 	for i := range r.DroppedSeals {
 		data = r.DroppedSeals[i].Append(data)
 	}
+	if len(r.Votes) > 0 {
+		data = codec.AppendUvarints(data, uint64(len(r.Votes)))
+	}
+	for i := range r.Votes {
+		data = r.Votes[i].Append(data)
+	}
 	return data
 }
 
 // AppendRecovery appends the command for recovery.
 func AppendRecovery(commands []byte, recovery *Recovery) []byte {
-	commands = recovery.appendSignedFields(append(commands, tagRecovery))
+	tag := byte(tagRecovery)
+	if len(recovery.Votes) > 0 {
+		tag = tagRecoveryWithVotes
+	}
+	commands = recovery.appendSignedFields(append(commands, tag))
 	for i := range recovery.Signatures {
 		commands = append(commands, recovery.Signatures[i][:]...)
 	}
 	return commands
 }
 
-func readRecovery(d *codec.Decoder) *Recovery {
+func readRecovery(d *codec.Decoder, hasVotes bool) *Recovery {
 	r := &Recovery{IsContinuation: d.ReadBool(), HoldsSeals: d.ReadBool(), Index: d.ReadUvarint(), LossTime: d.ReadUvarint()}
 	r.CommittedSeals = make([]api.Hash, d.ReadCount(len(api.Hash{})))
 	for i := range r.CommittedSeals {
@@ -113,6 +125,12 @@ func readRecovery(d *codec.Decoder) *Recovery {
 	r.DroppedSeals = make([]DroppedSeal, d.ReadCount(len(api.Hash{})))
 	for i := range r.DroppedSeals {
 		r.DroppedSeals[i] = ReadDroppedSeal(d)
+	}
+	if hasVotes {
+		r.Votes = make([]SealRound, readMemberCount(d, 2*len(api.Hash{})))
+	}
+	for i := range r.Votes {
+		r.Votes[i] = ReadSealRound(d)
 	}
 	for i := range r.Signatures {
 		d.ReadFixed(r.Signatures[i][:])

@@ -13,7 +13,7 @@ func FuzzRecovery(f *testing.F) {
 	f.Add(AppendRecovery(nil, &Recovery{Index: 4, LossTime: 5, HoldsSeals: true, CommittedSeals: []api.Hash{{6}}, DroppedSeals: []DroppedSeal{seal}})[1:])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		d := codec.NewDecoder(data)
-		expected := readRecovery(&d)
+		expected := readRecovery(&d, false)
 		if d.Finish() != nil {
 			return
 		}

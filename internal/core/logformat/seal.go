@@ -69,12 +69,20 @@ type Seal struct {
 	R []byte
 	// Masked is the sum of the signers' masked shares.
 	Masked group.Scalar
+	// Direct is nil unless the ledger has made the seal from a direct round.
+	Direct *DirectSeal
 }
 
 // DeriveMaskDigest returns the digest argument of package mask for the round of s.
-func (s *Seal) DeriveMaskDigest() [32]byte { return s.Keys.DeriveMaskDigest(s.Digest) }
+func (s *Seal) DeriveMaskDigest() [32]byte {
+	if s.Direct != nil {
+		return s.Keys.DeriveDirectMaskDigest(&s.Digest, &s.Direct.Round.Hash, s.Direct.Position)
+	}
+	return s.Keys.DeriveMaskDigest(s.Digest)
+}
 
-// Record makes a sealed payment final. From EntryVersion3 on, it is a no-op unless it has a valid signature.
+// Record makes a sealed payment final, or an undecided one if OmitsR is not set. From EntryVersion3 on, it is a no-op unless it
+// has a valid signature.
 type Record struct {
 	Payment PaymentID
 	// Signature is nil if the payment failed. If OmitsR is set, the seal's R precedes it.

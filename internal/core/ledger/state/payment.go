@@ -64,6 +64,8 @@ type Payment struct {
 	// SealIndex is set with Seal. It is the index of the seal's entry, or a later applied index if the seal was
 	// loaded from the state, which does not store it. So it may differ between replicas.
 	SealIndex uint64
+	// Pin is nil unless the payment is pinned to a direct round, or sealed with its sums.
+	Pin *Pin
 	// ObserverState belongs to the Ledger's observer, which therefore needs no index of its own.
 	ObserverState any
 

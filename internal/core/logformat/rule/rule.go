@@ -223,4 +223,6 @@ const (
 const (
 	// The digest that signers approve and a seal names also covers the agent's signed request.
 	RequestDigests Rule = 6
+	// The commands OpenRound, CloseRound, VoidRound and SealRound are known. A Failure and a Recovery may have votes.
+	DirectRounds Rule = 6
 )
