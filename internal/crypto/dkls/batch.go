@@ -106,7 +106,7 @@ func (b *stepBatch) computeShares(steps []step) {
 		if sums[keyInput].IsIdentity() || sums[keyInput].Compress() != s.publicKey { // Σ pk_k = pk
 			s.fail(fmt.Errorf("dkls: %w", ErrPublicKeyCheck))
 		} else {
-			s.result.Share = s.computeShare(sums[nonceInput], step.session.seeds)
+			s.result.Share = s.computeShare(sums[nonceInput], step.session.seeds, step.session.isDirect)
 		}
 		sums = sums[inputCount:]
 	}

@@ -193,7 +193,7 @@ func TestEarlyCommitsAreBoundedByTheirMembers(t *testing.T) {
 			}
 		}
 	}
-	if count := n.engines[3].peers[getNode(1)].earlyCommits.Len(); count != expected {
+	if count := n.engines[3].peers[getNode(1)].earlyPackets.Len(); count != expected {
 		t.Errorf("the commits of %d full sessions are stored, expected %d", count, expected)
 	}
 }

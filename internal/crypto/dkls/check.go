@@ -78,6 +78,10 @@ func (b *stepBatch) addInputCheck(s *Session, j int, message *revealMessage) err
 			member.fail(wrapPeerError(node, ErrMemberOmitted))
 			continue
 		}
+		//guard:reject I1 TestStockedSignersCompareTheRequestBeforeTheirShares
+		if party.receivedReveal.RequestHash != member.requestHash {
+			member.fail(wrapPeerError(node, ErrRequestMismatch))
+		}
 		outputs, err := member.openReveal(party)
 		if err != nil {
 			return &Fault{Peer: node, Err: err}

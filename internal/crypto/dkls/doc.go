@@ -39,6 +39,23 @@
 //	assemblies := []dkls.Assembly{{PublicKey: publicKey, Hash: hash, R: sealed.R, U: sealed.U, W: w}}
 //	dkls.AssembleSignatures(assemblies)
 //
+// # Round 1 ahead of time
+//
+// A coordinator that has an Engine can save one exchange. [Stock.Take] returns IDs of nonces for which three signers have
+// already run round 1, and a [Request] with those starts at round 2. The Engine orders as many as recent calls have asked for:
+//
+//  1. The coordinator sends an order to the three signers.
+//  2. They run round 1 without a wallet or a message. Each stores its nonces in memory, and sends the coordinator a random token.
+//  3. A session moves the nonces out of the store, so each serves one member. It fixes the member's wallet, message and mask
+//     before it reveals the nonce point, and compares them with the other signers' before it computes a share.
+//
+// A signer erases the nonces when its connection to the coordinator or to another of the signers closes.
+//
+// Section 3.3 of the paper allows round 1 before the message is known, for one key. Round 1 holds only hiding commitments, the IDs of
+// random correlations and seeds, so it does not depend on the key either. Signers that were given different wallets reveal nonce points,
+// rerandomized public shares, and values under one-time pads, as in every round 2, and then no share. R is hidden until every
+// honest signer has fixed the message, and every nonce was committed before that.
+//
 // # Layers
 //
 // Sessions take their correlations from the pool of package supply. As its fallback, each ordered
@@ -59,7 +76,7 @@
 // Go and kernels_amd64.go with AVX-512.
 //
 // suppliers.go connects sessions to the correlation pool. pool.go, refill.go, session.go and steps.go schedule the channels and
-// the signing rounds. These files hold no cryptography.
+// the signing rounds. stock.go is the coordinator's side of round 1 ahead of time, and noncestore.go the signer's. These files hold no cryptography.
 //
 // # Differences from the paper
 //
@@ -67,7 +84,7 @@
 //   - The VOLE uses ξ = 512 OTs instead of 416 (ePrint 2026/654), ρ = 1, and a challenge that binds
 //     the OT transcript (ePrint 2026/976).
 //   - The VOLE runs ahead of time on random inputs a. In step 7, Alice sends her real inputs minus a,
-//     and Bob adds χ times that difference to his outputs. A signer commits to its nonce only after
+//     and Bob adds χ times that difference to his outputs. A signer reveals its nonce point only after
 //     the message is fixed, so there are no presignatures.
 //   - The signatures of a session share the consistency check of step 8: a signer sends two sums of its
 //     points Γ. check.go has the argument.

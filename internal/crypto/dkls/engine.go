@@ -85,6 +85,7 @@ func (j *Job) Run() { j.run() }
 // Engine is one node's signer for all wallets. It is not safe for concurrent use.
 type Engine struct {
 	self     party.NodeID
+	keyEpoch api.KeyEpoch
 	random   *generator
 	supplier *supply.Supplier
 
@@ -97,11 +98,14 @@ type Engine struct {
 	sessions  map[SessionID]*Session
 	// readySessions holds the sessions whose next step has all its inputs, oldest first.
 	readySessions []*Session
-	// memberCount counts the members of the sessions that are open or busy.
+	// memberCount counts the members of the sessions that are open or busy, except those of orders.
 	memberCount int
 	// earlyCancellations holds the IDs that were canceled while they had no session.
 	earlyCancellations *simplelru.LRU[SessionID, struct{}]
-	output             Output
+	// stock holds the IDs of the nonces that this node has ordered, and stores the nonces that it keeps for each operator's orders.
+	stock  Stock
+	stores [party.OperatorCount + 1]nonceStore
+	output Output
 }
 
 // NewEngine returns the Engine of node self for one key epoch. It derives all its secrets
@@ -111,7 +115,7 @@ func NewEngine(self party.NodeID, keyEpoch api.KeyEpoch, random io.Reader, maxPo
 		return nil, fmt.Errorf("dkls: node ID %v is not valid", self)
 	}
 	e := &Engine{
-		self: self, random: new(generator),
+		self: self, keyEpoch: keyEpoch, random: new(generator),
 		peers: map[party.NodeID]*peer{}, sessions: map[SessionID]*Session{}, earlyCancellations: newEarlyStore[struct{}](nil),
 	}
 	if _, err := io.ReadFull(random, e.random.key[:]); err != nil {
@@ -169,12 +173,11 @@ func (e *Engine) HandleMessage(node party.NodeID, data []byte) error {
 		return wrapPeerError(node, err)
 	}
 	switch p.getKind() {
-	case kindCommit:
-		e.handleCommits(from, SessionID(p.getID()), decodeBodies[commitBody](p))
+	case kindCommit, kindReveal:
+		e.handleSessionPacket(from, p)
 		return nil
-	case kindReveal:
-		e.handleReveals(from, p)
-		return nil
+	case kindOrder, kindToken, kindWithdrawal:
+		return e.handleStockPacket(node, p)
 	default:
 		return e.handleChannelPacket(from, append(allocateMessage(len(p))[:0], p...))
 	}
@@ -184,6 +187,7 @@ func (e *Engine) HandleMessage(node party.NodeID, data []byte) error {
 func (e *Engine) Tick() {
 	e.tickCount++
 	e.supplier.Tick()
+	e.orderNonces()
 	e.failSessions(fmt.Errorf("dkls: %w", ErrTimeout), func(s *Session) bool { return e.tickCount-s.startTick > timeoutTicks })
 	for _, node := range slices.Sorted(maps.Keys(e.peers)) {
 		p := e.peers[node]
@@ -211,6 +215,9 @@ func (e *Engine) removePeer(node party.NodeID, cause error) {
 		e.supplier.Disconnect(node)
 		p.waiting = nil
 		e.failSessions(cause, func(s *Session) bool { return s.findExchange(p) >= 0 })
+		e.stock.removeSigner(node)
+		//guard:effect I6 TestDisconnectErasesStoredNonces
+		e.eraseNoncesWith(node)
 	}
 }
 

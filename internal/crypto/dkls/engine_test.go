@@ -94,7 +94,7 @@ func TestSignersStartInDifferentOrdersAndOutlastThePool(t *testing.T) {
 	}
 	for _, engine := range n.engines[1:4] {
 		for node, p := range engine.peers {
-			if len(engine.sessions)+p.earlyCommits.Len()+len(p.waiting)+len(p.pool.requests) != 0 {
+			if len(engine.sessions)+p.earlyPackets.Len()+len(p.waiting)+len(p.pool.requests) != 0 {
 				t.Errorf("node %v retains session state for node %v", engine.self, node)
 			}
 			for id := range correlationIDs {
@@ -150,7 +150,7 @@ func TestCommitsOfSessionsThatNeverStartBlockNoLaterOne(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if count := n.engines[3].peers[getNode(1)].earlyCommits.Len(); count != maxEarlySessions {
+	if count := n.engines[3].peers[getNode(1)].earlyPackets.Len(); count != maxEarlySessions {
 		t.Errorf("%d commits are stored, expected %d", count, maxEarlySessions)
 	}
 	r := n.startSigners(n.newRound(firstThree), 0b00011)

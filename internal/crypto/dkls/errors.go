@@ -41,6 +41,9 @@ var (
 	ErrPublicKeyCheck = errors.New("public key shares do not sum to the public key")
 	// ErrStaleMessage means that a message refers to state that this node no longer has.
 	ErrStaleMessage = errors.New("message refers to an unknown correlation or an earlier session")
+	// ErrUnknownNonce means that a request names a nonce that is used or erased, or that is stored for another
+	// coordinator, other signers or an earlier key epoch.
+	ErrUnknownNonce = errors.New("nonce is not stored")
 	ErrNotConnected = errors.New("signer is not connected")
 	ErrBanned       = errors.New("signer is banned")
 	ErrTimeout      = errors.New("session timed out")

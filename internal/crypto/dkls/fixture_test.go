@@ -53,11 +53,15 @@ type singleRequest struct {
 	Signers   [party.Threshold]party.NodeID
 	KeyEpoch  api.KeyEpoch
 	Member
+	NonceIDs    []NonceID
+	Coordinator party.NodeID
+	IsDirect    bool
 }
 
 // startSession starts one session for requests, which must have equal SessionID and Signers.
 func (e *Engine) startSession(requests ...singleRequest) error {
 	request := Request{SessionID: requests[0].SessionID, Signers: requests[0].Signers, KeyEpoch: requests[0].KeyEpoch, Seeds: testSeeds()[e.self.Operator()]}
+	request.NonceIDs, request.Coordinator, request.IsDirect = requests[0].NonceIDs, requests[0].Coordinator, requests[0].IsDirect
 	for _, single := range requests {
 		request.Members = append(request.Members, single.Member)
 	}
@@ -267,8 +271,12 @@ func (n *network) sealRound(r *round) (request singleRequest, sealed Share) {
 
 func openSeal(request singleRequest, sealed Share, openers party.OperatorSet) ([65]byte, error) {
 	var shares [party.OperatorCount]group.Scalar
+	maskedR := sealed.R[:]
+	if request.IsDirect {
+		maskedR = nil
+	}
 	for opener := range openers.All() {
-		shares[opener-1] = newTestSeeds(opener).DeriveShare(curve, request.Digest, sealed.R[:])
+		shares[opener-1] = newTestSeeds(opener).DeriveShare(curve, request.Digest, maskedR)
 	}
 	w := requireValue(mask.Open(curve, sealed.MaskedW, openers, &shares))
 	return assembleSignature(request.PublicKey, request.Hash, sealed.R, sealed.U, w)

@@ -8,11 +8,11 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
-// A message is a version byte, a kind byte, a 32-byte channel or session ID, and a body whose length
+// A message is a version byte, a kind byte, a 32-byte ID of a channel, a session or an order, and a body whose length
 // the kind determines. A message of a session has one body for each member, in ascending order of position.
 // A reveal ends with the sums of Γᵘ and of Γᵛ.
 const (
-	formatVersion = 4
+	formatVersion = 5
 	headerSize    = 2 + digestSize
 	// batchIndexSize is the length of the counter that starts the body of a batch message.
 	batchIndexSize   = 8
@@ -22,23 +22,29 @@ const (
 type messageKind uint8
 
 const (
-	kindBaseOffer messageKind = iota + 1 // Bob to Alice, once
-	kindBaseReply                        // Alice to Bob, once
-	kindTrees                            // Bob to Alice, once
-	kindExtension                        // Bob to Alice, for each batch
-	kindMultiply                         // Alice to Bob, for each batch
-	kindCommit                           // round 1 of a session
-	kindReveal                           // round 2 of a session
+	kindBaseOffer  messageKind = iota + 1 // Bob to Alice, once
+	kindBaseReply                         // Alice to Bob, once
+	kindTrees                             // Bob to Alice, once
+	kindExtension                         // Bob to Alice, for each batch
+	kindMultiply                          // Alice to Bob, for each batch
+	kindCommit                            // round 1 of a session
+	kindReveal                            // round 2 of a session
+	kindOrder                             // coordinator to signer: run round 1 ahead of time
+	kindToken                             // signer to coordinator: the nonces of an order are stored
+	kindWithdrawal                        // signer to coordinator: the nonces of a token are erased
 )
 
 var bodySizes = map[messageKind]int{
-	kindBaseOffer: pointSize,
-	kindBaseReply: baseReplySize,
-	kindTrees:     setupMessageSize,
-	kindExtension: batchIndexSize + extensionMessageSize,
-	kindMultiply:  multiplyBodySize,
-	kindCommit:    binary.Size(commitBody{}),
-	kindReveal:    binary.Size(revealBody{}),
+	kindBaseOffer:  pointSize,
+	kindBaseReply:  baseReplySize,
+	kindTrees:      setupMessageSize,
+	kindExtension:  batchIndexSize + extensionMessageSize,
+	kindMultiply:   multiplyBodySize,
+	kindCommit:     binary.Size(commitBody{}),
+	kindReveal:     binary.Size(revealBody{}),
+	kindOrder:      binary.Size(orderBody{}),
+	kindToken:      len(token{}),
+	kindWithdrawal: len(token{}),
 }
 
 // getTrailerSize returns the number of bytes after the bodies, which is less than a body has.
@@ -64,6 +70,8 @@ type commitBody struct {
 // revealBody is the message of round 2 (step 7), from signer i to signer j.
 type revealBody struct {
 	Position uint8
+	// RequestHash differs from that of round 1 if that round ran ahead of time.
+	RequestHash digest
 	// CommitsHash identifies the two messages of round 1 that this message follows.
 	CommitsHash digest
 	Salt        [32]byte
@@ -107,7 +115,7 @@ func parsePacket(data []byte) (packet, error) {
 	if !isKnown {
 		return nil, fmt.Errorf("message kind %d is unknown", p.getKind())
 	}
-	if p.getKind() >= kindCommit {
+	if p.getKind() == kindCommit || p.getKind() == kindReveal {
 		bodySize *= min(max(1, len(p.getBody())/bodySize), MaxMembers)
 	}
 	if bodySize += p.getKind().getTrailerSize(); len(p.getBody()) != bodySize {
@@ -121,6 +129,9 @@ func (p packet) getKind() messageKind { return messageKind(p[1]) }
 func (p packet) getID() digest { return digest(p[2:]) }
 
 func (p packet) getBody() []byte { return p[headerSize:] }
+
+// countMembers requires a commit or a reveal.
+func (p packet) countMembers() int { return len(p.getBody()) / bodySizes[p.getKind()] }
 
 // getGamma requires a reveal.
 func (p packet) getGamma(input int) *group.Commitment {

@@ -46,10 +46,10 @@ type peer struct {
 	// restartCount counts the timeouts since the pool last received a batch.
 	restartCount int
 
-	// earlyCommits holds the messages for sessions that have not started here yet.
-	earlyCommits *simplelru.LRU[SessionID, []commitBody]
-	// earlyCommitCount is the number of bodies in earlyCommits, at most MaxOpenMembers.
-	earlyCommitCount int
+	// earlyPackets holds the first message of each session that has not started here yet.
+	earlyPackets *simplelru.LRU[SessionID, packet]
+	// earlyMemberCount is the number of bodies in earlyPackets, at most MaxOpenMembers.
+	earlyMemberCount int
 }
 
 // pool schedules the batches of Bob's channel.
@@ -93,7 +93,7 @@ func (e *Engine) newPeer(node party.NodeID) *peer {
 		supplier:     e.supplier,
 		aliceChannel: &aliceChannel{ends: channelEnds{alice: e.self, bob: node}, random: e.random.fork()},
 	}
-	p.earlyCommits = newEarlyStore(func(_ SessionID, commits []commitBody) { p.earlyCommitCount -= len(commits) })
+	p.earlyPackets = newEarlyStore(func(_ SessionID, early packet) { p.earlyMemberCount -= early.countMembers() })
 	return p
 }
 

@@ -1,6 +1,7 @@
 package dkls
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -27,6 +28,13 @@ type Request struct {
 	KeyEpoch api.KeyEpoch
 	// Members is in ascending order of Position. A member fails unless all three signers list it.
 	Members []Member
+
+	// NonceIDs is empty, or has one element for each position of the round, which Coordinator has taken from its Stock.
+	// The session then skips round 1. It consumes the nonces of the positions that Members omits as well.
+	NonceIDs    []NonceID
+	Coordinator party.NodeID
+	// IsDirect derives each mask from the member's Digest alone, without R. That Digest must cover the member's NonceID.
+	IsDirect bool
 }
 
 // Member is one signature of a session. It shares only messages and their check with the other members, and no secret.
@@ -57,6 +65,16 @@ func (r *Request) validate(self party.NodeID) error {
 	}
 	if len(r.Members) == 0 || len(r.Members) > MaxMembers {
 		return fmt.Errorf("dkls: request has %d members, expected 1 to %d", len(r.Members), MaxMembers)
+	}
+	//guard:reject I3 TestDirectSessionRequiresStockedNonces
+	if r.IsDirect && len(r.NonceIDs) == 0 {
+		return errors.New("dkls: a direct request has no NonceIDs")
+	}
+	if !slices.IsSortedFunc(r.Members, func(a, b Member) int { return int(a.Position) - int(b.Position) - 1 }) {
+		return errors.New("dkls: the positions of the members do not ascend")
+	}
+	if count, last := len(r.NonceIDs), int(r.Members[len(r.Members)-1].Position); count > MaxMembers || count > 0 && count <= last {
+		return fmt.Errorf("dkls: request has %d nonce IDs, expected %d to %d", count, last+1, MaxMembers)
 	}
 	return nil
 }

@@ -28,7 +28,11 @@ type Session struct {
 	// exchanges is parallel to signing.counterparties.
 	exchanges [counterpartyCount]exchange
 
-	isBusy, hasRevealed, isClosed bool
+	// order is set if the session only runs round 1, for later ones. claim is set if it is such a later one.
+	order *storedOrder
+	claim *nonceClaim
+
+	isDirect, isBusy, hasRevealed, isClosed bool
 }
 
 var (
@@ -59,12 +63,10 @@ func NewSession(self party.NodeID, request *Request, random io.Reader) (*Session
 	if _, err := io.ReadFull(random, batch.random.key[:]); err != nil {
 		return nil, fmt.Errorf("dkls: read randomness: %w", err)
 	}
-	s := &Session{id: request.SessionID, seeds: request.Seeds, members: memberPool.Acquire(len(request.Members))}
-	for i := range s.members {
-		if err := s.members[i].initialize(&batch.random, self, request, &request.Members[i]); err != nil {
-			s.eraseMembers()
-			return nil, err
-		}
+	s := &Session{id: request.SessionID, seeds: request.Seeds, isDirect: request.IsDirect}
+	if err := s.setMembers(self, request); err != nil {
+		s.eraseMembers()
+		return nil, err
 	}
 	for j := range s.checkFactors {
 		for i := range inputCount {
@@ -72,8 +74,33 @@ func NewSession(self party.NodeID, request *Request, random io.Reader) (*Session
 			s.checkFactors[j][i] = batch.random.generateScalar()
 		}
 	}
+	if len(request.NonceIDs) > 0 {
+		s.claim = &nonceClaim{nonceTerms{request.Coordinator, request.Signers, request.KeyEpoch}, slices.Clone(request.NonceIDs)}
+		return s, nil
+	}
+	for i := range s.members {
+		s.members[i].drawNonce(&batch.random)
+	}
 	batch.commitToNonces(s.members)
 	return s, nil
+}
+
+// setMembers adds the members of request, and an omitted one for each other position that has a NonceID.
+func (s *Session) setMembers(self party.NodeID, request *Request) error {
+	listed := request.Members
+	s.members = memberPool.Acquire(max(len(listed), len(request.NonceIDs)))
+	for i := range s.members {
+		member := &Member{Position: uint8(i)}
+		if len(request.NonceIDs) == 0 || len(listed) > 0 && listed[0].Position == member.Position {
+			member, listed = &listed[0], listed[1:]
+		} else {
+			s.members[i].isOmitted, s.members[i].result.Err = true, ErrMemberOmitted
+		}
+		if err := s.members[i].setMember(self, request, member); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Start begins a session, at most once. Unless it returns an error, exactly one Result follows. An empty pool
@@ -84,26 +111,40 @@ func (e *Engine) Start(s *Session) error {
 		return err
 	}
 	e.sessions[s.id], s.startTick = s, e.tickCount
-	e.memberCount += len(s.members)
+	e.memberCount += s.countOpenMembers()
 	for j := range s.exchanges {
-		p := s.exchanges[j].peer
-		p.waiting = append(p.waiting, s)
-		e.serveWaitingSessions(p)
+		if x := &s.exchanges[j]; s.claim != nil {
+			x.servedCount, x.hasReceivedCommit = len(s.members), true
+		} else {
+			x.peer.waiting = append(x.peer.waiting, s)
+			e.serveWaitingSessions(x.peer)
+		}
 	}
+	e.advanceSession(s)
 	for j := range s.exchanges {
 		p := s.exchanges[j].peer
-		if commits, isPresent := p.earlyCommits.Peek(s.id); isPresent {
-			p.earlyCommits.Remove(s.id)
-			e.acceptCommits(s, p, commits)
+		if early, isPresent := p.earlyPackets.Peek(s.id); isPresent {
+			p.earlyPackets.Remove(s.id)
+			e.handleSessionPacket(p, early)
 		}
 	}
 	return nil
 }
 
+// countOpenMembers leaves out the members of an order, which count against its coordinator's nonceStore. Otherwise orders that
+// never finish would block all sessions.
+func (s *Session) countOpenMembers() int {
+	//guard:reject I7 TestUnfinishedOrdersBlockNoSession
+	if s.order != nil {
+		return 0
+	}
+	return len(s.members)
+}
+
 // Cancel fails a session with ErrCanceled. If the session is not open yet, Start will return that error.
 func (e *Engine) Cancel(id SessionID) {
 	if s := e.sessions[id]; s != nil {
-		e.failSession(s, ErrCanceled)
+		e.closeSession(s, ErrCanceled)
 	} else {
 		e.earlyCancellations.Add(id, struct{}{})
 	}
@@ -140,21 +181,27 @@ func newEarlyStore[Input any](onRemove func(SessionID, Input)) *simplelru.LRU[Se
 	return store
 }
 
+// admitSession consumes the session's stored nonces even if it refuses the session, because no other will name them.
 func (e *Engine) admitSession(s *Session) (err error) {
+	if s.claim != nil {
+		if err := e.takeNonces(s); err != nil {
+			return err
+		}
+	}
 	if e.sessions[s.id] != nil {
 		return fmt.Errorf("dkls: session %x is already open", s.id)
 	}
 	if e.earlyCancellations.Remove(s.id) {
 		return ErrCanceled
 	}
-	if e.memberCount+len(s.members) > MaxOpenMembers {
+	if e.memberCount+s.countOpenMembers() > MaxOpenMembers {
 		return fmt.Errorf("dkls: %d signatures are in progress: %w", e.memberCount, ErrOverloaded)
 	}
 	for j := range s.exchanges {
 		if s.exchanges[j].peer, err = e.findPeer(s.members[0].counterparties[j].node); err != nil {
 			return err
 		}
-		if p := s.exchanges[j].peer; p.isBacklogged() {
+		if p := s.exchanges[j].peer; s.claim == nil && p.isBacklogged() || s.order != nil && len(p.waiting) > 0 {
 			return wrapPeerError(p.node, ErrOverloaded)
 		}
 	}
@@ -169,17 +216,25 @@ func (s *Session) findExchange(p *peer) int {
 	return slices.IndexFunc(s.exchanges[:], func(x exchange) bool { return x.peer == p })
 }
 
-func (e *Engine) handleCommits(from *peer, id SessionID, commits []commitBody) {
-	if s := e.sessions[id]; s != nil {
-		e.acceptCommits(s, from, commits)
-		return
+// handleSessionPacket takes a commit or a reveal, and does not retain it.
+func (e *Engine) handleSessionPacket(from *peer, p packet) {
+	switch id := SessionID(p.getID()); {
+	case e.sessions[id] == nil:
+		from.storeEarlyPacket(id, slices.Clone(p))
+	case p.getKind() == kindCommit:
+		e.acceptCommits(e.sessions[id], from, decodeBodies[commitBody](p))
+	default:
+		e.acceptReveals(e.sessions[id], from, p)
 	}
-	from.earlyCommits.Remove(id) // Add would replace it without the callback.
-	from.earlyCommits.Add(id, slices.Clone(commits))
+}
+
+func (p *peer) storeEarlyPacket(id SessionID, early packet) {
+	p.earlyPackets.Remove(id) // Add would replace it without the callback.
+	p.earlyPackets.Add(id, early)
 	//guard:effect I7 TestEarlyCommitsAreBoundedByTheirMembers
-	from.earlyCommitCount += len(commits)
-	for from.earlyCommitCount > MaxOpenMembers {
-		from.earlyCommits.RemoveOldest()
+	p.earlyMemberCount += early.countMembers()
+	for p.earlyMemberCount > MaxOpenMembers {
+		p.earlyPackets.RemoveOldest()
 	}
 }
 
@@ -199,7 +254,7 @@ func (e *Engine) acceptCommits(s *Session, from *peer, commits []commitBody) {
 	if hasMember {
 		e.advanceSession(s)
 	} else {
-		e.finishSession(s)
+		e.closeSession(s, nil)
 	}
 }
 
@@ -219,8 +274,7 @@ func (s *signing) acceptCommit(j int, from *peer, commit *commitBody) error {
 	return nil
 }
 
-func (e *Engine) handleReveals(from *peer, p packet) {
-	s := e.sessions[SessionID(p.getID())]
+func (e *Engine) acceptReveals(s *Session, from *peer, p packet) {
 	if j := s.findExchange(from); j >= 0 && s.hasCommits(&s.exchanges[j]) && s.exchanges[j].reveals == nil {
 		bodies := decodeBodies[revealBody](p)
 		s.exchanges[j].reveals = &revealMessage{
@@ -230,22 +284,14 @@ func (e *Engine) handleReveals(from *peer, p packet) {
 	}
 }
 
-// finishSession outputs each member's own result.
-func (e *Engine) finishSession(s *Session) {
-	results := make([]MemberResult, len(s.members))
-	for i := range results {
-		results[i] = s.members[i].result
+// closeSession ends the session with each member's own result if cause is nil. It erases the session's secrets, or leaves
+// that to its running job.
+func (e *Engine) closeSession(s *Session, cause error) {
+	if s.order != nil {
+		e.finishOrder(s, cause)
+	} else {
+		e.output.Results = append(e.output.Results, Result{SessionID: s.id, Members: s.listResults(cause)})
 	}
-	e.closeSession(s, results)
-}
-
-func (e *Engine) failSession(s *Session, cause error) {
-	e.closeSession(s, slices.Repeat([]MemberResult{{Err: cause}}, len(s.members)))
-}
-
-// closeSession erases the session's secrets, or leaves that to its running job.
-func (e *Engine) closeSession(s *Session, results []MemberResult) {
-	e.output.Results = append(e.output.Results, Result{SessionID: s.id, Members: results})
 	delete(e.sessions, s.id)
 	s.isClosed = true
 	for j := range s.exchanges {
@@ -259,8 +305,23 @@ func (e *Engine) closeSession(s *Session, results []MemberResult) {
 	}
 }
 
+// listResults reads no member's result unless cause is nil, because a job may be writing it.
+func (s *Session) listResults(cause error) []MemberResult {
+	results := make([]MemberResult, 0, len(s.members))
+	for i := range s.members {
+		switch member := &s.members[i]; {
+		case member.isOmitted:
+		case cause != nil:
+			results = append(results, MemberResult{Err: cause})
+		default:
+			results = append(results, member.result)
+		}
+	}
+	return results
+}
+
 func (e *Engine) eraseSession(s *Session) {
-	e.memberCount -= len(s.members)
+	e.memberCount -= s.countOpenMembers()
 	s.eraseMembers()
 }
 
@@ -285,6 +346,6 @@ func (e *Engine) failSessions(cause error, isSelected func(*Session) bool) {
 	}
 	slices.SortFunc(selected, func(a, b *Session) int { return bytes.Compare(a.id[:], b.id[:]) })
 	for _, s := range selected {
-		e.failSession(s, cause)
+		e.closeSession(s, cause)
 	}
 }

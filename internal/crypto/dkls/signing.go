@@ -30,6 +30,8 @@ type signing struct {
 	// result.Err is set as soon as the signing has failed.
 	result      MemberResult
 	requestHash digest
+	// isOmitted marks a position that the request does not list. It only serves to check the other signers' reveals.
+	isOmitted bool
 
 	inputs [inputCount]group.FieldElement // r_i and sk_i
 	points [inputCount]secp.Point         // R_i and pk_i
@@ -54,31 +56,44 @@ type counterparty struct {
 	points                     [inputCount]secp.Point // R_j and pk_j
 }
 
-// initialize is step 5, without the nonce point. The request must be valid.
-func (s *signing) initialize(random *generator, self party.NodeID, request *Request, member *Member) error {
+// setMember fixes the wallet, the message and the mask. The request must be valid.
+func (s *signing) setMember(self party.NodeID, request *Request, member *Member) error {
 	keyShare, err := curve.DecodeScalar(member.KeyShare)
 	if err != nil {
 		return fmt.Errorf("dkls: key share: %w", err)
 	}
 	s.self, s.signers, s.keyEpoch, s.requestHash = self, request.getOperators(), request.KeyEpoch, request.computeHash(member)
 	s.position, s.publicKey, s.hash, s.maskDigest = member.Position, member.PublicKey, member.Hash, member.Digest
-	s.phi, s.inputs[nonceInput] = random.generateScalar(), random.generateScalar()
 	s.inputs[keyInput] = keyShare.Multiply(curve.GetLagrangeCoefficient(s.signers, self.Operator(), 0))
-	s.psiSum, s.productSums = s.phi, [inputCount]group.FieldElement{curve.Zero(), curve.Zero()}
+	s.productSums = [inputCount]group.FieldElement{curve.Zero(), curve.Zero()}
 	parties := s.counterparties[:]
 	for _, node := range request.Signers {
 		if node != self {
-			parties[0].node, parties[0].salt = node, random.generateBytes()
-			parties[0].sentCommit = commitBody{RequestHash: s.requestHash, ZeroSeed: random.generateBytes(), Position: s.position}
-			parties = parties[1:]
+			parties[0].node, parties = node, parties[1:]
 		}
 	}
 	return nil
 }
 
+// drawNonce is step 5, without the nonce point.
+func (s *signing) drawNonce(random *generator) {
+	s.phi, s.inputs[nonceInput] = random.generateScalar(), random.generateScalar()
+	s.psiSum = s.phi
+	for j := range s.counterparties {
+		s.counterparties[j].salt = random.generateBytes()
+		s.counterparties[j].sentCommit = commitBody{RequestHash: s.requestHash, ZeroSeed: random.generateBytes(), Position: s.position}
+	}
+}
+
+// adoptNonce takes the place of steps 5 and 6, which stored has completed with the same signers.
+func (s *signing) adoptNonce(stored *signing) {
+	s.phi, s.psiSum, s.counterparties = stored.phi, stored.phi, stored.counterparties
+	s.inputs[nonceInput], s.points[nonceInput] = stored.inputs[nonceInput], stored.points[nonceInput]
+}
+
 // commitToNonce realizes F_Com with a salt of 2λc bits.
-func (s *signing) commitToNonce(from, to party.NodeID, salt [32]byte, noncePoint group.Commitment) digest {
-	return hashValues("nonce-commitment", s.requestHash[:], encodeIndex(from), encodeIndex(to), salt[:], noncePoint[:])
+func commitToNonce(commit *commitBody, from, to party.NodeID, salt [32]byte, noncePoint group.Commitment) digest {
+	return hashValues("nonce-commitment", commit.RequestHash[:], encodeIndex(from), encodeIndex(to), salt[:], noncePoint[:])
 }
 
 func hashCommits(fromRevealer, toRevealer *commitBody) digest {
@@ -91,7 +106,7 @@ func (s *signing) setNoncePoint(point secp.Point) {
 	encoded := point.Encode()
 	for j := range s.counterparties {
 		party := &s.counterparties[j]
-		party.sentCommit.NonceCommitment = s.commitToNonce(s.self, party.node, party.salt, encoded)
+		party.sentCommit.NonceCommitment = commitToNonce(&party.sentCommit, s.self, party.node, party.salt, encoded)
 	}
 }
 
@@ -111,6 +126,7 @@ func (s *signing) appendReveals(packets *[counterpartyCount]packet) {
 		reveal := revealBody{
 			CommitsHash: hashCommits(&party.sentCommit, &party.receivedCommit),
 			Position:    s.position,
+			RequestHash: s.requestHash,
 			Salt:        party.salt,
 			Psi:         s.phi.Subtract(group.ImportResidue(party.bob.b)).Encode(), // ψ_ij = φ_i − χ_ij
 		}
@@ -128,7 +144,7 @@ func (s *signing) fail(err error) { s.result.Err = cmp.Or(s.result.Err, err) }
 // openReveal starts step 8. It performs the checks that need no curve arithmetic, adds to the sums, and returns d_ij.
 func (s *signing) openReveal(party *counterparty) (outputs [inputCount]group.FieldElement, err error) {
 	reveal := party.receivedReveal
-	if s.commitToNonce(party.node, s.self, reveal.Salt, reveal.Points[nonceInput]) != party.receivedCommit.NonceCommitment {
+	if commitToNonce(&party.receivedCommit, party.node, s.self, reveal.Salt, reveal.Points[nonceInput]) != party.receivedCommit.NonceCommitment {
 		return outputs, ErrCommitmentCheck
 	}
 	psi, err := curve.DecodeScalar(reveal.Psi)
@@ -155,10 +171,14 @@ func (s *signing) openReveal(party *counterparty) (outputs [inputCount]group.Fie
 //
 // The nonce point R is uniform, because R_i was hidden until the others had committed. So it is the
 // identity, whose encoding is zero and fails in AssembleSignatures, with negligible probability.
-func (s *signing) computeShare(noncePoint secp.Point, seeds *mask.Seeds) Share {
+func (s *signing) computeShare(noncePoint secp.Point, seeds *mask.Seeds, isDirect bool) Share {
 	r := noncePoint.Compress()
 	u := s.inputs[nonceInput].Multiply(s.psiSum).Add(s.productSums[nonceInput])
 	v := s.inputs[keyInput].Multiply(s.psiSum).Add(s.productSums[keyInput])
 	w := curve.MapToScalar(s.hash).Multiply(s.phi).Add(curve.MapToScalar([32]byte(r[1:])).Multiply(v))
-	return Share{R: r, U: u.Encode(), MaskedW: seeds.Apply(curve, s.maskDigest, r[:], s.signers, w.Encode())}
+	maskedR := r[:]
+	if isDirect {
+		maskedR = nil
+	}
+	return Share{R: r, U: u.Encode(), MaskedW: seeds.Apply(curve, s.maskDigest, maskedR, s.signers, w.Encode())}
 }

@@ -11,7 +11,11 @@ type step struct {
 
 // advanceSession queues the session once all inputs of its next step are present.
 func (e *Engine) advanceSession(s *Session) {
-	if !s.isBusy && s.findAwaitedSigners() == 0 {
+	switch {
+	case s.isBusy || s.isClosed || s.findAwaitedSigners() != 0:
+	case s.order != nil:
+		e.closeSession(s, nil)
+	default:
 		s.isBusy = true
 		e.readySessions = append(e.readySessions, s)
 	}
@@ -62,7 +66,7 @@ func (e *Engine) completeSteps(steps []step) {
 		case s.isClosed:
 			e.eraseSession(s)
 		case s.hasRevealed:
-			e.finishSession(s)
+			e.closeSession(s, nil)
 		default:
 			for j := range s.exchanges {
 				e.sendPacket(s.exchanges[j].peer.node, step.reveals[j])
