@@ -137,6 +137,8 @@ type Heads struct {
 	NeedsHeads bool
 	// IsBlocked is set in the handover of a blocked replica.
 	IsBlocked bool
+	// Votes is the result of vote.Voter.ExportVotes in a handover.
+	Votes []byte
 }
 
 func (*Heads) getKind() messageKind { return kindHeads }
@@ -144,11 +146,11 @@ func (*Heads) getKind() messageKind { return kindHeads }
 func (m *Heads) appendTo(data []byte) []byte {
 	data = m.Certificate.Append(m.Head.Append(data))
 	data = binary.AppendUvarint(binary.AppendUvarint(data, m.Query), m.Answer)
-	return codec.AppendBool(codec.AppendBool(data, m.NeedsHeads), m.IsBlocked)
+	return codec.AppendBytes(codec.AppendBool(codec.AppendBool(data, m.NeedsHeads), m.IsBlocked), m.Votes)
 }
 
 func (m *Heads) readFrom(decoder *codec.Decoder) {
 	m.Head, m.Certificate = ReadSignedHead(decoder), ReadCertificate(decoder)
 	m.Query, m.Answer = decoder.ReadUvarint(), decoder.ReadUvarint()
-	m.NeedsHeads, m.IsBlocked = decoder.ReadBool(), decoder.ReadBool()
+	m.NeedsHeads, m.IsBlocked, m.Votes = decoder.ReadBool(), decoder.ReadBool(), decoder.ReadBytes()
 }

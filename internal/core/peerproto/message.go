@@ -57,6 +57,8 @@ const (
 	kindLogRequest
 	kindLogReply
 	kindObjectionNotice
+	kindVoteQuery
+	kindVoteReport
 )
 
 func newMessage(kind messageKind) Message {
@@ -77,6 +79,10 @@ func newMessage(kind messageKind) Message {
 		return new(Objection)
 	case kindObjectionNotice:
 		return new(ObjectionNotice)
+	case kindVoteQuery:
+		return new(VoteQuery)
+	case kindVoteReport:
+		return new(VoteReport)
 	case kindCancelRequest:
 		return new(CancelRequest)
 	case kindReceiptRequest:

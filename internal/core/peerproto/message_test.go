@@ -19,6 +19,7 @@ import (
 // listSampleMessages returns messages of every kind, with distinct values in their encoded fields.
 func listSampleMessages() []Message {
 	data := []byte("data")
+	round, sum := logformat.RoundID{Index: 300, Hash: [32]byte{1}}, logformat.Sum{R: data, Masked: group.Scalar{2}}
 	return []Message{
 		&NodeStatus{
 			WallTime: -1, SteadyTime: 7, SentAt: 2, Echo: 3, QuorumRoundTrip: 4, Latency: 6, WriteDelay: 10, BusyPercent: 11, Weight: 5, IsStopping: true, Banned: 0b1010, BanEpoch: 8, LowCorrelationPools: []LowCorrelationPool{{Node: 0x302, Level: 9}},
@@ -40,6 +41,18 @@ func listSampleMessages() []Message {
 			{Verdict: VerdictAbstain},
 			{Verdict: VerdictFail, Digest: [32]byte{3}},
 		}},
+		&SignRequest{Index: 2, Round: 3, IsDirect: true, Signers: 0b10101, Members: []RoundMember{{Tag: RequestTag{1}}}},
+		&SignReply{Round: 2, RoundID: round, Members: []MemberReply{{Verdict: VerdictAbstain}}},
+		&MaskShares{IsFast: true, IsVote: true, Members: []MaskShare{{Payment: 1, Share: group.Scalar{2}}}},
+		&MaskShares{Members: []MaskShare{{Payment: 1, Signature: &[64]byte{3}, Sum: &sum}}},
+		&VoteQuery{Round: round, Number: 300},
+		&VoteReport{Round: round, Query: 300, IsRetired: true, MayHaveVoted: 1 << 63},
+		&VoteReport{
+			Round: round, MayHaveVoted: 0b10, MissingSigners: 0b100,
+			Sums:    []logformat.MemberSums{{Position: 1, Sums: []logformat.Sum{sum}}, {Position: 63, Sums: []logformat.Sum{sum, sum}}},
+			Applied: logformat.VoidSignature{Level: logformat.VoidApplied, Members: 0b101, Signature: [64]byte{6}},
+			Cleared: logformat.VoidSignature{Level: logformat.VoidCleared, Members: 0b100, Signature: [64]byte{7}},
+		},
 		&EpochProposal{Data: []byte{1}},
 		&EpochAttestations{Statement: logformat.SwitchStatement{Shard: 1, Index: 2}, Attesters: 1, Signatures: [5][64]byte{{3}}},
 		&Objection{Index: 1, Abort: logformat.Abort{Payment: 2, Digest: [32]byte{3}, Objector: 4, Message: "objection", Signature: [64]byte{5}}},
@@ -48,7 +61,7 @@ func listSampleMessages() []Message {
 		&OpenRequest{Payments: []logformat.PaymentID{300, 1}, NeedsSignatures: true},
 		&MaskShares{IsFast: true, Members: []MaskShare{{Payment: 1, Share: group.Scalar{2}}, {Payment: 4, Share: group.Scalar{5}, Signature: &[64]byte{3}}}},
 		&KeyProposal{logformat.KeyMessage{Kind: logformat.KeyRepair, Batch: 2, Operator: 3, Data: data, Signature: [64]byte{4}}},
-		&Heads{Head: SignedHead{Operator: 1}, IsBlocked: true},
+		&Heads{Head: SignedHead{Operator: 1}, IsBlocked: true, Votes: data},
 		&Heads{Head: SignedHead{Operator: 1, RecoveryIndex: 2, RecoveryTime: 3}},
 		&Heads{
 			Head:        SignedHead{Operator: 1, RecoveryIndex: 2, Index: 3, Hash: [32]byte{4}, Signature: [64]byte{5}},
@@ -106,9 +119,24 @@ func TestBlocksHaveOneToMaxBlockSizeMembers(t *testing.T) {
 	}
 }
 
+func TestVoteReportIsBounded(t *testing.T) {
+	sum := logformat.Sum{R: []byte{1}}
+	for name, report := range map[string]*VoteReport{
+		"no sum":              {Sums: []logformat.MemberSums{{}}},
+		"three sums":          {Sums: []logformat.MemberSums{{Sums: []logformat.Sum{sum, sum, sum}}}},
+		"a repeated position": {Sums: []logformat.MemberSums{{Sums: []logformat.Sum{sum}}, {Sums: []logformat.Sum{sum}}}},
+		"a lower level":       {Cleared: logformat.VoidSignature{Level: logformat.VoidApplied}},
+		"a higher level":      {Applied: logformat.VoidSignature{Level: logformat.VoidCleared}},
+	} {
+		if _, _, err := DecodeMessage(AppendMessage(nil, 0, report)); !errors.Is(err, codec.ErrMalformed) {
+			t.Errorf("a report with %s gave error %v, expected codec.ErrMalformed", name, err)
+		}
+	}
+}
+
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "2f1da0787442bbce"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "c6c4dc3466aa49bc"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

@@ -97,10 +97,12 @@ type SignRequest struct {
 	// Index is the log index of the evaluations.
 	Index uint64
 	// Round is chosen by the coordinator and returned in the reply.
-	Round   uint64
-	Signers cluster.OperatorSet
-	Seeds   logformat.MaskSeeds
-	Members []RoundMember
+	Round uint64
+	// IsDirect says that the entry at Index opens a direct round with these fields.
+	IsDirect bool
+	Signers  cluster.OperatorSet
+	Seeds    logformat.MaskSeeds
+	Members  []RoundMember
 	// NonceIDs names the recipient's precomputed nonce for each member. It is empty for ECDSA.
 	NonceIDs []uint64
 	// Parameters belong to the signature scheme. For FROST they are each member's three commitments, and for
@@ -127,7 +129,7 @@ func (m *SignRequest) GetKeys(position int) logformat.SigningKeys {
 func (*SignRequest) getKind() messageKind { return kindSignRequest }
 
 func (m *SignRequest) appendTo(data []byte) []byte {
-	data = codec.AppendUvarints(m.Seeds.Append(data), m.Index, m.Round, uint64(len(m.Members)))
+	data = codec.AppendUvarints(m.Seeds.Append(codec.AppendBool(data, m.IsDirect)), m.Index, m.Round, uint64(len(m.Members)))
 	for i := range m.Members {
 		member := &m.Members[i]
 		if data = codec.AppendUvarints(data, uint64(member.Payment), uint64(member.KeyBatch)); member.Payment == 0 {
@@ -143,6 +145,7 @@ func (m *SignRequest) appendTo(data []byte) []byte {
 }
 
 func (m *SignRequest) readFrom(decoder *codec.Decoder) {
+	m.IsDirect = decoder.ReadBool()
 	m.Seeds, m.Index, m.Round = logformat.ReadMaskSeeds(decoder), decoder.ReadUvarint(), decoder.ReadUvarint()
 	m.Members = readBlock[RoundMember](decoder)
 	for i := range m.Members {
@@ -187,6 +190,8 @@ const MaxObjectionSize = 256
 // SignReply answers a SignRequest.
 type SignReply struct {
 	Round uint64
+	// RoundID is that of a direct round, whose replies go to all voters. Its Index is zero in an ordinary round.
+	RoundID logformat.RoundID
 	// IsEarly says that the signer has predicted the evaluations, and has not applied their entry.
 	IsEarly bool
 	// Members is parallel to SignRequest.Members.
@@ -209,6 +214,9 @@ type MemberReply struct {
 func (*SignReply) getKind() messageKind { return kindSignReply }
 
 func (m *SignReply) appendTo(data []byte) []byte {
+	if data = binary.AppendUvarint(data, m.RoundID.Index); m.RoundID.Index != 0 {
+		data = append(data, m.RoundID.Hash[:]...)
+	}
 	data = codec.AppendUvarints(codec.AppendBool(data, m.IsEarly), m.Round, uint64(len(m.Members)))
 	for i := range m.Members {
 		data = m.Members[i].appendTo(data)
@@ -231,6 +239,9 @@ func (m *MemberReply) appendTo(data []byte) []byte {
 }
 
 func (m *SignReply) readFrom(decoder *codec.Decoder) {
+	if m.RoundID.Index = decoder.ReadUvarint(); m.RoundID.Index != 0 {
+		decoder.ReadFixed(m.RoundID.Hash[:])
+	}
 	m.IsEarly, m.Round, m.Members = decoder.ReadBool(), decoder.ReadUvarint(), readBlock[MemberReply](decoder)
 	nonceData := make([]byte, 0, decoder.Len()/2)
 	for i := range m.Members {
@@ -342,39 +353,47 @@ type MaskShare struct {
 	Share   group.Scalar
 	// Signature is the result of logformat.SignMaskShare, or nil.
 	Signature *[64]byte
+	// Sum is the sender's vote in the payment's direct round, or nil. Only a share with a Signature has it.
+	Sum *logformat.Sum
 }
 
 // MaskShares carries the sender's mask shares of a block of seals.
 type MaskShares struct {
 	// IsFast says that each share is bound to the head after its seal's entry, so that it takes four to open the seal.
-	IsFast  bool
+	IsFast bool
+	// IsVote says that the shares are fast shares of votes instead: each is bound to the head after its direct round's entry, and to the sum.
+	IsVote  bool
 	Members []MaskShare
 }
 
 func (*MaskShares) getKind() messageKind { return kindMaskShares }
 
 func (m *MaskShares) appendTo(data []byte) []byte {
-	data = binary.AppendUvarint(codec.AppendBool(data, m.IsFast), uint64(len(m.Members)))
+	data = binary.AppendUvarint(codec.AppendBool(codec.AppendBool(data, m.IsFast), m.IsVote), uint64(len(m.Members)))
 	var previous logformat.PaymentID
 	for i := range m.Members {
 		member := &m.Members[i]
 		data = append(logformat.AppendPaymentID(data, &previous, member.Payment), member.Share[:]...)
 		if data = codec.AppendBool(data, member.Signature != nil); member.Signature != nil {
-			data = append(data, member.Signature[:]...)
+			if data = codec.AppendBool(append(data, member.Signature[:]...), member.Sum != nil); member.Sum != nil {
+				data = member.Sum.Append(data)
+			}
 		}
 	}
 	return data
 }
 
 func (m *MaskShares) readFrom(decoder *codec.Decoder) {
-	m.IsFast, m.Members = decoder.ReadBool(), readBlock[MaskShare](decoder)
+	m.IsFast, m.IsVote, m.Members = decoder.ReadBool(), decoder.ReadBool(), readBlock[MaskShare](decoder)
 	var previous logformat.PaymentID
 	for i := range m.Members {
 		member := &m.Members[i]
 		member.Payment = logformat.ReadPaymentID(decoder, &previous)
 		if decoder.ReadFixed(member.Share[:]); decoder.ReadBool() {
 			member.Signature = new([64]byte)
-			decoder.ReadFixed(member.Signature[:])
+			if decoder.ReadFixed(member.Signature[:]); decoder.ReadBool() {
+				member.Sum = new(logformat.ReadSum(decoder))
+			}
 		}
 	}
 }

@@ -1,5 +1,7 @@
 package peerproto
 
+import "github.com/cuvane/cuvane/internal/core/logformat"
+
 // memberSize is about the memory of the largest kind of a block's member, without its byte strings.
 const memberSize = 128
 
@@ -21,6 +23,10 @@ func MeasurePayload(message Message) int {
 		return len(message.Payments) * memberSize
 	case *MaskShares:
 		return len(message.Members) * memberSize
+	case *VoteReport:
+		return len(message.Sums) * MaxReportedSums * (memberSize + logformat.MaxRSize)
+	case *Heads:
+		return len(message.Votes)
 	case *ReceiptRequest:
 		return message.measureKeys()
 	case *EpochProposal:

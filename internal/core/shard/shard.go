@@ -94,7 +94,7 @@ type inboxUsage struct{ messageCount, headsCount, payloadBytes int }
 func (i *inbox) addMessage(link peers.Link, message peerproto.Message) {
 	usage := &i.usage[link.Peer.Operator()-1]
 	//guard:reject I10 TestFullInboxTakesOtherOperatorsHeads
-	if _, isHeads := message.(*peerproto.Heads); isHeads {
+	if heads, isHeads := message.(*peerproto.Heads); isHeads && len(heads.Votes) == 0 {
 		if usage.headsCount < maxQueuedHeads {
 			i.messages, usage.headsCount = append(i.messages, envelope{link, message}), usage.headsCount+1
 		}
