@@ -83,12 +83,16 @@ type LogWrite struct {
 	HardState HardState
 	// Metadata replaces the stored metadata unless it is nil. Its format belongs to the replica.
 	Metadata []byte
+	// Votes replace the stored records with their keys, in order. One without data deletes that record.
+	Votes []VoteRecord
 }
 
 // LogState describes the durable contents of a Log.
 type LogState struct {
 	HardState HardState
 	Metadata  []byte
+	// Votes is immutable, and in ascending order of key.
+	Votes []VoteRecord `json:",omitempty"`
 	// The log holds the entries in (BaseIndex, LastIndex]. BaseTerm is the term of the entry at
 	// BaseIndex, which is zero unless older entries were archived or came as a checkpoint.
 	BaseIndex, BaseTerm, LastIndex uint64

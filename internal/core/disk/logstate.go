@@ -43,5 +43,6 @@ func (s *LogState) Apply(write LogWrite) error {
 	if write.Metadata != nil {
 		s.Metadata = bytes.Clone(write.Metadata)
 	}
+	s.Votes = mergeVotes(s.Votes, write.Votes)
 	return nil
 }

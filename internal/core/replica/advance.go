@@ -16,6 +16,9 @@ type writeQueue struct {
 	// queuedBytes is the cost of writes, plus that of the entries stepped since the last Advance.
 	queuedBytes, writeBytes int
 	durableIndex            uint64
+	durableWriteCount       uint64
+	// voteChanges is the disk.LogWrite.Votes of the next write.
+	voteChanges []disk.VoteRecord
 	// savedCommit is the commit index of the latest write. It was last current in commitSavedAtTick.
 	savedCommit, commitSavedAtTick uint64
 	// writeTicks follows the peak duration of recent writes. It decays with each sync, the latest of which ended in
@@ -156,7 +159,7 @@ func toDiskEntries(entries []*raftpb.Entry) []disk.Entry {
 
 // persist queues write together with the current hard state.
 func (r *Replica) persist(write disk.LogWrite) {
-	write.HardState = r.log.hardState
+	write.HardState, write.Votes, r.voteChanges = r.log.hardState, r.voteChanges, nil
 	r.writes = append(r.writes, pendingWrite{
 		queuedAtTick: r.tickCount, lastIndex: r.log.lastIndex, hasMetadata: write.Metadata != nil, previousCommit: r.savedCommit,
 	})
@@ -221,7 +224,7 @@ func (r *Replica) HandlePersisted(count int) {
 		}
 		r.durableResponses = append(r.durableResponses, write.responses...)
 	}
-	r.writes = slices.Delete(r.writes, 0, count)
+	r.writes, r.durableWriteCount = slices.Delete(r.writes, 0, count), r.durableWriteCount+uint64(count)
 }
 
 // deliverResponses sends or steps responses in order, and of consecutive acknowledgements to one

@@ -47,6 +47,7 @@ func (h *benchmarkHost) GetRoundTrip(cluster.NodeID) time.Duration              
 func (h *benchmarkHost) CheckEntry([]byte) bool                                                     { return true }
 func (h *benchmarkHost) Prepare(uint64, []byte) bool                                                { return true }
 func (h *benchmarkHost) Apply(uint64, []byte) error                                                 { return nil }
+func (h *benchmarkHost) AllowsPromotion() bool                                                      { return true }
 func (h *benchmarkHost) HandleReadIndex(_, _ uint64)                                                {}
 
 // advance completes each write at once, which is the worst case for batching.

@@ -73,6 +73,25 @@ func TestReplicaMovesBetweenNodes(t *testing.T) {
 	}
 }
 
+func TestPromotionWaitsForTheHost(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	leader, joiner := c.findLeader(), c.nodes[8]
+	leader.holdsPromotions = true
+	joiner.start(disk.TrustProven)
+	if c.runFor(time.Second); joiner.status.IsVoter || leader.status.IsPromoting {
+		c.fail("the leader promoted a learner against its host")
+	}
+	leader.holdsPromotions = false
+	c.waitUntil(time.Second, "the leader proposes the promotion", func() bool { return leader.status.IsPromoting })
+	firstIndex := leader.status.LastIndex
+	c.waitUntil(time.Second, "the promotion ends", func() bool { return !leader.status.IsPromoting })
+	lastIndex := leader.status.LastIndex
+	c.waitUntil(time.Second, "node 8 is a voter", func() bool { return joiner.status.IsVoter })
+	if generation := joiner.status.Generation; generation != lastIndex || generation <= firstIndex {
+		c.fail("the new voter has generation %d after a promotion from index %d to %d", generation, firstIndex, lastIndex)
+	}
+}
+
 func TestReplicaLearnsOfReplacementThatItMissed(t *testing.T) {
 	c := newSettledCluster(t, 1, 2*time.Millisecond)
 	c.nodes[3].crash(true)

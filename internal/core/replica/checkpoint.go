@@ -23,6 +23,8 @@ type Predecessor struct {
 	term, vote   uint64
 	hostState    string
 	incarnations incarnations
+	// Votes is for the host to set. It becomes disk.LogState.Votes.
+	Votes []disk.VoteRecord
 }
 
 // ExportPredecessor returns the replica's ID, vote and host state. The host must not use the replica afterwards,

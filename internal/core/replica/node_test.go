@@ -31,6 +31,7 @@ type testNode struct {
 	isAdvanceScheduled        bool
 	isReadingInBackground     bool
 	refusesEntries            bool
+	holdsPromotions           bool
 	// syncDuration, if set, replaces testCluster.syncLatency. A write then also waits for the sync in progress.
 	syncDuration time.Duration
 }
@@ -265,6 +266,8 @@ func (n *testNode) requestRead() {
 		r.RequestReadIndex(uint64(len(c.readFloors) - 1))
 	})
 }
+
+func (n *testNode) AllowsPromotion() bool { return !n.holdsPromotions }
 
 func (n *testNode) HandleReadIndex(id, index uint64) {
 	c := n.cluster

@@ -46,6 +46,10 @@ func (r *Replica) handlePromote(m *message) error {
 		r.proposeExpansion()
 		return nil
 	}
+	//guard:reject I8 TestPromotionWaitsForTheHost
+	if !r.host.AllowsPromotion() {
+		return nil
+	}
 	// Other operators' learners are promoted first. Otherwise two voters that are both being replaced would
 	// pass the leadership back and forth.
 	isOtherLearner := func(other follower) bool { return other.isLearner && !other.isIdleLearner() && other.id != m.from }

@@ -49,6 +49,8 @@ type Host interface {
 	// Apply receives every committed, locally durable index in order. Data is nil for Raft's own
 	// and membership entries. The host may keep data, but must not modify it.
 	Apply(index uint64, data []byte) error
+	// AllowsPromotion reports whether this leader may propose the promotion that a learner asks for. The learner repeats its request.
+	AllowsPromotion() bool
 	// HandleReadIndex answers RequestReadIndex: index covers all that any leader had applied before
 	// the request, so a read on the leader is linearizable once index is applied. A follower may
 	// apply an entry before its leader does (see broadcastAck).
@@ -105,6 +107,10 @@ type Status struct {
 	IsReplaced bool
 	// IsOutgoing means that the replica has applied the start of such a replacement, which cannot be withdrawn.
 	IsOutgoing bool
+	// IsPromoting means that the configuration is joint, or that this leader has proposed a change that it has not applied.
+	IsPromoting bool
+	// Generation is the index at which the voter of this replica's operator was last assigned.
+	Generation uint64
 	// RecoveryIndex is the index of the latest offline recovery in the replica's membership, or zero.
 	RecoveryIndex uint64
 	// RecoveryTime is the Time of that recovery's RecoveryPlan.
@@ -370,6 +376,8 @@ func (r *Replica) GetStatus() Status {
 	status.IsRestored, status.IsRecoveryUnknown = r.isRestored(), r.membership.isRecoveryUnknown()
 	incoming := r.membership.incoming
 	status.IsOutgoing = status.IsVoter && r.isOnOtherNode(incoming) && incoming.getSlot() == r.id.getSlot()
+	status.IsPromoting = r.membership.isJoint() || r.isChangePending
+	status.Generation = r.membership.generations[r.config.Self.Operator()-1]
 	status.IsSuperseded = r.incarnations.isSuperseded
 	status.IsRecoveredLearner = !status.IsVoter && !r.mayBeRolledBack && r.isActive() && r.IsHostStateDurable()
 	status.IsAwaitingReports = (r.config.Trust == disk.TrustUnproven || status.IsRestored || status.IsSuperseded) && r.getVoteMode() == voteWithheld &&

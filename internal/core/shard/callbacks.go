@@ -90,6 +90,8 @@ func (h host) Apply(index uint64, _ []byte) error {
 	return nil
 }
 
+func (h host) AllowsPromotion() bool { return h.ledger.FindOldestUndecidedRound() == nil }
+
 func (h host) HandleReadIndex(id, index uint64) {
 	if h.coordinator != nil {
 		h.coordinator.HandleReadIndex(id, index)

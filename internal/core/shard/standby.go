@@ -58,6 +58,9 @@ func (*standby) Prepare(uint64, []byte) bool { return true }
 
 func (*standby) Apply(uint64, []byte) error { return nil }
 
+// AllowsPromotion is false, because a standby does not know the undecided rounds.
+func (*standby) AllowsPromotion() bool { return false }
+
 func (*standby) HandleReadIndex(_, _ uint64) {}
 
 func (s *standby) run(now time.Duration, input *inbox) (hasMore bool, err error) {

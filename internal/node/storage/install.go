@@ -118,7 +118,7 @@ func (i *Installation) Commit(base disk.LogState) error {
 		}
 		return i.store.replaceGeneration(i.shard, wal.Record{
 			Kind: wal.RecordCreate, Generation: i.generation, Shard: i.shard, BaseIndex: base.BaseIndex, BaseTerm: base.BaseTerm,
-			Write: disk.LogWrite{HardState: base.HardState, Metadata: base.Metadata},
+			Write: disk.LogWrite{HardState: base.HardState, Metadata: base.Metadata, Votes: base.Votes},
 		}, state)
 	})
 }

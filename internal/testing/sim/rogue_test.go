@@ -67,6 +67,7 @@ func (r *rogue) GetRoundTrip(cluster.NodeID) time.Duration { return 0 }
 func (r *rogue) CheckEntry([]byte) bool                    { return true }
 func (r *rogue) Prepare(uint64, []byte) bool               { return true }
 func (r *rogue) Apply(uint64, []byte) error                { return nil }
+func (r *rogue) AllowsPromotion() bool                     { return true }
 func (r *rogue) HandleReadIndex(_, _ uint64)               {}
 
 func (r *rogue) ReadAppliedEntries(cluster.NodeID, uint64, uint64, int, func([]disk.Entry)) {}

@@ -48,6 +48,8 @@ type logModel struct {
 	hardState disk.HardState
 	metadata  []byte
 	entries   []disk.Entry
+	// votes holds the data of the disk.VoteRecord with each key.
+	votes [8]string
 }
 
 // generateWrite returns a valid write and the model after it.
@@ -73,6 +75,10 @@ func (m logModel) generateWrite(random *rand.Rand) (disk.LogWrite, logModel) {
 		write.Metadata = generateBytes(random, 3)
 		m.metadata = write.Metadata
 	}
+	for range random.IntN(4) {
+		record := disk.VoteRecord{Key: uint64(random.IntN(len(m.votes))), Data: generateBytes(random, 3)}
+		write.Votes, m.votes[record.Key] = append(write.Votes, record), string(record.Data)
+	}
 	return write, m
 }
 
@@ -92,7 +98,14 @@ func (m logModel) matches(t *testing.T, log disk.Log) bool {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return state.HardState == m.hardState && bytes.Equal(state.Metadata, m.metadata) && AreEntriesEqual(entries, m.entries)
+	var expectedVotes []disk.VoteRecord
+	for key, data := range m.votes {
+		if data != "" {
+			expectedVotes = append(expectedVotes, disk.VoteRecord{Key: uint64(key), Data: []byte(data)})
+		}
+	}
+	hasVotes := slices.EqualFunc(state.Votes, expectedVotes, func(a, b disk.VoteRecord) bool { return a.Key == b.Key && bytes.Equal(a.Data, b.Data) })
+	return hasVotes && state.HardState == m.hardState && bytes.Equal(state.Metadata, m.metadata) && AreEntriesEqual(entries, m.entries)
 }
 
 func testLog(t *testing.T, subject Subject, random *rand.Rand) {

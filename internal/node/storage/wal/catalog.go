@@ -47,7 +47,7 @@ type CatalogLog struct {
 
 	// recentPositions holds the record positions of the last entries, which the index file lacks.
 	recentPositions []uint64
-	// staged includes the appends that are being written. Only the group commit uses it.
+	// staged includes the entries that are being written. Only the group commit uses it.
 	staged disk.LogState
 }
 
@@ -76,7 +76,7 @@ func (c *Catalog) stage(r *Record) error {
 	case log == nil:
 		return disk.ErrClosed
 	case r.Kind == RecordAppend:
-		return log.staged.Apply(r.Write)
+		return log.staged.Apply(disk.LogWrite{Entries: r.Write.Entries})
 	case r.Kind == RecordMoveBase:
 		return log.CheckRange(r.BaseIndex, r.BaseIndex+1)
 	}
@@ -111,7 +111,7 @@ func (c *Catalog) apply(r *Record, position uint64) {
 			log = c.prepareLog(r)
 		}
 		delete(c.Logs, c.findGeneration(r.Shard))
-		log.HardState, log.Metadata, log.IsPrepared = r.Write.HardState, slices.Clone(r.Write.Metadata), false
+		log.HardState, log.Metadata, log.Votes, log.IsPrepared = r.Write.HardState, slices.Clone(r.Write.Metadata), r.Write.Votes, false
 		log.staged = log.LogState
 	case RecordDelete:
 		delete(c.Logs, r.Generation)

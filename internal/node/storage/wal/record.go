@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -13,6 +14,8 @@ const (
 	// A record starts with the size and the checksum of its payload.
 	recordHeaderSize = 8
 	maxRecordSize    = 1 << 30
+	// flagVotes is set in the encoded kind of a record whose votes follow its metadata.
+	flagVotes = 0x40
 )
 
 // RecordKind says what a Record changes.
@@ -22,7 +25,7 @@ const (
 	// RecordAppend applies Write to the generation's log.
 	RecordAppend RecordKind = iota + 1
 	// RecordCreate makes the generation the shard's current one, with the given base and with the
-	// hard state and the metadata of Write. It deletes the shard's previous generation.
+	// hard state, the metadata and the votes of Write. It deletes the shard's previous generation.
 	RecordCreate
 	// RecordDelete deletes the generation.
 	RecordDelete
@@ -55,21 +58,29 @@ func AppendRecord(buffer []byte, r *Record, position uint64) []byte {
 // appendEncoding encodes the data of each entry as empty unless includesData is set.
 func appendEncoding(buffer []byte, r *Record, position uint64, includesData bool) []byte {
 	start := len(buffer)
-	var firstIndex, metadataTag uint64
+	var firstIndex, metadataTag, flags uint64
 	if len(r.Write.Entries) > 0 {
 		firstIndex = r.Write.Entries[0].Index
 	}
 	if r.Write.Metadata != nil {
 		metadataTag = 1 + uint64(len(r.Write.Metadata))
 	}
+	if len(r.Write.Votes) > 0 {
+		flags = flagVotes
+	}
 	buffer = append(buffer, make([]byte, recordHeaderSize)...)
 	for _, field := range [...]uint64{
-		uint64(r.Kind), uint64(r.Generation), uint64(r.Shard), r.BaseIndex, r.BaseTerm,
+		uint64(r.Kind) | flags, uint64(r.Generation), uint64(r.Shard), r.BaseIndex, r.BaseTerm,
 		r.Write.HardState.Term, r.Write.HardState.Vote, r.Write.HardState.Commit, firstIndex, metadataTag,
 	} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	buffer = append(buffer, r.Write.Metadata...)
+	if buffer = append(buffer, r.Write.Metadata...); flags == flagVotes {
+		buffer = binary.AppendUvarint(buffer, uint64(len(r.Write.Votes)))
+	}
+	for _, vote := range r.Write.Votes {
+		buffer = append(binary.AppendUvarint(binary.AppendUvarint(buffer, vote.Key), uint64(len(vote.Data))), vote.Data...)
+	}
 	for i := range r.Write.Entries {
 		entry := &r.Write.Entries[i]
 		buffer = binary.AppendUvarint(buffer, entry.Term)
@@ -88,7 +99,10 @@ func appendEncoding(buffer []byte, r *Record, position uint64, includesData bool
 
 // boundRecordSize returns an upper bound of the encoded size of a record that holds write.
 func boundRecordSize(write *disk.LogWrite) int {
-	size := recordHeaderSize + 10*binary.MaxVarintLen64 + len(write.Metadata)
+	size := recordHeaderSize + 11*binary.MaxVarintLen64 + len(write.Metadata)
+	for _, vote := range write.Votes {
+		size += 2*binary.MaxVarintLen64 + len(vote.Data)
+	}
 	for i := range write.Entries {
 		size += 3*binary.MaxVarintLen64 + len(write.Entries[i].Data)
 	}
@@ -100,8 +114,8 @@ func decodeRecordSize(header []byte) int {
 	return recordHeaderSize + int(binary.BigEndian.Uint32(header))
 }
 
-// decodeRecord decodes the record at the start of data, which was read from position. The record
-// aliases data. The size is 0 if data does not start with a complete and valid record.
+// decodeRecord decodes the record at the start of data, which was read from position. The record,
+// except for its votes, aliases data. The size is 0 if data does not start with a complete and valid record.
 func decodeRecord(data []byte, position uint64) (r Record, size int) {
 	if len(data) < recordHeaderSize || len(data) < decodeRecordSize(data) {
 		return Record{}, 0
@@ -111,7 +125,8 @@ func decodeRecord(data []byte, position uint64) (r Record, size int) {
 	if computeRecordChecksum(d.rest, position) != binary.BigEndian.Uint32(data[4:]) {
 		return Record{}, 0
 	}
-	r.Kind = RecordKind(d.readInteger(math.MaxUint8))
+	kind := d.readInteger(math.MaxUint8)
+	r.Kind = RecordKind(kind &^ flagVotes)
 	r.Generation = Generation(d.readInteger(math.MaxUint32))
 	r.Shard = cluster.Shard(d.readInteger(math.MaxUint16))
 	var index uint64
@@ -122,6 +137,9 @@ func decodeRecord(data []byte, position uint64) (r Record, size int) {
 	}
 	if metadataTag := d.readInteger(maxRecordSize); metadataTag > 0 {
 		r.Write.Metadata = d.readBytes(metadataTag - 1)
+	}
+	if kind&flagVotes != 0 {
+		r.Write.Votes = d.readVotes()
 	}
 	for ; len(d.rest) > 0; index++ {
 		r.Write.Entries = append(r.Write.Entries, disk.Entry{
@@ -140,7 +158,10 @@ func decodeRecord(data []byte, position uint64) (r Record, size int) {
 // probeRecord is decodeRecord for a position at which no record need start. It checks the kind first, because a checksum may
 // cover all of data.
 func probeRecord(data []byte, position uint64) (r Record, size int) {
-	if len(data) <= recordHeaderSize || RecordKind(data[recordHeaderSize]) < RecordAppend || RecordKind(data[recordHeaderSize]) > RecordPrepare {
+	if len(data) <= recordHeaderSize {
+		return Record{}, 0
+	}
+	if kind := RecordKind(data[recordHeaderSize] &^ flagVotes); kind < RecordAppend || kind > RecordPrepare {
 		return Record{}, 0
 	}
 	return decodeRecord(data, position)
@@ -160,6 +181,14 @@ func (d *payloadDecoder) readInteger(limit uint64) uint64 {
 	}
 	d.rest = d.rest[size:]
 	return value
+}
+
+// readVotes copies the data, which the catalog retains.
+func (d *payloadDecoder) readVotes() (votes []disk.VoteRecord) {
+	for count := d.readInteger(maxRecordSize); count > 0 && !d.hasFailed; count-- {
+		votes = append(votes, disk.VoteRecord{Key: d.readInteger(math.MaxUint64), Data: bytes.Clone(d.readBytes(d.readInteger(maxRecordSize)))})
+	}
+	return votes
 }
 
 func (d *payloadDecoder) readBytes(length uint64) []byte {
