@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/scheme"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
+	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
 const (
@@ -89,6 +90,10 @@ func (s *Set) listLowCorrelationPools() (scarce []peerproto.LowCorrelationPool) 
 		}
 	}
 	return scarce
+}
+
+func (s *Set) getCorrelationPoolSettings() supply.Settings {
+	return supply.Settings{MaxCorrelationPoolBytes: s.config.Tuning.MaxCorrelationPoolBytes}
 }
 
 func (s *Set) tickCorrelationPool() {

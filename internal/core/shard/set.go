@@ -114,7 +114,7 @@ func NewSet(config Config) *Set {
 	s.signer = signer.New(signer.Config{
 		Self: config.Self, ClusterID: s.clusterID, NonceKey: s.GetCredentials().Identity, KeyFiles: config.KeyFiles, Rules: config.Rules, Clock: config.Clock,
 		Network: s.network, Random: config.Random, Alarms: s.Alarms, Bans: config.Bans, GetConfirmedTime: s.Peers.GetConfirmedTime,
-		NoncePoolSize: config.Tuning.NoncePoolSize, MaxCorrelationPoolBytes: config.Tuning.MaxCorrelationPoolBytes, Background: s.background, Notify: notify,
+		NoncePoolSize: config.Tuning.NoncePoolSize, CorrelationPool: s.getCorrelationPoolSettings(), Background: s.background, Notify: notify,
 	})
 	s.Coordinators = coordinator.NewService(coordinator.ServiceConfig{
 		Self: config.Self, KeyFiles: config.KeyFiles,

@@ -64,7 +64,7 @@ func (p *ecdsaProtocol) runEngine() {
 
 func (p *ecdsaProtocol) createEngine() {
 	config := &p.signer.config
-	engine, err := dkls.NewEngine(config.Self, p.signer.getEpoch(), config.Random, config.MaxCorrelationPoolBytes)
+	engine, err := dkls.NewEngine(config.Self, p.signer.getEpoch(), config.Random, config.CorrelationPool)
 	if err != nil {
 		panic(err) // Self is valid, and crypto/rand never returns an error.
 	}

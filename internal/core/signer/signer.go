@@ -18,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
 // These bounds apply to each operator.
@@ -51,8 +52,8 @@ type Config struct {
 	Bans   *peers.Bans
 	// NoncePoolSize is the number of commitments that a coordinator holds from this signer.
 	NoncePoolSize int
-	// MaxCorrelationPoolBytes bounds the pool of ECDSA correlations.
-	MaxCorrelationPoolBytes int
+	// CorrelationPool sizes the pool of ECDSA correlations.
+	CorrelationPool supply.Settings
 	// Background takes long tasks.
 	Background *work.Queue[func()]
 	// Notify is called when a queue stops being empty.

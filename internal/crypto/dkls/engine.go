@@ -109,8 +109,8 @@ type Engine struct {
 }
 
 // NewEngine returns the Engine of node self for one key epoch. It derives all its secrets
-// from 32 bytes of random, which must never repeat. Its correlation pool takes at most maxPoolBytes.
-func NewEngine(self party.NodeID, keyEpoch api.KeyEpoch, random io.Reader, maxPoolBytes int) (*Engine, error) {
+// from 32 bytes of random, which must never repeat. pool sizes its correlation pool.
+func NewEngine(self party.NodeID, keyEpoch api.KeyEpoch, random io.Reader, pool supply.Settings) (*Engine, error) {
 	if !self.IsValid() {
 		return nil, fmt.Errorf("dkls: node ID %v is not valid", self)
 	}
@@ -121,7 +121,7 @@ func NewEngine(self party.NodeID, keyEpoch api.KeyEpoch, random io.Reader, maxPo
 	if _, err := io.ReadFull(random, e.random.key[:]); err != nil {
 		return nil, fmt.Errorf("dkls: read randomness: %w", err)
 	}
-	e.supplier = supply.New(supply.Config{Self: self, KeyEpoch: keyEpoch, Host: supplyHost{e}, GenerateSeed: e.random.fork().generateBytes, MaxCorrelationPoolBytes: maxPoolBytes})
+	e.supplier = supply.New(supply.Config{Self: self, KeyEpoch: keyEpoch, Host: supplyHost{e}, GenerateSeed: e.random.fork().generateBytes, Settings: pool})
 	return e, nil
 }
 

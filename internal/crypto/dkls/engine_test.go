@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/party"
+	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
 const firstThree party.OperatorSet = 0b00111
@@ -292,10 +293,10 @@ func TestStartRejectsInvalidRequests(t *testing.T) {
 			t.Errorf("got %v, expected an error with %q and no new session", err, expected)
 		}
 	}
-	if _, err := NewEngine(0, 0, bytes.NewReader(make([]byte, 32)), 0); err == nil {
+	if _, err := NewEngine(0, 0, bytes.NewReader(make([]byte, 32)), supply.Settings{}); err == nil {
 		t.Error("node ID 0 was accepted")
 	}
-	if _, err := NewEngine(getNode(1), 0, bytes.NewReader(make([]byte, 31)), 0); err == nil {
+	if _, err := NewEngine(getNode(1), 0, bytes.NewReader(make([]byte, 31)), supply.Settings{}); err == nil {
 		t.Error("31 bytes of randomness were accepted")
 	}
 }

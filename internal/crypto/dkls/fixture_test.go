@@ -144,7 +144,7 @@ func (n *network) skipBaseOTs() *network {
 
 func (n *network) replaceEngine(operator party.Operator) {
 	seed := n.random.generateBytes()
-	n.engines[operator] = requireValue(NewEngine(getNode(operator), n.keyEpoch, bytes.NewReader(seed[:]), n.maxPoolBytes))
+	n.engines[operator] = requireValue(NewEngine(getNode(operator), n.keyEpoch, bytes.NewReader(seed[:]), supply.Settings{MaxCorrelationPoolBytes: n.maxPoolBytes}))
 	n.jobs[operator] = nil
 }
 

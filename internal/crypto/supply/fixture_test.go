@@ -101,7 +101,7 @@ func (n *network) reconnectNode(id party.NodeID) {
 }
 
 func (n *network) restartNode(id party.NodeID) {
-	n.nodes[id] = New(Config{Self: id, Host: testHost{n, id}, GenerateSeed: n.generateSeed, MaxCorrelationPoolBytes: n.capacity * BatchBytes})
+	n.nodes[id] = New(Config{Self: id, Host: testHost{n, id}, GenerateSeed: n.generateSeed, Settings: Settings{MaxCorrelationPoolBytes: n.capacity * BatchBytes}})
 	n.reconnectNode(id)
 }
 

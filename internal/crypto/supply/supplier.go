@@ -39,7 +39,12 @@ type Config struct {
 	Host     Host
 	// GenerateSeed returns secret random bytes that never repeat, even after a restart (S6).
 	GenerateSeed func() [32]byte
-	// MaxCorrelationPoolBytes bounds the batches that this node holds as Bob or from OT, which are nearly all of its pool's memory.
+	Settings
+}
+
+// Settings sizes a node's pool. Nodes may differ in them.
+type Settings struct {
+	// MaxCorrelationPoolBytes bounds the batches that this node holds in memory as Bob or from OT.
 	MaxCorrelationPoolBytes int
 }
 
