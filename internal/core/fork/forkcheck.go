@@ -78,7 +78,12 @@ func (r *Releaser) isUnanswered(senderIndex int, pending sentCertificate) bool {
 func (r *Releaser) awaitsAnswer(pending sentCertificate) bool {
 	awaitsDeparted := r.includesDeparted && r.isUnanswered(departedIndex, pending) && !r.config.Host.IsDepartedSilent()
 	//guard:reject K7 TestForkCheckWaitsForADepartedOperatorThatIsNotSilent only=awaitsDeparted
-	return awaitsDeparted || r.listUnanswered(pending)&^r.listLate(r.tickCount)&^r.config.Host.GetSilentOperators() != 0
+	return awaitsDeparted || r.listUnanswered(pending)&r.ListAwaitedOperators() != 0
+}
+
+// ListAwaitedOperators returns the operators that are neither silent nor late, so that a check waits for their answers.
+func (r *Releaser) ListAwaitedOperators() cluster.OperatorSet {
+	return cluster.AllOperators &^ r.listLate(r.tickCount) &^ r.config.Host.GetSilentOperators()
 }
 
 // listLate returns the operators that are late at tick, unless they give a timely answer before.
