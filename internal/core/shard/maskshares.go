@@ -107,7 +107,7 @@ func (m *member) releaseAfterForkCheck(recipient cluster.Operator, index uint64,
 func (m *member) releaseSealedShares() {
 	//guard:require I8 sim.TestSealAppliedDuringCatchUpYieldsNoShare group=fast-share
 	if m.status.IsTrusted() {
-		m.set.signer.RecordDemand(m.sealed, m.status.Voters[:])
+		m.set.signer.RecordDemand(m.ledger, m.sealed, m.status.Voters[:])
 		for payments := range slices.Chunk(m.sealed, peerproto.MaxBlockSize) {
 			if shares := m.shardSigner.PrepareFastShares(m.status.Leader, payments, m.ledger.GetHead().Hash); shares != nil {
 				m.releaseWhenApplied(m.status.Leader.Operator(), shares.Release)

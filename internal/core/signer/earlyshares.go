@@ -5,11 +5,16 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
-// UnappliedLog is the part of a replica's log that its ledger has not applied.
-type UnappliedLog interface {
+// Host is what a ShardSigner knows of its replica beyond the ledger.
+type Host interface {
+	// GetVoters returns the recipients of the replies in a direct round.
+	GetVoters() [cluster.OperatorCount]cluster.NodeID
+	// FindVote returns the sum that the replica has stored for a payment with a pin, or nil.
+	FindVote(*ledger.Payment) *logformat.Sum
 	// ListUnapplied returns the argument of ledger.Ledger.PredictReservations for the entry at index. It returns nil
 	// unless leader has appended that entry in the current term, and all entries are prepared. Process follows a preparation
 	// that it has found incomplete. The result is valid until the next call.
@@ -34,7 +39,7 @@ func (s *ShardSigner) tryEarlyRound(waiting *waitingRequest) (isStarted bool, er
 	if waiting.awaitsApply {
 		return false, nil
 	}
-	entries, predicted := s.log.ListUnapplied(waiting.link.Peer, waiting.Index), &s.predicted
+	entries, predicted := s.host.ListUnapplied(waiting.link.Peer, waiting.Index), &s.predicted
 	if entries == nil {
 		return false, nil
 	}
@@ -55,9 +60,16 @@ func (s *ShardSigner) tryEarlyRound(waiting *waitingRequest) (isStarted bool, er
 		s.startRound(round)
 	} else if slices.ContainsFunc(predictions, s.isDenied) {
 		//guard:effect I1 sim.TestSlowObjectorIsNotHedged
-		s.signer.config.Network.Send(waiting.link.Peer, s.shard, &peerproto.ObjectionNotice{Round: waiting.Round})
+		s.sendNotice(waiting)
 	}
 	return round.isEarly, err
+}
+
+func (s *ShardSigner) sendNotice(waiting *waitingRequest) {
+	if !waiting.hasNotice {
+		waiting.hasNotice = true
+		s.signer.config.Network.Send(waiting.link.Peer, s.shard, &peerproto.ObjectionNotice{Round: waiting.Round})
+	}
 }
 
 // approvePredictions reports whether each member of round is approved, or will not be reserved.
@@ -69,7 +81,7 @@ func (s *ShardSigner) approvePredictions(round *Round, predictions []*ledger.Pre
 		if prediction == nil || prediction.IsInDoubt {
 			return false, nil
 		}
-		isApproved, _, err := s.approveMember(round, position, &prediction.Evaluation, prediction.HasExpiredAgent(round.confirmedTime))
+		isApproved, _, err := s.approveMember(round, position, &prediction.Evaluation, prediction.Evaluation.Time, prediction.HasExpiredAgent(round.confirmedTime))
 		//guard:reject I1 sim.TestObjectorWaitsForTheApply only=isApproved
 		if !isApproved || err != nil {
 			return false, err

@@ -32,7 +32,8 @@ type ecdsaProtocol struct {
 	inbox    ecdsaInbox
 	// isNeeded has the next tick create the engine.
 	isNeeded atomic.Bool
-	// readyCount and correlationPool are copies of the engine's state. correlationPool is nil while engine is.
+	// These are copies of the engine's state. The pointers are nil while engine is.
+	stock           atomic.Pointer[dkls.Stock]
 	readyCount      atomic.Int64
 	correlationPool atomic.Pointer[dkls.CorrelationPoolStatus]
 
@@ -73,6 +74,7 @@ func (p *ecdsaProtocol) createEngine() {
 		p.handleOutput()
 	}
 	p.engine, p.banned = engine, 0
+	p.stock.Store(engine.GetStock())
 	p.correlationPool.Store(new(engine.GetCorrelationPoolStatus()))
 	p.applyBans()
 	for _, node := range slices.Sorted(maps.Keys(p.links)) {
@@ -202,18 +204,40 @@ func (p *ecdsaProtocol) queueJob(job *dkls.Job) {
 	}
 }
 
+// GetStock returns the IDs of the ECDSA nonces that signers store for this node's rounds, or nil.
+func (s *Signer) GetStock() *dkls.Stock { return s.ecdsa.stock.Load() }
+
+// EncodeECDSAParameters returns the peerproto.SignRequest.Parameters of an ECDSA round. nonceIDs is empty, or parallel to its members.
+func EncodeECDSAParameters(signers [cluster.Threshold]cluster.NodeID, nonceIDs []dkls.NonceID) []byte {
+	parameters := make([]byte, 0, len(signers)+len(nonceIDs)*len(dkls.NonceID{}))
+	for _, node := range signers {
+		parameters = append(parameters, node.Number())
+	}
+	for i := range nonceIDs {
+		parameters = append(parameters, nonceIDs[i][:]...)
+	}
+	return parameters
+}
+
 // newSession takes the hashes and the digests from this replica's own evaluations (I1). From the
-// coordinator it takes only the choice of nodes and keys. It returns nil if that is invalid.
+// coordinator it takes only the choice of nodes, keys and stored nonces. It returns nil if that is invalid.
 func (p *ecdsaProtocol) newSession(id dkls.SessionID, round *Round) *dkls.Session {
+	parameters, signers := round.Request.Parameters, round.Request.Signers
 	//guard:reject I1 TestECDSARoundWithoutThreeNodesIsAnAbstention
-	if len(round.Request.Parameters) != cluster.Threshold {
+	if size := len(parameters) - cluster.Threshold; size != 0 && size != len(round.Request.Members)*len(dkls.NonceID{}) {
 		return nil
 	}
-	request, signers := dkls.Request{SessionID: id, Seeds: round.seeds, KeyEpoch: round.Request.Seeds.Epoch, Members: make([]dkls.Member, len(round.approved))}, round.Request.Signers
+	request := dkls.Request{
+		SessionID: id, Seeds: round.seeds, KeyEpoch: round.Request.Seeds.Epoch, Members: make([]dkls.Member, len(round.approved)),
+		Coordinator: round.Link.Peer, IsDirect: round.Request.IsDirect,
+	}
 	defer clear(request.Members)
+	for nonceID := range slices.Chunk(parameters[cluster.Threshold:], len(dkls.NonceID{})) {
+		request.NonceIDs = append(request.NonceIDs, dkls.NonceID(nonceID))
+	}
 	for operator := range signers.All() {
 		rank := signers.Rank(operator)
-		request.Signers[rank] = cluster.NewNodeID(operator, round.Request.Parameters[rank])
+		request.Signers[rank] = cluster.NewNodeID(operator, parameters[rank])
 	}
 	for i := range round.approved {
 		member := &round.approved[i]

@@ -24,13 +24,23 @@ func (d *demandCounter) takeCounts() (counts map[cluster.NodeID]int) {
 	return counts
 }
 
-// RecordDemand takes the payments that a replica has seen sealed, and the voters of their shard. Any three of
-// those may have to sign all such payments, so the correlation pool is sized for that, whoever signs them today.
-func (s *Signer) RecordDemand(sealed []*ledger.Payment, voters []cluster.NodeID) {
+// RecordDemand takes the payments that the latest entry of state has sealed, and the voters of their shard. Any three of those may
+// have to sign all such payments, and those that it has pinned. So the correlation pool is sized for that, whoever signs them today.
+func (s *Signer) RecordDemand(state *ledger.Ledger, sealed []*ledger.Payment, voters []cluster.NodeID) {
 	count := 0
 	for _, payment := range sealed {
-		if scheme.GetByChain(payment.Evaluation.Chain) == scheme.ECDSA {
+		if scheme.GetByChain(payment.Evaluation.Chain) == scheme.ECDSA && payment.Seal != nil && payment.Seal.Direct == nil {
 			count++
+		}
+	}
+	for _, round := range state.ListChangedRounds() {
+		if round.ID.Index != state.GetHead().Index {
+			continue
+		}
+		for position := range round.GetUndecided().All() {
+			if scheme.GetByChain(round.GetPin(position).GetEvaluation().Chain) == scheme.ECDSA {
+				count++
+			}
 		}
 	}
 	if count == 0 {

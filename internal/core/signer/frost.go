@@ -28,7 +28,7 @@ func (p frostProtocol) sign(rounds []*Round) {
 		for i := range round.approved {
 			if task := &tasks[i]; task.Err == nil {
 				member := &round.approved[i]
-				masked := round.seeds.Apply(group.Ed25519, round.deriveMaskDigest(member), task.R[:], task.Signers, task.Share)
+				masked := round.seeds.Apply(group.Ed25519, round.deriveMaskDigest(member), round.selectMaskNonce(task.R[:]), task.Signers, task.Share)
 				round.setShare(member, task.R[:], masked)
 			}
 		}

@@ -45,28 +45,37 @@ func (o *objectionStore) add(objection *peerproto.Objection) {
 
 // HandleObjection takes an objection that from has made or forwarded.
 func (s *ShardSigner) HandleObjection(now time.Duration, from cluster.Operator, objection *peerproto.Objection) {
-	if objection.Index <= s.ledger.GetHead().Index {
-		s.acceptObjection(objection)
-	} else if waiting := &s.objections.waiting[from-1]; len(*waiting) < maxWaitingObjections {
+	if waiting := &s.objections.waiting[from-1]; !s.decideObjection(objection) && len(*waiting) < maxWaitingObjections {
 		*waiting = append(*waiting, waitingObjection{objection, now + applyTimeout})
 	}
 }
 
-func (s *ShardSigner) acceptObjection(objection *peerproto.Objection) {
+// decideObjection accepts or drops an objection. It reports false if that must wait for a later entry.
+func (s *ShardSigner) decideObjection(objection *peerproto.Objection) (isDecided bool) {
+	if objection.Index > s.ledger.GetHead().Index {
+		return false
+	}
 	payment, known := s.ledger.GetOpenPayment(objection.Payment), s.FindObjection(objection.Payment)
 	if payment == nil || payment.Phase != record.PhaseSigning || known != nil {
-		return
+		return true
+	}
+	if payment.Pin.HoldsReservation() && !payment.Pin.GetNamedSigners().Contains(objection.Objector) {
+		return false
 	}
 	config := &s.signer.config
 	//guard:require I1 sim.TestUnaskedObjectionNeedsAnUnbannedOperatorsSignatureOnTheDigest
 	if s.ledger.ComputeObjectionDigest(payment) == objection.Digest && !config.Bans.Get().Contains(objection.Objector) && objection.IsAuthentic(s.ledger.GetManifest()) {
 		s.objections.add(&peerproto.Objection{Index: payment.Evaluation.Index, Abort: objection.Abort})
 	}
+	return true
 }
 
-// makeObjection returns this operator's objection to a payment that its local rule denies, and holds it.
-func (s *ShardSigner) makeObjection(payment *ledger.Payment, rule string) *peerproto.Objection {
-	abort := s.signer.signObjection(s.ledger.GetManifest(), payment.ID, s.ledger.ComputeObjectionDigest(payment), "its local rule "+rule+" denies the payment")
+// MakeObjection returns this operator's objection to a payment, and holds it. It returns nil without the key file in force.
+func (s *ShardSigner) MakeObjection(payment *ledger.Payment, message string) *peerproto.Objection {
+	if s.findKeyFile() == nil {
+		return nil
+	}
+	abort := s.signer.signObjection(s.ledger.GetManifest(), payment.ID, s.ledger.ComputeObjectionDigest(payment), message)
 	objection := &peerproto.Objection{Index: payment.Evaluation.Index, Abort: abort}
 	//guard:effect I1 sim.TestObjectionAfterAnAbstentionRefusesPayment
 	s.objections.add(objection)
@@ -96,11 +105,7 @@ func (s *ShardSigner) TakeNewObjections() (added []*peerproto.Objection) {
 func (s *ShardSigner) processWaitingObjections(now time.Duration) {
 	for i, queue := range s.objections.waiting {
 		s.objections.waiting[i] = slices.DeleteFunc(queue, func(waiting waitingObjection) bool {
-			isApplied := waiting.Index <= s.ledger.GetHead().Index
-			if isApplied {
-				s.acceptObjection(waiting.Objection)
-			}
-			return isApplied || now >= waiting.deadline
+			return s.decideObjection(waiting.Objection) || now >= waiting.deadline
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/crypto/group"
@@ -24,6 +25,9 @@ type Round struct {
 	seeds    *mask.Seeds
 	// wallTime and confirmedTime are this node's at the checks.
 	wallTime, confirmedTime int64
+	// id and voters are zero unless the round is direct.
+	id     logformat.RoundID
+	voters [cluster.OperatorCount]cluster.NodeID
 	// isEarly says that the evaluations are predictions.
 	isEarly bool
 	// approved holds the members that have passed all checks so far, in order.
@@ -67,7 +71,19 @@ func (r *Round) prefetchMembers() {
 func (m *approvedMember) getKeyShare() group.Scalar { return m.shares[m.keyIndex] }
 
 func (r *Round) deriveMaskDigest(member *approvedMember) [32]byte {
-	return r.Request.GetKeys(member.position).DeriveMaskDigest(member.evaluation.Digest)
+	keys := r.Request.GetKeys(member.position)
+	if r.Request.IsDirect {
+		return keys.DeriveDirectMaskDigest(&member.evaluation.Digest, &r.id.Hash, logformat.Position(member.position))
+	}
+	return keys.DeriveMaskDigest(member.evaluation.Digest)
+}
+
+// selectMaskNonce is that of logformat.Seal.
+func (r *Round) selectMaskNonce(noncePoint []byte) []byte {
+	if r.Request.IsDirect {
+		return nil
+	}
+	return noncePoint
 }
 
 // setShare answers for member with the digest that this replica computed, a copy of nonceData, and masked.

@@ -26,6 +26,8 @@ type waitingRequest struct {
 	deadline time.Duration
 	// awaitsApply says that the round has been considered for early shares.
 	awaitsApply bool
+	// hasNotice says that the coordinator has been sent a peerproto.ObjectionNotice.
+	hasNotice bool
 }
 
 // ShardSigner answers the signing and opening requests of one shard from that shard's own replica.
@@ -34,7 +36,7 @@ type ShardSigner struct {
 	signer  *Signer
 	shard   cluster.Shard
 	ledger  *ledger.Ledger
-	log     UnappliedLog
+	host    Host
 	waiting []waitingRequest
 	// waitingCounts holds the number of members of the waiting rounds that each operator coordinates.
 	waitingCounts [cluster.OperatorCount]int
@@ -44,9 +46,9 @@ type ShardSigner struct {
 	objections objectionStore
 }
 
-// NewShardSigner returns the ShardSigner for a replica's ledger and log.
-func (s *Signer) NewShardSigner(shard cluster.Shard, state *ledger.Ledger, log UnappliedLog) *ShardSigner {
-	return &ShardSigner{signer: s, shard: shard, ledger: state, log: log, objections: objectionStore{byPayment: make(map[logformat.PaymentID]*peerproto.Objection)}}
+// NewShardSigner returns the ShardSigner for a replica's ledger.
+func (s *Signer) NewShardSigner(shard cluster.Shard, state *ledger.Ledger, host Host) *ShardSigner {
+	return &ShardSigner{signer: s, shard: shard, ledger: state, host: host, objections: objectionStore{byPayment: make(map[logformat.PaymentID]*peerproto.Objection)}}
 }
 
 // HandleSignRequest queues a request for the next call to Process. It abstains from a round that a
@@ -103,6 +105,9 @@ func (s *ShardSigner) decideRequest(waiting *waitingRequest, now time.Duration, 
 	//guard:require I8 sim.TestUntrustedReplicaSendsNoEarlyShare
 	if isTrusted {
 		if waiting.Index <= s.ledger.GetHead().Index {
+			if now < waiting.deadline && s.awaitsPins(waiting) {
+				return false, nil
+			}
 			return true, s.decideRound(s.newCheckedRound(waiting))
 		}
 		if isDecided, err = s.tryEarlyRound(waiting); isDecided || err != nil || now < waiting.deadline {
@@ -123,6 +128,9 @@ func (s *ShardSigner) newCheckedRound(waiting *waitingRequest) *Round {
 	round, config := newRound(waiting.link, s.shard, waiting.SignRequest), &s.signer.config
 	round.manifest, round.approved = s.ledger.GetManifest(), make([]approvedMember, 0, len(waiting.Members))
 	round.wallTime, round.confirmedTime = config.Clock.GetWallTime(), config.GetConfirmedTime()
+	if waiting.IsDirect {
+		round.id, round.voters = ComputeRoundID(waiting.SignRequest), s.host.GetVoters()
+	}
 	return round
 }
 
@@ -141,12 +149,19 @@ func (s *ShardSigner) decideRound(round *Round) error {
 		if payment == nil || payment.Phase != record.PhaseSigning || payment.Evaluation.Index != request.Index {
 			continue
 		}
-		_, denyRule, err := s.approveMember(round, position, payment.Evaluation, ledger.HasExpiredAgent(payment, round.confirmedTime))
+		if payment.Pin.HoldsReservation() && !s.isAllowedByPin(round, position, payment) {
+			continue
+		}
+		logTime, hasExpiredAgent := payment.Evaluation.Time, ledger.HasExpiredAgent(payment, round.confirmedTime)
+		if payment.Pin.GetState() == record.PinVoided {
+			logTime, hasExpiredAgent = s.ledger.GetHead().Time, false // Rule 8 of package vote. Its agent has no expiry, but may be revoked.
+		}
+		_, denyRule, err := s.approveMember(round, position, payment.Evaluation, logTime, hasExpiredAgent)
 		if err != nil {
 			return err
 		}
 		if denyRule != "" {
-			round.replies[position] = s.signer.makeObjectingReply(round.manifest, payment.Evaluation, s.makeObjection(payment, denyRule).Message)
+			round.replies[position] = s.signer.makeObjectingReply(round.manifest, payment.Evaluation, s.MakeObjection(payment, "its local rule "+denyRule+" denies the payment").Message)
 		}
 	}
 	if s.findSeeds(round) {
@@ -179,12 +194,12 @@ func isEvaluationNear(evaluationTime, wallTime int64) bool {
 }
 
 // approveMember adds an evaluation to round.approved if it passes this operator's own checks, and the request names usable
-// keys. denyRule is the name of a local rule that denies it, or "".
-func (s *ShardSigner) approveMember(round *Round, position int, evaluation *ledger.Evaluation, hasExpiredAgent bool) (isApproved bool, denyRule string, err error) {
+// keys. logTime is the one that this node's clock must be near. denyRule is the name of a local rule that denies it, or "".
+func (s *ShardSigner) approveMember(round *Round, position int, evaluation *ledger.Evaluation, logTime int64, hasExpiredAgent bool) (isApproved bool, denyRule string, err error) {
 	// Log time follows the leader, and the slowest clock of three operators, so an agent can have expired before it.
 	//guard:reject I5 sim.TestSignerAbstainsIfTheAgentHasExpiredByItsClock sim.TestSignerAbstainsIfTheAgentHasExpiredByTheConfirmedTime only=hasExpiredAgent
 	//guard:reject I1 sim.TestSignerAbstainsIfItsClockIsFarFromTheEvaluation only=isEvaluationNear
-	if hasExpiredAgent || !isEvaluationNear(evaluation.Time, round.wallTime) {
+	if hasExpiredAgent || !isEvaluationNear(logTime, round.wallTime) {
 		return false, "", nil
 	}
 	//guard:reject I1 sim.TestSignerSendsNoShareAgainstItsDenyRule

@@ -98,7 +98,7 @@ func New(config Config) *Signer {
 	signer.ECDSASteps, signer.ECDSASupply = ecdsaSteps{signer.ecdsa}, signer.ecdsa.jobs
 	signer.protocols = [...]protocol{scheme.FROST: frostProtocol{signer}, scheme.ECDSA: signer.ecdsa}
 	signer.Rounds = work.NewBlockQueue(maxQueuedPayments, config.Notify, func(r *Round) int { return len(r.approved) }, signer.signRounds)
-	signer.MaskShares = work.NewBlockQueue(maxQueuedPayments, config.Notify, func(b *MaskShareBlock) int { return len(b.seals) }, signer.sendMaskShares)
+	signer.MaskShares = work.NewBlockQueue(maxQueuedPayments, config.Notify, func(b *MaskShareBlock) int { return len(b.members) }, signer.sendMaskShares)
 	signer.NonceRequests = work.NewFairQueue(maxQueuedNonceRequests, config.Notify, signer.nonces.generate)
 	return signer
 }
@@ -210,5 +210,11 @@ func (s *Signer) sendReply(round *Round) {
 	if s.ShareCount.Add(shareCount); round.isEarly {
 		s.EarlyShareCount.Add(shareCount)
 	}
-	s.config.Network.Send(round.Link.Peer, round.Shard, &peerproto.SignReply{Round: round.Request.Round, IsEarly: round.isEarly, Members: round.replies})
+	reply := &peerproto.SignReply{Round: round.Request.Round, RoundID: round.id, IsEarly: round.isEarly, Members: round.replies}
+	s.config.Network.Send(round.Link.Peer, round.Shard, reply)
+	for _, voter := range round.voters {
+		if voter != 0 && voter != round.Link.Peer {
+			s.config.Network.Send(voter, round.Shard, reply)
+		}
+	}
 }
