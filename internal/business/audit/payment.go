@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
@@ -47,7 +48,7 @@ func (v *verifier) checkDecidedPayment(record *record.Payment) (*api.Payment, er
 		return payment, err
 	}
 	//guard:effect I5 TestVerifyChecksSuspensions
-	if err := v.policies.suspensions.checkSeal(record.DecidedAt); err != nil {
+	if err := v.policies.suspensions.checkSeal(record.GetPolicyTime()); err != nil {
 		return nil, fmt.Errorf("payment %.160q of wallet %q: %w", record.RequestID, record.Wallet, err)
 	}
 	return payment, nil
@@ -130,10 +131,10 @@ func (v *verifier) checkDecisionCalls(record *record.Payment, calls []logformat.
 
 // checkSealedPayment evaluates the payment again under the policies that it names.
 func (v *verifier) checkSealedPayment(record *record.Payment, payment *api.Payment, history *walletHistory, address api.Address) error {
-	business := v.policies.business.find(record.PolicyVersion.Business, record.DecidedAt)
-	wallet, intent := history.versions.find(record.PolicyVersion.Wallet, record.DecidedAt), &record.Intent
+	business := v.policies.business.find(record.PolicyVersion.Business, record.GetPolicyTime())
+	wallet, intent := history.versions.find(record.PolicyVersion.Wallet, record.GetPolicyTime()), &record.Intent
 	if business == nil || wallet == nil {
-		return fmt.Errorf("policy versions %+v were not in force at %v", record.PolicyVersion, payment.DecidedAt)
+		return fmt.Errorf("policy versions %+v were not in force at %v", record.PolicyVersion, time.UnixMilli(record.GetPolicyTime()).UTC())
 	}
 	if payment.Reason != nil && payment.Reason.Code == api.ReasonOutcomeUnknown && record.Signers == 0 {
 		if record.Status != api.StatusFailed || !business.Frozen || len(record.Signature) > 0 {

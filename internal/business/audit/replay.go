@@ -130,7 +130,8 @@ func (r *replayer) verifySealed() error {
 }
 
 func (r *replayer) HandlePayment(payment *ledger.Payment) {
-	if payment.Phase == record.PhaseSealed {
+	// A pinned payment can be charged at its end, without a seal.
+	if payment.Phase == record.PhaseSealed || payment.Phase == record.PhaseFinal && payment.Seal == nil && payment.Record.Signers != 0 {
 		r.sealed = append(r.sealed, payment.Evaluation.Request)
 	}
 }

@@ -39,18 +39,24 @@ func (w *walletHistory) addScopedSpending(sealed *record.Payment, business *poli
 
 // checkAgentCaps follows the wallet's last payment. Its bound is that of addSpending.
 func (w *walletHistory) checkAgentCaps(walletID string) (err error) {
-	w.agents.Replay(func(period policy.AgentPeriod, spending policy.AgentSpending) {
-		checkCap := func(name api.CapName, limit *api.Amount, signed api.Amount) {
-			//guard:reject I4 TestVerifyChecksScopedCaps
-			if limit != nil && signed > *limit {
-				err = cmp.Or(err, fmt.Errorf("wallet %q: the %s that agent %s had signed on %s exceed %s %s of version %d",
-					walletID, signed, period.Agent, policy.FormatDay(period.DayStart), name, *limit, period.Version))
-			}
+	checkCap := func(period policy.AgentPeriod, name api.CapName, limit *api.Amount, signed api.Amount) {
+		//guard:reject I4 TestVerifyChecksScopedCaps
+		if limit != nil && signed > *limit {
+			err = cmp.Or(err, fmt.Errorf("wallet %q: the %s that agent %s had signed on %s exceed %s %s of version %d",
+				walletID, signed, period.Agent, policy.FormatDay(period.DayStart), name, *limit, period.Version))
 		}
-		limits := w.versions.find(period.Version, 0).AgentLimits[period.Agent]
-		checkCap(api.CapAgentTotal, limits.TotalCap, spending.Total)
-		checkCap(api.CapAgentDaily, limits.DailyCap, spending.Day.Get(period.DayStart))
-	})
+	}
+	getLimits := func(period policy.AgentPeriod) api.AgentLimits {
+		return w.versions.find(period.Version, 0).AgentLimits[period.Agent]
+	}
+	w.agents.VisitPeriods(
+		func(period policy.AgentPeriod, signed api.Amount) {
+			checkCap(period, api.CapAgentDaily, getLimits(period).DailyCap, signed)
+		},
+		func(period policy.AgentPeriod, signed api.Amount) {
+			checkCap(period, api.CapAgentTotal, getLimits(period).TotalCap, signed)
+		},
+	)
 	return err
 }
 

@@ -91,6 +91,10 @@ func (v stateVerifier) VisitOpenPayment(open *record.OpenPayment, now int64) err
 	checked, wallet, version := open.Payment, v.policies.wallets[open.Wallet], open.PolicyVersion
 	isStale := version.Business < uint64(len(v.policies.business)) || wallet != nil && version.Wallet < uint64(len(wallet.versions))
 	switch {
+	//guard:reject I1 ledger.TestRecoveryRefusesAForgedPin
+	case open.Pin.State != record.PinNone && !open.Phase.HasSeal(): // Nothing evaluates it again.
+		checked.Signers, checked.DecidedAt, checked.Fields = open.Pin.Signers, now, checked.Fields.WithUint(record.TagWasPinned, 1)
+		fallthrough
 	case open.Phase.HasSeal():
 		checked.Status = api.StatusSigned
 		_, err := v.checkDecidedPayment(&checked)

@@ -26,6 +26,12 @@ func (l *Ledger) applyChange(request *logformat.Request, requestKey state.IndexK
 		//guard:effect I1 TestRejectedRequestNeverTakesEffect
 		check.Problem = l.checkNotRejected(request)
 	}
+	if check.Problem == nil && !check.IsInEffect {
+		//guard:reject I4 TestRotationWaitsForThePinsOfItsKeys TestListThatNamesAPinnedPaymentWaits
+		if problem := l.checkNoBlockingPayment(request); problem != nil {
+			return answer{problem: problem}
+		}
+	}
 	if problem := l.checkChangeQuota(request, check); problem != nil {
 		return answer{problem: problem}
 	}

@@ -16,6 +16,8 @@ const (
 	verdictKeyRoot   // the Merkle root of a key batch
 	verdictRejection // the key of a rejection that is remembered
 	verdictKeyEpoch  // nothing: the state.EpochProgress changed
+	verdictPins      // the members that an OpenRound has pinned
+	verdictPin       // the next state of a pin, and its named signers
 )
 
 // The bounds on the fields of commands that a coordinator chooses.
@@ -35,7 +37,7 @@ func (l *Ledger) applyCommands(entry *PreparedEntry) {
 	}
 	l.takeChunkedChange(entry)
 	l.pinned, l.batchStartCount = entry.pinned.byKey, 0
-	defer func() { l.pinned = nil }()
+	defer func() { l.pinned, l.createdPayments = nil, truncate(l.createdPayments) }()
 	for i, command := range entry.commands {
 		if i%PrefetchWindow == 0 {
 			l.prefetchCommands(entry.commands[i:])
@@ -55,12 +57,24 @@ func (l *Ledger) applyCommands(entry *PreparedEntry) {
 func (l *Ledger) applyCommand(command logformat.Command) {
 	switch command := command.(type) {
 	case *preparedPayment:
+		l.createdPayments = append(l.createdPayments, nil)
 		l.applyCompactPayment(command)
+	case *logformat.OpenRound:
+		l.applyOpenRound(command)
+	case *logformat.CloseRound:
+		l.applyCloseRound(command)
+	case *logformat.VoidRound:
+		l.applyVoidRound(command)
+	case *logformat.SealRound:
+		l.applySealRound(command)
 	case *logformat.Seal:
 		l.applySeal(command)
 	case *logformat.Failure:
 		l.applyFailure(command)
 	case *preparedCall:
+		if command.call.Kind == logformat.PutPayment {
+			l.createdPayments = append(l.createdPayments, nil)
+		}
 		l.applySignedCall(command)
 	case *logformat.ChangeChunk:
 		l.applyChangeChunk(command)

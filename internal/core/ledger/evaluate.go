@@ -313,7 +313,9 @@ func (l *Ledger) refusePayment(p *Payment, refusal *policy.Refusal) {
 // finishPayment stores a detached payment whose record has its final status.
 func (l *Ledger) finishPayment(p *Payment) {
 	b, w := p.Business, p.Wallet
-	p.Phase = record.PhaseFinal
+	if p.Phase = record.PhaseFinal; p.Pin != nil {
+		l.setPinState(p, record.PinNone)
+	}
 	links, sequence := record.EventLinks{InWallet: w.LastPayment}, b.EventCount+1
 	w.LastPayment = sequence
 	if p.Record.Status != api.StatusSigned {

@@ -113,6 +113,11 @@ func (l *Ledger) applySwitchEpoch(command *logformat.SwitchEpoch) {
 	if l.selection.manifests == nil {
 		return
 	}
+	// The Void of a round needs signatures of the operators that could vote in it.
+	//guard:reject K7 TestEpochSwitchWaitsForPins
+	if l.HasPinnedPayments() {
+		return
+	}
 	if manifests, err := command.Verify(l.store.Manifests, l.store.Shard); err == nil {
 		l.switchEpoch(manifests, command.Certificate)
 	}

@@ -93,7 +93,9 @@ type Ledger struct {
 	verdicts   []byte // those of the entry being applied
 	// refusals holds the new payments that the latest entry has refused.
 	refusals []*Payment
-	buffer   []byte
+	// createdPayments holds, for each payment request so far of the entry being applied, the payment that it has created, or nil.
+	createdPayments []*Payment
+	buffer          []byte
 	// compactBuffer is separate from buffer, because an Observer may call AppendRequest while Apply uses
 	// buffer.
 	compactBuffer []byte
@@ -117,6 +119,7 @@ func Open(config Config) (*Ledger, error) {
 		state:    config.State,
 		observer: config.Observer,
 		hasher:   sha256.New(),
+		rounds:   roundTable{byID: make(state.RoundMap)},
 		index:    paymentIndex{byID: paymentTable{pages: make(map[logformat.PaymentID]*paymentPage)}},
 	}
 	l.preparer = &Preparer{
@@ -169,6 +172,7 @@ func (l *Ledger) ApplyPrepared(prepared *PreparedEntry) (err error) {
 	l.TrimCaches()
 	l.dropSharedLookups()
 	l.refusals = truncate(l.refusals)
+	l.rounds.dropEndedRounds()
 	l.meta.Head.Index, l.verdicts, l.isApplying, l.hasForgedRecord, l.hasAppliedFreezeAll = index, l.verdicts[:0], true, false, false
 	entryTimestamp, hasTimestamp := logformat.ReadEntryTimestamp(entry)
 	l.updateEntriesSinceTimestamp(hasTimestamp)

@@ -133,7 +133,7 @@ func (l *Ledger) addLostCharge(r *lostRequest, cost record.Cost) record.Charge {
 		l.addLostAgentCharge(b, w, &charge)
 	}
 	//guard:effect I4 TestListedPaymentsCountAgainstEveryCap
-	l.chargePayment(p)
+	l.chargePayment(p, now)
 	return charge
 }
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -16,7 +17,7 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
 
-// The commands in this file make a sealed payment final. From entry version 3 on, each must prove its result,
+// The commands in this file make a sealed or an undecided payment final. From entry version 3 on, each must prove its result,
 // because a client may already hold the signature.
 
 // findSealedPayment returns nil unless the payment with the given ID is in PhaseSealed.
@@ -29,16 +30,27 @@ func (l *Ledger) findSealedPayment(id logformat.PaymentID) *Payment {
 	return p
 }
 
-func getOmittedR(p *Payment, record *logformat.Record) []byte {
+// findRecordablePayment returns nil unless the payment with the given ID is in PhaseSealed, or undecided.
+func (l *Ledger) findRecordablePayment(id logformat.PaymentID) *Payment {
+	p := l.index.getByID(id)
+	//guard:require I3 TestRecordNeedsAnUndecidedOrSealedPayment only=IsUndecided
+	if p != nil && p.Pin.IsUndecided() {
+		return p
+	}
+	return l.findSealedPayment(id)
+}
+
+// getOmittedR takes a seal that may be nil unless record has OmitsR.
+func getOmittedR(seal *logformat.Seal, record *logformat.Record) []byte {
 	if record.OmitsR {
-		return p.Seal.R
+		return seal.R
 	}
 	return nil
 }
 
 // applyRecord takes the result of isValidRecord.
 func (l *Ledger) applyRecord(record *logformat.Record, isValid bool) {
-	switch p := l.findSealedPayment(record.Payment); {
+	switch p := l.findRecordablePayment(record.Payment); {
 	case p == nil || len(record.Signature) > maxSignatureSize:
 	//guard:reject I3 TestRecordNeedsAValidSignature only=isValid
 	case !isValid && l.hasRule(rule.VerifiedRecords):
@@ -46,8 +58,11 @@ func (l *Ledger) applyRecord(record *logformat.Record, isValid bool) {
 	case record.Signature == nil:
 		l.failPayment(p, record.Faulty)
 	default:
-		l.detachPayment(p)
-		p.Record.Status, p.Record.Signature = api.StatusSigned, p.CopyBytes(getOmittedR(p, record), record.Signature)
+		if l.detachPayment(p); p.Pin.IsUndecided() {
+			//guard:effect I4 TestRecordChargesAPinnedPaymentAtItsEntry
+			l.chargeDirectRound(p)
+		}
+		p.Record.Status, p.Record.Signature = api.StatusSigned, p.CopyBytes(getOmittedR(p.Seal, record), record.Signature)
 		l.finishPayment(p)
 	}
 }
@@ -83,7 +98,8 @@ func countOpeners(proof *logformat.SignedMaskShares) (count int) {
 	return count
 }
 
-// IsSealProvenBad reports whether proof has enough mask shares, and no three of them open the seal of p. Four that agree are
+// IsSealProvenBad reports whether proof has enough mask shares, and no three of them open a sum of the seal of p or a vote in proof.
+// Four that agree are
 // enough: with one dishonest operator, three of them determine the true mask. So are those of all operators that remain of a
 // retired epoch, whose key files that seal would otherwise need for ever. The caller verifies the signatures.
 func (l *Ledger) IsSealProvenBad(p *Payment, proof *logformat.SignedMaskShares) bool {
@@ -94,18 +110,24 @@ func (l *Ledger) IsSealProvenBad(p *Payment, proof *logformat.SignedMaskShares) 
 	if !hasAllRemaining && !mask.AreConsistent(scheme.GetByChain(p.Evaluation.Chain).GetGroup(), proof.Holders, &proof.Shares) {
 		return false
 	}
+	sums := p.Seal.ListSums()
+	if p.Seal.Direct != nil {
+		// A client may have the signature of a sum that the leader has left out.
+		//guard:effect I3 TestFailureOfADirectSealTriesEverySum
+		sums = append(sums, proof.ListVotes()...)
+	}
 	//guard:require I3 sim.TestLeaderCannotMisreportSealedPayment
-	return !l.canAnyThreeOpen(p, proof)
+	return !slices.ContainsFunc(sums, func(sum logformat.Sum) bool { return l.canAnyThreeOpen(p, sum, proof) })
 }
 
-func (l *Ledger) canAnyThreeOpen(p *Payment, proof *logformat.SignedMaskShares) bool {
+func (l *Ledger) canAnyThreeOpen(p *Payment, sum logformat.Sum, proof *logformat.SignedMaskShares) bool {
 	id, keys := scheme.GetByChain(p.Evaluation.Chain), l.store.LoadKeyBatch(p.Evaluation.Key.Batch)
 	for openers := range proof.Holders + 1 {
 		if keys == nil || !openers.IsQuorum() || openers&^proof.Holders != 0 {
 			continue
 		}
-		if opened, err := mask.Open(id.GetGroup(), p.Seal.Masked, openers, &proof.Shares); err == nil {
-			candidate := &OpenedSeal{Evaluation: p.Evaluation, PublicKey: keys.PublicKeys[p.Evaluation.Key.Index], R: p.Seal.R, Opened: opened}
+		if opened, err := mask.Open(id.GetGroup(), sum.Masked, openers, &proof.Shares); err == nil {
+			candidate := &OpenedSeal{Evaluation: p.Evaluation, PublicKey: keys.PublicKeys[p.Evaluation.Key.Index], R: sum.R, Opened: opened}
 			if AssembleSignatures(id, []*OpenedSeal{candidate}); candidate.Signature != nil {
 				return true
 			}

@@ -35,7 +35,7 @@ func (l *Ledger) flushPayment(batch disk.Batch, p *Payment) {
 	p.DirtyPosition = 0
 	stored := record.OpenPayment{
 		Payment: p.Record, TransactionTerms: p.TransactionTerms, CallOrder: p.CallOrder, Phase: p.Phase, ApprovalDeadline: p.ApprovalDeadline,
-		HasRequestDigest: p.Evaluation.CoversRequest(),
+		HasRequestDigest: p.Evaluation.CoversRequest(), Pin: p.Pin.MakeRecord(),
 	}
 	if p.Seal != nil {
 		stored.Seal = *p.Seal
@@ -52,6 +52,7 @@ func (l *Ledger) loadOpenPayments() {
 		payments = append(payments, storedPayment{bytes.Clone(key), bytes.Clone(value)})
 		return true
 	})
+	defer l.rounds.orderLoadedRounds()
 	var b *state.Business
 	for _, stored := range payments {
 		if number := state.ReadBusinessNumber(stored.key); b == nil || b.Number != number {
@@ -86,9 +87,16 @@ func (l *Ledger) reopenPayment(b *state.Business, id logformat.PaymentID, stored
 		RequestKey: state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, stored.RequestID),
 	}
 	l.store.SetEvaluation(p, request, payload, stored.HasRequestDigest)
+	if err := l.rounds.byID.RestorePin(p, &stored.Pin); err != nil {
+		return err
+	}
 	if stored.Phase.HasSeal() {
-		p.Seal = &logformat.Seal{
-			Payment: id, Digest: p.Evaluation.Digest, Signers: stored.Signers, Keys: stored.Seal.Keys, R: stored.Seal.R, Masked: stored.Seal.Masked,
+		if p.Seal = &p.InlineSeal; p.Pin != nil {
+			*p.Seal = p.Pin.MakeSeal(logformat.Sum{R: stored.Seal.R, Masked: stored.Seal.Masked}, stored.Pin.OtherSums)
+		} else {
+			*p.Seal = logformat.Seal{
+				Payment: id, Digest: p.Evaluation.Digest, Signers: stored.Signers, Keys: stored.Seal.Keys, R: stored.Seal.R, Masked: stored.Seal.Masked,
+			}
 		}
 		//guard:effect I10 sim.TestPlainShareWaitsForForkCheckOfExactlyItsSeal
 		p.SealIndex = l.meta.Head.Index

@@ -37,7 +37,7 @@ func (l *Ledger) checkHeldSeals(b *state.Business, lines []api.LostPayment) *api
 		return nil
 	}
 	for i, line := range lines {
-		p := l.index.getByKey(state.MakeWalletIndexKey(state.PrefixRequestID, state.WalletKey{BusinessNumber: b.Number, ID: line.Wallet}, line.RequestID))
+		p := l.findListedOpenPayment(b, &line)
 		if p == nil || p.Phase != record.PhaseHeld || (&lostRequest{payment: p}).isOwnTransaction(line.TransactionID) {
 			continue
 		}

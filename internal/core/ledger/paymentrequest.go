@@ -141,6 +141,7 @@ func (l *Ledger) precheckPayment(request *logformat.Request) (answer, bool) {
 	}
 	if l.prepared != nil {
 		l.prepared.ResumesPayment = s.approved != nil
+		l.prepared.MayBePinned = s.approved == nil && !hasAgentExpiry(s.wallet, request.Key) && s.wallet.Policy.CountRequiredApprovals(request.Intent.Amount, 0) == 0
 	}
 	if s.approved != nil || l.hasAllQuotas(s.business, s.wallet, now) {
 		return answer{}, false
@@ -211,6 +212,7 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 	}}
 	l.setRequest(p, request, compactTransaction)
 	l.applyVerdict(p, request, &v)
+	l.noteCreatedPayment(p)
 	//guard:require I1 TestEntryListsOnlyItsRefusals
 	if p.Record.Status == api.StatusRefused {
 		l.refusals = append(l.refusals, p)

@@ -116,7 +116,8 @@ func (e *PreparedEntry) sumDemands(visit func(*PreparedRequest, demandKeys)) {
 				t.addCall(request)
 			}
 		case *logformat.Seal, *preparedRecord, *logformat.Abort, *logformat.Rejection, *logformat.ChangeChunk, *logformat.Checkpoint,
-			*logformat.KeyMessage, *logformat.DealSeeds, *logformat.Reshare:
+			*logformat.KeyMessage, *logformat.DealSeeds, *logformat.Reshare,
+			*logformat.OpenRound, *logformat.CloseRound, *logformat.VoidRound, *logformat.SealRound:
 		default:
 			//guard:effect K4 TestPredictionWaitsForACommandThatAffectsAllBusinesses
 			t.affectsAll = true

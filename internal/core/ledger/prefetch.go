@@ -53,6 +53,12 @@ func (l *Ledger) prefetchCommands(commands []logformat.Command) {
 		}
 	}
 	l.prefetchReservations(reserved)
+	for _, p := range recorded {
+		if p.Pin != nil { // Its record charges it.
+			sealed = append(sealed, p)
+			prefetch.Value(p.Pin)
+		}
+	}
 	prefetchSeals(sealed)
 	for _, p := range recorded {
 		prefetch.Value(&p.Wallet.LastPayment)

@@ -38,6 +38,9 @@ type PreparedRequest struct {
 	Request *logformat.Request
 	// ResumesPayment is set by Ledger.PrecheckPrepared if the request would complete an approved payment. No signer predicts that.
 	ResumesPayment bool
+	// MayBePinned is set by Ledger.PrecheckPrepared if an OpenRound would pin the request's payment, provided that the policies
+	// allow it and that the round's keys are of the epoch in force.
+	MayBePinned bool
 
 	preparer *Preparer
 	business *state.Business

@@ -12,16 +12,16 @@ type recordBatch struct {
 	evaluations []*Evaluation
 }
 
-// add does nothing unless record has a signature and p, which may be nil, is sealed.
+// add does nothing unless record has a signature and p, which may be nil, is sealed or undecided.
 func (b *recordBatch) add(record *preparedRecord, p *Payment, findKeyBatch func(logformat.KeyBatchID) *KeyBatch) {
 	if p == nil || record.Signature == nil {
 		return
 	}
-	evaluation := p.SealedEvaluation.Load()
-	if evaluation == nil || evaluation == record.evaluation {
+	evaluation, seal := p.SealedEvaluation.Load(), p.PublishedSeal.Load()
+	if evaluation == nil || evaluation == record.evaluation || seal == nil && record.OmitsR {
 		return
 	}
-	signature := append(append(record.signatureData[:0], getOmittedR(p, record.Record)...), record.Signature...)
+	signature := append(append(record.signatureData[:0], getOmittedR(seal, record.Record)...), record.Signature...)
 	//guard:require I3 TestRecordNeedsTheSignatureThatThisNodeVerified only=signature
 	if known := evaluation.ValidSignature.Load(); known != nil && *known == string(signature) {
 		record.evaluation, record.signature.IsValid = evaluation, true
@@ -46,11 +46,11 @@ func (b *recordBatch) verify(preparer *Preparer) {
 	}
 }
 
-// isValidRecord reports whether commands[0], a record, has a valid signature for a sealed payment. If that is not known yet,
+// isValidRecord reports whether commands[0], a record, has a valid signature for a result of findRecordablePayment. If that is not known yet,
 // it verifies the other records of commands too. A replica that is behind prepares a record before it applies the seal.
 func (l *Ledger) isValidRecord(commands []logformat.Command) bool {
 	first := commands[0].(*preparedRecord)
-	p := l.findSealedPayment(first.Payment)
+	p := l.findRecordablePayment(first.Payment)
 	if p == nil || first.Signature == nil {
 		return false
 	}
@@ -58,7 +58,7 @@ func (l *Ledger) isValidRecord(commands []logformat.Command) bool {
 		var batch recordBatch
 		for _, command := range commands[:min(len(commands), maxPartSize)] {
 			if record, isRecord := command.(*preparedRecord); isRecord {
-				batch.add(record, l.findSealedPayment(record.Payment), l.store.LoadKeyBatch)
+				batch.add(record, l.findRecordablePayment(record.Payment), l.store.LoadKeyBatch)
 			}
 		}
 		batch.verify(l.preparer)

@@ -103,7 +103,7 @@ func (l *Ledger) endReservations() {
 func (l *Ledger) endDoubtfulPayment(p *Payment) {
 	r := l.loadLostRequest(p.Business, p.Record.Wallet, p.Record.RequestID, p.Record.Intent.Payee, p.Record.Agent)
 	if p.Record.UsesBudget() {
-		r.Open, r.SealedAt = record.Cost{Amount: uint64(p.Record.Intent.Amount), Fee: p.Fee}, p.Record.DecidedAt
+		r.Open, r.SealedAt = record.Cost{Amount: uint64(p.Record.Intent.Amount), Fee: p.Fee}, getChargeTime(p)
 		if p.Phase == record.PhaseSealed && l.hasRule(rule.MovedSeals) {
 			r.SealCharge = newSealCharge(&p.Record)
 		}

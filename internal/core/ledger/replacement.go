@@ -141,15 +141,15 @@ func (l *Ledger) rejectReplaceableBytes(s *resolvedRequest, request *logformat.R
 func (l *Ledger) awaitFreshBytes(p *Payment) {
 	r := &p.Record
 	// A withdrawal from before this rule has no deadline.
-	hasDeadline := p.ApprovalDeadline != 0 || r.Withdrawal != nil
+	hasApprovalDeadline := p.ApprovalDeadline != 0 || r.Withdrawal != nil
 	switch {
 	//guard:reject I1 TestStopDuringSigningPreventsAReturnToApproved only=HasLateStop
-	case p.HasLateStop || hasDeadline && p.ApprovalDeadline <= l.meta.Head.Time:
+	case p.HasLateStop || hasApprovalDeadline && p.ApprovalDeadline <= l.meta.Head.Time:
 		l.refuseAsExpired(p)
 	case !p.RecountApprovals(p.CountRequiredApprovals()):
 		l.awaitApprovals(p)
 	default:
-		if r.Status, r.ExpiresAt = api.StatusApproved, p.ApprovalDeadline; !hasDeadline {
+		if r.Status, r.ExpiresAt = api.StatusApproved, p.ApprovalDeadline; !hasApprovalDeadline {
 			l.setReplacementSteps(p, replacementStepCount)
 		}
 		l.enterPhase(p, record.PhaseApproved)

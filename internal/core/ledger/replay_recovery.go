@@ -84,7 +84,7 @@ func (l *Ledger) markOutcomeUnknown(p *Payment) {
 func (l *Ledger) chargeUnknownOutcome(p *Payment) {
 	if p.Record.UsesBudget() {
 		//guard:effect I4 TestBusinessThatVersion3LeftFrozenIsReconciled
-		l.chargePayment(p)
+		l.chargePayment(p, l.meta.Head.Time)
 	}
 }
 

@@ -71,8 +71,8 @@ func (r reservation) addScopedFee(fee api.Amount) {
 // other function adds a payment to them, so they always agree.
 func (l *Ledger) attachPayment(p *Payment, phase record.Phase) {
 	p.Phase = phase
-	if phase == record.PhaseSealed {
-		p.SealedEvaluation.Store(p.Evaluation)
+	if phase == record.PhaseSealed || p.Pin != nil {
+		p.PublishSeal()
 	}
 	if !p.IsIndexed {
 		l.index.addOpen(p)
@@ -83,7 +83,7 @@ func (l *Ledger) attachPayment(p *Payment, phase record.Phase) {
 	if phase.IsReserved() && p.Record.UsesBudget() {
 		makeReservation(p).add()
 	}
-	if phase.IsReserved() {
+	if hasDeadline(p) {
 		p.Deadline = l.computeDeadline(p)
 		l.deadlines.add(p)
 	}
@@ -104,9 +104,14 @@ func (l *Ledger) releasePayment(p *Payment) {
 	if p.Phase.IsReserved() && p.Record.UsesBudget() {
 		makeReservation(p).remove()
 	}
-	if p.Phase.IsReserved() {
+	if hasDeadline(p) {
 		l.deadlines.remove(p)
 	}
+}
+
+// hasDeadline reports whether p is a reservation that can expire. Its signature may exist while it is pinned.
+func hasDeadline(p *Payment) bool {
+	return p.Phase.IsReserved() && !p.Pin.HoldsReservation()
 }
 
 func (l *Ledger) countPayment(p *Payment, delta int) {
@@ -146,9 +151,10 @@ func getRevocationTime(p *Payment) int64 {
 	return max(expiry, 1)
 }
 
-// HasExpiredAgent reports whether the agent or the submitter of p has expired at now. A withdrawal has neither.
+// HasExpiredAgent reports whether the agent or the submitter of p has expired at now. A withdrawal has neither, and
+// no later policy binds a pinned payment.
 func HasExpiredAgent(p *Payment, now int64) bool {
-	return len(p.Wallet.Policy.AgentExpiry) > 0 && p.Record.Withdrawal == nil && getRevocationTime(p) <= now
+	return len(p.Wallet.Policy.AgentExpiry) > 0 && p.Record.Withdrawal == nil && !p.Pin.HoldsReservation() && getRevocationTime(p) <= now
 }
 
 // computeDeadline returns the time from which a reserved payment must not be signed: its own expiry, that
@@ -189,7 +195,8 @@ func (l *Ledger) handleAgentChange(w *state.Wallet, previous *policy.Wallet) {
 }
 
 func (l *Ledger) isOverdue(p *Payment) bool {
-	return p.Phase.IsReserved() && p.Deadline <= l.meta.Head.Time
+	//guard:require I3 TestNothingButItsRoundAffectsAnUndecidedPayment only=hasDeadline
+	return hasDeadline(p) && p.Deadline <= l.meta.Head.Time
 }
 
 func (l *Ledger) expireOverduePayments() {

@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"bytes"
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
@@ -18,11 +21,41 @@ type (
 
 // A roundTable holds the direct rounds that had not ended before the latest entry.
 type roundTable struct {
-	byID map[logformat.RoundID]*Round
+	byID state.RoundMap
 	// ordered has the same rounds, by index.
 	ordered []*Round
 	// changed holds those in which the latest entry has changed a pin.
 	changed []*Round
+}
+
+func (t *roundTable) add(round *Round) {
+	t.byID[round.ID], t.ordered = round, append(t.ordered, round)
+}
+
+// markChanged takes the index of the entry being applied.
+func (t *roundTable) markChanged(round *Round, index uint64) {
+	if round.MarkChanged(index) {
+		t.changed = append(t.changed, round)
+	}
+}
+
+// dropEndedRounds precedes each entry.
+func (t *roundTable) dropEndedRounds() {
+	for _, round := range t.changed {
+		if round.HasEnded() {
+			delete(t.byID, round.ID)
+		}
+	}
+	if t.changed = truncate(t.changed); len(t.ordered) > len(t.byID) {
+		t.ordered = slices.DeleteFunc(t.ordered, (*Round).HasEnded)
+	}
+}
+
+// orderLoadedRounds follows the last state.RoundMap.RestorePin.
+func (t *roundTable) orderLoadedRounds() {
+	t.ordered = slices.SortedFunc(maps.Values(t.byID), func(a, b *Round) int {
+		return cmp.Or(cmp.Compare(a.ID.Index, b.ID.Index), bytes.Compare(a.ID.Hash[:], b.ID.Hash[:]))
+	})
 }
 
 // FindRound returns the round with id, or nil if no member has a pin. The Get methods of Round accept nil.
@@ -70,6 +103,14 @@ func (l *Ledger) HasPinnedPayments() bool {
 // ComputeTimestampLimit returns the latest timestamp that an honest leader proposes while a round of roundTime is undecided.
 func ComputeTimestampLimit(roundTime int64) int64 {
 	return min(policy.GetNextMidnight(roundTime), roundTime+SigningTimeout) - 1
+}
+
+// GetTimestampBound returns the least result of ComputeTimestampLimit for the undecided rounds, or zero if there is none.
+func (l *Ledger) GetTimestampBound() int64 {
+	if round := l.FindOldestUndecidedRound(); round != nil {
+		return ComputeTimestampLimit(round.Time)
+	}
+	return 0
 }
 
 // MakeVoidSubject returns what the signatures of a Void of id are about.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -24,14 +25,17 @@ func (l *Ledger) findSigningPayment(id logformat.PaymentID, digest [32]byte) *Pa
 
 func (l *Ledger) applySeal(seal *logformat.Seal) {
 	p := l.findSigningPayment(seal.Payment, seal.Digest)
-	if p == nil {
+	//guard:reject I3 TestNothingButItsRoundAffectsAnUndecidedPayment only=IsUndecided
+	if p == nil || p.Pin.IsUndecided() {
 		return
 	}
 	//guard:reject I5 sim.TestRandomFaults only=IsCurrent expect=stale seal
 	//guard:reject I5 TestStaleSealEvaluatesAgain only=IsCurrent
 	//guard:reject I5 sim.TestRestrictionsHoldUnderRandomFaults only=isRestricted expect=restricted seal|a recovery would refuse
 	//guard:reject I5 TestSealAfterARestrictionIsInvalid only=isRestricted
-	if !l.IsCurrent(p) || l.isRestricted(p) {
+	isStale := !l.IsCurrent(p) || l.isRestricted(p)
+	//guard:require I3 TestVoidedPaymentIsSealedWhateverThePolicy only=HoldsReservation
+	if isStale && !p.Pin.HoldsReservation() {
 		l.detachPayment(p)
 		l.reevaluatePayment(p, p.Evaluation.Request)
 		return
@@ -48,18 +52,37 @@ func (l *Ledger) applySeal(seal *logformat.Seal) {
 	l.releasePayment(p)
 	p.InlineSeal = *seal
 	p.InlineSeal.R = p.CopyBytes(seal.R, nil)
-	p.Seal, p.Record.Signers, p.Record.ExpiresAt, p.Record.DecidedAt = &p.InlineSeal, seal.Signers, 0, l.meta.Head.Time
+	p.Seal = &p.InlineSeal
 	//guard:effect I10 sim.TestPlainShareWaitsForForkCheckOfExactlyItsSeal
 	p.SealIndex = l.meta.Head.Index
-	if p.Record.UsesBudget() {
-		l.chargePayment(p)
+	if l.chargeSignedPayment(p, seal.Signers, l.meta.Head.Time); p.Pin != nil {
+		l.setPinState(p, record.PinNone)
 	}
 	l.enterPhase(p, record.PhaseSealed)
 }
 
-// chargePayment adds p's amount and fee to its wallet's totals, and businessAmount to its business's.
-func (l *Ledger) chargePayment(p *Payment) {
+// chargeSignedPayment records that a released payment may have a signature by signers, and charges it unless it is a withdrawal.
+// It returns the result of chargePayment, or zero.
+func (l *Ledger) chargeSignedPayment(p *Payment, signers cluster.OperatorSet, decidedAt int64) (chargeTime int64) {
+	r := &p.Record
+	if r.Signers, r.ExpiresAt, r.DecidedAt = signers, 0, decidedAt; p.Pin != nil && decidedAt != r.EvaluatedAt {
+		//guard:effect I5 TestVoidedPaymentIsSealedWhateverThePolicy
+		r.Fields = r.Fields.WithUint(record.TagWasPinned, 1)
+	}
+	if !r.UsesBudget() {
+		return 0
+	}
+	return l.chargePayment(p, decidedAt)
+}
+
+// chargePayment adds p's amount and fee to the totals of its wallet and its business. decidedAt must be on the current day. The
+// sliding windows take no time before the wallet's latest charge, so the result is the later of the two.
+func (l *Ledger) chargePayment(p *Payment, decidedAt int64) (chargeTime int64) {
 	b, w, intent, now := p.Business, p.Wallet, &p.Record.Intent, l.meta.Head.Time
+	if chargeTime = decidedAt; decidedAt < now {
+		//guard:effect I4 TestRecordsInAnyOrderKeepTheWindows
+		chargeTime = max(decidedAt, w.Spending.GetLastTime())
+	}
 	if w.Spending.NeedsPayeeTotal(w.Policy, &intent.Payee, now) {
 		total, key := l.store.LoadPayeeTotal(w, intent.Payee)
 		//guard:effect I4 TestPayeeCapCountsEarlierPaymentsToManyPayees
@@ -68,9 +91,9 @@ func (l *Ledger) chargePayment(p *Payment) {
 	}
 	if l.hasRule(rule.DistinctPayees) {
 		//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
-		w.Spending.ChargeDistinct(w.Policy, intent, now)
+		w.Spending.ChargeDistinct(w.Policy, intent, chargeTime)
 	} else {
-		w.Spending.Charge(w.Policy, intent, now)
+		w.Spending.Charge(w.Policy, intent, chargeTime)
 	}
 	if p.Fee > 0 {
 		//guard:effect I4 TestFeeCap
@@ -88,6 +111,7 @@ func (l *Ledger) chargePayment(p *Payment) {
 	}
 	l.markWalletDirty(w)
 	l.markBusinessDirty(b)
+	return chargeTime
 }
 
 // ComputeObjectionDigest returns the digest that an operator signs to object to every evaluation of p. Its
@@ -107,7 +131,7 @@ func (l *Ledger) applyAbort(abort *logformat.Abort) {
 		digest = open.Evaluation.Digest
 	}
 	p := l.findSigningPayment(abort.Payment, digest)
-	if p == nil {
+	if p == nil || isObjectionIgnored(p, abort.Objector) {
 		return
 	}
 	message := strings.ToValidUTF8(abort.Message[:min(len(abort.Message), maxAbortMessageSize)], "?")
@@ -119,6 +143,11 @@ func (l *Ledger) applyAbort(abort *logformat.Abort) {
 		}
 		refusal.Limit = uint64(abort.Objector)
 	}
-	l.detachPayment(p)
-	l.refusePayment(p, refusal)
+	//guard:require I4 TestAbortFailsAVoidedPaymentUnlessItIsForged
+	mayBeSigned := p.Pin.HoldsReservation() && !l.isForgedSeal(p)
+	if l.detachPayment(p); mayBeSigned {
+		l.failVoidedPayment(p, refusal)
+	} else {
+		l.refusePayment(p, refusal)
+	}
 }

@@ -46,9 +46,29 @@ func (h *AgentHistory) AddRotation(rotation *api.AgentRotation, version uint64, 
 	}
 }
 
-// Replay returns each agent's final spending. It passes visit, which may be nil, the spending at the end of each period.
-// isLowerBound says that entry version 4 would have counted a payment twice.
-func (h *AgentHistory) Replay(visit func(AgentPeriod, AgentSpending)) (_ map[api.Key]AgentSpending, isLowerBound bool) {
+// A pinned payment can be charged a day after one of a later version, so periods have two orders.
+
+func compareByDay(a, b AgentPeriod) int {
+	return cmp.Or(cmp.Compare(a.DayStart, b.DayStart), compareByVersion(a, b))
+}
+
+func compareByVersion(a, b AgentPeriod) int {
+	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.DayStart, b.DayStart), compareKeys(a.Agent, b.Agent))
+}
+
+// VisitPeriods passes each period to both functions, with the agent's sum under that and all earlier versions: on the period's day,
+// and in total.
+func (h *AgentHistory) VisitPeriods(visitDay, visitTotal func(AgentPeriod, api.Amount)) {
+	h.replay(compareByVersion, func(period AgentPeriod, spending AgentSpending) { visitTotal(period, spending.Total) })
+	h.replay(compareByDay, func(period AgentPeriod, spending AgentSpending) { visitDay(period, spending.Day.Get(period.DayStart)) })
+}
+
+// Replay returns each agent's final spending. isLowerBound says that entry version 4 would have counted a payment twice.
+func (h *AgentHistory) Replay() (_ map[api.Key]AgentSpending, isLowerBound bool) {
+	return h.replay(compareByDay, func(AgentPeriod, AgentSpending) {})
+}
+
+func (h *AgentHistory) replay(compare func(a, b AgentPeriod) int, visit func(AgentPeriod, AgentSpending)) (_ map[api.Key]AgentSpending, isLowerBound bool) {
 	var stored []Rotation
 	listStored := func(yield func(Rotation) bool) {
 		for _, rotation := range slices.Backward(stored) {
@@ -67,17 +87,14 @@ func (h *AgentHistory) Replay(visit func(AgentPeriod, AgentSpending)) (_ map[api
 		isLowerBound = isLowerBound || inexact.AgentTotals != agents[r.newKey].AgentTotals
 		rotations, stored = rotations[1:], append(stored, rotation)
 	}
-	for _, period := range slices.SortedFunc(maps.Keys(h.sums), func(a, b AgentPeriod) int {
-		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.DayStart, b.DayStart), compareKeys(a.Agent, b.Agent))
-	}) {
+	for _, period := range slices.SortedFunc(maps.Keys(h.sums), compare) {
 		for len(rotations) > 0 && rotations[0].version <= period.Version {
 			rotateNext()
 		}
 		spending := agents[period.Agent]
 		spending.Charge(h.sums[period].amount, h.sums[period].fee, period.DayStart)
-		if agents[period.Agent] = spending; visit != nil {
-			visit(period, spending)
-		}
+		agents[period.Agent] = spending
+		visit(period, spending)
 	}
 	for len(rotations) > 0 {
 		rotateNext()

@@ -117,6 +117,9 @@ func findPayee(totals []payeeTotal, payee *api.Address) int {
 	})
 }
 
+// GetLastTime returns the time of the latest charge, or zero.
+func (s *Spending) GetLastTime() int64 { return s.lastTime }
+
 // GetDayTotal returns the amount sealed on the UTC day of now.
 func (s *Spending) GetDayTotal(now int64) api.Amount {
 	if s.lastTime/day != now/day {

@@ -129,6 +129,9 @@ func (c *businessCheck) checkOpenPayment(open *record.OpenPayment, openKeys map[
 	case open.HasOwnMemo && string(accepted.Memo) != open.RequestID || !open.HasOwnMemo && w.HasNoPayloadKeys:
 		return errors.New("its transaction would not be in the index of signed ones")
 	}
+	if err := c.checkPin(open); err != nil {
+		return err
+	}
 	if openKeys[requestKey] = true; open.Phase.HasSeal() && open.UsesBudget() {
 		c.addCharge(w.ID, &open.Intent, open.Fee, open.DecidedAt)
 		c.countScopedSeal(p)

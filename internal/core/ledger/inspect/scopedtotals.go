@@ -81,7 +81,7 @@ func (c *businessCheck) checkScopedTotals(w *state.Wallet) error {
 	//guard:effect I4 ledger.TestRecoveryRefusesForgedFeeTotals
 	err = cmp.Or(err, compareTotal("total of unlisted payees' fees", w.GetUnlistedFees(now), totals.unlistedFees, c.isLowerBound),
 		compareTotal("total of the month's fees", w.GetMonthFees(now), totals.monthFees, c.isLowerBound))
-	agents, isLowerBound := totals.agents.Replay(nil)
+	agents, isLowerBound := totals.agents.Replay()
 	isLowerBound = isLowerBound || c.isLowerBound
 	checkAgent := func(agent api.Key) {
 		stored, expected := c.store.LoadAgentSpending(w, agent), agents[agent]

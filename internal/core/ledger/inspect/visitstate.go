@@ -54,6 +54,7 @@ type stateCheck struct {
 	authorizedGrants map[grantRecord]bool
 	// keyCounts holds, by prefix, the number of keys that belong to the payments so far.
 	keyCounts map[byte]int
+	pins      []storedPin
 }
 
 // businessCheck is the task of one business.
@@ -80,6 +81,7 @@ func VisitState(environment state.Environment, reader disk.Reader, tasks TaskGro
 			mutex.Lock()
 			defer mutex.Unlock()
 			maps.Copy(c.authorizedGrants, task.authorizedGrants)
+			c.pins = append(c.pins, task.pins...)
 			for prefix, count := range task.keyCounts {
 				c.keyCounts[prefix] += count
 			}
@@ -92,7 +94,7 @@ func VisitState(environment state.Environment, reader disk.Reader, tasks TaskGro
 	}
 	return cmp.Or(c.scanKeys(s.MakeKey(state.PrefixWithdrawalGrant), c.checkGrant),
 		c.checkKeyCount(state.PrefixRequestID, "request IDs"), c.checkKeyCount(state.PrefixPayload, "transactions"),
-		c.checkKeyCount(state.PrefixOpenPayment, "open payments"))
+		c.checkKeyCount(state.PrefixOpenPayment, "open payments"), c.checkRounds())
 }
 
 func newStateCheck(environment state.Environment, reader disk.Reader) *stateCheck {

@@ -77,6 +77,10 @@ const (
 	TagRecoveryHash
 	// TagHasRequestDigest is 1 in an open payment with OpenPayment.HasRequestDigest.
 	TagHasRequestDigest
+	// TagPin holds, in an open payment, its Pin.
+	TagPin
+	// TagWasPinned is 1 in a payment that was charged while it was pinned, unless its DecidedAt is its EvaluatedAt.
+	TagWasPinned
 
 	// TagLimit exceeds every tag.
 	TagLimit

@@ -16,6 +16,7 @@ type OpenPayment struct {
 	ApprovalDeadline int64
 	Request          logformat.SignedCall
 	Seal             logformat.Seal // only Keys, R and Masked
+	Pin              Pin
 	// HasRequestDigest says that the last evaluation was under rule.RequestDigests.
 	HasRequestDigest bool
 }
@@ -30,6 +31,9 @@ func (r *OpenPayment) Append(data []byte, request *logformat.Request) []byte {
 	}
 	if r.HasRequestDigest {
 		payment.Fields = payment.Fields.WithUint(TagHasRequestDigest, 1)
+	}
+	if r.Pin.State != PinNone {
+		payment.Fields = payment.Fields.With(TagPin, r.Pin.append(make([]byte, 0, 64)))
 	}
 	data = request.AppendSignedCall(payment.Append(data, baseTime))
 	if r.Phase.HasSeal() {
@@ -49,7 +53,8 @@ func (r *OpenPayment) Read(d *codec.Decoder) {
 	r.read(d, int64(d.ReadUvarint()))
 	r.Request = logformat.ReadSignedCall(d)
 	r.HasRequestDigest, r.Fields = r.Fields.GetUint(TagHasRequestDigest) != 0, r.Fields.With(TagHasRequestDigest, nil)
-	if r.Phase.HasSeal() {
+	d.DecodeField(r.Fields, TagPin, func(field *codec.Decoder) { r.Pin.read(field, r.Phase) })
+	if r.Fields = r.Fields.With(TagPin, nil); r.Phase.HasSeal() {
 		r.Seal.R = d.ReadBytes()
 		d.ReadFixed(r.Seal.Masked[:])
 		d.DecodeField(r.Fields, TagSigningKeys, func(field *codec.Decoder) { r.Seal.Keys = logformat.ReadSigningKeys(field) })

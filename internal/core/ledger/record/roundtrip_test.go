@@ -104,6 +104,20 @@ func (g generator) drawMetadata() *Metadata {
 	return m
 }
 
+func (g generator) drawPin(phase Phase) Pin {
+	pin := Pin{
+		State: PinOpen + PinState(g.IntN(3)), RoundHash: [32]byte{31: 1}, Position: logformat.Position(g.IntN(logformat.MaxRoundSize)), Signers: 0b111, NamedSigners: 0b10111,
+		Keys: logformat.SigningKeys{KeyBatch: logformat.KeyBatchID(g.drawNumber())},
+	}
+	if phase == PhaseSealed {
+		pin.State, pin.ChargeTime = PinSealed, baseTime
+		for i := range g.IntN(logformat.MaxSumCount) {
+			pin.OtherSums = append(pin.OtherSums, logformat.Sum{R: []byte{byte(i)}, Masked: [32]byte{1}})
+		}
+	}
+	return pin
+}
+
 func (g generator) drawOpenPayment(request logformat.SignedCall) *OpenPayment {
 	p := &OpenPayment{Payment: *g.drawPayment(), Phase: Phase(1 + g.IntN(int(PhaseSealed))), ApprovalDeadline: int64(g.drawNumber()), Request: request}
 	p.Fields, p.HasRequestDigest = p.Fields.With(TagHasRequestDigest, nil), g.drawBool()
@@ -111,6 +125,9 @@ func (g generator) drawOpenPayment(request logformat.SignedCall) *OpenPayment {
 		p.Seal.R, p.Seal.Masked[0] = g.drawBytes(), 1
 		p.Fields = p.Fields.With(TagSigningKeys, nil)
 		p.Seal.Keys.Seeds.Epoch, p.Seal.Keys.KeyBatch = api.KeyEpoch(g.IntN(2)), logformat.KeyBatchID(g.drawNumber())
+	}
+	if p.Fields = p.Fields.With(TagPin, nil); p.Phase >= PhaseSigning && g.drawBool() {
+		p.Pin = g.drawPin(p.Phase)
 	}
 	if g.drawBool() {
 		p.TransactionTerms = TransactionTerms{g.drawNumber(), int64(g.drawNumber()), g.drawBool()}

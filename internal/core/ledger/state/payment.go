@@ -90,8 +90,9 @@ type Payment struct {
 	IsBeforeRecovery bool
 	// EventSequence is set in a final payment that was loaded by one of its keys.
 	EventSequence uint64
-	// SealedEvaluation is Evaluation from PhaseSealed on. Any goroutine may load it.
+	// SealedEvaluation and PublishedSeal are the results of PublishSeal. Any goroutine may load them.
 	SealedEvaluation atomic.Pointer[Evaluation]
+	PublishedSeal    atomic.Pointer[logformat.Seal]
 
 	// The fields below make a payment one allocation. They back the first Evaluation, Seal and the results
 	// of CopyBytes. Each is written only once, so other goroutines may read what points to it.
@@ -103,6 +104,22 @@ type Payment struct {
 
 // paymentDataSize fits a standard compact transaction, a seal's R and a signature of Solana.
 const paymentDataSize = 33 + 32 + 64
+
+// PublishSeal lets workers verify a record of p, if it is undecided or has a seal, and otherwise stops them.
+func (p *Payment) PublishSeal() {
+	switch {
+	case p.Seal != nil:
+		p.PublishedSeal.Store(p.Seal)
+		fallthrough
+	case p.Pin.IsUndecided():
+		p.SealedEvaluation.Store(p.Evaluation)
+	default:
+		p.SealedEvaluation.Store(nil)
+	}
+}
+
+// HasFirstEvaluation reports whether exactly one evaluation has allowed p since it was created or loaded.
+func (p *Payment) HasFirstEvaluation() bool { return p.Evaluation == &p.firstEvaluation }
 
 // CopyBytes returns the concatenation of first and second, inside p if it has room.
 func (p *Payment) CopyBytes(first, second []byte) []byte {

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"fmt"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
@@ -20,6 +22,8 @@ type Round struct {
 	// members partitions the positions that have a pin by its state. It is the only record of those states.
 	members [record.PinSealed + 1]logformat.Members
 	pins    []Pin
+	// changeIndex is the argument of the latest MarkChanged.
+	changeIndex uint64
 }
 
 // NewRound returns a round of size positions, none of which has a pin yet.
@@ -56,6 +60,34 @@ func (r *Round) GetPin(position logformat.Position) *Pin {
 // HasEnded reports whether no member has a pin.
 func (r *Round) HasEnded() bool { return r.members == [len(r.members)]logformat.Members{} }
 
+// MarkChanged reports whether this is its first call with the log index.
+func (r *Round) MarkChanged(index uint64) (isFirst bool) {
+	isFirst, r.changeIndex = r.changeIndex != index, index
+	return isFirst
+}
+
+// RoundMap finds rounds by their IDs.
+type RoundMap map[logformat.RoundID]*Round
+
+// RestorePin gives a loaded payment its stored pin, if any, and adds the round unless m has it.
+func (m RoundMap) RestorePin(p *Payment, stored *record.Pin) error {
+	if stored.State == record.PinNone {
+		return nil
+	}
+	id := logformat.RoundID{Index: p.Evaluation.Index, Hash: stored.RoundHash}
+	if m[id] == nil {
+		m[id] = NewRound(id, p.Evaluation.Time, stored.Signers, stored.Keys.Seeds, logformat.MaxRoundSize)
+	}
+	r := m[id]
+	if r.Time != p.Evaluation.Time || r.Signers != stored.Signers || r.Seeds != stored.Keys.Seeds || r.GetPin(stored.Position) != nil {
+		return fmt.Errorf("its pin at position %d conflicts with another of the round at index %d", stored.Position, id.Index)
+	}
+	r.AddPin(p, stored.Position, stored.Keys.KeyBatch)
+	p.Pin.namedSigners, p.Pin.DirectSealTerms = stored.NamedSigners, stored.DirectSealTerms
+	p.Pin.SetState(stored.State)
+	return nil
+}
+
 // AddPin gives p, which has never had a pin, an open one at an unused position.
 func (r *Round) AddPin(p *Payment, position logformat.Position, keyBatch logformat.KeyBatchID) {
 	p.Pin = &r.pins[position]
@@ -77,8 +109,10 @@ type Pin struct {
 	policyVersion   api.PolicyVersion
 	position        logformat.Position
 	isPayeeUnlisted bool
-	// namedSigners is the only field that changes.
+
+	// Only the remaining fields change.
 	namedSigners cluster.OperatorSet
+	record.DirectSealTerms
 }
 
 // GetRound returns the pin's round.
@@ -101,6 +135,14 @@ func (p *Pin) GetKeys() logformat.SigningKeys {
 // DeriveMaskDigest returns the digest argument of package mask for the member. The argument r is empty.
 func (p *Pin) DeriveMaskDigest() [32]byte {
 	return p.GetKeys().DeriveDirectMaskDigest(&p.evaluation.Digest, &p.round.ID.Hash, p.position)
+}
+
+// MakeSeal returns the seal of the member with the given sums.
+func (p *Pin) MakeSeal(first logformat.Sum, otherSums []logformat.Sum) logformat.Seal {
+	return logformat.Seal{
+		Payment: p.payment.ID, Digest: p.evaluation.Digest, Signers: p.round.Signers, Keys: p.GetKeys(), R: first.R, Masked: first.Masked,
+		Direct: &logformat.DirectSeal{Round: p.round.ID, Position: p.position, OtherSums: otherSums},
+	}
 }
 
 // DescribeSigned returns what Payment.Describe will return once the log has recorded signature for the direct round,
@@ -136,6 +178,21 @@ func (p *Pin) GetNamedSigners() cluster.OperatorSet { return p.namedSigners }
 
 // AddNamedSigners extends the result of GetNamedSigners.
 func (p *Pin) AddNamedSigners(signers cluster.OperatorSet) { p.namedSigners |= signers }
+
+// MakeRecord returns the stored form of p, which may be nil.
+func (p *Pin) MakeRecord() record.Pin {
+	if p == nil {
+		return record.Pin{}
+	}
+	stored := record.Pin{
+		State: p.GetState(), RoundHash: p.round.ID.Hash, Position: p.position, Signers: p.round.Signers, NamedSigners: p.namedSigners,
+		Keys: p.GetKeys(), DirectSealTerms: p.DirectSealTerms,
+	}
+	if stored.State == record.PinSealed {
+		stored.OtherSums = p.payment.Seal.Direct.OtherSums
+	}
+	return stored
+}
 
 // SetState is only for the Ledger. record.PinNone takes the pin from its payment.
 func (p *Pin) SetState(pinState record.PinState) {

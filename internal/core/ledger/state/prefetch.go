@@ -61,6 +61,7 @@ func (s *Store) PrefetchFinalKey(key IndexKey) { s.generation.finalKeys.Prefetch
 func (p *Payment) PrefetchSeal() {
 	prefetch.Value(&p.Seal)
 	prefetch.Value(&p.SealedEvaluation)
+	prefetch.Value(&p.PublishedSeal)
 	prefetch.Value(&p.firstEvaluation)
 	prefetch.Value(&p.InlineSeal)
 	prefetch.Value(&p.data)
