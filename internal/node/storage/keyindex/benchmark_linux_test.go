@@ -2,9 +2,13 @@ package keyindex
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,10 +21,11 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
 
-// fill installs most keys as a checkpoint does, and adds the last 4% as commits do.
+// fill installs most keys as a checkpoint does, and adds the last 5.8% as commits do. That is just
+// below the share at which they merge into the first run, and so the worst case for the filters.
 func (f *indexFixture) fill(keyCount int) {
 	const batchSize = 4096
-	builder, installedCount := f.NewBuilder(), keyCount/100*96
+	builder, installedCount := f.NewBuilder(), keyCount/1000*942
 	var buffer [RecordSize]byte
 	for i, high := 0, uint64(disk.FirstHashedPrefix<<56); i < installedCount; i++ {
 		record := generateRecord(f.random, f.random.Uint64N(uint64(keyCount/8)))
@@ -45,13 +50,29 @@ func (f *indexFixture) fill(keyCount int) {
 // evictFiles removes the runs from the page cache, and returns their size.
 func (f *indexFixture) evictFiles() (size int64) {
 	for _, r := range f.view.Load().runs {
-		file, err := os.Open(r.getPath())
-		mustSucceed(f.t, err)
-		mustSucceed(f.t, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
-		size += r.getFilterOffset() + r.FilterSize
+		paths, _ := filepath.Glob(strings.TrimSuffix(r.getPath(), runSuffix) + ".*")
+		for _, path := range paths {
+			file, err := os.Open(path)
+			mustSucceed(f.t, err)
+			info, err := file.Stat()
+			mustSucceed(f.t, errors.Join(err, file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+			size += info.Size()
+		}
 	}
 	return size
 }
+
+// measureUsage returns the bytes that the process has read from block devices, and those of its live heap.
+func measureUsage(b *testing.B) (readSize, heapSize float64) {
+	var usage unix.Rusage
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	mustSucceed(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return 512 * float64(usage.Inblock), float64(memory.HeapAlloc)
+}
+
+var filterBits = flag.Float64("filter-bits", 5.1, "bits of filter memory for each key of BenchmarkLargeIndex")
 
 // BenchmarkLargeIndex has one stored key as one operation. A billion need 17 GB:
 //
@@ -65,7 +86,7 @@ func BenchmarkLargeIndex(b *testing.B) {
 		}
 		return nil
 	}))
-	budget, shards := NewBudget(768<<10, 384<<20, 500), make([]*indexFixture, shardCount)
+	budget, shards := NewBudget(768<<10, int64(*filterBits*float64(b.N)/8), 500), make([]*indexFixture, shardCount)
 	for i := range shards {
 		shards[i] = &indexFixture{Index: New(vfs.Default, b.TempDir(), budget), t: b, random: rand.New(rand.NewPCG(uint64(i), 0))}
 	}
@@ -85,6 +106,10 @@ func BenchmarkLargeIndex(b *testing.B) {
 		f.Close()
 	})
 	b.ReportMetric(float64(size.Load())/float64(b.N), "bytes/key")
+	for _, f := range shards {
+		f.view.Store(new(View))
+	}
+	_, emptyHeapSize := measureUsage(b)
 	runAll("open-s", func(f *indexFixture) {
 		f.Index = New(fileSystem, f.directory.path, budget)
 		if f.runList != nil {
@@ -92,6 +117,8 @@ func BenchmarkLargeIndex(b *testing.B) {
 		}
 	})
 	runAll("filter-load-s", (*indexFixture).completeMerges)
+	startReadSize, heapSize := measureUsage(b)
+	b.ReportMetric(8*(heapSize-emptyHeapSize)/float64(b.N), "memory-bits/key")
 	for _, cache := range []string{"cold", "warm"} {
 		random, start := rand.New(rand.NewPCG(0, 1)), time.Now()
 		readCount.Store(0)
@@ -101,6 +128,8 @@ func BenchmarkLargeIndex(b *testing.B) {
 		b.ReportMetric(float64(time.Since(start).Microseconds())/lookupCount, cache+"-miss-us")
 		b.ReportMetric(float64(readCount.Load())/lookupCount, "reads/miss")
 	}
+	readSize, _ := measureUsage(b)
+	b.ReportMetric((readSize-startReadSize)/lookupCount/(windowPageCount*pageSize), "disk-reads/miss")
 	for _, batchSize := range []int{1, 8, 64} {
 		for _, f := range shards {
 			f.evictFiles()

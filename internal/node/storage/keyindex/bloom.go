@@ -8,6 +8,8 @@ import (
 // A filter has 21 bits for each key.
 const filterBlockSize, keysPerFilterBlock = 16, 6
 
+const goldenRatio = 0x9e3779b97f4a7c15
+
 // A Filter keeps all bits of a key in one block, so that a lookup costs one cache miss. An empty
 // filter may contain any key. Run files store filters, so the choice of bits must never change.
 type Filter []byte
@@ -20,7 +22,6 @@ func NewFilter(keyCount int) Filter {
 // computeMasks returns four bits for each word of a block. The multiplication makes them independent
 // of the high bits of hash, which select the block.
 func computeMasks(hash uint64) (first, second uint64) {
-	const goldenRatio = 0x9e3779b97f4a7c15
 	hash *= goldenRatio
 	return 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63),
 		1<<(hash>>34&63) | 1<<(hash>>28&63) | 1<<(hash>>22&63) | 1<<(hash>>16&63)

@@ -9,6 +9,7 @@ package keyindex
 
 import (
 	"encoding/binary"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,12 +58,12 @@ type Budget struct {
 	pendingSize atomic.Int64
 	// bufferCapacity is the number of records in a keyBuffer.
 	bufferCapacity int
-	// filterCapacity is the number of keys that the filters' memory holds, and recordCount the number in all indexes.
-	filterCapacity int64
-	recordCount    atomic.Int64
-	// These bound the running merges and the descriptors that runs keep.
-	merges, keptFiles *semaphore.Weighted
-	pacer             storefs.WritePacer
+	// filterSize is the filters' memory, and recordCount the number of keys in all indexes.
+	filterSize  int64
+	recordCount atomic.Int64
+	// These bound the running merges, the descriptors that runs keep, and the cores that compute ribbon filters.
+	merges, keptFiles, solvers *semaphore.Weighted
+	pacer                      storefs.WritePacer
 }
 
 // NewBudget takes the bytes of one buffer and of all filters.
@@ -70,7 +71,7 @@ func NewBudget(bufferSize int, filterSize, maxOpenFiles int64) *Budget {
 	const filesPerMerge = 4 // An input, and the outputs of nested merges
 	maxMergeCount := max(maxOpenFiles/2/filesPerMerge, 1)
 	return &Budget{
-		bufferCapacity: bufferSize / RecordSize, filterCapacity: filterSize / filterBlockSize * keysPerFilterBlock,
+		bufferCapacity: bufferSize / RecordSize, filterSize: filterSize, solvers: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1))),
 		merges: semaphore.NewWeighted(maxMergeCount), keptFiles: semaphore.NewWeighted(maxOpenFiles / 2), pacer: storefs.NewWritePacer(maxMergeCount),
 	}
 }
@@ -123,12 +124,25 @@ type View struct {
 	runArray    [6]filteredRun
 }
 
-// A filteredRun is a run with its filter, which is empty unless it is in memory.
+// A filteredRun is a run with at most one filter in memory.
 type filteredRun struct {
 	filter Filter
+	ribbon *ribbonFilter
 	*run
 	// awaitsFilter is set from LoadRunList until the next Merge.
 	awaitsFilter bool
+}
+
+func (r *filteredRun) mayContain(key Record) bool {
+	if r.ribbon != nil {
+		return r.ribbon.mayContain(key)
+	}
+	return r.filter.MayContain(key.GetHash())
+}
+
+// isReadOften reports whether about 1% of the absent keys, or more, pass the run's filter.
+func (r *filteredRun) isReadOften() bool {
+	return len(r.filter) == 0 && !r.awaitsFilter && r.ribbon.getDepth() < 7*stepsPerPlane
 }
 
 // updateView replaces the view by a copy that change has modified.
@@ -183,7 +197,7 @@ func (x *Index) AddRecords(records []Record) {
 	})
 }
 
-// Prefetch is disk.State.Prefetch. It loads the filters into the CPU cache, and the pages of the runs without one into the page cache.
+// Prefetch is disk.State.Prefetch. It loads the filters into the CPU cache, and the pages that they do not exclude into the page cache.
 func (x *Index) Prefetch(key []byte) {
 	if len(key) != disk.HashedKeySize {
 		return
@@ -196,7 +210,7 @@ func (x *Index) Prefetch(key []byte) {
 	for _, r := range view.runs {
 		if len(r.filter) > 0 {
 			prefetch.Value(r.filter.locateBlock(record.GetHash()))
-		} else {
+		} else if r.isReadOften() && r.mayContain(record) {
 			r.startRead(record.high)
 		}
 	}
@@ -214,7 +228,7 @@ func (x *Index) Get(key []byte) ([]byte, bool, error) {
 
 func (v *View) mayContain(key Record) bool {
 	for i := range v.runs {
-		if v.runs[i].filter.MayContain(key.GetHash()) {
+		if v.runs[i].mayContain(key) {
 			return true
 		}
 	}
@@ -237,8 +251,8 @@ func (v *View) Get(encodedKey []byte) (value []byte, found bool, err error) {
 	key := DecodeKey(encodedKey)
 	record, found := v.findBuffered(key)
 	for _, r := range slices.Backward(v.runs) {
-		if !found && err == nil && r.filter.MayContain(key.GetHash()) {
-			if len(r.filter) == 0 && !r.awaitsFilter {
+		if !found && err == nil && r.mayContain(key) {
+			if r.isReadOften() {
 				r.keepFile()
 			}
 			record, found, err = r.findRecord(key)

@@ -88,7 +88,7 @@ func TestIndexBeyondItsFiltersReadsTwiceForANewKey(t *testing.T) {
 		}
 		usedSize := 0
 		for _, r := range f.view.Load().runs {
-			usedSize += max(len(r.filter)-filterBlockSize, 0)
+			usedSize += r.measureFilter()
 		}
 		// The margin covers false positives, and the estimate for a group whose last page is nearly empty.
 		if f.readCount.Load() > 2.3*lookupCount || usedSize > filterSize {
@@ -135,7 +135,7 @@ func (f readAheadFile) ReadAt(data []byte, offset int64) (int, error) {
 
 func TestPrefetchStartsTheReadsOfALookup(t *testing.T) {
 	const lookupCount = 200
-	f := newIndexFixture(t, 4<<10)
+	f := newIndexFixture(t, 1<<9)
 	fileSystem := readAheadFileSystem{f.fileSystem, map[[2]int64]bool{}, new(int)}
 	f.directory.fileSystem = fileSystem
 	for range 100 {

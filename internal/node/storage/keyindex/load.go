@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -57,14 +58,15 @@ func (x *Index) RemoveOrphans() error {
 	d, usedPaths := &x.directory, x.ListPaths()
 	names, err := d.fileSystem.List(d.path)
 	for _, name := range names {
-		if path := filepath.Join(d.path, name); filepath.Ext(name) == runSuffix && !slices.Contains(usedPaths, path) {
+		path, suffix := filepath.Join(d.path, name), filepath.Ext(name)
+		if (suffix == runSuffix || suffix == filterSuffix) && !slices.Contains(usedPaths, strings.TrimSuffix(path, suffix)+runSuffix) {
 			err = errors.Join(err, d.fileSystem.Remove(path))
 		}
 	}
 	return err
 }
 
-// Verify reads every page and filter of the index through fileSystem.
+// Verify reads every run through fileSystem. A filter file is verified whenever it is loaded.
 func (x *Index) Verify(fileSystem vfs.FS, pass storefs.Pass) error {
 	view, directory := x.AcquireView(), &runDirectory{fileSystem: fileSystem, path: x.directory.path}
 	defer view.Release()
@@ -109,18 +111,14 @@ func (b *Builder) AddKey(key, value []byte) error {
 	return b.writer.addRecord(record)
 }
 
-// Finish adds the keys to the index, and returns the list of runs that the caller must store, or nil without keys.
+// Finish adds the keys to the index, and returns the list of runs that the caller must store, or nil without keys. The
+// next Merge writes the filter.
 func (b *Builder) Finish() (runList []byte, err error) {
 	writer := b.writer
 	if b.writer = nil; writer == nil {
 		return nil, nil
 	}
-	if b.index.addRecordCount(writer.run.RecordCount); writer.run.RecordCount <= b.index.computeFilterAllowance() {
-		if err := writer.computeFilter(); err != nil {
-			writer.abort()
-			return nil, err
-		}
-	}
+	b.index.addRecordCount(writer.run.RecordCount)
 	built, err := writer.finish()
 	if err != nil {
 		return nil, err

@@ -80,7 +80,7 @@ func (r *run) startRead(high uint64) {
 	}
 }
 
-// keepFile keeps a descriptor for a run that every lookup reads, if the budget has one. The lookup reports any error.
+// keepFile keeps a descriptor for a run that many lookups read, if the budget has one. The lookup reports any error.
 func (r *run) keepFile() {
 	if r.keptFile.Load() != nil || !r.directory.keptFiles.TryAcquire(1) {
 		return

@@ -10,8 +10,14 @@ import (
 
 // hasWork reports whether Merge would change the view.
 func (x *Index) hasWork() bool {
-	view, allowance := x.view.Load(), x.computeFilterAllowance()
-	return len(view.buffers) > 1 || findFilterChange(view.runs, allowance) >= 0 || planRunMerge(view.runs, countPostponedRuns(view.runs), allowance) < len(view.runs)
+	view := x.view.Load()
+	choices := planFilters(view.runs, x.computeFilterAllowance())
+	for i, r := range view.runs {
+		if r.needsChange(choices[i]) {
+			return true
+		}
+	}
+	return len(view.buffers) > 1 || planRunMerge(view.runs, countPostponedRuns(view.runs), choices) < len(view.runs)
 }
 
 // BeginMerge reports whether Merge has work and is not running. The caller must then call it.
@@ -42,7 +48,7 @@ func (x *Index) Merge(ctx context.Context, publish Publisher) error {
 		return disk.ErrClosed
 	}
 	defer x.directory.merges.Release(1)
-	if err := x.updateFilters(); err != nil {
+	if err := x.updateFilters(ctx, publish); err != nil {
 		return err
 	}
 	if err := x.mergeAfter(ctx, publish, 0); err != nil {
@@ -54,22 +60,44 @@ func (x *Index) Merge(ctx context.Context, publish Publisher) error {
 	return nil
 }
 
-// updateFilters reads the stored filters after LoadRunList, and drops those beyond the allowance.
-func (x *Index) updateFilters() (err error) {
-	for allowance := x.computeFilterAllowance(); ; {
-		runs := x.view.Load().runs
-		index := findFilterChange(runs, allowance)
-		if index < 0 {
-			return nil
+// updateFilters loads the filters after LoadRunList, and adapts them to the allowance. Writing the filter file of a large
+// run can take minutes, so that pauses for the merges of newer keys.
+func (x *Index) updateFilters(ctx context.Context, publish Publisher) error {
+	runs := x.view.Load().runs
+	for i, choice := range slices.Backward(planFilters(runs, x.computeFilterAllowance())) {
+		if !runs[i].needsChange(choice) {
+			continue
 		}
-		var filter Filter
-		if shouldFilter(index, countRecords(runs[index:]), allowance) {
-			if filter, err = runs[index].readFilter(); err != nil {
+		var nestedErr error
+		updated, err := runs[i].applyChoice(ctx, choice, func() error {
+			nestedErr = x.mergeAfter(ctx, publish, i+1)
+			return nestedErr
+		})
+		if err != nil {
+			reservation := spaceReservation{size: planeCount * runs[i].estimatePlaneSize()}
+			if err = cmp.Or(nestedErr, reservation.postponeIfFull(runs[i:], err)); err != nil {
 				return err
 			}
 		}
-		x.updateView(func(v *View) { v.runs[index] = filteredRun{filter: filter, run: v.runs[index].run} })
+		x.updateView(func(v *View) { v.runs[i] = updated })
 	}
+	return nil
+}
+
+// applyChoice returns r with the chosen filter. After an error it has at most its previous ribbon filter.
+func (r filteredRun) applyChoice(ctx context.Context, choice filterChoice, pause func() error) (updated filteredRun, err error) {
+	switch updated.run = r.run; {
+	case choice.usesBloom:
+		if updated.filter = r.filter; len(r.filter) == 0 {
+			updated.filter, err = r.readFilter()
+		}
+	case choice.depth > r.ribbon.getDepth():
+		updated.ribbon, err = r.loadRibbonFilter(ctx, choice.depth, pause)
+		updated.ribbon = cmp.Or(updated.ribbon, r.ribbon)
+	case choice.depth > 0:
+		updated.ribbon = r.ribbon.reduceDepth(choice.depth)
+	}
+	return updated, err
 }
 
 // mergeAfter makes the merges that are due, apart from those that need the first busyCount runs or a postponed one.
@@ -81,7 +109,7 @@ func (x *Index) mergeAfter(ctx context.Context, publish Publisher, busyCount int
 		}
 	}
 	runs := x.view.Load().runs
-	if start := planRunMerge(runs, max(busyCount, countPostponedRuns(runs)), x.computeFilterAllowance()); start < len(runs) {
+	if start := planRunMerge(runs, max(busyCount, countPostponedRuns(runs)), planFilters(runs, x.computeFilterAllowance())); start < len(runs) {
 		return x.replaceByRun(ctx, publish, nil, start)
 	}
 	return nil
@@ -119,7 +147,7 @@ func (x *Index) replaceByRun(ctx context.Context, publish Publisher, buffers []k
 	return nil
 }
 
-// writeRun merges buffers and the runs from start on into a new run. It calls pause at intervals.
+// writeRun merges buffers and the runs from start on into a new run with its filter. It calls pause at intervals.
 func (x *Index) writeRun(ctx context.Context, buffers []keyBuffer, start int, reservation *spaceReservation, pause func() error) (filteredRun, error) {
 	const recordsPerCheck, recordsPerSpaceCheck = 1 << 10, 1 << 16
 	if err := reservation.update(0); err != nil {
@@ -131,7 +159,7 @@ func (x *Index) writeRun(ctx context.Context, buffers []keyBuffer, start int, re
 	}
 	inputs := x.view.Load().runs[start:]
 	writer.file = x.directory.pacer.PaceFile(ctx, writer.file)
-	if count := countRecords(inputs) + countBufferedRecords(buffers); shouldFilter(start, count, x.computeFilterAllowance()) {
+	if count := countRecords(inputs) + countBufferedRecords(buffers); count <= x.computeFilterAllowance().bloomKeyCount {
 		writer.filter = NewFilter(int(count))
 	}
 	var writeErr error
@@ -151,5 +179,13 @@ func (x *Index) writeRun(ctx context.Context, buffers []keyBuffer, start int, re
 		writer.abort()
 		return filteredRun{}, err
 	}
-	return writer.finish()
+	written, err := writer.finish()
+	if err != nil {
+		return filteredRun{}, err
+	}
+	choices := planFilters(slices.Replace(slices.Clone(x.view.Load().runs), start, start+len(inputs), written), x.computeFilterAllowance())
+	if written, err = written.applyChoice(ctx, choices[start], pause); err != nil {
+		_ = written.removeFiles() // RemoveOrphans removes what remains.
+	}
+	return written, err
 }

@@ -69,7 +69,16 @@ func (x *Index) RemoveObsoleteAfter(flush func() error) error {
 			continue
 		}
 		r.closeKeptFile()
-		if err := d.fileSystem.Remove(r.getPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := r.removeFiles(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) removeFiles() error {
+	for _, path := range []string{r.getFilterPath(), r.getPath()} {
+		if err := r.directory.fileSystem.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

@@ -79,20 +79,6 @@ func (w *runWriter) writeLastPages() error {
 	return w.writeGroup()
 }
 
-// computeFilter ends the records and reads them again, for a caller that did not know their number before.
-func (w *runWriter) computeFilter() error {
-	if err := w.writeLastPages(); err != nil {
-		return err
-	}
-	w.filter = NewFilter(int(w.run.RecordCount))
-	source := w.run.newSource(0, false)
-	records, err := source()
-	for ; len(records) > 0; records, err = source() {
-		w.addToFilter(records)
-	}
-	return err
-}
-
 // finish makes the run durable.
 func (w *runWriter) finish() (filteredRun, error) {
 	r, err := w.run, w.writeLastPages()

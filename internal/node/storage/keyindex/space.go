@@ -22,7 +22,7 @@ type spaceReservation struct {
 func (b *Budget) newSpaceReservation(buffers []keyBuffer, inputs []filteredRun) *spaceReservation {
 	r := &spaceReservation{budget: b}
 	for _, input := range inputs {
-		r.size += input.getFilterOffset() + input.FilterSize
+		r.size += input.getFilterOffset() + max(input.FilterSize, planeCount*input.estimatePlaneSize())
 	}
 	if len(inputs) > 0 {
 		r.size += countBufferedRecords(buffers) * RecordSize
