@@ -35,8 +35,13 @@ func (n *Node) GetHistoryCacheBytes() int {
 	return int(parseSize(cmp.Or(n.HistoryCacheSize, defaultHistoryCacheSize)))
 }
 
-// GetIndexFilterBytes returns IndexFilterSize in bytes, or zero for the default.
-func (n *Node) GetIndexFilterBytes() int64 { return int64(parseSize(n.IndexFilterSize)) }
+// GetIndexFilterBytes returns IndexFilterSize in bytes, or by default an eighth of the heap's limit and at least 384 MiB.
+func (n *Node) GetIndexFilterBytes() int64 {
+	if n.IndexFilterSize == "" {
+		return max(ComputeHeapLimit(n.GetMemoryBytes())/8, 384<<20)
+	}
+	return int64(parseSize(n.IndexFilterSize))
+}
 
 // parseSize returns zero unless text is a number with one of sizeUnits.
 func parseSize(text string) float64 {

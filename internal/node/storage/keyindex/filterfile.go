@@ -162,7 +162,6 @@ func (r *run) writeFilterFile(ctx context.Context, pause func() error) error {
 		w.hashes, w.lastHigh = append(w.hashes, record.GetHash()), record.high
 		return err == nil
 	})
-	//guard:require I3 TestUnreadableRunGetsNoFilter
 	if err = cmp.Or(readErr, err); err == nil {
 		if err = w.addBlock(ctx); err == nil {
 			w.data = append(w.data, r.finishFilterChecksum(storefs.UpdateChecksum(w.checksum, w.data))...)

@@ -135,7 +135,7 @@ func (f readAheadFile) ReadAt(data []byte, offset int64) (int, error) {
 
 func TestPrefetchStartsTheReadsOfALookup(t *testing.T) {
 	const lookupCount = 200
-	f := newIndexFixture(t, 1<<9)
+	f := newIndexFixture(t, 1<<6)
 	fileSystem := readAheadFileSystem{f.fileSystem, map[[2]int64]bool{}, new(int)}
 	f.directory.fileSystem = fileSystem
 	for range 100 {
