@@ -79,6 +79,6 @@ func (r *receiver) commit(predecessor replica.Predecessor) error {
 		return fmt.Errorf("checkpoint at index %d: %w", r.offer.Index, err)
 	}
 	return r.installation.Commit(disk.LogState{
-		HardState: write.HardState, Metadata: write.Metadata, Votes: predecessor.Votes, BaseIndex: r.offer.BaseIndex, BaseTerm: r.offer.BaseTerm,
+		HardState: write.HardState, Metadata: write.Metadata, Votes: write.Votes, BaseIndex: r.offer.BaseIndex, BaseTerm: r.offer.BaseTerm,
 	})
 }

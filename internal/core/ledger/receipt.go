@@ -29,15 +29,32 @@ func (l *Ledger) ListRefusals() (keys []peerproto.VerdictKey, leaves []api.Hash)
 	return keys, leaves
 }
 
+// findRequestKey reports false unless key's business is in the cache, where each payment in memory keeps it.
+func (l *Ledger) findRequestKey(key *peerproto.VerdictKey) (requestKey state.IndexKey, isCached bool) {
+	b, isCached := l.store.Businesses.Get(key.Business)
+	if !isCached {
+		return requestKey, false
+	}
+	return state.MakeWalletIndexKey(state.PrefixRequestID, state.WalletKey{BusinessNumber: b.Number, ID: key.Wallet}, key.RequestID), true
+}
+
 // HasVerdictInMemory reports whether key names an admin request, or a payment that LookUpVerdict finds without a read of the disk.
 func (l *Ledger) HasVerdictInMemory(key *peerproto.VerdictKey) bool {
-	b, isCached := l.store.Businesses.Get(key.Business)
+	requestKey, isCached := l.findRequestKey(key)
 	if !isCached {
 		return key.Business == ""
 	}
-	// Such a payment keeps its wallet in the cache.
-	requestKey := state.MakeWalletIndexKey(state.PrefixRequestID, state.WalletKey{BusinessNumber: b.Number, ID: key.Wallet}, key.RequestID)
 	return l.store.Loader.GetGeneration().FindFinalSequence(requestKey) != 0 || l.index.getByKey(requestKey) != nil
+}
+
+// FindPin returns the pin of the payment that key names, or nil.
+func (l *Ledger) FindPin(key *peerproto.VerdictKey) *Pin {
+	if requestKey, isCached := l.findRequestKey(key); isCached {
+		if p := l.index.getByKey(requestKey); p != nil {
+			return p.Pin
+		}
+	}
+	return nil
 }
 
 // PrepareVerdict reads what Ledger.LookUpPreparedVerdict needs for the payment that key names.

@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -36,6 +37,9 @@ type Host interface {
 	HasFastQuorum() bool
 	// GetQuorumRoundTrip returns the time in which this node can hear from two other operators.
 	GetQuorumRoundTrip() time.Duration
+	// HastenRecord returns nil unless the payment that key names is undecided in a direct round. It then has the leader propose
+	// its records at once, and returns a function that reports whether the replica still lacks that one.
+	HastenRecord(key *peerproto.VerdictKey) (isPending func() bool)
 	// Post schedules a call on the shard's event loop. It is safe for concurrent use.
 	Post(func())
 }
@@ -49,14 +53,23 @@ type Collector struct {
 
 	// unbatched holds the verdicts since the last Process.
 	unbatched []*waiter
+	// unrecorded holds the signed payments that have no receipt before their Record, as of the applied index checkedIndex.
+	unrecorded   []unrecordedWaiter
+	checkedIndex uint64
 	// batches holds the batches in order of creation, and byRoot the same ones.
 	batches []*batch
 	byRoot  map[api.Hash]*batch
-	// waiterCount is the number of waiters in unbatched and batches.
+	// waiterCount is the number of waiters in unbatched, unrecorded and batches.
 	waiterCount int
 	unasked     unaskedBatches
 	// latency is the moving average of the time from a batch's first request to a quorum of replies.
 	latency time.Duration
+}
+
+type unrecordedWaiter struct {
+	*waiter
+	isPending func() bool
+	expiresAt time.Duration
 }
 
 // NewCollector returns the Collector of a replica.
@@ -78,6 +91,7 @@ func (c *Collector) AddVerdict(verdict VerdictLeaf, done func(*api.Receipt, erro
 
 // Process requests signatures for the verdicts since the last call.
 func (c *Collector) Process(now time.Duration) {
+	c.awaitRecords(now)
 	slices.SortStableFunc(c.unbatched, func(a, b *waiter) int { return strings.Compare(a.group, b.group) })
 	for start, end := 0, 1; start < len(c.unbatched); end++ {
 		if end == len(c.unbatched) || end-start == peerproto.MaxReceiptKeys || c.unbatched[end].group != c.unbatched[start].group {
@@ -86,6 +100,35 @@ func (c *Collector) Process(now time.Duration) {
 		}
 	}
 	c.unbatched = nil
+}
+
+// awaitRecords holds back the verdicts that no witness would find yet. A direct round returns its signature before its Record.
+func (c *Collector) awaitRecords(now time.Duration) {
+	c.unbatched = slices.DeleteFunc(c.unbatched, func(w *waiter) bool {
+		isPending := c.host.HastenRecord(&w.Key)
+		if isPending != nil {
+			c.unrecorded = append(c.unrecorded, unrecordedWaiter{w, isPending, now + collectionTimeout})
+		}
+		return isPending != nil
+	})
+	if index := c.host.GetAppliedIndex(); index != c.checkedIndex {
+		c.checkedIndex, c.unrecorded = index, slices.DeleteFunc(c.unrecorded, func(w unrecordedWaiter) bool {
+			isRecorded := !w.isPending()
+			if isRecorded {
+				c.unbatched = append(c.unbatched, w.waiter)
+			}
+			return isRecorded
+		})
+	}
+}
+
+// failUnrecorded fails the elements of unrecorded that have expired at now.
+func (c *Collector) failUnrecorded(now time.Duration) {
+	count := 0
+	for ; count < len(c.unrecorded) && now >= c.unrecorded[count].expiresAt; count++ {
+		finishWaiters([]*waiter{c.unrecorded[count].waiter}, nil)
+	}
+	c.unrecorded, c.waiterCount = slices.Delete(c.unrecorded, 0, count), c.waiterCount-count
 }
 
 // startBatch retains waiters. They join a batch that has the same verdicts, as a hedged call's does.
@@ -147,6 +190,7 @@ func (c *Collector) Tick(now time.Duration) {
 		return b.isEnded
 	})
 	c.unasked.expire(now)
+	c.failUnrecorded(now)
 }
 
 // followKeyEpoch drops b's signatures once the node has moved to a later key epoch. It returns nil while a worker still has them.
@@ -226,6 +270,7 @@ func (c *Collector) endBatch(b *batch, signed *api.Receipt) {
 // Stop fails every waiting verdict. The Collector must not be used afterwards.
 func (c *Collector) Stop() {
 	finishWaiters(c.unbatched, nil)
+	c.failUnrecorded(math.MaxInt64)
 	for _, b := range c.batches {
 		c.endBatch(b, nil)
 	}

@@ -27,6 +27,8 @@ type testNode struct {
 	credentials  *secrets.Credentials
 	// isBlocked withholds every release. isDishonest corrupts every signature.
 	isBlocked, isDishonest bool
+	// recordIndexes holds the index of the Record of each verdict whose payment has a direct round.
+	recordIndexes map[api.Hash]uint64
 }
 
 // fixture is five nodes, of which the first collects.
@@ -56,6 +58,13 @@ func (n *testNode) GetAppliedIndex() uint64           { return n.appliedIndex }
 func (n *testNode) HasFastQuorum() bool               { return true }
 func (n *testNode) GetQuorumRoundTrip() time.Duration { return 0 }
 func (n *testNode) Post(event func())                 { n.events = append(n.events, event) }
+
+func (n *testNode) HastenRecord(key *peerproto.VerdictKey) (isPending func() bool) {
+	if index := n.recordIndexes[key.Acknowledgement]; n.appliedIndex < index {
+		return func() bool { return n.appliedIndex < index }
+	}
+	return nil
+}
 
 func (n *testNode) LookUpVerdicts(keys []peerproto.VerdictKey, done func([]api.Hash)) {
 	var leaves []api.Hash
@@ -166,6 +175,27 @@ func TestEveryVerdictOfSeveralBatchesGetsItsOwnReceipt(t *testing.T) {
 	}
 	if c := f.collector; c.waiterCount+len(c.batches)+len(c.byRoot) > 0 {
 		t.Errorf("the collector keeps %d waiters, %d batches and %d roots", c.waiterCount, len(c.batches), len(c.byRoot))
+	}
+}
+
+func TestReceiptOfADirectRoundWaitsForItsRecord(t *testing.T) {
+	f := newFixture()
+	recorded, expired, stopped, other := f.addVerdict(1), f.addVerdict(2), newTestVerdict(3), f.addVerdict(4)
+	f.nodes[0].recordIndexes = map[api.Hash]uint64{recorded.Leaf: 1, expired.Leaf: 2, stopped.Leaf: 2}
+	f.runFor(minRetryTimeout)
+	if f.expectReceipt(t, other, api.LevelApplied); recorded.callCount != 0 {
+		t.Fatalf("a verdict got %+v before its Record", recorded)
+	}
+	for _, n := range f.nodes {
+		n.appliedIndex = 1
+	}
+	last := f.addVerdict(3)
+	f.runFor(collectionTimeout)
+	f.expectReceipt(t, recorded, api.LevelApplied)
+	expectUnavailable(t, expired)
+	f.collector.Stop()
+	if expectUnavailable(t, last); f.collector.waiterCount != 0 {
+		t.Errorf("the collector keeps %d waiters", f.collector.waiterCount)
 	}
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"crypto/ed25519"
+	"reflect"
 	"testing"
 	"time"
 
@@ -168,6 +169,22 @@ func TestFollowerBehindBaseJoinsFromCheckpoint(t *testing.T) {
 	n.checkError(batch.Commit())
 	n.start(disk.TrustNone)
 	c.waitForConvergence()
+}
+
+func TestCheckpointKeepsTheVoteRecords(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	n, kept := c.nodes[4], disk.VoteRecord{Key: 2, Data: []byte("kept")}
+	n.replica.SaveVotes([]disk.VoteRecord{{Key: 1, Data: []byte("deleted")}})
+	n.replica.DeleteVotes(1)
+	writeCount := n.replica.SaveVotes([]disk.VoteRecord{kept})
+	if n.replica.GetDurableWriteCount() != writeCount-2 {
+		c.fail("two pending writes end at count %d, and %d are durable", writeCount, n.replica.GetDurableWriteCount())
+	}
+	c.waitUntil(time.Second, "the votes are durable", func() bool { return n.replica.GetDurableWriteCount() >= writeCount })
+	encoded, term, _ := n.replica.ExportMembership()
+	if write, err := BuildCheckpointWrite(encoded, n.applied, term, n.replica.ExportPredecessor()); err != nil || !reflect.DeepEqual(write.Votes, []disk.VoteRecord{kept}) {
+		c.fail("the checkpoint's write has the votes %v and error %v", write.Votes, err)
+	}
 }
 
 func TestOfflineRecoveryOfThreeLostVoters(t *testing.T) {

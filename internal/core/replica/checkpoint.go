@@ -23,17 +23,20 @@ type Predecessor struct {
 	term, vote   uint64
 	hostState    string
 	incarnations incarnations
-	// Votes is for the host to set. It becomes disk.LogState.Votes.
-	Votes []disk.VoteRecord
+	votes        []disk.VoteRecord
 }
 
-// ExportPredecessor returns the replica's ID, vote and host state. The host must not use the replica afterwards,
-// and the checkpoint's index must be above Status.LastIndex, so that no acknowledgement is broken.
+// ExportPredecessor returns the replica's ID, vote, host state and durable vote records. The host must not use the replica
+// afterwards, and the checkpoint's index must be above Status.LastIndex, so that no acknowledgement is broken.
 func (r *Replica) ExportPredecessor() Predecessor {
-	if !r.isActive() {
+	stored, err := r.config.Log.Load()
+	if !r.isActive() || err != nil {
 		return Predecessor{}
 	}
-	return Predecessor{id: r.id, term: r.log.hardState.Term, vote: r.log.hardState.Vote, hostState: r.hostState, incarnations: r.incarnations}
+	predecessor := Predecessor{id: r.id, term: r.log.hardState.Term, vote: r.log.hardState.Vote, hostState: r.hostState, incarnations: r.incarnations}
+	//guard:effect I3 TestCheckpointKeepsTheVoteRecords
+	predecessor.votes = stored.Votes
+	return predecessor
 }
 
 // BuildCheckpointWrite returns the first write of a log whose base is a checkpoint at the given
@@ -54,7 +57,7 @@ func BuildCheckpointWrite(encoded []byte, index, term uint64, predecessor Predec
 			hardState.Term, hardState.Vote = predecessor.term, predecessor.vote
 		}
 	}
-	return disk.LogWrite{HardState: hardState, Metadata: stored.encodeMetadata()}, nil
+	return disk.LogWrite{HardState: hardState, Metadata: stored.encodeMetadata(), Votes: predecessor.votes}, nil
 }
 
 // ReleaseLog makes the replica stop reading the applied entries up to index, and returns the index up

@@ -71,6 +71,7 @@ func (h host) Apply(index uint64, _ []byte) error {
 	if h.ledger.HasForgedRecord() {
 		h.set.Alarms.Raise(alarm.ForgedRecord, h.shard.id, fmt.Sprintf("the entry at log index %d has an invalid signature or an unproven failure", index))
 	}
+	h.voter.HandleEntry()
 	h.releaseSealedShares()
 	h.confirmRefusals()
 	if h.dueCheckpoint == nil {
@@ -89,8 +90,6 @@ func (h host) Apply(index uint64, _ []byte) error {
 	}
 	return nil
 }
-
-func (h host) AllowsPromotion() bool { return h.ledger.FindOldestUndecidedRound() == nil }
 
 func (h host) HandleReadIndex(id, index uint64) {
 	if h.coordinator != nil {

@@ -49,7 +49,7 @@ func (m *member) openReleaser() (err error) {
 	m.releaser, err = fork.NewReleaser(fork.Config{
 		Scope: replica.Scope{Cluster: m.set.clusterID, Shard: m.shard.id},
 		Self:  config.Self.Operator(), Log: m.ledger, Host: host{m}, Store: m.replica,
-		Network: m.set.network, Alarms: m.set.Alarms, QueryOrigin: m.random.Uint32(),
+		Network: handoverNetwork{m}, Alarms: m.set.Alarms, QueryOrigin: m.random.Uint32(),
 	}, &status)
 	return err
 }

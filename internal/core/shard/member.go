@@ -23,6 +23,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/receipt"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/signer"
+	"github.com/cuvane/cuvane/internal/core/vote"
 	"github.com/cuvane/cuvane/internal/core/watchdog"
 )
 
@@ -43,6 +44,7 @@ type member struct {
 	replica     *replica.Replica
 	ledger      *ledger.Ledger
 	shardSigner *signer.ShardSigner
+	voter       *vote.Voter
 	witness     *receipt.Witness
 	collector   *receipt.Collector
 	keygen      *keygen.Participant
@@ -109,6 +111,9 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 	}
 	m.initialCommit = m.replica.GetStatus().Commit
 	if err := m.openReleaser(); err != nil {
+		return nil, err
+	}
+	if err := m.openVoter(); err != nil {
 		return nil, err
 	}
 	recordPersisted := m.handlePersisted
@@ -229,6 +234,7 @@ func (m *member) tick() {
 	m.sampleStalledWrite()
 	m.checkFitness()
 	m.releaser.Tick()
+	m.voter.Tick()
 	m.recordEpochProgress()
 	m.advanceNeededEpoch()
 	m.checkSuccessors()
@@ -267,6 +273,9 @@ func (m *member) advance() (hasMore bool, err error) {
 	hasMore = m.advanceReleaser() || hasMore
 	if m.status.IsTrusted() && m.status.Leader != 0 && (isNewLeader || !wasTrusted) {
 		m.resumeMaskShares()
+		hasMore = m.advanceReleaser() || hasMore
+	}
+	if m.voter.Process() {
 		hasMore = m.advanceReleaser() || hasMore
 	}
 	m.updateCoordinator()

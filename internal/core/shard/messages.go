@@ -17,6 +17,8 @@ func (m *member) handleMessage(link peers.Link, message peerproto.Message) {
 		}
 	case *peerproto.SignRequest:
 		m.shardSigner.HandleSignRequest(m.now, link, message)
+	case *peerproto.SignReply:
+		m.voter.HandleSignReply(link.Peer.Operator(), message)
 	case *peerproto.Objection:
 		m.shardSigner.HandleObjection(m.now, link.Peer.Operator(), message)
 		m.broadcastNewObjections()
@@ -25,7 +27,11 @@ func (m *member) handleMessage(link peers.Link, message peerproto.Message) {
 	case *peerproto.MaskShares:
 		m.handleMaskShares(link.Peer.Operator(), message)
 	case *peerproto.Heads:
-		m.releaser.HandleHeads(link, message)
+		m.handleHeads(link, message)
+	case *peerproto.VoteQuery:
+		m.voter.HandleQuery(link.Peer, message)
+	case *peerproto.VoteReport:
+		m.handleVoteReport(link.Peer, message)
 	case *peerproto.EpochProposal:
 		m.switcher.AddProposal(m.now, message.Data)
 	case *peerproto.EpochAttestations:

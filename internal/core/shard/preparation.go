@@ -9,7 +9,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/work"
 )
@@ -202,9 +201,6 @@ func (m *member) prepareAppended(entries []disk.Entry) {
 
 // GetVoters implements signer.Host.
 func (h host) GetVoters() [cluster.OperatorCount]cluster.NodeID { return h.status.Voters }
-
-// FindVote implements signer.Host. No replica votes yet.
-func (h host) FindVote(*ledger.Payment) *logformat.Sum { return nil }
 
 // ListUnapplied implements signer.Host.
 func (h host) ListUnapplied(leader cluster.NodeID, index uint64) []*ledger.PreparedEntry {

@@ -138,4 +138,12 @@ func (h receiptHost) HasFastQuorum() bool {
 
 func (h receiptHost) GetQuorumRoundTrip() time.Duration { return h.set.GetQuorumRoundTrip() }
 
+func (h receiptHost) HastenRecord(key *peerproto.VerdictKey) (isPending func() bool) {
+	pin := h.ledger.FindPin(key)
+	if !pin.IsUndecided() {
+		return nil
+	}
+	return pin.IsUndecided
+}
+
 func (h receiptHost) Post(function func()) { h.shard.post(function) }

@@ -35,6 +35,9 @@ type castState struct {
 
 // HandleSignReply takes a reply from the link of the operator from. It ignores that of an ordinary round.
 func (v *Voter) HandleSignReply(from cluster.Operator, reply *peerproto.SignReply) {
+	if reply.RoundID.Index == 0 {
+		return
+	}
 	size, b := measureReply(reply), v.byID[reply.RoundID]
 	//guard:reject I7 TestRepliesOfOneOperatorAreBounded
 	if v.replyBytes[from-1]+size > maxReplyBytes {

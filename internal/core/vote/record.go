@@ -112,20 +112,12 @@ func (v *Voter) deleteVote(b *ballot) {
 	}
 }
 
-// ListRecords returns all votes, synced or not, as the disk.LogState.Votes of a log that replaces the replica's.
-func (v *Voter) ListRecords() (records []disk.VoteRecord) {
-	for _, b := range v.ballots {
-		if b.members != 0 {
-			records = append(records, disk.VoteRecord{Key: uint64(len(records) + 1), Data: b.encodeRecord()})
-		}
-	}
-	return records
-}
-
 // ExportVotes returns all votes, synced or not, for a handover (rule 11).
 func (v *Voter) ExportVotes() (data []byte) {
-	for _, record := range v.ListRecords() {
-		data = append(data, record.Data...)
+	for _, b := range v.ballots {
+		if b.members != 0 {
+			data = append(data, b.encodeRecord()...)
+		}
 	}
 	return data
 }

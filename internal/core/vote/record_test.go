@@ -15,24 +15,17 @@ import (
 
 func TestRestartedReplicaKeepsItsVote(t *testing.T) {
 	for flushedIndex := range roundID.Index + 1 {
-		for _, isCheckpoint := range []bool{false, true} {
-			c := newTestCluster(t)
-			n := c.nodes[5]
-			n.isDiskStalled = isCheckpoint // A checkpoint also keeps an unsynced vote.
-			c.sendReplies(5)
-			if c.settle(); isCheckpoint {
-				n.stored.Votes, n.isDiskStalled = n.ListRecords(), false
-			}
-			n.restart(flushedIndex)
-			for range earlyReplyTicks + 1 {
-				n.Tick()
-			}
-			c.sendReplies(5)
-			c.settle()
-			c.commitEntry(allMembers, record.PinClosed)
-			if report := c.reports[5]; n.signed != 0 || len(report.Sums) != roundSize || len(n.stored.Votes) != 1 {
-				t.Errorf("after a start at index %d, the node has %d records and reports %+v", flushedIndex, len(n.stored.Votes), report)
-			}
+		c := newVotedCluster(t, 5)
+		n := c.nodes[5]
+		n.restart(flushedIndex)
+		for range earlyReplyTicks + 1 {
+			n.Tick()
+		}
+		c.sendReplies(5)
+		c.settle()
+		c.commitEntry(allMembers, record.PinClosed)
+		if report := c.reports[5]; n.signed != 0 || len(report.Sums) != roundSize || len(n.stored.Votes) != 1 {
+			t.Errorf("after a start at index %d, the node has %d records and reports %+v", flushedIndex, len(n.stored.Votes), report)
 		}
 	}
 }
