@@ -83,22 +83,32 @@ func (c *checker) canBind(l *limit, payments []*record) bool {
 
 // checkSeals checks the sealed sum after each seal against the cap of that seal's policy version. It
 // is exact to one micro-dollar: seals that tie in log time and version are under the same cap, so their
-// order does not matter.
+// order does not matter. A pinned payment can be sealed after others of later versions, whose cap may be
+// higher. Its own cap does not bound those.
 func (c *checker) checkSeals(l *limit, payments []*record) {
 	seals := slices.DeleteFunc(slices.Clone(payments), func(r *record) bool { return !r.isCharged() })
 	slices.SortFunc(seals, func(a, b *record) int {
 		return cmp.Or(cmp.Compare(a.decidedAt, b.decidedAt), cmp.Compare(l.getVersion(a), l.getVersion(b)), cmp.Compare(a.id, b.id))
 	})
 	var sum api.Amount
-	oldest := 0
-	for _, r := range seals {
+	oldest, latestVersion := 0, uint32(0)
+	for i, r := range seals {
 		for ; l.getExpiry(seals[oldest].decidedAt) <= r.decidedAt; oldest++ {
 			sum -= l.getWeight(seals[oldest])
 		}
 		sum += l.getWeight(r)
-		if bound := l.caps[l.getVersion(r)-1]; bound != nil && sum > *bound {
+		version, boundedSum := l.getVersion(r), sum
+		bound := l.caps[version-1]
+		if latestVersion = max(latestVersion, version); bound != nil && sum > *bound && version < latestVersion {
+			for _, earlier := range seals[oldest:i] {
+				if l.getVersion(earlier) > version {
+					boundedSum -= l.getWeight(earlier)
+				}
+			}
+		}
+		if bound != nil && boundedSum > *bound {
 			c.report(P2, r, "was sealed at %s and brought the sum to %v, above the limit of %v (%s)",
-				r.decidedAt, l.formatSum(sum), l.formatSum(*bound), l.reason)
+				r.decidedAt, l.formatSum(boundedSum), l.formatSum(*bound), l.reason)
 		}
 	}
 }

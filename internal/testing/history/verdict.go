@@ -144,6 +144,8 @@ func (r rules) countRequiredApprovals(amount api.Amount) (required int) {
 func (c *checker) isReasonJustified(r *record, rules rules, isSuperseded bool) bool {
 	reason := c.getReason(r.reason)
 	switch {
+	case reason == api.ReasonSignerDisagreement: // It fails a payment whose direct round only three operators have voided.
+		return r.reason == r.defect || r.reason == r.toleratedReason
 	case r.reason == 0 || (r.state == StateFailed) != (reason == api.ReasonBadShare || reason == api.ReasonOutcomeUnknown):
 		return false
 	case r.reason == r.defect || r.reason == r.toleratedReason:

@@ -35,7 +35,7 @@ type prediction struct {
 }
 
 // noteAppend records which terms each index has had on any disk, and the entries' timestamps.
-func (m *monitor) noteAppend(id cluster.Shard, entries []disk.Entry) {
+func (m *monitor) noteAppend(n *node, id cluster.Shard, entries []disk.Entry) {
 	if m.references == nil {
 		return
 	}
@@ -45,6 +45,7 @@ func (m *monitor) noteAppend(id cluster.Shard, entries []disk.Entry) {
 		if !slices.Contains(terms[entry.Index], entry.Term) {
 			timestamp, _ := logformat.ReadEntryTimestamp(getCommands(entry))
 			terms[entry.Index], committed.timestamps = append(terms[entry.Index], entry.Term), append(committed.timestamps, timestamp)
+			m.checkOwnVoidSignatures(n, committed, entry)
 		}
 	}
 }
@@ -54,6 +55,9 @@ func (m *monitor) noteAppend(id cluster.Shard, entries []disk.Entry) {
 func (r *reference) findPrediction(request *logformat.Request, index uint64, digest [32]byte) *prediction {
 	if request == nil {
 		return nil
+	}
+	if cached := r.predictions[digest]; cached != nil && cached.Index == index && cached.Request == request {
+		return cached
 	}
 	mustSucceed(r.ledger.Flush())
 	store := state.NewStore(r.state, state.Environment{Manifest: r.world.credentials.manifest, Chains: r.world.newChains()}, state.NewCacheBudget(1<<20))
@@ -73,6 +77,7 @@ func (r *reference) findPrediction(request *logformat.Request, index uint64, dig
 						predicted.agentExpiry = w.Policy.GetAgentExpiry(request.Key)
 					}
 					predicted.Set(w, request, &request.Intent, must(w.Chain.DerivePayload(request.Transaction)), index, statement.Time, digests)
+					r.predictions[digest] = predicted
 					return predicted
 				}
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
@@ -35,22 +36,30 @@ type monitor struct {
 	shares   []*sentShare
 	// signedRequests holds all that clients have signed.
 	signedRequests map[peerproto.RequestTag]*logformat.Request
-	// maskShares holds those that were sent since the last call to inspectReplicas.
-	maskShares []sentMaskShare
+	// pendingChecks wait for the next call to inspectReplicas, because a reference may lack an entry that their sender has just applied.
+	pendingChecks []func()
+	// syncedVotes holds each disk's votes at its latest sync.
+	syncedVotes map[*memorydisk.Disk][]logformat.Vote
+	// hasUntimelyLinks says that honest operators may not answer each other within fork.Timeout. Two dishonest operators can
+	// then open a round that is void by three.
+	hasUntimelyLinks bool
 }
 
 // roundKey identifies one signer's part in one member of a round.
 type roundKey struct {
-	coordinator, signer cluster.NodeID
-	shard               cluster.Shard
-	round               uint64
-	position            int
+	signer   cluster.NodeID
+	shard    cluster.Shard
+	round    uint64
+	position int
+	// coordinator is zero in a direct round, whose replies go to all voters.
+	coordinator cluster.NodeID
 }
 
 // deliveredRequest is a request with its signer's clocks at the delivery.
 type deliveredRequest struct {
 	*peerproto.SignRequest
-	clocks signerClocks
+	coordinator cluster.Operator
+	clocks      signerClocks
 }
 
 // sentShare is a signature share that an honest signer sent.
@@ -64,17 +73,11 @@ type sentShare struct {
 	evaluation *ledger.Evaluation
 }
 
-type sentMaskShare struct {
-	operator cluster.Operator
-	shard    cluster.Shard
-	isFast   bool
-	peerproto.MaskShare
-}
-
 func newMonitor(w *world) *monitor {
 	m := &monitor{
 		world: w, commitments: map[frost.Commitment]bool{}, usedNonces: map[string]bool{}, requests: map[roundKey][]deliveredRequest{},
 		usedCorrelations: map[string]bool{}, signedRequests: map[peerproto.RequestTag]*logformat.Request{},
+		syncedVotes: map[*memorydisk.Disk][]logformat.Vote{},
 	}
 	for id := range cluster.Shard(w.shardCount) {
 		m.references = append(m.references, newReference(w, id))
@@ -84,10 +87,17 @@ func newMonitor(w *world) *monitor {
 
 func (m *monitor) noteDelivery(from cluster.NodeID, to *process, id cluster.Shard, message peerproto.Message) {
 	if request, isRequest := message.(*peerproto.SignRequest); isRequest && to.set != nil {
-		for position := range request.Members {
-			key := roundKey{from, to.id, id, request.Round, position}
-			m.requests[key] = append(m.requests[key], deliveredRequest{request, to.readClocks()})
+		m.noteRequest(from, to, id, request)
+	}
+}
+
+func (m *monitor) noteRequest(from cluster.NodeID, to *process, id cluster.Shard, request *peerproto.SignRequest) {
+	for position := range request.Members {
+		key := roundKey{to.id, id, request.Round, position, from}
+		if request.IsDirect {
+			key.coordinator = 0
 		}
+		m.requests[key] = append(m.requests[key], deliveredRequest{request, from.Operator(), to.readClocks()})
 	}
 }
 
@@ -105,17 +115,50 @@ func (m *monitor) noteSend(from *node, to cluster.NodeID, id cluster.Shard, mess
 		}
 	case *peerproto.ECDSAMessage:
 		m.checkCorrelation(from.id, message)
+	case *peerproto.SignRequest:
+		// The coordinator's own share of a direct round goes to the other voters too.
+		if own := message.Signers.Without(from.id.Operator()); message.IsDirect && own != message.Signers && own.Rank(to.Operator()) == 0 && from.process.set != nil {
+			_, decoded, err := peerproto.DecodeMessage(peerproto.AppendMessage(nil, id, message))
+			mustSucceed(err)
+			m.noteRequest(from.id, from.process, id, decoded.(*peerproto.SignRequest))
+		}
 	case *peerproto.SignReply:
-		for position, reply := range message.Members {
-			if reply.Verdict == peerproto.VerdictApprove {
-				m.checkShare(roundKey{to, from.id, id, message.Round, position}, &reply, message.IsEarly, from.process)
-			}
-		}
+		m.checkReply(from, to, id, message)
 	case *peerproto.MaskShares:
-		// The reference may not have seen the seals' entry yet.
+		committed, durable := m.references[id], from.readDurableLog(id)
 		for _, share := range message.Members {
-			m.maskShares = append(m.maskShares, sentMaskShare{from.id.Operator(), id, message.IsFast, share})
+			m.pendingChecks = append(m.pendingChecks, func() {
+				if message.IsVote {
+					committed.checkVoteShare(from.id, durable, share)
+				} else {
+					committed.checkMaskShare(from.id.Operator(), share, message.IsFast)
+					committed.checkNamedVote(from.id, durable, share)
+				}
+			})
 		}
+	case *peerproto.VoteReport:
+		committed, durable, report := m.references[id], from.readDurableLog(id), *message
+		m.pendingChecks = append(m.pendingChecks, func() { committed.checkReport(from.id, durable, &report) })
+	}
+}
+
+// checkReply also requires one share of each signer for a member of a direct round, because its mask does not depend on R (rule 1).
+func (m *monitor) checkReply(from *node, to cluster.NodeID, id cluster.Shard, message *peerproto.SignReply) {
+	for position, reply := range message.Members {
+		if reply.Verdict != peerproto.VerdictApprove {
+			continue
+		}
+		key := roundKey{from.id, id, message.Round, position, to}
+		if message.RoundID.Index != 0 {
+			replies, part := m.references[id].directReplies, signerPart{roundMember{message.RoundID, logformat.Position(position)}, from.id.Operator()}
+			if earlier := replies[part]; earlier != nil && earlier.Masked == reply.Masked && earlier.Digest == reply.Digest && bytes.Equal(earlier.R, reply.R) {
+				continue
+			} else if earlier != nil {
+				m.world.fail("mask reuse: operator %d sent two shares for position %d of one direct round of index %d", part.signer, position, part.round.Index)
+			}
+			replies[part], key.coordinator = &reply, 0
+		}
+		m.checkShare(key, &reply, message.IsEarly, from.process)
 	}
 }
 
@@ -142,7 +185,7 @@ func (m *monitor) checkShare(key roundKey, reply *peerproto.MemberReply, isEarly
 		w.coverage["early share"]++
 	}
 	for i, request := range m.requests[key] {
-		share := &sentShare{key.signer.Operator(), key.coordinator.Operator(), key.shard, request.SignRequest, key.position, *reply, evaluation}
+		share := &sentShare{key.signer.Operator(), request.coordinator, key.shard, request.SignRequest, key.position, *reply, evaluation}
 		if !request.Signers.Contains(share.signer) {
 			continue
 		}
@@ -183,10 +226,10 @@ func (m *monitor) inspectReplicas(p *process) {
 		}
 		p.appliedIndexes[id] = applied
 	}
-	for _, sent := range m.maskShares {
-		m.checkMaskShare(sent)
+	for _, check := range m.pendingChecks {
+		check()
 	}
-	m.maskShares = m.maskShares[:0]
+	m.pendingChecks = nil
 }
 
 // readEntries returns the durable entries that log holds with an index in (after, last].
@@ -227,40 +270,40 @@ func (m *monitor) checkEntry(applier cluster.NodeID, committed *reference, entry
 }
 
 // checkMaskShare requires a mask share to belong to the payment's one committed seal (I3).
-func (m *monitor) checkMaskShare(sent sentMaskShare) {
-	committed := m.references[sent.shard]
-	seal := committed.seals[sent.Payment]
+func (r *reference) checkMaskShare(operator cluster.Operator, sent peerproto.MaskShare, isFast bool) {
+	seal := r.seals[sent.Payment]
 	if seal == nil {
-		m.world.fail("operator %d released a mask share for payment %d of shard %d, which has no committed seal", sent.operator, sent.Payment, sent.shard)
+		r.world.fail("operator %d released a mask share for payment %d of shard %d, which has no committed seal", operator, sent.Payment, r.shard)
 	}
-	if sent.Share == (group.Scalar{}) && committed.ledger.IsRetired(seal.Keys.Seeds.Epoch) {
+	if sent.Share == (group.Scalar{}) && r.ledger.IsRetired(seal.Keys.Seeds.Epoch) {
 		return // The operator lacks the seeds.
 	}
-	signingScheme := scheme.GetByChain(committed.evaluations[seal.Digest].Chain)
-	id, point := signingScheme.GetGroup(), signingScheme.GetNoncePoint(seal.R)
-	seeds := committed.openSeeds(sent.operator, seal.Keys.Seeds.SeedBatch)
+	signingScheme := scheme.GetByChain(r.evaluations[seal.Digest].Chain)
+	id, point := signingScheme.GetGroup(), seal.SelectMaskNonce(signingScheme.GetNoncePoint(seal.R))
+	seeds := r.openSeeds(operator, seal.Keys.Seeds.SeedBatch)
 	expected := seeds.DeriveShare(id, seal.DeriveMaskDigest(), point)
-	if sent.isFast {
-		expected = seeds.DeriveFastShare(id, seal.DeriveMaskDigest(), point, new(committed.sealHeads[sent.Payment]))
+	if isFast {
+		expected = seeds.DeriveFastShare(id, seal.DeriveMaskDigest(), point, new(r.sealHeads[sent.Payment]))
 	} else {
-		m.world.coverage["plain mask share"]++
+		r.world.coverage["plain mask share"]++
 	}
 	if sent.Share != expected {
-		m.world.fail("operator %d released a mask share for payment %d of shard %d that is not its seal's", sent.operator, sent.Payment, sent.shard)
+		r.world.fail("operator %d released a mask share for payment %d of shard %d that is not its seal's", operator, sent.Payment, r.shard)
 	}
 }
 
 // checkUnsealedRounds requires the shares of all rounds that were not sealed to be useless. No mask
-// share was released for them, so they are unless they were sent without a mask. With checkMaskShare
-// this leaves at most one signature for a request, and none for a released reservation.
+// share was released for them, or too few fast shares, so they are unless they were sent without a mask. With checkMaskShare
+// and checkVoidRoundStaysClosed this leaves at most one signature for a request, and none for a released reservation.
 func (m *monitor) checkUnsealedRounds() {
 	for _, share := range m.shares {
 		committed := m.references[share.shard]
 		evaluation := share.evaluation
 		var seal *logformat.Seal
+		var pin *trackedPin
 		if tracked := committed.evaluations[share.reply.Digest]; tracked != nil {
 			m.checkAuthentic(share.signer, tracked)
-			seal = committed.seals[tracked.payment]
+			seal, pin = committed.seals[tracked.payment], committed.pins[tracked.payment]
 		}
 		if share.position > 0 {
 			m.world.coverage["share of a later member"]++
@@ -268,7 +311,7 @@ func (m *monitor) checkUnsealedRounds() {
 		if share.request.Members[share.position].Payment == 0 {
 			m.world.coverage["share of an early round"]++
 		}
-		if seal != nil && seal.Digest == share.reply.Digest && bytes.Equal(seal.R, share.reply.R) {
+		if seal != nil && seal.Digest == share.reply.Digest && bytes.Equal(seal.R, share.reply.R) || share.request.IsDirect && pin != nil && pin.voidSignerCount == 0 {
 			continue
 		}
 		m.world.coverage["share of an unsealed round"]++

@@ -110,7 +110,9 @@ func (w *world) noteAnswer(p *payment, answer response) history.Answer {
 	if shown := answer.Payment; shown != nil {
 		p.answer = shown
 		w.logger.Debug("answer", "payment", p.id, "status", shown.Status, "wait", answer.received.Sub(answer.sent))
-		w.trace.Write(shown.Signature)
+		if w.trace.Write(shown.Signature); shown.Status == api.StatusSigned && shown.Intent == p.body.Intent {
+			w.monitor.noteSignature(p, shown.Signature)
+		}
 	}
 	return history.Answer{Sent: answer.sent, Received: answer.received, Payment: answer.Payment, Problem: answer.Problem}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
@@ -39,6 +40,13 @@ type reference struct {
 	timestamps    []int64
 	appendedTerms map[uint64][]uint64
 	copies        map[requestPosition]bool
+	// firstIndexes holds the index of each payment's first evaluation.
+	firstIndexes map[logformat.PaymentID]uint64
+	// predictions caches findPrediction by digest.
+	predictions map[[32]byte]*prediction
+	// directReplies holds the shares that honest signers have sent in direct rounds, committed or not.
+	directReplies map[signerPart]*peerproto.MemberReply
+	pinTracker
 }
 
 func newReference(w *world, id cluster.Shard) *reference {
@@ -47,6 +55,8 @@ func newReference(w *world, id cluster.Shard) *reference {
 		seals: map[logformat.PaymentID]*logformat.Seal{}, sealHeads: map[logformat.PaymentID][32]byte{}, batches: map[logformat.KeyBatchID]*ledger.KeyBatch{},
 	}
 	r.sharings, r.appendedTerms, r.copies = map[logformat.KeyBatchID]*ledger.KeyBatch{}, map[uint64][]uint64{}, map[requestPosition]bool{}
+	r.firstIndexes, r.predictions, r.directReplies = map[logformat.PaymentID]uint64{}, map[[32]byte]*prediction{}, map[signerPart]*peerproto.MemberReply{}
+	r.pins, r.pinsByMember = map[logformat.PaymentID]*trackedPin{}, map[roundMember]*trackedPin{}
 	for i, file := range w.credentials.secrets {
 		r.seeds[i] = map[logformat.KeyBatchID]*mask.Seeds{0: file.Seeds}
 	}
@@ -62,10 +72,14 @@ func (r *reference) apply(entry disk.Entry) {
 		r.world.fail("a replica of shard %d applied index %d, but none has applied index %d", r.shard, entry.Index, len(r.entries)+1)
 	}
 	r.entries = append(r.entries, entry)
+	r.checkLeaderWaits(getCommands(entry), entry.Type != 0 && r.isMembershipStable())
 	if entry.Type != 0 {
 		r.changeCount++
 	}
+	epoch := r.ledger.GetManifest().Epoch
+	r.commands, _ = new(logformat.CommandDecoder).DecodeCommands(getCommands(entry))
 	mustSucceed(r.ledger.Apply(entry.Index, getCommands(entry)))
+	r.finishPins(epoch)
 	for _, id := range r.newSeals {
 		r.sealHeads[id] = r.ledger.GetHead().Hash
 	}
@@ -148,19 +162,34 @@ func encodeState(state disk.Reader) (stream []byte) {
 	return stream
 }
 
-// HandlePayment implements ledger.Observer. It requires a seal to be under a policy version that no
-// edit had replaced, by what clients were told before the seal was committed (I5).
+// HandlePayment implements ledger.Observer.
 func (r *reference) HandlePayment(payment *ledger.Payment) {
 	evaluation := payment.Evaluation
 	if r.evaluations[evaluation.Digest] == nil {
 		r.evaluations[evaluation.Digest] = &trackedEvaluation{Evaluation: evaluation, payment: payment.ID}
 	}
+	r.firstIndexes[payment.ID] = cmp.Or(r.firstIndexes[payment.ID], evaluation.Index)
+	if payment.Pin != nil {
+		r.trackPin(payment)
+	}
+	pin := r.pins[payment.ID]
+	if pin != nil {
+		r.updatePin(pin, payment)
+	}
 	if payment.Phase != record.PhaseSealed {
 		return
 	}
 	r.seals[payment.ID], r.newSeals = payment.Seal, append(r.newSeals, payment.ID)
+	if pin == nil || pin.voidSignerCount > cluster.Threshold {
+		r.checkSealedPolicy(payment)
+	}
+}
+
+// checkSealedPolicy requires a seal or a pin to be under a policy version that no edit had replaced, by what clients
+// were told before it was committed (I5).
+func (r *reference) checkSealedPolicy(payment *ledger.Payment) {
 	r.world.checkRestrictions(payment)
-	request, version := evaluation.Request, payment.Describe().PolicyVersion
+	request, version := payment.Evaluation.Request, payment.Describe().PolicyVersion
 	if now := r.ledger.GetHead().Time; request.ValidUntil != 0 && now >= request.ValidUntil {
 		r.world.fail("late seal: payment %q was sealed at %d, and its bytes were valid until %d", request.RequestID, now, request.ValidUntil)
 	}

@@ -87,7 +87,10 @@ func (s *storage) wipe() {
 }
 
 // restore rolls back the whole machine, the anchor included.
-func (s *storage) restore(backup diskImage) { s.disks, s.trust = backup.clone(), disk.TrustUnproven }
+func (s *storage) restore(backup diskImage) {
+	s.disks, s.trust = backup.clone(), disk.TrustUnproven
+	s.node.world.monitor.noteRollback(s.node.id.Operator())
+}
 
 // scheduleSync starts a group commit of all shards.
 func (s *storage) scheduleSync() {
@@ -99,6 +102,7 @@ func (s *storage) scheduleSync() {
 	s.node.process.schedule(max(0, s.stalledUntil-w.now)+s.syncDelay+w.drawDuration(w.syncLatency), func() {
 		s.isSyncScheduled = false
 		s.forEachDisk((*memorydisk.Disk).Sync)
+		w.monitor.noteSync(s.node)
 	})
 }
 
@@ -116,7 +120,7 @@ func (l syncingLog) TryEntries(low, high uint64, maxBytes int) ([]disk.Entry, er
 }
 
 func (l syncingLog) Append(write disk.LogWrite, done func(error)) {
-	l.storage.node.world.monitor.noteAppend(l.shard, write.Entries)
+	l.storage.node.world.monitor.noteAppend(l.storage.node, l.shard, write.Entries)
 	l.Log.Append(write, done)
 	l.storage.scheduleSync()
 }
@@ -165,7 +169,8 @@ func (s *storage) InstallShard(id cluster.Shard) (disk.Installation, error) {
 	}
 	return memorydisk.NewInstallation(func(installed *memorydisk.Disk) {
 		s.node.world.coverage["checkpoint installed"]++
-		s.disks[id] = installed
+		syncedVotes := s.node.world.monitor.syncedVotes
+		s.disks[id], syncedVotes[installed] = installed, syncedVotes[s.disks[id]]
 	}), nil
 }
 
