@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/scheme"
 )
@@ -13,7 +14,7 @@ import (
 // block is the unit of signing: up to peerproto.MaxBlockSize payments of one scheme that one entry has evaluated. They
 // share their signers, messages, commands and timers, and nothing secret. A member that a round leaves
 // unsealed takes part in the block's next one. A member that is evaluated again, or needs other seeds or signers, moves to
-// a new block.
+// a new block. The members that have a pin all belong to one direct round.
 type block struct {
 	scheme scheme.ID
 	// index is the log index of the evaluations.
@@ -35,6 +36,8 @@ type block struct {
 	abandonedAt      time.Duration
 	// repeatedSigners, unless it is empty, are the first choice for the next round. One of them has predicted another digest.
 	repeatedSigners cluster.OperatorSet
+	// awaitsVoid says that the block has had the one ordinary round that may precede the Void of its members.
+	awaitsVoid bool
 	// lacksHolders says that, at the latest attempt, no three available operators had the keys.
 	lacksHolders bool
 	// failureCounts holds, up to maxFailureCount, the rounds in which each operator withheld a share.
@@ -63,7 +66,7 @@ func (b *block) removeMember(p *payment) {
 // splitBlock moves members of b to a new block, so that they do not wait for the rounds of the others.
 func (c *Coordinator) splitBlock(b *block, members []*payment) {
 	split := c.newBlock(b.scheme, b.index)
-	split.createdAt, split.failureCounts, split.repeatedSigners = b.createdAt, b.failureCounts, b.repeatedSigners
+	split.createdAt, split.failureCounts, split.repeatedSigners, split.awaitsVoid = b.createdAt, b.failureCounts, b.repeatedSigners, b.awaitsVoid
 	for _, p := range members {
 		b.removeMember(p)
 		split.addMember(p)
@@ -97,25 +100,33 @@ func (c *Coordinator) listPayments(phases ...phase) iter.Seq[*payment] {
 // assignPayments puts each unassigned payment into the block of its early round, or else into one without a round.
 func (c *Coordinator) assignPayments() {
 	for _, p := range c.unassigned {
+		if p.phase == phaseSigning {
+			c.followPin(p) // The ledger reports a reservation before the same entry pins it.
+		}
 		c.abortIfObjected(p)
 	}
 	c.adoptEarlyRounds()
 	var latest [scheme.Count]*block
+	var latestRounds [scheme.Count]*ledger.Round
 	for _, p := range c.unassigned {
 		if p.block != nil || p.phase == phaseFinal {
 			continue
 		}
-		id := p.getScheme()
-		if b := latest[id]; b == nil || b.index != p.evaluation.Index || len(b.members) == peerproto.MaxBlockSize {
-			latest[id] = c.newBlock(id, p.evaluation.Index)
+		id, direct := p.getScheme(), p.findDirectRound()
+		if b := latest[id]; b == nil || b.index != p.evaluation.Index || len(b.members) == peerproto.MaxBlockSize || direct != latestRounds[id] {
+			latest[id], latestRounds[id] = c.newBlock(id, p.evaluation.Index), direct
 		}
 		latest[id].addMember(p)
+		c.resumeVote(p)
 	}
 	c.unassigned = slices.Delete(c.unassigned, 0, len(c.unassigned))
 }
 
 // advanceBlock takes the next steps for a block that has changed or timed out.
 func (c *Coordinator) advanceBlock(b *block) error {
+	if b.awaitsVoid {
+		c.resumeAfterVoid(b)
+	}
 	if b.phaseCounts[phaseSigning] == 0 {
 		c.stopSigning(b)
 	} else if c.now >= b.roundTimer.deadline {

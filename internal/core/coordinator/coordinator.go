@@ -18,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/scheme"
+	"github.com/cuvane/cuvane/internal/core/vote"
 )
 
 // Config holds all that a Coordinator uses.
@@ -28,6 +29,10 @@ type Config struct {
 	Random  *rand.Rand
 	// FindObjection returns an authentic objection to any evaluation of an unsealed payment, or nil.
 	FindObjection func(logformat.PaymentID) *peerproto.Objection
+	// MakeObjection signs and stores this operator's objection to a payment. It returns nil if the operator has left the shard.
+	MakeObjection func(payment *ledger.Payment, message string) *peerproto.Objection
+	// FindVote returns the sum that this replica has stored for a pinned payment, or nil.
+	FindVote func(*ledger.Payment) *logformat.Sum
 	// Post schedules a call on the shard's event loop. It is safe for concurrent use.
 	Post func(func())
 }
@@ -48,6 +53,8 @@ type Coordinator struct {
 	uploadQueue uploadQueue
 	barriers    barriers
 	early       earlyRounds
+	direct      directState
+	tally       *vote.Tally
 	dealers     map[logformat.KeyBatchID]*dealerCount
 
 	// blocks holds the blocks in the order of their creation. Each tick removes the finished ones.
@@ -74,7 +81,7 @@ type Coordinator struct {
 	nextDeadlineCheck time.Duration
 	roundTimes        [scheme.Count]roundTimeEstimator
 	latencies         [cluster.OperatorCount]latencyEstimate
-	// probedIndex is the log index of the latest seal that startProbes has seen.
+	// probedIndex is the log index of the latest seal or direct round that startProbes has seen.
 	probedIndex uint64
 	ranking     ranking
 	// suspectedUntil is when each operator whose share seemed wrong becomes a first choice again.
@@ -93,6 +100,7 @@ func (s *Service) Start(now time.Duration, config Config) *Coordinator {
 		// round of this term.
 		lastID: uint64(config.Random.Uint32()),
 	}
+	c.tally = c.newTally()
 	for _, open := range config.Ledger.ListOpenPayments() {
 		c.HandlePayment(open)
 	}
@@ -122,6 +130,7 @@ func (c *Coordinator) SetTime(now time.Duration) { c.now = now }
 func (c *Coordinator) Tick() {
 	c.blocks = slices.DeleteFunc(c.blocks, (*block).isFinished)
 	c.restartBlocksWithNewHolders()
+	c.sealIfVotersAreMissing()
 	c.expireSubmissions()
 	c.expireDealers()
 	c.expireConfirmationWaits()
@@ -134,11 +143,13 @@ func (c *Coordinator) Process() error {
 	c.followKeyEpoch()
 	c.assignPayments()
 	c.releaseBarriers()
-	if c.updateEntryClock(); c.entryClock.drainDeadline == 0 {
+	c.updateEntryClock()
+	if c.releaseHeldRequests(); c.entryClock.drainDeadline == 0 {
 		if err := c.precheckSubmissions(); err != nil {
 			return err
 		}
 	}
+	c.tally.Process(c.now)
 	c.markOverdueBlocks()
 	for i := 0; i < len(c.changed); i++ {
 		c.changed[i].isChanged = false

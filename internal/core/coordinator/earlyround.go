@@ -22,25 +22,51 @@ type earlyRounds struct {
 	pending []*round
 	// reserved holds the payments that were reserved since the last Process.
 	reserved signer.Reservations[ledger.Payment]
+	// adoptedPayment is the highest payment as of the latest adoption. voteShares holds each operator's shares of later ones.
+	adoptedPayment logformat.PaymentID
+	voteShares     [cluster.OperatorCount][]*peerproto.MaskShares
 }
 
-// startEarlyRounds starts the rounds for requests, which the entry at index holds in that order. It overwrites requests.
-func (c *Coordinator) startEarlyRounds(index uint64, requests []*logformat.Request) {
-	for len(requests) > 0 && len(c.early.pending) < maxEarlyRounds {
-		chain, draft, availability := requests[0].Intent.Payee.Chain, newRoundDraft(index, len(requests)), c.getAvailability()
-		requests = slices.DeleteFunc(requests, func(request *logformat.Request) bool {
-			if len(draft.request.Members) == peerproto.MaxBlockSize || request.Intent.Payee.Chain != chain {
-				return false
-			}
-			keys, holders := c.config.Ledger.PredictKeys(request, availability)
-			return draft.tryAddMember(peerproto.RoundMember{Tag: peerproto.GetRequestTag(request)}, request, keys, holders)
-		})
-		early := &round{members: make([]*payment, len(draft.request.Members))}
-		if signers, isReady := c.prepareRound(&signerCriteria{scheme: scheme.GetByChain(chain), confirmed: draft.holders}, cluster.AllOperators, early); isReady {
-			c.sendRound(early, signers, draft.request)
-			c.early.pending = append(c.early.pending, early)
+// startEarlyRounds starts ordinary rounds for payments, which the entry at index holds in that order. It overwrites payments.
+func (c *Coordinator) startEarlyRounds(index uint64, payments []proposedPayment) {
+	for len(payments) > 0 && len(c.early.pending) < maxEarlyRounds {
+		var early *round
+		if early, payments = c.prepareEarlyRound(index, payments, false); early != nil {
+			c.sendEarlyRound(early)
 		}
 	}
+}
+
+// prepareEarlyRound returns a round for the first of payments and for all that fit it, or nil if no signers are ready.
+// It overwrites payments with the rest.
+func (c *Coordinator) prepareEarlyRound(index uint64, payments []proposedPayment, mayBeDirect bool) (early *round, rest []proposedPayment) {
+	chain, draft, availability := payments[0].request.Intent.Payee.Chain, newRoundDraft(index, len(payments)), c.getAvailability()
+	early = &round{ordinals: make([]uint32, 0, cap(draft.request.Members))}
+	rest = slices.DeleteFunc(payments, func(payment proposedPayment) bool {
+		request := payment.request
+		if len(draft.request.Members) == peerproto.MaxBlockSize || request.Intent.Payee.Chain != chain {
+			return false
+		}
+		keys, holders := c.config.Ledger.PredictKeys(request, availability)
+		isAdded := draft.tryAddMember(peerproto.RoundMember{Tag: peerproto.GetRequestTag(request)}, request, keys, holders)
+		if isAdded {
+			early.ordinals = append(early.ordinals, payment.ordinal)
+		}
+		return isAdded
+	})
+	early.members = make([]*payment, len(early.ordinals))
+	criteria := signerCriteria{scheme: scheme.GetByChain(chain), confirmed: draft.holders, mayBeDirect: mayBeDirect, keyEpoch: draft.request.Seeds.Epoch}
+	signers, isReady := c.prepareRound(&criteria, cluster.AllOperators, early)
+	if !isReady {
+		return nil, rest
+	}
+	early.completeRequests(signers, draft.request)
+	return early, rest
+}
+
+func (c *Coordinator) sendEarlyRound(early *round) {
+	c.sendRound(early)
+	c.early.pending = append(c.early.pending, early)
 }
 
 // adoptEarlyRounds gives a block to each early round whose entry the ledger has applied.
@@ -50,19 +76,27 @@ func (c *Coordinator) adoptEarlyRounds() {
 		c.adoptEarlyRound(e.pending[0])
 	}
 	c.early.reserved.Reset()
+	c.early.adoptedPayment = c.highestPayment
+	c.deliverEarlyVoteShares()
 }
 
 func (c *Coordinator) adoptEarlyRound(early *round) {
 	request := &early.requests[0]
 	b := c.newBlock(request.GetScheme(), request.Index)
 	b.members = make([]*payment, 0, len(request.Members))
+	var voteShares []shareSet
+	if early.isDirect() {
+		voteShares = make([]shareSet, len(request.Members))
+	}
 	for position, open := range c.early.reserved.MatchTags(request) {
-		if open == nil {
+		if open == nil || !early.hasMember(open, position) {
 			continue
 		}
 		if p := c.getTracked(open); p != nil && p.block == nil && p.evaluation.Index == b.index && p.getScheme() == b.scheme {
 			b.addMember(p)
-			early.members[position] = p
+			if early.members[position] = p; early.isDirect() {
+				p.pin.voteShares = &voteShares[position]
+			}
 		}
 	}
 	c.addRound(b, early)

@@ -1,49 +1,31 @@
 package coordinator
 
 import (
-	"slices"
-
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/signer"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
-const (
-	// The nonce data of a reply or a seal is the point R followed by the scalar u.
-	ecdsaPointSize = len(dkls.Share{}.R)
-	ecdsaNonceSize = ecdsaPointSize + len(dkls.Share{}.U)
-)
-
 // ecdsaScheme coordinates DKLs23 rounds. The signers precompute and exchange messages among themselves,
-// so the coordinator only names them.
-type ecdsaScheme struct{}
+// so the coordinator only names them and their stored nonces.
+type ecdsaScheme struct {
+	getStock func() *dkls.Stock
+}
 
-func (ecdsaScheme) prepareRound(round *round) cluster.OperatorSet {
-	numbers := make([]byte, cluster.Threshold)
-	for rank, node := range round.signers {
-		numbers[rank], round.requests[rank].Parameters = node.Number(), numbers
+// prepareRound takes stored nonces only for a direct round. Without them, the signers run one more exchange.
+func (s ecdsaScheme) prepareRound(criteria *signerCriteria, round *round) cluster.OperatorSet {
+	var nonceIDs []dkls.NonceID
+	if stock := s.getStock(); stock != nil && criteria.mayBeDirect {
+		nonceIDs = stock.Take(round.signers, criteria.keyEpoch, len(round.members))
 	}
+	parameters := signer.EncodeECDSAParameters(round.signers, nonceIDs)
+	for rank := range round.requests {
+		round.requests[rank].Parameters = parameters
+	}
+	round.hasFixedNonces = nonceIDs != nil
 	return 0
-}
-
-func (ecdsaScheme) combineNonces(replies memberReplies) []byte {
-	var shares [cluster.Threshold]dkls.Share
-	for rank, reply := range replies {
-		if len(reply.R) != ecdsaNonceSize {
-			return nil
-		}
-		shares[rank] = decodeNonceData(reply.R)
-	}
-	sum, err := dkls.CombineShares(shares)
-	if err != nil {
-		return nil
-	}
-	return slices.Concat(sum.R[:], sum.U[:])
-}
-
-func decodeNonceData(data []byte) dkls.Share {
-	return dkls.Share{R: [ecdsaPointSize]byte(data), U: group.Scalar(data[ecdsaPointSize:])}
 }
 
 // isShareInvalid is always false: a DKLs23 share has no public value to be checked against.

@@ -99,15 +99,16 @@ func (c *Coordinator) admit(submission *SubmittedRequest) {
 func (c *Coordinator) passGate(submission *SubmittedRequest) {
 	request := submission.Request
 	key := scope{request.Business, request.Wallet}
-	switch request.Kind {
-	case logformat.PutBusiness, logformat.PutWalletPolicy:
+	mayAwaitPins := (request.Rotation != nil && request.Rotation.NewKey != nil || request.Reconciliation != nil) && c.mayHavePins()
+	switch kind := request.Kind; {
+	case kind == logformat.PutBusiness || kind == logformat.PutWalletPolicy || mayAwaitPins:
 		held := c.gates.closed[key]
 		if held == nil {
 			held = c.closeGate(key)
 		}
 		held.edits = append(held.edits, submission)
 		return
-	case logformat.PutPayment:
+	case kind == logformat.PutPayment:
 		for held := range c.gates.findClosed(request) {
 			held.payments = append(held.payments, submission)
 			return
@@ -127,6 +128,16 @@ func (c *Coordinator) hasOvertakenPayment(key scope) bool {
 	return false
 }
 
+func (c *Coordinator) mayHavePins() bool {
+	_, hasRound := c.findOldestRoundTime()
+	return hasRound || c.config.Ledger.HasPinnedPayments()
+}
+
+// awaitsPins reports whether one of the edits of held, such as a rotation, would have no effect before more payments are recorded.
+func (c *Coordinator) awaitsPins(held *editGate) bool {
+	return slices.ContainsFunc(held.edits, func(edit *SubmittedRequest) bool { return c.config.Ledger.IsWaitingForPins(edit.Request) })
+}
+
 func (c *Coordinator) releaseGates() {
 	c.gates.ordered = slices.DeleteFunc(c.gates.ordered, func(held *editGate) bool {
 		//guard:reject I5 sim.TestFrequentEditsDoNotStarveABasePaymentAtVeryLongRoundTrips
@@ -135,6 +146,10 @@ func (c *Coordinator) releaseGates() {
 		}
 		//guard:reject I5 sim.TestFrequentEditsDoNotStarveAPayment
 		if held.unsealedCount > 0 && c.now < held.deadline {
+			return false
+		}
+		if c.now < held.deadline && c.awaitsPins(held) {
+			c.HastenRecords()
 			return false
 		}
 		delete(c.gates.closed, held.scope)

@@ -9,7 +9,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/scheme"
+	"github.com/cuvane/cuvane/internal/core/vote"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
 
@@ -59,13 +61,20 @@ func (c *Coordinator) prepareDiagnosis(p *payment) (*diagnosis, error) {
 }
 
 // addSignedShare takes the signature of from on the plain mask share that p holds from it.
-func (c *Coordinator) addSignedShare(p *payment, from cluster.Operator, signature [64]byte) {
-	signed, share := &p.stall.signedShares, p.plainShares.shares[from-1]
-	//guard:reject I7 sim.TestInvalidSignatureOnAMaskShareDoesNotBlockAFailure only=VerifyMaskShare
-	if signed.Holders.Contains(from) || !logformat.VerifyMaskShare(c.config.Ledger.GetManifest(), from, p.open.Seal, share, signature) {
+func (c *Coordinator) addSignedShare(p *payment, from cluster.Operator, message *peerproto.MaskShare) {
+	signed, share, signature, sum := &p.stall.signedShares, p.plainShares.shares[from-1], *message.Signature, logformat.Sum{}
+	if message.Sum != nil && p.open.Seal.Direct != nil {
+		sum = *message.Sum
+	}
+	//guard:reject I7 sim.TestInvalidSignatureOnAMaskShareDoesNotBlockAFailure only=VerifyMaskShareAndVote
+	if signed.Holders.Contains(from) || !logformat.VerifyMaskShareAndVote(c.config.Ledger.GetManifest(), from, p.open.Seal, share, sum, signature) {
 		return
 	}
 	signed.Holders, signed.Shares[from-1], signed.Signatures[from-1] = signed.Holders.With(from), share, signature
+	if signed.Votes[from-1] = sum; !sum.IsZero() {
+		p.plainShares.triedHolders = 0 // The seal may lack that sum (rule 9).
+		c.markChanged(p.block)
+	}
 	if signed.Holders.Len() > cluster.Threshold {
 		p.stall.isDiagnosed = false
 		c.markChanged(p.block)
@@ -136,7 +145,7 @@ func (c *Coordinator) proposeFailure(member *openingMember) bool {
 	p := member.payment
 	failure := &logformat.Failure{Payment: member.seal.Payment, Faulty: member.diagnosis.faulty, SignedMaskShares: p.stall.signedShares}
 	for excluded := range cluster.AllOperators.All() {
-		failure.Holders = p.stall.signedShares.Holders & member.holders.Without(excluded)
+		failure.Holders = member.diagnosis.signedHolders & member.holders.Without(excluded)
 		if !mask.AreConsistent(p.getScheme().GetGroup(), failure.Holders, &failure.Shares) {
 			continue
 		}
@@ -160,8 +169,10 @@ func (c *Coordinator) recordSuspects(member *openingMember) {
 	for operator := range member.diagnosis.suspects.All() {
 		c.suspectedUntil[operator-1] = c.now + suspectAvoidDuration
 	}
-	isOwnRound := member.sealed.round != nil && bytes.Equal(c.service.protocols[member.payment.getScheme()].combineNonces(member.sealed.getReplies()), member.seal.R)
-	if isOwnRound && member.payment.getScheme() == scheme.ECDSA && member.diagnosis.faulty|member.diagnosis.suspects == 0 {
+	if member.sealed.round == nil || member.payment.getScheme() != scheme.ECDSA || member.diagnosis.faulty|member.diagnosis.suspects != 0 {
+		return
+	}
+	if own, _ := vote.CombineReplies(scheme.ECDSA, member.sealed.getReplies()); bytes.Equal(own.R, member.seal.R) {
 		//guard:effect I7 sim.TestSignerOfBadECDSASharesFailsOnlyOnePayment
 		c.service.suspects.addBadSet(member.seal.Signers.Without(c.service.config.Self.Operator()), c.now)
 	}

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"errors"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -11,15 +10,13 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
-const (
-	frostPointSize      = 32
-	frostCommitmentSize = len(frost.Commitment{})
-)
+const frostCommitmentSize = len(frost.Commitment{})
 
 // frostScheme coordinates FROST rounds from a pool of commitments.
 type frostScheme struct{ pool *Pool }
 
-func (s frostScheme) prepareRound(round *round) cluster.OperatorSet {
+func (s frostScheme) prepareRound(_ *signerCriteria, round *round) cluster.OperatorSet {
+	round.hasFixedNonces = true
 	var parameters []byte
 	return s.pool.take(&round.signers, len(round.members), func(rank int, taken []pooledCommitment) {
 		if rank == 0 {
@@ -36,15 +33,6 @@ func (s frostScheme) prepareRound(round *round) cluster.OperatorSet {
 // locateCommitment returns the commitment in parameters of the signer at rank for the member at position.
 func locateCommitment(parameters []byte, position, rank int) *frost.Commitment {
 	return (*frost.Commitment)(parameters[(position*cluster.Threshold+rank)*frostCommitmentSize:])
-}
-
-func (frostScheme) combineNonces(replies memberReplies) []byte {
-	r := replies[0].R
-	//guard:reject I3 sim.TestUnusableReplyIsNotSealed only=Equal
-	if len(r) != frostPointSize || !bytes.Equal(r, replies[1].R) || !bytes.Equal(r, replies[2].R) {
-		return nil
-	}
-	return r
 }
 
 func (frostScheme) isShareInvalid(member *openingMember, rank int, share group.Scalar) bool {

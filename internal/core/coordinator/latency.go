@@ -18,7 +18,7 @@ const latencyDecayTime = 100 * time.Millisecond
 
 // A latencyEstimate follows how long one operator's voter takes to receive an entry, store it, apply it and
 // answer. That is what a signer does in a round, and every voter does it for every seal, to send its fast
-// mask share. Seals therefore serve as probes of all voters, whether they are chosen to sign or not.
+// mask share. Seals and votes therefore serve as probes of all voters, whether they are chosen to sign or not.
 //
 // The estimate rises to a higher sample at once and falls gradually, because a node that has just stalled
 // is likely to stall again.
@@ -47,24 +47,22 @@ func (e *latencyEstimate) finishProbe(now time.Duration) {
 	e.probe = 0
 }
 
-// startProbes makes the first payment that an entry seals the probe of each voter that has none.
-func (c *Coordinator) startProbes(p *payment) {
-	if p.phase != phaseProposed {
-		return // The fast shares went to an earlier leader.
-	}
-	if c.probedIndex == p.open.SealIndex {
+// startProbes makes the first payment that the entry at index seals or pins the probe of each voter that has none. The
+// answers are the shares that arrive in shares.
+func (c *Coordinator) startProbes(p *payment, shares *shareSet, index uint64, startedAt time.Duration) {
+	if c.probedIndex == index {
 		return
 	}
-	c.probedIndex = p.open.SealIndex
+	c.probedIndex = index
 	for operator := range cluster.AllOperators.All() {
 		estimate := &c.latencies[operator-1]
 		if estimate.probe != 0 && c.now-estimate.probeStartedAt >= probeTimeout {
 			estimate.finishProbe(c.now)
 		}
 		if estimate.probe == 0 {
-			estimate.probe, estimate.probeStartedAt = p.open.ID, p.phaseStartedAt
+			estimate.probe, estimate.probeStartedAt = p.open.ID, startedAt
 		}
-		if p.fastShares.holders.Contains(operator) {
+		if shares.holders.Contains(operator) {
 			c.answerProbe(operator, p.open.ID)
 		}
 	}

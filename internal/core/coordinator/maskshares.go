@@ -16,6 +16,10 @@ type shareSet struct {
 
 // HandleMaskShares takes an operator's mask shares, which may arrive before this replica applies their seals.
 func (c *Coordinator) HandleMaskShares(from cluster.Operator, message *peerproto.MaskShares) {
+	if message.IsVote {
+		c.handleVoteShares(from, message)
+		return
+	}
 	for i := range message.Members {
 		share := &message.Members[i]
 		if message.IsFast {
@@ -31,7 +35,7 @@ func (c *Coordinator) HandleMaskShares(from cluster.Operator, message *peerproto
 			}
 			c.addShare(p, p.plainShares, from, &share.Share, cluster.Threshold)
 			if share.Signature != nil && p.stall != nil {
-				c.addSignedShare(p, from, *share.Signature)
+				c.addSignedShare(p, from, share)
 			}
 		}
 	}
@@ -52,10 +56,13 @@ func (c *Coordinator) addShare(p *payment, set *shareSet, from cluster.Operator,
 func (c *Coordinator) requestMissingShares(b *block) {
 	var unsigned, signed [cluster.OperatorCount]peerproto.OpenRequest
 	var last *payment
+	if c.sealOwnSums(b) {
+		b.shareTimer.deadline = c.now + maxTimeout // followSeal restarts it.
+	}
 	for _, p := range b.members {
 		requests, answered := &unsigned, cluster.OperatorSet(0)
 		switch {
-		case p.phase != phaseSealed || c.failIfUnopenable(p):
+		case p.phase != phaseSealed || p.open.Seal == nil || c.failIfUnopenable(p):
 			continue
 		case p.stall != nil:
 			requests, answered = &signed, p.stall.signedShares.Holders
@@ -67,7 +74,7 @@ func (c *Coordinator) requestMissingShares(b *block) {
 		}
 		last = p
 	}
-	if last == nil { // All have just been found unopenable.
+	if last == nil { // All are undecided, or have just been found unopenable.
 		return
 	}
 	for i, voter := range c.status.Voters {

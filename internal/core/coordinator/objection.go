@@ -73,18 +73,16 @@ func (c *Coordinator) abortIfObjected(p *payment) {
 // proposeOwnAbort aborts p in this operator's name. It is for a disagreement of a signer that has signed nothing
 // about the current digest.
 func (c *Coordinator) proposeOwnAbort(p *payment, message string) {
-	config, digest, manifest := &c.service.config, p.evaluation.Digest, c.config.Ledger.GetManifest()
-	file := config.KeyFiles.FindKeyFile(manifest)
-	if file == nil { // This operator has just left the shard.
-		return
+	if objection := c.config.MakeObjection(p.open, message); objection != nil {
+		c.proposeAbort(p, objection.Abort)
 	}
-	c.proposeAbort(p, logformat.Abort{
-		Payment: p.open.ID, Digest: digest, Objector: config.Self.Operator(), Message: message,
-		Signature: logformat.SignObjection(manifest, file.Identity, digest, message),
-	})
 }
 
+// proposeAbort first voids the direct round of a pinned payment, and names the objector in the log (rule 10).
 func (c *Coordinator) proposeAbort(p *payment, abort logformat.Abort) {
-	c.proposer.add(logformat.AppendAbort(c.proposer.commands, abort))
-	c.setPhase(p, phaseProposed)
+	if c.setPhase(p, phaseProposed); c.closePins([]*payment{p}, cluster.NewOperatorSet(abort.Objector)) {
+		p.pin.heldAbort = new(abort)
+	} else {
+		c.proposer.add(logformat.AppendAbort(c.proposer.commands, abort))
+	}
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -26,14 +27,20 @@ type opening struct {
 type openingMember struct {
 	payment *payment        // only for the coordinator's own use
 	open    *ledger.Payment // only for DescribeSigned
-	seal    *logformat.Seal
-	sealed  roundPosition
+	// seal is nil if the payment is undecided, and pin is then set.
+	seal *logformat.Seal
+	pin  *ledger.Pin
+	// sum is the candidate that is being tried, and otherSums follow it.
+	sum       logformat.Sum
+	otherSums []logformat.Sum
+	sealed    roundPosition
 	// waiter is the first of the payment's waiters, or nil.
 	waiter *SubmittedRequest
 	// Only the shares of holders may be read.
 	shares  *[cluster.OperatorCount]group.Scalar
 	holders cluster.OperatorSet
-	isFast  bool
+	// usesVotes says that the fast shares are those of votes.
+	isFast, usesVotes bool
 	// nextSubset is the lowest set of operators that has not been tried as the openers.
 	nextSubset cluster.OperatorSet
 	// diagnosis is set if an earlier opening has failed, and this one is to find the cause.
@@ -44,8 +51,11 @@ type openingMember struct {
 
 // selectUntriedShares returns the mask shares with which to open p now, or nil.
 func (c *Coordinator) selectUntriedShares(p *payment) *shareSet {
-	switch fast, plain := &p.fastShares, p.plainShares; {
+	switch votes, fast, plain := p.pin.voteShares, &p.fastShares, p.plainShares; {
 	case p.phase != phaseSealed:
+	case votes != nil && votes.holders.Len() >= cluster.FastThreshold && votes.holders != votes.triedHolders:
+		return votes
+	case p.open.Seal == nil:
 	case fast.holders.Len() >= cluster.FastThreshold && fast.holders != fast.triedHolders:
 		return fast
 	case plain == nil || plain.holders.Len() < cluster.Threshold:
@@ -82,9 +92,11 @@ func (c *Coordinator) startOpening(b *block) (err error) {
 			members = make([]openingMember, 0, b.phaseCounts[phaseSealed])
 		}
 		members = append(members, openingMember{
-			payment: p, open: p.open, seal: p.open.Seal, sealed: p.sealed, shares: &set.shares, holders: set.holders, isFast: set == &p.fastShares,
+			payment: p, open: p.open, seal: p.open.Seal, pin: p.open.Pin, sealed: p.sealed,
+			shares: &set.shares, holders: set.holders, isFast: set != p.plainShares, usesVotes: set == p.pin.voteShares,
 		})
 		member := &members[len(members)-1]
+		member.sum, member.otherSums = p.listSums()
 		if len(p.waiters) > 0 {
 			member.waiter = p.waiters[0]
 		}
@@ -107,7 +119,41 @@ func (c *Coordinator) startOpening(b *block) (err error) {
 	return nil
 }
 
-// openNextSubset opens the seal with the next untried set of three plain mask shares or four fast ones. It
+// listSums returns the candidates for the sum of p. Only a direct seal has several (rule 9).
+func (p *payment) listSums() (first logformat.Sum, others []logformat.Sum) {
+	seal := p.open.Seal
+	if seal == nil {
+		return p.pin.sum, nil
+	}
+	if seal.Direct != nil {
+		if others = slices.Clone(seal.Direct.OtherSums); p.stall != nil {
+			others = append(others, p.stall.signedShares.ListVotes()...)
+		}
+	}
+	return logformat.Sum{R: seal.R, Masked: seal.Masked}, others
+}
+
+// openNextCandidate is openNextSubset for one sum after another.
+func (m *openingMember) openNextCandidate(id group.ID) bool {
+	for !m.openNextSubset(id) {
+		if len(m.otherSums) == 0 {
+			return false
+		}
+		m.sum, m.otherSums, m.nextSubset = m.otherSums[0], m.otherSums[1:], 0
+	}
+	return true
+}
+
+// describeResult requires a member with a signature.
+func (m *openingMember) describeResult() (*api.Payment, logformat.Record) {
+	signature := m.candidate.Signature
+	if m.seal == nil {
+		return m.pin.DescribeSigned(signature), logformat.Record{Payment: m.open.ID, Signature: signature}
+	}
+	return m.open.DescribeSigned(signature), logformat.NewRecord(m.seal, signature)
+}
+
+// openNextSubset opens m.sum with the next untried set of three plain mask shares or four fast ones. It
 // reports false when all sets have been tried.
 func (m *openingMember) openNextSubset(id group.ID) bool {
 	openerCount, open := cluster.Threshold, mask.Open
@@ -118,8 +164,8 @@ func (m *openingMember) openNextSubset(id group.ID) bool {
 		if m.nextSubset&^m.holders != 0 || m.nextSubset.Len() != openerCount {
 			continue
 		}
-		if opened, err := open(id, m.seal.Masked, m.nextSubset, m.shares); err == nil {
-			m.candidate.R, m.candidate.Opened = m.seal.R, opened
+		if opened, err := open(id, m.sum.Masked, m.nextSubset, m.shares); err == nil {
+			m.candidate.R, m.candidate.Opened = m.sum.R, opened
 			m.nextSubset++
 			return true
 		}
@@ -147,7 +193,7 @@ func assembleSignatures(id scheme.ID, jobs []*opening) {
 	for candidates := []*ledger.OpenedSeal(nil); ; candidates = candidates[:0] {
 		for _, job := range jobs {
 			for i := 0; job.scheme == id && i < len(job.members); i++ {
-				if member := &job.members[i]; member.candidate.Signature == nil && member.openNextSubset(id.GetGroup()) {
+				if member := &job.members[i]; member.candidate.Signature == nil && member.openNextCandidate(id.GetGroup()) {
 					candidates = append(candidates, &member.candidate)
 				}
 			}
@@ -164,8 +210,8 @@ func (s *Service) reportResults(job *opening) {
 	records := make(logformat.RecordBlock, 0, peerproto.MaxBlockSize)
 	for i := range job.members {
 		if member := &job.members[i]; member.candidate.Signature != nil {
-			member.result = member.open.DescribeSigned(member.candidate.Signature)
-			records = append(records, logformat.NewRecord(member.seal, member.candidate.Signature))
+			result, record := member.describeResult()
+			member.result, records = result, append(records, record)
 		} else if member.diagnosis != nil {
 			s.diagnose(job, member)
 		}
@@ -203,7 +249,9 @@ func (c *Coordinator) finishOpening(member *openingMember) {
 	switch {
 	case p.phase != phaseOpening:
 	case member.result != nil:
-		p.result = member.result
+		if p.result = member.result; member.usesVotes {
+			c.direct.votePause, c.direct.votePauseEnd = 0, 0
+		}
 		p.finishWaiters(ledger.Outcome{Payment: p.result})
 		c.setPhase(p, phaseRecording)
 	case isDiagnosed && member.diagnosis.isSealBad && c.proposeFailure(member):

@@ -15,7 +15,7 @@ const (
 // AllBusinesses is the business of a read that shows the payments of the whole shard. It is no valid ID.
 const AllBusinesses = "*"
 
-// awaitedSeal is a sealed payment whose signature a client may hold.
+// awaitedSeal is a sealed or undecided payment whose signature a client may hold.
 type awaitedSeal struct {
 	payment *payment
 	// number is the count of earlier seals in this term.
@@ -24,7 +24,8 @@ type awaitedSeal struct {
 }
 
 func (s *awaitedSeal) isSettled() bool {
-	return s.payment.phase == phaseFinal || s.payment.hasFailedToOpen()
+	p := s.payment
+	return p.phase == phaseFinal || p.hasFailedToOpen() || p.open.Seal == nil && !p.open.Pin.IsUndecided()
 }
 
 // overdueRead is a read that has passed its barrier, and waits for the overdue seals with a number below sealCount.

@@ -18,7 +18,7 @@ const (
 	phaseNew       phase = iota
 	phaseSigning         // rounds are running
 	phaseProposed        // a seal or an abort is on its way to the log
-	phaseSealed          // mask shares are being collected
+	phaseSealed          // mask shares are being collected, of a seal or of votes
 	phaseOpening         // a worker is opening and verifying
 	phaseRecording       // the record is on its way to the log
 	phaseFinal
@@ -52,6 +52,15 @@ type payment struct {
 	// plainShares is nil until the first one arrives.
 	plainShares *shareSet
 	fastShares  shareSet
+	pin         pinProgress
+}
+
+// findDirectRound returns the round that p has a pin in, or nil.
+func (p *payment) findDirectRound() *ledger.Round {
+	if p.open.Pin == nil {
+		return nil
+	}
+	return p.open.Pin.GetRound()
 }
 
 func (p *payment) addWaiter(submission *SubmittedRequest) {
@@ -100,15 +109,21 @@ func (c *Coordinator) track(open *ledger.Payment) *payment {
 	return p
 }
 
-func (c *Coordinator) setPhase(p *payment, next phase) {
+// updateGateHold sets p.holdsGate for the phase next. No edit affects a pinned payment.
+func (c *Coordinator) updateGateHold(p *payment, next phase) {
 	if p.holdsGate {
 		c.gates.countUnsealed(p.evaluation.Request, -1)
 	}
 	// Applying a seal that was made under an old policy only evaluates the payment again. Such a payment keeps
 	// holding its gate, because an edit that passed meanwhile would make its next seal stale too.
-	if p.holdsGate = next == phaseSigning || next == phaseProposed && !c.config.Ledger.IsCurrent(p.open); p.holdsGate {
+	p.holdsGate = !p.open.Pin.HoldsReservation() && (next == phaseSigning || next == phaseProposed && !c.config.Ledger.IsCurrent(p.open))
+	if p.holdsGate {
 		c.gates.countUnsealed(p.evaluation.Request, 1)
 	}
+}
+
+func (c *Coordinator) setPhase(p *payment, next phase) {
+	c.updateGateHold(p, next)
 	if b := p.block; b != nil {
 		b.phaseCounts[p.phase]--
 		b.phaseCounts[next]++
@@ -135,21 +150,15 @@ func (c *Coordinator) HandlePayment(open *ledger.Payment) {
 	switch open.Phase {
 	case record.PhaseSigning:
 		p := c.track(open)
-		p.evaluation = open.Evaluation
-		c.early.reserved.Add(open.Evaluation, open)
-		c.unassign(p)
-		c.setPhase(p, phaseSigning)
-	case record.PhaseSealed:
-		p := c.track(open)
-		p.evaluation = open.Evaluation
-		if p.block == nil {
+		if p.evaluation != open.Evaluation || p.pin.reported == makePinSnapshot(open.Pin) { // A change of the pin ends no round.
+			p.evaluation = open.Evaluation
+			c.early.reserved.Add(open.Evaluation, open)
 			c.unassign(p)
-		} else if p.block.shareTimer == stoppedTimer {
-			p.block.shareTimer.start(c.now, c.computeShareTimeout(p))
+			c.setPhase(p, phaseSigning)
 		}
-		c.startProbes(p)
-		c.setPhase(p, phaseSealed)
-		c.barriers.addSeal(c.now, p)
+		c.followPin(p)
+	case record.PhaseSealed:
+		c.followSeal(c.track(open))
 	default: // final, or back to waiting for approvers or for the agent
 		if p := c.getTracked(open); p != nil {
 			c.setPhase(p, phaseFinal)
@@ -160,7 +169,29 @@ func (c *Coordinator) HandlePayment(open *ledger.Payment) {
 			} else if len(p.waiters) > 0 {
 				p.finishWaiters(ledger.Outcome{Payment: c.config.Ledger.DescribePayment(open)})
 			}
-			p.open, p.sealed = nil, roundPosition{}
+			p.open, p.sealed, p.pin = nil, roundPosition{}, pinProgress{}
 		}
 	}
+}
+
+// followSeal takes a payment in record.PhaseSealed.
+func (c *Coordinator) followSeal(p *payment) {
+	p.evaluation = p.open.Evaluation
+	c.barriers.addSeal(c.now, p)
+	wasUndecided := p.pin.reported.state == record.PinOpen || p.pin.reported.state == record.PinClosed
+	if p.pin.reported = makePinSnapshot(p.open.Pin); p.open.Seal.Direct == nil {
+		p.pin.voteShares = nil
+	}
+	if p.block == nil {
+		c.unassign(p)
+	} else if p.block.shareTimer == stoppedTimer || wasUndecided {
+		p.block.shareTimer.start(c.now, c.computeShareTimeout(p))
+	}
+	if wasUndecided && p.phase >= phaseSealed { // Its votes may have opened it.
+		return
+	}
+	if p.phase == phaseProposed { // Otherwise the fast shares may have gone to an earlier leader.
+		c.startProbes(p, &p.fastShares, p.open.SealIndex, p.phaseStartedAt)
+	}
+	c.setPhase(p, phaseSealed)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
 )
@@ -17,18 +18,28 @@ const (
 	maxKeyMessageSize = 128 << 10
 	// recordDelay is how long a record waits to share an entry with other commands.
 	recordDelay = 250 * time.Millisecond
+	// hasteDuration is how long records do not wait after a call of HastenRecords.
+	hasteDuration = 50 * time.Millisecond
 	// expiryInterval is the least time between entries whose only purpose is to advance log time.
 	expiryInterval = 250 * time.Millisecond
 	// maxBacklogEntries is the number of unproposed entries at which peers' proposals are dropped.
 	maxBacklogEntries = 64
 )
 
+// proposedPayment is a payment request in a pendingEntry.
+type proposedPayment struct {
+	request *logformat.Request
+	// ordinal is that of logformat.RoundMember.
+	ordinal     uint32
+	mayBePinned bool
+}
+
 // pendingEntry is the content of an entry that has not been proposed.
 type pendingEntry struct {
 	commands []byte
 	// payments holds the payment requests among commands, in order. Those for approved payments are in resumedPayments instead,
 	// and get rounds of their own, because their signers wait for the apply.
-	payments, resumedPayments []*logformat.Request
+	payments, resumedPayments []proposedPayment
 	// upload is the one that the first command executes, or nil.
 	upload *upload
 }
@@ -42,8 +53,12 @@ type proposer struct {
 	// isUrgent says that commands holds more than records, which may wait until recordDeadline.
 	isUrgent       bool
 	recordDeadline time.Duration
-	nextExpiry     time.Duration
-	dealings       dealingQueue
+	// hasteEnd is set by HastenRecords.
+	hasteEnd time.Duration
+	// isRejected says that the log has not taken the latest entry. A direct round in the next one would only waste its nonces.
+	isRejected bool
+	nextExpiry time.Duration
+	dealings   dealingQueue
 	// hasLargeDealing says that full or commands holds one.
 	hasLargeDealing bool
 }
@@ -64,6 +79,18 @@ func (p *proposer) addRecords(now time.Duration, command []byte) {
 	if p.commands = append(p.commands, command...); len(p.commands) >= entrySizeTarget {
 		p.add(p.commands)
 	}
+}
+
+// HastenRecords says that something waits for the records of the payments that are being opened.
+func (c *Coordinator) HastenRecords() { c.proposer.hasteEnd = c.now + hasteDuration }
+
+// areRecordsAwaited reports whether a read, log time, a key epoch or a caller of HastenRecords waits for the next record.
+func (c *Coordinator) areRecordsAwaited(timestamp int64) bool {
+	if c.barriers.awaitsRecords() || c.now < c.proposer.hasteEnd {
+		return true
+	}
+	roundTime, hasRound := c.findOldestRoundTime()
+	return hasRound && (timestamp+timeLimitMargin > ledger.ComputeTimestampLimit(roundTime) || !c.config.Ledger.AllowsDirectRounds())
 }
 
 // propose appends the collected commands to the log. While the operators' clocks have no quorum
@@ -88,7 +115,7 @@ func (c *Coordinator) propose() {
 	}
 	expiry := c.config.Ledger.GetNextExpiry()
 	isExpiryDue := expiry != 0 && timestamp > expiry && c.now >= p.nextExpiry
-	isRecordDue := len(p.commands) > 0 && (c.now >= p.recordDeadline || c.barriers.awaitsRecords())
+	isRecordDue := len(p.commands) > 0 && (c.now >= p.recordDeadline || c.areRecordsAwaited(timestamp))
 	if (p.isUrgent || isRecordDue || isExpiryDue) && c.proposeEntry(timestamp, &p.pendingEntry) {
 		p.isUrgent, p.nextExpiry = false, c.now+expiryInterval
 	}
@@ -101,17 +128,22 @@ func (c *Coordinator) propose() {
 
 // proposeEntry reports whether the log has taken entry.
 func (c *Coordinator) proposeEntry(timestamp int64, entry *pendingEntry) bool {
-	if c.config.Replica.Propose(logformat.EncodeEntry(timestamp, entry.commands)) != nil {
+	logTime, commands := max(timestamp, c.getProposedLogTime()), entry.commands
+	rounds, payments := c.prepareDirectRounds(c.status.LastIndex+1, logTime, entry.payments, &commands)
+	if c.proposer.isRejected = c.config.Replica.Propose(logformat.EncodeEntry(timestamp, commands)) != nil; c.proposer.isRejected {
 		return false
 	}
+	c.entryClock.proposedTime = logTime
 	if c.status.LastIndex++; entry.upload != nil {
 		entry.upload.lastIndex, entry.upload.hasProposedHash, entry.upload = c.status.LastIndex, true, nil
 	}
-	for _, requests := range [...]*[]*logformat.Request{&entry.payments, &entry.resumedPayments} {
-		c.startEarlyRounds(c.status.LastIndex, *requests)
-		*requests = slices.Delete(*requests, 0, len(*requests))
+	for _, early := range rounds {
+		c.sendEarlyRound(early)
 	}
-	entry.commands = entry.commands[:0]
+	c.startEarlyRounds(c.status.LastIndex, payments)
+	c.startEarlyRounds(c.status.LastIndex, entry.resumedPayments)
+	entry.payments, entry.resumedPayments = slices.Delete(entry.payments, 0, len(entry.payments)), slices.Delete(entry.resumedPayments, 0, len(entry.resumedPayments))
+	entry.commands = commands[:0]
 	return true
 }
 

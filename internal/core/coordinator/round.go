@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
@@ -25,6 +26,15 @@ type round struct {
 	block *block
 	// members is parallel to the requests' Members. It has nil for one that was not reserved, or has dropped out.
 	members []*payment
+	// ordinals is parallel to members in an early round, and holds those of logformat.RoundMember.
+	ordinals []uint32
+	// id and logTime are zero unless the round is direct.
+	id      logformat.RoundID
+	logTime int64
+	// hasFixedNonces says that the requests name precomputed nonces, as those of a direct round must.
+	hasFixedNonces bool
+	// followsClose says that the signers wait for a Close, so the round's duration is no sample.
+	followsClose bool
 	// startedAt is when the round got its block, and repliedAt when its latest reply arrived.
 	sentAt, startedAt, repliedAt time.Duration
 	// failed holds the signers that are counted in the block's failureCounts for this round.
@@ -49,6 +59,8 @@ func (r *round) listLiveMembers() iter.Seq2[int, *payment] {
 		}
 	}
 }
+
+func (r *round) isComplete() bool { return !slices.Contains(r.replies[:], nil) }
 
 // isEarlyReply reports whether reply may be a prediction. No round that names payments by their IDs has one.
 func (r *round) isEarlyReply(reply *peerproto.SignReply) bool {
@@ -106,19 +118,21 @@ func (c *Coordinator) startRound(b *block) {
 	// The first retry is not limited, because an early round often fails only for being early.
 	isRepeated := b.scheme.UsesCorrelationPool() && signers == b.abandonedSigners && b.roundTimer.attemptCount > 1
 	if !isReady || isRepeated && !budget.allowRetry(signers, b.abandonedAt, c.now) {
-		if b.scheme.IsInteractive() {
+		if c.closePins(next.members, 0); b.scheme.IsInteractive() {
 			b.roundTimer.deadline = c.now + signerPollInterval
 		}
 		return
 	}
-	if isRepeated && !budget.hasFinishedSince(signers, b.abandonedAt) {
+	next.followsClose = next.members[0].open.Pin.HoldsReservation()
+	if b.awaitsVoid = c.closePins(next.members, signers); isRepeated && !budget.hasFinishedSince(signers, b.abandonedAt) {
 		// A probe uses the correlations of one payment. Each takes another member, because one may be unsignable.
 		i, request := b.roundTimer.attemptCount%len(next.members), &draft.request
 		next.members, request.Members, request.Verified = next.members[i:i+1], request.Members[i:i+1], request.Verified[i:i+1]
 	}
 	budget.spend(hedgeCost, c.now)
 	c.addRound(b, next)
-	c.sendRound(next, signers, draft.request)
+	next.completeRequests(signers, draft.request)
+	c.sendRound(next)
 }
 
 // addRound makes next the block's latest round, and starts its timeout.
@@ -135,16 +149,25 @@ func (c *Coordinator) addRound(b *block, next *round) {
 	b.roundTimer.start(c.now, c.computeRoundTimeout(b))
 }
 
-// sendRound gives a prepared round the next ID, completes its requests from common, and sends them.
-func (c *Coordinator) sendRound(next *round, signers cluster.OperatorSet, common peerproto.SignRequest) {
-	c.service.Counters.Rounds.Add(uint64(len(next.members)))
-	c.lastID++
-	c.rounds[c.lastID], common.Signers, next.sentAt = next, signers, c.now
-	for i, node := range next.signers {
-		request := &next.requests[i]
-		common.Round, common.NonceIDs, common.Parameters = c.lastID, request.NonceIDs, request.Parameters
+// completeRequests fills the requests of a prepared round from common.
+func (r *round) completeRequests(signers cluster.OperatorSet, common peerproto.SignRequest) {
+	for rank := range r.requests {
+		request := &r.requests[rank]
+		common.Signers, common.NonceIDs, common.Parameters = signers, request.NonceIDs, request.Parameters
 		*request = common
-		c.service.config.Network.Send(node, c.config.Shard, request)
+	}
+}
+
+// sendRound gives a round with complete requests the next ID, and sends them.
+func (c *Coordinator) sendRound(next *round) {
+	if c.service.Counters.Rounds.Add(uint64(len(next.members))); next.isDirect() {
+		c.service.Counters.DirectRounds.Add(uint64(len(next.members)))
+	}
+	c.lastID++
+	c.rounds[c.lastID], next.sentAt = next, c.now
+	for rank, node := range next.signers {
+		next.requests[rank].Round = c.lastID
+		c.service.config.Network.Send(node, c.config.Shard, &next.requests[rank])
 	}
 }
 

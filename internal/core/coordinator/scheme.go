@@ -9,11 +9,9 @@ import (
 
 // protocol is the coordinator's side of a threshold signature scheme. It is safe for concurrent use.
 type protocol interface {
-	// prepareRound fills in the NonceIDs and Parameters of the round's requests. If it cannot, it returns
+	// prepareRound fills in the NonceIDs and Parameters of the round's requests, and hasFixedNonces. If it cannot, it returns
 	// the signers that have no precomputed material now.
-	prepareRound(round *round) (unready cluster.OperatorSet)
-	// combineNonces returns the seal's R for three approving replies, or nil if they do not match.
-	combineNonces(replies memberReplies) []byte
+	prepareRound(criteria *signerCriteria, round *round) (unready cluster.OperatorSet)
 	// isShareInvalid reports whether the unmasked share of the round's signer at rank is provably wrong.
 	isShareInvalid(member *openingMember, rank int, share group.Scalar) bool
 	// getPublicKey returns the key of the evaluated wallet. It runs on the event loop, and returns only an error of the disk.

@@ -7,10 +7,11 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/vote"
 )
 
 // memberReplies holds the three signers' answers for one member of a round.
-type memberReplies [cluster.Threshold]*peerproto.MemberReply
+type memberReplies = [cluster.Threshold]*peerproto.MemberReply
 
 // roundPosition locates one member of a round.
 type roundPosition struct {
@@ -59,10 +60,9 @@ func (c *Coordinator) takeReply(r *round, rank int, reply *peerproto.SignReply) 
 	if r.objectors.Contains(from) {
 		c.endNotice(r, from)
 	}
-	isComplete := !slices.Contains(r.replies[:], nil)
-	if isComplete && c.proposeSeals(r) {
-		c.finishRound(r)
-	} else if isComplete || !hasMember {
+	if r.isComplete() {
+		c.completeRound(r)
+	} else if !hasMember {
 		c.abandonRound(r)
 	}
 }
@@ -106,38 +106,56 @@ func (c *Coordinator) recordAbstention(r *round, operator cluster.Operator) {
 	c.recordSignerFailure(r, operator)
 }
 
-// proposeSeals appends one block with a seal for each live member of r whose replies fit together. It reports
-// whether there is any.
-func (c *Coordinator) proposeSeals(r *round) bool {
+// completeRound takes a round with all three replies.
+func (c *Coordinator) completeRound(r *round) {
+	switch {
+	case r.block.awaitsVoid && !r.isDirect(): // resumeAfterVoid calls again.
+	case c.takeSums(r):
+		c.finishRound(r)
+	default:
+		c.abandonRound(r)
+	}
+}
+
+// takeSums advances each live member of r whose replies fit together, and reports whether there is any. For an ordinary round,
+// it appends one block with their seals.
+func (c *Coordinator) takeSums(r *round) (hasSum bool) {
 	request, seals := &r.requests[0], c.sealBuffer
 	for position, p := range r.listLiveMembers() {
-		replies := roundPosition{r, position}.getReplies()
-		seal := logformat.Seal{
-			Payment: p.open.ID, Digest: replies[0].Digest, Signers: request.Signers, Keys: request.GetKeys(position),
-			R: c.service.protocols[r.block.scheme].combineNonces(replies),
-		}
-		var err error
-		seal.Masked, err = r.block.scheme.GetGroup().VarTimeSum(replies[0].Masked, replies[1].Masked, replies[2].Masked)
+		sum, isValid := vote.CombineReplies(r.block.scheme, roundPosition{r, position}.getReplies())
 		//guard:reject I3 sim.TestUnusableReplyIsNotSealed
-		if err != nil || seal.R == nil {
+		if !isValid {
 			//guard:effect I7 sim.TestSignerOfUnusableRepliesIsAvoided
 			c.recordRoundFailure(r)
 			continue
 		}
-		seals, p.sealed = append(seals, seal), roundPosition{r, position}
-		c.setPhase(p, phaseProposed)
+		switch {
+		case !r.isDirect():
+			seals = append(seals, logformat.Seal{
+				Payment: p.open.ID, Digest: p.evaluation.Digest, Signers: request.Signers, Keys: request.GetKeys(position), R: sum.R, Masked: sum.Masked,
+			})
+			c.setPhase(p, phaseProposed)
+		case p.awaitsVoid():
+			c.awaitVotes(p, sum)
+			c.startProbes(p, p.pin.voteShares, request.Index, max(r.sentAt, c.now-c.getQuorumRoundTrip()))
+		default:
+			continue
+		}
+		p.sealed, hasSum = roundPosition{r, position}, true
 	}
 	if len(seals) > 0 {
 		c.proposer.add(logformat.AppendSealBlock(c.proposer.commands, seals))
 	}
 	c.sealBuffer = slices.Delete(seals, 0, len(seals))
-	return len(seals) > 0
+	return hasSum
 }
 
 // finishRound ends a round that has sealed members. The others get a new round at once, unless a later one is running.
 func (c *Coordinator) finishRound(r *round) {
 	b := r.block
-	c.roundTimes[b.scheme].addSample(c.now, c.measureRound(r))
+	if !r.followsClose {
+		c.roundTimes[b.scheme].addSample(c.now, c.measureRound(r))
+	}
 	c.service.hedgeBudgets[b.scheme].recordFinishedRound(r, c.now)
 	if r == b.rounds[len(b.rounds)-1] {
 		b.roundTimer.deadline = c.now

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
@@ -29,6 +30,9 @@ const (
 // signerCriteria is what the choice of a round's signers depends on.
 type signerCriteria struct {
 	scheme scheme.ID
+	// mayBeDirect says that the round becomes direct if it gets fixed nonces. keyEpoch is then that of its keys.
+	mayBeDirect bool
+	keyEpoch    api.KeyEpoch
 	// confirmed holds the operators that have verified their key shares.
 	confirmed cluster.OperatorSet
 	// failureCounts is the block's.
@@ -50,7 +54,7 @@ func (c *Coordinator) prepareRound(criteria *signerCriteria, candidates cluster.
 		for operator := range signers.All() {
 			next.signers[signers.Rank(operator)] = c.status.Voters[operator-1]
 		}
-		unready := c.service.protocols[criteria.scheme].prepareRound(next)
+		unready := c.service.protocols[criteria.scheme].prepareRound(criteria, next)
 		if unready == 0 {
 			next.hasSlowSigner = signers&c.ranking.slow != 0
 			return signers, true

@@ -39,8 +39,11 @@ func (c *Coordinator) recordIfSlow(members []openingMember) {
 	if waiter == nil || c.now-waiter.arrivedAt < slowPaymentDuration || first.result == nil || b == nil {
 		return
 	}
-	slow := slowPayment{
-		shard: c.config.Shard, request: waiter.Request, signers: first.seal.Signers,
+	slow := slowPayment{shard: c.config.Shard, request: waiter.Request}
+	if first.seal != nil {
+		slow.signers = first.seal.Signers
+	} else {
+		slow.signers = first.pin.GetRound().Signers
 	}
 	// A retry may arrive after some of the stages.
 	for stage, endedAt := range [StageCount]time.Duration{

@@ -95,6 +95,8 @@ type intake struct {
 	unchecked []*SubmittedRequest
 	// proposed holds the submissions whose command is on its way to the log, by signature.
 	proposed proposalTable
+	// held holds the submissions whose command waits for entryClock.isHeld to end.
+	held []*SubmittedRequest
 	// awaitingKeys holds the creations whose wallets lack three confirmations.
 	awaitingKeys []*SubmittedRequest
 }
@@ -208,12 +210,16 @@ func (c *Coordinator) recheckAfterBarrier(submission *SubmittedRequest) {
 // proposeRequest appends a submission's command, unless the same signed request is already on its way.
 func (c *Coordinator) proposeRequest(submission *SubmittedRequest) {
 	request := submission.Request
-	if submission.upload != nil {
-		c.proposer.addChunkedChange(submission.upload)
+	if original := c.intake.proposed.get(&request.Signature); original != nil && submission.upload == nil {
+		original.duplicates = append(original.duplicates, submission)
 		return
 	}
-	if original := c.intake.proposed.get(&request.Signature); original != nil {
-		original.duplicates = append(original.duplicates, submission)
+	if c.entryClock.isHeld {
+		c.intake.held = append(c.intake.held, submission)
+		return
+	}
+	if submission.upload != nil {
+		c.proposer.addChunkedChange(submission.upload)
 		return
 	}
 	c.intake.proposed.insert(submission)
@@ -228,9 +234,20 @@ func (c *Coordinator) proposeRequest(submission *SubmittedRequest) {
 			//guard:effect I7 sim.TestApprovedPaymentDelaysNoOtherPaymentOfItsEntry
 			requests = &c.proposer.resumedPayments
 		}
-		*requests = append(*requests, request)
+		*requests = append(*requests, proposedPayment{request, uint32(len(c.proposer.payments) + len(c.proposer.resumedPayments)), submission.prepared.MayBePinned})
 	}
 	c.proposer.add(c.config.Ledger.AppendPrepared(c.proposer.commands, submission.GetPrepared()))
+}
+
+// releaseHeldRequests proposes the requests that have waited for log time, once that may advance.
+func (c *Coordinator) releaseHeldRequests() {
+	c.intake.held = slices.DeleteFunc(c.intake.held, func(submission *SubmittedRequest) bool {
+		isAbandoned := submission.isFinished.Load() && submission.upload == nil
+		if !isAbandoned && !c.entryClock.isHeld {
+			c.proposeRequest(submission)
+		}
+		return isAbandoned || !c.entryClock.isHeld
+	})
 }
 
 // AwaitsRequest reports whether a caller waits for the outcome of the command with this signature.

@@ -28,10 +28,20 @@ type entryClock struct {
 	confirmedOffset int64
 	// hasAgreeingClient says that a read has arrived after confirmedOffset was last set.
 	hasAgreeingClient bool
+	// proposedTime is the log time after the latest entry of this coordinator.
+	proposedTime int64
+	// isHeld says that an undecided round keeps the timestamps back, or may once the clocks have a quorum. Requests then wait.
+	isHeld bool
 }
 
 // updateEntryClock runs at the start of each Process.
 func (c *Coordinator) updateEntryClock() {
+	c.followClusterTime()
+	roundTime, hasRound := c.findOldestRoundTime()
+	c.entryClock.isHeld = hasRound && (!c.entryClock.hasQuorum || c.getConfirmedTime() > ledger.ComputeTimestampLimit(roundTime))
+}
+
+func (c *Coordinator) followClusterTime() {
 	clock := &c.entryClock
 	now, steady, hasQuorum := c.service.config.Peers.GetClusterTimes()
 	if clock.hasQuorum = hasQuorum; !hasQuorum {
@@ -75,9 +85,26 @@ func (c *Coordinator) scheduleLateExpiries() uint64 {
 	return c.status.LastIndex + 1
 }
 
-// getEntryTimestamp lets the operators' clocks alone move log time by at most api.MaxClockSkew. Beyond that, log time follows
-// the monotonic clock until a client agrees, because three wrong clocks would otherwise lock the shard.
+// getEntryTimestamp passes neither midnight nor the signing timeout of an undecided round (rule 3 of package vote).
 func (c *Coordinator) getEntryTimestamp() int64 {
+	if roundTime, hasRound := c.findOldestRoundTime(); hasRound {
+		return min(c.getConfirmedTime(), ledger.ComputeTimestampLimit(roundTime))
+	}
+	return c.getConfirmedTime()
+}
+
+func (c *Coordinator) getProposedLogTime() int64 {
+	return max(c.entryClock.proposedTime, c.config.Ledger.GetHead().Time)
+}
+
+// isLogTimeOld reports whether the next entry would advance log time by more than the signing timeout.
+func (c *Coordinator) isLogTimeOld() bool {
+	return c.getEntryTimestamp() > c.getProposedLogTime()+ledger.SigningTimeout
+}
+
+// getConfirmedTime lets the operators' clocks alone move log time by at most api.MaxClockSkew. Beyond that, log time follows
+// the monotonic clock until a client agrees, because three wrong clocks would otherwise lock the shard.
+func (c *Coordinator) getConfirmedTime() int64 {
 	clock, elapsed, logTime := &c.entryClock, c.now.Milliseconds(), c.config.Ledger.GetHead().Time
 	clock.confirmedOffset = max(clock.confirmedOffset, logTime-elapsed)
 	//guard:reject I9 sim.TestShardServesAfterClocksThatStayedAhead

@@ -43,7 +43,7 @@ func (m *member) updateCoordinator() {
 	if m.coordinator == nil && shouldLead {
 		m.coordinator = m.set.Coordinators.Start(m.now, coordinator.Config{
 			Shard: m.shard.id, Replica: m.replica, Ledger: m.ledger, Random: m.random, Post: m.shard.post,
-			FindObjection: m.shardSigner.FindObjection,
+			FindObjection: m.shardSigner.FindObjection, MakeObjection: m.shardSigner.MakeObjection, FindVote: host{m}.FindVote,
 		})
 		m.planner = keygen.NewPlanner(keygen.PlannerConfig{
 			Ledger: m.ledger, Pacer: &m.set.resharingPacer, ProposeCommands: m.coordinator.ProposeCommands,

@@ -117,9 +117,9 @@ func NewSet(config Config) *Set {
 		NoncePoolSize: config.Tuning.NoncePoolSize, CorrelationPool: s.getCorrelationPoolSettings(), Background: s.background, Notify: notify,
 	})
 	s.Coordinators = coordinator.NewService(coordinator.ServiceConfig{
-		Self: config.Self, KeyFiles: config.KeyFiles,
+		Self: config.Self, DisablesDirectRounds: true, // No replica votes yet.
 		Peers: s.Peers, Network: s.network, Pool: s.Pool, Bans: config.Bans, Alarms: s.Alarms, Notify: notify,
-		FindAwaitedSigners: s.signer.FindAwaitedSigners,
+		FindAwaitedSigners: s.signer.FindAwaitedSigners, GetStock: s.signer.GetStock,
 	})
 	s.receipts = receipt.NewService(receipt.ServiceConfig{
 		Self: config.Self, GetCredentials: s.GetCredentials, Network: s.network, Notify: notify,

@@ -152,11 +152,11 @@ func (s *ShardSigner) decideRound(round *Round) error {
 		if payment.Pin.HoldsReservation() && !s.isAllowedByPin(round, position, payment) {
 			continue
 		}
-		logTime, hasExpiredAgent := payment.Evaluation.Time, ledger.HasExpiredAgent(payment, round.confirmedTime)
+		logTime := payment.Evaluation.Time
 		if payment.Pin.GetState() == record.PinVoided {
-			logTime, hasExpiredAgent = s.ledger.GetHead().Time, false // Rule 8 of package vote. Its agent has no expiry, but may be revoked.
+			logTime = s.ledger.GetHead().Time // Rule 8 of package vote.
 		}
-		_, denyRule, err := s.approveMember(round, position, payment.Evaluation, logTime, hasExpiredAgent)
+		_, denyRule, err := s.approveMember(round, position, payment.Evaluation, logTime, ledger.HasExpiredAgent(payment, round.confirmedTime))
 		if err != nil {
 			return err
 		}
