@@ -1095,13 +1095,16 @@ components:
         base_stock:
           type: object
           description: The precomputed values for Base payments. Absent until the node has seen a Base wallet or payment.
-          required: [bytes, cover_seconds, stalled, low, exhausted]
+          required: [bytes, disk_bytes, lost_correlations, cover_seconds, max_cover_seconds, stalled, low, exhausted]
           properties:
-            bytes: {type: integer, format: int64}
-            cover_seconds: {type: integer, format: int64, description: "How long the stock would last at the recent peak rate with any two operators down, at most 1,200."}
+            bytes: {type: integer, format: int64, description: Its memory.}
+            disk_bytes: {type: integer, format: int64, description: Its files.}
+            lost_correlations: {type: integer, format: int64, description: "Those in files that were missing or damaged, since the node's start."}
+            cover_seconds: {type: integer, format: int64, description: "How long the stock would last at the recent peak rate with any two operators down, at most the node's base_stock_cover."}
+            max_cover_seconds: {type: integer, format: int64, description: The cover that the stock can reach within its memory and disk.}
             peer_cover_seconds: {type: object, additionalProperties: {type: integer, format: int64}, description: The same for each connected node.}
             stalled: {type: boolean, description: "The stock is replenished only slowly, in idle time."}
-            low: {type: boolean, description: The stock for a peer is below half of its target.}
+            low: {type: boolean, description: The stock for a peer is below ten minutes and half of its target.}
             exhausted: {type: boolean, description: "One of the node's shards has no three signers with stock, so signing is slow."}
         hedged_rounds: {type: integer, format: int64}
         abstentions: {type: integer, format: int64}

@@ -86,15 +86,21 @@ func (s *NodeStatus) IsDrained() bool {
 // BaseStock describes the precomputed values with which a node signs Base payments. They are replenished quickly only
 // while all five operators are up.
 type BaseStock struct {
-	Bytes int64 `json:"bytes"`
+	// Bytes is the memory, and DiskBytes the size of the files.
+	Bytes     int64 `json:"bytes"`
+	DiskBytes int64 `json:"disk_bytes"`
+	// LostCorrelationCount counts the correlations in files that were missing or damaged, since the node's start.
+	LostCorrelationCount int64 `json:"lost_correlations"`
 	// CoverSeconds is how long the correlation pool would last at the recent peak rate, with any two operators down.
-	// It is at most the target of 1,200.
+	// It is at most base_stock_cover.
 	CoverSeconds int64 `json:"cover_seconds"`
+	// MaxCoverSeconds is what CoverSeconds can reach within the memory and the disk.
+	MaxCoverSeconds int64 `json:"max_cover_seconds"`
 	// PeerCoverSeconds is CoverSeconds for each connected node.
 	PeerCoverSeconds map[string]int64 `json:"peer_cover_seconds,omitempty"`
 	// IsStalled says that the correlation pool is replenished only slowly, in idle time.
 	IsStalled bool `json:"stalled"`
-	// IsLow says that the correlation pool for a peer is below half of its target, as it is after a restart.
+	// IsLow says that the correlation pool for a peer is below ten minutes and half of its target, as it is after a restart.
 	IsLow bool `json:"low"`
 	// IsExhausted says that one of the node's shards has no three signers with pooled correlations, so that signing is slow.
 	IsExhausted bool `json:"exhausted"`

@@ -136,11 +136,22 @@ groups:
         annotations:
           summary: "The 99th percentile of payment latency is {{ $value }} s."
       - alert: CuvaneBaseStockLow
-        expr: cuvane_base_stock_cover_seconds < 600 and cuvane_base_stock_stalled == 1
+        expr: cuvane_base_stock_cover_seconds < 3600 and cuvane_base_stock_stalled == 1
         for: 30s
         labels: {severity: warning}
         annotations:
-          summary: "The stock for Base payments lasts {{ $value }} s at the peak rate, and is replenished quickly only while all five operators are up."
+          summary: "The stock for Base payments lasts {{ $value | humanizeDuration }} at the peak rate, and is replenished quickly only while all five operators are up."
+      - alert: CuvaneBaseStockLimited
+        expr: cuvane_base_stock_max_cover_seconds < 2 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The stock for Base payments can cover only {{ $value | humanizeDuration }} at the peak rate. Add space to data_dir, or nodes."
+      - alert: CuvaneBaseStockDamaged
+        expr: increase(cuvane_base_stock_lost_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A file of the stock for Base payments was missing or damaged. Check the disk."
       - alert: CuvaneBaseStockExhausted
         expr: cuvane_base_stock_exhausted == 1
         for: 30s

@@ -52,6 +52,6 @@ func (n *Node) sampleFreeSpace(context.Context) error {
 		return fmt.Errorf("read the free space of data_dir = %q: %w", n.settings.DataDir, err)
 	}
 	downloadCount, _ := n.set.EstimateDownloads()
-	n.diskForecast.addSample(time.Now(), free, downloadCount > 0 || n.set.GetHistoryStatus().MissingCount > 0)
+	n.diskForecast.addSample(time.Now(), free+uint64(n.poolFiles.GetSize()), downloadCount > 0 || n.set.GetHistoryStatus().MissingCount > 0)
 	return nil
 }

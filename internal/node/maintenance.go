@@ -41,6 +41,7 @@ func (n *Node) listTasks() []*task {
 		{name: "leaving_replicas", interval: archiveCheckInterval, run: n.retirements.getFailure},
 		{name: "index_merge", interval: mergeCheckInterval, run: func(context.Context) error { return n.store.ResumeMerges() }},
 		{name: "history", interval: historyCheckInterval, run: n.checkHistory},
+		{name: "base_stock", interval: poolFilesInterval, run: n.poolFiles.Maintain, getStall: reportNoStall},
 		{name: "disk_forecast", interval: forecastInterval, run: n.sampleFreeSpace},
 		{
 			name: "archive", interval: n.settings.GetLogRetention() / archiveRunsPerRetention, run: n.archiveOldEntries,

@@ -155,6 +155,9 @@ func (c collector) collectRequests(s sink, status *api.NodeStatus) {
 	s.addCounter("cuvane_abstentions_total", "Payments from which a signer abstained in a round.", status.Abstentions)
 	if pool := status.BaseStock; pool != nil {
 		s.addGauge("cuvane_base_stock_bytes", "Memory of the stock for Base payments.", float64(pool.Bytes))
+		s.addGauge("cuvane_base_stock_disk_bytes", "The files of the stock for Base payments.", float64(pool.DiskBytes))
+		s.addCounter("cuvane_base_stock_lost_total", "Correlations in files of the stock that were missing or damaged.", uint64(pool.LostCorrelationCount))
+		s.addGauge("cuvane_base_stock_max_cover_seconds", "The cover that the stock can reach within its memory and disk.", float64(pool.MaxCoverSeconds))
 		s.addGauge("cuvane_base_stock_cover_seconds", "How long the stock would last at the recent peak rate.", float64(pool.CoverSeconds))
 		s.addFlag("cuvane_base_stock_stalled", "Whether the stock is not being replenished.", pool.IsStalled)
 		s.addFlag("cuvane_base_stock_exhausted", "Whether a shard of this node has no three signers with stock.", pool.IsExhausted)
@@ -225,7 +228,11 @@ func (c collector) collectStorage(s sink, status *api.NodeStatus) {
 	for key, stat := range map[string]*unix.Statfs_t{"data_dir": dataSpace, "archive_dir": c.archiveSpace.Load()} {
 		if stat != nil {
 			blockSize := float64(stat.Bsize)
-			s.addGauge("cuvane_filesystem_available_bytes", "Free space on a directory's file system.", float64(stat.Bavail)*blockSize, "directory", key)
+			available := float64(stat.Bavail) * blockSize
+			if stat == dataSpace {
+				available += float64(c.poolFiles.GetSize())
+			}
+			s.addGauge("cuvane_filesystem_available_bytes", "Free space on a directory's file system, with what the stock would give back.", available, "directory", key)
 			s.addGauge("cuvane_filesystem_size_bytes", "The size of a directory's file system.", float64(stat.Blocks)*blockSize, "directory", key)
 		}
 	}

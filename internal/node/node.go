@@ -27,6 +27,7 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/curve/simd"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
+	"github.com/cuvane/cuvane/internal/node/poolfiles"
 	"github.com/cuvane/cuvane/internal/node/server"
 	"github.com/cuvane/cuvane/internal/node/storage"
 	"github.com/cuvane/cuvane/internal/node/transport"
@@ -92,6 +93,7 @@ type Node struct {
 	archiveSpace atomic.Pointer[unix.Statfs_t]
 
 	store     *storage.Store
+	poolFiles *poolfiles.Store
 	scheduler *scheduler
 	set       *shard.Set
 	server    *server.Server
@@ -179,7 +181,8 @@ func (n *Node) buildCore(options Options) (err error) {
 	tuning := defaultTuning
 	tuning.CacheSize = int(cacheFraction * float64(n.memoryLimit))
 	tuning.HistoryCacheSize = n.settings.GetHistoryCacheBytes()
-	tuning.MaxCorrelationPoolBytes = n.settings.GetCorrelationPoolBytes()
+	tuning.MaxCorrelationPoolBytes, tuning.CorrelationPoolCover = n.settings.GetCorrelationPoolBytes(), n.settings.GetCorrelationPoolCover()
+	n.poolFiles = newPoolFiles(n.settings)
 	if options.Now == nil {
 		options.Now = time.Now
 	}
@@ -194,7 +197,7 @@ func (n *Node) buildCore(options Options) (err error) {
 		KeyFiles: n.keyring.Store, Manifests: n.keyring.Credentials.Manifests, SaveManifests: n.saveManifests, Attestations: n.settings,
 		Chains: NewChains(n.manifest),
 		Clock:  n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},
-		Segments: segments, SegmentRunner: segmentRunner{n.scheduler},
+		Segments: segments, SegmentRunner: segmentRunner{n.scheduler}, CorrelationDisk: n.poolFiles,
 		Driver: n.scheduler, Random: rand.Reader, Logger: n.logger,
 	})
 	n.scheduler.setQueues(n.set.Queues)

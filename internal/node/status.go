@@ -65,15 +65,7 @@ func (n *Node) buildStatus() *api.NodeStatus {
 	if reason := n.checkReady(); reason != nil {
 		status.IsReady, status.UnreadyReason = false, reason.Error()
 	}
-	if correlationPool := n.set.GetCorrelationPoolStatus(); correlationPool != nil {
-		status.BaseStock = &api.BaseStock{
-			Bytes: int64(correlationPool.Bytes), CoverSeconds: int64(correlationPool.Cover.Seconds()), PeerCoverSeconds: map[string]int64{},
-			IsStalled: correlationPool.IsStalled, IsLow: correlationPool.IsLow, IsExhausted: n.set.Peers.GetView().IsCorrelationPoolExhausted,
-		}
-		for _, peer := range correlationPool.Peers {
-			status.BaseStock.PeerCoverSeconds[peer.Node.String()] = int64(peer.Cover.Seconds())
-		}
-	}
+	status.BaseStock = n.describeCorrelationPool()
 	for _, id := range n.listDuplicateNodes() {
 		status.DuplicateNodes = append(status.DuplicateNodes, id.String())
 	}

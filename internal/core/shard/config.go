@@ -16,6 +16,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/signer"
+	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
 // Storage holds the disks of a node's replicas.
@@ -89,8 +90,10 @@ type Tuning struct {
 	ChunkSize int
 	// CacheSize is the number of bytes that the ledgers of all shards may cache.
 	CacheSize int
-	// MaxCorrelationPoolBytes bounds the pool of ECDSA correlations. Nodes may differ in it.
+	// MaxCorrelationPoolBytes bounds the memory of the pool of ECDSA correlations, and CorrelationPoolCover is
+	// supply.Settings.TargetCover. Nodes may differ in them.
 	MaxCorrelationPoolBytes int
+	CorrelationPoolCover    time.Duration
 	History                 history.Limits
 	// HistoryCacheSize is history.Config.CacheSize. Nodes may differ in it too.
 	HistoryCacheSize int
@@ -123,6 +126,8 @@ type Config struct {
 	// Segments holds the history segments, and SegmentRunner runs the tasks that wait for it or for old log entries.
 	Segments      history.Store
 	SegmentRunner history.Runner
+	// CorrelationDisk, if set, holds most of the pool of ECDSA correlations.
+	CorrelationDisk supply.Disk
 	// Random is a cryptographic source that is safe for concurrent use.
 	Random io.Reader
 	Logger *slog.Logger

@@ -93,7 +93,10 @@ func (s *Set) listLowCorrelationPools() (scarce []peerproto.LowCorrelationPool) 
 }
 
 func (s *Set) getCorrelationPoolSettings() supply.Settings {
-	return supply.Settings{MaxCorrelationPoolBytes: s.config.Tuning.MaxCorrelationPoolBytes}
+	return supply.Settings{
+		MaxCorrelationPoolBytes: s.config.Tuning.MaxCorrelationPoolBytes, TargetCover: s.config.Tuning.CorrelationPoolCover,
+		Disk: s.config.CorrelationDisk, GetSpareFraction: s.SpareCapacity.GetFraction,
+	}
 }
 
 func (s *Set) tickCorrelationPool() {

@@ -58,7 +58,7 @@ func (e *Engine) RefillCorrelationPool(isIdle bool) {
 		return
 	}
 	statuses := slices.DeleteFunc(e.supplier.ListPeers(), func(status supply.PeerStatus) bool { return status.CorrelationCount >= status.OTTargetCount })
-	slices.SortStableFunc(statuses, func(a, b supply.PeerStatus) int { return cmp.Compare(computeCover(&a), computeCover(&b)) })
+	slices.SortStableFunc(statuses, func(a, b supply.PeerStatus) int { return cmp.Compare(a.Cover, b.Cover) })
 	e.refillCredit = min(e.refillCredit, 1) + e.refillRate
 	for _, status := range statuses {
 		if p := e.peers[status.Node]; e.tickCount >= p.pool.pacer.resumeTick {

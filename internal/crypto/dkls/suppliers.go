@@ -18,6 +18,9 @@ import (
 // of it by then, and have stopped admitting more payments than OT can serve.
 const exhaustionMargin = 300 * time.Millisecond
 
+// lowCover is enough to go on with a rolling restart. The full target takes hours.
+const lowCover = 10 * time.Minute
+
 // supplyHost is an Engine as its supply.Supplier sees it.
 type supplyHost struct{ *Engine }
 
@@ -112,13 +115,15 @@ func (e *Engine) SetCosigners(nodes []party.NodeID) { e.supplier.SetCosigners(no
 
 // CorrelationPoolStatus describes a node's correlation pool.
 type CorrelationPoolStatus struct {
+	// Bytes is the memory, and Disk describes the files.
 	Bytes int
+	Disk  supply.DiskStatus
 	// Cover is how long the smallest correlation pool for a connected peer lasts at the recent peak of demand, up to
-	// supply.TargetCover.
-	Cover time.Duration
+	// supply.Settings.TargetCover. MaxCover is what it can reach within the memory and the disk.
+	Cover, MaxCover time.Duration
 	// IsStalled says that the correlation pool for a peer with demand is replenished at most by OT.
 	IsStalled bool
-	// IsLow says that the correlation pool for a peer with demand is below half of its target.
+	// IsLow says that the correlation pool for a peer with demand is below half of its target, and below lowCover.
 	IsLow bool
 	// Peers holds the connected peers, in ascending order.
 	Peers []PeerPool
@@ -140,11 +145,12 @@ type PeerPool struct {
 
 // GetCorrelationPoolStatus returns the present state of the correlation pool.
 func (e *Engine) GetCorrelationPoolStatus() CorrelationPoolStatus {
-	result := CorrelationPoolStatus{Bytes: e.supplier.CountPoolBytes(), Cover: supply.TargetCover}
+	targetCover := e.supplier.GetTargetCover()
+	result := CorrelationPoolStatus{Bytes: e.supplier.CountPoolBytes(), Disk: e.supplier.GetDiskStatus(), Cover: targetCover, MaxCover: targetCover}
 	for _, status := range e.supplier.ListPeers() {
 		p := e.peers[status.Node]
 		waitingCount := p.countWaitingMembers()
-		result.Peers = append(result.Peers, PeerPool{Node: p.node, Cover: computeCover(&status), OTRate: p.pool.rate, MinRoundTrip: p.minRoundTrip})
+		result.Peers = append(result.Peers, PeerPool{Node: p.node, Cover: status.Cover, OTRate: p.pool.rate, MinRoundTrip: p.minRoundTrip})
 		if status.PeakRate == 0 && waitingCount == 0 {
 			continue
 		}
@@ -155,16 +161,10 @@ func (e *Engine) GetCorrelationPoolStatus() CorrelationPoolStatus {
 		correlationPool.IsExhausted = isNearlyEmpty && (status.IsStalled || waitingCount > supply.BatchSize)
 		correlationPool.IsStalled, result.Cover = status.IsStalled, min(result.Cover, correlationPool.Cover)
 		result.IsStalled = result.IsStalled || status.IsStalled
-		result.IsLow = result.IsLow || 2*status.CorrelationCount < status.TargetCount
+		result.IsLow = result.IsLow || 2*status.CorrelationCount < status.TargetCount && status.Cover < lowCover
+		result.MaxCover = min(result.MaxCover, status.MaxCover)
 	}
 	return result
-}
-
-func computeCover(status *supply.PeerStatus) time.Duration {
-	if count := float64(status.CorrelationCount); count < supply.TargetCover.Seconds()*status.PeakRate {
-		return time.Duration(count / status.PeakRate * float64(time.Second))
-	}
-	return supply.TargetCover
 }
 
 // IdentifyCorrelations returns a public fingerprint of each half of a correlation that the sender of message

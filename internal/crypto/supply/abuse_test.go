@@ -56,14 +56,26 @@ func TestNodesOfOneOperatorShareTheBoundOnBatches(t *testing.T) {
 	siblingID := party.NewNodeID(bobID.Operator(), 2)
 	n := newNetwork(t, 0, siblingID)
 	sibling, unrelated := &n.getPeer(aliceID, siblingID).alice, &n.getPeer(aliceID, getNode(3)).alice
-	for range maxAliceBatches {
-		n.storeAliceBatch(siblingID)
-		n.storeAliceBatch(getNode(3))
-	}
+	n.fillAliceSlots(siblingID, maxAliceBatches)
+	n.fillAliceSlots(getNode(3), maxAliceBatches)
 	n.makeBatch()
 	n.makeBatch()
-	if n.assertBatchCounts(2, 2); len(sibling.batches) != maxAliceBatches-2 || len(unrelated.batches) != maxAliceBatches {
+	const expectedCount = maxAliceBatches - maxAliceRuns - 1
+	if n.assertBatchCounts(2, 2); sibling.countBatches() != expectedCount || unrelated.countBatches() != maxAliceBatches {
 		t.Errorf("Alice has %d batches for Bob's sibling and %d for another operator, expected %d and %d",
-			len(sibling.batches), len(unrelated.batches), maxAliceBatches-2, maxAliceBatches)
+			sibling.countBatches(), unrelated.countBatches(), expectedCount, maxAliceBatches)
+	}
+}
+
+func TestNodesOfOneOperatorShareAlicesAllowance(t *testing.T) {
+	siblingID := party.NewNodeID(bobID.Operator(), 2)
+	n := newNetwork(t, 0, siblingID)
+	n.nodes[aliceID].AddDemand(bobID, 1_000_000)
+	n.nodes[aliceID].AddDemand(siblingID, 3_000_000)
+	n.runTicks(demandWindowTicks)
+	bob := n.nodes[bobID]
+	bob.config.MaxCorrelationPoolBytes, n.getPeer(bobID, aliceID).demand.peakRate = 2*maxBatches*BatchBytes, 1_000_000
+	if bob.updateTargets(); n.getPeer(bobID, aliceID).demand.targetBatches != minBatches+maxBatches/4 {
+		t.Errorf("the target is %d batches, expected %d", n.getPeer(bobID, aliceID).demand.targetBatches, minBatches+maxBatches/4)
 	}
 }

@@ -149,10 +149,15 @@ func hashValue(domain string, value []byte) [sha256.Size]byte {
 	return [sha256.Size]byte(hash.Sum(nil))
 }
 
-func deriveBatchID(t *seed) batchID {
+// deriveBatchID returns the ID of a batch from a run: its sequence number, and the start of H(T).
+func deriveBatchID(t *seed, sequence uint64) (id batchID) {
 	sum := hashValue("batch-id", t[:])
-	return batchID(sum[:])
+	binary.BigEndian.PutUint64(id[:], sequence)
+	copy(id[sequenceSize:], sum[:])
+	return id
 }
+
+func getSequence(id batchID) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
 // computeContribution is step 3. It writes the columns of e_k to result.
 func computeContribution(result []byte, seeds *contributorSeeds) {

@@ -33,7 +33,7 @@ func multiplyIntegers(x, y *big.Int) *big.Int { return new(big.Int).Mul(x, y) }
 func TestValuesFollowTheDocumentedFormulas(t *testing.T) {
 	n := newNetwork(t, 0)
 	n.makeBatch()
-	alice, bob := *n.getPeer(aliceID, bobID).alice.queue[0].seeds, *n.getPeer(bobID, aliceID).bob.pool[0].seeds
+	alice, bob := *n.getAliceSeeds(0), *n.getPeer(bobID, aliceID).bob.pool[0].seeds
 	for j := range BatchSize {
 		generate := func(index int, keys ...seed) *big.Int {
 			sum := new(big.Int)

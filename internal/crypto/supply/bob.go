@@ -20,14 +20,9 @@ const (
 
 // bobSide is this node's state as Bob for one peer.
 type bobSide struct {
-	// runs is in order of age. Runs finish in that order too, so the pool is in about the order of Alice's.
+	// runs is in order of age, and its sequence numbers start at nextSequence. Runs finish in that order too.
 	runs []*bobRun
-	pool []*bobBatch
-	// heldIDs holds the IDs of the batches in the pool.
-	heldIDs map[batchID]struct{}
-	// otBatchCount counts the batches in the pool that are from OT. partial is the one that OT is filling, or nil.
-	otBatchCount int
-	partial      *bobBatch
+	bobPool
 
 	contributors contributorNodes
 	// hasFailed says that the latest run to end has failed. None starts before retryTick.
@@ -36,11 +31,12 @@ type bobSide struct {
 	pacer     growthPacer
 }
 
-func newBobSide() bobSide { return bobSide{heldIDs: map[batchID]struct{}{}} }
+func newBobSide() bobSide { return bobSide{bobPool: bobPool{epochCounts: map[api.KeyEpoch]int{}}} }
 
 // bobRun is a batch between steps 1 and 5.
 type bobRun struct {
 	label                 label
+	sequence              uint64
 	contributors, awaited contributorNodes
 	hasProof              bool
 	startTick             uint64
@@ -50,19 +46,6 @@ type bobRun struct {
 	seeds  *bobSeeds
 	input  *checkInput
 	result *bobBatch
-}
-
-// bobBatch holds seeds and e until its first use, and items from then on. It has none once it is erased (S5).
-type bobBatch struct {
-	id       batchID
-	seeds    *bobSeeds
-	e        *products
-	keyEpoch api.KeyEpoch
-	isFromOT bool
-
-	// The first size items exist.
-	items           *bobItems
-	size, usedCount int
 }
 
 // chooseContributors keeps the contributors that are still connected, and draws the others at random from
@@ -98,11 +81,11 @@ func (s *Supplier) canStartRun(p *peer) bool {
 func (s *Supplier) startRun(p *peer) *bobRun {
 	nodes := p.bob.contributors
 	run := &bobRun{
-		label: s.config.GenerateSeed(), contributors: nodes, awaited: nodes, startTick: s.tickCount,
+		label: s.config.GenerateSeed(), sequence: p.bob.nextSequence + uint64(len(p.bob.runs)), contributors: nodes, awaited: nodes, startTick: s.tickCount,
 		seeds: &bobSeeds{b: s.generateSharedSeeds()}, input: checkInputs.Acquire(),
 	}
 	p.bob.runs = append(p.bob.runs, run)
-	s.sendMessage(p.node, kindRequest, run.label[:], encodeNode(nodes[0]), encodeNode(nodes[1]), encodeNode(nodes[2]))
+	s.sendMessage(p.node, kindRequest, run.label[:], encodeSequence(run.sequence), encodeNode(nodes[0]), encodeNode(nodes[1]), encodeNode(nodes[2]))
 	for k, node := range nodes {
 		s.sendMessage(node, kindBobOrder, run.label[:], encodeNode(p.node), run.seeds.b[k][:], run.seeds.b[(k+1)%contributorCount][:])
 	}
@@ -151,7 +134,7 @@ func (s *Supplier) startCheck(p *peer, run *bobRun) {
 	//guard:effect S5 TestRunAbortedDuringItsJobYieldsNothing
 	run.seeds, run.input = nil, nil
 	s.config.Host.StartJob(p.node, func() {
-		batch.id, batch.e, isValid = deriveBatchID(&batch.seeds.t), productBuffers.Acquire(), verifyProof(input, batch.seeds)
+		batch.id, batch.e, isValid = deriveBatchID(&batch.seeds.t, run.sequence), productBuffers.Acquire(), verifyProof(input, batch.seeds)
 		copy(batch.e[:], input.e[:])
 		checkInputs.Release(input)
 	}, func() {
@@ -159,7 +142,8 @@ func (s *Supplier) startCheck(p *peer, run *bobRun) {
 		//guard:reject S8 TestWrongValueFailsTheCheck
 		case !isValid:
 			batch.erase()
-			s.rejectRun(p, run, "failed its check")
+			s.config.Host.ReportFailedCheck(fmt.Errorf("supply: a batch from node %v and the contributors %v failed its check", p.node, run.contributors))
+			s.failRuns(p)
 		case slices.Contains(p.bob.runs, run):
 			run.result = batch
 			s.storeFinishedRuns(p)
@@ -171,32 +155,21 @@ func (s *Supplier) startCheck(p *peer, run *bobRun) {
 
 func (s *Supplier) storeFinishedRuns(p *peer) {
 	for b := &p.bob; len(b.runs) > 0 && b.runs[0].result != nil; {
-		//guard:reject S2 TestRepeatedBatchIDIsRejected
-		if _, isRepeated := b.heldIDs[b.runs[0].result.id]; isRepeated {
-			s.rejectRun(p, b.runs[0], "repeats the ID of another")
-			break
-		}
 		if run := b.runs[0]; run.isTimed {
 			b.pacer.recordRun(run.startTick, s.tickCount)
 		}
-		b.storeBatch(popFirst(&b.runs).result)
+		s.storeBatch(&b.bobPool, popFirst(&b.runs).result)
 		b.hasFailed = false
 	}
 	s.config.Host.HandleNewCorrelations(p.node)
 }
 
-func (s *Supplier) rejectRun(p *peer, run *bobRun, reason string) {
-	s.config.Host.ReportFailedCheck(fmt.Errorf("supply: a batch from node %v and the contributors %v %s", p.node, run.contributors, reason))
-	s.failRuns(p)
-}
-
 // failRuns abandons all runs with p, because they share their contributors. The retry draws new ones.
 func (s *Supplier) failRuns(p *peer) {
 	for _, run := range p.bob.runs {
-		//guard:effect S8 TestAbandonedBatchesDoNotDisplaceTheCorrelationPool
-		s.sendMessage(p.node, kindAbort, run.label[:])
 		s.timeout.failedStartTicks[run.label] = run.startTick
 	}
+	s.sendMessage(p.node, kindAbort, encodeSequence(p.bob.nextSequence))
 	p.bob.abortRuns()
 	p.bob.contributors, p.bob.hasFailed, p.bob.retryTick = contributorNodes{}, true, s.tickCount+retryTicks
 }
@@ -211,83 +184,4 @@ func (b *bobSide) abortRuns() {
 		}
 	}
 	b.runs = nil
-}
-
-func (b *bobSide) storeBatch(batch *bobBatch) {
-	b.pool, b.heldIDs[batch.id] = append(b.pool, batch), struct{}{}
-	if batch.isFromOT {
-		b.otBatchCount++
-	}
-}
-
-func (b *bobSide) dropOldestBatch() { b.eraseBatch(popFirst(&b.pool)) }
-
-func (b *bobSide) eraseBatch(batch *bobBatch) {
-	delete(b.heldIDs, batch.id)
-	if batch.isFromOT {
-		b.otBatchCount--
-	}
-	batch.erase()
-}
-
-func (b *bobBatch) erase() {
-	if b.seeds != nil {
-		*b.seeds = bobSeeds{}
-		productBuffers.Release(b.e)
-	}
-	if b.items != nil {
-		bobBuffers.Release(b.items)
-	}
-	//guard:effect S5 TestErasedBatchYieldsNothing
-	*b = bobBatch{}
-}
-
-// TakeAsBob removes the next correlation with peer from the pool. Bob chooses it, because he finishes a
-// batch last: whatever he has, Alice has too.
-func (s *Supplier) TakeAsBob(peer party.NodeID) (BobCorrelation, bool) {
-	p := s.findConnectedPeer(peer)
-	//guard:reject S7 TestRestartedPeerEndsItsCorrelationPool only=isSynchronized
-	if p == nil || !p.isSynchronized || p.bob.countCorrelations() == 0 {
-		return BobCorrelation{}, false
-	}
-	if len(p.bob.pool) == 0 { // The partial batch becomes Alice's newest, so an earlier use would advance her window.
-		return p.bob.partial.takeNextItem()
-	}
-	batch := p.bob.pool[0]
-	correlation, isPresent := batch.takeNextItem()
-	if batch.usedCount == BatchSize {
-		p.bob.dropOldestBatch()
-		s.replaceBatch(p)
-	}
-	return correlation, isPresent
-}
-
-func (b *bobBatch) takeNextItem() (correlation BobCorrelation, isPresent bool) {
-	if b.seeds != nil {
-		expanded := bobBatch{id: b.id, keyEpoch: b.keyEpoch, items: expandAsBob(b.seeds, b.e), size: BatchSize}
-		b.erase()
-		*b = expanded
-	}
-	//guard:reject S5 TestErasedBatchYieldsNothing
-	if b.usedCount == b.size {
-		return correlation, false
-	}
-	index := b.usedCount
-	//guard:effect S4 TestEachEndUsesACorrelationOnce
-	b.usedCount++
-	correlation.ID, correlation.B = NewID(b.id, index), takeElement(&b.items.b, index)
-	for i := range InputCount {
-		correlation.D[i] = takeElement(&b.items.d[i], index)
-	}
-	return correlation, true
-}
-
-func (b *bobSide) countCorrelations() (count int) {
-	if len(b.pool) > 0 {
-		count = len(b.pool)*BatchSize - b.pool[0].usedCount
-	}
-	if b.partial != nil {
-		count += b.partial.size - b.partial.usedCount
-	}
-	return count
 }

@@ -27,6 +27,8 @@ type demand struct {
 	// otAllowance is the number of batches from OT for which this node has memory. The peer was last told
 	// sentOTAllowance, and its own is reportedOTAllowance.
 	otAllowance, sentOTAllowance, reportedOTAllowance int
+	// allowance is the peer's part of the maxBatches that this node holds as Alice for its operator, and reportedAllowance this node's part at the peer.
+	allowance, reportedAllowance int
 }
 
 // AddDemand counts payments that this node and peer could have signed together, whoever did sign them.
@@ -88,11 +90,13 @@ func (s *Supplier) adoptReportedRates() {
 func (s *Supplier) sendDemand(p *peer) {
 	if count := uint64(p.demand.peakRate * demandWindow.Seconds()); count > 0 && p.isConnected {
 		p.demand.sentOTAllowance = p.demand.otAllowance
-		s.sendMessage(p.node, kindDemand, binary.BigEndian.AppendUint64(nil, count), binary.BigEndian.AppendUint32(nil, uint32(p.demand.otAllowance)))
+		s.sendMessage(p.node, kindDemand, binary.BigEndian.AppendUint64(nil, count),
+			binary.BigEndian.AppendUint32(nil, uint32(p.demand.otAllowance)), binary.BigEndian.AppendUint32(nil, uint32(p.demand.allowance)))
 	}
 }
 
 func (d *demand) handleReport(content body) {
 	d.reportedRate = float64(binary.BigEndian.Uint64(content.readBytes(8))) / demandWindow.Seconds()
-	d.reportedOTAllowance = int(binary.BigEndian.Uint32(content))
+	d.reportedOTAllowance = int(binary.BigEndian.Uint32(content.readBytes(4)))
+	d.reportedAllowance = int(min(binary.BigEndian.Uint32(content), maxBatches))
 }

@@ -6,11 +6,13 @@
 // (Functionality 3.5), so signing is the same with either.
 //
 // The protocol is this project's own and has had no outside audit. README.md gives its steps 1
-// to 6, its rules S1 to S8 and its security argument, and comments refer to those.
+// to 6, its rules S1 to S9 and its security argument, and comments refer to those.
 //
 //	arithmetic.go   the computation of each step
-//	bob.go          steps 1 and 5, and Bob's half of the pool
-//	alice.go        steps 2 and 4, and Alice's half of the pool
+//	bob.go          steps 1 and 5
+//	bobpool.go      Bob's half of the pool, of which segment.go and file.go keep most on disk
+//	alice.go        steps 2 and 4
+//	alicepool.go    Alice's half of the pool, with seedqueue.go
 //	contributor.go  step 3
 //	inventory.go    what two nodes keep when they reconnect
 //	ot.go           the batches that package dkls makes while an operator is down

@@ -1,8 +1,6 @@
 package supply
 
 import (
-	"sort"
-
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/crypto/party"
 )
@@ -12,7 +10,7 @@ import (
 
 // InheritCorrelationPool moves the pool and the demand from the Supplier of an earlier key epoch. Neither may have a connection.
 func (s *Supplier) InheritCorrelationPool(previous *Supplier) {
-	s.peers = previous.peers
+	s.peers, s.disk, previous.disk = previous.peers, previous.disk, diskState{}
 	//guard:effect S4 TestInheritedCorrelationPoolIsUsedOnceAndThenReplaced
 	previous.peers = nil
 	for _, p := range s.peers {
@@ -22,11 +20,15 @@ func (s *Supplier) InheritCorrelationPool(previous *Supplier) {
 
 // DropPoolBefore erases the batches from before epoch that this node holds as Bob for a connected peer.
 func (s *Supplier) DropPoolBefore(peer party.NodeID, epoch api.KeyEpoch) {
-	for b := &s.findConnectedPeer(peer).bob; len(b.pool) > 0 && b.pool[0].keyEpoch < epoch; {
-		b.dropOldestBatch()
+	b := &s.findConnectedPeer(peer).bob.bobPool
+	for _, queue := range [...]*[]*bobBatch{&b.otPool, &b.pool} {
+		for len(*queue) > 0 && (*queue)[0].keyEpoch < epoch {
+			b.eraseBatch(popFirst(queue))
+		}
 	}
-}
-
-func (b *bobSide) countBatchesBefore(epoch api.KeyEpoch) int {
-	return sort.Search(len(b.pool), func(index int) bool { return b.pool[index].keyEpoch >= epoch })
+	if len(b.segments) > 0 && b.segments[0].keyEpoch < epoch {
+		//guard:effect K5 TestFileKeepsTheKeyEpochOfItsBatches
+		s.removeSegments(b, func(g *segment) bool { return g.keyEpoch < epoch })
+	}
+	b.promoteSegments()
 }

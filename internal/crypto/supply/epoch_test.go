@@ -6,18 +6,9 @@ func TestInheritedCorrelationPoolIsUsedOnceAndThenReplaced(t *testing.T) {
 	n, values := newNetwork(t, 4*minBatches), valueSet{}
 	n.runTicks(1)
 	usedID := values.takeCorrelation(n, aliceID, bobID)
-	for _, id := range n.ids {
-		n.disconnectNode(id)
-		previous, config := n.nodes[id], n.nodes[id].config
-		config.KeyEpoch = 1
-		n.nodes[id] = New(config)
-		if n.nodes[id].InheritCorrelationPool(previous); previous.CountPoolBytes() != 0 {
-			t.Fatalf("the previous Supplier of node %v keeps %d bytes, expected 0", id, previous.CountPoolBytes())
-		}
-	}
-	for _, id := range n.ids {
-		n.reconnectNode(id)
-		n.runUntilIdle()
+	previous := n.nodes[bobID]
+	if n.startKeyEpoch(); previous.CountPoolBytes() != 0 {
+		t.Fatalf("the previous Supplier keeps %d bytes, expected 0", previous.CountPoolBytes())
 	}
 	if _, isPresent := n.nodes[aliceID].TakeAsAlice(bobID, usedID); isPresent {
 		t.Error("Alice has a used correlation again")

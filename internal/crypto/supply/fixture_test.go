@@ -4,9 +4,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/crypto/modq"
 	"github.com/cuvane/cuvane/internal/crypto/party"
+	"github.com/cuvane/cuvane/internal/crypto/supply/supplytest"
 )
 
 func getNode(operator party.Operator) party.NodeID { return party.NewNodeID(operator, 1) }
@@ -28,6 +30,8 @@ type network struct {
 	capacity int
 	ids      []party.NodeID
 	nodes    map[party.NodeID]*Supplier
+	// disks outlast the restarts of their nodes.
+	disks    map[party.NodeID]*supplytest.Disk
 	inFlight []envelope
 	// sent holds a copy of every message, if isRecording.
 	sent         []envelope
@@ -101,8 +105,16 @@ func (n *network) reconnectNode(id party.NodeID) {
 }
 
 func (n *network) restartNode(id party.NodeID) {
-	n.nodes[id] = New(Config{Self: id, Host: testHost{n, id}, GenerateSeed: n.generateSeed, Settings: Settings{MaxCorrelationPoolBytes: n.capacity * BatchBytes}})
+	n.nodes[id] = New(Config{Self: id, Host: testHost{n, id}, GenerateSeed: n.generateSeed, Settings: Settings{MaxCorrelationPoolBytes: n.capacity * BatchBytes, TargetCover: 20 * time.Minute}})
+	if disk := n.disks[id]; disk != nil {
+		n.nodes[id].config.Disk = disk
+	}
 	n.reconnectNode(id)
+}
+
+// newDisk returns a disk for capacity batches, whose tasks run among the jobs.
+func (n *network) newDisk(capacity int64) *supplytest.Disk {
+	return supplytest.NewDisk(capacity*storedBatchBytes, func(task func()) { n.jobs = append(n.jobs, task) })
 }
 
 func (n *network) deliverMessages() {
@@ -161,10 +173,33 @@ func (n *network) makeBatch() {
 	n.runUntilIdle()
 }
 
-// storeAliceBatch gives Alice a batch that bob lacks.
-func (n *network) storeAliceBatch(bob party.NodeID) {
-	seeds := &aliceSeeds{t: n.generateSeed()}
-	n.nodes[aliceID].storeAliceBatch(n.getPeer(aliceID, bob), &aliceBatch{id: deriveBatchID(&seeds.t), seeds: seeds})
+// fillAliceSlots gives Alice count batches that bob lacks.
+func (n *network) fillAliceSlots(bob party.NodeID, count int) {
+	stored := &n.getPeer(aliceID, bob).alice.stored
+	n.fillAliceQueue(stored, sequenceRange{stored.end, stored.end + uint64(count)})
+}
+
+func (n *network) fillAliceQueue(stored *seedQueue, filled sequenceRange) {
+	for sequence := filled.start; sequence < filled.end; sequence++ {
+		stored.reserveSlot(sequence)
+		*stored.findSlot(sequence) = storedSeeds{seeds: aliceSeeds{t: n.generateSeed()}, isPresent: true}
+	}
+}
+
+// getAliceSeeds returns those of the batch at index in Alice's pool for Bob.
+func (n *network) getAliceSeeds(index int) *aliceSeeds {
+	stored := &n.getPeer(aliceID, bobID).alice.stored
+	return &stored.findSlot(stored.start + uint64(index)).seeds
+}
+
+func (a *alicePool) countBatches() int {
+	count := len(a.batches)
+	for sequence := a.stored.start; sequence < a.stored.end; sequence++ {
+		if a.stored.findSlot(sequence).isPresent {
+			count++
+		}
+	}
+	return count
 }
 
 func (n *network) listSent(kind messageKind) []envelope {
@@ -180,7 +215,7 @@ func (n *network) assertSentCount(kind messageKind, expected int) {
 
 func (n *network) assertBatchCounts(expectedAtAlice, expectedAtBob int) {
 	n.Helper()
-	atAlice, atBob := len(n.getPeer(aliceID, bobID).alice.batches), len(n.getPeer(bobID, aliceID).bob.pool)
+	atAlice, atBob := n.getPeer(aliceID, bobID).alice.countBatches(), len(n.getPeer(bobID, aliceID).bob.pool)
 	if atAlice != expectedAtAlice || atBob != expectedAtBob {
 		n.Fatalf("Alice has %d batches and Bob %d, expected %d and %d", atAlice, atBob, expectedAtAlice, expectedAtBob)
 	}

@@ -12,10 +12,12 @@ import (
 // A message is a version byte, a kind byte and a body. The version's high bit distinguishes it from a
 // message of package dkls.
 const (
-	formatVersion = 0x81
+	formatVersion = 0x82
 	headerSize    = 2
 	// fieldSize is the length of a label, a seed or a hash.
 	fieldSize = 32
+	// sequenceSize is the length of the number that Bob gives a batch.
+	sequenceSize = 8
 )
 
 // label is a random name for one run of the protocol. Bob's label pairs the two orders at a contributor.
@@ -26,15 +28,16 @@ type label [fieldSize]byte
 type messageKind uint8
 
 const (
-	kindInventory       messageKind = iota + 1 // on connecting: the IDs of all batches shared with the receiver
-	kindRequest                                // Bob to Alice: Bob's label, three node IDs
+	kindInventory       messageKind = iota + 1 // on connecting: the sender's ranges as Alice and as Bob, and the IDs of its batches from OT
+	kindRequest                                // Bob to Alice: Bob's label, the sequence number, three node IDs
 	kindBobOrder                               // Bob to contributor k: Bob's label, Alice's node, B_k, B_k+1
 	kindAliceOrder                             // Alice to contributor k: Bob's label, Bob's node, A_k, A_k+1, Z_k, Alice's label
 	kindContribution                           // contributor k to Bob: Bob's label, Alice's node, e_k
 	kindAcknowledgement                        // contributor to Alice: Alice's label, Bob's node
 	kindProof                                  // Alice to Bob: Bob's label, T, μ, η
-	kindAbort                                  // Bob to Alice: Bob's label of a run that he has abandoned
-	kindDemand                                 // the peak of the pair's payments in one demandWindow, and the sender's allowance of batches from OT
+	kindAbort                                  // Bob to Alice: the first sequence number of the runs that he has abandoned
+	kindEviction                               // Alice to Bob: the first sequence number that she has kept
+	kindDemand                                 // the peak of the pair's payments in one demandWindow, and the sender's allowances of batches from OT and from runs
 )
 
 const (
@@ -44,14 +47,15 @@ const (
 
 // bodySizes has an entry for each kind of a fixed size.
 var bodySizes = map[messageKind]int{
-	kindRequest:         fieldSize + contributorCount*nodeIDSize,
+	kindRequest:         fieldSize + sequenceSize + contributorCount*nodeIDSize,
 	kindBobOrder:        3*fieldSize + nodeIDSize,
 	kindAliceOrder:      5*fieldSize + nodeIDSize,
 	kindContribution:    contributionSize,
 	kindAcknowledgement: fieldSize + nodeIDSize,
 	kindProof:           3*fieldSize + modq.VectorSize,
-	kindAbort:           fieldSize,
-	kindDemand:          8 + 4,
+	kindAbort:           sequenceSize,
+	kindEviction:        sequenceSize,
+	kindDemand:          8 + 4 + 4,
 }
 
 type contributionMessage = [headerSize + contributionSize]byte
@@ -94,7 +98,7 @@ func parseMessage(data []byte) (messageKind, body, error) {
 	kind, size := messageKind(data[1]), len(data)-headerSize
 	expectedSize, isFixed := bodySizes[kind]
 	if kind == kindInventory {
-		expectedSize = min(size/len(batchID{}), maxInventoryLength) * len(batchID{})
+		expectedSize = inventoryRangesSize + min(max(size-inventoryRangesSize, 0)/len(batchID{}), maxInventoryOTLength)*len(batchID{})
 	} else if !isFixed {
 		return 0, nil, fmt.Errorf("message kind %d is unknown", kind)
 	}
@@ -110,6 +114,12 @@ func (b *body) readBytes(size int) (data []byte) {
 }
 
 func (b *body) readField() [fieldSize]byte { return [fieldSize]byte(b.readBytes(fieldSize)) }
+
+func (b *body) readSequence() uint64 {
+	return min(binary.BigEndian.Uint64(b.readBytes(sequenceSize)), maxSequence)
+}
+
+func encodeSequence(sequence uint64) []byte { return binary.BigEndian.AppendUint64(nil, sequence) }
 
 func (b *body) readNode() party.NodeID {
 	return party.NodeID(binary.BigEndian.Uint16(b.readBytes(nodeIDSize)))

@@ -18,7 +18,7 @@ const (
 
 // getOTCapacity returns the number of batches from OT that this node holds in each role for one operator.
 func (s *Supplier) getOTCapacity() int {
-	return s.getCapacity() / otBatchWeight / (party.OperatorCount - 1)
+	return s.getMemoryCapacity() / otBatchWeight / (party.OperatorCount - 1)
 }
 
 // computeOTTarget returns the number of correlations with p up to which OT should refill the pool, or zero while runs
@@ -38,7 +38,7 @@ func (s *Supplier) StoreAsAlice(peer party.NodeID, id ID, correlation *AliceCorr
 	key, index := id.split()
 	if index == 0 {
 		a.dropPartialBatch()
-		a.partial = &aliceBatch{id: key, keyEpoch: s.config.KeyEpoch, isFromOT: true, items: aliceBuffers.Acquire(), isUsed: new([BatchSize]bool)}
+		a.partial = &aliceBatch{id: key, keyEpoch: s.config.KeyEpoch, isFromOT: true, items: aliceBuffers.Acquire()}
 		a.otBatchCount++
 	}
 	batch := a.partial
@@ -49,8 +49,21 @@ func (s *Supplier) StoreAsAlice(peer party.NodeID, id ID, correlation *AliceCorr
 	if batch.size++; batch.size == BatchSize {
 		a.partial = nil
 		//guard:effect S8 TestAliceBoundsTheBatchesFromOT
-		s.evictAliceBatches(p, s.getOTCapacity()+windowSize, func(a *aliceSide) int { return a.otBatchCount })
-		s.storeAliceBatch(p, batch)
+		s.evictOTBatches(p)
+		a.lastOTSequence++
+		batch.sequence = a.lastOTSequence
+		a.otQueue, a.batches[batch.id] = append(a.otQueue, batch), batch
+	}
+}
+
+// evictOTBatches keeps bob's operator within the capacity for batches from OT.
+func (s *Supplier) evictOTBatches(bob *peer) {
+	for {
+		p := s.findPeerOverLimit(bob, s.getOTCapacity()+windowSize-1, func(a *alicePool) int { return a.otBatchCount })
+		if p == nil || len(p.alice.otQueue) == 0 {
+			return
+		}
+		p.alice.eraseBatch(popFirst(&p.alice.otQueue))
 	}
 }
 
@@ -60,7 +73,7 @@ func (s *Supplier) StoreAsBob(peer party.NodeID, correlation *BobCorrelation) {
 	key, index := correlation.ID.split()
 	if index == 0 {
 		b.dropPartialBatch()
-		b.partial = &bobBatch{id: key, keyEpoch: s.config.KeyEpoch, isFromOT: true, items: bobBuffers.Acquire()}
+		b.partial = &bobBatch{id: key, keyEpoch: s.config.KeyEpoch, items: bobBuffers.Acquire()}
 	}
 	batch := b.partial
 	batch.items.b.SetElement(batch.size, correlation.B)
@@ -68,8 +81,8 @@ func (s *Supplier) StoreAsBob(peer party.NodeID, correlation *BobCorrelation) {
 		batch.items.d[i].SetElement(batch.size, correlation.D[i])
 	}
 	if batch.size++; batch.size == BatchSize {
-		b.partial = nil
-		b.storeBatch(batch)
+		b.partial, b.otPool = nil, append(b.otPool, batch)
+		b.epochCounts[batch.keyEpoch]++
 	}
 }
 

@@ -145,8 +145,8 @@ func TestRandomFaultsLeaveTheCorrelationPoolsConsistent(t *testing.T) {
 
 func FuzzHandleMessage(f *testing.F) {
 	f.Add([]byte{}, uint8(0))
-	for kind := range kindProof + 2 {
-		for _, size := range []int{bodySizes[kind], bodySizes[kind] + 1, len(batchID{})} {
+	for kind := range kindDemand + 2 {
+		for _, size := range []int{bodySizes[kind], bodySizes[kind] + 1, inventoryRangesSize + len(batchID{})} {
 			f.Add(append([]byte{formatVersion, byte(kind)}, make([]byte, size)...), uint8(kind))
 		}
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 func (n *network) sendRequest(bobLabel label, nodes contributorNodes) {
-	n.nodes[bobID].sendMessage(aliceID, kindRequest, bobLabel[:], encodeNode(nodes[0]), encodeNode(nodes[1]), encodeNode(nodes[2]))
+	sequence := encodeSequence(n.getPeer(aliceID, bobID).alice.stored.end)
+	n.nodes[bobID].sendMessage(aliceID, kindRequest, bobLabel[:], sequence, encodeNode(nodes[0]), encodeNode(nodes[1]), encodeNode(nodes[2]))
 	n.runUntilIdle()
 }
 
@@ -93,7 +94,7 @@ func TestOrderOfAThirdNodeDoesNotJoinAlices(t *testing.T) {
 func TestEachNodeReceivesOnlyItsOwnSeeds(t *testing.T) {
 	n := newNetwork(t, 0)
 	n.makeBatch()
-	alice, bob := n.getPeer(aliceID, bobID).alice.queue[0].seeds, n.getPeer(bobID, aliceID).bob.pool[0].seeds
+	alice, bob := n.getAliceSeeds(0), n.getPeer(bobID, aliceID).bob.pool[0].seeds
 	assertReceivers := func(name string, secret seed, expected ...party.NodeID) {
 		var receivers []party.NodeID
 		for _, e := range n.sent {
@@ -130,13 +131,13 @@ func TestBobAcceptsEachMessageOnceFromItsNamedNode(t *testing.T) {
 	n.assertBatchCounts(1, 1)
 }
 
-func TestRepeatedBatchIDIsRejected(t *testing.T) {
+func TestRepeatedSeedGivesAnotherBatchID(t *testing.T) {
 	n := newNetwork(t, 0)
 	n.nodes[aliceID].config.GenerateSeed = func() [32]byte { return [32]byte{1} }
 	n.makeBatch()
 	n.makeBatch()
-	if n.assertBatchCounts(0, 1); len(n.failedChecks) != 1 {
-		t.Errorf("got the reports %v, expected one", n.failedChecks)
+	if pool := n.getPeer(bobID, aliceID).bob.pool; pool[0].id == pool[1].id {
+		t.Errorf("two batches have the ID %x", pool[0].id)
 	}
 }
 
@@ -149,7 +150,8 @@ func TestAliceWaitsForAllAcknowledgements(t *testing.T) {
 		n.injectMessage(repeated)
 		n.injectMessage(envelope{bobID, aliceID, repeated.data})
 		n.assertSentCount(kindProof, 0)
-		id := NewID(deriveBatchID(&n.getPeer(aliceID, bobID).alice.runs[0].seeds.t), 0)
+		run := n.getPeer(aliceID, bobID).alice.runs[0]
+		id := NewID(deriveBatchID(&run.seeds.t, run.sequence), 0)
 		if _, isPresent := n.nodes[aliceID].TakeAsAlice(bobID, id); isPresent {
 			t.Errorf("Alice used a batch before node %v had Bob's order", late)
 		}
@@ -214,10 +216,14 @@ func TestErasedBatchYieldsNothing(t *testing.T) {
 		if n.makeBatch(); isExpanded {
 			n.takeCorrelation(aliceID, bobID)
 		}
-		atAlice, atBob := n.getPeer(aliceID, bobID).alice.queue[0], n.getPeer(bobID, aliceID).bob.pool[0]
+		alice, atBob, seeds := &n.getPeer(aliceID, bobID).alice, n.getPeer(bobID, aliceID).bob.pool[0], n.getAliceSeeds(0)
+		atAlice := alice.batches[atBob.id]
 		n.nodes[aliceID].DropOperator(bobID.Operator())
 		n.nodes[bobID].DropOperator(aliceID.Operator())
-		_, hasAliceHalf := atAlice.takeItem(1)
+		hasAliceHalf := *seeds != aliceSeeds{}
+		if isExpanded {
+			_, hasAliceHalf = atAlice.takeItem(1)
+		}
 		if _, hasBobHalf := atBob.takeNextItem(); hasAliceHalf || hasBobHalf {
 			t.Errorf("expanded: %t, an erased batch gave Alice's half: %t, Bob's half: %t", isExpanded, hasAliceHalf, hasBobHalf)
 		}
@@ -246,9 +252,9 @@ func TestSeedsAreFresh(t *testing.T) {
 	for range 2 {
 		n.makeBatch()
 		n.makeBatch()
-		for i, batch := range n.getPeer(aliceID, bobID).alice.queue {
-			bob := n.getPeer(bobID, aliceID).bob.pool[i].seeds
-			for _, value := range slices.Concat(batch.seeds.a[:], batch.seeds.z[:], bob.b[:], []seed{bob.t}) {
+		for i, batch := range n.getPeer(bobID, aliceID).bob.pool {
+			alice, bob := n.getAliceSeeds(i), batch.seeds
+			for _, value := range slices.Concat(alice.a[:], alice.z[:], bob.b[:], []seed{bob.t}) {
 				if isUsed[value] {
 					t.Fatalf("the seed %x is zero or repeated", value)
 				}
@@ -341,17 +347,22 @@ func TestPeerStateIsBounded(t *testing.T) {
 	n.runTicks(timeoutTicks + 1)
 	assertCount("expired orders and runs", len(n.nodes[getNode(3)].orders)+n.getPeer(getNode(3), bobID).orderCount+len(alice.runs), 0)
 
-	for range maxAliceBatches {
-		n.storeAliceBatch(bobID)
+	n.reconnectNode(aliceID)
+	n.runUntilIdle()
+	n.fillAliceSlots(bobID, maxAliceBatches)
+	n.sendRequest(label{}, honestContributors)
+	assertCount("slots", alice.stored.countSlots(), maxAliceBatches-maxAliceRuns)
+	var ids []batchID
+	for sequence := alice.stored.start; len(ids) < 2*windowSize; sequence++ {
+		ids = append(ids, deriveBatchID(&alice.stored.findSlot(sequence).seeds.t, sequence))
 	}
-	n.makeBatch()
-	assertCount("batches", len(alice.batches), maxAliceBatches)
-	firstID := alice.queue[0].id
-	for _, batch := range slices.Clone(alice.queue[:windowSize+1]) {
-		n.nodes[aliceID].TakeAsAlice(bobID, NewID(batch.id, 0))
+	for _, id := range ids[1 : windowSize+2] {
+		n.nodes[aliceID].TakeAsAlice(bobID, NewID(id, 0))
 	}
-	assertCount("expanded batches", slices.IndexFunc(alice.queue, func(b *aliceBatch) bool { return b.items == nil }), windowSize)
-	if _, isPresent := n.nodes[aliceID].TakeAsAlice(bobID, NewID(firstID, 0)); isPresent {
-		t.Error("Alice derived an evicted batch again")
+	assertCount("expanded batches", len(alice.batches), windowSize)
+	for index, id := range ids[:2] {
+		if _, isPresent := n.nodes[aliceID].TakeAsAlice(bobID, NewID(id, 1)); isPresent {
+			t.Errorf("Alice derived the evicted batch at index %d", index)
+		}
 	}
 }

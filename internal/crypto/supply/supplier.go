@@ -15,7 +15,7 @@ const (
 	TickInterval = 20 * time.Millisecond
 
 	// retentionTicks is how long the pool for a disconnected peer is kept.
-	retentionTicks = uint64(time.Hour / TickInterval)
+	retentionTicks = uint64(DefaultTargetCover / TickInterval)
 )
 
 // Host is the owner of a Supplier.
@@ -46,9 +46,15 @@ type Config struct {
 type Settings struct {
 	// MaxCorrelationPoolBytes bounds the batches that this node holds in memory as Bob or from OT.
 	MaxCorrelationPoolBytes int
+	// TargetCover is how long the pool should last at the recent peak of demand, without any supply. Zero means DefaultTargetCover.
+	TargetCover time.Duration
+	// Disk, if set, takes the batches that Bob does not need soon.
+	Disk Disk
+	// GetSpareFraction, if set, returns the part of its full rate at which the pool may grow without delaying payments.
+	GetSpareFraction func() float64
 }
 
-// Supplier is one node's Alice, Bob and contributor for all its peers. It does no I/O, and is not safe
+// Supplier is one node's Alice, Bob and contributor for all its peers. Only its tasks do I/O. It is not safe
 // for concurrent use.
 type Supplier struct {
 	config    Config
@@ -59,6 +65,7 @@ type Supplier struct {
 	// peers is in ascending order of node.
 	peers  []*peer
 	orders map[orderKey]*order
+	disk   diskState
 }
 
 // peer is what this node shares with another. It outlives their connections (S7).
@@ -79,6 +86,7 @@ type peer struct {
 
 // New returns a Supplier that has no correlations.
 func New(config Config) *Supplier {
+	config.TargetCover = cmp.Or(config.TargetCover, DefaultTargetCover)
 	return &Supplier{config: config, timeout: newAdaptiveTimeout(), orders: map[orderKey]*order{}}
 }
 
@@ -99,7 +107,7 @@ func (s *Supplier) Connect(node party.NodeID) {
 	s.Disconnect(node)
 	index, isPresent := s.locatePeer(node)
 	if !isPresent {
-		s.peers = slices.Insert(s.peers, index, &peer{node: node, alice: newAliceSide(), bob: newBobSide()})
+		s.peers = slices.Insert(s.peers, index, &peer{node: node, alice: newAliceSide(), bob: newBobSide(), demand: demand{reportedAllowance: maxBatches}})
 	}
 	p := s.peers[index]
 	p.isConnected, p.bob.pacer = true, growthPacer{shortestTicks: timeoutTicks}
@@ -127,7 +135,8 @@ func (s *Supplier) dropPeers(isSelected func(*peer) bool) {
 			return false
 		}
 		p.abortRuns()
-		p.retainBatches(nil)
+		p.isSynchronized = false
+		s.retainBatches(p, inventory{})
 		return true
 	})
 }
@@ -168,7 +177,9 @@ func (s *Supplier) HandleMessage(node party.NodeID, message []byte) error {
 	case kindDemand:
 		from.demand.handleReport(content)
 	case kindAbort:
-		from.alice.handleAbort(content.readField())
+		from.alice.handleAbort(content.readSequence())
+	case kindEviction:
+		s.handleEviction(from, content.readSequence())
 	}
 	return nil
 }
@@ -187,6 +198,7 @@ func (s *Supplier) Tick() {
 			p.bob.contributors = contributorNodes{} // Their operators may have faster nodes for the next runs.
 		}
 	}
+	s.maintainFiles()
 	s.maintainPool()
 }
 

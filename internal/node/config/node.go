@@ -23,8 +23,6 @@ import (
 const (
 	maxFileSize              = 16 << 20
 	defaultLogRetention      = 6 * time.Hour
-	defaultBaseStockMiB      = 1024
-	maxBaseStockMiB          = 8192
 	minLogRetention          = time.Second
 	defaultMinFreePercent    = 25
 	defaultScrubInterval     = 24 * time.Hour
@@ -64,6 +62,10 @@ type Node struct {
 	IndexFilterSize string `toml:"index_filter_size,omitempty"`
 	// BaseStockMiB bounds the memory of the correlation pool for Base payments. It is nil for the default.
 	BaseStockMiB *int `toml:"base_stock_mib,omitempty"`
+	// BaseStockDiskPercent is the part of the free space above MinFreePercent that the pool's files may take. It is nil for the default.
+	BaseStockDiskPercent *int `toml:"base_stock_disk_percent,omitempty"`
+	// BaseStockCover is how long the pool should last at the recent peak rate, in the form of LogRetention.
+	BaseStockCover string `toml:"base_stock_cover,omitempty"`
 	// MinFreePercent is the free space on DataDir's file system down to which the log is kept for an operator
 	// that is down, or zero for the default.
 	MinFreePercent int `toml:"min_free_percent,omitempty"`
@@ -245,11 +247,6 @@ func (n *Node) GetScrubInterval() time.Duration {
 // GetScrubBytesPerSecond returns ScrubMiBPerSecond or its default, in bytes.
 func (n *Node) GetScrubBytesPerSecond() int64 {
 	return int64(*cmp.Or(n.ScrubMiBPerSecond, new(defaultScrubMiBPerSecond))) << 20
-}
-
-// GetCorrelationPoolBytes returns the most memory that the correlation pool for Base payments may take.
-func (n *Node) GetCorrelationPoolBytes() int {
-	return *cmp.Or(n.BaseStockMiB, new(defaultBaseStockMiB)) << 20
 }
 
 func parse(data []byte, directory string) (*Node, error) {

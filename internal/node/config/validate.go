@@ -47,13 +47,11 @@ func (n *Node) validate() error {
 		checkText("peer_listen", n.PeerListen, checkListenAddress),
 		checkText("peer_address", n.PeerAddress, transport.CheckPeerAddress),
 		n.validatePeers(),
+		n.validateCorrelationPool(),
 		denyError,
 	}
 	if n.MetricsListen != "" {
 		problems = append(problems, checkText("metrics_listen", n.MetricsListen, checkListenAddress))
-	}
-	if n.BaseStockMiB != nil {
-		problems = append(problems, checkRange("base_stock_mib", *n.BaseStockMiB, maxBaseStockMiB))
 	}
 	if n.LogRetention != "" {
 		problems = append(problems, checkText("log_retention", n.LogRetention, checkLogRetention))

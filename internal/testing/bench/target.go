@@ -207,7 +207,7 @@ func (t *target) measureDisks() []*int64 {
 	sizes := make([]*int64, len(nodes))
 	for i, node := range nodes {
 		if isLocal(node) {
-			sizes[i] = usage.MeasureDirectory(node.DataDir)
+			sizes[i] = measureStoredData(node.DataDir)
 		} else {
 			sizes[i] = t.readUsage(i + 1).DiskBytes
 		}

@@ -21,7 +21,7 @@ import (
 var baseSeedCount = flag.Uint64("base-seeds", 2, "number of seeds of TestRandomFaultsOnBase")
 
 func runRandomFaultsOnBase(w *world) {
-	w.hasBaseWallets = true
+	w.hasBaseWallets, w.correlationDiskBytes = true, poolDiskBytes
 	runRandomFaults(w)
 }
 

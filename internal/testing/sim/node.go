@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/core/work"
+	"github.com/cuvane/cuvane/internal/crypto/supply/supplytest"
 )
 
 // node is one machine. It outlives its processes.
@@ -22,6 +23,8 @@ type node struct {
 	world   *world
 	id      cluster.NodeID
 	storage *storage
+	// poolFiles is nil unless world.correlationDiskBytes is set.
+	poolFiles *supplytest.Disk
 	// keyFiles, manifests and attested stand for the files beside the key file.
 	attested  *cluster.Manifest
 	keyFiles  *secrets.Store
@@ -75,6 +78,7 @@ type process struct {
 	// set is nil unless it is the program.
 	set              *shard.Set
 	chains           map[api.Chain]chain.Chain
+	liveBans         *peers.Bans
 	startedAt        time.Duration
 	links            map[*node]*link
 	lastConnectionID uint64
@@ -107,10 +111,10 @@ func (n *node) start() {
 		return
 	}
 	w, p := n.world, n.startProcess()
-	p.chains = w.newChains()
+	p.chains, p.liveBans = w.newChains(), n.loadBans()
 	p.set = shard.NewSet(shard.Config{
 		Self: n.id, Manifests: n.manifests, SaveManifests: p.saveManifests, Attestations: n, KeyFiles: n.keyFiles, Rules: n,
-		Chains: p.chains, Bans: n.loadBans(), Tuning: w.tuning,
+		Chains: p.chains, Bans: p.liveBans, Tuning: w.tuning, CorrelationDisk: p.openCorrelationDisk(),
 		Clock: p, Network: p, Storage: n.storage, Driver: p, Random: w.source, Logger: w.logger.With("node", n.id),
 		Segments: &n.storage.segments, SegmentRunner: p, AppliedRecoveryTimes: n.appliedRecoveryTimes, LostShards: n.lostShards,
 		RequiredFreezes: n.requiredFreezes,

@@ -43,6 +43,8 @@ type world struct {
 	// hasBaseWallets puts the first random wallets, and half of the later ones, on Base.
 	// ECDSA makes a run several times slower.
 	hasBaseWallets bool
+	// correlationDiskBytes is the space that each node has for the files of its correlation pool.
+	correlationDiskBytes int64
 	// source supplies the nodes' cryptographic randomness, and random all other choices.
 	source *rand.ChaCha8
 	random *rand.Rand

@@ -6,6 +6,8 @@
 
 **What bounds it.** A nonce ends with its connection, which an honest peer has closed or moved past. So it takes a dishonest peer or two live copies, and gives only the resumed operator's shares.
 
+**That bound was wrong for Base.** The correlation pool outlasts connections (S7), so a dishonest peer needs no old connection: it reconnects, claims the old batches in its inventory, and has them used again for as long as the resumed process runs. With the pool on disk, the snapshot also holds the keys of the files, which a snapshot of the disk supplies. An honest peer refuses each correlation that it has used, and so sends no second message under it. Two dishonest operators that learn the resumed one's share have the key. `supply.TestResumedSnapshotReusesCorrelationsOnlyWithADishonestPeer` shows both cases.
+
 | Considered | Why it was not built |
 | --- | --- |
 | Discard on a changed VM generation ID | Linux's `drivers/virt/vmgenid.c` gives the ID only to the kernel's random generator, so a process cannot read it before each share. A notification would arrive after the process runs again. |
