@@ -44,7 +44,7 @@ func (l *Ledger) applyCommands(entry *PreparedEntry) {
 		}
 		if record, isRecord := command.(*preparedRecord); isRecord {
 			l.applyRecord(record.Record, l.hasRule(rule.VerifiedRecords) && l.isValidRecord(entry.commands[i:]))
-		} else if !l.isSkipped(entry.commands, i) {
+		} else if !l.applyRecoveryCommand(entry.commands, i) {
 			l.applyCommand(command)
 		}
 		l.prepared = nil
@@ -100,12 +100,6 @@ func (l *Ledger) applyCommand(command logformat.Command) {
 		}
 	case *logformat.Rejection:
 		l.applyRejection(command)
-	case *logformat.FreezeAll:
-		l.applyFreezeAll(*command)
-	case *logformat.Renumbering:
-		l.acceptRecoveryNonce(logformat.FreezeAll(*command), command.AppendStatement(nil, l.store.ClusterID, l.store.Shard))
-	case *logformat.Recovery:
-		l.applyRecovery(command)
 	case *logformat.Divergence:
 		l.applyDivergence(command)
 	case *logformat.Checkpoint:

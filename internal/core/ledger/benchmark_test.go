@@ -25,6 +25,8 @@ const entriesPerFlush, paymentsPerEntry = 64, 16
 
 var predicts = flag.Bool("predict", false, "let BenchmarkPayments predict each entry, as a signer does")
 
+var opensRounds = flag.Bool("direct", false, "let the benchmarks of payments use direct rounds")
+
 var deniedPayeeCount = flag.Int("denied-payees", 0, "the length of the platform's list in the benchmarks of payments")
 
 func openPebble(b *testing.B) disk.State {
@@ -64,17 +66,29 @@ func newLoadedFixture(b *testing.B, walletCount, paymentCount, paymentsPerEntry 
 	for number := 0; number < paymentCount || f.index.byID.Len() > 0; {
 		var commands []byte
 		for _, p := range f.ListOpenPayments() {
-			if p.Phase == record.PhaseSealed {
+			switch {
+			case p.Phase == record.PhaseSealed:
 				commands = logformat.AppendRecord(commands, newRecord(*p.Seal))
-			} else {
+			case p.Pin != nil:
+				commands = append(commands, encodeDirectRecord(p)...)
+			default:
 				commands = logformat.AppendSeal(commands, newSeal(p))
 			}
 		}
+		var ordinals []uint32
 		for end := min(number+paymentsPerEntry, paymentCount); number < end; number++ {
 			walletID, requestID := ids[zipf.Uint64()], fmt.Sprintf("order-%010d", number)
 			body := f.newPayment(walletID, requestID, f.random.IntN(8), 1+api.Amount(f.random.IntN(1_010_000)))
 			target := businessPath + "/wallets/" + walletID + "/payments/" + requestID
 			commands = f.AppendRequest(commands, must(logformat.ParseRequest("PUT", target, agent1.key, f.now, [64]byte{}, must(api.Encode(body)))))
+			if *opensRounds {
+				ordinals = append(ordinals, uint32(len(ordinals)))
+			}
+		}
+		for members := range slices.Chunk(ordinals, logformat.MaxRoundSize) {
+			round := newOpenRound(members...)
+			round.Hash[1] = byte(members[0] / logformat.MaxRoundSize)
+			commands = logformat.AppendOpenRound(commands, round)
 		}
 		f.now += 10
 		if f.apply(commands); len(f.entries)%entriesPerFlush == 0 {

@@ -87,6 +87,10 @@ func (l *Ledger) applyDroppedRequest(r *lostRequest, request *logformat.DroppedS
 	if r.payment == nil {
 		l.consumeRequestID(r, request.Amount, unchargedFields)
 	} else if !r.payment.Record.HasUnknownOutcome() {
+		if opensOnlyIfListed(r.payment) { // They may have voided its round, and signed fresh bytes.
+			//guard:effect I3 TestDroppedRetryOfARecoveredVoteKeepsItsBytes
+			l.reserveLostBytes(r, request.PayloadHash)
+		}
 		return
 	}
 	l.reserveLostBytes(r, request.PayloadHash)

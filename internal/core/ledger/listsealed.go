@@ -24,6 +24,8 @@ type SealedPayment struct {
 	PayloadHash  api.Hash   `json:"payload_hash"`
 	Fee          uint64     `json:"fee,omitzero"`
 	IsWithdrawal bool       `json:"withdrawal,omitzero"`
+	// latestSealTime is an upper bound on the log time of the entry that has sealed it.
+	latestSealTime int64
 }
 
 // MakeDroppedSeal returns p as a logformat.Recovery lists it.
@@ -37,10 +39,11 @@ func (p *SealedPayment) MakeDroppedSeal() logformat.DroppedSeal {
 	return seal
 }
 
-func describeSealedPayment(p *Payment) SealedPayment {
+func describeSealedPayment(p *Payment, sealID api.Hash, latestSealTime int64) SealedPayment {
 	r := &p.Record
 	return SealedPayment{
-		p.Business.ID, r.Wallet, r.RequestID, r.Intent, r.Agent, record.ConvertTime(r.DecidedAt), getSealID(p), hashPayload(p), readFee(p, r.EvaluatedAt), !r.UsesBudget(),
+		p.Business.ID, r.Wallet, r.RequestID, r.Intent, r.Agent, record.ConvertTime(cmp.Or(r.DecidedAt, r.EvaluatedAt)), sealID, hashPayload(p), readFee(p, r.EvaluatedAt), !r.UsesBudget(),
+		latestSealTime,
 	}
 }
 
@@ -56,26 +59,36 @@ func readFee(p *Payment, logTime int64) uint64 {
 // first. A seal records its time and not its index, so the list can start with a few earlier payments.
 // It stops once it has more than maxCount that were evaluated after index. With disk.ErrNotLoaded, the list lacks what
 // follows a business's first unreadable event, and the ledger stays usable.
-func (l *Ledger) ListSealedPayments(index uint64, maxCount int) (_ []SealedPayment, unreadErr error) {
+//
+// votes are those of the ledger's replica. The list also has each payment that was pinned after index and has one of them. No
+// round opens without the votes of two honest replicas, and an earlier pin is in every log that has the entry at index.
+func (l *Ledger) ListSealedPayments(index uint64, maxCount int, votes ...logformat.Vote) (_ []SealedPayment, unreadErr error) {
 	if err := l.Flush(); err != nil {
 		return nil, err
 	}
 	var payments []SealedPayment
 	// StartTime is the latest known log time that is not after that of index.
 	var startTime int64
-	laterCount := 0
-	addRecord := func(r *record.Payment, restorePayment func() *Payment) {
+	laterCount, votedIDs := 0, l.findVotedSealIDs(votes)
+	// addRecord takes a log time at which r had its present form.
+	addRecord := func(r *record.Payment, mayBeSigned bool, logTime int64, restorePayment func() *Payment) {
 		if r.EvaluationIndex <= index {
 			startTime = max(startTime, r.EvaluatedAt)
-		} else if r.Signers != 0 {
+		} else if mayBeSigned {
 			laterCount++
 		}
-		if r.Signers != 0 {
-			payments = append(payments, describeSealedPayment(restorePayment()))
+		if mayBeSigned {
+			p := restorePayment()
+			payments = append(payments, describeSealedPayment(p, cmp.Or(votedIDs[p], getSealID(p)), cmp.Or(r.GetLatestSealTime(logTime), logTime)))
 		}
 	}
 	for _, open := range l.ListOpenPayments() {
-		addRecord(&open.Record, func() *Payment { return open })
+		_, hasVote := votedIDs[open]
+		//guard:require I3 TestListOfSealedPaymentsHasTheDirectRoundsSinceAnIndex
+		isVotedPin := hasVote && open.Record.EvaluationIndex > index
+		//guard:reject I3 TestListOfSealedPaymentsHasTheDirectRoundsSinceAnIndex only=isVotedPin
+		mayBeSigned := isVotedPin || open.Record.Signers != 0
+		addRecord(&open.Record, mayBeSigned, l.meta.Head.Time, func() *Payment { return open })
 	}
 	for number := uint32(1); number <= l.meta.BusinessCount && l.store.Err == nil; number++ {
 		l.TrimCaches()
@@ -89,14 +102,14 @@ func (l *Ledger) ListSealedPayments(index uint64, maxCount int) (_ []SealedPayme
 				return true
 			}
 			if w := l.store.LoadWallet(b, event.Payment.Wallet); w != nil {
-				addRecord(event.Payment, func() *Payment { return l.store.RestorePayment(b, w, event.Payment) })
+				addRecord(event.Payment, event.Payment.Signers != 0, event.Time, func() *Payment { return l.store.RestorePayment(b, w, event.Payment) })
 			}
 			return true
 		})
 		unreadErr = cmp.Or(unreadErr, l.store.Err)
 		l.store.ClearPendingRead()
 	}
-	payments = slices.DeleteFunc(payments, func(p SealedPayment) bool { return p.SealedAt.UnixMilli() < startTime })
+	payments = slices.DeleteFunc(payments, func(p SealedPayment) bool { return p.latestSealTime < startTime })
 	slices.SortStableFunc(payments, func(a, b SealedPayment) int { return a.SealedAt.Compare(b.SealedAt) })
 	return payments, cmp.Or(l.store.Err, unreadErr)
 }

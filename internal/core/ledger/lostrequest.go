@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
@@ -54,7 +55,7 @@ func (r *lostRequest) isOwnTransaction(id api.TransactionID) bool {
 		return false
 	}
 	prefix := api.Hash(id)
-	return prefix == getSealID(p) || prefix == r.OwnSealID && prefix != api.Hash{} ||
+	return slices.Contains(listSumIDs(p), prefix) || prefix == r.OwnSealID && prefix != api.Hash{} ||
 		bytes.Equal(id, p.Wallet.Chain.DeriveTransactionID(p.Transaction, p.Record.Signature))
 }
 
@@ -110,6 +111,12 @@ func (l *Ledger) consumeRequestID(r *lostRequest, amount api.Amount, fields code
 
 // endRivalPayment ends r's open payment, because another log has signed its request ID.
 func (l *Ledger) endRivalPayment(r *lostRequest) {
+	//guard:reject I4 TestListedSignatureOfAnotherRoundCountsOnce
+	if opensOnlyIfListed(r.payment) {
+		l.endDoubtfulPayment(r.payment)
+		*r = *l.loadLostRequest(r.business, r.walletID, r.requestID, r.payee, r.agent)
+		return
+	}
 	if r.payment.Seal != nil {
 		r.OwnSealID = getSealID(r.payment)
 	}

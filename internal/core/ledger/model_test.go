@@ -18,6 +18,9 @@ type model struct {
 	business api.BusinessPolicy
 	wallets  map[string]api.WalletPolicy
 	payments []*modelPayment
+	// created holds the current entry's new payments by their ordinals, and roundHashes the first bytes of its rounds' hashes.
+	created     map[uint32]*modelPayment
+	roundHashes map[byte]bool
 }
 
 type modelPayment struct {
@@ -29,13 +32,15 @@ type modelPayment struct {
 	evaluationCount             int
 	approvers                   []api.Key
 	expiresAt, approvalDeadline int64
-	sealedAt                    int64
-	decisionIDs                 map[api.Key]api.Hash
-	hasLateStop, isLapsed       bool
-	evaluatedAt, interruptedAt  int64
-	remainingSteps              int
+	// countedAt is the time of the charge in the sliding windows.
+	sealedAt, countedAt        int64
+	decisionIDs                map[api.Key]api.Hash
+	hasLateStop, isLapsed      bool
+	evaluatedAt, interruptedAt int64
+	remainingSteps             int
 	// These say what the last evaluation counted the payment in.
 	isInUnlistedCap, needsUnlistedApprovals, isInAgentCaps bool
+	modelPin
 }
 
 func (p *modelPayment) isAwaiting() bool {
@@ -64,7 +69,7 @@ func (m *model) setTime(now int64) {
 	m.now = now
 	for _, p := range m.payments {
 		switch {
-		case !p.isReserved() || now < p.expiresAt:
+		case !p.isReserved() || p.pin != record.PinNone || now < p.expiresAt:
 		case p.isAwaiting() && p.approvalDeadline == 0 && now > p.expiresAt+500 && now < p.evaluatedAt+24*time.Hour.Milliseconds():
 			p.remainingSteps, p.expiresAt = 5, now+5000
 		case p.isAwaiting() && p.approvalDeadline == 0 && p.remainingSteps > 0:
@@ -83,7 +88,7 @@ func (m *model) setTime(now int64) {
 func (m *model) setWalletPolicy(walletID string, document api.WalletPolicy) {
 	m.wallets[walletID] = document
 	for _, p := range m.payments {
-		if p.isReserved() && p.request.Wallet == walletID && (!slices.Contains(document.Agents, p.agent) || !slices.Contains(document.Agents, p.request.Key)) {
+		if p.isReserved() && p.pin == record.PinNone && p.request.Wallet == walletID && (!slices.Contains(document.Agents, p.agent) || !slices.Contains(document.Agents, p.request.Key)) {
 			p.state = "agent_revoked"
 		}
 	}
@@ -143,7 +148,7 @@ func (m *model) findBrokenRule(p *modelPayment) string {
 		maxRate = int(*w.PaymentsPerMinute)
 	}
 	for _, q := range m.payments {
-		if q != p && inWallet(q) && (q.state == "signing" || q.sealedAt > m.now-time.Minute.Milliseconds()) {
+		if q != p && inWallet(q) && (q.state == "signing" || q.countedAt > m.now-time.Minute.Milliseconds()) {
 			rate++
 		}
 	}
@@ -161,7 +166,7 @@ func (m *model) findBrokenRule(p *modelPayment) string {
 		{"payee_cap_exceeded", exceeds(w.PayeeDailyCap, toPayee, m.isSealedToday)},
 		{"monthly_cap_exceeded", exceeds(w.MonthlyCap, inWallet, m.isSealedThisMonth)},
 		{"rolling_cap_exceeded", exceeds(w.Rolling24HourCap, inWallet, func(q *modelPayment) bool {
-			return q.sealedAt > m.now-24*time.Hour.Milliseconds()
+			return q.countedAt > m.now-24*time.Hour.Milliseconds()
 		})},
 		{"rate_limit_exceeded", rate >= maxRate},
 		{"agent_total_cap_exceeded", exceeds(w.AgentLimits[p.agent].TotalCap, byAgent, func(q *modelPayment) bool { return q.sealedAt != 0 })},
@@ -295,10 +300,10 @@ func (m *model) applyDecision(r *logformat.Request) string {
 // applySeal applies the seal of a round for the given evaluation of p.
 func (m *model) applySeal(p *modelPayment, evaluationCount int) {
 	switch {
-	case p.state != "signing" || p.evaluationCount != evaluationCount:
-	case p.version != m.getVersion(p.request.Wallet):
+	case p.state != "signing" || p.evaluationCount != evaluationCount || p.isUndecided():
+	case p.pin == record.PinNone && p.version != m.getVersion(p.request.Wallet):
 		m.evaluate(p)
 	default:
-		p.state, p.sealedAt = "sealed", m.now
+		m.charge(p, m.now, "sealed")
 	}
 }

@@ -14,8 +14,9 @@ import (
 func (l *Ledger) ListOpenSeals(entries ...[]byte) (ids []api.Hash) {
 	seals := make(map[logformat.PaymentID][]api.Hash)
 	for _, p := range l.ListOpenPayments() {
-		if p.Phase.HasSeal() {
-			seals[p.ID] = []api.Hash{getSealID(p)}
+		//guard:require I3 TestRecoveredVoteOpensOnlyIfItsSignatureIsListed only=opensOnlyIfListed
+		if p.Phase.HasSeal() && !opensOnlyIfListed(p) {
+			seals[p.ID] = listSumIDs(p)
 		}
 	}
 	var decoder logformat.CommandDecoder
@@ -24,12 +25,13 @@ func (l *Ledger) ListOpenSeals(entries ...[]byte) (ids []api.Hash) {
 		for _, command := range commands {
 			switch command := command.(type) {
 			case *logformat.Seal:
-				// The nonce data of each scheme has another size.
-				signatureScheme := scheme.ECDSA
-				if len(command.R) == len(api.Hash{}) {
-					signatureScheme = scheme.FROST
+				seals[command.Payment] = append(seals[command.Payment], deriveUnappliedSealID(command.R))
+			case *logformat.SealRound: // It names no payment, so its IDs stay after their records.
+				for _, member := range command.Members {
+					for _, sum := range member.Sums {
+						ids = append(ids, deriveUnappliedSealID(sum.R))
+					}
 				}
-				seals[command.Payment] = append(seals[command.Payment], deriveSealID(signatureScheme, command.R))
 			case *logformat.Record:
 				delete(seals, command.Payment)
 			}
@@ -39,6 +41,14 @@ func (l *Ledger) ListOpenSeals(entries ...[]byte) (ids []api.Hash) {
 		ids = append(ids, seals[payment]...)
 	}
 	return ids
+}
+
+// deriveUnappliedSealID is deriveSealID without a scheme. The nonce data of each has another size.
+func deriveUnappliedSealID(nonceData []byte) api.Hash {
+	if len(nonceData) == len(api.Hash{}) {
+		return deriveSealID(scheme.FROST, nonceData)
+	}
+	return deriveSealID(scheme.ECDSA, nonceData)
 }
 
 // deriveSealID returns the first 32 bytes of a round's signature. An ECDSA signature lacks the point's first byte.

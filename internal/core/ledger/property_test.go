@@ -29,8 +29,10 @@ type simulation struct {
 	// nextVersion counts the edits in commands too.
 	nextVersion map[string]uint64
 	// isFrozen holds the flag of each policy's latest edit.
-	isFrozen      map[string]bool
-	hasScopedCaps bool
+	isFrozen                       map[string]bool
+	hasScopedCaps, hasDirectRounds bool
+	// putCount is the number of payment requests in commands.
+	putCount uint32
 }
 
 func pick[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
@@ -110,7 +112,15 @@ func (s *simulation) addBusinessEdit() {
 func (s *simulation) addPut(walletID, requestID string, body api.PaymentRequest) {
 	validUntil := fmt.Sprint("?valid_until=", s.now+20_000*(s.timestamp%3))
 	path := "/wallets/" + walletID + "/payments/" + requestID + pick(s.random, "", "", validUntil, "?not=canonical")
-	s.addRequest(s.sign(pick(s.random, agent1, agent2), "PUT", path, body), s.model.applyPut)
+	ordinal := s.putCount
+	s.putCount++
+	s.addRequest(s.sign(pick(s.random, agent1, agent2), "PUT", path, body), func(r *logformat.Request) string {
+		isNew, summary := s.model.findPayment(walletID, requestID) == nil, s.model.applyPut(r)
+		if isNew {
+			s.model.created[ordinal] = s.model.findPayment(walletID, requestID)
+		}
+		return summary
+	})
 }
 
 // addFollowUp adds a command about an earlier payment.
@@ -133,6 +143,8 @@ func (s *simulation) addFollowUp(p *modelPayment) {
 		}
 		approver := pick(s.random, approver1, approver2)
 		s.addRequest(s.sign(approver, "POST", path+"/approvals?previous="+p.decisionIDs[approver.key].String(), decision), s.model.applyDecision)
+	case p.pin != record.PinNone:
+		s.addRoundCommand(p, open)
 	case p.state == "sealed":
 		s.commands = logformat.AppendRecord(s.commands, newRecord(*open.Seal))
 		s.steps = append(s.steps, func() { p.state = "signed" })
@@ -164,6 +176,7 @@ func (s *simulation) addCommand() {
 func (s *simulation) applyCommands() {
 	s.apply(s.commands)
 	s.model.setTime(s.now)
+	s.model.created, s.model.roundHashes, s.putCount = make(map[uint32]*modelPayment), make(map[byte]bool), 0
 	for _, step := range s.steps {
 		step()
 	}
@@ -210,7 +223,9 @@ func (s *simulation) run(entryCount int) {
 			s.now += 15_000
 		}
 		for range 1 + s.random.IntN(4) {
-			s.addCommand()
+			if s.addCommand(); s.hasDirectRounds && s.random.IntN(3) > 0 {
+				s.addOpenRound()
+			}
 		}
 		s.applyCommands()
 	}

@@ -34,7 +34,7 @@ func (h recoveryHistory) drawLine() api.LostPayment {
 }
 
 func (h recoveryHistory) applyRandomRecovery() {
-	recovery := logformat.Recovery{HoldsSeals: h.IntN(2) == 0}
+	recovery := logformat.Recovery{HoldsSeals: h.IntN(2) == 0, Votes: h.drawVotes()}
 	for _, p := range h.ListOpenPayments() {
 		if p.Seal != nil && h.IntN(2) == 0 {
 			recovery.CommittedSeals = append(recovery.CommittedSeals, getSealID(p))

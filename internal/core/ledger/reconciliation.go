@@ -130,6 +130,8 @@ func (l *Ledger) reconcileBusiness(b *state.Business, change *api.Change) {
 	if list.HasMore {
 		return
 	}
+	//guard:effect I3 TestRecoveredVoteOpensOnlyIfItsSignatureIsListed
+	l.endUnlistedSeals(b)
 	if l.hasRule(rule.ReplacingLists) {
 		//guard:effect I4 TestDroppedSealIsConsumedAndChargedWhateverTheAdminsSend
 		l.startSettlement(b, list.CountsOnlyListed)
@@ -183,6 +185,8 @@ func isDecidedAfterRecovery(p *Payment) bool {
 // releaseSeal lets a held seal open, as if this entry had made it.
 func (l *Ledger) releaseSeal(p *Payment) {
 	l.releasePayment(p)
-	p.SealIndex = l.meta.Head.Index
+	if p.SealIndex = l.meta.Head.Index; p.Pin != nil {
+		p.Pin.OpensOnlyIfListed = false
+	}
 	l.enterPhase(p, record.PhaseSealed)
 }

@@ -85,18 +85,23 @@ func (l *Ledger) resolveAfterRecovery(p *Payment) answer {
 	return answer{}
 }
 
-// endReservations follows a FreezeAll. A lost log may have signed any reserved payment.
+// endReservations follows a FreezeAll. A lost log may have signed any reserved payment. The undecided ones are left to decideRounds.
 func (l *Ledger) endReservations() {
 	if !l.hasRule(rule.Reconciliations) {
 		l.endReservationsAfterLoss()
 		return
 	}
 	for _, p := range l.ListOpenPayments() {
-		if p.Phase.IsReserved() {
-			p.Record.Fields = p.Record.Fields.WithUint(record.TagIsChargedLater, 1)
-			l.endDoubtfulPayment(p)
+		//guard:require I3 TestRecoveredVoteOpensOnlyIfItsSignatureIsListed only=IsUndecided
+		if p.Phase.IsReserved() && !p.Pin.IsUndecided() {
+			l.endReservation(p)
 		}
 	}
+}
+
+func (l *Ledger) endReservation(p *Payment) {
+	p.Record.Fields = p.Record.Fields.WithUint(record.TagIsChargedLater, 1)
+	l.endDoubtfulPayment(p)
 }
 
 // endDoubtfulPayment ends an open payment whose signature only another log can have.
@@ -104,7 +109,7 @@ func (l *Ledger) endDoubtfulPayment(p *Payment) {
 	r := l.loadLostRequest(p.Business, p.Record.Wallet, p.Record.RequestID, p.Record.Intent.Payee, p.Record.Agent)
 	if p.Record.UsesBudget() {
 		r.Open, r.SealedAt = record.Cost{Amount: uint64(p.Record.Intent.Amount), Fee: p.Fee}, getChargeTime(p)
-		if p.Phase == record.PhaseSealed && l.hasRule(rule.MovedSeals) {
+		if p.Phase.HasSeal() && l.hasRule(rule.MovedSeals) {
 			r.SealCharge = newSealCharge(&p.Record)
 		}
 		//guard:effect I4 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
@@ -132,6 +137,7 @@ func (l *Ledger) applyRecovery(recovery *logformat.Recovery) {
 	l.recordRecoveryHash(recovery)
 	if !recovery.IsContinuation {
 		l.beginRecovery(recovery)
+		l.decideRounds(recovery)
 	}
 	for i := range recovery.DroppedSeals {
 		//guard:effect I3 TestDroppedSealIsConsumedAndChargedWhateverTheAdminsSend
@@ -162,8 +168,12 @@ func (l *Ledger) beginRecovery(recovery *logformat.Recovery) {
 	for _, p := range l.ListOpenPayments() {
 		switch {
 		case p.Phase != record.PhaseSealed:
+		//guard:require I3 TestUncommittedDirectSealOpensOnlyIfItsSignatureIsListed only=hasCommittedSeal
+		//guard:reject I3 TestUncommittedDirectSealOpensOnlyIfItsSignatureIsListed
+		case p.Pin != nil && !hasCommittedSeal(p, isCommitted):
+			l.holdUntilListed(p)
 		//guard:reject I3 TestUncommittedSealIsNeverOpened
-		case !isCommitted[getSealID(p)]:
+		case !hasCommittedSeal(p, isCommitted):
 			l.endDoubtfulPayment(p)
 		//guard:reject I3 TestHeldSealOpensUnlessTheListNamesIt
 		case recovery.HoldsSeals:

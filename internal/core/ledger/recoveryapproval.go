@@ -7,7 +7,7 @@ import (
 
 // A FreezeAll and a Renumbering have the signature of one operator, the recovery's source. Any leader could sign one, so under
 // rule.ApprovedRecoveryFreezes each needs the plan's first Recovery as the next command. After a Renumbering, that Recovery is
-// only this proof.
+// only this proof, and decides the direct rounds.
 
 // isApprovedByNext reports whether commands[0], a FreezeAll or a Renumbering, may take effect.
 func (l *Ledger) isApprovedByNext(commands []logformat.Command) bool {
@@ -26,14 +26,29 @@ func (l *Ledger) isApprovedRecovery(recovery *logformat.Recovery) bool {
 	return l.isSignedForThisEntry(l.store.Manifest, recovery.Index, recovery.AppendStatement(nil, l.store.ClusterID, l.store.Shard), &recovery.Signatures)
 }
 
-// isSkipped reports whether commands[index] lacks its approval, or is only that of its predecessor.
-func (l *Ledger) isSkipped(commands []logformat.Command, index int) bool {
-	switch commands[index].(type) {
-	case *logformat.FreezeAll, *logformat.Renumbering:
-		return !l.isApprovedByNext(commands[index:])
+// applyRecoveryCommand applies commands[index], and reports true, if that is a FreezeAll, a Renumbering or a Recovery.
+func (l *Ledger) applyRecoveryCommand(commands []logformat.Command, index int) bool {
+	switch command := commands[index].(type) {
+	case *logformat.FreezeAll:
+		if l.isApprovedByNext(commands[index:]) {
+			l.applyFreezeAll(*command)
+		}
+	case *logformat.Renumbering:
+		if l.isApprovedByNext(commands[index:]) {
+			l.acceptRecoveryNonce(logformat.FreezeAll(*command), command.AppendStatement(nil, l.store.ClusterID, l.store.Shard))
+		}
 	case *logformat.Recovery:
 		_, followsRenumbering := commands[max(index, 1)-1].(*logformat.Renumbering)
-		return followsRenumbering && l.hasRule(rule.ApprovedRecoveryFreezes)
+		if !followsRenumbering || !l.hasRule(rule.ApprovedRecoveryFreezes) {
+			l.applyRecovery(command)
+			break
+		}
+		//guard:require I3 TestRecoveryWithoutAFreezeDecidesEveryRound
+		if l.isApprovedByNext(commands[index-1:]) {
+			l.decideRounds(command)
+		}
+	default:
+		return false
 	}
-	return false
+	return true
 }

@@ -12,7 +12,7 @@ import (
 // These limits keep a Recovery within one entry.
 const (
 	MaxCommittedSeals = 100_000
-	// MaxDroppedSealsSize bounds the sum of DroppedSeal.Measure.
+	// MaxDroppedSealsSize bounds the sum of DroppedSeal.Measure and the size of Recovery.Votes.
 	MaxDroppedSealsSize = 5 << 20
 )
 
@@ -30,7 +30,7 @@ type Recovery struct {
 	// CommittedSeals holds the IDs of the seals that are known to have been committed before the recovery.
 	CommittedSeals []api.Hash
 	DroppedSeals   []DroppedSeal
-	// Votes holds the sums that the reporting nodes have stored for direct rounds.
+	// Votes holds the sums that the reporting nodes have stored for direct rounds. A continuation's have no effect.
 	Votes []SealRound
 	// Signatures holds operator i's signature at index i-1, or zeros. At least cluster.Threshold must be valid.
 	Signatures [cluster.OperatorCount][64]byte

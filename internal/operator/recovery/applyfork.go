@@ -46,7 +46,7 @@ func (p *Participant) prepareForkedShard(store Store, plan Plan, result *Result)
 
 // writeDroppedPayments lists the payments that dropped has sealed since the last of the source's heads that it shares.
 func (p *Participant) writeDroppedPayments(dropped *appliedLog, plan Plan) error {
-	payments, err := dropped.ListSealedPayments(dropped.findCommonIndex(plan.Fork.Heads), math.MaxInt)
+	payments, err := dropped.ListSealedPayments(dropped.findCommonIndex(plan.Fork.Heads), math.MaxInt, dropped.votes...)
 	if errors.Is(err, disk.ErrNotLoaded) {
 		p.logger.Warn("the list of dropped payments may lack those in a history segment", "shard", plan.Shard, "error", err)
 		err = nil

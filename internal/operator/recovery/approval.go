@@ -115,8 +115,9 @@ func (p Plan) convert() replica.RecoveryPlan {
 
 // buildCommands returns the commands without their signatures. Each takes an entry.
 func (p Plan) buildCommands() []*logformat.Recovery {
-	last := &logformat.Recovery{Index: p.Index + 1, LossTime: p.LossTime, HoldsSeals: p.HoldsSeals, CommittedSeals: p.Seals.Committed}
-	commands, start, size := []*logformat.Recovery{last}, 0, 0
+	votes, size := groupVotes(p.Seals.Votes)
+	last := &logformat.Recovery{Index: p.Index + 1, LossTime: p.LossTime, HoldsSeals: p.HoldsSeals, CommittedSeals: p.Seals.Committed, Votes: votes}
+	commands, start := []*logformat.Recovery{last}, 0
 	for i := range p.Seals.Dropped {
 		sealSize := p.Seals.Dropped[i].Measure()
 		if size += sealSize; size > logformat.MaxDroppedSealsSize {
@@ -337,6 +338,8 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 	if plan.LossTime = source.findLossTime(plan.Fork, missed); hasUnknownLog {
 		plan.LossTime = earliestLogTime
 	}
+	//guard:effect I3 TestPlanHasTheVotesOfAllReports
+	plan.addVotes(logs, source.selectUnappliedPlans(previous))
 	if plan.MayLosePayments() {
 		if err := plan.addSeals(source, logs, previous, hasUnknownLog); err != nil {
 			return Plan{}, err

@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/core/vote"
 	"github.com/cuvane/cuvane/internal/node"
 )
 
@@ -83,6 +84,7 @@ type appliedLog struct {
 	*ledger.Ledger
 	log    disk.Log
 	stored disk.LogState
+	votes  []logformat.Vote
 	err    error
 	// firstReadableIndex follows the latest index whose hash is in a history segment that cannot be read. A report must not
 	// need one, so the earlier hashes count as absent, and a fork's plan then assumes a loss.
@@ -200,11 +202,12 @@ func (p *Participant) replayLog(store Store, shard cluster.Shard, maxIndex uint6
 		return nil, 0, err
 	}
 	stored, loadErr := log.Load()
+	votes, voteErr := vote.ListStoredVotes(stored)
 	applied, err := ledger.Open(ledger.Config{
 		Manifest: p.manifest, Shard: shard, State: diskState, Chains: node.NewChains(p.manifest), Observer: ledger.NoObserver{},
 		CacheBudget: state.NewCacheBudget(ledgerCacheSize),
 	})
-	if err := cmp.Or(loadErr, err); err != nil {
+	if err := cmp.Or(loadErr, voteErr, err); err != nil {
 		return nil, 0, err
 	}
 	for lastIndex := min(stored.HardState.Commit, maxIndex); applied.GetHead().Index < lastIndex; {
@@ -218,10 +221,10 @@ func (p *Participant) replayLog(store Store, shard cluster.Shard, maxIndex uint6
 			}
 		}
 	}
-	return &appliedLog{Ledger: applied, log: log, stored: stored}, 0, nil
+	return &appliedLog{Ledger: applied, log: log, stored: stored, votes: votes}, 0, nil
 }
 
-// inspectCommit completes described with the commit index, the log times and the open seals.
+// inspectCommit completes described with the commit index, the log times, the open seals and the votes.
 func (a *appliedLog) inspectCommit(described *Log) {
 	head := a.GetHead()
 	described.CommitIndex, described.CommitTime, described.LastTime = max(head.Index, a.stored.HardState.Commit), uint64(head.Time), uint64(head.Time)
@@ -231,7 +234,7 @@ func (a *appliedLog) inspectCommit(described *Log) {
 			described.CommitTime, unapplied = described.LastTime, append(unapplied, a.readPayload(index))
 		}
 	}
-	described.OpenSeals = a.ListOpenSeals(unapplied...)
+	described.OpenSeals, described.Votes = a.ListOpenSeals(unapplied...), describeVotes(a.votes)
 }
 
 // inspectHeads completes described with the replica's heads, and compares its log with those of others.

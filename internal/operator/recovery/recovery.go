@@ -7,7 +7,7 @@
 // The most up-to-date survivor of each shard becomes its only voter. The write that does this also
 // appends a logformat.FreezeAll, so the freeze precedes every later entry: the lost replicas may have
 // committed payments and policy changes that no survivor has. They may also have replaced the source's last entries,
-// so a logformat.Recovery names the seals that are known to be committed.
+// so a logformat.Recovery names the seals that are known to be committed. It also has the reported votes of direct rounds.
 //
 // After a fork, Inspect runs a second time, and compares the node's log with the heads of all first reports.
 // The source is then a log that holds all that can have been opened, and no freeze is needed. If there is no

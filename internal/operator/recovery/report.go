@@ -95,6 +95,8 @@ type Log struct {
 	Compared []ComparedHead `json:"compared,omitempty"`
 	// OpenSeals holds the IDs of the seals up to CommitIndex whose signature is not recorded by then.
 	OpenSeals []api.Hash `json:"open_seals,omitempty"`
+	// Votes holds the replica's stored votes.
+	Votes []Vote `json:"votes,omitempty"`
 	// ForkTime is the result of findForkTime for the earliest fork from a compared log, or zero. ForkSeals holds the seals
 	// since that fork, or a part of them if HasMoreForkSeals is set.
 	ForkTime         uint64                  `json:"fork_time,omitempty"`
@@ -272,9 +274,12 @@ func (p *Participant) checkReport(report *Report) error {
 		if err := checkDroppedSeals(log.ForkSeals); err != nil {
 			return fmt.Errorf("fork_seals of shard %d: %w", log.Shard, err)
 		}
+		if err := checkVotes(log.Votes); err != nil {
+			return fmt.Errorf("votes of shard %d: %w", log.Shard, err)
+		}
 	}
 	for _, plan := range report.AppliedPlans {
-		if err := checkDroppedSeals(plan.Seals.Dropped); err != nil {
+		if err := cmp.Or(checkDroppedSeals(plan.Seals.Dropped), checkVotes(plan.Seals.Votes)); err != nil {
 			return fmt.Errorf("the applied plan of shard %d: %w", plan.Shard, err)
 		}
 	}

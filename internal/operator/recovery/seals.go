@@ -23,11 +23,12 @@ const (
 type Seals struct {
 	Committed []api.Hash              `json:"committed,omitempty"`
 	Dropped   []logformat.DroppedSeal `json:"dropped,omitempty"`
+	Votes     []Vote                  `json:"votes,omitempty"`
 }
 
 // inspectForkSeals completes described with at most maxCount of the seals after commonIndex.
 func (a *appliedLog) inspectForkSeals(described *Log, commonIndex uint64, maxCount int) error {
-	payments, err := a.ListSealedPayments(commonIndex, maxCount)
+	payments, err := a.ListSealedPayments(commonIndex, maxCount, a.votes...)
 	for _, payment := range payments[:min(len(payments), maxCount)] {
 		described.ForkSeals = append(described.ForkSeals, payment.MakeDroppedSeal())
 	}

@@ -58,7 +58,7 @@ func TestSealsAreHeldUnlessEveryOtherSealIsKnown(t *testing.T) {
 		"a missed plan without the seal":   {2, 3, 0, addMissedPlan(false, Seals{}), true},
 		"a missed plan that opened it":     {2, 3, 0, addMissedPlan(false, Seals{Committed: openSeals}), false},
 		"a missed plan that held it":       {2, 3, 0, addMissedPlan(true, Seals{Committed: openSeals}), true},
-		"a missed plan that dropped it":    {2, 3, 0, addMissedPlan(false, Seals{openSeals, []logformat.DroppedSeal{droppedSeal}}), true},
+		"a missed plan that dropped it":    {2, 3, 0, addMissedPlan(false, Seals{Committed: openSeals, Dropped: []logformat.DroppedSeal{droppedSeal}}), true},
 		"a fork with all reports":          {1, 5, 0, keepReports, false},
 		"a fork with all but a banned one": {2, 5, cluster.NewOperatorSet(1), keepReports, false},
 		"a fork with a missing report":     {2, 5, 0, keepReports, true},

@@ -74,3 +74,13 @@ func (r *Payment) GetPolicyTime() int64 {
 	}
 	return r.DecidedAt
 }
+
+// GetLatestSealTime returns an upper bound on the log time of the entry that has charged r, which has Signers and was charged by
+// logTime. A direct round's DecidedAt is the time of its first entry.
+func (r *Payment) GetLatestSealTime(logTime int64) int64 {
+	//guard:reject I3 ledger.TestListOfSealedPaymentsHasTheDirectRoundsSinceAnIndex
+	if r.DecidedAt == r.EvaluatedAt {
+		return logTime
+	}
+	return r.DecidedAt
+}
