@@ -24,16 +24,16 @@ const (
 	sharedRunDirectoryName   = "keys"
 )
 
-// NeedsUpgrade reports whether dataDir has a readable catalog of an earlier format version. It takes no lock and changes no file.
+// NeedsUpgrade reports whether dataDir has a readable catalog whose states need a migration. It takes no lock and changes no file.
 func NeedsUpgrade(dataDir string) bool {
 	version, err := wal.ReadFormatVersion(vfs.Default, filepath.Join(dataDir, storeDirectoryName, logDirectoryName))
-	return err == nil && version < wal.FormatVersion
+	return err == nil && version < wal.SeparateStatesVersion
 }
 
 // locateStoredState is locateState for the format version that the catalog has.
 func (s *Store) locateStoredState(shard cluster.Shard, g wal.Generation) statedb.Location {
 	location := locateState(s.directory, shard, g)
-	if s.logs.Catalog.Version < wal.FormatVersion {
+	if s.logs.Catalog.Version < wal.SeparateStatesVersion {
 		location.Directory = filepath.Join(s.directory, sharedStateDirectoryName)
 	}
 	return location
@@ -43,7 +43,7 @@ func (s *Store) locateStoredState(shard cluster.Shard, g wal.Generation) statedb
 // final. Until then an earlier release can still use the store, so an interrupted migration starts again.
 func (s *Store) migrateStates() error {
 	catalog := s.logs.Catalog
-	if catalog.Version == wal.FormatVersion {
+	if catalog.Version >= wal.SeparateStatesVersion {
 		return nil
 	}
 	s.options.Logger.Info("upgrading the store's format", "from", catalog.Version, "to", wal.FormatVersion)
@@ -60,7 +60,7 @@ func (s *Store) migrateStates() error {
 		// On a full disk the earlier release could not start either.
 		return fmt.Errorf("upgrade the store, which needs as much free space as %s takes: %w", sharedDirectory, errors.Join(err, s.fileSystem.RemoveAll(statesDirectory)))
 	}
-	catalog.Version = wal.FormatVersion
+	catalog.Version = wal.SeparateStatesVersion
 	return nil
 }
 
@@ -94,10 +94,12 @@ func (s *Store) keepSharedFiles() (err error) {
 func (s *Store) completeUpgrade() error {
 	sharedDirectory := filepath.Join(s.directory, sharedStateDirectoryName)
 	hasSharedFiles, err := storefs.CheckExists(s.fileSystem, sharedDirectory)
-	if err != nil || !hasSharedFiles && !s.lacksClusterID() {
+	catalog := s.logs.Catalog
+	needsVersion := catalog.Version < wal.FormatVersion && s.options.Mode == OpenOrReplace // Only a running node votes.
+	if err != nil || !hasSharedFiles && !s.lacksClusterID() && !needsVersion {
 		return err
 	}
-	s.logs.Catalog.ClusterID = cmp.Or(s.logs.Catalog.ClusterID, s.options.ClusterID)
+	catalog.Version, catalog.ClusterID = wal.FormatVersion, cmp.Or(catalog.ClusterID, s.options.ClusterID)
 	if err := s.logs.SaveCatalog(); err != nil {
 		return err
 	}

@@ -8,9 +8,13 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
 
-// FormatVersion covers the catalog, the segments, the index files, the runs and the layout of state keys.
-// Version 1 had no runs, version 2 no cluster ID, and version 3 one database for the states of all shards.
-const FormatVersion = 4
+const (
+	// FormatVersion covers the catalog, the segments, the index files, the runs and the layout of state keys. Version 1 had no
+	// runs, version 2 no cluster ID, version 3 one database for the states of all shards, and version 4 no votes.
+	FormatVersion = 5
+	// SeparateStatesVersion is the first version whose files need no migration.
+	SeparateStatesVersion = 4
+)
 
 // A Generation identifies one copy of one shard in a store. A shard that is replaced gets a new generation,
 // which makes the replacement one atomic log record.

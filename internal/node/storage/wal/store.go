@@ -189,7 +189,7 @@ func (l *Store) readCatalogFile(name string) (*Catalog, error) {
 	}
 	for _, log := range loaded.Logs {
 		log.staged = log.LogState
-		if loaded.Version < FormatVersion { // It does not say which entries are membership changes.
+		if loaded.Version < SeparateStatesVersion { // It does not say which entries are membership changes.
 			log.LastChangeIndex = log.LastIndex
 		}
 	}
