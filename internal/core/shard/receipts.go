@@ -143,6 +143,9 @@ func (h receiptHost) HastenRecord(key *peerproto.VerdictKey) (isPending func() b
 	if !pin.IsUndecided() {
 		return nil
 	}
+	if h.coordinator != nil {
+		h.coordinator.HastenRecords()
+	}
 	return pin.IsUndecided
 }
 

@@ -41,14 +41,19 @@ func (h host) SendFastShares(recipient cluster.NodeID, payments []*ledger.Paymen
 	}
 }
 
-// AllowsPromotion is rule 11. A leader without a coordinator has proposed no round.
+// AllowsPromotion is rule 11 of direct rounds. Only a coordinator has rounds that the ledger lacks.
 func (h host) AllowsPromotion() bool {
+	if h.coordinator != nil {
+		return h.coordinator.AllowsPromotion()
+	}
 	return h.ledger.FindOldestUndecidedRound() == nil
 }
 
 func (m *member) handleVoteReport(from cluster.NodeID, report *peerproto.VoteReport) {
 	if report.Query != 0 {
 		m.voter.HandleAnswer(from.Operator(), report)
+	} else if m.coordinator != nil {
+		m.coordinator.HandleVoteReport(from, report)
 	}
 }
 
