@@ -150,6 +150,10 @@ func (c collector) collectRequests(s sink, status *api.NodeStatus) {
 	s.addCounter("cuvane_signatures_total", "Signatures that the node coordinated.", status.Signatures)
 	s.addCounter("cuvane_rounds_total", "Signing rounds that the node started, once for each payment in them.", status.Rounds)
 	s.addCounter("cuvane_hedged_rounds_total", "Rounds started because another was slow, once for each payment in them.", status.HedgedRounds)
+	counters := &c.set.Coordinators.Counters
+	s.addCounter("cuvane_direct_rounds_total", "Rounds that were direct, once for each payment in them.", counters.DirectRounds.Load())
+	s.addCounter("cuvane_direct_seals_total", "Payments of direct rounds whose votes were late, so that the node sealed them.", counters.DirectSeals.Load())
+	s.addCounter("cuvane_direct_closes_total", "Payments of direct rounds that lacked a share, so that the node closed them.", counters.DirectCloses.Load())
 	s.addCounter("cuvane_shares_total", "Signature shares that the node sent.", status.Shares)
 	s.addCounter("cuvane_early_shares_total", "Signature shares that the node computed before it applied their requests.", c.set.CountEarlyShares())
 	s.addCounter("cuvane_abstentions_total", "Payments from which a signer abstained in a round.", status.Abstentions)

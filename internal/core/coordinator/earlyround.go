@@ -83,7 +83,7 @@ func (c *Coordinator) adoptEarlyRounds() {
 func (c *Coordinator) adoptEarlyRound(early *round) {
 	request := &early.requests[0]
 	b := c.newBlock(request.GetScheme(), request.Index)
-	b.members = make([]*payment, 0, len(request.Members))
+	b.members, b.shareTimer = make([]*payment, 0, len(request.Members)), stoppedTimer
 	var voteShares []shareSet
 	if early.isDirect() {
 		voteShares = make([]shareSet, len(request.Members))

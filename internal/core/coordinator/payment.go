@@ -150,7 +150,8 @@ func (c *Coordinator) HandlePayment(open *ledger.Payment) {
 	switch open.Phase {
 	case record.PhaseSigning:
 		p := c.track(open)
-		if p.evaluation != open.Evaluation || p.pin.reported == makePinSnapshot(open.Pin) { // A change of the pin ends no round.
+		// A change of the pin ends no round, unless a Void has preceded the Seal of the leader's sum.
+		if p.evaluation != open.Evaluation || p.pin.reported == makePinSnapshot(open.Pin) || p.phase >= phaseSealed && !open.Pin.IsUndecided() {
 			p.evaluation = open.Evaluation
 			c.early.reserved.Add(open.Evaluation, open)
 			c.unassign(p)
@@ -181,6 +182,9 @@ func (c *Coordinator) followSeal(p *payment) {
 	wasUndecided := p.pin.reported.state == record.PinOpen || p.pin.reported.state == record.PinClosed
 	if p.pin.reported = makePinSnapshot(p.open.Pin); p.open.Seal.Direct == nil {
 		p.pin.voteShares = nil
+	}
+	if p.sealed.round != nil && p.sealed.round.isDirect() != (p.open.Seal.Direct != nil) {
+		p.sealed = roundPosition{} // A reported sum can have the R of that round, but not its mask.
 	}
 	if p.block == nil {
 		c.unassign(p)

@@ -156,7 +156,7 @@ func (c *Coordinator) newTally() *vote.Tally {
 			return p != nil && p.pin.heldAbort != nil
 		},
 		HandleVoidProposed: func(open *ledger.Payment) {
-			if p := c.getTracked(open); p != nil && !p.pin.isSealProposed { // Otherwise the Void has no effect.
+			if p := c.getTracked(open); p != nil {
 				c.followVoid(p)
 			}
 		},
