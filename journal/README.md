@@ -124,6 +124,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Cache misses on the payment path](cache-misses.md)
 - [What limits one business](serial-step.md)
 - [Wallets that do not fit the cache](cold-wallets.md)
+- [A million wallets, and long lists of payees](many-wallets.md)
 - [Cryptography on a loaded node](cold-cryptography.md)
 - [Curve arithmetic](curve-arithmetic.md)
 - [Curve arithmetic without IFMA](avx2-arithmetic.md)

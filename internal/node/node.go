@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,7 @@ import (
 	"github.com/cuvane/cuvane/internal/node/connlimit"
 	"github.com/cuvane/cuvane/internal/node/poolfiles"
 	"github.com/cuvane/cuvane/internal/node/server"
+	"github.com/cuvane/cuvane/internal/node/sharecache"
 	"github.com/cuvane/cuvane/internal/node/storage"
 	"github.com/cuvane/cuvane/internal/node/transport"
 )
@@ -94,6 +96,7 @@ type Node struct {
 
 	store     *storage.Store
 	poolFiles *poolfiles.Store
+	shares    *sharecache.Cache
 	scheduler *scheduler
 	set       *shard.Set
 	server    *server.Server
@@ -153,6 +156,11 @@ func (n *Node) run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
+	if err := ClaimDataDirectory(settings, n.store, n.keyring.Credentials); err != nil {
+		return err
+	}
+	n.shares = sharecache.Open(filepath.Join(settings.DataDir, "share-cache"), n.keyring.Credentials.FindFirstKeyEpoch(), n.logger)
+	defer func() { err = errors.Join(err, n.shares.Close()) }()
 	if err := n.buildCore(options); err != nil {
 		return err
 	}
@@ -160,9 +168,6 @@ func (n *Node) run(ctx context.Context, options Options) (err error) {
 }
 
 func (n *Node) buildCore(options Options) (err error) {
-	if err := ClaimDataDirectory(n.settings, n.store, n.keyring.Credentials); err != nil {
-		return err
-	}
 	if n.bans, err = loadBans(n.settings.KeyFile, n.settings.AnchorFile, n.fail); err != nil {
 		return err
 	}
@@ -197,7 +202,7 @@ func (n *Node) buildCore(options Options) (err error) {
 		KeyFiles: n.keyring.Store, Manifests: n.keyring.Credentials.Manifests, SaveManifests: n.saveManifests, Attestations: n.settings,
 		Chains: NewChains(n.manifest),
 		Clock:  n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},
-		Segments: segments, SegmentRunner: segmentRunner{n.scheduler}, CorrelationDisk: n.poolFiles,
+		Segments: segments, SegmentRunner: segmentRunner{n.scheduler}, CorrelationDisk: n.poolFiles, ShareCache: n.shares,
 		Driver: n.scheduler, Random: rand.Reader, Logger: n.logger,
 	})
 	n.scheduler.setQueues(n.set.Queues)

@@ -1,11 +1,14 @@
 package keygen
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
@@ -49,9 +52,25 @@ func getSharingID(batch *keybatch.State) sharingID {
 	return sharingID{hash: batch.DealingsHash}
 }
 
-// Keyring decrypts this operator's key shares and mask seeds from the ledger's batches and caches them. They
-// are never stored in any other form. It is safe for concurrent use.
+// ShareKey names the shares of one batch in a ShareCache, and holds the key file under which they are encrypted.
+type ShareKey struct {
+	File     *secrets.KeyFile
+	Epoch    api.KeyEpoch
+	Sharing  [sha256.Size + 8]byte
+	KeyCount int
+}
+
+// A ShareCache keeps verified shares across restarts. It may lose any, and is safe for concurrent use.
+type ShareCache interface {
+	// ReadShares returns the shares that were last written for key, or nil.
+	ReadShares(key *ShareKey) []group.Scalar
+	WriteShares(key *ShareKey, shares []group.Scalar)
+}
+
+// Keyring decrypts this operator's key shares and mask seeds from the ledger's batches and caches them. It is safe for concurrent use.
 type Keyring struct {
+	// Disk is nil, or is set before the first use.
+	Disk  ShareCache
 	files *secrets.Store
 	cache *lru.Cache[sharingID, []group.Scalar]
 	seeds *lru.Cache[sharingID, *mask.Seeds]
@@ -64,10 +83,32 @@ func NewKeyring(files *secrets.Store) *Keyring {
 	return &Keyring{files: files, cache: cache, seeds: seeds}
 }
 
-// GetCachedShares returns the shares of batch, or nil. batch need not hold its dealings.
+// GetCachedShares returns the shares of batch from memory or from k.Disk, or nil. batch need not hold its dealings.
 func (k *Keyring) GetCachedShares(batch *keybatch.State) []group.Scalar {
-	shares, _ := k.cache.Peek(getSharingID(batch)) // Get would also rewrite four cold list nodes.
+	id := getSharingID(batch)
+	if shares, isCached := k.cache.Peek(id); isCached { // Get would also rewrite four cold list nodes.
+		return shares
+	}
+	// A recovery can replace a generation's dealings by others with the same root. So a verdict never rests on the disk.
+	//guard:reject I2 TestStoredSharesServeOnlyConfirmedBatches only=Confirmed
+	if k.Disk == nil || !batch.Confirmed.Contains(k.files.GetOperator()) {
+		return nil
+	}
+	file := k.findKeyFile(batch)
+	if file == nil {
+		return nil
+	}
+	shares := k.Disk.ReadShares(makeShareKey(batch, file))
+	if shares != nil {
+		k.cache.Add(id, shares)
+	}
 	return shares
+}
+
+func makeShareKey(batch *keybatch.State, file *secrets.KeyFile) *ShareKey {
+	id, key := getSharingID(batch), &ShareKey{File: file, Epoch: batch.KeyEpoch, KeyCount: batch.Batch.KeyCount}
+	binary.BigEndian.PutUint64(key.Sharing[copy(key.Sharing[:], id.hash[:]):], id.dealingAttempt)
+	return key
 }
 
 // LoadShares returns the shares of batch, verified against its commitments: those that were dealt,
@@ -79,7 +120,7 @@ func (k *Keyring) LoadShares(batch *keybatch.State) ([]group.Scalar, error) {
 	return k.decryptShares(batch)
 }
 
-// decryptShares is LoadShares without the cache lookup, so it shows what a restart would find.
+// decryptShares is LoadShares without the cache lookup, so it shows what an empty disk would find.
 func (k *Keyring) decryptShares(batch *keybatch.State) ([]group.Scalar, error) {
 	operator, file := k.files.GetOperator(), k.findKeyFile(batch)
 	if file == nil {
@@ -93,7 +134,9 @@ func (k *Keyring) decryptShares(batch *keybatch.State) ([]group.Scalar, error) {
 	if err != nil {
 		return nil, err
 	}
-	k.cache.Add(getSharingID(batch), shares)
+	if k.cache.Add(getSharingID(batch), shares); k.Disk != nil {
+		k.Disk.WriteShares(makeShareKey(batch, file), shares)
+	}
 	return shares, nil
 }
 

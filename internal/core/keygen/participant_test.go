@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -178,5 +179,29 @@ func TestSharesAreCachedBeforeTheFirstPayment(t *testing.T) {
 		if isCached := config.Keyring.GetCachedShares(f.batch) != nil; isCached != (config.Self != 5) {
 			t.Errorf("isCached = %t for operator %d, expected false only for the bad shares of operator 5", isCached, config.Self)
 		}
+	}
+}
+
+type memoryShareCache map[[40]byte][]group.Scalar
+
+func (c memoryShareCache) ReadShares(key *ShareKey) []group.Scalar { return c[key.Sharing] }
+
+func (c memoryShareCache) WriteShares(key *ShareKey, shares []group.Scalar) { c[key.Sharing] = shares }
+
+func TestStoredSharesServeOnlyConfirmedBatches(t *testing.T) {
+	f, disk := newFixture(), memoryShareCache{}
+	restartKeyring := func() *Keyring {
+		keyring := newTestKeyring(1)
+		keyring.Disk = disk
+		return keyring
+	}
+	expected := must(restartKeyring().LoadShares(must(f.GetKeyBatch(1))))
+	if shares := restartKeyring().GetCachedShares(f.batch); !slices.Equal(shares, expected) {
+		t.Error("a restarted keyring lacks the shares of a batch without its dealings")
+	}
+	unconfirmed, laterAttempt := *f.batch, *f.batch
+	unconfirmed.Confirmed, laterAttempt.DealingAttempt = unconfirmed.Confirmed.Without(1), 1
+	if restartKeyring().GetCachedShares(&unconfirmed) != nil || restartKeyring().GetCachedShares(&laterAttempt) != nil {
+		t.Error("the disk supplied the shares of an unconfirmed batch or of another dealing attempt")
 	}
 }

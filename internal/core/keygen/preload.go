@@ -1,10 +1,12 @@
 package keygen
 
+import "github.com/cuvane/cuvane/internal/core/logformat"
+
 // maxPreloadScan is the number of batches that one call of PreloadShares looks at.
 const maxPreloadScan = 16
 
-// PreloadShares fills the Keyring of a replica that has just started or moved, one batch at a time on a
-// background worker. Otherwise the first payment of each batch would decrypt it on a signing worker, and
+// PreloadShares fills the Keyring of a replica that has just started or moved. It reads the shares that the disk has, and verifies the
+// others, one batch at a time on a background worker. Otherwise the first payment of each batch would verify it on a signing worker, and
 // delay all the rounds that are signed with it. It needs no leader, so it runs during the first election. Unless
 // isCaughtUp, it stops at the first batch that later entries may still create or confirm.
 func (p *Participant) PreloadShares(isCaughtUp bool) error {
@@ -12,30 +14,40 @@ func (p *Participant) PreloadShares(isCaughtUp bool) error {
 		return nil
 	}
 	keyring := p.config.Keyring
-	for scanCount := 0; scanCount < maxPreloadScan && p.preloadID != 0 && !p.isPreloading; scanCount++ {
+	for scanCount := 0; p.preloadID != 0 && !p.isPreloading; scanCount++ {
+		if scanCount == maxPreloadScan {
+			p.config.Post(func() {}) // The next pass continues, without waiting for a tick.
+			return nil
+		}
 		summary := p.config.Ledger.FindKeySummary(p.preloadID)
-		if !isCaughtUp && (summary == nil || !summary.IsRemoved && !summary.Confirmed.Contains(p.config.Self)) {
+		switch {
+		case !isCaughtUp && (summary == nil || !summary.IsRemoved && !summary.Confirmed.Contains(p.config.Self)):
 			p.isPreloadPaused = true
 			return nil
-		}
-		if summary == nil || keyring.cache.Len() == maxCachedBatches {
+		case summary == nil:
 			p.preloadID = 0
-			return nil
-		}
-		if summary.IsRemoved || !summary.Confirmed.Contains(p.config.Self) || keyring.findKeyFile(summary) == nil || keyring.GetCachedShares(summary) != nil {
+		case summary.IsRemoved || !summary.Confirmed.Contains(p.config.Self) || keyring.findKeyFile(summary) == nil:
 			p.preloadID++
-			continue
+		case keyring.GetCachedShares(summary) == nil:
+			return p.startVerification(summary.ID)
+		case keyring.cache.Len() == maxCachedBatches: // The disk has this batch, and so probably the later ones.
+			p.preloadID = 0
+		default:
+			p.preloadID++
 		}
-		batch, err := p.config.Ledger.GetKeyBatch(summary.ID)
-		if err != nil {
-			return err
-		}
-		p.isPreloading = p.config.Background.Push(func() {
-			_, _ = keyring.LoadShares(batch) // A payment that needs the shares gets the same error.
-			p.config.Post(func() { p.preloadID, p.isPreloading = batch.ID+1, false })
-		})
-		break
 	}
+	return nil
+}
+
+func (p *Participant) startVerification(id logformat.KeyBatchID) error {
+	batch, err := p.config.Ledger.GetKeyBatch(id)
+	if err != nil {
+		return err
+	}
+	p.isPreloading = p.config.Background.Push(func() {
+		_, _ = p.config.Keyring.LoadShares(batch) // A payment that needs the shares gets the same error.
+		p.config.Post(func() { p.preloadID, p.isPreloading = id+1, false })
+	})
 	return nil
 }
 

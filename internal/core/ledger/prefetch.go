@@ -122,3 +122,8 @@ func (l *Ledger) PrefetchKeyBatches(payments []*Payment) {
 		l.preparer.loader.PrefetchKeyBatches(window)
 	}
 }
+
+// PreloadWallets is state.Store.PreloadWallets.
+func (l *Ledger) PreloadWallets(scan *state.WalletScan) (hasMore bool) {
+	return l.store.PreloadWallets(scan)
+}

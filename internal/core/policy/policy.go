@@ -143,26 +143,3 @@ func getOrDefault[T any](value *T, defaultValue T) T {
 	}
 	return *value
 }
-
-// maxLinearSearchLength is the size up to which an addressSet has no index.
-const maxLinearSearchLength = 64
-
-// addressSet builds its index at the first lookup, so that loading or editing a policy is only a copy.
-type addressSet struct {
-	addresses []api.Address
-	index     map[api.Address]struct{}
-}
-
-func (s *addressSet) contains(address api.Address) bool {
-	if len(s.addresses) <= maxLinearSearchLength {
-		return slices.Contains(s.addresses, address)
-	}
-	if s.index == nil {
-		s.index = make(map[api.Address]struct{}, len(s.addresses))
-		for _, member := range s.addresses {
-			s.index[member] = struct{}{}
-		}
-	}
-	_, found := s.index[address]
-	return found
-}

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/keyepoch"
+	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/secrets"
@@ -128,6 +129,8 @@ type Config struct {
 	SegmentRunner history.Runner
 	// CorrelationDisk, if set, holds most of the pool of ECDSA correlations.
 	CorrelationDisk supply.Disk
+	// ShareCache may be nil.
+	ShareCache keygen.ShareCache
 	// Random is a cryptographic source that is safe for concurrent use.
 	Random io.Reader
 	Logger *slog.Logger

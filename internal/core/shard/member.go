@@ -17,6 +17,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/keyepoch"
 	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/placement"
@@ -59,6 +60,7 @@ type member struct {
 	keyState
 	writeState
 	preparations entryPreparations
+	walletScan   state.WalletScan
 
 	// nextObjectionRetry is when to repeat the known objections to the leader.
 	nextObjectionRetry time.Duration
@@ -191,7 +193,8 @@ func (m *member) run(input *inbox) (hasMore bool, err error) {
 	m.broadcastNewObjections()
 	m.repeatObjections()
 	m.recordError(m.keygen.PreloadShares(isTrusted))
-	m.status.IsLoadingShares = m.keygen.IsLoadingShares()
+	m.status.IsLoadingShares, m.status.IsLoadingWallets = m.keygen.IsLoadingShares(), m.ledger.PreloadWallets(&m.walletScan)
+	hasMore = hasMore || m.status.IsLoadingWallets
 	if isTrusted {
 		m.switcher.Process(m.now, &m.status.Status)
 		m.recordError(m.keygen.Process(m.now, m.status.Leader))

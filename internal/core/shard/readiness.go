@@ -20,10 +20,6 @@ const maxStaleness = time.Second
 // reportTimeout is the time after a start within which the voters that respond have reported their logs.
 const reportTimeout = 10 * time.Second
 
-// preloadTimeout is the time after a start from which a node is ready although its key shares are still loading. It can sign
-// without them, only more slowly, and a load balancer sends no calls to a cluster whose nodes are all unready.
-const preloadTimeout = 10 * time.Second
-
 // freshness tracks when a replica last held all that its leader had applied. Only Set.Tick updates it.
 type freshness struct {
 	// target is the index that the replica had to apply at targetAt to be current.
@@ -82,7 +78,11 @@ func (s *Set) CheckReady() error {
 	if s.GetHealth() == peerproto.HealthStarved {
 		return errors.New("the node gets too little CPU, and is far slower than the other operators")
 	}
-	return s.checkShards(s.CheckShardReady)
+	if err := s.checkShards(s.CheckShardReady); err != nil {
+		return err
+	}
+	s.hasBeenReady.Store(true)
+	return nil
 }
 
 // CheckShardReady is like CheckReady for one shard.
@@ -91,9 +91,14 @@ func (s *Set) CheckShardReady(id cluster.Shard) error {
 		s.checkPreload(id))
 }
 
+// checkPreload accepts a replica that arrives after the node was ready, because the node can sign without its preload.
 func (s *Set) checkPreload(id cluster.Shard) error {
-	if s.shards[id].GetStatus().IsLoadingShares && s.config.Clock.GetMonotonicTime() < preloadTimeout {
+	switch status := s.shards[id].GetStatus(); {
+	case s.hasBeenReady.Load():
+	case status.IsLoadingShares:
 		return fmt.Errorf("the node has just started, and is verifying its key shares of shard %d", id)
+	case status.IsLoadingWallets:
+		return fmt.Errorf("the node has just started, and is loading the wallets of shard %d", id)
 	}
 	return nil
 }

@@ -84,10 +84,10 @@ type Set struct {
 	forwardedChecks *keygen.CheckQueues
 	resharingPacer  keygen.Pacer
 
-	isStopping, isDraining atomic.Bool
-	meter                  latencyMeter
-	health                 atomic.Uint32
-	fetchCount             atomic.Int32
+	isStopping, isDraining, hasBeenReady atomic.Bool
+	meter                                latencyMeter
+	health                               atomic.Uint32
+	fetchCount                           atomic.Int32
 	// lastDownloadAt is the latest monotonic time at which any shard was downloading a checkpoint.
 	lastDownloadAt atomic.Int64
 	// isStatusStale asks the next tick to send this node's status early.
@@ -116,6 +116,7 @@ func NewSet(config Config) *Set {
 		Network: s.network, Random: config.Random, Alarms: s.Alarms, Bans: config.Bans, GetConfirmedTime: s.Peers.GetConfirmedTime,
 		NoncePoolSize: config.Tuning.NoncePoolSize, CorrelationPool: s.getCorrelationPoolSettings(), Background: s.background, Notify: notify,
 	})
+	s.signer.Keyring.Disk = config.ShareCache
 	s.Coordinators = coordinator.NewService(coordinator.ServiceConfig{
 		Self: config.Self, DisablesDirectRounds: true, // No replica votes yet.
 		Peers: s.Peers, Network: s.network, Pool: s.Pool, Bans: config.Bans, Alarms: s.Alarms, Notify: notify,

@@ -40,8 +40,8 @@ type Status struct {
 	IsAwaitingAdmission bool
 	// IsAwaitingShares says that the operator has replaced another or lacks an earlier key file, and cannot sign for all wallets yet.
 	IsAwaitingShares bool
-	// IsLoadingShares is the result of keygen.Participant.IsLoadingShares.
-	IsLoadingShares bool
+	// IsLoadingShares is the result of keygen.Participant.IsLoadingShares, and IsLoadingWallets that of Ledger.PreloadWallets.
+	IsLoadingShares, IsLoadingWallets bool
 	// IsAwaitingHashes is the result of fork.Releaser.IsAwaitingHashes.
 	IsAwaitingHashes bool
 	// IsDamaged says that the replica's disk has damage that is not repaired yet.

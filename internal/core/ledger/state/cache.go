@@ -48,10 +48,7 @@ func NewCacheBudget(size int) *CacheBudget {
 
 // getExcessFraction returns the part of its values that each cache of a class should evict.
 func (b *CacheBudget) getExcessFraction(class cacheClass) float64 {
-	excess := -b.capacity
-	for i := range b.costs {
-		excess += b.costs[i].Load()
-	}
+	excess := b.sumCosts() - b.capacity
 	if class == classPackedWallets { // Wallets are packed before any is dropped.
 		excess -= b.getUnreservedCost(classWallets)
 	}
@@ -59,6 +56,13 @@ func (b *CacheBudget) getExcessFraction(class cacheClass) float64 {
 		return 0
 	}
 	return float64(excess) / float64(max(b.costs[class].Load(), excess))
+}
+
+func (b *CacheBudget) sumCosts() (sum int64) {
+	for i := range b.costs {
+		sum += b.costs[i].Load()
+	}
+	return sum
 }
 
 func (b *CacheBudget) getUnreservedCost(class cacheClass) int64 {
@@ -83,6 +87,7 @@ func newCaches(budget *CacheBudget) *caches {
 		packedWallets: packedCache{budget: budget, chunks: make(map[uint32]*packedChunk)},
 	}
 	c.Wallets.handleEviction, c.Wallets.prefetchValue = c.packWallet, prefetchWalletBuffer
+	c.Wallets.measureValue = func(w *Wallet) int { return w.Policy.MeasurePayees() }
 	return c
 }
 
@@ -129,6 +134,8 @@ type cache[K comparable, V cacheable[K]] struct {
 	class         cacheClass
 	// handleEviction, unless it is nil, receives each value that Trim evicts.
 	handleEviction func(V)
+	// measureValue, unless it is nil, returns a lower bound of a value's cost.
+	measureValue func(V) int
 	// prefetchValue, unless it is nil, starts to load what the eviction of a value reads.
 	prefetchValue func(V)
 	// excessCost is the cost that Trim has yet to evict. It is negative after a large eviction.
@@ -193,6 +200,9 @@ func (c *cache[K, V]) Put(value V, size int) {
 		value.getCacheEntry().index, c.values = int32(len(c.values)), append(c.values, value)
 		//guard:effect I9 ledger.TestStalePreparationGivesTheSameHeads
 		delete(c.preloads, key)
+	}
+	if c.measureValue != nil {
+		size = max(size, c.measureValue(value))
 	}
 	c.setCost(value, max(size, c.minCost))
 }

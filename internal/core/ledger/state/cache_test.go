@@ -2,6 +2,8 @@ package state
 
 import (
 	"testing"
+
+	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 func TestBusyCacheTakesTheBudgetOfAnIdleOne(t *testing.T) {
@@ -10,7 +12,7 @@ func TestBusyCacheTakesTheBudgetOfAnIdleOne(t *testing.T) {
 	idle, busy := &newCaches(budget).Wallets, &newCaches(budget).Wallets
 	idle.handleEviction, busy.handleEviction = nil, nil
 	for number := range uint32(capacity) {
-		idle.Put(&Wallet{WalletKey: WalletKey{BusinessNumber: number}, IsDirty: number == 0}, 0)
+		idle.Put(&Wallet{Policy: new(policy.Wallet), WalletKey: WalletKey{BusinessNumber: number}, IsDirty: number == 0}, 0)
 	}
 	var missCount int
 	for range 20 {
@@ -18,7 +20,7 @@ func TestBusyCacheTakesTheBudgetOfAnIdleOne(t *testing.T) {
 		for number := range uint32(workingSetSize) {
 			if _, found := busy.Get(WalletKey{BusinessNumber: number}); !found {
 				missCount++
-				busy.Put(&Wallet{WalletKey: WalletKey{BusinessNumber: number}}, 0)
+				busy.Put(&Wallet{Policy: new(policy.Wallet), WalletKey: WalletKey{BusinessNumber: number}}, 0)
 			}
 			busy.Trim()
 			idle.Trim()

@@ -11,9 +11,15 @@ import (
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
 )
 
+// A wallet whose payees take more than maxPackedSize is never packed. That would save little memory, and copy them at each use.
+const maxPackedSize = 8 * CacheUnitSize
+
 // packWallet keeps a wallet that has left the cache of objects. It then takes a third of the memory, and unpacking it is
 // about twenty times as fast as reading the disk (journal/cold-wallets.md). The packed form is never stored.
 func (c *caches) packWallet(w *Wallet) {
+	if w.Policy.MeasurePayees() > maxPackedSize {
+		return
+	}
 	c.packedWallets.index.Prefetch(hashtable.HashKey(w.WalletKey))
 	w.mutex.Lock() // A preparation may still add to w.Accounts.
 	defer w.mutex.Unlock()
