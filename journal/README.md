@@ -33,6 +33,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Sharing a node's cores between ECDSA and Solana](ecdsa-scheduling.md)
 - [Base after an outage](ecdsa-stall.md)
 - [Keeping Base signing while an operator is down and others restart](stock-through-restarts.md)
+- [Four hours of the correlation pool on disk, and the fallback without it](pool-on-disk.md)
 
 ## Keys
 

@@ -40,7 +40,7 @@ One run each, on eight cores of a machine whose other cores were busy.
 
 The last row's waits are those of about 200 payments that were admitted while there was stock, and of the calls behind them.
 A second run, on a later build and busy cores, took up to 7.0 s at first, and then still 2 to 3 s in most seconds. That was not traced.
-`sim.TestAdmittedBaseBurstIsSignedInTimeOverSlowLinks` expects the failure of the first calls.
+`sim.TestAdmittedBaseBurstIsSignedInTimeOverSlowLinks` expected the failure of the first calls, until [an empty pool limited the first burst too](pool-on-disk.md#the-fallback).
 
 ## What failed
 

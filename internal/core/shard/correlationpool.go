@@ -100,7 +100,7 @@ func (s *Set) getCorrelationPoolSettings() supply.Settings {
 }
 
 func (s *Set) tickCorrelationPool() {
-	s.signer.Tick(s.listCosigners, s.Peers.GetView(), s.meter.latestInput <= maxIdleInputDelay)
+	s.signer.Tick(s.listCosigners, s.Peers.GetView(), s.meter.latestInput <= maxIdleInputDelay && s.SpareCapacity.GetFraction() == 1)
 }
 
 // GetCorrelationPoolStatus describes the pool of ECDSA correlations. It returns nil if the node has had no use for one.

@@ -56,7 +56,7 @@ func (n *limitedNetwork) advanceTick() {
 
 // startBacklog starts enough sessions to fill the largest window of OT.
 func (n *limitedNetwork) startBacklog(signers party.OperatorSet) {
-	for range maxOutstandingBatches * batchSize {
+	for range baseWindowSize * batchSize {
 		n.startRound(signers)
 	}
 }
@@ -109,8 +109,8 @@ func TestOTReachesItsLargestWindowWithoutTheSupply(t *testing.T) {
 			for tick := uint64(0); tick < timeoutTicks && pool.receivedCount < 4*batchSize; tick++ {
 				n.advanceTick()
 			}
-			if len(pool.requests) != maxOutstandingBatches {
-				t.Errorf("%d batches are outstanding, expected %d", len(pool.requests), maxOutstandingBatches)
+			if len(pool.requests) != baseWindowSize {
+				t.Errorf("%d batches are outstanding, expected %d", len(pool.requests), baseWindowSize)
 			}
 		})
 	}
@@ -145,5 +145,33 @@ func TestOverloadedOTStillFinishesSessions(t *testing.T) {
 	}
 	if expected := correlationsPerSecond * int(2*Timeout/time.Second) * 3 / 4; signedCount < expected {
 		t.Errorf("%d sessions finished in the last %v, expected at least %d", signedCount, 2*Timeout, expected)
+	}
+}
+
+// With baseWindowSize, a round trip of 160 ms would limit a channel to 800 correlations a second.
+func TestRoundTripDoesNotLimitOT(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const roundTripTicks, sessionCount = 8, 4 * maxWindowSize * batchSize
+	n := newNetwork(t, firstThree).skipBaseOTs()
+	n.runUntilIdle()
+	var delayed [roundTripTicks][]packet
+	tick := 0
+	n.intercept = func(from, to party.Operator, p packet) bool {
+		if from == 1 && to == 2 && p.getKind() == kindExtension {
+			delayed[tick%roundTripTicks] = append(delayed[tick%roundTripTicks], p)
+		}
+		return from == 2 && p.getKind() == kindMultiply
+	}
+	engine := n.engines[1]
+	engine.RecordRoundTrip(getNode(2), roundTripTicks*TickInterval)
+	for range sessionCount {
+		n.startSigners(n.newRound(firstThree), party.NewOperatorSet(1))
+	}
+	for n.runUntilIdle(); len(engine.peers[getNode(2)].waiting) > 0; n.runTicks(1) {
+		if tick++; tick > sessionCount/(baseWindowSize*batchSize)*roundTripTicks/2 {
+			t.Fatalf("%d sessions wait after %d ticks, expected twice the rate of the base window", len(engine.peers[getNode(2)].waiting), tick)
+		}
+		n.links[1][2], delayed[tick%roundTripTicks] = delayed[tick%roundTripTicks], nil
 	}
 }

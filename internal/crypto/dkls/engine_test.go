@@ -338,8 +338,8 @@ func TestQueuesAreBounded(t *testing.T) {
 		request.SessionID = n.random.generateBytes()
 		return engine.startSession(request)
 	})
-	if count := len(engine.peers[getNode(2)].pool.requests); count != maxOutstandingBatches {
-		t.Errorf("%d batches are outstanding, expected %d", count, maxOutstandingBatches)
+	if count := len(engine.peers[getNode(2)].pool.requests); count != baseWindowSize {
+		t.Errorf("%d batches are outstanding, expected %d", count, baseWindowSize)
 	}
 }
 

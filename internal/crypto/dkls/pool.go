@@ -17,15 +17,17 @@ const (
 	// growth adds little to a sudden load.
 	maxPoolSize   = 256
 	usesPerGrowth = 8
-	// maxOutstandingBatches bounds the bytes in flight to about 6 MB.
-	maxOutstandingBatches = 8
+	// Without package supply, a channel may have baseWindowSize batches outstanding, which is 6 MB, or as many as it delivers in two round
+	// trips and processingTime. So the window grows until the link or a CPU is the limit. maxWindowSize is 26 MB, or 1 Gbit/s at 200 ms.
+	baseWindowSize, maxWindowSize = 8, 32
+	processingTime                = 3 * TickInterval
 	// While package supply can run, a channel keeps only as many batches outstanding as it delivers in
 	// windowDuration. More would queue ahead of the supply, whose runs need two round trips through those queues.
 	windowDuration = 400 * time.Millisecond
 	// rateWeight is the weight of one batch in a channel's mean rate.
 	rateWeight = 0.25
 	// maxQueuedSteps bounds the unprocessed messages of a channel. An honest peer stays below it.
-	maxQueuedSteps = 4 * maxOutstandingBatches
+	maxQueuedSteps = 4 * maxWindowSize
 )
 
 // peer is the state of one connection.
@@ -84,6 +86,15 @@ func (p *pool) completeRequest(tick uint64, roundTrip time.Duration) {
 	p.rate, p.receivedCount, p.progressTick = rate, p.receivedCount+batchSize, tick
 }
 
+// countBatchesIn returns the number that the channel delivers in duration.
+func (p *pool) countBatchesIn(duration time.Duration) int {
+	return int(p.rate*duration.Seconds()) / batchSize
+}
+
+func (p *peer) computeWindowSize() int {
+	return min(max(p.pool.countBatchesIn(2*p.minRoundTrip+processingTime), baseWindowSize), maxWindowSize)
+}
+
 // stepQueue runs the steps of a channel one at a time, in order. The first job is the running one.
 type stepQueue []*Job
 
@@ -109,17 +120,17 @@ func (e *Engine) refillPool(p *peer) {
 	targetCount := min(batchSize+max(0, p.pool.receivedCount-batchSize)/usesPerGrowth, maxPoolSize) + p.countWaitingMembers()
 	switch {
 	case e.supplier.CountUnusableCorrelations(p.node) >= targetCount: // The peer may never send its inventory.
-	case !e.supplier.HasContributors(p.node): // The window can be too small to fill the link, so OT alone ignores it.
-		e.requestBatches(p, targetCount, maxOutstandingBatches)
+	case !e.supplier.HasContributors(p.node): // windowDuration can be too short to fill the link, so OT alone ignores it.
+		e.requestBatches(p, targetCount, p.computeWindowSize())
 	case !e.supplier.HasBatch(p.node):
-		e.requestBatches(p, targetCount, 1+int(p.pool.rate*windowDuration.Seconds())/batchSize)
+		e.requestBatches(p, targetCount, min(1+p.pool.countBatchesIn(windowDuration), p.computeWindowSize()))
 	}
 }
 
 // requestBatches requests batches until they bring the correlation pool for p to targetCount, or until windowSize are outstanding.
 func (e *Engine) requestBatches(p *peer, targetCount, windowSize int) {
 	pool, missingCount := p.pool, targetCount-e.supplier.CountCorrelations(p.node)
-	for len(pool.requests) < min(windowSize, maxOutstandingBatches) && len(pool.requests)*batchSize < missingCount {
+	for len(pool.requests) < windowSize && len(pool.requests)*batchSize < missingCount {
 		if len(pool.requests) == 0 {
 			pool.progressTick = e.tickCount
 		}

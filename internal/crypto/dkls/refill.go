@@ -35,7 +35,7 @@ type refillPacer struct {
 func (r *refillPacer) recordBatch(tick uint64, delay time.Duration) {
 	switch {
 	case delay <= maxRefillDelay:
-		r.extraCount = min(r.extraCount+1, maxOutstandingBatches)
+		r.extraCount = min(r.extraCount+1, baseWindowSize-1)
 	case r.extraCount > 0:
 		r.extraCount--
 	default:
@@ -50,10 +50,20 @@ func (e *Engine) RecordRoundTrip(node party.NodeID, roundTrip time.Duration) {
 	}
 }
 
+// hasWaitingSessions reports whether OT delays a session. All channels share the node's uplink and CPUs.
+func (e *Engine) hasWaitingSessions() bool {
+	for _, p := range e.peers {
+		if len(p.waiting) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // RefillCorrelationPool requests correlations by OT for the peers whose correlation pool is low and cannot be replenished otherwise, the smallest
 // pool first. Call it after each Tick. isIdle says that the node has CPU time to spare.
 func (e *Engine) RefillCorrelationPool(isIdle bool) {
-	if !isIdle {
+	if !isIdle || e.hasWaitingSessions() {
 		e.refillRate *= refillDecrease
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
@@ -37,5 +38,15 @@ func TestRefillLeavesMostOfASlowLinkFree(t *testing.T) {
 	capacity := n.bytesPerTick * int(duration/TickInterval) / voleMessageSize
 	if count := n.runRefill(duration, true); count < capacity/10 || count > capacity/4 {
 		t.Errorf("the refill made %d correlations, expected a tenth to a quarter of %d", count, capacity)
+	}
+}
+
+func TestRefillYieldsToASessionThatWaitsForAnotherPeer(t *testing.T) {
+	t.Parallel()
+	n := newLimitedNetwork(t, firstThree, 10_000)
+	n.intercept = func(from, to party.Operator, p packet) bool { return from != 3 && n.enqueuePacket(from, to, p) }
+	n.startSigners(n.newRound(firstThree), party.NewOperatorSet(1))
+	if count := n.runRefill(3*time.Second, true); count > maxPoolSize {
+		t.Errorf("the refill made %d correlations, expected at most %d", count, maxPoolSize)
 	}
 }

@@ -151,11 +151,12 @@ func (e *Engine) GetCorrelationPoolStatus() CorrelationPoolStatus {
 		p := e.peers[status.Node]
 		waitingCount := p.countWaitingMembers()
 		result.Peers = append(result.Peers, PeerPool{Node: p.node, Cover: status.Cover, OTRate: p.pool.rate, MinRoundTrip: p.minRoundTrip})
-		if status.PeakRate == 0 && waitingCount == 0 {
-			continue
-		}
 		correlationPool := &result.Peers[len(result.Peers)-1]
 		hasOnlyPool := !e.supplier.HasBatch(p.node) && status.CorrelationCount < maxPoolSize+batchSize
+		if status.PeakRate == 0 && waitingCount == 0 {
+			correlationPool.IsExhausted = hasOnlyPool && !e.supplier.HasContributors(p.node) // The first burst must be limited too.
+			continue
+		}
 		isNearlyEmpty := correlationPool.Cover <= exhaustionMargin || hasOnlyPool
 		// A long queue shows a supply that runs, but more slowly than the demand.
 		correlationPool.IsExhausted = isNearlyEmpty && (status.IsStalled || waitingCount > supply.BatchSize)

@@ -30,7 +30,7 @@ var timelineMetrics = []string{
 	"process_cpu_seconds_total", "go_goroutines", "cuvane_ready", "cuvane_shard_leading", "cuvane_shard_lag_entries",
 	"cuvane_payments_in_flight", "cuvane_payments_in_flight_limit", "cuvane_payments_waiting", "cuvane_overloaded",
 	"cuvane_signatures_total", "cuvane_rounds_total", "cuvane_hedged_rounds_total", "cuvane_abstentions_total",
-	"cuvane_checkpoint_received_bytes_total", "cuvane_base_stock_bytes",
+	"cuvane_checkpoint_received_bytes_total", "cuvane_base_stock_bytes", "cuvane_base_stock_disk_bytes", "process_resident_memory_bytes",
 }
 
 // histogram counts durations in seconds.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/testing/history"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
@@ -42,6 +41,6 @@ func TestAdmittedBaseBurstIsSignedInTimeOverSlowLinks(t *testing.T) {
 		runScenario(t, 1, func(w *world) { mustSucceed(w.checkBaseBurstOverSlowLinks(false)) })
 	})
 	t.Run("without a pool", func(t *testing.T) {
-		runScenario(t, 1, func(w *world) { knownbug.ExpectFailure(t, w.checkBaseBurstOverSlowLinks(true)) })
+		runScenario(t, 1, func(w *world) { mustSucceed(w.checkBaseBurstOverSlowLinks(true)) })
 	})
 }
