@@ -36,7 +36,8 @@ type block struct {
 	abandonedAt      time.Duration
 	// repeatedSigners, unless it is empty, are the first choice for the next round. One of them has predicted another digest.
 	repeatedSigners cluster.OperatorSet
-	// awaitsVoid says that the block has had the one ordinary round that may precede the Void of its members.
+	// awaitsVoid says that the block has had the one ordinary round that may precede the Void of its members, or that its
+	// seals wait for entryClock.isHeld to end.
 	awaitsVoid bool
 	// lacksHolders says that, at the latest attempt, no three available operators had the keys.
 	lacksHolders bool
@@ -129,7 +130,7 @@ func (c *Coordinator) advanceBlock(b *block) error {
 	}
 	if b.phaseCounts[phaseSigning] == 0 {
 		c.stopSigning(b)
-	} else if c.now >= b.roundTimer.deadline {
+	} else if !b.awaitsVoid && c.now >= b.roundTimer.deadline {
 		c.startRound(b)
 	}
 	return c.advanceOpening(b)

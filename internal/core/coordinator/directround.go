@@ -31,6 +31,8 @@ type directState struct {
 	promotionPauseEnd, votePauseEnd time.Duration
 	// votePause is the length of the latest pause for missing votes, or zero if votes have opened a payment since.
 	votePause time.Duration
+	// hasFailedRound says that this Process has closed or sealed a direct round. Fewer than four voters may be working.
+	hasFailedRound bool
 }
 
 func (r *round) isDirect() bool { return r.id.Index != 0 }
@@ -65,7 +67,9 @@ func (c *Coordinator) mayOpenDirectRounds(logTime int64) bool {
 	if pending := c.early.pending; len(pending) > 0 && c.now-pending[0].sentAt > commitOverdueDelay+2*c.getQuorumRoundTrip() {
 		return false
 	}
-	return !c.entryClock.isHeld && logTime+timeLimitMargin <= ledger.ComputeTimestampLimit(logTime)
+	// The signers judge the round's age by the confirmed time, which log time can trail after a step of the clocks.
+	isCurrent := c.service.config.Peers.GetConfirmedTime() < logTime+ledger.SigningTimeout/2
+	return isCurrent && !c.entryClock.isHeld && logTime+timeLimitMargin <= ledger.ComputeTimestampLimit(logTime)
 }
 
 // prepareDirectRounds returns the rounds for those of payments that the entry at index is expected to pin, and the other payments.
@@ -164,6 +168,7 @@ func (c *Coordinator) sealOwnSums(b *block) (hasUnsealed bool) {
 	}
 	if len(command.Members) > 0 {
 		c.service.Counters.DirectSeals.Add(uint64(len(command.Members)))
+		c.direct.hasFailedRound = true
 		c.tally.Add(c.now, command.Round) // The reports name the signers whose replies the followers lack.
 		c.proposer.add(logformat.AppendSealRound(c.proposer.commands, &command))
 	}

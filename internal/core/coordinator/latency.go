@@ -83,7 +83,9 @@ func (c *Coordinator) HasFastQuorum() bool {
 // requestPlainShares asks ahead for the plain mask shares of all payments that are not sealed yet, unless
 // their fast shares are expected. One request covers all lower IDs.
 func (c *Coordinator) requestPlainShares() {
-	if c.plainSharesThrough < c.highestPayment && c.paymentCount > 0 && !c.HasFastQuorum() {
+	hasFailure := c.direct.hasFailedRound
+	c.direct.hasFailedRound = false
+	if c.plainSharesThrough < c.highestPayment && c.paymentCount > 0 && (hasFailure || !c.HasFastQuorum()) {
 		c.plainSharesThrough = c.highestPayment
 		for _, voter := range c.status.Voters {
 			c.service.config.Network.Send(voter, c.config.Shard, &peerproto.OpenRequest{Payments: []logformat.PaymentID{c.highestPayment}})

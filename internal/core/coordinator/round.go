@@ -33,7 +33,7 @@ type round struct {
 	logTime int64
 	// hasFixedNonces says that the requests name precomputed nonces, as those of a direct round must.
 	hasFixedNonces bool
-	// followsClose says that the signers wait for a Close, so the round's duration is no sample.
+	// followsClose says that the round has waited for a Close or a Void, so its duration is no sample.
 	followsClose bool
 	// startedAt is when the round got its block, and repliedAt when its latest reply arrived.
 	sentAt, startedAt, repliedAt time.Duration

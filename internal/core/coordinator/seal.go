@@ -109,7 +109,9 @@ func (c *Coordinator) recordAbstention(r *round, operator cluster.Operator) {
 // completeRound takes a round with all three replies.
 func (c *Coordinator) completeRound(r *round) {
 	switch {
-	case r.block.awaitsVoid && !r.isDirect(): // resumeAfterVoid calls again.
+	case !r.isDirect() && (r.block.awaitsVoid || c.entryClock.isHeld):
+		r.block.awaitsVoid, r.followsClose = true, true // resumeAfterVoid calls again.
+		c.markChanged(r.block)
 	case c.takeSums(r):
 		c.finishRound(r)
 	default:

@@ -97,13 +97,19 @@ func (c *Coordinator) closePins(members []*payment, signers cluster.OperatorSet)
 	}
 	if closedCount > 0 {
 		c.service.Counters.DirectCloses.Add(closedCount)
+		c.direct.hasFailedRound = true
 		c.tally.Add(c.now, command.Round)
 	}
 	return awaitsVoid
 }
 
 // resumeAfterVoid stops the timeout of a block that has had its one round before the Void, and starts it again afterwards.
+// While any undecided round holds log time back, a Seal waits too, because the ledger could not see that its bytes have expired.
 func (c *Coordinator) resumeAfterVoid(b *block) {
+	if c.entryClock.isHeld {
+		b.roundTimer.deadline = c.now // Each check of the deadlines calls again.
+		return
+	}
 	waiting := slices.DeleteFunc(slices.Clone(b.members), func(p *payment) bool { return p.phase != phaseSigning || !p.awaitsVoid() })
 	if len(waiting) == b.phaseCounts[phaseSigning] {
 		b.roundTimer.deadline = math.MaxInt64

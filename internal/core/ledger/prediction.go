@@ -22,6 +22,8 @@ type Prediction struct {
 	// Evaluation has only its Index and Request if IsInDoubt is set.
 	Evaluation Evaluation
 	IsInDoubt  bool
+	// ValidUntil is that of the Payment.
+	ValidUntil int64
 	// agentExpiry is the result of policy.Wallet.GetAgentExpiry.
 	agentExpiry int64
 }
@@ -214,6 +216,7 @@ func (l *Ledger) predictReservation(prediction *Prediction, r *PreparedRequest, 
 	if !l.isLate(request, point.time) && l.hasSigningQuota() && l.store.Err == nil {
 		prediction.Evaluation.Set(w, request, &request.Intent, v.payload, point.index, point.time, check.digests)
 		prediction.IsInDoubt, prediction.agentExpiry = false, w.Policy.GetAgentExpiry(request.Key)
+		prediction.ValidUntil = selectEarlier(v.ValidUntil, l.getValidUntil(request))
 	}
 	return true
 }

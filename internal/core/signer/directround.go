@@ -28,11 +28,17 @@ func ComputeRoundID(request *peerproto.SignRequest) logformat.RoundID {
 	return id
 }
 
+// isTooLate reports whether r is direct, and an ordinary reservation would have expired by now. No expiry affects a pinned
+// payment, so a share after an outage would sign outdated bytes.
+func (r *Round) isTooLate(evaluation *ledger.Evaluation, validUntil int64) bool {
+	return r.Request.IsDirect && (r.confirmedTime >= evaluation.Time+ledger.SigningTimeout || validUntil != 0 && r.confirmedTime >= validUntil)
+}
+
 // isAllowedByPin reports whether this operator may answer for a pinned payment, at position of round. In an ordinary round
 // the log must have named it, and it objects only after the Void (rules 6 and 10).
 func (s *ShardSigner) isAllowedByPin(round *Round, position int, payment *ledger.Payment) bool {
 	if pin := payment.Pin; round.Request.IsDirect {
-		return pin.IsUndecided() && pin.GetRound().ID == round.id && int(pin.GetPosition()) == position
+		return pin.IsUndecided() && pin.GetRound().ID == round.id && int(pin.GetPosition()) == position && !round.isTooLate(payment.Evaluation, payment.ValidUntil)
 	}
 	return s.isNamedByClose(payment.Pin) && !s.holdsObjectionBack(payment)
 }

@@ -78,7 +78,7 @@ func (s *ShardSigner) approvePredictions(round *Round, predictions []*ledger.Pre
 		if prediction == nil && round.Request.Members[position].Payment == 0 {
 			continue
 		}
-		if prediction == nil || prediction.IsInDoubt {
+		if prediction == nil || prediction.IsInDoubt || round.isTooLate(&prediction.Evaluation, prediction.ValidUntil) {
 			return false, nil
 		}
 		isApproved, _, err := s.approveMember(round, position, &prediction.Evaluation, prediction.Evaluation.Time, prediction.HasExpiredAgent(round.confirmedTime))
