@@ -120,7 +120,11 @@ func (v *Voter) computeVote(b *ballot) (result vote) {
 		if !isApproved {
 			continue
 		}
-		if sum, isValid := combineReplies(scheme.GetByChain(evaluation.Chain), shares, &nonceData); isValid {
+		id := scheme.GetByChain(evaluation.Chain)
+		if id == scheme.ECDSA && nonceData == nil {
+			nonceData = make([]byte, 0, open.Len()*ecdsaNonceSize)
+		}
+		if sum, isValid := combineReplies(id, shares, &nonceData); isValid {
 			result.members, result.sums[position] = result.members.With(position), sum
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/fork"
-	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
@@ -18,9 +17,9 @@ const minSealedReports = 2
 
 // decideMembers proposes a Void or a Seal for each closed member of r that can have one. In order, it prefers the leader's
 // own vote, four signatures, two reports, three cleared signatures, and a single report.
-func (t *Tally) decideMembers(now time.Duration, r *talliedRound, round *ledger.Round) {
+func (t *Tally) decideMembers(now time.Duration, r *talliedRound) {
 	r.decideAt = now + replica.TickInterval/2
-	listPending := func() logformat.Members { return round.GetMembers(record.PinClosed) &^ r.proposed }
+	listPending := func() logformat.Members { return r.round.GetMembers(record.PinClosed) &^ r.proposed }
 	if listPending() == 0 {
 		return
 	}
@@ -30,7 +29,7 @@ func (t *Tally) decideMembers(now time.Duration, r *talliedRound, round *ledger.
 	})
 
 	void := r.buildVoid(listPending(), logformat.VoidApplied)
-	t.proposeVoid(now, r, round, void, listPending()&void.FindSignedMembers(logformat.VoidApplied, cluster.FastThreshold))
+	t.proposeVoid(now, r, void, listPending()&void.FindSignedMembers(logformat.VoidApplied, cluster.FastThreshold))
 
 	t.proposeSeal(now, r, listPending(), func(reporters cluster.OperatorSet, _ logformat.Position) bool {
 		return reporters.Len() >= minSealedReports
@@ -41,8 +40,8 @@ func (t *Tally) decideMembers(now time.Duration, r *talliedRound, round *ledger.
 	if voidable&^r.voidable != 0 {
 		r.voidable, r.voidableAt = r.voidable|voidable, now
 	}
-	if voidable != 0 && !t.awaitsFourthSignature(now, r, round, voidable) {
-		t.proposeVoid(now, r, round, void, voidable)
+	if voidable != 0 && !t.awaitsFourthSignature(now, r, voidable) {
+		t.proposeVoid(now, r, void, voidable)
 	}
 
 	t.proposeSeal(now, r, listPending()&^voidable, func(reporters cluster.OperatorSet, position logformat.Position) bool {
@@ -54,7 +53,7 @@ func (t *Tally) decideMembers(now time.Duration, r *talliedRound, round *ledger.
 
 // buildVoid takes each operator's signature of at least minLevel that covers more of members.
 func (r *talliedRound) buildVoid(members logformat.Members, minLevel logformat.VoidLevel) *logformat.VoidRound {
-	void := &logformat.VoidRound{Round: r.id}
+	void := &logformat.VoidRound{Round: r.round.ID}
 	for i := range r.reports {
 		report := &r.reports[i]
 		if void.Signatures[i] = report.Cleared; minLevel == logformat.VoidApplied && report.Applied.Members&members&^report.Cleared.Members != 0 {
@@ -65,7 +64,7 @@ func (r *talliedRound) buildVoid(members logformat.Members, minLevel logformat.V
 }
 
 // awaitsFourthSignature reports whether a Void by three of members must wait. After it, an objection fails a payment instead of refusing it.
-func (t *Tally) awaitsFourthSignature(now time.Duration, r *talliedRound, round *ledger.Round, members logformat.Members) bool {
+func (t *Tally) awaitsFourthSignature(now time.Duration, r *talliedRound, members logformat.Members) bool {
 	unsigned := r.selectOperators(func(report *peerproto.VoteReport) bool {
 		return members&^(report.Applied.Members|report.Cleared.Members|report.MayHaveVoted) != 0
 	}) &^ t.config.GetSilentOperators()
@@ -73,11 +72,11 @@ func (t *Tally) awaitsFourthSignature(now time.Duration, r *talliedRound, round 
 		return false
 	}
 	for position := range members.All() {
-		if t.config.HasObjection(round.GetPin(position).GetPayment().ID) {
+		if t.config.HasObjection(r.round.GetPin(position).GetPayment().ID) {
 			if now < r.voidableAt+fork.Timeout {
 				return true
 			}
-			t.avoidSigners(r, unsigned&r.signers)
+			t.avoidSigners(r, unsigned&r.round.Signers)
 		}
 	}
 	return now < r.voidableAt+t.config.GetRoundTrip()
@@ -94,20 +93,20 @@ func (t *Tally) listFailedOperators(now time.Duration, r *talliedRound, position
 	return failed &^ r.selectOperators(func(report *peerproto.VoteReport) bool { return report.Cleared.Members.Contains(position) })
 }
 
-func (t *Tally) proposeVoid(now time.Duration, r *talliedRound, round *ledger.Round, void *logformat.VoidRound, members logformat.Members) {
+func (t *Tally) proposeVoid(now time.Duration, r *talliedRound, void *logformat.VoidRound, members logformat.Members) {
 	if members == 0 {
 		return
 	}
 	r.proposed, r.proposedAt = r.proposed|members, now
 	t.config.Propose(logformat.AppendVoidRound(nil, void))
 	for position := range members.All() {
-		t.config.HandleVoidProposed(round.GetPin(position).GetPayment())
+		t.config.HandleVoidProposed(r.round.GetPin(position).GetPayment())
 	}
 }
 
 // proposeSeal seals those of candidates that have a report, and that isAllowed accepts.
 func (t *Tally) proposeSeal(now time.Duration, r *talliedRound, candidates logformat.Members, isAllowed func(reporters cluster.OperatorSet, position logformat.Position) bool) {
-	seal := logformat.SealRound{Round: r.id}
+	seal := logformat.SealRound{Round: r.round.ID}
 	for position := range candidates.All() {
 		reporters := r.selectOperators(func(report *peerproto.VoteReport) bool { return findSums(report.Sums, position) != nil })
 		if reporters != 0 && isAllowed(reporters, position) {

@@ -56,8 +56,7 @@ type Tally struct {
 }
 
 type talliedRound struct {
-	id      logformat.RoundID
-	signers cluster.OperatorSet
+	round *ledger.Round
 	// reports holds each operator's latest report, with its latest authentic signatures. reported has those operators.
 	reports  [cluster.OperatorCount]peerproto.VoteReport
 	reported cluster.OperatorSet
@@ -80,7 +79,7 @@ func NewTally(config TallyConfig) *Tally {
 // the leader seals itself, it only finds the signers to avoid. Repeated calls have no effect.
 func (t *Tally) Add(now time.Duration, id logformat.RoundID) {
 	if round := t.config.Ledger.FindRound(id); round != nil && t.byID[id] == nil {
-		r := &talliedRound{id: id, signers: round.Signers, addedAt: now}
+		r := &talliedRound{round: round, addedAt: now}
 		t.byID[id], t.rounds = r, append(t.rounds, r)
 	}
 }
@@ -97,7 +96,7 @@ func (t *Tally) HandleReport(_ time.Duration, from cluster.NodeID, report *peerp
 	t.takeSignature(r, operator, &stored.Cleared, &report.Cleared)
 	r.reported, r.decideAt = r.reported.With(operator), 0
 	var lacked cluster.OperatorSet
-	for signer := range r.signers.All() {
+	for signer := range r.round.Signers.All() {
 		if r.selectOperators(func(report *peerproto.VoteReport) bool { return report.MissingSigners.Contains(signer) }).Len() >= minMissingReports {
 			lacked = lacked.With(signer)
 		}
@@ -107,9 +106,9 @@ func (t *Tally) HandleReport(_ time.Duration, from cluster.NodeID, report *peerp
 
 // takeSignature verifies received only if it covers another member that needs it.
 func (t *Tally) takeSignature(r *talliedRound, operator cluster.Operator, stored, received *logformat.VoidSignature) {
-	needed := t.config.Ledger.FindRound(r.id).GetUndecided() &^ r.proposed
+	needed := r.round.GetUndecided() &^ r.proposed
 	//guard:require I7 TestTallyCountsOnlyAuthenticSignatures only=IsAuthentic
-	if received.Members&needed&^stored.Members != 0 && received.IsAuthentic(t.config.Ledger.GetManifest(), operator, t.config.Ledger.MakeVoidSubject(r.id)) {
+	if received.Members&needed&^stored.Members != 0 && received.IsAuthentic(t.config.Ledger.GetManifest(), operator, t.config.Ledger.MakeVoidSubject(r.round.ID)) {
 		*stored = *received
 	}
 }
@@ -117,7 +116,7 @@ func (t *Tally) takeSignature(r *talliedRound, operator cluster.Operator, stored
 func (t *Tally) avoidSigners(r *talliedRound, signers cluster.OperatorSet) {
 	if signers &^= r.avoided; signers != 0 {
 		r.avoided |= signers
-		t.config.Avoid(r.id, signers)
+		t.config.Avoid(r.round.ID, signers)
 	}
 }
 
@@ -134,27 +133,26 @@ func (r *talliedRound) selectOperators(matches func(*peerproto.VoteReport) bool)
 // Process proposes what the reports and the timeouts allow. The host calls it in each pass of the event loop.
 func (t *Tally) Process(now time.Duration) {
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *talliedRound) bool {
-		round := t.config.Ledger.FindRound(r.id)
-		if round.GetUndecided() == 0 {
+		if r.round.GetUndecided() == 0 {
 			hasEnded := now >= r.addedAt+reportTimeout // Later reports may still name signers to avoid.
 			if hasEnded {
-				delete(t.byID, r.id)
+				delete(t.byID, r.round.ID)
 			}
 			return hasEnded
 		}
 		if now >= r.proposedAt+proposalTimeout {
 			r.proposed = 0
 		}
-		if closed := round.GetMembers(record.PinClosed); closed&^r.closed != 0 {
+		if closed := r.round.GetMembers(record.PinClosed); closed&^r.closed != 0 {
 			r.closed, r.closedAt, r.decideAt = r.closed|closed, now, 0
 		}
 		if now >= r.decideAt {
-			t.decideMembers(now, r, round)
+			t.decideMembers(now, r)
 		}
-		if now >= r.queryAt && round.GetUndecided()&^r.proposed != 0 {
+		if now >= r.queryAt && r.round.GetUndecided()&^r.proposed != 0 {
 			r.queryAt = now + t.config.GetRoundTrip() + leaderQueryInterval
 			for _, voter := range t.config.GetVoters() {
-				t.config.Network.Send(voter, t.config.Shard, &peerproto.VoteQuery{Round: r.id})
+				t.config.Network.Send(voter, t.config.Shard, &peerproto.VoteQuery{Round: r.round.ID})
 			}
 		}
 		return false
