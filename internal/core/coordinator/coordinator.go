@@ -33,6 +33,8 @@ type Config struct {
 	MakeObjection func(payment *ledger.Payment, message string) *peerproto.Objection
 	// FindVote returns the sum that this replica has stored for a pinned payment, or nil.
 	FindVote func(*ledger.Payment) *logformat.Sum
+	// HeardAt holds the time of this shard's latest message from each operator's voter. The host keeps it current.
+	HeardAt *[cluster.OperatorCount]time.Duration
 	// Post schedules a call on the shard's event loop. It is safe for concurrent use.
 	Post func(func())
 }

@@ -105,10 +105,14 @@ func (c *Coordinator) hasFourHolders(request *logformat.Request, availability le
 	return keys.Seeds.Epoch == c.epoch && (holders&availability.Operators).Len() >= cluster.FastThreshold
 }
 
-// reachFourVoters reports whether four voters are connected to each of signers.
+// reachFourVoters reports whether four voters are connected to each of signers, and none of those nodes is quiet.
 func (c *Coordinator) reachFourVoters(signers *[cluster.Threshold]cluster.NodeID) bool {
-	view, count := c.service.config.Peers.GetView(), 0
-	for _, voter := range c.status.Voters {
+	view, quiet, count := c.service.config.Peers.GetView(), c.getRanking().quiet, 0
+	if slices.ContainsFunc(signers[:], func(node cluster.NodeID) bool { return quiet.Contains(node.Operator()) }) {
+		return false
+	}
+	for operator := range (cluster.AllOperators &^ quiet).All() {
+		voter := c.status.Voters[operator-1]
 		if !slices.ContainsFunc(signers[:], func(node cluster.NodeID) bool { return !view.AreConnected([]cluster.NodeID{node, voter}) }) {
 			count++
 		}

@@ -21,6 +21,9 @@ const (
 	// A voter is slow if its latency exceeds twice the median by slowMargin, which is about what it takes to
 	// run the fork check for a plain mask share.
 	slowMargin = replica.TickInterval
+	// quietTimeout is a tick more than the period at which a follower answers heartbeats, and one for jitter. A node counts as
+	// responsive for five times as long, and a direct round with a signer that has just failed costs six one-way delays more.
+	quietTimeout = 4 * replica.TickInterval
 	// scoreSpread is the relative difference in latency up to which two voters share rounds.
 	scoreSpread = 0.25
 	// maxFailureCount is the number of a signer's failures in one block that lower its rank.
@@ -85,6 +88,8 @@ type ranking struct {
 	ranks [cluster.OperatorCount]uint32
 	// slow holds the voters that are far slower than the median one.
 	slow cluster.OperatorSet
+	// quiet holds the voters that have sent nothing for quietTimeout.
+	quiet cluster.OperatorSet
 	// fastVoterCount is the number of voters that answer seals about as soon as the median one.
 	fastVoterCount int
 }
@@ -112,7 +117,10 @@ func (c *Coordinator) getRanking() *ranking {
 		}
 		isFast := latency <= 2*sorted[cluster.Threshold-1]+slowMargin
 		isUnhealthy := view.GetShard(c.config.Shard).SelectHealthier(peer.Status.Health).Len() >= cluster.Threshold
-		if isUnhealthy && peer.ID != self {
+		if peer.ID != self && c.now-c.config.HeardAt[operator-1] > quietTimeout {
+			c.ranking.quiet = c.ranking.quiet.With(operator)
+		}
+		if isUnhealthy && peer.ID != self || c.ranking.quiet.Contains(operator) {
 			rank |= penaltyUnhealthy
 		}
 		if !isFast || isUnhealthy && peer.Status.Health >= peerproto.HealthSlow {

@@ -28,6 +28,8 @@ type leaderState struct {
 	// requestCount is the coordinator's count at the last load measurement, and nextLoad the time of the next.
 	requestCount uint64
 	nextLoad     time.Duration
+	// heardAt is coordinator.Config.HeardAt. A follower keeps it too, so that as a new leader it knows which voters have failed.
+	heardAt [cluster.OperatorCount]time.Duration
 	// nextCheckpoint is the earliest time to propose another checkpoint.
 	nextCheckpoint time.Duration
 	// These are the ends of clockTimeout and haltedLeaderTimeout.
@@ -42,7 +44,7 @@ func (m *member) updateCoordinator() {
 	}
 	if m.coordinator == nil && shouldLead {
 		m.coordinator = m.set.Coordinators.Start(m.now, coordinator.Config{
-			Shard: m.shard.id, Replica: m.replica, Ledger: m.ledger, Random: m.random, Post: m.shard.post,
+			Shard: m.shard.id, Replica: m.replica, Ledger: m.ledger, Random: m.random, Post: m.shard.post, HeardAt: &m.heardAt,
 			FindObjection: m.shardSigner.FindObjection, MakeObjection: m.shardSigner.MakeObjection, FindVote: host{m}.FindVote,
 		})
 		m.planner = keygen.NewPlanner(keygen.PlannerConfig{

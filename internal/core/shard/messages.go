@@ -8,6 +8,9 @@ import (
 )
 
 func (m *member) handleMessage(link peers.Link, message peerproto.Message) {
+	if slot := link.Peer.Operator() - 1; message != nil && link.Peer == m.status.Voters[slot] {
+		m.heardAt[slot] = m.now
+	}
 	switch message := message.(type) {
 	case nil:
 		m.handleDisconnect(link.Peer)
