@@ -131,7 +131,9 @@ func (r *replayer) verifySealed() error {
 
 func (r *replayer) HandlePayment(payment *ledger.Payment) {
 	// A pinned payment can be charged at its end, without a seal.
-	if payment.Phase == record.PhaseSealed || payment.Phase == record.PhaseFinal && payment.Seal == nil && payment.Record.Signers != 0 {
+	isChargedWithoutSeal := payment.Seal == nil && payment.Record.Signers != 0
+	//guard:reject I1 TestReplayVerifiesTheRequestOfEachChargedPaymentOnce
+	if payment.Phase == record.PhaseSealed || isChargedWithoutSeal {
 		r.sealed = append(r.sealed, payment.Evaluation.Request)
 	}
 }

@@ -142,7 +142,10 @@ func TestDroppedSealOfTheSameRoundCountsOnce(t *testing.T) {
 	f.recoverShard(logformat.Recovery{DroppedSeals: dropped, Votes: []logformat.SealRound{newSealRound(same, newDirectSum(same)), newSealRound(other, newDirectSum(other))}})
 	expectEqual(t, "phase", same.Phase, record.PhaseHeld)
 	f.expectUnknownOutcome(f.getPayment("other"))
-	f.reconcileAndUnfreeze()
+	line := newSignedLine(same, dropped[0].ID[:])
+	line.IsDropped = true
+	f.reconcileAndUnfreeze(line)
+	f.expectUnknownOutcome(f.getPayment("same"))
 	f.expectBudget(110, 0)
 }
 

@@ -119,7 +119,10 @@ func (l *Ledger) reconcileBusiness(b *state.Business, change *api.Change) {
 	for _, listed := range list.Payments {
 		// A signature that exists already is not a second one, whatever the other lines say.
 		r := l.loadLostRequest(b, listed.Wallet, listed.RequestID, listed.Payee, listed.Agent)
-		if r.isOwnTransaction(listed.TransactionID) && r.payment.Phase == record.PhaseHeld {
+		isHeld := r.isOwnTransaction(listed.TransactionID) && r.payment.Phase == record.PhaseHeld
+		// A dropped log's line may rest on one vote, and so does not show that the signature exists.
+		//guard:require I3 TestDroppedSealOfTheSameRoundCountsOnce only=IsDropped
+		if isHeld && (!listed.IsDropped || !opensOnlyIfListed(r.payment)) {
 			l.releaseSeal(r.payment)
 		}
 	}
