@@ -106,9 +106,8 @@ func (l *Ledger) applyCloseRound(command *logformat.CloseRound) {
 
 func (l *Ledger) applyVoidRound(command *logformat.VoidRound) {
 	round := l.FindRound(command.Round)
-	//guard:require I3 TestVoidNeedsAClosedMember
-	closed := round.GetMembers(record.PinClosed)
-	if closed&command.FindSignedMembers(logformat.VoidApplied, cluster.Threshold) == 0 {
+	named := round.GetPinned() & command.FindSignedMembers(logformat.VoidApplied, cluster.Threshold)
+	if named == 0 {
 		return
 	}
 	void, subject := *command, l.MakeVoidSubject(command.Round)
@@ -120,8 +119,10 @@ func (l *Ledger) applyVoidRound(command *logformat.VoidRound) {
 		}
 	}
 	byFour, byThree := void.FindSignedMembers(logformat.VoidApplied, voidThreshold), void.FindSignedMembers(logformat.VoidCleared, cluster.Threshold)
-	for position := range closed.All() {
+	for position := range named.All() {
 		switch p := round.GetPin(position).GetPayment(); {
+		//guard:reject I3 TestVoidNeedsAClosedMember
+		case p.Pin.GetState() != record.PinClosed:
 		//guard:require I3 TestVoidNeedsFourSignaturesOrThreeClearedOnes
 		case byFour.Contains(position):
 			l.movePin(p, record.PinNone)
