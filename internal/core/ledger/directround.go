@@ -165,7 +165,8 @@ func (l *Ledger) sealWithSums(p *Payment, sums []logformat.Sum, phase record.Pha
 func (l *Ledger) chargeDirectRound(p *Payment) (chargeTime int64) {
 	round := p.Pin.GetRound()
 	decidedAt := round.Time
-	//guard:require I4 TestPinnedPaymentChargesNoPastDay
+	//guard:reject I4 TestPinnedPaymentChargesNoPastDay
+	//guard:require I7 TestLateRecordLeavesTheNextDayAndMinuteFree
 	if now := l.meta.Head.Time; now >= policy.GetNextMidnight(decidedAt) {
 		decidedAt = now
 	}

@@ -111,6 +111,7 @@ func (l *Ledger) releasePayment(p *Payment) {
 
 // hasDeadline reports whether p is a reservation that can expire. Its signature may exist while it is pinned.
 func hasDeadline(p *Payment) bool {
+	//guard:require I3 TestNothingButItsRoundAffectsAnUndecidedPayment only=HoldsReservation
 	return p.Phase.IsReserved() && !p.Pin.HoldsReservation()
 }
 
@@ -195,7 +196,6 @@ func (l *Ledger) handleAgentChange(w *state.Wallet, previous *policy.Wallet) {
 }
 
 func (l *Ledger) isOverdue(p *Payment) bool {
-	//guard:require I3 TestNothingButItsRoundAffectsAnUndecidedPayment only=hasDeadline
 	return hasDeadline(p) && p.Deadline <= l.meta.Head.Time
 }
 

@@ -143,8 +143,9 @@ func (l *Ledger) applyAbort(abort *logformat.Abort) {
 		}
 		refusal.Limit = uint64(abort.Objector)
 	}
-	//guard:require I4 TestAbortFailsAVoidedPaymentUnlessItIsForged
+	//guard:require I4 TestAbortFailsAVoidedPaymentUnlessItIsForged TestVoidByFourLeavesAnOrdinaryReservation
 	mayBeSigned := p.Pin.HoldsReservation() && !l.isForgedSeal(p)
+	//guard:reject I4 TestAbortFailsAVoidedPaymentUnlessItIsForged
 	if l.detachPayment(p); mayBeSigned {
 		l.failVoidedPayment(p, refusal)
 	} else {
