@@ -159,7 +159,8 @@ const (
 	ReasonApprovalRejected        ReasonCode = "approval_rejected"
 	ReasonCanceled                ReasonCode = "canceled"
 	ReasonExpired                 ReasonCode = "expired"
-	ReasonSignerDisagreement      ReasonCode = "signer_disagreement"
+	// ReasonSignerDisagreement accompanies StatusFailed if an earlier round of the payment may have given a signature.
+	ReasonSignerDisagreement ReasonCode = "signer_disagreement"
 	// These accompany StatusFailed. The second follows a loss of data, and the third the departure of a seal's openers.
 	ReasonBadShare       ReasonCode = "bad_share"
 	ReasonOutcomeUnknown ReasonCode = "outcome_unknown"

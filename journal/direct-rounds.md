@@ -239,7 +239,7 @@ After step 1, the three columns share no file; all wiring in package `shard` bel
 
 **6. Base.** The first exchange moves ahead of time in `crypto/dkls/{session,signing,request}.go`, `signer/ecdsa.go` and `coordinator/ecdsa.go`. That can be built beside steps 2 to 4. Base must keep ordinary rounds until then, because of flaw 2.
 
-Traps in the ledger:
+Traps in the ledger, of which [Pins in the ledger](pins.md#what-the-plan-got-wrong) corrects some:
 
 - `findSigningPayment` expires first, and `applySeal` evaluates a stale payment again and calls `LocateKey`. A pinned payment must skip all that for its direct round, and stay out of `deadlines`. A Void by four puts it back, where it may expire at once.
 - `refusePayment` is the one place for rule 8's failure, whose record needs the round's `Signers` for the audit. A forged request must still end as refused and uncharged.

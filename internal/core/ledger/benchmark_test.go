@@ -65,15 +65,19 @@ func newLoadedFixture(b *testing.B, walletCount, paymentCount, paymentsPerEntry 
 	zipf := rand.NewZipf(f.random, 1.01, 4, uint64(walletCount-1))
 	for number := 0; number < paymentCount || f.index.byID.Len() > 0; {
 		var commands []byte
+		var records logformat.RecordBlock
 		for _, p := range f.ListOpenPayments() {
 			switch {
 			case p.Phase == record.PhaseSealed:
 				commands = logformat.AppendRecord(commands, newRecord(*p.Seal))
 			case p.Pin != nil:
-				commands = append(commands, encodeDirectRecord(p)...)
+				records = append(records, logformat.Record{Payment: p.ID, Signature: newDirectSignature(p)})
 			default:
 				commands = logformat.AppendSeal(commands, newSeal(p))
 			}
+		}
+		for block := range slices.Chunk(records, logformat.MaxRoundSize) {
+			commands = logformat.AppendRecordBlock(commands, block)
 		}
 		var ordinals []uint32
 		for end := min(number+paymentsPerEntry, paymentCount); number < end; number++ {

@@ -8,7 +8,8 @@
 // Open payments are in memory. Everything else is loaded on demand through bounded caches, so
 // memory and the time to open do not grow with history.
 //
-// This package holds the transitions. Package record has the stored encodings, state the keys and caches, query
+// This package holds the transitions; directround.go has those of direct rounds.
+// Package record has the stored encodings, state the keys and caches, query
 // the lists, and inspect the offline readers.
 package ledger
 

@@ -10,7 +10,8 @@ import (
 
 // Abort refuses a payment with signer_disagreement. It is a no-op in the same cases as a Seal and, from
 // EntryVersion2 on, unless Objector has signed it. From EntryVersion3 on, Digest may also be the payment's
-// objection digest, which is the same for all its evaluations.
+// objection digest, which is the same for all its evaluations. After a VoidRound by three it fails the payment instead, and
+// Objector must be a signer that an OpenRound or a CloseRound has named.
 type Abort struct {
 	Payment  PaymentID
 	Digest   [32]byte

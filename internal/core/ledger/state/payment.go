@@ -57,6 +57,13 @@ type Evaluation struct {
 type Payment struct {
 	ID    logformat.PaymentID
 	Phase record.Phase
+	// The other fields of one byte fill this word, which keeps a Payment in the allocator's size class of 1,280 bytes.
+	IsStored, IsIndexed bool
+	// IsBeforeRecovery is that of api.Payment.
+	IsBeforeRecovery bool
+	// usedSize is the number of bytes of data that CopyBytes has returned.
+	usedSize uint8
+
 	// Evaluation is the last one that allowed the payment.
 	Evaluation *Evaluation
 	// Seal is set from PhaseSealed on, and is immutable.
@@ -84,10 +91,7 @@ type Payment struct {
 	// DecisionSize is the payment's part of the sums of that name in its business and its ledger.
 	DecisionSize int
 	// DirtyPosition is the index in Ledger.dirtyPayments plus one, or zero.
-	DirtyPosition       int
-	IsStored, IsIndexed bool
-	// IsBeforeRecovery is that of api.Payment.
-	IsBeforeRecovery bool
+	DirtyPosition int
 	// EventSequence is set in a final payment that was loaded by one of its keys.
 	EventSequence uint64
 	// SealedEvaluation and PublishedSeal are the results of PublishSeal. Any goroutine may load them.
@@ -96,7 +100,6 @@ type Payment struct {
 
 	// The fields below make a payment one allocation. They back the first Evaluation, Seal and the results
 	// of CopyBytes. Each is written only once, so other goroutines may read what points to it.
-	usedSize        uint8
 	firstEvaluation Evaluation
 	InlineSeal      logformat.Seal
 	data            [paymentDataSize]byte
