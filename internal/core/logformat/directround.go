@@ -90,7 +90,10 @@ func (m Members) Len() int { return bits.OnesCount64(uint64(m)) }
 // All yields the positions of m in ascending order.
 func (m Members) All() iter.Seq[Position] {
 	return func(yield func(Position) bool) {
-		for rest := uint64(m); rest != 0 && yield(Position(bits.TrailingZeros64(rest))); rest &= rest - 1 {
+		for rest := uint64(m); rest != 0; rest &= rest - 1 {
+			if !yield(Position(bits.TrailingZeros64(rest))) {
+				return
+			}
 		}
 	}
 }
