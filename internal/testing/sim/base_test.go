@@ -102,6 +102,7 @@ func TestSolanaPaymentsCauseNoECDSAMessages(t *testing.T) {
 
 // The signers get an early round, but at first no follower gets its log entry, so only the leader can evaluate it.
 func TestEarlyBaseRoundSendsNothingBeforeItsEntry(t *testing.T) {
+	requireOrdinaryRounds(t)
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {

@@ -110,13 +110,13 @@ func TestEachStepOfABlockTakesOneMessage(t *testing.T) {
 			follower cluster.Operator
 			size     int
 		}
-		actual, signersBySize := map[step]int{}, map[int]cluster.OperatorSet{}
+		actual, signersBySize, isDirect := map[step]int{}, map[int]cluster.OperatorSet{}, map[int]bool{}
 		for _, n := range w.nodes {
 			n.rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
 				switch message := message.(type) {
 				case *peerproto.SignRequest:
 					actual[step{"request", to.Operator(), len(message.Members)}]++
-					signersBySize[len(message.Members)] = message.Signers
+					signersBySize[len(message.Members)], isDirect[len(message.Members)] = message.Signers, message.IsDirect
 				case *peerproto.SignReply:
 					actual[step{"reply", n.id.Operator(), len(message.Members)}]++
 				case *peerproto.MaskShares:
@@ -136,6 +136,11 @@ func TestEachStepOfABlockTakesOneMessage(t *testing.T) {
 				operator := n.id.Operator()
 				if expected[step{"mask shares", operator, size}] = 1; signersBySize[size].Contains(operator) {
 					expected[step{"request", operator, size}], expected[step{"reply", operator, size}] = 1, 1
+				}
+			}
+			for signer := range signersBySize[size].All() {
+				if isDirect[size] { // Each signer replies to the four other voters.
+					expected[step{"reply", signer, size}] = cluster.OperatorCount - 1
 				}
 			}
 		}

@@ -22,6 +22,9 @@ func (n *node) switchMachine(next stoppedMachine) stoppedMachine {
 	previous := stoppedMachine{n.storage.disks, n.storage.trust}
 	n.storage.disks, n.storage.trust = next.disks, next.trust
 	n.storage.segments.restoreBackup()
+	if next.trust == disk.TrustUnproven {
+		n.world.monitor.noteRollback(n.id.Operator())
+	}
 	n.start()
 	return previous
 }

@@ -115,6 +115,9 @@ func TestEntryWaitsForItsSegment(t *testing.T) {
 		s.runFor(3 * time.Second)
 		s.require(duplicate.payment != nil && duplicate.payment.Reason.Code == api.ReasonDuplicateTransaction, "the duplicate got %+v", duplicate)
 		s.pay(s.newValidPayment(), api.StatusSigned)
+		if !s.disablesDirectRounds {
+			s.pay(s.newValidPayment(), api.StatusSigned) // A direct round has one entry less.
+		}
 		status := follower.getStatus(0)
 		s.require(status.Applied+2 < status.Commit && follower.storage.repairCount == 0, "expected a running follower that waits to apply, but its status is %+v", status)
 		follower.rewrite = nil

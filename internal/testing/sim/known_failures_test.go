@@ -199,7 +199,7 @@ func TestRetryAfterUnknownOutcomePaysOnce(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		p := s.newValidPayment()
 		s.putPayment(p, nil)
-		s.waitUntil(time.Second, "the payment is sealed", func() bool { return len(s.monitor.references[0].seals) > 0 })
+		s.waitUntil(time.Second, "the payment is sealed or pinned", func() bool { return len(s.monitor.references[0].seals)+len(s.monitor.references[0].pins) > 0 })
 		for _, n := range s.nodes[:3] {
 			n.cutPower()
 		}

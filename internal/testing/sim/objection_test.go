@@ -43,6 +43,9 @@ func runWithObjector(t *testing.T, edit func(*peerproto.MemberReply), script fun
 	runScript(t, func(s *scenario) {
 		s.nodes[3].kill()
 		s.nodes[4].kill()
+		if !s.disablesDirectRounds {
+			s.runFor(time.Second) // Until the leader notices, it opens a direct round, which three operators can only fail.
+		}
 		s.nodes[1].isDishonest = true
 		s.nodes[1].rewrite = rewriteMemberReplies(func(reply *peerproto.MemberReply) {
 			if reply.Verdict == peerproto.VerdictApprove {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -52,6 +53,7 @@ func (w *world) newPayment(paying *wallet, request history.Request) *payment {
 	p.body.Intent = api.Intent{Asset: api.AssetUSDC, Payee: request.Payee, Amount: request.Amount}
 	p.body.Transaction = chainModels[paying.address.Chain].buildTransaction(p.transfer, p.requestID, w.getUnixMilli())
 	request.Wallet, request.Agent, request.Sent = paying.id, w.credentials.agent.key, w.getTime()
+	request.ToleratedReason = cmp.Or(request.ToleratedReason, w.toleratedReason)
 	p.id = w.history.AddPayment(request)
 	w.payments = append(w.payments, p)
 	return p

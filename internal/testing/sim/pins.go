@@ -128,6 +128,7 @@ func (r *reference) trackPin(payment *ledger.Payment) {
 	}
 	r.pins[pin.payment], r.pinsByMember[pin.roundMember], r.currentPins = pin, pin, append(r.currentPins, pin)
 	r.world.coverage["pin"]++
+	r.world.logger.Debug("pinned", "shard", r.shard, "request", stored.RequestID, "index", round.ID.Index, "signers", formatOperators(pin.signers))
 	r.checkSealedPolicy(payment)
 }
 
@@ -145,6 +146,7 @@ func (r *reference) noteCloses(pin *trackedPin) {
 func (r *reference) updatePin(pin *trackedPin, payment *ledger.Payment) {
 	r.noteCloses(pin)
 	reported, isFinal := payment.Pin.GetState(), payment.Phase == record.PhaseFinal
+	r.world.logger.Debug("pin changed", "shard", r.shard, "request", payment.Record.RequestID, "index", len(r.entries), "state", reported, "phase", payment.Phase)
 	switch {
 	case len(listCommands[logformat.Recovery](r.commands)) > 0:
 		r.world.coverage["pin decided by a recovery"]++

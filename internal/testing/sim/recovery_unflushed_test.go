@@ -15,6 +15,7 @@ import (
 
 // The only survivor has a committed seal after an entry that reads a segment. Only another operator has that segment.
 func TestInspectionNeedsNoSegmentThatAnUnflushedEntryReads(t *testing.T) {
+	requireOrdinaryRounds(t)
 	runScript(t, func(s *scenario) {
 		old, last := s.signOldPayment(), s.newValidPayment()
 		s.submitOnce(old, old.requestID)

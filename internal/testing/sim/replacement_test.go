@@ -33,7 +33,8 @@ func (s *scenario) killLeaderAtSignature() (killed *node, p *payment, signature 
 	})
 	s.waitUntil(history.MaxWait, "the leader has returned a signature", func() bool { return signature != nil })
 	killed.kill()
-	s.require(len(s.monitor.references[0].ledger.ListOpenSeals()) == 1, "the signature was recorded")
+	committed := s.monitor.references[0].ledger
+	s.require(len(committed.ListOpenSeals())+len(committed.ListUndecidedRounds()) == 1, "the signature was recorded")
 	return killed, p, signature
 }
 

@@ -120,7 +120,7 @@ func TestSealOfARetiredEpochOpensOrFails(t *testing.T) {
 						manifest := committed.ledger.GetManifest()
 						share.Share[operator] ^= 1
 						identity := s.credentials.keyFiles[operator-1].FindKeyFile(manifest).Identity
-						share.Signature = new(logformat.SignMaskShare(manifest, identity, committed.seals[share.Payment], share.Share))
+						share.Sum, share.Signature = nil, new(logformat.SignMaskShareAndVote(manifest, identity, committed.seals[share.Payment], share.Share, logformat.Sum{}))
 					})
 				}
 				s.requireStatuses([]*payment{p}, expected)

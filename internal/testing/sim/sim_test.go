@@ -33,7 +33,10 @@ func runScenario(t *testing.T, seed uint64, scenario func(*world)) *world {
 	if *hasLog {
 		log = t.Output()
 	}
-	w, err := simulate(seed, log, scenario)
+	w, err := simulate(seed, log, func(w *world) {
+		w.disablesDirectRounds = disablesDirectRounds(t)
+		scenario(w)
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -55,10 +55,12 @@ func TestPausedSignerIsHedgedAndThenSkipped(t *testing.T) {
 		s.wallet = s.addWallet(1000 * paymentAmount)
 		healthy, hedges := s.measureLongestWait(2*time.Second), &s.nodes[0].process.set.Coordinators.Counters.Hedges
 		s.require(hedges.Load() == 0, "%d rounds of healthy signers were hedged", hedges.Load())
+		// A direct round takes three one-way delays, and six more after its timeout.
+		limit := map[bool]time.Duration{true: 2, false: 3}[s.disablesDirectRounds] * healthy
 		for _, n := range s.nodes[1:] {
 			n.process.pause(300 * time.Millisecond)
 			longest := s.measureLongestWait(time.Second)
-			s.require(longest <= 2*healthy, "the longest wait is %v, and %v without a pause", longest, healthy)
+			s.require(longest <= limit, "the longest wait is %v, and %v without a pause", longest, healthy)
 		}
 		s.require(hedges.Load() > 0 && hedges.Load() <= 8, "%d rounds were hedged, expected at most two for each of four pauses", hedges.Load())
 	})

@@ -34,6 +34,7 @@ func (s *scenario) measureSigning() time.Duration {
 }
 
 func TestDistantOperatorsSignInFiveOneWayDelays(t *testing.T) {
+	requireOrdinaryRounds(t)
 	runScript(t, func(s *scenario) {
 		s.setLatency(35 * time.Millisecond)
 		counters := &s.findLeader(0).process.set.Coordinators.Counters
@@ -62,7 +63,9 @@ func TestEarlyRoundOfARefusedPaymentYieldsNoShare(t *testing.T) {
 		}
 		s.pay(s.newValidPayment(), api.StatusRefused)
 		s.runFor(time.Second)
-		s.require(replyCount == cluster.Threshold-1, "%d remote signers answered, expected %d", replyCount, cluster.Threshold-1)
+		// The signers of a direct round reply to all other voters.
+		expected := map[bool]int{true: cluster.Threshold - 1, false: cluster.Threshold * (cluster.OperatorCount - 1)}[s.disablesDirectRounds]
+		s.require(replyCount == expected, "the signers sent %d replies, expected %d", replyCount, expected)
 		s.finish()
 	})
 }

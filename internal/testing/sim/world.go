@@ -20,6 +20,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/history/historytest"
 	"github.com/cuvane/cuvane/internal/core/shard"
@@ -45,6 +46,10 @@ type world struct {
 	hasBaseWallets bool
 	// correlationDiskBytes is the space that each node has for the files of its correlation pool.
 	correlationDiskBytes int64
+	// disablesDirectRounds overrides that field of the tuning.
+	disablesDirectRounds bool
+	// toleratedReason is that of history.Request, for all payments.
+	toleratedReason api.ReasonCode
 	// source supplies the nodes' cryptographic randomness, and random all other choices.
 	source *rand.ChaCha8
 	random *rand.Rand
@@ -126,7 +131,12 @@ func (w *world) logUnfinishedWork() {
 			w.logger.Info("unfinished", "payment", p.id, "answer", fmt.Sprintf("%+v", p.answer))
 		}
 	}
+	w.logger.Info("coverage", "counts", w.coverage)
 	for _, committed := range w.monitor.references {
+		for _, pin := range committed.currentPins {
+			w.logger.Info("pin", "shard", committed.shard, "request", pin.evaluation.Request.RequestID, "index", pin.round.Index, "state", pin.state,
+				"signers", formatOperators(pin.signers), "releasers", formatOperators(pin.releasers), "void_signers", formatOperators(pin.voidSigners))
+		}
 		for _, id := range slices.Sorted(maps.Keys(committed.batches)) {
 			if batch := committed.batches[id]; batch.Confirmed != cluster.AllOperators && !batch.IsRemoved {
 				w.logger.Info("key batch", "shard", committed.shard, "id", id, "epoch", batch.KeyEpoch, "purpose", batch.Batch.Purpose, "dealings", len(batch.Dealings),
@@ -146,6 +156,7 @@ func (w *world) logUnfinishedWork() {
 // createCluster starts all nodes.
 func (w *world) createCluster(shape settings) {
 	shape.tuning.History, shape.tuning.HistoryCacheSize = historyLimits, historyCacheSize
+	shape.tuning.DisablesDirectRounds = w.disablesDirectRounds
 	w.settings = shape
 	w.logger.Info("creating the cluster", "settings", fmt.Sprintf("%+v", shape))
 	w.credentials = newCredentials(w.source, shape.shardCount)
