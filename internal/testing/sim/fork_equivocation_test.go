@@ -45,9 +45,9 @@ type forkSide struct {
 	shares map[bool]*[cluster.OperatorCount]group.Scalar
 }
 
-func startEquivocator(s *forkScenario) *equivocator {
-	e := &equivocator{rogue: s.startRogue(s.listNodes(s.dishonestOperators)), sideOf: map[cluster.NodeID]*forkSide{}}
-	e.process.program, s.monitor.references = e, nil
+func (r *rogue) startEquivocating(s *forkScenario) *equivocator {
+	e := &equivocator{rogue: r, sideOf: map[cluster.NodeID]*forkSide{}}
+	e.process.program, s.monitor.references, r.reportsStatus = e, nil, true
 	for range 1 + s.dishonestOperators.Len() {
 		side := &forkSide{
 			reference: newReference(s.world, 0),
@@ -67,7 +67,12 @@ func startEquivocator(s *forkScenario) *equivocator {
 		e.sideOf[cluster.NewNodeID(operator, 2)] = e.sides[(i+1)%usedSideCount]
 	}
 	for _, accomplice := range s.listNodes(s.dishonestOperators)[1:] {
-		accomplice.rewrite = dropMessages[*peerproto.Heads]
+		accomplice.rewrite = func(sent *packet) []*packet {
+			if dropMessages[*peerproto.Heads](sent) == nil {
+				return nil
+			}
+			return dropMessages[*peerproto.VoteReport](sent)
+		}
 	}
 	return e
 }
@@ -141,17 +146,8 @@ func (e *equivocator) HandleMessage(link peers.Link, id cluster.Shard, message p
 		if operator := link.Peer.Operator(); side != nil {
 			side.shares[message.IsFast][operator-1] = message.Members[0].Share
 		}
-	case *peerproto.NodeStatus:
-		// A node joins a shard only if its leader reports the voters.
-		status := e.replica.GetStatus()
-		reported := peerproto.ShardStatus{Term: status.Term, Leader: status.Leader, IsCaughtUp: true, Applied: status.Applied}
-		for i, voter := range status.Voters {
-			reported.VoterNumbers[i] = voter.Number()
-		}
-		e.process.Send(link.Peer, 0, &peerproto.NodeStatus{WallTime: e.getUnixMilli(), Shards: []peerproto.ShardStatus{reported}, Responsive: message.Responsive})
-	default:
-		e.rogue.HandleMessage(link, id, message)
 	}
+	e.rogue.HandleMessage(link, id, message)
 }
 
 // canComputeMask reports whether the shares of one kind that the dishonest operators have give the mask of side's seal.
@@ -178,7 +174,7 @@ func (e *equivocator) canComputeMask(side *forkSide, isFast bool) bool {
 }
 
 func runEquivocation(s *forkScenario) {
-	e := startEquivocator(s)
+	e := s.startRogue(s.listNodes(s.dishonestOperators)).startEquivocating(s)
 	leader, honest := e.process.node, s.listNodes(s.honestOperators)
 	leader.rewrite = e.rewritePacket
 	e.forgeHead = drawItem(s.world, nil, nil, nil, nil,

@@ -33,6 +33,11 @@ type rogue struct {
 	roundCount uint64
 	// inbox holds the latest message from each operator, other than statuses, heads and Raft's.
 	inbox map[cluster.Operator]peerproto.Message
+	// received holds all those messages and the reports of votes, and heldReplies sends those that limitVoters has dropped.
+	received    []receivedMessage
+	heldReplies []func()
+	// reportsStatus lets a node join the shard, which it does only if its leader reports the voters.
+	reportsStatus bool
 }
 
 // startRogue replaces the first dishonest node's program, and makes it the leader.
@@ -91,8 +96,25 @@ func (r *rogue) HandleMessage(link peers.Link, _ cluster.Shard, message peerprot
 		mustSucceed(r.replica.Step(r.process.GetMonotonicTime(), link.Peer, message.Data))
 		r.advance()
 	case *peerproto.Commitments, *peerproto.SignReply, *peerproto.MaskShares:
-		r.inbox[link.Peer.Operator()] = message
+		r.inbox[link.Peer.Operator()], r.received = message, append(r.received, receivedMessage{link.Peer, message})
+	case *peerproto.VoteReport:
+		r.received = append(r.received, receivedMessage{link.Peer, message})
+	case *peerproto.VoteQuery:
+		r.process.Send(link.Peer, 0, &peerproto.VoteReport{Round: message.Round, Query: message.Number})
+	case *peerproto.NodeStatus:
+		if r.reportsStatus {
+			r.sendStatus(link.Peer, message)
+		}
 	}
+}
+
+func (r *rogue) sendStatus(to cluster.NodeID, received *peerproto.NodeStatus) {
+	status := r.replica.GetStatus()
+	reported := peerproto.ShardStatus{Term: status.Term, Leader: status.Leader, IsCaughtUp: true, Applied: status.Applied}
+	for i, voter := range status.Voters {
+		reported.VoterNumbers[i] = voter.Number()
+	}
+	r.process.Send(to, 0, &peerproto.NodeStatus{WallTime: r.getUnixMilli(), Shards: []peerproto.ShardStatus{reported}, Responsive: received.Responsive})
 }
 
 func (r *rogue) Send(to cluster.NodeID, message []byte, isBulk bool) {
