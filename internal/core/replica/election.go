@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
@@ -46,8 +48,8 @@ type electionState struct {
 	peakRoundTripTicks int
 	// isReplaceable is the argument of SetReplaceable.
 	isReplaceable bool
-	// deposed is the argument of SetDeposed.
-	deposed cluster.OperatorSet
+	// These are the arguments of SetDeposed and SetAbsent.
+	deposed, absent cluster.OperatorSet
 }
 
 // SetExpectedSilence says for how long working peers may currently be silent. If that exceeds the election timeout,
@@ -110,6 +112,10 @@ func (r *Replica) refreshRole() {
 	if term != r.term {
 		r.voteExpectedUntil = 0
 	}
+	if term != r.term && r.campaignTicks > 0 {
+		// The term has a candidate, which may win without this replica's vote. A pre-vote now would depose it.
+		r.campaignTicks += r.getYieldTicks()
+	}
 	if term != r.term || isNewLeader {
 		r.hasYielded, r.pausedFor = false, 0
 	}
@@ -118,6 +124,7 @@ func (r *Replica) refreshRole() {
 		r.grants, r.askedAt = r.grants[:0], r.now
 		r.leaderState = leaderState{graceTicks: r.getExcessRoundTripTicks() + r.getSlowStartTicks()}
 		r.refreshFollowers()
+		r.probeFromCommit(status.GetCommit())
 	}
 	if isNewLeader {
 		r.logger.Debug("following a leader", "leader", leader, "term", term)
@@ -128,6 +135,22 @@ func (r *Replica) refreshRole() {
 	}
 	if isNewLeader || isNewRole && role == raft.StateCandidate {
 		r.resetElectionTimer()
+	}
+}
+
+// probeFromCommit makes a new leader send its uncommitted entries at once. Under load most followers lack the last of them, so the
+// library's first probe would fail and cost a round trip. The library has no call for this, but a rejection has that effect.
+func (r *Replica) probeFromCommit(commit uint64) {
+	var rejections []*raftpb.Message
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if r.role == raft.StateLeader && ID(id) != r.id && progress.Next-1 > commit && progress.Next-1 <= commit+maxCatchUpEntries {
+			rejections = append(rejections, &raftpb.Message{
+				Type: raftpb.MsgAppResp.Enum(), From: new(id), Term: new(r.term), Index: new(progress.Next - 1), Reject: new(true), RejectHint: new(commit),
+			})
+		}
+	})
+	for _, rejection := range rejections {
+		_ = r.node.Step(rejection) // It cannot fail for a member.
 	}
 }
 
@@ -202,17 +225,28 @@ func (r *Replica) campaign() {
 	}
 }
 
-// getPriority orders the operators, from 0 for the slot that equals the shard number modulo five.
-func (r *Replica) getPriority(id ID) int {
-	return (id.getSlot() + cluster.OperatorCount - int(r.config.Shard%cluster.OperatorCount)) % cluster.OperatorCount
+func (r *Replica) getPriority(id ID) int { return r.getSlotPriority(id.getSlot()) }
+
+// getSlotPriority orders the operators, from 0 for the slot that equals the shard number modulo five. Shards with the
+// same first slot continue in four different orders, so a failed leader's shards spread over the other operators.
+func (r *Replica) getSlotPriority(slot int) int {
+	const count = cluster.OperatorCount
+	shard := int(r.config.Shard)
+	return (slot + count - shard%count) * (1 + shard/count%(count-1)) % count
 }
 
-// getCampaignRank returns this replica's priority among those other than the current leader.
-func (r *Replica) getCampaignRank() int {
-	if r.leader != 0 && r.getPriority(r.leader) < r.getPriority(r.id) {
-		return r.getPriority(r.id) - 1
+// SetAbsent names the operators that are not expected to campaign, so that no replica waits for their turn.
+func (r *Replica) SetAbsent(operators cluster.OperatorSet) { r.absent = operators }
+
+// getCampaignRank returns this replica's priority among those that are neither absent nor the current leader.
+func (r *Replica) getCampaignRank() (rank int) {
+	for operator := range (cluster.AllOperators &^ r.absent).All() {
+		slot := int(operator) - 1
+		if r.getSlotPriority(slot) < r.getPriority(r.id) && (r.leader == 0 || slot != r.leader.getSlot()) {
+			rank++
+		}
 	}
-	return r.getPriority(r.id)
+	return rank
 }
 
 // getYieldTicks returns the time from a rival's pre-vote request until its vote request, if it can win.

@@ -45,11 +45,12 @@ func (r *Replica) isReplacingVoter(operator cluster.Operator) bool {
 }
 
 // Resign asks the voter of successor to take over, and makes a leader a follower without waiting for the
-// result. It is for links on which a transfer can fail: the election timeout runs meanwhile. It does nothing
-// before the leader has committed an entry, because until then it may be the only replica that can be elected.
+// result. It is for links on which a transfer can fail: the election timeout runs meanwhile. Before the leader has
+// committed an entry it may be the only replica that can be elected, so then it resigns only after SetReplaceable.
 func (r *Replica) Resign(successor cluster.Operator) {
 	defer r.recoverPanic()
-	if !successor.IsValid() || !r.isEstablishedLeader() {
+	isReplaceable := r.isReplaceable && r.role == raft.StateLeader && r.isActive()
+	if !successor.IsValid() || !r.isEstablishedLeader() && !isReplaceable {
 		return
 	}
 	// A voter that is being replaced would return the leadership at once, so a new leader first replaces it.
@@ -104,7 +105,9 @@ func (r *Replica) resignOnShortLog() {
 // their acknowledgement, which on a slow link comes after the transfer has timed out.
 func (r *Replica) sendEarlyTimeoutNow(f *follower) {
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if ID(id) == f.id && f.bulkIndex <= f.match && progress.Next > r.log.lastIndex {
+		// A new leader accepts no proposals, so its probe holds all its entries.
+		isSent := progress.Next > r.log.lastIndex || progress.Next > r.log.hardState.Commit && progress.State == tracker.StateProbe && r.appliedTerm < r.term
+		if ID(id) == f.id && f.bulkIndex <= f.match && isSent {
 			r.send(&message{kind: kindTimeoutNow, to: f.id, term: r.term}, false)
 		}
 	})
