@@ -40,7 +40,7 @@ func (b backend) GetQuorumRoundTrip() time.Duration { return b.node.set.GetQuoru
 
 func (b backend) GetIntake() *intake.Intake { return b.node.set.Intake }
 
-func (b backend) Submit(command intake.Command) error { return b.node.set.Intake.Submit(command) }
+func (b backend) Submit(command intake.Command) error { return b.node.set.Submit(command) }
 
 func (b backend) CollectReceipt(id cluster.Shard, verdict receipt.VerdictLeaf, done func(*api.Receipt, error)) {
 	b.node.set.GetShards()[id].CollectReceipt(verdict, done)

@@ -19,7 +19,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/latency"
-	"github.com/cuvane/cuvane/internal/core/placement"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
 	"github.com/cuvane/cuvane/internal/node/storage/statedb"
 )
@@ -181,7 +180,8 @@ func (c collector) collectPeers(s sink, status *api.NodeStatus) {
 		name := peer.ID.String()
 		s.addGauge("cuvane_peer_latency_seconds", "The time that a connected node needs to commit an entry.", peer.Status.Latency.Seconds(), "peer", name)
 		s.addGauge("cuvane_peer_health", "A connected node's health: 0 good, 1 recovering, 2 slow, 3 behind, 4 starved.", float64(peer.Status.Health), "peer", name)
-		s.addGauge("cuvane_peer_weight", "How much a connected node should lead, up to 1.", float64(peer.Status.Weight)/placement.MaxWeight, "peer", name)
+		s.addGauge("cuvane_peer_capacity", "The Solana payments a second that a connected node could follow. Leading one counts as five.", float64(peer.Status.Capacity), "peer", name)
+		s.addGauge("cuvane_peer_delay_seconds", "What distance, disk and lost CPU would add to a payment that a connected node leads.", peer.Status.Delay.Seconds(), "peer", name)
 	}
 	for _, peer := range status.Peers {
 		s.addGauge("cuvane_peer_round_trip_seconds", "Round trip to a connected node.", peer.RoundTripMilliseconds/1000, "peer", peer.Node)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cuvane/cuvane/internal/core/placement"
 	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/core/work"
 )
@@ -26,6 +27,7 @@ type scheduler struct {
 	cutBlock, routeCalls func()
 
 	workers       *workerPool
+	cpuMeter      *cpuMeter
 	foreground    []*foregroundQueue
 	isFlushQueued atomic.Bool
 	background    work.Runner
@@ -54,7 +56,7 @@ func (q *foregroundQueue) tryMarkScheduled() bool {
 func newScheduler(flush func(), fail func(error)) *scheduler {
 	coreCount := runtime.GOMAXPROCS(0)
 	return &scheduler{
-		flush: flush, fail: fail, workers: newWorkerPool(coreCount), stopped: make(chan struct{}),
+		flush: flush, fail: fail, workers: newWorkerPool(coreCount), cpuMeter: newCPUMeter(coreCount), stopped: make(chan struct{}),
 		backgroundWakeups: make(chan struct{}, max(1, coreCount/2)),
 	}
 }
@@ -93,8 +95,11 @@ func computeDelayToMultiple(interval time.Duration) time.Duration {
 	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 
-// MeasureUtilization implements shard.Driver.
-func (s *scheduler) MeasureUtilization() float64 { return s.workers.measureUtilization(time.Now()) }
+// MeasureCPU implements shard.Driver.
+func (s *scheduler) MeasureCPU() placement.CPUSample {
+	now := time.Now()
+	return s.cpuMeter.measureCPU(now, readCPUTime(), s.workers.measureUtilization(now))
+}
 
 // HandleLeaderChange implements shard.Driver.
 func (s *scheduler) HandleLeaderChange() { s.routeCalls() }
@@ -146,6 +151,7 @@ func (s *scheduler) scheduleFlush() {
 // start runs the scheduled work, and calls tick every shard.TickInterval.
 func (s *scheduler) start(tick func()) {
 	s.workers.start()
+	s.running.Go(func() { s.cpuMeter.probeStalls(s.stopped) })
 	for range cap(s.backgroundWakeups) {
 		s.running.Go(s.runBackgroundWorker)
 	}

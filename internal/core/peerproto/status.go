@@ -49,13 +49,17 @@ type NodeStatus struct {
 	// Latency is the recent mean time that the sender needs to commit an entry: to process an input, to make a
 	// log write durable, and to hear from a quorum. Packet loss adds to it. It is zero without a quorum.
 	Latency time.Duration
+	// LoadDelay is the part of Latency, and of each round trip with the sender, that its own queues and uploads may explain.
+	LoadDelay time.Duration
 	// WriteDelay is the recent mean time until a log write is durable, less the part that the sender's CPU load explains.
 	WriteDelay time.Duration
 	// BusyPercent is the recent utilization of the sender's workers.
 	BusyPercent uint8
 	Health      Health
-	// Weight says how much the sender should lead, relative to the other nodes.
-	Weight uint16
+	// Capacity is the ShardStatus.Load that the sender could follow without leading.
+	Capacity uint64
+	// Delay is what distance, the disk and lost CPU would add to a payment that the sender leads, without any queueing.
+	Delay time.Duration
 	// IsStopping says that the sender is about to stop and must not be made a leader.
 	IsStopping bool
 	// IsDraining says that the sender is handing its replicas to its operator's other nodes.
@@ -78,6 +82,8 @@ type NodeStatus struct {
 	Shards []ShardStatus
 	// Responsive lists, in order, the nodes that the sender has heard from lately, itself included.
 	Responsive []cluster.NodeID
+	// SlowLinks lists the nodes to which the sender's round trip has just grown by much, unlike that to most others.
+	SlowLinks []cluster.NodeID
 }
 
 // LowCorrelationPool describes the sender's correlation pool for one node.
@@ -101,7 +107,7 @@ type ShardStatus struct {
 	AbsentSegments uint64
 	// Accused holds the operators that, as leaders, have let work become overdue: see package watchdog.
 	Accused cluster.OperatorSet
-	// Load is the number of requests per second that the sender coordinates in the shard.
+	// Load is the number of payments per second that the shard's leader is offered, each with its placement.GetPaymentLoad.
 	Load    uint64
 	Applied uint64
 	// BaseIndex is the index after which the sender's log starts.
@@ -118,11 +124,9 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 	for _, value := range [...]int64{m.WallTime, m.SteadyTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip), int64(m.Latency), int64(m.WriteDelay)} {
 		data = binary.AppendVarint(data, value)
 	}
-	data = binary.AppendUvarint(append(data, m.BusyPercent, byte(m.Health)), uint64(m.Weight))
-	data = binary.AppendUvarint(data, uint64(len(m.Responsive)))
-	for _, node := range m.Responsive {
-		data = binary.AppendUvarint(data, uint64(node))
-	}
+	data = binary.AppendUvarint(append(data, m.BusyPercent, byte(m.Health)), m.Capacity)
+	data = binary.AppendVarint(binary.AppendVarint(data, int64(m.Delay)), int64(m.LoadDelay))
+	data = appendNodes(appendNodes(data, m.Responsive), m.SlowLinks)
 	data = binary.AppendUvarint(data, uint64(len(m.LowCorrelationPools)))
 	for _, correlationPool := range m.LowCorrelationPools {
 		data = append(binary.AppendUvarint(data, uint64(correlationPool.Node)), correlationPool.Level)
@@ -160,11 +164,9 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 	if m.Health = Health(decoder.ReadUint8()); m.Health >= HealthCount {
 		decoder.Fail("unknown health")
 	}
-	m.Weight = readUint16[uint16](decoder)
-	m.Responsive = make([]cluster.NodeID, readNodeCount(decoder))
-	for i := range m.Responsive {
-		m.Responsive[i] = readUint16[cluster.NodeID](decoder)
-	}
+	m.Capacity, m.Delay = decoder.ReadUvarint(), time.Duration(decoder.ReadVarint())
+	m.LoadDelay = time.Duration(decoder.ReadVarint())
+	m.Responsive, m.SlowLinks = readNodes(decoder), readNodes(decoder)
 	m.LowCorrelationPools = make([]LowCorrelationPool, readNodeCount(decoder))
 	for i := range m.LowCorrelationPools {
 		m.LowCorrelationPools[i] = LowCorrelationPool{Node: readUint16[cluster.NodeID](decoder), Level: decoder.ReadUint8()}
@@ -208,6 +210,22 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 		shard.Accused, shard.IsDamaged = cluster.OperatorSet(decoder.ReadUint8()), decoder.ReadBool()
 		shard.AbsentSegments = decoder.ReadUvarint()
 	}
+}
+
+func appendNodes(data []byte, nodes []cluster.NodeID) []byte {
+	data = binary.AppendUvarint(data, uint64(len(nodes)))
+	for _, node := range nodes {
+		data = binary.AppendUvarint(data, uint64(node))
+	}
+	return data
+}
+
+func readNodes(decoder *codec.Decoder) []cluster.NodeID {
+	nodes := make([]cluster.NodeID, readNodeCount(decoder))
+	for i := range nodes {
+		nodes[i] = readUint16[cluster.NodeID](decoder)
+	}
+	return nodes
 }
 
 func readNodeCount(decoder *codec.Decoder) int {

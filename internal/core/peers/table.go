@@ -36,6 +36,8 @@ type Peer struct {
 	latestRoundTrips [2]time.Duration
 	// lastingRoundTrip is RoundTrip for samples up to maxLastingRoundTrip. It starts at zero, so it takes seconds to exceed that.
 	lastingRoundTrip time.Duration
+	// slowUntil is the end of slowLinkDuration.
+	slowUntil time.Duration
 }
 
 func (p *Peer) isResponsiveAt(now, expectedSilence time.Duration) bool {
@@ -119,6 +121,7 @@ func (t *Table) Broadcast(own peerproto.NodeStatus) {
 			own.Responsive = append(own.Responsive, peer.ID)
 		}
 	}
+	own.SlowLinks = t.GetView().slowLinks
 	_, own.SteadyTime, _ = t.GetClusterTimes()
 	for _, peer := range peers {
 		status := own
@@ -155,6 +158,8 @@ func (t *Table) Refresh() {
 	view.PeakRoundTrip = computePeakRoundTrip(view.Peers, t.self.Operator())
 	view.shards = summarizeShards(view.Peers, t.shardCount)
 	view.collectSigners()
+	view.slowLinks = t.findSlowLinks(now, view)
+	view.collectSlowLinks()
 	view.IsIsolated = view.isIsolated(t.self)
 	view.collectPoolLevels(t.self)
 	t.view.Store(view)

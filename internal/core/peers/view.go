@@ -28,6 +28,7 @@ type View struct {
 
 	clock       clusterClock
 	shards      []ShardView
+	slowLinks   []cluster.NodeID
 	silentTicks [cluster.OperatorCount]uint64
 }
 
@@ -86,6 +87,8 @@ type ShardView struct {
 	byHealth [peerproto.HealthCount]cluster.OperatorSet
 	// Deposed holds the operators that three others accuse, unless that leaves none to lead.
 	Deposed cluster.OperatorSet
+	// BehindSlowLinks holds the operators whose voters three others name in peerproto.NodeStatus.SlowLinks.
+	BehindSlowLinks cluster.OperatorSet
 	// HasVoters says that the leader has reported the remaining fields itself.
 	HasVoters                  bool
 	Voters                     [cluster.OperatorCount]cluster.NodeID
@@ -108,9 +111,9 @@ func (s *ShardView) SelectHealthier(health peerproto.Health) (operators cluster.
 	return operators
 }
 
-// ExcludesLeader reports whether operator is deposed, or bans would keep it from signing as the leader.
+// ExcludesLeader reports whether operator is deposed or behind slow links, or bans would keep it from signing as the leader.
 func (s *ShardView) ExcludesLeader(operator cluster.Operator) bool {
-	return s.Deposed.Contains(operator) || s.Signers.ExcludesLeader(operator)
+	return (s.Deposed | s.BehindSlowLinks).Contains(operator) || s.Signers.ExcludesLeader(operator)
 }
 
 // GetMaxBaseIndex returns the index after which every caught-up replica of operators has the log.

@@ -12,7 +12,9 @@ import (
 
 const (
 	testShardCount = 64
-	trueTime       = 1_800_000_000_000
+	// testCapacity is that of eight cores.
+	testCapacity = 8 * coreCapacity
+	trueTime     = 1_800_000_000_000
 )
 
 type testClock struct{ now time.Duration }
@@ -35,8 +37,13 @@ type model struct {
 	requests     [testShardCount]uint64
 	walletCounts [testShardCount]uint64
 	baseIndexes  [cluster.OperatorCount]uint64
-	// noisePercent bounds the error of each reported request rate.
+	// noisePercent bounds the error of each reported request rate, capacity and delay.
 	noisePercent uint64
+	// staleViewCount is the number of earlier views from which a node may plan instead, and views holds them.
+	staleViewCount int
+	views          []*peers.View
+	// changeCounts has each shard's changes of leader.
+	changeCounts [testShardCount]int
 }
 
 type modelNode struct {
@@ -57,8 +64,8 @@ func newModel(seed uint64, nodesPerOperator int) *model {
 		}
 	}
 	for _, id := range ids {
-		status := peerproto.NodeStatus{WallTime: trueTime, Weight: MaxWeight, Responsive: ids}
-		m.nodes = append(m.nodes, &modelNode{id, status, NewLeaders(id), NewReplicas(id, testShardCount)})
+		status := peerproto.NodeStatus{WallTime: trueTime, Capacity: testCapacity, Responsive: ids}
+		m.nodes = append(m.nodes, &modelNode{id, status, NewLeaders(id, testShardCount), NewReplicas(id, testShardCount)})
 	}
 	largest, leaderCount := []uint64{0, 300, 20_000}[m.random.IntN(3)], 1+m.random.IntN(cluster.OperatorCount)
 	for rank, shard := range m.random.Perm(testShardCount) {
@@ -72,16 +79,23 @@ func (m *model) getVoter(shard int, operator cluster.Operator) cluster.NodeID {
 	return cluster.NewNodeID(operator, m.voters[shard][operator-1])
 }
 
+func (m *model) addNoise(value uint64) uint64 {
+	return value * (100 - m.noisePercent + m.random.Uint64N(2*m.noisePercent+1)) / 100
+}
+
+func computeShardLoad(requestRate uint64) float64 { return float64(requestRate) + idleShardLoad }
+
 func (m *model) buildView() *peers.View {
 	table := peers.NewTable(getFirstNode(1), testShardCount, &testClock{m.now}, nil)
 	for _, node := range m.nodes {
 		status := node.status
+		status.Capacity, status.Delay = m.addNoise(status.Capacity), time.Duration(m.addNoise(uint64(status.Delay)))
 		for shard, leader := range m.leaders {
 			if m.getVoter(shard, node.id.Operator()) == node.id {
 				status.Shards = append(status.Shards, peerproto.ShardStatus{
 					Shard: cluster.Shard(shard), Term: 1, Leader: m.getVoter(shard, leader), IsCaughtUp: true, VoterNumbers: m.voters[shard],
 					BaseIndex: m.baseIndexes[node.id.Operator()-1], Applied: slices.Max(m.baseIndexes[:]),
-					WalletCount: m.walletCounts[shard], Load: m.requests[shard] * (100 - m.noisePercent + m.random.Uint64N(2*m.noisePercent+1)) / 100,
+					WalletCount: m.walletCounts[shard], Load: m.addNoise(m.requests[shard]),
 				})
 			}
 		}
@@ -95,16 +109,22 @@ func (m *model) buildView() *peers.View {
 // runFor returns the number of leaders and of replicas that have moved.
 func (m *model) runFor(duration time.Duration) (transferCount, moveCount int) {
 	for end := m.now + duration; m.now < end; m.now += leaderReviewInterval {
-		view := m.buildView()
+		m.views = append(m.views[max(0, len(m.views)-m.staleViewCount):], m.buildView())
 		for _, node := range m.nodes {
-			for _, transfer := range node.leaders.Review(view, m.now.Milliseconds()) {
-				m.leaders[transfer.Shard] = transfer.To.Operator()
-				transferCount++
+			view := m.views[m.random.IntN(len(m.views))]
+			for _, transfer := range node.leaders.Review(m.now, view, m.now.Milliseconds()) {
+				if m.getVoter(int(transfer.Shard), m.leaders[transfer.Shard]) == node.id {
+					m.leaders[transfer.Shard] = transfer.To.Operator()
+					m.changeCounts[transfer.Shard]++
+					transferCount++
+				}
 			}
 			_, moves := node.replicas.Review(m.now, view)
 			for _, move := range moves {
-				m.voters[move.Shard][move.To.Operator()-1] = move.To.Number()
-				moveCount++
+				if m.getVoter(int(move.Shard), node.id.Operator()) == node.id {
+					m.voters[move.Shard][move.To.Operator()-1] = move.To.Number()
+					moveCount++
+				}
 			}
 		}
 	}

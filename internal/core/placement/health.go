@@ -22,14 +22,17 @@ const (
 	// A slow node is starved once the Measurement.CPUDelay of consecutive intervals, each with at least minCPUDelay, adds up to starvedCPUDelay.
 	minCPUDelay     = 50 * time.Millisecond
 	starvedCPUDelay = 300 * time.Millisecond
+	// From a CPUSample.LostShare of failedLostShare on, a node's queues are a failure. Below it they come from its load, and
+	// explain queueingFactor times the Measurement.CPUDelay: each write and each round trip waits in several of them.
+	failedLostShare = 0.7
+	queueingFactor  = 5
 	// recoveryIntervalCount is the number of intervals that peerproto.HealthRecovering lasts.
 	recoveryIntervalCount = 40
 )
 
-// Assessor decides the health and the weight of one node.
+// Assessor detects that one node has failed, although it runs.
 type Assessor struct {
 	Health peerproto.Health
-	Weight uint16
 
 	self cluster.NodeID
 	// reference is the status of the latest result of findReferencePeer. A starved node may hear no peer in time.
@@ -43,19 +46,32 @@ type Assessor struct {
 }
 
 // NewAssessor returns the Assessor of node self.
-func NewAssessor(self cluster.NodeID) *Assessor { return &Assessor{Weight: MaxWeight, self: self} }
+func NewAssessor(self cluster.NodeID) *Assessor { return &Assessor{self: self} }
 
 // Measurement describes a node in one peers.StatusInterval.
 type Measurement struct {
 	// Latency is peerproto.NodeStatus.Latency, and CPUDelay the part of it in which the process waited for a CPU.
 	Latency, CPUDelay time.Duration
+	// UploadDelay is the part that the node's own uploads may explain.
+	UploadDelay time.Duration
+	// IOLatency is the part that a write and packet loss would cost without any load.
+	IOLatency time.Duration
+	CPU       CPUSample
 	// IsBehind says that one of the node's replicas lacks requests.
 	IsBehind bool
 }
 
+// ComputeLoadDelay returns peerproto.NodeStatus.LoadDelay. It would follow the load to any successor.
+func (m *Measurement) ComputeLoadDelay() time.Duration {
+	if m.CPU.LostShare >= failedLostShare {
+		return m.UploadDelay
+	}
+	return m.UploadDelay + queueingFactor*m.CPUDelay
+}
+
 // Update takes the latest interval.
 func (a *Assessor) Update(view *peers.View, measured Measurement) {
-	lateness := a.computeLateness(view, measured.Latency)
+	lateness := a.computeLateness(view, measured.Latency-measured.ComputeLoadDelay())
 	switch {
 	case lateness < minLateness:
 		a.latenessSum = 0
@@ -66,9 +82,6 @@ func (a *Assessor) Update(view *peers.View, measured Measurement) {
 	}
 	if a.cpuDelaySum += measured.CPUDelay; measured.CPUDelay < minCPUDelay {
 		a.cpuDelaySum = 0
-	}
-	if a.Weight = updateWeight(a.Weight, lateness); measured.IsBehind {
-		a.Weight = min(a.Weight, coldWeight)
 	}
 	switch isSlow := a.latenessSum >= slowLateness; {
 	case isSlow && a.cpuDelaySum >= starvedCPUDelay:
@@ -107,7 +120,7 @@ func leadsDominantShard(view *peers.View, node cluster.NodeID) bool {
 	var held, largestLed float64
 	for id := range cluster.Shard(view.GetShardCount()) {
 		if shard := view.GetShard(id); shard.Voters[node.Operator()-1] == node {
-			load := computeShardLoad(shard.Load)
+			load := float64(shard.Load) + idleShardLoad
 			if held += load; shard.Leader == node {
 				largestLed = max(largestLed, load)
 			}
@@ -118,7 +131,7 @@ func leadsDominantShard(view *peers.View, node cluster.NodeID) bool {
 
 // findReferencePeer returns the node with the upper median latency of the operators other than self, or
 // nil. Each operator counts once, with its median node. Load that all nodes share thus makes none of them
-// slow, and neither two idle operators nor two false reports can make the other three lose weight.
+// slow, and neither two idle operators nor two false reports can make the other three slow.
 func findReferencePeer(view *peers.View, self cluster.Operator) *peers.Peer {
 	var nodes [cluster.OperatorCount][]*peers.Peer
 	for i := range view.Peers {

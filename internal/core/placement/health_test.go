@@ -10,6 +10,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peers"
 )
 
+var stalledCPU = CPUSample{CoreCount: 8, Utilization: 1, LostShare: 0.9}
+
 // statusSender delivers one table's statuses, with the round trip that drawRoundTrip returns.
 type statusSender struct {
 	from          cluster.NodeID
@@ -96,11 +98,11 @@ func TestLeaderOfADominantShardMayBeTwiceAsSlow(t *testing.T) {
 	for _, node := range m.nodes {
 		node.status.Latency, node.status.QuorumRoundTrip = latency, latency
 	}
-	losesWeight := func(operator int, own time.Duration) bool {
-		return updateWeight(MaxWeight, NewAssessor(getFirstNode(operator)).computeLateness(m.buildView(), own)) < MaxWeight
+	isLate := func(operator int, own time.Duration) bool {
+		return NewAssessor(getFirstNode(operator)).computeLateness(m.buildView(), own) > 0
 	}
-	if leader, follower, slowLeader := losesWeight(1, latency*5/2), losesWeight(2, latency*5/2), losesWeight(1, 4*latency); leader || !follower || !slowLeader {
-		t.Errorf("weight is lost by the leader: %t, an equally slow follower: %t, a slower leader: %t; expected the last two", leader, follower, slowLeader)
+	if leader, follower, slowLeader := isLate(1, latency*5/2), isLate(2, latency*5/2), isLate(1, 4*latency); leader || !follower || !slowLeader {
+		t.Errorf("late are the leader: %t, an equally slow follower: %t, a slower leader: %t; expected the last two", leader, follower, slowLeader)
 	}
 }
 
@@ -112,8 +114,8 @@ func TestDominantShardDoesNotDoubleThePropagationDelay(t *testing.T) {
 		node.status.Latency, node.status.QuorumRoundTrip = roundTrip, roundTrip
 	}
 	for latency, expected := range map[time.Duration]bool{roundTrip + 50*time.Millisecond: false, 2 * roundTrip: true} {
-		if actual := updateWeight(MaxWeight, NewAssessor(getFirstNode(1)).computeLateness(m.buildView(), latency)) < MaxWeight; actual != expected {
-			t.Errorf("a leader with a latency of %v loses weight: %t, expected %t", latency, actual, expected)
+		if actual := NewAssessor(getFirstNode(1)).computeLateness(m.buildView(), latency) > 0; actual != expected {
+			t.Errorf("a leader with a latency of %v is late: %t, expected %t", latency, actual, expected)
 		}
 	}
 }
@@ -130,12 +132,12 @@ func TestHealthFollowsTheCurrentLatency(t *testing.T) {
 		intervalCount int
 		expected      peerproto.Health
 	}{
-		{Measurement{Latency: 150 * time.Millisecond, CPUDelay: 150 * time.Millisecond}, 1, peerproto.HealthGood},
+		{Measurement{Latency: 150 * time.Millisecond, CPUDelay: 150 * time.Millisecond, CPU: stalledCPU}, 1, peerproto.HealthGood},
 		{Measurement{Latency: usual}, 1, peerproto.HealthGood},
 		{Measurement{Latency: 150 * time.Millisecond}, 1, peerproto.HealthGood},
 		{Measurement{Latency: 150 * time.Millisecond}, 1, peerproto.HealthSlow},
-		{Measurement{Latency: 150 * time.Millisecond, CPUDelay: 90 * time.Millisecond}, 3, peerproto.HealthSlow},
-		{Measurement{Latency: 150 * time.Millisecond, CPUDelay: 90 * time.Millisecond}, 1, peerproto.HealthStarved},
+		{Measurement{Latency: 150 * time.Millisecond, CPUDelay: 90 * time.Millisecond, CPU: stalledCPU}, 3, peerproto.HealthSlow},
+		{Measurement{Latency: 150 * time.Millisecond, CPUDelay: 90 * time.Millisecond, CPU: stalledCPU}, 1, peerproto.HealthStarved},
 		{Measurement{Latency: usual}, 1, peerproto.HealthRecovering},
 		{Measurement{Latency: usual, IsBehind: true}, 1, peerproto.HealthBehind},
 		{Measurement{Latency: usual}, recoveryIntervalCount + 1, peerproto.HealthGood},
@@ -155,7 +157,7 @@ func TestStarvedNodeStaysStarvedWithoutResponsivePeers(t *testing.T) {
 	for _, node := range m.nodes {
 		node.status.Latency = 5 * time.Millisecond
 	}
-	assessor, starved := NewAssessor(getFirstNode(1)), Measurement{Latency: 2 * time.Second, CPUDelay: 2 * time.Second}
+	assessor, starved := NewAssessor(getFirstNode(1)), Measurement{Latency: 2 * time.Second, CPUDelay: 2 * time.Second, CPU: stalledCPU}
 	assessor.Update(m.buildView(), starved)
 	m.nodes = m.nodes[:1]
 	if assessor.Update(m.buildView(), starved); assessor.Health != peerproto.HealthStarved {
@@ -163,5 +165,29 @@ func TestStarvedNodeStaysStarvedWithoutResponsivePeers(t *testing.T) {
 	}
 	if assessor.Update(m.buildView(), Measurement{Latency: time.Millisecond}); assessor.Health != peerproto.HealthRecovering {
 		t.Errorf("without a CPU delay the health is %v, expected %v", assessor.Health, peerproto.HealthRecovering)
+	}
+}
+
+func TestOwnLoadMakesNoNodeSlow(t *testing.T) {
+	m := newModel(0, 1)
+	for _, node := range m.nodes {
+		node.status.Latency = 5 * time.Millisecond
+	}
+	busyCPU := CPUSample{CoreCount: 8, Utilization: 1}
+	for name, test := range map[string]struct {
+		measured Measurement
+		expected peerproto.Health
+	}{
+		"queues":                 {Measurement{Latency: 400 * time.Millisecond, CPUDelay: 100 * time.Millisecond, CPU: busyCPU}, peerproto.HealthGood},
+		"upload":                 {Measurement{Latency: 60 * time.Millisecond, UploadDelay: 55 * time.Millisecond}, peerproto.HealthGood},
+		"queues and a slow disk": {Measurement{Latency: 400 * time.Millisecond, CPUDelay: 30 * time.Millisecond, CPU: busyCPU}, peerproto.HealthSlow},
+	} {
+		view, assessor := m.buildView(), NewAssessor(getFirstNode(1))
+		for range 20 {
+			assessor.Update(view, test.measured)
+		}
+		if assessor.Health != test.expected {
+			t.Errorf("%s: the health is %v, expected %v", name, assessor.Health, test.expected)
+		}
 	}
 }

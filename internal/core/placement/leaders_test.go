@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -11,17 +12,19 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
+// settlingTime suffices for one node to give up all shards, one in each review.
+const settlingTime = (testShardCount + 4) * leaderReviewInterval
+
 func TestLeadersConvergeToEvenLoadsAndStay(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	for seed := range uint64(20) {
 		m := newModel(seed, 1)
-		m.runFor(2 * time.Second)
-		_, led := m.sumLoads()
-		if bound := max(slices.Min(led)*3/2, computeShardLoad(slices.Max(m.requests[:]))); slices.Max(led) > bound {
-			t.Errorf("seed %d: the nodes lead the loads %v, expected at most %v", seed, led, bound)
+		m.runFor(settlingTime)
+		if highest, bound := m.measureUtilization(); highest > 1.4*bound {
+			t.Errorf("seed %d: the busiest node has %.2f times the optimal utilization, expected at most 1.4", seed, highest/bound)
 		}
 		m.noisePercent = 5
-		if transferCount, _ := m.runFor(25 * time.Second); transferCount > cluster.OperatorCount {
+		if transferCount, _ := m.runFor(25 * time.Second); transferCount > 0 {
 			t.Errorf("seed %d: noise of 5%% caused %d transfers in 25 s", seed, transferCount)
 		}
 	}
@@ -32,11 +35,11 @@ func TestLeadersConvergeOnUnequalNodes(t *testing.T) {
 	for seed := range uint64(40) {
 		m := newModel(seed, 1)
 		for _, node := range m.nodes {
-			node.status.Weight = MaxWeight >> m.random.IntN(7)
+			node.status.Capacity = testCapacity >> m.random.IntN(7)
 		}
-		m.runFor(4 * time.Second)
-		if transferCount, _ := m.runFor(time.Second); transferCount > 0 {
-			t.Errorf("seed %d: %d leaders moved after 4 s", seed, transferCount)
+		m.runFor(settlingTime)
+		if transferCount, _ := m.runFor(10 * time.Second); transferCount > 0 {
+			t.Errorf("seed %d: %d leaders moved after %v", seed, transferCount, settlingTime)
 		}
 	}
 }
@@ -62,9 +65,9 @@ func TestUnfitNodeGivesUpAllShardsAtOnce(t *testing.T) {
 
 func TestSlowNodeGetsNoShardWhileMostOthersAreCold(t *testing.T) {
 	m := newModel(0, 1)
-	m.nodes[0].status.Health, m.nodes[0].status.Weight = peerproto.HealthSlow, minWeight
+	m.nodes[0].status.Health = peerproto.HealthSlow
 	for _, node := range m.nodes[1:] {
-		node.status.Health, node.status.Weight = peerproto.HealthRecovering, coldWeight
+		node.status.Health = peerproto.HealthRecovering
 		m.runFor(2 * time.Second)
 		if _, led := m.sumLoads(); led[0] != 0 {
 			t.Fatalf("the slow node leads the load %v after the return of node %v", led[0], node.id)
@@ -89,12 +92,15 @@ func TestLastGoodNodeDoesNotGetAllShardsOfASlowOne(t *testing.T) {
 
 func TestTwoNodesCannotAttractAllLeaders(t *testing.T) {
 	m := newModel(0, 1)
-	m.runFor(4 * time.Second)
-	for _, node := range m.nodes[:cluster.Threshold] {
-		node.status.Weight = minWeight
+	m.runFor(settlingTime)
+	for _, node := range m.nodes {
+		node.status.Delay = 50 * time.Millisecond
+	}
+	for _, node := range m.nodes[cluster.Threshold:] {
+		node.status.Capacity, node.status.Delay = math.MaxUint64/200, 0
 	}
 	if transferCount, _ := m.runFor(4 * time.Second); transferCount > 0 {
-		t.Errorf("%d leaders moved although a majority has the same weight", transferCount)
+		t.Errorf("%d leaders moved although a majority has the same capacity and delay", transferCount)
 	}
 }
 
@@ -105,7 +111,7 @@ func TestNodeWithAWrongClockOrAMissingLinkGetsNoShard(t *testing.T) {
 	}
 	m.nodes[3].status.Responsive = m.nodes[3].status.Responsive[:4]
 	m.nodes[4].status.WallTime += time.Hour.Milliseconds()
-	m.runFor(2 * time.Second)
+	m.runFor(settlingTime)
 	if _, led := m.sumLoads(); slices.Index(led, 0) != 3 || led[4] != 0 {
 		t.Errorf("the nodes lead the loads %v, expected none on only the last two", led)
 	}
@@ -113,7 +119,7 @@ func TestNodeWithAWrongClockOrAMissingLinkGetsNoShard(t *testing.T) {
 
 func TestOnlyALastingPartitionMovesLeaders(t *testing.T) {
 	m := newModel(0, 1)
-	m.runFor(4 * time.Second)
+	m.runFor(settlingTime)
 	m.nodes[0].status.Responsive = m.nodes[0].status.Responsive[:4]
 	if transferCount, _ := m.runFor(time.Second); transferCount > 0 {
 		t.Errorf("%d leaders moved in the first second", transferCount)
@@ -126,10 +132,10 @@ func TestOnlyALastingPartitionMovesLeaders(t *testing.T) {
 
 func TestLeaderWithABareQuorumGivesUpItsShardsSooner(t *testing.T) {
 	m := newModel(0, 1)
-	m.runFor(4 * time.Second)
+	m.runFor(settlingTime)
 	m.nodes[0].status.Responsive = m.nodes[0].status.Responsive[:cluster.Threshold]
 	for _, elapsed := range []time.Duration{0, 2 * peers.StatusInterval, bareQuorumTimeout} {
-		if transfers := m.nodes[0].leaders.Review(m.buildView(), (m.now + elapsed).Milliseconds()); (len(transfers) > 0) != (elapsed == bareQuorumTimeout) {
+		if transfers := m.nodes[0].leaders.Review(m.now+elapsed, m.buildView(), (m.now + elapsed).Milliseconds()); (len(transfers) > 0) != (elapsed == bareQuorumTimeout) {
 			t.Errorf("%d leaders move after %v", len(transfers), elapsed)
 		}
 	}
@@ -141,7 +147,7 @@ func TestLinkToAStarvedNodeAttractsNoShard(t *testing.T) {
 	for _, starved := range m.nodes[cluster.Threshold:] {
 		starved.status.Health = peerproto.HealthStarved
 	}
-	m.runFor(10 * time.Second)
+	m.runFor(settlingTime)
 	for _, node := range m.nodes[:2] {
 		node.status.Responsive = node.status.Responsive[:cluster.Threshold]
 	}
@@ -152,7 +158,7 @@ func TestLinkToAStarvedNodeAttractsNoShard(t *testing.T) {
 
 func TestNewLeaderKeepsItsShardsForItsTenure(t *testing.T) {
 	m := newModel(0, 1)
-	m.runFor(4 * time.Second)
+	m.runFor(settlingTime)
 	previous := m.leaders
 	for shard := range m.leaders {
 		m.leaders[shard] = 1
@@ -177,7 +183,7 @@ func TestDrainTransfersEachBlockedShardOnce(t *testing.T) {
 			for end := m.now + 4*time.Second; m.now < end; m.now += leaderReviewInterval {
 				view := m.buildView()
 				for _, node := range voters {
-					for _, transfer := range node.leaders.Review(view, m.now.Milliseconds()) {
+					for _, transfer := range node.leaders.Review(m.now, view, m.now.Milliseconds()) {
 						m.leaders[transfer.Shard] = transfer.To.Operator()
 						count++
 					}
@@ -189,7 +195,8 @@ func TestDrainTransfersEachBlockedShardOnce(t *testing.T) {
 			m.leaders[shard] = 2
 		}
 		m.baseIndexes[0] = 100
-		countTransfers()
+		for countTransfers() > 0 {
+		}
 		if drained.status.IsDraining = true; countTransfers(learner) > 0 {
 			t.Errorf("seed %d: leaders moved before any replay began", seed)
 		}
@@ -226,15 +233,15 @@ func TestOnlyABusyOrSlowNodeTransfersToDistantSuccessors(t *testing.T) {
 	for name, test := range map[string]struct {
 		roundTrip        time.Duration
 		requestRate      uint64
-		weight           uint16
+		delay            time.Duration
 		isStopping       bool
 		expectsTransfers bool
 	}{
-		"near":                 {roundTrip: 70 * time.Millisecond, requestRate: 5, weight: MaxWeight, expectsTransfers: true},
-		"distant":              {roundTrip: 220 * time.Millisecond, requestRate: 5, weight: MaxWeight},
-		"distant and busy":     {roundTrip: 220 * time.Millisecond, requestRate: 50, weight: MaxWeight, expectsTransfers: true},
-		"distant and slow":     {roundTrip: 220 * time.Millisecond, requestRate: 5, weight: MaxWeight / 10, expectsTransfers: true},
-		"distant and stopping": {roundTrip: 220 * time.Millisecond, requestRate: 5, weight: MaxWeight, isStopping: true, expectsTransfers: true},
+		"near":                 {roundTrip: 70 * time.Millisecond, requestRate: 5, expectsTransfers: true},
+		"distant":              {roundTrip: 220 * time.Millisecond, requestRate: 5},
+		"distant and busy":     {roundTrip: 220 * time.Millisecond, requestRate: 500, expectsTransfers: true},
+		"distant and slow":     {roundTrip: 220 * time.Millisecond, requestRate: 5, delay: 100 * time.Millisecond, expectsTransfers: true},
+		"distant and stopping": {roundTrip: 220 * time.Millisecond, requestRate: 5, isStopping: true, expectsTransfers: true},
 	} {
 		m := newModel(0, 1)
 		for shard := range testShardCount {
@@ -243,12 +250,12 @@ func TestOnlyABusyOrSlowNodeTransfersToDistantSuccessors(t *testing.T) {
 		for _, node := range m.nodes {
 			node.status.QuorumRoundTrip = test.roundTrip
 		}
-		m.nodes[0].status.Weight, m.nodes[0].status.IsStopping = test.weight, test.isStopping
-		if transferCount, _ := m.runFor(4 * time.Second); (transferCount > 0) != test.expectsTransfers {
+		m.nodes[0].status.Delay, m.nodes[0].status.IsStopping = test.delay, test.isStopping
+		if transferCount, _ := m.runFor(settlingTime); (transferCount > 0) != test.expectsTransfers {
 			t.Errorf("%s: %d leaders moved", name, transferCount)
 		}
 		if transferCount, _ := m.runFor(4 * time.Second); transferCount > 0 {
-			t.Errorf("%s: %d leaders moved after 4 s", name, transferCount)
+			t.Errorf("%s: %d leaders moved after %v", name, transferCount, settlingTime)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// replicaReviewInterval is the period at which a node reviews which replicas it should hold.
 	replicaReviewInterval = 200 * time.Millisecond
-	// maxMoves bounds the replicas that one node is handing over at once.
+	// maxMoves bounds the replicas that one node is handing over at once, in a drain or under a light load. Otherwise it is one.
 	maxMoves = 8
 	// takeoverDelay is how long a node must be gone before its siblings replace its replicas.
 	takeoverDelay = 5 * time.Minute
@@ -22,9 +22,11 @@ const (
 	// A move copies the shard, so an imbalance must last this long for each entry of its log.
 	imbalanceDurationPerEntry = 20 * time.Microsecond
 	// loadSettlingTime is added for a shard that has requests, until all leaders have measured a new load.
-	loadSettlingTime = time.Second
+	loadSettlingTime = 3 * time.Second
 	// busyMoveFactor lengthens the wait of such a shard, because the copy slows its payments meanwhile.
 	busyMoveFactor = 50
+	// replicaTenure is how long a replica that has moved under load stays, so that a move that did not help is not undone at once.
+	replicaTenure = 10 * time.Minute
 )
 
 // Replicas decides which of its operator's replicas one node holds. A shard's membership names the node, a
@@ -37,12 +39,19 @@ type Replicas struct {
 	orphanedSince []time.Duration
 	// imbalancedSince is since when a move has been worthwhile, or zero.
 	imbalancedSince time.Duration
-	nextReview      time.Duration
+	// isBalancing says that this node has started moves, and continues down to a lower margin.
+	isBalancing bool
+	// holders has the operator's latest known voter of each shard, and tenureEnds the end of its replicaTenure.
+	holders    []cluster.NodeID
+	tenureEnds []time.Duration
+	nextReview time.Duration
 }
 
 // NewReplicas returns the Replicas of node self.
 func NewReplicas(self cluster.NodeID, shardCount int) *Replicas {
-	return &Replicas{self: self, orphanedSince: make([]time.Duration, shardCount)}
+	return &Replicas{
+		self: self, orphanedSince: make([]time.Duration, shardCount), holders: make([]cluster.NodeID, shardCount), tenureEnds: make([]time.Duration, shardCount),
+	}
 }
 
 // Review returns the shards that this node must join, and the replicas that it must ask a sibling to take.
@@ -54,8 +63,23 @@ func (r *Replicas) Review(now time.Duration, view *peers.View) (joins []cluster.
 	}
 	r.nextReview = now + replicaReviewInterval
 	targets := listTargets(view, r.self.Operator())
+	r.recordHolders(now, view)
 	r.updateMoves(now, view, targets)
 	return r.listJoins(now, view, targets), r.moves
+}
+
+// recordHolders starts the tenure of each replica that has moved under load, except away from a node that is draining or gone.
+func (r *Replicas) recordHolders(now time.Duration, view *peers.View) {
+	for shard, previous := range r.holders {
+		voter := view.GetShard(cluster.Shard(shard)).Voters[r.self.Operator()-1]
+		if voter == 0 || voter == previous {
+			continue
+		}
+		r.holders[shard], r.tenureEnds[shard] = voter, 0
+		if slices.Contains(listTargets(view, r.self.Operator()), previous) && !isIdle(view) {
+			r.tenureEnds[shard] = now + replicaTenure
+		}
+	}
 }
 
 // listTargets returns the nodes of operator that take replicas, in order of ID.
@@ -108,14 +132,18 @@ func (r *Replicas) updateMoves(now time.Duration, view *peers.View, targets []cl
 		})
 	})
 	isReceiving := slices.ContainsFunc(own.Shards, func(status peerproto.ShardStatus) bool { return !status.IsCaughtUp && !status.IsReplaced })
-	if len(targets) == 0 || len(r.moves) == maxMoves || isReceiving && !own.IsDraining {
+	freeCount := 1 - len(r.moves)
+	if own.IsDraining || computeNodeLoad(view, r.self) < minPlannedUtilization*float64(own.Capacity) {
+		freeCount = maxMoves - len(r.moves)
+	}
+	if len(targets) == 0 || freeCount <= 0 || isReceiving && !own.IsDraining {
 		return
 	}
-	planned := r.planMoves(view, targets)
+	planned := r.planMoves(now, view, targets)
 	if r.imbalancedSince = cmp.Or(r.imbalancedSince, now); len(planned) == 0 {
-		r.imbalancedSince = 0
+		r.imbalancedSince, r.isBalancing = 0, false
 	}
-	for _, move := range planned[:min(len(planned), maxMoves-len(r.moves))] {
+	for _, move := range planned[:min(len(planned), freeCount)] {
 		required := time.Duration(view.FindShardStatus(r.self, move.Shard).Applied) * imbalanceDurationPerEntry
 		if view.GetShard(move.Shard).Load > idleShardLoad {
 			required = loadSettlingTime + busyMoveFactor*required
@@ -123,6 +151,6 @@ func (r *Replicas) updateMoves(now time.Duration, view *peers.View, targets []cl
 		if now-r.imbalancedSince < min(required, takeoverDelay) && !own.IsDraining {
 			return
 		}
-		r.moves = append(r.moves, move)
+		r.moves, r.isBalancing = append(r.moves, move), true
 	}
 }

@@ -32,7 +32,7 @@ func TestReplicasConvergeToEvenLoads(t *testing.T) {
 		if drainingIndex >= 0 {
 			m.nodes[drainingIndex].status.IsDraining = true
 		}
-		m.runFor(8 * time.Second)
+		m.runFor(settlingTime)
 		activeCount := nodeCount
 		if drainingIndex >= 0 {
 			activeCount--
@@ -66,7 +66,7 @@ func TestLargeClusterSettlesSoonAfterTheLoadStarts(t *testing.T) {
 			totalLoad += float64(30_000 / (rank + 1))
 		}
 		m.noisePercent = 3
-		transferCount, moveCount := m.runFor(4 * time.Second)
+		transferCount, moveCount := m.runFor(10 * time.Second)
 		lateTransferCount, lateMoveCount := m.runFor(6 * time.Second)
 		held, led := m.sumLoads()
 		var highest float64
@@ -77,7 +77,7 @@ func TestLargeClusterSettlesSoonAfterTheLoadStarts(t *testing.T) {
 		optimum := max((cluster.OperatorCount+leaderCost)*totalLoad/float64(len(m.nodes)), (1+leaderCost)*float64(slices.Max(m.requests[:])))
 		t.Logf("%d nodes: %d and %d transfers, %d and %d moves, %.2f times the optimum", len(m.nodes), transferCount, lateTransferCount, moveCount, lateMoveCount, highest/optimum)
 		if highest > 1.4*optimum || lateTransferCount+lateMoveCount > len(m.nodes)/4 {
-			t.Errorf("seed %d: expected at most 1.4 times the optimum, and %d changes after 4 s", seed, len(m.nodes)/4)
+			t.Errorf("seed %d: expected at most 1.4 times the optimum, and %d changes after 10 s", seed, len(m.nodes)/4)
 		}
 	}
 }
@@ -124,7 +124,7 @@ func TestOperatorsWithEqualNodesConvergeToOnePlacement(t *testing.T) {
 			}
 		}
 		m.noisePercent = 3
-		m.runFor(10 * time.Second)
+		m.runFor(settlingTime)
 		for shard, numbers := range m.voters {
 			if slices.Min(numbers[:]) != slices.Max(numbers[:]) {
 				t.Fatalf("seed %d: shard %d is on the node numbers %v, expected one number", seed, shard, numbers)

@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/placement"
 	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/signer"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
@@ -72,8 +73,8 @@ type Driver interface {
 	ScheduleWork()
 	// ScheduleBlock is intake.Config.ScheduleBlock. The multiples are those of the wall clock, so that the nodes' blocks coincide.
 	ScheduleBlock(interval time.Duration)
-	// MeasureUtilization returns the fraction of the node's cores for which it has had tasks since the last call.
-	MeasureUtilization() float64
+	// MeasureCPU describes the time since its last call.
+	MeasureCPU() placement.CPUSample
 	// HandleLeaderChange follows each change of Set.LocateLeader, or of Set.IsRefusingCalls.
 	HandleLeaderChange()
 }

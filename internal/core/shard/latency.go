@@ -40,8 +40,8 @@ type latencyMeter struct {
 	// inputDelay is the moving average of input over about a second.
 	inputDelay atomic.Int64
 	// Only Set.Tick uses these.
-	latency, latestInput, writeDuration, idleWriteDelay, lastTickAt time.Duration
-	busyPercent                                                     uint8
+	latency, loadDelay, latestInput, writeDuration, idleWriteDelay, lastTickAt time.Duration
+	busyPercent                                                                uint8
 }
 
 func (m *latencyMeter) recordTick(now time.Duration) {
@@ -73,13 +73,18 @@ func (s *Set) updateLatency(now time.Duration) {
 	// Each tick is an input, so an interval without a sample is one in which no shard got to run.
 	meanInput, meanWrite := cmp.Or(meter.input.takeMean(), meter.latestInput), meter.takeWriteLatency()
 	meter.inputDelay.Add(int64(min(meanInput, peers.StatusInterval)-s.GetInputDelay()) / 10)
-	meter.latestInput, meter.busyPercent = meanInput, uint8(100*s.config.Driver.MeasureUtilization())
+	cpu := s.config.Driver.MeasureCPU()
+	meter.latestInput, meter.busyPercent = meanInput, uint8(100*cpu.Utilization)
 	meter.idleWriteDelay = intake.SubtractInputDelay(meter.writeDuration, max(s.GetInputDelay(), meanInput))
 	cpuDelay := meter.tickDelay.takeMean() + meanInput
 	s.resharingPacer.ObserveCPUDelay(now, cpuDelay)
 	roundTrip, hasQuorum := view.ComputeMeanQuorumRoundTrip(s.config.Self)
-	networkDelay := max(0, roundTrip-s.Coordinators.GetChunkDelay(now)) + time.Duration(s.config.Network.MeasureLossRate()*float64(lossCost))
-	measured := placement.Measurement{Latency: cpuDelay + meanWrite + networkDelay, CPUDelay: cpuDelay}
+	lossDelay := time.Duration(s.config.Network.MeasureLossRate() * float64(lossCost))
+	networkDelay := roundTrip + lossDelay
+	measured := placement.Measurement{
+		Latency: cpuDelay + meanWrite + networkDelay, CPUDelay: cpuDelay, UploadDelay: s.Coordinators.GetChunkDelay(now),
+		IOLatency: meter.idleWriteDelay + lossDelay, CPU: cpu,
+	}
 	measured.IsBehind = slices.ContainsFunc(s.shards, func(shard *Shard) bool {
 		// A shard without a quorum is stale at every node, which is no fault of this one.
 		reported, own := view.GetShard(shard.id), s.assessReplica(shard, now)
@@ -89,6 +94,8 @@ func (s *Set) updateLatency(now time.Duration) {
 	if meter.latency = measured.Latency; !hasQuorum {
 		meter.latency = 0
 	}
+	meter.loadDelay = measured.ComputeLoadDelay()
+	s.estimator.Update(view, measured)
 	if s.assessor.Update(view, measured); s.assessor.Health != s.GetHealth() {
 		s.health.Store(uint32(s.assessor.Health))
 		s.config.Logger.Info("health changed", "health", s.assessor.Health, "cpu", cpuDelay, "disk", meanWrite, "network", networkDelay)

@@ -11,6 +11,8 @@ import (
 const (
 	// loadInterval is the period at which a leader updates the moving average of its request rate.
 	loadInterval = 250 * time.Millisecond
+	// maxInheritedLoad bounds a load that the previous leader may have falsified.
+	maxInheritedLoad = 1 << 20
 	// clockTimeout is how long a leader stays one while its clock is not known to be correct.
 	clockTimeout = 200 * time.Millisecond
 	// haltedLeaderTimeout is how long a halted leader tries a transfer, which needs a follower on its own log.
@@ -25,13 +27,14 @@ type leaderState struct {
 	coordinator     *coordinator.Coordinator
 	planner         *keygen.Planner
 	coordinatorTerm uint64
-	// requestCount is the coordinator's count at the last load measurement, and nextLoad the time of the next.
-	requestCount uint64
-	nextLoad     time.Duration
+	// nextLoad is the time of the next load measurement.
+	nextLoad time.Duration
 	// heardAt is coordinator.Config.HeardAt. A follower keeps it too, so that as a new leader it knows which voters have failed.
 	heardAt [cluster.OperatorCount]time.Duration
 	// nextCheckpoint is the earliest time to propose another checkpoint.
 	nextCheckpoint time.Duration
+	// confirmedTerm is the latest term in which the leader's own status has said that it leads.
+	confirmedTerm uint64
 	// These are the ends of clockTimeout and haltedLeaderTimeout.
 	clockDeadline, haltedLeaderDeadline time.Duration
 }
@@ -52,8 +55,8 @@ func (m *member) updateCoordinator() {
 			GetResponsiveOperators: func() cluster.OperatorSet { return m.getResponsiveHolders().With(m.set.config.Self.Operator()) },
 		})
 		m.deliverUnclaimedShares()
-		m.coordinatorTerm, m.requestCount, m.nextLoad = m.status.Term, 0, m.now+loadInterval
-		m.status.Load = m.set.Peers.GetView().GetShard(m.shard.id).Load // until this term has measured its own
+		m.coordinatorTerm, m.nextLoad = m.status.Term, m.now+loadInterval
+		m.shard.offeredLoad.Store(0)
 		m.logger.Debug("leading", "term", m.status.Term)
 	}
 }
@@ -68,14 +71,31 @@ func (m *member) stopCoordinator() {
 
 // checkFitness keeps an unfit or halted replica from leading.
 func (m *member) checkFitness() {
+	// While a cluster starts, no replica is caught up, and the turns spread the leaders.
+	if reported := m.set.Peers.GetView().GetShard(m.shard.id); reported.CaughtUp.Len() >= cluster.Threshold {
+		m.replica.SetAbsent(cluster.AllOperators&^reported.CaughtUp | reported.BehindSlowLinks)
+	}
+	m.checkResignation()
 	isHaltedAlone := m.status.IsHalted && m.hasTrustedAlternative()
-	if m.isUnfit() || isHaltedAlone {
+	if m.isUnfit() || isHaltedAlone || m.set.isDelayed.Load() {
 		m.replica.MarkUnstable()
 	}
 	if m.status.Leader != m.set.config.Self || !isHaltedAlone {
 		m.haltedLeaderDeadline = m.now + haltedLeaderTimeout
 	} else if m.now >= m.haltedLeaderDeadline {
 		m.replica.AbandonLeadership()
+	}
+}
+
+// checkResignation starts an election once the leader reports that it has stepped down, instead of after the timeout.
+func (m *member) checkResignation() {
+	leader := m.status.Leader
+	switch reported := m.set.Peers.GetView().FindShardStatus(leader, m.shard.id); {
+	case reported == nil || reported.Term != m.status.Term:
+	case reported.Leader == leader:
+		m.confirmedTerm = reported.Term
+	case reported.Term == m.confirmedTerm:
+		m.replica.CampaignIfLeader(leader)
 	}
 }
 
@@ -95,13 +115,18 @@ func (m *member) tickLeader() {
 	if m.status.IsLeader && (m.hasTrustedAlternative() || m.now >= m.clockDeadline) {
 		m.replica.TransferLeadership(cluster.Operator(1 + m.random.IntN(cluster.OperatorCount)))
 	}
-	if m.coordinator == nil {
-		return
+	if m.coordinator != nil {
+		m.coordinator.Tick()
 	}
-	m.coordinator.Tick()
-	if m.now >= m.nextLoad {
-		count := m.coordinator.GetRequestCount()
-		rate := (count - m.requestCount) * uint64(time.Second) / uint64(m.now-m.nextLoad+loadInterval)
-		m.status.Load, m.requestCount, m.nextLoad = (3*m.status.Load+rate)/4, count, m.now+loadInterval
+	m.updateLoad()
+}
+
+// updateLoad measures the load at the leader. A follower copies it, and starts from it if the leader fails.
+func (m *member) updateLoad() {
+	if reported := m.set.Peers.GetView().GetShard(m.shard.id); m.coordinator == nil && reported.HasVoters {
+		m.status.Load = min(reported.Load, maxInheritedLoad)
+	} else if m.coordinator != nil && m.now >= m.nextLoad {
+		rate := m.shard.offeredLoad.Swap(0) * uint64(time.Second) / uint64(m.now-m.nextLoad+loadInterval)
+		m.status.Load, m.nextLoad = (3*m.status.Load+rate)/4, m.now+loadInterval
 	}
 }

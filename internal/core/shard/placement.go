@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/intake"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/placement"
 )
@@ -20,7 +23,7 @@ func (s *Set) reviewPlacement(now time.Duration) {
 		s.network.Send(move.To, move.Shard, &peerproto.MoveRequest{})
 	}
 	clusterTime, _ := s.Peers.GetClusterTime()
-	for _, transfer := range s.leaderPlacement.Review(view, clusterTime) {
+	for _, transfer := range s.leaderPlacement.Review(now, view, clusterTime) {
 		s.shards[transfer.Shard].postToMember(func(m *member) {
 			if m.isUnfit() {
 				m.replica.Resign(transfer.To.Operator())
@@ -29,7 +32,19 @@ func (s *Set) reviewPlacement(now time.Duration) {
 			}
 		})
 	}
+	s.isDelayed.Store(s.leaderPlacement.IsDelayed())
 }
+
+// Submit is intake.Intake.Submit. A payment counts toward its shard's load even if it is shed, or else a move would change that load.
+func (s *Set) Submit(command intake.Command) error {
+	if command.Request.Kind == logformat.PutPayment {
+		s.shards[command.Shard].CountPayment(command.Request.Intent.Payee.Chain)
+	}
+	return s.Intake.Submit(command)
+}
+
+// CountPayment adds a payment that has reached this node as the leader to the shard's load.
+func (s *Shard) CountPayment(chain api.Chain) { s.offeredLoad.Add(placement.GetPaymentLoad(chain)) }
 
 func (m *member) isUnfit() bool {
 	return placement.IsUnfitLeader(m.set.Peers.GetView(), m.shard.id, m.set.config.Self)

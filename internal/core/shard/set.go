@@ -88,6 +88,8 @@ type Set struct {
 	meter                                latencyMeter
 	health                               atomic.Uint32
 	fetchCount                           atomic.Int32
+	// isDelayed is the latest result of placement.Leaders.IsDelayed.
+	isDelayed atomic.Bool
 	// lastDownloadAt is the latest monotonic time at which any shard was downloading a checkpoint.
 	lastDownloadAt atomic.Int64
 	// isStatusStale asks the next tick to send this node's status early.
@@ -96,6 +98,7 @@ type Set struct {
 	nextStatus       time.Duration
 	routes           routes
 	assessor         *placement.Assessor
+	estimator        *placement.Estimator
 	leaderPlacement  *placement.Leaders
 	replicaPlacement *placement.Replicas
 }
@@ -145,8 +148,8 @@ func NewSet(config Config) *Set {
 			s.shards[id].wasStoredAtStart = true
 		}
 	}
-	s.leaderPlacement, s.replicaPlacement = placement.NewLeaders(config.Self), placement.NewReplicas(config.Self, len(s.shards))
-	s.assessor = placement.NewAssessor(config.Self)
+	s.leaderPlacement, s.replicaPlacement = placement.NewLeaders(config.Self, len(s.shards)), placement.NewReplicas(config.Self, len(s.shards))
+	s.assessor, s.estimator = placement.NewAssessor(config.Self), placement.NewEstimator(config.Self)
 	s.resetSigning(config.Manifests)
 	s.connect(s.getLoopbackLink())
 	return s
@@ -167,7 +170,9 @@ func (s *Set) Tick() {
 	if s.isStatusStale.Swap(false) || isStatusDue {
 		s.broadcastStatus()
 	}
-	s.Peers.Tick()
+	if s.Peers.Tick(); s.Peers.GetView().HasUnreportedSlowLinks(s.config.Self) {
+		s.broadcastStatus()
+	}
 	s.links.departedSilentTicks.Add(1)
 	s.reportRoutes()
 	s.tickIntake()
@@ -185,7 +190,8 @@ func (s *Set) Tick() {
 
 func (s *Set) broadcastStatus() {
 	own := peerproto.NodeStatus{
-		Latency: s.meter.latency, WriteDelay: s.meter.idleWriteDelay, BusyPercent: s.meter.busyPercent, Health: s.assessor.Health, Weight: s.assessor.Weight,
+		Latency: s.meter.latency, WriteDelay: s.meter.idleWriteDelay, BusyPercent: s.meter.busyPercent, Health: s.assessor.Health,
+		Capacity: s.estimator.Capacity, Delay: s.estimator.Delay, LoadDelay: s.meter.loadDelay,
 		IsStopping: s.isStopping.Load(), IsDraining: s.isDraining.Load(),
 	}
 	own.Banned, own.BanEpoch = s.config.Bans.GetWithEpoch()

@@ -48,7 +48,7 @@ type Status struct {
 	IsDamaged bool
 	// Accused is the result of watchdog.Watchdog.GetAccused.
 	Accused cluster.OperatorSet
-	// Load is the number of requests per second that the node coordinated when it last led the shard.
+	// Load is peerproto.ShardStatus.Load.
 	Load        uint64
 	WalletCount uint64
 	// LogTime is the ledger's time in Unix milliseconds.
@@ -130,6 +130,8 @@ type Shard struct {
 	service   serviceState
 	// offeredCall is the latest argument of OfferCall, until the next tick.
 	offeredCall atomic.Pointer[watchdog.Call]
+	// offeredLoad is the sum of placement.GetPaymentLoad since the last measurement.
+	offeredLoad atomic.Uint64
 
 	// mutex guards the fields up to status.
 	mutex sync.Mutex

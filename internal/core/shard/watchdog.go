@@ -15,9 +15,11 @@ func (s *Shard) OfferCall(call *watchdog.Call) { s.offeredCall.Store(call) }
 // tickWatchdog tracks all work that the leader owes, and stops following a deposed leader.
 func (m *member) tickWatchdog() {
 	view, leader, offered := m.set.Peers.GetView(), m.status.Leader, m.shard.offeredCall.Swap(nil)
-	deposed := view.GetShard(m.shard.id).Deposed
-	m.replica.SetDeposed(deposed)
-	if m.watchdog.Tick(leader, deposed) {
+	reported := view.GetShard(m.shard.id)
+	if m.replica.SetDeposed(reported.Deposed | reported.BehindSlowLinks); leader != 0 && reported.BehindSlowLinks.Contains(leader.Operator()) {
+		m.replica.CampaignIfLeader(leader)
+	}
+	if m.watchdog.Tick(leader, reported.Deposed) {
 		m.logger.Warn("deposing a leader whose work three operators find overdue", "leader", leader)
 		m.replica.CampaignIfLeader(leader)
 	}

@@ -8,12 +8,11 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/testing/history"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 // measureWaitBehindABadLink returns the longest wait while one operator is down. The leader's link is too good for an
-// election timeout, so only its own assessment ends its term.
+// election timeout, so only the measured round trips end its term.
 func measureWaitBehindABadLink(w *world) (longest time.Duration) {
 	s := newScenario(w)
 	s.wallet = s.addWallet(1000 * paymentAmount)
@@ -41,38 +40,18 @@ func measureWaitBehindABadLink(w *world) (longest time.Duration) {
 	return longest
 }
 
-// This bounds only the rate of late seeds. TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit requires the limit for each.
-func TestLeaderWithABadLinkDelaysPaymentsInAtMostThreeOf150Seeds(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	t.Parallel()
-	const maxLateCount = 3
-	var lateWaits []time.Duration
-	for seed := range limitUnderRace(150) {
-		runScenario(t, seed, func(w *world) {
-			if longest := measureWaitBehindABadLink(w); longest > history.MaxWait {
-				lateWaits = append(lateWaits, longest)
-			}
-		})
-	}
-	if len(lateWaits) > maxLateCount {
-		t.Errorf("%d seeds had the late answers %v, expected at most %d", len(lateWaits), lateWaits, maxLateCount)
-	}
-}
-
-// Retransmissions in a row make one or two seeds in 100 late. The test ends at the first, because any change of the protocol moves them.
+// Only several retransmissions in a row come near the limit, so this takes many seeds.
 func TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	if isRaceBuild {
-		t.Skip("the search takes over 10 minutes under the race detector, which checks this scenario in the test above")
-	}
-	var violation error
-	for seed := uint64(0); seed < 600 && violation == nil; seed++ {
-		runScenario(t, seed, func(w *world) {
-			if longest := measureWaitBehindABadLink(w); longest > history.MaxWait {
-				violation = fmt.Errorf("a payment of seed %d waited %v, expected at most %v", seed, longest, history.MaxWait)
-			}
+	for seed := range limitUnderRace(600) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, seed, func(w *world) {
+				if longest := measureWaitBehindABadLink(w); longest > history.MaxWait {
+					w.fail("a payment waited %v, expected at most %v", longest, history.MaxWait)
+				}
+			})
 		})
 	}
-	knownbug.ExpectFailure(t, violation)
 }

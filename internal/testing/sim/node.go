@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/placement"
 	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/core/work"
@@ -85,6 +86,8 @@ type process struct {
 	credentials      *secrets.Credentials
 	// proofDeadline is the end of proofTimeout.
 	proofDeadline time.Duration
+	// pausedTime is the duration of the pauses since cpuMeasuredAt.
+	pausedTime, cpuMeasuredAt time.Duration
 
 	isStopped, hasFailed, isStopping, isWorkScheduled bool
 	// lastPassAt is when a shard last ran. If hasFailed is set, the disk failed in that pass.
@@ -200,6 +203,7 @@ func (p *process) schedule(delay time.Duration, run func()) {
 }
 
 func (p *process) pause(duration time.Duration) {
+	p.pausedTime += max(0, p.world.now+duration-max(p.pausedUntil, p.world.now))
 	p.pausedUntil = max(p.pausedUntil, p.world.now+duration)
 	p.world.schedule(duration, p.runDeferred)
 }
@@ -282,9 +286,11 @@ func (p *process) ScheduleBlock(interval time.Duration) {
 	p.schedule(delay, p.set.Intake.CutBlock)
 }
 
-// MeasureUtilization implements shard.Driver. Simulated tasks take no time, so only a passDelay stands for busy cores.
-func (p *process) MeasureUtilization() float64 {
-	return min(p.passDelay.Seconds()/time.Millisecond.Seconds(), 1)
+// MeasureCPU implements shard.Driver. Simulated tasks take no time, so only a passDelay stands for busy cores.
+func (p *process) MeasureCPU() placement.CPUSample {
+	lostShare := p.pausedTime.Seconds() / max(p.world.now-max(p.cpuMeasuredAt, p.startedAt), 1).Seconds()
+	p.pausedTime, p.cpuMeasuredAt = 0, p.world.now
+	return placement.CPUSample{CoreCount: 8, Utilization: min(p.passDelay.Seconds()/time.Millisecond.Seconds(), 1), LostShare: min(lostShare, 1)}
 }
 
 // HandleLeaderChange implements shard.Driver. A simulated client routes its own calls.

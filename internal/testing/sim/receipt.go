@@ -14,7 +14,7 @@ import (
 
 // submitCommand passes request to the intake of set, and calls done exactly once.
 func submitCommand(set *shard.Set, id cluster.Shard, request *logformat.Request, done func(ledger.Outcome, error)) {
-	if err := set.Intake.Submit(intake.Command{Request: request, Shard: id, Timeout: history.MaxWait, Receiver: coordinator.ReceiverFunc(done)}); err != nil {
+	if err := set.Submit(intake.Command{Request: request, Shard: id, Timeout: history.MaxWait, Receiver: coordinator.ReceiverFunc(done)}); err != nil {
 		done(ledger.Outcome{}, err)
 	}
 }
