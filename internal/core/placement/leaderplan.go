@@ -23,16 +23,16 @@ type leaderPlan struct {
 	isPressing bool
 }
 
-// planLeaders first moves the shards whose leaders must give them up, largest first, and then balances those that isMovable allows
-// at their leader's score. The plan has optional transfers only if one from self has a gain beyond margin. It changes hosts.
+// planLeaders first moves the shards whose leaders must give them up, largest first, and then balances the others.
+// The plan has optional transfers only if one from self has a gain beyond margin. It changes hosts.
 func planLeaders(view *peers.View, hosts map[cluster.NodeID]*host, self cluster.NodeID, margin marginFunc,
-	isMovable func(cluster.Shard, float64) bool,
+	getMobility func(cluster.Shard) mobility,
 ) (plan leaderPlan) {
 	loads, isScaled := assignLoads(view, hosts)
 	shards := listLedShards(view)
 	slices.SortStableFunc(shards, func(a, b *ledShard) int { return cmp.Compare(loads[b.id], loads[a.id]) })
 	var forced []plannedMove
-	var candidates []*candidate
+	var candidates [mobilityFree + 1][]*candidate
 	for _, shard := range shards {
 		next := &candidate{shard: shard.id, load: leaderCost * loads[shard.id], source: hosts[shard.leader.ID]}
 		for _, successor := range shard.successors {
@@ -44,13 +44,18 @@ func planLeaders(view *peers.View, hosts map[cluster.NodeID]*host, self cluster.
 			forced = append(forced, next.apply())
 			plan.isPartitioned = plan.isPartitioned || shard.reachesFewer && shard.leader.ID == self
 		} else if len(next.targets) > 0 {
-			candidates = append(candidates, next)
+			level := getMobility(shard.id)
+			candidates[level] = append(candidates[level], next)
 		}
 	}
-	candidates = slices.DeleteFunc(candidates, func(next *candidate) bool { return !isMovable(next.shard, next.source.predictScore(0)) })
-	if plan.forced = selectOwnMoves(forced, self); hasOwnGain(candidates, self, margin) {
-		plan.isPressing = (hosts[self].predictScore(0) >= 1 || isIdle(view)) && hasOwnGain(candidates, self, getPressingMargin)
-		plan.optional = selectOwnMoves(balance(candidates, getResidualMargin), self)
+	listLastResorts := func() []*candidate {
+		return slices.DeleteFunc(slices.Clone(candidates[mobilityLastResort]), func(next *candidate) bool { return next.source.predictScore(0) < maxFloor })
+	}
+	movable := slices.Concat(candidates[mobilityFree], listLastResorts())
+	if plan.forced = selectOwnMoves(forced, self); hasOwnGain(movable, self, margin) {
+		plan.isPressing = (hosts[self].predictScore(0) >= 1 || isIdle(view)) && hasOwnGain(movable, self, getPressingMargin)
+		moves := balance(candidates[mobilityFree], getResidualMargin)
+		plan.optional = selectOwnMoves(append(moves, balance(listLastResorts(), computeSettlingMargin)...), self)
 	}
 	return plan
 }

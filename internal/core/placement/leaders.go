@@ -67,7 +67,7 @@ func (l *Leaders) Review(now time.Duration, view *peers.View, clusterTime int64)
 		return nil
 	}
 	margin := l.selectMargin(now, isClusterIdle)
-	plan := planLeaders(view, hosts, l.self, margin, func(shard cluster.Shard, score float64) bool { return l.tenures[shard].allowsTransfer(now, score) })
+	plan := planLeaders(view, hosts, l.self, margin, func(shard cluster.Shard) mobility { return l.tenures[shard].getMobility(now) })
 	var optional []Transfer
 	if isDue {
 		l.lastReview, optional = review, l.confirmPlan(&plan)

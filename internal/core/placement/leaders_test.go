@@ -195,7 +195,8 @@ func TestDrainTransfersEachBlockedShardOnce(t *testing.T) {
 			m.leaders[shard] = 2
 		}
 		m.baseIndexes[0] = 100
-		for countTransfers() > 0 {
+		for range 2 * settlingTime / (4 * time.Second) {
+			countTransfers()
 		}
 		if drained.status.IsDraining = true; countTransfers(learner) > 0 {
 			t.Errorf("seed %d: leaders moved before any replay began", seed)

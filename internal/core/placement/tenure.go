@@ -10,8 +10,7 @@ import (
 const (
 	// minTenure is how long a new leader keeps a shard that it need not give up, so that no call waits for two changes of leader.
 	minTenure = 1500 * time.Millisecond
-	// freeChangeCount is the number of changes after which a shard moves only from a leader with a score of maxFloor or more:
-	// one for a fault, and one for the return.
+	// freeChangeCount is the number of changes after which a shard has mobilityLastResort: one for a fault, and one for the return.
 	freeChangeCount = 2
 	// firstBackoff is the tenure after that many changes. It doubles with each further one, up to maxBackoffShift times.
 	firstBackoff    = 10 * time.Second
@@ -62,7 +61,22 @@ func (t *tenure) isSettling(now time.Duration) bool {
 	return t.changeCount > 0 && now-t.changedAt < 2*firstBackoff
 }
 
-// allowsTransfer reports whether the shard may move for balance, from a leader with the given score.
-func (t *tenure) allowsTransfer(now time.Duration, score float64) bool {
-	return now-t.changedAt >= t.getDuration() && (t.changeCount < freeChangeCount || score >= maxFloor)
+// mobility says when a shard may move for balance.
+type mobility uint8
+
+const (
+	mobilityNone mobility = iota
+	// mobilityLastResort requires a leader whose score stays at maxFloor or more after all other moves.
+	mobilityLastResort
+	mobilityFree
+)
+
+func (t *tenure) getMobility(now time.Duration) mobility {
+	switch {
+	case now-t.changedAt < t.getDuration():
+		return mobilityNone
+	case t.changeCount >= freeChangeCount:
+		return mobilityLastResort
+	}
+	return mobilityFree
 }
