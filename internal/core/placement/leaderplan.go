@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 )
 
@@ -28,6 +29,9 @@ type leaderPlan struct {
 func planLeaders(view *peers.View, hosts map[cluster.NodeID]*host, self cluster.NodeID, margin marginFunc,
 	getMobility func(cluster.Shard) mobility,
 ) (plan leaderPlan) {
+	if !slices.ContainsFunc(view.GetPeer(self).Status.Shards, func(status peerproto.ShardStatus) bool { return status.Leader == self }) {
+		return plan
+	}
 	loads, isScaled := assignLoads(view, hosts)
 	shards := listLedShards(view)
 	slices.SortStableFunc(shards, func(a, b *ledShard) int { return cmp.Compare(loads[b.id], loads[a.id]) })

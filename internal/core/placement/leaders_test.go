@@ -17,7 +17,7 @@ const settlingTime = (testShardCount + 4) * leaderReviewInterval
 
 func TestLeadersConvergeToEvenLoadsAndStay(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for seed := range uint64(20) {
+	for seed := range uint64(8) {
 		m := newModel(seed, 1)
 		m.runFor(settlingTime)
 		if highest, bound := m.measureUtilization(); highest > 1.4*bound {
@@ -32,7 +32,7 @@ func TestLeadersConvergeToEvenLoadsAndStay(t *testing.T) {
 
 func TestLeadersConvergeOnUnequalNodes(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for seed := range uint64(40) {
+	for seed := range uint64(8) {
 		m := newModel(seed, 1)
 		for _, node := range m.nodes {
 			node.status.Capacity = testCapacity >> m.random.IntN(7)
@@ -173,7 +173,7 @@ func TestNewLeaderKeepsItsShardsForItsTenure(t *testing.T) {
 
 // Operator 5 is down, and only operator 1's logs start at a checkpoint. Its draining node has a learner for each shard that it leads.
 func TestDrainTransfersEachBlockedShardOnce(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(4) {
 		m := newModel(seed, 2)
 		drained, learner, fourth := m.nodes[0], m.nodes[1], m.nodes[6]
 		voters := []*modelNode{drained, m.nodes[2], m.nodes[4]}

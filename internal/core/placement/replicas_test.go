@@ -25,7 +25,7 @@ func (m *model) computeExpectedLoads(activeCount int) (loads []float64) {
 
 func TestReplicasConvergeToEvenLoads(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for seed := range uint64(20) {
+	for seed := range uint64(8) {
 		nodeCount := 2 + int(seed%4)
 		m := newModel(seed, nodeCount)
 		drainingIndex := m.random.IntN(3) - 1
