@@ -2,11 +2,14 @@
 //
 // A plain Raft snapshot would let one leader hand a follower a forged policy (I1). Here the leader
 // only appends a checkpoint command. Each replica that applies it takes a snapshot of its own state,
-// hashes it and signs the digest; that is a [Source]. A [Fetcher] streams the state from a sibling or from two of
-// them, and installs it only if it matches a digest that three operators signed. Three
+// hashes it and signs the digest; that is a [Source]. A [Fetcher] streams the state from a sibling or from three of
+// them, and takes only chunks that match a digest that three operators signed. Three
 // operators may be on another fork, so a replica that has data also requires a ledger.ExtensionCheck.
 //
 // The state in a checkpoint is a history.LiveState: it has the roots of the closed segments instead of their records.
+//
+// Its chunks hold one stream of records, and then the parts of the index of hashed keys, which a source hashes in parallel. The
+// signed digest is that of the first chunk, and each chunk names the digest of the next (journal/parallel-rebuilds.md).
 //
 // Checkpoints are made on request, so they cost nothing per payment. Sources and fetchers run on a
 // shard's event loop and leave reading, hashing and writing to background tasks.
@@ -32,7 +35,7 @@ type Environment struct {
 	GetCredentials func() *secrets.Credentials
 	ClusterID      cluster.ID
 	Shard          cluster.Shard
-	// ChunkSize is the number of stream bytes in one message or one hashing task.
+	// ChunkSize bounds the bytes of data in one message or one hashing task.
 	ChunkSize int
 	// History selects the records that are in segments, and so in no checkpoint.
 	History  history.Limits
@@ -59,8 +62,6 @@ type streamCursor struct {
 
 // A chunkReader reads the stream of a checkpoint.
 type chunkReader struct {
-	// maxFieldSize is the length of the longest key or value so far.
-	maxFieldSize int
 	// record is the last record read and key is its key. A record that spans many chunks is not read for each.
 	key, record []byte
 }
@@ -86,18 +87,20 @@ func (r *chunkReader) readChunk(source *content, cursor streamCursor, size int) 
 	r.record = nil // It may be large.
 	err = source.scanRecords(cursor.key, func(key, value []byte) bool {
 		r.key, r.record = append(r.key[:0], key...), codec.AppendBytes(codec.AppendBytes(r.record[:0], key), value)
-		r.maxFieldSize = max(r.maxFieldSize, len(key), len(value))
 		return appendRecord()
 	})
 	return chunk, next, err
 }
 
-var errBadStream = errors.New("the stream is malformed or does not match the signed digest")
+var (
+	errBadStream   = errors.New("the signed stream is malformed")
+	errForgedChunk = errors.New("the chunk does not match the signed digest")
+)
 
 // cutField splits off one length-prefixed field. isComplete is false if data ends before it does.
-func cutField(data []byte, maxFieldSize uint64) (field, rest []byte, isComplete bool, err error) {
+func cutField(data []byte) (field, rest []byte, isComplete bool, err error) {
 	size, prefixSize := binary.Uvarint(data)
-	if prefixSize < 0 || size > maxFieldSize {
+	if prefixSize < 0 {
 		return nil, nil, false, errBadStream
 	}
 	if prefixSize == 0 || uint64(len(data)-prefixSize) < size {

@@ -42,6 +42,23 @@ func drawState(seed byte, keyCount int) disk.State {
 	return state
 }
 
+// addHashedKeys gives state keyCounts random keys of each prefix, and other keys on both sides of them.
+func addHashedKeys(state disk.State, seed byte, keyCounts ...int) disk.State {
+	source, batch := rand.NewChaCha8([32]byte{seed}), state.NewBatch()
+	for i, keyCount := range keyCounts {
+		for range keyCount {
+			key := make([]byte, disk.HashedKeySize)
+			_, _ = source.Read(key)
+			key[0] = disk.FirstHashedPrefix + byte(i)
+			batch.Set(key, key[1:][:key[16]%disk.MaxHashedValueSize])
+		}
+	}
+	batch.Set([]byte{disk.FirstHashedPrefix - 1}, nil)
+	batch.Set([]byte{disk.LastHashedPrefix + 1}, nil)
+	mustSucceed(batch.Commit())
+	return state
+}
+
 func newContent(state disk.Reader) *content {
 	return &content{state: history.NewLiveState(state, history.StandardLimits)}
 }
@@ -57,9 +74,14 @@ func (l *recordList) Set(key, value []byte) error {
 	return nil
 }
 
+func (l *recordList) AddIndexPart(part []byte) error { return memorydisk.DecodeIndexPart(part, l.Set) }
+
+// listRecords returns the hashed keys last.
 func listRecords(state disk.State) []string {
 	var list recordList
-	mustSucceed(state.Scan(nil, nil, false, func(key, value []byte) bool { return list.Set(key, value) == nil }))
+	for _, isHashed := range []bool{false, true} {
+		mustSucceed(state.Scan(nil, nil, false, func(key, value []byte) bool { return disk.IsHashedKey(key) != isHashed || list.Set(key, value) == nil }))
+	}
 	return list.records
 }
 
@@ -175,7 +197,7 @@ func TestSlowWriteDoesNotShortenTheChunkTimeout(t *testing.T) {
 	x.fetcher.environment.StartTask = func(task func()) { writeChunk = task }
 	secondChunkCount := 0
 	x.rewrite = func(_ cluster.NodeID, message peerproto.Message) bool {
-		if chunk, isChunk := message.(*peerproto.Chunk); isChunk && chunk.Offset == 64 {
+		if chunk, isChunk := message.(*peerproto.Chunk); isChunk && chunk.Number == 1 {
 			secondChunkCount++
 			return false
 		}
@@ -237,33 +259,72 @@ func TestCheckpointIgnoresLaterWritesAndLostMessages(t *testing.T) {
 	}
 }
 
+func TestIndexArrivesWhateverItsSize(t *testing.T) {
+	for seed := range byte(20) {
+		random := rand.New(rand.NewPCG(uint64(seed), 0))
+		state := addHashedKeys(drawState(1, random.IntN(7)), seed, random.IntN(1<<random.IntN(10)), random.IntN(1<<random.IntN(10)))
+		x := newTransfer(32+random.IntN(200), state, state, state)
+		if result := x.run(); result != Verified || !slices.Equal(x.installed.records, listRecords(state)) || x.fetcher.writtenSize != x.fetcher.receiver.offer.Size {
+			t.Fatalf("seed %d gave state %d and %d records, expected %d", seed, result, len(x.installed.records), len(listRecords(state)))
+		}
+	}
+}
+
+func TestLargeIndexIsHashedByABoundedNumberOfTasks(t *testing.T) {
+	x := newTransfer(64, addHashedKeys(drawState(1, 6), 1, 600, 3))
+	hashed, maxTaskCount, maxSectionCount := x.sources[x.nodes[0]].snapshots[0], 0, 0
+	for process, count := x.background.Take(1); count > 0; process, count = x.background.Take(1) {
+		process()
+		maxTaskCount, maxSectionCount = max(maxTaskCount, hashed.taskCount), max(maxSectionCount, len(hashed.sections))
+	}
+	if !hashed.offer.IsSigned || maxTaskCount != maxHashingTasks || maxSectionCount != 1+rangesPerPrefix+1 {
+		t.Errorf("%d sections were hashed by up to %d tasks, and IsSigned = %t", maxSectionCount, maxTaskCount, hashed.offer.IsSigned)
+	}
+}
+
+// A lie of all sources fails the download, and one of two sources costs only those sources. No false byte is installed.
 func TestLyingSourceIsNeverVerified(t *testing.T) {
-	state := drawState(2, 10)
-	stream, _, err := new(chunkReader).readChunk(newContent(state), streamCursor{}, 1<<16)
-	mustSucceed(err)
+	const chunkSize = 100
+	state := addHashedKeys(drawState(2, 6), 2, 7, 2)
+	honest, expected := newTransfer(chunkSize, state, state, state), listRecords(state)
+	honest.run()
 	lies := map[string]func(*peerproto.Chunk){
 		"a short chunk":  func(chunk *peerproto.Chunk) { chunk.Data = chunk.Data[1:] },
 		"a long chunk":   func(chunk *peerproto.Chunk) { chunk.Data = append(chunk.Data, 0) },
 		"a huge length":  func(chunk *peerproto.Chunk) { copy(chunk.Data, "\xff\xff\xff\xff\x7f") },
-		"another offset": func(chunk *peerproto.Chunk) { chunk.Offset++ },
+		"another number": func(chunk *peerproto.Chunk) { chunk.Number++ },
+		"another kind":   func(chunk *peerproto.Chunk) { chunk.IsIndexPart = !chunk.IsIndexPart },
+		"an early end":   func(chunk *peerproto.Chunk) { chunk.NextDigest = [32]byte{} },
+		"an omitted key": func(chunk *peerproto.Chunk) {
+			if chunk.IsIndexPart {
+				chunk.Data = chunk.Data[1+disk.HashedKeySize+1+chunk.Data[1+disk.HashedKeySize]:]
+			}
+		},
 	}
-	for offset := range uint64(len(stream)) {
-		lies[fmt.Sprint("a changed byte at offset ", offset)] = func(chunk *peerproto.Chunk) {
-			if offset-chunk.Offset < uint64(len(chunk.Data)) {
-				chunk.Data[offset-chunk.Offset] ^= 1 << (offset % 8)
+	for number, hashed := range honest.sources[honest.nodes[0]].snapshots[0].chunks {
+		data, _, _, err := honest.sources[honest.nodes[0]].snapshots[0].readData(new(chunkReader), hashed.chunkLocation, chunkSize)
+		mustSucceed(err)
+		for offset := range data {
+			lies[fmt.Sprintf("a changed byte %d of chunk %d", offset, number)] = func(chunk *peerproto.Chunk) {
+				if chunk.Number == uint64(number) {
+					chunk.Data[offset] ^= 1 << (offset % 8)
+				}
 			}
 		}
 	}
 	for name, lie := range lies {
-		x := newTransfer(len(stream)/3, state, state, state)
-		x.rewrite = func(_ cluster.NodeID, message peerproto.Message) bool {
-			if chunk, isChunk := message.(*peerproto.Chunk); isChunk {
-				lie(chunk)
+		for liarCount, expectedResult := range map[cluster.Operator]State{2: Verified, 3: Failed} {
+			x := newTransfer(chunkSize, state, state, state)
+			x.rewrite = func(from cluster.NodeID, message peerproto.Message) bool {
+				if chunk, isChunk := message.(*peerproto.Chunk); isChunk && from.Operator() <= liarCount && !chunk.IsMissing {
+					lie(chunk)
+				}
+				return true
 			}
-			return true
-		}
-		if result := x.run(); result != Failed {
-			t.Errorf("%s gave state %d, expected Failed", name, result)
+			result, installed := x.run(), x.installed.records
+			if result != expectedResult || !slices.Equal(installed, expected[:len(installed)]) || result == Verified && len(installed) != len(expected) {
+				t.Errorf("%s from %d sources gave state %d and the records %v, expected state %d", name, liarCount, result, installed, expectedResult)
+			}
 		}
 	}
 }
@@ -296,13 +357,13 @@ func FuzzReceiver(f *testing.F) {
 	f.Add(stream, uint(7))
 	f.Fuzz(func(t *testing.T, stream []byte, split uint) {
 		var whole, parts recordList
-		offer := &peerproto.CheckpointOffer{Size: math.MaxUint64, MaxFieldSize: 1 << 20}
+		offer := new(peerproto.CheckpointOffer)
 		split %= uint(len(stream) + 1)
-		_, wholeErr := newReceiver(offer, &whole).write(stream)
+		wholeErr := newReceiver(offer, &whole).writeRecords(stream)
 		r := newReceiver(offer, &parts)
-		_, err := r.write(stream[:split])
+		err := r.writeRecords(stream[:split])
 		if err == nil {
-			_, err = r.write(stream[split:])
+			err = r.writeRecords(stream[split:])
 		}
 		if (err == nil) != (wholeErr == nil) || !slices.Equal(parts.records, whole.records) {
 			t.Errorf("split at %d gave %v with error %v, expected %v with error %v", split, parts.records, err, whole.records, wholeErr)

@@ -17,14 +17,12 @@ const (
 	// and doubles with each repetition, because the copies would otherwise fill a slow link.
 	chunkTimeout    = time.Second
 	maxChunkTimeout = 90 * time.Second
-	// sourceTimeout is how long a source may take for a chunk before the next request goes to the other one.
+	// sourceTimeout is how long a source may take for a chunk before the next request goes to another one.
 	sourceTimeout = 3 * time.Second
 	// stallTimeout ends a download that receives nothing.
 	stallTimeout = 4 * time.Minute
 	// renewalInterval is below chunkTimeout, after which a source may evict an unused snapshot.
 	renewalInterval = 500 * time.Millisecond
-	// sourceCount is below cluster.Threshold, so that some attempts leave out a signer that sends false chunks.
-	sourceCount = 2
 	// A chunk that arrives within fastChunkDuration lets one more be in flight, up to maxWindowSize. Any other resets that
 	// number to one, so that a slow link has no longer queue than it must.
 	fastChunkDuration = 400 * time.Millisecond
@@ -33,12 +31,19 @@ const (
 
 // A pendingChunk has been requested, and is not written yet.
 type pendingChunk struct {
-	offset uint64
+	number uint64
 	// requestTimes holds the time of the first request to each source.
 	requestTimes map[cluster.NodeID]time.Duration
-	// sender is zero until data has arrived.
-	sender cluster.NodeID
-	data   []byte
+	// helper is the only source that was asked, or zero if the chunk is left to the first source.
+	helper cluster.NodeID
+	// received is nil until sender has sent it. It is not verified yet.
+	received *peerproto.Chunk
+	sender   cluster.NodeID
+}
+
+// reset forgets all requests and any reply.
+func (c *pendingChunk) reset() {
+	*c = pendingChunk{number: c.number, requestTimes: map[cluster.NodeID]time.Duration{}}
 }
 
 // download is a Fetcher's state once three signed offers agree.
@@ -46,11 +51,13 @@ type download struct {
 	receiver *receiver
 	// sources starts with the node that gets the next request.
 	sources []cluster.NodeID
-	// window holds consecutive chunks from writtenSize on.
-	window      []*pendingChunk
-	windowSize  int
-	writtenSize uint64
-	timeout     time.Duration
+	// window holds consecutive chunks after the writtenCount ones, which have writtenSize bytes.
+	window                    []*pendingChunk
+	writtenCount, writtenSize uint64
+	// windowSize is the number of chunks that the first source may have in flight.
+	windowSize   int
+	helpsAgainAt [cluster.OperatorCount]time.Duration
+	timeout      time.Duration
 	// stallDeadline is zero from the arrival of a chunk until the next Tick that awaits one.
 	stallDeadline time.Duration
 	// isReplaying says that the spool may have the next chunk.
@@ -74,37 +81,44 @@ func (f *Fetcher) tickDownload(now time.Duration, responsiveNodes []cluster.Node
 	if f.isReplaying {
 		return
 	}
-	f.extendWindow()
-	awaited := slices.DeleteFunc(slices.Clone(f.window), func(chunk *pendingChunk) bool { return chunk.sender != 0 })
+	f.reclaimChunks(now)
+	if len(f.listHelpers(now, responsiveNodes)) > 0 {
+		f.extendWindow(maxBufferedChunks)
+	} else {
+		f.extendWindow(f.windowSize)
+	}
+	if f.requestFromFirstSource(now, responsiveNodes); f.state == Fetching {
+		f.requestFromHelpers(now, f.listHelpers(now, responsiveNodes))
+	}
+}
+
+func (f *Fetcher) requestFromFirstSource(now time.Duration, responsiveNodes []cluster.NodeID) {
+	awaited := slices.DeleteFunc(slices.Clone(f.window), func(chunk *pendingChunk) bool { return chunk.received != nil || chunk.helper != 0 })
 	if len(awaited) == 0 {
 		return
 	}
 	if f.stallDeadline = cmp.Or(f.stallDeadline, now+stallTimeout); now >= f.stallDeadline {
-		f.fail(fmt.Errorf("nothing arrived for %v at byte %d of %d", stallTimeout, awaited[0].offset, f.receiver.offer.Size))
+		f.fail(fmt.Errorf("nothing arrived for %v at chunk %d of %d", stallTimeout, awaited[0].number, f.receiver.offer.ChunkCount))
 		return
 	}
 	requestedAt, isRequested := awaited[0].requestTimes[f.sources[0]]
 	isOverdue := isRequested && now >= f.deadline
 	if isOverdue && now-requestedAt >= sourceTimeout {
-		slices.Reverse(f.sources)
+		f.switchSource()
 	}
 	if (isOverdue || !isRequested) && !f.requestFirstChunk(now, awaited[0], isOverdue, responsiveNodes) {
 		return
 	}
 	for _, chunk := range awaited[1:min(len(awaited), f.windowSize)] {
 		if len(chunk.requestTimes) == 0 {
-			f.requestChunk(now, chunk)
+			f.requestChunk(now, chunk, f.sources[0])
 		}
 	}
 }
 
-func (f *Fetcher) extendWindow() {
-	for len(f.window) < f.windowSize {
-		offset := f.writtenSize + uint64(len(f.window)*f.environment.ChunkSize)
-		if offset > 0 && offset >= f.receiver.offer.Size {
-			return
-		}
-		f.window = append(f.window, &pendingChunk{offset: offset, requestTimes: map[cluster.NodeID]time.Duration{}})
+func (f *Fetcher) extendWindow(length int) {
+	for number := f.writtenCount + uint64(len(f.window)); len(f.window) < length && number < f.receiver.offer.ChunkCount; number++ {
+		f.window = append(f.window, &pendingChunk{number: number, requestTimes: map[cluster.NodeID]time.Duration{}})
 	}
 }
 
@@ -121,12 +135,14 @@ func (f *Fetcher) requestFirstChunk(now time.Duration, chunk *pendingChunk, isOv
 		f.timeout, f.windowSize = min(2*f.timeout, maxChunkTimeout), 1
 		// The later requests are probably lost too, and each would otherwise wait for a doubled timeout.
 		for _, later := range f.window[slices.Index(f.window, chunk)+1:] {
-			clear(later.requestTimes)
+			if later.helper == 0 {
+				clear(later.requestTimes)
+			}
 		}
 	}
 	f.deadline = now + f.timeout
 	f.preferSource(index)
-	f.requestChunk(now, chunk)
+	f.requestChunk(now, chunk, f.sources[0])
 	return true
 }
 
@@ -134,35 +150,49 @@ func (d *download) preferSource(index int) {
 	d.sources[0], d.sources[index] = d.sources[index], d.sources[0]
 }
 
-func (f *Fetcher) requestChunk(now time.Duration, chunk *pendingChunk) {
-	if _, isRequested := chunk.requestTimes[f.sources[0]]; !isRequested {
-		chunk.requestTimes[f.sources[0]] = now
+// switchSource alternates between the first two sources until the timeout is at its maximum. On a slow link, each source
+// that is asked for a chunk adds a copy of it to the queue.
+func (d *download) switchSource() {
+	if d.timeout < maxChunkTimeout {
+		d.preferSource(min(1, len(d.sources)-1))
+	} else {
+		d.preferSource(len(d.sources) - 1)
+		slices.Reverse(d.sources[1:])
 	}
-	f.environment.Network.Send(f.sources[0], f.environment.Shard, &peerproto.ChunkRequest{Index: f.GetIndex(), Offset: chunk.offset})
 }
 
-// HandleChunk takes a part of the stream.
+func (f *Fetcher) requestChunk(now time.Duration, chunk *pendingChunk, source cluster.NodeID) {
+	if _, isRequested := chunk.requestTimes[source]; !isRequested {
+		chunk.requestTimes[source] = now
+	}
+	f.environment.Network.Send(source, f.environment.Shard, &peerproto.ChunkRequest{Index: f.GetIndex(), Number: chunk.number})
+}
+
+// HandleChunk takes a part of the checkpoint.
 func (f *Fetcher) HandleChunk(now time.Duration, from cluster.NodeID, chunk *peerproto.Chunk) {
 	sourceIndex := slices.Index(f.sources, from)
 	chunkIndex := slices.IndexFunc(f.window, func(pending *pendingChunk) bool {
 		_, isRequested := pending.requestTimes[from]
-		return pending.offset == chunk.Offset && pending.sender == 0 && isRequested
+		return pending.number == chunk.Number && pending.received == nil && isRequested
 	})
 	switch {
 	case f.state != Fetching || sourceIndex < 0 || chunk.Index != f.GetIndex():
 	case chunk.IsMissing:
-		f.dropSource(now, sourceIndex, fmt.Errorf("node %v no longer has the checkpoint at index %d", from, chunk.Index))
+		f.dropSource(from, fmt.Errorf("node %v no longer has the checkpoint at index %d", from, chunk.Index))
 	case chunkIndex < 0:
-	// A source must send whole chunks, so it cannot prolong the fetch with small ones.
-	case uint64(len(chunk.Data)) != min(f.receiver.offer.Size-chunk.Offset, uint64(f.environment.ChunkSize)):
-		f.dropSource(now, sourceIndex, fmt.Errorf("node %v sent a chunk with the wrong size %d at offset %d", from, len(chunk.Data), chunk.Offset))
+	case len(chunk.Data) > f.environment.ChunkSize:
+		f.dropSource(from, fmt.Errorf("node %v sent chunk %d with %d bytes, expected at most %d", from, chunk.Number, len(chunk.Data), f.environment.ChunkSize))
 	default:
 		pending := f.window[chunkIndex]
-		pending.sender, pending.data = from, chunk.Data
+		pending.sender, pending.received = from, chunk
 		f.environment.Counters.ReceivedBytes.Add(uint64(len(chunk.Data)))
-		f.preferSource(sourceIndex)
-		f.recordChunkDuration(now - pending.requestTimes[from])
-		f.deadline = now + f.timeout
+		if duration := now - pending.requestTimes[from]; pending.helper == 0 {
+			f.preferSource(sourceIndex)
+			f.recordChunkDuration(duration)
+			f.deadline = now + f.timeout
+		} else if duration > fastChunkDuration {
+			f.pauseHelper(now, from)
+		}
 		f.writeNextChunk()
 	}
 }
@@ -174,55 +204,70 @@ func (d *download) recordChunkDuration(duration time.Duration) {
 		d.windowSize = 1
 	}
 	if duration >= sourceTimeout {
-		slices.Reverse(d.sources)
+		d.switchSource()
 	}
 }
 
-func (f *Fetcher) dropSource(now time.Duration, index int, reason error) {
-	if index == 0 {
-		f.deadline = now
+func (f *Fetcher) dropSource(source cluster.NodeID, reason error) {
+	if len(f.sources) > 0 && f.sources[0] == source {
+		f.deadline = 0
 	}
-	if f.sources = slices.Delete(f.sources, index, index+1); len(f.sources) == 0 {
+	if f.sources = slices.DeleteFunc(f.sources, func(node cluster.NodeID) bool { return node == source }); len(f.sources) == 0 {
 		f.fail(reason)
 	}
 }
 
-// writeNextChunk starts to write the chunk at writtenSize, if that is at hand.
+// writeNextChunk starts to write the chunk after the written ones, if that is at hand.
 func (f *Fetcher) writeNextChunk() {
 	switch {
 	case f.isWriting || f.isCanceled || f.state != Fetching:
 	case f.isReplaying:
-		f.startWrite("the spool", f.spool.ReadRecord)
-	case len(f.window) > 0 && f.window[0].sender != 0:
-		chunk := f.window[0]
-		f.startWrite(fmt.Sprint("node ", chunk.sender), func() []byte {
-			f.spoolChunk(chunk)
-			return chunk.data
-		})
+		f.startWrite(nil)
+	case len(f.window) > 0 && f.window[0].received != nil:
+		f.startWrite(f.window[0].received)
 	}
 }
 
-// startWrite passes the result of getData to the receiver, in a background task.
-func (f *Fetcher) startWrite(origin string, getData func() []byte) {
+// startWrite passes chunk to the receiver in a background task. If chunk is nil, it takes the spool's next one.
+func (f *Fetcher) startWrite(chunk *peerproto.Chunk) {
 	f.isWriting = true
 	f.environment.StartTask(func() {
-		data := getData()
-		isComplete, err := f.receiver.write(data)
-		f.environment.Post(func() {
-			f.isWriting, f.isReplaying = false, f.isReplaying && len(data) > 0
-			f.window, f.writtenSize = slices.Delete(f.window, 0, min(len(f.window), 1)), f.writtenSize+uint64(len(data))
-			switch {
-			case errors.Is(err, errBadStream):
-				f.fail(fmt.Errorf("after a chunk from %s: %w", origin, err))
-			case errors.Is(err, disk.ErrNoSpace):
-				f.fail(err)
-			case err != nil:
-				f.err = err
-				f.fail(err)
-			case isComplete && f.state == Fetching:
-				f.state = Verified
+		var isComplete bool
+		var err error
+		if chunk != nil {
+			if isComplete, err = f.receiver.write(chunk); err == nil {
+				f.spoolChunk(chunk, isComplete)
 			}
+		} else if chunk = decodeSpooledChunk(f.spool.ReadRecord()); chunk != nil {
+			isComplete, err = f.receiver.write(chunk)
+		}
+		f.environment.Post(func() {
+			f.isWriting = false
+			f.finishWrite(chunk, isComplete, err)
 			f.writeNextChunk()
 		})
 	})
+}
+
+// finishWrite takes a nil chunk at the end of the spool.
+func (f *Fetcher) finishWrite(chunk *peerproto.Chunk, isComplete bool, err error) {
+	switch {
+	case chunk == nil:
+		f.isReplaying = false
+	case errors.Is(err, errForgedChunk) && !f.isReplaying:
+		sender := f.window[0].sender
+		f.environment.Logger.Warn("a node sent a false chunk of a checkpoint", "shard", f.environment.Shard, "node", sender, "chunk", f.writtenCount)
+		f.window[0].reset()
+		f.dropSource(sender, fmt.Errorf("chunk %d from node %v: %w", f.writtenCount, sender, err))
+	case errors.Is(err, errForgedChunk), errors.Is(err, errBadStream), errors.Is(err, disk.ErrNoSpace):
+		f.fail(fmt.Errorf("at chunk %d: %w", f.writtenCount, err))
+	case err != nil:
+		f.err = err
+		f.fail(err)
+	default:
+		f.window = slices.Delete(f.window, 0, min(len(f.window), 1))
+		if f.writtenCount, f.writtenSize = f.writtenCount+1, f.writtenSize+uint64(len(chunk.Data)); isComplete && f.state == Fetching {
+			f.state = Verified
+		}
+	}
 }

@@ -158,12 +158,13 @@ func TestDownloadResumesAtItsOffsetOrFailsSoon(t *testing.T) {
 	}{
 		"an outage":              {func(x *transfer) { x.now += minResumeDuration }, Verified},
 		"the loss of one source": {func(x *transfer) { x.nodes = x.nodes[1:] }, Verified},
-		"a restart of one source and the loss of the other": {func(x *transfer) {
-			restartSources(1)(x)
-			x.nodes = slices.Delete(x.nodes, 1, 2)
+		"a restart of two sources and the loss of the third": {func(x *transfer) {
+			restartSources(2)(x)
+			x.nodes = slices.Delete(x.nodes, 2, 3)
 		}, Failed},
-		"a restart of one source":   {restartSources(1), Verified},
-		"a restart of both sources": {restartSources(2), Failed},
+		"a restart of one source":  {restartSources(1), Verified},
+		"a restart of two sources": {restartSources(2), Verified},
+		"a restart of all sources": {restartSources(3), Failed},
 	} {
 		x, resumedAt := newTransfer(64, state, state, state, state), time.Duration(0)
 		x.beforeTick = func() {
@@ -211,8 +212,8 @@ func TestChunkRequestsAreBoundedAndAwaitTheDigest(t *testing.T) {
 	x := newTransfer(64, newLongState())
 	source := x.sources[x.nodes[0]]
 	for _, expectedCount := range []uint64{0, maxWindowSize} {
-		for _, offset := range []uint64{1, math.MaxUint64 - 63, 0, 0, 64, 128, 192, 256, 320} {
-			source.HandleChunkRequest(0, cluster.NewNodeID(5, 1), &peerproto.ChunkRequest{Index: checkpointIndex, Offset: offset})
+		for _, number := range []uint64{1000, math.MaxUint64, 0, 0, 1, 2, 3, 4, 5} {
+			source.HandleChunkRequest(0, cluster.NewNodeID(5, 1), &peerproto.ChunkRequest{Index: checkpointIndex, Number: number})
 		}
 		if x.drainTasks(); source.environment.Counters.SentBytes.Load() != 64*expectedCount {
 			t.Errorf("sent %d bytes, expected %d chunks", source.environment.Counters.SentBytes.Load(), expectedCount)
@@ -254,7 +255,7 @@ func TestLostWindowCostsOneTimeout(t *testing.T) {
 	measureDuration := func(lossCount int) time.Duration {
 		x := newTransfer(64, state, state, state)
 		x.rewrite = func(_ cluster.NodeID, message peerproto.Message) bool {
-			if chunk, isChunk := message.(*peerproto.Chunk); isChunk && chunk.Offset > 500 && lossCount > 0 {
+			if chunk, isChunk := message.(*peerproto.Chunk); isChunk && chunk.Number >= 8 && lossCount > 0 {
 				lossCount--
 				return false
 			}
@@ -267,5 +268,75 @@ func TestLostWindowCostsOneTimeout(t *testing.T) {
 	}
 	if delay := measureDuration(maxWindowSize) - measureDuration(0); delay > 2*chunkTimeout {
 		t.Errorf("%d lost chunks cost %v, expected at most %v", maxWindowSize, delay, 2*chunkTimeout)
+	}
+}
+
+// newIndexTransfer has about 250 chunks.
+func newIndexTransfer() (x *transfer, expected []string) {
+	state := addHashedKeys(newLongState(), 1, 500, 0)
+	return newTransfer(64, state, state, state), listRecords(state)
+}
+
+func TestFastDownloadUsesAllSigners(t *testing.T) {
+	x, expected := newIndexTransfer()
+	result, sentCount := x.runWithDelays(func(cluster.NodeID) time.Duration { return x.now })
+	if offer := x.fetcher.receiver.offer; result != Verified || !slices.Equal(x.installed.records, expected) || uint64(sentCount) != offer.ChunkCount {
+		t.Fatalf("state is %d after %d of %d chunks", result, sentCount, offer.ChunkCount)
+	}
+	for node, source := range x.sources {
+		if size := source.environment.Counters.SentBytes.Load(); size < x.fetcher.writtenSize/4 {
+			t.Errorf("node %v sent %d of %d bytes, expected at least a quarter", node, size, x.fetcher.writtenSize)
+		}
+	}
+}
+
+func TestSlowHelpersCostLittleTime(t *testing.T) {
+	alone, _ := newIndexTransfer()
+	alone.runWithDelays(func(cluster.NodeID) time.Duration {
+		alone.fetcher.sources = alone.fetcher.sources[:1]
+		return alone.now
+	})
+	for _, delay := range []time.Duration{fastChunkDuration + pollInterval, chunkTimeout - pollInterval, time.Hour} {
+		x, expected := newIndexTransfer()
+		result, _ := x.runWithDelays(func(from cluster.NodeID) time.Duration {
+			if from != x.nodes[0] {
+				return x.now + delay
+			}
+			return x.now
+		})
+		if result != Verified || !slices.Equal(x.installed.records, expected) || x.now > alone.now+2*chunkTimeout {
+			t.Errorf("with a delay of %v: state is %d after %v, and one source takes %v", delay, result, x.now, alone.now)
+		}
+	}
+}
+
+func TestIndexArrivesDespiteRandomLossesDelaysAndLies(t *testing.T) {
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		x, expected := newIndexTransfer()
+		var delayed []func()
+		x.rewrite = func(from cluster.NodeID, message peerproto.Message) bool {
+			chunk, isChunk := message.(*peerproto.Chunk)
+			switch draw := random.IntN(60); {
+			case !isChunk || draw > 2:
+			case draw == 2:
+				delayed = append(delayed, func() { x.fetcher.HandleChunk(x.now, from, chunk) })
+				return false
+			case draw == 1 && from != x.nodes[seed%3]:
+				chunk.NextDigest[0]++
+			default:
+				return false
+			}
+			return true
+		}
+		x.beforeTick = func() {
+			if len(delayed) > 0 && random.IntN(8) == 0 {
+				delayed[0]()
+				delayed = delayed[1:]
+			}
+		}
+		if result := x.run(); result != Verified || !slices.Equal(x.installed.records, expected) {
+			t.Errorf("seed %d: state is %d with failure %v", seed, result, x.fetcher.GetFailure())
+		}
 	}
 }

@@ -40,7 +40,7 @@ func decodeEntry(index uint64, key, value []byte) (disk.Entry, bool) {
 	return disk.Entry{Index: index, Term: binary.BigEndian.Uint64(value), Type: value[entryHeaderSize-1], Data: value[entryHeaderSize:]}, true
 }
 
-// content is the entries in (baseIndex, lastIndex] of a log, followed by the state after them.
+// content is the entries in (baseIndex, lastIndex] of a log, followed by the state after them without its hashed keys.
 type content struct {
 	log                  disk.Log
 	baseIndex, lastIndex uint64
@@ -66,7 +66,14 @@ func (c *content) scanRecords(lower []byte, visit func(key, value []byte) bool) 
 		}
 		next += uint64(len(entries))
 	}
-	return c.state.ScanFrom(lower, visit)
+	hasHashedKey := false
+	if err := c.state.ScanFrom(lower, func(key, value []byte) bool {
+		hasHashedKey = disk.IsHashedKey(key)
+		return !hasHashedKey && visit(key, value)
+	}); err != nil || !hasHashedKey {
+		return err
+	}
+	return c.state.ScanFrom([]byte{disk.LastHashedPrefix + 1}, visit)
 }
 
 // checkEntries returns an error unless the entries are readable and within maxEntriesSize.

@@ -53,14 +53,14 @@ type Fetcher struct {
 
 	environment Environment
 	after       uint64
-	// choice selects which of the operators that offer the checkpoint to stream it from.
+	// choice selects which of the operators that offer the checkpoint is the first source.
 	choice       uint64
 	installation disk.Installation
 	// spool is nil without a call of Resume.
 	spool disk.Spool
-	// lastChunk is the one that spool lacks.
-	lastChunk []byte
-	state     State
+	// lastRecord is that of the latest chunk. spool lacks that of the last one.
+	lastRecord []byte
+	state      State
 	// failure says why state is Failed. err is set too if that is an error of the disk.
 	failure, err error
 	isCanceled   bool
@@ -129,8 +129,8 @@ func (f *Fetcher) HandleOffer(now time.Duration, from cluster.NodeID, offer *pee
 			sources = append(sources, own.from)
 		}
 	}
-	for i := f.choice % uint64(len(signed)); len(sources) < sourceCount; i++ {
-		sources = append(sources, signed[i%uint64(len(signed))].from)
+	for i := range uint64(len(signed)) {
+		sources = append(sources, signed[(f.choice%uint64(len(signed))+i)%uint64(len(signed))].from)
 	}
 	f.spoolHeader(signed, sources)
 	f.startDownload(now, offer, sources)

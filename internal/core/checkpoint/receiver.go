@@ -4,19 +4,18 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"hash"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/replica"
 )
 
-// receiver decodes a stream into an installation, which stays invisible until the digest has matched.
+// receiver verifies each chunk, and decodes it into an installation.
 type receiver struct {
 	offer        *peerproto.CheckpointOffer
 	installation disk.Installation
-	hash         hash.Hash
-	size         uint64
+	// nextDigest is the digest of the next chunk.
+	nextDigest [sha256.Size]byte
 	// partial is the start of a record that the next chunk continues.
 	partial []byte
 	lastKey []byte
@@ -25,40 +24,48 @@ type receiver struct {
 }
 
 func newReceiver(offer *peerproto.CheckpointOffer, installation disk.Installation) *receiver {
-	return &receiver{offer: offer, installation: installation, hash: sha256.New(), lastIndex: offer.BaseIndex}
+	return &receiver{offer: offer, installation: installation, nextDigest: offer.Digest, lastIndex: offer.BaseIndex}
 }
 
-// write takes the next bytes of the stream. It returns errBadStream if the stream is malformed or does not
-// match the offer's digest.
-func (r *receiver) write(data []byte) (isComplete bool, err error) {
-	r.hash.Write(data)
-	r.size += uint64(len(data))
+// write takes the next chunk. It returns errForgedChunk, and changes nothing, unless that is the signed one.
+func (r *receiver) write(chunk *peerproto.Chunk) (isComplete bool, err error) {
+	//guard:reject I1 TestLyingSourceIsNeverVerified
+	if ComputeDigest(chunk) != r.nextDigest {
+		return false, errForgedChunk
+	}
+	if r.nextDigest = chunk.NextDigest; chunk.IsIndexPart {
+		err = r.installation.AddIndexPart(chunk.Data)
+	} else {
+		err = r.writeRecords(chunk.Data)
+	}
+	if isComplete = err == nil && r.nextDigest == [sha256.Size]byte{}; isComplete && len(r.partial) > 0 {
+		return false, errBadStream
+	}
+	return isComplete, err
+}
+
+// writeRecords takes the next bytes of the stream. It returns errBadStream if that is malformed.
+func (r *receiver) writeRecords(data []byte) error {
 	r.partial = append(r.partial, data...)
 	records := r.partial
 	for {
-		key, rest, hasKey, keyErr := cutField(records, r.offer.MaxFieldSize)
-		value, rest, hasValue, valueErr := cutField(rest, r.offer.MaxFieldSize)
+		key, rest, hasKey, keyErr := cutField(records)
+		value, rest, hasValue, valueErr := cutField(rest)
 		if keyErr != nil || valueErr != nil || hasKey && bytes.Compare(key, r.lastKey) <= 0 {
-			return false, errBadStream
+			return errBadStream
 		}
 		if !hasKey || !hasValue {
 			break
 		}
 		if err := r.installRecord(key, value); err != nil {
-			return false, err
+			return err
 		}
 		r.lastKey, records = append(r.lastKey[:0], key...), rest
 	}
 	if len(records) < len(r.partial) {
 		r.partial = append(r.partial[:0], records...)
 	}
-	if r.size < r.offer.Size {
-		return false, nil
-	}
-	if len(r.partial) > 0 || !bytes.Equal(r.hash.Sum(nil), r.offer.Digest[:]) {
-		return false, errBadStream
-	}
-	return true, nil
+	return nil
 }
 
 func (r *receiver) installRecord(key, value []byte) error {

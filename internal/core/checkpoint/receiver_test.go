@@ -27,16 +27,24 @@ func TestRecordThatNoStateCanStoreIsABadStream(t *testing.T) {
 		{sequenceKey, "1234567", nil},
 		{sequenceKey + "\x00", "", errBadStream},
 	} {
-		r := newReceiver(&peerproto.CheckpointOffer{Size: 1000, MaxFieldSize: 100}, acceptingInstallation{})
-		if _, err := r.write(codec.AppendBytes(codec.AppendBytes(nil, c.key), c.value)); !errors.Is(err, c.expected) {
+		r := newReceiver(new(peerproto.CheckpointOffer), acceptingInstallation{})
+		if err := r.writeRecords(codec.AppendBytes(codec.AppendBytes(nil, c.key), c.value)); !errors.Is(err, c.expected) {
 			t.Errorf("%+v: error is %v", c, err)
 		}
 	}
 }
 
-func TestFieldAboveTheSignedBoundIsNotBuffered(t *testing.T) {
-	r := newReceiver(&peerproto.CheckpointOffer{Size: 1000, MaxFieldSize: 100}, acceptingInstallation{})
-	if _, err := r.write(append(codec.AppendBytes(nil, "key"), 101)); !errors.Is(err, errBadStream) {
-		t.Errorf("error is %v, expected errBadStream", err)
+func TestUnsignedBytesAreNotBuffered(t *testing.T) {
+	r := newReceiver(new(peerproto.CheckpointOffer), acceptingInstallation{})
+	if _, err := r.write(&peerproto.Chunk{Data: append(codec.AppendBytes(nil, "key"), 101)}); !errors.Is(err, errForgedChunk) || len(r.partial) > 0 {
+		t.Errorf("error is %v with %d buffered bytes, expected errForgedChunk and none", err, len(r.partial))
+	}
+}
+
+func TestSignedStreamThatEndsWithinARecordIsABadStream(t *testing.T) {
+	chunk := &peerproto.Chunk{Data: append(codec.AppendBytes(nil, "key"), 101)}
+	r := newReceiver(&peerproto.CheckpointOffer{Digest: ComputeDigest(chunk)}, acceptingInstallation{})
+	if isComplete, err := r.write(chunk); isComplete || !errors.Is(err, errBadStream) {
+		t.Errorf("write returned %t and %v, expected errBadStream", isComplete, err)
 	}
 }

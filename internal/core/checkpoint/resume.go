@@ -1,19 +1,35 @@
 package checkpoint
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
-// A spoolHeader is the first record of a spool, as JSON. The chunks follow in order. A spool is trusted no more than a
+// A spoolHeader is the first record of a spool, as JSON. The chunks follow in order, each after its header. A spool is trusted no more than a
 // peer: its signatures and its digest are verified again.
 type spoolHeader struct {
 	Offers  [cluster.OperatorCount]*peerproto.CheckpointOffer
 	Sources []cluster.NodeID
+}
+
+const chunkHeaderSize = 1 + sha256.Size
+
+func appendChunkHeader(data []byte, isIndexPart bool, nextDigest [sha256.Size]byte) []byte {
+	return append(codec.AppendBool(data, isIndexPart), nextDigest[:]...)
+}
+
+// decodeSpooledChunk returns nil if the record is absent or too short.
+func decodeSpooledChunk(record []byte) *peerproto.Chunk {
+	if len(record) < chunkHeaderSize {
+		return nil
+	}
+	return &peerproto.Chunk{IsIndexPart: record[0] != 0, NextDigest: [sha256.Size]byte(record[1:]), Data: record[chunkHeaderSize:]}
 }
 
 // Resume makes the download survive a restart. It continues the one that spool holds, if that has an index above after.
@@ -51,12 +67,14 @@ func (f *Fetcher) spoolHeader(signed []receivedOffer, sources []cluster.NodeID) 
 
 // spoolChunk omits the last chunk. So a download finishes only while a source still has the snapshot, which no recovery
 // of the shard leaves it.
-func (f *Fetcher) spoolChunk(chunk *pendingChunk) {
-	//guard:require I8 TestSpoolAloneCompletesNoDownload only=Size
-	if f.spool != nil && chunk.offset+uint64(len(chunk.data)) < f.receiver.offer.Size {
-		f.spool.AppendRecord(chunk.data)
-	} else {
-		f.lastChunk = chunk.data
+func (f *Fetcher) spoolChunk(chunk *peerproto.Chunk, isLast bool) {
+	if f.spool == nil {
+		return
+	}
+	f.lastRecord = append(appendChunkHeader(make([]byte, 0, chunkHeaderSize+len(chunk.Data)), chunk.IsIndexPart, chunk.NextDigest), chunk.Data...)
+	//guard:require I8 TestSpoolAloneCompletesNoDownload
+	if !isLast {
+		f.spool.AppendRecord(f.lastRecord)
 	}
 }
 

@@ -39,6 +39,19 @@ func TestDownloadResumesAfterEachRecordOfItsSpool(t *testing.T) {
 	}
 }
 
+func TestDownloadResumesWithinTheIndex(t *testing.T) {
+	first, expected := newIndexTransfer()
+	spool := new(memorydisk.Spool)
+	first.fetcher.Resume(0, spool, 0)
+	first.run()
+	x, _ := newIndexTransfer()
+	x.fetcher.after = checkpointIndex
+	x.fetcher.Resume(0, &memorydisk.Spool{Records: spool.Records[:len(spool.Records)-9]}, 0)
+	if result, size := x.run(), x.fetcher.environment.Counters.ReceivedBytes.Load(); result != Verified || !slices.Equal(x.installed.records, expected) || size > 10*64 {
+		t.Errorf("state is %d after %d more bytes, with %d records", result, size, len(x.installed.records))
+	}
+}
+
 func TestSpoolAloneCompletesNoDownload(t *testing.T) {
 	x := resumeTransfer(recordSpool(), 0)
 	x.drainTasks()

@@ -22,7 +22,7 @@ var errRetainedChunkLost = errors.New("a chunk of the retained checkpoint is dam
 // RetainSpool keeps the checkpoint for Source.LoadRetained. The state must be Verified.
 func (f *Fetcher) RetainSpool() {
 	if f.spool != nil {
-		f.spool.AppendRecord(f.lastChunk)
+		f.spool.AppendRecord(f.lastRecord)
 		f.spool.Retain()
 	}
 }

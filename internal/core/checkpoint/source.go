@@ -2,9 +2,7 @@ package checkpoint
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
-	"hash"
 	"slices"
 	"time"
 
@@ -43,13 +41,10 @@ type snapshot struct {
 	isRequested bool
 	createdAt   time.Duration
 
-	// A hashing task owns hash, hashReader and cursors while isHashing is set.
-	hash       hash.Hash
-	hashReader chunkReader
-	// cursors holds the start of each chunk.
-	cursors   []streamCursor
-	isHashing bool
-	uploads   [cluster.OperatorCount]upload
+	hashing
+	// chunks is set together with offer.IsSigned.
+	chunks  []hashedChunk
+	uploads [cluster.OperatorCount]upload
 }
 
 // An upload is the transfer of a snapshot to one operator.
@@ -57,17 +52,17 @@ type upload struct {
 	// A task is reading the first of requests, and owns reader.
 	requests []receivedRequest
 	reader   chunkReader
-	// sentOffsets holds those of the latest maxWindowSize chunks.
-	sentOffsets []uint64
+	// sentNumbers holds those of the latest maxWindowSize chunks.
+	sentNumbers []uint64
 }
 
 type receivedRequest struct {
 	from   cluster.NodeID
-	offset uint64
+	number uint64
 }
 
 func (s *snapshot) hasTask() bool {
-	return s.isHashing || slices.ContainsFunc(s.uploads[:], func(u upload) bool { return len(u.requests) > 0 })
+	return s.taskCount > 0 || slices.ContainsFunc(s.uploads[:], func(u upload) bool { return len(u.requests) > 0 })
 }
 
 func (s *snapshot) getResumeDuration() time.Duration {
@@ -100,7 +95,7 @@ func (s *Source) Add(now time.Duration, log disk.Log, state disk.State, offer pe
 	if len(s.snapshots) >= maxSnapshots && !s.evictSnapshot(now) {
 		return
 	}
-	added := &snapshot{offer: offer, deadline: now + leaseDuration, logDeadline: now + leaseDuration, createdAt: now, hash: sha256.New(), cursors: []streamCursor{{}}}
+	added := &snapshot{offer: offer, deadline: now + leaseDuration, logDeadline: now + leaseDuration, createdAt: now}
 	added.state = state.NewSnapshot()
 	added.content = content{log: log, baseIndex: offer.BaseIndex, lastIndex: offer.Index, state: history.NewLiveState(added.state, s.environment.History)}
 	s.snapshots = append(s.snapshots, added)
@@ -114,26 +109,26 @@ func (s *Source) Add(now time.Duration, log disk.Log, state disk.State, offer pe
 func (s *Source) hashStateOnly(hashed *snapshot) {
 	offer := &hashed.offer
 	offer.BaseIndex, offer.BaseTerm, hashed.content.baseIndex = offer.Index, offer.Term, offer.Index
-	s.continueHashing(hashed)
+	s.hashContent(hashed)
 }
 
 // hashWithEntries falls back to hashStateOnly if the entries are archived, damaged or too large.
 func (s *Source) hashWithEntries(hashed *snapshot) {
-	hashed.isHashing = true
-	s.environment.StartTask(func() {
-		baseTerm, err := readBaseTerm(hashed.content.log, &hashed.offer)
-		if err == nil {
-			err = hashed.content.checkEntries()
+	var baseTerm uint64
+	var logErr error
+	s.startHashingTask(hashed, func() error {
+		if baseTerm, logErr = readBaseTerm(hashed.content.log, &hashed.offer); logErr == nil {
+			logErr = hashed.content.checkEntries()
 		}
-		s.environment.Post(func() {
-			if err != nil {
-				s.environment.Logger.Warn("a checkpoint omits the log entries that another operator may lack", "shard", s.environment.Shard, "reason", err)
-				s.hashStateOnly(hashed)
-				return
-			}
-			hashed.offer.BaseTerm = baseTerm
-			s.continueHashing(hashed)
-		})
+		return nil
+	}, func() {
+		if logErr != nil {
+			s.environment.Logger.Warn("a checkpoint omits the log entries that another operator may lack", "shard", s.environment.Shard, "reason", logErr)
+			s.hashStateOnly(hashed)
+			return
+		}
+		hashed.offer.BaseTerm = baseTerm
+		s.hashContent(hashed)
 	})
 }
 
@@ -167,38 +162,6 @@ func (s *Source) evictSnapshot(now time.Duration) bool {
 		_ = s.Tick(now) // The next Tick returns the error again.
 	}
 	return len(s.snapshots) < maxSnapshots
-}
-
-// continueHashing hashes one more chunk, or a segment that is not evicted yet. Short tasks let other background work run between them.
-func (s *Source) continueHashing(hashed *snapshot) {
-	hashed.isHashing = true
-	s.environment.StartTask(func() {
-		var chunk []byte
-		hasMore, err := hashed.content.state.Advance()
-		if err == nil && !hasMore {
-			var next streamCursor
-			chunk, next, err = hashed.hashReader.readChunk(&hashed.content, hashed.cursors[len(hashed.cursors)-1], s.environment.ChunkSize)
-			if len(chunk) == s.environment.ChunkSize {
-				hashed.cursors = append(hashed.cursors, next)
-			}
-			hashed.hash.Write(chunk)
-		}
-		s.environment.Post(func() {
-			hashed.isHashing = false
-			hashed.offer.Size += uint64(len(chunk))
-			switch {
-			case err != nil:
-				s.handleReadError(hashed, err)
-			case hashed.deadline == 0:
-			case hasMore || len(chunk) == s.environment.ChunkSize:
-				s.continueHashing(hashed)
-			default:
-				hashed.offer.MaxFieldSize = uint64(hashed.hashReader.maxFieldSize)
-				hashed.hash.Sum(hashed.offer.Digest[:0])
-				hashed.offer.IsSigned = true
-			}
-		})
-	})
 }
 
 // signOffer signs a hashed snapshot once in each key epoch.
@@ -242,12 +205,11 @@ func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, requ
 	}
 	served := held[index]
 	served.deadline, served.isRequested = now+leaseDuration, true
-	chunkSize := uint64(s.environment.ChunkSize)
-	//guard:reject I7 TestChunkRequestsAreBoundedAndAwaitTheDigest only=IsSigned
-	if request.IsRenewal || !served.offer.IsSigned || request.Offset%chunkSize != 0 || request.Offset > served.offer.Size {
+	//guard:reject I7 TestChunkRequestsAreBoundedAndAwaitTheDigest only=ChunkCount
+	if request.IsRenewal || request.Number >= served.offer.ChunkCount { // That is zero until the snapshot is hashed.
 		return
 	}
-	u, added := &served.uploads[from.Operator()-1], receivedRequest{from, request.Offset}
+	u, added := &served.uploads[from.Operator()-1], receivedRequest{from, request.Number}
 	//guard:reject I7 TestChunkRequestsAreBoundedAndAwaitTheDigest only=maxWindowSize
 	if len(u.requests) == maxWindowSize || slices.Contains(u.requests, added) {
 		return
@@ -257,30 +219,31 @@ func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, requ
 	}
 }
 
-// readChunk runs in a background task. offset is a multiple of size, and at most the stream's length.
-func (s *snapshot) readChunk(reader *chunkReader, offset uint64, size int) (chunk []byte, err error) {
-	index := int(offset / uint64(size))
+// readChunk runs in a background task. number is below the offer's ChunkCount.
+func (s *snapshot) readChunk(reader *chunkReader, number uint64, size int) (*peerproto.Chunk, error) {
 	if s.stored == nil {
-		chunk, _, err = reader.readChunk(&s.content, s.cursors[index], size)
-	} else if chunk = s.stored.ReadRecordAt(1 + index); chunk == nil && offset < s.offer.Size {
-		err = errRetainedChunkLost
+		hashed := &s.chunks[number]
+		data, _, _, err := s.readData(reader, hashed.chunkLocation, size)
+		return &peerproto.Chunk{Data: data, IsIndexPart: hashed.upper != nil, NextDigest: hashed.nextDigest}, err
 	}
-	return chunk, err
+	if chunk := decodeSpooledChunk(s.stored.ReadRecordAt(1 + int(number))); chunk != nil {
+		return chunk, nil
+	}
+	return nil, errRetainedChunkLost
 }
 
 func (s *Source) sendNextChunk(served *snapshot, u *upload) {
 	request, size := u.requests[0], s.environment.ChunkSize
 	s.environment.StartTask(func() {
-		chunk, err := served.readChunk(&u.reader, request.offset, size)
+		chunk, err := served.readChunk(&u.reader, request.number, size)
 		s.environment.Post(func() {
 			if err != nil {
 				s.handleReadError(served, err)
 			} else {
-				s.environment.Counters.SentBytes.Add(uint64(len(chunk)))
-				s.environment.Network.Send(request.from, s.environment.Shard, &peerproto.Chunk{
-					Index: served.offer.Index, Offset: request.offset, Data: chunk, IsRepeated: slices.Contains(u.sentOffsets, request.offset),
-				})
-				u.sentOffsets = append(u.sentOffsets[max(len(u.sentOffsets)+1-maxWindowSize, 0):], request.offset)
+				chunk.Index, chunk.Number, chunk.IsRepeated = served.offer.Index, request.number, slices.Contains(u.sentNumbers, request.number)
+				s.environment.Counters.SentBytes.Add(uint64(len(chunk.Data)))
+				s.environment.Network.Send(request.from, s.environment.Shard, chunk)
+				u.sentNumbers = append(u.sentNumbers[max(len(u.sentNumbers)+1-maxWindowSize, 0):], request.number)
 			}
 			if u.requests = u.requests[1:]; served.deadline == 0 {
 				u.requests = nil
@@ -294,7 +257,7 @@ func (s *Source) sendNextChunk(served *snapshot, u *upload) {
 // Tick releases the snapshots whose lease has ended. It returns the first disk error.
 func (s *Source) Tick(now time.Duration) error {
 	s.snapshots = slices.DeleteFunc(s.snapshots, func(held *snapshot) bool {
-		if held.isHashing {
+		if held.taskCount > 0 {
 			held.logDeadline = now + leaseDuration
 		}
 		switch {

@@ -37,6 +37,9 @@ type State interface {
 // A StagedState is built beside a replica's damaged state, and then replaces it. The caller must end it with Commit or Abort.
 type StagedState interface {
 	State
+	// AddIndexPart is Installation.AddIndexPart, for a state without other hashed keys. FinishIndex makes the parts' keys visible.
+	AddIndexPart(part []byte) error
+	FinishIndex() error
 	// Commit quarantines the replica's state and installs this one, which has applied the replica's log up to appliedIndex.
 	// It returns ErrOutOfRange and aborts if the log does not continue from there. The replica must be stopped.
 	Commit(appliedIndex uint64) error
@@ -60,6 +63,10 @@ type Batch interface {
 // Snapshot is a read-only view of a State at one point in time.
 type Snapshot interface {
 	Reader
+	// ReadIndexPart encodes the first hashed keys in [lower, upper), with their values, in at most maxSize bytes, which must be
+	// at least MinIndexPartSize. The bounds have HashedKeySize bytes. next is the first key of the range that did not fit, or nil.
+	// The encoding belongs to the implementation. It depends only on the arguments and the keys in the range, and is empty without any.
+	ReadIndexPart(lower, upper []byte, maxSize int) (part, next []byte, err error)
 	Close() error
 }
 

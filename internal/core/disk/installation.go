@@ -4,6 +4,8 @@ package disk
 type Installation interface {
 	// Set adds a key to the state. Keys must ascend. It copies its arguments.
 	Set(key, value []byte) error
+	// AddIndexPart adds the hashed keys of a result of Snapshot.ReadIndexPart. They must exceed all earlier hashed keys.
+	AddIndexPart(part []byte) error
 	// AppendEntry adds the next entry to the log. It copies entry.Data.
 	AppendEntry(entry Entry) error
 	// PrepareLog does a bounded part of Commit's work on the entries, after the last of them. It takes the same base.

@@ -14,6 +14,9 @@ const (
 	MaxHashedValueSize = 6
 )
 
+// MinIndexPartSize is the least size that Snapshot.ReadIndexPart may be given.
+const MinIndexPartSize = 4 << 10
+
 // IsHashedKey reports whether key starts with the prefix of a hashed key.
 func IsHashedKey(key []byte) bool {
 	return len(key) > 0 && key[0] >= FirstHashedPrefix && key[0] <= LastHashedPrefix

@@ -178,6 +178,10 @@ type snapshot struct {
 	stored disk.Snapshot
 }
 
+func (s *snapshot) ReadIndexPart(lower, upper []byte, maxSize int) (part, next []byte, err error) {
+	return s.stored.ReadIndexPart(lower, upper, maxSize)
+}
+
 func (s *snapshot) Close() error { return s.stored.Close() }
 
 // GetLoadCount implements disk.LoadCounter.

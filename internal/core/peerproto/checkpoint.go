@@ -39,19 +39,17 @@ type CheckpointOffer struct {
 	BaseIndex, BaseTerm uint64
 	// Membership is in the format of package replica.
 	Membership []byte
-	// Size and Digest are the length and the SHA-256 hash of the stream: the entries up to Index, then each key
-	// and its value, in order, with their lengths as prefixes. The state includes the ledger's hash chain head.
-	Size   uint64
-	Digest [32]byte
-	// MaxFieldSize is the length of the stream's longest key or value, and so bounds what a receiver buffers.
-	MaxFieldSize uint64
+	// The ChunkCount chunks have Size bytes of data: the entries up to Index, the state with the ledger's hash chain head, and
+	// its index. Digest is that of the first chunk, which names the digest of the next.
+	Size, ChunkCount uint64
+	Digest           [32]byte
 	// IsSigned is false while the sender is still hashing the state.
 	IsSigned  bool
 	Signature [64]byte
 }
 
 func (m *CheckpointOffer) appendContent(data []byte) []byte {
-	for _, value := range [...]uint64{m.BaseIndex, m.BaseTerm, m.Index, m.Term, m.Size, m.MaxFieldSize} {
+	for _, value := range [...]uint64{m.BaseIndex, m.BaseTerm, m.Index, m.Term, m.Size, m.ChunkCount} {
 		data = binary.AppendUvarint(data, value)
 	}
 	return append(codec.AppendBytes(data, m.Membership), m.Digest[:]...)
@@ -59,7 +57,7 @@ func (m *CheckpointOffer) appendContent(data []byte) []byte {
 
 // AppendStatement appends the bytes that m.Signature signs.
 func (m *CheckpointOffer) AppendStatement(statement []byte, clusterID cluster.ID, shard cluster.Shard) []byte {
-	statement = append(append(statement, "cuvane-checkpoint-v2\n"...), clusterID[:]...)
+	statement = append(append(statement, "cuvane-checkpoint-v3\n"...), clusterID[:]...)
 	return m.appendContent(binary.BigEndian.AppendUint16(statement, uint16(shard)))
 }
 
@@ -72,7 +70,7 @@ func (m *CheckpointOffer) appendTo(data []byte) []byte {
 func (m *CheckpointOffer) readFrom(decoder *codec.Decoder) {
 	m.BaseIndex, m.BaseTerm = decoder.ReadUvarint(), decoder.ReadUvarint()
 	m.Index, m.Term, m.Size = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
-	m.MaxFieldSize, m.Membership = decoder.ReadUvarint(), decoder.ReadBytes()
+	m.ChunkCount, m.Membership = decoder.ReadUvarint(), decoder.ReadBytes()
 	decoder.ReadFixed(m.Digest[:])
 	m.IsSigned = decoder.ReadBool()
 	decoder.ReadFixed(m.Signature[:])
@@ -106,9 +104,9 @@ func (m *CheckpointCertificate) readFrom(decoder *codec.Decoder) {
 	}
 }
 
-// ChunkRequest asks for the part of a checkpoint's stream at Offset, a multiple of the chunk size. The reply repeats Index and Offset.
+// ChunkRequest asks for one chunk of a checkpoint, counted from zero. The reply repeats Index and Number.
 type ChunkRequest struct {
-	Index, Offset uint64
+	Index, Number uint64
 	// IsRenewal asks only to keep the checkpoint. It gets a reply only if that is missing.
 	IsRenewal bool
 }
@@ -116,18 +114,22 @@ type ChunkRequest struct {
 func (*ChunkRequest) getKind() messageKind { return kindChunkRequest }
 
 func (m *ChunkRequest) appendTo(data []byte) []byte {
-	return codec.AppendBool(codec.AppendUvarints(data, m.Index, m.Offset), m.IsRenewal)
+	return codec.AppendBool(codec.AppendUvarints(data, m.Index, m.Number), m.IsRenewal)
 }
 
 func (m *ChunkRequest) readFrom(decoder *codec.Decoder) {
-	m.Index, m.Offset = decoder.ReadUvarint(), decoder.ReadUvarint()
+	m.Index, m.Number = decoder.ReadUvarint(), decoder.ReadUvarint()
 	m.IsRenewal = decoder.ReadBool()
 }
 
 // Chunk is a part of a checkpoint's stream.
 type Chunk struct {
-	Index, Offset uint64
+	Index, Number uint64
 	Data          []byte
+	// IsIndexPart says that Data is a result of disk.Snapshot.ReadIndexPart. Otherwise it continues the stream of records.
+	IsIndexPart bool
+	// NextDigest is zero in the last chunk.
+	NextDigest [32]byte
 	// IsMissing says that the sender does not have the checkpoint at Index.
 	IsMissing bool
 	// IsRepeated says that the sender has sent this chunk to the receiver's operator before. It is not encoded.
@@ -141,11 +143,13 @@ func (m *Chunk) IsRedundant(queuedBytes int) bool { return m.IsRepeated && queue
 func (*Chunk) getKind() messageKind { return kindChunk }
 
 func (m *Chunk) appendTo(data []byte) []byte {
-	data = binary.AppendUvarint(binary.AppendUvarint(data, m.Index), m.Offset)
+	data = binary.AppendUvarint(binary.AppendUvarint(data, m.Index), m.Number)
+	data = append(codec.AppendBool(data, m.IsIndexPart), m.NextDigest[:]...)
 	return codec.AppendBool(codec.AppendBytes(data, m.Data), m.IsMissing)
 }
 
 func (m *Chunk) readFrom(decoder *codec.Decoder) {
-	m.Index, m.Offset, m.Data = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBytes()
-	m.IsMissing = decoder.ReadBool()
+	m.Index, m.Number, m.IsIndexPart = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBool()
+	decoder.ReadFixed(m.NextDigest[:])
+	m.Data, m.IsMissing = decoder.ReadBytes(), decoder.ReadBool()
 }

@@ -76,9 +76,9 @@ func listSampleMessages() []Message {
 		&CheckpointCertificate{Offer: CheckpointOffer{Index: 1, Membership: data}, Signers: 0b101, Signatures: [cluster.OperatorCount][64]byte{{1}, {}, {3}}},
 		&LogRequest{Index: 1},
 		&LogReply{Index: 1, Payloads: [][]byte{data, data}},
-		&CheckpointOffer{Index: 1, Term: 2, BaseIndex: 7, BaseTerm: 8, Membership: data, Size: 3, MaxFieldSize: 6, Digest: [32]byte{4}, IsSigned: true, Signature: [64]byte{5}},
-		&ChunkRequest{Index: 1, Offset: 2, IsRenewal: true},
-		&Chunk{Index: 1, Offset: 2, Data: data, IsMissing: true},
+		&CheckpointOffer{Index: 1, Term: 2, BaseIndex: 7, BaseTerm: 8, Membership: data, Size: 3, ChunkCount: 6, Digest: [32]byte{4}, IsSigned: true, Signature: [64]byte{5}},
+		&ChunkRequest{Index: 1, Number: 2, IsRenewal: true},
+		&Chunk{Index: 1, Number: 2, Data: data, IsIndexPart: true, NextDigest: [32]byte{3}, IsMissing: true},
 		&SegmentRequest{ID: 1, Kind: 2, Number: 3, Root: [32]byte{4}, PageCount: 7, Size: 8, Part: 9, Offset: 5, Length: 6},
 		&SegmentReply{ID: 1, Data: data},
 	}
@@ -136,7 +136,7 @@ func TestVoteReportIsBounded(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "6692730154e3a7af"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "8fd9e5461959b130"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

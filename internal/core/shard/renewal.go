@@ -22,6 +22,7 @@ type discardedInstallation struct{ disk.Installation }
 
 func (discardedInstallation) Set(_, _ []byte) error        { return nil }
 func (discardedInstallation) AppendEntry(disk.Entry) error { return nil }
+func (discardedInstallation) AddIndexPart([]byte) error    { return nil }
 func (discardedInstallation) Abort()                       {}
 
 // canRenew reports whether the replica works in the newest key epoch.

@@ -21,21 +21,30 @@ type stagedInstallation struct {
 func (i *stagedInstallation) Set(key, value []byte) (err error) {
 	i.batch.Set(key, value)
 	if i.batchSize += len(key) + len(value); i.batchSize >= rebuildBatchSize {
-		_, err = i.PrepareLog(0, 0)
+		err = i.commitBatch()
 	}
 	return err
 }
+
+func (i *stagedInstallation) commitBatch() error {
+	err := i.batch.Commit()
+	i.batch, i.batchSize = i.state.NewBatch(), 0
+	return err
+}
+
+func (i *stagedInstallation) AddIndexPart(part []byte) error { return i.state.AddIndexPart(part) }
 
 func (i *stagedInstallation) AppendEntry(entry disk.Entry) error {
 	i.lastIndex, i.lastTerm = entry.Index, entry.Term
 	return nil
 }
 
-// PrepareLog commits the keys so far.
+// PrepareLog makes all keys visible.
 func (i *stagedInstallation) PrepareLog(_, _ uint64) (hasMore bool, err error) {
-	err = i.batch.Commit()
-	i.batch, i.batchSize = i.state.NewBatch(), 0
-	return false, err
+	if err := i.commitBatch(); err != nil {
+		return false, err
+	}
+	return false, i.state.FinishIndex()
 }
 
 // Commit quarantines the whole replica and installs a copy of the state, with an empty log.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/node/storage/statedb"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
@@ -19,9 +18,8 @@ type Installation struct {
 	generation wal.Generation
 
 	spool *wal.Spool
-	// state and loader are nil before the first key.
+	// state is nil before the first key.
 	state   *stagedState
-	loader  *statedb.Loader
 	outcome error // disk.ErrClosed after Commit or Abort
 	// size counts the bytes of all records, and entrySize those of the entries. The free space suffices for checkedSize.
 	size, entrySize, checkedSize uint64
@@ -61,17 +59,26 @@ func (s *Store) InstallShard(shard cluster.Shard) (*Installation, error) {
 func (i *Installation) Set(key, value []byte) error {
 	i.reserveSpace(len(key) + len(value))
 	if i.createState(); i.outcome == nil {
-		i.outcome = i.loader.Set(key, value)
+		i.outcome = i.state.loader.Set(key, value)
+	}
+	return i.outcome
+}
+
+// AddIndexPart implements disk.Installation. After an error, Commit fails too.
+func (i *Installation) AddIndexPart(part []byte) error {
+	i.reserveSpace(len(part))
+	if i.createState(); i.outcome == nil {
+		i.outcome = i.state.loader.AddIndexPart(part)
 	}
 	return i.outcome
 }
 
 func (i *Installation) createState() {
-	if i.outcome != nil || i.loader != nil {
+	if i.outcome != nil || i.state != nil {
 		return
 	}
-	if i.state, i.outcome = i.store.stageGeneration(i.shard, i.generation); i.outcome == nil {
-		i.loader = i.state.NewLoader()
+	if i.state, i.outcome = i.store.stageGeneration(i.shard, i.generation); i.outcome != nil {
+		i.state = nil
 	}
 }
 
@@ -97,7 +104,7 @@ func (i *Installation) Commit(base disk.LogState) error {
 	i.createState()
 	err := i.outcome
 	if err == nil {
-		err = i.loader.Finish()
+		err = i.state.loader.Finish()
 	}
 	for hasMore := true; hasMore && err == nil; {
 		hasMore, err = i.PrepareLog(base.BaseIndex, base.BaseTerm)
@@ -126,10 +133,9 @@ func (i *Installation) Commit(base disk.LogState) error {
 // Abort discards the keys and entries. After Commit it does nothing.
 func (i *Installation) Abort() {
 	_ = i.spool.Remove() // The next Open removes whatever remains.
-	if i.loader != nil {
-		i.loader.Abort()
+	if i.state != nil {
 		i.state.Abort()
 	}
 	i.store.stagedSize.Add(-i.checkedSize)
-	i.loader, i.outcome, i.checkedSize = nil, disk.ErrClosed, 0
+	i.state, i.outcome, i.checkedSize = nil, disk.ErrClosed, 0
 }

@@ -24,6 +24,8 @@ type stagedState struct {
 	shard      cluster.Shard
 	generation wal.Generation
 	directory  string
+	// loader receives the keys that come in no batch.
+	loader *statedb.Loader
 	// size counts the bytes of the batches until Abort.
 	size atomic.Uint64
 }
@@ -76,9 +78,22 @@ func (s *Store) stageGeneration(shard cluster.Shard, g wal.Generation) (*stagedS
 	return staged, s.runExclusive(func() (err error) {
 		staged.directory = filepath.Join(s.directory, incomingDirectoryName, fmt.Sprint(s.allocateGeneration()))
 		staged.State, err = s.engine.Create(statedb.Location{Directory: staged.directory, Generation: uint32(g)})
+		if err == nil {
+			staged.loader = staged.NewLoader()
+		}
 		return err
 	})
 }
+
+func (t *stagedState) AddIndexPart(part []byte) error {
+	t.size.Add(uint64(len(part)))
+	if err := t.store.addStagedSize(uint64(len(part)), 0); err != nil {
+		return err
+	}
+	return t.loader.AddIndexPart(part)
+}
+
+func (t *stagedState) FinishIndex() error { return t.loader.Finish() }
 
 // Commit leaves the shard without a state if a crash interrupts it. That is damage, and is repaired again.
 func (t *stagedState) Commit(appliedIndex uint64) error {
@@ -122,6 +137,7 @@ func (t *stagedState) publish(baseIndex uint64) (*statedb.State, error) {
 }
 
 func (t *stagedState) Abort() {
+	t.loader.Abort()
 	t.store.stagedSize.Add(-t.size.Swap(0))
 	if t.Close() == nil {
 		_ = t.store.fileSystem.RemoveAll(t.directory)

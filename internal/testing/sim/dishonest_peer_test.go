@@ -2,7 +2,6 @@ package sim
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"encoding/binary"
 	"flag"
 	"slices"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
+	"github.com/cuvane/cuvane/internal/core/checkpoint"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
@@ -88,12 +88,13 @@ func TestForgedCheckpointIsNotInstalled(t *testing.T) {
 		"signed offer": func(s *scenario, n *node, message peerproto.Message) {
 			switch message := message.(type) {
 			case *peerproto.CheckpointOffer:
-				message.Size, message.Digest, message.IsSigned = uint64(len(forged)), sha256.Sum256(forged), true
+				message.Size, message.ChunkCount, message.IsSigned = uint64(len(forged)), 1, true
+				message.Digest = checkpoint.ComputeDigest(&peerproto.Chunk{Data: forged})
 				statement := message.AppendStatement(nil, s.credentials.clusterID, 0)
 				message.Signature = [64]byte(ed25519.Sign(s.credentials.secrets[n.id.Operator()-1].Identity, statement))
 				s.coverage["forgery"]++
 			case *peerproto.Chunk:
-				message.Data = forged
+				message.Data, message.NextDigest = forged, [32]byte{}
 			}
 		},
 		"stream": func(s *scenario, _ *node, message peerproto.Message) {

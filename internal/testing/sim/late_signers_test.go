@@ -43,7 +43,7 @@ func TestQueuedShardsDoNotReplayWhileDownloadsDelayTheStatuses(t *testing.T) {
 	const shardCount = 16
 	runScenario(t, 1, func(w *world) {
 		w.createCluster(settings{
-			shardCount: shardCount, tuning: shard.Tuning{NoncePoolSize: 4, CheckpointThreshold: 1, ChunkSize: 2},
+			shardCount: shardCount, tuning: shard.Tuning{NoncePoolSize: 4, CheckpointThreshold: 1, ChunkSize: 1},
 			latency: 5 * time.Millisecond, syncLatency: time.Millisecond, schedulingDelay: 100 * time.Microsecond,
 			startTime: time.Date(2030, time.February, 1, 12, 0, 0, 0, time.UTC),
 		})

@@ -149,3 +149,14 @@ func BenchmarkLargeIndex(b *testing.B) {
 	}
 	runAll("close-s", func(f *indexFixture) { f.Close() })
 }
+
+func BenchmarkReadPart(b *testing.B) {
+	const keyCount = 1 << 20
+	f := newIndexFixture(b, 1<<30)
+	f.directory.bufferCapacity = 1 << 12
+	f.fill(keyCount)
+	for b.Loop() {
+		f.readParts(1<<20, makeBound('r', 0), makeBound('t', 0))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/keyCount, "ns/key")
+}

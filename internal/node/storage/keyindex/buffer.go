@@ -70,9 +70,17 @@ func (b *keyBuffer) addRecords(records []Record) {
 	}
 }
 
-// newSource returns the buffer's records in order. Hashed keys are spread evenly, so one counting pass
-// leaves only a few records in each bucket to compare.
 func (b *keyBuffer) newSource(descending bool) recordSource {
+	sorted := b.sortRecords()
+	if descending {
+		slices.Reverse(sorted)
+	}
+	return newSliceSource(sorted)
+}
+
+// sortRecords returns the buffer's records in order. Hashed keys are spread evenly, so one counting pass
+// leaves only a few records in each bucket to compare.
+func (b *keyBuffer) sortRecords() []Record {
 	bucketBits := bits.Len(uint(len(b.records) / 2))
 	sorted, offsets := make([]Record, len(b.records)), make([]int32, 1<<bucketBits+1)
 	for _, record := range b.records {
@@ -91,11 +99,5 @@ func (b *keyBuffer) newSource(descending bool) recordSource {
 			slices.SortFunc(bucket, compareKeys)
 		}
 	}
-	if descending {
-		slices.Reverse(sorted)
-	}
-	return func() (records []Record, _ error) {
-		records, sorted = sorted, nil
-		return records, nil
-	}
+	return sorted
 }

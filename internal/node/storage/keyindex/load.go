@@ -94,6 +94,8 @@ func (r *run) verify() error {
 type Builder struct {
 	index  *Index
 	writer *runWriter // nil before the first key, and after Finish or Abort
+	// lastHigh is the first high word of the last page of AddPart.
+	lastHigh uint64
 }
 
 // NewBuilder requires an empty index.
@@ -102,13 +104,20 @@ func (x *Index) NewBuilder() *Builder { return &Builder{index: x} }
 // AddKey adds a hashed key, which must be greater than the previous one.
 func (b *Builder) AddKey(key, value []byte) error {
 	record, err := NewRecord(key, value)
-	if err == nil && b.writer == nil {
-		b.writer, err = b.index.directory.createRun()
+	if err == nil {
+		err = b.createWriter()
 	}
 	if err != nil {
 		return err
 	}
 	return b.writer.addRecord(record)
+}
+
+func (b *Builder) createWriter() (err error) {
+	if b.writer == nil {
+		b.writer, err = b.index.directory.createRun()
+	}
+	return err
 }
 
 // Finish adds the keys to the index, and returns the list of runs that the caller must store, or nil without keys. The

@@ -70,6 +70,9 @@ func (x *Index) updateFilters(ctx context.Context, publish Publisher) error {
 		}
 		var nestedErr error
 		updated, err := runs[i].applyChoice(ctx, choice, func() error {
+			if x.view.Load().runs[i].awaitsFilter { // Lookups read the run for a while.
+				x.updateView(func(v *View) { v.runs[i].awaitsFilter = false })
+			}
 			nestedErr = x.mergeAfter(ctx, publish, i+1)
 			return nestedErr
 		})

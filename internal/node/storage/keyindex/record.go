@@ -90,6 +90,13 @@ func compareKeys(a, b Record) int {
 // its next call.
 type recordSource func() ([]Record, error)
 
+func newSliceSource(sorted []Record) recordSource {
+	return func() (records []Record, _ error) {
+		records, sorted = sorted, nil
+		return records, nil
+	}
+}
+
 // mergeSources visits each distinct key of sources, which all ascend or all descend, in that order
 // until visit returns false.
 func mergeSources(sources []recordSource, descending bool, visit func(Record) bool) error {

@@ -39,15 +39,29 @@ func (w *runWriter) addRecord(record Record) error {
 }
 
 func (w *runWriter) addPage() error {
-	if len(w.group) == 0 {
-		w.run.fences = append(w.run.fences, w.records[0].high)
-	}
-	w.group = append(w.group, make([]byte, pageSize)...)
-	page := w.group[len(w.group)-pageSize:]
-	count := encodePage((*[pageSize]byte)(page), w.records)
-	binary.BigEndian.PutUint32(page[pagePayloadSize:], w.run.computePageChecksum(page, w.run.PageCount))
+	var page [pageSize]byte
+	count := encodePage(&page, w.records)
 	w.addToFilter(w.records[:count])
-	if w.records, w.run.PageCount = append(w.records[:0], w.records[count:]...), w.run.PageCount+1; len(w.group) < cap(w.group) {
+	w.records = append(w.records[:0], w.records[count:]...)
+	return w.appendPage(&page)
+}
+
+// addEncodedPage requires a writer without a filter.
+func (w *runWriter) addEncodedPage(page *[pageSize]byte, recordCount int) error {
+	if err := w.addLastPages(); err != nil {
+		return err
+	}
+	w.run.RecordCount += int64(recordCount)
+	return w.appendPage(page)
+}
+
+func (w *runWriter) appendPage(page *[pageSize]byte) error {
+	if len(w.group) == 0 {
+		w.run.fences = append(w.run.fences, readFirstHighWord(page))
+	}
+	w.group = append(w.group, page[:pagePayloadSize]...)
+	w.group = binary.BigEndian.AppendUint32(w.group, w.run.computePageChecksum(w.group[len(w.group)-pagePayloadSize:], w.run.PageCount))
+	if w.run.PageCount++; len(w.group) < cap(w.group) {
 		return nil
 	}
 	return w.writeGroup()
@@ -66,22 +80,20 @@ func (w *runWriter) writeGroup() error {
 	return err
 }
 
-// writeLastPages ends the records.
-func (w *runWriter) writeLastPages() error {
-	for len(w.records) > 0 {
-		if err := w.addPage(); err != nil {
-			return err
-		}
+// addLastPages puts all records into pages.
+func (w *runWriter) addLastPages() (err error) {
+	for len(w.records) > 0 && err == nil {
+		err = w.addPage()
 	}
-	if len(w.group) == 0 {
-		return nil
-	}
-	return w.writeGroup()
+	return err
 }
 
 // finish makes the run durable.
 func (w *runWriter) finish() (filteredRun, error) {
-	r, err := w.run, w.writeLastPages()
+	r, err := w.run, w.addLastPages()
+	if err == nil && len(w.group) > 0 {
+		err = w.writeGroup()
+	}
 	var fences []byte
 	for _, fence := range r.fences {
 		fences = binary.BigEndian.AppendUint64(fences, fence)

@@ -25,7 +25,7 @@ type Loader struct {
 	key    []byte // the last key of Set, with the generation; empty before the first one
 }
 
-// NewLoader requires a state that Engine.Create has just returned.
+// NewLoader requires a state that Engine.Create has returned, and that has none of the classes of keys that the loader gets.
 func (s *State) NewLoader() *Loader { return &Loader{state: s, index: s.index.NewBuilder()} }
 
 // Set adds a key, which must be greater than the previous one. It copies its arguments.
@@ -41,6 +41,9 @@ func (l *Loader) Set(key, value []byte) error {
 	}
 	return l.addEncoded(l.key, value)
 }
+
+// AddIndexPart is disk.Installation.AddIndexPart.
+func (l *Loader) AddIndexPart(part []byte) error { return l.index.AddPart(part) }
 
 func (l *Loader) addEncoded(key, value []byte) error {
 	const lastLevelSizeFactor = 4

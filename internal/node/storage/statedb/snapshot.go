@@ -14,6 +14,7 @@ type snapshot struct {
 	state    *State
 	database *pebble.Snapshot
 	index    *keyindex.View
+	parts    *keyindex.PartReader
 }
 
 // NewSnapshot implements disk.State.
@@ -36,6 +37,7 @@ func (s *State) NewSnapshot() disk.Snapshot {
 		return failedSnapshot{err}
 	}
 	created.index = s.index.AcquireView()
+	created.parts = created.index.NewPartReader()
 	s.snapshots.Store(created.database, nil)
 	return created
 }
@@ -75,6 +77,14 @@ func (s *snapshot) Scan(lower, upper []byte, descending bool, visit func(key, va
 	return nil
 }
 
+func (s *snapshot) ReadIndexPart(lower, upper []byte, maxSize int) (part, next []byte, err error) {
+	part, next, err = s.parts.ReadPart(lower, upper, maxSize)
+	if _, _, err = s.state.checkIndexRead(nil, false, err); err != nil {
+		return nil, nil, err
+	}
+	return part, next, nil
+}
+
 func (s *snapshot) Close() error {
 	if s.index.Release(); !s.state.guard.enter() {
 		return nil // State.Close closes the snapshot.
@@ -90,5 +100,9 @@ type failedSnapshot struct{ err error }
 func (s failedSnapshot) Get([]byte) ([]byte, bool, error) { return nil, false, s.err }
 
 func (s failedSnapshot) Scan(_, _ []byte, _ bool, _ func(_, _ []byte) bool) error { return s.err }
+
+func (s failedSnapshot) ReadIndexPart(_, _ []byte, _ int) (_, _ []byte, _ error) {
+	return nil, nil, s.err
+}
 
 func (failedSnapshot) Close() error { return nil }
