@@ -115,3 +115,16 @@ func TestFinishedCopiesReleaseTheirSize(t *testing.T) {
 		t.Errorf("the status is %+v after %d bytes, and runningCopySize is %d, expected 0", status, r.CopiedBytes.Load(), r.runningCopySize)
 	}
 }
+
+func TestCopiesRunAtTheRateOfTheSpareCapacity(t *testing.T) {
+	for fraction, expected := range map[float64]time.Duration{1: 250 * time.Millisecond, 1.0 / 16: 4 * time.Second} {
+		r := newTestCluster(1, 2).replicas[0]
+		r.config.GetSpareFraction = func() float64 { return fraction }
+		segment := Segment{Number: 1, Size: maxBytesPerSecond}
+		r.addMissing([]Segment{segment}, true)
+		r.startCopies()
+		if r.finishCopy(segment, nil); r.copies.nextStartAt-r.now != expected {
+			t.Errorf("with a spare fraction of %v, the next copy starts after %v, expected %v", fraction, r.copies.nextStartAt-r.now, expected)
+		}
+	}
+}

@@ -186,12 +186,21 @@ func (s *State) checkCopySpace() error {
 	return err
 }
 
+// getCopyShare lets the copies of an idle node run at maxCopyShare times maxBytesPerSecond.
+func (s *State) getCopyShare() float64 {
+	const maxCopyShare = 4
+	if s.config.GetSpareFraction == nil {
+		return maxCopyShare
+	}
+	return maxCopyShare * s.config.GetSpareFraction()
+}
+
 // finishCopy delays only segment if the peers lack it, as they do until they have evicted it.
 func (s *State) finishCopy(segment Segment, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.runningCopySize -= segment.Size
-	if s.copies.release(segment.Size, 1); err != nil {
+	if s.copies.release(segment.Size, s.getCopyShare()); err != nil {
 		if s.waiting = append(s.waiting, waitingCopy{segment, s.now + s.getRetryDelay()}); !errors.Is(err, errUnavailable) {
 			s.nextCopyAt = s.now + s.getRetryDelay()
 		}

@@ -54,6 +54,8 @@ type Config struct {
 	// varies that order with choice. Network may be nil if it returns none.
 	ListPeers func(shard cluster.Shard, choice uint64) []cluster.NodeID
 	Network   peers.Network
+	// GetSpareFraction is work.SpareCapacity.GetFraction, or nil for an idle node.
+	GetSpareFraction func() float64
 }
 
 // A Service holds what the shards of one node share. It is safe for concurrent use.

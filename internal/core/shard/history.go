@@ -18,7 +18,7 @@ func (s *Set) newHistoryService() *history.Service {
 	config := &s.config
 	return history.NewService(history.Config{
 		ClusterID: s.clusterID, Limits: config.Tuning.History, CacheSize: config.Tuning.HistoryCacheSize, Store: config.Segments,
-		Runner: config.SegmentRunner, Logger: config.Logger, ListPeers: s.listSegmentPeers, Network: s.network,
+		Runner: config.SegmentRunner, Logger: config.Logger, ListPeers: s.listSegmentPeers, Network: s.network, GetSpareFraction: s.SpareCapacity.GetFraction,
 	})
 }
 
