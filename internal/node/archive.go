@@ -93,6 +93,9 @@ type archiveRun struct {
 	releaseLog func(id cluster.Shard, index uint64, done func(uint64))
 	// includesLeaving says that the run holds retirements.backlogMutex, and so may archive the logs of leaving replicas.
 	includesLeaving bool
+	// The rest of the run skips failedShards, so that they stop no other shard. firstErr is the first of their errors.
+	failedShards map[cluster.Shard]bool
+	firstErr     error
 }
 
 func (r *archiveRun) isLeaving(log disk.Log) bool {
@@ -102,17 +105,19 @@ func (r *archiveRun) isLeaving(log disk.Log) bool {
 
 // archiveEntries archives the entries that were timestamped before cutoff, in Unix milliseconds.
 func (r *archiveRun) archiveEntries(ctx context.Context, cutoff int64) (err error) {
+	r.failedShards, r.firstErr = map[cluster.Shard]bool{}, nil
 	if r.retirements.isArchiveSeparate.Load() {
-		return r.archiveShards(ctx, cutoff)
+		r.archiveShards(ctx, cutoff)
+		return r.firstErr
 	}
 	for start := int64(0); start < cutoff && err == nil && ctx.Err() == nil; {
 		start, err = r.archivePeriod(ctx, start, cutoff)
 	}
-	return err
+	return cmp.Or(r.firstErr, err)
 }
 
-func (r *archiveRun) archiveShards(ctx context.Context, cutoff int64) error {
-	return r.visitOldEntries(ctx, cutoff, func(id cluster.Shard, log disk.Log, throughIndex uint64) error {
+func (r *archiveRun) archiveShards(ctx context.Context, cutoff int64) {
+	r.visitOldEntries(ctx, cutoff, func(id cluster.Shard, log disk.Log, throughIndex uint64) error {
 		return r.archiveShard(ctx, id, log, throughIndex)
 	})
 }
@@ -123,22 +128,20 @@ func (r *archiveRun) archivePeriod(ctx context.Context, start, cutoff int64) (en
 	defer r.retirements.backlogMutex.Unlock()
 	r.includesLeaving = true
 	oldestTimestamp := cutoff
-	if err := r.visitOldEntries(ctx, cutoff, func(_ cluster.Shard, log disk.Log, throughIndex uint64) error {
+	r.visitOldEntries(ctx, cutoff, func(_ cluster.Shard, log disk.Log, throughIndex uint64) error {
 		timestamp, err := readFirstTimestamp(log, throughIndex)
 		oldestTimestamp = min(oldestTimestamp, cmp.Or(timestamp, cutoff))
 		return err
-	}); err != nil {
-		return 0, err
-	}
+	})
 	start = max(start, oldestTimestamp)
 	end = min(cutoff, start+maxArchivePeriod.Milliseconds())
 	return end, archiveInParts(start, end,
-		func(cutoff int64) (bool, error) { return r.hasSpaceForArchives(ctx, cutoff) }, func(cutoff int64) error { return r.archiveShards(ctx, cutoff) })
+		func(cutoff int64) (bool, error) { return r.hasSpaceForArchives(ctx, cutoff) }, func(cutoff int64) { r.archiveShards(ctx, cutoff) })
 }
 
 // archiveInParts calls archive with rising times after start, and last with cutoff. Each earlier time satisfies hasSpace.
 // A part covers the same period of all shards, because only that frees their shared segments for the next part.
-func archiveInParts(start, cutoff int64, hasSpace func(cutoff int64) (bool, error), archive func(cutoff int64) error) error {
+func archiveInParts(start, cutoff int64, hasSpace func(cutoff int64) (bool, error), archive func(cutoff int64)) error {
 	for period := cutoff - start; period > 0; {
 		switch fits, err := hasSpace(start + period); {
 		case err != nil:
@@ -146,16 +149,16 @@ func archiveInParts(start, cutoff int64, hasSpace func(cutoff int64) (bool, erro
 		case !fits:
 			period /= 2
 		case start+period == cutoff:
-			return archive(cutoff)
+			archive(cutoff)
+			return nil
 		default:
 			start += period
-			if err := archive(start); err != nil {
-				return err
-			}
+			archive(start)
 			period = min(2*period, cutoff-start)
 		}
 	}
-	return archive(cutoff)
+	archive(cutoff)
+	return nil
 }
 
 // hasSpaceForArchives reports whether the archives of all shards up to cutoff leave the reserve of data_dir free.
@@ -164,18 +167,18 @@ func (r *archiveRun) hasSpaceForArchives(ctx context.Context, cutoff int64) (boo
 		return true, nil
 	}
 	var totalSize uint64
-	measureErr := r.visitOldEntries(ctx, cutoff, func(_ cluster.Shard, log disk.Log, throughIndex uint64) error {
+	r.visitOldEntries(ctx, cutoff, func(_ cluster.Shard, log disk.Log, throughIndex uint64) error {
 		size, err := r.retirements.store.MeasureArchive(log, throughIndex)
 		totalSize += size
 		return err
 	})
 	free, reserved, err := readFreeSpace(r.retirements.statfs, r.retirements.settings.DataDir)
-	return totalSize+reserved <= free, cmp.Or(measureErr, err)
+	return totalSize+reserved <= free, err
 }
 
 // visitOldEntries calls visit with the log of each trusted or leaving replica, and its last archivable index before cutoff.
-// An error stops no other shard, and the first is returned.
-func (r *archiveRun) visitOldEntries(ctx context.Context, cutoff int64, visit func(cluster.Shard, disk.Log, uint64) error) (firstErr error) {
+// It records an error in failedShards.
+func (r *archiveRun) visitOldEntries(ctx context.Context, cutoff int64, visit func(cluster.Shard, disk.Log, uint64) error) {
 	visitShard := func(id cluster.Shard) error {
 		log, err := r.retirements.store.GetLog(id)
 		if err != nil {
@@ -197,12 +200,14 @@ func (r *archiveRun) visitOldEntries(ctx context.Context, cutoff int64, visit fu
 		if ctx.Err() != nil {
 			break
 		}
+		if r.failedShards[id] {
+			continue
+		}
 		// ErrClosed means that the replica has moved or been rebuilt meanwhile. The replica itself reports damage.
-		if err := visitShard(id); !errors.Is(err, disk.ErrClosed) && !errors.Is(err, disk.ErrCorrupt) {
-			firstErr = cmp.Or(firstErr, err)
+		if err := visitShard(id); err != nil && !errors.Is(err, disk.ErrClosed) && !errors.Is(err, disk.ErrCorrupt) {
+			r.failedShards[id], r.firstErr = true, cmp.Or(r.firstErr, err)
 		}
 	}
-	return firstErr
 }
 
 func (r *archiveRun) archiveShard(ctx context.Context, id cluster.Shard, log disk.Log, throughIndex uint64) error {

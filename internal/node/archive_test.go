@@ -48,13 +48,15 @@ func TestBacklogAboveTheFreeSpaceIsArchivedInParts(t *testing.T) {
 	}{{cutoff, 1, nil}, {cutoff - 1, 2, nil}, {1000, 20, nil}, {segmentSize, 700, nil}, {segmentSize - 1, 7, syscall.ENOSPC}, {-1, 0, syscall.ENOSPC}} {
 		var archivedTime, partCount int64
 		hasSpace := func(end int64) (bool, error) { return end <= test.freeBytes+archivedTime/segmentSize*segmentSize, nil }
-		err := archiveInParts(0, cutoff, hasSpace, func(end int64) error {
+		var archiveErr error
+		err := archiveInParts(0, cutoff, hasSpace, func(end int64) {
 			if fits, _ := hasSpace(end); !fits {
-				return syscall.ENOSPC
+				archiveErr = syscall.ENOSPC
+			} else if archiveErr == nil {
+				archivedTime, partCount = end, partCount+1
 			}
-			archivedTime, partCount = end, partCount+1
-			return nil
 		})
+		err = errors.Join(err, archiveErr)
 		if !errors.Is(err, test.expectedErr) || (archivedTime == cutoff) != (err == nil) || partCount > test.maxPartCount {
 			t.Errorf("%+v: archived up to %d in %d parts, error = %v", test, archivedTime, partCount, err)
 		}

@@ -204,3 +204,32 @@ func TestLongBacklogYieldsToStoppedReplicasAfterEachHourOfLog(t *testing.T) {
 		t.Errorf("archived %d entries with error %v, up to %d at a time, expected %d and at most 60", yieldedIndex, err, maxEntryCount, backlogEntryCount)
 	}
 }
+
+// failingStore cannot archive shard 0.
+type failingStore struct {
+	*segmentedStore
+	attemptCount int
+}
+
+var errShardFailed = errors.New("shard 0 cannot be archived")
+
+func (s *failingStore) ArchiveLog(log disk.Log, throughIndex uint64, directory string, read func(disk.Reader) (uint64, error)) (uint64, error) {
+	if log.(segmentedLog).shard == 0 {
+		s.attemptCount++
+		return 0, errShardFailed
+	}
+	return s.segmentedStore.ArchiveLog(log, throughIndex, directory, read)
+}
+
+func TestShardThatFailsToArchiveStopsNoLaterHourOfOthers(t *testing.T) {
+	store := &failingStore{segmentedStore: newSegmentedStoreWithInterval(t, 10*backlogEntryCount, time.Minute)}
+	run := &archiveRun{
+		retirements: newTestRetirements(store, "", store.getFreeBytes), baseIndexes: make([]atomic.Uint64, backlogShardCount),
+		getArchivableIndex: func(cluster.Shard) (uint64, bool) { return backlogEntryCount, true },
+		releaseLog:         func(_ cluster.Shard, index uint64, done func(uint64)) { done(index) },
+	}
+	err := run.archiveEntries(t.Context(), (backlogEntryCount+1)*time.Minute.Milliseconds())
+	if expected := [...]uint64{0, backlogEntryCount}; store.archivedIndexes != expected || !errors.Is(err, errShardFailed) || store.attemptCount != 1 {
+		t.Errorf("archived indexes = %v with error %v after %d attempts, expected %v and one failed attempt", store.archivedIndexes, err, store.attemptCount, expected)
+	}
+}
