@@ -32,7 +32,9 @@ func (w *archiveWriter) beginWrite(size int) {
 
 func (s *Store) getArchiveWriter(directory string) *archiveWriter {
 	writer, _ := s.archiveWriters.LoadOrStore(directory, &archiveWriter{
-		openLocation: sync.OnceValues(func() (archive.Location, error) { return archive.OpenLocation(s.fileSystem, directory) }),
+		openLocation: sync.OnceValues(func() (archive.Location, error) {
+			return archive.OpenLocation(s.fileSystem, s.options.ClusterID, directory)
+		}),
 	})
 	return writer.(*archiveWriter)
 }
@@ -178,5 +180,5 @@ func (s *Store) ReadArchivesFrom(shard cluster.Shard, firstIndex uint64) iter.Se
 }
 
 func (s *Store) readArchivesOfLog(shard cluster.Shard, log disk.LogState, firstIndex uint64) iter.Seq2[disk.Entry, error] {
-	return archive.ReadEntriesOfLog(s.fileSystem, shard, log, firstIndex, s.options.ArchiveDirectories...)
+	return archive.ReadEntriesOfLog(s.fileSystem, s.options.ClusterID, shard, log, firstIndex, s.options.ArchiveDirectories...)
 }

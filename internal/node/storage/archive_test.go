@@ -65,7 +65,7 @@ func TestMeasureArchiveGivesTheFileSizeBeforeCompression(t *testing.T) {
 	store := mustOpen(t, fileSystem, "boot")
 	openReplica(t, store, 0).mustExtend(t, 1, 20)
 	entries, entriesErr := store.shards[0].log.Entries(1, 16, 1<<20)
-	plainSize := len(wal.AppendRecord([]byte("cuvane log archive 2\n"), &wal.Record{Kind: wal.RecordAppend, Write: disk.LogWrite{Entries: entries}}, 0))
+	plainSize := len(wal.AppendRecord(append([]byte("cuvane log archive 2\n"), make([]byte, 8)...), &wal.Record{Kind: wal.RecordAppend, Write: disk.LogWrite{Entries: entries}}, 0))
 	size, measureErr := store.MeasureArchive(store.shards[0].log, 15)
 	_, archiveErr := store.ArchiveLog(store.shards[0].log, 15, testArchiveDirectory, readAppliedIndex)
 	data, readErr := storefs.ReadFile(fileSystem, listMatches(t, fileSystem, testArchiveDirectory, ".archive")[0])

@@ -13,13 +13,15 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
-// An archive is fileHeader followed by wal.RecordAppend records, whose positions are file offsets. Those after fileHeaderV1 are never compressed.
-// Its name holds the fields of an fileName. Names of version 1 end after the last index.
+// An archive is fileHeader and its cluster's tag, followed by wal.RecordAppend records, whose positions are file offsets. fileHeaderV1
+// has no tag, and its records are never compressed. The name holds the fields of a fileName. Those of earlier releases end after the
+// digest or the last index.
 const (
 	fileHeader          = "cuvane log archive 2\n"
 	fileHeaderV1        = "cuvane log archive 1\n"
 	namePrefix          = "shard-"
-	nameFormat          = namePrefix + "%05d-%020d-%020d-%d-%016x.archive"
+	nameFormat          = namePrefix + "%05d-%020d-%020d-%d-%016x-%016x.archive"
+	nameFormatUntagged  = namePrefix + "%05d-%020d-%020d-%d-%016x.archive"
 	nameFormatV1        = namePrefix + "%05d-%020d-%020d.archive"
 	maxRecordSize       = 1 << 20
 	maxRecordEntryCount = 1024
@@ -38,14 +40,26 @@ type fileName struct {
 	previousTerm uint64
 	// digest is the start of the file's SHA-256 hash.
 	digest uint64
+	// clusterTag is the start of the cluster's ID, or zero if that is unknown.
+	clusterTag uint64
 }
 
 func (n fileName) String() string {
-	return fmt.Sprintf(nameFormat, n.shard, n.firstIndex, n.lastIndex, n.previousTerm, n.digest)
+	if n.clusterTag == 0 {
+		return fmt.Sprintf(nameFormatUntagged, n.shard, n.firstIndex, n.lastIndex, n.previousTerm, n.digest)
+	}
+	return fmt.Sprintf(nameFormat, n.shard, n.firstIndex, n.lastIndex, n.previousTerm, n.digest, n.clusterTag)
+}
+
+func encodeFileHeader(clusterTag uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(fileHeader), clusterTag)
 }
 
 func parseFileName(text string) (n fileName, ok bool) {
-	if _, err := fmt.Sscanf(text, nameFormat, &n.shard, &n.firstIndex, &n.lastIndex, &n.previousTerm, &n.digest); err == nil {
+	if _, err := fmt.Sscanf(text, nameFormat, &n.shard, &n.firstIndex, &n.lastIndex, &n.previousTerm, &n.digest, &n.clusterTag); err == nil {
+		return n, text == n.String()
+	}
+	if _, err := fmt.Sscanf(text, nameFormatUntagged, &n.shard, &n.firstIndex, &n.lastIndex, &n.previousTerm, &n.digest); err == nil {
 		return n, text == n.String()
 	}
 	_, err := fmt.Sscanf(text, nameFormatV1, &n.shard, &n.firstIndex, &n.lastIndex)
@@ -55,7 +69,7 @@ func parseFileName(text string) (n fileName, ok bool) {
 // Write durably stores log's entries after base up to lastIndex in new files, and returns the term of the last one.
 // It calls beforeFile with the size of each.
 func (l Location) Write(shard cluster.Shard, log disk.Log, base disk.LogState, lastIndex uint64, beforeFile func(size int)) (lastTerm uint64, err error) {
-	return encodeFiles(shard, log, base, lastIndex, newCompressingEncoder(), func(name fileName, data []byte) error {
+	return encodeFiles(l.clusterTag, shard, log, base, lastIndex, newCompressingEncoder(), func(name fileName, data []byte) error {
 		hash := sha256.Sum256(data)
 		name.digest = binary.BigEndian.Uint64(hash[:])
 		beforeFile(len(data))
@@ -68,7 +82,7 @@ func (l Location) Write(shard cluster.Shard, log disk.Log, base disk.LogState, l
 
 // MeasureFiles returns the size of the files of Location.Write without compression, which is their upper bound.
 func MeasureFiles(shard cluster.Shard, log disk.Log, base disk.LogState, lastIndex uint64) (size uint64, err error) {
-	_, err = encodeFiles(shard, log, base, lastIndex, appendPlainRecord, func(_ fileName, data []byte) error {
+	_, err = encodeFiles(0, shard, log, base, lastIndex, appendPlainRecord, func(_ fileName, data []byte) error {
 		size += uint64(len(data))
 		return nil
 	})
@@ -77,11 +91,13 @@ func MeasureFiles(shard cluster.Shard, log disk.Log, base disk.LogState, lastInd
 
 // encodeFiles passes each file to visit, with a name that lacks the digest. All nodes archive the same entries at about the same time,
 // so it is paced like a compaction.
-func encodeFiles(shard cluster.Shard, log disk.Log, base disk.LogState, lastIndex uint64, appendRecord recordEncoder, visit func(fileName, []byte) error) (lastTerm uint64, err error) {
+func encodeFiles(
+	clusterTag uint64, shard cluster.Shard, log disk.Log, base disk.LogState, lastIndex uint64, appendRecord recordEncoder, visit func(fileName, []byte) error,
+) (lastTerm uint64, err error) {
 	lastTerm = base.BaseTerm
 	pace := storefs.NewWritePacer(1).StartPacing(context.Background())
 	for index := base.BaseIndex + 1; index <= lastIndex && err == nil; {
-		name, data := fileName{shard: shard, firstIndex: index, previousTerm: lastTerm}, []byte(fileHeader)
+		name, data := fileName{shard: shard, firstIndex: index, previousTerm: lastTerm, clusterTag: clusterTag}, encodeFileHeader(clusterTag)
 		for entrySize := 0; index <= lastIndex && entrySize < maxFileSize; pace() {
 			entries, err := log.Entries(index, min(lastIndex+1, index+maxRecordEntryCount), maxRecordSize)
 			if err != nil {

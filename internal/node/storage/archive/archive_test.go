@@ -11,10 +11,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/node/storage/storagetest"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
 // archivedRange is the archive of the entries after baseIndex of a log whose entry i has terms[i-1].
@@ -25,8 +27,10 @@ type archivedRange struct {
 
 const testArchiveDirectory = "/archive"
 
+var testClusterID = cluster.ID{1}
+
 func openTestLocation(t *testing.T, fileSystem vfs.FS) Location {
-	location, err := OpenLocation(fileSystem, testArchiveDirectory)
+	location, err := OpenLocation(fileSystem, testClusterID, testArchiveDirectory)
 	storagetest.MustSucceed(t, err)
 	return location
 }
@@ -50,7 +54,9 @@ func (a archivedRange) write(t *testing.T, fileSystem vfs.FS) {
 		}
 	}
 	stored.Sync()
-	_, err := openTestLocation(t, fileSystem).Write(0, stored.Log(), base, uint64(len(a.terms)), func(int) {})
+	location := openTestLocation(t, fileSystem)
+	location.clusterTag = 0 // Some tests give the file a name of version 1.
+	_, err := location.Write(0, stored.Log(), base, uint64(len(a.terms)), func(int) {})
 	storagetest.MustSucceed(t, err)
 }
 
@@ -137,4 +143,30 @@ func TestLongLogIsSplitIntoBoundedFiles(t *testing.T) {
 	if lastTerm != entryCount || lastIndex != entryCount || measuredSize != totalSize || maxSize > maxFileSize+maxRecordSize {
 		t.Errorf("the files end at term %d and index %d, have %d of %d measured bytes, and the largest has %d", lastTerm, lastIndex, totalSize, measuredSize, maxSize)
 	}
+}
+
+func TestArchiveMustNameTheClusterOfItsName(t *testing.T) {
+	for _, clusterTag := range []uint64{0, 1 << 56, 2 << 56} {
+		for _, header := range [][]byte{encodeFileHeader(2 << 56), []byte(fileHeaderV1)} {
+			fileSystem, name := vfs.NewMem(), fileName{firstIndex: 1, lastIndex: 2, clusterTag: clusterTag}
+			data := appendPlainRecord(header, &wal.Record{Kind: wal.RecordAppend, Write: disk.LogWrite{Entries: makeRepetitiveEntries(1, 2)}})
+			storagetest.MustSucceed(t, errors.Join(storefs.CreateDirectory(fileSystem, testArchiveDirectory), storefs.WriteFile(fileSystem, testArchiveDirectory+"/"+name.String(), data)))
+			isValid := clusterTag == 0 && string(header) == fileHeaderV1 || string(header) == string(encodeFileHeader(clusterTag))
+			if entries, err := collectEntries(fileSystem, 1); isValid && len(entries) != 2 || !isValid && !errors.Is(err, disk.ErrCorrupt) {
+				t.Errorf("%s with the header %q gave %d entries and error %v", name, header, len(entries), err)
+			}
+		}
+	}
+}
+
+func FuzzParseFileName(f *testing.F) {
+	f.Add(fileName{1, 2, 3, 4, 5, 6}.String())
+	f.Add(fileName{1, 2, 3, 4, 5, 0}.String())
+	f.Fuzz(func(t *testing.T, text string) {
+		if name, ok := parseFileName(text); ok {
+			if again, ok := parseFileName(name.String()); !ok || again != name {
+				t.Errorf("%q gives %+v, and then %+v", text, name, again)
+			}
+		}
+	})
 }

@@ -98,7 +98,7 @@ func TestArchivesOfBothVersionsAreJoined(t *testing.T) {
 
 // encodeFrameFile gives frame a valid checksum.
 func encodeFrameFile(frame []byte) []byte {
-	return appendPlainRecord([]byte(fileHeader), &wal.Record{Kind: wal.RecordAppend, Write: disk.LogWrite{Metadata: frame}})
+	return appendPlainRecord(encodeFileHeader(0), &wal.Record{Kind: wal.RecordAppend, Write: disk.LogWrite{Metadata: frame}})
 }
 
 func compressEntries(entries ...disk.Entry) []byte {

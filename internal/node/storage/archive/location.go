@@ -2,11 +2,13 @@ package archive
 
 import (
 	"context"
+	"encoding/binary"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/storage/objectstore"
 )
 
@@ -18,15 +20,18 @@ type Location struct {
 	objects objectstore.Store
 	// prefix precedes a file's name in a message.
 	prefix string
+	// clusterTag marks new files, and hides those of other clusters. Zero hides none.
+	clusterTag uint64
 }
 
-// OpenLocation takes a path on fileSystem or an s3:// URL. It does not access either.
-func OpenLocation(fileSystem vfs.FS, text string) (Location, error) {
+// OpenLocation takes a path on fileSystem or an s3:// URL. It does not access either. With a zero clusterID, it has the archives
+// of all clusters.
+func OpenLocation(fileSystem vfs.FS, clusterID cluster.ID, text string) (Location, error) {
 	objects, err := objectstore.OpenOn(fileSystem, text)
 	if !objectstore.IsPath(text) {
 		text, _, _ = strings.Cut(text, "?")
 	}
-	return Location{objects, strings.TrimSuffix(text, "/") + "/"}, err
+	return Location{objects, strings.TrimSuffix(text, "/") + "/", binary.BigEndian.Uint64(clusterID[:])}, err
 }
 
 // A File is one archive.
@@ -45,7 +50,10 @@ func (l Location) ListFiles(prefix string) (files []File, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), operationTimeout)
 	defer cancel()
 	err = l.objects.List(ctx, namePrefix+prefix, func(text string, size int64) error {
-		if name, ok := parseFileName(text); ok {
+		name, ok := parseFileName(text)
+		isForeign := min(name.clusterTag, l.clusterTag) != 0 && name.clusterTag != l.clusterTag
+		//guard:require I8 storage.TestArchivesOfAnotherClusterAreNotReadAsTheOwnLog only=isForeign
+		if ok && !isForeign {
 			files = append(files, File{name, l, text, size})
 		}
 		return nil

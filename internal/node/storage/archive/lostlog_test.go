@@ -26,7 +26,7 @@ func TestLatestEntriesAreThoseOfTheRecoveredLog(t *testing.T) {
 			}
 		}
 		var actual []uint64
-		for entry, err := range ReadEntriesOfLog(fileSystem, 0, disk.LogState{}, 1, testArchiveDirectory) {
+		for entry, err := range ReadEntriesOfLog(fileSystem, testClusterID, 0, disk.LogState{}, 1, testArchiveDirectory) {
 			if err == nil {
 				actual = append(actual, entry.Term)
 			}
@@ -59,7 +59,7 @@ func TestEntriesOfALogAreThoseBeforeItsBase(t *testing.T) {
 		}
 		log, skippedCount := disk.LogState{BaseIndex: uint64(len(own)), BaseTerm: own[len(own)-1]}, random.IntN(len(own))
 		var actual []uint64
-		for entry, err := range ReadEntriesOfLog(fileSystem, 0, log, uint64(skippedCount+1), testArchiveDirectory) {
+		for entry, err := range ReadEntriesOfLog(fileSystem, testClusterID, 0, log, uint64(skippedCount+1), testArchiveDirectory) {
 			if err == nil {
 				actual = append(actual, entry.Term)
 			}

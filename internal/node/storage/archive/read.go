@@ -19,18 +19,19 @@ import (
 // ReadEntries yields the shard's archived entries in directories, which may be buckets, in order, from firstIndex. It ends with an
 // error if an entry is damaged, is missing while a later one is archived, or if two archives are of different logs.
 func ReadEntries(fileSystem vfs.FS, shard cluster.Shard, firstIndex uint64, directories ...string) iter.Seq2[disk.Entry, error] {
-	return readEntries(fileSystem, shard, firstIndex, directories, nil)
+	return readEntries(fileSystem, cluster.ID{}, shard, firstIndex, directories, nil)
 }
 
-// ReadEntriesOfLog is ReadEntries, except that it leaves out the archives of a log that a recovery has replaced, and ends at the base
-// of log. log is zero if the node has no replica. The caller must check that the result is its own log.
-func ReadEntriesOfLog(fileSystem vfs.FS, shard cluster.Shard, log disk.LogState, firstIndex uint64, directories ...string) iter.Seq2[disk.Entry, error] {
-	return readEntries(fileSystem, shard, firstIndex, directories, &log)
+// ReadEntriesOfLog is ReadEntries, except that it leaves out the archives of other clusters and of a log that a recovery has replaced,
+// and ends at the base of log. log is zero if the node has no replica. The caller must check
+// that the result is its own log.
+func ReadEntriesOfLog(fileSystem vfs.FS, clusterID cluster.ID, shard cluster.Shard, log disk.LogState, firstIndex uint64, directories ...string) iter.Seq2[disk.Entry, error] {
+	return readEntries(fileSystem, clusterID, shard, firstIndex, directories, &log)
 }
 
-func readEntries(fileSystem vfs.FS, shard cluster.Shard, firstIndex uint64, directories []string, log *disk.LogState) iter.Seq2[disk.Entry, error] {
+func readEntries(fileSystem vfs.FS, clusterID cluster.ID, shard cluster.Shard, firstIndex uint64, directories []string, log *disk.LogState) iter.Seq2[disk.Entry, error] {
 	return func(yield func(disk.Entry, error) bool) {
-		cursors, err := listArchives(fileSystem, shard, directories)
+		cursors, err := listArchives(fileSystem, clusterID, shard, directories)
 		if err != nil {
 			yield(disk.Entry{}, err)
 			return
@@ -51,9 +52,9 @@ func readEntries(fileSystem vfs.FS, shard cluster.Shard, firstIndex uint64, dire
 }
 
 // listArchives returns an unopened cursor for each archive of shard in directories, ordered by firstIndex.
-func listArchives(fileSystem vfs.FS, shard cluster.Shard, directories []string) (cursors []*fileCursor, err error) {
+func listArchives(fileSystem vfs.FS, clusterID cluster.ID, shard cluster.Shard, directories []string) (cursors []*fileCursor, err error) {
 	for _, directory := range directories {
-		location, err := OpenLocation(fileSystem, directory)
+		location, err := OpenLocation(fileSystem, clusterID, directory)
 		if err != nil {
 			return nil, err
 		}
@@ -170,12 +171,17 @@ func (c *fileCursor) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 func (c *fileCursor) open() error {
-	header := make([]byte, len(fileHeader))
+	expected := encodeFileHeader(c.clusterTag)
+	header := make([]byte, len(expected)) // A record is longer than a tag.
 	if _, err := c.ReadAt(header, 0); err != nil {
 		return storefs.ClassifyReadError(c.path, err)
 	}
-	if string(header) != fileHeader && string(header) != fileHeaderV1 {
-		return storefs.NewCorruptionError("%s starts with %q, expected %q", c.path, header, fileHeader)
+	if c.clusterTag == 0 && bytes.HasPrefix(header, []byte(fileHeaderV1)) {
+		header, expected = header[:len(fileHeaderV1)], []byte(fileHeaderV1)
+	}
+	//guard:reject I8 TestArchiveMustNameTheClusterOfItsName
+	if !bytes.Equal(header, expected) {
+		return storefs.NewCorruptionError("%s starts with %q, expected %q", c.path, header, expected)
 	}
 	c.reader, c.position = wal.NewRecordReader(c, c.path, uint64(c.size)), uint64(len(header))
 	return nil
