@@ -151,9 +151,9 @@ func BenchmarkLargeIndex(b *testing.B) {
 }
 
 func BenchmarkReadPart(b *testing.B) {
-	const keyCount = 1 << 20
+	const keyCount = 1 << 23
 	f := newIndexFixture(b, 1<<30)
-	f.directory.bufferCapacity = 1 << 12
+	f.directory.bufferCapacity, f.directory.fileSystem, f.directory.path = 1<<15, vfs.Default, b.TempDir()
 	f.fill(keyCount)
 	for b.Loop() {
 		f.readParts(1<<20, makeBound('r', 0), makeBound('t', 0))

@@ -78,7 +78,7 @@ func (b *keyBuffer) newSource(descending bool) recordSource {
 	return newSliceSource(sorted)
 }
 
-// sortRecords returns the buffer's records in order. Hashed keys are spread evenly, so one counting pass
+// sortRecords returns the buffer's distinct records in order. Hashed keys are spread evenly, so one counting pass
 // leaves only a few records in each bucket to compare.
 func (b *keyBuffer) sortRecords() []Record {
 	bucketBits := bits.Len(uint(len(b.records) / 2))
@@ -99,5 +99,5 @@ func (b *keyBuffer) sortRecords() []Record {
 			slices.SortFunc(bucket, compareKeys)
 		}
 	}
-	return sorted
+	return slices.CompactFunc(sorted, func(a, b Record) bool { return compareKeys(a, b) == 0 })
 }

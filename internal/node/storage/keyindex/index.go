@@ -284,5 +284,7 @@ func mergeRecords(buffers []keyBuffer, runs []filteredRun, lower []byte, descend
 	for _, r := range runs {
 		sources = append(sources, r.newSource(r.findFirstGroup(binary.BigEndian.Uint64(lowerWord[:])), descending))
 	}
-	return mergeSources(sources, descending, visit)
+	return mergeSources(sources, descending, func(records []Record) bool {
+		return !slices.ContainsFunc(records, func(record Record) bool { return !visit(record) })
+	})
 }

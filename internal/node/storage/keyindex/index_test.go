@@ -22,7 +22,7 @@ const testBufferCapacity = 256
 var mustSucceed = storagetest.MustSucceed
 
 func generateRecord(random *rand.Rand, sequence uint64) Record {
-	return Record{disk.FirstHashedPrefix<<56 | random.Uint64()>>8, random.Uint64(), random.Uint64()<<56 | unpackValue(sequence)}
+	return Record{disk.FirstHashedPrefix<<56 | random.Uint64()>>8, random.Uint64(), random.Uint64()<<56 | sequence}
 }
 
 type indexFixture struct {

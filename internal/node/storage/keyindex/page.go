@@ -48,64 +48,44 @@ func unpackValue(packed uint64) (low uint64) {
 	return low + (1<<48 | packed<<shift)
 }
 
-// A bitStream is a position in a page. The page's tails keep its loads and stores in bounds.
-type bitStream struct {
-	page   *[pageSize]byte
-	offset uint
+// peekBits returns at least maxFieldWidth bits from a bit offset on. The page's tails keep that load in bounds.
+func peekBits(page *[pageSize]byte, offset uint) uint64 {
+	return binary.LittleEndian.Uint64(page[min(offset/8, pageSize-8):]) >> (offset % 8)
 }
 
-func (s *bitStream) peekBits() uint64 {
-	return binary.LittleEndian.Uint64(s.page[min(s.offset/8, pageSize-8):]) >> (s.offset % 8)
-}
-
-func (s *bitStream) readBits(width uint) uint64 {
-	value := s.peekBits() & (1<<width - 1)
-	s.offset += width
-	return value
-}
-
-// readUnary returns the number of zeros before the next one, or before the page's end.
-func (s *bitStream) readUnary() uint64 {
-	start := s.offset
-	for s.peekBits() == 0 && s.offset < 8*pageSize {
-		s.offset += maxFieldWidth
-	}
-	s.offset += uint(bits.TrailingZeros64(s.peekBits())) + 1
-	return uint64(s.offset - start - 1)
-}
-
-// writeBits requires zeros from the position on.
-func (s *bitStream) writeBits(value uint64, width uint) {
-	word := s.page[s.offset/8:]
-	binary.LittleEndian.PutUint64(word, uint64(word[0])|value<<(s.offset%8))
-	s.offset += width
+// writeBits requires zeros from offset on.
+func writeBits(page *[pageSize]byte, offset uint, value uint64) {
+	word := (*[8]byte)(page[offset/8:])
+	binary.LittleEndian.PutUint64(word[:], uint64(word[0])|value<<(offset%8))
 }
 
 // encodePage stores the first records in a zeroed page, and returns their count. records must not be empty.
 func encodePage(page *[pageSize]byte, records []Record) (count int) {
 	records = records[:min(len(records), maxRecordsPerPage)]
-	var values [maxRecordsPerPage]uint64
 	var allValues uint64
-	for i, record := range records {
-		values[i] = packValue(record.low)
-		allValues |= values[i]
+	for i := range records {
+		allValues |= records[i].low
 	}
 	previous := records[0].high
-	riceWidth := uint(bits.Len64((records[len(records)-1].high - previous) / uint64(len(records)) / 2))
-	valueWidth := uint(bits.Len64(allValues))
-	for stream := (bitStream{page, 8 * pageHeaderSize}); count < len(records); count++ {
-		increase := records[count].high - previous
-		if stream.offset += uint(increase >> riceWidth); stream.offset+1+riceWidth+valueWidth > uint(8*(pagePayloadSize-(count+1)*tailSize)) {
+	riceWidth := uint(bits.Len64((records[len(records)-1].high-previous)/uint64(len(records))/2)) % 64
+	valueWidth, riceMask := uint(bits.Len64(allValues&valueMask)), uint64(1)<<riceWidth-1
+	// tailsOffset is where the tails would start after one more record.
+	for offset, tailsOffset := uint(8*pageHeaderSize), uint(8*(pagePayloadSize-tailSize)); count < len(records); count++ {
+		record := &records[count]
+		increase := record.high - previous
+		if offset += uint(increase >> riceWidth); offset+1+riceWidth+valueWidth > tailsOffset {
 			break
 		}
-		stream.writeBits(increase&(1<<riceWidth-1)<<1|1, riceWidth+1)
-		stream.writeBits(values[count], valueWidth)
-		previous = records[count].high
+		writeBits(page, offset, increase&riceMask<<1|1)
+		writeBits(page, offset+1+riceWidth, record.low&valueMask)
+		previous, offset, tailsOffset = record.high, offset+1+riceWidth+valueWidth, tailsOffset-8*tailSize
 	}
 	binary.BigEndian.AppendUint64(append(binary.BigEndian.AppendUint16(page[:0], uint16(count)), byte(riceWidth), byte(valueWidth)), records[0].high)
-	tails := page[:pagePayloadSize-count*tailSize]
-	for _, record := range records[:count] {
-		tails = append(binary.BigEndian.AppendUint64(tails, record.middle), byte(record.low>>56))
+	tails := page[pagePayloadSize-count*tailSize:]
+	for i := range records[:count] {
+		tail := (*[tailSize]byte)(tails[i*tailSize:])
+		binary.BigEndian.PutUint64(tail[:], records[i].middle)
+		tail[8] = byte(records[i].low >> 56)
 	}
 	return count
 }
@@ -115,14 +95,20 @@ func readFirstHighWord(page *[pageSize]byte) uint64 { return binary.BigEndian.Ui
 // decodePage appends the page's records to records, from the first whose high word is at least minHigh to the first whose
 // high word exceeds maxHigh.
 func decodePage(records []Record, page *[pageSize]byte, minHigh, maxHigh uint64) []Record {
-	count, riceWidth, valueWidth := min(int(binary.BigEndian.Uint16(page[:])), maxRecordsPerPage), uint(page[2]), uint(page[3])
-	stream, high := bitStream{page, 8 * pageHeaderSize}, readFirstHighWord(page)
+	count, riceWidth, valueWidth := min(int(binary.BigEndian.Uint16(page[:])), maxRecordsPerPage), uint(page[2])%64, uint(page[3])%64
+	riceMask, packedMask := uint64(1)<<riceWidth-1, (uint64(1)<<valueWidth-1)&valueMask
+	offset, high := uint(8*pageHeaderSize), readFirstHighWord(page)
 	for tails := page[pagePayloadSize-count*tailSize : pagePayloadSize]; len(tails) >= tailSize; tails = tails[tailSize:] {
-		if high += stream.readUnary()<<riceWidth | stream.readBits(riceWidth); high < minHigh {
-			stream.offset += valueWidth
+		start, word := offset, peekBits(page, offset)
+		for ; word == 0 && offset < 8*pageSize; word = peekBits(page, offset) {
+			offset += maxFieldWidth
+		}
+		offset += uint(bits.TrailingZeros64(word)) + 1
+		high += uint64(offset-start-1)<<riceWidth | peekBits(page, offset)&riceMask
+		if offset += riceWidth + valueWidth; high < minHigh {
 			continue
 		}
-		records = append(records, Record{high, binary.BigEndian.Uint64(tails), uint64(tails[8])<<56 | unpackValue(stream.readBits(valueWidth))})
+		records = append(records, Record{high, binary.BigEndian.Uint64(tails), uint64(tails[8])<<56 | peekBits(page, offset-valueWidth)&packedMask})
 		if high > maxHigh {
 			break
 		}

@@ -33,6 +33,7 @@ func (v *View) NewPartReader() *PartReader {
 // ReadPart is disk.Snapshot.ReadIndexPart.
 func (p *PartReader) ReadPart(lower, upper []byte, maxSize int) (part, next []byte, err error) {
 	first, end := DecodeKey(lower), DecodeKey(upper)
+	maxSize = max(maxSize, pageSize)
 	var sources []recordSource
 	for _, records := range p.sortBuffers() {
 		start, _ := slices.BinarySearchFunc(records, first, compareKeys)
@@ -41,35 +42,35 @@ func (p *PartReader) ReadPart(lower, upper []byte, maxSize int) (part, next []by
 	for _, r := range p.runs {
 		sources = append(sources, r.newSource(r.findFirstGroup(first.high), false))
 	}
-	// pending holds the records that are in no page yet.
-	pending := make([]Record, 0, maxRecordsPerPage)
-	hasRoom := func() bool { return len(part)+pageSize <= maxSize }
-	addPage := func() {
-		if len(part) == pageSize { // Most parts of a small index have one page.
-			part = slices.Grow(part, maxSize-pageSize)
+	// pending holds the records that are in no page yet. A page depends on the next maxRecordsPerPage records of the range.
+	var pending []Record
+	addPages := func(minCount int) (hasRoom bool) {
+		rest := pending
+		for len(rest) >= minCount && len(part)+pageSize <= maxSize {
+			if len(part) == pageSize { // Most parts of a small index have one page.
+				part = slices.Grow(part, maxSize-pageSize)
+			}
+			part = append(part, make([]byte, pageSize)...)
+			rest = rest[encodePage((*[pageSize]byte)(part[len(part)-pageSize:]), rest):]
 		}
-		part = append(part, make([]byte, pageSize)...)
-		pending = append(pending[:0], pending[encodePage((*[pageSize]byte)(part[len(part)-pageSize:]), pending):]...)
+		pending = append(pending[:0], rest...)
+		return len(part)+pageSize <= maxSize
 	}
-	if err := mergeSources(sources, false, func(record Record) bool {
-		if record.high <= first.high && compareKeys(record, first) < 0 {
-			return true
+	if err := mergeSources(sources, false, func(records []Record) bool {
+		start, stop := 0, len(records)
+		if records[0].high <= first.high {
+			start, _ = slices.BinarySearchFunc(records, first, compareKeys)
 		}
-		if record.high >= end.high && compareKeys(record, end) >= 0 {
-			return false
+		if records[stop-1].high >= end.high {
+			stop, _ = slices.BinarySearchFunc(records, end, compareKeys)
 		}
-		if len(pending) == maxRecordsPerPage {
-			addPage()
-		}
-		pending = append(pending, record)
-		return hasRoom()
+		pending = append(pending, records[min(start, stop):stop]...)
+		// A record remains, which becomes next if the part is full.
+		return stop == len(records) && (len(pending) < 4*maxRecordsPerPage || addPages(maxRecordsPerPage+1))
 	}); err != nil {
 		return nil, nil, err
 	}
-	for len(pending) > 0 && hasRoom() {
-		addPage()
-	}
-	if len(pending) > 0 {
+	if addPages(1); len(pending) > 0 {
 		next, _ = pending[0].splitFields(new([RecordSize]byte))
 	}
 	return part, next, nil

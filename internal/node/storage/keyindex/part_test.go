@@ -2,6 +2,9 @@ package keyindex
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -83,4 +86,26 @@ func FuzzAddPart(f *testing.F) {
 			mustSucceed(t, err)
 		}
 	})
+}
+
+// Replicas must sign the same parts, and read the pages of earlier releases.
+func TestPartsArePinned(t *testing.T) {
+	f := newIndexFixture(t, 0)
+	for i := range 3000 {
+		key := makeBound('r'+byte(i%2), 0)
+		binary.BigEndian.PutUint64(key[1:], f.random.Uint64()>>(i%2*f.random.IntN(40)))
+		binary.BigEndian.PutUint64(key[9:], f.random.Uint64())
+		value := binary.AppendUvarint(nil, f.random.Uint64N(1<<20))
+		if i%1000 == 0 {
+			value = key[9:][:i/500]
+		}
+		record, err := NewRecord(key, value)
+		mustSucceed(t, err)
+		f.records = append(f.records, record)
+	}
+	f.installRecords()
+	const expected = "82d658ef46b7e365"
+	if digest := fmt.Sprintf("%.8x", sha256.Sum256(slices.Concat(f.readParts(3*pageSize, makeBound('r', 0), makeBound('t', 0))...))); digest != expected {
+		t.Errorf("the parts have the digest %s, expected %s: a change needs a new peer protocol", digest, expected)
+	}
 }

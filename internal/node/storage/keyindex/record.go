@@ -13,8 +13,8 @@ import (
 // RecordSize is the size of a stored Record.
 const RecordSize = disk.HashedKeySize + 1 + disk.MaxHashedValueSize
 
-// A Record holds a hashed key, the length of its value, and the value padded with zeros. Its words
-// are big-endian, so they compare as the key does.
+// A Record holds a hashed key, and the result of packValue. Its words are big-endian, so they compare as the key does.
+// Its stored form has the key, the length of the value, and the value padded with zeros.
 type Record struct{ high, middle, low uint64 }
 
 // NewRecord returns an error unless disk.IsValidRecord holds.
@@ -23,28 +23,29 @@ func NewRecord(key, value []byte) (Record, error) {
 		return Record{}, fmt.Errorf("hashed key has %d bytes and a value of %d, expected %d and at most %d",
 			len(key), len(value), disk.HashedKeySize, disk.MaxHashedValueSize)
 	}
-	record := DecodeKey(key)
-	record.low |= uint64(len(value)) << 48
+	record, stored := DecodeKey(key), uint64(len(value))<<48
 	for i, digit := range value {
-		record.low |= uint64(digit) << (40 - 8*i)
+		stored |= uint64(digit) << (40 - 8*i)
 	}
+	record.low |= packValue(stored)
 	return record, nil
 }
 
-// DecodeKey returns a record with an empty value. key must have disk.HashedKeySize bytes.
+// DecodeKey returns a record for comparisons of keys. key must have disk.HashedKeySize bytes.
 func DecodeKey(key []byte) Record {
 	return Record{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:]), uint64(key[16]) << 56}
 }
 
 // Append appends the stored form of r to data.
 func (r Record) Append(data []byte) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, r.high), r.middle), r.low)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, r.high), r.middle), r.low&^valueMask|unpackValue(r.low&valueMask))
 }
 
 // decodeRecords appends the records that data holds to records.
 func decodeRecords(records []Record, data []byte) []Record {
 	for ; len(data) >= RecordSize; data = data[RecordSize:] {
-		records = append(records, Record{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:]), binary.BigEndian.Uint64(data[16:])})
+		low := binary.BigEndian.Uint64(data[16:])
+		records = append(records, Record{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:]), low&^valueMask | packValue(low)})
 	}
 	return records
 }
@@ -86,7 +87,7 @@ func compareKeys(a, b Record) int {
 	return cmp.Or(cmp.Compare(a.middle, b.middle), cmp.Compare(a.low>>56, b.low>>56))
 }
 
-// A recordSource returns the next records of a sorted sequence, or none at its end. They are valid until
+// A recordSource returns the next records of a sorted sequence of distinct keys, or none at its end. They are valid until
 // its next call.
 type recordSource func() ([]Record, error)
 
@@ -98,8 +99,8 @@ func newSliceSource(sorted []Record) recordSource {
 }
 
 // mergeSources visits each distinct key of sources, which all ascend or all descend, in that order
-// until visit returns false.
-func mergeSources(sources []recordSource, descending bool, visit func(Record) bool) error {
+// until visit returns false. Each call gets one or more.
+func mergeSources(sources []recordSource, descending bool, visit func([]Record) bool) error {
 	type cursor struct {
 		source  recordSource
 		records []Record
@@ -127,11 +128,21 @@ func mergeSources(sources []recordSource, descending bool, visit func(Record) bo
 		}
 	}
 	for previous := (Record{}); len(cursors) > 0; {
-		record := cursors[0].records[0]
-		if compareKeys(record, previous) != 0 && !visit(record) {
+		records, start, end := cursors[0].records, 0, 1
+		if len(cursors) == 1 {
+			end = len(records)
+		} else if !descending {
+			for limit := cursors[1].records[0].high; end < len(records) && records[end].high < limit; {
+				end++
+			}
+		}
+		if compareKeys(records[0], previous) == 0 {
+			start = 1
+		}
+		if start < end && !visit(records[start:end]) {
 			return nil
 		}
-		previous, cursors[0].records = record, cursors[0].records[1:]
+		previous, cursors[0].records = records[end-1], records[end:]
 		if err := placeFirst(); err != nil {
 			return err
 		}

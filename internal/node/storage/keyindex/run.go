@@ -109,7 +109,7 @@ func (r *run) findFirstGroup(high uint64) int {
 // newSource returns the records of the groups from firstGroup on.
 func (r *run) newSource(firstGroup int, descending bool) recordSource {
 	buffer := make([]byte, min(r.getPageCount(), pagesPerGroup)*pageSize)
-	var records []Record
+	records := make([]Record, 0, len(buffer)/pageSize*maxRecordsPerPage)
 	unreadCount := len(r.fences) - firstGroup
 	return func() (_ []Record, err error) {
 		if unreadCount == 0 {
