@@ -62,7 +62,7 @@ type download struct {
 	stallDeadline time.Duration
 	// isReplaying says that the spool may have the next chunk.
 	isReplaying bool
-	// isWriting says that a background task owns receiver, installation and spool.
+	// isWriting says that background tasks own receiver, installation and spool.
 	isWriting bool
 }
 
@@ -175,13 +175,13 @@ func (f *Fetcher) HandleChunk(now time.Duration, from cluster.NodeID, chunk *pee
 		_, isRequested := pending.requestTimes[from]
 		return pending.number == chunk.Number && pending.received == nil && isRequested
 	})
-	switch {
+	switch maxSize := max(f.environment.ChunkSize, disk.MinIndexPartSize); {
 	case f.state != Fetching || sourceIndex < 0 || chunk.Index != f.GetIndex():
 	case chunk.IsMissing:
 		f.dropSource(from, fmt.Errorf("node %v no longer has the checkpoint at index %d", from, chunk.Index))
 	case chunkIndex < 0:
-	case len(chunk.Data) > f.environment.ChunkSize:
-		f.dropSource(from, fmt.Errorf("node %v sent chunk %d with %d bytes, expected at most %d", from, chunk.Number, len(chunk.Data), f.environment.ChunkSize))
+	case len(chunk.Data) > maxSize:
+		f.dropSource(from, fmt.Errorf("node %v sent chunk %d with %d bytes, expected at most %d", from, chunk.Number, len(chunk.Data), maxSize))
 	default:
 		pending := f.window[chunkIndex]
 		pending.sender, pending.received = from, chunk
@@ -229,24 +229,37 @@ func (f *Fetcher) writeNextChunk() {
 }
 
 // startWrite passes chunk to the receiver in a background task. If chunk is nil, it takes the spool's next one.
+//
+// A second task spools the previous chunk meanwhile, so the spool never gets the last one. A download thus finishes only
+// while a source still has the snapshot, which no recovery of the shard leaves it.
 func (f *Fetcher) startWrite(chunk *peerproto.Chunk) {
-	f.isWriting = true
-	f.environment.StartTask(func() {
-		var isComplete bool
-		var err error
+	var isComplete bool
+	var err error
+	tasks := []func(){func() {
+		if chunk == nil {
+			chunk = decodeSpooledChunk(f.spool.ReadRecord())
+		}
 		if chunk != nil {
-			if isComplete, err = f.receiver.write(chunk); err == nil {
-				f.spoolChunk(chunk, isComplete)
-			}
-		} else if chunk = decodeSpooledChunk(f.spool.ReadRecord()); chunk != nil {
 			isComplete, err = f.receiver.write(chunk)
 		}
-		f.environment.Post(func() {
-			f.isWriting = false
-			f.finishWrite(chunk, isComplete, err)
-			f.writeNextChunk()
+	}}
+	if previous := f.unspooled; previous != nil && f.spool != nil {
+		tasks = append(tasks, func() { f.spoolChunk(previous) })
+	}
+	f.isWriting, f.unspooled = true, nil
+	runningCount := len(tasks)
+	for _, task := range tasks {
+		f.environment.StartTask(func() {
+			task()
+			f.environment.Post(func() {
+				if runningCount--; runningCount == 0 {
+					f.isWriting = false
+					f.finishWrite(chunk, isComplete, err)
+					f.writeNextChunk()
+				}
+			})
 		})
-	})
+	}
 }
 
 // finishWrite takes a nil chunk at the end of the spool.
@@ -265,6 +278,9 @@ func (f *Fetcher) finishWrite(chunk *peerproto.Chunk, isComplete bool, err error
 		f.err = err
 		f.fail(err)
 	default:
+		if !f.isReplaying {
+			f.unspooled = chunk
+		}
 		f.window = slices.Delete(f.window, 0, min(len(f.window), 1))
 		if f.writtenCount, f.writtenSize = f.writtenCount+1, f.writtenSize+uint64(len(chunk.Data)); isComplete && f.state == Fetching {
 			f.state = Verified

@@ -58,9 +58,9 @@ type Fetcher struct {
 	installation disk.Installation
 	// spool is nil without a call of Resume.
 	spool disk.Spool
-	// lastRecord is that of the latest chunk. spool lacks that of the last one.
-	lastRecord []byte
-	state      State
+	// unspooled is the latest verified chunk, unless spool has it.
+	unspooled *peerproto.Chunk
+	state     State
 	// failure says why state is Failed. err is set too if that is an error of the disk.
 	failure, err error
 	isCanceled   bool

@@ -65,17 +65,8 @@ func (f *Fetcher) spoolHeader(signed []receivedOffer, sources []cluster.NodeID) 
 	f.spool.AppendRecord(encoded)
 }
 
-// spoolChunk omits the last chunk. So a download finishes only while a source still has the snapshot, which no recovery
-// of the shard leaves it.
-func (f *Fetcher) spoolChunk(chunk *peerproto.Chunk, isLast bool) {
-	if f.spool == nil {
-		return
-	}
-	f.lastRecord = append(appendChunkHeader(make([]byte, 0, chunkHeaderSize+len(chunk.Data)), chunk.IsIndexPart, chunk.NextDigest), chunk.Data...)
-	//guard:require I8 TestSpoolAloneCompletesNoDownload
-	if !isLast {
-		f.spool.AppendRecord(f.lastRecord)
-	}
+func (f *Fetcher) spoolChunk(chunk *peerproto.Chunk) {
+	f.spool.AppendRecord(append(appendChunkHeader(nil, chunk.IsIndexPart, chunk.NextDigest), chunk.Data...))
 }
 
 func (f *Fetcher) removeSpool() {

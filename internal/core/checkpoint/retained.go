@@ -22,7 +22,9 @@ var errRetainedChunkLost = errors.New("a chunk of the retained checkpoint is dam
 // RetainSpool keeps the checkpoint for Source.LoadRetained. The state must be Verified.
 func (f *Fetcher) RetainSpool() {
 	if f.spool != nil {
-		f.spool.AppendRecord(f.lastRecord)
+		if f.unspooled != nil {
+			f.spoolChunk(f.unspooled)
+		}
 		f.spool.Retain()
 	}
 }

@@ -63,8 +63,8 @@ type Batch interface {
 // Snapshot is a read-only view of a State at one point in time.
 type Snapshot interface {
 	Reader
-	// ReadIndexPart encodes the first hashed keys in [lower, upper), with their values, in at most maxSize bytes, which must be
-	// at least MinIndexPartSize. The bounds have HashedKeySize bytes. next is the first key of the range that did not fit, or nil.
+	// ReadIndexPart encodes the first hashed keys in [lower, upper), with their values, in at most the larger of maxSize and
+	// MinIndexPartSize bytes. The bounds have HashedKeySize bytes. next is the first key of the range that did not fit, or nil.
 	// The encoding belongs to the implementation. It depends only on the arguments and the keys in the range, and is empty without any.
 	ReadIndexPart(lower, upper []byte, maxSize int) (part, next []byte, err error)
 	Close() error

@@ -14,7 +14,7 @@ const (
 	MaxHashedValueSize = 6
 )
 
-// MinIndexPartSize is the least size that Snapshot.ReadIndexPart may be given.
+// MinIndexPartSize is the size that Snapshot.ReadIndexPart may need for one key.
 const MinIndexPartSize = 4 << 10
 
 // IsHashedKey reports whether key starts with the prefix of a hashed key.

@@ -88,7 +88,7 @@ type Tuning struct {
 	DisablesDirectRounds bool
 	// CheckpointThreshold is the length of log from which a new replica fetches a checkpoint.
 	CheckpointThreshold uint64
-	// ChunkSize is the number of checkpoint bytes in one message, and at least disk.MinIndexPartSize.
+	// ChunkSize is the number of checkpoint bytes in one message.
 	ChunkSize int
 	// CacheSize is the number of bytes that the ledgers of all shards may cache.
 	CacheSize int

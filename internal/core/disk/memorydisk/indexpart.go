@@ -7,13 +7,13 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
 
-// ReadIndexPart returns each key and value with its length. maxSize need only hold one record.
+// ReadIndexPart returns each key and value with its length.
 func (s snapshot) ReadIndexPart(lower, upper []byte, maxSize int) (part, next []byte, err error) {
 	err = s.Scan(lower, upper, false, func(key, value []byte) bool {
 		if !disk.IsHashedKey(key) { // A shorter key can precede upper.
 			return false
 		}
-		if extended := codec.AppendBytes(codec.AppendBytes(part, key), value); len(extended) <= maxSize {
+		if extended := codec.AppendBytes(codec.AppendBytes(part, key), value); len(part) == 0 || len(extended) <= maxSize {
 			part = extended
 		} else {
 			next = bytes.Clone(key)
