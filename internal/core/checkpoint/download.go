@@ -229,15 +229,13 @@ func (f *Fetcher) writeNextChunk() {
 }
 
 // startWrite passes chunk to the receiver in a background task. If chunk is nil, it takes the spool's next one.
-//
-// A second task spools the previous chunk meanwhile, so the spool never gets the last one. A download thus finishes only
-// while a source still has the snapshot, which no recovery of the shard leaves it.
+// A second task spools the previous chunk meanwhile.
 func (f *Fetcher) startWrite(chunk *peerproto.Chunk) {
 	var isComplete bool
 	var err error
 	tasks := []func(){func() {
 		if chunk == nil {
-			chunk = decodeSpooledChunk(f.spool.ReadRecord())
+			chunk = f.readSpooledChunk()
 		}
 		if chunk != nil {
 			isComplete, err = f.receiver.write(chunk)

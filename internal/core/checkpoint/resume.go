@@ -65,6 +65,17 @@ func (f *Fetcher) spoolHeader(signed []receivedOffer, sources []cluster.NodeID) 
 	f.spool.AppendRecord(encoded)
 }
 
+// readSpooledChunk returns nil instead of the last chunk. So a download finishes only while a source still has the snapshot,
+// which no recovery of the shard leaves it.
+func (f *Fetcher) readSpooledChunk() *peerproto.Chunk {
+	chunk := decodeSpooledChunk(f.spool.ReadRecord())
+	//guard:reject I8 TestSpoolAloneCompletesNoDownload only=NextDigest
+	if chunk == nil || chunk.NextDigest == [sha256.Size]byte{} {
+		return nil
+	}
+	return chunk
+}
+
 func (f *Fetcher) spoolChunk(chunk *peerproto.Chunk) {
 	f.spool.AppendRecord(append(appendChunkHeader(nil, chunk.IsIndexPart, chunk.NextDigest), chunk.Data...))
 }

@@ -53,13 +53,17 @@ func TestDownloadResumesWithinTheIndex(t *testing.T) {
 }
 
 func TestSpoolAloneCompletesNoDownload(t *testing.T) {
-	x := resumeTransfer(recordSpool(), 0)
-	x.drainTasks()
-	for _, source := range x.sources {
-		mustSucceed(source.Close())
-	}
-	if result := x.run(); result != Failed || x.fetcher.ShouldRetryWithoutLog() {
-		t.Errorf("state is %d, expected Failed, and a retry with the log", result)
+	_, spools := newRetainedTransfer(1)
+	// A crash during RetainSpool leaves the last chunk in the spool.
+	for _, records := range [][][]byte{recordSpool(), spools[0].Retained} {
+		x := resumeTransfer(records, 0)
+		x.drainTasks()
+		for _, source := range x.sources {
+			mustSucceed(source.Close())
+		}
+		if result := x.run(); result != Failed || x.fetcher.ShouldRetryWithoutLog() {
+			t.Errorf("with %d records, state is %d, expected Failed, and a retry with the log", len(records), result)
+		}
 	}
 }
 
@@ -82,6 +86,17 @@ func FuzzSpoolHeader(f *testing.F) {
 	f.Fuzz(func(t *testing.T, header []byte) {
 		if x := resumeTransfer(append([][]byte{header}, records[1:]...), 0); x.run() == Verified && !slices.Equal(x.installed.records, expected) {
 			t.Errorf("verified %d other records", len(x.installed.records))
+		}
+	})
+}
+
+func FuzzSpooledChunk(f *testing.F) {
+	records, expected := recordSpool(), listRecords(newLongState())
+	f.Add(records[1])
+	f.Fuzz(func(t *testing.T, record []byte) {
+		x := resumeTransfer([][]byte{records[0], record}, 0)
+		if x.run(); !slices.Equal(x.installed.records, expected[:len(x.installed.records)]) {
+			t.Errorf("installed the other records %v", x.installed.records)
 		}
 	})
 }
