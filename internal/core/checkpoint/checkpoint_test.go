@@ -213,6 +213,8 @@ func TestSlowWriteDoesNotShortenTheChunkTimeout(t *testing.T) {
 
 	tickAfter(0)
 	tickAfter(2 * chunkTimeout)
+	writeChunk() // That task hashes the chunk, and the next one writes it.
+	x.drainTasks()
 	writeChunk()
 	tickAfter(0)
 	tickAfter(chunkTimeout - 1)

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,6 +40,8 @@ type pendingChunk struct {
 	// received is nil until sender has sent it. It is not verified yet.
 	received *peerproto.Chunk
 	sender   cluster.NodeID
+	// digest is nil until a background task has hashed received.
+	digest *[sha256.Size]byte
 }
 
 // reset forgets all requests and any reply.
@@ -193,7 +196,13 @@ func (f *Fetcher) HandleChunk(now time.Duration, from cluster.NodeID, chunk *pee
 		} else if duration > fastChunkDuration {
 			f.pauseHelper(now, from)
 		}
-		f.writeNextChunk()
+		f.environment.StartTask(func() {
+			digest := ComputeDigest(chunk)
+			f.environment.Post(func() {
+				pending.digest = &digest
+				f.writeNextChunk()
+			})
+		})
 	}
 }
 
@@ -214,74 +223,5 @@ func (f *Fetcher) dropSource(source cluster.NodeID, reason error) {
 	}
 	if f.sources = slices.DeleteFunc(f.sources, func(node cluster.NodeID) bool { return node == source }); len(f.sources) == 0 {
 		f.fail(reason)
-	}
-}
-
-// writeNextChunk starts to write the chunk after the written ones, if that is at hand.
-func (f *Fetcher) writeNextChunk() {
-	switch {
-	case f.isWriting || f.isCanceled || f.state != Fetching:
-	case f.isReplaying:
-		f.startWrite(nil)
-	case len(f.window) > 0 && f.window[0].received != nil:
-		f.startWrite(f.window[0].received)
-	}
-}
-
-// startWrite passes chunk to the receiver in a background task. If chunk is nil, it takes the spool's next one.
-// A second task spools the previous chunk meanwhile.
-func (f *Fetcher) startWrite(chunk *peerproto.Chunk) {
-	var isComplete bool
-	var err error
-	tasks := []func(){func() {
-		if chunk == nil {
-			chunk = f.readSpooledChunk()
-		}
-		if chunk != nil {
-			isComplete, err = f.receiver.write(chunk)
-		}
-	}}
-	if previous := f.unspooled; previous != nil && f.spool != nil {
-		tasks = append(tasks, func() { f.spoolChunk(previous) })
-	}
-	f.isWriting, f.unspooled = true, nil
-	runningCount := len(tasks)
-	for _, task := range tasks {
-		f.environment.StartTask(func() {
-			task()
-			f.environment.Post(func() {
-				if runningCount--; runningCount == 0 {
-					f.isWriting = false
-					f.finishWrite(chunk, isComplete, err)
-					f.writeNextChunk()
-				}
-			})
-		})
-	}
-}
-
-// finishWrite takes a nil chunk at the end of the spool.
-func (f *Fetcher) finishWrite(chunk *peerproto.Chunk, isComplete bool, err error) {
-	switch {
-	case chunk == nil:
-		f.isReplaying = false
-	case errors.Is(err, errForgedChunk) && !f.isReplaying:
-		sender := f.window[0].sender
-		f.environment.Logger.Warn("a node sent a false chunk of a checkpoint", "shard", f.environment.Shard, "node", sender, "chunk", f.writtenCount)
-		f.window[0].reset()
-		f.dropSource(sender, fmt.Errorf("chunk %d from node %v: %w", f.writtenCount, sender, err))
-	case errors.Is(err, errForgedChunk), errors.Is(err, errBadStream), errors.Is(err, disk.ErrNoSpace):
-		f.fail(fmt.Errorf("at chunk %d: %w", f.writtenCount, err))
-	case err != nil:
-		f.err = err
-		f.fail(err)
-	default:
-		if !f.isReplaying {
-			f.unspooled = chunk
-		}
-		f.window = slices.Delete(f.window, 0, min(len(f.window), 1))
-		if f.writtenCount, f.writtenSize = f.writtenCount+1, f.writtenSize+uint64(len(chunk.Data)); isComplete && f.state == Fetching {
-			f.state = Verified
-		}
 	}
 }

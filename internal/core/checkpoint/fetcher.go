@@ -58,8 +58,8 @@ type Fetcher struct {
 	installation disk.Installation
 	// spool is nil without a call of Resume.
 	spool disk.Spool
-	// unspooled is the latest verified chunk, unless spool has it.
-	unspooled *peerproto.Chunk
+	// lastChunk is the one that spool lacks.
+	lastChunk *peerproto.Chunk
 	state     State
 	// failure says why state is Failed. err is set too if that is an error of the disk.
 	failure, err error

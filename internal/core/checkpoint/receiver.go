@@ -27,21 +27,28 @@ func newReceiver(offer *peerproto.CheckpointOffer, installation disk.Installatio
 	return &receiver{offer: offer, installation: installation, nextDigest: offer.Digest, lastIndex: offer.BaseIndex}
 }
 
-// write takes the next chunk. It returns errForgedChunk, and changes nothing, unless that is the signed one.
-func (r *receiver) write(chunk *peerproto.Chunk) (isComplete bool, err error) {
+func isLastChunk(chunk *peerproto.Chunk) bool { return chunk.NextDigest == [sha256.Size]byte{} }
+
+// acceptChunk takes the result of ComputeDigest, and reports whether chunk is the next signed one. It must then be written.
+func (r *receiver) acceptChunk(chunk *peerproto.Chunk, digest [sha256.Size]byte) bool {
 	//guard:reject I1 TestLyingSourceIsNeverVerified
-	if ComputeDigest(chunk) != r.nextDigest {
-		return false, errForgedChunk
+	if digest != r.nextDigest {
+		return false
 	}
-	if r.nextDigest = chunk.NextDigest; chunk.IsIndexPart {
+	r.nextDigest = chunk.NextDigest
+	return true
+}
+
+func (r *receiver) writeChunk(chunk *peerproto.Chunk) (err error) {
+	if chunk.IsIndexPart {
 		err = r.installation.AddIndexPart(chunk.Data)
 	} else {
 		err = r.writeRecords(chunk.Data)
 	}
-	if isComplete = err == nil && r.nextDigest == [sha256.Size]byte{}; isComplete && len(r.partial) > 0 {
-		return false, errBadStream
+	if err == nil && isLastChunk(chunk) && len(r.partial) > 0 {
+		return errBadStream
 	}
-	return isComplete, err
+	return err
 }
 
 // writeRecords takes the next bytes of the stream. It returns errBadStream if that is malformed.

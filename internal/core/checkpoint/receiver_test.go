@@ -34,17 +34,9 @@ func TestRecordThatNoStateCanStoreIsABadStream(t *testing.T) {
 	}
 }
 
-func TestUnsignedBytesAreNotBuffered(t *testing.T) {
-	r := newReceiver(new(peerproto.CheckpointOffer), acceptingInstallation{})
-	if _, err := r.write(&peerproto.Chunk{Data: append(codec.AppendBytes(nil, "key"), 101)}); !errors.Is(err, errForgedChunk) || len(r.partial) > 0 {
-		t.Errorf("error is %v with %d buffered bytes, expected errForgedChunk and none", err, len(r.partial))
-	}
-}
-
 func TestSignedStreamThatEndsWithinARecordIsABadStream(t *testing.T) {
 	chunk := &peerproto.Chunk{Data: append(codec.AppendBytes(nil, "key"), 101)}
-	r := newReceiver(&peerproto.CheckpointOffer{Digest: ComputeDigest(chunk)}, acceptingInstallation{})
-	if isComplete, err := r.write(chunk); isComplete || !errors.Is(err, errBadStream) {
-		t.Errorf("write returned %t and %v, expected errBadStream", isComplete, err)
+	if err := newReceiver(new(peerproto.CheckpointOffer), acceptingInstallation{}).writeChunk(chunk); !errors.Is(err, errBadStream) {
+		t.Errorf("error is %v, expected errBadStream", err)
 	}
 }

@@ -69,8 +69,8 @@ func (f *Fetcher) spoolHeader(signed []receivedOffer, sources []cluster.NodeID) 
 // which no recovery of the shard leaves it.
 func (f *Fetcher) readSpooledChunk() *peerproto.Chunk {
 	chunk := decodeSpooledChunk(f.spool.ReadRecord())
-	//guard:reject I8 TestSpoolAloneCompletesNoDownload only=NextDigest
-	if chunk == nil || chunk.NextDigest == [sha256.Size]byte{} {
+	//guard:reject I8 TestSpoolAloneCompletesNoDownload only=isLastChunk
+	if chunk == nil || isLastChunk(chunk) {
 		return nil
 	}
 	return chunk

@@ -22,9 +22,7 @@ var errRetainedChunkLost = errors.New("a chunk of the retained checkpoint is dam
 // RetainSpool keeps the checkpoint for Source.LoadRetained. The state must be Verified.
 func (f *Fetcher) RetainSpool() {
 	if f.spool != nil {
-		if f.unspooled != nil {
-			f.spoolChunk(f.unspooled)
-		}
+		f.spoolChunk(f.lastChunk)
 		f.spool.Retain()
 	}
 }

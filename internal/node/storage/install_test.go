@@ -2,6 +2,8 @@ package storage
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/disk/disktest"
 )
 
 func TestInstalledEntriesAppearOnlyWithTheState(t *testing.T) {
@@ -75,4 +78,60 @@ func TestOpenRemovesAnInterruptedInstallationBeforeItWrites(t *testing.T) {
 		return nil
 	}))
 	mustSucceed(t, mustOpen(t, fullDisk, "boot").Close())
+}
+
+// copyIndex passes the hashed keys of source to add, in parts of one page.
+func copyIndex(t *testing.T, source disk.State, add func(part []byte) error) {
+	snapshot, upper := source.NewSnapshot(), make([]byte, disk.HashedKeySize)
+	lower := slices.Clone(upper)
+	for lower[0], upper[0] = disk.FirstHashedPrefix, disk.LastHashedPrefix+1; lower != nil; {
+		part, next, err := snapshot.ReadIndexPart(lower, upper, 1)
+		mustSucceed(t, errors.Join(err, add(part)))
+		lower = next
+	}
+	mustSucceed(t, snapshot.Close())
+}
+
+func TestIndexPartsSurviveACrashAfterTheirCommit(t *testing.T) {
+	const lastIndex = 600
+	sourceStore := mustOpen(t, vfs.NewMem(), "boot")
+	mustSucceed(t, installState(sourceStore, 0, lastIndex))
+	source := openReplica(t, sourceStore, 0).state
+	expected := disktest.ReadState(t, source)
+	copyOtherKeys := func(set func(key, value []byte)) {
+		mustSucceed(t, source.Scan(nil, nil, false, func(key, value []byte) bool {
+			if !disk.IsHashedKey(key) {
+				set(key, value)
+			}
+			return true
+		}))
+	}
+	for name, copyState := range map[string]func(*Store) error{
+		"installation": func(store *Store) error {
+			installation, err := store.InstallShard(0)
+			mustSucceed(t, err)
+			copyOtherKeys(func(key, value []byte) { mustSucceed(t, installation.Set(key, value)) })
+			copyIndex(t, source, installation.AddIndexPart)
+			return installation.Commit(disk.LogState{BaseIndex: lastIndex, BaseTerm: 1})
+		},
+		"staged state": func(store *Store) error {
+			mustSucceed(t, installState(store, 0, lastIndex))
+			staged, err := store.StageState(0)
+			mustSucceed(t, err)
+			batch := staged.NewBatch()
+			copyOtherKeys(batch.Set)
+			copyIndex(t, source, staged.AddIndexPart)
+			return errors.Join(batch.Commit(), staged.FinishIndex(), staged.Commit(lastIndex))
+		},
+	} {
+		fileSystem := vfs.NewCrashableMem()
+		store := mustOpen(t, fileSystem, "boot")
+		mustSucceed(t, copyState(store))
+		restarted := mustOpen(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), "boot")
+		if actual := disktest.ReadState(t, openReplica(t, restarted, 0).state); !maps.Equal(actual, expected) {
+			t.Errorf("%s: the state has %d keys, which differ from the expected %d", name, len(actual), len(expected))
+		}
+		mustSucceed(t, errors.Join(store.Close(), restarted.Close()))
+	}
+	mustSucceed(t, sourceStore.Close())
 }

@@ -34,7 +34,7 @@ func startSlowRebuild(w *world) *slowTransfer {
 }
 
 func startSlowTransfer(s *scenario, learner *node) *slowTransfer {
-	s.tuning.ChunkSize = 16
+	s.tuning.ChunkSize = 4
 	s.wallet = s.addWallet(1_000_000 * paymentAmount)
 	start := s.getTime()
 	restartNodes(s.nodes...)
