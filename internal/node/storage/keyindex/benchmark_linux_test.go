@@ -72,7 +72,7 @@ func measureUsage(b *testing.B) (readSize, heapSize float64) {
 	return 512 * float64(usage.Inblock), float64(memory.HeapAlloc)
 }
 
-var filterBits = flag.Float64("filter-bits", 5.1, "bits of filter memory for each key of BenchmarkLargeIndex")
+var filterBits = flag.Float64("filter-bits", 5.12, "bits of filter memory for each key of BenchmarkLargeIndex")
 
 // BenchmarkLargeIndex has one stored key as one operation. A billion need 17 GB:
 //

@@ -44,9 +44,10 @@ func estimateReads(choices []filterChoice) (readCount float64) {
 	return readCount
 }
 
-// estimatePlaneSize includes the spare slots, and the words of the blocks whose first seeds fail.
+// estimatePlaneSize includes the spare slots, the words of the blocks whose first seeds fail, and the allocator's rounding.
 func (r *run) estimatePlaneSize() int64 {
-	return (r.RecordCount+r.RecordCount/60)/8 + 8*wordsPerEquation
+	size := (r.RecordCount+r.RecordCount/54)/8 + 8*wordsPerEquation
+	return size + min(size/16, 4<<10)
 }
 
 // planFilters returns the choice for each run.
