@@ -60,21 +60,21 @@ func (r *Releaser) HandleConnect(operator cluster.Operator) {
 // QueryAll starts to find the late operators before an item waits for them.
 func (r *Releaser) QueryAll() { r.queried = cluster.AllOperators }
 
-// HandleHeads takes a message from an authenticated peer.
-func (r *Releaser) HandleHeads(from peers.Link, message *peerproto.Heads) {
+// HandleHeads takes a message from an authenticated peer, and reports whether it has compared the heads as another operator's.
+func (r *Releaser) HandleHeads(from peers.Link, message *peerproto.Heads) (isCompared bool) {
 	operator := from.Peer.Operator()
 	//guard:reject I10 TestForkCheckNeedsThreeVerifiedHeadsOnTheLog
 	if message.Head.Operator != operator {
-		return
+		return false
 	}
 	r.followKeyEpoch()
 	senderIndex, isCounted := r.locateSender(from, message)
 	if !isCounted {
-		return
+		return false
 	}
 	if operator == r.config.Self {
 		r.handleHandover(message)
-		return
+		return false
 	}
 	if r.recordHeads(&r.byOperator[senderIndex], message); senderIndex == departedIndex {
 		r.hasHeardDeparted = true
@@ -95,6 +95,7 @@ func (r *Releaser) HandleHeads(from peers.Link, message *peerproto.Heads) {
 		})
 		r.unanswered = append(r.unanswered, query{from, message.Query, index})
 	}
+	return true
 }
 
 func (r *Releaser) tickExchange() {

@@ -37,6 +37,16 @@ func (r *Releaser) getCertifiedIndex() uint64 {
 	return r.sentCertificates[len(r.sentCertificates)-1].index
 }
 
+// ShowCertificate returns the heads that the fork check of index sends, or nil while it has no certificate yet. A recipient
+// that passes them to HandleHeads releases nothing that becomes due afterwards, until its log has index.
+func (r *Releaser) ShowCertificate(index uint64) *peerproto.Heads {
+	//guard:reject I10 TestShownCertificateHoldsBackTheRecipientsItems
+	if index > r.getCertifiedIndex() {
+		return nil
+	}
+	return &peerproto.Heads{Head: r.own.SignedHead, Certificate: r.certificate}
+}
+
 func (r *Releaser) needsCertificate() bool { return r.awaitedIndex > r.getCertifiedIndex() }
 
 func (r *Releaser) advanceForkCheck() {
