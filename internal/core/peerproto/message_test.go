@@ -45,7 +45,8 @@ func listSampleMessages() []Message {
 		&SignReply{Round: 2, RoundID: round, Members: []MemberReply{{Verdict: VerdictAbstain}}},
 		&MaskShares{IsFast: true, IsVote: true, Members: []MaskShare{{Payment: 1, Share: group.Scalar{2}}}},
 		&MaskShares{Members: []MaskShare{{Payment: 1, Signature: &[64]byte{3}, Sum: &sum}}},
-		&VoteQuery{Round: round, Number: 300},
+		&VoteQuery{Round: round},
+		&VoteQuery{Round: round, Number: 300, Head: SignedHead{Operator: 1, Index: 2}, Certificate: Certificate{{Operator: 1}, {Operator: 2}, {Operator: 3}}},
 		&VoteReport{Round: round, Query: 300, IsRetired: true, MayHaveVoted: 1 << 63},
 		&VoteReport{
 			Round: round, MayHaveVoted: 0b10, MissingSigners: 0b100,
@@ -136,7 +137,7 @@ func TestVoteReportIsBounded(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "8fd9e5461959b130"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "fa05a44380c6b79c"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

@@ -16,16 +16,24 @@ type VoteQuery struct {
 	Round logformat.RoundID
 	// Number is zero in a leader's query. Otherwise the sender is about to sign the Void at the cleared level.
 	Number uint64
+	// Head and Certificate are set with Number. They are the result of fork.Releaser.ShowCertificate for the Close.
+	Head        SignedHead
+	Certificate Certificate
 }
 
 func (*VoteQuery) getKind() messageKind { return kindVoteQuery }
 
 func (m *VoteQuery) appendTo(data []byte) []byte {
-	return binary.AppendUvarint(m.Round.Append(data), m.Number)
+	if data = binary.AppendUvarint(m.Round.Append(data), m.Number); m.Number == 0 {
+		return data
+	}
+	return m.Certificate.Append(m.Head.Append(data))
 }
 
 func (m *VoteQuery) readFrom(decoder *codec.Decoder) {
-	m.Round, m.Number = logformat.ReadRoundID(decoder), decoder.ReadUvarint()
+	if m.Round, m.Number = logformat.ReadRoundID(decoder), decoder.ReadUvarint(); m.Number != 0 {
+		m.Head, m.Certificate = ReadSignedHead(decoder), ReadCertificate(decoder)
+	}
 }
 
 // VoteReport is all that a replica knows about one direct round.

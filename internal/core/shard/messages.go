@@ -32,7 +32,7 @@ func (m *member) handleMessage(link peers.Link, message peerproto.Message) {
 	case *peerproto.Heads:
 		m.handleHeads(link, message)
 	case *peerproto.VoteQuery:
-		m.voter.HandleQuery(link.Peer, message)
+		m.voter.HandleQuery(link, message)
 	case *peerproto.VoteReport:
 		m.handleVoteReport(link.Peer, message)
 	case *peerproto.EpochProposal:

@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
@@ -130,7 +131,10 @@ type testNode struct {
 
 	isDown, isDiskStalled, isUntrusted, isJoining, isRetired bool
 	// holdsItems holds all items, and holdsForkCheck those of the cleared level.
-	holdsItems, holdsForkCheck bool
+	holdsItems, holdsForkCheck     bool
+	lacksCertificate, ignoresHeads bool
+	// shownIndex is that of the latest certificate that the Releaser has taken.
+	shownIndex uint64
 	// released and signed hold the members whose fast shares or signatures of the Void have left.
 	released, signed logformat.Members
 	startCount       uint32
@@ -156,6 +160,19 @@ func (n *testNode) IsTrusted() bool              { return !n.isUntrusted && n.Is
 
 func (n *testNode) ListAwaitedOperators() cluster.OperatorSet {
 	return cluster.AllOperators &^ n.cluster.silent
+}
+
+func (n *testNode) ShowCertificate(index uint64) *peerproto.Heads {
+	if n.lacksCertificate {
+		return nil
+	}
+	head := peerproto.SignedHead{Operator: n.id.Operator(), Index: index}
+	return &peerproto.Heads{Head: head, Certificate: peerproto.Certificate{head, head, head}}
+}
+
+func (n *testNode) HandleHeads(_ peers.Link, heads *peerproto.Heads) bool {
+	n.shownIndex = heads.Certificate.GetLowestHead().Index
+	return !n.ignoresHeads
 }
 
 func (n *testNode) ReleaseApplied(recipient cluster.Operator, release func()) {
@@ -288,7 +305,7 @@ func (n *testNode) advance() {
 func (n *testNode) query() (answer *peerproto.VoteReport) {
 	c := n.cluster
 	count := len(c.inFlight)
-	if n.HandleQuery(c.nodes[2].id, &peerproto.VoteQuery{Round: roundID, Number: 1}); len(c.inFlight) > count {
+	if n.HandleQuery(peers.Link{Peer: c.nodes[n.id.Operator()%cluster.OperatorCount+1].id}, &peerproto.VoteQuery{Round: roundID, Number: 1}); len(c.inFlight) > count {
 		answer, c.inFlight = c.inFlight[count].message.(*peerproto.VoteReport), c.inFlight[:count]
 	}
 	return answer
@@ -349,7 +366,7 @@ func (c *testCluster) deliver(m testMessage) {
 	}
 	switch message := m.message.(type) {
 	case *peerproto.VoteQuery:
-		to.HandleQuery(m.from, message)
+		to.HandleQuery(peers.Link{Peer: m.from}, message)
 	case *peerproto.VoteReport:
 		if message.Query != 0 {
 			to.HandleAnswer(m.from.Operator(), message)

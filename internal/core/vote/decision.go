@@ -79,7 +79,7 @@ func (t *Tally) awaitsFourthSignature(now time.Duration, r *talliedRound, member
 			t.avoidSigners(r, unsigned&r.round.Signers)
 		}
 	}
-	return now < r.voidableAt+t.config.GetRoundTrip()
+	return now < r.closedAt+t.config.GetRoundTrip()
 }
 
 // listFailedOperators returns the operators from which no cleared signature for position is expected any more.

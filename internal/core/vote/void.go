@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/peers"
 )
 
 const (
@@ -45,11 +46,13 @@ type heardVotes struct {
 	sums         []logformat.MemberSums
 }
 
-// A query asks the other operators for their votes, after the fork check for the Close of members.
+// A query asks the other operators for their votes, beside the fork check for index, which covers the Close of members. It
+// carries that check's certificate, so an operator that answers without a vote releases no fast share afterwards.
 type query struct {
-	number  uint64
 	members logformat.Members
 	index   uint64
+	// message is nil until the Releaser has the certificate.
+	message *peerproto.VoteQuery
 	// unanswered is waited for until the tick deadline, and asked again at the tick sendAt.
 	unanswered       cluster.OperatorSet
 	deadline, sendAt uint64
@@ -114,9 +117,11 @@ func (v *Voter) requestSignatures(b *ballot) (hasNewItems bool) {
 		v.config.Releaser.ReleaseApplied(recipient, func() { v.signVoid(b, &p.applied, logformat.VoidApplied, members) })
 		hasNewItems = true
 	}
-	if index := p.index; members&^p.cleared.Members != 0 {
-		v.config.Releaser.ReleaseAfterForkCheck(recipient, index, func() { v.startQuery(p, members, index) })
-		hasNewItems = true
+	if members&^p.cleared.Members != 0 {
+		v.config.Releaser.ReleaseAfterForkCheck(recipient, p.index, func() {}) // This starts the fork check.
+		if hasNewItems = true; p.query == nil || members&^p.query.members != 0 {
+			p.query = &query{members: members, index: p.index}
+		}
 	}
 	return hasNewItems
 }
@@ -131,25 +136,24 @@ func (v *Voter) signVoid(b *ballot, signature *logformat.VoidSignature, level lo
 	}
 }
 
-func (v *Voter) startQuery(p *voidProgress, members logformat.Members, index uint64) {
-	if members&^p.cleared.Members == 0 || p.query != nil && members&^p.query.members == 0 {
-		return
-	}
-	v.lastQuery++
-	p.query = &query{
-		number: v.lastQuery, members: members, index: index, unanswered: cluster.AllOperators.Without(v.config.Self.Operator()),
-		deadline: v.tickCount + fork.TimeoutTicks + 1, // The current tick is partly over.
-	}
-}
-
 // advanceQuery is rule 7.
 func (v *Voter) advanceQuery(b *ballot) {
 	p, q := b.void, b.void.query
+	if q.message == nil {
+		heads := v.config.Releaser.ShowCertificate(q.index)
+		if heads == nil {
+			return
+		}
+		v.lastQuery++
+		q.message = &peerproto.VoteQuery{Round: b.id, Number: v.lastQuery, Head: heads.Head, Certificate: heads.Certificate}
+		// The current tick is partly over, so one more makes a whole fork.Timeout.
+		q.unanswered, q.deadline = cluster.AllOperators.Without(v.config.Self.Operator()), v.tickCount+fork.TimeoutTicks+1
+	}
 	if v.tickCount >= q.sendAt {
 		q.sendAt = v.tickCount + queryRetryTicks
 		for _, node := range v.config.Host.ListPeerNodes() {
 			if q.unanswered.Contains(node.Operator()) {
-				v.config.Network.Send(node, v.config.Shard, &peerproto.VoteQuery{Round: b.id, Number: q.number})
+				v.config.Network.Send(node, v.config.Shard, q.message)
 			}
 		}
 	}
@@ -175,15 +179,19 @@ func (p *voidProgress) listBlocked() (blocked logformat.Members) {
 }
 
 // HandleQuery answers the leader's or another replica's query.
-func (v *Voter) HandleQuery(from cluster.NodeID, message *peerproto.VoteQuery) {
+func (v *Voter) HandleQuery(link peers.Link, message *peerproto.VoteQuery) {
+	from, releaser := link.Peer, v.config.Releaser
 	if message.Number == 0 {
 		if from == v.config.Status.Leader && v.config.Host.IsTrusted() {
 			v.config.Network.Send(from, v.config.Shard, v.makeReport(message.Round, 0))
 		}
 		return
 	}
+	//guard:reject I10 TestAnswerFollowsTheQuerysCertificate
+	if from.Operator() == v.config.Self.Operator() || !releaser.HandleHeads(link, &peerproto.Heads{Head: message.Head, Certificate: message.Certificate}) {
+		return
+	}
 	// In its replay, a replica may lack a vote that it has deleted. Before its admission, it may lack its predecessor's.
-	releaser := v.config.Releaser
 	//guard:require I10 TestOnlyAReplicaThatKnowsItsOperatorsVotesAnswers
 	if v.config.Ledger.GetHead().Index >= v.config.ReplayIndex && (v.config.Status.IsVoter && releaser.IsAdmitted() || releaser.IsHandingOver()) {
 		v.config.Network.Send(from, v.config.Shard, v.makeReport(message.Round, message.Number))
@@ -205,8 +213,8 @@ func (v *Voter) HandleAnswer(from cluster.Operator, answer *peerproto.VoteReport
 		p.isReportDue = p.isReportDue || p.listBlocked() != 0
 	}
 	//guard:require I10 TestClearedSignatureWaitsForTheAnswers only=answer.
-	if p.query != nil && answer.Query == p.query.number && !answer.IsRetired {
-		p.query.unanswered = p.query.unanswered.Without(from)
+	if q := p.query; q != nil && q.message != nil && answer.Query == q.message.Number && !answer.IsRetired {
+		q.unanswered = q.unanswered.Without(from)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/fork"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/replica"
 )
 
@@ -51,7 +52,7 @@ func TestSignaturesCoverOnlyMembersWhoseCloseHasPassedTheReleaser(t *testing.T) 
 	n.isDiskStalled, n.holdsForkCheck = false, true
 	c.settle()
 	expectMembers(t, "the applied signature's members", c.reports[5].Applied.Members, 0b011)
-	expectMembers(t, "before the fork check, the cleared signature's members", c.reports[5].Cleared.Members, 0)
+	expectMembers(t, "before the second fork check, the cleared signature's members", c.reports[5].Cleared.Members, 0b001)
 	n.holdsForkCheck = false
 	c.settle()
 	expectMembers(t, "the cleared signature's members", c.reports[5].Cleared.Members, 0b011)
@@ -103,6 +104,38 @@ func TestClearedSignatureWaitsForTheAnswers(t *testing.T) {
 		expectMembers(t, "after "+name+", the cleared signature's members", c.reports[5].Cleared.Members, 0)
 		c.runFor(replica.TickInterval)
 		expectMembers(t, "after the timeout, the cleared signature's members", c.reports[5].Cleared.Members, allMembers)
+	}
+}
+
+func TestQueryRunsBesideTheForkCheck(t *testing.T) {
+	c := newVotedCluster(t)
+	for _, n := range c.nodes[1:] {
+		n.lacksCertificate = true
+	}
+	n := c.nodes[5]
+	n.holdsForkCheck, c.nodes[2].isDown = true, true
+	c.commitEntry(allMembers, record.PinClosed)
+	if c.runFor(2 * fork.Timeout); c.nodes[4].shownIndex != 0 {
+		t.Fatal("a query has preceded its certificate")
+	}
+	n.lacksCertificate = false
+	if c.settle(); c.nodes[4].shownIndex != uint64(len(c.log)) {
+		t.Errorf("the query has a certificate for index %d, expected that of the Close", c.nodes[4].shownIndex)
+	}
+	c.runFor(fork.Timeout + replica.TickInterval)
+	expectMembers(t, "before the fork check, the cleared signature's members", c.reports[5].Cleared.Members, 0)
+	n.holdsForkCheck = false
+	c.settle()
+	expectMembers(t, "the cleared signature's members", c.reports[5].Cleared.Members, allMembers)
+}
+
+func TestAnswerFollowsTheQuerysCertificate(t *testing.T) {
+	c := newVotedCluster(t)
+	n := c.nodes[5]
+	// The Releaser would take a sibling's heads for a handover.
+	n.HandleQuery(peers.Link{Peer: cluster.NewNodeID(5, 2)}, &peerproto.VoteQuery{Round: roundID, Number: 1})
+	if n.ignoresHeads = true; len(c.inFlight) > 0 || n.query() != nil {
+		t.Error("the node has answered a query whose heads its Releaser has not compared")
 	}
 }
 

@@ -39,6 +39,8 @@ type Store interface {
 type Releaser interface {
 	ReleaseApplied(recipient cluster.Operator, release func())
 	ReleaseAfterForkCheck(recipient cluster.Operator, index uint64, release func())
+	ShowCertificate(index uint64) *peerproto.Heads
+	HandleHeads(from peers.Link, message *peerproto.Heads) (isCompared bool)
 	ListAwaitedOperators() cluster.OperatorSet
 	IsAdmitted() bool
 	IsHandingOver() bool
