@@ -17,6 +17,8 @@ const (
 	// silenceTimeout is how long a call waits for a peer before it also asks another. A link that has
 	// died silently takes the transport longer to detect than a call can wait.
 	silenceTimeout = 600 * time.Millisecond
+	// maxRetryInterval bounds the time until a call that could send no copy tries again.
+	maxRetryInterval = 100 * time.Millisecond
 	// resendTimePerByte spaces the copies of a large body to a node that refuses them, to about 50 MB/s.
 	resendTimePerByte = 20 * time.Nanosecond
 )
@@ -60,6 +62,7 @@ type leaderSearch struct {
 	call      *call
 	responder responder
 	forward   forward
+	startedAt time.Time
 
 	// mutex guards the fields below.
 	mutex      sync.Mutex
@@ -106,7 +109,7 @@ func (l *leaderSearch) start(s *Server, c *call, r responder, now time.Time) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.server, l.call, l.responder, l.forward.responder, l.forward.search = s, c, r, l, l
+	l.server, l.call, l.responder, l.forward.responder, l.forward.search, l.startedAt = s, c, r, l, l, now
 	l.giveUpAt, l.relayAt, l.relayOffset = now.Add(callTimeout), now.Add(relayInterval), rand.IntN(1<<16)
 	l.offerAt = l.getFirstOfferTime(now)
 	s.forwards.open(&l.forward)
@@ -145,7 +148,9 @@ func (l *leaderSearch) respond(answer response) {
 	case l.isFinished:
 		return
 	case answer.status != statusNotLeader:
-		l.handleAnswer(answer)
+		if l.handleAnswer(answer); !l.isFinished {
+			l.advance(time.Now())
+		}
 		return
 	case answer.isUndelivered:
 		if l.copyCount--; l.rejection != nil && l.copyCount <= 0 {
@@ -172,7 +177,6 @@ func (l *leaderSearch) handleAnswer(answer response) {
 	if l.copyCount--; l.copyCount > 0 && answer.rejectsOneCopy() {
 		// The other copy may be at a leader that has died. The caller's retry is then a single copy, and gets the rejection.
 		l.rejection, l.direct, l.giveUpAt = new(answer), link{}, time.Now().Add(silenceTimeout)
-		l.forward.wakeAt.Store(0)
 	} else {
 		l.finish(answer)
 	}
@@ -218,19 +222,46 @@ func (l *leaderSearch) advance(now time.Time) {
 			l.relay(leader, now)
 		}
 	}
-	wakeAt := c.deadline
-	if !l.isFinished && leader != s.config.Self && l.offerAt.Before(wakeAt) {
-		if !now.Before(l.offerAt) {
-			l.offerCall(now)
+	if l.isFinished {
+		return
+	}
+	if leader != s.config.Self && l.offerAt.Before(c.deadline) && !now.Before(l.offerAt) {
+		l.offerCall(now)
+	}
+	s.forwards.scheduleWakeup(&l.forward, l.computeWakeTime(leader, now), leader)
+}
+
+// computeWakeTime returns the next time at which advance has something to do, unless an event precedes it. A step that is
+// due and has failed, such as a copy without a link, is tried again after a part of the search's age. So the work for a
+// backlog does not grow with the time for which it waits.
+func (l *leaderSearch) computeWakeTime(leader cluster.NodeID, now time.Time) time.Time {
+	wakeAt, retryAt := l.call.deadline, now.Add(min(now.Sub(l.startedAt)/4, maxRetryInterval))
+	if l.isWaitingForLink { // The link would be idle meanwhile.
+		retryAt = now
+	}
+	wakeBy := func(stepAt time.Time) {
+		if !stepAt.After(now) {
+			stepAt = retryAt
 		}
-		wakeAt = now.Add(min(l.offerAt.Sub(now), wakeAt.Sub(now)))
+		if stepAt.Before(wakeAt) {
+			wakeAt = stepAt
+		}
 	}
 	if l.direct.peer == 0 {
-		wakeAt = now
-	} else if l.fixedPeer == 0 && leader != s.config.Self && l.relayAt.Before(wakeAt) {
-		wakeAt = l.relayAt
+		wakeBy(l.giveUpAt)
+		wakeBy(l.resendAt)
 	}
-	l.forward.wakeAt.Store(int64(wakeAt.Sub(s.forwards.createdAt)))
+	if leader != l.server.config.Self {
+		if wakeBy(l.offerAt); l.fixedPeer == 0 {
+			wakeBy(l.relayAt)
+		}
+	}
+	return wakeAt
+}
+
+// hasRouteChanged needs no mutex.
+func (l *leaderSearch) hasRouteChanged(routedLeader cluster.NodeID) bool {
+	return l.server.config.Backend.LocateLeader(l.call.shard) != routedLeader
 }
 
 func (l *leaderSearch) sendToLeader(leader cluster.NodeID, now time.Time) {
@@ -266,8 +297,11 @@ func (l *leaderSearch) sendToLeader(leader cluster.NodeID, now time.Time) {
 func (l *leaderSearch) relay(leader cluster.NodeID, now time.Time) {
 	s, c := l.server, l.call
 	// A leader that answers other calls has this one in its queue, and a copy would only add to its load.
-	if l.direct.peer != 0 && l.refusalCount == 0 && !s.forwards.isSilent(l.direct.peer) ||
-		leader == 0 && s.forwards.leaderlessRelayCount.Add(1) > maxLeaderlessRelays {
+	if silentAt := s.forwards.getSilenceTime(l.direct.peer); l.direct.peer != 0 && l.refusalCount == 0 && now.Before(silentAt) {
+		l.relayAt = silentAt
+		return
+	}
+	if leader == 0 && s.forwards.leaderlessRelayCount.Add(1) > maxLeaderlessRelays {
 		return
 	}
 	l.hasRelayed, l.relayAt = true, now.Add(relayInterval)

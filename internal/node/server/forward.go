@@ -1,25 +1,13 @@
 package server
 
 import (
-	"cmp"
-	"math/rand/v2"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/intake"
-)
-
-const (
-	// timerInterval is the resolution of the timeouts of all calls that wait for a leader.
-	timerInterval = 20 * time.Millisecond
-	// maxLeaderlessRelays bounds the copies that are relayed in one timerInterval although no leader is known. More would
-	// take the CPU and the links that an election needs.
-	maxLeaderlessRelays = 128
 )
 
 // maxLinkBacklog is the number of queued bytes from which a link takes no large message. Small messages
@@ -33,129 +21,6 @@ const (
 	linkShare            = 1.0 / 8
 )
 
-// forwardTable matches replies to the calls that wait for them.
-type forwardTable struct {
-	mutex   sync.Mutex
-	nextID  uint64
-	waiting map[uint64]*forward
-	// fragmentBytes sums, for each peer, the sizes of its partial replies to all waiting calls.
-	fragmentBytes map[cluster.NodeID]int
-
-	// These have one element for each valid cluster.NodeID. A reply time is a duration since createdAt.
-	replyTimes           [(cluster.OperatorCount + 1) << 8]atomic.Int64
-	disconnectCounts     [(cluster.OperatorCount + 1) << 8]atomic.Uint32
-	linkBudgets          [(cluster.OperatorCount + 1) << 8]budget[uint64]
-	createdAt            time.Time
-	leaderlessRelayCount atomic.Int64
-
-	// timer calls handleTimer while a call waits. mutex guards the flags.
-	timer                       *time.Timer
-	isTimerSet, hasRouteChanged bool
-}
-
-// forward receives the replies to all copies of one call.
-type forward struct {
-	id        uint64
-	responder responder
-	// search, if set, is woken when a route changes, and from wakeAt on, which is a duration since the table's createdAt.
-	search *leaderSearch
-	wakeAt atomic.Int64
-	// partialReplies is guarded by the table's mutex.
-	partialReplies map[cluster.NodeID]partialReply
-	// fragmentDeadline is silenceTimeout after the latest fragment, as a duration since the table's createdAt, or zero.
-	fragmentDeadline atomic.Int64
-}
-
-// link names one connection to a peer.
-type link struct {
-	peer            cluster.NodeID
-	disconnectCount uint32
-}
-
-// initialize starts the IDs at random, so a reply to the node's previous process matches no call.
-func (t *forwardTable) initialize() {
-	t.nextID, t.waiting, t.fragmentBytes = rand.Uint64(), make(map[uint64]*forward), make(map[cluster.NodeID]int)
-	t.createdAt, t.timer = time.Now(), time.AfterFunc(time.Hour, t.handleTimer)
-	t.timer.Stop()
-}
-
-func (t *forwardTable) open(f *forward) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.nextID++
-	if f.id, t.waiting[t.nextID] = t.nextID, f; !t.isTimerSet {
-		t.isTimerSet = true
-		t.timer.Reset(timerInterval)
-	}
-}
-
-func (t *forwardTable) close(f *forward) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	delete(t.waiting, f.id)
-	for peer := range f.partialReplies {
-		t.removePartialReply(f, peer)
-	}
-}
-
-func (t *forwardTable) deliver(id uint64, answer response) {
-	t.replyTimes[answer.via].Store(int64(time.Since(t.createdAt)))
-	t.mutex.Lock()
-	f := t.waiting[id]
-	if t.mutex.Unlock(); f != nil {
-		f.responder.respond(answer)
-	}
-}
-
-// handleTimer wakes the searches that are due, oldest first.
-func (t *forwardTable) handleTimer() {
-	var due []*forward
-	t.leaderlessRelayCount.Store(0)
-	t.mutex.Lock()
-	now := int64(time.Since(t.createdAt))
-	for _, f := range t.waiting {
-		if f.search != nil && (t.hasRouteChanged || now >= f.wakeAt.Load()) {
-			due = append(due, f)
-		}
-	}
-	t.hasRouteChanged = false
-	t.mutex.Unlock()
-	slices.SortFunc(due, func(a, b *forward) int { return cmp.Compare(a.id, b.id) })
-	for _, f := range due {
-		f.search.handleEvent()
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.isTimerSet = len(t.waiting) > 0; !t.isTimerSet {
-		t.waiting = make(map[uint64]*forward) // A map does not shrink, and each pass visits all its slots.
-	} else if t.hasRouteChanged {
-		t.timer.Reset(0)
-	} else {
-		t.timer.Reset(timerInterval)
-	}
-}
-
-// HandleLeaderChange routes the waiting calls again. It must follow each change of Backend.LocateLeader or IsRefusingCalls.
-func (s *Server) HandleLeaderChange() {
-	t := &s.forwards
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.hasRouteChanged = true; t.timer.Stop() {
-		t.timer.Reset(0)
-	}
-}
-
-func (t *forwardTable) getLink(peer cluster.NodeID) link {
-	return link{peer, t.disconnectCounts[peer].Load()}
-}
-
-func (t *forwardTable) isUp(l link) bool { return t.getLink(l.peer) == l }
-
-// isSilent reports whether peer has answered no call for silenceTimeout.
-func (t *forwardTable) isSilent(peer cluster.NodeID) bool {
-	return time.Since(t.createdAt)-time.Duration(t.replyTimes[peer].Load()) >= silenceTimeout
-}
-
 func (s *Server) hasRoomOnLink(peer cluster.NodeID, body []byte) bool {
 	return len(body) <= api.MaxPaymentBodySize || s.config.Peers.CountQueuedBytes(peer) < maxLinkBacklog
 }
@@ -163,7 +28,7 @@ func (s *Server) hasRoomOnLink(peer cluster.NodeID, body []byte) bool {
 // HandlePeerDisconnect makes the calls that wait for peer look for another path.
 func (s *Server) HandlePeerDisconnect(peer cluster.NodeID) {
 	s.forwards.disconnectCounts[peer].Add(1)
-	s.HandleLeaderChange()
+	s.forwards.reroute(true)
 }
 
 // HandlePeerMessage takes a forwarded call, its cancellation, a ruleQuery or a reply. It does not block, it retains message,
