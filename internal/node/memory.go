@@ -19,6 +19,9 @@ const (
 	targetMarkingFraction                        = 0.003
 	minCollectionInterval, maxCollectionInterval = 4 * time.Second, 40 * time.Second
 	minHeapGrowth                                = 256 << 20
+	// The first use of a page can cost as much as the payments that fill it, if a virtual machine's host must supply it. So beyond
+	// minCollectionInterval, one collection lets the heap extend by only maxExtension of its size, and only with spare capacity.
+	maxExtension = 0.25
 	// rateAveragingTime is the time constant of the rate of allocations.
 	rateAveragingTime = 4 * time.Second
 	// heapShrinkTime is the time constant with which the heap shrinks after a peak of load.
@@ -81,23 +84,28 @@ type heapPlan struct {
 	previous    heapSample
 	// allocationRate is in bytes a second, and markingSeconds is the duration of the latest collection.
 	allocationRate, markingSeconds float64
-	// peakSize is the decaying maximum of heapSample.usedSize.
-	peakSize float64
+	// peakSize is the decaying maximum of heapSample.usedSize, and collectedPeakSize that up to the latest collection.
+	peakSize, collectedPeakSize float64
 }
 
 // update takes a sample every heapTuningInterval, and returns the value of GOGC.
 // The live size includes correlationPoolSize, which has no pointers, and so gives no reason to collect less often.
-func (p *heapPlan) update(sample heapSample, correlationPoolSize float64) (gcPercent int) {
+func (p *heapPlan) update(sample heapSample, correlationPoolSize float64, hasSpareCapacity bool) (gcPercent int) {
 	const minLiveSize, step = 32 << 20, float64(heapTuningInterval)
 	p.allocationRate += ((sample.allocatedSize-p.previous.allocatedSize)/heapTuningInterval.Seconds() - p.allocationRate) * step / float64(rateAveragingTime)
 	if count := sample.collectionCount - p.previous.collectionCount; count > 0 {
-		p.markingSeconds = (sample.markingSeconds - p.previous.markingSeconds) / count
+		p.markingSeconds, p.collectedPeakSize = (sample.markingSeconds-p.previous.markingSeconds)/count, p.peakSize
 	}
-	p.peakSize, p.previous = max(sample.usedSize, p.peakSize-p.peakSize*step/float64(heapShrinkTime)), sample
+	const decay = 1 - step/float64(heapShrinkTime)
+	p.peakSize, p.collectedPeakSize, p.previous = max(sample.usedSize, p.peakSize*decay), p.collectedPeakSize*decay, sample
 
 	interval := min(max(p.markingSeconds/targetMarkingFraction, minCollectionInterval.Seconds()), maxCollectionInterval.Seconds())
+	growth := max(p.allocationRate*minCollectionInterval.Seconds(), p.collectedPeakSize-sample.liveSize)
+	if hasSpareCapacity {
+		growth = max(growth, min(p.allocationRate*interval, p.collectedPeakSize*(1+maxExtension)-sample.liveSize))
+	}
 	// Half of the limit stays for live objects, and for the page cache while they do not need it.
-	growth := min(max(p.allocationRate*interval, p.peakSize-sample.liveSize), p.memoryLimit/2, p.memoryLimit/fragmentationFactor-sample.liveSize)
+	growth = min(growth, p.memoryLimit/2, p.memoryLimit/fragmentationFactor-sample.liveSize)
 	growth = max(growth, sample.liveSize-correlationPoolSize, minHeapGrowth)
 	return int(100 * growth / max(sample.liveSize, minLiveSize))
 }
@@ -115,12 +123,12 @@ func (n *Node) newHeapTuner() func(context.Context) error {
 		if correlationPool := n.set.GetCorrelationPoolStatus(); correlationPool != nil {
 			correlationPoolSize = float64(correlationPool.Bytes)
 		}
-		percent := plan.update(readHeapSample(), correlationPoolSize)
+		percent := plan.update(readHeapSample(), correlationPoolSize, n.set.SpareCapacity.GetFraction() == 1)
 		for start := time.Now(); convertedSize+hugepage.Size <= int64(plan.peakSize) && time.Since(start) < conversionTime; convertedSize += hugepage.Size {
 			hugepage.ConvertHeap(convertedSize)
 		}
 		// SetGCPercent stops the world, so small changes are not worth it.
-		if max(percent-currentPercent, currentPercent-percent) > currentPercent/8 {
+		if max(percent-currentPercent, currentPercent-percent) > currentPercent/16 {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
 		}

@@ -17,7 +17,7 @@ type heapLoad struct {
 
 // simulateHeap collects whenever the heap reaches the plan's goal. It returns the fraction of time spent marking, and the
 // largest heap in the phase's second half.
-func simulateHeap(plan *heapPlan, load heapLoad) (markingFraction, largestMiB float64) {
+func simulateHeap(plan *heapPlan, load heapLoad, hasSpareCapacity bool) (markingFraction, largestMiB float64) {
 	sample, stepCount := plan.previous, int(load.duration/heapTuningInterval)
 	sample.liveSize = load.live * mebibyte
 	for step := range stepCount {
@@ -26,7 +26,7 @@ func simulateHeap(plan *heapPlan, load heapLoad) (markingFraction, largestMiB fl
 		if step >= stepCount/2 {
 			largestMiB = max(largestMiB, sample.usedSize/mebibyte)
 		}
-		if percent := plan.update(sample, load.correlationPool*mebibyte); sample.usedSize >= sample.liveSize*float64(100+percent)/100 {
+		if percent := plan.update(sample, load.correlationPool*mebibyte, hasSpareCapacity); sample.usedSize >= sample.liveSize*float64(100+percent)/100 {
 			sample.usedSize, sample.collectionCount = sample.liveSize, sample.collectionCount+1
 			sample.markingSeconds += load.markingTime.Seconds()
 			markingFraction += load.markingTime.Seconds() / load.duration.Seconds()
@@ -53,10 +53,24 @@ func TestHeapFollowsTheLoadWithinTheLimit(t *testing.T) {
 		plan := heapPlan{memoryLimit: test.limitMiB * mebibyte}
 		var fraction, largestMiB float64
 		for _, load := range test.loads {
-			fraction, largestMiB = simulateHeap(&plan, load)
+			fraction, largestMiB = simulateHeap(&plan, load, true)
 		}
 		if fraction > test.maxFraction || largestMiB > test.maxMiB {
 			t.Errorf("%s: marking takes %.4f of the time in %.0f MiB, expected at most %.4f in %.0f MiB", test.name, fraction, largestMiB, test.maxFraction, test.maxMiB)
+		}
+	}
+}
+
+// The load allocates 12 GiB in the 30 s, each page of which could be new to the machine.
+func TestHeapExtendsGraduallyAndOnlyWithSpareCapacity(t *testing.T) {
+	for _, test := range []struct {
+		duration         time.Duration
+		hasSpareCapacity bool
+		maxMiB           float64
+	}{{30 * time.Second, true, 4 << 10}, {10 * time.Minute, false, 3 << 10}} {
+		plan, load := heapPlan{memoryLimit: 28 << 30}, heapLoad{test.duration, 300, 0, 400, 80 * time.Millisecond}
+		if _, largestMiB := simulateHeap(&plan, load, test.hasSpareCapacity); largestMiB > test.maxMiB {
+			t.Errorf("%+v: the heap has grown to %.0f MiB", test, largestMiB)
 		}
 	}
 }
