@@ -178,6 +178,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The whole-cluster simulation](simulation.md)
 - [The promise checker](promise-checker.md)
 - [The load generator](load-generator.md)
+- [Admission that follows the queueing delay](admission.md)
 - [Seven failures at peak, reproduced on one machine](failures-at-peak.md)
 - [Showing that each guard has a test](guard-mutation.md)
 - [A recorder and checker that stay in the repository](blackbox-check.md)

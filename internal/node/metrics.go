@@ -18,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
+	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/latency"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
 	"github.com/cuvane/cuvane/internal/node/storage/statedb"
@@ -142,9 +143,13 @@ func (c collector) collectRequests(s sink, status *api.NodeStatus) {
 	s.addHistogram("cuvane_shard_input_duration_seconds", "Time from a shard's input until it is processed.", c.set.InputLatency.GetSnapshot())
 	load := c.set.Intake.GetStatus()
 	s.addGauge("cuvane_payments_in_flight", "Admitted payments of the shards that the node leads.", float64(load.RunningCount))
-	s.addGauge("cuvane_payments_in_flight_limit", "The sum of the chains' windows, which follow measured completions.", float64(load.Limit))
+	s.addGauge("cuvane_payments_in_flight_limit", "The sum of the chains' windows, which follow the queueing delay.", float64(load.Limit))
 	s.addGauge("cuvane_payments_waiting", "Payments that wait for admission.", float64(load.WaitingCount))
 	s.addFlag("cuvane_overloaded", "Whether the node sheds payments.", load.IsOverloaded)
+	for stage, count := range load.ShedCounts {
+		s.addCounter("cuvane_shed_total", "Commands that got 429, by how far they had come.", count, "stage", intake.ShedStage(stage).String())
+	}
+	s.addGauge("cuvane_spare_capacity_ratio", "The part of its full rate at which background work may run.", c.set.SpareCapacity.GetFraction())
 	s.addGauge("cuvane_block_interval_seconds", "The time between two blocks of payments.", load.BlockInterval.Seconds())
 	s.addCounter("cuvane_signatures_total", "Signatures that the node coordinated.", status.Signatures)
 	s.addCounter("cuvane_rounds_total", "Signing rounds that the node started, once for each payment in them.", status.Rounds)

@@ -209,6 +209,7 @@ func (n *Node) buildCore(options Options) (err error) {
 	n.server = server.New(server.Config{
 		Manifest: n.manifest, Self: n.id, Backend: backend{n}, Peers: forwardingNetwork{n}, Logger: n.logger,
 	})
+	n.scrubber.spare = &n.set.SpareCapacity
 	n.scheduler.cutBlock, n.scheduler.routeCalls = n.set.Intake.CutBlock, n.server.HandleLeaderChange
 	n.tasks, n.baseIndexes = n.listTasks(), make([]atomic.Uint64, n.manifest.ShardCount)
 	return n.readDrainMarker()

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
@@ -33,6 +34,8 @@ type scrubber struct {
 	settings *config.Node
 	logger   *slog.Logger
 
+	// spare lowers the rate while payments need the node.
+	spare         *work.SpareCapacity
 	getHistory    historyGetter
 	verifications []*verification
 	// pauses is full during a pause, so that simultaneous passes share the rate.
@@ -46,7 +49,7 @@ type scrubber struct {
 }
 
 func newScrubber(store *storage.Store, settings *config.Node, logger *slog.Logger, getHistory historyGetter) *scrubber {
-	s := &scrubber{store: store, settings: settings, logger: logger, getHistory: getHistory, pauses: make(chan struct{}, 1)}
+	s := &scrubber{store: store, settings: settings, logger: logger, getHistory: getHistory, spare: new(work.SpareCapacity), pauses: make(chan struct{}, 1)}
 	s.damagedArchiveCount.Store(readNumberFile(s.locateArchiveDamage())) // The next pass replaces a missing count.
 	s.loadVerifications()
 	return s
@@ -129,7 +132,8 @@ func (s *scrubber) waitForBytes(ctx context.Context, byteCount int) error {
 	if burstCount := total/scrubBurstSize - (total-uint64(byteCount))/scrubBurstSize; burstCount > 0 {
 		s.pauses <- struct{}{}
 		defer func() { <-s.pauses }()
-		_ = ctxtime.Sleep(ctx, time.Duration(burstCount)*(scrubBurstSize*time.Second/time.Duration(s.settings.GetScrubBytesPerSecond())))
+		pause := time.Duration(burstCount) * (scrubBurstSize * time.Second / time.Duration(s.settings.GetScrubBytesPerSecond()))
+		_ = ctxtime.Sleep(ctx, pause+s.spare.ComputePause(pause))
 	}
 	return ctx.Err()
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/history"
+	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
 	"github.com/cuvane/cuvane/internal/node/storage/storagetest"
@@ -22,7 +23,7 @@ import (
 
 func TestSimultaneousPassesShareTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		paced, startedAt := &scrubber{settings: &config.Node{ScrubMiBPerSecond: new(2)}, pauses: make(chan struct{}, 1)}, time.Now()
+		paced, startedAt := &scrubber{spare: new(work.SpareCapacity), settings: &config.Node{ScrubMiBPerSecond: new(2)}, pauses: make(chan struct{}, 1)}, time.Now()
 		var passes sync.WaitGroup
 		for _, readSize := range []int{4 << 10, 5 << 20} {
 			passes.Go(func() {

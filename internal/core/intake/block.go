@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -75,7 +76,8 @@ func (in *Intake) verifyBatch(batch []*submission) {
 }
 
 func (in *Intake) submitBlock(arrivals []*submission) {
-	block, expired := in.takeBlock(arrivals)
+	now := in.config.GetMonotonicTime()
+	block, rejected := in.takeBlock(arrivals, now)
 	slices.SortStableFunc(block, func(a, b *submission) int { return cmp.Compare(a.shard, b.shard) })
 	requests := make([]*coordinator.SubmittedRequest, 0, len(block))
 	for i, s := range block {
@@ -84,42 +86,43 @@ func (in *Intake) submitBlock(arrivals []*submission) {
 			requests = requests[len(requests):]
 		}
 	}
-	for _, s := range expired {
-		s.receiver.HandleResult(ledger.Outcome{}, ErrTimeout)
+	for _, s := range rejected {
+		s.reject(now)
 	}
 	in.mutex.Lock()
 	in.isBlockPending = false
 	in.unlockAndSchedule()
 }
 
-func (in *Intake) takeBlock(arrivals []*submission) (block, expired []*submission) {
-	now := in.config.GetMonotonicTime()
+// takeBlock queues arrivals, and returns the commands that start and those that never will.
+func (in *Intake) takeBlock(arrivals []*submission, now time.Duration) (block, rejected []*submission) {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
-	block = arrivals[:0]
+	block = make([]*submission, 0, len(arrivals))
 	for _, s := range arrivals {
+		if s.unverifiedItem != nil {
+			s.class.unverified.remove(s.unverifiedItem)
+		}
 		switch {
 		//guard:reject I1 sim.TestLeaderAppendsNoForgedRequest
 		case !s.isAuthentic:
 		case now < s.deadline && in.joinRunningPayment(s):
 			block = append(block, s)
-		default:
-			s.item.Path, s.item.Order = s.path, s.Request.Timestamp
-			s.class.queue.Push(&s.item, s.class.serviceTime)
+		case !s.class.enqueue(s, now):
+			in.recordShedding(s.class, ShedWhenVerified, now)
+			rejected = append(rejected, s)
 		}
 	}
 	for i := range in.classes {
 		c := &in.classes[i]
-		size, shares := c.getWindowSize(), c.window.getShares()
 		for len(block) < maxBlockSize {
-			item := c.queue.Take(size, shares)
-			if item == nil {
+			s := c.startNext(now)
+			if s == nil {
 				break
 			}
-			s := item.Value
-			if c.start(s, now); now >= s.deadline {
+			if now >= s.deadline {
 				c.release(s)
-				expired = append(expired, s)
+				rejected = append(rejected, s)
 			} else if block = append(block, s); in.joinRunningPayment(s) {
 				c.release(s)
 			} else if c.chain != 0 {
@@ -127,8 +130,11 @@ func (in *Intake) takeBlock(arrivals []*submission) (block, expired []*submissio
 			}
 		}
 	}
+	for _, s := range arrivals {
+		s.class.trackAge(s)
+	}
 	in.hasChanged, in.pacer.lastBlockAt = len(block) == maxBlockSize, now
-	return block, expired
+	return block, rejected
 }
 
 // joinRunningPayment reports whether s only waits for an earlier copy. It then needs no window, and its latency means nothing.
@@ -139,4 +145,10 @@ func (in *Intake) joinRunningPayment(s *submission) bool {
 	}
 	in.copyCounts[s.paymentHash], s.Receiver = count+1, s.receiver
 	return true
+}
+
+// isCopy reports whether a payment with paymentHash waits or runs, and may have another copy.
+func (in *Intake) isCopy(paymentHash uint64) bool {
+	count := in.copyCounts[paymentHash] + in.waitingCounts[paymentHash]
+	return count > 0 && count < maxFreeCopies
 }

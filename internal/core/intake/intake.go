@@ -2,8 +2,8 @@
 //
 // A command first counts against its connection. Once its signature is verified, it counts against its shard, its business
 // and its wallet, which take turns, and a wallet's commands start in the order of their signed timestamps. Each chain has a
-// window of running payments whose size follows their completions, and all other commands have a window of their own. A
-// command that could not finish in time is shed on arrival. Reads and costly changes also take turns for a Resource.
+// window of running payments whose size follows the queueing delay, and all other commands have a window of their own. A
+// command that could not finish in time is shed on arrival, and one that has waited long passes the later ones. Reads and costly changes also take turns for a Resource.
 //
 // Commands leave the queue in blocks. A block spans the shards, so that its entries share one sync and one write to each peer.
 package intake
@@ -65,8 +65,14 @@ type submission struct {
 	path                            Path
 	receivedAt, deadline, startedAt time.Duration
 	// paymentHash identifies a signed payment and its copies.
-	paymentHash              uint64
-	isAuthentic, holdsWindow bool
+	paymentHash uint64
+	// unverifiedItem is set while the command is in class.unverified.
+	unverifiedItem *Item[*submission]
+	// startIndex is the class.startedCount at which the command would start if no other passed it.
+	startIndex int
+	// isKnown says that the caller is known to have a role, isWaiting that the command is in class.queue, and isTracked that it
+	// has been added to class.byAge.
+	isKnown, isAuthentic, isWaiting, isTracked, holdsWindow bool
 }
 
 // Config holds all that an Intake uses. Its functions are called from any goroutine, and must not block.
@@ -108,20 +114,20 @@ type Intake struct {
 	isBlockPending bool
 	// hasChanged says that a waiting command may be able to start.
 	hasChanged bool
-	// copyCounts has a key for each running payment: its submission.paymentHash.
-	copyCounts map[uint64]int
+	shedCounts [ShedStageCount]uint64
+	// These count the copies of each running payment, and of each in class.byAge, by submission.paymentHash.
+	copyCounts, waitingCounts map[uint64]int
 }
 
 // New returns an empty Intake.
 func New(config Config) *Intake {
 	in := &Intake{
-		config: config, copyCounts: make(map[uint64]int),
+		config: config, copyCounts: make(map[uint64]int), waitingCounts: make(map[uint64]int),
 		roles: RoleCache{Seed: config.Seed}, Verifications: work.NewTaskQueue(maxBlockSize/batchSize, config.Notify),
 		classes: [...]class{
-			{window: newWindow(controlWindow, standingDelay), limit: paymentLimit{estimate: math.MaxInt}},
-			{chain: api.ChainSolana, window: newWindow(128, 100*time.Millisecond), limit: paymentLimit{estimate: math.MaxInt}},
-			// A Base payment has more steps, each of which waits for the same CPUs.
-			{chain: api.ChainBase, window: newWindow(80, 150*time.Millisecond), limit: paymentLimit{estimate: math.MaxInt}},
+			{window: newWindow(controlWindow), limit: paymentLimit{estimate: math.MaxInt}},
+			{chain: api.ChainSolana, window: newWindow(128), limit: paymentLimit{estimate: math.MaxInt}},
+			{chain: api.ChainBase, window: newWindow(80), limit: paymentLimit{estimate: math.MaxInt}},
 		},
 	}
 	in.RoleLookups = work.NewQueue(maxRoleLookupCount, config.Notify, in.lookUpRoles)
@@ -136,24 +142,36 @@ func (in *Intake) Submit(command Command) error {
 
 	in.mutex.Lock()
 	defer in.unlockAndSchedule()
-	if !isKnown && in.findClass(request).needsRoleLookup(path, now) && in.RoleLookups.Push(roleLookup{command, caller, now}) {
+	if !isKnown && in.findClass(request).needsRoleLookup(path) && in.RoleLookups.Push(roleLookup{command, caller, now}) {
 		return nil
 	}
-	return in.admitCommand(&command, caller, path, now, now)
+	return in.admitCommand(&command, caller, path, isKnown, now, now)
 }
 
 // admitCommand queues command for its verification, or sheds it. The caller holds mutex.
-func (in *Intake) admitCommand(command *Command, caller Caller, path Path, arrivedAt, now time.Duration) error {
+func (in *Intake) admitCommand(command *Command, caller Caller, path Path, isKnown bool, arrivedAt, now time.Duration) error {
 	request := command.Request
 	class, sourcePath := in.findClass(request), Path{uint64(command.Source.Node), uint64(command.Source.Connection), uint64(request.Kind)}
+	paymentHash := caller.Role ^ xxhash.Sum64(request.Signature[:])
+	call := arrival{path: path, source: command.Source, age: command.Age + now - arrivedAt}
+	call.isCopy = class.queue.root.hasBacklog(class.serviceTime) && in.isCopy(paymentHash)
+	class.rates.recordArrival()
+	unverifiedCount, _ := in.unverified.GetCosts()
+	if unverifiedCount > batchSize {
+		_, _, call.unverifiedCount = in.unverified.countAhead(sourcePath, 0)
+	}
 	//guard:reject I7 TestWaitingCommandsAreBounded TestUnverifiedCommandsAreBoundedByConnection
-	if class.shouldShed(path, now) || in.exceedsVerificationShare(sourcePath) {
-		class.overloadedUntil = now + overloadTimeout
+	if class.shouldShed(&call, 1) || unverifiedCount >= maxWaitingCount/2 && call.unverifiedCount >= maxWaitingCount-unverifiedCount {
+		in.recordShedding(class, ShedOnArrival, now)
 		return ErrOverloaded
 	}
-	s := &submission{intake: in, class: class, receiver: command.Receiver, shard: command.Shard, caller: caller, path: path, deadline: arrivedAt + command.Timeout}
+	s := &submission{
+		intake: in, class: class, receiver: command.Receiver, shard: command.Shard, caller: caller, isKnown: isKnown, path: path,
+		deadline: arrivedAt + command.Timeout,
+	}
+	class.countUnverified(s, &call)
 	s.Request, s.Receiver, s.StageStartedAt = request, s, arrivedAt
-	s.receivedAt, s.paymentHash = arrivedAt-command.Age, caller.Role^xxhash.Sum64(request.Signature[:])
+	s.receivedAt, s.paymentHash = arrivedAt-command.Age, paymentHash
 	s.item = Item[*submission]{Value: s, Path: sourcePath, Cost: 1}
 	in.unverified.Push(&s.item, now)
 	return nil
@@ -180,15 +198,6 @@ func (in *Intake) selectPath(command *Command, caller Caller) (_ Path, isKnown b
 		return Path{shard, caller.Business, caller.Wallet}, true
 	}
 	return Path{shard, caller.Business, caller.Role + kind}, true
-}
-
-func (in *Intake) exceedsVerificationShare(path Path) bool {
-	count, _ := in.unverified.GetCosts()
-	if count < maxWaitingCount/2 {
-		return false
-	}
-	_, _, aheadCount := in.unverified.countAhead(path)
-	return aheadCount >= maxWaitingCount-count
 }
 
 // HandleResult implements coordinator.Receiver.
@@ -223,48 +232,35 @@ func (in *Intake) Tick(delays Delays) {
 	for i := range in.classes {
 		c := &in.classes[i]
 		if c.chain != 0 {
-			waitingCount, runningCount := c.queue.GetCosts()
-			c.limit.update(in.config.GetPaymentLimit(c.chain), &c.window, waitingCount > 0)
-			c.window.update(delays, runningCount)
+			waitingCount, _ := c.queue.GetCosts()
+			c.limit.update(in.config.GetPaymentLimit(c.chain), delays, &c.window, waitingCount > 0)
+			c.window.resize(delays.Queue)
 			hasBacklog = hasBacklog || waitingCount > 0
 		}
-		c.updateContention()
+		c.window.endTick()
+		c.rates.decay()
+		c.updateBacklog()
 		c.releaseAbandoned(now)
-		late = append(late, c.removeLate(now)...)
+		for _, item := range c.removeLate(now) {
+			if late = append(late, item); now < item.Value.deadline {
+				in.recordShedding(c, ShedFromQueue, now)
+			}
+		}
 	}
 	in.tickClaims(now)
 	in.pacer.update(delays, hasBacklog)
 	in.hasChanged = true
 	in.unlockAndSchedule()
 	for _, item := range late {
-		if s := item.Value; now >= s.deadline {
-			s.receiver.HandleResult(ledger.Outcome{}, ErrTimeout)
-		} else {
-			s.receiver.HandleResult(ledger.Outcome{}, ErrOverloaded)
-		}
+		item.Value.reject(now)
 	}
 }
 
-// Status describes the payments of an Intake.
-type Status struct {
-	WaitingCount, RunningCount int
-	// Limit is the sum of the chains' windows.
-	Limit int
-	// IsOverloaded says that a payment was shed recently.
-	IsOverloaded  bool
-	BlockInterval time.Duration
-}
-
-// GetStatus returns the current load.
-func (in *Intake) GetStatus() Status {
-	in.mutex.Lock()
-	defer in.mutex.Unlock()
-	status := Status{BlockInterval: in.pacer.getInterval()}
-	for i := range in.classes[1:] {
-		c := &in.classes[1+i]
-		status.IsOverloaded = status.IsOverloaded || in.config.GetMonotonicTime() < c.overloadedUntil
-		waitingCount, runningCount := c.queue.GetCosts()
-		status.WaitingCount, status.RunningCount, status.Limit = status.WaitingCount+waitingCount, status.RunningCount+runningCount, status.Limit+c.getWindowSize()
+// reject ends a command that has not started.
+func (s *submission) reject(now time.Duration) {
+	if now >= s.deadline {
+		s.receiver.HandleResult(ledger.Outcome{}, ErrTimeout)
+	} else {
+		s.receiver.HandleResult(ledger.Outcome{}, ErrOverloaded)
 	}
-	return status
 }

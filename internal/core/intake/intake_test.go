@@ -191,10 +191,11 @@ func TestStuckShardSparesTheOthers(t *testing.T) {
 	m.runLoad(50, 1)
 	m.isShardStuck = true
 	others := m.send(1000, 5*time.Second, func() Command { return newPayment(1, m.random.IntN(100)) })
-	stuck := m.runLoad(50, 5)
+	stuck := m.send(5000, 5*time.Second, func() Command { return newPayment(modelShardCount*m.random.IntN(100), 1) })
+	m.runLoad(50, 5)
 	expectServed(t, "another shard", others, 100*time.Millisecond)
 	if stuck.countFailures() == 0 {
-		t.Errorf("the load that includes the stuck shard has %v", stuck)
+		t.Errorf("the stuck shard has %v", stuck)
 	}
 }
 

@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// The running payments show spare capacity while they take less than standingDelay, their log writes and probeRoundTripCount round trips.
-	probeRoundTripCount = 5
+	// The running payments show spare capacity while they take less than probeDelay, probeRoundTripCount round trips and
+	// probeWriteCount log writes. With a slow operator, probeUnmaskRatio times Delays.Unmask replaces the last two.
+	probeDelay                                             = 200 * time.Millisecond
+	probeRoundTripCount, probeWriteCount, probeUnmaskRatio = 5, 4, 2
 	// probeDecay is the part of paymentLimit.probedSize that outlasts a tick without an estimate.
 	probeDecay = 0.95
 )
@@ -18,12 +20,15 @@ type paymentLimit struct {
 	estimate int
 	// probedSize is the number of running payments that recent completions have justified.
 	probedSize float64
+	// idleRoundTrip follows Delays.RoundTrip, except for a rise that the load explains.
+	idleRoundTrip time.Duration
 }
 
 func (l *paymentLimit) getSize() int { return max(l.estimate, int(l.probedSize)) }
 
-// update must precede window.update, which forgets the tick's completions.
-func (l *paymentLimit) update(estimate int, w *window, hasBacklog bool) {
+// update must precede window.endTick, which forgets the tick's completions.
+func (l *paymentLimit) update(estimate int, delays Delays, w *window, hasBacklog bool) {
+	l.idleRoundTrip = min(max(l.idleRoundTrip, SubtractInputDelay(delays.RoundTrip, delays.Queue)), delays.RoundTrip)
 	if l.estimate = estimate; estimate == math.MaxInt {
 		l.probedSize *= probeDecay
 		return
@@ -31,8 +36,8 @@ func (l *paymentLimit) update(estimate int, w *window, hasBacklog bool) {
 	if w.completionCount == 0 {
 		return
 	}
-	latency := max(w.latencySum/time.Duration(w.completionCount), maxBlockInterval)
-	target := min(standingDelay+max(probeRoundTripCount*w.idleRoundTrip+w.diskTime, w.unmaskTime), maxLatency)
+	latency := w.getTickLatency()
+	target := min(probeDelay+max(probeRoundTripCount*l.idleRoundTrip+probeWriteCount*delays.Write, probeUnmaskRatio*delays.Unmask), maxLatency)
 	// Each completion is replaced by up to two payments.
 	change := float64(w.completionCount) * (min(target.Seconds()/latency.Seconds(), 2) - 1)
 	if change < 0 {

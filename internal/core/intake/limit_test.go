@@ -26,7 +26,7 @@ func TestAccuratePaymentLimitDoesNotRise(t *testing.T) {
 	m := newModel(250, localDelay)
 	m.baseLimit = 30
 	m.send(5*300, 5*time.Second, m.drawBasePayment)
-	if m.runFor(4 * time.Second); m.GetStatus().RunningCount > m.baseLimit {
-		t.Errorf("status is %+v, expected at most %d running payments", m.GetStatus(), m.baseLimit)
+	if m.runFor(4 * time.Second); m.classes[2].getWindowSize() > m.baseLimit {
+		t.Errorf("the window is %d, expected at most %d", m.classes[2].getWindowSize(), m.baseLimit)
 	}
 }

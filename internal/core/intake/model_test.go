@@ -51,6 +51,11 @@ type model struct {
 	isShardStuck bool
 	baseLimit    int
 	blocks       [][]*coordinator.SubmittedRequest
+	// Each call takes arrivalCost of the CPU, and verificationCost more unless it is shed on arrival. Both are parts of
+	// 1/capacity. With a verificationCost, a block waits for the CPU as any input does.
+	arrivalCost, verificationCost float64
+	// noise is the standard deviation of the logarithm of the measured input delay's error.
+	noise float64
 	// problem, if set, is the outcome of each command whose key has a role.
 	problem *api.Problem
 }
@@ -64,13 +69,20 @@ func newModel(capacity int, networkDelay time.Duration) *model {
 			return map[api.Chain]int{api.ChainSolana: math.MaxInt, api.ChainBase: m.baseLimit}[chain]
 		},
 		VerifyRequests: func(requests []*logformat.Request) (isValid []bool) {
+			m.useCPU(m.verificationCost * float64(len(requests)))
 			for _, request := range requests {
 				isValid = append(isValid, request.Signature != forgedSignature)
 			}
 			return isValid
 		},
-		HasRole:       func(_ cluster.Shard, request *logformat.Request) bool { return request.Key != unauthorizedKey },
-		ScheduleBlock: func(interval time.Duration) { m.schedule(interval-m.now%max(interval, 1), m.CutBlock) },
+		HasRole: func(_ cluster.Shard, request *logformat.Request) bool { return request.Key != unauthorizedKey },
+		ScheduleBlock: func(interval time.Duration) {
+			delay := interval - m.now%max(interval, 1)
+			if m.verificationCost > 0 {
+				delay += 3 * m.getInputDelay()
+			}
+			m.schedule(delay, m.CutBlock)
+		},
 		Notify: func() {
 			m.schedule(0, func() {
 				for _, queue := range []work.Runner{m.Verifications, m.RoleLookups} {
@@ -89,13 +101,27 @@ func (m *model) schedule(delay time.Duration, event func()) {
 	m.events[at] = append(m.events[at], event)
 }
 
+func (m *model) getInputDelay() time.Duration {
+	const inputsPerPayment = 20
+	return max(m.busyUntil-max(m.now, m.stallUntil), 4*time.Millisecond) / inputsPerPayment
+}
+
+// useCPU queues work of paymentCount Solana payments.
+func (m *model) useCPU(paymentCount float64) {
+	if paymentCount > 0 {
+		m.busyUntil = max(m.busyUntil, m.stallUntil, m.now) + time.Duration(paymentCount*float64(time.Second))/time.Duration(m.capacity)
+	}
+}
+
 func (m *model) runFor(duration time.Duration) {
 	for end := m.now + duration; m.now < end; m.now += modelStep {
 		if m.now%modelTick == 0 {
-			const inputsPerPayment = 20
-			input := max(m.busyUntil-max(m.now, m.stallUntil), 4*time.Millisecond) / inputsPerPayment
+			input := m.getInputDelay()
+			if m.noise > 0 {
+				input = time.Duration(float64(input) * math.Exp(m.noise*m.random.NormFloat64()))
+			}
 			write := SubtractInputDelay(m.writeDelay+time.Duration(m.writeInputCount)*input, input)
-			m.Tick(Delays{RoundTrip: m.roundTrip + time.Duration(m.roundTripInputCount)*input, Input: input, Write: write, WorkerUtilization: m.workerUtilization})
+			m.Tick(Delays{RoundTrip: m.roundTrip + time.Duration(m.roundTripInputCount)*input, Queue: input, Write: write, WorkerUtilization: m.workerUtilization})
 		}
 		for i := 0; i < len(m.events[m.now]); i++ {
 			m.events[m.now][i]()
@@ -109,14 +135,14 @@ func (m *model) runBlock(shard cluster.Shard, block []*coordinator.SubmittedRequ
 		return
 	}
 	for _, s := range block {
-		cost, outcome := time.Second/time.Duration(m.capacity), ledger.Outcome{Problem: m.problem}
+		cost, outcome := 1.0, ledger.Outcome{Problem: m.problem}
 		if s.Request.Intent.Payee.Chain == api.ChainBase {
-			cost = cost * 5 / 2
+			cost = 2.5
 		}
 		if s.Request.Key == unauthorizedKey {
 			outcome.Problem = api.NewProblem(api.ProblemForbidden, "no role")
 		}
-		m.busyUntil = max(m.busyUntil, m.stallUntil, m.now) + cost
+		m.useCPU(cost * (1 - m.arrivalCost - m.verificationCost))
 		delay := m.busyUntil - m.now
 		if s.Request.RequestID != storedRequestID {
 			delay += m.networkDelay
@@ -129,6 +155,8 @@ func (m *model) runBlock(shard cluster.Shard, block []*coordinator.SubmittedRequ
 type results struct {
 	latencies                              []time.Duration
 	shedCount, lateShedCount, timeoutCount int
+	// maxShedLatency is the longest time until a call was shed.
+	maxShedLatency time.Duration
 }
 
 func (r *results) countFailures() int { return r.shedCount + r.lateShedCount + r.timeoutCount }
@@ -141,8 +169,8 @@ func (r *results) getPercentile(percent int) time.Duration {
 }
 
 func (r *results) String() string {
-	return fmt.Sprintf("%d completed (p50 %v, max %v), %d shed on arrival, %d later, %d timed out",
-		len(r.latencies), r.getPercentile(50), r.getPercentile(100), r.shedCount, r.lateShedCount, r.timeoutCount)
+	return fmt.Sprintf("%d completed (p50 %v, p99 %v, max %v), %d shed on arrival, %d after up to %v, %d timed out",
+		len(r.latencies), r.getPercentile(50), r.getPercentile(99), r.getPercentile(100), r.shedCount, r.lateShedCount, r.maxShedLatency, r.timeoutCount)
 }
 
 // send schedules count commands at random times within duration.
@@ -156,14 +184,14 @@ func (m *model) send(count int, duration time.Duration, draw func() Command) *re
 			}
 			command.Timeout, command.Receiver = modelTimeout, coordinator.ReceiverFunc(func(_ ledger.Outcome, err error) {
 				if errors.Is(err, ErrOverloaded) {
-					r.lateShedCount++
+					r.lateShedCount, r.maxShedLatency = r.lateShedCount+1, max(r.maxShedLatency, m.now-start)
 				} else if m.now-start >= modelTimeout {
 					r.timeoutCount++
 				} else {
 					r.latencies = append(r.latencies, m.now-start)
 				}
 			})
-			if m.Submit(command) != nil {
+			if m.useCPU(m.arrivalCost); m.Submit(command) != nil {
 				r.shedCount++
 			}
 		})

@@ -40,10 +40,9 @@ type flow[T any] struct {
 	// The children with waiting items form a ring of ringSize flows. nextChild has the next turn.
 	nextChild, next, previous *flow[T]
 	ringSize                  int
-	// startedCost is what the flow has started since backlogStart. Its items have waited without a break since then.
-	backlogStart time.Duration
-	startedCost  int
-	items        itemHeap[T]
+	// The flow's items have waited since backlogStart. A break does not count if it ends before overloadedUntil.
+	backlogStart, overloadedUntil time.Duration
+	items                         itemHeap[T]
 	// turn orders the members of a ring. It is renewed when a member joins, and at each of its starts.
 	turn uint64
 }
@@ -81,10 +80,11 @@ func (q *Queue[T]) Push(item *Item[T], now time.Duration) {
 	heap.Push(&member.items, item)
 	isJoining := member.waitingCost == 0
 	for f := member; f != nil; f = f.parent {
-		if f.waitingCost == 0 {
-			if f.backlogStart, f.startedCost = now, 0; f.parent != nil {
-				f.joinRing()
-			}
+		if !f.hasBacklog(now) {
+			f.backlogStart = now
+		}
+		if f.waitingCost == 0 && f.parent != nil {
+			f.joinRing()
 		}
 		f.waitingCost += item.Cost
 	}
@@ -94,6 +94,12 @@ func (q *Queue[T]) Push(item *Item[T], now time.Duration) {
 		}
 	}
 }
+
+func (f *flow[T]) hasBacklog(now time.Duration) bool {
+	return f.waitingCost > 0 || f.isOverloaded(now)
+}
+
+func (f *flow[T]) isOverloaded(now time.Duration) bool { return now < f.overloadedUntil }
 
 // resumeTurn moves f, which is the last in its ring, ahead of the flows whose turns are later than turn.
 func (f *flow[T]) resumeTurn(turn uint64) {
@@ -123,7 +129,7 @@ func (q *Queue[T]) openFlow(key flowKey[T]) *flow[T] {
 	} else if f = new(flow[T]); q.flows == nil {
 		q.flows = make(map[flowKey[T]]*flow[T])
 	}
-	f.flowKey, q.flows[key] = key, f
+	f.flowKey, f.overloadedUntil, q.flows[key] = key, 0, f
 	f.parent.childCount++
 	return f
 }
@@ -155,9 +161,17 @@ func (q *Queue[T]) Take(window int, shares Shares) *Item[T] {
 	item := member.items[0]
 	member.turn = q.eventCount
 	q.start(item)
-	for f := member; f != nil; f = f.parent {
-		f.startedCost += item.Cost
+	return item
+}
+
+// TakeOutOfTurn starts the first item of the member that holds waiting, whatever its shares. It returns nil if the window is
+// full, or if that member's tenant holds a quarter of it or its group two thirds.
+func (q *Queue[T]) TakeOutOfTurn(waiting *Item[T], window int) *Item[T] {
+	if tenant := waiting.member.parent; q.root.runningCost >= window || 4*tenant.runningCost >= window || 3*tenant.parent.runningCost >= 2*window {
+		return nil
 	}
+	item := waiting.member.items[0]
+	q.start(item)
 	return item
 }
 
@@ -218,10 +232,15 @@ func (q *Queue[T]) RemoveWaiting(matches func(T) bool) []*Item[T] {
 	items := q.root.appendWaiting(nil, matches)
 	for _, item := range items {
 		item.Turn = item.member.turn
-		q.start(item)
-		q.Release(item)
+		q.remove(item)
 	}
 	return items
+}
+
+// remove drops a waiting item.
+func (q *Queue[T]) remove(item *Item[T]) {
+	q.start(item)
+	q.Release(item)
 }
 
 func (f *flow[T]) appendWaiting(items []*Item[T], matches func(T) bool) []*Item[T] {
@@ -236,21 +255,22 @@ func (f *flow[T]) appendWaiting(items []*Item[T], matches func(T) bool) []*Item[
 	return items
 }
 
-// countAhead returns how many items of cost 1 start before a new one with path: those of
-// its tenant, which is nil if it has no item, and those of the whole queue.
-// tenantCount assumes that the tenant's other members stay busy, and totalCount that no other item arrives.
-func (q *Queue[T]) countAhead(path Path) (tenant *flow[T], tenantCount, totalCount int) {
-	group := q.flows[flowKey[T]{&q.root, path[0]}]
-	if tenant = q.flows[flowKey[T]{group, path[1]}]; tenant != nil {
+// countAheadInTenant returns path's tenant, which is nil if it has no item, and how many of its items of cost 1 start before
+// a new one if no other arrives.
+func (q *Queue[T]) countAheadInTenant(path Path) (tenant *flow[T], count int) {
+	if tenant = q.flows[flowKey[T]{q.flows[flowKey[T]{&q.root, path[0]}], path[1]}]; tenant != nil {
 		if member := q.flows[flowKey[T]{tenant, path[2]}]; member != nil {
-			tenantCount = member.waitingCost
+			count = member.waitingCost
 		}
 	}
-	totalCount = q.root.countAhead(group.countAhead(tenant.countAhead(tenantCount)))
-	if tenant != nil {
-		tenantCount = (tenantCount + 1) * tenant.ringSize
-	}
-	return tenant, tenantCount, totalCount
+	return tenant, tenant.countAhead(count)
+}
+
+// countAhead is countAheadInTenant that also counts the items of the whole queue. The new one follows extraCount further ones of its tenant.
+func (q *Queue[T]) countAhead(path Path, extraCount int) (tenant *flow[T], tenantCount, totalCount int) {
+	tenant, tenantCount = q.countAheadInTenant(path)
+	tenantCount += extraCount
+	return tenant, tenantCount, q.root.countAhead(q.flows[flowKey[T]{&q.root, path[0]}].countAhead(tenantCount))
 }
 
 // countWaitingTenants returns the number of tenants that have a waiting item.

@@ -18,8 +18,8 @@ type roleLookup struct {
 
 // needsRoleLookup reports whether an unknown caller's command with path would be shed, or wait behind many others. Only
 // the ledger can tell a first call from a flood under ever new IDs, with which it shares its flows.
-func (c *class) needsRoleLookup(path Path, now time.Duration) bool {
-	return c.queue.getGroupCost(path[0]) >= minWindow || c.shouldShed(path, now)
+func (c *class) needsRoleLookup(path Path) bool {
+	return c.queue.getGroupCost(path[0]) >= minWindow || c.shouldShed(&arrival{path: path}, 1)
 }
 
 func (in *Intake) lookUpRoles(lookups []roleLookup) {
@@ -28,10 +28,10 @@ func (in *Intake) lookUpRoles(lookups []roleLookup) {
 		if in.config.HasRole(command.Shard, command.Request) {
 			in.roles.Update(lookup.caller, true)
 		}
-		path, _ := in.selectPath(command, lookup.caller)
+		path, isKnown := in.selectPath(command, lookup.caller)
 		now := in.config.GetMonotonicTime()
 		in.mutex.Lock()
-		err := in.admitCommand(command, lookup.caller, path, lookup.arrivedAt, now)
+		err := in.admitCommand(command, lookup.caller, path, isKnown, lookup.arrivedAt, now)
 		if in.unlockAndSchedule(); err != nil {
 			command.Receiver.HandleResult(ledger.Outcome{}, err)
 		}

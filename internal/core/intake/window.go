@@ -7,92 +7,103 @@ import (
 )
 
 const (
+	// TargetQueueDelay is the Delays.Queue from which a window shrinks. Each pass of a shard then has a large batch, so a
+	// longer delay would add little to the rate.
+	TargetQueueDelay = 11 * time.Millisecond
+	// minTargetLatency is the latency below which a window never shrinks, since the queues that it reports then hold other work.
+	minTargetLatency = 220 * time.Millisecond
+	// maxLatency bounds the queues that Delays.Queue does not show, such as a link's.
+	maxLatency = time.Second
 	// minWindow is also added once in each latency. That makes leaders which share a bottleneck converge to equal parts of it.
 	minWindow = 32
-	// maxLatency bounds the latency that a window aims for.
-	maxLatency = time.Second
-	// maxRoundTripCount is about three times the round trips of a payment, which leaves a margin for jitter.
-	maxRoundTripCount = 10
-	// A payment waits for the CPUs for at most maxInputDelayRatio times Delays.Input.
-	maxInputDelayRatio = 300
-	// maxWriteCount has the three log writes of a payment, and a margin for jitter.
-	maxWriteCount = 4
-	// maxUnmaskRatio leaves a margin for jitter. In an overload, Delays.Unmask is under a third of the latency.
-	maxUnmaskRatio = 2
-	// A round trip or a log write includes at most maxRoundTripInputRatio times Delays.Input.
-	maxRoundTripInputRatio = 6
-	// maxGrowth bounds the factor by which a window grows in one latency. Idle CPUs allow about that.
+	// maxGrowth bounds the factor by which a window grows in one latency.
 	maxGrowth = 4
+	// These are the time constants of window.rate and window.queueDelay, and that with which an unused window shrinks.
+	rateTickCount, delayTickCount, decayTickCount = 5, 3, 100
 )
 
-// Delays are a node's recent measurements.
-type Delays struct {
-	// Input is the mean time until a shard has processed an input.
-	Input time.Duration
-	// RoundTrip is the lowest recent one to a quorum. It grows with the load.
-	RoundTrip time.Duration
-	// Write is the time in which a quorum makes a log write durable, after each node's SubtractInputDelay.
-	Write time.Duration
-	// Unmask is the result of coordinator.Service.MeasureUnmaskDelay.
-	Unmask time.Duration
-	// WorkerUtilization is the result of peers.View.ComputeWorkerUtilization.
-	WorkerUtilization float64
-}
-
-// SubtractInputDelay returns the part of a round trip or a log write that a node's Delays.Input does not explain.
-func SubtractInputDelay(duration, input time.Duration) time.Duration {
-	return max(0, duration-maxRoundTripInputRatio*input)
-}
-
-// window is the number of one chain's payments that may run. By Little's law it is the rate of completions times
-// targetLatency, so each completion is replaced by targetLatency/latency payments. journal/window-without-an-estimator.md has the alternatives.
+// window is the number of one chain's payments that may run. Each completion is replaced by TargetQueueDelay/Delays.Queue
+// payments. So it needs no estimate of the time that a payment spends in the network or on disks, which the load itself
+// would raise. journal/admission.md has the alternatives.
 type window struct {
-	size float64
-	// targetLatency is queueingDelay, which keeps every stage busy, plus the time that payments spend off the CPUs.
-	targetLatency, queueingDelay time.Duration
-	// idleRoundTrip follows Delays.RoundTrip, except for a rise that the load explains. Slow CPUs need larger
-	// blocks, so such a rise may add queueingDelay to the target. Beyond that, the load and the target would raise each other.
-	idleRoundTrip time.Duration
-	// diskTime is what targetLatency allows for log writes, and unmaskTime for a slow operator. The latter includes a write and a round trip.
-	diskTime, unmaskTime time.Duration
+	size, initialSize float64
+	// targetLatency is the latency that payments would have at TargetQueueDelay.
+	targetLatency time.Duration
 	// latency is the recent mean. It changes only gradually, so that neither a stall nor a burst of retries decides what is shed.
 	latency time.Duration
+	// rate is the moving average of the completions in a second.
+	rate float64
+	// queueDelay is the moving average of Delays.Queue.
+	queueDelay time.Duration
 	// These describe the completions since the last update.
-	latencySum      time.Duration
-	completionCount int
+	latencySum                      time.Duration
+	completionCount, emptyTickCount int
 }
 
-func newWindow(initialSize float64, queueingDelay time.Duration) window {
-	return window{size: initialSize, targetLatency: queueingDelay, queueingDelay: queueingDelay}
+func newWindow(initialSize float64) window {
+	return window{size: initialSize, initialSize: initialSize, targetLatency: minTargetLatency}
 }
 
 func (w *window) recordCompletion(latency time.Duration) {
 	w.latencySum, w.completionCount = w.latencySum+latency, w.completionCount+1
 }
 
-// update runs once in each tick.
-func (w *window) update(delays Delays, runningCount int) {
+// getTickLatency returns the mean latency since the last update. There must be a completion.
+func (w *window) getTickLatency() time.Duration {
+	return max(w.latencySum/time.Duration(w.completionCount), maxBlockInterval)
+}
+
+// resize precedes endTick. A window that is never resized keeps its initial size.
+func (w *window) resize(queueDelay time.Duration) {
+	w.queueDelay += (queueDelay - w.queueDelay) / delayTickCount
 	if w.completionCount == 0 {
 		return
 	}
-	count, latency := float64(w.completionCount), max(w.latencySum/time.Duration(w.completionCount), maxBlockInterval)
-	w.idleRoundTrip = min(max(w.idleRoundTrip, SubtractInputDelay(delays.RoundTrip, delays.Input)), delays.RoundTrip)
-	networkTime := min(maxRoundTripCount*delays.RoundTrip, maxRoundTripCount*w.idleRoundTrip+w.queueingDelay)
-	w.diskTime, w.unmaskTime = maxWriteCount*delays.Write, maxUnmaskRatio*delays.Unmask
-	w.targetLatency = min(w.queueingDelay+max(networkTime+w.diskTime, w.unmaskTime, maxGrowth*(latency-maxInputDelayRatio*delays.Input)), maxLatency)
-	growth := min(w.targetLatency.Seconds()/latency.Seconds(), maxGrowth) - 1 + minWindow/w.size
-	// A window that the demand does not fill says nothing about the capacity.
-	maxSize := max(w.size, count*w.targetLatency.Seconds()/replica.TickInterval.Seconds())
-	if w.latency > w.targetLatency {
-		maxSize = min(maxSize, 2*(float64(runningCount)+count))
+	count := float64(w.completionCount)
+	latency, ratio := w.getTickLatency(), min(TargetQueueDelay.Seconds()/w.queueDelay.Seconds(), maxGrowth)
+	w.targetLatency = min(max(time.Duration(ratio*float64(latency)), minTargetLatency), maxLatency)
+	growth := min(w.targetLatency.Seconds()/latency.Seconds(), maxGrowth)
+
+	// By Little's law, demand is the most that the recent load would run. A larger size says nothing about the capacity.
+	demand := max(w.rate, count*ticksPerSecond/2)*w.targetLatency.Seconds() + minWindow
+	size := w.size + count*(growth-1+minWindow/w.size)
+	switch {
+	case size <= demand:
+	case growth < 1:
+		size -= (size - demand) / delayTickCount
+	default:
+		size = min(size, max(demand, w.size-(w.size-w.initialSize)/decayTickCount))
 	}
-	w.size = max(min(w.size+count*growth, maxSize), minWindow)
-	w.latency = min(max(latency, w.latency/2), w.latency+replica.TickInterval)
-	w.latencySum, w.completionCount = 0, 0
+	w.size = max(size, minWindow)
+}
+
+func (w *window) endTick() {
+	w.emptyTickCount++
+	if w.completionCount > 0 {
+		tickCount := float64(w.emptyTickCount)
+		if tickCount > rateTickCount { // A stall says nothing about the rate.
+			tickCount = 1
+		}
+		w.rate, w.emptyTickCount = w.rate+(float64(w.completionCount)*ticksPerSecond-w.rate*tickCount)/rateTickCount, 0
+		w.latency = min(max(w.getTickLatency(), w.latency/2), w.latency+replica.TickInterval)
+		w.latencySum, w.completionCount = 0, 0
+	}
+}
+
+// estimateWindowRate returns the rate of runningCount payments by Little's law, after the growth of the window that is due.
+// It is infinite before the first completion.
+func (w *window) estimateWindowRate(runningCount int) float64 {
+	return float64(runningCount) / w.latency.Seconds() * min(max(w.targetLatency.Seconds()/w.latency.Seconds(), 1), maxGrowth)
+}
+
+// estimateCPURate returns the rate that the CPUs allow. It is the measured one once a larger window would only add queueing.
+func (w *window) estimateCPURate() float64 {
+	queueing := w.queueDelay * (minTargetLatency / TargetQueueDelay)
+	return w.rate * max(min(w.latency, minTargetLatency).Seconds()/queueing.Seconds(), 1)
 }
 
 // getShares leaves a third of the queueing delay to other shards and businesses, and two thirds to other wallets.
 func (w *window) getShares() Shares {
-	scale := w.targetLatency.Seconds() / w.queueingDelay.Seconds()
+	scale := w.targetLatency.Seconds() / minTargetLatency.Seconds()
 	return Shares{2 * scale, 2 * scale, scale / 2}
 }

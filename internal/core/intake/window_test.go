@@ -96,22 +96,21 @@ func TestExcessiveBacklogOfAnOutageLosesOnlyItsExcess(t *testing.T) {
 func TestHedgeAtTheOnsetOfAnOverloadEndsWithinTwoSeconds(t *testing.T) {
 	m := newModel(2600, localDelay)
 	m.runLoad(25, 3)
-	var violation error
 	if onset := m.runLoad(150, 4); 800*time.Millisecond+onset.getPercentile(100) > 2*time.Second {
-		violation = fmt.Errorf("the onset has %v", onset)
+		t.Errorf("the onset has %v", onset)
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 // A new leader's oldest calls can all be rejections, each of which takes a round trip.
 func TestWindowGrowsOnAnIdleNodeBeforeItsFirstNewPayment(t *testing.T) {
 	const initialSize, latency, inputDelay = 64, 200 * time.Millisecond, 100 * time.Microsecond
-	w := newWindow(initialSize, 50*time.Millisecond)
+	w := newWindow(initialSize)
 	for range 5 {
 		for range int(w.size) {
 			w.recordCompletion(latency)
 		}
-		w.update(Delays{Input: inputDelay}, int(w.size))
+		w.resize(inputDelay)
+		w.endTick()
 	}
 	if w.size < 4*initialSize {
 		t.Errorf("size = %.0f, expected at least %d", w.size, 4*initialSize)
@@ -126,27 +125,28 @@ func TestWaitAtAnEarlierLeaderCountsInAnOverload(t *testing.T) {
 		command.Age = time.Second
 		return command
 	})
-	if m.runLoad(300, 2); rerouted.lateShedCount == 0 || rerouted.getPercentile(100) > 2*standingDelay {
-		t.Errorf("the rerouted calls have %v, expected none to wait again", rerouted)
+	if m.runLoad(300, 2); rerouted.shedCount == 0 || time.Second+rerouted.getPercentile(100) > modelTimeout {
+		t.Errorf("the rerouted calls have %v, expected each to be shed or to finish within its timeout", rerouted)
 	}
 }
 
 // Stored retries complete at once, and so show nothing about the capacity.
 func TestWindowRecoversFromABurstOfRetries(t *testing.T) {
 	const initialSize, retryCount = 200, 400
-	w, busy := newWindow(initialSize, 100*time.Millisecond), Delays{Input: 5 * time.Millisecond}
+	w, busy := newWindow(initialSize), 2*TargetQueueDelay
 	runTicks := func(tickCount, completionCount int, latency time.Duration) {
 		for range tickCount {
 			for range completionCount {
 				w.recordCompletion(latency)
 			}
-			w.update(busy, initialSize)
+			w.resize(busy)
+			w.endTick()
 		}
 	}
 	if runTicks(1, retryCount, time.Millisecond); w.size > initialSize+maxGrowth*retryCount {
 		t.Errorf("size = %.0f after %d retries, expected at most %d", w.size, retryCount, initialSize+maxGrowth*retryCount)
 	}
-	if runTicks(10, 20, 200*time.Millisecond); w.size > 3*initialSize {
+	if runTicks(10, 20, 2*minTargetLatency); w.size > 3*initialSize {
 		t.Errorf("size = %.0f while %d running payments take twice the target, expected at most %d", w.size, initialSize, 3*initialSize)
 	}
 }

@@ -51,6 +51,8 @@ type NodeStatus struct {
 	Latency time.Duration
 	// LoadDelay is the part of Latency, and of each round trip with the sender, that its own queues and uploads may explain.
 	LoadDelay time.Duration
+	// QueueDelay is the recent mean time until one of the sender's shards has processed an input.
+	QueueDelay time.Duration
 	// WriteDelay is the recent mean time until a log write is durable, less the part that the sender's CPU load explains.
 	WriteDelay time.Duration
 	// BusyPercent is the recent utilization of the sender's workers.
@@ -121,7 +123,7 @@ type ShardStatus struct {
 func (*NodeStatus) getKind() messageKind { return kindNodeStatus }
 
 func (m *NodeStatus) appendTo(data []byte) []byte {
-	for _, value := range [...]int64{m.WallTime, m.SteadyTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip), int64(m.Latency), int64(m.WriteDelay)} {
+	for _, value := range [...]int64{m.WallTime, m.SteadyTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip), int64(m.Latency), int64(m.QueueDelay), int64(m.WriteDelay)} {
 		data = binary.AppendVarint(data, value)
 	}
 	data = binary.AppendUvarint(append(data, m.BusyPercent, byte(m.Health)), m.Capacity)
@@ -160,6 +162,7 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 	m.Echo = time.Duration(decoder.ReadVarint())
 	m.QuorumRoundTrip = time.Duration(decoder.ReadVarint())
 	m.Latency = time.Duration(decoder.ReadVarint())
+	m.QueueDelay = time.Duration(decoder.ReadVarint())
 	m.WriteDelay, m.BusyPercent = time.Duration(decoder.ReadVarint()), decoder.ReadUint8()
 	if m.Health = Health(decoder.ReadUint8()); m.Health >= HealthCount {
 		decoder.Fail("unknown health")

@@ -79,6 +79,7 @@ type Set struct {
 	cacheBudget  *state.CacheBudget
 	background   *work.Queue[func()]
 	throttle     throttle
+	queueMeter   queueMeter
 	preparations preparationQueue
 	// forwardedChecks feeds background.
 	forwardedChecks *keygen.CheckQueues
@@ -130,7 +131,8 @@ func NewSet(config Config) *Set {
 	})
 	s.Intake = s.newIntake()
 	s.preparations = newPreparationQueue(notify)
-	s.throttle.background, s.forwardedChecks = s.background, keygen.NewCheckQueues(s.background)
+	s.throttle = throttle{background: s.background, spare: &s.SpareCapacity, getTime: config.Clock.GetMonotonicTime}
+	s.forwardedChecks = keygen.NewCheckQueues(s.background)
 	s.Queues = Queues{
 		Foreground: []work.Runner{
 			s.Intake.Verifications, s.signer.Rounds, s.signer.MaskShares, s.signer.NonceRequests, s.Coordinators.Openings, s.Coordinators.DiskReads, s.preparations,
@@ -180,7 +182,7 @@ func (s *Set) Tick() {
 	s.Coordinators.LogSlowPayments(now, s.config.Logger)
 	s.History.Tick(now)
 	s.tickCorrelationPool()
-	s.throttle.tick(s.GetInputDelay())
+	s.throttle.tick()
 	s.updateFreshness(now)
 	s.reviewPlacement(now)
 	for _, shard := range s.shards {
@@ -191,7 +193,7 @@ func (s *Set) Tick() {
 func (s *Set) broadcastStatus() {
 	own := peerproto.NodeStatus{
 		Latency: s.meter.latency, WriteDelay: s.meter.idleWriteDelay, BusyPercent: s.meter.busyPercent, Health: s.assessor.Health,
-		Capacity: s.estimator.Capacity, Delay: s.estimator.Delay, LoadDelay: s.meter.loadDelay,
+		Capacity: s.estimator.Capacity, Delay: s.estimator.Delay, LoadDelay: s.meter.loadDelay, QueueDelay: s.queueMeter.average,
 		IsStopping: s.isStopping.Load(), IsDraining: s.isDraining.Load(),
 	}
 	own.Banned, own.BanEpoch = s.config.Bans.GetWithEpoch()

@@ -250,7 +250,7 @@ func (s *Shard) Run() error {
 	s.inbox, s.taken, s.hasInput = s.taken, s.inbox, false
 	s.mutex.Unlock()
 
-	startedAt := s.set.config.Clock.GetMonotonicTime()
+	startedAt, callCount := s.set.config.Clock.GetMonotonicTime(), len(s.taken.submissions)
 	hasMore, err := s.process(startedAt, &s.taken)
 	if errors.Is(err, ledger.ErrDefect) {
 		s.abandonMember(err)
@@ -295,6 +295,7 @@ func (s *Shard) Run() error {
 	delay := now - s.scheduledAt
 	s.set.meter.input.addSample(delay)
 	s.set.InputLatency.Record(delay)
+	s.set.queueMeter.addSample(delay, callCount)
 	if status.IsCaughtUp && !s.status.IsCaughtUp { // A joining node replays the whole log unless it has heard of three such replicas.
 		s.set.isStatusStale.Store(true)
 	}

@@ -29,11 +29,9 @@ func (s *Set) newIntake() *intake.Intake {
 
 func (s *Set) tickIntake() {
 	s.Intake.Tick(intake.Delays{
-		Input: max(s.GetInputDelay(), s.meter.latestInput), RoundTrip: s.GetQuorumRoundTrip(), Write: s.Peers.GetView().ComputeQuorumWriteDelay(),
+		Queue: s.tickQueueDelay(), RoundTrip: s.GetQuorumRoundTrip(), Write: s.Peers.GetView().ComputeQuorumWriteDelay(),
 		Unmask: s.Coordinators.MeasureUnmaskDelay(), WorkerUtilization: s.Peers.GetView().ComputeWorkerUtilization(),
 	})
-	load := s.Intake.GetStatus()
-	s.SpareCapacity.Update(load.WaitingCount > 0 || load.RunningCount > 0 && s.GetInputDelay() >= throttleDelay)
 }
 
 // GetQuorumRoundTrip returns the time in which this node can hear from two other operators.

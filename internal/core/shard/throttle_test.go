@@ -2,17 +2,19 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/core/work"
 )
 
-func TestThrottleStartsOneTaskPerTickWhileShardsAreSlow(t *testing.T) {
+func TestThrottleStartsOneTaskAtATimeWithoutSpareCapacity(t *testing.T) {
 	const capacity = 3
 	background := work.NewTaskQueue(capacity, func() {})
-	limiter, finishedCount := throttle{background: background}, 0
+	var now, taskDuration time.Duration
+	limiter, finishedCount := throttle{background: background, spare: new(work.SpareCapacity), getTime: func() time.Duration { return now }}, 0
 	addTasks := func(count int) {
 		for range count {
-			limiter.addTask(func() { finishedCount++ })
+			limiter.addTask(func() { finishedCount, now = finishedCount+1, now+taskDuration })
 		}
 	}
 	expectFinished := func(expected int) {
@@ -28,17 +30,24 @@ func TestThrottleStartsOneTaskPerTickWhileShardsAreSlow(t *testing.T) {
 	addTasks(2)
 	expectFinished(2)
 
-	limiter.tick(throttleDelay)
-	addTasks(6)
+	limiter.spare.Update(true)
+	addTasks(8)
 	expectFinished(2)
-	limiter.tick(throttleDelay)
-	limiter.tick(throttleDelay) // The first task is still running.
+	limiter.tick()
+	limiter.tick() // The first task is still running.
 	expectFinished(3)
-	limiter.tick(throttleDelay)
+	taskDuration = time.Hour
+	limiter.tick()
 	expectFinished(4)
+	limiter.tick()
+	expectFinished(4)
+	now += maxThrottlePause
+	limiter.tick()
+	expectFinished(5)
 
-	limiter.tick(0)
-	expectFinished(4 + capacity)
-	limiter.tick(0)
-	expectFinished(8)
+	limiter.spare = new(work.SpareCapacity)
+	limiter.tick()
+	expectFinished(5 + capacity)
+	limiter.tick()
+	expectFinished(10)
 }
