@@ -15,6 +15,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Review of early shares](early-shares-review.md)
 - [Direct rounds](direct-rounds.md)
 - [Pins in the ledger](pins.md)
+- [Votes on the replicas](votes.md)
 - [Base's first exchange ahead of time](first-exchange-ahead.md)
 - [Making a fork open nothing](fork-protection.md)
 - [Receipts and signed objections](receipts.md)

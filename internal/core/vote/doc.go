@@ -5,6 +5,7 @@
 //
 //	voter.go    the Voter and its ballots, one for each round
 //	cast.go     rules 4 and 5: the vote and its fast share
+//	combine.go  the sum of three shares
 //	void.go     rules 6 and 7: reports, queries and the signatures of a Void
 //	record.go   the stored votes, and rule 11's handover
 //	tally.go    the leader's collection of reports
@@ -19,4 +20,7 @@
 //   - A new voter signs no Void of a round from before its promotion, even after a handover. An honest leader leaves no such round.
 //   - A vote is deleted with the pin, which ends before the payment only after a Void. The round is then neither closed nor sealed
 //     again, and a query hears that the replica may have voted.
+//
+// Between a key epoch's activation and its switch, the fork check reaches the departed operator, and a query does not. It counts
+// as cut off, in the weaker bound for two dishonest operators. An honest leader opens no round then.
 package vote

@@ -34,7 +34,7 @@
 //     Close reports its sum to the leader or, without a vote, signs the Void, as an item of the applied level.
 //     Four signatures remove the pin, and leave an ordinary reservation.
 //  7. Void by three. Three signatures suffice if each is an item of the cleared level, for which its signer has also queried
-//     the other four operators after the fork check. It waits for them as that check does, and signs unless two may have voted.
+//     the other four operators, with the certificate of its fork check. It waits for them as that check does, and signs unless two may have voted.
 //     Otherwise it reports those two sums to the leader. A replica answers from memory, but not during its replay. It may have voted if it
 //     has a vote, synced or not, or if it has applied the round's index and the round is not undecided in its ledger.
 //  8. After a Void by three, the reservation stays pinned, and keeps its bytes and its evaluation. An ordinary Seal charges it
