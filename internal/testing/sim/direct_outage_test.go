@@ -39,21 +39,23 @@ func TestPinnedPaymentWithoutVotesOutlastsAnOutage(t *testing.T) {
 func TestRetryOfAnObjectedPaymentGetsNoDirectRound(t *testing.T) {
 	runDirect(t, func(d *directScript) {
 		d.beforeRound = func() { d.getNode(firstSigner).denyRule = "deny all" }
-		stopHolding := d.addFilter(func(m *sentMessage) bool {
-			return isMessage[*peerproto.SignReply](m) || isMessage[*peerproto.Objection](m)
-		})
+		allowReplies, allowObjections := d.addFilter(isMessage[*peerproto.SignReply]), d.addFilter(isMessage[*peerproto.Objection])
 		p := d.newPayment(d.wallet, history.Request{Payee: d.wallet.payees[0], Amount: paymentAmount, ToleratedReason: api.ReasonSignerDisagreement})
 		d.submitPayment(p)
 		d.waitUntil(time.Second, "the round is void", func() bool { return d.coverage["Void by four"] > 0 })
+		// All replicas store the objection, and only the leader has the Abort.
+		allowEntries := d.addFilter(func(m *sentMessage) bool { return m.from == leaderRole && isMessage[*peerproto.ReplicaMessage](m) })
+		allowObjections()
+		d.runFor(130 * time.Millisecond)
 		d.killAll()
+		allowEntries()
+		allowReplies()
 		d.runFor(ledger.SigningTimeout * time.Millisecond)
-		d.startRoles(allRoles)
+		d.startRoles(followerRoles)
 		d.waitUntil(recoveryTimeout, "the evaluation has expired", func() bool { return d.getCommittedPayment(p).Status == api.StatusApproved })
+		d.startRoles(leaderRole)
 		d.runFor(time.Second)
-		stopHolding()
 		d.excuseWaits()
-		// The objector is slow, so the retry's round has other signers.
-		d.impairLinks(d.getNode(firstSigner), impairment{delay: time.Millisecond})
 		answer := d.pay(p, api.StatusRefused)
 		d.require(answer.Reason.Code == api.ReasonSignerDisagreement && d.coverage["pin"] == 1, "the reason is %+v after %d pins, expected the objection and one pin", answer.Reason, d.coverage["pin"])
 		d.finish()
