@@ -82,6 +82,9 @@ func (e *execution) Send(ticket retry.Ticket) {
 	}
 	_ = e.refreshSignature(now) // Only a passkey's assertion can fail, and execute has obtained that.
 	target := c.router.getNode(ticket.Node)
+	if !e.request.isPublic {
+		target.calledAt.Store(now.Unix())
+	}
 	copied := requestCopy{call: e.request, credentials: e.credentials}
 	if e.request.transaction != nil {
 		copied.deadline = c.clusterClock.computeDeadline(e.ctx)

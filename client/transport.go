@@ -16,6 +16,8 @@ type node struct {
 	// Large bodies have their own connections, so that no small call queues behind an upload.
 	connections, uploadConnections *httppool.Pool
 	payments                       *httppool.Multiplexer
+	// calledAt is the Unix time in seconds of the latest signed call.
+	calledAt atomic.Int64
 }
 
 // newNode returns nil unless nodeURL has the form https://host:port.

@@ -13,6 +13,12 @@ import type { ClusterDescription } from "./types.js";
 /** These bound the time between two reads of the list of nodes. */
 const MIN_INTERVAL_MS = 500;
 const MAX_INTERVAL_MS = 60_000;
+/**
+ * A refresh connects to several nodes, and an agent needs only its shard's leader. So CLOSE_DELAY_MS later, the client
+ * closes its connections to the nodes without a recent call. The delay lets a first call reuse its connection.
+ */
+const CLOSE_DELAY_MS = 2000;
+const RECENT_CALL_AGE_MS = 10_000;
 /** Bounds what one node can make every client decode. It allows for about 1,000 key epochs. */
 const MAX_DESCRIPTION_SIZE = 4 << 20;
 const CLUSTER_REQUEST = {
@@ -59,6 +65,7 @@ export class NodeDiscovery {
       }
     } finally {
       clearTimeout(timer);
+      setTimeout(() => this.session.transport.closeUnused(RECENT_CALL_AGE_MS), CLOSE_DELAY_MS).unref();
     }
     return manifest;
   }

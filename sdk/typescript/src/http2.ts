@@ -36,7 +36,7 @@ export class Http2Pool {
   #tlsSession?: Buffer;
 
   constructor(
-    private readonly nodeUrl: string,
+    readonly nodeUrl: string,
     private readonly secureContext: SecureContext,
   ) {}
 
@@ -54,6 +54,10 @@ export class Http2Pool {
     this.#closing.abort();
     this.#closing = new AbortController();
     this.#connections.forEach((connection) => connection.destroy("the client was closed"));
+  }
+
+  closeIdle(): void {
+    this.#connections.forEach((connection) => connection.closeIfIdle());
   }
 
   async #openConnection(): Promise<void> {
@@ -131,8 +135,8 @@ export class Http2Connection {
 
   hasRoom(): boolean {
     const { session } = this;
-    if (this.#streamCount === 0 && performance.now() - this.#usedAt > IDLE_TIMEOUT_MS) {
-      this.destroy("the connection was idle");
+    if (performance.now() - this.#usedAt > IDLE_TIMEOUT_MS) {
+      this.closeIfIdle();
     }
     const isOpen = !session.closed && !session.destroyed && !this.socket.destroyed;
     return (
@@ -140,6 +144,12 @@ export class Http2Connection {
       this.#lastStreamId < MAX_STREAM_ID &&
       this.#streamCount < Math.max(session.remoteSettings.maxConcurrentStreams ?? 1, 1)
     );
+  }
+
+  closeIfIdle(): void {
+    if (this.#streamCount === 0) {
+      this.destroy("the connection was idle");
+    }
   }
 
   /** Starts a call. If the connection then delivers nothing for `silenceTimeoutMs`, all its calls fail. */

@@ -72,6 +72,8 @@ export class Transport {
   readonly #pools = new Map<string, Http2Pool>();
   readonly #multiplexers = new Map<string, Multiplexer>();
   readonly #agent: Agent;
+  /** The time of each node's latest signed call. */
+  readonly #calledAt = new Map<string, number>();
   /** Describes the latest request. */
   usesHttp1 = false;
   /** Is called whenever a payment stream shows that its node completes payments. */
@@ -96,6 +98,9 @@ export class Transport {
     headers: Record<string, string>,
     onProgress?: ProgressListener,
   ): Promise<HttpResponse> {
+    if ("Cuvane-Key" in headers) {
+      this.#calledAt.set(nodeUrl, performance.now());
+    }
     const mayMultiplex = request.isMultiplexed && !hasLargeBody(request) && !request.signal?.aborted;
     const multiplexer = mayMultiplex ? this.#getMultiplexer(nodeUrl) : undefined;
     return (
@@ -183,6 +188,15 @@ export class Transport {
 
   releasePoll(): void {
     this.#pollCount--;
+  }
+
+  /** Closes the idle HTTP/2 connections to each node that has had no signed call for `ageMs`. */
+  closeUnused(ageMs: number): void {
+    for (const pool of this.#pools.values()) {
+      if (performance.now() - (this.#calledAt.get(pool.nodeUrl) ?? -Infinity) > ageMs) {
+        pool.closeIdle();
+      }
+    }
   }
 
   close(): void {
