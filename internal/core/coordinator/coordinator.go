@@ -88,8 +88,8 @@ type Coordinator struct {
 	ranking     ranking
 	// suspectedUntil is when each operator whose share seemed wrong becomes a first choice again.
 	suspectedUntil [cluster.OperatorCount]time.Duration
-	// noticesIgnoredUntil is set by ignoreNotices.
-	noticesIgnoredUntil [cluster.OperatorCount]time.Duration
+	// These are set by ignoreNotices and by avoidSigners.
+	noticesIgnoredUntil, avoidedUntil [cluster.OperatorCount]time.Duration
 }
 
 // Start returns the coordinator for a replica that has become leader and has applied all entries of

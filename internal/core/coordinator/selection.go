@@ -120,7 +120,7 @@ func (c *Coordinator) getRanking() *ranking {
 		if peer.ID != self && c.now-c.config.HeardAt[operator-1] > quietTimeout {
 			c.ranking.quiet = c.ranking.quiet.With(operator)
 		}
-		if isUnhealthy && peer.ID != self || c.ranking.quiet.Contains(operator) {
+		if isUnhealthy && peer.ID != self || c.ranking.quiet.Contains(operator) || c.now < c.avoidedUntil[operator-1] {
 			rank |= penaltyUnhealthy
 		}
 		if !isFast || isUnhealthy && peer.Status.Health >= peerproto.HealthSlow {

@@ -170,10 +170,10 @@ func (c *Coordinator) newTally() *vote.Tally {
 	})
 }
 
-// avoidSigners lowers the rank of signers that have made a direct round fail.
+// avoidSigners ranks signers that have made a direct round fail as unhealthy. They still precede one that has just failed the same block.
 func (c *Coordinator) avoidSigners(_ logformat.RoundID, signers cluster.OperatorSet) {
 	for operator := range signers.Without(c.service.config.Self.Operator()).All() {
-		c.suspectedUntil[operator-1] = max(c.suspectedUntil[operator-1], c.now+voteAvoidDuration)
+		c.avoidedUntil[operator-1] = c.now + voteAvoidDuration
 	}
 }
 
