@@ -169,6 +169,3 @@ func (c *Coordinator) Process() error {
 	c.flushStageRuns()
 	return nil
 }
-
-// GetRequestCount returns the number of requests submitted in this term.
-func (c *Coordinator) GetRequestCount() uint64 { return c.intake.count }

@@ -89,7 +89,6 @@ func (s *SubmittedRequest) mayStartRound() bool {
 
 // intake holds the submissions of one term.
 type intake struct {
-	count uint64
 	// waiting holds, in order of arrival, every submission from the oldest unfinished one on.
 	waiting   []*SubmittedRequest
 	unchecked []*SubmittedRequest
@@ -127,7 +126,6 @@ func (c *Coordinator) Submit(submission *SubmittedRequest) {
 	if submission.mayStartRound() {
 		c.endStage(StageVerify, &submission.StageStartedAt)
 	}
-	c.intake.count++
 	c.intake.waiting = append(c.intake.waiting, submission)
 	c.intake.unchecked = append(c.intake.unchecked, submission)
 }
