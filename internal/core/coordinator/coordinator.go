@@ -133,6 +133,7 @@ func (c *Coordinator) Tick() {
 	c.blocks = slices.DeleteFunc(c.blocks, (*block).isFinished)
 	c.restartBlocksWithNewHolders()
 	c.sealIfVotersAreMissing()
+	c.closeRoundsOfQuietSigners()
 	c.expireSubmissions()
 	c.expireDealers()
 	c.expireConfirmationWaits()

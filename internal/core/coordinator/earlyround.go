@@ -99,11 +99,14 @@ func (c *Coordinator) adoptEarlyRound(early *round) {
 			}
 		}
 	}
-	c.addRound(b, early)
+	if c.addRound(b, early); early.isClosed {
+		c.closePins(b.members, 0)
+		b.roundTimer.deadline = c.now
+	}
 	buffered := early.replies
 	if early.objectors != 0 {
 		early.awaitObjectors()
-	} else if slices.ContainsFunc(buffered[:], func(reply *peerproto.SignReply) bool { return reply != nil && reply.IsEarly }) {
+	} else if !early.isClosed && slices.ContainsFunc(buffered[:], func(reply *peerproto.SignReply) bool { return reply != nil && reply.IsEarly }) {
 		// The requests have arrived. The timeout still allows for a signer that waits for the apply.
 		b.roundTimer.start(c.now, c.computeRoundTimeout(b)-c.getQuorumRoundTrip()/2)
 	}

@@ -31,6 +31,8 @@ type round struct {
 	// id and logTime are zero unless the round is direct.
 	id      logformat.RoundID
 	logTime int64
+	// isClosed says that a Close was proposed before the round's entry was applied.
+	isClosed bool
 	// hasFixedNonces says that the requests name precomputed nonces, as those of a direct round must.
 	hasFixedNonces bool
 	// followsClose says that the round has waited for a Close or a Void, so its duration is no sample.

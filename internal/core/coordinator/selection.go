@@ -117,7 +117,7 @@ func (c *Coordinator) getRanking() *ranking {
 		}
 		isFast := latency <= 2*sorted[cluster.Threshold-1]+slowMargin
 		isUnhealthy := view.GetShard(c.config.Shard).SelectHealthier(peer.Status.Health).Len() >= cluster.Threshold
-		if peer.ID != self && c.now-c.config.HeardAt[operator-1] > quietTimeout {
+		if c.isQuiet(peer.ID) {
 			c.ranking.quiet = c.ranking.quiet.With(operator)
 		}
 		if isUnhealthy && peer.ID != self || c.ranking.quiet.Contains(operator) || c.now < c.avoidedUntil[operator-1] {
@@ -142,6 +142,10 @@ func (c *Coordinator) getRanking() *ranking {
 		c.ranking.ranks[operator-1] = rank | uint32(factor*float64(max(latency, peer.RoundTrip).Microseconds()))<<scoreShift
 	}
 	return &c.ranking
+}
+
+func (c *Coordinator) isQuiet(voter cluster.NodeID) bool {
+	return voter != c.service.config.Self && c.now-c.config.HeardAt[voter.Operator()-1] > quietTimeout
 }
 
 // chooseSigners returns the best three eligible operators that can sign together, or none, and their highest penalty.

@@ -103,6 +103,30 @@ func (c *Coordinator) closePins(members []*payment, signers cluster.OperatorSet)
 	return awaitsVoid
 }
 
+// closeRoundsOfQuietSigners waits neither for the apply nor for the timeout of a direct round whose signer has probably failed.
+// The followers can then sign its Void even if this leader is the next to fail.
+func (c *Coordinator) closeRoundsOfQuietSigners() {
+	lacksQuietSigner := func(r *round) bool {
+		for rank, node := range r.signers {
+			if r.isDirect() && r.replies[rank] == nil && c.isQuiet(node) && c.now > r.sentAt+c.getQuorumRoundTrip() {
+				return true
+			}
+		}
+		return false
+	}
+	for _, r := range c.early.pending {
+		if !r.isClosed && lacksQuietSigner(r) {
+			r.isClosed = true
+			c.ProposeCommands(logformat.AppendCloseRound(nil, logformat.CloseRound{Round: r.id, Members: 1<<len(r.members) - 1}))
+		}
+	}
+	for _, b := range c.blocks {
+		if len(b.rounds) == 1 && b.rounds[0].objectors == 0 && lacksQuietSigner(b.rounds[0]) {
+			b.roundTimer.deadline = min(b.roundTimer.deadline, c.now)
+		}
+	}
+}
+
 // resumeAfterVoid stops the timeout of a block that has had its one round before the Void, and starts it again afterwards.
 // While any undecided round holds log time back, a Seal waits too, because the ledger could not see that its bytes have expired.
 func (c *Coordinator) resumeAfterVoid(b *block) {
