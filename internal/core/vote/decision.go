@@ -79,7 +79,9 @@ func (t *Tally) awaitsFourthSignature(now time.Duration, r *talliedRound, member
 			t.avoidSigners(r, unsigned&r.round.Signers)
 		}
 	}
-	return now < r.closedAt+t.config.GetRoundTrip()
+	// The answers to one query of the leader can all have cleared signatures, and the fourth arrives just after the third.
+	roundTrip := t.config.GetRoundTrip()
+	return now < max(r.closedAt+roundTrip, r.voidableAt+min(roundTrip, replica.TickInterval))
 }
 
 // listFailedOperators returns the operators from which no cleared signature for position is expected any more.

@@ -54,6 +54,7 @@ func TestBaseRoundsAvoidTwoDistantSignersWhoseLogIsStuck(t *testing.T) {
 
 func TestECDSASuspectsReplaceTwoDistantSilentSignersInTime(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	requireOrdinaryRounds(t)
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, preferred := w.startClusterWithSuspects()
