@@ -222,6 +222,9 @@ func (c *Coordinator) blameSigners(r *round) (blamed cluster.OperatorSet, areSlo
 			lagging = lagging.With(node.Operator())
 		}
 	}
+	if quiet := blamed & c.getRanking().quiet; quiet != 0 && r.isDirect() {
+		return quiet, true
+	}
 	if slow := blamed & c.getRanking().slow; slow != 0 && !r.hasSlowSigner {
 		return slow, true
 	}
@@ -238,10 +241,10 @@ func (c *Coordinator) isLagging(node cluster.NodeID, index uint64) bool {
 	return node != c.service.config.Self && (reported == nil || reported.Applied < index)
 }
 
-// isReportOverdue reports whether node has had the time to report the block's entry as applied, and has not.
+// isReportOverdue reports whether node has not reported the block's entry as applied, although it has had the time or is quiet.
 func (c *Coordinator) isReportOverdue(node cluster.NodeID, criteria *signerCriteria) bool {
 	peer := c.service.config.Peers.GetView().GetPeer(node)
-	return peer != nil && criteria.evaluationAge >= peers.StatusInterval+peer.RoundTrip && c.isLagging(node, criteria.evaluationIndex)
+	return peer != nil && (criteria.evaluationAge >= peers.StatusInterval+peer.RoundTrip || c.isQuiet(node)) && c.isLagging(node, criteria.evaluationIndex)
 }
 
 // recordSignerFailure lowers the rank of a signer that sent no share in r: briefly for all blocks, and for r's
