@@ -43,6 +43,23 @@ The files take up to half of the space above `min_free_percent`, counting their 
 
 `status` calls a pool low only below ten minutes. Half of the target, as before, would have held each step of a rolling restart for up to 47 minutes.
 
+## On real processes
+
+`workloads/base-long-outage.json` sets a peak, lets the pool fill for five minutes, kills two operators, and sends 10,000 payments a second for 490 s. Round trips are 30 ms, and each link has 500 Mbit/s. Ten minutes were not run. It ran once, on 18 cores with AVX2 for all processes, and all 5,014,327 payments were signed, none shed.
+
+| Seconds | Signed a second | Longest wait, ms | Node 1: memory, MiB | Of that the pool | Its files |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 300 to 350 | 9,954 | 871 | 5,271 | 85 | 1,496 |
+| 350 to 400 | 9,990 | 960 | 6,746 | 84 | 1,436 |
+| 450 to 500 | 10,030 | 425 | 7,087 | 86 | 1,311 |
+| 550 to 600 | 9,993 | 475 | 7,257 | 236 | 1,038 |
+| 650 to 700 | 9,985 | 1,050 | 9,245 | 582 | 568 |
+| 750 to 790 | 9,981 | 567 | 9,279 | 878 | 160 |
+
+From about 550 s the three logs had used up the spare space of their common disk, so the pools moved their files to memory. That was not planned, and cost no payment. The wait of 1,050 ms misses the target of 1 s, and was not traced. The opening burst, with five operators and an empty pool, waited up to 1.56 s.
+
+A run of 100 s on 16 cores with AVX-512, with the data in memory, had no wait over 324 ms with two operators down, and its pools stayed between 71 and 88 MiB.
+
 ## The fallback
 
 Three changes concern OT:
@@ -51,3 +68,20 @@ Three changes concern OT:
 - A pool without demand never counted as exhausted, so the first burst after a restart had no limit.
 - The refill of one pair ran while payments waited for another pair, on the same uplink. It now stops then, and follows the node's spare capacity, as does the growth of the supply.
 
+Each has a test that fails without it. **None showed a gain on real processes.** `workloads/base-fallback.json` offers 3,000 a second and restarts one of three nodes. The rate is that of its last 13 s.
+
+| Cores | Link, Mbit/s | Round trip, ms | Link's limit | Before | After |
+| --- | ---: | ---: | ---: | --- | --- |
+| 14 with AVX2 | 1,000 | 30 | 2,400 | 820, 751, 823 | 855, 854 |
+| 14 with AVX2 | 500 | 30 | 1,200 | 813 | 700 |
+| 14 with AVX2 | 2,000 | 70 | 4,800 | 653 | 654 |
+| 8 with AVX-512 | 500 | 30 | 1,200 | Not run | 1,082 |
+| 8 with AVX-512 | 1,000 | 30 | 2,400 | About 1,500, with 5.2 cores for the nodes | Not run |
+
+With AVX-512 the rate is near the limit of the link or of the cores. With AVX2 the nodes used only 4 of 14 cores, and neither the link nor the window matters. The cause was not found. One suspect is that a channel runs its steps one at a time.
+
+A profile with AVX-512 has no single large part: 20% is SHA-256 over the VOLE's messages, 14% multiplication, and about 25% TLS, sockets and copies.
+
+**Calls around the restart still miss 2 s.** They wait through the 3 to 5 s without a quorum, and OT then takes 3 s to reach its rate. The longest waits were 7.9 to 12.1 s before, and 5.5 to 15.3 s after. At 25 Mbit/s, later calls waited up to 2.7 s.
+
+`base-outages.json` still times out on eight cores. Its pool has 2 s to fill, OT signs about 2,100 a second there against 3,000 offered, and the SDK retries each 429. Its outage of 10 s would also need 15,000 a second to end within 2 s, twice what those cores sign with a pool. Only fewer bytes and less CPU for each correlation can change that.

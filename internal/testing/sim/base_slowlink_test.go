@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
@@ -42,5 +43,31 @@ func TestAdmittedBaseBurstIsSignedInTimeOverSlowLinks(t *testing.T) {
 	})
 	t.Run("without a pool", func(t *testing.T) {
 		runScenario(t, 1, func(w *world) { mustSucceed(w.checkBaseBurstOverSlowLinks(true)) })
+	})
+}
+
+// The leader admits the burst while the pool exists, and OT must then serve all of it.
+func TestBurstAdmittedBeforeARestartIsSignedInTimeOverSlowLinks(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	if isRaceBuild {
+		t.Skip("the burst takes minutes under the race detector")
+	}
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		const burstSize, timePerByte, restartTime = 400, 200 * time.Nanosecond, time.Second
+		leader, followers := w.startThreeBaseSigners()
+		for _, n := range append(followers, leader) {
+			w.limitBandwidth(n, timePerByte)
+		}
+		for range burstSize {
+			w.completePayment(w.newPayment(w.wallets[0], history.Request{Payee: w.wallets[0].payees[0], Amount: 1}))
+		}
+		followers[0].kill()
+		followers[0].start()
+		var violation error
+		if w.runFor(restartTime + history.MaxWait); !w.arePaymentsFinal() {
+			violation = errors.New("admitted payments have no answer 2 s after the restart")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
