@@ -91,6 +91,7 @@ func (c *Collector) AddVerdict(verdict VerdictLeaf, done func(*api.Receipt, erro
 
 // Process requests signatures for the verdicts since the last call.
 func (c *Collector) Process(now time.Duration) {
+	//guard:effect I7 sim.TestReceiptOfADirectRoundFollowsItsRecordAtOnce
 	c.awaitRecords(now)
 	slices.SortStableFunc(c.unbatched, func(a, b *waiter) int { return strings.Compare(a.group, b.group) })
 	for start, end := 0, 1; start < len(c.unbatched); end++ {

@@ -34,7 +34,7 @@ func (r *Replica) ExportPredecessor() Predecessor {
 		return Predecessor{}
 	}
 	predecessor := Predecessor{id: r.id, term: r.log.hardState.Term, vote: r.log.hardState.Vote, hostState: r.hostState, incarnations: r.incarnations}
-	//guard:effect I3 TestCheckpointKeepsTheVoteRecords
+	//guard:effect I3 sim.TestVoteOutlastsACheckpoint
 	predecessor.votes = stored.Votes
 	return predecessor
 }

@@ -62,6 +62,7 @@ type handoverNetwork struct{ *member }
 
 func (n handoverNetwork) Send(to cluster.NodeID, shard cluster.Shard, message peerproto.Message) {
 	if heads, isHeads := message.(*peerproto.Heads); isHeads && to.Operator() == n.set.config.Self.Operator() {
+		//guard:effect I3 sim.TestMovedVoterStillBlocksAVoid sim.TestMovedVotersPreventTheFailureOfAReturnedSignature
 		heads.Votes = n.voter.ExportVotes()
 	}
 	n.set.network.Send(to, shard, message)
@@ -69,6 +70,7 @@ func (n handoverNetwork) Send(to cluster.NodeID, shard cluster.Shard, message pe
 
 // handleHeads stores the votes of a handover first, so that they are durable when the releaser admits the replica.
 func (m *member) handleHeads(link peers.Link, heads *peerproto.Heads) {
+	//guard:require I3 sim.TestOnlyASiblingHandsOverVotes only=Operator
 	if link.Peer.Operator() == m.set.config.Self.Operator() && !m.set.HasDeparted(link) {
 		if err := m.voter.ImportVotes(heads.Votes); err != nil {
 			m.logger.Warn("dropped a handover", "peer", link.Peer, "error", err)

@@ -60,7 +60,8 @@ type talliedRound struct {
 	// reports holds each operator's latest report, with its latest authentic signatures. reported has those operators.
 	reports  [cluster.OperatorCount]peerproto.VoteReport
 	reported cluster.OperatorSet
-	avoided  cluster.OperatorSet
+	// forgers holds the operators that have sent an invalid signature. Verifying their further ones would let them occupy the event loop.
+	forgers, avoided cluster.OperatorSet
 	// closed holds the members that the leader's ledger has had closed, the latest since closedAt. Likewise, voidable holds those with
 	// three cleared signatures, and proposed those with a proposal.
 	closed, voidable, proposed       logformat.Members
@@ -107,9 +108,15 @@ func (t *Tally) HandleReport(_ time.Duration, from cluster.NodeID, report *peerp
 // takeSignature verifies received only if it covers another member that needs it.
 func (t *Tally) takeSignature(r *talliedRound, operator cluster.Operator, stored, received *logformat.VoidSignature) {
 	needed := r.round.GetUndecided() &^ r.proposed
-	//guard:require I7 TestTallyCountsOnlyAuthenticSignatures only=IsAuthentic
-	if received.Members&needed&^stored.Members != 0 && received.IsAuthentic(t.config.Ledger.GetManifest(), operator, t.config.Ledger.MakeVoidSubject(r.round.ID)) {
+	//guard:reject I7 TestTallyVerifiesOneInvalidSignatureOfAnOperator only=forgers
+	if received.Members&needed&^stored.Members == 0 || r.forgers.Contains(operator) {
+		return
+	}
+	//guard:require I7 TestTallyCountsOnlyAuthenticSignatures
+	if received.IsAuthentic(t.config.Ledger.GetManifest(), operator, t.config.Ledger.MakeVoidSubject(r.round.ID)) {
 		*stored = *received
+	} else {
+		r.forgers = r.forgers.With(operator)
 	}
 }
 

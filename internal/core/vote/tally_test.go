@@ -162,6 +162,17 @@ func TestTallyCountsOnlyAuthenticSignatures(t *testing.T) {
 	expectMembers(t, "the members voided by three", c.voided[3], allMembers)
 }
 
+func TestTallyVerifiesOneInvalidSignatureOfAnOperator(t *testing.T) {
+	c := newVotedCluster(t)
+	c.stopNodes(2)
+	c.startTally()
+	forged := logformat.VoidSignature{Level: logformat.VoidApplied, Members: allMembers}
+	c.tally.HandleReport(c.now, c.nodes[3].id, &peerproto.VoteReport{Round: roundID, Applied: forged})
+	c.commitEntry(allMembers, record.PinClosed)
+	c.runFor(2 * roundTrip)
+	expectMembers(t, "the members voided by three", c.voided[3], allMembers)
+}
+
 func TestNewLeaderAsksForTheReports(t *testing.T) {
 	c := newVotedCluster(t)
 	c.commitEntry(allMembers, record.PinClosed)
