@@ -7,7 +7,7 @@
 //
 // # Rules
 //
-// An item is a mask share or a signature on a receipt. It has one of two levels.
+// An item is a mask share, or a signature on a receipt or on the Void of a direct round. It has one of two levels.
 //
 //  1. Applied. A replica releases the item once it has applied the entry. It takes the items of four
 //     operators with the same head to open a seal. This costs no message.

@@ -13,7 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
-// This file has the transitions of a pin, under rule.DirectRounds. Package testing/model states the rules that it cites.
+// This file has the transitions of a pin, under rule.DirectRounds. Package vote states the rules that it cites.
 //
 //	none   → open            OpenRound, in the entry that creates the payment
 //	open   → closed          CloseRound

@@ -21,7 +21,7 @@ func newFailure(seal logformat.Seal, faulty cluster.OperatorSet) *logformat.Fail
 
 func signMaskShares(failure *logformat.Failure, seal logformat.Seal) {
 	for holder := range failure.Holders.All() {
-		failure.Signatures[holder-1] = logformat.SignMaskShare(testManifest, newOperator(holder).private, &seal, failure.Shares[holder-1])
+		failure.Signatures[holder-1] = logformat.SignMaskShareAndVote(testManifest, newOperator(holder).private, &seal, failure.Shares[holder-1], logformat.Sum{})
 	}
 }
 

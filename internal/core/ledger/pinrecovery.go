@@ -10,7 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/scheme"
 )
 
-// This file has rule 12 of package testing/model. All voters are new after a recovery, so none could void a round.
+// This file has rule 12 of package vote. All voters are new after a recovery, so none could void a round.
 //
 // After a loss of data, the survivors' disks do not show whether the lost log has opened a round or voided it. Its seal is
 // therefore held, and opens only if the admins list its signature. Otherwise it ends as an uncommitted seal does.

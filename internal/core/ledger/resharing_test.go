@@ -448,7 +448,7 @@ func TestRetiredSealFailsOnlyWithTheSharesOfAllContinuingOperators(t *testing.T)
 		failure := &logformat.Failure{Payment: seal.Payment}
 		failure.Holders, failure.Shares[0][0] = holders, 1 // No four shares with the first one agree.
 		for holder := range holders.All() {
-			failure.Signatures[holder-1] = logformat.SignMaskShare(f.current.Manifest, f.current.Identities[holder-1], &seal, failure.Shares[holder-1])
+			failure.Signatures[holder-1] = logformat.SignMaskShareAndVote(f.current.Manifest, f.current.Identities[holder-1], &seal, failure.Shares[holder-1], logformat.Sum{})
 		}
 		f.apply(logformat.AppendFailure(nil, failure))
 		f.expect(f.getPayment("a"), expected)
@@ -505,7 +505,7 @@ func TestRetiredEpochIsNeededUntilItsLastSealIsRecorded(t *testing.T) {
 	expectEqual(t, "retired and needed epochs", []any{f.IsRetired(0), f.FindNeededEpoch()}, []any{true, api.KeyEpoch(0)})
 	failure := &logformat.Failure{Payment: seal.Payment, SignedMaskShares: logformat.SignedMaskShares{Holders: cluster.AllOperators}}
 	for i, identity := range f.current.Identities {
-		failure.Signatures[i] = logformat.SignMaskShare(f.current.Manifest, identity, &seal, failure.Shares[i])
+		failure.Signatures[i] = logformat.SignMaskShareAndVote(f.current.Manifest, identity, &seal, failure.Shares[i], logformat.Sum{})
 	}
 	f.apply(logformat.AppendFailure(nil, failure))
 	expectEqual(t, "needed epoch", f.FindNeededEpoch(), 1)

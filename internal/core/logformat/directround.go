@@ -13,7 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
-// The commands of this file and of void.go belong to rule.DirectRounds. Package testing/model states their rules.
+// The commands of this file and of void.go belong to rule.DirectRounds. Package vote states their rules.
 
 const (
 	// MaxRoundSize bounds the members of a direct round.

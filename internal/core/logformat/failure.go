@@ -47,16 +47,6 @@ func VerifyMaskShareAndVote(manifest *cluster.Manifest, holder cluster.Operator,
 	return manifest.VerifyStatement(holder, makeMaskShareStatement(seal, share, vote), signature)
 }
 
-// SignMaskShare is SignMaskShareAndVote without a vote.
-func SignMaskShare(manifest *cluster.Manifest, identity ed25519.PrivateKey, seal *Seal, share group.Scalar) [64]byte {
-	return SignMaskShareAndVote(manifest, identity, seal, share, Sum{})
-}
-
-// VerifyMaskShare reports whether signature is the result of holder's SignMaskShare.
-func VerifyMaskShare(manifest *cluster.Manifest, holder cluster.Operator, seal *Seal, share group.Scalar, signature [64]byte) bool {
-	return VerifyMaskShareAndVote(manifest, holder, seal, share, Sum{}, signature)
-}
-
 // AreAuthentic reports whether each holder has signed its share of seal under manifest.
 func (s *SignedMaskShares) AreAuthentic(manifest *cluster.Manifest, seal *Seal) bool {
 	for holder := range s.Holders.All() {

@@ -21,10 +21,12 @@
 //  5. Disagreement. Another digest in a reply after the apply aborts the payment. In an early reply it may be that of a
 //     replaced entry, so the coordinator asks the same signers again, by the payment's ID.
 //
+// The first round is usually a direct one, for which package vote adds rules. Its shares go to all voters.
+//
 // # Safety
 //
-// A share becomes a signature only through mask shares for its digest and its R, which replicas release only for an
-// applied seal (I3). A seal is valid only for the digest of a reservation that the committed log has made. So an early
+// A share of an ordinary round becomes a signature only through mask shares for its digest and its R, which replicas release
+// only for an applied seal (I3). A seal is valid only for the digest of a reservation that the committed log has made. So an early
 // share opens only if the log has evaluated the same signed request at the same index and time, under the same policies,
 // and has allowed it. Every check of rule 1 depends only on those inputs and on the signer. The share is then the one that the
 // signer would have sent after the apply.

@@ -139,7 +139,7 @@ func TestLeaderCannotMisreportSealedPayment(t *testing.T) {
 		failure.Holders = cluster.AllOperators
 		for i, secrets := range r.credentials.secrets {
 			failure.Shares[i] = secrets.Seeds.DeriveShare(group.Ed25519, seal.Digest, seal.R)
-			failure.Signatures[i] = logformat.SignMaskShare(r.credentials.manifest, secrets.Identity, seal, failure.Shares[i])
+			failure.Signatures[i] = logformat.SignMaskShareAndVote(r.credentials.manifest, secrets.Identity, seal, failure.Shares[i], logformat.Sum{})
 		}
 		r.appendEntry(0, logformat.AppendFailure(nil, failure))
 		r.appendEntry(0, logformat.AppendRecord(nil, logformat.Record{Payment: seal.Payment}))

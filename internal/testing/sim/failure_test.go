@@ -49,7 +49,7 @@ func (s *scenario) reportGoodSealAsFailed(p *payment) *rogue {
 	for i, secrets := range s.credentials.secrets[:4] {
 		offset := group.Ed25519.ConvertInteger((i - 2) * (i - 3)).Encode()
 		failure.Shares[i] = must(group.Ed25519.Add(secrets.Seeds.DeriveShare(group.Ed25519, seal.Digest, seal.R), offset))
-		failure.Signatures[i] = logformat.SignMaskShare(s.credentials.manifest, secrets.Identity, seal, failure.Shares[i])
+		failure.Signatures[i] = logformat.SignMaskShareAndVote(s.credentials.manifest, secrets.Identity, seal, failure.Shares[i], logformat.Sum{})
 	}
 	r.appendEntry(0, logformat.AppendFailure(nil, failure))
 	return r

@@ -13,7 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
-// This file holds a reference's ledger against the rules of direct rounds in package model. It derives from each entry's
+// This file holds a reference's ledger against the rules of direct rounds in package vote. It derives from each entry's
 // commands which changes of a pin they justify.
 
 // roundMember identifies one member of a direct round.

@@ -13,7 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
 
-// This file holds what honest replicas store and send against the rules 4 to 7 and 9 of package model.
+// This file holds what honest replicas store and send against the rules 4 to 7 and 9 of package vote.
 
 // memberMessages is what honest operators have stored and sent for one member of a direct round.
 type memberMessages struct {
