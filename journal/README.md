@@ -77,11 +77,13 @@ Each entry records one design decision: the problem, the options with their numb
 - [Flushes of the shards' databases](state-flush-phase.md)
 - [Hashed keys and event pages](hashed-keys.md)
 - [The request index at ten billion keys](request-index.md)
+- [Filters for ten billion payments](dense-filters.md)
 - [History segments](history-segments.md)
 - [The S3 client](object-store.md)
 - [Log archives in a bucket](archives-in-buckets.md)
 - [Checkpoints, archives and offline recovery](checkpoints.md)
 - [Checkpoint transfers](checkpoint-transfers.md)
+- [Rebuilds of a large index](parallel-rebuilds.md)
 - [A rebuild that outlasts the log](catching-up-from-archives.md)
 - [The log's growth](log-growth.md)
 - [Damage costs only what it touches](damage.md)
