@@ -59,6 +59,11 @@ func (c *class) shouldShed(a *arrival, margin float64) bool {
 	} else if a.isCopy || !c.queue.root.hasBacklog(c.serviceTime) {
 		return false
 	}
+	// A 429 would come late for a call that has already waited, as for a leader. It counts as admitted, and later calls are shed instead.
+	isNew := a.age < standingDelay/2
+	if !isNew {
+		margin = errorMargin
+	}
 	_, ownUnverifiedCount := c.unverified.countAheadInTenant(a.getUnverifiedPath())
 	tenant, tenantCount, totalCount := c.queue.countAhead(a.path, ownUnverifiedCount)
 	capacity, maxWait := margin*c.estimateCapacity(), (c.getMaxWait() - a.age).Seconds()
@@ -76,8 +81,7 @@ func (c *class) shouldShed(a *arrival, margin float64) bool {
 		backlogStart = min(backlogStart, tenant.backlogStart)
 	}
 	isOverloaded := (c.serviceTime-backlogStart).Seconds() > max(slack, overloadTimeout.Seconds()) && c.rates.arrivals*margin > capacity
-	// A 429 would come late for a call that has already waited for a leader, so a later call is shed instead.
-	isShed := slack < 0 || a.age < standingDelay/2 && (isPassed || isOverloaded && wait > standingDelay.Seconds())
+	isShed := slack < 0 || isNew && (isPassed || isOverloaded && wait > standingDelay.Seconds())
 	if isShed && tenant.waitingCost > 0 {
 		tenant.overloadedUntil = c.serviceTime + overloadTimeout
 		c.queue.root.overloadedUntil = tenant.overloadedUntil
