@@ -22,6 +22,12 @@ const HeaderBodyHash = "Cuvane-Body-Hash"
 // this copy of a request. The signature does not cover it.
 const HeaderDeadline = "Cuvane-Deadline"
 
+// HeaderServerTiming says how long a call took at the node, and a payment at its leader and in that leader's queue.
+const HeaderServerTiming = "Server-Timing"
+
+// HeaderTraceparent is that of W3C Trace Context. A node logs it with a slow call. The signature does not cover it.
+const HeaderTraceparent = "Traceparent"
+
 // HeaderLeader is set on a forwarded response to the URL of the node that answered it.
 const HeaderLeader = "Cuvane-Leader"
 

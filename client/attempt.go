@@ -36,6 +36,7 @@ type requestCopy struct {
 	deadline int64
 	// recoveryTime is the value of api.HeaderRecoveryTime.
 	recoveryTime uint64
+	traceparent  string
 }
 
 func (r *requestCopy) buildStreamRequest() api.StreamRequest {
@@ -65,6 +66,9 @@ func (r *requestCopy) addHeaders(header http.Header) {
 	if r.hasShard() {
 		header.Set(api.HeaderRecoveryTime, strconv.FormatUint(r.recoveryTime, 10))
 	}
+	if r.traceparent != "" {
+		header.Set(api.HeaderTraceparent, r.traceparent)
+	}
 	if r.deadline != 0 {
 		header.Set(api.HeaderDeadline, strconv.FormatInt(r.deadline, 10))
 	}
@@ -79,8 +83,8 @@ type response struct {
 	body       []byte
 	leaderURL  string
 	retryAfter time.Duration
-	// receipt is the value of api.HeaderReceipt.
-	receipt string
+	// These are the values of api.HeaderReceipt and api.HeaderServerTiming.
+	receipt, serverTiming string
 }
 
 func (r *response) setStreamAnswer(answer *api.StreamAnswer) {
@@ -160,7 +164,7 @@ func (c *Client) exchangeMessages(ctx context.Context, request requestCopy, resu
 	if err != nil {
 		return fmt.Errorf("read the response of %s: %w", nodeURL, err)
 	}
-	result.status, result.body = httpResponse.StatusCode, body
+	result.status, result.body, result.serverTiming = httpResponse.StatusCode, body, httpResponse.Header.Get(api.HeaderServerTiming)
 	result.leaderURL, result.receipt = httpResponse.Header.Get(api.HeaderLeader), httpResponse.Header.Get(api.HeaderReceipt)
 	if seconds, err := strconv.ParseUint(httpResponse.Header.Get("Retry-After"), 10, 32); err == nil {
 		result.retryAfter = time.Duration(seconds) * time.Second

@@ -21,6 +21,7 @@ type execution struct {
 	client  *Client
 	request *call
 	accept  func(*response) error
+	trace   Trace
 
 	credentials    credentials
 	signedAt       time.Time
@@ -38,6 +39,7 @@ type attempt struct {
 	request   requestCopy
 	response  response
 	err       error
+	startedAt time.Time
 }
 
 // execute sends request until accept takes an answer, the cluster rejects it, or time runs out.
@@ -48,6 +50,7 @@ func (c *Client) execute(ctx context.Context, request *call, accept func(*respon
 	}
 	c.refreshNodes()
 	e := &execution{ctx: ctx, client: c, request: request, accept: accept}
+	e.trace, _ = ctx.Value(traceKey{}).(Trace)
 	// Nodes serve calls in the order of their timestamps, so the time in the queue must count.
 	if err := e.refreshSignature(time.Now()); err != nil {
 		return err
@@ -85,29 +88,31 @@ func (e *execution) Send(ticket retry.Ticket) {
 	if !e.request.isPublic {
 		target.calledAt.Store(now.Unix())
 	}
-	copied := requestCopy{call: e.request, credentials: e.credentials}
+	copied := requestCopy{call: e.request, credentials: e.credentials, traceparent: e.trace.Traceparent}
 	if e.request.transaction != nil {
 		copied.deadline = c.clusterClock.computeDeadline(e.ctx)
 	}
-	(&attempt{execution: e, ticket: ticket, request: copied, response: response{node: target, credentials: e.credentials}}).start()
+	(&attempt{execution: e, ticket: ticket, request: copied, response: response{node: target, credentials: e.credentials}, startedAt: now}).start()
 }
 
 func (a *attempt) start() {
 	request := &a.request
 	request.recoveryTime = a.execution.client.recoveryTimes.getTime(request.shard)
-	if !request.isMultiplexed || !a.response.node.payments.TrySend(new(request.buildStreamRequest()), a) {
+	if !request.isMultiplexed || request.traceparent != "" || !a.response.node.payments.TrySend(new(request.buildStreamRequest()), a) {
 		go a.makeSingleCall(*request)
 	}
 }
 
 // finish repeats an attempt that named an outdated recovery. That is no failure of its node, and the recovered log has not run it.
 func (a *attempt) finish() {
+	a.reportToTrace()
 	isOutdated := false
 	if a.err == nil {
 		isOutdated, a.err = a.execution.client.adoptRecovery(&a.request, &a.response)
 	}
 	//guard:reject I3 TestClientGetsNoAnswerFromALogBeforeAKnownRecovery
 	if isOutdated {
+		a.startedAt = time.Now()
 		go a.start()
 	} else {
 		a.ticket.Finish(a)

@@ -16,12 +16,12 @@ import (
 )
 
 type payOptions struct {
-	intent         api.Intent
-	transaction    transactionOptions
-	solana         client.SolanaTransfer
-	wait           time.Duration
-	relay          relayOptions
-	funds, submits bool
+	intent                 api.Intent
+	transaction            transactionOptions
+	solana                 client.SolanaTransfer
+	wait                   time.Duration
+	relay                  relayOptions
+	funds, submits, traces bool
 }
 
 func newPayCommand() *cobra.Command {
@@ -58,6 +58,7 @@ Exit codes: 0 signed (with --submit: settled), 3 refused, 4 waiting for approval
 	flags.Uint64Var(&options.solana.ComputeUnitPrice, "compute-unit-price", 0, "Solana: the priority fee in `micro-lamports` for each unit")
 	flags.BoolVar(&options.funds, "fund", false, "development cluster: give the wallet the test USDC that it lacks")
 	flags.BoolVar(&options.submits, "submit", false, "send the payment through a relay, and wait until it has settled")
+	flags.BoolVar(&options.traces, "trace", false, "print each attempt's node, duration and Server-Timing to standard error")
 	options.relay.addFlags(command)
 	excludeFlags(command, "transaction", "wait", "create-payee-account", "fee-payer", "compute-unit-limit", "compute-unit-price")
 	return defineRemote(command, func(s *session, arguments []string) error { return s.pay(arguments[0], arguments[1], &options) })
@@ -72,6 +73,9 @@ type paymentResult struct {
 }
 
 func (s *session) pay(walletID, requestID string, options *payOptions) error {
+	if options.traces {
+		defer s.startTrace()()
+	}
 	relay, err := s.selectPaymentRelay(options)
 	if err != nil {
 		return err

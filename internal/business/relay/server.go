@@ -16,10 +16,11 @@ const maxBodySize = 32 << 10
 // NewHandler serves the relay's HTTP API.
 func (r *Relay) NewHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST /v1/preflight", newEndpoint(r.handlePreflight))
-	mux.Handle("POST /v1/holds", newEndpoint(r.handleAbandonedHold))
-	mux.Handle("POST /v1/deliveries", newEndpoint(r.handleDelivery))
-	mux.HandleFunc("GET /v1/status", func(writer http.ResponseWriter, request *http.Request) {
+	addEndpoint := r.addMetrics(mux)
+	addEndpoint("POST /v1/preflight", newEndpoint(r.handlePreflight))
+	addEndpoint("POST /v1/holds", newEndpoint(r.handleAbandonedHold))
+	addEndpoint("POST /v1/deliveries", newEndpoint(r.handleDelivery))
+	addEndpoint("GET /v1/status", func(writer http.ResponseWriter, request *http.Request) {
 		status, err := r.fetchStatus(request.Context())
 		writeResponse(writer, status, err)
 	})

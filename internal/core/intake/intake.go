@@ -53,17 +53,20 @@ type Command struct {
 	Receiver coordinator.Receiver
 }
 
+// A QueueTimeRecorder is a Command.Receiver that learns, before its result, how long the command has waited for its start.
+type QueueTimeRecorder interface{ RecordQueueTime(time.Duration) }
+
 // submission is a Command that an Intake has accepted.
 type submission struct {
 	coordinator.SubmittedRequest
-	item                            Item[*submission]
-	intake                          *Intake
-	class                           *class
-	receiver                        coordinator.Receiver
-	shard                           cluster.Shard
-	caller                          Caller
-	path                            Path
-	receivedAt, deadline, startedAt time.Duration
+	item                                       Item[*submission]
+	intake                                     *Intake
+	class                                      *class
+	receiver                                   coordinator.Receiver
+	shard                                      cluster.Shard
+	caller                                     Caller
+	path                                       Path
+	receivedAt, arrivedAt, deadline, startedAt time.Duration
 	// paymentHash identifies a signed payment and its copies.
 	paymentHash uint64
 	// unverifiedItem is set while the command is in class.unverified.
@@ -167,7 +170,7 @@ func (in *Intake) admitCommand(command *Command, caller Caller, path Path, isKno
 	}
 	s := &submission{
 		intake: in, class: class, receiver: command.Receiver, shard: command.Shard, caller: caller, isKnown: isKnown, path: path,
-		deadline: arrivedAt + command.Timeout,
+		arrivedAt: arrivedAt, deadline: arrivedAt + command.Timeout,
 	}
 	class.countUnverified(s, &call)
 	s.Request, s.Receiver, s.StageStartedAt = request, s, arrivedAt
@@ -215,6 +218,13 @@ func (s *submission) HandleResult(outcome ledger.Outcome, err error) {
 	if err == nil && (outcome.Problem == nil || mayDenyRole(outcome.Problem.Code)) {
 		in.roles.Update(s.caller, outcome.Problem == nil)
 	}
+	s.reportResult(outcome, err, s.startedAt)
+}
+
+func (s *submission) reportResult(outcome ledger.Outcome, err error, dequeuedAt time.Duration) {
+	if recorder, isRecorder := s.receiver.(QueueTimeRecorder); isRecorder {
+		recorder.RecordQueueTime(dequeuedAt - s.arrivedAt)
+	}
 	s.receiver.HandleResult(outcome, err)
 }
 
@@ -259,8 +269,8 @@ func (in *Intake) Tick(delays Delays) {
 // reject ends a command that has not started.
 func (s *submission) reject(now time.Duration) {
 	if now >= s.deadline {
-		s.receiver.HandleResult(ledger.Outcome{}, ErrTimeout)
+		s.reportResult(ledger.Outcome{}, ErrTimeout, now)
 	} else {
-		s.receiver.HandleResult(ledger.Outcome{}, ErrOverloaded)
+		s.reportResult(ledger.Outcome{}, ErrOverloaded, now)
 	}
 }

@@ -36,6 +36,8 @@ type call struct {
 	// recoveryTime is the value of api.HeaderRecoveryTime, if hasRecoveryTime is set.
 	recoveryTime    uint64
 	hasRecoveryTime bool
+	// traceparent is the value of api.HeaderTraceparent, at the node that has received the call.
+	traceparent string
 
 	routeIndex                  int
 	business, wallet, requestID string

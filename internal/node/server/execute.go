@@ -23,7 +23,7 @@ func (s *Server) startAsLeader(c *call, r responder) (rejection *response) {
 		s.startOtherCall(new(*c), r)
 	} else if s.hasOtherRecoveryTime(c) {
 		go func() { r.respond(s.markAsOwn(s.rejectRecoveryTime(c))) }()
-	} else if err := s.submitCommand(c, c.payment, &leaderPayment{s, c, r}); err != nil {
+	} else if err := s.submitCommand(c, c.payment, &leaderPayment{server: s, call: c, responder: r, arrivedAt: time.Now()}); err != nil {
 		return new(s.newErrorResponse(c, err))
 	}
 	return nil

@@ -13,7 +13,7 @@ import (
 // A message between servers is a version, a kind, the ID that the sender gave the call, and the
 // fields of a call, a reply, a fragment or a ruleQuery. Durations are relative, because the nodes' clocks differ.
 const (
-	messageVersion = 3
+	messageVersion = 4
 
 	// messageOverhead is about the size of a call or a reply without its target and body.
 	messageOverhead = 160
@@ -76,6 +76,7 @@ func appendReply(message []byte, id uint64, answer *response) []byte {
 	message = appendDuration(binary.AppendUvarint(message, uint64(answer.leader)), answer.wait)
 	message = appendDuration(message, answer.retryAfter)
 	message = codec.AppendBool(message, answer.isUndelivered)
+	message = appendDuration(appendDuration(message, answer.timing.leader), answer.timing.queue)
 	return codec.AppendBytes(codec.AppendBytes(message, answer.receipt), answer.body)
 }
 
@@ -86,6 +87,7 @@ func readReply(d *codec.Decoder) response {
 	}
 	answer := response{status: int(status), leader: cluster.NodeID(d.ReadUvarint()), wait: readDuration(d, api.MaxWait)}
 	answer.retryAfter, answer.isUndelivered = readDuration(d, 24*time.Hour), d.ReadBool()
+	answer.timing.leader, answer.timing.queue = readDuration(d, time.Hour), readDuration(d, time.Hour)
 	if answer.receipt, answer.body = d.ReadBytes(), d.ReadBytes(); !isValidReceiptHeader(answer.receipt) {
 		d.Fail("receipt is too long or is not printable ASCII")
 	}

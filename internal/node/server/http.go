@@ -99,7 +99,7 @@ func (s *Server) serveHTTP(exchange *fasthttp.RequestCtx) {
 		key: header.Peek(api.HeaderKey), timestamp: header.Peek(api.HeaderTimestamp), signature: header.Peek(api.HeaderSignature),
 		bodyHash: header.Peek(api.HeaderBodyHash), passkeyProof: header.Peek(api.HeaderPasskey), connection: exchange.Conn().(*tls.Conn).NetConn(),
 		requiresReceipt: string(header.Peek(api.HeaderRequireReceipt)) == "true", deadline: header.Peek(api.HeaderDeadline),
-		recoveryTime: header.Peek(api.HeaderRecoveryTime),
+		recoveryTime: header.Peek(api.HeaderRecoveryTime), traceparent: header.Peek(api.HeaderTraceparent),
 	}
 	request.watchClient = func(cancel func()) func() { return watchSocket(request.connection, cancel) }
 	if request.body = exchange.RequestBodyStream(); request.body != nil {

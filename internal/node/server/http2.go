@@ -39,6 +39,7 @@ func convertRequest(stream *http2server.Stream) httpRequest {
 		passkeyProof:    []byte(stream.GetHeader(api.HeaderPasskey)),
 		deadline:        []byte(stream.GetHeader(api.HeaderDeadline)),
 		recoveryTime:    []byte(stream.GetHeader(api.HeaderRecoveryTime)),
+		traceparent:     []byte(stream.GetHeader(api.HeaderTraceparent)),
 		connection:      getConnection(stream),
 		requiresReceipt: stream.GetHeader(api.HeaderRequireReceipt) == "true",
 	}

@@ -63,7 +63,7 @@ func (p *clientPayment) respond(answer response) {
 	if len(answer.body) > maxPaymentAnswerSize {
 		answer = unavailableResponse
 	}
-	p.server.recordAnswer(&p.call, p.connection, answer.status, p.startedAt)
+	p.server.recordAnswer(&p.call, p.connection, &answer, p.startedAt)
 	p.writer.writeAnswer(p.itemID, answer)
 }
 
@@ -72,21 +72,31 @@ type leaderPayment struct {
 	server    *Server
 	call      *call
 	responder responder
+	arrivedAt time.Time
+	queueTime time.Duration
 }
+
+func (p *leaderPayment) respond(answer response) {
+	answer.timing = timing{leader: time.Since(p.arrivedAt), queue: p.queueTime}
+	p.responder.respond(p.server.markAsOwn(answer))
+}
+
+// RecordQueueTime implements intake.QueueTimeRecorder.
+func (p *leaderPayment) RecordQueueTime(queueTime time.Duration) { p.queueTime = queueTime }
 
 // HandleResult implements coordinator.Receiver.
 func (p *leaderPayment) HandleResult(outcome ledger.Outcome, err error) {
 	s, c := p.server, p.call
 	if err != nil {
-		p.responder.respond(s.markAsOwn(s.newErrorResponse(c, err)))
+		p.respond(s.newErrorResponse(c, err))
 		return
 	}
 	answer := s.describeOutcome(c, &outcome)
 	if verdict, isRequired := findVerdict(c, &outcome, answer.status); isRequired {
 		s.config.Backend.CollectReceipt(c.shard, verdict, func(collected *api.Receipt, err error) {
-			p.responder.respond(s.markAsOwn(addReceipt(answer, collected, err)))
+			p.respond(addReceipt(answer, collected, err))
 		})
 	} else {
-		p.responder.respond(s.markAsOwn(answer))
+		p.respond(answer)
 	}
 }

@@ -24,8 +24,8 @@ type httpRequest struct {
 	// key, timestamp, signature, bodyHash and passkeyProof are the values of the authentication headers.
 	key, timestamp, signature, bodyHash, passkeyProof []byte
 	requiresReceipt                                   bool
-	// deadline and recoveryTime are the values of api.HeaderDeadline and api.HeaderRecoveryTime.
-	deadline, recoveryTime []byte
+	// These are the values of api.HeaderDeadline, api.HeaderRecoveryTime and api.HeaderTraceparent.
+	deadline, recoveryTime, traceparent []byte
 	// contentLength is negative if it is unknown.
 	contentLength int
 	body          io.Reader
@@ -39,7 +39,7 @@ type httpRequest struct {
 func (s *Server) handle(c *call, request *httpRequest) response {
 	start := time.Now()
 	answer := s.memory.reserveResponse(c, s.answerRequest(c, request))
-	s.recordAnswer(c, request.connection, answer.status, start)
+	s.recordAnswer(c, request.connection, &answer, start)
 	return answer
 }
 
@@ -47,7 +47,8 @@ func (s *Server) setSource(c *call, connection net.Conn) {
 	c.source = intake.Source{Node: s.config.Self, Connection: connlimit.GetID(connection)}
 }
 
-func (s *Server) recordAnswer(c *call, connection net.Conn, status int, start time.Time) {
+func (s *Server) recordAnswer(c *call, connection net.Conn, answer *response, start time.Time) {
+	status := answer.status
 	if c.business != "" && isCompleted(status) {
 		connlimit.MarkAuthenticated(connection)
 	}
@@ -56,6 +57,8 @@ func (s *Server) recordAnswer(c *call, connection net.Conn, status int, start ti
 		s.progressDeadline.Store(int64(start.Sub(s.forwards.createdAt) + duration + progressTimeout))
 	}
 	s.metrics.record(c.routeIndex, status, duration)
+	answer.timing.total = duration
+	s.logIfSlow(c, answer)
 }
 
 func (s *Server) answerRequest(c *call, request *httpRequest) response {
@@ -106,6 +109,7 @@ func (s *Server) validateCall(c *call, idErr error) error {
 }
 
 func (s *Server) parseHeaders(c *call, request *httpRequest) *api.Problem {
+	c.traceparent = string(request.traceparent[:min(len(request.traceparent), traceparentSize)])
 	if problem := decodeHexHeader(api.HeaderKey, c.key[:], request.key); problem != nil {
 		return problem
 	}

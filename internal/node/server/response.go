@@ -38,6 +38,7 @@ type response struct {
 	leader, via cluster.NodeID
 	// isUndelivered says, with statusNotLeader, that no leader started this copy of the call.
 	isUndelivered bool
+	timing        timing
 }
 
 // The responses of a node under stress are encoded once.
@@ -57,6 +58,9 @@ var largeHeaderResponse = newProblemResponse(api.NewProblem(api.ProblemHeadersTo
 func (s *Server) visitHeaders(r *response, set func(name, value string)) {
 	if leaderURL := s.findLeaderURL(r); leaderURL != "" {
 		set(api.HeaderLeader, leaderURL)
+	}
+	if r.timing.total > 0 {
+		set(api.HeaderServerTiming, r.timing.formatHeader())
 	}
 	if r.status < http.StatusBadRequest || r.status == http.StatusUnprocessableEntity {
 		set("Content-Type", "application/json")

@@ -120,6 +120,7 @@ type Server struct {
 	peerHolds peerHolds
 	directory atomic.Pointer[directory]
 	metrics   metrics
+	slowCalls slowCallLog
 
 	recoveryProofs recoveryProofs
 

@@ -13,6 +13,7 @@ import type { Manifest } from "./manifest.js";
 import type { HttpRequest } from "./message.js";
 import { hashAcknowledgementLeaf, hashFailureLeaf, hashRefusalLeaf, hashSealLeaf, verifyReceipt } from "./receipt.js";
 import { convertRefusalBeforeRecovery, decodeWithRecovery, type RecoveryTimes } from "./recovery.js";
+import type { TraceOptions } from "./trace.js";
 import { Transport } from "./transport.js";
 import type { Change, Payment, PublicKey } from "./types.js";
 import { checkId, checkInteger } from "./validation.js";
@@ -28,7 +29,7 @@ const MAX_BODY_SIZE = 8 << 20;
 /** The wait of the SDK's own long polls. */
 export const POLL_WAIT_MS = 10_000;
 
-export interface Config {
+export interface Config extends TraceOptions {
   /** At least one node, as https://host:port. The client learns the others from it. */
   urls: readonly string[];
   /** Pins the cluster. It is the hash of the first manifest, whose operators certify the next one. */
@@ -110,6 +111,7 @@ export class Connection {
       session.recoveryTimes[Number(shard)] = checkInteger(`recoveryTimes[${shard}]`, time, 0, Number.MAX_SAFE_INTEGER);
     }
     session.onRecovery = config.onRecovery;
+    session.trace = { getTraceparent: config.getTraceparent, onAttempt: config.onAttempt };
     const discovery = new NodeDiscovery(session, config.urls, clusterId, pinnedHash);
     const connection = new Connection(session, discovery, await discovery.refreshCluster(signal), config.key);
     void discovery.discoverOperators();

@@ -15,6 +15,7 @@ import {
 } from "./retry/call.js";
 import { Executor, LANE_LIMITS } from "./retry/executor.js";
 import { Router } from "./router.js";
+import { reportAttempt, type TraceOptions } from "./trace.js";
 import { getAllowanceMs, isConnectError, type Transport } from "./transport.js";
 
 /** Keeps the timestamp of a long series of retries within the cluster's 5 minutes. */
@@ -31,6 +32,7 @@ export interface Session {
   timeoutMs: number;
   clock: ClusterClock;
   recoveryTimes: RecoveryTimes;
+  trace?: TraceOptions;
   onRecovery?: ((recoveryTimes: RecoveryTimes) => void) | undefined;
 }
 
@@ -98,6 +100,7 @@ function classifyCall(call: Call<unknown>): CallClass {
 /** Connects one call to the scheduler, which decides when and where its attempts start. */
 class Execution<T> implements CallOutput {
   readonly #state: CallState;
+  readonly #traceparent: string | undefined;
   #request: HttpRequest;
   #headers: Record<string, string> = {};
   #signedAt = -Infinity;
@@ -119,7 +122,8 @@ class Execution<T> implements CallOutput {
     if (call.signal?.aborted) {
       throw this.#convertAbandonment(call.signal.reason);
     }
-    this.#request = call;
+    this.#traceparent = session.trace?.getTraceparent?.();
+    this.#request = this.#traceparent ? { ...call, isMultiplexed: false } : call;
     this.#refreshSignature(); // Nodes serve calls in the order of their timestamps, so the time in the queue must count.
     addAbortListener(call.signal, this.#handleAbort);
     const request = {
@@ -162,7 +166,7 @@ class Execution<T> implements CallOutput {
    * The exception is a large response, which would slow the next call.
    */
   async #runAttempt(node: string): Promise<void> {
-    const { transport, executor, router, clock, recoveryTimes } = this.session;
+    const { transport, executor, router, clock, recoveryTimes, trace } = this.session;
     const handleProgress = (size: number): void => {
       if (!executor.scheduler.recordProgress(this.#state, node, size, performance.now())) {
         throw new Error("another node's response was faster");
@@ -178,15 +182,24 @@ class Execution<T> implements CallOutput {
     if (this.call.needsDeadline) {
       headers["Cuvane-Deadline"] = String(clock.estimateTime() + ATTEMPT_TIMEOUT_MS);
     }
+    if (this.#traceparent) {
+      headers.Traceparent = this.#traceparent;
+    }
     let response: HttpResponse | undefined;
     let result: AttemptResult;
     try {
-      response = await transport.send(
+      const pendingResponse = transport.send(
         node,
         this.#request,
         headers,
         this.call.mayHaveLargeResponse ? handleProgress : undefined,
       );
+      if (trace?.onAttempt) {
+        const { method, target } = this.#request;
+        const attempt = { nodeUrl: node, method, target, traceparent: this.#traceparent };
+        reportAttempt(pendingResponse, attempt, trace.onAttempt);
+      }
+      response = await pendingResponse;
       if (this.#isEnded) {
         return;
       }

@@ -35,6 +35,7 @@ export { ManifestConflictError } from "./manifestchain.js";
 export { PayeeIsNoOwnerError } from "./payeeerror.js";
 export type { UsageFilter } from "./platform.js";
 export type { Purchase, Transfer } from "./purchase.js";
+export type { Attempt, TraceOptions } from "./trace.js";
 export { Relay, type RelayOptions } from "./relay.js";
 export { UnsettledError, type SettledPayment } from "./send.js";
 export { verifySignature } from "./signature.js";

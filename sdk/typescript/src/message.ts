@@ -21,4 +21,5 @@ export interface HttpResponse {
   /** The value of the header Cuvane-Receipt. */
   receipt?: string;
   retryAfterMs: number;
+  serverTiming?: string;
 }

@@ -249,6 +249,7 @@ async function readResponse(
     body: await readBody(body, maxResponseSize, reportProgress),
     leaderUrl: typeof leaderUrl === "string" ? leaderUrl : undefined,
     receipt: typeof receipt === "string" ? receipt : undefined,
+    serverTiming: headers["server-timing"]?.toString(),
     retryAfterMs: /^[0-9]{1,6}$/.test(retryAfter) ? Number(retryAfter) * 1000 : 0,
   };
 }

@@ -32,6 +32,7 @@ from cuvane._payment import Budget, CheckResult, Payment, PaymentStatus, Reason,
 from cuvane._relay import Relay
 from cuvane._sync import Client, Wallet, connect
 from cuvane._tools import create_tools
+from cuvane._trace import Attempt
 from cuvane._values import Chain, Intent, format_amount, parse_amount
 from cuvane._wallet import AsyncWallet
 from cuvane._x402.purchase import Purchase
@@ -39,6 +40,7 @@ from cuvane._x402.purchase import Purchase
 __all__ = [
     "AsyncClient",
     "AsyncWallet",
+    "Attempt",
     "BaseAuthorization",
     "Budget",
     "BuildRequest",

@@ -14,6 +14,7 @@ from cuvane._cluster.payments import PaymentApi, fetch_wallet
 from cuvane._cluster.session import Session
 from cuvane._keys import Signer
 from cuvane._text import check_type
+from cuvane._trace import AttemptListener, TraceparentGetter
 from cuvane._trust.manifest import normalize_hex
 from cuvane._values import check_id, check_seconds
 from cuvane._wallet import AsyncWallet
@@ -87,6 +88,8 @@ async def connect(
     on_recovery: RecoveryListener | None = None,
     hedge_delay: float = 0.4,
     timeout: float = 30,
+    get_traceparent: TraceparentGetter | None = None,
+    on_attempt: AttemptListener | None = None,
 ) -> AsyncClient:
     """Reads the chain of manifests from several nodes, verifies it, and returns a client.
 
@@ -100,6 +103,8 @@ async def connect(
         on_recovery: Should store the next `recovery_times`. No answer of a recovered log is used before it returns.
         hedge_delay: The seconds for which a node that holds a call may be silent before another gets it too.
         timeout: The seconds for one call to the cluster with all its retries. A long poll adds its wait.
+        get_traceparent: Returns a W3C traceparent header or None when a call begins. A node logs it with a slow call.
+        on_attempt: Gets an `Attempt` when one ends, on the client's event loop. An error that it raises is ignored.
     """
     cluster_id = normalize_hex("cluster_id", cluster_id)
     pinned_hash = cluster_id if manifest_hash is None else normalize_hex("manifest_hash", manifest_hash)
@@ -112,6 +117,7 @@ async def connect(
         1000 * check_seconds("hedge_delay", hedge_delay, _MAX_TIMEOUT_SECONDS),
         1000 * check_seconds("timeout", timeout, _MAX_TIMEOUT_SECONDS),
     )
+    session.get_traceparent, session.on_attempt = get_traceparent, on_attempt
     for shard, time in (recovery_times or {}).items():  # JSON turns the keys into strings.
         session.recovery_times[int(shard)] = check_type(f"recovery_times[{shard}]", time, int)
     discovery = Discovery(session, urls, cluster_id, pinned_hash)

@@ -125,7 +125,9 @@ class Proxies:
             url, headers = self.cluster.urls[index] + request.path, dict(request.headers)
             response = self.cluster.http.request(request.method, url, headers=headers, content=request.body)
             kept = {
-                name: response.headers[name] for name in ("Cuvane-Receipt", "Retry-After") if name in response.headers
+                name: response.headers[name]
+                for name in ("Cuvane-Receipt", "Retry-After", "Server-Timing")
+                if name in response.headers
             }
             return Reply(response.status_code, response.json() if "/v1/" in request.path else response.content, kept)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from math import inf
@@ -13,6 +14,7 @@ from cuvane._http import CONNECT_ERRORS, Response
 from cuvane._retry.call import ATTEMPT_TIMEOUT_MS, NO_SHARD, AttemptResult, CallKind, CallRequest, Outcome
 from cuvane._runtime import read_monotonic_ms, read_unix_ms
 from cuvane._text import describe_error
+from cuvane._trace import Attempt
 from cuvane._trust.proofs import InvalidReceiptError
 
 T = TypeVar("T")
@@ -61,6 +63,7 @@ class Execution(Generic[T]):
         self._signed_target = ""
         self._signed_at = -inf
         self._headers: dict[str, str] = {}
+        self._traceparent = session.get_traceparent() if session.get_traceparent else None
         self._attempt_count = 0
         self._has_unproven_verdict = False
         self._last_error = "no answer"
@@ -135,16 +138,34 @@ class Execution(Generic[T]):
             headers["Cuvane-Recovery-Time"] = str(recovery_time)
         if call.kind == "payment":  # A paused node must not sign bytes whose attempt was abandoned.
             headers["Cuvane-Deadline"] = str(session.clock.estimate_time() + ATTEMPT_TIMEOUT_MS)
-        return await session.node_pool.send_request(
-            call.method,
-            node + target,
-            headers=headers,
-            body=call.body,
-            timeout_ms=ATTEMPT_TIMEOUT_MS + wait_ms,
-            max_size=call.max_response_size,
-            is_single_use=call.kind == "public",
-            on_progress=partial(self._record_progress, node) if call.has_large_response else None,
-        )
+        if self._traceparent and call.sign_request:
+            headers["Traceparent"] = self._traceparent
+        started_at = read_monotonic_ms()
+        try:
+            response = await session.node_pool.send_request(
+                call.method,
+                node + target,
+                headers=headers,
+                body=call.body,
+                timeout_ms=ATTEMPT_TIMEOUT_MS + wait_ms,
+                max_size=call.max_response_size,
+                is_single_use=call.kind == "public",
+                on_progress=partial(self._record_progress, node) if call.has_large_response else None,
+            )
+        except Exception as error:
+            self._report_attempt(node, target, started_at, None, error)
+            raise
+        self._report_attempt(node, target, started_at, response, None)
+        return response
+
+    def _report_attempt(
+        self, node: str, target: str, started_at: float, response: Response | None, error: Exception | None
+    ) -> None:
+        if on_attempt := self._session.on_attempt:
+            seconds = (read_monotonic_ms() - started_at) / 1000
+            status, timing = (response.status, response.headers.get("Server-Timing")) if response else (None, None)
+            with suppress(Exception):  # It must not change the call's result.
+                on_attempt(Attempt(node, self._call.method, target, seconds, status, error, timing, self._traceparent))
 
     def _record_progress(self, node: str, size: int) -> float:
         if not self._session.scheduler.record_progress(self._state, node, size, read_monotonic_ms()):

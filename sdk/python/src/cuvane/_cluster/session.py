@@ -17,6 +17,7 @@ from cuvane._retry.nodes import NodeSet, NodeState
 from cuvane._retry.scheduler import LaneLimits, Scheduler
 from cuvane._runtime import TaskSet, read_monotonic_ms
 from cuvane._text import Document, check_type, decode_object, format_value
+from cuvane._trace import AttemptListener, TraceparentGetter
 
 T = TypeVar("T")
 
@@ -69,6 +70,8 @@ class Session:
         self.recovery_times: dict[int, int] = {}
         self.nodes = NodeSet(hedge_delay_ms, random.SystemRandom().randrange, self._start_probe)
         self.scheduler = Scheduler(self.nodes, LANE_LIMITS)
+        self.get_traceparent: TraceparentGetter | None = None
+        self.on_attempt: AttemptListener | None = None
         self.is_closed = False
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
