@@ -7,8 +7,10 @@ const CapWarningPercent = 80
 
 // CapWarning says that a payment took the signed total under a cap from below CapWarningPercent to at least that.
 type CapWarning struct {
-	Name  CapName `json:"name"`
-	Limit Amount  `json:"limit"`
+	Name CapName `json:"name"`
+	// Group accompanies CapGroupDaily and CapGroupMonthly.
+	Group string `json:"group,omitzero"`
+	Limit Amount `json:"limit"`
 	// Signed includes that payment, and no reservation.
 	Signed Amount `json:"signed"`
 }

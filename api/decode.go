@@ -22,7 +22,7 @@ import (
 //
 // Unknown and duplicate keys are errors, and so is a missing key unless its field is tagged
 // omitzero, omitempty or decode:"optional". null is accepted only for an optional list, map or
-// text without decode:"nonnull", so neither a misspelled nor a null cap can mean no cap. Each decoded struct that has a
+// text without decode:"nonnull" or decode:"nonempty", so neither a misspelled nor a null cap can mean no cap. Each decoded struct that has a
 // Validate method must pass it.
 func Decode(data []byte, value any) error { return decode(data, value, nil) }
 
@@ -312,6 +312,9 @@ func (d *decoder) decodeField(f field, value reflect.Value) error {
 	if err := d.decodeValue(value); err != nil {
 		return err
 	}
+	if f.isNonEmpty && value.Len() == 0 {
+		return errors.New("the value is empty: set it, or omit the key")
+	}
 	if f.isPositive && value.Int() < 1 {
 		return fmt.Errorf("%d must be at least 1", value.Int())
 	}
@@ -319,8 +322,8 @@ func (d *decoder) decodeField(f field, value reflect.Value) error {
 }
 
 type field struct {
-	name                               string
-	isOptional, isNullable, isPositive bool
+	name                                           string
+	isOptional, isNullable, isPositive, isNonEmpty bool
 }
 
 var fieldsByType sync.Map // reflect.Type to []field
@@ -336,7 +339,8 @@ func listFields(t reflect.Type) []field {
 		fields[i] = field{
 			name:       name,
 			isOptional: isOmitted || tag.Get("decode") == "optional",
-			isNullable: isOmitted && tag.Get("decode") != "nonnull" && (kind == reflect.Slice || kind == reflect.Map || kind == reflect.String),
+			isNullable: isOmitted && !slices.Contains([]string{"nonnull", "nonempty"}, tag.Get("decode")) && (kind == reflect.Slice || kind == reflect.Map || kind == reflect.String),
+			isNonEmpty: tag.Get("decode") == "nonempty",
 			isPositive: tag.Get("decode") == "positive",
 		}
 	}

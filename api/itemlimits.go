@@ -10,6 +10,7 @@ const (
 	MaxAgents        = 1000
 	MaxPayees        = 10_000
 	MaxApprovalTiers = 16
+	MaxGroups        = 1000
 	// MaxPayeeLists bounds the lists of a business, and MaxListedPayees the sum of their lengths.
 	MaxPayeeLists   = 100
 	MaxListedPayees = 50_000
@@ -48,6 +49,7 @@ var requestItemLimits = map[string]itemLimit{
 	"roles":        {maxLength: 3},
 	"passkeys":     {maxLength: MaxPasskeysPerPerson},
 	"payee_names":  {maxLength: MaxPayeeNames},
+	"groups":       {maxLength: MaxGroups},
 	"readers":      {maxLength: MaxReaders},
 	"approvals":    {maxLength: MaxApprovalTiers},
 	"wallets":      {maxLength: MaxWalletsPerRequest},

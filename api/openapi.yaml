@@ -905,7 +905,7 @@ components:
     policySchema:
       name: policy_schema
       in: query
-      description: The set of policy keys that the client knows; the newest is 3. Removing a key of a later set is a 400.
+      description: The set of policy keys that the client knows; the newest is 4. Removing a key of a later set is a 400.
       schema: {type: integer, minimum: 1, default: 1}
     callID: {name: call_id, in: query, description: "A random value. A key's freezes of one target with this value take effect once, so a retry may have a new timestamp.", schema: {type: string}}
     baseHash: {name: base_hash, in: query, description: "The edit is a 409 unless the policy in force has this hash, which `cuvane policy show` prints.", schema: {$ref: "#/components/schemas/Hash"}}
@@ -1258,6 +1258,8 @@ components:
         approvers: {$ref: "#/components/schemas/Keys"}
         readers: {allOf: [$ref: "#/components/schemas/Keys"], description: "Keys that may make every `GET` of an admin and a payment's dry run, and change nothing."}
         daily_cap: {$ref: "#/components/schemas/Amount"}
+        monthly_cap: {$ref: "#/components/schemas/Amount"}
+        groups: {type: object, maxProperties: 1000, description: Named budgets that wallet policies can refer to., additionalProperties: {$ref: "#/components/schemas/GroupLimits"}}
         people: {type: object, maxProperties: 100, description: By name., additionalProperties: {$ref: "#/components/schemas/Person"}}
         payee_names: {$ref: "#/components/schemas/PayeeNames"}
         payee_lists:
@@ -1282,6 +1284,7 @@ components:
         freeze_id: {$ref: "#/components/schemas/FreezeID"}
         base_version: {$ref: "#/components/schemas/BaseVersion"}
         payee_lists: {type: array, items: {$ref: "#/components/schemas/ID"}, description: Lists of the business policy whose members are also allowed.}
+        group: {allOf: [$ref: "#/components/schemas/ID"], description: The entry of the business's `groups` whose caps the wallet shares.}
         payee_daily_cap: {$ref: "#/components/schemas/Amount"}
         monthly_cap: {$ref: "#/components/schemas/Amount"}
         rolling_24h_cap: {$ref: "#/components/schemas/Amount"}
@@ -1370,7 +1373,8 @@ components:
       required: [name, limit, signed]
       description: The event's payment took the signed total under this cap from below 80% of its limit to at least that.
       properties:
-        name: {type: string, enum: [daily_cap, business_daily_cap, monthly_cap, rolling_24h_cap, unlisted_daily_cap, agent_daily_cap, agent_total_cap]}
+        name: {type: string, enum: [daily_cap, business_daily_cap, business_monthly_cap, group_daily_cap, group_monthly_cap, monthly_cap, rolling_24h_cap, unlisted_daily_cap, agent_daily_cap, agent_total_cap]}
+        group: {allOf: [$ref: "#/components/schemas/ID"], description: Accompanies a group's cap.}
         limit: {$ref: "#/components/schemas/Amount"}
         signed: {$ref: "#/components/schemas/Amount"}
     BusinessSummary:
@@ -1574,14 +1578,38 @@ components:
         business_suspended: {type: boolean, description: No payment is signed until the platform resumes the business.}
         remaining:
           $ref: "#/components/schemas/Amount"
-          description: For a wallet, the least that is left under any cap on its total or on the caller. `limited_by` names that cap.
-        limited_by: {type: string, enum: [daily_cap, business_daily_cap, monthly_cap, rolling_24h_cap, agent_daily_cap, agent_total_cap]}
+          description: The least that is left under any cap on the whole total or on the caller. `limited_by` names that cap. A business without a cap has neither.
+        limited_by: {type: string, enum: [daily_cap, business_daily_cap, business_monthly_cap, group_daily_cap, group_monthly_cap, monthly_cap, rolling_24h_cap, agent_daily_cap, agent_total_cap]}
+        monthly_cap: {allOf: [$ref: "#/components/schemas/Amount"], description: For a business.}
+        signed_in_month: {allOf: [$ref: "#/components/schemas/Amount"], description: For a business. It includes `signed`.}
+        groups: {type: object, description: "For a business, by name.", additionalProperties: {$ref: "#/components/schemas/GroupBudget"}}
         fees: {$ref: "#/components/schemas/FeeBudget"}
         unlisted_payees: {$ref: "#/components/schemas/UnlistedBudget"}
         agents:
           type: object
           description: The agents with limits, by key. Such an agent gets only its own entry, and the answer to a creation has none.
           additionalProperties: {$ref: "#/components/schemas/AgentBudget"}
+    GroupLimits:
+      type: object
+      additionalProperties: false
+      description: The caps on all the wallets of a group together. A group without any only counts.
+      properties:
+        daily_cap: {$ref: "#/components/schemas/Amount"}
+        monthly_cap: {$ref: "#/components/schemas/Amount"}
+    GroupBudget:
+      type: object
+      additionalProperties: false
+      required: [signed, signed_in_month, reserved, wallet_count]
+      description: The use of a group's caps. `signed` is the current day's part of `signed_in_month`.
+      properties:
+        daily_cap: {$ref: "#/components/schemas/Amount"}
+        monthly_cap: {$ref: "#/components/schemas/Amount"}
+        signed: {$ref: "#/components/schemas/Amount"}
+        signed_in_month: {$ref: "#/components/schemas/Amount"}
+        reserved: {$ref: "#/components/schemas/Amount"}
+        remaining: {allOf: [$ref: "#/components/schemas/Amount"], description: The least that is left under any cap of the group or of its business.}
+        limited_by: {type: string, enum: [business_daily_cap, business_monthly_cap, group_daily_cap, group_monthly_cap]}
+        wallet_count: {type: integer, minimum: 0}
     UnlistedPayees:
       type: object
       additionalProperties: false
@@ -1639,7 +1667,7 @@ components:
         remaining: {type: integer, minimum: 0, description: The least that is left under any cap on the fees of the wallet or of the caller.}
         limited_by:
           type: string
-          enum: [business_daily_cap, monthly_cap, agent_daily_cap, agent_total_cap]
+          enum: [business_daily_cap, business_monthly_cap, group_daily_cap, group_monthly_cap, monthly_cap, agent_daily_cap, agent_total_cap]
           description: The dollar cap from which `remaining` follows. It is absent if that is the wallet's daily fee cap.
     AddressProof:
       type: object
@@ -1782,6 +1810,7 @@ components:
           enum:
             [payee_not_allowed, per_payment_limit_exceeded, daily_cap_exceeded, business_cap_exceeded, payee_cap_exceeded,
              monthly_cap_exceeded, rolling_cap_exceeded, fee_cap_exceeded, rate_limit_exceeded, transaction_mismatch, transaction_invalid,
+             business_monthly_cap_exceeded, group_cap_exceeded,
              unlisted_limit_exceeded, unlisted_cap_exceeded, agent_daily_cap_exceeded, agent_total_cap_exceeded,
              fee_limit_exceeded, duplicate_transaction, wallet_frozen, business_frozen, business_suspended, payee_denied,
              agent_revoked, approval_rejected,

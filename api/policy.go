@@ -18,11 +18,12 @@ const CallIDParameter = "call_id"
 const FreezeCountParameter = "freeze_count"
 
 // A client that replaces a policy sends the query parameter PolicySchemaParameter, with the version of the set of policy
-// keys that it knows. The default is 1. Version 2 adds the daily fee caps, and version 3 unlisted_payees, agent_limits,
-// people, payee_names and a tier's approvers. The cluster rejects an edit that removes a key which its client cannot know.
+// keys that it knows. The default is 1. Version 2 adds the daily fee caps, version 3 unlisted_payees, agent_limits,
+// people, payee_names and a tier's approvers, and version 4 groups, group and a business's monthly_cap.
+// The cluster rejects an edit that removes a key which its client cannot know.
 const (
 	PolicySchemaParameter = "policy_schema"
-	PolicySchemaVersion   = 3
+	PolicySchemaVersion   = 4
 )
 
 // BusinessPolicy governs a business and all its wallets. A nil cap means no cap.
@@ -35,8 +36,11 @@ type BusinessPolicy struct {
 	// Readers can read all that admins can, and change nothing.
 	Readers []Key `json:"readers,omitempty"`
 	// People enrolls passkeys, under the name of their person.
-	People   map[string]Person `json:"people,omitempty"`
-	DailyCap *Amount           `json:"daily_cap,omitzero"`
+	People     map[string]Person `json:"people,omitempty"`
+	DailyCap   *Amount           `json:"daily_cap,omitzero"`
+	MonthlyCap *Amount           `json:"monthly_cap,omitzero"`
+	// Groups are named budgets that wallet policies can refer to.
+	Groups map[string]GroupLimits `json:"groups,omitempty" decode:"nonnull"`
 	// PayeeNames are shown beside addresses. A name allows no payment.
 	PayeeNames map[Address]string `json:"payee_names,omitempty"`
 	// PayeeLists are named lists that wallet policies can refer to.
@@ -70,6 +74,8 @@ type WalletPolicy struct {
 	// BaseVersion is like [BusinessPolicy.BaseVersion].
 	BaseVersion uint64 `json:"base_version,omitzero"`
 
+	// Group, unless it is empty, names the entry of [BusinessPolicy.Groups] whose caps the wallet shares.
+	Group string `json:"group,omitzero" decode:"nonempty"`
 	// PayeeLists names lists of the business policy whose members are allowed beside Payees.
 	PayeeLists        []string `json:"payee_lists,omitempty"`
 	PayeeDailyCap     *Amount  `json:"payee_daily_cap,omitzero"`

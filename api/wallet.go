@@ -82,12 +82,20 @@ type Budget struct {
 	// the recovery or that a dropped log sealed, which the reconciliation will count whether or not it lists them.
 	Unreconciled *Amount `json:"unreconciled,omitzero"`
 
+	// Remaining is the least that is left under any cap on the whole total or on the caller, and LimitedBy names that cap.
+	// Both are zero for a business without a cap.
+	Remaining *Amount `json:"remaining,omitzero"`
+	LimitedBy CapName `json:"limited_by,omitzero"`
+
+	// The next fields are set only for a business. Signed is the current day's part of SignedInMonth.
+
+	MonthlyCap    *Amount                `json:"monthly_cap,omitzero"`
+	SignedInMonth *Amount                `json:"signed_in_month,omitzero"`
+	Groups        map[string]GroupBudget `json:"groups,omitempty"`
+
 	// The fields below are set only for a wallet.
 
-	// Remaining is the least that is left under any cap on the wallet's total or on the caller, and LimitedBy names that cap.
-	Remaining *Amount    `json:"remaining,omitzero"`
-	LimitedBy CapName    `json:"limited_by,omitzero"`
-	Fees      *FeeBudget `json:"fees,omitzero"`
+	Fees *FeeBudget `json:"fees,omitzero"`
 	// Unlisted is set if the policy has unlisted_payees.
 	Unlisted *UnlistedBudget `json:"unlisted_payees,omitzero"`
 	// Agents has the agents with limits, except in the answer to a creation. Such an agent gets only its own entry.
@@ -99,10 +107,13 @@ type CapName string
 
 // The caps on the total of a wallet's payments.
 const (
-	CapDaily         CapName = "daily_cap"
-	CapBusinessDaily CapName = "business_daily_cap"
-	CapMonthly       CapName = "monthly_cap"
-	CapRolling24Hour CapName = "rolling_24h_cap"
+	CapDaily           CapName = "daily_cap"
+	CapBusinessDaily   CapName = "business_daily_cap"
+	CapBusinessMonthly CapName = "business_monthly_cap"
+	CapGroupDaily      CapName = "group_daily_cap"
+	CapGroupMonthly    CapName = "group_monthly_cap"
+	CapMonthly         CapName = "monthly_cap"
+	CapRolling24Hour   CapName = "rolling_24h_cap"
 )
 
 // FeeBudget is the use of a wallet's daily cap on fees and rent, in lamports on Solana and in wei on

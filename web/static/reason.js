@@ -5,6 +5,8 @@ import { formatDollars } from "./format.js";
 const CAP_NAMES = new Map([
   ["daily_cap_exceeded", "the wallet's daily cap"],
   ["business_cap_exceeded", "the business's daily cap"],
+  ["business_monthly_cap_exceeded", "the business's monthly cap"],
+  ["group_cap_exceeded", "the group's cap"],
   ["payee_cap_exceeded", "this payee's daily cap"],
   ["monthly_cap_exceeded", "the wallet's monthly cap"],
   ["rolling_cap_exceeded", "the wallet's 24-hour cap"],

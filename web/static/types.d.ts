@@ -42,7 +42,13 @@ export interface Payment {
   expires_at?: string;
 }
 
-export interface Budget { day: string; daily_cap?: string; signed: string; reserved: string; business_frozen?: boolean; business_suspended?: boolean }
+export interface CapUse { daily_cap?: string; signed: string; reserved: string }
+
+export interface Budget extends CapUse { day: string; business_frozen?: boolean; business_suspended?: boolean }
+
+export interface SharedBudget extends CapUse { monthly_cap?: string; signed_in_month: string; remaining?: string; limited_by?: string }
+
+export interface BusinessBudget extends Budget, SharedBudget { groups?: Record<string, SharedBudget & { wallet_count: number }> }
 
 export interface WalletBudget extends Budget {
   remaining: string;
@@ -57,6 +63,7 @@ export interface Wallet {
   chain: string;
   /** Absent until four operators have confirmed it. */
   address?: string;
+  group?: string;
   budget: WalletBudget;
   frozen: boolean;
   closed: boolean;
@@ -98,11 +105,15 @@ export type BusinessPolicy = {
   approvers?: string[];
   readers?: string[];
   people?: Record<string, Person>;
+  groups?: Record<string, GroupLimits>;
   payee_lists?: Record<string, string[]>;
   payee_names?: Record<string, string>;
 };
 
+export type GroupLimits = { daily_cap?: string; monthly_cap?: string };
+
 export type WalletPolicy = {
+  group?: string;
   version: number;
   frozen: boolean;
   payees: string[];
@@ -147,7 +158,7 @@ export interface Health {
 /** Routes maps each path that takes GET to its body. */
 export interface Routes {
   session: Session;
-  budget: Budget;
+  budget: BusinessBudget;
   wallets: Page<Wallet>;
   payments: Page<Payment>;
   changes: Page<Change>;

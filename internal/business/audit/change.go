@@ -53,14 +53,16 @@ type policyHistory struct {
 	suspensions suspensionHistory
 	// consumedVersions holds, for each request ID that a recovery or a reconciliation has consumed, the business's version then.
 	consumedVersions map[requestName]uint64
+	// sharedSpending is by the versions of the business's policy.
+	sharedSpending spendingTable
 }
 
 type walletHistory struct {
-	chain         api.Chain
-	versions      versions[policy.Wallet]
-	spendingByDay map[capDay]daySpending
-	agents        policy.AgentHistory
-	isClosed      bool
+	chain    api.Chain
+	versions versions[policy.Wallet]
+	spending spendingTable
+	agents   policy.AgentHistory
+	isClosed bool
 	// grants holds the authorized withdrawals that have no payment yet, by request ID.
 	grants map[string]withdrawalGrant
 	// finalRequestIDs holds the statuses of the final payments that admins or approvers decided.
@@ -261,7 +263,7 @@ func (h *policyHistory) apply(change *api.Change, logTime int64) error {
 	for i := range change.Wallets {
 		if created := &change.Wallets[i]; h.wallets[created.ID] == nil {
 			h.wallets[created.ID] = &walletHistory{
-				chain: created.Chain, spendingByDay: make(map[capDay]daySpending),
+				chain:  created.Chain,
 				grants: make(map[string]withdrawalGrant), finalRequestIDs: make(map[string]api.Status),
 			}
 			if err := h.wallets[created.ID].addPolicy(&created.Policy, logTime); err != nil {

@@ -44,9 +44,9 @@ func TestDailyCapCheckIsExactInAnyOrderOfEvents(t *testing.T) {
 				isValid = isValid && total <= policy.DailyCap
 			}
 		}
-		history, isAccepted := walletHistory{spendingByDay: map[capDay]daySpending{}}, true
+		history, isAccepted := walletHistory{}, true
 		for _, i := range random.Perm(len(payments)) {
-			isAccepted = isAccepted && history.addSpending(capDay{}, payments[i].amount, payments[i].policy.Version, payments[i].policy.DailyCap) == nil
+			isAccepted = isAccepted && history.spending.add(capPeriod{}, payments[i].amount, payments[i].policy.Version, &payments[i].policy.DailyCap) == nil
 		}
 		if isAccepted != isValid {
 			t.Fatalf("seed %d: isAccepted = %t, expected %t", seed, isAccepted, isValid)

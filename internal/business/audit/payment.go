@@ -172,7 +172,8 @@ func (v *verifier) checkSealedPayment(record *record.Payment, payment *api.Payme
 	case len(approvers) < required:
 		return fmt.Errorf("%d approvers approved it, expected %d", len(approvers), required)
 	}
-	return cmp.Or(history.addSpending(capDay{api.CapDaily, payment.Day}, intent.Amount, wallet.Version, wallet.DailyCap), history.addScopedSpending(record, business, wallet))
+	return cmp.Or(history.spending.add(capPeriod{name: api.CapDaily, period: payment.Day}, intent.Amount, wallet.Version, &wallet.DailyCap),
+		history.addScopedSpending(record, business, wallet), v.policies.addSharedSpending(record, business, wallet))
 }
 
 // listApprovers returns one key of each person whose approval of payment counts under business.
@@ -183,44 +184,6 @@ func listApprovers(payment *record.Payment, business *policy.Business) []api.Key
 func (v *verifier) checkTransaction(transaction []byte, transfer chain.Transfer, limits chain.Limits) error {
 	if _, reason := v.chains[transfer.Wallet.Chain].Check(transaction, transfer, limits); reason != nil {
 		return fmt.Errorf("its transaction is refused with %s: %s", reason.Code, reason.Message)
-	}
-	return nil
-}
-
-type capDay struct {
-	name api.CapName
-	day  string
-}
-
-// daySpending has one element for each version of a wallet's policy with sealed payments on one day, in ascending order.
-type daySpending []versionSpending
-
-type versionSpending struct {
-	version uint64
-	// total includes the day's payments under earlier versions.
-	total, dailyCap api.Amount
-}
-
-// addSpending compares each version's total with its cap. That bound holds whatever the order of the events,
-// because the last payment that was evaluated under a version counted all others of that and earlier versions.
-func (w *walletHistory) addSpending(key capDay, amount api.Amount, version uint64, dailyCap api.Amount) error {
-	totals := w.spendingByDay[key]
-	index, found := slices.BinarySearchFunc(totals, version, func(s versionSpending, version uint64) int { return cmp.Compare(s.version, version) })
-	if !found {
-		added := versionSpending{version: version, dailyCap: dailyCap}
-		if index > 0 {
-			added.total = totals[index-1].total
-		}
-		totals = slices.Insert(totals, index, added)
-		w.spendingByDay[key] = totals
-	}
-	for i := index; i < len(totals); i++ {
-		s := &totals[i]
-		//guard:reject I4 TestDailyCapCheckIsExactInAnyOrderOfEvents
-		if amount > s.dailyCap-min(s.total, s.dailyCap) {
-			return fmt.Errorf("amount %s and the other %s signed on %s exceed %s %s of version %d", amount, s.total, key.day, key.name, s.dailyCap, s.version)
-		}
-		s.total += amount
 	}
 	return nil
 }

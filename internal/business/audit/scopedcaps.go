@@ -34,10 +34,10 @@ func (w *walletHistory) addScopedSpending(sealed *record.Payment, business *poli
 	case amount > limits.PerPaymentLimit:
 		return fmt.Errorf("amount %s exceeds unlisted_payees.per_payment_limit %s", amount, limits.PerPaymentLimit)
 	}
-	return w.addSpending(capDay{api.CapUnlistedDaily, policy.FormatDay(sealed.DecidedAt)}, amount, wallet.Version, limits.DailyCap)
+	return w.spending.add(capPeriod{name: api.CapUnlistedDaily, period: policy.FormatDay(sealed.DecidedAt)}, amount, wallet.Version, &limits.DailyCap)
 }
 
-// checkAgentCaps follows the wallet's last payment. Its bound is that of addSpending.
+// checkAgentCaps follows the wallet's last payment. Its bound is that of spendingTable.add.
 func (w *walletHistory) checkAgentCaps(walletID string) (err error) {
 	checkCap := func(period policy.AgentPeriod, name api.CapName, limit *api.Amount, signed api.Amount) {
 		//guard:reject I4 TestVerifyChecksScopedCaps

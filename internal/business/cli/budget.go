@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -15,7 +16,7 @@ var feeUnits = map[api.Chain]string{api.ChainSolana: "lamports", api.ChainBase: 
 
 func newBudgetCommand() *cobra.Command {
 	return defineRemote(&cobra.Command{
-		Use: "budget [WALLET]", Short: "Show today's spending of a wallet or of the business, and what its caps leave",
+		Use: "budget [WALLET]", Short: "Show today's spending of a wallet, or of the business and its groups, and what its caps leave",
 		Args: acceptOptionalWallet, ValidArgsFunction: completeWallet,
 	}, func(s *session, arguments []string) error {
 		if len(arguments) == 0 {
@@ -35,16 +36,40 @@ func (s *session) showBusinessBudget() error {
 		return err
 	}
 	text := formatFields(field{"Frozen", formatFlag(budget.IsBusinessFrozen)}) + formatSpending(budget)
-	if budget.DailyCap != nil {
-		text += formatFields(field{"Remaining", formatRemaining(budget, computeRemainder(budget), false)})
+	if budget.MonthlyCap != nil {
+		text += formatFields(field{"Monthly cap", formatDollars(*budget.MonthlyCap)})
+	}
+	if budget.SignedInMonth != nil {
+		text += formatFields(field{"This month", formatDollars(*budget.SignedInMonth)})
+	}
+	text += formatTightestCap(budget, false)
+	for _, name := range slices.Sorted(maps.Keys(budget.Groups)) {
+		text += formatFields(field{"Group", name + ": " + formatGroupBudget(budget, budget.Groups[name])})
 	}
 	return s.printResult(budget, text)
 }
 
-// computeRemainder allows for a DailyCap below the totals, and for totals whose sum overflows.
-func computeRemainder(budget *api.Budget) api.Amount {
-	remainder := *budget.DailyCap - min(budget.Signed, *budget.DailyCap)
-	return remainder - min(budget.Reserved, remainder)
+func formatGroupBudget(business *api.Budget, group api.GroupBudget) string {
+	formatUse := func(signed api.Amount, limit *api.Amount) string {
+		if limit == nil {
+			return formatDollars(signed)
+		}
+		return formatDollars(signed) + " of " + formatDollars(*limit)
+	}
+	text := fmt.Sprintf("%s signed today, %s this month, %s reserved, wallets: %d",
+		formatUse(group.Signed, group.DailyCap), formatUse(group.SignedInMonth, group.MonthlyCap), formatDollars(group.Reserved), group.WalletCount)
+	if group.Remaining == nil {
+		return "no cap (" + text + ")"
+	}
+	return fmt.Sprintf("%s left under %s (%s)", formatRemaining(business, *group.Remaining, false), group.LimitedBy, text)
+}
+
+// formatTightestCap returns "" for a business without a cap.
+func formatTightestCap(budget *api.Budget, isWalletFrozen bool) string {
+	if budget.Remaining == nil {
+		return ""
+	}
+	return formatFields(field{"Remaining", formatRemaining(budget, *budget.Remaining, isWalletFrozen)}, field{"Limited by", string(budget.LimitedBy)})
 }
 
 func formatRemaining(budget *api.Budget, amount api.Amount, isWalletFrozen bool) string {
@@ -76,11 +101,7 @@ func formatWalletBudget(wallet *api.Wallet) string {
 	if budget.IsBusinessFrozen && !wallet.Policy.Frozen {
 		frozen = "yes, with the business"
 	}
-	text := formatFields(field{"Frozen", frozen}) + formatSpending(budget)
-	if budget.Remaining != nil {
-		remaining := formatRemaining(budget, *budget.Remaining, wallet.Policy.Frozen)
-		text += formatFields(field{"Remaining", remaining}, field{"Limited by", string(budget.LimitedBy)})
-	}
+	text := formatFields(field{"Frozen", frozen}, field{"Group", wallet.Policy.Group}) + formatSpending(budget) + formatTightestCap(budget, wallet.Policy.Frozen)
 	if fees := budget.Fees; fees != nil {
 		feesLeft := fmt.Sprintf("%d of %d %s", fees.Remaining, fees.DailyCap, feeUnits[wallet.Chain])
 		if fees.LimitedBy != "" {

@@ -36,9 +36,10 @@ another. That key can afterwards only list the business and stop its payments.`,
 	flags.StringSliceVar(&options.readers, "reader", nil, "a `key` that reads everything and changes nothing; repeatable")
 	flags.IntVar(&options.policy.AdminQuorum, "admin-quorum", 1, "the `number` of admins that must send each change")
 	addOptionalAmountFlag(create, &options.policy.DailyCap, "daily-cap", "the cap on all wallets together, in `dollars`")
+	addOptionalAmountFlag(create, &options.policy.MonthlyCap, "monthly-cap", "that cap for each calendar month, in `dollars`")
 	flags.BoolVar(&options.isNew, "new", false, "state that the business has never existed, so that it need not reconcile in a recovered shard")
 	create.MarkFlagsOneRequired("file", "admin")
-	excludeFlags(create, "file", "admin", "approver", "reader", "admin-quorum", "daily-cap")
+	excludeFlags(create, "file", "admin", "approver", "reader", "admin-quorum", "daily-cap", "monthly-cap")
 	definePlatform(create, func(s *session, arguments []string) error { return s.createBusiness(arguments[0], &options) })
 	return newParentCommand("business", "Create, list, freeze or suspend businesses, confirm an admin key, or reconcile after a recovery",
 		create, newBusinessListCommand(), newBusinessFreezeCommand(), newSuspendCommand(), newResumeCommand(), newConfirmKeyCommand(), newReconcileCommand())

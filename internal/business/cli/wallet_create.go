@@ -53,10 +53,14 @@ wallets, so it also resumes an interrupted run.`,
 	flags.BoolVar(&options.payeeRows.HasLabelsOnly, "payees-labels-only", false, "declare that no name or title in --payees-file excludes a payee")
 	addTextFlag(command, &options.policy.PerPaymentLimit, "per-payment-limit", "the largest payment in `dollars`")
 	addTextFlag(command, &options.policy.DailyCap, "daily-cap", "the cap for each UTC day in `dollars`")
+	flags.Func("group", "the `name` of a group in the business policy, whose caps the wallets share", func(name string) error {
+		options.policy.Group = name
+		return api.CheckID("group", name)
+	})
 	addOptionalAmountFlag(command, &options.approvalAbove, "approval-above", "require one approver above this many `dollars`")
 	command.MarkFlagsOneRequired("file", "agent")
 	command.MarkFlagsRequiredTogether("agent", "per-payment-limit", "daily-cap")
-	excludeFlags(command, "file", "agent", "payee", "payees-file", "payees-column", "payees-where", "payees-accept-all", "payees-no-sections", "payees-labels-only", "approval-above")
+	excludeFlags(command, "file", "agent", "payee", "payees-file", "payees-column", "payees-where", "payees-accept-all", "payees-no-sections", "payees-labels-only", "approval-above", "group")
 	registerCompletion(command, "chain", completeWords(api.ChainSolana.String(), api.ChainBase.String()))
 	return defineRemote(command, func(s *session, ids []string) error {
 		for name, fileFlag := range map[string]string{

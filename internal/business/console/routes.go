@@ -118,6 +118,7 @@ type walletSummary struct {
 	ID       string      `json:"id"`
 	Chain    api.Chain   `json:"chain"`
 	Address  api.Address `json:"address,omitzero"`
+	Group    string      `json:"group,omitzero"`
 	Budget   api.Budget  `json:"budget"`
 	IsFrozen bool        `json:"frozen"`
 	IsClosed bool        `json:"closed"`
@@ -134,7 +135,7 @@ func (c *caller) listWallets(request *http.Request) (any, error) {
 	}
 	return convertPage(page, func(wallet *api.Wallet) walletSummary {
 		return walletSummary{
-			wallet.ID, wallet.Chain, display.GetFundingAddress(wallet), wallet.Budget, wallet.Policy.Frozen || wallet.Budget.IsBusinessFrozen, wallet.Closed,
+			wallet.ID, wallet.Chain, display.GetFundingAddress(wallet), wallet.Policy.Group, wallet.Budget, wallet.Policy.Frozen || wallet.Budget.IsBusinessFrozen, wallet.Closed,
 			wallet.UnconfirmedOperators, wallet.AddressMayHaveChanged, display.IsFeeCapExhausted(wallet),
 		}
 	}), nil

@@ -31,6 +31,12 @@ func (f Fields) Get(tag FieldTag) []byte {
 	return append([]byte(nil), f[start:end]...)
 }
 
+// GetString is Get without a copy.
+func (f Fields) GetString(tag FieldTag) string {
+	_, start, end := f.findField(tag)
+	return string(f[start:end])
+}
+
 // With returns f with the value of tag replaced. An empty value removes the field.
 func (f Fields) With(tag FieldTag, value []byte) Fields {
 	start, _, end := f.findField(tag)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 // listAlerts returns the request ID and the cap warnings of each alert from startTime on.
 func (f *fixture) listAlerts(caller actor, startTime int64) (alerts []string) {
 	for _, event := range must(f.openLister(caller.key).ListAlerts(api.EventCursor{Since: time.UnixMilli(startTime)}, 100)).Items {
-		alerts = append(alerts, fmt.Sprint(event.Payment.RequestID, event.CapWarnings))
+		alerts = append(alerts, strings.ReplaceAll(fmt.Sprint(event.Payment.RequestID, event.CapWarnings), "  ", " "))
 	}
 	return alerts
 }

@@ -10,12 +10,13 @@ import (
 )
 
 // countDependencies adds delta to the count of each thing that a wallet's policy needs.
-func countDependencies(a *state.AdminState, walletPolicy *policy.Wallet, delta int) {
+func (l *Ledger) countDependencies(b *state.Business, walletPolicy *policy.Wallet, delta int) {
+	l.countGroupMember(b, walletPolicy.Group, delta)
 	if approverCount := walletPolicy.CountRequiredApprovers(); approverCount > 0 {
-		addCount(a.WalletsByApproverCount, approverCount, delta)
+		addCount(b.WalletsByApproverCount, approverCount, delta)
 	}
 	for _, name := range walletPolicy.PayeeLists {
-		addCount(a.WalletsByList, name, delta)
+		addCount(b.WalletsByList, name, delta)
 	}
 }
 

@@ -71,12 +71,13 @@ func (l *Ledger) storeChange(b *state.Business, c *record.Change) {
 		l.store.Businesses.Put(b, len(c.Content))
 	case api.ChangeWalletPolicy:
 		w := l.store.LoadWallet(b, c.Wallet)
-		countDependencies(&b.AdminState, w.Policy, -1)
+		l.countDependencies(b, w.Policy, -1)
 		previous := w.Policy
 		w.SetPolicy(policy.NewWallet(l.store.DescribeChange(c, l.meta.Head.Time).WalletPolicy))
 		l.recordPayeeEdit(b, w, previous)
+		l.recordGroupEdit(b, w, previous.Group)
 		l.reportRemovedKeys(b.ID, c.Wallet, previous.Agents, l.listUnexpiredAgents(w))
-		countDependencies(&b.AdminState, w.Policy, 1)
+		l.countDependencies(b, w.Policy, 1)
 		links.InWallet, w.LastChange = w.LastChange, sequence
 		l.store.SetShared(l.store.MakeWalletKey(state.PrefixWalletPolicy, w.WalletKey), c.Content)
 		l.store.SaveWalletRecord(w.WalletKey, w.WalletRecord)

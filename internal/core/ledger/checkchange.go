@@ -102,7 +102,8 @@ func (l *Ledger) checkBusinessPolicy(request *logformat.Request) state.ChangeChe
 	}
 	removedKey, schema := policy.FindRemovedBusinessKey(b.Policy.BusinessPolicy, document, l.hasRule(rule.ReaderSchema))
 	return state.ChangeCheck{Problem: cmp.Or(l.checkBaseHash(request, func() api.Hash { return policy.HashBusiness(b.Policy.BusinessPolicy) }),
-		l.checkReconciled(b, document), l.checkPolicySchema(request, removedKey, schema), checkDependencies(&b.AdminState, document), l.checkFreezeOrder(b, request, b.Policy.Version, b.Policy.Frozen),
+		l.checkReconciled(b, document), l.checkPolicySchema(request, removedKey, schema), checkDependencies(&b.AdminState, document), l.checkGroupsKept(b, document),
+		l.checkFreezeOrder(b, request, b.Policy.Version, b.Policy.Frozen),
 		l.checkEditBase(b, request, b.Fields)), Business: b}
 }
 
@@ -127,7 +128,7 @@ func (l *Ledger) checkWalletPolicy(request *logformat.Request) state.ChangeCheck
 		removedKey, schema := policy.FindRemovedKey(&w.Policy.WalletPolicy, document)
 		problem = cmp.Or(l.checkBaseHash(request, func() api.Hash { return policy.HashWallet(&w.Policy.WalletPolicy) }),
 			newInvalidRequest(b.Policy.CheckWallet(document)), l.checkPolicySchema(request, removedKey, schema), l.checkFreezeOrder(b, request, w.Policy.Version, w.Policy.Frozen),
-			l.checkEditBase(b, request, w.Fields), l.checkLostAgentsKnown(b, w, document))
+			l.checkEditBase(b, request, w.Fields), l.checkLostAgentsKnown(b, w, document), l.checkLostGroupCount(b, w, document))
 	}
 	return state.ChangeCheck{Problem: problem, Business: b}
 }

@@ -90,7 +90,7 @@ func (l *Ledger) createWallets(b *state.Business, wallets []record.CreatedWallet
 		l.store.SetShared(l.store.MakeWalletKey(state.PrefixWalletPolicy, key), w.Content)
 		l.store.Wallets.Put(created, len(w.Content))
 		l.recordWalletCreation(b, w.ID)
-		countDependencies(&b.AdminState, created.Policy, 1)
+		l.countDependencies(b, created.Policy, 1)
 		batch.Wallets = append(batch.Wallets, w.ID)
 	}
 	for _, batch := range batches {

@@ -81,11 +81,8 @@ func (l *Ledger) evaluate(c candidate, now int64) (v verdict) {
 	if refusal := policy.CheckPayee(b.Policy, w.Policy, w.Address, c.intent.Payee); refusal != nil {
 		return verdict{refusal: refusal}
 	}
-	usage := w.GetUsage(b, now)
-	usage.MergesPayees = !l.hasRule(rule.DistinctPayees)
-	if b.Policy.DailyCap == nil && l.hasRule(rule.SaturatingTotals) {
-		usage.BusinessTotal = b.Reserved // Only this sum must fit an Amount. Unknown outcomes can saturate the signed total.
-	}
+	usage := w.GetUsage(l.store.LoadCounters(b, w.Policy.Group))
+	usage.MergesPayees, usage.BoundsUncappedTotal = !l.hasRule(rule.DistinctPayees), !l.hasRule(rule.SaturatingTotals)
 	if w.Spending.NeedsPayeeTotal(w.Policy, &c.intent.Payee, now) {
 		total, _ := l.store.LoadPayeeTotal(w, c.intent.Payee)
 		usage.PayeeTotal = total.Get(now)
@@ -246,6 +243,10 @@ func (l *Ledger) applyVerdict(p *Payment, request *logformat.Request, v *verdict
 		p.ID = l.meta.LastPayment
 	}
 	r.SetScope(v.scope)
+	if r.UsesBudget() {
+		//guard:effect I4 TestWalletChangesItsGroupWithOpenPayments
+		r.SetGroup(p.Wallet.Policy.Group)
+	}
 	if p.PayloadKey, p.TransactionTerms = v.payloadKey, v.TransactionTerms; !p.HasOwnMemo {
 		recordPayloadKey(&l.store, p.Wallet)
 	}

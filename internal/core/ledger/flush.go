@@ -56,6 +56,7 @@ func (l *Ledger) flushWallets(batch disk.Batch) {
 func (l *Ledger) flushBusiness(batch disk.Batch, b *state.Business) {
 	l.buffer, b.IsDirty = b.AppendCounters(l.buffer[:0]), false
 	batch.Set(l.store.MakeBusinessIDKey(b.ID), l.buffer)
+	l.store.FlushGroups(batch, b)
 	for i, event := range b.UnflushedEvents {
 		if key := l.store.MakeSerialKey(state.PrefixEvent, b.Number, b.GetFlushedEventCount()+1+uint64(i)); len(event) > state.MaxArenaEventSize {
 			batch.SetShared(key, event)

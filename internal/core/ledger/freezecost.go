@@ -11,7 +11,7 @@ func (q FreezeSizeQuery) execute(l *Ledger, _ int64) (any, error) { //nolint:unp
 		return 0, nil
 	}
 	if q.Wallet == "" {
-		size := len(b.Policy.People) + len(b.Policy.PayeeNames)
+		size := len(b.Policy.People) + len(b.Policy.PayeeNames) + len(b.Policy.Groups)
 		for _, list := range b.Policy.PayeeLists {
 			size += len(list)
 		}

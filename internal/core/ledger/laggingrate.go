@@ -18,7 +18,7 @@ func (l *Ledger) checkLaggingRate(s *resolvedRequest, request *logformat.Request
 		return nil
 	}
 	//guard:require I4 TestRateLimitRefusesNothingForGoodWhileLogTimeLags
-	if usage := w.GetUsage(s.business, now); !policy.IsRateExceeded(w.Policy, usage, now) || policy.IsRateExceeded(w.Policy, usage, clientTime) {
+	if usage := w.GetUsage(policy.Counters{}); !policy.IsRateExceeded(w.Policy, usage, now) || policy.IsRateExceeded(w.Policy, usage, clientTime) {
 		return nil
 	}
 	w.RefusalCount.Add(1, now) // That quota bounds these entries.

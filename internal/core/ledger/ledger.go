@@ -240,6 +240,10 @@ func (l *Ledger) upgradeState(previous logformat.EntryVersion) {
 		//guard:effect I3 TestRecoveryFreezeOfEntryVersion2SignsNoLostPayment
 		l.deriveDataLosses()
 	}
+	if isNew(rule.SharedCaps) {
+		//guard:effect I4 TestMonthlyCapCountsPaymentsFromBeforeTheUpgrade
+		l.deriveMonthTotals()
+	}
 }
 
 func truncate[T any](items []T) []T {

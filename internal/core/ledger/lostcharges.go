@@ -91,14 +91,14 @@ func (l *Ledger) moveSealToCurrentDay(r *lostRequest) {
 	}
 	added := l.addLostCharge(r, r.Open)
 	l.refundCharge(r.business, r.wallet, &record.Charge{
-		Cost: r.Open, Payee: r.payee, Agent: r.agent, Time: r.SealedAt,
+		Cost: r.Open, Payee: r.payee, Agent: r.agent, Time: r.SealedAt, Group: seal.Group,
 		Scope: added.Scope & seal.Scope, WalletVersion: max(added.WalletVersion, seal.WalletVersion),
 	}, r.Open)
 	r.Charged = r.Open
 }
 
 func newSealCharge(sealed *record.Payment) *record.Charge {
-	return &record.Charge{Payee: sealed.Intent.Payee, Agent: sealed.Agent, Scope: sealed.GetScope(), WalletVersion: sealed.PolicyVersion.Wallet}
+	return &record.Charge{Payee: sealed.Intent.Payee, Agent: sealed.Agent, Scope: sealed.GetScope(), Group: sealed.GetGroup(), WalletVersion: sealed.PolicyVersion.Wallet}
 }
 
 // getSealCharge requires SealedAt. Entry version 4 stored no SealCharge, and a step of a settlement reads no payment. The scope
@@ -113,14 +113,13 @@ func (r *lostRequest) getSealCharge() *record.Charge {
 	return &record.Charge{Payee: r.payee, Agent: r.agent}
 }
 
-// addLostCharge adds cost to the totals of r's business, wallet, payee and agent.
+// addLostCharge adds cost to the totals of r's business, wallet, groups, payee and agent.
 func (l *Ledger) addLostCharge(r *lostRequest, cost record.Cost) record.Charge {
 	b, w, now := r.business, r.wallet, l.meta.Head.Time
 	charge := record.Charge{Cost: cost, Payee: r.payee, Agent: r.agent, Time: now, IsBusinessOnly: w == nil, PayeeClass: r.payeeClass}
 	if w == nil {
 		//guard:effect I4 TestDroppedSealOfAMissingWalletCountsAndStaysConsumed
-		b.Signed.Add(api.Amount(cost.Amount), now)
-		l.markBusinessDirty(b)
+		l.chargeCounters(b, "", api.Amount(cost.Amount), 0)
 		return charge
 	}
 	p := &Payment{Business: b, Wallet: w}
@@ -134,6 +133,8 @@ func (l *Ledger) addLostCharge(r *lostRequest, cost record.Cost) record.Charge {
 	}
 	//guard:effect I4 TestListedPaymentsCountAgainstEveryCap
 	l.chargePayment(p, now)
+	//guard:effect I4 TestLostPaymentCountsInEachGroupOfItsWallet
+	l.chargeLostGroups(b, w, &charge)
 	return charge
 }
 
@@ -148,17 +149,20 @@ func (l *Ledger) refundLostCharge(r *lostRequest, charge *record.Charge, refund 
 // refundCharge removes refund, a part of charge, from the totals that still have it.
 func (l *Ledger) refundCharge(b *state.Business, w *state.Wallet, charge *record.Charge, refund record.Cost) {
 	amount := api.Amount(refund.Amount)
-	b.Signed.Refund(amount, charge.Time)
-	if l.markBusinessDirty(b); charge.IsBusinessOnly {
+	if charge.IsBusinessOnly {
+		l.refundCounters(b, w, charge, amount, 0)
 		return
 	}
+	// ConvertFee rounds up, so the refund of a part is the difference that it makes.
+	fee := policy.ConvertFee(charge.Fee, w.ChainID) - policy.ConvertFee(charge.Fee-refund.Fee, w.ChainID)
+	l.refundCounters(b, w, charge, amount, charge.Scope.SelectFee(policy.ScopeSharedFees, fee))
 	if charge.HasPayeeTotal {
 		total, key := l.store.LoadPayeeTotal(w, charge.Payee)
 		total.Refund(amount, charge.Time)
 		l.store.SetShared(key[:], total.Append(nil))
 	}
 	w.Spending.Refund(&api.Intent{Payee: charge.Payee, Amount: amount}, charge.Time, charge.HasPayeeTotal)
-	l.refundScopedCaps(b, w, charge, refund)
+	l.refundScopedCaps(w, charge, amount, fee)
 	w.Fees.Refund(refund.Fee, charge.Time)
 	l.markWalletDirty(w)
 }

@@ -40,6 +40,7 @@ type modelPayment struct {
 	remainingSteps             int
 	// These say what the last evaluation counted the payment in.
 	isInUnlistedCap, needsUnlistedApprovals, isInAgentCaps bool
+	group                                                  string
 	modelPin
 }
 
@@ -143,6 +144,8 @@ func (m *model) findBrokenRule(p *modelPayment) string {
 	p.needsUnlistedApprovals = isUnlisted && unlisted.RequiredApprovals > 0 && (p.needsUnlistedApprovals || exceedsUnlistedLimit || exceedsUnlistedCap)
 	p.isInUnlistedCap = isUnlisted && !p.needsUnlistedApprovals
 	_, p.isInAgentCaps = w.AgentLimits[p.agent]
+	p.group = w.Group
+	inBusiness, inGroup := func(*modelPayment) bool { return true }, func(q *modelPayment) bool { return q.group == w.Group }
 	rate, maxRate := 0, math.MaxInt
 	if w.PaymentsPerMinute != nil {
 		maxRate = int(*w.PaymentsPerMinute)
@@ -162,7 +165,10 @@ func (m *model) findBrokenRule(p *modelPayment) string {
 		{"payee_not_allowed", isUnlisted && w.UnlistedPayees == nil},
 		{"per_payment_limit_exceeded", r.Intent.Amount > w.PerPaymentLimit},
 		{"daily_cap_exceeded", exceeds(&w.DailyCap, inWallet, m.isSealedToday)},
-		{"business_cap_exceeded", exceeds(m.business.DailyCap, func(*modelPayment) bool { return true }, m.isSealedToday)},
+		{"business_cap_exceeded", exceeds(m.business.DailyCap, inBusiness, m.isSealedToday)},
+		{"business_monthly_cap_exceeded", exceeds(m.business.MonthlyCap, inBusiness, m.isSealedThisMonth)},
+		{"group_cap_exceeded", exceeds(m.business.Groups[w.Group].DailyCap, inGroup, m.isSealedToday)},
+		{"group_cap_exceeded", exceeds(m.business.Groups[w.Group].MonthlyCap, inGroup, m.isSealedThisMonth)},
 		{"payee_cap_exceeded", exceeds(w.PayeeDailyCap, toPayee, m.isSealedToday)},
 		{"monthly_cap_exceeded", exceeds(w.MonthlyCap, inWallet, m.isSealedThisMonth)},
 		{"rolling_cap_exceeded", exceeds(w.Rolling24HourCap, inWallet, func(q *modelPayment) bool {

@@ -228,10 +228,16 @@ func (l *Ledger) evaluateAfterDemands(c candidate, now int64, business, wallet d
 	if business.amount > math.MaxUint64-b.Reserved || business.convertedFee > math.MaxUint64-b.ReservedFees || wallet.fee > math.MaxUint64-w.Reservations.Fees {
 		return v, false
 	}
-	defer restoreBusinessSums(b, b.Reserved, b.ReservedFees)
-	b.Reserved, b.ReservedFees = b.Reserved+business.amount-wallet.amount, b.ReservedFees+business.convertedFee-wallet.convertedFee
+	counters := l.store.LoadCounters(b, w.Policy.Group)
+	defer saveCounters(counters).restore()
+	if group := counters[policy.OwnerGroup]; group != nil {
+		// Any wallet may be in the group. A seal evaluates a stale reservation again, which can move it there without a request.
+		//guard:effect I4 TestPredictionCountsWhatMayReachAGroup
+		group.AssumeReserved(b.Reserved-b.AwaitingAmount+business.amount, b.ReservedFees+business.convertedFee)
+	}
+	b.AssumeReserved(business.amount, business.convertedFee)
 	if wallet.amount > 0 {
-		assumed := reservation{b, w, &api.Intent{Payee: c.intent.Payee, Amount: wallet.amount}, &c.agent, policy.ScopeMonthFees | policy.ScopeBusinessFees, wallet.fee, wallet.convertedFee}
+		assumed := reservation{policy.Counters{}, w, &api.Intent{Payee: c.intent.Payee, Amount: wallet.amount}, &c.agent, policy.ScopeMonthFees | policy.ScopeSharedFees, wallet.fee, wallet.convertedFee}
 		if policy.SetsScopedCaps(&w.Policy.WalletPolicy) {
 			assumed.scope |= policy.ScopeUnlistedCap | policy.ScopeAgentCaps | policy.ScopeFees
 		}
@@ -248,13 +254,39 @@ func (l *Ledger) evaluateAfterDemands(c candidate, now int64, business, wallet d
 // evaluateWithoutReservations evaluates c as if all reservations of its business had ended unsigned.
 func (l *Ledger) evaluateWithoutReservations(c candidate, now int64) verdict {
 	b, w, reservations := c.business, c.wallet, c.wallet.Reservations
-	defer restoreBusinessSums(b, b.Reserved, b.ReservedFees)
+	counters := l.store.LoadCounters(b, w.Policy.Group)
+	defer saveCounters(counters).restore()
 	defer func() { w.Reservations = reservations }()
 	//guard:effect I7 sim.TestSignerWaitsIfAnUnappliedEntryMayReleaseTheCap
-	w.Reservations, b.Reserved, b.ReservedFees = policy.Reservations{}, 0, 0
+	w.Reservations = policy.Reservations{}
+	for _, counter := range counters {
+		if counter != nil {
+			//guard:effect I7 TestPredictionCountsWhatMayReachAGroup
+			counter.Reserved, counter.ReservedFees = 0, 0
+		}
+	}
 	return l.evaluate(c, now)
 }
 
-func restoreBusinessSums(b *state.Business, reserved, reservedFees api.Amount) {
-	b.Reserved, b.ReservedFees = reserved, reservedFees
+// savedCounters holds the reserved sums of some counters.
+type savedCounters [len(policy.Counters{})]struct {
+	counter                *policy.Counter
+	reserved, reservedFees api.Amount
+}
+
+func saveCounters(counters policy.Counters) (saved savedCounters) {
+	for i, counter := range counters {
+		if counter != nil {
+			saved[i].counter, saved[i].reserved, saved[i].reservedFees = counter, counter.Reserved, counter.ReservedFees
+		}
+	}
+	return saved
+}
+
+func (s savedCounters) restore() {
+	for _, saved := range s {
+		if saved.counter != nil {
+			saved.counter.Reserved, saved.counter.ReservedFees = saved.reserved, saved.reservedFees
+		}
+	}
 }

@@ -29,8 +29,8 @@ type simulation struct {
 	// nextVersion counts the edits in commands too.
 	nextVersion map[string]uint64
 	// isFrozen holds the flag of each policy's latest edit.
-	isFrozen                       map[string]bool
-	hasScopedCaps, hasDirectRounds bool
+	isFrozen                                      map[string]bool
+	hasScopedCaps, hasDirectRounds, hasSharedCaps bool
 	// putCount is the number of payment requests in commands.
 	putCount uint32
 }
@@ -75,6 +75,10 @@ func (s *simulation) addWalletEdit(walletID string) {
 		path += "?policy_schema=3"
 		s.drawScopedCaps(&document)
 	}
+	if s.hasSharedCaps {
+		path = "/wallets/" + walletID + "/policy?policy_schema=4"
+		document.Group = pick(s.random, "", "a", "a", "a", "b")
+	}
 	s.addRequest(s.sign(admin1, "PUT", path, document), func(*logformat.Request) string {
 		s.model.setWalletPolicy(walletID, document)
 		return "ok"
@@ -102,7 +106,12 @@ func (s *simulation) addBusinessEdit() {
 	document.Version, document.DailyCap = s.nextVersion[""], s.drawCap(4000)
 	s.nextVersion[""]++
 	document.Approvers = listKeys(approver1, pick(s.random, approver2, approver2, unauthorized))
-	s.addRequest(s.sign(admin1, "PUT", "", document), func(*logformat.Request) string {
+	var query string
+	if s.hasSharedCaps {
+		query = "?policy_schema=4"
+		s.drawSharedCaps(&document)
+	}
+	s.addRequest(s.sign(admin1, "PUT", query, document), func(*logformat.Request) string {
 		s.model.business = document
 		s.model.recountApprovals()
 		return "ok"
@@ -181,7 +190,7 @@ func (s *simulation) applyCommands() {
 		step()
 	}
 	s.commands, s.steps = nil, nil
-	var total api.Budget
+	total := s.model.computeBusinessBudget()
 	for _, id := range modelWallets {
 		budget := s.getWallet(id).Budget
 		expectEqual(s.t, "signed", budget.Signed, s.model.sumAmounts(func(p *modelPayment) bool {
@@ -190,10 +199,7 @@ func (s *simulation) applyCommands() {
 		expectEqual(s.t, "reserved", budget.Reserved, s.model.sumAmounts(func(p *modelPayment) bool {
 			return p.request.Wallet == id && p.isReserved()
 		}))
-		total.Signed, total.Reserved = total.Signed+budget.Signed, total.Reserved+budget.Reserved
 	}
-	total.Day, total.DailyCap = record.ConvertTime(s.now).Format(time.DateOnly), s.model.business.DailyCap
-	total.IsBusinessFrozen = s.model.business.Frozen
 	expectEqual(s.t, "business budget", *must(s.mirror.GetBusinessBudget(admin1.key, "acme", s.now)), total)
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
-	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 // The reads below check the caller's role, and answer as of the head. now is the cluster's Unix time
@@ -32,17 +31,14 @@ func (l *Ledger) GetBusiness(caller api.Key, businessID string, now int64) (*api
 	return description, l.store.Err
 }
 
-// GetBusinessBudget returns the use of a business's daily cap to its admins and readers.
+// GetBusinessBudget returns the use of the caps of a business and of its groups to its admins and readers.
 func (l *Ledger) GetBusinessBudget(caller api.Key, businessID string, now int64) (*api.Budget, error) {
 	now = l.startRead(now)
 	b, problem := l.store.AuthorizeBusiness(caller, state.FullReadRoles, businessID)
 	if err := l.store.CheckRead(problem); err != nil {
 		return nil, err
 	}
-	budget := &api.Budget{
-		Day: policy.FormatDay(now), DailyCap: b.Policy.DailyCap, Signed: b.Signed.Get(now), Reserved: b.Reserved,
-		IsBusinessFrozen: b.Policy.Frozen, IsBusinessSuspended: b.Suspension.IsSuspended,
-	}
+	budget := l.store.DescribeBusinessBudget(b, now)
 	if l.awaitsReconciliation(b) {
 		budget.Unreconciled = new(api.Amount(b.Fields.GetUint(record.TagDoubtfulAmount)))
 	}

@@ -112,6 +112,10 @@ func (l *Ledger) endDoubtfulPayment(p *Payment) {
 		if p.Phase.HasSeal() && l.hasRule(rule.MovedSeals) {
 			r.SealCharge = newSealCharge(&p.Record)
 		}
+		if group := p.Record.GetGroup(); group != p.Wallet.Policy.Group {
+			//guard:effect I4 TestDoubtfulPaymentCountsInTheGroupOfItsReservation
+			l.addLostGroups(p.Business, p.Wallet, p.Wallet.Policy.Group, group)
+		}
 		//guard:effect I4 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
 		l.saveDoubtfulRequest(r, 0)
 	}

@@ -121,7 +121,7 @@ func TestRandomListsCountTheLatestLineOfEachRequestID(t *testing.T) {
 func (f *fixture) expectTotalsOfLines(lines map[string]api.LostPayment) {
 	f.t.Helper()
 	b, expected, actual := f.store.LoadBusiness("acme"), map[string]uint64{}, map[string]uint64{}
-	expected["business"], actual["business"] = 0, uint64(b.Signed.Get(f.now))
+	expected["business"], actual["business"] = 0, uint64(b.Signed.Day.Get(f.now))
 	for _, walletID := range []string{"w", "late"} {
 		w := f.store.LoadWallet(b, walletID)
 		for _, line := range lines {

@@ -239,6 +239,7 @@ func (l *Ledger) usesLaterSyntax(request *logformat.Request) bool {
 		!l.hasRule(rule.FreezeIDs) && hasFreezeID(request) ||
 		!l.hasRule(rule.NamedBases) && hasBaseVersion(request) ||
 		!l.hasRule(rule.LostPolicyEdits) && statesPayeeClass(request.Reconciliation) ||
+		!l.hasRule(rule.SharedCaps) && namesSharedCaps(request) ||
 		!l.hasRule(rule.Retractions) && request.Decision == api.DecisionRetract
 }
 

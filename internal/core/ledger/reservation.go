@@ -17,9 +17,9 @@ import (
 // stay reserved until later entries, or until a command refers to them.
 const maxExpiriesPerEntry = 1000
 
-// A reservation is what one or more unsealed payments add to the sums of a wallet and its business.
+// A reservation is what one or more unsealed payments add to the sums of a wallet and to its counters.
 type reservation struct {
-	business *state.Business
+	counters policy.Counters
 	wallet   *state.Wallet
 	intent   *api.Intent
 	agent    *api.Key
@@ -29,8 +29,8 @@ type reservation struct {
 	convertedFee api.Amount
 }
 
-func makeReservation(p *Payment) reservation {
-	return reservation{p.Business, p.Wallet, &p.Record.Intent, &p.Record.Agent, p.Record.GetScope(), p.Fee, policy.ConvertFee(p.Fee, p.Wallet.ChainID)}
+func (l *Ledger) makeReservation(p *Payment) reservation {
+	return reservation{l.store.LoadCounters(p.Business, p.Record.GetGroup()), p.Wallet, &p.Record.Intent, &p.Record.Agent, p.Record.GetScope(), p.Fee, policy.ConvertFee(p.Fee, p.Wallet.ChainID)}
 }
 
 func (r reservation) add() {
@@ -40,9 +40,9 @@ func (r reservation) add() {
 	//guard:effect I4 TestFeeCap
 	sums.Fees += r.fee
 	//guard:effect I4 TestAgentCapsBoundFees
-	r.addScopedFee(r.convertedFee)
+	sums.AddScopedFee(r.scope, *r.agent, r.convertedFee)
 	//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
-	r.business.Reserved += r.intent.Amount
+	r.counters.Reserve(r.intent.Amount, r.scope.SelectFee(policy.ScopeSharedFees, r.convertedFee))
 	if r.scope != 0 {
 		//guard:effect I4 TestUnlistedCapCountsSignedAndReservedAmounts
 		sums.AddScoped(r.scope, *r.agent, r.intent.Amount)
@@ -54,16 +54,10 @@ func (r reservation) remove() {
 	sums := &r.wallet.Reservations
 	sums.Remove(r.intent)
 	sums.Fees -= r.fee
-	r.addScopedFee(-r.convertedFee)
-	if r.business.Reserved -= r.intent.Amount; r.scope != 0 {
+	sums.AddScopedFee(r.scope, *r.agent, -r.convertedFee)
+	if r.counters.Reserve(-r.intent.Amount, -r.scope.SelectFee(policy.ScopeSharedFees, r.convertedFee)); r.scope != 0 {
 		sums.RemoveScoped(r.scope, *r.agent, r.intent.Amount)
 	}
-}
-
-// addScopedFee adds fee, which is r.convertedFee or its negation, to the sums that r.scope selects.
-func (r reservation) addScopedFee(fee api.Amount) {
-	r.business.ReservedFees += r.scope.SelectFee(policy.ScopeBusinessFees, fee)
-	r.wallet.Reservations.AddScopedFee(r.scope, *r.agent, fee)
 }
 
 // attachPayment adds p to the index of open payments and, as phase requires, to the counts, the reserved
@@ -81,7 +75,7 @@ func (l *Ledger) attachPayment(p *Payment, phase record.Phase) {
 	l.countPayment(p, 1)
 	l.updateDecisionSize(p)
 	if phase.IsReserved() && p.Record.UsesBudget() {
-		makeReservation(p).add()
+		l.makeReservation(p).add()
 	}
 	if hasDeadline(p) {
 		p.Deadline = l.computeDeadline(p)
@@ -102,7 +96,7 @@ func (l *Ledger) releasePayment(p *Payment) {
 	l.countPayment(p, -1)
 	l.setDecisionSize(p, 0)
 	if p.Phase.IsReserved() && p.Record.UsesBudget() {
-		makeReservation(p).remove()
+		l.makeReservation(p).remove()
 	}
 	if hasDeadline(p) {
 		l.deadlines.remove(p)
@@ -122,7 +116,9 @@ func (l *Ledger) countPayment(p *Payment, delta int) {
 	case p.Phase.IsAwaiting():
 		p.Wallet.AwaitingCount += delta
 		p.Business.AwaitingCount += delta
-		l.awaitingCount += delta
+		if l.awaitingCount += delta; p.Record.UsesBudget() {
+			p.Business.AwaitingAmount += api.Amount(delta) * p.Record.Intent.Amount
+		}
 	case p.Phase == record.PhaseSigning && p.Record.UsesBudget():
 		p.Wallet.Reservations.SigningCount += delta
 	}

@@ -63,11 +63,9 @@ func (l *Ledger) chargeScopedCaps(p *Payment, warnings []api.CapWarning) []api.C
 	return warnings
 }
 
-// refundScopedCaps removes refund, which is a part of charge, from the totals that its scope selects and from the scoped fees.
-func (l *Ledger) refundScopedCaps(b *state.Business, w *state.Wallet, charge *record.Charge, refund record.Cost) {
-	// ConvertFee rounds up, so the refund of a part is the difference that it makes.
-	amount, fee := api.Amount(refund.Amount), policy.ConvertFee(charge.Fee, w.ChainID)-policy.ConvertFee(charge.Fee-refund.Fee, w.ChainID)
-	w.UpdateScopedFees(b, charge.Scope, state.FeeUpdate{Fee: fee, Time: charge.Time, IsRefund: true})
+// refundScopedCaps removes amount and fee, which are a part of charge, from the totals that its scope selects and from the scoped fees.
+func (l *Ledger) refundScopedCaps(w *state.Wallet, charge *record.Charge, amount, fee api.Amount) {
+	w.UpdateScopedFees(charge.Scope, state.FeeUpdate{Fee: fee, Time: charge.Time, IsRefund: true})
 	if charge.Scope.Has(policy.ScopeUnlistedCap) {
 		total := w.GetUnlistedTotal()
 		total.Refund(amount, charge.Time)
@@ -91,7 +89,7 @@ func (l *Ledger) findLostScope(r *lostRequest, cost record.Cost, isUnlisted bool
 		scope |= policy.SelectFeeScope(r.wallet.Policy, scope)
 		if l.hasRule(rule.LostFeeScopes) {
 			//guard:effect I4 TestLostFeeCountsWheneverTheRemovalOfAFeeCapIsRepeated
-			scope |= policy.ScopeMonthFees | policy.ScopeBusinessFees
+			scope |= policy.ScopeMonthFees | policy.ScopeSharedFees
 		}
 	}
 	return scope

@@ -119,7 +119,7 @@ func TestFeeCapsMatchModel(t *testing.T) {
 
 func TestRecoveryRefusesForgedFeeTotals(t *testing.T) {
 	for expected, tag := range map[string]codec.FieldTag{
-		"unlisted payees' fees": record.TagUnlistedFees, "the month's fees": record.TagMonthFees, "the day's fees": record.TagBusinessFees, "fees of agent": 0,
+		"unlisted payees' fees": record.TagUnlistedFees, "the month's fees": record.TagMonthFees, "fees' total for business_daily_cap": record.TagBusinessFees, "fees of agent": 0,
 	} {
 		f := newFixture(t)
 		f.mirror = nil
@@ -140,8 +140,11 @@ func TestRecoveryRefusesForgedFeeTotals(t *testing.T) {
 
 // forgeFeeTotal clears the sum with tag, or that of agent1 if tag is zero.
 func forgeFeeTotal(store *state.Store, b *state.Business, w *state.Wallet, tag codec.FieldTag) {
+	if tag == record.TagBusinessFees {
+		b.Fees = policy.PeriodTotal{}
+	}
 	if tag != 0 {
-		b.Fields, w.CounterFields = b.Fields.With(tag, nil), w.CounterFields.With(tag, nil)
+		w.CounterFields = w.CounterFields.With(tag, nil)
 		return
 	}
 	spending := store.LoadAgentSpending(w, agent1.key)

@@ -75,7 +75,7 @@ func (l *Ledger) chargeSignedPayment(p *Payment, signers cluster.OperatorSet, de
 	return l.chargePayment(p, decidedAt)
 }
 
-// chargePayment adds p's amount and fee to the totals of its wallet and its business. decidedAt must be on the current day. The
+// chargePayment adds p's amount and fee to the totals of its wallet, its group and its business. decidedAt must be on the current day. The
 // sliding windows take no time before the wallet's latest charge, so the result is the later of the two.
 func (l *Ledger) chargePayment(p *Payment, decidedAt int64) (chargeTime int64) {
 	b, w, intent, now := p.Business, p.Wallet, &p.Record.Intent, l.meta.Head.Time
@@ -95,14 +95,15 @@ func (l *Ledger) chargePayment(p *Payment, decidedAt int64) (chargeTime int64) {
 	} else {
 		w.Spending.Charge(w.Policy, intent, chargeTime)
 	}
+	fee := policy.ConvertFee(p.Fee, w.ChainID)
 	if p.Fee > 0 {
 		//guard:effect I4 TestFeeCap
 		w.Fees.Add(p.Fee, now)
-		w.UpdateScopedFees(b, p.Record.GetScope(), state.FeeUpdate{Fee: policy.ConvertFee(p.Fee, w.ChainID), Time: now})
+		w.UpdateScopedFees(p.Record.GetScope(), state.FeeUpdate{Fee: fee, Time: now})
 	}
 	//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
-	b.Signed.Add(intent.Amount, now)
-	warnings := policy.ListCapWarnings(b.Policy, w.Policy, &w.Spending, b.Signed.Get(now), intent.Amount, now)
+	l.chargeCounters(b, p.Record.GetGroup(), intent.Amount, p.Record.GetScope().SelectFee(policy.ScopeSharedFees, fee))
+	warnings := policy.ListCapWarnings(b.Policy, w.Policy, p.Record.GetGroup(), w.GetUsage(l.store.LoadCounters(b, p.Record.GetGroup())), intent.Amount, now)
 	if p.Record.GetScope() != 0 {
 		warnings = l.chargeScopedCaps(p, warnings)
 	}
@@ -110,7 +111,6 @@ func (l *Ledger) chargePayment(p *Payment, decidedAt int64) (chargeTime int64) {
 		p.Record.SetCapWarnings(warnings)
 	}
 	l.markWalletDirty(w)
-	l.markBusinessDirty(b)
 	return chargeTime
 }
 

@@ -2,16 +2,13 @@ package policy
 
 import "github.com/cuvane/cuvane/api"
 
-// ListCapWarnings returns the warnings that a payment of amount causes. spending and businessSigned include it.
-func ListCapWarnings(business *Business, wallet *Wallet, spending *Spending, businessSigned, amount api.Amount, now int64) []api.CapWarning {
-	warnings := AppendCapWarning(nil, api.CapDaily, &wallet.DailyCap, spending.GetDayTotal(now), amount)
-	warnings = AppendCapWarning(warnings, api.CapBusinessDaily, business.DailyCap, businessSigned, amount)
-	if limit := wallet.MonthlyCap; limit != nil {
-		warnings = AppendCapWarning(warnings, api.CapMonthly, limit, spending.getMonthTotal(now), amount)
-	}
-	if limit := wallet.Rolling24HourCap; limit != nil {
-		warnings = AppendCapWarning(warnings, api.CapRolling24Hour, limit, api.Amount(spending.amountWindow.sum(now, day)), amount)
-	}
+// ListCapWarnings returns the warnings that a payment of amount in group causes, without their Group. usage includes it.
+func ListCapWarnings(business *Business, wallet *Wallet, group string, usage Usage, amount api.Amount, now int64) (warnings []api.CapWarning) {
+	visitCaps(business, wallet, group, nil, &usage, now, func(use capUse) {
+		if use.name != "" {
+			warnings = AppendCapWarning(warnings, use.name, &use.limit, use.signed, amount)
+		}
+	})
 	return warnings
 }
 

@@ -28,6 +28,8 @@ const (
 	tagReaders codec.FieldTag = iota + 1
 	tagPeople
 	tagPayeeNames
+	tagMonthlyCap
+	tagGroups
 	tagLimit
 )
 
@@ -36,6 +38,7 @@ const (
 	tagUnlistedPayees codec.FieldTag = iota + 1
 	tagAgentLimits
 	tagTierApprovers
+	tagGroup
 	walletTagLimit
 )
 
@@ -52,6 +55,9 @@ func AppendBusiness(data []byte, document *api.BusinessPolicy) []byte {
 		fields = fields.With(tagReaders, codec.AppendKeys(nil, document.Readers))
 	}
 	fields = fields.With(tagPeople, encodePeople(document.People)).With(tagPayeeNames, encodePayeeNames(document.PayeeNames))
+	if fields = fields.With(tagGroups, encodeGroups(document.Groups)); document.MonthlyCap != nil {
+		fields = fields.With(tagMonthlyCap, binary.AppendUvarint(nil, uint64(*document.MonthlyCap)))
+	}
 	if fields == "" {
 		data = append(data, formatVersion)
 	} else {
@@ -93,6 +99,8 @@ func ReadBusiness(d *codec.Decoder) *api.BusinessPolicy {
 	d.DecodeField(fields, tagReaders, func(field *codec.Decoder) { document.Readers = field.ReadKeys() })
 	d.DecodeField(fields, tagPeople, func(field *codec.Decoder) { document.People = readPeople(field) })
 	d.DecodeField(fields, tagPayeeNames, func(field *codec.Decoder) { document.PayeeNames = readPayeeNames(field) })
+	d.DecodeField(fields, tagMonthlyCap, func(field *codec.Decoder) { document.MonthlyCap = new(api.Amount(field.ReadUvarint())) })
+	d.DecodeField(fields, tagGroups, func(field *codec.Decoder) { document.Groups = readGroups(field) })
 	return document
 }
 
@@ -139,7 +147,7 @@ func encodeWalletFields(document *api.WalletPolicy) (fields codec.Fields) {
 	if limits := document.UnlistedPayees; limits != nil {
 		fields = fields.With(tagUnlistedPayees, codec.AppendUvarints(nil, uint64(limits.PerPaymentLimit), uint64(limits.DailyCap), uint64(limits.RequiredApprovals)))
 	}
-	if fields = fields.With(tagTierApprovers, encodeTierApprovers(document)); len(document.AgentLimits) == 0 {
+	if fields = fields.With(tagTierApprovers, encodeTierApprovers(document)).With(tagGroup, []byte(document.Group)); len(document.AgentLimits) == 0 {
 		return fields
 	}
 	var data []byte
@@ -156,6 +164,7 @@ func decodeWalletFields(d *codec.Decoder, fields codec.Fields, document *api.Wal
 			PerPaymentLimit: api.Amount(field.ReadUvarint()), DailyCap: api.Amount(field.ReadUvarint()), RequiredApprovals: int(field.ReadUvarint()),
 		}
 	})
+	document.Group = string(fields.Get(tagGroup))
 	d.DecodeField(fields, tagTierApprovers, func(field *codec.Decoder) { readTierApprovers(field, document.Approvals) })
 	d.DecodeField(fields, tagAgentLimits, func(field *codec.Decoder) {
 		for document.AgentLimits = make(map[api.Key]api.AgentLimits); field.Len() > 0; {

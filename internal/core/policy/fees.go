@@ -39,10 +39,10 @@ func getFeeTerms(wallet *Wallet, walletChain api.Chain) (explicit *uint64, rate,
 
 func findSmallestCap(business *Business, wallet *Wallet) api.Amount {
 	smallestCap := wallet.DailyCap
-	for _, limit := range [...]*api.Amount{business.DailyCap, wallet.MonthlyCap, wallet.Rolling24HourCap} {
+	for _, limit := range business.GetSharedLimits(wallet.Group) {
 		smallestCap = min(smallestCap, getOrDefault(limit, smallestCap))
 	}
-	return smallestCap
+	return min(smallestCap, getOrDefault(wallet.MonthlyCap, smallestCap), getOrDefault(wallet.Rolling24HourCap, smallestCap))
 }
 
 func computeFeeCap(business *Business, wallet *Wallet, walletChain api.Chain) uint64 {

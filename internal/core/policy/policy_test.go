@@ -29,7 +29,7 @@ func newFullWallet() *api.WalletPolicy {
 		MaxFeeLamports: new(uint64(9)), MaxFeeWei: new(uint64(10)), MaxAuthorizationSeconds: new(uint32(11)),
 		AgentExpiry:    map[api.Key]time.Time{{2}: time.UnixMilli(12).UTC(), {3}: time.UnixMilli(13).UTC()},
 		AgentLimits:    map[api.Key]api.AgentLimits{{2}: {DailyCap: new(api.Amount(0))}, {3}: {TotalCap: new(api.Amount(14))}},
-		UnlistedPayees: &api.UnlistedPayees{PerPaymentLimit: 15, DailyCap: 16, RequiredApprovals: 1},
+		UnlistedPayees: &api.UnlistedPayees{PerPaymentLimit: 15, DailyCap: 16, RequiredApprovals: 1}, Group: "a",
 	}
 }
 
@@ -38,6 +38,7 @@ func newFullBusiness() *api.BusinessPolicy {
 		Version: 1, Admins: []api.Key{{3}, {2}}, AdminQuorum: 2, Approvers: []api.Key{{4}}, Readers: []api.Key{{6}}, DailyCap: new(api.Amount(5)),
 		PayeeLists: map[string][]api.Address{"a": {{Chain: api.ChainBase}, newPayee(1)}, "b": {}}, Frozen: true,
 		PayeeNames: map[api.Address]string{newPayee(1): "a", {Chain: api.ChainBase}: "b"},
+		MonthlyCap: new(api.Amount(0)), Groups: map[string]api.GroupLimits{"a": {}, "b": {DailyCap: new(api.Amount(0)), MonthlyCap: new(api.Amount(7))}},
 		People: map[string]api.Person{
 			"a": {Key: &api.Key{3}},
 			"b": {Roles: []api.Role{api.RoleReader}, Passkeys: []api.Passkey{passkeytest.NewES256("phone").Passkey}},

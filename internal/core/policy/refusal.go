@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -20,6 +21,7 @@ type Refusal struct {
 	// unless Detail has the api.CapName from which it follows.
 	Limit, Remaining uint64
 	// Detail names the other request ID, the key or the operators that the code refers to.
+	// For a group_cap_exceeded, it is the api.CapName, a space and the group.
 	// For an outcome_unknown, it is the code of the superseded refusal, if any.
 	Detail string
 	// ChainLimits are those under which chain.Chain.Check refused the transaction.
@@ -37,17 +39,20 @@ var reasonCodes = []api.ReasonCode{
 	api.ReasonFeeCapExceeded, api.ReasonOutcomeUnknown,
 	api.ReasonUnlistedLimitExceeded, api.ReasonUnlistedCapExceeded, api.ReasonAgentDailyCapExceeded, api.ReasonAgentTotalCapExceeded,
 	api.ReasonBusinessSuspended, api.ReasonPayeeDenied, api.ReasonSealLost,
+	api.ReasonBusinessMonthlyCapExceeded, api.ReasonGroupCapExceeded,
 }
 
 var capNames = map[api.ReasonCode]string{
-	api.ReasonDailyCapExceeded:      "the wallet's daily_cap",
-	api.ReasonBusinessCapExceeded:   "the business's daily_cap",
-	api.ReasonPayeeCapExceeded:      "this payee's payee_daily_cap",
-	api.ReasonMonthlyCapExceeded:    "the wallet's monthly_cap",
-	api.ReasonRollingCapExceeded:    "the wallet's rolling_24h_cap",
-	api.ReasonUnlistedCapExceeded:   "the unlisted_payees.daily_cap",
-	api.ReasonAgentDailyCapExceeded: "this agent's daily_cap",
-	api.ReasonAgentTotalCapExceeded: "this agent's total_cap",
+	api.ReasonDailyCapExceeded:           "the wallet's daily_cap",
+	api.ReasonBusinessCapExceeded:        "the business's daily_cap",
+	api.ReasonBusinessMonthlyCapExceeded: "the business's monthly_cap",
+	api.ReasonGroupCapExceeded:           "the group's cap",
+	api.ReasonPayeeCapExceeded:           "this payee's payee_daily_cap",
+	api.ReasonMonthlyCapExceeded:         "the wallet's monthly_cap",
+	api.ReasonRollingCapExceeded:         "the wallet's rolling_24h_cap",
+	api.ReasonUnlistedCapExceeded:        "the unlisted_payees.daily_cap",
+	api.ReasonAgentDailyCapExceeded:      "this agent's daily_cap",
+	api.ReasonAgentTotalCapExceeded:      "this agent's total_cap",
 }
 
 var paymentLimitNames = map[api.ReasonCode]string{
@@ -102,6 +107,9 @@ func (r *Refusal) Describe(walletChain chain.Chain, transaction []byte, transfer
 	reason := r.DescribeWithoutMessage()
 	switch capName, isCap := capNames[r.Code]; {
 	case isCap:
+		if name, group, hasGroup := strings.Cut(r.Detail, " "); hasGroup {
+			capName = fmt.Sprintf("group %q's %s", group, strings.TrimPrefix(name, "group_"))
+		}
 		reason.Message = fmt.Sprintf("amount %s exceeds the %s left of %s of %s", transfer.Amount, reason.Remaining, capName, reason.Limit)
 	case paymentLimitNames[r.Code] != "":
 		reason.Message = fmt.Sprintf("amount %s exceeds the %s of %s", transfer.Amount, paymentLimitNames[r.Code], reason.Limit)

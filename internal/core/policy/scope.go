@@ -18,10 +18,10 @@ const (
 	ScopeUnlistedFees
 	ScopeAgentFees
 	ScopeMonthFees
-	ScopeBusinessFees
+	ScopeSharedFees
 
 	// ScopeFees has all members for fees.
-	ScopeFees = ScopeUnlistedFees | ScopeAgentFees | ScopeMonthFees | ScopeBusinessFees
+	ScopeFees = ScopeUnlistedFees | ScopeAgentFees | ScopeMonthFees | ScopeSharedFees
 	// ScopeUnlisted has both members for an unlisted payee.
 	ScopeUnlisted = ScopeUnlistedCap | ScopeUnlistedApprovals
 )

@@ -9,7 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
-// The wallet's daily fee cap does not bound the fees of one agent, of the unlisted payees, of a month or of a whole business.
+// The wallet's daily fee cap does not bound the fees of one agent, of the unlisted payees, of a month, of a group or of a business.
 // Each of those dollar caps therefore has a fee cap of its own. Their sums are micro-dollars, at the rates of fees.go.
 
 // ConvertFee returns the value of a fee in lamports or wei, rounded up.
@@ -32,7 +32,7 @@ func (s Scope) SelectFee(member Scope, fee api.Amount) api.Amount {
 }
 
 // SelectFeeScope returns the sums in which a payment with scope counts a fee, whichever caps are set. A wallet with an explicit
-// daily fee cap counts none for its month or its business.
+// daily fee cap counts none for its month, its group or its business.
 func SelectFeeScope(wallet *Wallet, scope Scope) (feeScope Scope) {
 	if scope.Has(ScopeUnlistedCap) {
 		feeScope |= ScopeUnlistedFees
@@ -41,7 +41,7 @@ func SelectFeeScope(wallet *Wallet, scope Scope) (feeScope Scope) {
 		feeScope |= ScopeAgentFees
 	}
 	if !SetsFeeCap(&wallet.WalletPolicy) {
-		feeScope |= ScopeMonthFees | ScopeBusinessFees
+		feeScope |= ScopeMonthFees | ScopeSharedFees
 	}
 	return feeScope
 }
@@ -52,8 +52,8 @@ func SelectCappedFeeScope(business *Business, wallet *Wallet, scope Scope) Scope
 	if wallet.MonthlyCap == nil {
 		feeScope &^= ScopeMonthFees
 	}
-	if business.DailyCap == nil {
-		feeScope &^= ScopeBusinessFees
+	if business.GetSharedLimits(wallet.Group) == (SharedLimits{}) {
+		feeScope &^= ScopeSharedFees
 	}
 	return feeScope
 }

@@ -56,6 +56,9 @@ func (t *DayTotal[T]) Get(now int64) T {
 	return t.total
 }
 
+// GetStart returns the first time of the day of the latest Add.
+func (t *DayTotal[T]) GetStart() int64 { return t.day * day }
+
 // Add adds value to the day of now, which must not precede that of an earlier call.
 func (t *DayTotal[T]) Add(value T, now int64) {
 	t.total, t.day = addSaturating(t.Get(now), value), now/day

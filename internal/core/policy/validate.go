@@ -36,6 +36,7 @@ func ValidateBusiness(document *api.BusinessPolicy) error {
 		checkKeys("readers", document.Readers, api.MaxReaders),
 		validatePeople(document),
 		validatePayeeNames(document.PayeeNames),
+		validateGroups(document.Groups),
 		checkLength("payee_lists", len(document.PayeeLists), MaxPayeeLists),
 	); err != nil {
 		return err
@@ -90,7 +91,7 @@ func ValidateWallet(document *api.WalletPolicy, walletChain api.Chain) error {
 	return checkAgentSettings(document)
 }
 
-// CheckWallet returns an error if document needs approvers or a payee list that the business lacks.
+// CheckWallet returns an error if document needs approvers, a payee list or a group that the business lacks.
 func (b *Business) CheckWallet(document *api.WalletPolicy) error {
 	for i, tier := range document.Approvals {
 		if tier.Required > b.approverCount {
@@ -104,6 +105,10 @@ func (b *Business) CheckWallet(document *api.WalletPolicy) error {
 		if b.lists[name] == nil {
 			return fmt.Errorf("payee_lists[%d] %.160q is not a list of the business policy", i, name)
 		}
+	}
+	//guard:reject I4 ledger.TestGroupMustExistWhileAWalletNamesIt
+	if _, exists := b.Groups[document.Group]; document.Group != "" && !exists {
+		return fmt.Errorf("group %.160q is not in the groups of the business policy", document.Group)
 	}
 	return b.checkTierApprovers(document)
 }

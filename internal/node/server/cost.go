@@ -39,11 +39,13 @@ func isLargeResult(result any) bool {
 		if result != nil {
 			addressCount = len(result.Payees) + len(result.Agents)
 		}
+	case *api.Budget:
+		addressCount = len(result.Groups)
 	case *api.Directory:
 		addressCount = len(result.People) + len(result.PayeeNames)
 	case *api.BusinessPolicy:
 		if result != nil {
-			addressCount = api.MaxPasskeysPerPerson*len(result.People) + len(result.PayeeNames)
+			addressCount = api.MaxPasskeysPerPerson*len(result.People) + len(result.PayeeNames) + len(result.Groups)
 			for _, list := range result.PayeeLists {
 				addressCount += len(list)
 			}

@@ -47,7 +47,7 @@ import { Wallet, type WithdrawalOptions } from "./wallet.js";
 /** How long a healthy node may take to create wallets. */
 const KEY_GENERATION_MS = 10_000;
 /** Tells a node which keys of a wallet policy this SDK knows, and so may remove. */
-const POLICY_SCHEMA_VERSION = "3";
+const POLICY_SCHEMA_VERSION = "4";
 /** Keeps a read that waits through an outage from showing a freeze that was sent during a vote's call. */
 const FREEZE_COUNT_TIMEOUT_MS = 2000;
 

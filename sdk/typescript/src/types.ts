@@ -109,6 +109,8 @@ export type ReasonCode =
   | "per_payment_limit_exceeded"
   | "daily_cap_exceeded"
   | "business_cap_exceeded"
+  | "business_monthly_cap_exceeded"
+  | "group_cap_exceeded"
   | "payee_cap_exceeded"
   | "monthly_cap_exceeded"
   | "rolling_cap_exceeded"
@@ -247,6 +249,9 @@ export interface BusinessPolicy {
   /** By address. A name allows no payment. */
   payee_names?: Record<string, string>;
   daily_cap?: Amount;
+  monthly_cap?: Amount;
+  /** Named budgets that wallet policies can refer to. */
+  groups?: Record<string, GroupLimits>;
   payee_lists?: Record<string, string[]>;
   frozen?: boolean;
   /** A read of a frozen policy has it. An edit with it lifts only that freeze, and one without lifts none. */
@@ -268,6 +273,8 @@ export interface WalletPolicy {
   freeze_id?: string;
   /** A read of an edited policy has it. Send it back unchanged, so that the edit replaces no later one. */
   base_version?: number;
+  /** The entry of the business's `groups` whose caps the wallet shares. */
+  group?: string;
   payee_lists?: string[];
   payee_daily_cap?: Amount;
   monthly_cap?: Amount;
@@ -305,14 +312,36 @@ export interface Budget {
   business_suspended?: boolean;
   /** For a business, from a recovery until its reconciliation: what that will count whether or not it is listed. */
   unreconciled?: Amount;
-  /** For a wallet, the least that is left under any cap on its total or on the caller. `limited_by` names it. */
+  /** The least that is left under any cap on the whole total or on the caller. `limited_by` names it. */
   remaining?: Amount;
-  limited_by?: "daily_cap" | "business_daily_cap" | "monthly_cap" | "rolling_24h_cap" | AgentBudget["limited_by"];
+  limited_by?: "daily_cap" | "monthly_cap" | "rolling_24h_cap" | SharedCapName | AgentBudget["limited_by"];
+  /** Only a business has these three. `signed_in_month` includes `signed`. */
+  monthly_cap?: Amount;
+  signed_in_month?: Amount;
+  groups?: Record<string, GroupBudget>;
   /** A wallet's fees and rent of the day, in lamports or wei. `limited_by` names a cap that leaves less than `daily_cap`. */
   fees?: { daily_cap: Uint64; signed: Uint64; reserved: Uint64; remaining: Uint64; limited_by?: Budget["limited_by"] };
   unlisted_payees?: { daily_cap: Amount; signed: Amount; reserved: Amount; remaining: Amount; fees_remaining: Uint64 };
   /** The agents with limits. Such an agent gets only its own entry. */
   agents?: Record<PublicKey, AgentBudget>;
+}
+
+export type SharedCapName = "business_daily_cap" | "business_monthly_cap" | "group_daily_cap" | "group_monthly_cap";
+
+export interface GroupLimits {
+  daily_cap?: Amount;
+  monthly_cap?: Amount;
+}
+
+export interface GroupBudget extends GroupLimits {
+  /** The current day's part of `signed_in_month`. */
+  signed: Amount;
+  signed_in_month: Amount;
+  reserved: Amount;
+  /** The least that is left under any cap of the group or of its business. `limited_by` names it. */
+  remaining?: Amount;
+  limited_by?: SharedCapName;
+  wallet_count: number;
 }
 
 export interface AgentLimits {
@@ -405,7 +434,12 @@ export interface BusinessEvent {
   /** A change that still waits for admins, without its content. */
   pending_change?: Change;
   /** The caps whose signed total `payment` took to 80%. Approvers do not get them. */
-  cap_warnings?: { name: NonNullable<Budget["limited_by"]> | "unlisted_daily_cap"; limit: Amount; signed: Amount }[];
+  cap_warnings?: {
+    name: NonNullable<Budget["limited_by"]> | "unlisted_daily_cap";
+    group?: string;
+    limit: Amount;
+    signed: Amount;
+  }[];
   /** On a recovery's freeze. It differs for each recovery, and never changes. */
   recovery_id?: number;
 }

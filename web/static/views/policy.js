@@ -1,5 +1,5 @@
 // The editor of a wallet's or the business's limits and payees.
-/** @import { ApprovalTier, BusinessPolicy, Draft, ViewContext, WalletPolicy } from "../types.js" */
+/** @import { ApprovalTier, BusinessPolicy, Draft, GroupLimits, ViewContext, WalletPolicy } from "../types.js" */
 import { fetchResource, ProblemError } from "../api.js";
 import { createElement, createNotice, createView, reloadView } from "../components.js";
 import { createActionButton, createField, createLoadedContent, createSection, createStatus, createTextInput } from "../forms.js";
@@ -17,7 +17,10 @@ const WALLET_LIMITS = [
 ];
 const UNLISTED_LIMITS = [{ key: "per_payment_limit", label: "One payment to an unlisted payee" }, { key: "daily_cap", label: "Daily cap for unlisted payees" }];
 const TIER_LABELS = { required: "Approvals needed", approvers: "From these people" };
-const BUSINESS_LIMITS = [{ key: "daily_cap", label: "Daily cap of all wallets together", isRequired: false }];
+const BUSINESS_LIMITS = [
+  { key: "daily_cap", label: "Daily cap of all wallets together", isRequired: false },
+  { key: "monthly_cap", label: "Monthly cap of all wallets together", isRequired: false },
+];
 
 /**
  * @param {ViewContext} context
@@ -63,11 +66,13 @@ function createEditor(wallet, business, walletPolicy, isEditable) {
   const limits = (wallet ? WALLET_LIMITS : BUSINESS_LIMITS).map(({ key, label, isRequired = false }) => createAmountField(edited, key, label, isRequired, isEditable));
   const unlisted = editedWallet?.unlisted_payees;
   if (unlisted) limits.push(...UNLISTED_LIMITS.map(({ key, label }) => createAmountField(unlisted, key, label, true, isEditable)));
-  const tiers = editedWallet ? [createTierEditor(editedWallet, isEditable)] : [];
+  const hasGroupField = editedWallet && (business.groups || editedWallet.group);
+  if (hasGroupField) limits.push(createGroupField(editedWallet, Object.keys(business.groups ?? {}), isEditable));
+  const sections = [editedWallet ? createTierEditor(editedWallet, isEditable) : createGroupEditor(editedBusiness, isEditable)];
 
   /** @returns {Promise<Draft[]>} */
   const buildDrafts = async () => {
-    for (const field of [...limits, ...tiers]) field.storeValue();
+    for (const field of [...limits, ...sections]) field.storeValue();
     for (const editor of payeeEditors) editor.addTypedPayee();
     return [
       ...await draftRebasedEdit("", business, selectChangedValues({ payee_names: {}, ...business }, editedBusiness)),
@@ -79,7 +84,7 @@ function createEditor(wallet, business, walletPolicy, isEditable) {
   const sharedLists = walletPolicy?.payee_lists;
   return [
     createSection("Limits, in dollars", createElement("div", "grid", ...limits.map(({ element }) => element))),
-    ...tiers.map(({ element }) => element),
+    ...sections.map(({ element }) => element),
     ...payeeEditors.map(({ element }) => element),
     sharedLists ? createElement("p", "muted", "It also pays the business's ", createElement("a", { href: "#policy" }, "shared lists"), `: ${sharedLists.join(", ")}.`) : "",
     wallet ? "" : createElement("p", "muted", "Each wallet has its own limits and payees, under ", createElement("a", { href: "#wallets" }, "its Manage link"), "."),
@@ -130,6 +135,53 @@ function createTierEditor(policy, isEditable) {
     element: createSection("Approvals", createElement("p", "muted", "A payment waits until it meets each tier that it is above."), rows, isEditable ? createElement("div", "row", addButton) : ""),
     storeValue: () => (policy.approvals = readersByRow.size > 0 ? [...readersByRow.values()].map((readTier) => readTier()) : undefined),
   };
+}
+
+/**
+ * @param {WalletPolicy} policy
+ * @param {string[]} names The business's groups.
+ * @param {boolean} isEditable
+ * @returns {Editor}
+ */
+function createGroupField(policy, names, isEditable) {
+  const options = [...new Set(["", ...names.sort(), policy.group ?? ""])].map((name) =>
+    createElement("option", { value: name, selected: name === (policy.group ?? "") }, name || "(no group)"));
+  const select = createElement("select", { disabled: !isEditable }, ...options);
+  return { element: createField("Group whose caps it shares", select), storeValue: () => (policy.group = select.value || undefined) };
+}
+
+/**
+ * @param {BusinessPolicy} policy
+ * @param {boolean} isEditable
+ * @returns {Editor}
+ */
+function createGroupEditor(policy, isEditable) {
+  /** @type {Map<HTMLElement, () => [string, GroupLimits]>} */
+  const readersByRow = new Map();
+  const rows = createElement("div", "rows");
+  /** @param {[string, GroupLimits]} group */
+  const addRow = ([name, limits]) => {
+    // Totals belong to a name, so another name would be another group.
+    const nameInput = createTextInput({ value: name, readOnly: name !== "" });
+    const caps = [createAmountField(limits, "daily_cap", "Group's daily cap", false, isEditable), createAmountField(limits, "monthly_cap", "Group's monthly cap", false, isEditable)];
+    const row = createElement("div", "row tier", createField("Group", nameInput), ...caps.map(({ element }) => element));
+    if (isEditable) row.append(createElement("button", { onclick: () => readersByRow.delete(row) && row.remove() }, "Remove"));
+    readersByRow.set(row, () => {
+      for (const cap of caps) cap.storeValue();
+      return [nameInput.value.trim(), limits];
+    });
+    rows.append(row);
+  };
+  Object.entries(policy.groups ?? {}).forEach(addRow);
+  const storeValue = () => {
+    const groups = [...readersByRow.values()].map((readGroup) => readGroup());
+    const repeated = groups.find(([name], index) => groups.findIndex(([other]) => other === name) !== index);
+    if (repeated) throw new RangeError(`Group "${repeated[0]}" appears twice.`);
+    policy.groups = groups.length > 0 ? Object.fromEntries(groups) : undefined;
+  };
+  const addButton = createElement("button", { onclick: () => addRow(["", {}]) }, "Add a group");
+  const hint = createElement("p", "muted", "The wallets of a group share its caps, in dollars. Each wallet's policy names its group.");
+  return { element: createSection("Groups", hint, rows, isEditable ? createElement("div", "row", addButton) : ""), storeValue };
 }
 
 /**

@@ -1,4 +1,4 @@
-/** @import { Budget, ViewContext, Wallet } from "../types.js" */
+/** @import { BusinessBudget, CapUse, SharedBudget, ViewContext, Wallet } from "../types.js" */
 import { fetchResource } from "../api.js";
 import {
   createBadge, createElement, createFilters, createNotice, createSearchInput, createShortCode, createTable, createView, createWalletLink, showToast,
@@ -33,7 +33,7 @@ export function renderWallets({ parameters }) {
 }
 
 /**
- * @param {Budget} budget
+ * @param {BusinessBudget} budget
  * @returns {HTMLElement[]}
  */
 function createTotals(budget) {
@@ -45,17 +45,50 @@ function createTotals(budget) {
     createTotal("Reserved for open payments", formatDollars(budget.reserved)),
     budget.daily_cap
       ? createTotal("Daily cap of the business", formatDollars(budget.daily_cap), createBar(budget))
-      : createTotal("Daily cap of the business", "None"));
+      : createTotal("Daily cap of the business", "None"),
+    createTotal("Signed this month", formatDollars(budget.signed_in_month),
+      ...budget.monthly_cap ? [createElement("p", "muted small", `of the monthly cap of ${formatDollars(budget.monthly_cap)}`), createBar(selectMonth(budget))] : []));
   return [
     ...budget.business_suspended ? [createNotice("The platform has suspended the business, so no payment is signed. Admins can still withdraw.", "bad")] : [],
     ...budget.business_frozen ? [createNotice("The business is frozen, so no payment is signed.", "bad")] : [],
     totals,
+    ...budget.groups ? [createGroupTable(budget)] : [],
   ];
 }
 
 /**
+ * @param {SharedBudget} budget
+ * @returns {CapUse} The month's figures under the keys of the day's.
+ */
+function selectMonth({ monthly_cap: cap, signed_in_month: signed, reserved }) {
+  return { daily_cap: cap, signed, reserved };
+}
+
+/**
+ * @param {BusinessBudget} budget
+ * @returns {HTMLElement}
+ */
+function createGroupTable({ groups = {}, business_frozen: isFrozen, business_suspended: isSuspended }) {
+  /** @param {CapUse} use */
+  const createUse = (use) => use.daily_cap
+    ? [createElement("p", "small", `${formatDollars(use.signed)} of ${formatDollars(use.daily_cap)}`), createBar(use)] : [createElement("p", "small", `${formatDollars(use.signed)}, no cap`)];
+  /** @param {SharedBudget} group */
+  const createGroupRemainder = ({ remaining, limited_by: capName = "" }) => {
+    if (isFrozen || isSuspended) return [createElement("strong", {}, "$0.00")];
+    return remaining ? [createElement("strong", {}, formatDollars(remaining)), createElement("p", "muted small", `under the ${capName.replaceAll("_", " ")}`)] : ["No cap"];
+  };
+  return createTable(Object.entries(groups).sort(([a], [b]) => a.localeCompare(b)), ([name]) => `group ${name}`, [
+    { title: "Group", className: "wide leading", render: ([name, group]) => [createElement("strong", {}, name), createElement("p", "muted small", `Wallets: ${group.wallet_count}`)] },
+    { title: "Can still spend", className: "number", render: ([, group]) => createGroupRemainder(group) },
+    { title: "Signed today", className: "chart", render: ([, group]) => createUse(group) },
+    { title: "Signed this month", className: "chart", render: ([, group]) => createUse(selectMonth(group)) },
+    { title: "Reserved", className: "number", render: ([, group]) => [formatDollars(group.reserved)] },
+  ]);
+}
+
+/**
  * Returns the parts of the cap in use. Their sum is above 100 if the cap was lowered after the spending.
- * @param {Budget} budget
+ * @param {CapUse} budget
  * @returns {{ signed: number, reserved: number, used: number }}
  */
 function computePercentages(budget) {
@@ -67,7 +100,7 @@ function computePercentages(budget) {
 }
 
 /**
- * @param {Budget} budget
+ * @param {CapUse} budget
  * @returns {HTMLElement}
  */
 function createBar(budget) {
@@ -93,6 +126,7 @@ function createWalletTable(wallets) {
       className: "wide leading",
       render: (wallet) => [
         createElement("div", "row", createWalletLink(wallet.id), createBadge(formatCode(wallet.chain), ""),
+          wallet.group ? createBadge(`Group ${wallet.group}`, "") : "",
           wallet.frozen ? createBadge(wallet.closed ? "Closed" : "Frozen", "bad") : "",
           createElement("a", { className: "button", href: `#policy?${new URLSearchParams({ wallet: wallet.id })}`, title: `Freeze ${wallet.id}, or edit its limits and payees` }, "Manage")),
         wallet.address ? createAddress(wallet.id, wallet.address) : createElement("p", "muted small", "The address appears once four operators have confirmed it."),

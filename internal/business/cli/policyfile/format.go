@@ -43,8 +43,10 @@ func removeKey(root *yaml.Node, key string) {
 	}
 }
 
+var nameKeys = []string{"id", "device", "group"}
+
 // simplifyNode replaces JSON's braces and quotes with block style, and shortens amounts. IDs and names can look like
-// amounts, but are keys, list items, values in "payee_names", or the value of "id" or "device". parentKey is node's own key.
+// amounts, but are keys, list items, values in "payee_names", or the value of one of nameKeys. parentKey is node's own key.
 func simplifyNode(node *yaml.Node, parentKey string) {
 	node.Style = 0
 	if value := node.Value; value != display.EscapeLine(value) || value != strings.TrimSpace(value) || strings.Contains(value, nonBreakingSpace) {
@@ -56,7 +58,7 @@ func simplifyNode(node *yaml.Node, parentKey string) {
 			key = node.Content[i-1].Value
 		}
 		simplifyNode(child, key)
-		if key != "" && key != "id" && key != "device" && parentKey != "payee_names" && child.Tag == "!!str" {
+		if key != "" && !slices.Contains(nameKeys, key) && parentKey != "payee_names" && child.Tag == "!!str" {
 			if amount, err := api.ParseAmount(child.Value); err == nil {
 				child.Value = display.FormatAmount(amount)
 			}

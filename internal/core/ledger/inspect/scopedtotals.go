@@ -40,12 +40,13 @@ func (c *businessCheck) countRotation(change *api.Change, logTime int64) {
 
 func (c *businessCheck) countScopedSeal(p *state.Payment) {
 	sealed, scope, now := &p.Record, p.Record.GetScope(), c.meta.Head.Time
-	if scope == 0 {
-		return
-	}
 	var fee api.Amount
 	if scope.Has(policy.ScopeFees) {
 		fee = policy.ConvertFee(decodeTransaction(p).Fee, p.Wallet.ChainID)
+	}
+	cost := record.Cost{Amount: uint64(sealed.Intent.Amount), Fee: uint64(scope.SelectFee(policy.ScopeSharedFees, fee))}
+	if c.chargeCounters(sealed.GetGroup(), cost, true, sealed.DecidedAt); scope == 0 {
+		return
 	}
 	addTo := func(total *api.Amount, member policy.Scope, value api.Amount) {
 		if scope.Has(member) {
@@ -56,7 +57,6 @@ func (c *businessCheck) countScopedSeal(p *state.Payment) {
 	if policy.GetNextMidnight(sealed.DecidedAt) > now {
 		addTo(&totals.unlisted, policy.ScopeUnlistedCap, sealed.Intent.Amount)
 		addTo(&totals.unlistedFees, policy.ScopeUnlistedFees, fee)
-		addTo(&c.businessFees, policy.ScopeBusinessFees, fee)
 	}
 	if policy.IsSameMonth(sealed.DecidedAt, now) {
 		addTo(&totals.monthFees, policy.ScopeMonthFees, fee)

@@ -32,8 +32,9 @@ func (c *lostCharge) hasOwnerOf(line api.LostPayment) bool {
 
 // totals recomputes a business's totals at the state's log time.
 type totals struct {
-	businessTotals policy.Totals
-	businessFees   api.Amount
+	counters map[counterKey]record.Cost
+	// memberships has the wallets that have ever had a group.
+	memberships map[string]membership
 	// wallets has each wallet that the events so far have created. Its value is nil until a payment counts.
 	wallets map[string]*policy.Totals
 	// scoped has the wallets with a rotation or a payment with a scope. lastRotation is the latest one with a new key.
@@ -61,6 +62,7 @@ func newTotals(lastUnverified uint64) totals {
 	t := totals{
 		wallets: make(map[string]*policy.Totals), doubtful: make(map[requestName]*record.Payment), listLines: make(map[requestName][]api.LostPayment), lastUnverified: lastUnverified,
 		largestLines: make(map[requestName]record.Cost), lostCharges: make(map[requestName][]lostCharge), scoped: make(map[string]*scopedTotals),
+		counters: make(map[counterKey]record.Cost), memberships: make(map[string]membership),
 	}
 	if lastUnverified != 0 {
 		t.feeStartTime = math.MaxInt64
@@ -81,6 +83,7 @@ func (c *businessCheck) countChange(event *record.Event) {
 		for i := range change.Wallets {
 			if _, exists := c.wallets[change.Wallets[i].ID]; !exists {
 				c.wallets[change.Wallets[i].ID] = nil
+				c.setGroup(change.Wallets[i].ID, change.Wallets[i].Policy.Group, event.Time)
 			}
 		}
 	case change.Kind == api.ChangeWithdrawal:
@@ -89,6 +92,9 @@ func (c *businessCheck) countChange(event *record.Event) {
 	case change.Kind == api.ChangeReconciliation:
 		c.countReconciliation(change.Reconciliation, event.Time)
 	default:
+		if change.WalletPolicy != nil {
+			c.setGroup(change.Wallet, change.WalletPolicy.Group, event.Time)
+		}
 		c.countRotation(change, event.Time)
 	}
 }
@@ -145,7 +151,7 @@ func (c *businessCheck) countFinalPayment(p *state.Payment, sequence uint64, eve
 		c.feeStartTime = min(c.feeStartTime, eventTime)
 	}
 	c.isLowerBound = c.isLowerBound || r.IsRefundedSeal()
-	if r.Signers != 0 {
+	if r.Signers != 0 && r.UsesBudget() {
 		c.countScopedSeal(p)
 	}
 	switch {
@@ -182,12 +188,16 @@ func (c *businessCheck) addLostCharges() {
 		for _, charge := range charges {
 			c.addCharge(charge.walletID, &charge.intent, charge.fee, charge.logTime)
 			c.countScopedLostCharge(&charge)
+			var group string
+			if member := c.memberships[charge.walletID]; member.logTime < charge.logTime { // A later edit may precede the charge's step.
+				group = member.group
+			}
+			c.chargeCounters(group, record.Cost{Amount: uint64(charge.intent.Amount)}, charge.walletID != "", charge.logTime)
 		}
 	}
 }
 
 func (c *businessCheck) addCharge(walletID string, intent *api.Intent, fee uint64, logTime int64) {
-	c.businessTotals.Add(&api.Intent{Amount: intent.Amount}, 0, logTime, c.meta.Head.Time)
 	if wallet, exists := c.wallets[walletID]; exists && intent.Amount != 0 {
 		if wallet == nil {
 			wallet = new(policy.Totals)
@@ -228,8 +238,7 @@ func (c *businessCheck) checkBusinessTotal() error {
 	if len(c.wallets) > 0 {
 		return fmt.Errorf("%d wallets that its changes created are missing", len(c.wallets))
 	}
-	return cmp.Or(compareTotal("total of the day", c.business.Signed.Get(c.meta.Head.Time), c.businessTotals.Day, c.isLowerBound),
-		compareTotal("total of the day's fees", c.business.GetDayFees(c.meta.Head.Time), c.businessFees, c.isLowerBound))
+	return c.checkCounters()
 }
 
 func compareTotal[T ~uint64](name string, stored, expected T, isLowerBound bool) error {

@@ -189,10 +189,10 @@ func (r *Lister) scanWalletIDs(b *state.Business, prefix, start string, visit fu
 	r.store.Scan(keyPrefix, []byte(strings.TrimPrefix(start, prefix)), false, func(key, _ []byte) bool { return visit(string(key[idOffset:])) })
 }
 
-// sumReservations returns the reserved amount and fees of each wallet of b, and sets those of b.
+// sumReservations returns the reserved amount and fees of each wallet of b, and sets those of b and its groups.
 func (r *Lister) sumReservations(b *state.Business) map[string]policy.Reservations {
 	byWallet := make(map[string]policy.Reservations)
-	b.Reserved, b.ReservedFees = 0, 0
+	b.ResetReservations()
 	r.store.Scan(r.store.MakeBusinessKey(state.PrefixOpenPayment, b.Number), nil, false, func(key, value []byte) bool {
 		var record record.OpenPayment
 		if r.store.DecodeValue(key, value, record.Read) && record.Phase.IsReserved() && record.UsesBudget() {
@@ -201,7 +201,7 @@ func (r *Lister) sumReservations(b *state.Business) map[string]policy.Reservatio
 			sum.AddScoped(scope, record.Agent, record.Intent.Amount)
 			sum.AddScopedFee(scope, record.Agent, fee)
 			byWallet[record.Wallet] = sum
-			b.Reserved, b.ReservedFees = b.Reserved+record.Intent.Amount, b.ReservedFees+scope.SelectFee(policy.ScopeBusinessFees, fee)
+			r.store.LoadCounters(b, record.GetGroup()).Reserve(record.Intent.Amount, scope.SelectFee(policy.ScopeSharedFees, fee))
 		}
 		return r.store.Err == nil
 	})

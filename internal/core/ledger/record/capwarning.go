@@ -1,6 +1,8 @@
 package record
 
 import (
+	"strings"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
 )
@@ -17,9 +19,11 @@ func (r *Payment) SetCapWarnings(warnings []api.CapWarning) {
 // ListCapWarnings returns what SetCapWarnings stored.
 func (r *Payment) ListCapWarnings() (warnings []api.CapWarning) {
 	for d := codec.NewDecoder(r.Fields.Get(TagCapWarnings)); d.Len() > 0; {
-		warnings = append(warnings, api.CapWarning{
-			Name: api.CapName(d.ReadString()), Limit: api.Amount(d.ReadUvarint()), Signed: api.Amount(d.ReadUvarint()),
-		})
+		warning := api.CapWarning{Name: api.CapName(d.ReadString()), Limit: api.Amount(d.ReadUvarint()), Signed: api.Amount(d.ReadUvarint())}
+		if warning.Name == api.CapGroupDaily || warning.Name == api.CapGroupMonthly {
+			warning.Group = strings.Clone(r.GetGroup())
+		}
+		warnings = append(warnings, warning)
 	}
 	return warnings
 }

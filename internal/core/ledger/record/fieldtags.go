@@ -48,7 +48,7 @@ const (
 	TagUnlistedFees
 	// TagMonthFees holds, in a wallet's counters, the policy.MonthTotal of the fees with policy.ScopeMonthFees, in micro-dollars.
 	TagMonthFees
-	// TagBusinessFees holds, in a business's counters, the policy.DayTotal of the fees with policy.ScopeBusinessFees, in micro-dollars.
+	// TagBusinessFees holds, in a business's counters, the policy.DayTotal of the fees with policy.ScopeSharedFees, in micro-dollars.
 	TagBusinessFees
 	// TagMayBeLost is 1 in a business that may have been created again after a recovery, until its first complete list.
 	TagMayBeLost
@@ -81,6 +81,13 @@ const (
 	TagPin
 	// TagWasPinned is 1 in a payment that was charged while it was pinned, unless its DecidedAt is its EvaluatedAt.
 	TagWasPinned
+	// TagGroup is the wallet's group at the last evaluation that allowed a payment. The payment is reserved and charged in that group.
+	TagGroup
+	// TagEarlierDays and TagEarlierFees are, in a business's counters, the EarlierDays of its policy.Counter's Signed and Fees.
+	TagEarlierDays
+	TagEarlierFees
+	// TagMonthCountStart is, in the metadata, the log time of the switch to rule.SharedCaps, if the shard had a business then.
+	TagMonthCountStart
 
 	// TagLimit exceeds every tag.
 	TagLimit

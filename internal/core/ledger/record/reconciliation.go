@@ -107,7 +107,13 @@ type Charge struct {
 	// PayeeClass is that of its line. IsProvisional says that LostChargeSums.Provisional had it, and implies api.PayeeUnstated.
 	PayeeClass    api.PayeeClass
 	IsProvisional bool
+	// A seal's charge counts in Group. A lost payment's counts in the state.LostGroups of Baseline, which is zero before rule.SharedCaps.
+	Group    string
+	Baseline uint64
 }
+
+// hasGroupFlag is added to a Charge's stored Time if its Group and Baseline follow.
+const hasGroupFlag = 1 << 63
 
 // provisionalClass is the stored PayeeClass of a Charge with IsProvisional.
 const provisionalClass = api.PayeeUnlisted + 1
@@ -265,7 +271,12 @@ func appendCharge(data []byte, charge Charge) []byte {
 	if charge.IsProvisional {
 		charge.PayeeClass = provisionalClass
 	}
-	data = appendFlags(codec.AppendUvarints(data, uint64(charge.Time)), charge.HasPayeeTotal, charge.IsBusinessOnly, charge.PayeeClass)
+	if charge.Group == "" && charge.Baseline == 0 {
+		data = codec.AppendUvarints(data, uint64(charge.Time))
+	} else {
+		data = codec.AppendBytes(codec.AppendUvarints(data, uint64(charge.Time)|hasGroupFlag, charge.Baseline), charge.Group)
+	}
+	data = appendFlags(data, charge.HasPayeeTotal, charge.IsBusinessOnly, charge.PayeeClass)
 	if data = append(data, byte(charge.Scope)); charge.WalletVersion != 0 {
 		data[len(data)-1] |= hasVersionFlag
 		data = codec.AppendUvarints(data, charge.WalletVersion)
@@ -274,7 +285,11 @@ func appendCharge(data []byte, charge Charge) []byte {
 }
 
 func readCharge(d *codec.Decoder) Charge {
-	charge := Charge{Cost: Cost{d.ReadUvarint(), d.ReadUvarint()}, Payee: d.ReadAddress(), Time: int64(d.ReadUvarint())}
+	charge := Charge{Cost: Cost{d.ReadUvarint(), d.ReadUvarint()}, Payee: d.ReadAddress()}
+	storedTime := d.ReadUvarint()
+	if charge.Time = int64(storedTime &^ hasGroupFlag); storedTime&hasGroupFlag != 0 {
+		charge.Baseline, charge.Group = d.ReadUvarint(), d.ReadString()
+	}
 	if charge.HasPayeeTotal, charge.IsBusinessOnly, charge.PayeeClass = readFlags(d); charge.PayeeClass == provisionalClass {
 		charge.PayeeClass, charge.IsProvisional = api.PayeeUnstated, true
 	}

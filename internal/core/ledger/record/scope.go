@@ -24,3 +24,18 @@ func (r *Payment) SetScope(scope policy.Scope) {
 		r.Fields = r.Fields.WithUint(TagScope, uint64(scope))
 	}
 }
+
+// GetGroup returns the value of TagGroup.
+func (r *Payment) GetGroup() string {
+	if r.Fields == "" {
+		return ""
+	}
+	return r.Fields.GetString(TagGroup)
+}
+
+// SetGroup sets the value of TagGroup.
+func (r *Payment) SetGroup(group string) {
+	if group != r.GetGroup() {
+		r.Fields = r.Fields.With(TagGroup, []byte(group))
+	}
+}

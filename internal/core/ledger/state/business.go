@@ -32,18 +32,22 @@ type Business struct {
 	EventHead  api.Hash
 	// LastChange and LastUnsigned are the heads of linked lists of events (see EventLinks).
 	LastChange, LastUnsigned uint64
-	Signed                   policy.DayTotal[api.Amount]
-	Usage                    record.DayUsage
+	policy.Counter
+	Usage record.DayUsage
 	// Fields is stored with the counters above, at the Flush after the business is marked dirty.
 	Fields codec.Fields
 
 	// The fields below are not stored. Open computes the sums and the counts again from the open payments.
-	Reserved, ReservedFees   api.Amount
+	// AwaitingAmount is the part of Reserved that waits for approvers or for its agent.
+	AwaitingAmount           api.Amount
 	OpenCount, AwaitingCount int
 	DecisionSize             int
 	IsDirty                  bool
 	// UnflushedEvents are the last events, as results of Store.CopyToArena.
 	UnflushedEvents [][]byte
+	// groups holds the results of Store.LoadGroup, and dirtyGroups those that Store.FlushGroups must write.
+	groups      map[string]*Group
+	dirtyGroups []*Group
 }
 
 // AdminState is the part of a business that only admin requests change.
@@ -122,21 +126,26 @@ func (s *Store) LoadBusinessByNumber(number uint32) *Business {
 // AppendCounters appends the value under PrefixBusinessCounters.
 func (b *Business) AppendCounters(data []byte) []byte {
 	data = codec.AppendUvarints(data, uint64(b.Number), b.EventCount, b.LastChange, b.LastUnsigned)
-	fields := b.Fields
+	fields := b.Fields.WithUint(record.TagEarlierDays, uint64(b.Signed.EarlierDays)).WithUint(record.TagEarlierFees, uint64(b.Fees.EarlierDays))
 	if !b.Usage.IsEmpty() {
 		fields = fields.With(record.TagUsage, b.Usage.Append(make([]byte, 0, 32)))
 	}
-	return append(b.Signed.Append(append(data, b.EventHead[:]...)), fields...)
+	if b.Fees.Day != (dayFees{}) {
+		fields = fields.With(record.TagBusinessFees, b.Fees.Day.Append(make([]byte, 0, 32)))
+	}
+	return append(b.Signed.Day.Append(append(data, b.EventHead[:]...)), fields...)
 }
 
 func (b *Business) readCounters(d *codec.Decoder) {
 	b.Number, b.EventCount = uint32(d.ReadUvarint()), d.ReadUvarint()
 	b.LastChange, b.LastUnsigned = d.ReadUvarint(), d.ReadUvarint()
 	d.ReadFixed(b.EventHead[:])
-	b.Signed.Read(d)
+	b.Signed.Day.Read(d)
 	fields := d.ReadFields(record.TagLimit)
 	d.DecodeField(fields, record.TagUsage, b.Usage.Read)
-	b.Fields = fields.With(record.TagUsage, nil)
+	d.DecodeField(fields, record.TagBusinessFees, b.Fees.Day.Read)
+	b.Signed.EarlierDays, b.Fees.EarlierDays = api.Amount(fields.GetUint(record.TagEarlierDays)), api.Amount(fields.GetUint(record.TagEarlierFees))
+	b.Fields = fields.With(record.TagUsage, nil).With(record.TagBusinessFees, nil).With(record.TagEarlierDays, nil).With(record.TagEarlierFees, nil)
 }
 
 // ScanBusinessCounters visits the flushed businesses from firstID on, with only their IDs and counters.

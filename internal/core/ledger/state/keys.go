@@ -48,6 +48,9 @@ const (
 	prefixSuspension   = 'F' // business: api.Suspension
 	PrefixUsage        = 'u' // business, day before its latest: record.DayUsage
 
+	prefixGroup      = 'O' // business, name: Group
+	prefixLostGroups = 'E' // hash of wallet and baseline: LostGroups
+
 	PrefixWallet          = 'W' // business, wallet ID: WalletRecord
 	PrefixWalletPolicy    = 'P' // business, wallet ID: policy
 	PrefixWalletCounters  = 'c' // business, wallet ID: spending and event links

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 const logTime = 1_800_000_000_000
@@ -57,7 +58,13 @@ func TestWalletsRoundTrip(t *testing.T) {
 func TestBusinessesRoundTrip(t *testing.T) {
 	checkRoundTrips(t, func(random *rand.Rand, s *Store) (any, any) {
 		saved, loaded := NewBusiness("acme", 1), NewBusiness("acme", 0)
-		saved.EventCount, saved.Fields, saved.Senders = random.Uint64N(300), drawFields(random).With(record.TagUsage, nil), []api.Key{{1}}
+		saved.EventCount, saved.Fields, saved.Senders = random.Uint64N(300), drawFields(random), []api.Key{{1}}
+		for _, tag := range []codec.FieldTag{record.TagUsage, record.TagBusinessFees, record.TagEarlierDays, record.TagEarlierFees} {
+			saved.Fields = saved.Fields.With(tag, nil)
+		}
+		for day := range random.Int64N(3) {
+			policy.Counters{&saved.Counter}.Charge(1, api.Amount(random.IntN(2)), logTime-(3-day)*record.DayLength)
+		}
 		if random.IntN(2) == 0 {
 			saved.Usage = record.DayUsage{Day: random.Uint64N(300), SignedCount: random.Uint64N(300), RefusedCount: 1}
 		}

@@ -44,9 +44,9 @@ func updateFeeTotal[T any, P feeTotal[T]](fields *codec.Fields, tag codec.FieldT
 	*fields = fields.With(tag, total.Append(nil))
 }
 
-// UpdateScopedFees changes the sums that scope selects, except the agent's, which policy.AgentSpending holds. The caller marks b
-// and w as dirty.
-func (w *Wallet) UpdateScopedFees(b *Business, scope policy.Scope, update FeeUpdate) {
+// UpdateScopedFees changes the sums that scope selects, except those of policy.AgentSpending and policy.Counters. The caller marks
+// w as dirty.
+func (w *Wallet) UpdateScopedFees(scope policy.Scope, update FeeUpdate) {
 	if scope.Has(policy.ScopeUnlistedFees) {
 		//guard:effect I4 ledger.TestUnlistedCapBoundsFees
 		updateFeeTotal[dayFees](&w.CounterFields, record.TagUnlistedFees, update)
@@ -54,10 +54,6 @@ func (w *Wallet) UpdateScopedFees(b *Business, scope policy.Scope, update FeeUpd
 	if scope.Has(policy.ScopeMonthFees) {
 		//guard:effect I4 ledger.TestMonthlyCapBoundsTheFeesOfAMonth
 		updateFeeTotal[policy.MonthTotal](&w.CounterFields, record.TagMonthFees, update)
-	}
-	if scope.Has(policy.ScopeBusinessFees) {
-		//guard:effect I4 ledger.TestBusinessCapBoundsTheFeesOfAllWallets
-		updateFeeTotal[dayFees](&b.Fields, record.TagBusinessFees, update)
 	}
 }
 
@@ -69,11 +65,6 @@ func (w *Wallet) GetUnlistedFees(now int64) api.Amount {
 // GetMonthFees returns the sealed fees with policy.ScopeMonthFees in the month of now.
 func (w *Wallet) GetMonthFees(now int64) api.Amount {
 	return readFeeTotal[policy.MonthTotal](w.CounterFields, record.TagMonthFees).Get(now)
-}
-
-// GetDayFees returns the sealed fees with policy.ScopeBusinessFees on the day of now.
-func (b *Business) GetDayFees(now int64) api.Amount {
-	return readFeeTotal[dayFees](b.Fields, record.TagBusinessFees).Get(now)
 }
 
 // NewFeeCheck returns the check of the fee caps that feeScope selects. Only policy.ScopeAgentFees uses agent.
@@ -91,8 +82,8 @@ func (s *Store) NewFeeCheck(b *Business, w *Wallet, feeScope policy.Scope, agent
 	if feeScope.Has(policy.ScopeMonthFees) {
 		check.AddCap(api.CapMonthly, w.Policy.MonthlyCap, w.GetMonthFees(now), w.Reservations.MonthFees)
 	}
-	if feeScope.Has(policy.ScopeBusinessFees) {
-		check.AddCap(api.CapBusinessDaily, b.Policy.DailyCap, b.GetDayFees(now), b.ReservedFees)
+	if feeScope.Has(policy.ScopeSharedFees) {
+		check.AddSharedCaps(b.Policy, w.Policy.Group, s.LoadCounters(b, w.Policy.Group), now)
 	}
 	return check
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"math"
 	"sync"
 
 	"github.com/cuvane/cuvane/api"
@@ -208,9 +207,8 @@ func (w *Wallet) readCounters(d *codec.Decoder) {
 }
 
 // GetUsage leaves policy.Usage.PayeeTotal to the caller.
-func (w *Wallet) GetUsage(b *Business, now int64) policy.Usage {
-	businessTotal := min(b.Signed.Get(now), math.MaxUint64-b.Reserved) + b.Reserved
-	return policy.Usage{Spending: &w.Spending, Reservations: &w.Reservations, BusinessTotal: businessTotal}
+func (w *Wallet) GetUsage(counters policy.Counters) policy.Usage {
+	return policy.Usage{Spending: &w.Spending, Reservations: &w.Reservations, Counters: counters}
 }
 
 // ComputeFeeBudget returns the use of w's daily fee cap at now.
@@ -231,7 +229,7 @@ func makePayeeTotalKey(w *Wallet, payee api.Address) IndexKey {
 
 // DescribeWallet returns w as the API shows it at now.
 func (s *Store) DescribeWallet(b *Business, w *Wallet, now int64) api.Wallet {
-	tightestCap, remaining := policy.FindTightestCap(b.Policy, w.Policy, w.GetUsage(b, now), now)
+	tightestCap, remaining := policy.FindTightestCap(b.Policy, w.Policy, w.GetUsage(s.LoadCounters(b, w.Policy.Group)), now)
 	description := s.DescribeWalletRecord(w.ID, &w.WalletRecord)
 	description.Policy = s.DescribeWalletPolicy(b, w)
 	description.FreezeCount, _ = w.CountFreezes(b)

@@ -225,4 +225,6 @@ const (
 	RequestDigests Rule = 6
 	// The commands OpenRound, CloseRound, VoidRound and SealRound are known. A Failure and a Recovery may have votes.
 	DirectRounds Rule = 6
+	// A business policy may have monthly_cap and groups, and a wallet policy group. Every business counts its month.
+	SharedCaps Rule = 6
 )
