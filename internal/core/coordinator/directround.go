@@ -81,7 +81,7 @@ func (c *Coordinator) prepareDirectRounds(index uint64, logTime int64, payments 
 	availability := c.getAvailability()
 	var pinnable []proposedPayment
 	for _, payment := range payments {
-		if payment.mayBePinned && c.hasFourHolders(payment.request, availability) {
+		if payment.prepared.MayBePinned && c.hasFourHolders(payment.Request, availability) {
 			pinnable = append(pinnable, payment)
 		} else {
 			others = append(others, payment)
@@ -127,9 +127,9 @@ func (r *round) makeDirect(logTime int64) *logformat.OpenRound {
 	}
 	request := &r.requests[0]
 	r.id, r.logTime = signer.ComputeRoundID(request), logTime
-	command := &logformat.OpenRound{Hash: r.id.Hash, Signers: request.Signers, Seeds: request.Seeds, Members: make([]logformat.RoundMember, len(r.ordinals))}
-	for position, ordinal := range r.ordinals {
-		command.Members[position] = logformat.RoundMember{Ordinal: ordinal, KeyBatch: request.Members[position].KeyBatch}
+	command := &logformat.OpenRound{Hash: r.id.Hash, Signers: request.Signers, Seeds: request.Seeds, Members: make([]logformat.RoundMember, len(r.proposed))}
+	for position, payment := range r.proposed {
+		command.Members[position] = logformat.RoundMember{Ordinal: payment.ordinal, KeyBatch: request.Members[position].KeyBatch}
 	}
 	return command
 }

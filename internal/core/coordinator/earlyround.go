@@ -40,21 +40,22 @@ func (c *Coordinator) startEarlyRounds(index uint64, payments []proposedPayment)
 // prepareEarlyRound returns a round for the first of payments and for all that fit it, or nil if no signers are ready.
 // It overwrites payments with the rest.
 func (c *Coordinator) prepareEarlyRound(index uint64, payments []proposedPayment, mayBeDirect bool) (early *round, rest []proposedPayment) {
-	chain, draft, availability := payments[0].request.Intent.Payee.Chain, newRoundDraft(index, len(payments)), c.getAvailability()
-	early = &round{ordinals: make([]uint32, 0, cap(draft.request.Members))}
+	first, draft, availability := payments[0], newRoundDraft(index, len(payments)), c.getAvailability()
+	chain := first.Request.Intent.Payee.Chain
+	early = &round{proposed: make([]proposedPayment, 0, cap(draft.request.Members))}
 	rest = slices.DeleteFunc(payments, func(payment proposedPayment) bool {
-		request := payment.request
-		if len(draft.request.Members) == peerproto.MaxBlockSize || request.Intent.Payee.Chain != chain {
+		request := payment.Request
+		if len(draft.request.Members) == peerproto.MaxBlockSize || request.Intent.Payee.Chain != chain || payment.isInDoubt != first.isInDoubt {
 			return false
 		}
 		keys, holders := c.config.Ledger.PredictKeys(request, availability)
 		isAdded := draft.tryAddMember(peerproto.RoundMember{Tag: peerproto.GetRequestTag(request)}, request, keys, holders)
 		if isAdded {
-			early.ordinals = append(early.ordinals, payment.ordinal)
+			early.proposed = append(early.proposed, payment)
 		}
 		return isAdded
 	})
-	early.members = make([]*payment, len(early.ordinals))
+	early.members = make([]*payment, len(early.proposed))
 	criteria := signerCriteria{scheme: scheme.GetByChain(chain), confirmed: draft.holders, mayBeDirect: mayBeDirect, keyEpoch: draft.request.Seeds.Epoch}
 	signers, isReady := c.prepareRound(&criteria, cluster.AllOperators, early)
 	if !isReady {
@@ -65,8 +66,11 @@ func (c *Coordinator) prepareEarlyRound(index uint64, payments []proposedPayment
 }
 
 func (c *Coordinator) sendEarlyRound(early *round) {
+	for _, payment := range early.proposed {
+		c.gates.setHold(payment.SubmittedRequest, !early.isDirect())
+	}
 	c.sendRound(early)
-	c.early.pending = append(c.early.pending, early)
+	c.early.pending, early.proposed = append(c.early.pending, early), nil
 }
 
 // adoptEarlyRounds gives a block to each early round whose entry the ledger has applied.

@@ -33,15 +33,44 @@ type editGate struct {
 	edits, payments            []*SubmittedRequest
 	deadline, extendedDeadline time.Duration
 	// unsealedCount is the number of payments in scope that are proposed but have no proposed seal yet.
+	// No edit affects the members of a direct round, so those do not count.
 	unsealedCount int
 }
 
 type editGates struct {
 	closed  map[scope]*editGate
 	ordered []*editGate
+	// unappliedEdits counts the proposed calls in each scope that may change a verdict.
+	unappliedEdits map[scope]int
 }
 
-func newGates() editGates { return editGates{closed: make(map[scope]*editGate)} }
+func (g *editGates) countUnappliedEdit(request *logformat.Request, change int) {
+	if request.Kind == logformat.DecidePayment || request.Kind == logformat.CancelPayment {
+		return
+	}
+	key := scope{request.Business, request.Wallet}
+	if g.unappliedEdits[key] += change; g.unappliedEdits[key] <= 0 {
+		delete(g.unappliedEdits, key)
+	}
+}
+
+func (g *editGates) followsUnappliedEdit(payment *logformat.Request) bool {
+	return len(g.unappliedEdits) > 0 && g.unappliedEdits[scope{payment.Business, payment.Wallet}]+g.unappliedEdits[scope{business: payment.Business}] > 0
+}
+
+// setHold says whether edits wait for a proposed payment request.
+func (g *editGates) setHold(submission *SubmittedRequest, holdsGate bool) {
+	if submission.holdsGate && !holdsGate {
+		g.countUnsealed(submission.Request, -1)
+	} else if holdsGate && !submission.holdsGate {
+		g.countUnsealed(submission.Request, 1)
+	}
+	submission.holdsGate = holdsGate
+}
+
+func newGates() editGates {
+	return editGates{closed: make(map[scope]*editGate), unappliedEdits: make(map[scope]int)}
+}
 
 func (g *editGates) countUnsealed(request *logformat.Request, change int) {
 	for held := range g.findClosed(request) {
@@ -73,7 +102,7 @@ func (c *Coordinator) closeGate(key scope) *editGate {
 		held.extendedDeadline = c.now + min(2*timeout, maxExtendedGateTimeout) // This allows for the overtaking edit, and for a second round.
 	}
 	for submission := range c.intake.proposed.All() {
-		if submission.mayStartRound() && key.contains(submission.Request) {
+		if submission.holdsGate && key.contains(submission.Request) {
 			held.unsealedCount++
 		}
 	}
@@ -99,9 +128,8 @@ func (c *Coordinator) admit(submission *SubmittedRequest) {
 func (c *Coordinator) passGate(submission *SubmittedRequest) {
 	request := submission.Request
 	key := scope{request.Business, request.Wallet}
-	mayAwaitPins := (request.Rotation != nil && request.Rotation.NewKey != nil || request.Reconciliation != nil) && c.mayHavePins()
 	switch kind := request.Kind; {
-	case kind == logformat.PutBusiness || kind == logformat.PutWalletPolicy || mayAwaitPins:
+	case kind == logformat.PutBusiness || kind == logformat.PutWalletPolicy || mayAwaitPins(request) && c.mayHavePins():
 		held := c.gates.closed[key]
 		if held == nil {
 			held = c.closeGate(key)
@@ -135,7 +163,17 @@ func (c *Coordinator) mayHavePins() bool {
 
 // awaitsPins reports whether one of the edits of held, such as a rotation, would have no effect before more payments are recorded.
 func (c *Coordinator) awaitsPins(held *editGate) bool {
-	return slices.ContainsFunc(held.edits, func(edit *SubmittedRequest) bool { return c.config.Ledger.IsWaitingForPins(edit.Request) })
+	return slices.ContainsFunc(held.edits, func(edit *SubmittedRequest) bool {
+		return mayAwaitPins(edit.Request) && (c.hasUnappliedPin(held.scope) || c.config.Ledger.IsWaitingForPins(edit.Request))
+	})
+}
+
+func mayAwaitPins(request *logformat.Request) bool {
+	return request.Rotation != nil && request.Rotation.NewKey != nil || request.Reconciliation != nil
+}
+
+func (c *Coordinator) hasUnappliedPin(key scope) bool {
+	return slices.ContainsFunc(c.early.pending, func(r *round) bool { return r.isDirect() && slices.ContainsFunc(r.requests[0].Verified, key.contains) })
 }
 
 func (c *Coordinator) releaseGates() {

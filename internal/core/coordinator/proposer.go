@@ -28,18 +28,18 @@ const (
 
 // proposedPayment is a payment request in a pendingEntry.
 type proposedPayment struct {
-	request *logformat.Request
+	*SubmittedRequest
 	// ordinal is that of logformat.RoundMember.
-	ordinal     uint32
-	mayBePinned bool
+	ordinal uint32
+	// isInDoubt says that signers will probably wait for the apply. Such payments get rounds of their own, so that they delay no other.
+	isInDoubt bool
 }
 
 // pendingEntry is the content of an entry that has not been proposed.
 type pendingEntry struct {
 	commands []byte
-	// payments holds the payment requests among commands, in order. Those for approved payments are in resumedPayments instead,
-	// and get rounds of their own, because their signers wait for the apply.
-	payments, resumedPayments []proposedPayment
+	// payments holds the payment requests among commands, in order.
+	payments []proposedPayment
 	// upload is the one that the first command executes, or nil.
 	upload *upload
 }
@@ -141,9 +141,7 @@ func (c *Coordinator) proposeEntry(timestamp int64, entry *pendingEntry) bool {
 		c.sendEarlyRound(early)
 	}
 	c.startEarlyRounds(c.status.LastIndex, payments)
-	c.startEarlyRounds(c.status.LastIndex, entry.resumedPayments)
-	entry.payments, entry.resumedPayments = slices.Delete(entry.payments, 0, len(entry.payments)), slices.Delete(entry.resumedPayments, 0, len(entry.resumedPayments))
-	entry.commands = commands[:0]
+	entry.commands, entry.payments = commands[:0], slices.Delete(entry.payments, 0, len(entry.payments))
 	return true
 }
 

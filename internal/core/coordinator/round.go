@@ -26,8 +26,8 @@ type round struct {
 	block *block
 	// members is parallel to the requests' Members. It has nil for one that was not reserved, or has dropped out.
 	members []*payment
-	// ordinals is parallel to members in an early round, and holds those of logformat.RoundMember.
-	ordinals []uint32
+	// proposed is parallel to members in an early round, until that is sent.
+	proposed []proposedPayment
 	// id and logTime are zero unless the round is direct.
 	id      logformat.RoundID
 	logTime int64

@@ -50,6 +50,8 @@ type SubmittedRequest struct {
 	arrivedAt, submittedAt time.Duration
 	// hasPassedBarrier says that a read barrier has passed since the request arrived.
 	hasPassedBarrier bool
+	// holdsGate says that the request counts in editGate.unsealedCount.
+	holdsGate bool
 	// hasReadDisk says that startDiskRead has found something to read.
 	hasReadDisk bool
 	// hasCreatedWallets says that the request is a creation that has taken effect.
@@ -226,13 +228,13 @@ func (c *Coordinator) proposeRequest(submission *SubmittedRequest) {
 		return
 	}
 	if request.Kind == logformat.PutPayment {
-		c.gates.countUnsealed(request, 1)
-		requests := &c.proposer.payments
-		if submission.prepared.ResumesPayment {
-			//guard:effect I7 sim.TestApprovedPaymentDelaysNoOtherPaymentOfItsEntry
-			requests = &c.proposer.resumedPayments
-		}
-		*requests = append(*requests, proposedPayment{request, uint32(len(c.proposer.payments) + len(c.proposer.resumedPayments)), submission.prepared.MayBePinned})
+		c.gates.setHold(submission, true)
+		proposed := proposedPayment{SubmittedRequest: submission, ordinal: uint32(len(c.proposer.payments))}
+		//guard:effect I7 sim.TestApprovedPaymentDelaysNoOtherPaymentOfItsEntry
+		proposed.isInDoubt = submission.prepared.ResumesPayment || c.gates.followsUnappliedEdit(request)
+		c.proposer.payments = append(c.proposer.payments, proposed)
+	} else {
+		c.gates.countUnappliedEdit(request, 1)
 	}
 	c.proposer.add(c.config.Ledger.AppendPrepared(c.proposer.commands, submission.GetPrepared()))
 }
@@ -257,10 +259,13 @@ func (c *Coordinator) AwaitsRequest(signature *[64]byte) bool {
 func (c *Coordinator) HandleOutcome(signature *[64]byte, outcome ledger.Outcome) {
 	submission := c.intake.proposed.get(signature)
 	c.intake.proposed.remove(submission)
+	isUpload := submission.upload != nil
 	submission.upload = nil
 	if submission.mayStartRound() {
-		c.gates.countUnsealed(submission.Request, -1)
+		c.gates.setHold(submission, false)
 		c.endStage(StageReserve, &submission.StageStartedAt)
+	} else if submission.rejection == nil && !isUpload {
+		c.gates.countUnappliedEdit(submission.Request, -1)
 	}
 	if submission.rejection != nil && outcome.Problem != nil && outcome.Problem.Code == submission.rejection.Code {
 		outcome.Problem = submission.rejection // The log does not carry its detail.

@@ -22,6 +22,8 @@ type Prediction struct {
 	// Evaluation has only its Index and Request if IsInDoubt is set.
 	Evaluation Evaluation
 	IsInDoubt  bool
+	// IsRepeated says that the request ID has a payment already. The request is then in doubt, and gets no pin.
+	IsRepeated bool
 	// ValidUntil is that of the Payment.
 	ValidUntil int64
 	// agentExpiry is the result of policy.Wallet.GetAgentExpiry.
@@ -193,7 +195,8 @@ func (l *Ledger) predictReservation(prediction *Prediction, r *PreparedRequest, 
 	if business.isUnbounded || wallet.isUnbounded {
 		return true
 	}
-	s, _, isAnswered := l.resolvePaymentRequest(request, false)
+	s, known, isAnswered := l.resolvePaymentRequest(request, false)
+	prediction.IsRepeated = s.approved != nil || known.payment != nil || known.problem != nil && known.problem.Code == api.ProblemRequestIDConflict
 	// An existing payment can expire meanwhile, and can have objections.
 	//guard:reject I1 TestRequestForAnExistingPaymentIsInDoubt
 	if isAnswered || s.approved != nil {

@@ -78,6 +78,9 @@ func (s *ShardSigner) approvePredictions(round *Round, predictions []*ledger.Pre
 		if prediction == nil && round.Request.Members[position].Payment == 0 {
 			continue
 		}
+		if prediction != nil && prediction.IsRepeated && round.Request.IsDirect {
+			continue // If the entry reserves it again, it gets an ordinary round.
+		}
 		if prediction == nil || prediction.IsInDoubt || round.isTooLate(&prediction.Evaluation, prediction.ValidUntil) {
 			return false, nil
 		}
