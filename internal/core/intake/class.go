@@ -2,6 +2,7 @@ package intake
 
 import (
 	"container/heap"
+	"math"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -17,6 +18,8 @@ const (
 	overdueTurnCount = 2
 	// overdueShare is the part of the capacity on which a tenant's overdue calls can count while others have some too.
 	overdueShare = 1.0 / 8
+	// probeInterval is half of the time after which followers expect a waiting call in the log.
+	probeInterval = 250 * time.Millisecond
 	// maxCompletionGap is the longest time between two completions that counts as service.
 	maxCompletionGap = 100 * time.Millisecond
 )
@@ -37,7 +40,9 @@ type class struct {
 	started []*submission
 	// startedCount counts all starts, and overdueCount those by age since the last one of the round robin.
 	startedCount, overdueCount int
-	lastCompletionAt           time.Duration
+	// probeCount is the number of commands that may start beyond the window.
+	probeCount                    int
+	lastStartAt, lastCompletionAt time.Duration
 	// shedUntil is overloadTimeout after the latest shed call.
 	shedUntil time.Duration
 	// serviceTime is the clock of queue. It stops while no call completes, so that a stall is not taken for an overload.
@@ -105,6 +110,9 @@ func (c *class) startNext(now time.Duration) *submission {
 	if c.overdueCount++; item == nil {
 		c.overdueCount, item = 0, c.queue.Take(size, c.window.getShares())
 	}
+	if item == nil && c.probeCount > 0 {
+		c.probeCount, item = c.probeCount-1, c.queue.Take(math.MaxInt, Shares{1, 1, 1})
+	}
 	if item == nil {
 		return nil
 	}
@@ -113,9 +121,17 @@ func (c *class) startNext(now time.Duration) *submission {
 		c.rates.recordPromptStart(s.path)
 	}
 	c.endWait(s)
-	s.startedAt, s.holdsWindow = now, true
+	s.startedAt, s.holdsWindow, c.lastStartAt = now, true, now
 	c.started, c.startedCount = append(c.started, s), c.startedCount+1
 	return s
+}
+
+// allowProbes lets each shard with a backlog start one command after a pause of probeInterval between completions. Followers
+// would otherwise take a leader whose window is full for one that ignores its calls.
+func (c *class) allowProbes(now time.Duration) {
+	if c.probeCount = 0; now-c.lastStartAt >= probeInterval && c.serviceTime > 0 && now-c.lastCompletionAt < maxLatency {
+		c.probeCount = c.queue.root.ringSize
+	}
 }
 
 func (c *class) release(s *submission) {

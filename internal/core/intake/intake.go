@@ -251,6 +251,7 @@ func (in *Intake) Tick(delays Delays) {
 		c.rates.decay()
 		c.updateBacklog()
 		c.releaseAbandoned(now)
+		c.allowProbes(now)
 		for _, item := range c.removeLate(now) {
 			if late = append(late, item); now < item.Value.deadline {
 				in.recordShedding(c, ShedFromQueue, now)

@@ -215,7 +215,7 @@ func TestWaitingCommandsAreBounded(t *testing.T) {
 	m := newModel(2600, time.Hour)
 	r := m.send(maxWaitingCount*5/4, time.Second, m.drawPayment)
 	m.runFor(time.Second)
-	if status := m.GetStatus(); status.WaitingCount > maxWaitingCount*9/8 || !status.IsOverloaded {
+	if status := m.GetStatus(); status.WaitingCount > maxWaitingCount*9/8 || !status.IsOverloaded || r.shedCount == 0 {
 		t.Errorf("status is %+v after %v", status, r)
 	}
 }
