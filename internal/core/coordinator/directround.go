@@ -42,6 +42,7 @@ func (c *Coordinator) AllowsPromotion() bool {
 	c.direct.promotionPauseEnd = c.now + promotionPause
 	c.HastenRecords()
 	_, hasRound := c.findOldestRoundTime()
+	//guard:require I8 sim.TestPromotionWaitsForTheVoid
 	return !hasRound
 }
 

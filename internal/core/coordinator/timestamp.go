@@ -87,6 +87,7 @@ func (c *Coordinator) scheduleLateExpiries() uint64 {
 
 // getEntryTimestamp passes neither midnight nor the signing timeout of an undecided round (rule 3 of package vote).
 func (c *Coordinator) getEntryTimestamp() int64 {
+	//guard:reject I4 sim.TestLateRecordCountsOnTheDayOfItsAnswer
 	if roundTime, hasRound := c.findOldestRoundTime(); hasRound {
 		return min(c.getConfirmedTime(), ledger.ComputeTimestampLimit(roundTime))
 	}

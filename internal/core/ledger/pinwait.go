@@ -32,6 +32,7 @@ func (l *Ledger) findBlockingPayment(request *logformat.Request) *Payment {
 	switch {
 	case len(l.rounds.ordered) == 0:
 	//guard:require I5 TestRevocationDoesNotWaitForAPin only=NewKey
+	//guard:reject I4 sim.TestLeaderCannotRotateAKeyAroundItsPin
 	case request.Rotation != nil && request.Rotation.NewKey != nil:
 		return l.findRotatedPin(request.Business, request.Rotation)
 	case request.Reconciliation != nil:

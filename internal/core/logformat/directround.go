@@ -175,7 +175,10 @@ func (s Sum) DeriveVoteHead(head *[32]byte) [32]byte {
 // is then empty: roundHash and position determine each honest signer's nonce.
 func (k SigningKeys) DeriveDirectMaskDigest(approvalDigest, roundHash *[32]byte, position Position) [32]byte {
 	input := k.Append(append(make([]byte, 0, 128), "cuvane-direct-mask-v1\n"...))
-	return sha256.Sum256(append(append(append(input, approvalDigest[:]...), roundHash[:]...), byte(position)))
+	input = append(append(input, approvalDigest[:]...), roundHash[:]...)
+	//guard:effect I3 sim.TestMaskOfADirectRoundOpensOnePosition
+	input = append(input, byte(position))
+	return sha256.Sum256(input)
 }
 
 // OpenRound pins the payments that earlier requests of its entry have created. Members that cannot be pinned stay ordinary

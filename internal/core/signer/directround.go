@@ -40,6 +40,7 @@ func (s *ShardSigner) isAllowedByPin(round *Round, position int, payment *ledger
 	if pin := payment.Pin; round.Request.IsDirect {
 		return pin.IsUndecided() && pin.GetRound().ID == round.id && int(pin.GetPosition()) == position && !round.isTooLate(payment.Evaluation, payment.ValidUntil)
 	}
+	//guard:require I1 sim.TestSignerOfTheSecondRoundHoldsItsObjectionBack only=holdsObjectionBack group=held-objection
 	return s.isNamedByClose(payment.Pin) && !s.holdsObjectionBack(payment)
 }
 
@@ -61,6 +62,7 @@ func (s *ShardSigner) awaitsPins(waiting *waitingRequest) (isWaiting bool) {
 	for _, member := range waiting.Members {
 		switch payment := s.ledger.GetOpenPayment(member.Payment); {
 		case payment == nil || !payment.Pin.HoldsReservation():
+		//guard:reject I1 sim.TestSignerOfTheSecondRoundHoldsItsObjectionBack group=held-objection
 		case s.holdsObjectionBack(payment):
 			s.sendNotice(waiting)
 			return true

@@ -59,6 +59,7 @@ func (s *ShardSigner) decideObjection(objection *peerproto.Objection) (isDecided
 	if payment == nil || payment.Phase != record.PhaseSigning || known != nil {
 		return true
 	}
+	//guard:reject I7 sim.TestUnnamedOperatorCannotFailAVoidedPayment
 	if payment.Pin.HoldsReservation() && !payment.Pin.GetNamedSigners().Contains(objection.Objector) {
 		return false
 	}

@@ -154,6 +154,7 @@ func (s *ShardSigner) decideRound(round *Round) error {
 		}
 		logTime := payment.Evaluation.Time
 		if payment.Pin.GetState() == record.PinVoided {
+			//guard:effect I7 sim.TestPinnedPaymentWithoutVotesOutlastsAnOutage
 			logTime = s.ledger.GetHead().Time // Rule 8 of package vote.
 		}
 		_, denyRule, err := s.approveMember(round, position, payment.Evaluation, logTime, ledger.HasExpiredAgent(payment, round.confirmedTime))

@@ -32,6 +32,7 @@ func (t *Tally) decideMembers(now time.Duration, r *talliedRound) {
 	t.proposeVoid(now, r, void, listPending()&void.FindSignedMembers(logformat.VoidApplied, cluster.FastThreshold))
 
 	t.proposeSeal(now, r, listPending(), func(reporters cluster.OperatorSet, _ logformat.Position) bool {
+		//guard:require I7 sim.TestInventedSumIsNotSealed
 		return reporters.Len() >= minSealedReports
 	})
 

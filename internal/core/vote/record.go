@@ -116,6 +116,7 @@ func (v *Voter) deleteVote(b *ballot) {
 func (v *Voter) ExportVotes() (data []byte) {
 	for _, b := range v.ballots {
 		if b.members != 0 {
+			//guard:effect I3 sim.TestMovedVoterStillBlocksAVoid sim.TestMovedVotersPreventTheFailureOfAReturnedSignature
 			data = append(data, b.encodeRecord()...)
 		}
 	}

@@ -241,6 +241,7 @@ func (v *Voter) makeReport(id logformat.RoundID, number uint64) *peerproto.VoteR
 		if b.members.Contains(position) {
 			member.Sums = b.sums[position : position+1]
 		} else {
+			//guard:effect I7 sim.TestHeardSumsReachTheLeader
 			member.Sums = b.void.listHeardSums(position)
 		}
 		if len(member.Sums) > 0 {

@@ -185,6 +185,7 @@ func TestReplacedEntriesDoNotDelayARebuild(t *testing.T) {
 		for _, n := range s.nodes[1:] {
 			n.archiveLog(0, n.getStatus(0).Applied)
 		}
+		s.runFor(stepDuration) // A replica that is connected again would hold the archiving back.
 		lastIndex := deposed.getStatus(0).LastIndex
 		s.healAll()
 		s.require(s.coverage["checkpoint installed"] == 1 && deposed.getStatus(0).LastIndex < lastIndex, "no checkpoint before index %d was installed", lastIndex)
