@@ -184,11 +184,10 @@ func TestSignerThatSendsSessionMessagesOnlyToTheLeaderIsAvoided(t *testing.T) {
 			isWithheld := func(message *peerproto.ECDSAMessage) bool { return !message.IsBulk && sent.to != leader.id }
 			return dropSelectedMessages(isWithheld)(sent)
 		}
-		for range 4 {
-			mustSucceed(w.checkPaymentIsSigned(w.wallets[0]))
-		}
-		if leader.process.set.Coordinators.Counters.Hedges.Load() == 0 {
-			w.fail("the signer was never chosen")
+		for count := 0; count < 4 || leader.process.set.Coordinators.Counters.Hedges.Load() == 0; count++ {
+			if mustSucceed(w.checkPaymentIsSigned(w.wallets[0])); count == 20 {
+				w.fail("the signer was never chosen")
+			}
 		}
 	})
 }

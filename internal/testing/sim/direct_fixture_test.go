@@ -230,8 +230,8 @@ func (d *directScript) addFilter(isLost func(*sentMessage) bool) (remove func())
 }
 
 // limitVoters lets the replies of direct rounds reach only voters.
-func (d *directScript) limitVoters(voters role) (remove func()) {
-	return d.addFilter(func(m *sentMessage) bool { return m.isDirectReply() && m.to&voters == 0 })
+func (d *directScript) limitVoters(voters role) {
+	d.addFilter(func(m *sentMessage) bool { return m.isDirectReply() && m.to&voters == 0 })
 }
 
 // preventDecision keeps a round without a vote of its leader undecided.

@@ -18,7 +18,7 @@ import (
 // forkAfterPin appends one entry, which is a Close on the first side. On the others it is a Record if the round has opened and
 // hasRecord is set, and otherwise empty.
 func (e *equivocator) forkAfterPin(pin *trackedPin, hasRecord bool) {
-	e.process.node.rewrite = e.rewritePacket
+	e.process.rewrite = e.rewritePacket
 	e.proposeToEach(func(side *forkSide) []byte {
 		if side == e.sides[0] {
 			return logformat.AppendCloseRound(nil, logformat.CloseRound{Round: pin.round, Members: pin.getMembers()})

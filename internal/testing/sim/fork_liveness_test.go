@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/fork"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/core/vote"
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
@@ -43,6 +44,22 @@ func (w *world) writeVersion1Logs() {
 	}
 }
 
+// buildRoundDecision returns the entry with which a recovery without a freeze decides the direct rounds, by the votes on disks.
+func (w *world) buildRoundDecision(committed *reference, plan replica.RecoveryPlan, disks []*memorydisk.Disk) disk.Entry {
+	c, command := w.credentials, &logformat.Recovery{Index: plan.Index + 1}
+	for _, stored := range disks {
+		for _, cast := range must(vote.ListStoredVotes(must(stored.Log().Load()))) {
+			command.Votes = append(command.Votes, logformat.SealRound{Round: cast.Round, Members: []logformat.MemberSums{{Position: cast.Position, Sums: []logformat.Sum{cast.Sum}}}})
+		}
+	}
+	for i, secrets := range c.secrets {
+		command.Signatures[i] = c.manifest.SignStatement(secrets.Identity, command.AppendStatement(nil, c.clusterID, committed.shard))
+	}
+	renumbering := logformat.Renumbering{Operator: 1, Nonce: committed.ledger.ChooseFreezeNonce(1, w.startTime.Add(w.now))}
+	renumbering.Signature = c.manifest.SignStatement(c.secrets[0].Identity, renumbering.AppendStatement(nil, c.clusterID, committed.shard))
+	return disk.Entry{Index: command.Index, Term: plan.Term, Data: logformat.EncodeEntry(0, logformat.AppendRecovery(logformat.AppendRenumbering(nil, renumbering), command))}
+}
+
 // recoverShards stops all nodes, and restarts each shard from its longest log under a new recovery ID.
 func (w *world) recoverShards() {
 	for _, n := range w.nodes {
@@ -62,8 +79,12 @@ func (w *world) recoverShards() {
 		for i, secrets := range w.credentials.secrets {
 			copy(signatures[i][:], ed25519.Sign(secrets.Identity, plan.BuildStatement(scope)))
 		}
+		decision := w.buildRoundDecision(committed, plan, disks)
 		for i, stored := range disks {
 			appendDurably(stored, must(replica.BuildRecoveryWrite(scope, survivors[i].ID.Node(), stored.Log(), plan, signatures)))
+			if log := must(stored.Log().Load()); log.LastIndex == plan.Index && !w.disablesDirectRounds {
+				appendDurably(stored, disk.LogWrite{Entries: []disk.Entry{decision}, HardState: log.HardState})
+			}
 		}
 		committed.changeCount-- // A recovery is a membership change that has no second half.
 	}

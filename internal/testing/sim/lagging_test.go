@@ -187,6 +187,10 @@ func TestReplacedEntriesDoNotDelayARebuild(t *testing.T) {
 		}
 		s.runFor(stepDuration) // A replica that is connected again would hold the archiving back.
 		lastIndex := deposed.getStatus(0).LastIndex
+		// Until it has heard from three operators that could sign a checkpoint, the replica would ask for the archived entries.
+		s.network.heal()
+		s.network.partition([]*node{deposed}, []*node{s.findLeader(0)})
+		s.runFor(2 * stepDuration)
 		s.healAll()
 		s.require(s.coverage["checkpoint installed"] == 1 && deposed.getStatus(0).LastIndex < lastIndex, "no checkpoint before index %d was installed", lastIndex)
 	})

@@ -26,7 +26,7 @@ func limitUnderRace(count uint64) uint64 {
 	return count
 }
 
-// runScenario runs scenario in a new world, and fails the test on a violation.
+// runScenario runs scenario in a new world, and fails the test on a violation. The result has only the trace and the coverage.
 func runScenario(t *testing.T, seed uint64, scenario func(*world)) *world {
 	t.Helper()
 	var log io.Writer
@@ -40,6 +40,8 @@ func runScenario(t *testing.T, seed uint64, scenario func(*world)) *world {
 	if err != nil {
 		t.Fatal(err)
 	}
+	// Pooled buffers lead from one world to the next, so a world that stays reachable would keep gigabytes of later ones.
+	*w = world{trace: w.trace, coverage: w.coverage}
 	return w
 }
 
