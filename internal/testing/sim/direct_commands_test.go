@@ -160,6 +160,20 @@ func runRandomCommands(w *world) {
 	s.require(len(signatureCounts) <= capCount, "%d payments have a signature, and the cap allows %d", len(signatureCounts), capCount)
 	w.coverage["signature of a dishonest leader"] += len(signatureCounts)
 	f.committed.checkImport()
+	f.requireHonestCompletion()
+}
+
+// requireHonestCompletion stops two operators, among them the dishonest ones. The other three must then end every pin, unless its Seal
+// has only invented sums, whose Failure takes four shares.
+func (r *rogue) requireHonestCompletion() {
+	r.nodes[0].kill()
+	r.nodes[1].kill()
+	r.waitUntil(completionTimeout, "three honest operators have ended all pins", func() bool {
+		return !slices.ContainsFunc(r.committed.currentPins, func(pin *trackedPin) bool {
+			return pin.state != record.PinSealed || slices.ContainsFunc(r.committed.seals[pin.payment].ListSums(), r.findSum(pin.roundMember).Equal)
+		})
+	})
+	r.committed.checkImport()
 }
 
 // To reproduce a failure: go test ./internal/testing/sim -run TestRandomCommands -first-seed N -direct-seeds 1 -log

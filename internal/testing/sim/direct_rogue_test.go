@@ -99,6 +99,19 @@ func TestLeaderCannotRotateAKeyAroundItsPin(t *testing.T) {
 	})
 }
 
+// The end of rule 8: a forged request counts in no cap, although only three operators void it.
+func TestHonestLeaderRefusesAPinnedForgery(t *testing.T) {
+	runDirectRogue(t, func(r *rogue) {
+		forged := *r.signPayment(r.newValidPayment())
+		forged.Signature[40] ^= 1
+		pin := r.committed.pinsByMember[roundMember{round: r.openDirectRound(directRoundPlan{requests: []*logformat.Request{&forged}})}]
+		r.require(r.findSum(pin.roundMember).IsZero(), "the signers have approved a forged request")
+		r.requireHonestCompletion()
+		r.require(pin.final != nil && pin.final.Status == api.StatusRefused, "the forged payment has ended as %+v, expected a refusal", pin.final)
+		r.requireCoverage("Abort after a Void by three")
+	})
+}
+
 // Flaw 12.
 func TestLeaderCannotSpendThePreviousDaysCap(t *testing.T) {
 	requireDirectRounds(t)
