@@ -88,6 +88,16 @@ With direct rounds and the new placement, `kill-at-peak` at 25,200 a second on a
 So the larger targets probably sign more, which would also explain the two low rates above. They were not adopted: in the model a freeze waits as long as a running payment, and its tests allow 0.4 to 0.5 s.
 
 
+On that machine at 30 ms, with all changes and `--saturation 28000`, one run each:
+
+| Run | Signed a second in the overload | Longest answer, s | 99% of the 429s; longest, s | p99 from 3 s afterwards, ms |
+| --- | ---: | ---: | --- | ---: |
+| `double-load` at 56,000 a second, c8d825a9 | 19,335 | 16.5 | 9.9; 12.0 | 6,752 |
+| The same, now | 38,585 | 1.7 | 0.24; 1.5 | 91 |
+| `kill-at-half` at 14,000 a second, now | | 0.91 | None shed | |
+
+The generator lagged by up to 3.6 s in the first run. The load of the others is under twice and under half of the new saturation rate. Base at 20,000 a second was no overload, so **none was measured on Base.**
+
 ## The first large heap
 
 A heap that grows to gigabytes takes a page fault for every allocation meanwhile. Beyond 4 s of allocations, it now extends by a quarter for each collection, and only with spare capacity.
