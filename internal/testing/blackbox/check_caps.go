@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -16,11 +17,12 @@ type capRule struct {
 	getCap         func(*policy) amount
 	periodLength   int // The length of the prefix of a date that names the period. A run is shorter than the rolling 24 hours.
 	perBusiness    bool
+	perGroup       bool // It needs perBusiness.
 	perPayee       bool
 	isOnlyUnlisted bool
 }
 
-// capRules has the caps by their refusal code.
+// capRules has the caps by their refusal code, which a space and a period follow if two caps have it.
 var capRules = map[string]capRule{
 	"daily_cap_exceeded":    {getCap: func(p *policy) amount { return p.DailyCap }, periodLength: len(time.DateOnly)},
 	"business_cap_exceeded": {getCap: func(p *policy) amount { return p.DailyCap }, periodLength: len(time.DateOnly), perBusiness: true},
@@ -28,12 +30,26 @@ var capRules = map[string]capRule{
 	"monthly_cap_exceeded":  {getCap: func(p *policy) amount { return p.MonthlyCap }, periodLength: len("2006-01")},
 	"rolling_cap_exceeded":  {getCap: func(p *policy) amount { return p.RollingCap }},
 
+	"business_monthly_cap_exceeded": {getCap: func(p *policy) amount { return p.MonthlyCap }, periodLength: len("2006-01"), perBusiness: true},
+	"group_cap_exceeded day":        {getCap: func(p *policy) amount { return p.DailyCap }, periodLength: len(time.DateOnly), perBusiness: true, perGroup: true},
+	"group_cap_exceeded month":      {getCap: func(p *policy) amount { return p.MonthlyCap }, periodLength: len("2006-01"), perBusiness: true, perGroup: true},
+
 	"unlisted_cap_exceeded":    {getCap: func(p *policy) amount { return p.UnlistedPayees.DailyCap }, periodLength: len(time.DateOnly), isOnlyUnlisted: true},
 	"agent_daily_cap_exceeded": {getCap: func(p *policy) amount { return p.getAgentLimits().DailyCap }, periodLength: len(time.DateOnly)},
 	"agent_total_cap_exceeded": {getCap: func(p *policy) amount { return p.getAgentLimits().TotalCap }},
 }
 
+func getRefusalCode(ruleName string) string {
+	code, _, _ := strings.Cut(ruleName, " ")
+	return code
+}
+
+// getPolicy presents a group's caps as a policy with the version of its business.
 func (r capRule) getPolicy(p *paymentHistory) *policy {
+	if r.perGroup {
+		limits := p.businessPolicy.Groups[p.walletPolicy.Group]
+		return &policy{Version: p.businessPolicy.Version, DailyCap: limits.DailyCap, MonthlyCap: limits.MonthlyCap}
+	}
 	if r.perBusiness {
 		return p.businessPolicy
 	}
@@ -45,13 +61,16 @@ func (r capRule) countsPayment(p *paymentHistory) bool { return !r.isOnlyUnliste
 func (r capRule) getPeriod(day string) string { return day[:min(len(day), r.periodLength)] }
 
 type capScope struct {
-	wallet *walletHistory
-	payee  string
+	wallet       *walletHistory
+	group, payee string
 }
 
 func (r capRule) getScope(p *paymentHistory) (scope capScope) {
 	if !r.perBusiness {
 		scope.wallet = p.wallet
+	}
+	if r.perGroup {
+		scope.group = p.walletPolicy.Group
 	}
 	if r.perPayee {
 		scope.payee = p.Intent.Payee

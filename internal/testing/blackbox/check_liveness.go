@@ -132,8 +132,10 @@ func (h *history) checkRefusal(p *paymentHistory) {
 }
 
 func (h *history) isRefusalJustified(p *paymentHistory) bool {
-	if rule, ok := capRules[p.Reason.Code]; ok {
-		return h.mayExceedCap(p, rule)
+	for name, rule := range capRules {
+		if getRefusalCode(name) == p.Reason.Code && h.mayExceedCap(p, rule) {
+			return true
+		}
 	}
 	wasRequested := func(kind callKind) bool {
 		return slices.ContainsFunc(h.calls, func(c *call) bool {

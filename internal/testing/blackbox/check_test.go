@@ -156,9 +156,9 @@ func editEvents(edit func(page *eventPage, index int)) func(*fixture) {
 // signRefused turns a refusal into a signature. For a cap, it takes one that lost a race for the last cent.
 func signRefused(code string) func(*fixture) {
 	return func(f *fixture) {
-		_, isCap := capRules[code]
+		rule, isCap := capRules[code]
 		editPayment(f.findPayment(func(p *paymentHistory) bool {
-			return p.Reason.Code == code && (!isCap || strings.HasPrefix(p.RequestID, "last_cent"))
+			return p.Reason.Code == getRefusalCode(code) && (!isCap || strings.HasPrefix(p.RequestID, "last_cent") && rule.getCap(rule.getPolicy(p)) == dollar)
 		}), func(p *payment) {
 			p.Status, p.Day, p.Signers = "signed", f.listDays(0, 0)[0], []int{1, 3, 4}
 			if isCap {
@@ -363,7 +363,7 @@ func listCorruptions() []corruption {
 		{"record.no_midnight", "one day", func(f *fixture) { f.Schedule.MidnightAt = 1 }},
 	}
 	policyCodes := []string{"business_frozen", "wallet_frozen", "transaction_mismatch", "payee_not_allowed", "per_payment_limit_exceeded"}
-	capCodes := slices.Collect(maps.Keys(capRules))
+	capCodes := slices.DeleteFunc(slices.Collect(maps.Keys(capRules)), func(name string) bool { return slices.Contains(sharedCapRules, name) })
 	for _, code := range policyCodes {
 		corruptions = append(corruptions, corruption{"P1.policy", code, signRefused(code)})
 	}

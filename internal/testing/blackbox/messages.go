@@ -88,7 +88,14 @@ type policy struct {
 	Approvals         []approvalTier         `json:"approvals,omitempty"`
 	UnlistedPayees    unlistedLimits         `json:"unlisted_payees,omitzero"`
 	AgentLimits       map[string]agentLimits `json:"agent_limits,omitempty"`
+	Groups            map[string]groupLimits `json:"groups,omitempty"`
+	Group             string                 `json:"group,omitempty"`
 	Frozen            bool                   `json:"frozen,omitempty"`
+}
+
+type groupLimits struct {
+	DailyCap   amount `json:"daily_cap,omitempty"`
+	MonthlyCap amount `json:"monthly_cap,omitempty"`
 }
 
 type unlistedLimits struct {

@@ -205,16 +205,17 @@ func (t *task) payWithApproval() {
 	t.putPayment(renewed)
 }
 
-// raceForLastCent creates a business with one of the nine limits, uses all but one cent or one payment of it,
+// raceForLastCent creates a business with one of the twelve limits, uses all but one cent or one payment of it,
 // and then sends eight payments at once.
 func (t *task) raceForLastCent() {
 	wallets := []*walletState{newWalletState("first", t.wallet.chain, &t.Plan), newWalletState("second", t.wallet.chain, &t.Plan)}
 	business := t.newOwnBusiness(wallets...)
 	limited := &wallets[0].policy
 	var agent agentLimits
+	var group groupLimits
 	caps := []*amount{
 		&business.policy.DailyCap, &limited.DailyCap, &limited.PayeeDailyCap, &limited.MonthlyCap, &limited.RollingCap,
-		&limited.UnlistedPayees.DailyCap, &agent.DailyCap, &agent.TotalCap,
+		&limited.UnlistedPayees.DailyCap, &agent.DailyCap, &agent.TotalCap, &business.policy.MonthlyCap, &group.DailyCap, &group.MonthlyCap,
 	}
 	if index := t.random.IntN(len(caps) + 1); index < len(caps) {
 		*caps[index] = dollar
@@ -226,6 +227,10 @@ func (t *task) raceForLastCent() {
 		limited.Payees, limited.UnlistedPayees.PerPaymentLimit = limited.Payees[1:], dollar-cent
 	} else if agent != (agentLimits{}) {
 		limited.AgentLimits = map[string]agentLimits{limited.Agents[0]: agent}
+	}
+	isShared := business.policy.DailyCap+business.policy.MonthlyCap > 0 || group != groupLimits{}
+	if group != (groupLimits{}) {
+		business.policy.Groups, limited.Group, wallets[1].policy.Group = map[string]groupLimits{"team": group}, "team", "team"
 	}
 	if t.createBusiness(business) != nil {
 		return // The record has the failed call.
@@ -240,7 +245,7 @@ func (t *task) raceForLastCent() {
 	t.payIntent(intent{"USDC", t.wallet.payees[0], dollar - cent})
 	t.runConcurrently(8, func(child *task, index int) {
 		child.id = fmt.Sprintf("%s-%d", t.id, index)
-		if business.policy.DailyCap > 0 {
+		if isShared {
 			child.wallet = wallets[index%2]
 		}
 		child.payIntent(intent{"USDC", t.wallet.payees[0], cent})

@@ -109,7 +109,7 @@ func (c *call) getRoute() (method, path string) {
 		if c.Wallet != "" {
 			path += "/policy"
 		}
-		return http.MethodPut, path + "?policy_schema=3"
+		return http.MethodPut, path + "?policy_schema=4"
 	case putPayment:
 		if c.ValidUntil != 0 {
 			path += fmt.Sprint("?valid_until=", c.ValidUntil)

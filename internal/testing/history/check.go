@@ -158,7 +158,7 @@ func (c *checker) checkBusiness(id BusinessID, payments []*record) {
 		return r.state == StateAbsent || r.state == StateConflict || !c.checkVerdict(r)
 	})
 	owner := &c.businesses[id]
-	c.checkLimit(newBusinessLimit(owner), payments)
+	c.checkSharedCaps(owner, payments)
 	c.checkFinalBudget("business "+owner.name, owner.budget, payments)
 
 	byWallet := groupBy(payments, func(r *record) WalletID { return r.wallet })

@@ -27,10 +27,12 @@ type limit struct {
 	expirySlack time.Duration
 	// mayOvercount disables the check that refusals were necessary.
 	mayOvercount bool
+	// hasOtherCause, unless it is nil, takes each refusal that this limit did not need, and reports whether another may have.
+	hasOtherCause func(*record) bool
 }
 
 func (l *limit) getVersion(r *record) uint32 {
-	if l.reason == api.ReasonBusinessCapExceeded {
+	if slices.Contains(sharedReasons, l.reason) {
 		return r.businessVersion
 	}
 	return r.walletVersion
@@ -55,12 +57,12 @@ func (l *limit) isAlwaysSet() bool { return !slices.Contains(l.caps, nil) }
 
 func isLimitReason(reason api.ReasonCode) bool {
 	switch reason {
-	case api.ReasonDailyCapExceeded, api.ReasonBusinessCapExceeded, api.ReasonPayeeCapExceeded,
+	case api.ReasonDailyCapExceeded, api.ReasonPayeeCapExceeded,
 		api.ReasonMonthlyCapExceeded, api.ReasonRollingCapExceeded, api.ReasonRateLimitExceeded,
 		api.ReasonUnlistedCapExceeded, api.ReasonAgentDailyCapExceeded, api.ReasonAgentTotalCapExceeded:
 		return true
 	}
-	return false
+	return slices.Contains(sharedReasons, reason)
 }
 
 func getNextDay(t Time) Time { return (t/Time(day) + 1) * Time(day) }
@@ -85,10 +87,6 @@ func (l *limit) setWindow(length, narrowBucket, wideBucket time.Duration) {
 	if l.isAlwaysSet() {
 		l.expirySlack = narrowBucket
 	}
-}
-
-func newBusinessLimit(b *business) *limit {
-	return newLimit(api.ReasonBusinessCapExceeded, b.policies, func(p *api.BusinessPolicy) *api.Amount { return p.DailyCap })
 }
 
 func (c *checker) checkWalletLimits(w *wallet, payments []*record) {

@@ -199,9 +199,11 @@ func (c *checker) checkRefusals(l *limit, payments []*record) {
 		if !c.mayHaveReserved(r) {
 			sum, isExact = sum.Add(l.getWeight(r))
 		}
-		if bound := l.caps[l.getVersion(r)-1]; isExact && bound == nil {
+		switch bound := l.caps[l.getVersion(r)-1]; {
+		case !isExact || bound != nil && sum > *bound || l.hasOtherCause != nil && l.hasOtherCause(r):
+		case bound == nil:
 			c.reportWrongRefusal(r, "was refused with %s, but policy version %d has no such limit", l.reason, l.getVersion(r))
-		} else if isExact && sum <= *bound {
+		default:
 			c.reportWrongRefusal(r, "was refused with %s at %s, but would have brought the sum to at most %v of %v",
 				l.reason, r.decidedAt, l.formatSum(sum), l.formatSum(*bound))
 		}

@@ -114,13 +114,18 @@ func (w *world) editWallet(edited *wallet, edit func(*api.WalletPolicy)) {
 	}
 }
 
-// editBusinessCap sends a business's next daily cap, unless an edit is in progress.
 func (w *world) editBusinessCap(edited *business, dailyCap api.Amount) {
+	w.editBusinessPolicy(edited, func(policy *api.BusinessPolicy) { policy.DailyCap = &dailyCap })
+}
+
+// editBusinessPolicy sends the next version of a business's policy, unless an edit is in progress.
+func (w *world) editBusinessPolicy(edited *business, edit func(*api.BusinessPolicy)) {
 	if edited.isEditing {
 		return
 	}
 	next := *edited.policy
-	next.Version, next.DailyCap, edited.isEditing = next.Version+1, &dailyCap, true
+	next.Version, edited.isEditing = next.Version+1, true
+	edit(&next)
 	w.history.RecordBusinessEdit(edited.id, &next, w.getTime())
 	w.submitChange(w.credentials.admin, "PUT", edited.getPath(), &next, func(answer response) {
 		edited.policy, edited.isEditing = &next, false

@@ -101,9 +101,8 @@ func (s *schedule) computeClockOffset(start time.Time) time.Duration {
 	if s.MidnightAt == 0 {
 		return 0
 	}
-	const day = 24 * time.Hour
-	at := start.Add(s.MidnightAt.ToDuration())
-	return at.Truncate(day).Add(day).Sub(at)
+	at := start.Add(s.MidnightAt.ToDuration()).UTC()
+	return time.Date(at.Year(), at.Month()+1, 1, 0, 0, 0, 0, time.UTC).Sub(at)
 }
 
 // getWorkloadSeconds returns how long a background workload runs.
