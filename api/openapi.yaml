@@ -1298,6 +1298,12 @@ components:
           description: For an agent's key, its caps. Such an agent reads, lists and cancels only its own payments.
           additionalProperties: {$ref: "#/components/schemas/AgentLimits"}
         unlisted_payees: {$ref: "#/components/schemas/UnlistedPayees"}
+        internal_transfers:
+          type: object
+          additionalProperties: false
+          description: Allows payments with `payee_wallet`. They count against this wallet's caps, and not against the business's or a group's.
+          properties:
+            wallet_prefix: {allOf: [$ref: "#/components/schemas/ID"], description: Allows only the wallets whose IDs start with it.}
         approval_timeout_seconds: {type: integer, minimum: 1, default: 86400}
         max_fee_lamports: {type: integer, minimum: 0, default: 100000}
         max_fee_wei: {type: integer, minimum: 0, default: 100000000000000}
@@ -1710,13 +1716,18 @@ components:
       additionalProperties: false
       required: [intent, transaction]
       properties:
+        payee_wallet: {$ref: "#/components/schemas/PayeeWallet"}
         intent: {$ref: "#/components/schemas/Intent"}
         transaction: {$ref: "#/components/schemas/Bytes"}
+    PayeeWallet:
+      allOf: [$ref: "#/components/schemas/ID"]
+      description: Makes the payment an internal transfer. It names the business's wallet whose address is the intent's payee. The first request of a request ID decides it.
     CheckRequest:
       type: object
       additionalProperties: false
       required: [intent]
       properties:
+        payee_wallet: {$ref: "#/components/schemas/PayeeWallet"}
         intent: {$ref: "#/components/schemas/Intent"}
         transaction: {$ref: "#/components/schemas/Bytes"}
     DiscardedChange:
@@ -1776,6 +1787,7 @@ components:
         approvals_required: {type: integer}
         approved_by: {$ref: "#/components/schemas/Keys"}
         rejected_by: {$ref: "#/components/schemas/Key"}
+        payee_wallet: {$ref: "#/components/schemas/PayeeWallet"}
         unlisted_payee: {type: boolean, description: Only the policy's `unlisted_payees` allows the payee.}
         awaited_approvers: {type: array, items: {type: string}, description: "Those whom an unmet tier names, and who have not approved."}
         expected_refusal:

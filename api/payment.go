@@ -39,6 +39,17 @@ type PaymentRequest struct {
 	Intent Intent `json:"intent"`
 	// Transaction is the bytes to sign.
 	Transaction []byte `json:"transaction"`
+	// PayeeWallet, unless it is empty, makes the payment one of [InternalTransfers]. It names the wallet whose address is the
+	// intent's payee. The first request of a request ID decides it.
+	PayeeWallet string `json:"payee_wallet,omitzero" decode:"nonempty"`
+}
+
+// Validate checks the form of PayeeWallet.
+func (r *PaymentRequest) Validate() error {
+	if r.PayeeWallet == "" {
+		return nil
+	}
+	return CheckID("payee_wallet", r.PayeeWallet)
 }
 
 // ValidUntilParameter is an optional query parameter of a PUT with a transaction: the cluster's time, in Unix
@@ -57,7 +68,11 @@ type TransactionLimits struct {
 type CheckRequest struct {
 	Intent      Intent `json:"intent"`
 	Transaction []byte `json:"transaction,omitzero"`
+	PayeeWallet string `json:"payee_wallet,omitzero" decode:"nonempty"`
 }
+
+// Validate is [PaymentRequest.Validate].
+func (r *CheckRequest) Validate() error { return (*PaymentRequest)(r).Validate() }
 
 // Status is the state of a payment.
 type Status string
@@ -87,6 +102,8 @@ type Payment struct {
 	PolicyVersion PolicyVersion `json:"policy_version"`
 	// Withdrawal is set if the admin quorum authorized the payment. Agent is then the admin who sent its bytes.
 	Withdrawal *Withdrawal `json:"withdrawal,omitzero"`
+	// PayeeWallet is that of the payment's first [PaymentRequest].
+	PayeeWallet string `json:"payee_wallet,omitzero"`
 	// IsPayeeUnlisted says that only WalletPolicy.UnlistedPayees allows the payee.
 	IsPayeeUnlisted bool `json:"unlisted_payee,omitzero"`
 

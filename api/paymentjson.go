@@ -13,6 +13,9 @@ import (
 // encodePaymentRequest returns what encodeByReflection does.
 func encodePaymentRequest(request PaymentRequest) (body []byte, err error) {
 	const fixedSize = 176
+	if request.PayeeWallet != "" {
+		return encodeByReflection(request)
+	}
 	intent := &request.Intent
 	body = make([]byte, 0, fixedSize+len(intent.Description)+base64.StdEncoding.EncodedLen(len(request.Transaction)))
 	if body, err = jsontext.AppendQuote(append(body, `{"intent":{"asset":`...), intent.Asset); err != nil {

@@ -19,8 +19,8 @@ const FreezeCountParameter = "freeze_count"
 
 // A client that replaces a policy sends the query parameter PolicySchemaParameter, with the version of the set of policy
 // keys that it knows. The default is 1. Version 2 adds the daily fee caps, version 3 unlisted_payees, agent_limits,
-// people, payee_names and a tier's approvers, and version 4 groups, group and a business's monthly_cap.
-// The cluster rejects an edit that removes a key which its client cannot know.
+// people, payee_names and a tier's approvers, and version 4 groups, group, internal_transfers and a business's
+// monthly_cap. The cluster rejects an edit that removes a key which its client cannot know.
 const (
 	PolicySchemaParameter = "policy_schema"
 	PolicySchemaVersion   = 4
@@ -88,6 +88,8 @@ type WalletPolicy struct {
 	AgentLimits map[Key]AgentLimits `json:"agent_limits,omitempty" decode:"nonnull"`
 	// UnlistedPayees, unless it is nil, allows the payees that are in neither Payees nor PayeeLists.
 	UnlistedPayees *UnlistedPayees `json:"unlisted_payees,omitzero"`
+	// InternalTransfers, unless it is nil, allows payments that name a [PaymentRequest.PayeeWallet].
+	InternalTransfers *InternalTransfers `json:"internal_transfers,omitzero"`
 	// ApprovalTimeoutSeconds is how long a payment waits for approvers; 24 hours by default.
 	ApprovalTimeoutSeconds *uint32 `json:"approval_timeout_seconds,omitzero"`
 
@@ -106,6 +108,13 @@ type WalletPolicy struct {
 // CountItems returns what the policy counts toward MaxItemsPerCreation in an [AgentRotation].
 func (p *WalletPolicy) CountItems() int {
 	return len(p.Payees) + len(p.Agents) + len(p.AgentExpiry) + len(p.AgentLimits) + len(p.PayeeLists)
+}
+
+// InternalTransfers lets a wallet pay other wallets of its business. Such a payment counts against the wallet's own caps, and
+// not against those of the business or of a group.
+type InternalTransfers struct {
+	// WalletPrefix, unless it is empty, allows only the wallets whose IDs start with it.
+	WalletPrefix string `json:"wallet_prefix,omitzero" decode:"nonempty"`
 }
 
 // ApprovalTier requires approvals for payments of more than Above.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -40,6 +41,7 @@ func (w *Wallet) GetNetwork() Network {
 
 // CheckPayment is [Client.CheckPayment] for this wallet.
 func (w *Wallet) CheckPayment(ctx context.Context, payment api.CheckRequest) (*api.CheckResult, error) {
+	payment.PayeeWallet = cmp.Or(payment.PayeeWallet, w.payeeWallet)
 	return w.client.CheckPayment(ctx, w.business, w.id, payment)
 }
 

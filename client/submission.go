@@ -246,6 +246,7 @@ func (w *Wallet) getStoredPayment(ctx context.Context, requestID string) (*api.P
 }
 
 func (w *Wallet) newSubmissionCall(s *submission) *call {
+	s.PayeeWallet = cmp.Or(s.PayeeWallet, w.payeeWallet)
 	path, body := paymentPath, any(s.PaymentRequest)
 	if s.withdrawal != nil {
 		path, body = withdrawalPath+"/transaction", api.WithdrawalTransaction{Transaction: s.Transaction}

@@ -26,6 +26,8 @@ type Wallet struct {
 	// isAddressWithheld says that the wallet had too few holders for funding when it was opened.
 	isAddressWithheld bool
 	validityHint      *validityHint
+	// payeeWallet is the default of api.PaymentRequest.PayeeWallet.
+	payeeWallet string
 }
 
 // TransactionBuilder makes the bytes that carry out an intent on one chain.
@@ -70,6 +72,14 @@ func (w *Wallet) Address() api.Address {
 // PayerAddress returns the address that the wallet's transactions name, even if only three operators hold its key. Fund
 // only [Wallet.Address].
 func (w *Wallet) PayerAddress() api.Address { return w.address }
+
+// WithPayeeWallet returns a handle whose payments and dry runs are [api.InternalTransfers] to the business's wallet with that ID.
+// Their payee must be its address, which [Client.GetWallet] gives a reader or one of its agents.
+func (w *Wallet) WithPayeeWallet(id string) *Wallet {
+	copied := *w
+	copied.payeeWallet = id
+	return &copied
+}
 
 // Pay builds a transaction and returns the signed payment, with that transaction and its signature.
 // If the payment needs approval, Pay waits for the decision until ctx ends, and then has fresh

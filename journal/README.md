@@ -58,6 +58,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The daily fee cap](fee-cap.md)
 - [Unlisted payees and agent limits](scoped-caps.md)
 - [Caps that wallets share](shared-caps.md)
+- [Internal transfers](internal-transfers.md)
 - [Proof that admins hold their keys](admin-lockout.md)
 - [Ordering people's decisions without clocks](compare-and-swap.md)
 - [Who knows whether another copy took effect](copies-of-a-request.md)

@@ -44,6 +44,7 @@ export function describeExpectedRefusal({ expected_refusal: reason }) {
 export function createPaymentFields(payment) {
   return {
     "Payee": createElement("span", "payee", createPayeeName(payment.intent.payee), createElement("code", {}, payment.intent.payee)),
+    ...payment.payee_wallet && { "Payee wallet": payment.payee_wallet },
     ...payment.unlisted_payee && { "Payee list": createBadge("Unlisted payee", "warning") },
     "Chain": formatChain(payment.intent.payee),
     "Request": `${payment.wallet} / ${payment.request_id}`,

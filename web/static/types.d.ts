@@ -35,6 +35,7 @@ export interface Payment {
   awaited_approvers?: string[];
   rejected_by?: string;
   unlisted_payee?: boolean;
+  payee_wallet?: string;
   expected_refusal?: Reason;
   decision_ids?: Record<string, string>;
   created_at: string;
@@ -113,6 +114,7 @@ export type BusinessPolicy = {
 export type GroupLimits = { daily_cap?: string; monthly_cap?: string };
 
 export type WalletPolicy = {
+  internal_transfers?: { wallet_prefix?: string };
   group?: string;
   version: number;
   frozen: boolean;

@@ -151,7 +151,7 @@ func (v *verifier) checkSealedPayment(record *record.Payment, payment *api.Payme
 	if record.Withdrawal != nil {
 		return v.checkWithdrawal(record, payment.Transaction, business, address)
 	}
-	if refusal := cmp.Or(policy.CheckFrozen(business, wallet), policy.CheckPayee(business, wallet, address, intent.Payee)); refusal != nil {
+	if refusal := cmp.Or(policy.CheckFrozen(business, wallet), v.checkPayee(record, business, wallet, address)); refusal != nil {
 		return fmt.Errorf("its policy refuses it with %s", refusal.Code)
 	}
 	transfer := chain.Transfer{Wallet: address, Payee: intent.Payee, Amount: intent.Amount}
@@ -174,6 +174,22 @@ func (v *verifier) checkSealedPayment(record *record.Payment, payment *api.Payme
 	}
 	return cmp.Or(history.spending.add(capPeriod{name: api.CapDaily, period: payment.Day}, intent.Amount, wallet.Version, &wallet.DailyCap),
 		history.addScopedSpending(record, business, wallet), v.policies.addSharedSpending(record, business, wallet))
+}
+
+// checkPayee takes an internal transfer's target as it was at any time since the payment's evaluation.
+func (v *verifier) checkPayee(sealed *record.Payment, business *policy.Business, wallet *policy.Wallet, address api.Address) *policy.Refusal {
+	id := sealed.GetPayeeWallet()
+	if id == "" {
+		return policy.CheckPayee(business, wallet, address, sealed.Intent.Payee)
+	}
+	checkTarget := func(target *policy.Wallet) *policy.Refusal {
+		return policy.CheckInternalTransfer(wallet, address, sealed.Intent.Payee, policy.TransferTarget{ID: id, Address: v.addresses[id], Policy: target})
+	}
+	//guard:require I1 ledger.TestRecoveryRefusesAForgedInternalTransfer only=containsSince
+	if history := v.policies.wallets[id]; history != nil && history.versions.containsSince(sealed.EvaluatedAt, func(target *policy.Wallet) bool { return checkTarget(target) == nil }) {
+		return nil
+	}
+	return checkTarget(nil)
 }
 
 // listApprovers returns one key of each person whose approval of payment counts under business.

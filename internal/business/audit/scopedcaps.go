@@ -16,7 +16,7 @@ import (
 func (w *walletHistory) addScopedSpending(sealed *record.Payment, business *policy.Business, wallet *policy.Wallet) error {
 	scope, amount, limits := sealed.GetScope()&^policy.ScopeFees, sealed.Intent.Amount, wallet.UnlistedPayees
 	var expected policy.Scope
-	if wallet.IsUnlisted(business, sealed.Intent.Payee) {
+	if sealed.GetPayeeWallet() == "" && wallet.IsUnlisted(business, sealed.Intent.Payee) {
 		if expected = policy.ScopeUnlistedCap; limits.RequiredApprovals > 0 && scope.Has(policy.ScopeUnlistedApprovals) {
 			expected = policy.ScopeUnlistedApprovals
 		}

@@ -56,10 +56,13 @@ func (t *spendingTable) add(key capPeriod, amount api.Amount, version uint64, li
 }
 
 // addSharedSpending checks that a sealed payment counts in the group of its policy, and adds it to each of policy.SharedCaps.
-func (h *policyHistory) addSharedSpending(sealed *record.Payment, business *policy.Business, wallet *policy.Wallet) error {
+func (h *policyHistory) addSharedSpending(sealed *record.Payment, business *policy.Business, wallet *policy.Wallet) (err error) {
 	//guard:reject I4 TestVerifyChecksSharedCaps
 	if group := sealed.GetGroup(); group != wallet.Group {
 		return fmt.Errorf("it counts in group %.160q, but its policy has group %q", group, wallet.Group)
+	}
+	if sealed.GetSharedAmount() == 0 {
+		return nil
 	}
 	for i, limit := range business.GetSharedLimits(wallet.Group) {
 		shared := &policy.SharedCaps[i]
@@ -69,10 +72,8 @@ func (h *policyHistory) addSharedSpending(sealed *record.Payment, business *poli
 				continue
 			}
 		}
-		//guard:reject I4 TestVerifyChecksSharedCaps
-		if err := h.sharedSpending.add(key, sealed.Intent.Amount, business.Version, limit); err != nil {
-			return err
-		}
+		//guard:effect I4 TestVerifyChecksSharedCaps
+		err = cmp.Or(err, h.sharedSpending.add(key, sealed.Intent.Amount, business.Version, limit))
 	}
-	return nil
+	return err
 }

@@ -47,11 +47,16 @@ func addTimeFlag(command *cobra.Command, instant *time.Time, name, usage string)
 	})
 }
 
-func addIntentFlags(command *cobra.Command, intent *api.Intent) {
+func addIntentFlags(command *cobra.Command, intent *api.Intent, payeeWallet *string) {
 	intent.Asset = api.AssetUSDC
 	addTextFlag(command, &intent.Payee, "to", "the payee's `address`")
 	addTextFlag(command, &intent.Amount, "amount", "the amount of USDC in `dollars`, such as 12.50")
-	requireFlags(command, "to", "amount")
+	command.Flags().Func("to-wallet", "make an internal transfer to the `wallet` with this ID; without --to, the key must be able to read it", func(id string) error {
+		*payeeWallet = id
+		return api.CheckID("wallet", id)
+	})
+	requireFlags(command, "amount")
+	command.MarkFlagsOneRequired("to", "to-wallet")
 }
 
 // excludeFlags makes the flag name incompatible with each of others.

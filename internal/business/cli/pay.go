@@ -17,6 +17,7 @@ import (
 
 type payOptions struct {
 	intent                 api.Intent
+	payeeWallet            string
 	transaction            transactionOptions
 	solana                 client.SolanaTransfer
 	wait                   time.Duration
@@ -44,10 +45,11 @@ Exit codes: 0 signed (with --submit: settled), 3 refused, 4 waiting for approval
 (repeat the command), 6 the ID belongs to another payment, 10 failed, 11 signed but not executed,
 12 the cluster lost data (check the chain), 13 a quota is used up (repeat the command later).`,
 		Example: `  cuvane pay purchasing order-1 --key agent --to ADDRESS --amount 12.50 --fund --submit
-  cuvane pay purchasing order-2 --key agent --to ADDRESS --amount 300 --wait 1h`,
+  cuvane pay purchasing order-2 --key agent --to ADDRESS --amount 300 --wait 1h
+  cuvane pay treasury top-up-1 --key treasurer --to-wallet purchasing --amount 20 --submit`,
 		Args: requireArguments(2), ValidArgsFunction: completeWallet,
 	}
-	addIntentFlags(command, &options.intent)
+	addIntentFlags(command, &options.intent, &options.payeeWallet)
 	options.transaction.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&options.intent.Description, "description", "", "the `text` that approvers see")
@@ -76,6 +78,9 @@ func (s *session) pay(walletID, requestID string, options *payOptions) error {
 	if options.traces {
 		defer s.startTrace()()
 	}
+	if err := s.resolvePayee(&options.intent, options.payeeWallet); err != nil {
+		return err
+	}
 	relay, err := s.selectPaymentRelay(options)
 	if err != nil {
 		return err
@@ -90,7 +95,7 @@ func (s *session) pay(walletID, requestID string, options *payOptions) error {
 	} else if err != nil {
 		return err
 	}
-	if options.funds {
+	if wallet = wallet.WithPayeeWallet(options.payeeWallet); options.funds {
 		if err := fundShortfall(s.ctx, chain, wallet.PayerAddress(), options.intent.Amount); err != nil {
 			return err
 		}
@@ -109,6 +114,19 @@ func (s *session) pay(walletID, requestID string, options *payOptions) error {
 		}
 	}
 	return cmp.Or(s.printResult(result, text), verdict)
+}
+
+// resolvePayee gives an intent without a payee the address of the wallet walletID.
+func (s *session) resolvePayee(intent *api.Intent, walletID string) error {
+	if intent.Payee != (api.Address{}) {
+		return nil
+	}
+	wallet, err := s.client.WithUnconfirmedAddresses().GetWallet(s.ctx, s.business, walletID)
+	if err != nil {
+		return fmt.Errorf("read the address of wallet %q, which --to can give instead: %w", walletID, err)
+	}
+	intent.Payee = wallet.Address // The cluster checks its confirmations.
+	return nil
 }
 
 // selectPaymentRelay returns nil without --submit, or if a development cluster's verifier executes the payment by itself.

@@ -34,7 +34,7 @@ func formatPayment(payment *api.Payment) string {
 	fields := []field{
 		{"Wallet", payment.Wallet}, {"Request ID", payment.RequestID}, {"Status", string(payment.Status)},
 		{"Reason", formatReason(payment.Reason)}, {"Amount", formatPaymentAmount(payment, " "+payment.Intent.Asset)},
-		{"Payee", payment.Intent.Payee.String()}, {"Description", payment.Intent.Description}, {"Agent", payment.Agent.String()},
+		{"Payee", payment.Intent.Payee.String()}, {"Payee wallet", payment.PayeeWallet}, {"Description", payment.Intent.Description}, {"Agent", payment.Agent.String()},
 		{"Created", display.FormatTime(payment.CreatedAt)}, {"Expires", display.FormatTime(payment.ExpiresAt)},
 		{"Decided", display.FormatTime(payment.DecidedAt)},
 	}

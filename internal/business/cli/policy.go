@@ -67,10 +67,13 @@ func newPolicyCheckCommand() *cobra.Command {
 		Long:  "Test a payment against the policies in force, and reserve nothing. The exit code is that of pay.",
 		Args:  requireArguments(1), ValidArgsFunction: completeWallet,
 	}
-	addIntentFlags(command, &request.Intent)
+	addIntentFlags(command, &request.Intent, &request.PayeeWallet)
 	transaction.addFlags(command)
 	return defineRemote(command, func(s *session, arguments []string) (err error) {
 		if request.Transaction, err = transaction.read(s.input); err != nil {
+			return err
+		}
+		if err := s.resolvePayee(&request.Intent, request.PayeeWallet); err != nil {
 			return err
 		}
 		result, err := s.client.CheckPayment(s.ctx, s.business, arguments[0], request)

@@ -44,6 +44,10 @@ func (l *Ledger) canPin(p *Payment, keys logformat.SigningKeys) bool {
 	if !l.IsCurrent(p) || l.isRestricted(p) || hasAgentExpiry(p.Wallet, p.Record.Agent) {
 		return false
 	}
+	//guard:reject I1 TestInternalTransferIsNeitherPredictedNorPinned
+	if p.Record.GetPayeeWallet() != "" { // Its seal checks the target again.
+		return false
+	}
 	_, isUsable := l.LocateKey(p.Evaluation, keys)
 	//guard:require K4 TestPinNeedsKeysOfTheEpochInForce
 	return isUsable && keys.Seeds.Epoch == l.store.Manifest.Epoch

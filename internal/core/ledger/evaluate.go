@@ -41,6 +41,8 @@ type candidate struct {
 	business *state.Business
 	wallet   *state.Wallet
 	intent   *api.Intent
+	// payeeWallet is empty unless the candidate is an internal transfer.
+	payeeWallet string
 	// requestID is empty in a dry run.
 	requestID string
 	// transaction is ignored if skipsTransaction is set, which only a dry run does.
@@ -78,10 +80,10 @@ func (l *Ledger) evaluate(c candidate, now int64) (v verdict) {
 		}
 	}
 	//guard:reject I1 TestRefusalsAreFinal
-	if refusal := policy.CheckPayee(b.Policy, w.Policy, w.Address, c.intent.Payee); refusal != nil {
+	if refusal := l.store.CheckPayee(b, w, c.intent.Payee, c.payeeWallet); refusal != nil {
 		return verdict{refusal: refusal}
 	}
-	usage := w.GetUsage(l.store.LoadCounters(b, w.Policy.Group))
+	usage := w.GetUsage(l.loadAmountCounters(b, w.Policy.Group, c.payeeWallet))
 	usage.MergesPayees, usage.BoundsUncappedTotal = !l.hasRule(rule.DistinctPayees), !l.hasRule(rule.SaturatingTotals)
 	if w.Spending.NeedsPayeeTotal(w.Policy, &c.intent.Payee, now) {
 		total, _ := l.store.LoadPayeeTotal(w, c.intent.Payee)
@@ -205,7 +207,7 @@ func (l *Ledger) checkQuotas(b *state.Business, w *state.Wallet, v *verdict, now
 func makeOpenCandidate(p *Payment, transaction []byte, submitter api.Key) candidate {
 	return candidate{
 		business: p.Business, wallet: p.Wallet, intent: &p.Record.Intent, requestID: p.Record.RequestID, transaction: transaction,
-		agents: []api.Key{p.Record.Agent, submitter}, agent: p.Record.Agent, previousScope: p.Record.GetScope(),
+		agents: []api.Key{p.Record.Agent, submitter}, agent: p.Record.Agent, previousScope: p.Record.GetScope(), payeeWallet: p.Record.GetPayeeWallet(),
 	}
 }
 

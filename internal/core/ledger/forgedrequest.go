@@ -24,7 +24,8 @@ func (l *Ledger) refuseForgedSeal(p *Payment) {
 		// A refund from a payee's own total is the safe side if the policy of the seal is no longer known.
 		charge := record.Charge{
 			Cost: record.Cost{Amount: uint64(r.Intent.Amount), Fee: p.Fee}, Payee: r.Intent.Payee, Time: getChargeTime(p), Scope: r.GetScope(), Agent: r.Agent,
-			Group: r.GetGroup(), WalletVersion: r.PolicyVersion.Wallet, HasPayeeTotal: w.Policy.PayeeDailyCap != nil || w.Policy.Version != r.PolicyVersion.Wallet,
+			Group: r.GetGroup(), IsInternal: r.GetPayeeWallet() != "",
+			WalletVersion: r.PolicyVersion.Wallet, HasPayeeTotal: w.Policy.PayeeDailyCap != nil || w.Policy.Version != r.PolicyVersion.Wallet,
 		}
 		//guard:effect I4 TestFailedSealOfAForgedRequestIsRefunded
 		l.refundCharge(p.Business, w, &charge, charge.Cost)

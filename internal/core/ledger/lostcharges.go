@@ -91,14 +91,17 @@ func (l *Ledger) moveSealToCurrentDay(r *lostRequest) {
 	}
 	added := l.addLostCharge(r, r.Open)
 	l.refundCharge(r.business, r.wallet, &record.Charge{
-		Cost: r.Open, Payee: r.payee, Agent: r.agent, Time: r.SealedAt, Group: seal.Group,
+		Cost: r.Open, Payee: r.payee, Agent: r.agent, Time: r.SealedAt, Group: seal.Group, IsInternal: seal.IsInternal,
 		Scope: added.Scope & seal.Scope, WalletVersion: max(added.WalletVersion, seal.WalletVersion),
 	}, r.Open)
 	r.Charged = r.Open
 }
 
 func newSealCharge(sealed *record.Payment) *record.Charge {
-	return &record.Charge{Payee: sealed.Intent.Payee, Agent: sealed.Agent, Scope: sealed.GetScope(), Group: sealed.GetGroup(), WalletVersion: sealed.PolicyVersion.Wallet}
+	return &record.Charge{
+		Payee: sealed.Intent.Payee, Agent: sealed.Agent, Scope: sealed.GetScope(), WalletVersion: sealed.PolicyVersion.Wallet,
+		Group: sealed.GetGroup(), IsInternal: sealed.GetPayeeWallet() != "",
+	}
 }
 
 // getSealCharge requires SealedAt. Entry version 4 stored no SealCharge, and a step of a settlement reads no payment. The scope

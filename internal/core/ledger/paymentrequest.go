@@ -125,7 +125,11 @@ func newIntentConflict(p *Payment) *api.Problem {
 }
 
 func (s *resolvedRequest) makeCandidate(request *logformat.Request) candidate {
-	return candidate{business: s.business, wallet: s.wallet, intent: &request.Intent, requestID: request.RequestID, transaction: request.Transaction, agent: request.Key}
+	c := candidate{business: s.business, wallet: s.wallet, intent: &request.Intent, requestID: request.RequestID, transaction: request.Transaction, agent: request.Key}
+	if c.payeeWallet = request.PayeeWallet; s.approved != nil {
+		c.payeeWallet = s.approved.Record.GetPayeeWallet()
+	}
+	return c
 }
 
 func (l *Ledger) precheckPayment(request *logformat.Request) (answer, bool) {
@@ -141,7 +145,7 @@ func (l *Ledger) precheckPayment(request *logformat.Request) (answer, bool) {
 	}
 	if l.prepared != nil {
 		l.prepared.ResumesPayment = s.approved != nil
-		l.prepared.MayBePinned = s.approved == nil && !hasAgentExpiry(s.wallet, request.Key) && s.wallet.Policy.CountRequiredApprovals(request.Intent.Amount, 0) == 0
+		l.prepared.MayBePinned = s.approved == nil && request.PayeeWallet == "" && !hasAgentExpiry(s.wallet, request.Key) && s.wallet.Policy.CountRequiredApprovals(request.Intent.Amount, 0) == 0
 	}
 	if s.approved != nil || l.hasAllQuotas(s.business, s.wallet, now) {
 		return answer{}, false
@@ -210,6 +214,9 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 	p := &Payment{Business: b, Wallet: w, RequestKey: s.requestKey, Record: record.Payment{
 		Wallet: w.ID, RequestID: request.RequestID, Intent: request.Intent, Agent: request.Key, CreatedAt: now,
 	}}
+	if request.PayeeWallet != "" {
+		p.Record.Fields = p.Record.Fields.With(record.TagPayeeWallet, []byte(request.PayeeWallet))
+	}
 	l.setRequest(p, request, compactTransaction)
 	l.applyVerdict(p, request, &v)
 	l.noteCreatedPayment(p)

@@ -197,6 +197,11 @@ func (l *Ledger) predictReservation(prediction *Prediction, r *PreparedRequest, 
 	}
 	s, known, isAnswered := l.resolvePaymentRequest(request, false)
 	prediction.IsRepeated = s.approved != nil || known.payment != nil || known.problem != nil && known.problem.Code == api.ProblemRequestIDConflict
+	// The demands do not tell whether an unapplied command changes the target.
+	//guard:reject I1 TestInternalTransferIsNeitherPredictedNorPinned
+	if request.PayeeWallet != "" {
+		return true
+	}
 	// An existing payment can expire meanwhile, and can have objections.
 	//guard:reject I1 TestRequestForAnExistingPaymentIsInDoubt
 	if isAnswered || s.approved != nil {
@@ -240,7 +245,7 @@ func (l *Ledger) evaluateAfterDemands(c candidate, now int64, business, wallet d
 	}
 	b.AssumeReserved(business.amount, business.convertedFee)
 	if wallet.amount > 0 {
-		assumed := reservation{policy.Counters{}, w, &api.Intent{Payee: c.intent.Payee, Amount: wallet.amount}, &c.agent, policy.ScopeMonthFees | policy.ScopeSharedFees, wallet.fee, wallet.convertedFee}
+		assumed := reservation{policy.Counters{}, w, &api.Intent{Payee: c.intent.Payee, Amount: wallet.amount}, &c.agent, policy.ScopeMonthFees | policy.ScopeSharedFees, wallet.fee, wallet.convertedFee, 0}
 		if policy.SetsScopedCaps(&w.Policy.WalletPolicy) {
 			assumed.scope |= policy.ScopeUnlistedCap | policy.ScopeAgentCaps | policy.ScopeFees
 		}

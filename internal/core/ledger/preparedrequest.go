@@ -207,6 +207,9 @@ func (p *Preparer) prepareEvaluation(r *PreparedRequest, view *state.WalletView,
 	if view.Policy.MayNeedPayeeTotal() {
 		p.loader.PreloadPayeeTotal(w, request.Intent.Payee)
 	}
+	if request.PayeeWallet != "" && view.Policy.AllowsTransferTo(request.PayeeWallet) {
+		p.loader.FindWallet(r.business, request.PayeeWallet)
+	}
 	if view.Policy.HasAgentLimits(request.Key) {
 		p.loader.PreloadAgentSpending(w, request.Key)
 	}

@@ -117,7 +117,7 @@ func (l *Ledger) CheckPayment(
 		return nil, err
 	}
 	v := l.evaluate(candidate{
-		business: b, wallet: w, intent: &request.Intent, agent: caller,
+		business: b, wallet: w, intent: &request.Intent, payeeWallet: request.PayeeWallet, agent: caller,
 		transaction: request.Transaction, skipsTransaction: request.Transaction == nil,
 	}, now)
 	result := api.CheckResult{Allowed: v.refusal == nil, ApprovalsRequired: v.approvalsRequired, PolicyVersion: state.GetPolicyVersion(b, w)}

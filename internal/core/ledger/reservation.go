@@ -27,10 +27,13 @@ type reservation struct {
 	fee      uint64
 	// convertedFee is the result of policy.ConvertFee.
 	convertedFee api.Amount
+	// sharedAmount is the result of record.Payment.GetSharedAmount.
+	sharedAmount api.Amount
 }
 
 func (l *Ledger) makeReservation(p *Payment) reservation {
-	return reservation{l.store.LoadCounters(p.Business, p.Record.GetGroup()), p.Wallet, &p.Record.Intent, &p.Record.Agent, p.Record.GetScope(), p.Fee, policy.ConvertFee(p.Fee, p.Wallet.ChainID)}
+	r := &p.Record
+	return reservation{l.store.LoadCounters(p.Business, r.GetGroup()), p.Wallet, &r.Intent, &r.Agent, r.GetScope(), p.Fee, policy.ConvertFee(p.Fee, p.Wallet.ChainID), r.GetSharedAmount()}
 }
 
 func (r reservation) add() {
@@ -42,7 +45,7 @@ func (r reservation) add() {
 	//guard:effect I4 TestAgentCapsBoundFees
 	sums.AddScopedFee(r.scope, *r.agent, r.convertedFee)
 	//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
-	r.counters.Reserve(r.intent.Amount, r.scope.SelectFee(policy.ScopeSharedFees, r.convertedFee))
+	r.counters.Reserve(r.sharedAmount, r.scope.SelectFee(policy.ScopeSharedFees, r.convertedFee))
 	if r.scope != 0 {
 		//guard:effect I4 TestUnlistedCapCountsSignedAndReservedAmounts
 		sums.AddScoped(r.scope, *r.agent, r.intent.Amount)
@@ -55,7 +58,7 @@ func (r reservation) remove() {
 	sums.Remove(r.intent)
 	sums.Fees -= r.fee
 	sums.AddScopedFee(r.scope, *r.agent, -r.convertedFee)
-	if r.counters.Reserve(-r.intent.Amount, -r.scope.SelectFee(policy.ScopeSharedFees, r.convertedFee)); r.scope != 0 {
+	if r.counters.Reserve(-r.sharedAmount, -r.scope.SelectFee(policy.ScopeSharedFees, r.convertedFee)); r.scope != 0 {
 		sums.RemoveScoped(r.scope, *r.agent, r.intent.Amount)
 	}
 }
@@ -117,7 +120,7 @@ func (l *Ledger) countPayment(p *Payment, delta int) {
 		p.Wallet.AwaitingCount += delta
 		p.Business.AwaitingCount += delta
 		if l.awaitingCount += delta; p.Record.UsesBudget() {
-			p.Business.AwaitingAmount += api.Amount(delta) * p.Record.Intent.Amount
+			p.Business.AwaitingAmount += api.Amount(delta) * p.Record.GetSharedAmount()
 		}
 	case p.Phase == record.PhaseSigning && p.Record.UsesBudget():
 		p.Wallet.Reservations.SigningCount += delta

@@ -22,7 +22,7 @@ func (l *Ledger) checkScopedCaps(c *candidate, fee uint64, now int64) (scope pol
 		}
 		scope = policy.ScopeAgentCaps
 	}
-	if !w.Policy.IsUnlisted(c.business.Policy, c.intent.Payee) {
+	if c.payeeWallet != "" || !w.Policy.IsUnlisted(c.business.Policy, c.intent.Payee) {
 		return scope, nil
 	}
 	limits, feeScope := w.Policy.UnlistedPayees, l.selectFeeScope(c, policy.ScopeUnlistedCap, fee)&policy.ScopeUnlistedFees

@@ -34,6 +34,10 @@ func (l *Ledger) applySeal(seal *logformat.Seal) {
 	//guard:reject I5 sim.TestRestrictionsHoldUnderRandomFaults only=isRestricted expect=restricted seal|a recovery would refuse
 	//guard:reject I5 TestSealAfterARestrictionIsInvalid only=isRestricted
 	isStale := !l.IsCurrent(p) || l.isRestricted(p)
+	if payeeWallet := p.Record.GetPayeeWallet(); payeeWallet != "" && !isStale {
+		//guard:effect I5 TestSealOfAnInternalTransferChecksItsTargetAgain
+		isStale = l.store.CheckPayee(p.Business, p.Wallet, p.Record.Intent.Payee, payeeWallet) != nil
+	}
 	//guard:require I3 TestVoidedPaymentIsSealedWhateverThePolicy only=HoldsReservation
 	if isStale && !p.Pin.HoldsReservation() {
 		l.detachPayment(p)
@@ -102,8 +106,9 @@ func (l *Ledger) chargePayment(p *Payment, decidedAt int64) (chargeTime int64) {
 		w.UpdateScopedFees(p.Record.GetScope(), state.FeeUpdate{Fee: fee, Time: now})
 	}
 	//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
-	l.chargeCounters(b, p.Record.GetGroup(), intent.Amount, p.Record.GetScope().SelectFee(policy.ScopeSharedFees, fee))
-	warnings := policy.ListCapWarnings(b.Policy, w.Policy, p.Record.GetGroup(), w.GetUsage(l.store.LoadCounters(b, p.Record.GetGroup())), intent.Amount, now)
+	l.chargeCounters(b, p.Record.GetGroup(), p.Record.GetSharedAmount(), p.Record.GetScope().SelectFee(policy.ScopeSharedFees, fee))
+	usage := w.GetUsage(l.loadAmountCounters(b, p.Record.GetGroup(), p.Record.GetPayeeWallet()))
+	warnings := policy.ListCapWarnings(b.Policy, w.Policy, p.Record.GetGroup(), usage, intent.Amount, now)
 	if p.Record.GetScope() != 0 {
 		warnings = l.chargeScopedCaps(p, warnings)
 	}

@@ -14,6 +14,15 @@ import (
 
 // This file has rule.SharedCaps: the policy.Counters of a business and its groups. journal/shared-caps.md has the design.
 
+// loadAmountCounters returns the counters whose caps bound a payment's amount. An internal transfer has none.
+func (l *Ledger) loadAmountCounters(b *state.Business, group, payeeWallet string) policy.Counters {
+	//guard:reject I4 TestInternalTransferCountsOnlyForItsWallet
+	if payeeWallet != "" {
+		return policy.Counters{}
+	}
+	return l.store.LoadCounters(b, group)
+}
+
 // chargeCounters charges b and group, which may be empty. fee is that of policy.Counter.
 func (l *Ledger) chargeCounters(b *state.Business, group string, amount, fee api.Amount) {
 	l.store.EditCounters(b, group).Charge(amount, fee, l.meta.Head.Time)
@@ -24,7 +33,10 @@ func (l *Ledger) chargeCounters(b *state.Business, group string, amount, fee api
 
 // refundCounters removes amount and fee, which are a part of charge. w is nil if charge.IsBusinessOnly.
 func (l *Ledger) refundCounters(b *state.Business, w *state.Wallet, charge *record.Charge, amount, fee api.Amount) {
-	l.markBusinessDirty(b)
+	if l.markBusinessDirty(b); charge.IsInternal {
+		//guard:effect I4 TestRefundOfAnInternalTransferLeavesTheSharedTotals
+		amount = 0
+	}
 	if charge.Baseline != 0 {
 		//guard:effect I4 TestLostPaymentCountsInEachGroupOfItsWallet
 		l.updateLostGroups(b, w, charge.Baseline, func(counters policy.Counters) { counters.Refund(amount, fee, charge.Time) })

@@ -30,10 +30,15 @@ func (f *fixture) setGroups(limits api.GroupLimits, names ...string) Outcome {
 	})
 }
 
-func (f *fixture) moveWallet(walletID, group string) Outcome {
+func (f *fixture) sendWalletEdit(walletID string, edit func(*api.WalletPolicy)) Outcome {
 	document := f.getWallet(walletID).Policy
-	document.Version, document.Group = document.Version+1, group
+	document.Version++
+	edit(&document)
 	return f.call(admin1, "PUT", "/wallets/"+walletID+"/policy?policy_schema=4", document)
+}
+
+func (f *fixture) moveWallet(walletID, group string) Outcome {
+	return f.sendWalletEdit(walletID, func(p *api.WalletPolicy) { p.Group = group })
 }
 
 // newGroupFixture has the groups "a" and "b" with limits, and the wallets "w" and "v" in the first.

@@ -10,7 +10,7 @@ import (
 // countUsage counts a payment that has become final. A business's latest day is part of its counters, which each payment
 // writes anyway. It gets a key of its own when the next day starts.
 func (l *Ledger) countUsage(b *state.Business, r *record.Payment) {
-	if r.Status == api.StatusFailed || r.Withdrawal != nil || !l.hasRule(rule.UsageCounts) {
+	if r.Status == api.StatusFailed || r.Withdrawal != nil || r.GetPayeeWallet() != "" || !l.hasRule(rule.UsageCounts) {
 		return
 	}
 	day := uint64(r.DecidedAt / record.DayLength)

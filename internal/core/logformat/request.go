@@ -97,6 +97,7 @@ type Request struct {
 
 	Intent         api.Intent          // PutPayment and DecidePayment
 	Transaction    []byte              // PutPayment and SignWithdrawal
+	PayeeWallet    string              // PutPayment
 	Decision       api.Decision        // DecidePayment
 	BusinessPolicy *api.BusinessPolicy // PutBusiness
 	WalletPolicy   *api.WalletPolicy   // PutWalletPolicy
@@ -257,7 +258,7 @@ func (r *Request) decodeBody(decode decodeFunc) error {
 	case PutPayment:
 		var body api.PaymentRequest
 		err := decode(r.body, &body)
-		r.Intent, r.Transaction = body.Intent, body.Transaction
+		r.Intent, r.Transaction, r.PayeeWallet = body.Intent, body.Transaction, body.PayeeWallet
 		return err
 	case PutWithdrawal:
 		r.Withdrawal = new(api.Withdrawal)

@@ -39,6 +39,7 @@ const (
 	tagAgentLimits
 	tagTierApprovers
 	tagGroup
+	tagInternalTransfers
 	walletTagLimit
 )
 
@@ -147,6 +148,9 @@ func encodeWalletFields(document *api.WalletPolicy) (fields codec.Fields) {
 	if limits := document.UnlistedPayees; limits != nil {
 		fields = fields.With(tagUnlistedPayees, codec.AppendUvarints(nil, uint64(limits.PerPaymentLimit), uint64(limits.DailyCap), uint64(limits.RequiredApprovals)))
 	}
+	if transfers := document.InternalTransfers; transfers != nil {
+		fields = fields.With(tagInternalTransfers, codec.AppendBytes(nil, transfers.WalletPrefix))
+	}
 	if fields = fields.With(tagTierApprovers, encodeTierApprovers(document)).With(tagGroup, []byte(document.Group)); len(document.AgentLimits) == 0 {
 		return fields
 	}
@@ -165,6 +169,9 @@ func decodeWalletFields(d *codec.Decoder, fields codec.Fields, document *api.Wal
 		}
 	})
 	document.Group = string(fields.Get(tagGroup))
+	d.DecodeField(fields, tagInternalTransfers, func(field *codec.Decoder) {
+		document.InternalTransfers = &api.InternalTransfers{WalletPrefix: field.ReadString()}
+	})
 	d.DecodeField(fields, tagTierApprovers, func(field *codec.Decoder) { readTierApprovers(field, document.Approvals) })
 	d.DecodeField(fields, tagAgentLimits, func(field *codec.Decoder) {
 		for document.AgentLimits = make(map[api.Key]api.AgentLimits); field.Len() > 0; {

@@ -29,7 +29,7 @@ func newFullWallet() *api.WalletPolicy {
 		MaxFeeLamports: new(uint64(9)), MaxFeeWei: new(uint64(10)), MaxAuthorizationSeconds: new(uint32(11)),
 		AgentExpiry:    map[api.Key]time.Time{{2}: time.UnixMilli(12).UTC(), {3}: time.UnixMilli(13).UTC()},
 		AgentLimits:    map[api.Key]api.AgentLimits{{2}: {DailyCap: new(api.Amount(0))}, {3}: {TotalCap: new(api.Amount(14))}},
-		UnlistedPayees: &api.UnlistedPayees{PerPaymentLimit: 15, DailyCap: 16, RequiredApprovals: 1}, Group: "a",
+		UnlistedPayees: &api.UnlistedPayees{PerPaymentLimit: 15, DailyCap: 16, RequiredApprovals: 1}, Group: "a", InternalTransfers: &api.InternalTransfers{},
 	}
 }
 

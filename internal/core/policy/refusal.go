@@ -22,6 +22,7 @@ type Refusal struct {
 	Limit, Remaining uint64
 	// Detail names the other request ID, the key or the operators that the code refers to.
 	// For a group_cap_exceeded, it is the api.CapName, a space and the group.
+	// For a payee_not_allowed, it is a TransferFault or empty.
 	// For an outcome_unknown, it is the code of the superseded refusal, if any.
 	Detail string
 	// ChainLimits are those under which chain.Chain.Check refused the transaction.
@@ -135,6 +136,9 @@ func (r *Refusal) formatMessage(transfer chain.Transfer) string {
 	case api.ReasonPayeeNotAllowed:
 		if transfer.Payee == transfer.Wallet {
 			return fmt.Sprintf("payee %s is the wallet itself", transfer.Payee)
+		}
+		if cause := transferFaultTexts[TransferFault(r.Detail)]; cause != "" {
+			return cause
 		}
 		return fmt.Sprintf("payee %s is in neither the wallet's payees nor its payee_lists", transfer.Payee)
 	case api.ReasonRateLimitExceeded:

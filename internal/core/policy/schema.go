@@ -18,6 +18,8 @@ func FindRemovedKey(current, next *api.WalletPolicy) (key string, schema int) {
 	//guard:reject I4 ledger.TestEarlierClientCannotRemoveASharedCap
 	case current.Group != "" && next.Group == "":
 		return "group", sharedCapsSchema
+	case current.InternalTransfers != nil && next.InternalTransfers == nil:
+		return "internal_transfers", sharedCapsSchema
 	case len(current.AgentLimits) > 0 && len(next.AgentLimits) == 0:
 		return "agent_limits", scopedCapsSchema
 	case current.UnlistedPayees != nil && next.UnlistedPayees == nil:

@@ -67,6 +67,7 @@ func ValidateWallet(document *api.WalletPolicy, walletChain api.Chain) error {
 		checkLength("payee_lists", len(document.PayeeLists), MaxPayeeLists),
 		checkLength("agent_expiry", len(document.AgentExpiry), MaxAgents),
 		checkLength("agent_limits", len(document.AgentLimits), MaxAgents),
+		validateInternalTransfers(document.InternalTransfers),
 	); err != nil {
 		return err
 	}

@@ -140,7 +140,7 @@ func (s *Server) newErrorResponse(c *call, err error) response {
 // reason, withdrawal, approvals or expiry, which is nearly every response. It returns false for any other.
 func appendSignedPayment(body []byte, p *api.Payment) ([]byte, bool) {
 	isSealed := p.Signature != nil && p.Day != "" && len(p.Signers) > 0 && p.ApprovalDigest != api.Hash{} && !p.DecidedAt.IsZero()
-	if !isSealed || p.Withdrawal != nil || p.IsPayeeUnlisted || p.Transaction != nil || p.IsTransactionExpired || p.RejectedBy != (api.Key{}) || p.ExpectedRefusal != nil || len(p.AwaitedApprovers) > 0 ||
+	if !isSealed || p.Withdrawal != nil || p.PayeeWallet != "" || p.IsPayeeUnlisted || p.Transaction != nil || p.IsTransactionExpired || p.RejectedBy != (api.Key{}) || p.ExpectedRefusal != nil || len(p.AwaitedApprovers) > 0 ||
 		p.Reason != nil || p.ApprovalsRequired != 0 || len(p.ApprovedBy)+len(p.LostTransactionIDs)+len(p.DecisionIDs) > 0 ||
 		p.MayHaveOtherSignature || p.IsBeforeRecovery || p.LatestTimestamp != 0 || !p.ExpiresAt.IsZero() {
 		return body, false

@@ -174,6 +174,8 @@ export interface Payment {
   approvals_required?: number;
   approved_by?: PublicKey[];
   rejected_by?: PublicKey;
+  /** The business's wallet that an internal transfer pays. */
+  payee_wallet?: string;
   /** Only the policy's `unlisted_payees` allows the payee. */
   unlisted_payee?: boolean;
   /** Why a freeze, the payees or the limit for one payment would refuse this open payment after its approval. */
@@ -285,6 +287,8 @@ export interface WalletPolicy {
   agent_limits?: Record<PublicKey, AgentLimits>;
   /** Allows other payees within both limits. Beyond them a payment is refused, or needs `required_approvals`. */
   unlisted_payees?: { per_payment_limit: Amount; daily_cap: Amount; required_approvals?: number };
+  /** Allows payments to the business's other wallets, or to those whose IDs start with `wallet_prefix`. */
+  internal_transfers?: { wallet_prefix?: string };
   approval_timeout_seconds?: number;
   max_fee_lamports?: Uint64;
   max_fee_wei?: Uint64;

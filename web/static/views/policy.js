@@ -81,12 +81,13 @@ function createEditor(wallet, business, walletPolicy, isEditable) {
   };
   const reviewEdits = async () => openReviewDialog("Sign this edit?", await buildDrafts(), reloadView).catch(throwWithTierLabels);
   const status = createStatus();
-  const sharedLists = walletPolicy?.payee_lists;
+  const [sharedLists, internal] = [walletPolicy?.payee_lists, walletPolicy?.internal_transfers];
   return [
     createSection("Limits, in dollars", createElement("div", "grid", ...limits.map(({ element }) => element))),
     ...sections.map(({ element }) => element),
     ...payeeEditors.map(({ element }) => element),
     sharedLists ? createElement("p", "muted", "It also pays the business's ", createElement("a", { href: "#policy" }, "shared lists"), `: ${sharedLists.join(", ")}.`) : "",
+    internal ? createElement("p", "muted", `It also pays the business's other wallets${internal.wallet_prefix ? ` whose IDs start with "${internal.wallet_prefix}"` : ""}.`) : "",
     wallet ? "" : createElement("p", "muted", "Each wallet has its own limits and payees, under ", createElement("a", { href: "#wallets" }, "its Manage link"), "."),
     isEditable ? createElement("div", "stack actions", status, createElement("div", "row end",
       createElement("button", { onclick: reloadView }, "Discard"),

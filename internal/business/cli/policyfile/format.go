@@ -43,7 +43,7 @@ func removeKey(root *yaml.Node, key string) {
 	}
 }
 
-var nameKeys = []string{"id", "device", "group"}
+var nameKeys = []string{"id", "device", "group", "wallet_prefix"}
 
 // simplifyNode replaces JSON's braces and quotes with block style, and shortens amounts. IDs and names can look like
 // amounts, but are keys, list items, values in "payee_names", or the value of one of nameKeys. parentKey is node's own key.

@@ -23,8 +23,8 @@ func (c *businessCheck) checkPin(open *record.OpenPayment) error {
 	}
 	//guard:reject I1 ledger.TestRecoveryRefusesAForgedPin only=At
 	//guard:reject I1 ledger.TestRecoveryRefusesAForgedPin only=Approvals
-	if open.Withdrawal != nil || open.ApprovalsRequired > 0 || open.EvaluatedAt != open.CreatedAt {
-		return errors.New("it has a pin, but is a withdrawal, needs approval, or was evaluated again")
+	if open.Withdrawal != nil || open.GetPayeeWallet() != "" || open.ApprovalsRequired > 0 || open.EvaluatedAt != open.CreatedAt {
+		return errors.New("it has a pin, but is a withdrawal or an internal transfer, needs approval, or was evaluated again")
 	}
 	//guard:reject I4 ledger.TestRecoveryRefusesAForgedPin
 	if pin.State == record.PinSealed && (pin.Signers != open.Signers || pin.ChargeTime < open.DecidedAt || pin.ChargeTime > c.meta.Head.Time) {

@@ -44,7 +44,7 @@ func (c *businessCheck) countScopedSeal(p *state.Payment) {
 	if scope.Has(policy.ScopeFees) {
 		fee = policy.ConvertFee(decodeTransaction(p).Fee, p.Wallet.ChainID)
 	}
-	cost := record.Cost{Amount: uint64(sealed.Intent.Amount), Fee: uint64(scope.SelectFee(policy.ScopeSharedFees, fee))}
+	cost := record.Cost{Amount: uint64(sealed.GetSharedAmount()), Fee: uint64(scope.SelectFee(policy.ScopeSharedFees, fee))}
 	if c.chargeCounters(sealed.GetGroup(), cost, true, sealed.DecidedAt); scope == 0 {
 		return
 	}

@@ -201,7 +201,7 @@ func (r *Lister) sumReservations(b *state.Business) map[string]policy.Reservatio
 			sum.AddScoped(scope, record.Agent, record.Intent.Amount)
 			sum.AddScopedFee(scope, record.Agent, fee)
 			byWallet[record.Wallet] = sum
-			r.store.LoadCounters(b, record.GetGroup()).Reserve(record.Intent.Amount, scope.SelectFee(policy.ScopeSharedFees, fee))
+			r.store.LoadCounters(b, record.GetGroup()).Reserve(record.GetSharedAmount(), scope.SelectFee(policy.ScopeSharedFees, fee))
 		}
 		return r.store.Err == nil
 	})

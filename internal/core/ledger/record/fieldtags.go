@@ -88,6 +88,8 @@ const (
 	TagEarlierFees
 	// TagMonthCountStart is, in the metadata, the log time of the switch to rule.SharedCaps, if the shard had a business then.
 	TagMonthCountStart
+	// TagPayeeWallet is the payee_wallet of a payment's first request.
+	TagPayeeWallet
 
 	// TagLimit exceeds every tag.
 	TagLimit

@@ -110,9 +110,11 @@ type Charge struct {
 	// A seal's charge counts in Group. A lost payment's counts in the state.LostGroups of Baseline, which is zero before rule.SharedCaps.
 	Group    string
 	Baseline uint64
+	// IsInternal says that the charge is that of an internal transfer's seal, whose amount no policy.Counter has.
+	IsInternal bool
 }
 
-// hasGroupFlag is added to a Charge's stored Time if its Group and Baseline follow.
+// hasGroupFlag is added to a Charge's stored Time if its Baseline, Group and IsInternal follow.
 const hasGroupFlag = 1 << 63
 
 // provisionalClass is the stored PayeeClass of a Charge with IsProvisional.
@@ -271,10 +273,10 @@ func appendCharge(data []byte, charge Charge) []byte {
 	if charge.IsProvisional {
 		charge.PayeeClass = provisionalClass
 	}
-	if charge.Group == "" && charge.Baseline == 0 {
+	if charge.Group == "" && charge.Baseline == 0 && !charge.IsInternal {
 		data = codec.AppendUvarints(data, uint64(charge.Time))
 	} else {
-		data = codec.AppendBytes(codec.AppendUvarints(data, uint64(charge.Time)|hasGroupFlag, charge.Baseline), charge.Group)
+		data = codec.AppendBool(codec.AppendBytes(codec.AppendUvarints(data, uint64(charge.Time)|hasGroupFlag, charge.Baseline), charge.Group), charge.IsInternal)
 	}
 	data = appendFlags(data, charge.HasPayeeTotal, charge.IsBusinessOnly, charge.PayeeClass)
 	if data = append(data, byte(charge.Scope)); charge.WalletVersion != 0 {
@@ -288,7 +290,7 @@ func readCharge(d *codec.Decoder) Charge {
 	charge := Charge{Cost: Cost{d.ReadUvarint(), d.ReadUvarint()}, Payee: d.ReadAddress()}
 	storedTime := d.ReadUvarint()
 	if charge.Time = int64(storedTime &^ hasGroupFlag); storedTime&hasGroupFlag != 0 {
-		charge.Baseline, charge.Group = d.ReadUvarint(), d.ReadString()
+		charge.Baseline, charge.Group, charge.IsInternal = d.ReadUvarint(), d.ReadString(), d.ReadBool()
 	}
 	if charge.HasPayeeTotal, charge.IsBusinessOnly, charge.PayeeClass = readFlags(d); charge.PayeeClass == provisionalClass {
 		charge.PayeeClass, charge.IsProvisional = api.PayeeUnstated, true

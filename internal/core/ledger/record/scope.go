@@ -39,3 +39,20 @@ func (r *Payment) SetGroup(group string) {
 		r.Fields = r.Fields.With(TagGroup, []byte(group))
 	}
 }
+
+// GetPayeeWallet returns the value of TagPayeeWallet.
+func (r *Payment) GetPayeeWallet() string {
+	if r.Fields == "" {
+		return ""
+	}
+	return r.Fields.GetString(TagPayeeWallet)
+}
+
+// GetSharedAmount returns what r counts in its policy.Counters. The amount of an internal transfer counts when it leaves the business.
+func (r *Payment) GetSharedAmount() api.Amount {
+	//guard:reject I4 ledger.TestInternalTransferCountsOnlyForItsWallet
+	if r.GetPayeeWallet() != "" {
+		return 0
+	}
+	return r.Intent.Amount
+}

@@ -46,7 +46,7 @@ func (p *Payment) CountRequiredApprovals() int {
 // predictScope returns the members of policy.ScopeUnlisted that p has under the current policies, if the cap has room.
 func (p *Payment) predictScope() policy.Scope {
 	switch r, wallet := &p.Record, p.Wallet.Policy; {
-	case r.Withdrawal != nil || !wallet.IsUnlisted(p.Business.Policy, r.Intent.Payee):
+	case r.Withdrawal != nil || r.GetPayeeWallet() != "" || !wallet.IsUnlisted(p.Business.Policy, r.Intent.Payee):
 		return 0
 	case r.GetScope().Has(policy.ScopeUnlistedApprovals) || r.Intent.Amount > wallet.UnlistedPayees.PerPaymentLimit:
 		return policy.ScopeUnlistedApprovals

@@ -212,6 +212,7 @@ func (p *Payment) describeWithStatus(status api.Status, signature []byte) *api.P
 		Agent: r.Agent, PolicyVersion: r.PolicyVersion, Signature: signature,
 		ApprovalsRequired: r.ApprovalsRequired, ApprovedBy: record.ListCallers(r.Approvals),
 		CreatedAt: record.ConvertTime(r.CreatedAt), Withdrawal: r.Withdrawal, IsPayeeUnlisted: r.GetScope().Has(policy.ScopeUnlisted),
+		PayeeWallet: r.GetPayeeWallet(),
 	}
 	if r.ExpiresAt != 0 {
 		description.ExpiresAt = record.ConvertTime(r.ExpiresAt)

@@ -255,18 +255,21 @@ func (s *Store) DescribeWalletRecord(id string, record *WalletRecord) api.Wallet
 	if !record.IsReady() {
 		return description
 	}
-	// The proof is that of the batch with the most holders, and of the newest on a tie.
-	var best *KeyBatch
-	var keyIndex int
-	for batch, offset := range s.IterateRetainedBatches(s.LoadKeyBatch(record.Key.Batch)) {
-		if batch.Confirmed.Len() >= cluster.Threshold && (best == nil || batch.GetHolders(s.Manifests).Len() >= best.GetHolders(s.Manifests).Len()) {
-			best, keyIndex = batch, offset+record.Key.Index
-		}
-	}
-	if best != nil {
+	if best, keyIndex := s.findProvingBatch(record); best != nil {
 		description.Proof, description.UnconfirmedOperators = best.MakeProof(keyIndex), best.GetHolders(s.Manifests).ListMissingNumbers()
 	} else { // The wallet is abandoned.
 		description.UnconfirmedOperators = cluster.AllOperators.ListNumbers()
 	}
 	return description
+}
+
+// findProvingBatch returns the confirmed batch with the most holders of a ready wallet's key, and the newest on a tie. It
+// returns nil if the wallet is abandoned.
+func (s *Store) findProvingBatch(record *WalletRecord) (best *KeyBatch, keyIndex int) {
+	for batch, offset := range s.IterateRetainedBatches(s.LoadKeyBatch(record.Key.Batch)) {
+		if batch.Confirmed.Len() >= cluster.Threshold && (best == nil || batch.GetHolders(s.Manifests).Len() >= best.GetHolders(s.Manifests).Len()) {
+			best, keyIndex = batch, offset+record.Key.Index
+		}
+	}
+	return best, keyIndex
 }

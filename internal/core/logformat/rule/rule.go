@@ -227,4 +227,6 @@ const (
 	DirectRounds Rule = 6
 	// A business policy may have monthly_cap and groups, and a wallet policy group. Every business counts its month.
 	SharedCaps Rule = 6
+	// A wallet policy may have internal_transfers, and a payment payee_wallet.
+	InternalTransfers Rule = 6
 )
