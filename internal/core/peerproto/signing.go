@@ -189,6 +189,7 @@ const MaxObjectionSize = 256
 
 // SignReply answers a SignRequest.
 type SignReply struct {
+	// Round is that of the request. It is zero, which no coordinator chooses, in a reply to any node but the request's sender.
 	Round uint64
 	// RoundID is that of a direct round, whose replies go to all voters. Its Index is zero in an ordinary round.
 	RoundID logformat.RoundID

@@ -212,9 +212,16 @@ func (s *Signer) sendReply(round *Round) {
 	}
 	reply := &peerproto.SignReply{Round: round.Request.Round, RoundID: round.id, IsEarly: round.isEarly, Members: round.replies}
 	s.config.Network.Send(round.Link.Peer, round.Shard, reply)
+	if round.id.Index == 0 {
+		return
+	}
+	// Any node can request a round, and choose its number. A leader among the voters must not take the reply for that of its own round.
+	voterReply := *reply
+	//guard:effect I7 sim.TestFollowerCannotAnswerTheLeadersRoundThroughHonestSigners
+	voterReply.Round = 0
 	for _, voter := range round.voters {
 		if voter != 0 && voter != round.Link.Peer {
-			s.config.Network.Send(voter, round.Shard, reply)
+			s.config.Network.Send(voter, round.Shard, &voterReply)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/scheme"
+	"github.com/cuvane/cuvane/internal/core/signer"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
@@ -49,10 +50,11 @@ type monitor struct {
 type roundKey struct {
 	signer   cluster.NodeID
 	shard    cluster.Shard
-	round    uint64
 	position int
-	// coordinator is zero in a direct round, whose replies go to all voters.
+	// A direct round, whose replies go to all voters, has only directRound. An ordinary one has only the other two.
+	round       uint64
 	coordinator cluster.NodeID
+	directRound logformat.RoundID
 }
 
 // deliveredRequest is a request with its signer's clocks at the delivery.
@@ -92,11 +94,11 @@ func (m *monitor) noteDelivery(from cluster.NodeID, to *process, id cluster.Shar
 }
 
 func (m *monitor) noteRequest(from cluster.NodeID, to *process, id cluster.Shard, request *peerproto.SignRequest) {
-	for position := range request.Members {
-		key := roundKey{to.id, id, request.Round, position, from}
-		if request.IsDirect {
-			key.coordinator = 0
-		}
+	key := roundKey{signer: to.id, shard: id, round: request.Round, coordinator: from}
+	if request.IsDirect {
+		key = roundKey{signer: to.id, shard: id, directRound: signer.ComputeRoundID(request)}
+	}
+	for key.position = range request.Members {
 		m.requests[key] = append(m.requests[key], deliveredRequest{request, from.Operator(), to.readClocks()})
 	}
 }
@@ -148,7 +150,7 @@ func (m *monitor) checkReply(from *node, to cluster.NodeID, id cluster.Shard, me
 		if reply.Verdict != peerproto.VerdictApprove {
 			continue
 		}
-		key := roundKey{from.id, id, message.Round, position, to}
+		key := roundKey{signer: from.id, shard: id, position: position, round: message.Round, coordinator: to}
 		if message.RoundID.Index != 0 {
 			replies, part := m.references[id].directReplies, signerPart{roundMember{message.RoundID, logformat.Position(position)}, from.id.Operator()}
 			if earlier := replies[part]; earlier != nil && earlier.Masked == reply.Masked && earlier.Digest == reply.Digest && bytes.Equal(earlier.R, reply.R) {
@@ -156,7 +158,7 @@ func (m *monitor) checkReply(from *node, to cluster.NodeID, id cluster.Shard, me
 			} else if earlier != nil {
 				m.world.fail("mask reuse: operator %d sent two shares for position %d of one direct round of index %d", part.signer, position, part.round.Index)
 			}
-			replies[part], key.coordinator = &reply, 0
+			replies[part], key = &reply, roundKey{signer: from.id, shard: id, position: position, directRound: message.RoundID}
 		}
 		m.checkShare(key, &reply, message.IsEarly, from.process)
 	}
