@@ -267,3 +267,24 @@ func TestObjectionToADirectRoundGivesNoSignature(t *testing.T) {
 		})
 	}
 }
+
+// A signer gives the leader alone a wrong share, so the Seal opens only with a sum that a signed mask share names.
+func TestReadShowsASignatureThatAVoteHasOpened(t *testing.T) {
+	runDirect(t, func(d *directScript) {
+		d.addFilter(func(m *sentMessage) bool {
+			if m.isDirectReply() && m.from == firstSigner && m.to == leaderRole {
+				d.getNode(firstSigner).isDishonest = true
+				corruptScalar(&m.Message.(*peerproto.SignReply).Members[0].Masked)
+			}
+			return false
+		})
+		p := d.newValidPayment()
+		d.pay(p, api.StatusSigned)
+		d.requireCoverage("direct Seal")
+		d.require(len(d.committed.currentPins) == 1, "the Record precedes the read")
+		if err := d.checkSignatureIsStored(p); err != nil {
+			d.fail("%v", err)
+		}
+		d.finish()
+	})
+}
