@@ -26,7 +26,7 @@ type openingStall struct {
 	diagnosisAt time.Duration
 	// isDiagnosed says that the latest opening looked for it.
 	isDiagnosed bool
-	// hasFailed says that plain shares did not open the seal. Without it, the seal is only of a retired epoch.
+	// hasFailed says that the seal did not open although all shares and votes had arrived or were overdue. Reads then pass it.
 	hasFailed bool
 }
 

@@ -97,7 +97,7 @@ func (c *Coordinator) startOpening(b *block) (err error) {
 		})
 		member := &members[len(members)-1]
 		member.sum, member.otherSums = p.listSums()
-		if len(p.waiters) > 0 {
+		if len(p.waiters) > 0 && p.stall == nil { // Otherwise finishOpening answers, once reads wait for the record again.
 			member.waiter = p.waiters[0]
 		}
 		member.candidate.Evaluation = p.evaluation
@@ -252,13 +252,19 @@ func (c *Coordinator) finishOpening(member *openingMember) {
 		if p.result = member.result; member.usesVotes {
 			c.direct.votePause, c.direct.votePauseEnd = 0, 0
 		}
+		if p.hasFailedToOpen() {
+			p.stall.hasFailed = false
+			c.barriers.addSeal(c.now, p)
+		}
 		p.finishWaiters(ledger.Outcome{Payment: p.result})
 		c.setPhase(p, phaseRecording)
 	case isDiagnosed && member.diagnosis.isSealBad && c.proposeFailure(member):
 	default: // Only plain shares can show whether a share or the seal is wrong.
 		if !member.isFast {
 			p.stall = cmp.Or(p.stall, &openingStall{diagnosisAt: c.now + diagnosisDelay})
-			p.stall.hasFailed = true
+			if isDiagnosed {
+				p.stall.hasFailed = true
+			}
 		}
 		c.setPhase(p, phaseSealed)
 		p.block.shareTimer.deadline = c.now
