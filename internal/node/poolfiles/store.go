@@ -21,9 +21,12 @@ import (
 // maxRunningTasks leaves the disk's queue to the log.
 const maxRunningTasks = 4
 
+// fileExtension marks all that a Store may delete. An operator may have linked its directory to one with other data.
+const fileExtension = ".stock"
+
 // Options configures a Store.
 type Options struct {
-	// Directory is created with the first file. The Store deletes everything else in it.
+	// Directory is created with the first file. The Store deletes the files of earlier Stores in it.
 	Directory string
 	// ReadFreeSpace returns the free bytes of its file system, and how many of them the files must leave free.
 	ReadFreeSpace func() (free, reserved uint64, err error)
@@ -70,7 +73,7 @@ func (s *Store) StartTask(task func()) {
 }
 
 func (s *Store) locateFile(name string) string {
-	return filepath.Join(s.options.Directory, s.prefix+name)
+	return filepath.Join(s.options.Directory, s.prefix+name+fileExtension)
 }
 
 // WriteFile implements supply.Disk.
@@ -162,8 +165,9 @@ func (s *Store) removeEarlierFiles(ctx context.Context) (err error) {
 		return nil
 	}
 	for _, entry := range entries {
-		if ctx.Err() == nil && !strings.HasPrefix(entry.Name(), s.prefix) {
-			err = cmp.Or(os.RemoveAll(filepath.Join(s.options.Directory, entry.Name())), err)
+		//guard:require S9 TestNewProcessDeletesOnlyEarlierFiles only=fileExtension
+		if ctx.Err() == nil && !strings.HasPrefix(entry.Name(), s.prefix) && filepath.Ext(entry.Name()) == fileExtension {
+			err = cmp.Or(os.Remove(filepath.Join(s.options.Directory, entry.Name())), err)
 		}
 	}
 	return err

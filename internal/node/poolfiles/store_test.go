@@ -46,13 +46,14 @@ func TestStoreWithoutFilesCreatesNoDirectory(t *testing.T) {
 func TestNewProcessDeletesOnlyEarlierFiles(t *testing.T) {
 	directory, content := t.TempDir(), []byte("new")
 	requireSuccess(t, newTestStore(directory, new(uint64)).WriteFile("a", []byte("old")))
+	requireSuccess(t, os.WriteFile(filepath.Join(directory, "unrelated"), nil, 0o600))
 	store, read := newTestStore(directory, new(uint64)), make([]byte, len(content))
 	requireSuccess(t, store.WriteFile("a", content))
 	requireSuccess(t, store.Maintain(t.Context()))
 	requireSuccess(t, store.ReadFile("a", read))
 	store.RemoveFile("a")
-	if entries, _ := os.ReadDir(directory); len(entries) > 0 || !bytes.Equal(read, content) || store.GetSize() != 0 {
-		t.Errorf("read %q, and %v remain with %d bytes, expected %q and nothing", read, entries, store.GetSize(), content)
+	if entries, _ := os.ReadDir(directory); len(entries) != 1 || entries[0].Name() != "unrelated" || !bytes.Equal(read, content) || store.GetSize() != 0 {
+		t.Errorf("read %q, and %v remain with %d bytes, expected %q and only the unrelated file", read, entries, store.GetSize(), content)
 	}
 }
 
