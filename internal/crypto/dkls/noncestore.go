@@ -102,7 +102,7 @@ func (e *Engine) acceptOrder(coordinator party.NodeID, p packet) error {
 }
 
 // reserveNonces makes room by erasing the orders that have been unused for Timeout, which may belong to rounds that never arrived. It
-// keeps newer ones, so a coordinator wastes at most maxStoredNonces in each Timeout.
+// keeps newer ones, so lost rounds waste at most maxStoredNonces in each Timeout. A dishonest node can fail its orders, and so waste more.
 func (e *Engine) reserveNonces(store *nonceStore, count int) bool {
 	if store.nonceCount+count > maxStoredNonces && store.sweepTick != e.tickCount {
 		store.sweepTick = e.tickCount

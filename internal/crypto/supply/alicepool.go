@@ -104,6 +104,7 @@ func (a *alicePool) expandBatch(id batchID) *aliceBatch {
 	}
 	batch := &aliceBatch{id: id, sequence: sequence, keyEpoch: slot.keyEpoch, items: expandAsAlice(&slot.seeds), size: BatchSize}
 	//guard:effect S4 TestEachEndUsesACorrelationOnce
+	//guard:effect S4 TestDishonestPeerGetsNoCorrelationTwice
 	*slot = storedSeeds{}
 	a.stored.retainRange(sequenceRange{max(sequence, windowSize-1) - (windowSize - 1), math.MaxUint64})
 	a.expanded, a.batches[id] = append(a.expanded, batch), batch

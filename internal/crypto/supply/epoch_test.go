@@ -1,14 +1,20 @@
 package supply
 
-import "testing"
+import (
+	"maps"
+	"testing"
+)
 
 func TestInheritedCorrelationPoolIsUsedOnceAndThenReplaced(t *testing.T) {
 	n, values := newNetwork(t, 4*minBatches), valueSet{}
 	n.runTicks(1)
 	usedID := values.takeCorrelation(n, aliceID, bobID)
-	previous := n.nodes[bobID]
-	if n.startKeyEpoch(); previous.CountPoolBytes() != 0 {
-		t.Fatalf("the previous Supplier keeps %d bytes, expected 0", previous.CountPoolBytes())
+	previousNodes := maps.Clone(n.nodes)
+	n.startKeyEpoch()
+	for id, previous := range previousNodes {
+		if len(previous.peers) != 0 {
+			t.Fatalf("the previous Supplier of node %v keeps the pools of %d peers, expected 0", id, len(previous.peers))
+		}
 	}
 	if _, isPresent := n.nodes[aliceID].TakeAsAlice(bobID, usedID); isPresent {
 		t.Error("Alice has a used correlation again")

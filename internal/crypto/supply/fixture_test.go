@@ -243,11 +243,15 @@ type valueSet map[modq.Element]bool
 func (v valueSet) takeCorrelation(n *network, alice, bob party.NodeID) ID {
 	n.Helper()
 	a, b := n.takeCorrelation(alice, bob)
-	for _, value := range []modq.Element{a.A[0], a.A[1], a.C[0], a.C[1], b.B, b.D[0], b.D[1]} {
+	v.recordUse(n, a.A[0], a.A[1], a.C[0], a.C[1], b.B, b.D[0], b.D[1])
+	return b.ID
+}
+
+func (v valueSet) recordUse(t testing.TB, values ...modq.Element) {
+	for _, value := range values {
 		if v[value] || value == (modq.Element{}) {
-			n.Fatalf("correlation %x has a value that is zero or repeated", b.ID)
+			t.Fatalf("the value after the first %d is zero or repeated", len(v))
 		}
 		v[value] = true
 	}
-	return b.ID
 }

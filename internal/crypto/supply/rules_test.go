@@ -139,6 +139,15 @@ func TestRepeatedSeedGivesAnotherBatchID(t *testing.T) {
 	if pool := n.getPeer(bobID, aliceID).bob.pool; pool[0].id == pool[1].id {
 		t.Errorf("two batches have the ID %x", pool[0].id)
 	}
+	// Bob keeps both batches, so his own seeds must make their values differ.
+	values := valueSet{}
+	for range 2 * BatchSize {
+		half, isPresent := n.nodes[bobID].TakeAsBob(aliceID)
+		if !isPresent {
+			t.Fatalf("Bob has only %d correlations, expected two batches", len(values)/3)
+		}
+		values.recordUse(t, half.B, half.D[0], half.D[1])
+	}
 }
 
 func TestAliceWaitsForAllAcknowledgements(t *testing.T) {
