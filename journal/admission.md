@@ -27,7 +27,7 @@ The input delay varies fivefold between intervals of 100 ms.
 | Window | Each completion is replaced by 11 ms / *queueing delay* payments, at most four. The delay is that of the leader's shards, weighted by their calls, or of the third-fastest voter. The window never shrinks below a latency of 220 ms, never grows beyond 1 s, and decays while it is unused. A payment that is stuck while others complete shrinks it by one. | A target of round trips, writes, unmasking and an unexplained rest. It assumed a number of round trips. |
 | Admission | A burst may queue 1.6 s less the latency. Unverified calls count, against their own connection. A tenant gets only the rate that others' prompt calls leave. A backlog that has lasted as long as it has to spare, and still grows, may queue 0.1 s. | Three separate tests for an overload, and a recovery period |
 | Order | A payment that has waited 250 ms gets two turns of three by its age, while its business holds under a quarter of the window. | Shedding whatever had waited too long |
-| Copies | A hedge of an admitted payment is never shed. A call that has waited for a leader counts as admitted. | |
+| Copies | A hedge of an admitted payment is never shed. A call that has waited for a leader counts as admitted, but in an overload it waits at most 100 ms again. Without that bound, such calls took another 0.7 s in the model, or got their 429 after 0.5 s. | |
 | Forwarding | A timing wheel wakes only due calls, and a change of leader only its shard's. A step that has failed is repeated after a quarter of the call's age. | A scan and a sort of all calls every 20 ms |
 | Background work | `work.SpareCapacity` falls to a sixteenth within 0.2 s of a delay above 5.5 ms, and recovers in 2 s. Checkpoints, the scrubber and the heap's growth follow it. | A threshold for each |
 

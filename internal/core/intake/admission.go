@@ -129,9 +129,12 @@ func (c *class) enqueue(s *submission, now time.Duration) (isQueued bool) {
 func (c *class) removeLate(now time.Duration) []*Item[*submission] {
 	maxWait, isCompleting := c.getMaxWait()+max(standingDelay, c.window.latency/4), now-c.lastCompletionAt < maxLatency
 	startInterval := time.Duration(float64(time.Second) / (errorMargin * c.estimateCapacity()))
+	isOverloaded := c.queue.root.isOverloaded(c.serviceTime)
 	late := c.queue.RemoveWaiting(func(s *submission) bool {
 		wait := time.Duration(max(0, s.startIndex-c.startedCount)) * startInterval
-		return now >= s.deadline || isCompleting && now-s.receivedAt+wait > maxWait
+		// In an overload, a call that was overdue when it arrived waits no longer than a new one would.
+		waitsAgain := isOverloaded && s.arrivedAt-s.receivedAt >= overdueAge && now-s.arrivedAt > standingDelay
+		return now >= s.deadline || isCompleting && (waitsAgain || now-s.receivedAt+wait > maxWait)
 	})
 	for _, item := range late {
 		c.endWait(item.Value)

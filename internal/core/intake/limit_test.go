@@ -29,4 +29,7 @@ func TestAccuratePaymentLimitDoesNotRise(t *testing.T) {
 	if m.runFor(4 * time.Second); m.classes[2].getWindowSize() > m.baseLimit {
 		t.Errorf("the window is %d, expected at most %d", m.classes[2].getWindowSize(), m.baseLimit)
 	}
+	if m.GetStatus().RunningCount > m.baseLimit+modelShardCount {
+		t.Errorf("status is %+v, expected at most %d running payments and a probe for each shard", m.GetStatus(), m.baseLimit)
+	}
 }

@@ -125,8 +125,8 @@ func TestWaitAtAnEarlierLeaderCountsInAnOverload(t *testing.T) {
 		command.Age = time.Second
 		return command
 	})
-	if m.runLoad(300, 2); rerouted.countFailures() == 0 || rerouted.timeoutCount > 0 || time.Second+rerouted.getPercentile(100) > modelTimeout {
-		t.Errorf("the rerouted calls have %v, expected each to be shed or to finish within its timeout", rerouted)
+	if m.runLoad(300, 2); rerouted.lateShedCount == 0 || rerouted.timeoutCount > 0 || rerouted.getPercentile(100) > 400*time.Millisecond {
+		t.Errorf("the rerouted calls have %v, expected none to wait again", rerouted)
 	}
 }
 
