@@ -185,7 +185,7 @@ func (n *Node) buildCore(options Options) (err error) {
 	}
 	tuning := defaultTuning
 	tuning.CacheSize = int(cacheFraction * float64(n.memoryLimit))
-	tuning.HistoryCacheSize = n.settings.GetHistoryCacheBytes()
+	tuning.HistoryCacheSize, tuning.MinDirectRoundTrip = n.settings.GetHistoryCacheBytes(), n.settings.GetMinDirectRoundTrip()
 	tuning.MaxCorrelationPoolBytes, tuning.CorrelationPoolCover = n.settings.GetCorrelationPoolBytes(), n.settings.GetCorrelationPoolCover()
 	n.poolFiles = newPoolFiles(n.settings)
 	if options.Now == nil {

@@ -59,7 +59,11 @@ func (c *Coordinator) findOldestRoundTime() (logTime int64, isFound bool) {
 
 // mayOpenDirectRounds reports whether the next entry, whose log time is logTime, may have direct rounds.
 func (c *Coordinator) mayOpenDirectRounds(logTime int64) bool {
-	if c.service.config.DisablesDirectRounds || c.proposer.isRejected || !c.HasFastQuorum() || c.now < c.direct.votePauseEnd {
+	//guard:reject I7 sim.TestLeaderChoosesTheKindOfRoundByTheRoundTrip
+	if c.getQuorumRoundTrip() < c.service.config.MinDirectRoundTrip {
+		return false
+	}
+	if c.proposer.isRejected || !c.HasFastQuorum() || c.now < c.direct.votePauseEnd {
 		return false
 	}
 	if c.now < c.direct.promotionPauseEnd || c.status.IsPromoting || !c.config.Ledger.AllowsDirectRounds() {

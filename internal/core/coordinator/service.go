@@ -3,6 +3,7 @@ package coordinator
 import (
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -20,13 +21,13 @@ const maxQueuedOpenings = 1 << 16
 // ServiceConfig holds all that a Service uses.
 type ServiceConfig struct {
 	Self cluster.NodeID
-	// DisablesDirectRounds is that of shard.Tuning.
-	DisablesDirectRounds bool
-	Peers                *peers.Table
-	Network              peers.Network
-	Pool                 *Pool
-	Bans                 *peers.Bans
-	Alarms               *alarm.List
+	// MinDirectRoundTrip is that of shard.Tuning.
+	MinDirectRoundTrip time.Duration
+	Peers              *peers.Table
+	Network            peers.Network
+	Pool               *Pool
+	Bans               *peers.Bans
+	Alarms             *alarm.List
 	// FindAwaitedSigners returns the operators for which this node's signer waits in an interactive round, if known.
 	FindAwaitedSigners func(cluster.Shard, *peerproto.SignRequest) cluster.OperatorSet
 	// GetStock returns the IDs of the ECDSA nonces that signers store for this node, or nil.

@@ -83,9 +83,8 @@ type Driver interface {
 type Tuning struct {
 	// NoncePoolSize is the number of commitments that a coordinator holds from each signer.
 	NoncePoolSize int
-	// DisablesDirectRounds makes this node lead with ordinary rounds only, which take two one-way delays and a sync more. Tests use
-	// it to reach those rounds with five operators up (journal/direct-rounds.md).
-	DisablesDirectRounds bool
+	// MinDirectRoundTrip is the round trip to a quorum from which this node leads with direct rounds. Nodes may differ in it.
+	MinDirectRoundTrip time.Duration
 	// CheckpointThreshold is the length of log from which a new replica fetches a checkpoint.
 	CheckpointThreshold uint64
 	// ChunkSize is the number of checkpoint bytes in one message.

@@ -122,7 +122,7 @@ func NewSet(config Config) *Set {
 	})
 	s.signer.Keyring.Disk = config.ShareCache
 	s.Coordinators = coordinator.NewService(coordinator.ServiceConfig{
-		Self: config.Self, DisablesDirectRounds: config.Tuning.DisablesDirectRounds,
+		Self: config.Self, MinDirectRoundTrip: config.Tuning.MinDirectRoundTrip,
 		Peers: s.Peers, Network: s.network, Pool: s.Pool, Bans: config.Bans, Alarms: s.Alarms, Notify: notify,
 		FindAwaitedSigners: s.signer.FindAwaitedSigners, GetStock: s.signer.GetStock,
 	})

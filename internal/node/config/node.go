@@ -66,6 +66,8 @@ type Node struct {
 	BaseStockDiskPercent *int `toml:"base_stock_disk_percent,omitempty"`
 	// BaseStockCover is how long the pool should last at the recent peak rate, in the form of LogRetention.
 	BaseStockCover string `toml:"base_stock_cover,omitempty"`
+	// DirectRoundsFrom is the round trip to a quorum from which the node leads with direct rounds, in the form of LogRetention.
+	DirectRoundsFrom string `toml:"direct_rounds_from,omitempty"`
 	// MinFreePercent is the free space on DataDir's file system down to which the log is kept for an operator
 	// that is down, or zero for the default.
 	MinFreePercent int `toml:"min_free_percent,omitempty"`

@@ -47,7 +47,7 @@ func (n *Node) validate() error {
 		checkText("peer_listen", n.PeerListen, checkListenAddress),
 		checkText("peer_address", n.PeerAddress, transport.CheckPeerAddress),
 		n.validatePeers(),
-		n.validateCorrelationPool(),
+		n.validateCorrelationPool(), n.validateDirectRounds(),
 		denyError,
 	}
 	if n.MetricsListen != "" {

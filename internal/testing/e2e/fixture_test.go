@@ -77,7 +77,13 @@ func (f *fixture) check(err error) {
 
 func startFixture(t testing.TB, options devcluster.Options) *fixture {
 	f := &fixture{TB: t, directory: t.TempDir(), binary: devclustertest.BuildBinary(t), adminKey: client.GenerateKey()}
-	options.ShardCount = shardCount
+	editConfig := options.EditConfig
+	options.ShardCount, options.EditConfig = shardCount, func(id cluster.NodeID, settings *config.Node) {
+		// The other tests with processes cover ordinary rounds, which are the default without distance.
+		if settings.DirectRoundsFrom = "0s"; editConfig != nil {
+			editConfig(id, settings)
+		}
+	}
 	f.startCluster(options)
 	f.admin, f.agent, f.approver = f.platform.WithKey(f.adminKey), f.platform.WithKey(client.GenerateKey()), f.platform.WithKey(client.GenerateKey())
 	for shard := range cluster.Shard(shardCount) {

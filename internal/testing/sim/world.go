@@ -46,7 +46,7 @@ type world struct {
 	hasBaseWallets bool
 	// correlationDiskBytes is the space that each node has for the files of its correlation pool.
 	correlationDiskBytes int64
-	// disablesDirectRounds overrides that field of the tuning.
+	// disablesDirectRounds overrides MinDirectRoundTrip of the tuning.
 	disablesDirectRounds bool
 	// toleratedReason is that of history.Request, for all payments.
 	toleratedReason api.ReasonCode
@@ -156,7 +156,9 @@ func (w *world) logUnfinishedWork() {
 // createCluster starts all nodes.
 func (w *world) createCluster(shape settings) {
 	shape.tuning.History, shape.tuning.HistoryCacheSize = historyLimits, historyCacheSize
-	shape.tuning.DisablesDirectRounds = w.disablesDirectRounds
+	if w.disablesDirectRounds {
+		shape.tuning.MinDirectRoundTrip = time.Hour
+	}
 	w.settings = shape
 	w.logger.Info("creating the cluster", "settings", fmt.Sprintf("%+v", shape))
 	w.credentials = newCredentials(w.source, shape.shardCount)
