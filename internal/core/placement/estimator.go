@@ -14,9 +14,9 @@ const (
 	minEfficiency = 0.4
 	// saturatedUtilization is the mean CPUSample.Utilization from which a node's load is its capacity. Below it, blocks
 	// are smaller and cost more for each payment, so the utilization gives only a lower bound.
-	saturatedUtilization = 0.92
-	// efficiencyGrowth applies in each interval without saturation, and doubles the efficiency in about 20 minutes.
-	efficiencyGrowth = 1.00006
+	saturatedUtilization = 0.97
+	// efficiencyGrowth applies in each interval without saturation, and doubles the efficiency in about 6 minutes.
+	efficiencyGrowth = 1.0002
 	// lostCPUCost converts CPUSample.LostShare to a delay. A payment passes its leader several times, and can meet a stall in each.
 	// A busy node's own system calls and garbage collections can explain toleratedLostShare.
 	lostCPUCost        = 170 * time.Millisecond

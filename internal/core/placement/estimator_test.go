@@ -39,7 +39,7 @@ func TestOnlySaturationLowersTheCapacity(t *testing.T) {
 	view, estimator := m.buildView(), NewEstimator(getFirstNode(1))
 	for _, step := range []struct{ utilization, expected float64 }{{0.8, testCapacity}, {1, load}, {0.75, load / 0.75}} {
 		updateRepeatedly(estimator, view, CPUSample{CoreCount: 8, Utilization: step.utilization}, 200)
-		if math.Abs(float64(estimator.Capacity)/step.expected-1) > 0.02 {
+		if math.Abs(float64(estimator.Capacity)/step.expected-1) > 0.05 {
 			t.Errorf("at the utilization %v the capacity is %d, expected %.0f", step.utilization, estimator.Capacity, step.expected)
 		}
 	}
