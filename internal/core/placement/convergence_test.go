@@ -130,7 +130,7 @@ func TestDistantNodeLeadsOnlyWhatTheOthersCannot(t *testing.T) {
 	for utilization, expectsShards := range map[float64]bool{0.05: false, 0.5: false, 0.85: true} {
 		runModelSeeds(t, fmt.Sprint("utilization ", utilization), func(t *testing.T, seed uint64) {
 			m := newLoadedModel(seed, 1, utilization)
-			for i, delay := range []time.Duration{30, 28, 33, 31, 62} {
+			for i, delay := range []time.Duration{36, 33, 36, 38, 55} {
 				m.nodes[i].status.Delay = delay * time.Millisecond
 			}
 			m.settle(t)

@@ -19,8 +19,8 @@ const (
 	efficiencyGrowth = 1.0002
 	// lostCPUCost converts CPUSample.LostShare to a delay. A payment passes its leader several times, and can meet a stall in each.
 	// A busy node's own system calls and garbage collections can explain toleratedLostShare.
-	lostCPUCost        = 170 * time.Millisecond
-	toleratedLostShare = 0.15
+	lostCPUCost        = 200 * time.Millisecond
+	toleratedLostShare = 0.25
 	maxDelay           = time.Second
 
 	// These count intervals: the time constant of the mean load and utilization, the time for which a loss of CPU or a

@@ -35,9 +35,9 @@ const (
 	// A node's floor grows to maxFloor while its delay exceeds the tolerated one by up to maxFloorDelay, or a third of the
 	// median delay if that is more. The queues of a node that busy add about as much.
 	maxFloor      = 0.75
-	maxFloorDelay = 20 * time.Millisecond
-	// The tolerated delay is that of the median operator, plus a tenth of it and delayTolerance.
-	delayTolerance = 3 * time.Millisecond
+	maxFloorDelay = 10 * time.Millisecond
+	// The tolerated delay is that of the median operator, plus a twentieth of it and delayTolerance.
+	delayTolerance = 2 * time.Millisecond
 )
 
 const (
@@ -212,7 +212,7 @@ func buildHosts(view *peers.View) map[cluster.NodeID]*host {
 	hosts := make(map[cluster.NodeID]*host, len(view.Peers))
 	for i := range view.Peers {
 		if peer := &view.Peers[i]; peer.IsResponsive {
-			excess := getDelay(peer) - medianDelay - medianDelay/10 - delayTolerance
+			excess := getDelay(peer) - medianDelay - medianDelay/20 - delayTolerance
 			floor := maxFloor * min(max(excess.Seconds()/max(maxFloorDelay, medianDelay/3).Seconds(), 0), 1)
 			hosts[peer.ID] = &host{id: peer.ID, capacity: min(getCapacity(peer), maxCapacity), floor: floor}
 		}
