@@ -16,7 +16,7 @@ const (
 	firstBackoff    = 10 * time.Second
 	maxBackoffShift = 6
 	// changeLifetime is how long after the end of a tenure the changes are forgotten.
-	changeLifetime = 5 * time.Minute
+	changeLifetime = 30 * time.Minute
 )
 
 // tenure is what a node has seen of one shard's changes of leader.
