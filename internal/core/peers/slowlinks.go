@@ -9,7 +9,7 @@ import (
 
 const (
 	// minLinkSlowdown is what a link's last two round trips must gain on average, beyond a quarter of the usual one, to count
-	// as slow. Each must gain half as much.
+	// as slow. The latest must gain half as much.
 	minLinkSlowdown = 60 * time.Millisecond
 	// slowLinkDuration is how long the link then counts as slow, so that three nodes' reports overlap until an election has ended.
 	slowLinkDuration = time.Second
@@ -35,7 +35,7 @@ func (t *Table) findSlowLinks(now time.Duration, view *View) (slow []cluster.Nod
 		peer := &t.peers[i]
 		expected := peer.RoundTrip + own.Status.LoadDelay + min(max(peer.Status.LoadDelay, 0), maxRoundTrip)
 		first, second := peer.latestRoundTrips[0]-expected, peer.latestRoundTrips[1]-expected
-		if isIsolatedFault && min(first, second) >= minLinkSlowdown/2 && (first+second)/2 >= minLinkSlowdown+peer.RoundTrip/4 {
+		if isIsolatedFault && second >= minLinkSlowdown/2 && (max(0, first)+second)/2 >= minLinkSlowdown+peer.RoundTrip/4 {
 			peer.slowUntil = peer.receivedAt + slowLinkDuration
 		}
 		if now < peer.slowUntil {

@@ -16,7 +16,7 @@ func TestOnlyAnUnexplainedSlowdownOfFewLinksIsReported(t *testing.T) {
 		loadDelay              time.Duration
 		expectedCount          int
 	}{
-		"one link": {1, 2, 0, 1}, "two links": {2, 2, 0, 2}, "one sample": {1, 1, 0, 0}, "three links": {3, 2, 0, 0},
+		"one link": {1, 2, 0, 1}, "two links": {2, 2, 0, 2}, "one sample": {1, 1, 0, 1}, "one smaller sample": {1, 1, 60 * time.Millisecond, 0}, "three links": {3, 2, 0, 0},
 		"queues at the peer": {1, 2, slow - usual, 0}, "a lasting distance": {1, 50, 0, 0},
 	} {
 		statuses := map[cluster.NodeID]*peerproto.NodeStatus{}

@@ -276,7 +276,7 @@ func (r *Replica) sendLibraryMessage(source *raftpb.Message) {
 			m.payload = r.incarnations.encode()
 		}
 		if m.kind == kindVoteResponse && !m.hasFlag(flagReject) {
-			m.token, m.hint = r.voteToken, r.nonce
+			m.token, m.hint, m.index = r.voteToken, r.nonce, r.log.lastIndex
 			r.resetElectionTimer()
 		}
 	case kindVote:

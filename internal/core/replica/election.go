@@ -121,10 +121,10 @@ func (r *Replica) refreshRole() {
 	}
 	r.term, r.role, r.leader = term, role, leader
 	if isNewRole {
+		r.probeFollowers(status.GetCommit())
 		r.grants, r.askedAt = r.grants[:0], r.now
 		r.leaderState = leaderState{graceTicks: r.getExcessRoundTripTicks() + r.getSlowStartTicks()}
 		r.refreshFollowers()
-		r.probeFromCommit(status.GetCommit())
 	}
 	if isNewLeader {
 		r.logger.Debug("following a leader", "leader", leader, "term", term)
@@ -138,14 +138,19 @@ func (r *Replica) refreshRole() {
 	}
 }
 
-// probeFromCommit makes a new leader send its uncommitted entries at once. Under load most followers lack the last of them, so the
-// library's first probe would fail and cost a round trip. The library has no call for this, but a rejection has that effect.
-func (r *Replica) probeFromCommit(commit uint64) {
+// probeFollowers makes a new leader send each follower the entries after the index in its vote, or else after commit. Under load
+// most followers lack the last entry, so the library's first probe would fail and cost a round trip. The library has no call
+// for this, but a rejection has that effect.
+func (r *Replica) probeFollowers(commit uint64) {
 	var rejections []*raftpb.Message
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if r.role == raft.StateLeader && ID(id) != r.id && progress.Next-1 > commit && progress.Next-1 <= commit+maxCatchUpEntries {
+		index := commit
+		if i := slices.IndexFunc(r.grants, func(g grant) bool { return g.from == ID(id) }); i >= 0 {
+			index = max(r.grants[i].index, r.log.baseIndex)
+		}
+		if r.role == raft.StateLeader && ID(id) != r.id && progress.Next-1 > index && progress.Next-1 <= index+maxCatchUpEntries {
 			rejections = append(rejections, &raftpb.Message{
-				Type: raftpb.MsgAppResp.Enum(), From: new(id), Term: new(r.term), Index: new(progress.Next - 1), Reject: new(true), RejectHint: new(commit),
+				Type: raftpb.MsgAppResp.Enum(), From: new(id), Term: new(r.term), Index: new(progress.Next - 1), Reject: new(true), RejectHint: new(index),
 			})
 		}
 	})
