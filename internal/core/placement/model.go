@@ -34,7 +34,7 @@ const (
 const (
 	// A node's floor grows to maxFloor while its delay exceeds the tolerated one by up to maxFloorDelay, or a third of the
 	// median delay if that is more. The queues of a node that busy add about as much.
-	maxFloor      = 0.75
+	maxFloor      = 0.82
 	maxFloorDelay = 10 * time.Millisecond
 	// The tolerated delay is that of the median operator, plus a twentieth of it and delayTolerance.
 	delayTolerance = 2 * time.Millisecond
