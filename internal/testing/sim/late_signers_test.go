@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
@@ -57,10 +58,12 @@ func TestQueuedShardsDoNotReplayWhileDownloadsDelayTheStatuses(t *testing.T) {
 		s.waitUntil(recoveryTimeout, "the node has joined", func() bool { return rebuilt.getStatus(0).IsHosted })
 		s.runFor(300 * time.Millisecond)
 		s.require(s.coverage["checkpoint installed"] == 0, "a download ended before the delay began")
+		s.nodes[0].rewrite = dropMessages[*peerproto.Chunk] // Otherwise the downloads could all end with this source.
 		s.network.impair(s.nodes[1:4], s.nodes[4:], impairment{delay: 7 * time.Second})
 		s.runFor(100 * time.Millisecond)
 		s.network.heal()
 		s.runFor(7 * time.Second)
+		s.nodes[0].rewrite = nil
 		s.healAll()
 		s.require(s.coverage["checkpoint installed"] == shardCount, "%d checkpoints were installed, expected %d", s.coverage["checkpoint installed"], shardCount)
 	})
