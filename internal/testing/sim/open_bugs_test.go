@@ -80,7 +80,7 @@ func TestSignerOfBadECDSASharesFailsOnlyOnePayment(t *testing.T) {
 // The first leader's links become slow, and then those of its successor. The other three operators stay healthy.
 func TestTwoSlowLeadersInARowDelayNoPaymentBeyondTheLimit(t *testing.T) {
 	t.Parallel()
-	const seedCount = 8
+	const seedCount = 100 // About one in eight is late, and any change of the protocol moves them.
 	var violation error
 	for seed := uint64(1); seed <= seedCount && violation == nil; seed++ {
 		runScenario(t, seed, func(w *world) {
