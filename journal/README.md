@@ -105,6 +105,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Placement, failover and overload
 
+- [One planner for leaders and replicas](placement-planner.md)
 - [Placing replicas on an operator's nodes](placement.md)
 - [Keeping p99 when scaling out](scale-out.md)
 - [Stalls during moves](stalls-during-moves.md)
