@@ -47,16 +47,18 @@ The new builds also have direct rounds, so only the counts of moves are this cha
 | Workload, rate, round trip | Build | Changes of leader; most of a shard | Longest wait, ms | Shed |
 | --- | --- | --- | --- | --- |
 | `steady` for 100 s, 12,000/s, 30 ms | New | 0 | 321 | 0 |
-| `slow-node`, 14,000/s, 2 ms, alternating | Release | 20; 2, and 7; 1 | 261, 249 | 0 |
-| | New | 6; 1, twice | 193, 232 | 0 |
+| `slow-node`, 14,000/s, 2 ms, alternating | Release | 20, 7, 8; 2 | 261, 249, 226 | 0 |
+| | New | 6, 6, 6; 1 | 193, 232, 187 | 0 |
+| `kill-at-half`, 14,000/s, 2 ms | Release | 23; 2 | 662 | 0 |
+| | New | 22; 2 | 770 | 0 |
 | `kill-at-half`, 12,000/s, 2 ms | New | 25; 2 | 951 | 0 |
 | `partition-at-half`, 12,000/s, 2 ms | New | 30; 2 | 681 | 0 |
 | `pause-at-half`, 12,000/s, 30 ms | New | 29; 2 | **1,252** | 0 |
 | `kill-at-half` on Base, 4,800/s, 30 ms | New | 22; 2 | 901 | 0 |
 | `many-nodes` with ten nodes of one core, 10,000/s | New | **12**; 2, and no replica move | 249 | 0 |
 
-Rows without a pair are single runs, of builds during the work. The first of them, without direct rounds, waited 13.7 s in `pause-at-half` at 14,000/s and 30 ms, while its generator lagged by 1.3 s.
-In `slow-node` the new build moved all six shards within 0.5 s. Its p99 then rose 1.12 and **2.05** times, against 1.83 and 1.06 for the release. In the worse run the highest seconds came 6 to 9 s after the move.
+Rows with one figure are single runs, and those without a pair are of builds during the work. The first of them, without direct rounds, waited 13.7 s in `pause-at-half` at 14,000/s and 30 ms, while its generator lagged by 1.3 s.
+In `slow-node` the new build moved all six shards within 0.5 s. Its p99 then rose 1.12, **2.05** and 1.33 times, against 1.83, 1.06 and 1.82 for the release. In the worse run the highest seconds came 6 to 9 s after the move.
 The longest waits that were traced are in the signing of direct rounds and in the fork check, which waits for a returned node that lags.
 
 On a slower machine, 14,000 a second was near saturation. Three alternating runs of each build, with a heap limit of 2 GiB:
