@@ -22,9 +22,6 @@ func (n *node) switchMachine(next stoppedMachine) stoppedMachine {
 	previous := stoppedMachine{n.storage.disks, n.storage.trust}
 	n.storage.disks, n.storage.trust = next.disks, next.trust
 	n.storage.segments.restoreBackup()
-	if next.trust == disk.TrustUnproven {
-		n.world.monitor.noteRollback(n.id.Operator())
-	}
 	n.start()
 	return previous
 }
@@ -108,6 +105,9 @@ func runRandomFailbacks(t *testing.T, backupTrust disk.Trust) {
 				i := len(machines) - 1 - drawItem(w, 0, 0, w.random.IntN(len(machines)))
 				f.addDamage(target)
 				machines = append(slices.Delete(slices.Clone(machines), i, i+1), target.switchMachine(machines[i]))
+				if backupTrust == disk.TrustUnproven { // An image keeps the original's ID, so each forgets the other's votes.
+					w.monitor.noteRollback(target.id.Operator())
+				}
 				f.runTrackingDamage(w.drawDuration(3 * time.Second))
 				if step == 0 {
 					minority = w.drawOperators(others, 2)
