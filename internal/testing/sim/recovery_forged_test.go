@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -132,10 +133,11 @@ func TestRecoveryImportsNoForgedPayment(t *testing.T) {
 				f.Set(key[:], codec.AppendUvarints(nil, f.business.EventCount))
 			}
 		}
+		businessTotalError := fmt.Sprintf("its total for business_daily_cap %q is 0.000104", s.wallet.business.name)
 		for expectedError, edit := range map[string]func(*stateForger){
 			"its total of the day is 0.000000":   func(f *stateForger) { f.wallet.Spending = policy.Spending{} },
 			"its total of the day is 0.000103":   chargeInstead(func(p *record.Payment) { p.Intent.Amount++ }),
-			"its total of the day is 0.000104":   func(f *stateForger) { f.business.Signed.Add(2, f.now) },
+			businessTotalError:                   func(f *stateForger) { f.business.Signed.Add(2, f.now) },
 			"its total of payee":                 chargeInstead(func(p *record.Payment) { p.Intent.Payee.Bytes[0]++ }),
 			"its count of the last minute":       chargeInstead(func(p *record.Payment) { p.DecidedAt -= time.Minute.Milliseconds() }),
 			"its total of fees":                  func(f *stateForger) { f.wallet.Fees = policy.DayTotal[uint64]{} },
