@@ -38,6 +38,17 @@ func (l *Ledger) decideRounds(recovery *logformat.Recovery) {
 	}
 }
 
+// findLossTime lowers the plan's lossTime to the oldest round whose signature only the admins' list can show. It was returned before its Record.
+func (l *Ledger) findLossTime(lossTime uint64) uint64 {
+	for _, p := range l.ListOpenPayments() {
+		//guard:reject I3 TestLossStartsAtTheOldestRoundThatMayHaveOpened
+		if p.Pin.IsUndecided() || opensOnlyIfListed(p) {
+			lossTime = min(lossTime, uint64(p.Pin.GetRound().Time))
+		}
+	}
+	return lossTime
+}
+
 func (l *Ledger) sealReportedVotes(p *Payment, sums []logformat.Sum) {
 	phase := record.PhaseSealed
 	//guard:reject I3 TestRecoveredVoteOpensOnlyIfItsSignatureIsListed

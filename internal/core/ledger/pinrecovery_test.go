@@ -184,3 +184,31 @@ func TestListOfSealedPaymentsHasTheDirectRoundsSinceAnIndex(t *testing.T) {
 	expectEqual(t, "seal IDs", actual, expected)
 	expectEqual(t, "time of the pin", slices.MaxFunc(listed, func(a, b SealedPayment) int { return a.SealedAt.Compare(b.SealedAt) }).SealedAt.UnixMilli(), f.now)
 }
+
+// The admins compare their records from lost_since on, and a signature is returned before its Record.
+func TestLossStartsAtTheOldestRoundThatMayHaveOpened(t *testing.T) {
+	for name, prepare := range map[string]func(*fixture, *Payment) []logformat.SealRound{
+		"no vote": func(*fixture, *Payment) []logformat.SealRound { return nil },
+		"vote": func(_ *fixture, p *Payment) []logformat.SealRound {
+			return []logformat.SealRound{newSealRound(p, newDirectSum(p))}
+		},
+		"uncommitted seal": func(f *fixture, p *Payment) []logformat.SealRound {
+			f.apply(encodeSealRound(p, newDirectSum(p)))
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.voidByThree(f.pinPayment("voided", 1))
+			f.now += 1000
+			oldest, expected := f.pinPayment("oldest", 1), f.now
+			f.now += 1000
+			f.pinPayment("later", 1)
+			votes := prepare(f, oldest)
+			f.recoverShard(logformat.Recovery{LossTime: uint64(f.now), Votes: votes})
+			events, _ := f.readEventsAfter(0)
+			i := slices.IndexFunc(events, func(event api.Event) bool { return event.Change != nil && !event.Change.LostSince.IsZero() })
+			expectEqual(t, "lost_since", events[i].Change.LostSince.UnixMilli(), expected)
+		})
+	}
+}

@@ -153,7 +153,6 @@ func (l *Ledger) applyRecovery(recovery *logformat.Recovery) {
 
 // beginRecovery marks the earlier verdicts, and decides the unrecorded seals.
 func (l *Ledger) beginRecovery(recovery *logformat.Recovery) {
-	l.meta.Losses = append(l.meta.Losses, record.DataLoss{StartTime: recovery.LossTime, SequenceOffset: l.meta.SequenceOffset})
 	for number := range l.meta.BusinessCount {
 		if b := l.store.LoadBusinessByNumber(number + 1); b != nil {
 			l.setBusinessField(b, record.TagRecoveryIndex, recovery.Index)
@@ -185,6 +184,7 @@ func (l *Ledger) beginRecovery(recovery *logformat.Recovery) {
 			l.enterPhase(p, record.PhaseHeld)
 		}
 	}
+	l.meta.Losses = append(l.meta.Losses, record.DataLoss{StartTime: l.findLossTime(recovery.LossTime), SequenceOffset: l.meta.SequenceOffset})
 }
 
 func (l *Ledger) applyDroppedSeal(seal *logformat.DroppedSeal) {
