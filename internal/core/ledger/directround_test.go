@@ -522,7 +522,7 @@ func TestListThatNamesAPinnedPaymentWaits(t *testing.T) {
 	f.expect(f.getPayment("a"), "signed")
 }
 
-func TestEpochSwitchWaitsForPins(t *testing.T) {
+func TestEpochSwitchWaitsForUndecidedRounds(t *testing.T) {
 	f, successor := newFixture(t), draftSuccessor(newFirstEpoch(), "rrrrr")
 	p := f.pinPayment("a", 1)
 	f.apply(encodeProposal(successor, f.now))
@@ -531,9 +531,10 @@ func TestEpochSwitchWaitsForPins(t *testing.T) {
 	expectEqual(t, "AllowsDirectRounds", f.AllowsDirectRounds(), false)
 	_, statement := f.GetSelectedSuccessor()
 	command := logformat.AppendSwitchEpoch(nil, newSwitch(successor, statement, 1, 2, 3))
-	f.apply(slices.Concat(command, encodeClose(p), f.encodeVoidByThree(p), command))
+	f.apply(slices.Concat(command, encodeClose(p), command))
 	expectEqual(t, "key epoch", f.GetManifest().Epoch, 0)
-	f.apply(append(logformat.AppendSeal(nil, newSeal(p)), command...))
+	f.apply(append(f.encodeVoidByThree(p), command...))
+	f.expectPin(p, record.PinVoided)
 	expectEqual(t, "key epoch, and AllowsDirectRounds", []any{f.GetManifest().Epoch, f.AllowsDirectRounds()}, []any{api.KeyEpoch(1), true})
 }
 

@@ -113,9 +113,10 @@ func (l *Ledger) applySwitchEpoch(command *logformat.SwitchEpoch) {
 	if l.selection.manifests == nil {
 		return
 	}
-	// The Void of a round needs signatures of the operators that could vote in it.
-	//guard:reject K7 TestEpochSwitchWaitsForPins
-	if l.HasPinnedPayments() {
+	// The Void of a round needs signatures of the operators that could vote in it. A voided payment may wait for a client to
+	// confirm the time, and takes the keys of any epoch.
+	//guard:reject K7 TestEpochSwitchWaitsForUndecidedRounds
+	if l.FindOldestUndecidedRound() != nil {
 		return
 	}
 	if manifests, err := command.Verify(l.store.Manifests, l.store.Shard); err == nil {

@@ -10,7 +10,7 @@ import (
 // This file has what must wait for pinned payments. A rotation copies totals that lack a pinned amount, and a reconciliation
 // ends the reservations that it names.
 
-// AllowsDirectRounds reports whether the leader may open a round. It opens none while a key epoch waits for the pins to end.
+// AllowsDirectRounds reports whether the leader may open a round. It opens none while a key epoch waits for the undecided ones.
 func (l *Ledger) AllowsDirectRounds() bool {
 	return l.hasRule(rule.DirectRounds) && l.loadSelection().manifests == nil
 }

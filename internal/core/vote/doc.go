@@ -48,7 +48,7 @@
 //     To a pinned payment, only a signer that the round or a Close names can object.
 //     A signer of an ordinary round holds its objection back while the direct round is undecided.
 //  11. New voters. The leader proposes a promotion only while no round is undecided, and opens none while a promotion or a key epoch
-//     waits. The ledger switches its epoch only while no payment is pinned. A move's handover carries the votes. The old voter votes no more once it
+//     waits. The ledger switches its epoch only while no round is undecided. A move's handover carries the votes. The old voter votes no more once it
 //     has sent that, and answers queries until it is deleted. The new one stores the votes before it releases or answers anything.
 //     A voter without a handover signs no Void of a round from before its promotion. A learner answers no query.
 //  12. Offline recovery. Each report lists its replica's votes. The Recovery seals each undecided payment with all reported sums, or voids it

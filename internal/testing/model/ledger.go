@@ -55,7 +55,7 @@ func (l *ledger) applyCommand(c command, config *scenario) {
 		l.hasNewVoter = true
 	case commandSwitchEpoch:
 		// Rule 11.
-		l.hasNewVoter = l.hasNewVoter || l.pin == pinNone || defects.has(switchDuringOpenRound)
+		l.hasNewVoter = l.hasNewVoter || !l.pin.isUndecided() || defects.has(switchDuringOpenRound)
 	case commandRecovery, commandRenumbering, commandHoldVotes, commandEmptyList, commandListWithSignature:
 		l.applyRecoveryCommand(c, defects)
 	}

@@ -278,7 +278,7 @@ func (r *reference) finishPins(previousEpoch api.KeyEpoch) {
 		if payment == nil || payment.Pin.GetState() != pin.state || isClosed && pin.state == record.PinOpen {
 			r.failPin(pin, "unreported pin: the ledger has not reported a change of state %d, or has ignored a Close at index %d", pin.state, pin.closeIndex)
 		}
-		if r.ledger.GetManifest().Epoch != previousEpoch {
+		if pin.isUndecided() && r.ledger.GetManifest().Epoch != previousEpoch {
 			r.failPin(pin, "early switch: index %d switches the key epoch", head.Index)
 		}
 	}
