@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/business/cli/review"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/node/config"
@@ -21,15 +23,18 @@ import (
 
 const (
 	distantRoundTrip = 30 * time.Millisecond
-	// callersPerWallet keeps some direct rounds open at every moment.
-	callersPerWallet = 4
-	baseWalletID     = "base"
+	// callersPerPayer keeps some direct rounds open at every moment.
+	callersPerPayer      = 3
+	baseWalletID         = "base"
+	importableBackupText = "A recovery can import each of its shards"
 )
 
 // A distantFixture has distantRoundTrip between its nodes, and a Base wallet beside each Solana wallet.
 type distantFixture struct {
 	*fixture
 	payers []*payer
+	// mayLoseSignatures says that the recovery continues from data that is older than the last signature.
+	mayLoseSignatures bool
 
 	mutex    sync.Mutex // Guards attempts while the load runs.
 	attempts []*attempt
@@ -63,11 +68,18 @@ func startDistantFixture(t *testing.T, editConfig func(cluster.NodeID, *config.N
 	}})}
 	baseIntent := api.Intent{Asset: api.AssetUSDC, Payee: must(api.ParseAddress("0x000000000000000000000000000000000000dEaD")), Amount: api.Dollar}
 	policy := f.newWalletPolicy(1)
-	policy.Payees = []api.Address{baseIntent.Payee}
+	policy.Payees, policy.AgentLimits = []api.Address{baseIntent.Payee}, map[api.Key]api.AgentLimits{f.agent.PublicKey(): {TotalCap: &policy.DailyCap}}
+	// These bytes lack the request ID, so the client accepts their signature only with a receipt.
+	receiptBuilder := f.agent.NewBaseTransferBuilder(func(context.Context, api.Address) (client.BaseTransactionOptions, error) {
+		return client.BaseTransactionOptions{Nonce: uint64(f.paymentCount.Add(1)), MaxFeePerGas: 1}, nil
+	})
 	for shard, business := range f.businesses {
 		must(f.admin.CreateWallets(t.Context(), business, []api.NewWallet{{ID: baseWalletID, Chain: api.ChainBase, Policy: policy}}))
-		f.payers = append(f.payers, &payer{f.wallets[shard], walletID, shard, newIntent(api.Dollar), builder},
-			&payer{must(f.agent.OpenWallet(t.Context(), business, baseWalletID)), baseWalletID, shard, baseIntent, f.agent.NewBaseAuthorizationBuilder(time.Hour)})
+		baseWallet := must(f.agent.OpenWallet(t.Context(), business, baseWalletID))
+		f.payers = append(f.payers,
+			&payer{f.wallets[shard], walletID, shard, newIntent(api.Dollar), builder},
+			&payer{baseWallet, baseWalletID, shard, baseIntent, f.agent.NewBaseAuthorizationBuilder(time.Hour)},
+			&payer{baseWallet, baseWalletID, shard, baseIntent, receiptBuilder})
 	}
 	return f
 }
@@ -76,7 +88,7 @@ func startDistantFixture(t *testing.T, editConfig func(cluster.NodeID, *config.N
 func (f *distantFixture) startCallers() (stop func()) {
 	ctx, cancel := context.WithCancel(f.Context())
 	var group sync.WaitGroup
-	for i := range callersPerWallet * len(f.payers) {
+	for i := range callersPerPayer * len(f.payers) {
 		group.Go(func() {
 			for p := f.payers[i%len(f.payers)]; ctx.Err() == nil; {
 				a := &attempt{payer: p, requestID: fmt.Sprint("direct-", f.paymentCount.Add(1)), request: api.PaymentRequest{Intent: p.intent}}
@@ -115,6 +127,15 @@ func (f *distantFixture) waitForDirectRounds(count float64, indexes ...int) {
 	f.Helper()
 	target := f.sumCounter("cuvane_direct_rounds_total", indexes...) + count
 	f.waitUntil("payments take direct rounds", func() bool { return f.sumCounter("cuvane_direct_rounds_total", indexes...) >= target })
+}
+
+func (f *distantFixture) killAllAtOnce() {
+	for i := range f.nodes {
+		f.check(f.Signal(i+1, syscall.SIGKILL))
+	}
+	for i := range f.nodes {
+		f.check(f.Kill(i + 1))
+	}
 }
 
 func (f *distantFixture) forEachAttempt(action func(*attempt)) {
@@ -171,10 +192,10 @@ func TestDirectRoundsUnderFaultsPassEveryVerification(t *testing.T) {
 	f, all := startDistantFixture(t, enableArchiving), []int{1, 2, 3, 4, 5}
 	stopCallers := f.startCallers()
 	f.waitForDirectRounds(200, all...)
-	f.runBackup(1, 0, "A recovery can import each of its shards", "--verify")
+	f.runBackup(1, 0, importableBackupText, "--verify")
 	for _, index := range []int{2, 3} {
 		f.check(f.Kill(index))
-		f.runBackup(1, 0, "A recovery can import each of its shards", "--verify")
+		f.runBackup(1, 0, importableBackupText, "--verify")
 		f.startNodes(index)
 		f.waitForDirectRounds(200, all...)
 	}
@@ -182,12 +203,7 @@ func TestDirectRoundsUnderFaultsPassEveryVerification(t *testing.T) {
 	f.verifyExports()
 	f.startNodes(4, 5)
 	f.waitForDirectRounds(200, all...)
-	for _, name := range []string{"signatures", "direct_rounds", "direct_closes", "direct_seals"} {
-		t.Logf("%s: %v", name, f.sumCounter("cuvane_"+name+"_total", all...))
-	}
-	for _, index := range all {
-		f.check(f.Signal(index, syscall.SIGKILL))
-	}
+	f.killAllAtOnce()
 	f.startNodes(all...)
 	f.waitForDirectRounds(200, all...)
 	stopCallers()
@@ -202,6 +218,10 @@ func TestDirectRoundsUnderFaultsPassEveryVerification(t *testing.T) {
 // listUnshownPayments returns the file of the manual's step 3 for each business, and the status that each listed payment shows.
 func (f *distantFixture) listUnshownPayments() (paths [shardCount]string, statuses map[*attempt]api.Status) {
 	var lines [shardCount][]byte
+	var lossTimes [shardCount]time.Time
+	for shard, business := range f.businesses {
+		lossTimes[shard] = must(review.FindRecoveryFreeze(f.Context(), f.admin, business)).LostSince
+	}
 	statuses = make(map[*attempt]api.Status)
 	f.forEachAttempt(func(a *attempt) {
 		if a.answer == nil {
@@ -215,11 +235,12 @@ func (f *distantFixture) listUnshownPayments() (paths [shardCount]string, status
 		defer f.mutex.Unlock()
 		if statuses[a] = ""; err == nil {
 			statuses[a] = shown.Status
-		} else {
-			f.Log(err)
+		}
+		if lostSince := lossTimes[a.payer.shard]; a.answer.DecidedAt.Before(lostSince) && statuses[a] != api.StatusFailed {
+			f.Errorf("%s of %v shows %q with error %v, but lost_since is %v", a.requestID, a.answer.DecidedAt, statuses[a], err, lostSince)
 		}
 		lines[a.payer.shard] = append(append(lines[a.payer.shard], must(api.Encode(map[string]any{
-			"wallet": a.payer.id, "request_id": a.requestID, "payee": a.request.Intent.Payee, "amount": a.request.Intent.Amount,
+			"wallet": a.payer.id, "request_id": a.requestID, "payee": a.request.Intent.Payee, "amount": a.request.Intent.Amount, "agent": a.answer.Agent,
 			"transaction_id": api.TransactionID(a.answer.Signature), "transaction": a.request.Transaction,
 		}))...), '\n')
 	})
@@ -232,41 +253,70 @@ func (f *distantFixture) listUnshownPayments() (paths [shardCount]string, status
 	return paths, statuses
 }
 
-func TestRecoveryKeepsTheReturnedSignaturesOfDirectRounds(t *testing.T) {
-	f, all := startDistantFixture(t, func(cluster.NodeID, *config.Node) {}), []int{1, 2, 3, 4, 5}
-	stopCallers := f.startCallers()
-	f.waitForDirectRounds(500, all...)
-	for _, index := range all {
-		f.check(f.Signal(index, syscall.SIGKILL))
-	}
-	stopCallers()
-	for _, index := range all {
-		if f.check(f.Kill(index)); index <= 3 {
-			f.wipeNode(index)
-		}
-	}
-	approvals := f.approveRecovery("continue from the log of node", 4, 5)
-	for _, index := range []int{4, 5} {
-		f.runRecoveryStep(0, "0 were set aside", "apply", index, approvals...)
-	}
+// reconcileAndRetry follows the manual from the start of the nodes. Only a payment that the recovered log cannot open may fail.
+func (f *distantFixture) reconcileAndRetry() {
+	all := []int{1, 2, 3, 4, 5}
 	f.startNodes(all...)
-	f.check(f.platform.ConfirmRestrictions(t.Context()))
+	f.check(f.platform.ConfirmRestrictions(f.Context()))
 	f.verifyExports()
-	f.runBackup(2, 0, "A recovery can import each of its shards", "--verify")
-
+	f.runBackup(2, 0, importableBackupText, "--verify")
 	paths, statuses := f.listUnshownPayments()
-	counts := map[string]int{}
-	for a, status := range statuses {
-		counts[a.payer.id+" "+string(status)]++
-	}
-	t.Logf("%d attempts; listed: %v", len(f.attempts), counts)
 	for shard, business := range f.businesses {
 		f.runAdminCommand(business, "is reconciled and still frozen", "business", "reconcile", "--yes", paths[shard])
 		f.runAdminCommand(business, "is in force", "unfreeze", "--all", "--yes")
 	}
-	f.retryAttempts(func(a *attempt) bool { return a.answer == nil || statuses[a] != "" && statuses[a] != api.StatusSigning })
+	f.retryAttempts(func(a *attempt) bool {
+		status, isListed := statuses[a]
+		return a.answer == nil || isListed && status != api.StatusSigning && f.mayLoseSignatures
+	})
 	f.verifyExports()
-	f.runBackup(4, 0, "A recovery can import each of its shards", "--verify")
+	f.runBackup(4, 0, importableBackupText, "--verify")
 	f.startCallers()
 	f.waitForDirectRounds(100, all...)
+}
+
+func TestRecoveryKeepsTheReturnedSignaturesOfDirectRounds(t *testing.T) {
+	f := startDistantFixture(t, enableArchiving)
+	stopCallers := f.startCallers()
+	f.waitForDirectRounds(300, 1, 2, 3, 4, 5)
+	f.waitUntilArchived()
+	f.killAllAtOnce()
+	stopCallers()
+	for index := 1; index <= 3; index++ {
+		f.wipeNode(index)
+	}
+	approvals := f.approveRecovery("copy a survivor's data_dir", 4, 5)
+	arguments := slices.Clone(approvals)
+	for _, node := range f.nodes[3:] {
+		f.check(os.CopyFS(node.DataDir+"-copy", os.DirFS(node.DataDir)))
+		arguments = append(arguments, "--copy-from", node.DataDir+"-copy")
+	}
+	for index := 1; index <= 5; index++ {
+		if index <= 3 {
+			f.check(os.Remove(f.nodes[index-1].AnchorFile))
+		}
+		f.runRecoveryStep(0, "", "apply", index, arguments...)
+	}
+	f.reconcileAndRetry()
+}
+
+func TestRecoveryFromBackupsWithOpenDirectRounds(t *testing.T) {
+	f, all := startDistantFixture(t, func(cluster.NodeID, *config.Node) {}), []int{1, 2, 3, 4, 5}
+	f.mayLoseSignatures = true
+	stopCallers := f.startCallers()
+	f.waitForDirectRounds(200, all...)
+	var backups []string
+	for _, index := range all {
+		backups = append(backups, f.runBackup(index, 0, "Wrote")[0])
+	}
+	f.killAllAtOnce()
+	stopCallers()
+	for _, index := range all {
+		f.restoreBackup(index, backups[index-1])
+	}
+	approvals := f.approveRecovery("continue from the log of node", all...)
+	for _, index := range all {
+		f.runRecoveryStep(0, "0 were set aside", "apply", index, approvals...)
+	}
+	f.reconcileAndRetry()
 }
