@@ -36,7 +36,7 @@ All votes of one pass share a write, and the node's flush starts its sync togeth
 | 8 | 5.6 | 12.0 | the same |
 | 64 | 21 | 81 | the same |
 
-Base's times precede the single buffer for its nonce data. At 5,000 Solana payments a second and 30 ms, the voter took about 4% of a node's samples. The scalar additions stay on the event loop, because a hand-off to a worker would add a pass to every round. Signing and verifying a Void do too: each takes one Ed25519 operation for a whole round, after a failure.
+Base's times precede the single buffer for its nonce data. At 30 ms, the voter took about 4% of a node's samples at 5,000 Solana payments a second, and 3% at 10,000. In the second run, on two cores a node with the log in memory, a round's last stage had a mean of 16.5 ms and a p99 of 32, against a one-way delay of 15. The scalar additions stay on the event loop, because a hand-off to a worker would add a pass to every round. Signing and verifying a Void do too: each takes one Ed25519 operation for a whole round, after a failure.
 
 ## Choices
 
@@ -57,4 +57,6 @@ Base's times precede the single buffer for its nonce data. At 5,000 Solana payme
 
 ## Checks
 
-On five processes at 30 ms and 1,700 requests a second, a fifth of them retries, one run of 90 s cut the power of one, two, three and all five nodes, killed all five, and wiped one. Each power loss dropped the unsynced writes. The run signed 114,630 payments, and broke no promise.
+On five processes at 30 ms and 1,700 requests a second, a fifth of them retries, one run of 90 s cut the power of one, two, three and all five nodes, killed all five, and wiped one. Each power loss dropped the unsynced writes. The run signed 114,630 payments, and broke no promise. A second run, of 75 s with 30% of the wallets on Base, added pauses, a partition and a restored disk. It signed 55,828, and broke none either.
+
+Two tests of the offline recovery destroyed their disks within 250 ms of a returned signature, after waiting for all replicas to apply the log. That log had no `Record` yet, so rule 12 held those payments. The tests' wait now begins with a read, which waits for the `Record`.

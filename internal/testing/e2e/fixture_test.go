@@ -329,7 +329,14 @@ func (f *fixture) waitForLogs(metric string, nodeCount int) {
 	}
 }
 
+// waitUntilApplied waits until all five logs have each payment that was returned so far. A direct round returns a signature
+// before its Record is proposed, and a read waits for that Record.
 func (f *fixture) waitUntilApplied() {
+	for _, business := range f.businesses {
+		ctx, cancel := context.WithTimeout(f.Context(), 10*time.Second)
+		_, _ = f.admin.GetBusinessBudget(ctx, business) // A business that cannot be read has no running payment.
+		cancel()
+	}
 	f.waitForLogs("cuvane_shard_applied_index", cluster.OperatorCount)
 }
 
