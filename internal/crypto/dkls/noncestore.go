@@ -164,6 +164,7 @@ func (e *Engine) takeNonces(s *Session) (err error) {
 		s.members[i].adoptNonce(o.nonces[index])
 		o.lastUseTick = e.tickCount
 		//guard:effect I6 TestStoredNonceSignsOnce
+		//guard:effect I6 TestDishonestCoordinatorOfStoredNoncesGetsNoBanAndNoSecondUse
 		store.eraseNonce(name, index)
 	}
 	return err

@@ -3,6 +3,7 @@ package dkls
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 var firstThreeNodes = [...]party.NodeID{getNode(1), getNode(2), getNode(3)}
@@ -370,5 +372,86 @@ func TestStockFollowsTheDemand(t *testing.T) {
 	}
 	if engine.GetStock().Take(firstThreeNodes, 0, MaxMembers) == nil {
 		t.Error("the stock did not outlast an idle period")
+	}
+}
+
+// claimRandomly starts a session at signer that may differ from the other signers' in its nonces, members, digests and mode.
+func (n *network) claimRandomly(signer party.Operator, members []*round, earlierIDs []NonceID) {
+	var requests []singleRequest
+	ids, fault := slices.Clone(members[0].requests[signer].NonceIDs), n.scheduler.IntN(16)
+	position := n.scheduler.IntN(len(members))
+	switch fault {
+	case 0:
+		ids[position] = earlierIDs[n.scheduler.IntN(len(earlierIDs))]
+	case 1:
+		slices.Reverse(ids)
+	case 2:
+		ids = nil
+	case 3:
+		ids, members = ids[:position+1], members[:position+1]
+	}
+	for i, r := range members {
+		request := r.requests[signer]
+		if request.NonceIDs, request.IsDirect = ids, ids != nil; fault == 4 && i == position {
+			request.Digest[0]++
+		}
+		if fault != 5 || i != position || len(members) == 1 {
+			requests = append(requests, request)
+		}
+	}
+	if err := n.engines[signer].startSession(requests...); err != nil && !errors.Is(err, ErrUnknownNonce) {
+		n.Fatal(err)
+	}
+}
+
+// All three signers are honest. Their coordinator gives each another request, and repeats session IDs and nonces.
+func TestDishonestCoordinatorOfStoredNoncesGetsNoBanAndNoSecondUse(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	n, isRevealed := newNetwork(t, 0b01111).skipBaseOTs(), map[string]bool{}
+	n.intercept = func(from, to party.Operator, p packet) bool {
+		if p.getKind() != kindReveal {
+			return true
+		}
+		values := IdentifyCorrelations(p)
+		for _, reveal := range decodeBodies[revealBody](p) {
+			values = append(values, fmt.Sprint(from, to, reveal.Points[nonceInput]))
+		}
+		for _, value := range values {
+			if isRevealed[value] {
+				t.Fatalf("signer %d has used a nonce or a correlation twice", from)
+			}
+			isRevealed[value] = true
+		}
+		return true
+	}
+	var earlierIDs []NonceID
+	var sessionID SessionID
+	shareCount := 0
+	for range 120 {
+		ids := n.takeNonces(4, 1+n.scheduler.IntN(3))
+		members := n.newDirectBlock(4, ids)
+		if earlierIDs = append(earlierIDs, ids...); n.scheduler.IntN(2) == 0 {
+			sessionID = n.random.generateBytes()
+		}
+		n.rounds[sessionID] = members[0]
+		for signer := range firstThree.All() {
+			for _, r := range members {
+				r.requests[signer].SessionID = sessionID
+			}
+			for n.claimRandomly(signer, members, earlierIDs); n.scheduler.IntN(4) > 0 && n.runStep(); {
+			}
+		}
+		n.runUntilIdle()
+		for signer := range firstThree.All() {
+			if engine := n.engines[signer]; engine.sessions[sessionID] != nil {
+				engine.Cancel(sessionID)
+			}
+		}
+		n.runUntilIdle()
+		shareCount += len(slices.DeleteFunc(members[0].results[1], func(result MemberResult) bool { return result.Err != nil }))
+	}
+	if n.assertNoFaults(); shareCount < 20 || shareCount > len(earlierIDs)-20 {
+		t.Errorf("signer 1 has given %d shares for %d nonces, expected at least 20 shares and 20 failures", shareCount, len(earlierIDs))
 	}
 }
