@@ -3,12 +3,14 @@ package keygen
 import (
 	"crypto/ecdh"
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -20,6 +22,7 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/dkg/dkgtest"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func must[T any](value T, err error) T {
@@ -46,6 +49,13 @@ type fixture struct {
 
 // newFixture returns a batch of entry version 1 that all have confirmed, in which operator 5 was dealt bad shares.
 func newFixture() *fixture {
+	random := rand.NewChaCha8([32]byte{})
+	return newFixtureWithDealings(func(batch dkg.Batch, dealer cluster.Operator) []byte {
+		return must(dkgtest.DealBadShares(random, batch, dealer, cluster.NewOperatorSet(5)))
+	})
+}
+
+func newFixtureWithDealings(deal func(dkg.Batch, cluster.Operator) []byte) *fixture {
 	manifest := new(cluster.Manifest)
 	f := &fixture{batch: &keybatch.State{
 		ID: 1, Batch: dkg.Batch{Group: group.Ed25519, KeyCount: 1}, Wallets: []string{"w"}, CreationVersion: logformat.EntryVersion1,
@@ -59,9 +69,8 @@ func newFixture() *fixture {
 		manifest.Operators[operator-1].EncryptionKey = f.batch.Batch.Recipients[operator-1]
 	}
 	f.environment.ClusterID = manifest.ComputeClusterID()
-	random := rand.NewChaCha8([32]byte{})
 	for dealer := range cluster.NewOperatorSet(1, 2, 3).All() {
-		data := must(dkgtest.DealBadShares(random, f.batch.Batch, dealer, cluster.NewOperatorSet(5)))
+		data := deal(f.batch.Batch, dealer)
 		f.applyMessage(dealer, logformat.KeyDealing, data...)
 		f.dealings = append(f.dealings, dkg.Dealing{Dealer: dealer, Data: data})
 	}
@@ -204,4 +213,33 @@ func TestStoredSharesServeOnlyConfirmedBatches(t *testing.T) {
 	if restartKeyring().GetCachedShares(&unconfirmed) != nil || restartKeyring().GetCachedShares(&laterAttempt) != nil {
 		t.Error("the disk supplied the shares of an unconfirmed batch or of another dealing attempt")
 	}
+}
+
+// After a recovery, a dishonest leader replays two dealings and the confirmations, which sign only the root. The third dealer keeps
+// its secret, and changes the rest of its polynomial.
+func TestStoredSharesOfReplacedDealingsAreNotUsed(t *testing.T) {
+	disk := memoryShareCache{}
+	loadShares := func(lastDealerSeed byte) (shares, dealt []group.Scalar, root api.Hash) {
+		f := newFixtureWithDealings(func(batch dkg.Batch, dealer cluster.Operator) []byte {
+			seed := [32]byte{byte(dealer)}
+			if dealer == 3 {
+				seed[1] = lastDealerSeed
+			}
+			secret := []group.FieldElement{batch.Group.ConvertInteger(int(dealer))}
+			return must(dkg.DealEdited(rand.NewChaCha8(seed), batch, dealer, secret, func(cluster.Operator, []byte) {}))
+		})
+		batch, keyring := must(f.GetKeyBatch(1)), newTestKeyring(1)
+		keyring.Disk = disk
+		return must(keyring.LoadShares(batch)), must(newTestKeyring(1).LoadShares(batch)), batch.Root
+	}
+	lostShares, _, lostRoot := loadShares(0)
+	shares, dealt, root := loadShares(1)
+	if root != lostRoot || slices.Equal(dealt, lostShares) {
+		t.Fatal("the second dealings have another root, or the same shares")
+	}
+	var violation error
+	if !slices.Equal(shares, dealt) {
+		violation = errors.New("a restarted keyring has the shares of the lost dealings")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
