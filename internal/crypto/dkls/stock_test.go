@@ -439,7 +439,9 @@ func TestDishonestCoordinatorOfStoredNoncesGetsNoBanAndNoSecondUse(t *testing.T)
 			for _, r := range members {
 				r.requests[signer].SessionID = sessionID
 			}
-			for n.claimRandomly(signer, members, earlierIDs); n.scheduler.IntN(4) > 0 && n.runStep(); {
+			n.claimRandomly(signer, members, earlierIDs)
+			for range n.scheduler.IntN(8) {
+				n.runStep()
 			}
 		}
 		n.runUntilIdle()
