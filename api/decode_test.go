@@ -33,6 +33,9 @@ var validBodies = []struct{ target, body string }{
 	{"wallet", `{` + walletKeys + `,"approvals":[{"above":"1","required":1}],"frozen":true,"max_fee_lamports":0,` +
 		`"agent_expiry":{` + key + `:"2030-01-01T00:00:00Z"}}`},
 	{"payment", `{"transaction":"AQI=","intent":` + intent + `}`},
+	{"business", `{` + businessKeys + `,"monthly_cap":"0","groups":{"a":{},"b":{"daily_cap":"1","monthly_cap":"2"}}}`},
+	{"wallet", `{` + walletKeys + `,"group":"a","internal_transfers":{"wallet_prefix":"team-"}}`},
+	{"payment", `{"transaction":"AQI=","payee_wallet":"a","intent":` + intent + `}`},
 	{"check", `{"intent":` + intent + `}`},
 	{"check", `{"intent":` + strings.Replace(intent, "EPj", `\u0045Pj`, 1) + `}`},
 	{"decision", `{"decision":"reject","intent":` + intent + `}`},
@@ -41,6 +44,13 @@ var validBodies = []struct{ target, body string }{
 
 var invalidBodies = []struct{ target, body, expectedError string }{
 	{"business", ``, `body is empty`},
+	{"business", `{` + businessKeys + `,"groups":null}`, `groups: expected an object, got null`},
+	{"business", `{` + businessKeys + `,"groups":{"a":null}}`, `expected an object, got null`},
+	{"wallet", `{` + walletKeys + `,"group":""}`, `group: the value is empty`},
+	{"wallet", `{` + walletKeys + `,"group":null}`, `group: expected a string, got null`},
+	{"wallet", `{` + walletKeys + `,"internal_transfers":{"wallet_prefix":""}}`, `wallet_prefix: the value is empty`},
+	{"payment", `{"transaction":"AQI=","payee_wallet":"a/b","intent":` + intent + `}`, `payee_wallet "a/b"`},
+	{"check", `{"payee_wallet":"","intent":` + intent + `}`, `payee_wallet: the value is empty`},
 	{"business", `null`, `expected an object, got null`},
 	{"business", `{` + businessKeys, `invalid JSON at byte`},
 	{"business", `{` + businessKeys + `}{}`, `unexpected "{}" after`},

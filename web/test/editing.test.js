@@ -99,6 +99,41 @@ test("a list without open payments shows a new payment", async () => {
   await page.getByText("First payment").waitFor();
 });
 
+test("an admin adds a group and a monthly cap, moves a wallet there, and sees the budgets", async () => {
+  await loadPage("#policy");
+  await page.getByLabel("Monthly cap of all wallets together").fill("90,000");
+  await clickButton("Add a group");
+  await page.getByLabel("Group", { exact: true }).fill("2027");
+  await page.getByLabel("Group's monthly cap").fill("30");
+  await clickButton("Review changes");
+  await page.getByText('monthly_cap: "30.00"').waitFor();
+  await clickButton("Sign");
+  await page.getByText("The change is in force.").waitFor();
+
+  createWallets("grouped", "5000");
+  editPolicy("grouped", { internal_transfers: { wallet_prefix: "10" } });
+  await loadPage("#policy?wallet=grouped");
+  await page.getByText('other wallets whose IDs start with "10"').waitFor();
+  await page.getByLabel("Group whose caps it shares").selectOption("2027");
+  await signEdit();
+  const { group, internal_transfers: transfers } = readPolicy("grouped");
+  assert.deepEqual([group, transfers], ["2027", { wallet_prefix: "10" }]);
+  sendPayment("grouped", "within", "20", "", 0);
+  sendPayment("grouped", "above", "11", "", EXIT_REFUSED);
+
+  await loadPage("#wallets?search=grouped");
+  await page.getByText("$20.00 of $30.00").waitFor();
+  await page.getByText("of the monthly cap of $90,000.00").waitFor();
+  await page.getByText("Group 2027").waitFor();
+  assert.equal(await page.getByText("under the group monthly cap").count(), 2);
+
+  await loadPage("#policy");
+  await page.getByLabel("Daily cap of all wallets together").fill("80,000");
+  await signEdit();
+  const { groups, monthly_cap: monthlyCap } = readPolicy("");
+  assert.deepEqual([groups, monthlyCap], [{ 2027: { monthly_cap: "30.000000" } }, "90000.000000"]);
+});
+
 test("a review shows the pending change that it would discard", async () => {
   fixture.run("business confirm-key --key second-admin");
   editPolicy("", { admin_quorum: 2 });

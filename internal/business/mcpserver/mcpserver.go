@@ -115,7 +115,7 @@ func New(ctx context.Context, wallet *Wallet) *mcp.Server {
 	})
 	addTool(ctx, server, wallet.getBudget, &mcp.Tool{
 		Name: "get_budget", Annotations: &mcp.ToolAnnotations{ReadOnlyHint: true},
-		Description: "Read what you may still spend under the wallet's caps and your own, and the policy with the allowed payees. This is not the wallet's balance.",
+		Description: "Read what you may still spend under the caps of the wallet, its group and its business, and your own, and the policy with the allowed payees. This is not the wallet's balance.",
 	})
 	return server
 }

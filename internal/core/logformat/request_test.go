@@ -113,6 +113,7 @@ func FuzzPaymentBody(f *testing.F) {
 	for body := range paymentBodies {
 		f.Add(body)
 		f.Add(strings.Replace(body, "AQID", "AQ\nID", 1))
+		f.Add(strings.Replace(body, `AQID"`, `AQID","payee_wallet":"a"`, 1))
 	}
 	f.Fuzz(func(t *testing.T, body string) {
 		var expected api.PaymentRequest
@@ -124,7 +125,7 @@ func FuzzPaymentBody(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if r.Intent != expected.Intent || !bytes.Equal(r.Transaction, expected.Transaction) {
+		if r.Intent != expected.Intent || !bytes.Equal(r.Transaction, expected.Transaction) || r.PayeeWallet != expected.PayeeWallet {
 			t.Fatalf("request is %+v, expected %+v", r, expected)
 		}
 		checkSigningText(t, r, "PUT", paymentTarget, body)

@@ -50,21 +50,23 @@ agent_expiry: {` + agentKey + ": 2030-01-31}\n---\n")
 
 func TestParseNamesTheLineAndTheValueOfAnError(t *testing.T) {
 	for suffix, expected := range map[string]string{
-		"montly_cap: 5":                   `line 5: unknown key "montly_cap"`,
-		"monthly_cap:":                    "line 5: monthly_cap: the value is empty",
-		"monthly_cap: 1,000":              `line 5: monthly_cap: amount "1,000"`,
-		"monthly_cap: 1e3":                `amount "1e3"`,
-		"monthly_cap: [1]":                "expected a single value",
-		"approvals:":                      "line 5: approvals: the value is empty",
-		"approvals:\n\t- above: 1":        "line 6 is indented with a tab",
-		"daily_cap: 99":                   `line 5: duplicate key "daily_cap"`,
-		"max_fee_wei: 010":                `leading zeros, got "010"`,
-		"payments_per_minute: 4294967296": "payments_per_minute: 4294967296 must be an integer",
-		"frozen: maybe":                   `expected true or false, got "maybe"`,
-		"approvals: [{above: 1}]":         `required key "required" is missing`,
-		"approvals: &cycle [*cycle]":      "approvals[0]: expected a mapping",
-		"agent_expiry: {abc: 2030-01-01}": `key "abc" must be 64 hex digits`,
-		"---\nmonthly_cap: 5":             "a second document",
+		"montly_cap: 5":                           `line 5: unknown key "montly_cap"`,
+		"monthly_cap:":                            "line 5: monthly_cap: the value is empty",
+		"monthly_cap: 1,000":                      `line 5: monthly_cap: amount "1,000"`,
+		"monthly_cap: 1e3":                        `amount "1e3"`,
+		"monthly_cap: [1]":                        "expected a single value",
+		"approvals:":                              "line 5: approvals: the value is empty",
+		"approvals:\n\t- above: 1":                "line 6 is indented with a tab",
+		"daily_cap: 99":                           `line 5: duplicate key "daily_cap"`,
+		"max_fee_wei: 010":                        `leading zeros, got "010"`,
+		"payments_per_minute: 4294967296":         "payments_per_minute: 4294967296 must be an integer",
+		"group:":                                  "group: the value is empty",
+		"internal_transfers: {wallet_prefix: ''}": "wallet_prefix: the value is empty",
+		"frozen: maybe":                           `expected true or false, got "maybe"`,
+		"approvals: [{above: 1}]":                 `required key "required" is missing`,
+		"approvals: &cycle [*cycle]":              "approvals[0]: expected a mapping",
+		"agent_expiry: {abc: 2030-01-01}":         `key "abc" must be 64 hex digits`,
+		"---\nmonthly_cap: 5":                     "a second document",
 		"agent_expiry: {" + agentKey + ": 2030-01-01 12:00:00}": "or have a zone",
 	} {
 		if _, err := parseWalletPolicy(basePolicy + suffix); err == nil || !strings.Contains(err.Error(), expected) {
@@ -87,6 +89,7 @@ func TestReadDecodesUTF16JSON(t *testing.T) {
 
 func FuzzParsedPolicySurvivesFormatting(f *testing.F) {
 	f.Add(basePolicy + "approvals: [{above: 0.5, required: 1}]\npayee_lists: ['1.000000', 'null']")
+	f.Add(basePolicy + "group: 2027\ninternal_transfers: {wallet_prefix: 10.5}")
 	f.Add(`{"agents":[],"payees":["11111111111111111111111111111111"],"per_payment_limit":1,"daily_cap":"0"}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		policy, err := parseWalletPolicy(text)
