@@ -14,13 +14,15 @@ A business had one shared cap, `daily_cap`. A finance team needs a monthly one, 
 | | **The day's sum, and that of the month's earlier days** | Chosen. Only a day's first payment changes the second sum, so a business pays nothing for a cap that it lacks. |
 | A cap added just after the upgrade | Count only from the upgrade | The cap would be too high for up to a month. |
 | | Sum the wallets when the cap is added | It needs a flag in each business, and refunds must know whether the sum was made. |
-| | **Sum the wallets at the switch to version 6** | Chosen. It is one sequential scan, in a pause that the upgrade has anyway. |
+| | **Sum the wallets at the switch to version 6** | Chosen. It is one sequential scan, in a pause that the upgrade has anyway: 0.9 to 2.0 s for a million wallets in one shard, on a busy machine. |
 | A group's storage | In the business's counters | Each flush would write up to 1,000 groups. |
 | | **A key of its own** | Chosen. The key outlasts the policy's entry, so removing a group and adding it again resets nothing. |
 | A payment's group | A pointer in `state.Payment` | That type fills its size class. |
 | | **A tagged field, set by each evaluation** | Chosen. A pinned payment is charged where it was reserved, and the audit compares the field with the policy. |
 
 The scan at the upgrade finds neither fees nor the charges of wallets that a recovery lost. So the metadata keeps the time of the switch, and a refund of such a charge leaves the earlier days alone.
+
+`BenchmarkPayments -predict` has 400,000 payments of 20,000 wallets without shared caps. In alternating runs on eight cores of a busy machine, the serial step took 6.1, 6.4, 5.7, 6.6 µs a payment before, and 4.6, 5.9, 5.6, 6.4 µs with these caps and [internal transfers](internal-transfers.md). That difference is within the noise. Allocations (7.70 a payment), the log and the state are unchanged.
 
 ## Recoveries
 
@@ -33,4 +35,5 @@ A signer predicts a reservation if it fits on top of all unapplied requests. It 
 ## Found on the way
 
 - The command line shortens every string that looks like an amount, so a group `2027` would have been shown as `2027.00`, and applied as another group.
+- The previous release's command line got 409 without end for a policy with the new keys: it drops them, so its base hash was wrong. The schema is now checked first.
 - `"group": ""` from an unset template variable would have taken a wallet out of its budget. It is rejected, like a null cap.

@@ -51,7 +51,7 @@ func addIntentFlags(command *cobra.Command, intent *api.Intent, payeeWallet *str
 	intent.Asset = api.AssetUSDC
 	addTextFlag(command, &intent.Payee, "to", "the payee's `address`")
 	addTextFlag(command, &intent.Amount, "amount", "the amount of USDC in `dollars`, such as 12.50")
-	command.Flags().Func("to-wallet", "make an internal transfer to the `wallet` with this ID; without --to, the key must be able to read it", func(id string) error {
+	command.Flags().Func("to-wallet", "make an internal transfer to the `wallet` with this ID; --to is optional if the key is a reader, or an agent of that wallet", func(id string) error {
 		*payeeWallet = id
 		return api.CheckID("wallet", id)
 	})

@@ -46,7 +46,7 @@ Exit codes: 0 signed (with --submit: settled), 3 refused, 4 waiting for approval
 12 the cluster lost data (check the chain), 13 a quota is used up (repeat the command later).`,
 		Example: `  cuvane pay purchasing order-1 --key agent --to ADDRESS --amount 12.50 --fund --submit
   cuvane pay purchasing order-2 --key agent --to ADDRESS --amount 300 --wait 1h
-  cuvane pay treasury top-up-1 --key treasurer --to-wallet purchasing --amount 20 --submit`,
+  cuvane pay treasury top-up-1 --key treasurer --to-wallet purchasing --to ITS_ADDRESS --amount 20 --submit`,
 		Args: requireArguments(2), ValidArgsFunction: completeWallet,
 	}
 	addIntentFlags(command, &options.intent, &options.payeeWallet)

@@ -101,7 +101,7 @@ func (l *Ledger) checkBusinessPolicy(request *logformat.Request) state.ChangeChe
 		return state.ChangeCheck{Problem: problem, Business: b}
 	}
 	removedKey, schema := policy.FindRemovedBusinessKey(b.Policy.BusinessPolicy, document, l.hasRule(rule.ReaderSchema))
-	return state.ChangeCheck{Problem: cmp.Or(l.checkBaseHash(request, func() api.Hash { return policy.HashBusiness(b.Policy.BusinessPolicy) }),
+	return state.ChangeCheck{Problem: cmp.Or(l.checkSchemaFirst(request, removedKey, schema), l.checkBaseHash(request, func() api.Hash { return policy.HashBusiness(b.Policy.BusinessPolicy) }),
 		l.checkReconciled(b, document), l.checkPolicySchema(request, removedKey, schema), checkDependencies(&b.AdminState, document), l.checkGroupsKept(b, document),
 		l.checkFreezeOrder(b, request, b.Policy.Version, b.Policy.Frozen),
 		l.checkEditBase(b, request, b.Fields)), Business: b}
@@ -126,7 +126,7 @@ func (l *Ledger) checkWalletPolicy(request *logformat.Request) state.ChangeCheck
 	}
 	if problem = checkVersion(document.Version, w.Policy.Version); problem == nil {
 		removedKey, schema := policy.FindRemovedKey(&w.Policy.WalletPolicy, document)
-		problem = cmp.Or(l.checkBaseHash(request, func() api.Hash { return policy.HashWallet(&w.Policy.WalletPolicy) }),
+		problem = cmp.Or(l.checkSchemaFirst(request, removedKey, schema), l.checkBaseHash(request, func() api.Hash { return policy.HashWallet(&w.Policy.WalletPolicy) }),
 			newInvalidRequest(b.Policy.CheckWallet(document)), l.checkPolicySchema(request, removedKey, schema), l.checkFreezeOrder(b, request, w.Policy.Version, w.Policy.Frozen),
 			l.checkEditBase(b, request, w.Fields), l.checkLostAgentsKnown(b, w, document), l.checkLostGroupCount(b, w, document))
 	}
@@ -153,6 +153,15 @@ func (l *Ledger) checkPolicySchema(request *logformat.Request, key string, schem
 			key, api.PolicySchemaParameter, schema)
 	}
 	return nil
+}
+
+// checkSchemaFirst is checkPolicySchema from rule.SchemaBeforeBaseHash on. An earlier client hashes the policy without the keys
+// that it lacks, and reading the policy again would not resolve that conflict.
+func (l *Ledger) checkSchemaFirst(request *logformat.Request, key string, schema int) *api.Problem {
+	if !l.hasRule(rule.SchemaBeforeBaseHash) {
+		return nil
+	}
+	return l.checkPolicySchema(request, key, schema)
 }
 
 func (l *Ledger) precheckChange(request *logformat.Request) (answer, bool) {

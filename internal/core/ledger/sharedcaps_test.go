@@ -238,6 +238,20 @@ func TestEarlierClientCannotRemoveASharedCap(t *testing.T) {
 	}
 }
 
+// Such a client drops the keys when it reads a policy, so its base hash is wrong too.
+func TestEarlierClientLearnsWhichKeyItLacks(t *testing.T) {
+	f := newGroupFixture(t, api.GroupLimits{})
+	business, wallet := *must(f.GetBusiness(admin1.key, "acme", f.now)), f.getWallet("w").Policy
+	business.Groups, wallet.Group = nil, ""
+	businessQuery, walletQuery := fmt.Sprint("?policy_schema=3&base_hash=", policy.HashBusiness(&business)), fmt.Sprint("?policy_schema=3&base_hash=", policy.HashWallet(&wallet))
+	business.Version, wallet.Version = business.Version+1, wallet.Version+1
+	for _, outcome := range []Outcome{f.call(admin1, "PUT", businessQuery, business), f.call(admin1, "PUT", "/wallets/w/policy"+walletQuery, wallet)} {
+		if detail := f.expect(outcome, "invalid_request").Problem.Detail; !strings.Contains(detail, "would remove group") {
+			t.Errorf("detail %q does not name the key", detail)
+		}
+	}
+}
+
 func TestGroupCapBoundsTheFeesOfItsWallets(t *testing.T) {
 	f := newGroupFixture(t, api.GroupLimits{MonthlyCap: new(api.Amount(highestFeeValue))})
 	f.advance(time.Hour)

@@ -229,4 +229,6 @@ const (
 	SharedCaps Rule = 6
 	// A wallet policy may have internal_transfers, and a payment payee_wallet.
 	InternalTransfers Rule = 6
+	// An edit that fails both the check of its schema and that of its base hash gets the problem of the first.
+	SchemaBeforeBaseHash Rule = 6
 )
