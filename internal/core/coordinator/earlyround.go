@@ -67,6 +67,7 @@ func (c *Coordinator) prepareEarlyRound(index uint64, payments []proposedPayment
 
 func (c *Coordinator) sendEarlyRound(early *round) {
 	for _, payment := range early.proposed {
+		//guard:effect I7 sim.TestEditWaitsForNoDirectRound
 		c.gates.setHold(payment.SubmittedRequest, !early.isDirect())
 	}
 	c.sendRound(early)

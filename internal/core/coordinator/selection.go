@@ -131,6 +131,7 @@ func (c *Coordinator) getRanking() *ranking {
 		isFast := latency <= 2*sorted[cluster.Threshold-1]+slowMargin
 		isUnhealthy := view.GetShard(c.config.Shard).SelectHealthier(peer.Status.Health).Len() >= cluster.Threshold
 		if c.isQuiet(peer.ID) {
+			//guard:effect I7 sim.TestQuietVotersGetNoDirectRound
 			c.ranking.quiet = c.ranking.quiet.With(operator)
 		}
 		if isUnhealthy && peer.ID != self || c.ranking.quiet.Contains(operator) || c.now < c.avoidedUntil[operator-1] {

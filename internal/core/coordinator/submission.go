@@ -214,6 +214,7 @@ func (c *Coordinator) proposeRequest(submission *SubmittedRequest) {
 		original.duplicates = append(original.duplicates, submission)
 		return
 	}
+	//guard:reject I4 sim.TestLateRecordCountsOnTheDayOfItsAnswer
 	if c.entryClock.isHeld {
 		c.intake.held = append(c.intake.held, submission)
 		return

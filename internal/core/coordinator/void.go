@@ -53,6 +53,7 @@ func (p *payment) awaitsVoid() bool { return p.open.Pin.IsUndecided() && !p.pin.
 // followPin takes the pin of a payment in record.PhaseSigning.
 func (c *Coordinator) followPin(p *payment) {
 	if p.pin.reported.state == record.PinNone && p.open.Pin.IsUndecided() {
+		//guard:effect I8 sim.TestReadAfterASignatureShowsIt
 		c.barriers.addSeal(c.now, p)
 	}
 	p.pin.reported = makePinSnapshot(p.open.Pin)
@@ -65,6 +66,7 @@ func (c *Coordinator) followPin(p *payment) {
 // followVoid takes a payment whose Void is proposed or applied.
 func (c *Coordinator) followVoid(p *payment) {
 	if p.pin.isVoided = true; p.pin.heldAbort != nil {
+		//guard:effect I1 sim.TestObjectionToADirectRoundGivesNoSignature
 		c.proposer.add(logformat.AppendAbort(c.proposer.commands, *p.pin.heldAbort))
 		p.pin.heldAbort = nil
 	}
@@ -130,6 +132,7 @@ func (c *Coordinator) closeRoundsOfQuietSigners() {
 // resumeAfterVoid stops the timeout of a block that has had its one round before the Void, and starts it again afterwards.
 // While any undecided round holds log time back, a Seal waits too, because the ledger could not see that its bytes have expired.
 func (c *Coordinator) resumeAfterVoid(b *block) {
+	//guard:reject I3 sim.TestOutageRefusesNoPayment
 	if c.entryClock.isHeld {
 		b.roundTimer.deadline = c.now // Each check of the deadlines calls again.
 		return

@@ -22,7 +22,9 @@ func ComputeRoundID(request *peerproto.SignRequest) logformat.RoundID {
 		header = append(codec.AppendUvarints(header, uint64(member.Payment), uint64(member.KeyBatch)), member.Tag[:]...)
 	}
 	hash, id := sha256.New(), logformat.RoundID{Index: request.Index}
+	//guard:effect I3 TestRoundIDCoversAllThatTheSignersShare
 	hash.Write(header)
+	//guard:effect I3 TestRoundIDCoversAllThatTheSignersShare
 	hash.Write(request.Parameters)
 	hash.Sum(id.Hash[:0])
 	return id
@@ -38,6 +40,7 @@ func (r *Round) isTooLate(evaluation *ledger.Evaluation, validUntil int64) bool 
 // the log must have named it, and it objects only after the Void (rules 6 and 10).
 func (s *ShardSigner) isAllowedByPin(round *Round, position int, payment *ledger.Payment) bool {
 	if pin := payment.Pin; round.Request.IsDirect {
+		//guard:require I1 TestDirectRequestNeedsItsOwnUndecidedPinInTime
 		return pin.IsUndecided() && pin.GetRound().ID == round.id && int(pin.GetPosition()) == position && !round.isTooLate(payment.Evaluation, payment.ValidUntil)
 	}
 	//guard:require I1 sim.TestSignerOfTheSecondRoundHoldsItsObjectionBack only=holdsObjectionBack group=held-objection
@@ -45,6 +48,7 @@ func (s *ShardSigner) isAllowedByPin(round *Round, position int, payment *ledger
 }
 
 func (s *ShardSigner) isNamedByClose(pin *ledger.Pin) bool {
+	//guard:require I1 TestOrdinaryRoundOfAPinnedPaymentNeedsACloseThatNamesTheSigner
 	return pin.GetState() != record.PinOpen && pin.GetNamedSigners().Contains(s.signer.config.Self.Operator())
 }
 

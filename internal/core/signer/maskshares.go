@@ -56,6 +56,7 @@ func (s *ShardSigner) PreparePlainShares(recipient cluster.NodeID, payments []*l
 			member.seeds = s.signer.Keyring.FindSeeds(s.ledger, seal.Keys.Seeds)
 		}
 		if needsSignatures && seal.Direct != nil {
+			//guard:effect I3 sim.TestMovedVotersPreventTheFailureOfAReturnedSignature
 			member.vote = s.host.FindVote(payment)
 		}
 		if member.seeds != nil || needsSignatures && s.ledger.IsRetired(seal.Keys.Seeds.Epoch) {
@@ -87,6 +88,7 @@ func (s *ShardSigner) PrepareVoteShares(recipient cluster.NodeID, payments []*le
 	members, sums := make([]maskedRound, 0, len(payments)), slices.Clone(sums)
 	var seeds *mask.Seeds
 	for i, payment := range payments {
+		//guard:reject I3 TestVoteShareNeedsAnOpenPin
 		if payment.Pin.GetState() != record.PinOpen {
 			continue
 		}
