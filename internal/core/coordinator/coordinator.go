@@ -134,6 +134,7 @@ func (c *Coordinator) Tick() {
 	c.restartBlocksWithNewHolders()
 	c.sealIfVotersAreMissing()
 	c.closeRoundsOfQuietSigners()
+	c.pauseIfVotersAreQuiet()
 	c.expireSubmissions()
 	c.expireDealers()
 	c.expireConfirmationWaits()

@@ -19,8 +19,8 @@ const (
 	commitOverdueDelay = 200 * time.Millisecond
 	// timeLimitMargin is how long before the timestamp limit of a round, in milliseconds, no round opens and no record waits.
 	timeLimitMargin = 1000
-	// promotionPause is how long no direct round opens after a call of AllowsPromotion.
-	promotionPause = 500 * time.Millisecond
+	// pauseDuration is how long no direct round opens after a call of AllowsPromotion, or after two voters were quiet.
+	pauseDuration = 500 * time.Millisecond
 	// After votes that stay missing, no direct round opens for minVotePause. The pause doubles up to maxVotePause.
 	minVotePause = time.Second
 	maxVotePause = 32 * time.Second
@@ -28,7 +28,7 @@ const (
 
 // directState is what decides whether the leader opens direct rounds.
 type directState struct {
-	promotionPauseEnd, votePauseEnd time.Duration
+	pauseEnd, votePauseEnd time.Duration
 	// votePause is the length of the latest pause for missing votes, or zero if votes have opened a payment since.
 	votePause time.Duration
 	// hasFailedRound says that this Process has closed or sealed a direct round. Fewer than four voters may be working.
@@ -39,7 +39,7 @@ func (r *round) isDirect() bool { return r.id.Index != 0 }
 
 // AllowsPromotion reports whether the replica may propose a new voter (rule 11). No direct round opens while the calls continue.
 func (c *Coordinator) AllowsPromotion() bool {
-	c.direct.promotionPauseEnd = c.now + promotionPause
+	c.direct.pauseEnd = c.now + pauseDuration
 	c.HastenRecords()
 	_, hasRound := c.findOldestRoundTime()
 	//guard:require I8 sim.TestPromotionWaitsForTheVoid
@@ -66,7 +66,7 @@ func (c *Coordinator) mayOpenDirectRounds(logTime int64) bool {
 	if c.proposer.isRejected || !c.HasFastQuorum() || c.now < c.direct.votePauseEnd {
 		return false
 	}
-	if c.now < c.direct.promotionPauseEnd || c.status.IsPromoting || !c.config.Ledger.AllowsDirectRounds() {
+	if c.now < c.direct.pauseEnd || c.status.IsPromoting || !c.config.Ledger.AllowsDirectRounds() {
 		return false
 	}
 	if pending := c.early.pending; len(pending) > 0 && c.now-pending[0].sentAt > commitOverdueDelay+2*c.getQuorumRoundTrip() {
@@ -190,6 +190,13 @@ func (c *Coordinator) pauseForMissingVotes() {
 	if d := &c.direct; c.now >= d.votePauseEnd {
 		d.votePause = min(max(2*d.votePause, minVotePause), maxVotePause)
 		d.votePauseEnd = c.now + d.votePause
+	}
+}
+
+// pauseIfVotersAreQuiet keeps a leader with an erratic link from opening direct rounds whenever it happens to hear four voters.
+func (c *Coordinator) pauseIfVotersAreQuiet() {
+	if c.countQuietVoters() > cluster.OperatorCount-cluster.FastThreshold {
+		c.direct.pauseEnd = c.now + pauseDuration
 	}
 }
 

@@ -115,6 +115,10 @@ func (c *Coordinator) adoptEarlyRound(early *round) {
 		// The requests have arrived. The timeout still allows for a signer that waits for the apply.
 		b.roundTimer.start(c.now, c.computeRoundTimeout(b)-c.getQuorumRoundTrip()/2)
 	}
+	if early.isDirect() && !early.isClosed && early.objectors == 0 {
+		// What has delayed the commit may delay the shares too, and a Close just before them leaves few votes.
+		b.roundTimer.deadline += min(2*max(0, c.now-early.sentAt-c.getQuorumRoundTrip()-slowMargin), maxTimeout/2)
+	}
 	clear(early.replies[:])
 	for rank, reply := range buffered {
 		if reply != nil && c.rounds[request.Round] != nil {

@@ -110,7 +110,7 @@ func (c *Coordinator) closePins(members []*payment, signers cluster.OperatorSet)
 func (c *Coordinator) closeRoundsOfQuietSigners() {
 	lacksQuietSigner := func(r *round) bool {
 		for rank, node := range r.signers {
-			if r.isDirect() && r.replies[rank] == nil && c.isQuiet(node) && c.now > r.sentAt+c.getQuorumRoundTrip() {
+			if r.isDirect() && r.replies[rank] == nil && c.hasProbablyFailed(node) {
 				return true
 			}
 		}
@@ -127,6 +127,24 @@ func (c *Coordinator) closeRoundsOfQuietSigners() {
 			b.roundTimer.deadline = min(b.roundTimer.deadline, c.now)
 		}
 	}
+}
+
+// hasProbablyFailed reports whether voter has been quiet for twice the timeout, while two others are not. Otherwise this node's own
+// link may be the cause, and a Close could reach the followers together with the entry, before their votes.
+func (c *Coordinator) hasProbablyFailed(voter cluster.NodeID) bool {
+	if voter == c.service.config.Self || c.now-c.config.HeardAt[voter.Operator()-1] <= 2*quietTimeout {
+		return false
+	}
+	return c.countQuietVoters() <= cluster.OperatorCount-cluster.Threshold
+}
+
+func (c *Coordinator) countQuietVoters() (count int) {
+	for _, voter := range c.status.Voters {
+		if voter == 0 || c.isQuiet(voter) {
+			count++
+		}
+	}
+	return count
 }
 
 // resumeAfterVoid stops the timeout of a block that has had its one round before the Void, and starts it again afterwards.
