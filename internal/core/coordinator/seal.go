@@ -108,8 +108,10 @@ func (c *Coordinator) recordAbstention(r *round, operator cluster.Operator) {
 
 // completeRound takes a round with all three replies.
 func (c *Coordinator) completeRound(r *round) {
+	//guard:reject I3 sim.TestOutageRefusesNoPayment only=isHeld group=held-seal
+	mustWait := r.block.awaitsVoid || c.entryClock.isHeld
 	switch {
-	case !r.isDirect() && (r.block.awaitsVoid || c.entryClock.isHeld):
+	case mustWait && !r.isDirect():
 		r.block.awaitsVoid, r.followsClose = true, true // resumeAfterVoid calls again.
 		c.markChanged(r.block)
 	case c.takeSums(r):

@@ -150,7 +150,7 @@ func (c *Coordinator) countQuietVoters() (count int) {
 // resumeAfterVoid stops the timeout of a block that has had its one round before the Void, and starts it again afterwards.
 // While any undecided round holds log time back, a Seal waits too, because the ledger could not see that its bytes have expired.
 func (c *Coordinator) resumeAfterVoid(b *block) {
-	//guard:reject I3 sim.TestOutageRefusesNoPayment
+	//guard:reject I3 sim.TestOutageRefusesNoPayment group=held-seal
 	if c.entryClock.isHeld {
 		b.roundTimer.deadline = c.now // Each check of the deadlines calls again.
 		return
@@ -171,9 +171,8 @@ func (c *Coordinator) resumeAfterVoid(b *block) {
 		return
 	}
 	held := b.rounds[len(b.rounds)-1]
-	held.startedAt = c.now
-	b.roundTimer.start(c.now, c.computeRoundTimeout(b))
-	if held.objectors != 0 {
+	if b.roundTimer.start(held.sentAt, c.computeRoundTimeout(b)); held.objectors != 0 {
+		held.startedAt = c.now // They have waited for the Void.
 		held.awaitObjectors()
 	} else if held.isComplete() {
 		c.completeRound(held)
