@@ -7,6 +7,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
@@ -112,6 +114,32 @@ func TestRandomLongOutagesOfDirectRounds(t *testing.T) {
 		for _, p := range payments {
 			d.require(p.answer != nil && p.answer.Status == api.StatusSigned, "%s has answer %+v", p.requestID, p.answer)
 		}
+		d.finish()
+	})
+}
+
+// The switch makes the objection's signature invalid, and the objector stops afterwards.
+func TestObjectionToAVoidedPaymentOutlivesASwitch(t *testing.T) {
+	runDirect(t, func(d *directScript) {
+		d.limitVoters(0)
+		d.beforeRound = func() { d.killRoles(nonSigners) }
+		d.addFilter((*sentMessage).isOrdinaryReply)
+		d.addFilter(func(m *sentMessage) bool { return isMessage[*peerproto.Objection](m) && m.to == leaderRole })
+		p := d.newPayment(d.wallet, history.Request{Payee: d.wallet.payees[0], Amount: paymentAmount, ToleratedReason: api.ReasonSignerDisagreement})
+		d.submitPayment(p)
+		d.waitUntil(history.MaxWait, "the round is void", func() bool { return d.coverage["Void by three"] > 0 })
+		d.getNode(firstSigner).denyRule = "deny all"
+		d.runFor(history.MaxWait)
+		// The others now store the objection, and are asked for no share.
+		d.addFilter(isMessage[*peerproto.SignRequest])
+		d.startRoles(nonSigners)
+		d.runFor(time.Second)
+		d.startEpoch("rrrrr")
+		d.require(len(d.committed.currentPins) == 1, "the payment has ended before the switch")
+		d.killRoles(leaderRole | firstSigner)
+		d.runFor(history.MaxWait)
+		d.excuseWaits()
+		d.pay(p, api.StatusFailed)
 		d.finish()
 	})
 }
