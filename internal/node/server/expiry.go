@@ -22,12 +22,11 @@ func (s *Server) markIfExpired(payment *api.Payment) *api.Payment {
 }
 
 func isTransactionExpired(payment *api.Payment, now time.Time) bool {
-	age := now.Sub(payment.DecidedAt)
 	switch {
-	case payment.Status != api.StatusSigned || age < time.Second: // A first answer does not parse its transaction again.
+	case payment.Status != api.StatusSigned || now.Sub(payment.CreatedAt) < time.Second: // A prompt answer does not parse its transaction again.
 		return false
 	case payment.Intent.Payee.Chain == api.ChainSolana:
-		return age >= maxBlockhashLifetime
+		return now.Sub(payment.DecidedAt) >= maxBlockhashLifetime
 	}
 	terms, err := evm.DecodeReplayTerms(payment.Transaction)
 	return err == nil && terms.Authorization != nil && uint64(now.Unix()) >= terms.Authorization.ValidBefore
