@@ -73,7 +73,10 @@ func TestRandomLongOutagesOfDirectRounds(t *testing.T) {
 		}
 		d := newDirectScript(w, chain)
 		const count = 6
-		d.usePolicy(api.WalletPolicy{DailyCap: count * paymentAmount, PaymentsPerMinute: new(uint32(count))})
+		total := api.Amount(count * paymentAmount)
+		d.usePolicy(api.WalletPolicy{
+			DailyCap: total, PaymentsPerMinute: new(uint32(count)), AgentLimits: map[api.Key]api.AgentLimits{d.credentials.agent.key: {DailyCap: &total, TotalCap: &total}},
+		})
 		if w.drawPercent(50) {
 			d.approachMidnight(1100*time.Millisecond + w.drawDuration(drawItem(w, time.Second, 40*time.Second)))
 		}
@@ -103,6 +106,7 @@ func TestRandomLongOutagesOfDirectRounds(t *testing.T) {
 				n.start()
 			}
 			d.runFor(w.drawDuration(drawItem(w, time.Second, 3*time.Second)))
+			d.committed.checkImport()
 		}
 		d.healOperators(cluster.AllOperators)
 		d.runFor(w.drawDuration(drawItem(w, time.Second, 15*time.Second)))
