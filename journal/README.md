@@ -18,6 +18,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Votes on the replicas](votes.md)
 - [Base's first exchange ahead of time](first-exchange-ahead.md)
 - [A review of the cryptography of direct rounds and of the pool on disk](cryptographic-review.md)
+- [A review of direct rounds under crashes and recoveries](crash-review.md)
 - [Making a fork open nothing](fork-protection.md)
 - [Receipts and signed objections](receipts.md)
 - [False reports of a payment's outcome](false-reports.md)

@@ -1,6 +1,6 @@
 # Direct rounds
 
-This entry has the design and its model. The product does not run direct rounds yet. [The model's package comment](../internal/testing/model/doc.go) states the twelve rules and the safety argument, and "rule" refers to those.
+This entry has the design and its model. [The comment of package `vote`](../internal/core/vote/doc.go) states the twelve rules and the safety argument, and "rule" refers to those.
 
 ## Problem
 
