@@ -3,6 +3,7 @@ package api
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"regexp"
 	"strconv"
 	"time"
 )
@@ -27,6 +28,11 @@ const HeaderServerTiming = "Server-Timing"
 
 // HeaderTraceparent is that of W3C Trace Context. A node logs it with a slow call. The signature does not cover it.
 const HeaderTraceparent = "Traceparent"
+
+var traceparentPattern = regexp.MustCompile(`^[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}`)
+
+// FindTraceparent returns the four fields of a HeaderTraceparent at the start of text, or "". A later version may append others.
+func FindTraceparent(text string) string { return traceparentPattern.FindString(text) }
 
 // HeaderLeader is set on a forwarded response to the URL of the node that answered it.
 const HeaderLeader = "Cuvane-Leader"

@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"time"
+
+	"github.com/cuvane/cuvane/api"
 )
 
 // Trace follows the calls that are made with a context of [WithTrace].
 type Trace struct {
-	// Traceparent is a W3C traceparent header, or empty. A node logs it with a slow call. A payment that has one is sent as a
+	// Traceparent is a W3C traceparent header; any other text is ignored. A node logs it with a slow call. A payment that has one is sent as a
 	// call of its own and not on a stream, which costs more CPU, so set it only for sampled traces.
 	Traceparent string
 	// OnAttempt, if set, is called when an attempt ends, which for a hedge can be after its call has returned. It may
@@ -33,6 +35,7 @@ type traceKey struct{}
 
 // WithTrace returns a context whose calls report to trace.
 func WithTrace(ctx context.Context, trace Trace) context.Context {
+	trace.Traceparent = api.FindTraceparent(trace.Traceparent)
 	return context.WithValue(ctx, traceKey{}, trace)
 }
 

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -29,6 +30,16 @@ func TestTraceReportsAttemptsAndSendsItsTraceparent(t *testing.T) {
 		if attempt.Status != http.StatusOK || attempt.NodeURL != p.server.URL || !strings.Contains(attempt.Target, requestID) || attempt.Duration <= 0 ||
 			strings.Contains(attempt.ServerTiming, "leader;dur=") != (traceparent != "") || traceparent != "" && received.Load() != traceparent {
 			t.Errorf("with traceparent %q, the attempt is %+v and the node got %q", traceparent, attempt, received.Load())
+		}
+	}
+}
+
+func TestInvalidTraceparentDoesNotFailAPayment(t *testing.T) {
+	p := startReverseProxy(t, func(*reverseProxy) {})
+	for index, traceparent := range []string{"00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01\r\n", "a\nb", strings.Repeat("a", 100_000)} {
+		ctx := client.WithTrace(t.Context(), client.Trace{Traceparent: traceparent})
+		if _, err := p.wallet.Pay(ctx, fmt.Sprint("order-", index), api.Intent{Asset: api.AssetUSDC, Payee: payee, Amount: 1}, transfer); err != nil {
+			t.Fatalf("with traceparent %.60q, Pay returned %v", traceparent, err)
 		}
 	}
 }

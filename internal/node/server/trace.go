@@ -1,11 +1,11 @@
 package server
 
 import (
-	"regexp"
 	"strconv"
 	"sync/atomic"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -14,12 +14,9 @@ const (
 	slowCallDuration = 400 * time.Millisecond
 	// maxSlowCallLines are logged in one second, and as many more for calls with a traceparent.
 	maxSlowCallLines = 10
-	// traceparentSize is that of the fields in traceparentPattern.
+	// traceparentSize is that of a result of api.FindTraceparent.
 	traceparentSize = 55
 )
-
-// traceparentPattern is that of W3C Trace Context. A later version may append fields.
-var traceparentPattern = regexp.MustCompile(`^[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}`)
 
 // timing says where a call has spent its time. Each field is zero if it is unknown.
 type timing struct {
@@ -52,7 +49,7 @@ func (s *Server) logIfSlow(c *call, answer *response) {
 	if answer.timing.total < slowCallDuration || c.routeIndex == unknownRoute || c.isRead || c.getRoute().serve != nil || c.getTimeout() > callTimeout {
 		return
 	}
-	traceparent, lineCount := traceparentPattern.FindString(c.traceparent), &s.slowCalls.untracedCount
+	traceparent, lineCount := api.FindTraceparent(c.traceparent), &s.slowCalls.untracedCount
 	if traceparent != "" {
 		lineCount = &s.slowCalls.tracedCount
 	}

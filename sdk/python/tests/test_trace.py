@@ -1,5 +1,7 @@
 import re
 
+import pytest
+
 from support.cluster import PAYEES
 from support.servers import create_problem
 
@@ -28,3 +30,11 @@ def test_each_attempt_is_reported_and_carries_the_traceparent(open_wallet, base_
     assert [request for _, request in proxies.requests if request.method == "PUT"][-1].headers[
         "Traceparent"
     ] == TRACEPARENT
+
+
+@pytest.mark.parametrize(("value", "expected"), [(TRACEPARENT + "\r\n", TRACEPARENT), ("é", None), ("a" * 9000, None)])
+def test_invalid_traceparent_does_not_fail_a_payment(open_wallet, base_business, value, expected):
+    attempts = []
+    wallet = open_wallet(base_business, get_traceparent=lambda: value, on_attempt=attempts.append)
+    assert wallet.pay("order", payee=PAYEES["base"], amount="1").signature
+    assert {attempt.traceparent for attempt in attempts} == {expected}

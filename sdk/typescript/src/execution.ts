@@ -15,7 +15,7 @@ import {
 } from "./retry/call.js";
 import { Executor, LANE_LIMITS } from "./retry/executor.js";
 import { Router } from "./router.js";
-import { reportAttempt, type TraceOptions } from "./trace.js";
+import { findTraceparent, reportAttempt, type TraceOptions } from "./trace.js";
 import { getAllowanceMs, isConnectError, type Transport } from "./transport.js";
 
 /** Keeps the timestamp of a long series of retries within the cluster's 5 minutes. */
@@ -122,7 +122,7 @@ class Execution<T> implements CallOutput {
     if (call.signal?.aborted) {
       throw this.#convertAbandonment(call.signal.reason);
     }
-    this.#traceparent = session.trace?.getTraceparent?.();
+    this.#traceparent = findTraceparent(session.trace?.getTraceparent?.());
     this.#request = this.#traceparent ? { ...call, isMultiplexed: false } : call;
     this.#refreshSignature(); // Nodes serve calls in the order of their timestamps, so the time in the queue must count.
     addAbortListener(call.signal, this.#handleAbort);

@@ -39,3 +39,8 @@ export function reportAttempt(
     )
     .catch(() => undefined);
 }
+
+/** Returns the four fields of a W3C traceparent at the start of `text`. Other text might be no valid header. */
+export function findTraceparent(text: string | undefined): string | undefined {
+  return text?.match(/^[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}/)?.[0];
+}

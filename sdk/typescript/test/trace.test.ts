@@ -25,3 +25,16 @@ test("a payment with a traceparent reports its attempt and the node's timing", a
     assert.match(answered.serverTiming ?? "", /^total;dur=[\d.]+, leader;dur=[\d.]+, queue;dur=[\d.]+$/);
   }
 });
+
+test("an invalid traceparent does not fail a payment", async (context) => {
+  const { agentConfig, business } = await createFixture(cluster, "base");
+  let traceparent: string | undefined;
+  const client = await connect({ ...agentConfig, getTraceparent: () => traceparent });
+  context.after(() => client.close());
+  const wallet = await client.openWallet(business, "buyer");
+  for (traceparent of [`${TRACEPARENT}\r\n`, "☃", "a".repeat(9000)]) {
+    const intent = { asset: "USDC", payee: PAYEES.base, amount: "0.01" } as const;
+    const payment = await wallet.pay(`order-${traceparent.length}`, intent, createAuthorizationBuilder());
+    assert.equal(payment.status, "signed");
+  }
+});

@@ -1,5 +1,6 @@
 """What a client reports about the attempts of its calls."""
 
+import re
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -22,3 +23,9 @@ class Attempt:
 
 AttemptListener = Callable[[Attempt], object]
 TraceparentGetter = Callable[[], str | None]
+
+
+def find_traceparent(text: str | None) -> str | None:
+    """Returns the four fields of a W3C traceparent at the start of `text`. Other text might be no valid header."""
+    match = re.match(r"[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}", text or "")
+    return match[0] if match else None

@@ -14,7 +14,7 @@ from cuvane._http import CONNECT_ERRORS, Response
 from cuvane._retry.call import ATTEMPT_TIMEOUT_MS, NO_SHARD, AttemptResult, CallKind, CallRequest, Outcome
 from cuvane._runtime import read_monotonic_ms, read_unix_ms
 from cuvane._text import describe_error
-from cuvane._trace import Attempt
+from cuvane._trace import Attempt, find_traceparent
 from cuvane._trust.proofs import InvalidReceiptError
 
 T = TypeVar("T")
@@ -63,7 +63,7 @@ class Execution(Generic[T]):
         self._signed_target = ""
         self._signed_at = -inf
         self._headers: dict[str, str] = {}
-        self._traceparent = session.get_traceparent() if session.get_traceparent else None
+        self._traceparent = find_traceparent(session.get_traceparent()) if session.get_traceparent else None
         self._attempt_count = 0
         self._has_unproven_verdict = False
         self._last_error = "no answer"
