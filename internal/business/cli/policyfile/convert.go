@@ -47,7 +47,7 @@ func (c *converter) convertValue(node *yaml.Node, destination reflect.Type, path
 		node = node.Alias
 	}
 	if isNull(node) { // An empty cap, expiry or list of approvals must not mean that there is none.
-		return nil, newNodeError(node, path, errors.New("the value is empty: set it, write [] for an empty list, or remove the key"))
+		return nil, newNodeError(node, path, errors.New("the value is empty: set it, write {} for an empty mapping or [] for an empty list, or remove the key"))
 	}
 	if destination.Kind() == reflect.Pointer {
 		destination = destination.Elem()

@@ -60,6 +60,7 @@ func TestParseNamesTheLineAndTheValueOfAnError(t *testing.T) {
 		"daily_cap: 99":                           `line 5: duplicate key "daily_cap"`,
 		"max_fee_wei: 010":                        `leading zeros, got "010"`,
 		"payments_per_minute: 4294967296":         "payments_per_minute: 4294967296 must be an integer",
+		"internal_transfers:":                     "internal_transfers: the value is empty: set it, write {} for",
 		"group:":                                  "group: the value is empty",
 		"internal_transfers: {wallet_prefix: ''}": "wallet_prefix: the value is empty",
 		"frozen: maybe":                           `expected true or false, got "maybe"`,
