@@ -304,9 +304,9 @@ test("a month's export has each final payment once, with names, and no cell is a
   await buyer.tapButton("Download CSV");
   const [header = "", ...rows] = readFileSync(await (await download).path(), "utf8").trimEnd().split("\n");
   await buyer.checkLayout("export");
-  assert.match(header, /^\ufeffcreated_at,.*,payee_name,approver_names$/);
+  assert.match(header, /^\ufeffcreated_at,.*,payee_name,approver_names,payee_wallet$/);
   assert.deepEqual(rows.map((row) => row.split(",")[4]), ["after-freeze", "while-frozen", "freight", "too-early", "order:1"]);
-  assert.ok(rows[2]?.includes(",'@SUM(1),") && rows[2].endsWith(`,'${PAYEE_NAME},`) && rows[4]?.endsWith(",buyer"), rows.join("\n"));
+  assert.ok(rows[2]?.includes(",'@SUM(1),") && rows[2].endsWith(`,'${PAYEE_NAME},,`) && rows[4]?.endsWith(",buyer,"), rows.join("\n"));
 });
 
 test("the audit verifies the passkeys' assertions", () => {

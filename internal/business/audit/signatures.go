@@ -59,6 +59,9 @@ func (s *Summary) countPayment(event checkedEvent) {
 			s.WithdrawalCount++
 		}
 		s.SignedAmount += min(payment.Intent.Amount, math.MaxUint64-s.SignedAmount)
+		if payment.PayeeWallet != "" {
+			s.InternalAmount += min(payment.Intent.Amount, math.MaxUint64-s.InternalAmount)
+		}
 	case payment.Status == api.StatusRefused:
 		s.RefusedCount++
 	case payment.Status == api.StatusFailed:

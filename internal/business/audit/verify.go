@@ -48,6 +48,8 @@ type Summary struct {
 	ApprovalCount uint64     `json:"approvals"`
 	// WithdrawalCount is the number of signed payments that are withdrawals.
 	WithdrawalCount uint64 `json:"withdrawals"`
+	// InternalAmount is the part of SignedAmount that internal transfers have moved.
+	InternalAmount api.Amount `json:"internal_amount,omitzero"`
 	// InvalidSignatureCount is the number of failed payments whose record has an invalid signature.
 	InvalidSignatureCount uint64 `json:"invalid_signatures"`
 	// RecoveryCount is the number of freezes after a recovery, before each of which events may be missing.

@@ -91,13 +91,17 @@ func newAuditVerifyCommand() *cobra.Command {
 		if summary.InvalidSignatureCount > 0 {
 			s.printMessage("%d payments count as failed because their recorded signatures are invalid. An operator may hold valid ones.", summary.InvalidSignatureCount)
 		}
+		signedAmount := fmt.Sprint(summary.SignedAmount, " USDC")
+		if summary.InternalAmount > 0 {
+			signedAmount += fmt.Sprintf(", of which %s in internal transfers", summary.InternalAmount)
+		}
 		return s.printOutcome(nil, summary, `The export is valid. Operators %v of cluster %s signed for it.
 Business   %s
 Events     %d, until %s
 Changes    %d, of which %d are freezes after a recovery
-Payments   %d signed (%s USDC), %d refused, %d failed, with %d approvals`,
+Payments   %d signed (%s), %d refused, %d failed, with %d approvals`,
 			summary.Operators, summary.ClusterID, summary.Business, summary.Head.Count, display.FormatTime(summary.LastTime),
-			summary.ChangeCount, summary.RecoveryCount, summary.SignedCount, summary.SignedAmount, summary.RefusedCount, summary.FailedCount, summary.ApprovalCount)
+			summary.ChangeCount, summary.RecoveryCount, summary.SignedCount, signedAmount, summary.RefusedCount, summary.FailedCount, summary.ApprovalCount)
 	})
 }
 

@@ -26,6 +26,9 @@ func formatPaymentAmount(payment *api.Payment, suffix string) string {
 	if payment.Withdrawal != nil {
 		return display.FormatQuantity(payment.Withdrawal) + " (withdrawal)"
 	}
+	if payment.PayeeWallet != "" {
+		suffix += " (internal transfer)"
+	}
 	return formatDollars(payment.Intent.Amount) + suffix
 }
 

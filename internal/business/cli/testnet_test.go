@@ -81,8 +81,8 @@ func TestMCPAndSettlementOnTestnet(t *testing.T) {
 
 	runCommand(0, "pay solana direct --key agent --amount 1 --to", solanaPayee)
 	export := runCommand(0, "export")
-	expectMatch(t, export, `(?m),base,small,signed,.*,0x\w{40},,0x\w{64},\d{4}-.*Z,$`)
-	transactionID := expectMatch(t, export, `(?m),solana,direct,signed,.*,\w{32,44},(\w{64,88}),,,$`)[1]
+	expectMatch(t, export, `(?m),base,small,signed,.*,0x\w{40},,0x\w{64},\d{4}-.*Z,,$`)
+	transactionID := expectMatch(t, export, `(?m),solana,direct,signed,.*,\w{32,44},(\w{64,88}),,,,$`)[1]
 	expectMatch(t, runCommand(0, "export --key approver"), ",,"+transactionID+",,")
 
 	wallet := solana.MPK(expectMatch(t, runCommand(0, "wallet show solana --json"), `"address": ?"(\w+)"`)[1])

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,12 +26,15 @@ import (
 
 const batchSize = 1000
 
-// Header names the columns of every export.
+// Header names the first columns of every export.
 var Header = []string{
 	"created_at", "decided_at", "day", "wallet", "request_id", "status", "amount", "asset", "chain", "payee", "description",
 	"reason_code", "reason", "agent", "approved_by", "business_policy_version", "wallet_policy_version", "signature",
 	"wallet_address", "transaction_id", "nonce", "valid_before", "withdrawal_units",
 }
+
+// lastColumn ends every export. It follows the columns that a command adds to Header, whose positions are released.
+const lastColumn = "payee_wallet"
 
 // A RowFormatter returns one payment's cells, without escapes.
 type RowFormatter func(context.Context, *settlement.Transfer) ([]string, error)
@@ -51,7 +55,7 @@ func (e *Export) WriteHeader(destination io.Writer, hasByteOrderMark bool) error
 			return err
 		}
 	}
-	return csv.NewWriter(destination).WriteAll([][]string{e.Header})
+	return csv.NewWriter(destination).WriteAll([][]string{append(slices.Clone(e.Header), lastColumn)})
 }
 
 // WriteRows writes a row for each payment, and calls reportProgress after each batch.
@@ -133,7 +137,7 @@ func (e *Export) formatPayment(ctx context.Context, payment *api.Payment, wallet
 			cells[i] = ""
 		}
 	}
-	return cells, err
+	return append(cells, display.EscapeCell(payment.PayeeWallet)), err
 }
 
 // FormatRow returns the cells of Header.
