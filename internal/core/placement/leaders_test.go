@@ -17,11 +17,11 @@ const settlingTime = (testShardCount + 4) * leaderReviewInterval
 
 func TestLeadersConvergeToEvenLoadsAndStay(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for seed := range uint64(8) {
+	for seed := range uint64(20) {
 		m := newModel(seed, 1)
 		m.runFor(settlingTime)
-		if highest, bound := m.measureUtilization(); highest > 1.4*bound {
-			t.Errorf("seed %d: the busiest node has %.2f times the optimal utilization, expected at most 1.4", seed, highest/bound)
+		if highest, bound := m.measureUtilization(); highest > 1.2*bound {
+			t.Errorf("seed %d: the busiest node has %.2f times the optimal utilization, expected at most 1.2", seed, highest/bound)
 		}
 		m.noisePercent = 5
 		if transferCount, _ := m.runFor(25 * time.Second); transferCount > 0 {
@@ -32,7 +32,7 @@ func TestLeadersConvergeToEvenLoadsAndStay(t *testing.T) {
 
 func TestLeadersConvergeOnUnequalNodes(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for seed := range uint64(8) {
+	for seed := range uint64(40) {
 		m := newModel(seed, 1)
 		for _, node := range m.nodes {
 			node.status.Capacity = testCapacity >> m.random.IntN(7)
@@ -173,7 +173,7 @@ func TestNewLeaderKeepsItsShardsForItsTenure(t *testing.T) {
 
 // Operator 5 is down, and only operator 1's logs start at a checkpoint. Its draining node has a learner for each shard that it leads.
 func TestDrainTransfersEachBlockedShardOnce(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(10) {
 		m := newModel(seed, 2)
 		drained, learner, fourth := m.nodes[0], m.nodes[1], m.nodes[6]
 		voters := []*modelNode{drained, m.nodes[2], m.nodes[4]}

@@ -25,14 +25,14 @@ func (m *model) computeExpectedLoads(activeCount int) (loads []float64) {
 
 func TestReplicasConvergeToEvenLoads(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for seed := range uint64(8) {
+	for seed := range uint64(20) {
 		nodeCount := 2 + int(seed%4)
 		m := newModel(seed, nodeCount)
 		drainingIndex := m.random.IntN(3) - 1
 		if drainingIndex >= 0 {
 			m.nodes[drainingIndex].status.IsDraining = true
 		}
-		m.runFor(settlingTime)
+		m.runFor(8 * time.Second)
 		activeCount := nodeCount
 		if drainingIndex >= 0 {
 			activeCount--

@@ -55,8 +55,8 @@ func TestPausedSignerIsHedgedAndThenSkipped(t *testing.T) {
 		s.wallet = s.addWallet(1000 * paymentAmount)
 		healthy, hedges := s.measureLongestWait(2*time.Second), &s.nodes[0].process.set.Coordinators.Counters.Hedges
 		s.require(hedges.Load() == 0, "%d rounds of healthy signers were hedged", hedges.Load())
-		// A direct round takes three one-way delays, and six more after its timeout.
-		limit := map[bool]time.Duration{true: 2, false: 3}[s.disablesDirectRounds] * healthy
+		// A direct round takes three one-way delays, and six more after its timeout. Both factors give a limit of 82 ms.
+		limit := map[bool]time.Duration{true: 200, false: 285}[s.disablesDirectRounds] * healthy / 100
 		for _, n := range s.nodes[1:] {
 			n.process.pause(300 * time.Millisecond)
 			longest := s.measureLongestWait(time.Second)
