@@ -913,7 +913,7 @@ components:
       name: valid_until
       in: query
       description: >
-        The cluster's time, in Unix milliseconds, from which these bytes must not be signed. With it, bytes that are
+        The cluster's time, in Unix milliseconds, from which these bytes must not be sealed. With it, bytes that are
         invalid or late get a 400 `transaction_rejected`, which leaves the request ID unused or its payment `approved`.
       schema: {type: integer, format: int64, minimum: 1}
     cursor: {name: cursor, in: query, description: The previous page's `next_cursor`., schema: {type: string}}
