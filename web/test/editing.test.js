@@ -134,6 +134,25 @@ test("an admin adds a group and a monthly cap, moves a wallet there, and sees th
   assert.deepEqual([groups, monthlyCap], [{ 2027: { monthly_cap: "30.000000" } }, "90000.000000"]);
 });
 
+test("a long group name leaves the amounts in view", async () => {
+  const group = "x".repeat(128);
+  editPolicy("", { groups: { 2027: {}, [group]: {} } });
+  createWallets("long-group", "5000");
+  editPolicy("long-group", { group });
+  await loadPage("#wallets?search=long-group");
+  await page.getByText(`Group ${group}`).waitFor();
+  const overflows = await page.locator("table").evaluateAll((tables) => tables.map((table) => table.getBoundingClientRect().right > innerWidth));
+  assert.deepEqual(overflows, [false, false]);
+});
+
+test("the list of payments marks an internal transfer", async () => {
+  createWallets("source target", "5000");
+  editPolicy("source", { internal_transfers: {} });
+  fixture.run("pay source top-up --key agent --to-wallet target --amount 5");
+  await loadPage("#payments?wallet=source");
+  assert.match(await page.getByRole("row", { name: "top-up" }).innerText(), /Internal transfer/);
+});
+
 test("a review shows the pending change that it would discard", async () => {
   fixture.run("business confirm-key --key second-admin");
   editPolicy("", { admin_quorum: 2 });

@@ -61,7 +61,7 @@ func formatGroupBudget(business *api.Budget, group api.GroupBudget) string {
 	if group.Remaining == nil {
 		return "no cap (" + text + ")"
 	}
-	return fmt.Sprintf("%s left under %s (%s)", formatRemaining(business, *group.Remaining, false), group.LimitedBy, text)
+	return fmt.Sprintf("remaining %s, limited by %s (%s)", formatRemaining(business, *group.Remaining, false), group.LimitedBy, text)
 }
 
 // formatTightestCap returns "" for a business without a cap.

@@ -115,7 +115,8 @@ export function createPaymentStatus({ status, reason, rejected_by: rejectedBy })
  * @param {Payment} payment
  * @returns {(HTMLElement | string)[]}
  */
-function createAmount({ intent, withdrawal }) {
+function createAmount({ intent, withdrawal, payee_wallet: payeeWallet }) {
+  if (payeeWallet) return [formatDollars(intent.amount), createElement("p", "muted small", "Internal transfer")];
   if (!withdrawal) return [formatDollars(intent.amount)];
   const quantity = withdrawal.asset === "USDC" ? formatDollars(intent.amount) : createElement("span", "quantity", formatQuantity(withdrawal));
   return [quantity, createElement("p", "muted small", "Withdrawal")];

@@ -78,7 +78,7 @@ function createGroupTable({ groups = {}, business_frozen: isFrozen, business_sus
     return remaining ? [createElement("strong", {}, formatDollars(remaining)), createElement("p", "muted small", `under the ${capName.replaceAll("_", " ")}`)] : ["No cap"];
   };
   return createTable(Object.entries(groups).sort(([a], [b]) => a.localeCompare(b)), ([name]) => `group ${name}`, [
-    { title: "Group", className: "wide leading", render: ([name, group]) => [createElement("strong", {}, name), createElement("p", "muted small", `Wallets: ${group.wallet_count}`)] },
+    { title: "Group", className: "wide leading", render: ([name, group]) => [createElement("strong", "group-name", name), createElement("p", "muted small", `Wallets: ${group.wallet_count}`)] },
     { title: "Can still spend", className: "number", render: ([, group]) => createGroupRemainder(group) },
     { title: "Signed today", className: "chart", render: ([, group]) => createUse(group) },
     { title: "Signed this month", className: "chart", render: ([, group]) => createUse(selectMonth(group)) },
@@ -126,7 +126,7 @@ function createWalletTable(wallets) {
       className: "wide leading",
       render: (wallet) => [
         createElement("div", "row", createWalletLink(wallet.id), createBadge(formatCode(wallet.chain), ""),
-          wallet.group ? createBadge(`Group ${wallet.group}`, "") : "",
+          wallet.group ? createElement("span", "group-name", createBadge(`Group ${wallet.group}`, "")) : "",
           wallet.frozen ? createBadge(wallet.closed ? "Closed" : "Frozen", "bad") : "",
           createElement("a", { className: "button", href: `#policy?${new URLSearchParams({ wallet: wallet.id })}`, title: `Freeze ${wallet.id}, or edit its limits and payees` }, "Manage")),
         wallet.address ? createAddress(wallet.id, wallet.address) : createElement("p", "muted small", "The address appears once four operators have confirmed it."),
