@@ -23,6 +23,7 @@ Up to 21 bits for a key, all runs keep their Bloom filters, which take one cache
 
 The filter is a file beside its run. Inside the run it would have needed a rewrite of every stored run, and a rebuild could not vote before it was computed.
 Its checksum covers the run's metadata too, and is checked before the first lookup. A file that fails is written again from the run, whose pages have their own checksums.
+At first that metadata had no checksum of the pages, so a run accepted the filter of another operator's run with the same size and fences, and read a key as absent. Only a run of an earlier release still relies on its fences.
 
 ## The runs
 

@@ -17,7 +17,7 @@ import (
 )
 
 // A filter file holds the ribbon filter of one run. It has filterFileHeader, the blocks, and a checksum of those and of the
-// run's metadata. A block has its fence, its seed, the number of words in a plane, and each plane. Numbers are little-endian.
+// run's metadata and fences. A block has its fence, its seed, the number of words in a plane, and each plane. Numbers are little-endian.
 //
 // The file is derived from the run, so it is not synced, and one that is missing or invalid is written again.
 const (
@@ -33,10 +33,10 @@ func (r *run) getFilterPath() string {
 	return strings.TrimSuffix(r.getPath(), runSuffix) + filterSuffix
 }
 
-// finishFilterChecksum makes a valid filter file invalid for any other run.
+// finishFilterChecksum makes a valid filter file invalid for any other run. It covers r.fences, because a plain run has no FenceChecksum.
 func (r *run) finishFilterChecksum(checksum uint32) []byte {
 	var metadata []byte
-	for _, field := range []uint64{r.Number, uint64(r.RecordCount), uint64(r.PageCount), uint64(r.FenceChecksum)} {
+	for _, field := range append([]uint64{r.Number, uint64(r.RecordCount), uint64(r.PageCount), uint64(r.PagesChecksum)}, r.fences...) {
 		metadata = binary.LittleEndian.AppendUint64(metadata, field)
 	}
 	return binary.LittleEndian.AppendUint32(nil, storefs.UpdateChecksum(checksum, metadata))

@@ -189,6 +189,29 @@ func TestDamagedFilterFileIsWrittenAgain(t *testing.T) {
 	}
 }
 
+// Two operators' runs of one shard can have the same number, size and fences, and differ in a few keys.
+func TestFilterFileOfASimilarRunIsWrittenAgain(t *testing.T) {
+	f, other := newIndexFixture(t, 1<<20), newIndexFixture(t, 1<<20)
+	path := f.installRandomRecords(150).getFilterPath()
+	other.records = slices.Clone(f.records)
+	other.records[75].high++
+	other.installRecords()
+	other.completeMerges()
+	foreign, err := storefs.ReadFile(other.fileSystem, path)
+	mustSucceed(t, errors.Join(err, storefs.WriteFile(f.fileSystem, path, foreign)))
+	f.reopenIndex()
+	f.completeMerges()
+	f.checkLookup(f.records[75], true)
+}
+
+func TestFilterChecksumCoversTheFencesOfAPlainRun(t *testing.T) {
+	metadata := runMetadata{Number: 1, RecordCount: 150}
+	first, second := &run{runMetadata: metadata, fences: []uint64{1}}, &run{runMetadata: metadata, fences: []uint64{2}}
+	if bytes.Equal(first.finishFilterChecksum(0), second.finishFilterChecksum(0)) {
+		t.Error("two plain runs with different fences accept the same filter file")
+	}
+}
+
 func TestUnreadableRunGetsNoFilter(t *testing.T) {
 	f := newIndexFixture(t, 1<<20)
 	r := f.installRandomRecords(3 * keysPerBlock)

@@ -25,6 +25,8 @@ type runMetadata struct {
 	// PageCount is zero for a run of store format 2 or 3, which has plain records and no fences.
 	PageCount                     int64
 	FenceChecksum, FilterChecksum uint32
+	// PagesChecksum covers the checksums of all pages, so it tells runs with equal sizes and fences apart. Released runs have zero.
+	PagesChecksum uint32
 }
 
 // A run is an immutable file of hashed records in ascending order: pages, their fences, and an optional Filter.

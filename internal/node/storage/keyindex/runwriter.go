@@ -61,6 +61,7 @@ func (w *runWriter) appendPage(page *[pageSize]byte) error {
 	}
 	w.group = append(w.group, page[:pagePayloadSize]...)
 	w.group = binary.BigEndian.AppendUint32(w.group, w.run.computePageChecksum(w.group[len(w.group)-pagePayloadSize:], w.run.PageCount))
+	w.run.PagesChecksum = storefs.UpdateChecksum(w.run.PagesChecksum, w.group[len(w.group)-pageSize+pagePayloadSize:])
 	if w.run.PageCount++; len(w.group) < cap(w.group) {
 		return nil
 	}
