@@ -27,7 +27,7 @@ func OpenClusterStore(manifest *cluster.Manifest, historyURL string, options sto
 	options.ClusterID, options.ReadAppliedIndex, options.IsStateOfLog = manifest.ComputeClusterID(), inspect.ReadAppliedIndex, isStateOfLog
 	options.ShardCount, options.DecodeMembershipIndex, options.ReadAmbiguousHead = manifest.ShardCount, replica.DecodeMembershipIndex, readAmbiguousHead
 	options.FindOrigin = func(shard cluster.Shard, log disk.Log, state disk.Reader) (disk.Origin, error) {
-		return findOrigin(manifest, shard, archive.ReadEntries(vfs.Default, shard, 1, options.ArchiveDirectories...), log, state)
+		return findOrigin(manifest, shard, archive.ReadEntries(vfs.Default, options.ClusterID, shard, 1, options.ArchiveDirectories...), log, state)
 	}
 	options.ReadFreeSpace = func() (uint64, uint64, error) { return readFreeSpace(unix.Statfs, options.DataDir) }
 	options.ReplayArchives = func(id cluster.Shard, staged disk.State, entries iter.Seq2[disk.Entry, error], stored disk.LogState) error {

@@ -98,7 +98,7 @@ type replayer struct {
 }
 
 func (r *replayer) applyArchives(ctx context.Context) error {
-	for entry, err := range archive.ReadEntries(vfs.Default, r.Shard, 1, r.Directory) {
+	for entry, err := range archive.ReadEntries(vfs.Default, r.clusterID, r.Shard, 1, r.Directory) {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}

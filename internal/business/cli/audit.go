@@ -143,7 +143,7 @@ each sealed payment. The archive must start at index 1, and shows all businesses
 			return fmt.Errorf("the replay failed for %d of %d shards: %s", len(failures), manifest.ShardCount, strings.Join(failures, "; "))
 		}
 		if entryCount == 0 {
-			return fmt.Errorf("%s holds no archive file", directory)
+			return fmt.Errorf("%s holds no archive file of cluster %s", directory, manifest.ComputeClusterID())
 		}
 		if !hasEvents {
 			return fmt.Errorf("no command in %s takes effect in cluster %s: the archive is of another cluster, or ends before the first business", directory, manifest.ComputeClusterID())

@@ -93,7 +93,7 @@ func TestInstallShard(t *testing.T) {
 // readArchivedRange checks the archived entries of shard 0 from firstIndex and returns the last one's index.
 func readArchivedRange(fileSystem vfs.FS, firstIndex uint64) (uint64, error) {
 	lastIndex := firstIndex - 1
-	for entry, err := range archive.ReadEntries(fileSystem, 0, firstIndex, testArchiveDirectory) {
+	for entry, err := range archive.ReadEntries(fileSystem, cluster.ID{}, 0, firstIndex, testArchiveDirectory) {
 		if err != nil {
 			return lastIndex, err
 		}

@@ -112,7 +112,7 @@ func TestArchivesOfDifferentLogsAreKeptAndNotJoined(t *testing.T) {
 			}
 			var last disk.Entry
 			var lastErr error
-			for entry, err := range ReadEntries(fileSystem, 0, 1, testArchiveDirectory) {
+			for entry, err := range ReadEntries(fileSystem, testClusterID, 0, 1, testArchiveDirectory) {
 				last, lastErr = entry, err
 			}
 			if test.isOneLog && (lastErr != nil || last.Index != 5) || !test.isOneLog && !strings.Contains(fmt.Sprint(lastErr), "different logs") {
@@ -136,7 +136,7 @@ func TestLongLogIsSplitIntoBoundedFiles(t *testing.T) {
 	})
 	measuredSize, measureErr := MeasureFiles(0, stored.Log(), disk.LogState{}, entryCount)
 	storagetest.MustSucceed(t, errors.Join(writeErr, measureErr))
-	for entry, err := range ReadEntries(fileSystem, 0, 1, testArchiveDirectory) {
+	for entry, err := range ReadEntries(fileSystem, testClusterID, 0, 1, testArchiveDirectory) {
 		storagetest.MustSucceed(t, err)
 		lastIndex = entry.Index
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/node/storage/storagetest"
@@ -29,7 +30,7 @@ func writeEntries(t *testing.T, fileSystem vfs.FS, entries []disk.Entry) (size, 
 }
 
 func collectEntries(fileSystem vfs.FS, firstIndex uint64) (entries []disk.Entry, _ error) {
-	for entry, err := range ReadEntries(fileSystem, 0, firstIndex, testArchiveDirectory) {
+	for entry, err := range ReadEntries(fileSystem, cluster.ID{}, 0, firstIndex, testArchiveDirectory) {
 		if err != nil {
 			return entries, err
 		}

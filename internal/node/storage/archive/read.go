@@ -17,14 +17,14 @@ import (
 )
 
 // ReadEntries yields the shard's archived entries in directories, which may be buckets, in order, from firstIndex. It ends with an
-// error if an entry is damaged, is missing while a later one is archived, or if two archives are of different logs.
-func ReadEntries(fileSystem vfs.FS, shard cluster.Shard, firstIndex uint64, directories ...string) iter.Seq2[disk.Entry, error] {
-	return readEntries(fileSystem, cluster.ID{}, shard, firstIndex, directories, nil)
+// error if an entry is damaged, is missing while a later one is archived, or if two archives are of different logs. It leaves out
+// the archives that name another cluster than clusterID.
+func ReadEntries(fileSystem vfs.FS, clusterID cluster.ID, shard cluster.Shard, firstIndex uint64, directories ...string) iter.Seq2[disk.Entry, error] {
+	return readEntries(fileSystem, clusterID, shard, firstIndex, directories, nil)
 }
 
-// ReadEntriesOfLog is ReadEntries, except that it leaves out the archives of other clusters and of a log that a recovery has replaced,
-// and ends at the base of log. log is zero if the node has no replica. The caller must check
-// that the result is its own log.
+// ReadEntriesOfLog is ReadEntries, except that it leaves out the archives of a log that a recovery has replaced, and ends at the base
+// of log. log is zero if the node has no replica. The caller must check that the result is its own log.
 func ReadEntriesOfLog(fileSystem vfs.FS, clusterID cluster.ID, shard cluster.Shard, log disk.LogState, firstIndex uint64, directories ...string) iter.Seq2[disk.Entry, error] {
 	return readEntries(fileSystem, clusterID, shard, firstIndex, directories, &log)
 }
