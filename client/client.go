@@ -113,6 +113,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer c.router.postponeClose()()
 	if err = c.refreshCluster(ctx); err != nil {
 		c.Close()
 		return nil, err

@@ -13,21 +13,6 @@ const (
 	maxDiscoveryInterval = time.Minute
 )
 
-// A refresh connects to several nodes, and an agent needs only its shard's leader. So closeDelay later, the client closes its idle
-// connections to each node that has had no signed call for recentCallAge. The delay lets a first call reuse its connection.
-const (
-	closeDelay    = 2 * time.Second
-	recentCallAge = 10 * time.Second
-)
-
-func (c *Client) closeUnusedConnections() {
-	for _, target := range c.router.listNodes() {
-		if time.Since(time.Unix(target.calledAt.Load(), 0)) > recentCallAge {
-			target.closeIdle()
-		}
-	}
-}
-
 // discoverOperators reads the list of nodes again until it has one of each operator, or ctx ends. A node lists
 // only the peers that it has heard from since its start, and it may stop before the client's next call.
 func (c *Client) discoverOperators(ctx context.Context) {
@@ -41,7 +26,6 @@ func (c *Client) discoverOperators(ctx context.Context) {
 
 // refreshCluster reads the list of nodes, and then several nodes' chains of manifests.
 func (c *Client) refreshCluster(ctx context.Context) error {
-	defer func() { time.AfterFunc(closeDelay, c.closeUnusedConnections) }()
 	startedAt := time.Now()
 	if _, err := c.GetCluster(ctx); err != nil {
 		return err

@@ -38,3 +38,25 @@ func TestAgentKeepsOnlyTheConnectionsOfItsCalls(t *testing.T) {
 		t.Errorf("the client is connected to %v, expected only the node that it called", urls)
 	}
 }
+
+// A simultaneous start of many agents delays their reads of manifests, and makes them hedge.
+func TestAgentKeepsOnlyItsLeadersConnectionAfterASlowStart(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	f := newFixture(t)
+	f.intercept(func(_ int, _ *http.Request, forward func() reply) reply {
+		time.Sleep(time.Second)
+		return forward()
+	})
+	f.config.Key, f.config.HedgeDelay = f.agentKey, 50*time.Millisecond
+	agent := must(client.Connect(t.Context(), f.config))
+	defer agent.Close()
+	must(agent.OpenWallet(t.Context(), "acme", "travel"))
+	if urls := agent.ListConnectedNodes(); len(urls) < 2 {
+		t.Fatalf("the client is connected to %v, expected the nodes of its hedges", urls)
+	}
+	for deadline := time.Now().Add(40 * time.Second); len(agent.ListConnectedNodes()) != 1; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the client is connected to %v, expected one node", agent.ListConnectedNodes())
+		}
+	}
+}

@@ -144,7 +144,11 @@ func (a *attempt) Evaluate() retry.Result {
 	e, answer, err := a.execution, &a.response, a.err
 	if err == nil {
 		if err = e.accept(answer); err == nil {
-			return retry.Result{Status: retry.StatusAnswered, Leader: e.client.router.findLeader(answer).index}
+			leader := e.client.router.findLeader(answer)
+			if !a.request.isPublic {
+				e.client.router.recordLeader(a.request.shard, leader)
+			}
+			return retry.Result{Status: retry.StatusAnswered, Leader: leader.index}
 		}
 		err = fmt.Errorf("%s: %w", answer.node.url, err)
 	}

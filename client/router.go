@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -30,13 +31,19 @@ type router struct {
 	configuredCount int
 	// operatorNodes holds, at index i-1, the node of operator i that a description has listed last, or nil.
 	operatorNodes [cluster.OperatorCount]*node
+	// calledLeaders holds, by shard, the leader that the latest answer to a signed call has named.
+	calledLeaders    map[cluster.Shard]*node
+	isCloseScheduled atomic.Bool
 }
 
 func newRouter(urls []string, roots *x509.CertPool, executor *retry.Executor) (*router, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("config.URLs is empty: it must list at least one node")
 	}
-	r := &router{executor: executor, tlsConfig: &tls.Config{RootCAs: roots}, nodesByURL: make(map[string]*node)}
+	r := &router{
+		executor: executor, tlsConfig: &tls.Config{RootCAs: roots},
+		nodesByURL: make(map[string]*node), calledLeaders: make(map[cluster.Shard]*node),
+	}
 	for _, nodeURL := range urls {
 		if r.addNodeLocked(nodeURL) == nil {
 			return nil, newNodeURLError(nodeURL)
@@ -59,6 +66,7 @@ func (r *router) addNodeLocked(nodeURL string) *node {
 	index := len(r.nodes)
 	added := newNode(nodeURL, r.tlsConfig, func() { r.executor.RecordActivity(index) })
 	if added != nil {
+		added.connections.ReportConnection, added.uploadConnections.ReportConnection = r.scheduleClose, r.scheduleClose
 		r.nodes, r.nodesByURL[nodeURL] = append(r.nodes, added), added
 		r.executor.Update(func(scheduler *retry.Scheduler, _ retry.Time) { added.index = scheduler.AddNode() })
 	}

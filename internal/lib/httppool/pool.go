@@ -36,6 +36,9 @@ var ErrNotSent = errors.New("no connection")
 
 // Pool is safe for concurrent use.
 type Pool struct {
+	// ReportConnection is nil, or is set before the first call. It follows each new connection, and must not use the Pool.
+	ReportConnection func()
+
 	origin, address string
 	tlsConfig       *tls.Config
 	// Calls without a connection queue for turn. Only its holder waits for changed.
@@ -192,6 +195,9 @@ func (p *Pool) addConnection() {
 		p.dialErr, p.failedAt = err, time.Now()
 	} else {
 		p.connections = append(p.connections, added)
+	}
+	if err == nil && p.ReportConnection != nil {
+		p.ReportConnection()
 	}
 }
 
