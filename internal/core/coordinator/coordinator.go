@@ -134,6 +134,7 @@ func (c *Coordinator) Tick() {
 	c.restartBlocksWithNewHolders()
 	c.sealIfVotersAreMissing()
 	c.closeRoundsOfQuietSigners()
+	//guard:effect I7 sim.TestQuietVotersGetNoDirectRound group=quiet
 	c.pauseIfVotersAreQuiet()
 	c.expireSubmissions()
 	c.expireDealers()

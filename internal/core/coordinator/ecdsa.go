@@ -38,29 +38,3 @@ func (ecdsaScheme) getPublicKey(state *ledger.Ledger, evaluation *ledger.Evaluat
 	}
 	return keys.PublicKeys[evaluation.Key.Index], nil
 }
-
-// switchToStockedSigners takes a round that is prepared for best, who lack stored nonces. It prepares it for the next best signers
-// that have some and no higher penalty, if there are any, and returns the signers.
-func (c *Coordinator) switchToStockedSigners(criteria *signerCriteria, eligible, best cluster.OperatorSet, maxPenalty uint32, next *round) cluster.OperatorSet {
-	stock, replaceable := c.service.config.GetStock(), best.Without(c.service.config.Self.Operator())
-	for replaced := cluster.OperatorSet(1); stock != nil && replaced <= replaceable; replaced++ {
-		if replaced&^replaceable != 0 {
-			continue
-		}
-		signers, penalty := c.chooseSigners(criteria, eligible&^replaced)
-		// A direct round takes four one-way delays, and the ordinary one with best seven.
-		isBetter := signers.IsQuorum() && penalty <= maxPenalty && c.getHighestScore(signers) <= c.getHighestScore(best)*7/4
-		if isBetter && stock.HasNonces(c.listVoters(signers), criteria.keyEpoch, len(next.members)) {
-			c.prepareSigners(criteria, signers, next)
-			return signers
-		}
-	}
-	return best
-}
-
-func (c *Coordinator) getHighestScore(signers cluster.OperatorSet) (highest uint32) {
-	for operator := range signers.All() {
-		highest = max(highest, c.getRanking().ranks[operator-1]&(penaltyUnhealthy-1))
-	}
-	return highest
-}

@@ -72,7 +72,6 @@ func (c *Coordinator) addSignedShare(p *payment, from cluster.Operator, message 
 	}
 	signed.Holders, signed.Shares[from-1], signed.Signatures[from-1] = signed.Holders.With(from), share, signature
 	if signed.Votes[from-1] = sum; !sum.IsZero() {
-		//guard:effect I3 sim.TestReadShowsASignatureThatAVoteHasOpened
 		p.plainShares.triedHolders = 0 // The seal may lack that sum (rule 9).
 		c.markChanged(p.block)
 	}

@@ -54,29 +54,16 @@ func (c *Coordinator) prepareRound(criteria *signerCriteria, candidates cluster.
 		if !signers.IsQuorum() || penalty > maxPenalty {
 			return 0, false
 		}
-		unready := c.prepareSigners(criteria, signers, next)
+		for operator := range signers.All() {
+			next.signers[signers.Rank(operator)] = c.status.Voters[operator-1]
+		}
+		unready := c.service.protocols[criteria.scheme].prepareRound(criteria, next)
 		if unready == 0 {
-			if criteria.mayBeDirect && !next.hasFixedNonces {
-				signers = c.switchToStockedSigners(criteria, eligible, signers, penalty, next)
-			}
 			next.hasSlowSigner = signers&c.ranking.slow != 0
 			return signers, true
 		}
 		eligible, maxPenalty = eligible&^unready, penalty
 	}
-}
-
-// prepareSigners is protocol.prepareRound for the voters of signers.
-func (c *Coordinator) prepareSigners(criteria *signerCriteria, signers cluster.OperatorSet, next *round) (unready cluster.OperatorSet) {
-	next.signers = c.listVoters(signers)
-	return c.service.protocols[criteria.scheme].prepareRound(criteria, next)
-}
-
-func (c *Coordinator) listVoters(signers cluster.OperatorSet) (voters [cluster.Threshold]cluster.NodeID) {
-	for operator := range signers.All() {
-		voters[signers.Rank(operator)] = c.status.Voters[operator-1]
-	}
-	return voters
 }
 
 // A rank is an integer that orders signers, best first. From the most significant bit down, it holds the
@@ -131,7 +118,7 @@ func (c *Coordinator) getRanking() *ranking {
 		isFast := latency <= 2*sorted[cluster.Threshold-1]+slowMargin
 		isUnhealthy := view.GetShard(c.config.Shard).SelectHealthier(peer.Status.Health).Len() >= cluster.Threshold
 		if c.isQuiet(peer.ID) {
-			//guard:effect I7 sim.TestQuietVotersGetNoDirectRound
+			//guard:effect I7 sim.TestQuietVotersGetNoDirectRound group=quiet
 			c.ranking.quiet = c.ranking.quiet.With(operator)
 		}
 		if isUnhealthy && peer.ID != self || c.ranking.quiet.Contains(operator) || c.now < c.avoidedUntil[operator-1] {

@@ -71,15 +71,6 @@ type Stock struct {
 // GetStock returns the Engine's Stock.
 func (e *Engine) GetStock() *Stock { return &e.stock }
 
-// HasNonces reports whether Take would succeed now. Unlike Take, it orders none.
-func (s *Stock) HasNonces(signers [party.Threshold]party.NodeID, keyEpoch api.KeyEpoch, count int) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.ContainsFunc(s.queues, func(q *orderQueue) bool {
-		return q.signers == signers && q.keyEpoch == keyEpoch && q.countNonces((*order).isReady) >= count
-	})
-}
-
 // Take removes count nonces of signers for a Request of keyEpoch, and returns their IDs. If there are fewer, it returns nil.
 func (s *Stock) Take(signers [party.Threshold]party.NodeID, keyEpoch api.KeyEpoch, count int) []NonceID {
 	s.mutex.Lock()
