@@ -17,6 +17,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/mockchain"
 	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
@@ -83,6 +84,20 @@ func TestTransferExecutesOnce(t *testing.T) {
 	}
 	if err := client.Fund(ctx, transfer.Wallet, ^api.Amount(0)); err == nil || !strings.Contains(err.Error(), "overflows the balance 7.000000") {
 		t.Errorf("funding with the maximum amount returned %v, expected an overflow", err)
+	}
+}
+
+func TestTokenAccountBalanceFollowsDeposits(t *testing.T) {
+	mock, owner := mockchain.New(), api.Address{Chain: api.ChainSolana, Bytes: [32]byte{1}}
+	account := api.Address{Chain: api.ChainSolana, Bytes: solana.NewForNetwork(cluster.SolanaMainnet).DeriveAssetAccount(owner, nil)}
+	body := `{"jsonrpc": "2.0", "id": 1, "method": "getTokenAccountBalance", "params": ["` + account.String() + `", {"commitment": "confirmed"}]}`
+	for _, expected := range []string{`"amount":"0"`, `"amount":"1000001"`} {
+		recorder := httptest.NewRecorder()
+		mockchain.NewHandler(mock).ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/solana", strings.NewReader(body)))
+		if !strings.Contains(recorder.Body.String(), expected) {
+			t.Errorf("the answer is %s, expected %s", recorder.Body, expected)
+		}
+		must(mock.Fund(owner, api.Dollar+1))
 	}
 }
 

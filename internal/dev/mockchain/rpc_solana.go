@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	bin "github.com/gagliardetto/binary"
 	"github.com/gagliardetto/solana-go"
@@ -57,6 +58,7 @@ func (c *Chain) listSolanaMethods() map[string]rpcMethod {
 		"getBlock":                c.getSolanaBlock,
 		"getBlocks":               listBlocks,
 		"getAccountInfo":          c.getAccountInfo,
+		"getTokenAccountBalance":  newReadMethod(c, c.getTokenAccountBalance),
 		"getSignatureStatuses":    newReadMethod(c, c.getSignatureStatuses),
 		"getSignaturesForAddress": c.listSignatures,
 		"getTransaction":          c.getSolanaTransaction,
@@ -96,6 +98,12 @@ func (c *Chain) getAccountInfo(p parameters) (any, error) {
 	}
 	data, err := bin.MarshalBin(token.Account{Mint: c.networks.solana.mint, Owner: owner, Amount: uint64(c.balances[convertKey(key)]), State: token.Initialized})
 	return addContext(object{"owner": solana.TokenProgramID, "data": []any{data, "base64"}}), err
+}
+
+// getTokenAccountBalance gives zero for an unknown account, because every owner's token account exists on this chain.
+func (c *Chain) getTokenAccountBalance(account solana.PublicKey) any {
+	balance := c.balances[convertKey(account)]
+	return addContext(object{"amount": strconv.FormatUint(uint64(balance), 10), "decimals": usdcDecimals, "uiAmountString": balance.String()})
 }
 
 func (c *Chain) getSignatureStatuses(ids []solana.Signature) any {
