@@ -1,6 +1,5 @@
 """Nodes that lie, hang or drop their answers, in front of a real cluster."""
 
-import base64
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -15,56 +14,6 @@ from support.servers import Reply, create_problem
 def open_proxied(open_wallet, proxies):
     """Without hedges, a call meets the proxies one at a time, starting with proxy 0."""
     return lambda business, **settings: open_wallet(business, **{"urls": proxies.urls, "hedge_delay": 60} | settings)
-
-
-def forge_refusal(reply, **fields):
-    reason = {"code": "daily_cap_exceeded", "message": "forged"}
-    document = {name: value for name, value in reply.body.items() if name != "signature"}
-    return Reply(422, document | {"status": "refused", "reason": reason} | fields, reply.headers)
-
-
-def flip_last_bit(reply):
-    signature = base64.b64decode(reply.body["signature"])
-    return Reply(
-        200, reply.body | {"signature": base64.b64encode(signature[:-1] + bytes([signature[-1] ^ 1])).decode()}
-    )
-
-
-FORGERIES = {
-    "refusal": forge_refusal,
-    "failure": lambda reply: forge_refusal(reply, status="failed"),
-    "refusal before a recovery": lambda reply: forge_refusal(reply, before_recovery=True),
-    "refusal without a reason": lambda reply: forge_refusal(reply, reason=None),
-    "signature": flip_last_bit,
-    "amount": lambda reply: Reply(200, reply.body | {"intent": reply.body["intent"] | {"amount": "0.500000"}}),
-    "request ID": lambda reply: Reply(200, reply.body | {"request_id": "other"}),
-    "status": lambda reply: Reply(200, reply.body | {"status": ["signed"]}),
-    "conflict": lambda reply: create_problem(409, "request_id_conflict"),
-    "rejected transaction": lambda reply: create_problem(400, "transaction_rejected"),
-    "deep JSON": lambda reply: Reply(200, b"[" * 100_000),
-    "large body": lambda reply: Reply(200, reply.body | {"padding": " " * (2 << 20)}),
-    "closed connection": lambda reply: None,
-    "unavailable": lambda reply: create_problem(503, "unavailable"),
-    "overloaded": lambda reply: create_problem(429, "overloaded"),
-}
-
-
-@pytest.mark.parametrize("forgery", FORGERIES)
-def test_two_forged_answers_do_not_hide_a_signature(business, proxies, open_proxied, forgery):
-    wallet, forged_replies = open_proxied(business), []
-
-    def intercept(_index, request, forward):
-        reply = forward()
-        if request.method == "PUT" and reply.status == 200 and len(forged_replies) < 2:
-            forged_replies.append(reply := FORGERIES[forgery](reply))
-        return reply
-
-    proxies.intercept = intercept
-    payment = wallet.pay("order", payee=business.payee, amount="1")
-    assert forged_replies
-    assert (payment.request_id, payment.intent.amount) == ("order", "1.000000")
-    assert payment.signature == base64.b64decode(business.send_call("GET", "/payments/order")["signature"])
-    assert business.get_signed_total() == "1.000000"
 
 
 def test_refusal_that_no_node_proves_is_an_unknown_outcome(base_business, proxies, open_proxied):

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import shutil
 import ssl
 import subprocess
 import time
@@ -56,13 +57,18 @@ def generate_key_file(path):
 
 
 class Cluster:
-    def __init__(self, executable, directory):
+    def __init__(self, executable, directory, shard_count=2, has_direct_rounds=False):
         self.executable, self.directory = executable, directory
+        self.shard_count, self.has_direct_rounds = shard_count, has_direct_rounds
         self.dev_file = directory / "dev.json"
 
     def __enter__(self):
+        command = [self.executable, "dev", "--dir", self.directory, "--shards", str(self.shard_count)]
+        if self.has_direct_rounds:
+            run_program(*command, "--create-only")
+            for file in self.directory.glob("*/node-1.toml"):
+                file.write_text('direct_rounds_from = "0s"\n' + file.read_text())
         self.dev_file.unlink(missing_ok=True)
-        command = [self.executable, "dev", "--dir", self.directory, "--shards", "2"]
         self.process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
         try:
             wait_until("cuvane dev is ready", lambda: self.dev_file.exists() or self.process.poll() is not None)
@@ -115,6 +121,27 @@ class Cluster:
         shard = int.from_bytes(hashlib.sha256(business.encode()).digest()[:8]) % len(description["leaders"])
         leader_url = description["nodes"][description["leaders"][shard]]["url"]
         return sorted(self.nodes, key=lambda node: node["url"] != leader_url)
+
+    def start_key_epoch(self):
+        directories = [Path(node["config_file"]).parent for node in self.nodes]
+
+        def run_step(directory, command, *arguments):
+            self.run_command("operator", *command.split(), *arguments, cwd=directory)
+
+        def has_loaded_key(url, directory):
+            key = json.loads((directory / "next.json").read_text())["identity_key"]
+            return key in self.http.get(f"{url}/v1/status").json()["identity_keys"]
+
+        for operator, directory in enumerate(directories, 1):
+            files = "--key-file operator.key.2 --previous operator.key --public-file next.json"
+            run_step(directory, f"keygen --operator {operator} --name operator-{operator} {files}")
+            shutil.copy(directory / "operator.key.2", directory / "backup.key")
+        wait_until("the nodes have loaded their keys", lambda: all(map(has_loaded_key, self.urls, directories)))
+        for directory in directories:
+            files = "--config node-1.toml --key-backup backup.key --ca-file ../ca.pem --output approval.json"
+            run_step(directory, f"epoch approve {files}", *(other / "next.json" for other in directories))
+        command = f"epoch start --url {self.urls[0]} --ca-file ca.pem --key-file platform.key"
+        run_step(self.directory, command, *(directory / "approval.json" for directory in directories))
 
     def create_business(self, chain, **overrides):
         """Returns a new business with the wallet "buyer", which needs an approval above $100."""

@@ -113,6 +113,7 @@ class Proxies:
         self.cluster = cluster
         # It gets the proxy's index, a signed request, and a function that returns the node's reply.
         self.intercept = lambda index, request, forward: forward()
+        self.description_overrides = {}
         self.requests = []
         self.servers = [
             stack.enter_context(run_server(lambda request, index=index: self.handle_request(index, request), node))
@@ -138,6 +139,7 @@ class Proxies:
         if request.path == "/v1/cluster":
             reply.body["nodes"] = [{"url": url, "operator": number} for number, url in enumerate(self.urls, 1)]
             reply.body["leaders"] = [0 for _ in reply.body["leaders"]]
+            reply.body |= self.description_overrides
         return reply
 
 
