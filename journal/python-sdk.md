@@ -57,3 +57,19 @@ A model that chooses the ID can invent a new one after a timeout, and pay twice.
 ## What limits the rate
 
 One interpreter thread. In a profile of Solana payments, httpx and its libraries took most of the time, and the two Ed25519 operations under a tenth. A process that needs more should be several processes.
+
+## One set of scenarios for three SDKs
+
+Each SDK had its own fault tests, so a check could be missing from one unnoticed. The scenarios in `sdk/python/tests/scenarios` call a small driver process for each SDK. They are in Python because its CI step already has the three toolchains, a cluster and forging proxies. A data format for scenarios would have needed an interpreter and gained nothing.
+
+They found no fault in an SDK. To see that they can fail, each of these was disabled in all three SDKs:
+
+| Disabled | Scenarios that failed |
+| --- | --- |
+| The check of receipts | Forged refusals and failures, altered receipts, and a receipt of the earlier epoch |
+| The pinned manifest | Nodes that hide an epoch |
+| Reading the chain after an answer of a later epoch | An open client follows the epoch |
+| Learning other nodes | Two nodes are killed |
+| Comparing a stored payment's intent | The resumed payment, in all 12 cases |
+
+The first version let each worker pay until the slowest had advanced. On a loaded machine the fast ones then made the test's work unbounded, so each now has a fixed count.

@@ -3,11 +3,10 @@
 import os
 import re
 import signal
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
-from itertools import permutations, product
+from itertools import count, permutations, product
 
 import pytest
 
@@ -31,49 +30,39 @@ def count_direct_rounds(cluster):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=lambda number: number.name)
 def test_payments_continue_while_two_nodes_fail(cluster, open_session, stack, signal_number):
-    businesses = {chain: cluster.create_business(chain, daily_cap="100000") for chain in CHAINS}
+    businesses = {chain: cluster.create_business(chain) for chain in CHAINS}
     first_node = cluster.list_nodes_from_leader(businesses["base"].id)[0]
     # Each client must learn the other nodes from the first one that fails.
     sessions = {
         (sdk, chain): open_session(sdk, businesses[chain], urls=[first_node["url"]])
         for sdk, chain in product(SDKS, CHAINS)
     }
-    payments, stop = (
-        {(*key, worker): [] for key in sessions for worker in range(CONCURRENCY_PER_SESSION)},
-        threading.Event(),
-    )
-
-    def pay_until_stopped(sdk, chain, worker):
-        signed = payments[sdk, chain, worker]
-        while not stop.is_set():
-            signed.append(summarize_payment(sessions[sdk, chain].pay(f"{sdk}-{worker}-{len(signed)}")))
-
-    def wait_for_payments():
-        targets = {key: len(signed) + PAYMENTS_PER_PHASE for key, signed in payments.items()}
-        wait_until(
-            "every worker has paid again",
-            lambda: (
-                any(worker.done() and worker.result() for worker in workers)  # It raises a worker's error.
-                or all(len(payments[key]) >= target for key, target in targets.items())
-            ),
-        )
+    payments = {(*key, worker): [] for key in sessions for worker in range(CONCURRENCY_PER_SESSION)}
 
     def fail_node(node):
         os.kill(node["pid"], signal_number)
         if signal_number == signal.SIGSTOP:
             stack.callback(os.kill, node["pid"], signal.SIGKILL)
         cluster.urls.remove(node["url"])
-        wait_for_payments()
 
-    with ThreadPoolExecutor(len(payments)) as executor, ExitStack() as cleanup:
-        cleanup.callback(stop.set)
-        workers = [executor.submit(pay_until_stopped, *key) for key in payments]
-        wait_for_payments()
-        wait_until("a payment has used a direct round", lambda: count_direct_rounds(cluster))
-        fail_node(first_node)
-        fail_node(next(node for node in cluster.list_nodes_from_leader(businesses["base"].id) if node != first_node))
-    for worker in workers:
-        worker.result()
+    def run_phase(failing_node=None):
+        """The node fails after the phase's first payment, so that every worker has payments left."""
+        completion_indexes = count()
+
+        def pay_orders(sdk, chain, worker):
+            signed = payments[sdk, chain, worker]
+            for _ in range(PAYMENTS_PER_PHASE):
+                signed.append(summarize_payment(sessions[sdk, chain].pay(f"{sdk}-{worker}-{len(signed)}")))
+                if next(completion_indexes) == 0 and failing_node:
+                    fail_node(failing_node)
+
+        with ThreadPoolExecutor(len(payments)) as executor:
+            list(executor.map(lambda key: pay_orders(*key), payments))
+
+    run_phase()
+    assert count_direct_rounds(cluster)
+    run_phase(first_node)
+    run_phase(next(node for node in cluster.list_nodes_from_leader(businesses["base"].id) if node != first_node))
 
     urls = [node["url"] for node in cluster.nodes]
     readers = {(sdk, chain): open_session(sdk, businesses[chain], urls=urls) for sdk, chain in sessions}
