@@ -2,7 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { combineSignals, runWithSignals } from "./abort.js";
+import { combineSignals, runUntilAborted, runWithSignals } from "./abort.js";
 import { parseAmount } from "./amount.js";
 import type { CallOptions } from "./connection.js";
 import {
@@ -20,6 +20,7 @@ import {
 } from "./errors.js";
 import type { Purchase } from "./purchase.js";
 import { fixFormBoundary } from "./formbody.js";
+import { FundsHeldError, FundsHold } from "./fundshold.js";
 import { fetchTarget, type Target } from "./redirect.js";
 import { bufferResponse } from "./sellerbody.js";
 import { RESUBMIT_DELAY_MS } from "./submission.js";
@@ -119,7 +120,14 @@ export async function runPurchase(
   const isForm = body !== null && init?.body instanceof FormData;
   const content = isForm ? await fixFormBoundary(headers, body) : { headers, body };
   const first = { url: new URL(url), method, ...content, isRedirected: false };
-  return runWithSignals(signals, (signal) => completePurchase(protocol, request, first, sendRequest, signal));
+  const hold = new FundsHold(protocol.wallet.payerAddress, protocol.purchase.purchaseId);
+  try {
+    return await runWithSignals(signals, (signal) =>
+      completePurchase(protocol, request, first, sendRequest, hold, signal),
+    );
+  } finally {
+    hold.close();
+  }
 }
 
 /** Another purchase has the offer, which only one payment can answer. The seller is asked for a new one. */
@@ -130,6 +138,7 @@ async function completePurchase(
   request: Request,
   first: Target,
   sendRequest: RequestSender,
+  hold: FundsHold,
   signal: AbortSignal,
 ): Promise<Response> {
   const effect: PurchaseEffect = { isSigned: false };
@@ -160,6 +169,11 @@ async function completePurchase(
       }
       offer = { target, headers: await protocol.createHeaders({ request, response, signal, effect }) };
     } catch (error) {
+      hold.releaseFunds();
+      if (error instanceof FundsHeldError) {
+        await runUntilAborted(() => error.released, signal).catch(() => undefined); // The next request reports an abort.
+        continue;
+      }
       if (error instanceof ReusedOfferError && ++reuseCount < MAX_REUSE_COUNT) {
         // The random delay separates the purchases that shared the offer. The next request reports an abort.
         await sleep(Math.random() * REUSE_DELAY_MS * 2 ** reuseCount, undefined, { signal }).catch(() => undefined);

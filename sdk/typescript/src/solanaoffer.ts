@@ -3,8 +3,9 @@
 import { address, type Rpc, type SolanaRpcApi } from "@solana/kit";
 
 import { runWithSignals } from "./abort.js";
-import { formatAmount } from "./amount.js";
+import { formatAmount, parseAmount } from "./amount.js";
 import { getErrorMessage, ignoreProblem, NoPayableOfferError } from "./errors.js";
+import { FundsHeldError, FundsHold } from "./fundshold.js";
 import { findUsdcAccount } from "./solana.js";
 import { fetchCurrentBlockhash } from "./solanahealth.js";
 import { fetchPayeeState, type PayeeRpc, type PayeeState } from "./solanapayee.js";
@@ -14,16 +15,31 @@ const FUNDS_CHECK_TIMEOUT_MS = 1500;
 
 /** Throws NoPayableOfferError with `reason`, if there is one, unless the purchase is decided: its payment may have settled earlier. */
 export async function rejectUnsignedPurchase(
-  { wallet, requestId }: BuildRequest,
+  request: BuildRequest,
   reason: string | undefined,
   signal?: AbortSignal,
 ): Promise<void> {
-  if (reason === undefined) {
+  if (reason !== undefined && (await isUndecided(request, signal))) {
+    throw new NoPayableOfferError([reason]);
+  }
+}
+
+async function isUndecided({ wallet, requestId }: BuildRequest, signal?: AbortSignal): Promise<boolean> {
+  const stored = await ignoreProblem(wallet.getPayment(requestId, { signal }));
+  return stored === undefined || stored.status === "pending_approval" || stored.status === "approved";
+}
+
+/** Holds a purchase's amount, and throws FundsHeldError if earlier purchases need it. Call it before any other check of the balance. */
+export async function holdFunds(rpc: Rpc<SolanaRpcApi>, request: BuildRequest, signal?: AbortSignal): Promise<void> {
+  const { wallet, requestId, intent } = request;
+  const units = parseAmount(intent.amount);
+  const held = FundsHold.reserveFunds(wallet.payerAddress, requestId, units);
+  if (held === undefined || held.units === 0n) {
     return;
   }
-  const stored = await ignoreProblem(wallet.getPayment(requestId, { signal }));
-  if (stored === undefined || stored.status === "pending_approval" || stored.status === "approved") {
-    throw new NoPayableOfferError([reason]);
+  const balance = await attemptRead((limited) => fetchBalance(rpc, wallet, limited), signal);
+  if (balance !== undefined && balance < units + held.units && (await isUndecided(request, signal))) {
+    throw new FundsHeldError(held.released);
   }
 }
 

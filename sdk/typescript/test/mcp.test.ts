@@ -428,17 +428,20 @@ test("concurrent calls of fetch_paid together stay within the balance", async (c
   assert.deepEqual([await getSignedTotal(market), payloads.length], ["0.012345", 1]);
 });
 
-test("known bug: a TypeScript purchase passes the balance check while another has yet to settle", async (context) => {
+test("concurrent TypeScript purchases together stay within the balance", async (context) => {
   const market = await createSolanaMarket(context);
   const { facilitator, payloads } = market.seller;
-  await market.solana?.setUsdcBalance(market.wallet.address, 12345n);
+  await market.solana?.setUsdcBalance(market.wallet.address, 2n * 12345n);
   const settle = facilitator.settle.bind(facilitator);
   facilitator.settle = async (...parameters) => {
-    await waitUntil("both purchases are signed, or else the bug is fixed", () => payloads.length === 2);
+    await waitUntil("the two purchases that the balance covers run at once", () => payloads.length >= 2);
     return settle(...parameters);
   };
-  await Promise.allSettled(["order-1", "order-2"].map((purchaseId) => buyReport(market, { purchaseId })));
-  assert.equal(await getSignedTotal(market), "0.024690", "the bug is fixed: delete its known issue");
+  const results = await Promise.all(
+    [1, 2, 3, 4].map((number) => buyReport(market, { purchaseId: `order-${number}` }).catch(String)),
+  );
+  assert.match(results.sort().join("\n"), /^(NoPayableOfferError.*insufficient_funds.*\n){2}the report\nthe report$/);
+  assert.deepEqual([await getSignedTotal(market), payloads.length], ["0.024690", 2]);
 });
 
 test("a retry gets a free response that outlasted the host's timeout, once", async (context) => {

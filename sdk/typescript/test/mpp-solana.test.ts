@@ -228,3 +228,11 @@ test("many equal purchases under one blockhash have four accounts and distinct b
   );
   assert.equal(await getSignedTotal(market), "0.000050");
 });
+
+test("concurrent purchases together stay within the balance", async (context) => {
+  const market = await createMarket(context);
+  await market.solana.setUsdcBalance(market.wallet.address, 250_000n);
+  const results = await Promise.all([1, 2, 3].map((number) => market.buyReport(`order-${number}`).catch(String)));
+  assert.match(results.sort().join("\n"), /^(NoPayableOfferError.*simulation fails.*\n){2}the report$/);
+  assert.equal(await getSignedTotal(market), "0.250000");
+});

@@ -19,7 +19,7 @@ import { checkPurchase } from "../purchase.js";
 import { limitBlockhashAge, measureSlotMs } from "../slottime.js";
 import { createTransferBuilder, getSignedTransaction, USDC_MINTS, type TransferOptions } from "../solana.js";
 import { fetchCurrentBlockhash } from "../solanahealth.js";
-import { fetchOfferPayee, rejectUnsignedPurchase } from "../solanaoffer.js";
+import { fetchOfferPayee, holdFunds, rejectUnsignedPurchase } from "../solanaoffer.js";
 import { createRpcClient } from "../solanarpc.js";
 import { checkTransactionVersions, findBlockhashExpiry, findMismatch, parseMemo } from "../solanaterms.js";
 import type { TransactionBuilder, Wallet } from "../wallet.js";
@@ -129,7 +129,10 @@ function createBuilder(
   const getBlockhash = (): Promise<Blockhash> => fetchCurrentBlockhash(rpc, abortSignal);
   return async (request) => {
     const { wallet } = request;
-    const { obstacle } = await fetchOfferPayee(rpc, wallet, request.intent.payee, abortSignal);
+    const [, { obstacle }] = await Promise.all([
+      holdFunds(rpc, request, abortSignal),
+      fetchOfferPayee(rpc, wallet, request.intent.payee, abortSignal),
+    ]);
     await rejectUnsignedPurchase(request, obstacle, abortSignal);
     limitBlockhashAge(request, await measureSlotMs(rpc, rpcUrl));
     const message = await createTransferBuilder({
