@@ -14,6 +14,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Early shares](early-shares.md)
 - [Review of early shares](early-shares-review.md)
 - [Direct rounds](direct-rounds.md)
+- [Leading direct rounds](leading-direct-rounds.md)
 - [Pins in the ledger](pins.md)
 - [Votes on the replicas](votes.md)
 - [Base's first exchange ahead of time](first-exchange-ahead.md)

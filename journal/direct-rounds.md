@@ -16,7 +16,7 @@ In one-way delays *d*, from the leader's receipt of a request to its answer:
 
 At d, the signers send their masked shares to all replicas. At 2d, each replica applies the entry and stores the sum, which is its *vote*. At 3d, the leader has four fast shares. No replica knows of the commit before 2d, so under I3 nothing is faster.
 
-A prototype without failure paths had a median of 64 ms instead of 120 at 30 ms, and 143 instead of 242 at 70 ms. Those are the best runs, at 760 payments a second on three overloaded cores; at 70 ms the medians ranged over 143 to 201 and 242 to 355. Nothing else here is measured.
+A prototype without failure paths had a median of 64 ms instead of 120 at 30 ms, and 143 instead of 242 at 70 ms. [Leading direct rounds](leading-direct-rounds.md) has the product's figures. The prototype's are the best runs, at 760 payments a second on three overloaded cores; at 70 ms the medians ranged over 143 to 201 and 242 to 355. Nothing else here is measured.
 
 ## Rejected options
 
