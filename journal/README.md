@@ -17,6 +17,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Leading direct rounds](leading-direct-rounds.md)
 - [Pins in the ledger](pins.md)
 - [Votes on the replicas](votes.md)
+- [Simulating direct rounds](simulating-direct-rounds.md)
 - [Base's first exchange ahead of time](first-exchange-ahead.md)
 - [A review of the cryptography of direct rounds and of the pool on disk](cryptographic-review.md)
 - [A review of direct rounds under crashes and recoveries](crash-review.md)

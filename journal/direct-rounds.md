@@ -266,7 +266,7 @@ Traps in the leader and the signer:
 
 ### Simulation tests
 
-Each needs its rule's guard as a mutant. All end by checking one signature, the totals and the receipts.
+Each needs its rule's guard as a mutant. All end by checking one signature, the totals and the receipts. [Simulating direct rounds](simulating-direct-rounds.md) names the tests.
 
 | Flaw | Script | Expected |
 | --- | --- | --- |
