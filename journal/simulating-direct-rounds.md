@@ -23,7 +23,23 @@ The race detector also instrumented other modules' arithmetic. Without that, one
 
 The earlier faults rarely met an undecided round, which lasts two one-way delays. The new runs drop replies, fast shares and reports to prolong one, and inject the next fault when the reference has it. Dishonest operators falsify reports, vote twice, and lead with random commands.
 
-SEEDS
+These seeds ran with direct rounds, on six commits between their first use and their completion. The aim of 2,000 for each test was not reached.
+
+| Test | Seeds | Failures |
+| --- | --- | --- |
+| `TestRandomFaultsOfDirectRounds` | 800 | 3 waits of 2.02 to 2.28 s |
+| `TestRandomDishonestVotersGetNoSecondSignature` | 800 | 2 stale reads |
+| `TestRandomFalseReportsFailNoPayment` | 600 | 1 wait of 2.26 s |
+| `TestRandomCommandsOfADishonestLeaderGiveNoSecondSignature` | 400 | |
+| `TestRandomRecoveriesOfDirectRounds` | 300 | |
+| `TestForkedRoundOpensOrIsVoid` | 300 | 1 error of the script |
+| `TestRandomLongOutagesOfDirectRounds` | 100 | |
+| `TestRandomFaults` | 500 | 1 error of the monitor |
+| 13 other random tests | 2,012 | |
+
+They had 180,653 pins, 8,732 Voids by four, 5,045 by three, 33,662 direct seals, and 12,195 faults during an undecided round.
+
+The monitor's error was in its check that each early share has a reservation, which excuses retries. It knew no retry of a refusal: a cap refused a request 25 ms before midnight, and a signer expected its copy in the next entry to fit the new day. That share opens nothing.
 
 ## A test for each flaw
 
@@ -67,4 +83,4 @@ Two mutants survive a test that was meant for them. For flaw 2, a nonce that is 
 | The timer for missing fast shares fired in healthy clusters, sealed their rounds, and paused direct rounds. | Fixed; `TestHealthyClusterSealsNoDirectRound` |
 | A pinned payment whose bytes expired in an outage was signed. | Fixed |
 | A read showed `signing` after a vote had opened the signature. | Fixed; `TestReadShowsASignatureThatAVoteHasOpened` |
-| A pinned payment whose signer fails needs a `Close` and a Void before its next round. After a failover, that can exceed the 2 s of P5. | The random runs had it only after several faults in a row, as in seed 2049 of `TestRandomFalseReportsFailNoPayment`: two changes of leader, a partitioned signer and a false report, for 2.05 s. |
+| A pinned payment whose signer fails needs a `Close` and a Void before its next round. After a failover, that can exceed the 2 s of P5. | Fixed for one bad link. It remains after two changes of leader in a row, which is a [known issue](../docs/known-issues.md#calls-are-late). |

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -12,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 // requestPosition identifies the requests with one tag in one entry.
@@ -120,7 +122,10 @@ func (r *reference) HandleOutcome(signature *[64]byte, outcome ledger.Outcome) {
 	if open := outcome.Open; open != nil {
 		isCopy = open.Evaluation.Index != index || open.Evaluation.Request.Signature != *signature
 	} else if described := outcome.Payment; described != nil && described.Reason != nil {
-		isCopy = described.Reason.Code == api.ReasonDuplicateTransaction
+		// A request that the caps refused just before midnight fits them in a retry just after it.
+		now, decidedAt := r.ledger.GetHead().Time, described.DecidedAt.UnixMilli()
+		isCopy = described.Reason.Code == api.ReasonDuplicateTransaction ||
+			now-decidedAt < time.Second.Milliseconds() && policy.FormatDay(decidedAt) != policy.FormatDay(now)
 	}
 	r.copies[position] = r.copies[position] || isCopy
 }
