@@ -21,6 +21,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Base's first exchange ahead of time](first-exchange-ahead.md)
 - [A review of the cryptography of direct rounds and of the pool on disk](cryptographic-review.md)
 - [A review of direct rounds under crashes and recoveries](crash-review.md)
+- [A record of direct rounds under faults](direct-rounds-record.md)
 - [Making a fork open nothing](fork-protection.md)
 - [Receipts and signed objections](receipts.md)
 - [False reports of a payment's outcome](false-reports.md)
