@@ -32,6 +32,8 @@ The median is within 20% of the limit, so payments wait for the network. A payme
 
 The later gain at the p99, from about 75 to 69, has several changes in it, and was not attributed.
 
+With two operators killed at the start, 3,000 payments a second at 30 ms had a median of 111 against c8d825a9's 134, and a p99 of 380 against 392. That is one pair of runs, on 16 cores of a busy machine.
+
 ## What stands in the way
 
 - **Base's first second has a p99 of 200 ms, and the others 78 to 99.** A leader orders first exchanges only once payments ask for them, so those of the first 90 ms take ordinary rounds. That is the p99 of a 10 s run, and puts that of 20 s on the target. The stock then stays until a connection closes. Ordering it for an idle node would use correlations of a new key epoch before any payment does, and so discard the old pool (K5).
@@ -81,7 +83,7 @@ Ordinary rounds win. `sign` has a p99 of 71 to 82 ms against 20 to 24, probably 
 - Replies to all voters carried the requester's round number, so a follower could answer the leader's round through honest signers. A review found that.
 - A seal that plain shares had not opened left the read barrier, although a signed vote could still open it.
 - An early Close looked free. Behind a bad link it arrives with the entry, and leaves one voter, which is the slowest case.
-- Base rounds that preferred signers with stored nonces kept choosing one that spoils them. e09d75c2 has that version, and so has 34fc722a above. Without it, a run at 3,000 a second lacked nonces only in its first 2 s.
+- Base rounds that preferred signers with stored nonces kept choosing one that spoils them. e09d75c2 has that version, and so has 34fc722a above. Without it, a run at 3,000 a second lacked nonces only in its first 2 s. Another of 20 s on a busy machine had a median of 73 and a p99 of 108.
 - Sealing a signer's single report at once would shorten the slowest case. But a dishonest signer could then fail payments without being identified.
 
 ## Not done
