@@ -16,8 +16,13 @@ Five nodes and the clients shared eight cores, with data in memory. Power losses
 | Wiped, rebooted and restored nodes | 42 | 24,223 | 940 | 696 | 185 | 338 | 1.06 |
 | Ten nodes, with 33 drains | 21 | 11,072 | 244 | 196 | 45 | 67 | 1.20 |
 | An upgrade from the sixth release, then kills | 19 | 8,590 | 96 | 54 | 42 | 74 | 0.87 |
+| 3,200 calls a second on 16 cores, at 10 to 40 ms | 18 | 168,530 | 5,135 | 3,786 | 810 | 2,103 | 1.52 |
+| Outages of 33 s, then a key epoch | 20 | 9,471 | 194 | 186 | 4 | 33 | 1.37 |
+| Mixed faults after the last fixes, twice | 55 | 15,983 | 498 | 314 | 183 | 198 | 2.13 |
 
-No run broke a promise. In the run with ten nodes, a race in the harness left one node stopped for a minute. Waits count while three operators were up and connected.
+No run broke P1 to P4. In the run with ten nodes, a race in the harness left one node stopped for a minute. Waits count while three operators were up and connected.
+
+**One call was late.** After a power loss of all five, it got 429 as part of the backlog, and waited 1 s. Two nodes failed meanwhile, and the client asked those two first. The [known issues](../docs/known-issues.md) list both a backlog and faults in a row.
 
 **One deviation from the manual.** After a Void by three, a payment keeps its evaluation, so it is signed even after its `valid_until` or an edit. Its `decided_at` shows that later time. The promises count the pin as the seal, but the API's page said that the bytes are not signed from `valid_until`. The page now says what happens. The checker accepts such a payment only if its pin preceded the limit and, with the overlay, a node logged its Void.
 
@@ -28,7 +33,7 @@ No run broke a promise. In the run with ten nodes, a race in the harness left on
 | Solana, 1,500 a second | 135, 265 | 110, 215 |
 | Base, 300 a second | 206, 318 | 182, 248 |
 
-**Not judged for P5.** Four runs shared saturated CPUs with other work. One at 3,200 calls a second stayed within 2 s for 48 s, and then waited up to 13.9 s. One with outages of 33 s and a key epoch waited up to 8.7 s. Both kept P1 to P4, as did one with power losses. A fourth never became ready again, and left no record. The last two were repeated with the same seeds on idle cores, and are in the table.
+**Not judged for P5.** Four runs shared saturated CPUs with other work. One at 3,200 calls a second stayed within 2 s for 48 s, and then waited up to 13.9 s. One with outages of 33 s and a key epoch waited up to 8.7 s. Both kept P1 to P4, as did one with power losses. A fourth never became ready again, and left no record. The table has their repetitions with the same seeds and spare CPU, the first on twice the cores.
 
 ## Tests that changed with the planner and direct rounds
 
