@@ -165,6 +165,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [One retry state machine for all clients](client-flow-control.md)
 - [The clients' CPU](client-cpu.md)
+- [One connection for each agent](spare-connections.md)
 - [The Python SDK](python-sdk.md)
 - [TypeScript adapters: one purchase, one payment](typescript-adapters.md)
 - [x402: complete what the stock client completes, and sign nothing that cannot be sent](x402-parity.md)

@@ -55,3 +55,9 @@ An ID above its wallet's highest one is new, and would need no filter. It was le
 - The three SDKs and the command line generate no request IDs. The caller passes its own, so no default gains.
 
 So IDs that sort by time take as many reads as others, and the target of none is missed.
+
+## An independent test
+
+Five processes with an `index_filter_size` of 1 MiB held 770,000 keys, so all runs had ribbon filters. Of the 150,000 real payments, the sixth release had stored 80,000.
+About 66,000 retries used an old ID with the same bytes, new bytes or another amount, or old bytes with a new ID. None got a second signature: after the upgrade, during merges, after rebuilds of all five,
+and with all five nodes' filter files missing, truncated, damaged, swapped, older or another operator's.

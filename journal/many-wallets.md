@@ -46,3 +46,23 @@ The map of a large list took more memory than the list, was not counted, and was
 Packing copied 330 KB three times for each use, and saved nothing. The runs also evicted the creation's events to segments, which took a fifth of the CPU in the two profiles.
 
 Where the lists do not fit, a miss reads and decodes the whole policy, in about 0.5 ms on each node. Sorted pages on disk would remove that, but they change the state that replicas compare, and every user of a policy's payees. Not built.
+
+## An independent test
+
+All runs but the last were on a machine with a load of 100 to 400, so their CPU times mean more than their latencies.
+
+- **The share cache** was missing, truncated, damaged, immutable, a plain file, another operator's or another cluster's, on all five nodes at once. Each start became ready, and signed 1,000 of 1,000 payments. After `epoch erase` the old epoch's file stayed until the restart, which deleted it.
+- **Caps** of 12,000 wallets, and of 1,500 with 600 payees each, bound through edits, freezes, an empty node and restarts of all five. The checker found no wrong verdict in 80,000 requests. Both runs failed P5, with 22,295 and 5,883 violations, and were not repeated on idle cores.
+- **Lists of 300 and 10,000 payees** gave the right verdicts, also for addresses that differ in one bit.
+
+| 60,000 wallets, CPU of five nodes | In batches | One by one |
+| --- | ---: | ---: |
+| Creation, s | 123 | 1,042 |
+| Start, s | 5.8, 7.8 | 22.9, 27.6, 26.1 |
+| 5,000 payments after it, s | 15, 12 | 21, 15 |
+| One node's heap for each wallet, KB | 0.8, 0.9 | 2.5, 3.2 |
+
+So single wallets miss the aim of costing about the same: a start takes nearly four times the CPU. An empty node verified them in 50 s before it was ready.
+
+**The saturated rate of a million wallets is still unknown.** On idle machines with three cores for each node, 40,000 uniform wallets signed 26,900, 33,400 and 34,000 a second, and no payment failed in a restart of all five.
+The first of these runs had 109 violations of P5. All three runs with a million reached the test's timeout of 200 s, which was too short.

@@ -52,3 +52,9 @@ The pass is bound by the cores, which four sources shared. The transfer is bound
 The first source therefore still sent four fifths. At 1 Gbit/s the 4.9 GB would take 39 s, so the gain there is about two times, computed.
 
 Segments were copied at a constant 64 MiB/s. They now follow the node's spare capacity, from 16 to 256 MiB/s. That rate was not measured.
+
+## An independent test
+
+With 20 million keys and 150 payments a second, an empty node was killed twice during its download, and resumed. Another lost one of its peers, and a third all four. They were ready after 14, 8 and 39 s on a busy machine.
+No retry of an old payment got a second signature, also with only those three running.
+Two clusters shared `archive_dir`. `audit replay` read both, and now reads only its manifest's. A starting node deletes the other nodes' unfinished files there, so their task fails once and is repeated.
