@@ -46,9 +46,9 @@ type lifecycle struct {
 	fetcher              *checkpoint.Fetcher
 	// extension compares the fetcher's checkpoint with the replica's state at extensionIndex. It is
 	// nil if there is no replica.
-	extension                   *extensionCheck
-	extensionIndex              uint64
-	refetchAt, nextFetchWarning time.Duration
+	extension                                      *extensionCheck
+	extensionIndex                                 uint64
+	refetchAt, nextFetchWarning, awaitsLeaderUntil time.Duration
 	// hasSpool says that a restart has interrupted a download. Its sources do not wait, so maxFetches does not delay it.
 	hasSpool bool
 	// checkpointSize is that of the latest download, or zero.
@@ -294,11 +294,21 @@ func (m *member) isSupersededBy(fetcher *checkpoint.Fetcher) bool {
 	return fetcher.GetIndex() > m.status.LastIndex || fetcher.GetIndex() > m.status.Commit && fetcher.GetTerm() > m.status.LastTerm
 }
 
+// leaderChangeTimeout is how long a verified checkpoint is kept after its replica last needed one.
+const leaderChangeTimeout = 500 * time.Millisecond
+
 func (s *Shard) advanceFetch(now time.Duration) error {
 	fetcher, extension, m := s.fetcher, s.extension, s.member
 	state, err := fetcher.Tick(now, s.set.Peers.GetView().ListReplicaNodes(s.id))
 	if fetcher.HasStartedDownload() {
 		s.set.lastDownloadAt.Store(int64(now))
+	}
+	// A change of leader clears NeedsRebuild until the new leader has shown where its log begins. Leaders that cannot commit without this
+	// replica change several times a second, so every fetch could end in such a gap.
+	if m != nil && m.status.NeedsRebuild {
+		s.awaitsLeaderUntil = now + leaderChangeTimeout
+	} else if state == checkpoint.Verified && m != nil && now < s.awaitsLeaderUntil && m.isSupersededBy(fetcher) {
+		return err
 	}
 	if state == checkpoint.Verified && m != nil && m.status.NeedsRebuild && !extension.isComplete {
 		s.advanceExtensionCheck(now)
