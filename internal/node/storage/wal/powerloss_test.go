@@ -52,6 +52,7 @@ func TestPowerLossKeepsAcknowledgedEntriesInBothCopies(t *testing.T) {
 		})))
 		storagetest.MustSucceed(t, errors.Join(store.Create(cluster.ID{}), store.Start("/anchor", Anchor{}, false)))
 		storagetest.MustSucceed(t, store.Commit(Record{Kind: RecordCreate, Generation: 1}))
+		store.TrackState(1, func() uint64 { return 0 }) // Otherwise a run of over a second removes the mirrors of full segments.
 		entries, random := make([]disk.Entry, entryCount), rand.New(rand.NewPCG(seed, 1))
 		for i := range entries {
 			entries[i] = disk.Entry{Index: uint64(i + 1), Term: 1, Data: bytes.Repeat([]byte{byte(i)}, drawAppendSize(random, i, store.sizes.Padding))}
