@@ -87,7 +87,7 @@ test("the history, the payments and the export name the person of a removed pass
   await loadPage("#export");
   const download = page.waitForEvent("download");
   await clickButton("Download CSV");
-  assert.match(readFileSync(await (await download).path(), "utf8"), /,approved,.*,treasurer$/m);
+  assert.match(readFileSync(await (await download).path(), "utf8"), /,approved,.*,treasurer,$/m);
 });
 
 test("an approver's export names the person of a removed passkey", async () => {
@@ -95,7 +95,7 @@ test("an approver's export names the person of a removed passkey", async () => {
   await page.getByRole("link", { name: "Export" }).click();
   const download = page.waitForEvent("download");
   await clickButton("Download CSV");
-  assert.match(readFileSync(await (await download).path(), "utf8"), /,approved,.*,treasurer$/m);
+  assert.match(readFileSync(await (await download).path(), "utf8"), /,approved,.*,treasurer,$/m);
 });
 
 test("an open page follows a change of its person's roles", async () => {
