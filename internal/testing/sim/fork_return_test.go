@@ -78,7 +78,8 @@ func (s *scenario) returnToFirstLog(t *testing.T, dishonest []*node, hasEqualTer
 	switchMachines()
 	s.runFor(100 * time.Millisecond)
 	for _, n := range second {
-		n.process.pause(350 * time.Millisecond) // The leader would give up before the returning replicas poll again.
+		// The returning replicas poll again 535 ms after their start, and the leader can give up after running for 200 ms.
+		n.process.pause(370 * time.Millisecond)
 	}
 	s.runFor(3 * time.Second)
 	s.require(dishonest[0].getStatus(0).ID != firstID, "the returning replica has not noticed its rollback")
