@@ -41,6 +41,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Base after an outage](ecdsa-stall.md)
 - [Keeping Base signing while an operator is down and others restart](stock-through-restarts.md)
 - [Four hours of the correlation pool on disk, and the fallback without it](pool-on-disk.md)
+- [The digit VOLE and its security argument](digit-vole.md)
 
 ## Keys
 
