@@ -522,6 +522,39 @@ paths:
         "503": {$ref: "#/components/responses/RetryLater"}
         4XX: {$ref: "#/components/responses/Problem"}
 
+  /v1/businesses/{business}/totals:
+    parameters: [$ref: "#/components/parameters/business"]
+    get:
+      operationId: listTotals
+      tags: [payments]
+      summary: Sum a business's signed and failed payments (admins and readers)
+      description: >
+        Items are in the order of their keys' bytes, and then by day. Each is complete, and a key or a day without
+        such a payment has none. While a node still indexes the days in question, the answer can be a 503.
+      parameters:
+        - {name: by, in: query, description: "Without it, an item covers the whole business.", schema: {type: string, enum: [wallet, payee, agent, group]}}
+        - {name: key, in: query, description: "Selects one wallet, payee, agent or group, according to `by`.", schema: {type: string}}
+        - {name: daily, in: query, description: Gives each UTC day its own item., schema: {type: string, enum: ["true"]}}
+        - {name: since, in: query, description: Inclusive bound on the UTC day of `decided_at`., schema: {type: string, format: date}}
+        - {name: until, in: query, description: Exclusive., schema: {type: string, format: date}}
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page of totals.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [items]
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Totals"}}
+                  next_cursor: {$ref: "#/components/schemas/Cursor"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+
   /v1/businesses/{business}/wallets:
     parameters: [$ref: "#/components/parameters/business"]
     post:
@@ -1453,6 +1486,29 @@ components:
         signed: {type: integer, minimum: 0}
         refused: {type: integer, minimum: 0}
         partial: {type: boolean, description: An earlier release did not count the business's payments on or before this day.}
+    PaymentSum:
+      type: object
+      additionalProperties: false
+      required: [count, amount]
+      properties:
+        count: {type: integer, minimum: 0}
+        amount: {$ref: "#/components/schemas/Amount"}
+    Totals:
+      type: object
+      description: >
+        Each payment is in one sum. The first three hold signed payments, whether or not the chain has executed them,
+        and `failed` holds failed ones of any kind. A withdrawal of another asset than USDC adds no amount.
+      additionalProperties: false
+      required: [purchases, internal_transfers, withdrawals, failed, max_fees_lamports, max_fees_wei]
+      properties:
+        key: {type: string, description: "A wallet's ID, an address, a public key, or the group that the wallet had at the payment. Absent for the whole business, and for payments without a group or a known agent."}
+        day: {type: string, format: date, description: Only with `daily`.}
+        purchases: {$ref: "#/components/schemas/PaymentSum"}
+        internal_transfers: {$ref: "#/components/schemas/PaymentSum"}
+        withdrawals: {$ref: "#/components/schemas/PaymentSum"}
+        failed: {$ref: "#/components/schemas/PaymentSum"}
+        max_fees_lamports: {type: string, pattern: "^[0-9]+$", description: The most that the signed payments on Solana can cost their wallets in fees and rent.}
+        max_fees_wei: {type: string, pattern: "^[0-9]+$", description: The same on Base.}
     Reconciliation:
       type: object
       additionalProperties: false

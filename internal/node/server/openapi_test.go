@@ -39,6 +39,7 @@ func TestSpecificationListsFieldsOfTypes(t *testing.T) {
 		api.Suspension{}, api.SuspensionRequest{}, api.DeniedPayees{}, api.DeniedPayeesChange{}, api.Usage{},
 		api.AuditHead{}, api.AuditPage{}, api.BusinessSummary{}, api.AgentRotation{}, api.Withdrawal{}, api.WithdrawalTransaction{}, api.TransactionLimits{},
 		api.Reconciliation{}, api.ReconciliationResult{}, api.LostPayment{}, api.EpochProposal{}, api.EpochProposalResult{}, api.EndangeredWallets{},
+		api.Totals{}, api.PaymentSum{},
 	} {
 		var names, required []string
 		for field := range reflect.TypeOf(value).Fields() {
@@ -164,6 +165,10 @@ func (f *fixture) exercisePlatform() {
 
 	f.expect(200, f.PlatformKey, "GET", "/v1/shards/0/usage?since=2020-01-01", nil, `"signed":1`)
 	f.expect(403, admin, "GET", "/v1/shards/0/usage", nil)
+
+	f.expect(200, admin, "GET", businessPath+"/totals?by=payee&daily=true&since=2020-01-01&key="+payee.String(), nil, `"purchases":{"count":1,`)
+	f.expect(400, admin, "GET", businessPath+"/totals?by=day", nil, "expected wallet")
+	f.expect(403, agent, "GET", businessPath+"/totals", nil)
 }
 
 func (f *fixture) exerciseEpochs() {

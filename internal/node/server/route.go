@@ -77,6 +77,7 @@ var routes = [...]route{
 	{method: "GET", path: businessPath + "/budget", prepareRead: prepareGetBudget},
 	{method: "GET", path: businessPath + "/wallets", prepareRead: prepareListWallets, isList: true},
 	{method: "GET", path: businessPath + "/payments", prepareRead: prepareListPayments, isList: true},
+	{method: "GET", path: businessPath + "/totals", prepareRead: prepareListTotals, isList: true},
 	{method: "GET", path: businessPath + "/changes", prepareRead: prepareListChanges, isList: true},
 	{method: "GET", path: businessPath + "/discarded-change", prepareRead: prepareGetDiscardedChange, isList: true},
 	{method: "GET", path: businessPath + "/discarded-changes", prepareRead: prepareListDiscardedChanges, isList: true},
