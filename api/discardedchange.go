@@ -11,8 +11,8 @@ const (
 	DiscardSuperseded DiscardReason = "superseded"
 	// DiscardExpired means that it had no quorum after seven days.
 	DiscardExpired DiscardReason = "expired"
-	// DiscardFreeze means that it would have lifted a freeze which an admin then repeated, or is a withdrawal that an
-	// admin's freeze stopped.
+	// DiscardFreeze means that it would have lifted a freeze which an admin then repeated, or is a withdrawal or a
+	// delayed edit that an admin's freeze stopped.
 	DiscardFreeze DiscardReason = "freeze"
 	// DiscardRecovery means that it is a withdrawal which the cluster may have signed before it lost data.
 	DiscardRecovery DiscardReason = "recovery"

@@ -11,6 +11,8 @@ const (
 	MaxPayees        = 10_000
 	MaxApprovalTiers = 16
 	MaxGroups        = 1000
+	// MaxWithdrawalPayees bounds [BusinessPolicy.WithdrawalPayees].
+	MaxWithdrawalPayees = 100
 	// MaxPayeeLists bounds the lists of a business, and MaxListedPayees the sum of their lengths.
 	MaxPayeeLists   = 100
 	MaxListedPayees = 50_000
@@ -61,6 +63,10 @@ var requestItemLimits = map[string]itemLimit{
 	"agent_limits": {maxLength: MaxAgents, total: creationLimit},
 	"payees":       {maxLength: MaxPayees, total: creationLimit},
 	"payee_lists":  {maxLength: MaxPayeeLists, values: &itemLimit{total: listedPayeesLimit}},
+
+	"close":             {maxLength: MaxWalletsPerRequest},
+	"withdrawals":       {maxLength: MaxWalletsPerRequest},
+	"withdrawal_payees": {maxLength: MaxWithdrawalPayees},
 }
 
 // DecodeRequest is Decode for the body of a request. It also stops at the first item that exceeds a limit

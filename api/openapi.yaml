@@ -453,7 +453,7 @@ paths:
         - name: kind
           in: query
           description: Only changes of this kind. It cannot be combined with `wallet`.
-          schema: {type: string, enum: [business_policy, wallet_policy, create_wallets, withdrawal, close_wallet, rotate_agent, reconciliation, suspension]}
+          schema: {type: string, enum: [business_policy, wallet_policy, create_wallets, withdrawal, close_wallet, rotate_agent, reconciliation, suspension, wallet_batch]}
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -693,6 +693,27 @@ paths:
           description: None of the wallets lists `old_key`.
           headers: {Cuvane-Receipt: {$ref: "#/components/headers/Receipt"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/AgentRotation"}}}
+        "202": {$ref: "#/components/responses/PendingChange"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/wallet-batches:
+    parameters:
+      - $ref: "#/components/parameters/business"
+    post:
+      operationId: sendWalletBatch
+      tags: [wallets]
+      summary: Close many wallets, or authorize a withdrawal from each, all or none (admins)
+      description: >
+        It skips a closed wallet, and a withdrawal whose request ID has a payment. The wallets may have 60,000 payees and agents in all.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/WalletBatch"}}}
+      responses:
+        "200":
+          description: The batch is in effect.
+          headers: {Cuvane-Receipt: {$ref: "#/components/headers/Receipt"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/WalletBatch"}}}
         "202": {$ref: "#/components/responses/PendingChange"}
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
@@ -989,7 +1010,7 @@ components:
       headers: {Cuvane-Receipt: {$ref: "#/components/headers/Receipt"}}
       content: {application/json: {schema: {$ref: "#/components/schemas/WalletPolicy"}}}
     PendingChange:
-      description: The change waits for more admins to send the same request.
+      description: The change waits for more admins to send the same request, or until `not_before`.
       content: {application/json: {schema: {$ref: "#/components/schemas/Change"}}}
     Payment:
       description: The payment, whatever its status.
@@ -1299,6 +1320,8 @@ components:
           type: object
           description: Named lists that wallet policies can refer to.
           additionalProperties: {type: array, items: {$ref: "#/components/schemas/Address"}}
+        withdrawal_delay_seconds: {type: integer, minimum: 0, maximum: 2592000, default: 0, description: "How long a withdrawal waits after its quorum, and an edit that would avoid that wait."}
+        withdrawal_payees: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Address"}, description: A withdrawal to one of these does not wait.}
         frozen: {type: boolean, default: false}
         freeze_id: {$ref: "#/components/schemas/FreezeID"}
         base_version: {$ref: "#/components/schemas/BaseVersion"}
@@ -1371,7 +1394,7 @@ components:
       required: [id, kind, sent_by, required, time]
       properties:
         id: {$ref: "#/components/schemas/Hash"}
-        kind: {type: string, enum: [business_policy, wallet_policy, create_wallets, withdrawal, close_wallet, rotate_agent, reconciliation, suspension]}
+        kind: {type: string, enum: [business_policy, wallet_policy, create_wallets, withdrawal, close_wallet, rotate_agent, reconciliation, suspension, wallet_batch]}
         wallet: {$ref: "#/components/schemas/ID"}
         business_policy: {$ref: "#/components/schemas/BusinessPolicy"}
         wallet_policy: {$ref: "#/components/schemas/WalletPolicy"}
@@ -1379,15 +1402,19 @@ components:
         reconciliation: {$ref: "#/components/schemas/Reconciliation"}
         suspension: {$ref: "#/components/schemas/Suspension"}
         rotation: {$ref: "#/components/schemas/AgentRotation"}
+        batch: {$ref: "#/components/schemas/WalletBatch"}
+        not_before:
+          $ref: "#/components/schemas/Time"
+          description: On a pending change that has its quorum and waits for `withdrawal_delay_seconds`. It takes effect when an admin sends it again from that time on.
         request_id: {$ref: "#/components/schemas/ID"}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
         cause:
           $ref: "#/components/schemas/Hash"
-          description: The ID of the rotation or closure that this wallet policy follows from. `sent_by` and `required` are then the cause's in the history, and empty in an event.
+          description: The ID of the rotation, closure or batch that this change follows from. `sent_by` and `required` are then the cause's in the history, and empty in an event.
         lost_since:
           $ref: "#/components/schemas/Time"
           description: On a recovery's freeze. The operators' estimate of when the loss began, or in 1970 if they have none.
-        obsolete: {type: boolean, description: "In the list of pending changes, a rotation that takes no vote under its wallets' current policies."}
+        obsolete: {type: boolean, description: "In the list of pending changes, a rotation or a batch that takes no vote in its wallets' current state."}
         sent_by: {$ref: "#/components/schemas/Keys"}
         required: {type: integer}
         time: {$ref: "#/components/schemas/Time"}
@@ -1563,6 +1590,24 @@ components:
         old_key: {$ref: "#/components/schemas/Key"}
         new_key: {$ref: "#/components/schemas/Key"}
         wallets: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/ID"}}
+    WalletBatch:
+      type: object
+      additionalProperties: false
+      description: Has either `close` or `withdrawals`, and each wallet once.
+      properties:
+        close: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/ID"}}
+        withdrawals:
+          type: array
+          maxItems: 1000
+          items:
+            type: object
+            additionalProperties: false
+            required: [wallet, request_id, withdrawal]
+            properties:
+              wallet: {$ref: "#/components/schemas/ID"}
+              request_id: {$ref: "#/components/schemas/ID"}
+              withdrawal: {$ref: "#/components/schemas/Withdrawal"}
+        freeze_count: {type: integer, minimum: 0, default: 0, description: "The sum of `freeze_count` over the wallets of `withdrawals`. Another sum gets 409."}
     Withdrawal:
       type: object
       additionalProperties: false

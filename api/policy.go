@@ -19,8 +19,8 @@ const FreezeCountParameter = "freeze_count"
 
 // A client that replaces a policy sends the query parameter PolicySchemaParameter, with the version of the set of policy
 // keys that it knows. The default is 1. Version 2 adds the daily fee caps, version 3 unlisted_payees, agent_limits,
-// people, payee_names and a tier's approvers, and version 4 groups, group, internal_transfers and a business's
-// monthly_cap. The cluster rejects an edit that removes a key which its client cannot know.
+// people, payee_names and a tier's approvers, and version 4 groups, group, internal_transfers, the withdrawal delay and a
+// business's monthly_cap. The cluster rejects an edit that removes a key which its client cannot know.
 const (
 	PolicySchemaParameter = "policy_schema"
 	PolicySchemaVersion   = 4
@@ -45,7 +45,12 @@ type BusinessPolicy struct {
 	PayeeNames map[Address]string `json:"payee_names,omitempty"`
 	// PayeeLists are named lists that wallet policies can refer to.
 	PayeeLists map[string][]Address `json:"payee_lists,omitempty"`
-	Frozen     bool                 `json:"frozen" decode:"optional"`
+	// WithdrawalDelaySeconds, unless it is zero, is how long a withdrawal waits after its quorum, and so does an edit that
+	// would let a stolen key avoid that wait.
+	WithdrawalDelaySeconds uint32 `json:"withdrawal_delay_seconds,omitzero"`
+	// WithdrawalPayees are the addresses to which a withdrawal does not wait.
+	WithdrawalPayees []Address `json:"withdrawal_payees,omitempty"`
+	Frozen           bool      `json:"frozen" decode:"optional"`
 	// FreezeID is no part of the policy. A read of a frozen policy sets it, and each later freeze changes it. An edit
 	// with a FreezeID lifts only that freeze, and one without lifts none.
 	FreezeID *Hash `json:"freeze_id,omitzero"`
@@ -152,11 +157,12 @@ const (
 	ChangeRotateAgent    ChangeKind = "rotate_agent"
 	ChangeReconciliation ChangeKind = "reconciliation"
 	ChangeSuspension     ChangeKind = "suspension"
+	ChangeWalletBatch    ChangeKind = "wallet_batch"
 )
 
 // Change is an admin change that is pending or has taken effect. It is also the body of a 202
 // response to an admin call. Kind selects at most one of BusinessPolicy, WalletPolicy, Wallets, Rotation,
-// Reconciliation, Suspension, and Withdrawal with its RequestID.
+// Reconciliation, Suspension, Batch, and Withdrawal with its RequestID.
 type Change struct {
 	ID             Hash            `json:"id"`
 	Kind           ChangeKind      `json:"kind"`
@@ -167,14 +173,18 @@ type Change struct {
 	Rotation       *AgentRotation  `json:"rotation,omitzero"`
 	Reconciliation *Reconciliation `json:"reconciliation,omitzero"`
 	Suspension     *Suspension     `json:"suspension,omitzero"`
+	Batch          *WalletBatch    `json:"batch,omitzero"`
 	RequestID      string          `json:"request_id,omitzero"`
 	Withdrawal     *Withdrawal     `json:"withdrawal,omitzero"`
 	SentBy         []Key           `json:"sent_by"`
 	Required       int             `json:"required"`
-	// Cause is the ID of the rotation or closure that this wallet policy follows from. In the history, SentBy and
+	// NotBefore is set on a pending change that has its quorum, and waits for [BusinessPolicy.WithdrawalDelaySeconds]. It takes
+	// effect when an admin sends it again from that time on.
+	NotBefore time.Time `json:"not_before,omitzero"`
+	// Cause is the ID of the rotation, closure or batch that this change follows from. In the history, SentBy and
 	// Required are then those of the cause. In an event, which follows that of the cause, they are empty.
 	Cause Hash `json:"cause,omitzero"`
-	// IsObsolete marks, in the list of pending changes, a rotation that takes no vote under its wallets' current policies.
+	// IsObsolete marks, in the list of pending changes, a rotation or a batch that takes no vote in its wallets' current state.
 	IsObsolete bool `json:"obsolete,omitzero"`
 	// LostSince is set on a recovery's freeze. It is the operators' estimate of when the loss began, or in 1970 if
 	// they have none.

@@ -16,6 +16,9 @@ const (
 // WithdrawalLifetime is how long after its quorum a withdrawal can be signed.
 const WithdrawalLifetime = 24 * time.Hour
 
+// MaxWithdrawalDelay bounds [BusinessPolicy.WithdrawalDelaySeconds].
+const MaxWithdrawalDelay = 30 * 24 * time.Hour
+
 // Units is a quantity in an asset's smallest unit: micro-dollars, lamports or wei. Its text form is a
 // decimal integer.
 type Units uint256.Int

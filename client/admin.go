@@ -141,6 +141,14 @@ func (c *Client) RotateAgent(ctx context.Context, business string, rotation api.
 	return err
 }
 
+// SendWalletBatch closes many wallets, or authorizes a withdrawal from each, as one change. [Wallet.SignWithdrawal] then has each
+// withdrawal signed.
+func (c *Client) SendWalletBatch(ctx context.Context, business string, batch api.WalletBatch) error {
+	request := c.newCall(http.MethodPost, businessPath+"/wallet-batches", business).withBody(batch, api.MaxBodySize)
+	_, err := fetch[api.WalletBatch](ctx, c, request, nil)
+	return err
+}
+
 // confirmAddresses checks that three operators signed each wallet's address, so that no two of them
 // can have a business fund an address of their own. It sets each wallet's UnconfirmedOperators from the
 // verified proof, so that a node cannot hide a missing confirmation.

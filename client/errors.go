@@ -132,11 +132,15 @@ func (e *QuotaError) Error() string {
 func (e *QuotaError) Unwrap() error { return e.Problem }
 
 // PendingChangeError reports an admin change that is recorded but not in effect, because the
-// business's admin quorum requires more admins to send the same change.
+// business's admin quorum requires more admins to send the same change, or it waits until Change.NotBefore.
 type PendingChangeError struct {
 	Change *api.Change
 }
 
 func (e *PendingChangeError) Error() string {
+	if notBefore := e.Change.NotBefore; !notBefore.IsZero() {
+		return fmt.Sprintf("change %s waits for the business's withdrawal_delay_seconds until %s, and an admin's freeze cancels it",
+			e.Change.ID, notBefore.Add(time.Second-1).UTC().Format(time.RFC3339))
+	}
 	return fmt.Sprintf("change %s is pending: %d of %d admins have sent it", e.Change.ID, len(e.Change.SentBy), e.Change.Required)
 }

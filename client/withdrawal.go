@@ -78,7 +78,7 @@ func newTransfer(ctx context.Context, wallet api.Address, intent api.Intent) cha
 	return chain.Transfer{Wallet: wallet, Payee: intent.Payee, Amount: intent.Amount, Asset: chain.NewAsset(withdrawal)}
 }
 
-// Withdraw votes for a withdrawal, with an admin's key. Below the quorum it returns a
+// Withdraw votes for a withdrawal, with an admin's key. Below the quorum, or during a delay, it returns a
 // [*PendingChangeError]. Otherwise it builds fresh bytes and returns their signed payment.
 //
 // Calling it again with the same arguments, as any admin, returns the stored transaction and signature.
@@ -89,6 +89,11 @@ func (w *Wallet) Withdraw(ctx context.Context, requestID string, withdrawal api.
 	if err := w.client.AuthorizeWithdrawal(ctx, w.business, w.id, requestID, withdrawal); err != nil {
 		return nil, err
 	}
+	return w.SignWithdrawal(ctx, requestID, withdrawal, builder)
+}
+
+// SignWithdrawal is [Wallet.Withdraw] without the vote, for a withdrawal that is authorized, such as by a batch.
+func (w *Wallet) SignWithdrawal(ctx context.Context, requestID string, withdrawal api.Withdrawal, builder TransactionBuilder) (*api.Payment, error) {
 	payment, err := w.signWithdrawal(ctx, requestID, &withdrawal, builder)
 	if err == nil && !payment.Status.IsFinal() {
 		err = fmt.Errorf("its status is %s", payment.Status)

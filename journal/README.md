@@ -75,6 +75,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Readers](readers.md)
 - [Passkeys in the ledger](passkeys.md)
 - [Withdrawals, closure and bulk rotation](withdrawals.md)
+- [The withdrawal delay, and batches](withdrawal-delay.md)
 - [Suspension and denied payees](platform-restrictions.md)
 - [Usage counts](platform-usage.md)
 

@@ -92,12 +92,16 @@ func (v *verifier) checkChange(decoded *record.Change, logTime int64) (*api.Chan
 	if decoded.FreezeAll != nil {
 		err = v.checkRecoveryFreeze(decoded.FreezeAll, change)
 	} else {
-		err = cmp.Or(v.checkSenders(decoded.Calls, change), v.consumeVotes(decoded.Calls, logTime))
+		err = cmp.Or(v.checkSenders(decoded.Calls, change), v.consumeVotes(decoded.Calls, logTime), v.checkDelay(decoded.Calls, change))
 	}
 	if err != nil {
 		return nil, err
 	}
 	v.summary.ChangeCount++
+	if change.Kind == api.ChangeWalletBatch {
+		v.batch = newBatchEffects(v.header.Business, change)
+		return change, nil
+	}
 	if change.Kind == api.ChangeCloseWallet || change.Kind == api.ChangeRotateAgent {
 		v.derived, err = v.policies.derivePolicies(change)
 		return change, err
@@ -171,9 +175,13 @@ func (h *policyHistory) checkPasskey(request *logformat.Request) error {
 // consumeVotes requires that calls could be pending at logTime and have not counted before. A withdrawal,
 // a rotation and a freeze name no version, so nothing else keeps their requests from counting again.
 func (v *verifier) consumeVotes(calls []logformat.SignedCall, logTime int64) error {
+	lifetime := int64(record.ProposalLifetime)
+	if business := v.policies.business.getCurrent(); business != nil && business.WithdrawalDelaySeconds != 0 {
+		lifetime += business.GetWithdrawalDelay() + record.ProposalLifetime
+	}
 	for _, call := range calls {
 		age, skew := logTime-call.Timestamp, api.MaxClockSkew.Milliseconds()
-		if age < -skew || age > record.ProposalLifetime+skew {
+		if age < -skew || age > lifetime+skew {
 			return fmt.Errorf("the request of key %s has timestamp %d, and cannot count for a change at %d", call.Key, call.Timestamp, logTime)
 		}
 		//guard:reject I1 TestVerifyRejectsReusedVotesAndApprovals
@@ -214,6 +222,8 @@ func (h *policyHistory) deriveChange(request *logformat.Request) *api.Change {
 		return &api.Change{Kind: api.ChangeReconciliation, Reconciliation: request.Reconciliation}
 	case logformat.SuspendBusiness, logformat.ResumeBusiness:
 		return &api.Change{Kind: api.ChangeSuspension, Suspension: request.GetSuspension()}
+	case logformat.SendWalletBatch:
+		return &api.Change{Kind: api.ChangeWalletBatch, Batch: request.Batch}
 	case logformat.RotateAgent:
 		return &api.Change{Kind: api.ChangeRotateAgent, Rotation: request.Rotation}
 	case logformat.FreezeBusiness, logformat.FreezeWallet:

@@ -75,6 +75,7 @@ type verifier struct {
 	policies      policyHistory
 	// derived holds the wallet policies that must come next, because the last change implies them.
 	derived []*api.Change
+	batch   batchEffects
 	// addresses holds the wallets whose proofs are valid, and roots the Merkle roots that three operators signed.
 	addresses map[string]api.Address
 	roots     map[api.Hash]bool
@@ -289,7 +290,10 @@ func (v *verifier) checkEvent(stored *record.Event) (err error) {
 		event.Change, err = v.checkDerivedChange(stored)
 	case stored.Pending != nil:
 		event.PendingChange = stored.Pending
+	case v.batch.batch != nil && stored.Change != nil && stored.Change.Cause != api.Hash{}:
+		event.Change, err = v.checkBatchEffect(stored)
 	case stored.Change != nil:
+		v.batch = batchEffects{}
 		event.Change, err = v.checkChange(stored.Change, stored.Time)
 	default:
 		event.Payment, err = v.checkDecidedPayment(stored.Payment)

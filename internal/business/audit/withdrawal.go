@@ -3,10 +3,12 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -21,6 +23,25 @@ func (h *policyHistory) grantWithdrawal(change *api.Change) {
 	wallet := h.wallets[change.Wallet]
 	version := api.PolicyVersion{Business: uint64(len(h.business)), Wallet: uint64(len(wallet.versions))}
 	wallet.grants[change.RequestID] = withdrawalGrant{*change.Withdrawal, version, change.Time.Add(api.WithdrawalLifetime).UnixMilli()}
+}
+
+// checkDelay requires that the quorum of a delayed change signed it long enough ago. checkSenders must have passed.
+func (v *verifier) checkDelay(calls []logformat.SignedCall, change *api.Change) error {
+	business := v.policies.business.getCurrent()
+	if business == nil {
+		return nil
+	}
+	votes := record.SelectVotes(slices.Clone(calls), business, business.IsAdmin)
+	if !business.DelaysChange(change, len(votes)) {
+		return nil
+	}
+	latestTimestamp := change.Time.Add(api.MaxClockSkew).UnixMilli() - business.GetWithdrawalDelay()
+	votes = slices.DeleteFunc(votes, func(vote logformat.SignedCall) bool { return vote.Timestamp > latestTimestamp })
+	//guard:reject I1 TestVerifyChecksTheWithdrawalDelay
+	if len(votes) < business.GetQuorum() {
+		return fmt.Errorf("the change took effect before the %d s of withdrawal_delay_seconds had passed", business.WithdrawalDelaySeconds)
+	}
+	return nil
 }
 
 // checkWithdrawal consumes the authorization of a sealed withdrawal.

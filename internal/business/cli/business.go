@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,8 @@ type businessOptions struct {
 	admins, approvers, readers []string
 	policy                     api.BusinessPolicy
 	isNew                      bool
+	withdrawalDelay            time.Duration
+	withdrawalPayees           []string
 }
 
 func newBusinessCommand() *cobra.Command {
@@ -37,9 +40,11 @@ another. That key can afterwards only list the business and stop its payments.`,
 	flags.IntVar(&options.policy.AdminQuorum, "admin-quorum", 1, "the `number` of admins that must send each change")
 	addOptionalAmountFlag(create, &options.policy.DailyCap, "daily-cap", "the cap on all wallets together, in `dollars`")
 	addOptionalAmountFlag(create, &options.policy.MonthlyCap, "monthly-cap", "that cap for each calendar month, in `dollars`")
+	flags.DurationVar(&options.withdrawalDelay, "withdrawal-delay", 0, "how long a withdrawal waits after its quorum, as a `duration` such as 24h")
+	flags.StringSliceVar(&options.withdrawalPayees, "withdrawal-payee", nil, "an `address` to which a withdrawal does not wait; repeatable")
 	flags.BoolVar(&options.isNew, "new", false, "state that the business has never existed, so that it need not reconcile in a recovered shard")
 	create.MarkFlagsOneRequired("file", "admin")
-	excludeFlags(create, "file", "admin", "approver", "reader", "admin-quorum", "daily-cap", "monthly-cap")
+	excludeFlags(create, "file", "admin", "approver", "reader", "admin-quorum", "daily-cap", "monthly-cap", "withdrawal-delay", "withdrawal-payee")
 	definePlatform(create, func(s *session, arguments []string) error { return s.createBusiness(arguments[0], &options) })
 	return newParentCommand("business", "Create, list, freeze or suspend businesses, confirm an admin key, or reconcile after a recovery",
 		create, newBusinessListCommand(), newBusinessFreezeCommand(), newSuspendCommand(), newResumeCommand(), newConfirmKeyCommand(), newReconcileCommand())
@@ -65,6 +70,17 @@ func (o *businessOptions) buildPolicy(s *session) (_ *api.BusinessPolicy, err er
 	}
 	if o.policy.AdminQuorum < 1 {
 		return nil, fmt.Errorf("--admin-quorum is %d, expected at least 1", o.policy.AdminQuorum)
+	}
+	if delay := o.withdrawalDelay; delay < 0 || delay > api.MaxWithdrawalDelay || delay%time.Second != 0 {
+		return nil, fmt.Errorf("--withdrawal-delay is %s, expected whole seconds up to %s", delay, api.MaxWithdrawalDelay)
+	}
+	o.policy.WithdrawalDelaySeconds = uint32(o.withdrawalDelay / time.Second)
+	for _, text := range o.withdrawalPayees {
+		payee, err := api.ParseAddress(text)
+		if err != nil {
+			return nil, fmt.Errorf("--withdrawal-payee: %w", err)
+		}
+		o.policy.WithdrawalPayees = append(o.policy.WithdrawalPayees, payee)
 	}
 	if o.policy.Admins, err = s.resolvePublicKeys("admin", o.admins); err != nil {
 		return nil, err

@@ -14,7 +14,7 @@ import (
 
 func newChangeCommand() *cobra.Command {
 	var limit uint
-	list := defineRemote(&cobra.Command{Use: "list", Short: "List the changes that wait for more admins", Args: cobra.NoArgs},
+	list := defineRemote(&cobra.Command{Use: "list", Short: "List the changes that wait for more admins or a delay", Args: cobra.NoArgs},
 		func(s *session, _ []string) error { return s.printChanges(s.client.ListChanges(s.business), limit) })
 	addLimitFlag(list, &limit)
 	show := defineRemote(&cobra.Command{
@@ -47,6 +47,9 @@ func (s *session) printChanges(changes *client.List[api.Change], limit uint) err
 func formatChangeVotes(change *api.Change) string {
 	if change.IsObsolete {
 		return "can no longer be signed"
+	}
+	if !change.NotBefore.IsZero() {
+		return formatVotes(change.SentBy, change.Required) + ", delayed until " + display.FormatTime(change.NotBefore)
 	}
 	return formatVotes(change.SentBy, change.Required)
 }
@@ -95,7 +98,7 @@ func describeDiscard(change *api.DiscardedChange) string {
 		if change.Kind == api.ChangeWithdrawal {
 			return "an admin's freeze stopped this withdrawal"
 		}
-		return "an admin repeated the freeze that it would have lifted"
+		return "an admin's freeze stopped it, or repeated the freeze that it would have lifted"
 	case api.DiscardRecovery:
 		return "the cluster may have signed this withdrawal before it lost data, so check the chain"
 	}
@@ -121,7 +124,7 @@ func (s *session) signChange(id string, options *unfreezeOptions) error {
 	}
 	// The ID of a withdrawal or a rotation holds no version, so the history does not say whether it is still in
 	// effect. The cluster does: sending it succeeds if so, and is a new vote otherwise.
-	if isPending || change.Kind == api.ChangeWithdrawal || change.Kind == api.ChangeRotateAgent {
+	if isPending || change.Kind == api.ChangeWithdrawal || change.Kind == api.ChangeRotateAgent || change.Kind == api.ChangeWalletBatch {
 		var text string
 		var baseHash api.Hash
 		if text, baseHash, err = s.formatChange(change); err != nil {
@@ -147,6 +150,8 @@ func (s *session) signChange(id string, options *unfreezeOptions) error {
 			return err
 		}
 		defer s.printMessage("%s", advice)
+	} else if err == nil && change.Batch != nil && len(change.Batch.Withdrawals) > 0 {
+		defer s.printMessage("The withdrawals are authorized. To send them, an admin repeats `cuvane wallet sweep` with the same arguments within 24 hours.")
 	}
 	return s.printOutcome(err, map[string]api.Hash{"id": change.ID}, "Change %s took effect.", abbreviateID(change.ID))
 }

@@ -157,6 +157,9 @@ func (s *session) printEvents(events []api.Event) error {
 				payment.RequestID, payment.Wallet, formatPaymentAmount(payment, ""), payment.Intent.Payee, formatStatus(payment))
 		} else if change := event.PendingChange; change != nil {
 			summary = fmt.Sprintf("Pending change %s (%s): %s admins", abbreviateID(change.ID), change.Kind, formatVotes(change.SentBy, change.Required))
+			if !change.NotBefore.IsZero() {
+				summary += ", delayed until " + display.FormatTime(change.NotBefore)
+			}
 		} else if event.Change != nil {
 			summary = review.Summarize(event.Change)
 		}

@@ -61,7 +61,9 @@ func newExitError(err error) error {
 	if coded, ok := errors.AsType[*exitError](err); ok {
 		return &exitError{coded.code, err}
 	}
-	if pending, ok := errors.AsType[*client.PendingChangeError](err); ok {
+	if pending, ok := errors.AsType[*client.PendingChangeError](err); ok && !pending.Change.NotBefore.IsZero() {
+		return &exitError{exitPending, fmt.Errorf("%w; within 7 days after that time, an admin runs: cuvane change sign %s", err, abbreviateID(pending.Change.ID))}
+	} else if ok {
 		return &exitError{exitPending, fmt.Errorf("%w; another admin runs: cuvane change sign %s", err, abbreviateID(pending.Change.ID))}
 	}
 	if errors.Is(err, client.ErrAccessRevoked) {

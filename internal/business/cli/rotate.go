@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/cli/review"
 )
 
@@ -77,41 +75,24 @@ func (s *session) sendRotations(rotation api.AgentRotation, batches [][]string, 
 	if err := s.confirm(options.isConfirmed, review.Summarize(&api.Change{Kind: api.ChangeRotateAgent, Rotation: &rotation})+"?"); err != nil {
 		return err
 	}
-	var pending []error
-	for _, rotation.Wallets = range batches {
-		err := s.printOutcome(s.client.RotateAgent(s.ctx, s.business, rotation), rotation, "%d wallets no longer have agent %s.", len(rotation.Wallets), rotation.OldKey)
-		if _, isPending := errors.AsType[*client.PendingChangeError](err); isPending {
-			pending = append(pending, newExitError(err))
-		} else if err != nil {
-			return err
-		}
-	}
-	if len(pending) == 0 {
-		return nil
-	}
-	for _, err := range pending[:len(pending)-1] { // An exitError has one line.
-		s.printMessage("%v", err)
-	}
-	return pending[len(pending)-1]
+	return sendChanges(s, batches, func(wallets []string) error {
+		rotation.Wallets = wallets
+		return s.printOutcome(s.client.RotateAgent(s.ctx, s.business, rotation), rotation, "%d wallets no longer have agent %s.", len(wallets), rotation.OldKey)
+	})
 }
 
 // findAgentWallets returns the IDs of agent's wallets, in batches that each fit one change.
-func (s *session) findAgentWallets(agent api.Key, prefix string) (batches [][]string, err error) {
-	batchItemCount := 0
+func (s *session) findAgentWallets(agent api.Key, prefix string) ([][]string, error) {
+	var batches walletBatches[string]
 	for wallet, err := range s.client.ListWalletPolicies(s.business, prefix).All(s.ctx) {
 		if err != nil {
 			return nil, err
 		}
-		if !slices.Contains(wallet.Policy.Agents, agent) {
-			continue
+		if slices.Contains(wallet.Policy.Agents, agent) {
+			batches.add(wallet.ID, &wallet.Policy)
 		}
-		batchItemCount += wallet.Policy.CountItems()
-		if len(batches) == 0 || len(batches[len(batches)-1]) == api.MaxWalletsPerRequest || batchItemCount > api.MaxItemsPerCreation {
-			batches, batchItemCount = append(batches, nil), wallet.Policy.CountItems()
-		}
-		batches[len(batches)-1] = append(batches[len(batches)-1], wallet.ID)
 	}
-	return batches, nil
+	return batches.items, nil
 }
 
 // findChangesWithAgent returns the abbreviated IDs of the pending changes that list agent for a wallet whose ID has prefix.

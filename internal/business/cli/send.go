@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"strings"
 	"time"
@@ -63,11 +64,14 @@ func (s *session) deliverPayment(wallet *client.Wallet, payment *api.Payment, re
 	defer cancel()
 	var reported api.Settlement
 	start := time.Now()
-	relay.ReportProgress = func(_ *api.Payment, state api.Settlement) {
+	reportProgress := func(_ *api.Payment, state api.Settlement) {
 		if state != reported && time.Since(start) > time.Second {
 			reported = state
 			s.printMessage("Waiting: %s", strings.TrimSuffix(state.Detail+": "+state.TransactionID, ": "))
 		}
+	}
+	if s.messages != io.Discard { // The deliveries of a sweep share relay.
+		relay.ReportProgress = reportProgress
 	}
 	state := api.Settlement{Outcome: api.OutcomeSettled}
 	settled, verdict := wallet.Deliver(ctx, payment, relay)

@@ -33,7 +33,8 @@ func newWalletCommand() *cobra.Command {
 		Use: "fund WALLET DOLLARS", Short: "Add test USDC to a wallet of a development cluster",
 		Args: requireArguments(2), ValidArgsFunction: completeWallet,
 	}, (*session).fundWallet)
-	return newParentCommand("wallet", "Create, list and close wallets", newWalletCreateCommand(), newWalletListCommand(), show, fund, newWalletCloseCommand())
+	return newParentCommand("wallet", "Create, list, sweep and close wallets",
+		newWalletCreateCommand(), newWalletListCommand(), show, fund, newWalletSweepCommand(), newWalletCloseCommand())
 }
 
 func newWalletListCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"time"
 
@@ -26,6 +27,8 @@ type withdrawOptions struct {
 	withdrawsAll, signsOnly, isConfirmed bool
 	// awaitedTransactionID is the earlier Solana withdrawal that this command has already waited for.
 	awaitedTransactionID string
+	// authorizations, unless it is nil, has the wallet's part of listRecentAuthorizations, which a sweep reads once.
+	authorizations iter.Seq2[api.Change, error]
 }
 
 func newWithdrawCommand() *cobra.Command {
@@ -39,31 +42,37 @@ The command adds your signature. Once the admin quorum has signed, it builds a f
 has the cluster sign it, and sends it to the chain. Repeating it never withdraws twice.
 USDC goes through the relay, if one is set, so that the wallet needs no SOL or ETH.
 
-Exit codes: 0 sent, 3 refused, 4 waiting for admins, 5 outcome unknown (repeat the command),
+Exit codes: 0 sent, 3 refused, 4 waiting for admins or the delay, 5 outcome unknown (repeat the command),
 6 the ID belongs to another payment, 10 failed, 11 signed but not accepted by the chain.`,
 		Example: `  cuvane withdraw purchasing exit-1 --to ADDRESS --amount 1200.50
   cuvane withdraw purchasing exit-2 --to ADDRESS --asset SOL --all
   cuvane withdraw purchasing exit-3 --to ADDRESS --asset MINT --units 5000000`,
 		Args: requireArguments(2), ValidArgsFunction: completeWallet,
 	}
-	flags, withdrawal := command.Flags(), &options.withdrawal
-	addTextFlag(command, &withdrawal.Payee, "to", "the payee's `address`")
-	flags.StringVar(&withdrawal.Asset, "asset", api.AssetUSDC, "the `asset`: USDC, SOL, ETH, or a token's mint or contract address")
+	flags := command.Flags()
+	options.addFlags(command)
 	flags.StringVar(&options.amount, "amount", "", "the `number` of USDC, SOL or ETH, such as 1.5")
-	addTextFlag(command, &withdrawal.Units, "units", "the quantity as an `integer` in the asset's smallest unit")
+	addTextFlag(command, &options.withdrawal.Units, "units", "the quantity as an `integer` in the asset's smallest unit")
 	flags.BoolVar(&options.withdrawsAll, "all", false, "withdraw the asset's whole balance, less the fee for SOL or ETH")
-	flags.Uint64Var(&withdrawal.MaxFee, "max-fee", 0, "the limit on fee and rent, as an `integer` of lamports or wei (default 2200000 or 10^14)")
-	flags.StringVar(&withdrawal.Description, "description", "", "the `text` that the other admins see")
-	flags.BoolVar(&options.solana.CreatePayeeAccount, "create-payee-account", false, "Solana: create the payee's token account unless it exists")
-	flags.StringVar(&options.rpcURL, "rpc-url", "", "the chain's RPC `URL` ($CUVANE_BASE_RPC_URL, $CUVANE_SOLANA_RPC_URL, or the profile's)")
 	flags.BoolVar(&options.signsOnly, "sign-only", false, "print the signed transaction without sending it")
-	options.relay.addFlags(command)
 	excludeFlags(command, "sign-only", "relay-url")
-	addYesFlag(command, &options.isConfirmed)
-	requireFlags(command, "to")
 	command.MarkFlagsOneRequired("amount", "units", "all")
 	excludeFlags(command, "amount", "units", "all")
 	return defineRemote(command, func(s *session, arguments []string) error { return s.withdraw(arguments[0], arguments[1], &options) })
+}
+
+// addFlags adds the flags that a sweep has too.
+func (o *withdrawOptions) addFlags(command *cobra.Command) {
+	flags, withdrawal := command.Flags(), &o.withdrawal
+	addTextFlag(command, &withdrawal.Payee, "to", "the payee's `address`")
+	flags.StringVar(&withdrawal.Asset, "asset", api.AssetUSDC, "the `asset`: USDC, SOL, ETH, or a token's mint or contract address")
+	flags.Uint64Var(&withdrawal.MaxFee, "max-fee", 0, "the limit on fee and rent, as an `integer` of lamports or wei (default 2200000 or 10^14)")
+	flags.StringVar(&withdrawal.Description, "description", "", "the `text` that the other admins see")
+	flags.BoolVar(&o.solana.CreatePayeeAccount, "create-payee-account", false, "Solana: create the payee's token account unless it exists")
+	flags.StringVar(&o.rpcURL, "rpc-url", "", "the chain's RPC `URL` ($CUVANE_BASE_RPC_URL, $CUVANE_SOLANA_RPC_URL, or the profile's)")
+	o.relay.addFlags(command)
+	addYesFlag(command, &o.isConfirmed)
+	requireFlags(command, "to")
 }
 
 func (o *withdrawOptions) completeWithdrawal() (err error) {
@@ -141,14 +150,25 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 	if err := s.confirm(options.isConfirmed, review.Summarize(change)+"?"); err != nil {
 		return err
 	}
-	payment, err := unwrapVerdict(wallet.Withdraw(s.ctx, requestID, options.withdrawal, builder))
+	if err := s.client.AuthorizeWithdrawal(s.ctx, s.business, walletID, requestID, options.withdrawal); err != nil {
+		return s.printOutcome(err, nil, "")
+	}
+	return s.sendWithdrawal(wallet, walletID, options, builder, relay, checkError)
+}
+
+// sendWithdrawal has an authorized withdrawal signed, sends it unless checkError is set, and prints it.
+func (s *session) sendWithdrawal(
+	wallet *client.Wallet, walletID string, options *withdrawOptions, builder client.TransactionBuilder, relay *client.Relay, checkError error,
+) error {
+	requestID := options.requestID
+	payment, err := unwrapVerdict(wallet.SignWithdrawal(s.ctx, requestID, options.withdrawal, builder))
 	if reason := describeFailedCheck(err); reason != "" {
 		return fmt.Errorf("withdrawal %s is authorized, and this command's transaction was not signed: %s. Repeat the command once that is resolved. "+
 			"The admins have signed --to, --asset, --max-fee and the quantity, so other values need a new request ID: "+
 			"first check with `cuvane show %s %[1]s` that this one is not signed", requestID, reason, walletID)
 	}
 	if err != nil {
-		return s.printOutcome(err, nil, "")
+		return err
 	}
 	transfer, err := settlement.DecodeTransfer(payment, wallet.PayerAddress())
 	if err != nil {
@@ -194,20 +214,4 @@ func (s *session) getRPCURL(chain api.Chain) string {
 		return os.Getenv("CUVANE_BASE_RPC_URL")
 	}
 	return cmp.Or(os.Getenv("CUVANE_SOLANA_RPC_URL"), s.profile.SolanaRPCURL)
-}
-
-func newWalletCloseCommand() *cobra.Command {
-	var isConfirmed bool
-	command := &cobra.Command{
-		Use: "close WALLET", Short: "End a wallet's payments and edits permanently; withdrawals remain possible",
-		Args: requireArguments(1), ValidArgsFunction: completeWallet,
-	}
-	addYesFlag(command, &isConfirmed)
-	return defineRemote(command, func(s *session, arguments []string) error {
-		if err := s.confirm(isConfirmed, fmt.Sprintf("Close wallet %s permanently?", arguments[0])); err != nil {
-			return err
-		}
-		policy, err := s.client.CloseWallet(s.ctx, s.business, arguments[0])
-		return s.printOutcome(err, policy, "Wallet %s is closed. `cuvane withdraw` moves what it still holds.", arguments[0])
-	})
 }

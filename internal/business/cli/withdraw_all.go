@@ -13,6 +13,8 @@ import (
 	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
+var errNothingToWithdraw = errors.New("nothing to withdraw")
+
 // resolveAllUnits returns the quantity that --all stands for. If requestID already has a payment, that is the
 // payment's quantity, so that a repeated command resumes it.
 func (s *session) resolveAllUnits(wallet *client.Wallet, walletID, requestID string, options *withdrawOptions) (api.Units, error) {
@@ -47,7 +49,7 @@ func (s *session) fetchWithdrawableUnits(walletID string, wallet api.Address, op
 	}
 	units, reserve := balance.Int(), getFeeReserve(withdrawal)
 	if !units.GtUint64(reserve) {
-		return api.Units{}, fmt.Errorf("nothing to withdraw: the balance is %s units of %s, and the fee needs %d", balance, withdrawal.Asset, reserve)
+		return api.Units{}, fmt.Errorf("%w: the balance is %s units of %s, and the fee needs %d", errNothingToWithdraw, balance, withdrawal.Asset, reserve)
 	}
 	return api.Units(*units.SubUint64(units, reserve)), nil
 }

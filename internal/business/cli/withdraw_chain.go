@@ -120,7 +120,7 @@ func (s *session) waitForSolanaWithdrawal(ctx context.Context, server *chainrpc.
 	if options.signsOnly {
 		return nil
 	}
-	payment, err := s.findLatestWithdrawal(ctx, walletID, options.requestID)
+	payment, err := s.findLatestWithdrawal(ctx, walletID, options)
 	if err != nil || payment == nil {
 		return err
 	}
@@ -135,15 +135,18 @@ func (s *session) waitForSolanaWithdrawal(ctx context.Context, server *chainrpc.
 // maxWithdrawalReads is the number of a wallet's latest authorizations whose payments findLatestWithdrawal reads.
 const maxWithdrawalReads = 10
 
-// findLatestWithdrawal returns the wallet's last signed withdrawal other than excludedID, or nil if none can be recent.
+// findLatestWithdrawal returns the wallet's last signed withdrawal other than that of options, or nil if none can be recent.
 // It reads the authorizations, because a busy wallet has too many payments to list.
-func (s *session) findLatestWithdrawal(ctx context.Context, walletID, excludedID string) (latest *api.Payment, err error) {
-	readCount := 0
-	for change, err := range s.client.ListHistoryOfKind(s.business, api.ChangeWithdrawal).All(ctx) {
-		if err != nil || readCount == maxWithdrawalReads || time.Since(change.Time) > api.WithdrawalLifetime+chainrpc.MaxConfirmationAge {
+func (s *session) findLatestWithdrawal(ctx context.Context, walletID string, options *withdrawOptions) (latest *api.Payment, err error) {
+	readCount, authorizations := 0, options.authorizations
+	if authorizations == nil {
+		authorizations = s.listRecentAuthorizations(ctx)
+	}
+	for change, err := range authorizations {
+		if err != nil || readCount == maxWithdrawalReads {
 			return latest, err
 		}
-		if change.Wallet != walletID || change.RequestID == excludedID {
+		if change.Wallet != walletID || change.RequestID == options.requestID {
 			continue
 		}
 		readCount++
@@ -158,6 +161,17 @@ func (s *session) findLatestWithdrawal(ctx context.Context, walletID, excludedID
 		}
 	}
 	return latest, nil
+}
+
+// listRecentAuthorizations returns the business's withdrawals whose transactions may be unconfirmed, newest first.
+func (s *session) listRecentAuthorizations(ctx context.Context) iter.Seq2[api.Change, error] {
+	return func(yield func(api.Change, error) bool) {
+		for change, err := range s.client.ListHistoryOfKind(s.business, api.ChangeWithdrawal).All(ctx) {
+			if err == nil && time.Since(change.Time) > api.WithdrawalLifetime+chainrpc.MaxConfirmationAge || !yield(change, err) {
+				return
+			}
+		}
+	}
 }
 
 // listRecentPayments returns the wallet's latest recentPaymentCount signed payments, newest first.

@@ -161,6 +161,6 @@ func (e *Endpoint) formatConsoleLink(payment *api.Payment) string {
 func summarizeChange(c *api.Change) *api.Change {
 	return &api.Change{
 		ID: c.ID, Kind: c.Kind, Wallet: c.Wallet, RequestID: c.RequestID, Withdrawal: c.Withdrawal, Suspension: c.Suspension,
-		SentBy: c.SentBy, Required: c.Required, Cause: c.Cause, LostSince: c.LostSince, Time: c.Time,
+		SentBy: c.SentBy, Required: c.Required, NotBefore: c.NotBefore, Cause: c.Cause, LostSince: c.LostSince, Time: c.Time,
 	}
 }

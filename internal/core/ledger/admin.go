@@ -41,7 +41,7 @@ func (l *Ledger) applyChange(request *logformat.Request, requestKey state.IndexK
 	}
 	// These requests name no policy version, so one that changes nothing now could take effect if it were
 	// replayed later.
-	isRepeatable := isFreeze(request) || request.Kind == logformat.PutWithdrawal || request.Kind == logformat.RotateAgent
+	isRepeatable := isFreeze(request) || request.Kind == logformat.PutWithdrawal || request.Kind == logformat.RotateAgent || request.Batch != nil
 	a := answer{problem: check.Problem, business: b}
 	switch {
 	case b == nil && check.Problem == nil:
@@ -84,6 +84,8 @@ func newChange(request *logformat.Request) *record.Change {
 		return record.NewChange(api.ChangeCloseWallet, request.Business, request.Wallet, nil)
 	case logformat.RotateAgent:
 		return record.NewRotationChange(request.Business, request.Rotation)
+	case logformat.SendWalletBatch:
+		return record.NewBatchChange(request.Business, request.Batch)
 	case logformat.ReconcileBusiness:
 		return record.NewReconciliationChange(request.Business, request.Reconciliation)
 	default:
@@ -136,6 +138,8 @@ func (l *Ledger) describeChangeInEffect(b *state.Business, request *logformat.Re
 		return Outcome{Withdrawal: request.Withdrawal}
 	case logformat.RotateAgent:
 		return Outcome{Rotation: request.Rotation}
+	case logformat.SendWalletBatch:
+		return Outcome{Batch: request.Batch}
 	case logformat.ReconcileBusiness:
 		return Outcome{Reconciliation: &api.ReconciliationResult{ID: newChange(request).ID}}
 	case logformat.SuspendBusiness, logformat.ResumeBusiness:

@@ -31,6 +31,9 @@ func (l *Ledger) commitChange(b *state.Business, c *record.Change) {
 		l.grantWithdrawal(b, w, l.store.DescribeChange(c, l.meta.Head.Time))
 	case api.ChangeCloseWallet:
 		l.closeWallet(b, w, c.ID)
+		l.discardEditsOf(b, map[*state.Wallet]bool{w: true})
+	case api.ChangeWalletBatch:
+		l.applyBatch(b, l.store.DescribeChange(c, l.meta.Head.Time))
 	case api.ChangeReconciliation:
 		l.reconcileBusiness(b, l.store.DescribeChange(c, l.meta.Head.Time))
 	case api.ChangeRotateAgent:
@@ -64,6 +67,8 @@ func (l *Ledger) storeChange(b *state.Business, c *record.Change) {
 				l.reportRemovedKeys(b.ID, "", policy.ListKeys(b.Policy.BusinessPolicy, role), policy.ListKeys(change.BusinessPolicy, role))
 			}
 		}
+		//guard:effect I1 TestDelayRestartsWithOtherAdminsOrAnotherLength
+		restartDelays(b, change.BusinessPolicy)
 		b.Senders = l.selectSenders(b, change)
 		l.recordListEdit(b, change.BusinessPolicy)
 		b.SetPolicy(policy.NewBusiness(change.BusinessPolicy))

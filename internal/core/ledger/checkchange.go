@@ -39,6 +39,8 @@ func (l *Ledger) checkChangeByKind(request *logformat.Request) state.ChangeCheck
 		return l.checkClosure(request)
 	case logformat.ReconcileBusiness:
 		return l.checkReconciliation(request)
+	case logformat.SendWalletBatch:
+		return l.checkBatch(request)
 	case logformat.RotateAgent:
 		return l.checkRotation(request)
 	default:

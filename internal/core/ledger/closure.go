@@ -17,5 +17,13 @@ func (l *Ledger) checkClosure(request *logformat.Request) state.ChangeCheck {
 func (l *Ledger) closeWallet(b *state.Business, w *state.Wallet, changeID api.Hash) {
 	w.IsClosed = true
 	l.storeChange(b, newDerivedChange(b, w.ID, w.Policy.DeriveClosed(), changeID))
-	l.removeProposals(b, api.DiscardSuperseded, func(p *record.Proposal) bool { return p.Kind == api.ChangeWalletPolicy && p.Wallet == w.ID })
+}
+
+// discardEditsOf ends the pending edits of wallets that another change has given a new version.
+func (l *Ledger) discardEditsOf(b *state.Business, wallets map[*state.Wallet]bool) {
+	isChanged := make(map[string]bool, len(wallets))
+	for w := range wallets {
+		isChanged[w.ID] = true
+	}
+	l.removeProposals(b, api.DiscardSuperseded, func(p *record.Proposal) bool { return p.Kind == api.ChangeWalletPolicy && isChanged[p.Wallet] })
 }

@@ -15,7 +15,7 @@ import (
 // version does both. But it also voids every other pending edit, so if each freeze made one, a stolen admin
 // key could void its own removal for ever. A freeze of a frozen target therefore makes a version only after
 // an authorization, which takes the quorum. Otherwise it renews the freeze, which voids only the votes to lift it.
-// An admin's freeze also discards the withdrawals that are still collecting votes, and voids the votes in transit.
+// An admin's freeze also discards the pending withdrawals and the delayed edits, and voids the votes in transit.
 
 func isFreeze(request *logformat.Request) bool {
 	return request.Kind == logformat.FreezeBusiness || request.Kind == logformat.FreezeWallet
@@ -57,6 +57,8 @@ func (l *Ledger) applyFreeze(b *state.Business, request *logformat.Request) {
 	if b.HasRole(request.Key, state.RoleAdmin) {
 		//guard:effect I5 TestFreezeDiscardsPendingWithdrawals
 		l.discardPendingWithdrawals(b, request.Wallet)
+		//guard:effect I5 TestFreezeCancelsADelayedEdit
+		l.discardForFreeze(b, func(p *record.Proposal) bool { return request.Wallet == "" && p.NotBefore != 0 })
 	}
 	if isFrozen {
 		renewal := record.FreezeRenewal{Version: version, LogTime: l.meta.Head.Time, ID: hashSignature(request)}

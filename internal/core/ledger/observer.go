@@ -69,6 +69,7 @@ type Outcome struct {
 	WalletPolicy   *api.WalletPolicy
 	Withdrawal     *api.Withdrawal
 	Rotation       *api.AgentRotation
+	Batch          *api.WalletBatch
 	Reconciliation *api.ReconciliationResult
 	Suspension     *api.Suspension
 	DeniedPayees   *api.DeniedPayees

@@ -49,7 +49,7 @@ func (l *Ledger) getDiscardReason(b *state.Business, id api.Hash) (reason api.Di
 	return reason
 }
 
-// voteForChange adds request to the votes for c, and commits c if they make a quorum.
+// voteForChange adds request to the votes for c, and commits c if they make a quorum and no delay holds it.
 func (l *Ledger) voteForChange(b *state.Business, c *record.Change, request *logformat.Request, isReplay bool) answer {
 	now := l.meta.Head.Time
 	summary := record.Proposal{ID: c.ID, Kind: c.Kind, Wallet: c.Wallet, Proposer: request.Key, CreatedAt: now}
@@ -62,7 +62,7 @@ func (l *Ledger) voteForChange(b *state.Business, c *record.Change, request *log
 	hasVoted := record.HasVoted(c.Calls, b.Policy, request.Key)
 	switch {
 	case isReplay && hasVoted:
-		return answer{pending: l.store.DescribeChange(c, summary.CreatedAt)}
+		return answer{pending: l.store.DescribeProposal(c, &summary)}
 	//guard:reject I1 TestReplayedVoteDoesNotReviveAnExpiredChange
 	case isReplay:
 		return answer{problem: newReplayConflict(request)}
@@ -73,17 +73,16 @@ func (l *Ledger) voteForChange(b *state.Business, c *record.Change, request *log
 	if problem := l.checkLockout(b, request.BusinessPolicy, c); problem != nil {
 		return answer{problem: problem}
 	}
+	startsDelay := false
 	//guard:require I1 TestAdminQuorum only=Required
 	if len(c.Calls) >= c.Required {
-		if isFrozenPolicy(request) && !isTargetFrozen(b, l.store.LoadWallet(b, c.Wallet), c) {
-			l.discardPendingWithdrawals(b, c.Wallet)
+		startsDelay = summary.NotBefore == 0
+		if summary.NotBefore = l.computeNotBefore(b, c, &summary); summary.NotBefore == 0 {
+			return l.acceptChange(b, c, request)
 		}
-		l.recordEdit(b, c, request)
-		l.commitChange(b, c)
-		return answer{business: b}
 	}
-	if hasVoted && l.hasRule(rule.IdempotentVotes) {
-		return answer{pending: l.store.DescribeChange(c, summary.CreatedAt)}
+	if hasVoted && !startsDelay && l.hasRule(rule.IdempotentVotes) {
+		return answer{pending: l.store.DescribeProposal(c, &summary)}
 	}
 	data := c.Append(nil)
 	//guard:reject I7 TestStoredBodiesOfOneChangeAreBounded
@@ -99,15 +98,28 @@ func (l *Ledger) voteForChange(b *state.Business, c *record.Change, request *log
 		l.removeProposals(b, api.DiscardExpired, func(p *record.Proposal) bool { return p.ID == c.ID })
 		index, b.Proposals = len(b.Proposals), append(b.Proposals, summary)
 		l.store.SaveAdminState(b)
+	} else if startsDelay {
+		b.Proposals[index].NotBefore = summary.NotBefore
+		l.store.SaveAdminState(b)
 	}
 	b.Proposals[index].Size = c.MeasureContent()
 	l.store.SetShared(l.store.MakeProposalKey(b.Number, c.ID), data)
 	l.verdicts = append(append(append(l.verdicts, verdictProposal), c.ID[:]...), byte(len(c.Calls)))
-	pending := l.store.DescribeChange(c, summary.CreatedAt)
-	if !hasVoted && l.hasRule(rule.PendingChangeEvents) {
+	pending := l.store.DescribeProposal(c, &summary)
+	if (!hasVoted || startsDelay) && l.hasRule(rule.PendingChangeEvents) {
 		l.appendEvent(b, record.Event{Pending: pending})
 	}
 	return answer{pending: pending}
+}
+
+// acceptChange commits c, whose last vote is request.
+func (l *Ledger) acceptChange(b *state.Business, c *record.Change, request *logformat.Request) answer {
+	if isFrozenPolicy(request) && !isTargetFrozen(b, l.store.LoadWallet(b, c.Wallet), c) {
+		l.discardPendingWithdrawals(b, c.Wallet)
+	}
+	l.recordEdit(b, c, request)
+	l.commitChange(b, c)
+	return answer{business: b}
 }
 
 // checkProposalQuota doubles the limits for a removal, so that other changes cannot leave it without room.

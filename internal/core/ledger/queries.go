@@ -156,6 +156,8 @@ func (q ChangeCostQuery) execute(l *Ledger, _ int64) (any, error) { //nolint:unp
 	change, cost := q.Change, l.EstimateVoteCost(q.Change)
 	if change.Rotation != nil {
 		cost += l.EstimateRotationCost(change.Key, change.Business, change.Rotation.Wallets, q.MaxCost)
+	} else if change.Batch != nil {
+		cost += l.EstimateRotationCost(change.Key, change.Business, change.Batch.ListWallets(), q.MaxCost)
 	} else if change.Reconciliation != nil {
 		cost += len(change.Reconciliation.Payments)
 	} else if cost > 0 {

@@ -43,7 +43,9 @@ func (l *Ledger) updateDataLoss(b *state.Business, c *record.Change, next *api.B
 		l.store.Delete(l.store.MakeBusinessKey(state.PrefixDataLoss, b.Number))
 		// These votes may belong to a lost withdrawal, so they must not count toward one that is signed.
 		//guard:effect I3 TestVotesForALostWithdrawalEndWithTheFreeze
-		l.removeProposals(b, api.DiscardRecovery, func(p *record.Proposal) bool { return p.Kind == api.ChangeWithdrawal })
+		l.removeProposals(b, api.DiscardRecovery, func(p *record.Proposal) bool {
+			return p.Kind == api.ChangeWithdrawal || p.Kind == api.ChangeWalletBatch
+		})
 	}
 }
 

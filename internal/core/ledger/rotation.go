@@ -57,7 +57,7 @@ func (l *Ledger) EstimateRotationCost(caller api.Key, businessID string, walletI
 // rotateAgent puts a rotation into effect. It visits the proposals and the reservations once, not once
 // for each wallet.
 func (l *Ledger) rotateAgent(b *state.Business, change *api.Change) {
-	isRotated, wallets := make(map[string]bool), make(map[*state.Wallet]bool)
+	wallets := make(map[*state.Wallet]bool)
 	for _, id := range change.Rotation.Wallets {
 		w := l.store.LoadWallet(b, id)
 		if document := w.Policy.DeriveRotated(change.Rotation); document != nil {
@@ -71,10 +71,10 @@ func (l *Ledger) rotateAgent(b *state.Business, change *api.Change) {
 			}
 			l.recordRotation(b, w, change.SentBy)
 			l.storeChange(b, c)
-			isRotated[id], wallets[w] = true, true
+			wallets[w] = true
 		}
 	}
-	l.removeProposals(b, api.DiscardSuperseded, func(p *record.Proposal) bool { return p.Kind == api.ChangeWalletPolicy && isRotated[p.Wallet] })
+	l.discardEditsOf(b, wallets)
 	//guard:effect I5 TestRotationReplacesTheKeyInOneChange
 	l.updateDeadlines(wallets)
 	l.expireOverduePayments()

@@ -32,7 +32,8 @@ func (l *Ledger) classifyUrgency(b *state.Business, request *logformat.Request) 
 		current := l.store.LoadWallet(b, request.Wallet).Policy
 		isRemoval, isFrozen = isProperSubset(request.WalletPolicy.Agents, current.Agents), current.Frozen
 	default:
-		isRemoval = request.Kind == logformat.CloseWallet || request.Kind == logformat.RotateAgent && request.Rotation.NewKey == nil
+		isRemoval = request.Kind == logformat.CloseWallet || request.Batch != nil && len(request.Batch.Close) > 0 ||
+			request.Kind == logformat.RotateAgent && request.Rotation.NewKey == nil
 	}
 	switch {
 	case !l.hasRule(rule.UrgentChanges):

@@ -53,12 +53,12 @@ func (l *Ledger) grantWithdrawal(b *state.Business, w *state.Wallet, change *api
 	l.store.Set(l.store.CopyIndexKey(state.MakeWalletIndexKey(state.PrefixWithdrawalGrant, w.WalletKey, change.RequestID)), grant.Append(nil))
 }
 
-// findGrantedWithdrawal returns the withdrawal that may be signed under request's ID until expiresAt, or nil.
-func (l *Ledger) findGrantedWithdrawal(b *state.Business, w *state.Wallet, request *logformat.Request) (_ *api.Withdrawal, expiresAt int64) {
+// findGrantedWithdrawal returns the withdrawal that may be signed under requestID until expiresAt, or nil.
+func (l *Ledger) findGrantedWithdrawal(b *state.Business, w *state.Wallet, requestID string, now int64) (_ *api.Withdrawal, expiresAt int64) {
 	var grant record.WithdrawalGrant
-	l.store.Decode(l.store.CopyIndexKey(state.MakeWalletIndexKey(state.PrefixWithdrawalGrant, w.WalletKey, request.RequestID)), grant.Read)
+	l.store.Decode(l.store.CopyIndexKey(state.MakeWalletIndexKey(state.PrefixWithdrawalGrant, w.WalletKey, requestID)), grant.Read)
 	//guard:reject I5 TestWithdrawalAuthorizationEnds
-	if grant.PolicyVersion != state.GetPolicyVersion(b, w) || l.getRequestTime(request) >= grant.ExpiresAt {
+	if grant.PolicyVersion != state.GetPolicyVersion(b, w) || now >= grant.ExpiresAt {
 		return nil, 0
 	}
 	return grant.Withdrawal, grant.ExpiresAt
@@ -72,7 +72,7 @@ func (l *Ledger) checkWithdrawal(request *logformat.Request) state.ChangeCheck {
 	if problem != nil {
 		return state.ChangeCheck{Problem: problem}
 	}
-	existing, _ := l.findGrantedWithdrawal(b, w, request)
+	existing, _ := l.findGrantedWithdrawal(b, w, request.RequestID, l.getRequestTime(request))
 	p := l.findPayment(b, w, state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, request.RequestID))
 	if p != nil && p.Record.IsLost() { // Its transaction gets that payment.
 		return state.ChangeCheck{Business: b, IsInEffect: true}
@@ -164,7 +164,7 @@ func (l *Ledger) resolveWithdrawal(request *logformat.Request) (resolvedRequest,
 		}
 		return s, answer{payment: p}
 	}
-	if s.withdrawal, s.withdrawalDeadline = l.findGrantedWithdrawal(b, w, request); s.withdrawal != nil {
+	if s.withdrawal, s.withdrawalDeadline = l.findGrantedWithdrawal(b, w, request.RequestID, l.getRequestTime(request)); s.withdrawal != nil {
 		return s, answer{}
 	}
 	if problem := l.checkNoDataLoss(b, request.RequestID); problem != nil {

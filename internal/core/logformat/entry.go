@@ -158,7 +158,7 @@ func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Com
 			return &call
 		}
 	case tagPasskeyRequest:
-		if call := ReadSignedCall(d); version.Has(rule.Passkeys) && call.Assertion != "" {
+		if call := ReadSignedCall(d); version.Has(rule.Passkeys) && call.Kind.IsKnownAt(version) && call.Assertion != "" {
 			return &call
 		}
 	case tagCompactPayment:

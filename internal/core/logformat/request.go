@@ -37,12 +37,17 @@ const (
 	SuspendBusiness
 	ResumeBusiness
 	PutDeniedPayees
+	// The kinds from here on are malformed before EntryVersion6.
+	SendWalletBatch
 
-	lastRequestKind = PutDeniedPayees
+	lastRequestKind = SendWalletBatch
 )
 
 // IsKnownAt reports whether entries of the given version can hold a request of kind k.
 func (k RequestKind) IsKnownAt(version EntryVersion) bool {
+	if k >= SendWalletBatch {
+		return version.Has(rule.WalletBatches)
+	}
 	if k >= ReconcileBusiness {
 		return version.Has(rule.Version4Requests)
 	}
@@ -76,6 +81,7 @@ var routes = [...]struct{ method, path string }{
 	SuspendBusiness:   {"POST", "/v1/businesses/*/suspend"},
 	ResumeBusiness:    {"POST", "/v1/businesses/*/resume"},
 	PutDeniedPayees:   {"PUT", "/v1/shards/*/denied-payees"},
+	SendWalletBatch:   {"POST", "/v1/businesses/*/wallet-batches"},
 }
 
 var idFields = [...]string{"business", "wallet", "request_id"}
@@ -104,6 +110,7 @@ type Request struct {
 	Wallets        []api.NewWallet     // CreateWallets
 	Withdrawal     *api.Withdrawal     // PutWithdrawal
 	Rotation       *api.AgentRotation  // RotateAgent
+	Batch          *api.WalletBatch    // SendWalletBatch
 	Reconciliation *api.Reconciliation // ReconcileBusiness
 
 	Suspension   *api.SuspensionRequest  // SuspendBusiness and ResumeBusiness
@@ -271,6 +278,9 @@ func (r *Request) decodeBody(decode decodeFunc) error {
 	case RotateAgent:
 		r.Rotation = new(api.AgentRotation)
 		return decode(r.body, r.Rotation)
+	case SendWalletBatch:
+		r.Batch = new(api.WalletBatch)
+		return decode(r.body, r.Batch)
 	case ReconcileBusiness:
 		r.Reconciliation = new(api.Reconciliation)
 		return decode(r.body, r.Reconciliation)

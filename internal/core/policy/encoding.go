@@ -30,6 +30,7 @@ const (
 	tagPayeeNames
 	tagMonthlyCap
 	tagGroups
+	tagWithdrawalDelay
 	tagLimit
 )
 
@@ -58,6 +59,9 @@ func AppendBusiness(data []byte, document *api.BusinessPolicy) []byte {
 	fields = fields.With(tagPeople, encodePeople(document.People)).With(tagPayeeNames, encodePayeeNames(document.PayeeNames))
 	if fields = fields.With(tagGroups, encodeGroups(document.Groups)); document.MonthlyCap != nil {
 		fields = fields.With(tagMonthlyCap, binary.AppendUvarint(nil, uint64(*document.MonthlyCap)))
+	}
+	if seconds := document.WithdrawalDelaySeconds; seconds != 0 {
+		fields = fields.With(tagWithdrawalDelay, appendAddresses(binary.AppendUvarint(nil, uint64(seconds)), document.WithdrawalPayees))
 	}
 	if fields == "" {
 		data = append(data, formatVersion)
@@ -102,6 +106,9 @@ func ReadBusiness(d *codec.Decoder) *api.BusinessPolicy {
 	d.DecodeField(fields, tagPayeeNames, func(field *codec.Decoder) { document.PayeeNames = readPayeeNames(field) })
 	d.DecodeField(fields, tagMonthlyCap, func(field *codec.Decoder) { document.MonthlyCap = new(api.Amount(field.ReadUvarint())) })
 	d.DecodeField(fields, tagGroups, func(field *codec.Decoder) { document.Groups = readGroups(field) })
+	d.DecodeField(fields, tagWithdrawalDelay, func(field *codec.Decoder) {
+		document.WithdrawalDelaySeconds, document.WithdrawalPayees = uint32(field.ReadUvarint()), readAddresses(field, nil)
+	})
 	return document
 }
 

@@ -38,7 +38,8 @@ func newFullBusiness() *api.BusinessPolicy {
 		Version: 1, Admins: []api.Key{{3}, {2}}, AdminQuorum: 2, Approvers: []api.Key{{4}}, Readers: []api.Key{{6}}, DailyCap: new(api.Amount(5)),
 		PayeeLists: map[string][]api.Address{"a": {{Chain: api.ChainBase}, newPayee(1)}, "b": {}}, Frozen: true,
 		PayeeNames: map[api.Address]string{newPayee(1): "a", {Chain: api.ChainBase}: "b"},
-		MonthlyCap: new(api.Amount(0)), Groups: map[string]api.GroupLimits{"a": {}, "b": {DailyCap: new(api.Amount(0)), MonthlyCap: new(api.Amount(7))}},
+		MonthlyCap: new(api.Amount(0)), WithdrawalDelaySeconds: 60, WithdrawalPayees: []api.Address{{Chain: api.ChainBase, Bytes: [32]byte{1}}},
+		Groups: map[string]api.GroupLimits{"a": {}, "b": {DailyCap: new(api.Amount(0)), MonthlyCap: new(api.Amount(7))}},
 		People: map[string]api.Person{
 			"a": {Key: &api.Key{3}},
 			"b": {Roles: []api.Role{api.RoleReader}, Passkeys: []api.Passkey{passkeytest.NewES256("phone").Passkey}},

@@ -37,6 +37,9 @@ func FindRemovedKey(current, next *api.WalletPolicy) (key string, schema int) {
 // FindRemovedBusinessKey is FindRemovedKey for a business policy. It ignores readers unless checksReaders is set.
 func FindRemovedBusinessKey(current, next *api.BusinessPolicy, checksReaders bool) (key string, schema int) {
 	switch {
+	//guard:reject I1 ledger.TestEarlierClientCannotRemoveTheDelay
+	case current.WithdrawalDelaySeconds != 0 && next.WithdrawalDelaySeconds == 0:
+		return "withdrawal_delay_seconds", sharedCapsSchema
 	//guard:reject I4 ledger.TestEarlierClientCannotRemoveASharedCap
 	case current.MonthlyCap != nil && next.MonthlyCap == nil:
 		return "monthly_cap", sharedCapsSchema

@@ -37,6 +37,7 @@ func ValidateBusiness(document *api.BusinessPolicy) error {
 		validatePeople(document),
 		validatePayeeNames(document.PayeeNames),
 		validateGroups(document.Groups),
+		validateWithdrawalDelay(document),
 		checkLength("payee_lists", len(document.PayeeLists), MaxPayeeLists),
 	); err != nil {
 		return err

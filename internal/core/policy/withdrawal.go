@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"time"
@@ -23,13 +24,32 @@ func GetWithdrawalLimits(withdrawal *api.Withdrawal, now int64) chain.Limits {
 	}
 }
 
+// GetDefaultWithdrawalFee returns what a MaxFee of zero stands for, in lamports or wei.
+func GetDefaultWithdrawalFee(walletChain api.Chain) uint64 {
+	if walletChain == api.ChainBase {
+		return DefaultMaxFeeWei
+	}
+	return DefaultWithdrawalFeeLamports
+}
+
+// IsEquivalentWithdrawal reports whether two valid withdrawals differ at most in their spelling.
+func IsEquivalentWithdrawal(a, b *api.Withdrawal) bool {
+	return bytes.Equal(AppendCanonicalWithdrawal(nil, a), AppendCanonicalWithdrawal(nil, b))
+}
+
+// AppendCanonicalWithdrawal is AppendWithdrawal with zero for the default MaxFee.
+func AppendCanonicalWithdrawal(data []byte, withdrawal *api.Withdrawal) []byte {
+	canonical := *withdrawal
+	if canonical.MaxFee == GetDefaultWithdrawalFee(canonical.Payee.Chain) {
+		canonical.MaxFee = 0
+	}
+	return AppendWithdrawal(data, &canonical)
+}
+
 // ListEquivalentWithdrawals returns withdrawal and, if its MaxFee is the default or zero, a copy with the other
 // of those two values. They have different stored forms and change IDs.
 func ListEquivalentWithdrawals(withdrawal *api.Withdrawal) []*api.Withdrawal {
-	other, defaultFee := *withdrawal, uint64(DefaultWithdrawalFeeLamports)
-	if withdrawal.Payee.Chain == api.ChainBase {
-		defaultFee = DefaultMaxFeeWei
-	}
+	other, defaultFee := *withdrawal, GetDefaultWithdrawalFee(withdrawal.Payee.Chain)
 	switch withdrawal.MaxFee {
 	case 0:
 		other.MaxFee = defaultFee

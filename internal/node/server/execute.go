@@ -199,6 +199,8 @@ func (s *Server) describeOutcome(c *call, outcome *ledger.Outcome) response {
 		return s.newJSONResponse(http.StatusOK, outcome.Withdrawal)
 	case outcome.Rotation != nil:
 		return s.newJSONResponse(http.StatusOK, outcome.Rotation)
+	case outcome.Batch != nil:
+		return s.newJSONResponse(http.StatusOK, outcome.Batch)
 	case outcome.Reconciliation != nil:
 		return s.newJSONResponse(http.StatusOK, outcome.Reconciliation)
 	case outcome.Suspension != nil:

@@ -203,6 +203,9 @@ func (f *fixture) exerciseWithdrawal() {
 	}
 	sendByQuorum("POST", businessPath+"/agent-rotations", api.AgentRotation{OldKey: newWalletPolicy(1).Agents[0], Wallets: []string{"travel"}})
 	sendByQuorum("POST", walletPath+"/close", nil)
+	sendByQuorum("POST", businessPath+"/wallet-batches", api.WalletBatch{FreezeCount: 2, Withdrawals: []api.BatchWithdrawal{
+		{Wallet: "travel", RequestID: "batch", Withdrawal: api.Withdrawal{Asset: api.AssetUSDC, Payee: payee, Units: api.NewUnits(1)}},
+	}})
 	for requestID, status := range map[string]int{"exact": 200, "mismatch": 422} {
 		path := walletPath + "/withdrawals/" + requestID
 		sendByQuorum("PUT", path+"?freeze_count=2", api.Withdrawal{Asset: api.AssetUSDC, Payee: payee, Units: api.NewUnits(uint64(status))})

@@ -26,7 +26,7 @@ const (
 func isPacedChange(request *logformat.Request) bool {
 	switch request.Kind {
 	case logformat.PutBusiness, logformat.PutWalletPolicy, logformat.CreateWallets, logformat.PutWithdrawal, logformat.CloseWallet, logformat.RotateAgent,
-		logformat.ReconcileBusiness:
+		logformat.ReconcileBusiness, logformat.SendWalletBatch:
 		return true
 	}
 	return false
@@ -59,7 +59,7 @@ func (s *Server) submitPaced(ctx context.Context, c *call, request *logformat.Re
 		}
 		turn, isAcquired := s.acquire(c, claim, c.getPacingDeadline())
 		if !isAcquired {
-			return ledger.Outcome{}, newPacingProblem(c, "agent rotations or votes")
+			return ledger.Outcome{}, newPacingProblem(c, "agent rotations, batches or votes")
 		}
 		start := time.Now()
 		defer func() {

@@ -56,6 +56,7 @@ var routes = [...]route{
 	{method: "PUT", path: withdrawalPath, maxBodySize: api.MaxPaymentBodySize},
 	{method: "PUT", path: withdrawalTransactionPath, maxBodySize: api.MaxPaymentBodySize},
 	{method: "POST", path: businessPath + "/agent-rotations", maxBodySize: api.MaxBodySize},
+	{method: "POST", path: businessPath + "/wallet-batches", maxBodySize: api.MaxBodySize},
 	{method: "POST", path: businessPath + "/reconciliations", maxBodySize: api.MaxBodySize},
 	{method: "POST", path: businessPath + "/suspend", maxBodySize: api.MaxPaymentBodySize},
 	{method: "POST", path: businessPath + "/resume", maxBodySize: api.MaxPaymentBodySize},

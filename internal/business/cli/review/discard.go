@@ -15,6 +15,8 @@ func DiscardsEdit(change, pending *api.Change) bool {
 		return change.BusinessPolicy != nil
 	case pending.WalletPolicy == nil:
 		return false
+	case change.Batch != nil:
+		return slices.Contains(change.Batch.Close, pending.Wallet)
 	case change.Rotation != nil:
 		return slices.Contains(change.Rotation.Wallets, pending.Wallet)
 	}

@@ -2,6 +2,7 @@
 package review
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"reflect"
@@ -30,6 +31,8 @@ func Summarize(change *api.Change) string {
 		return "Close wallet " + change.Wallet + " permanently"
 	case change.Kind == api.ChangeRotateAgent && change.Rotation != nil:
 		return summarizeRotation(change.Rotation)
+	case change.Kind == api.ChangeWalletBatch && change.Batch != nil:
+		return summarizeBatch(change.Batch)
 	case change.Kind == api.ChangeReconciliation && change.Reconciliation != nil:
 		return summarizeReconciliation(change.Reconciliation)
 	case change.Kind == api.ChangeSuspension && change.Suspension != nil:
@@ -55,10 +58,7 @@ func summarizeSuspension(suspension *api.Suspension) string {
 }
 
 func summarizeRotation(rotation *api.AgentRotation) string {
-	scope := fmt.Sprint(len(rotation.Wallets), " wallets")
-	if len(rotation.Wallets) == 1 {
-		scope = "1 wallet"
-	}
+	scope := formatWalletCount(len(rotation.Wallets))
 	if rotation.NewKey == nil {
 		return fmt.Sprintf("Revoke agent %.12s in %s", rotation.OldKey, scope)
 	}
@@ -155,6 +155,8 @@ func diffWithoutBase(change *api.Change) (string, error) {
 		return "+closed: true\n", nil
 	case api.ChangeRotateAgent:
 		return policyfile.Diff(nil, change.Rotation)
+	case api.ChangeWalletBatch:
+		return FormatBatch(change.Batch), nil
 	case api.ChangeReconciliation:
 		return FormatReconciliation(change.Reconciliation), nil
 	case api.ChangeSuspension:
@@ -165,13 +167,14 @@ func diffWithoutBase(change *api.Change) (string, error) {
 
 // diffWithdrawal does not use policyfile.Diff, which would format the units as dollars.
 func diffWithdrawal(requestID string, withdrawal *api.Withdrawal) string {
-	limits := policy.GetWithdrawalLimits(withdrawal, 0)
-	maxFee := &api.Withdrawal{Asset: api.AssetSOL, Units: api.NewUnits(limits.MaxFeeLamports)}
-	if withdrawal.Payee.Chain == api.ChainBase {
-		maxFee = &api.Withdrawal{Asset: api.AssetETH, Units: api.NewUnits(limits.MaxFeeWei)}
-	}
 	return fmt.Sprintf("+request_id: %s\n+payee: %s\n+amount: %s\n+max_fee: %s\n+description: %q\n",
-		requestID, withdrawal.Payee, display.FormatQuantity(withdrawal), display.FormatQuantity(maxFee), withdrawal.Description)
+		requestID, withdrawal.Payee, display.FormatQuantity(withdrawal), formatMaxFee(withdrawal), withdrawal.Description)
+}
+
+func formatMaxFee(withdrawal *api.Withdrawal) string {
+	walletChain := withdrawal.Payee.Chain
+	units := api.NewUnits(cmp.Or(withdrawal.MaxFee, policy.GetDefaultWithdrawalFee(walletChain)))
+	return display.FormatQuantity(&api.Withdrawal{Asset: walletChain.GetNativeAsset(), Units: units})
 }
 
 // diffCreation shows each policy once for a run of wallets that share it.
@@ -232,6 +235,8 @@ func Send(ctx context.Context, c *client.Client, business string, change *api.Ch
 		_, err = c.CloseWallet(ctx, business, change.Wallet)
 	case change.Kind == api.ChangeRotateAgent:
 		err = c.RotateAgent(ctx, business, *change.Rotation)
+	case change.Kind == api.ChangeWalletBatch:
+		err = c.SendWalletBatch(ctx, business, *change.Batch)
 	case change.Kind == api.ChangeReconciliation:
 		_, err = c.ReconcileWithMissingTransactions(ctx, business, *change.Reconciliation) // The first vote has allowed them.
 	case change.BusinessPolicy != nil:

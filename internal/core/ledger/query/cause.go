@@ -7,7 +7,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 )
 
-// A causeEvent is a rotation or a closure. The events of the wallet policies that it implies follow it without a gap.
+// A causeEvent is a rotation, a closure or a batch. The events of the changes that it implies follow it without a gap.
 type causeEvent struct {
 	*record.Event
 	sequence uint64

@@ -231,10 +231,12 @@ func (r *Lister) ListChanges(cursor string, limit int) (page api.Page[api.Change
 			break
 		}
 		c := r.store.LoadProposal(b, p.ID)
-		change := r.store.DescribeChange(c, p.CreatedAt)
+		change := r.store.DescribeProposal(c, &p)
 		if change.Rotation != nil {
 			check := r.store.CheckRotatedWallets(r.caller, b, change.Rotation, r.readWallet)
 			change.IsObsolete = check.Problem != nil || check.IsInEffect
+		} else if change.Batch != nil {
+			change.IsObsolete = r.store.CheckBatchFreezeCount(r.caller, b, change.Batch, r.readWallet) != nil
 		}
 		page.Items = append(page.Items, *change)
 		r.spend(pointReadCost, 2*len(c.Content))

@@ -23,7 +23,7 @@ type Change struct {
 	Calls []logformat.SignedCall
 	// FreezeAll is set, and Calls is empty, if an operator froze the business after a recovery.
 	FreezeAll *logformat.FreezeAll
-	// Cause is set, and Calls is empty, in a wallet policy that follows from the change with that ID.
+	// Cause is set, and Calls is empty, in a change that follows from the one with that ID.
 	Cause api.Hash
 	// RevokedAgent, if set beside Cause, is stored instead of the content. See DeriveContent.
 	RevokedAgent *api.Key
@@ -44,13 +44,14 @@ type CreatedWallet struct {
 // ChangeKinds gives each kind its stored number.
 var ChangeKinds = [...]api.ChangeKind{
 	api.ChangeBusinessPolicy, api.ChangeWalletPolicy, api.ChangeCreateWallets, api.ChangeWithdrawal, api.ChangeCloseWallet, api.ChangeRotateAgent,
-	api.ChangeReconciliation, api.ChangeSuspension,
+	api.ChangeReconciliation, api.ChangeSuspension, api.ChangeWalletBatch,
 }
 
-// The numbers of ChangeKinds that entry versions 1 and 3 have.
+// The numbers of ChangeKinds that entry versions 1, 3 and 6 have.
 const (
 	Version1KindCount = 3
 	Version3KindCount = 6
+	Version6KindCount = 9
 )
 
 // NewChange returns a change whose content has only one encoding.
@@ -117,6 +118,8 @@ func (c *Change) Describe(logTime int64) (*api.Change, error) {
 		change.RequestID, change.Withdrawal = d.ReadString(), policy.ReadWithdrawal(&d)
 	case api.ChangeRotateAgent:
 		change.Rotation = readRotation(&d)
+	case api.ChangeWalletBatch:
+		change.Batch = readBatch(&d)
 	case api.ChangeReconciliation:
 		change.Reconciliation = readReconciliation(&d)
 	case api.ChangeSuspension:
@@ -192,6 +195,8 @@ func ComputeChangeID(businessID string, change *api.Change) api.Hash {
 		return computeChangeID(change.Kind, businessID, change.Wallet, nil)
 	case change.Kind == api.ChangeRotateAgent && change.Rotation != nil:
 		return NewRotationChange(businessID, change.Rotation).ID
+	case change.Kind == api.ChangeWalletBatch && change.Batch != nil:
+		return NewBatchChange(businessID, change.Batch).ID
 	case change.Kind == api.ChangeReconciliation && change.Reconciliation != nil:
 		return NewReconciliationChange(businessID, change.Reconciliation).ID
 	case change.Kind == api.ChangeSuspension && change.Suspension != nil:

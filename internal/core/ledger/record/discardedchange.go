@@ -8,7 +8,7 @@ import (
 // Discard returns what remains of p if it ends at now for reason, or has expired before.
 func (p *Proposal) Discard(reason api.DiscardReason, now int64) *api.DiscardedChange {
 	if p.IsExpired(now) {
-		reason, now = api.DiscardExpired, p.CreatedAt+ProposalLifetime
+		reason, now = api.DiscardExpired, p.getExpiry()
 	}
 	return &api.DiscardedChange{ID: p.ID, Kind: p.Kind, Wallet: p.Wallet, Reason: reason, Time: ConvertTime(now)}
 }

@@ -17,7 +17,7 @@ type Event struct {
 	Time    int64
 	Payment *Payment
 	Change  *Change
-	// Pending is a change without its content, after a vote that did not complete its quorum.
+	// Pending is a change without its content, after a vote that did not complete its quorum, or that started its delay.
 	Pending *api.Change
 	// SequenceOffset is added to the event's position in the history to give the API's sequence number.
 	SequenceOffset uint64
@@ -60,7 +60,10 @@ func (e *Event) Append(data []byte) []byte {
 	}
 	if c := e.Pending; c != nil {
 		data = codec.AppendBytes(codec.AppendBytes(append(append(data, eventKindPending), c.ID[:]...), c.Kind), c.Wallet)
-		return codec.AppendUvarints(codec.AppendKeys(data, c.SentBy), uint64(c.Required), uint64(c.Time.UnixMilli()))
+		if data = codec.AppendUvarints(codec.AppendKeys(data, c.SentBy), uint64(c.Required), uint64(c.Time.UnixMilli())); c.NotBefore.IsZero() {
+			return data
+		}
+		return codec.AppendUvarints(data, uint64(c.NotBefore.UnixMilli()))
 	}
 	return e.Change.Append(append(data, eventKindChange))
 }
@@ -101,6 +104,9 @@ func (e *Event) Read(d *codec.Decoder) {
 		d.ReadFixed(c.ID[:])
 		c.Kind, c.Wallet, c.SentBy = api.ChangeKind(d.ReadString()), d.ReadString(), d.ReadKeys()
 		c.Required, c.Time, e.Pending = int(d.ReadUvarint()), ConvertTime(int64(d.ReadUvarint())), c
+		if d.Len() > 0 {
+			c.NotBefore = ConvertTime(int64(d.ReadUvarint()))
+		}
 	default:
 		d.Fail("unknown event kind")
 	}

@@ -7,7 +7,7 @@ import (
 
 // The limits on changes that wait for a quorum of admins.
 const (
-	// ProposalLifetime is the number of milliseconds from a change's first vote to its expiry.
+	// ProposalLifetime is the number of milliseconds from a change's first vote, or the end of its delay, to its expiry.
 	ProposalLifetime = 7 * 24 * 60 * 60 * 1000
 	// MaxProposalsPerAdmin counts the pending changes that an admin sent first, so that one admin
 	// cannot block the others.
@@ -26,12 +26,16 @@ type Proposal struct {
 	CreatedAt int64
 	// IsFrozenPolicy is set only from entry version 3. SaveAdminState stores it after all proposals.
 	IsFrozenPolicy bool
-	// size is the number of bytes that the last vote loaded or stored. It is not stored, and only EstimateVoteCost reads it.
+	// NotBefore is zero unless the change has its quorum, and waits for the withdrawal delay. SaveAdminState stores it last.
+	NotBefore int64
+	// Size is the number of bytes that the last vote loaded or stored. It is not stored, and only EstimateVoteCost reads it.
 	Size int
 }
 
 // IsExpired reports whether ProposalLifetime has passed at now.
-func (p *Proposal) IsExpired(now int64) bool { return now >= p.CreatedAt+ProposalLifetime }
+func (p *Proposal) IsExpired(now int64) bool { return now >= p.getExpiry() }
+
+func (p *Proposal) getExpiry() int64 { return max(p.CreatedAt, p.NotBefore) + ProposalLifetime }
 
 // Append appends the stored form of p.
 func (p *Proposal) Append(data []byte) []byte {

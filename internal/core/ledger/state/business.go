@@ -168,14 +168,17 @@ func (s *Store) SaveAdminState(b *Business) {
 		data = codec.AppendUvarints(codec.AppendBytes(data, name), uint64(b.WalletsByList[name]))
 	}
 	data = codec.AppendUvarints(data, uint64(len(b.Proposals)))
-	var frozenIndexes []uint64
+	var frozenIndexes, delays []uint64
 	for i := range b.Proposals {
 		if data = b.Proposals[i].Append(data); b.Proposals[i].IsFrozenPolicy {
 			frozenIndexes = append(frozenIndexes, uint64(i))
 		}
+		if notBefore := b.Proposals[i].NotBefore; notBefore != 0 {
+			delays = append(delays, uint64(i), uint64(notBefore))
+		}
 	}
-	version4Kinds := b.LastChangeByKind[record.Version3KindCount:]
-	for len(version4Kinds) > 0 && version4Kinds[len(version4Kinds)-1] == 0 { // A new kind then changes no stored state.
+	version4Kinds := b.LastChangeByKind[record.Version3KindCount:record.Version6KindCount]
+	for len(delays) == 0 && len(version4Kinds) > 0 && version4Kinds[len(version4Kinds)-1] == 0 { // A new kind then changes no stored state.
 		version4Kinds = version4Kinds[:len(version4Kinds)-1]
 	}
 	hasFrozenIndexes := len(frozenIndexes)+len(version4Kinds) > 0
@@ -187,7 +190,7 @@ func (s *Store) SaveAdminState(b *Business) {
 	if hasFrozenIndexes {
 		data = codec.AppendUvarints(codec.AppendUvarints(data, uint64(len(frozenIndexes))), frozenIndexes...)
 	}
-	s.Set(s.MakeBusinessKey(prefixAdminState, b.Number), codec.AppendUvarints(data, version4Kinds...))
+	s.Set(s.MakeBusinessKey(prefixAdminState, b.Number), codec.AppendUvarints(data, slices.Concat(version4Kinds, delays)...))
 }
 
 func (a *AdminState) readAdminState(d *codec.Decoder) {
@@ -223,8 +226,15 @@ func (a *AdminState) readAdminState(d *codec.Decoder) {
 			d.Fail("index of a frozen proposal is out of range")
 		}
 	}
-	for i := record.Version3KindCount; i < len(record.ChangeKinds) && d.Len() > 0; i++ {
+	for i := record.Version3KindCount; i < record.Version6KindCount && d.Len() > 0; i++ {
 		a.LastChangeByKind[i] = d.ReadUvarint()
+	}
+	for d.Len() > 0 && d.Err() == nil {
+		if index := d.ReadUvarint(); index < uint64(len(a.Proposals)) {
+			a.Proposals[index].NotBefore = int64(d.ReadUvarint())
+		} else {
+			d.Fail("index of a delayed proposal is out of range")
+		}
 	}
 }
 
@@ -241,6 +251,15 @@ func (b *Business) GetAuditHead() api.AuditHead {
 // FindProposal returns the index in b.proposals of the change with the given ID, or -1 if it is not pending at now.
 func (b *Business) FindProposal(id api.Hash, now int64) int {
 	return slices.IndexFunc(b.Proposals, func(p record.Proposal) bool { return p.ID == id && !p.IsExpired(now) })
+}
+
+// DescribeProposal returns c, whose summary is p, as the API shows a pending change.
+func (s *Store) DescribeProposal(c *record.Change, p *record.Proposal) *api.Change {
+	change := s.DescribeChange(c, p.CreatedAt)
+	if p.NotBefore != 0 && change != nil {
+		change.NotBefore = record.ConvertTime(p.NotBefore)
+	}
+	return change
 }
 
 // LoadProposal returns a pending change under the current policy. It drops the votes of keys that are no

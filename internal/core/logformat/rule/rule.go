@@ -231,4 +231,8 @@ const (
 	InternalTransfers Rule = 6
 	// An edit that fails both the check of its schema and that of its base hash gets the problem of the first.
 	SchemaBeforeBaseHash Rule = 6
+	// A business policy may have withdrawal_delay_seconds and withdrawal_payees.
+	WithdrawalDelays Rule = 6
+	// The request kind SendWalletBatch is known.
+	WalletBatches Rule = 6
 )
