@@ -172,10 +172,14 @@ func loadEach[S, T any](sources []S, load func(S) (T, error)) iter.Seq2[T, error
 
 // progress reports long work once a second: in place on a terminal, and as lines elsewhere.
 type progress struct {
-	messages             io.Writer
-	isTerminal, hasDrawn bool
-	reportedAt           time.Time
+	messages   io.Writer
+	isTerminal bool
+	reportedAt time.Time
+	// latest is the text of the last update, and printed that of the last report.
+	latest, printed string
 }
+
+const eraseLine = "\r\x1b[K"
 
 func (p *printer) startProgress() *progress {
 	file, isFile := p.messages.(*os.File)
@@ -183,21 +187,24 @@ func (p *printer) startProgress() *progress {
 }
 
 func (p *progress) update(format string, arguments ...any) {
-	if time.Since(p.reportedAt) < progressInterval {
+	if p.latest = fmt.Sprintf(format, arguments...); time.Since(p.reportedAt) < progressInterval {
 		return
 	}
-	p.reportedAt, p.hasDrawn = time.Now(), p.isTerminal
-	if p.isTerminal {
-		fmt.Fprintf(p.messages, "\r"+format, arguments...)
+	if p.reportedAt, p.printed = time.Now(), p.latest; p.isTerminal {
+		fmt.Fprint(p.messages, eraseLine+p.latest)
 	} else {
-		fmt.Fprintf(p.messages, format+"\n", arguments...)
+		fmt.Fprintln(p.messages, p.latest)
 	}
 }
 
+// finish leaves no outdated report: it erases a terminal's, and elsewhere adds a line with the last update.
 func (p *progress) finish() {
-	if p.hasDrawn {
-		const eraseLine = "\r\x1b[K"
+	switch {
+	case p.printed == "":
+	case p.isTerminal:
 		fmt.Fprint(p.messages, eraseLine)
-		p.hasDrawn = false
+	case p.printed != p.latest:
+		fmt.Fprintln(p.messages, p.latest)
 	}
+	p.printed = ""
 }
