@@ -10,6 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/cuvane/cuvane/api"
 )
 
 // MulticallAddress is that of Multicall3, which the OP Stack preinstalls.
@@ -37,11 +39,17 @@ type ContractCall struct {
 
 // CallContractWithBlock returns the output of a call that Multicall3 makes in the server's latest block, and that block's number.
 func (c *Client) CallContractWithBlock(ctx context.Context, contract common.Address, input []byte) (_ []byte, block uint64, _ error) {
-	data, err := ContractABI.Pack("aggregate", []ContractCall{{Target: contract, CallData: input}})
+	outputs, block, err := c.aggregateCalls(ctx, []ContractCall{{Target: contract, CallData: input}}, SelectRecentBlock(api.ChainBase))
+	return slices.Concat(outputs...), block, err
+}
+
+// aggregateCalls returns the output of each of calls, and the number of the block in which Multicall3 has made them.
+func (c *Client) aggregateCalls(ctx context.Context, calls []ContractCall, at BlockSelector) (_ [][]byte, block uint64, _ error) {
+	data, err := ContractABI.Pack("aggregate", calls)
 	if err != nil {
 		return nil, 0, err
 	}
-	output, err := Call[hexutil.Bytes](ctx, c, "eth_call", map[string]any{"to": MulticallAddress, "data": hexutil.Bytes(data)}, "latest")
+	output, err := Call[hexutil.Bytes](ctx, c, "eth_call", map[string]any{"to": MulticallAddress, "data": hexutil.Bytes(data)}, at)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -52,7 +60,10 @@ func (c *Client) CallContractWithBlock(ctx context.Context, contract common.Addr
 	if err := ContractABI.UnpackIntoInterface(&result, "aggregate", output); err != nil {
 		return nil, 0, fmt.Errorf("decode the result of aggregate: %.200w", err)
 	}
-	return slices.Concat(result.ReturnData...), result.BlockNumber, nil
+	if len(result.ReturnData) != len(calls) {
+		return nil, 0, fmt.Errorf("aggregate returned %d outputs, expected %d", len(result.ReturnData), len(calls))
+	}
+	return result.ReturnData, result.BlockNumber, nil
 }
 
 // DecodeBatch returns the calls in a transaction's input, or nil unless that calls aggregate3.

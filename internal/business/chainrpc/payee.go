@@ -35,13 +35,21 @@ func (c *Client) FetchTokenAccount(ctx context.Context, address chain.Account) (
 		Context struct{ Slot uint64 }
 		Value   *accountInfo
 	}](ctx, c, "getAccountInfo", solana.PublicKey(address), map[string]any{"encoding": "base64", "commitment": "confirmed"})
-	if err != nil || info.Value == nil || info.Value.Owner != solana.TokenProgramID {
-		return account, info.Context.Slot, err
+	if err == nil {
+		account, err = info.Value.decodeTokenAccount(address)
 	}
-	if err := account.UnmarshalWithDecoder(bin.NewBinDecoder(info.Value.Data.Content)); err != nil {
-		return token.Account{}, 0, fmt.Errorf("decode token account %s: %w", solana.PublicKey(address), err)
+	return account, info.Context.Slot, err
+}
+
+// decodeTokenAccount returns the zero value if a is nil or no token account, as it is after a transfer of SOL to address.
+func (a *accountInfo) decodeTokenAccount(address chain.Account) (account token.Account, _ error) {
+	if a == nil || a.Owner != solana.TokenProgramID {
+		return account, nil
 	}
-	return account, info.Context.Slot, nil
+	if err := account.UnmarshalWithDecoder(bin.NewBinDecoder(a.Data.Content)); err != nil {
+		return token.Account{}, fmt.Errorf("decode token account %s: %w", solana.PublicKey(address), err)
+	}
+	return account, nil
 }
 
 // FetchPayeeAccount is FetchTokenAccount for payee's account of asset, or of USDC if asset is nil. It returns an error unless

@@ -22,8 +22,13 @@ because other users can read a browser's command line.`,
 	}
 	command.AddCommand(newConsoleHostCommand())
 	port := command.Flags().Uint16("port", 0, "the `port` to listen on (default: a free one)")
+	urls := addRPCURLFlags(command)
 	return defineRemote(command, func(s *session, _ []string) error {
-		server, err := console.Listen(s.ctx, console.Config{Client: s.client, ClusterID: s.profile.ClusterID, Business: s.business, Port: *port})
+		balances, err := s.newBalanceReader(urls, "")
+		if err != nil {
+			return err
+		}
+		server, err := console.Listen(s.ctx, console.Config{Client: s.client, ClusterID: s.profile.ClusterID, Business: s.business, Balances: balances, Port: *port})
 		if err != nil {
 			return err
 		}
@@ -56,6 +61,7 @@ Without --tls-cert it serves plain HTTP, for http://localhost or for a reverse p
 	requireFlags(command, "origin")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	addProfileFlags(command)
+	urls := addRPCURLFlags(command)
 	return defineLocal(command, func(s *session, _ []string) error {
 		if err := cmp.Or(config.Validate(), s.loadProfile(command)); err != nil {
 			return err
@@ -65,7 +71,11 @@ Without --tls-cert it serves plain HTTP, for http://localhost or for a reverse p
 			return err
 		}
 		defer s.client.Close()
-		config.Client, config.ClusterID = s.client, s.profile.ClusterID
+		balances, err := s.newBalanceReader(urls, "")
+		if err != nil {
+			return err
+		}
+		config.Client, config.ClusterID, config.Balances = s.client, s.profile.ClusterID, balances
 		host, err := console.ListenAsHost(config)
 		if err != nil {
 			return err

@@ -53,6 +53,9 @@ get_payment and get_budget for one wallet.`,
 		if wallet.Builder, err = s.selectBuilder(wallet.Handle, client.SolanaTransfer{}, wallet.Relay); err != nil {
 			return err
 		}
+		if wallet.Balances, err = s.newBalanceReader(nil, relayURL); err != nil {
+			return err
+		}
 		if wallet.Buyer, err = s.newBuyer(wallet.Handle, wallet.Relay, *privateSellers); err != nil {
 			return err
 		}

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math"
 	"time"
@@ -10,12 +12,13 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/notify"
 )
 
 func newNotifyCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "notify", Short: "Send webhooks for waiting approvals, refusals, freezes, policy changes and caps at 80%",
+		Use: "notify", Short: "Send webhooks for waiting approvals, refusals, freezes, policy changes, caps at 80% and low balances",
 		Long: `Send Standard Webhooks to the endpoints of a configuration file, until interrupted. The key must be
 one of the readers of each business. Each webhook is delivered at least once, also after a crash.
 
@@ -29,6 +32,7 @@ one of the readers of each business. Each webhook is delivered at least once, al
 	configFile := command.Flags().String("config", "", "the TOML `file` with the endpoints")
 	requireFlags(command, "config")
 	addClusterFlags(command)
+	urls := addRPCURLFlags(command)
 	return defineLocal(command, func(s *session, _ []string) error {
 		startedAt := time.Now()
 		settings, err := notify.LoadConfig(*configFile)
@@ -46,9 +50,16 @@ one of the readers of each business. Each webhook is delivered at least once, al
 		if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors); err != nil {
 			return fmt.Errorf("read the limit on open files: %w", err)
 		}
+		balances, err := s.newBalanceReader(urls, "")
+		if err != nil {
+			return err
+		}
 		service := &notify.Service{
 			Config: settings, ClusterID: s.profile.ClusterID, Source: s.client, StartedAt: startedAt, Logger: slog.New(slog.NewTextHandler(s.messages, nil)),
-			MaxConnections: int(min(descriptors.Cur, math.MaxInt32) / 2),
+			MaxConnections: int(min(descriptors.Cur, math.MaxInt32) / 2), Balances: balances,
+			ListWallets: func(ctx context.Context, business, prefix string) iter.Seq2[api.Wallet, error] {
+				return s.client.ListWallets(business, prefix).All(ctx)
+			},
 		}
 		return service.Run(s.ctx)
 	})

@@ -47,7 +47,8 @@ func newProfileSetCommand() *cobra.Command {
 	flags.StringP("key", "k", "", "the name or file of the default `key`")
 	flags.String("platform-key", "", "the name or file of the `key` that creates businesses")
 	flags.StringP("business", "b", "", "the default business's `ID`")
-	flags.String("solana-rpc-url", "", "the Solana RPC `URL` that supplies blockhashes")
+	flags.String("solana-rpc-url", "", "the Solana RPC `URL` that supplies blockhashes and balances")
+	flags.String("base-rpc-url", "", "the Base RPC `URL` that supplies balances")
 	flags.String("relay-url", "", "the `URL` of the relay that sends payments and pays their fees")
 	excludeFlags(command, "dev", "url", "cluster-id", "ca-file", "platform-key")
 	registerCompletion(command, "key", completeStored((*profile.Store).ListKeys))
@@ -110,6 +111,8 @@ func (s *session) applyProfileFlags(command *cobra.Command, settings *profile.Pr
 			settings.Business = value
 		case "solana-rpc-url":
 			settings.SolanaRPCURL = value
+		case "base-rpc-url":
+			settings.BaseRPCURL = value
 		case "relay-url":
 			settings.RelayURL = value
 		}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,18 +25,14 @@ func newSettlementCommand() *cobra.Command {
 Only finalized blocks count. The exit code is 5 if a server cannot prove the outcome of some payment.`,
 		Example: "  cuvane settlement --since 24h --solana-rpc-url URL --base-rpc-url URL --output settled.csv",
 	}
-	solanaURL := command.Flags().String("solana-rpc-url", "", "the Solana RPC `URL` ($CUVANE_SOLANA_RPC_URL, or the profile's)")
-	baseURL := command.Flags().String("base-rpc-url", "", "the Base RPC `URL` ($CUVANE_BASE_RPC_URL)")
+	urls := addRPCURLFlags(command)
 	return defineExport(command, func(s *session, export *paymentExport) error {
-		return s.exportSettlement(export,
-			cmp.Or(*solanaURL, s.getRPCURL(api.ChainSolana)), cmp.Or(*baseURL, s.getRPCURL(api.ChainBase)))
+		return s.exportSettlement(export, s.selectRPCURLs(urls, ""))
 	})
 }
 
-func (s *session) exportSettlement(export *paymentExport, solanaURL, baseURL string) error {
-	if solanaURL == "" && baseURL == "" && s.profile.VerifierURL != "" && s.getRelayURL("") == "" {
-		solanaURL, baseURL = s.profile.VerifierURL+"/solana", s.profile.VerifierURL+"/base"
-	}
+func (s *session) exportSettlement(export *paymentExport, urls rpcURLs) error {
+	solanaURL, baseURL := urls[api.ChainSolana], urls[api.ChainBase]
 	if solanaURL == "" && baseURL == "" {
 		return errors.New("no RPC server is selected: pass --solana-rpc-url, --base-rpc-url or both")
 	}

@@ -4,19 +4,37 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/balance"
 	"github.com/cuvane/cuvane/internal/business/cli/display"
 )
 
 func newWalletCommand() *cobra.Command {
-	show := defineRemote(&cobra.Command{
-		Use: "show WALLET", Short: "Show a wallet's address, the operators that have yet to confirm it, and its budget",
+	fund := defineRemote(&cobra.Command{
+		Use: "fund WALLET DOLLARS", Short: "Add test USDC to a wallet of a development cluster",
+		Args: requireArguments(2), ValidArgsFunction: completeWallet,
+	}, (*session).fundWallet)
+	return newParentCommand("wallet", "Create, list, sweep and close wallets",
+		newWalletCreateCommand(), newWalletListCommand(), newWalletShowCommand(), fund, newWalletSweepCommand(), newWalletCloseCommand())
+}
+
+func newWalletShowCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "show WALLET", Short: "Show a wallet's address, the operators that have yet to confirm it, its balance and its budget",
 		Args: requireArguments(1), ValidArgsFunction: completeWallet,
-	}, func(s *session, arguments []string) error {
+	}
+	urls := addRPCURLFlags(command)
+	return defineRemote(command, func(s *session, arguments []string) error {
 		wallet, err := s.client.GetWallet(s.ctx, s.business, arguments[0])
+		if err != nil {
+			return err
+		}
+		reader, err := s.newBalanceReader(urls, "")
 		if err != nil {
 			return err
 		}
@@ -24,32 +42,74 @@ func newWalletCommand() *cobra.Command {
 			defer s.warnOfUnconfirmedWallets(wallet, 1)
 		}
 		wallet.Address = display.GetFundingAddress(wallet)
-		return s.printResult(wallet, formatFields(
+		read := s.fetchBalances(reader, []api.Wallet{*wallet})[0]
+		return s.printResult(walletWithBalance{wallet, read}, formatFields(
 			field{"Wallet", wallet.ID}, field{"Chain", wallet.Chain.String()}, field{"Address", formatWalletAddress(wallet)},
+			field{"Balance", strings.TrimSuffix(formatBalance(read)+": "+read.Error, ": ")},
 			field{"Policy", "version " + formatVersion(wallet.Policy.Version)}, field{"Closed", formatFlag(wallet.Closed)},
 		)+formatWalletBudget(wallet))
 	})
-	fund := defineRemote(&cobra.Command{
-		Use: "fund WALLET DOLLARS", Short: "Add test USDC to a wallet of a development cluster",
-		Args: requireArguments(2), ValidArgsFunction: completeWallet,
-	}, (*session).fundWallet)
-	return newParentCommand("wallet", "Create, list, sweep and close wallets",
-		newWalletCreateCommand(), newWalletListCommand(), show, fund, newWalletSweepCommand(), newWalletCloseCommand())
 }
 
 func newWalletListCommand() *cobra.Command {
 	var prefix string
 	var limit uint
-	command := &cobra.Command{Use: "list", Short: "List wallets with today's spending", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "List wallets with their balances and today's spending", Args: cobra.NoArgs}
 	command.Flags().StringVar(&prefix, "prefix", "", "list only IDs that start with this `text`")
 	addLimitFlag(command, &limit)
+	urls := addRPCURLFlags(command)
 	return defineRemote(command, func(s *session, _ []string) error {
-		return s.printWallets(s.client.ListWallets(s.business, prefix).All(s.ctx), limit)
+		reader, err := s.newBalanceReader(urls, "")
+		if err != nil {
+			return err
+		}
+		return s.listWallets(reader, prefix, limit)
 	})
 }
 
+func (s *session) listWallets(reader *balance.Reader, prefix string, limit uint) error {
+	wallets, warn := s.withholdAddresses(s.client.ListWallets(s.business, prefix).All(s.ctx))
+	defer warn()
+	batchSize := walletBatchSize
+	if limit > 0 && limit < walletBatchSize {
+		batchSize = int(limit) + 1 // printList reads one more item, to tell whether the list continues.
+	}
+	var cause string
+	header := slices.Insert(slices.Clone(walletHeader), balanceColumn, "BALANCE")
+	err := printList(s.printer, s.addBalances(reader, wallets, batchSize), limit, header, func(row *walletWithBalance) []string {
+		cause = cmp.Or(cause, row.Error)
+		return slices.Insert(formatWalletRow(row.Wallet), balanceColumn, formatBalance(row.Balance))
+	})
+	if cause != "" {
+		s.printMessage("A balance is unknown: %s", cause)
+	}
+	return err
+}
+
+var walletHeader = []string{"WALLET", "CHAIN", "SIGNED", "RESERVED", "DAILY CAP", "FROZEN", "ADDRESS"}
+
+// balanceColumn is the index in walletHeader at which `wallet list` adds the balance.
+const balanceColumn = 2
+
+func formatWalletRow(wallet *api.Wallet) []string {
+	frozen := formatFlag(wallet.Policy.Frozen)
+	if wallet.Closed {
+		frozen = "closed"
+	}
+	return []string{
+		wallet.ID, wallet.Chain.String(), formatDollars(wallet.Budget.Signed), formatDollars(wallet.Budget.Reserved),
+		formatDollars(wallet.Policy.DailyCap), frozen, formatWalletAddress(wallet),
+	}
+}
+
 func (s *session) printWallets(wallets iter.Seq2[api.Wallet, error], limit uint) error {
-	header := []string{"WALLET", "CHAIN", "SIGNED", "RESERVED", "DAILY CAP", "FROZEN", "ADDRESS"}
+	wallets, warn := s.withholdAddresses(wallets)
+	defer warn()
+	return printList(s.printer, wallets, limit, walletHeader, formatWalletRow)
+}
+
+// withholdAddresses clears the addresses that must not be funded yet. warn reports the unconfirmed wallets that were yielded.
+func (s *session) withholdAddresses(wallets iter.Seq2[api.Wallet, error]) (_ iter.Seq2[api.Wallet, error], warn func()) {
 	var firstUnconfirmed *api.Wallet
 	unconfirmedCount := 0
 	counted := func(yield func(api.Wallet, error) bool) {
@@ -62,20 +122,11 @@ func (s *session) printWallets(wallets iter.Seq2[api.Wallet, error], limit uint)
 			return yield(wallet, err)
 		})
 	}
-	err := printList(s.printer, counted, limit, header, func(wallet *api.Wallet) []string {
-		frozen := formatFlag(wallet.Policy.Frozen)
-		if wallet.Closed {
-			frozen = "closed"
+	return counted, func() {
+		if firstUnconfirmed != nil {
+			s.warnOfUnconfirmedWallets(firstUnconfirmed, unconfirmedCount)
 		}
-		return []string{
-			wallet.ID, wallet.Chain.String(), formatDollars(wallet.Budget.Signed), formatDollars(wallet.Budget.Reserved),
-			formatDollars(wallet.Policy.DailyCap), frozen, formatWalletAddress(wallet),
-		}
-	})
-	if firstUnconfirmed != nil {
-		s.warnOfUnconfirmedWallets(firstUnconfirmed, unconfirmedCount)
 	}
-	return err
 }
 
 func formatWalletAddress(wallet *api.Wallet) string {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -206,12 +205,4 @@ func describeFailedCheck(err error) string {
 		return failure.Error()
 	}
 	return ""
-}
-
-// getRPCURL returns the RPC server that the environment or the profile names for chain, or "".
-func (s *session) getRPCURL(chain api.Chain) string {
-	if chain == api.ChainBase {
-		return os.Getenv("CUVANE_BASE_RPC_URL")
-	}
-	return cmp.Or(os.Getenv("CUVANE_SOLANA_RPC_URL"), s.profile.SolanaRPCURL)
 }

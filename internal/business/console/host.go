@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/business/balance"
 	"github.com/cuvane/cuvane/internal/core/passkey"
 )
 
@@ -21,6 +22,7 @@ type HostConfig struct {
 	// Client has a key without any role.
 	Client    *client.Client
 	ClusterID api.Hash
+	Balances  *balance.Reader
 	// Origin is where browsers open the console.
 	Origin, ListenAddress string
 	// CertificateFile and KeyFile are empty for plain HTTP.

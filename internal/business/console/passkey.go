@@ -103,7 +103,7 @@ func (h *Host) authenticatePasskey(request *http.Request) (*caller, error) {
 		relayed.CommandTimestamp = assertion.Timestamp
 		relayed.GetAssertion = func([]byte) ([]byte, error) { return assertion.encode(delegation.Origin, delegation.PublicKey) }
 	}
-	return &caller{Client: h.Client.WithPasskey(relayed), ClusterID: h.ClusterID, Business: header.Business, IsPasskey: true}, nil
+	return &caller{Client: h.Client.WithPasskey(relayed), ClusterID: h.ClusterID, Business: header.Business, Balances: h.Balances, IsPasskey: true}, nil
 }
 
 // detectRemovedPasskey returns a problem that ends the page's session if err is due to a passkey without any role, and otherwise err.

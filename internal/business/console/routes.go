@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/business/balance"
 	"github.com/cuvane/cuvane/internal/business/cli/display"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/operator/health"
@@ -25,6 +26,7 @@ type caller struct {
 	Client    *client.Client
 	ClusterID api.Hash
 	Business  string
+	Balances  *balance.Reader
 	IsPasskey bool
 	freezes   *freezeRetrier
 }
@@ -40,6 +42,7 @@ var routes = map[string]handler{
 	"GET /api/session":              (*caller).getSession,
 	"GET /api/budget":               limitDuration((*caller).getBudget),
 	"GET /api/wallets":              limitDuration((*caller).listWallets),
+	"GET /api/balances":             limitDuration((*caller).listBalances),
 	"GET /api/payments":             limitDuration((*caller).listPayments),
 	"GET /api/export":               (*caller).exportDay,
 	"GET /api/policy":               limitDuration((*caller).getPolicy),

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/business/balance"
 )
 
 const (
@@ -43,12 +44,13 @@ type Config struct {
 	Client    *client.Client
 	ClusterID api.Hash
 	Business  string
+	Balances  *balance.Reader
 	// Port is 0 for a free port.
 	Port uint16
 }
 
 func (c *Config) newCaller() *caller {
-	return &caller{Client: c.Client, ClusterID: c.ClusterID, Business: c.Business}
+	return &caller{Client: c.Client, ClusterID: c.ClusterID, Business: c.Business, Balances: c.Balances}
 }
 
 // Server is a console that listens on 127.0.0.1.

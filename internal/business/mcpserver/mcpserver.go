@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/client/x402"
+	"github.com/cuvane/cuvane/internal/business/balance"
 	"github.com/cuvane/cuvane/internal/business/cli/display"
 )
 
@@ -32,6 +33,8 @@ type Wallet struct {
 	Submit func(context.Context, *api.Payment) error
 	// Buyer pays for fetch_paid. Its HTTP client comes from NewSellerClient.
 	Buyer *x402.Client
+	// Balances supplies the balance of get_budget.
+	Balances *balance.Reader
 	// OutputDirectory, unless it is empty, takes the large and binary responses of fetch_paid.
 	OutputDirectory string
 
@@ -67,12 +70,15 @@ type budgetOutput struct {
 	UnconfirmedOperators []int            `json:"unconfirmed_operators,omitempty"`
 	Budget               api.Budget       `json:"budget"`
 	Policy               api.WalletPolicy `json:"policy"`
+	balance.Balance
 }
 
 const (
 	maxWaitSeconds = 30
 	// defaultSettlementSeconds ends pay before the 5 s after which the OpenAI Agents SDK abandons a call.
 	defaultSettlementSeconds = 3
+	// balanceTimeout does the same for get_budget.
+	balanceTimeout = 3 * time.Second
 	// maxCallDuration ends a tool call before the 60 s after which hosts abandon it.
 	maxCallDuration = 55 * time.Second
 )
@@ -115,7 +121,8 @@ func New(ctx context.Context, wallet *Wallet) *mcp.Server {
 	})
 	addTool(ctx, server, wallet.getBudget, &mcp.Tool{
 		Name: "get_budget", Annotations: &mcp.ToolAnnotations{ReadOnlyHint: true},
-		Description: "Read what you may still spend under the caps of the wallet, its group and its business, and your own, and the policy with the allowed payees. This is not the wallet's balance.",
+		Description: "Read what you may still spend under the caps of the wallet, its group and its business, and your own, the policy with the allowed payees, " +
+			"and the wallet's balance on its chain. A payment needs both budget and balance. A null balance is unknown, not zero.",
 	})
 	return server
 }
@@ -217,5 +224,8 @@ func (w *Wallet) getBudget(ctx context.Context, _ struct{}) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return budgetOutput{wallet.Chain, display.GetFundingAddress(wallet), wallet.UnconfirmedOperators, wallet.Budget, wallet.Policy}, nil
+	ctx, cancel := context.WithTimeout(ctx, balanceTimeout)
+	defer cancel()
+	read := w.Balances.FetchBalance(ctx, w.Handle.PayerAddress())
+	return budgetOutput{wallet.Chain, display.GetFundingAddress(wallet), wallet.UnconfirmedOperators, wallet.Budget, wallet.Policy, read}, nil
 }

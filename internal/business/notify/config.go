@@ -37,6 +37,8 @@ type Config struct {
 	WasExposed bool `toml:"-"`
 
 	StateFile string `toml:"state_file"`
+	// BalanceIntervalSeconds is the time between two reads of the balances. Zero selects defaultBalanceInterval.
+	BalanceIntervalSeconds uint32 `toml:"balance_interval_seconds"`
 	// ConsoleURL is the default of Endpoint.ConsoleURL.
 	ConsoleURL string     `toml:"console_url"`
 	Endpoints  []Endpoint `toml:"endpoint"`
@@ -57,8 +59,12 @@ type Endpoint struct {
 	IsPrivate bool `toml:"private"`
 	// ConsoleURL is the origin of the hosted console to which the messages link, or empty.
 	ConsoleURL string `toml:"console_url"`
+	// LowBalance, unless it is empty, is the dollars below which a wallet whose ID starts with LowBalancePrefix gets TypeLowBalance.
+	LowBalance       string `toml:"low_balance"`
+	LowBalancePrefix string `toml:"low_balance_prefix"`
 
-	signers []*standardwebhooks.Webhook
+	signers    []*standardwebhooks.Webhook
+	lowBalance api.Amount
 }
 
 // getID returns the key of e's cursor, which survives a change of its URL.
@@ -135,10 +141,28 @@ func (e *Endpoint) prepare() error {
 			return fmt.Errorf("events has %.80q, expected some of %q", messageType, messageTypes)
 		}
 	}
+	if err := e.prepareLowBalance(); err != nil {
+		return err
+	}
 	if err := e.addSigner("secret", e.Secret); err != nil || e.PreviousSecret == "" {
 		return err
 	}
 	return e.addSigner("previous_secret", e.PreviousSecret)
+}
+
+func (e *Endpoint) prepareLowBalance() (err error) {
+	switch isListed := slices.Contains(e.Types, TypeLowBalance); {
+	case e.LowBalance == "" && (isListed || e.LowBalancePrefix != ""):
+		return fmt.Errorf(`%s needs a threshold in dollars, such as low_balance = "5.00"`, TypeLowBalance)
+	case e.LowBalance == "":
+		return nil
+	case e.Types != nil && !isListed:
+		return fmt.Errorf("low_balance is set, and events lacks %q", TypeLowBalance)
+	}
+	if e.lowBalance, err = api.ParseAmount(e.LowBalance); err != nil || e.lowBalance == 0 {
+		return fmt.Errorf(`low_balance is %.80q, expected dollars above zero, such as "5.00"`, e.LowBalance)
+	}
+	return nil
 }
 
 func (e *Endpoint) addSigner(setting, secret string) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -22,14 +23,19 @@ type state struct {
 	Version   int                        `json:"version"`
 	ClusterID api.Hash                   `json:"cluster_id"`
 	Cursors   map[string]api.EventCursor `json:"cursors"`
+	// Shortfalls is keyed by endpoint, and then by wallet.
+	Shortfalls map[string]map[string]shortfall `json:"low_balances,omitempty"`
 }
 
 // A cursorStore holds, for each endpoint, a cursor up to which all messages are delivered. The cluster keeps every
-// event, so no message is stored. It is safe for concurrent use, except that calls of save must not overlap.
+// event, so only the messages of low balances are stored. It is safe for concurrent use.
 type cursorStore struct {
 	path     string
 	fileLock *flock.Flock
-	saved    []byte
+
+	// saveMutex guards saved, and orders the writes of the file.
+	saveMutex sync.Mutex
+	saved     []byte
 
 	mutex sync.Mutex
 	state state
@@ -50,7 +56,7 @@ func openCursorStore(path string, clusterID api.Hash) (*cursorStore, error) {
 }
 
 func (s *cursorStore) load(clusterID api.Hash) error {
-	s.state.Cursors = map[string]api.EventCursor{}
+	s.state.Cursors, s.state.Shortfalls = map[string]api.EventCursor{}, map[string]map[string]shortfall{}
 	data, err := os.ReadFile(s.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		s.state.Version, s.state.ClusterID = stateFormatVersion, clusterID
@@ -79,8 +85,28 @@ func (s *cursorStore) setCursor(endpointID string, cursor api.EventCursor) {
 	s.state.Cursors[endpointID] = cursor
 }
 
-// save replaces the file atomically, if a cursor has changed.
+// getShortfalls returns a copy.
+func (s *cursorStore) getShortfalls(endpointID string) map[string]shortfall {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Collect(maps.All(s.state.Shortfalls[endpointID]))
+}
+
+// setShortfalls stores a copy, and reports whether that differs from the previous one.
+func (s *cursorStore) setShortfalls(endpointID string, shortfalls map[string]shortfall) (hasChanged bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if maps.Equal(s.state.Shortfalls[endpointID], shortfalls) {
+		return false
+	}
+	s.state.Shortfalls[endpointID] = maps.Clone(shortfalls)
+	return true
+}
+
+// save replaces the file atomically, if the state has changed.
 func (s *cursorStore) save() error {
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
 	s.mutex.Lock()
 	data, err := json.Marshal(&s.state, json.Deterministic(true))
 	s.mutex.Unlock()

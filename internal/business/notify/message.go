@@ -25,12 +25,13 @@ const (
 	TypePolicyChanged   MessageType = "policy.changed"
 	TypeChangePending   MessageType = "change.pending"
 	TypeChangeApplied   MessageType = "change.applied"
+	TypeLowBalance      MessageType = "balance.low"
 )
 
 var (
 	messageTypes = []MessageType{
 		TypePendingApproval, TypeRefused, TypeFailed, TypeCapWarning, TypeBusinessFrozen, TypeWalletFrozen,
-		TypePolicyChanged, TypeChangePending, TypeChangeApplied, TypeSuspended, TypeResumed,
+		TypePolicyChanged, TypeChangePending, TypeChangeApplied, TypeSuspended, TypeResumed, TypeLowBalance,
 	}
 	typesByStatus = map[api.Status]MessageType{
 		api.StatusPendingApproval: TypePendingApproval, api.StatusRefused: TypeRefused, api.StatusFailed: TypeFailed,
@@ -53,11 +54,12 @@ type Data struct {
 	ClusterID api.Hash        `json:"cluster_id"`
 	Business  string          `json:"business"`
 	Wallet    string          `json:"wallet,omitzero"`
-	Sequence  uint64          `json:"sequence"`
+	Sequence  uint64          `json:"sequence,omitzero"`
 	Payment   *api.Payment    `json:"payment,omitzero"`
 	Cap       *api.CapWarning `json:"cap,omitzero"`
 	Change    *api.Change     `json:"change,omitzero"`
 	Policy    *PolicySummary  `json:"policy,omitzero"`
+	Balance   *WalletBalance  `json:"balance,omitzero"`
 	// ConsoleURL opens the payment or the changes in the hosted console. It grants no access.
 	ConsoleURL string `json:"console_url,omitzero"`
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/balance"
 	"github.com/cuvane/cuvane/internal/lib/ctxtime"
 )
 
@@ -34,6 +35,9 @@ type Service struct {
 	ClusterID api.Hash
 	Source    Source
 	Logger    *slog.Logger
+	// ListWallets and Balances serve the endpoints that have a LowBalance.
+	ListWallets WalletLister
+	Balances    *balance.Reader
 	// StartedAt is when the process started. A new endpoint gets the events from api.MaxClockSkew before it.
 	StartedAt time.Time
 	// MaxConnections is divided among the endpoints, so that hanging ones leave descriptors to the others. Zero means no limit.
@@ -83,7 +87,7 @@ func (s *Service) runSubscription(ctx context.Context, endpoint *Endpoint, store
 	for needsRestart := true; needsRestart; {
 		cursor, _ := store.getCursor(id)
 		needsRestart = (&subscription{
-			Service: s, endpoint: endpoint, replays: replays, logger: s.Logger.With("endpoint", id), transport: newTransport(endpoint, maxConnections),
+			Service: s, endpoint: endpoint, store: store, replays: replays, logger: s.Logger.With("endpoint", id), transport: newTransport(endpoint, maxConnections),
 			connections:  semaphore.NewWeighted(int64(cmp.Or(maxConnections, math.MaxInt))),
 			retrying:     make(chan struct{}, min(maxRunningRetries, max(cmp.Or(maxConnections, math.MaxInt)/2, 1))),
 			progress:     progressTracker{setCursor: func(cursor api.EventCursor) { store.setCursor(id, cursor) }},

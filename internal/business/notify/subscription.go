@@ -52,6 +52,7 @@ func (e *Endpoint) needsFullRead() bool {
 type subscription struct {
 	*Service
 	endpoint  *Endpoint
+	store     *cursorStore
 	logger    *slog.Logger
 	transport httppool.Transport
 	progress  progressTracker
@@ -73,6 +74,9 @@ func (s *subscription) run(ctx context.Context, cursor api.EventCursor) (needsRe
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	deliveries, ctx := errgroup.WithContext(ctx)
+	if s.endpoint.lowBalance > 0 {
+		deliveries.Go(func() error { return s.watchBalances(ctx) })
+	}
 	for failureCount := 0; ctx.Err() == nil; {
 		s.progress.advanceCursor(cursor)
 		startedAt := time.Now()

@@ -12,6 +12,7 @@ import (
 	"github.com/gagliardetto/solana-go"
 	"github.com/gagliardetto/solana-go/programs/token"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/dev/mockchain/chainapi"
 )
 
@@ -21,6 +22,7 @@ const (
 	// BlockhashLifetime is in slots. One takes 1 s here, so these are the 30 s of mainnet.
 	BlockhashLifetime = 30
 	signaturePageSize = 1000
+	maxAccountCount   = 100
 	maxBlockRange     = 500_000
 )
 
@@ -58,6 +60,7 @@ func (c *Chain) listSolanaMethods() map[string]rpcMethod {
 		"getBlock":                c.getSolanaBlock,
 		"getBlocks":               listBlocks,
 		"getAccountInfo":          c.getAccountInfo,
+		"getMultipleAccounts":     c.getTokenAccounts,
 		"getTokenAccountBalance":  newReadMethod(c, c.getTokenAccountBalance),
 		"getSignatureStatuses":    newReadMethod(c, c.getSignatureStatuses),
 		"getSignaturesForAddress": c.listSignatures,
@@ -91,13 +94,35 @@ func (c *Chain) getAccountInfo(p parameters) (any, error) {
 	derived, err := c.findAccount(convertKey(key))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	owner, hasOwner := c.history.tokenOwners[convertKey(key)]
-	if !hasOwner && c.history.solanaByAccount[convertKey(key)] == nil {
+	if _, hasOwner := c.history.tokenOwners[convertKey(key)]; !hasOwner && c.history.solanaByAccount[convertKey(key)] == nil {
 		c.history.tokenOwners[derived] = key
 		return addContext(nil), err
 	}
-	data, err := bin.MarshalBin(token.Account{Mint: c.networks.solana.mint, Owner: owner, Amount: uint64(c.balances[convertKey(key)]), State: token.Initialized})
-	return addContext(object{"owner": solana.TokenProgramID, "data": []any{data, "base64"}}), err
+	account, err := c.describeTokenAccount(convertKey(key))
+	return addContext(account), err
+}
+
+// getTokenAccounts answers getMultipleAccounts. It takes every key for a token account.
+func (c *Chain) getTokenAccounts(p parameters) (any, error) {
+	var keys []solana.PublicKey
+	err := p.decodeInto(&keys)
+	if len(keys) > maxAccountCount {
+		return nil, fmt.Errorf("the call names %d accounts, expected at most %d", len(keys), maxAccountCount)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	accounts := make([]object, len(keys))
+	for i := 0; i < len(keys) && err == nil; i++ {
+		accounts[i], err = c.describeTokenAccount(convertKey(keys[i]))
+	}
+	return addContext(accounts), err
+}
+
+// describeTokenAccount requires mutex.
+func (c *Chain) describeTokenAccount(address api.Address) (object, error) {
+	account := token.Account{Mint: c.networks.solana.mint, Owner: c.history.tokenOwners[address], Amount: uint64(c.balances[address]), State: token.Initialized}
+	data, err := bin.MarshalBin(account)
+	return object{"owner": solana.TokenProgramID, "data": []any{data, "base64"}}, err
 }
 
 // getTokenAccountBalance gives zero for an unknown account, because every owner's token account exists on this chain.

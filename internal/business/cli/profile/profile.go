@@ -28,8 +28,9 @@ type Profile struct {
 	Key         string `json:"key,omitzero"`
 	PlatformKey string `json:"platform_key,omitzero"`
 	Business    string `json:"business,omitzero"`
-	// SolanaRPCURL supplies blockhashes. VerifierURL is set only for a development cluster.
+	// SolanaRPCURL supplies blockhashes, and both RPC URLs supply balances. VerifierURL is set only for a development cluster.
 	SolanaRPCURL string `json:"solana_rpc_url,omitzero"`
+	BaseRPCURL   string `json:"base_rpc_url,omitzero"`
 	VerifierURL  string `json:"verifier_url,omitzero"`
 	RelayURL     string `json:"relay_url,omitzero"`
 }
