@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/cuvane/cuvane/api"
@@ -32,6 +33,7 @@ import (
 	"github.com/cuvane/cuvane/internal/node/server"
 	"github.com/cuvane/cuvane/internal/node/sharecache"
 	"github.com/cuvane/cuvane/internal/node/storage"
+	"github.com/cuvane/cuvane/internal/node/storage/certificates"
 	"github.com/cuvane/cuvane/internal/node/transport"
 )
 
@@ -187,6 +189,7 @@ func (n *Node) buildCore(options Options) (err error) {
 	tuning.CacheSize = int(cacheFraction * float64(n.memoryLimit))
 	tuning.HistoryCacheSize, tuning.MinDirectRoundTrip = n.settings.GetHistoryCacheBytes(), n.settings.GetMinDirectRoundTrip()
 	tuning.MaxCorrelationPoolBytes, tuning.CorrelationPoolCover = n.settings.GetCorrelationPoolBytes(), n.settings.GetCorrelationPoolCover()
+	tuning.CertificateInterval = n.settings.GetCertificateInterval()
 	n.poolFiles = newPoolFiles(n.settings)
 	if options.Now == nil {
 		options.Now = time.Now
@@ -203,7 +206,8 @@ func (n *Node) buildCore(options Options) (err error) {
 		Chains: NewChains(n.manifest),
 		Clock:  n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},
 		Segments: segments, SegmentRunner: segmentRunner{n.scheduler}, CorrelationDisk: n.poolFiles, ShareCache: n.shares,
-		Driver: n.scheduler, Random: rand.Reader, Logger: n.logger,
+		Certificates: certificates.Locate(vfs.Default, n.settings.DataDir),
+		Driver:       n.scheduler, Random: rand.Reader, Logger: n.logger,
 	})
 	n.scheduler.setQueues(n.set.Queues)
 	n.server = server.New(server.Config{

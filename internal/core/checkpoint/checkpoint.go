@@ -11,7 +11,7 @@
 // Its chunks hold one stream of records, and then the parts of the index of hashed keys, which a source hashes in parallel. The
 // signed digest is that of the first chunk, and each chunk names the digest of the next (journal/parallel-rebuilds.md).
 //
-// Checkpoints are made on request, so they cost nothing per payment. Sources and fetchers run on a
+// A [Certifier] also stores one every few hours, for recoveries. No checkpoint costs anything per payment. Sources and fetchers run on a
 // shard's event loop and leave reading, hashing and writing to background tasks.
 package checkpoint
 
@@ -21,6 +21,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
@@ -42,6 +43,10 @@ type Environment struct {
 	Network  peers.Network
 	Logger   *slog.Logger
 	Counters *Counters
+	// Certificates may be nil. Self signs its certificates, which are renewed after CertificateInterval.
+	Certificates        CertificateStore
+	Self                cluster.Operator
+	CertificateInterval time.Duration
 	// StartTask schedules a call on a background worker.
 	StartTask func(func())
 	// Post schedules a call on the shard's event loop. It is safe for concurrent use.

@@ -72,7 +72,9 @@ func (s *snapshot) getResumeDuration() time.Duration {
 // Source makes, signs and serves one replica's checkpoints.
 type Source struct {
 	environment Environment
-	snapshots   []*snapshot
+	// Certifier has snapshots of its own, which ReleaseUnused, WithdrawAll and Close release too.
+	Certifier Certifier
+	snapshots []*snapshot
 	// retained and its certificate are nil unless LoadRetained has found one. It needs no lease.
 	retained    *snapshot
 	certificate *peerproto.CheckpointCertificate
@@ -86,7 +88,9 @@ type Source struct {
 
 // NewSource returns a Source that has no checkpoint.
 func NewSource(environment Environment) *Source {
-	return &Source{environment: environment}
+	s := &Source{environment: environment}
+	s.Certifier.environment = &s.environment
+	return s
 }
 
 // Add starts a checkpoint of state, which must reflect exactly the entries up to offer.Index. It also takes
@@ -279,7 +283,7 @@ func (s *Source) ReleaseUnused(now time.Duration) (isIdle bool) {
 		held.isRequested = false
 	}
 	_ = s.Tick(now) // The next Tick returns the error again.
-	return len(s.snapshots) == 0
+	return s.Certifier.Cancel() && len(s.snapshots) == 0
 }
 
 // WithdrawAll ends all transfers, and reports whether no snapshot is left. One stays while a task reads it.
@@ -296,5 +300,6 @@ func (s *Source) Close() error {
 		s.err = cmp.Or(s.err, held.state.Close())
 	}
 	s.snapshots = nil
-	return s.err
+	s.Certifier.close()
+	return cmp.Or(s.err, s.Certifier.err)
 }

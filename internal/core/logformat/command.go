@@ -75,6 +75,8 @@ type Checkpoint struct {
 	// If HasLog is set, the snapshot includes the log's entries after BaseIndex.
 	HasLog    bool
 	BaseIndex uint64
+	// IsCertified excludes HasLog. Each replica stores the snapshot with a checkpoint.Certificate, and offers it to no peer.
+	IsCertified bool
 }
 
 // CompactPayment is the log form of a canonical payment request.
@@ -225,6 +227,9 @@ func ReadFreezeAll(d *codec.Decoder) FreezeAll {
 
 // AppendCheckpoint appends a Checkpoint command.
 func AppendCheckpoint(commands []byte, checkpoint Checkpoint) []byte {
+	if checkpoint.IsCertified {
+		return append(commands, tagCertifiedCheckpoint)
+	}
 	if !checkpoint.HasLog {
 		return append(commands, tagCheckpoint)
 	}

@@ -71,6 +71,7 @@ const (
 	tagSealRound
 	tagFailureWithVotes
 	tagRecoveryWithVotes
+	tagCertifiedCheckpoint
 )
 
 // EncodeEntry returns the log entry for concatenated commands. timestamp is the leader's Unix time in
@@ -214,6 +215,10 @@ func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Com
 		}
 	case tagCheckpoint:
 		return new(Checkpoint)
+	case tagCertifiedCheckpoint:
+		if version.Has(rule.CertifiedStates) {
+			return &Checkpoint{IsCertified: true}
+		}
 	case tagCheckpointWithLog:
 		if version.Has(rule.CheckpointLogs) {
 			return &Checkpoint{HasLog: true, BaseIndex: d.ReadUvarint()}

@@ -153,3 +153,30 @@ func (m *Chunk) readFrom(decoder *codec.Decoder) {
 	decoder.ReadFixed(m.NextDigest[:])
 	m.Data, m.IsMissing = decoder.ReadBytes(), decoder.ReadBool()
 }
+
+// CertificateRequest asks a replica for its signature of the certified state at Index. If Index is zero, it asks a leader for a
+// new certification.
+type CertificateRequest struct{ Index uint64 }
+
+func (*CertificateRequest) getKind() messageKind { return kindCertificateRequest }
+
+func (m *CertificateRequest) appendTo(data []byte) []byte { return binary.AppendUvarint(data, m.Index) }
+
+func (m *CertificateRequest) readFrom(decoder *codec.Decoder) { m.Index = decoder.ReadUvarint() }
+
+// CertificateSignature is the sender's signature of the checkpoint.Certificate of its own state at Index.
+type CertificateSignature struct {
+	Index     uint64
+	Signature [64]byte
+}
+
+func (*CertificateSignature) getKind() messageKind { return kindCertificateSignature }
+
+func (m *CertificateSignature) appendTo(data []byte) []byte {
+	return append(binary.AppendUvarint(data, m.Index), m.Signature[:]...)
+}
+
+func (m *CertificateSignature) readFrom(decoder *codec.Decoder) {
+	m.Index = decoder.ReadUvarint()
+	decoder.ReadFixed(m.Signature[:])
+}

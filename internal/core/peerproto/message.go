@@ -59,6 +59,8 @@ const (
 	kindObjectionNotice
 	kindVoteQuery
 	kindVoteReport
+	kindCertificateRequest
+	kindCertificateSignature
 )
 
 func newMessage(kind messageKind) Message {
@@ -109,6 +111,10 @@ func newMessage(kind messageKind) Message {
 		return new(CheckpointOffer)
 	case kindCheckpointCertificate:
 		return new(CheckpointCertificate)
+	case kindCertificateRequest:
+		return new(CertificateRequest)
+	case kindCertificateSignature:
+		return new(CertificateSignature)
 	case kindLogRequest:
 		return new(LogRequest)
 	case kindLogReply:

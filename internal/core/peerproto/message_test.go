@@ -74,6 +74,8 @@ func listSampleMessages() []Message {
 		&ReceiptRequest{Index: 1, Level: "applied", Keys: []VerdictKey{{Business: "b", Wallet: "w", RequestID: "r"}, {Acknowledgement: [32]byte{2}}}},
 		&ReceiptReply{Root: [32]byte{1}, Level: "cleared", Epoch: 3, Signature: [64]byte{2}},
 		&CheckpointRequest{After: 1, OmitsLog: true},
+		&CertificateRequest{Index: 300},
+		&CertificateSignature{Index: 300, Signature: [64]byte{1}},
 		&CheckpointCertificate{Offer: CheckpointOffer{Index: 1, Membership: data}, Signers: 0b101, Signatures: [cluster.OperatorCount][64]byte{{1}, {}, {3}}},
 		&LogRequest{Index: 1},
 		&LogReply{Index: 1, Payloads: [][]byte{data, data}},
@@ -137,7 +139,7 @@ func TestVoteReportIsBounded(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "fe2aace4bb3d4ddc"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "543d4a8effdedc51"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

@@ -77,7 +77,7 @@ func (h host) Apply(index uint64, _ []byte) error {
 	if h.dueCheckpoint == nil {
 		return nil
 	}
-	baseIndex := index
+	baseIndex, isCertified := index, h.dueCheckpoint.IsCertified
 	if h.dueCheckpoint.HasLog {
 		baseIndex = min(index, h.dueCheckpoint.BaseIndex)
 	}
@@ -85,6 +85,10 @@ func (h host) Apply(index uint64, _ []byte) error {
 	if membership, term, isKnown := h.replica.ExportMembership(); isKnown {
 		if err := h.ledger.Flush(); err != nil {
 			return err
+		}
+		if isCertified {
+			h.startCertification(index, term)
+			return nil
 		}
 		h.checkpoints.Add(h.now, h.log, h.state, peerproto.CheckpointOffer{Index: index, Term: term, BaseIndex: baseIndex, Membership: membership})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/checkpoint"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/history"
@@ -98,6 +99,8 @@ type Tuning struct {
 	History                 history.Limits
 	// HistoryCacheSize is history.Config.CacheSize. Nodes may differ in it too.
 	HistoryCacheSize int
+	// CertificateInterval is the age at which a replica asks for a new certified state. Nodes may differ in it.
+	CertificateInterval time.Duration
 }
 
 // Config holds all that a Set uses.
@@ -129,6 +132,8 @@ type Config struct {
 	SegmentRunner history.Runner
 	// CorrelationDisk, if set, holds most of the pool of ECDSA correlations.
 	CorrelationDisk supply.Disk
+	// Certificates, if set, holds the replicas' certified states.
+	Certificates checkpoint.CertificateStore
 	// ShareCache may be nil.
 	ShareCache keygen.ShareCache
 	// Random is a cryptographic source that is safe for concurrent use.

@@ -80,6 +80,7 @@ func (s *Shard) getCheckpointEnvironment() checkpoint.Environment {
 	return checkpoint.Environment{
 		GetCredentials: s.set.GetCredentials, ClusterID: s.set.clusterID, Shard: s.id, ChunkSize: s.set.config.Tuning.ChunkSize, History: s.set.config.Tuning.History,
 		Network: s.set.network, Logger: s.set.config.Logger, Counters: &s.set.Checkpoints, StartTask: s.set.throttle.addTask, Post: s.post,
+		Self: s.set.config.Self.Operator(), Certificates: s.set.config.Certificates, CertificateInterval: s.set.config.Tuning.CertificateInterval,
 	}
 }
 
@@ -190,6 +191,9 @@ func (s *Shard) retireReplica() {
 	s.isRetiring = true
 	s.replaceDisk(func(done func(error)) {
 		s.set.config.Storage.OpenRetainedSpool(s.id).Remove()
+		if store := s.set.config.Certificates; store != nil {
+			_ = store.Remove(s.id) // A file that stays only takes space.
+		}
 		s.set.config.Storage.RetireShard(s.id, done)
 	}, func() {
 		s.isRetiring, s.repairState = false, repairState{}

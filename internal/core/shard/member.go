@@ -128,6 +128,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 	}
 	m.checkpoints = checkpoint.NewSource(shard.getCheckpointEnvironment())
 	m.checkpoints.LoadRetained(config.Storage.OpenRetainedSpool(shard.id), m.log)
+	m.checkpoints.Certifier.Load(now, m.log)
 	m.switcher = keyepoch.NewSwitcher(keyepoch.Config{Ledger: m.ledger, KeyFiles: config.KeyFiles, Attestations: config.Attestations, Clock: config.Clock, Host: host{m}})
 	m.witness, m.collector = set.receipts.NewWitness(shard.id, receiptHost{m}), set.receipts.NewCollector(shard.id, receiptHost{m})
 	m.shardSigner = set.signer.NewShardSigner(shard.id, m.ledger, host{m})
@@ -247,6 +248,7 @@ func (m *member) tick() {
 	m.recordOwnHead()
 	m.maintainHistory()
 	m.recordError(m.checkpoints.Tick(m.now))
+	m.tickCertifier()
 	m.shard.watchers.tick(m.now)
 	m.collector.Tick(m.now)
 	m.tickLeader()

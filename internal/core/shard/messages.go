@@ -49,6 +49,10 @@ func (m *member) handleMessage(link peers.Link, message peerproto.Message) {
 		m.recordError(m.keygen.HandleComplaint(message.KeyMessage))
 	case *peerproto.CheckpointRequest:
 		m.handleCheckpointRequest(link.Peer, message)
+	case *peerproto.CertificateRequest:
+		m.handleCertificateRequest(link.Peer, message)
+	case *peerproto.CertificateSignature:
+		m.checkpoints.Certifier.HandleSignature(link.Peer, message)
 	case *peerproto.LogRequest:
 		m.handleLogRequest(link.Peer, message)
 	case *peerproto.ChunkRequest:

@@ -25,6 +25,7 @@ const (
 	defaultLogRetention      = 6 * time.Hour
 	minLogRetention          = time.Second
 	defaultMinFreePercent    = 25
+	minCertificateInterval   = time.Second
 	defaultScrubInterval     = 24 * time.Hour
 	minScrubInterval         = time.Second
 	defaultScrubMiBPerSecond = 16
@@ -71,6 +72,8 @@ type Node struct {
 	// MinFreePercent is the free space on DataDir's file system down to which the log is kept for an operator
 	// that is down, or zero for the default.
 	MinFreePercent int `toml:"min_free_percent,omitempty"`
+	// CertificateInterval is the age at which a certified state is renewed, in the form of LogRetention.
+	CertificateInterval string `toml:"certificate_interval,omitempty"`
 	// ScrubInterval is the pause between two checks of all stored data, in the form of LogRetention.
 	ScrubInterval string `toml:"scrub_interval,omitempty"`
 	// ScrubMiBPerSecond is the rate at which such a check reads. It is nil for the default.
@@ -238,6 +241,13 @@ func (n *Node) GetLogRetention() time.Duration {
 		return retention
 	}
 	return defaultLogRetention
+}
+
+// GetCertificateInterval returns CertificateInterval or its default, at which the log still has the entries after a certified state.
+func (n *Node) GetCertificateInterval() time.Duration {
+	const minDefault = 10 * time.Minute
+	interval, _ := time.ParseDuration(n.CertificateInterval) // zero if it is empty
+	return cmp.Or(interval, max(n.GetLogRetention()/3*2, minDefault))
 }
 
 // GetScrubInterval returns ScrubInterval or its default.

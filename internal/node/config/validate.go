@@ -74,6 +74,9 @@ func (n *Node) validate() error {
 	if n.ScrubMiBPerSecond != nil {
 		problems = append(problems, checkRange("scrub_mib_per_second", *n.ScrubMiBPerSecond, maxScrubMiBPerSecond))
 	}
+	if interval, _ := time.ParseDuration(n.CertificateInterval); n.CertificateInterval != "" && interval < minCertificateInterval {
+		problems = append(problems, fmt.Errorf(`certificate_interval = %q: expected a duration of at least %v, such as "4h"`, n.CertificateInterval, minCertificateInterval))
+	}
 	if interval, _ := time.ParseDuration(n.ScrubInterval); n.ScrubInterval != "" && interval < minScrubInterval {
 		problems = append(problems, fmt.Errorf(`scrub_interval = %q: expected a duration of at least %v, such as "24h"`, n.ScrubInterval, minScrubInterval))
 	}

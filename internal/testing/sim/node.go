@@ -120,7 +120,7 @@ func (n *node) start() {
 		Chains: p.chains, Bans: p.liveBans, Tuning: w.tuning, CorrelationDisk: p.openCorrelationDisk(),
 		Clock: p, Network: p, Storage: n.storage, Driver: p, Random: w.source, Logger: w.logger.With("node", n.id),
 		Segments: &n.storage.segments, SegmentRunner: p, AppliedRecoveryTimes: n.appliedRecoveryTimes, LostShards: n.lostShards,
-		RequiredFreezes: n.requiredFreezes,
+		RequiredFreezes: n.requiredFreezes, Certificates: n.storage.selectCertificates(),
 	})
 	p.set.SetDraining(n.isDraining)
 	p.program = p.set

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
@@ -42,6 +44,8 @@ type storage struct {
 	disks    diskImage
 	spools   []memorydisk.Spool
 	segments segmentStore
+	// certificateFiles is nil until openCertificates.
+	certificateFiles vfs.FS
 	// trust is what the anchor would prove at a start now.
 	trust, trustAtStart disk.Trust
 	// syncDelay is added to each sync.
@@ -82,6 +86,7 @@ func (s *storage) crash() {
 func (s *storage) wipe() {
 	clear(s.disks)
 	clear(s.spools)
+	s.certificateFiles = nil
 	s.segments.DeleteAll()
 	s.trust = disk.TrustNone
 }

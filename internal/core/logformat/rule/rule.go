@@ -229,6 +229,8 @@ const (
 	SharedCaps Rule = 6
 	// A wallet policy may have internal_transfers, and a payment payee_wallet.
 	InternalTransfers Rule = 6
+	// A Checkpoint may ask for a certified state.
+	CertifiedStates Rule = 6
 	// An edit that fails both the check of its schema and that of its base hash gets the problem of the first.
 	SchemaBeforeBaseHash Rule = 6
 	// A business policy may have withdrawal_delay_seconds and withdrawal_payees.
