@@ -1,6 +1,10 @@
 package api
 
-import "encoding/binary"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+)
 
 // AuditHead identifies a prefix of a business's history.
 type AuditHead struct {
@@ -28,3 +32,40 @@ func AppendAuditStatement(statement []byte, clusterID Hash, business string, hea
 // MaxAuditPageSize bounds the JSON of an [AuditPage], in bytes. Before log entry version 3, only the store's
 // limit of 4 GiB bounded a payment's record.
 const MaxAuditPageSize = 6 << 30
+
+// AuditChanges holds consecutive changes of a business, newest first, in their stored form.
+type AuditChanges struct {
+	// Recovery identifies the shard's latest recovery, and is zero without one.
+	Recovery Hash          `json:"recovery"`
+	Changes  []AuditRecord `json:"changes"`
+}
+
+// AuditRecord is a stored event with its position in the history, from 1.
+type AuditRecord struct {
+	Sequence uint64 `json:"sequence"`
+	Record   []byte `json:"record"`
+}
+
+// AuditExcerpt selects a business's events with positions in (After, Through].
+type AuditExcerpt struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
+	// HasOnlyChanges leaves out the payments and the pending changes.
+	HasOnlyChanges bool `json:"only_changes,omitzero"`
+}
+
+// ComputeHead returns what operators sign, with [AppendAuditStatement], to attest that the events of e have recordHashes, oldest
+// first. Its count is 0, which no attested history has. recovery is that of [AuditChanges], so that no export mixes the histories
+// from before and after a recovery.
+func (e AuditExcerpt) ComputeHead(recovery Hash, recordHashes []Hash) AuditHead {
+	data := fmt.Appendf(nil, "cuvane-excerpt-v1\n%s %d %d %t\n", recovery, e.After, e.Through, e.HasOnlyChanges)
+	for i := range recordHashes {
+		data = append(data, recordHashes[i][:]...)
+	}
+	return AuditHead{Hash: sha256.Sum256(data)}
+}
+
+// ComputeHash returns the SHA-256 hash of the position, as 8 big-endian bytes, and the record.
+func (r AuditRecord) ComputeHash() Hash {
+	return sha256.Sum256(append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(r.Record)), r.Sequence), r.Record...))
+}

@@ -372,6 +372,22 @@ paths:
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
         4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/audit/changes:
+    parameters: [$ref: "#/components/parameters/business"]
+    get:
+      operationId: listAuditChanges
+      tags: [businesses]
+      summary: List the business's changes in their stored form, newest first (admins)
+      parameters:
+        - {name: from, in: query, schema: {type: integer, format: int64, minimum: 0}, description: The position of the first change. The default is the latest.}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: The changes. Each record names the position of the previous one.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AuditChanges"}}}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
   /v1/businesses/{business}/audit/attestation:
     parameters: [$ref: "#/components/parameters/business"]
     get:
@@ -384,6 +400,12 @@ paths:
       parameters:
         - {name: count, in: query, required: true, schema: {type: integer, format: int64, minimum: 1}}
         - {name: hash, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - name: excerpt
+          in: query
+          schema: {type: string, enum: [all, changes]}
+          description: The hash is that of these events between after and count, as in docs/formats.md, and the signed count is 0.
+        - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0}, description: The number of events before the excerpt.}
+        - {name: from, in: query, schema: {type: integer, format: int64, minimum: 0}, description: The position of any change from count on. The search for the changes starts there.}
       responses:
         "200":
           description: >
@@ -1205,6 +1227,21 @@ components:
       properties:
         count: {type: integer, format: int64}
         hash: {$ref: "#/components/schemas/Hash"}
+    AuditChanges:
+      type: object
+      additionalProperties: false
+      required: [recovery, changes]
+      properties:
+        recovery: {$ref: "#/components/schemas/Hash"}
+        changes:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [sequence, record]
+            properties:
+              sequence: {type: integer, format: int64}
+              record: {$ref: "#/components/schemas/Bytes"}
     AuditPage:
       type: object
       additionalProperties: false

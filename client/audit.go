@@ -32,11 +32,39 @@ func (c *Client) GetAuditRecords(ctx context.Context, business string, after uin
 	})
 }
 
+// GetAuditChanges returns, for an admin, the stored changes from the one at position from on, newest first. Zero selects the latest.
+// The page is one node's word until three operators attest it with [Client.AttestExcerpt].
+func (c *Client) GetAuditChanges(ctx context.Context, business string, from uint64) (*api.AuditChanges, error) {
+	request := c.newCall(http.MethodGet, businessPath+"/audit/changes", business)
+	request.target += fmt.Sprintf("?from=%d", from)
+	request.responseSizeLimit = api.MaxAuditPageSize
+	return fetch(ctx, c, request, func(page *api.AuditChanges) error {
+		if len(page.Changes) == 0 || from != 0 && page.Changes[len(page.Changes)-1].Sequence > from {
+			return fmt.Errorf("the page of changes from event %d is empty or ends after it", from)
+		}
+		return nil
+	})
+}
+
+// AttestExcerpt is [Client.AttestHistory] for the result of [api.AuditExcerpt.ComputeHead]. For an excerpt of changes, laterChange
+// is the position of the first change from excerpt.Through on, or zero if there is none.
+func (c *Client) AttestExcerpt(ctx context.Context, business string, excerpt api.AuditExcerpt, laterChange uint64, head api.AuditHead) ([]api.OperatorSignature, error) {
+	query := fmt.Sprintf("?count=%d&hash=%s&after=%d&excerpt=all", excerpt.Through, head.Hash, excerpt.After)
+	if excerpt.HasOnlyChanges {
+		query = fmt.Sprintf("?count=%d&hash=%s&after=%d&excerpt=changes&from=%d", excerpt.Through, head.Hash, excerpt.After, laterChange)
+	}
+	return c.collectAttestations(ctx, business, query, head)
+}
+
 // AttestHistory returns, for an admin, three operators' verified signatures on a recent head of the
 // business's history. Each operator checks it against its own replica, so the call asks every node.
 func (c *Client) AttestHistory(ctx context.Context, business string, head api.AuditHead) ([]api.OperatorSignature, error) {
+	return c.collectAttestations(ctx, business, fmt.Sprintf("?count=%d&hash=%s", head.Count, head.Hash), head)
+}
+
+func (c *Client) collectAttestations(ctx context.Context, business, query string, head api.AuditHead) ([]api.OperatorSignature, error) {
 	request := c.newCall(http.MethodGet, businessPath+"/audit/attestation", business)
-	if request.target += fmt.Sprintf("?count=%d&hash=%s", head.Count, head.Hash); request.err != nil {
+	if request.target += query; request.err != nil {
 		return nil, request.err
 	}
 	if err := c.refreshCluster(ctx); err != nil {

@@ -23,8 +23,9 @@ type recoveryMarks struct {
 	listIndexes map[requestName]uint64
 }
 
+// addEvent replaces the sequence of event by index, because the export of a range has gaps.
 func (m *recoveryMarks) addEvent(event *api.Event, index uint64) {
-	switch m.sequenceOffset = event.Sequence - index; {
+	switch m.sequenceOffset, event.Sequence = event.Sequence-index, index; {
 	case event.Change == nil:
 	case !event.Change.LostSince.IsZero():
 		m.lastDoubtfulIndex = index
@@ -86,15 +87,16 @@ func (m *recoveryMarks) copyEvents(spool io.ReadSeeker, output *bufio.Writer) er
 	})
 }
 
+// readEvents takes a spool whose events have their indexes as sequences.
 func readEvents(spool io.ReadSeeker, visit func(event *api.Event, index uint64) error) error {
 	_, err := spool.Seek(0, io.SeekStart)
 	decoder := jsontext.NewDecoder(spool)
-	for index := uint64(1); err == nil; index++ {
+	for err == nil {
 		var event api.Event
 		if err = json.UnmarshalDecode(decoder, &event); errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
-			err = visit(&event, index)
+			err = visit(&event, event.Sequence)
 		}
 	}
 	return err

@@ -34,16 +34,22 @@ type Header struct {
 	ClusterID    api.Hash                `json:"cluster_id"`
 	Business     string                  `json:"business"`
 	Head         api.AuditHead           `json:"head"`
-	Attestations []api.OperatorSignature `json:"attestations"`
+	Attestations []api.OperatorSignature `json:"attestations,omitzero"`
 	// Chain ends with the manifest of Attestations and of all address proofs. It is nil in the first key epoch.
 	Chain *cluster.EncodedChain `json:"chain,omitzero"`
+	// An export with a Range has attestations for each excerpt, which name Recovery, and only the count of Head.
+	Range    *Range   `json:"range,omitzero"`
+	Recovery api.Hash `json:"recovery,omitzero"`
+	// attesting is the newest manifest during an export.
+	attesting *cluster.Manifest
 }
 
-// line is any later line: either a wallet, or a sequence and its record.
+// line is any later line: a wallet, an excerpt, or a sequence and its record.
 type line struct {
-	Wallet   *walletLine `json:"wallet,omitzero"`
-	Sequence uint64      `json:"sequence,omitzero"`
-	Record   []byte      `json:"record,omitzero"`
+	Wallet   *walletLine  `json:"wallet,omitzero"`
+	Excerpt  *excerptLine `json:"excerpt,omitzero"`
+	Sequence uint64       `json:"sequence,omitzero"`
+	Record   []byte       `json:"record,omitzero"`
 	// Checksum is optional and unsigned. It only locates a difference that the signed head would reveal.
 	Checksum string `json:"checksum,omitzero"`
 }
@@ -70,11 +76,22 @@ func Export(ctx context.Context, c *client.Client, business string, destination 
 		return nil, err
 	}
 	output := bufio.NewWriter(destination)
-	if err := writeLine(output, header); err != nil {
+	if err := exportStart(ctx, c, header, epoch, output); err != nil {
 		return nil, err
 	}
+	if err := exportRecords(ctx, c, header, output, reportProgress); err != nil {
+		return nil, err
+	}
+	return header, output.Flush()
+}
+
+// exportStart writes the header and the wallets.
+func exportStart(ctx context.Context, c *client.Client, header *Header, epoch api.KeyEpoch, output *bufio.Writer) error {
+	if err := writeLine(output, header); err != nil {
+		return err
+	}
 	// A wallet has an address before its first payment, so this list covers every payment up to the head.
-	for wallet, err := range c.WithUnconfirmedAddresses().ListWallets(business, "").All(ctx) {
+	for wallet, err := range c.WithUnconfirmedAddresses().ListWallets(header.Business, "").All(ctx) {
 		if err == nil && wallet.Proof.Epoch != epoch {
 			err = errEpochChanged
 		}
@@ -82,13 +99,10 @@ func Export(ctx context.Context, c *client.Client, business string, destination 
 			err = writeLine(output, line{Wallet: &walletLine{wallet.ID, wallet.Address, wallet.Proof}})
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	if err := exportRecords(ctx, c, header, output, reportProgress); err != nil {
-		return nil, err
-	}
-	return header, output.Flush()
+	return nil
 }
 
 var errEpochChanged = errors.New("the operators' keys changed during the export: repeat it")
@@ -113,7 +127,7 @@ func fetchHeader(ctx context.Context, c *client.Client, business string) (*Heade
 	}
 	header := &Header{Format: exportFormat, ClusterID: description.ClusterID, Business: business, Head: first.Head, Attestations: attestations}
 	newest := manifests.GetNewest()
-	if newest.Epoch > 0 {
+	if header.attesting = newest; newest.Epoch > 0 {
 		header.Format, header.Chain = exportFormatWithChain, new(manifests.Encode())
 	}
 	if _, err := header.checkAttestations(newest); err != nil {

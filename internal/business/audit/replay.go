@@ -158,6 +158,9 @@ func CompareWithArchive(ctx context.Context, manifest *cluster.Manifest, exportP
 	if err != nil {
 		return nil, err
 	}
+	if summary.Range != nil {
+		return nil, fmt.Errorf("%s has only a range of the history, but a replay needs an export without --since and --until", exportPath)
+	}
 	result, err := Replay{manifest, directory, manifest.LocateShard(summary.Business), summary.Business, summary.Head.Count}.Run(ctx)
 	if err != nil {
 		return nil, err

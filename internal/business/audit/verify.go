@@ -37,7 +37,9 @@ type Summary struct {
 	// Epoch and ManifestHash identify the manifest under which Operators attested the export.
 	Epoch        api.KeyEpoch `json:"epoch,omitzero"`
 	ManifestHash api.Hash     `json:"manifest_hash"`
-	// LastTime is that of the last event. The export proves nothing about later times.
+	// Range is that of the export, if it has one. The counts of changes and recoveries still cover the whole history.
+	Range *Range `json:"range,omitzero"`
+	// LastTime is that of the last event, or the end of Range if that is earlier. The export proves nothing about later times.
 	LastTime time.Time `json:"last_time"`
 
 	ChangeCount   uint64     `json:"changes"`
@@ -83,6 +85,7 @@ type verifier struct {
 	countedVotes map[[ed25519.SignatureSize]byte]bool
 	// unreported holds the events whose payments' signatures are not verified yet.
 	unreported []checkedEvent
+	excerptState
 }
 
 func newChains(manifest *cluster.Manifest) map[api.Chain]chain.Chain {
@@ -147,10 +150,17 @@ func (v *verifier) readLines(export io.Reader) error {
 	if number == 1 {
 		return errors.New("the export is empty")
 	}
-	if err := checkChain(v.head, &v.header); err != nil {
+	if err := v.checkEnd(); err != nil {
 		return fmt.Errorf("line %d: the export ends: %w", number, err)
 	}
 	return nil
+}
+
+func (v *verifier) checkEnd() error {
+	if v.header.Range != nil {
+		return v.finishRange()
+	}
+	return checkChain(v.head, &v.header)
 }
 
 func (v *verifier) readHeader(data []byte) (err error) {
@@ -158,19 +168,23 @@ func (v *verifier) readHeader(data []byte) (err error) {
 	if err := json.Unmarshal(data, header, json.RejectUnknownMembers(true)); err != nil {
 		return err
 	}
-	if !slices.Contains([]string{exportFormatV1, exportFormat, exportFormatWithChain}, header.Format) || header.ClusterID != clusterID {
-		return fmt.Errorf("format is %.80q and cluster_id is %s: expected at most %q and the manifest's %s", header.Format, header.ClusterID, exportFormatWithChain, clusterID)
+	if !slices.Contains([]string{exportFormatV1, exportFormat, exportFormatWithChain, exportFormatWithRange}, header.Format) || header.ClusterID != clusterID {
+		return fmt.Errorf("format is %.80q and cluster_id is %s: expected at most %q and the manifest's %s", header.Format, header.ClusterID, exportFormatWithRange, clusterID)
+	}
+	if hasRange := header.Range != nil; hasRange != (header.Format == exportFormatWithRange) || hasRange && (header.Head.Hash != api.Hash{} || header.Attestations != nil) {
+		return fmt.Errorf("format %q requires a range, and no hash or attestations of the head. Other formats have no range", exportFormatWithRange)
 	}
 	if v.manifests, err = header.verifyManifests(v.manifest); err != nil {
 		return err
 	}
 	attesting := v.manifests.GetNewest()
 	operators, err := header.checkAttestations(attesting)
-	if err != nil {
+	if err != nil && header.Range == nil {
 		return fmt.Errorf("attestations: %w", err)
 	}
 	v.summary = Summary{
 		ClusterID: clusterID, Epoch: attesting.Epoch, ManifestHash: v.manifests.GetNewestHash(), Business: header.Business, Head: header.Head, Operators: operators,
+		Range: header.Range,
 	}
 	v.head, v.records = startChain(header), inspect.NewRecordReader(v.manifest, v.chains, header.Business)
 	v.eventManifest = v.manifests.GetFirst()
@@ -222,10 +236,17 @@ func (v *verifier) readLine(data []byte) error {
 	if err := json.Unmarshal(data, &next, json.RejectUnknownMembers(true)); err != nil {
 		return err
 	}
-	switch {
-	case next.Wallet != nil && next.Sequence == 0 && next.Record == nil:
+	switch isRecord, hasRange := next.Sequence != 0 || next.Record != nil, v.header.Range != nil; {
+	case next.Wallet != nil && next.Excerpt == nil && !isRecord:
 		return v.readWallet(next.Wallet)
-	case next.Wallet != nil || next.Sequence != v.head.Count+1:
+	case hasRange && next.Excerpt != nil && next.Wallet == nil && !isRecord:
+		return v.readExcerpt(next.Excerpt)
+	case hasRange && next.Excerpt == nil && next.Wallet == nil:
+		if err := v.readRangeRecord(api.AuditRecord{Sequence: next.Sequence, Record: next.Record}); err != nil {
+			return fmt.Errorf("record %d: %w", next.Sequence, err)
+		}
+		return nil
+	case next.Wallet != nil || next.Excerpt != nil || next.Sequence != v.head.Count+1:
 		return fmt.Errorf("sequence is %d: expected a wallet or record %d", next.Sequence, v.head.Count+1)
 	}
 	v.head = extendChain(v.head, next.Record)

@@ -28,20 +28,34 @@ func newAuditCommand() *cobra.Command {
 
 func newAuditExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "export", Short: "Export the business's whole history, signed by three operators (admins)", Args: cobra.NoArgs,
-		Example: "  cuvane audit export --output history.jsonl",
+		Use: "export", Short: "Export the business's history, signed by three operators (admins)", Args: cobra.NoArgs,
+		Example: "  cuvane audit export --output history.jsonl\n  cuvane audit export --since 2030-01-31 --until 2030-02-01 --output day.jsonl",
 	}
 	path := command.Flags().StringP("output", "o", "", "the export's `file`, which appears only when it is complete")
 	requireFlags(command, "output")
+	var selected audit.Range
+	addTimeFlag(command, &selected.Since, "since", "only the payments from this `time` on: a UTC date, an RFC 3339 time or an age such as 24h")
+	addTimeFlag(command, &selected.Until, "until", "only the payments before this `time`")
 	return defineRemote(command, func(s *session, _ []string) error {
+		if err := checkTimeRange(selected.Since, selected.Until); err != nil {
+			return err
+		}
 		var header *audit.Header
 		if err := auditExportKind.WriteAtomically(*path, func(output *bufio.Writer) (err error) {
 			progress := s.startProgress()
 			defer progress.finish()
-			header, err = audit.Export(s.ctx, s.client, s.business, output, func(done, total uint64) { progress.update("Exported %d of %d events", done, total) })
+			reportProgress := func(done, total uint64) { progress.update("Exported %d of %d events", done, total) }
+			if selected == (audit.Range{}) {
+				header, err = audit.Export(s.ctx, s.client, s.business, output, reportProgress)
+			} else {
+				header, err = audit.ExportRange(s.ctx, s.client, s.business, selected, output, reportProgress)
+			}
 			return err
 		}); err != nil {
 			return err
+		}
+		if header.Range != nil {
+			return s.printOutcome(nil, header, "Wrote all changes of business %s, and its payments in the range, to %s.", header.Business, *path)
 		}
 		return s.printOutcome(nil, header, "Wrote %d events of business %s to %s.", header.Head.Count, header.Business, *path)
 	})
@@ -95,12 +109,20 @@ func newAuditVerifyCommand() *cobra.Command {
 		if summary.InternalAmount > 0 {
 			signedAmount += fmt.Sprintf(", of which %s in internal transfers", summary.InternalAmount)
 		}
+		events := fmt.Sprintf("%d, until %s", summary.Head.Count, display.FormatTime(summary.LastTime))
+		if selected := summary.Range; selected != nil {
+			start := "the start"
+			if !selected.Since.IsZero() {
+				start = display.FormatTime(selected.Since)
+			}
+			events = fmt.Sprintf("all changes, but only the payments from %s until %s", start, display.FormatTime(summary.LastTime))
+		}
 		return s.printOutcome(nil, summary, `The export is valid. Operators %v of cluster %s signed for it.
 Business   %s
-Events     %d, until %s
+Events     %s
 Changes    %d, of which %d are freezes after a recovery
 Payments   %d signed (%s), %d refused, %d failed, with %d approvals`,
-			summary.Operators, summary.ClusterID, summary.Business, summary.Head.Count, display.FormatTime(summary.LastTime),
+			summary.Operators, summary.ClusterID, summary.Business, events,
 			summary.ChangeCount, summary.RecoveryCount, summary.SignedCount, signedAmount, summary.RefusedCount, summary.FailedCount, summary.ApprovalCount)
 	})
 }

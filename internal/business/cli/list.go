@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,13 +24,17 @@ type filterFlags struct {
 	agentReference string
 }
 
+func checkTimeRange(since, until time.Time) error {
+	if !until.IsZero() && !until.After(since) {
+		return fmt.Errorf("--until %s is exclusive, and must follow --since %s", display.FormatTime(until), display.FormatTime(since))
+	}
+	return nil
+}
+
 // resolveFilter checks the interval, and resolves the agent's key.
 func (f *filterFlags) resolveFilter(s *session) error {
-	if !f.Until.IsZero() && !f.Until.After(f.Since) {
-		return fmt.Errorf("--until %s is exclusive, and must follow --since %s", display.FormatTime(f.Until), display.FormatTime(f.Since))
-	}
-	if f.agentReference == "" {
-		return nil
+	if err := checkTimeRange(f.Since, f.Until); err != nil || f.agentReference == "" {
+		return err
 	}
 	keys, err := s.resolvePublicKeys("agent", []string{f.agentReference})
 	if err == nil {

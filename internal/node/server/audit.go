@@ -13,6 +13,11 @@ func prepareListAuditRecords(_ *call, q *queryParser) (reader, error) {
 	return reader{list: func(l *query.Lister) (any, error) { return l.ListAuditRecords(after, limit) }}, nil
 }
 
+func prepareListAuditChanges(_ *call, q *queryParser) (reader, error) {
+	from, limit := q.takeSequence("from"), q.takeLimit()
+	return reader{list: func(l *query.Lister) (any, error) { return l.ListAuditChanges(from, limit) }}, nil
+}
+
 func prepareAttestHistory(_ *call, q *queryParser) (reader, error) {
 	head := api.AuditHead{Count: q.takeSequence("count")}
 	head.Hash = takeParameter(q, "hash", "64 hex digits", func(text string) (hash api.Hash, isValid bool) {
@@ -22,7 +27,15 @@ func prepareAttestHistory(_ *call, q *queryParser) (reader, error) {
 	if q.err == nil && (head.Count == 0 || head.Hash == api.Hash{}) {
 		return reader{}, errors.New("query parameters count and hash are required, and must not be zero")
 	}
-	return reader{list: func(l *query.Lister) (any, error) { return nil, l.CheckAuditHead(head) }, attested: &head}, nil
+	kind := takeParameter(q, "excerpt", "all or changes", func(text string) (string, bool) { return text, text == "all" || text == "changes" })
+	if kind == "" {
+		return reader{list: func(l *query.Lister) (any, error) { return nil, l.CheckAuditHead(head) }, attested: &head}, nil
+	}
+	excerpt, laterChange := api.AuditExcerpt{After: q.takeSequence("after"), Through: head.Count, HasOnlyChanges: kind == "changes"}, q.takeSequence("from")
+	if head.Count = 0; q.err == nil && excerpt.After >= excerpt.Through {
+		return reader{}, errors.New("query parameter after must be less than count")
+	}
+	return reader{list: func(l *query.Lister) (any, error) { return nil, l.CheckAuditExcerpt(excerpt, laterChange, head) }, attested: &head}, nil
 }
 
 // readOwnReplica answers a call of a local route. The leader checks the role first, because this node's

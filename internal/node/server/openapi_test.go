@@ -192,6 +192,15 @@ func (f *fixture) exerciseAudit() {
 	f.expect(400, admin, "GET", fmt.Sprintf(attestationPath, 0, head.Hash), nil, "count and hash are required")
 	f.expect(403, approver, "GET", fmt.Sprintf(attestationPath, head.Count, head.Hash), nil)
 	f.expect(403, approver, "GET", recordsPath, nil)
+
+	const changesPath = businessPath + "/audit/changes"
+	change := decode[api.AuditChanges](f.expect(200, admin, "GET", changesPath+"?from=1&limit=1", nil)).Changes[0]
+	excerptPath := fmt.Sprintf(attestationPath, 1, api.AuditExcerpt{Through: 1, HasOnlyChanges: true}.ComputeHead(api.Hash{}, []api.Hash{change.ComputeHash()}).Hash)
+	f.expect(200, admin, "GET", excerptPath+"&excerpt=changes&after=0&from=1", nil)
+	f.expect(409, admin, "GET", excerptPath+"&excerpt=all", nil, "is not that of this replica's events")
+	f.expect(400, admin, "GET", excerptPath+"&excerpt=all&after=1", nil, "after must be less than count")
+	f.expect(400, admin, "GET", fmt.Sprint(changesPath, "?from=", head.Count+1), nil, "expected the position of a change")
+	f.expect(403, approver, "GET", changesPath, nil)
 }
 
 func (f *fixture) exerciseWithdrawal() {

@@ -85,6 +85,7 @@ var routes = [...]route{
 	{method: "GET", path: businessPath + "/history", prepareRead: prepareListHistory, isList: true},
 	{method: "GET", path: businessPath + "/events", prepareRead: prepareListEvents, isList: true, isFeed: true},
 	{method: "GET", path: businessPath + "/audit/records", prepareRead: prepareListAuditRecords, isList: true},
+	{method: "GET", path: businessPath + "/audit/changes", prepareRead: prepareListAuditChanges, isList: true},
 	{method: "GET", path: businessPath + "/audit/attestation", prepareRead: prepareAttestHistory, isList: true, isLocal: true},
 
 	{method: "GET", path: "/v1/cluster", serve: (*Server).serveCluster},
