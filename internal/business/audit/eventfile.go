@@ -16,16 +16,23 @@ import (
 
 // recoveryMarks holds what later events change about earlier ones. Its indexes count the business's events from 1.
 type recoveryMarks struct {
-	sequenceOffset uint64
+	sequenceOffset, lastIndex uint64
+	// gapEnds leads from the first index of each gap in the export of a range to that of the next event.
+	gapEnds map[uint64]uint64
 	// lastDoubtfulIndex is that of the last event that may predate a loss of data.
 	lastDoubtfulIndex uint64
 	// listIndexes holds, for each request ID, the index of the last reconciliation that lists it.
 	listIndexes map[requestName]uint64
 }
 
-// addEvent replaces the sequence of event by index, because the export of a range has gaps.
 func (m *recoveryMarks) addEvent(event *api.Event, index uint64) {
-	switch m.sequenceOffset, event.Sequence = event.Sequence-index, index; {
+	if index != m.lastIndex+1 {
+		if m.gapEnds == nil {
+			m.gapEnds = make(map[uint64]uint64)
+		}
+		m.gapEnds[m.lastIndex+1] = index
+	}
+	switch m.lastIndex, m.sequenceOffset = index, event.Sequence-index; {
 	case event.Change == nil:
 	case !event.Change.LostSince.IsZero():
 		m.lastDoubtfulIndex = index
@@ -70,7 +77,7 @@ func WriteEvents(manifest *cluster.Manifest, path string, output *bufio.Writer, 
 func (m *recoveryMarks) copyEvents(spool io.ReadSeeker, output *bufio.Writer) error {
 	lastDoubtfulIndex := m.lastDoubtfulIndex
 	if len(m.listIndexes) > 0 {
-		err := readEvents(spool, func(event *api.Event, index uint64) error {
+		err := m.readIndexedEvents(spool, func(event *api.Event, index uint64) error {
 			lastDoubtfulIndex = max(lastDoubtfulIndex, m.findIncompleteList(event, index))
 			return nil
 		})
@@ -78,7 +85,7 @@ func (m *recoveryMarks) copyEvents(spool io.ReadSeeker, output *bufio.Writer) er
 			return err
 		}
 	}
-	return readEvents(spool, func(event *api.Event, index uint64) error {
+	return m.readIndexedEvents(spool, func(event *api.Event, index uint64) error {
 		event.Sequence = m.sequenceOffset + index
 		if event.Payment != nil && event.Payment.Status == api.StatusRefused && index <= lastDoubtfulIndex {
 			state.MarkBeforeRecovery(event.Payment)
@@ -87,16 +94,24 @@ func (m *recoveryMarks) copyEvents(spool io.ReadSeeker, output *bufio.Writer) er
 	})
 }
 
-// readEvents takes a spool whose events have their indexes as sequences.
+// readIndexedEvents is readEvents with the indexes that addEvent has received.
+func (m *recoveryMarks) readIndexedEvents(spool io.ReadSeeker, visit func(event *api.Event, index uint64) error) error {
+	var index uint64
+	return readEvents(spool, func(event *api.Event, _ uint64) error {
+		index = max(index+1, m.gapEnds[index+1])
+		return visit(event, index)
+	})
+}
+
 func readEvents(spool io.ReadSeeker, visit func(event *api.Event, index uint64) error) error {
 	_, err := spool.Seek(0, io.SeekStart)
 	decoder := jsontext.NewDecoder(spool)
-	for err == nil {
+	for index := uint64(1); err == nil; index++ {
 		var event api.Event
 		if err = json.UnmarshalDecode(decoder, &event); errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
-			err = visit(&event, event.Sequence)
+			err = visit(&event, index)
 		}
 	}
 	return err

@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -60,6 +62,28 @@ func TestRangeExportHasItsPaymentsAndAllChanges(t *testing.T) {
 				t.Errorf("the export from %v is complete until %v, expected %v", since, summary.LastTime, until)
 			}
 		}
+	}
+}
+
+func TestDecodedEventsOfARangeHaveTheirSequences(t *testing.T) {
+	t.Parallel()
+	f, all := newRangeFixture(t)
+	var export, decoded bytes.Buffer
+	must(ExportRange(t.Context(), f.admin, business, Range{Since: all[len(all)-4].Time}, &export, func(uint64, uint64) {}))
+	path, output := filepath.Join(t.TempDir(), "export"), bufio.NewWriter(&decoded)
+	must(0, os.WriteFile(path, export.Bytes(), 0o600))
+	must(WriteEvents(f.manifest, path, output, t.TempDir()))
+	must(0, output.Flush())
+	var expected []byte
+	events, _ := f.listEvents(export.Bytes())
+	for _, event := range events {
+		expected = append(append(expected, must(api.Encode(event))...), '\n')
+	}
+	if !bytes.Equal(decoded.Bytes(), expected) {
+		t.Errorf("the events are\n%s\nexpected\n%s", &decoded, expected)
+	}
+	if _, err := CompareWithArchive(t.Context(), f.manifest, path, t.TempDir(), false); err == nil || !strings.Contains(err.Error(), "only a range") {
+		t.Errorf("a replay returned %v, expected an error about the range", err)
 	}
 }
 

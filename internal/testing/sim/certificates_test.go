@@ -217,7 +217,7 @@ func TestRebuiltReplicaObtainsACertificateBesideTwoOperators(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		rebuilt := s.nodes[2]
 		s.startCertifying()
-		s.wallet = s.addWallet(4 * paymentAmount)
+		s.wallet = s.addWallet(100 * paymentAmount)
 		s.waitForCertificates(s.nodes...)
 		s.payAndFlush(2)
 		s.rebuildNode(rebuilt)
