@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -24,6 +26,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/node/storage/certificates"
 	"github.com/cuvane/cuvane/internal/operator/certified"
+	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
 const certificateInterval = 16 * time.Second
@@ -292,4 +295,46 @@ func TestVerificationOfALaterBackupSkipsTheVerifiedPayments(t *testing.T) {
 		count := countReads(paymentCount) - initialCount
 		s.require(count < paymentCount, "%d verified payments cost %d reads again", paymentCount, count)
 	})
+}
+
+// Each certified state that a fault leaves must give the replica's state, unless the log no longer continues it.
+func TestRandomFaultsLeaveUsableCertificates(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for seed := range limitUnderRace(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, seed+1, func(w *world) {
+				shape := w.drawSettings()
+				shape.shardCount, shape.tuning.CertificateInterval = 1, 3*time.Second
+				w.createCluster(shape)
+				verifiedCount := 0
+				verifyReplicas := func() {
+					for _, n := range w.nodes {
+						if n.storage.disks[0] == nil {
+							continue
+						}
+						copied, certificate := n.cloneCopy(), n.readCertificate()
+						appliedIndex, readErr := inspect.ReadAppliedIndex(copied.State)
+						if readErr != nil || certificate.Verify(w.findNewestChain(), 0) != nil || certificate.Index > appliedIndex || certificate.Index < must(copied.Log.Load()).BaseIndex {
+							continue
+						}
+						if _, err := certified.Verify(w.findNewestChain(), copied, t.TempDir()); err == nil {
+							verifiedCount++
+						} else if !errors.Is(err, disk.ErrNotLoaded) && !errors.Is(err, disk.ErrCorrupt) {
+							w.fail("node %v's state does not follow from its certificate: %v", n.id, err)
+						}
+					}
+				}
+				for delay := 2 * time.Second; delay < faultDuration; delay += 2 * time.Second {
+					w.schedule(delay, verifyReplicas)
+				}
+				w.runFaultsToCompletion(w.startWorkload())
+				w.runFor(10 * time.Second)
+				if verifyReplicas(); verifiedCount == 0 {
+					w.fail("no replica had a usable certificate")
+				}
+			})
+		})
+	}
 }
